@@ -1,0 +1,108 @@
+// Package host runs the state machines of a node in real time.
+package host
+
+import (
+	"context"
+	"fmt"
+	"os"
+	"runtime/debug"
+	"sync"
+	"time"
+
+	"github.com/covey-live/baton/internal/machine"
+)
+
+// Loop serializes the events of one node. It has no goroutine: an event runs on the goroutine
+// that brings it, under a mutex, which saves a thread wake-up per event.
+//
+// Run, Stop and Await are for callers outside an event. The machine.Scheduler methods AfterFunc
+// and Post are for callers inside one.
+type Loop struct {
+	origin time.Time
+
+	mutex     sync.Mutex
+	posted    []func()
+	isStopped bool
+}
+
+// NewLoop returns a loop whose monotonic clock starts at 0.
+func NewLoop() *Loop { return &Loop{origin: time.Now()} }
+
+// Run runs event and everything that it posts. After Stop it does nothing.
+func (l *Loop) Run(event func()) {
+	l.mutex.Lock()
+	defer exitOnPanic()
+	if !l.isStopped {
+		event()
+		for index := 0; index < len(l.posted); index++ {
+			l.posted[index]()
+		}
+		clear(l.posted)
+		l.posted = l.posted[:0]
+	}
+	l.mutex.Unlock()
+}
+
+// Stop discards all later events.
+func (l *Loop) Stop() {
+	l.Run(func() { l.isStopped = true })
+}
+
+// Await runs start as an event, and waits until it or a later event calls done, or ctx ends.
+func Await[T any](ctx context.Context, loop *Loop, start func(done func(T, error))) (T, error) {
+	type result struct {
+		value T
+		err   error
+	}
+	results := make(chan result, 1)
+	loop.Run(func() { start(func(value T, err error) { results <- result{value, err} }) })
+	select {
+	case result := <-results:
+		return result.value, result.err
+	case <-ctx.Done():
+		var zero T
+		return zero, context.Cause(ctx)
+	}
+}
+
+// Now implements machine.Scheduler.
+func (l *Loop) Now() time.Duration { return time.Since(l.origin) }
+
+// WallTime implements machine.Scheduler.
+func (l *Loop) WallTime() time.Time { return time.Now() }
+
+// Post implements machine.Scheduler.
+func (l *Loop) Post(event func()) { l.posted = append(l.posted, event) }
+
+// AfterFunc implements machine.Scheduler.
+func (l *Loop) AfterFunc(delay time.Duration, event func()) machine.Timer {
+	pending := &timer{event: event}
+	pending.runtimeTimer = time.AfterFunc(delay, func() { l.Run(pending.fire) })
+	return pending
+}
+
+// timer closes the race in which the runtime timer has fired but still waits for the mutex.
+type timer struct {
+	runtimeTimer *time.Timer
+	event        func()
+}
+
+func (t *timer) fire() {
+	if t.event != nil {
+		t.event()
+	}
+}
+
+func (t *timer) Stop() {
+	t.event = nil
+	t.runtimeTimer.Stop()
+}
+
+// exitOnPanic ends the process when an event violates an invariant. An event may run on a
+// goroutine of net/http, which would recover and leave the state machines half updated.
+func exitOnPanic() {
+	if cause := recover(); cause != nil {
+		fmt.Fprintf(os.Stderr, "panic: %v\n\n%s", cause, debug.Stack())
+		os.Exit(2)
+	}
+}

@@ -1,0 +1,47 @@
+package record
+
+import (
+	"cmp"
+
+	"github.com/covey-live/baton/internal/topology"
+	"github.com/covey-live/baton/protocol"
+)
+
+// SegmentID is the revision of the record that opened the segment.
+type SegmentID = Revision
+
+// SegmentKey identifies a segment in the cluster.
+type SegmentKey struct {
+	Stream string    `cbor:"1,keyasint"`
+	ID     SegmentID `cbor:"2,keyasint"`
+}
+
+// Compare orders keys by stream, then by ID.
+func (k SegmentKey) Compare(other SegmentKey) int {
+	return cmp.Or(cmp.Compare(k.Stream, other.Stream), k.ID.Compare(other.ID))
+}
+
+func (k SegmentKey) String() string { return k.Stream + "@" + k.ID.String() }
+
+// Replica is one boot of a node that holds a segment.
+type Replica struct {
+	Node topology.NodeID `cbor:"1,keyasint"`
+	Boot topology.BootID `cbor:"2,keyasint"`
+}
+
+// Descriptor says which offsets a segment covers and where its copies are.
+type Descriptor struct {
+	ID    SegmentID       `cbor:"1,keyasint"`
+	Start protocol.Offset `cbor:"2,keyasint,omitempty"`
+	// End is 0 while the segment is open, and above Start once it is sealed.
+	End protocol.Offset `cbor:"3,keyasint,omitempty"`
+	// Replicas are in distinct sites. The writer is the first one, unless its disk was unusable.
+	// A replica of a sealed segment may hold only a prefix until repair completes it.
+	Replicas []Replica `cbor:"4,keyasint,omitempty"`
+	// SealedAt is the sealing node's wall clock in Unix milliseconds, for retention by age.
+	SealedAt int64 `cbor:"5,keyasint,omitempty"`
+	// Version is 0 as sealed, and rises with each update of the descriptor register.
+	Version uint64 `cbor:"6,keyasint,omitempty"`
+	// Archived is set once the archive holds a verified copy.
+	Archived bool `cbor:"7,keyasint,omitempty"`
+}

@@ -1,0 +1,78 @@
+package protocol
+
+import (
+	"errors"
+	"fmt"
+)
+
+// Code is the stable, machine-readable cause of an Error.
+type Code string
+
+// Codes after which the same request can succeed, on this node or another.
+const (
+	CodeNoQuorum    Code = "no_quorum"
+	CodeLeaseLost   Code = "lease_lost"
+	CodeOverloaded  Code = "overloaded"
+	CodeDraining    Code = "draining"
+	CodeUnavailable Code = "unavailable"
+	CodeTimeout     Code = "timeout"
+	CodeInternal    Code = "internal"
+)
+
+// Codes after which the same request fails again.
+const (
+	CodeSessionReplaced Code = "session_replaced"
+	CodeStaleAttempt    Code = "stale_attempt"
+	CodeStreamEnded     Code = "stream_ended"
+	CodeDataLoss        Code = "data_loss"
+	CodeNotFound        Code = "not_found"
+	CodeConflict        Code = "conflict"
+	CodeOffsetTrimmed   Code = "offset_trimmed"
+	CodeOffsetGap       Code = "offset_gap"
+	CodeOffsetOverlap   Code = "offset_overlap"
+	CodeBadOffset       Code = "bad_offset"
+	CodeBadChecksum     Code = "bad_checksum"
+	CodeBadStreamName   Code = "bad_stream_name"
+	CodeBadRequest      Code = "bad_request"
+	CodeMalformedFrame  Code = "malformed_frame"
+	CodeFrameTooLarge   Code = "frame_too_large"
+	CodeInvalidToken    Code = "invalid_token"
+	CodeTokenExpired    Code = "token_expired"
+	CodeTokenRevoked    Code = "token_revoked"
+	CodeForbidden       Code = "forbidden"
+)
+
+// IsRetryable reports whether a request that failed with this code can succeed unchanged.
+func (c Code) IsRetryable() bool {
+	switch c {
+	case CodeNoQuorum, CodeLeaseLost, CodeOverloaded, CodeDraining, CodeUnavailable, CodeTimeout, CodeInternal:
+		return true
+	default:
+		return false
+	}
+}
+
+// Error is a failure that a node reports to a client.
+type Error struct {
+	Code      Code   `json:"code"`
+	Message   string `json:"message"`
+	Retryable bool   `json:"retryable"`
+}
+
+// Errorf returns an *Error with the given code and a formatted message.
+func Errorf(code Code, format string, arguments ...any) error {
+	return &Error{Code: code, Message: fmt.Sprintf(format, arguments...), Retryable: code.IsRetryable()}
+}
+
+func (e *Error) Error() string { return string(e.Code) + ": " + e.Message }
+
+// GetCode returns the code of the *Error that err wraps, "" for nil, and CodeInternal otherwise.
+func GetCode(err error) Code {
+	if err == nil {
+		return ""
+	}
+	if protocolError, found := errors.AsType[*Error](err); found {
+		return protocolError.Code
+	}
+	return CodeInternal
+}
