@@ -1,0 +1,61 @@
+// Package testenv provides the programs that tests run.
+package testenv
+
+import (
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"sync"
+	"testing"
+)
+
+// RequireProgram returns the path of an installed program. If the program is missing, the test is
+// skipped, or fails under CI=true.
+func RequireProgram(t testing.TB, name string) string {
+	t.Helper()
+	path, err := exec.LookPath(name)
+	if err != nil {
+		if os.Getenv("CI") == "true" {
+			t.Fatalf("CI=true requires the program %q: %v", name, err)
+		}
+		t.Skipf("install %q to run this test", name)
+	}
+	return path
+}
+
+var buildDirectory string
+
+// RunMain runs the tests of a package that uses BuildBaton, and then deletes the executable:
+//
+//	func TestMain(m *testing.M) { testenv.RunMain(m) }
+func RunMain(m *testing.M) {
+	var err error
+	if buildDirectory, err = os.MkdirTemp("", "baton-build-"); err != nil {
+		panic(err)
+	}
+	defer os.RemoveAll(buildDirectory)
+	m.Run()
+}
+
+var buildOnce = sync.OnceValues(func() (string, error) {
+	executable := filepath.Join(buildDirectory, "baton")
+	output, err := exec.Command("go", "build", "-buildvcs=false", "-o", executable, "github.com/covey-live/baton/cmd/baton").CombinedOutput()
+	if err != nil {
+		return "", fmt.Errorf("build cmd/baton: %w\n%s", err, output)
+	}
+	return executable, nil
+})
+
+// BuildBaton builds cmd/baton once per test process and returns the path of the executable.
+func BuildBaton(t testing.TB) string {
+	t.Helper()
+	if buildDirectory == "" {
+		t.Fatal("testenv.BuildBaton requires a TestMain that calls testenv.RunMain")
+	}
+	executable, err := buildOnce()
+	if err != nil {
+		t.Fatal(err)
+	}
+	return executable
+}
