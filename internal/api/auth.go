@@ -1,0 +1,34 @@
+package api
+
+import (
+	"net/http"
+	"strings"
+
+	"github.com/covey-live/baton/internal/auth"
+	"github.com/covey-live/baton/protocol"
+)
+
+// getToken returns the bearer token of the request, or else its "token" query parameter.
+func getToken(r *http.Request) string {
+	if scheme, token, _ := strings.Cut(r.Header.Get("Authorization"), " "); strings.EqualFold(scheme, "Bearer") {
+		return strings.TrimSpace(token)
+	}
+	return r.URL.Query().Get("token")
+}
+
+// authorizeStream validates the path value "name", and checks that the request may perform action
+// on that stream.
+func (s *Server) authorizeStream(r *http.Request, action auth.Action) (stream string, claims auth.Claims, err error) {
+	stream = r.PathValue("name")
+	if err := protocol.ValidateStreamName(stream); err != nil {
+		return "", auth.Claims{}, err
+	}
+	claims, err = s.Keyring.Authorize(getToken(r), stream, action)
+	return stream, claims, err
+}
+
+// authorizeCluster checks that the request may perform action on every stream.
+func (s *Server) authorizeCluster(r *http.Request, action auth.Action) error {
+	_, err := s.Keyring.Authorize(getToken(r), auth.AllStreams, action)
+	return err
+}

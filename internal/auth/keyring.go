@@ -1,0 +1,114 @@
+package auth
+
+import (
+	"context"
+	"crypto/hmac"
+	"crypto/sha256"
+	"sync"
+	"sync/atomic"
+
+	"github.com/covey-live/baton/protocol"
+)
+
+// SignatureBytes is the size of a SignValue signature: HMAC-SHA-256 truncated to 128 bits.
+const SignatureBytes = 16
+
+// Keyring holds the signing keys and revocations of a cluster. It is safe for concurrent use.
+type Keyring struct {
+	keys atomic.Pointer[Keys]
+
+	mutex       sync.Mutex
+	revocations Revocations
+	bindings    map[*Claims]context.CancelCauseFunc
+}
+
+// Revocations maps the ID of each revoked token to its expiry in Unix seconds.
+type Revocations map[string]int64
+
+// NewKeyring returns a keyring that owns keys, which must be valid.
+func NewKeyring(keys Keys) *Keyring {
+	keyring := &Keyring{bindings: map[*Claims]context.CancelCauseFunc{}}
+	keyring.keys.Store(&keys)
+	return keyring
+}
+
+// SetKeys replaces the keys, and cancels the contexts bound to tokens of removed keys.
+func (k *Keyring) SetKeys(keys Keys) {
+	k.mutex.Lock()
+	defer k.mutex.Unlock()
+	k.keys.Store(&keys)
+	k.cancelRevokedBindings()
+}
+
+// SetRevocations replaces the revocations, and cancels the contexts bound to revoked tokens.
+func (k *Keyring) SetRevocations(revocations Revocations) {
+	k.mutex.Lock()
+	defer k.mutex.Unlock()
+	k.revocations = revocations
+	k.cancelRevokedBindings()
+}
+
+// BindContext returns a context that ends when the token of claims expires, is revoked or loses
+// its signing key. context.Cause then returns a *protocol.Error. The caller must call release.
+func (k *Keyring) BindContext(parent context.Context, claims Claims) (ctx context.Context, release context.CancelFunc) {
+	ctx, stopTimer := context.WithDeadlineCause(parent, claims.ExpiresAt, newExpiryError(claims.ExpiresAt))
+	ctx, cancel := context.WithCancelCause(ctx)
+	k.mutex.Lock()
+	defer k.mutex.Unlock()
+	k.bindings[&claims] = cancel
+	if err := k.checkRevocation(claims); err != nil {
+		cancel(err)
+	}
+	return ctx, func() {
+		stopTimer()
+		k.mutex.Lock()
+		defer k.mutex.Unlock()
+		delete(k.bindings, &claims)
+	}
+}
+
+// SignValue returns a signature that is valid only for purpose, a constant without NUL bytes.
+// Nodes that have the same active key return the same signature.
+func (k *Keyring) SignValue(purpose string, value []byte) (signature []byte) {
+	keys := k.keys.Load()
+	return computeSignature(keys.Secrets[keys.Active], purpose, value)
+}
+
+// VerifyValue reports whether SignValue returned signature under any current key.
+func (k *Keyring) VerifyValue(purpose string, value, signature []byte) bool {
+	for _, secret := range k.keys.Load().Secrets {
+		if hmac.Equal(signature, computeSignature(secret, purpose, value)) {
+			return true
+		}
+	}
+	return false
+}
+
+// computeSignature separates purpose from value with NUL, which the signed part of a JWT never
+// contains, so no value's signature is part of a token's.
+func computeSignature(secret, purpose string, value []byte) []byte {
+	mac := hmac.New(sha256.New, []byte(secret))
+	mac.Write([]byte(purpose + "\x00"))
+	mac.Write(value)
+	return mac.Sum(nil)[:SignatureBytes]
+}
+
+// cancelRevokedBindings requires the mutex.
+func (k *Keyring) cancelRevokedBindings() {
+	for claims, cancel := range k.bindings {
+		if err := k.checkRevocation(*claims); err != nil {
+			cancel(err)
+		}
+	}
+}
+
+// checkRevocation requires the mutex.
+func (k *Keyring) checkRevocation(claims Claims) error {
+	if _, isRevoked := k.revocations[claims.ID]; isRevoked {
+		return protocol.Errorf(protocol.CodeTokenRevoked, "the access token with ID %q is revoked", claims.ID)
+	}
+	if _, err := k.keys.Load().findSecret(claims.KeyID); err != nil {
+		return protocol.Errorf(protocol.CodeInvalidToken, "%v", err)
+	}
+	return nil
+}

@@ -1,0 +1,53 @@
+package auth
+
+import (
+	"crypto/rand"
+	"fmt"
+	"strings"
+	"time"
+)
+
+// minSecretBytes is the key size that RFC 7518 requires for HS256.
+const minSecretBytes = 32
+
+// Keys is the content of a signing key file. Every key verifies; the active one signs.
+type Keys struct {
+	Active string `yaml:"active"`
+	// Secrets maps key IDs to secrets. The HMAC key is the text itself, without decoding.
+	Secrets map[string]string `yaml:"secrets"`
+}
+
+// GenerateKeys returns one random, active key.
+func GenerateKeys() Keys {
+	keys := Keys{Secrets: map[string]string{}}
+	keys.Active = keys.AddKey()
+	return keys
+}
+
+// AddKey adds a random, inactive key and returns its ID, which starts with the date.
+func (k *Keys) AddKey() string {
+	keyID := time.Now().UTC().Format("20060102-") + strings.ToLower(rand.Text()[:6])
+	k.Secrets[keyID] = rand.Text() + rand.Text()
+	return keyID
+}
+
+// Validate checks that the active key exists and that no secret is too short.
+func (k *Keys) Validate() error {
+	if _, found := k.Secrets[k.Active]; !found {
+		return fmt.Errorf("the active key %q is not in secrets", k.Active)
+	}
+	for keyID, secret := range k.Secrets {
+		if len(secret) < minSecretBytes {
+			return fmt.Errorf("the secret of key %q has %d bytes, expected at least %d", keyID, len(secret), minSecretBytes)
+		}
+	}
+	return nil
+}
+
+func (k *Keys) findSecret(keyID string) ([]byte, error) {
+	secret, found := k.Secrets[keyID]
+	if !found {
+		return nil, fmt.Errorf("this cluster has no signing key %.64q", keyID)
+	}
+	return []byte(secret), nil
+}

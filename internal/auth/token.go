@@ -1,0 +1,158 @@
+// Package auth issues and verifies access tokens, signed values and node certificates.
+//
+// Invariants:
+//   - Verification uses only this node's memory: it needs no lookup and no quorum.
+//   - Every accepted token has an ID and an expiry, so it can be revoked and its revocation can
+//     be discarded.
+//   - No error message contains a token or a key.
+package auth
+
+import (
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/golang-jwt/jwt/v5"
+
+	"github.com/covey-live/baton/protocol"
+)
+
+// Action is an operation that a token allows on its streams.
+type Action string
+
+// ActionAdmin includes the other actions.
+const (
+	ActionPublish Action = "publish"
+	ActionRead    Action = "read"
+	ActionAdmin   Action = "admin"
+)
+
+const (
+	// AllStreams is the pattern that matches every stream. As the stream of an authorization it
+	// stands for the cluster, and only a token with this pattern matches it.
+	AllStreams = "*"
+	// MaxTokenBytes limits an encoded token. It holds about 20 stream names of maximum length.
+	MaxTokenBytes = 4096
+	// MaxTokenIDBytes limits the ID of a token, and so the size of a revocation.
+	MaxTokenIDBytes = 64
+)
+
+// Claims is the content of an access token.
+type Claims struct {
+	ID        string
+	ExpiresAt time.Time
+	// Streams holds stream names, and prefixes that end in "*".
+	Streams []string
+	Actions []Action
+	// KeyID names the key that signed the token.
+	KeyID string
+}
+
+// jwtClaims is the payload of a token, which is a JWT signed with HS256.
+type jwtClaims struct {
+	jwt.RegisteredClaims
+	Streams []string `json:"streams"`
+	Actions []Action `json:"actions"`
+}
+
+var tokenParser = jwt.NewParser(jwt.WithValidMethods([]string{jwt.SigningMethodHS256.Name}), jwt.WithExpirationRequired(), jwt.WithStrictDecoding())
+
+// IssueToken returns a token with a random ID that allows actions on streams until expiresAt.
+func (k *Keyring) IssueToken(streams []string, actions []Action, expiresAt time.Time) (string, error) {
+	if err := validateScope(streams, actions); err != nil {
+		return "", err
+	}
+	token := jwt.NewWithClaims(jwt.SigningMethodHS256, jwtClaims{
+		RegisteredClaims: jwt.RegisteredClaims{ID: rand.Text(), ExpiresAt: jwt.NewNumericDate(expiresAt)},
+		Streams:          streams,
+		Actions:          actions,
+	})
+	keys := k.keys.Load()
+	token.Header["kid"] = keys.Active
+	encoded, err := token.SignedString([]byte(keys.Secrets[keys.Active]))
+	if len(encoded) > MaxTokenBytes {
+		return "", fmt.Errorf("a token for %d streams has %d bytes, above the limit of %d: use a prefix such as \"news-*\"", len(streams), len(encoded), MaxTokenBytes)
+	}
+	return encoded, err
+}
+
+// Authorize verifies token and checks that it allows action on stream. Errors are *protocol.Error.
+func (k *Keyring) Authorize(token, stream string, action Action) (Claims, error) {
+	claims, err := k.VerifyToken(token)
+	if err != nil {
+		return Claims{}, err
+	}
+	if !claims.Allows(stream, action) {
+		return Claims{}, protocol.Errorf(protocol.CodeForbidden, "the access token does not allow action %q on stream %q", action, stream)
+	}
+	return claims, nil
+}
+
+// VerifyToken checks the signature, expiry and revocation of token. Errors are *protocol.Error.
+func (k *Keyring) VerifyToken(token string) (Claims, error) {
+	if token == "" {
+		return Claims{}, protocol.Errorf(protocol.CodeInvalidToken, "the request has no access token")
+	}
+	if len(token) > MaxTokenBytes {
+		return Claims{}, protocol.Errorf(protocol.CodeInvalidToken, "the access token has %d bytes, above the limit of %d", len(token), MaxTokenBytes)
+	}
+	var payload jwtClaims
+	var keyID string
+	_, err := tokenParser.ParseWithClaims(token, &payload, func(parsed *jwt.Token) (any, error) {
+		keyID, _ = parsed.Header["kid"].(string)
+		return k.keys.Load().findSecret(keyID)
+	})
+	switch {
+	case errors.Is(err, jwt.ErrTokenExpired):
+		return Claims{}, newExpiryError(payload.ExpiresAt.Time)
+	case err != nil:
+		return Claims{}, protocol.Errorf(protocol.CodeInvalidToken, "access %v", err)
+	case payload.ID == "" || len(payload.ID) > MaxTokenIDBytes:
+		return Claims{}, protocol.Errorf(protocol.CodeInvalidToken, "the access token's jti has %d bytes, expected 1 to %d", len(payload.ID), MaxTokenIDBytes)
+	}
+	claims := Claims{ID: payload.ID, ExpiresAt: payload.ExpiresAt.Time, Streams: payload.Streams, Actions: payload.Actions, KeyID: keyID}
+	k.mutex.Lock()
+	defer k.mutex.Unlock()
+	if err := k.checkRevocation(claims); err != nil {
+		return Claims{}, err
+	}
+	return claims, nil
+}
+
+// Allows reports whether the claims cover action on stream.
+func (c Claims) Allows(stream string, action Action) bool {
+	hasAction := slices.Contains(c.Actions, action) || slices.Contains(c.Actions, ActionAdmin)
+	if stream == AllStreams {
+		return hasAction && slices.Contains(c.Streams, AllStreams)
+	}
+	return hasAction && slices.ContainsFunc(c.Streams, func(pattern string) bool {
+		if prefix, isPrefix := strings.CutSuffix(pattern, "*"); isPrefix {
+			return strings.HasPrefix(stream, prefix)
+		}
+		return pattern == stream
+	})
+}
+
+func validateScope(streams []string, actions []Action) error {
+	if len(streams) == 0 || len(actions) == 0 {
+		return fmt.Errorf("a token needs at least one stream and one action: streams=%q, actions=%q", streams, actions)
+	}
+	for _, pattern := range streams {
+		if err := protocol.ValidateStreamName(strings.TrimSuffix(pattern, "*")); err != nil && pattern != AllStreams {
+			return err
+		}
+	}
+	for _, action := range actions {
+		if action != ActionPublish && action != ActionRead && action != ActionAdmin {
+			return fmt.Errorf("unknown action %q, expected publish, read or admin", action)
+		}
+	}
+	return nil
+}
+
+func newExpiryError(expiresAt time.Time) error {
+	return protocol.Errorf(protocol.CodeTokenExpired, "the access token expired at %s", expiresAt.UTC().Format(time.RFC3339))
+}
