@@ -1,0 +1,85 @@
+package protocol
+
+// StreamState says whether a stream has a publisher.
+type StreamState string
+
+const (
+	// StreamLive means that a segment is open.
+	StreamLive StreamState = "live"
+	// StreamDisconnected means that the stream is not ended and that no segment is open.
+	StreamDisconnected StreamState = "disconnected"
+	// StreamEnded means that the stream was ended deliberately. A new session may append to it.
+	StreamEnded StreamState = "ended"
+)
+
+// StreamStatus is the reply to GET /v1/streams/NAME.
+type StreamStatus struct {
+	Name  string      `json:"name"`
+	State StreamState `json:"state"`
+	Epoch Epoch       `json:"epoch"`
+	// Owner is the node that holds, or last held, the lease.
+	Owner           string `json:"owner"`
+	StartOffset     Offset `json:"start_offset"`
+	CommittedOffset Offset `json:"committed_offset"`
+	// Segments is one page of the retained segments, ascending.
+	Segments []SegmentStatus `json:"segments"`
+	// NextBefore, if not 0, is the "before" parameter that returns the preceding page.
+	NextBefore Offset `json:"next_before,omitempty"`
+}
+
+// SegmentStatus describes one segment of a stream's log.
+type SegmentStatus struct {
+	Epoch       Epoch  `json:"epoch"`
+	StartOffset Offset `json:"start_offset"`
+	// EndOffset is the committed offset while the segment is open.
+	EndOffset Offset `json:"end_offset"`
+	// Replicas begins with the node that wrote the segment, as long as that node holds a copy.
+	Replicas   []string `json:"replicas"`
+	IsOpen     bool     `json:"open,omitempty"`
+	IsArchived bool     `json:"archived,omitempty"`
+}
+
+// StreamList is the reply to GET /v1/streams: one page of the live streams, sorted by name.
+type StreamList struct {
+	Streams []LiveStream `json:"streams"`
+	// NextAfter, if not empty, is the "after" parameter that returns the next page.
+	NextAfter string `json:"next_after,omitempty"`
+	// UnreachableNodes did not answer, so the streams that they own are missing.
+	UnreachableNodes []string `json:"unreachable_nodes,omitempty"`
+}
+
+// LiveStream is a stream as its owner reports it.
+type LiveStream struct {
+	Name            string `json:"name" cbor:"1,keyasint"`
+	Epoch           Epoch  `json:"epoch" cbor:"2,keyasint"`
+	Owner           string `json:"owner" cbor:"3,keyasint"`
+	CommittedOffset Offset `json:"committed_offset" cbor:"4,keyasint"`
+}
+
+// ClusterStatus is the reply to GET /v1/cluster: the cluster as the answering node observes it.
+type ClusterStatus struct {
+	// Node is the answering node.
+	Node       string `json:"node"`
+	MapVersion uint64 `json:"map_version"`
+	// IsReady reports that the answering node is caught up and can reach a quorum.
+	IsReady bool `json:"ready"`
+	// AwaitedNodes must answer, or be declared lost, before the answering node can make progress.
+	AwaitedNodes []string     `json:"awaited_nodes,omitempty"`
+	Nodes        []NodeStatus `json:"nodes"`
+}
+
+// NodeStatus describes one member of the cluster.
+type NodeStatus struct {
+	Name   string `json:"name"`
+	Site   string `json:"site"`
+	Region string `json:"region"`
+	URL    string `json:"url"`
+	// State is "active", "draining" or "lost".
+	State       string `json:"state"`
+	IsReachable bool   `json:"reachable"`
+	// RoundTripMilliseconds is measured from the answering node.
+	RoundTripMilliseconds float64 `json:"round_trip_ms"`
+	// AcceptsSegments is false while the node cannot store new segments.
+	AcceptsSegments  bool `json:"accepts_segments"`
+	OpenSegmentCount int  `json:"open_segment_count"`
+}
