@@ -164,7 +164,7 @@ func (w *World) runAction(action func()) {
 	}
 	w.isInEvent = true
 	action()
-	for index := 0; index < len(w.posted); index++ {
+	for index := 0; index < len(w.posted); index++ { //nolint:intrange // w.posted grows during the loop.
 		if posted := w.posted[index]; posted.boot.isPaused {
 			posted.boot.backlog = append(posted.boot.backlog, &event{action: posted.action, boot: posted.boot})
 		} else if !posted.boot.hasCrashed {
