@@ -1,0 +1,114 @@
+package workload
+
+import (
+	"slices"
+	"time"
+
+	"github.com/covey-live/baton/internal/topology"
+)
+
+// NodeFault is a fault as it applies to one node of its target.
+type NodeFault struct {
+	Fault
+	Interval
+}
+
+// Schedule lists the faults of each node. They may overlap.
+type Schedule map[topology.NodeID][]NodeFault
+
+// StopsProcess reports whether the node's process exits and is restarted when the fault ends.
+func (f Fault) StopsProcess() bool { return f.Type == FaultKill || f.Type == FaultTerminate }
+
+// BlocksClients reports whether the fault stops traffic from its target to clients.
+func (f Fault) BlocksClients() bool { return f.Type == FaultPartition && f.includesClients() }
+
+func (f Fault) includesClients() bool { return f.Peer == peerClients || f.Peer == peerAll }
+
+// BlocksPeer reports whether the fault stops traffic from its target to peer.
+func (f Fault) BlocksPeer(peer topology.Node) bool {
+	switch {
+	case f.Type != FaultPartition || f.Peer == peerClients:
+		return false
+	case f.Peer == peerNodes || f.Peer == peerAll:
+		return !f.Target.Matches(peer)
+	default:
+		return f.Peer.Matches(peer)
+	}
+}
+
+// HasFault reports whether a fault that satisfies matches applies to node at the given time.
+func (s Schedule) HasFault(node topology.NodeID, at time.Duration, matches func(Fault) bool) bool {
+	return slices.ContainsFunc(s[node], func(fault NodeFault) bool { return fault.Contains(at) && matches(fault.Fault) })
+}
+
+// FindIntervals returns the times at which a fault that satisfies matches applies to node.
+func (s Schedule) FindIntervals(node topology.NodeID, matches func(Fault) bool) Intervals {
+	var intervals []Interval
+	for _, fault := range s[node] {
+		if matches(fault.Fault) {
+			intervals = append(intervals, fault.Interval)
+		}
+	}
+	return MergeIntervals(intervals)
+}
+
+// FindOutages returns the times at which node is stopped, paused or partitioned from clients.
+func (s Schedule) FindOutages(node topology.NodeID) Intervals {
+	return s.FindIntervals(node, func(f Fault) bool { return f.StopsProcess() || f.Type == FaultPause || f.BlocksClients() })
+}
+
+// IsBlocked reports whether a partition stops traffic from sender to receiver at the given time.
+func (s Schedule) IsBlocked(sender, receiver topology.Node, at time.Duration) bool {
+	return sender.ID != receiver.ID &&
+		(s.HasFault(sender.ID, at, func(f Fault) bool { return f.BlocksPeer(receiver) }) ||
+			s.HasFault(receiver.ID, at, func(f Fault) bool { return !f.OneWay && f.BlocksPeer(sender) }))
+}
+
+// FindIsolations returns, by site, the times at which the site is partitioned from all other
+// sites: it can send to none of their nodes, or receive from none.
+func (s Schedule) FindIsolations(nodes []topology.Node) map[string]Intervals {
+	boundaries := s.listPartitionBoundaries()
+	nodesBySite := map[string][]topology.Node{}
+	for _, node := range nodes {
+		nodesBySite[node.Site] = append(nodesBySite[node.Site], node)
+	}
+	isolations := map[string]Intervals{}
+	for site, members := range nodesBySite {
+		for index := 1; index < len(boundaries); index++ {
+			if s.isIsolated(members, nodes, boundaries[index-1]) {
+				isolations[site] = MergeIntervals(isolations[site], []Interval{{boundaries[index-1], boundaries[index]}})
+			}
+		}
+	}
+	return isolations
+}
+
+func (s Schedule) listPartitionBoundaries() []time.Duration {
+	var boundaries []time.Duration
+	for _, faults := range s {
+		for _, fault := range faults {
+			if fault.Type == FaultPartition {
+				boundaries = append(boundaries, fault.Start, fault.End)
+			}
+		}
+	}
+	slices.Sort(boundaries)
+	return slices.Compact(boundaries)
+}
+
+func (s Schedule) isIsolated(members, nodes []topology.Node, at time.Duration) bool {
+	canSend, canReceive := false, false
+	for _, member := range members {
+		for _, other := range nodes {
+			if other.Site == member.Site {
+				continue
+			}
+			canSend = canSend || !s.IsBlocked(member, other, at)
+			canReceive = canReceive || !s.IsBlocked(other, member, at)
+			if canSend && canReceive {
+				return false
+			}
+		}
+	}
+	return true
+}
