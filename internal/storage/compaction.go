@@ -1,0 +1,162 @@
+package storage
+
+import (
+	"bufio"
+	"cmp"
+	"errors"
+	"io"
+	"io/fs"
+	"math"
+	"slices"
+
+	"github.com/covey-live/baton/internal/machine"
+)
+
+// minCompactionGainBytes is the least unused space for which a file is rewritten.
+const minCompactionGainBytes = 64 << 10
+
+// relocation is a record that a compaction copied to newPosition in its output.
+type relocation struct {
+	header      recordHeader
+	newPosition int64
+}
+
+// reclaimFiles removes each candidate file that has no live record, and compacts each one in which
+// live records use less than half of the allocated space. Holes free most of a large chunk, so
+// compaction mainly serves small chunks. It copies fewer bytes than it frees.
+func (r *reclaimer) reclaimFiles() error {
+	for from := fileID(0); !r.tasks.isStopped(); {
+		file, exists, err := r.index.findCandidate(from)
+		if err != nil || !exists {
+			return err
+		}
+		// A compaction that lacks space must not keep later files from being removed.
+		if err := r.reclaimFile(file); errors.Is(err, machine.ErrDiskFull) {
+			r.hasDeferredWork.Store(true)
+		} else if err != nil {
+			return err
+		}
+		from = file + 1
+	}
+	return nil
+}
+
+func (r *reclaimer) reclaimFile(file fileID) error {
+	isActive := uint64(file) >= r.writer.activeFileID.Load() // if not, liveBytes is final
+	liveBytes, indexErr := r.index.countLiveBytes(file)
+	allocatedBytes, statErr := r.files.GetAllocatedBytes(r.getFilePath(file))
+	if err := cmp.Or(r.getFailure(), indexErr, ignoreError(statErr, fs.ErrNotExist)); err != nil {
+		return err
+	}
+	switch {
+	case liveBytes > 0 && allocatedBytes-liveBytes < max(liveBytes, minCompactionGainBytes):
+		return r.index.removeFileKeys(file, candidatePrefix)
+	case isActive:
+		if err := r.closeActiveFile(); err != nil {
+			return err
+		}
+		return r.reclaimFile(file)
+	case liveBytes == 0:
+		return r.removeEmptyFile(file)
+	case r.hasDeletionEndingIn(file):
+		return nil // The end of that deletion is a position in this file. Its round compacts the file.
+	}
+	return r.compactFile(file)
+}
+
+func (r *reclaimer) hasDeletionEndingIn(file fileID) bool {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return slices.ContainsFunc(r.queue, func(queued deletion) bool { return queued.end.file == file })
+}
+
+func (r *reclaimer) closeActiveFile() error {
+	closed := make(chan struct{})
+	r.writer.submitRequest(writeRequest{closesFile: true, onBarrier: func(location) { close(closed) }})
+	select {
+	case <-closed:
+		return nil
+	case <-r.tasks.stopped:
+		return fs.ErrClosed
+	}
+}
+
+// findOutputID returns the first later generation of file that the index does not know. A file
+// with that ID is the output of a compaction that a crash interrupted.
+func (r *reclaimer) findOutputID(file fileID) (fileID, error) {
+	for {
+		file++
+		if value, err := r.index.getValue(encodeFileKey(indexedBytesPrefix, file)); value == nil {
+			return file, err
+		}
+	}
+}
+
+func (r *reclaimer) removeEmptyFile(file fileID) error {
+	orphan, err := r.findOutputID(file)
+	if err := cmp.Or(err, r.index.syncRemovals()); err != nil {
+		return err
+	}
+	if err := cmp.Or(r.removeFile(orphan), r.removeFile(file)); err != nil {
+		return err
+	}
+	return r.index.removeFileKeys(file, candidatePrefix, indexedBytesPrefix, removedBytesPrefix)
+}
+
+func (r *reclaimer) compactFile(input fileID) error {
+	output, outputErr := r.findOutputID(input)
+	liveBytes, liveErr := r.index.countLiveBytes(input)
+	// Recovery must not index the output, so the checkpoint that passed it has to be durable.
+	if err := cmp.Or(outputErr, liveErr, r.failOnError(r.index.Flush())); err != nil {
+		return err
+	}
+	defer func() { _ = r.files.Remove(r.getTemporaryPath()) }()
+	relocations, copiedBytes, err := r.copyLiveRecords(input, output)
+	if err != nil {
+		return err
+	}
+	if copiedBytes != liveBytes {
+		// A live record has a damaged header. The file stays until that segment is deleted.
+		return r.index.removeFileKeys(input, candidatePrefix)
+	}
+	if err := cmp.Or(r.files.Rename(r.getTemporaryPath(), r.getFilePath(output)), r.syncDirectory(r.path)); err != nil {
+		return r.classifyError(err)
+	}
+	// Later records move first, so a replaced copy never has a higher location than the current one.
+	slices.Reverse(relocations)
+	for page := range slices.Chunk(relocations, indexPageEntries) {
+		if err := r.index.moveEntries(page, input, output); err != nil {
+			return err
+		}
+	}
+	return r.removeEmptyFile(input)
+}
+
+// copyLiveRecords copies the records of input that have an index entry to the temporary file, and
+// syncs it. A corrupt payload keeps its CRC, and so stays detectable.
+func (r *reclaimer) copyLiveRecords(input, output fileID) (relocations []relocation, copiedBytes int64, err error) {
+	err = r.modifyFile(r.getTemporaryPath(), func(file writableFile) error {
+		writer := bufio.NewWriterSize(io.NewOffsetWriter(file, 0), 1<<20)
+		_, err := r.scanFile(location{file: input}, func(scanned scannedRecord) error {
+			if r.tasks.isStopped() {
+				return fs.ErrClosed
+			}
+			header := scanned.recordHeader
+			if isLive, err := r.index.hasEntry(header); !isLive {
+				return err
+			}
+			relocations = append(relocations, relocation{header, copiedBytes})
+			header.location = location{output, copiedBytes}
+			// The whole file is synced before it gets its name.
+			count, err := writer.Write(r.marker.appendRecord(writer.AvailableBuffer(), header, math.MaxUint32, scanned.data[countHeaderBytes(header.key):]))
+			copiedBytes += int64(count)
+			r.writtenBytes.Add(float64(count))
+			return r.classifyError(err)
+		})
+		if err := cmp.Or(err, r.classifyError(writer.Flush())); err != nil {
+			return err
+		}
+		return r.runSync(file.SyncData)
+	})
+	return relocations, copiedBytes, err
+}

@@ -1,0 +1,110 @@
+package storage
+
+import (
+	"errors"
+	"io/fs"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+// resourcePollInterval spaces the attempts of an operation that lacks space or file descriptors.
+const resourcePollInterval = 100 * time.Millisecond
+
+// failStopFS is the filesystem that Pebble sees. Pebble panics when a write to its log or manifest
+// fails, and retries a failed flush forever; S7 allows neither. So the first failure is recorded in
+// the disk and hidden from Pebble, and every later modification is discarded. The directory stays
+// as a crash would have left it. Users of Pebble must check disk.getFailure after each write.
+type failStopFS struct {
+	vfs.FS
+	disk *disk
+}
+
+// runModification runs modify unless the disk has failed. While the kernel refuses it for lack of
+// space or descriptors, which unlike a failed sync drops no data, it waits.
+func (f failStopFS) runModification(modify func() error) {
+	for f.disk.getFailure() == nil {
+		err := modify()
+		canWait := (isOutOfSpace(err) || isOutOfDescriptors(err)) && f.disk.isMonitored.Load()
+		if !canWait || !f.disk.tasks.sleep(resourcePollInterval) {
+			_ = f.disk.failOnError(err)
+			return
+		}
+	}
+}
+
+func (f failStopFS) Create(path string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	return f.openForWrite(func() (vfs.File, error) { return f.FS.Create(path, category) })
+}
+
+func (f failStopFS) ReuseForWrite(oldPath, newPath string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	_ = f.Rename(oldPath, newPath)
+	return f.openForWrite(func() (vfs.File, error) { return f.OpenReadWrite(newPath, category) })
+}
+
+func (f failStopFS) openForWrite(open func() (vfs.File, error)) (vfs.File, error) {
+	var file vfs.File
+	err := fs.ErrClosed
+	f.runModification(func() error {
+		file, err = open()
+		return err
+	})
+	if err != nil {
+		file, err = vfs.NewMem().Create("discarded", vfs.WriteCategoryUnspecified)
+	}
+	return failStopFile{file, f}, err
+}
+
+func (f failStopFS) OpenDir(path string) (vfs.File, error) {
+	directory, err := f.FS.OpenDir(path)
+	if err != nil {
+		return nil, err
+	}
+	return failStopFile{directory, f}, nil
+}
+
+func (f failStopFS) Rename(oldPath, newPath string) error {
+	f.runModification(func() error { return f.FS.Rename(oldPath, newPath) })
+	return nil
+}
+
+func (f failStopFS) Remove(path string) error {
+	f.runModification(func() error { return ignoreError(f.FS.Remove(path), fs.ErrNotExist) })
+	return nil
+}
+
+type failStopFile struct {
+	vfs.File
+	files failStopFS
+}
+
+func (f failStopFile) Write(data []byte) (int, error) {
+	remaining := data
+	f.files.runModification(func() error {
+		count, err := f.File.Write(remaining)
+		f.files.disk.writtenBytes.Add(float64(count))
+		remaining = remaining[count:]
+		return err
+	})
+	return len(data), nil
+}
+
+func (f failStopFile) Sync() error {
+	_ = f.files.disk.runSync(f.File.Sync)
+	return nil
+}
+
+func (f failStopFile) SyncData() error {
+	_ = f.files.disk.runSync(f.File.SyncData)
+	return nil
+}
+
+// SyncTo is only a writeback hint, which could consume the error that the next sync must report.
+func (failStopFile) SyncTo(int64) (isFullSync bool, err error) { return false, nil }
+
+func ignoreError(err, ignored error) error {
+	if errors.Is(err, ignored) {
+		return nil
+	}
+	return err
+}

@@ -1,0 +1,43 @@
+package storage
+
+import (
+	"errors"
+	"os"
+
+	"golang.org/x/sys/unix"
+)
+
+const directIOFlag = unix.O_DIRECT
+
+func (osFileSystem) GetAllocatedBytes(path string) (int64, error) {
+	var status unix.Stat_t
+	err := unix.Stat(path, &status)
+	return status.Blocks * 512, os.NewSyscallError("stat "+path, err)
+}
+
+func (f osFile) SyncData() error {
+	return f.runSyscall("fdatasync", unix.Fdatasync)
+}
+
+func (f osFile) Allocate(position, length int64) error {
+	return f.runSyscall("fallocate", func(descriptor int) error { return unix.Fallocate(descriptor, 0, position, length) })
+}
+
+func (f osFile) PunchHole(position, length int64) error {
+	return f.runSyscall("punch hole", func(descriptor int) error {
+		return unix.Fallocate(descriptor, unix.FALLOC_FL_PUNCH_HOLE|unix.FALLOC_FL_KEEP_SIZE, position, length)
+	})
+}
+
+// runSyscall restarts a call that a signal interrupted, as package os does.
+func (f osFile) runSyscall(operation string, call func(descriptor int) error) error {
+	for {
+		err := call(int(f.Fd()))
+		if err == nil {
+			return nil
+		}
+		if !errors.Is(err, unix.EINTR) {
+			return &os.PathError{Op: operation, Path: f.Name(), Err: err}
+		}
+	}
+}

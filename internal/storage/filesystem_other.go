@@ -1,0 +1,22 @@
+//go:build !linux
+
+package storage
+
+import (
+	"errors"
+	"os"
+)
+
+const directIOFlag = 0
+
+func (osFileSystem) GetAllocatedBytes(path string) (int64, error) {
+	info, err := os.Stat(path)
+	if err != nil {
+		return 0, err
+	}
+	return info.Size(), nil
+}
+
+func (f osFile) SyncData() error          { return f.Sync() }
+func (osFile) Allocate(_, _ int64) error  { return errors.ErrUnsupported }
+func (osFile) PunchHole(_, _ int64) error { return errors.ErrUnsupported }

@@ -1,0 +1,119 @@
+package storage
+
+import (
+	"bytes"
+	"io"
+)
+
+// scanWindowBytes is the read buffer of a scan. It is refilled when it holds less than one record
+// of the maximum size.
+const scanWindowBytes = 3 * maxRecordBytes
+
+// scannedRecord is a record with a valid header.
+type scannedRecord struct {
+	recordHeader
+	syncedLength int64
+	// data holds the record, or less if the file ends. It is valid only during the visit.
+	data []byte
+	// followsDamage is set if bytes other than padding and the remains of deleted records lie
+	// between the previous record and this one.
+	followsDamage bool
+}
+
+// hasHole reports whether the part of the payload in any block is all zeros, as after a deletion.
+func (r scannedRecord) hasHole() bool {
+	for start := roundUpToBlock(r.location.position) - r.location.position; start < int64(len(r.data)); start += blockBytes {
+		if isZero(r.data[start:min(start+blockBytes, int64(len(r.data)))]) {
+			return true
+		}
+	}
+	return false
+}
+
+var zeroBlock [blockBytes]byte
+
+func isZero(data []byte) bool { return bytes.Count(data, zeroBlock[:1]) == len(data) }
+
+// fileWindow reads a file sequentially.
+type fileWindow struct {
+	file               io.ReaderAt
+	fileBytes          int64
+	buffer             []byte
+	position           int64
+	data               []byte // the part of buffer that holds the file from position on
+	hasUnreadableBlock bool
+}
+
+// advance skips byteCount bytes, and ensures that data holds any record that starts there.
+func (w *fileWindow) advance(byteCount int) error {
+	w.position, w.data = w.position+int64(byteCount), w.data[byteCount:]
+	end := w.position + int64(len(w.data))
+	if len(w.data) >= maxRecordBytes || end >= w.fileBytes {
+		return nil
+	}
+	keptBytes := copy(w.buffer, w.data)
+	w.data = w.buffer[:min(int64(len(w.buffer)), w.fileBytes-w.position)]
+	return w.readRange(w.data[keptBytes:], end)
+}
+
+// readRange fills target. It bisects a range that cannot be read, and substitutes zeros for the bad
+// blocks, so that they cost only their own records.
+func (w *fileWindow) readRange(target []byte, position int64) error {
+	count, err := w.file.ReadAt(target, position)
+	if count == len(target) {
+		return nil
+	}
+	if isEnvironmentError(err) {
+		return err
+	}
+	split := max(roundDownToBlock(position+int64(len(target)/2)), roundUpToBlock(position+1)) - position
+	if split >= int64(len(target)) {
+		clear(target)
+		w.hasUnreadableBlock = true
+		return nil
+	}
+	if err := w.readRange(target[:split], position); err != nil {
+		return err
+	}
+	return w.readRange(target[split:], position+split)
+}
+
+// scanFile visits every record with a valid header from start to the end of its file.
+func (d *chunkDirectory) scanFile(start location, visit func(scannedRecord) error) (hasUnreadableBlock bool, err error) {
+	file, err := d.files.Open(d.getFilePath(start.file))
+	if err != nil {
+		return false, err
+	}
+	defer file.Close()
+	info, err := file.Stat()
+	if err != nil {
+		return false, err
+	}
+	window := fileWindow{file: file, fileBytes: info.Size(), position: start.position}
+	window.buffer = make([]byte, min(scanWindowBytes, max(0, info.Size()-start.position)))
+	err = d.marker.scanRecords(start.file, &window, visit)
+	return window.hasUnreadableBlock, err
+}
+
+func (m recordMarker) scanRecords(file fileID, window *fileWindow, visit func(scannedRecord) error) error {
+	var skippedData, skippedHole bool
+	for consumedBytes := 0; ; {
+		if err := window.advance(consumedBytes); err != nil || len(window.data) < fixedHeaderBytes {
+			return err
+		}
+		header, syncedLength, isValid := m.decodeHeader(window.data, location{file, window.position})
+		if !isValid {
+			if consumedBytes = 1 + bytes.Index(window.data[1:], m[:]); consumedBytes == 0 {
+				consumedBytes = len(window.data) - markerBytes + 1
+			}
+			skippedData = skippedData || !isZero(window.data[:consumedBytes])
+			skippedHole = skippedHole || bytes.Contains(window.data[:consumedBytes], zeroBlock[:])
+			continue
+		}
+		consumedBytes = min(int(header.countRecordBytes()), len(window.data))
+		if err := visit(scannedRecord{header, syncedLength, window.data[:consumedBytes], skippedData && !skippedHole}); err != nil {
+			return err
+		}
+		skippedData, skippedHole = false, false
+	}
+}
