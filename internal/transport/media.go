@@ -1,0 +1,48 @@
+package transport
+
+import "time"
+
+// mediaFlusher releases the media queues of all peers together, at most once per CommitInterval.
+type mediaFlusher struct {
+	// queues lists the queues with held messages. A flush is scheduled while it is not empty.
+	queues        []*sendQueue
+	timer         *time.Timer
+	lastFlushTime time.Time
+}
+
+// holdUntilMediaFlush withholds the last message of queue until the next flush.
+func (t *Transport) holdUntilMediaFlush(queue *sendQueue) {
+	if !t.isRunning {
+		return
+	}
+	if len(t.media.queues) == 0 {
+		t.goroutines.Add(1)
+		t.media.timer = time.AfterFunc(t.config.CommitInterval-time.Since(t.media.lastFlushTime), func() {
+			defer t.goroutines.Done()
+			t.config.Run(t.flushMedia)
+		})
+	}
+	if queue.heldCount == 0 {
+		t.media.queues = append(t.media.queues, queue)
+	}
+	queue.heldCount++
+}
+
+// flushMedia runs as an event, so it never separates the copies of a chunk that one event sends
+// to several replicas.
+func (t *Transport) flushMedia() {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	t.media.lastFlushTime = time.Now()
+	for _, queue := range t.media.queues {
+		queue.heldCount = 0
+		t.dispatchQueue(queue)
+	}
+	t.media.queues = t.media.queues[:0]
+}
+
+func (t *Transport) cancelMediaFlush() {
+	if t.media.timer != nil && t.media.timer.Stop() {
+		t.goroutines.Done()
+	}
+}

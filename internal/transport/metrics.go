@@ -1,0 +1,39 @@
+package transport
+
+import (
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+)
+
+type metrics struct {
+	interSiteSentBytes  prometheus.Counter
+	droppedMessages     prometheus.Counter
+	undecodableMessages prometheus.Counter
+	connections         prometheus.Gauge
+	// observeLateness is nil without fault injection.
+	observeLateness func(time.Duration)
+}
+
+func newMetrics(registerer prometheus.Registerer, injectsFaults bool) metrics {
+	factory := promauto.With(registerer)
+	newCounter := func(name, help string) prometheus.Counter {
+		return factory.NewCounter(prometheus.CounterOpts{Name: name, Help: help})
+	}
+	result := metrics{
+		interSiteSentBytes:  newCounter("baton_inter_site_sent_bytes_total", "Bytes sent to nodes of other sites, including framing and TLS records."),
+		droppedMessages:     newCounter("baton_peer_dropped_messages_total", "Messages not sent because the queue was full, the peer was unreachable or lost, or encoding failed."),
+		undecodableMessages: newCounter("baton_peer_undecodable_messages_total", "Received messages skipped because of an unknown kind, a malformed body or a wrong checksum."),
+		connections:         factory.NewGauge(prometheus.GaugeOpts{Name: "baton_peer_connections", Help: "Open connections to and from other nodes."}),
+	}
+	if injectsFaults {
+		lateness := factory.NewHistogram(prometheus.HistogramOpts{
+			Name:    "baton_injected_delay_lateness_seconds",
+			Help:    "Time by which injected network delays exceeded their configured value.",
+			Buckets: []float64{.0005, .001, .0015, .002, .003, .005, .0075, .01, .015, .02, .03, .04, .05, .075, .1, .25, 1},
+		})
+		result.observeLateness = func(sample time.Duration) { lateness.Observe(sample.Seconds()) }
+	}
+	return result
+}

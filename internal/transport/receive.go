@@ -1,0 +1,140 @@
+package transport
+
+import (
+	"context"
+	"errors"
+	"io"
+	"net"
+	"syscall"
+	"time"
+
+	"github.com/covey-live/baton/internal/faults"
+	"github.com/covey-live/baton/internal/machine"
+)
+
+// connectionReader decodes the frames of one connection, and delivers those of one read together.
+type connectionReader struct {
+	transport  *Transport
+	connection *connection
+	delayQueue *faults.DelayQueue
+	sender     machine.Sender
+	batch      receivedBatch
+}
+
+// receivedBatch holds the decodable messages among frames with consecutive sequence numbers.
+type receivedBatch struct {
+	firstSequence uint32
+	frameCount    uint32
+	byteCount     int
+	envelopes     []machine.Envelope
+}
+
+// startReader reads on a new goroutine, so an idle connection does not retain the large stack of
+// the TLS handshake.
+func (t *Transport) startReader(connection *connection) {
+	reader := &connectionReader{
+		transport:  t,
+		connection: connection,
+		delayQueue: t.config.Faults.NewDelayQueue(connection.ctx, connection.peer.id, t.metrics.observeLateness),
+	}
+	t.metrics.connections.Inc()
+	t.goroutines.Go(func() {
+		err := reader.readConnection()
+		reader.scheduleBatch()
+		reader.delayQueue.Drain()
+		t.logConnectionError(string(connection.peer.id), err)
+		t.closeConnection(connection)
+	})
+}
+
+// readConnection reads until the connection fails.
+func (r *connectionReader) readConnection() error {
+	connection := r.connection
+	helloTimer := time.AfterFunc(handshakeTimeout, connection.cancel)
+	received, err := readHello(connection.tls)
+	helloTimer.Stop()
+	if err != nil {
+		return err
+	}
+	if !connection.isDialer {
+		connection.lane = received.Lane
+	}
+	r.sender = machine.Sender{Node: connection.peer.id, Boot: received.Boot}
+	r.delayQueue.Schedule(0, func() { r.transport.handleHello(connection, received) })
+	connection.socket.readPool, connection.socket.beforeRead = getBufferPool(connection.lane), r.scheduleBatch
+	frames := frameReader{source: connection.tls}
+	for {
+		next, err := frames.readFrame()
+		if err != nil {
+			return err
+		}
+		r.addFrame(next)
+	}
+}
+
+func (r *connectionReader) addFrame(next frame) {
+	if next.sequence != r.batch.firstSequence+r.batch.frameCount {
+		r.scheduleBatch()
+		r.batch.firstSequence = next.sequence
+	}
+	r.batch.frameCount++
+	r.batch.byteCount += messageOverheadBytes + len(next.body)
+	message, err := r.transport.receiver.Router.DecodeMessage(next.kind, next.body)
+	if err != nil {
+		r.transport.metrics.undecodableMessages.Inc()
+		r.transport.logWarning("skipped a message that cannot be decoded", "peer", r.sender.Node, "error", err)
+		return
+	}
+	r.batch.envelopes = append(r.batch.envelopes, machine.Envelope{RequestID: next.requestID, IsReply: next.isReply, Message: message})
+}
+
+func (r *connectionReader) scheduleBatch() {
+	if r.batch.frameCount == 0 {
+		return
+	}
+	batch := r.batch
+	r.batch = receivedBatch{}
+	r.delayQueue.Schedule(batch.byteCount, func() { r.deliverBatch(batch) })
+}
+
+func (r *connectionReader) deliverBatch(batch receivedBatch) {
+	connection := r.connection
+	if connection.link == nil || connection.link.sequencer.waitForSequence(connection.ctx, batch.firstSequence) != nil {
+		return
+	}
+	r.transport.config.Run(func() {
+		if connection.peer.isLost.Load() {
+			return
+		}
+		for _, envelope := range batch.envelopes {
+			r.transport.receiver.Router.Deliver(r.sender, envelope)
+		}
+	})
+	connection.link.sequencer.advanceSequence(batch.frameCount)
+}
+
+func (t *Transport) closeConnection(connection *connection) {
+	connection.cancel()
+	t.metrics.connections.Dec()
+	t.mutex.Lock()
+	if connection.link != nil {
+		connection.link.retire()
+	}
+	t.dispatchPeer(connection.peer)
+	t.mutex.Unlock()
+	t.reportControlState(connection.peer)
+}
+
+// logConnectionError warns of errors that an operator must fix, such as a rejected certificate.
+// An unreachable or restarting peer is routine, and is logged at debug level.
+func (t *Transport) logConnectionError(peerName string, err error) {
+	_, isRoutine := errors.AsType[syscall.Errno](err)
+	for _, routineErr := range []error{io.EOF, io.ErrUnexpectedEOF, net.ErrClosed, context.Canceled, context.DeadlineExceeded} {
+		isRoutine = isRoutine || errors.Is(err, routineErr)
+	}
+	if isRoutine {
+		t.config.Logger.Debug("peer connection ended", "peer", peerName, "error", err)
+	} else {
+		t.logWarning("peer connection failed", "peer", peerName, "error", err)
+	}
+}

@@ -1,0 +1,120 @@
+package transport
+
+import (
+	"fmt"
+	"net"
+	"sync"
+	"syscall"
+
+	"github.com/covey-live/baton/internal/machine"
+)
+
+// bufferPool lends buffers of one size to the connections that are reading or writing right now.
+type bufferPool struct {
+	bufferBytes int
+	buffers     sync.Pool
+}
+
+var (
+	// A control buffer holds about 150 lease messages.
+	controlBuffers = bufferPool{bufferBytes: 32 << 10}
+	// A data buffer holds a full batch with its TLS record overhead.
+	dataBuffers = bufferPool{bufferBytes: maxBatchBytes + 8<<10}
+)
+
+func getBufferPool(lane machine.Lane) *bufferPool {
+	if lane == machine.LaneControl {
+		return &controlBuffers
+	}
+	return &dataBuffers
+}
+
+func (p *bufferPool) getBuffer() *[]byte {
+	if buffer, found := p.buffers.Get().(*[]byte); found {
+		return buffer
+	}
+	return new(make([]byte, p.bufferBytes))
+}
+
+func (p *bufferPool) putBuffer(buffer *[]byte) { p.buffers.Put(buffer) }
+
+// batchSocket is the connection below TLS. crypto/tls reads and writes one 16 KiB record at a
+// time; batchSocket turns that into one system call per batch.
+type batchSocket struct {
+	net.Conn
+	raw syscall.RawConn
+
+	// The reading goroutine owns these fields. Reads are unbuffered while readPool is nil.
+	readPool   *bufferPool
+	readBuffer *[]byte
+	unread     []byte
+	// beforeRead is called when all buffered input is consumed, before a read that may block.
+	beforeRead func()
+
+	// writeMutex is needed because the reading goroutine may write a TLS alert or key update.
+	writeMutex sync.Mutex
+	// batch is non-nil from beginBatch to flushBatch.
+	batch []byte
+}
+
+func newBatchSocket(conn net.Conn) (*batchSocket, error) {
+	tcpConn, isTCP := conn.(*net.TCPConn)
+	if !isTCP {
+		return nil, fmt.Errorf("peer connection has type %T, expected *net.TCPConn", conn)
+	}
+	raw, err := tcpConn.SyscallConn()
+	if err != nil {
+		return nil, err
+	}
+	// Heartbeats already probe the path. With TCP_USER_TIMEOUT set, a single lost keepalive probe
+	// would close an idle connection.
+	if err := tcpConn.SetKeepAlive(false); err != nil {
+		return nil, err
+	}
+	return &batchSocket{Conn: conn, raw: raw}, setSocketOptions(raw)
+}
+
+// Read implements io.Reader.
+func (s *batchSocket) Read(destination []byte) (int, error) {
+	if s.readPool == nil {
+		return s.Conn.Read(destination)
+	}
+	if len(s.unread) == 0 {
+		s.beforeRead()
+		if err := s.fillReadBuffer(); err != nil {
+			return 0, err
+		}
+	}
+	byteCount := copy(destination, s.unread)
+	if s.unread = s.unread[byteCount:]; len(s.unread) == 0 {
+		s.readPool.putBuffer(s.readBuffer)
+		s.readBuffer, s.unread = nil, nil
+	}
+	return byteCount, nil
+}
+
+// Write implements io.Writer.
+func (s *batchSocket) Write(data []byte) (int, error) {
+	s.writeMutex.Lock()
+	defer s.writeMutex.Unlock()
+	if s.batch == nil {
+		return s.Conn.Write(data)
+	}
+	s.batch = append(s.batch, data...)
+	return len(data), nil
+}
+
+// beginBatch collects all writes in buffer until flushBatch.
+func (s *batchSocket) beginBatch(buffer []byte) {
+	s.writeMutex.Lock()
+	defer s.writeMutex.Unlock()
+	s.batch = buffer[:0]
+}
+
+func (s *batchSocket) flushBatch() (int, error) {
+	s.writeMutex.Lock()
+	defer s.writeMutex.Unlock()
+	batch := s.batch
+	s.batch = nil
+	return s.Conn.Write(batch)
+}

@@ -1,0 +1,53 @@
+package transport
+
+import (
+	"cmp"
+	"errors"
+	"io"
+	"os"
+	"syscall"
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+const (
+	// unacknowledgedTimeout closes a connection whose data the peer's kernel does not acknowledge.
+	// It allows three retransmissions at a 120 ms round trip. Beyond that, TCP's exponential
+	// backoff would notice the end of a partition later than a new dial does.
+	unacknowledgedTimeout = 3 * time.Second
+	// maxUnsentBytes blocks a writer once its connection is saturated, so that the backlog stays
+	// in the send queue, where other connections of the link can take it.
+	maxUnsentBytes = maxBatchBytes
+)
+
+func setSocketOptions(raw syscall.RawConn) error {
+	var optionErr error
+	err := raw.Control(func(descriptor uintptr) {
+		optionErr = errors.Join(
+			unix.SetsockoptInt(int(descriptor), unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT, int(unacknowledgedTimeout.Milliseconds())),
+			unix.SetsockoptInt(int(descriptor), unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, maxUnsentBytes),
+		)
+	})
+	return cmp.Or(err, os.NewSyscallError("setsockopt", optionErr))
+}
+
+// fillReadBuffer waits for input without holding a buffer.
+func (s *batchSocket) fillReadBuffer() error {
+	var readErr error
+	err := s.raw.Read(func(descriptor uintptr) (isDone bool) {
+		buffer := s.readPool.getBuffer()
+		byteCount, err := unix.Read(int(descriptor), *buffer)
+		if byteCount > 0 {
+			s.readBuffer, s.unread = buffer, (*buffer)[:byteCount]
+			return true
+		}
+		s.readPool.putBuffer(buffer)
+		if errors.Is(err, unix.EAGAIN) {
+			return false
+		}
+		readErr = cmp.Or(os.NewSyscallError("read", err), io.EOF)
+		return true
+	})
+	return cmp.Or(err, readErr)
+}
