@@ -34,7 +34,7 @@ func (l *Loop) Run(event func()) {
 	defer exitOnPanic()
 	if !l.isStopped {
 		event()
-		for index := 0; index < len(l.posted); index++ {
+		for index := 0; index < len(l.posted); index++ { //nolint:intrange // Posted events post more.
 			l.posted[index]()
 		}
 		clear(l.posted)

@@ -7,6 +7,13 @@ import (
 	"github.com/covey-live/baton/protocol"
 )
 
+const (
+	// ReplicaCount is N, the number of copies of a segment while that many sites are usable.
+	ReplicaCount = 3
+	// WriteQuorum is W, the number of synced copies that commit an offset.
+	WriteQuorum = 2
+)
+
 // SegmentID is the revision of the record that opened the segment.
 type SegmentID = Revision
 
@@ -35,7 +42,7 @@ type Descriptor struct {
 	Start protocol.Offset `cbor:"2,keyasint,omitempty"`
 	// End is 0 while the segment is open, and above Start once it is sealed.
 	End protocol.Offset `cbor:"3,keyasint,omitempty"`
-	// Replicas are in distinct sites. The writer is the first one, unless its disk was unusable.
+	// Replicas are in distinct sites. The writer is the first one, unless it was unhealthy.
 	// A replica of a sealed segment may hold only a prefix until repair completes it.
 	Replicas []Replica `cbor:"4,keyasint,omitempty"`
 	// SealedAt is the sealing node's wall clock in Unix milliseconds, for retention by age.
@@ -44,4 +51,42 @@ type Descriptor struct {
 	Version uint64 `cbor:"6,keyasint,omitempty"`
 	// Archived is set once the archive holds a verified copy.
 	Archived bool `cbor:"7,keyasint,omitempty"`
+	// FlagsBefore counts the flagged chunks of the stream below Start, trimmed ones included.
+	FlagsBefore FlagCounts `cbor:"8,keyasint,omitempty"`
+}
+
+// FlagCounts counts the chunks that carry each flag. It lets a reader number the keyframes of a
+// stream without scanning it from the start.
+type FlagCounts struct {
+	Keyframes       uint64 `cbor:"1,keyasint,omitempty"`
+	Discontinuities uint64 `cbor:"2,keyasint,omitempty"`
+}
+
+// CountFlags counts the flags of chunks.
+func CountFlags(chunks []protocol.Chunk) FlagCounts {
+	var counts FlagCounts
+	for _, chunk := range chunks {
+		counts.Include(chunk.Flags)
+	}
+	return counts
+}
+
+// Include counts one more chunk.
+func (c *FlagCounts) Include(flags protocol.ChunkFlags) {
+	if flags&protocol.FlagKeyframe != 0 {
+		c.Keyframes++
+	}
+	if flags&protocol.FlagDiscontinuity != 0 {
+		c.Discontinuities++
+	}
+}
+
+// Add returns the sum of both counts.
+func (c FlagCounts) Add(other FlagCounts) FlagCounts {
+	return FlagCounts{c.Keyframes + other.Keyframes, c.Discontinuities + other.Discontinuities}
+}
+
+// Subtract returns the counts without other.
+func (c FlagCounts) Subtract(other FlagCounts) FlagCounts {
+	return FlagCounts{c.Keyframes - other.Keyframes, c.Discontinuities - other.Discontinuities}
 }

@@ -7,6 +7,7 @@ package record
 import (
 	"cmp"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/covey-live/baton/internal/topology"
@@ -64,7 +65,45 @@ type Record struct {
 	Sealed []Descriptor `cbor:"12,keyasint,omitempty"`
 	// ProposedAt is the proposer's wall clock in Unix milliseconds. No safety rule reads it.
 	ProposedAt int64 `cbor:"13,keyasint,omitempty"`
+	// SealedFlags counts the flagged chunks below SealedEnd.
+	SealedFlags FlagCounts `cbor:"14,keyasint,omitempty"`
 }
 
 // Exists reports whether the stream ever had an owner.
 func (r Record) Exists() bool { return r.Revision.Epoch != 0 }
+
+// HasClosedSegment reports whether this record, if chosen, shows that the segment is not open and
+// never will be: it is sealed, or it was abandoned.
+func (r Record) HasClosedSegment(id SegmentID) bool {
+	return !id.IsAfter(r.Revision) && (r.Open == nil || r.Open.ID != id)
+}
+
+// SealOpenSegment closes the open segment at end. flags counts its chunks below end.
+// A segment sealed at its start gets no descriptor, since the next one has the same start.
+func (r *Record) SealOpenSegment(end protocol.Offset, flags FlagCounts, now time.Time) {
+	sealed := *r.Open
+	r.Open = nil
+	if end > sealed.Start {
+		sealed.End, sealed.SealedAt = end, now.UnixMilli()
+		r.Sealed = append(slices.Clip(r.Sealed), sealed)
+		r.SealedEnd, r.SealedFlags = end, r.SealedFlags.Add(flags)
+	}
+}
+
+// OpenSegment starts a segment at SealedEnd, with the record's revision as its ID.
+func (r *Record) OpenSegment(replicas []Replica) {
+	r.Open = &Descriptor{ID: r.Revision, Start: r.SealedEnd, Replicas: replicas, FlagsBefore: r.SealedFlags}
+}
+
+// DropSealedThrough removes from Sealed the descriptors that end at or below end.
+func (r *Record) DropSealedThrough(end protocol.Offset) {
+	for len(r.Sealed) > 0 && r.Sealed[0].End <= end {
+		r.Sealed = r.Sealed[1:]
+	}
+}
+
+// Trim raises StartOffset to start, but not into the open segment.
+func (r *Record) Trim(start protocol.Offset) {
+	r.StartOffset = max(r.StartOffset, min(start, r.SealedEnd))
+	r.DropSealedThrough(r.StartOffset)
+}

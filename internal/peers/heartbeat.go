@@ -1,0 +1,125 @@
+package peers
+
+import (
+	"time"
+
+	"github.com/covey-live/baton/internal/machine"
+)
+
+const (
+	heartbeatTick = 250 * time.Millisecond
+	// partnerPingInterval applies to partners and to unreachable nodes.
+	partnerPingInterval = 400 * time.Millisecond
+	// pingSpacing keeps the pings to all other nodes at 20 per second in a cluster of any size.
+	pingSpacing = 50 * time.Millisecond
+	// pongTimeout is eight times the longest wide-area round trip.
+	pongTimeout = time.Second
+	// initialSampleCount round trips are measured at a higher rate, because the first include dialing.
+	initialSampleCount = 3
+)
+
+var unreachablePeers = machine.Metric{Name: "baton_unreachable_peers", Help: "Nodes of the map that do not answer heartbeats."}
+
+func (m *Monitor) runHeartbeats() {
+	m.disk.sample()
+	m.updateSelf(m.self.status.IsDraining)
+	now, unreachableCount := m.env.Now(), 0
+	for _, known := range m.peers {
+		if known.isAwaitingPong && now-known.awaitingSince >= pongTimeout {
+			m.markUnreachable(known)
+		}
+		if now >= known.nextPingAt {
+			m.sendPing(known)
+		}
+		if !known.status.IsReachable {
+			unreachableCount++
+		}
+	}
+	m.env.Metrics.Set(&unreachablePeers, float64(unreachableCount))
+	m.refreshPartners()
+}
+
+// updateSelf refreshes this node's status, and tells all nodes at once if it matters to placement.
+func (m *Monitor) updateSelf(isDraining bool) {
+	status := m.self.status
+	status.AcceptsSegments, status.IsDiskSlow, status.IsDraining = m.disk.isUsable(), m.disk.isSlow, isDraining
+	isChanged := status != m.self.status
+	status.OpenSegmentCount = m.countOpenSegments()
+	m.setStatus(m.self, status)
+	if isChanged {
+		for _, known := range m.peers {
+			m.sendPing(known)
+		}
+	}
+}
+
+// sendPing schedules a retry; a pong postpones it.
+func (m *Monitor) sendPing(known *peer) {
+	now := m.env.Now()
+	if !known.isAwaitingPong {
+		known.isAwaitingPong, known.awaitingSince = true, now
+	}
+	known.nextPingAt = now + partnerPingInterval
+	m.env.Router.Send(known.ID, &ping{Advertisement: m.getAdvertisement(), SentAt: now})
+}
+
+func (m *Monitor) handlePing(from machine.Sender, message *ping) {
+	m.env.Router.Send(from.Node, &pong{Advertisement: m.getAdvertisement(), PingSentAt: message.SentAt, PingBoot: from.Boot})
+	if known, found := m.byID[from.Node]; found {
+		m.setStatus(known, applyAdvertisement(known.status, from, message.Advertisement))
+	}
+}
+
+// handlePong is the only path to IsReachable, since only a pong proves both directions.
+func (m *Monitor) handlePong(from machine.Sender, message *pong) {
+	known, found := m.byID[from.Node]
+	if !found || message.PingBoot != m.env.Boot {
+		return
+	}
+	status := applyAdvertisement(known.status, from, message.Advertisement)
+	status.IsReachable = true
+	status.RoundTrip = known.estimateRoundTrip(m.env.Now() - message.PingSentAt)
+	known.isAwaitingPong = false
+	known.sampleCount++
+	known.nextPingAt = message.PingSentAt + m.choosePingInterval(known)
+	m.setStatus(known, status)
+}
+
+func (m *Monitor) choosePingInterval(known *peer) time.Duration {
+	if known.isPartner {
+		return partnerPingInterval
+	}
+	interval := pingSpacing * time.Duration(len(m.peers))
+	if known.sampleCount < initialSampleCount {
+		interval /= 4
+	}
+	return max(partnerPingInterval, m.env.AddJitter(interval*2/3))
+}
+
+// estimateRoundTrip follows a lower sample at once and a higher one slowly, so that the estimate
+// is the propagation delay and not a transient queue.
+func (p *peer) estimateRoundTrip(sample time.Duration) time.Duration {
+	if p.sampleCount == 0 {
+		return sample
+	}
+	return min(sample, p.status.RoundTrip+p.status.RoundTrip/64+100*time.Microsecond)
+}
+
+func (m *Monitor) getAdvertisement() advertisement {
+	status := m.self.status
+	return advertisement{
+		IsDiskUnusable:   !status.AcceptsSegments,
+		IsDiskSlow:       status.IsDiskSlow,
+		IsDraining:       status.IsDraining,
+		OpenSegmentCount: status.OpenSegmentCount,
+	}
+}
+
+func applyAdvertisement(status Status, from machine.Sender, advertised advertisement) Status {
+	status.Boot = from.Boot
+	status.AcceptsSegments = !advertised.IsDiskUnusable
+	status.IsDiskSlow = advertised.IsDiskSlow
+	status.IsDraining = advertised.IsDraining
+	status.OpenSegmentCount = advertised.OpenSegmentCount
+	return status
+}

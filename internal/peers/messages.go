@@ -1,0 +1,40 @@
+package peers
+
+import (
+	"time"
+
+	"github.com/covey-live/baton/internal/machine"
+	"github.com/covey-live/baton/internal/topology"
+)
+
+// advertisement is what a node reports about itself in every heartbeat.
+type advertisement struct {
+	IsDiskUnusable   bool `cbor:"1,keyasint,omitempty"`
+	IsDiskSlow       bool `cbor:"2,keyasint,omitempty"`
+	IsDraining       bool `cbor:"3,keyasint,omitempty"`
+	OpenSegmentCount int  `cbor:"4,keyasint,omitempty"`
+}
+
+type ping struct {
+	Advertisement advertisement `cbor:"1,keyasint"`
+	SentAt        time.Duration `cbor:"2,keyasint"`
+}
+
+// pong echoes the SentAt of a ping to the boot that sent it.
+type pong struct {
+	Advertisement advertisement   `cbor:"1,keyasint"`
+	PingSentAt    time.Duration   `cbor:"2,keyasint"`
+	PingBoot      topology.BootID `cbor:"3,keyasint"`
+}
+
+// openMediaLane and openReadLane have no content. Sending one makes the transport connect the
+// lane before a takeover needs it.
+type (
+	openMediaLane struct{}
+	openReadLane  struct{}
+)
+
+func (*ping) Route() machine.Route          { return machine.Route{Kind: 1, Lane: machine.LaneControl} }
+func (*pong) Route() machine.Route          { return machine.Route{Kind: 2, Lane: machine.LaneControl} }
+func (*openMediaLane) Route() machine.Route { return machine.Route{Kind: 3, Lane: machine.LaneMedia} }
+func (*openReadLane) Route() machine.Route  { return machine.Route{Kind: 4, Lane: machine.LaneRead} }

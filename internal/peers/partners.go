@@ -1,0 +1,111 @@
+package peers
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/covey-live/baton/internal/topology"
+)
+
+// A node places segments only on its partners: a small, stable set, so that batches are large,
+// TCP windows stay open and the cluster has few distinct replica sets.
+const (
+	// partnerRegionCount is the node's own region, two for the other copies, and a spare.
+	partnerRegionCount = 4
+	// partnersPerRegion exceeds partnersPerSite, so a cluster of one region still gets three sites.
+	partnersPerRegion = 3
+	partnersPerSite   = 2
+	// roundTripTolerance is the difference below which two round trips count as equal.
+	roundTripTolerance     = 8 * time.Millisecond
+	partnerRefreshInterval = time.Second
+)
+
+// placementRank orders equally healthy nodes. The distances count along a ring of regions, and a
+// ring of each region's nodes, from this node's own index. Every node therefore breaks round-trip
+// ties in favor of a different peer, which spreads load more evenly than hashing does.
+type placementRank struct {
+	roundTripClass int
+	regionDistance int
+	nodeDistance   int
+}
+
+func (m *Monitor) assignRingDistances(clusterMap *topology.Map) {
+	var regions []string
+	members := map[string][]*peer{}
+	for _, node := range clusterMap.Nodes {
+		if known, found := m.byID[node.ID]; found {
+			if members[node.Region] == nil {
+				regions = append(regions, node.Region)
+			}
+			members[node.Region] = append(members[node.Region], known)
+		}
+	}
+	ownRegionIndex := max(0, slices.Index(regions, m.self.Region))
+	ownNodeIndex := max(0, slices.Index(members[m.self.Region], m.self))
+	for regionIndex, region := range regions {
+		for nodeIndex, member := range members[region] {
+			member.rank.regionDistance = getRingDistance(ownRegionIndex, regionIndex, len(regions))
+			member.rank.nodeDistance = getRingDistance(ownNodeIndex, nodeIndex, len(members[region]))
+		}
+	}
+}
+
+func getRingDistance(from, to, size int) int { return (to + size - from%size) % size }
+
+func (m *Monitor) invalidatePartners() { m.partnersExpireAt = 0 }
+
+// refreshPartners selects the best few nodes of each of the nearest regions.
+func (m *Monitor) refreshPartners() {
+	if m.env.Now() < m.partnersExpireAt {
+		return
+	}
+	m.partnersExpireAt = m.env.Now() + partnerRefreshInterval
+	m.partners = m.partners[:0]
+	regionCounts, siteCounts := map[string]int{m.self.Region: 0}, map[string]int{}
+	for _, candidate := range m.rankCandidates() {
+		regionCount, isRegionSelected := regionCounts[candidate.Region]
+		if regionCount == partnersPerRegion || siteCounts[candidate.Site] == partnersPerSite ||
+			!isRegionSelected && len(regionCounts) == partnerRegionCount {
+			continue
+		}
+		regionCounts[candidate.Region]++
+		siteCounts[candidate.Site]++
+		m.partners = append(m.partners, candidate)
+	}
+	for _, known := range m.peers {
+		m.setPartner(known, slices.Contains(m.partners, known))
+	}
+}
+
+// rankCandidates returns the usable nodes of other sites, best first.
+func (m *Monitor) rankCandidates() []*peer {
+	candidates := slices.DeleteFunc(slices.Clone(m.peers), func(known *peer) bool {
+		return known.Site == m.self.Site || m.getHealth(known) == unusable
+	})
+	slices.SortFunc(candidates, func(a, b *peer) int { return cmp.Compare(a.status.RoundTrip, b.status.RoundTrip) })
+	classStart := 0
+	for index, candidate := range candidates {
+		if candidate.status.RoundTrip > candidates[classStart].status.RoundTrip+roundTripTolerance {
+			classStart = index
+		}
+		candidate.rank.roundTripClass = classStart
+	}
+	slices.SortFunc(candidates, func(a, b *peer) int {
+		return cmp.Or(
+			cmp.Compare(m.getHealth(a), m.getHealth(b)),
+			cmp.Compare(a.rank.roundTripClass, b.rank.roundTripClass),
+			cmp.Compare(a.rank.regionDistance, b.rank.regionDistance),
+			cmp.Compare(a.rank.nodeDistance, b.rank.nodeDistance))
+	})
+	return candidates
+}
+
+func (m *Monitor) setPartner(known *peer, isPartner bool) {
+	if isPartner && !known.isPartner {
+		known.nextPingAt = min(known.nextPingAt, m.env.Now()+partnerPingInterval)
+		m.env.Router.Send(known.ID, &openMediaLane{})
+		m.env.Router.Send(known.ID, &openReadLane{})
+	}
+	known.isPartner = isPartner
+}

@@ -1,0 +1,141 @@
+package peers
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/covey-live/baton/internal/record"
+	"github.com/covey-live/baton/internal/topology"
+)
+
+const (
+	// suspicionDuration is how long placement avoids a node after one of its replicas stalled.
+	suspicionDuration = 5 * time.Second
+	// loadStep is the difference in open segments below which two nodes count as equally loaded,
+	// so that a lightly loaded node sends all its streams to the same partners.
+	loadStep = 32
+)
+
+// health says how well a node would serve as a replica; lower is better.
+type health uint8
+
+const (
+	healthy health = iota
+	// slow nodes are used where no healthy node gives the same spread over regions.
+	slow
+	// suspect nodes are used only to reach the write quorum.
+	suspect
+	unusable
+)
+
+// ChooseReplicas returns the replica set of a new segment: record.ReplicaCount nodes in distinct
+// sites, and in distinct regions where possible. It returns fewer if fewer sites are usable.
+func (m *Monitor) ChooseReplicas() []record.Replica {
+	chosen := m.selectNodes()
+	replicas := make([]record.Replica, len(chosen))
+	for index, known := range chosen {
+		known.status.OpenSegmentCount++ // until its next heartbeat, so that a burst spreads out
+		replicas[index] = record.Replica{Node: known.ID, Boot: known.status.Boot}
+	}
+	return replicas
+}
+
+// CanReachWriteQuorum reports whether ChooseReplicas would return at least record.WriteQuorum nodes.
+func (m *Monitor) CanReachWriteQuorum() bool { return len(m.selectNodes()) >= record.WriteQuorum }
+
+// CanImprove reports whether ChooseReplicas would return a healthier or wider set than replicas.
+func (m *Monitor) CanImprove(replicas []record.Replica) bool {
+	current := make([]*peer, 0, len(replicas))
+	for _, replica := range replicas {
+		known, found := m.byID[replica.Node]
+		if !found || known.status.Boot != replica.Boot || m.getHealth(known) == unusable {
+			return true
+		}
+		current = append(current, known)
+	}
+	return m.scorePlacement(m.selectNodes()) > m.scorePlacement(current)
+}
+
+// ReportStall makes placement avoid a node whose replica stopped acknowledging appends.
+func (m *Monitor) ReportStall(node topology.NodeID) {
+	if known, found := m.byID[node]; found {
+		if m.getHealth(known) < suspect {
+			m.invalidatePartners()
+		}
+		known.suspectUntil = m.env.Now() + suspicionDuration
+	}
+}
+
+func (m *Monitor) getHealth(known *peer) health {
+	switch {
+	case !known.status.IsReachable || !known.status.AcceptsSegments || known.State != topology.NodeActive || known.Site == "":
+		return unusable
+	case known.status.IsDraining || known.suspectUntil != 0 && m.env.Now() < known.suspectUntil:
+		return suspect
+	case known.status.IsDiskSlow:
+		return slow
+	default:
+		return healthy
+	}
+}
+
+func (m *Monitor) selectNodes() []*peer {
+	m.refreshPartners()
+	candidates := append([]*peer{m.self}, m.partners...)
+	chosen := make([]*peer, 0, record.ReplicaCount)
+	for len(chosen) < record.ReplicaCount && len(candidates) > 0 {
+		best := m.findBestCandidate(candidates, chosen)
+		if state := m.getHealth(best); state == unusable || state == suspect && len(chosen) >= record.WriteQuorum {
+			break
+		}
+		chosen = append(chosen, best)
+		candidates = slices.DeleteFunc(candidates, func(candidate *peer) bool { return candidate.Site == best.Site })
+	}
+	return chosen
+}
+
+// findBestCandidate picks the next replica. The first two decide the commit latency, so they are
+// the nearest; the third goes to a farther region rather than to a node with twice the least load.
+func (m *Monitor) findBestCandidate(candidates, chosen []*peer) *peer {
+	getLoad := func(known *peer) int { return known.status.OpenSegmentCount / loadStep }
+	leastLoad := getLoad(slices.MinFunc(candidates, func(a, b *peer) int { return cmp.Compare(getLoad(a), getLoad(b)) }))
+	isOverloaded := func(known *peer) bool { return len(chosen) >= record.WriteQuorum && getLoad(known) > 2*leastLoad+1 }
+	return slices.MinFunc(candidates, func(a, b *peer) int {
+		return cmp.Or(
+			compareFalseFirst(m.getHealth(a) >= suspect, m.getHealth(b) >= suspect),
+			compareFalseFirst(containsRegion(chosen, a.Region), containsRegion(chosen, b.Region)),
+			cmp.Compare(m.getHealth(a), m.getHealth(b)),
+			compareFalseFirst(a != m.self, b != m.self),
+			compareFalseFirst(isOverloaded(a), isOverloaded(b)),
+			cmp.Compare(a.rank.roundTripClass, b.rank.roundTripClass),
+			cmp.Compare(getLoad(a), getLoad(b)))
+	})
+}
+
+// scorePlacement values a region above a fast disk, as findBestCandidate does, and a set without
+// a suspect node above the same set with it.
+func (m *Monitor) scorePlacement(nodes []*peer) int {
+	const regionScore, copyScore, healthScore = 16, 4, 1
+	score := 0
+	counted := make([]*peer, 0, record.ReplicaCount)
+	for _, known := range nodes {
+		state := m.getHealth(known)
+		if state != healthy {
+			score -= healthScore
+		}
+		if state >= suspect {
+			continue
+		}
+		score += copyScore
+		if !containsRegion(counted, known.Region) {
+			score += regionScore
+		}
+		counted = append(counted, known)
+	}
+	return score
+}
+
+func containsRegion(nodes []*peer, region string) bool {
+	return slices.ContainsFunc(nodes, func(known *peer) bool { return known.Region == region })
+}
