@@ -1,0 +1,26 @@
+package segment
+
+import "github.com/covey-live/baton/internal/machine"
+
+var (
+	fencedWrites = machine.Metric{
+		Name: "baton_fenced_writes_total",
+		Help: "Appends of a stale owner that this replica rejected.",
+	}
+	nonAuthoritativeReplies = machine.Metric{
+		Name: "baton_non_authoritative_fence_replies_total",
+		Help: "Fences answered for a segment of an earlier boot.",
+	}
+	committedBytes = machine.Metric{
+		Name: "baton_committed_bytes_total",
+		Help: "Payload bytes committed by the segment writers of this node.",
+	}
+	uncommittedBytes = machine.Metric{
+		Name: "baton_uncommitted_bytes",
+		Help: "Payload bytes that this node has sent to replicas and not yet committed.",
+	}
+	commitLatency = machine.Metric{
+		Name: "baton_ack_latency_seconds",
+		Help: "Time from sending a chunk to its replicas until it is committed.",
+	}
+)

@@ -1,0 +1,61 @@
+package segment
+
+import (
+	"time"
+
+	"github.com/covey-live/baton/internal/peers"
+	"github.com/covey-live/baton/internal/record"
+	"github.com/covey-live/baton/protocol"
+)
+
+const (
+	// stallTimeout without any ack makes placement avoid a replica. It still receives appends.
+	stallTimeout = 800 * time.Millisecond
+	// maxReplicaLag fails a replica, which bounds what is queued for it: 2.25 MB at 6 Mbps (S5).
+	maxReplicaLag = 3 * time.Second
+)
+
+// replicaProgress is what a writer knows about one of its replicas.
+type replicaProgress struct {
+	record.Replica
+	synced protocol.Offset
+	// lastAckAt is the time of the last ack, or of the first write after the replica caught up.
+	lastAckAt time.Duration
+	// The replica has been asked for lagProbeOffset since lagProbeAt. One probe at a time
+	// measures its lag without a timestamp per chunk.
+	lagProbeOffset protocol.Offset
+	lagProbeAt     time.Duration
+
+	isStalled bool
+	// isFailed is final: the replica gets no more appends. Its earlier acks still count.
+	isFailed bool
+}
+
+func (p *replicaProgress) recordWrite(chunk protocol.Chunk, now time.Duration) {
+	if p.synced == chunk.Offset {
+		p.lastAckAt, p.lagProbeOffset, p.lagProbeAt = now, chunk.End(), now
+	}
+}
+
+func (p *replicaProgress) recordAck(synced, written protocol.Offset, now time.Duration) {
+	if synced <= p.synced {
+		return
+	}
+	p.synced, p.lastAckAt, p.isStalled = synced, now, false
+	if synced >= p.lagProbeOffset {
+		p.lagProbeOffset, p.lagProbeAt = written, now
+	}
+}
+
+func (p *replicaProgress) checkHealth(monitor *peers.Monitor, written protocol.Offset, now time.Duration) {
+	if p.isFailed || p.synced == written {
+		return
+	}
+	if now-p.lagProbeAt >= maxReplicaLag {
+		p.isFailed = true
+		monitor.ReportStall(p.Node)
+	} else if !p.isStalled && (now-p.lastAckAt >= stallTimeout || !monitor.GetStatus(p.Node).IsReachable) {
+		p.isStalled = true
+		monitor.ReportStall(p.Node)
+	}
+}

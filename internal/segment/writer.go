@@ -1,0 +1,170 @@
+package segment
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/covey-live/baton/internal/record"
+	"github.com/covey-live/baton/internal/topology"
+	"github.com/covey-live/baton/protocol"
+)
+
+const (
+	// watermarkDelay is how long a new watermark waits for a chunk to carry it. Readers follow the
+	// writer itself, so only those that fall back to a replica see this delay.
+	watermarkDelay = 500 * time.Millisecond
+	// RenewalInterval is the longest time between two appends. On a live stream the chunks renew
+	// the lease, so only an idle stream sends appends for that alone.
+	RenewalInterval = 800 * time.Millisecond
+)
+
+// WriterObserver receives the events of a Writer. Any of its methods may close the writer.
+type WriterObserver interface {
+	// HandleProgress reports that the durable offset, and perhaps the committed one, has risen.
+	HandleProgress()
+	// HandleFence reports that another node has started a takeover.
+	HandleFence()
+	// HandleTick runs every SweepInterval.
+	HandleTick()
+}
+
+// Writer sends the chunks of one segment to its replicas and commits them (S2).
+//
+// It never retransmits. A replica that misses an append fails, and the owner rolls (S5), so the
+// writer retains only uncommitted chunks. committed <= durable <= written.
+type Writer struct {
+	pool     *WriterPool
+	observer WriterObserver
+	key      record.SegmentKey
+	start    protocol.Offset
+	replicas []replicaProgress
+
+	committed, durable, written protocol.Offset
+	committedFlags              record.FlagCounts
+	// uncommitted and writeTimes are parallel.
+	uncommitted []protocol.Chunk
+	writeTimes  []time.Duration
+	isChosen    bool
+
+	lastSentAt    time.Duration
+	sentWatermark protocol.Offset
+}
+
+// Write sends chunk, which must start at GetWritten.
+func (w *Writer) Write(chunk protocol.Chunk) {
+	if chunk.Offset != w.written {
+		panic(fmt.Sprintf("write to segment %v at offset=%d, expected offset=%d", w.key, chunk.Offset, w.written))
+	}
+	now := w.pool.env.Now()
+	for index := range w.replicas {
+		w.replicas[index].recordWrite(chunk, w.pool.sweepTime)
+	}
+	w.written = chunk.End()
+	w.uncommitted, w.writeTimes = append(w.uncommitted, chunk), append(w.writeTimes, now)
+	w.sendAppend([]protocol.Chunk{chunk}, now)
+}
+
+// MarkChosen allows commits, since the record that names the segment is chosen. Later events go
+// to observer, which this call does not notify.
+func (w *Writer) MarkChosen(observer WriterObserver) {
+	w.isChosen, w.observer = true, observer
+	w.commitDurableChunks()
+}
+
+// Close stops all commits (S5). It returns the chunks above GetCommitted.
+func (w *Writer) Close() (uncommitted []protocol.Chunk) {
+	w.pool.feed.localWriters.Delete(w.key)
+	w.pool.feed.publishClose(w.key)
+	return w.uncommitted
+}
+
+// GetWritten returns the end of the chunks sent.
+func (w *Writer) GetWritten() protocol.Offset { return w.written }
+
+// GetDurable returns the end of the chunks that a write quorum has synced.
+func (w *Writer) GetDurable() protocol.Offset { return w.durable }
+
+// GetCommitted returns the end of the chunks that may be acked and read.
+func (w *Writer) GetCommitted() protocol.Offset { return w.committed }
+
+// GetCommittedFlags counts the segment's chunks below GetCommitted.
+func (w *Writer) GetCommittedFlags() record.FlagCounts { return w.committedFlags }
+
+// CountReplicas returns how many replicas acknowledge in time, and how many have failed.
+func (w *Writer) CountReplicas() (responsiveCount, failedCount int) {
+	for _, replica := range w.replicas {
+		if replica.isFailed {
+			failedCount++
+		} else if !replica.isStalled {
+			responsiveCount++
+		}
+	}
+	return responsiveCount, failedCount
+}
+
+func (w *Writer) sendAppend(chunks []protocol.Chunk, now time.Duration) {
+	w.lastSentAt, w.sentWatermark = now, w.committed
+	for _, replica := range w.replicas {
+		if !replica.isFailed {
+			w.pool.env.Router.Send(replica.Node, &Append{Key: w.key, Start: w.start, Boot: replica.Boot, Watermark: w.committed, Chunks: chunks})
+		}
+	}
+}
+
+func (w *Writer) handleAck(node topology.NodeID, ack *AppendAck) {
+	index := slices.IndexFunc(w.replicas, func(replica replicaProgress) bool { return replica.Node == node })
+	if index < 0 {
+		return
+	}
+	switch ack.Status {
+	case AppendFenced:
+		w.observer.HandleFence()
+	case AppendFailed:
+		w.replicas[index].isFailed = true
+	case AppendSynced:
+		w.replicas[index].recordAck(ack.Synced, w.written, w.pool.sweepTime)
+		if durable := w.findQuorumOffset(); durable > w.durable {
+			w.durable = durable
+			w.commitDurableChunks()
+			w.observer.HandleProgress()
+		}
+	}
+}
+
+func (w *Writer) findQuorumOffset() protocol.Offset {
+	synced := make([]protocol.Offset, 0, record.ReplicaCount)
+	for _, replica := range w.replicas {
+		synced = append(synced, replica.synced)
+	}
+	slices.Sort(synced)
+	return synced[len(synced)-record.WriteQuorum] // S2: W replicas
+}
+
+func (w *Writer) commitDurableChunks() {
+	if !w.isChosen || w.durable == w.committed { // S2: the record is chosen
+		return
+	}
+	env := w.pool.env
+	env.Metrics.Add(&committedBytes, int(w.durable-w.committed))
+	w.committed = w.durable
+	var chunks []protocol.Chunk
+	chunks, w.uncommitted = splitChunks(w.uncommitted, w.committed)
+	now := env.Now()
+	for index, chunk := range chunks {
+		w.committedFlags.Include(chunk.Flags)
+		env.Metrics.Observe(&commitLatency, now-w.writeTimes[index])
+	}
+	w.writeTimes = w.writeTimes[len(chunks):]
+	w.pool.feed.publishCommit(w.key, chunks)
+}
+
+func (w *Writer) runSweep(now time.Duration) {
+	for index := range w.replicas {
+		w.replicas[index].checkHealth(w.pool.peers, w.written, w.pool.sweepTime)
+	}
+	if idle := now - w.lastSentAt; idle >= RenewalInterval || idle >= watermarkDelay && w.sentWatermark < w.committed {
+		w.sendAppend(nil, now)
+	}
+	w.observer.HandleTick()
+}
