@@ -1,0 +1,120 @@
+package ingest
+
+import (
+	"time"
+
+	"github.com/covey-live/baton/internal/lease"
+	"github.com/covey-live/baton/internal/machine"
+	"github.com/covey-live/baton/internal/record"
+	"github.com/covey-live/baton/internal/segment"
+	"github.com/covey-live/baton/protocol"
+)
+
+// trimTimeout covers a version in flight at the owner, and then the trim's own.
+const trimTimeout = 2500 * time.Millisecond
+
+// EndStream ends a stream. Its encoder, if any, is refused for good.
+func (s *Service) EndStream(stream string, done func(error)) {
+	s.changeStream(stream, lease.Claim{}, endSession, done)
+}
+
+// EndStreamIfUnchanged is like EndStream, but fails with protocol.CodeConflict if the stream has a
+// record later than observed.
+func (s *Service) EndStreamIfUnchanged(stream string, observed record.Revision, done func(error)) {
+	s.changeStream(stream, lease.Claim{Observed: &observed}, endSession, done)
+}
+
+// DeleteStream ends a stream and trims all of it. The record stays, so a reused name continues
+// its epochs and offsets.
+func (s *Service) DeleteStream(stream string, done func(error)) {
+	s.changeStream(stream, lease.Claim{}, func(next *record.Record) {
+		endSession(next)
+		next.Deleted = true
+		next.Trim(next.SealedEnd)
+	}, done)
+}
+
+// TrimStream raises the start offset of a stream to start, or to the end of its sealed segments
+// if that is lower. A live owner makes the change itself and keeps its lease.
+func (s *Service) TrimStream(stream string, start protocol.Offset, done func(error)) {
+	s.ResolveRecord(stream, func(chosen record.Record, err error) {
+		switch {
+		case err != nil || chosen.StartOffset >= min(start, chosen.SealedEnd):
+			done(err)
+		case chosen.Open == nil:
+			s.changeStream(stream, lease.Claim{Observed: &chosen.Revision}, func(next *record.Record) { next.Trim(start) }, done)
+		default:
+			request := &trimRequest{Stream: stream, Start: min(start, chosen.SealedEnd)}
+			machine.Call(s.env.Router, chosen.Owner, request, trimTimeout, func(_ machine.Sender, _ *trimReply, err error) {
+				if err != nil {
+					err = protocol.Errorf(protocol.CodeUnavailable, "owner %s did not trim stream %q within %v", chosen.Owner, stream, trimTimeout)
+				}
+				done(err)
+			})
+		}
+	})
+}
+
+func endSession(next *record.Record) {
+	next.Ended, next.Session, next.Attempt, next.Attributes = true, 0, 0, record.SessionAttributes{}
+}
+
+func (s *Service) changeStream(stream string, claim lease.Claim, change func(*record.Record), done func(error)) {
+	s.lease.Read(stream, func(snapshot lease.Snapshot, err error) {
+		switch {
+		case err != nil:
+			done(err)
+		case !snapshot.Record.Exists():
+			done(protocol.Errorf(protocol.CodeNotFound, "stream %q does not exist", stream))
+		case claim.IsRefusedBy(snapshot.Record):
+			done(explainRefusal(stream, claim, snapshot.Record))
+		default:
+			s.sealStream(stream, snapshot, claim, change, func(_ record.Record, err error) { done(err) })
+		}
+	})
+}
+
+// sealStream takes a stream over without an encoder, seals it and applies change.
+func (s *Service) sealStream(stream string, snapshot lease.Snapshot, claim lease.Claim, change func(*record.Record), done func(record.Record, error)) {
+	goal := sealGoal{change: change, done: func(chosen record.Record, err error) {
+		s.moveDescriptors(stream, chosen.Sealed, func(protocol.Offset) {})
+		done(chosen, err)
+	}}
+	t := &takeover{Service: s, goal: goal, stream: stream, claim: claim, epoch: snapshot.Promised + 1}
+	t.start(snapshot.Record.Open)
+}
+
+// sealGoal is the takeoverGoal of sealStream. It keeps the session and the attempt.
+type sealGoal struct {
+	change func(*record.Record)
+	done   func(record.Record, error)
+}
+
+func (sealGoal) needsOpenSegment(record.Record) bool { return false }
+
+func (g sealGoal) completeRecord(next *record.Record, _ protocol.Offset, _ *segment.Writer) {
+	g.change(next)
+}
+
+func (sealGoal) handleRetry() {}
+
+func (g sealGoal) handleTakeover(chosen record.Record, err error) { g.done(chosen, err) }
+
+// trimRequest asks the owner of a stream to raise its start offset. The reply follows the chosen record.
+type trimRequest struct {
+	Stream string          `cbor:"1,keyasint"`
+	Start  protocol.Offset `cbor:"2,keyasint"`
+}
+
+type trimReply struct{}
+
+func (*trimRequest) Route() machine.Route { return machine.Route{Kind: 82, Lane: machine.LaneControl} }
+func (*trimReply) Route() machine.Route   { return machine.Route{Kind: 83, Lane: machine.LaneControl} }
+
+func (s *Service) handleTrim(_ machine.Sender, request *trimRequest, respond func(*trimReply)) {
+	if owner, found := s.owners[request.Stream]; found && request.Start <= owner.chosen.SealedEnd {
+		owner.trimOffset = max(owner.trimOffset, request.Start)
+		owner.confirmTrim = func() { respond(&trimReply{}) }
+		owner.proposeNextVersion()
+	}
+}

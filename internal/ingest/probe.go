@@ -1,0 +1,107 @@
+package ingest
+
+import (
+	"slices"
+	"time"
+
+	"github.com/covey-live/baton/internal/machine"
+	"github.com/covey-live/baton/internal/record"
+	"github.com/covey-live/baton/internal/segment"
+	"github.com/covey-live/baton/internal/topology"
+)
+
+const (
+	// liveOwnerAge is the silence after which a reader may close a segment, although its lease has
+	// not expired: the last acked chunk must be readable within 3 s.
+	liveOwnerAge = 2 * segment.RenewalInterval
+	probeTimeout = 400 * time.Millisecond
+)
+
+// probe asks the owner and the replicas of an open segment whether it is still being written.
+type probe struct {
+	Key record.SegmentKey `cbor:"1,keyasint"`
+}
+
+type probeReply struct {
+	IsLive bool `cbor:"1,keyasint,omitempty"`
+	// Chosen is the owner's latest chosen record (L3); other nodes omit it.
+	Chosen *record.Record `cbor:"2,keyasint,omitempty"`
+}
+
+func (*probe) Route() machine.Route      { return machine.Route{Kind: 80, Lane: machine.LaneControl} }
+func (*probeReply) Route() machine.Route { return machine.Route{Kind: 81, Lane: machine.LaneControl} }
+
+func (s *Service) handleProbe(_ machine.Sender, request *probe, respond func(*probeReply)) {
+	if owner, found := s.owners[request.Key.Stream]; found && owner.epoch == request.Key.ID.Epoch {
+		respond(&probeReply{IsLive: true, Chosen: new(owner.chosen)})
+		return
+	}
+	respond(&probeReply{IsLive: s.replica.IsRenewedWithin(request.Key, liveOwnerAge)})
+}
+
+// probeResult is what the probes found. With no field set, the stream is best left alone: its
+// owner is live, or too few replicas answer for a takeover to succeed.
+type probeResult struct {
+	chosen      *record.Record
+	isAbandoned bool
+}
+
+// probeRound collects the replies about the open segment of a record.
+type probeRound struct {
+	*Service
+	open *record.Descriptor
+	// needsOwner makes the round wait for the owner even if a replica reports it live.
+	needsOwner bool
+	done       func(probeResult)
+
+	pendingCount, authoritativeCount int
+	awaited                          []topology.NodeID
+	isLive                           bool
+}
+
+func (s *Service) probeOwner(stream string, latest record.Record, needsOwner bool, done func(probeResult)) {
+	round := &probeRound{Service: s, open: latest.Open, needsOwner: needsOwner, done: done}
+	for _, replica := range latest.Open.Replicas {
+		if !s.env.Topology.Map().IsLost(replica.Node) {
+			round.awaited = append(round.awaited, replica.Node)
+		}
+	}
+	targets := slices.Clone(round.awaited)
+	if !slices.Contains(targets, latest.Owner) {
+		targets = append(targets, latest.Owner)
+	}
+	round.pendingCount = len(targets)
+	request := &probe{Key: record.SegmentKey{Stream: stream, ID: latest.Open.ID}}
+	for _, target := range targets {
+		machine.Call(s.env.Router, target, request, probeTimeout, round.handleReply)
+	}
+}
+
+func (p *probeRound) handleReply(from machine.Sender, reply *probeReply, err error) {
+	p.pendingCount--
+	if err != nil {
+		reply = &probeReply{}
+	} else {
+		p.countReply(from, reply)
+	}
+	replicaCount := len(p.open.Replicas)
+	isAbandoned := !p.isLive && segment.HasRecoveryQuorum(replicaCount, replicaCount-len(p.awaited), p.authoritativeCount)
+	isDecided := isAbandoned || reply.Chosen != nil || p.isLive && !p.needsOwner || p.pendingCount == 0
+	if !isDecided || p.done == nil {
+		return
+	}
+	if !p.isLive && !isAbandoned {
+		p.recordAwaitedNodes(p.awaited)
+	}
+	done := p.done
+	p.done = nil
+	done(probeResult{chosen: reply.Chosen, isAbandoned: isAbandoned})
+}
+
+func (p *probeRound) countReply(from machine.Sender, reply *probeReply) {
+	p.isLive = p.isLive || reply.IsLive
+	p.awaited = slices.DeleteFunc(p.awaited, func(node topology.NodeID) bool { return node == from.Node })
+	if slices.Contains(p.open.Replicas, record.Replica(from)) {
+		p.authoritativeCount++
+	}
+}

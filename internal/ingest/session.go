@@ -1,0 +1,77 @@
+package ingest
+
+import (
+	"github.com/covey-live/baton/internal/lease"
+	"github.com/covey-live/baton/internal/record"
+	"github.com/covey-live/baton/protocol"
+)
+
+// maxEpochStride bounds how far the attempt number of a Hello can raise the epoch.
+const maxEpochStride = 16
+
+// ResumeState is the content of a resume token.
+type ResumeState struct {
+	Session record.SessionID `cbor:"1,keyasint"`
+	// Epoch is the session's latest, or for a new session the highest that a majority reported.
+	Epoch protocol.Epoch `cbor:"2,keyasint,omitempty"`
+	// Attempt is the one that won Epoch; 0 for a new session.
+	Attempt uint32 `cbor:"3,keyasint,omitempty"`
+	// Segment is a hint: fencing it beside the Prepare saves a round trip.
+	Segment *record.Descriptor `cbor:"4,keyasint,omitempty"`
+}
+
+// Hello is an encoder's request to own a stream.
+type Hello struct {
+	Stream string
+	State  ResumeState
+	// Attempt rises with every Hello of the session.
+	Attempt     uint32
+	AckedOffset protocol.Offset
+	Attributes  record.SessionAttributes
+}
+
+// chooseFirstEpoch gives a later attempt a higher epoch than the attempts that the encoder
+// abandoned, so that it wins at its first Prepare whatever became of them.
+func (h Hello) chooseFirstEpoch() protocol.Epoch {
+	return h.State.Epoch + protocol.Epoch(min(max(h.Attempt-h.State.Attempt, 1), maxEpochStride))
+}
+
+// Encoder is the connection that an Owner serves. Its methods run inside events and must not block.
+type Encoder interface {
+	// Resume is called once, when the takeover is chosen. It counts as an ack.
+	Resume(state ResumeState, committed protocol.Offset)
+	// Ack reports a higher committed offset.
+	Ack(committed protocol.Offset)
+	// UpdateState replaces the state after a roll.
+	UpdateState(state ResumeState)
+	// Close is the last call. A nil error means that the session has ended the stream.
+	Close(err error)
+}
+
+// CreateSession returns the state of a new session, and the highest record that a majority of
+// acceptors reports, which may not be chosen. It changes nothing.
+func (s *Service) CreateSession(stream string, done func(state ResumeState, latest record.Record, err error)) {
+	if err := s.checkQuorum(stream); err != nil {
+		s.env.Metrics.Add(&refusals, 1)
+		s.env.Post(func() { done(ResumeState{}, record.Record{}, err) })
+		return
+	}
+	s.lease.Read(stream, func(snapshot lease.Snapshot, err error) {
+		session := record.SessionID(max(s.env.Random.Uint64(), 1))
+		done(ResumeState{Session: session, Epoch: snapshot.Record.Revision.Epoch}, snapshot.Record, err)
+	})
+}
+
+// explainRefusal returns the error for a claim that refusing makes obsolete (L4).
+func explainRefusal(stream string, claim lease.Claim, refusing record.Record) error {
+	switch {
+	case claim.Session == 0:
+		return protocol.Errorf(protocol.CodeConflict, "stream %q has advanced to revision %v", stream, refusing.Revision)
+	case claim.Session == refusing.Session:
+		return protocol.Errorf(protocol.CodeStaleAttempt, "stream %q is owned by attempt=%d, later than attempt=%d", stream, refusing.Attempt, claim.Attempt)
+	case refusing.Session == 0 && refusing.Ended:
+		return protocol.Errorf(protocol.CodeStreamEnded, "stream %q was ended at epoch=%d", stream, refusing.Revision.Epoch)
+	default:
+		return protocol.Errorf(protocol.CodeSessionReplaced, "another encoder took over stream %q at epoch=%d", stream, refusing.Revision.Epoch)
+	}
+}
