@@ -1,0 +1,94 @@
+// Package client publishes and reads Baton streams. Both directions reconnect by themselves, to
+// any node, and continue at the exact byte.
+//
+// Invariants:
+//   - A Publisher keeps every chunk until it is acked, and the bytes at an offset never change.
+//   - The attempt numbers of a session rise, so the latest Hello sent is the one that wins.
+//   - A Reader returns only chunks that pass their CRC and continue the previous one.
+//
+// An error that a node reported wraps a *protocol.Error; protocol.GetCode returns its code.
+package client
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"net"
+	"net/url"
+	"time"
+)
+
+const (
+	// DefaultFailureTimeout is more than three times protocol.NodeHeartbeatInterval.
+	DefaultFailureTimeout = time.Second
+	// DefaultDialStagger is long enough for a node in the same site to accept a connection.
+	DefaultDialStagger = 5 * time.Millisecond
+)
+
+// Config says how to reach a cluster.
+type Config struct {
+	// Servers are base URLs, such as https://ingest.example.com, in order of preference.
+	// A host name may resolve to many nodes.
+	Servers []string
+	// Token is the access token.
+	Token string
+	// GetToken, if set, replaces Token. It is called before each connection, and every second
+	// while a Publisher is connected, so it should cache. A changed token takes effect without a
+	// reconnect. If the token expires first, the client waits for a valid one.
+	GetToken func(ctx context.Context) (string, error)
+	// TLS configures https servers. Nil uses the system's root certificates.
+	TLS *tls.Config
+
+	// Resolve, if set, replaces Servers and DNS. It is called for each round of connection
+	// attempts, and returns nodes in order of preference.
+	Resolve func(ctx context.Context) ([]Endpoint, error)
+	// Dial, if set, opens every TCP connection.
+	Dial func(ctx context.Context, network, address string) (net.Conn, error)
+
+	// FailureTimeout is the shortest silence after which the client leaves a node. The timeout
+	// grows on a link with long delays. 0 means DefaultFailureTimeout.
+	FailureTimeout time.Duration
+	// DialStagger is how long the first node is dialed alone after a connection was lost.
+	// 0 means DefaultDialStagger.
+	DialStagger time.Duration
+}
+
+// Endpoint is one address of a server.
+type Endpoint struct {
+	// URL is the base URL. It provides the Host header and the TLS server name.
+	URL string
+	// Address is the host and port to dial. If empty, they are those of URL.
+	Address string
+}
+
+func (c Config) validate() error {
+	if c.Resolve == nil && len(c.Servers) == 0 {
+		return errors.New("no server is configured")
+	}
+	for _, server := range c.Servers {
+		if _, err := parseServerURL(server); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func parseServerURL(server string) (*url.URL, error) {
+	parsed, err := url.Parse(server)
+	if err != nil || (parsed.Scheme != "http" && parsed.Scheme != "https") || parsed.Hostname() == "" || parsed.RawQuery != "" {
+		return nil, fmt.Errorf("server %q is not a URL of the form http(s)://HOST[:PORT]", server)
+	}
+	return parsed, nil
+}
+
+func getPort(server *url.URL) string {
+	switch {
+	case server.Port() != "":
+		return server.Port()
+	case server.Scheme == "https":
+		return "443"
+	default:
+		return "80"
+	}
+}

@@ -1,0 +1,205 @@
+package client
+
+import (
+	"bufio"
+	"cmp"
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"net"
+	"slices"
+	"time"
+
+	"github.com/covey-live/baton/protocol"
+)
+
+const (
+	// initialRoundTrip is assumed until one is measured.
+	initialRoundTrip = 150 * time.Millisecond
+	// refusalExpiry is how long a node that refused is listed last.
+	refusalExpiry = 10 * time.Second
+	// A retry waits for minRetryDelay, plus 5% of the outage so far, plus refusalRetryDelay for
+	// each earlier refusal, because those cost a node work. The first retry does not wait.
+	minRetryDelay     = 20 * time.Millisecond
+	refusalRetryDelay = 50 * time.Millisecond
+	maxRetryDelay     = time.Second
+)
+
+// connector opens one client's successive links, and applies what it learned from the failures of
+// earlier ones. It is not safe for concurrent use.
+type connector struct {
+	config    Config
+	timeout   failureTimeout
+	token     string
+	roundTrip time.Duration
+
+	alternatives []Endpoint
+	refusedAt    map[Endpoint]time.Time
+	// These describe the last failure, and apply to the next race only.
+	isLinkLost     bool
+	silentEndpoint Endpoint
+	avoidedRegion  string
+
+	hasSucceeded bool
+	// These cover the failures since the last success.
+	failureCount, refusalCount int
+	firstFailureAt             time.Time
+}
+
+func newConnector(config Config) (*connector, error) {
+	if err := config.validate(); err != nil {
+		return nil, err
+	}
+	if config.Resolve == nil {
+		config.Resolve = newDNSResolver(config.Servers).resolveEndpoints
+	}
+	if config.Dial == nil {
+		config.Dial = (&net.Dialer{KeepAlive: -1}).DialContext
+	}
+	return &connector{
+		config:    config,
+		timeout:   failureTimeout{minimum: cmp.Or(config.FailureTimeout, DefaultFailureTimeout)},
+		token:     config.Token,
+		roundTrip: initialRoundTrip,
+		refusedAt: map[Endpoint]time.Time{},
+	}, nil
+}
+
+// openLink runs one round of connection attempts.
+func (c *connector) openLink(ctx context.Context, handshake handshakeFunc) (*link, error) {
+	if c.config.GetToken != nil {
+		token, err := c.config.GetToken(ctx)
+		if err == nil {
+			c.token = token
+		} else if c.token == "" { // Otherwise the previous token may still be valid.
+			return nil, fmt.Errorf("get the access token: %w", err)
+		}
+	}
+	endpoints, err := c.listEndpoints(ctx)
+	if err != nil {
+		return nil, err
+	}
+	stagger := waveInterval + min(c.roundTrip, time.Second)
+	race := race{
+		connector: c, endpoints: endpoints, handshake: handshake, firstStagger: stagger, waveStagger: stagger,
+		silentEndpoint: c.silentEndpoint, avoidedRegion: c.avoidedRegion,
+	}
+	if c.isLinkLost {
+		race.firstStagger = cmp.Or(c.config.DialStagger, DefaultDialStagger)
+	}
+	c.isLinkLost, c.silentEndpoint, c.avoidedRegion = false, Endpoint{}, ""
+	link, err := race.run(ctx)
+	if err != nil {
+		return nil, err
+	}
+	c.roundTrip = link.roundTrip
+	c.timeout.raiseTo(protocol.NodeHeartbeatInterval+3*link.roundTrip, time.Now()) // One TCP retransmission.
+	return link, nil
+}
+
+// listEndpoints returns the resolver's answer and then the alternatives, except that nodes that
+// refused recently come last.
+func (c *connector) listEndpoints(ctx context.Context) ([]Endpoint, error) {
+	answer, err := c.config.Resolve(ctx)
+	endpoints := slices.Clone(answer)
+	for _, alternative := range c.alternatives {
+		if !slices.ContainsFunc(answer, func(listed Endpoint) bool { return listed.URL == alternative.URL }) {
+			endpoints = append(endpoints, alternative)
+		}
+	}
+	if len(endpoints) == 0 {
+		return nil, cmp.Or(err, errors.New("the resolver returned no address"))
+	}
+	maps.DeleteFunc(c.refusedAt, func(_ Endpoint, refusedAt time.Time) bool { return time.Since(refusedAt) > refusalExpiry })
+	slices.SortStableFunc(endpoints, func(a, b Endpoint) int { return c.refusedAt[a].Compare(c.refusedAt[b]) })
+	return endpoints, nil
+}
+
+// dialEndpoint may run concurrently with other dials of the same race.
+func (c *connector) dialEndpoint(ctx context.Context, endpoint Endpoint) (*link, error) {
+	server, err := parseServerURL(endpoint.URL)
+	if err != nil {
+		return nil, err
+	}
+	startedAt := time.Now()
+	conn, err := c.config.Dial(ctx, "tcp", cmp.Or(endpoint.Address, net.JoinHostPort(server.Hostname(), getPort(server))))
+	if err != nil {
+		return nil, err
+	}
+	transport := &monitoredConn{Conn: conn}
+	return &link{
+		endpoint: endpoint, server: server, token: c.token, roundTrip: time.Since(startedAt),
+		transport: transport, conn: transport, reader: bufio.NewReaderSize(transport, responseBufferBytes),
+	}, nil
+}
+
+func (c *connector) recordSuccess() {
+	c.hasSucceeded, c.failureCount, c.refusalCount = true, 0, 0
+}
+
+// recordFailure takes the error that ended failed, or a round of attempts if failed is nil.
+func (c *connector) recordFailure(failed *link, err error) {
+	if c.failureCount++; c.failureCount == 1 {
+		c.firstFailureAt = time.Now()
+	}
+	if failed == nil {
+		return
+	}
+	reported := findNodeError(err)
+	if reported == nil {
+		c.isLinkLost = true
+		if isError[silenceError](err) {
+			c.silentEndpoint = failed.endpoint
+		}
+		if c.failureCount > 1 { // The node completes handshakes, but does not serve.
+			c.refusedAt[failed.endpoint] = time.Now()
+		}
+		return
+	}
+	c.refusalCount++
+	if reported.Code != protocol.CodeLeaseLost && !isTokenCode(reported.Code) {
+		c.refusedAt[failed.endpoint] = time.Now()
+	}
+	if reported.Code == protocol.CodeNoQuorum {
+		c.avoidedRegion = failed.region
+	}
+}
+
+// recordAlternatives keeps the nodes that sender named, unless they would downgrade from TLS.
+func (c *connector) recordAlternatives(sender *link, servers []string) {
+	if len(servers) > 0 {
+		c.alternatives = nil
+	}
+	for _, server := range servers {
+		if parsed, err := parseServerURL(server); err == nil && (parsed.Scheme == "https" || sender.server.Scheme == "http") {
+			c.alternatives = append(c.alternatives, Endpoint{URL: server})
+		}
+	}
+}
+
+// isRetryable treats a rejected token or certificate as a configuration error at first, and as
+// temporary once the same configuration has worked.
+func (c *connector) isRetryable(err error) bool {
+	if reported := findNodeError(err); reported != nil {
+		return reported.Retryable || (isTokenCode(reported.Code) && c.config.GetToken != nil && c.hasSucceeded)
+	}
+	if isError[*tls.CertificateVerificationError](err) || isError[tls.RecordHeaderError](err) {
+		return c.hasSucceeded
+	}
+	return true
+}
+
+func (c *connector) waitBeforeRetry(ctx context.Context) error {
+	if c.failureCount > 1 {
+		delay := minRetryDelay + time.Since(c.firstFailureAt)/20 + time.Duration(max(c.refusalCount-1, 0))*refusalRetryDelay
+		delay = min(delay, maxRetryDelay)
+		select {
+		case <-time.After(delay - rand.N(delay/2)):
+		case <-ctx.Done():
+		}
+	}
+	return context.Cause(ctx)
+}

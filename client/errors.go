@@ -1,0 +1,47 @@
+package client
+
+import (
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/covey-live/baton/protocol"
+)
+
+// ErrClosed is returned by a Publisher or Reader after Close, and by a write after End.
+var ErrClosed = errors.New("the client is closed")
+
+func isError[T error](err error) bool {
+	_, found := errors.AsType[T](err)
+	return found
+}
+
+// findNodeError returns nil if err is a failure of the network.
+func findNodeError(err error) *protocol.Error {
+	reported, _ := errors.AsType[*protocol.Error](err)
+	return reported
+}
+
+func isTokenCode(code protocol.Code) bool {
+	return code == protocol.CodeTokenExpired || code == protocol.CodeTokenRevoked || code == protocol.CodeInvalidToken || code == protocol.CodeForbidden
+}
+
+// addErrorCode gives a failure of the network a code, before it is shown to the caller.
+func addErrorCode(err error) error {
+	switch {
+	case findNodeError(err) != nil:
+		return err
+	case isError[silenceError](err):
+		return protocol.Errorf(protocol.CodeTimeout, "%v", err)
+	default:
+		return protocol.Errorf(protocol.CodeUnavailable, "%v", err)
+	}
+}
+
+// newNoProgressError has the code of lastError, which may be nil.
+func newNoProgressError(timeout time.Duration, lastError error) error {
+	if lastError == nil {
+		return protocol.Errorf(protocol.CodeTimeout, "no progress for %v", timeout)
+	}
+	return fmt.Errorf("no progress for %v: %w", timeout, lastError)
+}

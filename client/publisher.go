@@ -1,0 +1,409 @@
+package client
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/covey-live/baton/protocol"
+)
+
+const (
+	// DefaultMaxBufferBytes holds 89 s of a 6 Mbps stream.
+	DefaultMaxBufferBytes = 64 << 20
+	// DefaultMaxSpoolBytes holds 95 minutes of a 6 Mbps stream.
+	DefaultMaxSpoolBytes = 4 << 30
+
+	// maxWriteChunkBytes limits the chunks that Write makes. A drop wastes at most one partial
+	// chunk, and this size takes 1 s at 2 Mbps.
+	maxWriteChunkBytes = 256 << 10
+	// writeMarkInterval is the resolution of PublisherStatus.UnackedDuration.
+	writeMarkInterval = 100 * time.Millisecond
+)
+
+// errEnded is the cause with which a Publisher stops after success.
+var errEnded = fmt.Errorf("the stream is ended: %w", ErrClosed)
+
+// PublisherOptions configures a Publisher. The zero value is a good default.
+type PublisherOptions struct {
+	// MaxBufferBytes is the amount of unacked payload at which writes block. 0 means
+	// DefaultMaxBufferBytes, or DefaultMaxSpoolBytes with a SpoolDirectory.
+	MaxBufferBytes int64
+	// SpoolDirectory, if set, holds the session and its unacked chunks instead of memory. A later
+	// Publisher with the same directory resumes that session.
+	SpoolDirectory string
+	// Timeout, if not 0, stops the Publisher after this long without progress. Its error then
+	// has the code of the last failure.
+	Timeout time.Duration
+
+	// DisableHelloPipelining sends Hello after the upgrade. That keeps resume tokens out of URLs,
+	// for a proxy that rejects long ones, but each reconnect takes a round trip longer.
+	// See journal/reconnect-path.md.
+	DisableHelloPipelining bool
+	// DisableEarlyData sends no chunk before Resume. That never resends a committed byte, for a
+	// metered link, but each reconnect takes a round trip longer. See journal/reconnect-path.md.
+	DisableEarlyData bool
+
+	// The callbacks are optional. They run on several goroutines, and must neither block nor
+	// call a method other than GetStatus.
+
+	// OnAttempt reports the start of a round of connection attempts.
+	OnAttempt func()
+	// OnConnect reports the node that gets the chunks from now on.
+	OnConnect func(Endpoint)
+	// OnSend reports a chunk just before it is sent or resent.
+	OnSend func(protocol.ChunkHeader)
+	// OnResume reports that a node has taken over the stream.
+	OnResume func(ResumeEvent)
+	// OnAck reports each increase of the acked offset.
+	OnAck func(protocol.Offset)
+	// OnDisconnect reports a lost or abandoned connection, or a failed round of attempts.
+	OnDisconnect func(error)
+	// OnBufferFull reports a write that blocks at MaxBufferBytes.
+	OnBufferFull func()
+}
+
+// ResumeEvent describes a completed takeover.
+type ResumeEvent struct {
+	Node     string
+	Endpoint Endpoint
+	Epoch    protocol.Epoch
+	// Offset is the committed offset, from which the stream continues.
+	Offset  protocol.Offset
+	Attempt uint32
+}
+
+// PublisherStatus is a snapshot of a Publisher.
+type PublisherStatus struct {
+	// IsConnected is set from a Resume until that connection ends.
+	IsConnected bool
+	// LastResume is the zero value before the first takeover.
+	LastResume  ResumeEvent
+	AckedOffset protocol.Offset
+	// AckedBytes counts the bytes acked to this Publisher.
+	AckedBytes   int64
+	UnackedBytes int64
+	// UnackedDuration is the time since the oldest unacked byte was written.
+	UnackedDuration time.Duration
+	IsBufferFull    bool
+	// LastError is the latest failure since the last progress, or nil.
+	LastError error
+}
+
+// writeMark says that the bytes below end, back to the previous mark, were written at writtenAt.
+type writeMark struct {
+	end       position
+	writtenAt time.Time
+}
+
+// Publisher appends one session to a stream. It keeps every chunk until it is acked, and resends
+// from the committed offset after each reconnect. It is safe for concurrent use.
+type Publisher struct {
+	stream    string
+	options   PublisherOptions
+	connector *connector // Belongs to maintainConnection.
+	store     chunkStore
+
+	// ctx ends when the Publisher stops. Its cause is the error of all later calls.
+	ctx        context.Context
+	stop       context.CancelCauseFunc
+	workers    sync.WaitGroup
+	closeStore func() error
+
+	// writeSlot is a mutex that orders writes, End and Close, and can be awaited with a context.
+	writeSlot chan struct{}
+
+	mutex           sync.Mutex
+	session         sessionState
+	writtenPosition position
+	writeMarks      []writeMark
+	isEnding        bool
+	status          PublisherStatus
+	// stalledSince is zero while the Publisher is connected and waits for nothing.
+	stalledSince time.Time
+	// acked is closed at the next ack. It is nil while nobody waits.
+	acked   chan struct{}
+	current *connection
+}
+
+// NewPublisher starts a session that appends to stream, and replaces its current publisher if it
+// has one. It connects in the background. The caller must call Close.
+func NewPublisher(config Config, stream string, options PublisherOptions) (*Publisher, error) {
+	if err := protocol.ValidateStreamName(stream); err != nil {
+		return nil, err
+	}
+	if options.MaxBufferBytes < 0 || options.Timeout < 0 {
+		return nil, fmt.Errorf("buffer size %d and timeout %v must not be negative", options.MaxBufferBytes, options.Timeout)
+	}
+	connector, err := newConnector(config)
+	if err != nil {
+		return nil, err
+	}
+	p := &Publisher{stream: stream, options: options, connector: connector, writeSlot: make(chan struct{}, 1), stalledSince: time.Now()}
+	if err := p.openStore(); err != nil {
+		return nil, err
+	}
+	p.ctx, p.stop = context.WithCancelCause(context.Background())
+	p.closeStore = sync.OnceValue(func() error {
+		p.writeSlot <- struct{}{}
+		return p.store.close(p.isEnded())
+	})
+	p.workers.Go(func() { p.stop(p.maintainConnection()) })
+	if options.Timeout > 0 {
+		p.workers.Go(p.enforceTimeout)
+	}
+	return p, nil
+}
+
+func (p *Publisher) openStore() error {
+	if p.options.SpoolDirectory == "" {
+		p.store, p.options.MaxBufferBytes = &memoryStore{}, cmp.Or(p.options.MaxBufferBytes, DefaultMaxBufferBytes)
+		return nil
+	}
+	spool, err := openSpool(p.options.SpoolDirectory, p.stream)
+	if err != nil {
+		return fmt.Errorf("open spool directory %q: %w", p.options.SpoolDirectory, err)
+	}
+	p.store, p.options.MaxBufferBytes = spool, cmp.Or(p.options.MaxBufferBytes, DefaultMaxSpoolBytes)
+	p.session, p.writtenPosition = spool.session, spool.end
+	if p.countUnackedBytes() > 0 {
+		p.writeMarks = []writeMark{{p.writtenPosition, time.Now()}}
+	}
+	return nil
+}
+
+// Write implements io.Writer. It copies data into one or more chunks, and returns before they are
+// acked. It blocks while the buffer is full.
+func (p *Publisher) Write(data []byte) (int, error) {
+	count := 0
+	for payload := range slices.Chunk(data, maxWriteChunkBytes) {
+		if err := p.WriteChunk(context.Background(), bytes.Clone(payload), 0, 0); err != nil {
+			return count, err
+		}
+		count += len(payload)
+	}
+	return count, nil
+}
+
+// WriteChunk appends one chunk of 1 to protocol.MaxPayloadBytes bytes, and returns before it is
+// acked. It blocks while the buffer is full. The caller must not modify payload afterwards.
+func (p *Publisher) WriteChunk(ctx context.Context, payload []byte, timestamp time.Duration, flags protocol.ChunkFlags) error {
+	if len(payload) == 0 || len(payload) > protocol.MaxPayloadBytes {
+		return fmt.Errorf("payload has %d bytes, expected 1 to %d", len(payload), protocol.MaxPayloadBytes)
+	}
+	if err := p.acquireWriteSlot(ctx); err != nil {
+		return err
+	}
+	defer p.releaseWriteSlot()
+	// isEnding and writtenPosition change only under both the slot and the mutex.
+	if p.isEnding {
+		return ErrClosed
+	}
+	if err := p.waitUntil(ctx, func() bool { return !p.isBufferFull() }, p.options.OnBufferFull); err != nil {
+		return err
+	}
+	chunk := protocol.NewChunk(p.writtenPosition, payload)
+	chunk.Timestamp, chunk.Flags = timestamp, flags
+	if err := p.store.appendChunk(chunk); err != nil {
+		return err
+	}
+	p.recordWrite(chunk.End())
+	return nil
+}
+
+// Flush waits until every byte written before the call is acked.
+func (p *Publisher) Flush(ctx context.Context) error {
+	p.mutex.Lock()
+	target := p.writtenPosition
+	p.mutex.Unlock()
+	return p.waitUntil(ctx, func() bool { return p.session.AckedPosition >= target }, nil)
+}
+
+// End waits until every byte is acked and the stream is ended.
+func (p *Publisher) End(ctx context.Context) error {
+	err := p.acquireWriteSlot(ctx)
+	if err == nil {
+		p.mutex.Lock()
+		p.isEnding = true
+		p.announceWork()
+		p.mutex.Unlock()
+		p.releaseWriteSlot()
+		err = p.waitUntil(ctx, p.isEnded, nil)
+	}
+	if p.isEnded() {
+		return nil
+	}
+	return err
+}
+
+// Close disconnects without ending the stream. It discards unacked bytes, unless they are in a
+// spool directory.
+func (p *Publisher) Close() error {
+	p.stop(ErrClosed)
+	p.workers.Wait()
+	return p.closeStore()
+}
+
+// Done is closed when the Publisher stops: after End, Close, or a failure that no retry can fix.
+func (p *Publisher) Done() <-chan struct{} { return p.ctx.Done() }
+
+// Err returns why the Publisher stopped, or nil while it runs.
+func (p *Publisher) Err() error { return context.Cause(p.ctx) }
+
+// GetStatus returns the current state.
+func (p *Publisher) GetStatus() PublisherStatus {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	status := p.status
+	status.AckedOffset, status.UnackedBytes, status.IsBufferFull = p.session.AckedOffset, p.countUnackedBytes(), p.isBufferFull()
+	if len(p.writeMarks) > 0 {
+		status.UnackedDuration = time.Since(p.writeMarks[0].writtenAt)
+	}
+	return status
+}
+
+func (p *Publisher) isEnded() bool { return errors.Is(p.Err(), errEnded) }
+
+func (p *Publisher) acquireWriteSlot(ctx context.Context) error {
+	if err := p.Err(); err != nil {
+		return err
+	}
+	select {
+	case p.writeSlot <- struct{}{}:
+		return nil
+	case <-ctx.Done():
+		return context.Cause(ctx)
+	case <-p.Done():
+		return p.Err()
+	}
+}
+
+func (p *Publisher) releaseWriteSlot() { <-p.writeSlot }
+
+// waitUntil evaluates isSatisfied under the mutex after each ack. It calls onBlock, if not nil,
+// before it first blocks.
+func (p *Publisher) waitUntil(ctx context.Context, isSatisfied func() bool, onBlock func()) error {
+	for {
+		stopError := p.Err()
+		p.mutex.Lock()
+		if isSatisfied() {
+			p.mutex.Unlock()
+			return nil
+		}
+		if p.acked == nil {
+			p.acked = make(chan struct{})
+		}
+		acked := p.acked
+		p.mutex.Unlock()
+		if stopError != nil {
+			return stopError
+		}
+		if onBlock != nil {
+			onBlock()
+			onBlock = nil
+		}
+		select {
+		case <-acked:
+		case <-p.Done():
+		case <-ctx.Done():
+			return context.Cause(ctx)
+		}
+	}
+}
+
+func (p *Publisher) recordWrite(end position) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.writtenPosition = end
+	if last := len(p.writeMarks) - 1; last >= 0 && time.Since(p.writeMarks[last].writtenAt) < writeMarkInterval {
+		p.writeMarks[last].end = end
+	} else {
+		p.writeMarks = append(p.writeMarks, writeMark{end, time.Now()})
+	}
+	p.announceWork()
+}
+
+func (p *Publisher) enforceTimeout() {
+	for remaining := p.options.Timeout; ; {
+		select {
+		case <-time.After(remaining):
+		case <-p.Done():
+			return
+		}
+		p.mutex.Lock()
+		remaining = p.options.Timeout
+		if !p.stalledSince.IsZero() {
+			remaining -= time.Since(p.stalledSince)
+		}
+		if remaining <= 0 {
+			p.stop(newNoProgressError(p.options.Timeout, p.status.LastError))
+		}
+		p.mutex.Unlock()
+	}
+}
+
+// The remaining methods require the mutex.
+
+func (p *Publisher) countUnackedBytes() int64 {
+	return int64(p.writtenPosition - p.session.AckedPosition)
+}
+
+func (p *Publisher) isBufferFull() bool { return p.countUnackedBytes() >= p.options.MaxBufferBytes }
+
+func (p *Publisher) announceWork() {
+	p.updateStall()
+	if p.current != nil {
+		p.current.wakeSender()
+	}
+}
+
+func (p *Publisher) updateStall() {
+	if p.status.IsConnected && p.countUnackedBytes() == 0 && !p.isEnding {
+		p.stalledSince, p.status.LastError = time.Time{}, nil
+	} else if p.stalledSince.IsZero() {
+		p.stalledSince = time.Now()
+	}
+}
+
+// checkAck rejects an offset that would leave a gap or skip bytes.
+func (p *Publisher) checkAck(committed protocol.Offset) error {
+	if committed < p.session.AckedOffset {
+		return protocol.Errorf(protocol.CodeDataLoss, "committed_offset=%d is below acked_offset=%d", committed, p.session.AckedOffset)
+	}
+	if written := p.session.AckedOffset + protocol.Offset(p.countUnackedBytes()); committed > written {
+		return protocol.Errorf(protocol.CodeBadOffset, "committed_offset=%d is above written_offset=%d", committed, written)
+	}
+	return nil
+}
+
+// applyAck requires an offset above the acked one that passed checkAck.
+func (p *Publisher) applyAck(committed protocol.Offset) {
+	ackedBytes := committed - p.session.AckedOffset
+	p.session.AckedOffset = committed
+	p.session.AckedPosition += ackedBytes
+	p.status.AckedBytes += int64(ackedBytes)
+	p.store.releaseChunks(p.session)
+	for len(p.writeMarks) > 0 && p.writeMarks[0].end <= p.session.AckedPosition {
+		p.writeMarks = p.writeMarks[1:]
+	}
+	p.stalledSince, p.status.LastError = time.Time{}, nil
+	p.updateStall()
+	if p.acked != nil {
+		close(p.acked)
+		p.acked = nil
+	}
+}
+
+// saveSession stops the Publisher on failure: nothing that depends on the state may be sent.
+func (p *Publisher) saveSession() error {
+	err := p.store.saveSession(p.session)
+	if err != nil {
+		p.stop(err)
+	}
+	return err
+}

@@ -1,0 +1,357 @@
+package client
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+)
+
+const (
+	// raceTimeout covers TCP, TLS and the upgrade at a round trip of 1.5 s. With waveInterval and
+	// timedWaveSize it bounds a race to about 150 pending dials.
+	raceTimeout = 5 * time.Second
+	// waveInterval, plus the last round trip, separates waves while no node answers.
+	waveInterval = 100 * time.Millisecond
+	// The second wave dials the first denseSampleCount endpoints, and every sampleStride-th up to
+	// index lastSampleIndex. A DNS answer holds up to 4 nodes of a site and a region has up to
+	// 6 sites, so this wave reaches past a failed region.
+	denseSampleCount = 8
+	sampleStride     = 4
+	lastSampleIndex  = 32
+	// A later wave has timedWaveSize endpoints, or failedWaveSize if no dial is pending.
+	timedWaveSize  = 3
+	failedWaveSize = 16
+	// preferenceMargin is how much longer the round trip to an earlier endpoint may be than that
+	// to a later one. It exceeds the longest round trip between sites, 120 ms.
+	preferenceMargin = 150 * time.Millisecond
+	// handshakeMargin covers a busy node's scheduling delay.
+	handshakeMargin = 100 * time.Millisecond
+	// probesPerStall handshakes start for each stalled one: 1, 6, then 36 in total.
+	probesPerStall = 5
+	// avoidedRegionDelay is how long a node in the avoided region waits for a better one.
+	avoidedRegionDelay = 500 * time.Millisecond
+)
+
+// handshakeFunc makes one request on a link and reads the response. isExclusive is set if no
+// other handshake is pending, so that this link is expected to win.
+type handshakeFunc func(ctx context.Context, link *link, isExclusive bool) error
+
+type candidateState int
+
+const (
+	stateDialing candidateState = iota
+	stateConnected
+	stateHandshaking
+	stateReady
+	stateAvoided // Ready, but in the avoided region.
+	stateFailed
+)
+
+// candidate is one dial of one endpoint.
+type candidate struct {
+	index     int // In race.endpoints.
+	wave      int
+	state     candidateState
+	enteredAt time.Time
+	link      *link
+}
+
+type transition struct {
+	candidate *candidate
+	link      *link
+	err       error
+}
+
+// race finds the first listed endpoint that answers. TCP connections, which cost a node little,
+// are opened in waves. Handshakes run one at a time until one stalls, as on a paused node.
+type race struct {
+	connector *connector
+	endpoints []Endpoint
+	handshake handshakeFunc
+	// firstStagger separates the first wave from the second, and waveStagger the later ones.
+	firstStagger, waveStagger time.Duration
+	// silentEndpoint, whose connection just timed out, counts as stalled from the start.
+	silentEndpoint Endpoint
+	avoidedRegion  string
+
+	startedAt   time.Time
+	candidates  []*candidate // Sorted by index, then by wave.
+	undialed    []int
+	redialIndex int
+	waveCount   int
+	nextWaveAt  time.Time
+	wakeAt      time.Time
+	// dialError and handshakeError are the first of their kind.
+	dialError, handshakeError error
+
+	transitions chan transition
+	workers     sync.WaitGroup
+}
+
+func (r *race) run(ctx context.Context) (winner *link, err error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer func() {
+		cancel()
+		r.closeLosers(winner)
+	}()
+	r.startedAt, r.transitions = time.Now(), make(chan transition)
+	for index := range r.endpoints {
+		r.undialed = append(r.undialed, index)
+	}
+	deadline := r.startedAt.Add(raceTimeout)
+	timer := time.NewTimer(raceTimeout)
+	defer timer.Stop()
+	for now := r.startedAt; now.Before(deadline); now = time.Now() {
+		r.wakeAt = deadline
+		if winner := r.advance(ctx, now); winner != nil {
+			return winner.link, nil
+		}
+		if r.countCandidates(stateFailed) == len(r.candidates) {
+			break
+		}
+		timer.Reset(r.wakeAt.Sub(now))
+		select {
+		case transition := <-r.transitions:
+			r.applyTransition(transition)
+		case <-timer.C:
+		case <-ctx.Done():
+			return nil, context.Cause(ctx)
+		}
+	}
+	return nil, cmp.Or(r.handshakeError, r.dialError, fmt.Errorf("none of %d addresses answered within %v", len(r.endpoints), raceTimeout))
+}
+
+func (r *race) closeLosers(winner *link) {
+	for _, candidate := range r.candidates {
+		if candidate.link != nil && candidate.link != winner {
+			candidate.link.close()
+		}
+	}
+	r.workers.Wait()
+}
+
+// advance starts the dials and handshakes that are due, and returns the winner if there is one.
+func (r *race) advance(ctx context.Context, now time.Time) *candidate {
+	if ready := r.findCandidate(stateReady); ready != nil {
+		if r.isOutranked(ready, now) {
+			return nil
+		}
+		return ready
+	}
+	if r.startHandshakes(ctx, now) {
+		return nil
+	}
+	isDialing := r.findCandidate(stateDialing) != nil
+	if avoided := r.findCandidate(stateAvoided); avoided != nil {
+		if (!isDialing && len(r.undialed) == 0) || r.isDue(avoided.enteredAt.Add(avoidedRegionDelay), now) {
+			return avoided
+		}
+	}
+	if (!isDialing && len(r.undialed) > 0) || r.isDue(r.nextWaveAt, now) {
+		r.startWave(ctx, now, isDialing)
+	}
+	return nil
+}
+
+// isDue reports whether deadline has passed. If not, the race advances again at that time.
+func (r *race) isDue(deadline, now time.Time) bool {
+	if !now.Before(deadline) {
+		return true
+	}
+	r.scheduleAdvance(deadline)
+	return false
+}
+
+func (r *race) scheduleAdvance(deadline time.Time) {
+	if deadline.Before(r.wakeAt) {
+		r.wakeAt = deadline
+	}
+}
+
+// isOutranked reports whether an earlier endpoint can still reach the state of later in time.
+func (r *race) isOutranked(later *candidate, now time.Time) bool {
+	return slices.ContainsFunc(r.candidates, func(earlier *candidate) bool {
+		switch {
+		case earlier.index >= later.index:
+			return false
+		case later.state == stateReady:
+			return earlier.state == stateHandshaking && !r.isHandshakeOverdue(earlier, now)
+		default:
+			return earlier.state == stateDialing && earlier.wave <= later.wave &&
+				!r.isDue(earlier.enteredAt.Add(later.link.roundTrip+preferenceMargin), now)
+		}
+	})
+}
+
+func (r *race) isHandshakeOverdue(candidate *candidate, now time.Time) bool {
+	allowed := 2*candidate.link.roundTrip + handshakeMargin
+	if candidate.link.server.Scheme == "https" {
+		allowed += candidate.link.roundTrip
+	}
+	return r.isDue(candidate.enteredAt.Add(allowed), now)
+}
+
+// startHandshakes reports whether a connection that has not stalled exists.
+func (r *race) startHandshakes(ctx context.Context, now time.Time) bool {
+	activeCount, stalledCount := 0, r.countCandidates(stateAvoided)
+	for _, candidate := range r.candidates {
+		if candidate.state != stateHandshaking {
+			continue
+		}
+		if r.isSuspect(candidate) || r.isHandshakeOverdue(candidate, now) {
+			stalledCount++
+		} else {
+			activeCount++
+		}
+	}
+	for activeCount < max(1, probesPerStall*stalledCount) {
+		next := r.findCandidate(stateConnected)
+		if next == nil {
+			return activeCount > 0
+		}
+		if r.isOutranked(next, now) {
+			break
+		}
+		if r.isSuspect(next) {
+			stalledCount++
+		} else {
+			activeCount++
+		}
+		r.startHandshake(ctx, next, now, stalledCount == 0 && r.avoidedRegion == "")
+	}
+	return true
+}
+
+// isSuspect is false for a redial: if the first dial got no answer, the access link was down.
+func (r *race) isSuspect(candidate *candidate) bool {
+	return candidate.wave == 0 && r.endpoints[candidate.index] == r.silentEndpoint
+}
+
+func (r *race) startHandshake(ctx context.Context, candidate *candidate, now time.Time, isExclusive bool) {
+	candidate.state, candidate.enteredAt = stateHandshaking, now
+	link := candidate.link
+	r.workers.Go(func() {
+		var err error
+		if link.server.Scheme == "https" {
+			err = link.startTLS(ctx, r.connector.config.TLS)
+		}
+		if err == nil {
+			err = r.handshake(ctx, link, isExclusive)
+		}
+		select {
+		case r.transitions <- transition{candidate, link, err}:
+		case <-ctx.Done():
+		}
+	})
+}
+
+func (r *race) startWave(ctx context.Context, now time.Time, isDialing bool) {
+	for _, index := range r.selectWave(now, isDialing) {
+		r.startDial(ctx, &candidate{index: index, wave: r.waveCount, enteredAt: now})
+	}
+	slices.SortStableFunc(r.candidates, func(a, b *candidate) int { return a.index - b.index })
+	stagger := r.waveStagger + now.Sub(r.startedAt)/20
+	if r.waveCount == 0 && len(r.undialed) > 0 {
+		stagger = r.firstStagger
+	}
+	r.waveCount++
+	r.nextWaveAt = now.Add(stagger)
+	r.scheduleAdvance(r.nextWaveAt)
+}
+
+// selectWave returns the indexes of the endpoints to dial now.
+func (r *race) selectWave(now time.Time, isDialing bool) []int {
+	isAny := func(int) bool { return true }
+	switch {
+	case r.waveCount == 0:
+		return r.takeUndialed(1, isAny)
+	case r.waveCount == 1 && len(r.undialed) > 0:
+		return r.takeUndialed(len(r.undialed), func(index int) bool {
+			return index < denseSampleCount || (index%sampleStride == 0 && index <= lastSampleIndex)
+		})
+	case !isDialing && len(r.undialed) > 0:
+		return r.takeUndialed(failedWaveSize, isAny)
+	}
+	// The access link may be down, and TCP retransmits a SYN only after 1 s. Every timed wave
+	// therefore dials the first endpoint again, which wins as soon as the link is back.
+	indexes := append([]int{0}, r.takeUndialed(timedWaveSize, isAny)...)
+	if len(indexes) == 1 {
+		for range min(timedWaveSize, len(r.endpoints)-1) {
+			r.redialIndex = r.redialIndex%(len(r.endpoints)-1) + 1
+			indexes = append(indexes, r.redialIndex)
+		}
+	}
+	// Redials must not fill the listen queue of a paused node.
+	return slices.DeleteFunc(indexes, func(index int) bool {
+		return slices.ContainsFunc(r.candidates, func(other *candidate) bool {
+			return other.index == index && other.link != nil && now.Sub(other.enteredAt) < time.Second
+		})
+	})
+}
+
+func (r *race) takeUndialed(limit int, isSelected func(index int) bool) (taken []int) {
+	remaining := r.undialed[:0]
+	for _, index := range r.undialed {
+		if len(taken) < limit && isSelected(index) {
+			taken = append(taken, index)
+		} else {
+			remaining = append(remaining, index)
+		}
+	}
+	r.undialed = remaining
+	return taken
+}
+
+func (r *race) startDial(ctx context.Context, candidate *candidate) {
+	r.candidates = append(r.candidates, candidate)
+	r.workers.Go(func() {
+		link, err := r.connector.dialEndpoint(ctx, r.endpoints[candidate.index])
+		select {
+		case r.transitions <- transition{candidate, link, err}:
+		case <-ctx.Done():
+			if err == nil {
+				link.close()
+			}
+		}
+	})
+}
+
+func (r *race) applyTransition(transition transition) {
+	candidate := transition.candidate
+	candidate.link, candidate.enteredAt = transition.link, time.Now()
+	switch {
+	case transition.err != nil && candidate.state == stateDialing:
+		candidate.state, r.dialError = stateFailed, cmp.Or(r.dialError, transition.err)
+	case transition.err != nil:
+		candidate.state, r.handshakeError = stateFailed, cmp.Or(r.handshakeError, candidate.link.explainError(transition.err))
+		candidate.link.close()
+	case candidate.state == stateDialing:
+		candidate.state = stateConnected
+	case r.avoidedRegion != "" && candidate.link.region == r.avoidedRegion:
+		candidate.state = stateAvoided
+	default:
+		candidate.state = stateReady
+	}
+}
+
+// findCandidate returns the earliest listed candidate in state, or nil.
+func (r *race) findCandidate(state candidateState) *candidate {
+	for _, candidate := range r.candidates {
+		if candidate.state == state {
+			return candidate
+		}
+	}
+	return nil
+}
+
+func (r *race) countCandidates(state candidateState) (count int) {
+	for _, candidate := range r.candidates {
+		if candidate.state == state {
+			count++
+		}
+	}
+	return count
+}

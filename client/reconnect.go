@@ -1,0 +1,133 @@
+package client
+
+import (
+	"context"
+	"time"
+
+	"github.com/covey-live/baton/protocol"
+)
+
+var errDrained = protocol.Errorf(protocol.CodeDraining, "the node asked its publishers to move")
+
+// maintainConnection returns the error that stops the Publisher.
+func (p *Publisher) maintainConnection() error {
+	var draining *connection
+	for {
+		next, err := p.openConnection()
+		if draining != nil {
+			// It has kept committing while the next connection was opened.
+			draining.close(errDrained)
+			p.reportDisconnect(errDrained)
+			draining = nil
+		}
+		var failed *link
+		if err == nil {
+			if err = p.serveConnection(next); err == nil {
+				draining = next
+				continue
+			}
+			failed = next.link
+		}
+		if err := p.handleFailure(failed, err); err != nil {
+			return err
+		}
+	}
+}
+
+func (p *Publisher) openConnection() (*connection, error) {
+	if p.options.OnAttempt != nil {
+		p.options.OnAttempt()
+	}
+	// An exclusive handshake starts only after the previous one has returned.
+	var helloLink *link
+	var hello *protocol.Hello
+	winner, err := p.connector.openLink(p.ctx, func(ctx context.Context, link *link, isExclusive bool) (err error) {
+		if !isExclusive || p.options.DisableHelloPipelining {
+			return upgradeLink(ctx, link, p.stream, nil)
+		}
+		if hello, err = p.createHello(); err != nil {
+			return err
+		}
+		helloLink = link
+		return upgradeLink(ctx, link, p.stream, hello)
+	})
+	if err != nil {
+		return nil, err
+	}
+	if winner != helloLink {
+		hello = nil
+	}
+	return newConnection(p, winner, hello), nil
+}
+
+// createHello takes the next attempt number, which is durable before it is sent.
+func (p *Publisher) createHello() (*protocol.Hello, error) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return p.createHelloLocked()
+}
+
+func (p *Publisher) createHelloLocked() (*protocol.Hello, error) {
+	if p.session.ResumeToken == "" {
+		return &protocol.Hello{}, nil
+	}
+	p.session.Attempt++
+	return &protocol.Hello{ResumeToken: p.session.ResumeToken, Attempt: p.session.Attempt, AckedOffset: p.session.AckedOffset}, p.saveSession()
+}
+
+// serveConnection returns the error that ended c, or nil if c still runs on a draining node.
+func (p *Publisher) serveConnection(c *connection) error {
+	c.start()
+	select {
+	case alternatives := <-c.drainRequests:
+		p.connector.recordSuccess()
+		p.connector.recordAlternatives(c.link, alternatives)
+		p.connector.refusedAt[c.link.endpoint] = time.Now()
+		return nil
+	case <-c.ctx.Done():
+	}
+	err := context.Cause(c.ctx)
+	c.close(err)
+	if c.hasProgressed {
+		p.connector.recordSuccess()
+	}
+	p.connector.recordAlternatives(c.link, c.alternatives)
+	return err
+}
+
+// handleFailure returns nil when it is time for the next round of attempts.
+func (p *Publisher) handleFailure(failed *link, err error) error {
+	p.reportDisconnect(addErrorCode(err))
+	if !p.discardUnusedSession(err) && !p.connector.isRetryable(err) {
+		return addErrorCode(err)
+	}
+	p.connector.recordFailure(failed, err)
+	return p.connector.waitBeforeRetry(p.ctx)
+}
+
+// discardUnusedSession drops a token that became obsolete before its first Resume. No chunk was
+// sent with it, so a new session can send them all.
+func (p *Publisher) discardUnusedSession(err error) bool {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	code := protocol.GetCode(err)
+	if p.session.HasResumed || (code != protocol.CodeSessionReplaced && code != protocol.CodeStreamEnded) {
+		return false
+	}
+	p.session.ResumeToken = ""
+	return true
+}
+
+func (p *Publisher) reportDisconnect(err error) {
+	isRunning := p.Err() == nil
+	p.mutex.Lock()
+	p.status.IsConnected, p.current = false, nil
+	if isRunning {
+		p.status.LastError = err
+	}
+	p.updateStall()
+	p.mutex.Unlock()
+	if isRunning && p.options.OnDisconnect != nil {
+		p.options.OnDisconnect(err)
+	}
+}

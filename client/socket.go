@@ -1,0 +1,125 @@
+package client
+
+import (
+	"bufio"
+	"context"
+	"encoding/json"
+	"fmt"
+	"net/http"
+	"net/url"
+	"sync"
+
+	"github.com/coder/websocket"
+
+	"github.com/covey-live/baton/protocol"
+)
+
+// writeBufferBytes holds 100 ms of a 6 Mbps stream, so a typical chunk takes one system call.
+const writeBufferBytes = 128 << 10
+
+// Buffers belong to a connection only while it sends a frame.
+var (
+	writerPool  = sync.Pool{New: func() any { return bufio.NewWriterSize(nil, writeBufferBytes) }}
+	messagePool = sync.Pool{New: func() any { return new([]byte) }}
+)
+
+// socket exchanges ingest frames over an upgraded link. One goroutine may send while one receives.
+type socket struct {
+	conn   *websocket.Conn
+	stream *upgradedStream
+}
+
+// upgradeLink sets link.socket. The request carries hello unless it is nil.
+func upgradeLink(ctx context.Context, link *link, stream string, hello *protocol.Hello) error {
+	path := "/v1/streams/" + stream + "/publish"
+	if hello != nil {
+		body, err := json.Marshal(hello)
+		if err != nil {
+			return err
+		}
+		path += "?" + url.Values{protocol.HelloParameter: {string(body)}}.Encode()
+	}
+	upgraded := &upgradedStream{link: link}
+	conn, _, err := websocket.Dial(ctx, link.formatURL(path), &websocket.DialOptions{ //nolint:bodyclose // The body is the link.
+		HTTPClient:   &http.Client{Transport: upgraded},
+		Subprotocols: []string{protocol.Subprotocol},
+	})
+	if upgraded.requestError != nil {
+		return upgraded.requestError // Unlike err, it does not quote the URL with the resume token.
+	}
+	if err != nil {
+		return err
+	}
+	if conn.Subprotocol() != protocol.Subprotocol {
+		return fmt.Errorf("upgrade selected subprotocol %q, expected %q", conn.Subprotocol(), protocol.Subprotocol)
+	}
+	link.socket = &socket{conn, upgraded}
+	return nil
+}
+
+func (s *socket) sendFrame(frame protocol.Frame) error {
+	message := messagePool.Get().(*[]byte)
+	defer messagePool.Put(message)
+	*message = protocol.AppendFrame((*message)[:0], frame)
+	return s.stream.coalesceWrites(func() error { return s.conn.Write(context.Background(), websocket.MessageBinary, *message) })
+}
+
+func (s *socket) receiveFrame() (protocol.Frame, error) {
+	_, message, err := s.conn.Reader(context.Background())
+	if err != nil {
+		return nil, err
+	}
+	return protocol.ReadFrame(message)
+}
+
+// upgradedStream is the link as the WebSocket library uses it. The library masks and writes a
+// message 4 KiB at a time, which without coalescing costs a system call and a TLS record each.
+type upgradedStream struct {
+	link         *link
+	requestError error
+
+	mutex  sync.Mutex // The library answers pings on the receiving goroutine.
+	writer *bufio.Writer
+}
+
+func (s *upgradedStream) RoundTrip(request *http.Request) (*http.Response, error) {
+	response, err := s.link.RoundTrip(request)
+	if err == nil && response.StatusCode == http.StatusSwitchingProtocols {
+		response.Body = s
+	}
+	s.requestError = err
+	return response, err
+}
+
+func (s *upgradedStream) coalesceWrites(write func() error) error {
+	writer := writerPool.Get().(*bufio.Writer)
+	defer writerPool.Put(writer)
+	defer writer.Reset(nil)
+	writer.Reset(s.link.conn)
+	s.mutex.Lock()
+	s.writer = writer
+	s.mutex.Unlock()
+
+	err := write()
+
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.writer = nil
+	if err != nil {
+		return err
+	}
+	return writer.Flush()
+}
+
+func (s *upgradedStream) Write(data []byte) (int, error) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.writer != nil {
+		return s.writer.Write(data)
+	}
+	return s.link.conn.Write(data)
+}
+
+func (s *upgradedStream) Read(buffer []byte) (int, error) { return s.link.reader.Read(buffer) }
+
+func (s *upgradedStream) Close() error { return s.link.transport.Close() }
