@@ -1,0 +1,42 @@
+# The configuration of one Baton node, with the default of every key.
+# Relative paths start at this file's directory. The node's name comes from its peer certificate,
+# so every machine can have the same file.
+# SIGHUP reloads the contents of the key and certificate files. Other changes need a restart.
+
+# Holds the node's segments and lease records. Use a local disk.
+data_directory: data
+# The nodes that the cluster was created with. It is the same on every node and never changes;
+# `baton cluster` changes the membership.
+initial_map_file: initial-map.yaml
+# The secrets that sign access tokens. `baton token key` edits it.
+signing_keys_file: signing-keys.yaml
+# debug, info, warn or error. Logs are JSON lines on standard error.
+log_level: info
+# The most CPUs that the node uses at once. 0 means all that the process may use.
+max_cpu_count: 0
+# After SIGTERM, the longest wait for publishers and open segments to move to other nodes.
+drain_timeout: 15s
+
+# Connections between nodes, always with mutual TLS.
+peer:
+  listen: ":7000"
+  ca_file: ca.crt
+  certificate_file: node.crt
+  key_file: node.key
+
+# Publishers, readers, health checks and metrics.
+client:
+  listen: ":7443"
+  # Clients need the cluster's ca.crt to verify the default certificate. For browsers and phones,
+  # name a certificate from a public CA.
+  certificate_file: node.crt
+  key_file: node.key
+  # Serves HTTP without TLS, as for a proxy on this machine. It requires a loopback listen address.
+  plain_http: false
+
+# For test clusters. Leave both keys empty in production.
+debug:
+  # Serves /debug/pprof/ without authentication. It must be a loopback address.
+  listen: ""
+  # Injects the latency, partitions and disk delay in this JSON file. It requires debug.listen.
+  conditions_file: ""

@@ -1,0 +1,157 @@
+package config
+
+import (
+	_ "embed"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"path/filepath"
+	"strconv"
+	"time"
+)
+
+// Names of the files in a node's directory.
+const (
+	NodeFileName        = "baton.yaml"
+	InitialMapFileName  = "initial-map.yaml"
+	SigningKeysFileName = "signing-keys.yaml"
+	CAFileName          = "ca.crt"
+	CertificateFileName = "node.crt"
+	KeyFileName         = "node.key"
+)
+
+const (
+	defaultPeerPort   = "7000"
+	defaultClientPort = "7443"
+)
+
+// DefaultNodeFile is the commented configuration file. It documents the fields of Node.
+//
+//go:embed baton.yaml
+var DefaultNodeFile string
+
+// Node is the configuration of one node.
+type Node struct {
+	DataDirectory   string        `yaml:"data_directory"`
+	InitialMapFile  string        `yaml:"initial_map_file"`
+	SigningKeysFile string        `yaml:"signing_keys_file"`
+	LogLevel        slog.Level    `yaml:"log_level"`
+	MaxCPUCount     int           `yaml:"max_cpu_count"`
+	DrainTimeout    time.Duration `yaml:"drain_timeout"`
+	Peer            Peer          `yaml:"peer"`
+	Client          Client        `yaml:"client"`
+	Debug           Debug         `yaml:"debug"`
+}
+
+// Peer configures connections between nodes.
+type Peer struct {
+	Listen          string `yaml:"listen"`
+	CAFile          string `yaml:"ca_file"`
+	CertificateFile string `yaml:"certificate_file"`
+	KeyFile         string `yaml:"key_file"`
+}
+
+// Client configures the HTTP API.
+type Client struct {
+	Listen          string `yaml:"listen"`
+	CertificateFile string `yaml:"certificate_file"`
+	KeyFile         string `yaml:"key_file"`
+	PlainHTTP       bool   `yaml:"plain_http"`
+}
+
+// Debug configures profiling and fault injection.
+type Debug struct {
+	Listen         string `yaml:"listen"`
+	ConditionsFile string `yaml:"conditions_file"`
+}
+
+// DefaultNode returns the configuration of an empty file.
+func DefaultNode() Node {
+	return Node{
+		DataDirectory:   "data",
+		InitialMapFile:  InitialMapFileName,
+		SigningKeysFile: SigningKeysFileName,
+		LogLevel:        slog.LevelInfo,
+		DrainTimeout:    15 * time.Second,
+		Peer:            Peer{Listen: ":" + defaultPeerPort, CAFile: CAFileName, CertificateFile: CertificateFileName, KeyFile: KeyFileName},
+		Client:          Client{Listen: ":" + defaultClientPort, CertificateFile: CertificateFileName, KeyFile: KeyFileName},
+	}
+}
+
+// LoadNode reads the configuration file at path, and resolves its relative paths.
+func LoadNode(path string) (Node, error) {
+	node := DefaultNode()
+	if err := LoadFile(path, &node); err != nil {
+		return Node{}, err
+	}
+	for _, setting := range node.listPaths() {
+		if *setting.path != "" && !filepath.IsAbs(*setting.path) {
+			*setting.path = filepath.Join(filepath.Dir(path), *setting.path)
+		}
+	}
+	return node, nil
+}
+
+type pathSetting struct {
+	key        string
+	path       *string
+	isRequired bool
+}
+
+func (n *Node) listPaths() []pathSetting {
+	return []pathSetting{
+		{"data_directory", &n.DataDirectory, true},
+		{"initial_map_file", &n.InitialMapFile, true},
+		{"signing_keys_file", &n.SigningKeysFile, true},
+		{"peer.ca_file", &n.Peer.CAFile, true},
+		{"peer.certificate_file", &n.Peer.CertificateFile, true},
+		{"peer.key_file", &n.Peer.KeyFile, true},
+		{"client.certificate_file", &n.Client.CertificateFile, true},
+		{"client.key_file", &n.Client.KeyFile, true},
+		{"debug.conditions_file", &n.Debug.ConditionsFile, false},
+	}
+}
+
+// Validate returns an error for each bad value.
+func (n *Node) Validate() error {
+	errs := []error{
+		validateRange("max_cpu_count", n.MaxCPUCount, 0, 1024),
+		validateRange("drain_timeout", n.DrainTimeout, 0, time.Hour),
+		validateAddress("peer.listen", n.Peer.Listen),
+		validateAddress("client.listen", n.Client.Listen),
+	}
+	for _, setting := range n.listPaths() {
+		if setting.isRequired && *setting.path == "" {
+			errs = append(errs, fmt.Errorf("%s is empty, expected a path", setting.key))
+		}
+	}
+	if n.Client.PlainHTTP && !IsLoopback(n.Client.Listen) {
+		errs = append(errs, fmt.Errorf("client.plain_http requires a loopback address, but client.listen is %q", n.Client.Listen))
+	}
+	if n.Debug != (Debug{}) && !IsLoopback(n.Debug.Listen) {
+		errs = append(errs, fmt.Errorf("debug.listen is %q, expected a loopback address such as 127.0.0.1:6060", n.Debug.Listen))
+	}
+	return errors.Join(errs...)
+}
+
+// IsLoopback reports whether address is a HOST:PORT that only this machine can reach.
+func IsLoopback(address string) bool {
+	host, _, _ := net.SplitHostPort(address)
+	return host == "localhost" || net.ParseIP(host).IsLoopback()
+}
+
+func validateRange[T ~int | ~int64](key string, value, minimum, maximum T) error {
+	if value < minimum || value > maximum {
+		return fmt.Errorf("%s is %v, expected %v to %v", key, value, minimum, maximum)
+	}
+	return nil
+}
+
+func validateAddress(key, address string) error {
+	_, port, _ := net.SplitHostPort(address)
+	if number, err := strconv.ParseUint(port, 10, 16); err != nil || number == 0 {
+		return fmt.Errorf("%s is %q, expected HOST:PORT with a port from 1 to 65535", key, address)
+	}
+	return nil
+}

@@ -1,0 +1,118 @@
+package config
+
+import (
+	"cmp"
+	"fmt"
+	"net"
+	"net/url"
+	"regexp"
+	"strings"
+
+	"github.com/covey-live/baton/internal/topology"
+)
+
+const (
+	minSiteCount   = 3
+	namePartSyntax = `[\pL\pN][\pL\pM\pN ._'-]{0,62}`
+)
+
+var (
+	nodeNamePattern = regexp.MustCompile(`^` + namePartSyntax + `/` + namePartSyntax + `$`)
+	hostnamePattern = regexp.MustCompile(`^[A-Za-z0-9_-]+(\.[A-Za-z0-9_-]+)*$`)
+)
+
+// Topology lists the nodes of a cluster. It is the input of `baton init`, and the format of a
+// node's initial map file.
+type Topology struct {
+	// ClientHostnames are added to every node's certificate, for a DNS name that resolves to many.
+	ClientHostnames []string       `yaml:"client_hostnames,omitempty"`
+	Nodes           []TopologyNode `yaml:"nodes"`
+}
+
+// TopologyNode describes one node.
+type TopologyNode struct {
+	// Name is SITE/ID.
+	Name string `yaml:"name"`
+	// Region defaults to the site.
+	Region string `yaml:"region"`
+	// Host gives PeerAddress and ClientURL their defaults.
+	Host        string `yaml:"host,omitempty"`
+	PeerAddress string `yaml:"peer_address"`
+	ClientURL   string `yaml:"client_url"`
+}
+
+// NewTopology returns the topology whose ListNodes returns nodes.
+func NewTopology(nodes []topology.Node) *Topology {
+	var result Topology
+	for _, node := range nodes {
+		result.Nodes = append(result.Nodes, TopologyNode{Name: string(node.ID), Region: node.Region, PeerAddress: node.PeerAddress, ClientURL: node.ClientURL})
+	}
+	return &result
+}
+
+// ListNodes returns the nodes in file order, with defaults applied.
+func (t *Topology) ListNodes() []topology.Node {
+	var nodes []topology.Node
+	for _, entry := range t.Nodes {
+		site, _, _ := strings.Cut(entry.Name, "/")
+		nodes = append(nodes, topology.Node{
+			ID:          topology.NodeID(entry.Name),
+			Site:        site,
+			Region:      cmp.Or(entry.Region, site),
+			PeerAddress: cmp.Or(entry.PeerAddress, net.JoinHostPort(entry.Host, defaultPeerPort)),
+			ClientURL:   cmp.Or(strings.TrimSuffix(entry.ClientURL, "/"), "https://"+net.JoinHostPort(entry.Host, defaultClientPort)),
+		})
+	}
+	return nodes
+}
+
+// Validate checks that the nodes are well formed and distinct, and that they can form a cluster.
+func (t *Topology) Validate() error {
+	for index, hostname := range t.ClientHostnames {
+		if !isHost(strings.TrimPrefix(hostname, "*.")) {
+			return fmt.Errorf("client_hostnames[%d] is %q, expected a DNS name or an IP address", index, hostname)
+		}
+	}
+	indexByIdentity, regionBySite := map[string]int{}, map[string]string{}
+	for index, node := range t.ListNodes() {
+		if err := validateNode(node); err != nil {
+			return fmt.Errorf("nodes[%d]: %w", index, err)
+		}
+		for _, identity := range []string{"name " + string(node.ID), "peer_address " + node.PeerAddress} {
+			if earlierIndex, found := indexByIdentity[identity]; found {
+				return fmt.Errorf("nodes[%d] and nodes[%d] both have the %s", earlierIndex, index, identity)
+			}
+			indexByIdentity[identity] = index
+		}
+		if region, found := regionBySite[node.Site]; found && region != node.Region {
+			return fmt.Errorf("nodes[%d]: site %q is in both region %q and region %q", index, node.Site, region, node.Region)
+		}
+		regionBySite[node.Site] = node.Region
+	}
+	if len(regionBySite) < minSiteCount {
+		return fmt.Errorf("nodes are in %d sites, but a cluster needs at least %d to survive the loss of one", len(regionBySite), minSiteCount)
+	}
+	return nil
+}
+
+func validateNode(node topology.Node) error {
+	if !nodeNamePattern.MatchString(string(node.ID)) {
+		return fmt.Errorf("name is %q, expected SITE/ID such as ams/1", node.ID)
+	}
+	if err := validateAddress("peer_address", node.PeerAddress); err != nil {
+		return err
+	}
+	if host, _, _ := net.SplitHostPort(node.PeerAddress); !isHost(host) {
+		return fmt.Errorf("host is %q, expected a DNS name or an IP address without a port", host)
+	}
+	parsed, err := url.Parse(node.ClientURL)
+	if err != nil || parsed.Scheme != "https" && parsed.Scheme != "http" || !isHost(parsed.Hostname()) || node.ClientURL != parsed.Scheme+"://"+parsed.Host {
+		return fmt.Errorf("client_url is %q, expected https://HOST:PORT", node.ClientURL)
+	}
+	if parsed.Scheme == "http" && !IsLoopback(parsed.Host) {
+		return fmt.Errorf("client_url is %q, but http requires a loopback HOST:PORT", node.ClientURL)
+	}
+	return nil
+}
+
+func isHost(host string) bool { return hostnamePattern.MatchString(host) || net.ParseIP(host) != nil }

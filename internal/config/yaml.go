@@ -1,0 +1,127 @@
+// Package config reads the files that operators write: a node's configuration, the topology and
+// the signing keys. An unknown key or a bad value is an error that names it.
+package config
+
+import (
+	"bytes"
+	"cmp"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"reflect"
+	"slices"
+	"strings"
+
+	"go.yaml.in/yaml/v3"
+)
+
+// maxFileBytes holds the topology of 20,000 nodes at 200 bytes each.
+const maxFileBytes = 4 << 20
+
+// File is the content of a YAML file.
+type File interface {
+	Validate() error
+}
+
+// LoadFile decodes the YAML file at path over the values in target, and validates the result.
+func LoadFile(path string, target File) error {
+	file, err := os.Open(path)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	data, err := io.ReadAll(io.LimitReader(file, maxFileBytes+1))
+	if err != nil {
+		return err
+	}
+	if err := decodeFile(data, target); err != nil {
+		return fmt.Errorf("%s: %w", path, err)
+	}
+	return nil
+}
+
+func decodeFile(data []byte, target File) error {
+	if len(data) > maxFileBytes {
+		return fmt.Errorf("the file is larger than %d bytes", maxFileBytes)
+	}
+	var document yaml.Node
+	if err := yaml.Unmarshal(data, &document); err != nil {
+		return err
+	}
+	decoder := yaml.NewDecoder(bytes.NewReader(data))
+	decoder.KnownFields(true)
+	if err := decoder.Decode(target); err != nil && !errors.Is(err, io.EOF) {
+		return cmp.Or(locateError(document.Content[0], reflect.TypeOf(target).Elem(), ""), err)
+	}
+	var nextDocument any
+	if err := decoder.Decode(&nextDocument); nextDocument != nil || err != nil && !errors.Is(err, io.EOF) {
+		return errors.New("the file has more than one YAML document")
+	}
+	return target.Validate()
+}
+
+// locateError finds the part of node that does not decode into valueType. The library's errors
+// name Go types, and not the key.
+func locateError(node *yaml.Node, valueType reflect.Type, path string) error {
+	switch {
+	case node.Kind == yaml.MappingNode && valueType.Kind() == reflect.Struct:
+		return locateFieldError(node, valueType, path)
+	case node.Kind == yaml.SequenceNode && valueType.Kind() == reflect.Slice:
+		for index, element := range node.Content {
+			if err := locateError(element, valueType.Elem(), fmt.Sprintf("%s[%d]", path, index)); err != nil {
+				return err
+			}
+		}
+		return nil
+	}
+	err := node.Decode(reflect.New(valueType).Interface())
+	if _, isTypeError := errors.AsType[*yaml.TypeError](err); isTypeError {
+		err = errors.New("expected " + describeType(valueType))
+	}
+	if err != nil {
+		return fmt.Errorf("line %d: bad value for %s: %w", node.Line, cmp.Or(path, "the file"), err)
+	}
+	return nil
+}
+
+func locateFieldError(mapping *yaml.Node, structType reflect.Type, path string) error {
+	var knownKeys []string
+	for field := range structType.Fields() {
+		key, _, _ := strings.Cut(field.Tag.Get("yaml"), ",")
+		knownKeys = append(knownKeys, key)
+	}
+	for entry := range slices.Chunk(mapping.Content, 2) {
+		key, value := entry[0], entry[1]
+		if key.Tag == "!!merge" {
+			continue
+		}
+		keyPath := strings.TrimPrefix(path+"."+key.Value, ".")
+		index := slices.Index(knownKeys, key.Value)
+		if index < 0 {
+			return fmt.Errorf("line %d: unknown key %.80q, expected one of: %s", key.Line, keyPath, strings.Join(knownKeys, ", "))
+		}
+		if err := locateError(value, structType.Field(index).Type, keyPath); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func describeType(valueType reflect.Type) string {
+	if valueType.String() == "time.Duration" {
+		return "a duration with a unit, such as 500ms, 30s or 72h"
+	}
+	switch valueType.Kind() {
+	case reflect.Struct, reflect.Map:
+		return "a mapping with distinct keys"
+	case reflect.Slice:
+		return "a list"
+	case reflect.Bool:
+		return "true or false"
+	case reflect.String:
+		return "a string"
+	default:
+		return "a number"
+	}
+}

@@ -1,0 +1,8 @@
+//go:build !linux
+
+package localcluster
+
+import "syscall"
+
+// NewChildAttributes returns the defaults: only Linux has a parent-death signal.
+func NewChildAttributes() *syscall.SysProcAttr { return nil }
