@@ -31,6 +31,25 @@ func (k *Keys) AddKey() string {
 	return keyID
 }
 
+// ActivateKey makes an existing key the one that signs.
+func (k *Keys) ActivateKey(keyID string) error {
+	if _, err := k.findSecret(keyID); err != nil {
+		return err
+	}
+	k.Active = keyID
+	return nil
+}
+
+// RemoveKey removes an existing, inactive key.
+func (k *Keys) RemoveKey(keyID string) error {
+	if keyID == k.Active {
+		return fmt.Errorf("key %q is active: activate another key first", keyID)
+	}
+	_, err := k.findSecret(keyID)
+	delete(k.Secrets, keyID)
+	return err
+}
+
 // Validate checks that the active key exists and that no secret is too short.
 func (k *Keys) Validate() error {
 	if _, found := k.Secrets[k.Active]; !found {

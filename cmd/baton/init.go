@@ -1,0 +1,57 @@
+package main
+
+import (
+	"fmt"
+
+	"github.com/spf13/cobra"
+
+	"github.com/covey-live/baton/internal/config"
+	"github.com/covey-live/baton/internal/provision"
+)
+
+const defaultClusterDirectory = "cluster"
+
+func init() { registerCommand(newInitCommand) }
+
+func newInitCommand() *cobra.Command {
+	var topologyFile, directory string
+	command := &cobra.Command{
+		Use:   "init --topology FILE --directory DIR",
+		Short: "Create a cluster's map and credentials",
+		Long: `Create a cluster's CA, signing key and initial map in DIR, and in DIR/nodes/SITE/ID
+the files to copy to each machine. The topology file needs at least three sites:
+
+  client_hostnames: [ingest.example.com]  # optional: a name that resolves to many nodes
+  nodes:
+    - {name: ams/1, region: west, host: 10.0.1.1}
+    - {name: mil/1, region: south, host: 10.0.2.1}
+    - {name: sto/1, region: north, peer_address: "10.0.3.1:7000", client_url: "https://sto1.example.com"}
+
+"host" stands for peer_address HOST:7000 and client_url https://HOST:7443.
+
+Run it again to renew every certificate, to create the files of a node that you added to the
+topology, or to copy changed signing keys to the nodes' directories. It never replaces the CA,
+the signing keys, the initial map or a baton.yaml.`,
+		Example: "  baton init --topology topology.yaml --directory cluster",
+		Args:    cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error {
+			var layout config.Topology
+			if err := config.LoadFile(topologyFile, &layout); err != nil {
+				return err
+			}
+			if err := provision.WriteCluster(directory, &layout); err != nil {
+				return err
+			}
+			output := command.OutOrStdout()
+			for _, node := range layout.ListNodes() {
+				fmt.Fprintf(output, "%s  region=%s  peer=%s  client=%s\n", provision.GetNodeDirectory(directory, node.ID), node.Region, node.PeerAddress, node.ClientURL)
+			}
+			fmt.Fprintln(output, "Copy each directory to /etc/baton on its machine, and run 'baton node' there.")
+			return nil
+		},
+	}
+	command.Flags().StringVar(&topologyFile, "topology", "", "YAML `file` that lists the nodes")
+	command.Flags().StringVar(&directory, "directory", defaultClusterDirectory, "the cluster `directory` to create or update")
+	cobra.CheckErr(command.MarkFlagRequired("topology"))
+	return command
+}
