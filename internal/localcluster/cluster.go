@@ -79,6 +79,7 @@ func Start(ctx context.Context, spec Spec) (*Cluster, error) {
 	if err != nil {
 		return nil, err
 	}
+	cluster.removeManifest()
 	if err = cluster.provisionNodes(spec); err == nil {
 		err = cluster.startNodes(ctx)
 	}
@@ -89,7 +90,7 @@ func Start(ctx context.Context, spec Spec) (*Cluster, error) {
 	return cluster, nil
 }
 
-// Close kills every node that the cluster started, and waits for them. It deletes nothing.
+// Close kills every node that the cluster started, and waits for them. It deletes no data.
 func (c *Cluster) Close() {
 	var group sync.WaitGroup
 	for _, node := range c.Nodes {
@@ -101,6 +102,7 @@ func (c *Cluster) Close() {
 	group.Wait()
 	c.HTTPClient.CloseIdleConnections()
 	if c.directoryLock != nil {
+		c.removeManifest()
 		c.directoryLock.Close()
 		c.directoryLock = nil
 	}

@@ -3,6 +3,7 @@ package localcluster
 import (
 	"encoding/json"
 	"fmt"
+	"os"
 	"path/filepath"
 	"strings"
 
@@ -57,3 +58,6 @@ func (c *Cluster) WriteManifest() error {
 	}
 	return provision.WriteFile(filepath.Join(c.Directory, ManifestFileName), append(data, '\n'))
 }
+
+// removeManifest keeps a script that waits for the manifest from reading a stopped cluster's.
+func (c *Cluster) removeManifest() { os.Remove(filepath.Join(c.Directory, ManifestFileName)) }
