@@ -93,6 +93,20 @@ func (k *Keyring) Authorize(token, stream string, action Action) (Claims, error)
 
 // VerifyToken checks the signature, expiry and revocation of token. Errors are *protocol.Error.
 func (k *Keyring) VerifyToken(token string) (Claims, error) {
+	claims, err := k.ParseToken(token)
+	if err != nil {
+		return Claims{}, err
+	}
+	k.mutex.Lock()
+	defer k.mutex.Unlock()
+	if err := k.checkRevocation(claims); err != nil {
+		return Claims{}, err
+	}
+	return claims, nil
+}
+
+// ParseToken is like VerifyToken, but also accepts a revoked token.
+func (k *Keyring) ParseToken(token string) (Claims, error) {
 	if token == "" {
 		return Claims{}, protocol.Errorf(protocol.CodeInvalidToken, "the request has no access token")
 	}
@@ -113,13 +127,7 @@ func (k *Keyring) VerifyToken(token string) (Claims, error) {
 	case payload.ID == "" || len(payload.ID) > MaxTokenIDBytes:
 		return Claims{}, protocol.Errorf(protocol.CodeInvalidToken, "the access token's jti has %d bytes, expected 1 to %d", len(payload.ID), MaxTokenIDBytes)
 	}
-	claims := Claims{ID: payload.ID, ExpiresAt: payload.ExpiresAt.Time, Streams: payload.Streams, Actions: payload.Actions, KeyID: keyID}
-	k.mutex.Lock()
-	defer k.mutex.Unlock()
-	if err := k.checkRevocation(claims); err != nil {
-		return Claims{}, err
-	}
-	return claims, nil
+	return Claims{ID: payload.ID, ExpiresAt: payload.ExpiresAt.Time, Streams: payload.Streams, Actions: payload.Actions, KeyID: keyID}, nil
 }
 
 // Allows reports whether the claims cover action on stream.

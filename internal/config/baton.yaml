@@ -16,6 +16,17 @@ log_level: info
 max_cpu_count: 0
 # After SIGTERM, the longest wait for publishers and open segments to move to other nodes.
 drain_timeout: 15s
+# The least time between two batches of media, to peers and to the disk. A longer interval saves
+# CPU, and adds up to twice its length to each ack.
+commit_interval: 5ms
+
+storage:
+  # An owner seals a segment before it reaches either limit. Only sealed segments are repaired,
+  # archived and deleted.
+  max_segment_size: 128MiB
+  max_segment_age: 5m
+  # Writes through the page cache, which costs more CPU. Use it on a filesystem without O_DIRECT.
+  buffered_io: false
 
 # Connections between nodes, always with mutual TLS.
 peer:
@@ -23,6 +34,9 @@ peer:
   ca_file: ca.crt
   certificate_file: node.crt
   key_file: node.key
+  # Saves the memory of a control connection to every node, but the first takeover that needs a
+  # connection waits two or three more round trips.
+  dial_on_demand: false
 
 # Publishers, readers, health checks and metrics.
 client:

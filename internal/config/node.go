@@ -9,6 +9,8 @@ import (
 	"path/filepath"
 	"strconv"
 	"time"
+
+	"github.com/covey-live/baton/internal/ingest"
 )
 
 // Names of the files in a node's directory.
@@ -39,9 +41,18 @@ type Node struct {
 	LogLevel        slog.Level    `yaml:"log_level"`
 	MaxCPUCount     int           `yaml:"max_cpu_count"`
 	DrainTimeout    time.Duration `yaml:"drain_timeout"`
+	CommitInterval  time.Duration `yaml:"commit_interval"`
+	Storage         Storage       `yaml:"storage"`
 	Peer            Peer          `yaml:"peer"`
 	Client          Client        `yaml:"client"`
 	Debug           Debug         `yaml:"debug"`
+}
+
+// Storage configures segments and their files.
+type Storage struct {
+	MaxSegmentSize ByteSize      `yaml:"max_segment_size"`
+	MaxSegmentAge  time.Duration `yaml:"max_segment_age"`
+	BufferedIO     bool          `yaml:"buffered_io"`
 }
 
 // Peer configures connections between nodes.
@@ -50,6 +61,7 @@ type Peer struct {
 	CAFile          string `yaml:"ca_file"`
 	CertificateFile string `yaml:"certificate_file"`
 	KeyFile         string `yaml:"key_file"`
+	DialOnDemand    bool   `yaml:"dial_on_demand"`
 }
 
 // Client configures the HTTP API.
@@ -68,12 +80,15 @@ type Debug struct {
 
 // DefaultNode returns the configuration of an empty file.
 func DefaultNode() Node {
+	segmentLimits := ingest.DefaultOptions()
 	return Node{
 		DataDirectory:   "data",
 		InitialMapFile:  InitialMapFileName,
 		SigningKeysFile: SigningKeysFileName,
 		LogLevel:        slog.LevelInfo,
 		DrainTimeout:    15 * time.Second,
+		CommitInterval:  5 * time.Millisecond,
+		Storage:         Storage{MaxSegmentSize: ByteSize(segmentLimits.MaxSegmentBytes), MaxSegmentAge: segmentLimits.MaxSegmentAge},
 		Peer:            Peer{Listen: ":" + defaultPeerPort, CAFile: CAFileName, CertificateFile: CertificateFileName, KeyFile: KeyFileName},
 		Client:          Client{Listen: ":" + defaultClientPort, CertificateFile: CertificateFileName, KeyFile: KeyFileName},
 	}
@@ -118,6 +133,9 @@ func (n *Node) Validate() error {
 	errs := []error{
 		validateRange("max_cpu_count", n.MaxCPUCount, 0, 1024),
 		validateRange("drain_timeout", n.DrainTimeout, 0, time.Hour),
+		validateRange("commit_interval", n.CommitInterval, 0, 100*time.Millisecond),
+		validateRange("storage.max_segment_size", n.Storage.MaxSegmentSize, 64<<10, 4<<30),
+		validateRange("storage.max_segment_age", n.Storage.MaxSegmentAge, time.Second, 24*time.Hour),
 		validateAddress("peer.listen", n.Peer.Listen),
 		validateAddress("client.listen", n.Client.Listen),
 	}
