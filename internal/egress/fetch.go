@@ -1,0 +1,184 @@
+package egress
+
+import (
+	"errors"
+	"time"
+
+	"github.com/covey-live/baton/internal/machine"
+	"github.com/covey-live/baton/internal/record"
+	"github.com/covey-live/baton/internal/topology"
+	"github.com/covey-live/baton/protocol"
+)
+
+const (
+	// maxFetchBytes lets one reader reach 140 Mbit/s at a round trip of 120 ms, which is about the
+	// limit of one TCP connection. The last chunk of a reply may exceed it.
+	maxFetchBytes = 2 << 20
+	// maxBulkFetches bounds the replies in flight to a node at 32 MiB. Further fetches queue.
+	maxBulkFetches = 16
+	// An urgent fetch fills a gap behind the live end of a stream, typically one or two chunks after
+	// a handoff. It never queues behind historical reads.
+	maxUrgentBytes   = 1 << 20
+	maxUrgentFetches = 128
+	// fetchTimeout only ends a fetch whose every source is silent; hedging covers a single one.
+	fetchTimeout = 4 * time.Second
+)
+
+// SegmentRange is the offsets [From, End) of one segment. They must be committed in that segment.
+type SegmentRange struct {
+	Stream  string            `cbor:"1,keyasint"`
+	Segment record.Descriptor `cbor:"2,keyasint"`
+	From    protocol.Offset   `cbor:"3,keyasint"`
+	End     protocol.Offset   `cbor:"4,keyasint"`
+}
+
+// GetKey returns the key of the segment.
+func (r SegmentRange) GetKey() record.SegmentKey {
+	return record.SegmentKey{Stream: r.Stream, ID: r.Segment.ID}
+}
+
+// OnDamagedCopy registers observer for each read that finds this node's copy of a segment corrupt,
+// or shorter than its sealed end. The descriptor is the reader's, and may be open or obsolete.
+func (s *Service) OnDamagedCopy(observer func(stream string, segment record.Descriptor)) {
+	s.damageObservers = append(s.damageObservers, observer)
+}
+
+// FetchChunks returns a non-empty, verified prefix of source, starting with the chunk that contains
+// source.From. It asks the replicas, nearest first, and then the archive, and bypasses caches and
+// relays. The caller bounds its concurrent calls. The error has protocol.CodeUnavailable.
+func (s *Service) FetchChunks(source SegmentRange, done func([]protocol.Chunk, error)) {
+	runFetch(s, source, s.listFetchAttempts(source, false), done)
+}
+
+// loadChunks is FetchChunks for readers: concurrent calls share one fetch, whose result is cached.
+// The result may extend past source.End.
+func (st *stream) loadChunks(source SegmentRange, mayUseRelay bool, done func([]protocol.Chunk, error)) {
+	s := st.service
+	st.fetches[source.From] = append(st.fetches[source.From], done)
+	if len(st.fetches[source.From]) > 1 {
+		return
+	}
+	isUrgent := st.follower != nil && max(st.watermark, source.End)-source.From <= maxUrgentBytes
+	slots := &s.bulkFetches
+	if isUrgent {
+		slots = &s.urgentFetches
+	}
+	slots.runTask(func(release func()) {
+		attempts := s.listFetchAttempts(source, isUrgent)
+		if mayUseRelay {
+			attempts = s.prependRelayAttempt(attempts, source, isUrgent)
+		}
+		runFetch(s, source, attempts, func(chunks []protocol.Chunk, err error) {
+			release()
+			st.completeFetch(source.From, chunks, err)
+		})
+	})
+}
+
+func (st *stream) completeFetch(from protocol.Offset, chunks []protocol.Chunk, err error) {
+	if err == nil {
+		st.service.fetchedChunks.insertChunks(st.name, chunks, st.env.Now())
+	}
+	callbacks := st.fetches[from]
+	delete(st.fetches, from)
+	for _, done := range callbacks {
+		done(chunks, err)
+	}
+}
+
+func runFetch[T any](s *Service, source SegmentRange, attempts []attempt[T], done func(T, error)) {
+	s.env.Metrics.Add(fetchesCounter, 1)
+	runHedged(s.env, attempts, func(result T, succeeded bool) {
+		if succeeded {
+			done(result, nil)
+			return
+		}
+		s.env.Metrics.Add(failedFetchesCounter, 1)
+		var zero T
+		done(zero, protocol.Errorf(protocol.CodeUnavailable, "no copy of offset %d of segment %s is readable: replicas=%v, archived=%t",
+			source.From, source.GetKey(), s.sortReplicas(source.Segment), source.Segment.Archived))
+	})
+}
+
+type fetchAttempt = attempt[[]protocol.Chunk]
+
+func (s *Service) listFetchAttempts(source SegmentRange, isUrgent bool) []fetchAttempt {
+	var attempts []fetchAttempt
+	for _, node := range s.sortReplicas(source.Segment) {
+		attempts = append(attempts, s.newFetchAttempt(node, fetchRequest{Source: source}, isUrgent))
+	}
+	if archive := s.dependencies.Archive; archive != nil && source.Segment.Archived {
+		attempts = append(attempts, fetchAttempt{fetchTimeout, func(done func([]protocol.Chunk, bool)) {
+			archive.Read(source, maxFetchBytes, func(chunks []protocol.Chunk, err error) { done(chunks, err == nil && len(chunks) > 0) })
+		}})
+	}
+	return attempts
+}
+
+func (s *Service) prependRelayAttempt(direct []fetchAttempt, source SegmentRange, isUrgent bool) []fetchAttempt {
+	relay, found := s.findRelay(source.Stream, s.sortReplicas(source.Segment))
+	if !found || len(direct) == 0 {
+		return direct
+	}
+	relayed := s.newFetchAttempt(relay, fetchRequest{Source: source, IsForRelay: true}, isUrgent)
+	relayed.hedgeDelay += direct[0].hedgeDelay
+	return append([]fetchAttempt{relayed}, direct...)
+}
+
+func (s *Service) newFetchAttempt(node topology.NodeID, request fetchRequest, isUrgent bool) fetchAttempt {
+	var message machine.Message = &request
+	if isUrgent {
+		message = (*urgentFetchRequest)(&request)
+	}
+	return fetchAttempt{s.getHedgeDelay(node), func(done func([]protocol.Chunk, bool)) {
+		machine.Call(s.env.Router, node, message, fetchTimeout, func(_ machine.Sender, reply chunkReply, err error) {
+			if err != nil {
+				done(nil, false)
+				return
+			}
+			done(reply.getChunks(), len(reply.getChunks()) > 0)
+		})
+	}}
+}
+
+func (s *Service) serveUrgentFetch(from machine.Sender, request *urgentFetchRequest, respond func(*urgentFetchReply)) {
+	s.serveFetch(from, (*fetchRequest)(request), func(reply *fetchReply) { respond(&urgentFetchReply{reply.chunkList}) })
+}
+
+func (s *Service) serveFetch(_ machine.Sender, request *fetchRequest, respond func(*fetchReply)) {
+	source := request.Source
+	sendChunks := func(chunks []protocol.Chunk, _ error) {
+		respond(&fetchReply{chunkList{sliceChunks(chunks, source.From, source.End)}})
+	}
+	if !request.IsForRelay {
+		s.readLocalCopy(source, sendChunks)
+		return
+	}
+	runRequest(s, source.Stream, sendChunks, func(st *stream, done func([]protocol.Chunk, error)) {
+		if chunks := st.findCachedChunks(source.From, source.End); len(chunks) > 0 {
+			done(chunks, nil)
+			return
+		}
+		st.loadChunks(source, false, done)
+	})
+}
+
+func (s *Service) readLocalCopy(source SegmentRange, done func([]protocol.Chunk, error)) {
+	s.dependencies.Chunks.Read(source.GetKey(), source.From, source.End, maxFetchBytes, func(chunks []protocol.Chunk, err error) {
+		s.reportDamage(source, err)
+		done(chunks, err)
+	})
+}
+
+// reportDamage notifies the observers if err shows that the local copy needs repair.
+// The copy of an open segment may lag without being damaged.
+func (s *Service) reportDamage(source SegmentRange, err error) {
+	isShort := errors.Is(err, machine.ErrNotStored) && source.Segment.End != 0
+	if !isShort && !errors.Is(err, machine.ErrCorrupt) {
+		return
+	}
+	s.env.Metrics.Add(damagedCopiesCounter, 1)
+	for _, observer := range s.damageObservers {
+		observer(source.Stream, source.Segment)
+	}
+}

@@ -1,0 +1,78 @@
+package egress
+
+import (
+	"time"
+
+	"github.com/covey-live/baton/internal/machine"
+	"github.com/covey-live/baton/internal/topology"
+)
+
+// minHedgeDelay allows for a disk read and for queueing on a busy node.
+const minHedgeDelay = 150 * time.Millisecond
+
+// attempt is one way to get a result.
+type attempt[T any] struct {
+	// hedgeDelay is how long the attempt runs before the next one starts beside it.
+	hedgeDelay time.Duration
+	// start calls done exactly once, in a later event.
+	start func(done func(result T, succeeded bool))
+}
+
+// hedge starts attempts in order, each as soon as an earlier one fails or the last one is slow.
+type hedge[T any] struct {
+	env          *machine.Env
+	remaining    []attempt[T]
+	runningCount int
+	timer        machine.Timer
+	// done is nil once it has been called.
+	done func(result T, succeeded bool)
+}
+
+// runHedged calls done with the first success, or once all attempts have failed.
+func runHedged[T any](env *machine.Env, attempts []attempt[T], done func(result T, succeeded bool)) {
+	if len(attempts) == 0 {
+		var zero T
+		env.Post(func() { done(zero, false) })
+		return
+	}
+	(&hedge[T]{env: env, remaining: attempts, done: done}).startAttempt()
+}
+
+func (h *hedge[T]) startAttempt() {
+	next := h.remaining[0]
+	h.remaining = h.remaining[1:]
+	h.runningCount++
+	h.timer = h.env.AfterFunc(next.hedgeDelay, h.handleDelay)
+	next.start(h.handleResult)
+}
+
+func (h *hedge[T]) handleDelay() {
+	if len(h.remaining) > 0 {
+		h.env.Metrics.Add(hedgesCounter, 1)
+		h.startAttempt()
+	}
+}
+
+func (h *hedge[T]) handleResult(result T, succeeded bool) {
+	h.runningCount--
+	switch done := h.done; {
+	case done == nil:
+	case !succeeded && len(h.remaining) > 0:
+		h.timer.Stop()
+		h.startAttempt()
+	case succeeded || h.runningCount == 0:
+		h.timer.Stop()
+		h.done = nil
+		done(result, succeeded)
+	}
+}
+
+// getHedgeDelay returns the time within which a healthy node replies. A large reply on an idle
+// connection takes several round trips.
+func (s *Service) getHedgeDelay(node topology.NodeID) time.Duration {
+	status := s.dependencies.Peers.GetStatus(node)
+	if !status.IsReachable {
+		return 0
+	}
+	return minHedgeDelay + 3*status.RoundTrip
+}

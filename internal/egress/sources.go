@@ -1,0 +1,67 @@
+package egress
+
+import (
+	"bytes"
+	"cmp"
+	"crypto/sha256"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/covey-live/baton/internal/record"
+	"github.com/covey-live/baton/internal/topology"
+)
+
+func (s *Service) updateSiteNodes(clusterMap *topology.Map) {
+	self, isMember := clusterMap.FindNode(s.env.Self)
+	s.siteNodes = []topology.NodeID{s.env.Self}
+	for _, node := range clusterMap.Nodes {
+		if isMember && node.Site == self.Site && node.ID != self.ID && node.State != topology.NodeLost {
+			s.siteNodes = append(s.siteNodes, node.ID)
+		}
+	}
+}
+
+// isNearby reports whether node is reachable and in this node's site.
+func (s *Service) isNearby(node topology.NodeID) bool {
+	return slices.Contains(s.siteNodes, node) && s.dependencies.Peers.GetStatus(node).IsReachable
+}
+
+// sortReplicas returns the replicas of segment, nearest first and unreachable ones last.
+func (s *Service) sortReplicas(segment record.Descriptor) []topology.NodeID {
+	nodes := make([]topology.NodeID, len(segment.Replicas))
+	for index, replica := range segment.Replicas {
+		nodes[index] = replica.Node
+	}
+	slices.SortStableFunc(nodes, func(a, b topology.NodeID) int { return cmp.Compare(s.getDistance(a), s.getDistance(b)) })
+	return nodes
+}
+
+func (s *Service) getDistance(node topology.NodeID) time.Duration {
+	switch status := s.dependencies.Peers.GetStatus(node); {
+	case !status.IsReachable:
+		return math.MaxInt64
+	case s.isNearby(node):
+		return -1
+	default:
+		return status.RoundTrip
+	}
+}
+
+// findRelay returns the other node of this site, if any, through which to read a segment with the
+// given sorted replicas. The relay is the reachable node with the highest rendezvous score. A node
+// only uses a relay that outscores it, so relays form no cycle even if nodes disagree on reachability.
+func (s *Service) findRelay(stream string, replicas []topology.NodeID) (relay topology.NodeID, found bool) {
+	if len(s.siteNodes) == 1 || (len(replicas) > 0 && s.isNearby(replicas[0])) {
+		return "", false
+	}
+	relay = s.env.Self
+	var highestScore [sha256.Size]byte
+	for _, node := range s.siteNodes {
+		score := sha256.Sum256([]byte(stream + " " + string(node)))
+		if bytes.Compare(score[:], highestScore[:]) > 0 && s.isNearby(node) {
+			relay, highestScore = node, score
+		}
+	}
+	return relay, relay != s.env.Self
+}
