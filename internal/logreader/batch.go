@@ -1,0 +1,118 @@
+package logreader
+
+import (
+	"sync"
+
+	"github.com/hashicorp/golang-lru/v2/simplelru"
+
+	"github.com/covey-live/baton/protocol"
+)
+
+const (
+	// maxSmallBatchBytes separates live batches, typically one chunk, from historical ones.
+	maxSmallBatchBytes = 1 << 20
+	// maxLargeBytes bounds the large batches that cursors hold: it admits 128 slow clients at distinct
+	// offsets. A further large batch fails with protocol.CodeOverloaded. Live readers are unaffected.
+	maxLargeBytes = 256 << 20
+	// maxRecentBatches keeps a burst of chunks for the readers that are still writing an earlier one.
+	maxRecentBatches = 64
+)
+
+// batchKey holds the arguments of one egress.Service.Read.
+type batchKey struct {
+	stream    string
+	from, end protocol.Offset
+}
+
+// batch is the result of one read, shared by the cursors at its position.
+type batch struct {
+	key batchKey
+	// sequence orders the batches of a table by the start of their reads.
+	sequence uint64
+	// completed wakes one cursor, which then closes ready. Waking the others, possibly thousands,
+	// thus happens outside the event loop.
+	completed, ready chan struct{}
+	// chunks and err are valid once ready is closed.
+	chunks []protocol.Chunk
+	err    error
+
+	// The table's mutex guards these fields.
+	referenceCount int
+	largeBytes     int
+}
+
+// batchTable finds or starts the batch at a position.
+type batchTable struct {
+	startRead func(key batchKey, done func([]protocol.Chunk, error))
+
+	mutex sync.Mutex
+	// held has the batches that cursors hold and that are pending or have chunks.
+	held map[batchKey]*batch
+	// recent has the latest small batches with chunks.
+	recent       *simplelru.LRU[batchKey, *batch]
+	lastSequence uint64
+	largeBytes   int
+}
+
+func newBatchTable(startRead func(batchKey, func([]protocol.Chunk, error))) *batchTable {
+	recent, _ := simplelru.NewLRU[batchKey, *batch](maxRecentBatches, nil) // It fails only for a size below 1.
+	return &batchTable{startRead: startRead, held: map[batchKey]*batch{}, recent: recent}
+}
+
+func (t *batchTable) getLastSequence() uint64 {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	return t.lastSequence
+}
+
+// acquireBatch returns the batch of key, which the caller must release.
+func (t *batchTable) acquireBatch(key batchKey) *batch {
+	t.mutex.Lock()
+	b, found := t.held[key]
+	if !found {
+		b, found = t.recent.Get(key)
+	}
+	if !found {
+		t.lastSequence++
+		b = &batch{key: key, sequence: t.lastSequence, completed: make(chan struct{}, 1), ready: make(chan struct{})}
+		t.held[key] = b
+	}
+	b.referenceCount++
+	t.mutex.Unlock()
+
+	if !found {
+		t.startRead(key, func(chunks []protocol.Chunk, err error) {
+			b.chunks, b.err = chunks, err
+			b.completed <- struct{}{}
+		})
+	}
+	return b
+}
+
+// publishBatch is called by the cursor that receives from b.completed.
+func (t *batchTable) publishBatch(b *batch) {
+	defer close(b.ready)
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	switch size := protocol.CountPayloadBytes(b.chunks); {
+	case size == 0:
+		delete(t.held, b.key)
+	case size <= maxSmallBatchBytes:
+		t.recent.Add(b.key, b)
+	case t.largeBytes+size <= maxLargeBytes:
+		b.largeBytes = size
+		t.largeBytes += size
+	default:
+		delete(t.held, b.key)
+		b.chunks, b.err = nil, protocol.Errorf(protocol.CodeOverloaded, "slow readers hold %d bytes, at the limit of %d", t.largeBytes, maxLargeBytes)
+	}
+}
+
+func (t *batchTable) releaseBatch(b *batch) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if b.referenceCount--; b.referenceCount == 0 && t.held[b.key] == b {
+		delete(t.held, b.key)
+		t.largeBytes -= b.largeBytes
+	}
+}

@@ -1,0 +1,72 @@
+package logreader
+
+import (
+	"context"
+	"io"
+	"time"
+
+	"github.com/covey-live/baton/protocol"
+)
+
+// Cursor reads one stream in order. It is not safe for concurrent use, and must be closed.
+type Cursor struct {
+	batches  *batchTable
+	position batchKey
+	// openSequence is the sequence of the last batch that began before the cursor was opened.
+	openSequence uint64
+	// current is the batch that is awaited, or the one that ReadChunks returned last.
+	current *batch
+}
+
+func newCursor(batches *batchTable, position batchKey) *Cursor {
+	return &Cursor{batches: batches, position: position, openSequence: batches.getLastSequence()}
+}
+
+// GetOffset returns the offset of the next byte.
+func (c *Cursor) GetOffset() protocol.Offset { return c.position.from }
+
+// GetEnd returns the offset at which the cursor ends, or egress.NoEnd if it follows the stream.
+func (c *Cursor) GetEnd() protocol.Offset { return c.position.end }
+
+// ReadChunks returns the next chunks, starting with the one that contains GetOffset, or io.EOF.
+// The caller must not modify them. If timeout, which may be nil, fires first, ReadChunks returns no
+// chunks and no error, and the next call continues to wait.
+func (c *Cursor) ReadChunks(ctx context.Context, timeout <-chan time.Time) ([]protocol.Chunk, error) {
+	for ctx.Err() == nil {
+		if c.position.from >= c.position.end {
+			return nil, io.EOF
+		}
+		if c.current == nil || c.current.key != c.position {
+			c.Close()
+			c.current = c.batches.acquireBatch(c.position)
+		}
+		b := c.current
+		select {
+		case <-b.completed:
+			c.batches.publishBatch(b)
+		case <-b.ready:
+		case <-timeout:
+			return nil, nil
+		case <-ctx.Done():
+			continue
+		}
+		if len(b.chunks) > 0 {
+			c.position.from = b.chunks[len(b.chunks)-1].End()
+			return b.chunks, nil
+		}
+		c.Close()
+		// An answer such as io.EOF may be obsolete if its read began before this cursor was opened.
+		if b.err != nil && b.sequence > c.openSequence {
+			return nil, b.err
+		}
+	}
+	return nil, context.Cause(ctx)
+}
+
+// Close releases the cursor's batch.
+func (c *Cursor) Close() {
+	if c.current != nil {
+		c.batches.releaseBatch(c.current)
+		c.current = nil
+	}
+}
