@@ -7,17 +7,18 @@
 package localcluster
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"crypto/x509"
 	"errors"
 	"fmt"
 	"io"
-	"io/fs"
 	"net/http"
 	"os"
 	"path/filepath"
 	"runtime"
+	"slices"
 	"sync"
 	"time"
 
@@ -28,6 +29,9 @@ import (
 	"github.com/covey-live/baton/internal/provision"
 	"github.com/covey-live/baton/internal/topology"
 )
+
+// TopologyFileName is the file in the cluster's directory that lists its nodes for `baton init`.
+const TopologyFileName = "local-topology.yaml"
 
 const (
 	tokenLifetime = 365 * 24 * time.Hour
@@ -40,6 +44,8 @@ type Site struct {
 	Name      string
 	Region    string
 	NodeCount int
+	// JoinsLater gives the nodes their files, but leaves them stopped and out of the initial map.
+	JoinsLater bool
 }
 
 // Spec describes a local cluster.
@@ -151,21 +157,15 @@ func (c *Cluster) provisionNodes(spec Spec) (err error) {
 		}
 	}
 	var earlier config.Topology
-	mapPath := filepath.Join(c.Directory, config.InitialMapFileName)
-	if err := config.LoadFile(mapPath, &earlier); err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return err
-	}
-	layout, err := c.createNodes(spec, earlier.ListNodes())
-	if err != nil {
-		return err
-	}
-	if len(earlier.Nodes) > 0 {
-		// The nodes are the same, but a port may have changed.
-		if err := provision.WriteYAML(mapPath, layout); err != nil {
-			return err
+	if _, err := os.Stat(filepath.Join(c.Directory, config.InitialMapFileName)); err == nil {
+		if err := config.LoadFile(filepath.Join(c.Directory, TopologyFileName), &earlier); err != nil {
+			return fmt.Errorf("%s holds a cluster that is not a local one: %w", c.Directory, err)
 		}
 	}
-	if err := provision.WriteCluster(c.Directory, layout); err != nil {
+	if err := c.createNodes(spec, earlier.ListNodes()); err != nil {
+		return err
+	}
+	if err := c.writeClusterFiles(len(earlier.Nodes) == 0); err != nil {
 		return err
 	}
 	for _, node := range c.Nodes {
@@ -178,32 +178,63 @@ func (c *Cluster) provisionNodes(spec Spec) (err error) {
 
 // createNodes reserves ports for the nodes of spec. Shards are assigned by name and region, so if
 // the directory has earlier nodes, they must be the same.
-func (c *Cluster) createNodes(spec Spec, earlierNodes []topology.Node) (*config.Topology, error) {
+func (c *Cluster) createNodes(spec Spec, earlierNodes []topology.Node) error {
 	earlierByID := map[topology.NodeID]topology.Node{}
 	for _, node := range earlierNodes {
 		earlierByID[node.ID] = node
 	}
-	var members []topology.Node
 	for _, site := range spec.Sites {
 		for index := range site.NodeCount {
-			member := topology.Node{ID: topology.NodeID(fmt.Sprintf("%s/%d", site.Name, index+1)), Site: site.Name, Region: site.Region}
+			member := topology.Node{ID: topology.NodeID(fmt.Sprintf("%s/%d", site.Name, index+1)), Site: site.Name, Region: cmp.Or(site.Region, site.Name)}
 			earlier := earlierByID[member.ID]
-			if len(earlierNodes) > 0 && (earlier.Region != member.Region || !config.IsLoopback(earlier.PeerAddress)) {
-				return nil, fmt.Errorf("%s holds a cluster that has no local node %s in region %q: use the same sites or another directory", c.Directory, member.ID, member.Region)
+			if len(earlierNodes) > 0 && earlier.Region != member.Region {
+				return fmt.Errorf("%s holds a cluster that has no local node %s in region %q: use the same sites or another directory", c.Directory, member.ID, member.Region)
 			}
 			ports, err := reservePorts(earlier.PeerAddress)
 			if err != nil {
-				return nil, err
+				return err
 			}
 			node := newNode(c, spec, member, ports)
-			c.Nodes, members = append(c.Nodes, node), append(members, node.Node)
+			node.joinsLater = site.JoinsLater
+			c.Nodes = append(c.Nodes, node)
 		}
 	}
-	if len(earlierNodes) > len(members) {
-		return nil, fmt.Errorf("%s holds a cluster of %d nodes, not %d: use the same sites or another directory", c.Directory, len(earlierNodes), len(members))
+	if len(earlierNodes) > len(c.Nodes) {
+		return fmt.Errorf("%s holds a cluster of %d nodes, not %d: use the same sites or another directory", c.Directory, len(earlierNodes), len(c.Nodes))
 	}
-	layout := config.NewTopology(members)
-	return layout, layout.Validate()
+	return nil
+}
+
+func (c *Cluster) writeClusterFiles(isNew bool) error {
+	initial, all := describeTopology(c.listInitialNodes()), describeTopology(c.Nodes)
+	if err := cmp.Or(all.Validate(), initial.Validate()); err != nil {
+		return err
+	}
+	if err := provision.WriteYAML(filepath.Join(c.Directory, TopologyFileName), all); err != nil {
+		return err
+	}
+	if isNew {
+		if err := provision.CreateSecrets(c.Directory); err != nil {
+			return err
+		}
+	}
+	// The initial map of an earlier run is replaced, because a port may have changed.
+	if err := provision.WriteYAML(filepath.Join(c.Directory, config.InitialMapFileName), initial); err != nil {
+		return err
+	}
+	return provision.WriteCluster(c.Directory, all)
+}
+
+func (c *Cluster) listInitialNodes() []*Node {
+	return slices.DeleteFunc(slices.Clone(c.Nodes), func(node *Node) bool { return node.joinsLater })
+}
+
+func describeTopology(nodes []*Node) *config.Topology {
+	var members []topology.Node
+	for _, node := range nodes {
+		members = append(members, node.Node)
+	}
+	return config.NewTopology(members)
 }
 
 func (c *Cluster) loadCredentials() error {
@@ -224,12 +255,12 @@ func (c *Cluster) loadCredentials() error {
 func (c *Cluster) startNodes(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, time.Minute+time.Duration(len(c.Nodes))*time.Second)
 	defer cancel()
-	for _, node := range c.Nodes {
+	for _, node := range c.listInitialNodes() {
 		if err := errors.Join(context.Cause(ctx), node.Start()); err != nil {
 			return err
 		}
 	}
-	for _, node := range c.Nodes {
+	for _, node := range c.listInitialNodes() {
 		if err := node.WaitUntilReady(ctx); err != nil {
 			return err
 		}

@@ -19,7 +19,13 @@ var defaultRoundTripsMs = map[[2]string]int{
 func DefaultSpec(directory string) Spec {
 	return Spec{
 		Directory: directory,
-		Sites:     []Site{{"ams", "west", 1}, {"mil", "central", 1}, {"sto", "north", 1}, {"mad", "south", 1}, {"ist", "east", 1}},
+		Sites: []Site{
+			{Name: "ams", Region: "west", NodeCount: 1},
+			{Name: "mil", Region: "central", NodeCount: 1},
+			{Name: "sto", Region: "north", NodeCount: 1},
+			{Name: "mad", Region: "south", NodeCount: 1},
+			{Name: "ist", Region: "east", NodeCount: 1},
+		},
 		GetRoundTrip: func(a, b topology.Node) time.Duration {
 			return time.Duration(defaultRoundTripsMs[[2]string{min(a.Site, b.Site), max(a.Site, b.Site)}]) * time.Millisecond
 		},

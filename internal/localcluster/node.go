@@ -43,6 +43,7 @@ type Node struct {
 
 	cluster    *Cluster
 	ports      portBlock
+	joinsLater bool
 	roundTrips map[topology.NodeID]time.Duration
 
 	mutex sync.Mutex
@@ -123,7 +124,7 @@ func (n *Node) reloadConditions() error {
 		return nil
 	}
 	n.process.hasStaleConditions = false
-	_, err := n.sendRequest(context.Background(), http.MethodPost, n.DebugURL+"/debug/conditions/reload")
+	_, err := sendRequest(context.Background(), n.cluster.HTTPClient, http.MethodPost, n.DebugURL+"/debug/conditions/reload")
 	// A starting node listens before it reads the file, so one that refuses has yet to read it.
 	if errors.Is(err, syscall.ECONNREFUSED) || n.process.isExitExpected {
 		return nil
@@ -134,7 +135,7 @@ func (n *Node) reloadConditions() error {
 // WaitUntilReady waits until /readyz succeeds. It fails if the node exits or ctx ends.
 func (n *Node) WaitUntilReady(ctx context.Context) error {
 	for {
-		_, err := n.sendRequest(ctx, http.MethodGet, n.URL+"/readyz")
+		_, err := sendRequest(ctx, n.cluster.HTTPClient, http.MethodGet, n.URL+"/readyz")
 		if err == nil {
 			return nil
 		}
@@ -149,9 +150,15 @@ func (n *Node) WaitUntilReady(ctx context.Context) error {
 	}
 }
 
-// ReadMetrics returns the samples of the current run by name, summed over their labels.
+// ReadMetrics returns the samples of the current run as FetchMetrics does.
 func (n *Node) ReadMetrics(ctx context.Context) (map[string]float64, error) {
-	body, err := n.sendRequest(ctx, http.MethodGet, n.URL+"/metrics")
+	return FetchMetrics(ctx, n.cluster.HTTPClient, n.URL)
+}
+
+// FetchMetrics returns the samples of the node at baseURL. A name maps to the sum over its labels,
+// and each labelled series is also present under its full key, such as name_bucket{le="0.05"}.
+func FetchMetrics(ctx context.Context, httpClient *http.Client, baseURL string) (map[string]float64, error) {
+	body, err := sendRequest(ctx, httpClient, http.MethodGet, baseURL+"/metrics")
 	if err != nil {
 		return nil, err
 	}
@@ -160,22 +167,27 @@ func (n *Node) ReadMetrics(ctx context.Context) (map[string]float64, error) {
 		if strings.HasPrefix(line, "#") {
 			continue
 		}
-		value, err := strconv.ParseFloat(strings.TrimSpace(line[strings.LastIndexByte(line, ' ')+1:]), 64)
+		valueStart := strings.LastIndexByte(line, ' ') + 1
+		value, err := strconv.ParseFloat(strings.TrimSpace(line[valueStart:]), 64)
 		if err != nil {
-			return nil, fmt.Errorf("parse the metrics of node %s: %w", n.ID, err)
+			return nil, fmt.Errorf("parse the metrics of %s: %w", baseURL, err)
 		}
-		samples[line[:strings.IndexAny(line, "{ ")]] += value
+		series := strings.TrimSpace(line[:valueStart])
+		samples[series] = value
+		if name, _, hasLabels := strings.Cut(series, "{"); hasLabels {
+			samples[name] += value
+		}
 	}
 	return samples, nil
 }
 
-func (n *Node) sendRequest(ctx context.Context, method, url string) (body string, err error) {
+func sendRequest(ctx context.Context, httpClient *http.Client, method, url string) (body string, err error) {
 	request, err := http.NewRequestWithContext(ctx, method, url, nil)
 	if err != nil {
 		return "", err
 	}
 	request.Close = true // A pooled connection could belong to an earlier run of the node.
-	response, err := n.cluster.HTTPClient.Do(request)
+	response, err := httpClient.Do(request)
 	if err != nil {
 		return "", err
 	}

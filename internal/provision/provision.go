@@ -38,7 +38,7 @@ func GetNodeDirectory(directory string, node topology.NodeID) string {
 func WriteCluster(directory string, layout *config.Topology) error {
 	if initialMapPath := filepath.Join(directory, config.InitialMapFileName); isMissing(initialMapPath) {
 		// The map is written last, so a secret that is missing later is an error and not replaced.
-		if err := createSecrets(directory); err != nil {
+		if err := CreateSecrets(directory); err != nil {
 			return err
 		}
 		if err := WriteYAML(initialMapPath, config.NewTopology(layout.ListNodes())); err != nil {
@@ -60,7 +60,8 @@ func WriteCluster(directory string, layout *config.Topology) error {
 	return nil
 }
 
-func createSecrets(directory string) error {
+// CreateSecrets creates the CA and the signing keys of a new cluster, unless they exist.
+func CreateSecrets(directory string) error {
 	caPath, caKeyPath := filepath.Join(directory, config.CAFileName), filepath.Join(directory, caKeyFileName)
 	if isMissing(caPath) && isMissing(caKeyPath) {
 		authority, err := auth.GenerateAuthority()
