@@ -64,8 +64,9 @@ type Snapshot struct {
 	IsChosen bool
 }
 
-// Client runs quorum operations on the registers of streams. Each operation retransmits until it
-// is decided or RoundTimeout passes, and then calls done exactly once, in a later event.
+// Client runs quorum operations on the registers of streams. Each round retransmits until it is
+// decided or RoundTimeout passes. An operation on a record is one round, and one on descriptors is
+// a few. Each calls done exactly once, in a later event.
 // Errors have protocol.CodeNoQuorum unless stated otherwise.
 type Client interface {
 	// Prepare asks for promises of epoch (L1, L4).
@@ -82,7 +83,8 @@ type Client interface {
 	// absent. After a nil error the register has a chosen value.
 	CreateDescriptor(stream string, sealed record.Descriptor, done func(error))
 	// SwapDescriptor replaces version next.Version-1 of a descriptor with next. The error has
-	// protocol.CodeConflict if the register holds another version.
+	// protocol.CodeConflict if the register holds another value or is trimmed; next may have been
+	// chosen and replaced in between.
 	SwapDescriptor(stream string, next record.Descriptor, done func(error))
 	// ListDescriptors returns, ascending, the chosen values of the first maxCount descriptor
 	// registers that end above from.
@@ -90,4 +92,7 @@ type Client interface {
 	// ListDescriptorsBefore returns, ascending, the chosen values of the last maxCount descriptor
 	// registers that start below end.
 	ListDescriptorsBefore(stream string, end protocol.Offset, maxCount int, done func([]record.Descriptor, error))
+	// TrimDescriptors permanently deletes the descriptor registers that end at or below start,
+	// which must be the StartOffset of a chosen record. A later CreateDescriptor of one has no effect.
+	TrimDescriptors(stream string, start protocol.Offset, done func(error))
 }

@@ -1,8 +1,14 @@
 // Package topology describes the nodes of a cluster and assigns shards to them.
+//
+// Invariants:
+//   - A Map is immutable, and the shard of a stream never changes.
+//   - No two members of a group share a site.
+//   - A node never leaves the map, and never returns from NodeLost or NodeRemoved.
 package topology
 
 import (
 	"cmp"
+	"fmt"
 	"slices"
 )
 
@@ -25,7 +31,16 @@ const (
 	NodeDraining
 	// NodeLost nodes count as empty and non-authoritative, and never rejoin.
 	NodeLost
+	// NodeRemoved nodes were drained of all data. In every other respect they are lost nodes.
+	NodeRemoved
 )
+
+func (s NodeState) String() string {
+	if names := [...]string{"active", "draining", "lost", "removed"}; int(s) < len(names) {
+		return names[s]
+	}
+	return fmt.Sprintf("NodeState(%d)", uint8(s))
+}
 
 // Node is one member of the cluster.
 type Node struct {
@@ -43,12 +58,41 @@ type Map struct {
 	ShardCount int    `cbor:"2,keyasint"`
 	// Nodes is sorted by ID.
 	Nodes []Node `cbor:"3,keyasint"`
+	// Shards has ShardCount entries.
+	Shards []Shard `cbor:"4,keyasint"`
 }
 
 // NewMap returns version 1 of the map of nodes.
 func NewMap(nodes []Node, shardCount int) *Map {
-	sorted := slices.SortedFunc(slices.Values(nodes), func(a, b Node) int { return cmp.Compare(a.ID, b.ID) })
-	return &Map{Version: 1, ShardCount: shardCount, Nodes: sorted}
+	initial := &Map{Version: 1, ShardCount: shardCount, Nodes: sortNodes(nodes)}
+	for _, members := range initial.PlanGroups() {
+		initial.Shards = append(initial.Shards, Shard{Group: Group{Generation: 1, Members: members}})
+	}
+	return initial
+}
+
+// WithNodes returns a copy of the map, with the same version, that also has the given nodes.
+func (m *Map) WithNodes(nodes []Node) *Map {
+	next := *m
+	next.Nodes = sortNodes(slices.Concat(m.Nodes, nodes))
+	return &next
+}
+
+// WithNodeState returns a copy of the map, with the same version, in which the given nodes have
+// the given state. It skips nodes that are unknown, lost or removed.
+func (m *Map) WithNodeState(ids []NodeID, state NodeState) *Map {
+	next := *m
+	next.Nodes = slices.Clone(m.Nodes)
+	for index, node := range next.Nodes {
+		if slices.Contains(ids, node.ID) && !m.IsLost(node.ID) {
+			next.Nodes[index].State = state
+		}
+	}
+	return &next
+}
+
+func sortNodes(nodes []Node) []Node {
+	return slices.SortedFunc(slices.Values(nodes), func(a, b Node) int { return cmp.Compare(a.ID, b.ID) })
 }
 
 // FindNode returns the node with the given ID.
@@ -63,5 +107,5 @@ func (m *Map) FindNode(id NodeID) (Node, bool) {
 // IsLost reports whether the node has left the cluster permanently.
 func (m *Map) IsLost(id NodeID) bool {
 	node, found := m.FindNode(id)
-	return found && node.State == NodeLost
+	return found && (node.State == NodeLost || node.State == NodeRemoved)
 }

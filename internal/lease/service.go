@@ -1,0 +1,128 @@
+// Package lease keeps the record of each stream, its descriptor registers and a few cluster-wide
+// values in leaderless Paxos registers. Every node is a proposer for all shards and an acceptor
+// for some. The package does no I/O. Comments cite the rules of docs/architecture.md.
+//
+// Invariants:
+//   - At most one Prepare round is granted each epoch of a register (L1).
+//   - An acceptor's register only rises in the order of register.merge, and no reply reveals a
+//     vote that is not synced (L2).
+//   - An acceptor votes in a group only after this boot has caught up (L5), with the state of the
+//     previous group, and until it learns of the next group.
+//   - A quorum lies within one group, and has no reply from a superseded incarnation (L6).
+//   - A node's map version and its set of lost nodes never decrease within a boot.
+package lease
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/covey-live/baton/internal/machine"
+	"github.com/covey-live/baton/internal/topology"
+)
+
+// Service is the lease layer of one boot of one node. It implements Client.
+type Service struct {
+	env   *machine.Env
+	table table
+
+	// chosenMap is the latest chosen map. env.Topology has it with declaredLost applied.
+	chosenMap *topology.Map
+	// declaredLost is sorted and immutable, and has only nodes that chosenMap does not show as lost.
+	declaredLost []topology.NodeID
+	lostNodes    map[topology.NodeID]bool
+	nextNoticeAt map[topology.NodeID]time.Duration
+
+	// rounds is bounded by the callers: each round but a watch ends within RoundTimeout.
+	rounds map[uint64]*round
+
+	shards         []localShard
+	subscriptions  map[registerID][]subscription
+	localObservers []func(StoredRegister)
+
+	// transfers has at most three running entries per shard.
+	transfers           []*transfer
+	isTransferScheduled bool
+	transferTimer       machine.Timer
+}
+
+var _ Client = (*Service)(nil)
+
+// Status is the state of this node as an acceptor.
+type Status struct {
+	// IsCaughtUp reports that this node has completed L5 in all its groups, is not lost, and has a
+	// working store.
+	IsCaughtUp bool
+	// AwaitedNodes lists, sorted, the nodes whose replies a catch-up or a shard move lacks.
+	AwaitedNodes []topology.NodeID
+	// StoreError is the failure after which this node stopped voting, or nil.
+	StoreError error
+}
+
+// NewService loads the cluster map, registers the handlers and starts catch-up. From then on only
+// the service calls env.Topology.SetMap, possibly before NewService returns.
+func NewService(env *machine.Env, store machine.RegisterStore) (*Service, error) {
+	s := &Service{
+		env:           env,
+		table:         table{env: env, store: store},
+		lostNodes:     map[topology.NodeID]bool{},
+		nextNoticeAt:  map[topology.NodeID]time.Duration{},
+		rounds:        map[uint64]*round{},
+		shards:        make([]localShard, env.Topology.Map().ShardCount),
+		subscriptions: map[registerID][]subscription{},
+	}
+	for _, counter := range counters {
+		env.Metrics.Add(counter, 0)
+	}
+	machine.Handle(env.Router, s.handlePrepare)
+	machine.Handle(env.Router, s.handleAccept)
+	machine.Handle(env.Router, s.handleMerge)
+	machine.Handle(env.Router, s.handleRead)
+	machine.Handle(env.Router, s.handleList)
+	machine.Handle(env.Router, s.handleRoundReply)
+	machine.Handle(env.Router, s.handleSupersededNotice)
+	machine.Handle(env.Router, s.handleMapNotice)
+	machine.Serve(env.Router, s.handleReportRequest)
+	machine.Serve(env.Router, s.handlePageRequest)
+	if err := s.loadMap(); err != nil {
+		return nil, fmt.Errorf("load lease state: %w", err)
+	}
+	env.RunPeriodically(gossipInterval, func() {
+		s.gossipMap()
+		s.expireSubscriptions()
+	})
+	return s, nil
+}
+
+// GetAcceptors returns the members of a stream's group. The caller must not modify the result.
+func (s *Service) GetAcceptors(stream string) []topology.NodeID {
+	return s.chosenMap.GetAcceptors(stream)
+}
+
+// GetStatus returns the state of this node as an acceptor.
+func (s *Service) GetStatus() Status {
+	isCatchingUp := func(shard localShard) bool { return shard.current != nil && !shard.current.isCaughtUp }
+	isAwaited := func(peer *source) bool {
+		return peer.lacksReport() || peer.isFetching && !peer.isMerged || peer.transfer.incarnation != 0 && !peer.isConfirmed
+	}
+	return Status{
+		IsCaughtUp:   !slices.ContainsFunc(s.shards, isCatchingUp) && !s.isLost(s.env.Self) && s.table.err == nil,
+		AwaitedNodes: slices.Sorted(maps.Keys(s.groupSources(isAwaited))),
+		StoreError:   s.table.err,
+	}
+}
+
+// HandleConnect retransmits everything that node has not answered, and compares maps with it.
+func (s *Service) HandleConnect(node topology.NodeID) {
+	s.env.Router.Send(node, s.newMapNotice(false))
+	s.retransmitTo(node)
+	for _, peer := range s.groupSources(func(peer *source) bool { return peer.node == node })[node] {
+		peer.nextQueryAt = 0
+	}
+	s.scheduleTransfers()
+}
+
+func (s *Service) getGroup(shardIndex int) group {
+	return group{s.chosenMap.Shards[shardIndex].Group, shardIndex}
+}
