@@ -1,0 +1,59 @@
+// Package engine wires the state machines of one node. The node and the simulator both run it.
+package engine
+
+import (
+	"fmt"
+
+	"github.com/covey-live/baton/internal/egress"
+	"github.com/covey-live/baton/internal/ingest"
+	"github.com/covey-live/baton/internal/lease"
+	"github.com/covey-live/baton/internal/machine"
+	"github.com/covey-live/baton/internal/peers"
+	"github.com/covey-live/baton/internal/segment"
+)
+
+// Options holds the settings of the state machines.
+type Options struct {
+	Ingest ingest.Options
+}
+
+// DefaultOptions returns the production settings.
+func DefaultOptions() Options { return Options{Ingest: ingest.DefaultOptions()} }
+
+// Engine is the protocol state of one boot of a node. Use it only inside events.
+type Engine struct {
+	Env     *machine.Env
+	Chunks  machine.ChunkStore
+	Peers   *peers.Monitor
+	Lease   *lease.Service
+	Replica *segment.Replica
+	Ingest  *ingest.Service
+	Egress  *egress.Service
+}
+
+// New starts the state machines. It must run inside an event, before any message is delivered.
+func New(env *machine.Env, chunks machine.ChunkStore, registers machine.RegisterStore, options Options) (*Engine, error) {
+	// The lease layer comes first, because it may replace the map with a newer stored one.
+	leases, err := lease.NewService(env, registers)
+	if err != nil {
+		return nil, fmt.Errorf("start the lease layer: %w", err)
+	}
+	e := &Engine{Env: env, Chunks: chunks, Lease: leases, Replica: segment.NewReplica(env, chunks)}
+	e.Peers = peers.NewMonitor(env, chunks, e.Replica.CountOpenSegments)
+	e.Ingest = ingest.NewService(env, leases, e.Peers, e.Replica, options.Ingest)
+	e.Egress = egress.NewService(env, egress.Dependencies{
+		Chunks:           chunks,
+		Lease:            leases,
+		Peers:            e.Peers,
+		Replica:          e.Replica,
+		ResolveRecord:    e.Ingest.ResolveRecord,
+		ListOwnedStreams: e.Ingest.ListOwnedStreams,
+	})
+	return e, nil
+}
+
+// HandleConnect tells the state machines that a link to peer came up.
+func (e *Engine) HandleConnect(peer machine.Sender) {
+	e.Peers.HandleConnect(peer)
+	e.Lease.HandleConnect(peer.Node)
+}
