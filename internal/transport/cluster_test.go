@@ -6,6 +6,7 @@ import (
 	"errors"
 	"log/slog"
 	"net"
+	"slices"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -88,7 +89,7 @@ func newTestCluster(t testing.TB) *testCluster {
 func (c *testCluster) newTLSConfig(issuer auth.KeyPair, id topology.NodeID) *tls.Config {
 	pair, err := auth.IssueCertificate(issuer, id, nil)
 	require.NoError(c, err)
-	credentials, err := auth.ParsePeerCredentials(c.authority.Certificate, pair)
+	credentials, err := auth.ParsePeerCredentials(slices.Concat(c.authority.Certificate, issuer.Certificate), pair)
 	require.NoError(c, err)
 	return auth.NewPeerTLSConfig(func() *auth.PeerCredentials { return credentials })
 }

@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"io"
+	"net"
 
 	"github.com/fxamacker/cbor/v2"
 
@@ -133,7 +134,7 @@ func (t *Transport) handleHello(connection *connection, received hello) {
 	peer := connection.peer
 	t.mutex.Lock()
 	if !peer.isInMap {
-		peer.address = received.Address
+		peer.address = resolveAdvertisedAddress(received.Address, connection.socket.RemoteAddr())
 	}
 	peer.observeBoot(received.Boot)
 	if connection.link == nil {
@@ -149,4 +150,15 @@ func (t *Transport) handleHello(connection *connection, received hello) {
 	if connection.lane == machine.LaneControl {
 		t.reportControlState(peer)
 	}
+}
+
+// resolveAdvertisedAddress replaces a wildcard host, which a node advertises while its own map
+// does not list it, with the host that the connection came from.
+func resolveAdvertisedAddress(advertised string, remote net.Addr) string {
+	host, port, _ := net.SplitHostPort(advertised)
+	if !net.ParseIP(host).IsUnspecified() {
+		return advertised
+	}
+	remoteHost, _, _ := net.SplitHostPort(remote.String())
+	return net.JoinHostPort(remoteHost, port)
 }

@@ -15,6 +15,7 @@
 package transport
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"log/slog"
@@ -129,7 +130,7 @@ func (t *Transport) SetMap(clusterMap *topology.Map) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	self, _ := clusterMap.FindNode(t.config.Self.Node)
-	t.ownAddress = self.PeerAddress
+	t.ownAddress = cmp.Or(self.PeerAddress, t.config.Listener.Addr().String())
 	for _, peer := range t.peers {
 		peer.isInMap = false
 	}

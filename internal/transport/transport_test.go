@@ -51,7 +51,7 @@ func TestNodeMissingFromMapGetsRepliesOnAnotherLane(t *testing.T) {
 		machine.Serve(node.router, func(_ machine.Sender, request *echoRequest, respond func(*echoReply)) { respond((*echoReply)(request)) })
 	}
 	member.startWithMap(buildMap(member))
-	joiner.startWithMap(buildMap(member, joiner))
+	joiner.startWithMap(buildMap(member))
 	replies := make(chan *echoReply, 1)
 	joiner.loop.Run(func() {
 		machine.Call(joiner.router, member.entry.ID, &echoRequest{"text"}, testTimeout, func(_ machine.Sender, reply *echoReply, _ error) { replies <- reply })
