@@ -15,6 +15,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/covey-live/baton/internal/lease"
 	"github.com/covey-live/baton/internal/machine"
 	"github.com/covey-live/baton/internal/peers"
 	"github.com/covey-live/baton/internal/record"
@@ -35,6 +36,7 @@ const (
 
 // Lease is the part of lease.Client that reads use.
 type Lease interface {
+	Read(stream string, done func(lease.Snapshot, error))
 	Watch(stream string, observer func(record.Record)) (cancel func())
 	ListDescriptors(stream string, from protocol.Offset, maxCount int, done func([]record.Descriptor, error))
 	ListDescriptorsBefore(stream string, end protocol.Offset, maxCount int, done func([]record.Descriptor, error))

@@ -54,7 +54,7 @@ func (s *Service) ResolveSnapshot(name string, done func(Snapshot, error)) {
 // querySnapshot resolves the record, and asks its owner for the committed offset: the watermark of
 // any other replica may be behind an ack. If the owner no longer commits, a newer record will follow.
 func (st *stream) querySnapshot(deadline time.Duration, done func(Snapshot, error)) {
-	st.queryRecord(func(chosen record.Record, err error) {
+	st.resolveRecord(func(chosen record.Record, err error) {
 		if err != nil || chosen.Open == nil {
 			done(Snapshot{st.name, chosen, chosen.SealedEnd}, err)
 			return

@@ -3,6 +3,7 @@ package egress
 import (
 	"time"
 
+	"github.com/covey-live/baton/internal/lease"
 	"github.com/covey-live/baton/internal/machine"
 	"github.com/covey-live/baton/internal/record"
 	"github.com/covey-live/baton/protocol"
@@ -45,14 +46,31 @@ func newStream(service *Service, name string) *stream {
 	return st
 }
 
+// queryRecord returns the latest chosen record. If L3 confirms it, that takes one round trip and
+// does not depend on the owner or on the replicas of the open segment.
 func (st *stream) queryRecord(done func(record.Record, error)) {
-	st.service.dependencies.ResolveRecord(st.name, func(chosen record.Record, err error) {
-		if err == nil {
-			st.recordExpiresAt = st.env.Now() + maxRecordAge
-			st.adoptRecord(chosen)
+	st.service.dependencies.Lease.Read(st.name, func(reported lease.Snapshot, err error) {
+		if err == nil && !reported.IsChosen { // L3
+			st.resolveRecord(done)
+			return
 		}
-		done(st.record, err)
+		done(st.handleResolvedRecord(reported.Record, err))
 	})
+}
+
+// resolveRecord is like queryRecord, but also seals an open segment that has no live owner.
+func (st *stream) resolveRecord(done func(record.Record, error)) {
+	st.service.dependencies.ResolveRecord(st.name, func(chosen record.Record, err error) {
+		done(st.handleResolvedRecord(chosen, err))
+	})
+}
+
+func (st *stream) handleResolvedRecord(chosen record.Record, err error) (record.Record, error) {
+	if err == nil {
+		st.recordExpiresAt = st.env.Now() + maxRecordAge
+		st.adoptRecord(chosen)
+	}
+	return st.record, err
 }
 
 func (st *stream) adoptRecord(chosen record.Record) {
