@@ -1,0 +1,176 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"math"
+	"math/rand/v2"
+	"time"
+
+	"github.com/dustin/go-humanize"
+	"github.com/spf13/cobra"
+
+	"github.com/covey-live/baton/client"
+	"github.com/covey-live/baton/internal/synthetic"
+)
+
+func init() { registerCommand(newPublishCommand) }
+
+// publishSource writes to publisher until its input or ctx ends.
+type publishSource func(ctx context.Context, publisher *client.Publisher) error
+
+type publishFlags struct {
+	clientFlags
+	options          client.PublisherOptions
+	syntheticBitrate string
+	bufferSize       string
+}
+
+func newPublishCommand() *cobra.Command {
+	var flags publishFlags
+	command := &cobra.Command{
+		Use:   "publish STREAM",
+		Short: "Send standard input to a stream, reconnecting as needed",
+		Long: `Send standard input to a stream as it arrives, reconnecting as needed. An existing
+stream is appended to. At the end of the input the command waits until every byte is acked,
+and ends the stream. Only then does it exit with status 0.
+
+An interrupt is the end of an input that has no end of its own. If standard input does not end
+within 2 s of it, what was read is committed and the stream stays open. A second interrupt
+exits at once.`,
+		Example: `  ffmpeg -re -i input.mp4 -c copy -f mpegts - | baton publish news
+  baton publish test --synthetic 6Mbps
+  baton publish news --spool-directory spool --token-file token.txt < recording.ts`,
+		Args: cobra.ExactArgs(1),
+		RunE: func(command *cobra.Command, arguments []string) error {
+			return runPublish(command, arguments[0], &flags)
+		},
+	}
+	flags.register(command)
+	command.Flags().StringVar(&flags.syntheticBitrate, "synthetic", "", "generate the input at this `bitrate`, such as 6Mbps, until interrupted")
+	command.Flags().StringVar(&flags.options.SpoolDirectory, "spool-directory", "", "keep unacked bytes and the session in this `directory`, to resume after a crash")
+	command.Flags().StringVar(&flags.bufferSize, "buffer-size", "", "stop reading the input at this `size` of unacked bytes (default 64MiB, or 4GiB with a spool directory)")
+	command.Flags().DurationVar(&flags.options.Timeout, "timeout", 0, "give up after this `duration` without progress (default never)")
+	return command
+}
+
+func runPublish(command *cobra.Command, stream string, flags *publishFlags) error {
+	config, err := flags.getConfig()
+	if err != nil {
+		return err
+	}
+	options, err := flags.getOptions()
+	if err != nil {
+		return err
+	}
+	source, err := flags.selectSource(command)
+	if err != nil {
+		return err
+	}
+	publisher, err := client.NewPublisher(config, stream, options)
+	if err != nil {
+		return err
+	}
+	reported := make(chan struct{})
+	go func() {
+		defer close(reported)
+		reportPublishProgress(command.ErrOrStderr(), publisher)
+	}()
+	err = errors.Join(publishAndEnd(command.Context(), source, publisher), publisher.Close())
+	<-reported
+	status := publisher.GetStatus()
+	if err != nil {
+		return fmt.Errorf("publish stream %q (acked_offset=%d, unacked_bytes=%d): %w", stream, status.AckedOffset, status.UnackedBytes, err)
+	}
+	fmt.Fprintf(command.ErrOrStderr(), "ended %s at offset %d; %s acked\n", stream, status.AckedOffset, humanize.Bytes(uint64(status.AckedBytes)))
+	return nil
+}
+
+func (f *publishFlags) getOptions() (client.PublisherOptions, error) {
+	options := f.options
+	if f.bufferSize != "" {
+		size, err := humanize.ParseBytes(f.bufferSize)
+		if err != nil || int64(size) <= 0 {
+			return options, fmt.Errorf("--buffer-size %q is not a positive size such as 500MB", f.bufferSize)
+		}
+		options.MaxBufferBytes = int64(size)
+	}
+	return options, nil
+}
+
+func (f *publishFlags) selectSource(command *cobra.Command) (publishSource, error) {
+	if f.syntheticBitrate == "" {
+		return func(ctx context.Context, publisher *client.Publisher) error {
+			return copyInput(ctx, publisher, command.InOrStdin())
+		}, nil
+	}
+	profile, err := synthetic.ParseProfile(f.syntheticBitrate)
+	return func(ctx context.Context, publisher *client.Publisher) error {
+		return synthetic.Encoder{Profile: profile, StreamID: rand.Uint32()}.Run(ctx, time.Now(), math.MaxInt, publisher.WriteChunk)
+	}, err
+}
+
+// publishAndEnd treats the end of ctx as the end of the input. If the input fails, it still
+// commits what was read, but leaves the stream open for another publisher.
+func publishAndEnd(ctx context.Context, source publishSource, publisher *client.Publisher) error {
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	go func() {
+		<-publisher.Done()
+		cancel(errPublisherStopped)
+	}()
+	err := source(ctx, publisher)
+	switch {
+	case publisher.Err() != nil:
+		return publisher.Err()
+	case err == nil || errors.Is(err, context.Cause(ctx)) || errors.Is(err, context.Canceled):
+		return publisher.End(context.Background())
+	default:
+		return errors.Join(err, publisher.Flush(context.Background()))
+	}
+}
+
+const (
+	// inputBufferBytes makes large chunks of a file. A pipe yields whatever has arrived.
+	inputBufferBytes = 256 << 10
+	// inputEndTimeout lets an encoder that got the same interrupt write its last frames.
+	inputEndTimeout = 2 * time.Second
+)
+
+var errPublisherStopped = errors.New("the publisher stopped")
+
+// copyInput is io.Copy that returns after ctx ends. No portable call interrupts a read of standard
+// input, so a pending one is left to the exit of the process.
+func copyInput(ctx context.Context, output io.Writer, input io.Reader) error {
+	type readResult struct {
+		count int
+		err   error
+	}
+	stopped := make(chan struct{})
+	defer context.AfterFunc(ctx, func() {
+		if !errors.Is(context.Cause(ctx), errPublisherStopped) {
+			time.Sleep(inputEndTimeout)
+		}
+		close(stopped)
+	})()
+	buffer, results := make([]byte, inputBufferBytes), make(chan readResult, 1)
+	for {
+		go func() {
+			count, err := input.Read(buffer)
+			results <- readResult{count, err}
+		}()
+		select {
+		case <-stopped:
+			return errors.New("interrupted before the end of the input")
+		case result := <-results:
+			if _, err := output.Write(buffer[:result.count]); err != nil || errors.Is(result.err, io.EOF) {
+				return err
+			}
+			if result.err != nil {
+				return result.err
+			}
+		}
+	}
+}

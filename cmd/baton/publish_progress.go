@@ -1,0 +1,79 @@
+package main
+
+import (
+	"fmt"
+	"io"
+	"os"
+	"time"
+
+	"github.com/dustin/go-humanize"
+	"golang.org/x/term"
+
+	"github.com/covey-live/baton/client"
+	"github.com/covey-live/baton/protocol"
+)
+
+const (
+	publishProgressInterval = 250 * time.Millisecond
+	// bitrateSampleCount samples span 2 s, a common keyframe interval.
+	bitrateSampleCount = 9
+	eraseTerminalLine  = "\r\x1b[K"
+)
+
+// reportPublishProgress prints a line for each change of state until publisher stops. On a
+// terminal it also keeps a status line up to date.
+func reportPublishProgress(output io.Writer, publisher *client.Publisher) {
+	file, isFile := output.(*os.File)
+	statusOutput := io.Discard
+	if isFile && term.IsTerminal(int(file.Fd())) {
+		statusOutput = output
+	}
+	var previous client.PublisherStatus
+	var ackedSamples []int64
+	for ticks := time.Tick(publishProgressInterval); ; {
+		select {
+		case <-ticks:
+		case <-publisher.Done():
+		}
+		status := publisher.GetStatus()
+		fmt.Fprint(statusOutput, eraseTerminalLine)
+		printPublishEvents(output, previous, status)
+		if publisher.Err() != nil {
+			return
+		}
+		ackedSamples = append(ackedSamples[max(0, len(ackedSamples)+1-bitrateSampleCount):], status.AckedBytes)
+		span := time.Duration(max(1, len(ackedSamples)-1)) * publishProgressInterval
+		fmt.Fprint(statusOutput, formatStatusLine(status, 8*float64(status.AckedBytes-ackedSamples[0])/span.Seconds()))
+		previous = status
+	}
+}
+
+func printPublishEvents(output io.Writer, previous, status client.PublisherStatus) {
+	if resume := status.LastResume; resume != previous.LastResume {
+		fmt.Fprintf(output, "publishing to %s (%s) at epoch %d from offset %d\n", resume.Node, resume.Endpoint.URL, resume.Epoch, resume.Offset)
+	}
+	if status.LastError != nil && protocol.GetCode(status.LastError) != protocol.GetCode(previous.LastError) {
+		fmt.Fprintf(output, "disconnected: %v\n", status.LastError)
+	}
+	if isInputStalled(status) && !isInputStalled(previous) {
+		fmt.Fprintf(output, "buffer full at %s unacked: the input is paused until acks arrive; nothing is dropped\n", humanize.Bytes(uint64(status.UnackedBytes)))
+	}
+}
+
+// isInputStalled excludes the brief waits of a file that is read faster than it is committed.
+func isInputStalled(status client.PublisherStatus) bool {
+	return status.IsBufferFull && (status.LastError != nil || status.UnackedDuration > 10*time.Second)
+}
+
+func formatStatusLine(status client.PublisherStatus, bitsPerSecond float64) string {
+	server := "connecting"
+	if status.IsConnected {
+		server = fmt.Sprintf("%s  epoch %d", status.LastResume.Node, status.LastResume.Epoch)
+	}
+	line := fmt.Sprintf("%s  %s  unacked %.1f s (%s)", server, humanize.SIWithDigits(bitsPerSecond, 1, "bps"),
+		status.UnackedDuration.Seconds(), humanize.Bytes(uint64(status.UnackedBytes)))
+	if status.IsBufferFull {
+		line += "  buffer full"
+	}
+	return line
+}

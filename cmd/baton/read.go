@@ -1,0 +1,68 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"io"
+
+	"github.com/spf13/cobra"
+
+	"github.com/covey-live/baton/client"
+	"github.com/covey-live/baton/protocol"
+)
+
+func init() { registerCommand(newReadCommand) }
+
+func newReadCommand() *cobra.Command {
+	var flags clientFlags
+	var options client.ReaderOptions
+	command := &cobra.Command{
+		Use:   "read STREAM",
+		Short: "Write the committed bytes of a stream to standard output",
+		Example: `  baton read news > recording.ts
+  baton read news --follow | ffplay -`,
+		Args: cobra.ExactArgs(1),
+		RunE: func(command *cobra.Command, arguments []string) error {
+			config, err := flags.getConfig()
+			if err != nil {
+				return err
+			}
+			options.OnDisconnect = newRetryReporter(command.ErrOrStderr(), options.Follow)
+			return copyStream(command.Context(), command.OutOrStdout(), config, arguments[0], options)
+		},
+	}
+	flags.register(command)
+	command.Flags().Uint64Var((*uint64)(&options.Offset), "offset", 0, "first byte to read")
+	command.Flags().BoolVar(&options.Follow, "follow", false, "wait for the stream to start, and for new bytes until it is ended")
+	command.Flags().DurationVar(&options.Timeout, "timeout", 0, "give up after this `duration` without a working connection (default never)")
+	return command
+}
+
+func copyStream(ctx context.Context, output io.Writer, config client.Config, stream string, options client.ReaderOptions) error {
+	reader, err := client.NewReader(config, stream, options)
+	if err != nil {
+		return err
+	}
+	defer reader.Close()
+	defer context.AfterFunc(ctx, func() { reader.Close() })()
+	count, err := io.Copy(output, reader)
+	if err == nil {
+		return nil
+	}
+	if ctx.Err() != nil {
+		err = context.Cause(ctx)
+	}
+	return fmt.Errorf("read stream %q at offset %d: %w", stream, uint64(options.Offset)+uint64(count), err)
+}
+
+// newRetryReporter returns a function that says why a read waits, once for each change of cause.
+func newRetryReporter(output io.Writer, isFollowing bool) func(error) {
+	var reportedCode protocol.Code
+	return func(err error) {
+		code := protocol.GetCode(err)
+		if code != reportedCode && (code.IsRetryable() || (isFollowing && code == protocol.CodeNotFound)) {
+			fmt.Fprintf(output, "retrying: %v\n", err)
+		}
+		reportedCode = code
+	}
+}

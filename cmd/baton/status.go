@@ -1,0 +1,95 @@
+package main
+
+import (
+	"encoding/json"
+	"fmt"
+	"io"
+	"net/http"
+	"strings"
+	"text/tabwriter"
+
+	"github.com/dustin/go-humanize"
+	"github.com/spf13/cobra"
+
+	"github.com/covey-live/baton/client"
+	"github.com/covey-live/baton/protocol"
+)
+
+func init() { registerCommand(newStatusCommand) }
+
+func newStatusCommand() *cobra.Command {
+	var flags clientFlags
+	var isJSON bool
+	command := &cobra.Command{
+		Use:   "status [STREAM]",
+		Short: "Show the state of the cluster or of a stream",
+		Example: `  baton status
+  baton status news --json`,
+		Args: cobra.MaximumNArgs(1),
+		RunE: func(command *cobra.Command, arguments []string) error {
+			config, err := flags.getConfig()
+			if err != nil {
+				return err
+			}
+			if len(arguments) == 1 {
+				status, err := client.GetStreamStatus(command.Context(), config, arguments[0])
+				if err != nil {
+					return err
+				}
+				return printStatus(command.OutOrStdout(), status, isJSON, printStreamTable)
+			}
+			var status protocol.ClusterStatus
+			if err := client.Call(command.Context(), config, http.MethodGet, "/v1/cluster", nil, &status); err != nil {
+				return err
+			}
+			return printStatus(command.OutOrStdout(), status, isJSON, printClusterTable)
+		},
+	}
+	flags.register(command)
+	command.Flags().BoolVar(&isJSON, "json", false, "print JSON, as the HTTP API returns it")
+	return command
+}
+
+func printStatus[T any](output io.Writer, status T, isJSON bool, printTable func(io.Writer, T)) error {
+	if isJSON {
+		encoder := json.NewEncoder(output)
+		encoder.SetIndent("", "  ")
+		return encoder.Encode(status)
+	}
+	table := tabwriter.NewWriter(output, 0, 0, 2, ' ', 0)
+	printTable(table, status)
+	return table.Flush()
+}
+
+func printStreamTable(table io.Writer, status protocol.StreamStatus) {
+	fmt.Fprintf(table, "stream\t%s\nstate\t%s\nepoch\t%d\nowner\t%s\n", status.Name, status.State, status.Epoch, status.Owner)
+	fmt.Fprintf(table, "offsets\t%d to %d (%s)\n", status.StartOffset, status.CommittedOffset, humanize.Bytes(uint64(status.CommittedOffset-status.StartOffset)))
+	fmt.Fprint(table, "\nEPOCH\tSTART\tEND\tSTATE\tREPLICAS\n")
+	for _, segment := range status.Segments {
+		state := "sealed"
+		if segment.IsOpen {
+			state = "open"
+		} else if segment.IsArchived {
+			state = "archived"
+		}
+		fmt.Fprintf(table, "%d\t%d\t%d\t%s\t%s\n", segment.Epoch, segment.StartOffset, segment.EndOffset, state, strings.Join(segment.Replicas, " "))
+	}
+	if status.NextBefore != 0 {
+		fmt.Fprintf(table, "Segments before offset %d are not shown.\n", status.NextBefore)
+	}
+}
+
+func printClusterTable(table io.Writer, status protocol.ClusterStatus) {
+	fmt.Fprintf(table, "answered by\t%s\nready\t%t\nmap version\t%d\n", status.Node, status.IsReady, status.MapVersion)
+	if len(status.AwaitedNodes) > 0 {
+		fmt.Fprintf(table, "awaiting\t%s\n", strings.Join(status.AwaitedNodes, " "))
+	}
+	fmt.Fprint(table, "\nNODE\tSITE\tREGION\tSTATE\tROUND TRIP\tACCEPTS SEGMENTS\tOPEN SEGMENTS\tURL\n")
+	for _, node := range status.Nodes {
+		health := "unreachable\t-\t-"
+		if node.IsReachable {
+			health = fmt.Sprintf("%.0f ms\t%t\t%d", node.RoundTripMilliseconds, node.AcceptsSegments, node.OpenSegmentCount)
+		}
+		fmt.Fprintf(table, "%s\t%s\t%s\t%s\t%s\t%s\n", node.Name, node.Site, node.Region, node.State, health, node.URL)
+	}
+}
