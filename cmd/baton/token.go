@@ -53,7 +53,7 @@ func newTokenCommand() *cobra.Command {
 	command.Flags().DurationVar(&lifetime, "ttl", 24*time.Hour, "time until the token expires")
 	cobra.CheckErr(command.MarkFlagRequired("stream"))
 	cobra.CheckErr(command.MarkFlagRequired("action"))
-	command.AddCommand(newTokenKeyCommand())
+	command.AddCommand(newTokenRevokeCommand(), newTokenKeyCommand())
 	return command
 }
 

@@ -1,7 +1,99 @@
 package api
 
-import "net/http"
+import (
+	"net/http"
+	"slices"
+
+	"github.com/covey-live/baton/internal/auth"
+	"github.com/covey-live/baton/internal/host"
+	"github.com/covey-live/baton/internal/topology"
+	"github.com/covey-live/baton/protocol"
+)
 
 func handleLiveness(w http.ResponseWriter, _ *http.Request) {
 	writeJSON(w, map[string]string{"status": "ok"})
+}
+
+func (s *Server) handleReadiness(w http.ResponseWriter, r *http.Request) {
+	status, err := host.Await(r.Context(), s.Loop, func(done func(string, error)) { done("ready", s.checkReadiness()) })
+	if err != nil {
+		writeError(w, err)
+		return
+	}
+	writeJSON(w, map[string]string{"status": status})
+}
+
+func (s *Server) handleClusterStatus(w http.ResponseWriter, r *http.Request) {
+	if err := s.authorizeCluster(r, auth.ActionRead); err != nil {
+		writeError(w, err)
+		return
+	}
+	status, err := host.Await(r.Context(), s.Loop, func(done func(protocol.ClusterStatus, error)) { done(s.describeCluster(), nil) })
+	if err != nil {
+		writeError(w, err)
+		return
+	}
+	writeJSON(w, status)
+}
+
+// checkReadiness runs in an event, and returns the reason why clients should avoid this node.
+func (s *Server) checkReadiness() error {
+	self := s.Engine.Env.Self
+	member, isMember := s.Engine.Env.Topology.Map().FindNode(self)
+	switch status := s.Engine.Lease.GetStatus(); {
+	case !isMember:
+		return protocol.Errorf(protocol.CodeUnavailable, "node %s is not in the cluster map: add it with 'baton cluster add'", self)
+	case member.State == topology.NodeDraining || s.Engine.Peers.GetStatus(self).IsDraining:
+		return protocol.Errorf(protocol.CodeDraining, "node %s is draining", self)
+	case member.State == topology.NodeLost:
+		return protocol.Errorf(protocol.CodeUnavailable, "node %s was removed from the cluster", self)
+	case status.StoreError != nil:
+		return protocol.Errorf(protocol.CodeUnavailable, "the disk of node %s failed", self)
+	case !status.IsCaughtUp:
+		return protocol.Errorf(protocol.CodeUnavailable, "node %s is catching up, and awaits %v", self, status.AwaitedNodes)
+	case !s.canReachQuorum():
+		return protocol.Errorf(protocol.CodeNoQuorum, "node %s cannot reach a quorum", self)
+	}
+	return nil
+}
+
+// canReachQuorum requires a majority in most shards and not in all, because three dead acceptors
+// of one shard must not take every node out of service.
+func (s *Server) canReachQuorum() bool {
+	shards, reachableCount := s.Engine.Env.Topology.Map().Shards, 0
+	for _, shard := range shards {
+		if s.Engine.Peers.IsMajorityReachable(shard.Group.Members) {
+			reachableCount++
+		}
+	}
+	return 2*reachableCount > len(shards) && s.Engine.Peers.CanReachWriteQuorum()
+}
+
+// describeCluster runs in an event.
+func (s *Server) describeCluster() protocol.ClusterStatus {
+	clusterMap := s.Engine.Env.Topology.Map()
+	status := protocol.ClusterStatus{Node: string(s.Engine.Env.Self), MapVersion: clusterMap.Version, IsReady: s.checkReadiness() == nil}
+	awaitedNodes := slices.Concat(s.Engine.Lease.GetStatus().AwaitedNodes, s.Engine.Ingest.ListAwaitedNodes())
+	slices.Sort(awaitedNodes)
+	for _, node := range slices.Compact(awaitedNodes) {
+		status.AwaitedNodes = append(status.AwaitedNodes, string(node))
+	}
+	for _, node := range clusterMap.Nodes {
+		peer := s.Engine.Peers.GetStatus(node.ID)
+		if peer.IsReachable && peer.IsDraining {
+			node.State = topology.NodeDraining
+		}
+		status.Nodes = append(status.Nodes, protocol.NodeStatus{
+			Name:                  string(node.ID),
+			Site:                  node.Site,
+			Region:                node.Region,
+			URL:                   node.ClientURL,
+			State:                 node.State.String(),
+			IsReachable:           peer.IsReachable,
+			RoundTripMilliseconds: float64(peer.RoundTrip.Microseconds()) / 1000,
+			AcceptsSegments:       peer.AcceptsSegments,
+			OpenSegmentCount:      peer.OpenSegmentCount,
+		})
+	}
+	return status
 }

@@ -13,8 +13,17 @@ import (
 	"strings"
 	"time"
 
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promhttp"
+
 	"github.com/covey-live/baton/internal/auth"
+	"github.com/covey-live/baton/internal/engine"
+	"github.com/covey-live/baton/internal/hls"
 	"github.com/covey-live/baton/internal/host"
+	"github.com/covey-live/baton/internal/logreader"
+	"github.com/covey-live/baton/internal/publish"
+	"github.com/covey-live/baton/internal/revocation"
+	"github.com/covey-live/baton/internal/statuspage"
 	"github.com/covey-live/baton/protocol"
 )
 
@@ -33,13 +42,31 @@ var routeMethods = []string{http.MethodGet, http.MethodHead, http.MethodPost, ht
 
 // Server holds what the handlers use. Its fields do not change once it serves requests.
 type Server struct {
-	Loop    *host.Loop
-	Keyring *auth.Keyring
-	Logger  *slog.Logger
+	Loop        *host.Loop
+	Engine      *engine.Engine
+	Keyring     *auth.Keyring
+	Revocations *revocation.Service
+	Publisher   *publish.Service
+	Reader      *logreader.Reader
+	HLS         *hls.Service
+	Gatherer    prometheus.Gatherer
+	Logger      *slog.Logger
 }
 
 func (s *Server) registerRoutes(mux *http.ServeMux) {
 	mux.HandleFunc("GET /healthz", handleLiveness)
+	mux.HandleFunc("GET /readyz", s.handleReadiness)
+	mux.Handle("GET /metrics", promhttp.HandlerFor(s.Gatherer, promhttp.HandlerOpts{DisableCompression: true}))
+	mux.HandleFunc("GET /v1/cluster", s.handleClusterStatus)
+	mux.HandleFunc("POST /v1/revocations", s.handleRevocation)
+	mux.HandleFunc("GET /v1/streams", s.handleListStreams)
+	mux.HandleFunc("GET /v1/streams/{name}", s.handleStreamStatus)
+	mux.HandleFunc("DELETE /v1/streams/{name}", s.handleDeleteStream)
+	mux.HandleFunc("POST /v1/streams/{name}/end", s.handleEndStream)
+	mux.HandleFunc("GET /v1/streams/{name}/publish", s.handlePublish)
+	mux.HandleFunc("GET /v1/streams/{name}/data", s.handleStreamData)
+	mux.HandleFunc("GET /v1/streams/{name}/hls/{file}", s.handleHLS)
+	statuspage.RegisterRoutes(mux)
 }
 
 // NewHTTPServer returns a server for the API with its timeouts and limits. It speaks only

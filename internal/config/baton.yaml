@@ -14,6 +14,9 @@ signing_keys_file: signing-keys.yaml
 log_level: info
 # The most CPUs that the node uses at once. 0 means all that the process may use.
 max_cpu_count: 0
+# New sessions are refused at this many streams, and resuming ones at twice as many. A node also
+# refuses new sessions whenever its commits fall behind.
+max_streams: 5000
 # After SIGTERM, the longest wait for publishers and open segments to move to other nodes.
 drain_timeout: 15s
 # The least time between two batches of media, to peers and to the disk. A longer interval saves

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/covey-live/baton/internal/ingest"
+	"github.com/covey-live/baton/internal/publish"
 )
 
 // Names of the files in a node's directory.
@@ -40,6 +41,7 @@ type Node struct {
 	SigningKeysFile string        `yaml:"signing_keys_file"`
 	LogLevel        slog.Level    `yaml:"log_level"`
 	MaxCPUCount     int           `yaml:"max_cpu_count"`
+	MaxStreams      int           `yaml:"max_streams"`
 	DrainTimeout    time.Duration `yaml:"drain_timeout"`
 	CommitInterval  time.Duration `yaml:"commit_interval"`
 	Storage         Storage       `yaml:"storage"`
@@ -86,6 +88,7 @@ func DefaultNode() Node {
 		InitialMapFile:  InitialMapFileName,
 		SigningKeysFile: SigningKeysFileName,
 		LogLevel:        slog.LevelInfo,
+		MaxStreams:      publish.DefaultMaxStreams,
 		DrainTimeout:    15 * time.Second,
 		CommitInterval:  5 * time.Millisecond,
 		Storage:         Storage{MaxSegmentSize: ByteSize(segmentLimits.MaxSegmentBytes), MaxSegmentAge: segmentLimits.MaxSegmentAge},
@@ -132,6 +135,7 @@ func (n *Node) listPaths() []pathSetting {
 func (n *Node) Validate() error {
 	errs := []error{
 		validateRange("max_cpu_count", n.MaxCPUCount, 0, 1024),
+		validateRange("max_streams", n.MaxStreams, 1, 1_000_000),
 		validateRange("drain_timeout", n.DrainTimeout, 0, time.Hour),
 		validateRange("commit_interval", n.CommitInterval, 0, 100*time.Millisecond),
 		validateRange("storage.max_segment_size", n.Storage.MaxSegmentSize, 64<<10, 4<<30),

@@ -1,0 +1,87 @@
+package main
+
+import (
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+	"text/tabwriter"
+
+	"github.com/spf13/cobra"
+
+	"github.com/covey-live/baton/internal/localcluster"
+	"github.com/covey-live/baton/internal/workload"
+)
+
+func init() { registerCommand(newDevCommand) }
+
+func newDevCommand() *cobra.Command {
+	var directory, workloadFile string
+	command := &cobra.Command{
+		Use:   "dev --directory DIR [--workload FILE]",
+		Short: "Run a local cluster until interrupted",
+		Long: `Run a cluster on loopback, one process per node: five cities, 20 to 120 ms apart.
+
+Once every node is ready, DIR/dev.json lists the nodes and a token that allows everything, and
+DIR/env.sh points the client commands at them. A node that dies is not restarted: run its
+"command" from dev.json. The next run in DIR reuses its data.`,
+		Example: `  baton dev --directory /tmp/baton
+
+  # In another terminal:
+  . /tmp/baton/env.sh
+  echo hello | baton publish greeting
+  baton read greeting`,
+		Args: cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error {
+			spec, err := loadDevSpec(directory, workloadFile)
+			if err != nil {
+				return err
+			}
+			cluster, err := localcluster.Start(command.Context(), spec)
+			if err != nil {
+				return err
+			}
+			defer cluster.Close()
+			if err := cluster.WriteManifest(); err != nil {
+				return err
+			}
+			printLocalCluster(command.OutOrStdout(), cluster)
+			<-command.Context().Done()
+			return nil
+		},
+	}
+	command.Flags().StringVar(&directory, "directory", "", "`directory` for credentials, configuration, logs and data")
+	command.Flags().StringVar(&workloadFile, "workload", "", "workload `file` whose sites and rtt_ms replace the default cities")
+	cobra.CheckErr(command.MarkFlagRequired("directory"))
+	return command
+}
+
+func loadDevSpec(directory, workloadFile string) (localcluster.Spec, error) {
+	spec := localcluster.DefaultSpec(directory)
+	if workloadFile == "" {
+		return spec, nil
+	}
+	text, err := os.ReadFile(workloadFile)
+	if err != nil {
+		return spec, err
+	}
+	parsed, err := workload.Parse(text)
+	if err != nil {
+		return spec, fmt.Errorf("%s: %w", workloadFile, err)
+	}
+	spec.Sites, spec.GetRoundTrip = nil, parsed.GetRoundTrip
+	for _, site := range parsed.Sites {
+		spec.Sites = append(spec.Sites, localcluster.Site{Name: site.Name, Region: site.Region, NodeCount: site.NodeCount})
+	}
+	return spec, nil
+}
+
+func printLocalCluster(output io.Writer, cluster *localcluster.Cluster) {
+	table := tabwriter.NewWriter(output, 0, 0, 2, ' ', 0)
+	fmt.Fprintln(table, "NODE\tREGION\tURL\tPID")
+	for _, node := range cluster.Nodes {
+		fmt.Fprintf(table, "%s\t%s\t%s\t%d\n", node.ID, node.Region, node.URL, node.GetPID())
+	}
+	table.Flush()
+	fmt.Fprintf(output, "\nThe cluster is ready. Ctrl-C stops it. To use it from another terminal:\n  . %s\n", filepath.Join(cluster.Directory, localcluster.EnvironmentFileName))
+}

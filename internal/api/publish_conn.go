@@ -1,0 +1,66 @@
+package api
+
+import (
+	"bufio"
+	"net"
+	"net/http"
+	"sync"
+	"time"
+)
+
+const (
+	// encoderTimeout is five heartbeat intervals. Nothing waits for it: an encoder that reconnects
+	// takes the stream over whether or not its old connection is open.
+	encoderTimeout = 10 * time.Second
+	// deadlineSlack lets one deadline serve the reads or writes of a whole second.
+	deadlineSlack = time.Second
+	// closingTimeout is the time that an encoder has to read the last frame and to close.
+	closingTimeout = 2 * time.Second
+)
+
+// encoderHijacker gives the WebSocket library an encoderConn.
+type encoderHijacker struct {
+	http.ResponseWriter
+	conn encoderConn
+}
+
+func (h *encoderHijacker) Hijack() (_ net.Conn, buffers *bufio.ReadWriter, err error) {
+	h.conn.Conn, buffers, err = http.NewResponseController(h.ResponseWriter).Hijack()
+	return &h.conn, buffers, err
+}
+
+// encoderConn applies encoderTimeout to each read and write rather than to a frame, so neither a
+// large chunk on a slow link nor time spent in backpressure counts as a stall.
+type encoderConn struct {
+	net.Conn
+
+	mutex                       sync.Mutex
+	readDeadline, writeDeadline time.Time
+	isClosing                   bool
+}
+
+func (c *encoderConn) Read(buffer []byte) (int, error) {
+	c.extendDeadline(&c.readDeadline, c.SetReadDeadline)
+	return c.Conn.Read(buffer)
+}
+
+func (c *encoderConn) Write(data []byte) (int, error) {
+	c.extendDeadline(&c.writeDeadline, c.SetWriteDeadline)
+	return c.Conn.Write(data)
+}
+
+func (c *encoderConn) extendDeadline(deadline *time.Time, setDeadline func(time.Time) error) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if !c.isClosing && time.Until(*deadline) < encoderTimeout {
+		*deadline = time.Now().Add(encoderTimeout + deadlineSlack)
+		_ = setDeadline(*deadline) // If it fails, so does the read or write.
+	}
+}
+
+func (c *encoderConn) startClosing() {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.isClosing = true
+	_ = c.SetDeadline(time.Now().Add(closingTimeout))
+}

@@ -1,0 +1,71 @@
+package api
+
+import (
+	"context"
+
+	"github.com/coder/websocket"
+
+	"github.com/covey-live/baton/internal/publish"
+	"github.com/covey-live/baton/protocol"
+)
+
+// frameSender tells an encoder how the status of its connection has changed. It keeps no queue:
+// a later Ack or Session replaces one that is not sent yet.
+type frameSender struct {
+	server *Server
+	stream string
+	socket *websocket.Conn
+	conn   *encoderConn
+
+	sent   publish.Status
+	buffer []byte
+}
+
+func (s *frameSender) sendStatus(status publish.Status) {
+	previous := s.sent
+	s.sent, s.buffer = status, s.buffer[:0]
+	if status.IsResumed && !previous.IsResumed {
+		s.sendFrame(&protocol.Resume{
+			ResumeToken: s.createResumeToken(), Node: string(s.server.Publisher.GetNode().ID),
+			Epoch: status.State.Epoch, CommittedOffset: status.Committed,
+		})
+		previous.Committed, previous.StateVersion = status.Committed, status.StateVersion
+	}
+	if status.Committed != previous.Committed {
+		s.sendFrame(&protocol.Ack{CommittedOffset: status.Committed})
+	}
+	if status.StateVersion != previous.StateVersion {
+		s.sendFrame(&protocol.Session{ResumeToken: s.createResumeToken()})
+	}
+	switch {
+	case status.IsClosed:
+		s.conn.startClosing()
+		s.sendFrame(s.createLastFrame())
+	case status.IsDraining && !previous.IsDraining:
+		s.sendFrame(&protocol.Drain{Alternatives: s.server.Publisher.ListAlternatives()})
+	case len(s.buffer) == 0:
+		s.sendFrame(&protocol.Heartbeat{})
+	}
+}
+
+func (s *frameSender) createResumeToken() string {
+	return encodeResumeToken(s.server.Keyring, s.stream, s.sent.State)
+}
+
+func (s *frameSender) createLastFrame() protocol.Frame {
+	if s.sent.Err == nil {
+		return &protocol.Ended{EndOffset: s.sent.Committed}
+	}
+	refuse := protocol.NewRefuse(s.sent.Err)
+	if refuse.Code == protocol.CodeOverloaded || refuse.Code == protocol.CodeDraining {
+		refuse.Alternatives = s.server.Publisher.ListAlternatives()
+	}
+	return refuse
+}
+
+func (s *frameSender) sendFrame(frame protocol.Frame) {
+	s.buffer = protocol.AppendFrame(s.buffer[:0], frame)
+	if s.socket.Write(context.Background(), websocket.MessageBinary, s.buffer) != nil {
+		_ = s.conn.Close() // The receiver then fails and closes the connection.
+	}
+}

@@ -1,0 +1,50 @@
+package api
+
+import (
+	"math"
+	"net/http"
+	"strconv"
+
+	"github.com/covey-live/baton/protocol"
+)
+
+const (
+	defaultPageSize = 100
+	maxPageSize     = 1000
+)
+
+// parseIntegerParameter returns the query parameter name, or defaultValue if it is absent.
+func parseIntegerParameter(r *http.Request, name string, defaultValue, minValue, maxValue uint64) (uint64, error) {
+	texts := r.URL.Query()[name]
+	if len(texts) == 0 {
+		return defaultValue, nil
+	}
+	value, err := strconv.ParseUint(texts[0], 10, 64)
+	if err != nil || value < minValue || value > maxValue {
+		return 0, protocol.Errorf(protocol.CodeBadRequest, "parameter %s=%.40q is not an integer from %d to %d", name, texts[0], minValue, maxValue)
+	}
+	return value, nil
+}
+
+func parseOffsetParameter(r *http.Request, name string, defaultValue protocol.Offset) (protocol.Offset, error) {
+	value, err := parseIntegerParameter(r, name, uint64(defaultValue), 0, math.MaxInt64)
+	return protocol.Offset(value), err
+}
+
+func parsePageSize(r *http.Request) (int, error) {
+	value, err := parseIntegerParameter(r, "limit", defaultPageSize, 1, maxPageSize)
+	return int(value), err
+}
+
+// parseBooleanParameter returns the query parameter name, or false if it is absent.
+func parseBooleanParameter(r *http.Request, name string) (bool, error) {
+	texts := r.URL.Query()[name]
+	if len(texts) == 0 {
+		return false, nil
+	}
+	value, err := strconv.ParseBool(texts[0])
+	if err != nil {
+		return false, protocol.Errorf(protocol.CodeBadRequest, "parameter %s=%.40q is neither true nor false", name, texts[0])
+	}
+	return value, nil
+}

@@ -1,0 +1,69 @@
+package node
+
+import (
+	"encoding/json"
+	"fmt"
+	"net/http"
+	"net/http/pprof"
+	"os"
+	"sync"
+
+	"github.com/covey-live/baton/internal/faults"
+)
+
+// startDebugServer does nothing in a production configuration. Otherwise it serves profiles, and
+// with a conditions file it creates the fault injector.
+func (n *node) startDebugServer() error {
+	if n.settings.Debug.Listen == "" {
+		return nil
+	}
+	// Listening comes before reading the file: whoever changes the file and is then refused a
+	// connection knows that the change will be read.
+	listener, err := n.openListener("debug.listen", n.settings.Debug.Listen)
+	if err != nil {
+		return err
+	}
+	mux := http.NewServeMux()
+	mux.HandleFunc("/debug/pprof/", pprof.Index)
+	mux.HandleFunc("/debug/pprof/profile", pprof.Profile)
+	mux.HandleFunc("/debug/pprof/trace", pprof.Trace)
+	if path := n.settings.Debug.ConditionsFile; path != "" {
+		n.logger.Warn("fault injection is enabled", "conditions_file", path)
+		file := &conditionsFile{path: path}
+		if err := file.applyConditions(); err != nil {
+			return err
+		}
+		n.injector = &file.injector
+		mux.HandleFunc("POST /debug/conditions/reload", file.handleReload)
+	}
+	n.serveHTTP(&http.Server{Handler: mux}, listener)
+	return nil
+}
+
+type conditionsFile struct {
+	path string
+	// mutex keeps an earlier content of the file from being applied after a later one.
+	mutex    sync.Mutex
+	injector faults.Injector
+}
+
+func (f *conditionsFile) handleReload(w http.ResponseWriter, _ *http.Request) {
+	if err := f.applyConditions(); err != nil {
+		http.Error(w, err.Error(), http.StatusInternalServerError)
+	}
+}
+
+func (f *conditionsFile) applyConditions() error {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	data, err := os.ReadFile(f.path)
+	if err != nil {
+		return fmt.Errorf("debug.conditions_file: %w", err)
+	}
+	var conditions faults.Conditions
+	if err := json.Unmarshal(data, &conditions); err != nil {
+		return fmt.Errorf("debug.conditions_file %s: %w", f.path, err)
+	}
+	f.injector.SetConditions(conditions)
+	return nil
+}

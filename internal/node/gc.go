@@ -1,0 +1,58 @@
+package node
+
+import (
+	"context"
+	"os"
+	"runtime/debug"
+	"runtime/metrics"
+	"time"
+)
+
+const (
+	// gcInterval is the intended time between collections, and between adjustments.
+	gcInterval = 2 * time.Second
+	// heapBudgetBytes leaves 192 MiB of a 512 MiB node for stacks, fragmentation and bursts.
+	heapBudgetBytes = 320 << 20
+	// minGCPercent applies once the live heap nears the budget. Unlike a memory limit, it keeps the
+	// collector's share of CPU bounded on a node that carries more than the budget was set for.
+	minGCPercent     = 50
+	defaultGCPercent = 100
+	// minHeapBytes is the heap size that the runtime multiplies by GOGC if the live heap is smaller.
+	minHeapBytes = 4 << 20
+)
+
+// tuneGarbageCollector adjusts GOGC to the allocation rate until ctx ends, unless GOGC is set.
+// Payloads are allocated fast and live briefly, so a fixed GOGC either collects many times a
+// second under load or lets an idle node grow. See journal/garbage-collection.md.
+func tuneGarbageCollector(ctx context.Context) {
+	if os.Getenv("GOGC") != "" {
+		return
+	}
+	samples := []metrics.Sample{{Name: "/gc/heap/allocs:bytes"}, {Name: "/gc/heap/live:bytes"}, {Name: "/gc/scan/stack:bytes"}}
+	var lastAllocatedBytes uint64
+	currentPercent := defaultGCPercent
+	for ticks := time.Tick(gcInterval); ; {
+		select {
+		case <-ctx.Done():
+			return
+		case <-ticks:
+		}
+		metrics.Read(samples)
+		allocatedBytes := samples[0].Value.Uint64()
+		percent := computeGCPercent(int64(samples[1].Value.Uint64()+samples[2].Value.Uint64()), int64(allocatedBytes-lastAllocatedBytes))
+		lastAllocatedBytes = allocatedBytes
+		// SetGCPercent stops the world, so changes below 20% are skipped.
+		if max(percent, currentPercent)*5 > min(percent, currentPercent)*6 {
+			debug.SetGCPercent(percent)
+			currentPercent = percent
+		}
+	}
+}
+
+// computeGCPercent returns the GOGC that makes room for intervalBytes of allocation between
+// collections, within the heap budget.
+func computeGCPercent(liveBytes, intervalBytes int64) int {
+	liveBytes = max(liveBytes, minHeapBytes)
+	headroomBytes := min(max(intervalBytes, liveBytes), heapBudgetBytes-liveBytes)
+	return int(max(minGCPercent, 100*headroomBytes/liveBytes))
+}

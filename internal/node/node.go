@@ -1,0 +1,303 @@
+// Package node runs one server: it connects the engine to real disks, sockets and time.
+package node
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"log/slog"
+	"math"
+	"math/rand/v2"
+	"net"
+	"net/http"
+	"os"
+	"runtime"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/collectors"
+
+	"github.com/covey-live/baton/internal/api"
+	"github.com/covey-live/baton/internal/auth"
+	"github.com/covey-live/baton/internal/config"
+	"github.com/covey-live/baton/internal/engine"
+	"github.com/covey-live/baton/internal/faults"
+	"github.com/covey-live/baton/internal/hls"
+	"github.com/covey-live/baton/internal/host"
+	"github.com/covey-live/baton/internal/ingest"
+	"github.com/covey-live/baton/internal/logreader"
+	"github.com/covey-live/baton/internal/machine"
+	"github.com/covey-live/baton/internal/metrics"
+	"github.com/covey-live/baton/internal/peers"
+	"github.com/covey-live/baton/internal/publish"
+	"github.com/covey-live/baton/internal/revocation"
+	"github.com/covey-live/baton/internal/storage"
+	"github.com/covey-live/baton/internal/topology"
+	"github.com/covey-live/baton/internal/transport"
+	"github.com/covey-live/baton/protocol"
+)
+
+const (
+	// httpShutdownTimeout lets cancelled handlers send their last error before connections close.
+	httpShutdownTimeout = 500 * time.Millisecond
+	pollInterval        = 20 * time.Millisecond
+)
+
+type node struct {
+	settings config.Node
+	logger   *slog.Logger
+	registry *prometheus.Registry
+	metrics  machine.Metrics
+	loop     *host.Loop
+
+	credentials *credentials
+	// injector is nil in a production configuration.
+	injector    *faults.Injector
+	engine      *engine.Engine
+	revocations *revocation.Service
+	publisher   *publish.Service
+
+	// failures holds the first error that stopped a listener.
+	failures chan error
+	// cleanups run in reverse order when the node stops.
+	cleanups []func()
+}
+
+// Run runs a node until ctx ends, and then drains and stops it. Each value from reloads makes it
+// read its key and certificate files again.
+func Run(ctx context.Context, settings config.Node, logger *slog.Logger, reloads <-chan os.Signal) error {
+	if settings.MaxCPUCount > 0 {
+		runtime.GOMAXPROCS(settings.MaxCPUCount)
+	}
+	registry := prometheus.NewRegistry()
+	registry.MustRegister(collectors.NewGoCollector(), collectors.NewBuildInfoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
+	n := &node{settings: settings, logger: logger, registry: registry, metrics: metrics.NewExporter(registry), loop: host.NewLoop(), failures: make(chan error, 1)}
+	defer n.runCleanups()
+	if err := n.startComponents(); err != nil {
+		return err
+	}
+	for {
+		select {
+		case <-reloads:
+			n.reloadCredentials()
+		case err := <-n.failures:
+			return err
+		case <-ctx.Done():
+			n.drainStreams()
+			return nil
+		}
+	}
+}
+
+func (n *node) startComponents() (err error) {
+	if n.credentials, err = loadCredentials(n.settings, n.metrics); err != nil {
+		return err
+	}
+	n.logger = n.logger.With("node", n.credentials.nodeID)
+	n.startTask(tuneGarbageCollector)
+	for _, start := range []func() error{n.startDebugServer, n.startEngine, n.startAPI} {
+		if err := start(); err != nil {
+			return err
+		}
+	}
+	n.logger.Info("node started", "peer_listen", n.settings.Peer.Listen, "client_listen", n.settings.Client.Listen, "data_directory", n.settings.DataDirectory)
+	return nil
+}
+
+func (n *node) startEngine() error {
+	var layout config.Topology
+	if err := config.LoadFile(n.settings.InitialMapFile, &layout); err != nil {
+		return err
+	}
+	initialMap := topology.NewMap(layout.ListNodes(), topology.DefaultShardCount)
+	if err := initialMap.Validate(); err != nil {
+		return fmt.Errorf("%s: %w", n.settings.InitialMapFile, err)
+	}
+	store, err := n.openStore(initialMap)
+	if err != nil {
+		return err
+	}
+	self := machine.Sender{Node: n.credentials.nodeID, Boot: topology.BootID(1 + rand.Uint64N(math.MaxUint64))}
+	network, err := n.openNetwork(self)
+	if err != nil {
+		return err
+	}
+	env := &machine.Env{
+		Scheduler: n.loop,
+		Self:      self.Node,
+		Boot:      self.Boot,
+		Topology:  topology.NewView(initialMap),
+		Router:    machine.NewRouter(self, network, n.loop),
+		Random:    rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())),
+		Metrics:   n.metrics,
+		Logger:    n.logger,
+	}
+	network.SetMap(initialMap)
+	env.Topology.OnChange(network.SetMap)
+	n.addCleanup(n.loop.Stop)
+	n.loop.Run(func() { err = n.createStateMachines(env, store) })
+	if err != nil {
+		return err
+	}
+	network.Start(transport.Receiver{Router: env.Router, OnConnect: n.engine.HandleConnect, OnDisconnect: n.engine.Peers.HandleDisconnect})
+	return nil
+}
+
+// createStateMachines runs in an event.
+func (n *node) createStateMachines(env *machine.Env, store *storage.Store) (err error) {
+	options := engine.DefaultOptions()
+	options.Ingest = ingest.Options{MaxSegmentBytes: int64(n.settings.Storage.MaxSegmentSize), MaxSegmentAge: n.settings.Storage.MaxSegmentAge}
+	if n.engine, err = engine.New(env, store.Chunks(), store.Registers(), options); err != nil {
+		return err
+	}
+	if n.revocations, err = revocation.NewService(env, n.engine.Lease, store.Registers(), n.credentials.keyring.SetRevocations); err != nil {
+		return err
+	}
+	n.engine.Peers.OnChange(func(peer topology.NodeID, status peers.Status) {
+		if status.IsReachable {
+			n.revocations.NotifyNode(peer)
+		}
+	})
+	return nil
+}
+
+func (n *node) openStore(initialMap *topology.Map) (*storage.Store, error) {
+	if err := claimDataDirectory(n.settings.DataDirectory, n.credentials.nodeID, initialMap); err != nil {
+		return nil, err
+	}
+	store, err := storage.Open(storage.Config{
+		Directory:      n.settings.DataDirectory,
+		Run:            n.loop.Run,
+		BufferedIO:     n.settings.Storage.BufferedIO,
+		GetSyncDelay:   n.injector.GetSyncDelay,
+		CommitInterval: n.settings.CommitInterval,
+		Logger:         n.logger,
+		Registerer:     n.registry,
+	})
+	if err != nil {
+		return nil, fmt.Errorf("open data_directory %s: %w", n.settings.DataDirectory, err)
+	}
+	n.addCleanup(func() {
+		if err := store.Close(); err != nil {
+			n.logger.Error("closing the store failed", "error", err)
+		}
+	})
+	return store, nil
+}
+
+func (n *node) openNetwork(self machine.Sender) (*transport.Transport, error) {
+	listener, err := n.openListener("peer.listen", n.settings.Peer.Listen)
+	if err != nil {
+		return nil, err
+	}
+	network := transport.New(transport.Config{
+		Self:                self,
+		Listener:            listener,
+		TLS:                 auth.NewPeerTLSConfig(n.credentials.peer.Load),
+		Run:                 n.loop.Run,
+		DialControlOnDemand: n.settings.Peer.DialOnDemand,
+		Faults:              n.injector,
+		CommitInterval:      n.settings.CommitInterval,
+		Logger:              n.logger,
+		Registerer:          n.registry,
+	})
+	n.addCleanup(network.Close)
+	return network, nil
+}
+
+func (n *node) startAPI() error {
+	// The disk may lack a revocation, so clients are admitted only after one lease round.
+	n.waitUntil(context.Background(), n.revocations.HasTriedRead)
+	listener, err := n.openListener("client.listen", n.settings.Client.Listen)
+	if err != nil {
+		return err
+	}
+	if !n.settings.Client.PlainHTTP {
+		listener = tls.NewListener(listener, n.credentials.newClientTLSConfig())
+	}
+	n.publisher = publish.New(publish.Config{Loop: n.loop, Engine: n.engine, MaxStreams: n.settings.MaxStreams, Registerer: n.registry})
+	n.addCleanup(n.publisher.Close)
+	reader := logreader.New(n.loop, n.engine.Egress)
+	server := &api.Server{
+		Loop:        n.loop,
+		Engine:      n.engine,
+		Keyring:     n.credentials.keyring,
+		Publisher:   n.publisher,
+		Revocations: n.revocations,
+		Reader:      reader,
+		HLS:         hls.NewService(reader),
+		Gatherer:    n.registry,
+		Logger:      n.logger,
+	}
+	n.serveHTTP(server.NewHTTPServer(), listener)
+	return nil
+}
+
+func (n *node) reloadCredentials() {
+	if err := n.credentials.reloadFiles(); err != nil {
+		n.logger.Error("reload failed; the earlier keys and certificates stay in use", "error", err)
+		return
+	}
+	n.logger.Info("keys and certificates reloaded")
+}
+
+func (n *node) openListener(key, address string) (net.Listener, error) {
+	listener, err := net.Listen("tcp", address)
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", key, err)
+	}
+	n.addCleanup(func() { listener.Close() })
+	return listener, nil
+}
+
+// serveHTTP serves until the node stops, which cancels every request with CodeDraining.
+func (n *node) serveHTTP(server *http.Server, listener net.Listener) {
+	requestContext, cancelRequests := context.WithCancelCause(context.Background())
+	server.BaseContext = func(net.Listener) context.Context { return requestContext }
+	n.startTask(func(context.Context) {
+		if err := server.Serve(listener); !errors.Is(err, http.ErrServerClosed) {
+			select {
+			case n.failures <- fmt.Errorf("serve %s: %w", listener.Addr(), err):
+			default:
+			}
+		}
+	})
+	n.addCleanup(func() {
+		cancelRequests(protocol.Errorf(protocol.CodeDraining, "node %s is stopping", n.credentials.nodeID))
+		ctx, cancel := context.WithTimeout(context.Background(), httpShutdownTimeout)
+		defer cancel()
+		if server.Shutdown(ctx) != nil {
+			server.Close()
+		}
+	})
+}
+
+// startTask runs task on a goroutine, which the node cancels and awaits when it stops.
+func (n *node) startTask(task func(context.Context)) {
+	ctx, cancel := context.WithCancel(context.Background())
+	var group sync.WaitGroup
+	group.Go(func() { task(ctx) })
+	n.addCleanup(func() {
+		cancel()
+		group.Wait()
+	})
+}
+
+// waitUntil evaluates condition in events until it holds or ctx ends.
+func (n *node) waitUntil(ctx context.Context, condition func() bool) {
+	for isMet := false; !isMet && ctx.Err() == nil; {
+		time.Sleep(pollInterval)
+		n.loop.Run(func() { isMet = condition() })
+	}
+}
+
+func (n *node) addCleanup(cleanup func()) { n.cleanups = append(n.cleanups, cleanup) }
+
+func (n *node) runCleanups() {
+	for _, cleanup := range slices.Backward(n.cleanups) {
+		cleanup()
+	}
+}

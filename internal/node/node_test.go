@@ -1,0 +1,33 @@
+package node
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/covey-live/baton/internal/sim/world"
+)
+
+func TestDataDirectoryBelongsToOneNodeAndInitialMap(t *testing.T) {
+	directory, initialMap := t.TempDir(), world.NewMap(3, 1, 1)
+	self, other := initialMap.Nodes[0].ID, initialMap.Nodes[1].ID
+	require.NoError(t, claimDataDirectory(directory, self, initialMap))
+	require.ErrorContains(t, claimDataDirectory(directory, other, initialMap), "was not written by node")
+	require.ErrorContains(t, claimDataDirectory(directory, self, world.NewMap(4, 1, 1)), "restore the original initial map")
+	initialMap.Nodes[1].PeerAddress = "192.0.2.1:7000"
+	require.NoError(t, claimDataDirectory(directory, self, initialMap))
+}
+
+func TestGCPercentFollowsAllocationWithinTheBudget(t *testing.T) {
+	for name, test := range map[string]struct {
+		liveMiB, intervalMiB int64
+		expected             int
+	}{
+		"idle":                     {2, 0, 100},
+		"light load":               {10, 40, 400},
+		"limited by the budget":    {80, 600, 300},
+		"live heap exceeds budget": {500, 600, minGCPercent},
+	} {
+		require.Equal(t, test.expected, computeGCPercent(test.liveMiB<<20, test.intervalMiB<<20), name)
+	}
+}
