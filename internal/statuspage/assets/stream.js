@@ -1,5 +1,5 @@
 import { runPoll } from "./api.js";
-import { createElement, getElement, setChildren } from "./dom.js";
+import { createElement, setChildren } from "./dom.js";
 import { startPlayer } from "./player.js";
 
 /** @import { SegmentStatus, StreamStatus } from "../types.d.ts" */
