@@ -2,6 +2,7 @@ package egress
 
 import (
 	"errors"
+	"slices"
 	"time"
 
 	"github.com/covey-live/baton/internal/machine"
@@ -103,8 +104,13 @@ func runFetch[T any](s *Service, source SegmentRange, attempts []attempt[T], don
 type fetchAttempt = attempt[[]protocol.Chunk]
 
 func (s *Service) listFetchAttempts(source SegmentRange, isUrgent bool) []fetchAttempt {
+	nodes := s.sortReplicas(source.Segment)
+	// A gap in the live chunks often means that the writer has failed, which heartbeats show later.
+	if isUrgent && len(nodes) > 1 && nodes[0] == source.Segment.Replicas[0].Node && !s.isNearby(nodes[0]) {
+		nodes[0], nodes[1] = nodes[1], nodes[0]
+	}
 	var attempts []fetchAttempt
-	for _, node := range s.sortReplicas(source.Segment) {
+	for _, node := range nodes {
 		attempts = append(attempts, s.newFetchAttempt(node, fetchRequest{Source: source}, isUrgent))
 	}
 	if archive := s.dependencies.Archive; archive != nil && source.Segment.Archived {
@@ -116,8 +122,8 @@ func (s *Service) listFetchAttempts(source SegmentRange, isUrgent bool) []fetchA
 }
 
 func (s *Service) prependRelayAttempt(direct []fetchAttempt, source SegmentRange, isUrgent bool) []fetchAttempt {
-	relay, found := s.findRelay(source.Stream, s.sortReplicas(source.Segment))
-	if !found || len(direct) == 0 {
+	relay, found := s.findRelay(source.Stream)
+	if !found || len(direct) == 0 || slices.ContainsFunc(s.sortReplicas(source.Segment), s.isNearby) {
 		return direct
 	}
 	relayed := s.newFetchAttempt(relay, fetchRequest{Source: source, IsForRelay: true}, isUrgent)
@@ -130,7 +136,7 @@ func (s *Service) newFetchAttempt(node topology.NodeID, request fetchRequest, is
 	if isUrgent {
 		message = (*urgentFetchRequest)(&request)
 	}
-	return fetchAttempt{s.getHedgeDelay(node), func(done func([]protocol.Chunk, bool)) {
+	return fetchAttempt{s.getHedgeDelay(node, isUrgent), func(done func([]protocol.Chunk, bool)) {
 		machine.Call(s.env.Router, node, message, fetchTimeout, func(_ machine.Sender, reply chunkReply, err error) {
 			if err != nil {
 				done(nil, false)

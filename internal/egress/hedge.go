@@ -7,8 +7,11 @@ import (
 	"github.com/covey-live/baton/internal/topology"
 )
 
-// minHedgeDelay allows for a disk read and for queueing on a busy node.
-const minHedgeDelay = 150 * time.Millisecond
+// The service times allow for a disk read and for queueing on a busy node.
+const (
+	urgentServiceTime = 40 * time.Millisecond
+	bulkServiceTime   = 150 * time.Millisecond
+)
 
 // attempt is one way to get a result.
 type attempt[T any] struct {
@@ -67,12 +70,15 @@ func (h *hedge[T]) handleResult(result T, succeeded bool) {
 	}
 }
 
-// getHedgeDelay returns the time within which a healthy node replies. A large reply on an idle
-// connection takes several round trips.
-func (s *Service) getHedgeDelay(node topology.NodeID) time.Duration {
-	status := s.dependencies.Peers.GetStatus(node)
-	if !status.IsReachable {
+// getHedgeDelay returns the time within which a healthy node replies. A bulk reply on an idle
+// connection takes several round trips. An urgent reply is small, and so is the cost of a duplicate.
+func (s *Service) getHedgeDelay(node topology.NodeID, isUrgent bool) time.Duration {
+	switch status := s.dependencies.Peers.GetStatus(node); {
+	case !status.IsReachable:
 		return 0
+	case isUrgent:
+		return urgentServiceTime + status.RoundTrip
+	default:
+		return bulkServiceTime + 3*status.RoundTrip
 	}
-	return minHedgeDelay + 3*status.RoundTrip
 }

@@ -22,7 +22,7 @@ func (s *Service) FetchMarks(source SegmentRange, done func([]protocol.ChunkHead
 	type marksAttempt = attempt[[]protocol.ChunkHeader]
 	var attempts []marksAttempt
 	for _, node := range s.sortReplicas(source.Segment) {
-		attempts = append(attempts, marksAttempt{s.getHedgeDelay(node), func(done func([]protocol.ChunkHeader, bool)) {
+		attempts = append(attempts, marksAttempt{s.getHedgeDelay(node, false), func(done func([]protocol.ChunkHeader, bool)) {
 			machine.Call(s.env.Router, node, &marksRequest{Source: source}, fetchTimeout, func(_ machine.Sender, reply *marksReply, err error) {
 				if err != nil {
 					done(nil, false)

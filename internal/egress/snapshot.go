@@ -12,8 +12,8 @@ import (
 const (
 	// snapshotTimeout outlasts the 5 s lease of a silent owner and the takeover that follows.
 	snapshotTimeout = 8 * time.Second
-	// snapshotRetryDelay is about one round trip of the takeover or roll that is being awaited.
-	snapshotRetryDelay = 50 * time.Millisecond
+	// snapshotRetryDelay exceeds the longest round trip to a healthy owner.
+	snapshotRetryDelay = 200 * time.Millisecond
 	// controlTimeout limits a request that a node answers from memory.
 	controlTimeout = time.Second
 )
@@ -51,33 +51,55 @@ func (s *Service) ResolveSnapshot(name string, done func(Snapshot, error)) {
 	})
 }
 
-// querySnapshot resolves the record, and asks its owner for the committed offset: the watermark of
-// any other replica may be behind an ack. If the owner no longer commits, a newer record will follow.
-func (st *stream) querySnapshot(deadline time.Duration, done func(Snapshot, error)) {
-	st.resolveRecord(func(chosen record.Record, err error) {
-		if err != nil || chosen.Open == nil {
-			done(Snapshot{st.name, chosen, chosen.SealedEnd}, err)
-			return
-		}
+// snapshotQuery resolves the record, and asks its owner for the committed offset: the watermark of
+// any other replica may be behind an ack. An owner that is silent or no longer commits is replaced
+// by a newer record, so rounds repeat, and may overlap, until one succeeds.
+type snapshotQuery struct {
+	stream     *stream
+	deadline   time.Duration
+	retryTimer machine.Timer
+	// done is nil once it has been called.
+	done func(Snapshot, error)
+}
+
+func (st *stream) querySnapshot(done func(Snapshot, error)) {
+	(&snapshotQuery{stream: st, deadline: st.env.Now() + snapshotTimeout, done: done}).startRound()
+}
+
+func (q *snapshotQuery) startRound() { q.stream.resolveRecord(q.handleRecord) }
+
+func (q *snapshotQuery) handleRecord(chosen record.Record, err error) {
+	switch st := q.stream; {
+	case q.done == nil:
+	case err != nil || chosen.Open == nil:
+		q.complete(Snapshot{st.name, chosen, chosen.SealedEnd}, err)
+	case st.env.Now() >= q.deadline:
+		q.complete(Snapshot{}, protocol.Errorf(protocol.CodeUnavailable, "owner %s of stream %q did not report its committed offset within %s", chosen.Owner, st.name, snapshotTimeout))
+	default:
+		q.retryTimer = st.env.AfterFunc(snapshotRetryDelay, q.startRound)
 		st.queryOwner(chosen, func(reply *committedOffsetReply, hasReply bool) {
-			switch {
-			case hasReply && reply.IsOwned:
+			if hasReply && reply.IsOwned && q.done != nil {
 				st.raiseWatermark(chosen.Open.ID, reply.Committed)
-				done(Snapshot{st.name, chosen, reply.Committed}, nil)
-			case st.env.Now() < deadline:
-				st.env.AfterFunc(st.env.AddJitter(snapshotRetryDelay), func() { st.querySnapshot(deadline, done) })
-			default:
-				done(Snapshot{}, protocol.Errorf(protocol.CodeUnavailable, "owner %s of stream %q did not report its committed offset within %s", chosen.Owner, st.name, snapshotTimeout))
+				q.complete(Snapshot{st.name, chosen, reply.Committed}, nil)
 			}
 		})
-	})
+	}
+}
+
+func (q *snapshotQuery) complete(snapshot Snapshot, err error) {
+	if q.retryTimer != nil {
+		q.retryTimer.Stop()
+	}
+	done := q.done
+	q.done = nil
+	done(snapshot, err)
 }
 
 // queryOwner asks the owner directly, and then through the replicas, in case only one route has failed.
 func (st *stream) queryOwner(chosen record.Record, done func(*committedOffsetReply, bool)) {
 	request := &committedOffsetRequest{Key: record.SegmentKey{Stream: st.name, ID: chosen.Open.ID}, Owner: chosen.Owner}
 	newAttempt := func(node topology.NodeID) attempt[*committedOffsetReply] {
-		return attempt[*committedOffsetReply]{st.service.getHedgeDelay(node), func(done func(*committedOffsetReply, bool)) {
+		return attempt[*committedOffsetReply]{st.service.getHedgeDelay(node, true), func(done func(*committedOffsetReply, bool)) {
 			st.service.callCommittedOffset(node, request, done)
 		}}
 	}

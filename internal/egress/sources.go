@@ -48,13 +48,10 @@ func (s *Service) getDistance(node topology.NodeID) time.Duration {
 	}
 }
 
-// findRelay returns the other node of this site, if any, through which to read a segment with the
-// given sorted replicas. The relay is the reachable node with the highest rendezvous score. A node
-// only uses a relay that outscores it, so relays form no cycle even if nodes disagree on reachability.
-func (s *Service) findRelay(stream string, replicas []topology.NodeID) (relay topology.NodeID, found bool) {
-	if len(s.siteNodes) == 1 || (len(replicas) > 0 && s.isNearby(replicas[0])) {
-		return "", false
-	}
+// findRelay returns the other node of this site, if any, through which to read a stream that has no
+// copy here. The relay is the reachable node with the highest rendezvous score. A node only uses a
+// relay that outscores it, so relays form no cycle even if nodes disagree on reachability.
+func (s *Service) findRelay(stream string) (relay topology.NodeID, found bool) {
 	relay = s.env.Self
 	var highestScore [sha256.Size]byte
 	for _, node := range s.siteNodes {

@@ -42,7 +42,7 @@ type stream struct {
 func newStream(service *Service, name string) *stream {
 	st := &stream{service: service, env: service.env, name: name, fetches: map[protocol.Offset][]func([]protocol.Chunk, error){}}
 	st.recordQueries.query = st.queryRecord
-	st.snapshotQueries.query = func(done func(Snapshot, error)) { st.querySnapshot(st.env.Now()+snapshotTimeout, done) }
+	st.snapshotQueries.query = st.querySnapshot
 	return st
 }
 

@@ -28,6 +28,12 @@ type subscription struct {
 	isRelayed bool
 }
 
+// HasLiveReaders reports whether any reader waits for what this node's replica commits.
+func (s *Service) HasLiveReaders(name string) bool {
+	st := s.streamsByName[name]
+	return st != nil && (st.follower != nil || len(st.subscribers) > 0)
+}
+
 func (s *Service) handleSubscribe(from machine.Sender, request *subscribe) {
 	if request.Record.Open == nil {
 		return

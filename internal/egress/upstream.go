@@ -22,8 +22,8 @@ const (
 	exclusionDuration = 15 * time.Second
 )
 
-// upstream is a follower's one subscription: to a replica of the open segment, which may be this
-// node, or to the site's relay.
+// upstream is a follower's one subscription: to the owner or a replica of the open segment, which
+// may be this node, or to the site's relay.
 type upstream struct {
 	stream *stream
 	// source has no node before the first subscription.
@@ -76,20 +76,25 @@ func (u *upstream) handleTick(now time.Duration) {
 	}
 }
 
-// chooseSource prefers a source in this site, then the current one, then the nearest.
+// chooseSource prefers a source in this site, then the owner, which is the first to know of a
+// commit, and then the nearest replica.
 func (u *upstream) chooseSource() upstreamSource {
-	service, now := u.stream.service, u.stream.env.Now()
-	replicas := service.sortReplicas(*u.stream.record.Open)
-	usable := slices.DeleteFunc(slices.Clone(replicas), func(node topology.NodeID) bool {
+	service, now, owner := u.stream.service, u.stream.env.Now(), u.stream.record.Owner
+	usable := slices.DeleteFunc(append(service.sortReplicas(*u.stream.record.Open), owner), func(node topology.NodeID) bool {
 		return now < u.excludedUntil[node] || !service.dependencies.Peers.GetStatus(node).IsReachable
 	})
-	switch relay, found := service.findRelay(u.stream.name, usable); {
+	if index := slices.IndexFunc(usable, service.isNearby); index >= 0 {
+		return upstreamSource{node: usable[index]}
+	}
+	switch relay, found := service.findRelay(u.stream.name); {
 	case found && now >= u.excludedUntil[relay]:
 		return upstreamSource{node: relay, isRelay: true}
 	case len(usable) == 0:
 		clear(u.excludedUntil)
-		return upstreamSource{node: replicas[0]}
-	case !service.isNearby(usable[0]) && slices.Contains(usable, u.source.node):
+		return upstreamSource{node: owner}
+	case slices.Contains(usable, owner):
+		return upstreamSource{node: owner}
+	case slices.Contains(usable, u.source.node):
 		return upstreamSource{node: u.source.node}
 	default:
 		return upstreamSource{node: usable[0]}
