@@ -1,6 +1,8 @@
 package lease
 
 import (
+	"slices"
+
 	"github.com/covey-live/baton/internal/machine"
 	"github.com/covey-live/baton/internal/record"
 	"github.com/covey-live/baton/internal/topology"
@@ -21,7 +23,7 @@ type pendingVote struct {
 func (s *Service) newRoundReply(proposer topology.NodeID, header roundHeader) *roundReply {
 	voter := s.findMember(header.Group)
 	if voter == nil || voter.isRetired {
-		s.reportMapMismatch(proposer)
+		s.ExchangeMaps(proposer)
 	}
 	if voter == nil || !voter.canVote() || s.rejectLostSender(proposer) {
 		return nil
@@ -88,12 +90,26 @@ func (s *Service) handleAccept(from machine.Sender, request *acceptRequest) {
 	}
 	vote.reply.IsGranted = request.Revision.Epoch >= vote.stored.Promised && // L2: not below the promise.
 		!vote.stored.Revision.IsAfter(request.Revision) // L2: not below the stored revision.
+	if s.opensSegmentOnLeavingNode(request) {
+		vote.reply.IsGranted = false
+	}
 	if vote.reply.IsGranted {
 		vote.next = register{Revision: request.Revision, Value: request.Value}
 		vote.next.Promised = request.Revision.Epoch // L2: it raises the promise.
 	}
 	vote.reply.State.Promised = vote.next.Promised
 	s.finishVote(vote)
+}
+
+// opensSegmentOnLeavingNode detects an owner with an outdated map, which could otherwise commit
+// data on a node between the check that no segment lists it and its removal.
+func (s *Service) opensSegmentOnLeavingNode(request *acceptRequest) bool {
+	if len(s.leavingNodes) == 0 || request.Register.Position != recordPosition {
+		return false
+	}
+	open := decodeValue[record.Record](request.Value).Open
+	return open != nil && open.ID == request.Revision &&
+		slices.ContainsFunc(open.Replicas, func(replica record.Replica) bool { return s.leavingNodes[replica.Node] })
 }
 
 func (s *Service) handleMerge(from machine.Sender, request *mergeRequest) {

@@ -81,7 +81,11 @@ func (s *Service) installMap(chosen *topology.Map, declaredLost []topology.NodeI
 	if len(declaredLost) > 0 {
 		effective = chosen.WithNodeState(declaredLost, topology.NodeLost)
 	}
+	clear(s.leavingNodes)
 	for _, node := range effective.Nodes {
+		if node.IsLeaving {
+			s.leavingNodes[node.ID] = true
+		}
 		if effective.IsLost(node.ID) {
 			s.lostNodes[node.ID] = true
 		}
@@ -135,8 +139,8 @@ func (s *Service) gossipMap() {
 	}
 }
 
-// reportMapMismatch starts an exchange of maps with node, at most once per retransmitInterval.
-func (s *Service) reportMapMismatch(node topology.NodeID) {
+// ExchangeMaps gives this node and another the later of their maps. It is rate-limited per node.
+func (s *Service) ExchangeMaps(node topology.NodeID) {
 	if now := s.env.Now(); now >= s.nextNoticeAt[node] {
 		s.nextNoticeAt[node] = now + retransmitInterval
 		s.env.Router.Send(node, s.newMapNotice(false))
@@ -146,7 +150,7 @@ func (s *Service) reportMapMismatch(node topology.NodeID) {
 // checkMapVersion reports whether this node's map is at least as recent as that of a peer.
 func (s *Service) checkMapVersion(node topology.NodeID, version uint64) bool {
 	if version != s.chosenMap.Version {
-		s.reportMapMismatch(node)
+		s.ExchangeMaps(node)
 	}
 	return version <= s.chosenMap.Version // L5: merge the map version before the peer's state counts.
 }
@@ -156,7 +160,7 @@ func (s *Service) isLost(node topology.NodeID) bool { return s.lostNodes[node] }
 // rejectLostSender reports whether node is lost, and if so tells it.
 func (s *Service) rejectLostSender(node topology.NodeID) bool {
 	if s.isLost(node) {
-		s.reportMapMismatch(node)
+		s.ExchangeMaps(node)
 	}
 	return s.isLost(node)
 }

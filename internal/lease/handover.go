@@ -49,13 +49,13 @@ func (t *transfer) countMerged() int {
 	return t.countSources(func(peer *source) bool { return peer.isMerged })
 }
 
-// PrefetchShard starts to copy the registers of a shard whose group this node is about to join,
+// PrefetchShard starts to copy the registers of a shard whose next group has this node,
 // so that the handover, during which the shard cannot vote, transfers only recent changes. It
 // reports whether the copy is complete. The next map change discards a copy that it does not use.
 func (s *Service) PrefetchShard(shardIndex int) (isComplete bool) {
 	shard := &s.shards[shardIndex]
 	if shard.prefetch == nil {
-		prefetch := s.startTransfer(s.getGroup(shardIndex), false)
+		prefetch := s.startTransfer(s.getGroup(shardIndex), true)
 		prefetch.advance = func() { prefetch.isDone = prefetch.countMerged() >= prefetch.CountMajority() }
 		shard.prefetch = prefetch
 	}

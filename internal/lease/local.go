@@ -97,6 +97,11 @@ func (s *Service) GetLocalRecord(stream string) record.Record {
 	return decodeValue[record.Record](s.table.getRegister(newRecordID(stream).formatKey(s.chosenMap.GetShardIndex(stream))).Value)
 }
 
+// HasLocalDescriptor reports whether this node has a register for the sealed segment that ends at end.
+func (s *Service) HasLocalDescriptor(stream string, end protocol.Offset) bool {
+	return s.table.get(newDescriptorID(stream, end).formatKey(s.chosenMap.GetShardIndex(stream))) != nil
+}
+
 // OnAccept registers observer for each new record or descriptor that this node votes for, once it
 // is synced. Values that arrive through catch-up or a shard move are not reported.
 func (s *Service) OnAccept(observer func(StoredRegister)) {

@@ -32,6 +32,7 @@ type Service struct {
 	// declaredLost is sorted and immutable, and has only nodes that chosenMap does not show as lost.
 	declaredLost []topology.NodeID
 	lostNodes    map[topology.NodeID]bool
+	leavingNodes map[topology.NodeID]bool
 	nextNoticeAt map[topology.NodeID]time.Duration
 
 	// rounds is bounded by the callers: each round but a watch ends within RoundTimeout.
@@ -51,8 +52,8 @@ var _ Client = (*Service)(nil)
 
 // Status is the state of this node as an acceptor.
 type Status struct {
-	// IsCaughtUp reports that this node has completed L5 in all its groups, is not lost, and has a
-	// working store.
+	// IsCaughtUp reports that this node has completed L5 in all its groups, is in the map and not
+	// lost, and has a working store.
 	IsCaughtUp bool
 	// AwaitedNodes lists, sorted, the nodes whose replies a catch-up or a shard move lacks.
 	AwaitedNodes []topology.NodeID
@@ -67,6 +68,7 @@ func NewService(env *machine.Env, store machine.RegisterStore) (*Service, error)
 		env:           env,
 		table:         table{env: env, store: store},
 		lostNodes:     map[topology.NodeID]bool{},
+		leavingNodes:  map[topology.NodeID]bool{},
 		nextNoticeAt:  map[topology.NodeID]time.Duration{},
 		rounds:        map[uint64]*round{},
 		shards:        make([]localShard, env.Topology.Map().ShardCount),
@@ -106,8 +108,9 @@ func (s *Service) GetStatus() Status {
 	isAwaited := func(peer *source) bool {
 		return peer.lacksReport() || peer.isFetching && !peer.isMerged || peer.transfer.incarnation != 0 && !peer.isConfirmed
 	}
+	_, isInMap := s.chosenMap.FindNode(s.env.Self)
 	return Status{
-		IsCaughtUp:   !slices.ContainsFunc(s.shards, isCatchingUp) && !s.isLost(s.env.Self) && s.table.err == nil,
+		IsCaughtUp:   !slices.ContainsFunc(s.shards, isCatchingUp) && isInMap && !s.isLost(s.env.Self) && s.table.err == nil,
 		AwaitedNodes: slices.Sorted(maps.Keys(s.groupSources(isAwaited))),
 		StoreError:   s.table.err,
 	}

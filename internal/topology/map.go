@@ -50,6 +50,9 @@ type Node struct {
 	PeerAddress string    `cbor:"4,keyasint"`
 	ClientURL   string    `cbor:"5,keyasint"`
 	State       NodeState `cbor:"6,keyasint,omitempty"`
+	// IsLeaving marks a draining node that is removed once no segment lists it. Acceptors decline
+	// any record that opens a segment on it.
+	IsLeaving bool `cbor:"7,keyasint,omitempty"`
 }
 
 // Map is one immutable version of the cluster's membership.
@@ -78,17 +81,22 @@ func (m *Map) WithNodes(nodes []Node) *Map {
 	return &next
 }
 
-// WithNodeState returns a copy of the map, with the same version, in which the given nodes have
-// the given state. It skips nodes that are unknown, lost or removed.
-func (m *Map) WithNodeState(ids []NodeID, state NodeState) *Map {
+// WithEditedNodes returns a copy of the map, with the same version, in which edit has changed the
+// given nodes. It skips nodes that are unknown, lost or removed.
+func (m *Map) WithEditedNodes(ids []NodeID, edit func(*Node)) *Map {
 	next := *m
 	next.Nodes = slices.Clone(m.Nodes)
 	for index, node := range next.Nodes {
 		if slices.Contains(ids, node.ID) && !m.IsLost(node.ID) {
-			next.Nodes[index].State = state
+			edit(&next.Nodes[index])
 		}
 	}
 	return &next
+}
+
+// WithNodeState is WithEditedNodes for a change of state.
+func (m *Map) WithNodeState(ids []NodeID, state NodeState) *Map {
+	return m.WithEditedNodes(ids, func(node *Node) { node.State = state })
 }
 
 func sortNodes(nodes []Node) []Node {

@@ -32,6 +32,14 @@ type Shard struct {
 	Move *Move `cbor:"2,keyasint,omitempty"`
 }
 
+// ListGroups returns the current group, followed by the previous one during a move.
+func (s Shard) ListGroups() []Group {
+	if s.Move == nil {
+		return []Group{s.Group}
+	}
+	return []Group{s.Group, s.Move.From}
+}
+
 // Move describes a handover in progress.
 type Move struct {
 	From Group `cbor:"1,keyasint"`

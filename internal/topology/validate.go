@@ -16,7 +16,8 @@ func (m *Map) Validate() error {
 	if err := m.validateNodes(); err != nil {
 		return err
 	}
-	if siteCount := m.CountActiveSites(); siteCount < MinSiteCount {
+	// A later version has fewer sites while a lost site awaits its replacement.
+	if siteCount := m.CountActiveSites(); siteCount < MinSiteCount && m.Version == 1 {
 		return fmt.Errorf("surviving the loss of a site needs active nodes in at least %d sites: site_count=%d", MinSiteCount, siteCount)
 	}
 	if len(m.Shards) != m.ShardCount {
