@@ -20,7 +20,7 @@ type opening struct {
 
 func (o *opening) start() {
 	o.next = o.base
-	o.next.Revision = record.Revision{Epoch: o.epoch, Version: 1}
+	o.next.Revision, o.next.Owner = record.Revision{Epoch: o.epoch, Version: 1}, o.env.Self
 	if o.base.Open != nil {
 		o.next.SealOpenSegment(o.recovered.Cut, o.recovered.Flags, o.env.WallTime())
 	}

@@ -30,9 +30,9 @@ func (s *Service) chooseReplicas() []record.Replica {
 	return replicas
 }
 
-// proposeRecord proposes next in this node's name. done receives the record as proposed.
+// proposeRecord timestamps and proposes next. done receives the record as proposed.
 func (s *Service) proposeRecord(stream string, next record.Record, done func(proposed record.Record, vote lease.Vote)) {
-	next.Owner, next.ProposedAt = s.env.Self, s.env.WallTime().UnixMilli()
+	next.ProposedAt = s.env.WallTime().UnixMilli()
 	s.lease.Accept(stream, next, func(vote lease.Vote) { done(next, vote) })
 }
 

@@ -42,7 +42,7 @@ type Descriptor struct {
 	Start protocol.Offset `cbor:"2,keyasint,omitempty"`
 	// End is 0 while the segment is open, and above Start once it is sealed.
 	End protocol.Offset `cbor:"3,keyasint,omitempty"`
-	// Replicas are in distinct sites. The writer is the first one, unless it was unhealthy.
+	// Replicas are in distinct sites.
 	// A replica of a sealed segment may hold only a prefix until repair completes it.
 	Replicas []Replica `cbor:"4,keyasint,omitempty"`
 	// SealedAt is the sealing node's wall clock in Unix milliseconds, for retention by age.
@@ -53,6 +53,8 @@ type Descriptor struct {
 	Archived bool `cbor:"7,keyasint,omitempty"`
 	// FlagsBefore counts the flagged chunks of the stream below Start, trimmed ones included.
 	FlagsBefore FlagCounts `cbor:"8,keyasint,omitempty"`
+	// Owner is the node that wrote the segment.
+	Owner topology.NodeID `cbor:"9,keyasint,omitempty"`
 }
 
 // FlagCounts counts the chunks that carry each flag. It lets a reader number the keyframes of a

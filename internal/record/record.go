@@ -90,9 +90,9 @@ func (r *Record) SealOpenSegment(end protocol.Offset, flags FlagCounts, now time
 	}
 }
 
-// OpenSegment starts a segment at SealedEnd, with the record's revision as its ID.
+// OpenSegment starts a segment at SealedEnd, with the record's revision and owner.
 func (r *Record) OpenSegment(replicas []Replica) {
-	r.Open = &Descriptor{ID: r.Revision, Start: r.SealedEnd, Replicas: replicas, FlagsBefore: r.SealedFlags}
+	r.Open = &Descriptor{ID: r.Revision, Start: r.SealedEnd, Replicas: replicas, FlagsBefore: r.SealedFlags, Owner: r.Owner}
 }
 
 // DropSealedThrough removes from Sealed the descriptors that end at or below end.

@@ -11,7 +11,7 @@ import (
 // Append and AppendAck are sent once per chunk and replica, so they avoid the reflection of CBOR:
 //
 //	Append:    prefix(start, boot, watermark) | chunk...
-//	AppendAck: prefix(status, synced)
+//	AppendAck: prefix(status, synced, has readers)
 //	prefix:    name length u8 | stream name | epoch | version | fields, all unsigned varints
 //
 // The version in the transport's handshake covers this layout.
@@ -45,14 +45,18 @@ func (a *Append) Decode(data []byte) error {
 
 // AppendEncoding implements machine.BinaryMessage.
 func (a *AppendAck) AppendEncoding(buffer []byte) []byte {
-	return appendPrefix(buffer, a.Key, uint64(a.Status), uint64(a.Synced))
+	var hasReaders uint64
+	if a.HasReaders {
+		hasReaders = 1
+	}
+	return appendPrefix(buffer, a.Key, uint64(a.Status), uint64(a.Synced), hasReaders)
 }
 
 // Decode implements machine.BinaryMessage.
 func (a *AppendAck) Decode(data []byte) error {
-	var status uint64
-	_, err := decodePrefix(data, &a.Key, &status, (*uint64)(&a.Synced))
-	a.Status = AppendStatus(min(status, uint64(AppendFailed)))
+	var status, hasReaders uint64
+	_, err := decodePrefix(data, &a.Key, &status, (*uint64)(&a.Synced), &hasReaders)
+	a.Status, a.HasReaders = AppendStatus(min(status, uint64(AppendFailed))), hasReaders != 0
 	return err
 }
 

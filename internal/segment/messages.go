@@ -35,6 +35,8 @@ type AppendAck struct {
 	Key    record.SegmentKey
 	Status AppendStatus
 	Synced protocol.Offset
+	// HasReaders asks for each new watermark at once, and not with the next chunk.
+	HasReaders bool
 }
 
 // Fence makes a replica reject a segment and all earlier ones of its stream (S3).

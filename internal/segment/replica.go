@@ -20,6 +20,9 @@ import (
 
 // Replica stores the open segments that name this boot of the node.
 type Replica struct {
+	// HasReaders reports whether a reader on this node follows stream.
+	HasReaders func(stream string) bool
+
 	env    *machine.Env
 	chunks machine.ChunkStore
 	// fences has an entry for each stream that was fenced or released here during this boot (S1).
@@ -55,7 +58,7 @@ type replicaSegment struct {
 
 // NewReplica registers the replica's message handlers.
 func NewReplica(env *machine.Env, chunks machine.ChunkStore) *Replica {
-	r := &Replica{env: env, chunks: chunks, fences: map[string]streamFence{}}
+	r := &Replica{env: env, chunks: chunks, fences: map[string]streamFence{}, HasReaders: func(string) bool { return false }}
 	machine.Handle(env.Router, r.handleAppend)
 	machine.Handle(env.Router, r.handleRelease)
 	machine.Serve(env.Router, r.handleFence)
@@ -154,7 +157,7 @@ func (r *Replica) completeWrite(segment *replicaSegment, chunks []protocol.Chunk
 			segment.synced = chunk.End()
 			segment.syncedFlags.Include(chunk.Flags)
 		}
-		ack.Status, ack.Synced = AppendSynced, segment.synced
+		ack.Status, ack.Synced, ack.HasReaders = AppendSynced, segment.synced, r.HasReaders(segment.key.Stream)
 	}
 	r.env.Router.Send(segment.writer, ack)
 

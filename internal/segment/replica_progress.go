@@ -26,7 +26,8 @@ type replicaProgress struct {
 	lagProbeOffset protocol.Offset
 	lagProbeAt     time.Duration
 
-	isStalled bool
+	hasReaders bool
+	isStalled  bool
 	// isFailed is final: the replica gets no more appends. Its earlier acks still count.
 	isFailed bool
 }

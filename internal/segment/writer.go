@@ -10,14 +10,9 @@ import (
 	"github.com/covey-live/baton/protocol"
 )
 
-const (
-	// watermarkDelay is how long a new watermark waits for a chunk to carry it. Readers follow the
-	// writer itself, so only those that fall back to a replica see this delay.
-	watermarkDelay = 500 * time.Millisecond
-	// RenewalInterval is the longest time between two appends. On a live stream the chunks renew
-	// the lease, so only an idle stream sends appends for that alone.
-	RenewalInterval = 800 * time.Millisecond
-)
+// RenewalInterval is the longest time between two appends. On a live stream the chunks renew the
+// lease and carry the watermark, so only an idle stream sends appends for that alone.
+const RenewalInterval = 800 * time.Millisecond
 
 // WriterObserver receives the events of a Writer. Any of its methods may close the writer.
 type WriterObserver interface {
@@ -47,8 +42,7 @@ type Writer struct {
 	writeTimes  []time.Duration
 	isChosen    bool
 
-	lastSentAt    time.Duration
-	sentWatermark protocol.Offset
+	lastSentAt time.Duration
 }
 
 // Write sends chunk, which must start at GetWritten.
@@ -104,11 +98,15 @@ func (w *Writer) CountReplicas() (responsiveCount, failedCount int) {
 }
 
 func (w *Writer) sendAppend(chunks []protocol.Chunk, now time.Duration) {
-	w.lastSentAt, w.sentWatermark = now, w.committed
-	for _, replica := range w.replicas {
-		if !replica.isFailed {
-			w.pool.env.Router.Send(replica.Node, &Append{Key: w.key, Start: w.start, Boot: replica.Boot, Watermark: w.committed, Chunks: chunks})
-		}
+	w.lastSentAt = now
+	for index := range w.replicas {
+		w.sendToReplica(&w.replicas[index], chunks)
+	}
+}
+
+func (w *Writer) sendToReplica(replica *replicaProgress, chunks []protocol.Chunk) {
+	if !replica.isFailed {
+		w.pool.env.Router.Send(replica.Node, &Append{Key: w.key, Start: w.start, Boot: replica.Boot, Watermark: w.committed, Chunks: chunks})
 	}
 }
 
@@ -123,6 +121,7 @@ func (w *Writer) handleAck(node topology.NodeID, ack *AppendAck) {
 	case AppendFailed:
 		w.replicas[index].isFailed = true
 	case AppendSynced:
+		w.replicas[index].hasReaders = ack.HasReaders
 		w.replicas[index].recordAck(ack.Synced, w.written, w.pool.sweepTime)
 		if durable := w.findQuorumOffset(); durable > w.durable {
 			w.durable = durable
@@ -157,13 +156,18 @@ func (w *Writer) commitDurableChunks() {
 	}
 	w.writeTimes = w.writeTimes[len(chunks):]
 	w.pool.feed.publishCommit(w.key, chunks)
+	for index := range w.replicas {
+		if replica := &w.replicas[index]; replica.hasReaders && replica.Node != env.Self {
+			w.sendToReplica(replica, nil)
+		}
+	}
 }
 
 func (w *Writer) runSweep(now time.Duration) {
 	for index := range w.replicas {
 		w.replicas[index].checkHealth(w.pool.peers, w.written, w.pool.sweepTime)
 	}
-	if idle := now - w.lastSentAt; idle >= RenewalInterval || idle >= watermarkDelay && w.sentWatermark < w.committed {
+	if now-w.lastSentAt >= RenewalInterval {
 		w.sendAppend(nil, now)
 	}
 	w.observer.HandleTick()

@@ -43,7 +43,7 @@ func (p *WriterPool) OpenWriter(stream string, open record.Descriptor, observer 
 		start: open.Start, committed: open.Start, durable: open.Start, written: open.Start,
 	}
 	for _, replica := range open.Replicas {
-		w.replicas = append(w.replicas, replicaProgress{Replica: replica, synced: open.Start})
+		w.replicas = append(w.replicas, replicaProgress{Replica: replica, synced: open.Start, hasReaders: true})
 	}
 	p.feed.localWriters.Set(w.key, w)
 	w.sendAppend(nil, p.env.Now())
