@@ -160,9 +160,11 @@ func (c *connector) recordFailure(failed *link, err error) {
 		return
 	}
 	c.refusalCount++
-	if reported.Code != protocol.CodeLeaseLost && !isTokenCode(reported.Code) {
-		c.refusedAt[failed.endpoint] = time.Now()
+	// These errors say nothing about the node.
+	if reported.Code == protocol.CodeLeaseLost || reported.Code == protocol.CodeNotFound || isTokenCode(reported.Code) {
+		return
 	}
+	c.refusedAt[failed.endpoint] = time.Now()
 	if reported.Code == protocol.CodeNoQuorum {
 		c.avoidedRegion = failed.region
 	}

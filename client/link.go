@@ -94,7 +94,13 @@ func (l *link) explainError(err error) error {
 	return fmt.Errorf("server %s: %w", l.endpoint.URL, err)
 }
 
-func (l *link) close() { _ = l.transport.Close() }
+// close must not run concurrently with the handshake.
+func (l *link) close() {
+	_ = l.transport.Close()
+	if l.socket != nil {
+		_ = l.socket.conn.CloseNow()
+	}
+}
 
 // closeOnCancel closes the link when ctx ends, unless stop is called first.
 func (l *link) closeOnCancel(ctx context.Context) (stop func() bool) {

@@ -11,7 +11,7 @@ import (
 
 const (
 	// raceTimeout covers TCP, TLS and the upgrade at a round trip of 1.5 s. With waveInterval and
-	// timedWaveSize it bounds a race to about 150 pending dials.
+	// redialWaveSize it bounds a race to one dial per endpoint and about 100 redials.
 	raceTimeout = 5 * time.Second
 	// waveInterval, plus the last round trip, separates waves while no node answers.
 	waveInterval = 100 * time.Millisecond
@@ -21,9 +21,11 @@ const (
 	denseSampleCount = 8
 	sampleStride     = 4
 	lastSampleIndex  = 32
-	// A later wave has timedWaveSize endpoints, or failedWaveSize if no dial is pending.
-	timedWaveSize  = 3
-	failedWaveSize = 16
+	// A later wave dials maxWaveSize further endpoints, or redialWaveSize once all were dialed.
+	maxWaveSize    = 16
+	redialWaveSize = 3
+	// connectedRedialDelay keeps redials from filling the listen queue of a paused node.
+	connectedRedialDelay = time.Second
 	// preferenceMargin is how much longer the round trip to an earlier endpoint may be than that
 	// to a later one. It exceeds the longest round trip between sites, 120 ms.
 	preferenceMargin = 150 * time.Millisecond
@@ -98,7 +100,7 @@ func (r *race) run(ctx context.Context) (winner *link, err error) {
 		r.closeLosers(winner)
 	}()
 	r.startedAt, r.transitions = time.Now(), make(chan transition)
-	for index := range r.endpoints {
+	for index := 1; index < len(r.endpoints); index++ {
 		r.undialed = append(r.undialed, index)
 	}
 	deadline := r.startedAt.Add(raceTimeout)
@@ -127,7 +129,8 @@ func (r *race) run(ctx context.Context) (winner *link, err error) {
 func (r *race) closeLosers(winner *link) {
 	for _, candidate := range r.candidates {
 		if candidate.link != nil && candidate.link != winner {
-			candidate.link.close()
+			_ = candidate.link.transport.Close() // It ends a pending handshake.
+			defer candidate.link.close()
 		}
 	}
 	r.workers.Wait()
@@ -151,7 +154,7 @@ func (r *race) advance(ctx context.Context, now time.Time) *candidate {
 		}
 	}
 	if (!isDialing && len(r.undialed) > 0) || r.isDue(r.nextWaveAt, now) {
-		r.startWave(ctx, now, isDialing)
+		r.startWave(ctx, now)
 	}
 	return nil
 }
@@ -178,7 +181,7 @@ func (r *race) isOutranked(later *candidate, now time.Time) bool {
 		case earlier.index >= later.index:
 			return false
 		case later.state == stateReady:
-			return earlier.state == stateHandshaking && !r.isHandshakeOverdue(earlier, now)
+			return earlier.state == stateHandshaking && !r.isDue(earlier.getHandshakeDeadline(), now)
 		default:
 			return earlier.state == stateDialing && earlier.wave <= later.wave &&
 				!r.isDue(earlier.enteredAt.Add(later.link.roundTrip+preferenceMargin), now)
@@ -186,12 +189,12 @@ func (r *race) isOutranked(later *candidate, now time.Time) bool {
 	})
 }
 
-func (r *race) isHandshakeOverdue(candidate *candidate, now time.Time) bool {
-	allowed := 2*candidate.link.roundTrip + handshakeMargin
-	if candidate.link.server.Scheme == "https" {
-		allowed += candidate.link.roundTrip
+func (c *candidate) getHandshakeDeadline() time.Time {
+	allowed := 2*c.link.roundTrip + handshakeMargin
+	if c.link.server.Scheme == "https" {
+		allowed += c.link.roundTrip
 	}
-	return r.isDue(candidate.enteredAt.Add(allowed), now)
+	return c.enteredAt.Add(allowed)
 }
 
 // startHandshakes reports whether a connection that has not stalled exists.
@@ -201,7 +204,7 @@ func (r *race) startHandshakes(ctx context.Context, now time.Time) bool {
 		if candidate.state != stateHandshaking {
 			continue
 		}
-		if r.isSuspect(candidate) || r.isHandshakeOverdue(candidate, now) {
+		if r.isSuspect(candidate) || r.isDue(candidate.getHandshakeDeadline(), now) {
 			stalledCount++
 		} else {
 			activeCount++
@@ -232,6 +235,7 @@ func (r *race) isSuspect(candidate *candidate) bool {
 
 func (r *race) startHandshake(ctx context.Context, candidate *candidate, now time.Time, isExclusive bool) {
 	candidate.state, candidate.enteredAt = stateHandshaking, now
+	r.scheduleAdvance(candidate.getHandshakeDeadline())
 	link := candidate.link
 	r.workers.Go(func() {
 		var err error
@@ -248,8 +252,8 @@ func (r *race) startHandshake(ctx context.Context, candidate *candidate, now tim
 	})
 }
 
-func (r *race) startWave(ctx context.Context, now time.Time, isDialing bool) {
-	for _, index := range r.selectWave(now, isDialing) {
+func (r *race) startWave(ctx context.Context, now time.Time) {
+	for _, index := range r.selectWave(now) {
 		r.startDial(ctx, &candidate{index: index, wave: r.waveCount, enteredAt: now})
 	}
 	slices.SortStableFunc(r.candidates, func(a, b *candidate) int { return a.index - b.index })
@@ -262,40 +266,42 @@ func (r *race) startWave(ctx context.Context, now time.Time, isDialing bool) {
 	r.scheduleAdvance(r.nextWaveAt)
 }
 
-// selectWave returns the indexes of the endpoints to dial now.
-func (r *race) selectWave(now time.Time, isDialing bool) []int {
-	isAny := func(int) bool { return true }
+// selectWave returns the indexes of the endpoints to dial now. Every wave may dial the first
+// endpoint again: if the access link was down, that one should win as soon as the link is back,
+// and TCP retransmits a SYN only after 1 s.
+func (r *race) selectWave(now time.Time) []int {
+	indexes := []int{0}
 	switch {
 	case r.waveCount == 0:
-		return r.takeUndialed(1, isAny)
-	case r.waveCount == 1 && len(r.undialed) > 0:
-		return r.takeUndialed(len(r.undialed), func(index int) bool {
-			return index < denseSampleCount || (index%sampleStride == 0 && index <= lastSampleIndex)
-		})
-	case !isDialing && len(r.undialed) > 0:
-		return r.takeUndialed(failedWaveSize, isAny)
-	}
-	// The access link may be down, and TCP retransmits a SYN only after 1 s. Every timed wave
-	// therefore dials the first endpoint again, which wins as soon as the link is back.
-	indexes := append([]int{0}, r.takeUndialed(timedWaveSize, isAny)...)
-	if len(indexes) == 1 {
-		for range min(timedWaveSize, len(r.endpoints)-1) {
+	case len(r.undialed) == 0:
+		for range min(redialWaveSize, len(r.endpoints)-1) {
 			r.redialIndex = r.redialIndex%(len(r.endpoints)-1) + 1
 			indexes = append(indexes, r.redialIndex)
 		}
+	case r.waveCount == 1:
+		indexes = append(indexes, r.takeUndialed(func(index int) bool {
+			return index < denseSampleCount || (index%sampleStride == 0 && index <= lastSampleIndex)
+		})...)
+	default:
+		indexes = append(indexes, r.takeUndialed(func(int) bool { return true })...)
 	}
-	// Redials must not fill the listen queue of a paused node.
 	return slices.DeleteFunc(indexes, func(index int) bool {
-		return slices.ContainsFunc(r.candidates, func(other *candidate) bool {
-			return other.index == index && other.link != nil && now.Sub(other.enteredAt) < time.Second
-		})
+		return slices.ContainsFunc(r.candidates, func(other *candidate) bool { return other.index == index && other.isRecent(now) })
 	})
 }
 
-func (r *race) takeUndialed(limit int, isSelected func(index int) bool) (taken []int) {
+// isRecent reports whether it is too early to dial the endpoint again.
+func (c *candidate) isRecent(now time.Time) bool {
+	if c.link != nil {
+		return now.Sub(c.enteredAt) < connectedRedialDelay
+	}
+	return c.state == stateDialing && now.Sub(c.enteredAt) < waveInterval
+}
+
+func (r *race) takeUndialed(isSelected func(index int) bool) (taken []int) {
 	remaining := r.undialed[:0]
 	for _, index := range r.undialed {
-		if len(taken) < limit && isSelected(index) {
+		if len(taken) < maxWaveSize && isSelected(index) {
 			taken = append(taken, index)
 		} else {
 			remaining = append(remaining, index)

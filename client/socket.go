@@ -50,10 +50,10 @@ func upgradeLink(ctx context.Context, link *link, stream string, hello *protocol
 	if err != nil {
 		return err
 	}
+	link.socket = &socket{conn, upgraded}
 	if conn.Subprotocol() != protocol.Subprotocol {
 		return fmt.Errorf("upgrade selected subprotocol %q, expected %q", conn.Subprotocol(), protocol.Subprotocol)
 	}
-	link.socket = &socket{conn, upgraded}
 	return nil
 }
 

@@ -1,0 +1,42 @@
+package client_test
+
+import (
+	"context"
+	"io"
+	"log"
+	"os"
+	"strings"
+
+	"github.com/covey-live/baton/client"
+)
+
+// This program publishes its standard input, and succeeds once every byte is durable in two sites.
+func ExamplePublisher() {
+	config := client.Config{Servers: strings.Split(os.Getenv("BATON_SERVER"), ","), Token: os.Getenv("BATON_TOKEN")}
+	publisher, err := client.NewPublisher(config, "news", client.PublisherOptions{
+		OnResume: func(event client.ResumeEvent) { log.Printf("%s continues at offset %d", event.Node, event.Offset) },
+	})
+	if err != nil {
+		log.Panic(err)
+	}
+	defer publisher.Close()
+	if _, err := io.Copy(publisher, os.Stdin); err != nil {
+		log.Panic(err)
+	}
+	if err := publisher.End(context.Background()); err != nil {
+		log.Panic(err)
+	}
+}
+
+// This program copies a live stream to its standard output until the stream is ended.
+func ExampleReader() {
+	config := client.Config{Servers: strings.Split(os.Getenv("BATON_SERVER"), ","), Token: os.Getenv("BATON_TOKEN")}
+	reader, err := client.NewReader(config, "news", client.ReaderOptions{Follow: true})
+	if err != nil {
+		log.Panic(err)
+	}
+	defer reader.Close()
+	if _, err := io.Copy(os.Stdout, reader); err != nil {
+		log.Panic(err)
+	}
+}

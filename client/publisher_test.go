@@ -1,0 +1,189 @@
+package client
+
+import (
+	"context"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/covey-live/baton/protocol"
+)
+
+func (c *fakeCluster) setWithholdingAcks(isWithholding bool) {
+	c.runLocked(func() { c.isWithholdingAcks = isWithholding })
+}
+
+func TestResumeSkipsCommittedButUnackedChunks(t *testing.T) {
+	for name, options := range map[string]PublisherOptions{
+		"default": {}, "no pipelining": {DisableHelloPipelining: true}, "no early data": {DisableEarlyData: true}, "spool": {SpoolDirectory: t.TempDir()},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runWithFakeCluster(t, 2, func(t *testing.T, cluster *fakeCluster) {
+				cluster.chunks = []protocol.Chunk{protocol.NewChunk(0, []byte("old "))}
+				publisher := cluster.startPublisher(options)
+				commitText(t, publisher, "a")
+				cluster.setWithholdingAcks(true)
+				writeText(t, publisher, "bb")
+				time.Sleep(time.Second)
+				require.Equal(t, time.Second, publisher.GetStatus().UnackedDuration)
+				cluster.setWithholdingAcks(false)
+				cluster.setMode(1, modeRefusing)
+				writeText(t, publisher, "ccc")
+				require.NoError(t, publisher.End(t.Context()))
+				require.Equal(t, "old abbccc", cluster.readLog())
+				require.EqualValues(t, 10, publisher.GetStatus().AckedOffset)
+				_, err := publisher.Write([]byte("d"))
+				require.ErrorIs(t, err, ErrClosed)
+			})
+		})
+	}
+}
+
+func TestEndSucceedsWhenItsConfirmationIsLost(t *testing.T) {
+	runWithFakeCluster(t, 1, func(t *testing.T, cluster *fakeCluster) {
+		cluster.isWithholdingAcks = true
+		publisher := cluster.startPublisher(PublisherOptions{})
+		writeText(t, publisher, "a")
+		time.AfterFunc(time.Second, cluster.nodes[0].resetConnections)
+		require.NoError(t, publisher.End(t.Context()))
+		require.Equal(t, "a", cluster.readLog())
+	})
+}
+
+func TestSlowUplinkCausesNoReconnect(t *testing.T) {
+	runWithFakeCluster(t, 2, func(t *testing.T, cluster *fakeCluster) {
+		cluster.uplinkBytesPerSecond = 50_000
+		publisher := cluster.startPublisher(PublisherOptions{})
+		require.Greater(t, commitText(t, publisher, strings.Repeat("k", 1_000_000)), 20*time.Second)
+		require.EqualValues(t, 1, publisher.GetStatus().LastResume.Attempt)
+		require.NoError(t, publisher.End(t.Context()))
+	})
+}
+
+func TestFailureTimeoutFollowsGrowingGapsAndDecays(t *testing.T) {
+	runWithFakeCluster(t, 2, func(t *testing.T, cluster *fakeCluster) {
+		publisher := cluster.startPublisher(PublisherOptions{})
+		commitText(t, publisher, "a")
+		for gap := 500 * time.Millisecond; gap <= 4*time.Second; gap *= 2 {
+			cluster.setMode(1, modePaused)
+			time.Sleep(gap)
+			cluster.setMode(1, modeLive)
+			commitText(t, publisher, "b")
+		}
+		require.EqualValues(t, 1, publisher.GetStatus().LastResume.Attempt)
+		time.Sleep(time.Minute)
+		cluster.setMode(1, modeDropping)
+		require.Less(t, commitText(t, publisher, "c"), 1500*time.Millisecond)
+	})
+}
+
+func TestDrainingNodeCommitsUntilTheNextIsConnected(t *testing.T) {
+	runWithFakeCluster(t, 2, func(t *testing.T, cluster *fakeCluster) {
+		publisher := cluster.startPublisher(PublisherOptions{})
+		commitText(t, publisher, "a")
+		cluster.nodes[0].broadcastFrame(&protocol.Drain{})
+		for range 10 {
+			time.Sleep(30 * time.Millisecond)
+			require.Zero(t, commitText(t, publisher, "b"))
+		}
+		require.Equal(t, "1", publisher.GetStatus().LastResume.Node)
+		require.Equal(t, "abbbbbbbbbb", cluster.readLog())
+	})
+}
+
+func TestReplacedSessionStops(t *testing.T) {
+	runWithFakeCluster(t, 1, func(t *testing.T, cluster *fakeCluster) {
+		older := cluster.startPublisher(PublisherOptions{})
+		commitText(t, older, "a")
+		newer := cluster.startPublisher(PublisherOptions{})
+		commitText(t, newer, "b")
+		cluster.nodes[0].broadcastFrame(createRefusal(protocol.CodeLeaseLost))
+		<-older.Done()
+		require.Equal(t, protocol.CodeSessionReplaced, protocol.GetCode(older.End(t.Context())))
+		commitText(t, newer, "c")
+		require.Equal(t, "abc", cluster.readLog())
+	})
+}
+
+func TestSessionReplacedBeforeItsFirstResumeStartsAgain(t *testing.T) {
+	runWithFakeCluster(t, 1, func(t *testing.T, cluster *fakeCluster) {
+		cluster.session = 2
+		commitText(t, cluster.startPublisher(PublisherOptions{}), "a")
+		require.Equal(t, 2, cluster.lastSession)
+	})
+}
+
+func TestImpossibleAckStopsThePublisher(t *testing.T) {
+	for expected, offset := range map[protocol.Code]protocol.Offset{protocol.CodeDataLoss: 1, protocol.CodeBadOffset: 3} {
+		t.Run(string(expected), func(t *testing.T) {
+			runWithFakeCluster(t, 1, func(t *testing.T, cluster *fakeCluster) {
+				publisher := cluster.startPublisher(PublisherOptions{})
+				commitText(t, publisher, "ab")
+				cluster.nodes[0].broadcastFrame(&protocol.Ack{CommittedOffset: offset})
+				<-publisher.Done()
+				require.Equal(t, expected, protocol.GetCode(publisher.Err()))
+			})
+		})
+	}
+}
+
+func TestTimeoutIgnoresIdleTimeAndReportsTheLastCode(t *testing.T) {
+	runWithFakeCluster(t, 1, func(t *testing.T, cluster *fakeCluster) {
+		const timeout = 5 * time.Second
+		publisher := cluster.startPublisher(PublisherOptions{Timeout: timeout})
+		time.Sleep(time.Minute)
+		commitText(t, publisher, "a")
+		cluster.runLocked(func() { cluster.nodes[0].refusal = createRefusal(protocol.CodeNoQuorum) })
+		cluster.nodes[0].resetConnections()
+		failedAt := time.Now()
+		require.Equal(t, protocol.CodeNoQuorum, protocol.GetCode(publisher.End(t.Context())))
+		require.Equal(t, timeout, time.Since(failedAt))
+		_, helloCount := cluster.countRequests(0)
+		require.Less(t, helloCount, 20, "retries must back off")
+	})
+}
+
+func TestFullBufferBlocksWritesAndDropsNothing(t *testing.T) {
+	runWithFakeCluster(t, 1, func(t *testing.T, cluster *fakeCluster) {
+		cluster.setMode(1, modeRefusing)
+		reportCount := 0
+		publisher := cluster.startPublisher(PublisherOptions{MaxBufferBytes: 4, OnBufferFull: func() { reportCount++ }})
+		writeText(t, publisher, "abcd")
+		ctx, cancel := context.WithTimeout(t.Context(), 10*time.Minute)
+		defer cancel()
+		require.ErrorIs(t, publisher.WriteChunk(ctx, []byte("x"), 0, 0), context.DeadlineExceeded)
+		require.Equal(t, 1, reportCount)
+		require.True(t, publisher.GetStatus().IsBufferFull)
+		cluster.setMode(1, modeLive)
+		require.Less(t, commitText(t, publisher, "e"), maxRetryDelay+4*fakeRoundTrip)
+		require.Equal(t, "abcde", cluster.readLog())
+	})
+}
+
+func TestChangedTokenIsSentWithoutAReconnect(t *testing.T) {
+	runWithFakeCluster(t, 1, func(t *testing.T, cluster *fakeCluster) {
+		var token atomic.Value
+		token.Store("first")
+		config := cluster.getConfig()
+		config.GetToken = func(context.Context) (string, error) { return token.Load().(string), nil }
+		publisher := startPublisher(t, config, PublisherOptions{})
+		commitText(t, publisher, "a")
+		token.Store("second")
+		time.Sleep(5 * tokenPollInterval)
+		require.NoError(t, publisher.End(t.Context()))
+		require.Equal(t, []string{"second"}, cluster.authorizedTokens)
+		require.EqualValues(t, 1, publisher.GetStatus().LastResume.Attempt)
+	})
+}
+
+func TestInvalidArgumentsAreRejected(t *testing.T) {
+	for _, server := range []string{"", "node0.invalid:7001", "ws://node0.invalid", "http://", "http://node0.invalid?token=x"} {
+		_, err := NewPublisher(Config{Servers: []string{server}}, "news", PublisherOptions{})
+		require.ErrorContains(t, err, "is not a URL")
+	}
+	_, err := NewReader(Config{}, "../news", ReaderOptions{})
+	require.Equal(t, protocol.CodeBadStreamName, protocol.GetCode(err))
+}

@@ -1,0 +1,144 @@
+package client
+
+import (
+	"context"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/covey-live/baton/protocol"
+)
+
+const firstChunkFileName = "00000000000000000000.chunks"
+
+func TestSpoolResumesTheSameSession(t *testing.T) {
+	runWithFakeCluster(t, 1, func(t *testing.T, cluster *fakeCluster) {
+		options := PublisherOptions{SpoolDirectory: t.TempDir()}
+		acked, unsent := strings.Repeat("a", 3*chunkFileBytes), strings.Repeat("c", chunkFileBytes)
+		first := cluster.startPublisher(options)
+		commitText(t, first, acked)
+		cluster.setWithholdingAcks(true)
+		writeText(t, first, "b")
+		time.Sleep(time.Second)
+		cluster.setMode(1, modeRefusing)
+		writeText(t, first, unsent)
+		require.NoError(t, first.Close())
+		files, err := filepath.Glob(filepath.Join(options.SpoolDirectory, "*.chunks"))
+		require.NoError(t, err)
+		require.LessOrEqual(t, len(files), 2, "acked files must be deleted")
+
+		cluster.setWithholdingAcks(false)
+		cluster.setMode(1, modeLive)
+		second := cluster.startPublisher(options)
+		writeText(t, second, "d")
+		require.NoError(t, second.End(t.Context()))
+		require.NoError(t, second.Close())
+		require.True(t, cluster.readLog() == acked+"b"+unsent+"d")
+		require.Equal(t, 1, cluster.lastSession)
+		entries, err := os.ReadDir(options.SpoolDirectory)
+		require.NoError(t, err)
+		require.Len(t, entries, 1, "only the lock file may remain")
+	})
+}
+
+func TestSpoolOfAnEndedSessionStartsANewOne(t *testing.T) {
+	runWithFakeCluster(t, 1, func(t *testing.T, cluster *fakeCluster) {
+		options := PublisherOptions{SpoolDirectory: t.TempDir()}
+		cluster.isWithholdingAcks = true
+		first := cluster.startPublisher(options)
+		writeText(t, first, "a")
+		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+		defer cancel()
+		require.ErrorIs(t, first.End(ctx), context.DeadlineExceeded)
+		require.NoError(t, first.Close())
+
+		cluster.setWithholdingAcks(false)
+		second := cluster.startPublisher(options)
+		writeText(t, second, "b")
+		require.NoError(t, second.End(t.Context()))
+		require.Equal(t, "ab", cluster.readLog())
+		require.Equal(t, 2, cluster.lastSession)
+	})
+}
+
+// createSpool returns a spool directory whose only chunk file has the given content.
+func createSpool(t testing.TB, content []byte) string {
+	directory := t.TempDir()
+	require.NoError(t, os.WriteFile(filepath.Join(directory, manifestFileName), []byte(`{"version": 1, "stream": "news"}`), 0o600))
+	require.NoError(t, os.WriteFile(filepath.Join(directory, firstChunkFileName), content, 0o600))
+	return directory
+}
+
+func encodeTwoRecords() (first, second []byte) {
+	return encodeRecord(protocol.NewChunk(0, []byte("abc"))), encodeRecord(protocol.NewChunk(3, []byte("defg")))
+}
+
+func TestSpoolDropsATornLastRecord(t *testing.T) {
+	t.Parallel()
+	first, second := encodeTwoRecords()
+	for _, tail := range [][]byte{second[:1], second[:recordHeaderBytes], second[:len(second)-1], make([]byte, 4096)} {
+		spool, err := openSpool(createSpool(t, slices.Concat(first, tail)), "news")
+		require.NoError(t, err)
+		require.EqualValues(t, 3, spool.end)
+		expected := protocol.NewChunk(3, []byte("x"))
+		require.NoError(t, spool.appendChunk(expected))
+		chunk, err := spool.readChunk(3)
+		require.NoError(t, err)
+		require.Equal(t, expected, chunk)
+		require.NoError(t, spool.close(false))
+	}
+}
+
+func TestSpoolReportsCorruptionBeforeTheLastRecord(t *testing.T) {
+	t.Parallel()
+	first, second := encodeTwoRecords()
+	for index := range first {
+		content := slices.Concat(first, second)
+		content[index] ^= 1
+		_, err := openSpool(createSpool(t, content), "news")
+		require.ErrorContains(t, err, "is corrupt at byte 0", "index=%d", index)
+	}
+}
+
+func TestSpoolRefusesAnotherStreamVersionOrProcess(t *testing.T) {
+	t.Parallel()
+	directory := createSpool(t, nil)
+	_, err := openSpool(directory, "sports")
+	require.ErrorContains(t, err, `stream "news"`)
+
+	spool, err := openSpool(directory, "news")
+	require.NoError(t, err)
+	_, err = openSpool(directory, "news")
+	require.ErrorContains(t, err, "only one publisher")
+	require.NoError(t, spool.close(false))
+
+	require.NoError(t, os.WriteFile(filepath.Join(directory, manifestFileName), []byte(`{"version": 2}`), 0o600))
+	_, err = openSpool(directory, "news")
+	require.ErrorContains(t, err, "version 2")
+}
+
+func FuzzSpoolRecovery(f *testing.F) {
+	first, second := encodeTwoRecords()
+	f.Add(slices.Concat(first, second))
+	f.Add(slices.Concat(first, second[:20]))
+	f.Fuzz(func(t *testing.T, content []byte) {
+		spool, err := openSpool(createSpool(t, content), "news")
+		if err != nil {
+			require.ErrorContains(t, err, "is corrupt")
+			return
+		}
+		var recovered []byte
+		for start := position(0); start < spool.end; {
+			chunk, err := spool.readChunk(start)
+			require.NoError(t, err)
+			recovered, start = append(recovered, encodeRecord(chunk)...), chunk.End()
+		}
+		require.Equal(t, string(content[:len(recovered)]), string(recovered))
+		require.NoError(t, spool.close(false))
+	})
+}
