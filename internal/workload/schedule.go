@@ -16,6 +16,9 @@ type NodeFault struct {
 // Schedule lists the faults of each node. They may overlap.
 type Schedule map[topology.NodeID][]NodeFault
 
+// Matches reports whether fault has this type.
+func (t FaultType) Matches(fault Fault) bool { return fault.Type == t }
+
 // StopsProcess reports whether the node's process exits and is restarted when the fault ends.
 func (f Fault) StopsProcess() bool { return f.Type == FaultKill || f.Type == FaultTerminate }
 
@@ -67,7 +70,7 @@ func (s Schedule) IsBlocked(sender, receiver topology.Node, at time.Duration) bo
 // FindIsolations returns, by site, the times at which the site is partitioned from all other
 // sites: it can send to none of their nodes, or receive from none.
 func (s Schedule) FindIsolations(nodes []topology.Node) map[string]Intervals {
-	boundaries := s.listPartitionBoundaries()
+	boundaries := s.ListBoundaries(FaultPartition.Matches)
 	nodesBySite := map[string][]topology.Node{}
 	for _, node := range nodes {
 		nodesBySite[node.Site] = append(nodesBySite[node.Site], node)
@@ -83,11 +86,12 @@ func (s Schedule) FindIsolations(nodes []topology.Node) map[string]Intervals {
 	return isolations
 }
 
-func (s Schedule) listPartitionBoundaries() []time.Duration {
+// ListBoundaries returns the sorted times at which a fault that satisfies matches starts or ends.
+func (s Schedule) ListBoundaries(matches func(Fault) bool) []time.Duration {
 	var boundaries []time.Duration
 	for _, faults := range s {
 		for _, fault := range faults {
-			if fault.Type == FaultPartition {
+			if matches(fault.Fault) {
 				boundaries = append(boundaries, fault.Start, fault.End)
 			}
 		}

@@ -48,3 +48,6 @@ func (w *Workload) GetRoundTrip(a, b topology.Node) time.Duration {
 	}
 	return defaultInterRegionRoundTrip
 }
+
+// GetLocation returns the home of the site's clients, as a node without an ID.
+func (s Site) GetLocation() topology.Node { return topology.Node{Site: s.Name, Region: s.Region} }

@@ -18,8 +18,8 @@ import (
 	"github.com/covey-live/baton/internal/synthetic"
 )
 
-// DrainTimeout is how long clients may continue after the encoders stop.
-const DrainTimeout = 20 * time.Second
+// drainTimeout is how long clients may continue after the encoders stop.
+const drainTimeout = 20 * time.Second
 
 // Workload is a validated workload file with its defaults filled in.
 type Workload struct {
@@ -35,6 +35,9 @@ type Workload struct {
 	// SiteLossAudit repeats the audit once per site, without that site.
 	SiteLossAudit bool `yaml:"site_loss_audit"`
 }
+
+// GetDrainEnd returns the time at which unfinished clients are stopped.
+func (w *Workload) GetDrainEnd() time.Duration { return w.Duration.Duration + drainTimeout }
 
 // Site is one city.
 type Site struct {

@@ -43,8 +43,9 @@ type packet struct {
 	err  error
 	// readyTime is the earliest start of transmission: the push, or the end of a block.
 	readyTime time.Duration
-	// arrivalTime is 0 until the packet is first in its queue.
+	// arrivalTime is valid if isScheduled, which only the first packet of a queue can be.
 	arrivalTime time.Duration
+	isScheduled bool
 }
 
 // endpoint is the state of the one goroutine that pushes to a queue, or the one that pops.
@@ -166,7 +167,7 @@ func (q *queue) scheduleFirstPacket() time.Duration {
 		return workload.Forever
 	}
 	first := &q.packets[0]
-	for first.arrivalTime == 0 {
+	for !first.isScheduled {
 		if first.readyTime > q.config.Clock.Now() {
 			return first.readyTime
 		}
@@ -174,7 +175,7 @@ func (q *queue) scheduleFirstPacket() time.Duration {
 		if block := q.blocks.FindNext(first.readyTime); block.Start <= arrivalTime {
 			first.readyTime = block.End // The packet is lost, and retransmitted then.
 		} else {
-			first.arrivalTime = arrivalTime
+			first.arrivalTime, first.isScheduled = arrivalTime, true
 		}
 	}
 	return first.arrivalTime

@@ -1,0 +1,143 @@
+// Package load runs the broadcasters, readers and audit of a workload in worker processes.
+//
+// A stream's broadcaster, readers and audit share one process, and so one monotonic clock.
+// Workers derive drops, partitions and resolver answers from the plan, and never communicate with
+// each other.
+package load
+
+import (
+	"context"
+	"crypto/tls"
+	"crypto/x509"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/covey-live/baton/internal/bench/link"
+	"github.com/covey-live/baton/internal/topology"
+	"github.com/covey-live/baton/internal/workload"
+	"github.com/covey-live/baton/protocol"
+)
+
+// ClientOptions override the defaults of the client library. Zero values keep them.
+type ClientOptions struct {
+	FailureTimeout, DialStagger              time.Duration
+	DisableHelloPipelining, DisableEarlyData bool
+}
+
+// Job says which clients to run against which cluster.
+type Job struct {
+	WorkloadText []byte
+	// StreamIndexes selects from the streams of the plan.
+	StreamIndexes []int
+	// StreamPrefix and the stream ID form a stream's name.
+	StreamPrefix string
+	URLs         map[topology.NodeID]string
+	Token        string
+	// AuthorityPEM, if not empty, replaces the system's certificate authorities.
+	AuthorityPEM []byte
+	Client       ClientOptions
+	// HasRealDelays is set if the network to the nodes is real, so that rtt_ms is not injected.
+	HasRealDelays bool
+	// ReportsResumes fills Progress.Resumes.
+	ReportsResumes bool
+}
+
+// Progress is the state of a run. Its counts are cumulative, except ActiveCount.
+type Progress struct {
+	// ActiveCount counts the broadcasters that have started and not finished.
+	ActiveCount, ReconnectCount, AuditedCount int
+	GeneratedBytes, AckedBytes                uint64
+	// Resumes happened since the previous Progress.
+	Resumes []Resume
+}
+
+// Resume describes the start of one connection of a broadcaster.
+type Resume struct {
+	Time   time.Duration
+	Node   topology.Node
+	Epoch  protocol.Epoch
+	Offset protocol.Offset
+	// Delay is the time since the first attempt, without downtime.
+	Delay time.Duration
+}
+
+// generator is the state of one worker. Its exported methods are called through net/rpc: Prepare,
+// then Run, then Audit any number of times, and GetProgress at any time after Prepare.
+type generator struct {
+	ctx       context.Context
+	job       Job
+	plan      *workload.Plan
+	clock     workload.Clock
+	tlsConfig *tls.Config
+	directory *directory
+	links     *link.Group
+	streams   []*stream
+
+	broadcasterLags, readerLags []lagRecorder
+	isDrainIncomplete           bool
+	auditedCount                atomic.Int64
+}
+
+// Prepare does everything that can be done before the start time is known.
+func (g *generator) Prepare(job Job, _ *struct{}) error {
+	parsed, err := workload.Parse(job.WorkloadText)
+	if err != nil {
+		return err
+	}
+	g.job, g.plan, g.links, g.tlsConfig = job, workload.NewPlan(parsed), link.NewGroup(), &tls.Config{}
+	if len(job.AuthorityPEM) > 0 {
+		g.tlsConfig.RootCAs = x509.NewCertPool()
+		if !g.tlsConfig.RootCAs.AppendCertsFromPEM(job.AuthorityPEM) {
+			return errors.New("the CA file has no PEM certificate")
+		}
+	}
+	g.broadcasterLags, g.readerLags = make([]lagRecorder, len(parsed.Broadcasters)), make([]lagRecorder, len(parsed.Readers))
+	for _, index := range job.StreamIndexes {
+		planned := g.plan.Streams[index]
+		g.streams = append(g.streams, newStream(fmt.Sprintf("%s%d", job.StreamPrefix, planned.Encoder.StreamID), planned))
+	}
+	g.directory, err = newDirectory(g.plan, job.URLs)
+	return err
+}
+
+// Run returns once every client has finished, or else at the end of the drain.
+func (g *generator) Run(start time.Time, _ *struct{}) error {
+	g.clock = workload.NewClock(start)
+	ctx, cancel := context.WithDeadline(g.ctx, g.clock.Start.Add(g.plan.GetDrainEnd()))
+	defer cancel()
+	var clients sync.WaitGroup
+	for _, stream := range g.streams {
+		if stream.ChunkCount == 0 {
+			continue
+		}
+		clients.Go(func() { stream.finish(g.runBroadcaster(ctx, stream)) })
+		for _, reader := range stream.readers {
+			clients.Go(func() { reader.err = g.runReader(ctx, stream, reader) })
+		}
+	}
+	clients.Wait()
+	g.isDrainIncomplete = slices.ContainsFunc(g.streams, func(s *stream) bool { return s.err != nil })
+	return g.ctx.Err()
+}
+
+// GetProgress returns the worker's part of the progress.
+func (g *generator) GetProgress(_ struct{}, progress *Progress) error {
+	progress.AuditedCount = int(g.auditedCount.Load())
+	for _, stream := range g.streams {
+		stream.addProgress(progress)
+	}
+	return nil
+}
+
+func (p *Progress) merge(other *Progress) {
+	p.ActiveCount += other.ActiveCount
+	p.ReconnectCount += other.ReconnectCount
+	p.AuditedCount += other.AuditedCount
+	p.GeneratedBytes += other.GeneratedBytes
+	p.AckedBytes += other.AckedBytes
+	p.Resumes = append(p.Resumes, other.Resumes...)
+}
