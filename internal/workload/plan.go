@@ -66,6 +66,21 @@ func NewPlan(workload *Workload) *Plan {
 	return plan
 }
 
+// GetLastEventTime returns the earliest time for the audit: duration_s, or else the last start of a
+// fault, end of a fault or late delivery during the drain.
+func (p *Plan) GetLastEventTime() time.Duration {
+	times := slices.Concat(p.NodeFaults.ListBoundaries(func(Fault) bool { return true }), p.DisconnectTimes)
+	for _, stream := range p.Streams {
+		for _, drop := range stream.Drops {
+			if stream.Group.DropMode == DropDelay {
+				times = append(times, drop.End+LateDeliveryDelay)
+			}
+		}
+	}
+	times = slices.DeleteFunc(times, func(at time.Duration) bool { return at > p.GetDrainEnd() })
+	return slices.Max(append(times, p.Duration.Duration))
+}
+
 func (p *Plan) addStreams(random *rand.Rand) {
 	for groupIndex := range p.Broadcasters {
 		group := &p.Broadcasters[groupIndex]

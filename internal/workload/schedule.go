@@ -116,3 +116,6 @@ func (s Schedule) isIsolated(members, nodes []topology.Node, at time.Duration) b
 	}
 	return true
 }
+
+// GetSnapshotTime returns when the data directory is copied for a restart with an old disk.
+func (f Fault) GetSnapshotTime() time.Duration { return f.At.Duration / 2 }

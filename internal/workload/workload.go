@@ -72,6 +72,10 @@ const (
 	DropDelay     DropMode = "delay"
 )
 
+// LateDeliveryDelay is the time from the end of a drop in delay mode until the bytes of the old
+// connection reach its node.
+const LateDeliveryDelay = 5 * time.Second
+
 // ReconnectPolicy says which nodes the resolver lists first on a reconnect.
 type ReconnectPolicy string
 

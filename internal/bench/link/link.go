@@ -19,13 +19,8 @@ import (
 	"github.com/covey-live/baton/internal/workload"
 )
 
-const (
-	// lateDeliveryDelay is how long after the end of a drop in delay mode the old connection's
-	// bytes reach the node.
-	lateDeliveryDelay = 5 * time.Second
-	// dialTimeout ends a discarded attempt that its caller never cancels, as Linux does.
-	dialTimeout = 127 * time.Second
-)
+// dialTimeout ends a discarded attempt that its caller never cancels, as Linux does.
+const dialTimeout = 127 * time.Second
 
 var errLinkDown = errors.New("emulated link is down")
 
@@ -91,7 +86,7 @@ func (l *Link) wrapSocket(socket net.Conn, route Route, drop workload.Interval) 
 	uplinkBlock := downlinkBlock
 	if l.config.DropMode == workload.DropDelay {
 		// A queue adds the one-way delay after a block ends.
-		uplinkBlock.End = drop.End + lateDeliveryDelay - route.RoundTrip/2
+		uplinkBlock.End = drop.End + workload.LateDeliveryDelay - route.RoundTrip/2
 	}
 	c := &connection{
 		Conn:     socket,

@@ -20,8 +20,6 @@ const (
 	// times the concurrency of such failures in a row, the cluster is down and the rest fail at once.
 	streamAuditTimeout = 20 * time.Second
 	maxFailureStreak   = 2
-	// promisedReadLag is how long after its ack a byte may stay invisible to readers.
-	promisedReadLag = 3 * time.Second
 )
 
 var errAuditAbandoned = errors.New("the audit was abandoned after too many consecutive failures")
@@ -38,10 +36,6 @@ type AuditRequest struct {
 
 // Audit reads every stream and returns the violations.
 func (g *generator) Audit(request AuditRequest, result *report.Measurements) error {
-	if g.isDrainIncomplete {
-		// The error is that of g.ctx, which is returned below.
-		_ = g.clock.SleepUntil(g.ctx, g.clock.Now()+promisedReadLag)
-	}
 	g.auditedCount.Store(0)
 	ctx, abandon := context.WithCancelCause(g.ctx)
 	defer abandon(nil)

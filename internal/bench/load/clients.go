@@ -57,7 +57,7 @@ func (g *generator) newPublisherOptions(s *stream) client.PublisherOptions {
 		},
 		OnResume: func(event client.ResumeEvent) {
 			s.update(func() {
-				now, node := g.clock.Now(), &g.directory.byID[topology.NodeID(event.Node)].Node
+				now, node := g.clock.Now(), &g.directory.byAddress[event.Endpoint.Address].Node
 				delay := s.recordResume(node, event.Attempt, event.Offset, now)
 				if g.job.ReportsResumes {
 					s.unreported = append(s.unreported, Resume{now, *node, event.Epoch, event.Offset, delay})

@@ -22,6 +22,13 @@ import (
 	"github.com/covey-live/baton/protocol"
 )
 
+const (
+	// settleTime lets the effects of the last event, such as a zombie's writes, precede the audit.
+	settleTime = 500 * time.Millisecond
+	// promisedReadLag is how long after its ack a byte may stay invisible to readers.
+	promisedReadLag = 3 * time.Second
+)
+
 // ClientOptions override the defaults of the client library. Zero values keep them.
 type ClientOptions struct {
 	FailureTimeout, DialStagger              time.Duration
@@ -78,7 +85,6 @@ type generator struct {
 	streams   []*stream
 
 	broadcasterLags, readerLags []lagRecorder
-	isDrainIncomplete           bool
 	auditedCount                atomic.Int64
 }
 
@@ -104,7 +110,7 @@ func (g *generator) Prepare(job Job, _ *struct{}) error {
 	return err
 }
 
-// Run returns once every client has finished, or else at the end of the drain.
+// Run runs the clients until they finish or the drain ends, and returns when the audit may start.
 func (g *generator) Run(start time.Time, _ *struct{}) error {
 	g.clock = workload.NewClock(start)
 	ctx, cancel := context.WithDeadline(g.ctx, g.clock.Start.Add(g.plan.GetDrainEnd()))
@@ -120,8 +126,12 @@ func (g *generator) Run(start time.Time, _ *struct{}) error {
 		}
 	}
 	clients.Wait()
-	g.isDrainIncomplete = slices.ContainsFunc(g.streams, func(s *stream) bool { return s.err != nil })
-	return g.ctx.Err()
+	defer g.links.Close()
+	auditTime := g.plan.GetLastEventTime() + settleTime
+	if slices.ContainsFunc(g.streams, func(s *stream) bool { return s.err != nil }) {
+		auditTime = max(auditTime, g.clock.Now()+promisedReadLag)
+	}
+	return g.clock.SleepUntil(g.ctx, auditTime)
 }
 
 // GetProgress returns the worker's part of the progress.

@@ -28,12 +28,11 @@ type server struct {
 type directory struct {
 	ttl       time.Duration
 	sites     [][]*server
-	byID      map[topology.NodeID]*server
 	byAddress map[string]*server
 }
 
 func newDirectory(plan *workload.Plan, urls map[topology.NodeID]string) (*directory, error) {
-	d := &directory{ttl: plan.DNSTTL.Duration, byID: map[topology.NodeID]*server{}, byAddress: map[string]*server{}}
+	d := &directory{ttl: plan.DNSTTL.Duration, byAddress: map[string]*server{}}
 	var servers []*server
 	for _, node := range plan.Nodes {
 		node.ClientURL = urls[node.ID]
@@ -41,7 +40,7 @@ func newDirectory(plan *workload.Plan, urls map[topology.NodeID]string) (*direct
 		if err != nil {
 			return nil, err
 		}
-		servers, d.byID[node.ID], d.byAddress[server.route.Address] = append(servers, server), server, server
+		servers, d.byAddress[server.route.Address] = append(servers, server), server
 	}
 	for _, site := range plan.Sites {
 		d.sites, servers = append(d.sites, servers[:site.NodeCount]), servers[site.NodeCount:]

@@ -77,7 +77,6 @@ type Measurements struct {
 	// FaultCounts counts one fault per affected node or client.
 	FaultCounts        map[workload.FaultType]int `json:"fault_counts,omitempty"`
 	ExternalFaultCount int                        `json:"external_fault_count,omitempty"`
-	FaultLag           Samples                    `json:"fault_lag_ms"`
 
 	UnexpectedExitCount int                `json:"unexpected_exit_count"`
 	MeasuredNodeCount   int                `json:"measured_node_count"`
@@ -134,7 +133,6 @@ func (m *Measurements) Merge(other *Measurements) {
 	m.Evidence = append(m.Evidence, other.Evidence...)
 	m.InvalidReasons = append(m.InvalidReasons, other.InvalidReasons...)
 	m.StreamIDs = append(m.StreamIDs, other.StreamIDs...)
-	m.FaultLag.Merge(other.FaultLag)
 	m.UnfinishedClientCount += other.UnfinishedClientCount
 	m.ExternalFaultCount += other.ExternalFaultCount
 	m.UnexpectedExitCount += other.UnexpectedExitCount

@@ -1,0 +1,152 @@
+package bench
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+	"strings"
+	"time"
+
+	"go.yaml.in/yaml/v3"
+
+	"github.com/covey-live/baton/internal/bench/load"
+	"github.com/covey-live/baton/internal/bench/report"
+	"github.com/covey-live/baton/internal/config"
+	"github.com/covey-live/baton/internal/localcluster"
+	"github.com/covey-live/baton/internal/topology"
+	"github.com/covey-live/baton/internal/workload"
+)
+
+// startDelay lets every worker receive the start time before it passes.
+const startDelay = 200 * time.Millisecond
+
+// LocalOptions configure a run on a cluster that the run itself starts.
+type LocalOptions struct {
+	Options
+	ClientTLS bool
+	// NodeConfig is YAML whose keys replace those of each node's configuration.
+	NodeConfig string
+	// LogDirectory and ProfileDirectory, if not empty, receive each node's log and profiles.
+	LogDirectory, ProfileDirectory string
+}
+
+// localRun adds the cluster and its faults to a run.
+type localRun struct {
+	*run
+	options LocalOptions
+	cluster *localcluster.Cluster
+}
+
+// NewClusterSpec returns the cluster of a workload's sites and round trips.
+func NewClusterSpec(w *workload.Workload, directory string) localcluster.Spec {
+	spec := localcluster.Spec{Directory: directory, GetRoundTrip: w.GetRoundTrip}
+	for _, site := range w.Sites {
+		spec.Sites = append(spec.Sites, localcluster.Site{Name: site.Name, Region: site.Region, NodeCount: site.NodeCount})
+	}
+	return spec
+}
+
+// RunLocal runs a workload on a temporary cluster, which it deletes even if ctx ends. An error
+// means that the run could not be completed; Report.GetFailure says whether it passed.
+func RunLocal(ctx context.Context, options LocalOptions) (*report.Report, error) {
+	clientRun, err := newRun(options.Options)
+	if err != nil {
+		return nil, err
+	}
+	// Unlike /tmp, /var/tmp is on a disk, where a sync has its real cost.
+	directory, err := os.MkdirTemp(cmp.Or(os.Getenv("TMPDIR"), "/var/tmp"), "baton-bench-")
+	if err != nil {
+		return nil, err
+	}
+	defer os.RemoveAll(directory)
+	r := &localRun{run: clientRun, options: options}
+	if err := r.startCluster(ctx, directory); err != nil {
+		return nil, err
+	}
+	defer r.cluster.Close()
+	if err := errors.Join(r.runWorkload(ctx), r.saveLogs()); err != nil {
+		return nil, cmp.Or(context.Cause(ctx), err)
+	}
+	return report.New(r.plan, &r.result), nil
+}
+
+func (r *localRun) startCluster(ctx context.Context, directory string) (err error) {
+	if err := r.configureNode(new(config.DefaultNode())); err != nil {
+		return err
+	}
+	spec := NewClusterSpec(r.plan.Workload, directory)
+	spec.Executable, spec.ClientTLS = r.Executable, r.options.ClientTLS
+	spec.Configure = func(settings *config.Node) { _ = r.configureNode(settings) } // It succeeded above.
+	r.OnStage(fmt.Sprintf("starting %d nodes in %d sites, with data in %s", len(r.plan.Nodes), len(r.plan.Sites), directory))
+	r.cluster, err = localcluster.Start(ctx, spec)
+	return err
+}
+
+func (r *localRun) configureNode(settings *config.Node) error {
+	decoder := yaml.NewDecoder(strings.NewReader(r.options.NodeConfig))
+	decoder.KnownFields(true)
+	if err := decoder.Decode(settings); err != nil && !errors.Is(err, io.EOF) {
+		return fmt.Errorf("invalid node configuration: %w", err)
+	}
+	return nil
+}
+
+func (r *localRun) runWorkload(ctx context.Context) error {
+	job, err := r.createJob()
+	if err != nil {
+		return err
+	}
+	if err := r.startWorkers(ctx, job); err != nil {
+		return err
+	}
+	defer r.pool.Close()
+	r.clock = workload.NewClock(time.Now().Add(startDelay))
+	defer r.startProgressReports(ctx)()
+	defer startTask(ctx, r.saveProfiles)()
+	monitor := newLocalMonitor(r.cluster)
+	injector := newInjector(r.plan, r.clock, monitor)
+	stopFaults := startTask(ctx, injector.applyFaults)
+	defer stopFaults()
+	if err := r.runClients(ctx, monitor); err != nil {
+		return err
+	}
+	r.OnStage("auditing every stream")
+	if err := r.runAudit(load.AuditRequest{Isolations: injector.findIsolations()}); err != nil {
+		return err
+	}
+	stopFaults()
+	r.result.Merge(injector.getMeasurements())
+	if r.plan.SiteLossAudit {
+		err = r.auditSiteLosses(ctx)
+	}
+	r.recordExits()
+	return err
+}
+
+func (r *localRun) createJob() (job load.Job, err error) {
+	job = load.Job{StreamPrefix: "stream-", Token: r.cluster.Token, URLs: map[topology.NodeID]string{}}
+	for index := range r.plan.Streams {
+		job.StreamIndexes = append(job.StreamIndexes, index)
+	}
+	for _, node := range r.cluster.Nodes {
+		job.URLs[node.ID] = node.URL
+	}
+	job.AuthorityPEM, err = os.ReadFile(filepath.Join(r.cluster.Directory, config.CAFileName))
+	return job, err
+}
+
+// recordExits records the figures that include the audits.
+func (r *localRun) recordExits() {
+	for _, node := range r.cluster.Nodes {
+		r.result.PeakRSSBytes = max(r.result.PeakRSSBytes, node.GetUsage().PeakRSSBytes)
+		if count := node.CountUnexpectedExits(); count > 0 {
+			r.result.UnexpectedExitCount += count
+			message := fmt.Sprintf("node %s exited unexpectedly; its log ends with:\n%s", node.ID, node.ReadLogTail())
+			r.result.Evidence = append([]string{message}, r.result.Evidence...)
+		}
+	}
+}
