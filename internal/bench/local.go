@@ -95,12 +95,8 @@ func (r *localRun) configureNode(settings *config.Node) error {
 	return nil
 }
 
-func (r *localRun) runWorkload(ctx context.Context) error {
-	job, err := r.createJob()
-	if err != nil {
-		return err
-	}
-	if err := r.startWorkers(ctx, job); err != nil {
+func (r *localRun) runWorkload(ctx context.Context) (err error) {
+	if err := r.startWorkers(ctx, r.createJob()); err != nil {
 		return err
 	}
 	defer r.pool.Close()
@@ -127,16 +123,16 @@ func (r *localRun) runWorkload(ctx context.Context) error {
 	return err
 }
 
-func (r *localRun) createJob() (job load.Job, err error) {
-	job = load.Job{StreamPrefix: "stream-", Token: r.cluster.Token, URLs: map[topology.NodeID]string{}}
+func (r *localRun) createJob() load.Job {
+	job := load.Job{StreamPrefix: "stream-", Token: r.cluster.Token, URLs: map[topology.NodeID]string{}}
 	for index := range r.plan.Streams {
 		job.StreamIndexes = append(job.StreamIndexes, index)
 	}
 	for _, node := range r.cluster.Nodes {
 		job.URLs[node.ID] = node.URL
 	}
-	job.AuthorityPEM, err = os.ReadFile(filepath.Join(r.cluster.Directory, config.CAFileName))
-	return job, err
+	job.CAFile = filepath.Join(r.cluster.Directory, config.CAFileName)
+	return job
 }
 
 // recordExits records the figures that include the audits.

@@ -19,9 +19,9 @@ import (
 // RemoteOptions configure one machine's part of a run on a cluster that is already running.
 type RemoteOptions struct {
 	Options
-	// Cluster reaches any node. AuthorityPEM is the source of its TLS configuration, if any.
-	Cluster      client.Config
-	AuthorityPEM []byte
+	// Cluster reaches any node. CAFile is the source of its TLS configuration, if any.
+	Cluster client.Config
+	CAFile  string
 	// Start is the same on all machines.
 	Start time.Time
 	// Home, if not empty, is where this machine is. The shards then divide only the streams and
@@ -75,7 +75,7 @@ func (o RemoteOptions) createJob(ctx context.Context, plan *workload.Plan) (load
 		StreamPrefix:  fmt.Sprintf("bench-%d-", o.Start.Unix()),
 		URLs:          urls,
 		Token:         o.Cluster.Token,
-		AuthorityPEM:  o.AuthorityPEM,
+		CAFile:        o.CAFile,
 		HasRealDelays: o.Home != "",
 	}, err
 }

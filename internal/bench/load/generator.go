@@ -6,11 +6,12 @@
 package load
 
 import (
+	"bytes"
 	"context"
 	"crypto/tls"
 	"crypto/x509"
-	"errors"
 	"fmt"
+	"os"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -44,9 +45,9 @@ type Job struct {
 	StreamPrefix string
 	URLs         map[topology.NodeID]string
 	Token        string
-	// AuthorityPEM, if not empty, replaces the system's certificate authorities.
-	AuthorityPEM []byte
-	Client       ClientOptions
+	// CAFile, if not empty, replaces the system's certificate authorities.
+	CAFile string
+	Client ClientOptions
 	// HasRealDelays is set if the network to the nodes is real, so that rtt_ms is not injected.
 	HasRealDelays bool
 	// ReportsResumes fills Progress.Resumes.
@@ -95,11 +96,13 @@ func (g *generator) Prepare(job Job, _ *struct{}) error {
 		return err
 	}
 	g.job, g.plan, g.links, g.tlsConfig = job, workload.NewPlan(parsed), link.NewGroup(), &tls.Config{}
-	if len(job.AuthorityPEM) > 0 {
+	if job.CAFile != "" {
 		g.tlsConfig.RootCAs = x509.NewCertPool()
-		if !g.tlsConfig.RootCAs.AppendCertsFromPEM(job.AuthorityPEM) {
-			return errors.New("the CA file has no PEM certificate")
+		certificates, err := os.ReadFile(job.CAFile)
+		if err != nil {
+			return err
 		}
+		g.tlsConfig.RootCAs.AppendCertsFromPEM(bytes.TrimPrefix(certificates, []byte("\ufeff")))
 	}
 	g.broadcasterLags, g.readerLags = make([]lagRecorder, len(parsed.Broadcasters)), make([]lagRecorder, len(parsed.Readers))
 	for _, index := range job.StreamIndexes {

@@ -161,14 +161,14 @@ func (m *Metrics) listSamples() []namedSamples {
 
 // Merge adds the metrics of other clients.
 func (m *Metrics) Merge(other Metrics) {
-	m.Totals.merge(other.Totals)
+	m.addTotals(other.Totals)
 	others := other.listSamples()
 	for index, samples := range m.listSamples() {
 		samples.Merge(*others[index].Samples)
 	}
 }
 
-func (t *Totals) merge(other Totals) {
+func (t *Totals) addTotals(other Totals) {
 	t.GeneratedBytes += other.GeneratedBytes
 	t.AckedBytes += other.AckedBytes
 	t.ReconnectCount += other.ReconnectCount
@@ -176,7 +176,7 @@ func (t *Totals) merge(other Totals) {
 }
 
 func (s *Second) merge(other Second) {
-	s.Totals.merge(other.Totals)
+	s.addTotals(other.Totals)
 	s.AckDelay.Merge(other.AckDelay)
 	s.Resume.Merge(other.Resume)
 }
