@@ -67,7 +67,7 @@ func (st *stream) loadChunks(source SegmentRange, mayUseRelay bool, done func([]
 	slots.runTask(func(release func()) {
 		attempts := s.listFetchAttempts(source, isUrgent)
 		if mayUseRelay {
-			attempts = s.prependRelayAttempt(attempts, source, isUrgent)
+			attempts = st.prependRelayAttempt(attempts, source, isUrgent)
 		}
 		runFetch(s, source, attempts, func(chunks []protocol.Chunk, err error) {
 			release()
@@ -121,8 +121,9 @@ func (s *Service) listFetchAttempts(source SegmentRange, isUrgent bool) []fetchA
 	return attempts
 }
 
-func (s *Service) prependRelayAttempt(direct []fetchAttempt, source SegmentRange, isUrgent bool) []fetchAttempt {
-	relay, found := s.findRelay(source.Stream)
+func (st *stream) prependRelayAttempt(direct []fetchAttempt, source SegmentRange, isUrgent bool) []fetchAttempt {
+	s := st.service
+	relay, found := st.findRelay()
 	if !found || len(direct) == 0 || slices.ContainsFunc(s.sortReplicas(source.Segment), s.isNearby) {
 		return direct
 	}

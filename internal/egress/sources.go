@@ -49,16 +49,21 @@ func (s *Service) getDistance(node topology.NodeID) time.Duration {
 }
 
 // findRelay returns the other node of this site, if any, through which to read a stream that has no
-// copy here. The relay is the reachable node with the highest rendezvous score. A node only uses a
-// relay that outscores it, so relays form no cycle even if nodes disagree on reachability.
-func (s *Service) findRelay(stream string) (relay topology.NodeID, found bool) {
-	relay = s.env.Self
+// copy here. The relay is the responsive node with the highest rendezvous score. A node only uses a
+// relay that outscores it, so relays form no cycle even if nodes disagree on which respond.
+func (st *stream) findRelay() (relay topology.NodeID, found bool) {
 	var highestScore [sha256.Size]byte
-	for _, node := range s.siteNodes {
-		score := sha256.Sum256([]byte(stream + " " + string(node)))
-		if bytes.Compare(score[:], highestScore[:]) > 0 && s.isNearby(node) {
+	for _, node := range st.service.siteNodes {
+		score := sha256.Sum256([]byte(st.name + " " + string(node)))
+		if bytes.Compare(score[:], highestScore[:]) > 0 && (node == st.env.Self || st.isResponsive(node)) {
 			relay, highestScore = node, score
 		}
 	}
-	return relay, relay != s.env.Self
+	return relay, relay != st.env.Self
+}
+
+// isResponsive reports that node answers heartbeats, and has not timed out as this stream's upstream.
+func (st *stream) isResponsive(node topology.NodeID) bool {
+	isExcluded := st.follower != nil && st.env.Now() < st.follower.upstream.excludedUntil[node]
+	return !isExcluded && st.service.dependencies.Peers.GetStatus(node).IsReachable
 }

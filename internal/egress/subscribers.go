@@ -73,7 +73,7 @@ func (st *stream) answerAsReplica(to topology.NodeID, request *subscribe, isNew 
 // subscriber hears the replica's answers through this node, and so times out if either one fails.
 func (st *stream) answerAsRelay(to topology.NodeID, request *subscribe, isNew bool) {
 	st.startFollowing(request.From)
-	if isNew && st.record.Open != nil && request.From < st.watermark {
+	if isNew && st.record.Open != nil {
 		key := record.SegmentKey{Stream: st.name, ID: st.record.Open.ID}
 		st.env.Router.Send(to, &push{key, st.watermark, chunkList{st.findCachedChunks(request.From, NoEnd)}})
 	}

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/covey-live/baton/internal/machine"
 	"github.com/covey-live/baton/internal/topology"
 	"github.com/covey-live/baton/protocol"
 )
@@ -18,7 +19,11 @@ const (
 	replicaTimeout = 900 * time.Millisecond
 	// relayTimeout lets the relay replace a silent replica first.
 	relayTimeout = replicaTimeout + 500*time.Millisecond
-	// exclusionDuration is how long a node that timed out is avoided, unless the segment changes.
+	// relayAnswerTimeout limits the wait for a relay's answer to a new subscription. It is short,
+	// because after a handoff the relay may be the owner that has just failed.
+	relayAnswerTimeout = 80 * time.Millisecond
+	// exclusionDuration is how long a node that timed out is avoided, unless it is heard again or
+	// the segment changes.
 	exclusionDuration = 15 * time.Second
 )
 
@@ -32,6 +37,8 @@ type upstream struct {
 	nextOffset         protocol.Offset
 	renewedAt, heardAt time.Duration
 	excludedUntil      map[topology.NodeID]time.Duration
+	// answerTimer runs from a subscription to a relay until its first push.
+	answerTimer machine.Timer
 }
 
 type upstreamSource struct {
@@ -40,6 +47,7 @@ type upstreamSource struct {
 }
 
 func (u *upstream) handleSegmentChange() {
+	u.stopAnswerTimer()
 	u.excludedUntil = map[topology.NodeID]time.Duration{}
 	if u.stream.record.Open != nil {
 		u.startSubscription(u.chooseSource())
@@ -47,8 +55,10 @@ func (u *upstream) handleSegmentChange() {
 }
 
 func (u *upstream) handlePush(from topology.NodeID, message *push) {
+	delete(u.excludedUntil, from)
 	if from == u.source.node {
 		u.heardAt = u.stream.env.Now()
+		u.stopAnswerTimer()
 	}
 	if len(message.chunks) > 0 {
 		u.nextOffset = getEnd(message.chunks)
@@ -63,31 +73,34 @@ func (u *upstream) handleTick(now time.Duration) {
 	if u.source.isRelay {
 		timeout = relayTimeout
 	}
-	hasTimedOut := now-u.heardAt >= timeout
-	if hasTimedOut {
-		u.stream.env.Metrics.Add(upstreamTimeoutsCounter, 1)
-		u.excludedUntil[u.source.node] = now + exclusionDuration
-	}
 	switch source := u.chooseSource(); {
-	case hasTimedOut || source != u.source:
+	case now-u.heardAt >= timeout:
+		u.replaceSilentSource()
+	case source != u.source:
 		u.startSubscription(source)
 	case now-u.renewedAt >= renewalInterval || now-max(u.heardAt, u.renewedAt) >= probeInterval:
 		u.renewSubscription()
 	}
 }
 
+func (u *upstream) replaceSilentSource() {
+	u.stream.env.Metrics.Add(upstreamTimeoutsCounter, 1)
+	u.excludedUntil[u.source.node] = u.stream.env.Now() + exclusionDuration
+	u.startSubscription(u.chooseSource())
+}
+
 // chooseSource prefers a source in this site, then the owner, which is the first to know of a
 // commit, and then the nearest replica.
 func (u *upstream) chooseSource() upstreamSource {
-	service, now, owner := u.stream.service, u.stream.env.Now(), u.stream.record.Owner
+	service, owner := u.stream.service, u.stream.record.Owner
 	usable := slices.DeleteFunc(append(service.sortReplicas(*u.stream.record.Open), owner), func(node topology.NodeID) bool {
-		return now < u.excludedUntil[node] || !service.dependencies.Peers.GetStatus(node).IsReachable
+		return !u.stream.isResponsive(node)
 	})
 	if index := slices.IndexFunc(usable, service.isNearby); index >= 0 {
 		return upstreamSource{node: usable[index]}
 	}
-	switch relay, found := service.findRelay(u.stream.name); {
-	case found && now >= u.excludedUntil[relay]:
+	switch relay, found := u.stream.findRelay(); {
+	case found:
 		return upstreamSource{node: relay, isRelay: true}
 	case len(usable) == 0:
 		clear(u.excludedUntil)
@@ -107,6 +120,17 @@ func (u *upstream) startSubscription(source upstreamSource) {
 	}
 	u.source, u.heardAt = source, u.stream.env.Now()
 	u.renewSubscription()
+	u.stopAnswerTimer()
+	if source.isRelay {
+		u.answerTimer = u.stream.env.AfterFunc(relayAnswerTimeout, u.replaceSilentSource)
+	}
+}
+
+func (u *upstream) stopAnswerTimer() {
+	if u.answerTimer != nil {
+		u.answerTimer.Stop()
+		u.answerTimer = nil
+	}
 }
 
 func (u *upstream) renewSubscription() {
@@ -118,6 +142,7 @@ func (u *upstream) renewSubscription() {
 }
 
 func (u *upstream) cancelSubscription() {
+	u.stopAnswerTimer()
 	if u.source.node != "" {
 		u.stream.env.Router.Send(u.source.node, &unsubscribe{Stream: u.stream.name})
 	}
