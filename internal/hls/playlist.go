@@ -62,10 +62,7 @@ func findLiveWindow(segments []Segment) (startIndex int, isComplete bool) {
 
 // Encode returns the text of the playlist.
 func (p Playlist) Encode(getURL func(Segment) string) []byte {
-	sequence := p.next
-	if len(p.Segments) > 0 {
-		sequence = p.Segments[0].Sequence
-	}
+	sequence := p.getFirstSequence()
 	text := fmt.Appendf(nil, "#EXTM3U\n#EXT-X-VERSION:3\n#EXT-X-TARGETDURATION:%d\n#EXT-X-MEDIA-SEQUENCE:%d\n#EXT-X-DISCONTINUITY-SEQUENCE:%d\n",
 		p.getTargetDuration()/time.Second, sequence.Media, sequence.Discontinuity)
 	if p.kind == Replay {
@@ -85,6 +82,13 @@ func (p Playlist) Encode(getURL func(Segment) string) []byte {
 		text = append(text, "#EXT-X-ENDLIST\n"...)
 	}
 	return text
+}
+
+func (p Playlist) getFirstSequence() Sequence {
+	if len(p.Segments) == 0 {
+		return p.next
+	}
+	return p.Segments[0].Sequence
 }
 
 func (p Playlist) getTargetDuration() time.Duration {
