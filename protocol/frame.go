@@ -156,7 +156,7 @@ func ReadFrame(message io.Reader) (Frame, error) {
 	if err != nil {
 		return nil, err
 	}
-	switch _, err := io.ReadFull(message, decoder.scratch[:1]); err { //nolint:errorlint // A wrapped io.EOF is a lost connection.
+	switch _, err := io.ReadFull(message, decoder.scratch[:1]); err { // A wrapped io.EOF is a lost connection.
 	case io.EOF:
 		return frame, nil
 	case nil:

@@ -50,7 +50,7 @@ func TestFramesRoundTrip(t *testing.T) {
 func TestTruncatedBodyIsNeitherCompleteNorMalformed(t *testing.T) {
 	for _, frame := range createSampleFrames() {
 		body := AppendDelimitedFrame(nil, frame)
-		for size := range len(body) {
+		for size := range body {
 			_, err := ReadDelimitedFrame(bytes.NewReader(body[:size]))
 			require.ErrorIs(t, err, io.ErrUnexpectedEOF, "frame=%T size=%d", frame, size)
 		}

@@ -2,12 +2,17 @@ package api
 
 import (
 	"context"
+	"time"
 
 	"github.com/coder/websocket"
 
 	"github.com/covey-live/baton/internal/publish"
 	"github.com/covey-live/baton/protocol"
 )
+
+// resumeTokenInterval is the age at which a resume token is signed again, so that connected
+// encoders do not depend on a retired key.
+const resumeTokenInterval = 30 * time.Second
 
 // frameSender tells an encoder how the status of its connection has changed. It keeps no queue:
 // a later Ack or Session replaces one that is not sent yet.
@@ -17,8 +22,9 @@ type frameSender struct {
 	socket *websocket.Conn
 	conn   *encoderConn
 
-	sent   publish.Status
-	buffer []byte
+	sent        publish.Status
+	tokenSentAt time.Time
+	buffer      []byte
 }
 
 func (s *frameSender) sendStatus(status publish.Status) {
@@ -34,7 +40,7 @@ func (s *frameSender) sendStatus(status publish.Status) {
 	if status.Committed != previous.Committed {
 		s.sendFrame(&protocol.Ack{CommittedOffset: status.Committed})
 	}
-	if status.StateVersion != previous.StateVersion {
+	if status.StateVersion != previous.StateVersion || (status.IsResumed && time.Since(s.tokenSentAt) > resumeTokenInterval) {
 		s.sendFrame(&protocol.Session{ResumeToken: s.createResumeToken()})
 	}
 	switch {
@@ -49,6 +55,7 @@ func (s *frameSender) sendStatus(status publish.Status) {
 }
 
 func (s *frameSender) createResumeToken() string {
+	s.tokenSentAt = time.Now()
 	return encodeResumeToken(s.server.Keyring, s.stream, s.sent.State)
 }
 
