@@ -27,6 +27,12 @@ func (s *Service) scheduleNotification(c *Connection) {
 		n.queue = append(n.queue, c)
 	}
 	c.isNotificationDue = true
+	s.startNotifications()
+}
+
+// startNotifications starts a goroutine for the queue if none makes progress. It requires the mutex.
+func (s *Service) startNotifications() {
+	n := &s.notifier
 	if now := time.Now(); len(n.queue) > 0 && now.Sub(n.progressAt) > blockedObserverDelay {
 		n.workerID++
 		n.progressAt = now

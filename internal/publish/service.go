@@ -158,6 +158,7 @@ func (s *Service) handleTick() bool {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.now++
+	s.startNotifications()
 	var sample delaySample
 	for c := range s.connections {
 		if s.now-c.notifiedAt >= heartbeatTicks {
