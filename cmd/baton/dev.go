@@ -9,6 +9,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/covey-live/baton/internal/bench"
 	"github.com/covey-live/baton/internal/localcluster"
 	"github.com/covey-live/baton/internal/workload"
 )
@@ -69,11 +70,7 @@ func loadDevSpec(directory, workloadFile string) (localcluster.Spec, error) {
 	if err != nil {
 		return spec, fmt.Errorf("%s: %w", workloadFile, err)
 	}
-	spec.Sites, spec.GetRoundTrip = nil, parsed.GetRoundTrip
-	for _, site := range parsed.Sites {
-		spec.Sites = append(spec.Sites, localcluster.Site{Name: site.Name, Region: site.Region, NodeCount: site.NodeCount})
-	}
-	return spec, nil
+	return bench.NewClusterSpec(parsed, directory), nil
 }
 
 func printLocalCluster(output io.Writer, cluster *localcluster.Cluster) {

@@ -12,8 +12,10 @@ import (
 )
 
 const (
-	minSiteCount   = 3
-	namePartSyntax = `[\pL\pN][\pL\pM\pN ._'-]{0,62}`
+	minSiteCount = 3
+	// maxNameBytes is the limit of a certificate's common name.
+	maxNameBytes   = 64
+	namePartSyntax = `[\pL\pN][\pL\pM\pN ._'-]*`
 )
 
 var (
@@ -75,7 +77,7 @@ func (t *Topology) Validate() error {
 	}
 	indexByIdentity, regionBySite := map[string]int{}, map[string]string{}
 	for index, node := range t.ListNodes() {
-		if err := validateNode(node); err != nil {
+		if err := ValidateNode(node); err != nil {
 			return fmt.Errorf("nodes[%d]: %w", index, err)
 		}
 		for _, identity := range []string{"name " + string(node.ID), "peer_address " + node.PeerAddress} {
@@ -95,9 +97,10 @@ func (t *Topology) Validate() error {
 	return nil
 }
 
-func validateNode(node topology.Node) error {
-	if !nodeNamePattern.MatchString(string(node.ID)) {
-		return fmt.Errorf("name is %q, expected SITE/ID such as ams/1", node.ID)
+// ValidateNode checks the name and the addresses of node.
+func ValidateNode(node topology.Node) error {
+	if len(node.ID) > maxNameBytes || !nodeNamePattern.MatchString(string(node.ID)) {
+		return fmt.Errorf("name is %.80q, expected SITE/ID such as ams/1, of at most %d bytes", node.ID, maxNameBytes)
 	}
 	if err := validateAddress("peer_address", node.PeerAddress); err != nil {
 		return err
