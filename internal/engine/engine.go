@@ -8,6 +8,7 @@ import (
 	"github.com/covey-live/baton/internal/ingest"
 	"github.com/covey-live/baton/internal/lease"
 	"github.com/covey-live/baton/internal/machine"
+	"github.com/covey-live/baton/internal/membership"
 	"github.com/covey-live/baton/internal/peers"
 	"github.com/covey-live/baton/internal/segment"
 )
@@ -22,13 +23,14 @@ func DefaultOptions() Options { return Options{Ingest: ingest.DefaultOptions()} 
 
 // Engine is the protocol state of one boot of a node. Use it only inside events.
 type Engine struct {
-	Env     *machine.Env
-	Chunks  machine.ChunkStore
-	Peers   *peers.Monitor
-	Lease   *lease.Service
-	Replica *segment.Replica
-	Ingest  *ingest.Service
-	Egress  *egress.Service
+	Env        *machine.Env
+	Chunks     machine.ChunkStore
+	Peers      *peers.Monitor
+	Lease      *lease.Service
+	Replica    *segment.Replica
+	Ingest     *ingest.Service
+	Egress     *egress.Service
+	Membership *membership.Service
 }
 
 // New starts the state machines. It must run inside an event, before any message is delivered.
@@ -49,6 +51,8 @@ func New(env *machine.Env, chunks machine.ChunkStore, registers machine.Register
 		ResolveRecord:    e.Ingest.ResolveRecord,
 		ListOwnedStreams: e.Ingest.ListOwnedStreams,
 	})
+	e.Replica.HasReaders = e.Egress.HasLiveReaders
+	e.Membership = membership.NewService(env, leases, e.Peers, e.Ingest)
 	return e, nil
 }
 

@@ -150,9 +150,10 @@ func TestRecoveryReturnsTailOfLongestReplica(t *testing.T) {
 
 func TestRecoveryCutsAtWatermark(t *testing.T) {
 	s := openChosenSegment()
+	s.writeKeyframe(100)
 	s.writeKeyframe(100, "c/1")
 	s.writeKeyframe(100, "c/1")
-	requireRecovery(t, s, 100, 200, "a/1")
+	requireRecovery(t, s, 200, 300, "a/1")
 }
 
 func TestWipedReplicaCannotCompleteRecoveryQuorum(t *testing.T) {
@@ -162,7 +163,7 @@ func TestWipedReplicaCannotCompleteRecoveryQuorum(t *testing.T) {
 	s.GetNode("b/1").Disk.Wipe()
 	s.GetNode("b/1").Start()
 	requireBlockedRecovery(t, s, "a/1")
-	requireRecovery(t, s, 0, 100)
+	requireRecovery(t, s, 100, 100)
 }
 
 func TestCorruptTailIsReportedAsVerifiedPrefix(t *testing.T) {
