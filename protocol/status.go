@@ -33,7 +33,8 @@ type SegmentStatus struct {
 	StartOffset Offset `json:"start_offset"`
 	// EndOffset is the committed offset while the segment is open.
 	EndOffset Offset `json:"end_offset"`
-	// Replicas begins with the node that wrote the segment, as long as that node holds a copy.
+	// Owner is the node that wrote the segment.
+	Owner      string   `json:"owner"`
 	Replicas   []string `json:"replicas"`
 	IsOpen     bool     `json:"open,omitempty"`
 	IsArchived bool     `json:"archived,omitempty"`
@@ -74,7 +75,7 @@ type NodeStatus struct {
 	Site   string `json:"site"`
 	Region string `json:"region"`
 	URL    string `json:"url"`
-	// State is "active", "draining" or "lost".
+	// State is "active", "draining", "lost" or "removed".
 	State       string `json:"state"`
 	IsReachable bool   `json:"reachable"`
 	// RoundTripMilliseconds is measured from the answering node.

@@ -67,6 +67,7 @@ func newSegmentStatus(segment record.Descriptor, committed protocol.Offset) prot
 		Epoch:       segment.ID.Epoch,
 		StartOffset: segment.Start,
 		EndOffset:   cmp.Or(segment.End, committed),
+		Owner:       string(segment.Owner),
 		Replicas:    replicas,
 		IsOpen:      segment.End == 0,
 		IsArchived:  segment.Archived,

@@ -6,7 +6,6 @@ import (
 	"sort"
 
 	"github.com/covey-live/baton/internal/machine"
-	"github.com/covey-live/baton/internal/topology"
 	"github.com/covey-live/baton/protocol"
 )
 
@@ -33,8 +32,9 @@ func (s *Service) ListLiveStreams(after string, maxCount int, done func(protocol
 		slices.Sort(list.UnreachableNodes)
 		done(list)
 	}
-	for _, node := range s.env.Topology.Map().Nodes {
-		if node.State != topology.NodeLost {
+	clusterMap := s.env.Topology.Map()
+	for _, node := range clusterMap.Nodes {
+		if !clusterMap.IsLost(node.ID) {
 			pendingCount++
 			machine.Call(s.env.Router, node.ID, request, controlTimeout, handleReply)
 		}

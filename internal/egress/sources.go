@@ -16,7 +16,7 @@ func (s *Service) updateSiteNodes(clusterMap *topology.Map) {
 	self, isMember := clusterMap.FindNode(s.env.Self)
 	s.siteNodes = []topology.NodeID{s.env.Self}
 	for _, node := range clusterMap.Nodes {
-		if isMember && node.Site == self.Site && node.ID != self.ID && node.State != topology.NodeLost {
+		if isMember && node.Site == self.Site && node.ID != self.ID && !clusterMap.IsLost(node.ID) {
 			s.siteNodes = append(s.siteNodes, node.ID)
 		}
 	}

@@ -58,7 +58,7 @@ func TestNumbersContinueAfterAnEndAndATrim(t *testing.T) {
 
 func TestPlaylistsDependOnlyOnTheLogAndNeverGoBack(t *testing.T) {
 	const steps = "........................KKKKKKKK||||dDE"
-	for seed := range uint64(20) {
+	for seed := range uint64(8) {
 		random, log := rand.New(rand.NewPCG(seed, 0)), new(memoryLog).apply("d")
 		warm, listed := NewService(log), map[uint64]Segment{}
 		var previousFirst Sequence

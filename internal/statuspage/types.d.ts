@@ -36,7 +36,7 @@ export interface NodeStatus {
   site: string;
   region: string;
   url: string;
-  state: "active" | "draining" | "lost";
+  state: "active" | "draining" | "lost" | "removed";
   reachable: boolean;
   round_trip_ms: number;
   accepts_segments: boolean;

@@ -16,11 +16,12 @@ export function showCluster(token, signal) {
 
 /** @param {ClusterStatus} cluster */
 function renderCluster(cluster) {
-  const reachableCount = cluster.nodes.filter((node) => node.reachable).length;
+  const members = cluster.nodes.filter((node) => node.state !== "removed");
+  const reachableCount = members.filter((node) => node.reachable).length;
   const readiness = cluster.ready ? "" : ", which is not ready";
   const awaited = cluster.awaited_nodes ? ` Waiting for ${cluster.awaited_nodes.join(", ")}.` : "";
-  setChildren("cluster-summary", `${reachableCount} of ${cluster.nodes.length} nodes are reachable from ${cluster.node}${readiness}.${awaited}`);
-  const sites = [...Map.groupBy(cluster.nodes, (node) => node.site)].map(([site, nodes]) => {
+  setChildren("cluster-summary", `${reachableCount} of ${members.length} nodes are reachable from ${cluster.node}${readiness}.${awaited}`);
+  const sites = [...Map.groupBy(members, (node) => node.site)].map(([site, nodes]) => {
     const title = createElement("h3", {}, `${site} `, createElement("small", { className: "detail" }, nodes[0].region));
     return createElement("article", {}, title, createElement("ul", {}, ...nodes.map(renderNode)));
   });

@@ -16,9 +16,19 @@ const hueStepDegrees = 137.5;
 export function showStream(name, token, signal) {
   const path = `v1/streams/${encodeURIComponent(name)}`;
   setChildren("stream-title", name);
-  for (const id of ["stream-error", "stream-summary", "timeline", "epochs", "timeline-summary"]) setChildren(id);
-  runPoll(token, signal, { path, intervalMilliseconds: 1000, errorElementId: "stream-error", render: renderStream });
-  startPlayer(path, token, signal);
+  for (const id of ["stream-error", "stream-summary", "timeline", "epochs", "timeline-summary", "player-message"]) setChildren(id);
+  const [liveURL, replayURL] = ["index", "replay"].map((file) => `${path}/hls/${file}.m3u8?${new URLSearchParams({ token })}`);
+  setChildren("playlist-links", createElement("a", { href: liveURL }, "Live playlist"), " · ", createElement("a", { href: replayURL }, "Replay playlist"));
+  let hasPlayer = false;
+
+  /** @param {StreamStatus} stream */
+  function handleStatus(stream) {
+    renderStream(stream);
+    if (!hasPlayer) startPlayer(stream.state === "ended" ? replayURL : liveURL, signal);
+    hasPlayer = true;
+  }
+
+  runPoll(token, signal, { path, intervalMilliseconds: 1000, errorElementId: "stream-error", render: handleStatus });
 }
 
 /** @param {StreamStatus} stream */
