@@ -1,0 +1,38 @@
+import assert from "node:assert/strict";
+import { chromium } from "playwright-core";
+
+/** @param {string} name */
+function getEnvironmentVariable(name) {
+  return process.env[name] ?? assert.fail(`environment variable ${name} is not set`);
+}
+
+export const server = getEnvironmentVariable("BATON_SERVER");
+export const token = getEnvironmentVariable("BATON_TOKEN");
+
+/**
+ * Runs test on a new page of a headless Chromium.
+ * @param {(page: import("playwright-core").Page) => Promise<void>} test
+ */
+export async function runInBrowser(test) {
+  const browser = await chromium.launch({ executablePath: getEnvironmentVariable("CHROMIUM") });
+  try {
+    const page = await browser.newPage({ viewport: { width: 1400, height: 600 } });
+    page.setDefaultTimeout(60000);
+    await test(page);
+  } finally {
+    await browser.close();
+  }
+}
+
+/**
+ * Waits until the page's video has played for secondCount more seconds, or has failed.
+ * @param {import("playwright-core").Page} page
+ * @param {number} secondCount
+ */
+export async function waitForPlayback(page, secondCount) {
+  const video = await page.evaluateHandle(() => document.getElementsByTagName("video")[0]);
+  await page.waitForFunction((video) => video.played.length > 0, video);
+  const endTime = (await video.evaluate((video) => video.currentTime)) + secondCount;
+  await page.waitForFunction(({ video, endTime }) => video.currentTime >= endTime || video.error, { video, endTime });
+  assert.equal(await video.evaluate((video) => video.error?.message), undefined);
+}
