@@ -1,6 +1,7 @@
 package peers
 
 import (
+	"slices"
 	"time"
 
 	"github.com/covey-live/baton/internal/machine"
@@ -16,6 +17,8 @@ const (
 	pongTimeout = time.Second
 	// initialSampleCount round trips are measured at a higher rate, because the first include dialing.
 	initialSampleCount = 3
+	// sampleWindow covers 16 s of a partner's heartbeats.
+	sampleWindow = 32
 )
 
 var unreachablePeers = machine.Metric{Name: "baton_unreachable_peers", Help: "Nodes of the map that do not answer heartbeats."}
@@ -37,6 +40,7 @@ func (m *Monitor) runHeartbeats() {
 	}
 	m.env.Metrics.Set(&unreachablePeers, float64(unreachableCount))
 	m.refreshPartners()
+	m.openPartnerLanes()
 }
 
 // updateSelf refreshes this node's status, and tells all nodes at once if it matters to placement.
@@ -80,7 +84,6 @@ func (m *Monitor) handlePong(from machine.Sender, message *pong) {
 	status.IsReachable = true
 	status.RoundTrip = known.estimateRoundTrip(m.env.Now() - message.PingSentAt)
 	known.isAwaitingPong = false
-	known.sampleCount++
 	known.nextPingAt = message.PingSentAt + m.choosePingInterval(known)
 	m.setStatus(known, status)
 }
@@ -96,13 +99,11 @@ func (m *Monitor) choosePingInterval(known *peer) time.Duration {
 	return max(partnerPingInterval, m.env.AddJitter(interval*2/3))
 }
 
-// estimateRoundTrip follows a lower sample at once and a higher one slowly, so that the estimate
-// is the propagation delay and not a transient queue.
+// estimateRoundTrip returns the lowest recent sample: the propagation delay, without queueing.
 func (p *peer) estimateRoundTrip(sample time.Duration) time.Duration {
-	if p.sampleCount == 0 {
-		return sample
-	}
-	return min(sample, p.status.RoundTrip+p.status.RoundTrip/64+100*time.Microsecond)
+	p.samples[p.sampleCount%len(p.samples)] = sample
+	p.sampleCount++
+	return slices.Min(p.samples[:min(p.sampleCount, len(p.samples))])
 }
 
 func (m *Monitor) getAdvertisement() advertisement {

@@ -34,11 +34,14 @@ type peer struct {
 	// isAwaitingPong is set from awaitingSince, the first ping after the last pong.
 	isAwaitingPong bool
 	awaitingSince  time.Duration
+	samples        [sampleWindow]time.Duration
 	sampleCount    int
 	suspectUntil   time.Duration
 
 	rank      placementRank
 	isPartner bool
+	// openLanesAt is when the lanes to a new partner are opened; 0 once they are.
+	openLanesAt time.Duration
 }
 
 // Monitor holds the status of every node of the map, this one included.

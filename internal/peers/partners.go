@@ -19,12 +19,15 @@ const (
 	// roundTripTolerance is the difference below which two round trips count as equal.
 	roundTripTolerance     = 8 * time.Millisecond
 	partnerRefreshInterval = time.Second
+	// laneOpeningDelay avoids connections to nodes that are partners only while others still start.
+	laneOpeningDelay = 500 * time.Millisecond
 )
 
 // placementRank orders equally healthy nodes. The distances count along a ring of regions, and a
 // ring of each region's nodes, from this node's own index. Every node therefore breaks round-trip
 // ties in favor of a different peer, which spreads load more evenly than hashing does.
 type placementRank struct {
+	siteRoundTrip  time.Duration
 	roundTripClass int
 	regionDistance int
 	nodeDistance   int
@@ -83,10 +86,20 @@ func (m *Monitor) rankCandidates() []*peer {
 	candidates := slices.DeleteFunc(slices.Clone(m.peers), func(known *peer) bool {
 		return known.Site == m.self.Site || m.getHealth(known) == unusable
 	})
-	slices.SortFunc(candidates, func(a, b *peer) int { return cmp.Compare(a.status.RoundTrip, b.status.RoundTrip) })
+	// The nodes of a site are equally far, so their lowest estimate has the least noise.
+	roundTrips := map[string]time.Duration{}
+	for _, candidate := range candidates {
+		if lowest, found := roundTrips[candidate.Site]; !found || candidate.status.RoundTrip < lowest {
+			roundTrips[candidate.Site] = candidate.status.RoundTrip
+		}
+	}
+	for _, candidate := range candidates {
+		candidate.rank.siteRoundTrip = roundTrips[candidate.Site]
+	}
+	slices.SortFunc(candidates, func(a, b *peer) int { return cmp.Compare(a.rank.siteRoundTrip, b.rank.siteRoundTrip) })
 	classStart := 0
 	for index, candidate := range candidates {
-		if candidate.status.RoundTrip > candidates[classStart].status.RoundTrip+roundTripTolerance {
+		if candidate.rank.siteRoundTrip > candidates[classStart].rank.siteRoundTrip+roundTripTolerance {
 			classStart = index
 		}
 		candidate.rank.roundTripClass = classStart
@@ -103,9 +116,18 @@ func (m *Monitor) rankCandidates() []*peer {
 
 func (m *Monitor) setPartner(known *peer, isPartner bool) {
 	if isPartner && !known.isPartner {
-		known.nextPingAt = min(known.nextPingAt, m.env.Now()+partnerPingInterval)
-		m.env.Router.Send(known.ID, &openMediaLane{})
-		m.env.Router.Send(known.ID, &openReadLane{})
+		now := m.env.Now()
+		known.nextPingAt, known.openLanesAt = min(known.nextPingAt, now+partnerPingInterval), now+laneOpeningDelay
 	}
 	known.isPartner = isPartner
+}
+
+func (m *Monitor) openPartnerLanes() {
+	for _, partner := range m.partners {
+		if partner.openLanesAt != 0 && m.env.Now() >= partner.openLanesAt {
+			partner.openLanesAt = 0
+			m.env.Router.Send(partner.ID, &openMediaLane{})
+			m.env.Router.Send(partner.ID, &openReadLane{})
+		}
+	}
 }
