@@ -62,8 +62,8 @@ func (s *Service) PrefetchShard(shardIndex int) (isComplete bool) {
 	return shard.prefetch.isDone && s.table.err == nil
 }
 
-// CanVote reports whether this node votes in the current group of a shard.
-func (s *Service) CanVote(shardIndex int) bool {
+// canVote reports whether this node votes in the current group of a shard.
+func (s *Service) canVote(shardIndex int) bool {
 	self := s.shards[shardIndex].current
 	return self != nil && self.canVote() && s.table.err == nil
 }

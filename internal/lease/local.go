@@ -51,7 +51,7 @@ func newStoredRegister(id registerID, state register) (StoredRegister, bool) {
 // ListLocalShards returns, ascending, the shards in which this node votes. The map has their groups.
 func (s *Service) ListLocalShards() (shardIndexes []int) {
 	for shardIndex := range s.shards {
-		if s.CanVote(shardIndex) {
+		if s.canVote(shardIndex) {
 			shardIndexes = append(shardIndexes, shardIndex)
 		}
 	}

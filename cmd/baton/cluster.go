@@ -1,0 +1,184 @@
+package main
+
+import (
+	"fmt"
+	"io"
+	"net/http"
+	"os"
+	"path/filepath"
+
+	"github.com/spf13/cobra"
+
+	"github.com/covey-live/baton/client"
+	"github.com/covey-live/baton/internal/api"
+	"github.com/covey-live/baton/internal/config"
+	"github.com/covey-live/baton/internal/membership"
+	"github.com/covey-live/baton/internal/provision"
+	"github.com/covey-live/baton/internal/topology"
+)
+
+func init() { registerCommand(newClusterCommand) }
+
+func newClusterCommand() *cobra.Command {
+	flags := &clientFlags{}
+	command := &cobra.Command{
+		Use:   "cluster",
+		Short: "Add, drain and remove nodes and sites",
+		Long: `Change the nodes of a running cluster. A TARGET is a node (ams/1) or a whole site (ams).
+
+Each command records the change and then shows its progress. The cluster completes a recorded
+change by itself; if a command is interrupted, run it again.`,
+		Args: cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error { return command.Help() },
+	}
+	flags.register(command)
+	command.AddCommand(
+		newAddCommand(flags),
+		newChangeCommand(flags, "drain", "Move all shards and segments to other nodes", runDrain),
+		newChangeCommand(flags, "undrain", "Make draining nodes active again, and cancel their removal", runUndrain),
+		newChangeCommand(flags, "remove", "Drain nodes, then remove them permanently", runRemove),
+		newDeclareLostCommand(flags),
+		newProgressCommand(flags),
+	)
+	return command
+}
+
+func newChangeCommand(flags *clientFlags, action, summary string, run func(*clusterChange) error) *cobra.Command {
+	change := &clusterChange{}
+	command := &cobra.Command{
+		Use:     action + " TARGET...",
+		Short:   summary,
+		Example: fmt.Sprintf("  baton cluster %[1]s ams/2\n  baton cluster %[1]s ams", action),
+		Args:    cobra.MinimumNArgs(1),
+		RunE: func(command *cobra.Command, targets []string) (err error) {
+			if change.config, err = flags.getConfig(); err != nil {
+				return err
+			}
+			change.command, change.body.Targets = command, targets
+			return run(change)
+		},
+	}
+	command.Flags().BoolVar(&change.skipsWait, "no-wait", false, "exit once the change is recorded")
+	return command
+}
+
+func runDrain(change *clusterChange) error {
+	if err := change.postAction("drain"); err != nil {
+		return err
+	}
+	return change.waitUntil(changeProgress.isEmptied, "Drained.")
+}
+
+func runUndrain(change *clusterChange) error {
+	if err := change.postAction("undrain"); err != nil {
+		return err
+	}
+	return change.waitUntil(changeProgress.isBalanced, "Active.")
+}
+
+func runRemove(change *clusterChange) error {
+	// Separate map versions let owners learn of the drain before acceptors decline their segments.
+	for _, action := range []string{"drain", "remove"} {
+		if err := change.postAction(action); err != nil {
+			return err
+		}
+	}
+	return change.waitUntil(changeProgress.isRemoved, "Removed. The machines can be stopped and their disks erased.")
+}
+
+func newDeclareLostCommand(flags *clientFlags) *cobra.Command {
+	var acceptsDataLoss bool
+	command := newChangeCommand(flags, "declare-lost", "Declare that stopped nodes and their data are permanently gone", func(change *clusterChange) error {
+		change.body.AcceptDataLoss = acceptsDataLoss
+		if err := change.postAction("declare-lost"); err != nil {
+			return err
+		}
+		return change.waitUntil(changeProgress.isEmptied, "Other nodes hold all shards and segments.")
+	})
+	command.Flags().BoolVar(&acceptsDataLoss, "accept-data-loss", false, "allow lost nodes in more than one site, which may lose acked data")
+	return command
+}
+
+func newAddCommand(flags *clientFlags) *cobra.Command {
+	var topologyFile, directory string
+	command := newChangeCommand(flags, "add", "Add nodes of a topology file, and create their files", func(change *clusterChange) error {
+		added, err := loadAddedNodes(topologyFile, change.body.Targets)
+		if err != nil {
+			return err
+		}
+		// Without this file, provision.WriteCluster would create a second cluster.
+		if _, err := os.Stat(filepath.Join(directory, config.InitialMapFileName)); err != nil {
+			return fmt.Errorf("--directory must be the directory that 'baton init' created: %w", err)
+		}
+		return runAdd(change, directory, added)
+	})
+	command.Example = "  baton cluster add lis ams/2 --topology topology.yaml --directory cluster"
+	command.Flags().StringVar(&topologyFile, "topology", "", "the cluster's YAML `file`, extended by the new nodes")
+	command.Flags().StringVar(&directory, "directory", defaultClusterDirectory, "the cluster `directory` that 'baton init' created")
+	cobra.CheckErr(command.MarkFlagRequired("topology"))
+	return command
+}
+
+func loadAddedNodes(topologyFile string, targets []string) (*config.Topology, error) {
+	var layout config.Topology
+	if err := config.LoadFile(topologyFile, &layout); err != nil {
+		return nil, err
+	}
+	nodes, err := topology.SelectNodes(layout.ListNodes(), targets)
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", topologyFile, err)
+	}
+	added := config.NewTopology(nodes)
+	added.ClientHostnames = layout.ClientHostnames
+	return added, nil
+}
+
+func runAdd(change *clusterChange, directory string, added *config.Topology) error {
+	for _, node := range added.Nodes {
+		change.body.Nodes = append(change.body.Nodes, api.NewNode{Name: node.Name, Region: node.Region, PeerAddress: node.PeerAddress, ClientURL: node.ClientURL})
+	}
+	// The cluster comes first, so that a node that it refuses gets no certificate.
+	if err := change.postAction("add"); err != nil {
+		return err
+	}
+	if err := provision.WriteCluster(directory, added); err != nil {
+		return err
+	}
+	for _, node := range added.ListNodes() {
+		change.printLine(fmt.Sprintf("Copy %s to /etc/baton on its machine, and run 'baton node' there.", provision.GetNodeDirectory(directory, node.ID)))
+	}
+	return change.waitUntil(changeProgress.isBalanced, "Added.")
+}
+
+func newProgressCommand(flags *clientFlags) *cobra.Command {
+	var isJSON bool
+	command := &cobra.Command{
+		Use:   "status",
+		Short: "Show what each node holds, and what a change is waiting for",
+		Args:  cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error {
+			clientConfig, err := flags.getConfig()
+			if err != nil {
+				return err
+			}
+			var progress membership.Progress
+			if err := client.Call(command.Context(), clientConfig, http.MethodGet, api.MembershipPath, nil, &progress); err != nil {
+				return err
+			}
+			return printStatus(command.OutOrStdout(), progress, isJSON, printProgressTable)
+		},
+	}
+	command.Flags().BoolVar(&isJSON, "json", false, "print JSON")
+	return command
+}
+
+func printProgressTable(table io.Writer, progress membership.Progress) {
+	fmt.Fprintf(table, "%s\n\nNODE\tSTATE\tSHARDS\tSEGMENTS TO MOVE\n", changeProgress{Progress: progress})
+	for _, node := range progress.Nodes {
+		segments := "counting"
+		if progress.HasSegmentCounts || node.State == topology.NodeActive.String() {
+			segments = fmt.Sprint(node.SegmentCount)
+		}
+		fmt.Fprintf(table, "%s\t%s\t%d\t%s\n", node.Name, node.State, node.ShardCount, segments)
+	}
+}

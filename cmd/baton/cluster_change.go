@@ -1,0 +1,134 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"net/http"
+	"slices"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/covey-live/baton/client"
+	"github.com/covey-live/baton/internal/api"
+	"github.com/covey-live/baton/internal/membership"
+	"github.com/covey-live/baton/internal/topology"
+	"github.com/covey-live/baton/protocol"
+)
+
+const progressPollInterval = 500 * time.Millisecond
+
+// clusterChange is one run of a subcommand of `baton cluster`.
+type clusterChange struct {
+	command   *cobra.Command
+	config    client.Config
+	body      api.MembershipChange
+	skipsWait bool
+
+	// recorded is the cluster as the node that recorded the change described it.
+	recorded protocol.ClusterStatus
+	lastLine string
+}
+
+func (c *clusterChange) postAction(action string) error {
+	return client.Call(c.command.Context(), c.config, http.MethodPost, api.MembershipPath+"/"+action, c.body, &c.recorded)
+}
+
+func (c *clusterChange) printLine(line string) {
+	if line != c.lastLine {
+		c.lastLine = line
+		fmt.Fprintln(c.command.OutOrStdout(), line)
+	}
+}
+
+// waitUntil prints the progress of the recorded change until isComplete holds, and then conclusion.
+func (c *clusterChange) waitUntil(isComplete func(changeProgress) bool, conclusion string) error {
+	c.printLine("The change is recorded; 'baton cluster status' shows its progress.")
+	if c.skipsWait {
+		return nil
+	}
+	c.config.Servers = c.listRemainingServers()
+	for ctx := c.command.Context(); ; {
+		var progress membership.Progress
+		err := client.Call(ctx, c.config, http.MethodGet, api.MembershipPath, nil, &progress)
+		switch {
+		case err != nil && ctx.Err() == nil && !protocol.GetCode(err).IsRetryable():
+			return err
+		case err != nil && ctx.Err() == nil:
+			c.printLine("retrying: " + err.Error())
+		case err == nil && progress.MapVersion >= c.recorded.MapVersion:
+			summary := c.summarizeProgress(progress)
+			if c.printLine(summary.String()); isComplete(summary) {
+				c.printLine(conclusion)
+				return nil
+			}
+		}
+		select {
+		case <-ctx.Done():
+			return fmt.Errorf("stopped waiting, but the change continues: %w", context.Cause(ctx))
+		case <-time.After(progressPollInterval):
+		}
+	}
+}
+
+// listRemainingServers replaces the inactive nodes among the configured servers with the active
+// ones, because a node that is disconnected by its removal reports no further progress.
+func (c *clusterChange) listRemainingServers() []string {
+	servers := c.config.Servers
+	for _, node := range c.recorded.Nodes {
+		if node.State != topology.NodeActive.String() {
+			servers = slices.DeleteFunc(servers, func(server string) bool { return server == node.URL })
+		} else if !slices.Contains(servers, node.URL) {
+			servers = append(servers, node.URL)
+		}
+	}
+	return servers
+}
+
+// changeProgress is the progress of the cluster, with totals over the targets of one change.
+type changeProgress struct {
+	membership.Progress
+	targetCount, inactiveCount, removedCount int
+	shardCount, segmentCount                 int
+}
+
+func (c *clusterChange) summarizeProgress(progress membership.Progress) changeProgress {
+	summary := changeProgress{Progress: progress}
+	for _, node := range progress.Nodes {
+		if !slices.Contains(c.body.Targets, string(node.Name)) && !slices.Contains(c.body.Targets, node.Site) {
+			continue
+		}
+		summary.targetCount++
+		summary.shardCount += node.ShardCount
+		summary.segmentCount += node.SegmentCount
+		if node.State != topology.NodeActive.String() {
+			summary.inactiveCount++
+		}
+		if node.State == topology.NodeRemoved.String() || node.State == topology.NodeLost.String() {
+			summary.removedCount++
+		}
+	}
+	return summary
+}
+
+func (p changeProgress) isBalanced() bool { return p.PendingShardCount == 0 }
+
+func (p changeProgress) isRemoved() bool { return p.removedCount == p.targetCount }
+
+func (p changeProgress) isEmptied() bool {
+	return p.inactiveCount == p.targetCount && p.shardCount == 0 && p.HasSegmentCounts && p.segmentCount == 0
+}
+
+func (p changeProgress) String() string {
+	line := fmt.Sprintf("map version %d: %d shards to move", p.MapVersion, p.PendingShardCount)
+	if p.inactiveCount > 0 && p.HasSegmentCounts {
+		line += fmt.Sprintf(", %d segment copies to move", p.segmentCount)
+	}
+	if len(p.AwaitedNodes) > 0 {
+		line += fmt.Sprintf("; waiting for %v", p.AwaitedNodes)
+	}
+	if p.NeedsSite {
+		line += fmt.Sprintf("; shards move once %d sites are active: run 'baton cluster add'", topology.MinSiteCount)
+	}
+	return line
+}

@@ -1,0 +1,171 @@
+package membership_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/covey-live/baton/internal/lease"
+	"github.com/covey-live/baton/internal/record"
+	"github.com/covey-live/baton/internal/topology"
+	"github.com/covey-live/baton/protocol"
+)
+
+func (c *testCluster) countStoredRegisters(id topology.NodeID) (count int) {
+	for _, entry := range c.GetNode(id).Disk.ListRegisters() {
+		if _, isRegister := lease.DecodeStoredRegister(entry); isRegister {
+			count++
+		}
+	}
+	return count
+}
+
+func TestTakeoversStayFastWhileAllAcceptorsAreReplaced(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 1, 5)
+	c.Network.Latency = 60 * time.Millisecond
+	added := c.createNodes("fghij")
+	c.startNodes("fghij")
+	load := c.startTakeovers(300, 10*time.Millisecond)
+	c.RunFor(3 * time.Second)
+	require.False(t, c.nodes["f/1"].lease.GetStatus().IsCaughtUp, "a node outside the map is not ready")
+	require.NoError(t, c.addNodes("a/1", added))
+	c.waitUntilBalanced("a/1")
+	require.NoError(t, c.changeNodes("a/1", testNode.DrainNodes, "abcde"))
+	c.waitUntilBalanced("a/1")
+	load.checkHistory()
+	require.Less(t, load.maxDuration, 1500*time.Millisecond)
+	require.Zero(t, c.GetCounter("baton_lease_round_timeouts_total"))
+	require.Zero(t, c.countStoredRegisters("a/1"))
+	t.Log(load.maxDuration, c.Now(), c.getMap("a/1").Version)
+}
+
+func TestMoveWaitsForNewNodeAndSurvivesItsInitiator(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 1, 5)
+	require.NoError(t, c.addNodes("a/1", c.createNodes("f")))
+	c.GetNode("a/1").Crash()
+	c.RunFor(10 * time.Second)
+	progress := c.getProgress("b/1")
+	require.EqualValues(t, 2, progress.MapVersion)
+	require.Equal(t, listIDs("af"), progress.AwaitedNodes)
+	require.Positive(t, progress.PendingShardCount)
+
+	c.startNodes("f")
+	c.waitUntilBalanced("b/1")
+	c.GetNode("a/1").Disk.Wipe()
+	c.startNodes("a")
+	c.waitUntil(func() bool { return c.nodes["a/1"].lease.GetStatus().IsCaughtUp })
+	require.Equal(t, c.getMap("b/1"), c.getMap("a/1"))
+	require.Len(t, c.nodes["a/1"].lease.ListLocalShards(), c.getProgress("b/1").Nodes[0].ShardCount)
+}
+
+func TestConcurrentChangesAreAllApplied(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 1, 5)
+	doneCount := 0
+	for index, node := range c.createNodes("fgh") {
+		c.Nodes[index].Run(func() {
+			c.nodes[c.Nodes[index].ID].AddNodes([]topology.Node{node}, func(err error) {
+				require.NoError(t, err)
+				doneCount++
+			})
+		})
+	}
+	c.waitUntil(func() bool { return doneCount == 3 && len(c.getMap("e/1").Nodes) == 8 })
+}
+
+func TestUnsafeChangesAreRefused(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 1, 5)
+	require.ErrorContains(t, c.changeNodes("a/1", testNode.DrainNodes, "abc"), "leave 2 active sites")
+	require.ErrorContains(t, c.changeNodes("a/1", testNode.RemoveNodes, "b"), "must be draining")
+	require.ErrorContains(t, c.addNodes("a/1", []topology.Node{{ID: "b/1", Site: "b", Region: "other"}}), "already a member")
+	require.ErrorContains(t, c.addNodes("a/1", []topology.Node{{ID: "b/2", Site: "b", Region: "other"}}), "both region")
+	require.ErrorContains(t, c.declareLost("a/1", "b", true), "is running")
+	for _, id := range listIDs("cde") {
+		c.GetNode(id).Crash()
+	}
+	c.RunFor(20 * time.Second)
+	require.ErrorContains(t, c.declareLost("a/1", "cde", true), "never have a majority")
+	require.NoError(t, c.declareLost("a/1", "e", false))
+	require.ErrorContains(t, c.declareLost("a/1", "d", false), "--accept-data-loss")
+	require.NoError(t, c.declareLost("a/1", "d", true))
+	c.startNodes("c")
+	c.waitUntilBalanced("a/1")
+	require.ErrorContains(t, c.addNodes("a/1", []topology.Node{c.GetNode("e/1").Node}), "new name")
+	require.ErrorContains(t, c.changeNodes("a/1", testNode.UndrainNodes, "e"), "new name")
+}
+
+func TestDeclaringLostUnblocksEveryGroup(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 1, 3)
+	load := c.startTakeovers(16, 100*time.Millisecond)
+	c.RunFor(3 * time.Second)
+	c.GetNode("c/1").Crash()
+	c.GetNode("b/1").Restart()
+	c.RunFor(20 * time.Second)
+	require.Equal(t, lease.Status{AwaitedNodes: listIDs("c")}, c.nodes["b/1"].lease.GetStatus())
+	replacement := c.createNodes("d")
+	require.Equal(t, protocol.CodeNoQuorum, protocol.GetCode(c.addNodes("a/1", replacement)))
+
+	c.Network.Isolate("a/1")
+	require.NoError(t, c.declareLost("a/1", "c", false))
+	c.GetNode("a/1").Restart()
+	c.Network.Heal()
+	load.checkHistory()
+	require.True(t, c.getProgress("a/1").NeedsSite)
+
+	c.startNodes("cd")
+	require.NoError(t, c.addNodes("a/1", replacement))
+	c.waitUntilBalanced("a/1")
+	load.checkHistory()
+	require.Empty(t, c.nodes["c/1"].lease.ListLocalShards(), "a lost node never rejoins")
+}
+
+func (c *testCluster) acceptRecord(proposal record.Record) (outcome lease.Outcome) {
+	require.NoError(c.t, c.runOperation("a/1", func(n testNode, done func(error)) {
+		n.lease.Accept("news", proposal, func(vote lease.Vote) {
+			outcome = vote.Outcome
+			done(nil)
+		})
+	}))
+	return outcome
+}
+
+func TestRemovalWaitsUntilNoSegmentListsTheNode(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 1, 4)
+	sealed := record.Descriptor{ID: record.SegmentID{Epoch: 1}, End: 100, Replicas: []record.Replica{{Node: "a/1"}, {Node: "d/1"}}}
+	c.acceptRecord(record.Record{Revision: record.Revision{Epoch: 1, Version: 1}, SealedEnd: 100, Sealed: []record.Descriptor{sealed}})
+	require.NoError(t, c.changeNodes("a/1", testNode.DrainNodes, "d"))
+	require.NoError(t, c.changeNodes("a/1", testNode.RemoveNodes, "d"))
+	requireOneSegment := func() {
+		c.RunFor(15 * time.Second)
+		node := c.getProgress("b/1").Nodes[3]
+		require.Equal(t, []any{"removing", 0, 1}, []any{node.State, node.ShardCount, node.SegmentCount})
+	}
+	requireOneSegment()
+	require.NoError(t, c.runOperation("a/1", func(n testNode, done func(error)) { n.lease.CreateDescriptor("news", sealed, done) }))
+	requireOneSegment()
+
+	open := record.Descriptor{ID: record.SegmentID{Epoch: 1, Version: 2}, Start: 100, Replicas: sealed.Replicas}
+	require.Equal(t, lease.Preempted, c.acceptRecord(record.Record{Revision: open.ID, Open: &open}), "new segment on a leaving node")
+
+	c.Network.Block("a/1", "c/1") // The stale register of c/1 must not prevent the removal.
+	moved := record.Descriptor{ID: sealed.ID, End: 100, Version: 1, Replicas: []record.Replica{{Node: "a/1"}, {Node: "b/1"}}}
+	require.NoError(t, c.runOperation("a/1", func(n testNode, done func(error)) { n.lease.SwapDescriptor("news", moved, done) }))
+	c.Network.Heal()
+	c.waitUntil(func() bool { return c.getMap("b/1").Nodes[3].State == topology.NodeRemoved })
+}
+
+func TestUndrainRestoresTheOriginalGroups(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 1, 5)
+	require.NoError(t, c.changeNodes("a/1", testNode.DrainNodes, "e"))
+	c.waitUntil(func() bool { return c.getMap("a/1").IsMoving() })
+	require.NoError(t, c.changeNodes("a/1", testNode.UndrainNodes, "e"))
+	c.waitUntilBalanced("a/1")
+	require.Len(t, c.nodes["e/1"].lease.ListLocalShards(), testShardCount)
+}
