@@ -66,6 +66,7 @@ func (s *Server) registerRoutes(mux *http.ServeMux) {
 	mux.HandleFunc("GET /v1/streams/{name}/publish", s.handlePublish)
 	mux.HandleFunc("GET /v1/streams/{name}/data", s.handleStreamData)
 	mux.HandleFunc("GET /v1/streams/{name}/hls/{file}", s.handleHLS)
+	s.registerMembershipRoutes(mux)
 	statuspage.RegisterRoutes(mux)
 }
 

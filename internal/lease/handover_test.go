@@ -76,10 +76,11 @@ func TestRetirementSurvivesDiskLoss(t *testing.T) {
 
 func TestOldMemberCatchesUpBeforeHandover(t *testing.T) {
 	c := newMovingCluster(t)
+	image := c.GetNode(nodeA).Disk.TakeSnapshot()
 	c.restrictLinks(proposerP, nodeA, nodeB)
 	c.runAccept(proposerP, newRecord(1, 1))
 	c.GetNode(nodeB).Pause()
-	c.restartEmpty(nodeA)
+	c.restartWithDisk(nodeA, image)
 	c.adoptMap(c.moving, nodeA, nodeC, nodeX, nodeY, nodeZ, proposerQ)
 	c.GetNode(nodeB).Resume()
 	require.Equal(t, newRecord(1, 1), c.runRead(proposerQ).Record)

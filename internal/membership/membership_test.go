@@ -38,7 +38,7 @@ func TestTakeoversStayFastWhileAllAcceptorsAreReplaced(t *testing.T) {
 	require.Less(t, load.maxDuration, 1500*time.Millisecond)
 	require.Zero(t, c.GetCounter("baton_lease_round_timeouts_total"))
 	require.Zero(t, c.countStoredRegisters("a/1"))
-	t.Log(load.maxDuration, c.Now(), c.getMap("a/1").Version)
+	t.Log("longest takeover:", load.maxDuration)
 }
 
 func TestMoveWaitsForNewNodeAndSurvivesItsInitiator(t *testing.T) {

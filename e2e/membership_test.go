@@ -1,0 +1,180 @@
+package e2e
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"io"
+	"net/http"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/covey-live/baton/client"
+	"github.com/covey-live/baton/internal/api"
+	"github.com/covey-live/baton/internal/auth"
+	"github.com/covey-live/baton/internal/localcluster"
+	"github.com/covey-live/baton/internal/membership"
+	"github.com/covey-live/baton/internal/topology"
+)
+
+// withSites gives the cluster one node per letter of initial and of added, 20 to 120 ms apart.
+func withSites(initial, added string) func(*localcluster.Spec) {
+	return func(spec *localcluster.Spec) {
+		spec.Sites = nil
+		for index, letter := range initial + added {
+			spec.Sites = append(spec.Sites, localcluster.Site{Name: string(letter), NodeCount: 1, JoinsLater: index >= len(initial)})
+		}
+		spec.GetRoundTrip = func(a, b topology.Node) time.Duration {
+			return time.Duration(1+(a.Site[0]+b.Site[0])%6) * 20 * time.Millisecond
+		}
+	}
+}
+
+func (c testCluster) startAddition(servers []*localcluster.Node, targets ...string) *process {
+	arguments := []string{"cluster", "add", "--directory", c.Directory, "--topology", filepath.Join(c.Directory, localcluster.TopologyFileName)}
+	return c.startClient(servers, append(arguments, targets...)...)
+}
+
+func (c testCluster) waitForMembership(node *localcluster.Node, isExpected func(membership.Progress) bool) {
+	c.t.Helper()
+	waitUntil(c.t, "the membership has the expected progress", func() bool {
+		var progress membership.Progress
+		code, body := c.sendRequest(node, http.MethodGet, api.MembershipPath)
+		require.NoError(c.t, json.Unmarshal(body, &progress))
+		return code == http.StatusOK && isExpected(progress)
+	})
+}
+
+// startSessionChurn appends to several streams in short sessions, each through the next node. The
+// result stops that, and checks every byte through the given servers.
+func (c testCluster) startSessionChurn(streamCount int) (stopAndVerify func(servers []*localcluster.Node)) {
+	running, stop := context.WithCancel(c.t.Context())
+	published, maxDurations := make([][]byte, streamCount), make([]time.Duration, streamCount)
+	urls := localcluster.ListURLs(c.Nodes...)
+	var group errgroup.Group
+	for index := range streamCount {
+		group.Go(func() error {
+			for first := index % len(urls); running.Err() == nil; first = (first + 1) % len(urls) {
+				data, startedAt := generateRandomBytes(4096), time.Now()
+				config := client.Config{Servers: slices.Concat(urls[first:], urls[:first]), Token: c.Token}
+				if err := publishSession(c.t.Context(), config, fmt.Sprint("churn-", index), data); err != nil {
+					return err
+				}
+				published[index], maxDurations[index] = append(published[index], data...), max(maxDurations[index], time.Since(startedAt))
+				time.Sleep(300 * time.Millisecond)
+			}
+			return nil
+		})
+	}
+	c.t.Cleanup(func() { _ = group.Wait() })
+	return func(servers []*localcluster.Node) {
+		stop()
+		require.NoError(c.t, group.Wait())
+		c.t.Log("longest time from a session's start to its ack:", slices.Max(maxDurations))
+		for index, expected := range published {
+			requireEqualBytes(c.t, expected, c.readStream(servers, fmt.Sprint("churn-", index)))
+		}
+	}
+}
+
+func publishSession(ctx context.Context, config client.Config, stream string, data []byte) error {
+	publisher, err := client.NewPublisher(config, stream, client.PublisherOptions{Timeout: waitTimeout})
+	if err != nil {
+		return err
+	}
+	defer publisher.Close()
+	if _, err := publisher.Write(data); err != nil {
+		return err
+	}
+	return publisher.Flush(ctx)
+}
+
+func TestEverySiteIsReplacedUnderLoad(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, withSites("abcde", "fghij"))
+	original, added := c.Nodes[:5], c.Nodes[5:]
+	archive := generateRandomBytes(1 << 20)
+	c.publishBytes(original, "archive", archive)
+	stopAndVerify := c.startSessionChurn(6)
+
+	addition := c.startAddition(original, "f", "g", "h", "i", "j")
+	waitUntil(t, "the command names the stopped nodes", func() bool { return strings.Contains(string(addition.stdout.getBytes()), "waiting for [") })
+	require.NoError(t, original[0].Kill())
+	for _, node := range added {
+		require.NoError(t, node.Start())
+	}
+	t.Log(string(addition.requireSuccess()))
+	c.startNode(original[0])
+
+	c.startClient(original, "cluster", "remove", "a", "b", "c", "d", "e", "--no-wait").requireSuccess()
+	require.NoError(t, added[0].Kill())
+	c.startNode(added[0])
+	c.waitForMembership(added[1], func(progress membership.Progress) bool { return progress.Nodes[0].ShardCount+progress.PendingShardCount == 0 })
+
+	stopAndVerify(added)
+	requireEqualBytes(t, archive, c.readStream(added, "archive"))
+}
+
+func TestLostSiteIsDeclaredWithoutQuorumAndReplaced(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, withSites("abc", "d"))
+	survivors, data := c.Nodes[:2], generateRandomBytes(100_000)
+	c.publishBytes(c.Nodes[2:3], "news", data)
+	c.startClient(survivors, "cluster", "declare-lost", "c").requireFailure("is running")
+	require.NoError(t, c.Nodes[2].Kill())
+	require.NoError(t, c.Nodes[0].Kill())
+	require.NoError(t, c.Nodes[0].Start())
+	c.startAddition(survivors, "d").requireFailure("no_quorum")
+
+	c.startClient(survivors, "cluster", "declare-lost", "c", "--no-wait").requireSuccess()
+	c.publishBytes(survivors, "news", data)
+	require.Contains(t, string(c.startClient(survivors, "cluster", "status").requireSuccess()), "baton cluster add")
+	c.startAddition(survivors, "c").requireFailure("new name")
+	require.NoError(t, c.Nodes[3].Start())
+	c.startAddition(survivors, "d").requireSuccess()
+	requireEqualBytes(t, slices.Concat(data, data), c.readStream(c.Nodes[3:], "news"))
+}
+
+func TestNodeIsRemovedThroughItself(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, withSites("abcd", ""))
+	require.Contains(t, string(c.startClient(c.Nodes[:1], "cluster", "remove", "a/1").requireSuccess()), "Removed.")
+	require.Regexp(t, `a/1 +removed +0`, string(c.startClient(c.Nodes, "cluster", "status").requireSuccess()))
+	c.startClient(c.Nodes[1:], "cluster", "drain", "b").requireFailure("would leave 2 active sites")
+	c.publishBytes(c.Nodes, "news", []byte("data"))
+}
+
+func TestBadMembershipRequestsChangeNothing(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, withSites("abc", ""))
+	readToken, err := c.Keyring.IssueToken([]string{auth.AllStreams}, []auth.Action{auth.ActionRead}, time.Now().Add(time.Hour))
+	require.NoError(t, err)
+	for _, test := range []struct{ token, action, body, expected string }{
+		{readToken, "drain", `{"targets": ["a"]}`, "forbidden"},
+		{c.Token, "rename", `{"targets": ["a"]}`, "not_found"},
+		{c.Token, "drain", `{}`, "targets is empty"},
+		{c.Token, "drain", `{"target": "a"}`, "unknown field"},
+		{c.Token, "drain", `{"targets": ["z"]}`, "no node or site is named"},
+		{c.Token, "add", `{}`, "nodes is empty"},
+		{c.Token, "add", `{"nodes": [{"name": "../z"}]}`, "expected SITE/ID"},
+		{c.Token, "add", `{"nodes": [{"name": "z/1"}]}`, "nodes[0]"},
+	} {
+		request, err := http.NewRequestWithContext(t.Context(), http.MethodPost, c.Nodes[0].URL+api.MembershipPath+"/"+test.action, strings.NewReader(test.body))
+		require.NoError(t, err)
+		request.Header.Set("Authorization", "Bearer "+test.token)
+		response, err := c.HTTPClient.Do(request)
+		require.NoError(t, err)
+		body, err := io.ReadAll(response.Body)
+		response.Body.Close()
+		require.NoError(t, err)
+		require.Contains(t, string(body), test.expected)
+	}
+	c.startAddition(c.Nodes, "a", "--directory", t.TempDir()).requireFailure("'baton init' created")
+	c.waitForMembership(c.Nodes[0], func(progress membership.Progress) bool { return progress.MapVersion == 1 })
+}
