@@ -40,6 +40,8 @@ type nodeMonitor struct {
 	process *localcluster.Node
 	// isPaused suppresses scrapes that could only time out.
 	isPaused atomic.Bool
+	// wasPaused excludes the lateness up to the next scrape, which the fault caused and not the harness.
+	wasPaused atomic.Bool
 
 	mutex sync.Mutex
 	// latest is the last successful scrape, which began at latestTime.
@@ -76,8 +78,11 @@ func (n *nodeMonitor) addSamples(samples map[string]float64, scrapeTime time.Tim
 	if samples["process_start_time_seconds"] != n.latest["process_start_time_seconds"] {
 		n.latest = nil
 	}
+	wasPaused := n.wasPaused.Swap(false)
 	for name, value := range samples {
-		n.increases[name] += value - n.latest[name]
+		if !wasPaused || !strings.HasPrefix(name, latenessBucketPrefix) {
+			n.increases[name] += value - n.latest[name]
+		}
 	}
 	n.latest, n.latestTime = samples, scrapeTime
 }

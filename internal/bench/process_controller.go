@@ -71,10 +71,14 @@ func (c *processController) setPaused(ctx context.Context, isPaused bool) error 
 	if c.isPaused.Load() == isPaused {
 		return nil
 	}
-	c.scrapeMetrics(ctx, finalScrapeTimeout)
-	if c.isPaused.Store(isPaused); isPaused {
+	if isPaused {
+		c.scrapeMetrics(ctx, finalScrapeTimeout)
+		c.isPaused.Store(true)
 		return c.process.Pause()
 	}
+	c.wasPaused.Store(true)
+	c.isPaused.Store(false)
+	defer c.scrapeMetrics(ctx, finalScrapeTimeout)
 	return c.process.Resume()
 }
 

@@ -22,7 +22,10 @@ const (
 	maxFailureStreak   = 2
 )
 
-var errAuditAbandoned = errors.New("the audit was abandoned after too many consecutive failures")
+var (
+	errAuditStalled   = fmt.Errorf("no chunk arrived for %v", streamAuditTimeout)
+	errAuditAbandoned = errors.New("the audit was abandoned after too many consecutive failures")
+)
 
 // AuditRequest describes one read of every stream.
 type AuditRequest struct {
@@ -78,7 +81,12 @@ func (g *generator) auditStream(ctx context.Context, s *stream, request AuditReq
 	if len(s.history.Connections) > 0 {
 		resolver := g.directory.newResolver(s.Client)
 		config := g.newClientConfig(func() []*server { return g.listAuditServers(resolver, request) })
-		err = g.readStream(ctx, config, s.name, client.ReaderOptions{Timeout: streamAuditTimeout}, audit)
+		// The library's own timeout counts a node's heartbeats as progress.
+		ctx, cancel := context.WithCancelCause(ctx)
+		defer cancel(nil)
+		timer := time.AfterFunc(streamAuditTimeout, func() { cancel(errAuditStalled) })
+		defer timer.Stop()
+		err = g.readStream(ctx, config, s.name, client.ReaderOptions{}, audit, func() { timer.Reset(streamAuditTimeout) })
 	}
 	if request.LostSite != "" {
 		return s.history.CheckDurability(audit), err

@@ -79,11 +79,11 @@ func (g *generator) runReader(ctx context.Context, s *stream, r *reader) error {
 	resolver := g.directory.newResolver(r.Client)
 	config := g.newClientConfig(func() []*server { return resolver.resolve(g.clock.Now(), workload.ReconnectNearest, nil) })
 	config.Dial = g.newDialer(r.Client, r.Group.ClientGroup, link.Config{RecordLag: g.readerLags[r.GroupIndex].recordLag})
-	return g.readStream(ctx, config, s.name, client.ReaderOptions{Follow: true}, &r.log)
+	return g.readStream(ctx, config, s.name, client.ReaderOptions{Follow: true}, &r.log, func() {})
 }
 
 // readStream records chunks in log, and returns nil at the end of the stream.
-func (g *generator) readStream(ctx context.Context, config client.Config, name string, options client.ReaderOptions, log *checker.ReadLog) error {
+func (g *generator) readStream(ctx context.Context, config client.Config, name string, options client.ReaderOptions, log *checker.ReadLog, onChunk func()) error {
 	options.Offset = log.GetStartOffset()
 	options.OnDisconnect = func(err error) {
 		if code := protocol.GetCode(err); code == protocol.CodeOffsetGap || code == protocol.CodeOffsetOverlap || code == protocol.CodeBadChecksum {
@@ -103,5 +103,6 @@ func (g *generator) readStream(ctx context.Context, config client.Config, name s
 			return err
 		}
 		log.RecordChunk(chunk, g.clock.Now())
+		onChunk()
 	}
 }
