@@ -64,10 +64,10 @@ func (c *chunkCache) insertChunks(stream string, chunks []protocol.Chunk, now ti
 }
 
 // findChunks returns contiguous chunks below end, starting with the one that contains from.
-// It stops at a missing chunk, or once it has maxFetchBytes.
+// It stops at a missing chunk, or once it has maxFetchBytes or maxBatchChunks.
 func (c *chunkCache) findChunks(stream string, from, end protocol.Offset) []protocol.Chunk {
 	var chunks []protocol.Chunk
-	for end = from + min(end-from, maxFetchBytes); from < end; from = getEnd(chunks) {
+	for end = from + min(end-from, maxFetchBytes); from < end && len(chunks) < maxBatchChunks; from = getEnd(chunks) {
 		run := c.findRun(stream, from)
 		if run == nil {
 			break
@@ -110,10 +110,11 @@ func (c *chunkCache) removeRun(run *cachedRun) {
 	c.usedBytes -= run.countBytes()
 }
 
-// sliceChunks returns the chunks that overlap [from, end).
+// sliceChunks returns the first maxBatchChunks chunks that overlap [from, end).
 func sliceChunks(chunks []protocol.Chunk, from, end protocol.Offset) []protocol.Chunk {
 	chunks = chunks[:sort.Search(len(chunks), func(index int) bool { return chunks[index].Offset >= end })]
-	return chunks[sort.Search(len(chunks), func(index int) bool { return chunks[index].End() > from }):]
+	chunks = chunks[sort.Search(len(chunks), func(index int) bool { return chunks[index].End() > from }):]
+	return chunks[:min(len(chunks), maxBatchChunks)]
 }
 
 func getEnd(chunks []protocol.Chunk) protocol.Offset { return chunks[len(chunks)-1].End() }

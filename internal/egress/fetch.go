@@ -15,6 +15,8 @@ const (
 	// maxFetchBytes lets one reader reach 140 Mbit/s at a round trip of 120 ms, which is about the
 	// limit of one TCP connection. The last chunk of a reply may exceed it.
 	maxFetchBytes = 2 << 20
+	// maxBatchChunks keeps the headers of tiny chunks, at 640 KiB, from exceeding the size of a message.
+	maxBatchChunks = 1 << 14
 	// maxBulkFetches bounds the replies in flight to a node at 32 MiB. Further fetches queue.
 	maxBulkFetches = 16
 	// An urgent fetch fills a gap behind the live end of a stream, typically one or two chunks after
@@ -173,7 +175,8 @@ func (s *Service) serveFetch(_ machine.Sender, request *fetchRequest, respond fu
 func (s *Service) readLocalCopy(source SegmentRange, done func([]protocol.Chunk, error)) {
 	s.dependencies.Chunks.Read(source.GetKey(), source.From, source.End, maxFetchBytes, func(chunks []protocol.Chunk, err error) {
 		s.reportDamage(source, err)
-		done(chunks, err)
+		// The clone keeps a cache from retaining the chunks that are cut off.
+		done(slices.Clone(sliceChunks(chunks, source.From, source.End)), err)
 	})
 }
 
