@@ -25,9 +25,10 @@ const hlsFrameInterval = 40 * time.Millisecond
 
 // encodeFrameChunks returns H.264 and AAC in MPEG-TS, as one chunk per video frame. The PAT and the
 // PMT end up in the chunk before each keyframe, so every HLS segment needs them added.
-func encodeFrameChunks(t *testing.T, secondCount int) (chunks []protocol.Chunk) {
-	arguments := fmt.Sprintf("-v error -f lavfi -i testsrc2=size=640x360:rate=25 -f lavfi -i sine -t %d -c:v libx264 -preset ultrafast -g 50 -c:a aac -f mpegts -", secondCount)
-	video := startProcess(t, exec.Command(testenv.RequireProgram(t, "ffmpeg"), strings.Fields(arguments)...)).requireSuccess()
+func encodeFrameChunks(t testing.TB, ffmpegOptions string) (chunks []protocol.Chunk) {
+	arguments := fmt.Sprintf("-v error -f lavfi -i testsrc2=size=640x360:rate=25 -f lavfi -i sine -c:v libx264 -preset ultrafast -g 50 -c:a aac %s -f mpegts -", ffmpegOptions)
+	video, err := exec.CommandContext(t.Context(), testenv.RequireProgram(t, "ffmpeg"), strings.Fields(arguments)...).Output()
+	require.NoError(t, err)
 	chunks = make([]protocol.Chunk, 1)
 	for packet := range slices.Chunk(video, 188) {
 		if startsVideoFrame := packet[1] == 0x41 && packet[2] == 0; startsVideoFrame {
@@ -42,10 +43,10 @@ func encodeFrameChunks(t *testing.T, secondCount int) (chunks []protocol.Chunk) 
 	return chunks
 }
 
-// publishFrames sends chunks as one session of the stream "news", and ends the stream. It sends the
+// publishFrames sends chunks as one session of stream, and ends the stream. It sends the
 // backlog at once, and the rest in real time.
-func (c testCluster) publishFrames(ctx context.Context, servers []*localcluster.Node, chunks []protocol.Chunk, backlog time.Duration) error {
-	publisher, err := client.NewPublisher(client.Config{Servers: localcluster.ListURLs(servers...), Token: c.Token}, "news", client.PublisherOptions{})
+func (c testCluster) publishFrames(ctx context.Context, servers []*localcluster.Node, stream string, chunks []protocol.Chunk, backlog time.Duration) error {
+	publisher, err := client.NewPublisher(client.Config{Servers: localcluster.ListURLs(servers...), Token: c.Token}, stream, client.PublisherOptions{})
 	if err != nil {
 		return err
 	}
@@ -62,8 +63,8 @@ func (c testCluster) publishFrames(ctx context.Context, servers []*localcluster.
 
 // startLiveVideo publishes through the first three nodes until the test ends.
 func (c testCluster) startLiveVideo() {
-	chunks, stopped := encodeFrameChunks(c.t, 120), make(chan error)
-	go func() { stopped <- c.publishFrames(c.t.Context(), c.Nodes[:3], chunks, 9*time.Second) }()
+	chunks, stopped := encodeFrameChunks(c.t, "-t 120"), make(chan error)
+	go func() { stopped <- c.publishFrames(c.t.Context(), c.Nodes[:3], "news", chunks, 9*time.Second) }()
 	c.t.Cleanup(func() { c.t.Logf("the publisher stopped: %v", <-stopped) })
 	waitUntil(c.t, "the playlist has four segments", func() bool {
 		_, playlist := c.sendRequest(c.Nodes[3], http.MethodGet, "/v1/streams/news/hls/index.m3u8")
@@ -113,10 +114,10 @@ func hashDecodedFrames(t *testing.T, input string, data []byte) (hashes []string
 
 func TestEveryNodeServesTheSameCompleteRecordingAsHLS(t *testing.T) {
 	t.Parallel()
-	chunks := encodeFrameChunks(t, 20)
+	chunks := encodeFrameChunks(t, "-t 20")
 	cluster := startCluster(t)
-	require.NoError(t, cluster.publishFrames(t.Context(), cluster.Nodes[:1], chunks, time.Hour))
-	require.NoError(t, cluster.publishFrames(t.Context(), cluster.Nodes[4:], chunks, time.Hour))
+	require.NoError(t, cluster.publishFrames(t.Context(), cluster.Nodes[:1], "news", chunks, time.Hour))
+	require.NoError(t, cluster.publishFrames(t.Context(), cluster.Nodes[4:], "news", chunks, time.Hour))
 
 	for file, expectedCount := range map[string]int{"index.m3u8": 15, "replay.m3u8": 20} {
 		_, expected := cluster.sendRequest(cluster.Nodes[0], http.MethodGet, "/v1/streams/news/hls/"+file)
