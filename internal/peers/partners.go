@@ -66,9 +66,13 @@ func (m *Monitor) refreshPartners() {
 	m.partnersExpireAt = m.env.Now() + partnerRefreshInterval
 	m.partners = m.partners[:0]
 	regionCounts, siteCounts := map[string]int{m.self.Region: 0}, map[string]int{}
+	siteLimit := partnersPerSite
+	if m.getHealth(m.self) != healthy {
+		siteLimit = 1 // The partners alone must span three sites.
+	}
 	for _, candidate := range m.rankCandidates() {
 		regionCount, isRegionSelected := regionCounts[candidate.Region]
-		if regionCount == partnersPerRegion || siteCounts[candidate.Site] == partnersPerSite ||
+		if regionCount == partnersPerRegion || siteCounts[candidate.Site] == siteLimit ||
 			!isRegionSelected && len(regionCounts) == partnerRegionCount {
 			continue
 		}
@@ -81,10 +85,10 @@ func (m *Monitor) refreshPartners() {
 	}
 }
 
-// rankCandidates returns the usable nodes of other sites, best first.
+// rankCandidates returns the usable nodes, best first. Those of this site only substitute for this node.
 func (m *Monitor) rankCandidates() []*peer {
 	candidates := slices.DeleteFunc(slices.Clone(m.peers), func(known *peer) bool {
-		return known.Site == m.self.Site || m.getHealth(known) == unusable
+		return known.Site == m.self.Site && m.getHealth(m.self) == healthy || m.getHealth(known) == unusable
 	})
 	// The nodes of a site are equally far, so their lowest estimate has the least noise.
 	roundTrips := map[string]time.Duration{}

@@ -85,6 +85,16 @@ func TestPlacementUsesDistinctSitesWithinOneRegion(t *testing.T) {
 	require.ElementsMatch(t, []string{"a0", "a1", "a2"}, startCluster(1, 3).chooseNodes("a1"))
 }
 
+func TestNodeOfSameSiteSubstitutesForFullDisk(t *testing.T) {
+	monitors := map[topology.NodeID]*Monitor{}
+	c := &testCluster{monitors: monitors, World: world.New(world.Config{Map: world.NewMap(3, 2, 1), OnStart: func(node *world.Node) {
+		monitors[node.ID] = NewMonitor(node.Env, node.Chunks, func() int { return 0 })
+	}})}
+	c.GetNode("a/1").Disk.IsFull = true
+	c.RunFor(2 * time.Second)
+	require.Equal(t, []string{"a/2", "b/1", "c/1"}, c.chooseNodes("a/1"))
+}
+
 func TestPlacementKeepsSlowDiskAsThirdCopy(t *testing.T) {
 	c := startCluster(3, 1)
 	c.GetNode("b0").Disk.ChunkSyncLatency = 200 * time.Millisecond

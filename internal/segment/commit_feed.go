@@ -29,7 +29,7 @@ func (f *commitFeed) OnClose(observer func(key record.SegmentKey)) {
 // writer it covers every ack. isOpen is false for a segment that is closed or unknown here.
 func (r *Replica) GetWatermark(key record.SegmentKey) (watermark protocol.Offset, isOpen bool) {
 	if writer, found := r.localWriters.Get(key); found {
-		return writer.committed, true
+		return writer.committed, writer.isChosen // Until then, an inherited tail is acked but not committed here.
 	}
 	if segment, found := r.segments.Get(key); found {
 		return segment.watermark, !segment.isFenced && segment.writer != r.env.Self
