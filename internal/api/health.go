@@ -14,13 +14,12 @@ func handleLiveness(w http.ResponseWriter, _ *http.Request) {
 	writeJSON(w, map[string]string{"status": "ok"})
 }
 
-func (s *Server) handleReadiness(w http.ResponseWriter, r *http.Request) {
-	status, err := host.Await(r.Context(), s.Loop, func(done func(string, error)) { done("ready", s.checkReadiness()) })
-	if err != nil {
+func (s *Server) handleReadiness(w http.ResponseWriter, _ *http.Request) {
+	if err := s.CheckReadiness(); err != nil {
 		writeError(w, err)
 		return
 	}
-	writeJSON(w, map[string]string{"status": status})
+	writeJSON(w, map[string]string{"status": "ready"})
 }
 
 func (s *Server) handleClusterStatus(w http.ResponseWriter, r *http.Request) {
@@ -36,8 +35,15 @@ func (s *Server) handleClusterStatus(w http.ResponseWriter, r *http.Request) {
 	writeJSON(w, status)
 }
 
-// checkReadiness runs in an event, and returns the reason why clients should avoid this node.
-func (s *Server) checkReadiness() error {
+// CheckReadiness returns the reason why clients should avoid this node, or nil.
+func (s *Server) CheckReadiness() error {
+	err := protocol.Errorf(protocol.CodeDraining, "the node has stopped")
+	s.Loop.Run(func() { err = s.findReadinessError() })
+	return err
+}
+
+// findReadinessError runs in an event.
+func (s *Server) findReadinessError() error {
 	self := s.Engine.Env.Self
 	member, isMember := s.Engine.Env.Topology.Map().FindNode(self)
 	switch status := s.Engine.Lease.GetStatus(); {
@@ -72,7 +78,7 @@ func (s *Server) canReachQuorum() bool {
 // describeCluster runs in an event.
 func (s *Server) describeCluster() protocol.ClusterStatus {
 	clusterMap := s.Engine.Env.Topology.Map()
-	status := protocol.ClusterStatus{Node: string(s.Engine.Env.Self), MapVersion: clusterMap.Version, IsReady: s.checkReadiness() == nil}
+	status := protocol.ClusterStatus{Node: string(s.Engine.Env.Self), MapVersion: clusterMap.Version, IsReady: s.findReadinessError() == nil}
 	awaitedNodes := slices.Concat(s.Engine.Lease.GetStatus().AwaitedNodes, s.Engine.Ingest.ListAwaitedNodes())
 	slices.Sort(awaitedNodes)
 	for _, node := range slices.Compact(awaitedNodes) {

@@ -10,6 +10,7 @@ func (n *node) drainStreams() {
 	defer cancel()
 	n.loop.Run(n.engine.Peers.StartDraining)
 	n.publisher.Drain(ctx)
+	n.logger.Info("drain has no publisher left")
 	n.waitUntil(ctx, func() bool { return n.engine.Replica.CountOpenSegments() == 0 })
 	n.logger.Info("drain finished", "timed_out", ctx.Err() != nil)
 }

@@ -3,16 +3,17 @@ package node
 import (
 	"context"
 	"os"
+	"runtime"
 	"runtime/debug"
 	"runtime/metrics"
 	"time"
 )
 
 const (
-	// gcInterval is the intended time between collections, and between adjustments.
+	// gcInterval is the intended time between collections.
 	gcInterval = 2 * time.Second
-	// heapBudgetBytes leaves 192 MiB of a 512 MiB node for stacks, fragmentation and bursts.
-	heapBudgetBytes = 320 << 20
+	// heapBudgetBytes leaves half of a 512 MiB node for code, fragmentation and bursts.
+	heapBudgetBytes = 256 << 20
 	// minGCPercent applies once the live heap nears the budget. Unlike a memory limit, it keeps the
 	// collector's share of CPU bounded on a node that carries more than the budget was set for.
 	minGCPercent     = 50
@@ -21,7 +22,7 @@ const (
 	minHeapBytes = 4 << 20
 )
 
-// tuneGarbageCollector adjusts GOGC to the allocation rate until ctx ends, unless GOGC is set.
+// tuneGarbageCollector adjusts GOGC after each collection until ctx ends, unless GOGC is set.
 // Payloads are allocated fast and live briefly, so a fixed GOGC either collects many times a
 // second under load or lets an idle node grow. See journal/garbage-collection.md.
 func tuneGarbageCollector(ctx context.Context) {
@@ -30,22 +31,31 @@ func tuneGarbageCollector(ctx context.Context) {
 	}
 	samples := []metrics.Sample{{Name: "/gc/heap/allocs:bytes"}, {Name: "/gc/heap/live:bytes"}, {Name: "/gc/scan/stack:bytes"}}
 	var lastAllocatedBytes uint64
-	currentPercent := defaultGCPercent
-	for ticks := time.Tick(gcInterval); ; {
-		select {
-		case <-ctx.Done():
-			return
-		case <-ticks:
-		}
+	currentPercent, lastTime := defaultGCPercent, time.Now()
+	for waitForCollection(ctx) {
 		metrics.Read(samples)
 		allocatedBytes := samples[0].Value.Uint64()
-		percent := computeGCPercent(int64(samples[1].Value.Uint64()+samples[2].Value.Uint64()), int64(allocatedBytes-lastAllocatedBytes))
-		lastAllocatedBytes = allocatedBytes
+		intervalBytes := int64(allocatedBytes-lastAllocatedBytes) * gcInterval.Milliseconds() / max(1, time.Since(lastTime).Milliseconds())
+		percent := computeGCPercent(int64(samples[1].Value.Uint64()+samples[2].Value.Uint64()), intervalBytes)
+		lastAllocatedBytes, lastTime = allocatedBytes, time.Now()
 		// SetGCPercent stops the world, so changes below 20% are skipped.
 		if max(percent, currentPercent)*5 > min(percent, currentPercent)*6 {
 			debug.SetGCPercent(percent)
 			currentPercent = percent
 		}
+	}
+}
+
+// waitForCollection returns true after the next collection, and false if ctx ends first.
+func waitForCollection(ctx context.Context) bool {
+	collected := make(chan struct{})
+	// The object holds a pointer, so the allocator does not batch it with longer-lived ones.
+	runtime.AddCleanup(new(*byte), func(collected chan struct{}) { close(collected) }, collected)
+	select {
+	case <-collected:
+		return true
+	case <-ctx.Done():
+		return false
 	}
 }
 

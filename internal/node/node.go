@@ -232,6 +232,12 @@ func (n *node) startAPI() error {
 		Gatherer:    n.registry,
 		Logger:      n.logger,
 	}
+	n.registry.MustRegister(prometheus.NewGaugeFunc(prometheus.GaugeOpts{Name: "baton_ready", Help: "1 if /readyz succeeds."}, func() float64 {
+		if server.CheckReadiness() != nil {
+			return 0
+		}
+		return 1
+	}))
 	n.serveHTTP(server.NewHTTPServer(), listener)
 	return nil
 }

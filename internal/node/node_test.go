@@ -25,7 +25,7 @@ func TestGCPercentFollowsAllocationWithinTheBudget(t *testing.T) {
 	}{
 		"idle":                     {2, 0, 100},
 		"light load":               {10, 40, 400},
-		"limited by the budget":    {80, 600, 300},
+		"limited by the budget":    {64, 600, 300},
 		"live heap exceeds budget": {500, 600, minGCPercent},
 	} {
 		require.Equal(t, test.expected, computeGCPercent(test.liveMiB<<20, test.intervalMiB<<20), name)

@@ -6,6 +6,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"strings"
 	"sync"
 	"testing"
 )
@@ -24,6 +25,12 @@ func RequireProgram(t testing.TB, name string) string {
 	return path
 }
 
+const (
+	commandPackage      = "github.com/covey-live/baton/cmd/baton"
+	sourceFilesTemplate = `{{if and .Module .Module.Main}}` +
+		`{{range .GoFiles}}{{$.Dir}}/{{println .}}{{end}}{{range .EmbedFiles}}{{$.Dir}}/{{println .}}{{end}}{{end}}`
+)
+
 var buildDirectory string
 
 // RunMain runs the tests of a package that uses BuildBaton, and then deletes the executable:
@@ -40,12 +47,24 @@ func RunMain(m *testing.M) {
 
 var buildOnce = sync.OnceValues(func() (string, error) {
 	executable := filepath.Join(buildDirectory, "baton")
-	output, err := exec.Command("go", "build", "-buildvcs=false", "-o", executable, "github.com/covey-live/baton/cmd/baton").CombinedOutput()
+	output, err := exec.Command("go", "build", "-buildvcs=false", "-o", executable, commandPackage).CombinedOutput()
 	if err != nil {
 		return "", fmt.Errorf("build cmd/baton: %w\n%s", err, output)
 	}
-	return executable, nil
+	return executable, statSourceFiles()
 })
+
+// statSourceFiles makes the sources of the executable inputs of the test, so that `go test` does
+// not reuse a cached result after one of them has changed.
+func statSourceFiles() error {
+	output, err := exec.Command("go", "list", "-buildvcs=false", "-deps", "-f", sourceFilesTemplate, commandPackage).Output()
+	for path := range strings.Lines(string(output)) {
+		if _, err := os.Stat(strings.TrimSpace(path)); err != nil {
+			return err
+		}
+	}
+	return err
+}
 
 // BuildBaton builds cmd/baton once per test process and returns the path of the executable.
 func BuildBaton(t testing.TB) string {
