@@ -1,12 +1,16 @@
 package e2e
 
 import (
+	"crypto/tls"
+	"io"
+	"net"
 	"net/http"
 	"os"
 	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -69,7 +73,14 @@ func TestRollingRestartDrainsEveryNode(t *testing.T) {
 	cluster := startCluster(t)
 	stream := startLiveStream(cluster, cluster.Token)
 	for _, node := range cluster.Nodes {
-		require.NoError(t, node.Terminate())
+		terminated := make(chan error, 1)
+		go func() { terminated <- node.Terminate() }()
+		waitUntil(t, "/readyz reports the drain", func() bool {
+			code, body := cluster.sendRequest(node, http.MethodGet, "/readyz")
+			return code == http.StatusServiceUnavailable && strings.Contains(string(body), `"draining"`)
+		})
+		stream.transferBytes()
+		require.NoError(t, <-terminated)
 		require.Contains(t, string(readFile(t, node.LogFile)), `"timed_out":false`)
 		stream.transferBytes()
 		cluster.startNode(node)
@@ -180,4 +191,23 @@ func TestProductionConfigurationHasNoDebugEndpoints(t *testing.T) {
 	}
 	_, err = localcluster.FetchMetrics(t.Context(), cluster.HTTPClient, strings.Replace(node.URL, "https", "http", 1))
 	require.ErrorContains(t, err, "HTTP request to an HTTPS server")
+}
+
+func TestStalledRequestsAreDisconnected(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t, useProductionConfiguration)
+	address := strings.TrimPrefix(cluster.Nodes[0].URL, "https://")
+	beforeHandshake, err := net.Dial("tcp", address)
+	require.NoError(t, err)
+	inHeaders, err := tls.Dial("tcp", address, cluster.TLS)
+	require.NoError(t, err)
+	_, err = io.WriteString(inHeaders, "GET /healthz HTTP/1.1\r\n")
+	require.NoError(t, err)
+	cluster.publishBytes(cluster.Nodes[:1], "news", []byte("data"))
+	for _, connection := range []net.Conn{beforeHandshake, inHeaders} {
+		require.NoError(t, connection.SetDeadline(time.Now().Add(waitTimeout)))
+		_, err := io.ReadAll(connection)
+		require.NotErrorIs(t, err, os.ErrDeadlineExceeded)
+		connection.Close()
+	}
 }

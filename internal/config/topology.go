@@ -3,9 +3,12 @@ package config
 import (
 	"cmp"
 	"fmt"
+	"iter"
+	"maps"
 	"net"
 	"net/url"
 	"regexp"
+	"slices"
 	"strings"
 
 	"github.com/covey-live/baton/internal/topology"
@@ -91,8 +94,24 @@ func (t *Topology) Validate() error {
 		}
 		regionBySite[node.Site] = node.Region
 	}
+	if err := cmp.Or(validateSpelling("site", maps.Keys(regionBySite)), validateSpelling("region", maps.Values(regionBySite))); err != nil {
+		return err
+	}
 	if len(regionBySite) < minSiteCount {
 		return fmt.Errorf("nodes are in %d sites, but a cluster needs at least %d to survive the loss of one", len(regionBySite), minSiteCount)
+	}
+	return nil
+}
+
+// validateSpelling refuses two spellings of one failure domain, which placement would treat as two.
+func validateSpelling(kind string, names iter.Seq[string]) error {
+	spellings := map[string]string{}
+	for _, name := range slices.Sorted(names) {
+		folded := strings.ToLower(strings.TrimSpace(name))
+		if other, found := spellings[folded]; found && other != name {
+			return fmt.Errorf("%s %q is also spelled %q: use one spelling", kind, name, other)
+		}
+		spellings[folded] = name
 	}
 	return nil
 }

@@ -1,0 +1,83 @@
+# Prometheus alert rules for nodes scraped as job "baton". docs/operations.md has the runbooks.
+groups:
+  - name: baton
+    rules:
+      - alert: BatonNodeDown
+        expr: up{job="baton"} == 0
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: The node does not answer scrapes.
+      - alert: BatonNodeNotReady
+        expr: baton_ready == 0
+        for: 2m
+        labels: {severity: critical}
+        annotations:
+          summary: The node cannot serve streams. Its /readyz gives the reason.
+      - alert: BatonDataLoss
+        expr: increase(baton_data_loss_refusals_total[15m]) > 0
+        labels: {severity: critical}
+        annotations:
+          summary: A takeover found fewer bytes than were acked. Disks were lost in more than one site.
+      - alert: BatonNoQuorumRefusals
+        expr: rate(baton_no_quorum_refusals_total[2m]) > 0
+        for: 3m
+        labels: {severity: critical}
+        annotations:
+          summary: The node refuses publishers for lack of quorum. baton status names the awaited nodes.
+      - alert: BatonSlowTakeovers
+        expr: rate(baton_takeover_seconds_bucket{le=~"1(\\.0)?"}[5m]) / ignoring(le) rate(baton_takeover_seconds_count[5m]) < 0.99
+        for: 5m
+        labels: {severity: critical}
+        annotations:
+          summary: Over 1% of takeovers take more than 1 s, which puts the 2 s resume at risk.
+      - alert: BatonSlowAcks
+        expr: rate(baton_ack_latency_seconds_bucket{le=~"1(\\.0)?"}[5m]) / ignoring(le) rate(baton_ack_latency_seconds_count[5m]) < 0.99
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: Over 1% of chunks take more than 1 s to commit.
+      - alert: BatonUncommittedBacklog
+        expr: baton_uncommitted_bytes > 1e6 + 2 * rate(baton_committed_bytes_total[2m])
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: More than 2 s of media is uncommitted.
+      - alert: BatonReadsFailing
+        expr: rate(baton_read_failed_fetches_total[2m]) > 0
+        for: 3m
+        labels: {severity: critical}
+        annotations:
+          summary: Committed bytes are unavailable from every replica.
+      - alert: BatonWritingTwoCopies
+        expr: increase(baton_two_copy_segments_total[10m]) > 0
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: Only two sites are usable, so one more failure stops this node's streams.
+      - alert: BatonDiskFailed
+        expr: baton_disk_failed == 1
+        labels: {severity: critical}
+        annotations:
+          summary: A write or sync failed. Replace the disk.
+      - alert: BatonDiskCorruption
+        expr: increase(baton_disk_corruptions_total[1h]) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: Stored data failed its checksum. Replace the disk if this recurs.
+      - alert: BatonDiskFilling
+        expr: predict_linear(baton_disk_available_bytes[30m], 4 * 3600) < 1e9
+        for: 10m
+        labels: {severity: critical}
+        annotations:
+          summary: The disk is full, or will be within 4 hours. Shorten retention, archive, or add nodes.
+      - alert: BatonCertificateExpiring
+        expr: baton_certificate_expiry_timestamp_seconds - time() < 14 * 86400
+        labels: {severity: warning}
+        annotations:
+          summary: A certificate expires within 14 days.
+      - alert: BatonReloadFailed
+        expr: baton_credentials_reload_failed == 1
+        labels: {severity: warning}
+        annotations:
+          summary: The key or certificate files are invalid, so the node would not start again. See its log.

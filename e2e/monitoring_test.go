@@ -1,0 +1,53 @@
+package e2e
+
+import (
+	"net/http"
+	"os/exec"
+	"regexp"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/covey-live/baton/internal/testenv"
+)
+
+const (
+	alertRulesFile = "../deploy/alerts.yaml"
+	alertTestsFile = "../deploy/alerts_test.yaml"
+)
+
+func TestEveryAlertPassesItsUnitTest(t *testing.T) {
+	t.Parallel()
+	promtool := testenv.RequireProgram(t, "promtool")
+	startProcess(t, exec.Command(promtool, "check", "rules", alertRulesFile)).requireSuccess()
+	startProcess(t, exec.Command(promtool, "test", "rules", alertTestsFile)).requireSuccess()
+	alertName := regexp.MustCompile(`Baton[A-Z]\w+`)
+	require.Equal(t, alertName.FindAllString(string(readFile(t, alertRulesFile)), -1), alertName.FindAllString(string(readFile(t, alertTestsFile)), -1))
+}
+
+func TestNodeExportsEveryMetricOfTheAlertsAndDocs(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t)
+	startLiveStream(cluster, cluster.Token).requireCompletion(t)
+	samples, err := cluster.Nodes[0].ReadMetrics(t.Context())
+	require.NoError(t, err)
+	for _, path := range []string{alertRulesFile, "../docs/monitoring.md"} {
+		matches := regexp.MustCompile(`(baton_\w+)(?:\{le=~"(\d+))?`).FindAllStringSubmatch(string(readFile(t, path)), -1)
+		require.NotEmpty(t, matches)
+		for _, match := range matches {
+			series := match[1]
+			if match[2] != "" {
+				series += `{le="` + match[2] + `"}`
+			}
+			_, isExported := samples[series]
+			assert.True(t, isExported, "%s names %s", path, series)
+		}
+	}
+
+	_, exposition := cluster.sendRequest(cluster.Nodes[0], http.MethodGet, "/metrics")
+	require.NotRegexp(t, `="(news|\w+/1)"`, string(exposition), "a label names a stream or a node")
+	linter := startProcess(t, exec.Command(testenv.RequireProgram(t, "promtool"), "check", "metrics"))
+	linter.writeInput(exposition)
+	linter.requireSuccess()
+}
