@@ -29,7 +29,10 @@ func TestEveryAlertPassesItsUnitTest(t *testing.T) {
 func TestNodeExportsEveryMetricOfTheAlertsAndDocs(t *testing.T) {
 	t.Parallel()
 	cluster := startCluster(t)
-	startLiveStream(cluster, cluster.Token).requireCompletion(t)
+	// Histograms and labelled counters appear with their first sample.
+	replaced := startLiveStream(cluster, cluster.Token)
+	cluster.publishBytes(cluster.Nodes, "news", []byte("data"))
+	replaced.publisher.requireFailure("session_replaced")
 	samples, err := cluster.Nodes[0].ReadMetrics(t.Context())
 	require.NoError(t, err)
 	for _, path := range []string{alertRulesFile, "../docs/monitoring.md"} {

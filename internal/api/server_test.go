@@ -12,6 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/covey-live/baton/internal/auth"
+	"github.com/covey-live/baton/internal/engine"
 	"github.com/covey-live/baton/protocol"
 )
 
@@ -23,7 +24,7 @@ func TestRefusedRequestsGetJSONErrors(t *testing.T) {
 		return token
 	}
 	valid, expired := issueToken(time.Hour), issueToken(-time.Hour)
-	handler := (&Server{Keyring: keyring}).NewHandler()
+	handler := (&Server{Keyring: keyring, Engine: &engine.Engine{}}).NewHandler()
 	for _, test := range []struct {
 		method, target, authorization string
 		expectedStatus                int
