@@ -61,6 +61,9 @@ func (n *Node) IsRunning() bool { return n.boot != nil }
 // IsPaused reports whether the node's process is paused.
 func (n *Node) IsPaused() bool { return n.boot != nil && n.boot.isPaused }
 
+// HasUnsyncedRegisters reports whether a crash now would lose a register write.
+func (n *Node) HasUnsyncedRegisters() bool { return n.boot != nil && len(n.boot.registers.pending) > 0 }
+
 // Start begins a new boot on the current contents of the disk. It panics if the node is running.
 func (n *Node) Start() {
 	if n.IsRunning() {

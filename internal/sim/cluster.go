@@ -1,0 +1,102 @@
+package sim
+
+import (
+	"io"
+	"time"
+
+	"github.com/covey-live/baton/internal/engine"
+	"github.com/covey-live/baton/internal/machine"
+	"github.com/covey-live/baton/internal/sim/oracle"
+	"github.com/covey-live/baton/internal/sim/world"
+	"github.com/covey-live/baton/internal/topology"
+)
+
+// maxLinkEventDelay limits the time until a peer notices that a connection opened or broke.
+const maxLinkEventDelay = 200 * time.Millisecond
+
+// ClusterConfig describes a Cluster.
+type ClusterConfig struct {
+	Seed    uint64
+	Map     *topology.Map
+	Options engine.Options
+	// EncodeMessages round-trips every message through the codec.
+	EncodeMessages bool
+	// HasLinkEvents tells peers of each start and crash, as connection setup and resets do.
+	HasLinkEvents bool
+	Trace         io.Writer
+}
+
+// Cluster runs a production engine on each node of a world, under the checks of an oracle.
+// A failed check panics with an oracle.Violation.
+type Cluster struct {
+	*world.World
+	config  ClusterConfig
+	oracle  *oracle.Oracle
+	engines map[*world.Node]*engine.Engine
+}
+
+// NewCluster returns a cluster whose nodes have just started on empty disks.
+func NewCluster(config ClusterConfig) *Cluster {
+	c := &Cluster{config: config, engines: map[*world.Node]*engine.Engine{}}
+	c.World = world.NewStopped(world.Config{
+		Seed: config.Seed, Map: config.Map, OnStart: c.startEngine, EncodeMessages: config.EncodeMessages, Trace: config.Trace,
+	})
+	c.oracle = oracle.New(c.World)
+	for _, node := range c.Nodes {
+		node.Start()
+	}
+	return c
+}
+
+// GetEngine returns the engine of the node's latest boot.
+func (c *Cluster) GetEngine(node *world.Node) *engine.Engine { return c.engines[node] }
+
+func (c *Cluster) startEngine(node *world.Node) {
+	c.oracle.ObserveBoot(node)
+	started, err := engine.New(node.Env, node.Chunks, node.Registers, c.config.Options)
+	if err != nil {
+		oracle.Failf(oracle.Progress, "node %s cannot start: %v", node.ID, err)
+	}
+	c.engines[node] = started
+	sender := machine.Sender{Node: node.ID, Boot: node.Env.Boot}
+	c.sendLinkEvent(node, func(peer *engine.Engine) { peer.HandleConnect(sender) })
+}
+
+// crashNode ends the node's boot. Some of its unsynced writes may survive.
+func (c *Cluster) crashNode(node *world.Node) {
+	if node.IsRunning() {
+		node.CrashDuringSync()
+		c.sendLinkEvent(node, func(peer *engine.Engine) { peer.Peers.HandleDisconnect(node.ID) })
+	}
+}
+
+func (c *Cluster) sendLinkEvent(from *world.Node, notify func(*engine.Engine)) {
+	for _, peer := range c.Nodes {
+		if c.config.HasLinkEvents && peer != from && !c.Network.IsBlocked(from.ID, peer.ID) {
+			c.AfterFunc(c.DrawDuration(maxLinkEventDelay), func() { c.runOnEngine(peer, notify) })
+		}
+	}
+}
+
+// runOnEngine runs action as an event of the node's current boot, if it has one.
+func (c *Cluster) runOnEngine(node *world.Node, action func(*engine.Engine)) {
+	node.Run(func() { action(c.engines[node]) })
+}
+
+// isCaughtUp reports whether the node runs and has completed L5.
+func (c *Cluster) isCaughtUp(node *world.Node) bool {
+	return node.IsRunning() && c.engines[node].Lease.GetStatus().IsCaughtUp
+}
+
+func (c *Cluster) selectNodes(isSelected func(*world.Node) bool) (nodes []*world.Node) {
+	for _, node := range c.Nodes {
+		if isSelected(node) {
+			nodes = append(nodes, node)
+		}
+	}
+	return nodes
+}
+
+func (c *Cluster) listSiteNodes(site string) []*world.Node {
+	return c.selectNodes(func(node *world.Node) bool { return node.Site == site })
+}

@@ -1,0 +1,87 @@
+package oracle
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+
+	"github.com/covey-live/baton/internal/record"
+	"github.com/covey-live/baton/internal/sim/world"
+)
+
+// InjectDataLoss runs destroy, which damages the disk of node, and excuses the copies that it
+// removes. The caller keeps within the fault model: one site, until ForgetDataLoss succeeds.
+func (o *Oracle) InjectDataLoss(node *world.Node, destroy func()) {
+	before := map[record.SegmentKey][]chunkCopy{}
+	for _, key := range node.Disk.ListSegments() {
+		for _, chunk := range node.Disk.ListChunks(key) {
+			before[key] = append(before[key], chunkCopy{Chunk: chunk, node: node, isDestroyed: true})
+		}
+	}
+	destroy()
+	for key, copies := range before {
+		for _, stored := range copies {
+			if _, isIntact := node.Disk.FindChunk(key, stored.Offset); !isIntact {
+				o.destroyedCopies[key] = append(o.destroyedCopies[key], stored)
+			}
+		}
+	}
+}
+
+// ForgetDataLoss stops excusing destroyed copies if no log depends on one any more, and reports
+// whether it did. Another site may then lose data.
+func (o *Oracle) ForgetDataLoss() bool {
+	for key := range o.destroyedCopies {
+		// An ack of the destroyed copy may still be in flight to the writer of an open segment.
+		if !o.GetStream(key.Stream).GetRecord().HasClosedSegment(key.ID) {
+			return false
+		}
+	}
+	if o.CheckReplication(durableSiteCount) != nil {
+		return false
+	}
+	clear(o.destroyedCopies)
+	return true
+}
+
+// CheckReplication returns an error unless every retained sealed segment has complete, intact
+// copies in siteCount sites.
+func (o *Oracle) CheckReplication(siteCount int) error {
+	for _, name := range slices.Sorted(maps.Keys(o.streams)) {
+		for _, candidate := range o.streams[name].records.listCandidates() {
+			if err := o.streams[name].checkReplication(candidate.value, siteCount); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+func (s *Stream) checkReplication(candidate *record.Record, siteCount int) error {
+	for offset := candidate.StartOffset; offset < candidate.SealedEnd; {
+		versions := s.listSegmentVersions(candidate, offset)
+		if len(versions) == 0 {
+			s.failf(Contiguity, "offset %d has no descriptor in the log of record %v", offset, recordSummary{candidate})
+		}
+		for _, segment := range versions {
+			if sites := s.listCompleteSites(segment); len(sites) < siteCount {
+				return fmt.Errorf("segment %v of stream %q is complete in sites %v, expected %d sites", segmentSummary{segment}, s.Name, sites, siteCount)
+			}
+		}
+		offset = versions[0].End
+	}
+	return nil
+}
+
+func (s *Stream) listCompleteSites(segment *record.Descriptor) (sites []string) {
+	for _, replica := range segment.Replicas {
+		stored, found := s.findCopy(segment, replica, segment.Start)
+		for found && !stored.isDestroyed && stored.End() < segment.End {
+			stored, found = s.findCopy(segment, replica, stored.End())
+		}
+		if found && !stored.isDestroyed && !slices.Contains(sites, stored.node.Site) {
+			sites = append(sites, stored.node.Site)
+		}
+	}
+	return sites
+}

@@ -1,0 +1,122 @@
+// Package oracle checks Baton's promises from an omniscient view of a simulated world.
+//
+// It reads no state machine. It derives what is chosen from the register writes that disks sync,
+// what is durable from the chunks on those disks, and what is committed from what clients are told.
+// Each check runs in the event that could violate it, so the invariants hold after every step:
+//
+//   - A committed chunk is in the log of the latest chosen record, and of every later proposal,
+//     since the next takeover may adopt any of them.
+//   - It is synced, unchanged, on replicas of that log in two sites. A copy that an injected fault
+//     destroyed still counts, but never as the only one.
+//   - An epoch has one proposer, and a ballot one value.
+package oracle
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/covey-live/baton/internal/lease"
+	"github.com/covey-live/baton/internal/machine"
+	"github.com/covey-live/baton/internal/record"
+	"github.com/covey-live/baton/internal/sim/world"
+	"github.com/covey-live/baton/internal/topology"
+)
+
+// Property names what a Violation contradicts.
+type Property string
+
+// The five promises, and liveness.
+const (
+	Durability     Property = "promise 1 (durability)"
+	Contiguity     Property = "promise 2 (contiguity)"
+	Fencing        Property = "promise 3 (fencing)"
+	CommittedReads Property = "promise 4 (committed reads)"
+	Resumption     Property = "promise 5 (resumption)"
+	Progress       Property = "progress"
+)
+
+// Violation is the panic value of a failed check.
+type Violation struct {
+	Property Property
+	Detail   string
+}
+
+func (v Violation) Error() string { return fmt.Sprintf("violation of %s: %s", v.Property, v.Detail) }
+
+// Failf panics with a Violation.
+func Failf(property Property, format string, arguments ...any) {
+	panic(Violation{Property: property, Detail: fmt.Sprintf(format, arguments...)})
+}
+
+// Oracle observes one world.
+type Oracle struct {
+	// Counters counts rare situations that no single node can recognize.
+	Counters map[string]int
+
+	world   *world.World
+	streams map[string]*Stream
+	// maps has every version of the cluster map that a node has used.
+	maps []*topology.Map
+	// destroyedCopies holds what injected faults have destroyed since the last ForgetDataLoss.
+	destroyedCopies map[record.SegmentKey][]chunkCopy
+}
+
+// New returns the oracle of a world in which no node has started.
+func New(observed *world.World) *Oracle {
+	return &Oracle{
+		Counters:        map[string]int{},
+		world:           observed,
+		streams:         map[string]*Stream{},
+		destroyedCopies: map[record.SegmentKey][]chunkCopy{},
+	}
+}
+
+// ObserveBoot must be called at each start of a node, before its state machines are constructed.
+func (o *Oracle) ObserveBoot(node *world.Node) {
+	node.Disk.OnRegistersSynced = func(entries []machine.KeyValue) { o.observeRegisters(node.ID, entries) }
+	node.Disk.OnChunksRemoved = func(key record.SegmentKey) { o.GetStream(key.Stream).checkCandidates() }
+	o.observeMap(node.InitialMap)
+	node.Env.Topology.OnChange(o.observeMap)
+}
+
+// GetStream returns the view of one stream.
+func (o *Oracle) GetStream(name string) *Stream {
+	stream, found := o.streams[name]
+	if !found {
+		stream = &Stream{Name: name, oracle: o}
+		o.streams[name] = stream
+	}
+	return stream
+}
+
+func (o *Oracle) observeMap(used *topology.Map) {
+	if !slices.ContainsFunc(o.maps, func(known *topology.Map) bool { return known.Version == used.Version }) {
+		o.maps = append(o.maps, used)
+	}
+}
+
+func (o *Oracle) observeRegisters(acceptor topology.NodeID, entries []machine.KeyValue) {
+	for _, entry := range entries {
+		stored, isRegister := lease.DecodeStoredRegister(entry)
+		switch {
+		case !isRegister || stored.Accepted == record.Revision{}:
+		case stored.Record != nil:
+			o.GetStream(stored.Stream).observeRecord(acceptor, stored)
+		default:
+			o.GetStream(stored.Stream).observeDescriptor(acceptor, stored)
+		}
+	}
+}
+
+// hasMajority reports whether voters include a majority of any group that the stream has had.
+func (o *Oracle) hasMajority(stream string, voters []topology.NodeID) bool {
+	return slices.ContainsFunc(o.maps, func(version *topology.Map) bool {
+		members, voteCount := version.GetAcceptors(stream), 0
+		for _, member := range members {
+			if slices.Contains(voters, member) {
+				voteCount++
+			}
+		}
+		return 2*voteCount > len(members)
+	})
+}

@@ -1,0 +1,64 @@
+package oracle
+
+import (
+	"reflect"
+	"slices"
+
+	"github.com/covey-live/baton/internal/lease"
+	"github.com/covey-live/baton/internal/record"
+	"github.com/covey-live/baton/internal/topology"
+)
+
+// proposal is a value that at least one acceptor has synced.
+type proposal[T any] struct {
+	ballot record.Revision
+	value  T
+	voters []topology.NodeID
+	// isChosen is set once a majority has voted. It counts votes that a disk has lost since, so it
+	// holds for every chosen proposal and for a few that L6 rejects. No check assumes the converse.
+	isChosen bool
+}
+
+// registerHistory is every proposal of one Paxos register.
+type registerHistory[T any] struct {
+	// proposals is sorted by ballot.
+	proposals []*proposal[T]
+	// latestChosen is nil until a proposal is chosen.
+	latestChosen *proposal[T]
+}
+
+// recordState adds the synced state of one acceptor, and reports whether its proposal is new.
+func (h *registerHistory[T]) recordState(o *Oracle, acceptor topology.NodeID, stored lease.StoredRegister, value T) (isNew bool) {
+	index, found := h.findProposal(stored.Accepted)
+	if !found {
+		h.proposals = slices.Insert(h.proposals, index, &proposal[T]{ballot: stored.Accepted, value: value})
+	}
+	voted := h.proposals[index]
+	if found && !reflect.DeepEqual(voted.value, value) {
+		Failf(Fencing, "ballot %v of stream %q has two values: %+v and %+v", stored.Accepted, stored.Stream, voted.value, value)
+	}
+	// A value below the promise was copied from a peer or accepted earlier; this write is no vote.
+	isVote := stored.Promised == stored.Accepted.Epoch || stored.Accepted.Epoch == 0
+	if isVote && !voted.isChosen {
+		voted.voters = append(voted.voters, acceptor)
+		voted.isChosen = o.hasMajority(stored.Stream, voted.voters)
+		if voted.isChosen && (h.latestChosen == nil || voted.ballot.IsAfter(h.latestChosen.ballot)) {
+			h.latestChosen = voted
+			o.world.Tracef("oracle: stream %s has chosen %T at ballot %v", stored.Stream, value, voted.ballot)
+		}
+	}
+	return !found
+}
+
+func (h *registerHistory[T]) findProposal(ballot record.Revision) (int, bool) {
+	return slices.BinarySearchFunc(h.proposals, ballot, func(known *proposal[T], ballot record.Revision) int { return known.ballot.Compare(ballot) })
+}
+
+// listCandidates returns the proposals on which a later round could build.
+func (h *registerHistory[T]) listCandidates() []*proposal[T] {
+	if h.latestChosen == nil {
+		return h.proposals
+	}
+	index, _ := h.findProposal(h.latestChosen.ballot)
+	return h.proposals[index:]
+}
