@@ -2,6 +2,7 @@ package sim
 
 import (
 	"io"
+	"slices"
 	"time"
 
 	"github.com/covey-live/baton/internal/engine"
@@ -33,6 +34,8 @@ type Cluster struct {
 	config  ClusterConfig
 	oracle  *oracle.Oracle
 	engines map[*world.Node]*engine.Engine
+	// destroyedNodes never start again.
+	destroyedNodes []*world.Node
 }
 
 // NewCluster returns a cluster whose nodes have just started on empty disks.
@@ -58,8 +61,43 @@ func (c *Cluster) startEngine(node *world.Node) {
 		oracle.Failf(oracle.Progress, "node %s cannot start: %v", node.ID, err)
 	}
 	c.engines[node] = started
+	node.Env.Topology.OnChange(c.destroyRemovedNodes)
 	sender := machine.Sender{Node: node.ID, Boot: node.Env.Boot}
 	c.sendLinkEvent(node, func(peer *engine.Engine) { peer.HandleConnect(sender) })
+}
+
+func (c *Cluster) isDestroyed(node *world.Node) bool { return slices.Contains(c.destroyedNodes, node) }
+
+func (c *Cluster) startNode(node *world.Node) {
+	if !c.isDestroyed(node) {
+		node.Start()
+	}
+}
+
+func (c *Cluster) destroyNode(node *world.Node) {
+	c.destroyedNodes = append(c.destroyedNodes, node)
+	c.crashNode(node)
+	node.Disk.Wipe()
+}
+
+// loseNode destroys a node as a data loss of the fault model.
+func (c *Cluster) loseNode(node *world.Node) {
+	c.crashNode(node)
+	c.oracle.InjectDataLoss(node, func() { c.destroyNode(node) })
+}
+
+// destroyRemovedNodes discards a machine as soon as any node reports it removed. That is not a
+// data loss of the fault model: the oracle excuses none of its copies.
+func (c *Cluster) destroyRemovedNodes(current *topology.Map) {
+	for _, member := range current.Nodes {
+		if node := c.GetNode(member.ID); member.State == topology.NodeRemoved && !c.isDestroyed(node) {
+			c.AfterFunc(0, func() {
+				c.oracle.Counters["removed_nodes"]++
+				c.destroyNode(node)
+				c.oracle.CheckDurability()
+			})
+		}
+	}
 }
 
 // crashNode ends the node's boot. Some of its unsynced writes may survive.

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/covey-live/baton/internal/sim/world"
+	"github.com/covey-live/baton/internal/topology"
 )
 
 func (f *injector) slowDisk(node *world.Node) {
@@ -85,6 +86,12 @@ func (f *injector) selectLossyNodes(preferred *world.Node) []*world.Node {
 }
 
 func (f *injector) hasRecoveredFromDataLoss() bool {
-	isRecovering := func(node *world.Node) bool { return !f.isCaughtUp(node) || node.HasUnsyncedRegisters() }
+	latest := f.oracle.GetLatestMap()
+	isRecovering := func(node *world.Node) bool {
+		if f.isDestroyed(node) {
+			return latest.IsMoving() || slices.ContainsFunc(latest.Shards, func(shard topology.Shard) bool { return slices.Contains(shard.Group.Members, node.ID) })
+		}
+		return !f.isCaughtUp(node) || node.HasUnsyncedRegisters() || latest.IsMoving() || node.Env.Topology.Map().Version != latest.Version
+	}
 	return !slices.ContainsFunc(f.listSiteNodes(f.lossySite), isRecovering) && f.oracle.ForgetDataLoss()
 }

@@ -34,6 +34,9 @@ var faultTypes = []faultType{
 	{"old_disk", 4, (*injector).rollBackDisk},
 	{"corrupt_registers", 2, (*injector).corruptRegisters},
 	{"corrupt_chunks", 4, (*injector).corruptChunks},
+	{"lost_node", 1, (*injector).loseNodes},
+	{"added_node", 2, (*injector).growCluster},
+	{"drained_node", 2, (*injector).drainNode},
 	{"connection_reset", 8, (*injector).resetConnection},
 	{"connection_stall", 8, (*injector).stallConnection},
 	{"late_hello", 6, (*injector).delayHello},
@@ -60,6 +63,10 @@ type injector struct {
 	// lossySite is the site that may have unrepaired data loss, or "".
 	lossySite string
 	snapshots map[*world.Node]world.DiskImage
+
+	membershipChangeCount int
+	// retiredNodes were lost, or asked to drain.
+	retiredNodes []*world.Node
 }
 
 // kindProfile is how a seed treats one message type. Rare types mark the short critical phases of

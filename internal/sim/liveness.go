@@ -70,18 +70,25 @@ func (s *simulation) waitForStreams(check func(*streamWorkload) error) {
 func (s *simulation) awaitRecovery() {
 	s.waitUntil(recoveryTimeout, s.checkNodes)
 	s.RunFor(settlingTime)
+	s.waitUntil(recoveryTimeout, s.checkNodes)
 	s.awaitNewChunks()
 	s.waitForStreams(s.checkPlacement)
 }
 
 func (s *simulation) checkNodes() error {
-	for _, node := range s.Nodes {
+	if s.pendingCommandCount > 0 {
+		return fmt.Errorf("%d membership commands have no effect on some node", s.pendingCommandCount)
+	}
+	for _, node := range s.selectNodes((*world.Node).IsRunning) {
+		if err := s.checkMembership(node); err != nil {
+			return err
+		}
 		if !s.isCaughtUp(node) {
 			return fmt.Errorf("node %s has not caught up: %+v", node.ID, s.GetEngine(node).Lease.GetStatus())
 		}
 	}
 	for _, request := range s.requests {
-		if !request.isAnswered && request.node.Env == request.env {
+		if !request.isAnswered && request.node.IsRunning() && request.node.Env == request.env {
 			return fmt.Errorf("node %s: %w", request.node.ID, errNoReply)
 		}
 	}
@@ -160,7 +167,6 @@ func (s *simulation) checkNormalOperation() {
 }
 
 func (s *simulation) stopSite(site string) {
-	s.clientNodes = slices.DeleteFunc(slices.Clone(s.clientNodes), func(node *world.Node) bool { return node.Site == site })
 	for _, node := range s.listSiteNodes(site) {
 		s.crashNode(node)
 	}

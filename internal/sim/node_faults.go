@@ -28,7 +28,7 @@ func (f *injector) crashNodes(nodes ...*world.Node) {
 	for _, node := range nodes {
 		if node.IsRunning() {
 			f.crashNode(node)
-			f.scheduleReversal(node.Start)
+			f.scheduleReversal(func() { f.startNode(node) })
 		}
 	}
 }

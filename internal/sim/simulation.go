@@ -29,8 +29,8 @@ type simulation struct {
 	scenario scenario
 	streams  []*streamWorkload
 	requests []*pendingRequest
-	// clientNodes are the nodes to which clients may connect.
-	clientNodes []*world.Node
+	// pendingCommandCount is the number of membership commands that are being repeated.
+	pendingCommandCount int
 	// isStrict is set while the time limits of promises 4 and 5 apply.
 	isStrict bool
 }
@@ -84,7 +84,6 @@ func newSimulation(seed uint64, trace io.Writer) *simulation {
 	config := s.scenario.buildClusterConfig(seed, random)
 	config.Trace = trace
 	s.Cluster = NewCluster(config)
-	s.clientNodes = s.Nodes
 	s.Tracef("scenario: %+v", s.scenario)
 	for _, node := range s.Nodes {
 		s.drawLatencies(node)
@@ -133,4 +132,10 @@ func (s *simulation) startReader(stream *streamWorkload) {
 	started.changeNode()
 }
 
-func (s *simulation) drawClientNode() *world.Node { return drawElement(s.Random, s.clientNodes...) }
+// drawClientNode may return a stopped node, as a stale DNS answer does, unless isStrict is set.
+func (s *simulation) drawClientNode() *world.Node {
+	if s.isStrict {
+		return drawElement(s.Random, s.selectNodes((*world.Node).IsRunning)...)
+	}
+	return drawElement(s.Random, s.selectNodes(func(node *world.Node) bool { return !s.isDestroyed(node) })...)
+}

@@ -2,7 +2,6 @@ package oracle
 
 import (
 	"fmt"
-	"maps"
 	"slices"
 
 	"github.com/covey-live/baton/internal/record"
@@ -47,9 +46,9 @@ func (o *Oracle) ForgetDataLoss() bool {
 // CheckReplication returns an error unless every retained sealed segment has complete, intact
 // copies in siteCount sites.
 func (o *Oracle) CheckReplication(siteCount int) error {
-	for _, name := range slices.Sorted(maps.Keys(o.streams)) {
-		for _, candidate := range o.streams[name].records.listCandidates() {
-			if err := o.streams[name].checkReplication(candidate.value, siteCount); err != nil {
+	for _, stream := range o.streams {
+		for _, candidate := range stream.records.listCandidates() {
+			if err := stream.checkReplication(candidate.value, siteCount); err != nil {
 				return err
 			}
 		}

@@ -12,6 +12,7 @@
 package oracle
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 
@@ -54,7 +55,7 @@ type Oracle struct {
 	Counters map[string]int
 
 	world   *world.World
-	streams map[string]*Stream
+	streams []*Stream
 	// maps has every version of the cluster map that a node has used.
 	maps []*topology.Map
 	// destroyedCopies holds what injected faults have destroyed since the last ForgetDataLoss.
@@ -66,7 +67,6 @@ func New(observed *world.World) *Oracle {
 	return &Oracle{
 		Counters:        map[string]int{},
 		world:           observed,
-		streams:         map[string]*Stream{},
 		destroyedCopies: map[record.SegmentKey][]chunkCopy{},
 	}
 }
@@ -81,12 +81,23 @@ func (o *Oracle) ObserveBoot(node *world.Node) {
 
 // GetStream returns the view of one stream.
 func (o *Oracle) GetStream(name string) *Stream {
-	stream, found := o.streams[name]
-	if !found {
-		stream = &Stream{Name: name, oracle: o}
-		o.streams[name] = stream
+	index := slices.IndexFunc(o.streams, func(stream *Stream) bool { return stream.Name == name })
+	if index < 0 {
+		index, o.streams = len(o.streams), append(o.streams, &Stream{Name: name, oracle: o})
 	}
-	return stream
+	return o.streams[index]
+}
+
+// GetLatestMap returns the highest version of the cluster map that any node has used.
+func (o *Oracle) GetLatestMap() *topology.Map {
+	return slices.MaxFunc(o.maps, func(a, b *topology.Map) int { return cmp.Compare(a.Version, b.Version) })
+}
+
+// CheckDurability repeats the checks of every committed chunk.
+func (o *Oracle) CheckDurability() {
+	for _, stream := range o.streams {
+		stream.checkCandidates()
+	}
 }
 
 func (o *Oracle) observeMap(used *topology.Map) {
