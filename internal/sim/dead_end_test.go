@@ -1,0 +1,147 @@
+package sim_test
+
+import "testing"
+
+func TestOwnerWhoseSealIsRejectedClosesItsConnection(t *testing.T) {
+	runScript(t, 5, `
+		connect a => resumed=0
+		append a => acked=100
+		drop Fence
+		connect d wait=15ms => pending
+		crash d
+		heal
+		finish a => lease_lost
+		connect a => ended
+	`)
+}
+
+func TestOwnerWhoseRollIsRejectedClosesItsConnection(t *testing.T) {
+	runScript(t, 5, `
+		connect a => resumed=0
+		drop Fence
+		connect d wait=15ms => pending
+		restart d
+		heal
+		fill-disk b c
+		append a => lease_lost
+		connect a => resumed=100
+	`)
+}
+
+func TestReaderFinishesTheTakeoverOfACrashedProposer(t *testing.T) {
+	runScript(t, 5, `
+		connect a => resumed=0
+		append a => acked=100
+		disconnect a
+		record within=1s => sealed=100
+		connect d wait=15ms => pending
+		crash d
+		read e wait=3s => [0, 100)
+		counter baton_lease_expiries_total => positive
+	`)
+}
+
+func TestReaderDoesNotDisturbALiveOwnerAfterACrashedProposer(t *testing.T) {
+	runScript(t, 5, `
+		connect a => resumed=0
+		append a => acked=100
+		drop Fence
+		connect d wait=15ms => pending
+		crash d
+		heal
+		read e => [0, 100)
+		follow e offset=100 wait=10s => pending
+		append a => acked=200
+	`)
+}
+
+func TestReaderSealsASegmentWithoutALiveOwner(t *testing.T) {
+	runScript(t, 5, `
+		connect a => resumed=0
+		append a => acked=100
+		crash a
+		read e wait=3s => [0, 100)
+		record => sealed=100
+		connect b => resumed=100
+	`)
+}
+
+func TestExpirySealsAnEmptySegment(t *testing.T) {
+	runScript(t, 3, `
+		connect a => resumed=0
+		crash a
+		record within=7s => sealed=0
+	`)
+}
+
+func TestCorruptUnackedTailIsDroppedOnceAllReplicasAnswer(t *testing.T) {
+	runScript(t, 5, `
+		connect a => resumed=0
+		append a => acked=100
+		drop Append from=a
+		append a wait=50ms => pending
+		corrupt a offset=100
+		restart a b
+		heal
+		connect d encoder=second => resumed=100
+	`)
+}
+
+// blockedSegment leaves a dead site and a restarted replica, which S4 cannot recover from.
+const blockedSegment = `
+	connect a => resumed=0
+	append a => acked=100
+	crash a
+	restart b
+	run 10s
+	connect d => no_quorum
+	status d => caught_up=true awaited=[a]
+`
+
+func TestBlockedSegmentRecoversWhenTheNodeReturns(t *testing.T) {
+	runScript(t, 5, blockedSegment+`
+		restart a
+		connect d => resumed=100
+	`)
+}
+
+func TestBlockedSegmentRecoversWhenTheNodeIsDeclaredLost(t *testing.T) {
+	runScript(t, 5, blockedSegment+`
+		destroy a
+		declare-lost a via=e
+		connect d => resumed=100
+		read e => [0, 100)
+	`)
+}
+
+// blockedGroup leaves a dead site and a restarted acceptor in the only group, which also holds the
+// cluster map. L5 keeps the restarted one from voting.
+const blockedGroup = `
+	connect a => resumed=0
+	append a => acked=100
+	crash a
+	restart b
+	run 10s
+	connect c => no_quorum
+	status b => caught_up=false awaited=[a]
+`
+
+func TestBlockedGroupRecoversWhenTheNodeReturns(t *testing.T) {
+	runScript(t, 3, blockedGroup+`
+		restart a
+		connect c => resumed=100
+	`)
+}
+
+func TestBlockedGroupRecoversWhenTheNodeIsDeclaredLost(t *testing.T) {
+	runScript(t, 3, blockedGroup+`
+		declare-lost a via=c
+		connect c => resumed=100
+		append c => acked=200
+		restart a # A lost node never rejoins.
+		run 10s
+		status a => caught_up=false awaited=[]
+		record => sealed=100 owner=c replicas=[b c]
+		connect a => no_quorum
+	`)
+}

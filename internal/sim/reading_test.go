@@ -1,0 +1,36 @@
+package sim_test
+
+import "testing"
+
+func TestLastAckedChunkIsReadWithinThreeSeconds(t *testing.T) {
+	for _, fault := range []string{"", "crash a", "pause a", "isolate a"} {
+		runScript(t, 5, `
+			connect a => resumed=0
+			append a => acked=100
+			`+fault+`
+			follow e wait=3s => [0, 100)
+		`)
+	}
+}
+
+func TestUncommittedChunkIsNotRead(t *testing.T) {
+	runScript(t, 3, `
+		connect a => resumed=0
+		follow b wait=100ms => pending
+		slow-disk a latency=10s
+		drop Append to=c
+		append a wait=50ms => pending # Only b has the chunk.
+		follow b wait=500ms => pending
+		read b => [0, 0)
+	`)
+}
+
+func TestCommittedOffsetSurvivesARestartOfAllReplicas(t *testing.T) {
+	runScript(t, 3, `
+		connect a => resumed=0
+		append a => acked=100
+		read b => [0, 100)
+		restart a b c
+		read c => [0, 100)
+	`)
+}

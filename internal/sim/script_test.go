@@ -1,0 +1,54 @@
+package sim_test
+
+import (
+	"flag"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/covey-live/baton/internal/engine"
+	"github.com/covey-live/baton/internal/sim"
+	"github.com/covey-live/baton/internal/sim/world"
+)
+
+var traceFlag = flag.Bool("trace-scripts", false, "print the trace of each script")
+
+// newClusterConfig describes sites a, b, c... of one node each, all 20 ms apart. An owner's
+// replicas are itself and the next two sites. Three sites have three acceptors, and five have five.
+func newClusterConfig(t *testing.T, siteCount int) sim.ClusterConfig {
+	config := sim.ClusterConfig{Seed: 1, Map: world.NewMap(siteCount, 1, 1), Options: engine.DefaultOptions(), EncodeMessages: true}
+	if *traceFlag {
+		config.Trace = t.Output()
+	}
+	return config
+}
+
+func runScript(t *testing.T, siteCount int, script string) {
+	t.Helper()
+	require.NoError(t, sim.RunScript(newClusterConfig(t, siteCount), script))
+}
+
+func TestInvalidScriptFails(t *testing.T) {
+	for script, expected := range map[string]string{
+		"connect a => resumed=1": `line 1 (connect a => resumed=1): violation of the script: the result is "resumed=0", expected "resumed=1"`,
+		"reboot a":               `unknown command "reboot"`,
+		"crash a after=1s":       "unknown options map[after:1s]",
+		"drop Typo\nrun 1s":      "no packet had types=[Typo]",
+	} {
+		require.ErrorContains(t, sim.RunScript(newClusterConfig(t, 3), script), expected)
+	}
+}
+
+func TestOracleReportsLossOutsideTheFaultModel(t *testing.T) {
+	err := sim.RunScript(newClusterConfig(t, 5), `
+		connect a => resumed=0
+		drop Append to=c
+		append a => acked=100
+		wipe a
+		run 100ms
+		wipe b
+		connect d => data_loss
+		connect d encoder=second => resumed=0
+	`)
+	require.ErrorContains(t, err, "violation of promise")
+}
