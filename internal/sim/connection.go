@@ -33,6 +33,9 @@ type connection struct {
 	isStalled    bool
 	stalledCount int
 
+	// hasGap is set once the encoder has deliberately skipped a chunk.
+	hasGap bool
+
 	// The following fields are the encoder's view. It ignores replies once isAbandoned is set.
 	isAbandoned                             bool
 	maySend, hasSentEnd, isResumed, isEnded bool
@@ -225,7 +228,7 @@ func (s *serverSide) Close(err error) {
 	s.isClosed = true
 	if err == nil {
 		s.hello.CheckEnd(s.connection.encoder.produced)
-	} else {
+	} else if !s.connection.hasGap || protocol.GetCode(err) != protocol.CodeOffsetGap {
 		s.hello.CheckRefusal(err)
 	}
 	s.connection.sendReply(func() { s.connection.handleClose(err) })

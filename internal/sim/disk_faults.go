@@ -89,7 +89,8 @@ func (f *injector) hasRecoveredFromDataLoss() bool {
 	latest := f.oracle.GetLatestMap()
 	isRecovering := func(node *world.Node) bool {
 		if f.isDestroyed(node) {
-			return latest.IsMoving() || slices.ContainsFunc(latest.Shards, func(shard topology.Shard) bool { return slices.Contains(shard.Group.Members, node.ID) })
+			isAcceptor := func(shard topology.Shard) bool { return slices.Contains(shard.Group.Members, node.ID) }
+			return !latest.IsLost(node.ID) || latest.IsMoving() || slices.ContainsFunc(latest.Shards, isAcceptor)
 		}
 		return !f.isCaughtUp(node) || node.HasUnsyncedRegisters() || latest.IsMoving() || node.Env.Topology.Map().Version != latest.Version
 	}

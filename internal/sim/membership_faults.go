@@ -17,7 +17,7 @@ const (
 	maxOperatorDelay     = time.Second
 )
 
-func ignoreResult(error) {}
+func (f *injector) traceResult(err error) { f.Tracef("operator: membership command error=%v", err) }
 
 func (f *injector) admitMembershipChange() bool {
 	f.membershipChangeCount++
@@ -36,7 +36,7 @@ func (f *injector) addNode(siteIndex int) {
 	f.scheduleReversal(func() { f.startNode(node) })
 	f.repeatCommand(
 		func(current *topology.Map) bool { _, found := current.FindNode(node.ID); return found },
-		func(service *membership.Service) { service.AddNodes([]topology.Node{description}, ignoreResult) })
+		func(service *membership.Service) { service.AddNodes([]topology.Node{description}, f.traceResult) })
 }
 
 // drainNode drains a node, and later removes it, makes it active again, or leaves it.
@@ -46,9 +46,9 @@ func (f *injector) drainNode(node *world.Node) {
 	}
 	ids := []topology.NodeID{node.ID}
 	f.retireNode(node)
-	f.sendCommand(func(service *membership.Service) { service.DrainNodes(ids, ignoreResult) })
+	f.sendCommand(func(service *membership.Service) { service.DrainNodes(ids, f.traceResult) })
 	followUp := drawElement(f.Random, (*membership.Service).RemoveNodes, (*membership.Service).RemoveNodes, (*membership.Service).UndrainNodes)
-	f.scheduleReversal(func() { f.sendCommand(func(service *membership.Service) { followUp(service, ids, ignoreResult) }) })
+	f.scheduleReversal(func() { f.sendCommand(func(service *membership.Service) { followUp(service, ids, f.traceResult) }) })
 }
 
 // loseNodes destroys nodes of the site that may lose data, and declares them lost.
@@ -66,7 +66,7 @@ func (f *injector) loseNodes(preferred *world.Node) {
 			f.repeatCommand(
 				func(current *topology.Map) bool { return current.IsLost(node.ID) },
 				func(service *membership.Service) {
-					service.DeclareLost([]topology.NodeID{node.ID}, false, ignoreResult)
+					service.DeclareLost([]topology.NodeID{node.ID}, false, f.traceResult)
 				})
 		})
 	}

@@ -34,3 +34,18 @@ func TestCommittedOffsetSurvivesARestartOfAllReplicas(t *testing.T) {
 		read c => [0, 100)
 	`)
 }
+
+func TestCommittedOffsetIncludesATailThatItsOwnerHasNotCommitted(t *testing.T) {
+	runScript(t, 5, `
+		connect a => resumed=0
+		drop Append from=a to=c
+		append a => acked=100
+		crash a
+		connect b wait=30ms => pending
+		hold roundReply to=b # The record is chosen, but b does not know yet.
+		run 100ms
+		read e wait=300ms => pending
+		heal
+		read e => [0, 100)
+	`)
+}

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/covey-live/baton/internal/engine"
+	"github.com/covey-live/baton/internal/sim/world"
 	"github.com/covey-live/baton/internal/topology"
 )
 
@@ -91,10 +92,7 @@ func (s scenario) buildClusterConfig(seed uint64, random *rand.Rand) ClusterConf
 }
 
 func (s scenario) describeNode(siteIndex, nodeNumber int) topology.Node {
-	site := string(rune('a' + siteIndex))
-	return topology.Node{
-		ID:     topology.NodeID(fmt.Sprintf("%s/%d", site, nodeNumber)),
-		Site:   site,
-		Region: fmt.Sprintf("region%d", siteIndex%s.regionCount),
-	}
+	node := world.DescribeNode(string(rune('a'+siteIndex)), nodeNumber)
+	node.Region = fmt.Sprintf("region%d", siteIndex%s.regionCount)
+	return node
 }

@@ -25,7 +25,7 @@ func (s *scriptStep) appendChunk() string {
 	c := s.getConnection()
 	c.encoder.produceChunk(must(strconv.Atoi(s.takeOption("bytes", "100"))))
 	if must(strconv.ParseBool(s.takeOption("skip", "false"))) {
-		c.sent = c.encoder.produced
+		c.sent, c.hasGap = c.encoder.produced, true
 		return resultOK
 	}
 	c.flush()

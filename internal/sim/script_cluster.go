@@ -8,6 +8,7 @@ import (
 	"github.com/covey-live/baton/internal/engine"
 	"github.com/covey-live/baton/internal/membership"
 	"github.com/covey-live/baton/internal/record"
+	"github.com/covey-live/baton/internal/sim/world"
 	"github.com/covey-live/baton/internal/topology"
 )
 
@@ -23,7 +24,7 @@ func (s *scriptStep) changeMembership(command func(service *membership.Service, 
 func (s *scriptStep) addNodes() string {
 	var added []topology.Node
 	for _, site := range s.arguments {
-		description := topology.Node{ID: parseNodeID(site), Site: site, Region: site}
+		description := world.DescribeNode(site, 1)
 		added = append(added, description)
 		s.AddNode(description, s.config.Map).Start()
 	}

@@ -103,6 +103,7 @@ func (o *Oracle) CheckDurability() {
 func (o *Oracle) observeMap(used *topology.Map) {
 	if !slices.ContainsFunc(o.maps, func(known *topology.Map) bool { return known.Version == used.Version }) {
 		o.maps = append(o.maps, used)
+		o.world.Tracef("oracle: map %v", mapSummary{used})
 	}
 }
 

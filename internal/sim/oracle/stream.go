@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"slices"
 	"sort"
-	"strings"
 
 	"github.com/covey-live/baton/internal/lease"
 	"github.com/covey-live/baton/internal/record"
@@ -139,31 +138,4 @@ func (s *Stream) commitThrough(end protocol.Offset, property Property) {
 
 func isSameChunk(a, b protocol.Chunk) bool {
 	return a.ChunkHeader == b.ChunkHeader && bytes.Equal(a.Payload, b.Payload)
-}
-
-// recordSummary and segmentSummary defer formatting until a trace or a violation needs it.
-type (
-	recordSummary  struct{ *record.Record }
-	segmentSummary struct{ *record.Descriptor }
-)
-
-func (r recordSummary) String() string {
-	var text strings.Builder
-	fmt.Fprintf(&text, "%v{owner=%s session=%04x attempt=%d ended=%t start=%d sealed_end=%d",
-		r.Revision, r.Owner, uint16(r.Session), r.Attempt, r.Ended, r.StartOffset, r.SealedEnd)
-	for _, sealed := range r.Sealed {
-		fmt.Fprintf(&text, " sealed=%v", segmentSummary{&sealed})
-	}
-	if r.Open != nil {
-		fmt.Fprintf(&text, " open=%v", segmentSummary{r.Open})
-	}
-	return text.String() + "}"
-}
-
-func (s segmentSummary) String() string {
-	var nodes []topology.NodeID
-	for _, replica := range s.Replicas {
-		nodes = append(nodes, replica.Node)
-	}
-	return fmt.Sprintf("%v[%d,%d)v%d%v", s.ID, s.Start, s.End, s.Version, nodes)
 }

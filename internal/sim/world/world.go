@@ -80,10 +80,16 @@ func NewMap(siteCount, nodesPerSite, shardCount int) *topology.Map {
 	for siteIndex := range siteCount {
 		site := string(rune('a' + siteIndex))
 		for nodeIndex := range nodesPerSite {
-			nodes = append(nodes, topology.Node{ID: topology.NodeID(fmt.Sprintf("%s/%d", site, nodeIndex+1)), Site: site, Region: site})
+			nodes = append(nodes, DescribeNode(site, nodeIndex+1))
 		}
 	}
 	return topology.NewMap(nodes, shardCount)
+}
+
+// DescribeNode returns the node "site/number" of a site that is its own region.
+func DescribeNode(site string, number int) topology.Node {
+	name := fmt.Sprintf("%s/%d", site, number)
+	return topology.Node{ID: topology.NodeID(name), Site: site, Region: site, PeerAddress: name}
 }
 
 // GetNode returns the node with the given ID. It panics if there is none.
