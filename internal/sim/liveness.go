@@ -71,6 +71,11 @@ func (s *simulation) awaitRecovery() {
 	s.waitUntil(recoveryTimeout, s.checkNodes)
 	s.RunFor(settlingTime)
 	s.waitUntil(recoveryTimeout, s.checkNodes)
+	for _, stream := range s.streams {
+		if stream.isAbandoned {
+			s.startReader(stream) // If all its replicas restarted, only a reader seals a segment.
+		}
+	}
 	s.awaitNewChunks()
 	s.waitForStreams(s.checkPlacement)
 }
@@ -147,7 +152,8 @@ func (s *simulation) checkPlacement(stream *streamWorkload) error {
 func (s *simulation) checkNormalOperation() {
 	s.Tracef("phase: normal operation")
 	s.isStrict = true
-	if s.DrawBool(0.5) {
+	// An outage on top of an unrepaired data loss is outside the fault model.
+	if s.DrawBool(0.5) && s.oracle.ForgetDataLoss() {
 		s.stopSite(s.drawClientNode().Site)
 	}
 	for _, stream := range s.streams {
