@@ -49,3 +49,23 @@ func TestCommittedOffsetIncludesATailThatItsOwnerHasNotCommitted(t *testing.T) {
 		read e => [0, 100)
 	`)
 }
+
+func TestWatermarkOfANewSegmentDoesNotExposeAStaleTail(t *testing.T) {
+	runScript(t, 5, `
+		connect a => resumed=0
+		follow e wait=100ms => pending
+		drop Append from=a
+		append a wait=10ms => pending
+		drop Fence to=a
+		drop roundReply to=e # e misses the takeover, and the first chunk after it.
+		connect d encoder=second => resumed=0
+		drop push to=e
+		append d => acked=100
+		append d => acked=200
+		deliver push
+		append d => acked=300
+		run 600ms
+		heal
+		follow e => [0, 300)
+	`)
+}

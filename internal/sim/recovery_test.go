@@ -171,17 +171,43 @@ func TestRollSealsAtTheCommittedOffset(t *testing.T) {
 	`)
 }
 
-func TestVoteOfAWipedAcceptorDoesNotCount(t *testing.T) {
+func TestTailWithOneCopyGetsASecond(t *testing.T) {
 	runScript(t, 5, `
-		hold acceptRequest to=c,d,e
-		connect a wait=100ms => pending # a and b have accepted the record.
-		drop from=a to=b
-		wipe b
-		status b within=400ms => caught_up=true awaited=[]
-		release acceptRequest to=c
-		await a wait=100ms => pending
-		counter baton_lease_superseded_replies_total => positive
-		heal
-		await a => resumed=0
+		connect a => resumed=0
+		drop Append from=a to=c
+		slow-disk a latency=10s
+		append a wait=50ms => pending
+		crash a
+		connect d => resumed=100
+		read e => [0, 100)
+	`)
+}
+
+func TestTakeoverFencesTheSegmentThatTheRecordNames(t *testing.T) {
+	runScript(t, 5, `
+		connect a => resumed=0
+		append a => acked=100
+		append a skip=true
+		drop Release
+		connect c early=true wait=0 => pending
+		abandon c # The token still names the first segment.
+		run 200ms
+		connect e => resumed=200
+	`)
+}
+
+func TestMovedTailIsNotReportedAsDataLoss(t *testing.T) {
+	runScript(t, 5, `
+		connect a => resumed=0
+		drop Append from=a to=c
+		append a => acked=100
+		wipe a
+		drop Release
+		hold Fence from=d
+		connect d wait=100ms => pending
+		connect c encoder=second => resumed=100
+		wipe b # The first segment has no copy left, and needs none.
+		release Fence
+		await d => session_replaced
 	`)
 }

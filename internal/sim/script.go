@@ -27,6 +27,7 @@ var scriptCommands = map[string]func(*scriptStep) string{
 	"finish":     (*scriptStep).finishSession,
 	"await":      (*scriptStep).awaitConnection,
 	"disconnect": withoutResult(func(s *scriptStep) { s.getConnection().close() }),
+	"abandon":    withoutResult(func(s *scriptStep) { s.getConnection().isAbandoned = true }),
 	"stall":      withoutResult(func(s *scriptStep) { s.getConnection().isStalled = true }),
 	"unstall":    withoutResult(func(s *scriptStep) { s.getConnection().resumeUplink() }),
 	"read":       (*scriptStep).readAllChunks,

@@ -49,7 +49,8 @@ func (r Read) CheckChunks(chunks []protocol.Chunk) {
 // CheckError checks that an error which the reader will not retry has a cause. io.EOF stands for
 // the end of an ended stream.
 func (r Read) CheckError(err error) {
-	s, hasCause := r.stream, false
+	s := r.stream
+	var hasCause bool
 	switch code := protocol.GetCode(err); {
 	case errors.Is(err, io.EOF):
 		hasCause = r.from >= r.acked && s.hasChosenRecord(func(chosen *record.Record) bool { return chosen.Ended && chosen.SealedEnd == r.from })
