@@ -91,13 +91,12 @@ func TestDeletionKeepsTheFence(t *testing.T) {
 	runScript(t, 5, `
 		connect a => resumed=0
 		append a => acked=100
-		pause a
-		append a wait=0 => pending
 		drop Fence Release to=a
+		hold Append from=a
 		delete d
 		run 60s
-		resume a
-		await a => lease_lost
+		release Append
+		append a => lease_lost
 		read a => not_found
 		connect b encoder=second => resumed=100
 	`)

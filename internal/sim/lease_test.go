@@ -45,19 +45,21 @@ func TestSessionOvertakesTheUnchosenRecordOfAnother(t *testing.T) {
 		run 200ms
 		drop prepareRequest to=c
 		connect b wait=400ms => pending # Only b has the first session's later record.
-		crash a
+		restart b
 		heal
+		drop prepareRequest to=a
 		connect b => resumed=0
 	`)
 }
 
-func TestWipedAcceptorDoesNotVoteBeforeCatchUp(t *testing.T) {
+func TestRolledBackAcceptorDoesNotVoteBeforeCatchUp(t *testing.T) {
 	runScript(t, 3, `
+		snapshot b
 		isolate c
 		connect a => resumed=0
 		append a => acked=100
 		pause a
-		wipe b
+		roll-back b
 		heal
 		run 2s
 		connect c encoder=second => no_quorum

@@ -189,15 +189,15 @@ func TestTakeoverFencesTheSegmentThatTheRecordNames(t *testing.T) {
 		append a => acked=100
 		append a skip=true
 		drop Release
-		connect c early=true wait=0 => pending
-		abandon c # The token still names the first segment.
+		connect d early=true wait=0 => pending
+		abandon d # The token still names the first segment.
 		run 200ms
 		connect e => resumed=200
 	`)
 }
 
 func TestMovedTailIsNotReportedAsDataLoss(t *testing.T) {
-	runScript(t, 5, `
+	runScript(t, 7, `
 		connect a => resumed=0
 		drop Append from=a to=c
 		append a => acked=100
@@ -205,9 +205,19 @@ func TestMovedTailIsNotReportedAsDataLoss(t *testing.T) {
 		drop Release
 		hold Fence from=d
 		connect d wait=100ms => pending
-		connect c encoder=second => resumed=100
+		connect e encoder=second => resumed=100
 		wipe b # The first segment has no copy left, and needs none.
 		release Fence
 		await d => session_replaced
+	`)
+}
+
+func TestChunkWithTwoCopiesIsNotCopiedAgain(t *testing.T) {
+	runScript(t, 5, `
+		connect a => resumed=0
+		append a => acked=100
+		crash a # No replica has the watermark.
+		connect d => resumed=100
+		counter baton_tail_copies_total => zero
 	`)
 }

@@ -88,12 +88,12 @@ var leaseMutants = []Mutant{
 		Replacement: "if false {",
 	},
 	{
-		Name: "L5 catch up before voting", File: "lease/member.go", Test: "sim.TestWipedAcceptorDoesNotVoteBeforeCatchUp",
+		Name: "L5 catch up before voting", File: "lease/member.go", Test: "sim.TestRolledBackAcceptorDoesNotVoteBeforeCatchUp",
 		Original:    "return m.isCaughtUp &&",
 		Replacement: "return true &&",
 	},
 	{
-		Name: "L5 a majority of other members", File: "lease/catch_up.go", Test: "sim.TestWipedAcceptorDoesNotVoteBeforeCatchUp",
+		Name: "L5 a majority of other members", File: "lease/catch_up.go", Test: "sim.TestRolledBackAcceptorDoesNotVoteBeforeCatchUp",
 		Original:    "withHistoryCount >= catchUp.CountMajority()",
 		Replacement: "withHistoryCount >= catchUp.CountMajority()-1",
 	},
@@ -200,6 +200,6 @@ var leaseMutants = []Mutant{
 	{
 		Name: "Move ends once a majority has the marker", File: "membership/reconciler.go", Test: "membership.TestChangesUnderRandomFaults",
 		Original:    "votingCount >= shard.Group.CountMajority()",
-		Replacement: "true",
+		Replacement: "votingCount >= 0*shard.Group.CountMajority()",
 	},
 }

@@ -78,7 +78,7 @@ var segmentMutants = []Mutant{
 		Replacement: "ends[len(ends)-1]",
 	},
 	{
-		Name: "S4 cut at the W-th length", File: "segment/recovery.go", Test: "segment.TestRecoveryReturnsTailOfLongestReplica",
+		Name: "S4 cut at the W-th length", File: "segment/recovery.go", Test: "sim.TestChunkWithTwoCopiesIsNotCopiedAgain",
 		Original:    "if len(ends) >= record.WriteQuorum {",
 		Replacement: "if false {",
 	},
@@ -138,8 +138,13 @@ var segmentMutants = []Mutant{
 		Replacement: "end",
 	},
 	{
-		Name: "S7 a failed write is final", File: "segment/replica.go", Test: "segment.TestReplicaAcknowledgesNothingAfterFailedWrite",
+		Name: "S7 a failed chunk write is fatal", File: "segment/replica.go", Test: "sim.TestFailedDiskAcknowledgesNothing",
 		Original:    "if err != nil && !segment.isFailed {",
-		Replacement: "if segment.isFailed = false; err != nil {",
+		Replacement: "if false {",
+	},
+	{
+		Name: "S7 a failed register write is fatal", File: "lease/table.go", Test: "lease.TestAcceptorWithFailedStoreStopsVoting",
+		Original:    "if t.recordError(err); t.err == nil {",
+		Replacement: "if true {",
 	},
 }
