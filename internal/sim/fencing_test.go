@@ -91,6 +91,7 @@ func TestDeletionKeepsTheFence(t *testing.T) {
 	runScript(t, 5, `
 		connect a => resumed=0
 		append a => acked=100
+		connect a => resumed=100
 		drop Fence Release to=a
 		hold Append from=a
 		delete d

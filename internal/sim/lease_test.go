@@ -46,6 +46,7 @@ func TestSessionOvertakesTheUnchosenRecordOfAnother(t *testing.T) {
 		drop prepareRequest to=c
 		connect b wait=400ms => pending # Only b has the first session's later record.
 		restart b
+		run 200ms
 		heal
 		drop prepareRequest to=a
 		connect b => resumed=0
@@ -109,5 +110,19 @@ func TestEveryNodeIsReplacedUnderAnOwnerWithAStaleMap(t *testing.T) {
 		run 4s
 		heal
 		read a within=5s => [0, 150)
+	`)
+}
+
+func TestOldGroupKeepsItsStateUntilTheHandover(t *testing.T) {
+	runScript(t, 3, `
+		connect a => resumed=0
+		append a => acked=100
+		finish a => ended
+		add-node d e f
+		remove-node a b c
+		hold mapNotice to=d,e,f # The new group does not learn that its move has begun.
+		run 20s
+		heal
+		read d within=10s => [0, 100)
 	`)
 }

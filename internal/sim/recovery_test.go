@@ -215,8 +215,8 @@ func TestMovedTailIsNotReportedAsDataLoss(t *testing.T) {
 func TestChunkWithTwoCopiesIsNotCopiedAgain(t *testing.T) {
 	runScript(t, 5, `
 		connect a => resumed=0
-		append a => acked=100
-		crash a # No replica has the watermark.
+		append a wait=15ms => pending
+		crash a # b and c have the chunk, but no watermark.
 		connect d => resumed=100
 		counter baton_tail_copies_total => zero
 	`)

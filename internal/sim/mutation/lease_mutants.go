@@ -198,7 +198,7 @@ var leaseMutants = []Mutant{
 		Replacement: "handover.countMerged() >= 1",
 	},
 	{
-		Name: "Move ends once a majority has the marker", File: "membership/reconciler.go", Test: "membership.TestChangesUnderRandomFaults",
+		Name: "Move ends once a majority has the marker", File: "membership/reconciler.go", Test: "sim.TestOldGroupKeepsItsStateUntilTheHandover",
 		Original:    "votingCount >= shard.Group.CountMajority()",
 		Replacement: "votingCount >= 0*shard.Group.CountMajority()",
 	},
