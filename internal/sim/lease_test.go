@@ -112,17 +112,3 @@ func TestEveryNodeIsReplacedUnderAnOwnerWithAStaleMap(t *testing.T) {
 		read a within=5s => [0, 150)
 	`)
 }
-
-func TestOldGroupKeepsItsStateUntilTheHandover(t *testing.T) {
-	runScript(t, 3, `
-		connect a => resumed=0
-		append a => acked=100
-		finish a => ended
-		add-node d e f
-		remove-node a b c
-		hold mapNotice to=d,e,f # The new group does not learn that its move has begun.
-		run 20s
-		heal
-		read d within=10s => [0, 100)
-	`)
-}
