@@ -8,8 +8,10 @@
 package api
 
 import (
+	"errors"
 	"log/slog"
 	"net/http"
+	"runtime/debug"
 	"strings"
 	"time"
 
@@ -82,7 +84,8 @@ func (s *Server) NewHTTPServer() *http.Server {
 		WriteTimeout:   replyTimeout,
 		IdleTimeout:    keepAliveTimeout,
 		MaxHeaderBytes: maxHeaderBytes,
-		ErrorLog:       slog.NewLogLogger(s.Logger.Handler(), slog.LevelInfo),
+		// Clients race their dials and close the losers, so a failed handshake is routine.
+		ErrorLog: slog.NewLogLogger(s.Logger.Handler(), slog.LevelDebug),
 	}
 }
 
@@ -91,7 +94,22 @@ func (s *Server) NewHandler() http.Handler {
 	mux := http.NewServeMux()
 	s.registerRoutes(mux)
 	mux.HandleFunc("/", func(w http.ResponseWriter, r *http.Request) { handleUnknownRoute(mux, w, r) })
-	return allowAnyOrigin(mux)
+	return s.logPanics(allowAnyOrigin(mux))
+}
+
+// logPanics reports a handler's panic as an error, because ErrorLog has the debug level.
+func (s *Server) logPanics(next http.Handler) http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		defer func() {
+			if cause := recover(); cause != nil {
+				if err, _ := cause.(error); !errors.Is(err, http.ErrAbortHandler) {
+					s.Logger.Error("handler panicked", "route", r.Pattern, "cause", cause, "stack", string(debug.Stack()))
+				}
+				panic(cause)
+			}
+		}()
+		next.ServeHTTP(w, r)
+	})
 }
 
 // allowAnyOrigin lets players on any page call the API. That is safe because a browser attaches
