@@ -72,7 +72,11 @@ func (o *opening) propose() {
 	o.goal.completeRecord(&o.next, o.recovered.GetEnd(), o.writer)
 	o.proposeRecord(o.stream, o.next, func(chosen record.Record, vote lease.Vote) {
 		if vote.Outcome == lease.Granted {
-			o.writers.ReleaseSegment(o.stream, o.base.Open, o.recovered.Cut)
+			for _, recovery := range o.fenced {
+				if chosen.HasClosedSegment(recovery.GetSegmentID()) {
+					recovery.ReleaseReplicas()
+				}
+			}
 			o.writers.ReleaseSegment(o.stream, tailSegment, chosen.SealedEnd)
 		}
 		switch {

@@ -42,6 +42,8 @@ type takeover struct {
 	ackedOffset protocol.Offset
 
 	recovery *segment.Recovery
+	// fenced lists every recovery that was started, the current one included.
+	fenced []*segment.Recovery
 	// opening is the second half of the takeover; nil until the log is recovered.
 	opening    *opening
 	timeout    machine.Timer
@@ -93,6 +95,7 @@ func (t *takeover) fenceSegment(open *record.Descriptor) {
 	}
 	if t.recovery == nil && open != nil {
 		t.recovery = segment.StartRecovery(t.env, t.stream, *open)
+		t.fenced = append(t.fenced, t.recovery)
 	}
 }
 

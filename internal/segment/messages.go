@@ -81,6 +81,16 @@ type Release struct {
 	SealedEnd protocol.Offset   `cbor:"2,keyasint,omitempty"`
 }
 
+// ReleaseFenced is a Release from a later owner, which may have no media lane to the replica.
+type ReleaseFenced struct {
+	Key record.SegmentKey `cbor:"1,keyasint"`
+}
+
+// Route implements machine.Message.
+func (*ReleaseFenced) Route() machine.Route {
+	return machine.Route{Kind: 67, Lane: machine.LaneControl}
+}
+
 // Route implements machine.Message.
 func (*Append) Route() machine.Route { return machine.Route{Kind: 60, Lane: machine.LaneMedia} }
 

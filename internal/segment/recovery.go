@@ -77,6 +77,15 @@ func (r *Recovery) Stop() {
 	r.done = nil
 }
 
+// ReleaseReplicas tells the replicas that a chosen record has closed the segment.
+func (r *Recovery) ReleaseReplicas() {
+	for index, reply := range r.replies {
+		if reply == nil || !reply.IsSuperseded {
+			r.env.Router.Send(r.segment.Replicas[index].Node, &ReleaseFenced{Key: r.key})
+		}
+	}
+}
+
 // IsAwaited reports whether a call to Await is pending.
 func (r *Recovery) IsAwaited() bool { return r.done != nil }
 

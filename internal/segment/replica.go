@@ -61,6 +61,7 @@ func NewReplica(env *machine.Env, chunks machine.ChunkStore) *Replica {
 	r := &Replica{env: env, chunks: chunks, fences: map[string]streamFence{}, HasReaders: func(string) bool { return false }}
 	machine.Handle(env.Router, r.handleAppend)
 	machine.Handle(env.Router, r.handleRelease)
+	machine.Handle(env.Router, func(_ machine.Sender, message *ReleaseFenced) { r.ReleaseSegment(message.Key) })
 	machine.Serve(env.Router, r.handleFence)
 	machine.Serve(env.Router, r.handleReadTail)
 	env.Metrics.Add(&fencedWrites, 0)
