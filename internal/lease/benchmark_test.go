@@ -14,18 +14,26 @@ import (
 )
 
 // BenchmarkRegisterUpdate measures the store's part of one vote, in bursts like those of a storm.
+// Each stream is updated in two consecutive bursts, as by a Prepare and an Accept.
 func BenchmarkRegisterUpdate(b *testing.B) {
-	const streamCount, burstSize = 8000, 500
+	for _, streamCount := range []int{1500, 50_000} {
+		b.Run(fmt.Sprint("streams=", streamCount), func(b *testing.B) { runRegisterUpdates(b, streamCount) })
+	}
+}
+
+func runRegisterUpdates(b *testing.B, streamCount int) {
+	const burstSize = 500
 	loop := host.NewLoop()
 	store, err := storage.Open(storage.Config{Directory: b.TempDir(), Run: loop.Run, Logger: slog.New(slog.DiscardHandler), Registerer: prometheus.NewRegistry()})
 	require.NoError(b, err)
 	defer store.Close()
-	registers, value := &table{store: store.Registers()}, make([]byte, 300)
+	registers, value := newTable(nil, store.Registers()), make([]byte, 300)
 	var pending sync.WaitGroup
 	for index := 0; b.Loop(); index++ {
 		pending.Add(1)
 		loop.Run(func() {
-			key := newRecordID(fmt.Sprint("stream-", index%streamCount)).formatKey(index % streamCount % 256)
+			streamIndex := (index/(2*burstSize)*burstSize + index%burstSize) % streamCount
+			key := newRecordID(fmt.Sprint("stream-", streamIndex)).formatKey(streamIndex % 256)
 			stored := registers.getRegister(key)
 			registers.writeRegisters([]registerChange{{key: key, stored: stored, next: register{Promised: stored.Promised + 1, Value: value}}}, pending.Done)
 		})

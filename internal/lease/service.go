@@ -25,7 +25,7 @@ import (
 // Service is the lease layer of one boot of one node. It implements Client.
 type Service struct {
 	env   *machine.Env
-	table table
+	table *table
 
 	// chosenMap is the latest chosen map. env.Topology has it with declaredLost applied.
 	chosenMap *topology.Map
@@ -66,7 +66,7 @@ type Status struct {
 func NewService(env *machine.Env, store machine.RegisterStore) (*Service, error) {
 	s := &Service{
 		env:           env,
-		table:         table{env: env, store: store},
+		table:         newTable(env, store),
 		lostNodes:     map[topology.NodeID]bool{},
 		leavingNodes:  map[topology.NodeID]bool{},
 		nextNoticeAt:  map[topology.NodeID]time.Duration{},

@@ -5,17 +5,24 @@ import (
 	"encoding/binary"
 
 	"github.com/cespare/xxhash/v2"
+	"github.com/hashicorp/golang-lru/v2/simplelru"
 
 	"github.com/covey-live/baton/internal/machine"
 )
 
+// cachedKeyCount holds the register and the two lower digests of 5,000 active streams in about
+// 5 MB. An acceptor among 30 nodes with 8,000 streams has 1,333.
+const cachedKeyCount = 16384
+
 // table stores registers and maintains their digests.
 //
-// After the first store error, reads return zero values and no callback runs again. Every reply
-// of an acceptor is sent from such a callback, so an acceptor whose store failed is silent.
+// After the first store error, reads may return zero values and no callback runs again. Every
+// reply of an acceptor is sent from such a callback, so an acceptor whose store failed is silent.
 type table struct {
-	env               *machine.Env
-	store             machine.RegisterStore
+	env   *machine.Env
+	store machine.RegisterStore
+	// cache is write-through, and also holds the absence of a key.
+	cache             *simplelru.LRU[string, []byte]
 	pendingWriteCount int
 	err               error
 }
@@ -24,6 +31,11 @@ type table struct {
 type registerChange struct {
 	key          string
 	stored, next register
+}
+
+func newTable(env *machine.Env, store machine.RegisterStore) *table {
+	cache, _ := simplelru.NewLRU[string, []byte](cachedKeyCount, nil) // It fails only for a size below 1.
+	return &table{env: env, store: store, cache: cache}
 }
 
 func (t *table) recordError(err error) {
@@ -35,8 +47,12 @@ func (t *table) recordError(err error) {
 }
 
 func (t *table) get(key string) []byte {
+	if value, isCached := t.cache.Get(key); isCached {
+		return value
+	}
 	value, err := t.store.Get(key)
 	t.recordError(err)
+	t.cache.Add(key, value)
 	return value
 }
 
@@ -86,6 +102,9 @@ func (t *table) write(entries []machine.KeyValue, onSynced func()) {
 	if len(entries) == 0 && t.pendingWriteCount == 0 {
 		onSynced()
 		return
+	}
+	for _, entry := range entries {
+		t.cache.Add(entry.Key, entry.Value)
 	}
 	t.pendingWriteCount++
 	t.store.Write(entries, func(err error) {
