@@ -115,7 +115,9 @@ func TestEverySiteIsReplacedUnderLoad(t *testing.T) {
 	c.startClient(original, "cluster", "remove", "a", "b", "c", "d", "e", "--no-wait").requireSuccess()
 	require.NoError(t, added[0].Kill())
 	c.startNode(added[0])
-	c.waitForMembership(added[1], func(progress membership.Progress) bool { return progress.Nodes[0].ShardCount+progress.PendingShardCount == 0 })
+	c.waitForMembership(added[1], func(progress membership.Progress) bool {
+		return progress.Nodes[0].ShardCount+progress.PendingShardCount == 0
+	})
 
 	stopAndVerify(added)
 	requireEqualBytes(t, archive, c.readStream(added, "archive"))

@@ -25,7 +25,7 @@ func (s *Service) newRoundReply(proposer topology.NodeID, header roundHeader) *r
 	if voter == nil || voter.isRetired {
 		s.ExchangeMaps(proposer)
 	}
-	if voter == nil || !voter.canVote() || s.rejectLostSender(proposer) {
+	if voter == nil || !voter.canVote() || s.rejectLostSender(proposer) || s.table.pendingWriteCount >= maxPendingWrites {
 		return nil
 	}
 	return &roundReply{RoundID: header.RoundID, Generation: voter.Generation, Incarnations: voter.Incarnations}

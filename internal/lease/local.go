@@ -92,14 +92,18 @@ func (s *Service) ListLocalRecords(shardIndex int, from Cursor, maxCount int) (p
 	return page, from, s.table.err
 }
 
+func (s *Service) getLocalRegister(id registerID) register {
+	return s.table.getRegister(id.formatKey(s.chosenMap.GetShardIndex(id.Name)))
+}
+
 // GetLocalRecord returns this node's record of a stream, or the zero value. It is a hint.
 func (s *Service) GetLocalRecord(stream string) record.Record {
-	return decodeValue[record.Record](s.table.getRegister(newRecordID(stream).formatKey(s.chosenMap.GetShardIndex(stream))).Value)
+	return decodeValue[record.Record](s.getLocalRegister(newRecordID(stream)).Value)
 }
 
 // HasLocalDescriptor reports whether this node has a register for the sealed segment that ends at end.
 func (s *Service) HasLocalDescriptor(stream string, end protocol.Offset) bool {
-	return s.table.get(newDescriptorID(stream, end).formatKey(s.chosenMap.GetShardIndex(stream))) != nil
+	return len(s.getLocalRegister(newDescriptorID(stream, end)).Value) > 0
 }
 
 // OnAccept registers observer for each new record or descriptor that this node votes for, once it

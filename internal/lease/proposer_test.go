@@ -174,6 +174,13 @@ func TestAcceptorWithFailedStoreStopsVoting(t *testing.T) {
 	require.Error(t, c.services[nodeA].GetStatus().StoreError)
 }
 
+func TestAcceptorWithStalledDiskBoundsItsWrites(t *testing.T) {
+	c := newCluster(t, 3)
+	c.GetNode(nodeA).Disk.RegisterSyncLatency = time.Minute
+	c.writeStreams(1, maxPendingWrites+10, 1)
+	require.Equal(t, maxPendingWrites, c.services[nodeA].table.pendingWriteCount)
+}
+
 func TestWatchReportsChosenRecordsInOrder(t *testing.T) {
 	c := newCluster(t, 3)
 	c.runAccept(proposerP, newRecord(1, 1))

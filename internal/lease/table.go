@@ -14,6 +14,10 @@ import (
 // 5 MB. An acceptor among 30 nodes with 8,000 streams has 1,333.
 const cachedKeyCount = 16384
 
+// maxPendingWrites bounds the unsynced votes to about 16 MB, below the store's own limit, at which
+// a refused write would be fatal. An acceptor at this bound ignores requests.
+const maxPendingWrites = 16384
+
 // table stores registers and maintains their digests.
 //
 // After the first store error, reads may return zero values and no callback runs again. Every

@@ -6,9 +6,11 @@ type ClusterValue struct {
 	Data    []byte `cbor:"2,keyasint"`
 }
 
+func newValueID(name string) registerID { return registerID{Name: name, Position: valuePosition} }
+
 // ReadValue returns the latest chosen version of the value with the given name.
 func (s *Service) ReadValue(name string, done func(ClusterValue, error)) {
-	id := registerID{Name: name, Position: valuePosition}
+	id := newValueID(name)
 	s.startRead(id, func(result summary, err error) {
 		if err != nil {
 			done(ClusterValue{}, err)
@@ -18,10 +20,15 @@ func (s *Service) ReadValue(name string, done func(ClusterValue, error)) {
 	})
 }
 
+// GetLocalValue returns this node's state of a value. It is a hint: it may be stale or not chosen.
+func (s *Service) GetLocalValue(name string) ClusterValue {
+	return decodeValue[ClusterValue](s.getLocalRegister(newValueID(name)).Value)
+}
+
 // SwapValue replaces version next.Version-1 of a value with next. The error has
 // protocol.CodeConflict if the register holds another value; next may have been chosen and
 // replaced in between. After any other error, next may still be chosen.
 func (s *Service) SwapValue(name string, next ClusterValue, done func(error)) {
 	isReplaceable := func(current []byte) bool { return decodeValue[ClusterValue](current).Version+1 == next.Version }
-	s.swapRegister(registerID{Name: name, Position: valuePosition}, encodeValue(next), next.Version, isReplaceable, done)
+	s.swapRegister(newValueID(name), encodeValue(next), next.Version, isReplaceable, done)
 }

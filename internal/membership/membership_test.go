@@ -61,6 +61,14 @@ func TestMoveWaitsForNewNodeAndSurvivesItsInitiator(t *testing.T) {
 	require.Len(t, c.nodes["a/1"].lease.ListLocalShards(), c.getProgress("b/1").Nodes[0].ShardCount)
 }
 
+func TestRecordedChangeSpreadsWithoutItsBroadcast(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 1, 5)
+	c.GetNode("a/1").Env.Topology.OnChange(func(*topology.Map) { c.Network.Isolate("a/1") })
+	require.NoError(t, c.changeNodes("a/1", testNode.DrainNodes, "a"))
+	c.waitUntil(func() bool { return c.getMap("b/1").Nodes[0].State == topology.NodeDraining })
+}
+
 func TestConcurrentChangesAreAllApplied(t *testing.T) {
 	t.Parallel()
 	c := newCluster(t, 1, 5)

@@ -53,10 +53,7 @@ func (s *Service) runStep() {
 			s.scheduleStep()
 			return
 		}
-		s.proposeMap(next, func(error) {
-			// After an error, another proposer may have died between its swap and its broadcast.
-			s.refreshMap(func(error) { s.scheduleStep() })
-		})
+		s.proposeMap(next, func(error) { s.scheduleStep() })
 	})
 }
 

@@ -11,6 +11,7 @@ package membership
 
 import (
 	"fmt"
+	"time"
 
 	"github.com/fxamacker/cbor/v2"
 
@@ -27,6 +28,8 @@ const (
 	mapValueName = "map"
 	// maxEditAttempts outlasts the two versions of a concurrent shard move and a few other edits.
 	maxEditAttempts = 5
+	// unpublishedMapCheckInterval exceeds the duration of a read that finishes an unconfirmed value.
+	unpublishedMapCheckInterval = 4 * time.Second
 )
 
 // PeerMonitor is the part of peers.Monitor that this package uses.
@@ -59,7 +62,15 @@ func NewService(env *machine.Env, leases *lease.Service, monitor PeerMonitor, re
 	machine.Serve(env.Router, s.handleSurvey)
 	env.Topology.OnChange(func(*topology.Map) { s.restartReconciler() })
 	s.restartReconciler()
+	env.RunPeriodically(unpublishedMapCheckInterval, s.checkUnpublishedMap)
 	return s
+}
+
+// checkUnpublishedMap publishes a map whose proposer died between its swap and its broadcast.
+func (s *Service) checkUnpublishedMap() {
+	if s.lease.GetLocalValue(mapValueName).Version >= s.env.Topology.Map().Version {
+		s.refreshMap(func(error) {}) // The next check retries.
+	}
 }
 
 // refreshMap makes the latest chosen map this node's map.
