@@ -52,9 +52,10 @@ func (s *Service) startFetch(node topology.NodeID, batch []*source) {
 			peer.setReport(nil, 0)
 		default:
 			started.targets = append(started.targets, fetchTarget{source: peer, report: peer.report})
-			started.pending = append(started.pending, keyRange{Prefix: []byte(formatShardPrefix(levelBucket, shardIndex))})
+			started.pending = append(started.pending, keyRange{Prefix: []byte(formatShardPrefix(levelBucket, shardIndex)), Digest: encodeDigest(peer.report.Digest)})
 		}
 	}
+	s.shuffleRanges(started.pending)
 	s.requestPage(started)
 }
 
@@ -72,13 +73,16 @@ func (s *Service) requestPage(f *fetch) {
 			// Another boot may have an older disk, and a later map may have deleted the shard.
 			s.finishFetch(f, func(peer *source) { peer.setReport(nil, 0) })
 		default:
-			f.pending = slices.Concat(s.findDifferingRanges(page), page.Remaining, f.pending[rangeCount:])
+			f.pending = slices.Concat(s.listChildRanges(page), page.Remaining, f.pending[rangeCount:])
 			s.mergePage(page, func() { s.continueFetch(f) })
 		}
 	})
 }
 
 func (s *Service) continueFetch(f *fetch) {
+	f.pending = slices.DeleteFunc(f.pending, func(pending keyRange) bool {
+		return bytes.Equal(pending.Digest, s.table.get(formatParentKey(string(pending.Prefix))))
+	})
 	if len(f.pending) > 0 {
 		s.requestPage(f)
 		return
@@ -95,14 +99,20 @@ func (s *Service) finishFetch(f *fetch, update func(*source)) {
 	s.scheduleTransfers()
 }
 
-func (s *Service) findDifferingRanges(page *pageReply) (ranges []keyRange) {
+func (s *Service) listChildRanges(page *pageReply) (ranges []keyRange) {
 	for _, entry := range page.Entries {
-		key := string(entry.Key)
-		if isDigest := key != "" && key[0] < levelRegister; isDigest && !bytes.Equal(entry.Value, s.table.get(key)) {
-			ranges = append(ranges, keyRange{Prefix: []byte(formatChildPrefix(key))})
+		if len(entry.Key) > 0 && entry.Key[0] < levelRegister {
+			ranges = append(ranges, keyRange{Prefix: []byte(formatChildPrefix(string(entry.Key))), Digest: entry.Value})
 		}
 	}
+	s.shuffleRanges(ranges)
 	return ranges
+}
+
+// shuffleRanges makes concurrent fetches start in different subtrees, so that each can skip the
+// ones that another has already merged.
+func (s *Service) shuffleRanges(ranges []keyRange) {
+	s.env.Random.Shuffle(len(ranges), func(i, j int) { ranges[i], ranges[j] = ranges[j], ranges[i] })
 }
 
 // mergePage merges the registers of page. If that changes any, done waits for the sync, which
@@ -150,7 +160,8 @@ func (s *Service) appendRange(page *pageReply, byteCount *int, requested keyRang
 	prefix := string(requested.Prefix)
 	for _, entry := range s.table.scan(prefix+string(requested.From), prefix+prefixEnd, max(maxPageEntries-len(page.Entries), 0)+1) {
 		if len(page.Entries) >= maxPageEntries || *byteCount >= maxPageBytes {
-			return &keyRange{Prefix: requested.Prefix, From: []byte(entry.Key[len(prefix):])}
+			requested.From = []byte(entry.Key[len(prefix):])
+			return &requested
 		}
 		page.Entries = append(page.Entries, pageEntry{Key: []byte(entry.Key), Value: entry.Value})
 		*byteCount += len(entry.Key) + len(entry.Value)

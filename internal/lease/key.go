@@ -89,6 +89,9 @@ func formatDigestKey(level rune, registerKey string) string {
 // formatChildPrefix returns the common prefix of the children of digestKey.
 func formatChildPrefix(digestKey string) string { return string(rune(digestKey[0]+1)) + digestKey[1:] }
 
+// formatParentKey reverses formatChildPrefix.
+func formatParentKey(prefix string) string { return string(rune(prefix[0]-1)) + prefix[1:] }
+
 // groupID identifies one generation of the acceptors of a shard.
 type groupID struct {
 	ShardIndex int    `cbor:"1,keyasint"`

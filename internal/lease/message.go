@@ -106,6 +106,8 @@ type pageRequest struct {
 type keyRange struct {
 	Prefix []byte `cbor:"1,keyasint"`
 	From   []byte `cbor:"2,keyasint,omitempty"`
+	// Digest is the one that the peer reported for Prefix.
+	Digest []byte `cbor:"3,keyasint,omitempty"`
 }
 
 type pageReply struct {
