@@ -199,33 +199,36 @@ func (c *candidate) getHandshakeDeadline() time.Time {
 
 // startHandshakes reports whether a connection that has not stalled exists.
 func (r *race) startHandshakes(ctx context.Context, now time.Time) bool {
-	activeCount, stalledCount := 0, r.countCandidates(stateAvoided)
-	for _, candidate := range r.candidates {
-		if candidate.state != stateHandshaking {
-			continue
-		}
-		if r.isSuspect(candidate) || r.isDue(candidate.getHandshakeDeadline(), now) {
-			stalledCount++
-		} else {
-			activeCount++
-		}
-	}
-	for activeCount < max(1, probesPerStall*stalledCount) {
+	for {
+		activeCount, probeLimit := r.countHandshakes(now)
 		next := r.findCandidate(stateConnected)
 		if next == nil {
 			return activeCount > 0
 		}
-		if r.isOutranked(next, now) {
-			break
+		if activeCount >= max(1, probeLimit) || r.isOutranked(next, now) {
+			return true
 		}
-		if r.isSuspect(next) {
-			stalledCount++
-		} else {
+		r.startHandshake(ctx, next, now, probeLimit == 0 && r.avoidedRegion == "")
+	}
+}
+
+// countHandshakes returns the number of pending handshakes that have not stalled, and how many of
+// them the stalled ones justify.
+func (r *race) countHandshakes(now time.Time) (activeCount, probeLimit int) {
+	for _, candidate := range r.candidates {
+		switch {
+		case candidate.state == stateAvoided:
+			probeLimit += probesPerStall
+		case candidate.state != stateHandshaking:
+		case r.isSuspect(candidate):
+			probeLimit += maxWaveSize
+		case r.isDue(candidate.getHandshakeDeadline(), now):
+			probeLimit += probesPerStall
+		default:
 			activeCount++
 		}
-		r.startHandshake(ctx, next, now, stalledCount == 0 && r.avoidedRegion == "")
 	}
-	return true
+	return activeCount, probeLimit
 }
 
 // isSuspect is false for a redial: if the first dial got no answer, the access link was down.

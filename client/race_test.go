@@ -21,7 +21,7 @@ func TestReconnectPassesAFailedRegion(t *testing.T) {
 		"refused 24": {modeRefusing, 24, "24", DefaultDialStagger + 2*fakeRoundTrip},
 		"dropped 24": {modeDropping, 24, "24", DefaultFailureTimeout + DefaultDialStagger + preferenceMargin + 2*fakeRoundTrip},
 		"paused 1":   {modePaused, 1, "1", DefaultFailureTimeout + handshakeMargin + 3*fakeRoundTrip},
-		"paused 24":  {modePaused, 24, "24", DefaultFailureTimeout + DefaultDialStagger + 2*handshakeMargin + 5*fakeRoundTrip},
+		"paused 24":  {modePaused, 24, "24", DefaultFailureTimeout + DefaultDialStagger + handshakeMargin + 3*fakeRoundTrip},
 	} {
 		t.Run(name, func(t *testing.T) {
 			runWithFakeCluster(t, 120, func(t *testing.T, cluster *fakeCluster) {
