@@ -16,8 +16,8 @@ const (
 	// waveInterval, plus the last round trip, separates waves while no node answers.
 	waveInterval = 100 * time.Millisecond
 	// The second wave dials the first denseSampleCount endpoints, and every sampleStride-th up to
-	// index lastSampleIndex. A DNS answer holds up to 4 nodes of a site and a region has up to
-	// 6 sites, so this wave reaches past a failed region.
+	// lastSampleIndex or the last one. A DNS answer holds up to 4 nodes of a site and a region has
+	// up to 6 sites, so this wave reaches past a failed region.
 	denseSampleCount = 8
 	sampleStride     = 4
 	lastSampleIndex  = 32
@@ -283,7 +283,7 @@ func (r *race) selectWave(now time.Time) []int {
 		}
 	case r.waveCount == 1:
 		indexes = append(indexes, r.takeUndialed(func(index int) bool {
-			return index < denseSampleCount || (index%sampleStride == 0 && index <= lastSampleIndex)
+			return index < denseSampleCount || (index <= lastSampleIndex && (index%sampleStride == 0 || index == len(r.endpoints)-1))
 		})...)
 	default:
 		indexes = append(indexes, r.takeUndialed(func(int) bool { return true })...)
