@@ -37,20 +37,20 @@ func openChunkStore(disk *disk) (*chunkStore, error) {
 		return nil, errors.Join(err, index.Close())
 	}
 	writer := newChunkWriter(directory, index, nextFile)
+	reclaimer := newReclaimer(writer)
+	index.onCorruption = reclaimer.requestRebuild
 	newPool := func(maxWorkers int) *workerPool {
 		return &workerPool{tasks: disk.tasks, maxWorkers: maxWorkers, maxJobs: maxQueuedRequests}
 	}
 	return &chunkStore{
-		chunkDirectory: directory, index: index, writer: writer, reclaimer: newReclaimer(writer),
+		chunkDirectory: directory, index: index, writer: writer, reclaimer: reclaimer,
 		lookups: newPool(4), reads: newPool(16), verifications: newPool(4),
 	}, nil
 }
 
 // Close saves the checkpoint, so that the next start scans nothing.
 func (s *chunkStore) Close() error {
-	if s.writer.file != nil {
-		_ = s.writer.closeFile() // fails only with the disk, which is logged
-	}
+	s.writer.closeFile()
 	if s.getFailure() == nil {
 		_ = s.failOnError(s.index.Flush())
 	}
@@ -67,11 +67,11 @@ func (s *chunkStore) Append(key record.SegmentKey, chunks []protocol.Chunk, done
 }
 
 func (s *chunkStore) Read(key record.SegmentKey, from, end protocol.Offset, maxBytes int, done func([]protocol.Chunk, error)) {
-	submitQuery(s.disk, s.reads, done, func() ([]protocol.Chunk, error) { return s.readChunks(key, from, end, maxBytes) })
+	submitQuery(s.index, s.reads, done, func() ([]protocol.Chunk, error) { return s.readChunks(key, from, end, maxBytes) })
 }
 
 func (s *chunkStore) ReadHeaders(key record.SegmentKey, from, end protocol.Offset, maxCount int, done func([]protocol.ChunkHeader, error)) {
-	submitQuery(s.disk, s.lookups, done, func() ([]protocol.ChunkHeader, error) { return s.readChunkHeaders(key, from, end, maxCount) })
+	submitQuery(s.index, s.lookups, done, func() ([]protocol.ChunkHeader, error) { return s.readChunkHeaders(key, from, end, maxCount) })
 }
 
 func (s *chunkStore) FindEnd(key record.SegmentKey, start protocol.Offset, verify bool, done func(protocol.Offset, error)) {
@@ -79,11 +79,11 @@ func (s *chunkStore) FindEnd(key record.SegmentKey, start protocol.Offset, verif
 	if verify {
 		pool, find = s.verifications, s.findVerifiedEnd
 	}
-	submitQuery(s.disk, pool, done, func() (protocol.Offset, error) { return find(key, start) })
+	submitQuery(s.index, pool, done, func() (protocol.Offset, error) { return find(key, start) })
 }
 
 func (s *chunkStore) ListSegments(after record.SegmentKey, maxCount int, done func([]record.SegmentKey, error)) {
-	submitQuery(s.disk, s.lookups, done, func() ([]record.SegmentKey, error) { return s.index.listSegments(after, maxCount) })
+	submitQuery(s.index, s.lookups, done, func() ([]record.SegmentKey, error) { return s.index.listSegments(after, maxCount) })
 }
 
 func (s *chunkStore) Delete(key record.SegmentKey, done func(error)) {
@@ -91,16 +91,16 @@ func (s *chunkStore) Delete(key record.SegmentKey, done func(error)) {
 }
 
 func (s *chunkStore) GetHealth() machine.DiskHealth {
-	return machine.DiskHealth{Failed: s.index.getError() != nil, Full: s.isFull.Load(), SyncLatency: s.writer.getSyncLatency()}
+	return machine.DiskHealth{Failed: s.index.checkComplete() != nil, Full: s.isFull.Load(), SyncLatency: s.writer.getSyncLatency()}
 }
 
-func submitQuery[T any](disk *disk, pool *workerPool, done func(T, error), query func() (T, error)) {
+func submitQuery[T any](index *chunkIndex, pool *workerPool, done func(T, error), query func() (T, error)) {
 	isQueued := pool.submit(func() {
-		result, err := query()
-		disk.Run(func() { done(result, err) })
+		result, err := runQuery(index, query)
+		index.disk.Run(func() { done(result, err) })
 	})
 	if !isQueued {
 		var zero T
-		disk.refuseRequest("max_queued_reads", pool.maxJobs, func(err error) { done(zero, err) })
+		index.disk.refuseRequest("max_queued_reads", pool.maxJobs, func(err error) { done(zero, err) })
 	}
 }

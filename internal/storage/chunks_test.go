@@ -89,3 +89,56 @@ func TestReadBounds(t *testing.T) {
 		require.Equal(t, expected, store.findEnd(key, start, true))
 	}
 }
+
+func TestInvalidAppendIsRefused(t *testing.T) {
+	t.Parallel()
+	store := openTestStore(t, newFaultFS())
+	valid := generateChunks(1, 0, 1, 10)
+	require.ErrorContains(t, <-store.startAppend(newKey("a\x00b"), valid), "zero byte")
+	require.ErrorContains(t, <-store.startAppend(newKey("a"), []protocol.Chunk{{}}), "length=0")
+	require.ErrorContains(t, <-store.startAppend(newKey("a"), []protocol.Chunk{{ChunkHeader: valid[0].ChunkHeader}}), "payload_bytes=0")
+	require.NoError(t, <-store.startAppend(newKey("a"), valid))
+}
+
+func TestListSegmentsPagesInKeyOrder(t *testing.T) {
+	t.Parallel()
+	store := openTestStore(t, newFaultFS())
+	var keys []record.SegmentKey
+	for segment := range modelPayloadBytes {
+		keys = append(keys, getModelKey(segment))
+		require.NoError(t, <-store.startAppend(keys[segment], generateChunks(1, 7, 3, 10)))
+	}
+	require.Equal(t, keys[:2], store.listSegments(record.SegmentKey{}, 2))
+	require.Equal(t, keys[3:], store.listSegments(keys[2], 10))
+	require.Equal(t, keys[2:3], store.listSegments(record.SegmentKey{Stream: "ab"}, 1))
+}
+
+func TestOpenRefusesLockedDirectoryAndOtherVersion(t *testing.T) {
+	t.Parallel()
+	config := Config{Directory: t.TempDir()}
+	openConfiguredStore(t, realFiles, config, testLimits)
+	_, err := Open(config)
+	require.ErrorContains(t, err, "exclusive lock")
+
+	config.Directory = t.TempDir()
+	require.NoError(t, os.Mkdir(filepath.Join(config.Directory, "chunks-v2-0123456789abcdef"), 0o700))
+	_, err = Open(config)
+	require.ErrorContains(t, err, "format version 1")
+}
+
+// appendInterleaved appends chunkCount chunks to each of the streams "0", "1", ... in turn.
+func appendInterleaved(store *testStore, streamCount, chunkCount, payloadBytes int) (segments [][]protocol.Chunk) {
+	for stream := range streamCount {
+		segments = append(segments, generateChunks(stream, 0, chunkCount, payloadBytes))
+	}
+	var results []<-chan error
+	for index := range chunkCount {
+		for stream, chunks := range segments {
+			results = append(results, store.startAppend(newKey(fmt.Sprint(stream)), chunks[index:index+1]))
+		}
+	}
+	for _, result := range results {
+		require.NoError(store.t, <-result)
+	}
+	return segments
+}

@@ -15,6 +15,10 @@ import (
 // minCompactionGainBytes is the least unused space for which a file is rewritten.
 const minCompactionGainBytes = 64 << 10
 
+// compactionWriteBytes is the size of each synced write of a compaction, so that the sync of a
+// live append never waits behind a large writeback.
+const compactionWriteBytes = 1 << 20
+
 // relocation is a record that a compaction copied to newPosition in its output.
 type relocation struct {
 	header      recordHeader
@@ -26,6 +30,9 @@ type relocation struct {
 // compaction mainly serves small chunks. It copies fewer bytes than it frees.
 func (r *reclaimer) reclaimFiles() error {
 	for from := fileID(0); !r.tasks.isStopped(); {
+		if err := r.index.checkComplete(); err != nil {
+			return err
+		}
 		file, exists, err := r.index.findCandidate(from)
 		if err != nil || !exists {
 			return err
@@ -52,7 +59,7 @@ func (r *reclaimer) reclaimFile(file fileID) error {
 	case liveBytes > 0 && allocatedBytes-liveBytes < max(liveBytes, minCompactionGainBytes):
 		return r.index.removeFileKeys(file, candidatePrefix)
 	case isActive:
-		if err := r.closeActiveFile(); err != nil {
+		if err := r.closeActiveFile(r.getFailure); err != nil {
 			return err
 		}
 		return r.reclaimFile(file)
@@ -61,7 +68,7 @@ func (r *reclaimer) reclaimFile(file fileID) error {
 	case r.hasDeletionEndingIn(file):
 		return nil // The end of that deletion is a position in this file. Its round compacts the file.
 	}
-	return r.compactFile(file)
+	return r.compactFile(file, liveBytes)
 }
 
 func (r *reclaimer) hasDeletionEndingIn(file fileID) bool {
@@ -70,45 +77,43 @@ func (r *reclaimer) hasDeletionEndingIn(file fileID) bool {
 	return slices.ContainsFunc(r.queue, func(queued deletion) bool { return queued.end.file == file })
 }
 
-func (r *reclaimer) closeActiveFile() error {
-	closed := make(chan struct{})
-	r.writer.submitRequest(writeRequest{closesFile: true, onBarrier: func(location) { close(closed) }})
+// closeActiveFile closes the active file, and then runs action while the writer is paused.
+func (r *reclaimer) closeActiveFile(action func() error) error {
+	result := make(chan error, 1)
+	r.writer.submitRequest(writeRequest{onFileClosed: func() { result <- action() }})
 	select {
-	case <-closed:
-		return nil
+	case err := <-result:
+		return err
 	case <-r.tasks.stopped:
 		return fs.ErrClosed
 	}
 }
 
-// findOutputID returns the first later generation of file that the index does not know. A file
-// with that ID is the output of a compaction that a crash interrupted.
-func (r *reclaimer) findOutputID(file fileID) (fileID, error) {
-	for {
-		file++
-		if value, err := r.index.getValue(encodeFileKey(indexedBytesPrefix, file)); value == nil {
-			return file, err
-		}
-	}
-}
-
 func (r *reclaimer) removeEmptyFile(file fileID) error {
-	orphan, err := r.findOutputID(file)
+	hasOutput, err := r.index.hasFile(file + 1)
 	if err := cmp.Or(err, r.index.syncRemovals()); err != nil {
 		return err
 	}
-	if err := cmp.Or(r.removeFile(orphan), r.removeFile(file)); err != nil {
+	if !hasOutput {
+		// A crash may have interrupted a compaction before it indexed its output.
+		err = r.removeFile(file + 1)
+	}
+	if err := cmp.Or(err, r.removeFile(file)); err != nil {
 		return err
 	}
 	return r.index.removeFileKeys(file, candidatePrefix, indexedBytesPrefix, removedBytesPrefix)
 }
 
-func (r *reclaimer) compactFile(input fileID) error {
-	output, outputErr := r.findOutputID(input)
-	liveBytes, liveErr := r.index.countLiveBytes(input)
+func (r *reclaimer) compactFile(input fileID, liveBytes int64) error {
+	output := input + 1
+	hasOutput, err := r.index.hasFile(output)
 	// Recovery must not index the output, so the checkpoint that passed it has to be durable.
-	if err := cmp.Or(outputErr, liveErr, r.failOnError(r.index.Flush())); err != nil {
+	if err := cmp.Or(err, r.failOnError(r.index.Flush())); err != nil {
 		return err
+	}
+	if hasOutput {
+		// A crash left live records in both files. The input stays until they are deleted.
+		return r.index.removeFileKeys(input, candidatePrefix)
 	}
 	defer func() { _ = r.files.Remove(r.getTemporaryPath()) }()
 	relocations, copiedBytes, err := r.copyLiveRecords(input, output)
@@ -136,7 +141,7 @@ func (r *reclaimer) compactFile(input fileID) error {
 // syncs it. A corrupt payload keeps its CRC, and so stays detectable.
 func (r *reclaimer) copyLiveRecords(input, output fileID) (relocations []relocation, copiedBytes int64, err error) {
 	err = r.modifyFile(r.getTemporaryPath(), func(file writableFile) error {
-		writer := bufio.NewWriterSize(io.NewOffsetWriter(file, 0), 1<<20)
+		writer := bufio.NewWriterSize(io.NewOffsetWriter(syncingWriter{r.disk, file}, 0), compactionWriteBytes)
 		_, err := r.scanFile(location{file: input}, func(scanned scannedRecord) error {
 			if r.tasks.isStopped() {
 				return fs.ErrClosed
@@ -150,13 +155,24 @@ func (r *reclaimer) copyLiveRecords(input, output fileID) (relocations []relocat
 			// The whole file is synced before it gets its name.
 			count, err := writer.Write(r.marker.appendRecord(writer.AvailableBuffer(), header, math.MaxUint32, scanned.data[countHeaderBytes(header.key):]))
 			copiedBytes += int64(count)
-			r.writtenBytes.Add(float64(count))
-			return r.classifyError(err)
-		})
-		if err := cmp.Or(err, r.classifyError(writer.Flush())); err != nil {
 			return err
-		}
-		return r.runSync(file.SyncData)
+		})
+		return cmp.Or(err, writer.Flush())
 	})
 	return relocations, copiedBytes, err
+}
+
+// syncingWriter syncs after each write. Lack of space is not fatal, because the file is temporary.
+type syncingWriter struct {
+	disk *disk
+	file writableFile
+}
+
+func (w syncingWriter) WriteAt(data []byte, position int64) (int, error) {
+	count, err := w.file.WriteAt(data, position)
+	w.disk.writtenBytes.Add(float64(count))
+	if err != nil {
+		return count, w.disk.classifyError(err)
+	}
+	return count, w.disk.runSync(w.file.SyncData)
 }

@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"io/fs"
 	"math"
-	"sync"
 	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -21,40 +20,46 @@ const databaseCacheBytes = 16 << 20
 
 var errCorruptDatabase = fmt.Errorf("database: %w", machine.ErrCorrupt)
 
-// database is a Pebble database that survives disk failures and corruption. Once found corrupt, it
-// is marked by a file beside its directory, and is empty when it is next opened.
+// database is a Pebble database that survives disk failures and corruption. While a marker file
+// exists beside its directory, its contents are not trusted, and opening it empties it.
 type database struct {
-	*pebble.DB
-	disk      *disk
-	path      string
-	isCorrupt atomic.Bool
+	*pebble.DB // nil while closed
+	disk       *disk
+	path       string
+	options    *pebble.Options
+	isCorrupt  atomic.Bool
+	// onCorruption is called, without blocking, for each corruption found after start-up.
+	onCorruption func()
 }
 
-// openDatabase opens the database in the subdirectory name. It empties the database if it is
-// marked as corrupt, cannot be opened, or fails verify.
-func openDatabase(disk *disk, name string, options *pebble.Options, verify func(*database) error) (*database, error) {
-	d := &database{disk: disk, path: disk.getPath(name)}
-	if _, err := disk.files.Stat(d.getMarkerPath()); errors.Is(err, fs.ErrNotExist) {
-		err := d.openAndVerify(options, verify)
-		if err == nil || isEnvironmentError(err) || disk.getFailure() != nil {
-			return d, cmp.Or(disk.getFailure(), err)
+// openOrReplace opens the database. It empties the database if it has a marker, cannot be opened,
+// or fails loadState.
+func (d *database) openOrReplace(loadState func() error) error {
+	if _, err := d.disk.files.Stat(d.getMarkerPath()); errors.Is(err, fs.ErrNotExist) {
+		if err = d.openFiles(); err == nil {
+			err = cmp.Or(loadState(), d.getError())
 		}
-		disk.corruptionCount.Inc()
-		disk.Logger.Error("database is corrupt", "path", d.path, "error", err)
+		if err == nil {
+			return nil
+		}
+		if isEnvironmentError(err) || d.disk.getFailure() != nil {
+			return errors.Join(err, d.Close())
+		}
+		d.reportCorruption(err)
 	} else if err != nil {
-		return nil, err
+		return err
 	}
-	disk.Logger.Warn("replacing a corrupt database with an empty one", "path", d.path)
-	if err := d.removeFiles(); err != nil {
-		return nil, err
+	if err := d.replaceWithEmpty(); err != nil {
+		return errors.Join(err, d.Close())
 	}
-	d.isCorrupt.Store(false)
-	err := d.openAndVerify(options, verify)
-	return d, cmp.Or(disk.getFailure(), err)
+	if err := cmp.Or(loadState(), d.removeMarker()); err != nil {
+		return errors.Join(err, d.Close())
+	}
+	return nil
 }
 
-func (d *database) openAndVerify(options *pebble.Options, verify func(*database) error) (err error) {
-	options = options.Clone()
+func (d *database) openFiles() (err error) {
+	options := d.options.Clone()
 	options.FS = failStopFS{d.disk.files, d.disk}
 	options.FormatMajorVersion = pebble.FormatTableFormatV6 // checksums table footers, and logs sync offsets
 	options.CacheSize = databaseCacheBytes
@@ -70,13 +75,16 @@ func (d *database) openAndVerify(options *pebble.Options, verify func(*database)
 	options.Experimental.FileCacheShards = 1 // each shard has a goroutine
 	options.Experimental.ReadSamplingMultiplier = -1
 	options.Experimental.CompactionScheduler = &compactionScheduler{database: d}
-	if d.DB, err = pebble.Open(d.path, options); err != nil {
-		return err
+	d.DB, err = pebble.Open(d.path, options)
+	return cmp.Or(d.disk.getFailure(), err)
+}
+
+func (d *database) Close() (err error) {
+	if d.DB != nil {
+		err = d.DB.Close()
+		d.DB = nil
 	}
-	if err := cmp.Or(verify(d), d.getError()); err != nil {
-		return errors.Join(err, d.Close())
-	}
-	return nil
+	return err
 }
 
 func (d *database) getMarkerPath() string { return d.path + ".corrupt" }
@@ -89,16 +97,30 @@ func (d *database) writeMarker() error {
 	return errors.Join(marker.Close(), d.disk.syncDirectory(d.disk.Directory))
 }
 
-// removeFiles empties the database. The marker exists throughout, so that a crash cannot leave a
-// part of the database in use.
-func (d *database) removeFiles() error {
+func (d *database) removeMarker() error {
+	return errors.Join(d.disk.files.Remove(d.getMarkerPath()), d.disk.syncDirectory(d.disk.Directory))
+}
+
+// replaceWithEmpty empties the database. It first writes the marker, which the caller removes, so
+// that a crash cannot leave a partial database in use.
+func (d *database) replaceWithEmpty() error {
+	d.disk.Logger.Warn("replacing a database with an empty one", "path", d.path)
+	_ = d.Close() // the contents are discarded
 	if err := d.writeMarker(); err != nil {
 		return err
 	}
 	if err := errors.Join(d.disk.files.RemoveAll(d.path), d.disk.syncDirectory(d.disk.Directory)); err != nil {
 		return err
 	}
-	return errors.Join(d.disk.files.Remove(d.getMarkerPath()), d.disk.syncDirectory(d.disk.Directory))
+	d.isCorrupt.Store(false)
+	return d.openFiles()
+}
+
+func (d *database) reportCorruption(cause error) {
+	if !d.isCorrupt.Swap(true) {
+		d.disk.corruptionCount.Inc()
+		d.disk.Logger.Error("database is corrupt", "path", d.path, "error", cause.Error())
+	}
 }
 
 // checkReadError converts an error of Pebble, and marks the database if it shows corruption.
@@ -109,11 +131,9 @@ func (d *database) checkReadError(err error) error {
 	if failure := d.disk.getFailure(); failure != nil {
 		return failure // Pebble may have read a table that failStopFS discarded.
 	}
-	if !d.isCorrupt.Swap(true) && d.disk.isMonitored.Load() {
-		d.disk.corruptionCount.Inc()
-		d.disk.failedGauge.Set(1)
-		d.disk.Logger.Error("database is corrupt; restart the node to rebuild it", "path", d.path, "error", err)
-		d.disk.tasks.start(func() { failStopFS{d.disk.files, d.disk}.runModification(d.writeMarker) })
+	d.reportCorruption(err)
+	if d.disk.isOpen.Load() {
+		d.onCorruption()
 	}
 	return fmt.Errorf("%w: path=%q: %w", errCorruptDatabase, d.path, err)
 }
@@ -197,32 +217,17 @@ func (databaseLogger) Fatalf(format string, arguments ...any) {
 type compactionScheduler struct {
 	database  *database
 	isRunning atomic.Bool
-
-	mutex  sync.Mutex // held while calling target, which must not be called after Unregister
-	target pebble.DBForCompaction
 }
-
-func (s *compactionScheduler) Register(_ int, target pebble.DBForCompaction) {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	s.target = target
-}
-
-func (s *compactionScheduler) Unregister() { s.Register(0, nil) }
 
 func (s *compactionScheduler) TrySchedule() (bool, pebble.CompactionGrantHandle) {
 	return s.database.getError() == nil && s.isRunning.CompareAndSwap(false, true), s
 }
 
-// Done starts the next compaction. One that is refused meanwhile starts after the next flush.
-func (s *compactionScheduler) Done() {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	if s.target == nil || s.database.getError() != nil || !s.target.Schedule(s) {
-		s.isRunning.Store(false)
-	}
-}
+// Done is followed by a call of TrySchedule if another compaction is due.
+func (s *compactionScheduler) Done() { s.isRunning.Store(false) }
 
+func (*compactionScheduler) Register(int, pebble.DBForCompaction)              {}
+func (*compactionScheduler) Unregister()                                       {}
 func (*compactionScheduler) UpdateGetAllowedWithoutPermission()                {}
 func (*compactionScheduler) Started()                                          {}
 func (*compactionScheduler) MeasureCPU(pebble.CompactionGoroutineKind)         {}

@@ -3,6 +3,7 @@ package storage
 import (
 	"errors"
 	"io/fs"
+	"strings"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -25,7 +26,7 @@ type failStopFS struct {
 func (f failStopFS) runModification(modify func() error) {
 	for f.disk.getFailure() == nil {
 		err := modify()
-		canWait := (isOutOfSpace(err) || isOutOfDescriptors(err)) && f.disk.isMonitored.Load()
+		canWait := (isOutOfSpace(err) || isOutOfDescriptors(err)) && f.disk.isOpen.Load()
 		if !canWait || !f.disk.tasks.sleep(resourcePollInterval) {
 			_ = f.disk.failOnError(err)
 			return
@@ -34,7 +35,13 @@ func (f failStopFS) runModification(modify func() error) {
 }
 
 func (f failStopFS) Create(path string, category vfs.DiskWriteCategory) (vfs.File, error) {
-	return f.openForWrite(func() (vfs.File, error) { return f.FS.Create(path, category) })
+	file, err := f.openForWrite(func() (vfs.File, error) { return f.FS.Create(path, category) })
+	if strings.HasPrefix(f.PathBase(path), "MANIFEST-") {
+		// Pebble syncs the directory only after it creates the marker that names a new manifest.
+		// A power loss could keep the marker alone, which would look like corruption.
+		f.runModification(func() error { return f.disk.syncDirectory(f.PathDir(path)) })
+	}
+	return file, err
 }
 
 func (f failStopFS) ReuseForWrite(oldPath, newPath string, category vfs.DiskWriteCategory) (vfs.File, error) {

@@ -34,9 +34,9 @@ type disk struct {
 	tasks    *taskGroup
 	refusals workerPool
 
-	failure     atomic.Pointer[error]
-	isFull      atomic.Bool
-	isMonitored atomic.Bool // set once Open has succeeded
+	failure atomic.Pointer[error]
+	isFull  atomic.Bool
+	isOpen  atomic.Bool // set once Open has succeeded
 
 	writtenBytes, corruptionCount prometheus.Counter
 	availableBytes, failedGauge   prometheus.Gauge
@@ -53,7 +53,7 @@ func newDisk(config Config, files fileSystem, limits limits) *disk {
 		writtenBytes:    metrics.NewCounter(prometheus.CounterOpts{Name: "baton_disk_written_bytes_total", Help: "Bytes written to chunk files, the index and the registers."}),
 		corruptionCount: metrics.NewCounter(prometheus.CounterOpts{Name: "baton_disk_corruptions_total", Help: "Chunk records and databases found corrupt."}),
 		availableBytes:  metrics.NewGauge(prometheus.GaugeOpts{Name: "baton_disk_available_bytes", Help: "Free space of the filesystem of the data directory."}),
-		failedGauge:     metrics.NewGauge(prometheus.GaugeOpts{Name: "baton_disk_failed", Help: "1 if a write or sync failed, or a database is corrupt, until the node restarts."}),
+		failedGauge:     metrics.NewGauge(prometheus.GaugeOpts{Name: "baton_disk_failed", Help: "1 if a write or sync failed, or the register store is corrupt, until the node restarts."}),
 		syncSeconds:     metrics.NewHistogram(prometheus.HistogramOpts{Name: "baton_disk_sync_seconds", Help: "Duration of syncs.", Buckets: prometheus.ExponentialBuckets(0.001, 4, 7)}),
 	}
 }
@@ -114,7 +114,7 @@ func (d *disk) failOnError(cause error) error {
 		failure := fmt.Errorf("%w: %w", machine.ErrDiskFailed, cause)
 		if d.failure.CompareAndSwap(nil, &failure) {
 			d.failedGauge.Set(1)
-			d.Logger.Error("disk failed; all writes are refused until the node restarts", "directory", d.Directory, "error", cause)
+			d.Logger.Error("disk failed; all writes are refused until the node restarts", "directory", d.Directory, "error", cause.Error())
 		}
 	}
 	return d.getFailure()
@@ -182,7 +182,7 @@ func (d *disk) startSpaceMonitor(onSpace func()) {
 			onSpace()
 		}
 	}
-	d.isMonitored.Store(true)
+	d.isOpen.Store(true)
 	pollSpace()
 	d.tasks.start(func() {
 		for d.tasks.sleep(spacePollInterval) {

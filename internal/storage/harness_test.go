@@ -2,9 +2,11 @@ package storage
 
 import (
 	"cmp"
+	"log/slog"
 	"math"
 	"math/rand/v2"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/prometheus/client_golang/prometheus"
@@ -18,7 +20,7 @@ import (
 
 var (
 	realFiles  = osFileSystem{vfs.Default}
-	testLimits = limits{fileBytes: 512 << 10, appendQueueBytes: 64 << 20, registerQueueBytes: 4 << 20}
+	testLimits = limits{fileBytes: 512 << 10, appendQueueBytes: 64 << 20, registerQueueBytes: 4 << 20, rebuildWaitTimeout: time.Minute}
 )
 
 // testStore offers the operations of a Store as blocking calls.
@@ -37,6 +39,7 @@ func openConfiguredStore(t testing.TB, files fileSystem, config Config, limits l
 	t.Helper()
 	loop, registry := host.NewLoop(), prometheus.NewRegistry()
 	config.Directory, config.Run, config.Registerer = cmp.Or(config.Directory, "/data"), loop.Run, registry
+	config.Logger = slog.New(slog.NewTextHandler(t.Output(), &slog.HandlerOptions{Level: slog.LevelError}))
 	store, err := openStore(config, files, limits)
 	require.NoError(t, err)
 	t.Cleanup(func() { require.NoError(t, store.Close()) })

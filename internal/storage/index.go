@@ -8,6 +8,8 @@ import (
 	"fmt"
 	"math"
 	"strconv"
+	"sync"
+	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs/atomicfs"
@@ -28,7 +30,7 @@ const (
 	removedBytesPrefix = 'r'
 	// file -> empty. The reclaimer has to examine the file.
 	candidatePrefix = 'q'
-	// -> the location below which all records are indexed.
+	// -> the checkpoint, below which all records are indexed.
 	checkpointPrefix = 'p'
 	// -> the number of calls of syncRemovals.
 	syncCountPrefix = 's'
@@ -46,6 +48,11 @@ const (
 // to an earlier state, and recovery scans the chunk files from the checkpoint of that state.
 type chunkIndex struct {
 	*database
+	// rebuild is set from the discovery of corruption until the index is complete again.
+	rebuild atomic.Pointer[indexRebuild]
+	// queryMutex is held shared by each query, and exclusively to replace the database.
+	queryMutex sync.RWMutex
+
 	// Owned by the reclaimer.
 	syncCount           uint64
 	hasUnsyncedRemovals bool
@@ -58,11 +65,13 @@ type checkpoint struct {
 	indexedBytes uint64
 }
 
+// newCheckpoint returns the checkpoint at the start of file.
+func newCheckpoint(file fileID) checkpoint { return checkpoint{location{file, 0}, 0} }
+
 func openChunkIndex(disk *disk) (index *chunkIndex, start checkpoint, err error) {
-	index = &chunkIndex{}
 	options := &pebble.Options{DisableWAL: true, MemTableSize: 4 << 20}
-	_, err = openDatabase(disk, "index", options, func(database *database) (err error) {
-		index.database = database
+	index = &chunkIndex{database: &database{disk: disk, path: disk.getPath("index"), options: options}}
+	err = index.openOrReplace(func() (err error) {
 		start, err = index.loadCheckpoint()
 		return cmp.Or(err, index.loadSyncCount())
 	})
@@ -71,9 +80,9 @@ func openChunkIndex(disk *disk) (index *chunkIndex, start checkpoint, err error)
 
 func (x *chunkIndex) loadCheckpoint() (start checkpoint, err error) {
 	value, err := x.getValue([]byte{checkpointPrefix})
-	if len(value) == locationBytes {
+	if len(value) > locationBytes {
 		start.location = decodeLocation(value)
-		start.indexedBytes, err = x.getNumber(encodeFileKey(indexedBytesPrefix, start.file))
+		start.indexedBytes, _ = binary.Uvarint(value[locationBytes:])
 	}
 	return start, err
 }
@@ -142,8 +151,8 @@ func (b *indexBatch) removeEntry(header recordHeader) {
 	b.setValue(b.key, nil)
 }
 
-func (b *indexBatch) setCheckpoint(next location) {
-	b.setValue([]byte{checkpointPrefix}, appendLocation(nil, next))
+func (b *indexBatch) setCheckpoint(next checkpoint) {
+	b.setValue([]byte{checkpointPrefix}, binary.AppendUvarint(appendLocation(nil, next.location), next.indexedBytes))
 }
 
 func (b *indexBatch) setIndexedBytes(file fileID, byteCount uint64) {
@@ -238,6 +247,11 @@ func (x *chunkIndex) visitContiguous(key record.SegmentKey, from protocol.Offset
 
 func (x *chunkIndex) hasEntry(header recordHeader) (bool, error) {
 	value, err := x.getValue(appendEntryKey(nil, header))
+	return value != nil, err
+}
+
+func (x *chunkIndex) hasFile(file fileID) (bool, error) {
+	value, err := x.getValue(encodeFileKey(indexedBytesPrefix, file))
 	return value != nil, err
 }
 

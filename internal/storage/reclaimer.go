@@ -79,7 +79,7 @@ func (r *reclaimer) submitDeletion(key record.SegmentKey, done func(error)) {
 func (r *reclaimer) scheduleRound() { r.rounds.submit(r.runRound) }
 
 func (r *reclaimer) resumeDeferredWork() {
-	if r.index.getError() == nil && r.hasDeferredWork.Swap(false) {
+	if r.getFailure() == nil && r.hasDeferredWork.Swap(false) {
 		r.scheduleRound()
 	}
 }
@@ -103,9 +103,10 @@ func (r *reclaimer) runRound() {
 		r.tasks.sleep(roundInterval - time.Since(r.lastRoundTime))
 		r.lastRoundTime = time.Now()
 	}
+	rebuildErr := r.rebuildIndexIfRequested()
 	deletions, err := r.deleteSegments()
-	reclaimErr := err
-	if err == nil {
+	reclaimErr := cmp.Or(rebuildErr, err)
+	if reclaimErr == nil {
 		reclaimErr = r.reclaimFiles()
 	}
 	if ignoreError(reclaimErr, fs.ErrClosed) != nil {
@@ -153,6 +154,9 @@ func (r *reclaimer) deleteSegments() (deletions []deletion, err error) {
 }
 
 func (r *reclaimer) removeSegmentEntries(target deletion, onRemoved func(recordHeader)) error {
+	if err := r.index.checkComplete(); err != nil {
+		return err
+	}
 	for seekKey := appendOffsetKey(nil, target.key, 0); ; {
 		var page []recordHeader
 		err := r.index.visitEntries(target.key, func(iterator *pebble.Iterator) bool { return iterator.SeekGE(seekKey) }, func(header recordHeader) bool {

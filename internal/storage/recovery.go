@@ -1,37 +1,51 @@
 package storage
 
+import "io/fs"
+
 // indexPageEntries bounds the entries in one index update of a bulk operation, so that an append
 // waits about a millisecond at most for its turn.
 const indexPageEntries = 1024
 
-// recoverIndex indexes the records from start on, and returns the ID of the next file to write. An
-// empty index has the zero checkpoint, so the same code rebuilds it.
+// maxStartupRebuildFiles is the most files from which start-up itself rebuilds an empty index. With
+// more, the rebuild runs in the background.
+const maxStartupRebuildFiles = 4
+
+// recoverIndex indexes the records from start on, and returns the ID of the next file to write.
 func recoverIndex(directory *chunkDirectory, index *chunkIndex, start checkpoint) (fileID, error) {
 	files, err := directory.listFiles(start.file)
-	if err != nil {
+	if err != nil || len(files) == 0 {
+		return start.file.getSuccessor(), err
+	}
+	nextFile := files[len(files)-1].getSuccessor()
+	if start.file == 0 && len(files) > maxStartupRebuildFiles {
+		index.markIncomplete()
+		return nextFile, index.writeMarker()
+	}
+	if err := indexFiles(directory, index, files, start); err != nil {
 		return 0, err
 	}
-	lastFile := start.file
+	if err := index.update(func(batch *indexBatch) { batch.setCheckpoint(newCheckpoint(nextFile)) }); err != nil {
+		return 0, err
+	}
+	return nextFile, index.startFlush()
+}
+
+// indexFiles indexes the records of files that are not before start. It may be repeated after a crash.
+func indexFiles(directory *chunkDirectory, index *chunkIndex, files []fileID, start checkpoint) error {
 	for fileIndex, file := range files {
+		if directory.tasks.isStopped() {
+			return fs.ErrClosed
+		}
 		directory.Logger.Info("indexing chunk file", "path", directory.getFilePath(file), "remaining_file_count", len(files)-fileIndex-1)
-		recovery := fileRecovery{directory: directory, index: index, progress: checkpoint{location: location{file: file}}}
+		recovery := fileRecovery{directory: directory, index: index, progress: newCheckpoint(file)}
 		if file == start.file {
 			recovery.progress = start
 		}
 		if err := directory.modifyFile(directory.getFilePath(file), recovery.recoverFile); err != nil {
-			return 0, err
+			return err
 		}
-		lastFile = file
 	}
-	nextFile := lastFile.getSuccessor()
-	if len(files) == 0 {
-		return nextFile, nil
-	}
-	// The checkpoint must also pass the IDs that compactions of the last file will use.
-	if err := index.update(func(batch *indexBatch) { batch.setCheckpoint(location{file: nextFile}) }); err != nil {
-		return 0, err
-	}
-	return nextFile, index.startFlush()
+	return nil
 }
 
 // fileRecovery indexes the rest of one chunk file, which is never appended to again.
@@ -65,7 +79,6 @@ func (r *fileRecovery) recoverFile(file writableFile) error {
 	return r.index.update(func(batch *indexBatch) {
 		r.writePage(batch)
 		batch.setIndexedBytes(r.progress.file, r.progress.indexedBytes)
-		batch.setCheckpoint(location{file: r.progress.file + 1})
 		if r.progress.indexedBytes == 0 {
 			batch.addCandidate(r.progress.file)
 		}

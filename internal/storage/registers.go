@@ -35,7 +35,6 @@ type registerStore struct {
 	mutex              sync.Mutex
 	queued, committing registerGroup
 	isCommitting       bool
-	isClosed           bool
 }
 
 // registerGroup holds the writes that share one sync.
@@ -45,18 +44,23 @@ type registerGroup struct {
 	byteCount int
 }
 
-func openRegisterStore(disk *disk) (store *registerStore, err error) {
+func openRegisterStore(disk *disk) (*registerStore, error) {
 	// The log is preallocated to the size of a memtable.
 	options := &pebble.Options{MemTableSize: 1 << 20, Merger: &pebble.Merger{Name: "baton.sum", Merge: newSumMerger}}
 	options.Levels[0].FilterPolicy = bloom.FilterPolicy(10)
-	store = &registerStore{}
-	store.database, err = openDatabase(disk, "registers", options, store.loadCommitNumber)
-	return store, err
+	database := &database{disk: disk, path: disk.getPath("registers"), options: options}
+	database.onCorruption = sync.OnceFunc(func() {
+		disk.failedGauge.Set(1)
+		disk.Logger.Error("the register store is corrupt; restart the node to restore it from its peers")
+		disk.tasks.start(func() { failStopFS{disk.files, disk}.runModification(database.writeMarker) })
+	})
+	store := &registerStore{database: database}
+	return store, database.openOrReplace(store.loadCommitNumber)
 }
 
-func (s *registerStore) loadCommitNumber(database *database) error {
-	number, numberErr := database.getNumber([]byte(commitNumberKey))
-	count, countErr := database.getNumber([]byte(commitCountKey))
+func (s *registerStore) loadCommitNumber() error {
+	number, numberErr := s.database.getNumber([]byte(commitNumberKey))
+	count, countErr := s.database.getNumber([]byte(commitCountKey))
 	if err := cmp.Or(numberErr, countErr); err != nil {
 		return err
 	}
@@ -70,13 +74,15 @@ func (s *registerStore) loadCommitNumber(database *database) error {
 func (s *registerStore) Close() error {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	s.isClosed = true
 	return s.database.Close()
 }
 
 func (s *registerStore) checkReadable() error {
-	if s.isClosed {
+	if s.database.DB == nil {
 		return fmt.Errorf("%w: the register store is closed", machine.ErrDiskFailed)
+	}
+	if s.database.isCorrupt.Load() {
+		s.database.onCorruption() // a compaction may have found it during start-up
 	}
 	return s.database.getError()
 }

@@ -63,6 +63,8 @@ type limits struct {
 	fileBytes int64
 	// appendQueueBytes and registerQueueBytes bound the writes that have not completed.
 	appendQueueBytes, registerQueueBytes int
+	// rebuildWaitTimeout is how long after the start of an index rebuild queries wait for it.
+	rebuildWaitTimeout time.Duration
 }
 
 var defaultLimits = limits{
@@ -72,6 +74,8 @@ var defaultLimits = limits{
 	appendQueueBytes: 192 << 20,
 	// A 1 KB record for each of 40,000 streams, with slack.
 	registerQueueBytes: 64 << 20,
+	// Half of the time for a takeover. A refused caller uses another replica.
+	rebuildWaitTimeout: time.Second,
 }
 
 func openStore(config Config, files fileSystem, limits limits) (*Store, error) {

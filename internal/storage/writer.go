@@ -34,8 +34,9 @@ type writeRequest struct {
 	// onBarrier replaces done in a barrier of the reclaimer. It runs outside an event. The records
 	// of all earlier requests are before end, and those of all later ones are not.
 	onBarrier func(end location)
-	// closesFile closes the active file before the batch of this request is written.
-	closesFile bool
+	// onFileClosed, in a barrier, closes the active file. It runs outside an event, while the
+	// writer does not use the index.
+	onFileClosed func()
 }
 
 // chunkBatch holds the requests that share one write, one sync and one event.
@@ -85,7 +86,7 @@ func (w *chunkWriter) submitRequest(request writeRequest) {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	// The reclaimer bounds its own barriers.
-	if w.pendingBytes >= w.limits.appendQueueBytes && request.onBarrier == nil {
+	if w.pendingBytes >= w.limits.appendQueueBytes && request.done != nil {
 		w.refuseRequest("append_queue_bytes", w.limits.appendQueueBytes, request.done)
 		return
 	}
@@ -138,15 +139,19 @@ func (w *chunkWriter) takeBatch() *chunkBatch {
 }
 
 func (w *chunkWriter) prepareBatch(batch *chunkBatch) (err error) {
+	if w.file != nil && w.file.length >= w.limits.fileBytes {
+		<-batch.predecessor
+		w.closeFile()
+	}
+	for index := range batch.requests {
+		if onFileClosed := batch.requests[index].onFileClosed; onFileClosed != nil {
+			<-batch.predecessor
+			w.closeFile()
+			onFileClosed()
+		}
+	}
 	if err := w.getFailure(); err != nil {
 		return err
-	}
-	closesFile := slices.ContainsFunc(batch.requests, func(request writeRequest) bool { return request.closesFile })
-	if w.file != nil && (closesFile || w.file.length >= w.limits.fileBytes) {
-		<-batch.predecessor
-		if err := cmp.Or(w.closeFile(), w.index.startFlush()); err != nil {
-			return err
-		}
 	}
 	batch.start = location{file: fileID(w.activeFileID.Load())}
 	if w.file != nil {
@@ -174,19 +179,23 @@ func (w *chunkWriter) finishPreparation() {
 	w.startBatchIfDue()
 }
 
-// closeFile closes the active file, all of whose batches must have completed.
-func (w *chunkWriter) closeFile() error {
+// closeFile closes the active file, if any, all of whose batches must have completed. It reports
+// errors through the failure state of the disk.
+func (w *chunkWriter) closeFile() {
 	file := w.file
+	if file == nil {
+		return
+	}
 	w.file = nil
-	_ = w.classifyError(file.Close()) // if it is fatal, the update fails
-	err := w.index.update(func(update *indexBatch) {
-		update.setCheckpoint(location{file: file.id.getSuccessor()})
+	_ = w.classifyError(file.Close())
+	_ = w.index.update(func(update *indexBatch) {
+		update.setCheckpoint(newCheckpoint(file.id.getSuccessor()))
 		if file.indexedBytes == 0 {
 			update.addCandidate(file.id)
 		}
 	})
+	_ = w.failOnError(w.index.startFlush())
 	w.activeFileID.Store(uint64(file.id.getSuccessor()))
-	return err
 }
 
 func (b *chunkBatch) visitRecords(visit func(header recordHeader, payload []byte)) {
@@ -219,7 +228,7 @@ func (w *chunkWriter) indexBatch(batch *chunkBatch) error {
 		file.indexedBytes += uint64(batch.recordBytes)
 		batch.visitRecords(func(header recordHeader, _ []byte) { update.addEntry(header) })
 		update.setIndexedBytes(file.id, file.indexedBytes)
-		update.setCheckpoint(location{file.id, end})
+		update.setCheckpoint(checkpoint{location{file.id, end}, file.indexedBytes})
 	})
 }
 
