@@ -80,7 +80,8 @@ func (s *Service) sealStream(stream string, snapshot lease.Snapshot, claim lease
 		s.moveDescriptors(stream, chosen.Sealed, func(protocol.Offset) {})
 		done(chosen, err)
 	}}
-	t := &takeover{Service: s, goal: goal, stream: stream, claim: claim, epoch: snapshot.Promised + 1}
+	t := &takeover{Service: s, goal: goal, stream: stream, claim: claim}
+	t.raiseEpoch(snapshot.Promised)
 	t.start(snapshot.Record.Open)
 }
 

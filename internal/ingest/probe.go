@@ -13,8 +13,10 @@ import (
 const (
 	// liveOwnerAge is the silence after which a reader may close a segment, although its lease has
 	// not expired: the last acked chunk must be readable within 3 s.
-	liveOwnerAge = 2 * segment.RenewalInterval
-	probeTimeout = 400 * time.Millisecond
+	liveOwnerAge = 1400 * time.Millisecond
+	// overdueRenewalAge is the silence after which a replica delays its reply until liveOwnerAge.
+	overdueRenewalAge = segment.RenewalInterval + segment.SweepInterval
+	probeTimeout      = liveOwnerAge - overdueRenewalAge + 300*time.Millisecond
 )
 
 // probe asks the owner and the replicas of an open segment whether it is still being written.
@@ -36,7 +38,12 @@ func (s *Service) handleProbe(_ machine.Sender, request *probe, respond func(*pr
 		respond(&probeReply{IsLive: true, Chosen: new(owner.chosen)})
 		return
 	}
-	respond(&probeReply{IsLive: s.replica.IsRenewedWithin(request.Key, liveOwnerAge)})
+	reportLease := func() { respond(&probeReply{IsLive: s.replica.GetRenewalAge(request.Key) < liveOwnerAge}) }
+	if age := s.replica.GetRenewalAge(request.Key); age > overdueRenewalAge && age < liveOwnerAge {
+		s.env.AfterFunc(liveOwnerAge-age, reportLease)
+		return
+	}
+	reportLease()
 }
 
 // probeResult is what the probes found. With no field set, the stream is best left alone: its

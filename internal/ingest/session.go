@@ -6,7 +6,7 @@ import (
 	"github.com/covey-live/baton/protocol"
 )
 
-// maxEpochStride bounds how far the attempt number of a Hello can raise the epoch.
+// maxEpochStride bounds how far one takeover raises the epoch.
 const maxEpochStride = 16
 
 // ResumeState is the content of a resume token.

@@ -146,20 +146,37 @@ func (t *takeover) confirmDataLoss(end protocol.Offset) {
 	})
 }
 
-// retry starts again with an epoch above promised.
+// raiseEpoch picks an epoch above promised. Many nodes may start the same conditional takeover at
+// once; their epochs are random, so that the highest wins and the others yield.
+func (t *takeover) raiseEpoch(promised protocol.Epoch) {
+	t.epoch = max(t.epoch, promised) + 1
+	if t.claim.Observed != nil {
+		t.epoch += protocol.Epoch(t.env.Random.IntN(maxEpochStride))
+	}
+}
+
+// retry starts again with an epoch above promised. A conditional takeover yields to a higher one.
 func (t *takeover) retry(promised protocol.Epoch, hasRival bool) {
 	t.discardOpening()
 	if t.isTimedOut {
 		t.fail(t.explainTimeout())
 		return
 	}
+	if t.claim.Observed != nil && promised > t.epoch {
+		t.fail(protocol.Errorf(protocol.CodeConflict, "stream %q is being taken over with epoch=%d", t.stream, promised))
+		return
+	}
 	t.env.Metrics.Add(&takeoverRetries, 1)
-	t.epoch = max(t.epoch, promised) + 1
+	t.raiseEpoch(promised)
 	if !hasRival {
 		t.sendPrepare()
 		return
 	}
-	t.env.AfterFunc(t.env.AddJitter(rivalBackoff), func() {
+	backoff := rivalBackoff
+	if t.claim.Observed != nil {
+		backoff *= 2 // No encoder waits, and the rival does the same work.
+	}
+	t.env.AfterFunc(t.env.AddJitter(backoff), func() {
 		if !t.isStopped {
 			t.sendPrepare()
 		}

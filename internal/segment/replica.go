@@ -9,6 +9,7 @@
 package segment
 
 import (
+	"math"
 	"slices"
 	"time"
 
@@ -71,10 +72,13 @@ func NewReplica(env *machine.Env, chunks machine.ChunkStore) *Replica {
 // CountOpenSegments returns the number of segments that have not been released.
 func (r *Replica) CountOpenSegments() int { return r.segments.Len() }
 
-// IsRenewedWithin reports whether the segment's writer, or a takeover, was heard within age.
-func (r *Replica) IsRenewedWithin(key record.SegmentKey, age time.Duration) bool {
-	segment, found := r.segments.Get(key)
-	return found && r.env.Now()-segment.renewedAt < age
+// GetRenewalAge returns the time since the segment's writer, or a takeover, was last heard.
+// It is infinite for a segment that is not open here.
+func (r *Replica) GetRenewalAge(key record.SegmentKey) time.Duration {
+	if segment, found := r.segments.Get(key); found {
+		return r.env.Now() - segment.renewedAt
+	}
+	return math.MaxInt64
 }
 
 // ListExpiredSegments returns the open segments that were not renewed within leaseDuration.
