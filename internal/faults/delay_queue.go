@@ -51,10 +51,11 @@ func (q *DelayQueue) Schedule(byteCount int, deliver func()) {
 		deliver()
 		return
 	}
-	next := delivery{time.Now().Add(q.injector.getOneWayDelay(q.peer)), min(int64(byteCount), maxDelayedBytes), deliver}
+	next := delivery{byteCount: min(int64(byteCount), maxDelayedBytes), deliver: deliver}
 	if q.capacity.Acquire(q.ctx, next.byteCount) != nil {
 		next.byteCount = 0
 	}
+	next.dueTime = time.Now().Add(q.injector.getOneWayDelay(q.peer))
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	q.deliveries = append(q.deliveries, next)

@@ -1,17 +1,20 @@
 package transport
 
 import (
+	"context"
 	"crypto/tls"
 	"fmt"
 	"io"
 	"net"
 	"runtime"
 	"slices"
+	"sync"
 	"syscall"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/time/rate"
 
 	"github.com/covey-live/baton/internal/machine"
 	"github.com/covey-live/baton/internal/topology"
@@ -45,11 +48,7 @@ func measurePacedCPUTime(b *testing.B, interval time.Duration, send func(), done
 
 // measureTransport sends messageCount messages per interval, and returns the CPU time per message.
 // It reports the latency of the second half of the run, which excludes TCP slow start.
-func measureTransport(b *testing.B, lane machine.Lane, payloadBytes, messageCount int, interval time.Duration, options ...func(*Config)) time.Duration {
-	sender, receiver := newPair(b, append(options, withDialOnDemand)...)
-	if sender.config.Faults != nil {
-		setRoundTrip(sender, receiver, 40*time.Millisecond)
-	}
+func measureTransport(b *testing.B, sender, receiver *testNode, lane machine.Lane, payloadBytes, messageCount int, interval time.Duration) time.Duration {
 	startNodes(sender, receiver)
 	sender.sendMessage(receiver, lane, 0, nil)
 	receiver.requireMessage(sender, 0)
@@ -106,10 +105,13 @@ func compareWithPlainTLS(b *testing.B, lane machine.Lane, payloadBytes, messageC
 		b.ReportMetric(measurePlainTLS(b, payloadBytes, messageCount, interval).Seconds()*unitsPerSecond, unit)
 	})
 	b.Run("transport", func(b *testing.B) {
-		b.ReportMetric(measureTransport(b, lane, payloadBytes, messageCount, interval).Seconds()*unitsPerSecond, unit)
+		sender, receiver := newPair(b, withDialOnDemand)
+		b.ReportMetric(measureTransport(b, sender, receiver, lane, payloadBytes, messageCount, interval).Seconds()*unitsPerSecond, unit)
 	})
 	b.Run("injected_delay", func(b *testing.B) {
-		b.ReportMetric(measureTransport(b, lane, payloadBytes, messageCount, interval, withFaults).Seconds()*unitsPerSecond, unit)
+		sender, receiver := newPair(b, withDialOnDemand, withFaults)
+		setRoundTrip(sender, receiver, 40*time.Millisecond)
+		b.ReportMetric(measureTransport(b, sender, receiver, lane, payloadBytes, messageCount, interval).Seconds()*unitsPerSecond, unit)
 	})
 }
 
@@ -129,6 +131,57 @@ func BenchmarkPacedControl(b *testing.B) {
 			compareWithPlainTLS(b, machine.LaneControl, 200, messageCount, 2*time.Millisecond, "cpu-us/message", 1e6)
 		})
 	}
+}
+
+// BenchmarkStriping sends media through a proxy that limits each connection to 180 Mbit/s.
+func BenchmarkStriping(b *testing.B) {
+	for _, chunkCount := range []int{2, 7, 14, 20} {
+		b.Run(fmt.Sprintf("%dMbps", chunkCount*60), func(b *testing.B) {
+			sender, receiver := newPair(b, withDialOnDemand)
+			receiver.entry.PeerAddress = startRateLimitedProxy(b, receiver.entry.PeerAddress, 180e6/8)
+			measureTransport(b, sender, receiver, machine.LaneMedia, chunkBytes, chunkCount, 10*time.Millisecond)
+		})
+	}
+}
+
+// startRateLimitedProxy returns the address of a proxy to target that runs until b ends.
+func startRateLimitedProxy(b *testing.B, target string, bytesPerSecond rate.Limit) string {
+	var goroutines sync.WaitGroup
+	b.Cleanup(goroutines.Wait)
+	ctx, listener := b.Context(), listenOnLoopback(b)
+	goroutines.Go(func() {
+		for {
+			client, err := listener.Accept()
+			if err != nil {
+				return
+			}
+			goroutines.Go(func() {
+				defer client.Close()
+				server, err := net.Dial("tcp", target)
+				if err != nil {
+					return
+				}
+				defer server.Close()
+				context.AfterFunc(ctx, func() { client.Close() })
+				goroutines.Go(func() { _, _ = io.Copy(client, server) })
+				// A small receive buffer keeps the backlog at the sender, as a full TCP window does.
+				if client.(*net.TCPConn).SetReadBuffer(128<<10) == nil {
+					_, _ = io.Copy(rateLimitedWriter{server, rate.NewLimiter(bytesPerSecond, 128<<10)}, client)
+				}
+			})
+		}
+	})
+	return listener.Addr().String()
+}
+
+type rateLimitedWriter struct {
+	io.Writer
+	limiter *rate.Limiter
+}
+
+func (w rateLimitedWriter) Write(data []byte) (int, error) {
+	time.Sleep(w.limiter.ReserveN(time.Now(), len(data)).Delay())
+	return w.Writer.Write(data)
 }
 
 // BenchmarkMeshStart reports the cost of the control mesh, per node and peer.

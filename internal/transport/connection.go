@@ -17,7 +17,7 @@ import (
 const (
 	// handshakeTimeout covers TLS and the hello. It is long enough for the CPU contention when
 	// a whole cluster starts on one machine.
-	handshakeTimeout = 15 * time.Second
+	handshakeTimeout = 30 * time.Second
 	// maxInboundHandshakes lets each of 2,000 peers connect at once. Others wait in the backlog.
 	maxInboundHandshakes = 2048
 	// acceptRetryDelay follows a failed accept, such as one at the file descriptor limit.

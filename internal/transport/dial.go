@@ -4,18 +4,12 @@ import (
 	"context"
 	"math/rand/v2"
 	"net"
-	"sync"
 	"time"
 
 	"github.com/covey-live/baton/internal/machine"
 )
 
 const (
-	// maxConcurrentControlDials bounds the handshakes of a starting node. It connects to 600 peers
-	// in ten rounds.
-	maxConcurrentControlDials = 64
-	// dialSlotTimeout releases the slot of a slow dial, so unresponsive peers cannot delay others.
-	dialSlotTimeout = time.Second
 	// connectTimeout allows one SYN retransmission. Later ones would be ever further apart.
 	connectTimeout = 1500 * time.Millisecond
 
@@ -93,12 +87,11 @@ func (t *Transport) startDials(queue *sendQueue, stripedLink *link, count int) {
 // dialQueue opens one connection, and returns once the peer's hello has arrived.
 func (t *Transport) dialQueue(queue *sendQueue, stripedLink *link, address string) error {
 	if queue.lane == machine.LaneControl {
-		if err := t.dialSlots.Acquire(queue.peer.ctx, 1); err != nil {
+		releaseSlot, err := t.dialLimiter.acquireSlot(queue.peer.ctx, isPreferredDialer(t.config.Self.Node, queue.peer.id))
+		if err != nil {
 			return err
 		}
-		releaseSlot := sync.OnceFunc(func() { t.dialSlots.Release(1) })
 		defer releaseSlot()
-		defer time.AfterFunc(dialSlotTimeout, releaseSlot).Stop()
 		t.mutex.Lock()
 		isStillNeeded := t.needsLink(queue)
 		t.mutex.Unlock()
@@ -106,6 +99,7 @@ func (t *Transport) dialQueue(queue *sendQueue, stripedLink *link, address strin
 			return nil
 		}
 	}
+	startTime := time.Now()
 	connection, err := t.dialPeer(queue.peer, address)
 	if err != nil {
 		return err
@@ -119,6 +113,7 @@ func (t *Transport) dialQueue(queue *sendQueue, stripedLink *link, address strin
 	t.startReader(connection)
 	select {
 	case <-connection.established:
+		t.dialLimiter.recordDialDuration(time.Since(startTime))
 		return nil
 	case <-connection.ctx.Done():
 		return connection.ctx.Err()
@@ -146,7 +141,8 @@ func (t *Transport) dialPeer(peer *peer, address string) (*connection, error) {
 	if err := t.config.Faults.WaitForTransits(ctx, peer.id, 2); err != nil { // SYN and SYN-ACK
 		return nil, err
 	}
-	dialer := net.Dialer{Timeout: connectTimeout, KeepAlive: -1}
+	// Keepalive probes detect a partition while the handshake only waits for the peer.
+	dialer := net.Dialer{Timeout: connectTimeout, KeepAliveConfig: net.KeepAliveConfig{Enable: true, Idle: time.Second, Interval: time.Second, Count: 3}}
 	conn, err := dialer.DialContext(ctx, "tcp", address)
 	if err != nil {
 		return nil, err

@@ -9,6 +9,7 @@ import (
 
 type metrics struct {
 	interSiteSentBytes  prometheus.Counter
+	sentMessages        prometheus.Counter
 	droppedMessages     prometheus.Counter
 	undecodableMessages prometheus.Counter
 	connections         prometheus.Gauge
@@ -23,6 +24,7 @@ func newMetrics(registerer prometheus.Registerer, injectsFaults bool) metrics {
 	}
 	result := metrics{
 		interSiteSentBytes:  newCounter("baton_inter_site_sent_bytes_total", "Bytes sent to nodes of other sites, including framing and TLS records."),
+		sentMessages:        newCounter("baton_peer_sent_messages_total", "Messages written to other nodes."),
 		droppedMessages:     newCounter("baton_peer_dropped_messages_total", "Messages not sent because the queue was full, the peer was unreachable or lost, or encoding failed."),
 		undecodableMessages: newCounter("baton_peer_undecodable_messages_total", "Received messages skipped because of an unknown kind, a malformed body or a wrong checksum."),
 		connections:         factory.NewGauge(prometheus.GaugeOpts{Name: "baton_peer_connections", Help: "Open connections to and from other nodes."}),
@@ -31,7 +33,7 @@ func newMetrics(registerer prometheus.Registerer, injectsFaults bool) metrics {
 		lateness := factory.NewHistogram(prometheus.HistogramOpts{
 			Name:    "baton_injected_delay_lateness_seconds",
 			Help:    "Time by which injected network delays exceeded their configured value.",
-			Buckets: []float64{.0005, .001, .0015, .002, .003, .005, .0075, .01, .015, .02, .03, .04, .05, .075, .1, .25, 1},
+			Buckets: []float64{.0005, .001, .0015, .002, .003, .005, .0075, .01, .015, .02, .03, .04, .05, .075, .1, .2, .5, 1, 2, 5, 10, 20, 50},
 		})
 		result.observeLateness = func(sample time.Duration) { lateness.Observe(sample.Seconds()) }
 	}

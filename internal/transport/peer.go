@@ -82,6 +82,19 @@ func (p *peer) observeBoot(boot topology.BootID) {
 	}
 }
 
+// retireBrokenLink retires broken. If that is the current control link, the path has probably
+// failed, so the data links are redialed too instead of waiting for TCP to retransmit.
+func (p *peer) retireBrokenLink(broken *link) {
+	if !broken.isRetired && broken.boot != 0 && broken == p.getQueue(machine.LaneControl).link {
+		for _, queue := range p.queues {
+			if queue != nil && queue.isConnected() {
+				queue.link.retire()
+			}
+		}
+	}
+	broken.retire()
+}
+
 // reportControlState tells the receiver if the control link changed. It reads the state inside the
 // event, so concurrent calls cannot report an older state last.
 func (t *Transport) reportControlState(peer *peer) {

@@ -95,8 +95,9 @@ func (q *sendQueue) takeMessages(count int) []queuedMessage {
 	return taken
 }
 
+// dropExpiredMessages drops nothing during a first dial, which may be slow only because of load.
 func (t *Transport) dropExpiredMessages(queue *sendQueue) {
-	if queue.isConnected() {
+	if queue.isConnected() || queue.backoff.failureTime.IsZero() && queue.dialCount > 0 {
 		return
 	}
 	count := 0

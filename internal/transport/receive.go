@@ -61,7 +61,9 @@ func (r *connectionReader) readConnection() error {
 	}
 	r.sender = machine.Sender{Node: connection.peer.id, Boot: received.Boot}
 	r.delayQueue.Schedule(0, func() { r.transport.handleHello(connection, received) })
-	connection.socket.readPool, connection.socket.beforeRead = getBufferPool(connection.lane), r.scheduleBatch
+	if err := connection.socket.finishHandshake(connection.lane, r.scheduleBatch); err != nil {
+		return err
+	}
 	frames := frameReader{source: connection.tls}
 	for {
 		next, err := frames.readFrame()
@@ -118,7 +120,7 @@ func (t *Transport) closeConnection(connection *connection) {
 	t.metrics.connections.Dec()
 	t.mutex.Lock()
 	if connection.link != nil {
-		connection.link.retire()
+		connection.peer.retireBrokenLink(connection.link)
 	}
 	t.dispatchPeer(connection.peer)
 	t.mutex.Unlock()

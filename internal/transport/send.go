@@ -36,19 +36,30 @@ func (t *Transport) dispatchQueue(queue *sendQueue) {
 		return
 	}
 	congestionTime := queue.messages[0].enqueueTime.Add(t.config.CommitInterval + congestionDelay)
-	for index, connection := range queue.link.connections {
-		if connection.writerState == writerStarting {
-			return
-		}
-		if connection.writerState == writerIdle && (index == 0 || time.Since(connection.lastWriteTime) < stripeIdleTimeout || time.Until(congestionTime) <= 0) {
+	if connection := queue.link.selectConnection(congestionTime); connection != nil {
+		if connection.writerState == writerIdle {
 			connection.writerState = writerStarting
 			t.goroutines.Go(func() { t.writeQueue(queue, connection) })
-			return
 		}
-	}
-	if queue.lane != machine.LaneControl && !t.postponeDispatch(queue, congestionTime) {
+	} else if queue.lane != machine.LaneControl && !t.postponeDispatch(queue, congestionTime) {
 		t.startDials(queue, queue.link, maxStripeCount-len(queue.link.connections))
 	}
+}
+
+// selectConnection returns the connection for the next batch, or nil if none is available. It
+// rotates over those in use, so that no single socket accumulates a backlog.
+func (l *link) selectConnection(congestionTime time.Time) *connection {
+	var selected *connection
+	for index, candidate := range l.connections {
+		if candidate.writerState == writerStarting {
+			return candidate
+		}
+		isEligible := index == 0 || time.Since(candidate.lastWriteTime) < stripeIdleTimeout || time.Until(congestionTime) <= 0
+		if isEligible && candidate.writerState == writerIdle && (selected == nil || candidate.lastWriteTime.Before(selected.lastWriteTime)) {
+			selected = candidate
+		}
+	}
+	return selected
 }
 
 // postponeDispatch reports whether retryTime is in the future, and if so dispatches queue by then.
@@ -118,6 +129,7 @@ func (t *Transport) writeBatch(connection *connection, batch []queuedMessage, fi
 		}
 	}
 	byteCount, err := connection.socket.flushBatch()
+	t.metrics.sentMessages.Add(float64(len(batch)))
 	if connection.peer.isInOtherSite.Load() {
 		t.metrics.interSiteSentBytes.Add(float64(byteCount))
 	}

@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"errors"
 	"fmt"
 	"net"
 	"sync"
@@ -66,12 +67,14 @@ func newBatchSocket(conn net.Conn) (*batchSocket, error) {
 	if err != nil {
 		return nil, err
 	}
-	// Heartbeats already probe the path. With TCP_USER_TIMEOUT set, a single lost keepalive probe
-	// would close an idle connection.
-	if err := tcpConn.SetKeepAlive(false); err != nil {
-		return nil, err
-	}
-	return &batchSocket{Conn: conn, raw: raw}, setSocketOptions(raw)
+	return &batchSocket{Conn: conn, raw: raw}, nil
+}
+
+// finishHandshake enables buffered reads. It also disables keepalive probes: heartbeats now test
+// the path, and with TCP_USER_TIMEOUT set, a single lost probe could close an idle connection.
+func (s *batchSocket) finishHandshake(lane machine.Lane, beforeRead func()) error {
+	s.readPool, s.beforeRead = getBufferPool(lane), beforeRead
+	return errors.Join(s.Conn.(*net.TCPConn).SetKeepAlive(false), setSocketOptions(s.raw, lane))
 }
 
 // Read implements io.Reader.

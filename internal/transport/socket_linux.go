@@ -9,23 +9,32 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/covey-live/baton/internal/machine"
 )
 
 const (
-	// unacknowledgedTimeout closes a connection whose data the peer's kernel does not acknowledge.
+	// controlUserTimeout closes a connection whose data the peer's kernel does not acknowledge.
 	// It allows three retransmissions at a 120 ms round trip. Beyond that, TCP's exponential
 	// backoff would notice the end of a partition later than a new dial does.
-	unacknowledgedTimeout = 3 * time.Second
+	controlUserTimeout = 3 * time.Second
+	// dataUserTimeout is longer, because the timeout also applies to a live receiver whose window
+	// is closed. Data links are retired earlier if the control connection breaks.
+	dataUserTimeout = 20 * time.Second
 	// maxUnsentBytes blocks a writer once its connection is saturated, so that the backlog stays
 	// in the send queue, where other connections of the link can take it.
 	maxUnsentBytes = maxBatchBytes
 )
 
-func setSocketOptions(raw syscall.RawConn) error {
+func setSocketOptions(raw syscall.RawConn, lane machine.Lane) error {
+	userTimeout := dataUserTimeout
+	if lane == machine.LaneControl {
+		userTimeout = controlUserTimeout
+	}
 	var optionErr error
 	err := raw.Control(func(descriptor uintptr) {
 		optionErr = errors.Join(
-			unix.SetsockoptInt(int(descriptor), unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT, int(unacknowledgedTimeout.Milliseconds())),
+			unix.SetsockoptInt(int(descriptor), unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT, int(userTimeout.Milliseconds())),
 			unix.SetsockoptInt(int(descriptor), unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, maxUnsentBytes),
 		)
 	})

@@ -22,4 +22,5 @@ func TestUnacknowledgedDataBreaksTheConnection(t *testing.T) {
 		sender.sendMessage(receiver, machine.LaneControl, index, payload)
 	}
 	require.Equal(t, receiver.entry.ID, receiveValue(t, sender.disconnects))
+	sender.waitForQueue(receiver, machine.LaneMedia, func(queue *sendQueue) bool { return !queue.isConnected() })
 }

@@ -2,9 +2,13 @@
 
 package transport
 
-import "syscall"
+import (
+	"syscall"
 
-func setSocketOptions(syscall.RawConn) error { return nil }
+	"github.com/covey-live/baton/internal/machine"
+)
+
+func setSocketOptions(syscall.RawConn, machine.Lane) error { return nil }
 
 func (s *batchSocket) fillReadBuffer() error {
 	s.readBuffer = s.readPool.getBuffer()

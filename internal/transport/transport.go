@@ -24,7 +24,6 @@ import (
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
-	"golang.org/x/sync/semaphore"
 	"golang.org/x/time/rate"
 
 	"github.com/covey-live/baton/internal/faults"
@@ -66,14 +65,14 @@ type Receiver struct {
 
 // Transport implements machine.Network. It is safe for concurrent use.
 type Transport struct {
-	config     Config
-	receiver   Receiver
-	metrics    metrics
-	ctx        context.Context
-	cancel     context.CancelFunc
-	goroutines sync.WaitGroup
-	dialSlots  *semaphore.Weighted
-	warnings   rate.Sometimes
+	config      Config
+	receiver    Receiver
+	metrics     metrics
+	ctx         context.Context
+	cancel      context.CancelFunc
+	goroutines  sync.WaitGroup
+	dialLimiter *dialLimiter
+	warnings    rate.Sometimes
 
 	// mutex guards the fields below and all peers, queues and links. Events acquire it, so it is
 	// never held during I/O or a call to Config.Run.
@@ -93,13 +92,13 @@ func New(config Config) *Transport {
 	config.TLS.DynamicRecordSizingDisabled = true
 	ctx, cancel := context.WithCancel(context.Background())
 	return &Transport{
-		config:    config,
-		metrics:   newMetrics(config.Registerer, config.Faults != nil),
-		ctx:       ctx,
-		cancel:    cancel,
-		dialSlots: semaphore.NewWeighted(maxConcurrentControlDials),
-		warnings:  rate.Sometimes{First: 10, Interval: time.Second},
-		peers:     map[topology.NodeID]*peer{},
+		config:      config,
+		metrics:     newMetrics(config.Registerer, config.Faults != nil),
+		ctx:         ctx,
+		cancel:      cancel,
+		dialLimiter: newDialLimiter(),
+		warnings:    rate.Sometimes{First: 10, Interval: time.Second},
+		peers:       map[topology.NodeID]*peer{},
 	}
 }
 

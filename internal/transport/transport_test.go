@@ -164,7 +164,9 @@ func TestUndeliverableMessagesDoNotAffectOthers(t *testing.T) {
 
 func TestQueueToUnreachablePeerIsBoundedAndExpires(t *testing.T) {
 	t.Parallel()
-	sender, receiver := newPair(t)
+	cluster := newTestCluster(t)
+	sender, receiver := cluster.newNode("a/1"), cluster.newNode("b/1")
+	receiver.Close()
 	sender.startWithMap(buildMap(sender, receiver))
 	payload := make([]byte, 1<<20-messageOverheadBytes)
 	for index := range 100 {
@@ -172,6 +174,8 @@ func TestQueueToUnreachablePeerIsBoundedAndExpires(t *testing.T) {
 	}
 	require.EqualValues(t, 100-64, sender.readMetric("baton_peer_dropped_messages_total"))
 	waitUntil(t, func() bool { return sender.readMetric("baton_peer_dropped_messages_total") == 100 })
+	receiver = cluster.newNode("b/1")
+	sender.SetMap(buildMap(sender, receiver))
 	receiver.startWithMap(buildMap(sender, receiver))
 	sender.sendMessage(receiver, machine.LaneBulk, 100, nil)
 	receiver.requireMessage(sender, 100)
