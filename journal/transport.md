@@ -80,6 +80,10 @@ live nodes were lost:
 - Queued messages expired after 3 s during a dial that was only slow. They now expire only once a
   dial has failed.
 
+After both fixes, that stress test passed with two iterations per process. With six iterations, two
+to five tests in every process timed out waiting for a message, all about 70 s after they started.
+That suggests one stall of the shared machine beyond the timeouts, but the cause is not established.
+
 ## Injected delay
 
 The receiver decodes at once and postpones only the delivery, so there is no extra copy and no idle

@@ -56,14 +56,19 @@ func TestInvalidCertificateIsRefused(t *testing.T) {
 	}
 }
 
-func TestLostNodeIsDisconnectedAndRefused(t *testing.T) {
+func TestLostOrRemovedNodeIsDisconnectedAndRefused(t *testing.T) {
 	t.Parallel()
+	requireNodeIsRefused(t, topology.NodeLost)
+	requireNodeIsRefused(t, topology.NodeRemoved)
+}
+
+func requireNodeIsRefused(t *testing.T, state topology.NodeState) {
 	cluster, warnings := newTestCluster(t), make(warningLog, 1)
 	member, lost := cluster.newNode("a/1", withDialOnDemand, warnings.configureNode), cluster.newNode("b/1")
 	startNodes(member, lost)
 	exchangeOnEveryLane(lost, member)
 	receiveValue(t, member.connects)
-	lost.entry.State = topology.NodeLost
+	lost.entry.State = state
 	member.SetMap(buildMap(member, lost))
 	for lane := range machine.LaneCount {
 		lost.sendMessage(member, lane, 0, nil)

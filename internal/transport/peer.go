@@ -35,11 +35,11 @@ func (t *Transport) getPeer(id topology.NodeID) *peer {
 	return t.peers[id]
 }
 
-func (p *peer) applyMapEntry(node topology.Node, ownSite string) {
+func (p *peer) applyMapEntry(node topology.Node, ownSite string, isLost bool) {
 	p.isInMap = true
 	p.address = node.PeerAddress
 	p.isInOtherSite.Store(node.Site != ownSite)
-	if node.State == topology.NodeLost {
+	if isLost {
 		p.isLost.Store(true)
 		p.cancel()
 	}

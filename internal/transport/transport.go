@@ -135,7 +135,7 @@ func (t *Transport) SetMap(clusterMap *topology.Map) {
 	}
 	for _, node := range clusterMap.Nodes {
 		if node.ID != t.config.Self.Node {
-			t.getPeer(node.ID).applyMapEntry(node, self.Site)
+			t.getPeer(node.ID).applyMapEntry(node, self.Site, clusterMap.IsLost(node.ID))
 		}
 	}
 	t.dispatchAllPeers()
