@@ -51,7 +51,10 @@ func (s *Server) sendPlaylist(w http.ResponseWriter, r *http.Request, kind hls.K
 		return file + "?signature=" + base64.RawURLEncoding.EncodeToString(signature)
 	})
 	setContentHeaders(w.Header(), "application/vnd.apple.mpegurl", len(text), playlistCacheControl)
-	_, _ = w.Write(text) // It fails only if the client is gone.
+	sendStreamingBody(w, r, func(body *bodyWriter) error {
+		body.write(text)
+		return body.err
+	})
 	return nil
 }
 

@@ -135,6 +135,21 @@ func TestReadFailsWhereEveryCopyIsCorrupt(t *testing.T) {
 	require.EqualValues(t, 3*chunkBytes, r.offset)
 }
 
+func TestReadFailsWhileTheOnlyCopyIsOnADeadNode(t *testing.T) {
+	c := startCluster(t, 1)
+	segment := c.recordStream(1)[0]
+	c.GetNode(segment.Replicas[0].Node).Crash()
+	for _, replica := range segment.Replicas[1:] {
+		c.GetNode(replica.Node).Disk.CorruptChunk(record.SegmentKey{Stream: streamName, ID: segment.ID}, 0)
+	}
+	startTime := c.Now()
+	require.Equal(t, protocol.CodeUnavailable, protocol.GetCode(c.readToEnd("e/1", 0).err))
+	require.Less(t, c.Now()-startTime, 10*time.Second)
+
+	c.GetNode(segment.Replicas[0].Node).Start()
+	requireReadEnd(t, segment.End, c.readToEnd("e/1", 0))
+}
+
 func TestSiteSharesOneCopyOfARecording(t *testing.T) {
 	c := startCluster(t, 3)
 	segment := c.recordStream(1)[0]

@@ -52,6 +52,9 @@ func NewService(log Log) *Service { return &Service{log: log, indexer: newIndexe
 // BuildPlaylist returns a playlist that reflects everything acked before the call. It is therefore
 // never behind one that another node returned earlier.
 func (s *Service) BuildPlaylist(ctx context.Context, stream string, kind Kind) (Playlist, error) {
+	deadline := time.Now().Add(buildTimeout)
+	ctx, cancel := context.WithDeadline(ctx, deadline)
+	defer cancel()
 	snapshot, err := s.log.ResolveSnapshot(ctx, stream)
 	if err != nil {
 		return Playlist{}, err
@@ -59,7 +62,7 @@ func (s *Service) BuildPlaylist(ctx context.Context, stream string, kind Kind) (
 	key := fmt.Sprintln(stream, kind, snapshot.Record.Revision, snapshot.CommittedOffset)
 	playlist, err, _ := s.builds.Do(key, func() (any, error) {
 		// Other requests share this build, so it outlives a cancellation of ctx.
-		buildContext, cancel := context.WithTimeout(context.WithoutCancel(ctx), buildTimeout)
+		buildContext, cancel := context.WithDeadline(context.WithoutCancel(ctx), deadline)
 		defer cancel()
 		if kind == Replay {
 			return s.buildReplayPlaylist(buildContext, snapshot)
