@@ -8,12 +8,7 @@ import (
 	"github.com/covey-live/baton/protocol"
 )
 
-const (
-	tokenPollInterval = time.Second
-	// maxQueueDelay caps the ack delay that extends the failure timeout. A longer one is mostly
-	// spent in this host's socket buffer, where it delays nothing that the node sends.
-	maxQueueDelay = 1500 * time.Millisecond
-)
+const tokenPollInterval = time.Second
 
 var errSessionFinished = protocol.Errorf(protocol.CodeLeaseLost, "the spooled session had already ended; starting a new session")
 
@@ -39,9 +34,6 @@ type connection struct {
 	isEndSent    bool
 	sentPosition position
 	pendingToken string
-	// One chunk at a time, which ends at sampleEnd, measures the ack delay.
-	sampleEnd    protocol.Offset
-	sampleSentAt time.Time
 }
 
 func newConnection(publisher *Publisher, link *link, hello *protocol.Hello) *connection {
@@ -54,6 +46,7 @@ func (c *connection) start() {
 	p := c.publisher
 	p.mutex.Lock()
 	p.current = c
+	p.uplink.discardSample()
 	p.mutex.Unlock()
 	if p.options.OnConnect != nil {
 		p.options.OnConnect(c.link.endpoint)
@@ -169,8 +162,8 @@ func (c *connection) takeNextChunk() (protocol.Frame, error) {
 	c.sentPosition = chunk.End()
 	chunk.Offset = session.AckedOffset + (chunk.Offset - session.AckedPosition)
 	chunk.Attempt = c.hello.Attempt
-	if c.isResumed && c.sampleEnd == 0 {
-		c.sampleEnd, c.sampleSentAt = chunk.End(), time.Now()
+	if c.isResumed {
+		c.publisher.uplink.recordSend(session.AckedPosition, c.sentPosition)
 	}
 	return &chunk, nil
 }
@@ -184,7 +177,18 @@ func (c *connection) receiveFrames() error {
 		if err != nil {
 			return err
 		}
+		c.allowForQueueDelay()
 	}
+}
+
+// allowForQueueDelay extends the wait for the next frame. The node's TCP may hold that frame until
+// the last one is acknowledged, and the acknowledgement queues behind the chunks in flight.
+func (c *connection) allowForQueueDelay() {
+	p := c.publisher
+	p.mutex.Lock()
+	delay := p.uplink.estimateQueueDelay(p.session.AckedPosition, c.sentPosition)
+	p.mutex.Unlock()
+	c.link.transport.setMinTimeout(2*protocol.NodeHeartbeatInterval + delay)
 }
 
 func (c *connection) handleFrame(frame protocol.Frame) error {
@@ -280,12 +284,7 @@ func (c *connection) handleAck(committed protocol.Offset) error {
 	defer p.mutex.Unlock()
 	p.applyAck(committed)
 	c.hasProgressed = true
-	if c.sampleEnd != 0 && committed >= c.sampleEnd {
-		// The node's frames can stall for as long as their TCP acknowledgements queue behind chunks.
-		now := time.Now()
-		p.connector.timeout.raiseTo(2*protocol.NodeHeartbeatInterval+min(now.Sub(c.sampleSentAt), maxQueueDelay), now)
-		c.sampleEnd = 0
-	}
+	p.uplink.recordAck(p.session.AckedPosition)
 	return nil
 }
 

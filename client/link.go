@@ -131,6 +131,7 @@ type monitoredConn struct {
 
 	mutex        sync.Mutex
 	timeout      *failureTimeout
+	minTimeout   time.Duration
 	timer        *time.Timer
 	waitingSince time.Time // Zero outside Read.
 	isSuspected  bool
@@ -142,6 +143,12 @@ func (c *monitoredConn) startMonitor(timeout *failureTimeout) {
 	defer c.mutex.Unlock()
 	c.timeout = timeout
 	c.timer = time.AfterFunc(timeout.minimum-confirmationDelay, c.checkSilence)
+}
+
+func (c *monitoredConn) setMinTimeout(timeout time.Duration) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.minTimeout = timeout
 }
 
 func (c *monitoredConn) Read(buffer []byte) (int, error) {
@@ -174,9 +181,9 @@ func (c *monitoredConn) checkSilence() {
 	if !c.waitingSince.IsZero() {
 		silence = now.Sub(c.waitingSince)
 	}
-	switch remaining := c.timeout.getDuration(now) - confirmationDelay - silence; {
+	switch remaining := max(c.timeout.getDuration(now), c.minTimeout) - confirmationDelay - silence; {
 	case remaining > 0:
-		c.timer.Reset(remaining)
+		c.timer.Reset(min(remaining, c.timeout.minimum)) // The next byte may shorten the timeout.
 	case !c.isSuspected:
 		c.isSuspected = silence > 0
 		c.timer.Reset(confirmationDelay)

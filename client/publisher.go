@@ -123,6 +123,7 @@ type Publisher struct {
 	writtenPosition position
 	writeMarks      []writeMark
 	isEnding        bool
+	uplink          uplinkEstimator
 	status          PublisherStatus
 	// stalledSince is zero while the Publisher is connected and waits for nothing.
 	stalledSince time.Time

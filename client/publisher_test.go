@@ -80,6 +80,19 @@ func TestFailureTimeoutFollowsGrowingGapsAndDecays(t *testing.T) {
 	})
 }
 
+func TestSilenceBehindALargeChunkIsNoFailure(t *testing.T) {
+	runWithFakeCluster(t, 2, func(t *testing.T, cluster *fakeCluster) {
+		cluster.uplinkBytesPerSecond = 50_000
+		publisher := cluster.startPublisher(PublisherOptions{})
+		commitText(t, publisher, strings.Repeat("a", 5000))
+		time.AfterFunc(500*time.Millisecond, func() { cluster.setMode(1, modePaused) })
+		time.AfterFunc(3*time.Second, func() { cluster.setMode(1, modeLive) })
+		commitText(t, publisher, strings.Repeat("k", 160_000))
+		require.EqualValues(t, 1, publisher.GetStatus().LastResume.Attempt)
+		require.NoError(t, publisher.End(t.Context()))
+	})
+}
+
 func TestDrainingNodeCommitsUntilTheNextIsConnected(t *testing.T) {
 	runWithFakeCluster(t, 2, func(t *testing.T, cluster *fakeCluster) {
 		publisher := cluster.startPublisher(PublisherOptions{})
