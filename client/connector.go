@@ -151,8 +151,11 @@ func (c *connector) recordFailure(failed *link, err error) {
 	reported := findNodeError(err)
 	if reported == nil {
 		c.isLinkLost = true
-		if isError[silenceError](err) {
+		if silence, isSilent := errors.AsType[silenceError](err); isSilent {
 			c.silentEndpoint = failed.endpoint
+			if c.failureCount > 1 { // The timeout may be too short for any connection to progress.
+				c.timeout.raiseTo(2*silence.duration, time.Now())
+			}
 		}
 		if c.failureCount > 1 { // The node completes handshakes, but does not serve.
 			c.refusedAt[failed.endpoint] = time.Now()
