@@ -65,8 +65,10 @@ func (f *injector) corruptChunks(node *world.Node) {
 }
 
 func (f *injector) replaceDisk(node *world.Node, replace func()) {
-	f.crashNodes(node)
-	f.oracle.InjectDataLoss(node, replace)
+	if !f.isDestroyed(node) {
+		f.crashNodes(node)
+		f.oracle.InjectDataLoss(node, replace)
+	}
 }
 
 // selectLossyNodes returns one node or all nodes of the site that may lose data now: that of

@@ -104,6 +104,13 @@ func (o *Oracle) observeMap(used *topology.Map) {
 	if !slices.ContainsFunc(o.maps, func(known *topology.Map) bool { return known.Version == used.Version }) {
 		o.maps = append(o.maps, used)
 		o.world.Tracef("oracle: map %v", mapSummary{used})
+		// An acceptor that stays in a moved shard repeats its vote without another write.
+		for _, stream := range o.streams {
+			stream.records.countVotes(stream)
+			for _, register := range stream.descriptors {
+				register.countVotes(stream)
+			}
+		}
 	}
 }
 

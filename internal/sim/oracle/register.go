@@ -28,26 +28,34 @@ type registerHistory[T any] struct {
 }
 
 // recordState adds the synced state of one acceptor, and reports whether its proposal is new.
-func (h *registerHistory[T]) recordState(o *Oracle, acceptor topology.NodeID, stored lease.StoredRegister, value T) (isNew bool) {
+func (h *registerHistory[T]) recordState(s *Stream, acceptor topology.NodeID, stored lease.StoredRegister, value T) (isNew bool) {
 	index, found := h.findProposal(stored.Accepted)
 	if !found {
 		h.proposals = slices.Insert(h.proposals, index, &proposal[T]{ballot: stored.Accepted, value: value})
 	}
 	voted := h.proposals[index]
 	if found && !reflect.DeepEqual(voted.value, value) {
-		Failf(Fencing, "ballot %v of stream %q has two values: %+v and %+v", stored.Accepted, stored.Stream, voted.value, value)
+		s.failf(Fencing, "ballot %v has two values: %+v and %+v", stored.Accepted, voted.value, value)
 	}
 	// A value below the promise was copied from a peer or accepted earlier; this write is no vote.
 	isVote := stored.Promised == stored.Accepted.Epoch || stored.Accepted.Epoch == 0
 	if isVote && !voted.isChosen {
 		voted.voters = append(voted.voters, acceptor)
-		voted.isChosen = o.hasMajority(stored.Stream, voted.voters)
-		if voted.isChosen && (h.latestChosen == nil || voted.ballot.IsAfter(h.latestChosen.ballot)) {
-			h.latestChosen = voted
-			o.world.Tracef("oracle: stream %s has chosen %T at ballot %v", stored.Stream, value, voted.ballot)
-		}
+		h.countVotes(s)
 	}
 	return !found
+}
+
+func (h *registerHistory[T]) countVotes(s *Stream) {
+	for _, voted := range h.proposals {
+		if !voted.isChosen && s.oracle.hasMajority(s.Name, voted.voters) {
+			voted.isChosen = true
+			s.oracle.world.Tracef("oracle: stream %s has chosen %T at ballot %v", s.Name, voted.value, voted.ballot)
+		}
+		if voted.isChosen {
+			h.latestChosen = voted
+		}
+	}
 }
 
 func (h *registerHistory[T]) findProposal(ballot record.Revision) (int, bool) {

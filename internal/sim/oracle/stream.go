@@ -55,7 +55,7 @@ func (s *Stream) failf(property Property, format string, arguments ...any) {
 
 func (s *Stream) observeRecord(acceptor topology.NodeID, stored lease.StoredRegister) {
 	previous, proposed := s.GetRecord(), stored.Record
-	if !s.records.recordState(s.oracle, acceptor, stored, proposed) {
+	if !s.records.recordState(s, acceptor, stored, proposed) {
 		return
 	}
 	s.oracle.world.Tracef("oracle: stream %s has proposal %v", s.Name, recordSummary{proposed})
@@ -102,7 +102,7 @@ func (s *Stream) observeDescriptor(acceptor topology.NodeID, stored lease.Stored
 	if register.start != sealed.Start || register.end != sealed.End {
 		s.failf(Contiguity, "descriptor registers [%d, %d) and [%d, %d) overlap", register.start, register.end, sealed.Start, sealed.End)
 	}
-	if register.recordState(s.oracle, acceptor, stored, sealed) {
+	if register.recordState(s, acceptor, stored, sealed) {
 		s.oracle.world.Tracef("oracle: stream %s has descriptor proposal %v at ballot %v", s.Name, segmentSummary{sealed}, stored.Accepted)
 		s.checkRange(sealed.Start, sealed.End)
 	}
