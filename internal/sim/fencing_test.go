@@ -25,7 +25,7 @@ func TestFenceThatMissesOneReplicaStopsTheZombie(t *testing.T) {
 		runScript(t, 5, strings.ReplaceAll(`
 			connect a => resumed=0
 			append a => acked=100
-			drop Release
+			drop ReleaseFenced
 			drop Fence to=MISSED
 			connect d encoder=second => resumed=100
 			append a => lease_lost
@@ -41,7 +41,7 @@ func TestFenceCoversASegmentThatTheReplicaHasNotSeen(t *testing.T) {
 		connect a => resumed=0
 		append a wait=50ms => pending
 		drop Fence to=a
-		drop Release
+		drop ReleaseFenced
 		connect d encoder=second => resumed=0
 		release Append
 		await a => lease_lost
@@ -52,7 +52,7 @@ func TestFenceSurvivesPowerLoss(t *testing.T) {
 	runScript(t, 5, `
 		connect a => resumed=0
 		drop Fence to=a
-		drop Release
+		drop ReleaseFenced
 		connect d encoder=second => resumed=0
 		restart b c
 		append a => lease_lost
@@ -66,7 +66,7 @@ func TestFenceWaitsForPendingWrites(t *testing.T) {
 		drop Append to=c
 		slow-disk b latency=300ms
 		append a wait=20ms => pending
-		drop Fence Release to=a
+		drop Fence ReleaseFenced to=a
 		connect d => resumed=100 # b had taken the chunk, and a will commit it.
 		await a => acked=100
 	`)
@@ -92,7 +92,7 @@ func TestDeletionKeepsTheFence(t *testing.T) {
 		connect a => resumed=0
 		append a => acked=100
 		connect a => resumed=100
-		drop Fence Release to=a
+		drop Fence ReleaseFenced to=a
 		hold Append from=a
 		delete d
 		run 60s
@@ -110,7 +110,7 @@ func TestCleanupOfAPausedOwnerIsFenced(t *testing.T) {
 		pause a
 		disconnect a # On waking, a seals its segment and expires its leases.
 		run 10ms
-		drop Fence Release to=a
+		drop Fence ReleaseFenced to=a
 		connect c => resumed=100
 		append c => acked=200
 		run 20s

@@ -188,7 +188,7 @@ func TestTakeoverFencesTheSegmentThatTheRecordNames(t *testing.T) {
 		connect a => resumed=0
 		append a => acked=100
 		append a skip=true
-		drop Release
+		drop ReleaseFenced
 		connect d early=true wait=0 => pending
 		abandon d # The token still names the first segment.
 		run 200ms
@@ -202,7 +202,7 @@ func TestMovedTailIsNotReportedAsDataLoss(t *testing.T) {
 		drop Append from=a to=c
 		append a => acked=100
 		wipe a
-		drop Release
+		drop ReleaseFenced
 		hold Fence from=d
 		connect d wait=100ms => pending
 		connect e encoder=second => resumed=100
