@@ -252,7 +252,7 @@ func TestCrashAtEveryStepOfDeletionAndCompaction(t *testing.T) {
 		mutex.Lock()
 		defer mutex.Unlock()
 		if operation == "sync" || operation == "remove" {
-			images = append(images, files.cloneAfterCrash(uint64(len(images)), 50))
+			images = append(images, files.cloneAfterCrash(0, 0), files.cloneAfterCrash(0, 100))
 		}
 		return nil
 	})
@@ -261,7 +261,10 @@ func TestCrashAtEveryStepOfDeletionAndCompaction(t *testing.T) {
 	require.NoError(t, store.Close())
 	require.Empty(t, findFiles(t, files, "/data", "00"+chunkFileSuffix), "a file was not compacted")
 
-	for _, image := range images {
+	for index, image := range images {
+		if index%2 == 1 { // the repeated compaction lacks space
+			image.injectFault("write", temporaryFileName, func() error { return syscall.ENOSPC })
+		}
 		store := openTestStore(t, image)
 		results := []<-chan error{store.startDelete(newKey("1")), store.startDelete(newKey("2"))}
 		store.requireChunks(newKey("0"), kept) // concurrent with the compaction

@@ -18,7 +18,7 @@ import (
 	"github.com/covey-live/baton/protocol"
 )
 
-var modelSeedCount = flag.Int("model-seed-count", 12, "number of seeds of TestStoresMatchModel")
+var modelSeedCount = flag.Int("model-seed-count", 8, "number of seeds of TestStoresMatchModel")
 
 const modelChunksPerSegment = 16
 

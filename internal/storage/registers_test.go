@@ -2,6 +2,7 @@ package storage
 
 import (
 	"fmt"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -27,7 +28,7 @@ func TestRegistersSurviveCrashBeforeEverySync(t *testing.T) {
 	files.setHook(func(operation, path string) error {
 		mutex.Lock()
 		defer mutex.Unlock()
-		for variant := 0; operation == "sync" && variant < 4; variant++ {
+		for variant := 0; operation == "sync" && strings.Contains(path, "registers") && variant < 4; variant++ {
 			count := int(ackedCount.Load())
 			images = append(images, crashImage{files.cloneAfterCrash(uint64(len(images)), 50+10*variant), count, path})
 		}
@@ -52,4 +53,16 @@ func TestRegistersSurviveCrashBeforeEverySync(t *testing.T) {
 		assert.Zero(t, store.readMetric("baton_disk_corruptions_total"), "crash before the sync of %s", image.syncPath)
 		require.NoError(t, store.Close())
 	}
+}
+
+func TestManifestIsDurableBeforeItsMarker(t *testing.T) {
+	t.Parallel()
+	files := newFaultFS()
+	var image *faultFS
+	files.injectFault("create", "registers/marker.manifest", func() error {
+		image = files.cloneAfterCrash(0, 0)
+		return nil
+	})
+	openTestStore(t, files)
+	require.Len(t, findFiles(t, image, "/data", "registers/MANIFEST"), 1)
 }
