@@ -60,7 +60,7 @@ func (s *Server) findReadinessError() error {
 	case !s.canReachQuorum():
 		return protocol.Errorf(protocol.CodeNoQuorum, "node %s cannot reach a quorum", self)
 	}
-	return nil
+	return s.Keyring.CheckFreshness()
 }
 
 // canReachQuorum requires a majority in most shards and not in all, because three dead acceptors

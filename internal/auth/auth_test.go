@@ -90,6 +90,15 @@ func TestTokensFromAnotherIssuer(t *testing.T) {
 	}
 }
 
+func TestStaleKeyringAllowsOnlyClusterRequests(t *testing.T) {
+	keyring := NewKeyring(GenerateKeys())
+	keyring.SetStale(true)
+	for stream, expected := range map[string]protocol.Code{"news": protocol.CodeNoQuorum, AllStreams: ""} {
+		_, err := keyring.Authorize(issueToken(t, keyring, AllStreams, ActionAdmin), stream, ActionRead)
+		require.Equal(t, expected, protocol.GetCode(err), stream)
+	}
+}
+
 func TestKeyRotation(t *testing.T) {
 	keys := GenerateKeys()
 	oldKeyID, newKeyID := keys.Active, keys.AddKey()

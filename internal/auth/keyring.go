@@ -15,7 +15,8 @@ const SignatureBytes = 16
 
 // Keyring holds the signing keys and revocations of a cluster. It is safe for concurrent use.
 type Keyring struct {
-	keys atomic.Pointer[Keys]
+	keys    atomic.Pointer[Keys]
+	isStale atomic.Bool
 
 	mutex       sync.Mutex
 	revocations Revocations
@@ -46,6 +47,17 @@ func (k *Keyring) SetRevocations(revocations Revocations) {
 	defer k.mutex.Unlock()
 	k.revocations = revocations
 	k.cancelRevokedBindings()
+}
+
+// SetStale records whether the revocations may be incomplete, as they are after a start.
+func (k *Keyring) SetStale(isStale bool) { k.isStale.Store(isStale) }
+
+// CheckFreshness returns a retryable *protocol.Error while the revocations may be incomplete.
+func (k *Keyring) CheckFreshness() error {
+	if k.isStale.Load() {
+		return protocol.Errorf(protocol.CodeNoQuorum, "the node has not read the revocation list from a quorum since it started")
+	}
+	return nil
 }
 
 // BindContext returns a context that ends when the token of claims expires, is revoked or loses

@@ -81,12 +81,17 @@ func (k *Keyring) IssueToken(streams []string, actions []Action, expiresAt time.
 
 // Authorize verifies token and checks that it allows action on stream. Errors are *protocol.Error.
 func (k *Keyring) Authorize(token, stream string, action Action) (Claims, error) {
+	freshnessErr := k.CheckFreshness() // It comes first, so it describes the list that VerifyToken uses.
 	claims, err := k.VerifyToken(token)
 	if err != nil {
 		return Claims{}, err
 	}
 	if !claims.Allows(stream, action) {
 		return Claims{}, protocol.Errorf(protocol.CodeForbidden, "the access token does not allow action %q on stream %q", action, stream)
+	}
+	// Cluster requests are exempt: status and declare-lost are how an operator restores a quorum.
+	if freshnessErr != nil && stream != AllStreams {
+		return Claims{}, freshnessErr
 	}
 	return claims, nil
 }

@@ -153,7 +153,7 @@ func (n *node) createStateMachines(env *machine.Env, store *storage.Store) (err 
 	if n.engine, err = engine.New(env, store.Chunks(), store.Registers(), options); err != nil {
 		return err
 	}
-	if n.revocations, err = revocation.NewService(env, n.engine.Lease, store.Registers(), n.credentials.keyring.SetRevocations); err != nil {
+	if n.revocations, err = revocation.NewService(env, n.engine.Lease, store.Registers(), n.credentials.keyring); err != nil {
 		return err
 	}
 	n.engine.Peers.OnChange(func(peer topology.NodeID, status peers.Status) {
@@ -209,7 +209,7 @@ func (n *node) openNetwork(self machine.Sender) (*transport.Transport, error) {
 }
 
 func (n *node) startAPI() error {
-	// The disk may lack a revocation, so clients are admitted only after one lease round.
+	// Cluster requests may use a stale revocation list, but only once a read of it has failed.
 	n.waitUntil(context.Background(), n.revocations.HasTriedRead)
 	listener, err := n.openListener("client.listen", n.settings.Client.Listen)
 	if err != nil {

@@ -5,6 +5,7 @@
 //
 // Invariants:
 //   - A node's copy is a chosen version, and its version never decreases within a boot.
+//   - The disk may be old or empty, so the copy is stale until this boot has read from a quorum.
 //   - An entry leaves the list only after its token has expired.
 package revocation
 
@@ -44,6 +45,12 @@ type Values interface {
 	SwapValue(name string, next lease.ClusterValue, done func(error))
 }
 
+// Verifier is the part of *auth.Keyring that receives the list.
+type Verifier interface {
+	SetRevocations(revocations auth.Revocations)
+	SetStale(isStale bool)
+}
+
 // notice tells a node that Version is chosen.
 type notice struct {
 	Version uint64 `cbor:"1,keyasint"`
@@ -56,7 +63,7 @@ type Service struct {
 	env      *machine.Env
 	values   Values
 	store    machine.RegisterStore
-	onChange func(auth.Revocations)
+	verifier Verifier
 
 	version        uint64
 	noticedVersion uint64
@@ -64,9 +71,10 @@ type Service struct {
 	hasTriedRead   bool
 }
 
-// NewService passes the stored list, and then each later one, to onChange.
-func NewService(env *machine.Env, values Values, store machine.RegisterStore, onChange func(auth.Revocations)) (*Service, error) {
-	s := &Service{env: env, values: values, store: store, onChange: onChange}
+// NewService passes the stored list, and then each later one, to verifier.
+func NewService(env *machine.Env, values Values, store machine.RegisterStore, verifier Verifier) (*Service, error) {
+	s := &Service{env: env, values: values, store: store, verifier: verifier}
+	verifier.SetStale(true)
 	var stored lease.ClusterValue
 	data, err := store.Get(valueName)
 	if data != nil {
@@ -149,6 +157,9 @@ func (s *Service) readUntilCurrent() {
 		if err == nil {
 			err = s.adoptValue(value)
 		}
+		if err == nil {
+			s.verifier.SetStale(false)
+		}
 		s.hasTriedRead = true
 		if s.isRefreshing = err != nil || s.version < s.noticedVersion; s.isRefreshing {
 			s.env.AfterFunc(s.env.AddJitter(retryDelay), s.readUntilCurrent)
@@ -172,7 +183,7 @@ func (s *Service) adoptValue(value lease.ClusterValue) error {
 	s.store.Write([]machine.KeyValue{{Key: valueName, Value: encoded}}, func(error) {})
 	s.version = value.Version
 	s.env.Metrics.Set(revokedTokensGauge, float64(len(list)))
-	s.onChange(list)
+	s.verifier.SetRevocations(list)
 	return nil
 }
 

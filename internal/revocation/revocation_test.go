@@ -18,18 +18,26 @@ import (
 
 type testCluster struct {
 	*world.World
-	t        *testing.T
-	services map[*world.Node]*Service
-	lists    map[*world.Node]auth.Revocations
+	t         *testing.T
+	services  map[*world.Node]*Service
+	verifiers map[*world.Node]*testVerifier
 }
 
+type testVerifier struct {
+	list    auth.Revocations
+	isStale bool
+}
+
+func (v *testVerifier) SetRevocations(list auth.Revocations) { v.list = list }
+func (v *testVerifier) SetStale(isStale bool)                { v.isStale = isStale }
+
 func newTestCluster(t *testing.T) *testCluster {
-	c := &testCluster{t: t, services: map[*world.Node]*Service{}, lists: map[*world.Node]auth.Revocations{}}
+	c := &testCluster{t: t, services: map[*world.Node]*Service{}, verifiers: map[*world.Node]*testVerifier{}}
 	c.World = world.New(world.Config{Seed: 1, Map: world.NewMap(5, 2, 4), EncodeMessages: true, OnStart: func(node *world.Node) {
-		delete(c.lists, node)
+		c.verifiers[node] = &testVerifier{}
 		leases, err := lease.NewService(node.Env, node.Registers)
 		require.NoError(t, err)
-		c.services[node], err = NewService(node.Env, leases, node.Registers, func(list auth.Revocations) { c.lists[node] = list })
+		c.services[node], err = NewService(node.Env, leases, node.Registers, c.verifiers[node])
 		require.NoError(t, err)
 	}})
 	c.RunFor(3 * time.Second)
@@ -52,7 +60,7 @@ func (c *testCluster) requireListsAfter(delay time.Duration, expected ...string)
 	c.t.Helper()
 	c.RunFor(delay)
 	for _, node := range c.Nodes {
-		require.Equal(c.t, expected, slices.Sorted(maps.Keys(c.lists[node])), "node %s", node.ID)
+		require.Equal(c.t, expected, slices.Sorted(maps.Keys(c.verifiers[node].list)), "node %s", node.ID)
 	}
 }
 
@@ -74,7 +82,10 @@ func TestRevocationSurvivesRestarts(t *testing.T) {
 	wiped.Start()
 	c.Network.Isolate(isolated.ID)
 	isolated.Restart()
+	require.True(t, c.verifiers[wiped].isStale)
 	c.requireListsAfter(3*time.Second, "a")
+	require.False(t, c.verifiers[wiped].isStale)
+	require.True(t, c.verifiers[isolated].isStale)
 }
 
 func TestIsolatedNodeCannotRevokeAndLaterPollsTheList(t *testing.T) {

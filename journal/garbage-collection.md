@@ -1,0 +1,24 @@
+# Garbage collection
+
+Payloads are garbage-collected, so a busy node allocates over 100 MB/s against a live heap of some
+tens of MB. The targets are low CPU, 512 MiB RSS, and small idle nodes.
+
+Measured with `workloads/cpu.yaml` cut to 15 s, **once each**, on a machine that was running other
+heavy work. The RSS differences are large enough to decide on. The CPU figures are not: they need
+alternating repeats on a quiet machine. Setting `GOGC` turns the adjustment off.
+
+| Option | Streams per core | Peak RSS |
+|---|---|---|
+| `GOGC=100` | 66.1 | 273 MiB |
+| `GOGC=800` | 73.1 | 1.0 GiB |
+| GOGC from the allocation rate, set every 2 s, 320 MiB budget | 88.6 | 699 MiB |
+| GOGC from the allocation rate, set after each collection, 256 MiB budget (chosen) | 76.3 | 343 MiB |
+
+The timer version (added in 94a9533, replaced in ecce519) was a wrong guess. GOGC is a ratio, so a
+value computed for a small live heap overshoots when the live heap grows before the next tick. In
+`rolling-restart.yaml` it peaked at 598 MiB. The last row changes both the trigger and the budget;
+their separate effects were not measured.
+
+A fixed `GOMEMLIMIT` was not tried. It makes the collector run continuously once the live heap nears
+the limit, which is when a node is overloaded. With `GOGC=off` it also lets an idle node grow to the
+limit. An idle node of a five-node cluster has 35 MB RSS.
