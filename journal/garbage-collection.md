@@ -14,6 +14,8 @@ alternating repeats on a quiet machine. Setting `GOGC` turns the adjustment off.
 | GOGC from the allocation rate, set every 2 s, 320 MiB budget | 88.6 | 699 MiB |
 | GOGC from the allocation rate, set after each collection, 256 MiB budget (chosen) | 76.3 | 343 MiB |
 
+A second `GOGC=100` run, on a saturated machine, gave 49.2 and 458 MiB.
+
 The timer version (added in 94a9533, replaced in ecce519) was a wrong guess. GOGC is a ratio, so a
 value computed for a small live heap overshoots when the live heap grows before the next tick. In
 `rolling-restart.yaml` it peaked at 598 MiB. The last row changes both the trigger and the budget;
