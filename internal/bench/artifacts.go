@@ -60,9 +60,6 @@ func (r *localRun) saveProfile(ctx context.Context, node *localcluster.Node, que
 }
 
 func saveArtifact(directory string, node *localcluster.Node, suffix string, content io.Reader) error {
-	if err := os.MkdirAll(directory, 0o777); err != nil {
-		return err
-	}
 	file, err := os.Create(filepath.Join(directory, strings.ReplaceAll(string(node.ID), "/", "-")+suffix))
 	if err != nil {
 		return err

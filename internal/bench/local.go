@@ -57,6 +57,11 @@ func RunLocal(ctx context.Context, options LocalOptions) (*report.Report, error)
 	if err != nil {
 		return nil, err
 	}
+	for _, directory := range []string{options.LogDirectory, options.ProfileDirectory} {
+		if err := os.MkdirAll(cmp.Or(directory, "."), 0o777); err != nil {
+			return nil, err
+		}
+	}
 	// Unlike /tmp, /var/tmp is on a disk, where a sync has its real cost.
 	directory, err := os.MkdirTemp(cmp.Or(os.Getenv("TMPDIR"), "/var/tmp"), "baton-bench-")
 	if err != nil {
@@ -131,7 +136,7 @@ func (r *localRun) createJob() load.Job {
 	for _, node := range r.cluster.Nodes {
 		job.URLs[node.ID] = node.URL
 	}
-	job.CAFile = filepath.Join(r.cluster.Directory, config.CAFileName)
+	job.CAFile, job.ProfileDirectory = filepath.Join(r.cluster.Directory, config.CAFileName), r.options.ProfileDirectory
 	return job
 }
 

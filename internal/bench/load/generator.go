@@ -12,6 +12,7 @@ import (
 	"crypto/x509"
 	"fmt"
 	"os"
+	"runtime/pprof"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -52,6 +53,8 @@ type Job struct {
 	HasRealDelays bool
 	// ReportsResumes fills Progress.Resumes.
 	ReportsResumes bool
+	// ProfileDirectory, if not empty, receives a CPU profile of each worker.
+	ProfileDirectory string
 }
 
 // Progress is the state of a run. Its counts are cumulative, except ActiveCount.
@@ -115,7 +118,22 @@ func (g *generator) Prepare(job Job, _ *struct{}) error {
 
 // Run runs the clients until they finish or the drain ends, and returns when the audit may start.
 func (g *generator) Run(start time.Time, _ *struct{}) error {
+	if g.job.ProfileDirectory != "" {
+		file, err := os.CreateTemp(g.job.ProfileDirectory, "worker-*.pprof")
+		if err != nil {
+			return err
+		}
+		defer file.Close()
+		if err := pprof.StartCPUProfile(file); err != nil {
+			return err
+		}
+		defer pprof.StopCPUProfile()
+	}
 	g.clock = workload.NewClock(start)
+	return g.runClients()
+}
+
+func (g *generator) runClients() error {
 	ctx, cancel := context.WithDeadline(g.ctx, g.clock.Start.Add(g.plan.GetDrainEnd()))
 	defer cancel()
 	var clients sync.WaitGroup
