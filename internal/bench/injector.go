@@ -39,7 +39,7 @@ func (i *injector) applyFaults(ctx context.Context) {
 	})
 	var group sync.WaitGroup
 	for _, node := range i.monitor.nodes {
-		controller := &processController{nodeMonitor: node, faults: workload.Schedule{node.process.ID: i.plan.NodeFaults[node.process.ID]}}
+		controller := newProcessController(node, i.plan.NodeFaults)
 		group.Go(func() { i.runSteps(ctx, controller.listStepTimes(), controller.applyStep) })
 		group.Go(func() { i.runSteps(ctx, conditionTimes, i.newConditionStep(node.process)) })
 	}

@@ -85,6 +85,9 @@ func (r *localRun) startCluster(ctx context.Context, directory string) (err erro
 	}
 	spec := NewClusterSpec(r.plan.Workload, directory)
 	spec.Executable, spec.ClientTLS = r.Executable, r.options.ClientTLS
+	for index, site := range r.plan.Sites {
+		_, spec.Sites[index].JoinsLater = r.plan.NodeFaults.FindJoinTime(topology.NodeID(site.Name + "/1"))
+	}
 	spec.Configure = func(settings *config.Node) { _ = r.configureNode(settings) } // It succeeded above.
 	r.OnStage(fmt.Sprintf("starting %d nodes in %d sites, with data in %s", len(r.plan.Nodes), len(r.plan.Sites), directory))
 	r.cluster, err = localcluster.Start(ctx, spec)
@@ -112,9 +115,12 @@ func (r *localRun) runWorkload(ctx context.Context) (err error) {
 	injector := newInjector(r.plan, r.clock, monitor)
 	stopFaults := startTask(ctx, injector.applyFaults)
 	defer stopFaults()
+	changes := make(chan *report.Measurements, 1)
+	defer startTask(ctx, func(ctx context.Context) { changes <- r.applyChanges(ctx, monitor) })()
 	if err := r.runClients(ctx, monitor); err != nil {
 		return err
 	}
+	r.result.Merge(<-changes)
 	r.OnStage("auditing every stream")
 	if err := r.runAudit(load.AuditRequest{Isolations: injector.findIsolations()}); err != nil {
 		return err
@@ -122,7 +128,7 @@ func (r *localRun) runWorkload(ctx context.Context) (err error) {
 	stopFaults()
 	r.result.Merge(injector.getMeasurements())
 	if r.plan.SiteLossAudit {
-		err = r.auditSiteLosses(ctx)
+		err = r.auditSiteLosses(ctx, monitor)
 	}
 	r.recordExits()
 	return err
@@ -136,9 +142,11 @@ func (r *localRun) createJob() load.Job {
 	for _, node := range r.cluster.Nodes {
 		job.URLs[node.ID] = node.URL
 	}
-	job.CAFile, job.ProfileDirectory = filepath.Join(r.cluster.Directory, config.CAFileName), r.options.ProfileDirectory
+	job.CAFile, job.ProfileDirectory = r.getCAFile(), r.options.ProfileDirectory
 	return job
 }
+
+func (r *localRun) getCAFile() string { return filepath.Join(r.cluster.Directory, config.CAFileName) }
 
 // recordExits records the figures that include the audits.
 func (r *localRun) recordExits() {

@@ -89,15 +89,17 @@ func (n *nodeMonitor) addSamples(samples map[string]float64, scrapeTime time.Tim
 
 func (n *nodeMonitor) sampleResources(ctx context.Context) report.Resources {
 	samples := n.scrapeMetrics(ctx, scrapeTimeout)
+	increases := n.getIncreases()
 	resources := report.Resources{
-		MaxRSSBytes:            int64(samples["process_resident_memory_bytes"]),
-		MaxGoroutineCount:      int(samples["go_goroutines"]),
-		MaxFileDescriptorCount: int(samples["process_open_fds"]),
+		TotalCPUSeconds:             increases["process_cpu_seconds_total"],
+		TotalRepairedBytes:          int64(increases["baton_repaired_bytes_total"]),
+		UnderReplicatedSegmentCount: int(samples["baton_under_replicated_segments"]),
+		MaxRSSBytes:                 int64(samples["process_resident_memory_bytes"]),
+		MaxGoroutineCount:           int(samples["go_goroutines"]),
+		MaxFileDescriptorCount:      int(samples["process_open_fds"]),
 	}
 	if n.process != nil {
 		resources.TotalDiskBytes, resources.TotalCPUSeconds = measureDirectory(n.process.DataDirectory), n.process.GetUsage().CPUTime.Seconds()
-	} else {
-		resources.TotalCPUSeconds = n.getIncreases()["process_cpu_seconds_total"]
 	}
 	return resources
 }

@@ -22,8 +22,16 @@ type processController struct {
 	isStopped bool
 }
 
+func newProcessController(node *nodeMonitor, faults workload.Schedule) *processController {
+	id := node.process.ID
+	_, joinsLater := faults.FindJoinTime(id)
+	return &processController{nodeMonitor: node, faults: workload.Schedule{id: faults[id]}, isStopped: joinsLater}
+}
+
 func (c *processController) listStepTimes() []time.Duration {
-	times := c.faults.ListBoundaries(func(f workload.Fault) bool { return f.StopsProcess() || f.Type == workload.FaultPause })
+	times := c.faults.ListBoundaries(func(f workload.Fault) bool {
+		return f.StopsProcess() || f.Type == workload.FaultPause || f.Type == workload.FaultAdd
+	})
 	for _, fault := range c.faults[c.process.ID] {
 		if fault.StopsProcess() && fault.Disk == workload.DiskOld {
 			times = append(times, fault.GetSnapshotTime())
@@ -44,7 +52,8 @@ func (c *processController) applyStep(ctx context.Context, at time.Duration) err
 			errs = append(errs, c.stopProcess(ctx, fault.Type), c.replaceDisk(fault.Disk, snapshotDirectory))
 		}
 	}
-	if c.isStopped && !c.faults.HasFault(c.process.ID, at, workload.Fault.StopsProcess) {
+	joinTime, joinsLater := c.faults.FindJoinTime(c.process.ID)
+	if c.isStopped && (!joinsLater || at >= joinTime) && !c.faults.HasFault(c.process.ID, at, workload.Fault.StopsProcess) {
 		c.isStopped = false
 		errs = append(errs, c.process.Start())
 	}

@@ -10,12 +10,22 @@ import (
 
 	"github.com/covey-live/baton/internal/bench/load"
 	"github.com/covey-live/baton/internal/localcluster"
+	"github.com/covey-live/baton/internal/workload"
 )
 
-const readinessTimeout = time.Minute
+const (
+	readinessTimeout = time.Minute
+	repairTimeout    = 5 * time.Minute
+	// repairDetectionTime is how long nodes may take to notice that copies are missing.
+	repairDetectionTime = 10 * time.Second
+)
 
 // auditSiteLosses checks that every acked byte can be read without the nodes and disks of any one site.
-func (r *localRun) auditSiteLosses(ctx context.Context) error {
+func (r *localRun) auditSiteLosses(ctx context.Context, monitor *monitor) error {
+	if len(r.plan.NodeFaults.ListBoundaries(func(f workload.Fault) bool { return f.Disk != workload.DiskSame })) > 0 {
+		// Until repair restores the lost copies, the loss of another site would be the second one.
+		r.waitForRepair(ctx, monitor)
+	}
 	for _, site := range r.plan.Sites {
 		running := slices.DeleteFunc(slices.Clone(r.cluster.Nodes), func(node *localcluster.Node) bool { return node.GetPID() == 0 })
 		if err := waitUntilReady(ctx, running); err != nil {
@@ -34,6 +44,19 @@ func (r *localRun) auditSiteLosses(ctx context.Context) error {
 	return nil
 }
 
+// waitForRepair returns once no segment has been under-replicated for repairDetectionTime, or after repairTimeout.
+func (r *localRun) waitForRepair(ctx context.Context, monitor *monitor) {
+	r.OnStage("waiting for repair")
+	ctx, cancel := context.WithTimeout(ctx, repairTimeout)
+	defer cancel()
+	lastBacklogTime := r.clock.Now()
+	for r.clock.Now() < lastBacklogTime+repairDetectionTime && r.clock.SleepUntil(ctx, r.clock.Now()+time.Second) == nil {
+		if monitor.sampleResources(ctx).UnderReplicatedSegmentCount > 0 {
+			lastBacklogTime = r.clock.Now()
+		}
+	}
+}
+
 func waitUntilReady(ctx context.Context, nodes []*localcluster.Node) error {
 	ctx, cancel := context.WithTimeout(ctx, readinessTimeout)
 	defer cancel()
@@ -41,7 +64,7 @@ func waitUntilReady(ctx context.Context, nodes []*localcluster.Node) error {
 }
 
 // applyToNodes calls action for all nodes in parallel, and returns the first error.
-func applyToNodes(nodes []*localcluster.Node, action func(*localcluster.Node) error) error {
+func applyToNodes[Node any](nodes []Node, action func(Node) error) error {
 	var group errgroup.Group
 	for _, node := range nodes {
 		group.Go(func() error { return action(node) })

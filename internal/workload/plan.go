@@ -81,6 +81,31 @@ func (p *Plan) GetLastEventTime() time.Duration {
 	return slices.Max(append(times, p.Duration.Duration))
 }
 
+// Change is one membership change: all faults of type add, or of type remove, with the same start.
+type Change struct {
+	Type  FaultType
+	At    time.Duration
+	Nodes []topology.NodeID
+}
+
+// ListChanges returns the membership changes that start before the drain ends, in order.
+func (p *Plan) ListChanges() (changes []Change) {
+	for _, at := range p.NodeFaults.ListBoundaries(Fault.ChangesMembership) {
+		for _, changeType := range []FaultType{FaultAdd, FaultRemove} {
+			change := Change{Type: changeType, At: at}
+			for _, node := range p.Nodes {
+				if p.NodeFaults.HasFault(node.ID, at, func(f Fault) bool { return f.Type == changeType && f.At.Duration == at }) {
+					change.Nodes = append(change.Nodes, node.ID)
+				}
+			}
+			if len(change.Nodes) > 0 && at <= p.GetDrainEnd() {
+				changes = append(changes, change)
+			}
+		}
+	}
+	return changes
+}
+
 func (p *Plan) addStreams(random *rand.Rand) {
 	for groupIndex := range p.Broadcasters {
 		group := &p.Broadcasters[groupIndex]

@@ -22,6 +22,9 @@ func (t FaultType) Matches(fault Fault) bool { return fault.Type == t }
 // StopsProcess reports whether the node's process exits and is restarted when the fault ends.
 func (f Fault) StopsProcess() bool { return f.Type == FaultKill || f.Type == FaultTerminate }
 
+// ChangesMembership reports whether the fault adds or removes its target.
+func (f Fault) ChangesMembership() bool { return f.Type == FaultAdd || f.Type == FaultRemove }
+
 // BlocksClients reports whether the fault stops traffic from its target to clients.
 func (f Fault) BlocksClients() bool { return f.Type == FaultPartition && f.includesClients() }
 
@@ -55,9 +58,21 @@ func (s Schedule) FindIntervals(node topology.NodeID, matches func(Fault) bool) 
 	return MergeIntervals(intervals)
 }
 
-// FindOutages returns the times at which node is stopped, paused or partitioned from clients.
+// FindJoinTime returns when node is added, unless it is a member from the start.
+func (s Schedule) FindJoinTime(node topology.NodeID) (at time.Duration, joinsLater bool) {
+	at = s.FindIntervals(node, FaultAdd.Matches).FindNext(0).Start
+	return at, at < Forever
+}
+
+// FindOutages returns the times at which node is stopped, paused, partitioned from clients or not a member.
 func (s Schedule) FindOutages(node topology.NodeID) Intervals {
-	return s.FindIntervals(node, func(f Fault) bool { return f.StopsProcess() || f.Type == FaultPause || f.BlocksClients() })
+	outages := s.FindIntervals(node, func(f Fault) bool {
+		return f.StopsProcess() || f.Type == FaultPause || f.BlocksClients() || f.Type == FaultRemove
+	})
+	if joinTime, joinsLater := s.FindJoinTime(node); joinsLater {
+		return MergeIntervals(outages, []Interval{{-Forever, joinTime}})
+	}
+	return outages
 }
 
 // IsBlocked reports whether a partition stops traffic from sender to receiver at the given time.

@@ -122,12 +122,14 @@ func (v *validator) checkReaders(field string, group ReaderGroup, streamCount in
 }
 
 func (v *validator) checkFault(field string, fault Fault) {
-	checkEnum(v, field+".type", fault.Type, FaultKill, FaultTerminate, FaultPause, FaultPartition, FaultSlowDisk, FaultDisconnect)
+	checkEnum(v, field+".type", fault.Type, FaultKill, FaultTerminate, FaultPause, FaultPartition, FaultSlowDisk, FaultDisconnect, FaultAdd, FaultRemove)
 	checkEnum(v, field+".disk", fault.Disk, DiskSame, DiskEmpty, DiskOld)
 	v.checkSelector(field+".target", fault.Target)
 	if fault.Peer != peerNodes && !fault.includesClients() {
 		v.checkSelector(field+".peer", fault.Peer)
 	}
+	v.check(!fault.ChangesMembership() || fault.Duration.Duration == Forever && fault.Spread.Duration == 0, "%s has type %s, which takes no duration_s or spread_s", field, fault.Type)
+	v.check(fault.Type != FaultAdd || namePattern.MatchString(string(fault.Target)), "%s.target is %q, but type add takes a site or region", field, fault.Target)
 }
 
 func (v *validator) checkRandomFaults(random RandomFaults, siteCount int) {

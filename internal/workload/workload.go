@@ -34,6 +34,8 @@ type Workload struct {
 	RandomFaults RandomFaults       `yaml:"random_faults"`
 	// SiteLossAudit repeats the audit once per site, without that site.
 	SiteLossAudit bool `yaml:"site_loss_audit"`
+	// Retention, if not 0, is the age at which nodes may delete data.
+	Retention Seconds `yaml:"retention_s"`
 }
 
 // GetDrainEnd returns the time at which unfinished clients are stopped.
@@ -133,6 +135,8 @@ const (
 	FaultPartition  FaultType = "partition"
 	FaultSlowDisk   FaultType = "slow_disk"
 	FaultDisconnect FaultType = "disconnect"
+	FaultAdd        FaultType = "add"
+	FaultRemove     FaultType = "remove"
 )
 
 // Disk says which data directory a node restarts with.

@@ -14,6 +14,7 @@ import (
 	"net"
 	"os"
 	"sync"
+	"syscall"
 	"time"
 
 	"github.com/covey-live/baton/internal/workload"
@@ -43,6 +44,8 @@ type Route struct {
 	RoundTrip time.Duration
 	// UplinkBlocks and DownlinkBlocks are the partitions of each direction.
 	UplinkBlocks, DownlinkBlocks workload.Intervals
+	// Refusals are the times at which the node is dead, so that a dial needs no real socket to fail.
+	Refusals workload.Intervals
 }
 
 // Link is the access link of one client. It is safe for concurrent use.
@@ -71,6 +74,9 @@ func (l *Link) Dial(ctx context.Context, route Route) (net.Conn, error) {
 	}
 	if route.RoundTrip > 0 {
 		l.config.RecordLag(clock.Now() - end)
+	}
+	if route.Refusals.Contains(end) {
+		return nil, syscall.ECONNREFUSED
 	}
 	socket, err := l.config.DialSocket(ctx, "tcp", route.Address)
 	isTransparent := route.RoundTrip == 0 && l.config.BitsPerSecond == 0 && min(drop.Start, partitionStart) >= workload.Forever

@@ -97,10 +97,10 @@ func TestBytesAndCloseAreDelayed(t *testing.T) {
 
 func TestRefusedDialTakesOneRoundTrip(t *testing.T) {
 	runWithLink(t, Config{}, func(f *fixture) {
-		f.config.DialSocket = func(context.Context, string, string) (net.Conn, error) { return nil, syscall.ECONNREFUSED }
-		_, err := f.Dial(f.Context(), testRoute)
+		time.Sleep(time.Second)
+		_, err := f.Dial(f.Context(), Route{RoundTrip: 100 * millisecond, Refusals: testOutage})
 		require.ErrorIs(f, err, syscall.ECONNREFUSED)
-		require.Equal(f, 100*millisecond, f.Now())
+		require.Equal(f, 1100*millisecond, f.Now())
 	})
 }
 

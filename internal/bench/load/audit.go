@@ -20,6 +20,8 @@ const (
 	// times the concurrency of such failures in a row, the cluster is down and the rest fail at once.
 	streamAuditTimeout = 20 * time.Second
 	maxFailureStreak   = 2
+	// retentionMargin is the time that the audit has to read the oldest chunk before it may be deleted.
+	retentionMargin = 5 * time.Second
 )
 
 var (
@@ -77,8 +79,11 @@ func (r AuditRequest) describeAudit(description string, err error) string {
 // auditStream checks what it could read, even if it also returns an error.
 func (g *generator) auditStream(ctx context.Context, s *stream, request AuditRequest) (violations []checker.Violation, err error) {
 	audit := &checker.ReadLog{Encoder: s.Encoder}
+	if retention := g.plan.Retention.Duration; retention > 0 {
+		audit.FirstSequence = min(s.ChunkCount, s.Encoder.CountChunks(g.clock.Now()-retention+min(retention/2, retentionMargin)-s.Start))
+	}
 	// A session sends nothing before its first resume, so without one the stream may not exist.
-	if len(s.history.Connections) > 0 {
+	if len(s.history.Connections) > 0 && audit.FirstSequence < s.ChunkCount {
 		resolver := g.directory.newResolver(s.Client)
 		config := g.newClientConfig(func() []*server { return g.listAuditServers(resolver, request) })
 		// The library's own timeout counts a node's heartbeats as progress.

@@ -43,7 +43,9 @@ func (g *generator) newDialer(planned workload.Client, group workload.ClientGrou
 		}
 		route := server.route
 		route.RoundTrip = group.AccessRoundTrip.Duration
-		if !g.job.HasRealDelays {
+		if g.job.HasRealDelays {
+			route.Refusals = nil
+		} else {
 			route.RoundTrip += server.roundTripsBySite[planned.Home.Name]
 		}
 		return accessLink.Dial(ctx, route)

@@ -57,6 +57,7 @@ func newServer(plan *workload.Plan, node topology.Node) (*server, error) {
 	s.route = link.Route{
 		Address:        net.JoinHostPort(parsedURL.Hostname(), cmp.Or(parsedURL.Port(), parsedURL.Scheme)),
 		UplinkBlocks:   plan.NodeFaults.FindIntervals(node.ID, func(f workload.Fault) bool { return f.BlocksClients() && !f.OneWay }),
+		Refusals:       plan.NodeFaults.FindIntervals(node.ID, workload.FaultKill.Matches),
 		DownlinkBlocks: plan.NodeFaults.FindIntervals(node.ID, workload.Fault.BlocksClients),
 	}
 	for _, site := range plan.Sites {

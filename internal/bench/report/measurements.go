@@ -49,12 +49,21 @@ type Second struct {
 
 // Resources is what the nodes use at one time.
 type Resources struct {
-	TimeSeconds            float64 `json:"time_s"`
-	MaxRSSBytes            int64   `json:"max_rss_bytes"`
-	MaxGoroutineCount      int     `json:"max_goroutine_count"`
-	MaxFileDescriptorCount int     `json:"max_file_descriptor_count"`
-	TotalDiskBytes         int64   `json:"total_disk_bytes"`
-	TotalCPUSeconds        float64 `json:"total_cpu_s"`
+	TimeSeconds                 float64 `json:"time_s"`
+	MaxRSSBytes                 int64   `json:"max_rss_bytes"`
+	MaxGoroutineCount           int     `json:"max_goroutine_count"`
+	MaxFileDescriptorCount      int     `json:"max_file_descriptor_count"`
+	TotalDiskBytes              int64   `json:"total_disk_bytes"`
+	TotalCPUSeconds             float64 `json:"total_cpu_s"`
+	TotalRepairedBytes          int64   `json:"total_repaired_bytes"`
+	UnderReplicatedSegmentCount int     `json:"under_replicated_segment_count"`
+}
+
+// Change is one completed membership change.
+type Change struct {
+	Description  string  `json:"description"`
+	StartSeconds float64 `json:"start_s"`
+	EndSeconds   float64 `json:"end_s"`
 }
 
 // Measurements are the observations of a run, or of a part of it. The zero value is empty.
@@ -77,6 +86,7 @@ type Measurements struct {
 	// FaultCounts counts one fault per affected node or client.
 	FaultCounts        map[workload.FaultType]int `json:"fault_counts,omitempty"`
 	ExternalFaultCount int                        `json:"external_fault_count,omitempty"`
+	Changes            []Change                   `json:"membership_changes,omitempty"`
 
 	UnexpectedExitCount int                `json:"unexpected_exit_count"`
 	MeasuredNodeCount   int                `json:"measured_node_count"`
@@ -132,6 +142,7 @@ func (m *Measurements) Merge(other *Measurements) {
 	mergeCounts(&m.NodeCounters, other.NodeCounters)
 	m.Evidence = append(m.Evidence, other.Evidence...)
 	m.InvalidReasons = append(m.InvalidReasons, other.InvalidReasons...)
+	m.Changes = append(m.Changes, other.Changes...)
 	m.StreamIDs = append(m.StreamIDs, other.StreamIDs...)
 	m.UnfinishedClientCount += other.UnfinishedClientCount
 	m.ExternalFaultCount += other.ExternalFaultCount
@@ -187,6 +198,8 @@ func (r *Resources) Merge(other Resources) {
 	r.MaxRSSBytes = max(r.MaxRSSBytes, other.MaxRSSBytes)
 	r.MaxGoroutineCount = max(r.MaxGoroutineCount, other.MaxGoroutineCount)
 	r.MaxFileDescriptorCount = max(r.MaxFileDescriptorCount, other.MaxFileDescriptorCount)
+	r.TotalRepairedBytes += other.TotalRepairedBytes
+	r.UnderReplicatedSegmentCount += other.UnderReplicatedSegmentCount
 	r.TotalDiskBytes += other.TotalDiskBytes
 	r.TotalCPUSeconds += other.TotalCPUSeconds
 }

@@ -27,6 +27,9 @@ func (r *Report) PrintSummary(output io.Writer) {
 	fmt.Fprintf(table, "reconnects\t%d, with %d handoffs to another node\n", r.ReconnectCount, r.HandoffCount)
 	fmt.Fprintf(table, "connection errors\t%s\n", formatCounts(r.ConnectionErrors))
 	fmt.Fprintf(table, "faults\t%s\n", formatCounts(r.FaultCounts))
+	for _, change := range r.Changes {
+		fmt.Fprintf(table, "membership change\t%s from %.1f s to %.1f s\n", change.Description, change.StartSeconds, change.EndSeconds)
+	}
 	fmt.Fprintf(table, "streams per core\t%.1f (%.1f CPU seconds)\n", r.StreamsPerCore, r.CPUSeconds)
 	fmt.Fprintf(table, "bytes per acked byte\t%.3f between sites, %.3f to disk\n", r.InterSiteByteRatio, r.DiskByteRatio)
 	fmt.Fprintf(table, "peak RSS\t%s\n", humanize.IBytes(uint64(r.PeakRSSBytes)))
