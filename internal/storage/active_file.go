@@ -69,7 +69,7 @@ func (f *activeFile) extendLength(byteCount int64) (err error) {
 
 func (f *activeFile) allocateBytes(byteCount int64) error {
 	err := f.directory.checkSpace(byteCount)
-	if err == nil && !f.directory.limits.skipsPreallocation {
+	if err == nil {
 		err = f.useHandle(func(handle writableFile) error {
 			return ignoreError(handle.Allocate(f.allocatedLength, byteCount), errors.ErrUnsupported)
 		})

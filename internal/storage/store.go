@@ -65,8 +65,6 @@ type limits struct {
 	appendQueueBytes, registerQueueBytes int
 	// rebuildWaitTimeout is how long after the start of an index rebuild queries wait for it.
 	rebuildWaitTimeout time.Duration
-	// Variants that BenchmarkWriteVariants compares with the default.
-	skipsPreallocation, hasSingleWriter bool
 }
 
 var defaultLimits = limits{

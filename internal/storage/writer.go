@@ -98,7 +98,7 @@ func (w *chunkWriter) submitRequest(request writeRequest) {
 
 // startBatchIfDue requires the mutex.
 func (w *chunkWriter) startBatchIfDue() {
-	hasCapacity := len(w.batches) == 0 || !w.limits.hasSingleWriter && len(w.batches) < maxConcurrentWrites && w.queuedBytes >= concurrentWriteBytes
+	hasCapacity := len(w.batches) == 0 || len(w.batches) < maxConcurrentWrites && w.queuedBytes >= concurrentWriteBytes
 	if hasCapacity && !w.isPreparing && len(w.queue) > 0 {
 		w.isPreparing = true
 		w.tasks.start(w.runBatch)
