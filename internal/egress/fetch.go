@@ -12,12 +12,12 @@ import (
 )
 
 const (
-	// maxFetchBytes lets one reader reach 140 Mbit/s at a round trip of 120 ms, which is about the
-	// limit of one TCP connection. The last chunk of a reply may exceed it.
-	maxFetchBytes = 2 << 20
+	// maxFetchBytes lets one reader reach 70 Mbit/s at a round trip of 120 ms. A replica holds each
+	// reply in memory until it is sent. The last chunk of a reply may exceed the limit.
+	maxFetchBytes = 1 << 20
 	// maxBatchChunks keeps the headers of tiny chunks, at 640 KiB, from exceeding the size of a message.
 	maxBatchChunks = 1 << 14
-	// maxBulkFetches bounds the replies in flight to a node at 32 MiB. Further fetches queue.
+	// maxBulkFetches bounds the replies in flight to a node at 16 MiB. Further fetches queue.
 	maxBulkFetches = 16
 	// An urgent fetch fills a gap behind the live end of a stream, typically one or two chunks after
 	// a handoff. It never queues behind historical reads.

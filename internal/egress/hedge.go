@@ -11,6 +11,9 @@ import (
 const (
 	urgentServiceTime = 40 * time.Millisecond
 	bulkServiceTime   = 150 * time.Millisecond
+	// bulkTransferTime is maxFetchBytes at 180 Mbit/s. A reply may queue behind those of all other
+	// running fetches, and hedging then would only add load.
+	bulkTransferTime = 50 * time.Millisecond
 )
 
 // attempt is one way to get a result.
@@ -79,6 +82,6 @@ func (s *Service) getHedgeDelay(node topology.NodeID, isUrgent bool) time.Durati
 	case isUrgent:
 		return urgentServiceTime + status.RoundTrip
 	default:
-		return bulkServiceTime + 3*status.RoundTrip
+		return bulkServiceTime + 3*status.RoundTrip + time.Duration(maxBulkFetches-s.bulkFetches.freeSlots)*bulkTransferTime
 	}
 }

@@ -9,11 +9,12 @@ import (
 )
 
 const (
-	// maxSmallBatchBytes separates live batches, typically one chunk, from historical ones.
-	maxSmallBatchBytes = 1 << 20
+	// maxSmallBatchBytes separates live batches, typically one chunk, from the full MiB of a
+	// historical one.
+	maxSmallBatchBytes = 1<<20 - 1
 	// maxLargeBytes bounds the large batches that cursors hold: it admits 128 slow clients at distinct
 	// offsets. A further large batch fails with protocol.CodeOverloaded. Live readers are unaffected.
-	maxLargeBytes = 256 << 20
+	maxLargeBytes = 128 << 20
 	// maxRecentBatches keeps a burst of chunks for the readers that are still writing an earlier one.
 	maxRecentBatches = 64
 )
