@@ -1,0 +1,44 @@
+# Read path
+
+## Problem
+
+Readers need committed bytes within 300 ms of the ack, through any node and across handoffs, at one wide-area copy per site and at no cost to the publisher. Any replica may be paused, wiped or short, and heartbeats take a second or more to show it.
+
+## Decision
+
+A fetch is the only path that correctness rests on: it names a segment and a range that is known to be committed in that segment, and hedges across the replicas. Pushes only fill a cache ahead of it. A lost or reordered push thus needs no retransmission protocol, and a reader needs no queue and no state on the node.
+
+Considered and not built:
+
+- Long polling between nodes. It adds up to one round trip, 120 of the 300 ms.
+- A queue per reader. It takes the event loop's lock once per reader and chunk, and needs an overflow policy. Cursors at one position share one read instead, and the first to wake wakes the others outside the loop.
+- Ending a read without `follow` at a replica's watermark. That can be behind an ack, so the owner is asked, at the cost of a round trip.
+
+## What the simulation showed
+
+The tests in `internal/egress` run five sites, all 120 ms apart. The figures are the lag of the first reader that missed its limit; all cases now meet theirs.
+
+| Case | First version | Limit | Cause and fix |
+|---|---|---|---|
+| Last chunk before the encoder goes idle | 616 ms | 300 ms | The watermark waited for a next chunk to carry it. Replicas with readers now get it at once, and sites without a replica follow the owner and not the nearest replica. |
+| Seven handoffs | 318 ms | 300 ms | The same. |
+| Paused old owner | 1,114 ms | 300 ms | Wrong guess: the gap fetch waited on the paused owner. Shorter hedges left the figure unchanged. A trace showed that the old owner had become its site's relay. A relay must now answer a new subscription within 80 ms. |
+| Dead relay | 2,119 ms | 2 s | The gap fetch went through the dead relay with a hedge delay meant for bulk replies. Small fetches now hedge after one round trip plus 40 ms. |
+| Owner dies after an ack whose watermark no replica received | 3,931 ms | 3 s | The query for the committed offset ran through all its timeouts before the record was resolved again. Rounds now overlap. |
+
+Excluding a former owner from the relay choice looked simpler than the 80 ms timeout. It was rejected because that node would have to use a relay with a lower score, which allows cycles.
+
+## Fan-out
+
+`workloads/reader-fan-out.yaml`, one run on a shared machine: 1,000 readers of one stream had a lag p99 of 50 ms (maximum 315 ms) and needed no fetch. Its ack p99 was 46 ms, against 54 ms for unread streams in the same city. Socket writes took 51% of the nodes' CPU. Dropping chunked transfer encoding would save some of those writes, but a truncated reply would then look complete to an HTTP client.
+
+## Hedging amplified bulk reads
+
+A benchmark's final audit raised one node from 115 to 606 MiB. A heap profile of 60 concurrent reads of 28 MB showed replies queued on the replicas, and the counters showed why: replies that were only waiting behind each other were taken for slow replicas.
+
+| | Hedges per fetch | Peak RSS of five nodes | Time | Load average |
+|---|---|---|---|---|
+| 2 MiB fetches, fixed hedge delay | 0.24 | 273 to 424 MiB | 3.7 s | 125 |
+| 1 MiB fetches, 50 ms more delay per running fetch | 0 | 224 to 333 MiB | 5.0 s | 239 |
+
+These are single runs on an overloaded machine, so the times are not comparable, and the two changes were not measured apart. Publishing alone had already reached 310 MiB. The price is the rate of a single reader: 1 MiB per round trip to the nearest replica. Read-ahead would lift that limit.
