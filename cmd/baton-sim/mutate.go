@@ -12,11 +12,12 @@ import (
 	"github.com/spf13/cobra"
 	"golang.org/x/sync/errgroup"
 
+	"github.com/covey-live/baton/internal/sim"
 	"github.com/covey-live/baton/internal/sim/mutation"
 )
 
 func newMutateCommand() *cobra.Command {
-	var seedCount int
+	var seedCount uint64
 	command := &cobra.Command{
 		Use:     "mutate [NAME_PREFIX...]",
 		Short:   "Remove each protocol rule in turn, and check that a test fails",
@@ -32,11 +33,14 @@ func newMutateCommand() *cobra.Command {
 			return checkMutants(command.Context(), mutants, seedCount, command.OutOrStdout())
 		},
 	}
-	command.Flags().IntVar(&seedCount, "seeds", 0, "run up to this many seeds on each mutant instead of its test, to measure the simulator's reach")
+	command.Flags().Uint64Var(&seedCount, "seeds", 0, "run up to this many seeds on each mutant instead of its test, to measure the simulator's reach")
 	return command
 }
 
-func checkMutants(ctx context.Context, mutants []mutation.Mutant, seedCount int, output io.Writer) error {
+func checkMutants(ctx context.Context, mutants []mutation.Mutant, seedCount uint64, output io.Writer) error {
+	if baseline := sim.Soak(ctx, 0, seedCount, func(error) {}); baseline.FailedCount > 0 {
+		return fmt.Errorf("%d of the first %d seeds fail without a mutant", baseline.FailedCount, seedCount)
+	}
 	var (
 		workers     errgroup.Group
 		mutex       sync.Mutex // guards killedCount and output
@@ -62,7 +66,7 @@ func checkMutants(ctx context.Context, mutants []mutation.Mutant, seedCount int,
 	return err
 }
 
-func killMutant(ctx context.Context, mutant mutation.Mutant, seedCount int) (killer string, err error) {
+func killMutant(ctx context.Context, mutant mutation.Mutant, seedCount uint64) (killer string, err error) {
 	if seedCount > 0 {
 		return mutant.RunSeeds(ctx, seedCount)
 	}

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"slices"
 	"time"
 
 	"github.com/covey-live/baton/internal/machine"
@@ -25,6 +26,7 @@ var faultTypes = []faultType{
 	{"wall_clock_jump", 1, (*injector).jumpWallClock},
 	{"monotonic_clock_jump", 2, (*injector).jumpMonotonicClock},
 	{"link_failure", 6, (*injector).blockLink},
+	{"lane_stall", 4, (*injector).stallLane},
 	{"partition", 4, (*injector).partitionNetwork},
 	{"packet_faults", 2, (*injector).disturbPackets},
 	{"slow_disk", 3, (*injector).slowDisk},
@@ -59,6 +61,8 @@ type injector struct {
 	// reversals end the faults. Each does nothing after its first call.
 	reversals []func()
 	isStopped bool
+	// stalls select the packets to hold.
+	stalls []*stall
 
 	// lossySite is the site that may have unrepaired data loss, or "".
 	lossySite string
@@ -87,7 +91,7 @@ func (s *simulation) runFaultPhase() {
 	s.Network.Filter = f.filterPacket
 	for s.Now() < s.scenario.faultPhaseDuration {
 		s.RunFor(s.DrawDuration(2 * s.scenario.meanFaultInterval))
-		f.injectFault(drawElement(s.Random, s.Nodes...))
+		f.injectFault(f.drawTarget())
 	}
 	s.RunFor(f.drawFaultDuration() / 2)
 
@@ -116,12 +120,23 @@ func (f *injector) injectFault(node *world.Node) {
 		f.Tracef("fault: %s at %s", fault.name, node.ID)
 		f.oracle.Counters["drawn_"+fault.name]++
 		fault.inject(f, node)
+		if f.DrawBool(f.scenario.burstProbability) {
+			f.AfterFunc(f.DrawDuration(6*f.scenario.maxLinkLatency), func() { f.injectFault(f.drawTarget()) })
+		}
 	}
+}
+
+// drawTarget favors the owner and the replicas of an open segment.
+func (f *injector) drawTarget() *world.Node {
+	if chosen := f.drawStream().GetRecord(); chosen.Open != nil && f.DrawBool(0.5) {
+		return f.GetNode(drawElement(f.Random, chosen.Owner, drawElement(f.Random, chosen.Open.Replicas...).Node))
+	}
+	return drawElement(f.Random, f.Nodes...)
 }
 
 // drawFaultDuration favors durations far below the limit, which end within one protocol round.
 func (f *injector) drawFaultDuration() time.Duration {
-	return f.DrawDuration(f.scenario.maxFaultDuration >> drawElement(f.Random, 0, 0, 2, 5))
+	return f.DrawDuration(f.scenario.maxFaultDuration >> drawElement(f.Random, 0, 0, 0, 2, 5, 10))
 }
 
 // scheduleReversal calls reverse after a random duration, or at the end of the fault phase.
@@ -158,6 +173,8 @@ func (f *injector) filterPacket(packet world.Packet) world.Action {
 		f.AfterFunc(f.DrawDuration(drawElement(f.Random, 0, 2*f.scenario.maxLinkLatency)), func() { f.injectFault(target) })
 	}
 	switch {
+	case slices.ContainsFunc(f.stalls, func(active *stall) bool { return active.matchPacket(packet) }):
+		return world.Hold
 	case f.DrawBool(profile.dropProbability):
 		return world.Drop
 	case f.DrawBool(profile.delayProbability):

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/covey-live/baton/internal/engine"
+	"github.com/covey-live/baton/internal/machine"
 	"github.com/covey-live/baton/internal/sim/world"
 	"github.com/covey-live/baton/internal/topology"
 )
@@ -91,6 +92,38 @@ func (f *injector) blockLinks(inside, outside []*world.Node) {
 	}
 	changeLinks(f.Network.Block)
 	f.scheduleReversal(func() { changeLinks(f.Network.Unblock) })
+}
+
+// stall delays the packets between one node and some of its peers, as a TCP connection does that
+// retransmits through an outage. Since a stall may spare lanes, an owner can miss a takeover while
+// its appends still arrive.
+type stall struct {
+	node                  topology.NodeID
+	peers                 []topology.NodeID
+	isOutbound, isInbound [machine.LaneCount]bool
+}
+
+func (s *stall) matchPacket(packet world.Packet) bool {
+	lane := packet.Message.Route().Lane
+	return s.isOutbound[lane] && packet.From.Node == s.node && slices.Contains(s.peers, packet.To) ||
+		s.isInbound[lane] && packet.To == s.node && slices.Contains(s.peers, packet.From.Node)
+}
+
+func (f *injector) stallLane(node *world.Node) {
+	started := &stall{node: node.ID}
+	for _, peer := range f.Nodes {
+		if f.DrawBool(0.6) {
+			started.peers = append(started.peers, peer.ID)
+		}
+	}
+	for lane := range machine.LaneCount {
+		started.isOutbound[lane], started.isInbound[lane] = f.DrawBool(0.5), f.DrawBool(0.5)
+	}
+	f.stalls = append(f.stalls, started)
+	f.scheduleReversal(func() {
+		f.stalls = slices.DeleteFunc(f.stalls, func(active *stall) bool { return active == started })
+		f.Network.Release(started.matchPacket)
+	})
 }
 
 func (f *injector) disturbPackets(*world.Node) {

@@ -33,6 +33,8 @@ type scenario struct {
 	maxFaultDuration   time.Duration
 	// faultProbability is that of each fault type being enabled.
 	faultProbability float64
+	// burstProbability is that of a fault being followed by another within a few round trips.
+	burstProbability float64
 	// unreliableKindProbability and triggerKindProbability apply to each message type.
 	unreliableKindProbability, triggerKindProbability float64
 }
@@ -66,6 +68,7 @@ func drawScenario(random *rand.Rand) scenario {
 		meanFaultInterval:         drawMilliseconds(100, 300, 1000),
 		maxFaultDuration:          drawMilliseconds(100, 1000, 3000, 8000),
 		faultProbability:          drawElement(random, 0.15, 0.3, 0.6),
+		burstProbability:          drawElement(random, 0, 0.3, 0.6),
 		unreliableKindProbability: drawElement(random, 0, 0.1, 0.3),
 		triggerKindProbability:    drawElement(random, 0, 0.1, 0.3),
 	}

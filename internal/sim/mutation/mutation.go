@@ -73,9 +73,9 @@ func (m Mutant) RunTest(ctx context.Context) error {
 }
 
 // RunSeeds runs the simulator on the mutant, and describes the first seed that fails.
-func (m Mutant) RunSeeds(ctx context.Context, seedCount int) (failure string, err error) {
+func (m Mutant) RunSeeds(ctx context.Context, seedCount uint64) (failure string, err error) {
 	err = m.runWithOverlay(func(overlayFlag string) error {
-		output, err := runGo(ctx, "run", overlayFlag, "./cmd/baton-sim", "soak", "--first-seed=0", "--max-failures=1", "--seeds="+strconv.Itoa(seedCount))
+		output, err := runGo(ctx, "run", overlayFlag, "./cmd/baton-sim", "soak", "--first-seed=0", "--max-failures=1", "--seeds="+strconv.FormatUint(seedCount, 10))
 		switch failure = failedSeedPattern.FindString(output); {
 		case err == nil:
 			return fmt.Errorf("%w: %d seeds pass", ErrSurvived, seedCount)
