@@ -34,7 +34,7 @@ type Config struct {
 	// CommitInterval is the minimum time between the starts of two chunk writes.
 	CommitInterval time.Duration
 	// BufferedIO writes chunks through the page cache, so that recent chunks are read from memory.
-	// It is off because it costs more CPU per byte (journal/buffered-or-direct-io.md). Turn it on
+	// It is off because it halves the peak throughput (journal/buffered-or-direct-io.md). Turn it on
 	// for a filesystem without O_DIRECT.
 	BufferedIO bool
 	Logger     *slog.Logger
