@@ -1,0 +1,127 @@
+// Package agent takes RTMP or SRT from a local encoder, for `baton publish --listen`.
+//
+// Invariant: one connection writes at a time, so successive connections form one byte sequence.
+package agent
+
+import (
+	"context"
+	"fmt"
+	"net/url"
+	"sync"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"github.com/covey-live/baton/internal/media"
+	"github.com/covey-live/baton/internal/media/rtmp"
+	"github.com/covey-live/baton/internal/media/srt"
+	"github.com/covey-live/baton/protocol"
+)
+
+const (
+	// A new connection replaces one that was silent for silenceTimeout, and is refused if the other
+	// still sends after handoverTimeout.
+	silenceTimeout  = time.Second
+	handoverTimeout = 3 * time.Second
+	pollInterval    = 10 * time.Millisecond
+)
+
+var (
+	errBusy     = protocol.Errorf(protocol.CodeConflict, "another encoder is sending to this agent")
+	errReplaced = protocol.Errorf(protocol.CodeSessionReplaced, "another encoder connected after this one was silent for %v", silenceTimeout)
+)
+
+// Listen opens rtmp://HOST:PORT or srt://HOST:PORT[?passphrase=SECRET]. A path is ignored.
+func Listen(rawURL string) (media.Listener, error) {
+	parsed, err := url.Parse(rawURL)
+	if err != nil || (parsed.Scheme != "rtmp" && parsed.Scheme != "srt") || parsed.Hostname() == "" || parsed.Port() == "" {
+		return nil, fmt.Errorf("%q is not rtmp://HOST:PORT or srt://HOST:PORT, such as rtmp://127.0.0.1:1935", rawURL)
+	}
+	for name := range parsed.Query() {
+		if parsed.Scheme != "srt" || name != "passphrase" {
+			return nil, fmt.Errorf("unknown URL parameter %q; the only one is passphrase, for SRT", name)
+		}
+	}
+	if parsed.Scheme == "srt" {
+		return srt.Listen(parsed.Host, parsed.Query().Get("passphrase"))
+	}
+	return rtmp.Listen(parsed.Host, nil)
+}
+
+// handler admits every encoder, whatever its path and token. It is also the sink of the current one.
+type handler struct {
+	write       func(media.Chunk) error
+	report      func(format string, arguments ...any)
+	lossReports rate.Sometimes
+
+	mutex sync.Mutex
+	// disconnect belongs to the current connection, and is nil without one.
+	disconnect      context.CancelCauseFunc
+	isWriting       bool
+	lastWriteTime   time.Time
+	lostPacketCount int
+}
+
+// NewHandler returns a handler that passes chunks to write, and lines for the user to report.
+func NewHandler(write func(media.Chunk) error, report func(format string, arguments ...any)) media.Handler {
+	return &handler{write: write, report: report, lossReports: rate.Sometimes{Interval: time.Second}}
+}
+
+func (h *handler) CheckRequest(context.Context, media.Request) error { return nil }
+
+func (h *handler) OpenSink(_ context.Context, request media.Request) (media.Sink, error) {
+	for deadline := time.Now().Add(handoverTimeout); !h.tryAcquire(request); time.Sleep(pollInterval) {
+		if time.Now().After(deadline) {
+			return nil, errBusy
+		}
+	}
+	h.report("encoder %s connected", request.RemoteAddress)
+	return h, nil
+}
+
+func (h *handler) tryAcquire(request media.Request) bool {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	if h.disconnect == nil {
+		h.disconnect, h.lastWriteTime = request.Disconnect, time.Now()
+		return true
+	}
+	if !h.isWriting && time.Since(h.lastWriteTime) >= silenceTimeout {
+		h.disconnect(errReplaced)
+	}
+	return false
+}
+
+func (h *handler) WriteChunk(chunk media.Chunk) error {
+	h.setWriting(true)
+	defer h.setWriting(false)
+	return h.write(chunk)
+}
+
+func (h *handler) setWriting(isWriting bool) {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	h.isWriting, h.lastWriteTime = isWriting, time.Now()
+}
+
+func (h *handler) Close() error {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	h.disconnect = nil
+	return nil
+}
+
+func (h *handler) ReportLoss(_ media.Request, packetCount int) {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	h.lostPacketCount += packetCount
+	h.lossReports.Do(func() { h.report("SRT has lost %d packets; each gap is marked as a discontinuity", h.lostPacketCount) })
+}
+
+func (h *handler) ReportClose(request media.Request, err error) {
+	if err != nil {
+		h.report("encoder %s failed: %v", request.RemoteAddress, err)
+	} else {
+		h.report("encoder %s disconnected", request.RemoteAddress)
+	}
+}

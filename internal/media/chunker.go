@@ -1,0 +1,83 @@
+package media
+
+import (
+	"io"
+	"sync"
+	"time"
+
+	"github.com/covey-live/baton/protocol"
+)
+
+// holdTimeout is the longest that bytes wait for the input that decides their chunk. It exceeds the
+// frame interval of any usual stream.
+const holdTimeout = 200 * time.Millisecond
+
+// Chunker splits a byte stream into one chunk per video frame, or per audio PES packet if there is
+// no video. After an error, every method returns that error. The caller must call Close.
+type Chunker struct {
+	mutex    sync.Mutex
+	splitter splitter
+	// holdTimer runs while the splitter holds bytes. It restarts with each chunk.
+	holdTimer    *time.Timer
+	isTimerArmed bool
+}
+
+// NewChunker returns a Chunker for any bytes. Those that are not MPEG-TS get no flags. Calls of
+// write never overlap, but may come from another goroutine.
+func NewChunker(write func(Chunk) error) *Chunker {
+	c := &Chunker{}
+	c.splitter.write = func(chunk Chunk) error {
+		c.isTimerArmed = false
+		c.holdTimer.Stop() // write may block for longer than holdTimeout.
+		return write(chunk)
+	}
+	c.holdTimer = time.AfterFunc(holdTimeout, func() { _ = c.runStep(c.splitter.flushAll) }) // The next call returns the error.
+	c.holdTimer.Stop()
+	return c
+}
+
+// NewStrictChunker returns a Chunker for one connection of an encoder. It fails on anything but
+// H.264, H.265 and AAC in MPEG-TS, and its first chunk is a discontinuity.
+func NewStrictChunker(write func(Chunk) error) *Chunker {
+	c := NewChunker(write)
+	c.splitter.isStrict, c.splitter.flags = true, protocol.FlagDiscontinuity
+	return c
+}
+
+// Write implements io.Writer. The last frame stays open until the next one, Flush or holdTimeout.
+func (c *Chunker) Write(data []byte) (int, error) {
+	return len(data), c.runStep(func() { c.splitter.addInput(data) })
+}
+
+// Flush writes every byte whose flags do not depend on later input.
+func (c *Chunker) Flush() error { return c.runStep(c.splitter.flushDecided) }
+
+// MarkGap records that input is missing before the next Write.
+func (c *Chunker) MarkGap() error { return c.runStep(c.splitter.markGap) }
+
+// Close writes the remaining bytes. No chunk is written after it returns.
+func (c *Chunker) Close() error {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.holdTimer.Stop()
+	if c.splitter.err == nil {
+		c.splitter.endInput()
+	}
+	err := c.splitter.err
+	c.splitter.err = io.ErrClosedPipe
+	return err
+}
+
+func (c *Chunker) runStep(step func()) error {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.splitter.err != nil {
+		return c.splitter.err
+	}
+	step()
+	if !c.isTimerArmed && len(c.splitter.buffer) > 0 {
+		c.isTimerArmed = true
+		c.holdTimer.Reset(holdTimeout)
+	}
+	return c.splitter.err
+}

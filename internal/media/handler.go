@@ -1,0 +1,102 @@
+// Package media turns the output of real encoders into chunks of MPEG-TS with the marks that HLS
+// needs. Packages rtmp and srt feed it, for the agent and for nodes alike.
+//
+// Invariants:
+//   - The payloads of a Chunker's chunks, concatenated, are its input. Only a strict Chunker omits
+//     bytes: the ones that it rejects, and the unaligned ones around a gap.
+//   - A chunk of MPEG-TS is whole packets, unless the input stalls inside a packet.
+//   - A FlagKeyframe chunk starts with the tables that directly precede its frame.
+//   - Timestamps never decrease, except at a FlagDiscontinuity chunk.
+package media
+
+import (
+	"context"
+	"net"
+	"net/url"
+	"strings"
+	"time"
+
+	"github.com/covey-live/baton/protocol"
+)
+
+const (
+	// IdleTimeout disconnects an encoder that sends nothing. A reconnect does not wait for it.
+	IdleTimeout = 30 * time.Second
+	// shutdownTimeout lets an encoder that stops together with a listener deliver its last frames.
+	shutdownTimeout = 2 * time.Second
+)
+
+var (
+	// ErrIdle reports IdleTimeout.
+	ErrIdle     = protocol.Errorf(protocol.CodeTimeout, "the encoder sent no media for %v", IdleTimeout)
+	errShutdown = protocol.Errorf(protocol.CodeDraining, "the listener is shutting down")
+)
+
+// Chunk is a chunk that has no offset yet. Payload is immutable.
+type Chunk struct {
+	Payload []byte
+	// Timestamp is the unwrapped decode time of the last frame that starts in or before the chunk.
+	Timestamp time.Duration
+	Flags     protocol.ChunkFlags
+}
+
+// Request describes an encoder's connection.
+type Request struct {
+	// Protocol is "rtmp", "rtmps" or "srt".
+	Protocol      string
+	RemoteAddress net.Addr
+	// Stream and Token are as the encoder sent them, and may be empty or invalid.
+	Stream, Token string
+	// Disconnect stops reading from the encoder. What was read still reaches the sink.
+	Disconnect context.CancelCauseFunc
+}
+
+// Sink takes the chunks of one connection. Calls never overlap.
+type Sink interface {
+	// WriteChunk may block to apply backpressure.
+	WriteChunk(chunk Chunk) error
+	// Close is the last call. It returns an error if a written chunk may be lost.
+	Close() error
+}
+
+// Handler decides where connections publish. It is safe for concurrent use.
+type Handler interface {
+	// CheckRequest refuses a connection early, for a protocol that cannot report a later error.
+	CheckRequest(ctx context.Context, request Request) error
+	// OpenSink makes the connection the publisher of its stream, or refuses it.
+	OpenSink(ctx context.Context, request Request) (Sink, error)
+	// ReportLoss reports packets that SRT did not deliver.
+	ReportLoss(request Request, packetCount int)
+	// ReportClose is the last call for every connection. err is nil after a clean close.
+	ReportClose(request Request, err error)
+}
+
+// Listener accepts encoders.
+type Listener interface {
+	Addr() net.Addr
+	// Serve runs until ctx ends, closes the listener and waits for its connections.
+	Serve(ctx context.Context, handler Handler) error
+}
+
+// NewConnectionContext returns a context that ends shutdownTimeout after listenerContext.
+// The caller must call disconnect.
+func NewConnectionContext(listenerContext context.Context) (ctx context.Context, disconnect context.CancelCauseFunc) {
+	ctx, cancel := context.WithCancelCause(context.WithoutCancel(listenerContext))
+	stop := context.AfterFunc(listenerContext, func() { time.AfterFunc(shutdownTimeout, func() { cancel(errShutdown) }) })
+	return ctx, func(cause error) {
+		stop()
+		cancel(cause)
+	}
+}
+
+// SplitToken splits "PATH?token=TOKEN". Other query parameters are ignored.
+func SplitToken(resource string) (path, token string) {
+	path, query, _ := strings.Cut(strings.TrimSpace(resource), "?")
+	parameters, _ := url.ParseQuery(query) // It returns the well-formed parameters in any case.
+	return strings.Trim(path, "/"), strings.TrimSuffix(parameters.Get("token"), "/")
+}
+
+// NewCodecError returns the error for an unsupported codec.
+func NewCodecError(codecName string) error {
+	return protocol.Errorf(protocol.CodeBadRequest, "unsupported codec %s, expected H.264, H.265 or AAC", codecName)
+}

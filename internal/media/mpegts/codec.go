@@ -1,0 +1,46 @@
+package mpegts
+
+// Codec is a video or audio format.
+type Codec struct {
+	Name    string
+	IsVideo bool
+}
+
+// The codecs that HLS players decode.
+var (
+	H264 = Codec{"H.264", true}
+	H265 = Codec{"H.265", true}
+	AAC  = Codec{"AAC", false}
+)
+
+const (
+	privateStreamType         = 0x06
+	registrationDescriptorTag = 0x05
+)
+
+var (
+	ac3, enhancedAC3, dts = Codec{"AC-3", false}, Codec{"E-AC-3", false}, Codec{"DTS", false}
+
+	codecsByStreamType = map[byte]Codec{
+		0x01: {"MPEG-1 video", true}, 0x02: {"MPEG-2 video", true}, 0x10: {"MPEG-4 Part 2", true},
+		0x1b: H264, 0x21: {"JPEG 2000", true}, 0x24: H265, 0x33: {"H.266", true}, 0xd1: {"Dirac", true}, 0xea: {"VC-1", true},
+		0x03: {"MPEG-1 audio (MP2 or MP3)", false}, 0x04: {"MPEG-2 audio (MP2 or MP3)", false},
+		0x0f: AAC, 0x11: {"AAC in LATM", false}, 0x81: ac3, 0x82: dts, 0x87: enhancedAC3,
+	}
+	codecsByDescriptorTag = map[byte]Codec{0x6a: ac3, 0x7a: enhancedAC3, 0x7b: dts}
+	codecsByRegistration  = map[string]Codec{"AV01": {"AV1", true}, "Opus": {"Opus", false}, "BSSD": {"SMPTE 302M", false}, "AC-3": ac3}
+)
+
+// identifyCodec finds no codec for a data track, such as subtitles or SCTE-35.
+func identifyCodec(streamType byte, descriptors []byte) (codec Codec, found bool) {
+	codec, found = codecsByStreamType[streamType]
+	for streamType == privateStreamType && !found && len(descriptors) >= 2 {
+		if tag := descriptors[0]; tag == registrationDescriptorTag {
+			codec, found = codecsByRegistration[string(descriptors[2:min(6, len(descriptors))])]
+		} else {
+			codec, found = codecsByDescriptorTag[tag]
+		}
+		descriptors = skipCountedBytes(descriptors[1:])
+	}
+	return codec, found
+}

@@ -1,0 +1,81 @@
+// Package rtmp accepts RTMP publishers, and remuxes their H.264, H.265 and AAC to MPEG-TS chunks.
+//
+// It uses gortmplib's handshake, chunk stream and AMF0 packages, but not its ServerConn, which
+// decodes AMF0 of any size and depth before a caller can refuse it. See journal/media-ingest.md.
+package rtmp
+
+import (
+	"cmp"
+	"context"
+	"crypto/tls"
+	"errors"
+	"net"
+	"sync"
+	"time"
+
+	"github.com/covey-live/baton/internal/media"
+)
+
+// acceptRetryInterval follows a failed accept, such as one without a free file descriptor.
+const acceptRetryInterval = 100 * time.Millisecond
+
+type listener struct {
+	net.Listener
+	protocol string
+}
+
+// Listen opens a TCP listener for RTMP, or for RTMPS if tlsConfig is not nil.
+func Listen(address string, tlsConfig *tls.Config) (media.Listener, error) {
+	socket, err := net.Listen("tcp", address)
+	if err != nil {
+		return nil, err
+	}
+	if tlsConfig != nil {
+		return listener{tls.NewListener(socket, tlsConfig), "rtmps"}, nil
+	}
+	return listener{socket, "rtmp"}, nil
+}
+
+// Serve implements media.Listener.
+func (l listener) Serve(ctx context.Context, handler media.Handler) error {
+	var connections sync.WaitGroup
+	defer connections.Wait()
+	context.AfterFunc(ctx, func() { l.Close() })
+	for {
+		switch conn, err := l.Accept(); {
+		case errors.Is(err, net.ErrClosed):
+			return nil
+		case err != nil:
+			time.Sleep(acceptRetryInterval)
+		default:
+			connections.Go(func() { l.serveConnection(ctx, conn, handler) })
+		}
+	}
+}
+
+func (l listener) serveConnection(listenerContext context.Context, conn net.Conn, handler media.Handler) {
+	defer conn.Close()
+	ctx, disconnect := media.NewConnectionContext(listenerContext)
+	defer disconnect(nil)
+	c := newConnection(newSocket(ctx, conn))
+	request := media.Request{Protocol: l.protocol, RemoteAddress: conn.RemoteAddr(), Disconnect: disconnect}
+	var err error
+	if request.Stream, request.Token, err = c.readPublishRequest(); err == nil {
+		err = publishStream(ctx, c, handler, request)
+	}
+	handler.ReportClose(request, err)
+	if err != nil {
+		c.sendError(err)
+	}
+}
+
+// publishStream opens the sink before it accepts the publish command. An encoder thus cannot send
+// everything and reconnect elsewhere while this connection's takeover is still under way.
+func publishStream(ctx context.Context, c *connection, handler media.Handler, request media.Request) error {
+	sink, err := handler.OpenSink(ctx, request)
+	if err != nil {
+		return err
+	}
+	chunker := media.NewStrictChunker(sink.WriteChunk)
+	return cmp.Or(c.receiveMedia(newRemuxer(chunker)), chunker.Close(), sink.Close())
+}

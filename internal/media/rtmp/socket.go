@@ -1,0 +1,103 @@
+package rtmp
+
+import (
+	"context"
+	"errors"
+	"io"
+	"net"
+	"os"
+	"time"
+
+	"github.com/covey-live/baton/internal/media"
+	"github.com/covey-live/baton/protocol"
+)
+
+const (
+	// setupTimeout and maxSetupBytes limit a connection until its publish command. The handshake
+	// takes 3 KiB, and an encoder repeats its token in up to five fields.
+	setupTimeout  = 10 * time.Second
+	maxSetupBytes = 64 << 10
+	// maxIncompleteBytes limits the messages under assembly. gortmplib allows 10 MiB for each of 62.
+	maxIncompleteBytes = 12 << 20
+	// lingerTimeout limits a write, and the wait for an encoder to read an error.
+	lingerTimeout = 2 * time.Second
+	// recheckTimeout follows media.IdleTimeout, which also expires if this process was paused.
+	recheckTimeout = 100 * time.Millisecond
+)
+
+var (
+	errSetupTimeout = protocol.Errorf(protocol.CodeTimeout, "no RTMP publish command arrived within %v", setupTimeout)
+	errReadLimit    = protocol.Errorf(protocol.CodeFrameTooLarge, "the RTMP input exceeds %d bytes before the publish command, or %d bytes of incomplete messages", maxSetupBytes, maxIncompleteBytes)
+)
+
+// socket applies timeouts, a read limit and cancellation to a connection.
+type socket struct {
+	ctx  context.Context
+	conn net.Conn
+	// setupDeadline is zero once the encoder publishes.
+	setupDeadline  time.Time
+	readLimit      int
+	hasWriteFailed bool
+}
+
+func newSocket(ctx context.Context, conn net.Conn) *socket {
+	context.AfterFunc(ctx, func() { _ = conn.SetReadDeadline(time.Now()) })
+	s := &socket{ctx: ctx, conn: conn, setupDeadline: time.Now().Add(setupTimeout), readLimit: maxSetupBytes}
+	_ = conn.SetWriteDeadline(s.setupDeadline) // The first read of a TLS connection also writes.
+	return s
+}
+
+func (s *socket) Read(buffer []byte) (int, error) {
+	if s.readLimit <= 0 {
+		return 0, errReadLimit
+	}
+	if !s.setupDeadline.IsZero() {
+		return s.readUntil(buffer, s.setupDeadline, errSetupTimeout)
+	}
+	count, err := s.readUntil(buffer, time.Now().Add(media.IdleTimeout), media.ErrIdle)
+	if count == 0 && errors.Is(err, media.ErrIdle) {
+		return s.readUntil(buffer, time.Now().Add(recheckTimeout), media.ErrIdle)
+	}
+	return count, err
+}
+
+func (s *socket) readUntil(buffer []byte, deadline time.Time, timeoutErr error) (count int, err error) {
+	_ = s.conn.SetReadDeadline(deadline) // It may overwrite the cancellation, so that check follows it.
+	if s.ctx.Err() == nil {
+		count, err = s.conn.Read(buffer)
+	}
+	s.readLimit -= count
+	switch {
+	case s.ctx.Err() != nil:
+		return count, context.Cause(s.ctx)
+	case errors.Is(err, os.ErrDeadlineExceeded):
+		return count, timeoutErr
+	default:
+		return count, err
+	}
+}
+
+// Write never fails, because an encoder that has closed its socket may have left media to read.
+func (s *socket) Write(data []byte) (int, error) {
+	if !s.hasWriteFailed {
+		_ = s.conn.SetWriteDeadline(time.Now().Add(lingerTimeout))
+		_, err := s.conn.Write(data)
+		s.hasWriteFailed = err != nil
+	}
+	return len(data), nil
+}
+
+func (s *socket) endSetup() { s.setupDeadline, s.readLimit = time.Time{}, maxIncompleteBytes }
+
+// releaseBytes returns the size of a complete message to the read limit.
+func (s *socket) releaseBytes(count int) {
+	if s.setupDeadline.IsZero() {
+		s.readLimit = min(s.readLimit+count, maxIncompleteBytes)
+	}
+}
+
+// discardInput prevents the TCP reset of a close with unread input, which can overtake the last write.
+func (s *socket) discardInput() {
+	_ = s.conn.SetReadDeadline(time.Now().Add(lingerTimeout))
+	_, _ = io.Copy(io.Discard, s.conn)
+}
