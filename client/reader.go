@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"net/http"
@@ -11,8 +12,22 @@ import (
 	"github.com/covey-live/baton/protocol"
 )
 
-// responseHeaderTimeout covers a quorum read and the takeover of a stream whose owner is dead.
-const responseHeaderTimeout = 4 * time.Second
+const (
+	// responseHeaderTimeout covers a quorum read and the takeover of a stream whose owner is dead.
+	responseHeaderTimeout = 6 * time.Second
+	// provenLinkAge exceeds the 10 s for which a node that cannot read still sends heartbeats.
+	provenLinkAge = 15 * time.Second
+	// maxRejectedFrames is the number of invalid frames at one offset after which a Reader fails.
+	// Until then it reads that offset again through another node.
+	maxRejectedFrames = 3
+)
+
+var errReadTimeout = errors.New("ReaderOptions.Timeout has passed")
+
+// invalidFrameError marks an error that the Reader found, as opposed to one that a node reported.
+type invalidFrameError struct{ error }
+
+func (e invalidFrameError) Unwrap() error { return e.error }
 
 // ReaderOptions configures a Reader.
 type ReaderOptions struct {
@@ -21,8 +36,8 @@ type ReaderOptions struct {
 	// Follow waits for the stream to exist, and for new bytes until it is ended. Otherwise the
 	// Reader stops at the committed offset.
 	Follow bool
-	// Timeout, if not 0, fails a read after this long without a working connection. The error
-	// has the code of the last failure.
+	// Timeout, if not 0, fails a read after this long without progress. Following an idle stream
+	// on a working connection counts as progress. The error has the code of the last failure.
 	Timeout time.Duration
 	// OnConnect, if set, reports each node that starts to serve the read.
 	OnConnect func(Endpoint)
@@ -45,6 +60,7 @@ type Reader struct {
 	connector *connector
 	link      *link
 	body      io.Reader
+	openedAt  time.Time
 	// offset is the first byte not yet returned. It is a chunk boundary once hasChunk is set.
 	offset     protocol.Offset
 	hasChunk   bool
@@ -52,10 +68,6 @@ type Reader struct {
 	// rejectedCount counts the invalid frames since the last valid chunk.
 	rejectedCount int
 }
-
-// maxRejectedFrames is the number of invalid frames at one offset after which a Reader fails.
-// Until then it reads that offset again through another node.
-const maxRejectedFrames = 3
 
 // NewReader returns a Reader, which connects at its first read. The caller must call Close.
 func NewReader(config Config, stream string, options ReaderOptions) (*Reader, error) {
@@ -96,16 +108,10 @@ func (r *Reader) ReadChunk(ctx context.Context) (protocol.Chunk, error) {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	defer context.AfterFunc(r.ctx, func() { cancel(ErrClosed) })()
-	for !r.isComplete {
-		chunk, err := r.receiveWithRetries(ctx)
-		if err != nil {
-			return protocol.Chunk{}, err
-		}
-		if chunk != nil {
-			return *chunk, nil
-		}
+	if r.isComplete {
+		return protocol.Chunk{}, io.EOF
 	}
-	return protocol.Chunk{}, io.EOF
+	return r.receiveWithRetries(ctx)
 }
 
 // Close releases the connection, and makes a pending read return ErrClosed.
@@ -117,45 +123,39 @@ func (r *Reader) Close() error {
 	return nil
 }
 
-// receiveWithRetries handles one valid frame, and returns it if it is a chunk.
-func (r *Reader) receiveWithRetries(ctx context.Context) (*protocol.Chunk, error) {
-	attemptCtx := ctx
-	if r.options.Timeout > 0 {
-		var cancel context.CancelFunc
-		attemptCtx, cancel = context.WithTimeout(ctx, r.options.Timeout)
-		defer cancel()
-	}
+func (r *Reader) receiveWithRetries(ctx context.Context) (protocol.Chunk, error) {
 	var lastError error
-	for r.connector.waitBeforeRetry(attemptCtx) == nil {
-		chunk, isRejected, err := r.receiveFrame(attemptCtx)
-		if err == nil {
-			r.connector.recordSuccess()
-			return chunk, nil
+	for stalledSince := time.Now(); ; {
+		chunk, err := r.attemptRead(ctx, stalledSince)
+		if err == nil || r.isComplete {
+			return chunk, err
 		}
 		if r.link != nil {
 			err = r.link.explainError(err)
 		}
+		if r.options.Follow && r.body != nil && (findNodeError(err) == nil || time.Since(r.openedAt) > provenLinkAge) {
+			stalledSince = time.Now()
+		}
 		r.connector.recordFailure(r.link, err)
 		r.closeLink()
-		if attemptCtx.Err() != nil {
-			break
+		if ctx.Err() != nil {
+			return protocol.Chunk{}, context.Cause(ctx)
+		}
+		if errors.Is(err, errReadTimeout) {
+			return protocol.Chunk{}, newNoProgressError(r.options.Timeout, lastError)
 		}
 		lastError = addErrorCode(err)
 		if r.options.OnDisconnect != nil {
 			r.options.OnDisconnect(lastError)
 		}
-		if !r.shouldRetry(err, isRejected) {
-			return nil, lastError
+		if !r.shouldRetry(err) {
+			return protocol.Chunk{}, lastError
 		}
 	}
-	if ctx.Err() != nil {
-		return nil, context.Cause(ctx)
-	}
-	return nil, newNoProgressError(r.options.Timeout, lastError)
 }
 
-func (r *Reader) shouldRetry(err error, isRejected bool) bool {
-	if isRejected {
+func (r *Reader) shouldRetry(err error) bool {
+	if isError[invalidFrameError](err) {
 		r.rejectedCount++
 		return r.rejectedCount < maxRejectedFrames
 	}
@@ -165,50 +165,79 @@ func (r *Reader) shouldRetry(err error, isRejected bool) bool {
 	return r.connector.isRetryable(err)
 }
 
-// receiveFrame sets isRejected if err is about an invalid frame, and not one that a node reported.
-func (r *Reader) receiveFrame(ctx context.Context) (chunk *protocol.Chunk, isRejected bool, err error) {
+// attemptRead connects if necessary, and returns the next chunk or the first error.
+func (r *Reader) attemptRead(ctx context.Context, stalledSince time.Time) (protocol.Chunk, error) {
+	timedCtx := ctx
+	if r.options.Timeout > 0 {
+		var cancel context.CancelFunc
+		timedCtx, cancel = context.WithDeadlineCause(ctx, stalledSince.Add(r.options.Timeout), errReadTimeout)
+		defer cancel()
+	}
 	if r.link == nil {
-		if err := r.openBody(ctx); err != nil {
-			return nil, false, err
+		if err := r.openBody(timedCtx); err != nil {
+			return protocol.Chunk{}, err
 		}
+	}
+	if !r.options.Follow {
+		ctx = timedCtx
 	}
 	defer r.link.closeOnCancel(ctx)()
-	frame, err := protocol.ReadDelimitedFrame(r.body)
-	if err != nil {
-		return nil, findNodeError(err) != nil, err
-	}
-	switch frame := frame.(type) {
-	case *protocol.Chunk:
-		err := r.acceptChunk(frame.ChunkHeader)
-		return frame, err != nil, err
-	case *protocol.Heartbeat:
-		return nil, false, nil
-	case *protocol.Ended:
-		if frame.EndOffset > r.offset {
-			return nil, true, protocol.Errorf(protocol.CodeOffsetGap, "the reply stops at offset %d, below end_offset=%d", r.offset, frame.EndOffset)
+	return r.receiveChunk()
+}
+
+func (r *Reader) receiveChunk() (protocol.Chunk, error) {
+	for {
+		frame, err := protocol.ReadDelimitedFrame(r.body)
+		if err == nil {
+			err = r.checkFrame(frame)
 		}
-		r.isComplete = true
-		r.closeLink()
-		return nil, false, nil
-	case *protocol.Refuse:
-		return nil, false, &frame.Error
-	default:
-		return nil, true, protocol.Errorf(protocol.CodeMalformedFrame, "a read must not contain a frame of type %T", frame)
+		if findNodeError(err) != nil {
+			err = invalidFrameError{err}
+		}
+		if err != nil {
+			return protocol.Chunk{}, err
+		}
+		switch frame := frame.(type) {
+		case *protocol.Heartbeat:
+			r.connector.recordSuccess()
+		case *protocol.Chunk:
+			r.connector.recordSuccess()
+			r.offset, r.hasChunk, r.rejectedCount = frame.End(), true, 0
+			return *frame, nil
+		case *protocol.Ended:
+			r.isComplete = true
+			r.closeLink()
+			return protocol.Chunk{}, io.EOF
+		case *protocol.Refuse:
+			return protocol.Chunk{}, &frame.Error
+		}
 	}
 }
 
-func (r *Reader) acceptChunk(header protocol.ChunkHeader) error {
-	if header.Offset > r.offset {
-		return protocol.Errorf(protocol.CodeOffsetGap, "received a chunk at offset %d, expected %d", header.Offset, r.offset)
+func (r *Reader) checkFrame(frame protocol.Frame) error {
+	switch frame := frame.(type) {
+	case *protocol.Chunk:
+		if frame.Offset > r.offset {
+			return protocol.Errorf(protocol.CodeOffsetGap, "received a chunk at offset %d, expected %d", frame.Offset, r.offset)
+		}
+		if frame.End() <= r.offset || (r.hasChunk && frame.Offset != r.offset) {
+			return protocol.Errorf(protocol.CodeOffsetOverlap, "received a chunk at offset %d, expected %d", frame.Offset, r.offset)
+		}
+	case *protocol.Ended:
+		if frame.EndOffset > r.offset {
+			return protocol.Errorf(protocol.CodeOffsetGap, "the reply stops at offset %d, below end_offset=%d", r.offset, frame.EndOffset)
+		}
+	case *protocol.Heartbeat, *protocol.Refuse:
+	default:
+		return protocol.Errorf(protocol.CodeMalformedFrame, "a read must not contain a frame of type %T", frame)
 	}
-	if header.End() <= r.offset || (r.hasChunk && header.Offset != r.offset) {
-		return protocol.Errorf(protocol.CodeOffsetOverlap, "received a chunk at offset %d, expected %d", header.Offset, r.offset)
-	}
-	r.offset, r.hasChunk, r.rejectedCount = header.End(), true, 0
 	return nil
 }
 
 func (r *Reader) openBody(ctx context.Context) (err error) {
+	if err := r.connector.waitBeforeRetry(ctx); err != nil {
+		return err
+	}
 	if r.link, err = r.connector.openLink(ctx, probeLiveness); err != nil {
 		return err
 	}
@@ -221,7 +250,7 @@ func (r *Reader) openBody(ctx context.Context) (err error) {
 	if contentType := response.Header.Get("Content-Type"); contentType != protocol.ChunksContentType {
 		return fmt.Errorf("reply has content type %q, expected %q", contentType, protocol.ChunksContentType)
 	}
-	r.body = response.Body
+	r.body, r.openedAt = response.Body, time.Now()
 	r.link.transport.startMonitor(&r.connector.timeout)
 	if r.options.OnConnect != nil {
 		r.options.OnConnect(r.link.endpoint)

@@ -81,6 +81,21 @@ func TestOnlyAFollowingReaderWaitsForTheStream(t *testing.T) {
 	})
 }
 
+func TestHeartbeatsOfAFailingNodeAreNoProgress(t *testing.T) {
+	runWithFakeCluster(t, 1, func(t *testing.T, cluster *fakeCluster) {
+		cluster.fillLog()
+		cluster.nodes[0].modifyReply = func([]protocol.Frame) []protocol.Frame {
+			return []protocol.Frame{&protocol.Heartbeat{}, createRefusal(protocol.CodeNoQuorum)}
+		}
+		for _, isFollowing := range []bool{false, true} {
+			startedAt := time.Now()
+			_, err := io.ReadAll(cluster.openReader(ReaderOptions{Follow: isFollowing, Timeout: 3 * time.Second}))
+			require.Equal(t, protocol.CodeNoQuorum, protocol.GetCode(err))
+			require.Equal(t, 3*time.Second, time.Since(startedAt))
+		}
+	})
+}
+
 func TestPendingReadEndsAtTimeoutOrClose(t *testing.T) {
 	runWithFakeCluster(t, 1, func(t *testing.T, cluster *fakeCluster) {
 		cluster.setMode(1, modeRefusing)

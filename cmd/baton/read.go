@@ -34,7 +34,7 @@ func newReadCommand() *cobra.Command {
 	flags.register(command)
 	command.Flags().Uint64Var((*uint64)(&options.Offset), "offset", 0, "first byte to read")
 	command.Flags().BoolVar(&options.Follow, "follow", false, "wait for the stream to start, and for new bytes until it is ended")
-	command.Flags().DurationVar(&options.Timeout, "timeout", 0, "give up after this `duration` without a working connection (default never)")
+	command.Flags().DurationVar(&options.Timeout, "timeout", 0, "give up after this `duration` without progress (default never)")
 	return command
 }
 
