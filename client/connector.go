@@ -198,11 +198,18 @@ func (c *connector) isRetryable(err error) bool {
 }
 
 func (c *connector) waitBeforeRetry(ctx context.Context) error {
-	if c.failureCount > 1 {
-		delay := minRetryDelay + time.Since(c.firstFailureAt)/20 + time.Duration(max(c.refusalCount-1, 0))*refusalRetryDelay
-		delay = min(delay, maxRetryDelay)
+	if c.failureCount <= 1 {
+		return context.Cause(ctx)
+	}
+	delay := minRetryDelay + time.Since(c.firstFailureAt)/20 + time.Duration(max(c.refusalCount-1, 0))*refusalRetryDelay
+	delay = min(delay, maxRetryDelay)
+	return sleepFor(ctx, delay-rand.N(delay/2))
+}
+
+func sleepFor(ctx context.Context, delay time.Duration) error {
+	if delay > 0 {
 		select {
-		case <-time.After(delay - rand.N(delay/2)):
+		case <-time.After(delay):
 		case <-ctx.Done():
 		}
 	}

@@ -21,6 +21,9 @@ const (
 	denseSampleCount = 8
 	sampleStride     = 4
 	lastSampleIndex  = 32
+	// sampleStagger separates the sparse dials, so that among equally distant nodes the first
+	// connects in time to cancel the others before their nodes accept them.
+	sampleStagger = 3 * time.Millisecond
 	// A later wave dials maxWaveSize further endpoints, or redialWaveSize once all were dialed.
 	maxWaveSize    = 16
 	redialWaveSize = 3
@@ -54,11 +57,12 @@ const (
 
 // candidate is one dial of one endpoint.
 type candidate struct {
-	index     int // In race.endpoints.
-	wave      int
-	state     candidateState
-	enteredAt time.Time
-	link      *link
+	index      int // In race.endpoints.
+	wave       int
+	state      candidateState
+	enteredAt  time.Time
+	link       *link
+	cancelDial context.CancelFunc
 }
 
 type transition struct {
@@ -239,6 +243,9 @@ func (r *race) isSuspect(candidate *candidate) bool {
 func (r *race) startHandshake(ctx context.Context, candidate *candidate, now time.Time, isExclusive bool) {
 	candidate.state, candidate.enteredAt = stateHandshaking, now
 	r.scheduleAdvance(candidate.getHandshakeDeadline())
+	if isExclusive && !r.isSuspect(candidate) {
+		r.cancelDialsAfter(candidate.index)
+	}
 	link := candidate.link
 	r.workers.Go(func() {
 		var err error
@@ -255,9 +262,25 @@ func (r *race) startHandshake(ctx context.Context, candidate *candidate, now tim
 	})
 }
 
+// cancelDialsAfter returns the pending dials of later endpoints to the undialed ones.
+func (r *race) cancelDialsAfter(index int) {
+	for _, candidate := range r.candidates {
+		if candidate.state == stateDialing && candidate.index > index {
+			candidate.cancelDial()
+			candidate.state, r.undialed = stateFailed, append(r.undialed, candidate.index)
+		}
+	}
+	slices.Sort(r.undialed)
+	r.undialed = slices.Compact(r.undialed)
+}
+
 func (r *race) startWave(ctx context.Context, now time.Time) {
 	for _, index := range r.selectWave(now) {
-		r.startDial(ctx, &candidate{index: index, wave: r.waveCount, enteredAt: now})
+		dialAt := now
+		if r.waveCount == 1 && index > denseSampleCount {
+			dialAt = now.Add(sampleStagger * time.Duration(index-denseSampleCount) / sampleStride)
+		}
+		r.startDial(ctx, &candidate{index: index, wave: r.waveCount, enteredAt: dialAt})
 	}
 	slices.SortStableFunc(r.candidates, func(a, b *candidate) int { return a.index - b.index })
 	stagger := r.waveStagger + now.Sub(r.startedAt)/20
@@ -281,16 +304,18 @@ func (r *race) selectWave(now time.Time) []int {
 			r.redialIndex = r.redialIndex%(len(r.endpoints)-1) + 1
 			indexes = append(indexes, r.redialIndex)
 		}
-	case r.waveCount == 1:
-		indexes = append(indexes, r.takeUndialed(func(index int) bool {
-			return index < denseSampleCount || (index <= lastSampleIndex && (index%sampleStride == 0 || index == len(r.endpoints)-1))
-		})...)
+	case slices.ContainsFunc(r.undialed, r.isSampled):
+		indexes = append(indexes, r.takeUndialed(r.isSampled)...)
 	default:
 		indexes = append(indexes, r.takeUndialed(func(int) bool { return true })...)
 	}
 	return slices.DeleteFunc(indexes, func(index int) bool {
 		return slices.ContainsFunc(r.candidates, func(other *candidate) bool { return other.index == index && other.isRecent(now) })
 	})
+}
+
+func (r *race) isSampled(index int) bool {
+	return index < denseSampleCount || (index <= lastSampleIndex && (index%sampleStride == 0 || index == len(r.endpoints)-1))
 }
 
 // isRecent reports whether it is too early to dial the endpoint again.
@@ -316,8 +341,14 @@ func (r *race) takeUndialed(isSelected func(index int) bool) (taken []int) {
 
 func (r *race) startDial(ctx context.Context, candidate *candidate) {
 	r.candidates = append(r.candidates, candidate)
+	dialCtx, cancelDial := context.WithCancel(ctx)
+	delay := time.Until(candidate.enteredAt)
+	candidate.cancelDial = cancelDial
 	r.workers.Go(func() {
-		link, err := r.connector.dialEndpoint(ctx, r.endpoints[candidate.index])
+		if sleepFor(dialCtx, delay) != nil {
+			return
+		}
+		link, err := r.connector.dialEndpoint(dialCtx, r.endpoints[candidate.index])
 		select {
 		case r.transitions <- transition{candidate, link, err}:
 		case <-ctx.Done():
@@ -330,6 +361,12 @@ func (r *race) startDial(ctx context.Context, candidate *candidate) {
 
 func (r *race) applyTransition(transition transition) {
 	candidate := transition.candidate
+	if candidate.state == stateFailed { // Its dial was canceled.
+		if transition.err == nil {
+			transition.link.close()
+		}
+		return
+	}
 	candidate.link, candidate.enteredAt = transition.link, time.Now()
 	switch {
 	case transition.err != nil && candidate.state == stateDialing:

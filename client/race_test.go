@@ -11,6 +11,7 @@ import (
 )
 
 func TestReconnectPassesAFailedRegion(t *testing.T) {
+	const staggerOfIndex24 = DefaultDialStagger + 4*sampleStagger
 	for name, test := range map[string]struct {
 		mode        nodeMode
 		failedCount int
@@ -18,10 +19,10 @@ func TestReconnectPassesAFailedRegion(t *testing.T) {
 		maxDelay    time.Duration
 	}{
 		"refused 6":  {modeRefusing, 6, "6", DefaultDialStagger + 2*fakeRoundTrip},
-		"refused 24": {modeRefusing, 24, "24", DefaultDialStagger + 2*fakeRoundTrip},
-		"dropped 24": {modeDropping, 24, "24", DefaultFailureTimeout + DefaultDialStagger + preferenceMargin + 2*fakeRoundTrip},
+		"refused 24": {modeRefusing, 24, "24", staggerOfIndex24 + 2*fakeRoundTrip},
+		"dropped 24": {modeDropping, 24, "24", DefaultFailureTimeout + staggerOfIndex24 + preferenceMargin + 2*fakeRoundTrip},
 		"paused 1":   {modePaused, 1, "1", DefaultFailureTimeout + handshakeMargin + 3*fakeRoundTrip},
-		"paused 24":  {modePaused, 24, "24", DefaultFailureTimeout + DefaultDialStagger + handshakeMargin + 3*fakeRoundTrip},
+		"paused 24":  {modePaused, 24, "24", DefaultFailureTimeout + staggerOfIndex24 + handshakeMargin + 3*fakeRoundTrip},
 	} {
 		t.Run(name, func(t *testing.T) {
 			runWithFakeCluster(t, 120, func(t *testing.T, cluster *fakeCluster) {
