@@ -40,7 +40,7 @@ type connector struct {
 	refusedAt    map[Endpoint]time.Time
 	// These describe the last failure, and apply to the next race only.
 	isLinkLost     bool
-	silentEndpoint Endpoint
+	isAfterSilence bool
 	avoidedRegion  string
 
 	hasSucceeded bool
@@ -85,12 +85,12 @@ func (c *connector) openLink(ctx context.Context, handshake handshakeFunc) (*lin
 	stagger := waveInterval + min(c.roundTrip, time.Second)
 	race := race{
 		connector: c, endpoints: endpoints, handshake: handshake, firstStagger: stagger, waveStagger: stagger,
-		silentEndpoint: c.silentEndpoint, avoidedRegion: c.avoidedRegion,
+		isAfterSilence: c.isAfterSilence, avoidedRegion: c.avoidedRegion,
 	}
 	if c.isLinkLost {
 		race.firstStagger = cmp.Or(c.config.DialStagger, DefaultDialStagger)
 	}
-	c.isLinkLost, c.silentEndpoint, c.avoidedRegion = false, Endpoint{}, ""
+	c.isLinkLost, c.isAfterSilence, c.avoidedRegion = false, false, ""
 	link, err := race.run(ctx)
 	if err != nil {
 		return nil, err
@@ -152,7 +152,7 @@ func (c *connector) recordFailure(failed *link, err error) {
 	if reported == nil {
 		c.isLinkLost = true
 		if silence, isSilent := errors.AsType[silenceError](err); isSilent {
-			c.silentEndpoint = failed.endpoint
+			c.isAfterSilence = true
 			if c.failureCount > 1 { // The timeout may be too short for any connection to progress.
 				c.timeout.raiseTo(2*silence.duration, time.Now())
 			}

@@ -34,8 +34,9 @@ const (
 	preferenceMargin = 150 * time.Millisecond
 	// handshakeMargin covers a busy node's scheduling delay.
 	handshakeMargin = 100 * time.Millisecond
-	// probesPerStall handshakes start for each stalled one: 1, 6, then 36 in total.
-	probesPerStall = 5
+	// probesPerStall handshakes start for each stalled one: 1, 3, 9, then 27 in total. Overloaded
+	// nodes stall too, so faster growth would amplify a storm.
+	probesPerStall = 2
 	// avoidedRegionDelay is how long a node in the avoided region waits for a better one.
 	avoidedRegionDelay = 500 * time.Millisecond
 )
@@ -79,8 +80,8 @@ type race struct {
 	handshake handshakeFunc
 	// firstStagger separates the first wave from the second, and waveStagger the later ones.
 	firstStagger, waveStagger time.Duration
-	// silentEndpoint, whose connection just timed out, counts as stalled from the start.
-	silentEndpoint Endpoint
+	// isAfterSilence says that the previous connection timed out.
+	isAfterSilence bool
 	avoidedRegion  string
 
 	startedAt   time.Time
@@ -235,10 +236,10 @@ func (r *race) countHandshakes(now time.Time) (activeCount, probeLimit int) {
 	return activeCount, probeLimit
 }
 
-// isSuspect is false for a redial: if the first dial got no answer, the access link was down.
-func (r *race) isSuspect(candidate *candidate) bool {
-	return candidate.wave == 0 && r.endpoints[candidate.index] == r.silentEndpoint
-}
+// isSuspect reports whether candidate counts as stalled from the start. After a timeout, the first
+// endpoint is the silent node or its neighbor: if it accepts a connection at once, it is probably
+// paused. If only a redial succeeds, the access link was down.
+func (r *race) isSuspect(candidate *candidate) bool { return r.isAfterSilence && candidate.wave == 0 }
 
 func (r *race) startHandshake(ctx context.Context, candidate *candidate, now time.Time, isExclusive bool) {
 	candidate.state, candidate.enteredAt = stateHandshaking, now

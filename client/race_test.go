@@ -50,6 +50,19 @@ func (c *fakeCluster) countRequests(firstIndex int) (dialCount, helloCount int) 
 	return dialCount, helloCount
 }
 
+func TestOnlyOneOfManyEquallyDistantNodesAcceptsAConnection(t *testing.T) {
+	runWithFakeCluster(t, 60, func(t *testing.T, cluster *fakeCluster) {
+		publisher := cluster.startPublisher(PublisherOptions{})
+		commitText(t, publisher, "a")
+		cluster.setMode(12, modeRefusing)
+		commitText(t, publisher, "b")
+		require.NoError(t, publisher.Close())
+		for _, node := range cluster.nodes[13:] {
+			require.Empty(t, node.conns, "node=%s", node.name)
+		}
+	})
+}
+
 func TestHealthyFirstNodeIsTheOnlyOneDialed(t *testing.T) {
 	runWithFakeCluster(t, 120, func(t *testing.T, cluster *fakeCluster) {
 		commitText(t, cluster.startPublisher(PublisherOptions{}), "a")
