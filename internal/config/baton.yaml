@@ -51,6 +51,18 @@ client:
   # Serves HTTP without TLS, as for a proxy on this machine. It requires a loopback listen address.
   plain_http: false
 
+# Encoders that connect without `baton publish`; see docs/encoders.md. An empty address disables
+# its listener.
+direct:
+  # RTMP over TLS with the client certificate, such as ":1936".
+  rtmps_listen: ""
+  # Plain RTMP, such as ":1935". Tokens and video cross the network unencrypted.
+  rtmp_listen: ""
+  # SRT over UDP, such as ":8890". Tokens cross the network unencrypted, even with a passphrase.
+  srt_listen: ""
+  # If not empty, every SRT encoder must encrypt its video with this passphrase.
+  srt_passphrase: ""
+
 # For test clusters. Leave both keys empty in production.
 debug:
   # Serves /debug/pprof/ without authentication. It must be a loopback address.

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/covey-live/baton/internal/ingest"
+	"github.com/covey-live/baton/internal/media/srt"
 	"github.com/covey-live/baton/internal/publish"
 )
 
@@ -47,6 +48,7 @@ type Node struct {
 	Storage         Storage       `yaml:"storage"`
 	Peer            Peer          `yaml:"peer"`
 	Client          Client        `yaml:"client"`
+	Direct          Direct        `yaml:"direct"`
 	Debug           Debug         `yaml:"debug"`
 }
 
@@ -72,6 +74,14 @@ type Client struct {
 	CertificateFile string `yaml:"certificate_file"`
 	KeyFile         string `yaml:"key_file"`
 	PlainHTTP       bool   `yaml:"plain_http"`
+}
+
+// Direct configures RTMP and SRT ingest. An empty address disables its listener.
+type Direct struct {
+	RTMPSListen   string `yaml:"rtmps_listen"`
+	RTMPListen    string `yaml:"rtmp_listen"`
+	SRTListen     string `yaml:"srt_listen"`
+	SRTPassphrase string `yaml:"srt_passphrase"`
 }
 
 // Debug configures profiling and fault injection.
@@ -142,11 +152,17 @@ func (n *Node) Validate() error {
 		validateRange("storage.max_segment_age", n.Storage.MaxSegmentAge, time.Second, 24*time.Hour),
 		validateAddress("peer.listen", n.Peer.Listen),
 		validateAddress("client.listen", n.Client.Listen),
+		validateOptionalAddress("direct.rtmps_listen", n.Direct.RTMPSListen),
+		validateOptionalAddress("direct.rtmp_listen", n.Direct.RTMPListen),
+		validateOptionalAddress("direct.srt_listen", n.Direct.SRTListen),
 	}
 	for _, setting := range n.listPaths() {
 		if setting.isRequired && *setting.path == "" {
 			errs = append(errs, fmt.Errorf("%s is empty, expected a path", setting.key))
 		}
+	}
+	if err := srt.ValidatePassphrase(n.Direct.SRTPassphrase); err != nil {
+		errs = append(errs, fmt.Errorf("direct.srt_passphrase: %w", err))
 	}
 	if n.Client.PlainHTTP && !IsLoopback(n.Client.Listen) {
 		errs = append(errs, fmt.Errorf("client.plain_http requires a loopback address, but client.listen is %q", n.Client.Listen))
@@ -168,6 +184,13 @@ func validateRange[T ~int | ~int64](key string, value, minimum, maximum T) error
 		return fmt.Errorf("%s is %v, expected %v to %v", key, value, minimum, maximum)
 	}
 	return nil
+}
+
+func validateOptionalAddress(key, address string) error {
+	if address == "" {
+		return nil
+	}
+	return validateAddress(key, address)
 }
 
 func validateAddress(key, address string) error {

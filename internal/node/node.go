@@ -239,7 +239,7 @@ func (n *node) startAPI() error {
 		return 1
 	}))
 	n.serveHTTP(server.NewHTTPServer(), listener)
-	return nil
+	return n.startDirectIngest(reader)
 }
 
 func (n *node) reloadCredentials() {
@@ -265,10 +265,7 @@ func (n *node) serveHTTP(server *http.Server, listener net.Listener) {
 	server.BaseContext = func(net.Listener) context.Context { return requestContext }
 	n.startTask(func(context.Context) {
 		if err := server.Serve(listener); !errors.Is(err, http.ErrServerClosed) {
-			select {
-			case n.failures <- fmt.Errorf("serve %s: %w", listener.Addr(), err):
-			default:
-			}
+			n.reportListenerFailure(listener.Addr(), err)
 		}
 	})
 	n.addCleanup(func() {
@@ -279,6 +276,14 @@ func (n *node) serveHTTP(server *http.Server, listener net.Listener) {
 			server.Close()
 		}
 	})
+}
+
+// reportListenerFailure stops the node.
+func (n *node) reportListenerFailure(address net.Addr, err error) {
+	select {
+	case n.failures <- fmt.Errorf("serve %s: %w", address, err):
+	default:
+	}
 }
 
 // startTask runs task on a goroutine, which the node cancels and awaits when it stops.

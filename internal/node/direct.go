@@ -1,0 +1,42 @@
+package node
+
+import (
+	"context"
+	"fmt"
+
+	"github.com/covey-live/baton/internal/direct"
+	"github.com/covey-live/baton/internal/logreader"
+	"github.com/covey-live/baton/internal/media"
+	"github.com/covey-live/baton/internal/media/rtmp"
+	"github.com/covey-live/baton/internal/media/srt"
+)
+
+// startDirectIngest serves each RTMP, RTMPS and SRT listener that has an address.
+func (n *node) startDirectIngest(reader *logreader.Reader) error {
+	settings := n.settings.Direct
+	handler := direct.NewHandler(direct.Config{Publisher: n.publisher, Reader: reader, Keyring: n.credentials.keyring, Logger: n.logger, Registerer: n.registry})
+	for _, endpoint := range []struct {
+		key, address string
+		listen       func(address string) (media.Listener, error)
+	}{
+		{"direct.rtmps_listen", settings.RTMPSListen, func(address string) (media.Listener, error) {
+			return rtmp.Listen(address, n.credentials.newClientTLSConfig())
+		}},
+		{"direct.rtmp_listen", settings.RTMPListen, func(address string) (media.Listener, error) { return rtmp.Listen(address, nil) }},
+		{"direct.srt_listen", settings.SRTListen, func(address string) (media.Listener, error) { return srt.Listen(address, settings.SRTPassphrase) }},
+	} {
+		if endpoint.address == "" {
+			continue
+		}
+		listener, err := endpoint.listen(endpoint.address)
+		if err != nil {
+			return fmt.Errorf("%s: %w", endpoint.key, err)
+		}
+		n.startTask(func(ctx context.Context) {
+			if err := listener.Serve(ctx, handler); err != nil {
+				n.reportListenerFailure(listener.Addr(), err)
+			}
+		})
+	}
+	return nil
+}
