@@ -25,6 +25,7 @@ type publishFlags struct {
 	clientFlags
 	options          client.PublisherOptions
 	syntheticBitrate string
+	listenURL        string
 	bufferSize       string
 }
 
@@ -41,6 +42,7 @@ An interrupt is the end of an input that has no end of its own. If standard inpu
 within 2 s of it, what was read is committed and the stream stays open. A second interrupt
 exits at once.`,
 		Example: `  ffmpeg -re -i input.mp4 -c copy -f mpegts - | baton publish news
+  baton publish news --listen rtmp://127.0.0.1:1935
   baton publish test --synthetic 6Mbps
   baton publish news --spool-directory spool --token-file token.txt < recording.ts`,
 		Args: cobra.ExactArgs(1),
@@ -50,6 +52,8 @@ exits at once.`,
 	}
 	flags.register(command)
 	command.Flags().StringVar(&flags.syntheticBitrate, "synthetic", "", "generate the input at this `bitrate`, such as 6Mbps, until interrupted")
+	command.Flags().StringVar(&flags.listenURL, "listen", "", "take the input from an encoder at this `URL`, rtmp://HOST:PORT or srt://HOST:PORT, until interrupted")
+	command.MarkFlagsMutuallyExclusive("synthetic", "listen")
 	command.Flags().StringVar(&flags.options.SpoolDirectory, "spool-directory", "", "keep unacked bytes and the session in this `directory`, to resume after a crash")
 	command.Flags().StringVar(&flags.bufferSize, "buffer-size", "", "stop reading the input at this `size` of unacked bytes (default 64MiB, or 4GiB with a spool directory)")
 	command.Flags().DurationVar(&flags.options.Timeout, "timeout", 0, "give up after this `duration` without progress (default never)")
@@ -101,10 +105,11 @@ func (f *publishFlags) getOptions() (client.PublisherOptions, error) {
 }
 
 func (f *publishFlags) selectSource(command *cobra.Command) (publishSource, error) {
+	if f.listenURL != "" {
+		return newListenSource(f.listenURL, command.ErrOrStderr())
+	}
 	if f.syntheticBitrate == "" {
-		return func(ctx context.Context, publisher *client.Publisher) error {
-			return copyInput(ctx, publisher, command.InOrStdin())
-		}, nil
+		return newInputSource(command.InOrStdin()), nil
 	}
 	profile, err := synthetic.ParseProfile(f.syntheticBitrate)
 	return func(ctx context.Context, publisher *client.Publisher) error {
