@@ -19,6 +19,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/covey-live/baton/internal/engine"
+	"github.com/covey-live/baton/internal/fdtable"
 	"github.com/covey-live/baton/internal/host"
 	"github.com/covey-live/baton/internal/ingest"
 	"github.com/covey-live/baton/internal/topology"
@@ -75,13 +76,15 @@ type Service struct {
 
 // New returns a service without connections. The caller must call Close.
 func New(config Config) *Service {
+	maxStreams := cmp.Or(config.MaxStreams, DefaultMaxStreams)
+	fdtable.Reserve(2 * maxStreams)
 	return &Service{
 		loop: config.Loop, engine: config.Engine, metrics: newMetrics(config.Registerer),
 		connectOwner: func(hello ingest.Hello, encoder ingest.Encoder) streamOwner {
 			return config.Engine.Ingest.Connect(hello, encoder)
 		},
 		connections: map[*Connection]struct{}{},
-		admission:   admission{maxStreams: cmp.Or(config.MaxStreams, DefaultMaxStreams)},
+		admission:   admission{maxStreams: maxStreams},
 	}
 }
 

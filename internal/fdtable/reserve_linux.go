@@ -1,0 +1,13 @@
+// Package fdtable grows the process's file descriptor table before a burst of connections needs it.
+package fdtable
+
+import "golang.org/x/sys/unix"
+
+// Reserve makes room for descriptorCount descriptors. Linux doubles the table on demand, and each
+// doubling blocks every accept and dial of the process for an RCU grace period, about 30 ms.
+// If the descriptor limit is lower, the table keeps growing on demand.
+func Reserve(descriptorCount int) {
+	if duplicate, err := unix.FcntlInt(uintptr(unix.Stderr), unix.F_DUPFD_CLOEXEC, descriptorCount); err == nil {
+		_ = unix.Close(duplicate)
+	}
+}
