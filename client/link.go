@@ -133,6 +133,7 @@ type monitoredConn struct {
 	timeout      *failureTimeout
 	minTimeout   time.Duration
 	timer        *time.Timer
+	checkAt      time.Time
 	waitingSince time.Time // Zero outside Read.
 	isSuspected  bool
 	closeCause   error
@@ -142,7 +143,8 @@ func (c *monitoredConn) startMonitor(timeout *failureTimeout) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	c.timeout = timeout
-	c.timer = time.AfterFunc(timeout.minimum-confirmationDelay, c.checkSilence)
+	delay := timeout.minimum - confirmationDelay
+	c.timer, c.checkAt = time.AfterFunc(delay, c.checkSilence), time.Now().Add(delay)
 }
 
 func (c *monitoredConn) setMinTimeout(timeout time.Duration) {
@@ -183,14 +185,19 @@ func (c *monitoredConn) checkSilence() {
 	}
 	switch remaining := max(c.timeout.getDuration(now), c.minTimeout) - confirmationDelay - silence; {
 	case remaining > 0:
-		c.timer.Reset(min(remaining, c.timeout.minimum)) // The next byte may shorten the timeout.
+		c.scheduleCheck(min(remaining, c.timeout.minimum)) // The next byte may shorten the timeout.
 	case !c.isSuspected:
 		c.isSuspected = silence > 0
-		c.timer.Reset(confirmationDelay)
+		c.scheduleCheck(confirmationDelay + min(lagFactor*now.Sub(c.checkAt), maxAdaptedTimeout))
 	default:
 		c.closeCause = silenceError{silence}
 		_ = c.Conn.Close()
 	}
+}
+
+func (c *monitoredConn) scheduleCheck(delay time.Duration) {
+	c.checkAt = time.Now().Add(delay)
+	c.timer.Reset(delay)
 }
 
 func (c *monitoredConn) Close() error { return c.closeWithCause(net.ErrClosed) }

@@ -21,12 +21,18 @@ const (
 	denseSampleCount = 8
 	sampleStride     = 4
 	lastSampleIndex  = 32
-	// sampleStagger separates the sparse dials, so that among equally distant nodes the first
+	// dialSpacing separates the dials of a wave, so that among equally distant nodes the first
 	// connects in time to cancel the others before their nodes accept them.
-	sampleStagger = 3 * time.Millisecond
-	// A later wave dials maxWaveSize further endpoints, or redialWaveSize once all were dialed.
-	maxWaveSize    = 16
-	redialWaveSize = 3
+	dialSpacing = 2 * time.Millisecond
+	// A later wave dials maxWaveSize further endpoints if no dial is pending. Otherwise the fault
+	// may be this host's or its link's, and wave n dials only n*timedWaveGrowth, or redialWaveSize
+	// once all were dialed.
+	maxWaveSize     = 16
+	timedWaveGrowth = 2
+	redialWaveSize  = 3
+	// lagFactor times the lateness of the race's own events extends every deadline. An overloaded
+	// host would otherwise take its own delay for dead nodes, and add to its load with more dials.
+	lagFactor = 4
 	// connectedRedialDelay keeps redials from filling the listen queue of a paused node.
 	connectedRedialDelay = time.Second
 	// preferenceMargin is how much longer the round trip to an earlier endpoint may be than that
@@ -70,6 +76,7 @@ type transition struct {
 	candidate *candidate
 	link      *link
 	err       error
+	sentAt    time.Time
 }
 
 // race finds the first listed endpoint that answers. TCP connections, which cost a node little,
@@ -91,6 +98,7 @@ type race struct {
 	waveCount   int
 	nextWaveAt  time.Time
 	wakeAt      time.Time
+	lag         time.Duration // The highest lateness of an event so far.
 	// dialError and handshakeError are the first of their kind.
 	dialError, handshakeError error
 
@@ -119,11 +127,13 @@ func (r *race) run(ctx context.Context) (winner *link, err error) {
 		if r.countCandidates(stateFailed) == len(r.candidates) {
 			break
 		}
-		timer.Reset(r.wakeAt.Sub(now))
+		timer.Reset(time.Until(r.wakeAt))
 		select {
 		case transition := <-r.transitions:
+			r.lag = max(r.lag, time.Since(transition.sentAt))
 			r.applyTransition(transition)
 		case <-timer.C:
+			r.lag = max(r.lag, time.Since(r.wakeAt))
 		case <-ctx.Done():
 			return nil, context.Cause(ctx)
 		}
@@ -164,9 +174,9 @@ func (r *race) advance(ctx context.Context, now time.Time) *candidate {
 	return nil
 }
 
-// isDue reports whether deadline has passed. If not, the race advances again at that time.
+// isDue reports whether deadline, extended for lag, has passed. If not, the race advances then.
 func (r *race) isDue(deadline, now time.Time) bool {
-	if !now.Before(deadline) {
+	if !now.Before(deadline.Add(lagFactor * r.lag)) {
 		return true
 	}
 	r.scheduleAdvance(deadline)
@@ -174,8 +184,8 @@ func (r *race) isDue(deadline, now time.Time) bool {
 }
 
 func (r *race) scheduleAdvance(deadline time.Time) {
-	if deadline.Before(r.wakeAt) {
-		r.wakeAt = deadline
+	if extended := deadline.Add(lagFactor * r.lag); extended.Before(r.wakeAt) {
+		r.wakeAt = extended
 	}
 }
 
@@ -257,7 +267,7 @@ func (r *race) startHandshake(ctx context.Context, candidate *candidate, now tim
 			err = r.handshake(ctx, link, isExclusive)
 		}
 		select {
-		case r.transitions <- transition{candidate, link, err}:
+		case r.transitions <- transition{candidate, link, err, time.Now()}:
 		case <-ctx.Done():
 		}
 	})
@@ -276,11 +286,8 @@ func (r *race) cancelDialsAfter(index int) {
 }
 
 func (r *race) startWave(ctx context.Context, now time.Time) {
-	for _, index := range r.selectWave(now) {
-		dialAt := now
-		if r.waveCount == 1 && index > denseSampleCount {
-			dialAt = now.Add(sampleStagger * time.Duration(index-denseSampleCount) / sampleStride)
-		}
+	for order, index := range r.selectWave(now) {
+		dialAt := now.Add(time.Duration(order) * (dialSpacing + r.lag))
 		r.startDial(ctx, &candidate{index: index, wave: r.waveCount, enteredAt: dialAt})
 	}
 	slices.SortStableFunc(r.candidates, func(a, b *candidate) int { return a.index - b.index })
@@ -306,9 +313,13 @@ func (r *race) selectWave(now time.Time) []int {
 			indexes = append(indexes, r.redialIndex)
 		}
 	case slices.ContainsFunc(r.undialed, r.isSampled):
-		indexes = append(indexes, r.takeUndialed(r.isSampled)...)
+		indexes = append(indexes, r.takeUndialed(maxWaveSize, r.isSampled)...)
 	default:
-		indexes = append(indexes, r.takeUndialed(func(int) bool { return true })...)
+		size := maxWaveSize
+		if r.findCandidate(stateDialing) != nil {
+			size = r.waveCount * timedWaveGrowth
+		}
+		indexes = append(indexes, r.takeUndialed(size, func(int) bool { return true })...)
 	}
 	return slices.DeleteFunc(indexes, func(index int) bool {
 		return slices.ContainsFunc(r.candidates, func(other *candidate) bool { return other.index == index && other.isRecent(now) })
@@ -327,10 +338,10 @@ func (c *candidate) isRecent(now time.Time) bool {
 	return c.state == stateDialing && now.Sub(c.enteredAt) < waveInterval
 }
 
-func (r *race) takeUndialed(isSelected func(index int) bool) (taken []int) {
+func (r *race) takeUndialed(limit int, isSelected func(index int) bool) (taken []int) {
 	remaining := r.undialed[:0]
 	for _, index := range r.undialed {
-		if len(taken) < maxWaveSize && isSelected(index) {
+		if len(taken) < limit && isSelected(index) {
 			taken = append(taken, index)
 		} else {
 			remaining = append(remaining, index)
@@ -351,7 +362,7 @@ func (r *race) startDial(ctx context.Context, candidate *candidate) {
 		}
 		link, err := r.connector.dialEndpoint(dialCtx, r.endpoints[candidate.index])
 		select {
-		case r.transitions <- transition{candidate, link, err}:
+		case r.transitions <- transition{candidate, link, err, time.Now()}:
 		case <-ctx.Done():
 			if err == nil {
 				link.close()

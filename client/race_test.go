@@ -11,14 +11,14 @@ import (
 )
 
 func TestReconnectPassesAFailedRegion(t *testing.T) {
-	const staggerOfIndex24 = DefaultDialStagger + 4*sampleStagger
+	const staggerOfIndex24 = DefaultDialStagger + 11*dialSpacing
 	for name, test := range map[string]struct {
 		mode        nodeMode
 		failedCount int
 		expected    string
 		maxDelay    time.Duration
 	}{
-		"refused 6":  {modeRefusing, 6, "6", DefaultDialStagger + 2*fakeRoundTrip},
+		"refused 6":  {modeRefusing, 6, "6", DefaultDialStagger + 5*dialSpacing + 2*fakeRoundTrip},
 		"refused 24": {modeRefusing, 24, "24", staggerOfIndex24 + 2*fakeRoundTrip},
 		"dropped 24": {modeDropping, 24, "24", DefaultFailureTimeout + staggerOfIndex24 + preferenceMargin + 2*fakeRoundTrip},
 		"paused 1":   {modePaused, 1, "1", DefaultFailureTimeout + handshakeMargin + 3*fakeRoundTrip},
