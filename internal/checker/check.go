@@ -113,8 +113,8 @@ func (l *ReadLog) checkCommitted(audited map[protocol.Offset]ReadChunk, auditSta
 func (h *History) checkWriter(chunk ReadChunk, found *violations) {
 	for _, connection := range h.Connections {
 		if chunk.Offset >= connection.ResumeOffset && chunk.Attempt < connection.Number {
-			found.add(StaleWrite, "offset %d is from connection %d, but connection %d resumed at offset %d",
-				chunk.Offset, chunk.Attempt, connection.Number, connection.ResumeOffset)
+			found.add(StaleWrite, "offset %d is from connection %d and epoch %d, but connection %d resumed in site %s at offset %d and time %v",
+				chunk.Offset, chunk.Attempt, chunk.Epoch, connection.Number, connection.Site, connection.ResumeOffset, connection.ResumeTime)
 			return
 		}
 	}

@@ -25,6 +25,7 @@ type stream struct {
 	lastNode *topology.Node
 	// reconnects[i] follows history.Connections[i].
 	reconnects       []reconnect
+	lastAttemptTime  time.Duration
 	handoffTimes     []time.Duration
 	connectionErrors map[string]int
 	unreported       []Resume
@@ -68,6 +69,7 @@ func (s *stream) update(change func()) {
 func (s *stream) finish(err error) { s.update(func() { s.isFinished, s.err = true, err }) }
 
 func (s *stream) recordAttempt(at time.Duration) {
+	s.lastAttemptTime = at
 	if len(s.reconnects) < len(s.history.Connections) {
 		s.reconnects = append(s.reconnects, reconnect{at, len(s.history.AckTimes)})
 	}
@@ -75,6 +77,8 @@ func (s *stream) recordAttempt(at time.Duration) {
 
 // recordResume returns the time since the first attempt, without downtime.
 func (s *stream) recordResume(node *topology.Node, number uint32, offset protocol.Offset, at time.Duration) time.Duration {
+	// The previous Resume follows this connection's first attempt if its node was already draining.
+	s.recordAttempt(s.lastAttemptTime)
 	s.history.RecordResume(checker.Connection{Number: number, Site: node.Site, ResumeTime: at, ResumeOffset: offset})
 	firstAttemptTime := s.Start
 	if len(s.reconnects) > 0 {
