@@ -14,13 +14,15 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/covey-live/baton/internal/bench/report"
+	"github.com/covey-live/baton/internal/fdtable"
 	"github.com/covey-live/baton/internal/workload"
 )
 
 const (
-	// maxWorkerClientCount keeps a worker below 20,000 file descriptors while its clients race
+	// maxWorkerClientCount keeps a worker below its file descriptor limit while its clients race
 	// several connections each.
-	maxWorkerClientCount = 2500
+	maxWorkerClientCount     = maxWorkerDescriptorCount / 8
+	maxWorkerDescriptorCount = 20_000
 	// workerGCPercent trades memory for fewer collections, which show up as harness lag.
 	workerGCPercent = 400
 	serviceName     = "Generator"
@@ -39,6 +41,7 @@ type pipes struct {
 // ends, even during a call, and the process must then exit.
 func ServeWorker(ctx context.Context, input io.Reader, output io.WriteCloser) error {
 	debug.SetGCPercent(workerGCPercent)
+	fdtable.Reserve(maxWorkerDescriptorCount)
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	server := rpc.NewServer()
