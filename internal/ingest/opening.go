@@ -54,9 +54,14 @@ func (o *opening) HandleProgress() {
 // HandleFence implements segment.WriterObserver.
 func (o *opening) HandleFence() { o.retry(0, true) }
 
-// HandleTick implements segment.WriterObserver. It abandons a tail copy that cannot complete.
+// HandleTick implements segment.WriterObserver. It abandons a tail copy that cannot complete, and
+// a stalled one while there is still time to try other replicas.
 func (o *opening) HandleTick() {
-	if _, failedCount := o.writer.CountReplicas(); !o.isProposed && len(o.next.Open.Replicas)-failedCount < record.WriteQuorum {
+	usableCount, failedCount := o.writer.CountReplicas()
+	if o.isTimedOut {
+		usableCount = len(o.next.Open.Replicas) - failedCount
+	}
+	if !o.isProposed && usableCount < record.WriteQuorum {
 		o.retry(0, false)
 	}
 }

@@ -82,11 +82,14 @@ func (m *Monitor) getHealth(known *peer) health {
 
 func (m *Monitor) selectNodes() []*peer {
 	m.refreshPartners()
-	candidates := append([]*peer{m.self}, m.partners...)
+	candidates := slices.Clone(m.partners)
+	if m.getHealth(m.self) != unusable {
+		candidates = append(candidates, m.self)
+	}
 	chosen := make([]*peer, 0, record.ReplicaCount)
 	for len(chosen) < record.ReplicaCount && len(candidates) > 0 {
 		best := m.findBestCandidate(candidates, chosen)
-		if state := m.getHealth(best); state == unusable || state == suspect && len(chosen) >= record.WriteQuorum {
+		if m.getHealth(best) == suspect && len(chosen) >= record.WriteQuorum {
 			break
 		}
 		chosen = append(chosen, best)
@@ -98,12 +101,14 @@ func (m *Monitor) selectNodes() []*peer {
 // findBestCandidate picks the next replica. The first two decide the commit latency, so they are
 // the nearest; the third goes to a farther region rather than to a node with twice the least load.
 func (m *Monitor) findBestCandidate(candidates, chosen []*peer) *peer {
+	now := m.env.Now()
 	getLoad := func(known *peer) int { return known.status.OpenSegmentCount / loadStep }
 	leastLoad := getLoad(slices.MinFunc(candidates, func(a, b *peer) int { return cmp.Compare(getLoad(a), getLoad(b)) }))
 	isOverloaded := func(known *peer) bool { return len(chosen) >= record.WriteQuorum && getLoad(known) > 2*leastLoad+1 }
 	return slices.MinFunc(candidates, func(a, b *peer) int {
 		return cmp.Or(
 			compareFalseFirst(m.getHealth(a) >= suspect, m.getHealth(b) >= suspect),
+			cmp.Compare(max(a.suspectUntil, now), max(b.suspectUntil, now)),
 			compareFalseFirst(containsRegion(chosen, a.Region), containsRegion(chosen, b.Region)),
 			cmp.Compare(m.getHealth(a), m.getHealth(b)),
 			compareFalseFirst(a != m.self, b != m.self),
