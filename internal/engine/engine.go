@@ -10,16 +10,22 @@ import (
 	"github.com/covey-live/baton/internal/machine"
 	"github.com/covey-live/baton/internal/membership"
 	"github.com/covey-live/baton/internal/peers"
+	"github.com/covey-live/baton/internal/repair"
 	"github.com/covey-live/baton/internal/segment"
 )
 
 // Options holds the settings of the state machines.
 type Options struct {
 	Ingest ingest.Options
+	Repair repair.Options
+	// Archive is nil if the node has none.
+	Archive repair.Archive
 }
 
 // DefaultOptions returns the production settings.
-func DefaultOptions() Options { return Options{Ingest: ingest.DefaultOptions()} }
+func DefaultOptions() Options {
+	return Options{Ingest: ingest.DefaultOptions(), Repair: repair.DefaultOptions()}
+}
 
 // Engine is the protocol state of one boot of a node. Use it only inside events.
 type Engine struct {
@@ -31,6 +37,7 @@ type Engine struct {
 	Ingest     *ingest.Service
 	Egress     *egress.Service
 	Membership *membership.Service
+	Repair     *repair.Service
 }
 
 // New starts the state machines. It must run inside an event, before any message is delivered.
@@ -48,11 +55,21 @@ func New(env *machine.Env, chunks machine.ChunkStore, registers machine.Register
 		Lease:            leases,
 		Peers:            e.Peers,
 		Replica:          e.Replica,
+		Archive:          options.Archive,
 		ResolveRecord:    e.Ingest.ResolveRecord,
 		ListOwnedStreams: e.Ingest.ListOwnedStreams,
 	})
 	e.Replica.HasReaders = e.Egress.HasLiveReaders
 	e.Membership = membership.NewService(env, leases, e.Peers, e.Ingest)
+	e.Repair = repair.NewService(env, repair.Dependencies{
+		Chunks:  chunks,
+		Lease:   leases,
+		Peers:   e.Peers,
+		Replica: e.Replica,
+		Ingest:  e.Ingest,
+		Egress:  e.Egress,
+		Archive: options.Archive,
+	}, options.Repair)
 	return e, nil
 }
 

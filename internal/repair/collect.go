@@ -1,0 +1,88 @@
+package repair
+
+import (
+	"errors"
+
+	"github.com/covey-live/baton/internal/machine"
+	"github.com/covey-live/baton/internal/record"
+)
+
+const (
+	// maxConcurrentCollections deletes about 40 copies per second, at two round trips of 100 ms each.
+	maxConcurrentCollections = 8
+	// collectionDelayFactor, in audit delays, gives a coordinator time to list a new copy.
+	collectionDelayFactor = 3
+)
+
+var errCopyInProgress = errors.New("a repair copy of the segment is in progress")
+
+func (s *Service) handleObsoleteCopy(_ machine.Sender, message *obsoleteCopy) {
+	s.queueCollection(message.Key, 0)
+}
+
+// scheduleCollection checks a new copy once, since no descriptor may ever list it.
+func (s *Service) scheduleCollection(key record.SegmentKey) {
+	s.env.AfterFunc(s.env.AddJitter(collectionDelayFactor*s.options.AuditDelay), func() { s.queueCollection(key, 0) })
+}
+
+// queueCollection leaves the copy to the next sweep if the queue is full or the retries fail.
+func (s *Service) queueCollection(key record.SegmentKey, retryCount int) {
+	retry := func() {
+		if retryCount <= maxRetryShift {
+			s.env.AfterFunc(s.getRetryDelay(retryCount), func() { s.queueCollection(key, retryCount+1) })
+		}
+	}
+	if s.collecting[key] { // That collection may have read an earlier state.
+		retry()
+		return
+	}
+	s.collections.addJob(key, retryCount, func(release func()) {
+		s.collectCopy(key, func(err error) {
+			if err != nil && !errors.Is(err, errNotClosed) {
+				retry()
+			}
+			s.env.Post(release)
+		})
+	})
+}
+
+// collectCopy deletes the local copy of a segment if chosen values show that it is obsolete (S7).
+// From before the first read until the deletion completes, the node confirms no copy of the segment.
+func (s *Service) collectCopy(key record.SegmentKey, done func(error)) {
+	if s.copies.hasJob(key) {
+		done(errCopyInProgress)
+		return
+	}
+	s.collecting[key] = true
+	finish := func(err error) {
+		delete(s.collecting, key)
+		done(err)
+	}
+	s.locateSegment(key, func(current *record.Descriptor, err error) {
+		switch {
+		case err != nil:
+			finish(err)
+		case current == nil || isOnlyInArchive(*current):
+			s.deleteCopy(key, finish)
+		case hasReplica(current.Replicas, s.env.Self):
+			finish(nil)
+		default:
+			s.supersedeCopy(key.Stream, *current, continueWith(finish, func() { s.deleteCopy(key, finish) }))
+		}
+	})
+}
+
+// supersedeCopy has the next version of a descriptor chosen with unchanged replicas. Any boot of
+// this node may have confirmed the copy to a coordinator, but only for that version or an earlier one.
+func (s *Service) supersedeCopy(stream string, current record.Descriptor, done func(error)) {
+	current.Version++
+	s.node.Lease.SwapDescriptor(stream, current, done)
+}
+
+func (s *Service) deleteCopy(key record.SegmentKey, done func(error)) {
+	s.node.Replica.ReleaseSegment(key)
+	s.node.Chunks.Delete(key, continueWith(done, func() {
+		s.env.Metrics.Add(deletedCopiesCounter, 1)
+		done(nil)
+	}))
+}

@@ -1,0 +1,139 @@
+package repair
+
+import (
+	"slices"
+
+	"github.com/covey-live/baton/internal/record"
+	"github.com/covey-live/baton/protocol"
+)
+
+// descriptorPageSize keeps a listing below 10 KB.
+const descriptorPageSize = 64
+
+// inspection compares the chosen state of one stream with the required state, and queues the
+// work that is missing. It repeats until it finds none, so a job that fails needs no retry of its own.
+type inspection struct {
+	*Service
+	task   *streamTask
+	stream string
+	chosen record.Record
+	// cursor is the end of the audited segments, and unfinishedFrom the start of the first that needs work.
+	cursor, unfinishedFrom protocol.Offset
+	found                  Backlog
+	needsRetry             bool
+	release                func()
+}
+
+func (s *Service) inspectStream(task *streamTask, release func()) {
+	s.env.Metrics.Add(inspectionsCounter, 1)
+	i := &inspection{Service: s, task: task, stream: task.stream, cursor: task.from, unfinishedFrom: noOffset, release: release}
+	task.from = noOffset
+	// ResolveRecord also seals an open segment whose owner is gone.
+	s.node.Ingest.ResolveRecord(i.stream, func(chosen record.Record, err error) {
+		if err != nil {
+			i.finish(err)
+			return
+		}
+		i.chosen = chosen
+		// The lease of an unreachable owner may not have expired yet.
+		i.needsRetry = chosen.Open != nil && !s.node.Peers.GetStatus(chosen.Owner).IsReachable
+		i.moveDescriptors(continueWith(i.finish, i.runSteps))
+	})
+}
+
+// runSteps runs the steps independently, so that an archive outage does not delay a repair.
+func (i *inspection) runSteps() {
+	steps := []func(done func(error)){i.enforceReconnectWindow, i.enforceRetention, i.auditSegments}
+	runConcurrently(steps, func(step func(func(error)), done func(error)) { step(done) }, i.finish)
+}
+
+// moveDescriptors creates the registers of the descriptors that are only in the record.
+func (i *inspection) moveDescriptors(done func(error)) {
+	sealed := i.chosen.Sealed
+	if len(sealed) == 0 {
+		done(nil)
+		return
+	}
+	// After a failed listing all are created, which is idempotent.
+	i.node.Lease.ListDescriptors(i.stream, sealed[0].Start, len(sealed), func(moved []record.Descriptor, _ error) {
+		missing := slices.DeleteFunc(slices.Clone(sealed), func(listed record.Descriptor) bool { return findSegment(moved, listed.ID) != nil })
+		runConcurrently(missing, func(listed record.Descriptor, done func(error)) {
+			i.node.Lease.CreateDescriptor(i.stream, listed, done)
+		}, done)
+	})
+}
+
+func (i *inspection) enforceReconnectWindow(done func(error)) {
+	if !isAwaitingReconnect(i.chosen) {
+		done(nil)
+	} else if remaining := i.task.trackReconnectWindow(i.chosen, i.env.Now()); remaining > 0 {
+		i.scheduleInspection(i.task, remaining)
+		done(nil)
+	} else {
+		i.node.Ingest.EndStreamIfUnchanged(i.stream, i.chosen.Revision, done)
+	}
+}
+
+func (i *inspection) auditSegments(done func(error)) {
+	if i.cursor = max(i.cursor, i.chosen.StartOffset); i.cursor >= i.chosen.SealedEnd {
+		done(nil)
+		return
+	}
+	i.node.Lease.ListDescriptors(i.stream, i.cursor, descriptorPageSize, func(page []record.Descriptor, err error) {
+		if err != nil || len(page) == 0 {
+			done(err)
+			return
+		}
+		runConcurrently(page, func(sealed record.Descriptor, done func(error)) {
+			i.auditSegment(i.stream, sealed, func(audited auditedSegment) {
+				i.queueWork(audited)
+				done(nil)
+			})
+		}, func(error) {
+			i.cursor = page[len(page)-1].End
+			i.auditSegments(done)
+		})
+	})
+}
+
+func (i *inspection) queueWork(audited auditedSegment) {
+	isUnderReplicated := audited.countCompleteCopies() < i.countRequiredCopies(audited.Descriptor)
+	if isUnderReplicated {
+		i.found.UnderReplicatedSegments++
+	}
+	needsArchival := i.node.Archive != nil && !audited.Archived
+	if needsArchival {
+		i.found.UnarchivedSegments++
+		i.found.UnarchivedBytes += int64(audited.End - audited.Start)
+	}
+	step, isSatisfied := i.planStep(audited)
+	if step != nil {
+		i.queueJob(&i.repairs, audited, i.Service.repairSegment)
+	}
+	if needsArchival {
+		i.queueJob(&i.archivals, audited, i.Service.archiveSegment)
+	}
+	if needsArchival || !isSatisfied {
+		i.needsRetry, i.unfinishedFrom = true, min(i.unfinishedFrom, audited.Start)
+	}
+}
+
+func (i *inspection) finish(err error) {
+	task := i.task
+	task.from = min(task.from, i.unfinishedFrom, i.cursor)
+	if isAudited := i.chosen.Exists() && i.cursor >= i.chosen.SealedEnd; isAudited || err == nil {
+		i.backlog.addMultiple(task.backlog, -1)
+		i.backlog.addMultiple(i.found, 1)
+		task.backlog = i.found
+		i.exportBacklog()
+	}
+	if err != nil {
+		i.env.Logger.Debug("inspection failed", "stream", i.stream, "error", err)
+	}
+	if err != nil || i.needsRetry {
+		i.scheduleRetry(task)
+	} else if task.retryCount = 0; task.timer == nil {
+		i.tasks.Delete(i.stream)
+	}
+	i.release()
+}

@@ -1,0 +1,133 @@
+// Package repair maintains streams without their owners. It restores the copies of sealed segments,
+// archives them, applies retention, closes abandoned streams and deletes obsolete copies.
+// It does no I/O.
+//
+// Every acceptor reports the streams that may need work to the stream's coordinator, which is one
+// of its acceptors. The coordinator inspects the chosen state and directs the replicas.
+// Reports and the choice of coordinator are hints: several coordinators only duplicate work.
+//
+// Invariants (S7):
+//   - A descriptor version lists a new replica only if that node verified its copy up to the
+//     sealed end after the preceding version was chosen.
+//   - A version drops a replica only in exchange for a verified copy, or if the required copies remain.
+//   - A node deletes a copy only if no current or future version can list it without a new verification.
+package repair
+
+import (
+	"time"
+
+	"github.com/covey-live/baton/internal/egress"
+	"github.com/covey-live/baton/internal/ingest"
+	"github.com/covey-live/baton/internal/lease"
+	"github.com/covey-live/baton/internal/machine"
+	"github.com/covey-live/baton/internal/peers"
+	"github.com/covey-live/baton/internal/record"
+	"github.com/covey-live/baton/internal/retention"
+	"github.com/covey-live/baton/internal/segment"
+	"github.com/covey-live/baton/internal/topology"
+)
+
+// Options holds the settings of a Service. All nodes of a cluster should have the same.
+type Options struct {
+	// AuditDelay, doubled at most by jitter, is the time from a change to the inspection of its stream.
+	AuditDelay time.Duration
+	// UnreachableTimeout is how long a node may be unreachable before its copies are replaced.
+	UnreachableTimeout time.Duration
+	// MaxBytesPerSecond limits the copies that a node receives. With 0, only congestion does.
+	MaxBytesPerSecond int64
+	// ScrubBytesPerSecond limits the reads of the scrubber. 0 disables it.
+	ScrubBytesPerSecond int64
+	// ScrubInterval is the pause between two passes of the scrubber.
+	ScrubInterval time.Duration
+	// SweepInterval is the pause between two searches of the disk for obsolete copies.
+	SweepInterval time.Duration
+	Retention     retention.Policy
+	// ArchiveSurvivesSiteLoss lets an archived segment drop all its replicas, and not only the third.
+	ArchiveSurvivesSiteLoss bool
+}
+
+// DefaultOptions returns the production settings. AuditDelay exceeds the length of a reconnect storm.
+func DefaultOptions() Options {
+	return Options{
+		AuditDelay:          10 * time.Second,
+		UnreachableTimeout:  10 * time.Minute,
+		ScrubBytesPerSecond: 8 << 20,
+		ScrubInterval:       24 * time.Hour,
+		SweepInterval:       time.Hour,
+	}
+}
+
+// Archive is an object store as one node uses it. Each method calls done once, in a later event.
+type Archive interface {
+	egress.Archive
+	// Upload stores this node's copy of a segment, unless the archive has it, and verifies the object.
+	Upload(stream string, sealed record.Descriptor, done func(error))
+	// Delete removes the object of a segment, if there is one.
+	Delete(stream string, sealed record.Descriptor, done func(error))
+}
+
+// Dependencies are the other parts of the node that a Service uses.
+type Dependencies struct {
+	Chunks  machine.ChunkStore
+	Lease   *lease.Service
+	Peers   *peers.Monitor
+	Replica *segment.Replica
+	Ingest  *ingest.Service
+	Egress  *egress.Service
+	// Archive is nil if the node has none.
+	Archive Archive
+}
+
+// Service is the repair state machine of one boot of a node.
+type Service struct {
+	env     *machine.Env
+	node    Dependencies
+	options Options
+
+	// The state of an acceptor.
+	scanner scanner
+	reports machine.OrderedMap[string, pendingReport]
+
+	// The state of a coordinator. tasks has at most one entry for each stream of the node's shards.
+	tasks       machine.OrderedMap[string, *streamTask]
+	inspections workQueue[string]
+	repairs     workQueue[record.SegmentKey]
+	archivals   workQueue[record.SegmentKey]
+	audits      map[topology.NodeID]*auditBatch
+	backlog     Backlog
+
+	// The state of a replica. No key is in both copies and collecting.
+	copies, uploads transferSet
+	throttle        throttle
+	collections     workQueue[record.SegmentKey]
+	collecting      map[record.SegmentKey]bool
+}
+
+// NewService registers the message handlers and starts the background work.
+func NewService(env *machine.Env, dependencies Dependencies, options Options) *Service {
+	s := &Service{
+		env:         env,
+		node:        dependencies,
+		options:     options,
+		inspections: newWorkQueue[string](maxConcurrentInspections),
+		repairs:     newWorkQueue[record.SegmentKey](maxConcurrentCopies),
+		archivals:   newWorkQueue[record.SegmentKey](maxConcurrentArchivals),
+		audits:      map[topology.NodeID]*auditBatch{},
+		copies:      newTransferSet(env, maxConcurrentCopies),
+		uploads:     newTransferSet(env, maxConcurrentUploads),
+		throttle:    throttle{env: env, maxBytesPerSecond: options.MaxBytesPerSecond, window: initialWindow},
+		collections: newWorkQueue[record.SegmentKey](maxConcurrentCollections),
+		collecting:  map[record.SegmentKey]bool{},
+	}
+	machine.Serve(env.Router, s.serveReport)
+	machine.Serve(env.Router, s.serveAudit)
+	machine.Serve(env.Router, s.serveTransfer)
+	machine.Serve(env.Router, s.serveBacklog)
+	machine.Handle(env.Router, s.handleObsoleteCopy)
+	dependencies.Egress.OnDamagedCopy(func(stream string, damaged record.Descriptor) { s.reportStream(stream, damaged.Start) })
+	dependencies.Replica.OnClose(s.scheduleCollection)
+	s.exportMetrics()
+	s.startScanner()
+	s.startSweeps()
+	return s
+}
