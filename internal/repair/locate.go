@@ -39,23 +39,32 @@ func (s *Service) locateSegment(key record.SegmentKey, done func(*record.Descrip
 			})
 		default:
 			// A retained descriptor leaves the record only after its register is chosen.
-			s.searchRegisters(key, chosen.StartOffset, chosen.StartOffset, chosen.SealedEnd, done)
+			movedEnd := chosen.SealedEnd
+			if len(chosen.Sealed) > 0 {
+				movedEnd = chosen.Sealed[0].Start
+			}
+			s.searchRegisters(key, chosen.StartOffset, chosen.StartOffset, movedEnd, done)
 		}
 	})
 }
 
 // searchRegisters bisects the descriptors that end in (low, high], whose IDs rise with their offsets.
+// It excludes an offset range only if other segments cover it, never because a listing omits it.
 func (s *Service) searchRegisters(key record.SegmentKey, low, probe, high protocol.Offset, done func(*record.Descriptor, error)) {
 	if low >= high {
 		done(nil, nil)
 		return
 	}
 	s.node.Lease.ListDescriptors(key.Stream, probe, searchPageSize, func(page []record.Descriptor, err error) {
+		page = slices.DeleteFunc(slices.Clone(page), func(sealed record.Descriptor) bool { return sealed.Start >= high })
 		switch {
 		case err != nil:
 			done(nil, err)
 			return
-		case len(page) == 0 || page[0].ID.IsAfter(key.ID):
+		case !isContiguousFrom(page, probe):
+			done(nil, errTrimmed)
+			return
+		case page[0].ID.IsAfter(key.ID):
 			high = probe
 		case key.ID.IsAfter(page[len(page)-1].ID):
 			low = page[len(page)-1].End
@@ -72,4 +81,14 @@ func findSegment(descriptors []record.Descriptor, id record.SegmentID) *record.D
 		return &descriptors[index]
 	}
 	return nil
+}
+
+func isContiguousFrom(page []record.Descriptor, offset protocol.Offset) bool {
+	for _, sealed := range page {
+		if sealed.Start > offset {
+			return false
+		}
+		offset = sealed.End
+	}
+	return len(page) > 0
 }
