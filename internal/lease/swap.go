@@ -26,10 +26,15 @@ type registerUpdate struct {
 	// done receives the chosen value, which is empty if the register is absent or trimmed.
 	done         func(chosen []byte, err error)
 	attemptCount int
+	// isWriteBack marks an update that only needs any chosen value.
+	isWriteBack bool
 }
 
 func (s *Service) runUpdate(update registerUpdate) {
 	s.startPrepare(update.id, prepareRequest{Epoch: update.epoch, Known: update.known}, func(promises *tally) {
+		if highest := promises.summarize().highest; highest.Revision.IsAfter(update.known.Revision) {
+			update.known = highest // The replies to an Accept carry no value.
+		}
 		if promises.getOutcome() != Granted {
 			s.retryUpdate(update, promises)
 			return
@@ -53,16 +58,43 @@ func (s *Service) retryUpdate(update registerUpdate, replies *tally) {
 	switch result := replies.summarize(); {
 	case !replies.hasMajority():
 		update.done(nil, replies.checkMajority())
-	case replies.getTrimOffset() != 0, update.id.isDescriptor() && len(result.highest.Value) == 0:
+	case replies.getTrimOffset() != 0, update.id.isDescriptor() && len(update.known.Value) == 0:
 		update.done(nil, nil)
 	case update.attemptCount+1 == maxUpdateAttempts:
 		update.done(nil, protocol.Errorf(protocol.CodeNoQuorum, "update of a register of %q was preempted %d times", update.id.Name, maxUpdateAttempts))
 	default:
 		delay := s.env.AddJitter(time.Duration(update.attemptCount) * updateBackoff)
-		update.epoch, update.known = max(update.epoch, result.promised)+1, result.highest
+		update.epoch = max(update.epoch, result.promised) + 1
 		update.attemptCount++
-		s.env.AfterFunc(delay, func() { s.runUpdate(update) })
+		s.env.AfterFunc(delay, func() {
+			if update.isWriteBack {
+				s.rereadRegister(update)
+			} else {
+				s.runUpdate(update)
+			}
+		})
 	}
+}
+
+// rereadRegister runs a write-back only if the register is still unconfirmed. Its Prepare makes the
+// register unconfirmed for every other reader, so immediate write-backs would preempt each other forever.
+func (s *Service) rereadRegister(update registerUpdate) {
+	s.env.AfterFunc(s.env.AddJitter(updateBackoff), func() {
+		s.startRead(update.id, func(result summary, err error) {
+			if err != nil || result.isChosen {
+				update.done(result.highest.Value, err)
+				return
+			}
+			isContended := result.promised >= update.epoch
+			update.epoch = max(update.epoch, result.promised+1)
+			if isContended && update.attemptCount+1 < maxUpdateAttempts {
+				update.attemptCount++
+				s.rereadRegister(update)
+				return
+			}
+			s.runUpdate(update)
+		})
+	})
 }
 
 // swapRegister writes next, whose version is nextVersion, if isReplaceable holds for the current value.
@@ -98,5 +130,5 @@ func (s *Service) resolveValue(id registerID, result summary, done func(chosen [
 		s.startMerge(id, highest.Revision.Version, highest.Value, func(err error) { done(highest.Value, err) })
 		return
 	}
-	s.runUpdate(registerUpdate{id: id, epoch: result.promised + 1, known: highest, modify: func(current []byte) []byte { return current }, done: done})
+	s.rereadRegister(registerUpdate{id: id, isWriteBack: true, epoch: result.promised + 1, known: highest, modify: func(current []byte) []byte { return current }, done: done})
 }
