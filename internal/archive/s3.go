@@ -1,0 +1,77 @@
+package archive
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net/url"
+	"path"
+
+	"github.com/minio/minio-go/v7"
+	"github.com/minio/minio-go/v7/pkg/credentials"
+)
+
+// S3Config names a bucket of an S3-compatible store.
+type S3Config struct {
+	// Endpoint is an http or https URL without a path.
+	Endpoint, Region, Bucket, Prefix string
+	// CredentialsFile has the format of ~/.aws/credentials. If it is empty, the AWS_* environment variables apply.
+	CredentialsFile string
+}
+
+type s3Store struct {
+	client         minio.Core
+	bucket, prefix string
+}
+
+// OpenS3 loads the credentials. It sends no request, so a node starts while its store is down.
+func OpenS3(config S3Config) (ObjectStore, error) {
+	keys, err := loadCredentials(config.CredentialsFile)
+	if err != nil {
+		return nil, err
+	}
+	endpoint, err := url.Parse(config.Endpoint)
+	if err != nil {
+		return nil, err
+	}
+	// Package repair retries with its own backoff.
+	client, err := minio.New(endpoint.Host, &minio.Options{Creds: keys, Secure: endpoint.Scheme == "https", Region: config.Region, MaxRetries: 2})
+	if err != nil {
+		return nil, err
+	}
+	return &s3Store{minio.Core{Client: client}, config.Bucket, config.Prefix}, nil
+}
+
+func loadCredentials(file string) (*credentials.Credentials, error) {
+	keys, failure := credentials.NewEnvAWS(), errors.New("credentials_file is empty, and AWS_ACCESS_KEY_ID or AWS_SECRET_ACCESS_KEY is not set")
+	if file != "" {
+		keys = credentials.NewFileAWSCredentials(file, "default")
+		failure = fmt.Errorf("credentials_file %s is unreadable, or lacks aws_access_key_id or aws_secret_access_key under [default]", file)
+	}
+	// A parse error quotes a line of the file, which may hold the secret.
+	if value, err := keys.GetWithContext(nil); err != nil || value.AccessKeyID == "" || value.SecretAccessKey == "" {
+		return nil, failure
+	}
+	return keys, nil
+}
+
+func (s *s3Store) getKey(name string) string { return path.Join("/", s.prefix, name)[1:] }
+
+func (s *s3Store) PutObject(ctx context.Context, name string, content io.Reader, size int64) error {
+	_, err := s.client.Client.PutObject(ctx, s.bucket, s.getKey(name), content, size, minio.PutObjectOptions{})
+	return err
+}
+
+func (s *s3Store) OpenRange(ctx context.Context, name string, position, length int64) (io.ReadCloser, error) {
+	var options minio.GetObjectOptions
+	if err := options.SetRange(position, position+length-1); err != nil {
+		return nil, err
+	}
+	body, _, _, err := s.client.GetObject(ctx, s.bucket, s.getKey(name), options)
+	return body, err
+}
+
+func (s *s3Store) DeleteObject(ctx context.Context, name string) error {
+	return s.client.RemoveObject(ctx, s.bucket, s.getKey(name), minio.RemoveObjectOptions{})
+}
