@@ -1,0 +1,28 @@
+package repair
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestQueueRunsEachKeyOnceAtItsHighestPriority(t *testing.T) {
+	queue := newWorkQueue[string](1)
+	var started []string
+	var releases []func()
+	addJob := func(key string, priority int) {
+		require.True(t, queue.addJob(key, priority, func(release func()) { started, releases = append(started, key), append(releases, release) }))
+	}
+	addJob("running", 2)
+	addJob("two copies", 2)
+	addJob("degraded", 2)
+	addJob("one copy", 1)
+	addJob("degraded", 1)
+	addJob("running", 0)
+	for index := 0; index < len(releases); index++ {
+		require.Len(t, started, index+1)
+		releases[index]()
+	}
+	require.Equal(t, []string{"running", "one copy", "degraded", "two copies"}, started)
+	require.Empty(t, queue.priorities)
+}
