@@ -81,3 +81,21 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: The key or certificate files are invalid, so the node would not start again. See its log.
+      - alert: BatonUnderReplicated
+        expr: baton_under_replicated_segments > 0
+        for: 30m
+        labels: {severity: warning}
+        annotations:
+          summary: Sealed segments have lacked a copy for 30 minutes. Restore the nodes that are down, or add a site.
+      - alert: BatonArchiveBacklog
+        expr: baton_archive_backlog_segments > 100
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: Segments are not being archived, and stay on local disks. See the logs for the error of the store.
+      - alert: BatonArchiveFailing
+        expr: increase(baton_archive_failures_total[10m]) > 0
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: Uploads or deletions of archive objects keep failing. See the node's log.

@@ -120,3 +120,27 @@ tests:
       - expr: count by (instance) (ALERTS{alertname="BatonReloadFailed", alertstate="firing"})
         eval_time: 20m
         exp_samples: *faulty
+  - interval: 1m
+    input_series:
+      - {series: 'baton_under_replicated_segments{job="baton", instance="faulty"}', values: 1x60}
+      - {series: 'baton_under_replicated_segments{job="baton", instance="healthy"}', values: 500x10 0x50}
+    promql_expr_test:
+      - expr: count by (instance) (ALERTS{alertname="BatonUnderReplicated", alertstate="firing"})
+        eval_time: 40m
+        exp_samples: *faulty
+  - interval: 1m
+    input_series:
+      - {series: 'baton_archive_backlog_segments{job="baton", instance="faulty"}', values: 101x60}
+      - {series: 'baton_archive_backlog_segments{job="baton", instance="healthy"}', values: 500x10 100x50}
+    promql_expr_test:
+      - expr: count by (instance) (ALERTS{alertname="BatonArchiveBacklog", alertstate="firing"})
+        eval_time: 20m
+        exp_samples: *faulty
+  - interval: 1m
+    input_series:
+      - {series: 'baton_archive_failures_total{job="baton", instance="faulty"}', values: 0+1x30}
+      - {series: 'baton_archive_failures_total{job="baton", instance="healthy"}', values: 0x14 1x15}
+    promql_expr_test:
+      - expr: count by (instance) (ALERTS{alertname="BatonArchiveFailing", alertstate="firing"})
+        eval_time: 20m
+        exp_samples: *faulty

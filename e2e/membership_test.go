@@ -115,9 +115,10 @@ func TestEverySiteIsReplacedUnderLoad(t *testing.T) {
 	c.startClient(original, "cluster", "remove", "a", "b", "c", "d", "e", "--no-wait").requireSuccess()
 	require.NoError(t, added[0].Kill())
 	c.startNode(added[0])
-	c.waitForMembership(added[1], func(progress membership.Progress) bool {
-		return progress.Nodes[0].ShardCount+progress.PendingShardCount == 0
-	})
+	c.startClient(added, "cluster", "remove", "a", "b", "c", "d", "e").requireSuccess()
+	for _, node := range original {
+		require.NoError(t, node.Kill())
+	}
 
 	stopAndVerify(added)
 	requireEqualBytes(t, archive, c.readStream(added, "archive"))

@@ -67,6 +67,9 @@ type ClusterStatus struct {
 	// AwaitedNodes must answer, or be declared lost, before the answering node can make progress.
 	AwaitedNodes []string     `json:"awaited_nodes,omitempty"`
 	Nodes        []NodeStatus `json:"nodes"`
+	// UnderReplicatedSegments and UnarchivedSegments count what the reachable nodes found in their latest audits.
+	UnderReplicatedSegments int64 `json:"under_replicated_segments"`
+	UnarchivedSegments      int64 `json:"unarchived_segments"`
 }
 
 // NodeStatus describes one member of the cluster.

@@ -6,6 +6,7 @@ import (
 
 	"github.com/covey-live/baton/internal/auth"
 	"github.com/covey-live/baton/internal/host"
+	"github.com/covey-live/baton/internal/repair"
 	"github.com/covey-live/baton/internal/topology"
 	"github.com/covey-live/baton/protocol"
 )
@@ -27,7 +28,13 @@ func (s *Server) handleClusterStatus(w http.ResponseWriter, r *http.Request) {
 		writeError(w, err)
 		return
 	}
-	status, err := host.Await(r.Context(), s.Loop, func(done func(protocol.ClusterStatus, error)) { done(s.describeCluster(), nil) })
+	status, err := host.Await(r.Context(), s.Loop, func(done func(protocol.ClusterStatus, error)) {
+		s.Engine.Repair.SumBacklogs(func(backlog repair.Backlog) {
+			status := s.describeCluster()
+			status.UnderReplicatedSegments, status.UnarchivedSegments = backlog.UnderReplicatedSegments, backlog.UnarchivedSegments
+			done(status, nil)
+		})
+	})
 	if err != nil {
 		writeError(w, err)
 		return
@@ -51,7 +58,7 @@ func (s *Server) findReadinessError() error {
 		return protocol.Errorf(protocol.CodeUnavailable, "node %s is not in the cluster map: add it with 'baton cluster add'", self)
 	case member.State == topology.NodeDraining || s.Engine.Peers.GetStatus(self).IsDraining:
 		return protocol.Errorf(protocol.CodeDraining, "node %s is draining", self)
-	case member.State == topology.NodeLost:
+	case s.Engine.Env.Topology.Map().IsLost(self):
 		return protocol.Errorf(protocol.CodeUnavailable, "node %s was removed from the cluster", self)
 	case status.StoreError != nil:
 		return protocol.Errorf(protocol.CodeUnavailable, "the disk of node %s failed", self)

@@ -31,6 +31,38 @@ storage:
   # Writes through the page cache, which costs more CPU. Use it on a filesystem without O_DIRECT.
   buffered_io: false
 
+# Give every node the same repair, retention and archive settings. See docs/retention.md.
+repair:
+  # A segment is audited between one and two delays after it is sealed, or after a replica restarts.
+  audit_delay: 10s
+  # The copies on a node that is unreachable for this long are recreated on other nodes.
+  unreachable_timeout: 10m
+  # Bytes per second that repair copies to this node. With 0, it only backs off as latency rises.
+  max_rate: 0
+  # Bytes per second that are read to find corruption, with a day between passes. 0 disables that.
+  scrub_rate: 8MiB
+
+# Permanently deletes the oldest segments of every stream, from the archive too. 0 disables a limit.
+retention:
+  # Deletes a segment this long after it was sealed, such as 720h.
+  max_age: 0s
+  # Deletes a segment once this many sealed bytes of its stream follow it.
+  max_stream_size: 0
+
+# Uploads sealed segments to an existing bucket of an S3-compatible store.
+archive:
+  # A URL such as https://s3.eu-west-1.amazonaws.com. Leave every key empty for no archive.
+  endpoint: ""
+  # If empty, the store is asked for the bucket's region.
+  region: ""
+  bucket: ""
+  # Clusters that share a bucket need different prefixes.
+  prefix: ""
+  # Has the format of ~/.aws/credentials. If empty, AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY apply.
+  credentials_file: ""
+  # If true, an archived segment has no local copies. If false, it has two.
+  survives_site_loss: false
+
 # Connections between nodes, always with mutual TLS.
 peer:
   listen: ":7000"

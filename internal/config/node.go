@@ -46,6 +46,9 @@ type Node struct {
 	DrainTimeout    time.Duration `yaml:"drain_timeout"`
 	CommitInterval  time.Duration `yaml:"commit_interval"`
 	Storage         Storage       `yaml:"storage"`
+	Repair          Repair        `yaml:"repair"`
+	Retention       Retention     `yaml:"retention"`
+	Archive         Archive       `yaml:"archive"`
 	Peer            Peer          `yaml:"peer"`
 	Client          Client        `yaml:"client"`
 	Direct          Direct        `yaml:"direct"`
@@ -102,6 +105,7 @@ func DefaultNode() Node {
 		DrainTimeout:    15 * time.Second,
 		CommitInterval:  5 * time.Millisecond,
 		Storage:         Storage{MaxSegmentSize: ByteSize(segmentLimits.MaxSegmentBytes), MaxSegmentAge: segmentLimits.MaxSegmentAge},
+		Repair:          getDefaultRepair(),
 		Peer:            Peer{Listen: ":" + defaultPeerPort, CAFile: CAFileName, CertificateFile: CertificateFileName, KeyFile: KeyFileName},
 		Client:          Client{Listen: ":" + defaultClientPort, CertificateFile: CertificateFileName, KeyFile: KeyFileName},
 	}
@@ -132,6 +136,7 @@ func (n *Node) listPaths() []pathSetting {
 		{"data_directory", &n.DataDirectory, true},
 		{"initial_map_file", &n.InitialMapFile, true},
 		{"signing_keys_file", &n.SigningKeysFile, true},
+		{"archive.credentials_file", &n.Archive.CredentialsFile, false},
 		{"peer.ca_file", &n.Peer.CAFile, true},
 		{"peer.certificate_file", &n.Peer.CertificateFile, true},
 		{"peer.key_file", &n.Peer.KeyFile, true},
@@ -150,6 +155,9 @@ func (n *Node) Validate() error {
 		validateRange("commit_interval", n.CommitInterval, 0, 100*time.Millisecond),
 		validateRange("storage.max_segment_size", n.Storage.MaxSegmentSize, 64<<10, 4<<30),
 		validateRange("storage.max_segment_age", n.Storage.MaxSegmentAge, time.Second, 24*time.Hour),
+		n.Repair.validate(),
+		n.Retention.validate(),
+		n.Archive.validate(),
 		validateAddress("peer.listen", n.Peer.Listen),
 		validateAddress("client.listen", n.Client.Listen),
 		validateOptionalAddress("direct.rtmps_listen", n.Direct.RTMPSListen),

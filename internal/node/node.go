@@ -27,7 +27,6 @@ import (
 	"github.com/covey-live/baton/internal/faults"
 	"github.com/covey-live/baton/internal/hls"
 	"github.com/covey-live/baton/internal/host"
-	"github.com/covey-live/baton/internal/ingest"
 	"github.com/covey-live/baton/internal/logreader"
 	"github.com/covey-live/baton/internal/machine"
 	"github.com/covey-live/baton/internal/metrics"
@@ -148,8 +147,10 @@ func (n *node) startEngine() error {
 
 // createStateMachines runs in an event.
 func (n *node) createStateMachines(env *machine.Env, store *storage.Store) (err error) {
-	options := engine.DefaultOptions()
-	options.Ingest = ingest.Options{MaxSegmentBytes: int64(n.settings.Storage.MaxSegmentSize), MaxSegmentAge: n.settings.Storage.MaxSegmentAge}
+	options, err := n.buildEngineOptions(store.Chunks())
+	if err != nil {
+		return err
+	}
 	if n.engine, err = engine.New(env, store.Chunks(), store.Registers(), options); err != nil {
 		return err
 	}

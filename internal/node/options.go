@@ -1,0 +1,44 @@
+package node
+
+import (
+	"fmt"
+
+	"github.com/covey-live/baton/internal/archive"
+	"github.com/covey-live/baton/internal/engine"
+	"github.com/covey-live/baton/internal/machine"
+	"github.com/covey-live/baton/internal/repair"
+	"github.com/covey-live/baton/internal/retention"
+)
+
+func (n *node) buildEngineOptions(chunks machine.ChunkStore) (options engine.Options, err error) {
+	settings := n.settings
+	options = engine.DefaultOptions()
+	options.Ingest.MaxSegmentBytes = int64(settings.Storage.MaxSegmentSize)
+	options.Ingest.MaxSegmentAge = settings.Storage.MaxSegmentAge
+	options.Repair.AuditDelay = settings.Repair.AuditDelay
+	options.Repair.UnreachableTimeout = settings.Repair.UnreachableTimeout
+	options.Repair.MaxBytesPerSecond = int64(settings.Repair.MaxRate)
+	options.Repair.ScrubBytesPerSecond = int64(settings.Repair.ScrubRate)
+	options.Repair.Retention = retention.Policy{MaxAge: settings.Retention.MaxAge, MaxStreamBytes: int64(settings.Retention.MaxStreamSize)}
+	options.Repair.ArchiveSurvivesSiteLoss = settings.Archive.SurvivesSiteLoss
+	if settings.Archive.Endpoint != "" {
+		options.Archive, err = n.openArchive(chunks)
+	}
+	return options, err
+}
+
+func (n *node) openArchive(chunks machine.ChunkStore) (repair.Archive, error) {
+	settings := n.settings.Archive
+	store, err := archive.OpenS3(archive.S3Config{
+		Endpoint: settings.Endpoint, Region: settings.Region, Bucket: settings.Bucket, Prefix: settings.Prefix, CredentialsFile: settings.CredentialsFile,
+	})
+	if err != nil {
+		return nil, fmt.Errorf("archive: %w", err)
+	}
+	opened := archive.New(store, n.loop, chunks)
+	n.addCleanup(func() {
+		n.loop.Stop()
+		opened.Close()
+	})
+	return opened, nil
+}
