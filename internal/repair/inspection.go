@@ -108,10 +108,10 @@ func (i *inspection) queueWork(audited auditedSegment) {
 	}
 	step, isSatisfied := i.planStep(audited)
 	if step != nil {
-		i.queueJob(&i.repairs, audited, i.Service.repairSegment)
+		i.queueJob(&i.repairs, audited, i.repairSegment)
 	}
 	if needsArchival {
-		i.queueJob(&i.archivals, audited, i.Service.archiveSegment)
+		i.queueJob(&i.archivals, audited, i.archiveSegment)
 	}
 	if needsArchival || !isSatisfied {
 		i.needsRetry, i.unfinishedFrom = true, min(i.unfinishedFrom, audited.Start)

@@ -19,7 +19,7 @@ func TestQueueRunsEachKeyOnceAtItsHighestPriority(t *testing.T) {
 	addJob("one copy", 1)
 	addJob("degraded", 1)
 	addJob("running", 0)
-	for index := 0; index < len(releases); index++ {
+	for index := range 4 {
 		require.Len(t, started, index+1)
 		releases[index]()
 	}
