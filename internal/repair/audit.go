@@ -1,6 +1,7 @@
 package repair
 
 import (
+	"errors"
 	"time"
 
 	"github.com/covey-live/baton/internal/machine"
@@ -18,7 +19,7 @@ type copyState uint8
 const (
 	// copyDamaged is missing, short, known to be corrupt, or on a failed disk or a lost node.
 	copyDamaged copyState = iota
-	// copyUnknown is on a node that did not answer.
+	// copyUnknown is on a node that did not answer, or is overloaded.
 	copyUnknown
 	copyComplete
 )
@@ -106,7 +107,9 @@ func (s *Service) serveAudit(_ machine.Sender, request *auditRequest, respond fu
 		audited := request.Copies[len(states)]
 		s.node.Chunks.FindEnd(audited.Key, audited.Start, false, func(end protocol.Offset, err error) {
 			state := copyComplete
-			if err != nil || end < audited.End || s.node.Chunks.GetHealth().Failed {
+			if errors.Is(err, machine.ErrQueueFull) {
+				state = copyUnknown
+			} else if err != nil || end < audited.End || s.node.Chunks.GetHealth().Failed {
 				state = copyDamaged
 			}
 			states = append(states, state)

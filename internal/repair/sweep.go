@@ -1,9 +1,11 @@
 package repair
 
 import (
+	"errors"
 	"slices"
 	"time"
 
+	"github.com/covey-live/baton/internal/machine"
 	"github.com/covey-live/baton/internal/record"
 	"github.com/covey-live/baton/protocol"
 )
@@ -88,6 +90,10 @@ func (s *Service) scrubRange(key record.SegmentKey, from, end protocol.Offset, d
 		return
 	}
 	s.node.Chunks.Read(key, from, end, scrubBatchBytes, func(chunks []protocol.Chunk, err error) {
+		if errors.Is(err, machine.ErrQueueFull) {
+			s.env.AfterFunc(s.options.AuditDelay, func() { s.scrubRange(key, from, end, done) })
+			return
+		}
 		if err != nil {
 			s.env.Metrics.Add(scrubErrorsCounter, 1)
 			s.reportStream(key.Stream, from)
