@@ -5,9 +5,14 @@ import "golang.org/x/sys/unix"
 
 // Reserve makes room for descriptorCount descriptors. Linux doubles the table on demand, and each
 // doubling blocks every accept and dial of the process for an RCU grace period, about 30 ms.
-// If the descriptor limit is lower, the table keeps growing on demand.
+// After a failure the table keeps growing on demand.
 func Reserve(descriptorCount int) {
-	if duplicate, err := unix.FcntlInt(uintptr(unix.Stderr), unix.F_DUPFD_CLOEXEC, descriptorCount); err == nil {
+	var limit unix.Rlimit
+	if unix.Getrlimit(unix.RLIMIT_NOFILE, &limit) != nil {
+		return
+	}
+	highest := int(min(uint64(descriptorCount), limit.Cur)) - 1
+	if duplicate, err := unix.FcntlInt(uintptr(unix.Stderr), unix.F_DUPFD_CLOEXEC, highest); err == nil {
 		_ = unix.Close(duplicate)
 	}
 }
