@@ -186,3 +186,27 @@ func TestClusterValueIsCompareAndSwap(t *testing.T) {
 	require.Equal(t, ClusterValue{Version: 2, Data: []byte("second")}, readValue())
 	require.Zero(t, c.runRead(proposerQ).Record, "a stream of the same name is independent")
 }
+
+func TestRangeReadWithAPreemptedWriteBackListsTheRegister(t *testing.T) {
+	c := newCluster(t, 3)
+	c.createDescriptors(0, 1)
+	expected := []record.Descriptor{newUpdatedDescriptor(1, nodeA)}
+	require.NoError(t, c.startSwap(proposerP, expected[0])())
+	filterMessages(c, func(packet world.Packet, _ *acceptRequest) world.Action {
+		return map[bool]world.Action{true: world.Hold, false: world.Drop}[packet.From.Node == proposerQ]
+	})
+	require.Error(t, c.startSwap(proposerP, newUpdatedDescriptor(2, nodeB))())
+	waitForListing := startOperation(c, proposerQ, func(s *Service, done func([]record.Descriptor)) {
+		s.ListDescriptors(testStream, 0, 1, func(listed []record.Descriptor, err error) {
+			require.NoError(t, err)
+			done(listed)
+		})
+	})
+	c.waitUntil(func() bool { return len(c.Network.Held) > 0 })
+	c.startSwap(proposerP, newUpdatedDescriptor(2, nodeB))
+	c.RunFor(100 * time.Millisecond)
+	c.GetNode(proposerP).Crash()
+	c.Network.Filter = nil
+	c.Network.Release(nil)
+	require.Equal(t, expected, waitForListing())
+}
