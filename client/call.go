@@ -33,6 +33,14 @@ func EndStream(ctx context.Context, config Config, stream string) error {
 	return Call(ctx, config, http.MethodPost, "/v1/streams/"+stream+"/end", nil, nil)
 }
 
+// DeleteStream ends stream and permanently deletes its bytes.
+func DeleteStream(ctx context.Context, config Config, stream string) error {
+	if err := protocol.ValidateStreamName(stream); err != nil {
+		return err
+	}
+	return Call(ctx, config, http.MethodDelete, "/v1/streams/"+stream, nil, nil)
+}
+
 // Call makes one request of the HTTP API on the first node that answers. request and response
 // are the JSON bodies, and may be nil. After a retryable failure Call repeats the request on up to
 // two other nodes, so the request must be idempotent.

@@ -81,6 +81,10 @@ func printStreamTable(table io.Writer, status protocol.StreamStatus) {
 
 func printClusterTable(table io.Writer, status protocol.ClusterStatus) {
 	fmt.Fprintf(table, "answered by\t%s\nready\t%t\nmap version\t%d\n", status.Node, status.IsReady, status.MapVersion)
+	fmt.Fprintf(table, "under-replicated segments\t%d\n", status.UnderReplicatedSegments)
+	if status.UnarchivedSegments > 0 {
+		fmt.Fprintf(table, "unarchived segments\t%d\n", status.UnarchivedSegments)
+	}
 	if len(status.AwaitedNodes) > 0 {
 		fmt.Fprintf(table, "awaiting\t%s\n", strings.Join(status.AwaitedNodes, " "))
 	}

@@ -1,0 +1,83 @@
+package e2e
+
+import (
+	"os"
+	"regexp"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/covey-live/baton/internal/config"
+	"github.com/covey-live/baton/internal/localcluster"
+	"github.com/covey-live/baton/protocol"
+)
+
+// withPromptRepair shortens segments and the audit delay, and then applies edit.
+func withPromptRepair(edit func(*config.Node)) func(*localcluster.Spec) {
+	return func(spec *localcluster.Spec) {
+		spec.Configure = func(settings *config.Node) {
+			settings.Repair.AuditDelay, settings.Storage.MaxSegmentSize = 300*time.Millisecond, 1<<20
+			edit(settings)
+		}
+	}
+}
+
+func (c testCluster) waitForClusterStatus(servers []*localcluster.Node, pattern string) {
+	c.t.Helper()
+	expected := regexp.MustCompile(pattern)
+	waitUntil(c.t, "baton status matches "+pattern, func() bool { return expected.Match(c.startClient(servers, "status").requireSuccess()) })
+}
+
+func countListedBytes(status protocol.StreamStatus, node *localcluster.Node) (byteCount float64) {
+	for _, segment := range status.Segments {
+		if slices.Contains(segment.Replicas, string(node.ID)) {
+			byteCount += float64(segment.EndOffset - segment.StartOffset)
+		}
+	}
+	return byteCount
+}
+
+func TestStreamSurvivesTheWipeOfEachDiskInTurn(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, withSites("abc", ""), withPromptRepair(func(*config.Node) {}))
+	data := generateRandomBytes(8 << 20)
+	c.publishBytes(c.Nodes, "news", data)
+	for _, node := range c.Nodes {
+		require.NoError(t, node.Kill())
+		require.NoError(t, os.RemoveAll(node.DataDirectory))
+		c.startNode(node)
+		waitUntil(t, "the wiped node has every byte", func() bool {
+			return c.sumMetric([]*localcluster.Node{node}, "baton_repaired_bytes_total") >= float64(len(data))
+		})
+	}
+	requireEqualBytes(t, data, c.readStream(c.Nodes, "news"))
+}
+
+func TestCopiesOfAnUnreachableNodeAreReplaced(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, withPromptRepair(func(settings *config.Node) { settings.Repair.UnreachableTimeout = 3 * time.Second }))
+	data := generateRandomBytes(4 << 20)
+	c.publishBytes(c.Nodes[:1], "news", data)
+	require.NotZero(t, countListedBytes(c.waitForCommit(c.Nodes[1], "news", len(data)), c.Nodes[0]))
+	require.NoError(t, c.Nodes[0].Kill())
+	c.waitForStream(c.Nodes[1], "news", func(status protocol.StreamStatus) bool {
+		listedBytes := 0.0
+		for _, node := range c.Nodes[1:] {
+			listedBytes += countListedBytes(status, node)
+		}
+		return int(listedBytes) == 3*len(data)
+	})
+	requireEqualBytes(t, data, c.readStream(c.Nodes[1:], "news"))
+}
+
+func TestStatusShowsUnderReplication(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, withSites("abc", ""), withPromptRepair(func(*config.Node) {}))
+	c.publishBytes(c.Nodes, "news", []byte("data"))
+	require.NoError(t, c.Nodes[0].Kill())
+	c.waitForClusterStatus(c.Nodes[1:], `under-replicated segments +[1-9]`)
+	c.startNode(c.Nodes[0])
+	c.waitForClusterStatus(c.Nodes[1:], `under-replicated segments +0`)
+}
