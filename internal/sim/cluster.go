@@ -20,6 +20,8 @@ type ClusterConfig struct {
 	Seed    uint64
 	Map     *topology.Map
 	Options engine.Options
+	// HasArchive gives all nodes a simulated object store as Options.Archive.
+	HasArchive bool
 	// EncodeMessages round-trips every message through the codec.
 	EncodeMessages bool
 	// HasLinkEvents tells peers of each start and crash, as connection setup and resets do.
@@ -35,7 +37,8 @@ type Cluster struct {
 	oracle  *oracle.Oracle
 	engines map[*world.Node]*engine.Engine
 	// destroyedNodes never start again.
-	destroyedNodes []*world.Node
+	destroyedNodes       []*world.Node
+	isArchiveUnavailable bool
 }
 
 // NewCluster returns a cluster whose nodes have just started on empty disks.
@@ -44,7 +47,12 @@ func NewCluster(config ClusterConfig) *Cluster {
 	c.World = world.NewStopped(world.Config{
 		Seed: config.Seed, Map: config.Map, OnStart: c.startEngine, EncodeMessages: config.EncodeMessages, Trace: config.Trace,
 	})
-	c.oracle = oracle.New(c.World)
+	c.oracle = oracle.New(c.World, oracle.Policy{
+		MaxAge:                  config.Options.Repair.Retention.MaxAge,
+		MaxStreamBytes:          config.Options.Repair.Retention.MaxStreamBytes,
+		HasArchive:              config.HasArchive,
+		ArchiveSurvivesSiteLoss: config.Options.Repair.ArchiveSurvivesSiteLoss,
+	})
 	for _, node := range c.Nodes {
 		node.Start()
 	}
@@ -56,7 +64,11 @@ func (c *Cluster) GetEngine(node *world.Node) *engine.Engine { return c.engines[
 
 func (c *Cluster) startEngine(node *world.Node) {
 	c.oracle.ObserveBoot(node)
-	started, err := engine.New(node.Env, node.Chunks, node.Registers, c.config.Options)
+	options := c.config.Options
+	if c.config.HasArchive {
+		options.Archive = archiveClient{cluster: c, env: node.Env, chunks: node.Chunks}
+	}
+	started, err := engine.New(node.Env, node.Chunks, node.Registers, options)
 	if err != nil {
 		oracle.Failf(oracle.Progress, "node %s cannot start: %v", node.ID, err)
 	}

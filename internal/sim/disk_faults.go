@@ -98,3 +98,8 @@ func (f *injector) hasRecoveredFromDataLoss() bool {
 	}
 	return !slices.ContainsFunc(f.listSiteNodes(f.lossySite), isRecovering) && f.oracle.ForgetDataLoss()
 }
+
+func (f *injector) failArchive(*world.Node) {
+	f.isArchiveUnavailable = true
+	f.scheduleReversal(func() { f.isArchiveUnavailable = false })
+}

@@ -32,6 +32,7 @@ var faultTypes = []faultType{
 	{"slow_disk", 3, (*injector).slowDisk},
 	{"full_disk", 2, (*injector).fillDisk},
 	{"failed_disk", 2, (*injector).failDisk},
+	{"archive_outage", 1, (*injector).failArchive},
 	{"empty_disk", 4, (*injector).wipeDisk},
 	{"old_disk", 4, (*injector).rollBackDisk},
 	{"corrupt_registers", 2, (*injector).corruptRegisters},

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -66,18 +67,16 @@ func (s *simulation) waitForStreams(check func(*streamWorkload) error) {
 	})
 }
 
-// awaitRecovery checks that every node, request, publisher and reader makes progress.
+// awaitRecovery checks that every node, request, publisher and reader makes progress, and that
+// every segment returns to three copies.
 func (s *simulation) awaitRecovery() {
 	s.waitUntil(recoveryTimeout, s.checkNodes)
 	s.RunFor(settlingTime)
 	s.waitUntil(recoveryTimeout, s.checkNodes)
-	for _, stream := range s.streams {
-		if stream.isAbandoned {
-			s.startReader(stream) // If all its replicas restarted, only a reader seals a segment.
-		}
-	}
 	s.awaitNewChunks()
-	s.waitForStreams(s.checkPlacement)
+	s.waitForStreams(func(stream *streamWorkload) error {
+		return cmp.Or(s.checkPlacement(stream), s.oracle.CheckReplication(record.ReplicaCount))
+	})
 }
 
 func (s *simulation) checkNodes() error {
@@ -152,8 +151,8 @@ func (s *simulation) checkPlacement(stream *streamWorkload) error {
 func (s *simulation) checkNormalOperation() {
 	s.Tracef("phase: normal operation")
 	s.isStrict = true
-	// An outage on top of an unrepaired data loss is outside the fault model.
-	if s.DrawBool(0.5) && s.oracle.ForgetDataLoss() {
+	hasOutage := s.DrawBool(0.5)
+	if hasOutage {
 		s.stopSite(s.drawClientNode().Site)
 	}
 	for _, stream := range s.streams {
@@ -170,15 +169,22 @@ func (s *simulation) checkNormalOperation() {
 	for _, stream := range s.streams {
 		s.auditStream(stream)
 	}
+	if !hasOutage && s.DrawBool(0.25) { // Cleanup takes a full sweep, which doubles the cost of a run.
+		s.awaitCleanup()
+	}
 }
 
 func (s *simulation) stopSite(site string) {
 	for _, node := range s.listSiteNodes(site) {
 		s.crashNode(node)
 	}
+	s.stopReaders(func(r *reader) bool { return r.node.Site == site })
+}
+
+func (s *simulation) stopReaders(isSelected func(*reader) bool) {
 	for _, stream := range s.streams {
 		for _, r := range stream.readers {
-			r.isStopped = r.node.Site == site
+			r.isStopped = r.isStopped || isSelected(r)
 		}
 	}
 }
@@ -203,9 +209,16 @@ func (s *simulation) auditStream(stream *streamWorkload) {
 	node, result := s.drawClientNode(), errNoReply
 	s.readStream(node, stream.Stream, func(_ egress.Snapshot, err error) { result = err })
 	s.RunUntil(recoveryTimeout, func() bool { return !errors.Is(result, errNoReply) })
-	if result != nil && protocol.GetCode(result) != protocol.CodeNotFound {
+	// The oracle has checked that a deletion or a concurrent trim explains these codes.
+	if code := protocol.GetCode(result); result != nil && code != protocol.CodeNotFound && code != protocol.CodeOffsetTrimmed {
 		oracle.Failf(oracle.Durability, "stream %q cannot be read in full through %s: %v", stream.Name, node.ID, result)
 	}
+}
+
+func (s *simulation) awaitCleanup() {
+	s.Tracef("phase: cleanup")
+	s.stopReaders(func(*reader) bool { return true })
+	s.waitUntil(recoveryTimeout, s.oracle.CheckCleanup)
 }
 
 // reportDisruption is called when a publisher loses its connection.

@@ -112,6 +112,11 @@ func (c *Cluster) checkMembership(node *world.Node) error {
 	if latest := c.oracle.GetLatestMap(); current.Version != latest.Version {
 		return fmt.Errorf("node %s has map version %d, expected %d", node.ID, current.Version, latest.Version)
 	}
+	for _, member := range current.Nodes {
+		if member.IsLeaving && member.State == topology.NodeDraining {
+			return fmt.Errorf("node %s has not been removed", member.ID)
+		}
+	}
 	for index, planned := range current.PlanGroups() {
 		if shard := current.Shards[index]; shard.Move != nil || !slices.Equal(shard.Group.Members, planned) {
 			return fmt.Errorf("shard %d has members %v and move %v, expected members %v", index, shard.Group.Members, shard.Move, planned)

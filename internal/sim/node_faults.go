@@ -56,6 +56,7 @@ func (f *injector) pauseNode(node *world.Node) {
 
 func (f *injector) jumpWallClock(node *world.Node) {
 	delta := f.DrawDuration(2*maxWallClockJump) - maxWallClockJump
+	f.oracle.ObserveWallClockJump()
 	node.JumpWallClock(delta)
 	f.scheduleReversal(func() { node.JumpWallClock(-delta) })
 }

@@ -221,3 +221,13 @@ func TestChunkWithTwoCopiesIsNotCopiedAgain(t *testing.T) {
 		counter baton_tail_copies_total => zero
 	`)
 }
+
+func TestTailCopyToSilentReplicasIsRetriedElsewhere(t *testing.T) {
+	runScript(t, 5, `
+		connect a => resumed=0
+		drop Append from=a to=c
+		append a => acked=100
+		crash a e # d has not noticed, and chooses both as replicas.
+		connect d => resumed=100
+	`)
+}

@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"github.com/covey-live/baton/internal/engine"
+	"github.com/covey-live/baton/internal/repair"
+	"github.com/covey-live/baton/internal/retention"
 	"github.com/covey-live/baton/internal/sim/world"
 	"github.com/covey-live/baton/internal/topology"
 )
@@ -27,6 +29,9 @@ type scenario struct {
 	earlyDataProbability          float64
 	segmentChunkCount             int
 	maxSegmentAge                 time.Duration
+
+	repair     repair.Options
+	hasArchive bool
 
 	faultPhaseDuration time.Duration
 	meanFaultInterval  time.Duration
@@ -64,6 +69,17 @@ func drawScenario(random *rand.Rand) scenario {
 		segmentChunkCount:    drawElement(random, 4, 15, 60, 1000),
 		maxSegmentAge:        drawMilliseconds(2000, 60_000),
 
+		repair: repair.Options{
+			AuditDelay:              drawMilliseconds(200, 1000, 1000),
+			UnreachableTimeout:      drawMilliseconds(1000, 600_000),
+			ScrubBytesPerSecond:     repair.DefaultOptions().ScrubBytesPerSecond,
+			ScrubInterval:           8 * time.Second,
+			SweepInterval:           8 * time.Second,
+			Retention:               drawElement(random, retention.Policy{}, retention.Policy{}, retention.Policy{}, retention.Policy{MaxAge: 3 * time.Second}, retention.Policy{MaxStreamBytes: 1000}),
+			ArchiveSurvivesSiteLoss: drawElement(random, false, true),
+		},
+		hasArchive: drawElement(random, false, false, true),
+
 		faultPhaseDuration:        drawMilliseconds(3000, 8000, 16_000),
 		meanFaultInterval:         drawMilliseconds(100, 300, 1000),
 		maxFaultDuration:          drawMilliseconds(100, 1000, 3000, 8000),
@@ -85,7 +101,9 @@ func (s scenario) buildClusterConfig(seed uint64, random *rand.Rand) ClusterConf
 	options := engine.DefaultOptions()
 	options.Ingest.MaxSegmentBytes = int64(s.segmentChunkCount * s.maxChunkBytes / 2)
 	options.Ingest.MaxSegmentAge = s.maxSegmentAge
+	options.Repair = s.repair
 	return ClusterConfig{
+		HasArchive:     s.hasArchive,
 		Seed:           seed,
 		Map:            topology.NewMap(nodes, s.shardCount),
 		Options:        options,

@@ -43,6 +43,7 @@ var scriptCommands = map[string]func(*scriptStep) string{
 	"record":  (*scriptStep).describeRecord,
 	"status":  (*scriptStep).describeNode,
 	"copies":  (*scriptStep).countCopies,
+	"stored":  (*scriptStep).countStoredSegments,
 	"counter": (*scriptStep).describeCounter,
 	"run":     withoutResult(func(s *scriptStep) { s.RunFor(must(time.ParseDuration(s.arguments[0]))) }),
 

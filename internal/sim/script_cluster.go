@@ -84,6 +84,14 @@ func (s *scriptStep) countCopies() string {
 	return strconv.Itoa(siteCount)
 }
 
+func (s *scriptStep) countStoredSegments() string {
+	count := 0
+	for _, node := range s.Nodes {
+		count += len(node.Disk.ListSegments())
+	}
+	return strconv.Itoa(count)
+}
+
 func (s *scriptStep) describeCounter() string {
 	switch value, found := s.ListCounters()[s.arguments[0]]; {
 	case !found:

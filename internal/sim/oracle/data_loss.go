@@ -44,32 +44,33 @@ func (o *Oracle) ForgetDataLoss() bool {
 }
 
 // CheckReplication returns an error unless every retained sealed segment has complete, intact
-// copies in siteCount sites.
+// copies in siteCount sites, or in as many as the policy requires of an archived one.
 func (o *Oracle) CheckReplication(siteCount int) error {
-	for _, stream := range o.streams {
-		for _, candidate := range stream.records.listCandidates() {
-			if err := stream.checkReplication(candidate.value, siteCount); err != nil {
-				return err
+	for _, s := range o.streams {
+		for _, candidate := range s.records.listCandidates() {
+			for _, segment := range s.listSealedSegments(candidate.value) {
+				if sites, expected := s.listCompleteSites(segment), o.countRequiredSites(segment, siteCount); len(sites) < expected {
+					return fmt.Errorf("segment %v of stream %q is complete in sites %v, expected %d sites", segmentSummary{segment}, s.Name, sites, expected)
+				}
+			}
+			if siteCount > durableSiteCount {
+				break // No one repairs the segments of a record that is not chosen.
 			}
 		}
 	}
 	return nil
 }
 
-func (s *Stream) checkReplication(candidate *record.Record, siteCount int) error {
+// listSealedSegments returns every usable version of the retained sealed segments of candidate.
+func (s *Stream) listSealedSegments(candidate *record.Record) (segments []*record.Descriptor) {
 	for offset := candidate.StartOffset; offset < candidate.SealedEnd; {
 		versions := s.listSegmentVersions(candidate, offset)
 		if len(versions) == 0 {
 			s.failf(Contiguity, "offset %d has no descriptor in the log of record %v", offset, recordSummary{candidate})
 		}
-		for _, segment := range versions {
-			if sites := s.listCompleteSites(segment); len(sites) < siteCount {
-				return fmt.Errorf("segment %v of stream %q is complete in sites %v, expected %d sites", segmentSummary{segment}, s.Name, sites, siteCount)
-			}
-		}
-		offset = versions[0].End
+		segments, offset = append(segments, versions...), versions[0].End
 	}
-	return nil
+	return segments
 }
 
 func (s *Stream) listCompleteSites(segment *record.Descriptor) (sites []string) {

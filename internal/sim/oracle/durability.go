@@ -87,7 +87,10 @@ func (s *Stream) checkCopies(candidate *record.Record, segment *record.Descripto
 			sites = append(sites, stored.node.Site)
 		}
 	}
-	if len(sites) < durableSiteCount || !hasIntactCopy {
+	if segment.Archived {
+		s.checkObject(segment, chunk)
+	}
+	if requiredCount := s.oracle.countRequiredSites(segment, durableSiteCount); requiredCount > 0 && (len(sites) < requiredCount || !hasIntactCopy) {
 		s.failf(Durability, "the committed chunk at offset %d was synced in sites %v (has_intact_copy=%t) of segment %v of record %v",
 			chunk.Offset, slices.Clone(sites), hasIntactCopy, segmentSummary{segment}, recordSummary{candidate})
 	}

@@ -7,7 +7,8 @@
 //   - A committed chunk is in the log of the latest chosen record, and of every later proposal,
 //     since the next takeover may adopt any of them.
 //   - It is synced, unchanged, on replicas of that log in two sites. A copy that an injected fault
-//     destroyed still counts, but never as the only one.
+//     destroyed still counts, but never as the only one. An archive that survives the loss of a
+//     site replaces both.
 //   - An epoch has one proposer, and a ballot one value.
 package oracle
 
@@ -21,6 +22,7 @@ import (
 	"github.com/covey-live/baton/internal/record"
 	"github.com/covey-live/baton/internal/sim/world"
 	"github.com/covey-live/baton/internal/topology"
+	"github.com/covey-live/baton/protocol"
 )
 
 // Property names what a Violation contradicts.
@@ -60,14 +62,20 @@ type Oracle struct {
 	maps []*topology.Map
 	// destroyedCopies holds what injected faults have destroyed since the last ForgetDataLoss.
 	destroyedCopies map[record.SegmentKey][]chunkCopy
+
+	policy             Policy
+	objects            map[record.SegmentKey][]protocol.Chunk
+	hasWallClockJumped bool
 }
 
 // New returns the oracle of a world in which no node has started.
-func New(observed *world.World) *Oracle {
+func New(observed *world.World, policy Policy) *Oracle {
 	return &Oracle{
 		Counters:        map[string]int{},
 		world:           observed,
 		destroyedCopies: map[record.SegmentKey][]chunkCopy{},
+		policy:          policy,
+		objects:         map[record.SegmentKey][]protocol.Chunk{},
 	}
 }
 

@@ -85,7 +85,10 @@ func (s *Stream) checkStartOffset(proposed *record.Record) {
 		s.permittedStart = max(s.permittedStart, proposed.SealedEnd)
 	}
 	if proposed.StartOffset > s.permittedStart {
-		s.failf(Durability, "record %v has start_offset=%d, but only %d was requested", proposed.Revision, proposed.StartOffset, s.permittedStart)
+		s.permitExpiredSegments(proposed.SealedEnd)
+	}
+	if proposed.StartOffset > s.permittedStart {
+		s.failf(Durability, "record %v has start_offset=%d, but only %d was requested or has expired", proposed.Revision, proposed.StartOffset, s.permittedStart)
 	}
 	if proposed.StartOffset < s.confirmedStart {
 		s.failf(Contiguity, "record %v has start_offset=%d, but a trim to %d was confirmed", proposed.Revision, proposed.StartOffset, s.confirmedStart)

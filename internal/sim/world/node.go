@@ -169,7 +169,7 @@ func (n *Node) AdvanceMonotonicClock(delta time.Duration) {
 
 func (b *boot) Now() time.Duration { return b.node.world.now - b.origin }
 
-func (b *boot) WallTime() time.Time { return wallOrigin.Add(b.node.world.now + b.node.wallOffset) }
+func (b *boot) WallTime() time.Time { return b.node.world.WallTime().Add(b.node.wallOffset) }
 
 func (b *boot) AfterFunc(delay time.Duration, action func()) machine.Timer {
 	return b.node.world.scheduleEvent(delay, &event{action: action, boot: b, isTimer: true})

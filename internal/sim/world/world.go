@@ -104,6 +104,9 @@ func (w *World) GetNode(id topology.NodeID) *Node {
 // Now returns the virtual time since the world was created.
 func (w *World) Now() time.Duration { return w.now }
 
+// WallTime returns the true calendar time.
+func (w *World) WallTime() time.Time { return wallOrigin.Add(w.now) }
+
 // AfterFunc runs action after delay. The action belongs to no node, so no fault affects it.
 func (w *World) AfterFunc(delay time.Duration, action func()) machine.Timer {
 	return w.scheduleEvent(delay, &event{action: action})

@@ -1,0 +1,94 @@
+package oracle
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/covey-live/baton/internal/record"
+	"github.com/covey-live/baton/protocol"
+)
+
+// Policy says which copies the cluster is configured to give up.
+type Policy struct {
+	// MaxAge and MaxStreamBytes are the retention limits; 0 disables one.
+	MaxAge                              time.Duration
+	MaxStreamBytes                      int64
+	HasArchive, ArchiveSurvivesSiteLoss bool
+}
+
+// ObserveWallClockJump suspends the check of Policy.MaxAge, which assumes correct clocks.
+func (o *Oracle) ObserveWallClockJump() { o.hasWallClockJumped = true }
+
+// GetObject returns the archived chunks of a segment, or nil.
+func (o *Oracle) GetObject(key record.SegmentKey) []protocol.Chunk { return o.objects[key] }
+
+// SetObject stores the archived chunks of a segment, or deletes them if chunks is nil.
+func (o *Oracle) SetObject(key record.SegmentKey, chunks []protocol.Chunk) {
+	o.world.Tracef("oracle: the archive has %d chunks of segment %v", len(chunks), key)
+	if o.objects[key] = chunks; chunks == nil {
+		delete(o.objects, key)
+		o.GetStream(key.Stream).checkCandidates()
+	}
+}
+
+// permitExpiredSegments raises the permitted start offset as far as the retention limits allow.
+func (s *Stream) permitExpiredSegments(sealedEnd protocol.Offset) {
+	o := s.oracle
+	for _, proposed := range s.records.proposals {
+		for _, sealed := range proposed.value.Sealed {
+			isOld := o.hasWallClockJumped || o.world.WallTime().Sub(time.UnixMilli(sealed.SealedAt)) >= o.policy.MaxAge
+			isExcess := sealed.End+protocol.Offset(o.policy.MaxStreamBytes) <= sealedEnd
+			if o.policy.MaxAge > 0 && isOld || o.policy.MaxStreamBytes > 0 && isExcess {
+				s.PermitTrim(sealed.End)
+			}
+		}
+	}
+}
+
+// countRequiredSites returns the number of sites with a copy that a segment needs instead of siteCount.
+func (o *Oracle) countRequiredSites(segment *record.Descriptor, siteCount int) int {
+	switch {
+	case !segment.Archived:
+		return siteCount
+	case o.policy.ArchiveSurvivesSiteLoss:
+		return 0
+	default:
+		return min(siteCount, durableSiteCount)
+	}
+}
+
+func (s *Stream) checkObject(segment *record.Descriptor, chunk protocol.Chunk) {
+	object := s.oracle.objects[record.SegmentKey{Stream: s.Name, ID: segment.ID}]
+	if !slices.ContainsFunc(object, func(archived protocol.Chunk) bool { return isSameChunk(archived, chunk) }) {
+		s.failf(Durability, "segment %v is archived, but its object lacks the committed chunk at offset %d", segmentSummary{segment}, chunk.Offset)
+	}
+}
+
+// CheckCleanup returns an error unless every copy and object belongs to a retained segment, and
+// every sealed segment is archived if there is an archive.
+func (o *Oracle) CheckCleanup() error {
+	retained := map[record.SegmentKey][]record.Replica{}
+	for _, s := range o.streams {
+		for _, segment := range s.listSealedSegments(s.GetRecord()) {
+			if o.policy.HasArchive && !segment.Archived {
+				return fmt.Errorf("segment %v of stream %q is not archived", segmentSummary{segment}, s.Name)
+			}
+			retained[record.SegmentKey{Stream: s.Name, ID: segment.ID}] = segment.Replicas
+		}
+	}
+	for _, key := range slices.SortedFunc(maps.Keys(o.objects), record.SegmentKey.Compare) {
+		if _, found := retained[key]; !found {
+			return fmt.Errorf("the archive has the obsolete segment %v", key)
+		}
+	}
+	for _, node := range o.world.Nodes {
+		for _, key := range node.Disk.ListSegments() {
+			if !slices.ContainsFunc(retained[key], func(replica record.Replica) bool { return replica.Node == node.ID }) {
+				return fmt.Errorf("node %s has an obsolete copy of segment %v", node.ID, key)
+			}
+		}
+	}
+	return nil
+}
