@@ -37,8 +37,7 @@ type Cluster struct {
 	oracle  *oracle.Oracle
 	engines map[*world.Node]*engine.Engine
 	// destroyedNodes never start again.
-	destroyedNodes       []*world.Node
-	isArchiveUnavailable bool
+	destroyedNodes []*world.Node
 }
 
 // NewCluster returns a cluster whose nodes have just started on empty disks.
@@ -66,7 +65,7 @@ func (c *Cluster) startEngine(node *world.Node) {
 	c.oracle.ObserveBoot(node)
 	options := c.config.Options
 	if c.config.HasArchive {
-		options.Archive = archiveClient{cluster: c, env: node.Env, chunks: node.Chunks}
+		options.Archive = c.oracle.Archive.NewArchive(node.Env, node.Chunks)
 	}
 	started, err := engine.New(node.Env, node.Chunks, node.Registers, options)
 	if err != nil {

@@ -100,6 +100,6 @@ func (f *injector) hasRecoveredFromDataLoss() bool {
 }
 
 func (f *injector) failArchive(*world.Node) {
-	f.isArchiveUnavailable = true
-	f.scheduleReversal(func() { f.isArchiveUnavailable = false })
+	f.oracle.Archive.IsUnavailable = true
+	f.scheduleReversal(func() { f.oracle.Archive.IsUnavailable = false })
 }

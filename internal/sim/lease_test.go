@@ -1,6 +1,13 @@
 package sim_test
 
-import "testing"
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/covey-live/baton/internal/sim"
+)
 
 func TestEncoderResumesOnlyOnceItsRecordIsChosen(t *testing.T) {
 	runScript(t, 3, `
@@ -93,7 +100,9 @@ func TestVoteOfAWipedAcceptorDoesNotCount(t *testing.T) {
 }
 
 func TestEveryNodeIsReplacedUnderAnOwnerWithAStaleMap(t *testing.T) {
-	runScript(t, 3, `
+	config := newClusterConfig(t, 3)
+	config.Options.Repair.AuditDelay = time.Minute // The old nodes keep their segments, and so still run.
+	require.NoError(t, sim.RunScript(config, `
 		connect a => resumed=0
 		append a => acked=100
 		add-node d e f via=b
@@ -110,5 +119,7 @@ func TestEveryNodeIsReplacedUnderAnOwnerWithAStaleMap(t *testing.T) {
 		run 4s
 		heal
 		read a within=5s => [0, 150)
-	`)
+		status a within=5m => destroyed
+		read e => [0, 150)
+	`))
 }

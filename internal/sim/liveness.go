@@ -24,7 +24,9 @@ const (
 	recoveryTimeout = 40 * time.Second
 	// settlingTime lets the delayed packets arrive, and the takeovers that they start time out.
 	settlingTime = maxResidualDelay + maxResumeTime
-	pollInterval = 200 * time.Millisecond
+	// liveReaderLag is the lag below which a reader has caught up after the faults.
+	liveReaderLag = time.Second
+	pollInterval  = 200 * time.Millisecond
 )
 
 var errNoReply = errors.New("a request has no reply")
@@ -75,7 +77,7 @@ func (s *simulation) awaitRecovery() {
 	s.waitUntil(recoveryTimeout, s.checkNodes)
 	s.awaitNewChunks()
 	s.waitForStreams(func(stream *streamWorkload) error {
-		return cmp.Or(s.checkPlacement(stream), s.oracle.CheckReplication(record.ReplicaCount))
+		return cmp.Or(s.checkPlacement(stream), stream.checkReaders(s.Now()-liveReaderLag), s.oracle.CheckReplication(record.ReplicaCount))
 	})
 }
 
@@ -206,11 +208,14 @@ func (s *simulation) endStreams() {
 }
 
 func (s *simulation) auditStream(stream *streamWorkload) {
-	node, result := s.drawClientNode(), errNoReply
+	node, start, result := s.drawClientNode(), stream.GetRecord().StartOffset, errNoReply
 	s.readStream(node, stream.Stream, func(_ egress.Snapshot, err error) { result = err })
 	s.RunUntil(recoveryTimeout, func() bool { return !errors.Is(result, errNoReply) })
-	// The oracle has checked that a deletion or a concurrent trim explains these codes.
-	if code := protocol.GetCode(result); result != nil && code != protocol.CodeNotFound && code != protocol.CodeOffsetTrimmed {
+	switch {
+	case result == nil || protocol.GetCode(result) == protocol.CodeNotFound: // The oracle has found its cause.
+	case stream.GetRecord().StartOffset > start:
+		s.auditStream(stream) // Retention overtook the read.
+	default:
 		oracle.Failf(oracle.Durability, "stream %q cannot be read in full through %s: %v", stream.Name, node.ID, result)
 	}
 }

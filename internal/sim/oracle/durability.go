@@ -118,6 +118,9 @@ func (s *Stream) readChunk(candidate *record.Record, offset protocol.Offset) (pr
 				return stored.Chunk, true
 			}
 		}
+		if archived, found := s.findArchivedChunk(segment, offset); found {
+			return archived, true
+		}
 	}
 	return protocol.Chunk{}, false
 }

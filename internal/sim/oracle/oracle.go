@@ -17,12 +17,12 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/covey-live/baton/internal/archive/fakearchive"
 	"github.com/covey-live/baton/internal/lease"
 	"github.com/covey-live/baton/internal/machine"
 	"github.com/covey-live/baton/internal/record"
 	"github.com/covey-live/baton/internal/sim/world"
 	"github.com/covey-live/baton/internal/topology"
-	"github.com/covey-live/baton/protocol"
 )
 
 // Property names what a Violation contradicts.
@@ -55,6 +55,8 @@ func Failf(property Property, format string, arguments ...any) {
 type Oracle struct {
 	// Counters counts rare situations that no single node can recognize.
 	Counters map[string]int
+	// Archive is the object store of the world's nodes.
+	Archive fakearchive.Store
 
 	world   *world.World
 	streams []*Stream
@@ -64,19 +66,20 @@ type Oracle struct {
 	destroyedCopies map[record.SegmentKey][]chunkCopy
 
 	policy             Policy
-	objects            map[record.SegmentKey][]protocol.Chunk
+	objectCount        int
 	hasWallClockJumped bool
 }
 
 // New returns the oracle of a world in which no node has started.
 func New(observed *world.World, policy Policy) *Oracle {
-	return &Oracle{
+	o := &Oracle{
 		Counters:        map[string]int{},
 		world:           observed,
 		destroyedCopies: map[record.SegmentKey][]chunkCopy{},
 		policy:          policy,
-		objects:         map[record.SegmentKey][]protocol.Chunk{},
 	}
+	observed.AfterEvent = o.observeArchive
+	return o
 }
 
 // ObserveBoot must be called at each start of a node, before its state machines are constructed.

@@ -2,7 +2,6 @@ package oracle
 
 import (
 	"fmt"
-	"maps"
 	"slices"
 	"time"
 
@@ -21,15 +20,10 @@ type Policy struct {
 // ObserveWallClockJump suspends the check of Policy.MaxAge, which assumes correct clocks.
 func (o *Oracle) ObserveWallClockJump() { o.hasWallClockJumped = true }
 
-// GetObject returns the archived chunks of a segment, or nil.
-func (o *Oracle) GetObject(key record.SegmentKey) []protocol.Chunk { return o.objects[key] }
-
-// SetObject stores the archived chunks of a segment, or deletes them if chunks is nil.
-func (o *Oracle) SetObject(key record.SegmentKey, chunks []protocol.Chunk) {
-	o.world.Tracef("oracle: the archive has %d chunks of segment %v", len(chunks), key)
-	if o.objects[key] = chunks; chunks == nil {
-		delete(o.objects, key)
-		o.GetStream(key.Stream).checkCandidates()
+func (o *Oracle) observeArchive() {
+	previousCount := o.objectCount
+	if o.objectCount = o.Archive.Objects.Len(); o.objectCount < previousCount {
+		o.CheckDurability()
 	}
 }
 
@@ -59,9 +53,19 @@ func (o *Oracle) countRequiredSites(segment *record.Descriptor, siteCount int) i
 	}
 }
 
+// findArchivedChunk returns the chunk that contains offset in the object of an archived segment.
+func (s *Stream) findArchivedChunk(segment *record.Descriptor, offset protocol.Offset) (protocol.Chunk, bool) {
+	object, _ := s.oracle.Archive.Objects.Get(record.SegmentKey{Stream: s.Name, ID: segment.ID})
+	for _, chunk := range object {
+		if segment.Archived && chunk.Offset <= offset && offset < chunk.End() {
+			return chunk, true
+		}
+	}
+	return protocol.Chunk{}, false
+}
+
 func (s *Stream) checkObject(segment *record.Descriptor, chunk protocol.Chunk) {
-	object := s.oracle.objects[record.SegmentKey{Stream: s.Name, ID: segment.ID}]
-	if !slices.ContainsFunc(object, func(archived protocol.Chunk) bool { return isSameChunk(archived, chunk) }) {
+	if archived, _ := s.findArchivedChunk(segment, chunk.Offset); !isSameChunk(archived, chunk) {
 		s.failf(Durability, "segment %v is archived, but its object lacks the committed chunk at offset %d", segmentSummary{segment}, chunk.Offset)
 	}
 }
@@ -78,7 +82,7 @@ func (o *Oracle) CheckCleanup() error {
 			retained[record.SegmentKey{Stream: s.Name, ID: segment.ID}] = segment.Replicas
 		}
 	}
-	for _, key := range slices.SortedFunc(maps.Keys(o.objects), record.SegmentKey.Compare) {
+	for key := range o.Archive.Objects.All() {
 		if _, found := retained[key]; !found {
 			return fmt.Errorf("the archive has the obsolete segment %v", key)
 		}
