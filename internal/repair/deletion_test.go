@@ -1,6 +1,7 @@
 package repair_test
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -43,16 +44,14 @@ func TestDelayedSwapCannotListADeletedCopy(t *testing.T) {
 
 	// The coordinator has the confirmation, and pauses before any acceptor receives its swap.
 	coordinator, target := c.GetNode(c.Network.Held[0].To), c.GetNode(c.Network.Held[0].From.Node)
-	var swap []world.Packet
+	hasProposed := false
 	c.filterPackets(world.Drop, func(packet world.Packet) bool {
 		isProposal := hasType(packet, "*lease.prepareRequest")
-		if isProposal {
-			swap = append(swap, packet)
-		}
+		hasProposed = hasProposed || isProposal
 		return isProposal
 	})
 	c.Network.Release(nil)
-	require.True(t, c.RunUntil(time.Second, func() bool { return len(swap) > 0 }))
+	require.True(t, c.RunUntil(time.Second, func() bool { return hasProposed }))
 	coordinator.Pause()
 	confirmed := target.Disk.ListSegments()
 	require.NotEmpty(t, confirmed)
@@ -71,6 +70,30 @@ func TestDelayedSwapCannotListADeletedCopy(t *testing.T) {
 	require.True(t, c.hasCopies(3))
 }
 
+func TestCopyAndDeletionOfOneSegmentExcludeEachOther(t *testing.T) {
+	c := newCluster(t)
+	sealed := c.publishSegments(1)
+	c.RunFor(time.Minute)
+	target := c.Nodes[slices.IndexFunc(c.Nodes, func(node *world.Node) bool { return len(node.Disk.ListSegments()) == 0 })]
+	requestCopy := func() error {
+		_, err := awaitResult(c, func(e *engine.Engine, done func(bool, error)) {
+			e.Repair.RequestCopy(target.ID, stream, sealed, func(err error) { done(true, err) })
+		})
+		return err
+	}
+	startCollection := func() { target.Run(func() { c.engines[target].Repair.QueueCollection(getKey(sealed)) }) }
+
+	target.Disk.ChunkSyncLatency = time.Second
+	c.AfterFunc(500*time.Millisecond, startCollection)
+	require.NoError(t, requestCopy())
+	c.RunFor(3 * time.Second)
+	require.NotEmpty(t, target.Disk.ListSegments())
+
+	startCollection()
+	require.Error(t, requestCopy())
+	c.waitForStoredCopies(3)
+}
+
 func TestLateCopyOfADeletedStreamIsDeleted(t *testing.T) {
 	c := newCluster(t)
 	c.publishSegments(1)
@@ -79,6 +102,9 @@ func TestLateCopyOfADeletedStreamIsDeleted(t *testing.T) {
 	c.requireReadable(0)
 	c.filterPackets(world.Hold, func(packet world.Packet) bool { return hasType(packet, "*egress.fetchReply") })
 	c.waitUntil(func() bool { return len(c.Network.Held) > 0 })
+	c.filterPackets(world.Drop, func(packet world.Packet) bool {
+		return hasType(packet, "*repair.obsoleteCopy") && packet.To == c.Nodes[0].ID
+	})
 	c.deleteStream()
 	c.Network.Release(nil)
 	c.waitForStoredCopies(0)
