@@ -1,0 +1,80 @@
+# Repair, deletion and archiving
+
+## The problem
+
+Without repair, a wiped node never got its segments back, so a second wipe lost acked bytes, and
+`baton cluster remove` never finished. Nothing deleted a copy either. Repair has to work with no
+owner, cost nothing per retained segment while the cluster is healthy, and stay out of a storm.
+
+## Who repairs
+
+The first two options were rejected on paper, and not built.
+
+- **One acceptor per shard scans its own registers.** A round ends at a majority, so that acceptor
+  can miss a descriptor permanently, and nothing would ever audit it.
+- **Every acceptor audits, staggered by rank.** Under a long backlog the later ranks repeat the work,
+  and each segment is counted five times.
+- **Every acceptor reports, and one coordinator per stream inspects by quorum reads.** Chosen. A
+  chosen value is on a majority, so some live acceptor reports it. The inspection is level-triggered,
+  so retention, archiving, the reconnect window and sealing after a cold start share one retry loop.
+  Five seals in a row cost one inspection, and the following 20 idle minutes none.
+
+The cost is about three quorum reads per inspection, which are not batched; reports and audits are.
+A restart inspects every retained stream of the node's shards.
+
+## Deleting a copy that a repair may still list
+
+The first design had a copy carry the descriptor version that will list it. That needs a synced
+write per copy, and a rolled-back disk restores an old value. Instead, a node that wants to delete
+an unlisted copy has the next version chosen with unchanged replicas. That defeats every swap that
+any of its boots could have enabled, with no stored state, for one compare-and-swap. Trimmed,
+abandoned and fully archived segments skip it, since those states are final.
+
+Removing that swap, either half of the exclusion between a copy and a deletion, the check that the
+segment is closed, or the check after a late copy each fails a test. Three of those five mutants
+survived the first version of the tests.
+
+## What the simulator found
+
+With the production audit delay of 10 s, 1,000 seeds passed, but they ran only 258 inspections.
+With 100 ms, 10 of 774 seeds failed. Nothing had swapped descriptors concurrently before.
+
+1. `ListDescriptors` omitted a live register if its write-back lost the Accept round, because those
+   replies carry no value. Replicas took the omission as proof that the segment was abandoned, and
+   deleted acked data. The first guess, a target wiped between its copy and the swap, was wrong.
+   The listing is fixed, and absence now needs contiguous neighbours as evidence.
+2. A reader's write-back makes the register unconfirmed for the next reader, which starts its own.
+   One swap drove a register to ballot 242. Readers now wait and read again first.
+
+After both fixes, 9,994 of 10,000 seeds passed, with 287,502 inspections and 230,653 deletions. In
+the other six, a removal that repair now completes made the simulator destroy a node in the phase
+that it assumes to be free of faults.
+
+## Copy rate
+
+A copy fetches from one source at a time, since hedged reads would double the traffic exactly when
+the link is full. All copies to a node share an AIMD window of 1 to 16 batches of 2 MiB, which halves
+when an append takes over 40 ms, or a fetch over 80 ms plus two round trips. No other controller was tried.
+
+One run of `workloads/large/wiped-node.yaml` with 20 live streams, five nodes on one disk, and other
+load on the machine. The harness marked it invalid (lag p99 70 ms, limit 50), so it is indicative.
+
+| | |
+|---|---|
+| Repaired | 11.3 GB in all, complete 42 to 47 s after the node started; the audit delay is 10 to 20 s of that |
+| Sustained rate | 325 MB/s over 30 s |
+| `dd`, 2 MiB direct writes, one sync at the end | 940 MB/s |
+| `dd`, each write synced, beside a reader | 431, 443 and 475 MB/s |
+| Live ack delay, p99 of each second | 89 to 92 ms before; at most 99 ms during the repair |
+
+That is 35% of the first limit and about 72% of the second, which is closer to what repair does when
+its sources share the disk. The limiting stage was not profiled. Ack delay has 90 ms to spare, so a
+larger window and higher thresholds are the first things to try on separate machines.
+
+## Archive
+
+The simulator's seam is per segment and not per object. A seam per object would put the encoder in
+the state machines, which may not checksum payloads, and would hold whole segments in memory.
+The index precedes the payload in pages of 1,024 headers, so HLS reads no payload, and a read with
+cached index blocks is one ranged GET. Verification reads the object back: it doubles the traffic,
+but needs no checksum extension, and lets a repeated upload find that it has nothing to do.
