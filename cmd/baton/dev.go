@@ -38,6 +38,7 @@ DIR/env.sh points the client commands at them. A node that dies is not restarted
 			if err != nil {
 				return err
 			}
+			spec.DirectIngest = true
 			cluster, err := localcluster.Start(command.Context(), spec)
 			if err != nil {
 				return err
@@ -75,9 +76,9 @@ func loadDevSpec(directory, workloadFile string) (localcluster.Spec, error) {
 
 func printLocalCluster(output io.Writer, cluster *localcluster.Cluster) {
 	table := tabwriter.NewWriter(output, 0, 0, 2, ' ', 0)
-	fmt.Fprintln(table, "NODE\tREGION\tURL\tPID")
+	fmt.Fprintln(table, "NODE\tREGION\tURL\tRTMP\tSRT\tPID")
 	for _, node := range cluster.Nodes {
-		fmt.Fprintf(table, "%s\t%s\t%s\t%d\n", node.ID, node.Region, node.URL, node.GetPID())
+		fmt.Fprintf(table, "%s\t%s\t%s\t%s\t%s\t%d\n", node.ID, node.Region, node.URL, node.RTMPURL, node.SRTURL, node.GetPID())
 	}
 	table.Flush()
 	fmt.Fprintf(output, "\nThe cluster is ready. Ctrl-C stops it. To use it from another terminal:\n  . %s\n", filepath.Join(cluster.Directory, localcluster.EnvironmentFileName))

@@ -58,6 +58,8 @@ type Spec struct {
 	// GetRoundTrip, if not nil, returns the latency to inject between nodes of different sites.
 	GetRoundTrip func(a, b topology.Node) time.Duration
 	ClientTLS    bool
+	// DirectIngest opens an RTMP and an SRT listener on each node.
+	DirectIngest bool
 	// Configure, if not nil, edits the configuration of each node.
 	Configure func(*config.Node)
 }

@@ -30,6 +30,7 @@ type ManifestNode struct {
 	Region        string          `json:"region"`
 	URL           string          `json:"url"`
 	RTMPURL       string          `json:"rtmp_url"`
+	SRTURL        string          `json:"srt_url"`
 	DebugURL      string          `json:"debug_url"`
 	PID           int             `json:"pid"`
 	DataDirectory string          `json:"data_directory"`
@@ -48,7 +49,7 @@ func (c *Cluster) WriteManifest() error {
 	for _, node := range c.Nodes {
 		manifest.Nodes = append(manifest.Nodes, ManifestNode{
 			Name: node.ID, Site: node.Site, Region: node.Region,
-			URL: node.URL, RTMPURL: node.RTMPURL, DebugURL: node.DebugURL,
+			URL: node.URL, RTMPURL: node.RTMPURL, SRTURL: node.SRTURL, DebugURL: node.DebugURL,
 			PID: node.GetPID(), DataDirectory: node.DataDirectory, LogFile: node.LogFile, Command: node.Command,
 		})
 	}

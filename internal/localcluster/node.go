@@ -30,8 +30,9 @@ const (
 // Node controls one node across its restarts. Its methods are safe for concurrent use.
 type Node struct {
 	topology.Node
-	URL     string
-	RTMPURL string
+	URL string
+	// RTMPURL and SRTURL are served with Spec.DirectIngest. RTMPURL is RTMPS with Spec.ClientTLS.
+	RTMPURL, SRTURL string
 	// DebugURL serves /debug/pprof/.
 	DebugURL string
 	// Directory holds the node's configuration and credentials, LogFile and DataDirectory.
@@ -55,14 +56,16 @@ type Node struct {
 
 func newNode(cluster *Cluster, spec Spec, member topology.Node, ports portBlock) *Node {
 	member.PeerAddress, member.ClientURL = ports.getAddress(peerPort), "http://"+ports.getAddress(clientPort)
+	rtmpScheme := "rtmp://"
 	if spec.ClientTLS {
-		member.ClientURL = "https://" + ports.getAddress(clientPort)
+		member.ClientURL, rtmpScheme = "https://"+ports.getAddress(clientPort), "rtmps://"
 	}
 	directory := provision.GetNodeDirectory(cluster.Directory, member.ID)
 	return &Node{
 		Node:          member,
 		URL:           member.ClientURL,
-		RTMPURL:       "rtmp://" + ports.getAddress(mediaPort) + "/live",
+		RTMPURL:       rtmpScheme + ports.getAddress(mediaPort) + "/live",
+		SRTURL:        "srt://" + ports.getAddress(mediaPort),
 		DebugURL:      "http://" + ports.getAddress(debugPort),
 		Directory:     directory,
 		DataDirectory: filepath.Join(directory, config.DefaultNode().DataDirectory),
@@ -79,6 +82,11 @@ func (n *Node) writeConfiguration(spec Spec) error {
 	settings.Peer.Listen = n.PeerAddress
 	settings.Client.Listen, settings.Client.PlainHTTP = n.ports.getAddress(clientPort), !spec.ClientTLS
 	settings.Debug = config.Debug{Listen: n.ports.getAddress(debugPort), ConditionsFile: conditionsFileName}
+	if address := n.ports.getAddress(mediaPort); spec.DirectIngest && spec.ClientTLS {
+		settings.Direct = config.Direct{RTMPSListen: address, SRTListen: address}
+	} else if spec.DirectIngest {
+		settings.Direct = config.Direct{RTMPListen: address, SRTListen: address}
+	}
 	if spec.Configure != nil {
 		spec.Configure(&settings)
 	}

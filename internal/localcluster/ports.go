@@ -61,7 +61,12 @@ func (b *portBlock) reserve() (err error) {
 		}
 		probe.Close()
 	}
-	return nil
+	probe, err := net.ListenPacket("udp", b.getAddress(mediaPort))
+	if err != nil {
+		b.release()
+		return err
+	}
+	return probe.Close()
 }
 
 func (b *portBlock) release() { b.reservation.Close() }
