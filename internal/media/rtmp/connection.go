@@ -17,6 +17,7 @@ import (
 	"github.com/bluenviron/gortmplib/pkg/rawmessage"
 
 	"github.com/covey-live/baton/internal/media"
+	"github.com/covey-live/baton/internal/media/mpegts"
 	"github.com/covey-live/baton/protocol"
 )
 
@@ -115,13 +116,30 @@ func (c *connection) acceptConnect(connect command) (application string) {
 		&message.SetPeerBandwidth{Value: acknowledgementWindowBytes, Type: dynamicBandwidthLimit},
 		&message.SetChunkSize{Value: outputChunkBytes})
 	c.sendResult(connect, amf0.Object{{Key: "fmsVer", Value: "FMS/3,0,1,123"}}, newStatus("status", "NetConnection.Connect.Success", "connected"))
-	switch properties := connect.arguments[0].(type) {
-	case amf0.Object:
-		application, _ = properties.GetString("app")
-	case amf0.ECMAArray:
-		application, _ = amf0.Object(properties).GetString("app")
-	}
+	application, _ = getProperties(connect.arguments[0]).GetString("app")
 	return application
+}
+
+// getProperties returns nil unless value is an object or an ECMA array.
+func getProperties(value any) amf0.Object {
+	if array, isArray := value.(amf0.ECMAArray); isArray {
+		return amf0.Object(array)
+	}
+	object, _ := value.(amf0.Object)
+	return object
+}
+
+// checkMetadata refuses an announced audio codec before the video that precedes its first frame is
+// stored. An encoder that retries would otherwise append a fragment each time.
+func checkMetadata(body []byte) error {
+	values, _ := amf0.Unmarshal(body) // Metadata is optional, so a malformed one is ignored.
+	for _, value := range values {
+		codecID, _ := getProperties(value).GetFloat64("audiocodecid")
+		if name := audioCodecNames[byte(codecID)]; codecID >= 1 && codecID <= 15 && name != "" && name != mpegts.AAC.Name {
+			return media.NewCodecError(name)
+		}
+	}
+	return nil
 }
 
 // receiveMedia accepts the publish command, and returns nil at a clean close.
@@ -139,6 +157,8 @@ func (c *connection) receiveMedia(output *remuxer) error {
 			err = output.writeVideoTag(raw.Timestamp, raw.Body)
 		case message.Type(raw.Type) == message.TypeAudio:
 			err = output.writeAudioTag(raw.Timestamp, raw.Body)
+		case message.Type(raw.Type) == message.TypeDataAMF0 && len(raw.Body) <= maxCommandBytes:
+			err = checkMetadata(raw.Body)
 		}
 	}
 	return err

@@ -60,11 +60,11 @@ func (r *remuxer) writeVideoTag(decodeTime time.Duration, body []byte) error {
 func (r *remuxer) writeAudioTag(decodeTime time.Duration, body []byte) error {
 	parsed, err := parseAudioTag(body)
 	switch {
-	case err != nil || len(parsed.data) == 0:
+	case err != nil || parsed.codec != mpegts.AAC:
 		return err
 	case parsed.packetType == packetConfiguration:
 		err = r.configureAudio(parsed.data)
-	case parsed.packetType == packetFrame:
+	case parsed.packetType == packetFrame && len(parsed.data) > 0:
 		err = r.muxAudioFrame(decodeTime, parsed)
 	}
 	return r.flushPackets(parsed, err)
@@ -109,19 +109,23 @@ func (r *remuxer) muxVideoFrame(decodeTime time.Duration, frame tag, isFlagged b
 	return r.muxFrame(decodeTime, frame, isKeyframe)
 }
 
+// configureAudio also accepts the empty record with which ffmpeg announces a track.
 func (r *remuxer) configureAudio(record []byte) error {
 	if r.audio == nil {
+		r.audio = &mpeg4audio.AudioSpecificConfig{}
 		if err := r.setTrack(audioPID, mpegts.AAC); err != nil {
 			return err
 		}
 	}
-	r.audio = &mpeg4audio.AudioSpecificConfig{}
+	if len(record) == 0 {
+		return nil
+	}
 	return r.audio.Unmarshal(record)
 }
 
 func (r *remuxer) muxAudioFrame(decodeTime time.Duration, frame tag) (err error) {
 	const maxADTSPayloadBytes = 1<<13 - 8
-	if r.audio == nil {
+	if r.audio == nil || r.audio.SampleRate == 0 {
 		return errors.New("a frame precedes the AudioSpecificConfig")
 	}
 	if len(frame.data) > maxADTSPayloadBytes {

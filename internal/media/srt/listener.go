@@ -61,7 +61,6 @@ func Listen(address, passphrase string) (media.Listener, error) {
 	hook := &shutdownHook{Logger: gosrt.NewLogger(nil)}
 	config := gosrt.DefaultConfig()
 	config.ReceiverLatency, config.PeerIdleTimeout, config.Logger = minLatency, peerTimeout, hook
-	config.MinVersion = 0x010300 // The first version with stream IDs.
 	config.ListenerControl = disableAddressReuse
 	socket, err := gosrt.Listen("srt", address, config)
 	if err != nil {

@@ -1,0 +1,147 @@
+package media_test
+
+import (
+	"bytes"
+	"cmp"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/covey-live/baton/internal/media"
+	"github.com/covey-live/baton/internal/media/mediatest"
+	"github.com/covey-live/baton/internal/media/mpegts"
+	"github.com/covey-live/baton/protocol"
+)
+
+// splitInput runs on a fake clock, so the hold timeout never expires.
+func splitInput(t *testing.T, newChunker func(func(media.Chunk) error) *media.Chunker, input []byte, writeBytes int) (chunks []media.Chunk, err error) {
+	var recorder mediatest.Recorder
+	synctest.Test(t, func(*testing.T) {
+		chunker := newChunker(recorder.WriteChunk)
+		for part := range slices.Chunk(input, writeBytes) {
+			_, writeErr := chunker.Write(part)
+			err = cmp.Or(err, writeErr, chunker.Flush())
+		}
+		err = cmp.Or(err, chunker.Close())
+	})
+	return recorder.Chunks, err
+}
+
+// describeMarks returns K for each keyframe and D for each discontinuity, with its timestamp.
+func describeMarks(chunks []media.Chunk) (marks []string) {
+	for _, chunk := range chunks {
+		if chunk.Flags != 0 {
+			marks = append(marks, fmt.Sprint([]string{"", "K", "D", "DK"}[chunk.Flags], "@", chunk.Timestamp.Round(time.Millisecond)))
+		}
+	}
+	return marks
+}
+
+func TestMarksDoNotDependOnWriteSizes(t *testing.T) {
+	generateFrames := mediatest.GenerateFrames
+	for name, test := range map[string]struct {
+		frames   []mediatest.Frame
+		expected []string
+	}{
+		"regular":             {generateFrames(0, 60, 25), []string{"K@0s", "K@1s", "K@2s"}},
+		"intra only":          {generateFrames(0, 40, 1), []string{"K@0s", "K@760ms", "K@1.52s"}},
+		"wraparound":          {generateFrames(1<<33-45000, 30, 25), []string{"K@26h30m43.218s", "K@26h30m44.218s"}},
+		"restart":             {slices.Repeat(generateFrames(0, 5, 25), 2), []string{"K@0s", "DK@0s"}},
+		"dropped frames":      {append(generateFrames(0, 5, 25), generateFrames(180000, 5, 25)...), []string{"K@0s", "DK@2s"}},
+		"variable frame rate": {append(generateFrames(0, 5, 25), generateFrames(180000, 5, 25)[1:]...), []string{"K@0s"}},
+		"jump inside a GOP":   {append(generateFrames(0, 5, 25), generateFrames(5400000, 5, 3)[1:]...), []string{"K@0s", "D@1m0.04s", "K@1m0.12s"}},
+		"new SPS":             {append(generateFrames(0, 5, 25), mediatest.Frame{DecodeTicks: 18000, IsKeyframe: true, Level: 40}), []string{"K@0s", "DK@200ms"}},
+	} {
+		input := mediatest.MuxFrames(t, test.frames)
+		for packet := range slices.Chunk(input, mpegts.PacketBytes) {
+			if mpegts.Packet(packet).IsRandomAccess() {
+				packet[5] &^= 0x40 // The NAL units alone must identify a keyframe.
+			}
+		}
+		for _, writeBytes := range []int{1, 187, 188, 1316, 4096, len(input)} {
+			chunks, err := splitInput(t, media.NewChunker, input, writeBytes)
+			require.NoError(t, err)
+			require.Equal(t, test.expected, describeMarks(chunks), "%s in writes of %d bytes", name, writeBytes)
+			require.Equal(t, input, mediatest.JoinPayloads(chunks))
+			for _, chunk := range chunks {
+				require.Zero(t, len(chunk.Payload)%mpegts.PacketBytes)
+				if chunk.Flags&protocol.FlagKeyframe != 0 {
+					require.EqualValues(t, mpegts.PATPID, mpegts.Packet(chunk.Payload).GetPID())
+				}
+			}
+		}
+	}
+}
+
+func TestOtherBytesPassThroughAndMarksResume(t *testing.T) {
+	video, garbage := mediatest.MuxFrames(t, mediatest.GenerateFrames(0, 5, 25)), make([]byte, 9<<20+1)
+	_, _ = rand.NewChaCha8([32]byte{}).Read(garbage)
+	input := slices.Concat(garbage[:77], video, garbage, video, video[:100])
+	chunks, err := splitInput(t, media.NewChunker, input, len(input))
+	require.NoError(t, err)
+	require.True(t, bytes.Equal(input, mediatest.JoinPayloads(chunks)))
+	require.Equal(t, []string{"K@0s", "DK@0s"}, describeMarks(chunks))
+	for _, chunk := range chunks {
+		require.LessOrEqual(t, len(chunk.Payload), protocol.MaxPayloadBytes)
+	}
+}
+
+func TestStalledInputIsWrittenAtAnyLength(t *testing.T) {
+	input := mediatest.MuxFrames(t, mediatest.GenerateFrames(0, 30, 25))
+	for length := 1; length < 3000; length += 47 {
+		synctest.Test(t, func(t *testing.T) {
+			var recorder mediatest.Recorder
+			chunker := media.NewChunker(recorder.WriteChunk)
+			_, _ = chunker.Write(input[:length])
+			time.Sleep(time.Second)
+			synctest.Wait()
+			require.Equal(t, input[:length], mediatest.JoinPayloads(recorder.Chunks))
+			_, _ = chunker.Write(input[length:])
+			require.NoError(t, chunker.Close())
+			require.Equal(t, input, mediatest.JoinPayloads(recorder.Chunks))
+			require.Contains(t, describeMarks(recorder.Chunks), "K@1s")
+		})
+	}
+}
+
+func TestStrictChunkerMarksAnUnalignedGap(t *testing.T) {
+	input := mediatest.MuxFrames(t, mediatest.GenerateFrames(0, 15, 10))
+	synctest.Test(t, func(t *testing.T) {
+		var recorder mediatest.Recorder
+		chunker := media.NewStrictChunker(recorder.WriteChunk)
+		_, _ = chunker.Write(input[:3000])
+		require.NoError(t, chunker.MarkGap())
+		_, _ = chunker.Write(input[4456:])
+		require.NoError(t, chunker.Close())
+		require.Equal(t, []string{"DK@0s", "DK@400ms"}, describeMarks(recorder.Chunks))
+		require.Zero(t, len(mediatest.JoinPayloads(recorder.Chunks))%mpegts.PacketBytes)
+	})
+}
+
+func TestStrictChunkerWritesNothingOfInvalidInput(t *testing.T) {
+	for _, input := range [][]byte{[]byte("text"), []byte("GET /"), bytes.Repeat([]byte{mpegts.SyncByte}, 2<<20)} {
+		chunks, err := splitInput(t, media.NewStrictChunker, input, 1316)
+		require.ErrorContains(t, err, "the input is not MPEG-TS")
+		require.Empty(t, chunks)
+	}
+}
+
+func FuzzChunker(f *testing.F) {
+	f.Add(mediatest.MuxFrames(f, mediatest.GenerateFrames(0, 2, 1)), uint16(500))
+	f.Fuzz(func(t *testing.T, input []byte, writeBytes uint16) {
+		chunks, err := splitInput(t, media.NewChunker, input, 1+int(writeBytes))
+		require.NoError(t, err)
+		require.True(t, bytes.Equal(input, mediatest.JoinPayloads(chunks)))
+		chunks, _ = splitInput(t, media.NewStrictChunker, input, 1+int(writeBytes))
+		require.True(t, bytes.HasPrefix(input, mediatest.JoinPayloads(chunks)))
+		for _, chunk := range chunks {
+			require.NotEmpty(t, chunk.Payload)
+			require.Zero(t, len(chunk.Payload)%mpegts.PacketBytes)
+		}
+	})
+}

@@ -1,0 +1,160 @@
+package rtmp
+
+import (
+	"bytes"
+	"io"
+	"net"
+	"slices"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/bluenviron/gortmplib/pkg/amf0"
+	"github.com/bluenviron/gortmplib/pkg/bytecounter"
+	"github.com/bluenviron/gortmplib/pkg/message"
+	"github.com/bluenviron/gortmplib/pkg/rawmessage"
+	"github.com/stretchr/testify/require"
+
+	"github.com/covey-live/baton/internal/media/mediatest"
+	"github.com/covey-live/baton/internal/media/mpegts"
+	"github.com/covey-live/baton/protocol"
+)
+
+var (
+	clientHandshake = append([]byte{3}, make([]byte, 2*1536)...)
+
+	h264Configuration = []byte("\x17\x00\x00\x00\x00\x01\x42\x00\x1e\xff\xe1\x00\x02\x67\x42\x01\x00\x02\x68\x01")
+	h264Keyframe      = []byte("\x17\x01\x00\x00\x50\x00\x00\x00\x02\x65\x01")
+	h265Keyframe      = []byte("\x93hvc1\x00\x00\x00\x03\x26\x01\x01")
+	aacConfiguration  = []byte("\xaf\x00\x12\x10")
+	aacFrame          = []byte("\xaf\x01\x21\x10")
+)
+
+func encodeMessage(t testing.TB, messageType message.Type, timestamp time.Duration, body []byte) []byte {
+	var output bytes.Buffer
+	counter := bytecounter.NewWriter(&output)
+	require.NoError(t, rawmessage.NewWriter(counter, counter, false).Write(&rawmessage.Message{ChunkStreamID: 4, Type: uint8(messageType), Timestamp: timestamp, Body: body}))
+	return output.Bytes()
+}
+
+func encodePublishCommands(t testing.TB) (encoded []byte) {
+	for _, values := range []amf0.Data{{"connect", 1.0, amf0.Object{{Key: "app", Value: "live"}}}, {"createStream", 2.0, nil}, {"publish", 3.0, nil, "news"}} {
+		body, err := values.Marshal()
+		require.NoError(t, err)
+		encoded = append(encoded, encodeMessage(t, message.TypeCommandAMF0, 0, body)...)
+	}
+	return encoded
+}
+
+// serveInput serves a client that sends a handshake and input, and then closes or stalls. It runs on a fake clock.
+func serveInput(t *testing.T, input []byte, isStalled bool) (recorder *mediatest.Recorder, err error) {
+	synctest.Test(t, func(t *testing.T) {
+		recorder = &mediatest.Recorder{Closed: make(chan error, 1)}
+		client, server := net.Pipe()
+		go func() { _, _ = io.Copy(io.Discard, client) }()
+		go func() {
+			if _, _ = client.Write(slices.Concat(clientHandshake, input)); !isStalled {
+				client.Close()
+			}
+		}()
+		listener{}.serveConnection(t.Context(), server, recorder)
+		err = <-recorder.Closed
+	})
+	return recorder, err
+}
+
+// encodeIncompleteMessages returns the first 4 MiB chunk of an 8 MiB message on four chunk streams.
+func encodeIncompleteMessages(t *testing.T) []byte {
+	encoded := encodeMessage(t, message.TypeSetChunkSize, 0, []byte{0, 0x40, 0, 0})
+	for index := range byte(4) {
+		encoded = slices.Concat(encoded, []byte{10 + index, 0, 0, 0, 0x80, 0, 0, byte(message.TypeVideo), 0, 0, 0, 0}, make([]byte, 4<<20))
+	}
+	return encoded
+}
+
+func TestBadInputGetsASpecificError(t *testing.T) {
+	commands := encodePublishCommands(t)
+	encodePublish := func(messageType message.Type, body string) []byte {
+		return slices.Concat(commands, encodeMessage(t, messageType, 0, []byte(body)))
+	}
+	for expected, input := range map[string][]byte{
+		"no RTMP publish command arrived":  nil,
+		"sent no media":                    commands,
+		"invalid RTMP command":             []byte("text"),
+		"before the publish command":       encodeMessage(t, message.TypeVideo, 0, make([]byte, 4*maxSetupBytes)),
+		"of incomplete messages":           slices.Concat(commands, encodeIncompleteMessages(t)),
+		"an RTMP command has 400000 bytes": encodePublish(message.TypeCommandAMF0, string(bytes.Repeat([]byte("\x03\x00\x01a"), 100000))),
+		"chunk size is 0":                  encodePublish(message.TypeSetChunkSize, "\x00\x00\x00\x00"),
+		"unsupported codec AV1":            encodePublish(message.TypeVideo, "\x90av01\x81"),
+		`unsupported codec "Opus"`:         encodePublish(message.TypeAudio, "\x90Opus\x01"),
+		"without multitrack":               encodePublish(message.TypeVideo, "\x96\x00avc1"),
+		"a NAL unit needs 13 bytes":        encodePublish(message.TypeVideo, "\x17\x01\x00\x00\x00\x00\x00\x00\x09\x65"),
+		"precedes the AudioSpecificConfig": encodePublish(message.TypeAudio, string(aacFrame)),
+	} {
+		recorder, err := serveInput(t, input, true)
+		require.ErrorContains(t, err, expected)
+		require.Empty(t, recorder.Chunks)
+	}
+}
+
+func TestTimestampsWrapAndCodecChangesAreMarked(t *testing.T) {
+	const wrapTime = (1 << 32) * time.Millisecond
+	recorder, err := serveInput(t, slices.Concat(encodePublishCommands(t),
+		encodeMessage(t, message.TypeVideo, 0, h264Configuration),
+		encodeMessage(t, message.TypeAudio, 0, aacConfiguration),
+		encodeMessage(t, message.TypeAudio, wrapTime-time.Second, aacFrame),
+		encodeMessage(t, message.TypeVideo, wrapTime-time.Second, h264Keyframe),
+		encodeMessage(t, message.TypeVideo, 0, h264Keyframe),
+		encodeMessage(t, message.TypeAudio, 0, []byte("\xaf\x00\x11\x90")),
+		encodeMessage(t, message.TypeAudio, 0, aacFrame),
+		encodeMessage(t, message.TypeVideo, time.Second, h264Keyframe),
+		encodeMessage(t, message.TypeVideo, 2*time.Second, h265Keyframe),
+		encodeMessage(t, message.TypeVideo, 3*time.Second, h265Keyframe)), false)
+	require.NoError(t, err)
+	require.Len(t, recorder.Chunks, 5)
+	for index, isDiscontinuity := range []bool{true, false, true, true, false} {
+		chunk := recorder.Chunks[index]
+		require.Equal(t, isDiscontinuity, chunk.Flags&protocol.FlagDiscontinuity != 0, "chunk %d", index)
+		require.NotZero(t, chunk.Flags&protocol.FlagKeyframe)
+		require.EqualValues(t, mpegts.PATPID, mpegts.Packet(chunk.Payload).GetPID())
+		require.Equal(t, time.Duration(index)*time.Second, chunk.Timestamp-recorder.Chunks[0].Timestamp)
+	}
+}
+
+func TestCompleteMessagesDoNotExhaustTheReadLimit(t *testing.T) {
+	frame := slices.Concat(h264Keyframe[:5], []byte{0, 0x50, 0, 0}, bytes.Repeat([]byte{0x65}, 5<<20))
+	recorder, err := serveInput(t, append(encodePublishCommands(t), bytes.Repeat(encodeMessage(t, message.TypeVideo, 0, frame), 4)...), false)
+	require.NoError(t, err)
+	require.Greater(t, len(mediatest.JoinPayloads(recorder.Chunks)), 20<<20)
+}
+
+func TestParseTarget(t *testing.T) {
+	for _, parts := range [][2]string{
+		{"live", "news?token=a.b"}, {"live/", "news?token=a.b\r\n"}, {"live?token=a.b", "news"}, {"live/news?token=a.b", ""},
+		{"", "live/news?token=a.b"}, {"live/news", "?token=a.b"}, {"app", "news?x=1&token=a.b"},
+	} {
+		stream, token := parseTarget(parts[0], parts[1])
+		require.Equal(t, []string{"news", "a.b"}, []string{stream, token}, "%q", parts)
+	}
+}
+
+func FuzzConnection(f *testing.F) {
+	f.Add(slices.Concat(encodePublishCommands(f), encodeMessage(f, message.TypeSetWindowAckSize, 0, []byte{0, 0, 0, 9}), encodeMessage(f, message.TypeVideo, 0, h264Keyframe)))
+	f.Fuzz(func(t *testing.T, input []byte) {
+		_, err := serveInput(t, input, false)
+		require.NotEqual(t, protocol.CodeInternal, protocol.GetCode(err), "%v", err)
+	})
+}
+
+func FuzzRemuxer(f *testing.F) {
+	f.Add(h264Configuration, h264Keyframe, aacConfiguration, aacFrame)
+	f.Add([]byte("\x90hvc1\x01\x01\x60\x00\x00\x00\x90\x00\x00\x00\x00\x00\x3c\xf0\x00\xfc\xfd\xf8\xf8\x00\x00\x0f\x01\xa1\x00\x01\x00\x02\x42\x01"), h265Keyframe, []byte("\x90mp4a\x12\x10"), []byte("\x91mp4a\x21"))
+	f.Fuzz(func(t *testing.T, videoConfiguration, videoFrame, audioConfiguration, audioFrame []byte) {
+		var output bytes.Buffer
+		r := newRemuxer(&output)
+		if r.writeVideoTag(0, videoConfiguration) == nil && r.writeAudioTag(0, audioConfiguration) == nil && r.writeVideoTag(0, videoFrame) == nil {
+			_ = r.writeAudioTag(0, audioFrame)
+		}
+		require.Zero(t, output.Len()%mpegts.PacketBytes)
+	})
+}
