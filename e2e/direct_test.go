@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"syscall"
 	"testing"
@@ -54,14 +55,23 @@ func TestThirtyOneSecondDirectPublishesFormOneRecording(t *testing.T) {
 	t.Parallel()
 	cluster := startCluster(t, enableDirectIngest)
 	var clips []string
-	for index := range 30 {
-		clips = append(clips, encodeClip(t, 1, fmt.Sprint(h264Options, aacOptions, "-vf hue=h=", 12*index)))
+	for index := range 6 {
+		clips = append(clips, encodeClip(t, 1, fmt.Sprint(h264Options, aacOptions, "-vf hue=h=", 60*index)))
 	}
-	for stream, inputOptions := range map[string]string{"rtmp": "-re", "srt": "-re", "rtmp-unpaced": ""} {
+	for stream, variant := range map[string]struct {
+		scheme, inputOptions, urlOptions string
+		publishCount                     int
+	}{
+		"rtmp":         {"rtmp", "-re", "", 30},
+		"rtmp-unpaced": {"rtmp", "", "", 30},
+		// Each handshake precedes the delivery of the previous publish. ffmpeg takes 1 s to exit after SRT.
+		"srt": {"srt", "-re", "&latency=3000000", 18},
+	} {
 		cluster.runSubtest(stream, func(t *testing.T, cluster testCluster) {
+			clips := slices.Repeat(clips, variant.publishCount/len(clips))
 			for index, clip := range clips {
-				url := formatDirectURL(cluster.Nodes[index%len(cluster.Nodes)], strings.TrimSuffix(stream, "-unpaced"), stream, cluster.Token)
-				startProcess(t, newFFmpegCommand(inputOptions, clip, url)).requireSuccess()
+				url := formatDirectURL(cluster.Nodes[index%len(cluster.Nodes)], variant.scheme, stream, cluster.Token)
+				startProcess(t, newFFmpegCommand(variant.inputOptions, clip, url+variant.urlOptions)).requireSuccess()
 			}
 			cluster.endDirectStream(stream, len(clips))
 			cluster.requireEqualFrames(stream, clips...)

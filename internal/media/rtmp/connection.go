@@ -241,16 +241,16 @@ func describeReadError(part string, err error) error {
 	return protocol.Errorf(protocol.CodeMalformedFrame, "invalid RTMP %s: %.200v", part, err)
 }
 
-// sendError tells the encoder why its connection closes.
-func (c *connection) sendError(err error) {
-	if c.writer == nil {
+// endDialog reports err, if any, and lets the encoder close first: GStreamer fails otherwise.
+func (c *connection) endDialog(err error) {
+	switch {
+	case c.writer == nil:
 		return
+	case protocol.GetCode(err).IsRetryable():
+		c.sendStatus(newStatus("error", "NetStream.Failed", err.Error()))
+	case err != nil:
+		c.sendStatus(newStatus("error", "NetStream.Publish.Denied", err.Error()))
 	}
-	code := "NetStream.Publish.Denied"
-	if protocol.GetCode(err).IsRetryable() {
-		code = "NetStream.Failed"
-	}
-	c.sendStatus(newStatus("error", code, err.Error()))
 	c.socket.discardInput()
 }
 

@@ -64,9 +64,7 @@ func (l listener) serveConnection(listenerContext context.Context, conn net.Conn
 		err = publishStream(ctx, c, handler, request)
 	}
 	handler.ReportClose(request, err)
-	if err != nil {
-		c.sendError(err)
-	}
+	c.endDialog(err)
 }
 
 // publishStream opens the sink before it accepts the publish command. An encoder thus cannot send
