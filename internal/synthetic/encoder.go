@@ -23,6 +23,9 @@ const HeaderBytes = 12
 // NewCipher fails only on an invalid key size.
 var fillerCipher, _ = aes.NewCipher(make([]byte, 16))
 
+// zeros is the cipher's input. Reading a new payload before writing it would fault each page twice.
+var zeros [protocol.MaxPayloadBytes]byte
+
 // Encoder generates the chunks of one stream. It has no mutable state.
 type Encoder struct {
 	Profile
@@ -60,7 +63,7 @@ func (e Encoder) GeneratePayload(sequence int) []byte {
 	binary.BigEndian.PutUint32(payload[8:], uint32(sequence))
 	var counter [aes.BlockSize]byte
 	copy(counter[:], payload[4:HeaderBytes])
-	cipher.NewCTR(fillerCipher, counter[:]).XORKeyStream(payload[HeaderBytes:], payload[HeaderBytes:])
+	cipher.NewCTR(fillerCipher, counter[:]).XORKeyStream(payload[HeaderBytes:], zeros[HeaderBytes:len(payload)])
 	binary.BigEndian.PutUint32(payload, protocol.ComputeCRC(payload[4:]))
 	return payload
 }

@@ -8,7 +8,6 @@ import (
 	"os"
 	"os/exec"
 	"runtime"
-	"runtime/debug"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -23,9 +22,10 @@ const (
 	// several connections each.
 	maxWorkerClientCount     = maxWorkerDescriptorCount / 8
 	maxWorkerDescriptorCount = 20_000
-	// workerGCPercent trades memory for fewer collections, which show up as harness lag.
-	workerGCPercent = 400
-	serviceName     = "Generator"
+	// ballastBytes is never touched. It makes collections rare and the heap size steady, so that the
+	// runtime does not keep returning pages to the kernel and faulting them in again.
+	ballastBytes = 256 << 20
+	serviceName  = "Generator"
 )
 
 // WorkerArguments make the baton executable call ServeWorker.
@@ -40,7 +40,7 @@ type pipes struct {
 // ServeWorker serves the parent process on input and output. It returns as soon as input or ctx
 // ends, even during a call, and the process must then exit.
 func ServeWorker(ctx context.Context, input io.Reader, output io.WriteCloser) error {
-	debug.SetGCPercent(workerGCPercent)
+	defer runtime.KeepAlive(make([]byte, ballastBytes))
 	fdtable.Reserve(maxWorkerDescriptorCount)
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
