@@ -13,6 +13,7 @@ import (
 
 	"go.yaml.in/yaml/v3"
 
+	"github.com/covey-live/baton/internal/archive/localstore"
 	"github.com/covey-live/baton/internal/bench/load"
 	"github.com/covey-live/baton/internal/bench/report"
 	"github.com/covey-live/baton/internal/config"
@@ -39,6 +40,10 @@ type localRun struct {
 	*run
 	options LocalOptions
 	cluster *localcluster.Cluster
+	// objectStore is nil unless the workload archives.
+	objectStore *localstore.Server
+	// settings is the configuration that all nodes share.
+	settings config.Node
 }
 
 // NewClusterSpec returns the cluster of a workload's sites and round trips.
@@ -69,6 +74,12 @@ func RunLocal(ctx context.Context, options LocalOptions) (*report.Report, error)
 	}
 	defer os.RemoveAll(directory)
 	r := &localRun{run: clientRun, options: options}
+	if r.plan.Archive {
+		if r.objectStore, err = localstore.Start(ctx, filepath.Join(directory, "archive")); err != nil {
+			return nil, err
+		}
+		defer r.objectStore.Close()
+	}
 	if err := r.startCluster(ctx, directory); err != nil {
 		return nil, err
 	}
@@ -80,7 +91,8 @@ func RunLocal(ctx context.Context, options LocalOptions) (*report.Report, error)
 }
 
 func (r *localRun) startCluster(ctx context.Context, directory string) (err error) {
-	if err := r.configureNode(new(config.DefaultNode())); err != nil {
+	r.settings = config.DefaultNode()
+	if err := r.configureNode(&r.settings); err != nil {
 		return err
 	}
 	spec := NewClusterSpec(r.plan.Workload, directory)
@@ -95,6 +107,10 @@ func (r *localRun) startCluster(ctx context.Context, directory string) (err erro
 }
 
 func (r *localRun) configureNode(settings *config.Node) error {
+	settings.Retention.MaxAge = r.plan.Retention.Duration
+	if r.objectStore != nil {
+		settings.Archive = r.objectStore.Settings
+	}
 	decoder := yaml.NewDecoder(strings.NewReader(r.options.NodeConfig))
 	decoder.KnownFields(true)
 	if err := decoder.Decode(settings); err != nil && !errors.Is(err, io.EOF) {

@@ -16,8 +16,6 @@ import (
 const (
 	readinessTimeout = time.Minute
 	repairTimeout    = 5 * time.Minute
-	// repairDetectionTime is how long nodes may take to notice that copies are missing.
-	repairDetectionTime = 10 * time.Second
 )
 
 // auditSiteLosses checks that every acked byte can be read without the nodes and disks of any one site.
@@ -44,13 +42,14 @@ func (r *localRun) auditSiteLosses(ctx context.Context, monitor *monitor) error 
 	return nil
 }
 
-// waitForRepair returns once no segment has been under-replicated for repairDetectionTime, or after repairTimeout.
+// waitForRepair returns once no segment has been under-replicated for as long as nodes may
+// take to notice one, or after repairTimeout.
 func (r *localRun) waitForRepair(ctx context.Context, monitor *monitor) {
 	r.OnStage("waiting for repair")
 	ctx, cancel := context.WithTimeout(ctx, repairTimeout)
 	defer cancel()
-	lastBacklogTime := r.clock.Now()
-	for r.clock.Now() < lastBacklogTime+repairDetectionTime && r.clock.SleepUntil(ctx, r.clock.Now()+time.Second) == nil {
+	lastBacklogTime, detectionTime := r.clock.Now(), 4*r.settings.Repair.AuditDelay+3*time.Second
+	for r.clock.Now() < lastBacklogTime+detectionTime && r.clock.SleepUntil(ctx, r.clock.Now()+time.Second) == nil {
 		if monitor.sampleResources(ctx).UnderReplicatedSegmentCount > 0 {
 			lastBacklogTime = r.clock.Now()
 		}

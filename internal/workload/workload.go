@@ -36,6 +36,8 @@ type Workload struct {
 	SiteLossAudit bool `yaml:"site_loss_audit"`
 	// Retention, if not 0, is the age at which nodes may delete data.
 	Retention Seconds `yaml:"retention_s"`
+	// Archive makes the nodes upload sealed segments to an S3 server that the run starts.
+	Archive bool `yaml:"archive"`
 }
 
 // GetDrainEnd returns the time at which unfinished clients are stopped.

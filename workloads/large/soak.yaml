@@ -1,6 +1,7 @@
-# 30 minutes of churn with retention. Every series in resources[] but the CPU total should be flat.
+# 30 minutes of churn with retention and archiving. Every series in resources[] but the CPU total should be flat.
 duration_s: 1800
 retention_s: 120
+archive: true
 sites:
   - {name: ams, region: west}
   - {name: mil, region: central}
