@@ -42,3 +42,15 @@ func TestLateRepairDoesNotRestoreTrimmedData(t *testing.T) {
 		read b => [200, 200)
 	`)
 }
+
+func TestFailedRepairCopyReplacesNoReplica(t *testing.T) {
+	runScript(t, 5, sealedSegment+`
+		drop fetchReply
+		remove-node a b via=c
+		run 2m
+		copies => 3
+		heal
+		status a within=10m => destroyed
+		read e => [0, 200)
+	`)
+}

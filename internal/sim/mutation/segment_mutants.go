@@ -138,6 +138,31 @@ var segmentMutants = []Mutant{
 		Replacement: "end",
 	},
 	{
+		Name: "S7 delete only on chosen evidence", File: "repair/locate.go", Test: "repair.TestSweepDeletesOnlyAbandonedSegments",
+		Original:    "case !chosen.HasClosedSegment(key.ID):",
+		Replacement: "case false:",
+	},
+	{
+		Name: "S7 supersede a repair copy before deleting it", File: "repair/collect.go", Test: "repair.TestDelayedSwapCannotListADeletedCopy",
+		Original:    "s.node.Lease.SwapDescriptor(stream, current, done)",
+		Replacement: "done(nil)",
+	},
+	{
+		Name: "S7 delete no copy in progress", File: "repair/collect.go", Test: "repair.TestCopyAndDeletionOfOneSegmentExcludeEachOther",
+		Original:    "s.copies.hasJob(key)",
+		Replacement: "false",
+	},
+	{
+		Name: "S7 confirm no copy during its deletion", File: "repair/transfer.go", Test: "repair.TestCopyAndDeletionOfOneSegmentExcludeEachOther",
+		Original:    "!request.IsUpload && !s.collecting[key]",
+		Replacement: "!request.IsUpload",
+	},
+	{
+		Name: "S7 a copy counts once verified", File: "repair/copy.go", Test: "sim.TestFailedRepairCopyReplacesNoReplica",
+		Original:    "c.done(err)",
+		Replacement: "c.done(nil)",
+	},
+	{
 		Name: "S7 a failed chunk write is fatal", File: "segment/replica.go", Test: "sim.TestFailedDiskAcknowledgesNothing",
 		Original:    "if err != nil && !segment.isFailed {",
 		Replacement: "if false {",
