@@ -78,3 +78,8 @@ the state machines, which may not checksum payloads, and would hold whole segmen
 The index precedes the payload in pages of 1,024 headers, so HLS reads no payload, and a read with
 cached index blocks is one ranged GET. Verification reads the object back: it doubles the traffic,
 but needs no checksum extension, and lets a repeated upload find that it has nothing to do.
+
+An upload can complete after its segment was purged. The uploader first checked for that in memory
+only, and in 4 of 40,000 seeds it crashed in between and left the object. Using the local copy as
+the marker would keep trimmed copies on disk during an outage of the store, when space matters most.
+So the uploader syncs a small intent before each upload, and resolves it after a restart.

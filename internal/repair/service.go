@@ -68,12 +68,13 @@ type Archive interface {
 
 // Dependencies are the other parts of the node that a Service uses.
 type Dependencies struct {
-	Chunks  machine.ChunkStore
-	Lease   *lease.Service
-	Peers   *peers.Monitor
-	Replica *segment.Replica
-	Ingest  *ingest.Service
-	Egress  *egress.Service
+	Chunks    machine.ChunkStore
+	Registers machine.RegisterStore
+	Lease     *lease.Service
+	Peers     *peers.Monitor
+	Replica   *segment.Replica
+	Ingest    *ingest.Service
+	Egress    *egress.Service
 	// Archive is nil if the node has none.
 	Archive Archive
 }
@@ -129,5 +130,6 @@ func NewService(env *machine.Env, dependencies Dependencies, options Options) *S
 	s.exportMetrics()
 	s.startScanner()
 	s.startSweeps()
+	s.recoverIntents()
 	return s
 }

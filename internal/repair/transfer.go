@@ -48,35 +48,6 @@ func (s *Service) serveTransfer(_ machine.Sender, request *transferRequest, resp
 	}
 }
 
-func (s *Service) uploadSegment(stream string, sealed record.Descriptor, done func(error)) {
-	s.node.Archive.Upload(stream, sealed, func(err error) {
-		if err == nil {
-			s.env.Metrics.Add(archivedBytesCounter, int(sealed.End-sealed.Start))
-		} else {
-			s.env.Metrics.Add(archiveFailuresCounter, 1)
-			s.env.Logger.Warn("archive upload failed", "stream", stream, "error", err)
-		}
-		s.deleteObjectIfTrimmed(stream, sealed, 0)
-		done(err)
-	})
-}
-
-// deleteObjectIfTrimmed covers an upload that completed after the purge of its segment.
-func (s *Service) deleteObjectIfTrimmed(stream string, sealed record.Descriptor, retryCount int) {
-	finish := func(err error) {
-		if err != nil && retryCount <= maxRetryShift {
-			s.env.AfterFunc(s.getRetryDelay(retryCount), func() { s.deleteObjectIfTrimmed(stream, sealed, retryCount+1) })
-		}
-	}
-	s.readChosenRecord(stream, func(chosen record.Record, err error) {
-		if err == nil && sealed.End <= chosen.StartOffset {
-			s.deleteObject(stream, sealed, finish)
-		} else {
-			finish(err)
-		}
-	})
-}
-
 // transferSet runs the copies or the uploads of a node, and answers the requests that await them.
 type transferSet struct {
 	workQueue[record.SegmentKey]
