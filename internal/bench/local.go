@@ -75,7 +75,7 @@ func RunLocal(ctx context.Context, options LocalOptions) (*report.Report, error)
 	defer os.RemoveAll(directory)
 	r := &localRun{run: clientRun, options: options}
 	if r.plan.Archive {
-		if r.objectStore, err = localstore.Start(ctx, filepath.Join(directory, "archive")); err != nil {
+		if r.objectStore, err = localstore.Start(ctx, directory); err != nil {
 			return nil, err
 		}
 		defer r.objectStore.Close()
