@@ -29,14 +29,14 @@ type connection struct {
 	alternatives  []string
 
 	// The publisher's mutex guards the rest.
-	hello        *protocol.Hello // The last one sent, or nil if one is due.
+	hello        *sentHello // The last one sent, or nil if one is due.
 	isResumed    bool
 	isEndSent    bool
 	sentPosition position
 	pendingToken string
 }
 
-func newConnection(publisher *Publisher, link *link, hello *protocol.Hello) *connection {
+func newConnection(publisher *Publisher, link *link, hello *sentHello) *connection {
 	c := &connection{publisher: publisher, link: link, hello: hello, wakeups: make(chan struct{}, 1), drainRequests: make(chan []string, 1)}
 	c.ctx, c.fail = context.WithCancelCause(publisher.ctx)
 	return c
@@ -137,11 +137,11 @@ func (c *connection) takeNextFrame() (frame protocol.Frame, err error) {
 		return nil, p.Err()
 	case c.hello == nil:
 		c.hello, err = p.createHelloLocked()
-		return c.hello, err
+		return &c.hello.Hello, err
 	case c.pendingToken != "":
 		frame, c.pendingToken = &protocol.Authorize{Token: c.pendingToken}, ""
 		return frame, nil
-	case !c.isResumed && (!p.session.HasResumed || p.options.DisableEarlyData):
+	case !c.isResumed && !c.hello.allowsEarlyData:
 		return nil, nil
 	case c.sentPosition < p.writtenPosition:
 		return c.takeNextChunk()
@@ -251,6 +251,9 @@ func (c *connection) applyResume(resume *protocol.Resume) (ResumeEvent, error) {
 	p := c.publisher
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
+	if c.hello == nil {
+		return ResumeEvent{}, protocol.Errorf(protocol.CodeMalformedFrame, "the node sent Resume before Hello")
+	}
 	p.session.ResumeToken = resume.ResumeToken
 	if !p.session.HasResumed {
 		p.session.HasResumed, p.session.AckedOffset = true, resume.CommittedOffset
@@ -260,7 +263,7 @@ func (c *connection) applyResume(resume *protocol.Resume) (ResumeEvent, error) {
 	}
 	c.hasProgressed = p.countUnackedBytes() == 0
 	p.status.IsConnected = true
-	p.status.LastResume = ResumeEvent{Node: resume.Node, Endpoint: c.link.endpoint, Epoch: resume.Epoch, Offset: resume.CommittedOffset, Attempt: p.session.Attempt}
+	p.status.LastResume = ResumeEvent{Node: resume.Node, Endpoint: c.link.endpoint, Epoch: resume.Epoch, Offset: resume.CommittedOffset, Attempt: c.hello.Attempt}
 	p.updateStall()
 	return p.status.LastResume, nil
 }

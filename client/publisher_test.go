@@ -200,3 +200,22 @@ func TestInvalidArgumentsAreRejected(t *testing.T) {
 	_, err := NewReader(Config{}, "../news", ReaderOptions{})
 	require.Equal(t, protocol.CodeBadStreamName, protocol.GetCode(err))
 }
+
+// During a drain, the first Resume of a session can arrive after the next Hello was created.
+func TestLateFirstResumeDoesNotAffectTheNextHello(t *testing.T) {
+	publisher := &Publisher{ctx: t.Context(), store: &memoryStore{}, session: sessionState{ResumeToken: "new"}, writeSlot: make(chan struct{}, 1)}
+	publisher.options.MaxBufferBytes = DefaultMaxBufferBytes
+	writeText(t, publisher, "a")
+	openConnection := func() *connection {
+		hello, err := publisher.createHello()
+		require.NoError(t, err)
+		return newConnection(publisher, &link{}, hello)
+	}
+	draining, next := openConnection(), openConnection()
+	event, err := draining.applyResume(&protocol.Resume{ResumeToken: "resumed"})
+	require.NoError(t, err)
+	require.EqualValues(t, 1, event.Attempt)
+	frame, err := next.takeNextFrame()
+	require.NoError(t, err)
+	require.Nil(t, frame, "a node refuses early data behind the token of a new session")
+}

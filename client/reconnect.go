@@ -40,7 +40,7 @@ func (p *Publisher) openConnection() (*connection, error) {
 	}
 	// An exclusive handshake starts only after the previous one has returned.
 	var helloLink *link
-	var hello *protocol.Hello
+	var hello *sentHello
 	winner, err := p.connector.openLink(p.ctx, func(ctx context.Context, link *link, isExclusive bool) (err error) {
 		if !isExclusive || p.options.DisableHelloPipelining {
 			return upgradeLink(ctx, link, p.stream, nil)
@@ -49,7 +49,7 @@ func (p *Publisher) openConnection() (*connection, error) {
 			return err
 		}
 		helloLink = link
-		return upgradeLink(ctx, link, p.stream, hello)
+		return upgradeLink(ctx, link, p.stream, &hello.Hello)
 	})
 	if err != nil {
 		return nil, err
@@ -60,19 +60,27 @@ func (p *Publisher) openConnection() (*connection, error) {
 	return newConnection(p, winner, hello), nil
 }
 
+type sentHello struct {
+	protocol.Hello
+	// allowsEarlyData is fixed with the resume token. The session's first Resume may still arrive
+	// from a draining node, but the next node judges by the token.
+	allowsEarlyData bool
+}
+
 // createHello takes the next attempt number, which is durable before it is sent.
-func (p *Publisher) createHello() (*protocol.Hello, error) {
+func (p *Publisher) createHello() (*sentHello, error) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	return p.createHelloLocked()
 }
 
-func (p *Publisher) createHelloLocked() (*protocol.Hello, error) {
+func (p *Publisher) createHelloLocked() (*sentHello, error) {
 	if p.session.ResumeToken == "" {
-		return &protocol.Hello{}, nil
+		return &sentHello{}, nil
 	}
 	p.session.Attempt++
-	return &protocol.Hello{ResumeToken: p.session.ResumeToken, Attempt: p.session.Attempt, AckedOffset: p.session.AckedOffset}, p.saveSession()
+	hello := protocol.Hello{ResumeToken: p.session.ResumeToken, Attempt: p.session.Attempt, AckedOffset: p.session.AckedOffset}
+	return &sentHello{hello, p.session.HasResumed && !p.options.DisableEarlyData}, p.saveSession()
 }
 
 // serveConnection returns the error that ended c, or nil if c still runs on a draining node.
