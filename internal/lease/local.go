@@ -106,6 +106,17 @@ func (s *Service) HasLocalDescriptor(stream string, end protocol.Offset) bool {
 	return len(s.getLocalRegister(newDescriptorID(stream, end)).Value) > 0
 }
 
+// ListLocalDescriptors is like ListDescriptors for this node's own registers. It is a hint.
+func (s *Service) ListLocalDescriptors(stream string, from protocol.Offset, maxCount int) (descriptors []record.Descriptor) {
+	shardIndex, first := s.chosenMap.GetShardIndex(stream), newDescriptorID(stream, from+1)
+	for _, entry := range s.table.scan(first.formatKey(shardIndex), first.withPosition(valuePosition).formatKey(shardIndex), maxCount) {
+		if stored, isListed := DecodeStoredRegister(entry); isListed {
+			descriptors = append(descriptors, *stored.Descriptor)
+		}
+	}
+	return descriptors
+}
+
 // OnAccept registers observer for each new record or descriptor that this node votes for, once it
 // is synced. Values that arrive through catch-up or a shard move are not reported.
 func (s *Service) OnAccept(observer func(StoredRegister)) {

@@ -20,6 +20,20 @@ func (s *Service) handleObsoleteCopy(_ machine.Sender, message *obsoleteCopy) {
 	s.queueCollection(message.Key, 0)
 }
 
+func (s *Service) handleDeletedStream(_ machine.Sender, message *deletedStream) {
+	s.collectStream(record.SegmentKey{Stream: message.Stream})
+}
+
+// collectStream checks the copies of a stream that follow after. The next sweep covers a store error.
+func (s *Service) collectStream(after record.SegmentKey) {
+	s.node.Chunks.ListSegments(after, 1, func(keys []record.SegmentKey, _ error) {
+		if len(keys) > 0 && keys[0].Stream == after.Stream {
+			s.queueCollection(keys[0], 0)
+			s.collectStream(keys[0])
+		}
+	})
+}
+
 // scheduleCollection checks a new copy once, since no descriptor may ever list it.
 func (s *Service) scheduleCollection(key record.SegmentKey) {
 	s.env.AfterFunc(s.env.AddJitter(collectionDelayFactor*s.options.AuditDelay), func() { s.queueCollection(key, 0) })

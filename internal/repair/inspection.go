@@ -1,6 +1,7 @@
 package repair
 
 import (
+	"errors"
 	"slices"
 
 	"github.com/covey-live/baton/internal/record"
@@ -16,7 +17,9 @@ type inspection struct {
 	*Service
 	task   *streamTask
 	stream string
-	chosen record.Record
+	// latest and listDescriptors give chosen values, except in a local inspection, which changes nothing.
+	latest          record.Record
+	listDescriptors func(stream string, from protocol.Offset, maxCount int, done func([]record.Descriptor, error))
 	// cursor is the end of the audited segments, and unfinishedFrom the start of the first that needs work.
 	cursor, unfinishedFrom protocol.Offset
 	found                  Backlog
@@ -24,17 +27,24 @@ type inspection struct {
 	release                func()
 }
 
-func (s *Service) inspectStream(task *streamTask, release func()) {
+func (s *Service) newInspection(task *streamTask, release func()) *inspection {
 	s.env.Metrics.Add(inspectionsCounter, 1)
-	i := &inspection{Service: s, task: task, stream: task.stream, cursor: task.from, unfinishedFrom: noOffset, release: release}
-	task.from = noOffset
+	i := &inspection{Service: s, task: task, stream: task.Stream, cursor: task.From, unfinishedFrom: noOffset, release: release}
+	task.From = noOffset
+	return i
+}
+
+func (s *Service) inspectByQuorum(task *streamTask, release func()) {
+	i := s.newInspection(task, release)
+	task.NeedsQuorum, i.listDescriptors = false, s.node.Lease.ListDescriptors
 	// ResolveRecord also seals an open segment whose owner is gone.
 	s.node.Ingest.ResolveRecord(i.stream, func(chosen record.Record, err error) {
 		if err != nil {
 			i.finish(err)
 			return
 		}
-		i.chosen = chosen
+		i.latest = chosen
+		i.broadcastDeletion()
 		// The lease of an unreachable owner may not have expired yet.
 		i.needsRetry = chosen.Open != nil && !s.node.Peers.GetStatus(chosen.Owner).IsReachable
 		i.moveDescriptors(continueWith(i.finish, i.runSteps))
@@ -49,7 +59,7 @@ func (i *inspection) runSteps() {
 
 // moveDescriptors creates the registers of the descriptors that are only in the record.
 func (i *inspection) moveDescriptors(done func(error)) {
-	sealed := i.chosen.Sealed
+	sealed := i.latest.Sealed
 	if len(sealed) == 0 {
 		done(nil)
 		return
@@ -64,22 +74,22 @@ func (i *inspection) moveDescriptors(done func(error)) {
 }
 
 func (i *inspection) enforceReconnectWindow(done func(error)) {
-	if !isAwaitingReconnect(i.chosen) {
+	if !isAwaitingReconnect(i.latest) {
 		done(nil)
-	} else if remaining := i.task.trackReconnectWindow(i.chosen, i.env.Now()); remaining > 0 {
+	} else if remaining := i.task.trackReconnectWindow(i.latest, i.env.Now()); remaining > 0 {
 		i.scheduleInspection(i.task, remaining)
 		done(nil)
 	} else {
-		i.node.Ingest.EndStreamIfUnchanged(i.stream, i.chosen.Revision, done)
+		i.node.Ingest.EndStreamIfUnchanged(i.stream, i.latest.Revision, done)
 	}
 }
 
 func (i *inspection) auditSegments(done func(error)) {
-	if i.cursor = max(i.cursor, i.chosen.StartOffset); i.cursor >= i.chosen.SealedEnd {
+	if i.cursor = max(i.cursor, i.latest.StartOffset); i.cursor >= i.latest.SealedEnd {
 		done(nil)
 		return
 	}
-	i.node.Lease.ListDescriptors(i.stream, i.cursor, descriptorPageSize, func(page []record.Descriptor, err error) {
+	i.listDescriptors(i.stream, i.cursor, descriptorPageSize, func(page []record.Descriptor, err error) {
 		if err != nil || len(page) == 0 {
 			done(err)
 			return
@@ -120,8 +130,9 @@ func (i *inspection) queueWork(audited auditedSegment) {
 
 func (i *inspection) finish(err error) {
 	task := i.task
-	task.from = min(task.from, i.unfinishedFrom, i.cursor)
-	if isAudited := i.chosen.Exists() && i.cursor >= i.chosen.SealedEnd; isAudited || err == nil {
+	task.merge(streamReport{From: min(i.unfinishedFrom, i.cursor), NeedsQuorum: err != nil && !errors.Is(err, errNotMoved)})
+	task.isInspecting = false
+	if isAudited := i.latest.Exists() && i.cursor >= i.latest.SealedEnd; isAudited || err == nil || errors.Is(err, errNotMoved) {
 		i.backlog.addMultiple(task.backlog, -1)
 		i.backlog.addMultiple(i.found, 1)
 		task.backlog = i.found
@@ -130,10 +141,14 @@ func (i *inspection) finish(err error) {
 	if err != nil {
 		i.env.Logger.Debug("inspection failed", "stream", i.stream, "error", err)
 	}
-	if err != nil || i.needsRetry {
+	if errors.Is(err, errNeedsQuorum) {
+		i.scheduleInspection(task, 0)
+	} else if errors.Is(err, errNotMoved) {
+		i.scheduleInspection(task, routineDelayFactor*i.options.AuditDelay)
+	} else if err != nil || i.needsRetry {
 		i.scheduleRetry(task)
 	} else if task.retryCount = 0; task.timer == nil {
 		i.tasks.Delete(i.stream)
 	}
-	i.release()
+	i.env.Post(i.release)
 }

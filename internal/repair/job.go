@@ -19,7 +19,7 @@ func (s *Service) queueJob(queue *workQueue[record.SegmentKey], audited auditedS
 	queue.addJob(audited.getKey(), audited.countCompleteCopies(), func(release func()) {
 		finish := func(err error) {
 			if err == nil {
-				s.requestInspection(audited.stream, audited.Start)
+				s.requestInspection(streamReport{Stream: audited.stream, From: audited.Start, NeedsQuorum: true})
 			} else {
 				s.env.Logger.Debug("segment job failed", "segment", audited.getKey(), "error", err)
 			}

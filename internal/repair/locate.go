@@ -61,7 +61,7 @@ func (s *Service) searchRegisters(key record.SegmentKey, low, probe, high protoc
 		case err != nil:
 			done(nil, err)
 			return
-		case !isContiguousFrom(page, probe):
+		case len(page) == 0 || countContiguous(page, probe) < len(page):
 			done(nil, errTrimmed)
 			return
 		case page[0].ID.IsAfter(key.ID):
@@ -83,12 +83,13 @@ func findSegment(descriptors []record.Descriptor, id record.SegmentID) *record.D
 	return nil
 }
 
-func isContiguousFrom(page []record.Descriptor, offset protocol.Offset) bool {
-	for _, sealed := range page {
+// countContiguous returns the length of the prefix of page that has no gap from offset on.
+func countContiguous(page []record.Descriptor, offset protocol.Offset) int {
+	for index, sealed := range page {
 		if sealed.Start > offset {
-			return false
+			return index
 		}
 		offset = sealed.End
 	}
-	return len(page) > 0
+	return len(page)
 }

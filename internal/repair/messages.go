@@ -24,6 +24,17 @@ type reportRequest struct {
 type streamReport struct {
 	Stream string          `cbor:"1,keyasint"`
 	From   protocol.Offset `cbor:"2,keyasint,omitempty"`
+	// Revision is the reporter's. A coordinator with a lower one cannot use its own registers.
+	Revision record.Revision `cbor:"3,keyasint"`
+	// NeedsQuorum reports evidence of work that the coordinator's own registers may lack.
+	NeedsQuorum bool `cbor:"4,keyasint,omitempty"`
+}
+
+func (r *streamReport) merge(other streamReport) {
+	r.From, r.NeedsQuorum = min(r.From, other.From), r.NeedsQuorum || other.NeedsQuorum
+	if other.Revision.IsAfter(r.Revision) {
+		r.Revision = other.Revision
+	}
 }
 
 type reportReply struct{}
@@ -71,6 +82,11 @@ type obsoleteCopy struct {
 	Key record.SegmentKey `cbor:"1,keyasint"`
 }
 
+// deletedStream is an obsoleteCopy for all of a stream, whose last segments may have had no register.
+type deletedStream struct {
+	Stream string `cbor:"1,keyasint"`
+}
+
 type backlogRequest struct{}
 
 type backlogReply Backlog
@@ -88,3 +104,4 @@ func (*transferReply) Route() machine.Route   { return newRoute(125) }
 func (*obsoleteCopy) Route() machine.Route    { return newRoute(126) }
 func (*backlogRequest) Route() machine.Route  { return newRoute(127) }
 func (*backlogReply) Route() machine.Route    { return newRoute(128) }
+func (*deletedStream) Route() machine.Route   { return newRoute(129) }

@@ -6,6 +6,7 @@ import (
 
 	"github.com/covey-live/baton/internal/lease"
 	"github.com/covey-live/baton/internal/machine"
+	"github.com/covey-live/baton/internal/record"
 	"github.com/covey-live/baton/internal/topology"
 	"github.com/covey-live/baton/protocol"
 )
@@ -15,34 +16,56 @@ const maxReportsPerTick = 8 * maxBatchEntries
 
 // pendingReport is a report that no coordinator has acknowledged. A stream has at most one.
 type pendingReport struct {
-	from  protocol.Offset
+	streamReport
 	dueAt time.Duration
 }
 
-func (s *Service) reportRegister(stored lease.StoredRegister) {
-	from := noOffset
+func (s *Service) reportRegister(stored lease.StoredRegister, needsQuorum bool) {
+	report := streamReport{Stream: stored.Stream, From: noOffset}
 	if segments := listSegments(stored); len(segments) > 0 {
-		from = segments[0].Start
+		report.From = segments[0].Start
 	}
-	s.reportStream(stored.Stream, from)
+	latest := stored.Record
+	if latest == nil {
+		latest = new(s.node.Lease.GetLocalRecord(stored.Stream))
+		sealed := stored.Descriptor
+		needsQuorum = needsQuorum || sealed.Version > 0 || sealed.End <= latest.StartOffset || sealed.End > latest.SealedEnd
+	} else {
+		needsQuorum = needsQuorum || latest.Deleted || isAwaitingReconnect(*latest) || s.hasTrimmedDescriptor(stored.Stream, *latest)
+	}
+	report.Revision, report.NeedsQuorum = latest.Revision, needsQuorum
+	s.reportStream(report)
 	if task, found := s.tasks.Get(stored.Stream); found && stored.Record != nil && isAwaitingReconnect(*stored.Record) {
 		s.scheduleInspection(task, task.trackReconnectWindow(*stored.Record, s.env.Now()))
 	}
 }
 
-// reportStream has the coordinator inspect the record of stream, and its segments that end above from.
-func (s *Service) reportStream(stream string, from protocol.Offset) {
-	if s.findCoordinator(stream) == s.env.Self {
-		s.requestInspection(stream, from)
+func (s *Service) hasTrimmedDescriptor(stream string, latest record.Record) bool {
+	return latest.StartOffset > 0 && len(selectSegmentsBelow(s.node.Lease.ListLocalDescriptors(stream, 0, 1), latest.StartOffset)) > 0
+}
+
+func (s *Service) reportDamage(stream string, offset protocol.Offset) {
+	s.reportStream(streamReport{Stream: stream, From: offset, NeedsQuorum: true})
+}
+
+func (s *Service) reportStream(report streamReport) {
+	if s.findCoordinator(report.Stream) == s.env.Self {
+		s.requestInspection(report)
 		return
 	}
-	report, found := s.reports.Get(stream)
-	if !found {
-		// The reports of all acceptors then arrive before the coordinator's own is due, and merge with it.
-		report = pendingReport{from: from, dueAt: s.env.Now() + s.options.AuditDelay/2}
+	// The reports of all acceptors arrive before the coordinator's own is due, and merge with it.
+	delay := s.getAuditDelay(report)
+	next := pendingReport{report, roundUp(s.env.Now()+delay/3, delay/2)}
+	if pending, found := s.reports.Get(report.Stream); found {
+		next.merge(pending.streamReport)
+		next.dueAt = min(next.dueAt, pending.dueAt)
 	}
-	report.from = min(report.from, from)
-	s.reports.Set(stream, report)
+	s.reports.Set(report.Stream, next)
+}
+
+// roundUp aligns deadlines, so that their messages share a batch.
+func roundUp(deadline, interval time.Duration) time.Duration {
+	return deadline.Truncate(interval) + interval
 }
 
 func (s *Service) sendReports() {
@@ -54,7 +77,7 @@ func (s *Service) sendReports() {
 		}
 		coordinator := s.findCoordinator(stream)
 		if batch, _ := batches.Get(coordinator); len(batch) < maxReportsPerTick {
-			batches.Set(coordinator, append(batch, streamReport{stream, report.from}))
+			batches.Set(coordinator, append(batch, report.streamReport))
 			s.reports.Delete(stream)
 		}
 	}
@@ -69,7 +92,7 @@ func (s *Service) sendReportBatch(coordinator topology.NodeID, batch []streamRep
 	machine.Call(s.env.Router, coordinator, &reportRequest{batch}, callTimeout, func(_ machine.Sender, _ *reportReply, err error) {
 		if err != nil {
 			for _, report := range batch {
-				s.reportStream(report.Stream, report.From)
+				s.reportStream(report)
 			}
 		}
 	})
@@ -77,7 +100,7 @@ func (s *Service) sendReportBatch(coordinator topology.NodeID, batch []streamRep
 
 func (s *Service) serveReport(_ machine.Sender, request *reportRequest, respond func(*reportReply)) {
 	for _, report := range request.Streams {
-		s.requestInspection(report.Stream, report.From)
+		s.requestInspection(report)
 	}
 	respond(&reportReply{})
 }

@@ -46,16 +46,19 @@ type scanner struct {
 	// generations has the group generation of each shard in which this node votes.
 	generations map[int]uint64
 	// next accumulates the changes for the next scan.
-	next       *scan
-	isScanning bool
+	next          *scan
+	isScanning    bool
+	hasAbsentNode bool
 }
 
 // scan is one pass over the local registers.
 type scan struct {
 	changedNodes  map[topology.NodeID]bool
 	changedShards map[int]bool
-	shardIndexes  []int
-	cursor        lease.Cursor
+	// needsQuorum is false if nodes have only become absent, which their encoders and lease expiry handle.
+	needsQuorum  bool
+	shardIndexes []int
+	cursor       lease.Cursor
 }
 
 func newScan() *scan {
@@ -78,13 +81,17 @@ func (s *Service) startScanner() {
 }
 
 func (s *Service) handleAccept(stored lease.StoredRegister) {
+	if sealed := stored.Descriptor; sealed != nil && sealed.Version == 0 && sealed.End > s.node.Lease.GetLocalRecord(stored.Stream).StartOffset {
+		return // The record that sealed the segment was reported.
+	}
 	if isFirstSegment := stored.Record != nil && stored.Record.Open != nil && stored.Record.SealedEnd == 0; !isFirstSegment {
-		s.reportRegister(stored)
+		s.reportRegister(stored, false)
 	}
 }
 
 func (s *Service) detectNodeChanges() {
 	now := s.env.Now()
+	s.scanner.hasAbsentNode = false
 	for _, node := range s.env.Topology.Map().Nodes {
 		previous, isKnown := s.scanner.conditions[node.ID]
 		current := previous
@@ -100,7 +107,9 @@ func (s *Service) detectNodeChanges() {
 		}
 		if current != previous || !isKnown {
 			s.scanner.conditions[node.ID], s.scanner.next.changedNodes[node.ID] = current, true
+			s.scanner.next.needsQuorum = s.scanner.next.needsQuorum || current.presence != nodeAbsent || current.state != previous.state
 		}
+		s.scanner.hasAbsentNode = s.scanner.hasAbsentNode || current.presence == nodeAbsent && node.State == topology.NodeActive
 	}
 }
 
@@ -112,6 +121,7 @@ func (s *Service) detectShardChanges() (localShards []int) {
 			delete(s.scanner.generations, shardIndex)
 		} else if generation, found := s.scanner.generations[shardIndex]; !found || generation != shard.Group.Generation {
 			s.scanner.generations[shardIndex], s.scanner.next.changedShards[shardIndex] = shard.Group.Generation, true
+			s.scanner.next.needsQuorum = true
 		}
 	}
 	return localShards
@@ -137,7 +147,7 @@ func (s *Service) continueScan(pass *scan) {
 		page, next, err := s.node.Lease.ListLocalRegisters(pass.shardIndexes[0], pass.cursor, remaining)
 		for _, stored := range page {
 			if s.isAffected(stored, pass) {
-				s.reportRegister(stored)
+				s.reportRegister(stored, pass.needsQuorum)
 			}
 		}
 		// After a store error, the other acceptors report the shard.

@@ -3,7 +3,8 @@
 // It does no I/O.
 //
 // Every acceptor reports the streams that may need work to the stream's coordinator, which is one
-// of its acceptors. The coordinator inspects the chosen state and directs the replicas.
+// of its acceptors. The coordinator audits the copies and directs the replicas. It reads its own
+// registers while a stream is healthy, and changes nothing without reading a quorum.
 // Reports and the choice of coordinator are hints: several coordinators only duplicate work.
 //
 // Invariants (S7):
@@ -29,7 +30,8 @@ import (
 
 // Options holds the settings of a Service. All nodes of a cluster should have the same.
 type Options struct {
-	// AuditDelay, doubled at most by jitter, is the time from a change to the inspection of its stream.
+	// AuditDelay, doubled at most by jitter, is the time from a fault to the inspection of its streams.
+	// A routine inspection, as after a seal, waits three times as long.
 	AuditDelay time.Duration
 	// UnreachableTimeout is how long a node may be unreachable before its copies are replaced.
 	UnreachableTimeout time.Duration
@@ -46,7 +48,7 @@ type Options struct {
 	ArchiveSurvivesSiteLoss bool
 }
 
-// DefaultOptions returns the production settings. AuditDelay exceeds the length of a reconnect storm.
+// DefaultOptions returns the production settings.
 func DefaultOptions() Options {
 	return Options{
 		AuditDelay:          10 * time.Second,
@@ -90,12 +92,14 @@ type Service struct {
 	reports machine.OrderedMap[string, pendingReport]
 
 	// The state of a coordinator. tasks has at most one entry for each stream of the node's shards.
-	tasks       machine.OrderedMap[string, *streamTask]
-	inspections workQueue[string]
-	repairs     workQueue[record.SegmentKey]
-	archivals   workQueue[record.SegmentKey]
-	audits      map[topology.NodeID]*auditBatch
-	backlog     Backlog
+	tasks                               machine.OrderedMap[string, *streamTask]
+	localInspections, quorumInspections workQueue[string]
+	// pacedUntil is the earliest start of the next quorum inspection during an outage.
+	pacedUntil time.Duration
+	repairs    workQueue[record.SegmentKey]
+	archivals  workQueue[record.SegmentKey]
+	audits     map[topology.NodeID]*auditBatch
+	backlog    Backlog
 
 	// The state of a replica. No key is in both copies and collecting.
 	copies, uploads transferSet
@@ -107,26 +111,27 @@ type Service struct {
 // NewService registers the message handlers and starts the background work.
 func NewService(env *machine.Env, dependencies Dependencies, options Options) *Service {
 	s := &Service{
-		env:         env,
-		node:        dependencies,
-		options:     options,
-		inspections: newWorkQueue[string](maxConcurrentInspections),
-		repairs:     newWorkQueue[record.SegmentKey](maxConcurrentCopies),
-		archivals:   newWorkQueue[record.SegmentKey](maxConcurrentArchivals),
-		audits:      map[topology.NodeID]*auditBatch{},
-		copies:      newTransferSet(env, maxConcurrentCopies),
-		uploads:     newTransferSet(env, maxConcurrentUploads),
-		throttle:    throttle{env: env, maxBytesPerSecond: options.MaxBytesPerSecond, window: initialWindow},
-		collections: newWorkQueue[record.SegmentKey](maxConcurrentCollections),
-		collecting:  map[record.SegmentKey]bool{},
+		env:               env,
+		node:              dependencies,
+		options:           options,
+		localInspections:  newWorkQueue[string](maxLocalInspections),
+		quorumInspections: newWorkQueue[string](maxQuorumInspections),
+		repairs:           newWorkQueue[record.SegmentKey](maxConcurrentCopies),
+		archivals:         newWorkQueue[record.SegmentKey](maxConcurrentArchivals),
+		audits:            map[topology.NodeID]*auditBatch{},
+		copies:            newTransferSet(env, maxConcurrentCopies),
+		uploads:           newTransferSet(env, maxConcurrentUploads),
+		throttle:          throttle{env: env, maxBytesPerSecond: options.MaxBytesPerSecond, window: initialWindow},
+		collections:       newWorkQueue[record.SegmentKey](maxConcurrentCollections),
+		collecting:        map[record.SegmentKey]bool{},
 	}
 	machine.Serve(env.Router, s.serveReport)
 	machine.Serve(env.Router, s.serveAudit)
 	machine.Serve(env.Router, s.serveTransfer)
 	machine.Serve(env.Router, s.serveBacklog)
+	machine.Handle(env.Router, s.handleDeletedStream)
 	machine.Handle(env.Router, s.handleObsoleteCopy)
-	dependencies.Egress.OnDamagedCopy(func(stream string, damaged record.Descriptor) { s.reportStream(stream, damaged.Start) })
-	dependencies.Replica.OnClose(s.scheduleCollection)
+	dependencies.Egress.OnDamagedCopy(func(stream string, damaged record.Descriptor) { s.reportDamage(stream, damaged.Start) })
 	s.exportMetrics()
 	s.startScanner()
 	s.startSweeps()

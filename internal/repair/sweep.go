@@ -96,7 +96,7 @@ func (s *Service) scrubRange(key record.SegmentKey, from, end protocol.Offset, d
 		}
 		if err != nil {
 			s.env.Metrics.Add(scrubErrorsCounter, 1)
-			s.reportStream(key.Stream, from)
+			s.reportDamage(key.Stream, from)
 			done()
 			return
 		}

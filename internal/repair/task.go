@@ -12,22 +12,32 @@ import (
 const (
 	// noOffset is above every segment.
 	noOffset = protocol.Offset(math.MaxUint64)
-	// maxConcurrentInspections allows about 100 per second, at three round trips of 100 ms each.
-	maxConcurrentInspections = 32
+	// maxQuorumInspections allows about 100 per second, at three round trips of 100 ms each.
+	maxQuorumInspections = 32
+	// maxLocalInspections lets the inspections that are due together fill their audit batches.
+	maxLocalInspections = 4 * maxBatchEntries
+	// outageInspectionsPerDelay, per audit delay, is 10 quorum inspections per second by default.
+	outageInspectionsPerDelay = 100
+	// routineDelayFactor, in audit delays, outlasts a reconnect storm and the owner's move of a descriptor.
+	routineDelayFactor = 3
 	// maxRetryShift limits the delay between the inspections of a blocked stream to 16 audit delays.
 	maxRetryShift = 4
 )
 
 // streamTask is a coordinator's state of one stream. It exists while an inspection is scheduled or running.
 type streamTask struct {
-	stream string
-	// from is the offset above which the next inspection audits segments.
-	from protocol.Offset
+	// streamReport merges the reports that the next inspection covers.
+	streamReport
+	isInspecting bool
+	// gapOffset is where the last local inspection lacked a descriptor register.
+	gapOffset protocol.Offset
 	// timer is nil unless an inspection is scheduled for dueAt.
 	timer      machine.Timer
 	dueAt      time.Duration
 	retryCount int
 	backlog    Backlog
+	// broadcastRevision is that of the last deletion that this task announced.
+	broadcastRevision record.Revision
 
 	// disconnectedAt is when this node first saw disconnectedRevision.
 	disconnectedRevision record.Revision
@@ -47,23 +57,31 @@ func (t *streamTask) trackReconnectWindow(latest record.Record, now time.Duratio
 	return max(latest.Attributes.ReconnectWindow-(now-t.disconnectedAt), 0)
 }
 
-func (s *Service) requestInspection(stream string, from protocol.Offset) {
-	task, found := s.tasks.Get(stream)
-	if !found {
-		task = &streamTask{stream: stream, from: from}
-		s.tasks.Set(stream, task)
+func (s *Service) getAuditDelay(report streamReport) time.Duration {
+	if report.NeedsQuorum {
+		return s.options.AuditDelay
 	}
-	task.from, task.retryCount = min(task.from, from), 0
-	if task.timer == nil || task.dueAt > s.env.Now()+2*s.options.AuditDelay {
-		s.scheduleInspection(task, s.env.AddJitter(s.options.AuditDelay))
+	return routineDelayFactor * s.options.AuditDelay
+}
+
+func (s *Service) requestInspection(report streamReport) {
+	task, found := s.tasks.Get(report.Stream)
+	if !found {
+		task = &streamTask{streamReport: report, gapOffset: noOffset}
+		s.tasks.Set(report.Stream, task)
+	}
+	task.merge(report)
+	task.retryCount = 0
+	if now, delay := s.env.Now(), s.getAuditDelay(report); task.timer == nil || task.dueAt > now+2*delay {
+		s.scheduleInspection(task, roundUp(now+delay/4+s.env.AddJitter(delay*3/4), delay/4)-now)
 	}
 }
 
 // resetRetryDelays retries the blocked streams, because a change of any node may unblock them.
 func (s *Service) resetRetryDelays() {
-	for stream, task := range s.tasks.All() {
+	for _, task := range s.tasks.All() {
 		if task.retryCount > 0 {
-			s.requestInspection(stream, noOffset)
+			s.requestInspection(task.streamReport)
 		}
 	}
 }
@@ -90,10 +108,33 @@ func (s *Service) scheduleInspection(task *streamTask, delay time.Duration) {
 	task.dueAt = dueAt
 	task.timer = s.env.AfterFunc(delay, func() {
 		task.timer = nil
-		if s.inspections.hasJob(task.stream) || !s.inspections.addJob(task.stream, task.getPriority(), func(release func()) { s.inspectStream(task, release) }) {
-			s.scheduleInspection(task, s.env.AddJitter(s.options.AuditDelay))
-		}
+		s.queueInspection(task)
 	})
+}
+
+func (s *Service) queueInspection(task *streamTask) {
+	queue, inspect := &s.localInspections, s.inspectLocally
+	if task.NeedsQuorum {
+		queue, inspect = &s.quorumInspections, s.paceInspection
+	}
+	if !task.isInspecting {
+		task.isInspecting = true
+		if queue.addJob(task.Stream, task.getPriority(), func(release func()) { inspect(task, release) }) {
+			return
+		}
+		task.isInspecting = false
+	}
+	s.scheduleInspection(task, s.env.AddJitter(s.options.AuditDelay))
+}
+
+// paceInspection leaves the lease layer to takeovers while a node is absent.
+func (s *Service) paceInspection(task *streamTask, release func()) {
+	var delay time.Duration
+	if now := s.env.Now(); s.scanner.hasAbsentNode {
+		delay = max(s.pacedUntil-now, 0)
+		s.pacedUntil = now + delay + s.options.AuditDelay/outageInspectionsPerDelay
+	}
+	s.env.AfterFunc(delay, func() { s.inspectByQuorum(task, release) })
 }
 
 // getPriority puts reconnect windows before audits, and those before retries.

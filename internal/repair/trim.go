@@ -10,7 +10,7 @@ import (
 
 // enforceRetention trims the expired segments, and then frees whatever is trimmed or deleted.
 func (i *inspection) enforceRetention(done func(error)) {
-	previous := i.chosen.StartOffset
+	previous := i.latest.StartOffset
 	i.findRetentionStart(previous, func(start protocol.Offset, listErr error) {
 		purge := func() { i.purgeSegments(0, start, nil, func(err error) { done(cmp.Or(listErr, err)) }) }
 		if start == previous {
@@ -28,18 +28,18 @@ func (i *inspection) enforceRetention(done func(error)) {
 // inspection for the next expiry.
 func (i *inspection) findRetentionStart(start protocol.Offset, done func(protocol.Offset, error)) {
 	policy := i.options.Retention
-	if !policy.CanExpire(start, i.chosen.SealedEnd) {
+	if !policy.CanExpire(start, i.latest.SealedEnd) {
 		done(start, nil)
 		return
 	}
-	i.node.Lease.ListDescriptors(i.stream, start, descriptorPageSize, func(page []record.Descriptor, err error) {
-		page = selectSegmentsBelow(page, i.chosen.SealedEnd)
+	i.listDescriptors(i.stream, start, descriptorPageSize, func(page []record.Descriptor, err error) {
+		page = selectSegmentsBelow(page, i.latest.SealedEnd)
 		if err != nil || len(page) == 0 {
 			done(start, err)
 			return
 		}
 		for _, sealed := range page {
-			remaining, expires := policy.GetTimeToLive(sealed, i.chosen.SealedEnd, i.env.WallTime())
+			remaining, expires := policy.GetTimeToLive(sealed, i.latest.SealedEnd, i.env.WallTime())
 			if expires && remaining == 0 {
 				start = sealed.End
 				continue
@@ -79,6 +79,18 @@ func (i *inspection) purgeSegments(from, end protocol.Offset, purgeErr error, do
 		runConcurrently(page, func(trimmed record.Descriptor, done func(error)) { i.deleteObject(i.stream, trimmed, done) },
 			continueWith(purgeRest, func() { i.node.Lease.TrimDescriptors(i.stream, pageEnd, purgeRest) }))
 	})
+}
+
+func (i *inspection) broadcastDeletion() {
+	if !i.latest.Deleted || i.task.broadcastRevision == i.latest.Revision {
+		return
+	}
+	i.task.broadcastRevision = i.latest.Revision
+	for _, node := range i.env.Topology.Map().Nodes {
+		if i.node.Peers.GetStatus(node.ID).IsReachable {
+			i.env.Router.Send(node.ID, &deletedStream{i.stream})
+		}
+	}
 }
 
 func selectSegmentsBelow(page []record.Descriptor, end protocol.Offset) []record.Descriptor {
