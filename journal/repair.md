@@ -19,8 +19,22 @@ The first two options were rejected on paper, and not built.
   so retention, archiving, the reconnect window and sealing after a cold start share one retry loop.
   Five seals in a row cost one inspection, and the following 20 idle minutes none.
 
-The cost is about three quorum reads per inspection, which are not batched; reports and audits are.
-A restart inspects every retained stream of the node's shards.
+## Cost of a healthy seal
+
+The first version read a quorum in every inspection, and each replica checked each closed segment.
+In the simulator that was 36 quorum requests, their replies and 14 repair messages per seal: 86
+messages, from 10 s after the seal, where a takeover needs about 26. Now:
+
+- The coordinator audits from its own registers. Reports carry the reporter's revision and a flag, so
+  a stale coordinator, a gap or any work still leads to a quorum read.
+- Replicas do not check closed segments. A deletion is broadcast instead, and an abandoned tail
+  waits for the sweep.
+- Routine inspections wait 30 s, on aligned deadlines so that reports and audits share messages.
+- Quorum inspections are limited to 10 per second while a node is absent.
+
+Together they leave the 14 repair messages for a lone seal, all of them batchable; the parts were not
+measured separately. The price is that a short replica is found after 30 to 100 s, not 10 to 30 s.
+A restart still causes a quorum inspection of each retained stream that involves the node.
 
 ## Deleting a copy that a repair may still list
 

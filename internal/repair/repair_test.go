@@ -64,6 +64,22 @@ func TestShortReplicaIsCompleted(t *testing.T) {
 	require.Equal(t, segmentBytes, c.GetNode(lagging).GetCounter("baton_repaired_bytes_total"))
 }
 
+func TestCoordinatorThatMissedTheSealReadsAQuorum(t *testing.T) {
+	for _, stale := range []topology.NodeID{"b/1", "c/1", "d/1", "e/1"} {
+		t.Run(string(stale), func(t *testing.T) {
+			c := newCluster(t)
+			lagging := c.publishSegments(1).Replicas[2].Node
+			c.RunFor(2 * time.Minute)
+			c.filterPackets(world.Drop, func(packet world.Packet) bool {
+				isVote := hasType(packet, "*lease.acceptRequest") || hasType(packet, "*lease.mergeRequest")
+				return packet.To == stale && isVote || packet.To == lagging && hasType(packet, "*segment.Append")
+			})
+			c.publishSegments(1)
+			c.waitUntil(func() bool { return c.GetCounter("baton_repaired_bytes_total") == segmentBytes })
+		})
+	}
+}
+
 func TestScrubRepairsADifferentChunkOfEachCopy(t *testing.T) {
 	c := newCluster(t, withOptions(func(options *repair.Options) { options.ScrubInterval = time.Minute }))
 	sealed := c.publishSegments(1)
