@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"runtime"
 
 	"golang.org/x/term"
 
@@ -21,6 +22,9 @@ func newListenSource(listenURL string, output io.Writer) (publishSource, error) 
 	if err != nil {
 		return nil, fmt.Errorf("--listen: %w", err)
 	}
+	// Each packet passes through several goroutines. Waking another thread for each step costs about
+	// 30% of the agent's CPU, and one stream needs no parallelism. See journal/media-ingest.md.
+	runtime.GOMAXPROCS(1)
 	linePrefix := ""
 	if file, isFile := output.(*os.File); isFile && term.IsTerminal(int(file.Fd())) {
 		linePrefix = eraseTerminalLine
