@@ -1,0 +1,47 @@
+# When a direct connection takes over
+
+Three requirements conflict. A reconnect must not wait for the old connection to time out. What a
+node received before a clean close must be committed, although the encoder may already be connecting
+to another city. And two auto-reconnecting encoders must not evict each other forever. The rejected
+options below were reasoned through, not built.
+
+## Which encoder wins
+
+| Option | Problem |
+|---|---|
+| Limit sessions per minute | Refuses 30 quick publishes, and a flapping encoder. |
+| Count takeovers of an open segment | A flapping encoder leaves its segment open every time. |
+| Identify the encoder by address or token | Cellular addresses change, and competing encoders share the token. |
+| Count takeovers of a publisher that still commits | **Chosen.** One encoder does not keep sending on two connections. |
+
+If the record has an open segment, the new node watches the committed offset. It takes over when the
+segment is sealed, after 0.5 s without a commit, or at the first commit after 0.75 s. The same wait
+lets a closed connection finish. The count travels in the session's annotation, so it needs no
+table. At three, a newcomer is refused if commits continue for 2 s. The protection has no expiry,
+which would only restart the evictions; it ends when the publisher is silent for 1.2 s.
+
+The cost is that a fourth deliberate switch in a row, each within 120 s of the last, needs the
+current encoder to stop first.
+
+## When
+
+RTMP takes over before it accepts the publish command. An unpaced ffmpeg sends a 1 s clip in
+milliseconds, so with a later takeover two sessions could commit in the wrong order.
+
+SRT takes over at its first chunk. Its packets are delivered one latency after they were sent, so a
+takeover at the handshake would fence the previous connection with up to a whole latency undelivered.
+The handshake only checks the token, the quorum and admission.
+
+## Results
+
+Across five cities 20 to 120 ms apart, on a loaded machine:
+
+| Case | Result |
+|---|---|
+| 30 RTMP publishes of 1 s, in real time and unpaced | Every frame, raw and through HLS |
+| 30 SRT publishes at the default latency, and 18 at 3 s | Every frame, raw and through HLS |
+| 75 MB unpaced, directly followed by another publish | 3,030 of 3,030 video frames |
+| The node is cut off until its lease expires | Every frame over RTMP and SRT, with no discontinuity |
+| The node is paused for 8 s, over RTMP | 360 of 360 video frames |
+| Eight connections in a row, each left open and silent | All admitted |
+| Two competing encoders | Three evictions, then a constant epoch |

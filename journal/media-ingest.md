@@ -1,0 +1,69 @@
+# RTMP, SRT and MPEG-TS input
+
+## One path
+
+Standard input must be stored unchanged, so its keyframes have to be found in place. That scanner
+also serves SRT, and RTMP is remuxed to MPEG-TS and fed to it, so marks, wraparound and
+discontinuities are decided in one function for three inputs. It reads NAL unit types up to the
+first slice, because `random_access_indicator` is optional. It holds bytes only while their chunk
+is undecided, and for at most 200 ms.
+
+HLS omits what lies between a discontinuity and the next keyframe. Three rules follow: audio before
+the first frame joins that frame's chunk; a codec change is marked at the next keyframe; and a step
+of 1 to 10 s counts as a gap only if it ends at a keyframe.
+
+## SRT loses its tail at a clean close
+
+gosrt discards its latency buffer when the shutdown packet arrives. With a latency of 2 s, 0 of 50
+acknowledged frames were delivered.
+
+| Option | Outcome |
+|---|---|
+| Latency 0 | Not built. The caller can raise it, and it leaves no time for retransmission. |
+| A UDP proxy that delays the shutdown packet | Not built. gosrt takes no `PacketConn`, so every packet would cross the kernel twice more. |
+| Our own receiver on gosrt's packet codec | Not built. It could deliver without delay and apply backpressure, but we would own a handshake, encryption and loss recovery. |
+| Block in gosrt's `Logger` until the buffer is read | **Chosen.** 50 of 50 frames, in 45 lines. |
+
+gosrt logs the shutdown packet on the connection's own goroutine just before it closes, so the wait
+delays no other connection. That order is not a documented contract; a test pins it.
+
+ffmpeg's 1 s publishes still came up 2,632 to 3,948 bytes short of 742,788. A relay counted the
+bytes on the wire in three more runs: 742,788, 740,156 and 738,840, each equal to what was stored.
+The sender discards them; with `linger=5` none were missing.
+
+## gortmplib's ServerConn
+
+Its `Reader` waits for 2 s of media. The plan was to use `ServerConn.Read`, but that decodes each
+AMF0 message recursively before the caller sees its size. Given 10 MiB of nested objects, the
+library's message limit, the decoder ended the process with `fatal error: stack overflow`, which
+cannot be recovered. One publisher could have stopped a node. The listener therefore runs the
+command dialog itself on the library's lower layers, and decodes at most 16 KiB of AMF0.
+
+Wrong guesses that real encoders exposed:
+
+- *Both configuration records precede all frames.* Copying from MPEG-TS, ffmpeg sends an empty AAC
+  record first, and the real one later. That changed the PMT and added a false discontinuity. The
+  empty record now declares the track.
+- *Refusing a codec at its first frame stores nothing.* Two H.264 frames preceded the first MP3
+  frame. The metadata is now checked too.
+- *The server may close at `deleteStream`.* GStreamer's `rtmp2sink` then sometimes exits with an
+  error. The server now lets the encoder close first.
+
+## CPU
+
+`go test ./e2e -run '^$' -bench EncoderIngest -benchtime 1x`: 20 streams of 6 Mbps for 12 s, process
+start included, on 32 cores at a load average of 30 to 120 from other work. Percent of one core per
+stream. The first two columns alternated.
+
+| Agent | `GOMAXPROCS` 32 | `GOMAXPROCS` 1 | 1, in three later runs |
+|---|---|---|---|
+| RTMP | 2.90, 2.75, 2.64 | 1.87, 1.81, 1.78 | 1.97, 1.93, 1.88 |
+| SRT | 7.44, 5.29, 6.14 | 5.19, 4.14, 4.21 | 3.71, 3.98, 4.42 |
+
+The target is 5%, so `--listen` sets `GOMAXPROCS` to 1. One SRT run of six still missed it. gosrt
+passes every packet through four goroutines, and acknowledges every 10 ms.
+
+| Direct | Owner | All five nodes |
+|---|---|---|
+| RTMP | 1.85, 1.71, 1.96 | 3.88, 3.66, 4.12 |
+| SRT | 2.97, 3.08, 2.96 | 4.67, 4.90, 4.81 |
