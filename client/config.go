@@ -20,7 +20,7 @@ import (
 )
 
 const (
-	// DefaultFailureTimeout is more than three times protocol.NodeHeartbeatInterval.
+	// DefaultFailureTimeout is 2.5 times protocol.NodeHeartbeatInterval.
 	DefaultFailureTimeout = time.Second
 	// DefaultDialStagger is long enough for a node in the same site to accept a connection.
 	DefaultDialStagger = 5 * time.Millisecond

@@ -10,6 +10,7 @@ import (
 	"maps"
 	"math/rand/v2"
 	"net"
+	"net/url"
 	"slices"
 	"time"
 
@@ -41,6 +42,7 @@ type connector struct {
 	// These describe the last failure, and apply to the next race only.
 	isLinkLost     bool
 	isAfterSilence bool
+	isRedirected   bool
 	avoidedRegion  string
 
 	hasSucceeded bool
@@ -90,7 +92,7 @@ func (c *connector) openLink(ctx context.Context, handshake handshakeFunc) (*lin
 	if c.isLinkLost {
 		race.firstStagger = cmp.Or(c.config.DialStagger, DefaultDialStagger)
 	}
-	c.isLinkLost, c.isAfterSilence, c.avoidedRegion = false, false, ""
+	c.isLinkLost, c.isAfterSilence, c.isRedirected, c.avoidedRegion = false, false, false, ""
 	link, err := race.run(ctx)
 	if err != nil {
 		return nil, err
@@ -101,7 +103,7 @@ func (c *connector) openLink(ctx context.Context, handshake handshakeFunc) (*lin
 }
 
 // listEndpoints returns the resolver's answer and then the alternatives, except that nodes that
-// refused recently come last.
+// refused recently come last, and the targets of a redirect first.
 func (c *connector) listEndpoints(ctx context.Context) ([]Endpoint, error) {
 	answer, err := c.config.Resolve(ctx)
 	endpoints := slices.Clone(answer)
@@ -115,6 +117,9 @@ func (c *connector) listEndpoints(ctx context.Context) ([]Endpoint, error) {
 	}
 	maps.DeleteFunc(c.refusedAt, func(_ Endpoint, refusedAt time.Time) bool { return time.Since(refusedAt) > refusalExpiry })
 	slices.SortStableFunc(endpoints, func(a, b Endpoint) int { return c.refusedAt[a].Compare(c.refusedAt[b]) })
+	if c.isRedirected {
+		endpoints = slices.Concat(c.alternatives, slices.DeleteFunc(endpoints, func(listed Endpoint) bool { return slices.Contains(c.alternatives, listed) }))
+	}
 	return endpoints, nil
 }
 
@@ -125,7 +130,7 @@ func (c *connector) dialEndpoint(ctx context.Context, endpoint Endpoint) (*link,
 		return nil, err
 	}
 	startedAt := time.Now()
-	conn, err := c.config.Dial(ctx, "tcp", cmp.Or(endpoint.Address, net.JoinHostPort(server.Hostname(), getPort(server))))
+	conn, err := c.config.Dial(ctx, "tcp", cmp.Or(endpoint.Address, getAddress(server)))
 	if err != nil {
 		return nil, err
 	}
@@ -135,6 +140,8 @@ func (c *connector) dialEndpoint(ctx context.Context, endpoint Endpoint) (*link,
 		transport: transport, conn: transport, reader: bufio.NewReaderSize(transport, responseBufferBytes),
 	}, nil
 }
+
+func getAddress(server *url.URL) string { return net.JoinHostPort(server.Hostname(), getPort(server)) }
 
 func (c *connector) recordSuccess() {
 	c.hasSucceeded, c.failureCount, c.refusalCount = true, 0, 0
@@ -168,6 +175,7 @@ func (c *connector) recordFailure(failed *link, err error) {
 		return
 	}
 	c.refusedAt[failed.endpoint] = time.Now()
+	c.isRedirected = reported.Code == protocol.CodeRedirected
 	if reported.Code == protocol.CodeNoQuorum {
 		c.avoidedRegion = failed.region
 	}
@@ -180,7 +188,7 @@ func (c *connector) recordAlternatives(sender *link, servers []string) {
 	}
 	for _, server := range servers {
 		if parsed, err := parseServerURL(server); err == nil && (parsed.Scheme == "https" || sender.server.Scheme == "http") {
-			c.alternatives = append(c.alternatives, Endpoint{URL: server})
+			c.alternatives = append(c.alternatives, Endpoint{URL: server, Address: getAddress(parsed)})
 		}
 	}
 }
@@ -198,7 +206,7 @@ func (c *connector) isRetryable(err error) bool {
 }
 
 func (c *connector) waitBeforeRetry(ctx context.Context) error {
-	if c.failureCount <= 1 {
+	if c.failureCount <= 1 || c.isRedirected && c.refusalCount == 1 {
 		return context.Cause(ctx)
 	}
 	delay := minRetryDelay + time.Since(c.firstFailureAt)/20 + time.Duration(max(c.refusalCount-1, 0))*refusalRetryDelay

@@ -23,7 +23,7 @@ const (
 	lastSampleIndex  = 32
 	// dialSpacing separates the dials of a wave, so that among equally distant nodes the first
 	// connects in time to cancel the others before their nodes accept them.
-	dialSpacing = 2 * time.Millisecond
+	dialSpacing = 4 * time.Millisecond
 	// A later wave dials maxWaveSize further endpoints if no dial is pending. Otherwise the fault
 	// may be this host's or its link's, and wave n dials only n*timedWaveGrowth, or redialWaveSize
 	// once all were dialed.
@@ -286,8 +286,12 @@ func (r *race) cancelDialsAfter(index int) {
 }
 
 func (r *race) startWave(ctx context.Context, now time.Time) {
+	spacing := dialSpacing + r.lag
+	if r.waveCount > 1 && r.findCandidate(stateDialing) != nil {
+		spacing = 0 // If the access link returned in mid-wave, a later endpoint would win.
+	}
 	for order, index := range r.selectWave(now) {
-		dialAt := now.Add(time.Duration(order) * (dialSpacing + r.lag))
+		dialAt := now.Add(time.Duration(order) * spacing)
 		r.startDial(ctx, &candidate{index: index, wave: r.waveCount, enteredAt: dialAt})
 	}
 	slices.SortStableFunc(r.candidates, func(a, b *candidate) int { return a.index - b.index })

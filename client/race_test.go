@@ -140,10 +140,22 @@ func TestOverloadedNodeRedirectsToAnUnlistedOne(t *testing.T) {
 	})
 }
 
+func TestRedirectTargetPrecedesTheResolverOrder(t *testing.T) {
+	runWithFakeCluster(t, 5, func(t *testing.T, cluster *fakeCluster) {
+		publisher := cluster.startPublisher(PublisherOptions{})
+		commitText(t, publisher, "a")
+		cluster.nodes[1].refusal = createRefusal(protocol.CodeRedirected)
+		cluster.nodes[1].refusal.Alternatives = []string{"http://node4.invalid", "http://node3.invalid"}
+		cluster.setMode(1, modeRefusing)
+		require.LessOrEqual(t, commitText(t, publisher, "b"), DefaultDialStagger+4*fakeRoundTrip)
+		require.Equal(t, "4", publisher.GetStatus().LastResume.Node)
+	})
+}
+
 func TestAlternativesNeverDowngradeTLS(t *testing.T) {
 	server, err := parseServerURL("https://node0.invalid")
 	require.NoError(t, err)
 	var connector connector
 	connector.recordAlternatives(&link{server: server}, []string{"http://node1.invalid", "https://node2.invalid"})
-	require.Equal(t, []Endpoint{{URL: "https://node2.invalid"}}, connector.alternatives)
+	require.Equal(t, []Endpoint{{URL: "https://node2.invalid", Address: "node2.invalid:443"}}, connector.alternatives)
 }

@@ -14,6 +14,7 @@ const (
 	CodeLeaseLost   Code = "lease_lost"
 	CodeOverloaded  Code = "overloaded"
 	CodeDraining    Code = "draining"
+	CodeRedirected  Code = "redirected"
 	CodeUnavailable Code = "unavailable"
 	CodeTimeout     Code = "timeout"
 	CodeInternal    Code = "internal"
@@ -45,7 +46,7 @@ const (
 // IsRetryable reports whether a request that failed with this code can succeed unchanged.
 func (c Code) IsRetryable() bool {
 	switch c {
-	case CodeNoQuorum, CodeLeaseLost, CodeOverloaded, CodeDraining, CodeUnavailable, CodeTimeout, CodeInternal:
+	case CodeNoQuorum, CodeLeaseLost, CodeOverloaded, CodeDraining, CodeRedirected, CodeUnavailable, CodeTimeout, CodeInternal:
 		return true
 	default:
 		return false

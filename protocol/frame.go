@@ -18,7 +18,7 @@ const (
 	RegionHeader = "Baton-Region"
 
 	// NodeHeartbeatInterval is the longest time for which a healthy node sends no frame.
-	NodeHeartbeatInterval = 300 * time.Millisecond
+	NodeHeartbeatInterval = 400 * time.Millisecond
 	// EncoderHeartbeatInterval is the longest time for which a healthy encoder sends no byte.
 	EncoderHeartbeatInterval = 2 * time.Second
 

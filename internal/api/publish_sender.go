@@ -48,7 +48,7 @@ func (s *frameSender) sendStatus(status publish.Status) {
 		s.conn.startClosing()
 		s.sendFrame(s.createLastFrame())
 	case status.IsDraining && !previous.IsDraining:
-		s.sendFrame(&protocol.Drain{Alternatives: s.server.Publisher.ListAlternatives()})
+		s.sendFrame(&protocol.Drain{Alternatives: s.server.Publisher.ListAlternatives(protocol.CodeDraining)})
 	case len(s.buffer) == 0:
 		s.sendFrame(&protocol.Heartbeat{})
 	}
@@ -64,8 +64,8 @@ func (s *frameSender) createLastFrame() protocol.Frame {
 		return &protocol.Ended{EndOffset: s.sent.Committed}
 	}
 	refuse := protocol.NewRefuse(s.sent.Err)
-	if refuse.Code == protocol.CodeOverloaded || refuse.Code == protocol.CodeDraining {
-		refuse.Alternatives = s.server.Publisher.ListAlternatives()
+	if refuse.Code == protocol.CodeOverloaded || refuse.Code == protocol.CodeDraining || refuse.Code == protocol.CodeRedirected {
+		refuse.Alternatives = s.server.Publisher.ListAlternatives(refuse.Code)
 	}
 	return refuse
 }

@@ -17,6 +17,7 @@ import (
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
+	"golang.org/x/time/rate"
 
 	"github.com/covey-live/baton/internal/engine"
 	"github.com/covey-live/baton/internal/fdtable"
@@ -62,6 +63,7 @@ type Service struct {
 	connectOwner func(ingest.Hello, ingest.Encoder) streamOwner
 	metrics      metrics
 	alternatives alternativeCache
+	adoptions    *rate.Limiter
 	node         atomic.Pointer[topology.Node]
 	workers      sync.WaitGroup
 
@@ -83,6 +85,7 @@ func New(config Config) *Service {
 		connectOwner: func(hello ingest.Hello, encoder ingest.Encoder) streamOwner {
 			return config.Engine.Ingest.Connect(hello, encoder)
 		},
+		adoptions:   rate.NewLimiter(adoptionRate, adoptionBurst),
 		connections: map[*Connection]struct{}{},
 		admission:   admission{maxStreams: maxStreams},
 	}
