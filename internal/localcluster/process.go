@@ -56,7 +56,10 @@ func (n *Node) runProcess(child *process, started chan<- error) {
 	// Linux sends the parent-death signal when the thread that started the child exits.
 	runtime.LockOSThread()
 	defer runtime.UnlockOSThread()
-	err := child.command.Start()
+	err := setChildTimerSlack()
+	if err == nil {
+		err = child.command.Start()
+	}
 	if started <- err; err != nil {
 		return
 	}
