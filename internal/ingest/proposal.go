@@ -9,11 +9,11 @@ import (
 )
 
 const (
-	// descriptorMoveDelay, doubled at most by jitter, keeps moves out of the first second of a storm.
-	descriptorMoveDelay = 1500 * time.Millisecond
+	// descriptorMoveDelay, doubled at most by jitter, keeps moves out of a storm.
+	descriptorMoveDelay = 10 * time.Second
 	// compactionThreshold is the number of moved descriptors that is worth a record version of its
 	// own. Fewer leave the record with its next roll or seal.
-	compactionThreshold = 3
+	compactionThreshold = 4
 	// maxInheritedDescriptors is reached only if owners change faster than they compact.
 	maxInheritedDescriptors = 24
 )
@@ -51,7 +51,9 @@ func (s *Service) moveDescriptors(stream string, sealed []record.Descriptor, onM
 			}
 		})
 	}
-	if len(sealed) > 0 {
+	if len(sealed) >= compactionThreshold {
+		s.env.AfterFunc(s.env.AddJitter(descriptorMoveDelay/10), moveNext)
+	} else if len(sealed) > 0 {
 		s.env.AfterFunc(s.env.AddJitter(descriptorMoveDelay), moveNext)
 	}
 }

@@ -12,9 +12,9 @@ import (
 const (
 	// suspicionDuration is how long placement avoids a node after one of its replicas stalled.
 	suspicionDuration = 5 * time.Second
-	// loadStep is the difference in open segments below which two nodes count as equally loaded,
-	// so that a lightly loaded node sends all its streams to the same partners.
-	loadStep = 32
+	// A partner is busy if it has loadMargin more open segments than 1.5 times the least loaded one.
+	// Below that, all streams go to the same partners: the cost of replication is per batch.
+	loadMargin = 32
 )
 
 // health says how well a node would serve as a replica; lower is better.
@@ -99,12 +99,14 @@ func (m *Monitor) selectNodes() []*peer {
 }
 
 // findBestCandidate picks the next replica. The first two decide the commit latency, so they are
-// the nearest; the third goes to a farther region rather than to a node with twice the least load.
+// the nearest; the third goes to a farther region rather than to a busy node.
 func (m *Monitor) findBestCandidate(candidates, chosen []*peer) *peer {
 	now := m.env.Now()
-	getLoad := func(known *peer) int { return known.status.OpenSegmentCount / loadStep }
-	leastLoad := getLoad(slices.MinFunc(candidates, func(a, b *peer) int { return cmp.Compare(getLoad(a), getLoad(b)) }))
-	isOverloaded := func(known *peer) bool { return len(chosen) >= record.WriteQuorum && getLoad(known) > 2*leastLoad+1 }
+	leastLoaded := slices.MinFunc(candidates, func(a, b *peer) int { return cmp.Compare(a.status.OpenSegmentCount, b.status.OpenSegmentCount) })
+	getLoad := func(known *peer) int {
+		return known.status.OpenSegmentCount / (leastLoaded.status.OpenSegmentCount*3/2 + loadMargin)
+	}
+	isOverloaded := func(known *peer) bool { return len(chosen) >= record.WriteQuorum && getLoad(known) > 0 }
 	return slices.MinFunc(candidates, func(a, b *peer) int {
 		return cmp.Or(
 			compareFalseFirst(m.getHealth(a) >= suspect, m.getHealth(b) >= suspect),

@@ -113,10 +113,10 @@ func TestNodesOfOneRegionChooseDifferentPartners(t *testing.T) {
 func TestBurstSpreadsOverPartners(t *testing.T) {
 	c := startCluster(3, 4)
 	counts := map[string]int{}
-	for range 6 * loadStep {
+	for range 6 * loadMargin {
 		counts[c.chooseNodes("a0")[1]]++
 	}
-	require.Equal(t, map[string]int{"b0": 2 * loadStep, "b1": 2 * loadStep, "b2": 2 * loadStep}, counts)
+	require.Equal(t, map[string]int{"b0": 2 * loadMargin, "b1": 2 * loadMargin, "b2": 2 * loadMargin}, counts)
 }
 
 func TestRestartInvalidatesPlacement(t *testing.T) {
