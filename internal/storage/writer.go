@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/covey-live/baton/internal/pacing"
 	"github.com/covey-live/baton/internal/record"
 	"github.com/covey-live/baton/protocol"
 )
@@ -58,7 +59,7 @@ type chunkWriter struct {
 
 	// Owned by the batch that is being prepared.
 	file          *activeFile // nil until the next write
-	lastStartTime time.Time
+	pacer         pacing.Pacer
 	lastCompleted chan struct{}
 	// activeFileID names the file that is or will be written. All lower ones are closed.
 	activeFileID atomic.Uint64
@@ -75,6 +76,7 @@ type chunkWriter struct {
 
 func newChunkWriter(directory *chunkDirectory, index *chunkIndex, nextFile fileID) *chunkWriter {
 	w := &chunkWriter{chunkDirectory: directory, index: index, lastCompleted: make(chan struct{})}
+	w.pacer.MinInterval = directory.CommitInterval
 	close(w.lastCompleted)
 	w.activeFileID.Store(uint64(nextFile))
 	return w
@@ -106,7 +108,7 @@ func (w *chunkWriter) startBatchIfDue() {
 }
 
 func (w *chunkWriter) runBatch() {
-	w.tasks.sleep(w.CommitInterval - time.Since(w.lastStartTime))
+	w.tasks.sleep(w.pacer.ScheduleBatch(time.Now()))
 	batch := w.takeBatch()
 	err := w.prepareBatch(batch)
 	w.finishPreparation()
@@ -160,7 +162,7 @@ func (w *chunkWriter) prepareBatch(batch *chunkBatch) (err error) {
 	if batch.recordBytes == 0 {
 		return nil
 	}
-	w.lastStartTime = time.Now()
+	w.pacer.StartBatch(time.Now())
 	if w.file == nil {
 		if w.file, err = createActiveFile(w.chunkDirectory, batch.start.file); err != nil {
 			return w.classifyError(err)

@@ -1,13 +1,17 @@
 package transport
 
-import "time"
+import (
+	"time"
+
+	"github.com/covey-live/baton/internal/pacing"
+)
 
 // mediaFlusher releases the media queues of all peers together, at most once per CommitInterval.
 type mediaFlusher struct {
 	// queues lists the queues with held messages. A flush is scheduled while it is not empty.
-	queues        []*sendQueue
-	timer         *time.Timer
-	lastFlushTime time.Time
+	queues []*sendQueue
+	timer  *time.Timer
+	pacer  pacing.Pacer
 }
 
 // holdUntilMediaFlush withholds the last message of queue until the next flush.
@@ -17,7 +21,7 @@ func (t *Transport) holdUntilMediaFlush(queue *sendQueue) {
 	}
 	if len(t.media.queues) == 0 {
 		t.goroutines.Add(1)
-		t.media.timer = time.AfterFunc(t.config.CommitInterval-time.Since(t.media.lastFlushTime), func() {
+		t.media.timer = time.AfterFunc(t.media.pacer.ScheduleBatch(time.Now()), func() {
 			defer t.goroutines.Done()
 			t.config.Run(t.flushMedia)
 		})
@@ -33,8 +37,12 @@ func (t *Transport) holdUntilMediaFlush(queue *sendQueue) {
 func (t *Transport) flushMedia() {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	t.media.lastFlushTime = time.Now()
+	now := time.Now()
+	t.media.pacer.StartBatch(now)
 	for _, queue := range t.media.queues {
+		for index := queue.countSendableMessages(); index < len(queue.messages); index++ {
+			queue.messages[index].enqueueTime = now // The hold is not congestion.
+		}
 		queue.heldCount = 0
 		t.dispatchQueue(queue)
 	}

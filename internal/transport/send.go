@@ -35,7 +35,7 @@ func (t *Transport) dispatchQueue(queue *sendQueue) {
 	if queue.countSendableMessages() == 0 {
 		return
 	}
-	congestionTime := queue.messages[0].enqueueTime.Add(t.config.CommitInterval + congestionDelay)
+	congestionTime := queue.messages[0].enqueueTime.Add(congestionDelay)
 	if connection := queue.link.selectConnection(congestionTime); connection != nil {
 		if connection.writerState == writerIdle {
 			connection.writerState = writerStarting

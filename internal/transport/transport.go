@@ -28,6 +28,7 @@ import (
 
 	"github.com/covey-live/baton/internal/faults"
 	"github.com/covey-live/baton/internal/machine"
+	"github.com/covey-live/baton/internal/pacing"
 	"github.com/covey-live/baton/internal/topology"
 )
 
@@ -96,6 +97,7 @@ func New(config Config) *Transport {
 		metrics:     newMetrics(config.Registerer, config.Faults != nil),
 		ctx:         ctx,
 		cancel:      cancel,
+		media:       mediaFlusher{pacer: pacing.Pacer{MinInterval: config.CommitInterval}},
 		dialLimiter: newDialLimiter(),
 		warnings:    rate.Sometimes{First: 10, Interval: time.Second},
 		peers:       map[topology.NodeID]*peer{},
