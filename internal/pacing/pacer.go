@@ -1,41 +1,83 @@
 // Package pacing spaces the batches of a group commit.
+//
+// Most of the cost of replication is per batch. A host that is short of CPU therefore stretches
+// the interval between batches: it regains CPU for a little latency, in place of queueing
+// takeovers without bound. See journal/storm.md.
 package pacing
 
-import "time"
+import (
+	"sync/atomic"
+	"time"
 
-const (
-	// normalLateness is the timer lateness of a host that has idle CPUs.
-	normalLateness = 1500 * time.Microsecond
-	// maxSample and smoothingFactor make the average ignore a single stall.
-	maxSample       = 10 * time.Millisecond
-	smoothingFactor = 12
-	// Each millisecond of average lateness above normal adds extensionFactor to the interval.
-	extensionFactor = 16
-	// maxStretch limits the interval to a multiple of its minimum.
-	maxStretch = 6
+	"github.com/prometheus/procfs"
 )
 
-// Pacer stretches the interval between batches while timers run late. Most of the cost of
-// replication is per batch, so a host that is short of CPU regains it, for a little latency, in
-// place of queueing without bound. See journal/storm.md. It is not safe for concurrent use.
+const (
+	// The stretch rises from 1 at lowUtilization to maxStretch at highUtilization. With two
+	// threads per core, a host has little capacity left above the latter.
+	lowUtilization  = 0.4
+	highUtilization = 0.7
+	maxStretch      = 6
+	sampleInterval  = 250 * time.Millisecond
+)
+
+// host is shared by all pacers, since they share the CPUs.
+var host utilizationSampler
+
+// Pacer times the batches of one writer. It is not safe for concurrent use.
 type Pacer struct {
 	// MinInterval is the least time between the starts of two batches.
 	MinInterval time.Duration
 
-	startedAt, dueAt time.Time
-	lateness         time.Duration
+	startedAt time.Time
 }
 
-// ScheduleBatch returns how long to wait before the next batch.
-func (p *Pacer) ScheduleBatch(now time.Time) time.Duration {
-	extension := extensionFactor * max(0, p.lateness-normalLateness)
-	delay := max(0, min(p.MinInterval+extension, maxStretch*p.MinInterval)-now.Sub(p.startedAt))
-	p.dueAt = now.Add(delay)
-	return delay
+// GetDelay returns how long to wait before the next batch. It never blocks.
+func (p *Pacer) GetDelay(now time.Time) time.Duration {
+	return max(0, stretchInterval(p.MinInterval, host.getUtilization(now))-now.Sub(p.startedAt))
 }
 
-// StartBatch records the start of the scheduled batch.
-func (p *Pacer) StartBatch(now time.Time) {
-	p.startedAt = now
-	p.lateness += (min(now.Sub(p.dueAt), maxSample) - p.lateness) / smoothingFactor
+// StartBatch records the start of a batch.
+func (p *Pacer) StartBatch(now time.Time) { p.startedAt = now }
+
+func stretchInterval(interval time.Duration, utilization float64) time.Duration {
+	pressure := min(max(0, (utilization-lowUtilization)/(highUtilization-lowUtilization)), 1)
+	return interval + time.Duration(pressure*(maxStretch-1)*float64(interval))
+}
+
+// utilizationSampler reads the CPU times of the host on demand, so an idle node never does.
+type utilizationSampler struct {
+	latest     atomic.Pointer[cpuSample]
+	isSampling atomic.Bool
+}
+
+type cpuSample struct {
+	takenAt                  time.Time
+	busySeconds, idleSeconds float64
+	// utilization covers the time since the previous sample.
+	utilization float64
+}
+
+func (s *utilizationSampler) getUtilization(now time.Time) float64 {
+	latest := s.latest.Load()
+	if (latest == nil || now.Sub(latest.takenAt) >= sampleInterval) && s.isSampling.CompareAndSwap(false, true) {
+		go func() {
+			defer s.isSampling.Store(false)
+			stat, _ := procfs.NewStat() // Without /proc the times are 0, and so is the utilization.
+			s.latest.Store(newSample(latest, stat.CPUTotal, now))
+		}()
+	}
+	if latest == nil {
+		return 0
+	}
+	return latest.utilization
+}
+
+func newSample(previous *cpuSample, times procfs.CPUStat, now time.Time) *cpuSample {
+	sample := &cpuSample{takenAt: now, busySeconds: times.User + times.System + times.IRQ + times.SoftIRQ + times.Steal, idleSeconds: times.Idle + times.Iowait + times.Nice}
+	if previous != nil && sample.busySeconds > previous.busySeconds {
+		busySeconds := sample.busySeconds - previous.busySeconds
+		sample.utilization = busySeconds / (busySeconds + max(0, sample.idleSeconds-previous.idleSeconds))
+	}
+	return sample
 }

@@ -4,22 +4,23 @@ import (
 	"testing"
 	"time"
 
+	"github.com/prometheus/procfs"
 	"github.com/stretchr/testify/require"
 )
 
-func TestIntervalFollowsSustainedLateness(t *testing.T) {
-	const minInterval = 10 * time.Millisecond
-	pacer, now := Pacer{MinInterval: minInterval}, time.Now()
-	runBatches := func(count int, lateness time.Duration) (nextDelay time.Duration) {
-		for range count {
-			now = now.Add(pacer.ScheduleBatch(now) + lateness)
-			pacer.StartBatch(now)
-		}
-		return pacer.ScheduleBatch(now)
+func TestIntervalStretchesWithUtilization(t *testing.T) {
+	first := newSample(nil, procfs.CPUStat{User: 900, Idle: 100}, time.Time{})
+	require.Zero(t, first.utilization)
+	for busySeconds, expectedMilliseconds := range map[float64]float64{0: 10, 40: 10, 55: 35, 70: 60, 100: 60} {
+		sample := newSample(first, procfs.CPUStat{User: 900, System: busySeconds, Idle: 100, Iowait: 100 - busySeconds}, time.Time{})
+		require.InDelta(t, expectedMilliseconds/1000, stretchInterval(10*time.Millisecond, sample.utilization).Seconds(), 1e-6)
 	}
-	require.Zero(t, pacer.ScheduleBatch(now), "an idle pacer does not wait")
-	require.Equal(t, minInterval, runBatches(100, 500*time.Microsecond))
-	require.Equal(t, minInterval, runBatches(1, time.Second))
-	require.Equal(t, maxStretch*minInterval, runBatches(20, 10*time.Millisecond))
-	require.Equal(t, minInterval, runBatches(40, 500*time.Microsecond))
+}
+
+func TestOnlyRecentBatchDelaysTheNext(t *testing.T) {
+	pacer, now := Pacer{MinInterval: time.Second}, time.Now()
+	require.Zero(t, pacer.GetDelay(now))
+	pacer.StartBatch(now)
+	require.GreaterOrEqual(t, pacer.GetDelay(now), time.Second)
+	require.Zero(t, pacer.GetDelay(now.Add(maxStretch*time.Second)))
 }

@@ -108,7 +108,7 @@ func (w *chunkWriter) startBatchIfDue() {
 }
 
 func (w *chunkWriter) runBatch() {
-	w.tasks.sleep(w.pacer.ScheduleBatch(time.Now()))
+	w.tasks.sleep(w.pacer.GetDelay(time.Now()))
 	batch := w.takeBatch()
 	err := w.prepareBatch(batch)
 	w.finishPreparation()

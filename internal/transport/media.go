@@ -21,7 +21,7 @@ func (t *Transport) holdUntilMediaFlush(queue *sendQueue) {
 	}
 	if len(t.media.queues) == 0 {
 		t.goroutines.Add(1)
-		t.media.timer = time.AfterFunc(t.media.pacer.ScheduleBatch(time.Now()), func() {
+		t.media.timer = time.AfterFunc(t.media.pacer.GetDelay(time.Now()), func() {
 			defer t.goroutines.Done()
 			t.config.Run(t.flushMedia)
 		})
