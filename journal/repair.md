@@ -34,6 +34,12 @@ messages, from 10 s after the seal, where a takeover needs about 26. Now:
 
 Together they leave the 14 repair messages for a lone seal, all of them batchable; the parts were not
 measured separately. The price is that a short replica is found after 30 to 100 s, not 10 to 30 s.
+
+On `cellular-churn.yaml` for 75 s, 279 reconnects cost 1,260 repair messages, 4.5 each, and 2 quorum
+inspections; inspections due after the run are not counted. That run also showed the first sweep and
+scrub looking up segments written since the start. Listing before the delay cut the cluster's
+descriptor list requests from 3,425 to 317 (one run each).
+
 A restart still causes a quorum inspection of each retained stream that involves the node.
 
 ## Deleting a copy that a repair may still list
@@ -97,3 +103,5 @@ An upload can complete after its segment was purged. The uploader first checked 
 only, and in 4 of 40,000 seeds it crashed in between and left the object. Using the local copy as
 the marker would keep trimmed copies on disk during an outage of the store, when space matters most.
 So the uploader syncs a small intent before each upload, and resolves it after a restart.
+One of 15,000 seeds still leaves an object: its uploader is wiped 0.2 s after a late upload. Closing
+that needs a listing of the bucket, which is not built.

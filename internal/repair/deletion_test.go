@@ -58,7 +58,9 @@ func TestDelayedSwapCannotListADeletedCopy(t *testing.T) {
 	c.Network.Filter = nil
 	c.Network.Heal()
 	target.Restart()
-	c.waitUntil(func() bool { return len(target.Disk.ListSegments()) == 0 })
+	for _, key := range confirmed { // The target may also get copies that replace those of the paused node.
+		c.waitUntil(func() bool { return len(target.Disk.ListChunks(key)) == 0 })
+	}
 
 	for _, current := range c.listDescriptors() {
 		if current.Version == 0 {

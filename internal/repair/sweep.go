@@ -13,9 +13,10 @@ import (
 const (
 	// sweepDelay limits a pass to 10 segments per second, however many the disk holds.
 	sweepDelay = 100 * time.Millisecond
-	// firstSweepDelayFactor, in audit delays, keeps the passes out of a node's catch-up.
-	firstSweepDelayFactor = 3
-	keyPageSize           = 1024
+	// sweepDelayFactor, in audit delays, is the time from a listing to its first visit. It keeps a
+	// pass out of the node's catch-up, and away from segments that were written since.
+	sweepDelayFactor = 3
+	keyPageSize      = 1024
 	// scrubBatchBytes delays another request to the disk by a few milliseconds at most.
 	scrubBatchBytes = 1 << 20
 )
@@ -24,15 +25,13 @@ const (
 type segmentVisitor func(key record.SegmentKey, progress float64, done func())
 
 func (s *Service) startSweeps() {
-	s.env.AfterFunc(s.env.AddJitter(firstSweepDelayFactor*s.options.AuditDelay), func() {
-		s.runSweeps(s.options.SweepInterval, func(key record.SegmentKey, _ float64, done func()) {
-			s.queueCollection(key, maxRetryShift)
-			done()
-		})
-		if s.options.ScrubBytesPerSecond > 0 {
-			s.runSweeps(s.options.ScrubInterval, s.scrubSegment)
-		}
+	s.runSweeps(s.options.SweepInterval, func(key record.SegmentKey, _ float64, done func()) {
+		s.queueCollection(key, maxRetryShift)
+		done()
 	})
+	if s.options.ScrubBytesPerSecond > 0 {
+		s.runSweeps(s.options.ScrubInterval, s.scrubSegment)
+	}
 }
 
 // runSweeps visits every local copy, and repeats that after interval. A pass starts at a random
@@ -49,7 +48,7 @@ func (s *Service) runSweeps(interval time.Duration, visit segmentVisitor) {
 			}
 			visit(keys[index], float64(index+1)/float64(len(keys)), func() { s.env.AfterFunc(sweepDelay, func() { visitFrom(index + 1) }) })
 		}
-		visitFrom(0)
+		s.env.AfterFunc(s.env.AddJitter(sweepDelayFactor*s.options.AuditDelay), func() { visitFrom(0) })
 	})
 }
 
