@@ -65,7 +65,7 @@ func newBenchRemoteCommand() *cobra.Command {
 		Long: `The cluster's nodes must have the names of the workload's. All machines need the same workload
 and start time, and synchronized clocks. Faults that act on nodes are not applied: apply them at
 their times by other means. 'baton bench merge' makes the report and decides whether the run passed.`,
-		Example: `  baton bench remote --server https://node0:7443 --token-file token --ca-file ca.crt \
+		Example: `  baton bench remote --server https://ams1.example.com:7443 --token-file token --ca-file ca.crt \
     --workload storm.yaml --start-time 1800000000 --shard-index 0 --shard-count 4 --samples 0.samples`,
 		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) (err error) {
