@@ -76,9 +76,33 @@ func (s *simulation) awaitRecovery() {
 	s.RunFor(settlingTime)
 	s.waitUntil(recoveryTimeout, s.checkNodes)
 	s.awaitNewChunks()
+	for _, node := range s.Nodes {
+		s.awaitScrub(node)
+	}
 	s.waitForStreams(func(stream *streamWorkload) error {
 		return cmp.Or(s.checkPlacement(stream), stream.checkReaders(s.Now()-liveReaderLag), s.oracle.CheckReplication(record.ReplicaCount))
 	})
+}
+
+// awaitScrub gives the scrubber one complete pass to find silent corruption. The duration of a pass
+// grows with the segment count, so the timeout applies to each step of it.
+func (s *simulation) awaitScrub(node *world.Node) {
+	const progressGauge = "baton_scrub_progress_ratio"
+	needsScrub := func() bool {
+		return node.Disk.HasUndetectedCorruption() && s.oracle.CheckReplication(record.ReplicaCount) != nil
+	}
+	for startedPassCount := 0; startedPassCount < 2 && needsScrub(); {
+		progress := node.GetGauge(progressGauge)
+		s.waitUntil(recoveryTimeout, func() error {
+			if node.GetGauge(progressGauge) == progress && needsScrub() {
+				return fmt.Errorf("node %s has a corrupt chunk, and its scrubber stays at progress %.2f", node.ID, progress)
+			}
+			return nil
+		})
+		if node.GetGauge(progressGauge) < progress {
+			startedPassCount++
+		}
+	}
 }
 
 func (s *simulation) checkNodes() error {

@@ -98,6 +98,16 @@ func (d *Disk) CorruptChunk(key record.SegmentKey, offset protocol.Offset) bool 
 	return found
 }
 
+// HasUndetectedCorruption reports whether any corrupt chunk has not been read yet.
+func (d *Disk) HasUndetectedCorruption() bool {
+	for _, chunks := range d.image.segments {
+		if slices.ContainsFunc(chunks, func(stored storedChunk) bool { return stored.isCorrupt && !stored.isKnownCorrupt }) {
+			return true
+		}
+	}
+	return false
+}
+
 // Fail makes every pending and later write of the current boot fail with machine.ErrDiskFailed.
 func (d *Disk) Fail() {
 	d.node.world.Tracef("%s disk fails", d.node.ID)
