@@ -15,6 +15,9 @@ import (
 	"github.com/covey-live/baton/protocol"
 )
 
+// maxReadChunks ends a read of tiny chunks at the count that one reply to another node carries.
+const maxReadChunks = 1 << 14
+
 // errStaleEntry reports a record that was deleted or moved after its entry was read. The lookup is
 // repeated; every repetition needs another deletion or compaction.
 var errStaleEntry = errors.New("index entry was removed during the read")
@@ -52,10 +55,11 @@ func limitCount(maxCount int) (needsMore func(recordHeader) bool) {
 	}
 }
 
-func limitPayloadBytes(maxBytes int) (needsMore func(recordHeader) bool) {
+func limitRead(maxBytes int) (needsMore func(recordHeader) bool) {
+	isBelowCount := limitCount(maxReadChunks)
 	return func(header recordHeader) bool {
 		maxBytes -= int(header.Length)
-		return maxBytes > 0
+		return maxBytes > 0 && isBelowCount(header)
 	}
 }
 
@@ -68,7 +72,7 @@ func (s *chunkStore) readChunkHeaders(key record.SegmentKey, from, end protocol.
 }
 
 func (s *chunkStore) readChunks(key record.SegmentKey, from, end protocol.Offset, maxBytes int) (chunks []protocol.Chunk, err error) {
-	headers, err := s.findRecords(key, from, end, limitPayloadBytes(maxBytes))
+	headers, err := s.findRecords(key, from, end, limitRead(maxBytes))
 	reader := recordReader{store: s}
 	defer reader.closeFile()
 	for _, header := range headers {
