@@ -8,11 +8,13 @@ import (
 	"time"
 
 	"github.com/covey-live/baton/internal/egress"
+	"github.com/covey-live/baton/internal/media/mpegts"
 	"github.com/covey-live/baton/internal/record"
 	"github.com/covey-live/baton/protocol"
 )
 
 const (
+	packetBytes   = mpegts.PacketBytes
 	frameDuration = 500 * time.Millisecond
 	// scanPageSize is small, so that scans split at every kind of position.
 	scanPageSize = 7

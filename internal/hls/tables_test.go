@@ -18,7 +18,7 @@ var (
 	// patPacket lists a network table, then program 1 with its PMT on PID 0x1000.
 	patPacket = newPacket(0x47, 0x40, 0, 0x10, 0, 0, 0xb0, 17, 0, 1, 0xc1, 0, 0, 0, 0, 0xe0, 0x10, 0, 1, 0xf0, 0)
 	// The PMT has 200 bytes, and so spans two packets. The first has an adaptation field.
-	pmtStartPacket = newPacket(0x47, 0x50, 0, 0x30, 1, 0, 0, 2, 0xb0, 200)
+	pmtStartPacket = newPacket(0x47, 0x50, 0, 0x30, 1, 0, 0, 2, 0xb0, 200, 0, 1)
 	pmtEndPacket   = newPacket(0x47, 0x10, 0, 0x11)
 	framePacket    = newPacket(0x47, 0x41, 0, 0x10, 0, 0, 1, 0xe0)
 )
