@@ -17,7 +17,15 @@ A live playlist scans chunk headers backward until it has 30 s. Replicas return 
 
 Each playlist request also resolves the committed offset, which takes up to three wide-area round trips that concurrent requests share. Serving from a node's own subscription would be faster, but then a second node could serve an older playlist.
 
-The cost of the choice is that the target duration cannot be known in advance. It follows the longest listed segment, although RFC 8216 says that it must not change.
+The cost of the choice is that the target duration cannot be known in advance. At first it followed the longest listed segment, so it changed with the first segment and with every change of the keyframe interval, which RFC 8216 forbids.
+
+| Option | Outcome |
+|---|---|
+| A constant of 10 s, which covers x264's default interval | Not built: players start three target durations behind, so every stream would have 30 s of latency. |
+| Cut long segments between keyframes | Not built: the extra segments need another counter in the log, and a player cannot start at them. |
+| A constant of 4 s that the URL can override | Chosen. With a 2 s interval players start 12 s behind instead of 6 s, unless the URL has `target_duration=2`. |
+
+A segment above the target still raises the value while it is listed. The RFC forbids that too, but the alternative is an invalid playlist.
 
 ## Surprises
 

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"net/http"
 	"strconv"
+	"time"
 
 	"github.com/covey-live/baton/internal/auth"
 	"github.com/covey-live/baton/internal/hls"
@@ -41,11 +42,15 @@ func (s *Server) sendPlaylist(w http.ResponseWriter, r *http.Request, kind hls.K
 	if err != nil {
 		return err
 	}
+	targetSeconds, err := parseIntegerParameter(r, "target_duration", uint64(hls.DefaultTargetDuration/time.Second), 1, uint64(hls.MaxTargetDuration/time.Second))
+	if err != nil {
+		return err
+	}
 	playlist, err := s.HLS.BuildPlaylist(r.Context(), stream, kind)
 	if err != nil {
 		return err
 	}
-	text := playlist.Encode(func(segment hls.Segment) string {
+	text := playlist.Encode(time.Duration(targetSeconds)*time.Second, func(segment hls.Segment) string {
 		file := fmt.Sprintf(segmentFileFormat, segment.Start, segment.End)
 		signature := s.Keyring.SignValue(segmentSignaturePurpose, getSignedPath(stream, file))
 		return file + "?signature=" + base64.RawURLEncoding.EncodeToString(signature)

@@ -9,6 +9,11 @@ import (
 )
 
 const (
+	// DefaultTargetDuration covers the keyframe intervals of live encoders, usually 1 to 4 s.
+	DefaultTargetDuration = 4 * time.Second
+	// MaxTargetDuration keeps three target durations in the live window, as RFC 8216 requires.
+	MaxTargetDuration = minWindowDuration / 3
+
 	minWindowDuration = 30 * time.Second
 	// minWindowSegments leaves one segment to spare, since a player starts three from the end.
 	minWindowSegments = 4
@@ -60,11 +65,15 @@ func findLiveWindow(segments []Segment) (startIndex int, isComplete bool) {
 	return 0, false
 }
 
-// Encode returns the text of the playlist.
-func (p Playlist) Encode(getURL func(Segment) string) []byte {
+// Encode returns the text of the playlist. EXT-X-TARGETDURATION must never change, so it is
+// targetDuration, unless a listed segment is longer: players reject such a playlist.
+func (p Playlist) Encode(targetDuration time.Duration, getURL func(Segment) string) []byte {
+	for _, segment := range p.Segments {
+		targetDuration = max(targetDuration, segment.Duration.Round(time.Second))
+	}
 	sequence := p.getFirstSequence()
 	text := fmt.Appendf(nil, "#EXTM3U\n#EXT-X-VERSION:3\n#EXT-X-TARGETDURATION:%d\n#EXT-X-MEDIA-SEQUENCE:%d\n#EXT-X-DISCONTINUITY-SEQUENCE:%d\n",
-		p.getTargetDuration()/time.Second, sequence.Media, sequence.Discontinuity)
+		targetDuration/time.Second, sequence.Media, sequence.Discontinuity)
 	if p.kind == Replay {
 		text = append(text, "#EXT-X-START:TIME-OFFSET=0\n"...)
 		if !p.isTrimmed {
@@ -89,12 +98,4 @@ func (p Playlist) getFirstSequence() Sequence {
 		return p.next
 	}
 	return p.Segments[0].Sequence
-}
-
-func (p Playlist) getTargetDuration() time.Duration {
-	target := time.Second
-	for _, segment := range p.Segments {
-		target = max(target, segment.Duration.Round(time.Second))
-	}
-	return target
 }

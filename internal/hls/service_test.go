@@ -18,7 +18,7 @@ func buildPlaylist(t *testing.T, service *Service, kind Kind) Playlist {
 
 // encodePlaylist names each segment by the indexes of its chunks.
 func encodePlaylist(playlist Playlist) string {
-	return string(playlist.Encode(func(segment Segment) string {
+	return string(playlist.Encode(DefaultTargetDuration, func(segment Segment) string {
 		return fmt.Sprintf("%d-%d", segment.Start/packetBytes, segment.End/packetBytes)
 	}))
 }
@@ -27,7 +27,7 @@ func TestReplayPlaylistText(t *testing.T) {
 	log := new(memoryLog).apply("d.K..|.K....|d.|d.K.E")
 	require.Equal(t, `#EXTM3U
 #EXT-X-VERSION:3
-#EXT-X-TARGETDURATION:3
+#EXT-X-TARGETDURATION:4
 #EXT-X-MEDIA-SEQUENCE:0
 #EXT-X-DISCONTINUITY-SEQUENCE:0
 #EXT-X-START:TIME-OFFSET=0
@@ -48,7 +48,7 @@ func TestNumbersContinueAfterAnEndAndATrim(t *testing.T) {
 	log := new(memoryLog).apply("D...K...ETK...K.|")
 	require.Equal(t, `#EXTM3U
 #EXT-X-VERSION:3
-#EXT-X-TARGETDURATION:2
+#EXT-X-TARGETDURATION:4
 #EXT-X-MEDIA-SEQUENCE:2
 #EXT-X-DISCONTINUITY-SEQUENCE:1
 #EXTINF:2.000000,
@@ -107,4 +107,12 @@ func TestStreamWithoutKeyframesIsNotScanned(t *testing.T) {
 	log := new(memoryLog).apply(strings.Repeat("d...|", 100))
 	require.Empty(t, buildPlaylist(t, NewService(log), Replay).Segments)
 	require.Zero(t, log.requestCount.Load())
+}
+
+func TestTargetDurationIsConstantUnlessASegmentExceedsIt(t *testing.T) {
+	log := new(memoryLog)
+	for _, script := range []string{"D", ".K", "...K", ".......K", strings.Repeat(".K", 40)} {
+		require.Contains(t, encodePlaylist(buildPlaylist(t, NewService(log.apply(script)), Live)), "#EXT-X-TARGETDURATION:4\n")
+	}
+	require.Contains(t, encodePlaylist(buildPlaylist(t, NewService(log.apply(".........K")), Live)), "#EXT-X-TARGETDURATION:5\n")
 }
