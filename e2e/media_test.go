@@ -106,6 +106,21 @@ func TestAgentReplacesOnlyASilentEncoder(t *testing.T) {
 	waitForDiagnostic(agent, "session_replaced")
 }
 
+func TestAgentFailsIfItIsStoppedBeforeItsEncoder(t *testing.T) {
+	t.Parallel()
+	cluster, clip := startCluster(t), encodeClip(t, 1, h264Options)
+	for _, scheme := range []string{"rtmp", "srt"} {
+		cluster.runSubtest(scheme, func(t *testing.T, cluster testCluster) {
+			agent, agentURL := cluster.startAgent(cluster.Nodes, scheme, scheme)
+			startProcess(t, newFFmpegCommand("-re -stream_loop -1", clip, agentURL))
+			cluster.waitForCommit(cluster.Nodes[0], scheme, 1)
+			agent.sendSignal(os.Interrupt)
+			agent.requireFailure("unacked_bytes=0): an encoder was still connected")
+			cluster.waitForStream(cluster.Nodes[0], scheme, func(status protocol.StreamStatus) bool { return status.State == protocol.StreamEnded })
+		})
+	}
+}
+
 // requireEncoderFailure is like requireFailure, but accepts any exit code other than 0.
 func (p *process) requireEncoderFailure(expectedText string) {
 	p.t.Helper()

@@ -67,3 +67,7 @@ passes every packet through four goroutines, and acknowledges every 10 ms.
 |---|---|---|
 | RTMP | 1.85, 1.71, 1.96 | 3.88, 3.66, 4.12 |
 | SRT | 2.97, 3.08, 2.96 | 4.67, 4.90, 4.81 |
+
+## Stopping the agent
+
+The agent used to disconnect its encoder 2 s after an interrupt and exit with status 0, even if backpressure had left the end of a finished broadcast in the socket. It now drains an RTMP socket first, counting only the time that it waits for input. An encoder that is still connected after that always loses something, such as a partial message or SRT's latency buffer. Waiting for it would make an interrupt hang, so the agent ends the stream and exits with status 1.

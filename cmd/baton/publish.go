@@ -13,6 +13,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/covey-live/baton/client"
+	"github.com/covey-live/baton/internal/media/agent"
 	"github.com/covey-live/baton/internal/synthetic"
 )
 
@@ -39,8 +40,9 @@ stream is appended to. At the end of the input the command waits until every byt
 and ends the stream. Only then does it exit with status 0.
 
 An interrupt is the end of an input that has no end of its own. If standard input does not end
-within 2 s of it, what was read is committed and the stream stays open. A second interrupt
-exits at once.`,
+within 2 s of it, what was read is committed and the stream stays open. If an encoder is still
+connected after 2 s, the stream is ended after what was read. The exit status is 1 in both
+cases. A second interrupt exits at once.`,
 		Example: `  ffmpeg -re -i input.mp4 -c copy -f mpegts - | baton publish news
   baton publish news --listen rtmp://127.0.0.1:1935
   baton publish test --synthetic 6Mbps
@@ -132,6 +134,8 @@ func publishAndEnd(ctx context.Context, source publishSource, publisher *client.
 		return publisher.Err()
 	case err == nil || errors.Is(err, context.Cause(ctx)) || errors.Is(err, context.Canceled):
 		return publisher.End(context.Background())
+	case errors.Is(err, agent.ErrEncoderConnected):
+		return errors.Join(err, publisher.End(context.Background()))
 	default:
 		return errors.Join(err, publisher.Flush(context.Background()))
 	}

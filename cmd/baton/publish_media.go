@@ -35,7 +35,7 @@ func newListenSource(listenURL string, output io.Writer) (publishSource, error) 
 		report("warning: any host that reaches this address can publish without a token")
 	}
 	return func(ctx context.Context, publisher *client.Publisher) error {
-		return listener.Serve(ctx, agent.NewHandler(newChunkWriter(publisher), report))
+		return agent.Serve(ctx, listener, newChunkWriter(publisher), report)
 	}, nil
 }
 

@@ -28,8 +28,9 @@ const (
 
 var (
 	// ErrIdle reports IdleTimeout.
-	ErrIdle     = protocol.Errorf(protocol.CodeTimeout, "the encoder sent no media for %v", IdleTimeout)
-	errShutdown = protocol.Errorf(protocol.CodeDraining, "the listener is shutting down")
+	ErrIdle = protocol.Errorf(protocol.CodeTimeout, "the encoder sent no media for %v", IdleTimeout)
+	// ErrShutdown disconnects an encoder that is still connected shutdownTimeout after its listener stopped.
+	ErrShutdown = protocol.Errorf(protocol.CodeDraining, "the listener is shutting down")
 )
 
 // Chunk is a chunk that has no offset yet. Payload is immutable.
@@ -82,7 +83,7 @@ type Listener interface {
 // The caller must call disconnect.
 func NewConnectionContext(listenerContext context.Context) (ctx context.Context, disconnect context.CancelCauseFunc) {
 	ctx, cancel := context.WithCancelCause(context.WithoutCancel(listenerContext))
-	stop := context.AfterFunc(listenerContext, func() { time.AfterFunc(shutdownTimeout, func() { cancel(errShutdown) }) })
+	stop := context.AfterFunc(listenerContext, func() { time.AfterFunc(shutdownTimeout, func() { cancel(ErrShutdown) }) })
 	return ctx, func(cause error) {
 		stop()
 		cancel(cause)

@@ -5,9 +5,11 @@ package agent
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"net/url"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -31,6 +33,9 @@ var (
 	errReplaced = protocol.Errorf(protocol.CodeSessionReplaced, "another encoder connected after this one was silent for %v", silenceTimeout)
 )
 
+// ErrEncoderConnected reports that Serve had to disconnect an encoder.
+var ErrEncoderConnected = errors.New("an encoder was still connected, so its last bytes may be missing; stop the encoder first")
+
 // Listen opens rtmp://HOST:PORT or srt://HOST:PORT[?passphrase=SECRET]. A path is ignored.
 func Listen(rawURL string) (media.Listener, error) {
 	parsed, err := url.Parse(rawURL)
@@ -50,9 +55,10 @@ func Listen(rawURL string) (media.Listener, error) {
 
 // handler admits every encoder, whatever its path and token. It is also the sink of the current one.
 type handler struct {
-	write       func(media.Chunk) error
-	report      func(format string, arguments ...any)
-	lossReports rate.Sometimes
+	write             func(media.Chunk) error
+	report            func(format string, arguments ...any)
+	lossReports       rate.Sometimes
+	hasTruncatedInput atomic.Bool
 
 	mutex sync.Mutex
 	// disconnect belongs to the current connection, and is nil without one.
@@ -62,9 +68,13 @@ type handler struct {
 	lostPacketCount int
 }
 
-// NewHandler returns a handler that passes chunks to write, and lines for the user to report.
-func NewHandler(write func(media.Chunk) error, report func(format string, arguments ...any)) media.Handler {
-	return &handler{write: write, report: report, lossReports: rate.Sometimes{Interval: time.Second}}
+// Serve runs listener until ctx ends. It passes chunks to write, and lines for the user to report.
+func Serve(ctx context.Context, listener media.Listener, write func(media.Chunk) error, report func(format string, arguments ...any)) error {
+	h := &handler{write: write, report: report, lossReports: rate.Sometimes{Interval: time.Second}}
+	if err := listener.Serve(ctx, h); err != nil || !h.hasTruncatedInput.Load() {
+		return err
+	}
+	return ErrEncoderConnected
 }
 
 func (h *handler) CheckRequest(context.Context, media.Request) error { return nil }
@@ -119,6 +129,9 @@ func (h *handler) ReportLoss(_ media.Request, packetCount int) {
 }
 
 func (h *handler) ReportClose(request media.Request, err error) {
+	if errors.Is(err, media.ErrShutdown) {
+		h.hasTruncatedInput.Store(true)
+	}
 	if err != nil {
 		h.report("encoder %s failed: %v", request.RemoteAddress, err)
 	} else {

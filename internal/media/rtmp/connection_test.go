@@ -2,6 +2,7 @@ package rtmp
 
 import (
 	"bytes"
+	"context"
 	"io"
 	"net"
 	"slices"
@@ -15,6 +16,7 @@ import (
 	"github.com/bluenviron/gortmplib/pkg/rawmessage"
 	"github.com/stretchr/testify/require"
 
+	"github.com/covey-live/baton/internal/media"
 	"github.com/covey-live/baton/internal/media/mediatest"
 	"github.com/covey-live/baton/internal/media/mpegts"
 	"github.com/covey-live/baton/protocol"
@@ -157,4 +159,36 @@ func FuzzRemuxer(f *testing.F) {
 		}
 		require.Zero(t, output.Len()%mpegts.PacketBytes)
 	})
+}
+
+func TestShutdownReadsTheInputThatBackpressureDelayed(t *testing.T) {
+	const frameCount = 5000
+	input := slices.Concat(clientHandshake, encodePublishCommands(t), encodeMessage(t, message.TypeVideo, 0, h264Configuration))
+	for index := range time.Duration(frameCount) {
+		input = append(input, encodeMessage(t, message.TypeVideo, index*40*time.Millisecond, h264Keyframe)...)
+	}
+	synctest.Test(t, func(t *testing.T) {
+		recorder := slowRecorder{&mediatest.Recorder{Closed: make(chan error, 1)}}
+		client, server := net.Pipe()
+		go func() { _, _ = io.Copy(io.Discard, client) }()
+		go func() {
+			_, _ = client.Write(input)
+			client.Close()
+		}()
+		ctx, cancel := context.WithCancel(t.Context())
+		cancel()
+		listener{}.serveConnection(ctx, server, recorder)
+		require.NoError(t, <-recorder.Closed)
+		require.Len(t, recorder.Chunks, frameCount)
+	})
+}
+
+// slowRecorder takes 10 ms for each chunk.
+type slowRecorder struct{ *mediatest.Recorder }
+
+func (r slowRecorder) OpenSink(context.Context, media.Request) (media.Sink, error) { return r, nil }
+
+func (r slowRecorder) WriteChunk(chunk media.Chunk) error {
+	time.Sleep(10 * time.Millisecond)
+	return r.Recorder.WriteChunk(chunk)
 }

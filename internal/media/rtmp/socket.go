@@ -23,6 +23,10 @@ const (
 	lingerTimeout = 2 * time.Second
 	// recheckTimeout follows media.IdleTimeout, which also expires if this process was paused.
 	recheckTimeout = 100 * time.Millisecond
+	// After media.ErrShutdown, reads continue until they have waited drainTimeout in total or returned
+	// maxDrainBytes, which exceeds Linux's largest default send and receive buffers together.
+	drainTimeout  = 500 * time.Millisecond
+	maxDrainBytes = 40 << 20
 )
 
 var (
@@ -38,6 +42,8 @@ type socket struct {
 	setupDeadline  time.Time
 	readLimit      int
 	hasWriteFailed bool
+	drainDuration  time.Duration
+	drainedBytes   int
 }
 
 func newSocket(ctx context.Context, conn net.Conn) *socket {
@@ -67,7 +73,11 @@ func (s *socket) readUntil(buffer []byte, deadline time.Time, timeoutErr error) 
 		count, err = s.conn.Read(buffer)
 	}
 	s.readLimit -= count
-	switch {
+	switch isShutdown := errors.Is(context.Cause(s.ctx), media.ErrShutdown); {
+	case isShutdown && count > 0:
+		return count, nil
+	case isShutdown:
+		return s.drainInput(buffer)
 	case s.ctx.Err() != nil:
 		return count, context.Cause(s.ctx)
 	case errors.Is(err, os.ErrDeadlineExceeded):
@@ -75,6 +85,22 @@ func (s *socket) readUntil(buffer []byte, deadline time.Time, timeoutErr error) 
 	default:
 		return count, err
 	}
+}
+
+// drainInput reads the bytes that backpressure has left in the socket at a shutdown.
+func (s *socket) drainInput(buffer []byte) (int, error) {
+	for s.drainDuration < drainTimeout && s.drainedBytes < maxDrainBytes {
+		startTime := time.Now()
+		_ = s.conn.SetReadDeadline(startTime.Add(drainTimeout - s.drainDuration)) // The cancellation may overwrite it once.
+		count, err := s.conn.Read(buffer)
+		s.drainDuration += time.Since(startTime)
+		s.drainedBytes += count
+		s.readLimit -= count
+		if count > 0 || !errors.Is(err, os.ErrDeadlineExceeded) {
+			return count, err
+		}
+	}
+	return 0, media.ErrShutdown
 }
 
 // Write never fails, because an encoder that has closed its socket may have left media to read.
