@@ -41,4 +41,29 @@ A benchmark's final audit raised one node from 115 to 606 MiB. A heap profile of
 | 2 MiB fetches, fixed hedge delay | 0.24 | 273 to 424 MiB | 3.7 s | 125 |
 | 1 MiB fetches, 50 ms more delay per running fetch | 0 | 224 to 333 MiB | 5.0 s | 239 |
 
-These are single runs on an overloaded machine, so the times are not comparable, and the two changes were not measured apart. Publishing alone had already reached 310 MiB. The price is the rate of a single reader: 1 MiB per round trip to the nearest replica. Read-ahead would lift that limit.
+These are single runs on an overloaded machine, so the times are not comparable, and the two changes were not measured apart. Publishing alone had already reached 310 MiB. The price is the rate of a single reader: 1 MiB per round trip to the nearest replica.
+
+## Read-ahead
+
+At 1 MiB per round trip, and at least one round trip per segment, a recording took minutes to download. A cursor now queues up to 32 parts, each at most 1 MiB of one segment, out of 48 for the node. A cursor that gets none reads on demand, as before.
+
+Five local nodes; the reader's node has no copy and is 81 ms from the nearest. Three alternating runs each, on a shared machine (load average 10 to 14, but 36 in the last run after the change). Bytes were compared with the source, except for HLS.
+
+| Case | Before | After |
+|---|---|---|
+| `baton read`, 5 MiB | 0.77, 0.74, 0.74 s | 0.50, 0.47, 0.49 s |
+| `baton read`, 200 MiB | 19.0, 18.9, 17.9 s | 1.11, 0.97, 2.53 s |
+| `baton read`, 60 segments of 100 KiB | 7.47, 5.29, 5.44 s | 0.64, 0.62, 0.65 s |
+| `/data`, 100 MiB | 9.29, 8.80, 8.88 s | 0.65, 0.62, 0.83 s |
+| HLS segment of 1.5 MB, median of 20 | 190, 184, 177 ms | 88, 86, 93 ms |
+| 60 concurrent reads of 25 MB at different offsets | 8.48, 8.47, 8.83 s | 3.78, 3.69, 5.78 s |
+| Highest peak RSS of a node, over all cases | 324, 334, 319 MiB | 311, 323, 322 MiB |
+
+The window allows 395 MiB/s here, or 0.5 s for 200 MiB. The record, the descriptors, the first fetch and the growth of the window add about six round trips. The limit on a node's running fetches rose from 16 to 32 in the same change, which probably explains the row with 60 readers; it was not measured apart.
+
+- Prefetching into the node's cache was not built. The cache evicts in insertion order, so many readers would evict each other's unread parts, and nothing would tell a slow client from a fast one. A cursor halves its window when a part is 1 s old at its use.
+- Parts end at multiples of 1 MiB, because chunk boundaries are unknown before the fetch. The chunk on a boundary is transferred twice: by calculation 2.5% more bytes for 6 Mbps video, and up to 25% for chunks of 256 KiB.
+- The first version left HLS segments at 176 ms. The search for tables had started both parts, but the reply then found the boundary chunk cached and fetched the rest again from a new offset. A read now joins a running fetch in preference to a cached prefix.
+- One earlier run peaked at 903 MiB, and no later one above 335 MiB. The probable cause is the [GOGC adjustment](garbage-collection.md): an idle node has GOGC=6300, and in 7 of 12 cold starts its heap goal was 3.5 to 4.7 GiB between the first collection and the next adjustment.
+
+`baton publish` took 6.9 s for a file of 400 MiB and 3.5 s for 200 MiB from a pipe, once each. That is one 2 MiB window per 34 ms: the round trip of 21 ms, the commit interval of 10 ms and a sync.

@@ -12,13 +12,14 @@ import (
 )
 
 const (
-	// maxFetchBytes lets one reader reach 70 Mbit/s at a round trip of 120 ms. A replica holds each
-	// reply in memory until it is sent. The last chunk of a reply may exceed the limit.
+	// maxFetchBytes limits the range of one fetch. A replica holds each reply in memory until it is sent.
 	maxFetchBytes = 1 << 20
+	// maxReadBytes lets a store return that whole range even if its first chunk starts before it.
+	maxReadBytes = maxFetchBytes + protocol.MaxPayloadBytes
 	// maxBatchChunks keeps the headers of tiny chunks, at 640 KiB, from exceeding the size of a message.
 	maxBatchChunks = 1 << 14
-	// maxBulkFetches bounds the replies in flight to a node at 16 MiB. Further fetches queue.
-	maxBulkFetches = 16
+	// maxBulkFetches bounds the replies in flight to a node at 32 MiB. Further fetches queue.
+	maxBulkFetches = 32
 	// An urgent fetch fills a gap behind the live end of a stream, typically one or two chunks after
 	// a handoff. It never queues behind historical reads.
 	maxUrgentBytes   = 1 << 20
@@ -38,6 +39,12 @@ type SegmentRange struct {
 // GetKey returns the key of the segment.
 func (r SegmentRange) GetKey() record.SegmentKey {
 	return record.SegmentKey{Stream: r.Stream, ID: r.Segment.ID}
+}
+
+// limitLength returns the prefix of r that one fetch reads.
+func (r SegmentRange) limitLength() SegmentRange {
+	r.End = min(r.End, r.From+maxFetchBytes)
+	return r
 }
 
 // OnDamagedCopy registers observer for each read that finds this node's copy of a segment corrupt,
@@ -117,7 +124,7 @@ func (s *Service) listFetchAttempts(source SegmentRange, isUrgent bool) []fetchA
 	}
 	if archive := s.dependencies.Archive; archive != nil && source.Segment.Archived {
 		attempts = append(attempts, fetchAttempt{fetchTimeout, func(done func([]protocol.Chunk, bool)) {
-			archive.Read(source, maxFetchBytes, func(chunks []protocol.Chunk, err error) { done(chunks, err == nil && len(chunks) > 0) })
+			archive.Read(source.limitLength(), maxReadBytes, func(chunks []protocol.Chunk, err error) { done(chunks, err == nil && len(chunks) > 0) })
 		}})
 	}
 	return attempts
@@ -173,7 +180,7 @@ func (s *Service) serveFetch(_ machine.Sender, request *fetchRequest, respond fu
 }
 
 func (s *Service) readLocalCopy(source SegmentRange, done func([]protocol.Chunk, error)) {
-	s.dependencies.Chunks.Read(source.GetKey(), source.From, source.End, maxFetchBytes, func(chunks []protocol.Chunk, err error) {
+	s.dependencies.Chunks.Read(source.GetKey(), source.From, source.limitLength().End, maxReadBytes, func(chunks []protocol.Chunk, err error) {
 		s.reportDamage(source, err)
 		// The clone keeps a cache from retaining the chunks that are cut off.
 		done(slices.Clone(sliceChunks(chunks, source.From, source.End)), err)

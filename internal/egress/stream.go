@@ -128,5 +128,9 @@ func (st *stream) findCachedChunks(from, end protocol.Offset) []protocol.Chunk {
 	if chunks := st.service.pushedChunks.findChunks(st.name, from, end); len(chunks) > 0 {
 		return chunks
 	}
+	// After a cached prefix, the caller would fetch the rest of a running fetch a second time.
+	if len(st.fetches[from]) > 0 {
+		return nil
+	}
 	return st.service.fetchedChunks.findChunks(st.name, from, end)
 }

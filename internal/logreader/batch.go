@@ -4,6 +4,7 @@ import (
 	"sync"
 
 	"github.com/hashicorp/golang-lru/v2/simplelru"
+	"golang.org/x/sync/semaphore"
 
 	"github.com/covey-live/baton/protocol"
 )
@@ -23,6 +24,21 @@ const (
 type batchKey struct {
 	stream    string
 	from, end protocol.Offset
+	// isPart selects egress.Service.ReadPart.
+	isPart bool
+}
+
+type readResult struct {
+	chunks []protocol.Chunk
+	// readAheadEnd is the offset below which to read ahead after chunks. It is 0 without chunks.
+	readAheadEnd protocol.Offset
+	err          error
+}
+
+// batchSource calls egress.Service from outside the event loop.
+type batchSource interface {
+	startRead(key batchKey, done func(readResult))
+	splitRange(stream string, from, end protocol.Offset, maxCount int) []protocol.Offset
 }
 
 // batch is the result of one read, shared by the cursors at its position.
@@ -33,9 +49,8 @@ type batch struct {
 	// completed wakes one cursor, which then closes ready. Waking the others, possibly thousands,
 	// thus happens outside the event loop.
 	completed, ready chan struct{}
-	// chunks and err are valid once ready is closed.
-	chunks []protocol.Chunk
-	err    error
+	// readResult is valid once ready is closed.
+	readResult
 
 	// The table's mutex guards these fields.
 	referenceCount int
@@ -44,7 +59,8 @@ type batch struct {
 
 // batchTable finds or starts the batch at a position.
 type batchTable struct {
-	startRead func(key batchKey, done func([]protocol.Chunk, error))
+	batchSource
+	partBudget *semaphore.Weighted
 
 	mutex sync.Mutex
 	// held has the batches that cursors hold and that are pending or have chunks.
@@ -55,9 +71,9 @@ type batchTable struct {
 	largeBytes   int
 }
 
-func newBatchTable(startRead func(batchKey, func([]protocol.Chunk, error))) *batchTable {
+func newBatchTable(source batchSource) *batchTable {
 	recent, _ := simplelru.NewLRU[batchKey, *batch](maxRecentBatches, nil) // It fails only for a size below 1.
-	return &batchTable{startRead: startRead, held: map[batchKey]*batch{}, recent: recent}
+	return &batchTable{batchSource: source, partBudget: semaphore.NewWeighted(maxNodeParts), held: map[batchKey]*batch{}, recent: recent}
 }
 
 func (t *batchTable) getLastSequence() uint64 {
@@ -82,8 +98,14 @@ func (t *batchTable) acquireBatch(key batchKey) *batch {
 	t.mutex.Unlock()
 
 	if !found {
-		t.startRead(key, func(chunks []protocol.Chunk, err error) {
-			b.chunks, b.err = chunks, err
+		t.startRead(key, func(result readResult) {
+			// Chunks of this size span several parts, each of which would fetch them again.
+			if protocol.CountPayloadBytes(result.chunks) > maxPartBytes {
+				if result.readAheadEnd = 0; key.isPart {
+					result.chunks = nil
+				}
+			}
+			b.readResult = result
 			b.completed <- struct{}{}
 		})
 	}

@@ -5,6 +5,7 @@ import (
 	"io"
 	"time"
 
+	"github.com/covey-live/baton/internal/egress"
 	"github.com/covey-live/baton/protocol"
 )
 
@@ -15,11 +16,18 @@ type Cursor struct {
 	// openSequence is the sequence of the last batch that began before the cursor was opened.
 	openSequence uint64
 	// current is the batch that is awaited, or the one that ReadChunks returned last.
-	current *batch
+	current   *batch
+	isWaiting bool
+	readAhead readAhead
 }
 
 func newCursor(batches *batchTable, position batchKey) *Cursor {
-	return &Cursor{batches: batches, position: position, openSequence: batches.getLastSequence()}
+	c := &Cursor{batches: batches, position: position, openSequence: batches.getLastSequence()}
+	c.readAhead = readAhead{batches: batches, windowParts: minWindowParts}
+	if position.end != egress.NoEnd {
+		c.readAhead.end = position.end
+	}
+	return c
 }
 
 // GetOffset returns the offset of the next byte.
@@ -36,9 +44,9 @@ func (c *Cursor) ReadChunks(ctx context.Context, timeout <-chan time.Time) ([]pr
 		if c.position.from >= c.position.end {
 			return nil, io.EOF
 		}
-		if c.current == nil || c.current.key != c.position {
-			c.Close()
-			c.current = c.batches.acquireBatch(c.position)
+		if !c.isWaiting {
+			c.releaseCurrentBatch()
+			c.current, c.isWaiting = c.readAhead.acquireBatch(c.position), true
 		}
 		b := c.current
 		select {
@@ -50,23 +58,34 @@ func (c *Cursor) ReadChunks(ctx context.Context, timeout <-chan time.Time) ([]pr
 		case <-ctx.Done():
 			continue
 		}
-		if len(b.chunks) > 0 {
-			c.position.from = b.chunks[len(b.chunks)-1].End()
-			return b.chunks, nil
+		c.isWaiting, c.readAhead.end = false, min(b.readAheadEnd, c.position.end)
+		chunks := b.chunks
+		for len(chunks) > 0 && chunks[0].End() <= c.position.from {
+			chunks = chunks[1:]
 		}
-		c.Close()
+		if len(chunks) > 0 {
+			c.position.from = chunks[len(chunks)-1].End()
+			return chunks, nil
+		}
+		c.releaseCurrentBatch()
 		// An answer such as io.EOF may be obsolete if its read began before this cursor was opened.
-		if b.err != nil && b.sequence > c.openSequence {
+		// A failed part is read again on demand.
+		if b.err != nil && !b.key.isPart && b.sequence > c.openSequence {
 			return nil, b.err
 		}
 	}
 	return nil, context.Cause(ctx)
 }
 
-// Close releases the cursor's batch.
+// Close releases the cursor's batches.
 func (c *Cursor) Close() {
+	c.releaseCurrentBatch()
+	c.readAhead.releaseParts()
+}
+
+func (c *Cursor) releaseCurrentBatch() {
 	if c.current != nil {
 		c.batches.releaseBatch(c.current)
-		c.current = nil
+		c.current, c.isWaiting = nil, false
 	}
 }

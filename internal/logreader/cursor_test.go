@@ -16,14 +16,25 @@ import (
 
 type readCallback = func([]protocol.Chunk, error)
 
+// onDemandSource is a batchSource without read-ahead.
+type onDemandSource func(batchKey, readCallback)
+
+func (read onDemandSource) startRead(key batchKey, done func(readResult)) {
+	read(key, func(chunks []protocol.Chunk, err error) { done(readResult{chunks: chunks, err: err}) })
+}
+
+func (onDemandSource) splitRange(string, protocol.Offset, protocol.Offset, int) []protocol.Offset {
+	return nil
+}
+
 // newManualTable returns a table whose reads the test completes.
 func newManualTable() (*batchTable, chan readCallback) {
 	reads := make(chan readCallback, 1000)
-	return newBatchTable(func(_ batchKey, done readCallback) { reads <- done }), reads
+	return newBatchTable(onDemandSource(func(_ batchKey, done readCallback) { reads <- done })), reads
 }
 
 func openCursor(table *batchTable, from protocol.Offset) *Cursor {
-	return newCursor(table, batchKey{"news", from, egress.NoEnd})
+	return newCursor(table, batchKey{stream: "news", from: from, end: egress.NoEnd})
 }
 
 func TestCursorsAtOnePositionShareEachRead(t *testing.T) {
@@ -95,13 +106,13 @@ func TestCursorIgnoresAnEndThatPredatesIt(t *testing.T) {
 func TestSlowReadersHoldBoundedMemory(t *testing.T) {
 	const liveOffset = 1 << 40
 	payload := make([]byte, 2*maxSmallBatchBytes)
-	table := newBatchTable(func(key batchKey, done readCallback) {
+	table := newBatchTable(onDemandSource(func(key batchKey, done readCallback) {
 		if key.from == liveOffset {
 			done([]protocol.Chunk{protocol.NewChunk(key.from, payload[:1])}, nil)
 		} else {
 			done([]protocol.Chunk{protocol.NewChunk(key.from, payload)}, nil)
 		}
-	})
+	}))
 	readAt := func(from protocol.Offset, expected protocol.Code) *Cursor {
 		cursor := openCursor(table, from)
 		_, err := cursor.ReadChunks(t.Context(), nil)

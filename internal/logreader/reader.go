@@ -3,8 +3,9 @@
 // Invariants:
 //   - Cursors at the same position share one batch, so a chunk costs the event loop one call and
 //     one goroutine wake-up however many readers it has.
-//   - A cursor holds at most one batch, and nothing is queued for it. A slow reader therefore
-//     delays nobody: it reads from the replicas what the caches no longer hold.
+//   - A cursor holds one batch, and reads ahead only within a node-wide budget that it never waits
+//     for. A slow reader therefore blocks nobody: it reads from the replicas what the caches no
+//     longer hold.
 package logreader
 
 import (
@@ -29,9 +30,30 @@ type Reader struct {
 
 // New returns the reader of service, which runs on loop.
 func New(loop *host.Loop, service *egress.Service) *Reader {
-	return &Reader{loop: loop, service: service, batches: newBatchTable(func(key batchKey, done func([]protocol.Chunk, error)) {
-		loop.Run(func() { service.Read(key.stream, key.from, key.end, done) })
-	})}
+	r := &Reader{loop: loop, service: service}
+	r.batches = newBatchTable(r)
+	return r
+}
+
+func (r *Reader) startRead(key batchKey, done func(readResult)) {
+	read := r.service.Read
+	if key.isPart {
+		read = r.service.ReadPart
+	}
+	r.loop.Run(func() {
+		read(key.stream, key.from, key.end, func(chunks []protocol.Chunk, err error) {
+			result := readResult{chunks: chunks, err: err}
+			if len(chunks) > 0 {
+				result.readAheadEnd = r.service.GetBacklogEnd(key.stream, chunks[len(chunks)-1].End())
+			}
+			done(result)
+		})
+	})
+}
+
+func (r *Reader) splitRange(stream string, from, end protocol.Offset, maxCount int) (ends []protocol.Offset) {
+	r.loop.Run(func() { ends = r.service.SplitRange(stream, from, end, maxCount) })
+	return ends
 }
 
 // OpenRead returns a cursor at from. Without follow, it ends after everything acked before the call.
@@ -40,12 +62,12 @@ func (r *Reader) OpenRead(ctx context.Context, stream string, from protocol.Offs
 	if err != nil {
 		return nil, err
 	}
-	return newCursor(r.batches, batchKey{stream, from, end}), nil
+	return newCursor(r.batches, batchKey{stream: stream, from: from, end: end}), nil
 }
 
 // OpenRange returns a cursor over [from, end), which the caller knows to be committed.
 func (r *Reader) OpenRange(stream string, from, end protocol.Offset) *Cursor {
-	return newCursor(r.batches, batchKey{stream, from, end})
+	return newCursor(r.batches, batchKey{stream: stream, from: from, end: end})
 }
 
 // ReadRange yields the chunks that overlap [from, end), which the caller knows to be committed.
