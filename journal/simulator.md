@@ -1,0 +1,73 @@
+# The simulator: what it checks, and what it found
+
+## Problem
+
+Bounded models had checked the protocol's rules, but not their implementation, and not repair,
+retention, archiving or reads. Tests on real processes take seconds per handoff and cannot be
+replayed. The state machines do no I/O, so the production engine can run from a seed instead.
+
+## What counts as chosen
+
+The oracle must not ask the code under test. Three definitions were considered; only the last was built.
+
+| Definition | Flaw |
+|---|---|
+| A majority of disks holds the vote now | An acceptor may vote and then be wiped. Its vote still counts until it registers a new incarnation, so correct acks would be reported. |
+| A majority ever voted, and each chosen record must extend the last | L6 rejects some of those majorities, and a later record then correctly ignores them. |
+| A majority ever voted, and each chunk that a client saw must be in that record and in every later proposal | It misses an early ack only where L6 alone makes it early. Scripts cover L6. |
+
+Checking later proposals, chosen or not, reports a bad takeover at its first synced vote.
+
+## Bugs in the product
+
+| Bug | Seeds | Fix |
+|---|---|---|
+| **Wrong answer.** A read reported a committed offset below an earlier ack. A takeover had copied an acked tail, and the reader saw its record chosen before the new owner did. | 2 of 20,000 | A writer reports no watermark until it knows that its record is chosen. |
+| An owner that could not be a replica ignored the other nodes of its site. It wrote two copies indefinitely, and refused with one other site down. | 50 of 20,000 | Placement substitutes within the site. |
+| A confirmed drain never started: the only node that knew the new map was wiped. | 1 of 20,000 | Acceptors publish a map that they find in their register. |
+| A tail copy to a replica that had just died waited 3 s, and then refused although a quorum was reachable. | 2 of 40,000 | Retry after a stall of 0.8 s, and prefer the older suspicion. |
+| A late upload left a trimmed segment in the archive if the uploader then crashed. | 4 of 40,000 | A synced intent before each upload. It still leaked in 4 of 200,000 seeds, when the uploader lost its disk. |
+| A reader sealed a live owner's new segment, because its probe overtook the first append. | 1 of 200,000 | If a replica does not know the segment, wait for the owner's reply. |
+
+No seed lost an acked byte or committed a stale write. None of the six is in a rule that the models
+had covered.
+
+## Bugs in the simulator
+
+- A rollback restored the disk of a destroyed node, and the oracle counted those copies.
+- A second site lost data before the first site's node had been declared lost.
+- Votes were not recounted under a new map. An acceptor that stays in a moved shard repeats its vote
+  without another write.
+- Three copies were required within 40 s, even after silent corruption. Some seeds have hundreds of
+  tiny segments, and a scrub pass visits at most ten per second: 7 of 200,000 seeds failed, and all
+  converged within 78 s. The bound is now one full pass of an advancing scrubber, and then the same 40 s.
+
+## Reach
+
+Running random seeds on the mutants shows what the simulator can find.
+
+The first measurement was invalid. One seed failed without any mutant (the tail copy above) and so
+"killed" about twenty. `mutate --seeds` now runs the unchanged code first. That run still showed
+gaps: ignoring the boot ID (S1) and voting before catch-up (L5) were not detected in over 2,400
+seeds. Stalls of single lanes, bursts of faults, very short outages and a bias toward the owner and
+its replicas were then added together, and were not measured separately.
+
+With them, 2,000 seeds fail for 51 of 73 mutants, and 39 of those within the first 100. Voting before
+catch-up is among them. The 51 is an upper bound: six failed only a progress check after more than
+100 seeds, the boot ID mutant included, and of the two replayed, one had hit the wrong scrub bound above.
+
+The 22 survivors include all of L6, most incarnation clauses of L5, and the races between a repair
+copy and its deletion. Most need several faults within one message's flight. A clean soak is
+therefore no evidence for those clauses; each has a scripted test that kills its mutant.
+
+Scripts can be vacuous too. Seven of the first 68 mutants survived the test chosen for them, mostly
+because a second mechanism masked the first. For example, L6 already discards the votes of a wiped
+acceptor, so only a rolled-back one tests L5. One mutant was dropped without being killed: ending a
+shard move before a majority has the handover marker. In the script tried, the map's register is in
+the moving shard, which probably keeps that change from being chosen.
+
+## Cost
+
+A seed took 23 ms of CPU before repair was simulated, and about 40 ms with it, on a shared machine.
+The target was 30 ms. The profile is flat: allocation is 24%, CBOR decoding 19%, and the oracle's
+register checks 10%. Shorter runs would meet the target, but would no longer wait for repair.
