@@ -102,6 +102,10 @@ but needs no checksum extension, and lets a repeated upload find that it has not
 An upload can complete after its segment was purged. The uploader first checked for that in memory
 only, and in 4 of 40,000 seeds it crashed in between and left the object. Using the local copy as
 the marker would keep trimmed copies on disk during an outage of the store, when space matters most.
-So the uploader syncs a small intent before each upload, and resolves it after a restart.
-One of 15,000 seeds still leaves an object: its uploader is wiped 0.2 s after a late upload. Closing
-that needs a listing of the bucket, which is not built.
+The second version synced an intent before each upload. It still left an object in 4 of 200,000
+seeds, because a wipe destroys the intent too. Only the bucket itself knows of such an object, so a
+sweep of the bucket replaced the intents. Two other sweeps were rejected by estimate. Listing all
+objects grows with retained bytes: 19 million objects a day at 40,000 streams. One listing per trimmed
+record, on every acceptor, grows forever, since records are never removed. The sweep that runs skips
+from each stream's first object to the next stream's: one listing and one record read per stream
+that has objects, on one node.

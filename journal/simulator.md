@@ -26,7 +26,7 @@ Checking later proposals, chosen or not, reports a bad takeover at its first syn
 | An owner that could not be a replica ignored the other nodes of its site. It wrote two copies indefinitely, and refused with one other site down. | 50 of 20,000 | Placement substitutes within the site. |
 | A confirmed drain never started: the only node that knew the new map was wiped. | 1 of 20,000 | Acceptors publish a map that they find in their register. |
 | A tail copy to a replica that had just died waited 3 s, and then refused although a quorum was reachable. | 2 of 40,000 | Retry after a stall of 0.8 s, and prefer the older suspicion. |
-| A late upload left a trimmed segment in the archive if the uploader then crashed. | 4 of 40,000 | A synced intent before each upload. It still leaked in 4 of 200,000 seeds, when the uploader lost its disk. |
+| A late upload left a trimmed segment in the archive if the uploader then crashed. | 4 of 40,000 | A synced intent still leaked in 4 of 200,000 seeds, when the uploader lost its disk. A sweep of the bucket replaced it ([repair.md](repair.md)). |
 | A reader sealed a live owner's new segment, because its probe overtook the first append. | 1 of 200,000 | If a replica does not know the segment, wait for the owner's reply. |
 
 No seed lost an acked byte or committed a stale write. None of the six is in a rule that the models

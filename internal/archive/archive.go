@@ -11,6 +11,7 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"strings"
 	"sync"
 	"time"
 
@@ -20,10 +21,11 @@ import (
 	"github.com/covey-live/baton/internal/host"
 	"github.com/covey-live/baton/internal/machine"
 	"github.com/covey-live/baton/internal/record"
+	"github.com/covey-live/baton/protocol"
 )
 
 const (
-	// requestTimeout limits a read or a deletion, including its wait for a slot.
+	// requestTimeout limits a read, a listing or a deletion, including its wait for a slot.
 	requestTimeout = 10 * time.Second
 	// maxConcurrentRequests bounds the connections for reads, and those for writes. Callers bound the waiting requests.
 	maxConcurrentRequests = 32
@@ -38,6 +40,8 @@ type ObjectStore interface {
 	OpenRange(ctx context.Context, name string, position, length int64) (io.ReadCloser, error)
 	// DeleteObject succeeds if the object does not exist.
 	DeleteObject(ctx context.Context, name string) error
+	// ListObjects passes the names above after to visit, in order, until visit returns false.
+	ListObjects(ctx context.Context, after string, visit func(name string) bool) error
 }
 
 // Archive implements repair.Archive. Every method but Close runs in an event.
@@ -72,6 +76,31 @@ func (a *Archive) Close() {
 func (a *Archive) Delete(stream string, sealed record.Descriptor, done func(error)) {
 	name := formatObjectName(stream, sealed)
 	a.startRequest(a.writeSlots, name, requestTimeout, func(ctx context.Context) error { return a.store.DeleteObject(ctx, name) }, done)
+}
+
+// FindNextStream implements repair.Archive. It skips the objects that are not segments.
+func (a *Archive) FindNextStream(previous string, done func(stream string, first record.Descriptor, err error)) {
+	var after, stream string
+	var first record.Descriptor
+	if previous != "" {
+		after = previous + "/z" // This follows every offset.
+	}
+	a.startRequest(a.writeSlots, fmt.Sprintf("after %q", after), requestTimeout, func(ctx context.Context) error {
+		return a.store.ListObjects(ctx, after, func(name string) bool {
+			stream, first = parseObjectName(name)
+			return stream == ""
+		})
+	}, func(err error) { done(stream, first, err) })
+}
+
+// parseObjectName reverses formatObjectName. For any other name, stream is "".
+func parseObjectName(name string) (stream string, sealed record.Descriptor) {
+	stream, file, _ := strings.Cut(name, "/")
+	_, err := fmt.Sscanf(file, "%d-%d-%d.%d.segment", &sealed.Start, &sealed.End, &sealed.ID.Epoch, &sealed.ID.Version)
+	if err != nil || formatObjectName(stream, sealed) != name || protocol.ValidateStreamName(stream) != nil {
+		return "", record.Descriptor{}
+	}
+	return stream, sealed
 }
 
 // formatObjectName returns a name that sorts by offset within its stream.

@@ -7,10 +7,14 @@ import (
 	"io"
 	"net/url"
 	"path"
+	"strings"
 
 	"github.com/minio/minio-go/v7"
 	"github.com/minio/minio-go/v7/pkg/credentials"
 )
+
+// listPageSize is small because the caller usually needs only the first name.
+const listPageSize = 100
 
 // S3Config names a bucket of an S3-compatible store.
 type S3Config struct {
@@ -74,4 +78,17 @@ func (s *s3Store) OpenRange(ctx context.Context, name string, position, length i
 
 func (s *s3Store) DeleteObject(ctx context.Context, name string) error {
 	return s.client.RemoveObject(ctx, s.bucket, s.getKey(name), minio.RemoveObjectOptions{})
+}
+
+func (s *s3Store) ListObjects(ctx context.Context, after string, visit func(name string) bool) error {
+	options := minio.ListObjectsOptions{Prefix: strings.TrimPrefix(s.getKey("")+"/", "/"), Recursive: true, MaxKeys: listPageSize}
+	if after != "" {
+		options.StartAfter = s.getKey(after)
+	}
+	for object := range s.client.ListObjectsIter(ctx, s.bucket, options) {
+		if object.Err != nil || !visit(strings.TrimPrefix(object.Key, options.Prefix)) {
+			return object.Err
+		}
+	}
+	return ctx.Err() // The iterator ends without an error if ctx does.
 }

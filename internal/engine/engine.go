@@ -62,14 +62,13 @@ func New(env *machine.Env, chunks machine.ChunkStore, registers machine.Register
 	e.Replica.HasReaders = e.Egress.HasLiveReaders
 	e.Membership = membership.NewService(env, leases, e.Peers, e.Ingest)
 	e.Repair = repair.NewService(env, repair.Dependencies{
-		Registers: registers,
-		Chunks:    chunks,
-		Lease:     leases,
-		Peers:     e.Peers,
-		Replica:   e.Replica,
-		Ingest:    e.Ingest,
-		Egress:    e.Egress,
-		Archive:   options.Archive,
+		Chunks:  chunks,
+		Lease:   leases,
+		Peers:   e.Peers,
+		Replica: e.Replica,
+		Ingest:  e.Ingest,
+		Egress:  e.Egress,
+		Archive: options.Archive,
 	}, options.Repair)
 	return e, nil
 }

@@ -1,13 +1,13 @@
 package repair_test
 
 import (
-	"slices"
+	"maps"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/covey-live/baton/internal/sim/world"
+	"github.com/covey-live/baton/internal/record"
 )
 
 func TestCopiesStayUntilTheArchiveHasThem(t *testing.T) {
@@ -51,24 +51,23 @@ func TestDeletionDuringAnArchiveOutage(t *testing.T) {
 	c.waitUntil(func() bool { return c.store.Objects.Len() == 0 && len(c.listDescriptors()) == 0 })
 }
 
-func TestObjectUploadedAfterThePurgeIsDeletedDespiteACrash(t *testing.T) {
+func TestSweepDeletesObjectsUploadedAfterThePurge(t *testing.T) {
 	c := newCluster(t, withArchive(true))
-	c.publishSegments(1)
-	// An upload first syncs its intent, and then reads the copy, which is delayed here.
-	var uploader *world.Node
-	require.True(t, c.RunUntil(time.Minute, func() bool {
-		index := slices.IndexFunc(c.Nodes, (*world.Node).HasUnsyncedRegisters)
-		if index >= 0 && c.GetCounter("baton_repair_inspections_total") > 0 {
-			uploader = c.Nodes[index]
-		}
-		return uploader != nil
-	}))
-	uploader.Disk.ReadLatency = 2 * time.Minute
-	c.RunFor(time.Second)
-	uploader.Disk.ReadLatency, uploader.Disk.ChunkSyncLatency = 0, time.Hour
+	sealed := c.publishSegments(3)
+	c.waitForStoredCopies(0)
+	uploads := maps.Collect(c.store.Objects.All())
 	c.deleteStream()
-	c.waitUntil(func() bool { return len(c.listDescriptors()) == 0 })
-	require.True(t, c.RunUntil(3*time.Minute, func() bool { return c.store.Objects.Len() == 1 }))
-	uploader.Restart()
-	c.waitUntil(func() bool { return c.store.Objects.Len() == 0 })
+	c.waitUntil(func() bool { return c.store.Objects.Len() == 0 && len(c.listDescriptors()) == 0 })
+
+	// No record is evidence against the object of an unknown stream, which the sweep visits first.
+	unknownKey := record.SegmentKey{Stream: "0", ID: sealed.ID}
+	uploads[unknownKey] = uploads[getKey(sealed)]
+	for key, chunks := range uploads {
+		c.store.Objects.Set(key, chunks)
+	}
+	for _, node := range c.Nodes {
+		node.Restart()
+	}
+	c.waitUntil(func() bool { return c.store.Objects.Len() <= 1 })
+	require.Contains(t, maps.Collect(c.store.Objects.All()), unknownKey)
 }

@@ -14,7 +14,7 @@ var (
 	deletedCopiesCounter   = &machine.Metric{Name: "baton_deleted_copies_total", Help: "Abandoned, superseded, archived or trimmed copies that this node deleted."}
 	trimmedBytesCounter    = &machine.Metric{Name: "baton_retention_trimmed_bytes_total", Help: "Payload bytes that this node trimmed from streams under the retention policy."}
 	archivedBytesCounter   = &machine.Metric{Name: "baton_archived_bytes_total", Help: "Payload bytes that this node verified in the archive."}
-	archiveFailuresCounter = &machine.Metric{Name: "baton_archive_failures_total", Help: "Uploads and deletions of archive objects that failed."}
+	archiveFailuresCounter = &machine.Metric{Name: "baton_archive_failures_total", Help: "Uploads, listings and deletions of archive objects that failed."}
 	scrubbedBytesCounter   = &machine.Metric{Name: "baton_scrubbed_bytes_total", Help: "Payload bytes that the scrubber verified."}
 	scrubErrorsCounter     = &machine.Metric{Name: "baton_scrub_errors_total", Help: "Copies that the scrubber found corrupt or incomplete."}
 )

@@ -41,7 +41,7 @@ type Options struct {
 	ScrubBytesPerSecond int64
 	// ScrubInterval is the pause between two passes of the scrubber.
 	ScrubInterval time.Duration
-	// SweepInterval is the pause between two searches of the disk for obsolete copies.
+	// SweepInterval is the pause between two searches of the disk, or of the archive, for obsolete copies.
 	SweepInterval time.Duration
 	Retention     retention.Policy
 	// ArchiveSurvivesSiteLoss lets an archived segment drop all its replicas, and not only the third.
@@ -66,17 +66,19 @@ type Archive interface {
 	Upload(stream string, sealed record.Descriptor, done func(error))
 	// Delete removes the object of a segment, if there is one.
 	Delete(stream string, sealed record.Descriptor, done func(error))
+	// FindNextStream returns the stream that follows previous in the store's order, and the ID and
+	// offsets of its first object. The name "" both starts and ends the iteration.
+	FindNextStream(previous string, done func(stream string, first record.Descriptor, err error))
 }
 
 // Dependencies are the other parts of the node that a Service uses.
 type Dependencies struct {
-	Chunks    machine.ChunkStore
-	Registers machine.RegisterStore
-	Lease     *lease.Service
-	Peers     *peers.Monitor
-	Replica   *segment.Replica
-	Ingest    *ingest.Service
-	Egress    *egress.Service
+	Chunks  machine.ChunkStore
+	Lease   *lease.Service
+	Peers   *peers.Monitor
+	Replica *segment.Replica
+	Ingest  *ingest.Service
+	Egress  *egress.Service
 	// Archive is nil if the node has none.
 	Archive Archive
 }
@@ -135,6 +137,5 @@ func NewService(env *machine.Env, dependencies Dependencies, options Options) *S
 	s.exportMetrics()
 	s.startScanner()
 	s.startSweeps()
-	s.recoverIntents()
 	return s
 }

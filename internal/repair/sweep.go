@@ -32,6 +32,9 @@ func (s *Service) startSweeps() {
 	if s.options.ScrubBytesPerSecond > 0 {
 		s.runSweeps(s.options.ScrubInterval, s.scrubSegment)
 	}
+	if s.node.Archive != nil {
+		s.env.AfterFunc(s.env.AddJitter(sweepDelayFactor*s.options.AuditDelay), func() { s.sweepArchive("") })
+	}
 }
 
 // runSweeps visits every local copy, and repeats that after interval. A pass starts at a random

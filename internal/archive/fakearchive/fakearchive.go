@@ -89,3 +89,16 @@ func (a *archive) ReadHeaders(source egress.SegmentRange, maxCount int, done fun
 		done(headers, err)
 	})
 }
+
+func (a *archive) FindNextStream(previous string, done func(string, record.Descriptor, error)) {
+	var stream string
+	var first record.Descriptor
+	a.startRequest(func() error {
+		for key, chunks := range a.Objects.All() {
+			if key.Stream > previous && (stream == "" || key.Stream < stream || key.Stream == stream && chunks[0].Offset < first.Start) {
+				stream, first = key.Stream, record.Descriptor{ID: key.ID, Start: chunks[0].Offset, End: chunks[len(chunks)-1].End()}
+			}
+		}
+		return nil
+	}, func(err error) { done(stream, first, err) })
+}

@@ -163,6 +163,11 @@ var segmentMutants = []Mutant{
 		Replacement: "c.done(nil)",
 	},
 	{
+		Name: "S7 delete only a trimmed object", File: "repair/objects.go", Test: "repair.TestSweepDeletesObjectsUploadedAfterThePurge",
+		Original:    " || sealed.End > chosen.StartOffset",
+		Replacement: "",
+	},
+	{
 		Name: "S7 a failed chunk write is fatal", File: "segment/replica.go", Test: "sim.TestFailedDiskAcknowledgesNothing",
 		Original:    "if err != nil && !segment.isFailed {",
 		Replacement: "if false {",
