@@ -254,7 +254,7 @@ func (c *connection) applyResume(resume *protocol.Resume) (ResumeEvent, error) {
 	if c.hello == nil {
 		return ResumeEvent{}, protocol.Errorf(protocol.CodeMalformedFrame, "the node sent Resume before Hello")
 	}
-	p.session.ResumeToken = resume.ResumeToken
+	p.session.ResumeToken, p.isSpooledSessionIdle = resume.ResumeToken, false
 	if !p.session.HasResumed {
 		p.session.HasResumed, p.session.AckedOffset = true, resume.CommittedOffset
 		if err := p.saveSession(); err != nil {
@@ -304,7 +304,7 @@ func (c *connection) handleEnded(ended *protocol.Ended) error {
 	}
 	// An earlier process ended this session, and stopped before it cleared the spool directory.
 	// Nothing was committed after that End, so the unacked chunks belong to a new session.
-	p.session = sessionState{Attempt: p.session.Attempt, AckedPosition: p.session.AckedPosition}
+	p.session.reset()
 	c.isResumed = false
 	return errSessionFinished
 }

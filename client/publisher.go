@@ -35,7 +35,8 @@ type PublisherOptions struct {
 	// DefaultMaxBufferBytes, or DefaultMaxSpoolBytes with a SpoolDirectory.
 	MaxBufferBytes int64
 	// SpoolDirectory, if set, holds the session and its unacked chunks instead of memory. A later
-	// Publisher with the same directory resumes that session.
+	// Publisher with the same directory resumes that session. If the session was ended or replaced
+	// and had no unacked bytes, it starts a new one. Otherwise see Publisher.Close.
 	SpoolDirectory string
 	// Timeout, if not 0, stops the Publisher after this long without progress. Its error then
 	// has the code of the last failure.
@@ -125,6 +126,8 @@ type Publisher struct {
 	isEnding        bool
 	uplink          uplinkEstimator
 	status          PublisherStatus
+	// isSpooledSessionIdle is set until the first Resume, if the spool had no unacked chunk.
+	isSpooledSessionIdle bool
 	// stalledSince is zero while the Publisher is connected and waits for nothing.
 	stalledSince time.Time
 	// acked is closed at the next ack. It is nil while nobody waits.
@@ -152,7 +155,7 @@ func NewPublisher(config Config, stream string, options PublisherOptions) (*Publ
 	p.ctx, p.stop = context.WithCancelCause(context.Background())
 	p.closeStore = sync.OnceValue(func() error {
 		p.writeSlot <- struct{}{}
-		return p.store.close(p.isEnded())
+		return p.finalizeStore()
 	})
 	p.workers.Go(func() { p.stop(p.maintainConnection()) })
 	if options.Timeout > 0 {
@@ -175,7 +178,26 @@ func (p *Publisher) openStore() error {
 	if p.countUnackedBytes() > 0 {
 		p.writeMarks = []writeMark{{p.writtenPosition, time.Now()}}
 	}
+	p.isSpooledSessionIdle = p.countUnackedBytes() == 0
 	return nil
+}
+
+// finalizeStore keeps the session only if it can resume. The workers and writes must have stopped.
+func (p *Publisher) finalizeStore() error {
+	switch {
+	case p.isEnded():
+		return p.store.close(true)
+	case isSessionRefused(p.Err()):
+		path, err := p.store.exportUnackedBytes()
+		isExported := err == nil
+		if path != "" {
+			err = fmt.Errorf("moved %d unacked bytes from the spool to %q; a prefix of them may be committed at offset %d",
+				p.writtenPosition-p.session.AckedPosition, path, p.session.AckedOffset)
+		}
+		return errors.Join(err, p.store.close(isExported))
+	default:
+		return errors.Join(p.store.saveSession(p.session), p.store.close(false))
+	}
 }
 
 // Write implements io.Writer. It copies data into one or more chunks, and returns before they are
@@ -243,7 +265,8 @@ func (p *Publisher) End(ctx context.Context) error {
 }
 
 // Close disconnects without ending the stream. It discards unacked bytes, unless they are in a
-// spool directory.
+// spool directory. After session_replaced or stream_ended no node takes those, so Close moves them
+// to a file, names it in its error, and leaves the directory ready for a new session.
 func (p *Publisher) Close() error {
 	p.stop(ErrClosed)
 	p.workers.Wait()
@@ -353,6 +376,9 @@ func (p *Publisher) enforceTimeout() {
 func (p *Publisher) countUnackedBytes() int64 {
 	return int64(p.writtenPosition - p.session.AckedPosition)
 }
+
+// isSessionUnused reports that no unacked chunk was sent in this session. None is until a Resume.
+func (p *Publisher) isSessionUnused() bool { return !p.session.HasResumed || p.isSpooledSessionIdle }
 
 func (p *Publisher) isBufferFull() bool { return p.countUnackedBytes() >= p.options.MaxBufferBytes }
 

@@ -80,7 +80,7 @@ func (p *Publisher) createHelloLocked() (*sentHello, error) {
 	}
 	p.session.Attempt++
 	hello := protocol.Hello{ResumeToken: p.session.ResumeToken, Attempt: p.session.Attempt, AckedOffset: p.session.AckedOffset}
-	return &sentHello{hello, p.session.HasResumed && !p.options.DisableEarlyData}, p.saveSession()
+	return &sentHello{hello, !p.isSessionUnused() && !p.options.DisableEarlyData}, p.saveSession()
 }
 
 // serveConnection returns the error that ended c, or nil if c still runs on a draining node.
@@ -113,16 +113,15 @@ func (p *Publisher) handleFailure(failed *link, err error) error {
 	return p.connector.waitBeforeRetry(p.ctx)
 }
 
-// discardUnusedSession drops a token that became obsolete before its first Resume. No chunk was
-// sent with it, so a new session can send them all.
+// discardUnusedSession drops an obsolete session in which none of the unacked chunks was sent,
+// so a new session can send them all.
 func (p *Publisher) discardUnusedSession(err error) bool {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	code := protocol.GetCode(err)
-	if p.session.HasResumed || (code != protocol.CodeSessionReplaced && code != protocol.CodeStreamEnded) {
+	if !p.isSessionUnused() || !isSessionRefused(err) {
 		return false
 	}
-	p.session.ResumeToken = ""
+	p.session.reset()
 	return true
 }
 

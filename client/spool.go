@@ -22,6 +22,7 @@ import (
 //	lock                     locked by the process that uses the directory
 //	session.json             a spoolManifest, replaced atomically
 //	POSITION.chunks          records, the first of which starts at the 20-digit POSITION
+//	unacked-OFFSET-*.bin     the payload that a refused session left unacked; only the user deletes it
 //
 // A record is a chunk header whose offset is a position, the big-endian CRC-32C of that header, and
 // the payload. Each record is synced before the next is written and before it is sent, so only the
@@ -318,6 +319,35 @@ func (s *spool) writeManifest() error {
 		return err
 	}
 	return syncDirectory(s.directory)
+}
+
+func (s *spool) exportUnackedBytes() (path string, err error) {
+	if s.session.AckedPosition == s.end {
+		return "", nil
+	}
+	file, err := os.CreateTemp(s.directory, fmt.Sprintf("unacked-%d-*.bin", s.session.AckedOffset))
+	if err != nil {
+		return "", err
+	}
+	if err := errors.Join(s.copyUnackedBytes(file), file.Sync(), file.Close(), syncDirectory(s.directory)); err != nil {
+		return "", errors.Join(err, os.Remove(file.Name()))
+	}
+	s.releaseChunks(sessionState{AckedPosition: s.end})
+	return file.Name(), nil
+}
+
+func (s *spool) copyUnackedBytes(output io.Writer) error {
+	for start := s.session.AckedPosition; start < s.end; {
+		chunk, err := s.readChunk(start)
+		if err != nil {
+			return err
+		}
+		if _, err := output.Write(chunk.Payload); err != nil {
+			return err
+		}
+		start = chunk.End()
+	}
+	return nil
 }
 
 func (s *spool) close(isEnded bool) error {

@@ -66,6 +66,57 @@ func TestSpoolOfAnEndedSessionStartsANewOne(t *testing.T) {
 	})
 }
 
+func TestAckedSpoolOfAReplacedSessionStartsANewOne(t *testing.T) {
+	runWithFakeCluster(t, 1, func(t *testing.T, cluster *fakeCluster) {
+		options := PublisherOptions{SpoolDirectory: t.TempDir()}
+		first := cluster.startPublisher(options)
+		commitText(t, first, "a")
+		require.NoError(t, first.Close())
+		commitText(t, cluster.startPublisher(PublisherOptions{}), "b")
+
+		var sentOffsets []protocol.Offset
+		options.OnSend = func(header protocol.ChunkHeader) { sentOffsets = append(sentOffsets, header.Offset) }
+		second := cluster.startPublisher(options)
+		commitText(t, second, "c")
+		require.NoError(t, second.Close())
+		require.Equal(t, "abc", cluster.readLog())
+		require.Equal(t, []protocol.Offset{2}, sentOffsets, "a chunk must not be sent in two sessions")
+	})
+}
+
+func TestUnackedSpoolOfAReplacedSessionIsExported(t *testing.T) {
+	runWithFakeCluster(t, 1, func(t *testing.T, cluster *fakeCluster) {
+		options := PublisherOptions{SpoolDirectory: t.TempDir()}
+		first := cluster.startPublisher(options)
+		commitText(t, first, "a")
+		cluster.setWithholdingAcks(true)
+		writeText(t, first, "b")
+		time.Sleep(time.Second)
+		require.NoError(t, first.Close())
+		cluster.setWithholdingAcks(false)
+		commitText(t, cluster.startPublisher(PublisherOptions{}), "c")
+
+		refused, err := NewPublisher(cluster.getConfig(), "news", options)
+		require.NoError(t, err)
+		writeText(t, refused, "d")
+		require.Equal(t, protocol.CodeSessionReplaced, protocol.GetCode(refused.End(t.Context())))
+		closeError := refused.Close()
+		paths, err := filepath.Glob(filepath.Join(options.SpoolDirectory, "unacked-1-*.bin"))
+		require.NoError(t, err)
+		require.Len(t, paths, 1)
+		require.ErrorContains(t, closeError, filepath.Base(paths[0]))
+
+		last := cluster.startPublisher(options)
+		writeText(t, last, "e")
+		require.NoError(t, last.End(t.Context()))
+		require.NoError(t, last.Close())
+		require.Equal(t, "abce", cluster.readLog())
+		exported, err := os.ReadFile(paths[0])
+		require.NoError(t, err)
+		require.Equal(t, "bd", string(exported))
+	})
+}
+
 // createSpool returns a spool directory whose only chunk file has the given content.
 func createSpool(t testing.TB, content []byte) string {
 	directory := t.TempDir()

@@ -23,6 +23,15 @@ type sessionState struct {
 	AckedPosition position        `json:"acked_position"`
 }
 
+// reset makes the next Hello request a new session, which starts with the unacked chunks.
+func (s *sessionState) reset() { *s = sessionState{Attempt: s.Attempt, AckedPosition: s.AckedPosition} }
+
+// isSessionRefused reports whether err means that the session can never resume.
+func isSessionRefused(err error) bool {
+	code := protocol.GetCode(err)
+	return code == protocol.CodeSessionReplaced || code == protocol.CodeStreamEnded
+}
+
 // chunkStore holds the unacked chunks, whose Offset fields are positions. One appendChunk call
 // may run concurrently with one call of the other methods.
 type chunkStore interface {
@@ -32,6 +41,9 @@ type chunkStore interface {
 	readChunk(start position) (protocol.Chunk, error)
 	// releaseChunks allows the store to drop the chunks below session.AckedPosition.
 	releaseChunks(session sessionState)
+	// exportUnackedBytes copies the unacked payload of a durable store to a new file, and releases
+	// it. path is "" if no file was created.
+	exportUnackedBytes() (path string, err error)
 	// close deletes the session if isEnded is set.
 	close(isEnded bool) error
 }
@@ -71,5 +83,7 @@ func (s *memoryStore) findChunk(start position) (index int, found bool) {
 }
 
 func (s *memoryStore) saveSession(sessionState) error { return nil }
+
+func (s *memoryStore) exportUnackedBytes() (string, error) { return "", nil }
 
 func (s *memoryStore) close(bool) error { return nil }
