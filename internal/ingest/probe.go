@@ -1,6 +1,7 @@
 package ingest
 
 import (
+	"math"
 	"slices"
 	"time"
 
@@ -28,6 +29,8 @@ type probeReply struct {
 	IsLive bool `cbor:"1,keyasint,omitempty"`
 	// Chosen is the owner's latest chosen record (L3); other nodes omit it.
 	Chosen *record.Record `cbor:"2,keyasint,omitempty"`
+	// IsUnknown means that the node has no such open segment. Its first append may still be queued.
+	IsUnknown bool `cbor:"3,keyasint,omitempty"`
 }
 
 func (*probe) Route() machine.Route      { return machine.Route{Kind: 80, Lane: machine.LaneControl} }
@@ -38,7 +41,10 @@ func (s *Service) handleProbe(_ machine.Sender, request *probe, respond func(*pr
 		respond(&probeReply{IsLive: true, Chosen: new(owner.chosen)})
 		return
 	}
-	reportLease := func() { respond(&probeReply{IsLive: s.replica.GetRenewalAge(request.Key) < liveOwnerAge}) }
+	reportLease := func() {
+		age := s.replica.GetRenewalAge(request.Key)
+		respond(&probeReply{IsLive: age < liveOwnerAge, IsUnknown: age == math.MaxInt64})
+	}
 	if age := s.replica.GetRenewalAge(request.Key); age > overdueRenewalAge && age < liveOwnerAge {
 		s.env.AfterFunc(liveOwnerAge-age, reportLease)
 		return
@@ -63,7 +69,7 @@ type probeRound struct {
 
 	pendingCount, authoritativeCount int
 	awaited                          []topology.NodeID
-	isLive                           bool
+	isLive, hasUnknownReply          bool
 }
 
 func (s *Service) probeOwner(stream string, latest record.Record, needsOwner bool, done func(probeResult)) {
@@ -92,7 +98,8 @@ func (p *probeRound) handleReply(from machine.Sender, reply *probeReply, err err
 		p.countReply(from, reply)
 	}
 	replicaCount := len(p.open.Replicas)
-	isAbandoned := !p.isLive && segment.HasRecoveryQuorum(replicaCount, replicaCount-len(p.awaited), p.authoritativeCount)
+	isAbandoned := !p.isLive && (!p.hasUnknownReply || p.pendingCount == 0) &&
+		segment.HasRecoveryQuorum(replicaCount, replicaCount-len(p.awaited), p.authoritativeCount)
 	isDecided := isAbandoned || reply.Chosen != nil || p.isLive && !p.needsOwner || p.pendingCount == 0
 	if !isDecided || p.done == nil {
 		return
@@ -107,6 +114,7 @@ func (p *probeRound) handleReply(from machine.Sender, reply *probeReply, err err
 
 func (p *probeRound) countReply(from machine.Sender, reply *probeReply) {
 	p.isLive = p.isLive || reply.IsLive
+	p.hasUnknownReply = p.hasUnknownReply || reply.IsUnknown
 	p.awaited = slices.DeleteFunc(p.awaited, func(node topology.NodeID) bool { return node == from.Node })
 	if slices.Contains(p.open.Replicas, record.Replica(from)) {
 		p.authoritativeCount++
