@@ -11,6 +11,7 @@ import (
 	"errors"
 	"log/slog"
 	"net/http"
+	"net/url"
 	"runtime/debug"
 	"strings"
 	"time"
@@ -94,7 +95,7 @@ func (s *Server) NewHandler() http.Handler {
 	mux := http.NewServeMux()
 	s.registerRoutes(mux)
 	mux.HandleFunc("/", func(w http.ResponseWriter, r *http.Request) { handleUnknownRoute(mux, w, r) })
-	return s.logPanics(allowAnyOrigin(mux))
+	return s.logPanics(allowAnyOrigin(rejectMalformedQuery(mux)))
 }
 
 // logPanics reports a handler's panic as an error, because ErrorLog has the debug level.
@@ -128,6 +129,18 @@ func allowAnyOrigin(next http.Handler) http.Handler {
 		header.Set("Access-Control-Allow-Headers", "Authorization, Content-Type, Range")
 		header.Set("Access-Control-Max-Age", "86400")
 		w.WriteHeader(http.StatusNoContent)
+	})
+}
+
+// rejectMalformedQuery is needed because URL.Query drops a malformed parameter, for which a
+// handler would then use the default.
+func rejectMalformedQuery(next http.Handler) http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if _, err := url.ParseQuery(r.URL.RawQuery); err != nil {
+			writeError(w, protocol.Errorf(protocol.CodeBadRequest, "the query is malformed: %v", err))
+			return
+		}
+		next.ServeHTTP(w, r)
 	})
 }
 
