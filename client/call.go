@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"encoding/json"
+	"fmt"
 	"net/http"
 	"time"
 
@@ -25,20 +26,27 @@ func GetStreamStatus(ctx context.Context, config Config, stream string) (status 
 	return status, err
 }
 
-// EndStream ends stream, and disconnects its publisher if it has one.
+// EndStream ends stream, and disconnects its publisher if it has one. It may fail with
+// protocol.CodeConflict if a new session begins during the call, and never affects a later one.
 func EndStream(ctx context.Context, config Config, stream string) error {
-	if err := protocol.ValidateStreamName(stream); err != nil {
-		return err
-	}
-	return Call(ctx, config, http.MethodPost, "/v1/streams/"+stream+"/end", nil, nil)
+	return changeStream(ctx, config, stream, http.MethodPost, "/end")
 }
 
-// DeleteStream ends stream and permanently deletes its bytes.
+// DeleteStream is like EndStream, and also permanently deletes the bytes of stream.
 func DeleteStream(ctx context.Context, config Config, stream string) error {
+	return changeStream(ctx, config, stream, http.MethodDelete, "")
+}
+
+// changeStream makes the request conditional on the current epoch, and thereby idempotent.
+func changeStream(ctx context.Context, config Config, stream, method, pathSuffix string) error {
 	if err := protocol.ValidateStreamName(stream); err != nil {
 		return err
 	}
-	return Call(ctx, config, http.MethodDelete, "/v1/streams/"+stream, nil, nil)
+	var current protocol.StreamEpoch
+	if err := Call(ctx, config, http.MethodGet, "/v1/streams/"+stream+"/epoch", nil, &current); err != nil {
+		return err
+	}
+	return Call(ctx, config, method, fmt.Sprintf("/v1/streams/%s%s?epoch=%d", stream, pathSuffix, current.Epoch), nil, nil)
 }
 
 // Call makes one request of the HTTP API on the first node that answers. request and response

@@ -40,6 +40,11 @@ type SegmentStatus struct {
 	IsArchived bool     `json:"archived,omitempty"`
 }
 
+// StreamEpoch is the reply to GET /v1/streams/NAME/epoch.
+type StreamEpoch struct {
+	Epoch Epoch `json:"epoch"`
+}
+
 // StreamList is the reply to GET /v1/streams: one page of the live streams, sorted by name.
 type StreamList struct {
 	Streams []LiveStream `json:"streams"`

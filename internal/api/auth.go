@@ -27,6 +27,16 @@ func (s *Server) authorizeStream(r *http.Request, action auth.Action) (stream st
 	return stream, claims, err
 }
 
+// authorizeAnyAction is like authorizeStream, but any action on the stream suffices.
+func (s *Server) authorizeAnyAction(r *http.Request) (stream string, err error) {
+	for _, action := range []auth.Action{auth.ActionAdmin, auth.ActionPublish, auth.ActionRead} {
+		if stream, _, err = s.authorizeStream(r, action); protocol.GetCode(err) != protocol.CodeForbidden {
+			break
+		}
+	}
+	return stream, err
+}
+
 // authorizeCluster checks that the request may perform action on every stream.
 func (s *Server) authorizeCluster(r *http.Request, action auth.Action) error {
 	_, err := s.Keyring.Authorize(getToken(r), auth.AllStreams, action)

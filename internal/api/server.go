@@ -64,6 +64,7 @@ func (s *Server) registerRoutes(mux *http.ServeMux) {
 	mux.HandleFunc("POST /v1/revocations", s.handleRevocation)
 	mux.HandleFunc("GET /v1/streams", s.handleListStreams)
 	mux.HandleFunc("GET /v1/streams/{name}", s.handleStreamStatus)
+	mux.HandleFunc("GET /v1/streams/{name}/epoch", s.handleStreamEpoch)
 	mux.HandleFunc("DELETE /v1/streams/{name}", s.handleDeleteStream)
 	mux.HandleFunc("POST /v1/streams/{name}/end", s.handleEndStream)
 	mux.HandleFunc("GET /v1/streams/{name}/publish", s.handlePublish)

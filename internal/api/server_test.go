@@ -39,6 +39,7 @@ func TestRefusedRequestsGetJSONErrors(t *testing.T) {
 		{"GET", "/v1/streams/a%2Fb", "Bearer " + valid, 400, protocol.CodeBadStreamName},
 		{"GET", "/v1/streams/news/data?offset=5;follow=true", "Bearer " + valid, 400, protocol.CodeBadRequest},
 		{"GET", "/v1/streams/news/data?offset=%zz&token=" + valid, "", 400, protocol.CodeBadRequest},
+		{"GET", "/v1/streams/other/epoch", "Bearer " + valid, 403, protocol.CodeForbidden},
 		{"DELETE", "/v1/streams/news", "bearer " + valid, 403, protocol.CodeForbidden},
 		{"GET", "/v1/cluster", "Bearer " + valid, 403, protocol.CodeForbidden},
 		{"POST", "/v1/revocations", "Bearer " + valid, 403, protocol.CodeForbidden},

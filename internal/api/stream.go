@@ -7,7 +7,6 @@ import (
 
 	"github.com/covey-live/baton/internal/auth"
 	"github.com/covey-live/baton/internal/egress"
-	"github.com/covey-live/baton/internal/host"
 	"github.com/covey-live/baton/internal/record"
 	"github.com/covey-live/baton/protocol"
 )
@@ -82,29 +81,6 @@ func (s *Server) handleListStreams(w http.ResponseWriter, r *http.Request) {
 	}
 	list, err := s.Reader.ListLiveStreams(r.Context(), r.URL.Query().Get("after"), pageSize)
 	writeResult(w, list, err)
-}
-
-func (s *Server) handleEndStream(w http.ResponseWriter, r *http.Request) {
-	s.changeStream(w, r, auth.ActionPublish, s.Engine.Ingest.EndStream)
-}
-
-func (s *Server) handleDeleteStream(w http.ResponseWriter, r *http.Request) {
-	s.changeStream(w, r, auth.ActionAdmin, s.Engine.Ingest.DeleteStream)
-}
-
-// changeStream replies once the record that change proposes is chosen.
-func (s *Server) changeStream(w http.ResponseWriter, r *http.Request, action auth.Action, change func(stream string, done func(error))) {
-	stream, _, err := s.authorizeStream(r, action)
-	if err == nil {
-		_, err = host.Await(r.Context(), s.Loop, func(done func(struct{}, error)) {
-			change(stream, func(err error) { done(struct{}{}, err) })
-		})
-	}
-	if err != nil {
-		writeError(w, err)
-		return
-	}
-	w.WriteHeader(http.StatusNoContent)
 }
 
 func writeResult(w http.ResponseWriter, value any, err error) {

@@ -84,9 +84,9 @@ func awaitResult[T any](c *cluster, node topology.NodeID, start func(*engine.Eng
 	return result, err
 }
 
-func (c *cluster) changeStream(change func(*ingest.Service, string, func(error))) {
+func (c *cluster) changeStream(change func(*ingest.Service, string, protocol.Epoch, func(error))) {
 	_, err := awaitResult(c, "e/1", func(e *engine.Engine, done func(bool, error)) {
-		change(e.Ingest, streamName, func(err error) { done(true, err) })
+		change(e.Ingest, streamName, 0, func(err error) { done(true, err) })
 	})
 	require.NoError(c.t, err)
 }

@@ -181,7 +181,7 @@ func TestReadErrorsNameTheirCause(t *testing.T) {
 	requireError(last.End+1, protocol.CodeBadOffset, fmt.Sprintf("committed_offset=%d", last.End))
 
 	requireReadEnd(t, last.End, c.readToEnd("d/1", 0))
-	c.changeStream(func(service *ingest.Service, stream string, done func(error)) {
+	c.changeStream(func(service *ingest.Service, stream string, _ protocol.Epoch, done func(error)) {
 		service.TrimStream(stream, last.Start, done)
 	})
 	requireError(last.Start-1, protocol.CodeOffsetTrimmed, fmt.Sprintf("start_offset=%d", last.Start))

@@ -13,9 +13,17 @@ import (
 // trimTimeout covers a version in flight at the owner, and then the trim's own.
 const trimTimeout = 2500 * time.Millisecond
 
-// EndStream ends a stream. Its encoder, if any, is refused for good.
-func (s *Service) EndStream(stream string, done func(error)) {
-	s.changeStream(stream, lease.Claim{}, endSession, done)
+// ReadEpoch returns the epoch of the highest record that a majority reports. Every session that
+// has resumed began at or below it, and every later one begins above it.
+func (s *Service) ReadEpoch(stream string, done func(protocol.Epoch, error)) {
+	s.readExistingStream(stream, func(snapshot lease.Snapshot, err error) { done(snapshot.Record.Revision.Epoch, err) })
+}
+
+// EndStream ends a stream. Its encoder, if any, is refused for good. If epoch is not 0 and a session
+// began after it, EndStream fails with protocol.CodeConflict, so that a delayed request cannot
+// affect a later broadcast (L4).
+func (s *Service) EndStream(stream string, epoch protocol.Epoch, done func(error)) {
+	s.changeStream(stream, lease.Claim{MaxSessionEpoch: epoch}, endSession, done)
 }
 
 // EndStreamIfUnchanged is like EndStream, but fails with protocol.CodeConflict if the stream has a
@@ -25,9 +33,9 @@ func (s *Service) EndStreamIfUnchanged(stream string, observed record.Revision, 
 }
 
 // DeleteStream ends a stream and trims all of it. The record stays, so a reused name continues
-// its epochs and offsets.
-func (s *Service) DeleteStream(stream string, done func(error)) {
-	s.changeStream(stream, lease.Claim{}, func(next *record.Record) {
+// its epochs and offsets. epoch is as for EndStream.
+func (s *Service) DeleteStream(stream string, epoch protocol.Epoch, done func(error)) {
+	s.changeStream(stream, lease.Claim{MaxSessionEpoch: epoch}, func(next *record.Record) {
 		endSession(next)
 		next.Deleted = true
 		next.Trim(next.SealedEnd)
@@ -59,13 +67,20 @@ func endSession(next *record.Record) {
 	next.Ended, next.Session, next.Attempt, next.Attributes = true, 0, 0, record.SessionAttributes{}
 }
 
-func (s *Service) changeStream(stream string, claim lease.Claim, change func(*record.Record), done func(error)) {
+func (s *Service) readExistingStream(stream string, done func(lease.Snapshot, error)) {
 	s.lease.Read(stream, func(snapshot lease.Snapshot, err error) {
+		if err == nil && !snapshot.Record.Exists() {
+			err = protocol.Errorf(protocol.CodeNotFound, "stream %q does not exist", stream)
+		}
+		done(snapshot, err)
+	})
+}
+
+func (s *Service) changeStream(stream string, claim lease.Claim, change func(*record.Record), done func(error)) {
+	s.readExistingStream(stream, func(snapshot lease.Snapshot, err error) {
 		switch {
 		case err != nil:
 			done(err)
-		case !snapshot.Record.Exists():
-			done(protocol.Errorf(protocol.CodeNotFound, "stream %q does not exist", stream))
 		case claim.IsRefusedBy(snapshot.Record):
 			done(explainRefusal(stream, claim, snapshot.Record))
 		default:

@@ -118,7 +118,7 @@ func (o *Owner) needsOpenSegment(base record.Record) bool {
 
 func (o *Owner) completeRecord(next *record.Record, end protocol.Offset, writer *segment.Writer) {
 	if next.Session != o.hello.State.Session {
-		next.Session, next.SessionStart = o.hello.State.Session, end
+		next.Session, next.SessionStart, next.SessionEpoch = o.hello.State.Session, end, next.Revision.Epoch
 		next.Ended, next.Deleted = false, false
 	}
 	next.Attempt, next.Attributes = o.hello.Attempt, o.hello.Attributes

@@ -65,6 +65,8 @@ func (s *Service) CreateSession(stream string, done func(state ResumeState, late
 // explainRefusal returns the error for a claim that refusing makes obsolete (L4).
 func explainRefusal(stream string, claim lease.Claim, refusing record.Record) error {
 	switch {
+	case claim.MaxSessionEpoch != 0:
+		return protocol.Errorf(protocol.CodeConflict, "a new session of stream %q began at epoch=%d, after epoch=%d", stream, refusing.SessionEpoch, claim.MaxSessionEpoch)
 	case claim.Session == 0:
 		return protocol.Errorf(protocol.CodeConflict, "stream %q has advanced to revision %v", stream, refusing.Revision)
 	case claim.Session == refusing.Session:

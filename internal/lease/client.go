@@ -15,6 +15,9 @@ type Claim struct {
 	TokenEpoch protocol.Epoch   `cbor:"3,keyasint,omitempty"`
 	// Observed, if not nil, is refused by a record with a higher revision. An expiry sets it.
 	Observed *record.Revision `cbor:"4,keyasint,omitempty"`
+	// MaxSessionEpoch, if not 0, is refused by a record whose latest session began at a higher
+	// epoch. An end or a deletion sets it.
+	MaxSessionEpoch protocol.Epoch `cbor:"5,keyasint,omitempty"`
 }
 
 // IsRefusedBy reports whether stored makes the claim obsolete (L4).
@@ -22,6 +25,8 @@ func (c Claim) IsRefusedBy(stored record.Record) bool {
 	switch {
 	case c.Observed != nil:
 		return stored.Revision.IsAfter(*c.Observed)
+	case c.MaxSessionEpoch != 0:
+		return stored.SessionEpoch > c.MaxSessionEpoch
 	case c.Session == 0:
 		return false
 	case c.Session == stored.Session:

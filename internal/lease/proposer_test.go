@@ -126,7 +126,7 @@ func (c *testCluster) startFailingRead() func() error {
 
 func TestObsoleteClaimIsRefusedWithoutPromise(t *testing.T) {
 	live := newRecord(5, 2)
-	live.Session, live.Attempt = 9, 4
+	live.Session, live.Attempt, live.SessionEpoch = 9, 4, 3
 	for name, test := range map[string]struct {
 		claim    Claim
 		expected Outcome
@@ -138,6 +138,8 @@ func TestObsoleteClaimIsRefusedWithoutPromise(t *testing.T) {
 		"obsolete expiry":  {Claim{Observed: &record.Revision{Epoch: 5, Version: 1}}, Refused},
 		"observed absence": {Claim{Observed: &record.Revision{}}, Refused},
 		"current expiry":   {Claim{Observed: &live.Revision}, Granted},
+		"obsolete end":     {Claim{MaxSessionEpoch: 2}, Refused},
+		"current end":      {Claim{MaxSessionEpoch: 3}, Granted},
 	} {
 		t.Run(name, func(t *testing.T) {
 			c := newCluster(t, 3)

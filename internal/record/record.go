@@ -67,6 +67,8 @@ type Record struct {
 	ProposedAt int64 `cbor:"13,keyasint,omitempty"`
 	// SealedFlags counts the flagged chunks below SealedEnd.
 	SealedFlags FlagCounts `cbor:"14,keyasint,omitempty"`
+	// SessionEpoch is the first epoch of the latest session. It stays when Session is cleared.
+	SessionEpoch protocol.Epoch `cbor:"15,keyasint,omitempty"`
 }
 
 // Exists reports whether the stream ever had an owner.

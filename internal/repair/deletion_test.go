@@ -15,7 +15,7 @@ import (
 )
 
 func (c *testCluster) deleteStream() {
-	c.runOperation(func(e *engine.Engine, done func(error)) { e.Ingest.DeleteStream(stream, done) })
+	c.runOperation(func(e *engine.Engine, done func(error)) { e.Ingest.DeleteStream(stream, 0, done) })
 }
 
 func TestSweepDeletesOnlyAbandonedSegments(t *testing.T) {

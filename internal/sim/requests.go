@@ -59,12 +59,12 @@ func (c *Cluster) readStream(node *world.Node, stream *oracle.Stream, done func(
 
 func (c *Cluster) endStream(node *world.Node, stream *oracle.Stream, done func(error)) {
 	done = c.traceRequest(node, stream, "end", stream.ObserveEnd(), done)
-	c.runOnEngine(node, func(e *engine.Engine) { e.Ingest.EndStream(stream.Name, done) })
+	c.runOnEngine(node, func(e *engine.Engine) { e.Ingest.EndStream(stream.Name, 0, done) })
 }
 
 func (c *Cluster) deleteStream(node *world.Node, stream *oracle.Stream, done func(error)) {
 	done = c.traceRequest(node, stream, "delete", stream.ObserveDelete(), done)
-	c.runOnEngine(node, func(e *engine.Engine) { e.Ingest.DeleteStream(stream.Name, done) })
+	c.runOnEngine(node, func(e *engine.Engine) { e.Ingest.DeleteStream(stream.Name, 0, done) })
 }
 
 func (c *Cluster) trimStream(node *world.Node, stream *oracle.Stream, start protocol.Offset, done func(error)) {
