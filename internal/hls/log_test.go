@@ -34,6 +34,7 @@ type memoryLog struct {
 //	.  a frame             K  a keyframe
 //	d  a discontinuity     D  a discontinuity at a keyframe
 //	|  seal the segment    E  end the stream    T  trim the sealed segments
+//	S  start a session
 func (l *memoryLog) apply(script string) *memoryLog {
 	for _, step := range script {
 		l.record.Revision.Version++
@@ -41,6 +42,9 @@ func (l *memoryLog) apply(script string) *memoryLog {
 		case '|', 'E':
 			l.sealSegment()
 			l.record.Ended = l.record.Ended || step == 'E'
+		case 'S':
+			l.sealSegment()
+			l.record.Ended, l.record.SessionStart = false, l.getEnd()
 		case 'T':
 			l.record.Trim(l.record.SealedEnd)
 		default:

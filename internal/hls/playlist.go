@@ -43,7 +43,9 @@ type Playlist struct {
 }
 
 func newPlaylist(snapshot egress.Snapshot, source index) Playlist {
-	segments, next := splitSegments(source, snapshot.Record.Ended)
+	// The first chunk of a session is a discontinuity, so no chunk can extend the segment before it.
+	isLastSegmentComplete := snapshot.Record.Ended || snapshot.Record.SessionStart == snapshot.CommittedOffset
+	segments, next := splitSegments(source, isLastSegmentComplete)
 	return Playlist{
 		Segments:  slices.DeleteFunc(segments, func(segment Segment) bool { return segment.Start < snapshot.Record.StartOffset }),
 		IsEnded:   snapshot.Record.Ended,

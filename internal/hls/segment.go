@@ -33,7 +33,7 @@ func newSequence(flags record.FlagCounts) Sequence {
 
 // splitSegments returns the complete segments that start in source, and the numbers of the next one.
 // The chunks between a discontinuity and the next keyframe cannot be decoded, and are in no segment.
-func splitSegments(source index, isEnded bool) (segments []Segment, next Sequence) {
+func splitSegments(source index, isLastSegmentComplete bool) (segments []Segment, next Sequence) {
 	flags := source.flagsBefore
 	// keyframeIndex is the index of the mark that starts the incomplete segment, or -1.
 	keyframeIndex := -1
@@ -57,7 +57,7 @@ func splitSegments(source index, isEnded bool) (segments []Segment, next Sequenc
 			flags.Keyframes++
 		}
 	}
-	if keyframeIndex >= 0 && isEnded {
+	if keyframeIndex >= 0 && isLastSegmentComplete {
 		completeSegment(source.getEnd(), extrapolateTimestamp(source.marks[keyframeIndex:]))
 	}
 	if keyframeIndex < 0 {

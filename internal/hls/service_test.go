@@ -56,6 +56,15 @@ func TestNumbersContinueAfterAnEndAndATrim(t *testing.T) {
 `, encodePlaylist(buildPlaylist(t, NewService(log), Live)))
 }
 
+func TestNewSessionKeepsTheLastSegmentListed(t *testing.T) {
+	log := new(memoryLog).apply("D...K...E")
+	expected := buildPlaylist(t, NewService(log), Live).Segments
+	require.Len(t, expected, 2)
+	for _, script := range []string{"S", "D"} {
+		require.Equal(t, expected, buildPlaylist(t, NewService(log.apply(script)), Live).Segments, "script=%s", script)
+	}
+}
+
 func TestPlaylistsDependOnlyOnTheLogAndNeverGoBack(t *testing.T) {
 	const steps = "........................KKKKKKKK||||dDE"
 	for seed := range uint64(8) {
