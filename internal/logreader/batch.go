@@ -2,6 +2,7 @@ package logreader
 
 import (
 	"sync"
+	"time"
 
 	"github.com/hashicorp/golang-lru/v2/simplelru"
 	"golang.org/x/sync/semaphore"
@@ -18,6 +19,8 @@ const (
 	maxLargeBytes = 128 << 20
 	// maxRecentBatches keeps a burst of chunks for the readers that are still writing an earlier one.
 	maxRecentBatches = 64
+	// maxBatchAge limits the sharing of a batch, because only a new read detects a trim or a deletion.
+	maxBatchAge = 5 * time.Second
 )
 
 // batchKey holds the arguments of one egress.Service.Read.
@@ -45,7 +48,8 @@ type batchSource interface {
 type batch struct {
 	key batchKey
 	// sequence orders the batches of a table by the start of their reads.
-	sequence uint64
+	sequence  uint64
+	startedAt time.Time
 	// completed wakes one cursor, which then closes ready. Waking the others, possibly thousands,
 	// thus happens outside the event loop.
 	completed, ready chan struct{}
@@ -89,9 +93,9 @@ func (t *batchTable) acquireBatch(key batchKey) *batch {
 	if !found {
 		b, found = t.recent.Get(key)
 	}
-	if !found {
+	if found = found && time.Since(b.startedAt) < maxBatchAge; !found {
 		t.lastSequence++
-		b = &batch{key: key, sequence: t.lastSequence, completed: make(chan struct{}, 1), ready: make(chan struct{})}
+		b = &batch{key: key, sequence: t.lastSequence, startedAt: time.Now(), completed: make(chan struct{}, 1), ready: make(chan struct{})}
 		t.held[key] = b
 	}
 	b.referenceCount++
@@ -119,14 +123,14 @@ func (t *batchTable) publishBatch(b *batch) {
 	defer t.mutex.Unlock()
 	switch size := protocol.CountPayloadBytes(b.chunks); {
 	case size == 0:
-		delete(t.held, b.key)
+		t.removeHeldBatch(b)
 	case size <= maxSmallBatchBytes:
 		t.recent.Add(b.key, b)
 	case t.largeBytes+size <= maxLargeBytes:
 		b.largeBytes = size
 		t.largeBytes += size
 	default:
-		delete(t.held, b.key)
+		t.removeHeldBatch(b)
 		b.chunks, b.err = nil, protocol.Errorf(protocol.CodeOverloaded, "slow readers hold %d bytes, at the limit of %d", t.largeBytes, maxLargeBytes)
 	}
 }
@@ -134,8 +138,15 @@ func (t *batchTable) publishBatch(b *batch) {
 func (t *batchTable) releaseBatch(b *batch) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	if b.referenceCount--; b.referenceCount == 0 && t.held[b.key] == b {
-		delete(t.held, b.key)
+	if b.referenceCount--; b.referenceCount == 0 {
+		t.removeHeldBatch(b)
 		t.largeBytes -= b.largeBytes
+	}
+}
+
+// removeHeldBatch keeps a newer batch with the same key. It requires the mutex.
+func (t *batchTable) removeHeldBatch(b *batch) {
+	if t.held[b.key] == b {
+		delete(t.held, b.key)
 	}
 }

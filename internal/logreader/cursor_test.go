@@ -128,3 +128,25 @@ func TestSlowReadersHoldBoundedMemory(t *testing.T) {
 	slow.Close()
 	readAt(maxLargeBytes, "")
 }
+
+func TestOldBatchDoesNotHideADeletion(t *testing.T) {
+	for _, payloadBytes := range []int{1, maxSmallBatchBytes + 1} {
+		synctest.Test(t, func(t *testing.T) {
+			result := readResult{chunks: []protocol.Chunk{protocol.NewChunk(0, make([]byte, payloadBytes))}}
+			table := newBatchTable(onDemandSource(func(_ batchKey, done readCallback) { done(result.chunks, result.err) }))
+			earlier := openCursor(table, 0)
+			_, err := earlier.ReadChunks(t.Context(), nil)
+			require.NoError(t, err)
+
+			result = readResult{err: protocol.Errorf(protocol.CodeNotFound, "the stream was deleted")}
+			time.Sleep(maxBatchAge)
+			later := openCursor(table, 0)
+			_, err = later.ReadChunks(t.Context(), nil)
+			require.Equal(t, protocol.CodeNotFound, protocol.GetCode(err))
+			earlier.Close()
+			later.Close()
+			require.Empty(t, table.held)
+			require.Zero(t, table.largeBytes)
+		})
+	}
+}
