@@ -152,6 +152,7 @@ func (c *connector) recordFailure(failed *link, err error) {
 	if c.failureCount++; c.failureCount == 1 {
 		c.firstFailureAt = time.Now()
 	}
+	c.isRedirected = protocol.GetCode(err) == protocol.CodeRedirected
 	if failed == nil {
 		return
 	}
@@ -175,7 +176,6 @@ func (c *connector) recordFailure(failed *link, err error) {
 		return
 	}
 	c.refusedAt[failed.endpoint] = time.Now()
-	c.isRedirected = reported.Code == protocol.CodeRedirected
 	if reported.Code == protocol.CodeNoQuorum {
 		c.avoidedRegion = failed.region
 	}
@@ -206,7 +206,7 @@ func (c *connector) isRetryable(err error) bool {
 }
 
 func (c *connector) waitBeforeRetry(ctx context.Context) error {
-	if c.failureCount <= 1 || c.isRedirected && c.refusalCount == 1 {
+	if c.failureCount <= 1 || c.isRedirected && c.failureCount == 2 {
 		return context.Cause(ctx)
 	}
 	delay := minRetryDelay + time.Since(c.firstFailureAt)/20 + time.Duration(max(c.refusalCount-1, 0))*refusalRetryDelay

@@ -39,6 +39,8 @@ type link struct {
 	// region is known after the first response, and socket after an upgrade.
 	region string
 	socket *socket
+	// alternatives are the nodes that an error response named.
+	alternatives []string
 }
 
 func (l *link) startTLS(ctx context.Context, config *tls.Config) error {
@@ -65,7 +67,7 @@ func (l *link) RoundTrip(request *http.Request) (*http.Response, error) {
 	}
 	l.region = response.Header.Get(protocol.RegionHeader)
 	if response.StatusCode >= http.StatusMultipleChoices {
-		return nil, decodeErrorResponse(response)
+		return nil, l.decodeErrorResponse(response)
 	}
 	return response, nil
 }
@@ -78,10 +80,11 @@ func (l *link) sendRequest(method, path string, body io.Reader) (*http.Response,
 	return l.RoundTrip(request)
 }
 
-func decodeErrorResponse(response *http.Response) error {
-	var reported protocol.Error
+func (l *link) decodeErrorResponse(response *http.Response) error {
+	var reported protocol.Refuse
 	if json.NewDecoder(io.LimitReader(response.Body, protocol.MaxControlBytes)).Decode(&reported) == nil && reported.Code != "" {
-		return &reported
+		l.alternatives = reported.Alternatives
+		return &reported.Error
 	}
 	return fmt.Errorf("unexpected HTTP status %d", response.StatusCode)
 }

@@ -7,6 +7,8 @@ import (
 	"slices"
 	"sync"
 	"time"
+
+	"github.com/covey-live/baton/protocol"
 )
 
 const (
@@ -91,9 +93,12 @@ type race struct {
 	isAfterSilence bool
 	avoidedRegion  string
 
-	startedAt   time.Time
-	candidates  []*candidate // Sorted by index, then by wave.
-	undialed    []int
+	startedAt  time.Time
+	candidates []*candidate // Sorted by index, then by wave.
+	undialed   []int
+	// queued holds the endpoints of the current wave that are not dialed yet.
+	queued      []int
+	nextDialAt  time.Time
 	redialIndex int
 	waveCount   int
 	nextWaveAt  time.Time
@@ -124,7 +129,7 @@ func (r *race) run(ctx context.Context) (winner *link, err error) {
 		if winner := r.advance(ctx, now); winner != nil {
 			return winner.link, nil
 		}
-		if r.countCandidates(stateFailed) == len(r.candidates) {
+		if r.countCandidates(stateFailed) == len(r.candidates) && len(r.queued) == 0 {
 			break
 		}
 		timer.Reset(time.Until(r.wakeAt))
@@ -132,6 +137,10 @@ func (r *race) run(ctx context.Context) (winner *link, err error) {
 		case transition := <-r.transitions:
 			r.lag = max(r.lag, time.Since(transition.sentAt))
 			r.applyTransition(transition)
+			if protocol.GetCode(transition.err) == protocol.CodeRedirected {
+				r.connector.recordAlternatives(transition.link, transition.link.alternatives)
+				return nil, transition.err
+			}
 		case <-timer.C:
 			r.lag = max(r.lag, time.Since(r.wakeAt))
 		case <-ctx.Done():
@@ -159,7 +168,12 @@ func (r *race) advance(ctx context.Context, now time.Time) *candidate {
 		}
 		return ready
 	}
-	if r.startHandshakes(ctx, now) {
+	hasConnection := r.startHandshakes(ctx, now)
+	// One dial per event, so a host that is short of CPU learns of a connection before it dials more.
+	if len(r.queued) > 0 && (!hasConnection || r.isAfterSilence) && r.isDue(r.nextDialAt, now) {
+		r.startQueuedDial(ctx, now)
+	}
+	if hasConnection || len(r.queued) > 0 {
 		return nil
 	}
 	isDialing := r.findCandidate(stateDialing) != nil
@@ -224,6 +238,9 @@ func (r *race) startHandshakes(ctx context.Context, now time.Time) bool {
 			return true
 		}
 		r.startHandshake(ctx, next, now, probeLimit == 0 && r.avoidedRegion == "")
+		if activeCount+1 >= probeLimit && r.avoidedRegion == "" && !r.isSuspect(next) {
+			r.cancelDialsAfter(next.index)
+		}
 	}
 }
 
@@ -254,9 +271,6 @@ func (r *race) isSuspect(candidate *candidate) bool { return r.isAfterSilence &&
 func (r *race) startHandshake(ctx context.Context, candidate *candidate, now time.Time, isExclusive bool) {
 	candidate.state, candidate.enteredAt = stateHandshaking, now
 	r.scheduleAdvance(candidate.getHandshakeDeadline())
-	if isExclusive && !r.isSuspect(candidate) {
-		r.cancelDialsAfter(candidate.index)
-	}
 	link := candidate.link
 	r.workers.Go(func() {
 		var err error
@@ -286,15 +300,9 @@ func (r *race) cancelDialsAfter(index int) {
 }
 
 func (r *race) startWave(ctx context.Context, now time.Time) {
-	spacing := dialSpacing + r.lag
-	if r.waveCount > 1 && r.findCandidate(stateDialing) != nil {
-		spacing = 0 // If the access link returned in mid-wave, a later endpoint would win.
-	}
-	for order, index := range r.selectWave(now) {
-		dialAt := now.Add(time.Duration(order) * spacing)
-		r.startDial(ctx, &candidate{index: index, wave: r.waveCount, enteredAt: dialAt})
-	}
-	slices.SortStableFunc(r.candidates, func(a, b *candidate) int { return a.index - b.index })
+	// If the access link returned in the middle of a timed wave, a later endpoint would win.
+	isTimedWave := r.waveCount > 1 && r.findCandidate(stateDialing) != nil
+	r.queued = r.selectWave(now)
 	stagger := r.waveStagger + now.Sub(r.startedAt)/20
 	if r.waveCount == 0 && len(r.undialed) > 0 {
 		stagger = r.firstStagger
@@ -302,6 +310,9 @@ func (r *race) startWave(ctx context.Context, now time.Time) {
 	r.waveCount++
 	r.nextWaveAt = now.Add(stagger)
 	r.scheduleAdvance(r.nextWaveAt)
+	for isDue := true; isDue && len(r.queued) > 0; isDue = isTimedWave {
+		r.startQueuedDial(ctx, now)
+	}
 }
 
 // selectWave returns the indexes of the endpoints to dial now. Every wave may dial the first
@@ -355,18 +366,18 @@ func (r *race) takeUndialed(limit int, isSelected func(index int) bool) (taken [
 	return taken
 }
 
-func (r *race) startDial(ctx context.Context, candidate *candidate) {
-	r.candidates = append(r.candidates, candidate)
+func (r *race) startQueuedDial(ctx context.Context, now time.Time) {
 	dialCtx, cancelDial := context.WithCancel(ctx)
-	delay := time.Until(candidate.enteredAt)
-	candidate.cancelDial = cancelDial
+	dialed := &candidate{index: r.queued[0], wave: r.waveCount - 1, enteredAt: now, cancelDial: cancelDial}
+	r.candidates = append(r.candidates, dialed)
+	slices.SortStableFunc(r.candidates, func(a, b *candidate) int { return a.index - b.index })
+	if r.queued, r.nextDialAt = r.queued[1:], now.Add(dialSpacing); len(r.queued) > 0 {
+		r.scheduleAdvance(r.nextDialAt)
+	}
 	r.workers.Go(func() {
-		if sleepFor(dialCtx, delay) != nil {
-			return
-		}
-		link, err := r.connector.dialEndpoint(dialCtx, r.endpoints[candidate.index])
+		link, err := r.connector.dialEndpoint(dialCtx, r.endpoints[dialed.index])
 		select {
-		case r.transitions <- transition{candidate, link, err, time.Now()}:
+		case r.transitions <- transition{dialed, link, err, time.Now()}:
 		case <-ctx.Done():
 			if err == nil {
 				link.close()
