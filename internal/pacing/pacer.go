@@ -13,11 +13,10 @@ import (
 )
 
 const (
-	// The stretch rises from 1 at lowUtilization to maxStretch at highUtilization. With two
+	// An interval rises from its minimum at lowUtilization to its maximum at highUtilization. With two
 	// threads per core, a host has little capacity left above the latter.
 	lowUtilization  = 0.4
 	highUtilization = 0.7
-	maxStretch      = 6
 	sampleInterval  = 250 * time.Millisecond
 )
 
@@ -26,23 +25,32 @@ var host utilizationSampler
 
 // Pacer times the batches of one writer. It is not safe for concurrent use.
 type Pacer struct {
-	// MinInterval is the least time between the starts of two batches.
-	MinInterval time.Duration
+	// MinInterval and MaxInterval bound the least time between the starts of two batches.
+	MinInterval, MaxInterval time.Duration
 
 	startedAt time.Time
 }
 
+// NewMediaPacer returns a pacer for chunks, whose acks wait for one batch to a peer and one sync.
+func NewMediaPacer(commitInterval time.Duration) Pacer {
+	return Pacer{MinInterval: commitInterval, MaxInterval: 6 * commitInterval}
+}
+
+// NewControlPacer returns a pacer for lease traffic, which a takeover waits for six times.
+// It adds no delay on a host with idle CPUs.
+func NewControlPacer() Pacer { return Pacer{MaxInterval: 15 * time.Millisecond} }
+
 // GetDelay returns how long to wait before the next batch. It never blocks.
 func (p *Pacer) GetDelay(now time.Time) time.Duration {
-	return max(0, stretchInterval(p.MinInterval, host.getUtilization(now))-now.Sub(p.startedAt))
+	return max(0, p.getInterval(host.getUtilization(now))-now.Sub(p.startedAt))
 }
 
 // StartBatch records the start of a batch.
 func (p *Pacer) StartBatch(now time.Time) { p.startedAt = now }
 
-func stretchInterval(interval time.Duration, utilization float64) time.Duration {
+func (p *Pacer) getInterval(utilization float64) time.Duration {
 	pressure := min(max(0, (utilization-lowUtilization)/(highUtilization-lowUtilization)), 1)
-	return interval + time.Duration(pressure*(maxStretch-1)*float64(interval))
+	return p.MinInterval + time.Duration(pressure*float64(p.MaxInterval-p.MinInterval))
 }
 
 // utilizationSampler reads the CPU times of the host on demand, so an idle node never does.

@@ -13,14 +13,14 @@ func TestIntervalStretchesWithUtilization(t *testing.T) {
 	require.Zero(t, first.utilization)
 	for busySeconds, expectedMilliseconds := range map[float64]float64{0: 10, 40: 10, 55: 35, 70: 60, 100: 60} {
 		sample := newSample(first, procfs.CPUStat{User: 900, System: busySeconds, Idle: 100, Iowait: 100 - busySeconds}, time.Time{})
-		require.InDelta(t, expectedMilliseconds/1000, stretchInterval(10*time.Millisecond, sample.utilization).Seconds(), 1e-6)
+		require.InDelta(t, expectedMilliseconds/1000, new(NewMediaPacer(10*time.Millisecond)).getInterval(sample.utilization).Seconds(), 1e-6)
 	}
 }
 
 func TestOnlyRecentBatchDelaysTheNext(t *testing.T) {
-	pacer, now := Pacer{MinInterval: time.Second}, time.Now()
+	pacer, now := NewMediaPacer(time.Second), time.Now()
 	require.Zero(t, pacer.GetDelay(now))
 	pacer.StartBatch(now)
 	require.GreaterOrEqual(t, pacer.GetDelay(now), time.Second)
-	require.Zero(t, pacer.GetDelay(now.Add(maxStretch*time.Second)))
+	require.Zero(t, pacer.GetDelay(now.Add(pacer.MaxInterval)))
 }

@@ -7,11 +7,13 @@ import (
 	"io"
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/bloom"
 
 	"github.com/covey-live/baton/internal/machine"
+	"github.com/covey-live/baton/internal/pacing"
 )
 
 // Keys of the register database. Each commit stores its number in commitNumberKey and adds 1 to
@@ -30,7 +32,8 @@ const requestOverheadBytes = 256
 // consult first, while one goroutine commits the previous group. No event waits for a sync.
 type registerStore struct {
 	database     *database
-	commitNumber uint64 // owned by the committing goroutine
+	commitNumber uint64       // owned by the committing goroutine
+	pacer        pacing.Pacer // likewise
 
 	mutex              sync.Mutex
 	queued, committing registerGroup
@@ -54,7 +57,7 @@ func openRegisterStore(disk *disk) (*registerStore, error) {
 		disk.Logger.Error("the register store is corrupt; restart the node to restore it from its peers")
 		disk.tasks.start(func() { failStopFS{disk.files, disk}.runModification(database.writeMarker) })
 	})
-	store := &registerStore{database: database}
+	store := &registerStore{database: database, pacer: pacing.NewControlPacer()}
 	return store, database.openOrReplace(store.loadCommitNumber)
 }
 
@@ -187,12 +190,14 @@ func (s *registerStore) Write(entries []machine.KeyValue, done func(error)) {
 
 func (s *registerStore) commitGroups() {
 	for group, exists := s.takeGroup(); exists; group, exists = s.takeGroup() {
+		s.pacer.StartBatch(time.Now())
 		err := s.commitValues(group.values)
 		s.database.disk.Run(func() {
 			for _, done := range group.callbacks {
 				done(err)
 			}
 		})
+		s.database.disk.tasks.sleep(s.pacer.GetDelay(time.Now()))
 	}
 }
 

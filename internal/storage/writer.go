@@ -76,7 +76,7 @@ type chunkWriter struct {
 
 func newChunkWriter(directory *chunkDirectory, index *chunkIndex, nextFile fileID) *chunkWriter {
 	w := &chunkWriter{chunkDirectory: directory, index: index, lastCompleted: make(chan struct{})}
-	w.pacer.MinInterval = directory.CommitInterval
+	w.pacer = pacing.NewMediaPacer(directory.CommitInterval)
 	close(w.lastCompleted)
 	w.activeFileID.Store(uint64(nextFile))
 	return w

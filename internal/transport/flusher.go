@@ -6,51 +6,61 @@ import (
 	"github.com/covey-live/baton/internal/pacing"
 )
 
-// mediaFlusher releases the media queues of all peers together, at most once per CommitInterval.
-type mediaFlusher struct {
+// flusher releases one lane's queues to all peers together, as often as its pacer allows.
+type flusher struct {
 	// queues lists the queues with held messages. A flush is scheduled while it is not empty.
 	queues []*sendQueue
 	timer  *time.Timer
 	pacer  pacing.Pacer
 }
 
-// holdUntilMediaFlush withholds the last message of queue until the next flush.
-func (t *Transport) holdUntilMediaFlush(queue *sendQueue) {
+// tryImmediateFlush reports whether a message may be sent now, and if so counts it as a batch.
+func (f *flusher) tryImmediateFlush() bool {
+	now := time.Now()
+	if len(f.queues) > 0 || f.pacer.GetDelay(now) > 0 {
+		return false
+	}
+	f.pacer.StartBatch(now)
+	return true
+}
+
+// holdUntilFlush withholds the last message of queue until the next flush.
+func (t *Transport) holdUntilFlush(f *flusher, queue *sendQueue) {
 	if !t.isRunning {
 		return
 	}
-	if len(t.media.queues) == 0 {
+	if len(f.queues) == 0 {
 		t.goroutines.Add(1)
-		t.media.timer = time.AfterFunc(t.media.pacer.GetDelay(time.Now()), func() {
+		f.timer = time.AfterFunc(f.pacer.GetDelay(time.Now()), func() {
 			defer t.goroutines.Done()
-			t.config.Run(t.flushMedia)
+			t.config.Run(func() { t.flushQueues(f) })
 		})
 	}
 	if queue.heldCount == 0 {
-		t.media.queues = append(t.media.queues, queue)
+		f.queues = append(f.queues, queue)
 	}
 	queue.heldCount++
 }
 
-// flushMedia runs as an event, so it never separates the copies of a chunk that one event sends
+// flushQueues runs as an event, so it never separates the copies of a chunk that one event sends
 // to several replicas.
-func (t *Transport) flushMedia() {
+func (t *Transport) flushQueues(f *flusher) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	now := time.Now()
-	t.media.pacer.StartBatch(now)
-	for _, queue := range t.media.queues {
+	f.pacer.StartBatch(now)
+	for _, queue := range f.queues {
 		for index := queue.countSendableMessages(); index < len(queue.messages); index++ {
 			queue.messages[index].enqueueTime = now // The hold is not congestion.
 		}
 		queue.heldCount = 0
 		t.dispatchQueue(queue)
 	}
-	t.media.queues = t.media.queues[:0]
+	f.queues = f.queues[:0]
 }
 
-func (t *Transport) cancelMediaFlush() {
-	if t.media.timer != nil && t.media.timer.Stop() {
+func (t *Transport) cancelFlush(f *flusher) {
+	if f.timer != nil && f.timer.Stop() {
 		t.goroutines.Done()
 	}
 }

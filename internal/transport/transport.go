@@ -82,7 +82,7 @@ type Transport struct {
 	ownAddress     string
 	peers          map[topology.NodeID]*peer
 	lastGeneration uint64
-	media          mediaFlusher
+	media, control flusher
 }
 
 // New returns a transport that queues messages until Start.
@@ -97,7 +97,8 @@ func New(config Config) *Transport {
 		metrics:     newMetrics(config.Registerer, config.Faults != nil),
 		ctx:         ctx,
 		cancel:      cancel,
-		media:       mediaFlusher{pacer: pacing.Pacer{MinInterval: config.CommitInterval}},
+		media:       flusher{pacer: pacing.NewMediaPacer(config.CommitInterval)},
+		control:     flusher{pacer: pacing.NewControlPacer()},
 		dialLimiter: newDialLimiter(),
 		warnings:    rate.Sometimes{First: 10, Interval: time.Second},
 		peers:       map[topology.NodeID]*peer{},
@@ -119,7 +120,8 @@ func (t *Transport) Start(receiver Receiver) {
 func (t *Transport) Close() {
 	t.mutex.Lock()
 	t.isRunning = false
-	t.cancelMediaFlush()
+	t.cancelFlush(&t.media)
+	t.cancelFlush(&t.control)
 	t.mutex.Unlock()
 	t.cancel()
 	t.config.Listener.Close()
@@ -154,7 +156,9 @@ func (t *Transport) Send(to topology.NodeID, envelope machine.Envelope) {
 	case queue.peer.isLost.Load() || !queue.addMessage(envelope):
 		t.metrics.droppedMessages.Inc()
 	case lane == machine.LaneMedia:
-		t.holdUntilMediaFlush(queue)
+		t.holdUntilFlush(&t.media, queue)
+	case lane == machine.LaneControl && !t.control.tryImmediateFlush():
+		t.holdUntilFlush(&t.control, queue)
 	default:
 		t.dispatchQueue(queue)
 	}
