@@ -31,6 +31,7 @@ func tuneGarbageCollector(ctx context.Context) {
 	}
 	samples := []metrics.Sample{{Name: "/gc/heap/allocs:bytes"}, {Name: "/gc/heap/live:bytes"}, {Name: "/gc/scan/stack:bytes"}}
 	var lastAllocatedBytes uint64
+	configuredLimit := debug.SetMemoryLimit(-1)
 	currentPercent, lastTime := defaultGCPercent, time.Now()
 	for waitForCollection(ctx) {
 		metrics.Read(samples)
@@ -40,6 +41,13 @@ func tuneGarbageCollector(ctx context.Context) {
 		lastAllocatedBytes, lastTime = allocatedBytes, time.Now()
 		// SetGCPercent stops the world, so changes below 20% are skipped.
 		if max(percent, currentPercent)*5 > min(percent, currentPercent)*6 {
+			// A high percent multiplies a live heap that has grown until this loop runs again. The limit
+			// caps that overshoot, and is removed before the live heap nears it.
+			if percent > defaultGCPercent {
+				debug.SetMemoryLimit(min(configuredLimit, heapBudgetBytes*3/2))
+			} else {
+				debug.SetMemoryLimit(configuredLimit)
+			}
 			debug.SetGCPercent(percent)
 			currentPercent = percent
 		}
