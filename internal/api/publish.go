@@ -38,6 +38,18 @@ func (s *Server) handlePublish(w http.ResponseWriter, r *http.Request) {
 		return
 	}
 	w.Header().Set(protocol.RegionHeader, s.Publisher.GetNode().Region)
+	var hello *ingest.Hello
+	if refusal == nil {
+		hello, refusal = s.parsePipelinedHello(r, stream)
+	}
+	// Redirects come in thousands, and cost far less without an upgrade. A browser sets no header.
+	if protocol.GetCode(refusal) == protocol.CodeRedirected && r.Header.Get("Authorization") != "" {
+		w.Header().Set("Content-Type", "application/json")
+		w.Header().Set("Connection", "close")
+		w.WriteHeader(http.StatusServiceUnavailable)
+		writeJSON(w, s.newRefuse(refusal))
+		return
+	}
 	hijacker := &encoderHijacker{ResponseWriter: w}
 	// Any origin may connect, for the reason given at allowAnyOrigin.
 	socket, err := websocket.Accept(hijacker, r, &websocket.AcceptOptions{Subprotocols: []string{protocol.Subprotocol}, InsecureSkipVerify: true})
@@ -49,7 +61,7 @@ func (s *Server) handlePublish(w http.ResponseWriter, r *http.Request) {
 	connection := s.Publisher.Open(sender.sendStatus)
 	if refusal == nil {
 		receiver := frameReceiver{server: s, stream: stream, socket: socket, connection: connection}
-		refusal = receiver.receiveFrames(r.Context(), claims, r.URL.Query().Get(protocol.HelloParameter))
+		refusal = receiver.receiveFrames(r.Context(), claims, hello)
 	}
 	connection.Close(refusal)
 	<-connection.Done()
@@ -82,14 +94,14 @@ type frameReceiver struct {
 }
 
 // receiveFrames returns the reason to close the connection.
-func (r *frameReceiver) receiveFrames(ctx context.Context, claims auth.Claims, pipelinedHello string) error {
+func (r *frameReceiver) receiveFrames(ctx context.Context, claims auth.Claims, pipelinedHello *ingest.Hello) error {
 	r.helloTimer = time.AfterFunc(helloTimeout, func() { r.connection.Close(errHelloTimeout) })
 	defer r.helloTimer.Stop()
 	r.bindClaims(ctx, claims)
 	defer func() { r.unbindClaims() }()
 	var err error
-	if pipelinedHello != "" {
-		err = r.handlePipelinedHello(ctx, pipelinedHello)
+	if pipelinedHello != nil {
+		err = r.applyHello(ctx, pipelinedHello)
 	}
 	for err == nil {
 		err = r.receiveFrame(ctx)
@@ -138,33 +150,54 @@ func (r *frameReceiver) receiveFrame(ctx context.Context) error {
 	}
 }
 
-func (r *frameReceiver) handlePipelinedHello(ctx context.Context, body string) error {
+// parsePipelinedHello returns nil if the request carries no Hello.
+func (s *Server) parsePipelinedHello(r *http.Request, stream string) (*ingest.Hello, error) {
+	body := r.URL.Query().Get(protocol.HelloParameter)
+	if body == "" {
+		return nil, nil
+	}
 	var hello protocol.Hello
 	if err := json.Unmarshal([]byte(body), &hello); err != nil {
-		return protocol.Errorf(protocol.CodeMalformedFrame, "query parameter %q is not a valid Hello: %.200v", protocol.HelloParameter, err)
+		return nil, protocol.Errorf(protocol.CodeMalformedFrame, "query parameter %q is not a valid Hello: %.200v", protocol.HelloParameter, err)
 	}
-	return r.handleHello(ctx, &hello)
+	return s.checkHello(stream, &hello)
+}
+
+// checkHello verifies the resume token, if there is one, and decides whether to redirect.
+func (s *Server) checkHello(stream string, hello *protocol.Hello) (*ingest.Hello, error) {
+	if hello.ResumeToken == "" {
+		return &ingest.Hello{Stream: stream}, nil
+	}
+	state, err := decodeResumeToken(s.Keyring, stream, hello.ResumeToken)
+	if err != nil {
+		return nil, err
+	}
+	if hello.Attempt <= state.Attempt {
+		return nil, protocol.Errorf(protocol.CodeStaleAttempt, "Hello has attempt=%d, expected more than the resume token's attempt=%d", hello.Attempt, state.Attempt)
+	}
+	return &ingest.Hello{Stream: stream, State: state, Attempt: hello.Attempt, AckedOffset: hello.AckedOffset}, s.Publisher.CheckRedirect(state)
 }
 
 func (r *frameReceiver) handleHello(ctx context.Context, hello *protocol.Hello) error {
 	if r.isStarted || (r.hasSession && hello.ResumeToken == "") {
 		return protocol.Errorf(protocol.CodeBadRequest, "Hello was repeated on one connection")
 	}
-	if hello.ResumeToken == "" {
+	checked, err := r.server.checkHello(r.stream, hello)
+	if err != nil {
+		return err
+	}
+	return r.applyHello(ctx, checked)
+}
+
+func (r *frameReceiver) applyHello(ctx context.Context, hello *ingest.Hello) error {
+	if hello.State.Session == 0 {
 		r.hasSession = true
 		_, _, err := r.connection.CreateSession(ctx, r.stream)
 		return err
 	}
-	state, err := decodeResumeToken(r.server.Keyring, r.stream, hello.ResumeToken)
-	if err != nil {
-		return err
-	}
-	if hello.Attempt <= state.Attempt {
-		return protocol.Errorf(protocol.CodeStaleAttempt, "Hello has attempt=%d, expected more than the resume token's attempt=%d", hello.Attempt, state.Attempt)
-	}
 	r.helloTimer.Stop()
 	r.isStarted = true
-	return r.connection.Start(ingest.Hello{Stream: r.stream, State: state, Attempt: hello.Attempt, AckedOffset: hello.AckedOffset})
+	return r.connection.Start(*hello)
 }
 
 func (r *frameReceiver) handleChunk(chunk *protocol.Chunk) error {

@@ -63,9 +63,13 @@ func (s *frameSender) createLastFrame() protocol.Frame {
 	if s.sent.Err == nil {
 		return &protocol.Ended{EndOffset: s.sent.Committed}
 	}
-	refuse := protocol.NewRefuse(s.sent.Err)
+	return s.server.newRefuse(s.sent.Err)
+}
+
+func (s *Server) newRefuse(err error) *protocol.Refuse {
+	refuse := protocol.NewRefuse(err)
 	if refuse.Code == protocol.CodeOverloaded || refuse.Code == protocol.CodeDraining || refuse.Code == protocol.CodeRedirected {
-		refuse.Alternatives = s.server.Publisher.ListAlternatives(refuse.Code)
+		refuse.Alternatives = s.Publisher.ListAlternatives(refuse.Code)
 	}
 	return refuse
 }

@@ -1,11 +1,13 @@
 package publish
 
 import (
+	"cmp"
 	"math"
 	"math/rand/v2"
 	"slices"
 	"time"
 
+	"github.com/covey-live/baton/internal/peers"
 	"github.com/covey-live/baton/internal/topology"
 	"github.com/covey-live/baton/protocol"
 )
@@ -21,20 +23,21 @@ const (
 	redirectRoundTripMargin = 25 * time.Millisecond
 )
 
-// alternativeCache holds client URLs. Its slices are replaced, never modified.
+// alternativeCache is an immutable view of the other nodes, so that a burst of refusals runs no events.
 type alternativeCache struct {
-	// sites has the nodes of the nearest sites.
+	// sites has the client URLs of the nearest sites.
 	sites [][]string
-	// otherRegions has the nodes of other regions that are about as near as the nearest of them.
+	// otherRegions has those in other regions that are about as near as the nearest of them.
 	otherRegions []string
-	expiresAt    time.Duration
+	// neighbors says of each other node of this region whether it is reachable.
+	neighbors map[topology.NodeID]bool
+	expiresAt time.Duration
 }
 
 // ListAlternatives returns the URLs to name in a refusal with the given code. They are drawn at
 // random among equally near nodes, so that refused encoders spread out.
 func (s *Service) ListAlternatives(code protocol.Code) (urls []string) {
-	var cached alternativeCache
-	s.loop.Run(func() { cached = s.getAlternatives() })
+	cached := s.getAlternatives()
 	if code == protocol.CodeRedirected {
 		for _, index := range rand.Perm(len(cached.otherRegions))[:min(len(cached.otherRegions), redirectTargetCount)] {
 			urls = append(urls, cached.otherRegions[index])
@@ -47,14 +50,23 @@ func (s *Service) ListAlternatives(code protocol.Code) (urls []string) {
 	return urls
 }
 
-// getAlternatives runs inside an event.
-func (s *Service) getAlternatives() alternativeCache {
-	if s.loop.Now() < s.alternatives.expiresAt {
-		return s.alternatives
+func (s *Service) getAlternatives() *alternativeCache {
+	if cache := s.alternatives.Load(); cache == nil || s.loop.Now() >= cache.expiresAt {
+		s.loop.Run(s.refreshAlternatives)
+	}
+	return cmp.Or(s.alternatives.Load(), &alternativeCache{})
+}
+
+// refreshAlternatives runs inside an event.
+func (s *Service) refreshAlternatives() {
+	if previous := s.alternatives.Load(); previous == nil {
+		s.engine.Peers.OnChange(func(topology.NodeID, peers.Status) { s.alternatives.Store(&alternativeCache{}) })
+	} else if s.loop.Now() < previous.expiresAt {
+		return
 	}
 	env, monitor := s.engine.Env, s.engine.Peers
 	self, _ := env.Topology.Map().FindNode(env.Self)
-	cache := alternativeCache{expiresAt: s.loop.Now() + alternativesLifetime}
+	cache := alternativeCache{neighbors: map[topology.NodeID]bool{}, expiresAt: s.loop.Now() + alternativesLifetime}
 	var siteNames []string
 	maxRoundTrip := time.Duration(math.MaxInt64)
 	for _, id := range s.listUsableNodes() {
@@ -69,8 +81,12 @@ func (s *Service) getAlternatives() alternativeCache {
 			cache.otherRegions = append(cache.otherRegions, node.ClientURL)
 		}
 	}
-	s.alternatives = cache
-	return cache
+	for _, node := range env.Topology.Map().Nodes {
+		if node.Region == self.Region && node.ID != self.ID {
+			cache.neighbors[node.ID] = monitor.GetStatus(node.ID).IsReachable
+		}
+	}
+	s.alternatives.Store(&cache)
 }
 
 // listUsableNodes returns the other nodes that accept encoders, nearest first.

@@ -80,9 +80,7 @@ func (c *Connection) CreateSession(ctx context.Context, stream string) (ingest.R
 func (c *Connection) Start(hello ingest.Hello) error {
 	err := errDraining // A stopped loop runs no event.
 	c.service.loop.Run(func() {
-		if c.service.shouldRedirect(hello) {
-			err = errRedirected
-		} else if err = c.admitSession(hello.State.Attempt > 0); err == nil {
+		if err = c.admitSession(hello.State.Attempt > 0); err == nil {
 			c.owner = c.service.connectOwner(hello, (*encoder)(c))
 		}
 	})

@@ -14,18 +14,25 @@ import (
 const (
 	adoptionBurst            = 32
 	adoptionRate  rate.Limit = 1
+	// The encoders of a failed node can arrive before its failure is known. A burst of them is
+	// therefore redirected too, above a rate that link drops alone do not reach.
+	arrivalBurst            = 64
+	arrivalRate  rate.Limit = 200
 )
 
-var errRedirected = protocol.Errorf(protocol.CodeRedirected, "the node has adopted %d streams of failed nodes in its region", adoptionBurst)
+var errRedirected = protocol.Errorf(protocol.CodeRedirected, "too many encoders are arriving from other nodes of this region")
 
-// shouldRedirect runs inside an event.
-func (s *Service) shouldRedirect(hello ingest.Hello) bool {
-	if hello.State.Segment == nil {
-		return false
+// CheckRedirect returns an error with protocol.CodeRedirected if the session comes from another
+// node of this region, and this node has adopted enough of those.
+func (s *Service) CheckRedirect(state ingest.ResumeState) error {
+	if state.Segment == nil {
+		return nil
 	}
-	env := s.engine.Env
-	self, _ := env.Topology.Map().FindNode(env.Self)
-	previous, _ := env.Topology.Map().FindNode(hello.State.Segment.Owner)
-	hasFailedNeighbor := previous.Region == self.Region && !s.engine.Peers.GetStatus(previous.ID).IsReachable
-	return hasFailedNeighbor && !s.adoptions.Allow() && len(s.getAlternatives().otherRegions) > 0
+	cache := s.getAlternatives()
+	isReachable, isNeighbor := cache.neighbors[state.Segment.Owner]
+	if !isNeighbor || len(cache.otherRegions) == 0 || (isReachable || s.adoptions.Allow()) && s.arrivals.Allow() {
+		return nil
+	}
+	s.metrics.redirects.Inc()
+	return errRedirected
 }

@@ -62,7 +62,8 @@ type Service struct {
 	engine       *engine.Engine
 	connectOwner func(ingest.Hello, ingest.Encoder) streamOwner
 	metrics      metrics
-	alternatives alternativeCache
+	alternatives atomic.Pointer[alternativeCache]
+	arrivals     *rate.Limiter
 	adoptions    *rate.Limiter
 	node         atomic.Pointer[topology.Node]
 	workers      sync.WaitGroup
@@ -85,6 +86,7 @@ func New(config Config) *Service {
 		connectOwner: func(hello ingest.Hello, encoder ingest.Encoder) streamOwner {
 			return config.Engine.Ingest.Connect(hello, encoder)
 		},
+		arrivals:    rate.NewLimiter(arrivalRate, arrivalBurst),
 		adoptions:   rate.NewLimiter(adoptionRate, adoptionBurst),
 		connections: map[*Connection]struct{}{},
 		admission:   admission{maxStreams: maxStreams},
