@@ -87,10 +87,10 @@ func (c *connector) openLink(ctx context.Context, handshake handshakeFunc) (*lin
 	stagger := waveInterval + min(c.roundTrip, time.Second)
 	race := race{
 		connector: c, endpoints: endpoints, handshake: handshake, firstStagger: stagger, waveStagger: stagger,
-		isAfterSilence: c.isAfterSilence, avoidedRegion: c.avoidedRegion,
+		isAfterSilence: c.isAfterSilence, avoidedRegion: c.avoidedRegion, handshakeMargin: handshakeMargin,
 	}
 	if c.isLinkLost {
-		race.firstStagger = cmp.Or(c.config.DialStagger, DefaultDialStagger)
+		race.firstStagger, race.handshakeMargin = cmp.Or(c.config.DialStagger, DefaultDialStagger), reconnectHandshakeMargin
 	}
 	c.isLinkLost, c.isAfterSilence, c.isRedirected, c.avoidedRegion = false, false, false, ""
 	link, err := race.run(ctx)

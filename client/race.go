@@ -40,8 +40,10 @@ const (
 	// preferenceMargin is how much longer the round trip to an earlier endpoint may be than that
 	// to a later one. It exceeds the longest round trip between sites, 120 ms.
 	preferenceMargin = 150 * time.Millisecond
-	// handshakeMargin covers a busy node's scheduling delay.
-	handshakeMargin = 100 * time.Millisecond
+	// handshakeMargin covers a busy node's scheduling delay. After a lost connection, any node
+	// soon is better than the nearest one later.
+	handshakeMargin          = 100 * time.Millisecond
+	reconnectHandshakeMargin = 40 * time.Millisecond
 	// probesPerStall handshakes start for each stalled one: 1, 3, 9, then 27 in total. Overloaded
 	// nodes stall too, so faster growth would amplify a storm.
 	probesPerStall = 2
@@ -89,6 +91,7 @@ type race struct {
 	handshake handshakeFunc
 	// firstStagger separates the first wave from the second, and waveStagger the later ones.
 	firstStagger, waveStagger time.Duration
+	handshakeMargin           time.Duration
 	// isAfterSilence says that the previous connection timed out.
 	isAfterSilence bool
 	avoidedRegion  string
@@ -210,7 +213,7 @@ func (r *race) isOutranked(later *candidate, now time.Time) bool {
 		case earlier.index >= later.index:
 			return false
 		case later.state == stateReady:
-			return earlier.state == stateHandshaking && !r.isDue(earlier.getHandshakeDeadline(), now)
+			return earlier.state == stateHandshaking && !r.isDue(r.getHandshakeDeadline(earlier), now)
 		default:
 			return earlier.state == stateDialing && earlier.wave <= later.wave &&
 				!r.isDue(earlier.enteredAt.Add(later.link.roundTrip+preferenceMargin), now)
@@ -218,8 +221,8 @@ func (r *race) isOutranked(later *candidate, now time.Time) bool {
 	})
 }
 
-func (c *candidate) getHandshakeDeadline() time.Time {
-	allowed := 2*c.link.roundTrip + handshakeMargin
+func (r *race) getHandshakeDeadline(c *candidate) time.Time {
+	allowed := 2*c.link.roundTrip + r.handshakeMargin
 	if c.link.server.Scheme == "https" {
 		allowed += c.link.roundTrip
 	}
@@ -254,7 +257,7 @@ func (r *race) countHandshakes(now time.Time) (activeCount, probeLimit int) {
 		case candidate.state != stateHandshaking:
 		case r.isSuspect(candidate):
 			probeLimit += maxWaveSize
-		case r.isDue(candidate.getHandshakeDeadline(), now):
+		case r.isDue(r.getHandshakeDeadline(candidate), now):
 			probeLimit += probesPerStall
 		default:
 			activeCount++
@@ -270,7 +273,7 @@ func (r *race) isSuspect(candidate *candidate) bool { return r.isAfterSilence &&
 
 func (r *race) startHandshake(ctx context.Context, candidate *candidate, now time.Time, isExclusive bool) {
 	candidate.state, candidate.enteredAt = stateHandshaking, now
-	r.scheduleAdvance(candidate.getHandshakeDeadline())
+	r.scheduleAdvance(r.getHandshakeDeadline(candidate))
 	link := candidate.link
 	r.workers.Go(func() {
 		var err error

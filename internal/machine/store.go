@@ -29,8 +29,9 @@ type ChunkStore interface {
 	// they are synced. Successful appends complete in call order.
 	Append(key record.SegmentKey, chunks []protocol.Chunk, done func(error))
 	// Read returns verified, contiguous chunks, starting with the one that contains from. It stops
-	// at end, at a missing or corrupt chunk, or once it has maxBytes of payload. If the first
-	// chunk is missing or corrupt, the error wraps ErrNotStored or ErrCorrupt.
+	// at end, at a missing or corrupt chunk, or once it has maxBytes of payload or as many
+	// chunks as the store allows. If the first chunk is missing or corrupt,
+	// the error wraps ErrNotStored or ErrCorrupt.
 	Read(key record.SegmentKey, from, end protocol.Offset, maxBytes int, done func([]protocol.Chunk, error))
 	// ReadHeaders is like Read for at most maxCount headers, and reads no payload.
 	ReadHeaders(key record.SegmentKey, from, end protocol.Offset, maxCount int, done func([]protocol.ChunkHeader, error))
