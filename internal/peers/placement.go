@@ -109,10 +109,9 @@ func (m *Monitor) findBestCandidate(candidates, chosen []*peer) *peer {
 	isOverloaded := func(known *peer) bool { return len(chosen) >= record.WriteQuorum && getLoad(known) > 0 }
 	return slices.MinFunc(candidates, func(a, b *peer) int {
 		return cmp.Or(
-			compareFalseFirst(m.getHealth(a) >= suspect, m.getHealth(b) >= suspect),
-			cmp.Compare(max(a.suspectUntil, now), max(b.suspectUntil, now)),
 			compareFalseFirst(containsRegion(chosen, a.Region), containsRegion(chosen, b.Region)),
 			cmp.Compare(m.getHealth(a), m.getHealth(b)),
+			cmp.Compare(max(a.suspectUntil, now), max(b.suspectUntil, now)),
 			compareFalseFirst(a != m.self, b != m.self),
 			compareFalseFirst(isOverloaded(a), isOverloaded(b)),
 			cmp.Compare(a.rank.roundTripClass, b.rank.roundTripClass),

@@ -128,6 +128,14 @@ func TestRestartInvalidatesPlacement(t *testing.T) {
 	require.Equal(t, c.GetNode("b0").Env.Boot, c.monitors["a0"].ChooseReplicas()[1].Boot)
 }
 
+func TestStalledNodeOfAnotherRegionPrecedesOwnRegion(t *testing.T) {
+	c := startCluster(3, 3)
+	for _, node := range c.Nodes[3:] {
+		c.monitors["a0"].ReportStall(node.ID)
+	}
+	require.Equal(t, []string{"a0", "b0"}, c.chooseNodes("a0"))
+}
+
 func TestStalledNodeIsAvoidedTemporarily(t *testing.T) {
 	c := startCluster(3, 1)
 	c.monitors["a0"].ReportStall("b0")
