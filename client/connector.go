@@ -42,6 +42,7 @@ type connector struct {
 	// These describe the last failure, and apply to the next race only.
 	isLinkLost     bool
 	isAfterSilence bool
+	isAfterOutage  bool
 	isRedirected   bool
 	avoidedRegion  string
 
@@ -87,13 +88,14 @@ func (c *connector) openLink(ctx context.Context, handshake handshakeFunc) (*lin
 	stagger := waveInterval + min(c.roundTrip, time.Second)
 	race := race{
 		connector: c, endpoints: endpoints, handshake: handshake, firstStagger: stagger, waveStagger: stagger,
-		isAfterSilence: c.isAfterSilence, avoidedRegion: c.avoidedRegion, handshakeMargin: handshakeMargin,
+		isAfterSilence: c.isAfterSilence, isAfterOutage: c.isAfterOutage, avoidedRegion: c.avoidedRegion, handshakeMargin: handshakeMargin,
 	}
 	if c.isLinkLost {
 		race.firstStagger, race.handshakeMargin = cmp.Or(c.config.DialStagger, DefaultDialStagger), reconnectHandshakeMargin
 	}
 	c.isLinkLost, c.isAfterSilence, c.isRedirected, c.avoidedRegion = false, false, false, ""
 	link, err := race.run(ctx)
+	c.isAfterOutage = err != nil && race.handshakeError == nil
 	if err != nil {
 		return nil, err
 	}

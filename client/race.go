@@ -94,13 +94,17 @@ type race struct {
 	handshakeMargin           time.Duration
 	// isAfterSilence says that the previous connection timed out.
 	isAfterSilence bool
-	avoidedRegion  string
+	// isAfterOutage says that the previous race found no node, as when the access link is down.
+	isAfterOutage bool
+	avoidedRegion string
 
 	startedAt  time.Time
 	candidates []*candidate // Sorted by index, then by wave.
 	undialed   []int
 	// queued holds the endpoints of the current wave that are not dialed yet.
-	queued      []int
+	queued []int
+	// dialCredit counts the queued dials that failures have released.
+	dialCredit  int
 	nextDialAt  time.Time
 	redialIndex int
 	waveCount   int
@@ -171,9 +175,11 @@ func (r *race) advance(ctx context.Context, now time.Time) *candidate {
 		}
 		return ready
 	}
+	r.redialAfterOutage(ctx, now)
 	hasConnection := r.startHandshakes(ctx, now)
-	// One dial per event, so a host that is short of CPU learns of a connection before it dials more.
-	if len(r.queued) > 0 && (!hasConnection || r.isAfterSilence) && r.isDue(r.nextDialAt, now) {
+	// Time releases one dial per event, so a busy host learns of a connection before it dials more.
+	for len(r.queued) > 0 && (!hasConnection || r.isAfterSilence) && (r.dialCredit > 0 || r.isDue(r.nextDialAt, now)) {
+		r.dialCredit = max(0, r.dialCredit-1)
 		r.startQueuedDial(ctx, now)
 	}
 	if hasConnection || len(r.queued) > 0 {
@@ -369,14 +375,28 @@ func (r *race) takeUndialed(limit int, isSelected func(index int) bool) (taken [
 	return taken
 }
 
+// redialAfterOutage repeats the dial of the first endpoint once another connects, since the access
+// link may have returned between the two.
+func (r *race) redialAfterOutage(ctx context.Context, now time.Time) {
+	if connected := r.findCandidate(stateConnected); r.isAfterOutage && connected != nil {
+		if r.isAfterOutage = false; connected.index > 0 {
+			r.startDial(ctx, &candidate{enteredAt: now})
+		}
+	}
+}
+
 func (r *race) startQueuedDial(ctx context.Context, now time.Time) {
-	dialCtx, cancelDial := context.WithCancel(ctx)
-	dialed := &candidate{index: r.queued[0], wave: r.waveCount - 1, enteredAt: now, cancelDial: cancelDial}
-	r.candidates = append(r.candidates, dialed)
-	slices.SortStableFunc(r.candidates, func(a, b *candidate) int { return a.index - b.index })
+	r.startDial(ctx, &candidate{index: r.queued[0], wave: r.waveCount - 1, enteredAt: now})
 	if r.queued, r.nextDialAt = r.queued[1:], now.Add(dialSpacing); len(r.queued) > 0 {
 		r.scheduleAdvance(r.nextDialAt)
 	}
+}
+
+func (r *race) startDial(ctx context.Context, dialed *candidate) {
+	dialCtx, cancelDial := context.WithCancel(ctx)
+	dialed.cancelDial = cancelDial
+	r.candidates = append(r.candidates, dialed)
+	slices.SortStableFunc(r.candidates, func(a, b *candidate) int { return a.index - b.index })
 	r.workers.Go(func() {
 		link, err := r.connector.dialEndpoint(dialCtx, r.endpoints[dialed.index])
 		select {
@@ -401,6 +421,9 @@ func (r *race) applyTransition(transition transition) {
 	switch {
 	case transition.err != nil && candidate.state == stateDialing:
 		candidate.state, r.dialError = stateFailed, cmp.Or(r.dialError, transition.err)
+		if r.lag > dialSpacing {
+			r.dialCredit = min(r.dialCredit+2, len(r.queued))
+		}
 	case transition.err != nil:
 		candidate.state, r.handshakeError = stateFailed, cmp.Or(r.handshakeError, candidate.link.explainError(transition.err))
 		candidate.link.close()
