@@ -145,3 +145,14 @@ func TestBlockedGroupRecoversWhenTheNodeIsDeclaredLost(t *testing.T) {
 		connect a => no_quorum
 	`)
 }
+
+func TestReaderDoesNotDisturbAnOwnerWhoseFirstAppendIsDelayed(t *testing.T) {
+	runScript(t, 5, `
+		hold Append from=a
+		connect a => resumed=0
+		hold probeReply from=a # The replicas answer first, and have not heard of the segment.
+		read e wait=200ms => pending
+		heal
+		append a => acked=100
+	`)
+}
