@@ -52,6 +52,9 @@ type connection struct {
 	link          *link
 	writerState   writerState
 	lastWriteTime time.Time
+
+	// The writing goroutine owns bytesSinceIdle.
+	bytesSinceIdle int
 }
 
 // authenticatePeer runs the TLS handshake, and checks that the other end is expectedNode.

@@ -1,8 +1,6 @@
 package transport
 
 import (
-	"context"
-	"sync"
 	"time"
 
 	"github.com/covey-live/baton/internal/topology"
@@ -58,44 +56,4 @@ func selectLink(current **link, generation uint64, boot topology.BootID) *link {
 	}
 	*current = selected
 	return selected
-}
-
-// sequencer makes the connections of a link deliver in sequence order. A connection that is ahead
-// stops reading, so the socket buffers are the reorder buffer.
-type sequencer struct {
-	mutex        sync.Mutex
-	nextSequence uint32
-	// advanced is non-nil while a connection waits, and is closed when nextSequence changes.
-	advanced chan struct{}
-}
-
-// waitForSequence waits until all frames before sequence are delivered, or ctx ends.
-func (s *sequencer) waitForSequence(ctx context.Context, sequence uint32) error {
-	for ctx.Err() == nil {
-		s.mutex.Lock()
-		if s.nextSequence == sequence {
-			s.mutex.Unlock()
-			return nil
-		}
-		if s.advanced == nil {
-			s.advanced = make(chan struct{})
-		}
-		advanced := s.advanced
-		s.mutex.Unlock()
-		select {
-		case <-advanced:
-		case <-ctx.Done():
-		}
-	}
-	return ctx.Err()
-}
-
-func (s *sequencer) advanceSequence(frameCount uint32) {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	s.nextSequence += frameCount
-	if s.advanced != nil {
-		close(s.advanced)
-		s.advanced = nil
-	}
 }

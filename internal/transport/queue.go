@@ -71,10 +71,10 @@ func (q *sendQueue) addMessage(envelope machine.Envelope) bool {
 	return true
 }
 
-// takeBatch removes the sendable messages that fit in maxBatchBytes, and at least one.
-func (q *sendQueue) takeBatch() []queuedMessage {
+// takeBatch removes the sendable messages that fit in maxBytes, and at least one.
+func (q *sendQueue) takeBatch(maxBytes int) []queuedMessage {
 	count, byteCount := 1, q.messages[0].byteCount
-	for count < q.countSendableMessages() && byteCount+q.messages[count].byteCount <= maxBatchBytes {
+	for count < q.countSendableMessages() && byteCount+q.messages[count].byteCount <= maxBytes {
 		byteCount += q.messages[count].byteCount
 		count++
 	}

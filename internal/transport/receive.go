@@ -96,23 +96,22 @@ func (r *connectionReader) scheduleBatch() {
 	}
 	batch := r.batch
 	r.batch = receivedBatch{}
-	r.delayQueue.Schedule(batch.byteCount, func() { r.deliverBatch(batch) })
+	r.delayQueue.Schedule(batch.byteCount, func() {
+		if link := r.connection.link; link != nil {
+			link.sequencer.submitBatch(r.connection.ctx, batch, r.deliverBatch)
+		}
+	})
 }
 
 func (r *connectionReader) deliverBatch(batch receivedBatch) {
-	connection := r.connection
-	if connection.link == nil || connection.link.sequencer.waitForSequence(connection.ctx, batch.firstSequence) != nil {
-		return
-	}
 	r.transport.config.Run(func() {
-		if connection.peer.isLost.Load() {
+		if r.connection.peer.isLost.Load() {
 			return
 		}
 		for _, envelope := range batch.envelopes {
 			r.transport.receiver.Router.Deliver(r.sender, envelope)
 		}
 	})
-	connection.link.sequencer.advanceSequence(batch.frameCount)
 }
 
 func (t *Transport) closeConnection(connection *connection) {

@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"errors"
 	"time"
 
 	"github.com/covey-live/baton/internal/machine"
@@ -10,6 +11,10 @@ const (
 	// maxBatchBytes is the most that one system call writes, unless a single message is larger.
 	// It is also the unit of striping: a connection at 180 Mbit/s sends it in 23 ms.
 	maxBatchBytes = 512 << 10
+	// A new or idle connection starts with initialBatchBytes, which take it three round trips. The
+	// limit doubles whenever the connection has written batchGrowthRatio times as much.
+	initialBatchBytes = 64 << 10
+	batchGrowthRatio  = 32
 	// maxStripeCount bounds the connections of a link. With default Linux buffers one connection
 	// carries about 180 Mbit/s at a 100 ms round trip, and a node must send 800 Mbit/s.
 	maxStripeCount = 8
@@ -88,13 +93,17 @@ func (t *Transport) writeQueue(queue *sendQueue, connection *connection) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	link := connection.link
+	if time.Since(connection.lastWriteTime) >= stripeIdleTimeout {
+		connection.bytesSinceIdle = 0
+	}
 	for !link.isRetired && queue.countSendableMessages() > 0 {
-		batch, firstSequence := queue.takeBatch(), link.nextSendSequence
+		batchLimit := connection.getBatchLimit()
+		batch, firstSequence := queue.takeBatch(batchLimit), link.nextSendSequence
 		link.nextSendSequence += uint32(len(batch))
 		connection.writerState = writerBusy
 		t.dispatchQueue(queue)
 		t.mutex.Unlock()
-		err := t.writeBatch(connection, batch, firstSequence)
+		err := errors.Join(connection.socket.limitUnsentBytes(batchLimit), t.writeBatch(connection, batch, firstSequence))
 		clear(batch)
 		t.mutex.Lock()
 		if err != nil {
@@ -105,6 +114,16 @@ func (t *Transport) writeQueue(queue *sendQueue, connection *connection) {
 		}
 	}
 	connection.writerState, connection.lastWriteTime = writerIdle, time.Now()
+}
+
+// getBatchLimit bounds the next batch, and the unsent bytes in the socket before it. The limit follows
+// TCP slow start, because what a connection has taken delays the later batches of all others.
+func (c *connection) getBatchLimit() int {
+	limit := initialBatchBytes
+	for limit < maxBatchBytes && c.bytesSinceIdle >= batchGrowthRatio*limit {
+		limit *= 2
+	}
+	return limit
 }
 
 // writeBatch encodes and encrypts batch, and writes it with one system call.
@@ -129,6 +148,7 @@ func (t *Transport) writeBatch(connection *connection, batch []queuedMessage, fi
 		}
 	}
 	byteCount, err := connection.socket.flushBatch()
+	connection.bytesSinceIdle += byteCount
 	t.metrics.sentMessages.Add(float64(len(batch)))
 	if connection.peer.isInOtherSite.Load() {
 		t.metrics.interSiteSentBytes.Add(float64(byteCount))

@@ -56,6 +56,9 @@ type batchSocket struct {
 	writeMutex sync.Mutex
 	// batch is non-nil from beginBatch to flushBatch.
 	batch []byte
+
+	// The writing goroutine owns unsentLimit.
+	unsentLimit int
 }
 
 func newBatchSocket(conn net.Conn) (*batchSocket, error) {
@@ -105,6 +108,16 @@ func (s *batchSocket) Write(data []byte) (int, error) {
 	}
 	s.batch = append(s.batch, data...)
 	return len(data), nil
+}
+
+// limitUnsentBytes makes writes block while the socket has byteCount unsent bytes, so that a backlog
+// stays in the send queue, where other connections of the link can take it.
+func (s *batchSocket) limitUnsentBytes(byteCount int) error {
+	if s.unsentLimit == byteCount {
+		return nil
+	}
+	s.unsentLimit = byteCount
+	return setUnsentLimit(s.raw, byteCount)
 }
 
 // beginBatch collects all writes in buffer until flushBatch.

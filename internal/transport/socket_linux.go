@@ -21,9 +21,6 @@ const (
 	// dataUserTimeout is longer, because the timeout also applies to a live receiver whose window
 	// is closed. Data links are retired earlier if the control connection breaks.
 	dataUserTimeout = 20 * time.Second
-	// maxUnsentBytes blocks a writer once its connection is saturated, so that the backlog stays
-	// in the send queue, where other connections of the link can take it.
-	maxUnsentBytes = maxBatchBytes
 )
 
 func setSocketOptions(raw syscall.RawConn, lane machine.Lane) error {
@@ -31,12 +28,17 @@ func setSocketOptions(raw syscall.RawConn, lane machine.Lane) error {
 	if lane == machine.LaneControl {
 		userTimeout = controlUserTimeout
 	}
+	return setTCPOption(raw, unix.TCP_USER_TIMEOUT, int(userTimeout.Milliseconds()))
+}
+
+func setUnsentLimit(raw syscall.RawConn, byteCount int) error {
+	return setTCPOption(raw, unix.TCP_NOTSENT_LOWAT, byteCount)
+}
+
+func setTCPOption(raw syscall.RawConn, option, value int) error {
 	var optionErr error
 	err := raw.Control(func(descriptor uintptr) {
-		optionErr = errors.Join(
-			unix.SetsockoptInt(int(descriptor), unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT, int(userTimeout.Milliseconds())),
-			unix.SetsockoptInt(int(descriptor), unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, maxUnsentBytes),
-		)
+		optionErr = unix.SetsockoptInt(int(descriptor), unix.IPPROTO_TCP, option, value)
 	})
 	return cmp.Or(err, os.NewSyscallError("setsockopt", optionErr))
 }

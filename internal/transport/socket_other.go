@@ -16,3 +16,5 @@ func (s *batchSocket) fillReadBuffer() error {
 	s.unread = (*s.readBuffer)[:byteCount]
 	return err
 }
+
+func setUnsentLimit(syscall.RawConn, int) error { return nil }
