@@ -85,6 +85,16 @@ func TestPlacementUsesDistinctSitesWithinOneRegion(t *testing.T) {
 	require.ElementsMatch(t, []string{"a0", "a1", "a2"}, startCluster(1, 3).chooseNodes("a1"))
 }
 
+func TestPlacementSpansRegionsWhileAllOtherRegionsAreSuspect(t *testing.T) {
+	c := startCluster(3, 3)
+	for _, node := range c.Nodes {
+		if node.Region != "a" {
+			c.monitors["a0"].ReportStall(node.ID)
+		}
+	}
+	require.Equal(t, []string{"a0", "b0"}, c.chooseNodes("a0"))
+}
+
 func TestNodeOfSameSiteSubstitutesForFullDisk(t *testing.T) {
 	monitors := map[topology.NodeID]*Monitor{}
 	c := &testCluster{monitors: monitors, World: world.New(world.Config{Map: world.NewMap(3, 2, 1), OnStart: func(node *world.Node) {

@@ -9,7 +9,9 @@ import (
 )
 
 const (
-	// stallTimeout without any ack makes placement avoid a replica. It still receives appends.
+	// stallTimeout without an ack for any segment makes placement avoid a node. It still receives
+	// appends. Silence on one segment is not enough: on a congested link that is only queueing,
+	// and a roll would add its resent chunks to the congestion.
 	stallTimeout = 800 * time.Millisecond
 	// maxReplicaLag fails a replica, which bounds what is queued for it: 2.25 MB at 6 Mbps (S5).
 	maxReplicaLag = 3 * time.Second
@@ -48,14 +50,14 @@ func (p *replicaProgress) recordAck(synced, written protocol.Offset, now time.Du
 	}
 }
 
-func (p *replicaProgress) checkHealth(monitor *peers.Monitor, written protocol.Offset, now time.Duration) {
+func (p *replicaProgress) checkHealth(monitor *peers.Monitor, written protocol.Offset, nodeAckAt, now time.Duration) {
 	if p.isFailed || p.synced == written {
 		return
 	}
 	if now-p.lagProbeAt >= maxReplicaLag {
 		p.isFailed = true
 		monitor.ReportStall(p.Node)
-	} else if !p.isStalled && (now-p.lastAckAt >= stallTimeout || !monitor.GetStatus(p.Node).IsReachable) {
+	} else if !p.isStalled && (now-max(p.lastAckAt, nodeAckAt) >= stallTimeout || !monitor.GetStatus(p.Node).IsReachable) {
 		p.isStalled = true
 		monitor.ReportStall(p.Node)
 	}

@@ -121,6 +121,9 @@ func (w *Writer) handleAck(node topology.NodeID, ack *AppendAck) {
 	case AppendFailed:
 		w.replicas[index].isFailed = true
 	case AppendSynced:
+		if ack.Synced > w.replicas[index].synced {
+			w.pool.lastAckTimes[node] = w.pool.sweepTime
+		}
 		w.replicas[index].hasReaders = ack.HasReaders
 		w.replicas[index].recordAck(ack.Synced, w.written, w.pool.sweepTime)
 		if durable := w.findQuorumOffset(); durable > w.durable {
@@ -165,7 +168,8 @@ func (w *Writer) commitDurableChunks() {
 
 func (w *Writer) runSweep(now time.Duration) {
 	for index := range w.replicas {
-		w.replicas[index].checkHealth(w.pool.peers, w.written, w.pool.sweepTime)
+		replica := &w.replicas[index]
+		replica.checkHealth(w.pool.peers, w.written, w.pool.lastAckTimes[replica.Node], w.pool.sweepTime)
 	}
 	if now-w.lastSentAt >= RenewalInterval {
 		w.sendAppend(nil, now)

@@ -6,6 +6,7 @@ import (
 	"github.com/covey-live/baton/internal/machine"
 	"github.com/covey-live/baton/internal/peers"
 	"github.com/covey-live/baton/internal/record"
+	"github.com/covey-live/baton/internal/topology"
 	"github.com/covey-live/baton/protocol"
 )
 
@@ -20,11 +21,13 @@ type WriterPool struct {
 	isSweepScheduled bool
 	// sweepTime advances only with sweeps, so a pause of this process is not blamed on replicas.
 	sweepTime time.Duration
+	// lastAckTimes has the sweepTime at which each node last acknowledged new bytes of any segment.
+	lastAckTimes map[topology.NodeID]time.Duration
 }
 
 // NewWriterPool returns a pool whose commits reach the observers of replica.
 func NewWriterPool(env *machine.Env, monitor *peers.Monitor, replica *Replica) *WriterPool {
-	p := &WriterPool{env: env, peers: monitor, feed: &replica.commitFeed}
+	p := &WriterPool{env: env, peers: monitor, feed: &replica.commitFeed, lastAckTimes: map[topology.NodeID]time.Duration{}}
 	machine.Handle(env.Router, func(from machine.Sender, ack *AppendAck) {
 		if writer, found := p.feed.localWriters.Get(ack.Key); found {
 			writer.handleAck(from.Node, ack)
