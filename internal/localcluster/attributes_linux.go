@@ -10,7 +10,7 @@ import (
 // setChildTimerSlack gives the processes that this thread starts the TimerSlackNSec of
 // deploy/baton.service.
 func setChildTimerSlack() error {
-	return unix.Prctl(unix.PR_SET_TIMERSLACK, uintptr(500*time.Microsecond), 0, 0, 0)
+	return unix.Prctl(unix.PR_SET_TIMERSLACK, uintptr(time.Millisecond), 0, 0, 0)
 }
 
 // NewChildAttributes makes a child process die with its parent, and keeps the terminal's signals

@@ -271,5 +271,5 @@ func (c *Cluster) startNodes(ctx context.Context) error {
 }
 
 // getCPUShare returns the CPU count of one node. Idle scheduler threads spin, so more than a fair
-// share wastes CPU; with fewer than two, a busy node's control traffic waits behind its media.
-func (c *Cluster) getCPUShare() int { return max(2, runtime.GOMAXPROCS(0)/len(c.Nodes)) }
+// share wastes CPU; with fewer than three, a busy node's control traffic waits behind its media.
+func (c *Cluster) getCPUShare() int { return max(3, runtime.GOMAXPROCS(0)/len(c.Nodes)) }

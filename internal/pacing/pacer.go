@@ -15,9 +15,9 @@ import (
 const (
 	// An interval rises from its minimum at lowUtilization to its maximum at highUtilization. With two
 	// threads per core, a host has little capacity left above the latter.
-	lowUtilization  = 0.4
-	highUtilization = 0.7
-	sampleInterval  = 250 * time.Millisecond
+	lowUtilization  = 0.5
+	highUtilization = 0.8
+	sampleInterval  = 200 * time.Millisecond
 )
 
 // host is shared by all pacers, since they share the CPUs.
@@ -33,12 +33,12 @@ type Pacer struct {
 
 // NewMediaPacer returns a pacer for chunks, whose acks wait for one batch to a peer and one sync.
 func NewMediaPacer(commitInterval time.Duration) Pacer {
-	return Pacer{MinInterval: commitInterval, MaxInterval: 6 * commitInterval}
+	return Pacer{MinInterval: commitInterval, MaxInterval: 4 * commitInterval}
 }
 
 // NewControlPacer returns a pacer for lease traffic, which a takeover waits for six times.
 // It adds no delay on a host with idle CPUs.
-func NewControlPacer() Pacer { return Pacer{MaxInterval: 15 * time.Millisecond} }
+func NewControlPacer() Pacer { return Pacer{MaxInterval: 12 * time.Millisecond} }
 
 // GetDelay returns how long to wait before the next batch. It never blocks.
 func (p *Pacer) GetDelay(now time.Time) time.Duration {
