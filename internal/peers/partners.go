@@ -23,13 +23,14 @@ const (
 	laneOpeningDelay = 500 * time.Millisecond
 )
 
-// placementRank orders equally healthy nodes. The distances count along a ring of regions, and a
-// ring of each region's nodes, from this node's own index. Every node therefore breaks round-trip
-// ties in favor of a different peer, which spreads load more evenly than hashing does.
+// placementRank orders equally healthy nodes. The distances count along rings of the regions, of each
+// region's nodes and of each site's nodes, from this node's own index. Every node therefore breaks
+// round-trip ties in favor of a different peer, which spreads load more evenly than hashing does.
 type placementRank struct {
 	siteRoundTrip  time.Duration
 	roundTripClass int
 	regionDistance int
+	siteDistance   int
 	nodeDistance   int
 }
 
@@ -47,9 +48,19 @@ func (m *Monitor) assignRingDistances(clusterMap *topology.Map) {
 	ownRegionIndex := max(0, slices.Index(regions, m.self.Region))
 	ownNodeIndex := max(0, slices.Index(members[m.self.Region], m.self))
 	for regionIndex, region := range regions {
+		siteMembers, siteDistances := map[string][]*peer{}, map[string]int{}
 		for nodeIndex, member := range members[region] {
+			distance := getRingDistance(ownNodeIndex, nodeIndex, len(members[region]))
+			if lowest, found := siteDistances[member.Site]; !found || distance < lowest {
+				siteDistances[member.Site] = distance
+			}
+			siteMembers[member.Site] = append(siteMembers[member.Site], member)
+		}
+		for _, member := range members[region] {
+			site := siteMembers[member.Site]
 			member.rank.regionDistance = getRingDistance(ownRegionIndex, regionIndex, len(regions))
-			member.rank.nodeDistance = getRingDistance(ownNodeIndex, nodeIndex, len(members[region]))
+			member.rank.siteDistance = siteDistances[member.Site]
+			member.rank.nodeDistance = getRingDistance(ownNodeIndex, slices.Index(site, member), len(site))
 		}
 	}
 }
@@ -90,16 +101,7 @@ func (m *Monitor) rankCandidates() []*peer {
 	candidates := slices.DeleteFunc(slices.Clone(m.peers), func(known *peer) bool {
 		return known.Site == m.self.Site && m.getHealth(m.self) == healthy || m.getHealth(known) == unusable
 	})
-	// The nodes of a site are equally far, so their lowest estimate has the least noise.
-	roundTrips := map[string]time.Duration{}
-	for _, candidate := range candidates {
-		if lowest, found := roundTrips[candidate.Site]; !found || candidate.status.RoundTrip < lowest {
-			roundTrips[candidate.Site] = candidate.status.RoundTrip
-		}
-	}
-	for _, candidate := range candidates {
-		candidate.rank.siteRoundTrip = roundTrips[candidate.Site]
-	}
+	assignRoundTrips(candidates)
 	slices.SortFunc(candidates, func(a, b *peer) int { return cmp.Compare(a.rank.siteRoundTrip, b.rank.siteRoundTrip) })
 	classStart := 0
 	for index, candidate := range candidates {
@@ -113,10 +115,36 @@ func (m *Monitor) rankCandidates() []*peer {
 			cmp.Compare(m.getHealth(a), m.getHealth(b)),
 			cmp.Compare(a.rank.roundTripClass, b.rank.roundTripClass),
 			cmp.Compare(a.rank.regionDistance, b.rank.regionDistance),
+			cmp.Compare(a.rank.siteDistance, b.rank.siteDistance),
 			cmp.Compare(a.rank.nodeDistance, b.rank.nodeDistance))
 	})
 	return candidates
 }
+
+// assignRoundTrips gives each node the lowest estimate of its site, which has the least noise. A busy
+// node gets that of its region's farthest site, so that the nearest site of a region does not
+// receive the copies of all the nodes of another.
+func assignRoundTrips(candidates []*peer) {
+	siteRoundTrips, farthestRoundTrips, segmentCount := map[string]time.Duration{}, map[string]time.Duration{}, 0
+	for _, candidate := range candidates {
+		if lowest, found := siteRoundTrips[candidate.Site]; !found || candidate.status.RoundTrip < lowest {
+			siteRoundTrips[candidate.Site] = candidate.status.RoundTrip
+		}
+		segmentCount += candidate.status.OpenSegmentCount
+	}
+	for _, candidate := range candidates {
+		farthestRoundTrips[candidate.Region] = max(farthestRoundTrips[candidate.Region], siteRoundTrips[candidate.Site])
+	}
+	for _, candidate := range candidates {
+		candidate.rank.siteRoundTrip = siteRoundTrips[candidate.Site]
+		if candidate.status.OpenSegmentCount >= getBusyThreshold(segmentCount/len(candidates)) {
+			candidate.rank.siteRoundTrip = farthestRoundTrips[candidate.Region]
+		}
+	}
+}
+
+// getBusyThreshold returns the open segment count at which a node is busy relative to referenceCount.
+func getBusyThreshold(referenceCount int) int { return referenceCount*3/2 + loadMargin }
 
 func (m *Monitor) setPartner(known *peer, isPartner bool) {
 	if isPartner && !known.isPartner {

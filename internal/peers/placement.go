@@ -104,7 +104,7 @@ func (m *Monitor) findBestCandidate(candidates, chosen []*peer) *peer {
 	now := m.env.Now()
 	leastLoaded := slices.MinFunc(candidates, func(a, b *peer) int { return cmp.Compare(a.status.OpenSegmentCount, b.status.OpenSegmentCount) })
 	getLoad := func(known *peer) int {
-		return known.status.OpenSegmentCount / (leastLoaded.status.OpenSegmentCount*3/2 + loadMargin)
+		return known.status.OpenSegmentCount / getBusyThreshold(leastLoaded.status.OpenSegmentCount)
 	}
 	isOverloaded := func(known *peer) bool { return len(chosen) >= record.WriteQuorum && getLoad(known) > 0 }
 	return slices.MinFunc(candidates, func(a, b *peer) int {

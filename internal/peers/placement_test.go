@@ -153,3 +153,42 @@ func TestStalledNodeIsAvoidedTemporarily(t *testing.T) {
 	c.RunFor(suspicionDuration + partnerRefreshInterval)
 	require.Equal(t, []string{"a0", "b0", "c0"}, c.chooseNodes("a0"))
 }
+
+func TestCopiesSpreadWhenOneSiteOfRegionIsNearest(t *testing.T) {
+	const nodesPerSite = 4
+	var nodes []topology.Node
+	for _, site := range []string{"a0", "a1", "a2", "b0", "b1", "b2", "c0"} {
+		for index := range nodesPerSite {
+			nodes = append(nodes, topology.Node{ID: topology.NodeID(fmt.Sprint(site, "/", index)), Site: site, Region: site[:1]})
+		}
+	}
+	c, segmentCounts := &testCluster{monitors: map[topology.NodeID]*Monitor{}}, map[string]int{}
+	c.World = world.NewStopped(world.Config{Map: topology.NewMap(nodes, 1), OnStart: func(node *world.Node) {
+		c.monitors[node.ID] = NewMonitor(node.Env, node.Chunks, func() int { return segmentCounts[node.Site] })
+	}})
+	for _, from := range c.Nodes {
+		latency := 40 * time.Millisecond
+		switch from.Site {
+		case "b1":
+			latency /= 2
+		case "c0":
+			latency *= 2
+		}
+		for _, to := range c.Nodes {
+			c.Network.SetLatency(from.ID, to.ID, latency)
+		}
+		from.Start()
+	}
+	countSecondCopies := func() map[string]int {
+		c.RunFor(4 * time.Second)
+		counts := map[string]int{}
+		for _, owner := range nodes[:3*nodesPerSite] {
+			counts[c.chooseNodes(owner.ID)[1]]++
+		}
+		return counts
+	}
+	require.Equal(t, map[string]int{"b1/0": 3, "b1/1": 3, "b1/2": 3, "b1/3": 3}, countSecondCopies())
+
+	segmentCounts["b1"] = 3 * loadMargin
+	require.Len(t, countSecondCopies(), 2*nodesPerSite, "expected every node of b0 and b2")
+}

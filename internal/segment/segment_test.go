@@ -124,6 +124,22 @@ func TestReplicaAcknowledgesNothingAfterFailedWrite(t *testing.T) {
 	require.Zero(t, s.writer.GetCommitted())
 }
 
+func TestReplicaStallsOnlyOnceItsNodeAcknowledgesNoSegment(t *testing.T) {
+	s := openChosenSegment()
+	s.writeKeyframe(100, "c/1")
+	waiting := s.writer
+	s.GetNode("a/1").Run(func() { s.writer = s.pools["a/1"].OpenWriter("sport", s.descriptor, s) })
+	for start := s.Now(); s.Now()-start < stallTimeout+2*SweepInterval; {
+		s.writeKeyframe(100)
+	}
+	responsiveCount, _ := waiting.CountReplicas()
+	require.Equal(t, 3, responsiveCount)
+
+	s.RunFor(stallTimeout + 2*SweepInterval)
+	responsiveCount, failedCount := waiting.CountReplicas()
+	require.Equal(t, []int{2, 0}, []int{responsiveCount, failedCount})
+}
+
 func TestFencedWriterCannotCommit(t *testing.T) {
 	s := openChosenSegment()
 	s.writeKeyframe(100)
