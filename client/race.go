@@ -26,6 +26,8 @@ const (
 	// dialSpacing separates the dials of a wave, so that among equally distant nodes the first
 	// connects in time to cancel the others before their nodes accept them.
 	dialSpacing = 4 * time.Millisecond
+	// laggingDialLimit is how many dials stay pending once lag has stretched dialSpacing.
+	laggingDialLimit = 2
 	// A later wave dials maxWaveSize further endpoints if no dial is pending. Otherwise the fault
 	// may be this host's or its link's, and wave n dials only n*timedWaveGrowth, or redialWaveSize
 	// once all were dialed.
@@ -35,6 +37,8 @@ const (
 	// lagFactor times the lateness of the race's own events extends every deadline. An overloaded
 	// host would otherwise take its own delay for dead nodes, and add to its load with more dials.
 	lagFactor = 4
+	// maxLag keeps one long stall from postponing every later step of the race.
+	maxLag = 150 * time.Millisecond
 	// connectedRedialDelay keeps redials from filling the listen queue of a paused node.
 	connectedRedialDelay = time.Second
 	// preferenceMargin is how much longer the round trip to an earlier endpoint may be than that
@@ -142,14 +146,14 @@ func (r *race) run(ctx context.Context) (winner *link, err error) {
 		timer.Reset(time.Until(r.wakeAt))
 		select {
 		case transition := <-r.transitions:
-			r.lag = max(r.lag, time.Since(transition.sentAt))
+			r.lag = min(max(r.lag, time.Since(transition.sentAt)), maxLag)
 			r.applyTransition(transition)
 			if protocol.GetCode(transition.err) == protocol.CodeRedirected {
 				r.connector.recordAlternatives(transition.link, transition.link.alternatives)
 				return nil, transition.err
 			}
 		case <-timer.C:
-			r.lag = max(r.lag, time.Since(r.wakeAt))
+			r.lag = min(max(r.lag, time.Since(r.wakeAt)), maxLag)
 		case <-ctx.Done():
 			return nil, context.Cause(ctx)
 		}
@@ -422,7 +426,7 @@ func (r *race) applyTransition(transition transition) {
 	case transition.err != nil && candidate.state == stateDialing:
 		candidate.state, r.dialError = stateFailed, cmp.Or(r.dialError, transition.err)
 		if r.lag > dialSpacing {
-			r.dialCredit = min(r.dialCredit+2, len(r.queued))
+			r.dialCredit = min(laggingDialLimit-r.countCandidates(stateDialing), len(r.queued))
 		}
 	case transition.err != nil:
 		candidate.state, r.handshakeError = stateFailed, cmp.Or(r.handshakeError, candidate.link.explainError(transition.err))
