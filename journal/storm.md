@@ -1,0 +1,80 @@
+# The regional storm
+
+## Problem
+
+At the baseline, `feb78c7`, `regional-storm.yaml` collapsed on an idle 32-thread machine. Six runs gave a
+`max_ack_delay_ms` p99 of 12.0, 13.8, 14.9, 14.9, 15.1 and 38.2 s, all invalid for harness lag, with no
+violation. Streams in regions that lost nothing were delayed by 6 to 11 s too, so the cause was shared: the
+60 nodes used 770 CPU seconds and the load generator 640, in 55 s.
+
+The protocol needs about 480 ms: the chunk in flight at the kill (100), a connection and `Hello` (160), and two
+lease rounds (220). Everything above that was CPU queueing. One unbatched peer message costs about 100 µs
+here, over half of it in the kernel and the Go scheduler.
+
+## What was wrong
+
+1. **The storm funnelled.** The region's 12 nodes die over 10 s. Each client moves to the nearest node, which
+   is the next to die, so the last survivor holds all 8,000 streams and loses them in one instant.
+2. **Dials multiplied.** Each spare dial had its own timer, and all of them fired before a busy client saw
+   that the first had connected: about 22 connections per reconnect.
+3. **Small batches.** Placement spread a node's streams over up to nine partners, each flushed every 5 ms.
+4. **Go's monitor thread** took 10% of node CPU, in 20 µs sleeps after system calls.
+5. **Bookkeeping ran inside the storm.** A descriptor move costs 10 messages and 5 syncs, and the first repair
+   audit cost 86 messages, against 26 for the takeover itself.
+
+## Steps
+
+`max_ack_delay_ms` p99 of the 8,000 moved streams. Rows are cumulative. Rows marked * ran alternately on an
+idle machine. The rest are single runs on a machine that was 40 to 100% idle, and some steps bundle changes
+that were not measured apart.
+
+| Step | p99, ms |
+|---|---|
+| Baseline * | 12,007 to 38,266 |
+| Redirect the streams of a failed neighbor; 10 ms commit interval; fewer partners; timer slack; later descriptor moves | 13,665 |
+| Stretch intervals when timers run late; wider dial spacing; heartbeats every 400 ms * | 2,074; 2,750; 30,283 |
+| Stretch by host utilization instead * | 1,873; 2,324; 2,527 |
+| One dial per event; redirect without an upgrade; batch lease messages and register syncs when busy; 40 ms handshake margin; cheaper audits | 1,584 |
+| A refused dial releases the next at once | 1,039 |
+| The same code, with the kill at 11 s, on a nearly idle machine | 732; 797 |
+| Stretch from 50% utilization and to 4 times, not from 40% and to 6; 1 ms timer slack | 706; 752 |
+| Three threads per node, not two | 667 |
+
+The redirect looked useless at first: the machine was saturated either way. It is what bounds the largest
+burst to one node's streams, and the later steps depend on that.
+
+The largest burst, 1,600 streams from one node, was also measured alone, with a trace of each client:
+
+| Step | p99, ms | Connections accepted, of which about 23,000 precede the burst or belong to the audit |
+|---|---|---|
+| Before | 3,402 | 48,122 |
+| One dial per event; HTTP 503 redirect; lease batching | 1,035; 1,066 | 32,267; 33,398 |
+| Redirect a burst before the failure is known | 814; 1,027 | 32,128; 37,280 |
+| Handshake margin 40 ms, not 100 | 759; 785 | 35,140; 35,748 |
+| Rejected: lease batches of at most 6 ms, not 15 | 915; 998 | 35,487; 35,565 |
+
+The trace showed that the clients of a killed node reach its sibling before the sibling has handled the closed
+peer connection, so a rule that waited for "unreachable" let 900 of them in.
+
+With all 8,000 in 1 s, releasing two dials per refusal gave a resume p99 of 2,350 and 3,258 ms and 73,247
+connections. Keeping only two dials pending gave 1,685 and 1,791 ms, and 48,000.
+
+## Wrong guesses
+
+- **Timer lateness as the load signal** (added in `ad0cb22`, replaced in `7bb6db7`). The kernel wakes a lightly
+  loaded process promptly even on a saturated host, so only the starved nodes batched more. It did keep steady
+  ack p99 lower, 119 against 165 ms, because it rarely engaged.
+- **More threads for the hot nodes.** Four per node gave 9,328 ms while the machine was still saturated. Three
+  helped once there was CPU to spare.
+- **Dialing a sparser sample of addresses.** It broke the resolver's order, which a test caught.
+
+## Not built
+
+- A failover target announced in advance would save the redirect, about 150 ms at p99. Clients are meant to
+  start their attempts in the resolver's order.
+- A takeover in one round trip needs the next epoch promised in advance, which would stop the owner from rolling.
+
+## Costs
+
+A redirected stream stays 80 ms from its node until its next reconnect. On a host above 50% utilization, for
+whatever reason, acks take up to 45 ms longer and a takeover up to 72 ms.
