@@ -15,8 +15,8 @@ options below were reasoned through, not built.
 | Count takeovers of a publisher that still commits | **Chosen.** One encoder does not keep sending on two connections. |
 
 If the record has an open segment, the new node watches the committed offset. It takes over when the
-segment is sealed, after 0.5 s without a commit, or at the first commit after 0.75 s. The same wait
-lets a closed connection finish. The count travels in the session's annotation, so it needs no
+segment is sealed, after 0.5 s without a commit, or at the first commit after 0.75 s.
+The count travels in the session's annotation, so it needs no
 table. At three, a newcomer is refused if commits continue for 2 s. The protection has no expiry,
 which would only restart the evictions; it ends when the publisher is silent for 1.2 s.
 
@@ -45,3 +45,26 @@ Across five cities 20 to 120 ms apart, on a loaded machine:
 | The node is paused for 8 s, over RTMP | 360 of 360 video frames |
 | Eight connections in a row, each left open and silent | All admitted |
 | Two competing encoders | Three evictions, then a constant epoch |
+
+## Waiting for a closed encoder's input
+
+The first guess was that the 0.5 to 1.3 s of arbitration lets a closed connection finish. It does not
+with slow disks or a long SRT latency, and `baton end` did not wait at all. At an SRT latency of 5 s,
+an immediate `baton end` kept 166 of 346 audio frames, and an immediate second publish 253 of 391.
+
+| Option | Problem |
+|---|---|
+| Wait while the owner has uncommitted bytes | A live encoder always has some. |
+| The owner reports that the encoder has closed | An RTMP close is queued behind the backlog in the TCP buffers. |
+| The owner reports whether it is blocked in a read | One sample can fall inside a read of the backlog. |
+| The owner reports its total time waiting for input | **Chosen**; the others were not built. |
+
+The total grows in real time for a dead or a live encoder, and hardly at all for a closed one. RTMP
+counts the time in socket reads, and SRT the time until the shutdown packet. Both callers poll until
+it has grown by 250 ms or the owner has sealed. A reconnect polls during the arbitration, which is
+longer. A resumable session is not polled. An encoder that sends faster than the cluster commits
+cannot be told from a closed one, so the wait ends after 48 MiB or 20 s.
+
+Two RTMP reproductions failed. A sync delay of 1 s exceeds the lease round timeout, so nothing could
+publish. With 300 ms and 24 MB unpaced, `baton end` lost 7 and 53 of 346 audio frames, but a
+reconnect lost none. The test therefore sends many small frames, which take more commit windows.

@@ -75,9 +75,9 @@ func (h *handler) OpenSink(ctx context.Context, request media.Request) (media.Si
 	if err != nil {
 		return nil, err
 	}
-	s, err := h.takeOverStream(ctx, request.Stream)
+	s, err := h.takeOverStream(ctx, request)
 	for attempt := 1; attempt < maxTakeoverAttempts && isPreempted(err); attempt++ {
-		s, err = h.takeOverStream(ctx, request.Stream)
+		s, err = h.takeOverStream(ctx, request)
 	}
 	if err != nil {
 		return nil, err
@@ -108,23 +108,37 @@ func (h *handler) authorizeRequest(request media.Request) (auth.Claims, error) {
 	}
 }
 
-func (h *handler) takeOverStream(ctx context.Context, stream string) (*session, error) {
-	state, latest, err := h.createSession(ctx, stream)
+func (h *handler) takeOverStream(ctx context.Context, request media.Request) (*session, error) {
+	state, latest, err := h.createSession(ctx, request.Stream)
+	var history evictionHistory
+	if err == nil && latest.Open != nil {
+		state, history, err = h.createReplacementSession(ctx, request.Stream, latest)
+	}
 	if err != nil {
 		return nil, err
 	}
-	var history evictionHistory
-	if latest.Open != nil {
-		if history, err = arbitrateTakeover(ctx, h.Reader, stream, decodeHistory(latest.Attributes.Annotation)); err != nil {
-			return nil, err
-		}
-		// A session is refused if the stream has a later epoch than at its creation (L4).
-		if state, _, err = h.createSession(ctx, stream); err != nil {
-			return nil, err
-		}
-	}
 	attributes := record.SessionAttributes{ReconnectWindow: reconnectWindow, Annotation: encodeHistory(history)}
-	return startSession(h.Publisher, ingest.Hello{Stream: stream, State: state, Attributes: attributes})
+	return startSession(h.Publisher, ingest.Hello{Stream: request.Stream, State: state, Attributes: attributes, GetInputWait: request.InputWait.GetElapsed})
+}
+
+// createReplacementSession returns once the open session of previous may be fenced.
+func (h *handler) createReplacementSession(ctx context.Context, stream string, previous record.Record) (ingest.ResumeState, evictionHistory, error) {
+	waitResult := make(chan error)
+	go func() { waitResult <- h.Publisher.WaitForPendingInput(ctx, previous) }()
+	history, refusal := arbitrateTakeover(ctx, h.Reader, stream, decodeHistory(previous.Attributes.Annotation))
+	if err := <-waitResult; err != nil {
+		return ingest.ResumeState{}, history, err
+	}
+	// A session is refused if the stream has a later epoch than at its creation (L4).
+	state, latest, err := h.createSession(ctx, stream)
+	switch {
+	case err != nil || latest.Open == nil: // The commits of a closed encoder are not contention.
+		return state, evictionHistory{}, err
+	case latest.Session != previous.Session:
+		return state, history, protocol.Errorf(protocol.CodeSessionReplaced, "another encoder took over stream %q first", stream)
+	default:
+		return state, history, refusal
+	}
 }
 
 // createSession changes nothing, and fails if the node would refuse a new session.

@@ -21,9 +21,14 @@ func (s *Service) ReadEpoch(stream string, done func(protocol.Epoch, error)) {
 
 // EndStream ends a stream. Its encoder, if any, is refused for good. If epoch is not 0 and a session
 // began after it, EndStream fails with protocol.CodeConflict, so that a delayed request cannot
-// affect a later broadcast (L4).
+// affect a later broadcast (L4). It calls WaitForPendingInput first.
 func (s *Service) EndStream(stream string, epoch protocol.Epoch, done func(error)) {
-	s.changeStream(stream, lease.Claim{MaxSessionEpoch: epoch}, endSession, done)
+	claim := lease.Claim{MaxSessionEpoch: epoch}
+	s.checkClaim(stream, claim, done, func(snapshot lease.Snapshot) {
+		s.WaitForPendingInput(snapshot.Record, func() {
+			s.sealStream(stream, snapshot, claim, endSession, func(_ record.Record, err error) { done(err) })
+		})
+	})
 }
 
 // EndStreamIfUnchanged is like EndStream, but fails with protocol.CodeConflict if the stream has a
@@ -77,14 +82,21 @@ func (s *Service) readExistingStream(stream string, done func(lease.Snapshot, er
 }
 
 func (s *Service) changeStream(stream string, claim lease.Claim, change func(*record.Record), done func(error)) {
+	s.checkClaim(stream, claim, done, func(snapshot lease.Snapshot) {
+		s.sealStream(stream, snapshot, claim, change, func(_ record.Record, err error) { done(err) })
+	})
+}
+
+// checkClaim calls onAllowed if stream exists and its record does not refuse claim, and otherwise onError.
+func (s *Service) checkClaim(stream string, claim lease.Claim, onError func(error), onAllowed func(lease.Snapshot)) {
 	s.readExistingStream(stream, func(snapshot lease.Snapshot, err error) {
 		switch {
 		case err != nil:
-			done(err)
+			onError(err)
 		case claim.IsRefusedBy(snapshot.Record):
-			done(explainRefusal(stream, claim, snapshot.Record))
+			onError(explainRefusal(stream, claim, snapshot.Record))
 		default:
-			s.sealStream(stream, snapshot, claim, change, func(_ record.Record, err error) { done(err) })
+			onAllowed(snapshot)
 		}
 	})
 }

@@ -45,6 +45,9 @@ func (s *Service) Connect(hello Hello, encoder Encoder) *Owner {
 		Service: s, goal: o, stream: hello.Stream, epoch: hello.chooseFirstEpoch(), ackedOffset: hello.AckedOffset,
 		claim: lease.Claim{Session: hello.State.Session, Attempt: hello.Attempt, TokenEpoch: hello.State.Epoch},
 	}
+	if hello.GetInputWait != nil {
+		s.directOwners[hello.State.Session] = o
+	}
 	o.takeover.start(hello.State.Segment)
 	return o
 }
@@ -200,6 +203,9 @@ func (o *Owner) close(err error) {
 	}
 	if o.writer != nil {
 		o.writer.Close()
+	}
+	if s.directOwners[o.hello.State.Session] == o {
+		delete(s.directOwners, o.hello.State.Session)
 	}
 	if s.owners[o.hello.Stream] == o {
 		delete(s.owners, o.hello.Stream)

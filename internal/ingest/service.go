@@ -57,19 +57,23 @@ type Service struct {
 	owners    map[string]*Owner
 	expiring  map[record.SegmentKey]bool
 	awaitedAt map[topology.NodeID]time.Duration
+	// directOwners holds the owners that have Hello.GetInputWait, from Connect until they close.
+	directOwners map[record.SessionID]*Owner
 }
 
 // NewService registers the message handlers and starts lease expiry.
 func NewService(env *machine.Env, leases Leases, monitor *peers.Monitor, replica *segment.Replica, options Options) *Service {
 	s := &Service{
 		env: env, options: options, lease: leases, peers: monitor, replica: replica,
-		writers:   segment.NewWriterPool(env, monitor, replica),
-		owners:    map[string]*Owner{},
-		expiring:  map[record.SegmentKey]bool{},
-		awaitedAt: map[topology.NodeID]time.Duration{},
+		writers:      segment.NewWriterPool(env, monitor, replica),
+		owners:       map[string]*Owner{},
+		directOwners: map[record.SessionID]*Owner{},
+		expiring:     map[record.SegmentKey]bool{},
+		awaitedAt:    map[topology.NodeID]time.Duration{},
 	}
 	machine.Serve(env.Router, s.handleProbe)
 	machine.Serve(env.Router, s.handleTrim)
+	machine.Serve(env.Router, s.handleInputProbe)
 	env.RunPeriodically(expiryInterval, s.expireLeases)
 	exportMetrics(env.Metrics)
 	return s

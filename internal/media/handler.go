@@ -50,6 +50,9 @@ type Request struct {
 	Stream, Token string
 	// Disconnect stops reading from the encoder. What was read still reaches the sink.
 	Disconnect context.CancelCauseFunc
+	// InputWait runs while the connection waits for the encoder. It is stopped while the connection
+	// processes the input of an encoder that has closed.
+	InputWait *Stopwatch
 }
 
 // Sink takes the chunks of one connection. Calls never overlap.

@@ -58,7 +58,7 @@ func (l listener) serveConnection(listenerContext context.Context, conn net.Conn
 	ctx, disconnect := media.NewConnectionContext(listenerContext)
 	defer disconnect(nil)
 	c := newConnection(newSocket(ctx, conn))
-	request := media.Request{Protocol: l.protocol, RemoteAddress: conn.RemoteAddr(), Disconnect: disconnect}
+	request := media.Request{Protocol: l.protocol, RemoteAddress: conn.RemoteAddr(), Disconnect: disconnect, InputWait: &c.socket.inputWait}
 	var err error
 	if request.Stream, request.Token, err = c.readPublishRequest(); err == nil {
 		err = publishStream(ctx, c, handler, request)

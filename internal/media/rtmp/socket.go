@@ -44,6 +44,7 @@ type socket struct {
 	hasWriteFailed bool
 	drainDuration  time.Duration
 	drainedBytes   int
+	inputWait      media.Stopwatch
 }
 
 func newSocket(ctx context.Context, conn net.Conn) *socket {
@@ -70,7 +71,9 @@ func (s *socket) Read(buffer []byte) (int, error) {
 func (s *socket) readUntil(buffer []byte, deadline time.Time, timeoutErr error) (count int, err error) {
 	_ = s.conn.SetReadDeadline(deadline) // It may overwrite the cancellation, so that check follows it.
 	if s.ctx.Err() == nil {
+		s.inputWait.SetRunning(true)
 		count, err = s.conn.Read(buffer)
+		s.inputWait.SetRunning(false)
 	}
 	s.readLimit -= count
 	switch isShutdown := errors.Is(context.Cause(s.ctx), media.ErrShutdown); {

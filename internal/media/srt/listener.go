@@ -106,7 +106,8 @@ func (l listener) receiveHandshakes(ctx context.Context, handshakes chan<- gosrt
 func (l listener) serveConnection(listenerContext context.Context, handshake gosrt.ConnRequest, handler media.Handler) {
 	ctx, disconnect := media.NewConnectionContext(listenerContext)
 	defer disconnect(nil)
-	request := media.Request{Protocol: "srt", RemoteAddress: handshake.RemoteAddr(), Disconnect: disconnect}
+	request := media.Request{Protocol: "srt", RemoteAddress: handshake.RemoteAddr(), Disconnect: disconnect, InputWait: &media.Stopwatch{}}
+	request.InputWait.SetRunning(true) // SRT has no backpressure, so it waits until the shutdown packet.
 	var err error
 	request.Stream, request.Token, err = parseStreamID(handshake.StreamId())
 	if err = cmp.Or(err, l.checkPassphrase(handshake)); err == nil {

@@ -35,6 +35,7 @@ func (h *shutdownHook) Print(topic string, socketID uint32, _ int, _ func() stri
 
 // waitUntilDrained returns at the latest when peerTimeout closes the connection.
 func (c *connection) waitUntilDrained() {
+	c.request.InputWait.SetRunning(false)
 	<-c.accepted
 	var statistics gosrt.Statistics
 	c.conn.Stats(&statistics)

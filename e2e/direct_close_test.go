@@ -1,0 +1,45 @@
+package e2e
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/covey-live/baton/internal/faults"
+)
+
+func TestInputBeforeACleanCloseIsCommittedBeforeAFence(t *testing.T) {
+	t.Parallel()
+	for scheme, variant := range map[string]struct {
+		clipOptions, inputOptions, urlOptions string
+		syncDelay                             time.Duration
+		secondCount                           int
+	}{
+		// When ffmpeg exits, most of the clip is in the socket buffers, or in the SRT latency buffer.
+		// The sync delay stays well below lease.RoundTimeout, so that takeovers succeed.
+		// The 20,000 small frames fit in the socket buffers, but fill the commit window seven times.
+		"rtmp": {secondCount: 40, clipOptions: "-vf scale=32:32,fps=500 -g 500", syncDelay: 300 * time.Millisecond},
+		"srt":  {secondCount: 8, inputOptions: "-re", urlOptions: "&latency=5000000"},
+	} {
+		t.Run(scheme, func(t *testing.T) {
+			t.Parallel()
+			cluster := startCluster(t, enableDirectIngest)
+			firstClip, nextClip := encodeClip(t, variant.secondCount, h264Options+aacOptions+variant.clipOptions), encodeClip(t, 1, h264Options+aacOptions)
+			for _, node := range cluster.Nodes {
+				require.NoError(t, node.SetConditions(faults.Conditions{SyncDelay: variant.syncDelay}))
+			}
+			for stream, clips := range map[string][]string{"end": {firstClip}, "reconnect": {firstClip, nextClip}} {
+				cluster.runSubtest(stream, func(t *testing.T, cluster testCluster) {
+					url := formatDirectURL(cluster.Nodes[0], scheme, stream, cluster.Token) + variant.urlOptions
+					startProcess(t, newFFmpegCommand(variant.inputOptions, clips[0], url)).requireSuccess()
+					for _, clip := range clips[1:] {
+						startProcess(t, newFFmpegCommand("", clip, formatDirectURL(cluster.Nodes[1], "rtmp", stream, cluster.Token))).requireSuccess()
+					}
+					cluster.startClient(cluster.Nodes[2:], "end", stream).requireSuccess()
+					cluster.requireEqualFrames(stream, clips...)
+				})
+			}
+		})
+	}
+}

@@ -1,0 +1,91 @@
+package ingest
+
+import (
+	"cmp"
+	"time"
+
+	"github.com/covey-live/baton/internal/machine"
+	"github.com/covey-live/baton/internal/record"
+	"github.com/covey-live/baton/protocol"
+)
+
+const (
+	// minInputWait is how long a connection must wait for its encoder to count as open and without
+	// a backlog. The connection of an encoder that has closed never waits.
+	minInputWait      = 250 * time.Millisecond
+	inputPollInterval = 50 * time.Millisecond
+	// firstInputProbeTimeout is the delay that a dead owner adds. An owner that has replied gets
+	// inputProbeTimeout.
+	firstInputProbeTimeout = 500 * time.Millisecond
+	inputProbeTimeout      = 2 * time.Second
+	// maxPendingInputBytes exceeds Linux's largest default TCP buffers plus the window of a
+	// connection, so an encoder that commits more is still sending.
+	maxPendingInputBytes = 48 << 20
+	// pendingInputTimeout leaves 10 s of an API reply's 30 s for the takeover.
+	pendingInputTimeout = 20 * time.Second
+)
+
+// inputProbe asks the owner of a session that has Hello.GetInputWait for its progress.
+type inputProbe struct {
+	Session record.SessionID `cbor:"1,keyasint"`
+}
+
+type inputProbeReply struct {
+	IsOwner   bool            `cbor:"1,keyasint,omitempty"`
+	InputWait time.Duration   `cbor:"2,keyasint,omitempty"`
+	Committed protocol.Offset `cbor:"3,keyasint,omitempty"`
+}
+
+func (*inputProbe) Route() machine.Route { return machine.Route{Kind: 84, Lane: machine.LaneControl} }
+
+func (*inputProbeReply) Route() machine.Route {
+	return machine.Route{Kind: 85, Lane: machine.LaneControl}
+}
+
+func (s *Service) handleInputProbe(_ machine.Sender, request *inputProbe, respond func(*inputProbeReply)) {
+	var reply inputProbeReply
+	if owner, found := s.directOwners[request.Session]; found {
+		reply = inputProbeReply{IsOwner: true, InputWait: owner.hello.GetInputWait(), Committed: owner.acked}
+	}
+	respond(&reply)
+}
+
+// WaitForPendingInput lets the session of latest commit the input that its node has received, if
+// its encoder cannot resend. It calls done once the owner is gone or has waited minInputWait for
+// more input, and at the latest after maxPendingInputBytes or pendingInputTimeout.
+func (s *Service) WaitForPendingInput(latest record.Record, done func()) {
+	if latest.Open == nil || latest.Attributes.ReconnectWindow == 0 {
+		done()
+		return
+	}
+	w := &inputWatch{Service: s, latest: latest, deadline: s.env.Now() + pendingInputTimeout, done: done}
+	w.sendProbe(firstInputProbeTimeout)
+}
+
+// inputWatch is one call of WaitForPendingInput.
+type inputWatch struct {
+	*Service
+	latest     record.Record
+	deadline   time.Duration
+	done       func()
+	firstReply *inputProbeReply
+}
+
+func (w *inputWatch) sendProbe(timeout time.Duration) {
+	machine.Call(w.env.Router, w.latest.Owner, &inputProbe{Session: w.latest.Session}, timeout, w.handleReply)
+}
+
+func (w *inputWatch) handleReply(_ machine.Sender, reply *inputProbeReply, err error) {
+	if err != nil || !reply.IsOwner || w.env.Now() >= w.deadline {
+		w.done()
+		return
+	}
+	w.firstReply = cmp.Or(w.firstReply, reply)
+	first := w.firstReply
+	first.Committed = cmp.Or(first.Committed, reply.Committed) // Committed is 0 during the owner's takeover.
+	if reply.InputWait >= first.InputWait+minInputWait || reply.Committed > first.Committed+maxPendingInputBytes {
+		w.done()
+		return
+	}
+	w.env.AfterFunc(inputPollInterval, func() { w.sendProbe(inputProbeTimeout) })
+}
