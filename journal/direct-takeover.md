@@ -68,3 +68,5 @@ cannot be told from a closed one, so the wait ends after 48 MiB or 20 s.
 Two RTMP reproductions failed. A sync delay of 1 s exceeds the lease round timeout, so nothing could
 publish. With 300 ms and 24 MB unpaced, `baton end` lost 7 and 53 of 346 audio frames, but a
 reconnect lost none. The test therefore sends many small frames, which take more commit windows.
+Without the wait, `baton end` then kept 805 of 1,724 audio frames, and the reconnect was refused with
+`no_quorum` in three of three runs. With it, all four cases keep every frame.
