@@ -13,6 +13,8 @@ const (
 	// placementCheckInterval, doubled at most by jitter, spreads out the rolls that follow the loss
 	// of a replica. Commits continue on the other two meanwhile.
 	placementCheckInterval = time.Second
+	// A roll resends the uncommitted chunks, so an optional one waits while they are this old.
+	congestedCommitAge = 400 * time.Millisecond
 	// An owner that commits nothing for isolationTimeout closes its connection if heartbeats show
 	// no quorum, and after maxCommitStall in any case, so that the encoder tries another node.
 	isolationTimeout = 800 * time.Millisecond
@@ -70,7 +72,7 @@ func (o *Owner) shouldRoll() bool {
 		return true
 	}
 	responsiveCount, failedCount := o.writer.CountReplicas()
-	if responsiveCount >= record.WriteQuorum && now < o.checkPlacementAt {
+	if responsiveCount >= record.WriteQuorum && (now < o.checkPlacementAt || failedCount == 0 && o.writer.GetUncommittedAge() > congestedCommitAge) {
 		return false
 	}
 	o.checkPlacementAt = now + env.AddJitter(placementCheckInterval)

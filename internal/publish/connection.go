@@ -46,6 +46,7 @@ type Connection struct {
 	status                         Status
 	changed                        sync.Cond
 	window                         window
+	sessionCreatedAt               int64
 	isAdmitted                     bool
 	isNotificationDue, isObserving bool
 	notifiedAt, resumedAt          tick
@@ -88,21 +89,24 @@ func (s *Service) WaitForPendingInput(ctx context.Context, latest record.Record)
 func (c *Connection) Start(hello ingest.Hello) error {
 	err := errDraining // A stopped loop runs no event.
 	c.service.loop.Run(func() {
-		if err = c.admitSession(hello.State.Attempt > 0); err == nil {
+		if err = c.admitSession(hello.State); err == nil {
 			c.owner = c.service.connectOwner(hello, (*encoder)(c))
 		}
 	})
 	return err
 }
 
-func (c *Connection) admitSession(isResuming bool) error {
+func (c *Connection) admitSession(state ingest.ResumeState) error {
 	s := c.service
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if err := cmp.Or(c.getCloseError(), s.checkAdmission(isResuming)); err != nil {
+	if err := cmp.Or(c.getCloseError(), s.checkAdmission(state.Attempt > 0)); err != nil {
 		return err
 	}
-	c.isAdmitted = true
+	if !s.shedder.admitSession(state.CreatedAt) {
+		return errShed
+	}
+	c.isAdmitted, c.sessionCreatedAt = true, state.CreatedAt
 	s.admission.streamCount++
 	return nil
 }

@@ -74,6 +74,7 @@ type Service struct {
 	isTicking   bool
 	isDraining  bool
 	admission   admission
+	shedder     shedder
 	notifier    notifier
 }
 
@@ -177,6 +178,7 @@ func (s *Service) handleTick() bool {
 		}
 	}
 	s.admission.recordSample(sample)
+	s.shedSessions(sample)
 	s.metrics.unackedBytes.Set(float64(s.admission.unackedBytes))
 	s.isTicking = len(s.connections) > 0
 	return s.isTicking

@@ -82,6 +82,14 @@ func (w *Writer) GetDurable() protocol.Offset { return w.durable }
 // GetCommitted returns the end of the chunks that may be acked and read.
 func (w *Writer) GetCommitted() protocol.Offset { return w.committed }
 
+// GetUncommittedAge returns the time since the oldest uncommitted chunk was written, or 0.
+func (w *Writer) GetUncommittedAge() time.Duration {
+	if len(w.writeTimes) == 0 {
+		return 0
+	}
+	return w.pool.env.Now() - w.writeTimes[0]
+}
+
 // GetCommittedFlags counts the segment's chunks below GetCommitted.
 func (w *Writer) GetCommittedFlags() record.FlagCounts { return w.committedFlags }
 
