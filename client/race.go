@@ -182,7 +182,7 @@ func (r *race) advance(ctx context.Context, now time.Time) *candidate {
 	r.redialAfterOutage(ctx, now)
 	hasConnection := r.startHandshakes(ctx, now)
 	// Time releases one dial per event, so a busy host learns of a connection before it dials more.
-	for len(r.queued) > 0 && (!hasConnection || r.isAfterSilence) && (r.dialCredit > 0 || r.isDue(r.nextDialAt, now)) {
+	for len(r.queued) > 0 && (!hasConnection || r.isAfterSilence && r.candidates[0].link != nil) && r.isDialDue(now) {
 		r.dialCredit = max(0, r.dialCredit-1)
 		r.startQueuedDial(ctx, now)
 	}
@@ -226,7 +226,7 @@ func (r *race) isOutranked(later *candidate, now time.Time) bool {
 			return earlier.state == stateHandshaking && !r.isDue(r.getHandshakeDeadline(earlier), now)
 		default:
 			return earlier.state == stateDialing && earlier.wave <= later.wave &&
-				!r.isDue(earlier.enteredAt.Add(later.link.roundTrip+preferenceMargin), now)
+				!r.isDue(r.adjustDialDeadline(earlier.enteredAt.Add(later.link.roundTrip+preferenceMargin)), now)
 		}
 	})
 }
@@ -392,8 +392,20 @@ func (r *race) redialAfterOutage(ctx context.Context, now time.Time) {
 func (r *race) startQueuedDial(ctx context.Context, now time.Time) {
 	r.startDial(ctx, &candidate{index: r.queued[0], wave: r.waveCount - 1, enteredAt: now})
 	if r.queued, r.nextDialAt = r.queued[1:], now.Add(dialSpacing); len(r.queued) > 0 {
-		r.scheduleAdvance(r.nextDialAt)
+		r.scheduleAdvance(r.adjustDialDeadline(r.nextDialAt))
 	}
+}
+
+func (r *race) isDialDue(now time.Time) bool {
+	return r.dialCredit > 0 || r.isDue(r.adjustDialDeadline(r.nextDialAt), now)
+}
+
+// adjustDialDeadline cancels the extension for lag after a silence, when most dials never complete.
+func (r *race) adjustDialDeadline(deadline time.Time) time.Time {
+	if r.isAfterSilence {
+		return deadline.Add(-lagFactor * r.lag)
+	}
+	return deadline
 }
 
 func (r *race) startDial(ctx context.Context, dialed *candidate) {
@@ -433,6 +445,9 @@ func (r *race) applyTransition(transition transition) {
 		candidate.link.close()
 	case candidate.state == stateDialing:
 		candidate.state = stateConnected
+		if r.isAfterSilence && r.candidates[0].link == nil {
+			r.cancelDialsAfter(candidate.index)
+		}
 	case r.avoidedRegion != "" && candidate.link.region == r.avoidedRegion:
 		candidate.state = stateAvoided
 	default:
