@@ -78,3 +78,10 @@ connections. Keeping only two dials pending gave 1,685 and 1,791 ms, and 48,000.
 
 A redirected stream stays 80 ms from its node until its next reconnect. On a host above 50% utilization, for
 whatever reason, acks take up to 45 ms longer and a takeover up to 72 ms.
+
+## Silent loss
+
+Stretching the dial spacing by the client's lag broke `silent-region-loss.yaml`, where no refusal releases the
+next dial: 4,789 ms. Without the stretch after a timeout it was 3,222, with six live connections per client.
+Cancelling later dials at the first connection, and not stretching the wait for earlier ones, gave 2,381.
+These are single runs.
