@@ -9,7 +9,7 @@ import (
 
 const (
 	// ReplicaCount is N, the number of copies of a segment while that many sites are usable.
-	ReplicaCount = 2
+	ReplicaCount = 3
 	// WriteQuorum is W, the number of synced copies that commit an offset.
 	WriteQuorum = 2
 )
