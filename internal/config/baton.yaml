@@ -69,9 +69,6 @@ peer:
   ca_file: ca.crt
   certificate_file: node.crt
   key_file: node.key
-  # Saves the memory of a control connection to every node, but the first takeover that needs a
-  # connection waits two or three more round trips.
-  dial_on_demand: false
 
 # Publishers, readers, health checks and metrics.
 client:

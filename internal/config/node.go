@@ -68,7 +68,6 @@ type Peer struct {
 	CAFile          string `yaml:"ca_file"`
 	CertificateFile string `yaml:"certificate_file"`
 	KeyFile         string `yaml:"key_file"`
-	DialOnDemand    bool   `yaml:"dial_on_demand"`
 }
 
 // Client configures the HTTP API.

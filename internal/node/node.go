@@ -195,15 +195,14 @@ func (n *node) openNetwork(self machine.Sender) (*transport.Transport, error) {
 		return nil, err
 	}
 	network := transport.New(transport.Config{
-		Self:                self,
-		Listener:            listener,
-		TLS:                 auth.NewPeerTLSConfig(n.credentials.peer.Load),
-		Run:                 n.loop.Run,
-		DialControlOnDemand: n.settings.Peer.DialOnDemand,
-		Faults:              n.injector,
-		CommitInterval:      n.settings.CommitInterval,
-		Logger:              n.logger,
-		Registerer:          n.registry,
+		Self:           self,
+		Listener:       listener,
+		TLS:            auth.NewPeerTLSConfig(n.credentials.peer.Load),
+		Run:            n.loop.Run,
+		Faults:         n.injector,
+		CommitInterval: n.settings.CommitInterval,
+		Logger:         n.logger,
+		Registerer:     n.registry,
 	})
 	n.addCleanup(network.Close)
 	return network, nil

@@ -218,21 +218,3 @@ func measureLiveBytes() float64 {
 	runtime.ReadMemStats(&statistics)
 	return float64(statistics.HeapAlloc + statistics.StackInuse)
 }
-
-// BenchmarkFirstControlRequest times the first request and reply between two nodes 80 ms apart.
-func BenchmarkFirstControlRequest(b *testing.B) {
-	for _, isOnDemand := range []bool{false, true} {
-		b.Run(fmt.Sprintf("on_demand=%t", isOnDemand), func(b *testing.B) {
-			sender, receiver := newPair(b, withFaults, func(config *Config) { config.DialControlOnDemand = isOnDemand })
-			setRoundTrip(sender, receiver, 80*time.Millisecond)
-			startNodes(sender, receiver)
-			time.Sleep(time.Second)
-			startTime := time.Now()
-			sender.sendMessage(receiver, machine.LaneControl, 0, nil)
-			receiver.requireMessage(sender, 0)
-			receiver.sendMessage(sender, machine.LaneControl, 0, nil)
-			sender.requireMessage(receiver, 0)
-			b.ReportMetric(time.Since(startTime).Seconds()*1000, "ms/request")
-		})
-	}
-}

@@ -133,7 +133,7 @@ func (c *testCluster) newNode(id topology.NodeID, options ...func(*Config)) *tes
 }
 
 func withFaults(config *Config)       { config.Faults = new(faults.Injector) }
-func withDialOnDemand(config *Config) { config.DialControlOnDemand = true }
+func withDialOnDemand(config *Config) { config.isMeshDisabled = true }
 
 func buildMap(nodes ...*testNode) *topology.Map {
 	var entries []topology.Node

@@ -44,7 +44,7 @@ func (b *dialBackoff) getRetryTime(hasMessages bool) time.Time {
 
 // needsLink reports whether queue is disconnected and has a reason to connect.
 func (t *Transport) needsLink(queue *sendQueue) bool {
-	isInMesh := queue.lane == machine.LaneControl && queue.peer.isInMap && !t.config.DialControlOnDemand
+	isInMesh := queue.lane == machine.LaneControl && queue.peer.isInMap && !t.config.isMeshDisabled
 	return !queue.isConnected() && (isInMesh || len(queue.messages) > 0)
 }
 

@@ -46,13 +46,12 @@ type Config struct {
 	Faults *faults.Injector
 	// CommitInterval is the minimum time between two flushes of machine.LaneMedia.
 	CommitInterval time.Duration
-	// DialControlOnDemand saves the memory of control connections to peers that get no messages.
-	// It is off because the first lease round with a peer then takes two or three more round
-	// trips. Turn it on if a full mesh does not fit in memory. See journal/transport.md.
-	DialControlOnDemand bool
-	Logger              *slog.Logger
+	Logger         *slog.Logger
 	// Registerer may be nil.
 	Registerer prometheus.Registerer
+
+	// isMeshDisabled lets tests decide which node dials a control connection, and when.
+	isMeshDisabled bool
 }
 
 // Receiver gets what arrives from peers, inside events. Both callbacks are optional.
