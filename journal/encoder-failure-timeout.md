@@ -38,3 +38,18 @@ timeout is the highest of:
 Bytes sent after the last received frame do not count, so a dead node does not extend its own timeout. The cost is
 that a node that dies behind a full uplink is left after up to 4.6 s. A queue deeper than that can still cause
 a false reconnect, which loses time but no data.
+
+## The lower bound
+
+`baton bench --failure-timeout` sets the first term. One of the five sites of `cpu.yaml` went silent at 5 s of a
+9 s run and stayed in DNS. Its 200 streams of 200 kbps (shown) and 5 of 6 Mbps moved. The 110 streams of other sites,
+10 of them on a 95% full 1 Mbps uplink, had no reason to. Three alternating runs, on a machine with other work:
+
+| Timeout | `max_ack_delay_ms` p50 | p99 | False reconnects |
+|---|---|---|---|
+| 500 ms | 1,041 / 1,042 / 1,041 | 1,057 / 1,104 / 1,088 | 0 |
+| 1 s (chosen) | 1,242 / 1,242 / 1,239 | 1,302 / 1,297 / 1,292 | 0 |
+| 2 s | 2,253 / 2,241 / 2,244 | 2,288 / 2,306 / 2,294 | 0 |
+
+Halving the timeout saves only 200 ms, because frames every 300 ms put the second term at 750 ms. 1 s is well
+within the 3 s target and leaves more slack for a TCP retransmission, which the emulated links never need.

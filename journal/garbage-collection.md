@@ -24,3 +24,10 @@ their separate effects were not measured.
 A fixed `GOMEMLIMIT` was not tried. It makes the collector run continuously once the live heap nears
 the limit, which is when a node is overloaded. With `GOGC=off` it also lets an idle node grow to the
 limit. An idle node of a five-node cluster has 35 MB RSS.
+
+## Known miss: a lightly loaded node
+
+One 200 kbps stream reconnected 158 times in a 20 s run, and 1,579 times in a 200 s run. Peak RSS was
+83 and 262 MiB. In the long run it rose by 1.8 MiB/s until 120 s, when Go forces a collection, and then
+stayed at 72 to 75 MiB, so reconnects retain no measurable memory. The likely cause is that GOGC is set
+from the allocation rate of startup and is only revised by the next collection. The budget still bounds it.

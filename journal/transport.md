@@ -46,8 +46,16 @@ The fixed 1 s slot timeout was a wrong guess. It keeps dead peers from holding s
 overload every dial exceeds it, the bound disappears and nearly every pair connects twice. The two
 fixes were measured only together. During the 600-node start 11 disconnects were reported, and all
 reconnected. Afterwards the 600 processes used 0.2 CPU s in 3 s, with or without the mesh. An idle
-connection holds 21.5 KB of heap and stack. The mesh is the default: 30 MB per node saves two or
-three round trips on the first lease round with each peer.
+connection holds 21.5 KB of heap and stack.
+
+`BenchmarkFirstControlRequest` (592fbe0) timed the first request and reply at 80 ms, in three
+alternating runs: 81.6 to 81.8 ms with the mesh, and 245.5 to 246.8 ms with a dial. A takeover would
+pay those two round trips in each step that must wait for a new peer; a whole cold takeover was not measured.
+
+Dialing on demand was first kept as `peer.dial_on_demand`, to save the 30 MB. That was a wrong guess
+from a benchmark of the transport alone: a real node sends heartbeats to every other, which opens the
+mesh anyway. After 5 s, the largest of 30 nodes had 87 descriptors, 75 goroutines and 47 MB RSS with
+either setting. The switch is last present in 592fbe0, and was removed with the benchmark in 0156690.
 
 ## Striping
 
