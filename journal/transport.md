@@ -71,7 +71,8 @@ connection to 180 Mbit/s with a proxy. Latency p50 / p99 in ms, after ramp-up:
 | 1,200 | 8 | 40 / 54 | 38 / 56 |
 
 The proxy needs 23 ms for one full batch. The maximum, during ramp-up, was 105 ms. The kernel had no
-netem, so slow start, loss and real congestion windows are **not measured**.
+netem, so slow start, loss and real congestion windows are **not measured** here. On real links, to stop reading was a
+mistake; see [real-machines.md](real-machines.md).
 
 ## Dead connections
 
