@@ -71,14 +71,23 @@ func (s *utilizationSampler) getUtilization(now time.Time) float64 {
 	if (latest == nil || now.Sub(latest.takenAt) >= sampleInterval) && s.isSampling.CompareAndSwap(false, true) {
 		go func() {
 			defer s.isSampling.Store(false)
-			stat, _ := procfs.NewStat() // Without /proc the times are 0, and so is the utilization.
-			s.latest.Store(newSample(latest, stat.CPUTotal, now))
+			s.latest.Store(newSample(latest, readCPUTimes(), now))
 		}()
 	}
 	if latest == nil {
 		return 0
 	}
 	return latest.utilization
+}
+
+// readCPUTimes returns zeros on a system without /proc, where intervals then never stretch.
+func readCPUTimes() procfs.CPUStat {
+	proc, err := procfs.NewDefaultFS()
+	if err != nil {
+		return procfs.CPUStat{}
+	}
+	stat, _ := proc.Stat()
+	return stat.CPUTotal
 }
 
 func newSample(previous *cpuSample, times procfs.CPUStat, now time.Time) *cpuSample {
