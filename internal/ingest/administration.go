@@ -109,7 +109,8 @@ func (s *Service) sealStream(stream string, snapshot lease.Snapshot, claim lease
 	}}
 	t := &takeover{Service: s, goal: goal, stream: stream, claim: claim}
 	t.raiseEpoch(snapshot.Promised)
-	t.start(snapshot.Record.Open)
+	// Trims and deletions must work while every disk is full. Only a tail needs a write quorum.
+	t.start(snapshot.Record.Open, s.checkLeaseQuorum)
 }
 
 // sealGoal is the takeoverGoal of sealStream. It keeps the session and the attempt.

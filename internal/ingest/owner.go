@@ -48,7 +48,7 @@ func (s *Service) Connect(hello Hello, encoder Encoder) *Owner {
 	if hello.GetInputWait != nil {
 		s.directOwners[hello.State.Session] = o
 	}
-	o.takeover.start(hello.State.Segment)
+	o.takeover.start(hello.State.Segment, s.checkQuorum)
 	return o
 }
 

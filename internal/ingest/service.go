@@ -103,11 +103,18 @@ func (s *Service) recordAwaitedNodes(nodes []topology.NodeID) {
 
 // checkQuorum returns an error if heartbeats already show that stream cannot be served here.
 func (s *Service) checkQuorum(stream string) error {
-	if acceptors := s.lease.GetAcceptors(stream); !s.peers.IsMajorityReachable(acceptors) {
-		return protocol.Errorf(protocol.CodeNoQuorum, "node %s cannot reach a majority of the acceptors %v of stream %q", s.env.Self, acceptors, stream)
+	if err := s.checkLeaseQuorum(stream); err != nil {
+		return err
 	}
 	if !s.peers.CanReachWriteQuorum() {
 		return s.newWriteQuorumError(stream)
+	}
+	return nil
+}
+
+func (s *Service) checkLeaseQuorum(stream string) error {
+	if acceptors := s.lease.GetAcceptors(stream); !s.peers.IsMajorityReachable(acceptors) {
+		return protocol.Errorf(protocol.CodeNoQuorum, "node %s cannot reach a majority of the acceptors %v of stream %q", s.env.Self, acceptors, stream)
 	}
 	return nil
 }

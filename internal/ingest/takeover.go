@@ -51,10 +51,10 @@ type takeover struct {
 	isStopped  bool
 }
 
-// start sends the Prepare and, in parallel, the fence for hint, if any.
-func (t *takeover) start(hint *record.Descriptor) {
+// start sends the Prepare and, in parallel, the fence for hint, if any, unless checkQuorum fails.
+func (t *takeover) start(hint *record.Descriptor, checkQuorum func(stream string) error) {
 	t.timeout = t.env.AfterFunc(quorumTimeout, t.handleTimeout)
-	if err := t.checkQuorum(t.stream); err != nil {
+	if err := checkQuorum(t.stream); err != nil {
 		t.env.Post(func() { t.fail(err) })
 		return
 	}

@@ -18,6 +18,17 @@ func (c *testCluster) deleteStream() {
 	c.runOperation(func(e *engine.Engine, done func(error)) { e.Ingest.DeleteStream(stream, 0, done) })
 }
 
+func TestDeletionFreesSpaceWhileEveryDiskIsFull(t *testing.T) {
+	c := newCluster(t)
+	c.publishSegments(3)
+	for _, node := range c.Nodes {
+		node.Disk.IsFull = true
+	}
+	c.RunFor(2 * time.Second)
+	c.deleteStream()
+	c.waitForStoredCopies(0)
+}
+
 func TestSweepDeletesOnlyAbandonedSegments(t *testing.T) {
 	c := newCluster(t)
 	last := c.publishSegments(60)
