@@ -31,3 +31,8 @@ One 200 kbps stream reconnected 158 times in a 20 s run, and 1,579 times in a 20
 83 and 262 MiB. In the long run it rose by 1.8 MiB/s until 120 s, when Go forces a collection, and then
 stayed at 72 to 75 MiB, so reconnects retain no measurable memory. The likely cause is that GOGC is set
 from the allocation rate of startup and is only revised by the next collection. The budget still bounds it.
+
+## A burst's GOGC outlasted the burst
+
+A node with one 200 kbps stream grew by 1.8 MiB/s to 257 MiB, until the runtime's forced collection after two
+minutes. Start-up had set a high GOGC, and only a collection revised it. It is now also revised every 4 s.

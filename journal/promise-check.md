@@ -51,7 +51,7 @@ The random faults found none of these. They came from reading the code and from 
 | Reopening an ended stream removed the last listed HLS segment. | Fixed in 8dd49e6 |
 | A malformed query, such as `offset=5;follow=true`, returned the bytes from offset 0. | Fixed in 0302baa |
 | A duplicate `Hello` resumed, although the protocol page said `stale_attempt`. | Page corrected in 247e66e |
-| Ten 1 s direct RTMP publishes, then `baton end`, gave 229 of 250 frames in 1 of 7 runs. | **Open** |
+| Ten 1 s direct RTMP publishes, then `baton end`, gave 229 of 250 frames in 1 of 7 runs. | Both causes below were later reproduced, and fixed in bab7889 |
 
 The last may be the documented eviction of a connection that commits nothing for 0.5 s, or `end`
 fencing an uncommitted tail. Sync delays of 150 to 400 ms reproduced neither.

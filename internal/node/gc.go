@@ -54,13 +54,16 @@ func tuneGarbageCollector(ctx context.Context) {
 	}
 }
 
-// waitForCollection returns true after the next collection, and false if ctx ends first.
+// waitForCollection returns true after the next collection, or after twice gcInterval, so that a
+// GOGC chosen during a burst does not outlast it. It returns false if ctx ends first.
 func waitForCollection(ctx context.Context) bool {
 	collected := make(chan struct{})
 	// The object holds a pointer, so the allocator does not batch it with longer-lived ones.
 	runtime.AddCleanup(new(*byte), func(collected chan struct{}) { close(collected) }, collected)
 	select {
 	case <-collected:
+		return true
+	case <-time.After(2 * gcInterval):
 		return true
 	case <-ctx.Done():
 		return false
