@@ -67,3 +67,20 @@ The window allows 395 MiB/s here, or 0.5 s for 200 MiB. The record, the descript
 - One earlier run peaked at 903 MiB, and no later one above 335 MiB. The probable cause is the [GOGC adjustment](garbage-collection.md): an idle node has GOGC=6300, and in 7 of 12 cold starts its heap goal was 3.5 to 4.7 GiB between the first collection and the next adjustment.
 
 `baton publish` took 6.9 s for a file of 400 MiB and 3.5 s for 200 MiB from a pipe, once each. That is one 2 MiB window per 34 ms: the round trip of 21 ms, the commit interval of 10 ms and a sync.
+
+## A stale descriptor and a dead replica
+
+Four of 1,002,000 simulator seeds at bab7889 exceeded the 3 s read lag, all for one reason. A segment had just been archived and its copies deleted, but the reader's node still had the descriptor that listed them. Two replicas replied "not stored" at once. The third had just crashed, so the fetch could fail, and the descriptor be read again, only after the 4 s fetch timeout.
+
+A reader's fetch now has one more hedged attempt, after the listed copies: it reads the descriptor register and fetches from any copy that is new. It costs one quorum read, and only when every listed copy has failed or is slow. A shorter timeout was not built, because it would fail slow bulk transfers. Skipping unreachable replicas would not help before heartbeats show the crash, and one of these fetches began 0.16 s after it.
+
+The seeds were replayed at bab7889 with the fix enabled from the last phase on, which keeps their interleaving up to there. All pass.
+
+| Seed | Duration of the read that had stalled |
+|---|---|
+| 578220638208 | 0.11 s |
+| 84010023582 | 1.04 s |
+| 84010037850 | 1.08 s |
+| 578220662351 | 1.16 s |
+
+About 0.9 s of the last three is the resolution of an unconfirmed record whose owner had just crashed. That was not changed. `FetchMarks` has no such attempt, so an HLS playlist request that races with archiving can still wait 4 s for a dead replica and fail. The regression test is `egress.TestStaleDescriptorWithAnUnresponsiveReplicaDoesNotDelayARead`.
