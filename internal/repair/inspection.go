@@ -45,10 +45,20 @@ func (s *Service) inspectByQuorum(task *streamTask, release func()) {
 		}
 		i.latest = chosen
 		i.broadcastDeletion()
-		// The lease of an unreachable owner may not have expired yet.
-		i.needsRetry = chosen.Open != nil && !s.node.Peers.GetStatus(chosen.Owner).IsReachable
+		// The lease may not have expired yet, or too few replicas may have answered the probes.
+		i.needsRetry = s.mayBeAbandoned(chosen)
 		i.moveDescriptors(continueWith(i.finish, i.runSteps))
 	})
+}
+
+// mayBeAbandoned reports an open segment with an unreachable owner, or with a restarted replica,
+// which no longer tracks the lease.
+func (s *Service) mayBeAbandoned(latest record.Record) bool {
+	hasRestarted := func(replica record.Replica) bool {
+		status := s.node.Peers.GetStatus(replica.Node)
+		return status.IsReachable && status.Boot != replica.Boot
+	}
+	return latest.Open != nil && (!s.node.Peers.GetStatus(latest.Owner).IsReachable || slices.ContainsFunc(latest.Open.Replicas, hasRestarted))
 }
 
 // runSteps runs the steps independently, so that an archive outage does not delay a repair.

@@ -19,9 +19,8 @@ func (s *Service) inspectLocally(task *streamTask, release func()) {
 	i := s.newInspection(task, release)
 	latest := s.node.Lease.GetLocalRecord(i.stream)
 	isStale := !latest.Exists() || task.Revision.IsAfter(latest.Revision)
-	isAbandoned := latest.Open != nil && !s.node.Peers.GetStatus(latest.Owner).IsReachable
 	// A trim that is not chosen would hide the reported segments.
-	if task.NeedsQuorum || isStale || isAbandoned || isAwaitingReconnect(latest) || i.cursor < latest.StartOffset {
+	if task.NeedsQuorum || isStale || s.mayBeAbandoned(latest) || isAwaitingReconnect(latest) || i.cursor < latest.StartOffset {
 		i.finish(errNeedsQuorum)
 		return
 	}
