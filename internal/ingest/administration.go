@@ -102,7 +102,7 @@ func (s *Service) checkClaim(stream string, claim lease.Claim, onError func(erro
 }
 
 // sealStream takes a stream over without an encoder, seals it and applies change.
-func (s *Service) sealStream(stream string, snapshot lease.Snapshot, claim lease.Claim, change func(*record.Record), done func(record.Record, error)) {
+func (s *Service) sealStream(stream string, snapshot lease.Snapshot, claim lease.Claim, change func(*record.Record), done func(record.Record, error)) *takeover {
 	goal := sealGoal{change: change, done: func(chosen record.Record, err error) {
 		s.moveDescriptors(stream, chosen.Sealed, func(protocol.Offset) {})
 		done(chosen, err)
@@ -111,6 +111,7 @@ func (s *Service) sealStream(stream string, snapshot lease.Snapshot, claim lease
 	t.raiseEpoch(snapshot.Promised)
 	// Trims and deletions must work while every disk is full. Only a tail needs a write quorum.
 	t.start(snapshot.Record.Open, s.checkLeaseQuorum)
+	return t
 }
 
 // sealGoal is the takeoverGoal of sealStream. It keeps the session and the attempt.

@@ -27,6 +27,8 @@ type resolution struct {
 
 	lastSnapshot   lease.Snapshot
 	unchangedSince time.Duration
+	// lastTakeover is nil, or has failed by the time of the next read.
+	lastTakeover *takeover
 }
 
 // ResolveRecord returns a chosen record that covers everything acked before the call; the zero
@@ -74,12 +76,12 @@ func (r *resolution) handleProbeResult(snapshot lease.Snapshot, result probeResu
 }
 
 func (r *resolution) closeAbandonedStream(snapshot lease.Snapshot) {
-	if !snapshot.IsChosen && r.env.Now()-r.unchangedSince < abandonedProposalAge {
+	if !snapshot.IsChosen && r.env.Now()-r.unchangedSince < abandonedProposalAge && !r.isBlockedByOwnPromise(snapshot) {
 		r.scheduleReread()
 		return
 	}
 	snapshot.Promised = max(snapshot.Promised, r.minimum.Epoch)
-	r.sealStream(r.stream, snapshot, lease.Claim{Observed: &snapshot.Record.Revision}, func(*record.Record) {}, func(chosen record.Record, err error) {
+	r.lastTakeover = r.sealStream(r.stream, snapshot, lease.Claim{Observed: &snapshot.Record.Revision}, func(*record.Record) {}, func(chosen record.Record, err error) {
 		if err != nil {
 			r.scheduleReread()
 			return
@@ -87,6 +89,14 @@ func (r *resolution) closeAbandonedStream(snapshot lease.Snapshot) {
 		r.env.Metrics.Add(&expiries, 1)
 		r.done(chosen, nil)
 	})
+}
+
+// isBlockedByOwnPromise reports that the highest promise is that of this resolution's failed takeover.
+// Two takeovers can both fail: the higher one preempts the lower one's record at some acceptors, and
+// is refused by it at others (L4). The higher one then retries at once, while all others wait.
+// An open segment is excluded, because it may belong to an encoder's takeover in progress.
+func (r *resolution) isBlockedByOwnPromise(snapshot lease.Snapshot) bool {
+	return r.lastTakeover != nil && r.lastTakeover.epoch == snapshot.Promised && snapshot.Record.Open == nil
 }
 
 func (r *resolution) scheduleReread() {
