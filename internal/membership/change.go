@@ -4,6 +4,8 @@ import (
 	"maps"
 	"slices"
 
+	"github.com/fxamacker/cbor/v2"
+
 	"github.com/covey-live/baton/internal/topology"
 	"github.com/covey-live/baton/protocol"
 )
@@ -123,20 +125,34 @@ func (s *Service) checkLoss(nodes []topology.NodeID, acceptsDataLoss bool) error
 		}
 	}
 	next := current.WithNodeState(nodes, topology.NodeLost)
-	unreplaced := slices.Clone(nodes)
+	unreplaced, accepted := slices.Clone(nodes), s.getAcceptedMap()
 	for shardIndex, shard := range next.Shards {
 		for _, group := range shard.ListGroups() {
 			lost := slices.DeleteFunc(slices.Clone(group.Members), func(id topology.NodeID) bool { return !next.IsLost(id) })
 			if len(group.Members)-len(lost) < group.CountMajority() {
 				return protocol.Errorf(protocol.CodeConflict, "without %v, shard %d would never have a majority of its acceptors %v again", lost, shardIndex, group.Members)
 			}
-			unreplaced = append(unreplaced, lost...)
+			if group.Generation == shard.Group.Generation || accepted.Shards[shardIndex].Move != nil {
+				unreplaced = append(unreplaced, lost...)
+			}
 		}
 	}
 	if sites := listSites(next, unreplaced); len(sites) > 1 && !acceptsDataLoss {
 		return protocol.Errorf(protocol.CodeConflict, "the lost nodes would span the sites %q, but acked data is only promised to survive the loss of one; to proceed, set --accept-data-loss", sites)
 	}
 	return nil
+}
+
+// getAcceptedMap returns the later of this node's map and the one in its own register. The latter
+// may not be chosen, but it shows which moves are complete: their end is proposed only once a
+// majority of the new group votes. Confirming it could need the node that is being declared lost.
+func (s *Service) getAcceptedMap() *topology.Map {
+	var accepted topology.Map
+	current, value := s.env.Topology.Map(), s.lease.GetLocalValue(mapValueName)
+	if value.Version < current.Version || cbor.Unmarshal(value.Data, &accepted) != nil {
+		return current
+	}
+	return &accepted
 }
 
 func listSites(clusterMap *topology.Map, nodes []topology.NodeID) []string {

@@ -1,6 +1,7 @@
 package membership_test
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -8,6 +9,7 @@ import (
 
 	"github.com/covey-live/baton/internal/lease"
 	"github.com/covey-live/baton/internal/record"
+	"github.com/covey-live/baton/internal/sim/world"
 	"github.com/covey-live/baton/internal/topology"
 	"github.com/covey-live/baton/protocol"
 )
@@ -176,4 +178,47 @@ func TestUndrainRestoresTheOriginalGroups(t *testing.T) {
 	require.NoError(t, c.changeNodes("a/1", testNode.UndrainNodes, "e"))
 	c.waitUntilBalanced("a/1")
 	require.Len(t, c.nodes["e/1"].lease.ListLocalShards(), testShardCount)
+}
+
+func TestSecondLossIsAcceptedAfterAnUnpublishedEndOfAllMoves(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 1, 3)
+	replacement := c.createNodes("d")
+	c.startNodes("d")
+	c.GetNode("a/1").Crash()
+	c.RunFor(20 * time.Second)
+	require.NoError(t, c.declareLost("b/1", "a", false))
+	var proposer *world.Node
+	for _, node := range c.Nodes[1:] {
+		node.Env.Topology.OnChange(func(current *topology.Map) {
+			hasLostMember := func(shard topology.Shard) bool { return slices.Contains(shard.Group.Members, "a/1") }
+			if proposer == nil && !current.IsMoving() && !slices.ContainsFunc(current.Shards, hasLostMember) {
+				proposer = node
+				c.Network.Isolate(node.ID)
+			}
+		})
+	}
+	require.NoError(t, c.addNodes("b/1", replacement))
+	c.waitUntil(func() bool { return proposer != nil })
+	version := c.getMap(proposer.ID).Version
+	proposer.Crash()
+	survivors := slices.DeleteFunc(listIDs("bcd"), func(id topology.NodeID) bool { return id == proposer.ID })
+	c.GetNode(survivors[0]).Restart()
+	c.RunFor(20 * time.Second)
+	require.True(t, c.getMap(survivors[1]).IsMoving())
+
+	require.NoError(t, c.declareLost(survivors[1], proposer.Site, false))
+	c.waitUntil(func() bool { return c.getMap(survivors[0]).Version >= version })
+}
+
+func TestSecondLossIsRefusedDuringAMove(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 1, 6)
+	c.GetNode("a/1").Crash()
+	c.RunFor(20 * time.Second)
+	require.NoError(t, c.declareLost("b/1", "a", false))
+	c.waitUntil(func() bool { return c.getMap("b/1").IsMoving() })
+	c.Network.Isolate("b/1")
+	c.RunFor(20 * time.Second)
+	require.ErrorContains(t, c.declareLost("b/1", "c", false), "--accept-data-loss")
 }
