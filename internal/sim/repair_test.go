@@ -1,6 +1,12 @@
 package sim_test
 
-import "testing"
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/covey-live/baton/internal/sim"
+)
 
 // sealedSegment leaves a stream without an owner, and one segment on a, b and c.
 const sealedSegment = `
@@ -53,4 +59,28 @@ func TestFailedRepairCopyReplacesNoReplica(t *testing.T) {
 		status a within=10m => destroyed
 		read e => [0, 200)
 	`)
+}
+
+func TestCopyThatIsCorruptedAfterItsVerificationIsRestored(t *testing.T) {
+	config := newClusterConfig(t, 3)
+	config.HasArchive, config.Options.Repair.ArchiveSurvivesSiteLoss = true, false
+	require.NoError(t, sim.RunScript(config, `
+		connect a => resumed=0
+		append a => acked=100
+		disconnect a
+		counter baton_archived_bytes_total within=2m => positive
+		run 1s
+		hold transferReply # Repair verifies the copies on a and b, and then drops that on c.
+		held within=2m => true
+		run 100ms
+		corrupt b offset=0
+		forget-loss => false
+		stored => 3
+		release transferReply
+		stored within=2m => 2
+		copies => 1
+		read b => [0, 100)
+		copies within=2m => 3
+		forget-loss => true
+	`))
 }

@@ -60,11 +60,14 @@ var scriptCommands = map[string]func(*scriptStep) string{
 	"destroy":   forEachNode(func(s *scriptStep, node *world.Node) { s.loseNode(node) }),
 	"corrupt":   forEachNode((*scriptStep).corruptChunk),
 
+	"forget-loss": func(s *scriptStep) string { return strconv.FormatBool(s.oracle.ForgetDataLoss()) },
+
 	"isolate": forEachNode(func(s *scriptStep, node *world.Node) { s.Network.Isolate(node.ID) }),
 	"hold":    withoutResult(func(s *scriptStep) { s.addPacketRule(world.Hold) }),
 	"drop":    withoutResult(func(s *scriptStep) { s.addPacketRule(world.Drop) }),
 	"deliver": withoutResult(func(s *scriptStep) { s.addPacketRule(world.Deliver) }),
 	"release": (*scriptStep).releasePackets,
+	"held":    func(s *scriptStep) string { return strconv.FormatBool(len(s.Network.Held) > 0) },
 	"heal":    withoutResult((*scriptStep).healNetwork),
 }
 

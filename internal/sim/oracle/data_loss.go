@@ -21,6 +21,7 @@ func (o *Oracle) InjectDataLoss(node *world.Node, destroy func()) {
 	for key, copies := range before {
 		for _, stored := range copies {
 			if _, isIntact := node.Disk.FindChunk(key, stored.Offset); !isIntact {
+				stored.hadSurplusReplica = o.GetStream(key.Stream).hasSurplusReplica(key.ID, stored)
 				o.destroyedCopies[key] = append(o.destroyedCopies[key], stored)
 			}
 		}
@@ -30,9 +31,14 @@ func (o *Oracle) InjectDataLoss(node *world.Node, destroy func()) {
 // ForgetDataLoss stops excusing destroyed copies if no log depends on one any more, and reports
 // whether it did. Another site may then lose data.
 func (o *Oracle) ForgetDataLoss() bool {
-	for key := range o.destroyedCopies {
+	for key, copies := range o.destroyedCopies {
+		s := o.GetStream(key.Stream)
 		// An ack of the destroyed copy may still be in flight to the writer of an open segment.
-		if !o.GetStream(key.Stream).GetRecord().HasClosedSegment(key.ID) {
+		if !s.GetRecord().HasClosedSegment(key.ID) {
+			return false
+		}
+		// So may its verification, to a repair that then drops the surplus replica of an archived segment.
+		if slices.ContainsFunc(copies, func(stored chunkCopy) bool { return stored.hadSurplusReplica && s.hasSurplusReplica(key.ID, stored) }) {
 			return false
 		}
 	}
@@ -41,6 +47,16 @@ func (o *Oracle) ForgetDataLoss() bool {
 	}
 	clear(o.destroyedCopies)
 	return true
+}
+
+// hasSurplusReplica reports whether segment id lists stored, is archived, and has yet to be reduced
+// to two replicas.
+func (s *Stream) hasSurplusReplica(id record.Revision, stored chunkCopy) bool {
+	return stored.End() > s.GetRecord().StartOffset && slices.ContainsFunc(s.listSegmentVersions(s.GetRecord(), stored.Offset), func(segment *record.Descriptor) bool {
+		return segment.ID == id && len(segment.Replicas) > durableSiteCount &&
+			s.oracle.countRequiredSites(segment, record.ReplicaCount) == durableSiteCount &&
+			slices.ContainsFunc(segment.Replicas, func(replica record.Replica) bool { return replica.Node == stored.node.ID })
+	})
 }
 
 // CheckReplication returns an error unless every retained sealed segment has complete, intact

@@ -16,6 +16,8 @@ type chunkCopy struct {
 	protocol.Chunk
 	node        *world.Node
 	isDestroyed bool
+	// hadSurplusReplica is the result of hasSurplusReplica when a fault destroyed the copy.
+	hadSurplusReplica bool
 }
 
 func (s *Stream) checkCandidates() { s.checkRange(0, s.committedEnd) }
