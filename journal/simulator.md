@@ -42,6 +42,18 @@ had covered.
   tiny segments, and a scrub pass visits at most ten per second: 7 of 200,000 seeds failed, and all
   converged within 78 s. The bound is now one full pass of an advancing scrubber, and then the same 40 s.
 
+## Six failures in a million seeds
+
+The seeds replay at bab7889. Each fix was applied to that commit alone: its seeds passed, and their
+traces first differed at the step that the fix changes.
+
+| Seeds | Cause | Fix |
+|---|---|---|
+| 450934599074 (promise 1) | The oracle. Repair verified two of three copies of an archived segment. One was corrupted 3 ms before its reply arrived, and 8 ms after that the oracle stopped excusing it, since two others were intact. Repair then dropped the third. One copy and the archive were intact, as after any corruption that follows the drop, and no protocol can close that window. | A copy destroyed while its archived segment has a surplus replica stays excused, and no other site may lose data, until it is restored or dropped. That is the documented fault model. A copy destroyed before the segment was archived is treated as before. |
+| 42011831184 (no record confirmed in 4 s) | Readers' takeovers failed in pairs. With an acceptor down, a read waits 150 ms for stragglers, so a takeover starts from a stale snapshot. Its higher epoch preempted the rival's record at one acceptor, and that record refused it at the other (L4). Both waited 1 s, and collided again. | The reader whose own failed takeover holds the highest promise retries at once, and the others wait. Jitter on the 1 s was not tried: it would add to the 3 s of promise 4. |
+| 578220600000, 450934648901 (not sealed) | All replicas of an open segment restarted, so none tracked its lease. A probe reply to the repair coordinator was lost or late, and it retried only for unreachable owners. | It also retries while a replica has restarted. The first attempt changed only the quorum inspection and fixed neither seed: a retry is a local inspection, which had its own copy of the condition. |
+| 42011800438, 42011826158 (membership) | A node had the end of a shard move chosen, and was destroyed before its broadcast arrived. Another acceptor of three restarted. `declare-lost` was refused as a second site, because the survivors' map still had the move, and reading the later map needed the declaration. | The check also uses the map in the node's own register. Chosen or not, it proves that the move was complete. |
+
 ## Reach
 
 Running random seeds on the mutants shows what the simulator can find.

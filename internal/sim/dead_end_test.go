@@ -156,3 +156,37 @@ func TestReaderDoesNotDisturbAnOwnerWhoseFirstAppendIsDelayed(t *testing.T) {
 		append a => acked=100
 	`)
 }
+
+func TestSegmentIsSealedAfterAllReplicasRestartAndAProbeFails(t *testing.T) {
+	runScript(t, 3, `
+		connect a => resumed=0
+		drop probeReply
+		restart a b c
+		run 2m
+		record => sealed=0 owner=a replicas=[a b c]
+		heal
+		record within=6m => sealed=0 # The longest retry delay is 32 audit delays.
+	`)
+}
+
+func TestReaderDoesNotWaitForItsOwnFailedTakeover(t *testing.T) {
+	runScript(t, 5, `
+		connect a => resumed=0
+		append a => acked=100
+		disconnect a
+		record within=1s => sealed=100
+		connect d wait=15ms => pending
+		crash d
+		hold acceptRequest from=e
+		read e wait=1500ms => pending
+		crash e
+		hold prepareRequest from=b
+		read b wait=1500ms => pending
+		release acceptRequest from=e to=a
+		run 20ms
+		release prepareRequest from=b # Nodes b and c promise, and a refuses.
+		counter baton_lease_expiries_total => zero
+		counter baton_lease_expiries_total within=600ms => positive
+		read b => [0, 100)
+	`)
+}
