@@ -22,6 +22,14 @@ whole process, load generator included.
 One earlier run of `BenchmarkAppend` gave 0.98 (direct) and 1.02 (buffered) CPU s/GB paced, and 835 and
 326 MB/s saturated.
 
+On a whole cluster below the disk's limit, in the rounds of [commit-interval.md](commit-interval.md),
+the difference is within the noise: 80.6 / 73.1 / 77.6 streams per core with direct I/O, and
+70.6 / 73.9 / 84.1 with `storage.buffered_io`. Ack p99 was 99 ms and 97 to 98 ms.
+
+One result disagrees with the saturated columns. On a quieter machine, `peerbench/roofline` wrote
+1.74 to 2.22 GB/s buffered and 0.90 to 1.33 GB/s direct, in 1 MiB appends, at 0.58 to 0.74 and 0.41 to
+0.62 CPU s/GB. The saturated store was not measured again.
+
 ## Decision
 
 - Direct I/O is the default: twice the throughput under backlog, at a sixth of the CPU. Buffered I/O

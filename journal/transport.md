@@ -30,6 +30,10 @@ partners matter most. At 420 Mbit/s the profile is 46% system calls, 23% AES-GCM
 copying. The gain over bare TLS in the first run did not repeat in the later three, so the supported
 claim is only that the transport is within 20% of bare TLS. Read and write batching were not measured separately.
 
+TLS for clients too (`baton bench --client-tls`, in the rounds of [commit-interval.md](commit-interval.md))
+gave 75.6 / 69.7 / 78.5 streams per core against 80.6 / 73.1 / 77.6. That is 3% less on average, which is
+within the noise. Ack p99 was 99 to 100 ms.
+
 ## Control mesh
 
 One process per node, transport only, all started at the same instant, at low scheduling priority:
