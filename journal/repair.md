@@ -70,6 +70,31 @@ After both fixes, 9,994 of 10,000 seeds passed, with 287,502 inspections and 230
 the other six, a removal that repair now completes made the simulator destroy a node in the phase
 that it assumes to be free of faults.
 
+## What a million seeds found
+
+- **Two seeds never sealed a segment.** All its replicas restarted, a probe reply was lost, and the
+  owner was reachable, so the inspection was not repeated. A restarted replica now causes a retry.
+- **Six seeds kept an obsolete copy for over 40 s.** Each was an abandoned segment, which only the
+  sweep finds, on a node with 145 to 373 copies. At 10 per second, the rest of one pass and the next
+  took 41 to 57 s, and then deleted it. A fixed limit contradicts that rate: for such copies it has
+  to be two passes. A faster sweep, or a check of each closed segment, would bring back the quorum
+  reads removed above, only to free an uncommitted tail sooner.
+
+## A count that did not reach 0
+
+On real processes, with a 1 s audit delay, about 20 connections per second and bit flips in one
+node's chunk files, the under-replicated count was never 0 for three polls in a row within 67 s.
+The scrubber was still in its first pass: the node logged 64 corrupt records, the last one 2 s before
+the timeout. The first guess was a segment for which two nodes found no source, but retention had
+just trimmed it. The count itself was not recorded, and three more such faults did not repeat the timeout.
+
+Sampling showed a second cause. Reconnects alone keep raising the count, and a repaired segment
+stayed in it until the next inspection: 16.6 s in a test with default settings. That inspection now
+runs a tenth of an audit delay after the stream's last repair. Without faults, all three nodes
+reported 0 in 12 of 67 samples before and 27 of 68 after (one run each; the older binary also lacks
+unrelated commits). Decrementing the count at each repair was rejected, since a concurrent inspection
+could then produce a false 0. The earlier inspection merges fewer reports; that cost was not measured.
+
 ## Copy rate
 
 A copy fetches from one source at a time, since hedged reads would double the traffic exactly when

@@ -30,7 +30,7 @@ type inspection struct {
 func (s *Service) newInspection(task *streamTask, release func()) *inspection {
 	s.env.Metrics.Add(inspectionsCounter, 1)
 	i := &inspection{Service: s, task: task, stream: task.Stream, cursor: task.From, unfinishedFrom: noOffset, release: release}
-	task.From = noOffset
+	task.From, task.repairCount = noOffset, 0
 	return i
 }
 

@@ -20,6 +20,9 @@ func (s *Service) queueJob(queue *workQueue[record.SegmentKey], audited auditedS
 		finish := func(err error) {
 			if err == nil {
 				s.requestInspection(streamReport{Stream: audited.stream, From: audited.Start, NeedsQuorum: true})
+				if queue == &s.repairs {
+					s.countRepair(audited.stream)
+				}
 			} else {
 				s.env.Logger.Debug("segment job failed", "segment", audited.getKey(), "error", err)
 			}

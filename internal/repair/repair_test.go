@@ -197,3 +197,15 @@ func TestStreamEndsAfterItsReconnectWindow(t *testing.T) {
 		})
 	}
 }
+
+func TestUnderReplicatedCountIsClearedSoonAfterTheLastRepair(t *testing.T) {
+	c := newCluster(t)
+	c.publishSegments(3)
+	c.RunFor(2 * time.Minute)
+	wipeNode(c.Nodes[0])
+	c.waitForGauge("baton_under_replicated_segments", 3)
+	c.waitForStoredCopies(3 * 3)
+	repairedAt := c.Now()
+	c.waitForGauge("baton_under_replicated_segments", 0)
+	require.Less(t, c.Now()-repairedAt, 2*time.Second)
+}

@@ -20,6 +20,8 @@ const (
 	outageInspectionsPerDelay = 100
 	// routineDelayFactor, in audit delays, outlasts a reconnect storm and the owner's move of a descriptor.
 	routineDelayFactor = 3
+	// confirmationDelayDivisor shortens the audit delay after a stream's last repair, to 1 s by default.
+	confirmationDelayDivisor = 10
 	// maxRetryShift limits the delay between the inspections of a blocked stream to 16 audit delays.
 	maxRetryShift = 4
 )
@@ -36,6 +38,8 @@ type streamTask struct {
 	dueAt      time.Duration
 	retryCount int
 	backlog    Backlog
+	// repairCount counts the repairs that succeeded since the last inspection started.
+	repairCount int64
 	// broadcastRevision is that of the last deletion that this task announced.
 	broadcastRevision record.Revision
 
@@ -74,6 +78,15 @@ func (s *Service) requestInspection(report streamReport) {
 	task.retryCount = 0
 	if now, delay := s.env.Now(), s.getAuditDelay(report); task.timer == nil || task.dueAt > now+2*delay {
 		s.scheduleInspection(task, roundUp(now+delay/4+s.env.AddJitter(delay*3/4), delay/4)-now)
+	}
+}
+
+// countRepair advances the requested inspection once each under-replicated segment had a repair.
+// Repaired segments stay in the backlog until then, and frequent takeovers would keep it above 0.
+func (s *Service) countRepair(stream string) {
+	task, _ := s.tasks.Get(stream)
+	if task.repairCount++; task.repairCount == task.backlog.UnderReplicatedSegments {
+		s.scheduleInspection(task, s.options.AuditDelay/confirmationDelayDivisor)
 	}
 }
 
