@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io/fs"
 	"math"
+	"sync"
 	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -215,19 +216,61 @@ func (databaseLogger) Fatalf(format string, arguments ...any) {
 // corruption. The default scheduler retries a failed compaction forever, and wakes an idle process
 // ten times a second.
 type compactionScheduler struct {
-	database  *database
-	isRunning atomic.Bool
+	database *database
+
+	// compactorMutex is held across Schedule, which must not run once Close has called Unregister.
+	compactorMutex sync.Mutex
+	compactor      pebble.DBForCompaction
+
+	mutex                 sync.Mutex
+	isRunning, hasRefused bool
+}
+
+func (s *compactionScheduler) Register(_ int, compactor pebble.DBForCompaction) {
+	s.compactor = compactor
+}
+
+func (s *compactionScheduler) Unregister() {
+	s.compactorMutex.Lock()
+	defer s.compactorMutex.Unlock()
+	s.compactor = nil
 }
 
 func (s *compactionScheduler) TrySchedule() (bool, pebble.CompactionGrantHandle) {
-	return s.database.getError() == nil && s.isRunning.CompareAndSwap(false, true), s
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.isRunning || s.database.getError() != nil {
+		s.hasRefused = true
+		return false, nil
+	}
+	s.isRunning = true
+	return true, s
 }
 
-// Done is followed by a call of TrySchedule if another compaction is due.
-func (s *compactionScheduler) Done() { s.isRunning.Store(false) }
+// Done starts the next compaction. After a refusal, Pebble does not call TrySchedule again until
+// Schedule has returned false.
+func (s *compactionScheduler) Done() {
+	for !s.startNextCompaction() {
+		if s.releaseUnlessRefused() {
+			return
+		}
+	}
+}
 
-func (*compactionScheduler) Register(int, pebble.DBForCompaction)              {}
-func (*compactionScheduler) Unregister()                                       {}
+func (s *compactionScheduler) startNextCompaction() (isStarted bool) {
+	s.compactorMutex.Lock()
+	defer s.compactorMutex.Unlock()
+	return s.compactor != nil && s.database.getError() == nil && s.compactor.Schedule(s)
+}
+
+// releaseUnlessRefused ends the grant, unless TrySchedule has refused since the previous call.
+func (s *compactionScheduler) releaseUnlessRefused() (isReleased bool) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.isRunning, s.hasRefused = s.hasRefused, false
+	return !s.isRunning
+}
+
 func (*compactionScheduler) UpdateGetAllowedWithoutPermission()                {}
 func (*compactionScheduler) Started()                                          {}
 func (*compactionScheduler) MeasureCPU(pebble.CompactionGoroutineKind)         {}
