@@ -247,7 +247,21 @@ func (s *simulation) auditStream(stream *streamWorkload) {
 func (s *simulation) awaitCleanup() {
 	s.Tracef("phase: cleanup")
 	s.stopReaders(func(*reader) bool { return true })
-	s.waitUntil(recoveryTimeout, s.oracle.CheckCleanup)
+	start, sweepTimeout := s.Now(), s.computeSweepTimeout()
+	s.waitUntil(recoveryTimeout, func() error { return s.oracle.CheckCleanup(sweepTimeout <= recoveryTimeout) })
+	s.waitUntil(start+sweepTimeout-s.Now(), func() error { return s.oracle.CheckCleanup(true) })
+}
+
+// computeSweepTimeout bounds the time until a sweep visits every copy, which is how an abandoned
+// segment is found: the rest of the current pass, the delays between passes, and one complete pass.
+func (s *simulation) computeSweepTimeout() time.Duration {
+	const visitInterval, maxStartDelayFactor = 100 * time.Millisecond, 6
+	maxCopyCount := 0
+	for _, node := range s.Nodes {
+		maxCopyCount = max(maxCopyCount, len(node.Disk.ListSegments()))
+	}
+	options := s.scenario.repair
+	return 2*time.Duration(maxCopyCount)*visitInterval + options.SweepInterval + maxStartDelayFactor*options.AuditDelay
 }
 
 // reportDisruption is called when a publisher loses its connection.

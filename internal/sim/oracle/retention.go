@@ -71,8 +71,9 @@ func (s *Stream) checkObject(segment *record.Descriptor, chunk protocol.Chunk) {
 }
 
 // CheckCleanup returns an error unless every copy and object belongs to a retained segment, and
-// every sealed segment is archived if there is an archive.
-func (o *Oracle) CheckCleanup() error {
+// every sealed segment is archived if there is an archive. Unless includesAbandoned is set, it
+// ignores the copies of segments that never had a descriptor register.
+func (o *Oracle) CheckCleanup(includesAbandoned bool) error {
 	retained := map[record.SegmentKey][]record.Replica{}
 	for _, s := range o.streams {
 		for _, segment := range s.listSealedSegments(s.GetRecord()) {
@@ -89,10 +90,24 @@ func (o *Oracle) CheckCleanup() error {
 	}
 	for _, node := range o.world.Nodes {
 		for _, key := range node.Disk.ListSegments() {
+			if _, isRetained := retained[key]; !isRetained && !includesAbandoned && !o.hasDescriptor(key) {
+				continue
+			}
 			if !slices.ContainsFunc(retained[key], func(replica record.Replica) bool { return replica.Node == node.ID }) {
 				return fmt.Errorf("node %s has an obsolete copy of segment %v", node.ID, key)
 			}
 		}
 	}
 	return nil
+}
+
+func (o *Oracle) hasDescriptor(key record.SegmentKey) bool {
+	hasID := func(version *proposal[*record.Descriptor]) bool { return version.value.ID == key.ID }
+	hasVersion := func(register *descriptorRegister) bool { return slices.ContainsFunc(register.proposals, hasID) }
+	for _, s := range o.streams {
+		if s.Name == key.Stream {
+			return slices.ContainsFunc(s.descriptors, hasVersion)
+		}
+	}
+	return false
 }
