@@ -1,7 +1,7 @@
 # Runs on separate machines
 
 Loopback has no congestion windows, no packet loss and no power loss, and the local workloads make all
-cities of a region equally far. These runs looked for what that hides, and found five faults.
+cities of a region equally far. These runs looked for what that hides, and found six faults.
 
 The machines were virtual machines on shared AMD EPYC hosts, with 5 to 9% CPU steal on average and up
 to 45%. Delays between regions were applied to packets, below TCP (BBR, 60,000-byte MTU), by tunnels
@@ -80,7 +80,18 @@ At 6 Mbps, 4,093 segments would be 25 Gbit/s. The two changes were measured only
 
 ## Soak
 
-`large/soak.yaml` filled a 24 GB disk after 365 s: it writes about 65 MB/s, and a byte stays for its
-segment's lifetime, the retention and the audit delay. The cluster then never recovered. A trim or
-deletion is a takeover, and every takeover first required a write quorum, so **with all disks full
-nothing could free space**. A takeover without an encoder needs one only to copy a tail.
+`large/soak.yaml` filled a 24 GB disk after 365 s and never recovered. The first guess, that the disk
+was merely too small, was wrong. There were two faults:
+
+1. **With all disks full, nothing could free space.** A trim or deletion is a takeover, and every takeover
+   first required a write quorum. Without an encoder it now needs one only to copy a tail, so a stream
+   with a tail still waits for space. With this fix alone, 6.6 of 7.3 GB were trimmed, but the nodes
+   kept 18 GB and ingest did not resume. At a quarter of the rate they grew to 9.4 GB in 774 s.
+2. **Pebble stopped compacting.** Once our scheduler had refused a compaction, Pebble waited for a call
+   of `Schedule` that never came. Every round of deletions flushes the index, which reached 361
+   tables, and lookups became so slow that deletion fell behind.
+
+With both fixes, the first 470 s of the workload kept 3 to 9 tables and 10.6 to 11.9 GB from 195 s on,
+and 2.6 to 3.1 GB at a quarter of the rate. Recovery from all disks being full was not run again.
+Disk writes were 6.3 and 17.6 bytes per acked byte, against about 3 without deletion. The object store
+shares the disk, and had grown to about 6 GB by 376 s.
