@@ -100,7 +100,7 @@ func (c *fakeCluster) setMode(nodeCount int, mode nodeMode) {
 func (c *fakeCluster) getConfig() Config {
 	return Config{Token: "token", Dial: c.dialNode, Resolve: func(context.Context) (endpoints []Endpoint, _ error) {
 		for _, node := range c.nodes {
-			endpoints = append(endpoints, Endpoint{URL: "http://node" + node.name + ".invalid"})
+			endpoints = append(endpoints, Endpoint{URL: "http://server" + node.name + ".invalid"})
 		}
 		return endpoints, nil
 	}}
@@ -147,7 +147,7 @@ func (c *fakeCluster) getEnd() protocol.Offset {
 
 func (c *fakeCluster) dialNode(ctx context.Context, _, address string) (net.Conn, error) {
 	var index int
-	if _, err := fmt.Sscanf(address, "node%d.invalid:80", &index); err != nil {
+	if _, err := fmt.Sscanf(address, "server%d.invalid:80", &index); err != nil {
 		return nil, err
 	}
 	node := c.nodes[index]

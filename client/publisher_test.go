@@ -193,7 +193,7 @@ func TestChangedTokenIsSentWithoutAReconnect(t *testing.T) {
 }
 
 func TestInvalidArgumentsAreRejected(t *testing.T) {
-	for _, server := range []string{"", "node0.invalid:7001", "ws://node0.invalid", "http://", "http://node0.invalid?token=x"} {
+	for _, server := range []string{"", "server0.invalid:7001", "ws://server0.invalid", "http://", "http://server0.invalid?token=x"} {
 		_, err := NewPublisher(Config{Servers: []string{server}}, "news", PublisherOptions{})
 		require.ErrorContains(t, err, "is not a URL")
 	}

@@ -78,7 +78,7 @@ func TestFirstListedNodeWinsOverANearerOne(t *testing.T) {
 		commitText(t, publisher, "a")
 		cluster.nodes[0].resetConnections()
 		commitText(t, publisher, "b")
-		require.Equal(t, ResumeEvent{Node: "0", Endpoint: Endpoint{URL: "http://node0.invalid"}, Offset: 1, Attempt: 2}, publisher.GetStatus().LastResume)
+		require.Equal(t, ResumeEvent{Node: "0", Endpoint: Endpoint{URL: "http://server0.invalid"}, Offset: 1, Attempt: 2}, publisher.GetStatus().LastResume)
 	})
 }
 
@@ -131,9 +131,9 @@ func TestAvoidedRegionIsUsedWhenNoOtherAnswers(t *testing.T) {
 func TestOverloadedNodeRedirectsToAnUnlistedOne(t *testing.T) {
 	runWithFakeCluster(t, 2, func(t *testing.T, cluster *fakeCluster) {
 		cluster.nodes[0].refusal = createRefusal(protocol.CodeOverloaded)
-		cluster.nodes[0].refusal.Alternatives = []string{"not a URL", "http://node1.invalid"}
+		cluster.nodes[0].refusal.Alternatives = []string{"not a URL", "http://server1.invalid"}
 		config := cluster.getConfig()
-		config.Resolve = func(context.Context) ([]Endpoint, error) { return []Endpoint{{URL: "http://node0.invalid"}}, nil }
+		config.Resolve = func(context.Context) ([]Endpoint, error) { return []Endpoint{{URL: "http://server0.invalid"}}, nil }
 		publisher := startPublisher(t, config, PublisherOptions{})
 		commitText(t, publisher, "a")
 		require.Equal(t, "1", publisher.GetStatus().LastResume.Node)
@@ -145,7 +145,7 @@ func TestRedirectTargetPrecedesTheResolverOrder(t *testing.T) {
 		publisher := cluster.startPublisher(PublisherOptions{})
 		commitText(t, publisher, "a")
 		cluster.nodes[1].refusal = createRefusal(protocol.CodeRedirected)
-		cluster.nodes[1].refusal.Alternatives = []string{"http://node4.invalid", "http://node3.invalid"}
+		cluster.nodes[1].refusal.Alternatives = []string{"http://server4.invalid", "http://server3.invalid"}
 		cluster.setMode(1, modeRefusing)
 		require.LessOrEqual(t, commitText(t, publisher, "b"), DefaultDialStagger+4*fakeRoundTrip)
 		require.Equal(t, "4", publisher.GetStatus().LastResume.Node)
@@ -153,9 +153,9 @@ func TestRedirectTargetPrecedesTheResolverOrder(t *testing.T) {
 }
 
 func TestAlternativesNeverDowngradeTLS(t *testing.T) {
-	server, err := parseServerURL("https://node0.invalid")
+	server, err := parseServerURL("https://server0.invalid")
 	require.NoError(t, err)
 	var connector connector
-	connector.recordAlternatives(&link{server: server}, []string{"http://node1.invalid", "https://node2.invalid"})
-	require.Equal(t, []Endpoint{{URL: "https://node2.invalid", Address: "node2.invalid:443"}}, connector.alternatives)
+	connector.recordAlternatives(&link{server: server}, []string{"http://server1.invalid", "https://server2.invalid"})
+	require.Equal(t, []Endpoint{{URL: "https://server2.invalid", Address: "server2.invalid:443"}}, connector.alternatives)
 }

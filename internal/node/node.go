@@ -30,6 +30,7 @@ import (
 	"github.com/covey-live/baton/internal/logreader"
 	"github.com/covey-live/baton/internal/machine"
 	"github.com/covey-live/baton/internal/metrics"
+	"github.com/covey-live/baton/internal/pacing"
 	"github.com/covey-live/baton/internal/peers"
 	"github.com/covey-live/baton/internal/publish"
 	"github.com/covey-live/baton/internal/revocation"
@@ -96,6 +97,7 @@ func (n *node) startComponents() (err error) {
 		return err
 	}
 	n.logger = n.logger.With("node", n.credentials.nodeID)
+	pacing.EnableStretching()
 	n.startTask(tuneGarbageCollector)
 	for _, start := range []func() error{n.startDebugServer, n.startEngine, n.startAPI} {
 		if err := start(); err != nil {

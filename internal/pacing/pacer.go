@@ -23,6 +23,10 @@ const (
 // host is shared by all pacers, since they share the CPUs.
 var host utilizationSampler
 
+// EnableStretching makes every Pacer of the process follow the host's load. Until then, each keeps
+// its MinInterval.
+func EnableStretching() { host.latest.Store(newSample(nil, readCPUTimes(), time.Now())) }
+
 // Pacer times the batches of one writer. It is not safe for concurrent use.
 type Pacer struct {
 	// MinInterval and MaxInterval bound the least time between the starts of two batches.
@@ -68,14 +72,14 @@ type cpuSample struct {
 
 func (s *utilizationSampler) getUtilization(now time.Time) float64 {
 	latest := s.latest.Load()
-	if (latest == nil || now.Sub(latest.takenAt) >= sampleInterval) && s.isSampling.CompareAndSwap(false, true) {
+	if latest == nil {
+		return 0
+	}
+	if now.Sub(latest.takenAt) >= sampleInterval && s.isSampling.CompareAndSwap(false, true) {
 		go func() {
 			defer s.isSampling.Store(false)
 			s.latest.Store(newSample(latest, readCPUTimes(), now))
 		}()
-	}
-	if latest == nil {
-		return 0
 	}
 	return latest.utilization
 }
