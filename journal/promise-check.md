@@ -62,3 +62,10 @@ Power loss (SIGKILL keeps the page cache), full or failing disks, clock errors, 
 by age, client TLS, key rotation, the SRT agent, competing direct encoders, `baton init`, `baton bench`
 beyond the demo, storms and scale. Added nodes had no injected latency. Only two of the fault runs, with
 18 faults, and the scripted checks followed the fixes.
+
+## Reruns
+
+| Commit | Result |
+|---|---|
+| c2f779a | 137 of 137 scripted checks. Four of five fault runs were clean; in one, the under-replicated count was not 0 after 67 s (see repair.md). |
+| fb75753 | 137 of 137, and all five fault runs clean, with the same checker and seed. |
