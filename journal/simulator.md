@@ -83,3 +83,9 @@ the moving shard, which probably keeps that change from being chosen.
 A seed took 23 ms of CPU before repair was simulated, and about 40 ms with it, on a shared machine.
 The target was 30 ms. The profile is flat: allocation is 24%, CBOR decoding 19%, and the oracle's
 register checks 10%. Shorter runs would meet the target, but would no longer wait for repair.
+
+## The second million
+
+At 56bec4e, 4 of 1,008,000 seeds failed, all in the final read. In 892671227281 and 868204581781, a reader
+repeated a takeover without end; it now adopts the record that refuses it, and both pass. In 244487135652 and
+246519771270 a request gets no reply within the limit. Both are unusually long runs, and the cause is not known.

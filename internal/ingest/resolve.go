@@ -46,6 +46,10 @@ func (s *Service) resolveRecord(stream string, minimum record.Revision, done fun
 
 func (r *resolution) readRecord() {
 	r.lease.Read(r.stream, func(snapshot lease.Snapshot, err error) {
+		// Reads and Prepares may keep reaching different majorities, of which only one has the latest record.
+		if last := r.lastTakeover; last != nil && !snapshot.IsChosen && last.refusing.Revision.IsAfter(snapshot.Record.Revision) {
+			snapshot.Record = last.refusing
+		}
 		if snapshot.Record.Revision != r.lastSnapshot.Record.Revision || snapshot.Promised > r.lastSnapshot.Promised {
 			r.lastSnapshot, r.unchangedSince = snapshot, r.env.Now()
 		}

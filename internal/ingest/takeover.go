@@ -41,6 +41,9 @@ type takeover struct {
 	// ackedOffset is the least end that the recovered log must have.
 	ackedOffset protocol.Offset
 
+	// refusing is the record that made the claim obsolete, if any.
+	refusing record.Record
+
 	recovery *segment.Recovery
 	// fenced lists every recovery that was started, the current one included.
 	fenced []*segment.Recovery
@@ -78,6 +81,7 @@ func (t *takeover) handlePrepareVote(vote lease.Vote) {
 	case lease.Granted:
 		t.recoverLog(vote.Record)
 	case lease.Refused:
+		t.refusing = vote.Record
 		t.fail(explainRefusal(t.stream, t.claim, vote.Record))
 	case lease.Preempted, lease.NoQuorum:
 		if vote.Record.Session == t.claim.Session { // L4: raise the token's epoch
