@@ -89,3 +89,6 @@ register checks 10%. Shorter runs would meet the target, but would no longer wai
 At 56bec4e, 4 of 1,008,000 seeds failed, all in the final read. In 892671227281 and 868204581781, a reader
 repeated a takeover without end; it now adopts the record that refuses it, and both pass. In 244487135652 and
 246519771270 a request gets no reply within the limit. The latter was traced: its read advances at 9 fetches a second for all 40 s, so it is slow and not stuck.
+
+A third million, at 62b5d85, had two failures, neither traced yet: reader lag in 573515790785, and membership
+commands without effect in 247424117619.
