@@ -1,6 +1,8 @@
 package lease
 
 import (
+	"slices"
+
 	"github.com/covey-live/baton/internal/topology"
 )
 
@@ -9,12 +11,18 @@ func (s *Service) acquireHandover(self *member) {
 	if self.HasHandover {
 		return
 	}
-	if move := s.chosenMap.Shards[self.shardIndex].Move; move != nil && !self.isRetired {
+	if move := s.chosenMap.Shards[self.shardIndex].Move; move != nil && !self.isRetired && !s.hasLostMajority(move.From) {
 		s.startHandover(self, group{move.From, self.shardIndex})
 		return
 	}
-	// The move has finished, so a majority of the group has the marker, and L5 inherits it.
+	// The move has finished, so a majority of the group has the marker, and L5 inherits it. An old
+	// group loses its majority only after that, but possibly before any survivor can confirm the map
+	// that says so: confirming it may need this member's vote.
 	s.startCatchUp(self)
+}
+
+func (s *Service) hasLostMajority(acceptors topology.Group) bool {
+	return len(slices.DeleteFunc(slices.Clone(acceptors.Members), s.isLost)) < acceptors.CountMajority()
 }
 
 func (s *Service) startHandover(self *member, previous group) {

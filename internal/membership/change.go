@@ -127,14 +127,15 @@ func (s *Service) checkLoss(nodes []topology.NodeID, acceptsDataLoss bool) error
 	next := current.WithNodeState(nodes, topology.NodeLost)
 	unreplaced, accepted := slices.Clone(nodes), s.getAcceptedMap()
 	for shardIndex, shard := range next.Shards {
+		if accepted.Shards[shardIndex].Move == nil {
+			shard.Move = nil
+		}
 		for _, group := range shard.ListGroups() {
 			lost := slices.DeleteFunc(slices.Clone(group.Members), func(id topology.NodeID) bool { return !next.IsLost(id) })
 			if len(group.Members)-len(lost) < group.CountMajority() {
 				return protocol.Errorf(protocol.CodeConflict, "without %v, shard %d would never have a majority of its acceptors %v again", lost, shardIndex, group.Members)
 			}
-			if group.Generation == shard.Group.Generation || accepted.Shards[shardIndex].Move != nil {
-				unreplaced = append(unreplaced, lost...)
-			}
+			unreplaced = append(unreplaced, lost...)
 		}
 	}
 	if sites := listSites(next, unreplaced); len(sites) > 1 && !acceptsDataLoss {

@@ -63,6 +63,30 @@ func TestMoveWaitsForNewNodeAndSurvivesItsInitiator(t *testing.T) {
 	require.Len(t, c.nodes["a/1"].lease.ListLocalShards(), c.getProgress("b/1").Nodes[0].ShardCount)
 }
 
+func TestOldGroupKeepsItsStateUntilTheHandover(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 1, 3)
+	require.NoError(t, c.addNodes("a/1", c.createNodes("defghijklmnopq")))
+	require.NoError(t, c.changeNodes("a/1", testNode.DrainNodes, "abc"))
+	c.startNodes("defghijklmnopq")
+	var moving *topology.Map
+	c.waitUntil(func() bool {
+		return slices.ContainsFunc(listIDs("abc"), func(id topology.NodeID) bool { moving = c.getMap(id); return moving.IsMoving() })
+	})
+	// The map's own group keeps a majority, so it could choose a version that ends the move.
+	shardIndex := slices.IndexFunc(moving.Shards, func(shard topology.Shard) bool {
+		isMember := func(id topology.NodeID) bool { return slices.Contains(shard.Group.Members, id) }
+		return shard.Move != nil && len(slices.DeleteFunc(slices.Clone(moving.GetAcceptors("map")), isMember)) >= shard.Group.CountMajority()
+	})
+	members := moving.Shards[shardIndex].Group.Members
+	for _, id := range members {
+		c.Network.Isolate(id)
+	}
+	c.RunFor(10 * time.Second)
+	c.Network.Heal()
+	c.waitUntil(func() bool { return slices.Contains(c.nodes[members[0]].lease.ListLocalShards(), shardIndex) })
+}
+
 func TestRecordedChangeSpreadsWithoutItsBroadcast(t *testing.T) {
 	t.Parallel()
 	c := newCluster(t, 1, 5)
@@ -180,15 +204,14 @@ func TestUndrainRestoresTheOriginalGroups(t *testing.T) {
 	require.Len(t, c.nodes["e/1"].lease.ListLocalShards(), testShardCount)
 }
 
-func TestSecondLossIsAcceptedAfterAnUnpublishedEndOfAllMoves(t *testing.T) {
-	t.Parallel()
-	c := newCluster(t, 1, 3)
+// replaceNodeWithoutPublishing replaces a/1 by d/1. It returns the node that had the end of the moves
+// chosen, and that crashed before it could publish that map.
+func (c *testCluster) replaceNodeWithoutPublishing() (proposer *world.Node, version uint64) {
 	replacement := c.createNodes("d")
 	c.startNodes("d")
 	c.GetNode("a/1").Crash()
 	c.RunFor(20 * time.Second)
-	require.NoError(t, c.declareLost("b/1", "a", false))
-	var proposer *world.Node
+	require.NoError(c.t, c.declareLost("b/1", "a", false))
 	for _, node := range c.Nodes[1:] {
 		node.Env.Topology.OnChange(func(current *topology.Map) {
 			hasLostMember := func(shard topology.Shard) bool { return slices.Contains(shard.Group.Members, "a/1") }
@@ -198,10 +221,17 @@ func TestSecondLossIsAcceptedAfterAnUnpublishedEndOfAllMoves(t *testing.T) {
 			}
 		})
 	}
-	require.NoError(t, c.addNodes("b/1", replacement))
+	require.NoError(c.t, c.addNodes("b/1", replacement))
 	c.waitUntil(func() bool { return proposer != nil })
-	version := c.getMap(proposer.ID).Version
+	version = c.getMap(proposer.ID).Version
 	proposer.Crash()
+	return proposer, version
+}
+
+func TestSecondLossIsAcceptedAfterAnUnpublishedEndOfAllMoves(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 1, 3)
+	proposer, version := c.replaceNodeWithoutPublishing()
 	survivors := slices.DeleteFunc(listIDs("bcd"), func(id topology.NodeID) bool { return id == proposer.ID })
 	c.GetNode(survivors[0]).Restart()
 	c.RunFor(20 * time.Second)
@@ -209,6 +239,27 @@ func TestSecondLossIsAcceptedAfterAnUnpublishedEndOfAllMoves(t *testing.T) {
 
 	require.NoError(t, c.declareLost(survivors[1], proposer.Site, false))
 	c.waitUntil(func() bool { return c.getMap(survivors[0]).Version >= version })
+}
+
+func TestNewMemberVotesAfterTheOldGroupHasLostItsMajority(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 1, 3)
+	c.Network.Filter = func(packet world.Packet) world.Action {
+		if packet.To == "d/1" && (c.getMap("b/1").Version > 2 || c.getMap("c/1").Version > 2) { // Version 3 starts the moves.
+			return world.Drop
+		}
+		return world.Deliver
+	}
+	proposer, version := c.replaceNodeWithoutPublishing()
+	c.Network.Filter = nil
+	c.RunFor(20 * time.Second)
+	require.True(t, c.getMap("d/1").IsMoving())
+	require.Empty(t, c.nodes["d/1"].lease.ListLocalShards())
+
+	survivor := slices.DeleteFunc(listIDs("bc"), func(id topology.NodeID) bool { return id == proposer.ID })[0]
+	require.NoError(t, c.declareLost(survivor, proposer.Site, false))
+	c.waitUntil(func() bool { return c.getMap("d/1").Version >= version })
+	require.Len(t, c.nodes["d/1"].lease.ListLocalShards(), testShardCount)
 }
 
 func TestSecondLossIsRefusedDuringAMove(t *testing.T) {

@@ -197,4 +197,9 @@ var leaseMutants = []Mutant{
 		Original:    "handover.countMerged() >= previous.CountMajority()",
 		Replacement: "handover.countMerged() >= 1",
 	},
+	{
+		Name: "Move ends once a majority has the marker", File: "membership/reconciler.go", Test: "membership.TestOldGroupKeepsItsStateUntilTheHandover",
+		Original:    "votingCount >= shard.Group.CountMajority()",
+		Replacement: "votingCount >= 0*shard.Group.CountMajority()",
+	},
 }
