@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/covey-live/baton/internal/lease"
 	"github.com/covey-live/baton/internal/machine"
 	"github.com/covey-live/baton/internal/peers"
 	"github.com/covey-live/baton/internal/record"
@@ -34,7 +35,9 @@ func TestOnlyArchivedSegmentsFallThroughToTheArchive(t *testing.T) {
 	cluster := world.New(world.Config{Seed: 1, Map: world.NewMap(3, 1, 1), EncodeMessages: true, OnStart: func(node *world.Node) {
 		replica := segment.NewReplica(node.Env, node.Chunks)
 		monitor := peers.NewMonitor(node.Env, node.Chunks, replica.CountOpenSegments)
-		service = NewService(node.Env, Dependencies{Chunks: node.Chunks, Replica: replica, Peers: monitor, Archive: singleChunkArchive{node.Env, archived}})
+		leases, err := lease.NewService(node.Env, node.Registers)
+		require.NoError(t, err)
+		service = NewService(node.Env, Dependencies{Chunks: node.Chunks, Lease: leases, Replica: replica, Peers: monitor, Archive: singleChunkArchive{node.Env, archived}})
 	}})
 	for isArchived, expectedCount := range map[bool]int{false: 0, true: 1} {
 		sealed := record.Descriptor{End: archived.End(), Replicas: []record.Replica{{Node: "a/1"}}, Archived: isArchived}

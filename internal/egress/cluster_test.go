@@ -33,10 +33,14 @@ type cluster struct {
 }
 
 func startCluster(t *testing.T, nodesPerSite int) *cluster {
+	return startClusterWithOptions(t, nodesPerSite, func(*world.Node) engine.Options { return engine.DefaultOptions() })
+}
+
+func startClusterWithOptions(t *testing.T, nodesPerSite int, newOptions func(*world.Node) engine.Options) *cluster {
 	t.Parallel()
 	c := &cluster{t: t, engines: map[topology.NodeID]*engine.Engine{}}
 	c.World = world.NewStopped(world.Config{Seed: 1, Map: world.NewMap(5, nodesPerSite, 2), EncodeMessages: true, OnStart: func(node *world.Node) {
-		started, err := engine.New(node.Env, node.Chunks, node.Registers, engine.DefaultOptions())
+		started, err := engine.New(node.Env, node.Chunks, node.Registers, newOptions(node))
 		require.NoError(t, err)
 		c.engines[node.ID] = started
 	}})

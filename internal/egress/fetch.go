@@ -73,18 +73,21 @@ func (st *stream) loadChunks(source SegmentRange, mayUseRelay bool, done func([]
 	if isUrgent {
 		slots = &s.urgentFetches
 	}
+	listAttempts := func(source SegmentRange) []fetchAttempt { return s.listFetchAttempts(source, isUrgent) }
 	slots.runTask(func(release func()) {
-		attempts := s.listFetchAttempts(source, isUrgent)
+		attempts := listAttempts(source)
 		if mayUseRelay {
 			attempts = st.prependRelayAttempt(attempts, source, isUrgent)
 		}
-		attempts = append(attempts, st.newRelocationAttempt(source, isUrgent))
+		attempts = append(attempts, listRelocationAttempts(st, source, listAttempts)...)
 		runFetch(s, source, attempts, func(chunks []protocol.Chunk, err error) {
 			release()
 			st.completeFetch(source.From, chunks, err)
 		})
 	})
 }
+
+func (s *Service) countBulkFetches() int { return maxBulkFetches - s.bulkFetches.freeSlots }
 
 func (st *stream) completeFetch(from protocol.Offset, chunks []protocol.Chunk, err error) {
 	if err == nil {
@@ -97,16 +100,15 @@ func (st *stream) completeFetch(from protocol.Offset, chunks []protocol.Chunk, e
 	}
 }
 
-func runFetch[T any](s *Service, source SegmentRange, attempts []attempt[T], done func(T, error)) {
+func runFetch[T any](s *Service, source SegmentRange, attempts []attempt[[]T], done func([]T, error)) {
 	s.env.Metrics.Add(fetchesCounter, 1)
-	runHedged(s.env, attempts, func(result T, succeeded bool) {
-		if succeeded {
+	runHedged(s.env, attempts, func(result []T, isFinal bool) {
+		if isFinal && len(result) > 0 {
 			done(result, nil)
 			return
 		}
 		s.env.Metrics.Add(failedFetchesCounter, 1)
-		var zero T
-		done(zero, protocol.Errorf(protocol.CodeUnavailable, "no copy of offset %d of segment %s is readable: replicas=%v, archived=%t",
+		done(nil, protocol.Errorf(protocol.CodeUnavailable, "no copy of offset %d of segment %s is readable: replicas=%v, archived=%t",
 			source.From, source.GetKey(), s.sortReplicas(source.Segment), source.Segment.Archived))
 	})
 }
@@ -140,28 +142,6 @@ func (st *stream) prependRelayAttempt(direct []fetchAttempt, source SegmentRange
 	relayed := s.newFetchAttempt(relay, fetchRequest{Source: source, IsForRelay: true}, isUrgent)
 	relayed.hedgeDelay += direct[0].hedgeDelay
 	return append([]fetchAttempt{relayed}, direct...)
-}
-
-// newRelocationAttempt reads the descriptor register, and fetches from the copies that source.Segment
-// does not list. Repair or archiving may have deleted all listed copies, and a dead replica would
-// otherwise delay the failure of the fetch, and thus its retry, by fetchTimeout.
-func (st *stream) newRelocationAttempt(source SegmentRange, isUrgent bool) fetchAttempt {
-	return fetchAttempt{fetchTimeout, func(done func([]protocol.Chunk, bool)) {
-		st.service.dependencies.Lease.ListDescriptors(st.name, source.From, 1, func(page []record.Descriptor, err error) {
-			if err != nil || len(page) == 0 || page[0].ID != source.Segment.ID || page[0].Version <= source.Segment.Version {
-				done(nil, false)
-				return
-			}
-			st.descriptors = page // The other cached descriptors are probably stale too.
-			untried := page[0]
-			untried.Archived = untried.Archived && !source.Segment.Archived
-			untried.Replicas = slices.DeleteFunc(slices.Clone(untried.Replicas), func(replica record.Replica) bool {
-				return slices.Contains(source.Segment.Replicas, replica)
-			})
-			relocated := SegmentRange{st.name, untried, source.From, min(source.End, untried.End)} // S6: below the sealed end.
-			runHedged(st.env, st.service.listFetchAttempts(relocated, isUrgent), done)
-		})
-	}}
 }
 
 func (s *Service) newFetchAttempt(node topology.NodeID, request fetchRequest, isUrgent bool) fetchAttempt {

@@ -20,8 +20,8 @@ const (
 type attempt[T any] struct {
 	// hedgeDelay is how long the attempt runs before the next one starts beside it.
 	hedgeDelay time.Duration
-	// start calls done exactly once, in a later event.
-	start func(done func(result T, succeeded bool))
+	// start calls done exactly once, in a later event. A result that is not final is a failure.
+	start func(done func(result T, isFinal bool))
 }
 
 // hedge starts attempts in order, each as soon as an earlier one fails or the last one is slow.
@@ -31,11 +31,11 @@ type hedge[T any] struct {
 	runningCount int
 	timer        machine.Timer
 	// done is nil once it has been called.
-	done func(result T, succeeded bool)
+	done func(result T, isFinal bool)
 }
 
-// runHedged calls done with the first success, or once all attempts have failed.
-func runHedged[T any](env *machine.Env, attempts []attempt[T], done func(result T, succeeded bool)) {
+// runHedged calls done with the first final result, or once all attempts have failed.
+func runHedged[T any](env *machine.Env, attempts []attempt[T], done func(result T, isFinal bool)) {
 	if len(attempts) == 0 {
 		var zero T
 		env.Post(func() { done(zero, false) })
@@ -59,17 +59,17 @@ func (h *hedge[T]) handleDelay() {
 	}
 }
 
-func (h *hedge[T]) handleResult(result T, succeeded bool) {
+func (h *hedge[T]) handleResult(result T, isFinal bool) {
 	h.runningCount--
 	switch done := h.done; {
 	case done == nil:
-	case !succeeded && len(h.remaining) > 0:
+	case !isFinal && len(h.remaining) > 0:
 		h.timer.Stop()
 		h.startAttempt()
-	case succeeded || h.runningCount == 0:
+	case isFinal || h.runningCount == 0:
 		h.timer.Stop()
 		h.done = nil
-		done(result, succeeded)
+		done(result, isFinal)
 	}
 }
 
@@ -82,6 +82,6 @@ func (s *Service) getHedgeDelay(node topology.NodeID, isUrgent bool) time.Durati
 	case isUrgent:
 		return urgentServiceTime + status.RoundTrip
 	default:
-		return bulkServiceTime + 3*status.RoundTrip + time.Duration(maxBulkFetches-s.bulkFetches.freeSlots)*bulkTransferTime
+		return bulkServiceTime + 3*status.RoundTrip + time.Duration(s.countBulkFetches())*bulkTransferTime
 	}
 }

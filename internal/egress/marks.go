@@ -19,7 +19,14 @@ const (
 // discontinuity, and the last two. The prefix thus ends with the last header returned.
 // The error has protocol.CodeUnavailable.
 func (s *Service) FetchMarks(source SegmentRange, done func([]protocol.ChunkHeader, error)) {
-	type marksAttempt = attempt[[]protocol.ChunkHeader]
+	runRequest(s, source.Stream, done, func(st *stream, done func([]protocol.ChunkHeader, error)) {
+		runFetch(s, source, append(s.listMarksAttempts(source), listRelocationAttempts(st, source, s.listMarksAttempts)...), done)
+	})
+}
+
+type marksAttempt = attempt[[]protocol.ChunkHeader]
+
+func (s *Service) listMarksAttempts(source SegmentRange) []marksAttempt {
 	var attempts []marksAttempt
 	for _, node := range s.sortReplicas(source.Segment) {
 		attempts = append(attempts, marksAttempt{s.getHedgeDelay(node, false), func(done func([]protocol.ChunkHeader, bool)) {
@@ -39,7 +46,7 @@ func (s *Service) FetchMarks(source SegmentRange, done func([]protocol.ChunkHead
 			})
 		}})
 	}
-	runFetch(s, source, attempts, done)
+	return attempts
 }
 
 func (s *Service) serveMarks(_ machine.Sender, request *marksRequest, respond func(*marksReply)) {

@@ -142,7 +142,7 @@ func (r *read) locateSegment() {
 	st := r.stream
 	// After a failure, a sealed segment is looked up again: repair may have moved its copies.
 	if source, found := st.findRange(r.from, r.end); found && (!r.hasRetriedFetch || source.Segment.End == 0) {
-		st.loadChunks(source, true, r.handleFetch)
+		r.startFetch(source)
 		return
 	}
 	st.service.dependencies.Lease.ListDescriptors(st.name, r.from, descriptorPageSize, func(page []record.Descriptor, err error) {
@@ -152,11 +152,17 @@ func (r *read) locateSegment() {
 		}
 		st.descriptors = page
 		if source, found := st.findRange(r.from, r.end); found {
-			st.loadChunks(source, true, r.handleFetch)
+			r.startFetch(source)
 			return
 		}
 		r.handleFetch(nil, protocol.Errorf(protocol.CodeUnavailable, "no segment of stream %q contains offset %d", st.name, r.from))
 	})
+}
+
+func (r *read) startFetch(source SegmentRange) {
+	r.stream.loadChunks(source, true, r.handleFetch)
+	r.stream.prefetchSegments(source.End, min(r.end, r.from+maxFetchBytes))
+	r.stream.prefetchDescriptors(r.from)
 }
 
 func (r *read) handleFetch(chunks []protocol.Chunk, err error) {

@@ -91,6 +91,19 @@ func TestReadSpansDescriptorPages(t *testing.T) {
 	require.Equal(t, segments[120:130], c.listSealedSegments(segments[130].Start, 10))
 }
 
+func TestSerialReadOfSmallSegmentsOverlapsItsRoundTrips(t *testing.T) {
+	c := startCluster(t, 1)
+	segments := c.recordStream(400)
+	startedAt := c.Now()
+	r := c.readToEnd("c/1", 0)
+	requireReadEnd(t, segments[399].End, r)
+	t.Logf("read time: %v", c.Now()-startedAt)
+	require.Less(t, c.Now()-startedAt, 40*2*maxLatency)
+	for _, segment := range segments[1:] {
+		require.Less(t, r.receiveTimes[segment.Start]-r.receiveTimes[segment.Start-chunkBytes], 3*maxLatency, "the read waited for a page of descriptors")
+	}
+}
+
 func TestReadNeedsOnlyOneGoodReplica(t *testing.T) {
 	for name, fail := range map[string]func(*world.Node){
 		"dead":   (*world.Node).Crash,

@@ -26,8 +26,9 @@ type stream struct {
 	// watermark is committed within record.Open, or equals record.SealedEnd. It can decrease when a
 	// takeover moves the tail of a segment to the next one.
 	watermark protocol.Offset
-	// descriptors is the page of descriptor registers that was listed last.
-	descriptors []record.Descriptor
+	// descriptors holds, ascending, at most two pages of the descriptor registers that were listed last.
+	descriptors              []record.Descriptor
+	isPrefetchingDescriptors bool
 
 	recordQueries   coalescer[record.Record]
 	snapshotQueries coalescer[Snapshot]
