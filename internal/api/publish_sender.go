@@ -33,9 +33,9 @@ func (s *frameSender) sendStatus(status publish.Status) {
 	if status.IsResumed && !previous.IsResumed {
 		s.sendFrame(&protocol.Resume{
 			ResumeToken: s.createResumeToken(), Node: string(s.server.Publisher.GetNode().ID),
-			Epoch: status.State.Epoch, CommittedOffset: status.Committed,
+			Epoch: status.State.Epoch, CommittedOffset: status.ResumeOffset,
 		})
-		previous.Committed, previous.StateVersion = status.Committed, status.StateVersion
+		previous.Committed, previous.StateVersion = status.ResumeOffset, status.StateVersion
 	}
 	if status.Committed != previous.Committed {
 		s.sendFrame(&protocol.Ack{CommittedOffset: status.Committed})

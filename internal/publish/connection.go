@@ -23,9 +23,10 @@ type Status struct {
 	// State is the latest of the session. StateVersion rises with each change, from 0 for none.
 	State        ingest.ResumeState
 	StateVersion int
-	// IsResumed is set once the node owns the stream. Committed is valid from then on.
+	// IsResumed is set once the node owns the stream. The offsets are valid from then on.
 	IsResumed bool
-	Committed protocol.Offset
+	// ResumeOffset is where this connection's chunks begin. Early data may be committed at once.
+	ResumeOffset, Committed protocol.Offset
 	// IsDraining asks the encoder to move to another node.
 	IsDraining bool
 	// Once IsClosed is set, Err is the cause, or nil if the session has ended the stream.
@@ -222,7 +223,7 @@ type encoder Connection
 
 func (e *encoder) Resume(state ingest.ResumeState, committed protocol.Offset) {
 	(*Connection)(e).updateStatus(func(status *Status) {
-		status.State, status.IsResumed, status.Committed = state, true, committed
+		status.State, status.IsResumed, status.ResumeOffset, status.Committed = state, true, committed, committed
 		status.StateVersion++
 		e.resumedAt = e.service.now
 	})
