@@ -20,6 +20,9 @@ const (
 	maxBatchChunks = 1 << 14
 	// maxBulkFetches bounds the replies in flight to a node at 32 MiB. Further fetches queue.
 	maxBulkFetches = 32
+	// minBulkFetches take targetFetchTime at 17 Mbit/s, and maxBulkFetches at 270 Mbit/s.
+	minBulkFetches  = 2
+	targetFetchTime = fetchTimeout / 4
 	// An urgent fetch fills a gap behind the live end of a stream, typically one or two chunks after
 	// a handoff. It never queues behind historical reads.
 	maxUrgentBytes   = 1 << 20
@@ -68,26 +71,44 @@ func (st *stream) loadChunks(source SegmentRange, mayUseRelay bool, done func([]
 	if len(st.fetches[source.From]) > 1 {
 		return
 	}
-	isUrgent := st.follower != nil && max(st.watermark, source.End)-source.From <= maxUrgentBytes
-	slots := &s.bulkFetches
-	if isUrgent {
-		slots = &s.urgentFetches
-	}
+	isUrgent := st.isUrgent(source)
 	listAttempts := func(source SegmentRange) []fetchAttempt { return s.listFetchAttempts(source, isUrgent) }
-	slots.runTask(func(release func()) {
-		attempts := listAttempts(source)
+	s.getLimiter(isUrgent).runTask(func(release func()) {
+		startedAt, attempts := s.env.Now(), listAttempts(source)
 		if mayUseRelay {
 			attempts = st.prependRelayAttempt(attempts, source, isUrgent)
 		}
 		attempts = append(attempts, listRelocationAttempts(st, source, listAttempts)...)
 		runFetch(s, source, attempts, func(chunks []protocol.Chunk, err error) {
+			if !isUrgent && !s.hasNearbyReplica(source.Segment) {
+				s.adjustBulkLimit(s.env.Now() - startedAt)
+			}
 			release()
 			st.completeFetch(source.From, chunks, err)
 		})
 	})
 }
 
-func (s *Service) countBulkFetches() int { return maxBulkFetches - s.bulkFetches.freeSlots }
+func (st *stream) isUrgent(source SegmentRange) bool {
+	return st.follower != nil && max(st.watermark, source.End)-source.From <= maxUrgentBytes
+}
+
+func (s *Service) getLimiter(isUrgent bool) *limiter {
+	if isUrgent {
+		return &s.urgentFetches
+	}
+	return &s.bulkFetches
+}
+
+// adjustBulkLimit keeps the median duration of wide-area fetches at targetFetchTime or below. Replies
+// that queue for longer are hedged and then time out, and their duplicates keep the link saturated.
+func (s *Service) adjustBulkLimit(fetchTime time.Duration) {
+	if slots := &s.bulkFetches; fetchTime <= targetFetchTime {
+		slots.slotCount = min(slots.slotCount+1, maxBulkFetches)
+	} else if !slots.hasFreeSlot() {
+		slots.slotCount = max(slots.slotCount-1, minBulkFetches)
+	}
+}
 
 func (st *stream) completeFetch(from protocol.Offset, chunks []protocol.Chunk, err error) {
 	if err == nil {
@@ -136,7 +157,7 @@ func (s *Service) listFetchAttempts(source SegmentRange, isUrgent bool) []fetchA
 func (st *stream) prependRelayAttempt(direct []fetchAttempt, source SegmentRange, isUrgent bool) []fetchAttempt {
 	s := st.service
 	relay, found := st.findRelay()
-	if !found || len(direct) == 0 || slices.ContainsFunc(s.sortReplicas(source.Segment), s.isNearby) {
+	if !found || len(direct) == 0 || s.hasNearbyReplica(source.Segment) {
 		return direct
 	}
 	relayed := s.newFetchAttempt(relay, fetchRequest{Source: source, IsForRelay: true}, isUrgent)
@@ -174,12 +195,19 @@ func (s *Service) serveFetch(_ machine.Sender, request *fetchRequest, respond fu
 		return
 	}
 	runRequest(s, source.Stream, sendChunks, func(st *stream, done func([]protocol.Chunk, error)) {
-		if chunks := st.findCachedChunks(source.From, source.End); len(chunks) > 0 {
+		if chunks := st.findCachedChunks(source.From, source.End); len(chunks) > 0 || !st.canRelay(source) {
 			done(chunks, nil)
 			return
 		}
 		st.loadChunks(source, false, done)
 	})
+}
+
+// canRelay reports that a fetch of source would not wait for a slot. The requesting node holds one of
+// its own, so busy nodes that queued each other's requests would deadlock.
+func (st *stream) canRelay(source SegmentRange) bool {
+	slots := st.service.getLimiter(st.isUrgent(source))
+	return len(slots.queue) == 0 && (slots.hasFreeSlot() || len(st.fetches[source.From]) > 0)
 }
 
 func (s *Service) readLocalCopy(source SegmentRange, done func([]protocol.Chunk, error)) {

@@ -11,9 +11,9 @@ import (
 const (
 	urgentServiceTime = 40 * time.Millisecond
 	bulkServiceTime   = 150 * time.Millisecond
-	// bulkTransferTime is maxFetchBytes at 180 Mbit/s. A reply may queue behind those of all other
-	// running fetches, and hedging then would only add load.
-	bulkTransferTime = 50 * time.Millisecond
+	// maxQueueingTime is how long a reply may wait behind those of other fetches when all slots are
+	// in use. Hedging then would only add load.
+	maxQueueingTime = 2 * targetFetchTime
 )
 
 // attempt is one way to get a result.
@@ -82,6 +82,6 @@ func (s *Service) getHedgeDelay(node topology.NodeID, isUrgent bool) time.Durati
 	case isUrgent:
 		return urgentServiceTime + status.RoundTrip
 	default:
-		return bulkServiceTime + 3*status.RoundTrip + time.Duration(s.countBulkFetches())*bulkTransferTime
+		return bulkServiceTime + 3*status.RoundTrip + maxQueueingTime*time.Duration(s.bulkFetches.runningCount)/time.Duration(max(s.bulkFetches.slotCount, s.bulkFetches.runningCount))
 	}
 }

@@ -2,25 +2,30 @@ package egress
 
 // limiter runs a bounded number of tasks at once, in order. maxPendingRequests bounds its queue.
 type limiter struct {
-	freeSlots int
-	queue     []func(release func())
+	// slotCount may change while a task runs.
+	slotCount    int
+	runningCount int
+	queue        []func(release func())
 }
 
+func (l *limiter) hasFreeSlot() bool { return l.runningCount < l.slotCount }
+
 func (l *limiter) runTask(task func(release func())) {
-	if l.freeSlots == 0 {
-		l.queue = append(l.queue, task)
-		return
-	}
-	l.freeSlots--
-	task(l.releaseSlot)
+	l.queue = append(l.queue, task)
+	l.startTasks()
 }
 
 func (l *limiter) releaseSlot() {
-	l.freeSlots++
-	if len(l.queue) > 0 {
+	l.runningCount--
+	l.startTasks()
+}
+
+func (l *limiter) startTasks() {
+	for len(l.queue) > 0 && l.hasFreeSlot() {
 		task := l.queue[0]
 		l.queue[0] = nil
 		l.queue = l.queue[1:]
-		l.runTask(task)
+		l.runningCount++
+		task(l.releaseSlot)
 	}
 }

@@ -36,7 +36,7 @@ type push struct {
 const pushHeaderBytes = 25
 
 // fetchRequest asks a replica for a prefix of Source, or a relay to get one. A reply without
-// chunks means that the node has none.
+// chunks means that the node has none, or that the relay is busy.
 type fetchRequest struct {
 	Source     SegmentRange `cbor:"1,keyasint"`
 	IsForRelay bool         `cbor:"2,keyasint,omitempty"`

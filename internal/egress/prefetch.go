@@ -8,8 +8,8 @@ import (
 )
 
 const (
-	// maxPrefetchedSegments bounds the segments that one read prefetches. No prefetch starts while a
-	// node runs that many bulk fetches, so a busy node fetches only on demand.
+	// maxPrefetchedSegments bounds the segments that one read prefetches. No prefetch starts while half
+	// of the bulk slots are in use, so a busy node fetches only on demand.
 	maxPrefetchedSegments = maxBulkFetches / 2
 	// descriptorPrefetchDistance is the number of segments that a reader with all fetch slots passes
 	// during the two round trips that list a page.
@@ -19,8 +19,9 @@ const (
 // prefetchSegments caches the sealed segments that lie within [from, end). A stream with many
 // handoffs would otherwise cost its reader a round trip per segment, however small they are.
 func (st *stream) prefetchSegments(from, end protocol.Offset) {
+	slots := &st.service.bulkFetches
 	for range maxPrefetchedSegments {
-		if from >= min(end, st.record.SealedEnd) || st.service.countBulkFetches() >= maxPrefetchedSegments {
+		if from >= min(end, st.record.SealedEnd) || slots.runningCount >= slots.slotCount/2 {
 			return
 		}
 		source, found := st.findRange(from, end)

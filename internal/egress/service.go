@@ -104,8 +104,8 @@ func NewService(env *machine.Env, dependencies Dependencies) *Service {
 		streamsByName: map[string]*stream{},
 		pushedChunks:  newChunkCache(maxPushedBytes, pushedChunkLifetime),
 		fetchedChunks: newChunkCache(maxFetchedBytes, fetchedChunkLifetime),
-		urgentFetches: limiter{freeSlots: maxUrgentFetches},
-		bulkFetches:   limiter{freeSlots: maxBulkFetches},
+		urgentFetches: limiter{slotCount: maxUrgentFetches},
+		bulkFetches:   limiter{slotCount: maxBulkFetches},
 	}
 	s.updateSiteNodes(env.Topology.Map())
 	env.Topology.OnChange(s.updateSiteNodes)

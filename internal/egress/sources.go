@@ -27,6 +27,10 @@ func (s *Service) isNearby(node topology.NodeID) bool {
 	return slices.Contains(s.siteNodes, node) && s.dependencies.Peers.GetStatus(node).IsReachable
 }
 
+func (s *Service) hasNearbyReplica(segment record.Descriptor) bool {
+	return slices.ContainsFunc(segment.Replicas, func(replica record.Replica) bool { return s.isNearby(replica.Node) })
+}
+
 // sortReplicas returns the replicas of segment, nearest first and unreachable ones last.
 func (s *Service) sortReplicas(segment record.Descriptor) []topology.NodeID {
 	nodes := make([]topology.NodeID, len(segment.Replicas))
