@@ -7,20 +7,21 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/covey-live/baton/internal/faults"
+	"github.com/covey-live/baton/protocol"
 )
 
 func TestInputBeforeACleanCloseIsCommittedBeforeAFence(t *testing.T) {
 	t.Parallel()
 	for scheme, variant := range map[string]struct {
-		clipOptions, inputOptions, urlOptions string
-		syncDelay                             time.Duration
-		secondCount                           int
+		clipOptions, urlOptions string
+		syncDelay               time.Duration
+		secondCount             int
 	}{
-		// When ffmpeg exits, most of the clip is in the socket buffers, or in the SRT latency buffer.
+		// When ffmpeg exits, most of the clip is in the socket buffers, or in the SRT receive buffer.
 		// The sync delay stays well below lease.RoundTimeout, so that takeovers succeed.
 		// The 20,000 small frames fit in the socket buffers, but fill the commit window seven times.
 		"rtmp": {secondCount: 40, clipOptions: "-vf scale=32:32,fps=500 -g 500", syncDelay: 300 * time.Millisecond},
-		"srt":  {secondCount: 8, inputOptions: "-re", urlOptions: "&latency=5000000"},
+		"srt":  {secondCount: 20, clipOptions: "-vf scale=32:32,fps=500 -g 500", syncDelay: 300 * time.Millisecond, urlOptions: "&latency=5000000"},
 	} {
 		t.Run(scheme, func(t *testing.T) {
 			t.Parallel()
@@ -32,7 +33,7 @@ func TestInputBeforeACleanCloseIsCommittedBeforeAFence(t *testing.T) {
 			for stream, clips := range map[string][]string{"end": {firstClip}, "reconnect": {firstClip, nextClip}} {
 				cluster.runSubtest(stream, func(t *testing.T, cluster testCluster) {
 					url := formatDirectURL(cluster.Nodes[0], scheme, stream, cluster.Token) + variant.urlOptions
-					startProcess(t, newFFmpegCommand(variant.inputOptions, clips[0], url)).requireSuccess()
+					startProcess(t, newFFmpegCommand("", clips[0], url)).requireSuccess()
 					for _, clip := range clips[1:] {
 						startProcess(t, newFFmpegCommand("", clip, formatDirectURL(cluster.Nodes[1], "rtmp", stream, cluster.Token))).requireSuccess()
 					}
@@ -42,4 +43,14 @@ func TestInputBeforeACleanCloseIsCommittedBeforeAFence(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestEndFollowsAnSRTPublishShorterThanItsLatency(t *testing.T) {
+	t.Parallel()
+	cluster, clip := startCluster(t, enableDirectIngest), encodeClip(t, 1, h264Options+aacOptions)
+	startFFmpeg(t, clip, formatDirectURL(cluster.Nodes[0], "srt", "news", cluster.Token)+"&latency=8000000").requireSuccess()
+	cluster.startClient(cluster.Nodes[2:], "end", "news").requireSuccess()
+	cluster.waitForLog(cluster.Nodes[0], "direct encoder disconnected")
+	require.Equal(t, protocol.StreamEnded, cluster.waitForCommit(cluster.Nodes[1], "news", 1).State)
+	cluster.requireEqualFrames("news", clip)
 }

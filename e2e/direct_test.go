@@ -64,7 +64,7 @@ func TestThirtyOneSecondDirectPublishesFormOneRecording(t *testing.T) {
 	}{
 		"rtmp":         {"rtmp", "-re", "", 30},
 		"rtmp-unpaced": {"rtmp", "", "", 30},
-		// Each handshake precedes the delivery of the previous publish. ffmpeg takes 1 s to exit after SRT.
+		// Each publish is shorter than its latency. ffmpeg takes 1 s to exit after SRT.
 		"srt": {"srt", "-re", "&latency=3000000", 18},
 	} {
 		cluster.runSubtest(stream, func(t *testing.T, cluster testCluster) {

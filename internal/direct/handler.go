@@ -62,14 +62,6 @@ func NewHandler(config Config) media.Handler {
 	}
 }
 
-func (h *handler) CheckRequest(ctx context.Context, request media.Request) error {
-	_, err := h.authorizeRequest(request)
-	if err == nil {
-		_, _, err = h.createSession(ctx, request.Stream)
-	}
-	return err
-}
-
 func (h *handler) OpenSink(ctx context.Context, request media.Request) (media.Sink, error) {
 	claims, err := h.authorizeRequest(request)
 	if err != nil {

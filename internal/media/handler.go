@@ -65,8 +65,6 @@ type Sink interface {
 
 // Handler decides where connections publish. It is safe for concurrent use.
 type Handler interface {
-	// CheckRequest refuses a connection early, for a protocol that cannot report a later error.
-	CheckRequest(ctx context.Context, request Request) error
 	// OpenSink makes the connection the publisher of its stream, or refuses it.
 	OpenSink(ctx context.Context, request Request) (Sink, error)
 	// ReportLoss reports packets that SRT did not deliver.

@@ -77,8 +77,6 @@ func Serve(ctx context.Context, listener media.Listener, write func(media.Chunk)
 	return ErrEncoderConnected
 }
 
-func (h *handler) CheckRequest(context.Context, media.Request) error { return nil }
-
 func (h *handler) OpenSink(_ context.Context, request media.Request) (media.Sink, error) {
 	for deadline := time.Now().Add(handoverTimeout); !h.tryAcquire(request); time.Sleep(pollInterval) {
 		if time.Now().After(deadline) {

@@ -62,16 +62,19 @@ type Recorder struct {
 	WriteMutex sync.Mutex
 }
 
-// StartRecorder serves listener until the test ends.
-func StartRecorder(t testing.TB, listener media.Listener) *Recorder {
-	recorder, stopped := &Recorder{Closed: make(chan error, 1)}, make(chan error)
-	go func() { stopped <- listener.Serve(t.Context(), recorder) }()
+// ServeListener serves listener until the test ends.
+func ServeListener(t testing.TB, listener media.Listener, handler media.Handler) {
+	stopped := make(chan error)
+	go func() { stopped <- listener.Serve(t.Context(), handler) }()
 	t.Cleanup(func() { require.NoError(t, <-stopped) })
-	return recorder
 }
 
-// CheckRequest implements media.Handler.
-func (r *Recorder) CheckRequest(context.Context, media.Request) error { return nil }
+// StartRecorder serves listener with a new Recorder.
+func StartRecorder(t testing.TB, listener media.Listener) *Recorder {
+	recorder := &Recorder{Closed: make(chan error, 1)}
+	ServeListener(t, listener, recorder)
+	return recorder
+}
 
 // OpenSink implements media.Handler.
 func (r *Recorder) OpenSink(context.Context, media.Request) (media.Sink, error) { return r, nil }

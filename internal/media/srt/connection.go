@@ -1,99 +1,155 @@
 package srt
 
 import (
-	"cmp"
 	"context"
-	"errors"
-	"sync/atomic"
 	"time"
 
-	gosrt "github.com/datarhei/gosrt"
-	"github.com/datarhei/gosrt/circular"
+	"github.com/datarhei/gosrt/crypto"
+	"github.com/datarhei/gosrt/packet"
 
 	"github.com/covey-live/baton/internal/media"
 	"github.com/covey-live/baton/protocol"
 )
 
-// connection is an accepted caller.
+const (
+	// tickInterval is how often a connection handles its inbox and acknowledges. A packet thus
+	// wakes only the listener's goroutine. Wakeups dominate the CPU time; see journal/media-ingest.md.
+	tickInterval = 50 * time.Millisecond
+	// maxInboxPackets per tickInterval is 860 Mbit/s.
+	maxInboxPackets = 4096
+	// peerTimeout closes a connection without even keepalives.
+	peerTimeout = 10 * time.Second
+	// initialRoundTrip is the estimate that SRT specifies before the first sample.
+	initialRoundTrip = 100 * time.Millisecond
+	// ackHistoryLength ticks are the longest round trip that can be measured.
+	ackHistoryLength = 128
+)
+
+var errPeerTimeout = protocol.Errorf(protocol.CodeUnavailable, "the SRT caller sent nothing for %v, not even a shutdown packet", peerTimeout)
+
+// datagram is a packet that the listener has received for a connection.
+type datagram struct {
+	packet.Packet
+	receivedAt time.Time
+}
+
+// connection is the receiving side of SRT's live mode. One goroutine runs it.
 type connection struct {
-	handler media.Handler
-	request media.Request
-	// accepted is closed once conn is set.
-	accepted        chan struct{}
-	conn            gosrt.Conn
-	readPacketCount atomic.Uint64
-	queue           *chunkQueue
+	handshake
+	inbox      chan datagram
+	passphrase string
+	// keys is nil without encryption.
+	keys   crypto.Crypto
+	buffer reorderBuffer
+
+	lastPacketTime, lastDataTime time.Time
+	hasCallerClosed              bool
+
+	ackNumber                    uint32
+	ackTimes                     [ackHistoryLength]time.Time
+	roundTrip, roundTripVariance time.Duration
 }
 
-// transferChunks returns once the caller is disconnected and the sink is closed.
-func (c *connection) transferChunks(ctx context.Context) error {
-	context.AfterFunc(ctx, func() { c.conn.Close() })
-	readResult := make(chan error)
-	go func() {
-		err := c.readChunks(ctx)
-		c.conn.Close()
-		c.queue.endInput()
-		readResult <- err
-	}()
-	writeErr := c.writeChunks(context.WithoutCancel(ctx))
-	c.request.Disconnect(writeErr)
-	return cmp.Or(writeErr, <-readResult)
+func newConnection(h handshake, passphrase string) *connection {
+	return &connection{handshake: h, inbox: make(chan datagram, maxInboxPackets), passphrase: passphrase, roundTrip: initialRoundTrip, roundTripVariance: initialRoundTrip / 2}
 }
 
-func (c *connection) readChunks(ctx context.Context) error {
-	idleTimer := time.AfterFunc(media.IdleTimeout, func() { c.request.Disconnect(media.ErrIdle) })
-	defer idleTimer.Stop()
-	chunker := media.NewStrictChunker(func(chunk media.Chunk) error {
-		idleTimer.Stop()
-		defer idleTimer.Reset(media.IdleTimeout)
-		return c.queue.pushChunk(ctx, chunk)
-	})
-	return cmp.Or(c.readPackets(chunker), chunker.Close(), context.Cause(ctx), c.getCloseError())
+// acceptCaller returns the packets that receivePackets will deliver.
+func (c *connection) acceptCaller() <-chan delivery {
+	c.buffer = reorderBuffer{next: c.request.InitialPacketSequenceNumber, deliveries: make(chan delivery, maxBufferedPackets)}
+	c.lastPacketTime, c.lastDataTime = time.Now(), time.Now()
+	c.sendAcceptance()
+	return c.buffer.deliveries
 }
 
-// readPackets returns nil when the connection closes.
-func (c *connection) readPackets(chunker *media.Chunker) error {
-	var expected circular.Number
-	for {
-		packet, err := c.conn.ReadPacket()
-		if err != nil {
-			return nil
-		}
-		sequence := packet.Header().PacketSequenceNumber
-		if c.readPacketCount.Add(1) > 1 && !sequence.Equals(expected) {
-			c.handler.ReportLoss(c.request, int(sequence.Distance(expected)))
-			_ = chunker.MarkGap() // Write returns the same error.
-		}
-		expected = sequence.Inc()
-		_, err = chunker.Write(packet.Data())
-		if packet.Decommission(); err != nil {
-			return err
-		}
+// receivePackets returns nil if the caller closed. It always delivers everything that it received.
+func (c *connection) receivePackets(ctx context.Context) (err error) {
+	for ticks := time.Tick(tickInterval); err == nil && !c.hasCallerClosed; {
+		<-ticks
+		err = c.handleTick(ctx, time.Now())
 	}
-}
-
-func (c *connection) getCloseError() error {
-	if reason := c.conn.CloseReason(); !errors.Is(reason, gosrt.ErrPeerShutdown) {
-		return protocol.Errorf(protocol.CodeUnavailable, "the connection closed without a shutdown packet: %v", reason)
-	}
-	return nil
-}
-
-// writeChunks opens the sink at the first chunk, one latency after the handshake. By then the
-// encoder's previous connection, which has the same latency, has delivered its last packet.
-func (c *connection) writeChunks(ctx context.Context) error {
-	chunk, found := c.queue.popChunk()
-	if !found {
-		return nil
-	}
-	sink, err := c.handler.OpenSink(ctx, c.request)
+	c.buffer.deliverPackets(time.Now().Add(c.getLatency()))
+	close(c.buffer.deliveries)
 	if err != nil {
-		return err
+		c.sendControl(packet.PacketHeader{ControlType: packet.CTRLTYPE_SHUTDOWN}, &packet.CIFShutdown{})
 	}
-	for ; found; chunk, found = c.queue.popChunk() {
-		if err = sink.WriteChunk(chunk); err != nil {
-			break
-		}
+	return err
+}
+
+func (c *connection) handleTick(ctx context.Context, now time.Time) error {
+	for range len(c.inbox) {
+		c.handleDatagram(<-c.inbox)
 	}
-	return cmp.Or(err, sink.Close())
+	c.buffer.deliverPackets(now)
+	switch {
+	case c.hasCallerClosed:
+		return nil
+	case now.Sub(c.lastPacketTime) > peerTimeout:
+		return errPeerTimeout
+	case len(c.buffer.deliveries) > 0: // The caller may be waiting for free slots.
+		c.lastDataTime = now
+	case now.Sub(c.lastDataTime) > media.IdleTimeout:
+		return media.ErrIdle
+	}
+	c.sendAck(now)
+	if gaps := c.buffer.reportGaps(now, (c.roundTrip+4*c.roundTripVariance)/2); len(gaps) > 0 {
+		c.sendControl(packet.PacketHeader{ControlType: packet.CTRLTYPE_NAK}, &packet.CIFNAK{LostPacketSequenceNumber: gaps})
+	}
+	return context.Cause(ctx)
+}
+
+// handleDatagram ignores keepalives, and requests to drop packets, whose deadline is about to pass.
+func (c *connection) handleDatagram(received datagram) {
+	c.lastPacketTime = received.receivedAt
+	switch header := received.Header(); {
+	case !header.IsControlPacket:
+		c.handleData(received)
+	case header.ControlType == packet.CTRLTYPE_HANDSHAKE:
+		c.sendAcceptance()
+	case header.ControlType == packet.CTRLTYPE_ACKACK:
+		c.handleAckReply(header.TypeSpecific, received.receivedAt)
+	case header.ControlType == packet.CTRLTYPE_USER && header.SubType == packet.EXTTYPE_KMREQ:
+		c.handleKeyRefresh(received)
+	case header.ControlType == packet.CTRLTYPE_SHUTDOWN:
+		c.hasCallerClosed = true
+	}
+}
+
+func (c *connection) handleData(received datagram) {
+	header := received.Header()
+	if isErrorCorrection := header.MessageNumber == 0; isErrorCorrection {
+		return
+	}
+	if c.keys != nil && c.keys.EncryptOrDecryptPayload(received.Data(), header.KeyBaseEncryptionFlag, header.PacketSequenceNumber.Val()) != nil {
+		return
+	}
+	c.lastDataTime = received.receivedAt
+	c.buffer.addPacket(received.Packet, received.receivedAt.Add(c.getLatency()))
+}
+
+func (c *connection) handleKeyRefresh(request packet.Packet) {
+	var material packet.CIFKeyMaterialExtension
+	if c.keys != nil && request.UnmarshalCIF(&material) == nil && c.keys.UnmarshalKM(&material, c.passphrase) == nil {
+		c.sendControl(packet.PacketHeader{ControlType: packet.CTRLTYPE_USER, SubType: packet.EXTTYPE_KMRSP}, &material)
+	}
+}
+
+// sendAck also serves as the keepalive.
+func (c *connection) sendAck(now time.Time) {
+	c.ackNumber++
+	c.ackTimes[c.ackNumber%ackHistoryLength] = now
+	c.sendControl(packet.PacketHeader{ControlType: packet.CTRLTYPE_ACK, TypeSpecific: c.ackNumber}, &packet.CIFACK{
+		LastACKPacketSequenceNumber: c.buffer.next,
+		RTT:                         uint32(c.roundTrip.Microseconds()),
+		RTTVar:                      uint32(c.roundTripVariance.Microseconds()),
+		AvailableBufferSize:         uint32(c.buffer.countFreeSlots()),
+	})
+}
+
+func (c *connection) handleAckReply(ackNumber uint32, receivedAt time.Time) {
+	if age := c.ackNumber - ackNumber; age < min(c.ackNumber, ackHistoryLength) {
+		sample := max(0, receivedAt.Sub(c.ackTimes[ackNumber%ackHistoryLength]))
+		c.roundTripVariance += ((c.roundTrip - sample).Abs() - c.roundTripVariance) / 4
+		c.roundTrip += (sample - c.roundTrip) / 8
+	}
 }

@@ -2,15 +2,23 @@ package srt
 
 import (
 	"bytes"
+	"context"
 	"net"
+	"os/exec"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
 	gosrt "github.com/datarhei/gosrt"
+	"github.com/datarhei/gosrt/circular"
+	"github.com/datarhei/gosrt/crypto"
+	"github.com/datarhei/gosrt/packet"
 	"github.com/stretchr/testify/require"
 
+	"github.com/covey-live/baton/internal/media"
 	"github.com/covey-live/baton/internal/media/mediatest"
+	"github.com/covey-live/baton/internal/testenv"
 	"github.com/covey-live/baton/protocol"
 )
 
@@ -22,7 +30,7 @@ func startListener(t *testing.T, passphrase string) (net.Addr, *mediatest.Record
 	return listener.Addr(), mediatest.StartRecorder(t, listener)
 }
 
-// sendInput closes as soon as the listener has acknowledged input, which is then in its latency buffer.
+// sendInput closes as soon as the listener has acknowledged input.
 func sendInput(t *testing.T, address net.Addr, passphrase string, input []byte) error {
 	config := gosrt.DefaultConfig()
 	config.PeerLatency, config.Passphrase = 2*time.Second, passphrase
@@ -44,20 +52,21 @@ func sendInput(t *testing.T, address net.Addr, passphrase string, input []byte) 
 	return conn.Close()
 }
 
-func TestCleanCloseDeliversTheLatencyBuffer(t *testing.T) {
+func TestCleanCloseDeliversEverythingToABlockedSink(t *testing.T) {
 	t.Parallel()
 	address, recorder := startListener(t, "0123456789")
 	input := mediatest.MuxFrames(t, mediatest.GenerateFrames(0, 50, 25))
 	recorder.WriteMutex.Lock()
-	time.AfterFunc(3*time.Second, recorder.WriteMutex.Unlock)
-	require.NoError(t, sendInput(t, address, "0123456789", input))
+	err := sendInput(t, address, "0123456789", input)
+	recorder.WriteMutex.Unlock()
+	require.NoError(t, err)
 	require.NoError(t, <-recorder.Closed)
 	require.Len(t, recorder.Chunks, 50)
 	require.Equal(t, input, mediatest.JoinPayloads(recorder.Chunks))
 }
 
-// startLossyRelay forwards datagrams between one caller and server, except those with droppedPayload.
-func startLossyRelay(t *testing.T, server net.Addr, droppedPayload []byte) net.Addr {
+// startLossyRelay forwards datagrams between one caller and server, except those that isDropped selects.
+func startLossyRelay(t *testing.T, server net.Addr, isDropped func(datagram []byte) bool) net.Addr {
 	relay, err := net.ListenPacket("udp", "127.0.0.1:0")
 	require.NoError(t, err)
 	t.Cleanup(func() { relay.Close() })
@@ -67,9 +76,10 @@ func startLossyRelay(t *testing.T, server net.Addr, droppedPayload []byte) net.A
 			switch count, source, err := relay.ReadFrom(buffer); {
 			case err != nil:
 				return
+			case isDropped(buffer[:count]):
 			case source.String() == server.String():
 				_, _ = relay.WriteTo(buffer[:count], caller)
-			case !bytes.HasSuffix(buffer[:count], droppedPayload):
+			default:
 				caller = source
 				_, _ = relay.WriteTo(buffer[:count], server)
 			}
@@ -82,7 +92,10 @@ func TestLostPacketIsReportedAndMarked(t *testing.T) {
 	t.Parallel()
 	address, recorder := startListener(t, "")
 	input := mediatest.MuxFrames(t, mediatest.GenerateFrames(0, 20, 25))
-	require.NoError(t, sendInput(t, startLossyRelay(t, address, input[5*testPayloadBytes:6*testPayloadBytes]), "", input))
+	relay := startLossyRelay(t, address, func(datagram []byte) bool {
+		return bytes.HasSuffix(datagram, input[5*testPayloadBytes:6*testPayloadBytes])
+	})
+	require.NoError(t, sendInput(t, relay, "", input))
 	require.NoError(t, <-recorder.Closed)
 	require.Equal(t, 1, recorder.LostPacketCount)
 	require.Equal(t, slices.Delete(slices.Clone(input), 5*testPayloadBytes, 6*testPayloadBytes), mediatest.JoinPayloads(recorder.Chunks))
@@ -91,6 +104,66 @@ func TestLostPacketIsReportedAndMarked(t *testing.T) {
 		flags |= chunk.Flags
 	}
 	require.Equal(t, protocol.FlagDiscontinuity, flags)
+}
+
+func TestLibsrtDeliversEverythingOverALossyLinkWithKeyRefreshes(t *testing.T) {
+	t.Parallel()
+	address, recorder := startListener(t, "0123456789")
+	// The input is sent at once, and must fit in the default buffer of a UDP socket.
+	input, datagramCount, dataCount := mediatest.MuxFrames(t, mediatest.GenerateFrames(0, 60, 25)), 0, 0
+	relay := startLossyRelay(t, address, func(datagram []byte) bool {
+		if datagramCount++; len(datagram) > testPayloadBytes {
+			dataCount++
+		}
+		isKeyMaterial := datagram[0] == 0xff
+		// SRT cannot detect the loss of the last packets, and sends its shutdown packet once.
+		return datagramCount%4 == 0 && !isKeyMaterial && dataCount < len(input)/testPayloadBytes/2
+	})
+	encoder := exec.CommandContext(t.Context(), testenv.RequireProgram(t, "ffmpeg"), "-v", "error", "-f", "data", "-raw_packet_size", "1316", "-i", "-", "-map", "0", "-c", "copy", "-f", "data",
+		"srt://"+relay.String()+"?passphrase=0123456789&pbkeylen=32&kmrefreshrate=20&kmpreannounce=8&latency=30000000&linger=30")
+	encoder.Stdin = bytes.NewReader(input)
+	output, err := encoder.CombinedOutput()
+	require.NoError(t, err, "%s", output)
+	require.NoError(t, <-recorder.Closed)
+	require.True(t, bytes.Equal(input, mediatest.JoinPayloads(recorder.Chunks)))
+}
+
+// blockedHandler never opens a sink.
+type blockedHandler struct{ *mediatest.Recorder }
+
+func (blockedHandler) OpenSink(ctx context.Context, _ media.Request) (media.Sink, error) {
+	<-ctx.Done()
+	return nil, context.Cause(ctx)
+}
+
+func TestCallerIsNotAcceptedBeforeItsSinkIsOpen(t *testing.T) {
+	t.Parallel()
+	listener, err := Listen("127.0.0.1:0", "")
+	require.NoError(t, err)
+	handler := blockedHandler{&mediatest.Recorder{Closed: make(chan error, 1)}}
+	mediatest.ServeListener(t, listener, handler)
+	require.Error(t, sendInput(t, listener.Addr(), "", nil))
+	require.ErrorIs(t, <-handler.Closed, errHandshakeAbandoned)
+}
+
+func FuzzHandleDatagram(f *testing.F) {
+	f.Add([]byte("\x00\x00\x00\x05\xc8\x00\x00\x01--------payload"))
+	f.Add([]byte("\x80\x06\x00\x00\x00\x00\x00\x01--------"))
+	f.Add([]byte("\xff\xff\x00\x03\x00\x00\x00\x00--------\x12\x20\x29\x01\x00\x00\x00\x00\x02\x00\x02\x00\x00\x00\x04\x04" + strings.Repeat("k", 40)))
+	f.Fuzz(func(t *testing.T, data []byte) {
+		received := packet.NewPacket(nil)
+		if received.Unmarshal(data) != nil {
+			return
+		}
+		_ = received.UnmarshalCIF(&packet.CIFHandshake{})
+		request := packet.CIFHandshake{SRTHS: &packet.CIFHandshakeExtension{}, InitialPacketSequenceNumber: circular.New(0, packet.MAX_SEQUENCENUMBER)}
+		c := newConnection(handshake{caller: caller{conn: &net.UDPConn{}}, request: request}, "0123456789")
+		c.keys, _ = crypto.New(16)
+		deliveries := c.acceptCaller()
+		c.inbox <- datagram{received, time.Now()}
+		require.NoError(t, c.handleTick(t.Context(), time.Now()))
+		require.LessOrEqual(t, len(deliveries), 1)
+	})
 }
 
 func TestPassphraseMismatchIsRejected(t *testing.T) {

@@ -1,0 +1,134 @@
+package srt
+
+import (
+	"context"
+	"crypto/hmac"
+	"crypto/sha256"
+	"encoding/binary"
+	"fmt"
+	"net"
+	"net/netip"
+	"time"
+
+	gosrt "github.com/datarhei/gosrt"
+	"github.com/datarhei/gosrt/crypto"
+	"github.com/datarhei/gosrt/packet"
+
+	"github.com/covey-live/baton/internal/media"
+	"github.com/covey-live/baton/protocol"
+)
+
+const (
+	handshakeVersion = 5
+	// inductionMagic tells a caller that the listener supports handshakeVersion.
+	inductionMagic = 0x4a17
+	// maxSocketID is below the bit that marks a group of sockets.
+	maxSocketID = 1<<30 - 1
+	// minLatency is the least time for which libsrt keeps a packet. A caller may ask for more.
+	minLatency = time.Second
+)
+
+var errPassphrase = protocol.Errorf(protocol.CodeForbidden, "the SRT passphrases of the encoder and the listener differ, or only one has a passphrase")
+
+// ValidatePassphrase accepts the lengths that SRT allows, and "" for no encryption.
+func ValidatePassphrase(passphrase string) error {
+	if length := len(passphrase); length > 0 && (length < gosrt.MIN_PASSPHRASE_SIZE || length > gosrt.MAX_PASSPHRASE_SIZE) {
+		return fmt.Errorf("the SRT passphrase has %d bytes, expected %d to %d", length, gosrt.MIN_PASSPHRASE_SIZE, gosrt.MAX_PASSPHRASE_SIZE)
+	}
+	return nil
+}
+
+// handleHandshake answers an induction with a cookie. A conclusion with that cookie proves the
+// caller's address, and starts a connection.
+func (l *listener) handleHandshake(ctx context.Context, handler media.Handler, received packet.Packet, source netip.AddrPort) {
+	var request packet.CIFHandshake
+	if received.UnmarshalCIF(&request) != nil {
+		return
+	}
+	h := handshake{caller: l.socket.newCaller(source, request.SRTSocketId), request: request, localSocketID: l.deriveID(source, request.SRTSocketId)}
+	key, cookie := connectionKey{source, h.localSocketID}, l.deriveID(source, 0)
+	switch {
+	case request.HandshakeType == packet.HSTYPE_INDUCTION:
+		reply := h.newReply(packet.HSTYPE_INDUCTION)
+		reply.ExtensionField, reply.SynCookie = inductionMagic, cookie
+		h.sendReply(reply)
+	case request.HandshakeType != packet.HSTYPE_CONCLUSION || request.SynCookie != cookie:
+	case request.Version != handshakeVersion || request.SRTHS == nil:
+		h.sendRejection(gosrt.REJ_VERSION)
+	case request.SRTHS.SRTFlags.STREAM || (request.HasCongestionCtl && request.CongestionCtl != "live"):
+		h.sendRejection(gosrt.REJ_CONGESTION)
+	case request.HasGroup:
+		h.sendRejection(gosrt.REJ_GROUP)
+	case l.forwardPacket(key, received):
+	case !l.startConnection(ctx, handler, key, newConnection(h, l.passphrase)):
+		h.sendRejection(gosrt.REJX_DOWN)
+	}
+}
+
+// deriveID returns a number from 1 to maxSocketID that others cannot predict.
+func (l *listener) deriveID(source netip.AddrPort, callerSocketID uint32) uint32 {
+	mac := hmac.New(sha256.New, l.secret)
+	fmt.Fprintln(mac, source, callerSocketID)
+	return binary.BigEndian.Uint32(mac.Sum(nil))%maxSocketID + 1
+}
+
+// handshake is a caller's request to connect.
+type handshake struct {
+	caller
+	request       packet.CIFHandshake
+	localSocketID uint32
+}
+
+func (h *handshake) getLatency() time.Duration {
+	return max(minLatency, time.Duration(h.request.SRTHS.SendTSBPDDelay)*time.Millisecond)
+}
+
+// unwrapKeys returns nil keys if neither side has a passphrase.
+func (h *handshake) unwrapKeys(passphrase string) (crypto.Crypto, error) {
+	material := h.request.SRTKM
+	if material == nil && passphrase == "" {
+		return nil, nil
+	}
+	if material == nil || passphrase == "" {
+		return nil, errPassphrase
+	}
+	keys, err := crypto.New(int(material.KLen))
+	if err != nil || keys.UnmarshalKM(material, passphrase) != nil {
+		return nil, errPassphrase
+	}
+	return keys, nil
+}
+
+func (h *handshake) sendAcceptance() {
+	reply := h.newReply(packet.HSTYPE_CONCLUSION)
+	reply.SRTSocketId = h.localSocketID
+	reply.HasKM, reply.SRTKM = h.request.SRTKM != nil, h.request.SRTKM
+	reply.HasHS, reply.SRTHS = true, &packet.CIFHandshakeExtension{
+		SRTVersion:     gosrt.SRT_VERSION,
+		SRTFlags:       packet.CIFHandshakeExtensionFlags{TSBPDSND: true, TSBPDRCV: true, CRYPT: true, TLPKTDROP: true, PERIODICNAK: true, REXMITFLG: true},
+		RecvTSBPDDelay: uint16(h.getLatency().Milliseconds()),
+		SendTSBPDDelay: h.request.SRTHS.RecvTSBPDDelay,
+	}
+	h.sendReply(reply)
+}
+
+func (h *handshake) sendRejection(reason gosrt.RejectionReason) {
+	h.sendReply(h.newReply(packet.HandshakeType(reason)))
+}
+
+func (h *handshake) newReply(replyType packet.HandshakeType) *packet.CIFHandshake {
+	reply := &packet.CIFHandshake{
+		Version:                     handshakeVersion,
+		HandshakeType:               replyType,
+		SRTSocketId:                 h.request.SRTSocketId,
+		InitialPacketSequenceNumber: h.request.InitialPacketSequenceNumber,
+		MaxTransmissionUnitSize:     min(h.request.MaxTransmissionUnitSize, gosrt.MAX_MSS_SIZE),
+		MaxFlowWindowSize:           maxBufferedPackets,
+	}
+	reply.PeerIP.FromNetAddr(net.UDPAddrFromAddrPort(h.address))
+	return reply
+}
+
+func (h *handshake) sendReply(reply *packet.CIFHandshake) {
+	h.sendControl(packet.PacketHeader{ControlType: packet.CTRLTYPE_HANDSHAKE}, reply)
+}

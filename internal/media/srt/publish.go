@@ -1,0 +1,103 @@
+package srt
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"net"
+	"time"
+
+	gosrt "github.com/datarhei/gosrt"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/covey-live/baton/internal/media"
+	"github.com/covey-live/baton/protocol"
+)
+
+// handshakeSilenceTimeout is six intervals at which a waiting caller repeats its handshake.
+const handshakeSilenceTimeout = 1500 * time.Millisecond
+
+var errHandshakeAbandoned = protocol.Errorf(protocol.CodeTimeout, "the SRT caller's connect timeout expired before the takeover was complete")
+
+// rejectionReasons holds the only explanation that SRT can give a caller.
+var rejectionReasons = map[protocol.Code]gosrt.RejectionReason{
+	protocol.CodeBadRequest:    gosrt.REJX_BAD_REQUEST,
+	protocol.CodeBadStreamName: gosrt.REJX_BAD_REQUEST,
+	protocol.CodeInvalidToken:  gosrt.REJX_UNAUTHORIZED,
+	protocol.CodeTokenExpired:  gosrt.REJX_UNAUTHORIZED,
+	protocol.CodeTokenRevoked:  gosrt.REJX_UNAUTHORIZED,
+	protocol.CodeForbidden:     gosrt.REJX_FORBIDDEN,
+	protocol.CodeConflict:      gosrt.REJX_CONFLICT,
+	protocol.CodeOverloaded:    gosrt.REJX_OVERLOAD,
+}
+
+// serveConnection opens the sink before it accepts the caller. An encoder thus cannot send
+// everything, and then end the stream or reconnect, while this connection's takeover is under way.
+func serveConnection(listenerContext context.Context, c *connection, handler media.Handler) {
+	ctx, disconnect := media.NewConnectionContext(listenerContext)
+	defer disconnect(nil)
+	request := media.Request{Protocol: "srt", RemoteAddress: net.UDPAddrFromAddrPort(c.address), Disconnect: disconnect, InputWait: &media.Stopwatch{}}
+	var sink media.Sink
+	var err error
+	if request.Stream, request.Token, err = parseStreamID(c.request.StreamId); err == nil {
+		c.keys, err = c.unwrapKeys(c.passphrase)
+	}
+	if err == nil {
+		sink, err = openSink(ctx, c, handler, request)
+	}
+	switch {
+	case errors.Is(err, errPassphrase):
+		c.sendRejection(gosrt.REJ_BADSECRET)
+	case err != nil:
+		c.sendRejection(cmp.Or(rejectionReasons[protocol.GetCode(err)], gosrt.REJX_DOWN))
+	default:
+		err = cmp.Or(publishStream(ctx, c, handler, request, sink), sink.Close())
+	}
+	handler.ReportClose(request, err)
+}
+
+// openSink cancels the takeover if the caller stops waiting, so that it cannot evict a later attempt.
+func openSink(ctx context.Context, c *connection, handler media.Handler, request media.Request) (sink media.Sink, err error) {
+	opened := make(chan struct{})
+	go func() {
+		defer close(opened)
+		sink, err = handler.OpenSink(ctx, request)
+	}()
+	for {
+		select {
+		case <-c.inbox:
+		case <-time.After(handshakeSilenceTimeout):
+			request.Disconnect(errHandshakeAbandoned)
+		case <-opened:
+			return sink, err
+		}
+	}
+}
+
+func publishStream(ctx context.Context, c *connection, handler media.Handler, request media.Request, sink media.Sink) error {
+	deliveries, chunker := c.acceptCaller(), media.NewStrictChunker(sink.WriteChunk)
+	var receiver errgroup.Group
+	receiver.Go(func() error { return c.receivePackets(ctx) })
+	err := writePackets(deliveries, chunker, handler, request)
+	request.Disconnect(err)
+	return cmp.Or(err, chunker.Close(), receiver.Wait())
+}
+
+func writePackets(deliveries <-chan delivery, chunker *media.Chunker, handler media.Handler, request media.Request) error {
+	for {
+		request.InputWait.SetRunning(true)
+		next, isOpen := <-deliveries
+		request.InputWait.SetRunning(false)
+		if !isOpen {
+			return nil
+		}
+		if next.lostCount > 0 {
+			handler.ReportLoss(request, next.lostCount)
+			_ = chunker.MarkGap() // Write returns the same error.
+		}
+		_, err := chunker.Write(next.Data())
+		if next.Decommission(); err != nil {
+			return err
+		}
+	}
+}
