@@ -22,10 +22,10 @@ The cost of the choice is that the target duration cannot be known in advance. A
 | Option | Outcome |
 |---|---|
 | A constant of 10 s, which covers x264's default interval | Not built: players start three target durations behind, so every stream would have 30 s of latency. |
-| Cut long segments between keyframes | Not built: the extra segments need another counter in the log, and a player cannot start at them. |
+| Cut long segments between keyframes | Rejected at first: the extra segments need another counter in the log, and a player cannot start at them. Added later; see below. |
 | A constant of 4 s that the URL can override | Chosen. With a 2 s interval players start 12 s behind instead of 6 s, unless the URL has `target_duration=2`. |
 
-A segment above the target still raises the value while it is listed. The RFC forbids that too, but the alternative is an invalid playlist.
+With only the constant, a segment above the target still raised the value, and x264's default interval gives such segments. The chunker therefore flags a frame as a split before a segment would round to 5 s, and descriptors count those flags too. A reader cannot choose the cuts, because it could not number them without scanning from the start. Where the log has no split (a foreign client, one very long frame, or a lower `target_duration`), `EXTINF` is capped: a wrong duration for that segment, in place of a changed target for the playlist.
 
 ## Surprises
 

@@ -23,6 +23,9 @@ const (
 	// FlagDiscontinuity marks a chunk that does not continue the timeline or codec of the
 	// previous one. The encoder may set it; the owner sets it on the first chunk of a session.
 	FlagDiscontinuity
+	// FlagSplit marks a chunk without FlagKeyframe that starts an HLS segment, because the next
+	// keyframe is too far away.
+	FlagSplit
 )
 
 const (

@@ -41,9 +41,9 @@ func (i index) getEnd() protocol.Offset {
 	return i.marks[len(i.marks)-1].End()
 }
 
-// hasAllKeyframes reports that no retained keyframe precedes the range.
-func (i index) hasAllKeyframes(snapshot egress.Snapshot) bool {
-	return i.start <= snapshot.Record.StartOffset || i.flagsBefore.Keyframes == 0
+// hasAllSegments reports that no retained media segment starts before the range.
+func (i index) hasAllSegments(snapshot egress.Snapshot) bool {
+	return i.start <= snapshot.Record.StartOffset || newSequence(i.flagsBefore).Media == 0
 }
 
 // sealedKey identifies a sealed log segment by its end, which is known from the segment after it.

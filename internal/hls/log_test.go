@@ -34,7 +34,7 @@ type memoryLog struct {
 //	.  a frame             K  a keyframe
 //	d  a discontinuity     D  a discontinuity at a keyframe
 //	|  seal the segment    E  end the stream    T  trim the sealed segments
-//	S  start a session
+//	S  start a session     s  a split
 func (l *memoryLog) apply(script string) *memoryLog {
 	for _, step := range script {
 		l.record.Revision.Version++
@@ -48,7 +48,7 @@ func (l *memoryLog) apply(script string) *memoryLog {
 		case 'T':
 			l.record.Trim(l.record.SealedEnd)
 		default:
-			flags := map[rune]protocol.ChunkFlags{'K': protocol.FlagKeyframe, 'd': protocol.FlagDiscontinuity, 'D': protocol.FlagKeyframe | protocol.FlagDiscontinuity}
+			flags := map[rune]protocol.ChunkFlags{'s': protocol.FlagSplit, 'K': protocol.FlagKeyframe, 'd': protocol.FlagDiscontinuity, 'D': protocol.FlagKeyframe | protocol.FlagDiscontinuity}
 			l.appendChunk(flags[step], framePacket)
 		}
 	}

@@ -10,10 +10,13 @@ import (
 
 const (
 	// DefaultTargetDuration covers the keyframe intervals of live encoders, usually 1 to 4 s.
+	// Package media splits longer ones.
 	DefaultTargetDuration = 4 * time.Second
 	// MaxTargetDuration keeps three target durations in the live window, as RFC 8216 requires.
 	MaxTargetDuration = minWindowDuration / 3
 
+	// maxRoundedExcess is the most that a segment may exceed the target duration by.
+	maxRoundedExcess  = 499 * time.Millisecond
 	minWindowDuration = 30 * time.Second
 	// minWindowSegments leaves one segment to spare, since a player starts three from the end.
 	minWindowSegments = 4
@@ -67,12 +70,9 @@ func findLiveWindow(segments []Segment) (startIndex int, isComplete bool) {
 	return 0, false
 }
 
-// Encode returns the text of the playlist. EXT-X-TARGETDURATION must never change, so it is
-// targetDuration, unless a listed segment is longer: players reject such a playlist.
+// Encode returns the text of the playlist. A segment that exceeds targetDuration, because the log
+// has no split in it, is listed with the longest allowed duration; its timestamps have the real one.
 func (p Playlist) Encode(targetDuration time.Duration, getURL func(Segment) string) []byte {
-	for _, segment := range p.Segments {
-		targetDuration = max(targetDuration, segment.Duration.Round(time.Second))
-	}
 	sequence := p.getFirstSequence()
 	text := fmt.Appendf(nil, "#EXTM3U\n#EXT-X-VERSION:3\n#EXT-X-TARGETDURATION:%d\n#EXT-X-MEDIA-SEQUENCE:%d\n#EXT-X-DISCONTINUITY-SEQUENCE:%d\n",
 		targetDuration/time.Second, sequence.Media, sequence.Discontinuity)
@@ -87,7 +87,7 @@ func (p Playlist) Encode(targetDuration time.Duration, getURL func(Segment) stri
 		for ; sequence.Discontinuity < segment.Discontinuity; sequence.Discontinuity++ {
 			text = append(text, "#EXT-X-DISCONTINUITY\n"...)
 		}
-		text = fmt.Appendf(text, "#EXTINF:%.6f,\n%s\n", segment.Duration.Seconds(), getURL(segment))
+		text = fmt.Appendf(text, "#EXTINF:%.6f,\n%s\n", min(segment.Duration, targetDuration+maxRoundedExcess).Seconds(), getURL(segment))
 	}
 	if p.IsEnded {
 		text = append(text, "#EXT-X-ENDLIST\n"...)

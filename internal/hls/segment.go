@@ -7,10 +7,11 @@ import (
 	"github.com/covey-live/baton/protocol"
 )
 
-// The log does not check timestamps. These limits keep a playlist valid whatever they are.
+// The log does not check timestamps. These limits keep a playlist valid whatever they are, and
+// three target durations in its live window.
 const (
 	minSegmentDuration = time.Millisecond
-	maxSegmentDuration = time.Hour
+	maxSegmentDuration = MaxTargetDuration + maxRoundedExcess
 )
 
 // Segment is a media segment: the payload bytes [Start, End) of the stream.
@@ -25,42 +26,42 @@ type Sequence struct {
 	Media, Discontinuity uint64
 }
 
-// newSequence returns the numbers of a segment from the flags before its keyframe.
+// newSequence returns the numbers of a segment from the flags before its first chunk.
 // The discontinuity of the stream's first chunk separates nothing, and so is not counted.
 func newSequence(flags record.FlagCounts) Sequence {
-	return Sequence{Media: flags.Keyframes, Discontinuity: max(flags.Discontinuities, 1) - 1}
+	return Sequence{Media: flags.Keyframes + flags.Splits, Discontinuity: max(flags.Discontinuities, 1) - 1}
 }
 
 // splitSegments returns the complete segments that start in source, and the numbers of the next one.
 // The chunks between a discontinuity and the next keyframe cannot be decoded, and are in no segment.
 func splitSegments(source index, isLastSegmentComplete bool) (segments []Segment, next Sequence) {
 	flags := source.flagsBefore
-	// keyframeIndex is the index of the mark that starts the incomplete segment, or -1.
-	keyframeIndex := -1
+	// startIndex is the index of the mark that starts the incomplete segment, or -1.
+	startIndex := -1
 	completeSegment := func(end protocol.Offset, endTimestamp time.Duration) {
-		keyframe := source.marks[keyframeIndex]
-		duration := min(max(endTimestamp-keyframe.Timestamp, minSegmentDuration), maxSegmentDuration)
-		segments, keyframeIndex = append(segments, Segment{keyframe.Offset, end, duration, next}), -1
+		first := source.marks[startIndex]
+		duration := min(max(endTimestamp-first.Timestamp, minSegmentDuration), maxSegmentDuration)
+		segments, startIndex = append(segments, Segment{first.Offset, end, duration, next}), -1
 	}
 	for markIndex, mark := range source.marks {
 		if mark.Flags&protocol.FlagDiscontinuity != 0 {
-			if keyframeIndex >= 0 {
-				completeSegment(mark.Offset, extrapolateTimestamp(source.marks[keyframeIndex:markIndex]))
+			if startIndex >= 0 {
+				completeSegment(mark.Offset, extrapolateTimestamp(source.marks[startIndex:markIndex]))
 			}
 			flags.Discontinuities++
 		}
-		if mark.Flags&protocol.FlagKeyframe != 0 {
-			if keyframeIndex >= 0 {
+		if mark.Flags&(protocol.FlagKeyframe|protocol.FlagSplit) != 0 {
+			if startIndex >= 0 {
 				completeSegment(mark.Offset, mark.Timestamp)
 			}
-			keyframeIndex, next = markIndex, newSequence(flags)
-			flags.Keyframes++
+			startIndex, next = markIndex, newSequence(flags)
+			flags.Include(mark.Flags &^ protocol.FlagDiscontinuity)
 		}
 	}
-	if keyframeIndex >= 0 && isLastSegmentComplete {
-		completeSegment(source.getEnd(), extrapolateTimestamp(source.marks[keyframeIndex:]))
+	if startIndex >= 0 && isLastSegmentComplete {
+		completeSegment(source.getEnd(), extrapolateTimestamp(source.marks[startIndex:]))
 	}
-	if keyframeIndex < 0 {
+	if startIndex < 0 {
 		next = newSequence(flags)
 	}
 	return segments, next

@@ -2,8 +2,9 @@
 //
 // Invariants:
 //   - A playlist is a function of the committed log, so all nodes serve the same one.
-//   - A media segment starts at a keyframe chunk, and ends at the next keyframe, at the next
-//     discontinuity or at the end of an ended stream. Once listed, it never changes.
+//   - A media segment starts at a keyframe or split chunk, and ends at the next flagged chunk or at
+//     the end of an ended stream. Once listed, it never changes.
+//   - The target duration of a playlist URL never changes.
 //   - Its media and discontinuity sequence numbers count flagged chunks from offset 0, so neither
 //     a trim nor a new session renumbers it.
 //   - A live playlist reads only the chunk headers of the log segments that its window overlaps.
@@ -77,7 +78,7 @@ func (s *Service) buildLivePlaylist(ctx context.Context, snapshot egress.Snapsho
 	for err == nil {
 		playlist := newPlaylist(snapshot, suffix)
 		windowStart, isComplete := findLiveWindow(playlist.Segments)
-		if isComplete || suffix.hasAllKeyframes(snapshot) || suffix.sealedCount >= maxLiveLogSegments {
+		if isComplete || suffix.hasAllSegments(snapshot) || suffix.sealedCount >= maxLiveLogSegments {
 			playlist.Segments = playlist.Segments[windowStart:]
 			return playlist, nil
 		}
@@ -90,7 +91,7 @@ func (s *Service) buildLivePlaylist(ctx context.Context, snapshot egress.Snapsho
 
 func (s *Service) buildReplayPlaylist(ctx context.Context, snapshot egress.Snapshot) (Playlist, error) {
 	suffix, err := s.indexer.indexOpenSegment(ctx, snapshot)
-	for err == nil && !suffix.hasAllKeyframes(snapshot) {
+	for err == nil && !suffix.hasAllSegments(snapshot) {
 		suffix, err = s.indexer.extendBackward(ctx, snapshot, suffix, replayPageSize)
 	}
 	if err != nil {

@@ -66,7 +66,7 @@ func TestNewSessionKeepsTheLastSegmentListed(t *testing.T) {
 }
 
 func TestPlaylistsDependOnlyOnTheLogAndNeverGoBack(t *testing.T) {
-	const steps = "........................KKKKKKKK||||dDE"
+	const steps = "........................KKKKKKss||||dDE"
 	for seed := range uint64(8) {
 		random, log := rand.New(rand.NewPCG(seed, 0)), new(memoryLog).apply("d")
 		warm, listed := NewService(log), map[uint64]Segment{}
@@ -118,10 +118,10 @@ func TestStreamWithoutKeyframesIsNotScanned(t *testing.T) {
 	require.Zero(t, log.requestCount.Load())
 }
 
-func TestTargetDurationIsConstantUnlessASegmentExceedsIt(t *testing.T) {
+func TestTargetDurationNeverChanges(t *testing.T) {
 	log := new(memoryLog)
-	for _, script := range []string{"D", ".K", "...K", ".......K", strings.Repeat(".K", 40)} {
+	for _, script := range []string{"D", ".K", strings.Repeat(".K", 40), ".......s", ".........K"} {
 		require.Contains(t, encodePlaylist(buildPlaylist(t, NewService(log.apply(script)), Live)), "#EXT-X-TARGETDURATION:4\n")
 	}
-	require.Contains(t, encodePlaylist(buildPlaylist(t, NewService(log.apply(".........K")), Live)), "#EXT-X-TARGETDURATION:5\n")
+	require.Contains(t, encodePlaylist(buildPlaylist(t, NewService(log), Live)), "#EXTINF:4.000000,\n82-90\n#EXTINF:4.499000,\n90-100\n")
 }

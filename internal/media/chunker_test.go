@@ -32,11 +32,11 @@ func splitInput(t *testing.T, newChunker func(func(media.Chunk) error) *media.Ch
 	return recorder.Chunks, err
 }
 
-// describeMarks returns K for each keyframe and D for each discontinuity, with its timestamp.
+// describeMarks returns K for each keyframe, D for each discontinuity and S for each split, with its timestamp.
 func describeMarks(chunks []media.Chunk) (marks []string) {
 	for _, chunk := range chunks {
 		if chunk.Flags != 0 {
-			marks = append(marks, fmt.Sprint([]string{"", "K", "D", "DK"}[chunk.Flags], "@", chunk.Timestamp.Round(time.Millisecond)))
+			marks = append(marks, fmt.Sprint([]string{"", "K", "D", "DK", "S"}[chunk.Flags], "@", chunk.Timestamp.Round(time.Millisecond)))
 		}
 	}
 	return marks
@@ -50,6 +50,9 @@ func TestMarksDoNotDependOnWriteSizes(t *testing.T) {
 	}{
 		"regular":             {generateFrames(0, 60, 25), []string{"K@0s", "K@1s", "K@2s"}},
 		"intra only":          {generateFrames(0, 40, 1), []string{"K@0s", "K@760ms", "K@1.52s"}},
+		"long GOP":            {generateFrames(0, 260, 250), []string{"K@0s", "S@4.28s", "S@8.56s", "K@10s"}},
+		"GOP of 4 s":          {generateFrames(0, 110, 100), []string{"K@0s", "K@4s"}},
+		"no first keyframe":   {generateFrames(0, 130, 125)[1:], []string{"K@5s"}},
 		"wraparound":          {generateFrames(1<<33-45000, 30, 25), []string{"K@26h30m43.218s", "K@26h30m44.218s"}},
 		"restart":             {slices.Repeat(generateFrames(0, 5, 25), 2), []string{"K@0s", "DK@0s"}},
 		"dropped frames":      {append(generateFrames(0, 5, 25), generateFrames(180000, 5, 25)...), []string{"K@0s", "DK@2s"}},

@@ -185,7 +185,8 @@ func (s *splitter) decideFrame(isForced bool) {
 		s.writeChunk(frameIndex)
 	}
 	if s.isAfterGap {
-		s.flags, s.timeline.nextMarkTime, s.isAfterGap = protocol.FlagDiscontinuity, 0, false
+		s.flags, s.isAfterGap = protocol.FlagDiscontinuity, false
+		s.timeline.endSegment()
 	}
 	frame.isKeyframe = frame.isKeyframe || s.isRandomAccess
 	s.flags |= s.timeline.addFrame(frame)

@@ -62,6 +62,7 @@ type Descriptor struct {
 type FlagCounts struct {
 	Keyframes       uint64 `cbor:"1,keyasint,omitempty"`
 	Discontinuities uint64 `cbor:"2,keyasint,omitempty"`
+	Splits          uint64 `cbor:"3,keyasint,omitempty"`
 }
 
 // CountFlags counts the flags of chunks.
@@ -77,6 +78,8 @@ func CountFlags(chunks []protocol.Chunk) FlagCounts {
 func (c *FlagCounts) Include(flags protocol.ChunkFlags) {
 	if flags&protocol.FlagKeyframe != 0 {
 		c.Keyframes++
+	} else if flags&protocol.FlagSplit != 0 {
+		c.Splits++
 	}
 	if flags&protocol.FlagDiscontinuity != 0 {
 		c.Discontinuities++
@@ -85,10 +88,10 @@ func (c *FlagCounts) Include(flags protocol.ChunkFlags) {
 
 // Add returns the sum of both counts.
 func (c FlagCounts) Add(other FlagCounts) FlagCounts {
-	return FlagCounts{c.Keyframes + other.Keyframes, c.Discontinuities + other.Discontinuities}
+	return FlagCounts{c.Keyframes + other.Keyframes, c.Discontinuities + other.Discontinuities, c.Splits + other.Splits}
 }
 
 // Subtract returns the counts without other.
 func (c FlagCounts) Subtract(other FlagCounts) FlagCounts {
-	return FlagCounts{c.Keyframes - other.Keyframes, c.Discontinuities - other.Discontinuities}
+	return FlagCounts{c.Keyframes - other.Keyframes, c.Discontinuities - other.Discontinuities, c.Splits - other.Splits}
 }
