@@ -171,6 +171,7 @@ type syncingWriter struct {
 func (w syncingWriter) WriteAt(data []byte, position int64) (int, error) {
 	count, err := w.file.WriteAt(data, position)
 	w.disk.writtenBytes.Add(float64(count))
+	w.disk.compactedBytes.Add(float64(count))
 	if err != nil {
 		return count, w.disk.classifyError(err)
 	}

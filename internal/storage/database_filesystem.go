@@ -90,6 +90,7 @@ func (f failStopFile) Write(data []byte) (int, error) {
 	f.files.runModification(func() error {
 		count, err := f.File.Write(remaining)
 		f.files.disk.writtenBytes.Add(float64(count))
+		f.files.disk.databaseBytes.Add(float64(count))
 		remaining = remaining[count:]
 		return err
 	})

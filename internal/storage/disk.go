@@ -38,6 +38,8 @@ type disk struct {
 	isFull  atomic.Bool
 	isOpen  atomic.Bool // set once Open has succeeded
 
+	// compactedBytes and databaseBytes are parts of writtenBytes.
+	compactedBytes, databaseBytes prometheus.Counter
 	writtenBytes, corruptionCount prometheus.Counter
 	availableBytes, failedGauge   prometheus.Gauge
 	syncSeconds                   prometheus.Histogram
@@ -51,6 +53,8 @@ func newDisk(config Config, files fileSystem, limits limits) *disk {
 		// A refusal does no I/O, so this queue drains as fast as events can fill it.
 		refusals:        workerPool{tasks: tasks, maxWorkers: 1, maxJobs: math.MaxInt},
 		writtenBytes:    metrics.NewCounter(prometheus.CounterOpts{Name: "baton_disk_written_bytes_total", Help: "Bytes written to chunk files, the index and the registers."}),
+		compactedBytes:  metrics.NewCounter(prometheus.CounterOpts{Name: "baton_disk_compacted_bytes_total", Help: "Bytes of live records that were copied to free the rest of their chunk files."}),
+		databaseBytes:   metrics.NewCounter(prometheus.CounterOpts{Name: "baton_disk_database_written_bytes_total", Help: "Bytes written to the index and the registers."}),
 		corruptionCount: metrics.NewCounter(prometheus.CounterOpts{Name: "baton_disk_corruptions_total", Help: "Chunk records and databases found corrupt."}),
 		availableBytes:  metrics.NewGauge(prometheus.GaugeOpts{Name: "baton_disk_available_bytes", Help: "Free space of the filesystem of the data directory."}),
 		failedGauge:     metrics.NewGauge(prometheus.GaugeOpts{Name: "baton_disk_failed", Help: "1 if a write or sync failed, or the register store is corrupt, until the node restarts."}),
