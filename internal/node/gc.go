@@ -2,6 +2,7 @@ package node
 
 import (
 	"context"
+	"math"
 	"os"
 	"runtime"
 	"runtime/debug"
@@ -12,6 +13,9 @@ import (
 const (
 	// gcInterval is the intended time between collections.
 	gcInterval = 2 * time.Second
+	// rateTimeConstant spreads a burst of allocation: the upload of one 128 MiB segment adds 9 MB
+	// of headroom, instead of raising the heap to its budget.
+	rateTimeConstant = 30 * time.Second
 	// heapBudgetBytes leaves half of a 512 MiB node for code, fragmentation and bursts.
 	heapBudgetBytes = 256 << 20
 	// minGCPercent applies once the live heap nears the budget. Unlike a memory limit, it keeps the
@@ -31,13 +35,14 @@ func tuneGarbageCollector(ctx context.Context) {
 	}
 	samples := []metrics.Sample{{Name: "/gc/heap/allocs:bytes"}, {Name: "/gc/heap/live:bytes"}, {Name: "/gc/scan/stack:bytes"}}
 	var lastAllocatedBytes uint64
+	var rate allocationRate
 	configuredLimit := debug.SetMemoryLimit(-1)
 	currentPercent, lastTime := defaultGCPercent, time.Now()
 	for waitForCollection(ctx) {
 		metrics.Read(samples)
 		allocatedBytes := samples[0].Value.Uint64()
-		intervalBytes := int64(allocatedBytes-lastAllocatedBytes) * gcInterval.Milliseconds() / max(1, time.Since(lastTime).Milliseconds())
-		percent := computeGCPercent(int64(samples[1].Value.Uint64()+samples[2].Value.Uint64()), intervalBytes)
+		rate.addSample(allocatedBytes-lastAllocatedBytes, time.Since(lastTime))
+		percent := computeGCPercent(int64(samples[1].Value.Uint64()+samples[2].Value.Uint64()), rate.estimateBytes(gcInterval))
 		lastAllocatedBytes, lastTime = allocatedBytes, time.Now()
 		// SetGCPercent stops the world, so changes below 20% are skipped.
 		if max(percent, currentPercent)*5 > min(percent, currentPercent)*6 {
@@ -52,6 +57,19 @@ func tuneGarbageCollector(ctx context.Context) {
 			currentPercent = percent
 		}
 	}
+}
+
+// allocationRate is an exponentially weighted average since the start of the process.
+type allocationRate struct{ byteCount, seconds float64 }
+
+func (r *allocationRate) addSample(byteCount uint64, elapsed time.Duration) {
+	weight := math.Exp(-elapsed.Seconds() / rateTimeConstant.Seconds())
+	r.byteCount, r.seconds = weight*r.byteCount+float64(byteCount), weight*r.seconds+elapsed.Seconds()
+}
+
+// estimateBytes returns the allocation in duration. It does not extrapolate from a shorter time.
+func (r *allocationRate) estimateBytes(duration time.Duration) int64 {
+	return int64(r.byteCount * duration.Seconds() / max(r.seconds, duration.Seconds()))
 }
 
 // waitForCollection returns true after the next collection, or after twice gcInterval, so that a

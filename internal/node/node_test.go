@@ -2,6 +2,7 @@ package node
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -30,4 +31,18 @@ func TestGCPercentFollowsAllocationWithinTheBudget(t *testing.T) {
 	} {
 		require.Equal(t, test.expected, computeGCPercent(test.liveMiB<<20, test.intervalMiB<<20), name)
 	}
+}
+
+func TestAllocationRateFollowsLoadButNotBursts(t *testing.T) {
+	var rate allocationRate
+	allocateFor := func(seconds int, bytesPerSecond uint64) int64 {
+		for range seconds {
+			rate.addSample(bytesPerSecond, time.Second)
+		}
+		return rate.estimateBytes(time.Second)
+	}
+	require.InEpsilon(t, 30e6, allocateFor(2, 30e6), 0.01)
+	allocateFor(100, 30e6)
+	require.Less(t, allocateFor(1, 300e6), int64(40e6))
+	require.InEpsilon(t, 100e6, allocateFor(90, 100e6), 0.05)
 }
