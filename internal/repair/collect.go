@@ -51,19 +51,20 @@ func (s *Service) queueCollection(key record.SegmentKey, retryCount int) {
 		return
 	}
 	s.collections.addJob(key, retryCount, func(release func()) {
-		s.collectCopy(key, func(err error) {
+		s.collectCopy(key, func() { s.env.Post(release) }, func(err error) {
 			if err != nil && !errors.Is(err, errNotClosed) {
 				retry()
 			}
-			s.env.Post(release)
 		})
 	})
 }
 
 // collectCopy deletes the local copy of a segment if chosen values show that it is obsolete (S7).
 // From before the first read until the deletion completes, the node confirms no copy of the segment.
-func (s *Service) collectCopy(key record.SegmentKey, done func(error)) {
+// It calls release before the deletion, because the store batches deletions over seconds.
+func (s *Service) collectCopy(key record.SegmentKey, release func(), done func(error)) {
 	if s.copies.hasJob(key) {
+		release()
 		done(errCopyInProgress)
 		return
 	}
@@ -72,16 +73,27 @@ func (s *Service) collectCopy(key record.SegmentKey, done func(error)) {
 		delete(s.collecting, key)
 		done(err)
 	}
+	s.proveObsolete(key, func(isObsolete bool, err error) {
+		release()
+		if isObsolete {
+			s.deleteCopy(key, finish)
+		} else {
+			finish(err)
+		}
+	})
+}
+
+func (s *Service) proveObsolete(key record.SegmentKey, done func(isObsolete bool, err error)) {
 	s.locateSegment(key, func(current *record.Descriptor, err error) {
 		switch {
 		case err != nil:
-			finish(err)
+			done(false, err)
 		case current == nil || isOnlyInArchive(*current):
-			s.deleteCopy(key, finish)
+			done(true, nil)
 		case hasReplica(current.Replicas, s.env.Self):
-			finish(nil)
+			done(false, nil)
 		default:
-			s.supersedeCopy(key.Stream, *current, continueWith(finish, func() { s.deleteCopy(key, finish) }))
+			s.supersedeCopy(key.Stream, *current, func(err error) { done(err == nil, err) })
 		}
 	})
 }

@@ -177,7 +177,7 @@ func BenchmarkOpen(b *testing.B) {
 			for unit, value := range measureResources(b) {
 				b.ReportMetric(value-before[unit], unit)
 			}
-			b.ReportMetric(float64(sumAllocatedBytes(b, config.Directory, ""))/1e6, "disk-MB")
+			b.ReportMetric(float64(sumAllocatedBytes(b, realFiles, config.Directory, ""))/1e6, "disk-MB")
 		})
 	}
 }

@@ -8,6 +8,7 @@ import (
 	"io/fs"
 	"math"
 	"slices"
+	"time"
 
 	"github.com/covey-live/baton/internal/machine"
 )
@@ -19,6 +20,15 @@ const minCompactionGainBytes = 64 << 10
 // live append never waits behind a large writeback.
 const compactionWriteBytes = 1 << 20
 
+// headroomDivisor limits the space that postponed compactions hold to an eighth of the disk's headroom.
+const headroomDivisor = 8
+
+// postponedCompaction waits for further deletions, which usually leave nothing to copy.
+type postponedCompaction struct {
+	dueAt     time.Time
+	gainBytes int64
+}
+
 // relocation is a record that a compaction copied to newPosition in its output.
 type relocation struct {
 	header      recordHeader
@@ -27,7 +37,7 @@ type relocation struct {
 
 // reclaimFiles removes each candidate file that has no live record, and compacts each one in which
 // live records use less than half of the allocated space. Holes free most of a large chunk, so
-// compaction mainly serves small chunks. It copies fewer bytes than it frees.
+// compaction mainly serves small chunks. It copies fewer bytes than it frees, and is postponed first.
 func (r *reclaimer) reclaimFiles() error {
 	for from := fileID(0); !r.tasks.isStopped(); {
 		if err := r.index.checkComplete(); err != nil {
@@ -38,7 +48,7 @@ func (r *reclaimer) reclaimFiles() error {
 			return err
 		}
 		// A compaction that lacks space must not keep later files from being removed.
-		if err := r.reclaimFile(file); errors.Is(err, machine.ErrDiskFull) {
+		if err := r.examineCandidate(file); errors.Is(err, machine.ErrDiskFull) {
 			r.hasDeferredWork.Store(true)
 		} else if err != nil {
 			return err
@@ -48,7 +58,14 @@ func (r *reclaimer) reclaimFiles() error {
 	return nil
 }
 
-func (r *reclaimer) reclaimFile(file fileID) error {
+func (r *reclaimer) examineCandidate(file fileID) error {
+	if r.remainsPostponed(file) {
+		return nil
+	}
+	return r.reclaimFile(file, r.cancelPostponement(file))
+}
+
+func (r *reclaimer) reclaimFile(file fileID, wasPostponed bool) error {
 	isActive := uint64(file) >= r.writer.activeFileID.Load() // if not, liveBytes is final
 	liveBytes, indexErr := r.index.countLiveBytes(file)
 	allocatedBytes, statErr := r.files.GetAllocatedBytes(r.getFilePath(file))
@@ -58,17 +75,38 @@ func (r *reclaimer) reclaimFile(file fileID) error {
 	switch {
 	case liveBytes > 0 && allocatedBytes-liveBytes < max(liveBytes, minCompactionGainBytes):
 		return r.index.removeFileKeys(file, candidatePrefix)
+	case liveBytes > 0 && !wasPostponed:
+		r.postponeCompaction(file, allocatedBytes-liveBytes)
+		return r.examineCandidate(file)
 	case isActive:
 		if err := r.closeActiveFile(r.getFailure); err != nil {
 			return err
 		}
-		return r.reclaimFile(file)
+		return r.reclaimFile(file, wasPostponed)
 	case liveBytes == 0:
 		return r.removeEmptyFile(file)
 	case r.hasDeletionEndingIn(file):
 		return nil // The end of that deletion is a position in this file. Its round compacts the file.
 	}
 	return r.compactFile(file, liveBytes)
+}
+
+func (r *reclaimer) postponeCompaction(file fileID, gainBytes int64) {
+	r.postponed[file] = postponedCompaction{time.Now().Add(r.limits.compactionDelay), gainBytes}
+	r.postponedBytes += gainBytes
+}
+
+func (r *reclaimer) cancelPostponement(file fileID) (wasPostponed bool) {
+	compaction, wasPostponed := r.postponed[file]
+	r.postponedBytes -= compaction.gainBytes
+	delete(r.postponed, file)
+	return wasPostponed
+}
+
+// remainsPostponed is false for every file while too much space is held. The oldest files, which
+// have the fewest live records, are examined and thus compacted first.
+func (r *reclaimer) remainsPostponed(file fileID) bool {
+	return time.Now().Before(r.postponed[file].dueAt) && r.postponedBytes <= r.headroomBytes.Load()/headroomDivisor
 }
 
 func (r *reclaimer) hasDeletionEndingIn(file fileID) bool {

@@ -19,6 +19,14 @@ import (
 // databaseCacheBytes bounds the block cache and the memtables of one database. It is allocated on use.
 const databaseCacheBytes = 16 << 20
 
+const (
+	// Every flush spans the keys of all streams, so merging it rewrites the whole base level.
+	// baseLevelBytes bounds that cost at the size of a memtable, where Pebble's default is 64 MiB.
+	baseLevelBytes = 4 << 20
+	// flushesPerMerge flushes share one such merge. A lookup reads one more table for each.
+	flushesPerMerge = 6
+)
+
 var errCorruptDatabase = fmt.Errorf("database: %w", machine.ErrCorrupt)
 
 // database is a Pebble database that survives disk failures and corruption. While a marker file
@@ -65,6 +73,8 @@ func (d *database) openFiles() (err error) {
 	options.FormatMajorVersion = pebble.FormatTableFormatV6 // checksums table footers, and logs sync offsets
 	options.CacheSize = databaseCacheBytes
 	options.MaxOpenFiles = 128
+	options.LBaseMaxBytes = baseLevelBytes
+	options.L0CompactionThreshold = 2 * flushesPerMerge // Pebble compacts at half of this value
 	options.MemTableStopWritesThreshold = 4
 	options.L0StopWritesThreshold = math.MaxInt32 // a compaction backlog never stalls a commit
 	options.DisableTableStats = true              // they open every table at start-up

@@ -37,6 +37,8 @@ type disk struct {
 	failure atomic.Pointer[error]
 	isFull  atomic.Bool
 	isOpen  atomic.Bool // set once Open has succeeded
+	// headroomBytes is the free space above the threshold of isFull.
+	headroomBytes atomic.Int64
 
 	// compactedBytes and databaseBytes are parts of writtenBytes.
 	compactedBytes, databaseBytes prometheus.Counter
@@ -169,7 +171,9 @@ func (d *disk) checkSpace(neededBytes int64) error {
 	}
 	reserveBytes := min(maxReserveBytes, usage.TotalBytes/16)
 	d.availableBytes.Set(float64(usage.AvailBytes))
-	isFull := usage.AvailBytes < fullReserveFactor*reserveBytes
+	headroomBytes := int64(usage.AvailBytes) - int64(fullReserveFactor*reserveBytes)
+	d.headroomBytes.Store(headroomBytes)
+	isFull := headroomBytes < 0
 	if d.isFull.Swap(isFull) != isFull {
 		d.Logger.Warn("free disk space crossed the threshold", "is_full", isFull, "available_bytes", usage.AvailBytes)
 	}

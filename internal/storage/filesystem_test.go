@@ -20,7 +20,8 @@ type faultHook func(operation, path string) error
 // and directory entries.
 type faultFS struct {
 	*vfs.MemFS
-	hook atomic.Pointer[faultHook]
+	hook           atomic.Pointer[faultHook]
+	availableBytes atomic.Uint64
 }
 
 const testDiskBytes = 64 << 30
@@ -39,8 +40,10 @@ func (f *faultFS) cloneAfterCrash(seed uint64, keptPercent int) *faultFS {
 	return wrapMemFS(f.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: keptPercent, RNG: rand.New(rand.NewPCG(seed, 0))}))
 }
 
-func (f *faultFS) setAvailableBytes(byteCount uint64) {
-	f.TestingSetDiskUsage(vfs.DiskUsage{AvailBytes: byteCount, TotalBytes: testDiskBytes})
+func (f *faultFS) setAvailableBytes(byteCount uint64) { f.availableBytes.Store(byteCount) }
+
+func (f *faultFS) GetDiskUsage(string) (vfs.DiskUsage, error) {
+	return vfs.DiskUsage{AvailBytes: f.availableBytes.Load(), TotalBytes: testDiskBytes}, nil
 }
 
 func (f *faultFS) setHook(hook faultHook) { f.hook.Store(&hook) }

@@ -75,6 +75,8 @@ func (r *reclaimer) rebuildIndexIfRequested() error {
 	if err != nil {
 		return err
 	}
+	clear(r.postponed) // The new index has no candidates.
+	r.postponedBytes = 0
 	files, err := r.listFiles(0)
 	if err != nil {
 		return err

@@ -17,8 +17,6 @@ import (
 const (
 	// maxRoundRecords ends a round of deletions, and so bounds its extents to about 4 MB.
 	maxRoundRecords = 1 << 18
-	// roundInterval is the minimum spacing of rounds. Each one flushes the index.
-	roundInterval = 20 * time.Millisecond
 	// punchTimeSlice is how long holes are punched without a pause. Punching locks the file, and
 	// competes with syncs for the filesystem's journal.
 	punchTimeSlice = 2 * time.Millisecond
@@ -43,10 +41,13 @@ type reclaimer struct {
 	index  *chunkIndex
 	writer *chunkWriter
 	rounds workerPool
-	// hasDeferredWork is set if candidates may remain from the last boot or a failed round.
+	// hasDeferredWork is set if candidates may remain from the last boot or an earlier round.
 	hasDeferredWork atomic.Bool
 	pendingCount    atomic.Int64
 	lastRoundTime   time.Time
+	// postponed has the candidates that await compaction, and postponedBytes their total gain.
+	postponed      map[fileID]postponedCompaction
+	postponedBytes int64
 
 	mutex sync.Mutex
 	queue []deletion
@@ -55,7 +56,8 @@ type reclaimer struct {
 func newReclaimer(writer *chunkWriter) *reclaimer {
 	r := &reclaimer{
 		chunkDirectory: writer.chunkDirectory, index: writer.index, writer: writer,
-		rounds: workerPool{tasks: writer.tasks, maxWorkers: 1, maxJobs: 1},
+		rounds:    workerPool{tasks: writer.tasks, maxWorkers: 1, maxJobs: 1},
+		postponed: map[fileID]postponedCompaction{},
 	}
 	r.hasDeferredWork.Store(true)
 	return r
@@ -100,7 +102,7 @@ func (r *reclaimer) takeDeletion() deletion {
 
 func (r *reclaimer) runRound() {
 	if r.hasQueuedDeletion() {
-		r.tasks.sleep(roundInterval - time.Since(r.lastRoundTime))
+		r.tasks.sleep(r.limits.deletionInterval - time.Since(r.lastRoundTime))
 		r.lastRoundTime = time.Now()
 	}
 	rebuildErr := r.rebuildIndexIfRequested()
@@ -112,6 +114,9 @@ func (r *reclaimer) runRound() {
 	if ignoreError(reclaimErr, fs.ErrClosed) != nil {
 		r.hasDeferredWork.Store(true)
 		r.Logger.Warn("space reclamation is deferred", "error", reclaimErr)
+	}
+	if len(r.postponed) > 0 {
+		r.hasDeferredWork.Store(true)
 	}
 	if r.hasQueuedDeletion() {
 		r.scheduleRound()
@@ -145,6 +150,7 @@ func (r *reclaimer) deleteSegments() (deletions []deletion, err error) {
 		return deletions, err
 	}
 	for file, fileExtents := range extents {
+		r.cancelPostponement(file)
 		// Space that is not freed here is freed when the file is compacted or removed.
 		if err := r.punchHoles(file, fileExtents); err != nil {
 			r.Logger.Warn("cannot punch holes", "path", r.getFilePath(file), "error", err)

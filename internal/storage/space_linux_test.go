@@ -8,15 +8,6 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-func sumAllocatedBytes(t testing.TB, directory, pathPart string) (total int64) {
-	for _, path := range findFiles(t, realFiles, directory, pathPart) {
-		allocatedBytes, err := realFiles.GetAllocatedBytes(path)
-		require.NoError(t, err)
-		total += allocatedBytes
-	}
-	return total
-}
-
 func TestDeleteFreesSpaceOfInterleavedStreams(t *testing.T) {
 	t.Parallel()
 	for name, test := range map[string]struct{ chunkCount, payloadBytes, deletedCount int }{
@@ -29,12 +20,12 @@ func TestDeleteFreesSpaceOfInterleavedStreams(t *testing.T) {
 			fileLimits.fileBytes = 2 << 20
 			store := openConfiguredStore(t, realFiles, Config{Directory: directory, CommitInterval: 10 * time.Millisecond}, fileLimits)
 			segments := appendInterleaved(store, 4, test.chunkCount, test.payloadBytes)
-			initialBytes := sumAllocatedBytes(t, directory, chunkFileSuffix)
+			initialBytes := sumAllocatedBytes(t, realFiles, directory, chunkFileSuffix)
 			for stream := range test.deletedCount {
 				require.NoError(t, <-store.startDelete(newKey(fmt.Sprint(stream))))
 			}
 			deletedBytes := int64(test.deletedCount * test.chunkCount * test.payloadBytes)
-			require.Greater(t, initialBytes-sumAllocatedBytes(t, directory, chunkFileSuffix), deletedBytes*9/10)
+			require.Greater(t, initialBytes-sumAllocatedBytes(t, realFiles, directory, chunkFileSuffix), deletedBytes*9/10)
 			for stream := test.deletedCount; stream < len(segments); stream++ {
 				store.requireChunks(newKey(fmt.Sprint(stream)), segments[stream])
 				require.EqualValues(t, test.chunkCount*test.payloadBytes, store.findEnd(newKey(fmt.Sprint(stream)), 0, true))

@@ -63,8 +63,12 @@ type limits struct {
 	fileBytes int64
 	// appendQueueBytes and registerQueueBytes bound the writes that have not completed.
 	appendQueueBytes, registerQueueBytes int
+	// compactionDelay is how long after its last deletion a file is compacted, if space is plentiful.
+	compactionDelay time.Duration
 	// rebuildWaitTimeout is how long after the start of an index rebuild queries wait for it.
 	rebuildWaitTimeout time.Duration
+	// deletionInterval is the minimum spacing of rounds of deletions. Each one flushes the index.
+	deletionInterval time.Duration
 }
 
 var defaultLimits = limits{
@@ -74,8 +78,12 @@ var defaultLimits = limits{
 	appendQueueBytes: 192 << 20,
 	// A 1 KB record for each of 40,000 streams, with slack.
 	registerQueueBytes: 64 << 20,
+	// Twice the longest segment. The segments of a file expire, or are archived, within that time.
+	compactionDelay: 10 * time.Minute,
 	// Half of the time for a takeover. A refused caller uses another replica.
 	rebuildWaitTimeout: time.Second,
+	// A node that stores 50 MB/s flushes as often when it closes its files.
+	deletionInterval: 2500 * time.Millisecond,
 }
 
 func openStore(config Config, files fileSystem, limits limits) (*Store, error) {
