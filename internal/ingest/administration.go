@@ -54,7 +54,7 @@ func (s *Service) TrimStream(stream string, start protocol.Offset, done func(err
 		switch {
 		case err != nil || chosen.StartOffset >= min(start, chosen.SealedEnd):
 			done(err)
-		case chosen.Open == nil:
+		case chosen.Open == nil || awaitsTailCopy(chosen):
 			s.changeStream(stream, lease.Claim{Observed: &chosen.Revision}, func(next *record.Record) { next.Trim(start) }, done)
 		default:
 			request := &trimRequest{Stream: stream, Start: min(start, chosen.SealedEnd)}
@@ -109,7 +109,7 @@ func (s *Service) sealStream(stream string, snapshot lease.Snapshot, claim lease
 	}}
 	t := &takeover{Service: s, goal: goal, stream: stream, claim: claim}
 	t.raiseEpoch(snapshot.Promised)
-	// Trims and deletions must work while every disk is full. Only a tail needs a write quorum.
+	// Trims and deletions must work while every disk is full.
 	t.start(snapshot.Record.Open, s.checkLeaseQuorum)
 	return t
 }

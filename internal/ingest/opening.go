@@ -30,7 +30,7 @@ func (o *opening) start() {
 	}
 	replicas := o.chooseReplicas()
 	if replicas == nil {
-		o.fail(o.newWriteQuorumError(o.stream))
+		o.proposeWithoutTailCopy()
 		return
 	}
 	o.next.OpenSegment(replicas)

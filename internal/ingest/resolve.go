@@ -56,6 +56,8 @@ func (r *resolution) readRecord() {
 		switch {
 		case err != nil:
 			r.done(record.Record{}, err)
+		case snapshot.IsChosen && awaitsTailCopy(snapshot.Record) && !r.peers.CanReachWriteQuorum():
+			r.done(snapshot.Record, nil)
 		case snapshot.Record.Open != nil:
 			r.probeOwner(r.stream, snapshot.Record, !snapshot.IsChosen, func(result probeResult) { r.handleProbeResult(snapshot, result) })
 		case snapshot.IsChosen && !r.minimum.IsAfter(snapshot.Record.Revision):

@@ -75,9 +75,9 @@ type Record struct {
 func (r Record) Exists() bool { return r.Revision.Epoch != 0 }
 
 // HasClosedSegment reports whether this record, if chosen, shows that the segment is not open and
-// never will be: it is sealed, or it was abandoned.
+// never will be: it is sealed, or it was abandoned. All earlier segments are then closed too.
 func (r Record) HasClosedSegment(id SegmentID) bool {
-	return !id.IsAfter(r.Revision) && (r.Open == nil || r.Open.ID != id)
+	return !id.IsAfter(r.Revision) && (r.Open == nil || r.Open.ID.IsAfter(id))
 }
 
 // SealOpenSegment closes the open segment at end. flags counts its chunks below end.

@@ -35,6 +35,8 @@ type testCluster struct {
 	store     *fakearchive.Store
 	engines   map[*world.Node]*engine.Engine
 	published []byte
+	// owner is that of the latest openSegment.
+	owner *ingest.Owner
 }
 
 func newCluster(t *testing.T, edits ...func(*testCluster)) *testCluster {
@@ -117,6 +119,7 @@ func (c *testCluster) openSegment(attributes record.SessionAttributes) (disconne
 	node.Run(func() {
 		owner = c.engines[node].Ingest.Connect(ingest.Hello{Stream: stream, State: state, Attempt: 1, Attributes: attributes}, encoder)
 	})
+	c.owner = owner
 	c.waitUntil(func() bool { return encoder.isResumed })
 	for range segmentBytes / chunkBytes {
 		chunk := protocol.NewChunk(protocol.Offset(len(c.published)), fmt.Appendf(nil, "%*d", chunkBytes, len(c.published)))
@@ -212,17 +215,18 @@ func (c *testCluster) waitForStoredCopies(expectedCount int) {
 	c.waitUntil(func() bool { return c.countStoredCopies() == expectedCount })
 }
 
+func (c *testCluster) sumGauge(name string) (total float64) {
+	for _, node := range c.Nodes {
+		if node.IsRunning() {
+			total += node.GetGauge(name)
+		}
+	}
+	return total
+}
+
 func (c *testCluster) waitForGauge(name string, expected float64) {
 	c.t.Helper()
-	c.waitUntil(func() bool {
-		total := 0.0
-		for _, node := range c.Nodes {
-			if node.IsRunning() {
-				total += node.GetGauge(name)
-			}
-		}
-		return total == expected
-	})
+	c.waitUntil(func() bool { return c.sumGauge(name) == expected })
 }
 
 func wipeNode(node *world.Node) {

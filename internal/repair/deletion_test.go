@@ -1,6 +1,7 @@
 package repair_test
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -18,15 +19,72 @@ func (c *testCluster) deleteStream() {
 	c.runOperation(func(e *engine.Engine, done func(error)) { e.Ingest.DeleteStream(stream, 0, done) })
 }
 
+func (c *testCluster) setDisksFull(isFull bool) {
+	for _, node := range c.Nodes {
+		node.Disk.IsFull = isFull
+	}
+}
+
 func TestDeletionFreesSpaceWhileEveryDiskIsFull(t *testing.T) {
 	c := newCluster(t)
 	c.publishSegments(3)
-	for _, node := range c.Nodes {
-		node.Disk.IsFull = true
-	}
+	c.setDisksFull(true)
 	c.RunFor(2 * time.Second)
 	c.deleteStream()
 	c.waitForStoredCopies(0)
+}
+
+// fillDisksDuringAppend leaves an open segment whose last chunk is only on the disk of its restarted owner.
+func (c *testCluster) fillDisksDuringAppend() {
+	c.openSegment(record.SessionAttributes{})
+	c.filterPackets(world.Drop, func(packet world.Packet) bool {
+		return hasType(packet, "*segment.Append") && packet.To != c.Nodes[0].ID
+	})
+	tail := protocol.NewChunk(protocol.Offset(len(c.published)), make([]byte, chunkBytes))
+	c.published = append(c.published, tail.Payload...)
+	c.Nodes[0].Run(func() { c.owner.Write(tail) })
+	c.RunFor(100 * time.Millisecond)
+	c.setDisksFull(true)
+	c.Nodes[0].Restart()
+	c.Network.Filter = nil
+	c.RunFor(20 * time.Second)
+	require.NotNil(c.t, c.readRecord().Open)
+}
+
+func TestStreamWithATailIsDeletedWhileEveryDiskIsFull(t *testing.T) {
+	c := newCluster(t)
+	c.publishSegments(2)
+	c.fillDisksDuringAppend()
+	c.deleteStream()
+	require.EqualValues(t, len(c.published), c.readRecord().StartOffset)
+	c.waitForStoredCopies(0)
+}
+
+func TestStreamWithATailIsTrimmedWhileEveryDiskIsFull(t *testing.T) {
+	for _, isRestarted := range []bool{false, true} {
+		t.Run(fmt.Sprintf("is_restarted=%t", isRestarted), func(t *testing.T) {
+			c := newCluster(t, withOptions(func(options *repair.Options) {
+				options.Retention.MaxAge, options.SweepInterval = 5*time.Minute, time.Minute
+			}))
+			c.publishSegments(2)
+			c.fillDisksDuringAppend()
+			if isRestarted {
+				for _, node := range c.Nodes {
+					node.Restart()
+				}
+			}
+			c.waitForStoredCopies(3)
+			trimmed := c.readRecord()
+			// Releasing an abandoned later segment would make a replica refuse to recover the open one.
+			require.False(t, trimmed.HasClosedSegment(record.SegmentID{Epoch: trimmed.Open.ID.Epoch + 1, Version: 1}))
+			c.RunFor(time.Minute)
+			require.Equal(t, trimmed.Revision, c.readRecord().Revision)
+
+			c.setDisksFull(false)
+			c.waitUntil(func() bool { return c.readRecord().Open == nil })
+			c.requireReadable(2 * segmentBytes)
+		})
+	}
 }
 
 func TestSweepDeletesOnlyAbandonedSegments(t *testing.T) {
