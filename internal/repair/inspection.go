@@ -3,6 +3,7 @@ package repair
 import (
 	"errors"
 	"slices"
+	"time"
 
 	"github.com/covey-live/baton/internal/record"
 	"github.com/covey-live/baton/protocol"
@@ -117,8 +118,8 @@ func (i *inspection) auditSegments(done func(error)) {
 }
 
 func (i *inspection) queueWork(audited auditedSegment) {
-	isUnderReplicated := audited.countCompleteCopies() < i.countRequiredCopies(audited.Descriptor)
-	if isUnderReplicated {
+	step, isSatisfied := i.planStep(audited)
+	if audited.countCompleteCopies() < i.countRequiredCopies(audited.Descriptor) && (step == nil || !i.isRoutineRepair(audited)) {
 		i.found.UnderReplicatedSegments++
 	}
 	needsArchival := i.node.Archive != nil && !audited.Archived
@@ -126,7 +127,6 @@ func (i *inspection) queueWork(audited auditedSegment) {
 		i.found.UnarchivedSegments++
 		i.found.UnarchivedBytes += int64(audited.End - audited.Start)
 	}
-	step, isSatisfied := i.planStep(audited)
 	if step != nil {
 		i.queueJob(&i.repairs, audited, i.repairSegment)
 	}
@@ -136,6 +136,17 @@ func (i *inspection) queueWork(audited auditedSegment) {
 	if needsArchival || !isSatisfied {
 		i.needsRetry, i.unfinishedFrom = true, min(i.unfinishedFrom, audited.Start)
 	}
+}
+
+// isRoutineRepair reports a recently sealed segment with a write quorum of copies, none of whose nodes
+// had a fault. Takeovers leave such segments all the time, so counting them would hide real faults.
+func (s *Service) isRoutineRepair(audited auditedSegment) bool {
+	hadFault := func(replica record.Replica) bool {
+		status := s.node.Peers.GetStatus(replica.Node)
+		return !status.IsReachable || !status.AcceptsSegments || status.Boot != replica.Boot
+	}
+	age := s.env.WallTime().Sub(time.UnixMilli(audited.SealedAt)).Abs()
+	return age < routineRepairFactor*s.options.AuditDelay && audited.countCompleteCopies() >= record.WriteQuorum && !slices.ContainsFunc(audited.Replicas, hadFault)
 }
 
 func (i *inspection) finish(err error) {

@@ -209,3 +209,20 @@ func TestUnderReplicatedCountIsClearedSoonAfterTheLastRepair(t *testing.T) {
 	c.waitForGauge("baton_under_replicated_segments", 0)
 	require.Less(t, c.Now()-repairedAt, 2*time.Second)
 }
+
+func TestReplicaThatLaggedAtTheSealCountsOnlyIfItsRepairIsLate(t *testing.T) {
+	c := newCluster(t)
+	c.filterPackets(world.Drop, func(packet world.Packet) bool {
+		return packet.To == c.Nodes[2].ID && (hasType(packet, "*segment.Append") || hasType(packet, "*egress.fetchReply"))
+	})
+	c.publishSegments(1)
+	for range 110 {
+		c.RunFor(time.Second)
+		require.Zero(t, c.sumGauge("baton_under_replicated_segments"))
+	}
+	require.Positive(t, c.GetCounter("baton_repair_failures_total"))
+	c.waitForGauge("baton_under_replicated_segments", 1)
+	c.Network.Filter = nil
+	c.waitForCopies(3)
+	c.waitForGauge("baton_under_replicated_segments", 0)
+}

@@ -20,6 +20,8 @@ const (
 	outageInspectionsPerDelay = 100
 	// routineDelayFactor, in audit delays, outlasts a reconnect storm and the owner's move of a descriptor.
 	routineDelayFactor = 3
+	// routineRepairFactor, in audit delays, covers a routine inspection and the copy that it starts.
+	routineRepairFactor = 12
 	// confirmationDelayDivisor shortens the audit delay after a stream's last repair, to 1 s by default.
 	confirmationDelayDivisor = 10
 	// maxRetryShift limits the delay between the inspections of a blocked stream to 16 audit delays.
@@ -82,7 +84,7 @@ func (s *Service) requestInspection(report streamReport) {
 }
 
 // countRepair advances the requested inspection once each under-replicated segment had a repair.
-// Repaired segments stay in the backlog until then, and frequent takeovers would keep it above 0.
+// Repaired segments stay in the backlog until then.
 func (s *Service) countRepair(stream string) {
 	task, _ := s.tasks.Get(stream)
 	if task.repairCount++; task.repairCount == task.backlog.UnderReplicatedSegments {
