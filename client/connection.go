@@ -27,6 +27,7 @@ type connection struct {
 	// The receiver writes these. Others read them after close.
 	hasProgressed bool
 	alternatives  []string
+	failover      string
 
 	// The publisher's mutex guards the rest.
 	hello        *sentHello // The last one sent, or nil if one is due.
@@ -36,8 +37,8 @@ type connection struct {
 	pendingToken string
 }
 
-func newConnection(publisher *Publisher, link *link, hello *sentHello) *connection {
-	c := &connection{publisher: publisher, link: link, hello: hello, wakeups: make(chan struct{}, 1), drainRequests: make(chan []string, 1)}
+func newConnection(publisher *Publisher, link *link) *connection {
+	c := &connection{publisher: publisher, link: link, hello: link.hello, wakeups: make(chan struct{}, 1), drainRequests: make(chan []string, 1)}
 	c.ctx, c.fail = context.WithCancelCause(publisher.ctx)
 	return c
 }
@@ -222,7 +223,7 @@ func (c *connection) handleSession(session *protocol.Session) {
 	p := c.publisher
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	p.session.ResumeToken = session.ResumeToken
+	p.session.ResumeToken, c.failover = session.ResumeToken, session.Failover
 	if c.hello != nil && c.hello.ResumeToken == "" {
 		c.hello = nil
 		c.wakeSender()
@@ -254,7 +255,7 @@ func (c *connection) applyResume(resume *protocol.Resume) (ResumeEvent, error) {
 	if c.hello == nil {
 		return ResumeEvent{}, protocol.Errorf(protocol.CodeMalformedFrame, "the node sent Resume before Hello")
 	}
-	p.session.ResumeToken, p.isSpooledSessionIdle = resume.ResumeToken, false
+	p.session.ResumeToken, p.isSpooledSessionIdle, c.failover = resume.ResumeToken, false, resume.Failover
 	if !p.session.HasResumed {
 		p.session.HasResumed, p.session.AckedOffset = true, resume.CommittedOffset
 		if err := p.saveSession(); err != nil {

@@ -38,6 +38,7 @@ type connector struct {
 	roundTrip time.Duration
 
 	alternatives []Endpoint
+	failover     Endpoint
 	refusedAt    map[Endpoint]time.Time
 	// These describe the last failure, and apply to the next race only.
 	isLinkLost     bool
@@ -92,6 +93,9 @@ func (c *connector) openLink(ctx context.Context, handshake handshakeFunc) (*lin
 	}
 	if c.isLinkLost {
 		race.firstStagger, race.handshakeMargin = cmp.Or(c.config.DialStagger, DefaultDialStagger), reconnectHandshakeMargin
+		if index := findServer(endpoints, c.failover.URL); index > 0 {
+			race.failover = &candidate{index: index, wave: 1}
+		}
 	}
 	c.isLinkLost, c.isAfterSilence, c.isRedirected, c.avoidedRegion = false, false, false, ""
 	link, err := race.run(ctx)
@@ -104,14 +108,14 @@ func (c *connector) openLink(ctx context.Context, handshake handshakeFunc) (*lin
 	return link, nil
 }
 
-// listEndpoints returns the resolver's answer and then the alternatives, except that nodes that
-// refused recently come last, and the targets of a redirect first.
+// listEndpoints returns the resolver's answer and then the nodes that other nodes named, except that
+// those that refused recently come last, and the targets of a redirect first.
 func (c *connector) listEndpoints(ctx context.Context) ([]Endpoint, error) {
 	answer, err := c.config.Resolve(ctx)
 	endpoints := slices.Clone(answer)
-	for _, alternative := range c.alternatives {
-		if !slices.ContainsFunc(answer, func(listed Endpoint) bool { return listed.URL == alternative.URL }) {
-			endpoints = append(endpoints, alternative)
+	for _, named := range append(slices.Clip(c.alternatives), c.failover) {
+		if named.URL != "" && findServer(endpoints, named.URL) < 0 {
+			endpoints = append(endpoints, named)
 		}
 	}
 	if len(endpoints) == 0 {
@@ -123,6 +127,10 @@ func (c *connector) listEndpoints(ctx context.Context) ([]Endpoint, error) {
 		endpoints = slices.Concat(c.alternatives, slices.DeleteFunc(endpoints, func(listed Endpoint) bool { return slices.Contains(c.alternatives, listed) }))
 	}
 	return endpoints, nil
+}
+
+func findServer(endpoints []Endpoint, serverURL string) int {
+	return slices.IndexFunc(endpoints, func(listed Endpoint) bool { return listed.URL == serverURL })
 }
 
 // dialEndpoint may run concurrently with other dials of the same race.
@@ -183,16 +191,26 @@ func (c *connector) recordFailure(failed *link, err error) {
 	}
 }
 
-// recordAlternatives keeps the nodes that sender named, unless they would downgrade from TLS.
 func (c *connector) recordAlternatives(sender *link, servers []string) {
 	if len(servers) > 0 {
-		c.alternatives = nil
+		c.alternatives = parseNamedServers(sender, servers...)
 	}
+}
+
+func (c *connector) recordFailover(sender *link, server string) {
+	if endpoints := parseNamedServers(sender, server); len(endpoints) > 0 {
+		c.failover = endpoints[0]
+	}
+}
+
+// parseNamedServers returns the nodes that sender named, unless they would downgrade from TLS.
+func parseNamedServers(sender *link, servers ...string) (endpoints []Endpoint) {
 	for _, server := range servers {
 		if parsed, err := parseServerURL(server); err == nil && (parsed.Scheme == "https" || sender.server.Scheme == "http") {
-			c.alternatives = append(c.alternatives, Endpoint{URL: server, Address: getAddress(parsed)})
+			endpoints = append(endpoints, Endpoint{URL: server, Address: getAddress(parsed)})
 		}
 	}
+	return endpoints
 }
 
 // isRetryable treats a rejected token or certificate as a configuration error at first, and as

@@ -39,6 +39,8 @@ type link struct {
 	// region is known after the first response, and socket after an upgrade.
 	region string
 	socket *socket
+	// hello is the Hello that the upgrade request carried, if any.
+	hello *sentHello
 	// alternatives are the nodes that an error response named.
 	alternatives []string
 }

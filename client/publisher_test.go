@@ -209,7 +209,7 @@ func TestLateFirstResumeDoesNotAffectTheNextHello(t *testing.T) {
 	openConnection := func() *connection {
 		hello, err := publisher.createHello()
 		require.NoError(t, err)
-		return newConnection(publisher, &link{}, hello)
+		return newConnection(publisher, &link{hello: hello})
 	}
 	draining, next := openConnection(), openConnection()
 	event, err := draining.applyResume(&protocol.Resume{ResumeToken: "resumed"})

@@ -15,32 +15,11 @@ const (
 	// raceTimeout covers TCP, TLS and the upgrade at a round trip of 1.5 s. With waveInterval and
 	// redialWaveSize it bounds a race to one dial per endpoint and about 100 redials.
 	raceTimeout = 5 * time.Second
-	// waveInterval, plus the last round trip, separates waves while no node answers.
-	waveInterval = 100 * time.Millisecond
-	// The second wave dials the first denseSampleCount endpoints, and every sampleStride-th up to
-	// lastSampleIndex or the last one. A DNS answer holds up to 4 nodes of a site and a region has
-	// up to 6 sites, so this wave reaches past a failed region.
-	denseSampleCount = 8
-	sampleStride     = 4
-	lastSampleIndex  = 32
-	// dialSpacing separates the dials of a wave, so that among equally distant nodes the first
-	// connects in time to cancel the others before their nodes accept them.
-	dialSpacing = 4 * time.Millisecond
-	// laggingDialLimit is how many dials stay pending once lag has stretched dialSpacing.
-	laggingDialLimit = 2
-	// A later wave dials maxWaveSize further endpoints if no dial is pending. Otherwise the fault
-	// may be this host's or its link's, and wave n dials only n*timedWaveGrowth, or redialWaveSize
-	// once all were dialed.
-	maxWaveSize     = 16
-	timedWaveGrowth = 2
-	redialWaveSize  = 3
 	// lagFactor times the lateness of the race's own events extends every deadline. An overloaded
 	// host would otherwise take its own delay for dead nodes, and add to its load with more dials.
 	lagFactor = 4
 	// maxLag keeps one long stall from postponing every later step of the race.
 	maxLag = 150 * time.Millisecond
-	// connectedRedialDelay keeps redials from filling the listen queue of a paused node.
-	connectedRedialDelay = time.Second
 	// preferenceMargin is how much longer the round trip to an earlier endpoint may be than that
 	// to a later one. It exceeds the longest round trip between sites, 120 ms.
 	preferenceMargin = 150 * time.Millisecond
@@ -101,6 +80,8 @@ type race struct {
 	// isAfterOutage says that the previous race found no node, as when the access link is down.
 	isAfterOutage bool
 	avoidedRegion string
+	// failover is dialed at the start, but joins candidates only in switchToFailover. It may be nil.
+	failover *candidate
 
 	startedAt  time.Time
 	candidates []*candidate // Sorted by index, then by wave.
@@ -132,6 +113,10 @@ func (r *race) run(ctx context.Context) (winner *link, err error) {
 	for index := 1; index < len(r.endpoints); index++ {
 		r.undialed = append(r.undialed, index)
 	}
+	r.startWave(ctx, r.startedAt)
+	if r.failover != nil {
+		r.startDial(ctx, r.failover)
+	}
 	deadline := r.startedAt.Add(raceTimeout)
 	timer := time.NewTimer(raceTimeout)
 	defer timer.Stop()
@@ -147,10 +132,14 @@ func (r *race) run(ctx context.Context) (winner *link, err error) {
 		select {
 		case transition := <-r.transitions:
 			r.lag = min(max(r.lag, time.Since(transition.sentAt)), maxLag)
+			isAbandoned := transition.candidate.state == stateFailed
 			r.applyTransition(transition)
-			if protocol.GetCode(transition.err) == protocol.CodeRedirected {
+			if !isAbandoned && protocol.GetCode(transition.err) == protocol.CodeRedirected {
 				r.connector.recordAlternatives(transition.link, transition.link.alternatives)
-				return nil, transition.err
+				if !r.hasFailover() {
+					return nil, transition.err
+				}
+				r.switchToFailover(time.Now())
 			}
 		case <-timer.C:
 			r.lag = min(max(r.lag, time.Since(r.wakeAt)), maxLag)
@@ -162,6 +151,9 @@ func (r *race) run(ctx context.Context) (winner *link, err error) {
 }
 
 func (r *race) closeLosers(winner *link) {
+	if r.failover != nil {
+		r.addCandidate(r.failover)
+	}
 	for _, candidate := range r.candidates {
 		if candidate.link != nil && candidate.link != winner {
 			_ = candidate.link.transport.Close() // It ends a pending handshake.
@@ -181,6 +173,10 @@ func (r *race) advance(ctx context.Context, now time.Time) *candidate {
 	}
 	r.redialAfterOutage(ctx, now)
 	hasConnection := r.startHandshakes(ctx, now)
+	if r.isFailoverDue(now) {
+		r.switchToFailover(now)
+		hasConnection = r.startHandshakes(ctx, now)
+	}
 	// Time releases one dial per event, so a busy host learns of a connection before it dials more.
 	for len(r.queued) > 0 && (!hasConnection || r.isAfterSilence && r.candidates[0].link != nil) && r.isDialDue(now) {
 		r.dialCredit = max(0, r.dialCredit-1)
@@ -203,16 +199,27 @@ func (r *race) advance(ctx context.Context, now time.Time) *candidate {
 
 // isDue reports whether deadline, extended for lag, has passed. If not, the race advances then.
 func (r *race) isDue(deadline, now time.Time) bool {
-	if !now.Before(deadline.Add(lagFactor * r.lag)) {
-		return true
-	}
-	r.scheduleAdvance(deadline)
-	return false
+	return r.hasPassed(deadline.Add(lagFactor*r.lag), now)
 }
 
-func (r *race) scheduleAdvance(deadline time.Time) {
-	if extended := deadline.Add(lagFactor * r.lag); extended.Before(r.wakeAt) {
-		r.wakeAt = extended
+// isDialDeadlineDue is isDue without the extension after a silence, when most dials never complete.
+func (r *race) isDialDeadlineDue(deadline, now time.Time) bool {
+	if r.isAfterSilence {
+		return r.hasPassed(deadline, now)
+	}
+	return r.isDue(deadline, now)
+}
+
+func (r *race) hasPassed(deadline, now time.Time) bool {
+	if now.Before(deadline) {
+		r.scheduleAdvance(deadline)
+	}
+	return !now.Before(deadline)
+}
+
+func (r *race) scheduleAdvance(at time.Time) {
+	if at.Before(r.wakeAt) {
+		r.wakeAt = at
 	}
 }
 
@@ -226,7 +233,7 @@ func (r *race) isOutranked(later *candidate, now time.Time) bool {
 			return earlier.state == stateHandshaking && !r.isDue(r.getHandshakeDeadline(earlier), now)
 		default:
 			return earlier.state == stateDialing && earlier.wave <= later.wave &&
-				!r.isDue(r.adjustDialDeadline(earlier.enteredAt.Add(later.link.roundTrip+preferenceMargin)), now)
+				!r.isDialDeadlineDue(earlier.enteredAt.Add(later.link.roundTrip+preferenceMargin), now)
 		}
 	})
 }
@@ -258,7 +265,7 @@ func (r *race) startHandshakes(ctx context.Context, now time.Time) bool {
 }
 
 // countHandshakes returns the number of pending handshakes that have not stalled, and how many of
-// them the stalled ones justify.
+// them the stalled ones justify. A failover node replaces those probes.
 func (r *race) countHandshakes(now time.Time) (activeCount, probeLimit int) {
 	for _, candidate := range r.candidates {
 		switch {
@@ -267,7 +274,7 @@ func (r *race) countHandshakes(now time.Time) (activeCount, probeLimit int) {
 		case candidate.state != stateHandshaking:
 		case r.isSuspect(candidate):
 			probeLimit += maxWaveSize
-		case r.isDue(r.getHandshakeDeadline(candidate), now):
+		case !r.hasFailover() && r.isDue(r.getHandshakeDeadline(candidate), now):
 			probeLimit += probesPerStall
 		default:
 			activeCount++
@@ -300,134 +307,9 @@ func (r *race) startHandshake(ctx context.Context, candidate *candidate, now tim
 	})
 }
 
-// cancelDialsAfter returns the pending dials of later endpoints to the undialed ones.
-func (r *race) cancelDialsAfter(index int) {
-	for _, candidate := range r.candidates {
-		if candidate.state == stateDialing && candidate.index > index {
-			candidate.cancelDial()
-			candidate.state, r.undialed = stateFailed, append(r.undialed, candidate.index)
-		}
-	}
-	slices.Sort(r.undialed)
-	r.undialed = slices.Compact(r.undialed)
-}
-
-func (r *race) startWave(ctx context.Context, now time.Time) {
-	// If the access link returned in the middle of a timed wave, a later endpoint would win.
-	isTimedWave := r.waveCount > 1 && r.findCandidate(stateDialing) != nil
-	r.queued = r.selectWave(now)
-	stagger := r.waveStagger + now.Sub(r.startedAt)/20
-	if r.waveCount == 0 && len(r.undialed) > 0 {
-		stagger = r.firstStagger
-	}
-	r.waveCount++
-	r.nextWaveAt = now.Add(stagger)
-	r.scheduleAdvance(r.nextWaveAt)
-	for isDue := true; isDue && len(r.queued) > 0; isDue = isTimedWave {
-		r.startQueuedDial(ctx, now)
-	}
-}
-
-// selectWave returns the indexes of the endpoints to dial now. Every wave may dial the first
-// endpoint again: if the access link was down, that one should win as soon as the link is back,
-// and TCP retransmits a SYN only after 1 s.
-func (r *race) selectWave(now time.Time) []int {
-	indexes := []int{0}
-	switch {
-	case r.waveCount == 0:
-	case len(r.undialed) == 0:
-		for range min(redialWaveSize, len(r.endpoints)-1) {
-			r.redialIndex = r.redialIndex%(len(r.endpoints)-1) + 1
-			indexes = append(indexes, r.redialIndex)
-		}
-	case slices.ContainsFunc(r.undialed, r.isSampled):
-		indexes = append(indexes, r.takeUndialed(maxWaveSize, r.isSampled)...)
-	default:
-		size := maxWaveSize
-		if r.findCandidate(stateDialing) != nil {
-			size = r.waveCount * timedWaveGrowth
-		}
-		indexes = append(indexes, r.takeUndialed(size, func(int) bool { return true })...)
-	}
-	return slices.DeleteFunc(indexes, func(index int) bool {
-		return slices.ContainsFunc(r.candidates, func(other *candidate) bool { return other.index == index && other.isRecent(now) })
-	})
-}
-
-func (r *race) isSampled(index int) bool {
-	return index < denseSampleCount || (index <= lastSampleIndex && (index%sampleStride == 0 || index == len(r.endpoints)-1))
-}
-
-// isRecent reports whether it is too early to dial the endpoint again.
-func (c *candidate) isRecent(now time.Time) bool {
-	if c.link != nil {
-		return now.Sub(c.enteredAt) < connectedRedialDelay
-	}
-	return c.state == stateDialing && now.Sub(c.enteredAt) < waveInterval
-}
-
-func (r *race) takeUndialed(limit int, isSelected func(index int) bool) (taken []int) {
-	remaining := r.undialed[:0]
-	for _, index := range r.undialed {
-		if len(taken) < limit && isSelected(index) {
-			taken = append(taken, index)
-		} else {
-			remaining = append(remaining, index)
-		}
-	}
-	r.undialed = remaining
-	return taken
-}
-
-// redialAfterOutage repeats the dial of the first endpoint once another connects, since the access
-// link may have returned between the two.
-func (r *race) redialAfterOutage(ctx context.Context, now time.Time) {
-	if connected := r.findCandidate(stateConnected); r.isAfterOutage && connected != nil {
-		if r.isAfterOutage = false; connected.index > 0 {
-			r.startDial(ctx, &candidate{enteredAt: now})
-		}
-	}
-}
-
-func (r *race) startQueuedDial(ctx context.Context, now time.Time) {
-	r.startDial(ctx, &candidate{index: r.queued[0], wave: r.waveCount - 1, enteredAt: now})
-	if r.queued, r.nextDialAt = r.queued[1:], now.Add(dialSpacing); len(r.queued) > 0 {
-		r.scheduleAdvance(r.adjustDialDeadline(r.nextDialAt))
-	}
-}
-
-func (r *race) isDialDue(now time.Time) bool {
-	return r.dialCredit > 0 || r.isDue(r.adjustDialDeadline(r.nextDialAt), now)
-}
-
-// adjustDialDeadline cancels the extension for lag after a silence, when most dials never complete.
-func (r *race) adjustDialDeadline(deadline time.Time) time.Time {
-	if r.isAfterSilence {
-		return deadline.Add(-lagFactor * r.lag)
-	}
-	return deadline
-}
-
-func (r *race) startDial(ctx context.Context, dialed *candidate) {
-	dialCtx, cancelDial := context.WithCancel(ctx)
-	dialed.cancelDial = cancelDial
-	r.candidates = append(r.candidates, dialed)
-	slices.SortStableFunc(r.candidates, func(a, b *candidate) int { return a.index - b.index })
-	r.workers.Go(func() {
-		link, err := r.connector.dialEndpoint(dialCtx, r.endpoints[dialed.index])
-		select {
-		case r.transitions <- transition{dialed, link, err, time.Now()}:
-		case <-ctx.Done():
-			if err == nil {
-				link.close()
-			}
-		}
-	})
-}
-
 func (r *race) applyTransition(transition transition) {
 	candidate := transition.candidate
-	if candidate.state == stateFailed { // Its dial was canceled.
+	if candidate.state == stateFailed { // It was abandoned.
 		if transition.err == nil {
 			transition.link.close()
 		}
@@ -445,7 +327,7 @@ func (r *race) applyTransition(transition transition) {
 		candidate.link.close()
 	case candidate.state == stateDialing:
 		candidate.state = stateConnected
-		if r.isAfterSilence && r.candidates[0].link == nil {
+		if r.isAfterSilence && r.candidates[0].link == nil && candidate != r.failover {
 			r.cancelDialsAfter(candidate.index)
 		}
 	case r.avoidedRegion != "" && candidate.link.region == r.avoidedRegion:
@@ -453,6 +335,12 @@ func (r *race) applyTransition(transition transition) {
 	default:
 		candidate.state = stateReady
 	}
+}
+
+func (r *race) addCandidate(added *candidate) *candidate {
+	r.candidates = append(r.candidates, added)
+	slices.SortStableFunc(r.candidates, func(a, b *candidate) int { return a.index - b.index })
+	return added
 }
 
 // findCandidate returns the earliest listed candidate in state, or nil.

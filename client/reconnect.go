@@ -38,26 +38,19 @@ func (p *Publisher) openConnection() (*connection, error) {
 	if p.options.OnAttempt != nil {
 		p.options.OnAttempt()
 	}
-	// An exclusive handshake starts only after the previous one has returned.
-	var helloLink *link
-	var hello *sentHello
 	winner, err := p.connector.openLink(p.ctx, func(ctx context.Context, link *link, isExclusive bool) (err error) {
 		if !isExclusive || p.options.DisableHelloPipelining {
 			return upgradeLink(ctx, link, p.stream, nil)
 		}
-		if hello, err = p.createHello(); err != nil {
+		if link.hello, err = p.createHello(); err != nil {
 			return err
 		}
-		helloLink = link
-		return upgradeLink(ctx, link, p.stream, &hello.Hello)
+		return upgradeLink(ctx, link, p.stream, &link.hello.Hello)
 	})
 	if err != nil {
 		return nil, err
 	}
-	if winner != helloLink {
-		hello = nil
-	}
-	return newConnection(p, winner, hello), nil
+	return newConnection(p, winner), nil
 }
 
 type sentHello struct {
@@ -100,6 +93,7 @@ func (p *Publisher) serveConnection(c *connection) error {
 		p.connector.recordSuccess()
 	}
 	p.connector.recordAlternatives(c.link, c.alternatives)
+	p.connector.recordFailover(c.link, c.failover)
 	return err
 }
 

@@ -104,6 +104,23 @@ func TestBadInputGetsItsErrorAndHarmsNothing(t *testing.T) {
 	requireEqualBytes(t, healthyData, cluster.readStream(cluster.Nodes, "healthy"))
 }
 
+func TestResumeOffsetExcludesEarlyData(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t)
+	token := dialRawEncoder(t, cluster, "news", cluster.Token).commitPrefix()
+	// Early data races the takeover, so only some attempts have it durable before Resume.
+	for attempt := uint32(2); attempt < 20; attempt++ {
+		encoder, offset := dialRawEncoder(t, cluster, "news", cluster.Token), protocol.Offset(attempt+1)
+		encoder.sendFrame(&protocol.Hello{ResumeToken: token, Attempt: attempt, AckedOffset: offset})
+		encoder.sendMessage(encodeChunkFrame(offset, "d"))
+		resume := receiveFrame[*protocol.Resume](encoder)
+		require.Equal(t, offset, resume.CommittedOffset)
+		require.NotContains(t, []string{"", cluster.Nodes[0].URL}, resume.Failover)
+		require.Equal(t, offset+1, receiveFrame[*protocol.Ack](encoder).CommittedOffset)
+		token = resume.ResumeToken
+	}
+}
+
 func checkBadFrames(t *testing.T, cluster testCluster) {
 	oversized := protocol.ChunkHeader{Offset: 3, Length: protocol.MaxPayloadBytes + 1}
 	for stream, test := range map[string]struct {

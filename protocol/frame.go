@@ -61,6 +61,8 @@ type Hello struct {
 // Session carries the token for the next Hello: the first of a new session, or a fresher one.
 type Session struct {
 	ResumeToken string `json:"resume_token"`
+	// Failover is the base URL of a node in another region, for use if this region fails.
+	Failover string `json:"failover,omitempty"`
 }
 
 // Resume says that the node owns the stream. It counts as an Ack of CommittedOffset.
@@ -69,6 +71,8 @@ type Resume struct {
 	Node            string `json:"node"`
 	Epoch           Epoch  `json:"epoch"`
 	CommittedOffset Offset `json:"committed_offset"`
+	// Failover is as in Session.
+	Failover string `json:"failover,omitempty"`
 }
 
 // Ack says that every byte below CommittedOffset is durable in at least two sites.

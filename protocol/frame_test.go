@@ -21,7 +21,7 @@ func createSampleChunk() *Chunk {
 
 func createSampleFrames() []Frame {
 	return []Frame{
-		&Hello{}, &Hello{"token", 2, 500}, &Session{"token"}, &Resume{"token", "ams/1", 3, 900}, createSampleChunk(), &Ack{1 << 40},
+		&Hello{}, &Hello{"token", 2, 500}, &Session{"token", "https://b.example"}, &Resume{"token", "ams/1", 3, 900, ""}, createSampleChunk(), &Ack{1 << 40},
 		&Heartbeat{}, &End{}, &Ended{1200}, &Drain{[]string{"https://fra.example"}}, &Authorize{"token"},
 		NewRefuse(Errorf(CodeNoQuorum, "no majority")), NewRefuse(errors.New("other failure")),
 	}

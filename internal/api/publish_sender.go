@@ -33,7 +33,7 @@ func (s *frameSender) sendStatus(status publish.Status) {
 	if status.IsResumed && !previous.IsResumed {
 		s.sendFrame(&protocol.Resume{
 			ResumeToken: s.createResumeToken(), Node: string(s.server.Publisher.GetNode().ID),
-			Epoch: status.State.Epoch, CommittedOffset: status.ResumeOffset,
+			Epoch: status.State.Epoch, CommittedOffset: status.ResumeOffset, Failover: s.server.Publisher.ChooseFailover(),
 		})
 		previous.Committed, previous.StateVersion = status.ResumeOffset, status.StateVersion
 	}
@@ -41,7 +41,7 @@ func (s *frameSender) sendStatus(status publish.Status) {
 		s.sendFrame(&protocol.Ack{CommittedOffset: status.Committed})
 	}
 	if status.StateVersion != previous.StateVersion || (status.IsResumed && time.Since(s.tokenSentAt) > resumeTokenInterval) {
-		s.sendFrame(&protocol.Session{ResumeToken: s.createResumeToken()})
+		s.sendFrame(&protocol.Session{ResumeToken: s.createResumeToken(), Failover: s.server.Publisher.ChooseFailover()})
 	}
 	switch {
 	case status.IsClosed:

@@ -50,6 +50,15 @@ func (s *Service) ListAlternatives(code protocol.Code) (urls []string) {
 	return urls
 }
 
+// ChooseFailover returns the URL of a node that a redirect could name, or "" if there is none.
+func (s *Service) ChooseFailover() string {
+	urls := s.getAlternatives().otherRegions
+	if len(urls) == 0 {
+		return ""
+	}
+	return urls[rand.IntN(len(urls))]
+}
+
 func (s *Service) getAlternatives() *alternativeCache {
 	if cache := s.alternatives.Load(); cache == nil || s.loop.Now() >= cache.expiresAt {
 		s.loop.Run(s.refreshAlternatives)
