@@ -1,9 +1,10 @@
 package bench
 
 import (
+	"cmp"
 	"context"
 	"fmt"
-	"slices"
+	"reflect"
 	"sync"
 	"time"
 
@@ -35,7 +36,7 @@ func newInjector(plan *workload.Plan, clock workload.Clock, monitor *monitor) *i
 // applyFaults returns after the last step, or when ctx ends.
 func (i *injector) applyFaults(ctx context.Context) {
 	conditionTimes := i.plan.NodeFaults.ListBoundaries(func(f workload.Fault) bool {
-		return f.Type == workload.FaultPartition || f.Type == workload.FaultSlowDisk
+		return f.Type == workload.FaultPartition || f.Type == workload.FaultSlowDisk || f.Type == workload.FaultSlowLink
 	})
 	var group sync.WaitGroup
 	for _, node := range i.monitor.nodes {
@@ -64,7 +65,7 @@ func (i *injector) newConditionStep(node *localcluster.Node) func(context.Contex
 	var current faults.Conditions
 	return func(_ context.Context, at time.Duration) error {
 		required := getConditions(i.plan, node.Node, at)
-		if required.SyncDelay == current.SyncDelay && slices.Equal(required.BlockedFrom, current.BlockedFrom) {
+		if reflect.DeepEqual(required, current) {
 			return nil
 		}
 		current = required
@@ -85,6 +86,10 @@ func getConditions(plan *workload.Plan, node topology.Node, at time.Duration) (c
 	for _, fault := range plan.NodeFaults[node.ID] {
 		if fault.Type == workload.FaultSlowDisk && fault.Contains(at) {
 			conditions.SyncDelay += fault.DiskLatency.Duration
+			conditions.DiskBitsPerSecond = cmp.Or(1000*fault.BandwidthKbps, conditions.DiskBitsPerSecond)
+		}
+		if fault.Type == workload.FaultSlowLink && fault.Contains(at) {
+			conditions.LinkBitsPerSecond = 1000 * fault.BandwidthKbps
 		}
 	}
 	return conditions

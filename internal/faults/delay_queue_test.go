@@ -14,7 +14,7 @@ const peer topology.NodeID = "a/1"
 
 func TestNilInjectorInjectsNothing(t *testing.T) {
 	var injector *Injector
-	require.Zero(t, injector.GetSyncDelay())
+	require.Zero(t, injector.GetSyncDelay(1))
 	require.NoError(t, injector.WaitForTransits(t.Context(), peer, 2))
 	isDelivered := false
 	queue := injector.NewDelayQueue(t.Context(), peer, nil)
@@ -55,6 +55,21 @@ func TestBlockedQueueAppliesBackpressureAndIsNotLate(t *testing.T) {
 		queue.Drain()
 		require.Equal(t, []time.Duration{time.Minute, time.Minute}, deliveryTimes)
 		require.Zero(t, totalLateness)
-		require.Equal(t, time.Second, injector.GetSyncDelay())
+		require.Equal(t, time.Second, injector.GetSyncDelay(1))
+	})
+}
+
+func TestBandwidthLimitsQueueBytes(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var injector Injector
+		injector.SetConditions(Conditions{DiskBitsPerSecond: 8000, LinkBitsPerSecond: 16000})
+		require.Equal(t, time.Second, injector.GetSyncDelay(1000))
+		require.Equal(t, 2*time.Second, injector.GetSyncDelay(1000))
+		require.Zero(t, injector.GetSyncDelay(0))
+
+		start := time.Now()
+		injector.WaitForLink(t.Context(), 1000)
+		injector.WaitForLink(t.Context(), 1000)
+		require.Equal(t, time.Second-linkBufferDuration, time.Since(start))
 	})
 }

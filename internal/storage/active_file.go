@@ -87,7 +87,7 @@ func (f *activeFile) writeAndSync(data []byte, position int64) error {
 		if err != nil {
 			return f.directory.failOnError(err)
 		}
-		return f.directory.runSync(handle.SyncData)
+		return f.directory.runAppendSync(len(data), handle.SyncData)
 	})
 }
 

@@ -101,15 +101,17 @@ func (d *disk) syncDirectory(path string) error {
 	return d.runSync(directory.Sync)
 }
 
-// runSync is the path of every sync. Any error is fatal, because the kernel may have dropped the
+func (d *disk) runSync(sync func() error) error { return d.runAppendSync(0, sync) }
+
+// runAppendSync is the path of every sync. Any error is fatal, because the kernel may have dropped the
 // dirty pages.
-func (d *disk) runSync(sync func() error) error {
+func (d *disk) runAppendSync(appendedBytes int, sync func() error) error {
 	if err := d.getFailure(); err != nil {
 		return err
 	}
 	defer prometheus.NewTimer(d.syncSeconds).ObserveDuration()
 	if d.GetSyncDelay != nil {
-		d.tasks.sleep(d.GetSyncDelay())
+		d.tasks.sleep(d.GetSyncDelay(appendedBytes))
 	}
 	return d.failOnError(sync())
 }

@@ -208,7 +208,7 @@ func TestCommitIntervalAndSyncDelay(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const interval = 50 * time.Millisecond
 		var delay atomic.Int64
-		config := Config{CommitInterval: interval, GetSyncDelay: func() time.Duration { return time.Duration(delay.Load()) }}
+		config := Config{CommitInterval: interval, GetSyncDelay: func(int) time.Duration { return time.Duration(delay.Load()) }}
 		store := openConfiguredStore(t, newFaultFS(), config, testLimits)
 		chunks, start := generateChunks(1, 0, 1, 100), time.Now()
 		require.NoError(t, <-store.startAppend(newKey("a"), chunks))

@@ -30,7 +30,7 @@ type Config struct {
 	// Run runs a completion as an event. It is never called during a call to a store.
 	Run func(event func())
 	// GetSyncDelay returns a delay that fault injection adds to every sync.
-	GetSyncDelay func() time.Duration
+	GetSyncDelay func(appendedBytes int) time.Duration
 	// CommitInterval is the minimum time between the starts of two chunk writes.
 	CommitInterval time.Duration
 	// BufferedIO writes chunks through the page cache, so that recent chunks are read from memory.

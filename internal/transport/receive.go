@@ -96,6 +96,9 @@ func (r *connectionReader) scheduleBatch() {
 	}
 	batch := r.batch
 	r.batch = receivedBatch{}
+	if r.connection.lane != machine.LaneControl {
+		r.transport.config.Faults.WaitForLink(r.connection.ctx, batch.byteCount)
+	}
 	r.delayQueue.Schedule(batch.byteCount, func() {
 		if link := r.connection.link; link != nil {
 			link.sequencer.submitBatch(r.connection.ctx, batch, r.deliverBatch)

@@ -122,8 +122,10 @@ func (v *validator) checkReaders(field string, group ReaderGroup, streamCount in
 }
 
 func (v *validator) checkFault(field string, fault Fault) {
-	checkEnum(v, field+".type", fault.Type, FaultKill, FaultTerminate, FaultPause, FaultPartition, FaultSlowDisk, FaultDisconnect, FaultAdd, FaultRemove)
+	checkEnum(v, field+".type", fault.Type, FaultKill, FaultTerminate, FaultPause, FaultPartition, FaultSlowDisk, FaultSlowLink, FaultDisconnect, FaultAdd, FaultRemove)
 	checkEnum(v, field+".disk", fault.Disk, DiskSame, DiskEmpty, DiskOld)
+	v.checkNonNegative(field+".bandwidth_kbps", fault.BandwidthKbps)
+	v.check(fault.Type != FaultSlowLink || fault.BandwidthKbps != 0, "%s has type slow_link, which requires bandwidth_kbps", field)
 	v.checkSelector(field+".target", fault.Target)
 	if fault.Peer != peerNodes && !fault.includesClients() {
 		v.checkSelector(field+".peer", fault.Peer)

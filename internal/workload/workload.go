@@ -136,6 +136,7 @@ const (
 	FaultPause      FaultType = "pause"
 	FaultPartition  FaultType = "partition"
 	FaultSlowDisk   FaultType = "slow_disk"
+	FaultSlowLink   FaultType = "slow_link"
 	FaultDisconnect FaultType = "disconnect"
 	FaultAdd        FaultType = "add"
 	FaultRemove     FaultType = "remove"
@@ -169,6 +170,8 @@ type Fault struct {
 	OneWay      bool         `yaml:"one_way"`
 	Disk        Disk         `yaml:"disk"`
 	DiskLatency Milliseconds `yaml:"disk_latency_ms"`
+	// BandwidthKbps limits a slow disk or link; 0 means no limit.
+	BandwidthKbps float64 `yaml:"bandwidth_kbps"`
 }
 
 var (
