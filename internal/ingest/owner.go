@@ -172,7 +172,7 @@ func (o *Owner) register() {
 }
 
 func (o *Owner) getResumeState() ResumeState {
-	return ResumeState{Session: o.chosen.Session, Epoch: o.epoch, Attempt: o.hello.Attempt, Segment: o.chosen.Open, CreatedAt: o.hello.State.CreatedAt}
+	return ResumeState{Session: o.chosen.Session, Epoch: o.epoch, Attempt: o.hello.Attempt, Segment: o.chosen.Open, AdmittedAt: o.hello.State.AdmittedAt}
 }
 
 // HandleProgress implements segment.WriterObserver.

@@ -20,8 +20,8 @@ type ResumeState struct {
 	Attempt uint32 `cbor:"3,keyasint,omitempty"`
 	// Segment is a hint: fencing it beside the Prepare saves a round trip.
 	Segment *record.Descriptor `cbor:"4,keyasint,omitempty"`
-	// CreatedAt is the wall clock in Unix milliseconds. An overloaded node sheds the latest sessions.
-	CreatedAt int64 `cbor:"5,keyasint,omitempty"`
+	// AdmittedAt is the wall clock in Unix milliseconds, or 0 for a session that is new or was shed.
+	AdmittedAt int64 `cbor:"5,keyasint,omitempty"`
 }
 
 // Hello is an encoder's request to own a stream.
@@ -65,7 +65,7 @@ func (s *Service) CreateSession(stream string, done func(state ResumeState, late
 	}
 	s.lease.Read(stream, func(snapshot lease.Snapshot, err error) {
 		session := record.SessionID(max(s.env.Random.Uint64(), 1))
-		done(ResumeState{Session: session, Epoch: snapshot.Record.Revision.Epoch, CreatedAt: s.env.WallTime().UnixMilli()}, snapshot.Record, err)
+		done(ResumeState{Session: session, Epoch: snapshot.Record.Revision.Epoch}, snapshot.Record, err)
 	})
 }
 

@@ -44,6 +44,14 @@ func (m *Monitor) ChooseReplicas() []record.Replica {
 // CanReachWriteQuorum reports whether ChooseReplicas would return at least record.WriteQuorum nodes.
 func (m *Monitor) CanReachWriteQuorum() bool { return len(m.selectNodes()) >= record.WriteQuorum }
 
+// GetReplicaRoundTrip returns the round trip to the farthest node that ChooseReplicas would return.
+func (m *Monitor) GetReplicaRoundTrip() (roundTrip time.Duration) {
+	for _, known := range m.selectNodes() {
+		roundTrip = max(roundTrip, known.status.RoundTrip)
+	}
+	return roundTrip
+}
+
 // CanImprove reports whether ChooseReplicas would return a healthier or wider set than replicas.
 func (m *Monitor) CanImprove(replicas []record.Replica) bool {
 	current := make([]*peer, 0, len(replicas))

@@ -1,23 +1,37 @@
 package publish
 
 import (
+	"cmp"
+	"math"
+	"slices"
 	"time"
 
 	"github.com/covey-live/baton/protocol"
 )
 
 const (
-	// DefaultMaxStreams bounds memory and file descriptors. At usual bitrates the commit delay
+	// DefaultMaxStreams bounds memory and file descriptors. At usual bitrates a lack of bandwidth
 	// refuses new sessions long before it.
 	DefaultMaxStreams = 5000
 
+	// A session is on probation until the node has carried it for probationTicks without being
+	// saturated. Until then it uses only the shared window, and may be shed.
+	probationTicks tick = 40
 	// A stream is delayed if its oldest unacked chunk is delayedTicks old. That exceeds the longest
 	// round trip between sites plus two syncs of a slow disk, so the rest is time in a queue.
 	delayedTicks tick = 7
-	// The node is overloaded once most busy streams were delayed for overloadTicks in a row.
-	// A roll or a storm's backlog clears sooner.
-	overloadTicks = 3
+
+	// A node that has been saturated for refusalTicks refuses new sessions. A roll clears sooner.
+	refusalTicks tick = 4
+	// After shedTicks, which outlast the replacement of a stalled replica, each tick multiplies the
+	// limit of sessions on probation by shedFactor.
+	shedTicks  tick = 15
+	shedFactor      = 0.7
+	// Each tick without saturation multiplies that limit by recoveryFactor: it doubles in a second.
+	recoveryFactor = 1.07
 )
+
+var errSaturated = protocol.Errorf(protocol.CodeOverloaded, "the node is short of bandwidth, and serves earlier sessions first")
 
 // delaySample classifies the streams that have unacked chunks at one tick.
 type delaySample struct{ busyCount, delayedCount int }
@@ -29,6 +43,8 @@ func (s *delaySample) addStream(oldestChunkAge tick) {
 	}
 }
 
+func (s *delaySample) isMajorityDelayed() bool { return 2*s.delayedCount > s.busyCount }
+
 // admission decides which sessions the node accepts. Measured load never refuses a resuming
 // session: the cluster has admitted it already, and a storm would otherwise refuse itself.
 type admission struct {
@@ -36,17 +52,37 @@ type admission struct {
 	streamCount int
 	// unackedBytes is the sum over all windows.
 	unackedBytes int
-	// delayedSampleCount counts the consecutive samples in which most streams were delayed.
-	delayedSampleCount int
+	// saturatedTicks counts the consecutive ticks at which a writer waited for the shared window.
+	saturatedTicks tick
+	// delayedTicks counts those at which most streams were delayed. Streams of low bitrate can
+	// overload a CPU without filling any window.
+	delayedTicks tick
+	// probationCount includes the sessions that probationLimit cannot refuse or shed.
+	probationCount int
+	probationLimit float64
 }
 
-func (a *admission) recordSample(sample delaySample) {
-	if 2*sample.delayedCount > sample.busyCount {
-		a.delayedSampleCount++
-	} else {
-		a.delayedSampleCount = 0
+func newAdmission(maxStreams int) admission {
+	return admission{maxStreams: maxStreams, probationLimit: math.Inf(1)}
+}
+
+func (a *admission) recordTick(isSaturated bool, sample delaySample) {
+	a.saturatedTicks, a.delayedTicks = countConsecutive(a.saturatedTicks, isSaturated), countConsecutive(a.delayedTicks, sample.isMajorityDelayed())
+	if a.isShedding() {
+		a.probationLimit = max(shedFactor, shedFactor*min(a.probationLimit, float64(a.probationCount)))
+	} else if !isSaturated {
+		a.probationLimit *= recoveryFactor
 	}
 }
+
+func countConsecutive(count tick, isTrue bool) tick {
+	if isTrue {
+		return count + 1
+	}
+	return 0
+}
+
+func (a *admission) isShedding() bool { return a.saturatedTicks >= shedTicks }
 
 func (a *admission) checkSession(isResuming bool) error {
 	switch {
@@ -56,9 +92,37 @@ func (a *admission) checkSession(isResuming bool) error {
 		return protocol.Errorf(protocol.CodeOverloaded, "the node has %d streams, and max_streams=%d", a.streamCount, a.maxStreams)
 	case a.unackedBytes >= maxNodeBytes:
 		return protocol.Errorf(protocol.CodeOverloaded, "the node holds %d unacked bytes, and its limit is %d", a.unackedBytes, maxNodeBytes)
-	case a.delayedSampleCount >= overloadTicks:
+	case a.delayedTicks >= refusalTicks:
 		return protocol.Errorf(protocol.CodeOverloaded, "most commits on the node take more than %v", time.Duration(delayedTicks-1)*tickInterval)
+	case a.saturatedTicks >= refusalTicks || float64(a.probationCount+1) > a.probationLimit:
+		return errSaturated
 	default:
 		return nil
+	}
+}
+
+// getRemainingProbation takes an admission time in Unix milliseconds, from any node's clock.
+func getRemainingProbation(admittedAt int64) tick {
+	return min(probationTicks, max(0, probationTicks-tick(time.Since(time.UnixMilli(admittedAt))/tickInterval)))
+}
+
+// setProbation requires the mutex.
+func (c *Connection) setProbation(remaining tick) {
+	c.service.admission.probationCount += int(min(remaining, 1) - min(c.remainingProbation, 1))
+	c.remainingProbation = remaining
+}
+
+// shedSessions closes the latest sessions above the probation limit. It requires the mutex.
+func (s *Service) shedSessions() {
+	var candidates []*Connection
+	for c := range s.connections {
+		// An encoder without an observer speaks RTMP or SRT, and could not resend.
+		if c.remainingProbation > 0 && c.observe != nil {
+			candidates = append(candidates, c)
+		}
+	}
+	slices.SortFunc(candidates, func(a, b *Connection) int { return cmp.Compare(a.admittedAt, b.admittedAt) })
+	for _, c := range candidates[min(len(candidates), int(s.admission.probationLimit)):] {
+		s.workers.Go(func() { c.Close(errSaturated) })
 	}
 }

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"math"
 	"sync"
+	"time"
 
 	"github.com/covey-live/baton/internal/host"
 	"github.com/covey-live/baton/internal/ingest"
@@ -47,10 +48,11 @@ type Connection struct {
 	status                         Status
 	changed                        sync.Cond
 	window                         window
-	sessionCreatedAt               int64
-	isAdmitted                     bool
 	isNotificationDue, isObserving bool
 	notifiedAt, resumedAt          tick
+	// admittedAt is the session's ResumeState.AdmittedAt, or 0 until this node admits it.
+	admittedAt         int64
+	remainingProbation tick
 }
 
 // CreateSession returns the state of a new session, and the latest record of the stream, which
@@ -90,24 +92,23 @@ func (s *Service) WaitForPendingInput(ctx context.Context, latest record.Record)
 func (c *Connection) Start(hello ingest.Hello) error {
 	err := errDraining // A stopped loop runs no event.
 	c.service.loop.Run(func() {
-		if err = c.admitSession(hello.State); err == nil {
+		if err = c.admitSession(&hello.State); err == nil {
 			c.owner = c.service.connectOwner(hello, (*encoder)(c))
 		}
 	})
 	return err
 }
 
-func (c *Connection) admitSession(state ingest.ResumeState) error {
+func (c *Connection) admitSession(state *ingest.ResumeState) error {
 	s := c.service
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if err := cmp.Or(c.getCloseError(), s.checkAdmission(state.Attempt > 0)); err != nil {
+	if err := cmp.Or(c.getCloseError(), s.checkAdmission(state.AdmittedAt != 0)); err != nil {
 		return err
 	}
-	if !s.shedder.admitSession(state.CreatedAt) {
-		return errShed
-	}
-	c.isAdmitted, c.sessionCreatedAt = true, state.CreatedAt
+	state.AdmittedAt = cmp.Or(state.AdmittedAt, time.Now().UnixMilli())
+	c.admittedAt = state.AdmittedAt
+	c.setProbation(getRemainingProbation(c.admittedAt))
 	s.admission.streamCount++
 	return nil
 }
@@ -122,14 +123,13 @@ func (c *Connection) WaitForResume() (protocol.Offset, error) {
 	return c.status.Committed, c.getCloseError()
 }
 
-// Write appends a chunk whose CRC is verified, and then blocks while the window is full. The owner
-// closes the connection if it cannot commit, so the wait is bounded.
+// Write appends a chunk whose CRC is verified. It blocks before that for the shared window, and
+// afterwards while the connection's own is full. An owner closes its connection if it cannot
+// commit, so both waits are bounded.
 func (c *Connection) Write(chunk protocol.Chunk) error {
 	s := c.service
 	s.mutex.Lock()
-	if !c.status.IsClosed && chunk.End() > c.status.Committed {
-		s.admission.unackedBytes += c.window.addChunk(chunk.ChunkHeader, s.now)
-	}
+	c.chargeChunk(chunk.ChunkHeader)
 	s.mutex.Unlock()
 	s.loop.Run(func() {
 		if c.owner != nil {
@@ -142,6 +142,30 @@ func (c *Connection) Write(chunk protocol.Chunk) error {
 		c.changed.Wait()
 	}
 	return c.getCloseError()
+}
+
+// chargeChunk requires the mutex, and releases it while it waits.
+func (c *Connection) chargeChunk(header protocol.ChunkHeader) {
+	s, byteCount := c.service, int(header.Length)+chunkOverheadBytes
+	isUnacked := func() bool { return !c.status.IsClosed && header.End() > c.status.Committed }
+	isShared := s.sharedWindow.reserveBytes(byteCount, &c.changed, func() bool {
+		return isUnacked() && (c.remainingProbation > 0 || c.window.bytes >= reservedWindowBytes)
+	})
+	if isUnacked() {
+		c.window.addChunk(unackedChunk{header.End(), byteCount, s.now, isShared})
+		s.admission.unackedBytes += byteCount
+	}
+}
+
+// releaseChunks requires the mutex.
+func (c *Connection) releaseChunks() {
+	end := c.status.Committed
+	if c.status.IsClosed {
+		end = math.MaxUint64
+	}
+	releasedBytes, sharedBytes := c.window.releaseChunks(end)
+	c.service.admission.unackedBytes -= releasedBytes
+	c.service.sharedWindow.releaseBytes(sharedBytes, !c.status.IsClosed)
 }
 
 // End starts to commit everything written and to end the stream. Wait returns the outcome.
@@ -178,9 +202,13 @@ func (c *Connection) markClosed(cause error) {
 	s := c.service
 	c.updateStatus(func(status *Status) {
 		status.IsClosed, status.Err = true, cause
-		s.admission.unackedBytes -= c.window.releaseChunks(math.MaxUint64)
-		if c.isAdmitted {
+		c.setProbation(0)
+		if c.admittedAt != 0 {
 			s.admission.streamCount--
+		}
+		if errors.Is(cause, errSaturated) && status.IsResumed { // A shed session must be admitted again.
+			status.State.AdmittedAt = 0
+			status.StateVersion++
 		}
 		if refusal, found := errors.AsType[*protocol.Error](cause); found {
 			s.metrics.refusals.WithLabelValues(string(refusal.Code)).Inc()
@@ -199,7 +227,7 @@ func (c *Connection) updateStatus(update func(*Status)) {
 		return
 	}
 	update(&c.status)
-	s.admission.unackedBytes -= c.window.releaseChunks(c.status.Committed)
+	c.releaseChunks()
 	c.changed.Broadcast()
 	s.scheduleNotification(c)
 }

@@ -4,6 +4,8 @@
 //
 // Invariants:
 //   - A connection's unacked bytes exceed its window by at most one chunk (window.go).
+//   - An established session within its reserved window never waits for another session, and is
+//     never shed (shared_window.go, admission.go).
 //   - No event waits for an encoder: observers run outside events (notifier.go).
 //   - Service.mutex guards the service and all its connections. An event may take it, so its
 //     holder never starts an event.
@@ -58,24 +60,25 @@ type streamOwner interface {
 
 // Service holds the encoder connections of one node.
 type Service struct {
-	loop         *host.Loop
-	engine       *engine.Engine
-	connectOwner func(ingest.Hello, ingest.Encoder) streamOwner
-	metrics      metrics
-	alternatives atomic.Pointer[alternativeCache]
-	arrivals     *rate.Limiter
-	adoptions    *rate.Limiter
-	node         atomic.Pointer[topology.Node]
-	workers      sync.WaitGroup
+	loop                *host.Loop
+	engine              *engine.Engine
+	connectOwner        func(ingest.Hello, ingest.Encoder) streamOwner
+	getReplicaRoundTrip func() time.Duration
+	metrics             metrics
+	alternatives        atomic.Pointer[alternativeCache]
+	arrivals            *rate.Limiter
+	adoptions           *rate.Limiter
+	node                atomic.Pointer[topology.Node]
+	workers             sync.WaitGroup
 
-	mutex       sync.Mutex
-	connections map[*Connection]struct{}
-	now         tick
-	isTicking   bool
-	isDraining  bool
-	admission   admission
-	shedder     shedder
-	notifier    notifier
+	mutex        sync.Mutex
+	connections  map[*Connection]struct{}
+	now          tick
+	isTicking    bool
+	isDraining   bool
+	admission    admission
+	sharedWindow sharedWindow
+	notifier     notifier
 }
 
 // New returns a service without connections. The caller must call Close.
@@ -87,10 +90,12 @@ func New(config Config) *Service {
 		connectOwner: func(hello ingest.Hello, encoder ingest.Encoder) streamOwner {
 			return config.Engine.Ingest.Connect(hello, encoder)
 		},
-		arrivals:    rate.NewLimiter(arrivalRate, arrivalBurst),
-		adoptions:   rate.NewLimiter(adoptionRate, adoptionBurst),
-		connections: map[*Connection]struct{}{},
-		admission:   admission{maxStreams: maxStreams},
+		getReplicaRoundTrip: func() time.Duration { return config.Engine.Peers.GetReplicaRoundTrip() },
+		arrivals:            rate.NewLimiter(arrivalRate, arrivalBurst),
+		adoptions:           rate.NewLimiter(adoptionRate, adoptionBurst),
+		connections:         map[*Connection]struct{}{},
+		admission:           newAdmission(maxStreams),
+		sharedWindow:        sharedWindow{targetLatency: targetQueueDelay},
 	}
 }
 
@@ -164,10 +169,14 @@ func (s *Service) runTicks() {
 
 // handleTick reports whether a further tick is needed.
 func (s *Service) handleTick() bool {
+	var roundTrip time.Duration
+	s.loop.Run(func() { roundTrip = s.getReplicaRoundTrip() })
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.now++
 	s.startNotifications()
+	s.sharedWindow.targetLatency = roundTrip + targetQueueDelay
+	isSaturated := s.sharedWindow.hasWaiters()
 	var sample delaySample
 	for c := range s.connections {
 		if s.now-c.notifiedAt >= heartbeatTicks {
@@ -176,9 +185,14 @@ func (s *Service) handleTick() bool {
 		if c.status.IsResumed && len(c.window.chunks) > 0 {
 			sample.addStream(s.now - max(c.window.chunks[0].writtenAt, c.resumedAt))
 		}
+		if c.remainingProbation > 0 && !isSaturated {
+			c.setProbation(c.remainingProbation - 1)
+		}
 	}
-	s.admission.recordSample(sample)
-	s.shedSessions(sample)
+	s.admission.recordTick(isSaturated, sample)
+	if s.admission.isShedding() {
+		s.shedSessions()
+	}
 	s.metrics.unackedBytes.Set(float64(s.admission.unackedBytes))
 	s.isTicking = len(s.connections) > 0
 	return s.isTicking
