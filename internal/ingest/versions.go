@@ -15,6 +15,10 @@ const (
 	placementCheckInterval = time.Second
 	// A roll resends the uncommitted chunks, so an optional one waits while they are this old.
 	congestedCommitAge = 400 * time.Millisecond
+	// A third copy that lags by maxCongestedLag and has no node to move to is dropped. A roll restores
+	// it after restoreDelay, doubled at most by jitter, so that the load returns gradually.
+	maxCongestedLag = time.Second
+	restoreDelay    = 10 * time.Second
 	// An owner that commits nothing for isolationTimeout closes its connection if heartbeats show
 	// no quorum, and after maxCommitStall in any case, so that the encoder tries another node.
 	isolationTimeout = 800 * time.Millisecond
@@ -72,11 +76,36 @@ func (o *Owner) shouldRoll() bool {
 		return true
 	}
 	responsiveCount, failedCount := o.writer.CountReplicas()
+	if o.relieveCongestion() {
+		return true
+	}
 	if responsiveCount >= record.WriteQuorum && (now < o.checkPlacementAt || failedCount == 0 && o.writer.GetUncommittedAge() > congestedCommitAge) {
 		return false
 	}
 	o.checkPlacementAt = now + env.AddJitter(placementCheckInterval)
 	return failedCount > 0 || o.service.peers.CanImprove(o.chosen.Open.Replicas)
+}
+
+// relieveCongestion takes load off congested replicas, and reports whether that needs a roll. While
+// commits are late, the third copy yields to them first. See journal/overload.md.
+func (o *Owner) relieveCongestion() (needsRoll bool) {
+	if o.writer.CountCongestedReplicas() == 0 || o.writer.GetUncommittedAge() > congestedCommitAge && o.dropThirdCopy(0) {
+		return false
+	}
+	if o.service.peers.CanAvoidCongestion(o.chosen.Open.Replicas) {
+		return o.writer.ReserveRelief()
+	}
+	o.dropThirdCopy(maxCongestedLag)
+	return false
+}
+
+func (o *Owner) dropThirdCopy(minLag time.Duration) bool {
+	if !o.writer.DropSlowestReplica(minLag) {
+		return false
+	}
+	env := o.service.env
+	o.rollAt = min(o.rollAt, env.Now()+env.AddJitter(restoreDelay))
+	return true
 }
 
 // proposeNextVersion starts the most urgent change of the record, if any.

@@ -37,6 +37,7 @@ type peer struct {
 	samples        [sampleWindow]time.Duration
 	sampleCount    int
 	suspectUntil   time.Duration
+	congestedUntil time.Duration
 
 	rank      placementRank
 	isPartner bool

@@ -15,6 +15,10 @@ var (
 		Name: "baton_committed_bytes_total",
 		Help: "Payload bytes committed by the segment writers of this node.",
 	}
+	droppedReplicas = machine.Metric{
+		Name: "baton_dropped_replicas_total",
+		Help: "Third copies that this node stopped writing, to leave the bandwidth to commits.",
+	}
 	uncommittedBytes = machine.Metric{
 		Name: "baton_uncommitted_bytes",
 		Help: "Payload bytes that this node has sent to replicas and not yet committed.",

@@ -14,6 +14,8 @@ const (
 	// and a roll would add its resent chunks to the congestion.
 	stallTimeout = 800 * time.Millisecond
 	// maxReplicaLag fails a replica, which bounds what is queued for it: 2.25 MB at 6 Mbps (S5).
+	// One that commits wait for fails only if it is silent that long: the encoder's window bounds
+	// its queue, and a roll would only add to it.
 	maxReplicaLag = 3 * time.Second
 )
 
@@ -27,11 +29,21 @@ type replicaProgress struct {
 	// measures its lag without a timestamp per chunk.
 	lagProbeOffset protocol.Offset
 	lagProbeAt     time.Duration
+	// lag is what the last probe took beyond the round trip.
+	lag            time.Duration
+	slowProbeCount int
 
 	hasReaders bool
 	isStalled  bool
-	// isFailed is final: the replica gets no more appends. Its earlier acks still count.
-	isFailed bool
+	// Both are final: the replica gets no more chunks. Its earlier acks still count. Only a
+	// failure calls for a roll at once.
+	isFailed, isDropped bool
+}
+
+func (p *replicaProgress) isActive() bool { return !p.isFailed && !p.isDropped }
+
+func (p *replicaProgress) isCongested() bool {
+	return p.isActive() && p.slowProbeCount >= congestedProbeCount
 }
 
 func (p *replicaProgress) recordWrite(chunk protocol.Chunk, now time.Duration) {
@@ -40,21 +52,28 @@ func (p *replicaProgress) recordWrite(chunk protocol.Chunk, now time.Duration) {
 	}
 }
 
-func (p *replicaProgress) recordAck(synced, written protocol.Offset, now time.Duration) {
+func (p *replicaProgress) recordAck(monitor *peers.Monitor, synced, written protocol.Offset, now time.Duration) {
 	if synced <= p.synced {
 		return
 	}
 	p.synced, p.lastAckAt, p.isStalled = synced, now, false
-	if synced >= p.lagProbeOffset {
-		p.lagProbeOffset, p.lagProbeAt = written, now
+	if synced < p.lagProbeOffset {
+		return
+	}
+	p.lag = now - p.lagProbeAt - monitor.GetStatus(p.Node).RoundTrip
+	p.lagProbeOffset, p.lagProbeAt = written, now
+	if p.lag < congestedQueueDelay {
+		p.slowProbeCount = 0
+	} else if p.slowProbeCount++; p.isCongested() {
+		monitor.ReportCongestion(p.Node)
 	}
 }
 
-func (p *replicaProgress) checkHealth(monitor *peers.Monitor, written protocol.Offset, nodeAckAt, now time.Duration) {
-	if p.isFailed || p.synced == written {
+func (p *replicaProgress) checkHealth(monitor *peers.Monitor, durable, written protocol.Offset, nodeAckAt, now time.Duration) {
+	if !p.isActive() || p.synced == written {
 		return
 	}
-	if now-p.lagProbeAt >= maxReplicaLag {
+	if now-p.lastAckAt >= maxReplicaLag || p.synced < durable && now-p.lagProbeAt >= maxReplicaLag {
 		p.isFailed = true
 		monitor.ReportStall(p.Node)
 	} else if !p.isStalled && (now-max(p.lastAckAt, nodeAckAt) >= stallTimeout || !monitor.GetStatus(p.Node).IsReachable) {

@@ -98,7 +98,7 @@ func (w *Writer) CountReplicas() (responsiveCount, failedCount int) {
 	for _, replica := range w.replicas {
 		if replica.isFailed {
 			failedCount++
-		} else if !replica.isStalled {
+		} else if !replica.isStalled && !replica.isDropped {
 			responsiveCount++
 		}
 	}
@@ -113,6 +113,9 @@ func (w *Writer) sendAppend(chunks []protocol.Chunk, now time.Duration) {
 }
 
 func (w *Writer) sendToReplica(replica *replicaProgress, chunks []protocol.Chunk) {
+	if replica.isDropped {
+		chunks = nil // It would otherwise take the lease for expired.
+	}
 	if !replica.isFailed {
 		w.pool.env.Router.Send(replica.Node, &Append{Key: w.key, Start: w.start, Boot: replica.Boot, Watermark: w.committed, Chunks: chunks})
 	}
@@ -133,7 +136,7 @@ func (w *Writer) handleAck(node topology.NodeID, ack *AppendAck) {
 			w.pool.lastAckTimes[node] = w.pool.sweepTime
 		}
 		w.replicas[index].hasReaders = ack.HasReaders
-		w.replicas[index].recordAck(ack.Synced, w.written, w.pool.sweepTime)
+		w.replicas[index].recordAck(w.pool.peers, ack.Synced, w.written, w.pool.sweepTime)
 		if durable := w.findQuorumOffset(); durable > w.durable {
 			w.durable = durable
 			w.commitDurableChunks()
@@ -177,7 +180,7 @@ func (w *Writer) commitDurableChunks() {
 func (w *Writer) runSweep(now time.Duration) {
 	for index := range w.replicas {
 		replica := &w.replicas[index]
-		replica.checkHealth(w.pool.peers, w.written, w.pool.lastAckTimes[replica.Node], w.pool.sweepTime)
+		replica.checkHealth(w.pool.peers, w.durable, w.written, w.pool.lastAckTimes[replica.Node], w.pool.sweepTime)
 	}
 	if now-w.lastSentAt >= RenewalInterval {
 		w.sendAppend(nil, now)

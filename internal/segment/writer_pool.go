@@ -23,6 +23,8 @@ type WriterPool struct {
 	sweepTime time.Duration
 	// lastAckTimes has the sweepTime at which each node last acknowledged new bytes of any segment.
 	lastAckTimes map[topology.NodeID]time.Duration
+	// reliefCount counts the calls of ReserveRelief in this sweep.
+	reliefCount int
 }
 
 // NewWriterPool returns a pool whose commits reach the observers of replica.
@@ -34,6 +36,7 @@ func NewWriterPool(env *machine.Env, monitor *peers.Monitor, replica *Replica) *
 		}
 	})
 	env.Metrics.Add(&committedBytes, 0)
+	env.Metrics.Add(&droppedReplicas, 0)
 	env.Metrics.Set(&uncommittedBytes, 0)
 	return p
 }
@@ -73,7 +76,7 @@ func (p *WriterPool) scheduleSweep() {
 }
 
 func (p *WriterPool) runSweep() {
-	p.sweepTime += SweepInterval
+	p.sweepTime, p.reliefCount = p.sweepTime+SweepInterval, 0
 	now, uncommittedTotal := p.env.Now(), protocol.Offset(0)
 	for _, writer := range p.feed.localWriters.All() {
 		uncommittedTotal += writer.written - writer.committed

@@ -1,0 +1,51 @@
+package segment
+
+import (
+	"time"
+
+	"github.com/covey-live/baton/internal/record"
+)
+
+const (
+	// A replica is congested once congestedProbeCount probes in a row took congestedQueueDelay more
+	// than its round trip. That is twice the queue that backlogs and new sessions may cause.
+	congestedQueueDelay = 250 * time.Millisecond
+	congestedProbeCount = 2
+	// reliefsPerSweep moves or drops at most 120 Mbit/s of 6 Mbps copies each second, so that a
+	// queue drains before all streams have left it for the next node.
+	reliefsPerSweep = 2
+)
+
+// CountCongestedReplicas returns how many replicas acknowledge only after a standing queue.
+func (w *Writer) CountCongestedReplicas() (count int) {
+	for index := range w.replicas {
+		if w.replicas[index].isCongested() {
+			count++
+		}
+	}
+	return count
+}
+
+// ReserveRelief reports whether the node may roll one more congested segment, or drop one more
+// replica, in this sweep.
+func (w *Writer) ReserveRelief() bool {
+	w.pool.reliefCount++
+	return w.pool.reliefCount <= reliefsPerSweep
+}
+
+// DropSlowestReplica stops the appends to the slowest replica, if it lags by minLag and the others
+// are a responsive write quorum. Unlike a roll, that resends nothing. Repair completes the copy.
+func (w *Writer) DropSlowestReplica(minLag time.Duration) bool {
+	slowest := &w.replicas[0]
+	for index := range w.replicas {
+		if w.replicas[index].synced <= slowest.synced {
+			slowest = &w.replicas[index]
+		}
+	}
+	if responsiveCount, _ := w.CountReplicas(); responsiveCount <= record.WriteQuorum || slowest.lag < minLag || !w.ReserveRelief() {
+		return false
+	}
+	slowest.isDropped = true
+	w.pool.env.Metrics.Add(&droppedReplicas, 1)
+	return true
+}
