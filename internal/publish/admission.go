@@ -17,9 +17,9 @@ const (
 	// A session is on probation until the node has carried it for probationTicks without being
 	// saturated. Until then it uses only the shared window, and may be shed.
 	probationTicks tick = 40
-	// A stream is delayed if its oldest unacked chunk is delayedTicks old. That exceeds the longest
+	// A stream is delayed if its oldest unacked chunk is delayedChunkAge old. That exceeds the longest
 	// round trip between sites plus two syncs of a slow disk, so the rest is time in a queue.
-	delayedTicks tick = 7
+	delayedChunkAge = 600 * time.Millisecond
 
 	// A node that has been saturated for refusalTicks refuses new sessions. A roll clears sooner.
 	refusalTicks tick = 4
@@ -36,9 +36,9 @@ var errSaturated = protocol.Errorf(protocol.CodeOverloaded, "the node is short o
 // delaySample classifies the streams that have unacked chunks at one tick.
 type delaySample struct{ busyCount, delayedCount int }
 
-func (s *delaySample) addStream(oldestChunkAge tick) {
+func (s *delaySample) addStream(oldestChunkAge time.Duration) {
 	s.busyCount++
-	if oldestChunkAge >= delayedTicks {
+	if oldestChunkAge > delayedChunkAge {
 		s.delayedCount++
 	}
 }
@@ -52,9 +52,8 @@ type admission struct {
 	streamCount int
 	// unackedBytes is the sum over all windows.
 	unackedBytes int
-	// saturatedTicks counts the consecutive ticks at which a writer waited for the shared window.
-	saturatedTicks tick
-	// delayedTicks counts those at which most streams were delayed. Streams of low bitrate can
+	sharedWindow sharedWindow
+	// delayedTicks counts the consecutive ticks at which most streams were delayed. Streams of low bitrate can
 	// overload a CPU without filling any window.
 	delayedTicks tick
 	// probationCount includes the sessions that probationLimit cannot refuse or shed.
@@ -63,14 +62,14 @@ type admission struct {
 }
 
 func newAdmission(maxStreams int) admission {
-	return admission{maxStreams: maxStreams, probationLimit: math.Inf(1)}
+	return admission{maxStreams: maxStreams, probationLimit: math.Inf(1), sharedWindow: sharedWindow{baseLatency: delayedChunkAge}}
 }
 
-func (a *admission) recordTick(isSaturated bool, sample delaySample) {
-	a.saturatedTicks, a.delayedTicks = countConsecutive(a.saturatedTicks, isSaturated), countConsecutive(a.delayedTicks, sample.isMajorityDelayed())
+func (a *admission) recordTick(sample delaySample) {
+	a.delayedTicks = countConsecutive(a.delayedTicks, sample.isMajorityDelayed())
 	if a.isShedding() {
 		a.probationLimit = max(shedFactor, shedFactor*min(a.probationLimit, float64(a.probationCount)))
-	} else if !isSaturated {
+	} else if !a.sharedWindow.hasWaiters() {
 		a.probationLimit *= recoveryFactor
 	}
 }
@@ -82,7 +81,7 @@ func countConsecutive(count tick, isTrue bool) tick {
 	return 0
 }
 
-func (a *admission) isShedding() bool { return a.saturatedTicks >= shedTicks }
+func (a *admission) isShedding() bool { return a.sharedWindow.saturatedTicks >= shedTicks }
 
 func (a *admission) checkSession(isResuming bool) error {
 	switch {
@@ -93,8 +92,8 @@ func (a *admission) checkSession(isResuming bool) error {
 	case a.unackedBytes >= maxNodeBytes:
 		return protocol.Errorf(protocol.CodeOverloaded, "the node holds %d unacked bytes, and its limit is %d", a.unackedBytes, maxNodeBytes)
 	case a.delayedTicks >= refusalTicks:
-		return protocol.Errorf(protocol.CodeOverloaded, "most commits on the node take more than %v", time.Duration(delayedTicks-1)*tickInterval)
-	case a.saturatedTicks >= refusalTicks || float64(a.probationCount+1) > a.probationLimit:
+		return protocol.Errorf(protocol.CodeOverloaded, "most commits on the node take more than %v", delayedChunkAge)
+	case a.sharedWindow.saturatedTicks >= refusalTicks || float64(a.probationCount+1) > a.probationLimit:
 		return errSaturated
 	default:
 		return nil

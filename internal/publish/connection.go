@@ -49,7 +49,8 @@ type Connection struct {
 	changed                        sync.Cond
 	window                         window
 	isNotificationDue, isObserving bool
-	notifiedAt, resumedAt          tick
+	notifiedAt                     tick
+	resumedAt                      time.Time
 	// admittedAt is the session's ResumeState.AdmittedAt, or 0 until this node admits it.
 	admittedAt         int64
 	remainingProbation tick
@@ -148,24 +149,30 @@ func (c *Connection) Write(chunk protocol.Chunk) error {
 func (c *Connection) chargeChunk(header protocol.ChunkHeader) {
 	s, byteCount := c.service, int(header.Length)+chunkOverheadBytes
 	isUnacked := func() bool { return !c.status.IsClosed && header.End() > c.status.Committed }
-	isShared := s.sharedWindow.reserveBytes(byteCount, &c.changed, func() bool {
-		return isUnacked() && (c.remainingProbation > 0 || c.window.bytes >= reservedWindowBytes)
+	isShared := s.admission.sharedWindow.reserveBytes(byteCount, &c.changed, func() bool {
+		return isUnacked() && (c.remainingProbation > 0 || c.window.isReservationUsed())
 	})
 	if isUnacked() {
-		c.window.addChunk(unackedChunk{header.End(), byteCount, s.now, isShared})
+		c.window.addChunk(unackedChunk{header.End(), byteCount, time.Now(), isShared})
 		s.admission.unackedBytes += byteCount
 	}
 }
 
 // releaseChunks requires the mutex.
 func (c *Connection) releaseChunks() {
-	end := c.status.Committed
+	s, end := c.service, c.status.Committed
 	if c.status.IsClosed {
 		end = math.MaxUint64
 	}
-	releasedBytes, sharedBytes := c.window.releaseChunks(end)
-	c.service.admission.unackedBytes -= releasedBytes
-	c.service.sharedWindow.releaseBytes(sharedBytes, !c.status.IsClosed)
+	c.window.releaseChunks(end, func(chunk unackedChunk) {
+		s.admission.unackedBytes -= chunk.bytes
+		if !c.status.IsClosed && !chunk.writtenAt.Before(c.resumedAt) { // Resume may ack early data at once.
+			s.admission.sharedWindow.recordLatency(time.Since(chunk.writtenAt))
+		}
+		if chunk.isShared {
+			s.admission.sharedWindow.releaseBytes(chunk.bytes, !c.status.IsClosed)
+		}
+	})
 }
 
 // End starts to commit everything written and to end the stream. Wait returns the outcome.
@@ -253,7 +260,7 @@ func (e *encoder) Resume(state ingest.ResumeState, committed protocol.Offset) {
 	(*Connection)(e).updateStatus(func(status *Status) {
 		status.State, status.IsResumed, status.ResumeOffset, status.Committed = state, true, committed, committed
 		status.StateVersion++
-		e.resumedAt = e.service.now
+		e.resumedAt = time.Now()
 	})
 }
 

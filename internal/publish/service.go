@@ -71,14 +71,13 @@ type Service struct {
 	node                atomic.Pointer[topology.Node]
 	workers             sync.WaitGroup
 
-	mutex        sync.Mutex
-	connections  map[*Connection]struct{}
-	now          tick
-	isTicking    bool
-	isDraining   bool
-	admission    admission
-	sharedWindow sharedWindow
-	notifier     notifier
+	mutex       sync.Mutex
+	connections map[*Connection]struct{}
+	now         tick
+	isTicking   bool
+	isDraining  bool
+	admission   admission
+	notifier    notifier
 }
 
 // New returns a service without connections. The caller must call Close.
@@ -95,7 +94,6 @@ func New(config Config) *Service {
 		adoptions:           rate.NewLimiter(adoptionRate, adoptionBurst),
 		connections:         map[*Connection]struct{}{},
 		admission:           newAdmission(maxStreams),
-		sharedWindow:        sharedWindow{targetLatency: targetQueueDelay},
 	}
 }
 
@@ -175,21 +173,22 @@ func (s *Service) handleTick() bool {
 	defer s.mutex.Unlock()
 	s.now++
 	s.startNotifications()
-	s.sharedWindow.targetLatency = roundTrip + targetQueueDelay
-	isSaturated := s.sharedWindow.hasWaiters()
+	s.admission.sharedWindow.recordTick(roundTrip)
+	now, isSaturated := time.Now(), s.admission.sharedWindow.hasWaiters()
 	var sample delaySample
 	for c := range s.connections {
 		if s.now-c.notifiedAt >= heartbeatTicks {
 			s.scheduleNotification(c)
 		}
 		if c.status.IsResumed && len(c.window.chunks) > 0 {
-			sample.addStream(s.now - max(c.window.chunks[0].writtenAt, c.resumedAt))
+			sample.addStream(min(now.Sub(c.window.chunks[0].writtenAt), now.Sub(c.resumedAt)))
 		}
+		c.window.recordTick(isSaturated)
 		if c.remainingProbation > 0 && !isSaturated {
 			c.setProbation(c.remainingProbation - 1)
 		}
 	}
-	s.admission.recordTick(isSaturated, sample)
+	s.admission.recordTick(sample)
 	if s.admission.isShedding() {
 		s.shedSessions()
 	}

@@ -8,20 +8,26 @@ import (
 )
 
 const (
-	// targetQueueDelay is how much longer than the round trip to the replicas a commit may take
-	// before the shared window shrinks. Batching and the sync take about 20 ms of it.
-	targetQueueDelay = 120 * time.Millisecond
-	// minSharedBytes never limits a node with one stream.
-	minSharedBytes = maxWindowBytes
+	// targetQueueDelay is how long commits may wait in queues before the shared window shrinks.
+	targetQueueDelay = 100 * time.Millisecond
+	// baseLatencyGrowth per tick lets the node learn in 20 s that its syncs became 200 ms slower.
+	baseLatencyGrowth = time.Millisecond
+	// initialSharedBytes is added to the window, so that it never limits a node with one stream.
+	// It halves with every second tick of saturation.
+	initialSharedBytes = maxWindowBytes
 )
 
 // sharedWindow is the congestion window of the traffic that can wait: backlogs, and sessions on
-// probation. Its size is what that traffic commits in targetLatency. By Little's law it grows while
+// probation. Its size is what that traffic commits in the target latency. By Little's law it grows while
 // commits are faster than that and shrinks while they are slower, so it converges on the bandwidth
 // that live established sessions leave, wherever the bottleneck is. See journal/overload.md.
 type sharedWindow struct {
-	targetLatency time.Duration
-	unackedBytes  int
+	// The target latency is targetQueueDelay above the higher of these two. baseLatency is the
+	// lowest recent commit latency, and roundTrip follows a change of replicas at once.
+	baseLatency, roundTrip time.Duration
+	// saturatedTicks counts the consecutive ticks at which a writer waited.
+	saturatedTicks tick
+	unackedBytes   int
 	// ackedBytes decays exponentially, with targetLatency as its time constant.
 	ackedBytes float64
 	decayedAt  time.Time
@@ -48,17 +54,24 @@ func (w *sharedWindow) reserveBytes(byteCount int, changed *sync.Cond, isRequire
 }
 
 func (w *sharedWindow) releaseBytes(byteCount int, isAcked bool) {
-	if byteCount == 0 {
-		return
-	}
-	now := time.Now()
-	w.ackedBytes *= math.Exp(-float64(now.Sub(w.decayedAt)) / float64(w.targetLatency))
-	w.decayedAt = now
 	if isAcked {
-		w.ackedBytes += float64(byteCount)
+		now, targetLatency := time.Now(), max(w.baseLatency, w.roundTrip)+targetQueueDelay
+		w.ackedBytes = w.ackedBytes*math.Exp(-float64(now.Sub(w.decayedAt))/float64(targetLatency)) + float64(byteCount)
+		w.decayedAt = now
 	}
 	w.unackedBytes -= byteCount
 	w.wakeFirstWaiter()
+}
+
+func (w *sharedWindow) recordLatency(latency time.Duration) {
+	w.baseLatency = min(w.baseLatency, latency)
+}
+
+func (w *sharedWindow) recordTick(roundTrip time.Duration) {
+	w.roundTrip, w.saturatedTicks = roundTrip, countConsecutive(w.saturatedTicks, w.hasWaiters())
+	if w.saturatedTicks == 0 { // The window's own queue must not raise its target.
+		w.baseLatency += baseLatencyGrowth
+	}
 }
 
 func (w *sharedWindow) wakeFirstWaiter() {
@@ -67,5 +80,8 @@ func (w *sharedWindow) wakeFirstWaiter() {
 	}
 }
 
-func (w *sharedWindow) isFull() bool     { return w.unackedBytes >= minSharedBytes+int(w.ackedBytes) }
+func (w *sharedWindow) isFull() bool {
+	return w.unackedBytes > initialSharedBytes>>(w.saturatedTicks/2)+int(w.ackedBytes)
+}
+
 func (w *sharedWindow) hasWaiters() bool { return w.waiters.Len() > 0 }

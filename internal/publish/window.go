@@ -1,13 +1,20 @@
 package publish
 
-import "github.com/covey-live/baton/protocol"
+import (
+	"time"
+
+	"github.com/covey-live/baton/protocol"
+)
 
 const (
 	// maxWindowBytes lets a backlog catch up at 35 times 6 Mbps when a commit takes 80 ms.
 	maxWindowBytes = 2 << 20
-	// An established session may have reservedWindowBytes unacked whatever the load. That is 0.7 s
-	// of a 6 Mbps stream, so only a backlog needs the shared window.
-	reservedWindowBytes = 512 << 10
+	// Whatever the load, an established session may have reservedTicks of its mean bitrate unacked,
+	// so only a backlog needs the shared window. The mean is over rateTicks without saturation.
+	reservedTicks = 7
+	rateTicks     = 20
+	// minReservedBytes carries 6 Mbps at a commit latency of 350 ms, until the bitrate is known.
+	minReservedBytes = 256 << 10
 	// At maxNodeBytes each stream may have only one unacked chunk.
 	maxNodeBytes = 256 << 20
 	// chunkOverheadBytes charges a chunk for its headers and queue entries, so that tiny chunks
@@ -18,7 +25,7 @@ const (
 type unackedChunk struct {
 	end       protocol.Offset
 	bytes     int
-	writtenAt tick
+	writtenAt time.Time
 	// isShared says that the chunk is also charged to the node's sharedWindow.
 	isShared bool
 }
@@ -28,6 +35,8 @@ type unackedChunk struct {
 type window struct {
 	chunks []unackedChunk
 	bytes  int
+	// tickBytes counts the bytes released since the last tick.
+	tickBytes, meanTickBytes int
 }
 
 func (w *window) addChunk(chunk unackedChunk) {
@@ -35,18 +44,25 @@ func (w *window) addChunk(chunk unackedChunk) {
 	w.bytes += chunk.bytes
 }
 
-// releaseChunks returns the size of the released chunks, and of the shared ones among them.
-func (w *window) releaseChunks(committed protocol.Offset) (releasedBytes, sharedBytes int) {
+func (w *window) releaseChunks(committed protocol.Offset, onRelease func(unackedChunk)) {
 	count := 0
 	for ; count < len(w.chunks) && w.chunks[count].end <= committed; count++ {
-		releasedBytes += w.chunks[count].bytes
-		if w.chunks[count].isShared {
-			sharedBytes += w.chunks[count].bytes
-		}
+		w.bytes -= w.chunks[count].bytes
+		w.tickBytes += w.chunks[count].bytes
+		onRelease(w.chunks[count])
 	}
 	w.chunks = append(w.chunks[:0], w.chunks[count:]...)
-	w.bytes -= releasedBytes
-	return releasedBytes, sharedBytes
+}
+
+func (w *window) recordTick(isSaturated bool) {
+	if !isSaturated {
+		w.meanTickBytes += (w.tickBytes - w.meanTickBytes) / rateTicks
+	}
+	w.tickBytes = 0
+}
+
+func (w *window) isReservationUsed() bool {
+	return w.bytes >= max(minReservedBytes, reservedTicks*w.meanTickBytes)
 }
 
 // isFull is false for an empty window, so a blocked writer is always woken by an ack of its own.
