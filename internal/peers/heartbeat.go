@@ -25,6 +25,7 @@ var unreachablePeers = machine.Metric{Name: "baton_unreachable_peers", Help: "No
 
 func (m *Monitor) runHeartbeats() {
 	m.disk.sample()
+	m.segmentLimit *= limitIncreaseFactor
 	m.updateSelf(m.self.status.IsDraining)
 	now, unreachableCount := m.env.Now(), 0
 	for _, known := range m.peers {
@@ -113,6 +114,7 @@ func (m *Monitor) getAdvertisement() advertisement {
 		IsDiskSlow:       status.IsDiskSlow,
 		IsDraining:       status.IsDraining,
 		OpenSegmentCount: status.OpenSegmentCount,
+		SegmentLimit:     m.getAdvertisedLimit(),
 	}
 }
 
@@ -122,5 +124,6 @@ func applyAdvertisement(status Status, from machine.Sender, advertised advertise
 	status.IsDiskSlow = advertised.IsDiskSlow
 	status.IsDraining = advertised.IsDraining
 	status.OpenSegmentCount = advertised.OpenSegmentCount
+	status.SegmentLimit = advertised.SegmentLimit
 	return status
 }

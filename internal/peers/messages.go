@@ -13,6 +13,7 @@ type advertisement struct {
 	IsDiskSlow       bool `cbor:"2,keyasint,omitempty"`
 	IsDraining       bool `cbor:"3,keyasint,omitempty"`
 	OpenSegmentCount int  `cbor:"4,keyasint,omitempty"`
+	SegmentLimit     int  `cbor:"5,keyasint,omitempty"`
 }
 
 type ping struct {
@@ -27,6 +28,9 @@ type pong struct {
 	PingBoot      topology.BootID `cbor:"3,keyasint"`
 }
 
+// congestionReport says that the sender's appends reach the receiver's disk late.
+type congestionReport struct{}
+
 // openMediaLane and openReadLane have no content. Sending one makes the transport connect the
 // lane before a takeover needs it.
 type (
@@ -38,3 +42,7 @@ func (*ping) Route() machine.Route          { return machine.Route{Kind: 1, Lane
 func (*pong) Route() machine.Route          { return machine.Route{Kind: 2, Lane: machine.LaneControl} }
 func (*openMediaLane) Route() machine.Route { return machine.Route{Kind: 3, Lane: machine.LaneMedia} }
 func (*openReadLane) Route() machine.Route  { return machine.Route{Kind: 4, Lane: machine.LaneRead} }
+
+func (*congestionReport) Route() machine.Route {
+	return machine.Route{Kind: 5, Lane: machine.LaneControl}
+}

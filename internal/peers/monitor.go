@@ -6,6 +6,7 @@ package peers
 
 import (
 	"cmp"
+	"math"
 	"slices"
 	"time"
 
@@ -24,6 +25,8 @@ type Status struct {
 	IsDiskSlow       bool
 	IsDraining       bool
 	OpenSegmentCount int
+	// SegmentLimit is the count above which the node's link or disk is congested; 0 if none is known.
+	SegmentLimit int
 }
 
 type peer struct {
@@ -37,7 +40,7 @@ type peer struct {
 	samples        [sampleWindow]time.Duration
 	sampleCount    int
 	suspectUntil   time.Duration
-	congestedUntil time.Duration
+	nextReportAt   time.Duration
 
 	rank      placementRank
 	isPartner bool
@@ -50,6 +53,7 @@ type Monitor struct {
 	env               *machine.Env
 	disk              diskMonitor
 	countOpenSegments func() int
+	segmentLimit      float64
 	observers         []func(topology.NodeID, Status)
 
 	self  *peer
@@ -62,7 +66,7 @@ type Monitor struct {
 
 // NewMonitor starts the heartbeats. countOpenSegments reports this node's load.
 func NewMonitor(env *machine.Env, chunks machine.ChunkStore, countOpenSegments func() int) *Monitor {
-	m := &Monitor{env: env, disk: diskMonitor{chunks: chunks}, countOpenSegments: countOpenSegments}
+	m := &Monitor{env: env, disk: diskMonitor{chunks: chunks}, countOpenSegments: countOpenSegments, segmentLimit: math.Inf(1)}
 	m.self = &peer{Node: topology.Node{ID: env.Self}, status: Status{Boot: env.Boot, IsReachable: true, AcceptsSegments: true}}
 	m.byID = map[topology.NodeID]*peer{env.Self: m.self}
 	m.applyMap(env.Topology.Map())
@@ -70,6 +74,7 @@ func NewMonitor(env *machine.Env, chunks machine.ChunkStore, countOpenSegments f
 
 	machine.Handle(env.Router, m.handlePing)
 	machine.Handle(env.Router, m.handlePong)
+	machine.Handle(env.Router, m.handleCongestionReport)
 	machine.Handle(env.Router, func(machine.Sender, *openMediaLane) {})
 	machine.Handle(env.Router, func(machine.Sender, *openReadLane) {})
 	env.Post(m.runHeartbeats)
@@ -85,7 +90,7 @@ func (m *Monitor) GetStatus(node topology.NodeID) Status {
 	return Status{}
 }
 
-// OnChange registers observer for changes of any status field but RoundTrip and OpenSegmentCount.
+// OnChange registers observer for changes of any status field but RoundTrip and the segment counts.
 func (m *Monitor) OnChange(observer func(node topology.NodeID, status Status)) {
 	m.observers = append(m.observers, observer)
 }
@@ -149,7 +154,7 @@ func (m *Monitor) markUnreachable(known *peer) {
 func (m *Monitor) setStatus(known *peer, status Status) {
 	previous := known.status
 	known.status = status
-	previous.RoundTrip, previous.OpenSegmentCount = status.RoundTrip, status.OpenSegmentCount
+	previous.RoundTrip, previous.OpenSegmentCount, previous.SegmentLimit = status.RoundTrip, status.OpenSegmentCount, status.SegmentLimit
 	if previous == status {
 		return
 	}

@@ -12,8 +12,6 @@ import (
 const (
 	// suspicionDuration is how long placement avoids a node after one of its replicas stalled.
 	suspicionDuration = 5 * time.Second
-	// congestionDuration is how long placement prefers other nodes to one that had a standing queue.
-	congestionDuration = 10 * time.Second
 	// A partner is busy if it has loadMargin more open segments than 1.5 times the least loaded one.
 	// Below that, all streams go to the same partners: the cost of replication is per batch.
 	loadMargin = 32
@@ -77,30 +75,6 @@ func (m *Monitor) ReportStall(node topology.NodeID) {
 	}
 }
 
-// ReportCongestion makes placement prefer other nodes to one whose replica acknowledges late. This
-// node's own copy uses no link, and diskMonitor judges its disk.
-func (m *Monitor) ReportCongestion(node topology.NodeID) {
-	if known, found := m.byID[node]; found && known != m.self {
-		known.congestedUntil = m.env.Now() + congestionDuration
-	}
-}
-
-// CanAvoidCongestion reports whether ChooseReplicas would return fewer congested nodes than replicas has.
-func (m *Monitor) CanAvoidCongestion(replicas []record.Replica) bool {
-	now, avoidedCount := m.env.Now(), 0
-	for _, replica := range replicas {
-		if known, found := m.byID[replica.Node]; found && now < known.congestedUntil {
-			avoidedCount++
-		}
-	}
-	for _, known := range m.selectNodes() {
-		if now < known.congestedUntil {
-			avoidedCount--
-		}
-	}
-	return avoidedCount > 0
-}
-
 func (m *Monitor) getHealth(known *peer) health {
 	switch {
 	case !known.status.IsReachable || !known.status.AcceptsSegments || known.State != topology.NodeActive || known.Site == "":
@@ -146,7 +120,7 @@ func (m *Monitor) findBestCandidate(candidates, chosen []*peer) *peer {
 			compareFalseFirst(containsRegion(chosen, a.Region), containsRegion(chosen, b.Region)),
 			cmp.Compare(m.getHealth(a), m.getHealth(b)),
 			cmp.Compare(max(a.suspectUntil, now), max(b.suspectUntil, now)),
-			cmp.Compare(max(a.congestedUntil, now), max(b.congestedUntil, now)),
+			cmp.Compare(a.status.getExcessLoad(), b.status.getExcessLoad()),
 			compareFalseFirst(a != m.self, b != m.self),
 			compareFalseFirst(isOverloaded(a), isOverloaded(b)),
 			cmp.Compare(a.rank.roundTripClass, b.rank.roundTripClass),

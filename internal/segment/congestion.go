@@ -3,23 +3,33 @@ package segment
 import (
 	"time"
 
+	"github.com/covey-live/baton/internal/peers"
 	"github.com/covey-live/baton/internal/record"
+	"github.com/covey-live/baton/protocol"
 )
 
 const (
-	// A replica is congested once congestedProbeCount probes in a row took congestedQueueDelay more
-	// than its round trip. That is twice the queue that backlogs and new sessions may cause.
-	congestedQueueDelay = 250 * time.Millisecond
-	congestedProbeCount = 2
+	// A replica is congested once no probe for congestionInterval took less than congestedQueueDelay
+	// beyond its round trip. That is twice the queue that backlogs and new sessions may cause.
+	congestedQueueDelay = 200 * time.Millisecond
+	congestionInterval  = 600 * time.Millisecond
 	// reliefsPerSweep moves or drops at most 120 Mbit/s of 6 Mbps copies each second, so that a
 	// queue drains before all streams have left it for the next node.
 	reliefsPerSweep = 2
 )
 
+// checkCongestion leaves a node that acknowledges nothing at all to checkHealth.
+func (p *replicaProgress) checkCongestion(monitor *peers.Monitor, written protocol.Offset, nodeAckAt, now time.Duration) {
+	p.isCongested = p.isActive() && p.synced < written && now-p.timelyAt >= congestionInterval && now-nodeAckAt <= congestedQueueDelay
+	if p.isCongested {
+		monitor.ReportCongestion(p.Node)
+	}
+}
+
 // CountCongestedReplicas returns how many replicas acknowledge only after a standing queue.
 func (w *Writer) CountCongestedReplicas() (count int) {
 	for index := range w.replicas {
-		if w.replicas[index].isCongested() {
+		if w.replicas[index].isCongested {
 			count++
 		}
 	}
@@ -42,10 +52,10 @@ func (w *Writer) DropSlowestReplica(minLag time.Duration) bool {
 			slowest = &w.replicas[index]
 		}
 	}
-	if responsiveCount, _ := w.CountReplicas(); responsiveCount <= record.WriteQuorum || slowest.lag < minLag || !w.ReserveRelief() {
+	if responsiveCount, _ := w.CountReplicas(); responsiveCount <= record.WriteQuorum || w.pool.sweepTime-slowest.lagProbeAt < minLag || !w.ReserveRelief() {
 		return false
 	}
-	slowest.isDropped = true
+	slowest.isDropped, slowest.isCongested = true, false
 	w.pool.env.Metrics.Add(&droppedReplicas, 1)
 	return true
 }

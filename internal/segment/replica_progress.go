@@ -29,12 +29,12 @@ type replicaProgress struct {
 	// measures its lag without a timestamp per chunk.
 	lagProbeOffset protocol.Offset
 	lagProbeAt     time.Duration
-	// lag is what the last probe took beyond the round trip.
-	lag            time.Duration
-	slowProbeCount int
+	// timelyAt is when the replica was last caught up, or answered a probe without a standing queue.
+	timelyAt time.Duration
 
-	hasReaders bool
-	isStalled  bool
+	hasReaders  bool
+	isCongested bool
+	isStalled   bool
 	// Both are final: the replica gets no more chunks. Its earlier acks still count. Only a
 	// failure calls for a roll at once.
 	isFailed, isDropped bool
@@ -42,13 +42,9 @@ type replicaProgress struct {
 
 func (p *replicaProgress) isActive() bool { return !p.isFailed && !p.isDropped }
 
-func (p *replicaProgress) isCongested() bool {
-	return p.isActive() && p.slowProbeCount >= congestedProbeCount
-}
-
 func (p *replicaProgress) recordWrite(chunk protocol.Chunk, now time.Duration) {
 	if p.synced == chunk.Offset {
-		p.lastAckAt, p.lagProbeOffset, p.lagProbeAt = now, chunk.End(), now
+		p.lastAckAt, p.lagProbeOffset, p.lagProbeAt, p.timelyAt = now, chunk.End(), now, now
 	}
 }
 
@@ -60,13 +56,10 @@ func (p *replicaProgress) recordAck(monitor *peers.Monitor, synced, written prot
 	if synced < p.lagProbeOffset {
 		return
 	}
-	p.lag = now - p.lagProbeAt - monitor.GetStatus(p.Node).RoundTrip
-	p.lagProbeOffset, p.lagProbeAt = written, now
-	if p.lag < congestedQueueDelay {
-		p.slowProbeCount = 0
-	} else if p.slowProbeCount++; p.isCongested() {
-		monitor.ReportCongestion(p.Node)
+	if now-p.lagProbeAt < monitor.GetStatus(p.Node).RoundTrip+congestedQueueDelay {
+		p.timelyAt = now
 	}
+	p.lagProbeOffset, p.lagProbeAt = written, now
 }
 
 func (p *replicaProgress) checkHealth(monitor *peers.Monitor, durable, written protocol.Offset, nodeAckAt, now time.Duration) {

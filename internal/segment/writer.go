@@ -180,7 +180,9 @@ func (w *Writer) commitDurableChunks() {
 func (w *Writer) runSweep(now time.Duration) {
 	for index := range w.replicas {
 		replica := &w.replicas[index]
-		replica.checkHealth(w.pool.peers, w.durable, w.written, w.pool.lastAckTimes[replica.Node], w.pool.sweepTime)
+		nodeAckAt := w.pool.lastAckTimes[replica.Node]
+		replica.checkHealth(w.pool.peers, w.durable, w.written, nodeAckAt, w.pool.sweepTime)
+		replica.checkCongestion(w.pool.peers, w.written, nodeAckAt, w.pool.sweepTime)
 	}
 	if now-w.lastSentAt >= RenewalInterval {
 		w.sendAppend(nil, now)
