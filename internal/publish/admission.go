@@ -14,8 +14,8 @@ const (
 	// refuses new sessions long before it.
 	DefaultMaxStreams = 5000
 
-	// A session is on probation until the node has carried it for probationTicks without being
-	// saturated. Until then it uses only the shared window, and may be shed.
+	// A session is on probation until the node has carried it for probationTicks without
+	// contention. Until then it uses only the shared window, and may be shed.
 	probationTicks tick = 40
 	// A stream is delayed if its oldest unacked chunk is delayedChunkAge old. That exceeds the longest
 	// round trip between sites plus two syncs of a slow disk, so the rest is time in a queue.
@@ -26,7 +26,7 @@ const (
 	// After shedTicks, which outlast the replacement of a stalled replica, each tick multiplies the
 	// limit of sessions on probation by shedFactor.
 	shedTicks  tick = 15
-	shedFactor      = 0.7
+	shedFactor      = 0.8
 	// Each tick without saturation multiplies that limit by recoveryFactor: it doubles in a second.
 	recoveryFactor = 1.07
 )
@@ -62,14 +62,14 @@ type admission struct {
 }
 
 func newAdmission(maxStreams int) admission {
-	return admission{maxStreams: maxStreams, probationLimit: math.Inf(1), sharedWindow: sharedWindow{baseLatency: delayedChunkAge}}
+	return admission{maxStreams: maxStreams, probationLimit: math.Inf(1), sharedWindow: newSharedWindow()}
 }
 
 func (a *admission) recordTick(sample delaySample) {
 	a.delayedTicks = countConsecutive(a.delayedTicks, sample.isMajorityDelayed())
 	if a.isShedding() {
-		a.probationLimit = max(shedFactor, shedFactor*min(a.probationLimit, float64(a.probationCount)))
-	} else if !a.sharedWindow.hasWaiters() {
+		a.probationLimit = max(1, shedFactor*min(a.probationLimit, float64(a.probationCount)))
+	} else if a.sharedWindow.saturatedTicks == 0 {
 		a.probationLimit *= recoveryFactor
 	}
 }

@@ -167,10 +167,10 @@ func (c *Connection) releaseChunks() {
 	c.window.releaseChunks(end, func(chunk unackedChunk) {
 		s.admission.unackedBytes -= chunk.bytes
 		if !c.status.IsClosed && !chunk.writtenAt.Before(c.resumedAt) { // Resume may ack early data at once.
-			s.admission.sharedWindow.recordLatency(time.Since(chunk.writtenAt))
+			s.admission.sharedWindow.recordAck(chunk)
 		}
 		if chunk.isShared {
-			s.admission.sharedWindow.releaseBytes(chunk.bytes, !c.status.IsClosed)
+			s.admission.sharedWindow.releaseBytes(chunk.bytes)
 		}
 	})
 }

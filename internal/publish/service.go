@@ -174,7 +174,7 @@ func (s *Service) handleTick() bool {
 	s.now++
 	s.startNotifications()
 	s.admission.sharedWindow.recordTick(roundTrip)
-	now, isSaturated := time.Now(), s.admission.sharedWindow.hasWaiters()
+	now, isContended := time.Now(), s.admission.sharedWindow.isContended
 	var sample delaySample
 	for c := range s.connections {
 		if s.now-c.notifiedAt >= heartbeatTicks {
@@ -183,8 +183,8 @@ func (s *Service) handleTick() bool {
 		if c.status.IsResumed && len(c.window.chunks) > 0 {
 			sample.addStream(min(now.Sub(c.window.chunks[0].writtenAt), now.Sub(c.resumedAt)))
 		}
-		c.window.recordTick(isSaturated)
-		if c.remainingProbation > 0 && !isSaturated {
+		c.window.recordTick(isContended)
+		if c.remainingProbation > 0 && !isContended {
 			c.setProbation(c.remainingProbation - 1)
 		}
 	}

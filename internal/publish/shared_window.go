@@ -2,7 +2,6 @@ package publish
 
 import (
 	"container/list"
-	"math"
 	"sync"
 	"time"
 )
@@ -10,41 +9,57 @@ import (
 const (
 	// targetQueueDelay is how long commits may wait in queues before the shared window shrinks.
 	targetQueueDelay = 100 * time.Millisecond
+	// An ack without queueing adds growthGain times its bytes to the window, and a late one removes
+	// up to maxShrinkGain times as many. The window thus reacts equally fast at any bandwidth.
+	growthGain    = 0.5
+	maxShrinkGain = 1.0
+	// headroomBytes bounds the unused part of the window, which no ack has shown to fit.
+	headroomBytes = maxWindowBytes
 	// baseLatencyGrowth per tick lets the node learn in 20 s that its syncs became 200 ms slower.
 	baseLatencyGrowth = time.Millisecond
-	// initialSharedBytes is added to the window, so that it never limits a node with one stream.
-	// It halves with every second tick of saturation.
-	initialSharedBytes = maxWindowBytes
+	// minShareBytes per tick lets a 6 Mbps stream catch up as fast as it fell behind.
+	minShareBytes = 150_000
 )
 
 // sharedWindow is the congestion window of the traffic that can wait: backlogs, and sessions on
-// probation. Its size is what that traffic commits in the target latency. By Little's law it grows while
-// commits are faster than that and shrinks while they are slower, so it converges on the bandwidth
-// that live established sessions leave, wherever the bottleneck is. See journal/overload.md.
+// probation. It follows the queueing delay of all commits, so it converges on the bandwidth that
+// live established sessions leave, wherever the bottleneck is. See journal/overload.md.
 type sharedWindow struct {
-	// The target latency is targetQueueDelay above the higher of these two. baseLatency is the
-	// lowest recent commit latency, and roundTrip follows a change of replicas at once.
-	baseLatency, roundTrip time.Duration
-	// saturatedTicks counts the consecutive ticks at which a writer waited.
-	saturatedTicks tick
-	unackedBytes   int
-	// ackedBytes decays exponentially, with targetLatency as its time constant.
-	ackedBytes float64
-	decayedAt  time.Time
+	limitBytes, unackedBytes int
 	// waiters holds the *sync.Cond of each blocked writer, in arrival order.
 	waiters list.List
+	// Queueing delay is latency above the higher of these two. baseLatency is the lowest recent
+	// commit latency, and roundTrip follows a change of replicas at once.
+	baseLatency, roundTrip time.Duration
+	sample                 ackSample
+
+	// isContended says that writers wait because of a queue, and not only for the window to grow.
+	isContended bool
+	// saturatedTicks rises while they get less than minShareBytes each, up to shedTicks.
+	saturatedTicks tick
+}
+
+// ackSample sums up the acks of one tick.
+type ackSample struct {
+	chunkCount  int
+	queueDelay  time.Duration
+	sharedBytes int
+}
+
+func newSharedWindow() sharedWindow {
+	return sharedWindow{limitBytes: headroomBytes, baseLatency: delayedChunkAge}
 }
 
 // reserveBytes waits on changed until the window has room and all earlier callers have returned.
 // It reports false, and reserves nothing, as soon as isRequired does.
 func (w *sharedWindow) reserveBytes(byteCount int, changed *sync.Cond, isRequired func() bool) bool {
-	if isRequired() && (w.isFull() || w.hasWaiters()) {
+	if isRequired() && (w.isFull() || w.waiters.Len() > 0) {
 		waiter := w.waiters.PushBack(changed)
 		for isRequired() && (w.isFull() || waiter != w.waiters.Front()) {
 			changed.Wait()
 		}
 		w.waiters.Remove(waiter)
-		w.wakeFirstWaiter()
+		defer w.wakeFirstWaiter()
 	}
 	if !isRequired() {
 		return false
@@ -53,24 +68,40 @@ func (w *sharedWindow) reserveBytes(byteCount int, changed *sync.Cond, isRequire
 	return true
 }
 
-func (w *sharedWindow) releaseBytes(byteCount int, isAcked bool) {
-	if isAcked {
-		now, targetLatency := time.Now(), max(w.baseLatency, w.roundTrip)+targetQueueDelay
-		w.ackedBytes = w.ackedBytes*math.Exp(-float64(now.Sub(w.decayedAt))/float64(targetLatency)) + float64(byteCount)
-		w.decayedAt = now
-	}
+func (w *sharedWindow) releaseBytes(byteCount int) {
 	w.unackedBytes -= byteCount
 	w.wakeFirstWaiter()
 }
 
-func (w *sharedWindow) recordLatency(latency time.Duration) {
+func (w *sharedWindow) recordAck(chunk unackedChunk) {
+	latency := time.Since(chunk.writtenAt)
 	w.baseLatency = min(w.baseLatency, latency)
+	queueDelay := max(0, latency-max(w.baseLatency, w.roundTrip))
+	gain := max(-maxShrinkGain, growthGain*(1-float64(queueDelay)/float64(targetQueueDelay)))
+	w.limitBytes = max(0, w.limitBytes+int(gain*float64(chunk.bytes)))
+	w.sample.chunkCount++
+	w.sample.queueDelay += queueDelay
+	if chunk.isShared {
+		w.sample.sharedBytes += chunk.bytes
+	}
+	w.wakeFirstWaiter()
 }
 
 func (w *sharedWindow) recordTick(roundTrip time.Duration) {
-	w.roundTrip, w.saturatedTicks = roundTrip, countConsecutive(w.saturatedTicks, w.hasWaiters())
-	if w.saturatedTicks == 0 { // The window's own queue must not raise its target.
-		w.baseLatency += baseLatencyGrowth
+	sample, waiterCount := w.sample, w.waiters.Len()
+	w.roundTrip, w.sample = roundTrip, ackSample{}
+	meanDelay := sample.queueDelay / time.Duration(max(1, sample.chunkCount))
+	if w.limitBytes = min(w.limitBytes, w.unackedBytes+headroomBytes); meanDelay > targetQueueDelay {
+		w.limitBytes = min(w.limitBytes, w.unackedBytes)
+	}
+	w.isContended = waiterCount > 0 && (w.isContended || meanDelay > targetQueueDelay/2)
+	switch {
+	case !w.isContended: // The window's own queue must not raise its target.
+		w.saturatedTicks, w.baseLatency = 0, w.baseLatency+baseLatencyGrowth
+	case sample.sharedBytes < waiterCount*minShareBytes:
+		w.saturatedTicks = min(w.saturatedTicks+1, shedTicks)
+	default:
+		w.saturatedTicks = max(w.saturatedTicks-1, 0)
 	}
 }
 
@@ -80,8 +111,5 @@ func (w *sharedWindow) wakeFirstWaiter() {
 	}
 }
 
-func (w *sharedWindow) isFull() bool {
-	return w.unackedBytes > initialSharedBytes>>(w.saturatedTicks/2)+int(w.ackedBytes)
-}
-
-func (w *sharedWindow) hasWaiters() bool { return w.waiters.Len() > 0 }
+// isFull is false for an empty window, so a waiter is always woken by a release.
+func (w *sharedWindow) isFull() bool { return w.unackedBytes > w.limitBytes }

@@ -10,7 +10,7 @@ const (
 	// maxWindowBytes lets a backlog catch up at 35 times 6 Mbps when a commit takes 80 ms.
 	maxWindowBytes = 2 << 20
 	// Whatever the load, an established session may have reservedTicks of its mean bitrate unacked,
-	// so only a backlog needs the shared window. The mean is over rateTicks without saturation.
+	// so only a backlog needs the shared window. The mean is over rateTicks without contention.
 	reservedTicks = 7
 	rateTicks     = 20
 	// minReservedBytes carries 6 Mbps at a commit latency of 350 ms, until the bitrate is known.
@@ -54,8 +54,8 @@ func (w *window) releaseChunks(committed protocol.Offset, onRelease func(unacked
 	w.chunks = append(w.chunks[:0], w.chunks[count:]...)
 }
 
-func (w *window) recordTick(isSaturated bool) {
-	if !isSaturated {
+func (w *window) recordTick(isContended bool) {
+	if !isContended {
 		w.meanTickBytes += (w.tickBytes - w.meanTickBytes) / rateTicks
 	}
 	w.tickBytes = 0
