@@ -89,13 +89,15 @@ func (o *Owner) shouldRoll() bool {
 // relieveCongestion takes load off congested replicas, and reports whether that needs a roll. While
 // commits are late, the third copy yields to them first. See journal/overload.md.
 func (o *Owner) relieveCongestion() (needsRoll bool) {
-	if o.writer.CountCongestedReplicas() == 0 || o.writer.GetUncommittedAge() > congestedCommitAge && o.dropThirdCopy(0) {
-		return false
-	}
-	if o.service.peers.CanAvoidCongestion(o.chosen.Open.Replicas) {
+	monitor, replicas := o.service.peers, o.chosen.Open.Replicas
+	switch {
+	case !o.writer.HasCongestedReplica() && !monitor.HasSlowDisk(replicas):
+	case o.writer.GetUncommittedAge() > congestedCommitAge && o.dropThirdCopy(0):
+	case monitor.CanAvoidCongestion(replicas):
 		return o.writer.ReserveRelief()
+	default:
+		o.dropThirdCopy(maxCongestedLag)
 	}
-	o.dropThirdCopy(maxCongestedLag)
 	return false
 }
 

@@ -2,20 +2,22 @@ package peers
 
 import (
 	"math"
+	"slices"
 
-	"github.com/covey-live/baton/internal/machine"
 	"github.com/covey-live/baton/internal/record"
 	"github.com/covey-live/baton/internal/topology"
 )
 
-// A node cannot see the queues on the way to it, so owners report them. It then advertises a limit
-// just below its open segment count, and every owner prefers nodes that are under their limits.
-// See journal/overload.md.
+// A node whose disk is slow, or to which owners report a queue, advertises a limit just below its
+// open segment count. Owners move segments away only until it is met, so the load spreads in
+// proportion to capacity and does not all move to the next node. See journal/overload.md.
 const (
-	limitDecreaseFactor = 0.9
-	// limitIncreaseFactor per heartbeatTick doubles the limit in 35 s, so a link that has recovered
-	// is used again.
-	limitIncreaseFactor = 1.005
+	noSegmentLimit      = math.MaxInt32
+	limitDecreaseFactor = 0.85
+	// Each heartbeatTick raises the limit by a factor that doubles it in 17 s, and by a constant
+	// that lifts it from 0, so a node that has recovered gets new segments again.
+	limitIncreaseFactor = 1.01
+	limitIncrement      = 0.05
 )
 
 // ReportCongestion tells a node that its replica acknowledges only after a standing queue. This
@@ -28,8 +30,9 @@ func (m *Monitor) ReportCongestion(node topology.NodeID) {
 	}
 }
 
-func (m *Monitor) handleCongestionReport(machine.Sender, *congestionReport) {
-	m.segmentLimit = min(m.segmentLimit, max(1, limitDecreaseFactor*float64(m.countOpenSegments())))
+// HasSlowDisk reports whether any of replicas is on a slow disk.
+func (m *Monitor) HasSlowDisk(replicas []record.Replica) bool {
+	return slices.ContainsFunc(replicas, func(replica record.Replica) bool { return m.GetStatus(replica.Node).IsDiskSlow })
 }
 
 // CanAvoidCongestion reports whether ChooseReplicas would return fewer nodes at their segment
@@ -49,17 +52,21 @@ func (m *Monitor) CanAvoidCongestion(replicas []record.Replica) bool {
 	return avoidedCount > 0
 }
 
-// getExcessLoad returns the fraction by which one more segment would exceed the node's limit, or 0.
-func (s Status) getExcessLoad() float64 {
-	if s.SegmentLimit == 0 {
-		return 0
-	}
-	return max(0, float64(s.OpenSegmentCount+1)/float64(s.SegmentLimit)-1)
+func (m *Monitor) decreaseSegmentLimit() {
+	m.segmentLimit = min(m.segmentLimit, limitDecreaseFactor*float64(m.countOpenSegments()))
 }
 
-func (m *Monitor) getAdvertisedLimit() int {
-	if m.segmentLimit > math.MaxInt32 {
-		return 0
+func (m *Monitor) updateSegmentLimit() {
+	m.segmentLimit = min(noSegmentLimit, m.segmentLimit*limitIncreaseFactor+limitIncrement)
+	if m.disk.isSlow && m.disk.contraryCount == 0 {
+		m.decreaseSegmentLimit()
 	}
-	return int(m.segmentLimit)
+	if m.self.status.SegmentLimit = noSegmentLimit; m.disk.isSlow {
+		m.self.status.SegmentLimit = int(m.segmentLimit)
+	}
+}
+
+// getExcessLoad returns the fraction by which one more segment would exceed the node's limit, or 0.
+func (s Status) getExcessLoad() float64 {
+	return float64(max(0, s.OpenSegmentCount+1-s.SegmentLimit)) / float64(max(1, s.SegmentLimit))
 }

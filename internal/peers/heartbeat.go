@@ -25,7 +25,7 @@ var unreachablePeers = machine.Metric{Name: "baton_unreachable_peers", Help: "No
 
 func (m *Monitor) runHeartbeats() {
 	m.disk.sample()
-	m.segmentLimit *= limitIncreaseFactor
+	m.updateSegmentLimit()
 	m.updateSelf(m.self.status.IsDraining)
 	now, unreachableCount := m.env.Now(), 0
 	for _, known := range m.peers {
@@ -114,7 +114,7 @@ func (m *Monitor) getAdvertisement() advertisement {
 		IsDiskSlow:       status.IsDiskSlow,
 		IsDraining:       status.IsDraining,
 		OpenSegmentCount: status.OpenSegmentCount,
-		SegmentLimit:     m.getAdvertisedLimit(),
+		SegmentLimit:     int(m.segmentLimit),
 	}
 }
 

@@ -6,7 +6,6 @@ package peers
 
 import (
 	"cmp"
-	"math"
 	"slices"
 	"time"
 
@@ -25,7 +24,7 @@ type Status struct {
 	IsDiskSlow       bool
 	IsDraining       bool
 	OpenSegmentCount int
-	// SegmentLimit is the count above which the node's link or disk is congested; 0 if none is known.
+	// SegmentLimit is the count above which the node's link or disk is congested.
 	SegmentLimit int
 }
 
@@ -66,15 +65,15 @@ type Monitor struct {
 
 // NewMonitor starts the heartbeats. countOpenSegments reports this node's load.
 func NewMonitor(env *machine.Env, chunks machine.ChunkStore, countOpenSegments func() int) *Monitor {
-	m := &Monitor{env: env, disk: diskMonitor{chunks: chunks}, countOpenSegments: countOpenSegments, segmentLimit: math.Inf(1)}
-	m.self = &peer{Node: topology.Node{ID: env.Self}, status: Status{Boot: env.Boot, IsReachable: true, AcceptsSegments: true}}
+	m := &Monitor{env: env, disk: diskMonitor{chunks: chunks}, countOpenSegments: countOpenSegments, segmentLimit: noSegmentLimit}
+	m.self = &peer{Node: topology.Node{ID: env.Self}, status: Status{Boot: env.Boot, IsReachable: true, AcceptsSegments: true, SegmentLimit: noSegmentLimit}}
 	m.byID = map[topology.NodeID]*peer{env.Self: m.self}
 	m.applyMap(env.Topology.Map())
 	env.Topology.OnChange(m.applyMap)
 
 	machine.Handle(env.Router, m.handlePing)
 	machine.Handle(env.Router, m.handlePong)
-	machine.Handle(env.Router, m.handleCongestionReport)
+	machine.Handle(env.Router, func(machine.Sender, *congestionReport) { m.decreaseSegmentLimit() })
 	machine.Handle(env.Router, func(machine.Sender, *openMediaLane) {})
 	machine.Handle(env.Router, func(machine.Sender, *openReadLane) {})
 	env.Post(m.runHeartbeats)

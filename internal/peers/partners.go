@@ -78,7 +78,7 @@ func (m *Monitor) refreshPartners() {
 	m.partners = m.partners[:0]
 	regionCounts, siteCounts := map[string]int{m.self.Region: 0}, map[string]int{}
 	siteLimit := partnersPerSite
-	if m.getHealth(m.self) != healthy {
+	if !m.isOwnCopyPreferred() {
 		siteLimit = 1 // The partners alone must span three sites.
 	}
 	for _, candidate := range m.rankCandidates() {
@@ -96,10 +96,14 @@ func (m *Monitor) refreshPartners() {
 	}
 }
 
+func (m *Monitor) isOwnCopyPreferred() bool {
+	return m.getHealth(m.self) == healthy && !m.self.status.IsDiskSlow
+}
+
 // rankCandidates returns the usable nodes, best first. Those of this site only substitute for this node.
 func (m *Monitor) rankCandidates() []*peer {
 	candidates := slices.DeleteFunc(slices.Clone(m.peers), func(known *peer) bool {
-		return known.Site == m.self.Site && m.getHealth(m.self) == healthy || m.getHealth(known) == unusable
+		return known.Site == m.self.Site && m.isOwnCopyPreferred() || m.getHealth(known) == unusable
 	})
 	assignRoundTrips(candidates)
 	slices.SortFunc(candidates, func(a, b *peer) int { return cmp.Compare(a.rank.siteRoundTrip, b.rank.siteRoundTrip) })

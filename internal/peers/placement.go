@@ -22,8 +22,6 @@ type health uint8
 
 const (
 	healthy health = iota
-	// slow nodes are used where no healthy node gives the same spread over regions.
-	slow
 	// suspect nodes are used only to reach the write quorum.
 	suspect
 	unusable
@@ -81,8 +79,6 @@ func (m *Monitor) getHealth(known *peer) health {
 		return unusable
 	case known.status.IsDraining || known.suspectUntil != 0 && m.env.Now() < known.suspectUntil:
 		return suspect
-	case known.status.IsDiskSlow:
-		return slow
 	default:
 		return healthy
 	}
@@ -128,18 +124,15 @@ func (m *Monitor) findBestCandidate(candidates, chosen []*peer) *peer {
 	})
 }
 
-// scorePlacement values a region above a fast disk, as findBestCandidate does, and a set without
+// scorePlacement values a region above a copy, as findBestCandidate does, and a set without
 // a suspect node above the same set with it.
 func (m *Monitor) scorePlacement(nodes []*peer) int {
 	const regionScore, copyScore, healthScore = 16, 4, 1
 	score := 0
 	counted := make([]*peer, 0, record.ReplicaCount)
 	for _, known := range nodes {
-		state := m.getHealth(known)
-		if state != healthy {
+		if m.getHealth(known) != healthy {
 			score -= healthScore
-		}
-		if state >= suspect {
 			continue
 		}
 		score += copyScore

@@ -1,6 +1,7 @@
 package segment
 
 import (
+	"slices"
 	"time"
 
 	"github.com/covey-live/baton/internal/peers"
@@ -26,14 +27,9 @@ func (p *replicaProgress) checkCongestion(monitor *peers.Monitor, written protoc
 	}
 }
 
-// CountCongestedReplicas returns how many replicas acknowledge only after a standing queue.
-func (w *Writer) CountCongestedReplicas() (count int) {
-	for index := range w.replicas {
-		if w.replicas[index].isCongested {
-			count++
-		}
-	}
-	return count
+// HasCongestedReplica reports whether a replica acknowledges only after a standing queue.
+func (w *Writer) HasCongestedReplica() bool {
+	return slices.ContainsFunc(w.replicas, func(replica replicaProgress) bool { return replica.isCongested })
 }
 
 // ReserveRelief reports whether the node may roll one more congested segment, or drop one more
@@ -43,8 +39,9 @@ func (w *Writer) ReserveRelief() bool {
 	return w.pool.reliefCount <= reliefsPerSweep
 }
 
-// DropSlowestReplica stops the appends to the slowest replica, if it lags by minLag and the others
-// are a responsive write quorum. Unlike a roll, that resends nothing. Repair completes the copy.
+// DropSlowestReplica stops the appends to the slowest replica, if it is congested, lags by minLag,
+// and the others are a responsive write quorum. Unlike a roll, that resends nothing. Repair
+// completes the copy.
 func (w *Writer) DropSlowestReplica(minLag time.Duration) bool {
 	slowest := &w.replicas[0]
 	for index := range w.replicas {
@@ -52,7 +49,8 @@ func (w *Writer) DropSlowestReplica(minLag time.Duration) bool {
 			slowest = &w.replicas[index]
 		}
 	}
-	if responsiveCount, _ := w.CountReplicas(); responsiveCount <= record.WriteQuorum || w.pool.sweepTime-slowest.lagProbeAt < minLag || !w.ReserveRelief() {
+	responsiveCount, _ := w.CountReplicas()
+	if responsiveCount <= record.WriteQuorum || !slowest.isCongested || w.pool.sweepTime-slowest.lagProbeAt < minLag || !w.ReserveRelief() {
 		return false
 	}
 	slowest.isDropped, slowest.isCongested = true, false
