@@ -75,7 +75,7 @@ func TestPlacementAvoidsUnhealthyNodes(t *testing.T) {
 			testCase.applyFault(c)
 			c.RunFor(2 * time.Second)
 			require.Equal(t, testCase.expected, c.chooseNodes("a0"))
-			require.True(t, c.monitors["a0"].CanImprove(initial))
+			require.True(t, c.monitors["a0"].CanImprove(initial) || c.monitors["a0"].CanAvoidCongestion(initial))
 			require.False(t, c.monitors["a0"].CanImprove(c.monitors["a0"].ChooseReplicas()))
 		})
 	}

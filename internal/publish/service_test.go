@@ -16,7 +16,7 @@ import (
 
 var (
 	newHello      = ingest.Hello{Attempt: 1}
-	resumingHello = ingest.Hello{Attempt: 2, State: ingest.ResumeState{Attempt: 1}}
+	resumingHello = ingest.Hello{Attempt: 2, State: ingest.ResumeState{Attempt: 1, AdmittedAt: 1}}
 )
 
 // fakeOwner commits only when a test calls ackWritten.
@@ -51,6 +51,7 @@ func runWithService(t *testing.T, maxStreams int, test func(*testing.T, *Service
 	synctest.Test(t, func(t *testing.T) {
 		service := New(Config{Loop: host.NewLoop(), MaxStreams: maxStreams})
 		defer service.Close()
+		service.getReplicaRoundTrip = func() time.Duration { return 0 }
 		service.connectOwner = func(hello ingest.Hello, target ingest.Encoder) streamOwner {
 			service.loop.Post(func() { target.Resume(hello.State, 0) })
 			return &fakeOwner{connection: (*Connection)(target.(*encoder))}
@@ -98,7 +99,7 @@ func TestTinyChunksAreChargedForTheirOverhead(t *testing.T) {
 
 func TestFullNodeLimitsEveryStreamToOneChunk(t *testing.T) {
 	runWithService(t, 0, func(t *testing.T, service *Service) {
-		const streamCount, length = 1000, 64 << 10
+		const streamCount, length = 1100, 64 << 10
 		var last *fakeOwner
 		for range streamCount {
 			last = startStream(t, service, resumingHello, nil)
@@ -164,7 +165,7 @@ func TestDrainWaitsForEncodersAndClosesTheRest(t *testing.T) {
 
 		require.NoError(t, moving.connection.Write(protocol.NewChunk(0, []byte("abc"))))
 		moving.ackWritten()
-		require.Equal(t, Status{StateVersion: 1, IsResumed: true, Committed: 3, IsDraining: true}, status)
+		require.Equal(t, Status{State: ingest.ResumeState{AdmittedAt: time.Now().UnixMilli()}, StateVersion: 1, IsResumed: true, Committed: 3, IsDraining: true}, status)
 		moving.connection.Close(nil)
 		require.NoError(t, ctx.Err())
 

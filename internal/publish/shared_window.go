@@ -17,8 +17,8 @@ const (
 	headroomBytes = maxWindowBytes
 	// baseLatencyGrowth per tick lets the node learn in 20 s that its syncs became 200 ms slower.
 	baseLatencyGrowth = time.Millisecond
-	// minShareBytes per tick lets a 6 Mbps stream catch up as fast as it fell behind.
-	minShareBytes = 150_000
+	// minShareBytes per tick lets a 6 Mbps stream catch up, if slowly.
+	minShareBytes = 90_000
 )
 
 // sharedWindow is the congestion window of the traffic that can wait: backlogs, and sessions on

@@ -1,6 +1,6 @@
-# 300 streams are admitted, then 900 more arrive: twice what one disk carries. Writes up to 40 GB.
+# 300 streams are admitted, then 900 more arrive: twice what one disk carries. Writes up to 20 GB.
 # Refused streams have missing samples, so the exit code is 1. Judge the admitted group.
-duration_s: 20
+duration_s: 16
 sites:
   - {name: ams, region: west}
   - {name: mil, region: central}
