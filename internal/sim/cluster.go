@@ -80,7 +80,7 @@ func (c *Cluster) startEngine(node *world.Node) {
 func (c *Cluster) isDestroyed(node *world.Node) bool { return slices.Contains(c.destroyedNodes, node) }
 
 func (c *Cluster) startNode(node *world.Node) {
-	if !c.isDestroyed(node) {
+	if !c.isDestroyed(node) && !node.IsRunning() {
 		node.Start()
 	}
 }

@@ -169,12 +169,15 @@ func TestSegmentIsSealedAfterAllReplicasRestartAndAProbeFails(t *testing.T) {
 	`)
 }
 
+const sealedStream = `
+	connect a => resumed=0
+	append a => acked=100
+	disconnect a
+	record within=1s => sealed=100
+`
+
 func TestReaderDoesNotWaitForItsOwnFailedTakeover(t *testing.T) {
-	runScript(t, 5, `
-		connect a => resumed=0
-		append a => acked=100
-		disconnect a
-		record within=1s => sealed=100
+	runScript(t, 5, sealedStream+`
 		connect d wait=15ms => pending
 		crash d
 		hold acceptRequest from=e
@@ -188,5 +191,16 @@ func TestReaderDoesNotWaitForItsOwnFailedTakeover(t *testing.T) {
 		counter baton_lease_expiries_total => zero
 		counter baton_lease_expiries_total within=600ms => positive
 		read b => [0, 100)
+	`)
+}
+
+func TestReaderAdoptsTheRecordThatRefusedItsTakeover(t *testing.T) {
+	runScript(t, 5, sealedStream+`
+		drop acceptRequest from=d to=b,c,e
+		connect d wait=100ms => pending # Only a and d have the record.
+		crash d
+		drop readRequest from=e to=a
+		drop prepareRequest from=e to=c
+		read e wait=3s => [0, 100)
 	`)
 }

@@ -37,6 +37,7 @@ var faultTypes = []faultType{
 	{"old_disk", 4, (*injector).rollBackDisk},
 	{"corrupt_registers", 2, (*injector).corruptRegisters},
 	{"corrupt_chunks", 4, (*injector).corruptChunks},
+	{"split_round", 6, (*injector).splitLeaseRound},
 	{"lost_node", 1, (*injector).loseNodes},
 	{"added_node", 2, (*injector).growCluster},
 	{"drained_node", 2, (*injector).drainNode},
@@ -64,6 +65,8 @@ type injector struct {
 	isStopped bool
 	// stalls select the packets to hold.
 	stalls []*stall
+	// activeSplit is nil unless a round is being split.
+	activeSplit *splitRound
 
 	// lossySite is the site that may have unrepaired data loss, or "".
 	lossySite string
@@ -142,6 +145,10 @@ func (f *injector) drawFaultDuration() time.Duration {
 
 // scheduleReversal calls reverse after a random duration, or at the end of the fault phase.
 func (f *injector) scheduleReversal(reverse func()) {
+	f.scheduleReversalAfter(f.drawFaultDuration(), reverse)
+}
+
+func (f *injector) scheduleReversalAfter(duration time.Duration, reverse func()) {
 	isReversed := false
 	reverseOnce := func() {
 		if !isReversed {
@@ -150,7 +157,7 @@ func (f *injector) scheduleReversal(reverse func()) {
 		}
 	}
 	f.reversals = append(f.reversals, reverseOnce)
-	f.AfterFunc(f.drawFaultDuration(), reverseOnce)
+	f.AfterFunc(duration, reverseOnce)
 }
 
 func (f *injector) getProfile(kind machine.Kind) *kindProfile {
@@ -174,7 +181,8 @@ func (f *injector) filterPacket(packet world.Packet) world.Action {
 		f.AfterFunc(f.DrawDuration(drawElement(f.Random, 0, 2*f.scenario.maxLinkLatency)), func() { f.injectFault(target) })
 	}
 	switch {
-	case slices.ContainsFunc(f.stalls, func(active *stall) bool { return active.matchPacket(packet) }):
+	case f.activeSplit != nil && f.activeSplit.shouldHoldPacket(packet),
+		slices.ContainsFunc(f.stalls, func(active *stall) bool { return active.matchPacket(packet) }):
 		return world.Hold
 	case f.DrawBool(profile.dropProbability):
 		return world.Drop

@@ -3,6 +3,7 @@ package sim
 import (
 	"time"
 
+	"github.com/covey-live/baton/internal/sim/world"
 	"github.com/covey-live/baton/protocol"
 )
 
@@ -53,10 +54,12 @@ func (p *publisher) handleTick() {
 }
 
 // reconnect opens a connection to a random node. The caller disposes of the previous one.
-func (p *publisher) reconnect() {
+func (p *publisher) reconnect() { p.connectTo(p.simulation.drawClientNode()) }
+
+func (p *publisher) connectTo(node *world.Node) {
 	s := p.simulation
 	p.progressAt = s.Now()
-	p.connection = p.connect(s.drawClientNode(), connectionOptions{
+	p.connection = p.connect(node, connectionOptions{
 		latency:        s.DrawDuration(s.scenario.maxAccessLatency),
 		sendsEarlyData: s.DrawBool(s.scenario.earlyDataProbability),
 		onReply:        p.handleReply,

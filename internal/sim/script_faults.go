@@ -21,8 +21,10 @@ type packetRule struct {
 
 func (r *packetRule) matchPacket(packet world.Packet) bool {
 	return isSelected(r.from, packet.From.Node) && isSelected(r.to, packet.To) &&
-		isSelected(r.messageTypes, reflect.TypeOf(packet.Message).Elem().Name())
+		isSelected(r.messageTypes, getMessageType(packet).Name())
 }
+
+func getMessageType(packet world.Packet) reflect.Type { return reflect.TypeOf(packet.Message).Elem() }
 
 func isSelected[T comparable](selection []T, value T) bool {
 	return len(selection) == 0 || slices.Contains(selection, value)

@@ -47,10 +47,3 @@ func TestRunIsAFunctionOfItsSeed(t *testing.T) {
 		require.Equal(t, digests[0], digests[1], "seed %d", seed)
 	}
 }
-
-// In these seeds, a reader's Reads and Prepares keep reaching majorities with different records.
-func TestReaderAdoptsTheRecordThatRefusedItsTakeover(t *testing.T) {
-	for _, seed := range []uint64{892671227281, 868204581781} {
-		sim.Soak(t.Context(), seed, 1, func(err error) { assert.NoError(t, err) })
-	}
-}
