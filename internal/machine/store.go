@@ -28,6 +28,10 @@ type ChunkStore interface {
 	// Append stores chunks, replacing any at the same offsets of the segment, and calls done once
 	// they are synced. Successful appends complete in call order.
 	Append(key record.SegmentKey, chunks []protocol.Chunk, done func(error))
+	// AppendDeferred is like Append, but may wait up to maxDelay for other appends to share the sync.
+	AppendDeferred(key record.SegmentKey, chunks []protocol.Chunk, maxDelay time.Duration, done func(error))
+	// StartSync ends the wait of all deferred appends.
+	StartSync()
 	// Read returns verified, contiguous chunks, starting with the one that contains from. It stops
 	// at end, at a missing or corrupt chunk, or once it has maxBytes of payload or as many
 	// chunks as the store allows. If the first chunk is missing or corrupt,

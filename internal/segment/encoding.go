@@ -3,6 +3,7 @@ package segment
 import (
 	"encoding/binary"
 	"fmt"
+	"time"
 
 	"github.com/covey-live/baton/internal/record"
 	"github.com/covey-live/baton/protocol"
@@ -10,7 +11,7 @@ import (
 
 // Append and AppendAck are sent once per chunk and replica, so they avoid the reflection of CBOR:
 //
-//	Append:    prefix(start, boot, watermark) | chunk...
+//	Append:    prefix(start, boot, watermark, max sync delay in ms) | chunk...
 //	AppendAck: prefix(status, synced, has readers)
 //	prefix:    name length u8 | stream name | epoch | version | fields, all unsigned varints
 //
@@ -30,15 +31,18 @@ func (l *ChunkList) UnmarshalBinary(data []byte) (err error) {
 
 // AppendEncoding implements machine.BinaryMessage.
 func (a *Append) AppendEncoding(buffer []byte) []byte {
-	return appendChunks(appendPrefix(buffer, a.Key, uint64(a.Start), uint64(a.Boot), uint64(a.Watermark)), a.Chunks)
+	buffer = appendPrefix(buffer, a.Key, uint64(a.Start), uint64(a.Boot), uint64(a.Watermark), uint64(a.MaxSyncDelay.Milliseconds()))
+	return appendChunks(buffer, a.Chunks)
 }
 
 // Decode implements machine.BinaryMessage.
 func (a *Append) Decode(data []byte) error {
-	rest, err := decodePrefix(data, &a.Key, (*uint64)(&a.Start), (*uint64)(&a.Boot), (*uint64)(&a.Watermark))
+	var delayMilliseconds uint64
+	rest, err := decodePrefix(data, &a.Key, (*uint64)(&a.Start), (*uint64)(&a.Boot), (*uint64)(&a.Watermark), &delayMilliseconds)
 	if err != nil {
 		return err
 	}
+	a.MaxSyncDelay = min(time.Duration(delayMilliseconds)*time.Millisecond, maxSyncDelay)
 	a.Chunks, err = protocol.DecodeChunks(rest)
 	return err
 }

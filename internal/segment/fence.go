@@ -25,6 +25,7 @@ func (r *Replica) handleFence(_ machine.Sender, request *Fence, respond func(*Fe
 		respond(&FenceReply{End: request.Start, IsAuthoritative: true})
 	case segment.pendingWriteCount > 0: // S3: sync what was taken
 		segment.afterWrites = append(segment.afterWrites, func() { respond(segment.buildFenceReply()) })
+		r.chunks.StartSync()
 	default:
 		respond(segment.buildFenceReply())
 	}

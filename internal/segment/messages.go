@@ -1,6 +1,8 @@
 package segment
 
 import (
+	"time"
+
 	"github.com/covey-live/baton/internal/machine"
 	"github.com/covey-live/baton/internal/record"
 	"github.com/covey-live/baton/internal/topology"
@@ -16,6 +18,8 @@ type Append struct {
 	Boot      topology.BootID
 	Watermark protocol.Offset
 	Chunks    []protocol.Chunk
+	// MaxSyncDelay is how long the receiver may wait for other appends to share the sync.
+	MaxSyncDelay time.Duration
 }
 
 // AppendStatus says whether a replica still takes appends to a segment.

@@ -123,7 +123,7 @@ func (r *Replica) handleAppend(from machine.Sender, message *Append) {
 	segment := r.openSegment(from.Node, message)
 	segment.renewedAt = r.env.Now()
 	if len(message.Chunks) > 0 {
-		r.writeChunks(segment, message.Chunks)
+		r.writeChunks(segment, message.Chunks, message.MaxSyncDelay)
 	}
 	r.advanceWatermark(segment, message.Watermark)
 }
@@ -137,7 +137,7 @@ func (r *Replica) openSegment(writer topology.NodeID, message *Append) *replicaS
 	return segment
 }
 
-func (r *Replica) writeChunks(segment *replicaSegment, chunks []protocol.Chunk) {
+func (r *Replica) writeChunks(segment *replicaSegment, chunks []protocol.Chunk, syncDelay time.Duration) {
 	if chunks[0].Offset < segment.written {
 		return // a duplicate
 	}
@@ -148,7 +148,7 @@ func (r *Replica) writeChunks(segment *replicaSegment, chunks []protocol.Chunk) 
 	segment.written = chunks[len(chunks)-1].End()
 	segment.uncommitted = append(segment.uncommitted, chunks...)
 	segment.pendingWriteCount++
-	r.chunks.Append(segment.key, chunks, func(err error) { r.completeWrite(segment, chunks, err) }) // S1: ack after the sync
+	r.chunks.AppendDeferred(segment.key, chunks, syncDelay, func(err error) { r.completeWrite(segment, chunks, err) }) // S1: ack after the sync
 }
 
 func (r *Replica) completeWrite(segment *replicaSegment, chunks []protocol.Chunk, err error) {

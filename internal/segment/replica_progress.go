@@ -32,6 +32,7 @@ type replicaProgress struct {
 	// timelyAt is when the replica was last caught up, or answered a probe without a standing queue.
 	timelyAt time.Duration
 
+	syncDelay   time.Duration
 	hasReaders  bool
 	isCongested bool
 	isStalled   bool

@@ -42,7 +42,7 @@ type Writer struct {
 	writeTimes  []time.Duration
 	isChosen    bool
 
-	lastSentAt time.Duration
+	lastSentAt, syncDelaysExpireAt time.Duration
 }
 
 // Write sends chunk, which must start at GetWritten.
@@ -56,6 +56,7 @@ func (w *Writer) Write(chunk protocol.Chunk) {
 	}
 	w.written = chunk.End()
 	w.uncommitted, w.writeTimes = append(w.uncommitted, chunk), append(w.writeTimes, now)
+	w.updateSyncDelays(now)
 	w.sendAppend([]protocol.Chunk{chunk}, now)
 }
 
@@ -117,7 +118,7 @@ func (w *Writer) sendToReplica(replica *replicaProgress, chunks []protocol.Chunk
 		chunks = nil // It would otherwise take the lease for expired.
 	}
 	if !replica.isFailed {
-		w.pool.env.Router.Send(replica.Node, &Append{Key: w.key, Start: w.start, Boot: replica.Boot, Watermark: w.committed, Chunks: chunks})
+		w.pool.env.Router.Send(replica.Node, &Append{Key: w.key, Start: w.start, Boot: replica.Boot, Watermark: w.committed, Chunks: chunks, MaxSyncDelay: replica.syncDelay})
 	}
 }
 

@@ -3,6 +3,7 @@ package storage
 import (
 	"errors"
 	"slices"
+	"time"
 
 	"github.com/covey-live/baton/internal/machine"
 	"github.com/covey-live/baton/internal/record"
@@ -58,13 +59,19 @@ func (s *chunkStore) Close() error {
 }
 
 func (s *chunkStore) Append(key record.SegmentKey, chunks []protocol.Chunk, done func(error)) {
+	s.AppendDeferred(key, chunks, 0, done)
+}
+
+func (s *chunkStore) AppendDeferred(key record.SegmentKey, chunks []protocol.Chunk, maxDelay time.Duration, done func(error)) {
 	if err := validateAppend(key, chunks); err != nil {
 		s.postError(err, done)
 		return
 	}
 	// Only the payloads are immutable: the caller may reuse its slice.
-	s.writer.submitRequest(writeRequest{key: key, chunks: slices.Clone(chunks), done: done})
+	s.writer.submitRequest(writeRequest{key: key, chunks: slices.Clone(chunks), maxDelay: maxDelay, done: done})
 }
+
+func (s *chunkStore) StartSync() { s.writer.startSync() }
 
 func (s *chunkStore) Read(key record.SegmentKey, from, end protocol.Offset, maxBytes int, done func([]protocol.Chunk, error)) {
 	submitQuery(s.index, s.reads, done, func() ([]protocol.Chunk, error) { return s.readChunks(key, from, end, maxBytes) })

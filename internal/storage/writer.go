@@ -20,6 +20,8 @@ const (
 	concurrentWriteBytes = 512 << 10
 	// maxBatchBytes bounds a write, unless a single append is larger.
 	maxBatchBytes = 8 << 20
+	// maxDeferredBytes keeps a write short for the urgent append that joins it: 2 ms at 1 GB/s.
+	maxDeferredBytes = 2 << 20
 	// latencyLifetime is how long a measured latency is reported. Without it, a slow disk that gets
 	// no more appends would be avoided forever.
 	latencyLifetime = 5 * time.Second
@@ -31,6 +33,7 @@ type writeRequest struct {
 	chunks      []protocol.Chunk
 	recordBytes int
 	queuedAt    time.Time
+	maxDelay    time.Duration
 	done        func(error)
 	// onBarrier replaces done in a barrier of the reclaimer. It runs outside an event. The records
 	// of all earlier requests are before end, and those of all later ones are not.
@@ -59,7 +62,6 @@ type chunkWriter struct {
 
 	// Owned by the batch that is being prepared.
 	file          *activeFile // nil until the next write
-	pacer         pacing.Pacer
 	lastCompleted chan struct{}
 	// activeFileID names the file that is or will be written. All lower ones are closed.
 	activeFileID atomic.Uint64
@@ -72,11 +74,17 @@ type chunkWriter struct {
 	isPreparing  bool
 	latency      time.Duration // moving average
 	latencyTime  time.Time
+	pacer        pacing.Pacer
+	// dueTime is the earliest end of the maxDelay of a queued request. At that time, or when the
+	// pacer allows it, dueTimer releases the batch that is being prepared.
+	dueTime  time.Time
+	dueTimer *time.Timer
 }
 
 func newChunkWriter(directory *chunkDirectory, index *chunkIndex, nextFile fileID) *chunkWriter {
 	w := &chunkWriter{chunkDirectory: directory, index: index, lastCompleted: make(chan struct{})}
 	w.pacer = pacing.NewMediaPacer(directory.CommitInterval)
+	w.dueTimer = time.NewTimer(0)
 	close(w.lastCompleted)
 	w.activeFileID.Store(uint64(nextFile))
 	return w
@@ -95,7 +103,29 @@ func (w *chunkWriter) submitRequest(request writeRequest) {
 	w.queue = append(w.queue, request)
 	w.queuedBytes += request.recordBytes
 	w.pendingBytes += request.recordBytes + requestOverheadBytes
+	if w.queuedBytes >= maxDeferredBytes {
+		request.maxDelay = 0
+	}
+	if dueTime := request.queuedAt.Add(request.maxDelay); len(w.queue) == 1 || dueTime.Before(w.dueTime) {
+		w.setDueTime(dueTime)
+	}
 	w.startBatchIfDue()
+}
+
+func (w *chunkWriter) startSync() {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	if now := time.Now(); now.Before(w.dueTime) {
+		w.setDueTime(now)
+	}
+}
+
+// setDueTime requires the mutex.
+func (w *chunkWriter) setDueTime(dueTime time.Time) {
+	w.dueTime = dueTime
+	if now := time.Now(); w.isPreparing {
+		w.dueTimer.Reset(max(dueTime.Sub(now), w.pacer.GetDelay(now)))
+	}
 }
 
 // startBatchIfDue requires the mutex.
@@ -103,12 +133,17 @@ func (w *chunkWriter) startBatchIfDue() {
 	hasCapacity := len(w.batches) == 0 || len(w.batches) < maxConcurrentWrites && w.queuedBytes >= concurrentWriteBytes
 	if hasCapacity && !w.isPreparing && len(w.queue) > 0 {
 		w.isPreparing = true
+		w.setDueTime(w.dueTime)
 		w.tasks.start(w.runBatch)
 	}
 }
 
 func (w *chunkWriter) runBatch() {
-	w.tasks.sleep(w.pacer.GetDelay(time.Now()))
+	select {
+	case <-w.dueTimer.C:
+	case <-w.tasks.stopped:
+	}
+	w.Run(func() {}) // The event in progress may append more.
 	batch := w.takeBatch()
 	err := w.prepareBatch(batch)
 	w.finishPreparation()
@@ -134,6 +169,9 @@ func (w *chunkWriter) takeBatch() *chunkBatch {
 	batch.requests, batch.recordBytes = w.queue[:count], int64(byteCount)
 	if w.queue = w.queue[count:]; len(w.queue) == 0 {
 		w.queue = make([]writeRequest, 0, min(count+count/4, 1024))
+	}
+	if byteCount > 0 {
+		w.pacer.StartBatch(time.Now())
 	}
 	w.queuedBytes -= byteCount
 	w.batches = append(w.batches, batch)
@@ -162,7 +200,6 @@ func (w *chunkWriter) prepareBatch(batch *chunkBatch) (err error) {
 	if batch.recordBytes == 0 {
 		return nil
 	}
-	w.pacer.StartBatch(time.Now())
 	if w.file == nil {
 		if w.file, err = createActiveFile(w.chunkDirectory, batch.start.file); err != nil {
 			return w.classifyError(err)

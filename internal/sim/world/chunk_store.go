@@ -6,6 +6,7 @@ import (
 	"math"
 	"slices"
 	"sort"
+	"time"
 
 	"github.com/covey-live/baton/internal/machine"
 	"github.com/covey-live/baton/internal/record"
@@ -77,6 +78,13 @@ func (s *chunkStore) Append(key record.SegmentKey, chunks []protocol.Chunk, done
 		}
 	}})
 }
+
+// AppendDeferred defers nothing: ChunkSyncLatency already covers late syncs.
+func (s *chunkStore) AppendDeferred(key record.SegmentKey, chunks []protocol.Chunk, _ time.Duration, done func(error)) {
+	s.Append(key, chunks, done)
+}
+
+func (s *chunkStore) StartSync() {}
 
 func (s *chunkStore) Delete(key record.SegmentKey, done func(error)) {
 	s.enqueueWrite(s.disk.ChunkSyncLatency, pendingWrite{unitCount: 1, done: done, persist: func(int) {
