@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
+	"net"
 	"net/http"
 	"os"
 	"strings"
@@ -13,12 +14,17 @@ import (
 
 	"github.com/covey-live/baton/internal/auth"
 	"github.com/covey-live/baton/internal/ingest"
+	"github.com/covey-live/baton/internal/polling"
 	"github.com/covey-live/baton/internal/publish"
 	"github.com/covey-live/baton/protocol"
 )
 
 // helloTimeout limits a connection that owns no stream, whatever else it sends.
 const helloTimeout = 10 * time.Second
+
+// pollingDelay is the age from which a connection is read once per commit interval. By then its
+// takeover and the upload of its backlog have normally finished.
+const pollingDelay = time.Second
 
 var (
 	errHelloTimeout = protocol.Errorf(protocol.CodeTimeout, "no Hello with a resume token arrived within %v", helloTimeout)
@@ -60,7 +66,7 @@ func (s *Server) handlePublish(w http.ResponseWriter, r *http.Request) {
 	sender := &frameSender{server: s, stream: stream, socket: socket, conn: &hijacker.conn}
 	connection := s.Publisher.Open(sender.sendStatus)
 	if refusal == nil {
-		receiver := frameReceiver{server: s, stream: stream, socket: socket, connection: connection}
+		receiver := frameReceiver{server: s, stream: stream, socket: socket, conn: hijacker.conn.Conn, connection: connection}
 		refusal = receiver.receiveFrames(r.Context(), claims, hello)
 	}
 	connection.Close(refusal)
@@ -84,6 +90,7 @@ type frameReceiver struct {
 	server     *Server
 	stream     string
 	socket     *websocket.Conn
+	conn       net.Conn
 	connection *publish.Connection
 
 	helloTimer   *time.Timer
@@ -103,8 +110,15 @@ func (r *frameReceiver) receiveFrames(ctx context.Context, claims auth.Claims, p
 	if pipelinedHello != nil {
 		err = r.applyHello(ctx, pipelinedHello)
 	}
-	for err == nil {
+	for startTime := time.Now(); err == nil && (!r.isStarted || time.Since(startTime) < pollingDelay); {
 		err = r.receiveFrame(ctx)
+	}
+	if err == nil {
+		polling.RunReader(r.conn, func() {
+			for err == nil {
+				err = r.receiveFrame(ctx)
+			}
+		})
 	}
 	if errors.Is(err, os.ErrDeadlineExceeded) {
 		return errEncoderIdle

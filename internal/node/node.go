@@ -32,6 +32,7 @@ import (
 	"github.com/covey-live/baton/internal/metrics"
 	"github.com/covey-live/baton/internal/pacing"
 	"github.com/covey-live/baton/internal/peers"
+	"github.com/covey-live/baton/internal/polling"
 	"github.com/covey-live/baton/internal/publish"
 	"github.com/covey-live/baton/internal/revocation"
 	"github.com/covey-live/baton/internal/storage"
@@ -56,6 +57,7 @@ type node struct {
 	credentials *credentials
 	// injector is nil in a production configuration.
 	injector    *faults.Injector
+	network     *transport.Transport
 	engine      *engine.Engine
 	revocations *revocation.Service
 	publisher   *publish.Service
@@ -207,6 +209,7 @@ func (n *node) openNetwork(self machine.Sender) (*transport.Transport, error) {
 		Registerer:     n.registry,
 	})
 	n.addCleanup(network.Close)
+	n.network = network
 	return network, nil
 }
 
@@ -217,6 +220,7 @@ func (n *node) startAPI() error {
 	if err != nil {
 		return err
 	}
+	listener = polling.WrapListener(listener, pacing.NewMediaPacer(n.settings.CommitInterval), n.network.CollectMedia)
 	if !n.settings.Client.PlainHTTP {
 		listener = tls.NewListener(listener, n.credentials.newClientTLSConfig())
 	}

@@ -12,6 +12,8 @@ type flusher struct {
 	queues []*sendQueue
 	timer  *time.Timer
 	pacer  pacing.Pacer
+	// isCollecting is set during CollectMedia, which replaces the timer.
+	isCollecting bool
 }
 
 // tryImmediateFlush reports whether a message may be sent now, and if so counts it as a batch.
@@ -29,7 +31,7 @@ func (t *Transport) holdUntilFlush(f *flusher, queue *sendQueue) {
 	if !t.isRunning {
 		return
 	}
-	if len(f.queues) == 0 {
+	if len(f.queues) == 0 && !f.isCollecting {
 		t.goroutines.Add(1)
 		f.timer = time.AfterFunc(f.pacer.GetDelay(time.Now()), func() {
 			defer t.goroutines.Done()
@@ -40,6 +42,17 @@ func (t *Transport) holdUntilFlush(f *flusher, queue *sendQueue) {
 		f.queues = append(f.queues, queue)
 	}
 	queue.heldCount++
+}
+
+// CollectMedia calls collect and then flushes machine.LaneMedia, in place of the next timed flush.
+// One goroutine calls it, outside events, at most once per commit interval.
+func (t *Transport) CollectMedia(collect func()) {
+	t.mutex.Lock()
+	t.media.isCollecting = true
+	t.cancelFlush(&t.media)
+	t.mutex.Unlock()
+	collect()
+	t.config.Run(func() { t.flushQueues(&t.media) })
 }
 
 // flushQueues runs as an event, so it never separates the copies of a chunk that one event sends
@@ -56,7 +69,7 @@ func (t *Transport) flushQueues(f *flusher) {
 		queue.heldCount = 0
 		t.dispatchQueue(queue)
 	}
-	f.queues = f.queues[:0]
+	f.queues, f.isCollecting = f.queues[:0], false
 }
 
 func (t *Transport) cancelFlush(f *flusher) {
