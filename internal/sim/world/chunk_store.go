@@ -60,10 +60,12 @@ func (l chunkList) iterateContiguous(from, end protocol.Offset, verify bool) ite
 // read completes.
 type chunkStore struct {
 	syncQueue
-	disk *Disk
+	disk            *Disk
+	deferredAppends []func()
 }
 
 func (s *chunkStore) Append(key record.SegmentKey, chunks []protocol.Chunk, done func(error)) {
+	s.StartSync()
 	if s.disk.IsFull && !s.disk.hasFailed {
 		s.boot.scheduleCompletion(0, func() { done(fmt.Errorf("append to segment %s: %w", key, machine.ErrDiskFull)) })
 		return
@@ -79,14 +81,25 @@ func (s *chunkStore) Append(key record.SegmentKey, chunks []protocol.Chunk, done
 	}})
 }
 
-// AppendDeferred defers nothing: ChunkSyncLatency already covers late syncs.
-func (s *chunkStore) AppendDeferred(key record.SegmentKey, chunks []protocol.Chunk, _ time.Duration, done func(error)) {
-	s.Append(key, chunks, done)
+func (s *chunkStore) AppendDeferred(key record.SegmentKey, chunks []protocol.Chunk, maxDelay time.Duration, done func(error)) {
+	if maxDelay == 0 {
+		s.Append(key, chunks, done)
+		return
+	}
+	s.deferredAppends = append(s.deferredAppends, func() { s.Append(key, chunks, done) })
+	s.boot.scheduleCompletion(maxDelay, s.StartSync)
 }
 
-func (s *chunkStore) StartSync() {}
+func (s *chunkStore) StartSync() {
+	deferredAppends := s.deferredAppends
+	s.deferredAppends = nil
+	for _, startAppend := range deferredAppends {
+		startAppend()
+	}
+}
 
 func (s *chunkStore) Delete(key record.SegmentKey, done func(error)) {
+	s.StartSync()
 	s.enqueueWrite(s.disk.ChunkSyncLatency, pendingWrite{unitCount: 1, done: done, persist: func(int) {
 		s.disk.node.world.Tracef("%s deletes segment %s", s.disk.node.ID, key)
 		delete(s.disk.image.segments, key)
