@@ -49,6 +49,7 @@ type chunkBatch struct {
 	recordBytes int64
 	file        *activeFile // nil if nothing is written
 	start       location
+	dueTime     time.Time
 	// predecessor and completed are closed when the previous batch and this one have completed.
 	predecessor, completed chan struct{}
 }
@@ -166,9 +167,11 @@ func (w *chunkWriter) takeBatch() *chunkBatch {
 	for ; count < len(w.queue) && byteCount+w.queue[count].recordBytes <= maxBatchBytes; count++ {
 		byteCount += w.queue[count].recordBytes
 	}
-	batch.requests, batch.recordBytes = w.queue[:count], int64(byteCount)
+	batch.requests, batch.recordBytes, batch.dueTime = w.queue[:count], int64(byteCount), w.dueTime
 	if w.queue = w.queue[count:]; len(w.queue) == 0 {
 		w.queue = make([]writeRequest, 0, min(count+count/4, 1024))
+	} else {
+		w.dueTime = w.queue[0].queuedAt
 	}
 	if byteCount > 0 {
 		w.pacer.StartBatch(time.Now())
@@ -300,7 +303,7 @@ func (w *chunkWriter) releaseBatch(batch *chunkBatch) {
 	w.batches = slices.Delete(w.batches, 0, 1)
 	w.pendingBytes -= int(batch.recordBytes) + len(batch.requests)*requestOverheadBytes
 	if batch.file != nil {
-		w.latency += (time.Since(batch.requests[0].queuedAt) - w.latency) / 4
+		w.latency += (time.Since(batch.dueTime) - w.latency) / 4
 		w.latencyTime = time.Now()
 	}
 	w.startBatchIfDue()
@@ -312,12 +315,11 @@ func (w *chunkWriter) getSyncLatency() time.Duration {
 	if time.Since(w.latencyTime) > latencyLifetime {
 		w.latency = 0
 	}
-	oldest := w.queue
 	if len(w.batches) > 0 {
-		oldest = w.batches[0].requests
+		return max(w.latency, time.Since(w.batches[0].dueTime))
 	}
-	if len(oldest) == 0 {
-		return w.latency
+	if len(w.queue) > 0 {
+		return max(w.latency, time.Since(w.dueTime))
 	}
-	return max(w.latency, time.Since(oldest[0].queuedAt))
+	return w.latency
 }

@@ -1,0 +1,40 @@
+package storage
+
+import (
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestDeferredAppendWaitsForAReasonToSync(t *testing.T) {
+	const maxDelay = time.Second
+	for name, test := range map[string]struct {
+		act           func(*testStore)
+		expectedDelay time.Duration
+	}{
+		"alone":         {func(*testStore) {}, maxDelay},
+		"StartSync":     {func(s *testStore) { s.Chunks().StartSync() }, 0},
+		"urgent append": {func(s *testStore) { s.startDeferredAppend("b", 100, 0) }, 0},
+		"shorter delay": {func(s *testStore) { s.startDeferredAppend("b", 100, maxDelay/2) }, maxDelay / 2},
+		"longer delay":  {func(s *testStore) { s.startDeferredAppend("b", 100, 2*maxDelay) }, maxDelay},
+		"full batch":    {func(s *testStore) { s.startDeferredAppend("b", maxDeferredBytes, maxDelay) }, 0},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			store, start := openTestStore(t, newFaultFS()), time.Now()
+			result := store.startDeferredAppend("a", 100, maxDelay)
+			synctest.Wait()
+			test.act(store)
+			require.NoError(t, <-result, name)
+			require.Equal(t, test.expectedDelay, time.Since(start), name)
+			require.Zero(t, store.Chunks().GetHealth().SyncLatency, name)
+		})
+	}
+}
+
+func (s *testStore) startDeferredAppend(stream string, payloadBytes int, maxDelay time.Duration) <-chan error {
+	return s.startRequest(func(done func(error)) {
+		s.Chunks().AppendDeferred(newKey(stream), generateChunks(1, 0, 1, payloadBytes), maxDelay, done)
+	})
+}
