@@ -28,7 +28,7 @@ func listKeys(prefix string, mapping map[string]any) (keys []string) {
 func TestCommentedFileHasEveryKeyWithItsDefault(t *testing.T) {
 	for _, text := range []string{DefaultNodeFile, "\ufeff" + strings.ReplaceAll(DefaultNodeFile, "\n", "\r\n")} {
 		var decoded Node
-		require.NoError(t, decodeFile([]byte(text), &decoded))
+		require.NoError(t, Decode([]byte(text), &decoded))
 		require.Equal(t, DefaultNode(), decoded)
 	}
 	encoded, err := yaml.Marshal(DefaultNode())
@@ -54,7 +54,7 @@ func TestLoadNodeResolvesPathsAndKeepsDefaults(t *testing.T) {
 
 func TestNodeErrorsNameTheKey(t *testing.T) {
 	for text, expected := range map[string]string{
-		"data_dir: x":                            `line 1: unknown key "data_dir", expected one of: data_directory,`,
+		"data_dir: x":                            `line 1: unknown key "data_dir", expected one of: archive,`,
 		"peer:\n  port: 1":                       `line 2: unknown key "peer.port"`,
 		"peer: 7000":                             "bad value for peer: expected a mapping",
 		"drain_timeout: 15":                      "bad value for drain_timeout: expected a duration",
@@ -81,13 +81,13 @@ func TestNodeErrorsNameTheKey(t *testing.T) {
 		strings.Repeat("#", maxFileBytes+1):      "larger than",
 	} {
 		node := DefaultNode()
-		require.ErrorContains(t, decodeFile([]byte(text), &node), expected)
+		require.ErrorContains(t, Decode([]byte(text), &node), expected)
 	}
 }
 
 func TestTopologyDefaults(t *testing.T) {
 	var layout Topology
-	require.NoError(t, decodeFile([]byte(twoSites+`  - {name: zürich/a, peer_address: "z.internal:1", client_url: "https://z.example/"}`), &layout))
+	require.NoError(t, Decode([]byte(twoSites+`  - {name: zürich/a, peer_address: "z.internal:1", client_url: "https://z.example/"}`), &layout))
 	require.Equal(t, []topology.Node{
 		{ID: "ams/1", Site: "ams", Region: "west", PeerAddress: "10.0.1.1:7000", ClientURL: "https://10.0.1.1:7443"},
 		{ID: "mil/1", Site: "mil", Region: "mil", PeerAddress: "[fd00::1]:7000", ClientURL: "https://[fd00::1]:7443"},
@@ -111,7 +111,7 @@ func TestTopologyErrorsNameTheNode(t *testing.T) {
 		"{name: sto/1, host: c, client_url: c}":            `client_url is "c"`,
 		"{name: sto/1, host: c, client_url: 'http://c:1'}": "http requires a loopback",
 	} {
-		require.ErrorContains(t, decodeFile([]byte(twoSites+"  - "+entry), &Topology{}), expected)
+		require.ErrorContains(t, Decode([]byte(twoSites+"  - "+entry), &Topology{}), expected)
 	}
 }
 
@@ -120,7 +120,7 @@ func FuzzDecodeNode(f *testing.F) {
 	f.Add("peer: &a {listen: ':1'}\nclient: {<<: *a, plain_http: 3}")
 	f.Fuzz(func(t *testing.T, text string) {
 		node := DefaultNode()
-		if decodeFile([]byte(text), &node) == nil && node.Client.PlainHTTP {
+		if Decode([]byte(text), &node) == nil && node.Client.PlainHTTP {
 			require.True(t, IsLoopback(node.Client.Listen))
 		}
 	})

@@ -15,7 +15,6 @@ import (
 )
 
 const (
-	minSiteCount = 3
 	// maxNameBytes is the limit of a certificate's common name.
 	maxNameBytes   = 64
 	namePartSyntax = `[\pL\pN][\pL\pM\pN ._'-]*`
@@ -97,8 +96,8 @@ func (t *Topology) Validate() error {
 	if err := cmp.Or(validateSpelling("site", maps.Keys(regionBySite)), validateSpelling("region", maps.Values(regionBySite))); err != nil {
 		return err
 	}
-	if len(regionBySite) < minSiteCount {
-		return fmt.Errorf("nodes are in %d sites, but a cluster needs at least %d to survive the loss of one", len(regionBySite), minSiteCount)
+	if len(regionBySite) < topology.MinSiteCount {
+		return fmt.Errorf("nodes are in %d sites, but a cluster needs at least %d to survive the loss of one", len(regionBySite), topology.MinSiteCount)
 	}
 	return nil
 }
@@ -116,9 +115,14 @@ func validateSpelling(kind string, names iter.Seq[string]) error {
 	return nil
 }
 
+// IsNodeName reports whether name is a valid SITE/ID.
+func IsNodeName(name string) bool {
+	return len(name) <= maxNameBytes && nodeNamePattern.MatchString(name)
+}
+
 // ValidateNode checks the name and the addresses of node.
 func ValidateNode(node topology.Node) error {
-	if len(node.ID) > maxNameBytes || !nodeNamePattern.MatchString(string(node.ID)) {
+	if !IsNodeName(string(node.ID)) {
 		return fmt.Errorf("name is %.80q, expected SITE/ID such as ams/1, of at most %d bytes", node.ID, maxNameBytes)
 	}
 	if err := validateAddress("peer_address", node.PeerAddress); err != nil {

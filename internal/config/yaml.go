@@ -8,6 +8,8 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"maps"
+	"math"
 	"os"
 	"reflect"
 	"slices"
@@ -35,13 +37,14 @@ func LoadFile(path string, target File) error {
 	if err != nil {
 		return err
 	}
-	if err := decodeFile(data, target); err != nil {
+	if err := Decode(data, target); err != nil {
 		return fmt.Errorf("%s: %w", path, err)
 	}
 	return nil
 }
 
-func decodeFile(data []byte, target File) error {
+// Decode is like LoadFile for the content of a file.
+func Decode(data []byte, target File) error {
 	if len(data) > maxFileBytes {
 		return fmt.Errorf("the file is larger than %d bytes", maxFileBytes)
 	}
@@ -51,8 +54,10 @@ func decodeFile(data []byte, target File) error {
 	}
 	decoder := yaml.NewDecoder(bytes.NewReader(data))
 	decoder.KnownFields(true)
-	if err := decoder.Decode(target); err != nil && !errors.Is(err, io.EOF) {
-		return cmp.Or(locateError(document.Content[0], reflect.TypeOf(target).Elem(), ""), err)
+	for _, root := range document.Content {
+		if err := cmp.Or(locateError(root, reflect.TypeOf(target).Elem(), ""), decoder.Decode(target)); err != nil {
+			return err
+		}
 	}
 	var nextDocument any
 	if err := decoder.Decode(&nextDocument); nextDocument != nil || err != nil && !errors.Is(err, io.EOF) {
@@ -62,9 +67,14 @@ func decodeFile(data []byte, target File) error {
 }
 
 // locateError finds the part of node that does not decode into valueType. The library's errors
-// name Go types, and not the key.
+// name Go types and not the key, and it silently drops an empty list entry and a fraction.
 func locateError(node *yaml.Node, valueType reflect.Type, path string) error {
 	switch {
+	case node.Tag == "!!null" && strings.HasSuffix(path, "]"):
+		return fmt.Errorf("line %d: list entry %s is empty", node.Line, path)
+	case valueType.Kind() == reflect.Int && hasFraction(node):
+		return fmt.Errorf("line %d: bad value for %s: expected an integer", node.Line, path)
+	case hasUnmarshaler(valueType):
 	case node.Kind == yaml.MappingNode && valueType.Kind() == reflect.Struct:
 		return locateFieldError(node, valueType, path)
 	case node.Kind == yaml.SequenceNode && valueType.Kind() == reflect.Slice:
@@ -85,11 +95,21 @@ func locateError(node *yaml.Node, valueType reflect.Type, path string) error {
 	return nil
 }
 
+func hasFraction(node *yaml.Node) bool {
+	var value float64
+	return node.Decode(&value) == nil && value != math.Trunc(value)
+}
+
+func hasUnmarshaler(valueType reflect.Type) bool {
+	return reflect.PointerTo(valueType).Implements(reflect.TypeFor[yaml.Unmarshaler]())
+}
+
 func locateFieldError(mapping *yaml.Node, structType reflect.Type, path string) error {
-	var knownKeys []string
-	for field := range structType.Fields() {
-		key, _, _ := strings.Cut(field.Tag.Get("yaml"), ",")
-		knownKeys = append(knownKeys, key)
+	fieldTypes := map[string]reflect.Type{}
+	for _, field := range reflect.VisibleFields(structType) {
+		if key, _, _ := strings.Cut(field.Tag.Get("yaml"), ","); key != "" {
+			fieldTypes[key] = field.Type
+		}
 	}
 	for entry := range slices.Chunk(mapping.Content, 2) {
 		key, value := entry[0], entry[1]
@@ -97,11 +117,11 @@ func locateFieldError(mapping *yaml.Node, structType reflect.Type, path string) 
 			continue
 		}
 		keyPath := strings.TrimPrefix(path+"."+key.Value, ".")
-		index := slices.Index(knownKeys, key.Value)
-		if index < 0 {
-			return fmt.Errorf("line %d: unknown key %.80q, expected one of: %s", key.Line, keyPath, strings.Join(knownKeys, ", "))
+		fieldType, isKnown := fieldTypes[key.Value]
+		if !isKnown {
+			return fmt.Errorf("line %d: unknown key %.80q, expected one of: %s", key.Line, keyPath, strings.Join(slices.Sorted(maps.Keys(fieldTypes)), ", "))
 		}
-		if err := locateError(value, structType.Field(index).Type, keyPath); err != nil {
+		if err := locateError(value, fieldType, keyPath); err != nil {
 			return err
 		}
 	}
@@ -111,6 +131,9 @@ func locateFieldError(mapping *yaml.Node, structType reflect.Type, path string) 
 func describeType(valueType reflect.Type) string {
 	if valueType.String() == "time.Duration" {
 		return "a duration with a unit, such as 500ms, 30s or 72h"
+	}
+	if hasUnmarshaler(valueType) {
+		return "a number"
 	}
 	switch valueType.Kind() {
 	case reflect.Struct, reflect.Map:

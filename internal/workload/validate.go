@@ -5,15 +5,15 @@ import (
 	"fmt"
 	"maps"
 	"math"
-	"regexp"
 	"slices"
+	"strings"
 	"time"
 
+	"github.com/covey-live/baton/internal/config"
 	"github.com/covey-live/baton/internal/topology"
 )
 
 const (
-	minSiteCount = 3
 	// The upper limits exceed any real use. They turn a mistyped number into an error before it
 	// exhausts memory.
 	maxSiteNodeCount = 1000
@@ -21,8 +21,6 @@ const (
 	maxDuration      = 7 * 24 * time.Hour
 	minDropInterval  = 10 * time.Millisecond
 )
-
-var namePattern = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9._-]*$`)
 
 // validator collects every problem of a file, so that one run reports them all.
 type validator struct {
@@ -42,7 +40,9 @@ func checkEnum[T ~string](v *validator, field string, value T, allowed ...T) {
 
 func isNonNegative(value float64) bool { return value >= 0 && !math.IsInf(value, 1) }
 
-func (w *Workload) validate() error {
+// Validate sets the defaults that depend on other fields, and returns an error for each bad value.
+func (w *Workload) Validate() error {
+	w.fillNames()
 	v := &validator{}
 	if v.checkSites(w.Sites); len(v.problems) > 0 {
 		return errors.Join(v.problems...)
@@ -69,11 +69,10 @@ func (w *Workload) validate() error {
 }
 
 func (v *validator) checkSites(sites []Site) {
-	v.check(len(sites) >= minSiteCount, "sites has %d entries, expected at least %d", len(sites), minSiteCount)
+	v.check(len(sites) >= topology.MinSiteCount, "sites has %d entries, expected at least %d", len(sites), topology.MinSiteCount)
 	seen := map[string]bool{}
 	for index, site := range sites {
-		v.check(namePattern.MatchString(site.Name), "sites[%d].name %q does not match %s", index, site.Name, namePattern)
-		v.check(namePattern.MatchString(site.Region), "sites[%d].region %q does not match %s", index, site.Region, namePattern)
+		v.check(config.IsNodeName(site.Name+"/1"), "sites[%d].name %.80q must be letters, digits, spaces and ._'- of at most 62 bytes", index, site.Name)
 		v.check(!seen[site.Name], "sites[%d].name %q is a duplicate", index, site.Name)
 		v.check(site.NodeCount >= 1 && site.NodeCount <= maxSiteNodeCount, "sites[%d].node_count is %d, expected 1 to %d", index, site.NodeCount, maxSiteNodeCount)
 		seen[site.Name] = true
@@ -131,7 +130,7 @@ func (v *validator) checkFault(field string, fault Fault) {
 		v.checkSelector(field+".peer", fault.Peer)
 	}
 	v.check(!fault.ChangesMembership() || fault.Duration.Duration == Forever && fault.Spread.Duration == 0, "%s has type %s, which takes no duration_s or spread_s", field, fault.Type)
-	v.check(fault.Type != FaultAdd || namePattern.MatchString(string(fault.Target)), "%s.target is %q, but type add takes a site or region", field, fault.Target)
+	v.check(fault.Type != FaultAdd || !strings.ContainsAny(string(fault.Target), "/*"), "%s.target is %q, but type add takes a site or region", field, fault.Target)
 }
 
 func (v *validator) checkRandomFaults(random RandomFaults, siteCount int) {

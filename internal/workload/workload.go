@@ -6,15 +6,14 @@
 package workload
 
 import (
-	"bytes"
 	"cmp"
 	"errors"
 	"fmt"
-	"io"
 	"time"
 
 	"go.yaml.in/yaml/v3"
 
+	"github.com/covey-live/baton/internal/config"
 	"github.com/covey-live/baton/internal/synthetic"
 )
 
@@ -187,19 +186,12 @@ func Parse(text []byte) (*Workload, error) {
 		DNSTTL:       Seconds{5 * time.Second},
 		RandomFaults: RandomFaults{Duration: Range{time.Second, 5 * time.Second}, Gap: Range{time.Second, 3 * time.Second}},
 	}
-	decoder := yaml.NewDecoder(bytes.NewReader(text))
-	decoder.KnownFields(true)
-	if err := decoder.Decode(workload); err != nil && !errors.Is(err, io.EOF) {
-		return nil, err
-	}
-	workload.fillNames()
-	if err := workload.validate(); err != nil {
+	if err := config.Decode(text, workload); err != nil {
 		return nil, err
 	}
 	return workload, nil
 }
 
-// fillNames sets the defaults that depend on other fields.
 func (w *Workload) fillNames() {
 	if len(w.Sites) == 0 {
 		w.Sites = []Site{{Name: "a", NodeCount: 1}, {Name: "b", NodeCount: 1}, {Name: "c", NodeCount: 1}}

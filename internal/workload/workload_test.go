@@ -38,11 +38,15 @@ faults: [{at_s: 0, target: a/1, type: kill, peer: nodes, disk: same, disk_latenc
 
 func TestErrorsNameTheCause(t *testing.T) {
 	for text, expected := range map[string]string{
-		"duration: 5":                                "field duration not found",
-		"broadcasters: [{zipf_exponent: 1}]":         "field zipf_exponent not found",
-		"readers: [{drop_mode: reset}]":              "field drop_mode not found",
-		"sites: [{nodes: 2}]":                        "field nodes not found",
-		"faults: [{at: 2}]":                          "field at not found",
+		"duration: 5":                                `unknown key "duration"`,
+		"broadcasters: [{zipf_exponent: 1}]":         `unknown key "broadcasters[0].zipf_exponent"`,
+		"readers: [{drop_mode: reset}]":              `unknown key "readers[0].drop_mode"`,
+		"sites: [{nodes: 2}]":                        `unknown key "sites[0].nodes"`,
+		"faults: [{at: 2}]":                          `unknown key "faults[0].at"`,
+		"faults: [{at_s: 2s}]":                       "faults[0].at_s: expected a number",
+		"faults:\n-":                                 "list entry faults[0] is empty",
+		"broadcasters: [{count: 2.5}]":               "broadcasters[0].count: expected an integer",
+		"seed: 1\n---\nseed: 2":                      "more than one YAML document",
 		"duration_s: 0":                              "duration_s is 0",
 		"duration_s: -1":                             "line 1, column 13: time -1",
 		"duration_s: .nan":                           "time .nan",
@@ -168,7 +172,7 @@ func FuzzParse(f *testing.F) {
 	f.Add("broadcasters: [{start_s: [0, 1], site_weights: {a: 1}}]\nrtt_ms: [[a, b, 5]]\nfaults: [{type: pause}]")
 	f.Fuzz(func(t *testing.T, text string) {
 		if parsed, err := Parse([]byte(text)); err == nil {
-			require.GreaterOrEqual(t, len(parsed.ListNodes()), minSiteCount)
+			require.GreaterOrEqual(t, len(parsed.ListNodes()), topology.MinSiteCount)
 		}
 	})
 }
