@@ -8,6 +8,7 @@ import (
 	"errors"
 	"fmt"
 	"net/url"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -40,15 +41,23 @@ var ErrEncoderConnected = errors.New("an encoder was still connected, so its las
 func Listen(rawURL string) (media.Listener, error) {
 	parsed, err := url.Parse(rawURL)
 	if err != nil || (parsed.Scheme != "rtmp" && parsed.Scheme != "srt") || parsed.Hostname() == "" || parsed.Port() == "" {
-		return nil, fmt.Errorf("%q is not rtmp://HOST:PORT or srt://HOST:PORT, such as rtmp://127.0.0.1:1935", rawURL)
+		address, _, _ := strings.Cut(rawURL, "?") // The query may hold the passphrase.
+		return nil, fmt.Errorf("%q is not rtmp://HOST:PORT or srt://HOST:PORT, such as rtmp://127.0.0.1:1935", address)
 	}
-	for name := range parsed.Query() {
+	parameters, err := url.ParseQuery(parsed.RawQuery)
+	if err != nil || strings.Contains(rawURL, "#") {
+		return nil, errors.New("the URL query is malformed: percent-encode each %, ; and # in the passphrase")
+	}
+	for name, values := range parameters {
 		if parsed.Scheme != "srt" || name != "passphrase" {
 			return nil, fmt.Errorf("unknown URL parameter %q; the only one is passphrase, for SRT", name)
 		}
+		if values[0] == "" {
+			return nil, errors.New("the passphrase is empty; omit the parameter for no encryption")
+		}
 	}
 	if parsed.Scheme == "srt" {
-		return srt.Listen(parsed.Host, parsed.Query().Get("passphrase"))
+		return srt.Listen(parsed.Host, parameters.Get("passphrase"))
 	}
 	return rtmp.Listen(parsed.Host, nil)
 }
