@@ -16,8 +16,6 @@ import (
 
 const benchProgressInterval = 2 * time.Second
 
-func init() { registerCommand(newBenchCommand) }
-
 func newBenchCommand() *cobra.Command {
 	var common benchFlags
 	var options bench.LocalOptions
@@ -42,7 +40,7 @@ docs/workloads.md describes the workload file and the report.`,
 			return writeReport(command, result, reportPath)
 		},
 	}
-	common.register(command)
+	common.registerFlags(command)
 	flags := command.Flags()
 	flags.StringVar(&reportPath, "report", "", "write the JSON report to this `file`")
 	flags.BoolVar(&options.ClientTLS, "client-tls", false, "use TLS for clients too, not only between nodes")
@@ -83,8 +81,8 @@ their times by other means. 'baton bench merge' makes the report and decides whe
 			return report.WriteShardFile(samplesPath, options.WorkloadText, options.Start, measurements)
 		},
 	}
-	common.register(command)
-	cluster.register(command)
+	common.registerFlags(command)
+	cluster.registerFlags(command)
 	flags := command.Flags()
 	flags.Int64Var(&startSeconds, "start-time", 0, "start of the run in Unix `seconds`")
 	flags.StringVar(&samplesPath, "samples", "", "write the raw samples to this `file`")
@@ -130,7 +128,7 @@ type benchFlags struct {
 	client       load.ClientOptions
 }
 
-func (f *benchFlags) register(command *cobra.Command) {
+func (f *benchFlags) registerFlags(command *cobra.Command) {
 	flags := command.Flags()
 	flags.StringVar(&f.workloadPath, "workload", "", "workload `file`")
 	flags.DurationVar(&f.client.FailureTimeout, "failure-timeout", 0, "override the client library's FailureTimeout")

@@ -18,8 +18,8 @@ import (
 // clientFlags are the flags of every command that calls a cluster.
 type clientFlags struct{ servers, token, tokenFile, caFile string }
 
-// register does not make the environment the flags' defaults, which --help would print.
-func (f *clientFlags) register(command *cobra.Command) {
+// registerFlags does not make the environment the flags' defaults, which --help would print.
+func (f *clientFlags) registerFlags(command *cobra.Command) {
 	flags := command.PersistentFlags()
 	flags.StringVar(&f.servers, "server", "", "comma-separated node `URLs`, tried in order (default $BATON_SERVER)")
 	flags.StringVar(&f.token, "token", "", "access `token` (default $BATON_TOKEN)")

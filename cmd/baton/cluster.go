@@ -17,8 +17,6 @@ import (
 	"github.com/covey-live/baton/internal/topology"
 )
 
-func init() { registerCommand(newClusterCommand) }
-
 func newClusterCommand() *cobra.Command {
 	flags := &clientFlags{}
 	command := &cobra.Command{
@@ -31,7 +29,7 @@ change by itself; if a command is interrupted, run it again.`,
 		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error { return command.Help() },
 	}
-	flags.register(command)
+	flags.registerFlags(command)
 	command.AddCommand(
 		newAddCommand(flags),
 		newChangeCommand(flags, "drain", "Move all shards and segments to other nodes", runDrain),

@@ -6,8 +6,6 @@ import (
 	"github.com/covey-live/baton/client"
 )
 
-func init() { registerCommand(newDeleteCommand) }
-
 func newDeleteCommand() *cobra.Command {
 	return bindStreamAction(client.DeleteStream, &cobra.Command{
 		Use:     "delete STREAM",

@@ -6,8 +6,6 @@ import (
 	"github.com/covey-live/baton/internal/demo"
 )
 
-func init() { registerCommand(newDemoCommand) }
-
 func newDemoCommand() *cobra.Command {
 	return &cobra.Command{
 		Use:   "demo",

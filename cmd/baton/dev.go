@@ -14,8 +14,6 @@ import (
 	"github.com/covey-live/baton/internal/workload"
 )
 
-func init() { registerCommand(newDevCommand) }
-
 func newDevCommand() *cobra.Command {
 	var directory, workloadFile string
 	command := &cobra.Command{

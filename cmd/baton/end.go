@@ -8,8 +8,6 @@ import (
 	"github.com/covey-live/baton/client"
 )
 
-func init() { registerCommand(newEndCommand) }
-
 func newEndCommand() *cobra.Command {
 	return bindStreamAction(client.EndStream, &cobra.Command{
 		Use:     "end STREAM",
@@ -29,6 +27,6 @@ func bindStreamAction(action func(context.Context, client.Config, string) error,
 		}
 		return action(command.Context(), config, arguments[0])
 	}
-	flags.register(command)
+	flags.registerFlags(command)
 	return command
 }

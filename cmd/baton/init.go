@@ -11,8 +11,6 @@ import (
 
 const defaultClusterDirectory = "cluster"
 
-func init() { registerCommand(newInitCommand) }
-
 func newInitCommand() *cobra.Command {
 	var topologyFile, directory string
 	command := &cobra.Command{

@@ -12,8 +12,6 @@ import (
 	"github.com/covey-live/baton/internal/node"
 )
 
-func init() { registerCommand(newNodeCommand) }
-
 func newNodeCommand() *cobra.Command {
 	var configFile string
 	command := &cobra.Command{

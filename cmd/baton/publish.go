@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io"
 	"math"
 	"math/rand/v2"
 	"time"
@@ -13,11 +12,12 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/covey-live/baton/client"
+	"github.com/covey-live/baton/internal/media"
 	"github.com/covey-live/baton/internal/media/agent"
 	"github.com/covey-live/baton/internal/synthetic"
 )
 
-func init() { registerCommand(newPublishCommand) }
+var errPublisherStopped = errors.New("the publisher stopped")
 
 // publishSource writes to publisher until its input or ctx ends.
 type publishSource func(ctx context.Context, publisher *client.Publisher) error
@@ -52,7 +52,7 @@ cases. A second interrupt exits at once.`,
 			return runPublish(command, arguments[0], &flags)
 		},
 	}
-	flags.register(command)
+	flags.registerFlags(command)
 	command.Flags().StringVar(&flags.syntheticBitrate, "synthetic", "", "generate the input at this `bitrate`, such as 6Mbps, until interrupted")
 	command.Flags().StringVar(&flags.listenURL, "listen", "", "take the input from an encoder at this `URL`, rtmp://HOST:PORT or srt://HOST:PORT, until interrupted")
 	command.MarkFlagsMutuallyExclusive("synthetic", "listen")
@@ -141,45 +141,9 @@ func publishAndEnd(ctx context.Context, source publishSource, publisher *client.
 	}
 }
 
-const (
-	// inputBufferBytes makes large chunks of a file. A pipe yields whatever has arrived.
-	inputBufferBytes = 256 << 10
-	// inputEndTimeout lets an encoder that got the same interrupt write its last frames.
-	inputEndTimeout = 2 * time.Second
-)
-
-var errPublisherStopped = errors.New("the publisher stopped")
-
-// copyInput is io.Copy that returns after ctx ends. No portable call interrupts a read of standard
-// input, so a pending one is left to the exit of the process.
-func copyInput(ctx context.Context, output io.Writer, input io.Reader) error {
-	type readResult struct {
-		count int
-		err   error
-	}
-	stopped := make(chan struct{})
-	defer context.AfterFunc(ctx, func() {
-		if !errors.Is(context.Cause(ctx), errPublisherStopped) {
-			time.Sleep(inputEndTimeout)
-		}
-		close(stopped)
-	})()
-	buffer, results := make([]byte, inputBufferBytes), make(chan readResult, 1)
-	for {
-		go func() {
-			count, err := input.Read(buffer)
-			results <- readResult{count, err}
-		}()
-		select {
-		case <-stopped:
-			return errors.New("interrupted before the end of the input")
-		case result := <-results:
-			if _, err := output.Write(buffer[:result.count]); err != nil || errors.Is(result.err, io.EOF) {
-				return err
-			}
-			if result.err != nil {
-				return result.err
-			}
-		}
+// newChunkWriter ignores an interrupt, so that everything read before it is sent.
+func newChunkWriter(publisher *client.Publisher) func(media.Chunk) error {
+	return func(chunk media.Chunk) error {
+		return publisher.WriteChunk(context.Background(), chunk.Payload, chunk.Timestamp, chunk.Flags)
 	}
 }

@@ -23,9 +23,8 @@ const (
 // reportPublishProgress prints a line for each change of state until publisher stops. On a
 // terminal it also keeps a status line up to date.
 func reportPublishProgress(output io.Writer, publisher *client.Publisher) {
-	file, isFile := output.(*os.File)
 	statusOutput := io.Discard
-	if isFile && term.IsTerminal(int(file.Fd())) {
+	if isTerminal(output) {
 		statusOutput = output
 	}
 	var previous client.PublisherStatus
@@ -46,6 +45,11 @@ func reportPublishProgress(output io.Writer, publisher *client.Publisher) {
 		fmt.Fprint(statusOutput, formatStatusLine(status, 8*float64(status.AckedBytes-ackedSamples[0])/span.Seconds()))
 		previous = status
 	}
+}
+
+func isTerminal(output io.Writer) bool {
+	file, isFile := output.(*os.File)
+	return isFile && term.IsTerminal(int(file.Fd()))
 }
 
 func printPublishEvents(output io.Writer, previous, status client.PublisherStatus) {

@@ -11,8 +11,6 @@ import (
 	"github.com/covey-live/baton/protocol"
 )
 
-func init() { registerCommand(newReadCommand) }
-
 func newReadCommand() *cobra.Command {
 	var flags clientFlags
 	var options client.ReaderOptions
@@ -31,7 +29,7 @@ func newReadCommand() *cobra.Command {
 			return copyStream(command.Context(), command.OutOrStdout(), config, arguments[0], options)
 		},
 	}
-	flags.register(command)
+	flags.registerFlags(command)
 	command.Flags().Uint64Var((*uint64)(&options.Offset), "offset", 0, "first byte to read")
 	command.Flags().BoolVar(&options.Follow, "follow", false, "wait for the stream to start, and for new bytes until it is ended")
 	command.Flags().DurationVar(&options.Timeout, "timeout", 0, "give up after this `duration` without progress (default never)")

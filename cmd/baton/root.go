@@ -6,13 +6,6 @@ import (
 	"github.com/spf13/cobra"
 )
 
-var commandConstructors []func() *cobra.Command
-
-// registerCommand adds a subcommand. Each subcommand's file calls it from init.
-func registerCommand(newCommand func() *cobra.Command) {
-	commandConstructors = append(commandConstructors, newCommand)
-}
-
 func newRootCommand() *cobra.Command {
 	root := &cobra.Command{
 		Use:   "baton",
@@ -28,8 +21,25 @@ func newRootCommand() *cobra.Command {
 	root.SetFlagErrorFunc(func(command *cobra.Command, err error) error {
 		return fmt.Errorf("%w (see '%s --help')", err, command.CommandPath())
 	})
-	for _, newCommand := range commandConstructors {
-		root.AddCommand(newCommand())
-	}
+	root.AddCommand(
+		newDemoCommand(), newDevCommand(), newBenchCommand(),
+		newPublishCommand(), newReadCommand(), newEndCommand(), newDeleteCommand(), newStatusCommand(),
+		newInitCommand(), newNodeCommand(), newTokenCommand(), newClusterCommand(), newVersionCommand(),
+	)
+	addUsageToArgumentErrors(root)
 	return root
+}
+
+func addUsageToArgumentErrors(command *cobra.Command) {
+	if validateArguments := command.Args; validateArguments != nil {
+		command.Args = func(command *cobra.Command, arguments []string) error {
+			if err := validateArguments(command, arguments); err != nil {
+				return fmt.Errorf("%w (usage: %s)", err, command.UseLine())
+			}
+			return nil
+		}
+	}
+	for _, subcommand := range command.Commands() {
+		addUsageToArgumentErrors(subcommand)
+	}
 }

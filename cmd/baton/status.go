@@ -15,8 +15,6 @@ import (
 	"github.com/covey-live/baton/protocol"
 )
 
-func init() { registerCommand(newStatusCommand) }
-
 func newStatusCommand() *cobra.Command {
 	var flags clientFlags
 	var isJSON bool
@@ -45,7 +43,7 @@ func newStatusCommand() *cobra.Command {
 			return printStatus(command.OutOrStdout(), status, isJSON, printClusterTable)
 		},
 	}
-	flags.register(command)
+	flags.registerFlags(command)
 	command.Flags().BoolVar(&isJSON, "json", false, "print JSON, as the HTTP API returns it")
 	return command
 }

@@ -11,8 +11,6 @@ import (
 	"github.com/covey-live/baton/internal/config"
 )
 
-func init() { registerCommand(newTokenCommand) }
-
 func newTokenCommand() *cobra.Command {
 	var (
 		keyFile              signingKeyFile

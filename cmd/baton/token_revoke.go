@@ -3,6 +3,7 @@ package main
 import (
 	"fmt"
 	"net/http"
+	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -26,13 +27,13 @@ func newTokenRevokeCommand() *cobra.Command {
 				return err
 			}
 			var revoked api.Revocation
-			if err := client.Call(command.Context(), config, http.MethodPost, "/v1/revocations", api.Revocation{Token: arguments[0]}, &revoked); err != nil {
+			if err := client.Call(command.Context(), config, http.MethodPost, "/v1/revocations", api.Revocation{Token: strings.TrimSpace(arguments[0])}, &revoked); err != nil {
 				return err
 			}
 			fmt.Fprintf(command.OutOrStdout(), "Revoked token %s, which was valid until %s.\n", revoked.ID, revoked.ExpiresAt.Format(time.RFC3339))
 			return nil
 		},
 	}
-	flags.register(command)
+	flags.registerFlags(command)
 	return command
 }
