@@ -61,6 +61,8 @@ func (s *Server) registerRoutes(mux *http.ServeMux) {
 	mux.HandleFunc("GET /readyz", s.handleReadiness)
 	mux.Handle("GET /metrics", promhttp.HandlerFor(s.Gatherer, promhttp.HandlerOpts{DisableCompression: true}))
 	mux.HandleFunc("GET /v1/cluster", s.handleClusterStatus)
+	mux.HandleFunc("GET "+MembershipPath, s.handleMembershipProgress)
+	mux.HandleFunc("POST "+MembershipPath+"/{action}", s.handleMembershipChange)
 	mux.HandleFunc("POST /v1/revocations", s.handleRevocation)
 	mux.HandleFunc("GET /v1/streams", s.handleListStreams)
 	mux.HandleFunc("GET /v1/streams/{name}", s.handleStreamStatus)
@@ -70,7 +72,6 @@ func (s *Server) registerRoutes(mux *http.ServeMux) {
 	mux.HandleFunc("GET /v1/streams/{name}/publish", s.handlePublish)
 	mux.HandleFunc("GET /v1/streams/{name}/data", s.handleStreamData)
 	mux.HandleFunc("GET /v1/streams/{name}/hls/{file}", s.handleHLS)
-	s.registerMembershipRoutes(mux)
 	statuspage.RegisterRoutes(mux)
 }
 

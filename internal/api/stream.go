@@ -82,11 +82,3 @@ func (s *Server) handleListStreams(w http.ResponseWriter, r *http.Request) {
 	list, err := s.Reader.ListLiveStreams(r.Context(), r.URL.Query().Get("after"), pageSize)
 	writeResult(w, list, err)
 }
-
-func writeResult(w http.ResponseWriter, value any, err error) {
-	if err != nil {
-		writeError(w, err)
-		return
-	}
-	writeJSON(w, value)
-}

@@ -53,11 +53,3 @@ func (s *Server) changeStream(r *http.Request, action auth.Action, change stream
 	})
 	return err
 }
-
-func writeEmptyResult(w http.ResponseWriter, err error) {
-	if err != nil {
-		writeError(w, err)
-		return
-	}
-	w.WriteHeader(http.StatusNoContent)
-}

@@ -1,6 +1,7 @@
 package api
 
 import (
+	"encoding/json"
 	"math"
 	"net/http"
 	"strconv"
@@ -47,4 +48,14 @@ func parseBooleanParameter(r *http.Request, name string) (bool, error) {
 		return false, protocol.Errorf(protocol.CodeBadRequest, "parameter %s=%.40q is neither true nor false", name, texts[0])
 	}
 	return value, nil
+}
+
+// decodeBody decodes a JSON body of at most maxBytes, and refuses unknown fields.
+func decodeBody(w http.ResponseWriter, r *http.Request, maxBytes int64, target any) error {
+	decoder := json.NewDecoder(http.MaxBytesReader(w, r.Body, maxBytes))
+	decoder.DisallowUnknownFields()
+	if err := decoder.Decode(target); err != nil {
+		return protocol.Errorf(protocol.CodeBadRequest, "decode the request body: %.200s", err)
+	}
+	return nil
 }

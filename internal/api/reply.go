@@ -62,3 +62,19 @@ func getHTTPStatus(code protocol.Code) int {
 	}
 	return http.StatusBadRequest
 }
+
+func writeResult(w http.ResponseWriter, value any, err error) {
+	if err != nil {
+		writeError(w, err)
+		return
+	}
+	writeJSON(w, value)
+}
+
+func writeEmptyResult(w http.ResponseWriter, err error) {
+	if err != nil {
+		writeError(w, err)
+		return
+	}
+	w.WriteHeader(http.StatusNoContent)
+}

@@ -1,7 +1,6 @@
 package api
 
 import (
-	"encoding/json"
 	"net/http"
 	"time"
 
@@ -38,8 +37,8 @@ func (s *Server) parseRevocation(w http.ResponseWriter, r *http.Request) (Revoca
 		return Revocation{}, err
 	}
 	var body Revocation
-	if err := json.NewDecoder(http.MaxBytesReader(w, r.Body, 2*auth.MaxTokenBytes)).Decode(&body); err != nil {
-		return Revocation{}, protocol.Errorf(protocol.CodeBadRequest, "decode the request body: %v", err)
+	if err := decodeBody(w, r, 2*auth.MaxTokenBytes, &body); err != nil {
+		return Revocation{}, err
 	}
 	if body.Token != "" {
 		claims, err := s.Keyring.ParseToken(body.Token)
