@@ -104,7 +104,7 @@ func (c *Cluster) Close() {
 	for _, node := range c.Nodes {
 		group.Go(func() {
 			_ = node.Kill() // It fails only if the node is not running.
-			node.ports.release()
+			node.ports.Release()
 		})
 	}
 	group.Wait()
@@ -192,7 +192,7 @@ func (c *Cluster) createNodes(spec Spec, earlierNodes []topology.Node) error {
 			if len(earlierNodes) > 0 && earlier.Region != member.Region {
 				return fmt.Errorf("%s holds a cluster that has no local node %s in region %q: use the same sites or another directory", c.Directory, member.ID, member.Region)
 			}
-			ports, err := reservePorts(earlier.PeerAddress)
+			ports, err := ReservePorts(earlier.PeerAddress)
 			if err != nil {
 				return err
 			}

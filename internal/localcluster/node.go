@@ -43,7 +43,7 @@ type Node struct {
 	Command []string
 
 	cluster    *Cluster
-	ports      portBlock
+	ports      PortBlock
 	joinsLater bool
 	roundTrips map[topology.NodeID]time.Duration
 
@@ -54,7 +54,7 @@ type Node struct {
 	unexpectedExitCount int
 }
 
-func newNode(cluster *Cluster, spec Spec, member topology.Node, ports portBlock) *Node {
+func newNode(cluster *Cluster, spec Spec, member topology.Node, ports PortBlock) *Node {
 	member.PeerAddress, member.ClientURL = ports.getAddress(peerPort), "http://"+ports.getAddress(clientPort)
 	rtmpScheme := "rtmp://"
 	if spec.ClientTLS {

@@ -8,12 +8,12 @@ import (
 )
 
 func TestReservePortsSkipsReservedAndOccupiedBlocks(t *testing.T) {
-	first, err := reservePorts("")
+	first, err := ReservePorts("")
 	require.NoError(t, err)
 	requireAnotherBlock := func() {
-		second, err := reservePorts(first.getAddress(peerPort))
+		second, err := ReservePorts(first.getAddress(peerPort))
 		require.NoError(t, err)
-		defer second.release()
+		defer second.Release()
 		require.NotEqual(t, first.firstPort, second.firstPort)
 	}
 	requireAnotherBlock()
@@ -21,6 +21,6 @@ func TestReservePortsSkipsReservedAndOccupiedBlocks(t *testing.T) {
 	listener, err := net.Listen("tcp", first.getAddress(clientPort))
 	require.NoError(t, err)
 	defer listener.Close()
-	first.release()
+	first.Release()
 	requireAnotherBlock()
 }

@@ -6,7 +6,6 @@ import (
 	"crypto/rand"
 	"errors"
 	"fmt"
-	"net"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -27,6 +26,8 @@ const (
 	bucket       = "baton"
 	startTimeout = 90 * time.Second
 	pollInterval = 200 * time.Millisecond
+
+	httpPortIndex, grpcPortIndex = 1, 2
 )
 
 // Server is a running object store with one bucket.
@@ -38,16 +39,22 @@ type Server struct {
 	// Process may be paused to simulate an outage.
 	Process *os.Process
 	client  *minio.Client
+	ports   map[string]localcluster.PortBlock
 }
 
 // Start starts a server whose files are in the existing directory, and returns once it accepts
 // writes. The caller must call Close.
-func Start(ctx context.Context, directory string) (*Server, error) {
-	portFlags, address, err := choosePorts()
+func Start(ctx context.Context, directory string) (_ *Server, err error) {
+	s := &Server{SecretKey: rand.Text()}
+	defer func() {
+		if err != nil {
+			s.Close()
+		}
+	}()
+	portFlags, address, err := s.reservePorts()
 	if err != nil {
 		return nil, err
 	}
-	s := &Server{SecretKey: rand.Text()}
 	s.Settings = config.Archive{Endpoint: "http://" + address, Bucket: bucket, CredentialsFile: filepath.Join(directory, "credentials")}
 	if s.client, err = minio.New(address, &minio.Options{Creds: credentials.NewStaticV4("baton", s.SecretKey, ""), MaxRetries: 1}); err != nil {
 		return nil, err
@@ -59,7 +66,6 @@ func Start(ctx context.Context, directory string) (*Server, error) {
 	defer cancel()
 	for err := s.probeBucket(ctx); err != nil; err = s.probeBucket(ctx) {
 		if ctx.Err() != nil {
-			s.Close()
 			return nil, fmt.Errorf("%s accepted no write; its log is in %s: %w", Program, directory, err)
 		}
 		time.Sleep(pollInterval)
@@ -77,20 +83,28 @@ func (s *Server) ListObjects(ctx context.Context) (names []string, err error) {
 
 // Close kills the server and waits for it.
 func (s *Server) Close() {
-	_ = s.Process.Kill()
-	_, _ = s.Process.Wait()
+	if s.Process != nil {
+		_ = s.Process.Kill()
+		_, _ = s.Process.Wait()
+	}
+	for service, ports := range s.ports {
+		// No flag changes this path.
+		os.Remove(fmt.Sprintf("/tmp/seaweedfs-%s-grpc-%d.sock", service, ports.GetPort(grpcPortIndex)))
+		ports.Release()
+	}
 }
 
-func choosePorts() (flags []string, s3Address string, err error) {
-	for _, name := range []string{"master.port", "master.port.grpc", "volume.port", "volume.port.grpc", "filer.port", "filer.port.grpc", "s3.port.grpc", "s3.port"} {
-		listener, err := net.Listen("tcp", "127.0.0.1:0")
+func (s *Server) reservePorts() (flags []string, s3Address string, err error) {
+	s.ports = map[string]localcluster.PortBlock{}
+	for _, service := range []string{"master", "volume", "filer", "s3"} {
+		ports, err := localcluster.ReservePorts("")
 		if err != nil {
 			return nil, "", err
 		}
-		defer listener.Close() // Each stays open until all are chosen, so that they differ.
-		flags, s3Address = append(flags, fmt.Sprintf("-%s=%d", name, listener.Addr().(*net.TCPAddr).Port)), listener.Addr().String()
+		s.ports[service] = ports
+		flags = append(flags, fmt.Sprintf("-%s.port=%d", service, ports.GetPort(httpPortIndex)), fmt.Sprintf("-%s.port.grpc=%d", service, ports.GetPort(grpcPortIndex)))
 	}
-	return flags, s3Address, nil
+	return flags, fmt.Sprintf("127.0.0.1:%d", s.ports["s3"].GetPort(httpPortIndex)), nil
 }
 
 func (s *Server) startProcess(directory string, portFlags []string) error {
@@ -107,7 +121,7 @@ func (s *Server) startProcess(directory string, portFlags []string) error {
 		return err
 	}
 	command := exec.Command(Program, append([]string{
-		"server", "-dir=.", "-ip=127.0.0.1", "-ip.bind=127.0.0.1", "-master.peers=none", "-master.telemetry=false",
+		"-logdir=.", "server", "-dir=.", "-ip=127.0.0.1", "-ip.bind=127.0.0.1", "-master.peers=none", "-master.telemetry=false",
 		"-master.volumeSizeLimitMB=1024", "-volume.max=1000", "-s3", "-s3.config=s3.json", "-s3.port.iceberg=0",
 		"-filer.localSocket=filer.sock", "-s3.localSocket=s3.sock",
 	}, portFlags...)...)
