@@ -50,10 +50,8 @@ func (s *Server) handlePublish(w http.ResponseWriter, r *http.Request) {
 	}
 	// Redirects come in thousands, and cost far less without an upgrade. A browser sets no header.
 	if protocol.GetCode(refusal) == protocol.CodeRedirected && r.Header.Get("Authorization") != "" {
-		w.Header().Set("Content-Type", "application/json")
 		w.Header().Set("Connection", "close")
-		w.WriteHeader(http.StatusServiceUnavailable)
-		writeJSON(w, s.newRefuse(refusal))
+		writeJSONWithStatus(w, http.StatusServiceUnavailable, s.newRefuse(refusal))
 		return
 	}
 	hijacker := &encoderHijacker{ResponseWriter: w}

@@ -42,6 +42,7 @@ func DefaultOptions() Options {
 type Leases interface {
 	lease.Client
 	GetAcceptors(stream string) []topology.NodeID
+	IsAwaitingSyncs(stream string) bool
 }
 
 // Service is the ingest state machine of one node.

@@ -12,7 +12,7 @@ import (
 
 const (
 	// quorumTimeout limits the wait for promises and fence replies, so that a refusal reaches the
-	// encoder within 2 s. Moving a tail may take longer; its own timeouts bound it.
+	// encoder within 2 s. Slow disks or moving a tail may take longer; their own timeouts bound them.
 	quorumTimeout = 1500 * time.Millisecond
 	// rivalBackoff, doubled at most by jitter, lets a competing takeover finish its two rounds.
 	rivalBackoff = 120 * time.Millisecond
@@ -189,7 +189,7 @@ func (t *takeover) retry(promised protocol.Epoch, hasRival bool) {
 
 func (t *takeover) handleTimeout() {
 	t.isTimedOut = true
-	if t.opening != nil || t.recovery != nil && t.recovery.IsReadingTail() {
+	if t.opening != nil || t.recovery != nil && t.recovery.IsReadingTail() || t.lease.IsAwaitingSyncs(t.stream) {
 		t.timeout = t.env.AfterFunc(quorumTimeout, t.handleTimeout)
 		return
 	}

@@ -57,8 +57,15 @@ func (s *Service) finishVote(vote pendingVote) {
 			s.notifyLocalObservers(vote.header.Register, vote.next)
 		}
 	})
+	s.reportPendingSync(vote.proposer, vote.header)
 	if isNewValue {
 		s.notifySubscribers(vote.header.Register, vote.next)
+	}
+}
+
+func (s *Service) reportPendingSync(proposer topology.NodeID, header roundHeader) {
+	if header.IsRetransmission && s.table.pendingWriteCount > 0 {
+		s.env.Router.Send(proposer, &syncNotice{RoundID: header.RoundID})
 	}
 }
 
@@ -159,4 +166,5 @@ func (s *Service) handleList(from machine.Sender, request *listRequest) {
 		reply.Listed[listedID.Position] = s.table.decodeStored(entry.Value)
 	}
 	s.table.write(nil, func() { s.env.Router.Send(from.Node, reply) })
+	s.reportPendingSync(from.Node, request.roundHeader)
 }

@@ -13,6 +13,8 @@ type roundHeader struct {
 	RoundID  uint64     `cbor:"1,keyasint"`
 	Group    groupID    `cbor:"2,keyasint"`
 	Register registerID `cbor:"3,keyasint"`
+	// IsRetransmission asks for a syncNotice if the reply must wait.
+	IsRetransmission bool `cbor:"15,keyasint,omitempty"`
 }
 
 type prepareRequest struct {
@@ -63,6 +65,11 @@ type roundReply struct {
 	TrimOffset uint64 `cbor:"6,keyasint,omitempty"`
 	// Listed answers a listRequest, by position.
 	Listed map[uint64]register `cbor:"7,keyasint,omitempty"`
+}
+
+// syncNotice says that the reply to a round waits only for the acceptor's disk. It is not a vote.
+type syncNotice struct {
+	RoundID uint64 `cbor:"1,keyasint"`
 }
 
 // supersededNotice shows an acceptor a higher incarnation of itself.
@@ -142,4 +149,5 @@ func (*reportRequest) Route() machine.Route    { return machine.Route{Kind: 27} 
 func (*reportReply) Route() machine.Route      { return machine.Route{Kind: 28} }
 func (*pageRequest) Route() machine.Route      { return machine.Route{Kind: 29} }
 func (*pageReply) Route() machine.Route        { return machine.Route{Kind: 30, Lane: machine.LaneBulk} }
+func (*syncNotice) Route() machine.Route       { return machine.Route{Kind: 32} }
 func (*mapNotice) Route() machine.Route        { return machine.Route{Kind: 31} }

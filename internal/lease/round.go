@@ -13,6 +13,11 @@ import (
 const (
 	// RoundTimeout limits one round of requests to a group.
 	RoundTimeout = time.Second
+	// slowRoundTimeout replaces it while a majority is reachable and only their disks are slow. A new
+	// round would wait for another sync, and so never finish either.
+	slowRoundTimeout = 8 * time.Second
+	// syncNoticeLifetime allows for one lost retransmission.
+	syncNoticeLifetime = 2*retransmitInterval + 50*time.Millisecond
 	// retransmitInterval exceeds the longest round trip (120 ms) plus a sync.
 	retransmitInterval = 200 * time.Millisecond
 	// stragglerTimeout limits the wait for further replies once a majority has left a round open.
@@ -31,14 +36,16 @@ type round struct {
 	done    func(*tally)
 	observe func(*tally)
 
-	id       uint64
-	tally    tally
-	deadline time.Duration
-	timer    machine.Timer
+	id              uint64
+	tally           tally
+	deadline        time.Duration
+	timer           machine.Timer
+	slowDeadline    time.Duration
+	isRetransmitted bool
 }
 
 func (s *Service) startRound(r *round) {
-	r.deadline = s.env.Now() + RoundTimeout
+	r.deadline, r.slowDeadline = s.env.Now()+RoundTimeout, s.env.Now()+slowRoundTimeout
 	s.openRound(r)
 	s.scheduleRetransmission(r)
 }
@@ -53,6 +60,9 @@ func (s *Service) openRound(r *round) {
 func (s *Service) closeRound(r *round) {
 	r.timer.Stop()
 	delete(s.rounds, r.id)
+	if s.slowRounds[r.register] == r {
+		delete(s.slowRounds, r.register)
+	}
 }
 
 func (s *Service) finishRound(r *round) {
@@ -64,7 +74,7 @@ func (s *Service) finishRound(r *round) {
 }
 
 func (s *Service) sendRequest(r *round, isRecipient func(memberIndex int) bool) {
-	request := r.newRequest(roundHeader{RoundID: r.id, Group: r.tally.getID(), Register: r.register})
+	request := r.newRequest(roundHeader{RoundID: r.id, Group: r.tally.getID(), Register: r.register, IsRetransmission: r.isRetransmitted})
 	for index, node := range r.tally.Members {
 		if isRecipient(index) {
 			s.env.Router.Send(node, request)
@@ -74,11 +84,17 @@ func (s *Service) sendRequest(r *round, isRecipient func(memberIndex int) bool) 
 
 func (s *Service) scheduleRetransmission(r *round) {
 	r.timer = s.env.AfterFunc(min(retransmitInterval, r.deadline-s.env.Now()), func() {
-		if s.env.Now() >= r.deadline {
+		now := s.env.Now()
+		if now >= r.deadline && now < r.slowDeadline && r.tally.isAwaitingSyncs(now) {
+			r.deadline = now + retransmitInterval
+			s.slowRounds[r.register] = r
+		}
+		if now >= r.deadline {
 			s.finishRound(r)
 			return
 		}
 		s.env.Metrics.Add(retransmissionsMetric, 1)
+		r.isRetransmitted = true
 		s.sendRequest(r, r.tally.isAwaited)
 		s.scheduleRetransmission(r)
 	})
@@ -103,6 +119,20 @@ func (s *Service) handleRoundReply(from machine.Sender, reply *roundReply) {
 	if r.tally.hasMajority() {
 		s.evaluateRound(r)
 	}
+}
+
+func (s *Service) handleSyncNotice(from machine.Sender, notice *syncNotice) {
+	if r := s.rounds[notice.RoundID]; r != nil {
+		if index := slices.Index(r.tally.Members, from.Node); index >= 0 {
+			r.tally.syncingUntil[index] = s.env.Now() + syncNoticeLifetime
+		}
+	}
+}
+
+// IsAwaitingSyncs reports whether a round on the record of stream has outlasted RoundTimeout
+// because the disks of a reachable majority are slow.
+func (s *Service) IsAwaitingSyncs(stream string) bool {
+	return s.slowRounds[newRecordID(stream)] != nil
 }
 
 func (s *Service) evaluateRound(r *round) {

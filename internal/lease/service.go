@@ -37,6 +37,8 @@ type Service struct {
 
 	// rounds is bounded by the callers: each round but a watch ends within RoundTimeout.
 	rounds map[uint64]*round
+	// slowRounds has, for a register, the latest round that was extended for slow disks.
+	slowRounds map[registerID]*round
 
 	shards         []localShard
 	subscriptions  map[registerID][]subscription
@@ -71,6 +73,7 @@ func NewService(env *machine.Env, store machine.RegisterStore) (*Service, error)
 		leavingNodes:  map[topology.NodeID]bool{},
 		nextNoticeAt:  map[topology.NodeID]time.Duration{},
 		rounds:        map[uint64]*round{},
+		slowRounds:    map[registerID]*round{},
 		shards:        make([]localShard, env.Topology.Map().ShardCount),
 		subscriptions: map[registerID][]subscription{},
 	}
@@ -83,6 +86,7 @@ func NewService(env *machine.Env, store machine.RegisterStore) (*Service, error)
 	machine.Handle(env.Router, s.handleRead)
 	machine.Handle(env.Router, s.handleList)
 	machine.Handle(env.Router, s.handleRoundReply)
+	machine.Handle(env.Router, s.handleSyncNotice)
 	machine.Handle(env.Router, s.handleSupersededNotice)
 	machine.Handle(env.Router, s.handleMapNotice)
 	machine.Serve(env.Router, s.handleReportRequest)

@@ -1,6 +1,8 @@
 package lease
 
 import (
+	"time"
+
 	"github.com/covey-live/baton/internal/topology"
 	"github.com/covey-live/baton/protocol"
 )
@@ -11,6 +13,19 @@ type tally struct {
 	replies [topology.MaxGroupSize]*roundReply
 	// known merges the crash vectors of all replies, discarded ones included.
 	known incarnations
+	// syncingUntil is when each member's latest syncNotice expires.
+	syncingUntil [topology.MaxGroupSize]time.Duration
+}
+
+// isAwaitingSyncs reports whether the members that are syncing would complete a majority.
+func (t *tally) isAwaitingSyncs(now time.Duration) bool {
+	count := 0
+	for index := range t.Members {
+		if !t.isAwaited(index) || now < t.syncingUntil[index] {
+			count++
+		}
+	}
+	return !t.hasMajority() && count >= t.CountMajority()
 }
 
 func (t *tally) isAwaited(memberIndex int) bool { return t.replies[memberIndex] == nil }
