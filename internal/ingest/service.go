@@ -60,6 +60,8 @@ type Service struct {
 	awaitedAt map[topology.NodeID]time.Duration
 	// directOwners holds the owners that have Hello.GetInputWait, from Connect until they close.
 	directOwners map[record.SessionID]*Owner
+	// firstEpochs holds the new streams whose firstEpoch is won and not yet used.
+	firstEpochs map[string]record.SessionID
 }
 
 // NewService registers the message handlers and starts lease expiry.
@@ -69,6 +71,7 @@ func NewService(env *machine.Env, leases Leases, monitor *peers.Monitor, replica
 		writers:      segment.NewWriterPool(env, monitor, replica),
 		owners:       map[string]*Owner{},
 		directOwners: map[record.SessionID]*Owner{},
+		firstEpochs:  map[string]record.SessionID{},
 		expiring:     map[record.SegmentKey]bool{},
 		awaitedAt:    map[topology.NodeID]time.Duration{},
 	}
@@ -114,10 +117,14 @@ func (s *Service) checkQuorum(stream string) error {
 }
 
 func (s *Service) checkLeaseQuorum(stream string) error {
-	if acceptors := s.lease.GetAcceptors(stream); !s.peers.IsMajorityReachable(acceptors) {
-		return protocol.Errorf(protocol.CodeNoQuorum, "node %s cannot reach a majority of the acceptors %v of stream %q", s.env.Self, acceptors, stream)
+	if !s.peers.IsMajorityReachable(s.lease.GetAcceptors(stream)) {
+		return s.newLeaseQuorumError(stream)
 	}
 	return nil
+}
+
+func (s *Service) newLeaseQuorumError(stream string) error {
+	return protocol.Errorf(protocol.CodeNoQuorum, "node %s cannot reach a majority of the acceptors %v of stream %q", s.env.Self, s.lease.GetAcceptors(stream), stream)
 }
 
 func (s *Service) newWriteQuorumError(stream string) error {

@@ -61,6 +61,14 @@ func (t *takeover) start(hint *record.Descriptor, checkQuorum func(stream string
 		t.env.Post(func() { t.fail(err) })
 		return
 	}
+	if t.takeFirstEpoch(t.stream, t.claim.Session) && t.epoch == firstEpoch {
+		t.env.Post(func() {
+			if t.isCurrent(firstEpoch) {
+				t.recoverLog(record.Record{})
+			}
+		})
+		return
+	}
 	t.fenceSegment(hint)
 	t.sendPrepare()
 }

@@ -13,3 +13,7 @@ func TestTakeoverOutlastsSlowDisks(t *testing.T) {
 		append b within=8s => acked=200
 	`)
 }
+
+func TestNewStreamStartsInTwoLeaseRounds(t *testing.T) {
+	runScript(t, 3, `connect a wait=45ms => resumed=0`)
+}
