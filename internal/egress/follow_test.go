@@ -197,6 +197,14 @@ func TestUncommittedChunksAreNeverRead(t *testing.T) {
 	require.Equal(t, protocol.CodeNoQuorum, protocol.GetCode(r.err))
 }
 
+func TestIsolatedNodeFailsItsFollowersOnceHeartbeatsTimeOut(t *testing.T) {
+	c := startCluster(t, 1)
+	r := c.startFollowers(c.startPublisher("a/1", streamName), "e/1")[0]
+	c.Network.Isolate("e/1")
+	c.RunFor(1900 * time.Millisecond)
+	require.Equal(t, protocol.CodeNoQuorum, protocol.GetCode(r.err))
+}
+
 func TestFollowerWaitsForAnOffsetPastTheEnd(t *testing.T) {
 	c := startCluster(t, 1)
 	p := c.startPublisher("a/1", streamName)

@@ -15,7 +15,7 @@ const (
 	// no replica received, and replaces a dead owner, within the 3 s that readers are promised.
 	stallTimeout = time.Second
 	// isolationTimeout is the time without a chunk or a snapshot after which waiting reads fail, so
-	// that their clients move to another node.
+	// that their clients move to another node. It is stallTimeout if heartbeats show the isolation.
 	isolationTimeout = 3 * time.Second
 )
 
@@ -81,9 +81,8 @@ func (f *follower) handleTick(now time.Duration) {
 		return
 	}
 	f.upstream.handleTick(now)
-	if !f.isResolving && now-f.confirmedAt >= stallTimeout {
-		f.isResolving = true
-		f.stream.snapshotQueries.requestResult(f.handleSnapshot)
+	if now-f.confirmedAt >= stallTimeout {
+		f.handleStall()
 	}
 	// A snapshot may raise the watermark past a push that is in flight. Waking every read here would
 	// fetch those chunks a second time.
@@ -96,6 +95,23 @@ func (f *follower) handleTick(now time.Duration) {
 	}
 }
 
+func (f *follower) handleStall() {
+	st, dependencies := f.stream, f.stream.service.dependencies
+	if !f.isResolving {
+		f.isResolving = true
+		st.snapshotQueries.requestResult(f.handleSnapshot)
+	}
+	if acceptors := st.env.Topology.Map().GetAcceptors(st.name); !dependencies.Peers.IsMajorityReachable(acceptors) {
+		f.failReads(protocol.Errorf(protocol.CodeNoQuorum, "node %s receives no chunk of stream %q, and reaches no majority of its acceptors %v", st.env.Self, st.name, acceptors))
+	}
+}
+
+func (f *follower) failReads(err error) {
+	for _, waiting := range f.takeWaitingReads() {
+		waiting.done(nil, err)
+	}
+}
+
 func (f *follower) handleSnapshot(_ Snapshot, err error) {
 	f.isResolving = false
 	switch now := f.stream.env.Now(); {
@@ -103,8 +119,6 @@ func (f *follower) handleSnapshot(_ Snapshot, err error) {
 		f.confirmedAt = now
 		f.wakeReads()
 	case now-f.confirmedAt >= isolationTimeout:
-		for _, waiting := range f.takeWaitingReads() {
-			waiting.done(nil, err)
-		}
+		f.failReads(err)
 	}
 }

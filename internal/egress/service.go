@@ -45,6 +45,7 @@ type Lease interface {
 // Peers is the part of peers.Monitor that reads use.
 type Peers interface {
 	GetStatus(node topology.NodeID) peers.Status
+	IsMajorityReachable(nodes []topology.NodeID) bool
 }
 
 // Replica is the part of segment.Replica that reads use.

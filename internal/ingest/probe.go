@@ -18,16 +18,21 @@ const (
 	// overdueRenewalAge is the silence after which a replica delays its reply until liveOwnerAge.
 	overdueRenewalAge = segment.RenewalInterval + segment.SweepInterval
 	probeTimeout      = liveOwnerAge - overdueRenewalAge + 300*time.Millisecond
+	// forwardedProbeTimeout leaves the other half of probeTimeout for the round trip to the replica.
+	forwardedProbeTimeout = probeTimeout / 2
 )
 
 // probe asks the owner and the replicas of an open segment whether it is still being written.
 type probe struct {
 	Key record.SegmentKey `cbor:"1,keyasint"`
+	// Owner, if set, asks a replica to get probeReply.Chosen from that node, to which the sender may
+	// have no route.
+	Owner topology.NodeID `cbor:"2,keyasint,omitempty"`
 }
 
 type probeReply struct {
 	IsLive bool `cbor:"1,keyasint,omitempty"`
-	// Chosen is the owner's latest chosen record (L3); other nodes omit it.
+	// Chosen is the owner's latest chosen record (L3); other nodes only forward it.
 	Chosen *record.Record `cbor:"2,keyasint,omitempty"`
 	// IsUnknown means that the node has no such open segment. Its first append may still be queued.
 	IsUnknown bool `cbor:"3,keyasint,omitempty"`
@@ -41,15 +46,23 @@ func (s *Service) handleProbe(_ machine.Sender, request *probe, respond func(*pr
 		respond(&probeReply{IsLive: true, Chosen: new(owner.chosen)})
 		return
 	}
-	reportLease := func() {
+	reportLease := func(chosen *record.Record) {
 		age := s.replica.GetRenewalAge(request.Key)
-		respond(&probeReply{IsLive: age < liveOwnerAge, IsUnknown: age == math.MaxInt64})
+		respond(&probeReply{IsLive: age < liveOwnerAge, Chosen: chosen, IsUnknown: age == math.MaxInt64})
 	}
-	if age := s.replica.GetRenewalAge(request.Key); age > overdueRenewalAge && age < liveOwnerAge {
-		s.env.AfterFunc(liveOwnerAge-age, reportLease)
-		return
+	switch age := s.replica.GetRenewalAge(request.Key); {
+	case age > overdueRenewalAge && age < liveOwnerAge:
+		s.env.AfterFunc(liveOwnerAge-age, func() { reportLease(nil) })
+	case age < liveOwnerAge && request.Owner != "":
+		machine.Call(s.env.Router, request.Owner, &probe{Key: request.Key}, forwardedProbeTimeout, func(_ machine.Sender, reply *probeReply, err error) {
+			if err != nil {
+				reply = &probeReply{}
+			}
+			reportLease(reply.Chosen)
+		})
+	default:
+		reportLease(nil)
 	}
-	reportLease()
 }
 
 // probeResult is what the probes found. With no field set, the stream is best left alone: its
@@ -85,6 +98,9 @@ func (s *Service) probeOwner(stream string, latest record.Record, needsOwner boo
 	}
 	round.pendingCount = len(targets)
 	request := &probe{Key: record.SegmentKey{Stream: stream, ID: latest.Open.ID}}
+	if needsOwner {
+		request.Owner = latest.Owner
+	}
 	for _, target := range targets {
 		machine.Call(s.env.Router, target, request, probeTimeout, round.handleReply)
 	}

@@ -69,3 +69,15 @@ func TestWatermarkOfANewSegmentDoesNotExposeAStaleTail(t *testing.T) {
 		follow e => [0, 300)
 	`)
 }
+
+func TestReaderConfirmsTheRecordWithoutARouteToTheOwner(t *testing.T) {
+	runScript(t, 3, `
+		drop from=b to=c
+		drop from=c to=b
+		connect b => resumed=0 # Of the acceptors that c reaches, only a has the record.
+		append b => acked=100
+		follow c => [0, 100)
+		read c => [0, 100)
+		append b => acked=200
+	`)
+}
