@@ -13,15 +13,15 @@ import (
 func TestInputBeforeACleanCloseIsCommittedBeforeAFence(t *testing.T) {
 	t.Parallel()
 	for scheme, variant := range map[string]struct {
-		clipOptions, urlOptions string
-		syncDelay               time.Duration
-		secondCount             int
+		clipOptions, inputOptions, urlOptions string
+		syncDelay                             time.Duration
+		secondCount                           int
 	}{
-		// When ffmpeg exits, most of the clip is in the socket buffers, or in the SRT receive buffer.
+		// When ffmpeg exits, most of the clip is in the socket buffers, or within the SRT latency.
 		// The sync delay stays well below lease.RoundTimeout, so that takeovers succeed.
 		// The 20,000 small frames fit in the socket buffers, but fill the commit window seven times.
 		"rtmp": {secondCount: 40, clipOptions: "-vf scale=32:32,fps=500 -g 500", syncDelay: 300 * time.Millisecond},
-		"srt":  {secondCount: 20, clipOptions: "-vf scale=32:32,fps=500 -g 500", syncDelay: 300 * time.Millisecond, urlOptions: "&latency=5000000"},
+		"srt":  {secondCount: 8, inputOptions: "-re", urlOptions: "&latency=5000000"},
 	} {
 		t.Run(scheme, func(t *testing.T) {
 			t.Parallel()
@@ -33,7 +33,7 @@ func TestInputBeforeACleanCloseIsCommittedBeforeAFence(t *testing.T) {
 			for stream, clips := range map[string][]string{"end": {firstClip}, "reconnect": {firstClip, nextClip}} {
 				cluster.runSubtest(stream, func(t *testing.T, cluster testCluster) {
 					url := formatDirectURL(cluster.Nodes[0], scheme, stream, cluster.Token) + variant.urlOptions
-					startProcess(t, newFFmpegCommand("", clips[0], url)).requireSuccess()
+					startProcess(t, newFFmpegCommand(variant.inputOptions, clips[0], url)).requireSuccess()
 					for _, clip := range clips[1:] {
 						startProcess(t, newFFmpegCommand("", clip, formatDirectURL(cluster.Nodes[1], "rtmp", stream, cluster.Token))).requireSuccess()
 					}

@@ -47,6 +47,7 @@ func startCluster(t *testing.T, edits ...func(*localcluster.Spec)) testCluster {
 	}
 	cluster, err := localcluster.Start(t.Context(), spec)
 	require.NoError(t, err)
+	cluster.HTTPClient.Timeout = waitTimeout
 	t.Cleanup(func() {
 		cluster.Close()
 		for _, node := range cluster.Nodes {

@@ -46,16 +46,20 @@ func TestStreamRoutesOverHTTP(t *testing.T) {
 	}
 
 	var latest, earlier protocol.StreamStatus
+	all := cluster.waitForCommit(cluster.Nodes[3], "news", len(data))
 	cluster.fetchJSON("/v1/streams/news?limit=2", &latest)
-	cluster.fetchJSON(fmt.Sprintf("/v1/streams/news?limit=2&before=%d", latest.NextBefore), &earlier)
+	cluster.fetchJSON(fmt.Sprintf("/v1/streams/news?before=%d", latest.NextBefore), &earlier)
 	require.Equal(t, protocol.StreamEnded, latest.State)
 	require.Len(t, latest.Segments, 2)
-	require.Len(t, earlier.Segments, 1)
+	require.Len(t, earlier.Segments, len(all.Segments)-2)
 	require.Zero(t, earlier.NextBefore)
-	for index, segment := range append(earlier.Segments, latest.Segments...) {
-		require.EqualValues(t, index*sessionBytes, segment.StartOffset)
-		require.EqualValues(t, cluster.Nodes[index].ID, segment.Owner)
+	var end protocol.Offset
+	for _, segment := range append(earlier.Segments, latest.Segments...) { // A session may have rolled.
+		require.Equal(t, end, segment.StartOffset)
+		require.EqualValues(t, cluster.Nodes[end/sessionBytes].ID, segment.Owner)
+		end = segment.EndOffset
 	}
+	require.EqualValues(t, len(data), end)
 
 	readToken, err := cluster.Keyring.IssueToken([]string{"news", "absent"}, []auth.Action{auth.ActionRead}, time.Now().Add(time.Hour))
 	require.NoError(t, err)
@@ -95,9 +99,12 @@ func TestFollowingReplyIsCompleteOnlyIfTheStreamEnded(t *testing.T) {
 	publisher := cluster.startClient(cluster.Nodes[:1], "publish", "news")
 	publisher.writeInput(data[:1])
 	cluster.waitForCommit(cluster.Nodes[0], "news", 1)
-	var list protocol.StreamList
-	cluster.fetchJSON("/v1/streams", &list)
-	require.Len(t, list.Streams, 1)
+	waitUntil(t, "the stream is listed", func() bool {
+		var list protocol.StreamList
+		cluster.fetchJSON("/v1/streams", &list)
+		require.True(t, len(list.Streams) == 1 || len(list.UnreachableNodes) > 0, "every node replied, but the list is %+v", list)
+		return len(list.Streams) == 1
+	})
 
 	path := "/v1/streams/news/data?follow=true&token=" + cluster.Token
 	_, stalledBody := cluster.openURL(http.MethodGet, cluster.Nodes[0].URL+path)

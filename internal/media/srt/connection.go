@@ -15,8 +15,8 @@ const (
 	// tickInterval is how often a connection handles its inbox and acknowledges. A packet thus
 	// wakes only the listener's goroutine. Wakeups dominate the CPU time; see journal/media-ingest.md.
 	tickInterval = 50 * time.Millisecond
-	// maxInboxPackets per tickInterval is 860 Mbit/s.
-	maxInboxPackets = 4096
+	// maxInboxPackets holds a burst of the whole flow window, and the control packets beside it.
+	maxInboxPackets = maxBufferedPackets + 64
 	// peerTimeout closes a connection without even keepalives.
 	peerTimeout = 10 * time.Second
 	// initialRoundTrip is the estimate that SRT specifies before the first sample.
