@@ -1,6 +1,8 @@
 package e2e
 
 import (
+	"context"
+	"net"
 	"net/http"
 	"os/exec"
 	"slices"
@@ -62,14 +64,23 @@ func TestNodeWithoutQuorumRefusesAndCommitsNothing(t *testing.T) {
 	cluster := startCluster(t)
 	isolated, majority := cluster.Nodes[:1], cluster.Nodes[1:]
 	before, after := generateRandomBytes(100_000), generateRandomBytes(100_000)
-	connected := cluster.startClient(isolated, "publish", "news", "--timeout", "10s")
-	connected.writeInput(before)
+	// Every dial reaches the isolated node, so this publisher cannot fail over.
+	dialIsolated := func(ctx context.Context, network, _ string) (net.Conn, error) {
+		return new(net.Dialer).DialContext(ctx, network, strings.TrimPrefix(isolated[0].URL, "http://"))
+	}
+	config := client.Config{Servers: localcluster.ListURLs(isolated...), Token: cluster.Token, Dial: dialIsolated}
+	connected, err := client.NewPublisher(config, "news", client.PublisherOptions{Timeout: 10 * time.Second})
+	require.NoError(t, err)
+	defer connected.Close()
+	_, err = connected.Write(before)
+	require.NoError(t, err)
 	cluster.waitForCommit(majority[0], "news", len(before))
 
 	cluster.isolateNodes(isolated...)
-	connected.writeInput([]byte("sent to an owner without quorum"))
+	_, err = connected.Write([]byte("sent to an owner without quorum"))
+	require.NoError(t, err)
 	start, refusals := time.Now(), make(chan error, 1)
-	publisher, err := client.NewPublisher(client.Config{Servers: localcluster.ListURLs(isolated...), Token: cluster.Token}, "other", client.PublisherOptions{
+	publisher, err := client.NewPublisher(config, "other", client.PublisherOptions{
 		OnDisconnect: func(err error) {
 			select {
 			case refusals <- err:
@@ -83,7 +94,8 @@ func TestNodeWithoutQuorumRefusesAndCommitsNothing(t *testing.T) {
 	require.Equal(t, protocol.CodeNoQuorum, protocol.GetCode(<-refusals))
 	require.Less(t, time.Since(start), 2*time.Second, "time until the refusal")
 	publisher.Close()
-	connected.requireFailure("no_quorum")
+	cluster.startClient(isolated, "publish", "other", "--timeout", "5s").requireFailure("no_quorum")
+	require.ErrorContains(t, connected.Flush(t.Context()), "no_quorum")
 	for _, path := range []string{"/readyz", "/v1/streams/news"} {
 		code, body := cluster.sendRequest(isolated[0], http.MethodGet, path)
 		require.Equal(t, http.StatusServiceUnavailable, code, path)

@@ -132,10 +132,21 @@ func (c testCluster) sumMetric(nodes []*localcluster.Node, name string) (total f
 // isolateNodes partitions isolated from the other nodes. Without arguments it heals the network.
 func (c testCluster) isolateNodes(isolated ...*localcluster.Node) {
 	c.t.Helper()
+	c.blockPairs(func(a, b *localcluster.Node) bool { return slices.Contains(isolated, a) != slices.Contains(isolated, b) })
+}
+
+// isolateEveryNode leaves no node with a quorum, so a publisher cannot fail over.
+func (c testCluster) isolateEveryNode() {
+	c.t.Helper()
+	c.blockPairs(func(a, b *localcluster.Node) bool { return a != b })
+}
+
+func (c testCluster) blockPairs(isBlocked func(a, b *localcluster.Node) bool) {
+	c.t.Helper()
 	for _, node := range c.Nodes {
 		var blocked []topology.NodeID
 		for _, peer := range c.Nodes {
-			if slices.Contains(isolated, node) != slices.Contains(isolated, peer) {
+			if isBlocked(node, peer) {
 				blocked = append(blocked, peer.ID)
 			}
 		}

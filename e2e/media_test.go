@@ -19,6 +19,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/covey-live/baton/internal/localcluster"
+	"github.com/covey-live/baton/internal/topology"
 	"github.com/covey-live/baton/protocol"
 )
 
@@ -39,24 +40,36 @@ func TestAgentLosesNoFrameAcrossAKilledOwnerAZombieAndAnOutage(t *testing.T) {
 		sources["gstreamer-"+scheme] = recording
 		agents, encoders = append(agents, ffmpegAgent, gstreamerAgent), append(encoders, gstreamer, startFFmpeg(t, sources["ffmpeg-"+scheme], ffmpegURL))
 	}
-	waitForOwner := func(owner *localcluster.Node) {
+	// waitForOwners returns the owners once every stream is live on one of candidates.
+	waitForOwners := func(candidates []*localcluster.Node) map[*localcluster.Node]bool {
+		owners := map[*localcluster.Node]bool{}
 		for stream := range sources {
-			cluster.waitForStream(owner, stream, func(status protocol.StreamStatus) bool {
-				return status.State == protocol.StreamLive && status.Owner == string(owner.ID) && status.CommittedOffset > 0
+			status := cluster.waitForStream(candidates[0], stream, func(status protocol.StreamStatus) bool {
+				return status.State == protocol.StreamLive && slices.Contains(candidates, cluster.FindNode(topology.NodeID(status.Owner))) && status.CommittedOffset > 0
 			})
+			owners[cluster.FindNode(topology.NodeID(status.Owner))] = true
 		}
+		return owners
 	}
 
-	waitForOwner(servers[0])
-	require.NoError(t, servers[0].Kill())
-	waitForOwner(servers[1])
-	require.NoError(t, servers[1].Pause())
-	waitForOwner(servers[2])
-	cluster.isolateNodes(servers[2])
+	waitForOwners(cluster.Nodes[:1])
+	require.NoError(t, cluster.Nodes[0].Kill())
+	var zombie *localcluster.Node
+	var running []*localcluster.Node
+	// Each stream loses its next owner too. The last of those stays paused through the outage.
+	for owner := range waitForOwners(cluster.Nodes[1:]) {
+		if zombie != nil {
+			require.NoError(t, zombie.Resume())
+		}
+		zombie, running = owner, slices.DeleteFunc(slices.Clone(cluster.Nodes[1:]), func(node *localcluster.Node) bool { return node == owner })
+		require.NoError(t, zombie.Pause())
+		waitForOwners(running)
+	}
+	cluster.isolateEveryNode()
 	time.Sleep(outageDuration)
 	cluster.isolateNodes()
-	waitForOwner(servers[2])
-	require.NoError(t, servers[1].Resume())
+	waitForOwners(running)
+	require.NoError(t, zombie.Resume())
 
 	for _, encoder := range encoders {
 		encoder.requireSuccess()
