@@ -133,7 +133,7 @@ func (h *handler) createReplacementSession(ctx context.Context, stream string, p
 	}
 }
 
-// createSession changes nothing, and fails if the node would refuse a new session.
+// createSession changes no record, and fails if the node would refuse a new session.
 func (h *handler) createSession(ctx context.Context, stream string) (ingest.ResumeState, record.Record, error) {
 	connection := h.Publisher.Open(nil)
 	state, latest, err := connection.CreateSession(ctx, stream)
