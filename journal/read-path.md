@@ -83,4 +83,47 @@ The seeds were replayed at bab7889 with the fix enabled from the last phase on, 
 | 84010037850 | 1.08 s |
 | 578220662351 | 1.16 s |
 
-About 0.9 s of the last three is the resolution of an unconfirmed record whose owner had just crashed. That was not changed. `FetchMarks` has no such attempt, so an HLS playlist request that races with archiving can still wait 4 s for a dead replica and fail. The regression test is `egress.TestStaleDescriptorWithAnUnresponsiveReplicaDoesNotDelayARead`.
+About 0.9 s of the last three is the resolution of an unconfirmed record whose owner had just crashed. That was not changed. The regression test is `egress.TestStaleDescriptorWithAnUnresponsiveReplicaDoesNotDelayARead`.
+
+That fix was too narrow. A later seed waited the same 4 s for a trimmed segment, which has no newer descriptor. A last attempt now reads the record, and ends the fetch if the range is trimmed, deleted, or in a tail that a takeover has moved. `FetchMarks` shares both attempts.
+
+## Many small segments
+
+Two simulator seeds read one tiny segment per round trip and timed out. The simulator calls `egress` without the cursor's read-ahead, but so does a real cursor once the node's 48 parts are taken. Every cursor also stopped for two round trips at each page of 128 descriptors.
+
+A read now also fetches, into the cache, up to 16 following segments that end within its 1 MiB, and lists the next page when 64 descriptors remain. The objection to prefetching above does not apply: a read still brings at most 1 MiB, and nothing is prefetched while half of the fetch slots are in use. A serial read of 400 segments at 120 ms takes 3.0 s.
+
+## Reads under saturation
+
+The audit of a 120-server run slowed from 170 to 12 streams per second ([real-machines.md](real-machines.md)). Dead replicas were not the cause: once heartbeats show them, they are tried last. Two other faults were found in the code and reproduced in simulation. That run was not repeated, so they are its probable causes only.
+
+**Relays deadlocked.** A node holds one of its 32 fetch slots while its site's relay fetches for it, and the relay queued that request for a slot of its own. Every node relays for some streams, so in a busy site all slots waited for each other until their hedges fired, after about 4 s. An audit with a fixed concurrency then gathers its readers on such sites.
+
+| 1,000 small reads through the four nodes of a site | Time | Hedges |
+|---|---|---|
+| The relay queues | 22.7 s | 669 |
+| Separate slots for relayed fetches | 1.08 s | 0 |
+| A relay without a free slot refuses (chosen) | 1.08 s | 0 |
+
+Separate slots would double the replies in flight. With refusal, a saturated site may fetch a range more than once.
+
+**A slow link collapsed.** Below about 130 Mbit/s, 32 replies of 1 MiB queue for longer than their hedge delay. The duplicates lengthen the queue until every fetch times out, and the retries keep it full. The slot count now falls by one for each wide-area fetch that took over 1 s while all slots were in use, to at least 2, and rises by one for each faster fetch. The hedge delay grows with the share of the slots in use, to 2 s.
+
+| 400 reads of 1 MB over a link of | 32 slots | Adaptive | Transfer time |
+|---|---|---|---|
+| 1,000 Mbit/s | 4.0 s | 4.0 s | 3.6 s |
+| 200 Mbit/s | 18.4 s | 19.1 s | 18 s |
+| 100 Mbit/s | 48 reads in 300 s | 39 s | 36 s |
+| 50 Mbit/s | 21 reads in 300 s | 86 s | 72 s |
+| 25 Mbit/s | 10 reads in 300 s | 185 s | 144 s |
+
+The steps are equal so that a minority of slow fetches, as from one slow disk, does not lower the limit for all.
+
+## Partial partitions
+
+Both were found with `baton bench`; the figures are the maximum `read_lag_ms` of single runs.
+
+| Case | Before | After | Cause and fix |
+|---|---|---|---|
+| Three sites; the reader's has no route to the owner's | 5.9 s | 1.3 s | Only one of the two reachable acceptors had the record, so only the owner could confirm it (L3). Replicas now forward that probe. |
+| The reader's region is isolated | 4.5 s | 2.9 s | Its node failed the read after 3 s. It now does so after 1 s without a chunk, if heartbeats show no majority of the acceptors. In a large cluster heartbeats to most nodes are rarer, and the 3 s still apply. |

@@ -68,15 +68,30 @@ With them, 2,000 seeds fail for 51 of 73 mutants, and 39 of those within the fir
 catch-up is among them. The 51 is an upper bound: six failed only a progress check after more than
 100 seeds, the boot ID mutant included, and of the two replayed, one had hit the wrong scrub bound above.
 
-The 22 survivors include all of L6, most incarnation clauses of L5, and the races between a repair
-copy and its deletion. Most need several faults within one message's flight. A clean soak is
-therefore no evidence for those clauses; each has a scripted test that kills its mutant.
+The 22 survivors included all of L6, most incarnation clauses of L5, and the races between a repair
+copy and its deletion. Most need several faults within one message's flight.
+
+The fault `split_round` composes them for one lease round: a vote is lost with its disk, the voter
+catches up, a late vote completes the false majority, and the encoder moves to the other majority.
+It uses only delays and the disk faults of the fault model, and the oracle is unchanged.
+
+| Mutant, in seeds 0 to 999 | A seed that fails |
+|---|---|
+| L6 promises, L6 accepts | 301, 351 |
+| L5 learn the highest incarnation, merge promises, catch up before voting | 514, 488, 177 |
+| L5 merge incarnations | None; 10 of 865 with the fault enabled in three seeds of four |
+
+Nine other mutants of L5 and L6 survive those seeds: L6 for reads and for the handover, the three
+clauses on a peer that restarts during a registration, the empty peer, replies to an earlier boot, the
+map version, and the second catch-up. A clean soak is no evidence for them; each has a scripted test
+that kills its mutant. Most need a second fault on top of that sequence, and no pattern was built for them.
 
 Scripts can be vacuous too. Seven of the first 68 mutants survived the test chosen for them, mostly
 because a second mechanism masked the first. For example, L6 already discards the votes of a wiped
-acceptor, so only a rolled-back one tests L5. One mutant was dropped without being killed: ending a
-shard move before a majority has the handover marker. In the script tried, the map's register is in
-the moving shard, which probably keeps that change from being chosen.
+acceptor, so only a rolled-back one tests L5. The mutant that ends a shard move before a majority
+has the handover marker survived a script with one shard: the map's register was in the moving shard,
+so that change could not be chosen. With eight shards, and the new group of another shard isolated,
+the old group deletes its state and the shard never votes again.
 
 ## Cost
 
@@ -87,8 +102,17 @@ register checks 10%. Shorter runs would meet the target, but would no longer wai
 ## The second million
 
 At 56bec4e, 4 of 1,008,000 seeds failed, all in the final read. In 892671227281 and 868204581781, a reader
-repeated a takeover without end; it now adopts the record that refuses it, and both pass. In 244487135652 and
-246519771270 a request gets no reply within the limit. The latter was traced: its read advances at 9 fetches a second for all 40 s, so it is slow and not stuck.
+repeated a takeover without end; it now adopts the record that refuses it, and both pass. A third million, at
+62b5d85, had two failures. The remaining four seeds replay at eb9b742, and pass there with their fixes.
+The read fixes were enabled from the last phase on, which keeps the interleaving up to there.
 
-A third million, at 62b5d85, had two failures, neither traced yet: reader lag in 573515790785, and membership
-commands without effect in 247424117619.
+| Seeds | Cause | Fix |
+|---|---|---|
+| 573515790785 (promise 4) | Retention had deleted a segment. Two replicas said so, the third had just crashed, and the fetch waited 4 s for it. The earlier fix for archiving looked only for a newer descriptor, and a trimmed one has none. | The fetch also reads the record, and ends if its range is trimmed, deleted or moved ([read-path.md](read-path.md)). |
+| 247424117619 (membership) | As in 42011800438, the only node that knew the end of a move was destroyed. It had also been in the old group, which thus lost its majority, so `declare-lost` was refused. The third new member lacked the handover marker, and would have waited for the old group anyway. | The check ignores the old group of a move that the register shows complete. A member whose old group has lost its majority inherits the marker through L5. The test fails without either change. |
+| 246519771270, 244487135652 (final read) | The recovery phase lasted 182 and 296 s, during which the streams grew by a segment per four chunks. The read took one round trip per segment; the second had read 63% of its stream after 40 s. | A read prefetches small segments and the next page of descriptors. |
+
+To look for related bugs, two temporary fault mixes ran after these fixes: 35,000 seeds with retention,
+archiving, readers and a site outage, and 20,000 with membership changes, lost map notices and a fault
+at each node that first adopts a map. None failed. Neither mix was run without the fixes, so its
+sensitivity is unknown.

@@ -87,13 +87,16 @@ func TestCorruptUnackedTailIsDroppedOnceAllReplicasAnswer(t *testing.T) {
 	`)
 }
 
-// blockedSegment leaves a dead site and a restarted replica, which S4 cannot recover from.
-const blockedSegment = `
+const deadSiteAndRestart = `
 	connect a => resumed=0
 	append a => acked=100
 	crash a
 	restart b
 	run 10s
+`
+
+// blockedSegment leaves a dead site and a restarted replica, which S4 cannot recover from.
+const blockedSegment = deadSiteAndRestart + `
 	connect d => no_quorum
 	status d => caught_up=true awaited=[a]
 `
@@ -116,12 +119,7 @@ func TestBlockedSegmentRecoversWhenTheNodeIsDeclaredLost(t *testing.T) {
 
 // blockedGroup leaves a dead site and a restarted acceptor in the only group, which also holds the
 // cluster map. L5 keeps the restarted one from voting.
-const blockedGroup = `
-	connect a => resumed=0
-	append a => acked=100
-	crash a
-	restart b
-	run 10s
+const blockedGroup = deadSiteAndRestart + `
 	connect c => no_quorum
 	status b => caught_up=false awaited=[a]
 `
