@@ -50,6 +50,14 @@ type BinaryMessage interface {
 	Decode(data []byte) error
 }
 
+// RecyclableMessage is a BinaryMessage whose handler can tell when its data is no longer used.
+type RecyclableMessage interface {
+	BinaryMessage
+	// SetRecycler may follow Decode. The handler calls recycle at most once, to let the network
+	// overwrite the data.
+	SetRecycler(recycle func())
+}
+
 // PayloadMessage is a message whose size matters to the bound of a send queue.
 type PayloadMessage interface {
 	Message

@@ -26,7 +26,8 @@ var (
 // Only synced chunks are visible to reads.
 type ChunkStore interface {
 	// Append stores chunks, replacing any at the same offsets of the segment, and calls done once
-	// they are synced. Successful appends complete in call order.
+	// they are synced. Successful appends complete in call order. A store that is used with
+	// a RecyclableMessage must not read the payloads after that.
 	Append(key record.SegmentKey, chunks []protocol.Chunk, done func(error))
 	// AppendDeferred is like Append, but may wait up to maxDelay for other appends to share the sync.
 	AppendDeferred(key record.SegmentKey, chunks []protocol.Chunk, maxDelay time.Duration, done func(error))

@@ -14,8 +14,8 @@ type commitFeed struct {
 	closeObservers  []func(record.SegmentKey)
 }
 
-// OnCommit registers observer for the chunks that fall below a watermark, in order.
-// The local store may not have synced them yet.
+// OnCommit registers observer for the chunks that fall below a watermark, in order. It may miss those of
+// a stream for which Replica.HasReaders is false. The local store may not have synced them yet.
 func (f *commitFeed) OnCommit(observer func(key record.SegmentKey, chunks []protocol.Chunk)) {
 	f.commitObservers = append(f.commitObservers, observer)
 }

@@ -48,7 +48,7 @@ func (r *Replica) raiseFence(key record.SegmentKey) {
 func (s *replicaSegment) buildFenceReply() *FenceReply {
 	reply := &FenceReply{End: s.synced, Watermark: s.watermark, IsAuthoritative: true, Flags: s.syncedFlags}
 	if s.synced <= s.watermark+maxInlineTailBytes {
-		reply.Uncommitted = selectChunks(s.uncommitted, s.watermark, s.synced)
+		reply.Uncommitted = selectChunks(s.shareUncommitted(), s.watermark, s.synced)
 	}
 	return reply
 }
@@ -85,7 +85,7 @@ func (r *Replica) countStoredFlags(key record.SegmentKey, from protocol.Offset, 
 
 func (r *Replica) handleReadTail(_ machine.Sender, request *ReadTail, respond func(*ReadTailReply)) {
 	if segment, found := r.segments.Get(request.Key); found {
-		respond(&ReadTailReply{Chunks: selectChunks(segment.uncommitted, request.From, min(request.End, request.From+maxTailReplyBytes))})
+		respond(&ReadTailReply{Chunks: selectChunks(segment.shareUncommitted(), request.From, min(request.End, request.From+maxTailReplyBytes))})
 		return
 	}
 	r.chunks.Read(request.Key, request.From, request.End, maxTailReplyBytes, func(chunks []protocol.Chunk, err error) {

@@ -48,6 +48,8 @@ type replicaSegment struct {
 	syncedFlags                record.FlagCounts
 	// uncommitted holds the written chunks above the watermark.
 	uncommitted []protocol.Chunk
+	// buffers lists the received payloads that only this segment and the store refer to.
+	buffers []receiveBuffer
 
 	pendingWriteCount int
 	afterWrites       []func()
@@ -123,7 +125,7 @@ func (r *Replica) handleAppend(from machine.Sender, message *Append) {
 	segment := r.openSegment(from.Node, message)
 	segment.renewedAt = r.env.Now()
 	if len(message.Chunks) > 0 {
-		r.writeChunks(segment, message.Chunks, message.MaxSyncDelay)
+		r.writeChunks(segment, message)
 	}
 	r.advanceWatermark(segment, message.Watermark)
 }
@@ -137,7 +139,8 @@ func (r *Replica) openSegment(writer topology.NodeID, message *Append) *replicaS
 	return segment
 }
 
-func (r *Replica) writeChunks(segment *replicaSegment, chunks []protocol.Chunk, syncDelay time.Duration) {
+func (r *Replica) writeChunks(segment *replicaSegment, message *Append) {
+	chunks := message.Chunks
 	if chunks[0].Offset < segment.written {
 		return // a duplicate
 	}
@@ -147,8 +150,11 @@ func (r *Replica) writeChunks(segment *replicaSegment, chunks []protocol.Chunk, 
 	}
 	segment.written = chunks[len(chunks)-1].End()
 	segment.uncommitted = append(segment.uncommitted, chunks...)
+	if message.recycle != nil {
+		segment.buffers = append(segment.buffers, receiveBuffer{segment.written, message.recycle})
+	}
 	segment.pendingWriteCount++
-	r.chunks.AppendDeferred(segment.key, chunks, syncDelay, func(err error) { r.completeWrite(segment, chunks, err) }) // S1: ack after the sync
+	r.chunks.AppendDeferred(segment.key, chunks, message.MaxSyncDelay, func(err error) { r.completeWrite(segment, chunks, err) }) // S1: ack after the sync
 }
 
 func (r *Replica) completeWrite(segment *replicaSegment, chunks []protocol.Chunk, err error) {
@@ -178,9 +184,11 @@ func (r *Replica) advanceWatermark(segment *replicaSegment, watermark protocol.O
 	segment.watermark = max(segment.watermark, watermark)
 	var committed []protocol.Chunk
 	committed, segment.uncommitted = splitChunks(segment.uncommitted, segment.watermark) // S6
-	if len(committed) > 0 && segment.writer != r.env.Self {
+	if len(committed) > 0 && segment.writer != r.env.Self && r.HasReaders(segment.key.Stream) {
+		segment.buffers = nil // Readers may retain the payloads.
 		r.publishCommit(segment.key, committed)
 	}
+	segment.recycleBuffers()
 }
 
 // splitChunks returns a copy of the chunks below offset, and removes them from chunks in place.

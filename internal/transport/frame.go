@@ -32,6 +32,8 @@ type frame struct {
 	kind      machine.Kind
 	isReply   bool
 	body      []byte
+	// recycleBody is nil unless body is from a pool.
+	recycleBody func()
 }
 
 // appendFrame always appends one frame. If it returns an error, that frame is a placeholder.
@@ -65,6 +67,7 @@ func checkBodyLength(kind machine.Kind, length int64) error {
 
 type frameReader struct {
 	source io.Reader
+	lane   machine.Lane
 	header [frameHeaderBytes]byte
 }
 
@@ -83,7 +86,11 @@ func (r *frameReader) readFrame() (frame, error) {
 	if err := checkBodyLength(result.kind, int64(length)); err != nil {
 		return frame{}, err
 	}
-	result.body = make([]byte, length)
+	if r.lane == machine.LaneMedia && length >= minPooledBodyBytes {
+		result.body, result.recycleBody = getPooledBody(int(length))
+	} else {
+		result.body = make([]byte, length)
+	}
 	_, err := io.ReadFull(r.source, result.body)
 	return result, err
 }

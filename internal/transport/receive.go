@@ -64,7 +64,7 @@ func (r *connectionReader) readConnection() error {
 	if err := connection.socket.finishHandshake(connection.lane, r.scheduleBatch); err != nil {
 		return err
 	}
-	frames := frameReader{source: connection.tls}
+	frames := frameReader{source: connection.tls, lane: connection.lane}
 	for {
 		next, err := frames.readFrame()
 		if err != nil {
@@ -86,6 +86,9 @@ func (r *connectionReader) addFrame(next frame) {
 		r.transport.metrics.undecodableMessages.Inc()
 		r.transport.logWarning("skipped a message that cannot be decoded", "peer", r.sender.Node, "error", err)
 		return
+	}
+	if recyclable, isRecyclable := message.(machine.RecyclableMessage); isRecyclable {
+		recyclable.SetRecycler(next.recycleBody)
 	}
 	r.batch.envelopes = append(r.batch.envelopes, machine.Envelope{RequestID: next.requestID, IsReply: next.isReply, Message: message})
 }
