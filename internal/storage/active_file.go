@@ -3,7 +3,6 @@ package storage
 import (
 	"errors"
 	"math/bits"
-	"sync"
 	"sync/atomic"
 	"unsafe"
 
@@ -106,17 +105,27 @@ func (f *activeFile) closeHandles() (err error) {
 	return err
 }
 
-// alignedBuffers holds *alignedBuffer values, which the garbage collector frees on an idle node.
-var alignedBuffers = sync.Pool{New: func() any { return new(alignedBuffer) }}
+// hugePageBytes is a multiple of blockBytes.
+const hugePageBytes = 2 << 20
 
-// alignedBuffer is memory that starts at a multiple of blockBytes, as direct I/O requires.
+// alignedBuffer is memory that starts at a multiple of blockBytes, as direct I/O requires. A large
+// one consists of huge pages, because the kernel pins each page and describes it to the device.
 type alignedBuffer struct{ data []byte }
 
 // getSlice returns an empty slice with at least the given capacity.
 func (b *alignedBuffer) getSlice(capacity int64) []byte {
-	if int64(cap(b.data)) < capacity {
-		data := make([]byte, 1<<bits.Len64(uint64(capacity-1))+blockBytes)
-		b.data = data[-uintptr(unsafe.Pointer(&data[0]))%blockBytes:]
+	switch size := uintptr(1) << bits.Len64(uint64(capacity-1)); {
+	case int64(len(b.data)) >= capacity:
+	case size < hugePageBytes/8:
+		b.data = allocateAligned(size, blockBytes)
+	default:
+		b.data = allocateAligned(max(size, hugePageBytes), hugePageBytes)
+		requestHugePages(b.data)
 	}
 	return b.data[:0]
+}
+
+func allocateAligned(size, alignment uintptr) []byte {
+	data := make([]byte, size+alignment)
+	return data[-uintptr(unsafe.Pointer(&data[0]))%alignment:][:size]
 }

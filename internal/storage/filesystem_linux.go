@@ -15,6 +15,12 @@ func (osFileSystem) GetAllocatedBytes(path string) (int64, error) {
 	return status.Blocks * 512, os.NewSyscallError("stat "+path, err)
 }
 
+// requestHugePages is a hint, which a kernel without free huge pages, or before 6.1, refuses.
+func requestHugePages(data []byte) {
+	clear(data) // Only mapped pages can be merged.
+	_ = unix.Madvise(data, unix.MADV_COLLAPSE)
+}
+
 func (f osFile) SyncData() error {
 	return f.runSyscall("fdatasync", unix.Fdatasync)
 }

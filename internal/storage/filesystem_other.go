@@ -20,3 +20,5 @@ func (osFileSystem) GetAllocatedBytes(path string) (int64, error) {
 func (f osFile) SyncData() error          { return f.Sync() }
 func (osFile) Allocate(_, _ int64) error  { return errors.ErrUnsupported }
 func (osFile) PunchHole(_, _ int64) error { return errors.ErrUnsupported }
+
+func requestHugePages([]byte) {}

@@ -50,6 +50,7 @@ type chunkBatch struct {
 	file        *activeFile // nil if nothing is written
 	start       location
 	dueTime     time.Time
+	buffer      alignedBuffer
 	// predecessor and completed are closed when the previous batch and this one have completed.
 	predecessor, completed chan struct{}
 }
@@ -69,9 +70,10 @@ type chunkWriter struct {
 
 	mutex        sync.Mutex // never held during I/O
 	queue        []writeRequest
-	queuedBytes  int           // record bytes in queue
-	pendingBytes int           // charged for queue and batches
-	batches      []*chunkBatch // taken from queue and not completed, oldest first
+	queuedBytes  int             // record bytes in queue
+	pendingBytes int             // charged for queue and batches
+	batches      []*chunkBatch   // taken from queue and not completed, oldest first
+	idleBuffers  []alignedBuffer // of completed batches, so at most maxConcurrentWrites
 	isPreparing  bool
 	latency      time.Duration // moving average
 	latencyTime  time.Time
@@ -177,6 +179,9 @@ func (w *chunkWriter) takeBatch() *chunkBatch {
 		w.pacer.StartBatch(time.Now())
 	}
 	w.queuedBytes -= byteCount
+	if last := len(w.idleBuffers) - 1; last >= 0 {
+		batch.buffer, w.idleBuffers = w.idleBuffers[last], w.idleBuffers[:last]
+	}
 	w.batches = append(w.batches, batch)
 	return batch
 }
@@ -253,10 +258,8 @@ func (b *chunkBatch) visitRecords(visit func(header recordHeader, payload []byte
 }
 
 func (w *chunkWriter) writeBatch(batch *chunkBatch) error {
-	buffer := alignedBuffers.Get().(*alignedBuffer)
-	defer alignedBuffers.Put(buffer)
 	paddedBytes := roundUpToBlock(batch.recordBytes)
-	data, syncedLength := buffer.getSlice(paddedBytes), batch.file.syncedLength.Load()
+	data, syncedLength := batch.buffer.getSlice(paddedBytes), batch.file.syncedLength.Load()
 	batch.visitRecords(func(header recordHeader, payload []byte) {
 		data = w.marker.appendRecord(data, header, syncedLength, payload)
 	})
@@ -301,6 +304,7 @@ func (w *chunkWriter) releaseBatch(batch *chunkBatch) {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	w.batches = slices.Delete(w.batches, 0, 1)
+	w.idleBuffers = append(w.idleBuffers, batch.buffer)
 	w.pendingBytes -= int(batch.recordBytes) + len(batch.requests)*requestOverheadBytes
 	if batch.file != nil {
 		w.latency += (time.Since(batch.dueTime) - w.latency) / 4
