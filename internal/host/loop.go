@@ -15,13 +15,14 @@ import (
 // Loop serializes the events of one node. It has no goroutine: an event runs on the goroutine
 // that brings it, under a mutex, which saves a thread wake-up per event.
 //
-// Run, Stop and Await are for callers outside an event. The machine.Scheduler methods AfterFunc
-// and Post are for callers inside one.
+// Run, Stop and Await are for callers outside an event. Defer and the machine.Scheduler methods
+// AfterFunc and Post are for callers inside one.
 type Loop struct {
 	origin time.Time
 
 	mutex     sync.Mutex
 	posted    []func()
+	deferred  []func()
 	isStopped bool
 }
 
@@ -40,8 +41,17 @@ func (l *Loop) Run(event func()) {
 		clear(l.posted)
 		l.posted = l.posted[:0]
 	}
+	deferred := l.deferred
+	l.deferred = nil
 	l.mutex.Unlock()
+	for _, task := range deferred {
+		task()
+	}
 }
+
+// Defer runs task, which must not block, on the goroutine of the current event once that has
+// released the mutex. Unlike a new goroutine, it wakes no thread.
+func (l *Loop) Defer(task func()) { l.deferred = append(l.deferred, task) }
 
 // Stop discards all later events.
 func (l *Loop) Stop() {

@@ -203,6 +203,7 @@ func (n *node) openNetwork(self machine.Sender) (*transport.Transport, error) {
 		Listener:       listener,
 		TLS:            auth.NewPeerTLSConfig(n.credentials.peer.Load),
 		Run:            n.loop.Run,
+		Defer:          n.loop.Defer,
 		Faults:         n.injector,
 		CommitInterval: n.settings.CommitInterval,
 		Logger:         n.logger,

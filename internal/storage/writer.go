@@ -79,7 +79,7 @@ type chunkWriter struct {
 	latencyTime  time.Time
 	pacer        pacing.Pacer
 	// dueTime is the earliest end of the maxDelay of a queued request. At that time, or when the
-	// pacer allows it, dueTimer releases the batch that is being prepared.
+	// pacer allows it, dueTimer starts the next batch.
 	dueTime  time.Time
 	dueTimer *time.Timer
 }
@@ -87,7 +87,6 @@ type chunkWriter struct {
 func newChunkWriter(directory *chunkDirectory, index *chunkIndex, nextFile fileID) *chunkWriter {
 	w := &chunkWriter{chunkDirectory: directory, index: index, lastCompleted: make(chan struct{})}
 	w.pacer = pacing.NewMediaPacer(directory.CommitInterval)
-	w.dueTimer = time.NewTimer(0)
 	close(w.lastCompleted)
 	w.activeFileID.Store(uint64(nextFile))
 	return w
@@ -126,8 +125,18 @@ func (w *chunkWriter) startSync() {
 // setDueTime requires the mutex.
 func (w *chunkWriter) setDueTime(dueTime time.Time) {
 	w.dueTime = dueTime
-	if now := time.Now(); w.isPreparing {
-		w.dueTimer.Reset(max(dueTime.Sub(now), w.pacer.GetDelay(now)))
+	if w.dueTimer != nil && w.dueTimer.Stop() {
+		w.scheduleBatch()
+	}
+}
+
+// scheduleBatch requires the mutex.
+func (w *chunkWriter) scheduleBatch() {
+	now := time.Now()
+	if delay := max(w.dueTime.Sub(now), w.pacer.GetDelay(now)); delay > 0 {
+		w.dueTimer = time.AfterFunc(delay, func() { w.tasks.start(w.runBatch) })
+	} else {
+		w.tasks.start(w.runBatch)
 	}
 }
 
@@ -136,16 +145,11 @@ func (w *chunkWriter) startBatchIfDue() {
 	hasCapacity := len(w.batches) == 0 || len(w.batches) < maxConcurrentWrites && w.queuedBytes >= concurrentWriteBytes
 	if hasCapacity && !w.isPreparing && len(w.queue) > 0 {
 		w.isPreparing = true
-		w.setDueTime(w.dueTime)
-		w.tasks.start(w.runBatch)
+		w.scheduleBatch()
 	}
 }
 
 func (w *chunkWriter) runBatch() {
-	select {
-	case <-w.dueTimer.C:
-	case <-w.tasks.stopped:
-	}
 	w.Run(func() {}) // The event in progress may append more.
 	batch := w.takeBatch()
 	err := w.prepareBatch(batch)

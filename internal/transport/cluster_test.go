@@ -118,6 +118,7 @@ func (c *testCluster) newNode(id topology.NodeID, options ...func(*Config)) *tes
 		Listener:   listenOnLoopback(c),
 		TLS:        c.newTLSConfig(c.authority, id),
 		Run:        func(event func()) { node.eventCount.Add(1); node.loop.Run(event) },
+		Defer:      node.loop.Defer,
 		Logger:     slog.New(slog.DiscardHandler),
 		Registerer: node.registry,
 	}
@@ -171,6 +172,10 @@ func setRoundTrip(first, second *testNode, roundTrip time.Duration) {
 }
 
 func (n *testNode) sendMessage(to *testNode, lane machine.Lane, index int, payload []byte) {
+	n.loop.Run(func() { n.sendInEvent(to, lane, index, payload) })
+}
+
+func (n *testNode) sendInEvent(to *testNode, lane machine.Lane, index int, payload []byte) {
 	n.Send(to.entry.ID, machine.Envelope{Message: &testMessage{lane, index, payload}})
 }
 

@@ -67,7 +67,7 @@ func (t *Transport) flushQueues(f *flusher) {
 			queue.messages[index].enqueueTime = now // The hold is not congestion.
 		}
 		queue.heldCount = 0
-		t.dispatchQueue(queue)
+		t.dispatchInEvent(queue)
 	}
 	f.queues, f.isCollecting = f.queues[:0], false
 }

@@ -25,6 +25,10 @@ const (
 	stripeIdleTimeout = 500 * time.Millisecond
 	// encryptThresholdBytes keeps encoded frames in the CPU cache until they are encrypted.
 	encryptThresholdBytes = 32 << 10
+	// maxInlineBytes is about 0.5 ms of work, which the goroutine of an event does itself in place
+	// of waking another thread. Each write is charged writeOverheadBytes for its system call.
+	maxInlineBytes     = 512 << 10
+	writeOverheadBytes = 16 << 10
 )
 
 // dispatchQueue starts what queue needs next: a writer, a dial or a timer. It is called, with the
@@ -40,7 +44,7 @@ func (t *Transport) dispatchQueue(queue *sendQueue) {
 	if queue.countSendableMessages() == 0 {
 		return
 	}
-	congestionTime := queue.messages[0].enqueueTime.Add(congestionDelay)
+	congestionTime := queue.getCongestionTime()
 	if connection := queue.link.selectConnection(congestionTime); connection != nil {
 		if connection.writerState == writerIdle {
 			connection.writerState = writerStarting
@@ -49,6 +53,25 @@ func (t *Transport) dispatchQueue(queue *sendQueue) {
 	} else if queue.lane != machine.LaneControl && !t.postponeDispatch(queue, congestionTime) {
 		t.startDials(queue, queue.link, maxStripeCount-len(queue.link.connections))
 	}
+}
+
+// dispatchInEvent is dispatchQueue, except that the event's own goroutine writes a small batch.
+func (t *Transport) dispatchInEvent(queue *sendQueue) {
+	cost := queue.queuedBytes + writeOverheadBytes
+	if t.isRunning && queue.isConnected() && queue.countSendableMessages() > 0 && t.inlineBytes+cost <= maxInlineBytes {
+		if connection := queue.link.selectConnection(queue.getCongestionTime()); connection != nil && connection.writerState == writerIdle {
+			connection.writerState = writerStarting
+			t.inlineBytes += cost
+			t.goroutines.Add(1)
+			t.config.Defer(func() { t.writeInline(queue, connection, cost) })
+			return
+		}
+	}
+	t.dispatchQueue(queue)
+}
+
+func (q *sendQueue) getCongestionTime() time.Time {
+	return q.messages[0].enqueueTime.Add(congestionDelay)
 }
 
 // selectConnection returns the connection for the next batch, or nil if none is available. It
@@ -88,32 +111,66 @@ func (t *Transport) postponeDispatch(queue *sendQueue, retryTime time.Time) bool
 	return true
 }
 
+// writeInline writes one batch without blocking, and leaves all further work to a goroutine.
+func (t *Transport) writeInline(queue *sendQueue, connection *connection, cost int) {
+	defer t.goroutines.Done()
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	t.inlineBytes -= cost
+	if connection.releaseIfDone(queue) || !t.writeNextBatch(queue, connection, connection.socket.tryFlushBatch) {
+		return
+	}
+	if connection.socket.batchBuffer != nil || !connection.releaseIfDone(queue) {
+		t.goroutines.Go(func() {
+			if connection.checkWrite(connection.socket.flushBatch()) {
+				t.writeQueue(queue, connection)
+			}
+		})
+	}
+}
+
 // writeQueue writes batches to connection until the queue is empty or the link is retired.
 func (t *Transport) writeQueue(queue *sendQueue, connection *connection) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	link := connection.link
+	for isHealthy := true; isHealthy && !connection.releaseIfDone(queue); {
+		isHealthy = t.writeNextBatch(queue, connection, connection.socket.flushBatch)
+	}
+}
+
+// releaseIfDone makes the connection idle if it has nothing to write.
+func (c *connection) releaseIfDone(queue *sendQueue) (isDone bool) {
+	if isDone = c.link.isRetired || queue.countSendableMessages() == 0; isDone {
+		c.writerState = writerIdle
+	}
+	return isDone
+}
+
+// writeNextBatch reports whether the write succeeded. It releases the mutex meanwhile.
+func (t *Transport) writeNextBatch(queue *sendQueue, connection *connection, flushBatch func() error) bool {
 	if time.Since(connection.lastWriteTime) >= stripeIdleTimeout {
 		connection.bytesSinceIdle = 0
 	}
-	for !link.isRetired && queue.countSendableMessages() > 0 {
-		batchLimit := connection.getBatchLimit()
-		batch, firstSequence := queue.takeBatch(batchLimit), link.nextSendSequence
-		link.nextSendSequence += uint32(len(batch))
-		connection.writerState = writerBusy
-		t.dispatchQueue(queue)
-		t.mutex.Unlock()
-		err := errors.Join(connection.socket.limitUnsentBytes(batchLimit), t.writeBatch(connection, batch, firstSequence))
-		clear(batch)
-		t.mutex.Lock()
-		if err != nil {
-			// The connection stays busy. Its reader retires the link, after it has delivered what
-			// the peer sent before the failure.
-			time.AfterFunc(drainTimeout, func() { connection.socket.Close() })
-			return
-		}
+	link, batchLimit := connection.link, connection.getBatchLimit()
+	batch, firstSequence := queue.takeBatch(batchLimit), link.nextSendSequence
+	link.nextSendSequence += uint32(len(batch))
+	connection.writerState = writerBusy
+	t.dispatchQueue(queue)
+	t.mutex.Unlock()
+	err := errors.Join(connection.socket.limitUnsentBytes(batchLimit), t.encryptBatch(connection, batch, firstSequence), flushBatch())
+	clear(batch)
+	t.mutex.Lock()
+	connection.lastWriteTime = time.Now()
+	return connection.checkWrite(err)
+}
+
+// checkWrite reports whether err is nil. If not, the connection stays busy. Its reader retires the
+// link, after it has delivered what the peer sent before the failure.
+func (c *connection) checkWrite(err error) bool {
+	if err != nil {
+		time.AfterFunc(drainTimeout, func() { c.socket.Close() })
 	}
-	connection.writerState, connection.lastWriteTime = writerIdle, time.Now()
+	return err == nil
 }
 
 // getBatchLimit bounds the next batch, and the unsent bytes in the socket before it. The limit follows
@@ -126,13 +183,12 @@ func (c *connection) getBatchLimit() int {
 	return limit
 }
 
-// writeBatch encodes and encrypts batch, and writes it with one system call.
-func (t *Transport) writeBatch(connection *connection, batch []queuedMessage, firstSequence uint32) error {
+// encryptBatch encodes and encrypts batch into the socket's buffer.
+func (t *Transport) encryptBatch(connection *connection, batch []queuedMessage, firstSequence uint32) error {
 	pool := getBufferPool(connection.lane)
-	plaintext, ciphertext := pool.getBuffer(), pool.getBuffer()
+	plaintext := pool.getBuffer()
 	defer pool.putBuffer(plaintext)
-	defer pool.putBuffer(ciphertext)
-	connection.socket.beginBatch(*ciphertext)
+	connection.socket.beginBatch(pool)
 	frames := (*plaintext)[:0]
 	for index, message := range batch {
 		var err error
@@ -147,11 +203,11 @@ func (t *Transport) writeBatch(connection *connection, batch []queuedMessage, fi
 			frames = frames[:0]
 		}
 	}
-	byteCount, err := connection.socket.flushBatch()
+	byteCount := connection.socket.countBatchBytes()
 	connection.bytesSinceIdle += byteCount
 	t.metrics.sentMessages.Add(float64(len(batch)))
 	if connection.peer.isInOtherSite.Load() {
 		t.metrics.interSiteSentBytes.Add(float64(byteCount))
 	}
-	return err
+	return nil
 }

@@ -54,10 +54,12 @@ type batchSocket struct {
 
 	// writeMutex is needed because the reading goroutine may write a TLS alert or key update.
 	writeMutex sync.Mutex
-	// batch is non-nil from beginBatch to flushBatch.
+	// batch is the unwritten part of batchBuffer. It is non-nil from beginBatch until it is flushed.
 	batch []byte
 
-	// The writing goroutine owns unsentLimit.
+	// The writing goroutine owns these fields.
+	batchPool   *bufferPool
+	batchBuffer *[]byte
 	unsentLimit int
 }
 
@@ -120,17 +122,35 @@ func (s *batchSocket) limitUnsentBytes(byteCount int) error {
 	return setUnsentLimit(s.raw, byteCount)
 }
 
-// beginBatch collects all writes in buffer until flushBatch.
-func (s *batchSocket) beginBatch(buffer []byte) {
+// beginBatch collects all writes in a buffer from pool until they are flushed.
+func (s *batchSocket) beginBatch(pool *bufferPool) {
 	s.writeMutex.Lock()
 	defer s.writeMutex.Unlock()
-	s.batch = buffer[:0]
+	s.batchPool, s.batchBuffer = pool, pool.getBuffer()
+	s.batch = (*s.batchBuffer)[:0]
 }
 
-func (s *batchSocket) flushBatch() (int, error) {
+func (s *batchSocket) countBatchBytes() int {
 	s.writeMutex.Lock()
 	defer s.writeMutex.Unlock()
-	batch := s.batch
-	s.batch = nil
-	return s.Conn.Write(batch)
+	return len(s.batch)
+}
+
+func (s *batchSocket) flushBatch() error { return s.writeBatch(s.Conn.Write) }
+
+// tryFlushBatch writes only what the socket takes at once.
+func (s *batchSocket) tryFlushBatch() error { return s.writeBatch(s.writeAvailable) }
+
+func (s *batchSocket) writeBatch(write func([]byte) (int, error)) error {
+	s.writeMutex.Lock()
+	defer s.writeMutex.Unlock()
+	if s.batch == nil {
+		return nil
+	}
+	byteCount, err := write(s.batch)
+	if s.batch = s.batch[byteCount:]; len(s.batch) == 0 {
+		s.batchPool.putBuffer(s.batchBuffer)
+		s.batch, s.batchBuffer = nil, nil
+	}
+	return err
 }

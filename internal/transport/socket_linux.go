@@ -62,3 +62,14 @@ func (s *batchSocket) fillReadBuffer() error {
 	})
 	return cmp.Or(err, readErr)
 }
+
+// writeAvailable writes as much of data as the socket has room for.
+func (s *batchSocket) writeAvailable(data []byte) (byteCount int, err error) {
+	rawErr := s.raw.Write(func(descriptor uintptr) (isDone bool) {
+		if byteCount, err = unix.Write(int(descriptor), data); errors.Is(err, unix.EAGAIN) {
+			err = nil
+		}
+		return true
+	})
+	return max(0, byteCount), cmp.Or(rawErr, os.NewSyscallError("write", err))
+}

@@ -18,3 +18,5 @@ func (s *batchSocket) fillReadBuffer() error {
 }
 
 func setUnsentLimit(syscall.RawConn, int) error { return nil }
+
+func (*batchSocket) writeAvailable([]byte) (int, error) { return 0, nil }

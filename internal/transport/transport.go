@@ -6,7 +6,7 @@
 //   - Lanes share no connection and no queue.
 //   - A link delivers a prefix of what was written to it, in order. Messages are lost or
 //     reordered only when a queue overflows or expires, or a link is replaced.
-//   - Send and SetMap never block. Encoding, TLS and decoding run outside Config.Run.
+//   - Send and SetMap never block. Encoding, TLS and decoding run outside events.
 //   - An idle connection has one parked goroutine, no timer and no batch buffer.
 //
 // Every pair of nodes keeps one control connection, which carries both directions. On the other
@@ -42,6 +42,8 @@ type Config struct {
 	TLS *tls.Config
 	// Run runs an event of the state machines.
 	Run func(event func())
+	// Defer runs a task after the current event, on its goroutine.
+	Defer func(task func())
 	// Faults is nil in production.
 	Faults *faults.Injector
 	// CommitInterval is the minimum time between two flushes of machine.LaneMedia.
@@ -82,6 +84,8 @@ type Transport struct {
 	peers          map[topology.NodeID]*peer
 	lastGeneration uint64
 	media, control flusher
+	// inlineBytes is charged for the writes that wait in Config.Defer.
+	inlineBytes int
 }
 
 // New returns a transport that queues messages until Start.
@@ -144,7 +148,7 @@ func (t *Transport) SetMap(clusterMap *topology.Map) {
 	t.dispatchAllPeers()
 }
 
-// Send implements machine.Network.
+// Send implements machine.Network. It must be called inside an event.
 func (t *Transport) Send(to topology.NodeID, envelope machine.Envelope) {
 	lane := envelope.Message.Route().Lane
 	t.mutex.Lock()
@@ -159,7 +163,7 @@ func (t *Transport) Send(to topology.NodeID, envelope machine.Envelope) {
 	case lane == machine.LaneControl && !t.control.tryImmediateFlush():
 		t.holdUntilFlush(&t.control, queue)
 	default:
-		t.dispatchQueue(queue)
+		t.dispatchInEvent(queue)
 	}
 }
 
