@@ -7,7 +7,8 @@
 // Invariants:
 //   - A socket is registered with Go's poller or with this package's, never with both.
 //   - The reader of a polled connection is a coroutine, which at most one goroutine runs at a time.
-//   - A reader that blocks or computes delays the others by workerTimeout, and a batch by twice that.
+//   - A reader that blocks delays the others by one interval, and for slowReaderPenalty after that
+//     by at most inlineTimeout.
 package polling
 
 import (
@@ -19,18 +20,22 @@ import (
 	"github.com/covey-live/baton/internal/pacing"
 )
 
-// workerTimeout is how long one goroutine runs the readers of a batch in turn, before each of the
-// remaining ones gets its own. It is enough for about 2 MB.
-const workerTimeout = 2 * time.Millisecond
+const (
+	// inlineTimeout is how long a batch runs its readers in turn, which is enough for about 2 MB. It
+	// gives each remaining one a goroutine, and waits as long again for those.
+	inlineTimeout = 2 * time.Millisecond
+	// A reader that has run for slowReaderDuration gets a goroutine during slowReaderPenalty.
+	slowReaderDuration = 5 * time.Millisecond
+	slowReaderPenalty  = 5 * time.Second
+)
 
-// poller runs the readers of its connections in batches. It has a goroutine and a descriptor only
-// while it has a connection.
+// poller runs the readers of its connections in batches. It has a goroutine or timer, and
+// descriptors, only while it has a connection.
 type poller struct {
 	runBatch func(runReaders func())
-	// The polling goroutine owns pacer.
-	pacer pacing.Pacer
 
 	mutex   sync.Mutex
+	pacer   pacing.Pacer
 	sockets *socketSet
 	readers map[rawSocket]*reader
 }
@@ -38,19 +43,25 @@ type poller struct {
 // reader is the coroutine that reads one connection.
 type reader struct {
 	// resume runs it until it has consumed all input, and reports whether it expects more.
-	resume    func() (struct{}, bool)
+	resume func() (struct{}, bool)
+	// isRunning stays set once the reader has returned. Whoever sets it owns slowUntil.
 	isRunning atomic.Bool
+	slowUntil time.Time
 }
 
-// run resumes a reader whose isRunning the caller has set. That stays set once the reader has returned.
+// run resumes a reader whose isRunning the caller has set.
 func (r *reader) run() {
-	if _, isSuspended := r.resume(); isSuspended {
-		r.isRunning.Store(false)
+	startTime := time.Now()
+	_, isSuspended := r.resume()
+	if time.Since(startTime) >= slowReaderDuration {
+		r.slowUntil = time.Now().Add(slowReaderPenalty)
 	}
+	r.isRunning.Store(!isSuspended)
 }
 
 // WrapListener returns a listener whose connections support RunReader; inner must listen on TCP.
-// Each batch of their readers is passed to runBatch, as often as pacer allows.
+// Each batch of their readers is passed to runBatch, as often as pacer allows. Calls overlap only
+// if a batch lasts longer than the interval.
 func WrapListener(inner net.Listener, pacer pacing.Pacer, runBatch func(runReaders func())) net.Listener {
 	return listener{inner, &poller{pacer: pacer, runBatch: runBatch, readers: map[rawSocket]*reader{}}}
 }
@@ -75,7 +86,7 @@ func (p *poller) addReader(socket rawSocket, added *reader) (err error) {
 		if p.sockets, err = newSocketSet(); err != nil {
 			return err
 		}
-		go p.pollSockets(p.sockets)
+		go p.pollSockets(p.sockets, false)
 	}
 	if err = p.sockets.addSocket(socket); err == nil {
 		p.readers[socket] = added
@@ -87,63 +98,61 @@ func (p *poller) removeReader(socket rawSocket) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	p.sockets.removeSocket(socket)
-	delete(p.readers, socket)
-}
-
-func (p *poller) pollSockets(sockets *socketSet) {
-	defer sockets.Close()
-	for {
-		time.Sleep(p.pacer.GetDelay(time.Now()))
-		batch, hasReaders := p.claimReaders(sockets.waitForInput())
-		if !hasReaders {
-			return
-		}
-		if len(batch) > 0 {
-			p.pacer.StartBatch(time.Now())
-			p.runBatch(func() { runReaders(batch) })
-		}
+	if delete(p.readers, socket); len(p.readers) == 0 {
+		p.sockets.Close()
+		p.sockets = nil
 	}
 }
 
-// claimReaders marks the suspended readers of sockets as running, and returns them.
-func (p *poller) claimReaders(sockets []rawSocket) (batch []*reader, hasReaders bool) {
+// pollSockets waits for input and runs one batch. It first schedules the next call, which does not
+// depend on this one returning. isBehind says that the previous batch has not finished.
+func (p *poller) pollSockets(sockets *socketSet, isBehind bool) {
+	readable, err := sockets.listReadable(!isBehind)
+	if err != nil && !isBehind {
+		return // The last reader has left.
+	}
+	var hasFinished atomic.Bool
+	defer hasFinished.Store(true)
+	batch, interval := p.startBatch(readable)
+	time.AfterFunc(interval, func() { p.pollSockets(sockets, !hasFinished.Load()) })
+	p.runBatch(func() { runReaders(batch, isBehind) })
+}
+
+func (p *poller) startBatch(sockets []rawSocket) (batch []*reader, interval time.Duration) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	if len(p.readers) == 0 {
-		p.sockets = nil
-		return nil, false
-	}
+	batch = make([]*reader, 0, len(sockets))
 	for _, socket := range sockets {
-		if ready := p.readers[socket]; ready != nil && ready.isRunning.CompareAndSwap(false, true) {
+		if ready := p.readers[socket]; ready != nil {
 			batch = append(batch, ready)
 		}
 	}
-	return batch, true
+	now := time.Now()
+	p.pacer.StartBatch(now)
+	// The socket of a blocked reader stays readable, so an interval of 0 would spin.
+	return batch, max(p.pacer.GetDelay(now), time.Millisecond)
 }
 
-func runReaders(batch []*reader) {
-	var startedCount, finishedCount atomic.Int64
-	readerCount, finished := int64(len(batch)), make(chan struct{})
-	runWorker := func() {
-		for number := startedCount.Add(1); number <= readerCount; number = startedCount.Add(1) {
-			batch[number-1].run()
-			if finishedCount.Add(1) == readerCount {
-				close(finished)
-			}
+func runReaders(batch []*reader, isBehind bool) {
+	startTime, goroutineCount, finished := time.Now(), 0, make(chan struct{}, len(batch))
+	for _, next := range batch {
+		switch now := time.Now(); {
+		case !next.isRunning.CompareAndSwap(false, true):
+		case isBehind || now.Before(next.slowUntil) || now.Sub(startTime) >= inlineTimeout:
+			goroutineCount++
+			go func() {
+				next.run()
+				finished <- struct{}{}
+			}()
+		default:
+			next.run()
 		}
 	}
-	runWorkers := func(workerCount int64) (hasFinished bool) {
-		for range workerCount {
-			go runWorker()
-		}
+	for timeout := time.After(inlineTimeout); goroutineCount > 0; goroutineCount-- {
 		select {
 		case <-finished:
-			return true
-		case <-time.After(workerTimeout):
-			return false
+		case <-timeout:
+			return
 		}
-	}
-	if !runWorkers(1) {
-		runWorkers(readerCount - startedCount.Load())
 	}
 }

@@ -119,15 +119,24 @@ func TestWriteToFullSocketTimesOut(t *testing.T) {
 }
 
 func TestBlockedReadersDoNotStopTheOthers(t *testing.T) {
-	const readerCount = 5
-	started, released := make(chan struct{}, readerCount), make(chan struct{})
-	defer close(released)
-	var batch []*reader
-	for range readerCount {
-		batch = append(batch, &reader{resume: func() (struct{}, bool) { started <- struct{}{}; return <-released, true }})
+	listener, blocked := startListener(t, runAtOnce), make(chan struct{})
+	var clients []io.Writer
+	for range 10 {
+		client, server := connectPair(t, listener)
+		clients = append(clients, client)
+		startReader(server, func() error {
+			_, err := server.Read(make([]byte, 1))
+			blocked <- struct{}{}
+			<-t.Context().Done()
+			return err
+		})
+		waitUntilSuspended(t, server)
 	}
-	runReaders(batch)
-	require.Eventually(t, func() bool { return len(started) == readerCount }, time.Minute, time.Millisecond)
+	_, err := io.MultiWriter(clients...).Write([]byte("input"))
+	require.NoError(t, err)
+	for range clients {
+		<-blocked
+	}
 }
 
 func TestPanicReachesTheCaller(t *testing.T) {

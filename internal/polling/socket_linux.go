@@ -6,12 +6,10 @@ import (
 	"io"
 	"net"
 	"os"
+	"syscall"
 
 	"golang.org/x/sys/unix"
 )
-
-// idleTimeoutMilliseconds is how long the polling goroutine may outlive its last connection.
-const idleTimeoutMilliseconds = 500
 
 func duplicateSocket(socket *net.TCPConn) (rawSocket, error) {
 	raw, err := socket.SyscallConn()
@@ -51,15 +49,31 @@ func (s rawSocket) closeInput() { _ = unix.Shutdown(int(s), unix.SHUT_RD) }
 // socketSet is a level-triggered epoll instance.
 type socketSet struct {
 	descriptor int
+	// trigger is a second instance, which Go's poller watches. It holds the first as a one-shot
+	// entry, so input wakes a thread only while listReadable waits.
+	trigger    *os.File
+	rawTrigger syscall.RawConn
+	isArmed    bool
 	events     []unix.EpollEvent
 }
 
 func newSocketSet() (*socketSet, error) {
 	descriptor, err := unix.EpollCreate1(unix.EPOLL_CLOEXEC)
-	if err != nil {
-		return nil, os.NewSyscallError("epoll_create1", err)
+	trigger, triggerErr := unix.EpollCreate1(unix.EPOLL_CLOEXEC)
+	err = cmp.Or(err, triggerErr, unix.SetNonblock(trigger, true), armTrigger(trigger, unix.EPOLL_CTL_ADD, descriptor))
+	s := &socketSet{descriptor: descriptor, trigger: os.NewFile(uintptr(trigger), "epoll"), isArmed: true, events: make([]unix.EpollEvent, 64)}
+	if err == nil {
+		s.rawTrigger, err = s.trigger.SyscallConn()
 	}
-	return &socketSet{descriptor, make([]unix.EpollEvent, 64)}, nil
+	if err != nil {
+		s.Close()
+		return nil, os.NewSyscallError("epoll", err)
+	}
+	return s, nil
+}
+
+func armTrigger(trigger, operation, descriptor int) error {
+	return unix.EpollCtl(trigger, operation, descriptor, &unix.EpollEvent{Events: unix.EPOLLIN | unix.EPOLLONESHOT})
 }
 
 func (s *socketSet) addSocket(socket rawSocket) error {
@@ -72,18 +86,33 @@ func (s *socketSet) removeSocket(socket rawSocket) {
 	_ = unix.EpollCtl(s.descriptor, unix.EPOLL_CTL_DEL, int(socket), nil)
 }
 
-// waitForInput returns all readable sockets, or none after a signal or the idle timeout.
-func (s *socketSet) waitForInput() []rawSocket {
-	eventCount, _ := unix.EpollWait(s.descriptor, s.events, idleTimeoutMilliseconds)
-	if eventCount == len(s.events) {
-		s.events = make([]unix.EpollEvent, 2*eventCount)
-		return s.waitForInput()
-	}
-	sockets := make([]rawSocket, max(0, eventCount))
-	for index := range sockets {
-		sockets[index] = rawSocket(s.events[index].Fd)
-	}
-	return sockets
+// listReadable returns the sockets that have input. It fails only after Close.
+func (s *socketSet) listReadable(waitsForInput bool) (sockets []rawSocket, err error) {
+	err = s.rawTrigger.Read(func(trigger uintptr) (isDone bool) {
+		if s.isArmed { // Taking the one-shot event disables the entry.
+			eventCount, _ := unix.EpollWait(int(trigger), s.events, 0)
+			s.isArmed = eventCount < 1
+		}
+		for _, event := range s.pollEvents() {
+			sockets = append(sockets, rawSocket(event.Fd))
+		}
+		if len(sockets) > 0 || !waitsForInput {
+			return true
+		}
+		s.isArmed = armTrigger(int(trigger), unix.EPOLL_CTL_MOD, s.descriptor) == nil
+		return !s.isArmed
+	})
+	return sockets, err
 }
 
-func (s *socketSet) Close() error { return unix.Close(s.descriptor) }
+func (s *socketSet) pollEvents() []unix.EpollEvent {
+	for {
+		if eventCount, _ := unix.EpollWait(s.descriptor, s.events, 0); eventCount < len(s.events) {
+			return s.events[:max(0, eventCount)]
+		}
+		s.events = make([]unix.EpollEvent, 2*len(s.events))
+	}
+}
+
+// Close closes the trigger first, which waits until listReadable no longer uses the descriptors.
+func (s *socketSet) Close() error { return errors.Join(s.trigger.Close(), unix.Close(s.descriptor)) }
