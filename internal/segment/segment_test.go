@@ -223,6 +223,7 @@ func TestReleasedSegmentIsReportedAsSuperseded(t *testing.T) {
 func TestReplicaPublishesOnlyCommittedChunks(t *testing.T) {
 	s := openTestSegment()
 	var published []protocol.Chunk
+	s.replicas["b/1"].HasReaders = func(string) bool { return true }
 	s.replicas["b/1"].OnCommit(func(_ record.SegmentKey, chunks []protocol.Chunk) { published = append(published, chunks...) })
 	s.writeKeyframe(100)
 	s.RunFor(10 * time.Second)

@@ -49,7 +49,7 @@ func measurePacedCPUTime(b *testing.B, interval time.Duration, send func(), done
 // measureTransport sends messageCount messages per interval, and returns the CPU time per message.
 // It reports the latency of the second half of the run, which excludes TCP slow start.
 func measureTransport(b *testing.B, sender, receiver *testNode, lane machine.Lane, payloadBytes, messageCount int, interval time.Duration) time.Duration {
-	startNodes(sender, receiver)
+	startWithOneDialer(sender, receiver)
 	sender.sendMessage(receiver, lane, 0, nil)
 	receiver.requireMessage(sender, 0)
 	latencies, done, origin := make([]time.Duration, 0, b.N*messageCount), make(chan struct{}), time.Now()
@@ -63,7 +63,7 @@ func measureTransport(b *testing.B, sender, receiver *testNode, lane machine.Lan
 	payload := make([]byte, payloadBytes)
 	sendMessages := func() {
 		for range messageCount {
-			sender.sendMessage(receiver, lane, int(time.Since(origin)), payload)
+			sender.sendInEvent(receiver, lane, int(time.Since(origin)), payload)
 		}
 	}
 	cpuTime := measurePacedCPUTime(b, interval, func() { sender.loop.Run(sendMessages) }, done)
@@ -105,11 +105,11 @@ func compareWithPlainTLS(b *testing.B, lane machine.Lane, payloadBytes, messageC
 		b.ReportMetric(measurePlainTLS(b, payloadBytes, messageCount, interval).Seconds()*unitsPerSecond, unit)
 	})
 	b.Run("transport", func(b *testing.B) {
-		sender, receiver := newPair(b, withDialOnDemand)
+		sender, receiver := newPair(b)
 		b.ReportMetric(measureTransport(b, sender, receiver, lane, payloadBytes, messageCount, interval).Seconds()*unitsPerSecond, unit)
 	})
 	b.Run("injected_delay", func(b *testing.B) {
-		sender, receiver := newPair(b, withDialOnDemand, withFaults)
+		sender, receiver := newPair(b, withFaults)
 		setRoundTrip(sender, receiver, 40*time.Millisecond)
 		b.ReportMetric(measureTransport(b, sender, receiver, lane, payloadBytes, messageCount, interval).Seconds()*unitsPerSecond, unit)
 	})
@@ -137,7 +137,7 @@ func BenchmarkPacedControl(b *testing.B) {
 func BenchmarkStriping(b *testing.B) {
 	for _, chunkCount := range []int{2, 7, 14, 20} {
 		b.Run(fmt.Sprintf("%dMbps", chunkCount*60), func(b *testing.B) {
-			sender, receiver := newPair(b, withDialOnDemand)
+			sender, receiver := newPair(b)
 			receiver.entry.PeerAddress = startRateLimitedProxy(b, receiver.entry.PeerAddress, 180e6/8)
 			measureTransport(b, sender, receiver, machine.LaneMedia, chunkBytes, chunkCount, 10*time.Millisecond)
 		})

@@ -133,8 +133,7 @@ func (c *testCluster) newNode(id topology.NodeID, options ...func(*Config)) *tes
 	return node
 }
 
-func withFaults(config *Config)       { config.Faults = new(faults.Injector) }
-func withDialOnDemand(config *Config) { config.isMeshDisabled = true }
+func withFaults(config *Config) { config.Faults = new(faults.Injector) }
 
 func buildMap(nodes ...*testNode) *topology.Map {
 	var entries []topology.Node
@@ -158,6 +157,12 @@ func startNodes(nodes ...*testNode) {
 	for _, node := range nodes {
 		node.startWithMap(clusterMap)
 	}
+}
+
+// startWithOneDialer omits dialer from the map of acceptor, which therefore does not dial first.
+func startWithOneDialer(dialer, acceptor *testNode) {
+	acceptor.startWithMap(buildMap(acceptor))
+	dialer.startWithMap(buildMap(dialer, acceptor))
 }
 
 func newPair(t testing.TB, options ...func(*Config)) (*testNode, *testNode) {

@@ -42,10 +42,10 @@ func (b *dialBackoff) getRetryTime(hasMessages bool) time.Time {
 	return b.failureTime.Add(time.Duration(float64(delay) * b.jitter))
 }
 
-// needsLink reports whether queue is disconnected and has a reason to connect.
-func (t *Transport) needsLink(queue *sendQueue) bool {
-	isInMesh := queue.lane == machine.LaneControl && queue.peer.isInMap && !t.config.isMeshDisabled
-	return !queue.isConnected() && (isInMesh || len(queue.messages) > 0)
+// needsLink reports whether the queue is disconnected and has a reason to connect.
+func (q *sendQueue) needsLink() bool {
+	isInMesh := q.lane == machine.LaneControl && q.peer.isInMap
+	return !q.isConnected() && (isInMesh || len(q.messages) > 0)
 }
 
 // connectQueue dispatches a queue that has no link.
@@ -54,7 +54,7 @@ func (t *Transport) connectQueue(queue *sendQueue) {
 	if len(queue.messages) > 0 {
 		t.postponeDispatch(queue, queue.messages[len(queue.messages)-1].enqueueTime.Add(maxDisconnectedAge))
 	}
-	if t.needsLink(queue) {
+	if queue.needsLink() {
 		t.startDials(queue, nil, 1)
 	}
 }
@@ -93,7 +93,7 @@ func (t *Transport) dialQueue(queue *sendQueue, stripedLink *link, address strin
 		}
 		defer releaseSlot()
 		t.mutex.Lock()
-		isStillNeeded := t.needsLink(queue)
+		isStillNeeded := queue.needsLink()
 		t.mutex.Unlock()
 		if !isStillNeeded {
 			return nil

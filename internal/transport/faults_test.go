@@ -18,9 +18,9 @@ func (n *testNode) blockFrom(peers ...topology.NodeID) {
 func TestInjectedDelayAppliesToDialsAndOutlivesTheSender(t *testing.T) {
 	t.Parallel()
 	const roundTrip = 200 * time.Millisecond
-	sender, receiver := newPair(t, withFaults, withDialOnDemand)
+	sender, receiver := newPair(t, withFaults)
 	setRoundTrip(sender, receiver, roundTrip)
-	startNodes(sender, receiver)
+	startWithOneDialer(sender, receiver)
 	sendTime := time.Now()
 	sender.sendMessage(receiver, machine.LaneControl, 0, nil)
 	receiver.requireMessage(sender, 0)
@@ -38,8 +38,8 @@ func TestInjectedDelayAppliesToDialsAndOutlivesTheSender(t *testing.T) {
 
 func TestBlockedDirectionResumesWithoutLoss(t *testing.T) {
 	t.Parallel()
-	sender, receiver := newPair(t, withFaults, withDialOnDemand)
-	startNodes(sender, receiver)
+	sender, receiver := newPair(t, withFaults)
+	startWithOneDialer(sender, receiver)
 	exchangeOnEveryLane(sender, receiver)
 	receiver.blockFrom(sender.entry.ID)
 	payload := make([]byte, 100_000)
@@ -61,10 +61,10 @@ func TestBlockedDirectionResumesWithoutLoss(t *testing.T) {
 func TestDialDoesNotCompleteWhileEitherDirectionIsBlocked(t *testing.T) {
 	t.Parallel()
 	for blockedIndex := range 2 {
-		dialer, acceptor := newPair(t, withFaults, withDialOnDemand)
+		dialer, acceptor := newPair(t, withFaults)
 		blocked := []*testNode{dialer, acceptor}[blockedIndex]
 		blocked.blockFrom(dialer.entry.ID, acceptor.entry.ID)
-		startNodes(dialer, acceptor)
+		startWithOneDialer(dialer, acceptor)
 		dialer.sendMessage(acceptor, machine.LaneControl, 0, nil)
 		time.Sleep(observationPeriod)
 		require.Zero(t, dialer.readMetric("baton_peer_connections")+acceptor.readMetric("baton_peer_connections"))
@@ -75,8 +75,8 @@ func TestDialDoesNotCompleteWhileEitherDirectionIsBlocked(t *testing.T) {
 
 func TestCloseDiscardsDelayedAndBlockedMessages(t *testing.T) {
 	t.Parallel()
-	sender, receiver := newPair(t, withFaults, withDialOnDemand)
-	startNodes(sender, receiver)
+	sender, receiver := newPair(t, withFaults)
+	startWithOneDialer(sender, receiver)
 	exchangeOnEveryLane(sender, receiver)
 	setRoundTrip(sender, receiver, time.Hour)
 	sender.blockFrom(receiver.entry.ID)

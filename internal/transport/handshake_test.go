@@ -40,13 +40,14 @@ func TestInvalidCertificateIsRefused(t *testing.T) {
 	} {
 		for _, isValidNodeDialing := range []bool{true, false} {
 			warnings := make(warningLog, 1)
-			valid, invalid := cluster.newNode("a/1", withDialOnDemand, warnings.configureNode), cluster.newNode("b/1", withDialOnDemand, replaceCertificate)
-			startNodes(valid, invalid)
+			valid, invalid := cluster.newNode("a/1", warnings.configureNode), cluster.newNode("b/1", replaceCertificate)
 			if isValidNodeDialing {
-				valid.sendMessage(invalid, machine.LaneRead, 0, nil)
+				startWithOneDialer(valid, invalid)
 			} else {
-				invalid.sendMessage(valid, machine.LaneRead, 0, nil)
+				startWithOneDialer(invalid, valid)
 			}
+			valid.sendMessage(invalid, machine.LaneRead, 0, nil)
+			invalid.sendMessage(valid, machine.LaneRead, 0, nil)
 			require.Contains(t, receiveValue(t, warnings), expectedWarning)
 			valid.Close()
 			invalid.Close()
@@ -64,8 +65,8 @@ func TestLostOrRemovedNodeIsDisconnectedAndRefused(t *testing.T) {
 
 func requireNodeIsRefused(t *testing.T, state topology.NodeState) {
 	cluster, warnings := newTestCluster(t), make(warningLog, 1)
-	member, lost := cluster.newNode("a/1", withDialOnDemand, warnings.configureNode), cluster.newNode("b/1")
-	startNodes(member, lost)
+	member, lost := cluster.newNode("a/1", warnings.configureNode), cluster.newNode("b/1")
+	startWithOneDialer(lost, member)
 	exchangeOnEveryLane(lost, member)
 	receiveValue(t, member.connects)
 	lost.entry.State = state

@@ -11,7 +11,7 @@ import (
 // A receiver that stops reading leaves data unacknowledged, as a silent partition does.
 func TestUnacknowledgedDataBreaksTheConnection(t *testing.T) {
 	t.Parallel()
-	sender, receiver := newPair(t, withDialOnDemand)
+	sender, receiver := newPair(t)
 	startNodes(sender, receiver)
 	exchangeOnEveryLane(sender, receiver)
 	isBlocked := make(chan struct{})

@@ -51,9 +51,6 @@ type Config struct {
 	Logger         *slog.Logger
 	// Registerer may be nil.
 	Registerer prometheus.Registerer
-
-	// isMeshDisabled lets tests decide which node dials a control connection, and when.
-	isMeshDisabled bool
 }
 
 // Receiver gets what arrives from peers, inside events. Both callbacks are optional.

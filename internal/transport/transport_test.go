@@ -25,8 +25,8 @@ func (*echoReply) Route() machine.Route   { return machine.Route{Kind: 1002, Lan
 
 func TestEveryLaneDeliversInOrder(t *testing.T) {
 	t.Parallel()
-	sender, receiver := newPair(t, withDialOnDemand)
-	startNodes(sender, receiver)
+	sender, receiver := newPair(t)
+	startWithOneDialer(sender, receiver)
 	source := rand.NewChaCha8([32]byte{1})
 	random, data := rand.New(source), make([]byte, MaxMessageBytes-9)
 	_, _ = source.Read(data)
@@ -115,7 +115,7 @@ func TestNewBootReplacesOpenConnections(t *testing.T) {
 	survivor := cluster.newNode("b/1")
 	survivor.startWithMap(buildMap(survivor))
 	for _, id := range []topology.NodeID{"a/1", "a/1", "c/1", "c/1"} {
-		booted := cluster.newNode(id, withDialOnDemand)
+		booted := cluster.newNode(id)
 		booted.startWithMap(buildMap(survivor, booted))
 		exchangeOnEveryLane(booted, survivor)
 		require.Equal(t, booted.config.Self, receiveValue(t, survivor.connects))
@@ -134,8 +134,8 @@ func exchangeOnEveryLane(first, second *testNode) {
 
 func TestBrokenConnectionIsRedialed(t *testing.T) {
 	t.Parallel()
-	first, second := newPair(t, withDialOnDemand)
-	startNodes(first, second)
+	first, second := newPair(t)
+	startWithOneDialer(first, second)
 	exchangeOnEveryLane(first, second)
 	for lane := range machine.LaneCount {
 		first.waitForQueue(second, lane, func(queue *sendQueue) bool {
@@ -154,7 +154,7 @@ func TestUndeliverableMessagesDoNotAffectOthers(t *testing.T) {
 	t.Parallel()
 	sender, receiver := newPair(t)
 	startNodes(sender, receiver)
-	sender.Send(receiver.entry.ID, machine.Envelope{Message: &echoReply{"unknown kind"}})
+	sender.loop.Run(func() { sender.router.Send(receiver.entry.ID, &echoReply{"unknown kind"}) })
 	sender.sendMessage(receiver, machine.LaneBulk, 1, make([]byte, MaxMessageBytes))
 	sender.sendMessage(receiver, machine.LaneBulk, 2, nil)
 	receiver.requireMessage(sender, 2)
@@ -183,8 +183,8 @@ func TestQueueToUnreachablePeerIsBoundedAndExpires(t *testing.T) {
 
 func TestCongestedLinkStripesAndKeepsOrder(t *testing.T) {
 	t.Parallel()
-	sender, receiver := newPair(t, withDialOnDemand)
-	startNodes(sender, receiver)
+	sender, receiver := newPair(t)
+	startWithOneDialer(sender, receiver)
 	const messageCount, payloadBytes = 800, 100_000
 	payload := make([]byte, payloadBytes)
 	isBlocked, resumed := make(chan struct{}), make(chan struct{})
@@ -211,22 +211,44 @@ func TestCongestedLinkStripesAndKeepsOrder(t *testing.T) {
 	require.InEpsilon(t, messageCount*payloadBytes, sender.readMetric("baton_inter_site_sent_bytes_total"), 0.003)
 }
 
+func TestSendDoesNotBlockOnAFullSocket(t *testing.T) {
+	t.Parallel()
+	sender, receiver := newPair(t)
+	startWithOneDialer(sender, receiver)
+	exchangeOnEveryLane(sender, receiver)
+	const messageCount = 200
+	payload := make([]byte, 50_000)
+	receiver.loop.Run(func() {
+		for index := range messageCount {
+			sender.sendMessage(receiver, machine.LaneControl, index, payload)
+		}
+	})
+	for index := range messageCount {
+		receiver.requireMessage(sender, index)
+	}
+}
+
 func TestMediaWaitsForOneFlushToAllPeers(t *testing.T) {
 	t.Parallel()
 	cluster := newTestCluster(t)
-	owner := cluster.newNode("a/1", withDialOnDemand, func(config *Config) { config.CommitInterval = time.Hour })
-	replicas := []*testNode{cluster.newNode("b/1", withDialOnDemand), cluster.newNode("c/1", withDialOnDemand)}
-	startNodes(owner, replicas[0], replicas[1])
+	owner := cluster.newNode("a/1", func(config *Config) { config.CommitInterval = time.Hour })
+	replicas := []*testNode{cluster.newNode("b/1"), cluster.newNode("c/1")}
+	for _, replica := range replicas {
+		replica.startWithMap(buildMap(replica))
+	}
+	owner.startWithMap(buildMap(owner, replicas[0], replicas[1]))
 	sendToReplicas := func(index int) {
 		owner.loop.Run(func() {
 			for _, replica := range replicas {
-				owner.sendMessage(replica, machine.LaneMedia, index, nil)
+				owner.sendInEvent(replica, machine.LaneMedia, index, nil)
 			}
 		})
 	}
 	sendToReplicas(0)
 	for _, replica := range replicas {
 		replica.requireMessage(owner, 0)
+		receiveValue(t, replica.connects)
+		replica.eventCount.Store(0)
 	}
 	for index := 1; index <= 20; index++ {
 		sendToReplicas(index)
@@ -234,11 +256,11 @@ func TestMediaWaitsForOneFlushToAllPeers(t *testing.T) {
 	time.Sleep(observationPeriod)
 	require.Empty(t, replicas[0].messages)
 	require.Empty(t, replicas[1].messages)
-	require.True(t, owner.media.timer.Reset(0))
+	owner.CollectMedia(func() { sendToReplicas(21) })
 	for _, replica := range replicas {
-		for index := 1; index <= 20; index++ {
+		for index := 1; index <= 21; index++ {
 			replica.requireMessage(owner, index)
 		}
-		require.EqualValues(t, 2, replica.eventCount.Load(), "expected one event per flush")
+		require.EqualValues(t, 1, replica.eventCount.Load(), "expected one event per flush")
 	}
 }
