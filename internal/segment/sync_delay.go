@@ -16,9 +16,10 @@ const (
 )
 
 // updateSyncDelays lets the replicas that a commit does not wait for share later, larger syncs. It
-// defers nothing during a takeover, or while any replica is stalled or failed.
+// defers nothing during a takeover, or while any replica is congested, stalled or failed.
 func (w *Writer) updateSyncDelays(now time.Duration) {
-	if responsiveCount, _ := w.CountReplicas(); !w.isChosen || responsiveCount < len(w.replicas) {
+	isCongested := slices.ContainsFunc(w.replicas, func(replica replicaProgress) bool { return replica.isCongested })
+	if responsiveCount, _ := w.CountReplicas(); !w.isChosen || isCongested || responsiveCount < len(w.replicas) {
 		for index := range w.replicas {
 			w.replicas[index].syncDelay = 0
 		}
