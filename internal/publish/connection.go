@@ -54,7 +54,6 @@ type Connection struct {
 	// admittedAt is the session's ResumeState.AdmittedAt, or 0 until this node admits it.
 	admittedAt         int64
 	remainingProbation tick
-	reservation        reservation
 }
 
 // CreateSession returns the state of a new session, and the latest record of the stream, which
@@ -151,11 +150,10 @@ func (c *Connection) chargeChunk(header protocol.ChunkHeader) {
 	s, byteCount := c.service, int(header.Length)+chunkOverheadBytes
 	isUnacked := func() bool { return !c.status.IsClosed && header.End() > c.status.Committed }
 	isShared := s.admission.sharedWindow.reserveBytes(byteCount, &c.changed, func() bool {
-		return isUnacked() && (c.remainingProbation > 0 || !c.reservation.hasRoom(c.window.bytes))
+		return isUnacked() && (c.remainingProbation > 0 || c.window.isReservationUsed())
 	})
 	if isUnacked() {
 		c.window.addChunk(unackedChunk{header.End(), byteCount, time.Now(), isShared})
-		c.reservation.recordWrite(byteCount, isShared)
 		s.admission.unackedBytes += byteCount
 	}
 }

@@ -169,6 +169,6 @@ func TestBacklogsUseOnlySpareBandwidth(t *testing.T) {
 		require.Len(t, added, 2)
 		time.Sleep(9 * time.Second) // The spare bandwidth carries the backlogs in 10.5 s.
 		require.Less(t, b.measureStreams(backlogs).maxBacklog, time.Second)
-		b.requireUndisturbed(t, append(established, added...), 4*targetQueueDelay)
+		b.requireUndisturbed(t, append(established, added...), 3*targetQueueDelay)
 	})
 }

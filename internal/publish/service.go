@@ -4,7 +4,7 @@
 //
 // Invariants:
 //   - A connection's unacked bytes exceed its window by at most one chunk (window.go).
-//   - An established session within its reservation never waits for another session, and is
+//   - An established session within its reserved window never waits for another session, and is
 //     never shed (shared_window.go, admission.go).
 //   - No event waits for an encoder: observers run outside events (notifier.go).
 //   - Service.mutex guards the service and all its connections. An event may take it, so its
@@ -103,7 +103,7 @@ func New(config Config) *Service {
 // protocol.NodeHeartbeatInterval. Calls never overlap, and the last has IsClosed set. It may
 // write to a socket that has a deadline.
 func (s *Service) Open(observe func(Status)) *Connection {
-	c := &Connection{service: s, observe: observe, done: make(chan struct{}), reservation: reservation{creditBytes: initialCreditBytes}}
+	c := &Connection{service: s, observe: observe, done: make(chan struct{})}
 	c.changed.L = &s.mutex
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
@@ -183,7 +183,7 @@ func (s *Service) handleTick() bool {
 		if c.status.IsResumed && len(c.window.chunks) > 0 {
 			sample.addStream(min(now.Sub(c.window.chunks[0].writtenAt), now.Sub(c.resumedAt)))
 		}
-		c.reservation.recordTick(isContended)
+		c.window.recordTick(isContended)
 		if c.remainingProbation > 0 && !isContended {
 			c.setProbation(c.remainingProbation - 1)
 		}

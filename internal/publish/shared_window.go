@@ -98,7 +98,6 @@ func (w *sharedWindow) recordTick(roundTrip time.Duration) {
 	switch {
 	case !w.isContended: // The window's own queue must not raise its target.
 		w.saturatedTicks, w.baseLatency = 0, w.baseLatency+baseLatencyGrowth
-	case sample.chunkCount == 0: // A stall says nothing about bandwidth.
 	case sample.sharedBytes < waiterCount*minShareBytes:
 		w.saturatedTicks = min(w.saturatedTicks+1, shedTicks)
 	default:

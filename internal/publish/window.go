@@ -9,6 +9,12 @@ import (
 const (
 	// maxWindowBytes lets a backlog catch up at 35 times 6 Mbps when a commit takes 80 ms.
 	maxWindowBytes = 2 << 20
+	// Whatever the load, an established session may have reservedTicks of its mean bitrate unacked,
+	// so only a backlog needs the shared window. The mean is over rateTicks without contention.
+	reservedTicks = 7
+	rateTicks     = 20
+	// minReservedBytes carries 6 Mbps at a commit latency of 350 ms, until the bitrate is known.
+	minReservedBytes = 256 << 10
 	// At maxNodeBytes each stream may have only one unacked chunk.
 	maxNodeBytes = 256 << 20
 	// chunkOverheadBytes charges a chunk for its headers and queue entries, so that tiny chunks
@@ -29,6 +35,8 @@ type unackedChunk struct {
 type window struct {
 	chunks []unackedChunk
 	bytes  int
+	// tickBytes counts the bytes released since the last tick.
+	tickBytes, meanTickBytes int
 }
 
 func (w *window) addChunk(chunk unackedChunk) {
@@ -40,9 +48,21 @@ func (w *window) releaseChunks(committed protocol.Offset, onRelease func(unacked
 	count := 0
 	for ; count < len(w.chunks) && w.chunks[count].end <= committed; count++ {
 		w.bytes -= w.chunks[count].bytes
+		w.tickBytes += w.chunks[count].bytes
 		onRelease(w.chunks[count])
 	}
 	w.chunks = append(w.chunks[:0], w.chunks[count:]...)
+}
+
+func (w *window) recordTick(isContended bool) {
+	if !isContended {
+		w.meanTickBytes += (w.tickBytes - w.meanTickBytes) / rateTicks
+	}
+	w.tickBytes = 0
+}
+
+func (w *window) isReservationUsed() bool {
+	return w.bytes >= max(minReservedBytes, reservedTicks*w.meanTickBytes)
 }
 
 // isFull is false for an empty window, so a blocked writer is always woken by an ack of its own.
