@@ -17,9 +17,6 @@ const (
 	// A session is on probation until the node has carried it for probationTicks without
 	// contention. Until then it uses only the shared window, and may be shed.
 	probationTicks tick = 40
-	// A stream is delayed if its oldest unacked chunk is delayedChunkAge old. That exceeds the longest
-	// round trip between sites plus two syncs of a slow disk, so the rest is time in a queue.
-	delayedChunkAge = 600 * time.Millisecond
 
 	// A node that has been saturated for refusalTicks refuses new sessions. A roll clears sooner.
 	refusalTicks tick = 4
@@ -33,18 +30,6 @@ const (
 
 var errSaturated = protocol.Errorf(protocol.CodeOverloaded, "the node is short of bandwidth, and serves earlier sessions first")
 
-// delaySample classifies the streams that have unacked chunks at one tick.
-type delaySample struct{ busyCount, delayedCount int }
-
-func (s *delaySample) addStream(oldestChunkAge time.Duration) {
-	s.busyCount++
-	if oldestChunkAge > delayedChunkAge {
-		s.delayedCount++
-	}
-}
-
-func (s *delaySample) isMajorityDelayed() bool { return 2*s.delayedCount > s.busyCount }
-
 // admission decides which sessions the node accepts. Measured load never refuses a resuming
 // session: the cluster has admitted it already, and a storm would otherwise refuse itself.
 type admission struct {
@@ -53,9 +38,6 @@ type admission struct {
 	// unackedBytes is the sum over all windows.
 	unackedBytes int
 	sharedWindow sharedWindow
-	// delayedTicks counts the consecutive ticks at which most streams were delayed. Streams of low bitrate can
-	// overload a CPU without filling any window.
-	delayedTicks tick
 	// probationCount includes the sessions that probationLimit cannot refuse or shed.
 	probationCount int
 	probationLimit float64
@@ -65,20 +47,13 @@ func newAdmission(maxStreams int) admission {
 	return admission{maxStreams: maxStreams, probationLimit: math.Inf(1), sharedWindow: newSharedWindow()}
 }
 
-func (a *admission) recordTick(sample delaySample) {
-	a.delayedTicks = countConsecutive(a.delayedTicks, sample.isMajorityDelayed())
+func (a *admission) recordTick(roundTrip time.Duration) {
+	a.sharedWindow.recordTick(roundTrip)
 	if a.isShedding() {
 		a.probationLimit = max(1, shedFactor*min(a.probationLimit, float64(a.probationCount)))
 	} else if a.sharedWindow.saturatedTicks == 0 {
 		a.probationLimit *= recoveryFactor
 	}
-}
-
-func countConsecutive(count tick, isTrue bool) tick {
-	if isTrue {
-		return count + 1
-	}
-	return 0
 }
 
 func (a *admission) isShedding() bool { return a.sharedWindow.saturatedTicks >= shedTicks }
@@ -91,8 +66,6 @@ func (a *admission) checkSession(isResuming bool) error {
 		return protocol.Errorf(protocol.CodeOverloaded, "the node has %d streams, and max_streams=%d", a.streamCount, a.maxStreams)
 	case a.unackedBytes >= maxNodeBytes:
 		return protocol.Errorf(protocol.CodeOverloaded, "the node holds %d unacked bytes, and its limit is %d", a.unackedBytes, maxNodeBytes)
-	case a.delayedTicks >= refusalTicks:
-		return protocol.Errorf(protocol.CodeOverloaded, "most commits on the node take more than %v", delayedChunkAge)
 	case a.sharedWindow.saturatedTicks >= refusalTicks || float64(a.probationCount+1) > a.probationLimit:
 		return errSaturated
 	default:

@@ -135,6 +135,20 @@ func TestOverloadShedsOnlySessionsOnProbation(t *testing.T) {
 	})
 }
 
+func TestStandingQueueRefusesOnlyNewSessions(t *testing.T) {
+	runWithBottleneck(t, 100, 40*time.Millisecond, func(t *testing.T, b *bottleneck) {
+		established := b.offerStreams(90, resumingHello, 0)
+		time.Sleep(10 * time.Second)
+		b.service.loop.Run(func() { b.idleAt = time.Now().Add(maxQueueDelay + 2*targetQueueDelay) })
+		time.Sleep(1500 * time.Millisecond)
+		require.Empty(t, b.offerStreams(1, newHello, 0))
+		require.Len(t, b.offerStreams(1, resumingHello, 0), 1)
+		time.Sleep(10 * time.Second)
+		require.Len(t, b.offerStreams(1, newHello, 0), 1)
+		require.Empty(t, b.measureStreams(established).closed)
+	})
+}
+
 func TestBurstThatFitsIsNotSlowed(t *testing.T) {
 	for _, latency := range []time.Duration{20 * time.Millisecond, 140 * time.Millisecond} {
 		t.Run(latency.String(), func(t *testing.T) {

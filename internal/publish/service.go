@@ -173,22 +173,17 @@ func (s *Service) handleTick() bool {
 	defer s.mutex.Unlock()
 	s.now++
 	s.startNotifications()
-	s.admission.sharedWindow.recordTick(roundTrip)
-	now, isContended := time.Now(), s.admission.sharedWindow.isContended
-	var sample delaySample
+	s.admission.recordTick(roundTrip)
+	isContended := s.admission.sharedWindow.isContended
 	for c := range s.connections {
 		if s.now-c.notifiedAt >= heartbeatTicks {
 			s.scheduleNotification(c)
-		}
-		if c.status.IsResumed && len(c.window.chunks) > 0 {
-			sample.addStream(min(now.Sub(c.window.chunks[0].writtenAt), now.Sub(c.resumedAt)))
 		}
 		c.window.recordTick(isContended)
 		if c.remainingProbation > 0 && !isContended {
 			c.setProbation(c.remainingProbation - 1)
 		}
 	}
-	s.admission.recordTick(sample)
 	if s.admission.isShedding() {
 		s.shedSessions()
 	}

@@ -123,18 +123,14 @@ func TestStreamLimitReservesCapacityForResumingSessions(t *testing.T) {
 	})
 }
 
-func TestSustainedCommitDelayRefusesOnlyNewSessions(t *testing.T) {
+// A node without quorum must reach the ingest layer, whose refusal names that cause.
+func TestStalledCommitsAreNotReportedAsOverload(t *testing.T) {
 	runWithService(t, 0, func(t *testing.T, service *Service) {
-		delayed := startStream(t, service, newHello, nil)
-		delayed.writeUntilBlocked(1 << 20)
-		time.Sleep(750 * time.Millisecond)
-		startStream(t, service, newHello, nil)
-		time.Sleep(300 * time.Millisecond)
-		requireRefusal(t, service, newHello, protocol.CodeOverloaded)
-		startStream(t, service, resumingHello, nil)
-		delayed.ackWritten()
-		time.Sleep(2 * tickInterval)
-		startStream(t, service, newHello, nil)
+		for range 10 {
+			startStream(t, service, newHello, nil).writeUntilBlocked(1 << 20)
+			time.Sleep(500 * time.Millisecond)
+		}
+		require.Equal(t, 10, service.admission.streamCount)
 	})
 }
 

@@ -9,6 +9,8 @@ import (
 const (
 	// targetQueueDelay is how long commits may wait in queues before the shared window shrinks.
 	targetQueueDelay = 100 * time.Millisecond
+	// maxQueueDelay shows an overload that fills no window, as when low bitrates exhaust a CPU.
+	maxQueueDelay = 500 * time.Millisecond
 	// An ack without queueing adds growthGain times its bytes to the window, and a late one removes
 	// up to maxShrinkGain times as many. The window thus reacts equally fast at any bandwidth.
 	growthGain    = 0.5
@@ -35,7 +37,8 @@ type sharedWindow struct {
 
 	// isContended says that writers wait because of a queue, and not only for the window to grow.
 	isContended bool
-	// saturatedTicks rises while they get less than minShareBytes each, up to shedTicks.
+	// saturatedTicks rises up to shedTicks while they get less than minShareBytes each, or commits
+	// queue for more than maxQueueDelay.
 	saturatedTicks tick
 }
 
@@ -47,7 +50,7 @@ type ackSample struct {
 }
 
 func newSharedWindow() sharedWindow {
-	return sharedWindow{limitBytes: headroomBytes, baseLatency: delayedChunkAge}
+	return sharedWindow{limitBytes: headroomBytes, baseLatency: time.Second}
 }
 
 // reserveBytes waits on changed until the window has room and all earlier callers have returned.
@@ -91,17 +94,20 @@ func (w *sharedWindow) recordTick(roundTrip time.Duration) {
 	sample, waiterCount := w.sample, w.waiters.Len()
 	w.roundTrip, w.sample = roundTrip, ackSample{}
 	meanDelay := sample.queueDelay / time.Duration(max(1, sample.chunkCount))
-	if w.limitBytes = min(w.limitBytes, w.unackedBytes+headroomBytes); meanDelay > targetQueueDelay {
+	if meanDelay > targetQueueDelay {
 		w.limitBytes = min(w.limitBytes, w.unackedBytes)
+	} else if waiterCount == 0 { // An idle node has no acks to restore its window.
+		w.limitBytes = min(w.limitBytes+minShareBytes, w.unackedBytes+headroomBytes)
 	}
 	w.isContended = waiterCount > 0 && (w.isContended || meanDelay > targetQueueDelay/2)
+	isStarved := w.isContended && sample.sharedBytes < waiterCount*minShareBytes
 	switch {
-	case !w.isContended: // The window's own queue must not raise its target.
-		w.saturatedTicks, w.baseLatency = 0, w.baseLatency+baseLatencyGrowth
-	case sample.sharedBytes < waiterCount*minShareBytes:
+	case sample.chunkCount > 0 && (isStarved || meanDelay > maxQueueDelay): // A stall says nothing about load.
 		w.saturatedTicks = min(w.saturatedTicks+1, shedTicks)
-	default:
+	case w.isContended:
 		w.saturatedTicks = max(w.saturatedTicks-1, 0)
+	default: // The window's own queue must not raise its target.
+		w.saturatedTicks, w.baseLatency = 0, w.baseLatency+baseLatencyGrowth
 	}
 }
 
