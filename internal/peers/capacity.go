@@ -12,8 +12,10 @@ import (
 // open segment count. Owners move segments away only until it is met, so the load spreads in
 // proportion to capacity and does not all move to the next node. See journal/overload.md.
 const (
-	noSegmentLimit      = math.MaxInt32
-	limitDecreaseFactor = 0.85
+	noSegmentLimit = math.MaxInt32
+	// Reports end once a queue drains, but a disk looks slow until it is empty, so it yields less.
+	reportDecreaseFactor = 0.85
+	diskDecreaseFactor   = 0.95
 	// Each heartbeatTick raises the limit by a factor that doubles it in 17 s, and by a constant
 	// that lifts it from 0, so a node that has recovered gets new segments again.
 	limitIncreaseFactor = 1.01
@@ -52,14 +54,14 @@ func (m *Monitor) CanAvoidCongestion(replicas []record.Replica) bool {
 	return avoidedCount > 0
 }
 
-func (m *Monitor) decreaseSegmentLimit() {
-	m.segmentLimit = min(m.segmentLimit, limitDecreaseFactor*float64(m.countOpenSegments()))
+func (m *Monitor) decreaseSegmentLimit(factor float64) {
+	m.segmentLimit = min(m.segmentLimit, factor*float64(m.countOpenSegments()))
 }
 
 func (m *Monitor) updateSegmentLimit() {
 	m.segmentLimit = min(noSegmentLimit, m.segmentLimit*limitIncreaseFactor+limitIncrement)
 	if m.disk.isSlow && m.disk.contraryCount == 0 {
-		m.decreaseSegmentLimit()
+		m.decreaseSegmentLimit(diskDecreaseFactor)
 	}
 	if m.self.status.SegmentLimit = noSegmentLimit; m.disk.isSlow {
 		m.self.status.SegmentLimit = int(m.segmentLimit)

@@ -73,7 +73,7 @@ func NewMonitor(env *machine.Env, chunks machine.ChunkStore, countOpenSegments f
 
 	machine.Handle(env.Router, m.handlePing)
 	machine.Handle(env.Router, m.handlePong)
-	machine.Handle(env.Router, func(machine.Sender, *congestionReport) { m.decreaseSegmentLimit() })
+	machine.Handle(env.Router, func(machine.Sender, *congestionReport) { m.decreaseSegmentLimit(reportDecreaseFactor) })
 	machine.Handle(env.Router, func(machine.Sender, *openMediaLane) {})
 	machine.Handle(env.Router, func(machine.Sender, *openReadLane) {})
 	env.Post(m.runHeartbeats)

@@ -17,11 +17,32 @@ const (
 	// reliefsPerSweep moves or drops at most 120 Mbit/s of 6 Mbps copies each second, so that a
 	// queue drains before all streams have left it for the next node.
 	reliefsPerSweep = 2
+	// A node that acknowledges drainRatio times what it is sent needs no more relief. Its latency
+	// shows that only later. With countDecay per sweep, the ratio covers about 400 ms.
+	drainRatio = 1.2
+	countDecay = 0.75
 )
 
+// nodeTraffic describes the appends of all segments to one node.
+type nodeTraffic struct {
+	// lastAckAt is a sweepTime.
+	lastAckAt             time.Duration
+	sentCount, ackedCount float64
+}
+
+func (t *nodeTraffic) recordAck(now time.Duration) { t.lastAckAt, t.ackedCount = now, t.ackedCount+1 }
+
+func (t *nodeTraffic) decayCounts() {
+	t.sentCount *= countDecay
+	t.ackedCount *= countDecay
+}
+
+func (t *nodeTraffic) isQueueDraining() bool { return t.ackedCount > drainRatio*t.sentCount }
+
 // checkCongestion leaves a node that acknowledges nothing at all to checkHealth.
-func (p *replicaProgress) checkCongestion(monitor *peers.Monitor, written protocol.Offset, nodeAckAt, now time.Duration) {
-	p.isCongested = p.isActive() && p.synced < written && now-p.timelyAt >= congestionInterval && now-nodeAckAt <= congestedQueueDelay
+func (p *replicaProgress) checkCongestion(monitor *peers.Monitor, written protocol.Offset, now time.Duration) {
+	p.isCongested = p.isActive() && p.synced < written && now-p.timelyAt >= congestionInterval &&
+		now-p.traffic.lastAckAt <= congestedQueueDelay && !p.traffic.isQueueDraining()
 	if p.isCongested {
 		monitor.ReportCongestion(p.Node)
 	}

@@ -22,7 +22,8 @@ const (
 // replicaProgress is what a writer knows about one of its replicas.
 type replicaProgress struct {
 	record.Replica
-	synced protocol.Offset
+	traffic *nodeTraffic
+	synced  protocol.Offset
 	// lastAckAt is the time of the last ack, or of the first write after the replica caught up.
 	lastAckAt time.Duration
 	// The replica has been asked for lagProbeOffset since lagProbeAt. One probe at a time
@@ -63,14 +64,14 @@ func (p *replicaProgress) recordAck(monitor *peers.Monitor, synced, written prot
 	p.lagProbeOffset, p.lagProbeAt = written, now
 }
 
-func (p *replicaProgress) checkHealth(monitor *peers.Monitor, durable, written protocol.Offset, nodeAckAt, now time.Duration) {
+func (p *replicaProgress) checkHealth(monitor *peers.Monitor, durable, written protocol.Offset, now time.Duration) {
 	if !p.isActive() || p.synced == written {
 		return
 	}
 	if now-p.lastAckAt >= maxReplicaLag || p.synced < durable && now-p.lagProbeAt >= maxReplicaLag {
 		p.isFailed = true
 		monitor.ReportStall(p.Node)
-	} else if !p.isStalled && (now-max(p.lastAckAt, nodeAckAt) >= stallTimeout || !monitor.GetStatus(p.Node).IsReachable) {
+	} else if !p.isStalled && (now-max(p.lastAckAt, p.traffic.lastAckAt) >= stallTimeout || !monitor.GetStatus(p.Node).IsReachable) {
 		p.isStalled = true
 		monitor.ReportStall(p.Node)
 	}

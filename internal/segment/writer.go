@@ -118,6 +118,7 @@ func (w *Writer) sendToReplica(replica *replicaProgress, chunks []protocol.Chunk
 		chunks = nil // It would otherwise take the lease for expired.
 	}
 	if !replica.isFailed {
+		replica.traffic.sentCount += float64(len(chunks))
 		w.pool.env.Router.Send(replica.Node, &Append{Key: w.key, Start: w.start, Boot: replica.Boot, Watermark: w.committed, Chunks: chunks, MaxSyncDelay: replica.syncDelay})
 	}
 }
@@ -133,9 +134,6 @@ func (w *Writer) handleAck(node topology.NodeID, ack *AppendAck) {
 	case AppendFailed:
 		w.replicas[index].isFailed = true
 	case AppendSynced:
-		if ack.Synced > w.replicas[index].synced {
-			w.pool.lastAckTimes[node] = w.pool.sweepTime
-		}
 		w.replicas[index].hasReaders = ack.HasReaders
 		w.replicas[index].recordAck(w.pool.peers, ack.Synced, w.written, w.pool.sweepTime)
 		if durable := w.findQuorumOffset(); durable > w.durable {
@@ -181,9 +179,8 @@ func (w *Writer) commitDurableChunks() {
 func (w *Writer) runSweep(now time.Duration) {
 	for index := range w.replicas {
 		replica := &w.replicas[index]
-		nodeAckAt := w.pool.lastAckTimes[replica.Node]
-		replica.checkHealth(w.pool.peers, w.durable, w.written, nodeAckAt, w.pool.sweepTime)
-		replica.checkCongestion(w.pool.peers, w.written, nodeAckAt, w.pool.sweepTime)
+		replica.checkHealth(w.pool.peers, w.durable, w.written, w.pool.sweepTime)
+		replica.checkCongestion(w.pool.peers, w.written, w.pool.sweepTime)
 	}
 	if now-w.lastSentAt >= RenewalInterval {
 		w.sendAppend(nil, now)

@@ -21,16 +21,19 @@ type WriterPool struct {
 	isSweepScheduled bool
 	// sweepTime advances only with sweeps, so a pause of this process is not blamed on replicas.
 	sweepTime time.Duration
-	// lastAckTimes has the sweepTime at which each node last acknowledged new bytes of any segment.
-	lastAckTimes map[topology.NodeID]time.Duration
+	// traffic has an entry for each node that has been a replica.
+	traffic map[topology.NodeID]*nodeTraffic
 	// reliefCount counts the calls of ReserveRelief in this sweep.
 	reliefCount int
 }
 
 // NewWriterPool returns a pool whose commits reach the observers of replica.
 func NewWriterPool(env *machine.Env, monitor *peers.Monitor, replica *Replica) *WriterPool {
-	p := &WriterPool{env: env, peers: monitor, feed: &replica.commitFeed, lastAckTimes: map[topology.NodeID]time.Duration{}}
+	p := &WriterPool{env: env, peers: monitor, feed: &replica.commitFeed, traffic: map[topology.NodeID]*nodeTraffic{}}
 	machine.Handle(env.Router, func(from machine.Sender, ack *AppendAck) {
+		if ack.Status == AppendSynced {
+			p.getTraffic(from.Node).recordAck(p.sweepTime)
+		}
 		if writer, found := p.feed.localWriters.Get(ack.Key); found {
 			writer.handleAck(from.Node, ack)
 		}
@@ -49,7 +52,7 @@ func (p *WriterPool) OpenWriter(stream string, open record.Descriptor, observer 
 		start: open.Start, committed: open.Start, durable: open.Start, written: open.Start,
 	}
 	for _, replica := range open.Replicas {
-		w.replicas = append(w.replicas, replicaProgress{Replica: replica, synced: open.Start, hasReaders: true})
+		w.replicas = append(w.replicas, replicaProgress{Replica: replica, traffic: p.getTraffic(replica.Node), synced: open.Start, hasReaders: true})
 	}
 	p.feed.localWriters.Set(w.key, w)
 	w.sendAppend(nil, p.env.Now())
@@ -68,6 +71,15 @@ func (p *WriterPool) ReleaseSegment(stream string, closed *record.Descriptor, se
 	}
 }
 
+func (p *WriterPool) getTraffic(node topology.NodeID) *nodeTraffic {
+	traffic := p.traffic[node]
+	if traffic == nil {
+		traffic = &nodeTraffic{}
+		p.traffic[node] = traffic
+	}
+	return traffic
+}
+
 func (p *WriterPool) scheduleSweep() {
 	if !p.isSweepScheduled && p.feed.localWriters.Len() > 0 {
 		p.isSweepScheduled = true
@@ -81,6 +93,9 @@ func (p *WriterPool) runSweep() {
 	for _, writer := range p.feed.localWriters.All() {
 		uncommittedTotal += writer.written - writer.committed
 		writer.runSweep(now)
+	}
+	for _, traffic := range p.traffic {
+		traffic.decayCounts()
 	}
 	p.env.Metrics.Set(&uncommittedBytes, float64(uncommittedTotal))
 	p.isSweepScheduled = false
