@@ -48,7 +48,7 @@ func New(env *machine.Env, chunks machine.ChunkStore, registers machine.Register
 		return nil, fmt.Errorf("start the lease layer: %w", err)
 	}
 	e := &Engine{Env: env, Chunks: chunks, Lease: leases, Replica: segment.NewReplica(env, chunks)}
-	e.Peers = peers.NewMonitor(env, chunks, e.Replica.CountOpenSegments)
+	e.Peers = peers.NewMonitor(env, chunks, e.Replica.CountReceivingSegments)
 	e.Ingest = ingest.NewService(env, leases, e.Peers, e.Replica, options.Ingest)
 	e.Egress = egress.NewService(env, egress.Dependencies{
 		Chunks:           chunks,

@@ -155,7 +155,9 @@ func (s *liveStream) Ack(committed protocol.Offset) {
 }
 
 func (s *liveStream) UpdateState(state ingest.ResumeState) { s.hello.State = state }
-func (s *liveStream) Close(err error)                      { s.cluster.test.Errorf("%s was closed: %v", s.hello.Stream, err) }
+func (s *liveStream) Close(err error) {
+	s.cluster.test.Errorf("%s was closed: %v", s.hello.Stream, err)
+}
 
 // killFirstRegion moves its streams to the two nearest regions.
 func (c *limitedCluster) killFirstRegion() {
@@ -180,6 +182,51 @@ func (c *limitedCluster) measureAcks(duration time.Duration) (p99 time.Duration,
 	c.RunFor(duration)
 	slices.Sort(c.ackDelays)
 	return c.ackDelays[len(c.ackDelays)*99/100], float64(c.sentCount) / float64(len(c.ackDelays))
+}
+
+func TestCopiesMoveAwayFromSlowLinks(t *testing.T) {
+	t.Parallel()
+	c := startLimitedCluster(t, 1, 1)
+	for _, node := range c.nodes {
+		c.startStreams(node, 10)
+	}
+	for _, node := range c.nodes[3:7] {
+		node.receiveCapacity = 16
+	}
+	c.RunFor(30 * time.Second)
+	rollCount := c.GetCounter("baton_segment_rolls_total")
+	p99, sentRatio := c.measureAcks(5 * time.Second)
+	require.Less(t, p99, 150*time.Millisecond)
+	require.InDelta(t, 2, sentRatio, 0.02)
+	require.Less(t, rollCount, len(c.streams))
+	require.Less(t, c.GetCounter("baton_segment_rolls_total")-rollCount, len(c.streams)/10)
+}
+
+func TestThirdCopiesYieldOnASlowUplinkAndReturn(t *testing.T) {
+	t.Parallel()
+	c := startLimitedCluster(t, 1, 1)
+	c.startStreams(c.nodes[0], 40)
+	c.nodes[0].sendCapacity = 60
+	c.RunFor(15 * time.Second)
+	p99, sentRatio := c.measureAcks(30 * time.Second)
+	require.Less(t, p99, time.Second)
+	require.Greater(t, sentRatio, 1.2)
+
+	c.nodes[0].sendCapacity = 200
+	c.RunFor(21 * time.Second)
+	_, sentRatio = c.measureAcks(5 * time.Second)
+	require.InDelta(t, 2, sentRatio, 0.02)
+}
+
+// Every append waits 3.5 s, which is more than a third copy may lag.
+func TestSaturatedCommitPathCausesNoRepeatedResends(t *testing.T) {
+	t.Parallel()
+	c := startLimitedCluster(t, 1, 1)
+	c.startStreams(c.nodes[0], 40)
+	c.RunFor(6 * time.Second)
+	c.nodes[0].sendCapacity = 16
+	_, sentRatio := c.measureAcks(30 * time.Second)
+	require.Less(t, sentRatio, 2.0)
 }
 
 // BenchmarkUnevenLinks has 30 nodes with a mean of 67 streams of 6 Mbps, that can receive 0.7 to

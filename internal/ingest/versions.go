@@ -15,10 +15,9 @@ const (
 	placementCheckInterval = time.Second
 	// A roll resends the uncommitted chunks, so an optional one waits while they are this old.
 	congestedCommitAge = 400 * time.Millisecond
-	// A third copy that lags by maxCongestedLag and has no node to move to is dropped. A roll restores
-	// it after restoreDelay, doubled at most by jitter, so that the load returns gradually.
-	maxCongestedLag = time.Second
-	restoreDelay    = 10 * time.Second
+	// A roll restores a dropped copy after restoreDelay, doubled at most by jitter, so that the load
+	// returns gradually.
+	restoreDelay = 10 * time.Second
 	// An owner that commits nothing for isolationTimeout closes its connection if heartbeats show
 	// no quorum, and after maxCommitStall in any case, so that the encoder tries another node.
 	isolationTimeout = 800 * time.Millisecond
@@ -75,10 +74,10 @@ func (o *Owner) shouldRoll() bool {
 	if committed := o.writer.GetCommitted(); committed >= o.rollAtOffset || now >= o.rollAt && committed > o.chosen.SealedEnd {
 		return true
 	}
-	responsiveCount, failedCount := o.writer.CountReplicas()
 	if o.relieveCongestion() {
 		return true
 	}
+	responsiveCount, failedCount := o.writer.CountReplicas()
 	if responsiveCount >= record.WriteQuorum && (now < o.checkPlacementAt || failedCount == 0 && o.writer.GetUncommittedAge() > congestedCommitAge) {
 		return false
 	}
@@ -86,28 +85,19 @@ func (o *Owner) shouldRoll() bool {
 	return failedCount > 0 || o.service.peers.CanImprove(o.chosen.Open.Replicas)
 }
 
-// relieveCongestion takes load off congested replicas, and reports whether that needs a roll. While
-// commits are late, the third copy yields to them first. See journal/overload.md.
+// relieveCongestion reports whether a roll should move a copy off a congested node. If commits are
+// late, or no other node has room, the third copy yields its bandwidth. See journal/overload.md.
 func (o *Owner) relieveCongestion() (needsRoll bool) {
-	monitor, replicas := o.service.peers, o.chosen.Open.Replicas
-	switch {
-	case !o.writer.HasCongestedReplica() && !monitor.HasSlowDisk(replicas):
-	case o.writer.GetUncommittedAge() > congestedCommitAge && o.dropThirdCopy(0):
-	case monitor.CanAvoidCongestion(replicas):
-		return o.writer.ReserveRelief()
-	default:
-		o.dropThirdCopy(maxCongestedLag)
-	}
-	return false
-}
-
-func (o *Owner) dropThirdCopy(minLag time.Duration) bool {
-	if !o.writer.DropSlowestReplica(minLag) {
+	env, monitor, replicas := o.service.env, o.service.peers, o.chosen.Open.Replicas
+	if !o.writer.HasCongestedReplica() && !monitor.HasSlowDisk(replicas) {
 		return false
 	}
-	env := o.service.env
-	o.rollAt = min(o.rollAt, env.Now()+env.AddJitter(restoreDelay))
-	return true
+	canMove := monitor.CanAvoidCongestion(replicas)
+	if (!canMove || o.writer.GetUncommittedAge() > congestedCommitAge) && o.writer.DropSlowestReplica() {
+		o.rollAt = min(o.rollAt, env.Now()+env.AddJitter(restoreDelay))
+		return false
+	}
+	return canMove && o.writer.ReserveRoll()
 }
 
 // proposeNextVersion starts the most urgent change of the record, if any.

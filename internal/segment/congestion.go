@@ -13,7 +13,9 @@ const (
 	// A replica is congested once no probe for congestionInterval took less than congestedQueueDelay
 	// beyond its round trip. That is twice the queue that backlogs and new sessions may cause.
 	congestedQueueDelay = 200 * time.Millisecond
-	congestionInterval  = 600 * time.Millisecond
+	congestionInterval  = 400 * time.Millisecond
+	// minDroppedLag spares a replica that is only just congested.
+	minDroppedLag = 300 * time.Millisecond
 	// reliefsPerSweep moves or drops at most 120 Mbit/s of 6 Mbps copies each second, so that a
 	// queue drains before all streams have left it for the next node.
 	reliefsPerSweep = 2
@@ -48,22 +50,35 @@ func (p *replicaProgress) checkCongestion(monitor *peers.Monitor, written protoc
 	}
 }
 
+// CountReceivingSegments returns the node's load: the open segments whose writers have not dropped
+// this replica, and so have sent it every chunk below the watermark.
+func (r *Replica) CountReceivingSegments() (count int) {
+	for _, segment := range r.segments.All() {
+		if segment.watermark <= segment.written {
+			count++
+		}
+	}
+	return count
+}
+
 // HasCongestedReplica reports whether a replica acknowledges only after a standing queue.
 func (w *Writer) HasCongestedReplica() bool {
 	return slices.ContainsFunc(w.replicas, func(replica replicaProgress) bool { return replica.isCongested })
 }
 
-// ReserveRelief reports whether the node may roll one more congested segment, or drop one more
-// replica, in this sweep.
-func (w *Writer) ReserveRelief() bool {
-	w.pool.reliefCount++
-	return w.pool.reliefCount <= reliefsPerSweep
+// ReserveRoll reports whether the node may roll this segment now to avoid congestion. A roll costs
+// one sweep's credit for each 200 ms of chunks that it resends, so resends stay below two streams.
+func (w *Writer) ReserveRoll() bool {
+	if w.pool.rollCredit <= 0 {
+		return false
+	}
+	w.pool.rollCredit -= max(1, int(w.GetUncommittedAge()/SweepInterval))
+	return true
 }
 
-// DropSlowestReplica stops the appends to the slowest replica, if it is congested, lags by minLag,
-// and the others are a responsive write quorum. Unlike a roll, that resends nothing. Repair
-// completes the copy.
-func (w *Writer) DropSlowestReplica(minLag time.Duration) bool {
+// DropSlowestReplica stops the appends to the slowest replica, if it is congested and the others
+// are a responsive write quorum. Unlike a roll, that resends nothing. Repair completes the copy.
+func (w *Writer) DropSlowestReplica() bool {
 	slowest := &w.replicas[0]
 	for index := range w.replicas {
 		if w.replicas[index].synced <= slowest.synced {
@@ -71,9 +86,10 @@ func (w *Writer) DropSlowestReplica(minLag time.Duration) bool {
 		}
 	}
 	responsiveCount, _ := w.CountReplicas()
-	if responsiveCount <= record.WriteQuorum || !slowest.isCongested || w.pool.sweepTime-slowest.lagProbeAt < minLag || !w.ReserveRelief() {
+	if responsiveCount <= record.WriteQuorum || !slowest.isCongested || w.pool.sweepTime-slowest.lagProbeAt < minDroppedLag || w.pool.dropCredit == 0 {
 		return false
 	}
+	w.pool.dropCredit--
 	slowest.isDropped, slowest.isCongested = true, false
 	w.pool.env.Metrics.Add(&droppedReplicas, 1)
 	return true

@@ -23,8 +23,8 @@ type WriterPool struct {
 	sweepTime time.Duration
 	// traffic has an entry for each node that has been a replica.
 	traffic map[topology.NodeID]*nodeTraffic
-	// reliefCount counts the calls of ReserveRelief in this sweep.
-	reliefCount int
+	// The credits pace the reactions to congestion. Each sweep adds reliefsPerSweep.
+	rollCredit, dropCredit int
 }
 
 // NewWriterPool returns a pool whose commits reach the observers of replica.
@@ -88,7 +88,8 @@ func (p *WriterPool) scheduleSweep() {
 }
 
 func (p *WriterPool) runSweep() {
-	p.sweepTime, p.reliefCount = p.sweepTime+SweepInterval, 0
+	p.sweepTime += SweepInterval
+	p.rollCredit, p.dropCredit = min(p.rollCredit, 0)+reliefsPerSweep, reliefsPerSweep
 	now, uncommittedTotal := p.env.Now(), protocol.Offset(0)
 	for _, writer := range p.feed.localWriters.All() {
 		uncommittedTotal += writer.written - writer.committed
