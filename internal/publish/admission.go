@@ -19,11 +19,11 @@ const (
 	probationTicks tick = 40
 
 	// A node that has been saturated for refusalTicks refuses new sessions. A roll clears sooner.
-	refusalTicks tick = 4
+	refusalTicks = 4
 	// After shedTicks, which outlast the replacement of a stalled replica, each tick multiplies the
 	// limit of sessions on probation by shedFactor.
-	shedTicks  tick = 15
-	shedFactor      = 0.8
+	shedTicks  = 15
+	shedFactor = 0.8
 	// Each tick without saturation multiplies that limit by recoveryFactor: it doubles in a second.
 	recoveryFactor = 1.07
 )

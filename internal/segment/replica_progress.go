@@ -14,8 +14,6 @@ const (
 	// and a roll would add its resent chunks to the congestion.
 	stallTimeout = 800 * time.Millisecond
 	// maxReplicaLag fails a replica, which bounds what is queued for it: 2.25 MB at 6 Mbps (S5).
-	// One that commits wait for fails only if it is silent that long: the encoder's window bounds
-	// its queue, and a roll would only add to it.
 	maxReplicaLag = 3 * time.Second
 )
 
@@ -64,14 +62,15 @@ func (p *replicaProgress) recordAck(monitor *peers.Monitor, synced, written prot
 	p.lagProbeOffset, p.lagProbeAt = written, now
 }
 
-func (p *replicaProgress) checkHealth(monitor *peers.Monitor, durable, written protocol.Offset, now time.Duration) {
+func (p *replicaProgress) checkHealth(pool *WriterPool, written protocol.Offset) {
 	if !p.isActive() || p.synced == written {
 		return
 	}
-	if now-p.lastAckAt >= maxReplicaLag || p.synced < durable && now-p.lagProbeAt >= maxReplicaLag {
+	monitor, now, minTimeout := pool.peers, pool.sweepTime, 2*pool.commitLatency
+	if now-p.lagProbeAt >= max(maxReplicaLag, minTimeout) {
 		p.isFailed = true
 		monitor.ReportStall(p.Node)
-	} else if !p.isStalled && (now-max(p.lastAckAt, p.traffic.lastAckAt) >= stallTimeout || !monitor.GetStatus(p.Node).IsReachable) {
+	} else if !p.isStalled && (now-max(p.lastAckAt, p.traffic.lastAckAt) >= max(stallTimeout, minTimeout) || !monitor.GetStatus(p.Node).IsReachable) {
 		p.isStalled = true
 		monitor.ReportStall(p.Node)
 	}

@@ -167,6 +167,7 @@ func (w *Writer) commitDurableChunks() {
 		w.committedFlags.Include(chunk.Flags)
 		env.Metrics.Observe(&commitLatency, now-w.writeTimes[index])
 	}
+	w.pool.commitLatency = max(w.pool.commitLatency, now-w.writeTimes[0])
 	w.writeTimes = w.writeTimes[len(chunks):]
 	w.pool.feed.publishCommit(w.key, chunks)
 	for index := range w.replicas {
@@ -179,7 +180,7 @@ func (w *Writer) commitDurableChunks() {
 func (w *Writer) runSweep(now time.Duration) {
 	for index := range w.replicas {
 		replica := &w.replicas[index]
-		replica.checkHealth(w.pool.peers, w.durable, w.written, w.pool.sweepTime)
+		replica.checkHealth(w.pool, w.written)
 		replica.checkCongestion(w.pool.peers, w.written, w.pool.sweepTime)
 	}
 	if now-w.lastSentAt >= RenewalInterval {

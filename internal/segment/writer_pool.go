@@ -23,6 +23,9 @@ type WriterPool struct {
 	sweepTime time.Duration
 	// traffic has an entry for each node that has been a replica.
 	traffic map[topology.NodeID]*nodeTraffic
+	// commitLatency is the highest recent one. Replica timeouts are at least twice as long, because
+	// on a saturated link every timeout would add a roll's resent chunks to the queue.
+	commitLatency time.Duration
 	// The credits pace the reactions to congestion. Each sweep adds reliefsPerSweep.
 	rollCredit, dropCredit int
 }
@@ -89,6 +92,7 @@ func (p *WriterPool) scheduleSweep() {
 
 func (p *WriterPool) runSweep() {
 	p.sweepTime += SweepInterval
+	p.commitLatency -= p.commitLatency / 10
 	p.rollCredit, p.dropCredit = min(p.rollCredit, 0)+reliefsPerSweep, reliefsPerSweep
 	now, uncommittedTotal := p.env.Now(), protocol.Offset(0)
 	for _, writer := range p.feed.localWriters.All() {
