@@ -18,6 +18,12 @@ func (f *injector) fillDisk(node *world.Node) {
 	f.scheduleReversal(func() { node.Disk.IsFull = false })
 }
 
+func (f *injector) fillAllDisks(*world.Node) {
+	for _, node := range f.Nodes {
+		f.fillDisk(node)
+	}
+}
+
 func (f *injector) failDisk(node *world.Node) {
 	node.Disk.Fail()
 	f.scheduleRestart(node)

@@ -31,6 +31,7 @@ var faultTypes = []faultType{
 	{"packet_faults", 2, (*injector).disturbPackets},
 	{"slow_disk", 3, (*injector).slowDisk},
 	{"full_disk", 2, (*injector).fillDisk},
+	{"all_disks_full", 2, (*injector).fillAllDisks},
 	{"failed_disk", 2, (*injector).failDisk},
 	{"archive_outage", 1, (*injector).failArchive},
 	{"empty_disk", 4, (*injector).wipeDisk},
