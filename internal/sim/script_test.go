@@ -52,3 +52,21 @@ func TestOracleReportsLossOutsideTheFaultModel(t *testing.T) {
 	`)
 	require.ErrorContains(t, err, "violation of promise")
 }
+
+func TestNoSecondSiteLosesDataAfterATrimThatL6Rejects(t *testing.T) {
+	runScript(t, 5, `
+		drop Append to=c
+	`+sealedStream+`
+		hold from=a
+		deliver prepareRequest from=a
+		deliver readRequest from=a
+		deliver acceptRequest from=a to=b
+		trim a offset=100 wait=100ms => pending # a and b have accepted the trim.
+		drop from=a to=b
+		wipe b
+		run 150ms
+		release acceptRequest to=c # A majority has voted, but b, d and e can still retain offset 0.
+		run 20ms
+		forget-loss => false
+	`)
+}

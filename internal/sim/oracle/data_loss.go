@@ -42,11 +42,16 @@ func (o *Oracle) ForgetDataLoss() bool {
 			return false
 		}
 	}
-	if o.CheckReplication(durableSiteCount) != nil {
+	if slices.ContainsFunc(o.streams, (*Stream).hasUncertainRegister) || o.CheckReplication(durableSiteCount) != nil {
 		return false
 	}
 	clear(o.destroyedCopies)
 	return true
+}
+
+// hasUncertainRegister reports that the log may still depend on copies that no candidate lists.
+func (s *Stream) hasUncertainRegister() bool {
+	return s.records.isUncertain() || slices.ContainsFunc(s.descriptors, (*descriptorRegister).isUncertain)
 }
 
 // hasSurplusReplica reports whether segment id lists stored, is archived, and has yet to be reduced
@@ -65,7 +70,11 @@ func (o *Oracle) CheckReplication(siteCount int) error {
 	for _, s := range o.streams {
 		for _, candidate := range s.records.listCandidates() {
 			for _, segment := range s.listSealedSegments(candidate.value) {
-				if sites, expected := s.listCompleteSites(segment), o.countRequiredSites(segment, siteCount); len(sites) < expected {
+				expected := o.countRequiredSites(segment, siteCount)
+				if s.isForgottenProposal(segment) { // No one can repair it.
+					expected = min(expected, durableSiteCount)
+				}
+				if sites := s.listCompleteSites(segment); len(sites) < expected {
 					return fmt.Errorf("segment %v of stream %q is complete in sites %v, expected %d sites", segmentSummary{segment}, s.Name, sites, expected)
 				}
 			}
@@ -75,6 +84,14 @@ func (o *Oracle) CheckReplication(siteCount int) error {
 		}
 	}
 	return nil
+}
+
+// isForgottenProposal reports an unchosen version of a descriptor that no current acceptor has.
+func (s *Stream) isForgottenProposal(segment *record.Descriptor) bool {
+	index := s.findDescriptorIndex(segment.Start)
+	return index < len(s.descriptors) && slices.ContainsFunc(s.descriptors[index].proposals, func(version *proposal[*record.Descriptor]) bool {
+		return version.value == segment && !version.isChosen && len(version.selectHolders(s.oracle.GetLatestMap().GetAcceptors(s.Name))) == 0
+	})
 }
 
 // listSealedSegments returns every usable version of the retained sealed segments of candidate.

@@ -86,6 +86,7 @@ func New(observed *world.World, policy Policy) *Oracle {
 func (o *Oracle) ObserveBoot(node *world.Node) {
 	node.Disk.OnRegistersSynced = func(entries []machine.KeyValue) { o.observeRegisters(node.ID, entries) }
 	node.Disk.OnChunksRemoved = func(key record.SegmentKey) { o.GetStream(key.Stream).checkCandidates() }
+	node.Disk.OnRegistersReplaced = func() { o.observeRegisterLoss(node.ID) }
 	o.observeMap(node.InitialMap)
 	node.Env.Topology.OnChange(o.observeMap)
 }
@@ -134,6 +135,15 @@ func (o *Oracle) observeRegisters(acceptor topology.NodeID, entries []machine.Ke
 			o.GetStream(stored.Stream).observeRecord(acceptor, stored)
 		default:
 			o.GetStream(stored.Stream).observeDescriptor(acceptor, stored)
+		}
+	}
+}
+
+func (o *Oracle) observeRegisterLoss(acceptor topology.NodeID) {
+	for _, stream := range o.streams {
+		stream.records.removeHolder(acceptor)
+		for _, register := range stream.descriptors {
+			register.removeHolder(acceptor)
 		}
 	}
 }

@@ -14,9 +14,13 @@ type proposal[T any] struct {
 	ballot record.Revision
 	value  T
 	voters []topology.NodeID
+	// holders have synced the proposal, as a vote or a copy, and have not lost their registers since.
+	holders []topology.NodeID
 	// isChosen is set once a majority has voted. It counts votes that a disk has lost since, so it
 	// holds for every chosen proposal and for a few that L6 rejects. No check assumes the converse.
 	isChosen bool
+	// isCertain is set once a majority are both voters and holders, which L6 cannot reject.
+	isCertain bool
 }
 
 // registerHistory is every proposal of one Paxos register.
@@ -39,8 +43,10 @@ func (h *registerHistory[T]) recordState(s *Stream, acceptor topology.NodeID, st
 	}
 	// A value below the promise was copied from a peer or accepted earlier; this write is no vote.
 	isVote := stored.Promised == stored.Accepted.Epoch || stored.Accepted.Epoch == 0
-	if isVote && !voted.isChosen {
-		voted.voters = append(voted.voters, acceptor)
+	if !voted.isCertain {
+		if voted.holders = append(voted.holders, acceptor); isVote {
+			voted.voters = append(voted.voters, acceptor)
+		}
 		h.countVotes(s)
 	}
 	return !found
@@ -54,8 +60,24 @@ func (h *registerHistory[T]) countVotes(s *Stream) {
 		}
 		if voted.isChosen {
 			h.latestChosen = voted
+			voted.isCertain = voted.isCertain || s.oracle.hasMajority(s.Name, voted.selectHolders(voted.voters))
 		}
 	}
+}
+
+func (p *proposal[T]) selectHolders(nodes []topology.NodeID) []topology.NodeID {
+	return slices.DeleteFunc(slices.Clone(nodes), func(node topology.NodeID) bool { return !slices.Contains(p.holders, node) })
+}
+
+func (h *registerHistory[T]) removeHolder(acceptor topology.NodeID) {
+	for _, held := range h.proposals {
+		held.holders = slices.DeleteFunc(held.holders, func(node topology.NodeID) bool { return node == acceptor })
+	}
+}
+
+// isUncertain reports that a later round might build on a proposal below latestChosen.
+func (h *registerHistory[T]) isUncertain() bool {
+	return h.latestChosen != nil && !h.latestChosen.isCertain
 }
 
 func (h *registerHistory[T]) findProposal(ballot record.Revision) (int, bool) {

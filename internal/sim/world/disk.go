@@ -32,6 +32,8 @@ type Disk struct {
 	OnRegistersSynced func(entries []machine.KeyValue)
 	// OnChunksRemoved, if not nil, is called after the node deleted or overwrote synced chunks.
 	OnChunksRemoved func(key record.SegmentKey)
+	// OnRegistersReplaced, if not nil, is called after a wipe, a rollback or CorruptRegisters.
+	OnRegistersReplaced func()
 
 	node      *Node
 	image     DiskImage
@@ -84,6 +86,9 @@ func (d *Disk) replaceImage(description string, image DiskImage) {
 	}
 	d.node.world.Tracef("%s disk %s", d.node.ID, description)
 	d.image = image.clone()
+	if d.OnRegistersReplaced != nil {
+		d.OnRegistersReplaced()
+	}
 }
 
 // CorruptChunk makes the chunk that contains offset fail its checksum, which the store learns
