@@ -73,7 +73,7 @@ copy and its deletion. Most need several faults within one message's flight.
 
 The fault `split_round` composes them for one lease round: a vote is lost with its disk, the voter
 catches up, a late vote completes the false majority, and the encoder moves to the other majority.
-It uses only delays and the disk faults of the fault model, and the oracle is unchanged.
+It uses only delays and the disk faults of the fault model.
 
 | Mutant, in seeds 0 to 999 | A seed that fails |
 |---|---|
@@ -116,3 +116,13 @@ To look for related bugs, two temporary fault mixes ran after these fixes: 35,00
 archiving, readers and a site outage, and 20,000 with membership changes, lost map notices and a fault
 at each node that first adopts a map. None failed. Neither mix was run without the fixes, so its
 sensitivity is unknown.
+
+## The first million with split rounds
+
+At ba2395f, 4 of 1,008,000 seeds failed. Each passes there with its fix. Three were errors of the oracle.
+
+| Seeds | Cause | Fix |
+|---|---|---|
+| 539852386577, 514645447286 (promise 1) | The injector left the fault model. A trim in one seed, and a repair in the other, got a majority only with a lost vote. L6 rejected it, and no node deleted anything. The oracle counted it as chosen, ignored the copies that only the earlier value lists, and let further sites lose them. Its claim that no check assumes a majority to be chosen was wrong for the fault model's own check. | No other site loses data until the latest value of every register has had a majority of voters that still held it. Seeds with a loss in a second site fell from 40% to 38%. |
+| 514645456027 (two copies) | An unchosen descriptor listed a wiped node. Its only acceptor had left the group, so no node could see it, let alone repair it. The chosen one had three copies. | Such a version needs two sites. Any that a current acceptor has still needs three. |
+| 866166027886 (obsolete copy) | A copy was written just after a sweep listed the disk. It waited for two start delays, and the bound allows one. | The start delay is now part of the interval between passes. |
