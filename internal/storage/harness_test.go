@@ -42,7 +42,10 @@ func openConfiguredStore(t testing.TB, files fileSystem, config Config, limits l
 	config.Logger = slog.New(slog.NewTextHandler(t.Output(), &slog.HandlerOptions{Level: slog.LevelError}))
 	store, err := openStore(config, files, limits)
 	require.NoError(t, err)
-	t.Cleanup(func() { require.NoError(t, store.Close()) })
+	t.Cleanup(func() {
+		require.NoError(t, store.Close())
+		store = nil // A parallel subtest retains this function, and thus its files, until its parent ends.
+	})
 	return &testStore{store, t, loop, registry}
 }
 
