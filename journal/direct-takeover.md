@@ -28,9 +28,9 @@ current encoder to stop first.
 RTMP takes over before it accepts the publish command. An unpaced ffmpeg sends a 1 s clip in
 milliseconds, so with a later takeover two sessions could commit in the wrong order.
 
-SRT takes over at its first chunk. Its packets are delivered one latency after they were sent, so a
-takeover at the handshake would fence the previous connection with up to a whole latency undelivered.
-The handshake only checks the token, the quorum and admission.
+SRT does the same. It first took over at its first chunk, because gosrt delivered packets one latency
+after they were sent; [media-ingest.md](media-ingest.md) says why that changed. The SRT results below
+are from the earlier design.
 
 ## Results
 
@@ -60,7 +60,7 @@ an immediate `baton end` kept 166 of 346 audio frames, and an immediate second p
 | The owner reports its total time waiting for input | **Chosen**; the others were not built. |
 
 The total grows in real time for a dead or a live encoder, and hardly at all for a closed one. RTMP
-counts the time in socket reads, and SRT the time until the shutdown packet. Both callers poll until
+counts the time in socket reads, and SRT the time with an empty receive buffer. Both callers poll until
 it has grown by 250 ms or the owner has sealed. A reconnect polls during the arbitration, which is
 longer. A resumable session is not polled. An encoder that sends faster than the cluster commits
 cannot be told from a closed one, so the wait ends after 48 MiB or 20 s.

@@ -21,15 +21,38 @@ acknowledged frames were delivered.
 |---|---|
 | Latency 0 | Not built. The caller can raise it, and it leaves no time for retransmission. |
 | A UDP proxy that delays the shutdown packet | Not built. gosrt takes no `PacketConn`, so every packet would cross the kernel twice more. |
-| Our own receiver on gosrt's packet codec | Not built. It could deliver without delay and apply backpressure, but we would own a handshake, encryption and loss recovery. |
-| Block in gosrt's `Logger` until the buffer is read | **Chosen.** 50 of 50 frames, in 45 lines. |
+| Our own receiver on gosrt's packet codec | Rejected at first, since we would own a handshake and loss recovery. Built later; see the next section. |
+| Block in gosrt's `Logger` until the buffer is read | Built first. 50 of 50 frames, in 45 lines. |
 
 gosrt logs the shutdown packet on the connection's own goroutine just before it closes, so the wait
-delays no other connection. That order is not a documented contract; a test pins it.
+delays no other connection. That order is not a documented contract.
 
 ffmpeg's 1 s publishes still came up 2,632 to 3,948 bytes short of 742,788. A relay counted the
 bytes on the wire in three more runs: 742,788, 740,156 and 738,840, each equal to what was stored.
 The sender discards them; with `linger=5` none were missing.
+
+## SRT without a playout delay
+
+gosrt's connection holds every packet for the latency, and that cannot be turned off. A connection
+therefore took over at its first chunk, one latency after its handshake. With a latency of 8 s,
+`baton end` directly after a 1 s publish failed with `not_found`.
+
+| Option | Outcome |
+|---|---|
+| Refuse the session if the stream was ended since the handshake | Not built. It discards video that arrived before a clean close. |
+| Keep gosrt, and take over before accepting the caller | Not built. The caller's 3 s connect timeout would have to cover the previous connection's latency, and a new owner would look silent for its own, so two encoders could evict each other forever. |
+| Our own receiver on gosrt's packet codec and encryption | **Chosen.** A recorder needs order, not timing. |
+
+A packet now waits only for an earlier missing one, and the caller is accepted after the takeover.
+The minimum latency rose from 250 ms to 1 s, since it no longer delays anything else. The cost is
+about 400 more lines, and no FEC or version 4 handshake.
+
+Two wrong guesses:
+
+- *An inbox of 4,096 packets per tick is ample.* An unpaced ffmpeg with 10,000 small frames lost two
+  thirds of them in a loaded run, probably there. The inbox now holds the flow window that the handshake announces.
+- *Every loss is recovered.* libsrt leaves retransmission to the receiver's loss reports, so the last
+  packets before a close stay lost. The lossy-link test spares them.
 
 ## gortmplib's ServerConn
 
@@ -67,6 +90,27 @@ passes every packet through four goroutines, and acknowledges every 10 ms.
 |---|---|---|
 | RTMP | 1.85, 1.71, 1.96 | 3.88, 3.66, 4.12 |
 | SRT | 2.97, 3.08, 2.96 | 4.67, 4.90, 4.81 |
+
+Those figures are with gosrt's connection. Removing its goroutines gained less than expected. In a
+profile of the new receiver, 41% of the time was in the runtime's monitor thread, which a system call
+wakes whenever the process was idle. The number of wakeups matters, and each acknowledgement causes
+two: the tick and the caller's reply. One agent per variant, side by side for 10 s, by `perf stat`:
+
+| Receiver | Percent of a core | Context switches |
+|---|---|---|
+| gosrt, 10 ms tick | 3.50 | 7,328 |
+| Ours, 20 ms tick | 2.98 | 7,750 |
+| Ours, 50 ms tick (**chosen**) | 1.98, 2.07 | 4,377, 4,734 |
+
+The benchmark above, alternating the two receivers at a load average of 28 to 107:
+
+| SRT | gosrt | Ours |
+|---|---|---|
+| Agent | 3.49, 3.37, 3.50 | 2.06, 2.03, 2.24 |
+| Direct, owner | 2.22, 1.73, 1.93 | 1.44, 1.33, 1.43 |
+| Direct, all five nodes | 3.50, 2.63, 3.14 | 2.47, 2.26, 3.17 |
+
+The direct rows also include other changes to the node between the two commits.
 
 ## Stopping the agent
 
