@@ -45,7 +45,7 @@ therefore took over at its first chunk, one latency after its handshake. With a 
 
 A packet now waits only for an earlier missing one, and the caller is accepted after the takeover.
 The minimum latency rose from 250 ms to 1 s, since it no longer delays anything else. The cost is
-about 400 more lines, and no FEC or version 4 handshake.
+about 350 more lines, and no FEC or version 4 handshake.
 
 Two wrong guesses:
 
