@@ -37,21 +37,22 @@ func (s *Service) startSweeps() {
 	}
 }
 
-// runSweeps visits every local copy, and repeats that after interval. A pass starts at a random
+// runSweeps visits every local copy, and repeats that within interval. A pass starts at a random
 // copy, so that a node that restarts often still reaches all of them.
 func (s *Service) runSweeps(interval time.Duration, visit segmentVisitor) {
+	startDelay := sweepDelayFactor * s.options.AuditDelay // Jitter at most doubles it.
 	s.listLocalSegments(nil, func(keys []record.SegmentKey) {
 		first := s.env.Random.IntN(len(keys) + 1)
 		keys = slices.Concat(keys[first:], keys[:first])
 		var visitFrom func(index int)
 		visitFrom = func(index int) {
 			if index == len(keys) {
-				s.env.AfterFunc(interval, func() { s.runSweeps(interval, visit) })
+				s.env.AfterFunc(max(0, interval-2*startDelay), func() { s.runSweeps(interval, visit) })
 				return
 			}
 			visit(keys[index], float64(index+1)/float64(len(keys)), func() { s.env.AfterFunc(sweepDelay, func() { visitFrom(index + 1) }) })
 		}
-		s.env.AfterFunc(s.env.AddJitter(sweepDelayFactor*s.options.AuditDelay), func() { visitFrom(0) })
+		s.env.AfterFunc(s.env.AddJitter(startDelay), func() { visitFrom(0) })
 	})
 }
 

@@ -2,6 +2,7 @@ package sim_test
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -82,5 +83,20 @@ func TestCopyThatIsCorruptedAfterItsVerificationIsRestored(t *testing.T) {
 		read b => [0, 100)
 		copies within=2m => 3
 		forget-loss => true
+	`))
+}
+
+func TestCopyThatASweepHasJustMissedWaitsForOneStartDelay(t *testing.T) {
+	config := newClusterConfig(t, 5)
+	config.Options.Repair.AuditDelay, config.Options.Repair.SweepInterval = time.Second, 8*time.Second
+	require.NoError(t, sim.RunScript(config, `
+		connect a => resumed=0 # The first pass listed the empty disks 2 s ago.
+		drop Append
+		drop Fence to=a
+		append a wait=50ms => pending
+		connect d encoder=second => resumed=0
+		heal
+		stored => 1
+		stored within=11700ms => 0 # The interval and the longest start delay add up to 14 s.
 	`))
 }
