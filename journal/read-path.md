@@ -119,6 +119,8 @@ Separate slots would double the replies in flight. With refusal, a saturated sit
 
 The steps are equal so that a minority of slow fetches, as from one slow disk, does not lower the limit for all.
 
+With 18 local processes in six sites, the audit of 600 streams after 12,000 reconnects took 8.7, 8.6 and 7.6 s before both changes and 4.8, 6.2 and 6.6 s after, in alternating runs that include the cluster's shutdown. With 900 streams and 5,000 reconnects there was no difference, at 5.7 and 5.6 s.
+
 ## Partial partitions
 
 Both were found with `baton bench`; the figures are the maximum `read_lag_ms` of single runs.
