@@ -1,6 +1,7 @@
 package direct
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"time"
@@ -63,6 +64,9 @@ func (s *session) maintainLease() error {
 	if err == nil || s.err != nil {
 		return s.err
 	}
+	if isShed := protocol.GetCode(err) == protocol.CodeOverloaded; isShed {
+		s.hello.State.AdmittedAt = 0
+	}
 	for deadline := time.Now().Add(resumeTimeout); canResume(err) && time.Now().Before(deadline); {
 		time.Sleep(resumeRetryInterval)
 		err = s.acquireLease()
@@ -88,7 +92,8 @@ func (s *session) acquireLease() error {
 	if err := s.releaseCommitted(); err != nil {
 		return err
 	}
-	s.hello.State.Attempt = s.hello.Attempt // Admission control now treats the session as resuming.
+	s.hello.State.Attempt = s.hello.Attempt
+	s.hello.State.AdmittedAt = cmp.Or(s.hello.State.AdmittedAt, time.Now().UnixMilli()) // The session now counts as resuming.
 	for _, chunk := range s.unacked {
 		if err := s.connection.Write(chunk); err != nil {
 			return err
