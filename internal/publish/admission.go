@@ -48,7 +48,7 @@ func newAdmission(maxStreams int) admission {
 }
 
 func (a *admission) recordTick(roundTrip time.Duration) {
-	a.sharedWindow.recordTick(roundTrip)
+	a.sharedWindow.recordTick(roundTrip, a.unackedBytes)
 	if a.isShedding() {
 		a.probationLimit = max(1, shedFactor*min(a.probationLimit, float64(a.probationCount)))
 	} else if a.sharedWindow.saturatedTicks == 0 {

@@ -174,6 +174,30 @@ func TestSlowCommitsWithoutQueueAreNotOverload(t *testing.T) {
 	})
 }
 
+func TestWindowReopensAfterSyncsBecomeSlow(t *testing.T) {
+	runWithBottleneck(t, 150, 20*time.Millisecond, func(t *testing.T, b *bottleneck) {
+		b.offerStreams(10, newHello, 0)
+		time.Sleep(5 * time.Second)
+		b.service.loop.Run(func() { b.latency = 400 * time.Millisecond })
+		time.Sleep(35 * time.Second)
+		streams := b.offerStreams(20, newHello, 0)
+		require.Len(t, streams, 20)
+		time.Sleep(5 * time.Second)
+		b.requireUndisturbed(t, streams, time.Second)
+	})
+}
+
+func TestBacklogOnAnIdleNodeCatchesUpAfterSyncsBecomeSlow(t *testing.T) {
+	runWithBottleneck(t, 150, 20*time.Millisecond, func(t *testing.T, b *bottleneck) {
+		b.offerStreams(1, newHello, 0)
+		time.Sleep(time.Second)
+		b.service.loop.Run(func() { b.latency = 400 * time.Millisecond })
+		streams := b.offerStreams(1, newHello, 20*time.Second)
+		time.Sleep(10 * time.Second)
+		require.Less(t, b.measureStreams(streams).maxBacklog, time.Second)
+	})
+}
+
 func TestBacklogsUseOnlySpareBandwidth(t *testing.T) {
 	runWithBottleneck(t, 100, 40*time.Millisecond, func(t *testing.T, b *bottleneck) {
 		established := b.offerStreams(60, resumingHello, 0)

@@ -18,7 +18,12 @@ const (
 	// headroomBytes bounds the unused part of the window, which no ack has shown to fit.
 	headroomBytes = maxWindowBytes
 	// baseLatencyGrowth per tick lets the node learn in 20 s that its syncs became 200 ms slower.
+	// maxSyncLatency keeps a lasting overload from being learned that way.
 	baseLatencyGrowth = time.Millisecond
+	maxSyncLatency    = 300 * time.Millisecond
+	// Latency that outlasts maxLateTicks is not the window's doing. The node as a whole may then have
+	// headroomBytes unacked, which reopens the window only on a nearly idle node.
+	maxLateTicks = 20
 	// minShareBytes per tick lets a 6 Mbps stream catch up, if slowly.
 	minShareBytes = 90_000
 )
@@ -34,6 +39,8 @@ type sharedWindow struct {
 	// commit latency, and roundTrip follows a change of replicas at once.
 	baseLatency, roundTrip time.Duration
 	sample                 ackSample
+	// lateTicks counts the ticks since one whose acks met the target.
+	lateTicks tick
 
 	// isContended says that writers wait because of a queue, and not only for the window to grow.
 	isContended bool
@@ -47,6 +54,10 @@ type ackSample struct {
 	chunkCount  int
 	queueDelay  time.Duration
 	sharedBytes int
+}
+
+func (s ackSample) getMeanDelay() time.Duration {
+	return s.queueDelay / time.Duration(max(1, s.chunkCount))
 }
 
 func newSharedWindow() sharedWindow {
@@ -80,7 +91,7 @@ func (w *sharedWindow) recordAck(chunk unackedChunk) {
 	latency := time.Since(chunk.writtenAt)
 	w.baseLatency = min(w.baseLatency, latency)
 	queueDelay := max(0, latency-max(w.baseLatency, w.roundTrip))
-	gain := max(-maxShrinkGain, growthGain*(1-float64(queueDelay)/float64(targetQueueDelay)))
+	gain := max(-maxShrinkGain, growthGain*(1-float64(queueDelay)/float64(w.getTargetDelay())))
 	w.limitBytes = max(0, w.limitBytes+int(gain*float64(chunk.bytes)))
 	w.sample.chunkCount++
 	w.sample.queueDelay += queueDelay
@@ -90,16 +101,12 @@ func (w *sharedWindow) recordAck(chunk unackedChunk) {
 	w.wakeFirstWaiter()
 }
 
-func (w *sharedWindow) recordTick(roundTrip time.Duration) {
+func (w *sharedWindow) recordTick(roundTrip time.Duration, nodeBytes int) {
 	sample, waiterCount := w.sample, w.waiters.Len()
 	w.roundTrip, w.sample = roundTrip, ackSample{}
-	meanDelay := sample.queueDelay / time.Duration(max(1, sample.chunkCount))
-	if meanDelay > targetQueueDelay {
-		w.limitBytes = min(w.limitBytes, w.unackedBytes)
-	} else if waiterCount == 0 { // An idle node has no acks to restore its window.
-		w.limitBytes = min(w.limitBytes+minShareBytes, w.unackedBytes+headroomBytes)
-	}
-	w.isContended = waiterCount > 0 && (w.isContended || meanDelay > targetQueueDelay/2)
+	w.adjustLimit(sample, nodeBytes)
+	meanDelay := sample.getMeanDelay()
+	w.isContended = waiterCount > 0 && (w.isContended || meanDelay > w.getTargetDelay()/2)
 	isStarved := w.isContended && sample.sharedBytes < waiterCount*minShareBytes
 	switch {
 	case sample.chunkCount > 0 && (isStarved || meanDelay > maxQueueDelay): // A stall says nothing about load.
@@ -107,8 +114,32 @@ func (w *sharedWindow) recordTick(roundTrip time.Duration) {
 	case w.isContended:
 		w.saturatedTicks = max(w.saturatedTicks-1, 0)
 	default: // The window's own queue must not raise its target.
-		w.saturatedTicks, w.baseLatency = 0, w.baseLatency+baseLatencyGrowth
+		w.saturatedTicks = 0
+		if w.baseLatency < roundTrip+maxSyncLatency {
+			w.baseLatency += baseLatencyGrowth
+		}
 	}
+}
+
+func (w *sharedWindow) adjustLimit(sample ackSample, nodeBytes int) {
+	switch {
+	case sample.getMeanDelay() > w.getTargetDelay():
+		w.lateTicks, w.limitBytes = w.lateTicks+1, min(w.limitBytes, w.unackedBytes)
+	case sample.chunkCount > 0:
+		w.lateTicks = 0
+	default:
+		w.lateTicks++
+	}
+	if w.lateTicks > maxLateTicks {
+		w.limitBytes = max(w.limitBytes, w.unackedBytes+headroomBytes-nodeBytes)
+		w.wakeFirstWaiter()
+	}
+	w.limitBytes = min(w.limitBytes, w.unackedBytes+headroomBytes)
+}
+
+// getTargetDelay is longer on slow disks, where a chunk may wait for one whole earlier sync.
+func (w *sharedWindow) getTargetDelay() time.Duration {
+	return max(targetQueueDelay, w.baseLatency-w.roundTrip)
 }
 
 func (w *sharedWindow) wakeFirstWaiter() {
