@@ -54,6 +54,8 @@ type Connection struct {
 	// admittedAt is the session's ResumeState.AdmittedAt, or 0 until this node admits it.
 	admittedAt         int64
 	remainingProbation tick
+	// isWaiting is set while Write waits for the shared window.
+	isWaiting bool
 }
 
 // CreateSession returns the state of a new session, and the latest record of the stream, which
@@ -139,7 +141,7 @@ func (c *Connection) Write(chunk protocol.Chunk) error {
 	})
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	for c.window.isFull(s.admission.unackedBytes) {
+	for c.window.isFull(s.admission.sharedWindow.nodeBytes) {
 		c.changed.Wait()
 	}
 	return c.getCloseError()
@@ -149,12 +151,14 @@ func (c *Connection) Write(chunk protocol.Chunk) error {
 func (c *Connection) chargeChunk(header protocol.ChunkHeader) {
 	s, byteCount := c.service, int(header.Length)+chunkOverheadBytes
 	isUnacked := func() bool { return !c.status.IsClosed && header.End() > c.status.Committed }
+	c.isWaiting = true
 	isShared := s.admission.sharedWindow.reserveBytes(byteCount, &c.changed, func() bool {
-		return isUnacked() && (c.remainingProbation > 0 || c.window.isReservationUsed())
+		return isUnacked() && !c.window.hasReservation(byteCount, c.remainingProbation > 0)
 	})
+	c.isWaiting = false
 	if isUnacked() {
 		c.window.addChunk(unackedChunk{header.End(), byteCount, time.Now(), isShared})
-		s.admission.unackedBytes += byteCount
+		s.admission.sharedWindow.nodeBytes += byteCount
 	}
 }
 
@@ -165,13 +169,10 @@ func (c *Connection) releaseChunks() {
 		end = math.MaxUint64
 	}
 	c.window.releaseChunks(end, func(chunk unackedChunk) {
-		s.admission.unackedBytes -= chunk.bytes
 		if !c.status.IsClosed && !chunk.writtenAt.Before(c.resumedAt) { // Resume may ack early data at once.
 			s.admission.sharedWindow.recordAck(chunk)
 		}
-		if chunk.isShared {
-			s.admission.sharedWindow.releaseBytes(chunk.bytes)
-		}
+		s.admission.sharedWindow.releaseChunk(chunk)
 	})
 }
 

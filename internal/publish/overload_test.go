@@ -61,6 +61,7 @@ func (s *liveStream) writeChunks() {
 func runWithBottleneck(t *testing.T, streamCapacity int, latency time.Duration, test func(*testing.T, *bottleneck)) {
 	runWithService(t, 0, func(t *testing.T, service *Service) {
 		b := &bottleneck{service: service, streamCapacity: streamCapacity, latency: latency}
+		service.getReplicaRoundTrip = func() time.Duration { return min(latency, 120*time.Millisecond) }
 		service.connectOwner = func(hello ingest.Hello, target ingest.Encoder) streamOwner {
 			service.loop.Post(func() { target.Resume(hello.State, 0) })
 			return &liveStream{bottleneck: b, connection: (*Connection)(target.(*encoder))}
@@ -123,7 +124,7 @@ func TestOverloadShedsOnlySessionsOnProbation(t *testing.T) {
 		excess := b.offerStreams(250, newHello, 0)
 		require.Less(t, len(excess), 150)
 		require.Len(t, b.offerStreams(1, resumingHello, 0), 1)
-		time.Sleep(2 * time.Second)
+		time.Sleep(4 * time.Second)
 
 		shed := b.measureStreams(excess).closed
 		require.LessOrEqual(t, len(excess)-len(shed), 20)
@@ -135,18 +136,23 @@ func TestOverloadShedsOnlySessionsOnProbation(t *testing.T) {
 	})
 }
 
-func TestStandingQueueRefusesOnlyNewSessions(t *testing.T) {
-	runWithBottleneck(t, 100, 40*time.Millisecond, func(t *testing.T, b *bottleneck) {
-		established := b.offerStreams(90, resumingHello, 0)
-		time.Sleep(10 * time.Second)
-		b.service.loop.Run(func() { b.idleAt = time.Now().Add(maxQueueDelay + 2*targetQueueDelay) })
-		time.Sleep(1500 * time.Millisecond)
-		require.Empty(t, b.offerStreams(1, newHello, 0))
-		require.Len(t, b.offerStreams(1, resumingHello, 0), 1)
-		time.Sleep(10 * time.Second)
-		require.Len(t, b.offerStreams(1, newHello, 0), 1)
-		require.Empty(t, b.measureStreams(established).closed)
-	})
+func TestStallOrLatencyStepDuringARampShedsNobody(t *testing.T) {
+	for name, applyFault := range map[string]func(*bottleneck){
+		"stall":        func(b *bottleneck) { b.idleAt = time.Now().Add(2 * time.Second) },
+		"latency step": func(b *bottleneck) { b.latency += 250 * time.Millisecond },
+	} {
+		t.Run(name, func(t *testing.T) {
+			runWithBottleneck(t, 130, 40*time.Millisecond, func(t *testing.T, b *bottleneck) {
+				streams := b.offerStreams(80, newHello, 0)
+				b.service.loop.Run(func() { applyFault(b) })
+				time.Sleep(6 * time.Second)
+				streams = append(streams, b.offerStreams(20, newHello, 0)...)
+				require.Len(t, streams, 100)
+				time.Sleep(10 * time.Second)
+				b.requireUndisturbed(t, streams, 2500*time.Millisecond)
+			})
+		})
+	}
 }
 
 func TestBurstThatFitsIsNotSlowed(t *testing.T) {
@@ -171,19 +177,6 @@ func TestSlowCommitsWithoutQueueAreNotOverload(t *testing.T) {
 		result := b.measureStreams(streams)
 		require.Empty(t, result.closed)
 		require.Less(t, result.maxBacklog, b.latency+targetQueueDelay)
-	})
-}
-
-func TestWindowReopensAfterSyncsBecomeSlow(t *testing.T) {
-	runWithBottleneck(t, 150, 20*time.Millisecond, func(t *testing.T, b *bottleneck) {
-		b.offerStreams(10, newHello, 0)
-		time.Sleep(5 * time.Second)
-		b.service.loop.Run(func() { b.latency = 400 * time.Millisecond })
-		time.Sleep(35 * time.Second)
-		streams := b.offerStreams(20, newHello, 0)
-		require.Len(t, streams, 20)
-		time.Sleep(5 * time.Second)
-		b.requireUndisturbed(t, streams, time.Second)
 	})
 }
 

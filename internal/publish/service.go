@@ -173,21 +173,13 @@ func (s *Service) handleTick() bool {
 	defer s.mutex.Unlock()
 	s.now++
 	s.startNotifications()
-	s.admission.recordTick(roundTrip)
-	isContended := s.admission.sharedWindow.isContended
+	s.updateAdmission(roundTrip)
 	for c := range s.connections {
 		if s.now-c.notifiedAt >= heartbeatTicks {
 			s.scheduleNotification(c)
 		}
-		c.window.recordTick(isContended)
-		if c.remainingProbation > 0 && !isContended {
-			c.setProbation(c.remainingProbation - 1)
-		}
 	}
-	if s.admission.isShedding() {
-		s.shedSessions()
-	}
-	s.metrics.unackedBytes.Set(float64(s.admission.unackedBytes))
+	s.metrics.unackedBytes.Set(float64(s.admission.sharedWindow.nodeBytes))
 	s.isTicking = len(s.connections) > 0
 	return s.isTicking
 }

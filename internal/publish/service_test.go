@@ -85,7 +85,7 @@ func TestBacklogAdvancesOneWindowPerCommit(t *testing.T) {
 		owner.connection.Close(nil)
 		require.True(t, owner.isDisconnected)
 		require.ErrorIs(t, owner.connection.Wait(), ErrDisconnected)
-		require.Zero(t, service.admission.unackedBytes)
+		require.Zero(t, service.admission.sharedWindow.nodeBytes)
 	})
 }
 
@@ -106,7 +106,7 @@ func TestFullNodeLimitsEveryStreamToOneChunk(t *testing.T) {
 			last.writeUntilBlocked(length)
 		}
 		require.EqualValues(t, length, last.written)
-		require.Less(t, service.admission.unackedBytes, maxNodeBytes+streamCount*length)
+		require.Less(t, service.admission.sharedWindow.nodeBytes, maxNodeBytes+streamCount*length)
 		requireRefusal(t, service, newHello, protocol.CodeOverloaded)
 	})
 }

@@ -15,17 +15,15 @@ const (
 	// up to maxShrinkGain times as many. The window thus reacts equally fast at any bandwidth.
 	growthGain    = 0.5
 	maxShrinkGain = 1.0
-	// headroomBytes bounds the unused part of the window, which no ack has shown to fit.
+	// headroomBytes bounds the unused part of the window, which no ack has shown to fit. A node
+	// with fewer unacked bytes causes no queue, and ignores the window.
 	headroomBytes = maxWindowBytes
-	// baseLatencyGrowth per tick lets the node learn in 20 s that its syncs became 200 ms slower.
-	// maxSyncLatency keeps a lasting overload from being learned that way.
-	baseLatencyGrowth = time.Millisecond
-	maxSyncLatency    = 300 * time.Millisecond
-	// Latency that outlasts maxLateTicks is not the window's doing. The node as a whole may then have
-	// headroomBytes unacked, which reopens the window only on a nearly idle node.
-	maxLateTicks = 20
-	// minShareBytes per tick lets a 6 Mbps stream catch up, if slowly.
-	minShareBytes = 90_000
+	// Latency that outlasts maxLateTicks of a shrinking window may have another cause, such as slower
+	// syncs or a busy CPU. Up to maxAssumedLatency of it then counts as base latency.
+	maxLateTicks      = 10
+	maxAssumedLatency = 200 * time.Millisecond
+	// baseLatencyDecay per tick of contention retracts a wrong assumption that no ack can disprove.
+	baseLatencyDecay = time.Millisecond
 )
 
 // sharedWindow is the congestion window of the traffic that can wait: backlogs, and sessions on
@@ -33,31 +31,19 @@ const (
 // live established sessions leave, wherever the bottleneck is. See journal/overload.md.
 type sharedWindow struct {
 	limitBytes, unackedBytes int
+	// nodeBytes is the sum over all connections, shared or not.
+	nodeBytes int
 	// waiters holds the *sync.Cond of each blocked writer, in arrival order.
 	waiters list.List
-	// Queueing delay is latency above the higher of these two. baseLatency is the lowest recent
-	// commit latency, and roundTrip follows a change of replicas at once.
+	// baseLatency is the lowest commit latency. roundTrip follows a change of replicas at once.
 	baseLatency, roundTrip time.Duration
-	sample                 ackSample
-	// lateTicks counts the ticks since one whose acks met the target.
+	// These sum up the acks since the last tick.
+	ackCount        int
+	totalQueueDelay time.Duration
+	// lateTicks counts the ticks from late acks until acks meet the target again.
 	lateTicks tick
-
 	// isContended says that writers wait because of a queue, and not only for the window to grow.
 	isContended bool
-	// saturatedTicks rises up to shedTicks while they get less than minShareBytes each, or commits
-	// queue for more than maxQueueDelay.
-	saturatedTicks tick
-}
-
-// ackSample sums up the acks of one tick.
-type ackSample struct {
-	chunkCount  int
-	queueDelay  time.Duration
-	sharedBytes int
-}
-
-func (s ackSample) getMeanDelay() time.Duration {
-	return s.queueDelay / time.Duration(max(1, s.chunkCount))
 }
 
 func newSharedWindow() sharedWindow {
@@ -82,64 +68,44 @@ func (w *sharedWindow) reserveBytes(byteCount int, changed *sync.Cond, isRequire
 	return true
 }
 
-func (w *sharedWindow) releaseBytes(byteCount int) {
-	w.unackedBytes -= byteCount
+func (w *sharedWindow) releaseChunk(chunk unackedChunk) {
+	w.nodeBytes -= chunk.bytes
+	if chunk.isShared {
+		w.unackedBytes -= chunk.bytes
+	}
 	w.wakeFirstWaiter()
 }
 
 func (w *sharedWindow) recordAck(chunk unackedChunk) {
 	latency := time.Since(chunk.writtenAt)
 	w.baseLatency = min(w.baseLatency, latency)
-	queueDelay := max(0, latency-max(w.baseLatency, w.roundTrip))
-	gain := max(-maxShrinkGain, growthGain*(1-float64(queueDelay)/float64(w.getTargetDelay())))
+	queueDelay := w.getQueueDelay(latency)
+	gain := max(-maxShrinkGain, growthGain*(1-float64(queueDelay)/float64(targetQueueDelay)))
 	w.limitBytes = max(0, w.limitBytes+int(gain*float64(chunk.bytes)))
-	w.sample.chunkCount++
-	w.sample.queueDelay += queueDelay
-	if chunk.isShared {
-		w.sample.sharedBytes += chunk.bytes
-	}
-	w.wakeFirstWaiter()
+	w.ackCount, w.totalQueueDelay = w.ackCount+1, w.totalQueueDelay+queueDelay
 }
 
-func (w *sharedWindow) recordTick(roundTrip time.Duration, nodeBytes int) {
-	sample, waiterCount := w.sample, w.waiters.Len()
-	w.roundTrip, w.sample = roundTrip, ackSample{}
-	w.adjustLimit(sample, nodeBytes)
-	meanDelay := sample.getMeanDelay()
-	w.isContended = waiterCount > 0 && (w.isContended || meanDelay > w.getTargetDelay()/2)
-	isStarved := w.isContended && sample.sharedBytes < waiterCount*minShareBytes
-	switch {
-	case sample.chunkCount > 0 && (isStarved || meanDelay > maxQueueDelay): // A stall says nothing about load.
-		w.saturatedTicks = min(w.saturatedTicks+1, shedTicks)
-	case w.isContended:
-		w.saturatedTicks = max(w.saturatedTicks-1, 0)
-	default: // The window's own queue must not raise its target.
-		w.saturatedTicks = 0
-		if w.baseLatency < roundTrip+maxSyncLatency {
-			w.baseLatency += baseLatencyGrowth
-		}
-	}
-}
-
-func (w *sharedWindow) adjustLimit(sample ackSample, nodeBytes int) {
-	switch {
-	case sample.getMeanDelay() > w.getTargetDelay():
+// recordTick reports whether there was any ack. A stall says nothing about load.
+func (w *sharedWindow) recordTick(roundTrip time.Duration) (hasAcks bool) {
+	hasAcks, meanDelay := w.ackCount > 0, w.totalQueueDelay/time.Duration(max(1, w.ackCount))
+	w.roundTrip, w.ackCount, w.totalQueueDelay = roundTrip, 0, 0
+	if meanDelay > targetQueueDelay || !hasAcks && w.lateTicks > 0 {
 		w.lateTicks, w.limitBytes = w.lateTicks+1, min(w.limitBytes, w.unackedBytes)
-	case sample.chunkCount > 0:
-		w.lateTicks = 0
-	default:
-		w.lateTicks++
+	} else if hasAcks {
+		w.lateTicks, w.limitBytes = 0, min(w.limitBytes, w.unackedBytes+headroomBytes)
 	}
-	if w.lateTicks > maxLateTicks {
-		w.limitBytes = max(w.limitBytes, w.unackedBytes+headroomBytes-nodeBytes)
-		w.wakeFirstWaiter()
+	w.isContended = w.waiters.Len() > 0 && (w.isContended || meanDelay > targetQueueDelay/2)
+	if w.lateTicks >= maxLateTicks {
+		w.baseLatency = max(w.baseLatency, roundTrip+maxAssumedLatency)
+	} else if w.isContended && w.baseLatency > roundTrip+targetQueueDelay {
+		w.baseLatency -= baseLatencyDecay
 	}
-	w.limitBytes = min(w.limitBytes, w.unackedBytes+headroomBytes)
+	return hasAcks
 }
 
-// getTargetDelay is longer on slow disks, where a chunk may wait for one whole earlier sync.
-func (w *sharedWindow) getTargetDelay() time.Duration {
-	return max(targetQueueDelay, w.baseLatency-w.roundTrip)
+// getQueueDelay allows for two syncs, because a chunk may have to wait for one that is in progress.
+func (w *sharedWindow) getQueueDelay(latency time.Duration) time.Duration {
+	return max(0, latency-w.roundTrip-2*max(0, w.baseLatency-w.roundTrip))
 }
 
 func (w *sharedWindow) wakeFirstWaiter() {
@@ -149,4 +115,6 @@ func (w *sharedWindow) wakeFirstWaiter() {
 }
 
 // isFull is false for an empty window, so a waiter is always woken by a release.
-func (w *sharedWindow) isFull() bool { return w.unackedBytes > w.limitBytes }
+func (w *sharedWindow) isFull() bool {
+	return w.unackedBytes > w.limitBytes && w.nodeBytes >= headroomBytes
+}

@@ -15,6 +15,9 @@ const (
 	rateTicks     = 20
 	// minReservedBytes carries 6 Mbps at a commit latency of 350 ms, until the bitrate is known.
 	minReservedBytes = 256 << 10
+	// probationReservedBytes is 1 s of 200 kbps, and 40 ms of 6 Mbps. Holding back a stream that
+	// needs less would free no bandwidth.
+	probationReservedBytes = 32 << 10
 	// At maxNodeBytes each stream may have only one unacked chunk.
 	maxNodeBytes = 256 << 20
 	// chunkOverheadBytes charges a chunk for its headers and queue entries, so that tiny chunks
@@ -61,8 +64,11 @@ func (w *window) recordTick(isContended bool) {
 	w.tickBytes = 0
 }
 
-func (w *window) isReservationUsed() bool {
-	return w.bytes >= max(minReservedBytes, reservedTicks*w.meanTickBytes)
+func (w *window) hasReservation(chunkBytes int, isOnProbation bool) bool {
+	if isOnProbation {
+		return w.bytes+chunkBytes <= probationReservedBytes
+	}
+	return w.bytes < max(minReservedBytes, reservedTicks*w.meanTickBytes)
 }
 
 // isFull is false for an empty window, so a blocked writer is always woken by an ack of its own.

@@ -14,8 +14,10 @@ const (
 	// beyond its round trip. That is twice the queue that backlogs and new sessions may cause.
 	congestedQueueDelay = 200 * time.Millisecond
 	congestionInterval  = 400 * time.Millisecond
-	// minDroppedLag spares a replica that is only just congested.
-	minDroppedLag = 300 * time.Millisecond
+	// A replica is dropped at minDroppedLag, or on a slow disk at minSlowDiskLag, which exceeds two
+	// syncs of 200 ms and a round trip: dropping a copy does not make a sync faster.
+	minDroppedLag  = 300 * time.Millisecond
+	minSlowDiskLag = 600 * time.Millisecond
 	// reliefsPerSweep moves or drops at most 120 Mbit/s of 6 Mbps copies each second, so that a
 	// queue drains before all streams have left it for the next node.
 	reliefsPerSweep = 2
@@ -85,8 +87,12 @@ func (w *Writer) DropSlowestReplica() bool {
 			slowest = &w.replicas[index]
 		}
 	}
+	lag, minLag := w.pool.sweepTime-slowest.lagProbeAt, minDroppedLag
+	if w.pool.peers.GetStatus(slowest.Node).IsDiskSlow {
+		minLag = minSlowDiskLag
+	}
 	responsiveCount, _ := w.CountReplicas()
-	if responsiveCount <= record.WriteQuorum || !slowest.isCongested || w.pool.sweepTime-slowest.lagProbeAt < minDroppedLag || w.pool.dropCredit == 0 {
+	if responsiveCount <= record.WriteQuorum || !slowest.isCongested || lag < minLag || w.pool.dropCredit == 0 {
 		return false
 	}
 	w.pool.dropCredit--

@@ -33,10 +33,12 @@ func TestBufferIsRecycledOnlyWhenNothingRefersToIt(t *testing.T) {
 		replica.HasReaders = func(string) bool { return hasReaders }
 		deliverAppend(Append{Chunks: []protocol.Chunk{protocol.NewChunk(0, make([]byte, 100))}, recycle: func() { recycleCount++ }})
 		actions := map[string]func(){
-			"sync":          func() { s.RunFor(100 * time.Millisecond) },
-			"renew":         func() { deliverAppend(Append{}) },
-			"commit":        func() { deliverAppend(Append{Watermark: 100}) },
-			"read tail":     func() { replica.handleReadTail(machine.Sender{}, &ReadTail{Key: key, End: 100}, func(*ReadTailReply) {}) },
+			"sync":   func() { s.RunFor(100 * time.Millisecond) },
+			"renew":  func() { deliverAppend(Append{}) },
+			"commit": func() { deliverAppend(Append{Watermark: 100}) },
+			"read tail": func() {
+				replica.handleReadTail(machine.Sender{}, &ReadTail{Key: key, End: 100}, func(*ReadTailReply) {})
+			},
 			"add reader":    func() { hasReaders = true },
 			"remove reader": func() { hasReaders = false },
 		}
