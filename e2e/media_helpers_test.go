@@ -48,7 +48,8 @@ func newFFmpegCommand(inputOptions, clip, url string) *exec.Cmd {
 	if strings.HasPrefix(url, "rtmp") {
 		outputOptions = "-c copy -f flv -flvflags no_duration_filesize"
 	} else if strings.HasPrefix(url, "srt") {
-		outputOptions += " -linger 5" // Otherwise libsrt discards its send buffer at the close.
+		// By default libsrt discards its send buffer at the close, and waits only 3 s for a takeover.
+		outputOptions += " -linger 5 -connect_timeout 30000"
 	}
 	return exec.Command("ffmpeg", slices.Concat(strings.Fields("-nostdin -v error "+inputOptions), []string{"-i", clip}, strings.Fields(outputOptions), []string{url})...)
 }

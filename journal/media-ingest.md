@@ -45,7 +45,8 @@ therefore took over at its first chunk, one latency after its handshake. With a 
 
 A packet now waits only for an earlier missing one, and the caller is accepted after the takeover.
 The minimum latency rose from 250 ms to 1 s, since it no longer delays anything else. The cost is
-about 350 more lines, and no FEC or version 4 handshake.
+about 350 more lines, no FEC or version 4 handshake, and a takeover that must fit in the caller's
+connect timeout. On an overloaded machine, evicting a live encoder exceeded 3 s in two of three runs.
 
 Two wrong guesses:
 
