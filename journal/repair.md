@@ -95,11 +95,22 @@ reported 0 in 12 of 67 samples before and 27 of 68 after (one run each; the olde
 unrelated commits). Decrementing the count at each repair was rejected, since a concurrent inspection
 could then produce a false 0. The earlier inspection merges fewer reports; that cost was not measured.
 
+It still left 0 under reconnects alone. The segments do lack a copy: a takeover fences the
+farthest replica before the last chunks arrive. They wait 30 to 100 s for an inspection, uncounted,
+and are counted only while that inspection's repair runs. At 200 reconnects per second the count could
+never be 0, so an operator could neither wait for it nor alert on it.
+
+A segment now does not count during its first 2 minutes if it has two complete copies, a repair is
+possible, and none of its nodes restarted, is unreachable or has a full or failed disk. In the soak,
+with 19,222 reconnects, the cluster's count was then 0 in all 120 samples. A wiped node's segments
+count at once, as before. A second gauge for the age of the oldest segment was not built: it would
+serve the alert, but not an operator who waits for 0.
+
 ## Copy rate
 
 A copy fetches from one source at a time, since hedged reads would double the traffic exactly when
-the link is full. All copies to a node share an AIMD window of 1 to 16 batches of 2 MiB, which halves
-when an append takes over 40 ms, or a fetch over 80 ms plus two round trips. No other controller was tried.
+the link is full. All copies to a node share a window of batches. A batch is congested if its append
+takes over 40 ms, or its fetch over 80 ms plus two round trips. The first window was AIMD, up to 16.
 
 One run of `workloads/large/wiped-node.yaml` with 20 live streams, five nodes on one disk, and other
 load on the machine. The harness marked it invalid (lag p99 70 ms, limit 50), so it is indicative.
@@ -113,8 +124,36 @@ load on the machine. The harness marked it invalid (lag p99 70 ms, limit 50), so
 | Live ack delay, p99 of each second | 89 to 92 ms before; at most 99 ms during the repair |
 
 That is 35% of the first limit and about 72% of the second, which is closer to what repair does when
-its sources share the disk. The limiting stage was not profiled. Ack delay has 90 ms to spare, so a
-larger window and higher thresholds are the first things to try on separate machines.
+its sources share the disk.
+
+The disk was a wrong guess. The window had been sized for batches of 2 MiB, and fetches were later cut
+to 1 MiB: 16 of them per 50 ms are 335 MB/s. The harness lag did not recur once runs had CPU priority
+over the machine's other work (p99 3 ms in each run below).
+
+In the following runs only the restarted node was on the disk, and the other four on tmpfs, so that
+sources do not compete with it. Other work did use the disk, and `dd` (2 MiB direct writes, before
+and after each run) shows how much that varied. First, one run of 3.7 GB for each option:
+
+| Window | MB/s over the middle 80% of the bytes | `dd` |
+|---|---|---|
+| AIMD up to 16 | 322; then it fell to 7 and did not finish, while another process also saw the disk stall | 662, 627 |
+| AIMD up to 64 | 470 | 377, 528 |
+| Up to 64, +1/8 per batch and -1/2 per congested batch (chosen) | 470 | 547, 475 |
+
+Those runs do not separate the last two. The model in `throttle_test.go` does: with one batch in 20
+slow at random, AIMD uses 15%, 55% and 88% of disks of 1,000, 250 and 50 batches per second, and the
+chosen rule 98%, 98% and 91%. The price is a longer queue: at most 80 ms against 60.
+
+Then `wiped-node.yaml`, with 12.3 GB repaired. All three runs were valid, without a violation.
+
+| MB/s from first to last byte | From the node's start | `dd` | Highest ack p99 of a second during the repair |
+|---|---|---|---|
+| 516 | 340 | 627, 611 | 98 ms |
+| 726 | 420 | 434, 524 | 98 ms |
+| 495 | 331 | 662, 588 | 101 ms |
+
+Ack p99 is 97 ms without repair, and 116 to 150 ms in the second of the kill. The first byte follows
+the start by 12.4 s, which is the audit delay. With all five nodes on tmpfs, one run reached 880 MB/s.
 
 ## Archive
 

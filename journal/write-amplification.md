@@ -33,3 +33,6 @@ A restart starts the 10 minutes again.
 
 Not built: telling the store when each segment expires. It cannot know of archiving or of a size
 limit in advance, and the time since the last deletion predicts both.
+
+With all three, `large/soak.yaml` wrote 3.18 bytes per acked byte: 0 by compaction, and 0.11 to the
+index and the registers. Its five nodes held 12.8 to 13.7 GB (medians of 5 minutes, after the first).
