@@ -216,6 +216,11 @@ func TestThirdCopiesYieldOnASlowUplinkAndReturn(t *testing.T) {
 	c.RunFor(21 * time.Second)
 	_, sentRatio = c.measureAcks(5 * time.Second)
 	require.InDelta(t, 2, sentRatio, 0.02)
+
+	// For over 40 s, the link lacked the capacity for 20 copies of 10 bytes per second.
+	c.RunFor(time.Minute)
+	require.Greater(t, c.GetCounter("baton_repaired_bytes_total"), 40*20*10)
+	require.Zero(t, c.nodes[0].GetGauge("baton_under_replicated_segments"))
 }
 
 // Every append waits 3.5 s, which is more than a third copy may lag.
