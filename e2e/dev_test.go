@@ -8,6 +8,7 @@ import (
 	"path/filepath"
 	"runtime"
 	"strings"
+	"syscall"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -29,6 +30,7 @@ func killProcess(t *testing.T, pid int) {
 	process, err := os.FindProcess(pid)
 	require.NoError(t, err)
 	require.NoError(t, process.Kill())
+	waitUntil(t, "the process has released its ports and locks", func() bool { return process.Signal(syscall.Signal(0)) != nil })
 }
 
 func waitForListener(t *testing.T, node localcluster.ManifestNode, isExpected bool) {

@@ -132,7 +132,9 @@ func (c testCluster) sumMetric(nodes []*localcluster.Node, name string) (total f
 // isolateNodes partitions isolated from the other nodes. Without arguments it heals the network.
 func (c testCluster) isolateNodes(isolated ...*localcluster.Node) {
 	c.t.Helper()
-	c.blockPairs(func(a, b *localcluster.Node) bool { return slices.Contains(isolated, a) != slices.Contains(isolated, b) })
+	c.blockPairs(func(a, b *localcluster.Node) bool {
+		return slices.Contains(isolated, a) != slices.Contains(isolated, b)
+	})
 }
 
 // isolateEveryNode leaves no node with a quorum, so a publisher cannot fail over.

@@ -52,19 +52,22 @@ func TestAgentLosesNoFrameAcrossAKilledOwnerAZombieAndAnOutage(t *testing.T) {
 		return owners
 	}
 
-	waitForOwners(cluster.Nodes[:1])
-	require.NoError(t, cluster.Nodes[0].Kill())
-	var zombie *localcluster.Node
-	var running []*localcluster.Node
-	// Each stream loses its next owner too. The last of those stays paused through the outage.
-	for owner := range waitForOwners(cluster.Nodes[1:]) {
-		if zombie != nil {
-			require.NoError(t, zombie.Resume())
+	// failOwners makes every stream lose its owner, one node at a time. The last one stays stopped.
+	failOwners := func(nodes []*localcluster.Node, stop, restart func(*localcluster.Node) error) (stopped *localcluster.Node, running []*localcluster.Node) {
+		for owner := range waitForOwners(nodes) {
+			if stopped != nil {
+				require.NoError(t, restart(stopped))
+				cluster.waitUntilReady(stopped)
+			}
+			stopped, running = owner, slices.DeleteFunc(slices.Clone(nodes), func(node *localcluster.Node) bool { return node == owner })
+			require.NoError(t, stop(stopped))
+			waitForOwners(running)
 		}
-		zombie, running = owner, slices.DeleteFunc(slices.Clone(cluster.Nodes[1:]), func(node *localcluster.Node) bool { return node == owner })
-		require.NoError(t, zombie.Pause())
-		waitForOwners(running)
+		return stopped, running
 	}
+
+	_, running := failOwners(cluster.Nodes, (*localcluster.Node).Kill, (*localcluster.Node).Start)
+	zombie, running := failOwners(running, (*localcluster.Node).Pause, (*localcluster.Node).Resume)
 	cluster.isolateEveryNode()
 	time.Sleep(outageDuration)
 	cluster.isolateNodes()
