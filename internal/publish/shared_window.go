@@ -9,8 +9,6 @@ import (
 const (
 	// targetQueueDelay is how long commits may wait in queues before the shared window shrinks.
 	targetQueueDelay = 100 * time.Millisecond
-	// maxQueueDelay shows an overload that fills no window, as when low bitrates exhaust a CPU.
-	maxQueueDelay = 500 * time.Millisecond
 	// An ack without queueing adds growthGain times its bytes to the window, and a late one removes
 	// up to maxShrinkGain times as many. The window thus reacts equally fast at any bandwidth.
 	growthGain    = 0.5
