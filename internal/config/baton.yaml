@@ -21,7 +21,7 @@ max_streams: 5000
 drain_timeout: 15s
 # The least time between two batches of media to a peer; the disk syncs at most twice as often.
 # A longer interval saves CPU, and adds up to 1.5 times its length to each ack.
-commit_interval: 10ms
+commit_interval: 15ms
 
 storage:
   # An owner seals a segment before it reaches either limit. Only sealed segments are repaired,
