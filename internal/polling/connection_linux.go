@@ -8,6 +8,8 @@ import (
 	"os"
 	"sync"
 	"time"
+
+	"github.com/covey-live/baton/internal/nonblocking"
 )
 
 // writeRetryDelay follows a write to a full socket, which means that the peer has stopped reading.
@@ -147,7 +149,7 @@ func (c *connection) Read(buffer []byte) (int, error) {
 			polled.isSuspended, polled.isDrained = false, false
 			continue
 		}
-		byteCount, err := polled.readAvailable(buffer)
+		byteCount, err := nonblocking.Read(uintptr(polled.rawSocket), buffer)
 		if polled.isDrained = byteCount < len(buffer); byteCount > 0 || err != nil {
 			return byteCount, err
 		}
@@ -176,7 +178,7 @@ func (c *connection) writePrefix(data []byte) (int, error) {
 	if err := c.checkUsable(c.writeDeadline); err != nil {
 		return 0, err
 	}
-	return c.polled.writeAvailable(data)
+	return nonblocking.Write(uintptr(c.polled.rawSocket), data)
 }
 
 func (c *connection) Close() error {

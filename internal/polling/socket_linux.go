@@ -3,7 +3,6 @@ package polling
 import (
 	"cmp"
 	"errors"
-	"io"
 	"net"
 	"os"
 	"syscall"
@@ -19,28 +18,6 @@ func duplicateSocket(socket *net.TCPConn) (rawSocket, error) {
 	var duplicate int
 	controlErr := raw.Control(func(descriptor uintptr) { duplicate, err = unix.FcntlInt(descriptor, unix.F_DUPFD_CLOEXEC, 0) })
 	return rawSocket(duplicate), cmp.Or(controlErr, os.NewSyscallError("fcntl", err))
-}
-
-// readAvailable returns 0 and no error if the socket has no input.
-func (s rawSocket) readAvailable(buffer []byte) (int, error) {
-	byteCount, err := unix.Read(int(s), buffer)
-	if byteCount == 0 {
-		return 0, io.EOF
-	}
-	return max(0, byteCount), convertError("read", err)
-}
-
-// writeAvailable writes as much of data as the socket has room for.
-func (s rawSocket) writeAvailable(data []byte) (int, error) {
-	byteCount, err := unix.Write(int(s), data)
-	return max(0, byteCount), convertError("write", err)
-}
-
-func convertError(operation string, err error) error {
-	if errors.Is(err, unix.EAGAIN) {
-		return nil
-	}
-	return os.NewSyscallError(operation, err)
 }
 
 // closeInput makes the socket readable. It fails only on a broken connection, which is readable too.

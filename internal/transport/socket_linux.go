@@ -2,8 +2,6 @@ package transport
 
 import (
 	"cmp"
-	"errors"
-	"io"
 	"os"
 	"syscall"
 	"time"
@@ -11,6 +9,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/covey-live/baton/internal/machine"
+	"github.com/covey-live/baton/internal/nonblocking"
 )
 
 const (
@@ -48,17 +47,14 @@ func (s *batchSocket) fillReadBuffer() error {
 	var readErr error
 	err := s.raw.Read(func(descriptor uintptr) (isDone bool) {
 		buffer := s.readPool.getBuffer()
-		byteCount, err := unix.Read(int(descriptor), *buffer)
+		byteCount, err := nonblocking.Read(descriptor, *buffer)
 		if byteCount > 0 {
 			s.readBuffer, s.unread = buffer, (*buffer)[:byteCount]
 			return true
 		}
 		s.readPool.putBuffer(buffer)
-		if errors.Is(err, unix.EAGAIN) {
-			return false
-		}
-		readErr = cmp.Or(os.NewSyscallError("read", err), io.EOF)
-		return true
+		readErr = err
+		return err != nil
 	})
 	return cmp.Or(err, readErr)
 }
@@ -66,10 +62,8 @@ func (s *batchSocket) fillReadBuffer() error {
 // writeAvailable writes as much of data as the socket has room for.
 func (s *batchSocket) writeAvailable(data []byte) (byteCount int, err error) {
 	rawErr := s.raw.Write(func(descriptor uintptr) (isDone bool) {
-		if byteCount, err = unix.Write(int(descriptor), data); errors.Is(err, unix.EAGAIN) {
-			err = nil
-		}
+		byteCount, err = nonblocking.Write(descriptor, data)
 		return true
 	})
-	return max(0, byteCount), cmp.Or(rawErr, os.NewSyscallError("write", err))
+	return byteCount, cmp.Or(rawErr, err)
 }
