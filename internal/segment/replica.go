@@ -29,8 +29,6 @@ type Replica struct {
 	// fences has an entry for each stream that was fenced or released here during this boot (S1).
 	fences   map[string]streamFence
 	segments machine.OrderedMap[record.SegmentKey, *replicaSegment]
-	// deferredAcks holds at most the acks of maxSyncDelay. A flush is scheduled while it is not empty.
-	deferredAcks []deferredAck
 	commitFeed
 }
 
@@ -59,8 +57,6 @@ type replicaSegment struct {
 	isFailed  bool
 	isFenced  bool
 	renewedAt time.Duration
-	// ackDueAt is the time until which the acks of the pending writes may wait.
-	ackDueAt time.Duration
 }
 
 // NewReplica registers the replica's message handlers.
@@ -157,7 +153,6 @@ func (r *Replica) writeChunks(segment *replicaSegment, message *Append) {
 	if message.recycle != nil {
 		segment.buffers = append(segment.buffers, receiveBuffer{segment.written, message.recycle})
 	}
-	segment.updateAckDueTime(r.env.Now(), message.MaxSyncDelay)
 	segment.pendingWriteCount++
 	r.chunks.AppendDeferred(segment.key, chunks, message.MaxSyncDelay, func(err error) { r.completeWrite(segment, chunks, err) }) // S1: ack after the sync
 }
@@ -175,7 +170,7 @@ func (r *Replica) completeWrite(segment *replicaSegment, chunks []protocol.Chunk
 		}
 		ack.Status, ack.Synced, ack.HasReaders = AppendSynced, segment.synced, r.HasReaders(segment.key.Stream)
 	}
-	r.sendAck(segment, ack)
+	r.env.Router.Send(segment.writer, ack)
 
 	if segment.pendingWriteCount--; segment.pendingWriteCount == 0 {
 		for _, waiter := range segment.afterWrites {

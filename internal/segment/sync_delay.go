@@ -5,15 +5,12 @@ import (
 	"time"
 
 	"github.com/covey-live/baton/internal/record"
-	"github.com/covey-live/baton/internal/topology"
 )
 
 const (
 	// maxSyncDelay is also the most that an ack loses, beyond the longer round trip, between the
 	// failure of the nearest replica and its detection.
 	maxSyncDelay = 40 * time.Millisecond
-	// ackBatchDelay is what remains of maxSyncDelay on a disk that syncs every 10 ms.
-	ackBatchDelay = 30 * time.Millisecond
 	// syncDelayLifetime is how long a writer uses the round trips that it has looked up.
 	syncDelayLifetime = time.Second
 )
@@ -49,34 +46,4 @@ func computeSyncDelay(roundTrip, quorumRoundTrip time.Duration) time.Duration {
 		return min(maxSyncDelay, (roundTrip-quorumRoundTrip)*4)
 	}
 	return min(maxSyncDelay, (quorumRoundTrip-roundTrip)*3/4)
-}
-
-type deferredAck struct {
-	writer topology.NodeID
-	ack    *AppendAck
-}
-
-func (s *replicaSegment) updateAckDueTime(now, syncDelay time.Duration) {
-	if s.pendingWriteCount == 0 || now+syncDelay < s.ackDueAt {
-		s.ackDueAt = now + syncDelay
-	}
-}
-
-// sendAck batches the acks of deferred appends that another append's sync has completed early.
-func (r *Replica) sendAck(segment *replicaSegment, ack *AppendAck) {
-	if segment.writer == r.env.Self || segment.isFailed || segment.ackDueAt-r.env.Now() < ackBatchDelay {
-		r.env.Router.Send(segment.writer, ack)
-		return
-	}
-	if len(r.deferredAcks) == 0 {
-		r.env.AfterFunc(ackBatchDelay, r.sendDeferredAcks)
-	}
-	r.deferredAcks = append(r.deferredAcks, deferredAck{segment.writer, ack})
-}
-
-func (r *Replica) sendDeferredAcks() {
-	for _, deferred := range r.deferredAcks {
-		r.env.Router.Send(deferred.writer, deferred.ack)
-	}
-	r.deferredAcks = nil
 }
