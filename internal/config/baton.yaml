@@ -19,9 +19,9 @@ max_cpu_count: 0
 max_streams: 5000
 # After SIGTERM, the longest wait for publishers and open segments to move to other nodes.
 drain_timeout: 15s
-# The least time between two batches of media to a peer; the disk syncs at most three times as often.
-# A longer interval saves CPU, and adds up to 1.3 times its length to each ack.
-commit_interval: 15ms
+# The least time between two batches of media to a peer; the disk syncs at most twice as often.
+# A longer interval saves CPU, and adds up to 1.5 times its length to each ack.
+commit_interval: 10ms
 
 storage:
   # An owner seals a segment before it reaches either limit. Only sealed segments are repaired,

@@ -102,7 +102,7 @@ func DefaultNode() Node {
 		LogLevel:        slog.LevelInfo,
 		MaxStreams:      publish.DefaultMaxStreams,
 		DrainTimeout:    15 * time.Second,
-		CommitInterval:  15 * time.Millisecond,
+		CommitInterval:  10 * time.Millisecond,
 		Storage:         Storage{MaxSegmentSize: ByteSize(segmentLimits.MaxSegmentBytes), MaxSegmentAge: segmentLimits.MaxSegmentAge},
 		Repair:          getDefaultRepair(),
 		Peer:            Peer{Listen: ":" + defaultPeerPort, CAFile: CAFileName, CertificateFile: CertificateFileName, KeyFile: KeyFileName},
