@@ -171,6 +171,7 @@ func (r *race) advance(ctx context.Context, now time.Time) *candidate {
 		}
 		return ready
 	}
+	r.expireFailoverDial(now)
 	r.redialAfterOutage(ctx, now)
 	hasConnection := r.startHandshakes(ctx, now)
 	if r.isFailoverDue(now) {

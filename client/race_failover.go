@@ -10,6 +10,14 @@ import (
 
 func (r *race) hasFailover() bool { return r.failover != nil && r.failover.state != stateFailed }
 
+// expireFailoverDial gives up on a dial that was lost, so that the race probes other nodes again.
+func (r *race) expireFailoverDial(now time.Time) {
+	if r.failover != nil && r.failover.state == stateDialing && r.isDue(r.startedAt.Add(r.waveStagger+preferenceMargin), now) {
+		r.failover.cancelDial()
+		r.failover.state = stateFailed
+	}
+}
+
 // isFailoverDue reports whether the failover node is connected and every attempt has failed or stalled.
 func (r *race) isFailoverDue(now time.Time) bool {
 	if r.failover == nil || r.failover.state != stateConnected {

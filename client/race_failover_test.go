@@ -23,21 +23,26 @@ func TestReconnectWithAFailoverNode(t *testing.T) {
 		}
 		cluster.setMode(1, modeRefusing)
 	}
+	pauseFirstSurvivor := func(cluster *fakeCluster) {
+		cluster.setMode(2, modePaused)
+		cluster.setMode(1, modeRefusing)
+	}
 	for name, test := range map[string]struct {
 		injectFault  func(cluster *fakeCluster)
 		failoverMode nodeMode
 		expectedNode string
 		maxDelay     time.Duration
 	}{
-		"link reset":           {func(c *fakeCluster) { c.nodes[0].resetConnections() }, modeLive, "0", 2 * nearRoundTrip},
-		"node killed":          {func(c *fakeCluster) { c.setMode(1, modeRefusing) }, modeLive, "1", DefaultDialStagger + 2*nearRoundTrip},
-		"node paused":          {func(c *fakeCluster) { c.setMode(1, modePaused) }, modeLive, "1", DefaultFailureTimeout + 2*fakeRoundTrip},
-		"region silent":        {func(c *fakeCluster) { c.setMode(regionSize, modeDropping) }, modeLive, "30", DefaultFailureTimeout + preferenceMargin + 2*fakeRoundTrip},
-		"region paused":        {func(c *fakeCluster) { c.setMode(regionSize, modePaused) }, modeLive, "30", DefaultFailureTimeout + preferenceMargin + 2*fakeRoundTrip},
-		"redirect":             {redirectFromRegion, modeLive, "30", 2 * fakeRoundTrip},
-		"failover node killed": {redirectFromRegion, modeRefusing, "40", 5 * fakeRoundTrip},
-		"failover node silent": {redirectFromRegion, modeDropping, "40", 5 * fakeRoundTrip},
-		"failover node paused": {redirectFromRegion, modePaused, "40", 7 * fakeRoundTrip},
+		"link reset":                          {func(c *fakeCluster) { c.nodes[0].resetConnections() }, modeLive, "0", 2 * nearRoundTrip},
+		"node killed":                         {func(c *fakeCluster) { c.setMode(1, modeRefusing) }, modeLive, "1", DefaultDialStagger + 2*nearRoundTrip},
+		"node paused":                         {func(c *fakeCluster) { c.setMode(1, modePaused) }, modeLive, "1", DefaultFailureTimeout + 2*fakeRoundTrip},
+		"region silent":                       {func(c *fakeCluster) { c.setMode(regionSize, modeDropping) }, modeLive, "30", DefaultFailureTimeout + preferenceMargin + 2*fakeRoundTrip},
+		"region paused":                       {func(c *fakeCluster) { c.setMode(regionSize, modePaused) }, modeLive, "30", DefaultFailureTimeout + preferenceMargin + 2*fakeRoundTrip},
+		"stall beside a silent failover node": {pauseFirstSurvivor, modeDropping, "2", 6 * fakeRoundTrip},
+		"redirect":                            {redirectFromRegion, modeLive, "30", 2 * fakeRoundTrip},
+		"failover node killed":                {redirectFromRegion, modeRefusing, "40", 5 * fakeRoundTrip},
+		"failover node silent":                {redirectFromRegion, modeDropping, "40", 5 * fakeRoundTrip},
+		"failover node paused":                {redirectFromRegion, modePaused, "40", 7 * fakeRoundTrip},
 	} {
 		t.Run(name, func(t *testing.T) {
 			runWithFakeCluster(t, 48, func(t *testing.T, cluster *fakeCluster) {
