@@ -140,7 +140,11 @@ func (m *Measurements) Merge(other *Measurements) {
 	mergeCounts(&m.ConnectionErrors, other.ConnectionErrors)
 	mergeCounts(&m.FaultCounts, other.FaultCounts)
 	mergeCounts(&m.NodeCounters, other.NodeCounters)
-	m.Evidence = append(m.Evidence, other.Evidence...)
+	if len(other.Violations) > 0 { // The summary prints only the first messages.
+		m.Evidence = slices.Concat(other.Evidence, m.Evidence)
+	} else {
+		m.Evidence = append(m.Evidence, other.Evidence...)
+	}
 	m.InvalidReasons = append(m.InvalidReasons, other.InvalidReasons...)
 	m.Changes = append(m.Changes, other.Changes...)
 	m.StreamIDs = append(m.StreamIDs, other.StreamIDs...)
