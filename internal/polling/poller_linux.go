@@ -1,8 +1,8 @@
 // Package polling reads many sockets at one instant per interval, on one thread.
 //
 // Go's network poller wakes two threads whenever a packet reaches an idle connection. A chunk waits
-// for the next media flush anyway, so reading it just before that flush saves those wake-ups and
-// adds no delay. See journal/cpu.md.
+// for the next media flush anyway, so reading it just before that flush saves those wake-ups, and
+// it still waits at most one interval. See journal/cpu.md.
 //
 // Invariants:
 //   - A socket is registered with Go's poller or with this package's, never with both.
