@@ -68,6 +68,7 @@ func TestPostponedCompactionReturnsSpace(t *testing.T) {
 func TestDeletionsShareAnIndexFlush(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		store := openConfiguredStore(t, newFaultFS(), Config{}, defaultLimits)
+		synctest.Wait() // The first deletion could otherwise join the round that runs at start-up.
 		var results []<-chan error
 		for stream := range appendInterleaved(store, 20, 1, 10) {
 			results = append(results, store.startDelete(newKey(fmt.Sprint(stream))))
