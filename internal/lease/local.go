@@ -18,6 +18,11 @@ type StoredRegister struct {
 	Descriptor *record.Descriptor
 }
 
+// IsUnconfirmed reports a value that may hide an earlier, chosen one (L3).
+func (r StoredRegister) IsUnconfirmed() bool {
+	return r.Accepted.Epoch != 0 && r.Promised > r.Accepted.Epoch
+}
+
 // Cursor is a position in a listing of one shard. The zero value is both the start and the end.
 type Cursor string
 

@@ -40,6 +40,8 @@ type censusPass struct {
 	cursor       lease.Cursor
 	// pending holds the uncounted references of at most one page.
 	pending []reference
+	// unconfirmed holds the registers of that page whose value may hide a chosen one.
+	unconfirmed []lease.StoredRegister
 }
 
 // reference is a segment as a local register lists it.
@@ -86,6 +88,10 @@ func (c *census) continuePass() {
 		c.running = nil
 		return
 	}
+	if len(pass.unconfirmed) > 0 {
+		c.confirmNextRegister(pass)
+		return
+	}
 	for len(pass.pending) > 0 {
 		next := pass.pending[0]
 		pass.pending = pass.pending[1:]
@@ -113,6 +119,9 @@ func (c *census) scanPage(pass *censusPass) error {
 		}
 		for _, stored := range page {
 			pass.pending = append(pass.pending, c.listReferences(stored)...)
+			if stored.IsUnconfirmed() {
+				pass.unconfirmed = append(pass.unconfirmed, stored)
+			}
 		}
 		if pass.cursor = next; next == "" {
 			pass.shardIndexes = pass.shardIndexes[1:]
@@ -135,6 +144,35 @@ func (c *census) listReferences(stored lease.StoredRegister) (references []refer
 		}
 	}
 	return references
+}
+
+// confirmNextRegister adds the references of a register's chosen value. Catch-up or a handover can
+// copy an unchosen value to every acceptor, while a proposer with a higher promise still builds on
+// the previous one. Without a quorum, that value counts as listing every inactive node.
+func (c *census) confirmNextRegister(pass *censusPass) {
+	stored := pass.unconfirmed[0]
+	pass.unconfirmed = pass.unconfirmed[1:]
+	finish := func(err error) {
+		for _, node := range pass.clusterMap.Nodes {
+			if err != nil && node.State != topology.NodeActive {
+				pass.counts[node.ID]++
+			}
+		}
+		c.continuePass()
+	}
+	if stored.Descriptor != nil {
+		c.lease.ListDescriptors(stored.Stream, stored.Descriptor.Start, 1, func(page []record.Descriptor, err error) {
+			for _, chosen := range page {
+				pass.pending = append(pass.pending, reference{stream: stored.Stream, segment: chosen})
+			}
+			finish(err)
+		})
+		return
+	}
+	c.records.ResolveRecord(stored.Stream, func(chosen record.Record, err error) {
+		pass.pending = append(pass.pending, c.listReferences(lease.StoredRegister{Stream: stored.Stream, Accepted: chosen.Revision, Record: &chosen})...)
+		finish(err)
+	})
 }
 
 // resolveReference finds the chosen segment that starts where the referenced one does, or the zero

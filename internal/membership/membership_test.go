@@ -194,6 +194,36 @@ func TestRemovalWaitsUntilNoSegmentListsTheNode(t *testing.T) {
 	c.waitUntil(func() bool { return c.getMap("b/1").Nodes[3].State == topology.NodeRemoved })
 }
 
+func TestRemovalPreemptsAProposerThatBuildsOnAHiddenRecord(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 1, 4)
+	require.NoError(t, c.changeNodes("a/1", testNode.DrainNodes, "d"))
+	c.waitUntilBalanced("a/1")
+	sealed := record.Descriptor{ID: record.SegmentID{Epoch: 1}, End: 100, Replicas: []record.Replica{{Node: "a/1"}, {Node: "d/1"}}}
+	retained := record.Record{Revision: record.Revision{Epoch: 1, Version: 1}, SealedEnd: 100, Sealed: []record.Descriptor{sealed}}
+	require.Equal(t, lease.Granted, c.acceptRecord(retained))
+
+	c.Network.Isolate("a/1")
+	trimmed := record.Record{Revision: record.Revision{Epoch: 2, Version: 1}, StartOffset: 100, SealedEnd: 100}
+	require.Equal(t, lease.NoQuorum, c.acceptRecord(trimmed))
+	require.NoError(t, c.runOperation("d/1", func(n testNode, done func(error)) {
+		n.lease.Prepare("news", 3, lease.Claim{}, func(vote lease.Vote) {
+			require.Equal(t, lease.Vote{Outcome: lease.Granted, Record: retained, Promised: 3}, vote)
+			done(nil)
+		})
+	}))
+	c.Network.Heal()
+	for _, id := range listIDs("bc") { // Catch-up copies the unchosen trim to the other acceptors.
+		c.GetNode(id).Restart()
+		c.RunFor(2 * time.Second)
+	}
+
+	require.NoError(t, c.changeNodes("a/1", testNode.RemoveNodes, "d"))
+	c.waitUntil(func() bool { return c.getMap("a/1").Nodes[3].State == topology.NodeRemoved })
+	retained.Revision.Epoch = 3
+	require.Equal(t, lease.Preempted, c.acceptRecord(retained), "a chosen record lists the removed node")
+}
+
 func TestUndrainRestoresTheOriginalGroups(t *testing.T) {
 	t.Parallel()
 	c := newCluster(t, 1, 5)

@@ -161,7 +161,7 @@ func (s *Service) continueScan(pass *scan) {
 
 func (s *Service) isAffected(stored lease.StoredRegister, pass *scan) bool {
 	segments := listSegments(stored)
-	if len(segments) == 0 && !isAwaitingReconnect(*stored.Record) && !isUnconfirmed(stored) {
+	if len(segments) == 0 && !isAwaitingReconnect(*stored.Record) && !stored.IsUnconfirmed() {
 		return false
 	}
 	for _, listed := range segments {
@@ -172,11 +172,6 @@ func (s *Service) isAffected(stored lease.StoredRegister, pass *scan) bool {
 	// A coordinator's tasks are only in its memory.
 	return pass.changedShards[pass.shardIndexes[0]] ||
 		slices.ContainsFunc(s.listSuccession(stored.Stream), func(node topology.NodeID) bool { return pass.changedNodes[node] })
-}
-
-// isUnconfirmed reports a record that may hide an earlier, chosen one (L3).
-func isUnconfirmed(stored lease.StoredRegister) bool {
-	return stored.Accepted.Epoch != 0 && stored.Promised > stored.Accepted.Epoch
 }
 
 // listSegments returns, ascending, the descriptors in a register.
