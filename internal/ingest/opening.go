@@ -28,7 +28,7 @@ func (o *opening) start() {
 		o.propose()
 		return
 	}
-	replicas := o.chooseReplicas()
+	replicas := o.chooseReplicas(len(o.recovered.Tail) > 0)
 	if replicas == nil {
 		o.proposeWithoutTailCopy()
 		return

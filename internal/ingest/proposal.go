@@ -19,8 +19,12 @@ const (
 )
 
 // chooseReplicas returns the replica set of a new segment, or nil if there is no write quorum.
-func (s *Service) chooseReplicas() []record.Replica {
-	replicas := s.peers.ChooseReplicas()
+func (s *Service) chooseReplicas(hasTail bool) []record.Replica {
+	choose := s.peers.ChooseReplicas
+	if hasTail {
+		choose = s.peers.ChooseTailReplicas
+	}
+	replicas := choose()
 	if len(replicas) < record.WriteQuorum {
 		return nil
 	}

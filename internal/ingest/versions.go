@@ -140,7 +140,7 @@ func (o *Owner) sealSegment(next *record.Record) (uncommitted []protocol.Chunk) 
 func (o *Owner) rollSegment() {
 	s := o.service
 	o.isRollDue = false
-	replicas := s.chooseReplicas()
+	replicas := s.chooseReplicas(false)
 	if replicas == nil {
 		return
 	}

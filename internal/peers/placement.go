@@ -22,15 +22,22 @@ type health uint8
 
 const (
 	healthy health = iota
-	// suspect nodes are used only to reach the write quorum.
+	// suspect nodes are used only to reach the write quorum, or for a tail copy.
 	suspect
 	unusable
 )
 
 // ChooseReplicas returns the replica set of a new segment: record.ReplicaCount nodes in distinct
 // sites, and in distinct regions where possible. It returns fewer if fewer sites are usable.
-func (m *Monitor) ChooseReplicas() []record.Replica {
-	chosen := m.selectNodes()
+func (m *Monitor) ChooseReplicas() []record.Replica { return assignReplicas(m.selectNodes()) }
+
+// ChooseTailReplicas is like ChooseReplicas, but prefers a suspect third replica to none. A takeover
+// waits for its tail copy, and has no time to try the nodes of a dead site in turn.
+func (m *Monitor) ChooseTailReplicas() []record.Replica {
+	return assignReplicas(m.selectNodesWithSuspects(record.ReplicaCount))
+}
+
+func assignReplicas(chosen []*peer) []record.Replica {
 	replicas := make([]record.Replica, len(chosen))
 	for index, known := range chosen {
 		known.status.OpenSegmentCount++ // until its next heartbeat, so that a burst spreads out
@@ -84,7 +91,10 @@ func (m *Monitor) getHealth(known *peer) health {
 	}
 }
 
-func (m *Monitor) selectNodes() []*peer {
+func (m *Monitor) selectNodes() []*peer { return m.selectNodesWithSuspects(record.WriteQuorum) }
+
+// selectNodesWithSuspects uses suspect nodes only to reach requiredCount.
+func (m *Monitor) selectNodesWithSuspects(requiredCount int) []*peer {
 	m.refreshPartners()
 	candidates := slices.Clone(m.partners)
 	if m.getHealth(m.self) != unusable {
@@ -93,7 +103,7 @@ func (m *Monitor) selectNodes() []*peer {
 	chosen := make([]*peer, 0, record.ReplicaCount)
 	for len(chosen) < record.ReplicaCount && len(candidates) > 0 {
 		best := m.findBestCandidate(candidates, chosen)
-		if m.getHealth(best) == suspect && len(chosen) >= record.WriteQuorum {
+		if m.getHealth(best) == suspect && len(chosen) >= requiredCount {
 			break
 		}
 		chosen = append(chosen, best)

@@ -37,3 +37,18 @@ func TestReplicaSetsAreFewAndSpanSites(t *testing.T) {
 	// Uniformly random placement would use about 1,500 of the 3,240 possible sets.
 	require.LessOrEqual(t, len(replicaSets), 5*len(cluster.Nodes))
 }
+
+func TestTailCopyUsesASuspectNodeAsItsThirdReplica(t *testing.T) {
+	runScript(t, 3, `
+		connect b => resumed=0
+		drop Append from=b to=c
+		append b => acked=100
+		record within=6s => sealed=100 owner=b replicas=[a b] # b now suspects c.
+		heal
+		connect c => resumed=100
+		drop Append from=c
+		append c wait=100ms => pending
+		crash a
+		connect b as=last wait=500ms => resumed=200
+	`)
+}
