@@ -126,3 +126,13 @@ At ba2395f, 4 of 1,008,000 seeds failed. Each passes there with its fix. Three w
 | 539852386577, 514645447286 (promise 1) | The injector left the fault model. A trim in one seed, and a repair in the other, got a majority only with a lost vote. L6 rejected it, and no node deleted anything. The oracle counted it as chosen, ignored the copies that only the earlier value lists, and let further sites lose them. Its claim that no check assumes a majority to be chosen was wrong for the fault model's own check. | No other site loses data until the latest value of every register has had a majority of voters that still held it. Seeds with a loss in a second site fell from 40% to 38%. |
 | 514645456027 (two copies) | An unchosen descriptor listed a wiped node. Its only acceptor had left the group, so no node could see it, let alone repair it. The chosen one had three copies. | Such a version needs two sites. Any that a current acceptor has still needs three. |
 | 866166027886 (obsolete copy) | A copy was written just after a sweep listed the disk. It waited for two start delays, and the bound allows one. | The start delay is now part of the interval between passes. |
+
+## The second million with split rounds
+
+At 8fad149, 3 of 1,008,000 seeds failed. Each passes there with its fix, and its trace first differs at the step that the fix changes.
+
+| Seed | Cause | Fix |
+|---|---|---|
+| 87671401053 (promise 1) | **A node was removed while the log could still need it.** A deletion reached a minority, and a handover copied it to the whole new group, under a higher promise. Every acceptor's census therefore found no segment. A proposer with that promise may still build on the earlier record, which lists the node. Asking every acceptor had been thought to rule this out ([membership.md](membership.md)). The regression test has such a record chosen after the removal. | The census first confirms every record or descriptor that has a higher promise. |
+| 923726030801 (promise 5) | One of three sites had just died, and the new owner still suspected the only other node. It copied the tail to each of the dead site's two nodes in turn, with no third replica, and refused after 1.5 s. | A tail copy takes a suspect third replica in preference to none. |
+| 154676299372 (final read) | The check. The owner had dropped a third copy, and its own was then corrupted. The recovery phase took the open segment for complete, so the outage began while the only intact copy was in that site. No byte was lost. | Recovery also requires, within the same 40 s, that no replica of an open segment is 1 s behind. |

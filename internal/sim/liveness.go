@@ -26,6 +26,8 @@ const (
 	settlingTime = maxResidualDelay + maxResumeTime
 	// liveReaderLag is the lag below which a reader has caught up after the faults.
 	liveReaderLag = time.Second
+	// maxReplicaLag is exceeded without faults only by a replica that its owner has dropped.
+	maxReplicaLag = time.Second
 	pollInterval  = 200 * time.Millisecond
 )
 
@@ -76,6 +78,7 @@ func (s *simulation) awaitRecovery() {
 	s.RunFor(settlingTime)
 	s.waitUntil(recoveryTimeout, s.checkNodes)
 	s.awaitNewChunks()
+	s.waitForStreams(s.checkPlacement)
 	for _, node := range s.Nodes {
 		s.awaitScrub(node)
 	}
@@ -160,12 +163,19 @@ func (w *streamWorkload) checkReaders(ackedAt time.Duration) error {
 func (s *simulation) checkPlacement(stream *streamWorkload) error {
 	open := stream.GetRecord().Open
 	isObsolete := func(replica record.Replica) bool { return s.GetNode(replica.Node).Env.Boot != replica.Boot }
+	isBehind := func(replica record.Replica) bool {
+		end := open.Start
+		for _, chunk := range s.GetNode(replica.Node).Disk.ListChunks(record.SegmentKey{Stream: stream.Name, ID: open.ID}) {
+			end = chunk.End()
+		}
+		return end < stream.GetAckedOffsetAt(s.Now()-maxReplicaLag)
+	}
 	switch {
 	case open == nil:
 		return nil
 	case stream.isAbandoned:
 		return fmt.Errorf("segment %v has no publisher, but is not sealed", open.ID)
-	case len(open.Replicas) < record.ReplicaCount || slices.ContainsFunc(open.Replicas, isObsolete):
+	case len(open.Replicas) < record.ReplicaCount || slices.ContainsFunc(open.Replicas, isObsolete) || slices.ContainsFunc(open.Replicas, isBehind):
 		return fmt.Errorf("the owner has not rolled segment %v with replicas %v", open.ID, open.Replicas)
 	default:
 		return nil
