@@ -51,7 +51,8 @@ Three simpler checks for "no segment lists it" were rejected on paper:
 
 So every acceptor scans its registers, a local reference counts only if a quorum read confirms it, and
 acceptors decline new segments on a node marked for removal. The cost is that the last step of a
-removal waits for a dead acceptor to return or be declared lost.
+removal waits for a dead acceptor to return or be declared lost. That still missed an unchosen value
+that catch-up had copied to all of them, so the scan also confirms each value that has a higher promise.
 
 ## Evidence
 
