@@ -55,6 +55,25 @@ Two wrong guesses:
 - *Every loss is recovered.* libsrt leaves retransmission to the receiver's loss reports, so the last
   packets before a close stay lost. The lossy-link test spares them.
 
+## SRT losses without a lossy link
+
+One test run lost 35 packets on loopback. Its output was not kept, so the cause is inferred: reading
+libsrt 1.5.1 against our receiver showed three defects, and a stall of 1 s can trigger the first two.
+
+| Defect | Change |
+|---|---|
+| We announced `TLPKTDROP`, so the caller discarded packets older than the latency, even unsent ones. | The flag is clear, except for gosrt, which refuses that. |
+| The wait for a retransmission ran on wall time, so it could expire in a stall or an outage. | It counts only ticks with a packet from the caller. |
+| After a flow window of 0, the caller did not resume, and the connection failed 30 s later. | The last 16 packets of a full buffer are acknowledged one per tick. |
+
+Wrong guesses:
+
+- *One rising acknowledgement wakes the caller.* One of two runs still hung: libsrt schedules its sender before
+  it applies the new window. With one per tick, 16 of 16 runs passed.
+- *Any outage is now recovered.* With 10% loss, an outage of 1.5 s and a caller that was limited to 6 Mbps,
+  losses fell only from 866 packets to 473: the retransmissions must still fit in the latency. At 2 Mbps
+  without that limit, none were lost.
+
 ## gortmplib's ServerConn
 
 Its `Reader` waits for 2 s of media. The plan was to use `ServerConn.Read`, but that decodes each

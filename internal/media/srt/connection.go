@@ -41,6 +41,9 @@ type connection struct {
 	// keys is nil without encryption.
 	keys   crypto.Crypto
 	buffer reorderBuffer
+	// recoveryTime is the clock of buffer. It advances only in ticks with a packet from the caller,
+	// because nothing can be retransmitted during an outage, or a stall of either side.
+	recoveryTime time.Time
 
 	lastPacketTime, lastDataTime time.Time
 	hasCallerClosed              bool
@@ -57,7 +60,7 @@ func newConnection(h handshake, passphrase string) *connection {
 // acceptCaller returns the packets that receivePackets will deliver.
 func (c *connection) acceptCaller() <-chan delivery {
 	c.buffer = reorderBuffer{next: c.request.InitialPacketSequenceNumber, deliveries: make(chan delivery, maxBufferedPackets)}
-	c.lastPacketTime, c.lastDataTime = time.Now(), time.Now()
+	c.lastPacketTime, c.lastDataTime, c.recoveryTime = time.Now(), time.Now(), time.Now()
 	c.sendAcceptance()
 	return c.buffer.deliveries
 }
@@ -68,8 +71,7 @@ func (c *connection) receivePackets(ctx context.Context) (err error) {
 		<-ticks
 		err = c.handleTick(ctx, time.Now())
 	}
-	c.buffer.deliverPackets(time.Now().Add(c.getLatency()))
-	close(c.buffer.deliveries)
+	c.buffer.closeDeliveries()
 	if err != nil {
 		c.sendControl(packet.PacketHeader{ControlType: packet.CTRLTYPE_SHUTDOWN}, &packet.CIFShutdown{})
 	}
@@ -77,10 +79,13 @@ func (c *connection) receivePackets(ctx context.Context) (err error) {
 }
 
 func (c *connection) handleTick(ctx context.Context, now time.Time) error {
+	if len(c.inbox) > 0 {
+		c.recoveryTime = c.recoveryTime.Add(tickInterval)
+	}
 	for range len(c.inbox) {
 		c.handleDatagram(<-c.inbox)
 	}
-	c.buffer.deliverPackets(now)
+	c.buffer.deliverPackets(c.recoveryTime)
 	switch {
 	case c.hasCallerClosed:
 		return nil
@@ -92,7 +97,7 @@ func (c *connection) handleTick(ctx context.Context, now time.Time) error {
 		return media.ErrIdle
 	}
 	c.sendAck(now)
-	if gaps := c.buffer.reportGaps(now, (c.roundTrip+4*c.roundTripVariance)/2); len(gaps) > 0 {
+	if gaps := c.buffer.reportGaps(c.recoveryTime, (c.roundTrip+4*c.roundTripVariance)/2); len(gaps) > 0 {
 		c.sendControl(packet.PacketHeader{ControlType: packet.CTRLTYPE_NAK}, &packet.CIFNAK{LostPacketSequenceNumber: gaps})
 	}
 	return context.Cause(ctx)
@@ -124,7 +129,7 @@ func (c *connection) handleData(received datagram) {
 		return
 	}
 	c.lastDataTime = received.receivedAt
-	c.buffer.addPacket(received.Packet, received.receivedAt.Add(c.getLatency()))
+	c.buffer.addPacket(received.Packet, c.recoveryTime.Add(c.getLatency()))
 }
 
 func (c *connection) handleKeyRefresh(request packet.Packet) {
@@ -142,7 +147,7 @@ func (c *connection) sendAck(now time.Time) {
 		LastACKPacketSequenceNumber: c.buffer.next,
 		RTT:                         uint32(c.roundTrip.Microseconds()),
 		RTTVar:                      uint32(c.roundTripVariance.Microseconds()),
-		AvailableBufferSize:         uint32(c.buffer.countFreeSlots()),
+		AvailableBufferSize:         uint32(c.buffer.getFlowWindow()),
 	})
 }
 

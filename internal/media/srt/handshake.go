@@ -103,9 +103,12 @@ func (h *handshake) sendAcceptance() {
 	reply := h.newReply(packet.HSTYPE_CONCLUSION)
 	reply.SRTSocketId = h.localSocketID
 	reply.HasKM, reply.SRTKM = h.request.SRTKM != nil, h.request.SRTKM
+	// With TLPKTDROP a caller discards packets older than the latency, even unsent ones, so a stall or
+	// backpressure loses video. Only gosrt requires the flag, and it always reports one version.
+	mayDropPackets := h.request.SRTHS.SRTVersion == gosrt.SRT_VERSION
 	reply.HasHS, reply.SRTHS = true, &packet.CIFHandshakeExtension{
 		SRTVersion:     gosrt.SRT_VERSION,
-		SRTFlags:       packet.CIFHandshakeExtensionFlags{TSBPDSND: true, TSBPDRCV: true, CRYPT: true, TLPKTDROP: true, PERIODICNAK: true, REXMITFLG: true},
+		SRTFlags:       packet.CIFHandshakeExtensionFlags{TSBPDSND: true, TSBPDRCV: true, CRYPT: true, TLPKTDROP: mayDropPackets, PERIODICNAK: true, REXMITFLG: true},
 		RecvTSBPDDelay: uint16(h.getLatency().Milliseconds()),
 		SendTSBPDDelay: h.request.SRTHS.RecvTSBPDDelay,
 	}

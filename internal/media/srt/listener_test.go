@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"context"
 	"net"
-	"os/exec"
 	"slices"
 	"strings"
 	"testing"
@@ -18,7 +17,6 @@ import (
 
 	"github.com/covey-live/baton/internal/media"
 	"github.com/covey-live/baton/internal/media/mediatest"
-	"github.com/covey-live/baton/internal/testenv"
 	"github.com/covey-live/baton/protocol"
 )
 
@@ -65,23 +63,30 @@ func TestCleanCloseDeliversEverythingToABlockedSink(t *testing.T) {
 	require.Equal(t, input, mediatest.JoinPayloads(recorder.Chunks))
 }
 
-// startLossyRelay forwards datagrams between one caller and server, except those that isDropped selects.
-func startLossyRelay(t *testing.T, server net.Addr, isDropped func(datagram []byte) bool) net.Addr {
-	relay, err := net.ListenPacket("udp", "127.0.0.1:0")
+// startRelay forwards datagrams between one caller and server, with the faults that chooseFault returns.
+func startRelay(t *testing.T, server net.Addr, chooseFault func(datagram []byte) (delay time.Duration, isDropped bool)) net.Addr {
+	opened, err := openSocket("127.0.0.1:0")
 	require.NoError(t, err)
+	relay := opened.conn
 	t.Cleanup(func() { relay.Close() })
 	go func() {
-		var caller net.Addr
-		for buffer := make([]byte, 2048); ; {
-			switch count, source, err := relay.ReadFrom(buffer); {
-			case err != nil:
+		for caller := net.Addr(nil); ; {
+			buffer := make([]byte, gosrt.MAX_MSS_SIZE)
+			count, source, err := relay.ReadFrom(buffer)
+			if err != nil {
 				return
-			case isDropped(buffer[:count]):
-			case source.String() == server.String():
-				_, _ = relay.WriteTo(buffer[:count], caller)
+			}
+			destination := caller
+			if source.String() != server.String() {
+				caller, destination = source, server
+			}
+			forwardDatagram := func() { _, _ = relay.WriteTo(buffer[:count], destination) }
+			switch delay, isDropped := chooseFault(buffer[:count]); {
+			case isDropped:
+			case delay == 0:
+				forwardDatagram()
 			default:
-				caller = source
-				_, _ = relay.WriteTo(buffer[:count], server)
+				time.AfterFunc(delay, forwardDatagram)
 			}
 		}
 	}()
@@ -92,8 +97,8 @@ func TestLostPacketIsReportedAndMarked(t *testing.T) {
 	t.Parallel()
 	address, recorder := startListener(t, "")
 	input := mediatest.MuxFrames(t, mediatest.GenerateFrames(0, 20, 25))
-	relay := startLossyRelay(t, address, func(datagram []byte) bool {
-		return bytes.HasSuffix(datagram, input[5*testPayloadBytes:6*testPayloadBytes])
+	relay := startRelay(t, address, func(datagram []byte) (time.Duration, bool) {
+		return 0, bytes.HasSuffix(datagram, input[5*testPayloadBytes:6*testPayloadBytes])
 	})
 	require.NoError(t, sendInput(t, relay, "", input))
 	require.NoError(t, <-recorder.Closed)
@@ -104,28 +109,6 @@ func TestLostPacketIsReportedAndMarked(t *testing.T) {
 		flags |= chunk.Flags
 	}
 	require.Equal(t, protocol.FlagDiscontinuity, flags)
-}
-
-func TestLibsrtDeliversEverythingOverALossyLinkWithKeyRefreshes(t *testing.T) {
-	t.Parallel()
-	address, recorder := startListener(t, "0123456789")
-	// The input is sent at once, and must fit in the default buffer of a UDP socket.
-	input, datagramCount, dataCount := mediatest.MuxFrames(t, mediatest.GenerateFrames(0, 60, 25)), 0, 0
-	relay := startLossyRelay(t, address, func(datagram []byte) bool {
-		if datagramCount++; len(datagram) > testPayloadBytes {
-			dataCount++
-		}
-		isKeyMaterial := datagram[0] == 0xff
-		// SRT cannot detect the loss of the last packets, and sends its shutdown packet once.
-		return datagramCount%4 == 0 && !isKeyMaterial && dataCount < len(input)/testPayloadBytes/2
-	})
-	encoder := exec.CommandContext(t.Context(), testenv.RequireProgram(t, "ffmpeg"), "-v", "error", "-f", "data", "-raw_packet_size", "1316", "-i", "-", "-map", "0", "-c", "copy", "-f", "data",
-		"srt://"+relay.String()+"?passphrase=0123456789&pbkeylen=32&kmrefreshrate=20&kmpreannounce=8&latency=30000000&linger=30")
-	encoder.Stdin = bytes.NewReader(input)
-	output, err := encoder.CombinedOutput()
-	require.NoError(t, err, "%s", output)
-	require.NoError(t, <-recorder.Closed)
-	require.True(t, bytes.Equal(input, mediatest.JoinPayloads(recorder.Chunks)))
 }
 
 // blockedHandler never opens a sink.

@@ -63,11 +63,15 @@ func openSink(ctx context.Context, c *connection, handler media.Handler, request
 		defer close(opened)
 		sink, err = handler.OpenSink(ctx, request)
 	}()
-	for {
+	var silence time.Duration // It is counted in ticks, which excludes a stall of this process.
+	for ticks := time.Tick(tickInterval); ; {
 		select {
 		case <-c.inbox:
-		case <-time.After(handshakeSilenceTimeout):
-			request.Disconnect(errHandshakeAbandoned)
+			silence = 0
+		case <-ticks:
+			if silence += tickInterval; silence >= handshakeSilenceTimeout {
+				request.Disconnect(errHandshakeAbandoned)
+			}
 		case <-opened:
 			return sink, err
 		}

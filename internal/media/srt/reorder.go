@@ -9,9 +9,14 @@ import (
 	"github.com/datarhei/gosrt/packet"
 )
 
-// maxBufferedPackets holds 21 s of a 6 Mbps stream, in 18 MB. Beyond it the caller must wait, and
-// drops what becomes older than the latency.
-const maxBufferedPackets = 12 << 10
+const (
+	// maxBufferedPackets holds 21 s of a 6 Mbps stream, in 18 MB. Beyond it the caller must wait.
+	maxBufferedPackets = 12 << 10
+	// The last minFlowWindow packets of a full buffer are delivered and acknowledged one at a time,
+	// until the caller sends again. libsrt 1.5.1 wakes its sender only when the acknowledged sequence
+	// number rises, and does so before it applies the new window.
+	minFlowWindow = 16
+)
 
 // delivery is a data packet in sequence order.
 type delivery struct {
@@ -36,17 +41,18 @@ type reorderBuffer struct {
 	// held is ascending from next. Together with deliveries it has at most maxBufferedPackets.
 	held       []heldPacket
 	deliveries chan delivery
+	// isCallerBlocked is set from a full buffer until the next new packet.
+	isCallerBlocked bool
 }
 
 func getSequence(data packet.Packet) circular.Number { return data.Header().PacketSequenceNumber }
 
-func (b *reorderBuffer) countFreeSlots() int {
-	return maxBufferedPackets - len(b.held) - len(b.deliveries)
-}
+// getFlowWindow returns how many packets fit, from next on.
+func (b *reorderBuffer) getFlowWindow() int { return maxBufferedPackets - len(b.deliveries) }
 
 // addPacket ignores a duplicate, a packet that is already lost, and one that does not fit.
 func (b *reorderBuffer) addPacket(data packet.Packet, deadline time.Time) {
-	if getSequence(data).Lt(b.next) || b.countFreeSlots() == 0 {
+	if getSequence(data).Lt(b.next) || len(b.held) >= b.getFlowWindow() {
 		return
 	}
 	index, isDuplicate := slices.BinarySearchFunc(b.held, getSequence(data).Distance(b.next), func(held heldPacket, distance uint32) int {
@@ -59,22 +65,37 @@ func (b *reorderBuffer) addPacket(data packet.Packet, deadline time.Time) {
 	if index < len(b.held) {
 		added.deadline, added.reportedAt = b.held[index].deadline, b.held[index].reportedAt
 	}
-	b.held = slices.Insert(b.held, index, added)
+	b.held, b.isCallerBlocked = slices.Insert(b.held, index, added), false
 }
 
 // deliverPackets delivers the packets up to the first gap whose deadline is after now.
 func (b *reorderBuffer) deliverPackets(now time.Time) {
 	count := 0
 	for _, held := range b.held {
-		lostCount := int(getSequence(held.Packet).Distance(b.next))
-		if lostCount > 0 && held.deadline.After(now) {
+		followsGap := !getSequence(held.Packet).Equals(b.next)
+		isFull := b.getFlowWindow() <= minFlowWindow
+		b.isCallerBlocked = b.isCallerBlocked || isFull
+		if isFull || b.isCallerBlocked && count > 0 || followsGap && held.deadline.After(now) {
 			break
 		}
-		b.next = getSequence(held.Packet).Inc()
-		b.deliveries <- delivery{held.Packet, lostCount}
+		b.deliverPacket(held.Packet)
 		count++
 	}
 	b.held = slices.Delete(b.held, 0, count)
+}
+
+// closeDeliveries first delivers every held packet.
+func (b *reorderBuffer) closeDeliveries() {
+	for _, held := range b.held {
+		b.deliverPacket(held.Packet)
+	}
+	close(b.deliveries)
+}
+
+func (b *reorderBuffer) deliverPacket(data packet.Packet) {
+	lostCount := int(getSequence(data).Distance(b.next))
+	b.next = getSequence(data).Inc()
+	b.deliveries <- delivery{data, lostCount}
 }
 
 // reportGaps returns the first and the last sequence number of each gap that it has not returned

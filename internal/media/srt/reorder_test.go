@@ -60,6 +60,16 @@ func TestFullBufferAcknowledgesOnlyWhatItHolds(t *testing.T) {
 		addTestPackets(buffer, 1, index)
 		buffer.deliverPackets(time.Unix(0, 0))
 	}
+	require.Equal(t, getTestSequence(maxBufferedPackets-minFlowWindow), buffer.next)
+	require.Equal(t, minFlowWindow, buffer.getFlowWindow())
+
+	for range len(buffer.deliveries) {
+		<-buffer.deliveries
+	}
+	for index := range minFlowWindow / 2 {
+		buffer.deliverPackets(time.Unix(0, 0))
+		require.Equal(t, getTestSequence(maxBufferedPackets-minFlowWindow+index+1), buffer.next, "each acknowledgement must wake a blocked caller")
+	}
+	buffer.closeDeliveries()
 	require.Equal(t, getTestSequence(maxBufferedPackets), buffer.next)
-	require.Zero(t, buffer.countFreeSlots())
 }
