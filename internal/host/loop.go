@@ -12,6 +12,15 @@ import (
 	"github.com/covey-live/baton/internal/machine"
 )
 
+const (
+	// A node has a heartbeat timer every 250 ms, so stallThreshold without a timer is a stall of the
+	// process.
+	stallThreshold = 600 * time.Millisecond
+	// stallGracePeriod postpones the timers after a stall by a round trip and a sync. Timeouts would
+	// otherwise precede the replies that wait in the sockets. See journal/stalls.md.
+	stallGracePeriod = 250 * time.Millisecond
+)
+
 // Loop serializes the events of one node. It has no goroutine: an event runs on the goroutine
 // that brings it, under a mutex, which saves a thread wake-up per event.
 //
@@ -24,6 +33,8 @@ type Loop struct {
 	posted    []func()
 	deferred  []func()
 	isStopped bool
+	// lastTimerAt is 0 until the first timer expires.
+	lastTimerAt, gracePeriodEnd time.Duration
 }
 
 // NewLoop returns a loop whose monotonic clock starts at 0.
@@ -86,19 +97,37 @@ func (l *Loop) Post(event func()) { l.posted = append(l.posted, event) }
 
 // AfterFunc implements machine.Scheduler.
 func (l *Loop) AfterFunc(delay time.Duration, event func()) machine.Timer {
-	pending := &timer{event: event}
+	pending := &timer{loop: l, event: event}
 	pending.runtimeTimer = time.AfterFunc(delay, func() { l.Run(pending.fire) })
 	return pending
+}
+
+// recordTimerExpiry returns the remaining grace period, which is positive only after a stall.
+func (l *Loop) recordTimerExpiry() time.Duration {
+	now := l.Now()
+	if l.lastTimerAt != 0 && now-l.lastTimerAt >= stallThreshold {
+		l.gracePeriodEnd = now + stallGracePeriod
+	}
+	l.lastTimerAt = now
+	return l.gracePeriodEnd - now
 }
 
 // timer closes the race in which the runtime timer has fired but still waits for the mutex.
 type timer struct {
 	runtimeTimer *time.Timer
+	loop         *Loop
 	event        func()
+	// isPostponed limits a timer to one grace period, so that repeated stalls cannot starve it.
+	isPostponed bool
 }
 
 func (t *timer) fire() {
-	if t.event != nil {
+	switch gracePeriod := t.loop.recordTimerExpiry(); {
+	case t.event == nil:
+	case gracePeriod > 0 && !t.isPostponed:
+		t.isPostponed = true
+		t.runtimeTimer.Reset(gracePeriod)
+	default:
 		t.event()
 	}
 }

@@ -1,0 +1,33 @@
+# Timeouts after a stall
+
+Several end-to-end tests had each failed once on a busy machine. To reproduce that, a script sent
+SIGSTOP to the whole suite (tests, nodes and encoders) for 1.3 s, after every 2.5 to 7.5 s of running, as a
+host does that takes the CPU from a virtual machine. Seven tests failed in one run.
+
+The cause was the same: a timeout that expires during a stall is handled before the input that
+waits in the sockets, so the process blames its peer for its own pause.
+
+| Symptom | Change |
+|---|---|
+| `no_quorum` for a direct encoder, and a 5xx status for a playlist | After 600 ms without a timer, `host.Loop` postpones timers once, by 250 ms. |
+| A competing encoder evicted the protected one | The probe counts silence in ticks, and retries a failed snapshot. |
+| The agent replaced an encoder that was sending | It counts silence in polls. Replacing an open, silent connection now takes at least 0.5 s. |
+| An RTMP encoder got a TCP reset instead of the error | The wait for its close is counted in steps. |
+| Not observed: a stall counted as a wait for input, so a takeover could discard a closed connection's backlog | `media.Stopwatch` counts at most 100 ms per reading. |
+
+The changes were measured only together.
+
+Options that were not built:
+
+- Longer timeouts. They would slow every failover, and the refusal by a node without a quorum.
+- A loop clock that excludes stalls. It would also cover a takeover that needs several more round
+  trips, but a resumed node would underestimate the age of leases and of everything that it has cached.
+
+A disk that stalls for 1.2 s while the processes run still ends the protection of an encoder,
+since the probe sees only commits.
+
+## A zombie that writes no chunk
+
+One run did not count a resumed zombie's writes as fenced. If a zombie has no uncommitted chunk and handles
+its encoder's disconnect first, it sends no append, only a seal. The acceptors rejected that, but
+nothing counted it. `baton_fenced_writes_total` now does.
