@@ -3,6 +3,7 @@ package direct
 import (
 	"context"
 	"encoding/binary"
+	"sync"
 	"time"
 
 	"github.com/covey-live/baton/internal/egress"
@@ -94,30 +95,53 @@ const (
 	publisherSending
 )
 
-// probePublisher watches the committed offset. An owner that does not answer counts as silent.
+// probePublisher watches the committed offset. An owner that does not answer counts as silent. Time
+// is counted in ticks, so that a stall of this process is not taken for the publisher's silence.
 func probePublisher(ctx context.Context, resolver snapshotResolver, stream string, limits probeLimits) publisherState {
+	var poller sync.WaitGroup
+	defer poller.Wait()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	silenceTimer := time.AfterFunc(limits.silence, cancel)
-	defer silenceTimer.Stop()
-	state, startTime := publisherSilent, time.Now()
-	for previous := (*egress.Snapshot)(nil); ctx.Err() == nil; time.Sleep(probeInterval) {
-		snapshot, err := resolver.ResolveSnapshot(ctx, stream)
-		switch {
-		case err != nil:
-			return state
-		case snapshot.Record.Open == nil:
-			return publisherClosed
-		case previous == nil:
-		case snapshot.CommittedOffset == previous.CommittedOffset:
-			continue
-		case time.Since(startTime) >= limits.total:
-			return publisherSending
-		default:
-			state = publisherIntermittent
+	snapshots := make(chan egress.Snapshot)
+	poller.Go(func() { pollSnapshots(ctx, resolver, stream, snapshots) })
+
+	var previous *egress.Snapshot
+	var elapsed, silence time.Duration
+	state := publisherSilent
+	for ticks := time.Tick(probeInterval); silence < limits.silence && ctx.Err() == nil; {
+		select {
+		case <-ticks:
+			elapsed, silence = elapsed+probeInterval, silence+probeInterval
+		case snapshot := <-snapshots:
+			switch {
+			case snapshot.Record.Open == nil:
+				return publisherClosed
+			case previous == nil:
+			case snapshot.CommittedOffset == previous.CommittedOffset:
+				continue
+			case elapsed >= limits.total:
+				return publisherSending
+			default:
+				state = publisherIntermittent
+			}
+			previous, silence = &snapshot, 0
 		}
-		previous = &snapshot
-		silenceTimer.Reset(limits.silence)
 	}
 	return state
+}
+
+// pollSnapshots retries after an error, and returns when ctx ends.
+func pollSnapshots(ctx context.Context, resolver snapshotResolver, stream string, snapshots chan<- egress.Snapshot) {
+	for ctx.Err() == nil {
+		if snapshot, err := resolver.ResolveSnapshot(ctx, stream); err == nil {
+			select {
+			case snapshots <- snapshot:
+			case <-ctx.Done():
+			}
+		}
+		select {
+		case <-time.After(probeInterval):
+		case <-ctx.Done():
+		}
+	}
 }

@@ -15,7 +15,9 @@ import (
 
 // fakePublisher commits for sendDuration, and then closes or stays silent.
 type fakePublisher struct {
-	sendDuration        time.Duration
+	sendDuration time.Duration
+	// Snapshots fail during the first errorDuration.
+	errorDuration       time.Duration
 	closes, isOwnerDead bool
 	startTime           time.Time
 }
@@ -25,6 +27,9 @@ func (p fakePublisher) ResolveSnapshot(ctx context.Context, _ string) (egress.Sn
 		<-ctx.Done()
 	}
 	elapsed := time.Since(p.startTime)
+	if elapsed < p.errorDuration {
+		return egress.Snapshot{}, protocol.Errorf(protocol.CodeNoQuorum, "no majority replied")
+	}
 	snapshot := egress.Snapshot{CommittedOffset: protocol.Offset(min(elapsed, p.sendDuration))}
 	if !p.closes || elapsed < p.sendDuration {
 		snapshot.Record.Open = &record.Descriptor{}
@@ -47,6 +52,7 @@ func TestArbitrateTakeover(t *testing.T) {
 		"closing":              {publisher: fakePublisher{sendDuration: 600 * time.Millisecond, closes: true}, count: 2},
 		"old evictions":        {publisher: sending, count: 2, evictionAge: time.Hour, expectedCount: 1},
 		"protected":            {publisher: sending, count: 3, evictionAge: time.Hour, expectedCount: 3, expectedCode: protocol.CodeConflict},
+		"protected, error":     {publisher: fakePublisher{sendDuration: time.Hour, errorDuration: 300 * time.Millisecond}, count: 3, expectedCount: 3, expectedCode: protocol.CodeConflict},
 		"protected, flapping":  {publisher: fakePublisher{sendDuration: 1500 * time.Millisecond}, count: 3},
 		"protected, dead node": {publisher: fakePublisher{isOwnerDead: true}, count: 3},
 	} {

@@ -64,9 +64,6 @@ func (s *session) maintainLease() error {
 	if err == nil || s.err != nil {
 		return s.err
 	}
-	if isShed := protocol.GetCode(err) == protocol.CodeOverloaded; isShed {
-		s.hello.State.AdmittedAt = 0
-	}
 	for deadline := time.Now().Add(resumeTimeout); canResume(err) && time.Now().Before(deadline); {
 		time.Sleep(resumeRetryInterval)
 		err = s.acquireLease()

@@ -5,7 +5,11 @@ import (
 	"time"
 )
 
-// Stopwatch sums the intervals in which it runs. The zero value is stopped. It is safe for concurrent use.
+// maxStopwatchStep keeps a stall of this process from counting as a wait for the encoder.
+const maxStopwatchStep = 100 * time.Millisecond
+
+// Stopwatch sums the intervals in which it runs, but at most maxStopwatchStep between two calls, so
+// its reader must poll it. The zero value is stopped. It is safe for concurrent use.
 type Stopwatch struct {
 	mutex     sync.Mutex
 	isRunning bool
@@ -32,7 +36,7 @@ func (s *Stopwatch) GetElapsed() time.Duration {
 func (s *Stopwatch) updateElapsed() {
 	now := time.Now()
 	if s.isRunning {
-		s.elapsed += now.Sub(s.updatedAt)
+		s.elapsed += min(now.Sub(s.updatedAt), maxStopwatchStep)
 	}
 	s.updatedAt = now
 }

@@ -27,6 +27,8 @@ const (
 	silenceTimeout  = time.Second
 	handoverTimeout = 3 * time.Second
 	pollInterval    = 10 * time.Millisecond
+	// maxPriorSilence is how much of silenceTimeout may precede the new connection.
+	maxPriorSilence = silenceTimeout / 2
 )
 
 var (
@@ -86,11 +88,15 @@ func Serve(ctx context.Context, listener media.Listener, write func(media.Chunk)
 	return ErrEncoderConnected
 }
 
+// OpenSink counts time in polls, so that a stall of this process is not taken for silence.
 func (h *handler) OpenSink(_ context.Context, request media.Request) (media.Sink, error) {
-	for deadline := time.Now().Add(handoverTimeout); !h.tryAcquire(request); time.Sleep(pollInterval) {
-		if time.Now().After(deadline) {
+	silence := maxPriorSilence
+	for elapsed := time.Duration(0); !h.tryAcquire(request); elapsed += pollInterval {
+		if elapsed >= handoverTimeout {
 			return nil, errBusy
 		}
+		silence = h.replaceSilentEncoder(silence + pollInterval)
+		time.Sleep(pollInterval)
 	}
 	h.report("encoder %s connected", request.RemoteAddress)
 	return h, nil
@@ -103,10 +109,21 @@ func (h *handler) tryAcquire(request media.Request) bool {
 		h.disconnect, h.lastWriteTime = request.Disconnect, time.Now()
 		return true
 	}
-	if !h.isWriting && time.Since(h.lastWriteTime) >= silenceTimeout {
+	return false
+}
+
+// replaceSilentEncoder returns for how long the current encoder has been silent, up to maxSilence.
+func (h *handler) replaceSilentEncoder(maxSilence time.Duration) time.Duration {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	if h.disconnect == nil || h.isWriting {
+		return 0
+	}
+	silence := min(maxSilence, time.Since(h.lastWriteTime))
+	if silence >= silenceTimeout {
 		h.disconnect(errReplaced)
 	}
-	return false
+	return silence
 }
 
 func (h *handler) WriteChunk(chunk media.Chunk) error {

@@ -126,7 +126,12 @@ func (s *socket) releaseBytes(count int) {
 }
 
 // discardInput prevents the TCP reset of a close with unread input, which can overtake the last write.
+// It waits in steps, so that a stall of this process does not use up lingerTimeout.
 func (s *socket) discardInput() {
-	_ = s.conn.SetReadDeadline(time.Now().Add(lingerTimeout))
-	_, _ = io.Copy(io.Discard, s.conn)
+	for range lingerTimeout / recheckTimeout {
+		_ = s.conn.SetReadDeadline(time.Now().Add(recheckTimeout))
+		if _, err := io.Copy(io.Discard, s.conn); !errors.Is(err, os.ErrDeadlineExceeded) {
+			return
+		}
+	}
 }
