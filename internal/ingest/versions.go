@@ -173,6 +173,7 @@ func (o *Owner) proposeVersion(next record.Record) {
 		case vote.Outcome == lease.NoQuorum:
 			o.close(protocol.Errorf(protocol.CodeNoQuorum, "no majority accepted revision %v of stream %q", chosen.Revision, o.hello.Stream))
 		default:
+			s.env.Metrics.Add(&segment.FencedWrites, 1)
 			o.HandleFence()
 		}
 	})

@@ -3,9 +3,10 @@ package segment
 import "github.com/covey-live/baton/internal/machine"
 
 var (
-	fencedWrites = machine.Metric{
+	// FencedWrites also counts record versions, because a stale owner may send a seal and no append.
+	FencedWrites = machine.Metric{
 		Name: "baton_fenced_writes_total",
-		Help: "Appends of a stale owner that this replica rejected.",
+		Help: "Appends of a stale owner that this replica rejected, and record versions of this node that a later epoch rejected.",
 	}
 	nonAuthoritativeReplies = machine.Metric{
 		Name: "baton_non_authoritative_fence_replies_total",

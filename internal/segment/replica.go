@@ -67,7 +67,7 @@ func NewReplica(env *machine.Env, chunks machine.ChunkStore) *Replica {
 	machine.Handle(env.Router, func(_ machine.Sender, message *ReleaseFenced) { r.ReleaseSegment(message.Key) })
 	machine.Serve(env.Router, r.handleFence)
 	machine.Serve(env.Router, r.handleReadTail)
-	env.Metrics.Add(&fencedWrites, 0)
+	env.Metrics.Add(&FencedWrites, 0)
 	return r
 }
 
@@ -118,7 +118,7 @@ func (r *Replica) handleAppend(from machine.Sender, message *Append) {
 		return
 	}
 	if !message.Key.ID.IsAfter(r.fences[message.Key.Stream].fencedThrough) { // S1: fenced
-		r.env.Metrics.Add(&fencedWrites, 1)
+		r.env.Metrics.Add(&FencedWrites, 1)
 		r.env.Router.Send(from.Node, &AppendAck{Key: message.Key, Status: AppendFenced})
 		return
 	}

@@ -147,7 +147,7 @@ func TestFencedWriterCannotCommit(t *testing.T) {
 	s.writeKeyframe(100)
 	require.EqualValues(t, 100, s.writer.GetCommitted())
 	require.True(t, s.isFenced)
-	require.Equal(t, 2, s.GetCounter(fencedWrites.Name))
+	require.Equal(t, 2, s.GetCounter(FencedWrites.Name))
 }
 
 func TestRecoveryReturnsTailOfLongestReplica(t *testing.T) {
