@@ -1,17 +1,22 @@
 package e2e
 
 import (
+	"context"
+	"errors"
 	"fmt"
+	"net"
 	"os"
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/covey-live/baton/client"
 	"github.com/covey-live/baton/internal/auth"
 	"github.com/covey-live/baton/internal/localcluster"
 	"github.com/covey-live/baton/protocol"
@@ -186,6 +191,44 @@ func TestDirectConnectionsSurviveALostLease(t *testing.T) {
 		cluster.requireEqualFrames(stream, clip)
 		require.Equal(t, 1, cluster.requireValidMarks(stream))
 	}
+}
+
+func TestDirectSessionRegainsItsLeaseOnAFullNode(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t, enableDirectIngest, limitNodesToOneStream)
+	node, clip := cluster.Nodes[0], encodeClip(t, 1, h264Options)
+	cluster.startDirectEncoder(node, "rtmp", "direct", cluster.Token, clip)
+
+	// A session that resumes on node exceeds its limit. It is idle, so it stays open without a quorum.
+	var target atomic.Pointer[localcluster.Node]
+	target.Store(cluster.Nodes[1])
+	dialTarget := func(ctx context.Context, network, _ string) (net.Conn, error) {
+		return new(net.Dialer).DialContext(ctx, network, strings.TrimPrefix(target.Load().URL, "http://"))
+	}
+	idle, err := client.NewPublisher(client.Config{Servers: localcluster.ListURLs(node), Token: cluster.Token, Dial: dialTarget}, "idle", client.PublisherOptions{})
+	require.NoError(t, err)
+	defer idle.Close()
+	commitByte := func() {
+		_, err := idle.Write([]byte{0})
+		require.NoError(t, errors.Join(err, idle.Flush(t.Context())))
+	}
+	commitByte()
+	require.NoError(t, target.Swap(node).Kill())
+	commitByte()
+
+	countRefusals := func(code protocol.Code) float64 {
+		return cluster.sumMetric(cluster.Nodes[:1], fmt.Sprintf("baton_publish_refusals_total{code=%q}", code))
+	}
+	before := cluster.waitForCommit(node, "direct", 1)
+	cluster.isolateEveryNode()
+	waitUntil(t, "the direct session has retried", func() bool { return countRefusals(protocol.CodeNoQuorum)+countRefusals(protocol.CodeOverloaded) >= 5 })
+	require.Zero(t, countRefusals(protocol.CodeOverloaded))
+	startFFmpeg(t, clip, formatDirectURL(node, "rtmp", "new", cluster.Token)).requireEncoderFailure("overloaded")
+	cluster.isolateNodes()
+	after := cluster.waitForStream(node, "direct", func(status protocol.StreamStatus) bool {
+		return status.State == protocol.StreamLive && status.Epoch > before.Epoch
+	})
+	cluster.waitForCommit(node, "direct", int(after.CommittedOffset)+1)
 }
 
 func TestDirectRTMPSAndDrain(t *testing.T) {

@@ -52,12 +52,20 @@ func startCluster(t *testing.T, edits ...func(*localcluster.Spec)) testCluster {
 		cluster.Close()
 		for _, node := range cluster.Nodes {
 			assert.Zero(t, node.CountUnexpectedExits(), "unexpected exits of node %s", node.ID)
+			assertNoDataRace(t, readFile(t, node.LogFile))
 			if t.Failed() {
 				t.Logf("log of node %s:\n%s", node.ID, node.ReadLogTail())
 			}
 		}
 	})
 	return testCluster{cluster, t}
+}
+
+// assertNoDataRace checks the diagnostics of a process, which GOFLAGS=-race builds with the detector.
+func assertNoDataRace(t *testing.T, diagnostics []byte) {
+	t.Helper()
+	_, report, found := bytes.Cut(diagnostics, []byte("WARNING: DATA RACE"))
+	assert.False(t, found, "data race:%.6000s", report)
 }
 
 // startClient starts baton with the cluster's token, and servers in order of preference.
@@ -203,7 +211,8 @@ func startProcess(t *testing.T, command *exec.Cmd) *process {
 	// All processes of a test die together, so none is left blocked on a pipe to another.
 	context.AfterFunc(t.Context(), func() { _ = command.Process.Kill() })
 	t.Cleanup(func() {
-		if <-p.exited; t.Failed() {
+		<-p.exited
+		if assertNoDataRace(t, p.stderr.getBytes()); t.Failed() {
 			t.Logf("standard error of %.200s:\n%s", command, p.stderr.getBytes())
 		}
 	})

@@ -81,9 +81,13 @@ func TestPublisherWaitsForARefreshedTokenFile(t *testing.T) {
 	require.Equal(t, 1, countSessions(t, cluster, "news"))
 }
 
+func limitNodesToOneStream(spec *localcluster.Spec) {
+	spec.Configure = func(node *config.Node) { node.MaxStreams = 1 }
+}
+
 func TestFullNodeNamesAnotherOne(t *testing.T) {
 	t.Parallel()
-	cluster := startCluster(t, func(spec *localcluster.Spec) { spec.Configure = func(node *config.Node) { node.MaxStreams = 1 } })
+	cluster := startCluster(t, limitNodesToOneStream)
 	first := cluster.startClient(cluster.Nodes[:1], "publish", "first", "--synthetic", "1Mbps")
 	cluster.waitForCommit(cluster.Nodes[0], "first", 1)
 	cluster.publishBytes(cluster.Nodes[:1], "second", []byte("abc"))
