@@ -39,6 +39,8 @@ func (s *Server) findReadinessError() error {
 		return protocol.Errorf(protocol.CodeUnavailable, "node %s is catching up, and awaits %v", self, status.AwaitedNodes)
 	case !s.canReachQuorum():
 		return protocol.Errorf(protocol.CodeNoQuorum, "node %s cannot reach a quorum", self)
+	case !s.Engine.Peers.CanReachWriteQuorum():
+		return protocol.Errorf(protocol.CodeNoQuorum, "node %s has no write quorum: fewer than 2 reachable sites have a disk that is neither full nor failed", self)
 	}
 	return s.Keyring.CheckFreshness()
 }
@@ -52,5 +54,5 @@ func (s *Server) canReachQuorum() bool {
 			reachableCount++
 		}
 	}
-	return 2*reachableCount > len(shards) && s.Engine.Peers.CanReachWriteQuorum()
+	return 2*reachableCount > len(shards)
 }
