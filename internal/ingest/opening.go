@@ -61,7 +61,11 @@ func (o *opening) HandleTick() {
 	if o.isTimedOut {
 		usableCount = len(o.next.Open.Replicas) - failedCount
 	}
-	if !o.isProposed && usableCount < record.WriteQuorum {
+	switch {
+	case o.isProposed || usableCount >= record.WriteQuorum:
+	case o.isTimedOut:
+		o.fail(o.newWriteQuorumError(o.stream))
+	default:
 		o.retry(0, false)
 	}
 }

@@ -17,3 +17,16 @@ func TestTakeoverOutlastsSlowDisks(t *testing.T) {
 func TestNewStreamStartsInTwoLeaseRounds(t *testing.T) {
 	runScript(t, 3, `connect a wait=45ms => resumed=0`)
 }
+
+func TestTailCopyDoesNotDependOnOnePeer(t *testing.T) {
+	runScript(t, 3, `
+		connect a => resumed=0
+		drop Append to=c
+		append a => acked=100
+		record within=4s => sealed=100 owner=a replicas=[a b] # c is suspect.
+		heal
+		drop Append to=b
+		append a wait=50ms => pending
+		connect a wait=300ms => resumed=200
+	`)
+}
