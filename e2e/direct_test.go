@@ -199,7 +199,8 @@ func TestDirectSessionRegainsItsLeaseOnAFullNode(t *testing.T) {
 	node, clip := cluster.Nodes[0], encodeClip(t, 1, h264Options)
 	cluster.startDirectEncoder(node, "rtmp", "direct", cluster.Token, clip)
 
-	// A session that resumes on node exceeds its limit. It is idle, so it stays open without a quorum.
+	// A session that resumes on node exceeds its limit. It is idle, so it stays open without a quorum
+	// unless a roll is under way.
 	var target atomic.Pointer[localcluster.Node]
 	target.Store(cluster.Nodes[1])
 	dialTarget := func(ctx context.Context, network, _ string) (net.Conn, error) {
@@ -215,6 +216,7 @@ func TestDirectSessionRegainsItsLeaseOnAFullNode(t *testing.T) {
 	commitByte()
 	require.NoError(t, target.Swap(node).Kill())
 	commitByte()
+	startFFmpeg(t, clip, formatDirectURL(node, "rtmp", "new", cluster.Token)).requireEncoderFailure("overloaded")
 
 	countRefusals := func(code protocol.Code) float64 {
 		return cluster.sumMetric(cluster.Nodes[:1], fmt.Sprintf("baton_publish_refusals_total{code=%q}", code))
@@ -223,7 +225,6 @@ func TestDirectSessionRegainsItsLeaseOnAFullNode(t *testing.T) {
 	cluster.isolateEveryNode()
 	waitUntil(t, "the direct session has retried", func() bool { return countRefusals(protocol.CodeNoQuorum)+countRefusals(protocol.CodeOverloaded) >= 5 })
 	require.Zero(t, countRefusals(protocol.CodeOverloaded))
-	startFFmpeg(t, clip, formatDirectURL(node, "rtmp", "new", cluster.Token)).requireEncoderFailure("overloaded")
 	cluster.isolateNodes()
 	after := cluster.waitForStream(node, "direct", func(status protocol.StreamStatus) bool {
 		return status.State == protocol.StreamLive && status.Epoch > before.Epoch
