@@ -15,7 +15,7 @@ waits in the sockets, so the process blames its peer for its own pause.
 | An RTMP encoder got a TCP reset instead of the error | The wait for its close is counted in steps. |
 | Not observed: a stall counted as a wait for input, so a takeover could discard a closed connection's backlog | `media.Stopwatch` counts at most 100 ms per reading. |
 
-The changes were measured only together.
+The changes were measured only together: none of the seven tests failed in three further runs with stalls.
 
 Options that were not built:
 
@@ -28,6 +28,7 @@ since the probe sees only commits.
 
 ## A zombie that writes no chunk
 
-One run did not count a resumed zombie's writes as fenced. If a zombie has no uncommitted chunk and handles
+One run did not count a resumed zombie's writes as fenced. That did not recur in 24 runs, so the
+cause is inferred from the code. If a zombie has no uncommitted chunk and handles
 its encoder's disconnect first, it sends no append, only a seal. The acceptors rejected that, but
 nothing counted it. `baton_fenced_writes_total` now does.
