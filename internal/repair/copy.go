@@ -79,16 +79,24 @@ func (c *segmentCopy) requestBatch() {
 func (c *segmentCopy) fetchBatch(release releaseSlot) {
 	source := c.sources[c.sourceIndex]
 	deadline := c.env.Now() + maxFetchDelay
+	skipSource := func() {
+		release(0, c.env.Now() > deadline)
+		c.sourceIndex, c.failureCount = (c.sourceIndex+1)%len(c.sources), c.failureCount+1
+		c.requestBatch()
+		c.completeBatch(nil)
+	}
 	for _, replica := range source.Replicas {
-		deadline += 2 * c.node.Peers.GetStatus(replica.Node).RoundTrip
+		status := c.node.Peers.GetStatus(replica.Node)
+		if !status.IsReachable { // Each waiting copy would otherwise hold a slot until its fetch times out.
+			skipSource()
+			return
+		}
+		deadline += 2 * status.RoundTrip
 	}
 	c.node.Egress.FetchChunks(egress.SegmentRange{Stream: c.key.Stream, Segment: source, From: c.cursor, End: c.sealed.End}, func(chunks []protocol.Chunk, err error) {
 		fetchedAt := c.env.Now()
 		if err != nil {
-			release(0, fetchedAt > deadline)
-			c.sourceIndex, c.failureCount = (c.sourceIndex+1)%len(c.sources), c.failureCount+1
-			c.requestBatch()
-			c.completeBatch(nil)
+			skipSource()
 			return
 		}
 		c.node.Chunks.Append(c.key, chunks, func(err error) {

@@ -55,6 +55,19 @@ func TestRepairSurvivesTheCrashOfAnyNode(t *testing.T) {
 	}
 }
 
+func TestWaitingCopiesSkipASourceThatHasDied(t *testing.T) {
+	const segmentCount = 60
+	c := newCluster(t)
+	replicas := c.publishSegments(segmentCount).Replicas
+	c.RunFor(time.Minute)
+	target := c.GetNode(replicas[0].Node)
+	wipeNode(target)
+	c.waitUntil(func() bool { return len(target.Disk.ListSegments()) > 0 })
+	c.GetNode(replicas[1].Node).Crash()
+	c.RunFor(10 * time.Second)
+	require.Len(t, target.Disk.ListSegments(), segmentCount)
+}
+
 func TestShortReplicaIsCompleted(t *testing.T) {
 	c := newCluster(t)
 	lagging := c.publishSegments(1).Replicas[2].Node
