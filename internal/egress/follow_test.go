@@ -3,6 +3,7 @@ package egress_test
 import (
 	"context"
 	"io"
+	"reflect"
 	"testing"
 	"time"
 
@@ -10,6 +11,7 @@ import (
 
 	"github.com/covey-live/baton/internal/ingest"
 	"github.com/covey-live/baton/internal/machine"
+	"github.com/covey-live/baton/internal/segment"
 	"github.com/covey-live/baton/internal/sim/world"
 	"github.com/covey-live/baton/internal/topology"
 	"github.com/covey-live/baton/protocol"
@@ -181,6 +183,28 @@ func TestFollowersSurviveLostAndReorderedMessages(t *testing.T) {
 		require.LessOrEqual(t, c.getMaxLag(p, r), promisedLag)
 	}
 	require.Positive(t, c.GetCounter("baton_read_fetches_total"))
+}
+
+func TestPushesOfALaterSegmentDoNotHideAMissedRecord(t *testing.T) {
+	c := startCluster(t, 1)
+	p := c.startPublisher("a/1", streamName)
+	node, dropsAppends := p.state.Segment.Replicas[1].Node, false
+	c.Network.Filter = func(packet world.Packet) world.Action {
+		_, isAppend := packet.Message.(*segment.Append)
+		subscribesWatch := reflect.ValueOf(packet.Message).Elem().FieldByName("Subscribe")
+		if subscribesWatch.IsValid() && subscribesWatch.Bool() || isAppend && dropsAppends && packet.To == node {
+			return world.Drop
+		}
+		return world.Deliver
+	}
+	r := c.startFollowers(p, node)[0]
+	dropsAppends = true
+	c.RunFor(2 * chunkInterval)
+	dropsAppends = false
+	p.connectTo("a/1")
+	c.RunFor(5 * time.Second)
+	p.stopGenerating()
+	require.LessOrEqual(t, c.getMaxLag(p, r), promisedLag)
 }
 
 func TestUncommittedChunksAreNeverRead(t *testing.T) {

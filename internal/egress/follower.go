@@ -54,7 +54,9 @@ func (s *Service) handlePush(from machine.Sender, message *push) {
 	st.raiseWatermark(message.key.ID, message.watermark)
 	if len(message.chunks) > 0 {
 		s.pushedChunks.insertChunks(st.name, message.chunks, now)
-		f.confirmedAt, f.receivingUntil = now, now+stallTimeout
+		if st.isOpenSegment(message.key.ID) { // Chunks of a later segment must not hide a missed record.
+			f.confirmedAt, f.receivingUntil = now, now+stallTimeout
+		}
 	}
 	f.upstream.handlePush(from.Node, message)
 	st.pushToSubscribers(message, true)
