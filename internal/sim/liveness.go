@@ -171,6 +171,8 @@ func (s *simulation) checkPlacement(stream *streamWorkload) error {
 		return end < stream.GetAckedOffsetAt(s.Now()-maxReplicaLag)
 	}
 	switch {
+	case stream.HasUnconfirmedSegment():
+		return errors.New("a majority has an unchosen record with an open segment")
 	case open == nil:
 		return nil
 	case stream.isAbandoned:

@@ -49,6 +49,15 @@ func (s *Stream) GetRecord() *record.Record {
 	return s.records.latestChosen.value
 }
 
+// HasUnconfirmedSegment reports an unchosen record with an open segment that catch-up has copied to a
+// majority. Every later takeover must recover that segment.
+func (s *Stream) HasUnconfirmedSegment() bool {
+	return slices.ContainsFunc(s.records.listCandidates(), func(candidate *proposal[*record.Record]) bool {
+		holders := candidate.selectHolders(s.oracle.GetLatestMap().GetAcceptors(s.Name))
+		return !candidate.isChosen && candidate.value.Open != nil && s.oracle.hasMajority(s.Name, holders)
+	})
+}
+
 func (s *Stream) failf(property Property, format string, arguments ...any) {
 	Failf(property, "stream %q: %s", s.Name, fmt.Sprintf(format, arguments...))
 }
