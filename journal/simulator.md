@@ -136,3 +136,13 @@ At 8fad149, 3 of 1,008,000 seeds failed. Each passes there with its fix, and its
 | 87671401053 (promise 1) | **A node was removed while the log could still need it.** A deletion reached a minority, and a handover copied it to the whole new group, under a higher promise. Every acceptor's census therefore found no segment. A proposer with that promise may still build on the earlier record, which lists the node. Asking every acceptor had been thought to rule this out ([membership.md](membership.md)). The regression test has such a record chosen after the removal. | The census first confirms every record or descriptor that has a higher promise. |
 | 923726030801 (promise 5) | One of three sites had just died, and the new owner still suspected the only other node. It copied the tail to each of the dead site's two nodes in turn, with no third replica, and refused after 1.5 s. | A tail copy takes a suspect third replica in preference to none. |
 | 154676299372 (final read) | The check. The owner had dropped a third copy, and its own was then corrupted. The recovery phase took the open segment for complete, so the outage began while the only intact copy was in that site. No byte was lost. | Recovery also requires, within the same 40 s, that no replica of an open segment is 1 s behind. |
+
+## The third million with split rounds
+
+At 2c0e09c, 4 of 1,008,000 seeds failed, none with lost or wrong data. Each passes there with its fix.
+
+| Seeds | Cause | Fix |
+|---|---|---|
+| 448738044189 (stuck reader) | A follower's watch could not confirm a new record. Its node was a replica of the new segment, whose pushes counted as progress, so the follower never resolved the record, and its reader stayed below the gap. | Only chunks of the known open segment count. |
+| 544574839778, 448738039110 (slow repair) | Dozens of copies had listed their sources just before one died. Each then held a slot for the 4 s fetch timeout, which also shrank the window to one. With the fix enabled only after the faults, recovery takes 5 and 34 s. | A copy checks its source's heartbeats before each fetch. |
+| 319380169375 (final read) | The check. Catch-up had copied an unchosen record with an open segment to all acceptors, and all its replicas had restarted. The outage began 0.4 s before that segment was sealed, which blocks it (S4). | Recovery also waits until no majority has such a record. |
