@@ -224,7 +224,7 @@ func TestDirectSessionRegainsItsLeaseOnAFullNode(t *testing.T) {
 	before := cluster.waitForCommit(node, "direct", 1)
 	cluster.isolateEveryNode()
 	waitUntil(t, "the direct session has retried", func() bool { return countRefusals(protocol.CodeNoQuorum)+countRefusals(protocol.CodeOverloaded) >= 5 })
-	require.Zero(t, countRefusals(protocol.CodeOverloaded))
+	require.Equal(t, 1, int(countRefusals(protocol.CodeOverloaded)), "only the new session may be refused as overloaded")
 	cluster.isolateNodes()
 	after := cluster.waitForStream(node, "direct", func(status protocol.StreamStatus) bool {
 		return status.State == protocol.StreamLive && status.Epoch > before.Epoch
