@@ -15,7 +15,9 @@ waits in the sockets, so the process blames its peer for its own pause.
 | An RTMP encoder got a TCP reset instead of the error | The wait for its close is counted in steps. |
 | Not observed: a stall counted as a wait for input, so a takeover could discard a closed connection's backlog | `media.Stopwatch` counts at most 100 ms per reading. |
 
-The changes were measured only together: none of the seven tests failed in three further runs with stalls.
+The changes were measured only together: none of the seven tests failed in five further runs with stalls
+of 1 to 2 s. Another test failed once: a stall of 1 s and a slow disk together exceeded the takeover's
+1.5 s. A direct connection now retries such a takeover, as the client does.
 
 Options that were not built:
 

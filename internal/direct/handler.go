@@ -68,7 +68,7 @@ func (h *handler) OpenSink(ctx context.Context, request media.Request) (media.Si
 		return nil, err
 	}
 	s, err := h.takeOverStream(ctx, request)
-	for attempt := 1; attempt < maxTakeoverAttempts && isPreempted(err); attempt++ {
+	for attempt := 1; attempt < maxTakeoverAttempts && shouldRetryTakeover(s, err); attempt++ {
 		s, err = h.takeOverStream(ctx, request)
 	}
 	if err != nil {
@@ -84,8 +84,12 @@ func (h *handler) OpenSink(ctx context.Context, request media.Request) (media.Si
 	return s, nil
 }
 
-func isPreempted(err error) bool {
+func shouldRetryTakeover(failed *session, err error) bool {
 	code := protocol.GetCode(err)
+	if code == protocol.CodeNoQuorum {
+		// A majority has just created the session, so a stall may have used up the takeover's timeout.
+		return failed != nil
+	}
 	return code == protocol.CodeSessionReplaced || code == protocol.CodeLeaseLost || code == protocol.CodeStreamEnded
 }
 
