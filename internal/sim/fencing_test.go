@@ -133,3 +133,19 @@ func TestNodeWithoutQuorumRefusesAndNothingOfItIsRead(t *testing.T) {
 		read d => [0, 100)
 	`)
 }
+
+func TestRejectedSealOfAZombieCountsAsAFencedWrite(t *testing.T) {
+	runScript(t, 5, `
+		connect a => resumed=0
+		append a => acked=100
+		pause a
+		disconnect a
+		run 10ms
+		connect c => resumed=100
+		run 20s
+		drop Append from=a
+		resume a
+		run 10s
+		counter baton_fenced_writes_total => positive
+	`)
+}
