@@ -28,6 +28,14 @@ Options that were not built:
 A disk that stalls for 1.2 s while the processes run still ends the protection of an encoder,
 since the probe sees only commits.
 
+## Open defect: input lost after a clean close
+
+With stalls of 1 s and a sync delay of 300 ms, `TestInputBeforeACleanCloseIsCommittedBeforeAFence/rtmp`
+lost uncommitted input twice, and kept 775 of 1,769 and 336 of 1,724 audio frames. In the first case
+the next connection fenced a closed one that still had a backlog, so `WaitForPendingInput` had returned
+early. The cause is unknown. It also returns when one probe times out, and when the old session has
+lost its lease and not yet regained it.
+
 ## A zombie that writes no chunk
 
 One run did not count a resumed zombie's writes as fenced. That did not recur in 24 runs, so the
