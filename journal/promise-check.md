@@ -69,3 +69,46 @@ beyond the demo, storms and scale. Added nodes had no injected latency. Only two
 |---|---|
 | c2f779a | 137 of 137 scripted checks. Four of five fault runs were clean; in one, the under-replicated count was not 0 after 67 s (see repair.md). |
 | fb75753 | 137 of 137, and all five fault runs clean, with the same checker and seed. |
+
+## Second check, after the performance and overload work
+
+| Change | Added check |
+|---|---|
+| Recycled buffers, deferred syncs, dropped third copies | 6 Mbps streams with intermittent readers. After each run, every node's chunk files are decoded. Each record must pass its CRC, unless a deletion punched it. Each retained segment of the recorder's streams must have three replicas equal to the log within 2 minutes. This detected a flipped bit. One run uses a `-race` build. |
+| Congestion, admission, shedding | Bandwidth limits on one or all links or disks; slow syncs on a majority; up to 40 `baton publish` processes on one node, compared byte for byte. |
+| Resume | `no_quorum` is now a violation for a lone encoder while at most one other node is faulty. The 2 s now also apply while one other node is slow. |
+| First epoch | Two or three encoders race for each new name. Scripts use a first epoch after a rival, a later attempt or a deletion. |
+| Other | 86 scripted checks, which also cover the failover node, deletion and retention on full disks, long keyframe intervals, and SRT with up to 5% loss, reordering and duplication. |
+
+| Commit | Result |
+|---|---|
+| 5c7a29a, f771a4d | No violation of promises 1 to 3. The findings and the checker's errors are below. |
+| c4ed95a | 223 of 223 scripted checks, and all ten fault runs clean, with new seeds. No data race. |
+
+The runs on c4ed95a had 123 faults, 11,191 resumes, 2,386 late `Hello`s, 716 contested names, 438
+`overloaded` refusals, 414 dropped replicas, 5.3 GB acked and 33 GB read. All 32,691 copies were complete
+18 s after the end; on 5c7a29a that took up to 68 s. The slowest resume took 0.71 s without faults, 1.39 s
+with one other node faulty, and 5.15 s under the other faults, which include saturation and slow
+majorities and have no time check. The highest read lag without faults was 0.49 s.
+
+| Finding | State at c4ed95a |
+|---|---|
+| `baton_read_damaged_copies_total` rose by 11 to 171 in every run. Without injected bit flips, `baton_disk_corruptions_total` stayed 0 and no stored record was bad, so these were short or absent copies. `baton_scrub_errors_total` also reached 1 in two such runs. | Neither counter shows corruption by itself |
+| With two or three of three nodes limited to 1 to 13 Mbps, takeovers ended in `no_quorum` after up to 4.6 s, and the message blamed the acceptors. | 88be0ac showed no gain: 14 refusals before and 18 after, in one run each. 2c0e09c changed the message; not rechecked |
+| With all disks full, `/readyz` said "cannot reach a quorum". | Message changed in b3b3718 |
+| A keyframe interval of 4.32 s gave HLS segments of 0.04 s, below the documented 0.75 s. | Page corrected |
+
+The checker had these errors. No second person has reviewed their corrections.
+
+- An injected bandwidth wait outlasts its limit, by up to 45 s. The checker therefore took a read lag of
+  3.4 s for normal operation, and the refusals above for the effect of one slow node. A fault now ends when
+  no node's stacks show such a wait. Three runs of 5c7a29a then had 1,303 resumes beside one slow node, in
+  at most 0.94 s, and no such refusal.
+- It allowed the state `ended` only at the end of a run. It now requires an earlier `End` on that stream.
+- A script took a renewed `Session` frame for the reply to a chunk.
+- The test of the checker removed the faults from its history, so correct refusals failed it.
+
+Still not checked: power loss, so a deferred sync that is acked early would pass; failing disks; clock
+errors; the archive; retention by age; client TLS; key rotation; redirects; competing direct encoders;
+storms and scale. Direct ingest ran with slow disks but not with process stalls, so this check says
+nothing about the [open defect](stalls.md#open-defect-input-lost-after-a-clean-close) there.
