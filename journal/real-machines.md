@@ -95,3 +95,10 @@ With both fixes, the first 470 s of the workload kept 3 to 9 tables and 10.6 to 
 and 2.6 to 3.1 GB at a quarter of the rate. Recovery from all disks being full was not run again.
 Disk writes were 6.3 and 17.6 bytes per acked byte, against about 3 without deletion. The object store
 shares the disk, and had grown to about 6 GB by 376 s.
+
+## Repair of a wiped node
+
+Three runs of `large/wiped-node.yaml` on five machines at 8fad149 repaired 12 GB at 146, 157 and 146 MB/s, where
+eight plain TCP connections from the two sources carried 490. The middle 30 s ran at 180 to 290 MB/s; the first
+12 s and the last 25 s were much slower. The cause was not traced. On one machine the same code reaches the disk's
+rate, so the suspects are the repair window's reaction to wide-area delay and the pacing of audits.

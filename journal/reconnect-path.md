@@ -72,3 +72,4 @@ virtual time, `TestReconnectPassesAFailedRegion` passes 24 paused nodes within 3
 
 A standby connection to another region would save at most the TCP round trip and the stagger. It would double
 the connections of every node, and it dies with the access link in the far more common cellular drop.
+[storm.md](storm.md) describes the failover node, which is dialed only after a loss.

@@ -59,6 +59,46 @@ peer connection, so a rule that waited for "unreachable" let 900 of them in.
 With all 8,000 in 1 s, releasing two dials per refusal gave a resume p99 of 2,350 and 3,258 ms and 73,247
 connections. Keeping only two dials pending gave 1,685 and 1,791 ms, and 48,000.
 
+## A trace of every resume
+
+At a p99 of 780 ms, resumes took 820 to 858 against a target of 610. The guess was CPU queueing. Timestamps from
+clients and nodes gave these means for the slowest 3%, in ms:
+
+| Redirect | Dial | `Hello` | Prepare and fence | Accept | `Resume` | First ack |
+|---|---|---|---|---|---|---|
+| 155 | 89 | 46 | 124 | 110 | 44 | 219 |
+
+- **The last column was a reporting fault.** Early data was already durable when the record was chosen, and the node
+  folded it into the offset of `Resume`. The first ack past that offset was then the next chunk's. `Resume` now
+  carries the takeover's own offset: resume p99 fell from 794 and 813 to 575. No byte is acked sooner.
+- **The redirect and the dial were serial.** `Resume` now names a failover node, and the client dials it beside
+  its first attempts. The first version let a stalled neighbor start probes, which were redirected again. The
+  second waited 5 s for a failover dial that a silent drop had lost; the soak found that.
+- **A new stream's first chunk** set the worst delay of streams that never moved. Creating the session now wins
+  epoch 1 too, at the cost of a stored promise if no `Hello` follows.
+
+Alternating runs of the storm shortened to 25 s, in the round without CPU steal. The CPU changes of
+[cpu.md](cpu.md) had partly landed, but streams per core moved only from 3.4 to 3.6.
+
+| p99, ms | Offset fixed | Also failover and epoch 1 | Due to |
+|---|---|---|---|
+| `max_ack_delay_ms`, moved | 749 | 602 | Failover |
+| `resume_ms` | 606 | 510 | Failover |
+| `start_ms` | 455 | 347 | Epoch 1 |
+
+In the other two rounds the host withheld CPU, and the moved streams had 1,636 and 4,365 before, and 617 and 37,960
+after. The last exposed false shedding in the new admission control ([overload.md](overload.md)).
+
+Lease batches of at most 3 or 4 ms, not 12, gave 687, 571, 615 and 571 against 617, 602, 653 and 579, and no gain
+in the 1 s storm. That is within the noise, so 12 stayed.
+
+## Slow disks on a majority
+
+With syncs of 600 ms on every node, no takeover ever finished: each round timed out after 1 s, and its retry waited
+for a new sync. Longer timeouts would break the refusal within 2 s, and heartbeats are too sparse in a large
+cluster to tell slow from cut off. An acceptor therefore answers a retransmission with a notice that it is syncing,
+which extends the round. The same workload now resumes in at most 4.0 s.
+
 ## Wrong guesses
 
 - **Timer lateness as the load signal** (added in `ad0cb22`, replaced in `7bb6db7`). The kernel wakes a lightly
@@ -70,13 +110,14 @@ connections. Keeping only two dials pending gave 1,685 and 1,791 ms, and 48,000.
 
 ## Not built
 
-- A failover target announced in advance would save the redirect, about 150 ms at p99. Clients are meant to
-  start their attempts in the resolver's order.
+- Going straight to the failover node, without trying the neighbors. Clients are meant to start their attempts in
+  the resolver's order, and after a single node's failure a neighbor is the better choice.
 - A takeover in one round trip needs the next epoch promised in advance, which would stop the owner from rolling.
 
 ## Costs
 
-A redirected stream stays 80 ms from its node until its next reconnect. On a host above 50% utilization, for
+A redirected stream stays 80 ms from its node until its next reconnect, and so does one whose nearest node was
+merely 40 ms late in a handshake. Every reconnect opens one spare TCP connection. On a host above 50% utilization, for
 whatever reason, acks take up to 45 ms longer and a takeover up to 72 ms.
 
 ## Silent loss
