@@ -28,13 +28,16 @@ Options that were not built:
 A disk that stalls for 1.2 s while the processes run still ends the protection of an encoder,
 since the probe sees only commits.
 
-## Open defect: input lost after a clean close
+## Input lost after a clean close
 
 With stalls of 1 s and a sync delay of 300 ms, `TestInputBeforeACleanCloseIsCommittedBeforeAFence/rtmp`
 lost uncommitted input twice, and kept 775 of 1,769 and 336 of 1,724 audio frames. In the first case
 the next connection fenced a closed one that still had a backlog, so `WaitForPendingInput` had returned
-early. The cause is unknown. It also returns when one probe times out, and when the old session has
-lost its lease and not yet regained it.
+early. The code showed one way: the old session had lost its lease and not yet regained it. Its node
+now keeps answering probes for 1 s, and is asked even if a takeover has sealed its segment. A simulator
+test fails without that. Sixteen further runs with the same stalls lost no input, and ffmpeg exited with
+an error in two. That does not prove this was the cause of the two losses; a probe that times out also
+ends the wait.
 
 ## A zombie that writes no chunk
 

@@ -109,6 +109,9 @@ func (h *handler) takeOverStream(ctx context.Context, request media.Request) (*s
 	var history evictionHistory
 	if err == nil && latest.Open != nil {
 		state, history, err = h.createReplacementSession(ctx, request.Stream, latest)
+	} else if err == nil {
+		// The previous session may be regaining its lease. If it does, this one is refused and retried.
+		err = h.Publisher.WaitForPendingInput(ctx, latest)
 	}
 	if err != nil {
 		return nil, err

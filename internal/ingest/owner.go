@@ -204,9 +204,7 @@ func (o *Owner) close(err error) {
 	if o.writer != nil {
 		o.writer.Close()
 	}
-	if s.directOwners[o.hello.State.Session] == o {
-		delete(s.directOwners, o.hello.State.Session)
-	}
+	s.releaseDirectOwner(o, err)
 	if s.owners[o.hello.Stream] == o {
 		delete(s.owners, o.hello.Stream)
 		s.env.Metrics.Set(&ownedStreams, float64(len(s.owners)))

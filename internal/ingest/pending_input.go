@@ -6,6 +6,7 @@ import (
 
 	"github.com/covey-live/baton/internal/machine"
 	"github.com/covey-live/baton/internal/record"
+	"github.com/covey-live/baton/internal/topology"
 	"github.com/covey-live/baton/protocol"
 )
 
@@ -18,6 +19,8 @@ const (
 	// inputProbeTimeout.
 	firstInputProbeTimeout = 500 * time.Millisecond
 	inputProbeTimeout      = 2 * time.Second
+	// leaseRegainTimeout is how long after a lost lease a session with input starts its next takeover.
+	leaseRegainTimeout = time.Second
 	// maxPendingInputBytes exceeds Linux's largest default TCP buffers plus the window of a
 	// connection, so an encoder that commits more is still sending.
 	maxPendingInputBytes = 48 << 20
@@ -54,25 +57,57 @@ func (s *Service) handleInputProbe(_ machine.Sender, request *inputProbe, respon
 // its encoder cannot resend. It calls done once the owner is gone or has waited minInputWait for
 // more input, and at the latest after maxPendingInputBytes or pendingInputTimeout.
 func (s *Service) WaitForPendingInput(latest record.Record, done func()) {
-	if latest.Open == nil || latest.Attributes.ReconnectWindow == 0 {
+	node := s.findDirectNode(latest)
+	if node == "" {
 		done()
 		return
 	}
-	w := &inputWatch{Service: s, latest: latest, deadline: s.env.Now() + pendingInputTimeout, done: done}
+	w := &inputWatch{Service: s, node: node, session: latest.Session, deadline: s.env.Now() + pendingInputTimeout, done: done}
 	w.sendProbe(firstInputProbeTimeout)
+}
+
+// findDirectNode returns the node that may hold input of the direct session of latest, or "".
+func (s *Service) findDirectNode(latest record.Record) topology.NodeID {
+	switch {
+	case latest.Attributes.ReconnectWindow == 0 || latest.Ended:
+	case latest.Open != nil:
+		return latest.Open.Owner
+	case latest.Revision.Version == 1 && len(latest.Sealed) > 0: // A takeover sealed it, not the session.
+		if node := latest.Sealed[len(latest.Sealed)-1].Owner; s.peers.GetStatus(node).IsReachable {
+			return node
+		}
+	}
+	return ""
+}
+
+// releaseDirectOwner stops answering probes for a closed owner, but not while its session may be
+// about to regain the lease.
+func (s *Service) releaseDirectOwner(closed *Owner, cause error) {
+	session := closed.hello.State.Session
+	release := func() {
+		if s.directOwners[session] == closed {
+			delete(s.directOwners, session)
+		}
+	}
+	if s.directOwners[session] == closed && cause != nil && protocol.GetCode(cause).IsRetryable() {
+		s.env.AfterFunc(leaseRegainTimeout, release)
+	} else {
+		release()
+	}
 }
 
 // inputWatch is one call of WaitForPendingInput.
 type inputWatch struct {
 	*Service
-	latest     record.Record
+	node       topology.NodeID
+	session    record.SessionID
 	deadline   time.Duration
 	done       func()
 	firstReply *inputProbeReply
 }
 
 func (w *inputWatch) sendProbe(timeout time.Duration) {
-	machine.Call(w.env.Router, w.latest.Owner, &inputProbe{Session: w.latest.Session}, timeout, w.handleReply)
+	machine.Call(w.env.Router, w.node, &inputProbe{Session: w.session}, timeout, w.handleReply)
 }
 
 func (w *inputWatch) handleReply(_ machine.Sender, reply *inputProbeReply, err error) {

@@ -58,7 +58,7 @@ type Service struct {
 	owners    map[string]*Owner
 	expiring  map[record.SegmentKey]bool
 	awaitedAt map[topology.NodeID]time.Duration
-	// directOwners holds the owners that have Hello.GetInputWait, from Connect until they close.
+	// directOwners holds the owners that have Hello.GetInputWait, from Connect until releaseDirectOwner.
 	directOwners map[record.SessionID]*Owner
 	// firstEpochs holds the new streams whose firstEpoch is won and not yet used.
 	firstEpochs map[string]record.SessionID
