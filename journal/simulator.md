@@ -146,3 +146,7 @@ At 2c0e09c, 4 of 1,008,000 seeds failed, none with lost or wrong data. Each pass
 | 448738044189 (stuck reader) | A follower's watch could not confirm a new record. Its node was a replica of the new segment, whose pushes counted as progress, so the follower never resolved the record, and its reader stayed below the gap. | Only chunks of the known open segment count. |
 | 544574839778, 448738039110 (slow repair) | Dozens of copies had listed their sources just before one died. Each then held a slot for the 4 s fetch timeout, which also shrank the window to one. With the fix enabled only after the faults, recovery takes 5 and 34 s. | A copy checks its source's heartbeats before each fetch. |
 | 319380169375 (final read) | The check. Catch-up had copied an unchosen record with an open segment to all acceptors, and all its replicas had restarted. The outage began 0.4 s before that segment was sealed, which blocks it (S4). | Recovery also waits until no majority has such a record. |
+
+## The fourth million with split rounds
+
+At 4b2fd98, 1 of 1,008,000 seeds failed: 818075063650, again because the injector left the fault model. Two of five acceptors took a deletion. They were a majority of the stream's former group of three, so the oracle took it for certain and let further sites lose the stream's copies. No node had deleted any. Only a majority of the current group makes a value certain now.

@@ -70,3 +70,16 @@ func TestNoSecondSiteLosesDataAfterATrimThatL6Rejects(t *testing.T) {
 		forget-loss => false
 	`)
 }
+
+func TestNoSecondSiteLosesDataAfterATrimByAMajorityOfAFormerGroup(t *testing.T) {
+	runScript(t, 3, `
+		drop Append to=c
+	`+sealedStream+`
+		add-node d e
+		run 4s
+		drop acceptRequest to=c,d,e
+		trim a offset=100 wait=200ms => pending # Only a and b have accepted the trim.
+		corrupt b offset=0
+		forget-loss => false
+	`)
+}

@@ -150,13 +150,15 @@ func (o *Oracle) observeRegisterLoss(acceptor topology.NodeID) {
 
 // hasMajority reports whether voters include a majority of any group that the stream has had.
 func (o *Oracle) hasMajority(stream string, voters []topology.NodeID) bool {
-	return slices.ContainsFunc(o.maps, func(version *topology.Map) bool {
-		members, voteCount := version.GetAcceptors(stream), 0
-		for _, member := range members {
-			if slices.Contains(voters, member) {
-				voteCount++
-			}
+	return slices.ContainsFunc(o.maps, func(version *topology.Map) bool { return isMajority(voters, version.GetAcceptors(stream)) })
+}
+
+func isMajority(voters, members []topology.NodeID) bool {
+	voteCount := 0
+	for _, member := range members {
+		if slices.Contains(voters, member) {
+			voteCount++
 		}
-		return 2*voteCount > len(members)
-	})
+	}
+	return 2*voteCount > len(members)
 }

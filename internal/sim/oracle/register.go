@@ -19,7 +19,8 @@ type proposal[T any] struct {
 	// isChosen is set once a majority has voted. It counts votes that a disk has lost since, so it
 	// holds for every chosen proposal and for a few that L6 rejects. No check assumes the converse.
 	isChosen bool
-	// isCertain is set once a majority are both voters and holders, which L6 cannot reject.
+	// isCertain is set once a majority of the current group are both voters and holders, which L6
+	// cannot reject.
 	isCertain bool
 }
 
@@ -60,7 +61,7 @@ func (h *registerHistory[T]) countVotes(s *Stream) {
 		}
 		if voted.isChosen {
 			h.latestChosen = voted
-			voted.isCertain = voted.isCertain || s.oracle.hasMajority(s.Name, voted.selectHolders(voted.voters))
+			voted.isCertain = voted.isCertain || isMajority(voted.selectHolders(voted.voters), s.oracle.GetLatestMap().GetAcceptors(s.Name))
 		}
 	}
 }

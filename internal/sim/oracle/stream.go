@@ -53,8 +53,7 @@ func (s *Stream) GetRecord() *record.Record {
 // majority. Every later takeover must recover that segment.
 func (s *Stream) HasUnconfirmedSegment() bool {
 	return slices.ContainsFunc(s.records.listCandidates(), func(candidate *proposal[*record.Record]) bool {
-		holders := candidate.selectHolders(s.oracle.GetLatestMap().GetAcceptors(s.Name))
-		return !candidate.isChosen && candidate.value.Open != nil && s.oracle.hasMajority(s.Name, holders)
+		return !candidate.isChosen && candidate.value.Open != nil && isMajority(candidate.holders, s.oracle.GetLatestMap().GetAcceptors(s.Name))
 	})
 }
 
