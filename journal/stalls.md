@@ -33,11 +33,13 @@ since the probe sees only commits.
 With stalls of 1 s and a sync delay of 300 ms, `TestInputBeforeACleanCloseIsCommittedBeforeAFence/rtmp`
 lost uncommitted input twice, and kept 775 of 1,769 and 336 of 1,724 audio frames. In the first case
 the next connection fenced a closed one that still had a backlog, so `WaitForPendingInput` had returned
-early. The code showed one way: the old session had lost its lease and not yet regained it. Its node
-now keeps answering probes for 1 s, and is asked even if a takeover has sealed its segment. A simulator
-test fails without that. Sixteen further runs with the same stalls lost no input, and ffmpeg exited with
-an error in two. That does not prove this was the cause of the two losses; a probe that times out also
-ends the wait.
+early. The code showed three ways, and which one occurred is not established:
+
+| Early return | Change |
+|---|---|
+| The old session had lost its lease. This was the first guess, but the log's epochs exclude it here. | Its node keeps answering for 1 s, and is asked even after a takeover has sealed its segment. |
+| The first probe timed out after 0.5 s. | It waits 2 s for a node that heartbeats show as reachable. |
+| The durations of a backlog's many reads added up to 250 ms of waiting. | Only consecutive polls with a wait count. |
 
 ## A zombie that writes no chunk
 

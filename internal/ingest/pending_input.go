@@ -15,10 +15,11 @@ const (
 	// a backlog. The connection of an encoder that has closed never waits.
 	minInputWait      = 250 * time.Millisecond
 	inputPollInterval = 50 * time.Millisecond
-	// firstInputProbeTimeout is the delay that a dead owner adds. An owner that has replied gets
-	// inputProbeTimeout.
-	firstInputProbeTimeout = 500 * time.Millisecond
-	inputProbeTimeout      = 2 * time.Second
+	// maxBusyWait per poll is only the duration of reads, which must not add up to minInputWait.
+	maxBusyWait = inputPollInterval / 10
+	// These are the delays that a dead owner adds, after and before heartbeats show it.
+	unreachableProbeTimeout = 500 * time.Millisecond
+	inputProbeTimeout       = 2 * time.Second
 	// leaseRegainTimeout is how long after a lost lease a session with input starts its next takeover.
 	leaseRegainTimeout = time.Second
 	// maxPendingInputBytes exceeds Linux's largest default TCP buffers plus the window of a
@@ -63,7 +64,11 @@ func (s *Service) WaitForPendingInput(latest record.Record, done func()) {
 		return
 	}
 	w := &inputWatch{Service: s, node: node, session: latest.Session, deadline: s.env.Now() + pendingInputTimeout, done: done}
-	w.sendProbe(firstInputProbeTimeout)
+	timeout := inputProbeTimeout
+	if !s.peers.GetStatus(node).IsReachable {
+		timeout = unreachableProbeTimeout
+	}
+	w.sendProbe(timeout)
 }
 
 // findDirectNode returns the node that may hold input of the direct session of latest, or "".
@@ -99,11 +104,12 @@ func (s *Service) releaseDirectOwner(closed *Owner, cause error) {
 // inputWatch is one call of WaitForPendingInput.
 type inputWatch struct {
 	*Service
-	node       topology.NodeID
-	session    record.SessionID
-	deadline   time.Duration
-	done       func()
-	firstReply *inputProbeReply
+	node          topology.NodeID
+	session       record.SessionID
+	deadline      time.Duration
+	done          func()
+	firstReply    *inputProbeReply
+	lastInputWait time.Duration
 }
 
 func (w *inputWatch) sendProbe(timeout time.Duration) {
@@ -118,6 +124,10 @@ func (w *inputWatch) handleReply(_ machine.Sender, reply *inputProbeReply, err e
 	w.firstReply = cmp.Or(w.firstReply, reply)
 	first := w.firstReply
 	first.Committed = cmp.Or(first.Committed, reply.Committed) // Committed is 0 during the owner's takeover.
+	if reply.InputWait < w.lastInputWait+maxBusyWait {
+		first.InputWait = reply.InputWait
+	}
+	w.lastInputWait = reply.InputWait
 	if reply.InputWait >= first.InputWait+minInputWait || reply.Committed > first.Committed+maxPendingInputBytes {
 		w.done()
 		return

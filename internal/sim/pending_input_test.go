@@ -39,3 +39,25 @@ func TestPendingInputIsAwaitedWhileASessionRegainsItsLease(t *testing.T) {
 		require.True(t, isDone, "is_open=%t", latest.Open != nil)
 	}
 }
+
+func TestShortReadsOfABacklogAreNotAWaitForInput(t *testing.T) {
+	cluster := sim.NewCluster(newClusterConfig(t, 3))
+	cluster.RunFor(3 * time.Second)
+	node := cluster.Nodes[0]
+	var inputWait time.Duration
+	waitPerPoll, isDone := 4*time.Millisecond, false
+	node.Run(func() {
+		service := cluster.GetEngine(node).Ingest
+		service.Connect(ingest.Hello{Stream: "news", State: ingest.ResumeState{Session: 7}, Attempt: 1, GetInputWait: func() time.Duration {
+			inputWait += waitPerPoll
+			return inputWait
+		}}, idleEncoder{})
+		latest := record.Record{Session: 7, Open: &record.Descriptor{Owner: node.ID}, Attributes: record.SessionAttributes{ReconnectWindow: time.Minute}}
+		service.WaitForPendingInput(latest, func() { isDone = true })
+	})
+	cluster.RunFor(10 * time.Second)
+	require.False(t, isDone)
+	waitPerPoll = 50 * time.Millisecond
+	cluster.RunFor(400 * time.Millisecond)
+	require.True(t, isDone)
+}
