@@ -78,7 +78,7 @@ func (f *injector) replaceDisk(node *world.Node, replace func()) {
 }
 
 // selectLossyNodes returns one node or all nodes of the site that may lose data now: that of
-// preferred if the fault model allows it, and otherwise the site that lost data last.
+// preferred if the fault model allows it, and otherwise the site that lost data last, if any.
 func (f *injector) selectLossyNodes(preferred *world.Node) []*world.Node {
 	if preferred.Site != f.lossySite && f.hasRecoveredFromDataLoss() {
 		if f.lossySite != "" {
@@ -87,7 +87,7 @@ func (f *injector) selectLossyNodes(preferred *world.Node) []*world.Node {
 		f.lossySite = preferred.Site
 	}
 	nodes := f.listSiteNodes(f.lossySite)
-	if f.DrawBool(0.5) {
+	if f.DrawBool(0.5) || len(nodes) == 0 {
 		return nodes
 	}
 	return []*world.Node{drawElement(f.Random, nodes...)}
