@@ -84,6 +84,7 @@ beyond the demo, storms and scale. Added nodes had no injected latency. Only two
 |---|---|
 | 5c7a29a, f771a4d | No violation of promises 1 to 3. The findings and the checker's errors are below. |
 | c4ed95a | 223 of 223 scripted checks, and all ten fault runs clean, with new seeds. No data race. |
+| d463110 | The same, with new seeds: 125 faults, 11,256 resumes, 5.2 GB acked, 33,579 complete copies. The slowest resume took 0.69 s without faults, 1.19 s with one other node faulty, and 5.77 s otherwise. |
 
 The runs on c4ed95a had 123 faults, 11,191 resumes, 2,386 late `Hello`s, 716 contested names, 438
 `overloaded` refusals, 414 dropped replicas, 5.3 GB acked and 33 GB read. All 32,691 copies were complete
@@ -111,4 +112,4 @@ The checker had these errors. No second person has reviewed their corrections.
 Still not checked: power loss, so a deferred sync that is acked early would pass; failing disks; clock
 errors; the archive; retention by age; client TLS; key rotation; redirects; competing direct encoders;
 storms and scale. Direct ingest ran with slow disks but not with process stalls, so this check says
-nothing about the [open defect](stalls.md#open-defect-input-lost-after-a-clean-close) there.
+nothing about the input loss in [stalls.md](stalls.md) or its fixes.
