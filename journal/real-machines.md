@@ -63,6 +63,7 @@ has no verdict**: a timeout ended its audit at 6,936 of 8,040 streams, and 7.5 M
 after the drain. The audit slowed from about 170 to 12 streams per second after half a minute, and
 most 30-server audits had a slow tail. Repair was the first guess, but an instrumented 30-server run
 showed almost no repair traffic. That run did not slow down as much, and the cause is not established.
+[read-path.md](read-path.md) has two probable ones, which the simulator reproduced.
 
 ## 600 nodes
 

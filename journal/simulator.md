@@ -152,3 +152,5 @@ At 2c0e09c, 4 of 1,008,000 seeds failed, none with lost or wrong data. Each pass
 At 4b2fd98, 1 of 1,008,000 seeds failed: 818075063650, again because the injector left the fault model. Two of five acceptors took a deletion. They were a majority of the stream's former group of three, so the oracle took it for certain and let further sites lose the stream's copies. No node had deleted any. Only a majority of the current group makes a value certain now.
 
 In the next million, 32 seeds failed, all with one panic of the injector: that stricter rule can refuse even the first data loss, and it then drew a node from an empty list. The fix changes no other seed, and those 32 pass.
+
+At e96a8dc, 1,008,000 new seeds all passed.
