@@ -41,6 +41,8 @@ early. The code showed three ways, and which one occurred is not established:
 | The first probe timed out after 0.5 s. | It waits 2 s for a node that heartbeats show as reachable. |
 | The durations of a backlog's many reads added up to 250 ms of waiting. | Only consecutive polls with a wait count. |
 
+Afterwards, 31 of 36 runs with the same stalls kept every frame. In the other five ffmpeg exited with an error.
+
 ## A zombie that writes no chunk
 
 One run did not count a resumed zombie's writes as fenced. That did not recur in 24 runs, so the
