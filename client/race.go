@@ -59,6 +59,15 @@ type candidate struct {
 	cancelDial context.CancelFunc
 }
 
+// abandon ends the pending dial or handshake. The race ignores its result.
+func (c *candidate) abandon() {
+	c.state = stateFailed
+	c.cancelDial()
+	if c.link != nil {
+		_ = c.link.transport.Close()
+	}
+}
+
 type transition struct {
 	candidate *candidate
 	link      *link

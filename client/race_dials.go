@@ -34,8 +34,8 @@ const (
 func (r *race) cancelDialsAfter(index int) {
 	for _, candidate := range r.candidates {
 		if candidate.state == stateDialing && candidate.index > index {
-			candidate.cancelDial()
-			candidate.state, r.undialed = stateFailed, append(r.undialed, candidate.index)
+			candidate.abandon()
+			r.undialed = append(r.undialed, candidate.index)
 		}
 	}
 	slices.Sort(r.undialed)

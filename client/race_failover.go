@@ -13,8 +13,7 @@ func (r *race) hasFailover() bool { return r.failover != nil && r.failover.state
 // expireFailoverDial gives up on a dial that was lost, so that the race probes other nodes again.
 func (r *race) expireFailoverDial(now time.Time) {
 	if r.failover != nil && r.failover.state == stateDialing && r.isDue(r.startedAt.Add(r.waveStagger+preferenceMargin), now) {
-		r.failover.cancelDial()
-		r.failover.state = stateFailed
+		r.failover.abandon()
 	}
 }
 
@@ -38,12 +37,8 @@ func (r *race) isFailoverDue(now time.Time) bool {
 // switchToFailover abandons every other candidate, so that the failover node's handshake is
 // exclusive. If that node does not answer either, the waves continue.
 func (r *race) switchToFailover(now time.Time) {
-	for _, abandoned := range r.candidates {
-		abandoned.state = stateFailed
-		abandoned.cancelDial()
-		if abandoned.link != nil {
-			_ = abandoned.link.transport.Close()
-		}
+	for _, other := range r.candidates {
+		other.abandon()
 	}
 	r.addCandidate(r.failover)
 	r.failover, r.queued, r.nextWaveAt = nil, nil, now.Add(r.waveStagger)
