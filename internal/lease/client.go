@@ -70,8 +70,8 @@ type Snapshot struct {
 }
 
 // Client runs quorum operations on the registers of streams. Each round retransmits until it is
-// decided or RoundTimeout passes. An operation on a record is one round, and one on descriptors is
-// a few. Each calls done exactly once, in a later event.
+// decided or RoundTimeout passes, which slow disks extend to slowRoundTimeout. An operation on a record
+// is one round, and one on descriptors is a few. Each calls done exactly once, in a later event.
 // Errors have protocol.CodeNoQuorum unless stated otherwise.
 type Client interface {
 	// Prepare asks for promises of epoch (L1, L4).

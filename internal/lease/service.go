@@ -35,7 +35,7 @@ type Service struct {
 	leavingNodes map[topology.NodeID]bool
 	nextNoticeAt map[topology.NodeID]time.Duration
 
-	// rounds is bounded by the callers: each round but a watch ends within RoundTimeout.
+	// rounds is bounded by the callers: each round but a watch ends within about slowRoundTimeout.
 	rounds map[uint64]*round
 	// slowRounds has, for a register, the latest round that was extended for slow disks.
 	slowRounds map[registerID]*round
