@@ -17,8 +17,8 @@ import (
 
 	"github.com/covey-live/baton/client"
 	"github.com/covey-live/baton/internal/auth"
-	"github.com/covey-live/baton/internal/localcluster"
-	"github.com/covey-live/baton/internal/topology"
+	"github.com/covey-live/baton/internal/core/cluster/topology"
+	"github.com/covey-live/baton/internal/testkit/localcluster"
 )
 
 func TestRepeatedEndAndDeleteDoNotAffectALaterSession(t *testing.T) {

@@ -10,9 +10,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/covey-live/baton/internal/archive/localstore"
 	"github.com/covey-live/baton/internal/config"
-	"github.com/covey-live/baton/internal/testenv"
+	"github.com/covey-live/baton/internal/node/archive/localstore"
+	"github.com/covey-live/baton/internal/testkit/testenv"
 	"github.com/covey-live/baton/protocol"
 )
 

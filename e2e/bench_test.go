@@ -12,8 +12,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/covey-live/baton/internal/localcluster"
-	"github.com/covey-live/baton/internal/testenv"
+	"github.com/covey-live/baton/internal/testkit/localcluster"
+	"github.com/covey-live/baton/internal/testkit/testenv"
 )
 
 // faultSuiteClients drop in every mode, and keep enough data in flight for a fault to hit it.

@@ -13,7 +13,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/covey-live/baton/internal/localcluster"
+	"github.com/covey-live/baton/internal/testkit/localcluster"
 	"github.com/covey-live/baton/protocol"
 )
 

@@ -18,7 +18,7 @@ import (
 
 	"github.com/covey-live/baton/client"
 	"github.com/covey-live/baton/internal/auth"
-	"github.com/covey-live/baton/internal/localcluster"
+	"github.com/covey-live/baton/internal/testkit/localcluster"
 	"github.com/covey-live/baton/protocol"
 )
 

@@ -20,10 +20,10 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/covey-live/baton/internal/config"
-	"github.com/covey-live/baton/internal/faults"
-	"github.com/covey-live/baton/internal/localcluster"
-	"github.com/covey-live/baton/internal/testenv"
-	"github.com/covey-live/baton/internal/topology"
+	"github.com/covey-live/baton/internal/core/cluster/topology"
+	"github.com/covey-live/baton/internal/testkit/faults"
+	"github.com/covey-live/baton/internal/testkit/localcluster"
+	"github.com/covey-live/baton/internal/testkit/testenv"
 	"github.com/covey-live/baton/protocol"
 )
 

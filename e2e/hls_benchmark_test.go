@@ -13,8 +13,8 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 
-	"github.com/covey-live/baton/internal/localcluster"
-	"github.com/covey-live/baton/internal/testenv"
+	"github.com/covey-live/baton/internal/testkit/localcluster"
+	"github.com/covey-live/baton/internal/testkit/testenv"
 )
 
 // BenchmarkHLS reports the CPU of five nodes that ingest 40 streams of 6 Mbps, with and without HLS

@@ -7,7 +7,7 @@ import (
 	"strconv"
 	"testing"
 
-	"github.com/covey-live/baton/internal/testenv"
+	"github.com/covey-live/baton/internal/testkit/testenv"
 )
 
 // The tests mostly wait in real time, so two at a time would approach the timeout of `go test`.

@@ -13,8 +13,8 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/covey-live/baton/client"
-	"github.com/covey-live/baton/internal/localcluster"
-	"github.com/covey-live/baton/internal/testenv"
+	"github.com/covey-live/baton/internal/testkit/localcluster"
+	"github.com/covey-live/baton/internal/testkit/testenv"
 )
 
 // BenchmarkEncoderIngest sends 6 Mbps from ffmpeg through agents, and directly to one node. It

@@ -16,8 +16,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/covey-live/baton/client"
-	"github.com/covey-live/baton/internal/localcluster"
-	"github.com/covey-live/baton/internal/testenv"
+	"github.com/covey-live/baton/internal/testkit/localcluster"
+	"github.com/covey-live/baton/internal/testkit/testenv"
 	"github.com/covey-live/baton/protocol"
 )
 

@@ -18,8 +18,8 @@ import (
 	"github.com/bluenviron/mediacommon/v2/pkg/formats/mpegts"
 	"github.com/stretchr/testify/require"
 
-	"github.com/covey-live/baton/internal/localcluster"
-	"github.com/covey-live/baton/internal/topology"
+	"github.com/covey-live/baton/internal/core/cluster/topology"
+	"github.com/covey-live/baton/internal/testkit/localcluster"
 	"github.com/covey-live/baton/protocol"
 )
 

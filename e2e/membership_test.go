@@ -16,11 +16,11 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/covey-live/baton/client"
-	"github.com/covey-live/baton/internal/api"
 	"github.com/covey-live/baton/internal/auth"
-	"github.com/covey-live/baton/internal/localcluster"
-	"github.com/covey-live/baton/internal/membership"
-	"github.com/covey-live/baton/internal/topology"
+	"github.com/covey-live/baton/internal/core/cluster/membership"
+	"github.com/covey-live/baton/internal/core/cluster/topology"
+	"github.com/covey-live/baton/internal/node/api"
+	"github.com/covey-live/baton/internal/testkit/localcluster"
 )
 
 // withSites gives the cluster one node per letter of initial and of added, 20 to 120 ms apart.

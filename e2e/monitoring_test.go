@@ -9,7 +9,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/covey-live/baton/internal/testenv"
+	"github.com/covey-live/baton/internal/testkit/testenv"
 )
 
 const (

@@ -15,8 +15,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/covey-live/baton/internal/config"
-	"github.com/covey-live/baton/internal/localcluster"
-	"github.com/covey-live/baton/internal/provision"
+	"github.com/covey-live/baton/internal/config/provision"
+	"github.com/covey-live/baton/internal/testkit/localcluster"
 )
 
 // liveStream is a publisher and a following reader of the stream "news".

@@ -14,7 +14,7 @@ import (
 	"github.com/covey-live/baton/client"
 	"github.com/covey-live/baton/internal/auth"
 	"github.com/covey-live/baton/internal/config"
-	"github.com/covey-live/baton/internal/localcluster"
+	"github.com/covey-live/baton/internal/testkit/localcluster"
 	"github.com/covey-live/baton/protocol"
 )
 

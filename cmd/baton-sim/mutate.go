@@ -12,8 +12,8 @@ import (
 	"github.com/spf13/cobra"
 	"golang.org/x/sync/errgroup"
 
-	"github.com/covey-live/baton/internal/sim"
-	"github.com/covey-live/baton/internal/sim/mutation"
+	"github.com/covey-live/baton/internal/testkit/sim"
+	"github.com/covey-live/baton/internal/testkit/sim/mutation"
 )
 
 func newMutateCommand() *cobra.Command {

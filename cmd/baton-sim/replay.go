@@ -8,7 +8,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/covey-live/baton/internal/sim"
+	"github.com/covey-live/baton/internal/testkit/sim"
 )
 
 func newReplayCommand() *cobra.Command {

@@ -14,7 +14,7 @@ import (
 	"github.com/spf13/cobra"
 	"golang.org/x/time/rate"
 
-	"github.com/covey-live/baton/internal/sim"
+	"github.com/covey-live/baton/internal/testkit/sim"
 )
 
 // soakGCPercent trades memory for speed: each run has a few megabytes of live data, so the default

@@ -9,9 +9,9 @@ import (
 	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
 
-	"github.com/covey-live/baton/internal/bench"
-	"github.com/covey-live/baton/internal/bench/load"
-	"github.com/covey-live/baton/internal/bench/report"
+	"github.com/covey-live/baton/internal/testkit/bench"
+	"github.com/covey-live/baton/internal/testkit/bench/load"
+	"github.com/covey-live/baton/internal/testkit/bench/report"
 )
 
 const benchProgressInterval = 2 * time.Second

@@ -10,11 +10,11 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/covey-live/baton/client"
-	"github.com/covey-live/baton/internal/api"
 	"github.com/covey-live/baton/internal/config"
-	"github.com/covey-live/baton/internal/membership"
-	"github.com/covey-live/baton/internal/provision"
-	"github.com/covey-live/baton/internal/topology"
+	"github.com/covey-live/baton/internal/config/provision"
+	"github.com/covey-live/baton/internal/core/cluster/membership"
+	"github.com/covey-live/baton/internal/core/cluster/topology"
+	"github.com/covey-live/baton/internal/node/api"
 )
 
 func newClusterCommand() *cobra.Command {

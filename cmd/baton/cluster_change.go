@@ -10,9 +10,9 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/covey-live/baton/client"
-	"github.com/covey-live/baton/internal/api"
-	"github.com/covey-live/baton/internal/membership"
-	"github.com/covey-live/baton/internal/topology"
+	"github.com/covey-live/baton/internal/core/cluster/membership"
+	"github.com/covey-live/baton/internal/core/cluster/topology"
+	"github.com/covey-live/baton/internal/node/api"
 	"github.com/covey-live/baton/protocol"
 )
 

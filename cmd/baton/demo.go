@@ -3,7 +3,7 @@ package main
 import (
 	"github.com/spf13/cobra"
 
-	"github.com/covey-live/baton/internal/demo"
+	"github.com/covey-live/baton/internal/testkit/demo"
 )
 
 func newDemoCommand() *cobra.Command {

@@ -9,9 +9,9 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/covey-live/baton/internal/bench"
-	"github.com/covey-live/baton/internal/localcluster"
-	"github.com/covey-live/baton/internal/workload"
+	"github.com/covey-live/baton/internal/testkit/bench"
+	"github.com/covey-live/baton/internal/testkit/localcluster"
+	"github.com/covey-live/baton/internal/testkit/workload"
 )
 
 func newDevCommand() *cobra.Command {

@@ -6,7 +6,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/covey-live/baton/internal/config"
-	"github.com/covey-live/baton/internal/provision"
+	"github.com/covey-live/baton/internal/config/provision"
 )
 
 const defaultClusterDirectory = "cluster"

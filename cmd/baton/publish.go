@@ -14,7 +14,7 @@ import (
 	"github.com/covey-live/baton/client"
 	"github.com/covey-live/baton/internal/media"
 	"github.com/covey-live/baton/internal/media/agent"
-	"github.com/covey-live/baton/internal/synthetic"
+	"github.com/covey-live/baton/internal/testkit/synthetic"
 )
 
 var errPublisherStopped = errors.New("the publisher stopped")

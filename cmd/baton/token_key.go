@@ -8,7 +8,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/covey-live/baton/internal/auth"
-	"github.com/covey-live/baton/internal/provision"
+	"github.com/covey-live/baton/internal/config/provision"
 )
 
 func newTokenKeyCommand() *cobra.Command {

@@ -9,7 +9,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/covey-live/baton/client"
-	"github.com/covey-live/baton/internal/api"
+	"github.com/covey-live/baton/internal/node/api"
 )
 
 func newTokenRevokeCommand() *cobra.Command {

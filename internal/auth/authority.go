@@ -12,7 +12,7 @@ import (
 	"net"
 	"time"
 
-	"github.com/covey-live/baton/internal/topology"
+	"github.com/covey-live/baton/internal/core/cluster/topology"
 )
 
 const (

@@ -9,7 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"go.yaml.in/yaml/v3"
 
-	"github.com/covey-live/baton/internal/topology"
+	"github.com/covey-live/baton/internal/core/cluster/topology"
 )
 
 const twoSites = `nodes:

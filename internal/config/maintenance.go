@@ -9,7 +9,7 @@ import (
 
 	"github.com/minio/minio-go/v7/pkg/s3utils"
 
-	"github.com/covey-live/baton/internal/repair"
+	"github.com/covey-live/baton/internal/core/repair"
 )
 
 // Repair configures the restoration and verification of sealed segments.

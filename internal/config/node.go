@@ -10,9 +10,9 @@ import (
 	"strconv"
 	"time"
 
-	"github.com/covey-live/baton/internal/ingest"
+	"github.com/covey-live/baton/internal/core/ingest"
 	"github.com/covey-live/baton/internal/media/srt"
-	"github.com/covey-live/baton/internal/publish"
+	"github.com/covey-live/baton/internal/node/publish"
 )
 
 // Names of the files in a node's directory.

@@ -11,7 +11,7 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/covey-live/baton/internal/topology"
+	"github.com/covey-live/baton/internal/core/cluster/topology"
 )
 
 const (

@@ -9,26 +9,26 @@ import (
 
 	"github.com/covey-live/baton/internal/auth"
 	"github.com/covey-live/baton/internal/config"
-	"github.com/covey-live/baton/internal/machine"
-	"github.com/covey-live/baton/internal/topology"
+	"github.com/covey-live/baton/internal/core/cluster/topology"
+	"github.com/covey-live/baton/internal/core/env"
 )
 
 var (
-	certificateExpiryGauge = &machine.Metric{Name: "baton_certificate_expiry_timestamp_seconds", Help: "Earliest expiry of the peer and client certificates, in Unix time."}
-	reloadFailedGauge      = &machine.Metric{Name: "baton_credentials_reload_failed", Help: "1 if the last reload failed, so the node still uses its earlier keys and certificates."}
+	certificateExpiryGauge = &env.Metric{Name: "baton_certificate_expiry_timestamp_seconds", Help: "Earliest expiry of the peer and client certificates, in Unix time."}
+	reloadFailedGauge      = &env.Metric{Name: "baton_credentials_reload_failed", Help: "1 if the last reload failed, so the node still uses its earlier keys and certificates."}
 )
 
 // credentials holds the keys and certificates of a node. A reload replaces all of them or none.
 type credentials struct {
 	settings config.Node
-	metrics  machine.Metrics
+	metrics  env.Metrics
 	nodeID   topology.NodeID
 	keyring  *auth.Keyring
 	peer     atomic.Pointer[auth.PeerCredentials]
 	client   atomic.Pointer[tls.Certificate]
 }
 
-func loadCredentials(settings config.Node, metrics machine.Metrics) (*credentials, error) {
+func loadCredentials(settings config.Node, metrics env.Metrics) (*credentials, error) {
 	c := &credentials{settings: settings, metrics: metrics, keyring: auth.NewKeyring(auth.Keys{})}
 	return c, c.reloadFiles()
 }

@@ -4,11 +4,11 @@ import (
 	"context"
 	"fmt"
 
-	"github.com/covey-live/baton/internal/direct"
-	"github.com/covey-live/baton/internal/logreader"
 	"github.com/covey-live/baton/internal/media"
+	"github.com/covey-live/baton/internal/media/direct"
 	"github.com/covey-live/baton/internal/media/rtmp"
 	"github.com/covey-live/baton/internal/media/srt"
+	"github.com/covey-live/baton/internal/node/logreader"
 )
 
 // startDirectIngest serves each RTMP, RTMPS and SRT listener that has an address.

@@ -7,7 +7,7 @@ import (
 	"path/filepath"
 	"strings"
 
-	"github.com/covey-live/baton/internal/topology"
+	"github.com/covey-live/baton/internal/core/cluster/topology"
 )
 
 const identityFilePrefix = "identity-"

@@ -20,24 +20,24 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/collectors"
 
-	"github.com/covey-live/baton/internal/api"
 	"github.com/covey-live/baton/internal/auth"
+	"github.com/covey-live/baton/internal/auth/revocation"
 	"github.com/covey-live/baton/internal/config"
-	"github.com/covey-live/baton/internal/engine"
-	"github.com/covey-live/baton/internal/faults"
-	"github.com/covey-live/baton/internal/hls"
-	"github.com/covey-live/baton/internal/host"
-	"github.com/covey-live/baton/internal/logreader"
-	"github.com/covey-live/baton/internal/machine"
-	"github.com/covey-live/baton/internal/metrics"
-	"github.com/covey-live/baton/internal/pacing"
-	"github.com/covey-live/baton/internal/peers"
-	"github.com/covey-live/baton/internal/polling"
-	"github.com/covey-live/baton/internal/publish"
-	"github.com/covey-live/baton/internal/revocation"
-	"github.com/covey-live/baton/internal/storage"
-	"github.com/covey-live/baton/internal/topology"
-	"github.com/covey-live/baton/internal/transport"
+	"github.com/covey-live/baton/internal/core/cluster/peers"
+	"github.com/covey-live/baton/internal/core/cluster/topology"
+	"github.com/covey-live/baton/internal/core/engine"
+	"github.com/covey-live/baton/internal/core/env"
+	"github.com/covey-live/baton/internal/media/hls"
+	"github.com/covey-live/baton/internal/node/api"
+	"github.com/covey-live/baton/internal/node/host"
+	"github.com/covey-live/baton/internal/node/logreader"
+	"github.com/covey-live/baton/internal/node/metrics"
+	"github.com/covey-live/baton/internal/node/pacing"
+	"github.com/covey-live/baton/internal/node/polling"
+	"github.com/covey-live/baton/internal/node/publish"
+	"github.com/covey-live/baton/internal/node/storage"
+	"github.com/covey-live/baton/internal/node/transport"
+	"github.com/covey-live/baton/internal/testkit/faults"
 	"github.com/covey-live/baton/protocol"
 )
 
@@ -51,7 +51,7 @@ type node struct {
 	settings config.Node
 	logger   *slog.Logger
 	registry *prometheus.Registry
-	metrics  machine.Metrics
+	metrics  env.Metrics
 	loop     *host.Loop
 
 	credentials *credentials
@@ -123,34 +123,34 @@ func (n *node) startEngine() error {
 	if err != nil {
 		return err
 	}
-	self := machine.Sender{Node: n.credentials.nodeID, Boot: topology.BootID(1 + rand.Uint64N(math.MaxUint64))}
+	self := env.Sender{Node: n.credentials.nodeID, Boot: topology.BootID(1 + rand.Uint64N(math.MaxUint64))}
 	network, err := n.openNetwork(self)
 	if err != nil {
 		return err
 	}
-	env := &machine.Env{
+	environment := &env.Env{
 		Scheduler: n.loop,
 		Self:      self.Node,
 		Boot:      self.Boot,
 		Topology:  topology.NewView(initialMap),
-		Router:    machine.NewRouter(self, network, n.loop),
+		Router:    env.NewRouter(self, network, n.loop),
 		Random:    rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())),
 		Metrics:   n.metrics,
 		Logger:    n.logger,
 	}
 	network.SetMap(initialMap)
-	env.Topology.OnChange(network.SetMap)
+	environment.Topology.OnChange(network.SetMap)
 	n.addCleanup(n.loop.Stop)
-	n.loop.Run(func() { err = n.createStateMachines(env, store) })
+	n.loop.Run(func() { err = n.createStateMachines(environment, store) })
 	if err != nil {
 		return err
 	}
-	network.Start(transport.Receiver{Router: env.Router, OnConnect: n.engine.HandleConnect, OnDisconnect: n.engine.Peers.HandleDisconnect})
+	network.Start(transport.Receiver{Router: environment.Router, OnConnect: n.engine.HandleConnect, OnDisconnect: n.engine.Peers.HandleDisconnect})
 	return nil
 }
 
 // createStateMachines runs in an event.
-func (n *node) createStateMachines(env *machine.Env, store *storage.Store) (err error) {
+func (n *node) createStateMachines(env *env.Env, store *storage.Store) (err error) {
 	options, err := n.buildEngineOptions(store.Chunks())
 	if err != nil {
 		return err
@@ -193,7 +193,7 @@ func (n *node) openStore(initialMap *topology.Map) (*storage.Store, error) {
 	return store, nil
 }
 
-func (n *node) openNetwork(self machine.Sender) (*transport.Transport, error) {
+func (n *node) openNetwork(self env.Sender) (*transport.Transport, error) {
 	listener, err := n.openListener("peer.listen", n.settings.Peer.Listen)
 	if err != nil {
 		return nil, err

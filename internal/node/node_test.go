@@ -6,7 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/covey-live/baton/internal/sim/world"
+	"github.com/covey-live/baton/internal/testkit/sim/world"
 )
 
 func TestDataDirectoryBelongsToOneNodeAndInitialMap(t *testing.T) {

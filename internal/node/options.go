@@ -3,14 +3,14 @@ package node
 import (
 	"fmt"
 
-	"github.com/covey-live/baton/internal/archive"
-	"github.com/covey-live/baton/internal/engine"
-	"github.com/covey-live/baton/internal/machine"
-	"github.com/covey-live/baton/internal/repair"
-	"github.com/covey-live/baton/internal/retention"
+	"github.com/covey-live/baton/internal/core/engine"
+	"github.com/covey-live/baton/internal/core/env"
+	"github.com/covey-live/baton/internal/core/repair"
+	"github.com/covey-live/baton/internal/core/repair/retention"
+	"github.com/covey-live/baton/internal/node/archive"
 )
 
-func (n *node) buildEngineOptions(chunks machine.ChunkStore) (options engine.Options, err error) {
+func (n *node) buildEngineOptions(chunks env.ChunkStore) (options engine.Options, err error) {
 	settings := n.settings
 	options = engine.DefaultOptions()
 	options.Ingest.MaxSegmentBytes = int64(settings.Storage.MaxSegmentSize)
@@ -27,7 +27,7 @@ func (n *node) buildEngineOptions(chunks machine.ChunkStore) (options engine.Opt
 	return options, err
 }
 
-func (n *node) openArchive(chunks machine.ChunkStore) (repair.Archive, error) {
+func (n *node) openArchive(chunks env.ChunkStore) (repair.Archive, error) {
 	settings := n.settings.Archive
 	store, err := archive.OpenS3(archive.S3Config{
 		Endpoint: settings.Endpoint, Region: settings.Region, Bucket: settings.Bucket, Prefix: settings.Prefix, CredentialsFile: settings.CredentialsFile,

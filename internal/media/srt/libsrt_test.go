@@ -12,7 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/covey-live/baton/internal/media/mediatest"
-	"github.com/covey-live/baton/internal/testenv"
+	"github.com/covey-live/baton/internal/testkit/testenv"
 )
 
 // pacedReader returns one payload per interval.

@@ -1,0 +1,117 @@
+package revocation
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/fxamacker/cbor/v2"
+	"github.com/stretchr/testify/require"
+
+	"github.com/covey-live/baton/internal/auth"
+	"github.com/covey-live/baton/internal/core/lease"
+	"github.com/covey-live/baton/internal/testkit/sim/world"
+	"github.com/covey-live/baton/protocol"
+)
+
+type testCluster struct {
+	*world.World
+	t         *testing.T
+	services  map[*world.Node]*Service
+	verifiers map[*world.Node]*testVerifier
+}
+
+type testVerifier struct {
+	list    auth.Revocations
+	isStale bool
+}
+
+func (v *testVerifier) SetRevocations(list auth.Revocations) { v.list = list }
+func (v *testVerifier) SetStale(isStale bool)                { v.isStale = isStale }
+
+func newTestCluster(t *testing.T) *testCluster {
+	c := &testCluster{t: t, services: map[*world.Node]*Service{}, verifiers: map[*world.Node]*testVerifier{}}
+	c.World = world.New(world.Config{Seed: 1, Map: world.NewMap(5, 2, 4), EncodeMessages: true, OnStart: func(node *world.Node) {
+		c.verifiers[node] = &testVerifier{}
+		leases, err := lease.NewService(node.Env, node.Registers)
+		require.NoError(t, err)
+		c.services[node], err = NewService(node.Env, leases, node.Registers, c.verifiers[node])
+		require.NoError(t, err)
+	}})
+	c.RunFor(3 * time.Second)
+	return c
+}
+
+// startRevocation returns a function that waits for the result.
+func (c *testCluster) startRevocation(node *world.Node, tokenID string) (waitForResult func() error) {
+	var results []error
+	node.Run(func() {
+		c.services[node].Revoke(tokenID, node.Env.WallTime().Add(time.Hour), func(err error) { results = append(results, err) })
+	})
+	return func() error {
+		require.True(c.t, c.RunUntil(time.Minute, func() bool { return len(results) == 1 }))
+		return results[0]
+	}
+}
+
+func (c *testCluster) requireListsAfter(delay time.Duration, expected ...string) {
+	c.t.Helper()
+	c.RunFor(delay)
+	for _, node := range c.Nodes {
+		require.Equal(c.t, expected, slices.Sorted(maps.Keys(c.verifiers[node].list)), "node %s", node.ID)
+	}
+}
+
+func TestConcurrentRevocationsReachEveryNode(t *testing.T) {
+	c := newTestCluster(t)
+	for _, waitForResult := range []func() error{c.startRevocation(c.Nodes[0], "a"), c.startRevocation(c.Nodes[0], "b"), c.startRevocation(c.Nodes[9], "c")} {
+		require.NoError(t, waitForResult())
+	}
+	c.requireListsAfter(time.Second, "a", "b", "c")
+}
+
+func TestRevocationSurvivesRestarts(t *testing.T) {
+	c := newTestCluster(t)
+	require.NoError(t, c.startRevocation(c.Nodes[0], "a")())
+	c.RunFor(time.Second)
+	wiped, isolated := c.Nodes[0], c.Nodes[1]
+	wiped.Crash()
+	wiped.Disk.Wipe()
+	wiped.Start()
+	c.Network.Isolate(isolated.ID)
+	isolated.Restart()
+	require.True(t, c.verifiers[wiped].isStale)
+	c.requireListsAfter(3*time.Second, "a")
+	require.False(t, c.verifiers[wiped].isStale)
+	require.True(t, c.verifiers[isolated].isStale)
+}
+
+func TestIsolatedNodeCannotRevokeAndLaterPollsTheList(t *testing.T) {
+	c := newTestCluster(t)
+	c.Network.Isolate(c.Nodes[0].ID)
+	require.Equal(t, protocol.CodeNoQuorum, protocol.GetCode(c.startRevocation(c.Nodes[0], "a")()))
+	require.NoError(t, c.startRevocation(c.Nodes[5], "b")())
+	c.RunFor(time.Second)
+	c.Network.Heal()
+	c.requireListsAfter(pollInterval+time.Second, "b")
+}
+
+func TestFullListRefusesUntilEntriesExpire(t *testing.T) {
+	expiry, list := time.Unix(1_000_000, 0), auth.Revocations{}
+	for index := range MaxCount {
+		list[fmt.Sprint(index)] = expiry.Unix()
+	}
+	data, err := cbor.Marshal(list)
+	require.NoError(t, err)
+	full, later := lease.ClusterValue{Version: 1, Data: data}, expiry.Add(24*time.Hour)
+	_, err = addEntry(full, "new", later, expiry.Add(expiryMargin))
+	require.ErrorContains(t, err, "rotate the signing key")
+
+	next, err := addEntry(full, "new", later, expiry.Add(expiryMargin+time.Second))
+	require.NoError(t, err)
+	list, err = decodeList(next)
+	require.NoError(t, err)
+	require.Equal(t, auth.Revocations{"new": later.Unix()}, list)
+}

@@ -1,0 +1,129 @@
+// Package provision creates a cluster directory: the cluster's secrets and initial map, and under
+// nodes/SITE/ID everything that one machine needs.
+//
+// Invariants:
+//   - An existing CA, signing key file, initial map or node configuration is never replaced.
+//   - The CA's private key is in no node's directory.
+package provision
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"net"
+	"net/url"
+	"os"
+	"path/filepath"
+	"strconv"
+	"strings"
+
+	"github.com/covey-live/baton/internal/auth"
+	"github.com/covey-live/baton/internal/config"
+	"github.com/covey-live/baton/internal/core/cluster/topology"
+)
+
+const (
+	caKeyFileName = "ca.key"
+	// serviceDataDirectory is the StateDirectory of deploy/baton.service.
+	serviceDataDirectory = "/var/lib/baton"
+)
+
+// GetNodeDirectory returns the directory of node within a cluster directory.
+func GetNodeDirectory(directory string, node topology.NodeID) string {
+	return filepath.Join(directory, "nodes", string(node))
+}
+
+// WriteCluster creates whatever the cluster directory lacks. Every node of the topology, which
+// must be valid, gets a new certificate and current copies of the shared files.
+func WriteCluster(directory string, layout *config.Topology) error {
+	if initialMapPath := filepath.Join(directory, config.InitialMapFileName); isMissing(initialMapPath) {
+		// The map is written last, so a secret that is missing later is an error and not replaced.
+		if err := CreateSecrets(directory); err != nil {
+			return err
+		}
+		if err := WriteYAML(initialMapPath, config.NewTopology(layout.ListNodes())); err != nil {
+			return err
+		}
+	}
+	files := map[string][]byte{}
+	for _, name := range []string{config.CAFileName, caKeyFileName, config.SigningKeysFileName, config.InitialMapFileName} {
+		var err error
+		if files[name], err = os.ReadFile(filepath.Join(directory, name)); err != nil {
+			return err
+		}
+	}
+	for _, node := range layout.ListNodes() {
+		if err := writeNode(GetNodeDirectory(directory, node.ID), node, layout.ClientHostnames, files); err != nil {
+			return fmt.Errorf("write the files of node %s: %w", node.ID, err)
+		}
+	}
+	return nil
+}
+
+// CreateSecrets creates the CA and the signing keys of a new cluster, unless they exist.
+func CreateSecrets(directory string) error {
+	caPath, caKeyPath := filepath.Join(directory, config.CAFileName), filepath.Join(directory, caKeyFileName)
+	if isMissing(caPath) && isMissing(caKeyPath) {
+		authority, err := auth.GenerateAuthority()
+		if err != nil {
+			return err
+		}
+		if err := errors.Join(replaceFile(caKeyPath, authority.Key, os.O_SYNC), replaceFile(caPath, authority.Certificate, os.O_SYNC)); err != nil {
+			return err
+		}
+	}
+	if keysPath := filepath.Join(directory, config.SigningKeysFileName); isMissing(keysPath) {
+		return WriteYAML(keysPath, auth.GenerateKeys())
+	}
+	return nil
+}
+
+func writeNode(nodeDirectory string, node topology.Node, clientHostnames []string, clusterFiles map[string][]byte) error {
+	clientURL, err := url.Parse(node.ClientURL)
+	if err != nil {
+		return err
+	}
+	authority := auth.KeyPair{Certificate: clusterFiles[config.CAFileName], Key: clusterFiles[caKeyFileName]}
+	pair, err := auth.IssueCertificate(authority, node.ID, append([]string{clientURL.Hostname()}, clientHostnames...))
+	if err != nil {
+		return err
+	}
+	files := map[string][]byte{config.CertificateFileName: pair.Certificate, config.KeyFileName: pair.Key}
+	for _, name := range []string{config.CAFileName, config.SigningKeysFileName, config.InitialMapFileName} {
+		files[name] = clusterFiles[name]
+	}
+	if isMissing(filepath.Join(nodeDirectory, config.NodeFileName)) {
+		files[config.NodeFileName] = []byte(renderNodeFile(node.PeerAddress, clientURL))
+	}
+	for name, data := range files {
+		if err := WriteFile(filepath.Join(nodeDirectory, name), data); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// renderNodeFile edits the text of the default file, which keeps its comments.
+func renderNodeFile(peerAddress string, clientURL *url.URL) string {
+	defaults := config.DefaultNode()
+	dataDirectory := serviceDataDirectory
+	if config.IsLoopback(peerAddress) {
+		dataDirectory = defaults.DataDirectory // Nodes on one machine need distinct directories.
+	}
+	clientAddress := net.JoinHostPort(clientURL.Hostname(), cmp.Or(clientURL.Port(), "443"))
+	return strings.NewReplacer(
+		"data_directory: "+defaults.DataDirectory, "data_directory: "+dataDirectory,
+		strconv.Quote(defaults.Peer.Listen), strconv.Quote(getListenAddress(peerAddress)),
+		strconv.Quote(defaults.Client.Listen), strconv.Quote(getListenAddress(clientAddress)),
+		"plain_http: false", "plain_http: "+strconv.FormatBool(clientURL.Scheme == "http"),
+	).Replace(config.DefaultNodeFile)
+}
+
+// getListenAddress drops the host, which may be that of a NAT gateway, unless it is loopback.
+func getListenAddress(advertisedAddress string) string {
+	if config.IsLoopback(advertisedAddress) {
+		return advertisedAddress
+	}
+	_, port, _ := net.SplitHostPort(advertisedAddress)
+	return ":" + port
+}

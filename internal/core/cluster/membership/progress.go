@@ -1,0 +1,64 @@
+package membership
+
+import (
+	"slices"
+
+	"github.com/covey-live/baton/internal/core/cluster/topology"
+	"github.com/covey-live/baton/protocol"
+)
+
+// Progress says how far the cluster is from the membership that operators asked for.
+type Progress struct {
+	MapVersion uint64 `json:"map_version"`
+	// PendingShardCount is the number of shards that are moving or must still move.
+	PendingShardCount int `json:"pending_shard_count"`
+	// NeedsSite reports that too few sites are active to replace a lost acceptor.
+	NeedsSite bool `json:"needs_site,omitempty"`
+	// HasSegmentCounts is false until every acceptor has counted segments under this map version.
+	HasSegmentCounts bool `json:"has_segment_counts"`
+	// AwaitedNodes are current or planned acceptors that did not reply.
+	AwaitedNodes []topology.NodeID `json:"awaited_nodes,omitempty"`
+	Nodes        []NodeProgress    `json:"nodes"`
+}
+
+// NodeProgress says what one node holds.
+type NodeProgress struct {
+	Name topology.NodeID `json:"name"`
+	Site string          `json:"site"`
+	// State is "active", "draining", "removing", "removed" or "lost".
+	State      string `json:"state"`
+	ShardCount int    `json:"shard_count"`
+	// SegmentCount estimates the segments that list the node. It is counted for inactive nodes only.
+	SegmentCount int `json:"segment_count,omitempty"`
+}
+
+// GetProgress surveys the acceptors. It needs no quorum, but fails on a node that reaches no other,
+// such as a removed one, because its map may be outdated.
+func (s *Service) GetProgress(done func(Progress, error)) {
+	s.runSurvey(true, func(result *survey) {
+		if result.clusterMap != s.env.Topology.Map() { // Nodes with the later map did not reply.
+			s.GetProgress(done)
+			return
+		}
+		if len(result.replies) < 2 {
+			done(Progress{}, protocol.Errorf(protocol.CodeUnavailable, "node %s reaches no other node with map version=%d", s.env.Self, result.clusterMap.Version))
+			return
+		}
+		progress := Progress{
+			MapVersion:        result.clusterMap.Version,
+			PendingShardCount: s.countPendingShards(result.clusterMap),
+			NeedsSite:         result.clusterMap.CountActiveSites() < topology.MinSiteCount,
+			HasSegmentCounts:  result.hasCompleteCensus(),
+			AwaitedNodes:      slices.Sorted(slices.Values(result.silentNodes)),
+		}
+		shardCounts := countShardsByNode(result.clusterMap)
+		for _, node := range result.clusterMap.Nodes {
+			entry := NodeProgress{Name: node.ID, Site: node.Site, State: node.State.String(), ShardCount: shardCounts[node.ID], SegmentCount: result.estimateSegmentCount(node.ID)}
+			if isAwaitingRemoval(node) {
+				entry.State = "removing"
+			}
+			progress.Nodes = append(progress.Nodes, entry)
+		}
+		done(progress, nil)
+	})
+}

@@ -1,0 +1,164 @@
+package membership
+
+import (
+	"slices"
+	"time"
+
+	"github.com/covey-live/baton/internal/core/cluster/topology"
+	"github.com/covey-live/baton/internal/core/env"
+)
+
+// The delay between two steps doubles while the map does not change, as in a drain that takes hours.
+const (
+	minStepDelay = 125 * time.Millisecond
+	maxStepDelay = 2 * time.Second
+)
+
+// reconciler is the state of the loop that completes changes. The loop runs on every acceptor of
+// the map's register, a majority of which any change needs, and has no timer while it has no work.
+type reconciler struct {
+	stepDelay time.Duration
+	stepTimer env.Timer
+	// isStepRunning is set from a survey until its proposal, if any, has ended.
+	isStepRunning bool
+}
+
+func (s *Service) restartReconciler() {
+	s.stepDelay = minStepDelay
+	if !s.isStepRunning {
+		s.scheduleStep()
+	}
+}
+
+func (s *Service) scheduleStep() {
+	if s.stepTimer != nil {
+		s.stepTimer.Stop()
+	}
+	s.isStepRunning = false
+	s.stepTimer = s.env.AfterFunc(s.env.AddJitter(s.stepDelay), s.runStep)
+	s.stepDelay = min(2*s.stepDelay, maxStepDelay)
+}
+
+func (s *Service) runStep() {
+	clusterMap := s.env.Topology.Map()
+	awaitsRemoval := slices.ContainsFunc(clusterMap.Nodes, isAwaitingRemoval)
+	if !slices.Contains(clusterMap.GetAcceptors(mapValueName), s.env.Self) || clusterMap.IsLost(s.env.Self) ||
+		!awaitsRemoval && s.countPendingShards(clusterMap) == 0 {
+		return
+	}
+	s.isStepRunning = true
+	s.runSurvey(awaitsRemoval, func(result *survey) {
+		next := s.planNextMap(result)
+		if next == nil || result.clusterMap != s.env.Topology.Map() {
+			s.scheduleStep()
+			return
+		}
+		s.proposeMap(next, func(error) { s.scheduleStep() })
+	})
+}
+
+func isAwaitingRemoval(node topology.Node) bool {
+	return node.IsLeaving && node.State == topology.NodeDraining
+}
+
+func (s *Service) countPendingShards(clusterMap *topology.Map) (count int) {
+	for shardIndex, shard := range clusterMap.Shards {
+		if shard.Move != nil || s.needsMove(clusterMap, shardIndex) {
+			count++
+		}
+	}
+	return count
+}
+
+// planNextMap returns the surveyed map after the first kind of step that is possible, or nil.
+func (s *Service) planNextMap(result *survey) *topology.Map {
+	next := *result.clusterMap
+	for _, planShards := range []func(*survey) []topology.Shard{finishMoves, s.startMoves} {
+		next.Shards = planShards(result)
+		if !slices.EqualFunc(next.Shards, result.clusterMap.Shards, func(a, b topology.Shard) bool { return a.Move == b.Move }) {
+			return &next
+		}
+	}
+	if removable := listRemovableNodes(result); len(removable) > 0 {
+		return result.clusterMap.WithNodeState(removable, topology.NodeRemoved)
+	}
+	return nil
+}
+
+func finishMoves(result *survey) []topology.Shard {
+	shards := slices.Clone(result.clusterMap.Shards)
+	for shardIndex, shard := range shards {
+		repliedCount, votingCount := result.countVoters(shardIndex)
+		if votingCount >= shard.Group.CountMajority() && // Shard move: a majority has the handover marker.
+			votingCount == repliedCount {
+			shards[shardIndex].Move = nil
+		}
+	}
+	return shards
+}
+
+// startMoves starts the moves that canMove allows, once all their prefetches are complete: a new
+// map version would discard an incomplete one.
+func (s *Service) startMoves(result *survey) []topology.Shard {
+	clusterMap := result.clusterMap
+	shards := slices.Clone(clusterMap.Shards)
+	for shardIndex, shard := range shards {
+		planned := topology.Group{Generation: clusterMap.Version + 1, Members: s.getPlannedMembers(clusterMap, shardIndex)}
+		if !s.needsMove(clusterMap, shardIndex) || !canMove(result, shardIndex, planned) {
+			continue
+		}
+		move := &topology.Move{From: shard.Group}
+		for _, node := range planned.Members {
+			if reply := result.replies[node]; reply != nil && !slices.Contains(reply.PrefetchedShards, shardIndex) {
+				return clusterMap.Shards
+			}
+			move.Boots = append(move.Boots, result.boots[node])
+		}
+		shards[shardIndex] = topology.Shard{Group: planned, Move: move}
+	}
+	return shards
+}
+
+// canMove reports whether a handover would complete at once, and give the shard no further
+// acceptor that is down.
+func canMove(result *survey, shardIndex int, planned topology.Group) bool {
+	current := result.clusterMap.Shards[shardIndex].Group
+	runningCount := 0
+	for _, node := range planned.Members {
+		if result.replies[node] != nil {
+			runningCount++
+		} else if !slices.Contains(current.Members, node) {
+			return false
+		}
+	}
+	_, votingCount := result.countVoters(shardIndex)
+	return runningCount >= planned.CountMajority() && votingCount >= current.CountMajority()
+}
+
+func listRemovableNodes(result *survey) (removable []topology.NodeID) {
+	if !result.hasCompleteCensus() {
+		return nil
+	}
+	shardCounts := countShardsByNode(result.clusterMap)
+	for _, node := range result.clusterMap.Nodes {
+		if isAwaitingRemoval(node) && shardCounts[node.ID] == 0 && result.estimateSegmentCount(node.ID) == 0 {
+			removable = append(removable, node.ID)
+		}
+	}
+	return removable
+}
+
+// countShardsByNode counts the shards that have a node in their current or previous group.
+func countShardsByNode(clusterMap *topology.Map) map[topology.NodeID]int {
+	counts := map[topology.NodeID]int{}
+	for _, shard := range clusterMap.Shards {
+		for index, group := range shard.ListGroups() {
+			for _, node := range group.Members {
+				if index == 0 || !slices.Contains(shard.Group.Members, node) {
+					counts[node]++
+				}
+			}
+		}
+	}
+	return counts
+}

@@ -1,0 +1,129 @@
+package peers
+
+import (
+	"slices"
+	"time"
+
+	"github.com/covey-live/baton/internal/core/env"
+)
+
+const (
+	heartbeatTick = 250 * time.Millisecond
+	// partnerPingInterval applies to partners and to unreachable nodes.
+	partnerPingInterval = 400 * time.Millisecond
+	// pingSpacing keeps the pings to all other nodes at 20 per second in a cluster of any size.
+	pingSpacing = 50 * time.Millisecond
+	// pongTimeout is eight times the longest wide-area round trip.
+	pongTimeout = time.Second
+	// initialSampleCount round trips are measured at a higher rate, because the first include dialing.
+	initialSampleCount = 3
+	// sampleWindow covers 16 s of a partner's heartbeats.
+	sampleWindow = 32
+)
+
+var unreachablePeers = env.Metric{Name: "baton_unreachable_peers", Help: "Nodes of the map that do not answer heartbeats."}
+
+func (m *Monitor) runHeartbeats() {
+	m.disk.sample()
+	m.updateSegmentLimit()
+	m.updateSelf(m.self.status.IsDraining)
+	now, unreachableCount := m.env.Now(), 0
+	for _, known := range m.peers {
+		if known.isAwaitingPong && now-known.awaitingSince >= pongTimeout {
+			m.markUnreachable(known)
+		}
+		if now >= known.nextPingAt {
+			m.sendPing(known)
+		}
+		if !known.status.IsReachable {
+			unreachableCount++
+		}
+	}
+	m.env.Metrics.Set(&unreachablePeers, float64(unreachableCount))
+	m.refreshPartners()
+	m.openPartnerLanes()
+}
+
+// updateSelf refreshes this node's status, and tells all nodes at once if it matters to placement.
+func (m *Monitor) updateSelf(isDraining bool) {
+	status := m.self.status
+	status.AcceptsSegments, status.IsDiskSlow, status.IsDraining = m.disk.isUsable(), m.disk.isSlow, isDraining
+	isChanged := status != m.self.status
+	status.OpenSegmentCount = m.countOpenSegments()
+	m.setStatus(m.self, status)
+	if isChanged {
+		for _, known := range m.peers {
+			m.sendPing(known)
+		}
+	}
+}
+
+// sendPing schedules a retry; a pong postpones it.
+func (m *Monitor) sendPing(known *peer) {
+	now := m.env.Now()
+	if !known.isAwaitingPong {
+		known.isAwaitingPong, known.awaitingSince = true, now
+	}
+	known.nextPingAt = now + partnerPingInterval
+	m.env.Router.Send(known.ID, &ping{Advertisement: m.getAdvertisement(), SentAt: now})
+}
+
+func (m *Monitor) handlePing(from env.Sender, message *ping) {
+	m.env.Router.Send(from.Node, &pong{Advertisement: m.getAdvertisement(), PingSentAt: message.SentAt, PingBoot: from.Boot})
+	if known, found := m.byID[from.Node]; found {
+		m.setStatus(known, applyAdvertisement(known.status, from, message.Advertisement))
+	}
+}
+
+// handlePong is the only path to IsReachable, since only a pong proves both directions.
+func (m *Monitor) handlePong(from env.Sender, message *pong) {
+	known, found := m.byID[from.Node]
+	if !found || message.PingBoot != m.env.Boot {
+		return
+	}
+	status := applyAdvertisement(known.status, from, message.Advertisement)
+	status.IsReachable = true
+	status.RoundTrip = known.estimateRoundTrip(m.env.Now() - message.PingSentAt)
+	known.isAwaitingPong = false
+	known.nextPingAt = message.PingSentAt + m.choosePingInterval(known)
+	m.setStatus(known, status)
+}
+
+func (m *Monitor) choosePingInterval(known *peer) time.Duration {
+	if known.isPartner {
+		return partnerPingInterval
+	}
+	interval := pingSpacing * time.Duration(len(m.peers))
+	if known.sampleCount < initialSampleCount {
+		interval /= 4
+	}
+	return max(partnerPingInterval, m.env.AddJitter(interval*2/3))
+}
+
+// estimateRoundTrip returns the lowest recent sample: the propagation delay, without queueing.
+func (p *peer) estimateRoundTrip(sample time.Duration) time.Duration {
+	p.samples[p.sampleCount%len(p.samples)] = sample
+	p.sampleCount++
+	return slices.Min(p.samples[:min(p.sampleCount, len(p.samples))])
+}
+
+func (m *Monitor) getAdvertisement() advertisement {
+	status := m.self.status
+	return advertisement{
+		IsDiskUnusable:   !status.AcceptsSegments,
+		IsDiskSlow:       status.IsDiskSlow,
+		IsDraining:       status.IsDraining,
+		OpenSegmentCount: status.OpenSegmentCount,
+		SegmentLimit:     int(m.segmentLimit),
+	}
+}
+
+func applyAdvertisement(status Status, from env.Sender, advertised advertisement) Status {
+	status.Boot = from.Boot
+	status.AcceptsSegments = !advertised.IsDiskUnusable
+	status.IsDiskSlow = advertised.IsDiskSlow
+	status.IsDraining = advertised.IsDraining
+	status.OpenSegmentCount = advertised.OpenSegmentCount
+	status.SegmentLimit = advertised.SegmentLimit
+	return status
+}

@@ -1,0 +1,48 @@
+package peers
+
+import (
+	"time"
+
+	"github.com/covey-live/baton/internal/core/cluster/topology"
+	"github.com/covey-live/baton/internal/core/env"
+)
+
+// advertisement is what a node reports about itself in every heartbeat.
+type advertisement struct {
+	IsDiskUnusable   bool `cbor:"1,keyasint,omitempty"`
+	IsDiskSlow       bool `cbor:"2,keyasint,omitempty"`
+	IsDraining       bool `cbor:"3,keyasint,omitempty"`
+	OpenSegmentCount int  `cbor:"4,keyasint,omitempty"`
+	SegmentLimit     int  `cbor:"5,keyasint,omitempty"`
+}
+
+type ping struct {
+	Advertisement advertisement `cbor:"1,keyasint"`
+	SentAt        time.Duration `cbor:"2,keyasint"`
+}
+
+// pong echoes the SentAt of a ping to the boot that sent it.
+type pong struct {
+	Advertisement advertisement   `cbor:"1,keyasint"`
+	PingSentAt    time.Duration   `cbor:"2,keyasint"`
+	PingBoot      topology.BootID `cbor:"3,keyasint"`
+}
+
+// congestionReport says that the sender's appends reach the receiver's disk late.
+type congestionReport struct{}
+
+// openMediaLane and openReadLane have no content. Sending one makes the transport connect the
+// lane before a takeover needs it.
+type (
+	openMediaLane struct{}
+	openReadLane  struct{}
+)
+
+func (*ping) Route() env.Route          { return env.Route{Kind: 1, Lane: env.LaneControl} }
+func (*pong) Route() env.Route          { return env.Route{Kind: 2, Lane: env.LaneControl} }
+func (*openMediaLane) Route() env.Route { return env.Route{Kind: 3, Lane: env.LaneMedia} }
+func (*openReadLane) Route() env.Route  { return env.Route{Kind: 4, Lane: env.LaneRead} }
+
+func (*congestionReport) Route() env.Route {
+	return env.Route{Kind: 5, Lane: env.LaneControl}
+}

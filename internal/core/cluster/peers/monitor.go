@@ -1,0 +1,175 @@
+// Package peers tracks the other nodes by heartbeat and places new segments on them.
+//
+// Everything here is a hint. A wrong status costs a roll or a refusal, never a promise: a replica
+// checks the boot ID that placement names (S1), and no takeover waits for a failure detector.
+package peers
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/covey-live/baton/internal/core/cluster/topology"
+	"github.com/covey-live/baton/internal/core/env"
+)
+
+// Status is the latest knowledge about one node.
+type Status struct {
+	// Boot is 0 until the node has been heard.
+	Boot        topology.BootID
+	RoundTrip   time.Duration
+	IsReachable bool
+	// AcceptsSegments is false while the node's disk is full or failed.
+	AcceptsSegments  bool
+	IsDiskSlow       bool
+	IsDraining       bool
+	OpenSegmentCount int
+	// SegmentLimit is the count above which the node's link or disk is congested.
+	SegmentLimit int
+}
+
+type peer struct {
+	topology.Node
+	status Status
+
+	nextPingAt time.Duration
+	// isAwaitingPong is set from awaitingSince, the first ping after the last pong.
+	isAwaitingPong bool
+	awaitingSince  time.Duration
+	samples        [sampleWindow]time.Duration
+	sampleCount    int
+	suspectUntil   time.Duration
+	nextReportAt   time.Duration
+
+	rank      placementRank
+	isPartner bool
+	// openLanesAt is when the lanes to a new partner are opened; 0 once they are.
+	openLanesAt time.Duration
+}
+
+// Monitor holds the status of every node of the map, this one included.
+type Monitor struct {
+	env               *env.Env
+	disk              diskMonitor
+	countOpenSegments func() int
+	segmentLimit      float64
+	observers         []func(topology.NodeID, Status)
+
+	self  *peer
+	byID  map[topology.NodeID]*peer
+	peers []*peer // other nodes that are not lost, in map order
+
+	partners         []*peer
+	partnersExpireAt time.Duration
+}
+
+// NewMonitor starts the heartbeats. countOpenSegments reports this node's load.
+func NewMonitor(environment *env.Env, chunks env.ChunkStore, countOpenSegments func() int) *Monitor {
+	m := &Monitor{env: environment, disk: diskMonitor{chunks: chunks}, countOpenSegments: countOpenSegments, segmentLimit: noSegmentLimit}
+	m.self = &peer{Node: topology.Node{ID: environment.Self}, status: Status{Boot: environment.Boot, IsReachable: true, AcceptsSegments: true, SegmentLimit: noSegmentLimit}}
+	m.byID = map[topology.NodeID]*peer{environment.Self: m.self}
+	m.applyMap(environment.Topology.Map())
+	environment.Topology.OnChange(m.applyMap)
+
+	env.Handle(environment.Router, m.handlePing)
+	env.Handle(environment.Router, m.handlePong)
+	env.Handle(environment.Router, func(env.Sender, *congestionReport) { m.decreaseSegmentLimit(reportDecreaseFactor) })
+	env.Handle(environment.Router, func(env.Sender, *openMediaLane) {})
+	env.Handle(environment.Router, func(env.Sender, *openReadLane) {})
+	environment.Post(m.runHeartbeats)
+	environment.RunPeriodically(heartbeatTick, m.runHeartbeats)
+	return m
+}
+
+// GetStatus returns the status of node; the zero value if it is lost or not in the map.
+func (m *Monitor) GetStatus(node topology.NodeID) Status {
+	if known, found := m.byID[node]; found {
+		return known.status
+	}
+	return Status{}
+}
+
+// OnChange registers observer for changes of any status field but RoundTrip and the segment counts.
+func (m *Monitor) OnChange(observer func(node topology.NodeID, status Status)) {
+	m.observers = append(m.observers, observer)
+}
+
+// SortByRoundTrip puts the reachable nodes first, nearest first.
+func (m *Monitor) SortByRoundTrip(nodes []topology.NodeID) {
+	slices.SortStableFunc(nodes, func(a, b topology.NodeID) int {
+		first, second := m.GetStatus(a), m.GetStatus(b)
+		return cmp.Or(compareFalseFirst(!first.IsReachable, !second.IsReachable), cmp.Compare(first.RoundTrip, second.RoundTrip))
+	})
+}
+
+// IsMajorityReachable reports whether more than half of nodes are reachable.
+func (m *Monitor) IsMajorityReachable(nodes []topology.NodeID) bool {
+	reachableCount := 0
+	for _, node := range nodes {
+		if m.GetStatus(node).IsReachable {
+			reachableCount++
+		}
+	}
+	return reachableCount > len(nodes)/2
+}
+
+// HandleConnect tells the monitor that a link came up.
+func (m *Monitor) HandleConnect(sender env.Sender) {
+	if known, found := m.byID[sender.Node]; found {
+		m.sendPing(known)
+	}
+}
+
+// HandleDisconnect tells the monitor that a link broke, which is sooner than a missed heartbeat.
+func (m *Monitor) HandleDisconnect(node topology.NodeID) {
+	if known, found := m.byID[node]; found {
+		m.markUnreachable(known)
+	}
+}
+
+// StartDraining asks all owners to roll their segments away from this node.
+func (m *Monitor) StartDraining() { m.updateSelf(true) }
+
+func (m *Monitor) applyMap(clusterMap *topology.Map) {
+	previous := m.byID
+	m.byID, m.peers = map[topology.NodeID]*peer{m.env.Self: m.self}, nil
+	for _, node := range clusterMap.Nodes {
+		known := cmp.Or(previous[node.ID], &peer{})
+		known.Node = node
+		if known != m.self && !clusterMap.IsLost(node.ID) {
+			m.byID[node.ID], m.peers = known, append(m.peers, known)
+		}
+	}
+	m.assignRingDistances(clusterMap)
+	m.invalidatePartners()
+}
+
+func (m *Monitor) markUnreachable(known *peer) {
+	status := known.status
+	status.IsReachable = false
+	m.setStatus(known, status)
+}
+
+func (m *Monitor) setStatus(known *peer, status Status) {
+	previous := known.status
+	known.status = status
+	previous.RoundTrip, previous.OpenSegmentCount, previous.SegmentLimit = status.RoundTrip, status.OpenSegmentCount, status.SegmentLimit
+	if previous == status {
+		return
+	}
+	m.invalidatePartners()
+	for _, observer := range m.observers {
+		observer(known.ID, status)
+	}
+}
+
+func compareFalseFirst(a, b bool) int {
+	switch {
+	case a == b:
+		return 0
+	case b:
+		return -1
+	default:
+		return 1
+	}
+}

@@ -1,0 +1,159 @@
+package peers
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/covey-live/baton/internal/core/cluster/topology"
+	"github.com/covey-live/baton/internal/core/lease/record"
+)
+
+const (
+	// suspicionDuration is how long placement avoids a node after one of its replicas stalled.
+	suspicionDuration = 5 * time.Second
+	// A partner is busy if it has loadMargin more open segments than 1.5 times the least loaded one.
+	// Below that, all streams go to the same partners: the cost of replication is per batch.
+	loadMargin = 32
+)
+
+// health says how well a node would serve as a replica; lower is better.
+type health uint8
+
+const (
+	healthy health = iota
+	// suspect nodes are used only to reach the write quorum, or for a tail copy.
+	suspect
+	unusable
+)
+
+// ChooseReplicas returns the replica set of a new segment: record.ReplicaCount nodes in distinct
+// sites, and in distinct regions where possible. It returns fewer if fewer sites are usable.
+func (m *Monitor) ChooseReplicas() []record.Replica { return assignReplicas(m.selectNodes()) }
+
+// ChooseTailReplicas is like ChooseReplicas, but prefers a suspect third replica to none. A takeover
+// waits for its tail copy, and has no time to try the nodes of a dead site in turn.
+func (m *Monitor) ChooseTailReplicas() []record.Replica {
+	return assignReplicas(m.selectNodesWithSuspects(record.ReplicaCount))
+}
+
+func assignReplicas(chosen []*peer) []record.Replica {
+	replicas := make([]record.Replica, len(chosen))
+	for index, known := range chosen {
+		known.status.OpenSegmentCount++ // until its next heartbeat, so that a burst spreads out
+		replicas[index] = record.Replica{Node: known.ID, Boot: known.status.Boot}
+	}
+	return replicas
+}
+
+// CanReachWriteQuorum reports whether ChooseReplicas would return at least record.WriteQuorum nodes.
+func (m *Monitor) CanReachWriteQuorum() bool { return len(m.selectNodes()) >= record.WriteQuorum }
+
+// GetReplicaRoundTrip returns the round trip to the farthest node that ChooseReplicas would return.
+func (m *Monitor) GetReplicaRoundTrip() (roundTrip time.Duration) {
+	for _, known := range m.selectNodes() {
+		roundTrip = max(roundTrip, known.status.RoundTrip)
+	}
+	return roundTrip
+}
+
+// CanImprove reports whether ChooseReplicas would return a healthier or wider set than replicas.
+func (m *Monitor) CanImprove(replicas []record.Replica) bool {
+	current := make([]*peer, 0, len(replicas))
+	for _, replica := range replicas {
+		known, found := m.byID[replica.Node]
+		if !found || known.status.Boot != replica.Boot || m.getHealth(known) == unusable {
+			return true
+		}
+		current = append(current, known)
+	}
+	return m.scorePlacement(m.selectNodes()) > m.scorePlacement(current)
+}
+
+// ReportStall makes placement avoid a node whose replica stopped acknowledging appends.
+func (m *Monitor) ReportStall(node topology.NodeID) {
+	if known, found := m.byID[node]; found {
+		if m.getHealth(known) < suspect {
+			m.invalidatePartners()
+		}
+		known.suspectUntil = m.env.Now() + suspicionDuration
+	}
+}
+
+func (m *Monitor) getHealth(known *peer) health {
+	switch {
+	case !known.status.IsReachable || !known.status.AcceptsSegments || known.State != topology.NodeActive || known.Site == "":
+		return unusable
+	case known.status.IsDraining || known.suspectUntil != 0 && m.env.Now() < known.suspectUntil:
+		return suspect
+	default:
+		return healthy
+	}
+}
+
+func (m *Monitor) selectNodes() []*peer { return m.selectNodesWithSuspects(record.WriteQuorum) }
+
+// selectNodesWithSuspects uses suspect nodes only to reach requiredCount.
+func (m *Monitor) selectNodesWithSuspects(requiredCount int) []*peer {
+	m.refreshPartners()
+	candidates := slices.Clone(m.partners)
+	if m.getHealth(m.self) != unusable {
+		candidates = append(candidates, m.self)
+	}
+	chosen := make([]*peer, 0, record.ReplicaCount)
+	for len(chosen) < record.ReplicaCount && len(candidates) > 0 {
+		best := m.findBestCandidate(candidates, chosen)
+		if m.getHealth(best) == suspect && len(chosen) >= requiredCount {
+			break
+		}
+		chosen = append(chosen, best)
+		candidates = slices.DeleteFunc(candidates, func(candidate *peer) bool { return candidate.Site == best.Site })
+	}
+	return chosen
+}
+
+// findBestCandidate picks the next replica. The first two decide the commit latency, so they are
+// the nearest; the third goes to a farther region rather than to a busy node.
+func (m *Monitor) findBestCandidate(candidates, chosen []*peer) *peer {
+	now := m.env.Now()
+	leastLoaded := slices.MinFunc(candidates, func(a, b *peer) int { return cmp.Compare(a.status.OpenSegmentCount, b.status.OpenSegmentCount) })
+	getLoad := func(known *peer) int {
+		return known.status.OpenSegmentCount / getBusyThreshold(leastLoaded.status.OpenSegmentCount)
+	}
+	isOverloaded := func(known *peer) bool { return len(chosen) >= record.WriteQuorum && getLoad(known) > 0 }
+	return slices.MinFunc(candidates, func(a, b *peer) int {
+		return cmp.Or(
+			compareFalseFirst(containsRegion(chosen, a.Region), containsRegion(chosen, b.Region)),
+			cmp.Compare(m.getHealth(a), m.getHealth(b)),
+			cmp.Compare(max(a.suspectUntil, now), max(b.suspectUntil, now)),
+			cmp.Compare(a.status.getExcessLoad(), b.status.getExcessLoad()),
+			compareFalseFirst(a != m.self, b != m.self),
+			compareFalseFirst(isOverloaded(a), isOverloaded(b)),
+			cmp.Compare(a.rank.roundTripClass, b.rank.roundTripClass),
+			cmp.Compare(getLoad(a), getLoad(b)))
+	})
+}
+
+// scorePlacement values a region above a copy, as findBestCandidate does, and a set without
+// a suspect node above the same set with it.
+func (m *Monitor) scorePlacement(nodes []*peer) int {
+	const regionScore, copyScore, healthScore = 16, 4, 1
+	score := 0
+	counted := make([]*peer, 0, record.ReplicaCount)
+	for _, known := range nodes {
+		if m.getHealth(known) != healthy {
+			score -= healthScore
+			continue
+		}
+		score += copyScore
+		if !containsRegion(counted, known.Region) {
+			score += regionScore
+		}
+		counted = append(counted, known)
+	}
+	return score
+}
+
+func containsRegion(nodes []*peer, region string) bool {
+	return slices.ContainsFunc(nodes, func(known *peer) bool { return known.Region == region })
+}

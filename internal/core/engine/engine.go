@@ -1,0 +1,80 @@
+// Package engine wires the state machines of one node. The node and the simulator both run it.
+package engine
+
+import (
+	"fmt"
+
+	"github.com/covey-live/baton/internal/core/cluster/membership"
+	"github.com/covey-live/baton/internal/core/cluster/peers"
+	"github.com/covey-live/baton/internal/core/env"
+	"github.com/covey-live/baton/internal/core/ingest"
+	"github.com/covey-live/baton/internal/core/lease"
+	"github.com/covey-live/baton/internal/core/read"
+	"github.com/covey-live/baton/internal/core/repair"
+	"github.com/covey-live/baton/internal/core/segment"
+)
+
+// Options holds the settings of the state machines.
+type Options struct {
+	Ingest ingest.Options
+	Repair repair.Options
+	// Archive is nil if the node has none.
+	Archive repair.Archive
+}
+
+// DefaultOptions returns the production settings.
+func DefaultOptions() Options {
+	return Options{Ingest: ingest.DefaultOptions(), Repair: repair.DefaultOptions()}
+}
+
+// Engine is the protocol state of one boot of a node. Use it only inside events.
+type Engine struct {
+	Env        *env.Env
+	Chunks     env.ChunkStore
+	Peers      *peers.Monitor
+	Lease      *lease.Service
+	Replica    *segment.Replica
+	Ingest     *ingest.Service
+	Egress     *read.Service
+	Membership *membership.Service
+	Repair     *repair.Service
+}
+
+// New starts the state machines. It must run inside an event, before any message is delivered.
+func New(env *env.Env, chunks env.ChunkStore, registers env.RegisterStore, options Options) (*Engine, error) {
+	// The lease layer comes first, because it may replace the map with a newer stored one.
+	leases, err := lease.NewService(env, registers)
+	if err != nil {
+		return nil, fmt.Errorf("start the lease layer: %w", err)
+	}
+	e := &Engine{Env: env, Chunks: chunks, Lease: leases, Replica: segment.NewReplica(env, chunks)}
+	e.Peers = peers.NewMonitor(env, chunks, e.Replica.CountReceivingSegments)
+	e.Ingest = ingest.NewService(env, leases, e.Peers, e.Replica, options.Ingest)
+	e.Egress = read.NewService(env, read.Dependencies{
+		Chunks:           chunks,
+		Lease:            leases,
+		Peers:            e.Peers,
+		Replica:          e.Replica,
+		Archive:          options.Archive,
+		ResolveRecord:    e.Ingest.ResolveRecord,
+		ListOwnedStreams: e.Ingest.ListOwnedStreams,
+	})
+	e.Replica.HasReaders = e.Egress.HasLiveReaders
+	e.Membership = membership.NewService(env, leases, e.Peers, e.Ingest)
+	e.Repair = repair.NewService(env, repair.Dependencies{
+		Chunks:  chunks,
+		Lease:   leases,
+		Peers:   e.Peers,
+		Replica: e.Replica,
+		Ingest:  e.Ingest,
+		Egress:  e.Egress,
+		Archive: options.Archive,
+	}, options.Repair)
+	return e, nil
+}
+
+// HandleConnect tells the state machines that a link to peer came up.
+func (e *Engine) HandleConnect(peer env.Sender) {
+	e.Peers.HandleConnect(peer)
+	e.Lease.HandleConnect(peer.Node)
+}

@@ -1,0 +1,140 @@
+package env
+
+import (
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/covey-live/baton/internal/core/cluster/topology"
+)
+
+// ErrTimeout reports that a Call got no reply in time.
+var ErrTimeout = errors.New("no reply before the timeout")
+
+// Router dispatches messages to handlers and replies to callers.
+// Handlers are registered while the state machines are constructed, before any message arrives.
+type Router struct {
+	self      Sender
+	network   Network
+	scheduler Scheduler
+	factories map[Kind]func() Message
+	handlers  map[Kind]func(Sender, Envelope)
+	calls     map[uint64]pendingCall
+	// lastRequestID starts at the boot ID, so a reply to an earlier boot matches no call (L5).
+	lastRequestID uint64
+}
+
+type pendingCall struct {
+	to       topology.NodeID
+	complete func(Sender, Message)
+}
+
+// messagePointer constrains P to be *T and a Message.
+type messagePointer[T any] interface {
+	*T
+	Message
+}
+
+// NewRouter returns the router of one boot of a node.
+func NewRouter(self Sender, network Network, scheduler Scheduler) *Router {
+	return &Router{
+		self:          self,
+		network:       network,
+		scheduler:     scheduler,
+		factories:     map[Kind]func() Message{},
+		handlers:      map[Kind]func(Sender, Envelope){},
+		calls:         map[uint64]pendingCall{},
+		lastRequestID: uint64(self.Boot),
+	}
+}
+
+// Handle registers the handler of a message type that has no reply.
+func Handle[T any, P messagePointer[T]](router *Router, handler func(from Sender, message P)) {
+	registerHandler[T, P](router, func(from Sender, envelope Envelope) { handler(from, envelope.Message.(P)) })
+}
+
+// Serve registers the handler of a request type. It may call respond in a later event, or never.
+func Serve[T, R any, P messagePointer[T], Q messagePointer[R]](router *Router, handler func(from Sender, request P, respond func(Q))) {
+	registerFactory[R, Q](router)
+	registerHandler[T, P](router, func(from Sender, envelope Envelope) {
+		handler(from, envelope.Message.(P), func(reply Q) {
+			router.sendEnvelope(from.Node, Envelope{RequestID: envelope.RequestID, IsReply: true, Message: reply})
+		})
+	})
+}
+
+// Call sends request once, and calls done once: with the first reply, or with ErrTimeout.
+// The reply type must be registered on this node by Serve.
+func Call[R Message](router *Router, to topology.NodeID, request Message, timeout time.Duration, done func(from Sender, reply R, err error)) {
+	router.lastRequestID++
+	requestID := router.lastRequestID
+	timer := router.scheduler.AfterFunc(timeout, func() {
+		delete(router.calls, requestID)
+		var noReply R
+		done(Sender{Node: to}, noReply, ErrTimeout)
+	})
+	router.calls[requestID] = pendingCall{to: to, complete: func(from Sender, message Message) {
+		if reply, isExpectedType := message.(R); isExpectedType {
+			timer.Stop()
+			delete(router.calls, requestID)
+			done(from, reply, nil)
+		}
+	}}
+	router.sendEnvelope(to, Envelope{RequestID: requestID, Message: request})
+}
+
+// Send sends a message that has no reply. The destination may be this node.
+func (r *Router) Send(to topology.NodeID, message Message) {
+	r.sendEnvelope(to, Envelope{Message: message})
+}
+
+// Deliver runs the handler of envelope, or completes the call that it answers.
+func (r *Router) Deliver(from Sender, envelope Envelope) {
+	if envelope.IsReply {
+		if call, found := r.calls[envelope.RequestID]; found && call.to == from.Node {
+			call.complete(from, envelope.Message)
+		}
+	} else if handler, found := r.handlers[envelope.Message.Route().Kind]; found {
+		handler(from, envelope)
+	}
+}
+
+// DecodeMessage decodes a message, which may retain data. It is safe for concurrent use.
+func (r *Router) DecodeMessage(kind Kind, data []byte) (Message, error) {
+	factory, found := r.factories[kind]
+	if !found {
+		return nil, fmt.Errorf("decode message: unknown kind=%d", kind)
+	}
+	message := factory()
+	if err := decodeMessage(data, message); err != nil {
+		return nil, fmt.Errorf("decode %T: %w", message, err)
+	}
+	return message, nil
+}
+
+func (r *Router) sendEnvelope(to topology.NodeID, envelope Envelope) {
+	if to == r.self.Node {
+		r.scheduler.Post(func() { r.Deliver(r.self, envelope) })
+		return
+	}
+	r.network.Send(to, envelope)
+}
+
+func registerFactory[T any, P messagePointer[T]](router *Router) Kind {
+	kind := P(nil).Route().Kind
+	if existing, found := router.factories[kind]; found {
+		if _, isSameType := existing().(P); !isSameType {
+			panic(fmt.Sprintf("kind=%d belongs to both %T and %T", kind, existing(), P(nil)))
+		}
+	}
+	router.factories[kind] = func() Message { return P(new(T)) }
+	return kind
+}
+
+func registerHandler[T any, P messagePointer[T]](router *Router, handler func(Sender, Envelope)) {
+	kind := registerFactory[T, P](router)
+	if router.handlers[kind] != nil {
+		panic(fmt.Sprintf("%T already has a handler", P(nil)))
+	}
+	router.handlers[kind] = handler
+}

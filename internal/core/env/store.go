@@ -1,0 +1,83 @@
+package env
+
+import (
+	"errors"
+	"time"
+
+	"github.com/covey-live/baton/internal/core/lease/record"
+	"github.com/covey-live/baton/protocol"
+)
+
+// Errors that stores wrap.
+var (
+	// ErrNotStored reports that no stored chunk contains the requested offset.
+	ErrNotStored = errors.New("offset is not stored")
+	// ErrCorrupt reports that stored bytes fail their checksum.
+	ErrCorrupt = errors.New("stored data fails its checksum")
+	// ErrDiskFull reports a write that was refused for lack of space. Later writes may succeed.
+	ErrDiskFull = errors.New("disk is full")
+	// ErrQueueFull reports a request that was refused because too many are pending.
+	ErrQueueFull = errors.New("disk queue is full")
+	// ErrDiskFailed reports a failed write or sync. Every later write of this boot fails too (S7).
+	ErrDiskFailed = errors.New("disk failed")
+)
+
+// ChunkStore holds chunks by (segment, offset). It enforces no protocol rule.
+// Only synced chunks are visible to reads.
+type ChunkStore interface {
+	// Append stores chunks, replacing any at the same offsets of the segment, and calls done once
+	// they are synced. Successful appends complete in call order. A store that is used with
+	// a RecyclableMessage must not read the payloads after that.
+	Append(key record.SegmentKey, chunks []protocol.Chunk, done func(error))
+	// AppendDeferred is like Append, but may wait up to maxDelay for other appends to share the sync.
+	AppendDeferred(key record.SegmentKey, chunks []protocol.Chunk, maxDelay time.Duration, done func(error))
+	// StartSync ends the wait of all deferred appends.
+	StartSync()
+	// Read returns verified, contiguous chunks, starting with the one that contains from. It stops
+	// at end, at a missing or corrupt chunk, or once it has maxBytes of payload or as many
+	// chunks as the store allows. If the first chunk is missing or corrupt,
+	// the error wraps ErrNotStored or ErrCorrupt.
+	Read(key record.SegmentKey, from, end protocol.Offset, maxBytes int, done func([]protocol.Chunk, error))
+	// ReadHeaders is like Read for at most maxCount headers, and reads no payload.
+	ReadHeaders(key record.SegmentKey, from, end protocol.Offset, maxCount int, done func([]protocol.ChunkHeader, error))
+	// FindEnd returns the end of the contiguous chunks that begin at start, or start if there are
+	// none. It excludes chunks known to be corrupt; with verify, it first reads and checks them.
+	FindEnd(key record.SegmentKey, start protocol.Offset, verify bool, done func(protocol.Offset, error))
+	// ListSegments returns, in order, at most maxCount keys above after that have stored chunks.
+	ListSegments(after record.SegmentKey, maxCount int, done func([]record.SegmentKey, error))
+	// Delete removes the chunks of every earlier Append to the segment, and frees their space.
+	Delete(key record.SegmentKey, done func(error))
+	// GetHealth returns the current state of the disk.
+	GetHealth() DiskHealth
+}
+
+// DiskHealth says whether a disk should receive new segments.
+type DiskHealth struct {
+	Failed bool
+	// Full is set while free space is below the reserve, before appends start to fail.
+	Full bool
+	// SyncLatency is the typical recent time from Append to its completion, or the age of the
+	// oldest pending append if that is higher.
+	SyncLatency time.Duration
+}
+
+// KeyValue is an entry of a RegisterStore. In a write, a nil Value deletes the key.
+type KeyValue struct {
+	Key   string
+	Value []byte
+}
+
+// RegisterStore is the ordered key-value store of the lease layer. Its syncs never wait for media.
+// Reads are synchronous, served from a cache in the common case, and include unsynced writes.
+// A store found corrupt at start-up opens empty; it never opens with single entries missing.
+type RegisterStore interface {
+	// Get returns the value of key, or nil if it has none. The caller must not modify the value.
+	Get(key string) ([]byte, error)
+	// Scan returns, in order, the first maxCount entries with from <= key < end.
+	Scan(from, end string, maxCount int) ([]KeyValue, error)
+	// ScanReverse returns, in reverse order, the last maxCount entries with from <= key < end.
+	ScanReverse(from, end string, maxCount int) ([]KeyValue, error)
+	// Write applies entries atomically, and calls done once they and all earlier writes are
+	// synced. Writes complete in call order. Without entries it is a sync barrier.
+	Write(entries []KeyValue, done func(error))
+}

@@ -1,0 +1,150 @@
+package ingest
+
+import (
+	"time"
+
+	"github.com/covey-live/baton/internal/core/env"
+	"github.com/covey-live/baton/internal/core/lease"
+	"github.com/covey-live/baton/internal/core/lease/record"
+	"github.com/covey-live/baton/internal/core/segment"
+	"github.com/covey-live/baton/protocol"
+)
+
+// trimTimeout covers a version in flight at the owner, and then the trim's own.
+const trimTimeout = 2500 * time.Millisecond
+
+// ReadEpoch returns the epoch of the highest record that a majority reports. Every session that
+// has resumed began at or below it, and every later one begins above it.
+func (s *Service) ReadEpoch(stream string, done func(protocol.Epoch, error)) {
+	s.readExistingStream(stream, func(snapshot lease.Snapshot, err error) { done(snapshot.Record.Revision.Epoch, err) })
+}
+
+// EndStream ends a stream. Its encoder, if any, is refused for good. If epoch is not 0 and a session
+// began after it, EndStream fails with protocol.CodeConflict, so that a delayed request cannot
+// affect a later broadcast (L4). It calls WaitForPendingInput first.
+func (s *Service) EndStream(stream string, epoch protocol.Epoch, done func(error)) {
+	claim := lease.Claim{MaxSessionEpoch: epoch}
+	s.checkClaim(stream, claim, done, func(snapshot lease.Snapshot) {
+		s.WaitForPendingInput(snapshot.Record, func() {
+			s.sealStream(stream, snapshot, claim, endSession, func(_ record.Record, err error) { done(err) })
+		})
+	})
+}
+
+// EndStreamIfUnchanged is like EndStream, but fails with protocol.CodeConflict if the stream has a
+// record later than observed.
+func (s *Service) EndStreamIfUnchanged(stream string, observed record.Revision, done func(error)) {
+	s.changeStream(stream, lease.Claim{Observed: &observed}, endSession, done)
+}
+
+// DeleteStream ends a stream and trims all of it. The record stays, so a reused name continues
+// its epochs and offsets. epoch is as for EndStream.
+func (s *Service) DeleteStream(stream string, epoch protocol.Epoch, done func(error)) {
+	s.changeStream(stream, lease.Claim{MaxSessionEpoch: epoch}, func(next *record.Record) {
+		endSession(next)
+		next.Deleted = true
+		next.Trim(next.SealedEnd)
+	}, done)
+}
+
+// TrimStream raises the start offset of a stream to start, or to the end of its sealed segments
+// if that is lower. A live owner makes the change itself and keeps its lease.
+func (s *Service) TrimStream(stream string, start protocol.Offset, done func(error)) {
+	s.ResolveRecord(stream, func(chosen record.Record, err error) {
+		switch {
+		case err != nil || chosen.StartOffset >= min(start, chosen.SealedEnd):
+			done(err)
+		case chosen.Open == nil || awaitsTailCopy(chosen):
+			s.changeStream(stream, lease.Claim{Observed: &chosen.Revision}, func(next *record.Record) { next.Trim(start) }, done)
+		default:
+			request := &trimRequest{Stream: stream, Start: min(start, chosen.SealedEnd)}
+			env.Call(s.env.Router, chosen.Owner, request, trimTimeout, func(_ env.Sender, _ *trimReply, err error) {
+				if err != nil {
+					err = protocol.Errorf(protocol.CodeUnavailable, "owner %s did not trim stream %q within %v", chosen.Owner, stream, trimTimeout)
+				}
+				done(err)
+			})
+		}
+	})
+}
+
+func endSession(next *record.Record) {
+	next.Ended, next.Session, next.Attempt, next.Attributes = true, 0, 0, record.SessionAttributes{}
+}
+
+func (s *Service) readExistingStream(stream string, done func(lease.Snapshot, error)) {
+	s.lease.Read(stream, func(snapshot lease.Snapshot, err error) {
+		if err == nil && !snapshot.Record.Exists() {
+			err = protocol.Errorf(protocol.CodeNotFound, "stream %q does not exist", stream)
+		}
+		done(snapshot, err)
+	})
+}
+
+func (s *Service) changeStream(stream string, claim lease.Claim, change func(*record.Record), done func(error)) {
+	s.checkClaim(stream, claim, done, func(snapshot lease.Snapshot) {
+		s.sealStream(stream, snapshot, claim, change, func(_ record.Record, err error) { done(err) })
+	})
+}
+
+// checkClaim calls onAllowed if stream exists and its record does not refuse claim, and otherwise onError.
+func (s *Service) checkClaim(stream string, claim lease.Claim, onError func(error), onAllowed func(lease.Snapshot)) {
+	s.readExistingStream(stream, func(snapshot lease.Snapshot, err error) {
+		switch {
+		case err != nil:
+			onError(err)
+		case claim.IsRefusedBy(snapshot.Record):
+			onError(explainRefusal(stream, claim, snapshot.Record))
+		default:
+			onAllowed(snapshot)
+		}
+	})
+}
+
+// sealStream takes a stream over without an encoder, seals it and applies change.
+func (s *Service) sealStream(stream string, snapshot lease.Snapshot, claim lease.Claim, change func(*record.Record), done func(record.Record, error)) *takeover {
+	goal := sealGoal{change: change, done: func(chosen record.Record, err error) {
+		s.moveDescriptors(stream, chosen.Sealed, func(protocol.Offset) {})
+		done(chosen, err)
+	}}
+	t := &takeover{Service: s, goal: goal, stream: stream, claim: claim}
+	t.raiseEpoch(snapshot.Promised)
+	// Trims and deletions must work while every disk is full.
+	t.start(snapshot.Record.Open, s.checkLeaseQuorum)
+	return t
+}
+
+// sealGoal is the takeoverGoal of sealStream. It keeps the session and the attempt.
+type sealGoal struct {
+	change func(*record.Record)
+	done   func(record.Record, error)
+}
+
+func (sealGoal) needsOpenSegment(record.Record) bool { return false }
+
+func (g sealGoal) completeRecord(next *record.Record, _ protocol.Offset, _ *segment.Writer) {
+	g.change(next)
+}
+
+func (sealGoal) handleRetry() {}
+
+func (g sealGoal) handleTakeover(chosen record.Record, err error) { g.done(chosen, err) }
+
+// trimRequest asks the owner of a stream to raise its start offset. The reply follows the chosen record.
+type trimRequest struct {
+	Stream string          `cbor:"1,keyasint"`
+	Start  protocol.Offset `cbor:"2,keyasint"`
+}
+
+type trimReply struct{}
+
+func (*trimRequest) Route() env.Route { return env.Route{Kind: 82, Lane: env.LaneControl} }
+func (*trimReply) Route() env.Route   { return env.Route{Kind: 83, Lane: env.LaneControl} }
+
+func (s *Service) handleTrim(_ env.Sender, request *trimRequest, respond func(*trimReply)) {
+	if owner, found := s.owners[request.Stream]; found && request.Start <= owner.chosen.SealedEnd {
+		owner.trimOffset = max(owner.trimOffset, request.Start)
+		owner.confirmTrim = func() { respond(&trimReply{}) }
+		owner.proposeNextVersion()
+	}
+}

@@ -1,0 +1,23 @@
+package ingest
+
+import "github.com/covey-live/baton/internal/core/env"
+
+var (
+	takeovers        = env.Metric{Name: "baton_takeovers_total", Help: "Takeovers completed for an encoder."}
+	refusals         = env.Metric{Name: "baton_no_quorum_refusals_total", Help: "Encoder connections refused or closed for lack of quorum."}
+	dataLossRefusals = env.Metric{Name: "baton_data_loss_refusals_total", Help: "Encoders whose acked offset was beyond the recovered log."}
+	takeoverRetries  = env.Metric{Name: "baton_takeover_retries_total", Help: "Takeovers repeated with a higher epoch."}
+	tailCopies       = env.Metric{Name: "baton_tail_copies_total", Help: "Takeovers that copied a tail to the new segment."}
+	expiries         = env.Metric{Name: "baton_lease_expiries_total", Help: "Takeovers completed because a stream had no live owner."}
+	rolls            = env.Metric{Name: "baton_segment_rolls_total", Help: "Segments that an owner replaced with a new one."}
+	twoCopySegments  = env.Metric{Name: "baton_two_copy_segments_total", Help: "Segments opened with two replicas for lack of a third site."}
+	ownedStreams     = env.Metric{Name: "baton_owned_streams", Help: "Streams that this node owns."}
+	takeoverDuration = env.Metric{Name: "baton_takeover_seconds", Help: "Time from Hello to Resume."}
+)
+
+func exportMetrics(metrics env.Metrics) {
+	for _, counter := range []*env.Metric{&takeovers, &refusals, &dataLossRefusals, &takeoverRetries, &tailCopies, &expiries, &rolls, &twoCopySegments} {
+		metrics.Add(counter, 0)
+	}
+	metrics.Set(&ownedStreams, 0)
+}

@@ -1,0 +1,220 @@
+package ingest
+
+import (
+	"time"
+
+	"github.com/covey-live/baton/internal/core/lease"
+	"github.com/covey-live/baton/internal/core/lease/record"
+	"github.com/covey-live/baton/internal/core/segment"
+	"github.com/covey-live/baton/protocol"
+)
+
+// Owner serves one connection of an encoder, from its Hello until the last segment is sealed.
+type Owner struct {
+	service *Service
+	hello   Hello
+	helloAt time.Duration
+	// encoder is nil after Disconnect and after the owner closes.
+	encoder Encoder
+
+	// takeover is nil once the encoder has been told to resume.
+	takeover *takeover
+	// earlyData holds the chunks received before that, since a retry must write them again.
+	earlyData []protocol.Chunk
+
+	// The following fields are set when the first record of an epoch is proposed.
+	epoch        protocol.Epoch
+	resumeOffset protocol.Offset
+	sessionStart protocol.Offset
+	writer       *segment.Writer
+
+	acked protocol.Offset
+	// stalledFor is the time, counted in ticks, for which written chunks have seen no commit.
+	stalledFor time.Duration
+	// inputError is the encoder's first violation of contiguity.
+	inputError     error
+	isEndRequested bool
+	isClosed       bool
+	versions
+}
+
+// Connect takes the stream over for encoder.
+func (s *Service) Connect(hello Hello, encoder Encoder) *Owner {
+	o := &Owner{service: s, hello: hello, helloAt: s.env.Now(), encoder: encoder}
+	o.takeover = &takeover{
+		Service: s, goal: o, stream: hello.Stream, epoch: hello.chooseFirstEpoch(), ackedOffset: hello.AckedOffset,
+		claim: lease.Claim{Session: hello.State.Session, Attempt: hello.Attempt, TokenEpoch: hello.State.Epoch},
+	}
+	if hello.GetInputWait != nil {
+		s.directOwners[hello.State.Session] = o
+	}
+	o.takeover.start(hello.State.Segment, s.checkQuorum)
+	return o
+}
+
+// Write appends a chunk whose CRC is verified. A session that has resumed before may write ahead
+// of Resume; chunks below the resume offset are dropped. The caller bounds the unacked bytes.
+func (o *Owner) Write(chunk protocol.Chunk) {
+	if o.encoder == nil || o.isEndRequested {
+		return
+	}
+	if o.takeover != nil {
+		if o.hello.State.Attempt == 0 {
+			o.rejectInput(protocol.Errorf(protocol.CodeBadRequest, "new session sent the chunk at offset=%d before its first Resume", chunk.Offset))
+			return
+		}
+		o.earlyData = append(o.earlyData, chunk)
+	}
+	if o.writer != nil {
+		o.appendChunk(chunk)
+	}
+}
+
+// End commits everything written, ends the stream, and then closes the encoder without an error.
+func (o *Owner) End() {
+	if o.encoder != nil && o.inputError == nil {
+		o.isEndRequested = true
+		o.proposeNextVersion()
+	}
+}
+
+// Disconnect commits everything written and seals the segment. The encoder is not called again.
+func (o *Owner) Disconnect() {
+	o.encoder = nil
+	if o.takeover != nil && o.writer == nil {
+		o.close(nil)
+	}
+	o.proposeNextVersion()
+}
+
+func (o *Owner) appendChunk(chunk protocol.Chunk) {
+	switch written := o.writer.GetWritten(); {
+	case o.inputError != nil || chunk.End() <= o.resumeOffset && written == o.resumeOffset:
+	case chunk.Offset > written:
+		o.rejectInput(protocol.Errorf(protocol.CodeOffsetGap, "chunk starts at offset=%d, expected offset=%d", chunk.Offset, written))
+	case chunk.Offset < written:
+		o.rejectInput(protocol.Errorf(protocol.CodeOffsetOverlap, "chunk starts at offset=%d, expected offset=%d", chunk.Offset, written))
+	default:
+		chunk.Epoch = o.epoch
+		if chunk.Offset == o.sessionStart {
+			chunk.Flags |= protocol.FlagDiscontinuity
+		}
+		o.writer.Write(chunk)
+	}
+}
+
+// rejectInput closes the connection. The chunks before the invalid one are still committed.
+func (o *Owner) rejectInput(err error) {
+	o.inputError, o.isEndRequested = err, false
+	o.service.env.Post(func() {
+		if encoder := o.encoder; encoder != nil {
+			o.Disconnect()
+			encoder.Close(err)
+		}
+	})
+}
+
+// needsOpenSegment is false for a session that has ended the stream and missed the confirmation.
+func (o *Owner) needsOpenSegment(base record.Record) bool {
+	return !base.Ended || base.Session != o.hello.State.Session
+}
+
+func (o *Owner) completeRecord(next *record.Record, end protocol.Offset, writer *segment.Writer) {
+	if next.Session != o.hello.State.Session {
+		next.Session, next.SessionStart, next.SessionEpoch = o.hello.State.Session, end, next.Revision.Epoch
+		next.Ended, next.Deleted = false, false
+	}
+	next.Attempt, next.Attributes = o.hello.Attempt, o.hello.Attributes
+	o.epoch, o.resumeOffset, o.sessionStart, o.writer = next.Revision.Epoch, end, next.SessionStart, writer
+	if writer != nil {
+		for _, chunk := range o.earlyData {
+			o.appendChunk(chunk)
+		}
+	}
+}
+
+func (o *Owner) handleRetry() {
+	o.writer = nil
+	if o.encoder == nil {
+		o.service.env.Post(o.Disconnect)
+	}
+}
+
+func (o *Owner) handleTakeover(chosen record.Record, err error) {
+	s := o.service
+	o.takeover, o.earlyData = nil, nil
+	if err != nil {
+		o.close(err)
+		return
+	}
+	s.env.Metrics.Add(&takeovers, 1)
+	s.env.Metrics.Observe(&takeoverDuration, s.env.Now()-o.helloAt)
+	o.acked = o.resumeOffset
+	o.adoptRecord(chosen)
+	o.register()
+	if o.encoder != nil {
+		o.encoder.Resume(o.getResumeState(), o.resumeOffset)
+	}
+	o.continueAfterRecord()
+}
+
+// register makes this the stream's owner on the node. Of two owners, the lower epoch closes.
+func (o *Owner) register() {
+	s := o.service
+	if other, found := s.owners[o.hello.Stream]; found && other.epoch > o.epoch {
+		o.HandleFence()
+		return
+	} else if found {
+		other.HandleFence()
+	}
+	s.owners[o.hello.Stream] = o
+	s.env.Metrics.Set(&ownedStreams, float64(len(s.owners)))
+}
+
+func (o *Owner) getResumeState() ResumeState {
+	return ResumeState{Session: o.chosen.Session, Epoch: o.epoch, Attempt: o.hello.Attempt, Segment: o.chosen.Open, AdmittedAt: o.hello.State.AdmittedAt}
+}
+
+// HandleProgress implements segment.WriterObserver.
+func (o *Owner) HandleProgress() {
+	if committed := o.writer.GetCommitted(); committed > o.acked {
+		o.acked, o.stalledFor = committed, 0
+		if o.encoder != nil {
+			o.encoder.Ack(committed)
+		}
+	}
+	o.proposeNextVersion()
+}
+
+// HandleFence implements segment.WriterObserver.
+func (o *Owner) HandleFence() {
+	o.close(protocol.Errorf(protocol.CodeLeaseLost, "stream %q has an owner later than epoch=%d", o.hello.Stream, o.epoch))
+}
+
+// close ends the owner without a seal; if a segment is open, its replicas expire the lease.
+func (o *Owner) close(err error) {
+	if o.isClosed {
+		return
+	}
+	s := o.service
+	o.isClosed = true
+	if o.takeover != nil {
+		o.takeover.stop()
+	}
+	if o.writer != nil {
+		o.writer.Close()
+	}
+	s.releaseDirectOwner(o, err)
+	if s.owners[o.hello.Stream] == o {
+		delete(s.owners, o.hello.Stream)
+		s.env.Metrics.Set(&ownedStreams, float64(len(s.owners)))
+	}
+	if protocol.GetCode(err) == protocol.CodeNoQuorum {
+		s.env.Metrics.Add(&refusals, 1)
+	}
+	encoder := o.encoder
+	o.takeover, o.writer, o.earlyData, o.encoder = nil, nil, nil, nil
+	if encoder != nil {
+		encoder.Close(err)
+	}
+}

@@ -1,0 +1,138 @@
+package ingest
+
+import (
+	"math"
+	"slices"
+	"time"
+
+	"github.com/covey-live/baton/internal/core/cluster/topology"
+	"github.com/covey-live/baton/internal/core/env"
+	"github.com/covey-live/baton/internal/core/lease/record"
+	"github.com/covey-live/baton/internal/core/segment"
+)
+
+const (
+	// liveOwnerAge is the silence after which a reader may close a segment, although its lease has
+	// not expired: the last acked chunk must be readable within 3 s.
+	liveOwnerAge = 1400 * time.Millisecond
+	// overdueRenewalAge is the silence after which a replica delays its reply until liveOwnerAge.
+	overdueRenewalAge = segment.RenewalInterval + segment.SweepInterval
+	probeTimeout      = liveOwnerAge - overdueRenewalAge + 300*time.Millisecond
+	// forwardedProbeTimeout leaves the other half of probeTimeout for the round trip to the replica.
+	forwardedProbeTimeout = probeTimeout / 2
+)
+
+// probe asks the owner and the replicas of an open segment whether it is still being written.
+type probe struct {
+	Key record.SegmentKey `cbor:"1,keyasint"`
+	// Owner, if set, asks a replica to get probeReply.Chosen from that node, to which the sender may
+	// have no route.
+	Owner topology.NodeID `cbor:"2,keyasint,omitempty"`
+}
+
+type probeReply struct {
+	IsLive bool `cbor:"1,keyasint,omitempty"`
+	// Chosen is the owner's latest chosen record (L3); other nodes only forward it.
+	Chosen *record.Record `cbor:"2,keyasint,omitempty"`
+	// IsUnknown means that the node has no such open segment. Its first append may still be queued.
+	IsUnknown bool `cbor:"3,keyasint,omitempty"`
+}
+
+func (*probe) Route() env.Route      { return env.Route{Kind: 80, Lane: env.LaneControl} }
+func (*probeReply) Route() env.Route { return env.Route{Kind: 81, Lane: env.LaneControl} }
+
+func (s *Service) handleProbe(_ env.Sender, request *probe, respond func(*probeReply)) {
+	if owner, found := s.owners[request.Key.Stream]; found && owner.epoch == request.Key.ID.Epoch {
+		respond(&probeReply{IsLive: true, Chosen: new(owner.chosen)})
+		return
+	}
+	reportLease := func(chosen *record.Record) {
+		age := s.replica.GetRenewalAge(request.Key)
+		respond(&probeReply{IsLive: age < liveOwnerAge, Chosen: chosen, IsUnknown: age == math.MaxInt64})
+	}
+	switch age := s.replica.GetRenewalAge(request.Key); {
+	case age > overdueRenewalAge && age < liveOwnerAge:
+		s.env.AfterFunc(liveOwnerAge-age, func() { reportLease(nil) })
+	case age < liveOwnerAge && request.Owner != "":
+		env.Call(s.env.Router, request.Owner, &probe{Key: request.Key}, forwardedProbeTimeout, func(_ env.Sender, reply *probeReply, err error) {
+			if err != nil {
+				reply = &probeReply{}
+			}
+			reportLease(reply.Chosen)
+		})
+	default:
+		reportLease(nil)
+	}
+}
+
+// probeResult is what the probes found. With no field set, the stream is best left alone: its
+// owner is live, or too few replicas answer for a takeover to succeed.
+type probeResult struct {
+	chosen      *record.Record
+	isAbandoned bool
+}
+
+// probeRound collects the replies about the open segment of a record.
+type probeRound struct {
+	*Service
+	open *record.Descriptor
+	// needsOwner makes the round wait for the owner even if a replica reports it live.
+	needsOwner bool
+	done       func(probeResult)
+
+	pendingCount, authoritativeCount int
+	awaited                          []topology.NodeID
+	isLive, hasUnknownReply          bool
+}
+
+func (s *Service) probeOwner(stream string, latest record.Record, needsOwner bool, done func(probeResult)) {
+	round := &probeRound{Service: s, open: latest.Open, needsOwner: needsOwner, done: done}
+	for _, replica := range latest.Open.Replicas {
+		if !s.env.Topology.Map().IsLost(replica.Node) {
+			round.awaited = append(round.awaited, replica.Node)
+		}
+	}
+	targets := slices.Clone(round.awaited)
+	if !slices.Contains(targets, latest.Owner) {
+		targets = append(targets, latest.Owner)
+	}
+	round.pendingCount = len(targets)
+	request := &probe{Key: record.SegmentKey{Stream: stream, ID: latest.Open.ID}}
+	if needsOwner {
+		request.Owner = latest.Owner
+	}
+	for _, target := range targets {
+		env.Call(s.env.Router, target, request, probeTimeout, round.handleReply)
+	}
+}
+
+func (p *probeRound) handleReply(from env.Sender, reply *probeReply, err error) {
+	p.pendingCount--
+	if err != nil {
+		reply = &probeReply{}
+	} else {
+		p.countReply(from, reply)
+	}
+	replicaCount := len(p.open.Replicas)
+	isAbandoned := !p.isLive && (!p.hasUnknownReply || p.pendingCount == 0) &&
+		segment.HasRecoveryQuorum(replicaCount, replicaCount-len(p.awaited), p.authoritativeCount)
+	isDecided := isAbandoned || reply.Chosen != nil || p.isLive && !p.needsOwner || p.pendingCount == 0
+	if !isDecided || p.done == nil {
+		return
+	}
+	if !p.isLive && !isAbandoned {
+		p.recordAwaitedNodes(p.awaited)
+	}
+	done := p.done
+	p.done = nil
+	done(probeResult{chosen: reply.Chosen, isAbandoned: isAbandoned})
+}
+
+func (p *probeRound) countReply(from env.Sender, reply *probeReply) {
+	p.isLive = p.isLive || reply.IsLive
+	p.hasUnknownReply = p.hasUnknownReply || reply.IsUnknown
+	p.awaited = slices.DeleteFunc(p.awaited, func(node topology.NodeID) bool { return node == from.Node })
+	if slices.Contains(p.open.Replicas, record.Replica(from)) {
+		p.authoritativeCount++
+	}
+}

@@ -1,0 +1,80 @@
+package ingest
+
+import (
+	"time"
+
+	"github.com/covey-live/baton/internal/core/lease"
+	"github.com/covey-live/baton/internal/core/lease/record"
+	"github.com/covey-live/baton/protocol"
+)
+
+const (
+	// descriptorMoveDelay, doubled at most by jitter, keeps moves out of a storm.
+	descriptorMoveDelay = 10 * time.Second
+	// compactionThreshold is the number of moved descriptors that is worth a record version of its
+	// own. Fewer leave the record with its next roll or seal.
+	compactionThreshold = 4
+	// maxInheritedDescriptors is reached only if owners change faster than they compact.
+	maxInheritedDescriptors = 24
+)
+
+// chooseReplicas returns the replica set of a new segment, or nil if there is no write quorum.
+func (s *Service) chooseReplicas(hasTail bool) []record.Replica {
+	choose := s.peers.ChooseReplicas
+	if hasTail {
+		choose = s.peers.ChooseTailReplicas
+	}
+	replicas := choose()
+	if len(replicas) < record.WriteQuorum {
+		return nil
+	}
+	if len(replicas) < record.ReplicaCount {
+		s.env.Metrics.Add(&twoCopySegments, 1)
+	}
+	return replicas
+}
+
+// proposeRecord timestamps and proposes next. done receives the record as proposed.
+func (s *Service) proposeRecord(stream string, next record.Record, done func(proposed record.Record, vote lease.Vote)) {
+	next.ProposedAt = s.env.WallTime().UnixMilli()
+	s.lease.Accept(stream, next, func(vote lease.Vote) { done(next, vote) })
+}
+
+// moveDescriptors copies the sealed descriptors of a chosen record to their registers, in order,
+// and reports the end of each one moved. After a failure, the next record repeats the move.
+func (s *Service) moveDescriptors(stream string, sealed []record.Descriptor, onMoved func(end protocol.Offset)) {
+	var moveNext func()
+	moveNext = func() {
+		s.lease.CreateDescriptor(stream, sealed[0], func(err error) {
+			if err != nil {
+				return
+			}
+			onMoved(sealed[0].End)
+			if sealed = sealed[1:]; len(sealed) > 0 {
+				moveNext()
+			}
+		})
+	}
+	if len(sealed) >= compactionThreshold {
+		s.env.AfterFunc(s.env.AddJitter(descriptorMoveDelay/10), moveNext)
+	} else if len(sealed) > 0 {
+		s.env.AfterFunc(s.env.AddJitter(descriptorMoveDelay), moveNext)
+	}
+}
+
+// shortenRecord spends a round trip to drop the moved descriptors of an overlong record.
+// Otherwise it calls done at once.
+func (s *Service) shortenRecord(stream string, base record.Record, done func(record.Record)) {
+	if len(base.Sealed) < maxInheritedDescriptors {
+		done(base)
+		return
+	}
+	s.lease.ListDescriptors(stream, base.Sealed[0].Start, len(base.Sealed), func(moved []record.Descriptor, _ error) {
+		for _, descriptor := range moved {
+			if len(base.Sealed) > 0 && descriptor.Start == base.Sealed[0].Start {
+				base.DropSealedThrough(base.Sealed[0].End)
+			}
+		}
+		done(base)
+	})
+}

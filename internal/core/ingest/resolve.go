@@ -1,0 +1,115 @@
+package ingest
+
+import (
+	"time"
+
+	"github.com/covey-live/baton/internal/core/lease"
+	"github.com/covey-live/baton/internal/core/lease/record"
+	"github.com/covey-live/baton/protocol"
+)
+
+const (
+	// abandonedProposalAge is how long an unconfirmed record must stay unchanged before its
+	// proposer counts as gone.
+	abandonedProposalAge = time.Second
+	rereadDelay          = 50 * time.Millisecond
+	resolveTimeout       = 4 * time.Second
+)
+
+// resolution finds the latest chosen record of a stream.
+type resolution struct {
+	*Service
+	stream string
+	// minimum is the least revision to accept from a stream without a live owner.
+	minimum  record.Revision
+	deadline time.Duration
+	done     func(record.Record, error)
+
+	lastSnapshot   lease.Snapshot
+	unchangedSince time.Duration
+	// lastTakeover is nil, or has failed by the time of the next read.
+	lastTakeover *takeover
+}
+
+// ResolveRecord returns a chosen record that covers everything acked before the call; the zero
+// value if the stream never existed. If L3 cannot confirm the latest record, or its open segment
+// has no live owner, it takes the stream over without an encoder. It never disturbs a live owner.
+func (s *Service) ResolveRecord(stream string, done func(record.Record, error)) {
+	s.resolveRecord(stream, record.Revision{}, done)
+}
+
+func (s *Service) resolveRecord(stream string, minimum record.Revision, done func(record.Record, error)) {
+	now := s.env.Now()
+	r := &resolution{Service: s, stream: stream, minimum: minimum, deadline: now + resolveTimeout, unchangedSince: now, done: done}
+	r.readRecord()
+}
+
+func (r *resolution) readRecord() {
+	r.lease.Read(r.stream, func(snapshot lease.Snapshot, err error) {
+		// Reads and Prepares may keep reaching different majorities, of which only one has the latest record.
+		if last := r.lastTakeover; last != nil && !snapshot.IsChosen && last.refusing.Revision.IsAfter(snapshot.Record.Revision) {
+			snapshot.Record = last.refusing
+		}
+		if snapshot.Record.Revision != r.lastSnapshot.Record.Revision || snapshot.Promised > r.lastSnapshot.Promised {
+			r.lastSnapshot, r.unchangedSince = snapshot, r.env.Now()
+		}
+		switch {
+		case err != nil:
+			r.done(record.Record{}, err)
+		case snapshot.IsChosen && awaitsTailCopy(snapshot.Record) && !r.peers.CanReachWriteQuorum():
+			r.done(snapshot.Record, nil)
+		case snapshot.Record.Open != nil:
+			r.probeOwner(r.stream, snapshot.Record, !snapshot.IsChosen, func(result probeResult) { r.handleProbeResult(snapshot, result) })
+		case snapshot.IsChosen && !r.minimum.IsAfter(snapshot.Record.Revision):
+			r.done(snapshot.Record, nil)
+		default:
+			r.closeAbandonedStream(snapshot)
+		}
+	})
+}
+
+func (r *resolution) handleProbeResult(snapshot lease.Snapshot, result probeResult) {
+	switch {
+	case result.isAbandoned:
+		r.closeAbandonedStream(snapshot)
+	case snapshot.IsChosen:
+		r.done(snapshot.Record, nil)
+	case result.chosen != nil:
+		r.done(*result.chosen, nil)
+	default:
+		r.scheduleReread()
+	}
+}
+
+func (r *resolution) closeAbandonedStream(snapshot lease.Snapshot) {
+	if !snapshot.IsChosen && r.env.Now()-r.unchangedSince < abandonedProposalAge && !r.isBlockedByOwnPromise(snapshot) {
+		r.scheduleReread()
+		return
+	}
+	snapshot.Promised = max(snapshot.Promised, r.minimum.Epoch)
+	r.lastTakeover = r.sealStream(r.stream, snapshot, lease.Claim{Observed: &snapshot.Record.Revision}, func(*record.Record) {}, func(chosen record.Record, err error) {
+		if err != nil {
+			r.scheduleReread()
+			return
+		}
+		r.env.Metrics.Add(&expiries, 1)
+		r.done(chosen, nil)
+	})
+}
+
+// isBlockedByOwnPromise reports that the highest promise is that of this resolution's failed takeover.
+// Two takeovers can both fail: the higher one preempts the lower one's record at some acceptors, and
+// is refused by it at others (L4). The higher one then retries at once, while all others wait.
+// An open segment is excluded, because it may belong to an encoder's takeover in progress.
+func (r *resolution) isBlockedByOwnPromise(snapshot lease.Snapshot) bool {
+	return r.lastTakeover != nil && r.lastTakeover.epoch == snapshot.Promised && snapshot.Record.Open == nil
+}
+
+func (r *resolution) scheduleReread() {
+	if r.env.Now() >= r.deadline {
+		r.done(record.Record{}, protocol.Errorf(protocol.CodeNoQuorum, "no record of stream %q was confirmed within %v; awaited replicas: %v",
+			r.stream, resolveTimeout, r.ListAwaitedNodes()))
+		return
+	}
+	r.env.AfterFunc(r.env.AddJitter(rereadDelay), r.readRecord)
+}

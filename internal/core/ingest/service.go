@@ -1,0 +1,132 @@
+// Package ingest owns streams: it takes them over, serves their encoders, rolls and seals their
+// segments, and closes those whose owner is gone. It does no I/O.
+//
+// Invariants:
+//   - An encoder gets an offset only once it is committed under a chosen record (S2).
+//   - Every record builds on the highest one that its epoch's Prepare found (L1).
+//   - An epoch has one record version in flight at a time, and none after a failed one (L2).
+package ingest
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/covey-live/baton/internal/core/cluster/peers"
+	"github.com/covey-live/baton/internal/core/cluster/topology"
+	"github.com/covey-live/baton/internal/core/env"
+	"github.com/covey-live/baton/internal/core/lease"
+	"github.com/covey-live/baton/internal/core/lease/record"
+	"github.com/covey-live/baton/internal/core/segment"
+	"github.com/covey-live/baton/protocol"
+)
+
+// awaitedNodeRetention is how long a node stays listed after it last blocked a recovery.
+const awaitedNodeRetention = 10 * time.Second
+
+// Options limit a segment. Each segment rolls at 75 to 100% of a limit, so that streams that
+// started together do not roll together.
+type Options struct {
+	MaxSegmentBytes int64
+	MaxSegmentAge   time.Duration
+}
+
+// DefaultOptions rolls a 6 Mbps stream about every 3 minutes. A roll delays acks by one round
+// trip, and a segment is the unit of repair, retention and archiving.
+func DefaultOptions() Options {
+	return Options{MaxSegmentBytes: 128 << 20, MaxSegmentAge: 5 * time.Minute}
+}
+
+// Leases is the lease layer as ingest uses it.
+type Leases interface {
+	lease.Client
+	GetAcceptors(stream string) []topology.NodeID
+	IsAwaitingSyncs(stream string) bool
+}
+
+// Service is the ingest state machine of one node.
+type Service struct {
+	env     *env.Env
+	options Options
+	lease   Leases
+	peers   *peers.Monitor
+	replica *segment.Replica
+	writers *segment.WriterPool
+
+	// owners holds, for each stream, the owner with the highest chosen epoch on this node.
+	owners    map[string]*Owner
+	expiring  map[record.SegmentKey]bool
+	awaitedAt map[topology.NodeID]time.Duration
+	// directOwners holds the owners that have Hello.GetInputWait, from Connect until releaseDirectOwner.
+	directOwners map[record.SessionID]*Owner
+	// firstEpochs holds the new streams whose firstEpoch is won and not yet used.
+	firstEpochs map[string]record.SessionID
+}
+
+// NewService registers the message handlers and starts lease expiry.
+func NewService(environment *env.Env, leases Leases, monitor *peers.Monitor, replica *segment.Replica, options Options) *Service {
+	s := &Service{
+		env: environment, options: options, lease: leases, peers: monitor, replica: replica,
+		writers:      segment.NewWriterPool(environment, monitor, replica),
+		owners:       map[string]*Owner{},
+		directOwners: map[record.SessionID]*Owner{},
+		firstEpochs:  map[string]record.SessionID{},
+		expiring:     map[record.SegmentKey]bool{},
+		awaitedAt:    map[topology.NodeID]time.Duration{},
+	}
+	env.Serve(environment.Router, s.handleProbe)
+	env.Serve(environment.Router, s.handleTrim)
+	env.Serve(environment.Router, s.handleInputProbe)
+	environment.RunPeriodically(expiryInterval, s.expireLeases)
+	exportMetrics(environment.Metrics)
+	return s
+}
+
+// ListOwnedStreams returns the streams that this node owns, sorted by name.
+func (s *Service) ListOwnedStreams() []protocol.LiveStream {
+	streams := make([]protocol.LiveStream, 0, len(s.owners))
+	for name, owner := range s.owners {
+		streams = append(streams, protocol.LiveStream{Name: name, Owner: string(s.env.Self), Epoch: owner.chosen.Revision.Epoch, CommittedOffset: owner.acked})
+	}
+	slices.SortFunc(streams, func(a, b protocol.LiveStream) int { return cmp.Compare(a.Name, b.Name) })
+	return streams
+}
+
+// ListAwaitedNodes returns the replicas whose silence has recently blocked a recovery (S4).
+func (s *Service) ListAwaitedNodes() []topology.NodeID {
+	maps.DeleteFunc(s.awaitedAt, func(_ topology.NodeID, at time.Duration) bool { return s.env.Now()-at > awaitedNodeRetention })
+	return slices.Sorted(maps.Keys(s.awaitedAt))
+}
+
+func (s *Service) recordAwaitedNodes(nodes []topology.NodeID) {
+	for _, node := range nodes {
+		s.awaitedAt[node] = s.env.Now()
+	}
+}
+
+// checkQuorum returns an error if heartbeats already show that stream cannot be served here.
+func (s *Service) checkQuorum(stream string) error {
+	if err := s.checkLeaseQuorum(stream); err != nil {
+		return err
+	}
+	if !s.peers.CanReachWriteQuorum() {
+		return s.newWriteQuorumError(stream)
+	}
+	return nil
+}
+
+func (s *Service) checkLeaseQuorum(stream string) error {
+	if !s.peers.IsMajorityReachable(s.lease.GetAcceptors(stream)) {
+		return s.newLeaseQuorumError(stream)
+	}
+	return nil
+}
+
+func (s *Service) newLeaseQuorumError(stream string) error {
+	return protocol.Errorf(protocol.CodeNoQuorum, "node %s cannot reach a majority of the acceptors %v of stream %q", s.env.Self, s.lease.GetAcceptors(stream), stream)
+}
+
+func (s *Service) newWriteQuorumError(stream string) error {
+	return protocol.Errorf(protocol.CodeNoQuorum, "node %s cannot write stream %q to disks in %d sites", s.env.Self, stream, record.WriteQuorum)
+}

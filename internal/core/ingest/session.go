@@ -1,0 +1,107 @@
+package ingest
+
+import (
+	"time"
+
+	"github.com/covey-live/baton/internal/core/lease"
+	"github.com/covey-live/baton/internal/core/lease/record"
+	"github.com/covey-live/baton/protocol"
+)
+
+const (
+	// maxEpochStride bounds how far one takeover raises the epoch.
+	maxEpochStride = 16
+	firstEpoch     = 1
+	// firstEpochLifetime covers a round trip to the encoder.
+	firstEpochLifetime = 2 * time.Second
+)
+
+// ResumeState is the content of a resume token.
+type ResumeState struct {
+	Session record.SessionID `cbor:"1,keyasint"`
+	// Epoch is the session's latest, or for a new session the highest that a majority reported.
+	Epoch protocol.Epoch `cbor:"2,keyasint,omitempty"`
+	// Attempt is the one that won Epoch; 0 for a new session.
+	Attempt uint32 `cbor:"3,keyasint,omitempty"`
+	// Segment is a hint: fencing it beside the Prepare saves a round trip.
+	Segment *record.Descriptor `cbor:"4,keyasint,omitempty"`
+	// AdmittedAt is the wall clock in Unix milliseconds, or 0 for a session that is new or was shed.
+	AdmittedAt int64 `cbor:"5,keyasint,omitempty"`
+}
+
+// Hello is an encoder's request to own a stream.
+type Hello struct {
+	Stream string
+	State  ResumeState
+	// Attempt rises with every Hello of the session.
+	Attempt     uint32
+	AckedOffset protocol.Offset
+	Attributes  record.SessionAttributes
+	// GetInputWait returns the total time for which the connection has waited for input. It is nil
+	// if the encoder can resend. It runs inside events and must not block.
+	GetInputWait func() time.Duration
+}
+
+// chooseFirstEpoch gives a later attempt a higher epoch than the attempts that the encoder
+// abandoned, so that it wins at its first Prepare whatever became of them.
+func (h Hello) chooseFirstEpoch() protocol.Epoch {
+	return h.State.Epoch + protocol.Epoch(min(max(h.Attempt-h.State.Attempt, 1), maxEpochStride))
+}
+
+// Encoder is the connection that an Owner serves. Its methods run inside events and must not block.
+type Encoder interface {
+	// Resume is called once, when the takeover is chosen. It counts as an ack.
+	Resume(state ResumeState, committed protocol.Offset)
+	// Ack reports a higher committed offset.
+	Ack(committed protocol.Offset)
+	// UpdateState replaces the state after a roll.
+	UpdateState(state ResumeState)
+	// Close is the last call. A nil error means that the session has ended the stream.
+	Close(err error)
+}
+
+// CreateSession returns the state of a new session, and the highest record that a majority of
+// acceptors reports, which may not be chosen. It changes nothing in a stream that exists. For one
+// that does not, the same round wins firstEpoch, which saves the session's first Hello a round.
+func (s *Service) CreateSession(stream string, done func(state ResumeState, latest record.Record, err error)) {
+	if err := s.checkQuorum(stream); err != nil {
+		s.env.Metrics.Add(&refusals, 1)
+		s.env.Post(func() { done(ResumeState{}, record.Record{}, err) })
+		return
+	}
+	s.lease.Prepare(stream, firstEpoch, lease.Claim{Observed: &record.Revision{}}, func(vote lease.Vote) {
+		if vote.Outcome == lease.NoQuorum {
+			done(ResumeState{}, record.Record{}, s.newLeaseQuorumError(stream))
+			return
+		}
+		session := record.SessionID(max(s.env.Random.Uint64(), 1))
+		if vote.Outcome == lease.Granted {
+			s.firstEpochs[stream] = session
+			s.env.AfterFunc(firstEpochLifetime, func() { delete(s.firstEpochs, stream) })
+		}
+		done(ResumeState{Session: session, Epoch: vote.Record.Revision.Epoch}, vote.Record, nil)
+	})
+}
+
+// takeFirstEpoch reports whether CreateSession won firstEpoch for session, at most once (L1).
+func (s *Service) takeFirstEpoch(stream string, session record.SessionID) bool {
+	winner, found := s.firstEpochs[stream]
+	delete(s.firstEpochs, stream)
+	return found && winner == session
+}
+
+// explainRefusal returns the error for a claim that refusing makes obsolete (L4).
+func explainRefusal(stream string, claim lease.Claim, refusing record.Record) error {
+	switch {
+	case claim.MaxSessionEpoch != 0:
+		return protocol.Errorf(protocol.CodeConflict, "a new session of stream %q began at epoch=%d, after epoch=%d", stream, refusing.SessionEpoch, claim.MaxSessionEpoch)
+	case claim.Session == 0:
+		return protocol.Errorf(protocol.CodeConflict, "stream %q has advanced to revision %v", stream, refusing.Revision)
+	case claim.Session == refusing.Session:
+		return protocol.Errorf(protocol.CodeStaleAttempt, "stream %q is owned by attempt=%d, later than attempt=%d", stream, refusing.Attempt, claim.Attempt)
+	case refusing.Session == 0 && refusing.Ended:
+		return protocol.Errorf(protocol.CodeStreamEnded, "stream %q was ended at epoch=%d", stream, refusing.Revision.Epoch)
+	default:
+		return protocol.Errorf(protocol.CodeSessionReplaced, "another encoder took over stream %q at epoch=%d", stream, refusing.Revision.Epoch)
+	}
+}

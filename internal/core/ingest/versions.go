@@ -1,0 +1,214 @@
+package ingest
+
+import (
+	"time"
+
+	"github.com/covey-live/baton/internal/core/lease"
+	"github.com/covey-live/baton/internal/core/lease/record"
+	"github.com/covey-live/baton/internal/core/segment"
+	"github.com/covey-live/baton/protocol"
+)
+
+const (
+	// placementCheckInterval, doubled at most by jitter, spreads out the rolls that follow the loss
+	// of a replica. Commits continue on the other two meanwhile.
+	placementCheckInterval = time.Second
+	// A roll resends the uncommitted chunks, so an optional one waits while they are this old.
+	congestedCommitAge = 400 * time.Millisecond
+	// A roll restores a dropped copy after restoreDelay, doubled at most by jitter, so that the load
+	// returns gradually.
+	restoreDelay = 10 * time.Second
+	// An owner that commits nothing for isolationTimeout closes its connection if heartbeats show
+	// no quorum, and after maxCommitStall in any case, so that the encoder tries another node.
+	isolationTimeout = 800 * time.Millisecond
+	maxCommitStall   = 8 * time.Second
+)
+
+// versions is the state with which an Owner proposes the later records of its epoch.
+type versions struct {
+	chosen      record.Record
+	isProposing bool
+
+	isRollDue        bool
+	rollAtOffset     protocol.Offset
+	rollAt           time.Duration
+	checkPlacementAt time.Duration
+
+	// Descriptors up to moveRequestedThrough are on their way to their registers, and those up to
+	// movedThrough have arrived.
+	movedThrough, moveRequestedThrough protocol.Offset
+
+	trimOffset protocol.Offset
+	// confirmTrim answers the latest trim request.
+	confirmTrim func()
+}
+
+// HandleTick implements segment.WriterObserver.
+func (o *Owner) HandleTick() {
+	if o.writer.GetWritten() > o.acked {
+		o.stalledFor += segment.SweepInterval
+	}
+	if err := o.checkStall(); err != nil {
+		o.close(err)
+		return
+	}
+	o.isRollDue = !o.isProposing && o.shouldRoll() && o.service.checkQuorum(o.hello.Stream) == nil
+	o.proposeNextVersion()
+}
+
+func (o *Owner) checkStall() error {
+	switch {
+	case o.stalledFor >= maxCommitStall:
+		return o.service.newWriteQuorumError(o.hello.Stream)
+	case o.stalledFor >= isolationTimeout:
+		return o.service.checkQuorum(o.hello.Stream)
+	default:
+		return nil
+	}
+}
+
+// shouldRoll implements the conditions of S5.
+func (o *Owner) shouldRoll() bool {
+	env := o.service.env
+	now := env.Now()
+	if committed := o.writer.GetCommitted(); committed >= o.rollAtOffset || now >= o.rollAt && committed > o.chosen.SealedEnd {
+		return true
+	}
+	if o.relieveCongestion() {
+		return true
+	}
+	responsiveCount, failedCount := o.writer.CountReplicas()
+	if responsiveCount >= record.WriteQuorum && (now < o.checkPlacementAt || failedCount == 0 && o.writer.GetUncommittedAge() > congestedCommitAge) {
+		return false
+	}
+	o.checkPlacementAt = now + env.AddJitter(placementCheckInterval)
+	return failedCount > 0 || o.service.peers.CanImprove(o.chosen.Open.Replicas)
+}
+
+// relieveCongestion reports whether a roll should move a copy off a congested node. If commits are
+// late, or no other node has room, the third copy yields its bandwidth. See journal/overload.md.
+func (o *Owner) relieveCongestion() (needsRoll bool) {
+	env, monitor, replicas := o.service.env, o.service.peers, o.chosen.Open.Replicas
+	if !o.writer.HasCongestedReplica() && !monitor.HasSlowDisk(replicas) {
+		return false
+	}
+	canMove := monitor.CanAvoidCongestion(replicas)
+	if (!canMove || o.writer.GetUncommittedAge() > congestedCommitAge) && o.writer.DropSlowestReplica() {
+		o.rollAt = min(o.rollAt, env.Now()+env.AddJitter(restoreDelay))
+		return false
+	}
+	return canMove && o.writer.ReserveRoll()
+}
+
+// proposeNextVersion starts the most urgent change of the record, if any.
+func (o *Owner) proposeNextVersion() {
+	if o.isClosed || o.takeover != nil || o.writer == nil {
+		return
+	}
+	if o.isProposing { // L2: one version in flight
+		return
+	}
+	switch sealed := o.chosen.Sealed; {
+	case (o.encoder == nil || o.isEndRequested) && o.writer.GetCommitted() == o.writer.GetWritten():
+		next := o.buildNextRecord()
+		o.sealSegment(&next)
+		next.Ended = o.isEndRequested
+		o.proposeVersion(next)
+	case o.isRollDue:
+		o.rollSegment()
+	case o.confirmTrim != nil || len(sealed) >= compactionThreshold && sealed[len(sealed)-1].End <= o.movedThrough:
+		o.proposeVersion(o.buildNextRecord())
+	}
+}
+
+func (o *Owner) buildNextRecord() record.Record {
+	next := o.chosen
+	next.Revision.Version++
+	next.DropSealedThrough(o.movedThrough)
+	next.Trim(o.trimOffset)
+	return next
+}
+
+// sealSegment stops committing, and seals at the committed offset (S5). It returns the rest.
+func (o *Owner) sealSegment(next *record.Record) (uncommitted []protocol.Chunk) {
+	uncommitted = o.writer.Close()
+	next.SealOpenSegment(o.writer.GetCommitted(), o.writer.GetCommittedFlags(), o.service.env.WallTime())
+	o.writer = nil
+	return uncommitted
+}
+
+func (o *Owner) rollSegment() {
+	s := o.service
+	o.isRollDue = false
+	replicas := s.chooseReplicas(false)
+	if replicas == nil {
+		return
+	}
+	s.env.Metrics.Add(&rolls, 1)
+	next := o.buildNextRecord()
+	uncommitted := o.sealSegment(&next)
+	next.OpenSegment(replicas)
+	o.writer = s.writers.OpenWriter(o.hello.Stream, *next.Open, o)
+	for _, chunk := range uncommitted {
+		o.writer.Write(chunk)
+	}
+	o.proposeVersion(next)
+}
+
+func (o *Owner) proposeVersion(next record.Record) {
+	s, previous := o.service, o.chosen.Open
+	o.isProposing = true
+	s.proposeRecord(o.hello.Stream, next, func(chosen record.Record, vote lease.Vote) {
+		if vote.Outcome == lease.Granted && chosen.Open != previous {
+			s.writers.ReleaseSegment(o.hello.Stream, previous, chosen.SealedEnd)
+		}
+		switch {
+		case o.isClosed:
+		case vote.Outcome == lease.Granted:
+			o.adoptRecord(chosen)
+			if o.encoder != nil && chosen.Open != nil && chosen.Open != previous {
+				o.encoder.UpdateState(o.getResumeState())
+			}
+			o.continueAfterRecord()
+		case vote.Outcome == lease.NoQuorum:
+			o.close(protocol.Errorf(protocol.CodeNoQuorum, "no majority accepted revision %v of stream %q", chosen.Revision, o.hello.Stream))
+		default:
+			s.env.Metrics.Add(&segment.FencedWrites, 1)
+			o.HandleFence()
+		}
+	})
+}
+
+// adoptRecord applies a newly chosen record of this owner.
+func (o *Owner) adoptRecord(chosen record.Record) {
+	o.chosen, o.isProposing = chosen, false
+	if chosen.Open != nil && chosen.Open.ID == chosen.Revision {
+		o.writer.MarkChosen(o)
+		o.scheduleRoll()
+	}
+	if o.confirmTrim != nil && chosen.StartOffset >= o.trimOffset {
+		o.confirmTrim()
+		o.confirmTrim = nil
+	}
+	if chosen.SealedEnd > o.moveRequestedThrough {
+		o.moveRequestedThrough = chosen.SealedEnd
+		chosen.DropSealedThrough(o.movedThrough)
+		o.service.moveDescriptors(o.hello.Stream, chosen.Sealed, func(end protocol.Offset) { o.movedThrough = max(o.movedThrough, end) })
+	}
+}
+
+func (o *Owner) continueAfterRecord() {
+	if o.chosen.Open == nil {
+		o.close(nil)
+	} else if o.writer != nil {
+		o.HandleProgress()
+	}
+}
+
+func (o *Owner) scheduleRoll() {
+	env, options := o.service.env, o.service.options
+	fraction := 1 - env.Random.Float64()/4
+	o.rollAtOffset = o.chosen.SealedEnd + protocol.Offset(max(1, fraction*float64(options.MaxSegmentBytes)))
+	o.rollAt = env.Now() + time.Duration(fraction*float64(options.MaxSegmentAge))
+	o.checkPlacementAt = env.Now() + env.AddJitter(placementCheckInterval)
+}

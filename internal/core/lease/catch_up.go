@@ -1,0 +1,118 @@
+package lease
+
+import (
+	"github.com/covey-live/baton/internal/core/cluster/topology"
+	"github.com/covey-live/baton/internal/core/env"
+)
+
+// startCatchUp runs L5 for one group: learn the highest incarnation, register the next one, merge
+// the peers' state, and confirm that no peer restarted meanwhile.
+func (s *Service) startCatchUp(self *member) {
+	self.catchUp.cancel()
+	learning := s.startTransfer(self.group, false)
+	self.isCaughtUp, self.catchUp = false, learning
+	learning.skipsRegisters = true
+	learning.needsReport = func(peer *source) bool { return peer.lacksReport() || !peer.report.HasHistory }
+	highest := self.Incarnations[self.selfIndex]
+	learning.onReport = func(peer *source, received *report, boot topology.BootID, _ int) {
+		peer.setReport(received, boot)
+		highest = max(highest, received.Incarnations[self.selfIndex]) // L5: learn the highest incarnation.
+	}
+	learning.advance = func() {
+		if s.hasEnoughPeers(learning, (*source).hasReport) {
+			learning.isDone = true
+			s.startRegistration(self, highest+1)
+		}
+	}
+}
+
+// hasEnoughPeers reports whether the sources for which isCounted holds are "its peers" of L5.
+func (s *Service) hasEnoughPeers(catchUp *transfer, isCounted func(*source) bool) bool {
+	withHistoryCount := catchUp.countSources(func(peer *source) bool {
+		return isCounted(peer) && peer.report.HasHistory // L5: not one that started empty.
+	})
+	// A lost node counts as an empty reply.
+	repliedCount := catchUp.countSources(func(peer *source) bool { return isCounted(peer) || s.isLost(peer.node) })
+	return withHistoryCount >= catchUp.CountMajority() || // L5: a majority of the group made of other members.
+		repliedCount == len(catchUp.sources) // L5: failing that, all other members.
+}
+
+func (s *Service) startRegistration(self *member, incarnation uint64) {
+	registration := s.startTransfer(self.group, false)
+	self.catchUp, self.Incarnations[self.selfIndex] = registration, incarnation
+	registration.incarnation = incarnation
+	registration.needsReport = func(peer *source) bool {
+		return peer.lacksReport() || !peer.report.HasHistory || !peer.isConfirmed
+	}
+	registration.onReport = s.handleRegistrationReport
+	isComplete := func(peer *source) bool {
+		return peer.isMerged && // L5: merge the peer's state.
+			peer.isConfirmed // L5: ask the same peers again.
+	}
+	registration.advance = func() {
+		if s.hasEnoughPeers(registration, isComplete) {
+			s.finishCatchUp(self)
+		}
+	}
+}
+
+func (s *Service) handleRegistrationReport(peer *source, received *report, boot topology.BootID, requestVersion int) {
+	if peer.hasReport() && boot != peer.boot { // L5: repeat the registration if a boot ID changed.
+		s.env.Metrics.Add(catchUpRepeatsMetric, 1)
+		peer.setReport(nil, 0)
+	}
+	if peer.lacksReport() { // Every request registers the incarnation, so any reply can be the first.
+		peer.setReport(received, boot)
+		s.restartConfirmation(peer.transfer)
+		return
+	}
+	isConfirmed := peer.isConfirmed || requestVersion == peer.transfer.version
+	if received.HasHistory && !peer.report.HasHistory {
+		peer.setReport(received, boot)
+	}
+	peer.isConfirmed = isConfirmed
+}
+
+// restartConfirmation ensures that confirmations are requested after all registrations were
+// answered. There is then one instant at which all the confirmed peers hold the registration.
+func (s *Service) restartConfirmation(registration *transfer) {
+	registration.version++
+	canConfirm := s.hasEnoughPeers(registration, (*source).hasReport)
+	for _, peer := range registration.sources {
+		peer.isConfirmed = false
+		if canConfirm && peer.hasReport() {
+			peer.nextQueryAt = 0
+		}
+	}
+}
+
+func (s *Service) finishCatchUp(self *member) {
+	registration := self.catchUp
+	registration.isDone = true
+	for _, peer := range registration.sources {
+		if peer.isMerged {
+			self.Incarnations.merge(peer.report.Incarnations)              // L5: merge incarnations.
+			self.HasHandover = self.HasHandover || peer.report.HasHandover // L5: merge the handover marker.
+		}
+	}
+	if self.Incarnations[self.selfIndex] > registration.incarnation {
+		s.restartCatchUp(self)
+		return
+	}
+	self.isCaughtUp, self.HasHistory, self.catchUp = true, true, nil
+	s.saveMember(self)
+	s.acquireHandover(self)
+}
+
+func (s *Service) restartCatchUp(self *member) {
+	s.env.Metrics.Add(catchUpRestartsMetric, 1)
+	s.startCatchUp(self)
+}
+
+func (s *Service) handleSupersededNotice(_ env.Sender, notice *supersededNotice) {
+	self := s.findMember(notice.Group)
+	if self != nil && self.isCaughtUp && notice.Incarnation > self.Incarnations[self.selfIndex] { // L5: shown a higher incarnation of itself.
+		self.Incarnations[self.selfIndex] = notice.Incarnation
+		s.restartCatchUp(self)
+	}
+}

@@ -1,0 +1,166 @@
+package lease
+
+import (
+	"fmt"
+	"reflect"
+	"slices"
+	"time"
+
+	"github.com/covey-live/baton/internal/core/cluster/topology"
+	"github.com/covey-live/baton/internal/core/env"
+)
+
+const (
+	// storeFormat is the version of the keys and values that this package stores.
+	storeFormat = 1
+	// gossipInterval is the period of the exchange with one random node that repairs a lost broadcast.
+	gossipInterval = 2 * time.Second
+)
+
+// storedMap is the value of mapKey.
+type storedMap struct {
+	Format       int               `cbor:"1,keyasint"`
+	Chosen       *topology.Map     `cbor:"2,keyasint"`
+	DeclaredLost []topology.NodeID `cbor:"3,keyasint,omitempty"`
+}
+
+// loadMap starts from the later of the configured map and the stored one.
+func (s *Service) loadMap() error {
+	configured := s.env.Topology.Map()
+	stored := decodeValue[storedMap](s.table.get(mapKey))
+	switch {
+	case stored.Format == 0:
+		stored.Chosen = configured
+	case stored.Format != storeFormat:
+		return fmt.Errorf("register store has format=%d, expected %d", stored.Format, storeFormat)
+	case configured.ShardCount != stored.Chosen.ShardCount,
+		configured.Version == stored.Chosen.Version && !reflect.DeepEqual(configured.Shards, stored.Chosen.Shards):
+		return fmt.Errorf("configured cluster map with version=%d assigns shards differently from the stored one; change nodes with `baton cluster`", configured.Version)
+	case configured.Version >= stored.Chosen.Version:
+		stored.Chosen = configured
+	}
+	s.installMap(stored.Chosen, stored.DeclaredLost)
+	return s.table.err
+}
+
+// PublishMap adopts a chosen map, unless this node has that version already, and sends it to all nodes.
+func (s *Service) PublishMap(chosen *topology.Map) {
+	if s.mergeMap(chosen, nil) {
+		s.broadcastNotice(s.newMapNotice(true))
+	}
+}
+
+// DeclareLost marks nodes as lost on this node, and tells all others. It needs no quorum: the
+// declarations are a grow-only set that spreads with the map and applies on top of every version.
+func (s *Service) DeclareLost(nodes []topology.NodeID) {
+	s.mergeMap(s.chosenMap, nodes)
+	s.broadcastNotice(s.newMapNotice(false))
+}
+
+// mergeMap adopts whatever is new in chosen and declaredLost, and reports whether anything was.
+func (s *Service) mergeMap(chosen *topology.Map, declaredLost []topology.NodeID) bool {
+	if chosen.Version <= s.chosenMap.Version {
+		chosen = s.chosenMap
+	}
+	declaredLost = slices.DeleteFunc(slices.Concat(s.declaredLost, declaredLost), chosen.IsLost)
+	slices.Sort(declaredLost)
+	if declaredLost = slices.Compact(declaredLost); chosen == s.chosenMap && slices.Equal(declaredLost, s.declaredLost) {
+		return false
+	}
+	s.env.Logger.Info("cluster map changed", "version", chosen.Version, "declared_lost", declaredLost)
+	s.installMap(chosen, declaredLost)
+	return true
+}
+
+// installMap does not wait for the sync, because every later report and vote does.
+func (s *Service) installMap(chosen *topology.Map, declaredLost []topology.NodeID) {
+	s.chosenMap, s.declaredLost = chosen, declaredLost
+	stored := storedMap{Format: storeFormat, Chosen: chosen, DeclaredLost: declaredLost}
+	s.table.write([]env.KeyValue{{Key: mapKey, Value: encodeValue(stored)}}, func() {})
+	effective := chosen
+	if len(declaredLost) > 0 {
+		effective = chosen.WithNodeState(declaredLost, topology.NodeLost)
+	}
+	clear(s.leavingNodes)
+	for _, node := range effective.Nodes {
+		if node.IsLeaving {
+			s.leavingNodes[node.ID] = true
+		}
+		if effective.IsLost(node.ID) {
+			s.lostNodes[node.ID] = true
+		}
+	}
+	for shardIndex, assigned := range chosen.Shards {
+		s.updateMembers(shardIndex, assigned)
+	}
+	s.env.Metrics.Set(mapVersionMetric, float64(chosen.Version))
+	if effective != s.env.Topology.Map() {
+		s.env.Topology.SetMap(effective)
+	}
+	s.redirectRounds()
+	s.scheduleTransfers()
+}
+
+func (s *Service) newMapNotice(includesMap bool) *mapNotice {
+	notice := &mapNotice{Version: s.chosenMap.Version, DeclaredLost: s.declaredLost}
+	if includesMap {
+		notice.Chosen = encodeValue(s.chosenMap)
+	}
+	return notice
+}
+
+func (s *Service) broadcastNotice(notice *mapNotice) {
+	for _, node := range s.chosenMap.Nodes {
+		if node.ID != s.env.Self {
+			s.env.Router.Send(node.ID, notice)
+		}
+	}
+}
+
+// handleMapNotice merges the peer's knowledge, and answers if the two nodes still differ.
+func (s *Service) handleMapNotice(from env.Sender, notice *mapNotice) {
+	chosen, declaredLost := s.chosenMap, notice.DeclaredLost
+	if notice.Chosen != nil && notice.Version > chosen.Version {
+		chosen = decodeValue[*topology.Map](notice.Chosen)
+	}
+	if s.isLost(from.Node) {
+		declaredLost = nil
+	}
+	s.mergeMap(chosen, declaredLost)
+	isUnknownToPeer := func(node topology.NodeID) bool { return !slices.Contains(notice.DeclaredLost, node) }
+	if notice.Version != s.chosenMap.Version || slices.ContainsFunc(s.declaredLost, isUnknownToPeer) && !s.isLost(s.env.Self) {
+		s.env.Router.Send(from.Node, s.newMapNotice(notice.Version < s.chosenMap.Version))
+	}
+}
+
+func (s *Service) gossipMap() {
+	if node := s.chosenMap.Nodes[s.env.Random.IntN(len(s.chosenMap.Nodes))].ID; node != s.env.Self && !s.isLost(node) {
+		s.env.Router.Send(node, s.newMapNotice(false))
+	}
+}
+
+// ExchangeMaps gives this node and another the later of their maps. It is rate-limited per node.
+func (s *Service) ExchangeMaps(node topology.NodeID) {
+	if now := s.env.Now(); now >= s.nextNoticeAt[node] {
+		s.nextNoticeAt[node] = now + retransmitInterval
+		s.env.Router.Send(node, s.newMapNotice(false))
+	}
+}
+
+// checkMapVersion reports whether this node's map is at least as recent as that of a peer.
+func (s *Service) checkMapVersion(node topology.NodeID, version uint64) bool {
+	if version != s.chosenMap.Version {
+		s.ExchangeMaps(node)
+	}
+	return version <= s.chosenMap.Version // L5: merge the map version before the peer's state counts.
+}
+
+func (s *Service) isLost(node topology.NodeID) bool { return s.lostNodes[node] }
+
+// rejectLostSender reports whether node is lost, and if so tells it.
+func (s *Service) rejectLostSender(node topology.NodeID) bool {
+	if s.isLost(node) {
+		s.ExchangeMaps(node)
+	}
+	return s.isLost(node)
+}

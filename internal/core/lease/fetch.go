@@ -1,0 +1,177 @@
+package lease
+
+import (
+	"bytes"
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/covey-live/baton/internal/core/cluster/topology"
+	"github.com/covey-live/baton/internal/core/env"
+)
+
+const (
+	// maxPageEntries keeps the event that builds or merges a page within a few milliseconds.
+	maxPageEntries = 1024
+	maxPageRanges  = maxPageEntries
+	// maxPageBytes is exceeded by at most one entry per range.
+	maxPageBytes = 256 << 10
+	// The timeout of a page doubles from minPageTimeout to maxPageTimeout, which allows 0.5 Mbps.
+	minPageTimeout = 500 * time.Millisecond
+	maxPageTimeout = 4 * time.Second
+)
+
+// fetch merges the registers of several shards from one boot of one peer. It walks the peer's hash
+// trees depth first and skips the subtrees that equal the local ones, so pending holds about one
+// page of ranges per level. Registers only rise in the merge order, so the result includes the
+// peer's state at the time of its reports.
+type fetch struct {
+	peer    env.Sender
+	targets []fetchTarget
+	pending []keyRange
+	timeout time.Duration
+}
+
+type fetchTarget struct {
+	source *source
+	report *report
+}
+
+func (t fetchTarget) isObsolete() bool {
+	return t.source.transfer.isDone || t.source.report != t.report
+}
+
+func (s *Service) startFetch(node topology.NodeID, batch []*source) {
+	started := &fetch{peer: env.Sender{Node: node, Boot: batch[0].boot}, timeout: minPageTimeout}
+	for _, peer := range batch {
+		peer.isFetching = true
+		switch shardIndex := peer.transfer.shardIndex; {
+		case node == s.env.Self || peer.report.Digest == s.table.getShardDigest(shardIndex):
+			peer.isMerged = true
+		case peer.boot != started.peer.Boot:
+			peer.setReport(nil, 0)
+		default:
+			started.targets = append(started.targets, fetchTarget{source: peer, report: peer.report})
+			started.pending = append(started.pending, keyRange{Prefix: []byte(formatShardPrefix(levelBucket, shardIndex)), Digest: encodeDigest(peer.report.Digest)})
+		}
+	}
+	s.shuffleRanges(started.pending)
+	s.requestPage(started)
+}
+
+func (s *Service) requestPage(f *fetch) {
+	if f.targets = slices.DeleteFunc(f.targets, fetchTarget.isObsolete); len(f.targets) == 0 || s.table.err != nil {
+		return
+	}
+	rangeCount := min(len(f.pending), maxPageRanges)
+	env.Call(s.env.Router, f.peer.Node, &pageRequest{Ranges: f.pending[:rangeCount]}, f.timeout, func(from env.Sender, page *pageReply, err error) {
+		switch {
+		case err != nil:
+			f.timeout = min(2*f.timeout, maxPageTimeout)
+			s.requestPage(f)
+		case from != f.peer || !s.checkMapVersion(from.Node, page.MapVersion):
+			// Another boot may have an older disk, and a later map may have deleted the shard.
+			s.finishFetch(f, func(peer *source) { peer.setReport(nil, 0) })
+		default:
+			f.pending = slices.Concat(s.listChildRanges(page), page.Remaining, f.pending[rangeCount:])
+			s.mergePage(page, func() { s.continueFetch(f) })
+		}
+	})
+}
+
+func (s *Service) continueFetch(f *fetch) {
+	f.pending = slices.DeleteFunc(f.pending, func(pending keyRange) bool {
+		return bytes.Equal(pending.Digest, s.table.get(formatParentKey(string(pending.Prefix))))
+	})
+	if len(f.pending) > 0 {
+		s.requestPage(f)
+		return
+	}
+	s.finishFetch(f, func(peer *source) { peer.isMerged = true })
+}
+
+func (s *Service) finishFetch(f *fetch, update func(*source)) {
+	for _, target := range f.targets {
+		if !target.isObsolete() {
+			update(target.source)
+		}
+	}
+	s.scheduleTransfers()
+}
+
+func (s *Service) listChildRanges(page *pageReply) (ranges []keyRange) {
+	for _, entry := range page.Entries {
+		if len(entry.Key) > 0 && entry.Key[0] < levelRegister {
+			ranges = append(ranges, keyRange{Prefix: []byte(formatChildPrefix(string(entry.Key))), Digest: entry.Value})
+		}
+	}
+	s.shuffleRanges(ranges)
+	return ranges
+}
+
+// shuffleRanges makes concurrent fetches start in different subtrees, so that each can skip the
+// ones that another has already merged.
+func (s *Service) shuffleRanges(ranges []keyRange) {
+	s.env.Random.Shuffle(len(ranges), func(i, j int) { ranges[i], ranges[j] = ranges[j], ranges[i] })
+}
+
+// mergePage merges the registers of page. If that changes any, done waits for the sync, which
+// bounds the unsynced data of a fetch.
+func (s *Service) mergePage(page *pageReply, done func()) {
+	var changes []registerChange
+	for _, entry := range page.Entries {
+		key := string(entry.Key)
+		if shardIndex, id, isRegister := parseRegisterKey(key); isRegister && !s.table.isTrimmed(shardIndex, id) {
+			stored := s.table.getRegister(key)
+			changes = append(changes, registerChange{key: key, stored: stored, next: stored.merge(s.table.decodeStored(entry.Value))})
+		}
+	}
+	if len(changes) == 0 {
+		done()
+		return
+	}
+	s.env.Metrics.Add(fetchedRegistersMetric, len(changes))
+	slices.SortFunc(changes, func(a, b registerChange) int { return cmp.Compare(a.key, b.key) })
+	changes = slices.CompactFunc(changes, func(a, b registerChange) bool { return a.key == b.key })
+	s.table.writeRegisters(changes, done)
+	for _, change := range changes {
+		if shardIndex, id, _ := parseRegisterKey(change.key); id.Position == trimPosition {
+			s.deleteTrimmedDescriptors(shardIndex, id)
+		}
+	}
+}
+
+func (s *Service) handlePageRequest(_ env.Sender, request *pageRequest, respond func(*pageReply)) {
+	page := &pageReply{MapVersion: s.chosenMap.Version}
+	byteCount := 0
+	for index, requested := range request.Ranges {
+		if rest := s.appendRange(page, &byteCount, requested); rest != nil {
+			page.Remaining = append([]keyRange{*rest}, request.Ranges[index+1:]...)
+			break
+		}
+	}
+	if s.table.err == nil {
+		respond(page)
+	}
+}
+
+// appendRange adds the entries of requested to page, and returns the part that did not fit, or nil.
+func (s *Service) appendRange(page *pageReply, byteCount *int, requested keyRange) *keyRange {
+	prefix := string(requested.Prefix)
+	for _, entry := range s.table.scan(prefix+string(requested.From), prefix+prefixEnd, max(maxPageEntries-len(page.Entries), 0)+1) {
+		if len(page.Entries) >= maxPageEntries || *byteCount >= maxPageBytes {
+			requested.From = []byte(entry.Key[len(prefix):])
+			return &requested
+		}
+		page.Entries = append(page.Entries, pageEntry{Key: []byte(entry.Key), Value: entry.Value})
+		*byteCount += len(entry.Key) + len(entry.Value)
+	}
+	// Registers of this block may have been trimmed since its digest was sent: add the evidence.
+	if shardIndex, id, isRegister := parseRegisterKey(prefix + "\x00\x00\x00\x00"); isRegister && id.Position>>32 != trimPosition>>32 {
+		key := id.withPosition(trimPosition).formatKey(shardIndex)
+		if value := s.table.get(key); value != nil {
+			page.Entries = append(page.Entries, pageEntry{Key: []byte(key), Value: value})
+		}
+	}
+	return nil
+}

@@ -1,0 +1,123 @@
+package lease
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/covey-live/baton/internal/core/cluster/topology"
+	"github.com/covey-live/baton/internal/testkit/sim/world"
+)
+
+const nodeX, nodeY, nodeZ topology.NodeID = "x/1", "y/1", "z/1"
+
+// movingCluster moves its only shard from a/1, b/1 and c/1 to x/1, y/1 and z/1.
+type movingCluster struct {
+	*testCluster
+	moving *topology.Map
+}
+
+// newMovingCluster drops all map notices, so that a test decides which nodes have the new map.
+func newMovingCluster(t *testing.T) movingCluster {
+	c := newCluster(t, 3)
+	initial := c.Nodes[0].InitialMap
+	shard := topology.Shard{Group: topology.Group{Generation: 2, Members: []topology.NodeID{nodeX, nodeY, nodeZ}}, Move: &topology.Move{From: initial.Shards[0].Group}}
+	moving := initial
+	for _, id := range shard.Group.Members {
+		node := c.AddNode(topology.Node{ID: id, Site: string(id), Region: string(id)}, initial)
+		node.Start()
+		moving, shard.Move.Boots = moving.WithNodes([]topology.Node{node.Node}), append(shard.Move.Boots, node.Env.Boot)
+	}
+	moving.Version, moving.Shards = 2, []topology.Shard{shard}
+	filterMessages(c, func(world.Packet, *mapNotice) world.Action { return world.Drop })
+	return movingCluster{c, moving}
+}
+
+func (c movingCluster) adoptMap(chosen *topology.Map, nodes ...topology.NodeID) {
+	for _, id := range nodes {
+		c.GetNode(id).Run(func() { c.services[id].PublishMap(chosen) })
+	}
+	c.RunFor(time.Second)
+}
+
+func TestHandoverMergesMajorityOfRetiredGroup(t *testing.T) {
+	c := newMovingCluster(t)
+	c.adoptMap(c.moving, nodeC, nodeX, nodeY, nodeZ, proposerQ)
+	require.Equal(t, NoQuorum, c.runPrepare(proposerQ, 1).Outcome)
+	require.Equal(t, Granted, c.runAccept(proposerP, newRecord(1, 1)))
+	c.adoptMap(c.moving, nodeB)
+	require.Equal(t, NoQuorum, c.runAccept(proposerP, newRecord(1, 2)))
+	require.Equal(t, Vote{Outcome: Preempted, Record: newRecord(1, 1), Promised: 1}, c.runPrepare(proposerQ, 1))
+
+	c.Network.Filter = nil
+	require.Equal(t, Granted, c.runAccept(proposerP, newRecord(1, 2)), "the round follows the shard")
+}
+
+func TestHandoverDiscardsSupersededReport(t *testing.T) {
+	c := newMovingCluster(t)
+	c.adoptMap(c.moving, nodeA, nodeX, nodeY, nodeZ, proposerQ)
+	c.restartEmpty(nodeA)
+	c.waitUntilCaughtUp(nodeA)
+	c.restrictLinks(proposerP, nodeA, nodeC)
+	require.Equal(t, Granted, c.runAccept(proposerP, newRecord(1, 1)))
+	c.adoptMap(c.moving, nodeB)
+	require.False(t, c.services[nodeX].canVote(0))
+	c.adoptMap(c.moving, nodeA)
+	require.Equal(t, newRecord(1, 1), c.runRead(proposerQ).Record)
+}
+
+func TestRetirementSurvivesDiskLoss(t *testing.T) {
+	c := newMovingCluster(t)
+	c.adoptMap(c.moving, nodeA, nodeB, nodeX, nodeY, nodeZ)
+	c.restartEmpty(nodeA)
+	require.Equal(t, NoQuorum, c.runAccept(proposerP, newRecord(1, 1)))
+}
+
+func TestOldMemberCatchesUpBeforeHandover(t *testing.T) {
+	c := newMovingCluster(t)
+	image := c.GetNode(nodeA).Disk.TakeSnapshot()
+	c.restrictLinks(proposerP, nodeA, nodeB)
+	c.runAccept(proposerP, newRecord(1, 1))
+	c.GetNode(nodeB).Pause()
+	c.restartWithDisk(nodeA, image)
+	c.adoptMap(c.moving, nodeA, nodeC, nodeX, nodeY, nodeZ, proposerQ)
+	c.GetNode(nodeB).Resume()
+	require.Equal(t, newRecord(1, 1), c.runRead(proposerQ).Record)
+}
+
+func TestMoveDoesNotWaitForDeadNewMember(t *testing.T) {
+	c := newMovingCluster(t)
+	c.runAccept(proposerP, newRecord(1, 1))
+	c.GetNode(nodeZ).Crash()
+	c.adoptMap(c.moving, nodeA, nodeB, nodeX, nodeY, proposerQ)
+	require.True(t, c.runRead(proposerQ).IsChosen)
+
+	finished := *c.moving
+	finished.Version, finished.Shards = 3, []topology.Shard{{Group: c.moving.Shards[0].Group}}
+	c.GetNode(nodeZ).Start()
+	c.adoptMap(&finished, nodeA, nodeB, nodeX, nodeY, nodeZ)
+	require.True(t, c.services[nodeZ].canVote(0), "the marker is inherited through catch-up")
+	require.Equal(t, newRecord(1, 1), c.services[nodeZ].GetLocalRecord(testStream))
+	require.Empty(t, c.listTreeEntries(nodeA))
+}
+
+func TestRestartedNewMemberCatchesUp(t *testing.T) {
+	c := newMovingCluster(t)
+	c.adoptMap(c.moving, nodeA, nodeB, nodeX, nodeY, nodeZ, proposerP, proposerQ)
+	c.restrictLinks(proposerP, nodeX, nodeY)
+	require.Equal(t, Granted, c.runPrepare(proposerP, 1).Outcome)
+	c.restartEmpty(nodeX)
+	c.adoptMap(c.moving, nodeX)
+	c.restrictLinks(proposerQ, nodeX, nodeZ)
+	require.Equal(t, Preempted, c.runPrepare(proposerQ, 1).Outcome)
+}
+
+func TestEditedInitialMapIsRefused(t *testing.T) {
+	var err error
+	w := world.New(world.Config{Map: world.NewMap(3, 1, 1), OnStart: func(node *world.Node) { _, err = NewService(node.Env, node.Registers) }})
+	w.RunFor(time.Second)
+	w.Nodes[0].InitialMap = world.NewMap(5, 1, 1)
+	w.Nodes[0].Restart()
+	require.ErrorContains(t, err, "assigns shards differently")
+}

@@ -1,0 +1,140 @@
+package lease
+
+import (
+	"github.com/covey-live/baton/internal/core/env"
+	"github.com/covey-live/baton/internal/core/lease/record"
+	"github.com/covey-live/baton/protocol"
+)
+
+// StoredRegister is one acceptor's state of a record or descriptor register. It is a hint: the
+// value may be stale or not chosen.
+type StoredRegister struct {
+	Stream   string
+	Promised protocol.Epoch
+	// Accepted is the ballot of the value. It equals the revision of a record.
+	Accepted record.Revision
+	// Exactly one of Record and Descriptor is set. Record is the zero value if there is only a promise.
+	Record     *record.Record
+	Descriptor *record.Descriptor
+}
+
+// IsUnconfirmed reports a value that may hide an earlier, chosen one (L3).
+func (r StoredRegister) IsUnconfirmed() bool {
+	return r.Accepted.Epoch != 0 && r.Promised > r.Accepted.Epoch
+}
+
+// Cursor is a position in a listing of one shard. The zero value is both the start and the end.
+type Cursor string
+
+// DecodeStoredRegister decodes an entry of the register store. It reports false for a deletion,
+// and for any entry but a record or descriptor register.
+func DecodeStoredRegister(entry env.KeyValue) (StoredRegister, bool) {
+	_, id, isRegister := parseRegisterKey(entry.Key)
+	if !isRegister || entry.Value == nil {
+		return StoredRegister{}, false
+	}
+	state, err := decodeRegister(entry.Value)
+	if err != nil {
+		return StoredRegister{}, false
+	}
+	return newStoredRegister(id, state)
+}
+
+func newStoredRegister(id registerID, state register) (StoredRegister, bool) {
+	stored := StoredRegister{Stream: id.Name, Promised: state.Promised, Accepted: state.Revision}
+	switch {
+	case id.isDescriptor():
+		stored.Descriptor = new(decodeValue[record.Descriptor](state.Value))
+	case id.Position == recordPosition:
+		stored.Record = new(decodeValue[record.Record](state.Value))
+	default:
+		return StoredRegister{}, false
+	}
+	return stored, true
+}
+
+// ListLocalShards returns, ascending, the shards in which this node votes. The map has their groups.
+func (s *Service) ListLocalShards() (shardIndexes []int) {
+	for shardIndex := range s.shards {
+		if s.canVote(shardIndex) {
+			shardIndexes = append(shardIndexes, shardIndex)
+		}
+	}
+	return shardIndexes
+}
+
+// ListLocalRegisters returns at most maxCount of this node's registers of a shard. The registers of
+// a stream are adjacent: its descriptors, ascending, then its record. A page may be short or empty;
+// the listing ends when next is the zero value.
+func (s *Service) ListLocalRegisters(shardIndex int, from Cursor, maxCount int) (page []StoredRegister, next Cursor, err error) {
+	prefix := formatShardPrefix(levelRegister, shardIndex)
+	for index, entry := range s.table.scan(max(prefix, string(from)), prefix+prefixEnd, maxCount+1) {
+		if index == maxCount {
+			next = Cursor(entry.Key)
+		} else if stored, isListed := DecodeStoredRegister(entry); isListed {
+			page = append(page, stored)
+		}
+	}
+	return page, next, s.table.err
+}
+
+// ListLocalRecords is like ListLocalRegisters, but skips descriptors without reading them, and
+// omits the registers that have only a promise.
+func (s *Service) ListLocalRecords(shardIndex int, from Cursor, maxCount int) (page []StoredRegister, next Cursor, err error) {
+	prefix := formatShardPrefix(levelRegister, shardIndex)
+	for range maxCount {
+		entries := s.table.scan(max(prefix, string(from)), prefix+prefixEnd, 1)
+		if len(entries) == 0 {
+			return page, "", s.table.err
+		}
+		_, id, _ := parseRegisterKey(entries[0].Key)
+		id.Position = recordPosition
+		if stored, _ := newStoredRegister(id, s.table.getRegister(id.formatKey(shardIndex))); stored.Record.Exists() {
+			page = append(page, stored)
+		}
+		from = Cursor(id.withPosition(trimPosition).formatKey(shardIndex) + "\x00")
+	}
+	return page, from, s.table.err
+}
+
+func (s *Service) getLocalRegister(id registerID) register {
+	return s.table.getRegister(id.formatKey(s.chosenMap.GetShardIndex(id.Name)))
+}
+
+// GetLocalRecord returns this node's record of a stream, or the zero value. It is a hint.
+func (s *Service) GetLocalRecord(stream string) record.Record {
+	return decodeValue[record.Record](s.getLocalRegister(newRecordID(stream)).Value)
+}
+
+// HasLocalDescriptor reports whether this node has a register for the sealed segment that ends at end.
+func (s *Service) HasLocalDescriptor(stream string, end protocol.Offset) bool {
+	return len(s.getLocalRegister(newDescriptorID(stream, end)).Value) > 0
+}
+
+// ListLocalDescriptors is like ListDescriptors for this node's own registers. It is a hint.
+func (s *Service) ListLocalDescriptors(stream string, from protocol.Offset, maxCount int) (descriptors []record.Descriptor) {
+	shardIndex, first := s.chosenMap.GetShardIndex(stream), newDescriptorID(stream, from+1)
+	for _, entry := range s.table.scan(first.formatKey(shardIndex), first.withPosition(valuePosition).formatKey(shardIndex), maxCount) {
+		if stored, isListed := DecodeStoredRegister(entry); isListed {
+			descriptors = append(descriptors, *stored.Descriptor)
+		}
+	}
+	return descriptors
+}
+
+// OnAccept registers observer for each new record or descriptor that this node votes for, once it
+// is synced. Values that arrive through catch-up or a shard move are not reported.
+func (s *Service) OnAccept(observer func(StoredRegister)) {
+	s.localObservers = append(s.localObservers, observer)
+}
+
+func (s *Service) notifyLocalObservers(id registerID, state register) {
+	if len(s.localObservers) == 0 {
+		return
+	}
+	if stored, isReported := newStoredRegister(id, state); isReported {
+		for _, observer := range s.localObservers {
+			observer(stored)
+		}
+	}
+}

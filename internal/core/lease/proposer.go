@@ -1,0 +1,91 @@
+package lease
+
+import (
+	"github.com/covey-live/baton/internal/core/env"
+	"github.com/covey-live/baton/internal/core/lease/record"
+	"github.com/covey-live/baton/protocol"
+)
+
+// Prepare implements Client. The first majority of replies decides it: a retry with a higher epoch
+// is faster than a wait for an acceptor that may be dead.
+func (s *Service) Prepare(stream string, epoch protocol.Epoch, claim Claim, done func(Vote)) {
+	s.startPrepare(newRecordID(stream), prepareRequest{Epoch: epoch, Claim: claim}, func(replies *tally) {
+		result := replies.summarize()
+		vote := Vote{Outcome: replies.getOutcome(), Record: decodeValue[record.Record](result.highest.Value), Promised: result.promised}
+		if vote.Outcome == Preempted && claim.IsRefusedBy(vote.Record) { // L4: only the highest record makes a refusal final.
+			vote.Outcome = Refused
+		}
+		done(vote)
+	})
+}
+
+// Accept implements Client.
+func (s *Service) Accept(stream string, proposal record.Record, done func(Vote)) {
+	s.startAccept(newRecordID(stream), proposal.Revision, encodeValue(proposal), func(replies *tally) {
+		done(Vote{Outcome: replies.getOutcome(), Promised: replies.summarize().promised})
+	})
+}
+
+// Read implements Client.
+func (s *Service) Read(stream string, done func(Snapshot, error)) {
+	s.startRead(newRecordID(stream), func(result summary, err error) {
+		done(Snapshot{Record: decodeValue[record.Record](result.highest.Value), Promised: result.promised, IsChosen: result.isChosen}, err)
+	})
+}
+
+func (t *tally) getOutcome() Outcome {
+	switch {
+	case t.countGrants() >= t.CountMajority(): // L1, L2: a majority grants.
+		return Granted
+	case t.hasMajority():
+		return Preempted
+	default:
+		return NoQuorum
+	}
+}
+
+func (s *Service) startPrepare(id registerID, template prepareRequest, done func(*tally)) {
+	s.startRound(&round{register: id, done: done, newRequest: func(header roundHeader) env.Message {
+		request := template
+		request.roundHeader = header
+		return &request
+	}})
+}
+
+// startAccept waits briefly for stragglers, so that a higher promise at a minority of the
+// acceptors does not cost a live owner its lease.
+func (s *Service) startAccept(id registerID, revision record.Revision, value []byte, done func(*tally)) {
+	s.startRound(&round{
+		register: id,
+		newRequest: func(header roundHeader) env.Message {
+			return &acceptRequest{roundHeader: header, Revision: revision, Value: value}
+		},
+		needsStragglers: func(replies *tally) bool { return replies.isUndecided(replies.countGrants()) },
+		done:            done,
+	})
+}
+
+func (s *Service) startMerge(id registerID, version uint64, value []byte, done func(error)) {
+	s.startRound(&round{
+		register: id,
+		newRequest: func(header roundHeader) env.Message {
+			return &mergeRequest{roundHeader: header, Version: version, Value: value}
+		},
+		done: func(replies *tally) { done(replies.checkMajority()) },
+	})
+}
+
+func (s *Service) startRead(id registerID, done func(summary, error)) {
+	s.startRound(&round{
+		register:        id,
+		newRequest:      func(header roundHeader) env.Message { return &readRequest{roundHeader: header} },
+		needsStragglers: func(replies *tally) bool { return replies.isUndecided(replies.summarize().confirmationCount) },
+		done: func(replies *tally) {
+			if err := replies.checkMajority(); err != nil {
+				done(summary{}, err)
+				return
+			}
+			done(replies.summarize(), nil)
+		},
+	})
+}

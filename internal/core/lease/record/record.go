@@ -1,0 +1,111 @@
+// Package record defines the lease record of a stream and the descriptors of its segments.
+//
+// Values are immutable once they are proposed, sent or passed to a callback: change a copy.
+// The CBOR keys are part of the disk and wire formats; never reuse one.
+package record
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/covey-live/baton/internal/core/cluster/topology"
+	"github.com/covey-live/baton/protocol"
+)
+
+// Revision orders the records of one stream. The zero value precedes every record.
+type Revision struct {
+	Epoch   protocol.Epoch `cbor:"1,keyasint,omitempty"`
+	Version uint64         `cbor:"2,keyasint,omitempty"`
+}
+
+// Compare orders revisions by epoch, then by version.
+func (r Revision) Compare(other Revision) int {
+	return cmp.Or(cmp.Compare(r.Epoch, other.Epoch), cmp.Compare(r.Version, other.Version))
+}
+
+// IsAfter reports whether r is higher than other.
+func (r Revision) IsAfter(other Revision) bool { return r.Compare(other) > 0 }
+
+func (r Revision) String() string { return fmt.Sprintf("%d.%d", r.Epoch, r.Version) }
+
+// SessionID identifies one encoder's unbroken byte sequence. It is random; 0 means no session.
+type SessionID uint64
+
+// SessionAttributes are stored with a session for the layers above the log.
+type SessionAttributes struct {
+	// ReconnectWindow, if not 0, ends the stream once it has been disconnected for this long.
+	ReconnectWindow time.Duration `cbor:"1,keyasint,omitempty"`
+	// Annotation is opaque to the log.
+	Annotation []byte `cbor:"2,keyasint,omitempty"`
+}
+
+// Record says who owns a stream and which segments make up its log.
+// The zero value is the record of a stream that never existed.
+type Record struct {
+	Revision Revision `cbor:"1,keyasint"`
+	// Owner is the node that proposed the record.
+	Owner   topology.NodeID `cbor:"2,keyasint,omitempty"`
+	Session SessionID       `cbor:"3,keyasint,omitempty"`
+	Attempt uint32          `cbor:"4,keyasint,omitempty"`
+	// SessionStart is the offset of the first byte of Session.
+	SessionStart protocol.Offset   `cbor:"5,keyasint,omitempty"`
+	Attributes   SessionAttributes `cbor:"6,keyasint,omitempty"`
+	Ended        bool              `cbor:"7,keyasint,omitempty"`
+	// Deleted implies Ended, and StartOffset == SealedEnd.
+	Deleted bool `cbor:"8,keyasint,omitempty"`
+	// StartOffset is the first retained offset. It never decreases.
+	StartOffset protocol.Offset `cbor:"9,keyasint,omitempty"`
+	// SealedEnd is the end of the last sealed segment, and the start of Open.
+	SealedEnd protocol.Offset `cbor:"10,keyasint,omitempty"`
+	Open      *Descriptor     `cbor:"11,keyasint,omitempty"`
+	// Sealed lists the latest sealed segments, contiguous up to SealedEnd. Earlier ones are in
+	// descriptor registers. Where a segment is in both, the register has the current replicas.
+	Sealed []Descriptor `cbor:"12,keyasint,omitempty"`
+	// ProposedAt is the proposer's wall clock in Unix milliseconds. No safety rule reads it.
+	ProposedAt int64 `cbor:"13,keyasint,omitempty"`
+	// SealedFlags counts the flagged chunks below SealedEnd.
+	SealedFlags FlagCounts `cbor:"14,keyasint,omitempty"`
+	// SessionEpoch is the first epoch of the latest session. It stays when Session is cleared.
+	SessionEpoch protocol.Epoch `cbor:"15,keyasint,omitempty"`
+}
+
+// Exists reports whether the stream ever had an owner.
+func (r Record) Exists() bool { return r.Revision.Epoch != 0 }
+
+// HasClosedSegment reports whether this record, if chosen, shows that the segment is not open and
+// never will be: it is sealed, or it was abandoned. All earlier segments are then closed too.
+func (r Record) HasClosedSegment(id SegmentID) bool {
+	return !id.IsAfter(r.Revision) && (r.Open == nil || r.Open.ID.IsAfter(id))
+}
+
+// SealOpenSegment closes the open segment at end. flags counts its chunks below end.
+// A segment sealed at its start gets no descriptor, since the next one has the same start.
+func (r *Record) SealOpenSegment(end protocol.Offset, flags FlagCounts, now time.Time) {
+	sealed := *r.Open
+	r.Open = nil
+	if end > sealed.Start {
+		sealed.End, sealed.SealedAt = end, now.UnixMilli()
+		r.Sealed = append(slices.Clip(r.Sealed), sealed)
+		r.SealedEnd, r.SealedFlags = end, r.SealedFlags.Add(flags)
+	}
+}
+
+// OpenSegment starts a segment at SealedEnd, with the record's revision and owner.
+func (r *Record) OpenSegment(replicas []Replica) {
+	r.Open = &Descriptor{ID: r.Revision, Start: r.SealedEnd, Replicas: replicas, FlagsBefore: r.SealedFlags, Owner: r.Owner}
+}
+
+// DropSealedThrough removes from Sealed the descriptors that end at or below end.
+func (r *Record) DropSealedThrough(end protocol.Offset) {
+	for len(r.Sealed) > 0 && r.Sealed[0].End <= end {
+		r.Sealed = r.Sealed[1:]
+	}
+}
+
+// Trim raises StartOffset to start, but not into the open segment.
+func (r *Record) Trim(start protocol.Offset) {
+	r.StartOffset = max(r.StartOffset, min(start, r.SealedEnd))
+	r.DropSealedThrough(r.StartOffset)
+}

@@ -1,0 +1,191 @@
+package lease
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/covey-live/baton/internal/core/cluster/topology"
+	"github.com/covey-live/baton/internal/core/env"
+	"github.com/covey-live/baton/protocol"
+)
+
+const (
+	// RoundTimeout limits one round of requests to a group.
+	RoundTimeout = time.Second
+	// slowRoundTimeout replaces it while a majority is reachable and only their disks are slow. A new
+	// round would wait for another sync, and so never finish either.
+	slowRoundTimeout = 8 * time.Second
+	// syncNoticeLifetime allows for one lost retransmission.
+	syncNoticeLifetime = 2*retransmitInterval + 50*time.Millisecond
+	// retransmitInterval exceeds the longest round trip (120 ms) plus a sync.
+	retransmitInterval = 200 * time.Millisecond
+	// stragglerTimeout limits the wait for further replies once a majority has left a round open.
+	stragglerTimeout = 150 * time.Millisecond
+)
+
+// round sends one request to every member of a group and collects the replies. If the shard moves,
+// it starts again in the new group.
+type round struct {
+	register   registerID
+	newRequest func(roundHeader) env.Message
+	// needsStragglers reports whether more replies than a majority could improve the result. If it
+	// is nil, the first majority decides.
+	needsStragglers func(*tally) bool
+	// done receives the replies once. It is nil for a watch, which has observe instead.
+	done    func(*tally)
+	observe func(*tally)
+
+	id              uint64
+	tally           tally
+	deadline        time.Duration
+	timer           env.Timer
+	slowDeadline    time.Duration
+	isRetransmitted bool
+}
+
+func (s *Service) startRound(r *round) {
+	r.deadline, r.slowDeadline = s.env.Now()+RoundTimeout, s.env.Now()+slowRoundTimeout
+	s.openRound(r)
+	s.scheduleRetransmission(r)
+}
+
+func (s *Service) openRound(r *round) {
+	r.id = s.env.Random.Uint64() | 1
+	r.tally.group = s.getGroup(s.chosenMap.GetShardIndex(r.register.Name))
+	s.rounds[r.id] = r
+	s.sendRequest(r, r.tally.isAwaited)
+}
+
+func (s *Service) closeRound(r *round) {
+	r.timer.Stop()
+	delete(s.rounds, r.id)
+	if s.slowRounds[r.register] == r {
+		delete(s.slowRounds, r.register)
+	}
+}
+
+func (s *Service) finishRound(r *round) {
+	s.closeRound(r)
+	if !r.tally.hasMajority() {
+		s.env.Metrics.Add(roundTimeoutsMetric, 1)
+	}
+	r.done(&r.tally)
+}
+
+func (s *Service) sendRequest(r *round, isRecipient func(memberIndex int) bool) {
+	request := r.newRequest(roundHeader{RoundID: r.id, Group: r.tally.getID(), Register: r.register, IsRetransmission: r.isRetransmitted})
+	for index, node := range r.tally.Members {
+		if isRecipient(index) {
+			s.env.Router.Send(node, request)
+		}
+	}
+}
+
+func (s *Service) scheduleRetransmission(r *round) {
+	r.timer = s.env.AfterFunc(min(retransmitInterval, r.deadline-s.env.Now()), func() {
+		now := s.env.Now()
+		if now >= r.deadline && now < r.slowDeadline && r.tally.isAwaitingSyncs(now) {
+			r.deadline = now + retransmitInterval
+			s.slowRounds[r.register] = r
+		}
+		if now >= r.deadline {
+			s.finishRound(r)
+			return
+		}
+		s.env.Metrics.Add(retransmissionsMetric, 1)
+		r.isRetransmitted = true
+		s.sendRequest(r, r.tally.isAwaited)
+		s.scheduleRetransmission(r)
+	})
+}
+
+func (s *Service) handleRoundReply(from env.Sender, reply *roundReply) {
+	r := s.rounds[reply.RoundID]
+	if r == nil || reply.Generation != r.tally.Generation {
+		return
+	}
+	index := slices.Index(r.tally.Members, from.Node)
+	if index < 0 || s.rejectLostSender(from.Node) {
+		return
+	}
+	r.tally.replies[index] = reply
+	r.tally.known.merge(reply.Incarnations)
+	for index, counted := range r.tally.replies {
+		if counted != nil && s.checkSuperseded(r.tally.group, index, counted.Incarnations, r.tally.known) { // L6: votes and reads.
+			r.tally.replies[index] = nil
+		}
+	}
+	if r.tally.hasMajority() {
+		s.evaluateRound(r)
+	}
+}
+
+func (s *Service) handleSyncNotice(from env.Sender, notice *syncNotice) {
+	if r := s.rounds[notice.RoundID]; r != nil {
+		if index := slices.Index(r.tally.Members, from.Node); index >= 0 {
+			r.tally.syncingUntil[index] = s.env.Now() + syncNoticeLifetime
+		}
+	}
+}
+
+// IsAwaitingSyncs reports whether a round on the record of stream has outlasted RoundTimeout
+// because the disks of a reachable majority are slow.
+func (s *Service) IsAwaitingSyncs(stream string) bool {
+	return s.slowRounds[newRecordID(stream)] != nil
+}
+
+func (s *Service) evaluateRound(r *round) {
+	switch {
+	case r.observe != nil:
+		r.observe(&r.tally)
+	case r.needsStragglers == nil || !r.needsStragglers(&r.tally):
+		s.finishRound(r)
+	case s.env.Now()+stragglerTimeout < r.deadline:
+		r.deadline = s.env.Now() + stragglerTimeout
+		r.timer.Stop()
+		s.scheduleRetransmission(r)
+	}
+}
+
+// listRounds returns the open rounds in a deterministic order.
+func (s *Service) listRounds() []*round {
+	var rounds []*round
+	for _, id := range slices.Sorted(maps.Keys(s.rounds)) {
+		rounds = append(rounds, s.rounds[id])
+	}
+	return rounds
+}
+
+// redirectRounds restarts the rounds whose shard has moved.
+func (s *Service) redirectRounds() {
+	for _, r := range s.listRounds() {
+		if current := s.getGroup(r.tally.shardIndex); current.Generation != r.tally.Generation {
+			r.tally = tally{group: current}
+			s.sendRequest(r, r.tally.isAwaited)
+		}
+	}
+}
+
+// retransmitTo resends to node the requests that it has not answered, and all subscriptions.
+func (s *Service) retransmitTo(node topology.NodeID) {
+	for _, r := range s.listRounds() {
+		if nodeIndex := slices.Index(r.tally.Members, node); nodeIndex >= 0 && (r.observe != nil || r.tally.isAwaited(nodeIndex)) {
+			s.sendRequest(r, func(index int) bool { return index == nodeIndex })
+		}
+	}
+}
+
+// checkMajority returns an error with protocol.CodeNoQuorum unless a majority has replied.
+func (t *tally) checkMajority() error {
+	if t.hasMajority() {
+		return nil
+	}
+	var awaited []topology.NodeID
+	for index, node := range t.Members {
+		if t.isAwaited(index) {
+			awaited = append(awaited, node)
+		}
+	}
+	return protocol.Errorf(protocol.CodeNoQuorum, "no majority of the %d acceptors of shard %d replied: awaited_nodes=%v", len(t.Members), t.shardIndex, awaited)
+}

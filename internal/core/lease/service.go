@@ -1,0 +1,135 @@
+// Package lease keeps the record of each stream, its descriptor registers and a few cluster-wide
+// values in leaderless Paxos registers. Every node is a proposer for all shards and an acceptor
+// for some. The package does no I/O. Comments cite the rules of docs/architecture.md.
+//
+// Invariants:
+//   - At most one Prepare round is granted each epoch of a register (L1).
+//   - An acceptor's register only rises in the order of register.merge, and no reply reveals a
+//     vote that is not synced (L2).
+//   - An acceptor votes in a group only after this boot has caught up (L5), with the state of the
+//     previous group, and until it learns of the next group.
+//   - A quorum lies within one group, and has no reply from a superseded incarnation (L6).
+//   - A node's map version and its set of lost nodes never decrease within a boot.
+package lease
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/covey-live/baton/internal/core/cluster/topology"
+	"github.com/covey-live/baton/internal/core/env"
+)
+
+// Service is the lease layer of one boot of one node. It implements Client.
+type Service struct {
+	env   *env.Env
+	table *table
+
+	// chosenMap is the latest chosen map. env.Topology has it with declaredLost applied.
+	chosenMap *topology.Map
+	// declaredLost is sorted and immutable, and has only nodes that chosenMap does not show as lost.
+	declaredLost []topology.NodeID
+	lostNodes    map[topology.NodeID]bool
+	leavingNodes map[topology.NodeID]bool
+	nextNoticeAt map[topology.NodeID]time.Duration
+
+	// rounds is bounded by the callers: each round but a watch ends within about slowRoundTimeout.
+	rounds map[uint64]*round
+	// slowRounds has, for a register, the latest round that was extended for slow disks.
+	slowRounds map[registerID]*round
+
+	shards         []localShard
+	subscriptions  map[registerID][]subscription
+	localObservers []func(StoredRegister)
+
+	// transfers has at most three running entries per shard.
+	transfers           []*transfer
+	isTransferScheduled bool
+	transferTimer       env.Timer
+}
+
+var _ Client = (*Service)(nil)
+
+// Status is the state of this node as an acceptor.
+type Status struct {
+	// IsCaughtUp reports that this node has completed L5 in all its groups, is in the map and not
+	// lost, and has a working store.
+	IsCaughtUp bool
+	// AwaitedNodes lists, sorted, the nodes whose replies a catch-up or a shard move lacks.
+	AwaitedNodes []topology.NodeID
+	// StoreError is the failure after which this node stopped voting, or nil.
+	StoreError error
+}
+
+// NewService loads the cluster map, registers the handlers and starts catch-up. From then on only
+// the service calls env.Topology.SetMap, possibly before NewService returns.
+func NewService(environment *env.Env, store env.RegisterStore) (*Service, error) {
+	s := &Service{
+		env:           environment,
+		table:         newTable(environment, store),
+		lostNodes:     map[topology.NodeID]bool{},
+		leavingNodes:  map[topology.NodeID]bool{},
+		nextNoticeAt:  map[topology.NodeID]time.Duration{},
+		rounds:        map[uint64]*round{},
+		slowRounds:    map[registerID]*round{},
+		shards:        make([]localShard, environment.Topology.Map().ShardCount),
+		subscriptions: map[registerID][]subscription{},
+	}
+	for _, counter := range counters {
+		environment.Metrics.Add(counter, 0)
+	}
+	env.Handle(environment.Router, s.handlePrepare)
+	env.Handle(environment.Router, s.handleAccept)
+	env.Handle(environment.Router, s.handleMerge)
+	env.Handle(environment.Router, s.handleRead)
+	env.Handle(environment.Router, s.handleList)
+	env.Handle(environment.Router, s.handleRoundReply)
+	env.Handle(environment.Router, s.handleSyncNotice)
+	env.Handle(environment.Router, s.handleSupersededNotice)
+	env.Handle(environment.Router, s.handleMapNotice)
+	env.Serve(environment.Router, s.handleReportRequest)
+	env.Serve(environment.Router, s.handlePageRequest)
+	if err := s.loadMap(); err != nil {
+		return nil, fmt.Errorf("load lease state: %w", err)
+	}
+	environment.RunPeriodically(gossipInterval, func() {
+		s.gossipMap()
+		s.expireSubscriptions()
+	})
+	return s, nil
+}
+
+// GetAcceptors returns the members of a stream's group. The caller must not modify the result.
+func (s *Service) GetAcceptors(stream string) []topology.NodeID {
+	return s.chosenMap.GetAcceptors(stream)
+}
+
+// GetStatus returns the state of this node as an acceptor.
+func (s *Service) GetStatus() Status {
+	isCatchingUp := func(shard localShard) bool { return shard.current != nil && !shard.current.isCaughtUp }
+	isAwaited := func(peer *source) bool {
+		return peer.lacksReport() || peer.isFetching && !peer.isMerged || peer.transfer.incarnation != 0 && !peer.isConfirmed
+	}
+	_, isInMap := s.chosenMap.FindNode(s.env.Self)
+	return Status{
+		IsCaughtUp:   !slices.ContainsFunc(s.shards, isCatchingUp) && isInMap && !s.isLost(s.env.Self) && s.table.err == nil,
+		AwaitedNodes: slices.Sorted(maps.Keys(s.groupSources(isAwaited))),
+		StoreError:   s.table.err,
+	}
+}
+
+// HandleConnect retransmits everything that node has not answered, and compares maps with it.
+func (s *Service) HandleConnect(node topology.NodeID) {
+	s.env.Router.Send(node, s.newMapNotice(false))
+	s.retransmitTo(node)
+	for _, peer := range s.groupSources(func(peer *source) bool { return peer.node == node })[node] {
+		peer.nextQueryAt = 0
+	}
+	s.scheduleTransfers()
+}
+
+func (s *Service) getGroup(shardIndex int) group {
+	return group{s.chosenMap.Shards[shardIndex].Group, shardIndex}
+}

@@ -1,0 +1,176 @@
+package lease
+
+import (
+	"bytes"
+	"encoding/binary"
+
+	"github.com/cespare/xxhash/v2"
+	"github.com/hashicorp/golang-lru/v2/simplelru"
+
+	"github.com/covey-live/baton/internal/core/env"
+)
+
+// cachedKeyCount holds the register and the two lower digests of 5,000 active streams in about
+// 5 MB. An acceptor among 30 nodes with 8,000 streams has 1,333.
+const cachedKeyCount = 16384
+
+// maxPendingWrites bounds the unsynced votes to about 16 MB, below the store's own limit, at which
+// a refused write would be fatal. An acceptor at this bound ignores requests.
+const maxPendingWrites = 16384
+
+// table stores registers and maintains their digests.
+//
+// After the first store error, reads may return zero values and no callback runs again. Every
+// reply of an acceptor is sent from such a callback, so an acceptor whose store failed is silent.
+type table struct {
+	env   *env.Env
+	store env.RegisterStore
+	// cache is write-through, and also holds the absence of a key.
+	cache             *simplelru.LRU[string, []byte]
+	pendingWriteCount int
+	err               error
+}
+
+// registerChange replaces the stored state of a register.
+type registerChange struct {
+	key          string
+	stored, next register
+}
+
+func newTable(env *env.Env, store env.RegisterStore) *table {
+	cache, _ := simplelru.NewLRU[string, []byte](cachedKeyCount, nil) // It fails only for a size below 1.
+	return &table{env: env, store: store, cache: cache}
+}
+
+func (t *table) recordError(err error) {
+	if err != nil && t.err == nil {
+		t.err = err
+		t.env.Metrics.Add(storeFailuresMetric, 1)
+		t.env.Logger.Error("register store failed; this node stops voting until it restarts", "error", err)
+	}
+}
+
+func (t *table) get(key string) []byte {
+	if value, isCached := t.cache.Get(key); isCached {
+		return value
+	}
+	value, err := t.store.Get(key)
+	t.recordError(err)
+	t.cache.Add(key, value)
+	return value
+}
+
+func (t *table) scan(from, end string, maxCount int) []env.KeyValue {
+	entries, err := t.store.Scan(from, end, maxCount)
+	t.recordError(err)
+	return entries
+}
+
+func (t *table) scanReverse(from, end string, maxCount int) []env.KeyValue {
+	entries, err := t.store.ScanReverse(from, end, maxCount)
+	t.recordError(err)
+	return entries
+}
+
+func (t *table) decodeStored(data []byte) register {
+	stored, err := decodeRegister(data)
+	t.recordError(err)
+	return stored
+}
+
+func (t *table) getRegister(key string) register { return t.decodeStored(t.get(key)) }
+
+func (t *table) getTrimOffset(shardIndex int, id registerID) uint64 {
+	return t.getRegister(id.withPosition(trimPosition).formatKey(shardIndex)).Revision.Version
+}
+
+func (t *table) isTrimmed(shardIndex int, id registerID) bool {
+	return id.isDescriptor() && id.Position <= t.getTrimOffset(shardIndex, id)
+}
+
+func (t *table) getDigest(key string) uint64 {
+	var digest [8]byte
+	copy(digest[:], t.get(key))
+	return binary.BigEndian.Uint64(digest[:])
+}
+
+func (t *table) getShardDigest(shardIndex int) uint64 {
+	return t.getDigest(formatShardPrefix(levelShard, shardIndex))
+}
+
+// write calls onSynced once entries and all earlier writes are synced, which may be at once.
+func (t *table) write(entries []env.KeyValue, onSynced func()) {
+	if t.err != nil {
+		return
+	}
+	if len(entries) == 0 && t.pendingWriteCount == 0 {
+		onSynced()
+		return
+	}
+	for _, entry := range entries {
+		t.cache.Add(entry.Key, entry.Value)
+	}
+	t.pendingWriteCount++
+	t.store.Write(entries, func(err error) {
+		t.pendingWriteCount--
+		if t.recordError(err); t.err == nil {
+			onSynced() // L2: acceptors sync before they reply.
+		}
+	})
+}
+
+// writeRegisters is like write. The keys of changes are distinct and sorted.
+func (t *table) writeRegisters(changes []registerChange, onSynced func()) {
+	entries := make([]env.KeyValue, 0, len(changes)+levelRegister-levelShard)
+	deltas := make([]uint64, 0, 1)
+	for _, change := range changes {
+		if stored, next := change.stored.encode(), change.next.encode(); !bytes.Equal(stored, next) {
+			entries = append(entries, env.KeyValue{Key: change.key, Value: next})
+			deltas = append(deltas, hashEntry(change.key, stored)^hashEntry(change.key, next))
+		}
+	}
+	for level := levelShard; level < levelRegister; level++ {
+		var combined uint64
+		for index, delta := range deltas {
+			combined ^= delta
+			key := formatDigestKey(level, entries[index].Key)
+			if index+1 == len(deltas) || key != formatDigestKey(level, entries[index+1].Key) {
+				entries = append(entries, env.KeyValue{Key: key, Value: encodeDigest(t.getDigest(key) ^ combined)})
+				combined = 0
+			}
+		}
+	}
+	t.write(entries, onSynced)
+}
+
+// deleteRegisters deletes the registers with from <= key < end, one page per sync, for as long
+// as isObsolete holds.
+func (t *table) deleteRegisters(from, end string, isObsolete func() bool) {
+	if !isObsolete() {
+		return
+	}
+	var changes []registerChange
+	for _, entry := range t.scan(from, end, maxPageEntries) {
+		changes = append(changes, registerChange{key: entry.Key, stored: t.decodeStored(entry.Value)})
+	}
+	if len(changes) > 0 {
+		t.writeRegisters(changes, func() { t.deleteRegisters(changes[len(changes)-1].key, end, isObsolete) })
+	}
+}
+
+func hashEntry(key string, value []byte) uint64 {
+	if value == nil {
+		return 0
+	}
+	var hash xxhash.Digest
+	hash.ResetWithSeed(xxhash.Sum64String(key))
+	_, _ = hash.Write(value) // Digest.Write never fails.
+	return hash.Sum64()
+}
+
+func encodeDigest(digest uint64) []byte {
+	if digest == 0 {
+		return nil
+	}
+	return binary.BigEndian.AppendUint64(nil, digest)
+}

@@ -1,0 +1,57 @@
+package read
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/covey-live/baton/internal/core/cluster/peers"
+	"github.com/covey-live/baton/internal/core/env"
+	"github.com/covey-live/baton/internal/core/lease"
+	"github.com/covey-live/baton/internal/core/lease/record"
+	"github.com/covey-live/baton/internal/core/segment"
+	"github.com/covey-live/baton/internal/testkit/sim/world"
+	"github.com/covey-live/baton/protocol"
+)
+
+// singleChunkArchive returns its chunk for every read.
+type singleChunkArchive struct {
+	env   *env.Env
+	chunk protocol.Chunk
+}
+
+func (a singleChunkArchive) Read(_ SegmentRange, _ int, done func([]protocol.Chunk, error)) {
+	a.env.Post(func() { done([]protocol.Chunk{a.chunk}, nil) })
+}
+
+func (a singleChunkArchive) ReadHeaders(_ SegmentRange, _ int, done func([]protocol.ChunkHeader, error)) {
+	a.env.Post(func() { done([]protocol.ChunkHeader{a.chunk.ChunkHeader}, nil) })
+}
+
+func TestOnlyArchivedSegmentsFallThroughToTheArchive(t *testing.T) {
+	archived := newChunks(0, 1)[0]
+	var service *Service
+	cluster := world.New(world.Config{Seed: 1, Map: world.NewMap(3, 1, 1), EncodeMessages: true, OnStart: func(node *world.Node) {
+		replica := segment.NewReplica(node.Env, node.Chunks)
+		monitor := peers.NewMonitor(node.Env, node.Chunks, replica.CountOpenSegments)
+		leases, err := lease.NewService(node.Env, node.Registers)
+		require.NoError(t, err)
+		service = NewService(node.Env, Dependencies{Chunks: node.Chunks, Lease: leases, Replica: replica, Peers: monitor, Archive: singleChunkArchive{node.Env, archived}})
+	}})
+	for isArchived, expectedCount := range map[bool]int{false: 0, true: 1} {
+		sealed := record.Descriptor{End: archived.End(), Replicas: []record.Replica{{Node: "a/1"}}, Archived: isArchived}
+		source := SegmentRange{Stream: "news", Segment: sealed, End: sealed.End}
+		var counts []int
+		recordResult := func(count int, err error) {
+			require.Equal(t, isArchived, err == nil)
+			counts = append(counts, count)
+		}
+		cluster.GetNode(service.env.Self).Run(func() {
+			service.FetchChunks(source, func(chunks []protocol.Chunk, err error) { recordResult(len(chunks), err) })
+			service.FetchMarks(source, func(marks []protocol.ChunkHeader, err error) { recordResult(len(marks), err) })
+		})
+		cluster.RunFor(time.Second)
+		require.Equal(t, []int{expectedCount, expectedCount}, counts)
+	}
+}

@@ -1,0 +1,126 @@
+package read
+
+import (
+	"time"
+
+	"github.com/covey-live/baton/internal/core/env"
+	"github.com/covey-live/baton/protocol"
+)
+
+const (
+	// followerIdleTimeout is how long live chunks keep arriving after the last read or renewal.
+	followerIdleTimeout = subscriptionLifetime
+	// stallTimeout is the time without a chunk after which a follower resolves a snapshot, and then
+	// the interval between snapshots. That finds a record that the watch skipped and a watermark that
+	// no replica received, and replaces a dead owner, within the 3 s that readers are promised.
+	stallTimeout = time.Second
+	// isolationTimeout is the time without a chunk or a snapshot after which waiting reads fail, so
+	// that their clients move to another node. It is stallTimeout if heartbeats show the isolation.
+	isolationTimeout = 3 * time.Second
+)
+
+// follower receives the live chunks of one stream, for all readers on this node and for the nodes
+// that use this one as their relay.
+type follower struct {
+	stream       *stream
+	upstream     upstream
+	cancelWatch  func()
+	waitingReads []*read
+
+	neededAt       time.Duration
+	receivingUntil time.Duration
+	// confirmedAt is the time of the last chunk or snapshot.
+	confirmedAt time.Duration
+	isResolving bool
+}
+
+// startFollowing keeps live chunks arriving. A new subscription starts at from.
+func (st *stream) startFollowing(from protocol.Offset) {
+	now := st.env.Now()
+	if st.follower == nil {
+		st.follower = &follower{stream: st, upstream: upstream{stream: st, nextOffset: from}, confirmedAt: now}
+		st.follower.cancelWatch = st.service.dependencies.Lease.Watch(st.name, st.adoptRecord)
+		st.follower.upstream.handleSegmentChange()
+	}
+	st.follower.neededAt = now
+}
+
+func (s *Service) handlePush(from env.Sender, message *push) {
+	st := s.streamsByName[message.key.Stream]
+	if st == nil || st.follower == nil {
+		return
+	}
+	f, now := st.follower, s.env.Now()
+	st.raiseWatermark(message.key.ID, message.watermark)
+	if len(message.chunks) > 0 {
+		s.pushedChunks.insertChunks(st.name, message.chunks, now)
+		if st.isOpenSegment(message.key.ID) { // Chunks of a later segment must not hide a missed record.
+			f.confirmedAt, f.receivingUntil = now, now+stallTimeout
+		}
+	}
+	f.upstream.handlePush(from.Node, message)
+	st.pushToSubscribers(message, true)
+	f.wakeReads()
+}
+
+func (f *follower) takeWaitingReads() []*read {
+	reads := f.waitingReads
+	f.waitingReads = nil
+	return reads
+}
+
+func (f *follower) wakeReads() {
+	for _, waiting := range f.takeWaitingReads() {
+		waiting.advance()
+	}
+}
+
+func (f *follower) handleTick(now time.Duration) {
+	if len(f.waitingReads) == 0 && now-f.neededAt > followerIdleTimeout {
+		f.cancelWatch()
+		f.upstream.cancelSubscription()
+		f.stream.follower = nil
+		return
+	}
+	f.upstream.handleTick(now)
+	if now-f.confirmedAt >= stallTimeout {
+		f.handleStall()
+	}
+	// A snapshot may raise the watermark past a push that is in flight. Waking every read here would
+	// fetch those chunks a second time.
+	for _, waiting := range f.takeWaitingReads() {
+		if now >= waiting.pollDeadline {
+			waiting.advance()
+		} else {
+			f.waitingReads = append(f.waitingReads, waiting)
+		}
+	}
+}
+
+func (f *follower) handleStall() {
+	st, dependencies := f.stream, f.stream.service.dependencies
+	if !f.isResolving {
+		f.isResolving = true
+		st.snapshotQueries.requestResult(f.handleSnapshot)
+	}
+	if acceptors := st.env.Topology.Map().GetAcceptors(st.name); !dependencies.Peers.IsMajorityReachable(acceptors) {
+		f.failReads(protocol.Errorf(protocol.CodeNoQuorum, "node %s receives no chunk of stream %q, and reaches no majority of its acceptors %v", st.env.Self, st.name, acceptors))
+	}
+}
+
+func (f *follower) failReads(err error) {
+	for _, waiting := range f.takeWaitingReads() {
+		waiting.done(nil, err)
+	}
+}
+
+func (f *follower) handleSnapshot(_ Snapshot, err error) {
+	f.isResolving = false
+	switch now := f.stream.env.Now(); {
+	case err == nil:
+		f.confirmedAt = now
+		f.wakeReads()
+	case now-f.confirmedAt >= isolationTimeout:
+		f.failReads(err)
+	}
+}

@@ -1,0 +1,205 @@
+package read
+
+import (
+	"io"
+	"math"
+	"time"
+
+	"github.com/covey-live/baton/internal/core/lease/record"
+	"github.com/covey-live/baton/protocol"
+)
+
+const (
+	// NoEnd is the end of a read that follows the stream until it is ended.
+	NoEnd = protocol.Offset(math.MaxUint64)
+	// PollTimeout is how long a Read waits for a new chunk, give or take one tick.
+	PollTimeout = 800 * time.Millisecond
+	// descriptorPageSize is the number of descriptors that a read lists at once.
+	descriptorPageSize = 128
+)
+
+// OpenRead checks that a read can start at from, and returns the end to pass to Read: NoEnd with
+// follow, and otherwise a committed offset that includes everything acked before the call.
+func (s *Service) OpenRead(name string, from protocol.Offset, follow bool, done func(end protocol.Offset, err error)) {
+	if follow {
+		runRequest(s, name, done, func(st *stream, done func(protocol.Offset, error)) { st.openFollowingRead(from, done) })
+		return
+	}
+	s.ResolveSnapshot(name, func(snapshot Snapshot, err error) {
+		if err == nil {
+			err = checkOffset(name, snapshot.Record, from)
+		}
+		if err == nil && from > snapshot.CommittedOffset {
+			err = newBadOffsetError(name, from, snapshot.CommittedOffset)
+		}
+		done(snapshot.CommittedOffset, err)
+	})
+}
+
+func (st *stream) openFollowingRead(from protocol.Offset, done func(protocol.Offset, error)) {
+	if st.isReceiving() && checkOffset(st.name, st.record, from) == nil {
+		done(NoEnd, nil)
+		return
+	}
+	st.recordQueries.requestResult(func(chosen record.Record, err error) {
+		if err == nil {
+			err = checkOffset(st.name, chosen, from)
+		}
+		done(NoEnd, err)
+	})
+}
+
+// Read returns contiguous committed chunks below end, starting with the one that contains from.
+// The caller must not modify the slice. The error is io.EOF at end, or at the end of an ended
+// stream. With NoEnd, Read returns no chunks and no error if none is committed within PollTimeout.
+//
+// A reader has no state on the node between calls, so a slow or abandoned one costs nothing.
+func (s *Service) Read(name string, from, end protocol.Offset, done func([]protocol.Chunk, error)) {
+	runRequest(s, name, done, func(st *stream, done func([]protocol.Chunk, error)) {
+		if end == NoEnd && st.follower != nil {
+			st.follower.neededAt = s.env.Now()
+		}
+		(&read{stream: st, from: from, end: end, pollDeadline: s.env.Now() + PollTimeout, done: done}).advance()
+	})
+}
+
+// read is one call of Service.Read.
+type read struct {
+	stream       *stream
+	from, end    protocol.Offset
+	pollDeadline time.Duration
+	done         func([]protocol.Chunk, error)
+
+	// hasResolvedRecord reports that the stream's record was resolved after the call.
+	hasResolvedRecord bool
+	hasRetriedFetch   bool
+}
+
+// advance completes the read, or starts the step that it lacks, which calls advance again.
+func (r *read) advance() {
+	st := r.stream
+	if r.from >= r.end {
+		r.done(nil, io.EOF)
+		return
+	}
+	finalError := checkOffset(st.name, st.record, r.from)
+	if finalError == nil && st.record.Ended && r.from == st.record.SealedEnd {
+		finalError = io.EOF
+	}
+	isRecordRecent := st.follower != nil || st.env.Now() < st.recordExpiresAt
+	switch {
+	case !r.hasResolvedRecord && (finalError != nil || !isRecordRecent):
+		r.resolveRecord()
+	case finalError != nil:
+		r.done(nil, finalError)
+	default:
+		r.findChunks()
+	}
+}
+
+func (r *read) findChunks() {
+	st := r.stream
+	switch chunks := st.findCachedChunks(r.from, r.end); {
+	case len(chunks) > 0:
+		r.done(chunks, nil)
+	case r.from < st.watermark:
+		r.locateSegment()
+	case r.end != NoEnd:
+		r.resolveWatermark()
+	case st.env.Now() >= r.pollDeadline:
+		r.done(nil, nil)
+	default:
+		st.startFollowing(r.from)
+		st.follower.waitingReads = append(st.follower.waitingReads, r)
+	}
+}
+
+func (r *read) advanceUnlessFailed(err error) {
+	if err != nil {
+		r.done(nil, err)
+		return
+	}
+	r.advance()
+}
+
+func (r *read) resolveRecord() {
+	r.stream.recordQueries.requestResult(func(_ record.Record, err error) {
+		r.hasResolvedRecord = true
+		r.advanceUnlessFailed(err)
+	})
+}
+
+func (r *read) resolveWatermark() {
+	r.stream.snapshotQueries.requestResult(func(snapshot Snapshot, err error) {
+		if err == nil && r.from >= snapshot.CommittedOffset {
+			err = newBadOffsetError(snapshot.Stream, r.end, snapshot.CommittedOffset)
+		}
+		r.advanceUnlessFailed(err)
+	})
+}
+
+func (r *read) locateSegment() {
+	st := r.stream
+	// After a failure, a sealed segment is looked up again: repair may have moved its copies.
+	if source, found := st.findRange(r.from, r.end); found && (!r.hasRetriedFetch || source.Segment.End == 0) {
+		r.startFetch(source)
+		return
+	}
+	st.service.dependencies.Lease.ListDescriptors(st.name, r.from, descriptorPageSize, func(page []record.Descriptor, err error) {
+		if err != nil {
+			r.done(nil, err)
+			return
+		}
+		st.descriptors = page
+		if source, found := st.findRange(r.from, r.end); found {
+			r.startFetch(source)
+			return
+		}
+		r.handleFetch(nil, protocol.Errorf(protocol.CodeUnavailable, "no segment of stream %q contains offset %d", st.name, r.from))
+	})
+}
+
+func (r *read) startFetch(source SegmentRange) {
+	r.stream.loadChunks(source, true, r.handleFetch)
+	r.stream.prefetchSegments(source.End, min(r.end, r.from+maxFetchBytes))
+	r.stream.prefetchDescriptors(r.from)
+}
+
+func (r *read) handleFetch(chunks []protocol.Chunk, err error) {
+	if err == nil || r.hasRetriedFetch {
+		r.done(sliceChunks(chunks, r.from, r.end), err)
+		return
+	}
+	// The bytes may have been trimmed, or moved to another segment or other replicas.
+	r.hasRetriedFetch = true
+	r.resolveRecord()
+}
+
+func checkExists(name string, chosen record.Record) error {
+	switch {
+	case !chosen.Exists():
+		return protocol.Errorf(protocol.CodeNotFound, "stream %q does not exist", name)
+	case chosen.Deleted:
+		return protocol.Errorf(protocol.CodeNotFound, "stream %q was deleted", name)
+	default:
+		return nil
+	}
+}
+
+// checkOffset returns an error if the record shows that no read can start at from.
+func checkOffset(name string, chosen record.Record, from protocol.Offset) error {
+	switch err := checkExists(name, chosen); {
+	case err != nil:
+		return err
+	case from < chosen.StartOffset:
+		return protocol.Errorf(protocol.CodeOffsetTrimmed, "offset %d of stream %q is no longer retained: start_offset=%d", from, name, chosen.StartOffset)
+	case chosen.Ended && from > chosen.SealedEnd:
+		return newBadOffsetError(name, from, chosen.SealedEnd)
+	default:
+		return nil
+	}
+}
+
+func newBadOffsetError(name string, offset, committed protocol.Offset) error {
+	return protocol.Errorf(protocol.CodeBadOffset, "offset %d is past the end of stream %q: committed_offset=%d", offset, name, committed)
+}

@@ -1,0 +1,73 @@
+package read
+
+import (
+	"bytes"
+	"cmp"
+	"crypto/sha256"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/covey-live/baton/internal/core/cluster/topology"
+	"github.com/covey-live/baton/internal/core/lease/record"
+)
+
+func (s *Service) updateSiteNodes(clusterMap *topology.Map) {
+	self, isMember := clusterMap.FindNode(s.env.Self)
+	s.siteNodes = []topology.NodeID{s.env.Self}
+	for _, node := range clusterMap.Nodes {
+		if isMember && node.Site == self.Site && node.ID != self.ID && !clusterMap.IsLost(node.ID) {
+			s.siteNodes = append(s.siteNodes, node.ID)
+		}
+	}
+}
+
+// isNearby reports whether node is reachable and in this node's site.
+func (s *Service) isNearby(node topology.NodeID) bool {
+	return slices.Contains(s.siteNodes, node) && s.dependencies.Peers.GetStatus(node).IsReachable
+}
+
+func (s *Service) hasNearbyReplica(segment record.Descriptor) bool {
+	return slices.ContainsFunc(segment.Replicas, func(replica record.Replica) bool { return s.isNearby(replica.Node) })
+}
+
+// sortReplicas returns the replicas of segment, nearest first and unreachable ones last.
+func (s *Service) sortReplicas(segment record.Descriptor) []topology.NodeID {
+	nodes := make([]topology.NodeID, len(segment.Replicas))
+	for index, replica := range segment.Replicas {
+		nodes[index] = replica.Node
+	}
+	slices.SortStableFunc(nodes, func(a, b topology.NodeID) int { return cmp.Compare(s.getDistance(a), s.getDistance(b)) })
+	return nodes
+}
+
+func (s *Service) getDistance(node topology.NodeID) time.Duration {
+	switch status := s.dependencies.Peers.GetStatus(node); {
+	case !status.IsReachable:
+		return math.MaxInt64
+	case s.isNearby(node):
+		return -1
+	default:
+		return status.RoundTrip
+	}
+}
+
+// findRelay returns the other node of this site, if any, through which to read a stream that has no
+// copy here. The relay is the responsive node with the highest rendezvous score. A node only uses a
+// relay that outscores it, so relays form no cycle even if nodes disagree on which respond.
+func (st *stream) findRelay() (relay topology.NodeID, found bool) {
+	var highestScore [sha256.Size]byte
+	for _, node := range st.service.siteNodes {
+		score := sha256.Sum256([]byte(st.name + " " + string(node)))
+		if bytes.Compare(score[:], highestScore[:]) > 0 && (node == st.env.Self || st.isResponsive(node)) {
+			relay, highestScore = node, score
+		}
+	}
+	return relay, relay != st.env.Self
+}
+
+// isResponsive reports that node answers heartbeats, and has not timed out as this stream's upstream.
+func (st *stream) isResponsive(node topology.NodeID) bool {
+	isExcluded := st.follower != nil && st.env.Now() < st.follower.upstream.excludedUntil[node]
+	return !isExcluded && st.service.dependencies.Peers.GetStatus(node).IsReachable
+}

@@ -1,0 +1,137 @@
+package read
+
+import (
+	"time"
+
+	"github.com/covey-live/baton/internal/core/env"
+	"github.com/covey-live/baton/internal/core/lease"
+	"github.com/covey-live/baton/internal/core/lease/record"
+	"github.com/covey-live/baton/protocol"
+)
+
+// maxRecordAge is how long a running read may miss a trim or a deletion.
+const maxRecordAge = 5 * time.Second
+
+// stream is what one node knows about a stream that is being read.
+type stream struct {
+	service      *Service
+	env          *env.Env
+	name         string
+	usedAt       time.Duration
+	pendingCount int
+
+	// record is the highest chosen record that this node has seen.
+	record          record.Record
+	recordExpiresAt time.Duration
+	// watermark is committed within record.Open, or equals record.SealedEnd. It can decrease when a
+	// takeover moves the tail of a segment to the next one.
+	watermark protocol.Offset
+	// descriptors holds, ascending, at most two pages of the descriptor registers that were listed last.
+	descriptors              []record.Descriptor
+	isPrefetchingDescriptors bool
+
+	recordQueries   coalescer[record.Record]
+	snapshotQueries coalescer[Snapshot]
+	// fetches holds the callbacks of each running fetch, by its first offset.
+	fetches map[protocol.Offset][]func([]protocol.Chunk, error)
+
+	// follower is not nil while this node receives live chunks.
+	follower    *follower
+	subscribers []subscriber
+}
+
+func newStream(service *Service, name string) *stream {
+	st := &stream{service: service, env: service.env, name: name, fetches: map[protocol.Offset][]func([]protocol.Chunk, error){}}
+	st.recordQueries.query = st.queryRecord
+	st.snapshotQueries.query = st.querySnapshot
+	return st
+}
+
+// queryRecord returns the latest chosen record. If L3 confirms it, that takes one round trip and
+// does not depend on the owner or on the replicas of the open segment.
+func (st *stream) queryRecord(done func(record.Record, error)) {
+	st.service.dependencies.Lease.Read(st.name, func(reported lease.Snapshot, err error) {
+		if err == nil && !reported.IsChosen { // L3
+			st.resolveRecord(done)
+			return
+		}
+		done(st.handleResolvedRecord(reported.Record, err))
+	})
+}
+
+// resolveRecord is like queryRecord, but also seals an open segment that has no live owner.
+func (st *stream) resolveRecord(done func(record.Record, error)) {
+	st.service.dependencies.ResolveRecord(st.name, func(chosen record.Record, err error) {
+		done(st.handleResolvedRecord(chosen, err))
+	})
+}
+
+func (st *stream) handleResolvedRecord(chosen record.Record, err error) (record.Record, error) {
+	if err == nil {
+		st.recordExpiresAt = st.env.Now() + maxRecordAge
+		st.adoptRecord(chosen)
+	}
+	return st.record, err
+}
+
+func (st *stream) adoptRecord(chosen record.Record) {
+	if !chosen.Revision.IsAfter(st.record.Revision) {
+		return
+	}
+	hasSameSegment := chosen.Open != nil && st.isOpenSegment(chosen.Open.ID)
+	st.record = chosen
+	if !hasSameSegment {
+		st.watermark = chosen.SealedEnd
+	}
+	if st.follower == nil {
+		return
+	}
+	if !hasSameSegment {
+		st.follower.upstream.handleSegmentChange()
+	}
+	st.follower.wakeReads()
+}
+
+func (st *stream) isOpenSegment(id record.SegmentID) bool {
+	return st.record.Open != nil && st.record.Open.ID == id
+}
+
+func (st *stream) raiseWatermark(id record.SegmentID, watermark protocol.Offset) {
+	if st.isOpenSegment(id) { // S6: a watermark is valid for its own segment only.
+		st.watermark = max(st.watermark, watermark)
+	}
+}
+
+// isReceiving reports that live chunks are arriving and that the record is being watched.
+func (st *stream) isReceiving() bool {
+	return st.follower != nil && st.env.Now() < st.follower.receivingUntil
+}
+
+// findRange returns the committed part of [from, end) within the segment that contains from.
+// It requires from < st.watermark.
+func (st *stream) findRange(from, end protocol.Offset) (SegmentRange, bool) {
+	if from >= st.record.SealedEnd {
+		return SegmentRange{st.name, *st.record.Open, from, min(end, st.watermark)}, true // S6: below the watermark.
+	}
+	// The registers come first, because they have the current replicas.
+	for _, descriptors := range [][]record.Descriptor{st.descriptors, st.record.Sealed} {
+		for _, sealed := range descriptors {
+			if sealed.Start <= from && from < sealed.End {
+				return SegmentRange{st.name, sealed, from, min(end, sealed.End)}, true // S6: below the sealed end.
+			}
+		}
+	}
+	return SegmentRange{}, false
+}
+
+// findCachedChunks returns contiguous chunks below end, starting with the one that contains from.
+func (st *stream) findCachedChunks(from, end protocol.Offset) []protocol.Chunk {
+	if chunks := st.service.pushedChunks.findChunks(st.name, from, end); len(chunks) > 0 {
+		return chunks
+	}
+	// After a cached prefix, the caller would fetch the rest of a running fetch a second time.
+	if len(st.fetches[from]) > 0 {
+		return nil
+	}
+	return st.service.fetchedChunks.findChunks(st.name, from, end)
+}

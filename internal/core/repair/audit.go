@@ -1,0 +1,120 @@
+package repair
+
+import (
+	"errors"
+	"time"
+
+	"github.com/covey-live/baton/internal/core/cluster/topology"
+	"github.com/covey-live/baton/internal/core/env"
+	"github.com/covey-live/baton/internal/core/lease/record"
+	"github.com/covey-live/baton/protocol"
+)
+
+// auditBatchDelay collects the audits of concurrent inspections into one request per node.
+const auditBatchDelay = 50 * time.Millisecond
+
+// copyState is the result of auditing one copy, in rising order of usefulness.
+type copyState uint8
+
+const (
+	// copyDamaged is missing, short, known to be corrupt, or on a failed disk or a lost node.
+	copyDamaged copyState = iota
+	// copyUnknown is on a node that did not answer, or is overloaded.
+	copyUnknown
+	copyComplete
+)
+
+// auditedSegment is a chosen descriptor with the state of each of its copies.
+type auditedSegment struct {
+	record.Descriptor
+	stream string
+	states map[topology.NodeID]copyState
+}
+
+func (a auditedSegment) getKey() record.SegmentKey {
+	return record.SegmentKey{Stream: a.stream, ID: a.ID}
+}
+
+func (a auditedSegment) selectReplicas(replicas []record.Replica, state copyState) []record.Replica {
+	return filterReplicas(replicas, func(node topology.NodeID) bool { return a.states[node] == state })
+}
+
+func (a auditedSegment) countCompleteCopies() int {
+	return len(a.selectReplicas(a.Replicas, copyComplete))
+}
+
+// auditBatch is an auditRequest that has not been sent.
+type auditBatch struct {
+	copies    []auditedCopy
+	callbacks []func(copyState)
+	timer     env.Timer
+}
+
+func (s *Service) auditSegment(stream string, sealed record.Descriptor, done func(auditedSegment)) {
+	audited := auditedSegment{Descriptor: sealed, stream: stream, states: map[topology.NodeID]copyState{}}
+	runConcurrently(sealed.Replicas, func(replica record.Replica, done func(error)) {
+		s.auditCopy(replica.Node, auditedCopy{audited.getKey(), sealed.Start, sealed.End}, func(state copyState) {
+			audited.states[replica.Node] = state
+			done(nil)
+		})
+	}, func(error) { done(audited) })
+}
+
+func (s *Service) auditCopy(node topology.NodeID, audited auditedCopy, done func(copyState)) {
+	if s.env.Topology.Map().IsLost(node) {
+		done(copyDamaged)
+		return
+	}
+	if !s.node.Peers.GetStatus(node).IsReachable {
+		done(copyUnknown)
+		return
+	}
+	batch := s.audits[node]
+	if batch == nil {
+		batch = &auditBatch{timer: s.env.AfterFunc(auditBatchDelay, func() { s.sendAudits(node) })}
+		s.audits[node] = batch
+	}
+	batch.copies, batch.callbacks = append(batch.copies, audited), append(batch.callbacks, done)
+	if len(batch.copies) == maxBatchEntries {
+		s.sendAudits(node)
+	}
+}
+
+func (s *Service) sendAudits(node topology.NodeID) {
+	batch := s.audits[node]
+	delete(s.audits, node)
+	batch.timer.Stop()
+	env.Call(s.env.Router, node, &auditRequest{batch.copies}, callTimeout, func(_ env.Sender, reply *auditReply, err error) {
+		for index, done := range batch.callbacks {
+			if err == nil && index < len(reply.States) {
+				done(reply.States[index])
+			} else {
+				done(copyUnknown)
+			}
+		}
+	})
+}
+
+// serveAudit looks up one copy at a time, so that the lookup of a fence never queues behind a batch.
+func (s *Service) serveAudit(_ env.Sender, request *auditRequest, respond func(*auditReply)) {
+	var states []copyState
+	var auditNext func()
+	auditNext = func() {
+		if len(states) == len(request.Copies) {
+			respond(&auditReply{states})
+			return
+		}
+		audited := request.Copies[len(states)]
+		s.node.Chunks.FindEnd(audited.Key, audited.Start, false, func(end protocol.Offset, err error) {
+			state := copyComplete
+			if errors.Is(err, env.ErrQueueFull) {
+				state = copyUnknown
+			} else if err != nil || end < audited.End || s.node.Chunks.GetHealth().Failed {
+				state = copyDamaged
+			}
+			states = append(states, state)
+			auditNext()
+		})
+	}
+	auditNext()
+}

@@ -1,0 +1,12 @@
+package repair
+
+import (
+	"github.com/covey-live/baton/internal/core/cluster/topology"
+	"github.com/covey-live/baton/internal/core/lease/record"
+)
+
+func (s *Service) RequestCopy(node topology.NodeID, stream string, sealed record.Descriptor, done func(error)) {
+	s.requestTransfer(node, &transferRequest{Stream: stream, Segment: sealed}, done)
+}
+
+func (s *Service) QueueCollection(key record.SegmentKey) { s.queueCollection(key, 0) }

@@ -1,0 +1,175 @@
+package repair
+
+import (
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/covey-live/baton/internal/core/lease/record"
+	"github.com/covey-live/baton/protocol"
+)
+
+// descriptorPageSize keeps a listing below 10 KB.
+const descriptorPageSize = 64
+
+// inspection compares the chosen state of one stream with the required state, and queues the
+// work that is missing. It repeats until it finds none, so a job that fails needs no retry of its own.
+type inspection struct {
+	*Service
+	task   *streamTask
+	stream string
+	// latest and listDescriptors give chosen values, except in a local inspection, which changes nothing.
+	latest          record.Record
+	listDescriptors func(stream string, from protocol.Offset, maxCount int, done func([]record.Descriptor, error))
+	// cursor is the end of the audited segments, and unfinishedFrom the start of the first that needs work.
+	cursor, unfinishedFrom protocol.Offset
+	found                  Backlog
+	needsRetry             bool
+	release                func()
+}
+
+func (s *Service) newInspection(task *streamTask, release func()) *inspection {
+	s.env.Metrics.Add(inspectionsCounter, 1)
+	i := &inspection{Service: s, task: task, stream: task.Stream, cursor: task.From, unfinishedFrom: noOffset, release: release}
+	task.From, task.repairCount = noOffset, 0
+	return i
+}
+
+func (s *Service) inspectByQuorum(task *streamTask, release func()) {
+	i := s.newInspection(task, release)
+	task.NeedsQuorum, i.listDescriptors = false, s.node.Lease.ListDescriptors
+	// ResolveRecord also seals an open segment whose owner is gone.
+	s.node.Ingest.ResolveRecord(i.stream, func(chosen record.Record, err error) {
+		if err != nil {
+			i.finish(err)
+			return
+		}
+		i.latest = chosen
+		i.broadcastDeletion()
+		// The lease may not have expired yet, or too few replicas may have answered the probes.
+		i.needsRetry = s.mayBeAbandoned(chosen)
+		i.moveDescriptors(continueWith(i.finish, i.runSteps))
+	})
+}
+
+// mayBeAbandoned reports an open segment with an unreachable owner, or with a restarted replica,
+// which no longer tracks the lease.
+func (s *Service) mayBeAbandoned(latest record.Record) bool {
+	hasRestarted := func(replica record.Replica) bool {
+		status := s.node.Peers.GetStatus(replica.Node)
+		return status.IsReachable && status.Boot != replica.Boot
+	}
+	return latest.Open != nil && (!s.node.Peers.GetStatus(latest.Owner).IsReachable || slices.ContainsFunc(latest.Open.Replicas, hasRestarted))
+}
+
+// runSteps runs the steps independently, so that an archive outage does not delay a repair.
+func (i *inspection) runSteps() {
+	steps := []func(done func(error)){i.enforceReconnectWindow, i.enforceRetention, i.auditSegments}
+	runConcurrently(steps, func(step func(func(error)), done func(error)) { step(done) }, i.finish)
+}
+
+// moveDescriptors creates the registers of the descriptors that are only in the record.
+func (i *inspection) moveDescriptors(done func(error)) {
+	sealed := i.latest.Sealed
+	if len(sealed) == 0 {
+		done(nil)
+		return
+	}
+	// After a failed listing all are created, which is idempotent.
+	i.node.Lease.ListDescriptors(i.stream, sealed[0].Start, len(sealed), func(moved []record.Descriptor, _ error) {
+		missing := slices.DeleteFunc(slices.Clone(sealed), func(listed record.Descriptor) bool { return findSegment(moved, listed.ID) != nil })
+		runConcurrently(missing, func(listed record.Descriptor, done func(error)) {
+			i.node.Lease.CreateDescriptor(i.stream, listed, done)
+		}, done)
+	})
+}
+
+func (i *inspection) enforceReconnectWindow(done func(error)) {
+	if !isAwaitingReconnect(i.latest) {
+		done(nil)
+	} else if remaining := i.task.trackReconnectWindow(i.latest, i.env.Now()); remaining > 0 {
+		i.scheduleInspection(i.task, remaining)
+		done(nil)
+	} else {
+		i.node.Ingest.EndStreamIfUnchanged(i.stream, i.latest.Revision, done)
+	}
+}
+
+func (i *inspection) auditSegments(done func(error)) {
+	if i.cursor = max(i.cursor, i.latest.StartOffset); i.cursor >= i.latest.SealedEnd {
+		done(nil)
+		return
+	}
+	i.listDescriptors(i.stream, i.cursor, descriptorPageSize, func(page []record.Descriptor, err error) {
+		if err != nil || len(page) == 0 {
+			done(err)
+			return
+		}
+		runConcurrently(page, func(sealed record.Descriptor, done func(error)) {
+			i.auditSegment(i.stream, sealed, func(audited auditedSegment) {
+				i.queueWork(audited)
+				done(nil)
+			})
+		}, func(error) {
+			i.cursor = page[len(page)-1].End
+			i.auditSegments(done)
+		})
+	})
+}
+
+func (i *inspection) queueWork(audited auditedSegment) {
+	step, isSatisfied := i.planStep(audited)
+	if audited.countCompleteCopies() < i.countRequiredCopies(audited.Descriptor) && (step == nil || !i.isRoutineRepair(audited)) {
+		i.found.UnderReplicatedSegments++
+	}
+	needsArchival := i.node.Archive != nil && !audited.Archived
+	if needsArchival {
+		i.found.UnarchivedSegments++
+		i.found.UnarchivedBytes += int64(audited.End - audited.Start)
+	}
+	if step != nil {
+		i.queueJob(&i.repairs, audited, i.repairSegment)
+	}
+	if needsArchival {
+		i.queueJob(&i.archivals, audited, i.archiveSegment)
+	}
+	if needsArchival || !isSatisfied {
+		i.needsRetry, i.unfinishedFrom = true, min(i.unfinishedFrom, audited.Start)
+	}
+}
+
+// isRoutineRepair reports a recently sealed segment with a write quorum of copies, none of whose nodes
+// had a fault. Takeovers leave such segments all the time, so counting them would hide real faults.
+func (s *Service) isRoutineRepair(audited auditedSegment) bool {
+	hadFault := func(replica record.Replica) bool {
+		status := s.node.Peers.GetStatus(replica.Node)
+		return !status.IsReachable || !status.AcceptsSegments || status.Boot != replica.Boot
+	}
+	age := s.env.WallTime().Sub(time.UnixMilli(audited.SealedAt)).Abs()
+	return age < routineRepairFactor*s.options.AuditDelay && audited.countCompleteCopies() >= record.WriteQuorum && !slices.ContainsFunc(audited.Replicas, hadFault)
+}
+
+func (i *inspection) finish(err error) {
+	task := i.task
+	task.merge(streamReport{From: min(i.unfinishedFrom, i.cursor), NeedsQuorum: err != nil && !errors.Is(err, errNotMoved)})
+	task.isInspecting = false
+	if isAudited := i.latest.Exists() && i.cursor >= i.latest.SealedEnd; isAudited || err == nil || errors.Is(err, errNotMoved) {
+		i.backlog.addMultiple(task.backlog, -1)
+		i.backlog.addMultiple(i.found, 1)
+		task.backlog = i.found
+		i.exportBacklog()
+	}
+	if err != nil {
+		i.env.Logger.Debug("inspection failed", "stream", i.stream, "error", err)
+	}
+	if errors.Is(err, errNeedsQuorum) {
+		i.scheduleInspection(task, 0)
+	} else if errors.Is(err, errNotMoved) {
+		i.scheduleInspection(task, routineDelayFactor*i.options.AuditDelay)
+	} else if err != nil || i.needsRetry {
+		i.scheduleRetry(task)
+	} else if task.retryCount = 0; task.timer == nil {
+		i.tasks.Delete(i.stream)
+	}
+	i.env.Post(i.release)
+}

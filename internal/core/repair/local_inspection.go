@@ -1,0 +1,50 @@
+package repair
+
+import (
+	"errors"
+	"slices"
+
+	"github.com/covey-live/baton/internal/core/lease/record"
+	"github.com/covey-live/baton/protocol"
+)
+
+var (
+	errNeedsQuorum = errors.New("local registers are stale, or show work that needs a quorum")
+	errNotMoved    = errors.New("owner has not yet moved a descriptor to its register")
+)
+
+// inspectLocally audits the segments in this node's own registers, and sends no lease message.
+// The jobs that it queues read their descriptors from a quorum.
+func (s *Service) inspectLocally(task *streamTask, release func()) {
+	i := s.newInspection(task, release)
+	latest := s.node.Lease.GetLocalRecord(i.stream)
+	isStale := !latest.Exists() || task.Revision.IsAfter(latest.Revision)
+	// A trim that is not chosen would hide the reported segments.
+	if task.NeedsQuorum || isStale || s.mayBeAbandoned(latest) || isAwaitingReconnect(latest) || i.cursor < latest.StartOffset {
+		i.finish(errNeedsQuorum)
+		return
+	}
+	i.latest, i.listDescriptors = latest, i.listLocalDescriptors
+	i.findRetentionStart(latest.StartOffset, func(start protocol.Offset, err error) {
+		if start > latest.StartOffset {
+			err = errNeedsQuorum
+		} else if errors.Is(err, errNotMoved) {
+			i.found = task.backlog // Nothing was audited.
+		}
+		continueWith(i.finish, func() { i.auditSegments(i.finish) })(err)
+	})
+}
+
+// listLocalDescriptors stops at a missing register. The owner gets one more inspection to create it.
+func (i *inspection) listLocalDescriptors(stream string, from protocol.Offset, maxCount int, done func([]record.Descriptor, error)) {
+	page := i.node.Lease.ListLocalDescriptors(stream, from, maxCount)
+	switch page = page[:countContiguous(page, from)]; {
+	case len(page) > 0:
+		i.env.AfterFunc(0, func() { done(page, nil) }) // A long stream must not hold the event loop.
+	case i.task.gapOffset != from && slices.ContainsFunc(i.latest.Sealed, func(sealed record.Descriptor) bool { return sealed.Start == from }):
+		i.task.gapOffset = from
+		done(nil, errNotMoved)
+	default:
+		done(nil, errNeedsQuorum)
+	}
+}

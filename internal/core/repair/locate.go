@@ -1,0 +1,95 @@
+package repair
+
+import (
+	"errors"
+	"slices"
+
+	"github.com/covey-live/baton/internal/core/lease"
+	"github.com/covey-live/baton/internal/core/lease/record"
+	"github.com/covey-live/baton/protocol"
+)
+
+// searchPageSize covers a broadcast of 45 minutes in one round.
+const searchPageSize = 16
+
+var errNotClosed = errors.New("no chosen record has closed the segment")
+
+func (s *Service) readChosenRecord(stream string, done func(record.Record, error)) {
+	s.node.Lease.Read(stream, func(snapshot lease.Snapshot, err error) {
+		if err != nil || snapshot.IsChosen {
+			done(snapshot.Record, err)
+			return
+		}
+		s.node.Ingest.ResolveRecord(stream, done)
+	})
+}
+
+// locateSegment returns the latest chosen descriptor of a closed segment. A nil descriptor without
+// an error is positive evidence that the segment is abandoned or trimmed, both of which are final.
+func (s *Service) locateSegment(key record.SegmentKey, done func(*record.Descriptor, error)) {
+	s.readChosenRecord(key.Stream, func(chosen record.Record, err error) {
+		switch inRecord := findSegment(chosen.Sealed, key.ID); {
+		case err != nil:
+			done(nil, err)
+		case !chosen.HasClosedSegment(key.ID):
+			done(nil, errNotClosed)
+		case inRecord != nil:
+			s.node.Lease.ListDescriptors(key.Stream, inRecord.Start, 1, func(page []record.Descriptor, err error) {
+				done(findSegment(append(slices.Clip(page), *inRecord), key.ID), err)
+			})
+		default:
+			// A retained descriptor leaves the record only after its register is chosen.
+			movedEnd := chosen.SealedEnd
+			if len(chosen.Sealed) > 0 {
+				movedEnd = chosen.Sealed[0].Start
+			}
+			s.searchRegisters(key, chosen.StartOffset, chosen.StartOffset, movedEnd, done)
+		}
+	})
+}
+
+// searchRegisters bisects the descriptors that end in (low, high], whose IDs rise with their offsets.
+// It excludes an offset range only if other segments cover it, never because a listing omits it.
+func (s *Service) searchRegisters(key record.SegmentKey, low, probe, high protocol.Offset, done func(*record.Descriptor, error)) {
+	if low >= high {
+		done(nil, nil)
+		return
+	}
+	s.node.Lease.ListDescriptors(key.Stream, probe, searchPageSize, func(page []record.Descriptor, err error) {
+		page = slices.DeleteFunc(slices.Clone(page), func(sealed record.Descriptor) bool { return sealed.Start >= high })
+		switch {
+		case err != nil:
+			done(nil, err)
+			return
+		case len(page) == 0 || countContiguous(page, probe) < len(page):
+			done(nil, errTrimmed)
+			return
+		case page[0].ID.IsAfter(key.ID):
+			high = probe
+		case key.ID.IsAfter(page[len(page)-1].ID):
+			low = page[len(page)-1].End
+		default:
+			done(findSegment(page, key.ID), nil)
+			return
+		}
+		s.searchRegisters(key, low, low+(high-low)/2, high, done)
+	})
+}
+
+func findSegment(descriptors []record.Descriptor, id record.SegmentID) *record.Descriptor {
+	if index := slices.IndexFunc(descriptors, func(sealed record.Descriptor) bool { return sealed.ID == id }); index >= 0 {
+		return &descriptors[index]
+	}
+	return nil
+}
+
+// countContiguous returns the length of the prefix of page that has no gap from offset on.
+func countContiguous(page []record.Descriptor, offset protocol.Offset) int {
+	for index, sealed := range page {
+		if sealed.Start > offset {
+			return index
+		}
+		offset = sealed.End
+	}
+	return len(page)
+}

@@ -1,0 +1,60 @@
+package repair
+
+import (
+	"time"
+
+	"github.com/covey-live/baton/internal/core/lease/record"
+)
+
+// archiveSweepName is no valid stream name. Its coordinator is the node that sweeps the archive.
+const archiveSweepName = "/archive"
+
+func (s *Service) uploadSegment(stream string, sealed record.Descriptor, done func(error)) {
+	s.node.Archive.Upload(stream, sealed, func(err error) {
+		if err == nil {
+			s.env.Metrics.Add(archivedBytesCounter, int(sealed.End-sealed.Start))
+		} else {
+			s.env.Metrics.Add(archiveFailuresCounter, 1)
+			s.env.Logger.Warn("archive upload failed", "stream", stream, "error", err)
+		}
+		done(err)
+	})
+}
+
+// sweepArchive deletes the objects whose upload completed after the purge of their segment, and
+// which no register names. It visits the streams that follow previous, and then starts again.
+// Trimming removes a prefix of a stream, so one request for its first object suffices.
+func (s *Service) sweepArchive(previous string) {
+	continueAfter := func(delay time.Duration, stream string) { s.env.AfterFunc(delay, func() { s.sweepArchive(stream) }) }
+	if s.findCoordinator(archiveSweepName) != s.env.Self {
+		continueAfter(s.options.SweepInterval, previous)
+		return
+	}
+	s.node.Archive.FindNextStream(previous, func(stream string, first record.Descriptor, err error) {
+		switch {
+		case err != nil:
+			s.env.Metrics.Add(archiveFailuresCounter, 1)
+			s.env.Logger.Warn("listing the archive failed", "error", err)
+			continueAfter(s.options.SweepInterval, previous)
+		case stream == "":
+			continueAfter(s.options.SweepInterval, "")
+		default:
+			s.deleteObjectIfTrimmed(stream, first, func(isDeleted bool) {
+				if !isDeleted {
+					previous = stream
+				}
+				continueAfter(sweepDelay, previous)
+			})
+		}
+	})
+}
+
+func (s *Service) deleteObjectIfTrimmed(stream string, sealed record.Descriptor, done func(isDeleted bool)) {
+	s.readChosenRecord(stream, func(chosen record.Record, err error) {
+		if err != nil || sealed.End > chosen.StartOffset { // S7: a chosen record has trimmed the object.
+			done(false)
+			return
+		}
+		s.deleteObject(stream, sealed, func(err error) { done(err == nil) })
+	})
+}

@@ -1,0 +1,106 @@
+package repair
+
+import (
+	"slices"
+	"time"
+
+	"github.com/covey-live/baton/internal/core/cluster/topology"
+	"github.com/covey-live/baton/internal/core/env"
+	"github.com/covey-live/baton/internal/core/lease"
+	"github.com/covey-live/baton/internal/core/lease/record"
+	"github.com/covey-live/baton/protocol"
+)
+
+// maxReportsPerTick is several times what a coordinator inspects in that time. Further reports wait.
+const maxReportsPerTick = 8 * maxBatchEntries
+
+// pendingReport is a report that no coordinator has acknowledged. A stream has at most one.
+type pendingReport struct {
+	streamReport
+	dueAt time.Duration
+}
+
+func (s *Service) reportRegister(stored lease.StoredRegister, needsQuorum bool) {
+	report := streamReport{Stream: stored.Stream, From: noOffset}
+	if segments := listSegments(stored); len(segments) > 0 {
+		report.From = segments[0].Start
+	}
+	latest := stored.Record
+	if latest == nil {
+		latest = new(s.node.Lease.GetLocalRecord(stored.Stream))
+		sealed := stored.Descriptor
+		needsQuorum = needsQuorum || sealed.Version > 0 || sealed.End <= latest.StartOffset || sealed.End > latest.SealedEnd
+	} else {
+		needsQuorum = needsQuorum || latest.Deleted || isAwaitingReconnect(*latest) || s.hasTrimmedDescriptor(stored.Stream, *latest)
+	}
+	report.Revision, report.NeedsQuorum = latest.Revision, needsQuorum
+	s.reportStream(report)
+	if task, found := s.tasks.Get(stored.Stream); found && stored.Record != nil && isAwaitingReconnect(*stored.Record) {
+		s.scheduleInspection(task, task.trackReconnectWindow(*stored.Record, s.env.Now()))
+	}
+}
+
+func (s *Service) hasTrimmedDescriptor(stream string, latest record.Record) bool {
+	return latest.StartOffset > 0 && len(selectSegmentsBelow(s.node.Lease.ListLocalDescriptors(stream, 0, 1), latest.StartOffset)) > 0
+}
+
+func (s *Service) reportDamage(stream string, offset protocol.Offset) {
+	s.reportStream(streamReport{Stream: stream, From: offset, NeedsQuorum: true})
+}
+
+func (s *Service) reportStream(report streamReport) {
+	if s.findCoordinator(report.Stream) == s.env.Self {
+		s.requestInspection(report)
+		return
+	}
+	// The reports of all acceptors arrive before the coordinator's own is due, and merge with it.
+	delay := s.getAuditDelay(report)
+	next := pendingReport{report, roundUp(s.env.Now()+delay/3, delay/2)}
+	if pending, found := s.reports.Get(report.Stream); found {
+		next.merge(pending.streamReport)
+		next.dueAt = min(next.dueAt, pending.dueAt)
+	}
+	s.reports.Set(report.Stream, next)
+}
+
+// roundUp aligns deadlines, so that their messages share a batch.
+func roundUp(deadline, interval time.Duration) time.Duration {
+	return deadline.Truncate(interval) + interval
+}
+
+func (s *Service) sendReports() {
+	var batches env.OrderedMap[topology.NodeID, []streamReport]
+	now := s.env.Now()
+	for stream, report := range s.reports.All() {
+		if report.dueAt > now {
+			continue
+		}
+		coordinator := s.findCoordinator(stream)
+		if batch, _ := batches.Get(coordinator); len(batch) < maxReportsPerTick {
+			batches.Set(coordinator, append(batch, report.streamReport))
+			s.reports.Delete(stream)
+		}
+	}
+	for coordinator, reports := range batches.All() {
+		for batch := range slices.Chunk(reports, maxBatchEntries) {
+			s.sendReportBatch(coordinator, batch)
+		}
+	}
+}
+
+func (s *Service) sendReportBatch(coordinator topology.NodeID, batch []streamReport) {
+	env.Call(s.env.Router, coordinator, &reportRequest{batch}, callTimeout, func(_ env.Sender, _ *reportReply, err error) {
+		if err != nil {
+			for _, report := range batch {
+				s.reportStream(report)
+			}
+		}
+	})
+}
+
+func (s *Service) serveReport(_ env.Sender, request *reportRequest, respond func(*reportReply)) {
+	for _, report := range request.Streams {
+		s.requestInspection(report)
+	}
+	respond(&reportReply{})
+}

@@ -1,0 +1,41 @@
+// Package retention decides when a sealed segment expires. Package repair enforces the decision.
+//
+// Invariant: the zero Policy expires nothing.
+package retention
+
+import (
+	"time"
+
+	"github.com/covey-live/baton/internal/core/lease/record"
+	"github.com/covey-live/baton/protocol"
+)
+
+// Policy expires a segment as soon as either limit does. A limit of 0 is disabled.
+type Policy struct {
+	// MaxAge counts from the seal, so every byte is retained at least this long.
+	MaxAge time.Duration
+	// MaxStreamBytes expires a segment once this many sealed bytes of its stream follow it.
+	MaxStreamBytes int64
+}
+
+// CanExpire reports whether any segment in [start, sealedEnd) can expire unless the stream grows.
+func (p Policy) CanExpire(start, sealedEnd protocol.Offset) bool {
+	return start < sealedEnd && (p.MaxAge > 0 || p.reachesSizeLimit(start, sealedEnd))
+}
+
+// GetTimeToLive returns the time until sealed expires, which is 0 if it has expired.
+// expires is false if only growth of the stream beyond sealedEnd can expire it.
+func (p Policy) GetTimeToLive(sealed record.Descriptor, sealedEnd protocol.Offset, now time.Time) (remaining time.Duration, expires bool) {
+	switch {
+	case p.reachesSizeLimit(sealed.End, sealedEnd):
+		return 0, true
+	case p.MaxAge > 0:
+		return max(time.UnixMilli(sealed.SealedAt).Add(p.MaxAge).Sub(now), 0), true
+	default:
+		return 0, false
+	}
+}
+
+func (p Policy) reachesSizeLimit(start, end protocol.Offset) bool {
+	return p.MaxStreamBytes > 0 && start < end && end-start >= protocol.Offset(p.MaxStreamBytes)
+}

@@ -1,0 +1,141 @@
+// Package repair maintains streams without their owners. It restores the copies of sealed segments,
+// archives them, applies retention, closes abandoned streams and deletes obsolete copies.
+// It does no I/O.
+//
+// Every acceptor reports the streams that may need work to the stream's coordinator, which is one
+// of its acceptors. The coordinator audits the copies and directs the replicas. It reads its own
+// registers while a stream is healthy, and changes nothing without reading a quorum.
+// Reports and the choice of coordinator are hints: several coordinators only duplicate work.
+//
+// Invariants (S7):
+//   - A descriptor version lists a new replica only if that node verified its copy up to the
+//     sealed end after the preceding version was chosen.
+//   - A version drops a replica only in exchange for a verified copy, or if the required copies remain.
+//   - A node deletes a copy only if no current or future version can list it without a new verification.
+package repair
+
+import (
+	"time"
+
+	"github.com/covey-live/baton/internal/core/cluster/peers"
+	"github.com/covey-live/baton/internal/core/cluster/topology"
+	"github.com/covey-live/baton/internal/core/env"
+	"github.com/covey-live/baton/internal/core/ingest"
+	"github.com/covey-live/baton/internal/core/lease"
+	"github.com/covey-live/baton/internal/core/lease/record"
+	"github.com/covey-live/baton/internal/core/read"
+	"github.com/covey-live/baton/internal/core/repair/retention"
+	"github.com/covey-live/baton/internal/core/segment"
+)
+
+// Options holds the settings of a Service. All nodes of a cluster should have the same.
+type Options struct {
+	// AuditDelay, doubled at most by jitter, is the time from a fault to the inspection of its streams.
+	// A routine inspection, as after a seal, waits three times as long.
+	AuditDelay time.Duration
+	// UnreachableTimeout is how long a node may be unreachable before its copies are replaced.
+	UnreachableTimeout time.Duration
+	// MaxBytesPerSecond limits the copies that a node receives. With 0, only congestion does.
+	MaxBytesPerSecond int64
+	// ScrubBytesPerSecond limits the reads of the scrubber. 0 disables it.
+	ScrubBytesPerSecond int64
+	// ScrubInterval is the pause between two passes of the scrubber.
+	ScrubInterval time.Duration
+	// SweepInterval is the pause between two searches of the disk, or of the archive, for obsolete copies.
+	SweepInterval time.Duration
+	Retention     retention.Policy
+	// ArchiveSurvivesSiteLoss lets an archived segment drop all its replicas, and not only the third.
+	ArchiveSurvivesSiteLoss bool
+}
+
+// DefaultOptions returns the production settings.
+func DefaultOptions() Options {
+	return Options{
+		AuditDelay:          10 * time.Second,
+		UnreachableTimeout:  10 * time.Minute,
+		ScrubBytesPerSecond: 8 << 20,
+		ScrubInterval:       24 * time.Hour,
+		SweepInterval:       time.Hour,
+	}
+}
+
+// Archive is an object store as one node uses it. Each method calls done once, in a later event.
+type Archive interface {
+	read.Archive
+	// Upload stores this node's copy of a segment, unless the archive has it, and verifies the object.
+	Upload(stream string, sealed record.Descriptor, done func(error))
+	// Delete removes the object of a segment, if there is one.
+	Delete(stream string, sealed record.Descriptor, done func(error))
+	// FindNextStream returns the stream that follows previous in the store's order, and the ID and
+	// offsets of its first object. The name "" both starts and ends the iteration.
+	FindNextStream(previous string, done func(stream string, first record.Descriptor, err error))
+}
+
+// Dependencies are the other parts of the node that a Service uses.
+type Dependencies struct {
+	Chunks  env.ChunkStore
+	Lease   *lease.Service
+	Peers   *peers.Monitor
+	Replica *segment.Replica
+	Ingest  *ingest.Service
+	Egress  *read.Service
+	// Archive is nil if the node has none.
+	Archive Archive
+}
+
+// Service is the repair state machine of one boot of a node.
+type Service struct {
+	env     *env.Env
+	node    Dependencies
+	options Options
+
+	// The state of an acceptor.
+	scanner scanner
+	reports env.OrderedMap[string, pendingReport]
+
+	// The state of a coordinator. tasks has at most one entry for each stream of the node's shards.
+	tasks                               env.OrderedMap[string, *streamTask]
+	localInspections, quorumInspections workQueue[string]
+	// pacedUntil is the earliest start of the next quorum inspection during an outage.
+	pacedUntil time.Duration
+	repairs    workQueue[record.SegmentKey]
+	archivals  workQueue[record.SegmentKey]
+	audits     map[topology.NodeID]*auditBatch
+	backlog    Backlog
+
+	// The state of a replica. No key is in both copies and collecting.
+	copies, uploads transferSet
+	throttle        throttle
+	collections     workQueue[record.SegmentKey]
+	collecting      map[record.SegmentKey]bool
+}
+
+// NewService registers the message handlers and starts the background work.
+func NewService(environment *env.Env, dependencies Dependencies, options Options) *Service {
+	s := &Service{
+		env:               environment,
+		node:              dependencies,
+		options:           options,
+		localInspections:  newWorkQueue[string](maxLocalInspections),
+		quorumInspections: newWorkQueue[string](maxQuorumInspections),
+		repairs:           newWorkQueue[record.SegmentKey](maxConcurrentCopies),
+		archivals:         newWorkQueue[record.SegmentKey](maxConcurrentArchivals),
+		audits:            map[topology.NodeID]*auditBatch{},
+		copies:            newTransferSet(environment, maxConcurrentCopies),
+		uploads:           newTransferSet(environment, maxConcurrentUploads),
+		throttle:          throttle{env: environment, maxBytesPerSecond: options.MaxBytesPerSecond, window: initialWindow},
+		collections:       newWorkQueue[record.SegmentKey](maxConcurrentCollections),
+		collecting:        map[record.SegmentKey]bool{},
+	}
+	env.Serve(environment.Router, s.serveReport)
+	env.Serve(environment.Router, s.serveAudit)
+	env.Serve(environment.Router, s.serveTransfer)
+	env.Serve(environment.Router, s.serveBacklog)
+	env.Handle(environment.Router, s.handleDeletedStream)
+	env.Handle(environment.Router, s.handleObsoleteCopy)
+	dependencies.Egress.OnDamagedCopy(func(stream string, damaged record.Descriptor) { s.reportDamage(stream, damaged.Start) })
+	s.exportMetrics()
+	s.startScanner()
+	s.startSweeps()
+	return s
+}

@@ -1,0 +1,161 @@
+package repair
+
+import (
+	"math"
+	"time"
+
+	"github.com/covey-live/baton/internal/core/env"
+	"github.com/covey-live/baton/internal/core/lease/record"
+	"github.com/covey-live/baton/protocol"
+)
+
+const (
+	// noOffset is above every segment.
+	noOffset = protocol.Offset(math.MaxUint64)
+	// maxQuorumInspections allows about 100 per second, at three round trips of 100 ms each.
+	maxQuorumInspections = 32
+	// maxLocalInspections lets the inspections that are due together fill their audit batches.
+	maxLocalInspections = 4 * maxBatchEntries
+	// outageInspectionsPerDelay, per audit delay, is 10 quorum inspections per second by default.
+	outageInspectionsPerDelay = 100
+	// routineDelayFactor, in audit delays, outlasts a reconnect storm and the owner's move of a descriptor.
+	routineDelayFactor = 3
+	// routineRepairFactor, in audit delays, covers a routine inspection and the copy that it starts.
+	routineRepairFactor = 12
+	// confirmationDelayDivisor shortens the audit delay after a stream's last repair, to 1 s by default.
+	confirmationDelayDivisor = 10
+	// maxRetryShift limits the delay between the inspections of a blocked stream to 16 audit delays.
+	maxRetryShift = 4
+)
+
+// streamTask is a coordinator's state of one stream. It exists while an inspection is scheduled or running.
+type streamTask struct {
+	// streamReport merges the reports that the next inspection covers.
+	streamReport
+	isInspecting bool
+	// gapOffset is where the last local inspection lacked a descriptor register.
+	gapOffset protocol.Offset
+	// timer is nil unless an inspection is scheduled for dueAt.
+	timer      env.Timer
+	dueAt      time.Duration
+	retryCount int
+	backlog    Backlog
+	// repairCount counts the repairs that succeeded since the last inspection started.
+	repairCount int64
+	// broadcastRevision is that of the last deletion that this task announced.
+	broadcastRevision record.Revision
+
+	// disconnectedAt is when this node first saw disconnectedRevision.
+	disconnectedRevision record.Revision
+	disconnectedAt       time.Duration
+}
+
+func isAwaitingReconnect(latest record.Record) bool {
+	return latest.Open == nil && !latest.Ended && latest.Attributes.ReconnectWindow > 0
+}
+
+// trackReconnectWindow returns the rest of the reconnect window of latest. It counts on the local
+// monotonic clock, so a wrong calendar time never ends a stream early.
+func (t *streamTask) trackReconnectWindow(latest record.Record, now time.Duration) time.Duration {
+	if t.disconnectedRevision != latest.Revision {
+		t.disconnectedRevision, t.disconnectedAt = latest.Revision, now
+	}
+	return max(latest.Attributes.ReconnectWindow-(now-t.disconnectedAt), 0)
+}
+
+func (s *Service) getAuditDelay(report streamReport) time.Duration {
+	if report.NeedsQuorum {
+		return s.options.AuditDelay
+	}
+	return routineDelayFactor * s.options.AuditDelay
+}
+
+func (s *Service) requestInspection(report streamReport) {
+	task, found := s.tasks.Get(report.Stream)
+	if !found {
+		task = &streamTask{streamReport: report, gapOffset: noOffset}
+		s.tasks.Set(report.Stream, task)
+	}
+	task.merge(report)
+	task.retryCount = 0
+	if now, delay := s.env.Now(), s.getAuditDelay(report); task.timer == nil || task.dueAt > now+2*delay {
+		s.scheduleInspection(task, roundUp(now+delay/4+s.env.AddJitter(delay*3/4), delay/4)-now)
+	}
+}
+
+// countRepair advances the requested inspection once each under-replicated segment had a repair.
+// Repaired segments stay in the backlog until then.
+func (s *Service) countRepair(stream string) {
+	task, _ := s.tasks.Get(stream)
+	if task.repairCount++; task.repairCount == task.backlog.UnderReplicatedSegments {
+		s.scheduleInspection(task, s.options.AuditDelay/confirmationDelayDivisor)
+	}
+}
+
+// resetRetryDelays retries the blocked streams, because a change of any node may unblock them.
+func (s *Service) resetRetryDelays() {
+	for _, task := range s.tasks.All() {
+		if task.retryCount > 0 {
+			s.requestInspection(task.streamReport)
+		}
+	}
+}
+
+func (s *Service) scheduleRetry(task *streamTask) {
+	s.scheduleInspection(task, s.getRetryDelay(task.retryCount))
+	task.retryCount++
+}
+
+func (s *Service) getRetryDelay(retryCount int) time.Duration {
+	return s.env.AddJitter(s.options.AuditDelay << min(retryCount, maxRetryShift))
+}
+
+// scheduleInspection inspects the stream after delay, unless an inspection is due earlier.
+func (s *Service) scheduleInspection(task *streamTask, delay time.Duration) {
+	delay = min(delay, math.MaxInt64/2) // A client chooses the reconnect window, so dueAt could overflow.
+	dueAt := s.env.Now() + delay
+	if task.timer != nil {
+		if task.dueAt <= dueAt {
+			return
+		}
+		task.timer.Stop()
+	}
+	task.dueAt = dueAt
+	task.timer = s.env.AfterFunc(delay, func() {
+		task.timer = nil
+		s.queueInspection(task)
+	})
+}
+
+func (s *Service) queueInspection(task *streamTask) {
+	queue, inspect := &s.localInspections, s.inspectLocally
+	if task.NeedsQuorum {
+		queue, inspect = &s.quorumInspections, s.paceInspection
+	}
+	if !task.isInspecting {
+		task.isInspecting = true
+		if queue.addJob(task.Stream, task.getPriority(), func(release func()) { inspect(task, release) }) {
+			return
+		}
+		task.isInspecting = false
+	}
+	s.scheduleInspection(task, s.env.AddJitter(s.options.AuditDelay))
+}
+
+// paceInspection leaves the lease layer to takeovers while a node is absent.
+func (s *Service) paceInspection(task *streamTask, release func()) {
+	var delay time.Duration
+	if now := s.env.Now(); s.scanner.hasAbsentNode {
+		delay = max(s.pacedUntil-now, 0)
+		s.pacedUntil = now + delay + s.options.AuditDelay/outageInspectionsPerDelay
+	}
+	s.env.AfterFunc(delay, func() { s.inspectByQuorum(task, release) })
+}
+
+// getPriority puts reconnect windows before audits, and those before retries.
+func (t *streamTask) getPriority() int {
+	if t.disconnectedRevision != (record.Revision{}) {
+		return t.retryCount
+	}
+	return t.retryCount + 1
+}

@@ -1,0 +1,103 @@
+package repair
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/covey-live/baton/internal/core/cluster/topology"
+	"github.com/covey-live/baton/internal/core/env"
+	"github.com/covey-live/baton/internal/core/lease/record"
+)
+
+const (
+	// transferPollInterval is how long a request waits for its transfer before the reply is transferPending.
+	transferPollInterval = 2 * time.Second
+	// maxConcurrentCopies fills the throttle's largest window, since a copy has one fetch in flight.
+	maxConcurrentCopies = maxWindow
+	// maxConcurrentUploads carries a node's 50 MB/s of ingest at 12.5 MB/s per connection.
+	maxConcurrentUploads = 4
+	// maxConcurrentArchivals lets one coordinator use the upload slots of several replicas.
+	maxConcurrentArchivals = 4 * maxConcurrentUploads
+)
+
+// requestTransfer repeats request until node reports its result.
+func (s *Service) requestTransfer(node topology.NodeID, request *transferRequest, done func(error)) {
+	env.Call(s.env.Router, node, request, callTimeout, func(_ env.Sender, reply *transferReply, err error) {
+		switch {
+		case err != nil:
+			done(fmt.Errorf("transfer on node %s: %w", node, err))
+		case reply.Status == transferPending:
+			s.requestTransfer(node, request, done)
+		case reply.Status == transferVerified:
+			done(nil)
+		default:
+			done(fmt.Errorf("transfer on node %s failed: is_upload=%t", node, request.IsUpload))
+		}
+	})
+}
+
+func (s *Service) serveTransfer(_ env.Sender, request *transferRequest, respond func(*transferReply)) {
+	key := record.SegmentKey{Stream: request.Stream, ID: request.Segment.ID}
+	switch {
+	case request.IsUpload && s.node.Archive != nil:
+		s.uploads.joinTransfer(key, request.Priority, respond, func(done func(error)) { s.uploadSegment(request.Stream, request.Segment, done) })
+	case !request.IsUpload && !s.collecting[key]:
+		s.copies.joinTransfer(key, request.Priority, respond, func(done func(error)) { s.copySegment(key, request.Segment, done) })
+	default:
+		respond(&transferReply{transferFailed})
+	}
+}
+
+// transferSet runs the copies or the uploads of a node, and answers the requests that await them.
+type transferSet struct {
+	workQueue[record.SegmentKey]
+	env   *env.Env
+	polls map[record.SegmentKey]*transferPoll
+}
+
+// transferPoll holds the requests for one transfer that arrived within one transferPollInterval.
+type transferPoll struct {
+	responders []func(*transferReply)
+	timer      env.Timer
+}
+
+func newTransferSet(env *env.Env, slotCount int) transferSet {
+	return transferSet{newWorkQueue[record.SegmentKey](slotCount), env, map[record.SegmentKey]*transferPoll{}}
+}
+
+func (t *transferSet) joinTransfer(key record.SegmentKey, priority int, respond func(*transferReply), run func(done func(error))) {
+	if t.polls[key] == nil {
+		t.polls[key] = &transferPoll{timer: t.env.AfterFunc(transferPollInterval, func() { t.sendReplies(key, transferPending) })}
+	}
+	t.polls[key].responders = append(t.polls[key].responders, respond)
+	// If the queue is full, the request that follows transferPending adds the job.
+	t.addJob(key, priority, func(release func()) {
+		run(func(err error) {
+			status := transferVerified
+			if err != nil {
+				status = transferFailed
+			}
+			finish := func() {
+				t.sendReplies(key, status)
+				release()
+			}
+			if t.polls[key] != nil {
+				finish()
+			} else { // The next request is in flight, and must not restart the transfer.
+				t.env.AfterFunc(transferPollInterval/2, finish)
+			}
+		})
+	})
+}
+
+func (t *transferSet) sendReplies(key record.SegmentKey, status transferStatus) {
+	poll := t.polls[key]
+	if poll == nil {
+		return
+	}
+	delete(t.polls, key)
+	poll.timer.Stop()
+	for _, respond := range poll.responders {
+		respond(&transferReply{status})
+	}
+}

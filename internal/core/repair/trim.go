@@ -1,0 +1,113 @@
+package repair
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/covey-live/baton/internal/core/lease/record"
+	"github.com/covey-live/baton/protocol"
+)
+
+// enforceRetention trims the expired segments, and then frees whatever is trimmed or deleted.
+func (i *inspection) enforceRetention(done func(error)) {
+	previous := i.latest.StartOffset
+	i.findRetentionStart(previous, func(start protocol.Offset, listErr error) {
+		purge := func() { i.purgeSegments(0, start, nil, func(err error) { done(cmp.Or(listErr, err)) }) }
+		if start == previous {
+			purge()
+			return
+		}
+		i.node.Ingest.TrimStream(i.stream, start, continueWith(done, func() {
+			i.env.Metrics.Add(trimmedBytesCounter, int(start-previous))
+			purge()
+		}))
+	})
+}
+
+// findRetentionStart returns the end of the expired segments that follow start, and schedules an
+// inspection for the next expiry.
+func (i *inspection) findRetentionStart(start protocol.Offset, done func(protocol.Offset, error)) {
+	policy := i.options.Retention
+	if !policy.CanExpire(start, i.latest.SealedEnd) {
+		done(start, nil)
+		return
+	}
+	i.listDescriptors(i.stream, start, descriptorPageSize, func(page []record.Descriptor, err error) {
+		page = selectSegmentsBelow(page, i.latest.SealedEnd)
+		if err != nil || len(page) == 0 {
+			done(start, err)
+			return
+		}
+		for _, sealed := range page {
+			remaining, expires := policy.GetTimeToLive(sealed, i.latest.SealedEnd, i.env.WallTime())
+			if expires && remaining == 0 {
+				start = sealed.End
+				continue
+			}
+			if expires {
+				i.scheduleInspection(i.task, max(remaining, i.options.AuditDelay))
+			}
+			done(start, nil)
+			return
+		}
+		i.findRetentionStart(start, done)
+	})
+}
+
+// purgeSegments frees the copies, objects and registers of the trimmed segments in [from, end).
+// A register outlives its object, so that a failed deletion is repeated. After such a failure, which
+// is purgeErr, only local copies are freed.
+func (i *inspection) purgeSegments(from, end protocol.Offset, purgeErr error, done func(error)) {
+	if from >= end {
+		done(purgeErr)
+		return
+	}
+	i.node.Lease.ListDescriptors(i.stream, from, descriptorPageSize, func(page []record.Descriptor, err error) {
+		if page = selectSegmentsBelow(page, end); err != nil || len(page) == 0 {
+			done(cmp.Or(purgeErr, err))
+			return
+		}
+		for _, trimmed := range page {
+			i.notifyDroppedReplicas(i.stream, trimmed, nil)
+		}
+		pageEnd := page[len(page)-1].End
+		purgeRest := func(err error) { i.purgeSegments(pageEnd, end, err, done) }
+		if purgeErr != nil {
+			purgeRest(purgeErr)
+			return
+		}
+		runConcurrently(page, func(trimmed record.Descriptor, done func(error)) { i.deleteObject(i.stream, trimmed, done) },
+			continueWith(purgeRest, func() { i.node.Lease.TrimDescriptors(i.stream, pageEnd, purgeRest) }))
+	})
+}
+
+func (i *inspection) broadcastDeletion() {
+	if !i.latest.Deleted || i.task.broadcastRevision == i.latest.Revision {
+		return
+	}
+	i.task.broadcastRevision = i.latest.Revision
+	for _, node := range i.env.Topology.Map().Nodes {
+		if i.node.Peers.GetStatus(node.ID).IsReachable {
+			i.env.Router.Send(node.ID, &deletedStream{i.stream})
+		}
+	}
+}
+
+func selectSegmentsBelow(page []record.Descriptor, end protocol.Offset) []record.Descriptor {
+	return slices.DeleteFunc(slices.Clone(page), func(sealed record.Descriptor) bool { return sealed.End > end })
+}
+
+// deleteObject ignores trimmed.Archived, because an upload precedes the version that records it.
+func (s *Service) deleteObject(stream string, trimmed record.Descriptor, done func(error)) {
+	if s.node.Archive == nil {
+		done(nil)
+		return
+	}
+	s.node.Archive.Delete(stream, trimmed, func(err error) {
+		if err != nil {
+			s.env.Metrics.Add(archiveFailuresCounter, 1)
+			s.env.Logger.Warn("deleting an archive object failed", "stream", stream, "error", err)
+		}
+		done(err)
+	})
+}

@@ -1,0 +1,108 @@
+package segment
+
+import (
+	"github.com/covey-live/baton/internal/core/env"
+	"github.com/covey-live/baton/internal/core/lease/record"
+	"github.com/covey-live/baton/protocol"
+)
+
+const (
+	// maxInlineTailBytes keeps a fence reply within the initial TCP window of the control lane.
+	maxInlineTailBytes = 8 << 10
+	maxTailReplyBytes  = 2 << 20
+	headerPageSize     = 4096
+)
+
+func (r *Replica) handleFence(_ env.Sender, request *Fence, respond func(*FenceReply)) {
+	r.raiseFence(request.Key) // S3: seen or not
+	segment, found := r.segments.Get(request.Key)
+	switch {
+	case !request.Key.ID.IsAfter(r.fences[request.Key.Stream].releasedThrough):
+		respond(&FenceReply{IsSuperseded: true})
+	case request.Boot != r.env.Boot: // S3: only the named boot is authoritative
+		r.reportStoredPrefix(request, respond)
+	case !found:
+		respond(&FenceReply{End: request.Start, IsAuthoritative: true})
+	case segment.pendingWriteCount > 0: // S3: sync what was taken
+		segment.afterWrites = append(segment.afterWrites, func() { respond(segment.buildFenceReply()) })
+		r.chunks.StartSync()
+	default:
+		respond(segment.buildFenceReply())
+	}
+}
+
+// raiseFence also renews the lease, once, so that readers and expiry let the takeover finish.
+func (r *Replica) raiseFence(key record.SegmentKey) {
+	if fence := r.fences[key.Stream]; key.ID.IsAfter(fence.fencedThrough) {
+		fence.fencedThrough = key.ID
+		r.fences[key.Stream] = fence
+	}
+	if segment, found := r.segments.Get(key); found && !segment.isFenced {
+		segment.isFenced, segment.renewedAt = true, r.env.Now()
+		if segment.writer != r.env.Self {
+			r.publishClose(key)
+		}
+	}
+}
+
+func (s *replicaSegment) buildFenceReply() *FenceReply {
+	reply := &FenceReply{End: s.synced, Watermark: s.watermark, IsAuthoritative: true, Flags: s.syncedFlags}
+	if s.synced <= s.watermark+maxInlineTailBytes {
+		reply.Uncommitted = selectChunks(s.shareUncommitted(), s.watermark, s.synced)
+	}
+	return reply
+}
+
+// reportStoredPrefix answers a fence for a segment of an earlier boot. If the store cannot say
+// what it holds, there is no reply: unknown is never absent.
+func (r *Replica) reportStoredPrefix(request *Fence, respond func(*FenceReply)) {
+	r.chunks.FindEnd(request.Key, request.Start, request.Verify, func(end protocol.Offset, err error) {
+		if err != nil {
+			r.env.Logger.Warn("replica cannot answer a fence", "segment", request.Key, "error", err)
+			return
+		}
+		r.countStoredFlags(request.Key, request.Start, &FenceReply{End: end}, respond)
+	})
+}
+
+func (r *Replica) countStoredFlags(key record.SegmentKey, from protocol.Offset, reply *FenceReply, respond func(*FenceReply)) {
+	if from >= reply.End {
+		r.env.Metrics.Add(&nonAuthoritativeReplies, 1)
+		respond(reply)
+		return
+	}
+	r.chunks.ReadHeaders(key, from, reply.End, headerPageSize, func(headers []protocol.ChunkHeader, err error) {
+		if err != nil {
+			r.env.Logger.Warn("replica cannot answer a fence", "segment", key, "error", err)
+			return
+		}
+		for _, header := range headers {
+			reply.Flags.Include(header.Flags)
+		}
+		r.countStoredFlags(key, headers[len(headers)-1].End(), reply, respond)
+	})
+}
+
+func (r *Replica) handleReadTail(_ env.Sender, request *ReadTail, respond func(*ReadTailReply)) {
+	if segment, found := r.segments.Get(request.Key); found {
+		respond(&ReadTailReply{Chunks: selectChunks(segment.shareUncommitted(), request.From, min(request.End, request.From+maxTailReplyBytes))})
+		return
+	}
+	r.chunks.Read(request.Key, request.From, request.End, maxTailReplyBytes, func(chunks []protocol.Chunk, err error) {
+		if err != nil {
+			r.env.Logger.Warn("replica cannot read a tail", "segment", request.Key, "offset", request.From, "error", err)
+		}
+		respond(&ReadTailReply{Chunks: chunks})
+	})
+}
+
+// selectChunks returns a copy of the contiguous chunks that begin at from and start below end.
+func selectChunks(chunks []protocol.Chunk, from, end protocol.Offset) []protocol.Chunk {
+	var selected []protocol.Chunk
+	for _, chunk := range chunks {
+		if chunk.Offset == from && from < end {
+			selected, from = append(selected, chunk), chunk.End()
+		}
+	}
+	return selected
+}

@@ -1,0 +1,206 @@
+// Package segment replicates the bytes of a stream: the writer of a segment, its replicas, and
+// the recovery of its end after a takeover (rules S1 to S6). It does no I/O.
+//
+// Invariants:
+//   - A segment has one writer, so its replicas hold prefixes of the same chunks.
+//   - A replica acknowledges only synced bytes, and nothing that arrives after a fence.
+//   - The fence of a stream never decreases within a boot, and no other boot takes its segments.
+//   - A watermark belongs to one segment and never exceeds what its writer committed.
+package segment
+
+import (
+	"math"
+	"slices"
+	"time"
+
+	"github.com/covey-live/baton/internal/core/cluster/topology"
+	"github.com/covey-live/baton/internal/core/env"
+	"github.com/covey-live/baton/internal/core/lease/record"
+	"github.com/covey-live/baton/protocol"
+)
+
+// Replica stores the open segments that name this boot of the node.
+type Replica struct {
+	// HasReaders reports whether a reader on this node follows stream.
+	HasReaders func(stream string) bool
+
+	env    *env.Env
+	chunks env.ChunkStore
+	// fences has an entry for each stream that was fenced or released here during this boot (S1).
+	fences   map[string]streamFence
+	segments env.OrderedMap[record.SegmentKey, *replicaSegment]
+	commitFeed
+}
+
+type streamFence struct {
+	// fencedThrough is the highest segment that is rejected. It is at least releasedThrough.
+	fencedThrough record.SegmentID
+	// releasedThrough is the highest segment that a chosen record is known to have closed.
+	releasedThrough record.SegmentID
+}
+
+// replicaSegment is the state of a segment from its first append until its release.
+type replicaSegment struct {
+	key    record.SegmentKey
+	writer topology.NodeID
+	// synced <= written. The watermark may exceed both, when the other replicas are ahead.
+	synced, written, watermark protocol.Offset
+	syncedFlags                record.FlagCounts
+	// uncommitted holds the written chunks above the watermark.
+	uncommitted []protocol.Chunk
+	// buffers lists the received payloads that only this segment and the store refer to.
+	buffers []receiveBuffer
+
+	pendingWriteCount int
+	afterWrites       []func()
+	// isFailed is set once a write failed; later writes would leave a hole.
+	isFailed  bool
+	isFenced  bool
+	renewedAt time.Duration
+}
+
+// NewReplica registers the replica's message handlers.
+func NewReplica(environment *env.Env, chunks env.ChunkStore) *Replica {
+	r := &Replica{env: environment, chunks: chunks, fences: map[string]streamFence{}, HasReaders: func(string) bool { return false }}
+	env.Handle(environment.Router, r.handleAppend)
+	env.Handle(environment.Router, r.handleRelease)
+	env.Handle(environment.Router, func(_ env.Sender, message *ReleaseFenced) { r.ReleaseSegment(message.Key) })
+	env.Serve(environment.Router, r.handleFence)
+	env.Serve(environment.Router, r.handleReadTail)
+	environment.Metrics.Add(&FencedWrites, 0)
+	return r
+}
+
+// CountOpenSegments returns the number of segments that have not been released.
+func (r *Replica) CountOpenSegments() int { return r.segments.Len() }
+
+// GetRenewalAge returns the time since the segment's writer, or a takeover, was last heard.
+// It is infinite for a segment that is not open here.
+func (r *Replica) GetRenewalAge(key record.SegmentKey) time.Duration {
+	if segment, found := r.segments.Get(key); found {
+		return r.env.Now() - segment.renewedAt
+	}
+	return math.MaxInt64
+}
+
+// ListExpiredSegments returns the open segments that were not renewed within leaseDuration.
+func (r *Replica) ListExpiredSegments(leaseDuration time.Duration) []record.SegmentKey {
+	var expired []record.SegmentKey
+	now := r.env.Now()
+	for key, segment := range r.segments.All() {
+		if now-segment.renewedAt >= leaseDuration {
+			expired = append(expired, key)
+		}
+	}
+	return expired
+}
+
+// ReleaseSegment drops the in-memory state of a segment that a chosen record has closed.
+func (r *Replica) ReleaseSegment(key record.SegmentKey) {
+	r.raiseFence(key)
+	if fence := r.fences[key.Stream]; key.ID.IsAfter(fence.releasedThrough) {
+		fence.releasedThrough = key.ID
+		r.fences[key.Stream] = fence
+	}
+	r.segments.Delete(key)
+}
+
+func (r *Replica) handleRelease(_ env.Sender, message *Release) {
+	if segment, found := r.segments.Get(message.Key); found && !segment.isFenced {
+		r.advanceWatermark(segment, message.SealedEnd)
+	}
+	r.ReleaseSegment(message.Key)
+}
+
+func (r *Replica) handleAppend(from env.Sender, message *Append) {
+	if message.Boot != r.env.Boot { // S1: a restart fences everything
+		r.env.Router.Send(from.Node, &AppendAck{Key: message.Key, Status: AppendFailed})
+		return
+	}
+	if !message.Key.ID.IsAfter(r.fences[message.Key.Stream].fencedThrough) { // S1: fenced
+		r.env.Metrics.Add(&FencedWrites, 1)
+		r.env.Router.Send(from.Node, &AppendAck{Key: message.Key, Status: AppendFenced})
+		return
+	}
+	segment := r.openSegment(from.Node, message)
+	segment.renewedAt = r.env.Now()
+	if len(message.Chunks) > 0 {
+		r.writeChunks(segment, message)
+	}
+	r.advanceWatermark(segment, message.Watermark)
+}
+
+func (r *Replica) openSegment(writer topology.NodeID, message *Append) *replicaSegment {
+	segment, found := r.segments.Get(message.Key)
+	if !found {
+		segment = &replicaSegment{key: message.Key, writer: writer, synced: message.Start, written: message.Start, watermark: message.Start}
+		r.segments.Set(message.Key, segment)
+	}
+	return segment
+}
+
+func (r *Replica) writeChunks(segment *replicaSegment, message *Append) {
+	chunks := message.Chunks
+	if chunks[0].Offset < segment.written {
+		return // a duplicate
+	}
+	if chunks[0].Offset > segment.written || segment.isFailed { // S1: contiguous
+		r.env.Router.Send(segment.writer, &AppendAck{Key: segment.key, Status: AppendFailed})
+		return
+	}
+	segment.written = chunks[len(chunks)-1].End()
+	segment.uncommitted = append(segment.uncommitted, chunks...)
+	if message.recycle != nil {
+		segment.buffers = append(segment.buffers, receiveBuffer{segment.written, message.recycle})
+	}
+	segment.pendingWriteCount++
+	r.chunks.AppendDeferred(segment.key, chunks, message.MaxSyncDelay, func(err error) { r.completeWrite(segment, chunks, err) }) // S1: ack after the sync
+}
+
+func (r *Replica) completeWrite(segment *replicaSegment, chunks []protocol.Chunk, err error) {
+	if err != nil && !segment.isFailed {
+		segment.isFailed = true
+		r.env.Logger.Warn("replica cannot write segment", "segment", segment.key, "error", err)
+	}
+	ack := &AppendAck{Key: segment.key, Status: AppendFailed}
+	if !segment.isFailed {
+		for _, chunk := range chunks {
+			segment.synced = chunk.End()
+			segment.syncedFlags.Include(chunk.Flags)
+		}
+		ack.Status, ack.Synced, ack.HasReaders = AppendSynced, segment.synced, r.HasReaders(segment.key.Stream)
+	}
+	r.env.Router.Send(segment.writer, ack)
+
+	if segment.pendingWriteCount--; segment.pendingWriteCount == 0 {
+		for _, waiter := range segment.afterWrites {
+			waiter()
+		}
+		segment.afterWrites = nil
+	}
+}
+
+func (r *Replica) advanceWatermark(segment *replicaSegment, watermark protocol.Offset) {
+	segment.watermark = max(segment.watermark, watermark)
+	var committed []protocol.Chunk
+	committed, segment.uncommitted = splitChunks(segment.uncommitted, segment.watermark) // S6
+	if len(committed) > 0 && segment.writer != r.env.Self && r.HasReaders(segment.key.Stream) {
+		segment.buffers = nil // Readers may retain the payloads.
+		r.publishCommit(segment.key, committed)
+	}
+	segment.recycleBuffers()
+}
+
+// splitChunks returns a copy of the chunks below offset, and removes them from chunks in place.
+func splitChunks(chunks []protocol.Chunk, offset protocol.Offset) (below, rest []protocol.Chunk) {
+	count := 0
+	for count < len(chunks) && chunks[count].End() <= offset {
+		count++
+	}
+	below = slices.Clone(chunks[:count])
+	clear(chunks[:count])
+	if count == len(chunks) {
+		return below, chunks[:0]
+	}
+	return below, chunks[count:]
+}

@@ -1,0 +1,108 @@
+package direct
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/covey-live/baton/internal/core/ingest"
+	"github.com/covey-live/baton/internal/media"
+	"github.com/covey-live/baton/internal/node/publish"
+	"github.com/covey-live/baton/protocol"
+)
+
+const (
+	// resumeTimeout is how long a session tries to regain its lease. Then it disconnects the
+	// encoder, which may reach a better node, and its uncommitted bytes are lost.
+	resumeTimeout       = 10 * time.Second
+	resumeRetryInterval = 100 * time.Millisecond
+	commitPollInterval  = 10 * time.Millisecond
+)
+
+// session is the media.Sink of one encoder connection.
+type session struct {
+	publisher *publish.Service
+	// hello is the last one sent, with AckedOffset kept current.
+	hello      ingest.Hello
+	connection *publish.Connection
+	// unacked ends at written. The window of the connection bounds it.
+	unacked     []protocol.Chunk
+	written     protocol.Offset
+	err         error
+	unbindToken func()
+}
+
+func startSession(publisher *publish.Service, hello ingest.Hello) (*session, error) {
+	s := &session{publisher: publisher, hello: hello}
+	err := s.acquireLease()
+	s.written = s.hello.AckedOffset
+	return s, err
+}
+
+func (s *session) WriteChunk(input media.Chunk) error {
+	chunk := protocol.NewChunk(s.written, input.Payload)
+	chunk.Timestamp, chunk.Flags = input.Timestamp, input.Flags
+	s.unacked, s.written = append(s.unacked, chunk), chunk.End()
+	_ = s.connection.Write(chunk) // releaseCommitted returns the same error.
+	return s.maintainLease()
+}
+
+// Close waits until every chunk is committed.
+func (s *session) Close() error {
+	s.unbindToken()
+	for len(s.unacked) > 0 && s.maintainLease() == nil {
+		time.Sleep(commitPollInterval)
+	}
+	s.connection.Close(nil)
+	return s.err
+}
+
+// maintainLease releases committed chunks, and resumes the session if its connection has closed.
+func (s *session) maintainLease() error {
+	err := s.releaseCommitted()
+	if err == nil || s.err != nil {
+		return s.err
+	}
+	for deadline := time.Now().Add(resumeTimeout); canResume(err) && time.Now().Before(deadline); {
+		time.Sleep(resumeRetryInterval)
+		err = s.acquireLease()
+	}
+	if err != nil {
+		s.err = fmt.Errorf("%w (unacked_bytes=%d)", err, protocol.CountPayloadBytes(s.unacked))
+	}
+	return s.err
+}
+
+func canResume(err error) bool {
+	code := protocol.GetCode(err)
+	return code.IsRetryable() && code != protocol.CodeDraining
+}
+
+// acquireLease takes over the stream on a new connection, and resends the uncommitted chunks.
+func (s *session) acquireLease() error {
+	s.connection = s.publisher.Open(nil)
+	s.hello.Attempt++
+	if err := s.connection.Start(s.hello); err != nil {
+		s.connection.Close(err)
+	}
+	if err := s.releaseCommitted(); err != nil {
+		return err
+	}
+	s.hello.State.Attempt = s.hello.Attempt
+	s.hello.State.AdmittedAt = cmp.Or(s.hello.State.AdmittedAt, time.Now().UnixMilli()) // The session now counts as resuming.
+	for _, chunk := range s.unacked {
+		if err := s.connection.Write(chunk); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// releaseCommitted waits for the takeover, and returns an error once the connection has closed.
+func (s *session) releaseCommitted() error {
+	committed, err := s.connection.WaitForResume()
+	s.hello.AckedOffset = max(s.hello.AckedOffset, committed)
+	s.unacked = slices.DeleteFunc(s.unacked, func(chunk protocol.Chunk) bool { return chunk.End() <= committed })
+	return err
+}

@@ -1,0 +1,56 @@
+package api
+
+import (
+	"net/http"
+	"slices"
+
+	"github.com/covey-live/baton/internal/auth"
+	"github.com/covey-live/baton/internal/core/cluster/topology"
+	"github.com/covey-live/baton/internal/core/repair"
+	"github.com/covey-live/baton/internal/node/host"
+	"github.com/covey-live/baton/protocol"
+)
+
+func (s *Server) handleClusterStatus(w http.ResponseWriter, r *http.Request) {
+	if err := s.authorizeCluster(r, auth.ActionRead); err != nil {
+		writeError(w, err)
+		return
+	}
+	status, err := host.Await(r.Context(), s.Loop, func(done func(protocol.ClusterStatus, error)) {
+		s.Engine.Repair.SumBacklogs(func(backlog repair.Backlog) {
+			status := s.describeCluster()
+			status.UnderReplicatedSegments, status.UnarchivedSegments = backlog.UnderReplicatedSegments, backlog.UnarchivedSegments
+			done(status, nil)
+		})
+	})
+	writeResult(w, status, err)
+}
+
+// describeCluster runs in an event.
+func (s *Server) describeCluster() protocol.ClusterStatus {
+	clusterMap := s.Engine.Env.Topology.Map()
+	status := protocol.ClusterStatus{Node: string(s.Engine.Env.Self), MapVersion: clusterMap.Version, IsReady: s.findReadinessError() == nil}
+	awaitedNodes := slices.Concat(s.Engine.Lease.GetStatus().AwaitedNodes, s.Engine.Ingest.ListAwaitedNodes())
+	slices.Sort(awaitedNodes)
+	for _, node := range slices.Compact(awaitedNodes) {
+		status.AwaitedNodes = append(status.AwaitedNodes, string(node))
+	}
+	for _, node := range clusterMap.Nodes {
+		peer := s.Engine.Peers.GetStatus(node.ID)
+		if peer.IsReachable && peer.IsDraining {
+			node.State = topology.NodeDraining
+		}
+		status.Nodes = append(status.Nodes, protocol.NodeStatus{
+			Name:                  string(node.ID),
+			Site:                  node.Site,
+			Region:                node.Region,
+			URL:                   node.ClientURL,
+			State:                 node.State.String(),
+			IsReachable:           peer.IsReachable,
+			RoundTripMilliseconds: float64(peer.RoundTrip.Microseconds()) / 1000,
+			AcceptsSegments:       peer.AcceptsSegments,
+			OpenSegmentCount:      peer.OpenSegmentCount,
+		})
+	}
+	return status
+}

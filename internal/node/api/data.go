@@ -1,0 +1,117 @@
+package api
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"io"
+	"net/http"
+	"strconv"
+	"time"
+
+	"github.com/covey-live/baton/internal/auth"
+	"github.com/covey-live/baton/internal/core/read"
+	"github.com/covey-live/baton/internal/node/logreader"
+	"github.com/covey-live/baton/protocol"
+)
+
+// dataFormat is one value of the "format" parameter.
+type dataFormat struct {
+	setHeader func(http.Header, *logreader.Cursor)
+	sendBody  func(context.Context, *bodyWriter, *logreader.Cursor) error
+}
+
+var dataFormats = map[string]dataFormat{
+	"raw":    {setPayloadHeader, sendPayloads},
+	"chunks": {setFramesHeader, sendFrames},
+}
+
+func (s *Server) handleStreamData(w http.ResponseWriter, r *http.Request) {
+	stream, claims, authorizeError := s.authorizeStream(r, auth.ActionRead)
+	offset, offsetError := parseOffsetParameter(r, "offset", 0)
+	follow, followError := parseBooleanParameter(r, "follow")
+	format, formatError := parseDataFormat(r, follow)
+	if err := cmp.Or(authorizeError, offsetError, followError, formatError); err != nil {
+		writeError(w, err)
+		return
+	}
+	ctx, release := s.Keyring.BindContext(r.Context(), claims)
+	defer release()
+	cursor, err := s.Reader.OpenRead(ctx, stream, offset, follow)
+	if err != nil {
+		writeError(w, err)
+		return
+	}
+	defer cursor.Close()
+	w.Header().Set("Cache-Control", "no-store")
+	format.setHeader(w.Header(), cursor)
+	sendStreamingBody(w, r, func(body *bodyWriter) error { return format.sendBody(ctx, body, cursor) })
+}
+
+func parseDataFormat(r *http.Request, follow bool) (dataFormat, error) {
+	name := cmp.Or(r.URL.Query().Get("format"), "raw")
+	format, found := dataFormats[name]
+	if !found {
+		return format, protocol.Errorf(protocol.CodeBadRequest, "parameter format=%.40q is neither raw nor chunks", name)
+	}
+	if follow && name == "raw" && !r.ProtoAtLeast(1, 1) {
+		return format, protocol.Errorf(protocol.CodeBadRequest, "follow=true needs HTTP/1.1 or format=chunks: %s cannot mark a truncated reply", r.Proto)
+	}
+	return format, nil
+}
+
+func setPayloadHeader(header http.Header, cursor *logreader.Cursor) {
+	header.Set("Content-Type", "application/octet-stream")
+	if cursor.GetEnd() != read.NoEnd {
+		header.Set("Content-Length", strconv.FormatUint(uint64(cursor.GetEnd()-cursor.GetOffset()), 10))
+	}
+}
+
+// sendPayloads sends the bytes from the cursor's offset to its end.
+func sendPayloads(ctx context.Context, body *bodyWriter, cursor *logreader.Cursor) error {
+	for body.flush() == nil {
+		offset := cursor.GetOffset()
+		chunks, err := cursor.ReadChunks(ctx, nil)
+		if errors.Is(err, io.EOF) {
+			return nil
+		}
+		if err != nil {
+			return err
+		}
+		for _, chunk := range chunks {
+			body.write(chunk.Payload[max(offset, chunk.Offset)-chunk.Offset:])
+		}
+	}
+	return body.err
+}
+
+func setFramesHeader(header http.Header, _ *logreader.Cursor) {
+	header.Set("Content-Type", protocol.ChunksContentType)
+}
+
+// sendFrames sends the body that protocol.ChunksContentType describes.
+func sendFrames(ctx context.Context, body *bodyWriter, cursor *logreader.Cursor) error {
+	heartbeatTimer := time.NewTimer(protocol.NodeHeartbeatInterval)
+	defer heartbeatTimer.Stop()
+	var prefix []byte
+	for body.flush() == nil {
+		heartbeatTimer.Reset(protocol.NodeHeartbeatInterval)
+		chunks, err := cursor.ReadChunks(ctx, heartbeatTimer.C)
+		switch {
+		case errors.Is(err, io.EOF):
+			body.write(protocol.AppendDelimitedFrame(nil, &protocol.Ended{EndOffset: cursor.GetOffset()}))
+			return body.err
+		case err != nil:
+			body.write(protocol.AppendDelimitedFrame(nil, protocol.NewRefuse(err)))
+			return cmp.Or(body.flush(), err)
+		case len(chunks) == 0:
+			body.write(protocol.AppendDelimitedFrame(nil, &protocol.Heartbeat{}))
+		}
+		for _, chunk := range chunks {
+			prefix = protocol.AppendDelimitedChunkPrefix(prefix[:0], chunk.ChunkHeader)
+			body.write(prefix)
+			body.write(chunk.Payload)
+		}
+	}
+	return body.err
+}

@@ -1,0 +1,58 @@
+package api
+
+import (
+	"net/http"
+
+	"github.com/covey-live/baton/internal/core/cluster/topology"
+	"github.com/covey-live/baton/protocol"
+)
+
+func handleLiveness(w http.ResponseWriter, _ *http.Request) {
+	writeJSON(w, map[string]string{"status": "ok"})
+}
+
+func (s *Server) handleReadiness(w http.ResponseWriter, _ *http.Request) {
+	writeResult(w, map[string]string{"status": "ready"}, s.CheckReadiness())
+}
+
+// CheckReadiness returns the reason why clients should avoid this node, or nil.
+func (s *Server) CheckReadiness() error {
+	err := protocol.Errorf(protocol.CodeDraining, "the node has stopped")
+	s.Loop.Run(func() { err = s.findReadinessError() })
+	return err
+}
+
+// findReadinessError runs in an event.
+func (s *Server) findReadinessError() error {
+	self := s.Engine.Env.Self
+	member, isMember := s.Engine.Env.Topology.Map().FindNode(self)
+	switch status := s.Engine.Lease.GetStatus(); {
+	case !isMember:
+		return protocol.Errorf(protocol.CodeUnavailable, "node %s is not in the cluster map: add it with 'baton cluster add'", self)
+	case member.State == topology.NodeDraining || s.Engine.Peers.GetStatus(self).IsDraining:
+		return protocol.Errorf(protocol.CodeDraining, "node %s is draining", self)
+	case s.Engine.Env.Topology.Map().IsLost(self):
+		return protocol.Errorf(protocol.CodeUnavailable, "node %s was removed from the cluster", self)
+	case status.StoreError != nil:
+		return protocol.Errorf(protocol.CodeUnavailable, "the disk of node %s failed", self)
+	case !status.IsCaughtUp:
+		return protocol.Errorf(protocol.CodeUnavailable, "node %s is catching up, and awaits %v", self, status.AwaitedNodes)
+	case !s.canReachQuorum():
+		return protocol.Errorf(protocol.CodeNoQuorum, "node %s cannot reach a quorum", self)
+	case !s.Engine.Peers.CanReachWriteQuorum():
+		return protocol.Errorf(protocol.CodeNoQuorum, "node %s has no write quorum: fewer than 2 reachable sites have a disk that is neither full nor failed", self)
+	}
+	return s.Keyring.CheckFreshness()
+}
+
+// canReachQuorum requires a majority in most shards and not in all, because three dead acceptors
+// of one shard must not take every node out of service.
+func (s *Server) canReachQuorum() bool {
+	shards, reachableCount := s.Engine.Env.Topology.Map().Shards, 0
+	for _, shard := range shards {
+		if s.Engine.Peers.IsMajorityReachable(shard.Group.Members) {
+			reachableCount++
+		}
+	}
+	return 2*reachableCount > len(shards)
+}

@@ -1,0 +1,126 @@
+package api
+
+import (
+	"context"
+	"net/http"
+	"time"
+
+	"github.com/covey-live/baton/internal/auth"
+	"github.com/covey-live/baton/internal/config"
+	"github.com/covey-live/baton/internal/core/cluster/topology"
+	"github.com/covey-live/baton/internal/node/host"
+	"github.com/covey-live/baton/protocol"
+)
+
+const (
+	// MembershipPath returns a membership.Progress. Changes are posted to MembershipPath/ACTION.
+	MembershipPath = "/v1/cluster/membership"
+	// maxMembershipBodyBytes holds 1,000 nodes at 250 bytes each.
+	maxMembershipBodyBytes = 256 << 10
+	// membershipTimeout leaves time for the error reply within replyTimeout.
+	membershipTimeout = 20 * time.Second
+)
+
+// MembershipChange is the body of a change of membership.
+type MembershipChange struct {
+	// Nodes is for the action "add".
+	Nodes []NewNode `json:"nodes,omitempty"`
+	// Targets names the nodes or sites of every other action.
+	Targets []string `json:"targets,omitempty"`
+	// AcceptDataLoss lets "declare-lost" cover more than one site.
+	AcceptDataLoss bool `json:"accept_data_loss,omitempty"`
+}
+
+// NewNode describes a node to add.
+type NewNode struct {
+	Name        string `json:"name"`
+	Region      string `json:"region"`
+	PeerAddress string `json:"peer_address"`
+	ClientURL   string `json:"client_url"`
+}
+
+func (s *Server) handleMembershipProgress(w http.ResponseWriter, r *http.Request) {
+	if err := s.authorizeCluster(r, auth.ActionAdmin); err != nil {
+		writeError(w, err)
+		return
+	}
+	progress, err := host.Await(r.Context(), s.Loop, s.Engine.Membership.GetProgress)
+	writeResult(w, progress, err)
+}
+
+func (s *Server) handleMembershipChange(w http.ResponseWriter, r *http.Request) {
+	if err := s.authorizeCluster(r, auth.ActionAdmin); err != nil {
+		writeError(w, err)
+		return
+	}
+	var change MembershipChange
+	if err := decodeBody(w, r, maxMembershipBodyBytes, &change); err != nil {
+		writeError(w, err)
+		return
+	}
+	ctx, cancel := context.WithTimeout(r.Context(), membershipTimeout)
+	defer cancel()
+	action := r.PathValue("action")
+	status, err := host.Await(ctx, s.Loop, func(done func(protocol.ClusterStatus, error)) {
+		s.startChange(action, change, func(err error) { done(s.describeCluster(), err) })
+	})
+	if err != nil {
+		writeError(w, err)
+		return
+	}
+	s.Logger.Info("membership change recorded", "action", action, "targets", change.Targets, "nodes", change.Nodes, "client_address", r.RemoteAddr)
+	writeJSON(w, status)
+}
+
+// startChange runs in an event.
+func (s *Server) startChange(action string, change MembershipChange, done func(error)) {
+	service := s.Engine.Membership
+	var start func([]topology.NodeID, func(error))
+	switch action {
+	case "add":
+		s.startAddition(change.Nodes, done)
+		return
+	case "drain":
+		start = service.DrainNodes
+	case "undrain":
+		start = service.UndrainNodes
+	case "remove":
+		start = service.RemoveNodes
+	case "declare-lost":
+		start = func(nodes []topology.NodeID, done func(error)) {
+			service.DeclareLost(nodes, change.AcceptDataLoss, done)
+		}
+	default:
+		done(protocol.Errorf(protocol.CodeNotFound, "action %.40q is not add, drain, undrain, remove or declare-lost", action))
+		return
+	}
+	nodes, err := topology.SelectNodes(s.Engine.Env.Topology.Map().Nodes, change.Targets)
+	if err != nil {
+		done(protocol.Errorf(protocol.CodeBadRequest, "%v", err))
+		return
+	}
+	var ids []topology.NodeID
+	for _, node := range nodes {
+		ids = append(ids, node.ID)
+	}
+	start(ids, done)
+}
+
+func (s *Server) startAddition(entries []NewNode, done func(error)) {
+	if len(entries) == 0 {
+		done(protocol.Errorf(protocol.CodeBadRequest, "nodes is empty, expected the nodes to add"))
+		return
+	}
+	var layout config.Topology
+	for _, entry := range entries {
+		layout.Nodes = append(layout.Nodes, config.TopologyNode{Name: entry.Name, Region: entry.Region, PeerAddress: entry.PeerAddress, ClientURL: entry.ClientURL})
+	}
+	nodes := layout.ListNodes()
+	for index, node := range nodes {
+		if err := config.ValidateNode(node); err != nil {
+			done(protocol.Errorf(protocol.CodeBadRequest, "nodes[%d]: %v", index, err))
+			return
+		}
+	}
+	s.Engine.Membership.AddNodes(nodes, done)
+}

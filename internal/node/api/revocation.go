@@ -1,0 +1,54 @@
+package api
+
+import (
+	"net/http"
+	"time"
+
+	"github.com/covey-live/baton/internal/auth"
+	"github.com/covey-live/baton/internal/node/host"
+	"github.com/covey-live/baton/protocol"
+)
+
+// Revocation is the body of POST /v1/revocations, with either Token or both ID and ExpiresAt.
+// The reply has ID and ExpiresAt.
+type Revocation struct {
+	Token     string    `json:"token,omitempty"`
+	ID        string    `json:"id,omitempty"`
+	ExpiresAt time.Time `json:"expires_at,omitzero"`
+}
+
+func (s *Server) handleRevocation(w http.ResponseWriter, r *http.Request) {
+	revocation, err := s.parseRevocation(w, r)
+	if err == nil {
+		_, err = host.Await(r.Context(), s.Loop, func(done func(struct{}, error)) {
+			s.Revocations.Revoke(revocation.ID, revocation.ExpiresAt, func(err error) { done(struct{}{}, err) })
+		})
+	}
+	if err != nil {
+		writeError(w, err)
+		return
+	}
+	s.Logger.Info("token revoked", "token_id", revocation.ID, "expires_at", revocation.ExpiresAt, "client_address", r.RemoteAddr)
+	writeJSON(w, revocation)
+}
+
+func (s *Server) parseRevocation(w http.ResponseWriter, r *http.Request) (Revocation, error) {
+	if err := s.authorizeCluster(r, auth.ActionAdmin); err != nil {
+		return Revocation{}, err
+	}
+	var body Revocation
+	if err := decodeBody(w, r, 2*auth.MaxTokenBytes, &body); err != nil {
+		return Revocation{}, err
+	}
+	if body.Token != "" {
+		claims, err := s.Keyring.ParseToken(body.Token)
+		if err != nil {
+			return Revocation{}, protocol.Errorf(protocol.CodeBadRequest, "the token to revoke is not valid: %v", err)
+		}
+		return Revocation{ID: claims.ID, ExpiresAt: claims.ExpiresAt.UTC()}, nil
+	}
+	if body.ID == "" || len(body.ID) > auth.MaxTokenIDBytes || !body.ExpiresAt.After(time.Now()) {
+		return Revocation{}, protocol.Errorf(protocol.CodeBadRequest, "expected a token, or an id of 1 to %d bytes with a future expires_at", auth.MaxTokenIDBytes)
+	}
+	return body, nil
+}

@@ -1,0 +1,163 @@
+// Package api is the HTTP interface of a node. docs/http-api.md is its reference.
+//
+// Invariants:
+//   - Every error reply of a handler is a JSON protocol.Error.
+//   - Every read from and write to a client has a deadline, so a stalled client costs bounded
+//     memory for a bounded time.
+//   - No URL is logged, because its query may hold a token.
+package api
+
+import (
+	"errors"
+	"log/slog"
+	"net/http"
+	"net/url"
+	"runtime/debug"
+	"strings"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promhttp"
+
+	"github.com/covey-live/baton/internal/auth"
+	"github.com/covey-live/baton/internal/auth/revocation"
+	"github.com/covey-live/baton/internal/core/engine"
+	"github.com/covey-live/baton/internal/media/hls"
+	"github.com/covey-live/baton/internal/node/api/statuspage"
+	"github.com/covey-live/baton/internal/node/host"
+	"github.com/covey-live/baton/internal/node/logreader"
+	"github.com/covey-live/baton/internal/node/publish"
+	"github.com/covey-live/baton/protocol"
+)
+
+const (
+	// requestReadTimeout covers the TLS handshake, and then the request, on a poor cellular link.
+	requestReadTimeout = 10 * time.Second
+	// replyTimeout covers a whole reply. A streaming handler extends it before each write.
+	replyTimeout = 30 * time.Second
+	// keepAliveTimeout exceeds the 60 s after which common load balancers close idle connections.
+	keepAliveTimeout = 75 * time.Second
+	// maxHeaderBytes holds a token of auth.MaxTokenBytes and a browser's headers.
+	maxHeaderBytes = 16 << 10
+)
+
+var routeMethods = []string{http.MethodGet, http.MethodHead, http.MethodPost, http.MethodPut, http.MethodDelete}
+
+// Server holds what the handlers use. Its fields do not change once it serves requests.
+type Server struct {
+	Loop        *host.Loop
+	Engine      *engine.Engine
+	Keyring     *auth.Keyring
+	Revocations *revocation.Service
+	Publisher   *publish.Service
+	Reader      *logreader.Reader
+	HLS         *hls.Service
+	Gatherer    prometheus.Gatherer
+	Logger      *slog.Logger
+}
+
+func (s *Server) registerRoutes(mux *http.ServeMux) {
+	mux.HandleFunc("GET /healthz", handleLiveness)
+	mux.HandleFunc("GET /readyz", s.handleReadiness)
+	mux.Handle("GET /metrics", promhttp.HandlerFor(s.Gatherer, promhttp.HandlerOpts{DisableCompression: true}))
+	mux.HandleFunc("GET /v1/cluster", s.handleClusterStatus)
+	mux.HandleFunc("GET "+MembershipPath, s.handleMembershipProgress)
+	mux.HandleFunc("POST "+MembershipPath+"/{action}", s.handleMembershipChange)
+	mux.HandleFunc("POST /v1/revocations", s.handleRevocation)
+	mux.HandleFunc("GET /v1/streams", s.handleListStreams)
+	mux.HandleFunc("GET /v1/streams/{name}", s.handleStreamStatus)
+	mux.HandleFunc("GET /v1/streams/{name}/epoch", s.handleStreamEpoch)
+	mux.HandleFunc("DELETE /v1/streams/{name}", s.handleDeleteStream)
+	mux.HandleFunc("POST /v1/streams/{name}/end", s.handleEndStream)
+	mux.HandleFunc("GET /v1/streams/{name}/publish", s.handlePublish)
+	mux.HandleFunc("GET /v1/streams/{name}/data", s.handleStreamData)
+	mux.HandleFunc("GET /v1/streams/{name}/hls/{file}", s.handleHLS)
+	statuspage.RegisterRoutes(mux)
+}
+
+// NewHTTPServer returns a server for the API with its timeouts and limits. It speaks only
+// HTTP/1.1: WebSocket needs it, and one request per connection keeps the memory bound simple.
+func (s *Server) NewHTTPServer() *http.Server {
+	var protocols http.Protocols
+	protocols.SetHTTP1(true)
+	return &http.Server{
+		Handler:        s.NewHandler(),
+		Protocols:      &protocols,
+		ReadTimeout:    requestReadTimeout,
+		WriteTimeout:   replyTimeout,
+		IdleTimeout:    keepAliveTimeout,
+		MaxHeaderBytes: maxHeaderBytes,
+		// Clients race their dials and close the losers, so a failed handshake is routine.
+		ErrorLog: slog.NewLogLogger(s.Logger.Handler(), slog.LevelDebug),
+	}
+}
+
+// NewHandler returns the handler of every route.
+func (s *Server) NewHandler() http.Handler {
+	mux := http.NewServeMux()
+	s.registerRoutes(mux)
+	mux.HandleFunc("/", func(w http.ResponseWriter, r *http.Request) { handleUnknownRoute(mux, w, r) })
+	return s.logPanics(allowAnyOrigin(rejectMalformedQuery(mux)))
+}
+
+// logPanics reports a handler's panic as an error, because ErrorLog has the debug level.
+func (s *Server) logPanics(next http.Handler) http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		defer func() {
+			if cause := recover(); cause != nil {
+				if err, _ := cause.(error); !errors.Is(err, http.ErrAbortHandler) {
+					s.Logger.Error("handler panicked", "route", r.Pattern, "cause", cause, "stack", string(debug.Stack()))
+				}
+				panic(cause)
+			}
+		}()
+		next.ServeHTTP(w, r)
+	})
+}
+
+// allowAnyOrigin lets players on any page call the API. That is safe because a browser attaches
+// no credential by itself: the API uses no cookies.
+func allowAnyOrigin(next http.Handler) http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		header := w.Header()
+		header.Set("Access-Control-Allow-Origin", "*")
+		header.Set("Access-Control-Expose-Headers", "*")
+		header.Set("X-Content-Type-Options", "nosniff")
+		if r.Method != http.MethodOptions {
+			next.ServeHTTP(w, r)
+			return
+		}
+		header.Set("Access-Control-Allow-Methods", strings.Join(routeMethods, ", "))
+		header.Set("Access-Control-Allow-Headers", "Authorization, Content-Type, Range")
+		header.Set("Access-Control-Max-Age", "86400")
+		w.WriteHeader(http.StatusNoContent)
+	})
+}
+
+// rejectMalformedQuery is needed because URL.Query drops a malformed parameter, for which a
+// handler would then use the default.
+func rejectMalformedQuery(next http.Handler) http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if _, err := url.ParseQuery(r.URL.RawQuery); err != nil {
+			writeError(w, protocol.Errorf(protocol.CodeBadRequest, "the query is malformed: %v", err))
+			return
+		}
+		next.ServeHTTP(w, r)
+	})
+}
+
+func handleUnknownRoute(mux *http.ServeMux, w http.ResponseWriter, r *http.Request) {
+	var allowedMethods []string
+	for _, method := range routeMethods {
+		if _, pattern := mux.Handler(&http.Request{Method: method, URL: r.URL}); pattern != "/" {
+			allowedMethods = append(allowedMethods, method)
+		}
+	}
+	if len(allowedMethods) == 0 {
+		writeError(w, protocol.Errorf(protocol.CodeNotFound, "no route has the path %.200q", r.URL.Path))
+		return
+	}
+	allowed := strings.Join(allowedMethods, ", ")
+	w.Header().Set("Allow", allowed)
+	writeJSONWithStatus(w, http.StatusMethodNotAllowed, protocol.Errorf(protocol.CodeBadRequest, "path %.200q does not allow method %.20q, expected %s", r.URL.Path, r.Method, allowed))
+}

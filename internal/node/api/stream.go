@@ -1,0 +1,84 @@
+package api
+
+import (
+	"cmp"
+	"context"
+	"net/http"
+
+	"github.com/covey-live/baton/internal/auth"
+	"github.com/covey-live/baton/internal/core/lease/record"
+	"github.com/covey-live/baton/internal/core/read"
+	"github.com/covey-live/baton/protocol"
+)
+
+func (s *Server) handleStreamStatus(w http.ResponseWriter, r *http.Request) {
+	stream, _, authorizeError := s.authorizeStream(r, auth.ActionRead)
+	before, beforeError := parseOffsetParameter(r, "before", read.NoEnd)
+	pageSize, pageSizeError := parsePageSize(r)
+	if err := cmp.Or(authorizeError, beforeError, pageSizeError); err != nil {
+		writeError(w, err)
+		return
+	}
+	status, err := s.resolveStreamStatus(r.Context(), stream, before, pageSize)
+	writeResult(w, status, err)
+}
+
+func (s *Server) resolveStreamStatus(ctx context.Context, stream string, before protocol.Offset, pageSize int) (protocol.StreamStatus, error) {
+	snapshot, err := s.Reader.ResolveSnapshot(ctx, stream)
+	if err != nil {
+		return protocol.StreamStatus{}, err
+	}
+	segments, err := s.Reader.ListSealedSegments(ctx, snapshot, before, pageSize)
+	if err != nil {
+		return protocol.StreamStatus{}, err
+	}
+	if open := snapshot.Record.Open; open != nil && open.Start < before {
+		segments = append(segments, *open)
+	}
+	return newStreamStatus(snapshot, segments[max(0, len(segments)-pageSize):]), nil
+}
+
+func newStreamStatus(snapshot read.Snapshot, page []record.Descriptor) protocol.StreamStatus {
+	status := protocol.StreamStatus{
+		Name:            snapshot.Stream,
+		State:           snapshot.GetState(),
+		Epoch:           snapshot.Record.Revision.Epoch,
+		Owner:           string(snapshot.Record.Owner),
+		StartOffset:     snapshot.Record.StartOffset,
+		CommittedOffset: snapshot.CommittedOffset,
+		Segments:        make([]protocol.SegmentStatus, len(page)),
+	}
+	for index, segment := range page {
+		status.Segments[index] = newSegmentStatus(segment, snapshot.CommittedOffset)
+	}
+	if len(page) > 0 && page[0].Start > status.StartOffset {
+		status.NextBefore = page[0].Start
+	}
+	return status
+}
+
+func newSegmentStatus(segment record.Descriptor, committed protocol.Offset) protocol.SegmentStatus {
+	replicas := make([]string, len(segment.Replicas))
+	for index, replica := range segment.Replicas {
+		replicas[index] = string(replica.Node)
+	}
+	return protocol.SegmentStatus{
+		Epoch:       segment.ID.Epoch,
+		StartOffset: segment.Start,
+		EndOffset:   cmp.Or(segment.End, committed),
+		Owner:       string(segment.Owner),
+		Replicas:    replicas,
+		IsOpen:      segment.End == 0,
+		IsArchived:  segment.Archived,
+	}
+}
+
+func (s *Server) handleListStreams(w http.ResponseWriter, r *http.Request) {
+	pageSize, pageSizeError := parsePageSize(r)
+	if err := cmp.Or(s.authorizeCluster(r, auth.ActionRead), pageSizeError); err != nil {
+		writeError(w, err)
+		return
+	}
+	list, err := s.Reader.ListLiveStreams(r.Context(), r.URL.Query().Get("after"), pageSize)
+	writeResult(w, list, err)
+}

@@ -1,0 +1,125 @@
+// Package archive stores sealed segments in an object store, one object each. It does the I/O for
+// package repair, which decides what to upload and delete.
+//
+// Invariants:
+//   - The name and the bytes of an object depend only on its segment, so any replica may upload it.
+//   - An upload succeeds only after the whole object was read back and matched the local copy.
+//   - A read returns only chunks that pass their checksums.
+package archive
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"strings"
+	"sync"
+	"time"
+
+	lru "github.com/hashicorp/golang-lru/v2"
+	"golang.org/x/sync/semaphore"
+
+	"github.com/covey-live/baton/internal/core/env"
+	"github.com/covey-live/baton/internal/core/lease/record"
+	"github.com/covey-live/baton/internal/node/host"
+	"github.com/covey-live/baton/protocol"
+)
+
+const (
+	// requestTimeout limits a read, a listing or a deletion, including its wait for a slot.
+	requestTimeout = 10 * time.Second
+	// maxConcurrentRequests bounds the connections for reads, and those for writes. Callers bound the waiting requests.
+	maxConcurrentRequests = 32
+	// cachedBlockCount bounds the cache of index blocks at 20 MB.
+	cachedBlockCount = 512
+)
+
+// ObjectStore is a bucket. Its methods are safe for concurrent use.
+type ObjectStore interface {
+	// PutObject creates or replaces an object atomically.
+	PutObject(ctx context.Context, name string, content io.Reader, size int64) error
+	OpenRange(ctx context.Context, name string, position, length int64) (io.ReadCloser, error)
+	// DeleteObject succeeds if the object does not exist.
+	DeleteObject(ctx context.Context, name string) error
+	// ListObjects passes the names above after to visit, in order, until visit returns false.
+	ListObjects(ctx context.Context, after string, visit func(name string) bool) error
+}
+
+// Archive implements repair.Archive. Every method but Close runs in an event.
+type Archive struct {
+	store  ObjectStore
+	loop   *host.Loop
+	chunks env.ChunkStore
+	blocks *lru.Cache[blockKey, []byte]
+
+	readSlots, writeSlots *semaphore.Weighted
+	ctx                   context.Context
+	cancel                context.CancelFunc
+	requests              sync.WaitGroup
+}
+
+// New returns an archive that uploads from chunks, and completes its requests as events of loop.
+func New(store ObjectStore, loop *host.Loop, chunks env.ChunkStore) *Archive {
+	a := &Archive{store: store, loop: loop, chunks: chunks}
+	a.readSlots, a.writeSlots = semaphore.NewWeighted(maxConcurrentRequests), semaphore.NewWeighted(maxConcurrentRequests)
+	a.blocks, _ = lru.New[blockKey, []byte](cachedBlockCount) // It fails only for a size below 1.
+	a.ctx, a.cancel = context.WithCancel(context.Background())
+	return a
+}
+
+// Close cancels and awaits all requests. The loop must be stopped first.
+func (a *Archive) Close() {
+	a.cancel()
+	a.requests.Wait()
+}
+
+// Delete implements repair.Archive.
+func (a *Archive) Delete(stream string, sealed record.Descriptor, done func(error)) {
+	name := formatObjectName(stream, sealed)
+	a.startRequest(a.writeSlots, name, requestTimeout, func(ctx context.Context) error { return a.store.DeleteObject(ctx, name) }, done)
+}
+
+// FindNextStream implements repair.Archive. It skips the objects that are not segments.
+func (a *Archive) FindNextStream(previous string, done func(stream string, first record.Descriptor, err error)) {
+	var after, stream string
+	var first record.Descriptor
+	if previous != "" {
+		after = previous + "/z" // This follows every offset.
+	}
+	a.startRequest(a.writeSlots, fmt.Sprintf("after %q", after), requestTimeout, func(ctx context.Context) error {
+		return a.store.ListObjects(ctx, after, func(name string) bool {
+			stream, first = parseObjectName(name)
+			return stream == ""
+		})
+	}, func(err error) { done(stream, first, err) })
+}
+
+// parseObjectName reverses formatObjectName. For any other name, stream is "".
+func parseObjectName(name string) (stream string, sealed record.Descriptor) {
+	stream, file, _ := strings.Cut(name, "/")
+	_, err := fmt.Sscanf(file, "%d-%d-%d.%d.segment", &sealed.Start, &sealed.End, &sealed.ID.Epoch, &sealed.ID.Version)
+	if err != nil || formatObjectName(stream, sealed) != name || protocol.ValidateStreamName(stream) != nil {
+		return "", record.Descriptor{}
+	}
+	return stream, sealed
+}
+
+// formatObjectName returns a name that sorts by offset within its stream.
+func formatObjectName(stream string, sealed record.Descriptor) string {
+	return fmt.Sprintf("%s/%020d-%020d-%s.segment", stream, sealed.Start, sealed.End, sealed.ID)
+}
+
+func (a *Archive) startRequest(slots *semaphore.Weighted, name string, timeout time.Duration, request func(context.Context) error, done func(error)) {
+	a.requests.Go(func() {
+		ctx, cancel := context.WithTimeout(a.ctx, timeout)
+		defer cancel()
+		err := slots.Acquire(ctx, 1)
+		if err == nil {
+			err = request(ctx)
+			slots.Release(1)
+		}
+		if err != nil {
+			err = fmt.Errorf("archive object %s: %w", name, err)
+		}
+		a.loop.Run(func() { done(err) })
+	})
+}

@@ -1,0 +1,115 @@
+// Package logreader is the read path for goroutines outside the event loop.
+//
+// Invariants:
+//   - Cursors at the same position share one batch, so a chunk costs the event loop one call and
+//     one goroutine wake-up however many readers it has.
+//   - A cursor holds one batch, and reads ahead only within a node-wide budget that it never waits
+//     for. A slow reader therefore blocks nobody: it reads from the replicas what the caches no
+//     longer hold.
+package logreader
+
+import (
+	"context"
+	"errors"
+	"io"
+	"iter"
+
+	"github.com/covey-live/baton/internal/core/lease/record"
+	"github.com/covey-live/baton/internal/core/read"
+	"github.com/covey-live/baton/internal/node/host"
+	"github.com/covey-live/baton/protocol"
+)
+
+// Reader is safe for concurrent use. Its methods block until the read.Service method of the same
+// name completes, or ctx ends.
+type Reader struct {
+	loop    *host.Loop
+	service *read.Service
+	batches *batchTable
+}
+
+// New returns the reader of service, which runs on loop.
+func New(loop *host.Loop, service *read.Service) *Reader {
+	r := &Reader{loop: loop, service: service}
+	r.batches = newBatchTable(r)
+	return r
+}
+
+func (r *Reader) startRead(key batchKey, done func(readResult)) {
+	read := r.service.Read
+	if key.isPart {
+		read = r.service.ReadPart
+	}
+	r.loop.Run(func() {
+		read(key.stream, key.from, key.end, func(chunks []protocol.Chunk, err error) {
+			result := readResult{chunks: chunks, err: err}
+			if len(chunks) > 0 {
+				result.readAheadEnd = r.service.GetBacklogEnd(key.stream, chunks[len(chunks)-1].End())
+			}
+			done(result)
+		})
+	})
+}
+
+func (r *Reader) splitRange(stream string, from, end protocol.Offset, maxCount int) (ends []protocol.Offset) {
+	r.loop.Run(func() { ends = r.service.SplitRange(stream, from, end, maxCount) })
+	return ends
+}
+
+// OpenRead returns a cursor at from. Without follow, it ends after everything acked before the call.
+func (r *Reader) OpenRead(ctx context.Context, stream string, from protocol.Offset, follow bool) (*Cursor, error) {
+	end, err := host.Await(ctx, r.loop, func(done func(protocol.Offset, error)) { r.service.OpenRead(stream, from, follow, done) })
+	if err != nil {
+		return nil, err
+	}
+	return newCursor(r.batches, batchKey{stream: stream, from: from, end: end}), nil
+}
+
+// OpenRange returns a cursor over [from, end), which the caller knows to be committed.
+func (r *Reader) OpenRange(stream string, from, end protocol.Offset) *Cursor {
+	return newCursor(r.batches, batchKey{stream: stream, from: from, end: end})
+}
+
+// ReadRange yields the chunks that overlap [from, end), which the caller knows to be committed.
+// An error is the last value.
+func (r *Reader) ReadRange(ctx context.Context, stream string, from, end protocol.Offset) iter.Seq2[protocol.Chunk, error] {
+	return func(yield func(protocol.Chunk, error) bool) {
+		cursor := r.OpenRange(stream, from, end)
+		defer cursor.Close()
+		chunks, err := cursor.ReadChunks(ctx, nil)
+		for ; err == nil; chunks, err = cursor.ReadChunks(ctx, nil) {
+			for _, chunk := range chunks {
+				if !yield(chunk, nil) {
+					return
+				}
+			}
+		}
+		if !errors.Is(err, io.EOF) {
+			yield(protocol.Chunk{}, err)
+		}
+	}
+}
+
+// ResolveSnapshot returns a state of the stream that includes everything acked before the call.
+func (r *Reader) ResolveSnapshot(ctx context.Context, stream string) (read.Snapshot, error) {
+	return host.Await(ctx, r.loop, func(done func(read.Snapshot, error)) { r.service.ResolveSnapshot(stream, done) })
+}
+
+// ListSealedSegments returns, ascending, the last maxCount retained sealed segments below before.
+func (r *Reader) ListSealedSegments(ctx context.Context, snapshot read.Snapshot, before protocol.Offset, maxCount int) ([]record.Descriptor, error) {
+	return host.Await(ctx, r.loop, func(done func([]record.Descriptor, error)) {
+		r.service.ListSealedSegments(snapshot, before, maxCount, done)
+	})
+}
+
+// FetchMarks returns the chunk headers that index a prefix of source.
+func (r *Reader) FetchMarks(ctx context.Context, source read.SegmentRange) ([]protocol.ChunkHeader, error) {
+	return host.Await(ctx, r.loop, func(done func([]protocol.ChunkHeader, error)) { r.service.FetchMarks(source, done) })
+}
+
+// ListLiveStreams returns the first maxCount live streams whose names sort above after.
+func (r *Reader) ListLiveStreams(ctx context.Context, after string, maxCount int) (protocol.StreamList, error) {
+	return host.Await(ctx, r.loop, func(done func(protocol.StreamList, error)) {
+		r.service.ListLiveStreams(after, maxCount, func(list protocol.StreamList) { done(list, nil) })
+	})
+}

@@ -1,0 +1,282 @@
+package publish
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"math"
+	"sync"
+	"time"
+
+	"github.com/covey-live/baton/internal/core/ingest"
+	"github.com/covey-live/baton/internal/core/lease/record"
+	"github.com/covey-live/baton/internal/node/host"
+	"github.com/covey-live/baton/protocol"
+)
+
+// ErrDisconnected is the cause of a Close without one.
+var ErrDisconnected = errors.New("the encoder disconnected")
+
+var errEnded = protocol.Errorf(protocol.CodeStreamEnded, "the session has ended the stream")
+
+// Status is the state of a connection.
+type Status struct {
+	// State is the latest of the session. StateVersion rises with each change, from 0 for none.
+	State        ingest.ResumeState
+	StateVersion int
+	// IsResumed is set once the node owns the stream. The offsets are valid from then on.
+	IsResumed bool
+	// ResumeOffset is where this connection's chunks begin. Early data may be committed at once.
+	ResumeOffset, Committed protocol.Offset
+	// IsDraining asks the encoder to move to another node.
+	IsDraining bool
+	// Once IsClosed is set, Err is the cause, or nil if the session has ended the stream.
+	IsClosed bool
+	Err      error
+}
+
+// Connection is one encoder's connection. One goroutine calls CreateSession (unless it resumes a
+// session), Start, Write and End, in that order. Any goroutine may call the other methods.
+type Connection struct {
+	service *Service
+	observe func(Status)
+	done    chan struct{}
+	// owner is used only inside events. It is nil before Start and after closing.
+	owner streamOwner
+
+	// The service's mutex guards the rest.
+	status                         Status
+	changed                        sync.Cond
+	window                         window
+	isNotificationDue, isObserving bool
+	notifiedAt                     tick
+	resumedAt                      time.Time
+	// admittedAt is the session's ResumeState.AdmittedAt, or 0 until this node admits it.
+	admittedAt         int64
+	remainingProbation tick
+	// isWaiting is set while Write waits for the shared window.
+	isWaiting bool
+}
+
+// CreateSession returns the state of a new session, and the latest record of the stream, which
+// may not be chosen. It changes nothing in the cluster.
+func (c *Connection) CreateSession(ctx context.Context, stream string) (ingest.ResumeState, record.Record, error) {
+	type result struct {
+		state  ingest.ResumeState
+		latest record.Record
+	}
+	s := c.service
+	s.mutex.Lock()
+	err := s.checkAdmission(false)
+	s.mutex.Unlock()
+	if err != nil {
+		return ingest.ResumeState{}, record.Record{}, err
+	}
+	created, err := host.Await(ctx, s.loop, func(done func(result, error)) {
+		s.engine.Ingest.CreateSession(stream, func(state ingest.ResumeState, latest record.Record, err error) {
+			if err == nil {
+				(*encoder)(c).UpdateState(state)
+			}
+			done(result{state, latest}, err)
+		})
+	})
+	return created.state, created.latest, err
+}
+
+// WaitForPendingInput blocks for ingest.Service.WaitForPendingInput, and fails only if ctx ends.
+func (s *Service) WaitForPendingInput(ctx context.Context, latest record.Record) error {
+	_, err := host.Await(ctx, s.loop, func(done func(struct{}, error)) {
+		s.engine.Ingest.WaitForPendingInput(latest, func() { done(struct{}{}, nil) })
+	})
+	return err
+}
+
+// Start begins the takeover, unless the node refuses the session.
+func (c *Connection) Start(hello ingest.Hello) error {
+	err := errDraining // A stopped loop runs no event.
+	c.service.loop.Run(func() {
+		if err = c.admitSession(&hello.State); err == nil {
+			c.owner = c.service.connectOwner(hello, (*encoder)(c))
+		}
+	})
+	return err
+}
+
+func (c *Connection) admitSession(state *ingest.ResumeState) error {
+	s := c.service
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if err := cmp.Or(c.getCloseError(), s.checkAdmission(state.AdmittedAt != 0)); err != nil {
+		return err
+	}
+	state.AdmittedAt = cmp.Or(state.AdmittedAt, time.Now().UnixMilli())
+	c.admittedAt = state.AdmittedAt
+	c.setProbation(getRemainingProbation(c.admittedAt))
+	s.admission.streamCount++
+	return nil
+}
+
+// WaitForResume returns the offset at which to write. A new session must not write before it.
+func (c *Connection) WaitForResume() (protocol.Offset, error) {
+	c.service.mutex.Lock()
+	defer c.service.mutex.Unlock()
+	for !c.status.IsResumed && !c.status.IsClosed {
+		c.changed.Wait()
+	}
+	return c.status.Committed, c.getCloseError()
+}
+
+// Write appends a chunk whose CRC is verified. It blocks before that for the shared window, and
+// afterwards while the connection's own is full. An owner closes its connection if it cannot
+// commit, so both waits are bounded.
+func (c *Connection) Write(chunk protocol.Chunk) error {
+	s := c.service
+	s.mutex.Lock()
+	c.chargeChunk(chunk.ChunkHeader)
+	s.mutex.Unlock()
+	s.loop.Run(func() {
+		if c.owner != nil {
+			c.owner.Write(chunk)
+		}
+	})
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for c.window.isFull(s.admission.sharedWindow.nodeBytes) {
+		c.changed.Wait()
+	}
+	return c.getCloseError()
+}
+
+// chargeChunk requires the mutex, and releases it while it waits.
+func (c *Connection) chargeChunk(header protocol.ChunkHeader) {
+	s, byteCount := c.service, int(header.Length)+chunkOverheadBytes
+	isUnacked := func() bool { return !c.status.IsClosed && header.End() > c.status.Committed }
+	c.isWaiting = true
+	isShared := s.admission.sharedWindow.reserveBytes(byteCount, &c.changed, func() bool {
+		return isUnacked() && !c.window.hasReservation(byteCount, c.remainingProbation > 0)
+	})
+	c.isWaiting = false
+	if isUnacked() {
+		c.window.addChunk(unackedChunk{header.End(), byteCount, time.Now(), isShared})
+		s.admission.sharedWindow.nodeBytes += byteCount
+	}
+}
+
+// releaseChunks requires the mutex.
+func (c *Connection) releaseChunks() {
+	s, end := c.service, c.status.Committed
+	if c.status.IsClosed {
+		end = math.MaxUint64
+	}
+	c.window.releaseChunks(end, func(chunk unackedChunk) {
+		if !c.status.IsClosed && !chunk.writtenAt.Before(c.resumedAt) { // Resume may ack early data at once.
+			s.admission.sharedWindow.recordAck(chunk)
+		}
+		s.admission.sharedWindow.releaseChunk(chunk)
+	})
+}
+
+// End starts to commit everything written and to end the stream. Wait returns the outcome.
+func (c *Connection) End() {
+	c.service.loop.Run(func() {
+		if c.owner != nil {
+			c.owner.End()
+		}
+	})
+}
+
+// Close records cause, unless the connection is closed already. The node still commits what was
+// written, and then seals the segment.
+func (c *Connection) Close(cause error) {
+	c.markClosed(cmp.Or(cause, ErrDisconnected))
+	c.service.loop.Run(func() {
+		if owner := c.owner; owner != nil {
+			c.owner = nil
+			owner.Disconnect()
+		}
+	})
+}
+
+// Done is closed once the connection is closed and its observer has returned for the last time.
+func (c *Connection) Done() <-chan struct{} { return c.done }
+
+// Wait blocks until Done, and returns Status.Err.
+func (c *Connection) Wait() error {
+	<-c.done
+	return c.status.Err
+}
+
+func (c *Connection) markClosed(cause error) {
+	s := c.service
+	c.updateStatus(func(status *Status) {
+		status.IsClosed, status.Err = true, cause
+		c.setProbation(0)
+		if c.admittedAt != 0 {
+			s.admission.streamCount--
+		}
+		if errors.Is(cause, errSaturated) && status.IsResumed { // A shed session must be admitted again.
+			status.State.AdmittedAt = 0
+			status.StateVersion++
+		}
+		if refusal, found := errors.AsType[*protocol.Error](cause); found {
+			s.metrics.refusals.WithLabelValues(string(refusal.Code)).Inc()
+		}
+		if c.observe == nil {
+			c.unregister()
+		}
+	})
+}
+
+func (c *Connection) updateStatus(update func(*Status)) {
+	s := c.service
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if c.status.IsClosed {
+		return
+	}
+	update(&c.status)
+	c.releaseChunks()
+	c.changed.Broadcast()
+	s.scheduleNotification(c)
+}
+
+// unregister requires the mutex.
+func (c *Connection) unregister() {
+	delete(c.service.connections, c)
+	close(c.done)
+}
+
+// getCloseError requires the mutex.
+func (c *Connection) getCloseError() error {
+	if !c.status.IsClosed {
+		return nil
+	}
+	return cmp.Or(c.status.Err, errEnded)
+}
+
+// encoder implements ingest.Encoder without adding its methods to the API of Connection.
+type encoder Connection
+
+func (e *encoder) Resume(state ingest.ResumeState, committed protocol.Offset) {
+	(*Connection)(e).updateStatus(func(status *Status) {
+		status.State, status.IsResumed, status.ResumeOffset, status.Committed = state, true, committed, committed
+		status.StateVersion++
+		e.resumedAt = time.Now()
+	})
+}
+
+func (e *encoder) Ack(committed protocol.Offset) {
+	(*Connection)(e).updateStatus(func(status *Status) { status.Committed = committed })
+}
+
+func (e *encoder) UpdateState(state ingest.ResumeState) {
+	(*Connection)(e).updateStatus(func(status *Status) {
+		status.State = state
+		status.StateVersion++
+	})
+}
+
+func (e *encoder) Close(err error) {
+	e.owner = nil
+	(*Connection)(e).markClosed(err)
+}

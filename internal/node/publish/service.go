@@ -1,0 +1,193 @@
+// Package publish connects encoders to the ingest state machines, whatever their transport. It adds
+// what real time requires: backpressure, admission control, heartbeats and drain. Everything in it
+// is safe for concurrent use, outside events.
+//
+// Invariants:
+//   - A connection's unacked bytes exceed its window by at most one chunk (window.go).
+//   - An established session within its reserved window never waits for another session, and is
+//     never shed (shared_window.go, admission.go).
+//   - No event waits for an encoder: observers run outside events (notifier.go).
+//   - Service.mutex guards the service and all its connections. An event may take it, so its
+//     holder never starts an event.
+package publish
+
+import (
+	"cmp"
+	"context"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"golang.org/x/time/rate"
+
+	"github.com/covey-live/baton/internal/core/cluster/topology"
+	"github.com/covey-live/baton/internal/core/engine"
+	"github.com/covey-live/baton/internal/core/ingest"
+	"github.com/covey-live/baton/internal/node/fdtable"
+	"github.com/covey-live/baton/internal/node/host"
+	"github.com/covey-live/baton/protocol"
+)
+
+const (
+	// tickInterval batches the heartbeats of all connections, and samples their commit delays.
+	tickInterval   = 100 * time.Millisecond
+	heartbeatTicks = tick(protocol.NodeHeartbeatInterval / tickInterval)
+)
+
+// tick counts tickIntervals. It stands still while the node has no connection or is paused.
+type tick int64
+
+var errDraining = protocol.Errorf(protocol.CodeDraining, "the node is shutting down")
+
+// Config holds the dependencies and the limit of a Service.
+type Config struct {
+	Loop   *host.Loop
+	Engine *engine.Engine
+	// MaxStreams is the stream count at which new sessions are refused. Resuming sessions are
+	// admitted up to twice that. 0 means DefaultMaxStreams.
+	MaxStreams int
+	// Registerer may be nil.
+	Registerer prometheus.Registerer
+}
+
+// streamOwner is the part of *ingest.Owner that a connection uses.
+type streamOwner interface {
+	Write(chunk protocol.Chunk)
+	End()
+	Disconnect()
+}
+
+// Service holds the encoder connections of one node.
+type Service struct {
+	loop                *host.Loop
+	engine              *engine.Engine
+	connectOwner        func(ingest.Hello, ingest.Encoder) streamOwner
+	getReplicaRoundTrip func() time.Duration
+	metrics             metrics
+	alternatives        atomic.Pointer[alternativeCache]
+	arrivals            *rate.Limiter
+	adoptions           *rate.Limiter
+	node                atomic.Pointer[topology.Node]
+	workers             sync.WaitGroup
+
+	mutex       sync.Mutex
+	connections map[*Connection]struct{}
+	now         tick
+	isTicking   bool
+	isDraining  bool
+	admission   admission
+	notifier    notifier
+}
+
+// New returns a service without connections. The caller must call Close.
+func New(config Config) *Service {
+	maxStreams := cmp.Or(config.MaxStreams, DefaultMaxStreams)
+	fdtable.Reserve(2 * maxStreams)
+	return &Service{
+		loop: config.Loop, engine: config.Engine, metrics: newMetrics(config.Registerer),
+		connectOwner: func(hello ingest.Hello, encoder ingest.Encoder) streamOwner {
+			return config.Engine.Ingest.Connect(hello, encoder)
+		},
+		getReplicaRoundTrip: func() time.Duration { return config.Engine.Peers.GetReplicaRoundTrip() },
+		arrivals:            rate.NewLimiter(arrivalRate, arrivalBurst),
+		adoptions:           rate.NewLimiter(adoptionRate, adoptionBurst),
+		connections:         map[*Connection]struct{}{},
+		admission:           newAdmission(maxStreams),
+	}
+}
+
+// Open returns a connection that owns no stream yet. The caller must call its Close.
+//
+// observe, if not nil, gets the latest status after each change, and at least once per
+// protocol.NodeHeartbeatInterval. Calls never overlap, and the last has IsClosed set. It may
+// write to a socket that has a deadline.
+func (s *Service) Open(observe func(Status)) *Connection {
+	c := &Connection{service: s, observe: observe, done: make(chan struct{})}
+	c.changed.L = &s.mutex
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	c.notifiedAt = s.now
+	s.connections[c] = struct{}{}
+	if !s.isTicking {
+		s.isTicking = true
+		s.workers.Go(s.runTicks)
+	}
+	return c
+}
+
+// Drain refuses every later session and asks the connected encoders to move. It closes the
+// connections that remain when ctx ends. One without an observer cannot be asked, and is closed
+// at once.
+func (s *Service) Drain(ctx context.Context) {
+	connections := s.startDraining()
+	for _, c := range connections {
+		if c.observe == nil {
+			c.Close(errDraining)
+		}
+	}
+	for _, c := range connections {
+		select {
+		case <-c.done:
+		case <-ctx.Done():
+			c.Close(errDraining)
+		}
+	}
+}
+
+// Close closes every connection, and waits for the last observer calls.
+func (s *Service) Close() {
+	for _, c := range s.startDraining() {
+		c.Close(errDraining)
+	}
+	s.workers.Wait()
+}
+
+func (s *Service) startDraining() (connections []*Connection) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.isDraining = true
+	for c := range s.connections {
+		c.status.IsDraining = true
+		s.scheduleNotification(c)
+		connections = append(connections, c)
+	}
+	return connections
+}
+
+func (s *Service) runTicks() {
+	ticker := time.NewTicker(tickInterval)
+	defer ticker.Stop()
+	for range ticker.C {
+		if !s.handleTick() {
+			return
+		}
+	}
+}
+
+// handleTick reports whether a further tick is needed.
+func (s *Service) handleTick() bool {
+	var roundTrip time.Duration
+	s.loop.Run(func() { roundTrip = s.getReplicaRoundTrip() })
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.now++
+	s.startNotifications()
+	s.updateAdmission(roundTrip)
+	for c := range s.connections {
+		if s.now-c.notifiedAt >= heartbeatTicks {
+			s.scheduleNotification(c)
+		}
+	}
+	s.metrics.unackedBytes.Set(float64(s.admission.sharedWindow.nodeBytes))
+	s.isTicking = len(s.connections) > 0
+	return s.isTicking
+}
+
+// checkAdmission requires the mutex.
+func (s *Service) checkAdmission(isResuming bool) error {
+	if s.isDraining {
+		return errDraining
+	}
+	return s.admission.checkSession(isResuming)
+}

@@ -1,0 +1,113 @@
+package storage
+
+import (
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/covey-live/baton/internal/core/env"
+	"github.com/covey-live/baton/internal/core/lease/record"
+	"github.com/covey-live/baton/protocol"
+)
+
+// maxQueuedRequests bounds each queue of reads and the queue of deletions. It exceeds one request
+// for each of 40,000 streams.
+const maxQueuedRequests = 1 << 16
+
+// chunkStore implements env.ChunkStore. Each kind of request has its own goroutines, so that
+// none waits behind a slower kind.
+type chunkStore struct {
+	*chunkDirectory
+	index                         *chunkIndex
+	writer                        *chunkWriter
+	reclaimer                     *reclaimer
+	lookups, reads, verifications *workerPool
+}
+
+func openChunkStore(disk *disk) (*chunkStore, error) {
+	directory, err := openChunkDirectory(disk)
+	if err != nil {
+		return nil, err
+	}
+	index, start, err := openChunkIndex(disk)
+	if err != nil {
+		return nil, err
+	}
+	nextFile, err := recoverIndex(directory, index, start)
+	if err != nil {
+		return nil, errors.Join(err, index.Close())
+	}
+	writer := newChunkWriter(directory, index, nextFile)
+	reclaimer := newReclaimer(writer)
+	index.onCorruption = reclaimer.requestRebuild
+	newPool := func(maxWorkers int) *workerPool {
+		return &workerPool{tasks: disk.tasks, maxWorkers: maxWorkers, maxJobs: maxQueuedRequests}
+	}
+	return &chunkStore{
+		chunkDirectory: directory, index: index, writer: writer, reclaimer: reclaimer,
+		lookups: newPool(4), reads: newPool(16), verifications: newPool(4),
+	}, nil
+}
+
+// Close saves the checkpoint, so that the next start scans nothing.
+func (s *chunkStore) Close() error {
+	s.writer.closeFile()
+	if s.getFailure() == nil {
+		_ = s.failOnError(s.index.Flush())
+	}
+	return s.index.Close()
+}
+
+func (s *chunkStore) Append(key record.SegmentKey, chunks []protocol.Chunk, done func(error)) {
+	s.AppendDeferred(key, chunks, 0, done)
+}
+
+func (s *chunkStore) AppendDeferred(key record.SegmentKey, chunks []protocol.Chunk, maxDelay time.Duration, done func(error)) {
+	if err := validateAppend(key, chunks); err != nil {
+		s.postError(err, done)
+		return
+	}
+	// Only the payloads are immutable: the caller may reuse its slice.
+	s.writer.submitRequest(writeRequest{key: key, chunks: slices.Clone(chunks), maxDelay: maxDelay, done: done})
+}
+
+func (s *chunkStore) StartSync() { s.writer.startSync() }
+
+func (s *chunkStore) Read(key record.SegmentKey, from, end protocol.Offset, maxBytes int, done func([]protocol.Chunk, error)) {
+	submitQuery(s.index, s.reads, done, func() ([]protocol.Chunk, error) { return s.readChunks(key, from, end, maxBytes) })
+}
+
+func (s *chunkStore) ReadHeaders(key record.SegmentKey, from, end protocol.Offset, maxCount int, done func([]protocol.ChunkHeader, error)) {
+	submitQuery(s.index, s.lookups, done, func() ([]protocol.ChunkHeader, error) { return s.readChunkHeaders(key, from, end, maxCount) })
+}
+
+func (s *chunkStore) FindEnd(key record.SegmentKey, start protocol.Offset, verify bool, done func(protocol.Offset, error)) {
+	pool, find := s.lookups, s.findIndexedEnd
+	if verify {
+		pool, find = s.verifications, s.findVerifiedEnd
+	}
+	submitQuery(s.index, pool, done, func() (protocol.Offset, error) { return find(key, start) })
+}
+
+func (s *chunkStore) ListSegments(after record.SegmentKey, maxCount int, done func([]record.SegmentKey, error)) {
+	submitQuery(s.index, s.lookups, done, func() ([]record.SegmentKey, error) { return s.index.listSegments(after, maxCount) })
+}
+
+func (s *chunkStore) Delete(key record.SegmentKey, done func(error)) {
+	s.reclaimer.submitDeletion(key, done)
+}
+
+func (s *chunkStore) GetHealth() env.DiskHealth {
+	return env.DiskHealth{Failed: s.index.checkComplete() != nil, Full: s.isFull.Load(), SyncLatency: s.writer.getSyncLatency()}
+}
+
+func submitQuery[T any](index *chunkIndex, pool *workerPool, done func(T, error), query func() (T, error)) {
+	isQueued := pool.submit(func() {
+		result, err := runQuery(index, query)
+		index.disk.Run(func() { done(result, err) })
+	})
+	if !isQueued {
+		var zero T
+		index.disk.refuseRequest("max_queued_reads", pool.maxJobs, func(err error) { done(zero, err) })
+	}
+}

@@ -1,0 +1,287 @@
+package storage
+
+import (
+	"cmp"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io/fs"
+	"math"
+	"sync"
+	"sync/atomic"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/covey-live/baton/internal/core/env"
+)
+
+// databaseCacheBytes bounds the block cache and the memtables of one database. It is allocated on use.
+const databaseCacheBytes = 16 << 20
+
+const (
+	// Every flush spans the keys of all streams, so merging it rewrites the whole base level.
+	// baseLevelBytes bounds that cost at the size of a memtable, where Pebble's default is 64 MiB.
+	baseLevelBytes = 4 << 20
+	// flushesPerMerge flushes share one such merge. A lookup reads one more table for each.
+	flushesPerMerge = 6
+)
+
+var errCorruptDatabase = fmt.Errorf("database: %w", env.ErrCorrupt)
+
+// database is a Pebble database that survives disk failures and corruption. While a marker file
+// exists beside its directory, its contents are not trusted, and opening it empties it.
+type database struct {
+	*pebble.DB // nil while closed
+	disk       *disk
+	path       string
+	options    *pebble.Options
+	isCorrupt  atomic.Bool
+	// onCorruption is called, without blocking, for each corruption found after start-up.
+	onCorruption func()
+}
+
+// openOrReplace opens the database. It empties the database if it has a marker, cannot be opened,
+// or fails loadState.
+func (d *database) openOrReplace(loadState func() error) error {
+	if _, err := d.disk.files.Stat(d.getMarkerPath()); errors.Is(err, fs.ErrNotExist) {
+		if err = d.openFiles(); err == nil {
+			err = cmp.Or(loadState(), d.getError())
+		}
+		if err == nil {
+			return nil
+		}
+		if isEnvironmentError(err) || d.disk.getFailure() != nil {
+			return errors.Join(err, d.Close())
+		}
+		d.reportCorruption(err)
+	} else if err != nil {
+		return err
+	}
+	if err := d.replaceWithEmpty(); err != nil {
+		return errors.Join(err, d.Close())
+	}
+	if err := cmp.Or(loadState(), d.removeMarker()); err != nil {
+		return errors.Join(err, d.Close())
+	}
+	return nil
+}
+
+func (d *database) openFiles() (err error) {
+	options := d.options.Clone()
+	options.FS = failStopFS{d.disk.files, d.disk}
+	options.FormatMajorVersion = pebble.FormatTableFormatV6 // checksums table footers, and logs sync offsets
+	options.CacheSize = databaseCacheBytes
+	options.MaxOpenFiles = 128
+	options.LBaseMaxBytes = baseLevelBytes
+	options.L0CompactionThreshold = 2 * flushesPerMerge // Pebble compacts at half of this value
+	options.MemTableStopWritesThreshold = 4
+	options.L0StopWritesThreshold = math.MaxInt32 // a compaction backlog never stalls a commit
+	options.DisableTableStats = true              // they open every table at start-up
+	options.Logger = databaseLogger{d}
+	options.EventListener = &pebble.EventListener{
+		BackgroundError: func(err error) { _ = d.checkReadError(err) },
+		DataCorruption:  func(info pebble.DataCorruptionInfo) { _ = d.checkReadError(info.Details) },
+	}
+	options.Experimental.FileCacheShards = 1 // each shard has a goroutine
+	options.Experimental.ReadSamplingMultiplier = -1
+	options.Experimental.CompactionScheduler = &compactionScheduler{database: d}
+	d.DB, err = pebble.Open(d.path, options)
+	return cmp.Or(d.disk.getFailure(), err)
+}
+
+func (d *database) Close() (err error) {
+	if d.DB != nil {
+		err = d.DB.Close()
+		d.DB = nil
+	}
+	return err
+}
+
+func (d *database) getMarkerPath() string { return d.path + ".corrupt" }
+
+func (d *database) writeMarker() error {
+	marker, err := d.disk.files.Create(d.getMarkerPath(), vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return err
+	}
+	return errors.Join(marker.Close(), d.disk.syncDirectory(d.disk.Directory))
+}
+
+func (d *database) removeMarker() error {
+	return errors.Join(d.disk.files.Remove(d.getMarkerPath()), d.disk.syncDirectory(d.disk.Directory))
+}
+
+// replaceWithEmpty empties the database. It first writes the marker, which the caller removes, so
+// that a crash cannot leave a partial database in use.
+func (d *database) replaceWithEmpty() error {
+	d.disk.Logger.Warn("replacing a database with an empty one", "path", d.path)
+	_ = d.Close() // the contents are discarded
+	if err := d.writeMarker(); err != nil {
+		return err
+	}
+	if err := errors.Join(d.disk.files.RemoveAll(d.path), d.disk.syncDirectory(d.disk.Directory)); err != nil {
+		return err
+	}
+	d.isCorrupt.Store(false)
+	return d.openFiles()
+}
+
+func (d *database) reportCorruption(cause error) {
+	if !d.isCorrupt.Swap(true) {
+		d.disk.corruptionCount.Inc()
+		d.disk.Logger.Error("database is corrupt", "path", d.path, "error", cause.Error())
+	}
+}
+
+// checkReadError converts an error of Pebble, and marks the database if it shows corruption.
+func (d *database) checkReadError(err error) error {
+	if err == nil || isEnvironmentError(err) {
+		return err
+	}
+	if failure := d.disk.getFailure(); failure != nil {
+		return failure // Pebble may have read a table that failStopFS discarded.
+	}
+	d.reportCorruption(err)
+	if d.disk.isOpen.Load() {
+		d.onCorruption()
+	}
+	return fmt.Errorf("%w: path=%q: %w", errCorruptDatabase, d.path, err)
+}
+
+// getError returns an error if the disk has failed or the database is corrupt.
+func (d *database) getError() error {
+	if d.isCorrupt.Load() {
+		return fmt.Errorf("%w: path=%q", errCorruptDatabase, d.path)
+	}
+	return d.disk.getFailure()
+}
+
+// getValue returns a copy of the value of key, or nil if it has none.
+func (d *database) getValue(key []byte) ([]byte, error) {
+	value, closer, err := d.Get(key)
+	if err != nil {
+		return nil, d.checkReadError(ignoreError(err, pebble.ErrNotFound))
+	}
+	defer closer.Close()
+	return append([]byte{}, value...), nil
+}
+
+// getNumber returns the number stored at key, or 0 if there is none.
+func (d *database) getNumber(key []byte) (uint64, error) {
+	value, err := d.getValue(key)
+	number, _ := binary.Uvarint(value)
+	return number, err
+}
+
+func encodeNumber(number uint64) []byte { return binary.AppendUvarint(nil, number) }
+
+// iterateRange calls use with an iterator over from <= key < end. If it returns an error, the
+// iterator may have ended early.
+func (d *database) iterateRange(from, end []byte, use func(*pebble.Iterator) error) error {
+	iterator, err := d.NewIter(&pebble.IterOptions{LowerBound: from, UpperBound: end})
+	if err == nil {
+		err = cmp.Or(use(iterator), iterator.Close())
+	}
+	return d.checkReadError(err)
+}
+
+// writeBatch is an atomic update of a database.
+type writeBatch struct{ batch *pebble.Batch }
+
+// setValue copies key and value into the batch. A nil value deletes the key.
+func (b writeBatch) setValue(key, value []byte) {
+	// Only an indexed batch can return an error.
+	if value == nil {
+		_ = b.batch.Delete(key, nil)
+	} else {
+		_ = b.batch.Set(key, value, nil)
+	}
+}
+
+func (d *database) commitBatch(options *pebble.WriteOptions, fill func(writeBatch)) error {
+	if err := d.disk.getFailure(); err != nil {
+		return err
+	}
+	batch := d.NewBatch()
+	defer batch.Close()
+	fill(writeBatch{batch})
+	return d.disk.failOnError(batch.Commit(options))
+}
+
+type databaseLogger struct{ *database }
+
+func (databaseLogger) Infof(string, ...any) {}
+
+func (l databaseLogger) Errorf(format string, arguments ...any) {
+	l.disk.Logger.Error("database error", "path", l.path, "error", fmt.Sprintf(format, arguments...))
+}
+
+// Fatalf reports a violated invariant of Pebble; failStopFS keeps I/O errors away from it.
+func (databaseLogger) Fatalf(format string, arguments ...any) {
+	panic(fmt.Sprintf(format, arguments...))
+}
+
+// compactionScheduler runs one Pebble compaction at a time, and none after a failure or
+// corruption. The default scheduler retries a failed compaction forever, and wakes an idle process
+// ten times a second.
+type compactionScheduler struct {
+	database *database
+
+	// compactorMutex is held across Schedule, which must not run once Close has called Unregister.
+	compactorMutex sync.Mutex
+	compactor      pebble.DBForCompaction
+
+	mutex                 sync.Mutex
+	isRunning, hasRefused bool
+}
+
+func (s *compactionScheduler) Register(_ int, compactor pebble.DBForCompaction) {
+	s.compactor = compactor
+}
+
+func (s *compactionScheduler) Unregister() {
+	s.compactorMutex.Lock()
+	defer s.compactorMutex.Unlock()
+	s.compactor = nil
+}
+
+func (s *compactionScheduler) TrySchedule() (bool, pebble.CompactionGrantHandle) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.isRunning || s.database.getError() != nil {
+		s.hasRefused = true
+		return false, nil
+	}
+	s.isRunning = true
+	return true, s
+}
+
+// Done starts the next compaction. After a refusal, Pebble does not call TrySchedule again until
+// Schedule has returned false.
+func (s *compactionScheduler) Done() {
+	for !s.startNextCompaction() {
+		if s.releaseUnlessRefused() {
+			return
+		}
+	}
+}
+
+func (s *compactionScheduler) startNextCompaction() (isStarted bool) {
+	s.compactorMutex.Lock()
+	defer s.compactorMutex.Unlock()
+	return s.compactor != nil && s.database.getError() == nil && s.compactor.Schedule(s)
+}
+
+// releaseUnlessRefused ends the grant, unless TrySchedule has refused since the previous call.
+func (s *compactionScheduler) releaseUnlessRefused() (isReleased bool) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.isRunning, s.hasRefused = s.hasRefused, false
+	return !s.isRunning
+}
+
+func (*compactionScheduler) UpdateGetAllowedWithoutPermission()                {}
+func (*compactionScheduler) Started()                                          {}
+func (*compactionScheduler) MeasureCPU(pebble.CompactionGoroutineKind)         {}
+func (*compactionScheduler) CumulativeStats(pebble.CompactionGrantHandleStats) {}

@@ -1,0 +1,211 @@
+package storage
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"math"
+	"sync/atomic"
+	"syscall"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"github.com/covey-live/baton/internal/core/env"
+)
+
+const (
+	// maxReserveBytes is the free space that appends leave to the registers, the index and
+	// compaction. It holds their write queues and one compacted file. A filesystem below 4 GiB
+	// reserves a sixteenth of its size.
+	maxReserveBytes = 256 << 20
+	// fullReserveFactor sets DiskHealth.Full at this multiple of the reserve, which leaves owners
+	// 5 s at 150 MB/s to move their segments.
+	fullReserveFactor = 4
+	spacePollInterval = time.Second
+)
+
+// disk holds what both stores share: the filesystem, its free space and its failure state.
+type disk struct {
+	Config
+	files    fileSystem
+	limits   limits
+	tasks    *taskGroup
+	refusals workerPool
+
+	failure atomic.Pointer[error]
+	isFull  atomic.Bool
+	isOpen  atomic.Bool // set once Open has succeeded
+	// headroomBytes is the free space above the threshold of isFull.
+	headroomBytes atomic.Int64
+
+	// compactedBytes and databaseBytes are parts of writtenBytes.
+	compactedBytes, databaseBytes prometheus.Counter
+	writtenBytes, corruptionCount prometheus.Counter
+	availableBytes, failedGauge   prometheus.Gauge
+	syncSeconds                   prometheus.Histogram
+}
+
+func newDisk(config Config, files fileSystem, limits limits) *disk {
+	tasks := &taskGroup{stopped: make(chan struct{})}
+	metrics := promauto.With(config.Registerer)
+	return &disk{
+		Config: config, files: files, limits: limits, tasks: tasks,
+		// A refusal does no I/O, so this queue drains as fast as events can fill it.
+		refusals:        workerPool{tasks: tasks, maxWorkers: 1, maxJobs: math.MaxInt},
+		writtenBytes:    metrics.NewCounter(prometheus.CounterOpts{Name: "baton_disk_written_bytes_total", Help: "Bytes written to chunk files, the index and the registers."}),
+		compactedBytes:  metrics.NewCounter(prometheus.CounterOpts{Name: "baton_disk_compacted_bytes_total", Help: "Bytes of live records that were copied to free the rest of their chunk files."}),
+		databaseBytes:   metrics.NewCounter(prometheus.CounterOpts{Name: "baton_disk_database_written_bytes_total", Help: "Bytes written to the index and the registers."}),
+		corruptionCount: metrics.NewCounter(prometheus.CounterOpts{Name: "baton_disk_corruptions_total", Help: "Chunk records and databases found corrupt."}),
+		availableBytes:  metrics.NewGauge(prometheus.GaugeOpts{Name: "baton_disk_available_bytes", Help: "Free space of the filesystem of the data directory."}),
+		failedGauge:     metrics.NewGauge(prometheus.GaugeOpts{Name: "baton_disk_failed", Help: "1 if a write or sync failed, or the register store is corrupt, until the node restarts."}),
+		syncSeconds:     metrics.NewHistogram(prometheus.HistogramOpts{Name: "baton_disk_sync_seconds", Help: "Duration of syncs.", Buckets: prometheus.ExponentialBuckets(0.001, 4, 7)}),
+	}
+}
+
+func (d *disk) lockDirectory() (io.Closer, error) {
+	if err := d.createDirectory(d.Directory); err != nil {
+		return nil, err
+	}
+	lock, err := d.files.Lock(d.getPath("LOCK"))
+	if err != nil {
+		return nil, fmt.Errorf("acquire the exclusive lock, which another node may hold: %w", err)
+	}
+	return lock, nil
+}
+
+func (d *disk) getPath(name string) string { return d.files.PathJoin(d.Directory, name) }
+
+// createDirectory durably creates path and its missing ancestors.
+func (d *disk) createDirectory(path string) error {
+	parent := d.files.PathDir(path)
+	if _, err := d.files.Stat(path); err == nil || parent == path {
+		return err
+	}
+	if err := d.createDirectory(parent); err != nil {
+		return err
+	}
+	if err := d.files.MkdirAll(path, 0o700); err != nil {
+		return err
+	}
+	return d.syncDirectory(parent)
+}
+
+func (d *disk) syncDirectory(path string) error {
+	directory, err := d.files.OpenDir(path)
+	if err != nil {
+		return err
+	}
+	defer directory.Close()
+	return d.runSync(directory.Sync)
+}
+
+func (d *disk) runSync(sync func() error) error { return d.runAppendSync(0, sync) }
+
+// runAppendSync is the path of every sync. Any error is fatal, because the kernel may have dropped the
+// dirty pages.
+func (d *disk) runAppendSync(appendedBytes int, sync func() error) error {
+	if err := d.getFailure(); err != nil {
+		return err
+	}
+	defer prometheus.NewTimer(d.syncSeconds).ObserveDuration()
+	if d.GetSyncDelay != nil {
+		d.tasks.sleep(d.GetSyncDelay(appendedBytes))
+	}
+	return d.failOnError(sync())
+}
+
+// failOnError marks the disk as failed unless cause is nil, and returns its first failure.
+func (d *disk) failOnError(cause error) error {
+	if cause != nil {
+		failure := fmt.Errorf("%w: %w", env.ErrDiskFailed, cause)
+		if d.failure.CompareAndSwap(nil, &failure) {
+			d.failedGauge.Set(1)
+			d.Logger.Error("disk failed; all writes are refused until the node restarts", "directory", d.Directory, "error", cause.Error())
+		}
+	}
+	return d.getFailure()
+}
+
+func (d *disk) getFailure() error {
+	if failure := d.failure.Load(); failure != nil {
+		return *failure
+	}
+	return nil
+}
+
+// classifyError converts the error of an operation that creates, extends or removes a file. Lack
+// of space or of file descriptors loses no data, so it is not fatal.
+func (d *disk) classifyError(err error) error {
+	switch {
+	case err == nil || errors.Is(err, env.ErrDiskFailed) || errors.Is(err, env.ErrDiskFull):
+		return err
+	case isOutOfSpace(err):
+		d.isFull.Store(true)
+		return fmt.Errorf("%w: %w", env.ErrDiskFull, err)
+	case isOutOfDescriptors(err):
+		return fmt.Errorf("%w: %w", env.ErrQueueFull, err)
+	}
+	return d.failOnError(err)
+}
+
+func isOutOfSpace(err error) bool {
+	return errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT)
+}
+
+func isOutOfDescriptors(err error) bool {
+	return errors.Is(err, syscall.EMFILE) || errors.Is(err, syscall.ENFILE)
+}
+
+// isEnvironmentError reports whether a read failed for a reason that says nothing about the stored
+// data, such as permissions or a resource limit.
+func isEnvironmentError(err error) bool {
+	errno, isErrno := errors.AsType[syscall.Errno](err)
+	return isErrno && errno != syscall.EIO && errno != syscall.ENOENT && errno != syscall.EBADMSG
+}
+
+// checkSpace updates isFull, and returns ErrDiskFull if neededBytes would reduce the reserve.
+func (d *disk) checkSpace(neededBytes int64) error {
+	usage, err := d.files.GetDiskUsage(d.Directory)
+	if err != nil {
+		return err
+	}
+	reserveBytes := min(maxReserveBytes, usage.TotalBytes/16)
+	d.availableBytes.Set(float64(usage.AvailBytes))
+	headroomBytes := int64(usage.AvailBytes) - int64(fullReserveFactor*reserveBytes)
+	d.headroomBytes.Store(headroomBytes)
+	isFull := headroomBytes < 0
+	if d.isFull.Swap(isFull) != isFull {
+		d.Logger.Warn("free disk space crossed the threshold", "is_full", isFull, "available_bytes", usage.AvailBytes)
+	}
+	if usage.AvailBytes < reserveBytes+uint64(neededBytes) {
+		return fmt.Errorf("%w: available_bytes=%d, needed_bytes=%d, reserve_bytes=%d", env.ErrDiskFull, usage.AvailBytes, neededBytes, reserveBytes)
+	}
+	return nil
+}
+
+// startSpaceMonitor keeps isFull current, and calls onSpace after each poll that finds free space.
+func (d *disk) startSpaceMonitor(onSpace func()) {
+	pollSpace := func() {
+		if d.checkSpace(0) == nil {
+			onSpace()
+		}
+	}
+	d.isOpen.Store(true)
+	pollSpace()
+	d.tasks.start(func() {
+		for d.tasks.sleep(spacePollInterval) {
+			pollSpace()
+		}
+	})
+}
+
+// refuseRequest calls done with ErrQueueFull in a later event.
+func (d *disk) refuseRequest(limitName string, limit int, done func(error)) {
+	d.postError(fmt.Errorf("%w: %s=%d", env.ErrQueueFull, limitName, limit), done)
+}
+
+func (d *disk) postError(err error, done func(error)) {
+	d.refusals.submit(func() { d.Run(func() { done(err) }) })
+}

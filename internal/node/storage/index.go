@@ -1,0 +1,341 @@
+package storage
+
+import (
+	"bytes"
+	"cmp"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"math"
+	"strconv"
+	"sync"
+	"sync/atomic"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs/atomicfs"
+
+	"github.com/covey-live/baton/internal/core/lease/record"
+	"github.com/covey-live/baton/protocol"
+)
+
+// The first byte of an index key. The writer only adds entries, and only the reclaimer removes
+// them. No key is updated by both, so an append never reads the index or waits for the reclaimer.
+const (
+	// stream, 0, segment ID, offset, location -> chunk header without its offset. Of several
+	// entries at one offset, the one with the highest location is current.
+	entryPrefix = 'e'
+	// file -> total size of the records that were indexed in the file.
+	indexedBytesPrefix = 'i'
+	// file -> total size of the records whose entries were removed.
+	removedBytesPrefix = 'r'
+	// file -> empty. The reclaimer has to examine the file.
+	candidatePrefix = 'q'
+	// -> the checkpoint, below which all records are indexed.
+	checkpointPrefix = 'p'
+	// -> the number of calls of syncRemovals.
+	syncCountPrefix = 's'
+)
+
+const (
+	locationBytes = 12
+	offsetBytes   = 8
+	// entrySuffixBytes is the part of an entry's key that follows the stream name.
+	entrySuffixBytes = 1 + 16 + offsetBytes + locationBytes
+	syncMarkerName   = "sync-count"
+)
+
+// chunkIndex maps (segment, offset) to a location. It has no write-ahead log: a crash reverts it
+// to an earlier state, and recovery scans the chunk files from the checkpoint of that state.
+type chunkIndex struct {
+	*database
+	// rebuild is set from the discovery of corruption until the index is complete again.
+	rebuild atomic.Pointer[indexRebuild]
+	// queryMutex is held shared by each query, and exclusively to replace the database.
+	queryMutex sync.RWMutex
+
+	// Owned by the reclaimer.
+	syncCount           uint64
+	hasUnsyncedRemovals bool
+}
+
+// checkpoint is the progress of indexing.
+type checkpoint struct {
+	location
+	// indexedBytes is the total size of the records of the file that precede the location.
+	indexedBytes uint64
+}
+
+// newCheckpoint returns the checkpoint at the start of file.
+func newCheckpoint(file fileID) checkpoint { return checkpoint{location{file, 0}, 0} }
+
+func openChunkIndex(disk *disk) (index *chunkIndex, start checkpoint, err error) {
+	options := &pebble.Options{DisableWAL: true, MemTableSize: 4 << 20}
+	index = &chunkIndex{database: &database{disk: disk, path: disk.getPath("index"), options: options}}
+	err = index.openOrReplace(func() (err error) {
+		start, err = index.loadCheckpoint()
+		return cmp.Or(err, index.loadSyncCount())
+	})
+	return index, start, err
+}
+
+func (x *chunkIndex) loadCheckpoint() (start checkpoint, err error) {
+	value, err := x.getValue([]byte{checkpointPrefix})
+	if len(value) > locationBytes {
+		start.location = decodeLocation(value)
+		start.indexedBytes, _ = binary.Uvarint(value[locationBytes:])
+	}
+	return start, err
+}
+
+// loadSyncCount detects an index that reverted to a state before the last syncRemovals, and so may
+// refer to files that are gone. Pebble does that silently if its manifest is corrupt.
+func (x *chunkIndex) loadSyncCount() (err error) {
+	if x.syncCount, err = x.getNumber([]byte{syncCountPrefix}); err != nil {
+		return err
+	}
+	value, err := atomicfs.ReadMarker(x.disk.files, x.path, syncMarkerName)
+	if expected, _ := strconv.ParseUint(value, 10, 64); x.syncCount < expected {
+		return fmt.Errorf("index has sync_count=%d, expected at least %d", x.syncCount, expected)
+	}
+	return err
+}
+
+// syncRemovals makes the index durable. Space that it no longer refers to may then be freed.
+func (x *chunkIndex) syncRemovals() error {
+	if !x.hasUnsyncedRemovals {
+		return nil
+	}
+	x.syncCount++
+	if err := x.update(func(batch *indexBatch) { batch.setValue([]byte{syncCountPrefix}, encodeNumber(x.syncCount)) }); err != nil {
+		return err
+	}
+	if err := x.disk.failOnError(x.Flush()); err != nil {
+		return err
+	}
+	marker, _, err := atomicfs.LocateMarker(failStopFS{x.disk.files, x.disk}, x.path, syncMarkerName)
+	if err != nil {
+		return err
+	}
+	err = errors.Join(marker.Move(strconv.FormatUint(x.syncCount, 10)), marker.Close(), x.disk.getFailure())
+	x.hasUnsyncedRemovals = err != nil
+	return err
+}
+
+// startFlush starts to make the checkpoint durable, which bounds the scan after a crash.
+func (x *chunkIndex) startFlush() error {
+	if err := x.disk.getFailure(); err != nil {
+		return err
+	}
+	_, err := x.AsyncFlush()
+	return err
+}
+
+// indexBatch is an atomic update of the index.
+type indexBatch struct {
+	writeBatch
+	key, value []byte // reused buffers
+}
+
+func (x *chunkIndex) update(fill func(*indexBatch)) error {
+	return x.commitBatch(pebble.NoSync, func(batch writeBatch) { fill(&indexBatch{writeBatch: batch}) })
+}
+
+func (b *indexBatch) addEntry(header recordHeader) {
+	b.key = appendEntryKey(b.key[:0], header)
+	b.value = protocol.AppendChunkHeader(b.value[:0], header.ChunkHeader)
+	b.setValue(b.key, b.value[offsetBytes:])
+}
+
+func (b *indexBatch) removeEntry(header recordHeader) {
+	b.key = appendEntryKey(b.key[:0], header)
+	b.setValue(b.key, nil)
+}
+
+func (b *indexBatch) setCheckpoint(next checkpoint) {
+	b.setValue([]byte{checkpointPrefix}, binary.AppendUvarint(appendLocation(nil, next.location), next.indexedBytes))
+}
+
+func (b *indexBatch) setIndexedBytes(file fileID, byteCount uint64) {
+	b.setValue(encodeFileKey(indexedBytesPrefix, file), encodeNumber(byteCount))
+}
+
+func (b *indexBatch) addCandidate(file fileID) {
+	b.setValue(encodeFileKey(candidatePrefix, file), []byte{})
+}
+
+func encodeFileKey(prefix byte, file fileID) []byte {
+	return binary.BigEndian.AppendUint64([]byte{prefix}, uint64(file))
+}
+
+func appendLocation(buffer []byte, source location) []byte {
+	return binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint64(buffer, uint64(source.file)), uint32(source.position))
+}
+
+func decodeLocation(data []byte) location {
+	return location{fileID(binary.BigEndian.Uint64(data)), int64(binary.BigEndian.Uint32(data[8:]))}
+}
+
+// appendOffsetKey appends a key that precedes the entries of key at offset and follows lower ones.
+func appendOffsetKey(buffer []byte, key record.SegmentKey, offset protocol.Offset) []byte {
+	buffer = append(append(append(buffer, entryPrefix), key.Stream...), 0)
+	return binary.BigEndian.AppendUint64(appendSegmentID(buffer, key.ID), uint64(offset))
+}
+
+// encodeSegmentEnd returns a key that follows all entries of key: no chunk starts at the last offset.
+func encodeSegmentEnd(key record.SegmentKey) []byte { return appendOffsetKey(nil, key, math.MaxUint64) }
+
+func appendEntryKey(buffer []byte, header recordHeader) []byte {
+	return appendLocation(appendOffsetKey(buffer, header.key, header.Offset), header.location)
+}
+
+func decodeEntrySegment(entryKey []byte) (record.SegmentKey, error) {
+	nameEnd := len(entryKey) - entrySuffixBytes
+	if nameEnd < 1 || bytes.IndexByte(entryKey, 0) != nameEnd {
+		return record.SegmentKey{}, fmt.Errorf("index key %x is malformed", entryKey)
+	}
+	return record.SegmentKey{Stream: string(entryKey[1:nameEnd]), ID: decodeSegmentID(entryKey[nameEnd+1:])}, nil
+}
+
+func decodeEntry(key record.SegmentKey, entryKey, value []byte) (recordHeader, error) {
+	if len(entryKey) != 1+len(key.Stream)+entrySuffixBytes || len(value) != protocol.ChunkHeaderBytes-offsetBytes {
+		return recordHeader{}, fmt.Errorf("index entry is malformed: key=%x, value=%x", entryKey, value)
+	}
+	suffix := entryKey[len(entryKey)-offsetBytes-locationBytes:]
+	var encoded [protocol.ChunkHeaderBytes]byte
+	copy(encoded[:offsetBytes], suffix)
+	copy(encoded[offsetBytes:], value)
+	header, err := protocol.DecodeChunkHeader(encoded[:])
+	return recordHeader{header, key, decodeLocation(suffix[offsetBytes:])}, err
+}
+
+// visitEntries visits the entries of key in order from where seek positions the iterator, until
+// visit returns false.
+func (x *chunkIndex) visitEntries(key record.SegmentKey, seek func(*pebble.Iterator) bool, visit func(recordHeader) bool) error {
+	return x.iterateRange(appendOffsetKey(nil, key, 0), encodeSegmentEnd(key), func(iterator *pebble.Iterator) error {
+		for isValid := seek(iterator); isValid; isValid = iterator.Next() {
+			header, err := decodeEntry(key, iterator.Key(), iterator.Value())
+			if err != nil || !visit(header) {
+				return err
+			}
+		}
+		return nil
+	})
+}
+
+// visitContiguous visits the current entries of the contiguous chunks that start with the one that
+// contains from, until visit returns false.
+func (x *chunkIndex) visitContiguous(key record.SegmentKey, from protocol.Offset, visit func(recordHeader) bool) error {
+	// An entry is current only once the next one turns out to have another offset.
+	var pending recordHeader
+	hasPending := false
+	seekKey := appendLocation(appendOffsetKey(nil, key, from), location{file: math.MaxUint64})
+	seek := func(iterator *pebble.Iterator) bool { return iterator.SeekLT(seekKey) }
+	err := x.visitEntries(key, seek, func(header recordHeader) bool {
+		if hasPending {
+			hasPending = header.Offset == pending.Offset || visit(pending) && header.Offset == pending.End()
+		} else {
+			hasPending = header.Offset <= from && from < header.End()
+		}
+		pending = header
+		return hasPending
+	})
+	if hasPending && err == nil {
+		visit(pending)
+	}
+	return err
+}
+
+func (x *chunkIndex) hasEntry(header recordHeader) (bool, error) {
+	value, err := x.getValue(appendEntryKey(nil, header))
+	return value != nil, err
+}
+
+func (x *chunkIndex) hasFile(file fileID) (bool, error) {
+	value, err := x.getValue(encodeFileKey(indexedBytesPrefix, file))
+	return value != nil, err
+}
+
+func (x *chunkIndex) listSegments(after record.SegmentKey, maxCount int) (keys []record.SegmentKey, err error) {
+	err = x.iterateRange([]byte{entryPrefix}, []byte{entryPrefix + 1}, func(iterator *pebble.Iterator) (err error) {
+		for len(keys) < maxCount && iterator.SeekGE(encodeSegmentEnd(after)) {
+			if after, err = decodeEntrySegment(iterator.Key()); err != nil {
+				return err
+			}
+			keys = append(keys, after)
+		}
+		return nil
+	})
+	return keys, err
+}
+
+// findCandidate returns the first file from the given one that the reclaimer has to examine.
+func (x *chunkIndex) findCandidate(from fileID) (file fileID, exists bool, err error) {
+	err = x.iterateRange(encodeFileKey(candidatePrefix, from), []byte{candidatePrefix + 1}, func(iterator *pebble.Iterator) error {
+		if exists = iterator.First(); exists {
+			file = fileID(binary.BigEndian.Uint64(iterator.Key()[1:]))
+		}
+		return nil
+	})
+	return file, exists, err
+}
+
+// countLiveBytes returns the total size of the records of file that have an entry.
+func (x *chunkIndex) countLiveBytes(file fileID) (int64, error) {
+	indexedBytes, indexedErr := x.getNumber(encodeFileKey(indexedBytesPrefix, file))
+	removedBytes, removedErr := x.getNumber(encodeFileKey(removedBytesPrefix, file))
+	return int64(indexedBytes - removedBytes), cmp.Or(indexedErr, removedErr)
+}
+
+// removeEntries removes existing entries, and makes their files candidates for reclamation.
+func (x *chunkIndex) removeEntries(headers []recordHeader) error {
+	removedBytes := map[fileID]uint64{}
+	for _, header := range headers {
+		removedBytes[header.location.file] += uint64(header.countRecordBytes())
+	}
+	for file := range removedBytes {
+		previous, err := x.getNumber(encodeFileKey(removedBytesPrefix, file))
+		if err != nil {
+			return err
+		}
+		removedBytes[file] += previous
+	}
+	x.hasUnsyncedRemovals = true
+	return x.update(func(batch *indexBatch) {
+		for _, header := range headers {
+			batch.removeEntry(header)
+		}
+		for file, byteCount := range removedBytes {
+			batch.setValue(encodeFileKey(removedBytesPrefix, file), encodeNumber(byteCount))
+			batch.addCandidate(file)
+		}
+	})
+}
+
+// moveEntries redirects existing entries from the file input to the file output.
+func (x *chunkIndex) moveEntries(relocations []relocation, input, output fileID) error {
+	removedBytes, removedErr := x.getNumber(encodeFileKey(removedBytesPrefix, input))
+	indexedBytes, indexedErr := x.getNumber(encodeFileKey(indexedBytesPrefix, output))
+	if err := cmp.Or(removedErr, indexedErr); err != nil {
+		return err
+	}
+	x.hasUnsyncedRemovals = true
+	return x.update(func(batch *indexBatch) {
+		var movedBytes uint64
+		for _, moved := range relocations {
+			batch.removeEntry(moved.header)
+			moved.header.location = location{output, moved.newPosition}
+			batch.addEntry(moved.header)
+			movedBytes += uint64(moved.header.countRecordBytes())
+		}
+		batch.setValue(encodeFileKey(removedBytesPrefix, input), encodeNumber(removedBytes+movedBytes))
+		batch.setIndexedBytes(output, indexedBytes+movedBytes)
+	})
+}
+
+func (x *chunkIndex) removeFileKeys(file fileID, prefixes ...byte) error {
+	return x.update(func(batch *indexBatch) {
+		for _, prefix := range prefixes {
+			batch.setValue(encodeFileKey(prefix, file), nil)
+		}
+	})
+}

@@ -1,0 +1,187 @@
+package storage
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"io/fs"
+	"math"
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/covey-live/baton/internal/core/env"
+	"github.com/covey-live/baton/internal/core/lease/record"
+	"github.com/covey-live/baton/protocol"
+)
+
+// maxReadChunks ends a read of tiny chunks at the count that one reply to another node carries.
+const maxReadChunks = 1 << 14
+
+// errStaleEntry reports a record that was deleted or moved after its entry was read. The lookup is
+// repeated; every repetition needs another deletion or compaction.
+var errStaleEntry = errors.New("index entry was removed during the read")
+
+// findRecords returns the contiguous records from the one that contains from. It stops at end, at
+// a record known to be corrupt, or after the record for which needsMore returns false.
+func (s *chunkStore) findRecords(key record.SegmentKey, from, end protocol.Offset, needsMore func(recordHeader) bool) ([]recordHeader, error) {
+	if from >= end {
+		return nil, nil
+	}
+	var headers []recordHeader
+	cause := env.ErrNotStored
+	err := s.index.visitContiguous(key, from, func(header recordHeader) bool {
+		if s.corruptRecords.Contains(header.location) {
+			cause = env.ErrCorrupt
+			return false
+		}
+		headers = append(headers, header)
+		return header.End() < end && needsMore(header)
+	})
+	if len(headers) == 0 {
+		return nil, newReadError(key, from, cmp.Or(err, cause))
+	}
+	return headers, nil
+}
+
+func newReadError(key record.SegmentKey, offset protocol.Offset, cause error) error {
+	return fmt.Errorf("read segment %s at offset %d: %w", key, offset, cause)
+}
+
+func limitCount(maxCount int) (needsMore func(recordHeader) bool) {
+	return func(recordHeader) bool {
+		maxCount--
+		return maxCount > 0
+	}
+}
+
+func limitRead(maxBytes int) (needsMore func(recordHeader) bool) {
+	isBelowCount := limitCount(maxReadChunks)
+	return func(header recordHeader) bool {
+		maxBytes -= int(header.Length)
+		return maxBytes > 0 && isBelowCount(header)
+	}
+}
+
+func (s *chunkStore) readChunkHeaders(key record.SegmentKey, from, end protocol.Offset, maxCount int) (chunkHeaders []protocol.ChunkHeader, err error) {
+	headers, err := s.findRecords(key, from, end, limitCount(maxCount))
+	for _, header := range headers {
+		chunkHeaders = append(chunkHeaders, header.ChunkHeader)
+	}
+	return chunkHeaders, err
+}
+
+func (s *chunkStore) readChunks(key record.SegmentKey, from, end protocol.Offset, maxBytes int) (chunks []protocol.Chunk, err error) {
+	headers, err := s.findRecords(key, from, end, limitRead(maxBytes))
+	reader := recordReader{store: s}
+	defer reader.closeFile()
+	for _, header := range headers {
+		var payload []byte
+		if payload, err = reader.readPayload(header, make([]byte, header.countRecordBytes())); err != nil {
+			break
+		}
+		chunks = append(chunks, protocol.Chunk{ChunkHeader: header.ChunkHeader, Payload: payload})
+	}
+	if errors.Is(err, errStaleEntry) {
+		return s.readChunks(key, from, end, maxBytes)
+	}
+	if len(chunks) > 0 {
+		return chunks, nil
+	}
+	return nil, err
+}
+
+func (s *chunkStore) findIndexedEnd(key record.SegmentKey, start protocol.Offset) (protocol.Offset, error) {
+	end := start
+	err := s.index.visitContiguous(key, start, func(header recordHeader) bool {
+		if header.Offset != end || s.corruptRecords.Contains(header.location) {
+			return false
+		}
+		end = header.End()
+		return true
+	})
+	return end, err
+}
+
+// findVerifiedEnd reads the index in pages, because an open iterator would pin memtables.
+func (s *chunkStore) findVerifiedEnd(key record.SegmentKey, start protocol.Offset) (protocol.Offset, error) {
+	for end := start; !s.tasks.isStopped(); {
+		headers, err := s.findRecords(key, end, math.MaxUint64, limitCount(indexPageEntries))
+		if err == nil {
+			if len(headers) == 0 || headers[0].Offset != end {
+				return end, nil
+			}
+			end, err = s.verifyRecords(headers)
+		}
+		// A corrupt chunk ends the prefix, whereas a corrupt index leaves its end unknown.
+		if errors.Is(err, env.ErrNotStored) || errors.Is(err, env.ErrCorrupt) && !errors.Is(err, errCorruptDatabase) {
+			return end, nil
+		}
+		if ignoreError(err, errStaleEntry) != nil {
+			return end, err
+		}
+	}
+	return start, fs.ErrClosed
+}
+
+// verifyRecords returns the offset at which the intact prefix of headers ends.
+func (s *chunkStore) verifyRecords(headers []recordHeader) (protocol.Offset, error) {
+	reader := recordReader{store: s}
+	defer reader.closeFile()
+	var buffer []byte
+	for _, header := range headers {
+		buffer = slices.Grow(buffer, int(header.countRecordBytes()))
+		if _, err := reader.readPayload(header, buffer[:header.countRecordBytes()]); err != nil {
+			return header.Offset, err
+		}
+	}
+	return headers[len(headers)-1].End(), nil
+}
+
+// recordReader reads the records of one request, and keeps their current file open.
+type recordReader struct {
+	store  *chunkStore
+	file   vfs.File
+	fileID fileID
+}
+
+// readPayload reads a record into buffer, which has its size, and returns the verified payload.
+func (r *recordReader) readPayload(header recordHeader, buffer []byte) ([]byte, error) {
+	err := r.readAt(buffer, header.location)
+	if isEnvironmentError(err) {
+		return nil, newReadError(header.key, header.Offset, err)
+	}
+	if err == nil {
+		stored, _, _ := r.store.marker.decodeHeader(buffer, header.location)
+		if payload := header.decodePayload(buffer); payload != nil && stored == header {
+			return payload, nil
+		}
+	}
+	if exists, err := r.store.index.hasEntry(header); !exists {
+		return nil, cmp.Or(err, errStaleEntry)
+	}
+	err = newReadError(header.key, header.Offset, errors.Join(env.ErrCorrupt, err))
+	r.store.reportCorruption(header.location, err.Error())
+	return nil, err
+}
+
+func (r *recordReader) readAt(buffer []byte, source location) error {
+	if r.file == nil || r.fileID != source.file {
+		r.closeFile()
+		// Readahead would fetch other streams, and cache blocks that direct writes have yet to fill.
+		file, err := r.store.files.Open(r.store.getFilePath(source.file), vfs.RandomReadsOption)
+		if err != nil {
+			return err
+		}
+		r.file, r.fileID = file, source.file
+	}
+	_, err := r.file.ReadAt(buffer, source.position)
+	return err
+}
+
+func (r *recordReader) closeFile() {
+	if r.file != nil {
+		_ = r.file.Close()
+		r.file = nil
+	}
+}

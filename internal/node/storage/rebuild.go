@@ -1,0 +1,116 @@
+package storage
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/covey-live/baton/internal/core/env"
+)
+
+var errIndexIncomplete = fmt.Errorf("%w: the index is being rebuilt", env.ErrQueueFull)
+
+// indexRebuild is a period in which the index is corrupt or incomplete. Appends continue, but no
+// query runs, because it could report a stored chunk as absent.
+type indexRebuild struct {
+	waitDeadline time.Time
+	completed    chan struct{}
+}
+
+func (x *chunkIndex) markIncomplete() {
+	x.rebuild.CompareAndSwap(nil, &indexRebuild{time.Now().Add(x.disk.limits.rebuildWaitTimeout), make(chan struct{})})
+}
+
+// checkComplete returns an error unless the index can be trusted to free space.
+func (x *chunkIndex) checkComplete() error {
+	if err := x.getError(); err != nil || x.rebuild.Load() == nil {
+		return err
+	}
+	return errIndexIncomplete
+}
+
+// runQuery runs query on a complete index. If it finds corruption, it runs again after the rebuild.
+func runQuery[T any](index *chunkIndex, query func() (T, error)) (result T, err error) {
+	tryQuery := func() {
+		// The lock is unavailable only during a rebuild.
+		if err = errIndexIncomplete; index.queryMutex.TryRLock() {
+			defer index.queryMutex.RUnlock()
+			if index.rebuild.Load() == nil {
+				result, err = query()
+			}
+		}
+	}
+	if tryQuery(); errors.Is(err, errIndexIncomplete) || errors.Is(err, errCorruptDatabase) {
+		index.waitForRebuild()
+		tryQuery()
+	}
+	return result, err
+}
+
+func (x *chunkIndex) waitForRebuild() {
+	if rebuild := x.rebuild.Load(); rebuild != nil {
+		select {
+		case <-rebuild.completed:
+		case <-x.disk.tasks.stopped:
+		case <-time.After(time.Until(rebuild.waitDeadline)):
+		}
+	}
+}
+
+func (r *reclaimer) requestRebuild() {
+	r.index.markIncomplete()
+	r.scheduleRound()
+}
+
+// rebuildIndexIfRequested runs in a round, so that no file is removed or compacted meanwhile.
+func (r *reclaimer) rebuildIndexIfRequested() error {
+	if r.index.isCorrupt.Load() {
+		r.index.markIncomplete() // it was found during start-up or the previous rebuild
+	}
+	if err := r.getFailure(); err != nil || r.index.rebuild.Load() == nil {
+		return err
+	}
+	firstNewFile, err := r.replaceIndex()
+	if err != nil {
+		return err
+	}
+	clear(r.postponed) // The new index has no candidates.
+	r.postponedBytes = 0
+	files, err := r.listFiles(0)
+	if err != nil {
+		return err
+	}
+	oldFileCount, _ := slices.BinarySearch(files, firstNewFile)
+	if err := indexFiles(r.chunkDirectory, r.index, files[:oldFileCount], checkpoint{}); err != nil {
+		return err
+	}
+	r.index.hasUnsyncedRemovals = true
+	if err := r.index.syncRemovals(); err != nil {
+		return err
+	}
+	if err := r.index.removeMarker(); err != nil {
+		return err
+	}
+	close(r.index.rebuild.Swap(nil).completed)
+	r.Logger.Info("rebuilt the index", "file_count", oldFileCount)
+	return nil
+}
+
+// replaceIndex empties the index, and returns the first file that the writer adds to it.
+func (r *reclaimer) replaceIndex() (fileID, error) {
+	r.index.queryMutex.Lock()
+	defer r.index.queryMutex.Unlock()
+	var firstNewFile fileID
+	err := r.closeActiveFile(func() error {
+		firstNewFile = fileID(r.writer.activeFileID.Load())
+		if err := r.failOnError(r.index.replaceWithEmpty()); err != nil {
+			return err
+		}
+		return r.index.update(func(batch *indexBatch) { batch.setCheckpoint(newCheckpoint(firstNewFile)) })
+	})
+	if err != nil {
+		return 0, err
+	}
+	return firstNewFile, nil
+}

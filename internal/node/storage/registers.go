@@ -1,0 +1,243 @@
+package storage
+
+import (
+	"cmp"
+	"encoding/binary"
+	"fmt"
+	"io"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/bloom"
+
+	"github.com/covey-live/baton/internal/core/env"
+	"github.com/covey-live/baton/internal/node/pacing"
+)
+
+// Keys of the register database. Each commit stores its number in commitNumberKey and adds 1 to
+// commitCountKey. They differ if commits are missing from the middle of the history, as when Pebble
+// takes a corrupt manifest record for the end of the manifest.
+const (
+	registerKeyPrefix = "k"
+	commitNumberKey   = "n"
+	commitCountKey    = "c"
+)
+
+// requestOverheadBytes is charged to a queue for each request, so that empty ones are bounded too.
+const requestOverheadBytes = 256
+
+// registerStore implements env.RegisterStore. Writes collect in a group in memory, which reads
+// consult first, while one goroutine commits the previous group. No event waits for a sync.
+type registerStore struct {
+	database     *database
+	commitNumber uint64       // owned by the committing goroutine
+	pacer        pacing.Pacer // likewise
+
+	mutex              sync.Mutex
+	queued, committing registerGroup
+	isCommitting       bool
+}
+
+// registerGroup holds the writes that share one sync.
+type registerGroup struct {
+	values    map[string][]byte
+	callbacks []func(error)
+	byteCount int
+}
+
+func openRegisterStore(disk *disk) (*registerStore, error) {
+	// The log is preallocated to the size of a memtable.
+	options := &pebble.Options{MemTableSize: 1 << 20, Merger: &pebble.Merger{Name: "baton.sum", Merge: newSumMerger}}
+	options.Levels[0].FilterPolicy = bloom.FilterPolicy(10)
+	database := &database{disk: disk, path: disk.getPath("registers"), options: options}
+	database.onCorruption = sync.OnceFunc(func() {
+		disk.failedGauge.Set(1)
+		disk.Logger.Error("the register store is corrupt; restart the node to restore it from its peers")
+		disk.tasks.start(func() { failStopFS{disk.files, disk}.runModification(database.writeMarker) })
+	})
+	store := &registerStore{database: database, pacer: pacing.NewControlPacer()}
+	return store, database.openOrReplace(store.loadCommitNumber)
+}
+
+func (s *registerStore) loadCommitNumber() error {
+	number, numberErr := s.database.getNumber([]byte(commitNumberKey))
+	count, countErr := s.database.getNumber([]byte(commitCountKey))
+	if err := cmp.Or(numberErr, countErr); err != nil {
+		return err
+	}
+	if number != count {
+		return fmt.Errorf("commits are missing: commit_number=%d, commit_count=%d", number, count)
+	}
+	s.commitNumber = number
+	return nil
+}
+
+func (s *registerStore) Close() error {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.database.Close()
+}
+
+func (s *registerStore) checkReadable() error {
+	if s.database.DB == nil {
+		return fmt.Errorf("%w: the register store is closed", env.ErrDiskFailed)
+	}
+	if s.database.isCorrupt.Load() {
+		s.database.onCorruption() // a compaction may have found it during start-up
+	}
+	return s.database.getError()
+}
+
+func encodeRegisterKey(key string) []byte { return []byte(registerKeyPrefix + key) }
+
+func (s *registerStore) Get(key string) ([]byte, error) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if err := s.checkReadable(); err != nil {
+		return nil, err
+	}
+	if value, isPending := s.getPendingValue(key); isPending {
+		return value, nil
+	}
+	return s.database.getValue(encodeRegisterKey(key))
+}
+
+func (s *registerStore) getPendingValue(key string) (value []byte, isPending bool) {
+	if value, isPending = s.queued.values[key]; !isPending {
+		value, isPending = s.committing.values[key]
+	}
+	return value, isPending
+}
+
+func (s *registerStore) Scan(from, end string, maxCount int) ([]env.KeyValue, error) {
+	return s.scanRange(from, end, maxCount, false)
+}
+
+func (s *registerStore) ScanReverse(from, end string, maxCount int) ([]env.KeyValue, error) {
+	return s.scanRange(from, end, maxCount, true)
+}
+
+func (s *registerStore) scanRange(from, end string, maxCount int, isReverse bool) ([]env.KeyValue, error) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if err := s.checkReadable(); err != nil || from >= end || maxCount <= 0 {
+		return nil, err
+	}
+	entries, err := s.scanCommitted(from, end, maxCount, isReverse)
+	if err != nil {
+		return nil, err
+	}
+	for _, values := range []map[string][]byte{s.queued.values, s.committing.values} {
+		for key := range values {
+			if key < from || key >= end {
+				continue
+			}
+			if value, _ := s.getPendingValue(key); value != nil {
+				entries = append(entries, env.KeyValue{Key: key, Value: value})
+			}
+		}
+	}
+	slices.SortFunc(entries, func(a, b env.KeyValue) int { return cmp.Compare(a.Key, b.Key) })
+	entries = slices.CompactFunc(entries, func(a, b env.KeyValue) bool { return a.Key == b.Key })
+	if isReverse {
+		slices.Reverse(entries)
+	}
+	return entries[:min(len(entries), maxCount)], nil
+}
+
+// scanCommitted scans the database, and skips the keys that have a pending write.
+func (s *registerStore) scanCommitted(from, end string, maxCount int, isReverse bool) (entries []env.KeyValue, err error) {
+	err = s.database.iterateRange(encodeRegisterKey(from), encodeRegisterKey(end), func(iterator *pebble.Iterator) error {
+		seekFirst, advance := iterator.First, iterator.Next
+		if isReverse {
+			seekFirst, advance = iterator.Last, iterator.Prev
+		}
+		for isValid := seekFirst(); isValid; isValid = len(entries) < maxCount && advance() {
+			key := string(iterator.Key()[len(registerKeyPrefix):])
+			if _, isPending := s.getPendingValue(key); !isPending {
+				entries = append(entries, env.KeyValue{Key: key, Value: append([]byte{}, iterator.Value()...)})
+			}
+		}
+		return nil
+	})
+	return entries, err
+}
+
+func (s *registerStore) Write(entries []env.KeyValue, done func(error)) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	disk := s.database.disk
+	if s.queued.byteCount+s.committing.byteCount >= disk.limits.registerQueueBytes {
+		disk.refuseRequest("register_queue_bytes", disk.limits.registerQueueBytes, done)
+		return
+	}
+	if s.queued.values == nil {
+		s.queued.values = map[string][]byte{}
+	}
+	for _, entry := range entries {
+		s.queued.values[entry.Key] = entry.Value
+		s.queued.byteCount += len(entry.Key) + len(entry.Value)
+	}
+	s.queued.byteCount += requestOverheadBytes
+	s.queued.callbacks = append(s.queued.callbacks, done)
+	if !s.isCommitting {
+		s.isCommitting = true
+		disk.tasks.start(s.commitGroups)
+	}
+}
+
+func (s *registerStore) commitGroups() {
+	for group, exists := s.takeGroup(); exists; group, exists = s.takeGroup() {
+		s.pacer.StartBatch(time.Now())
+		err := s.commitValues(group.values)
+		s.database.disk.Run(func() {
+			for _, done := range group.callbacks {
+				done(err)
+			}
+		})
+		s.database.disk.tasks.sleep(s.pacer.GetDelay(time.Now()))
+	}
+}
+
+func (s *registerStore) takeGroup() (group registerGroup, exists bool) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.committing, s.queued = s.queued, registerGroup{}
+	s.isCommitting = len(s.committing.callbacks) > 0 && !s.database.disk.tasks.isStopped()
+	return s.committing, s.isCommitting
+}
+
+func (s *registerStore) commitValues(values map[string][]byte) error {
+	// A group of barriers needs no sync, because all earlier groups are synced.
+	if err := s.database.getError(); err != nil || len(values) == 0 {
+		return err
+	}
+	s.commitNumber++
+	return s.database.commitBatch(pebble.Sync, func(update writeBatch) {
+		for key, value := range values {
+			update.setValue(encodeRegisterKey(key), value)
+		}
+		update.setValue([]byte(commitNumberKey), encodeNumber(s.commitNumber))
+		_ = update.batch.Merge([]byte(commitCountKey), encodeNumber(1), nil)
+	})
+}
+
+// sumMerger is a Pebble merge operator that adds numbers.
+type sumMerger struct{ sum uint64 }
+
+func newSumMerger(_, value []byte) (pebble.ValueMerger, error) {
+	merger := &sumMerger{}
+	return merger, merger.MergeNewer(value)
+}
+
+func (m *sumMerger) MergeNewer(value []byte) error {
+	number, _ := binary.Uvarint(value)
+	m.sum += number
+	return nil
+}
+
+func (m *sumMerger) MergeOlder(value []byte) error { return m.MergeNewer(value) }
+
+func (m *sumMerger) Finish(bool) ([]byte, io.Closer, error) { return encodeNumber(m.sum), nil, nil }

@@ -1,0 +1,124 @@
+// Package storage implements env.ChunkStore and env.RegisterStore in one directory.
+// docs/storage.md describes the files.
+//
+// Invariants:
+//   - The chunk files are the source of truth. The index can be rebuilt from them.
+//   - An index entry is written only after its record is synced, and a synced block of a chunk
+//     file is never written again.
+//   - Space is freed only after the index durably stopped referring to it.
+//   - After a failed write or sync, no write of this boot succeeds (S7).
+package storage
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"sync"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/covey-live/baton/internal/core/env"
+)
+
+// Config configures a Store. Directory and Run are required.
+type Config struct {
+	Directory string
+	// Run runs a completion as an event. It is never called during a call to a store.
+	Run func(event func())
+	// GetSyncDelay returns a delay that fault injection adds to every sync.
+	GetSyncDelay func(appendedBytes int) time.Duration
+	// CommitInterval is the minimum time between the starts of two chunk writes.
+	CommitInterval time.Duration
+	// BufferedIO writes chunks through the page cache, so that recent chunks are read from memory.
+	// It is off because it halves the peak throughput (journal/buffered-or-direct-io.md). Turn it on
+	// for a filesystem without O_DIRECT.
+	BufferedIO bool
+	Logger     *slog.Logger
+	Registerer prometheus.Registerer
+}
+
+// Store owns a data directory.
+type Store struct {
+	chunks    *chunkStore
+	registers *registerStore
+	closeOnce func() error
+}
+
+// Open locks config.Directory, creating it if necessary, and recovers both stores.
+func Open(config Config) (*Store, error) {
+	store, err := openStore(config, osFileSystem{vfs.Default}, defaultLimits)
+	if err != nil {
+		return nil, fmt.Errorf("open data directory %q: %w", config.Directory, err)
+	}
+	return store, nil
+}
+
+// limits holds the bounds that tests reduce.
+type limits struct {
+	// fileBytes is the size at which a chunk file is closed.
+	fileBytes int64
+	// appendQueueBytes and registerQueueBytes bound the writes that have not completed.
+	appendQueueBytes, registerQueueBytes int
+	// compactionDelay is how long after its last deletion a file is compacted, if space is plentiful.
+	compactionDelay time.Duration
+	// rebuildWaitTimeout is how long after the start of an index rebuild queries wait for it.
+	rebuildWaitTimeout time.Duration
+	// deletionInterval is the minimum spacing of rounds of deletions. Each one flushes the index.
+	deletionInterval time.Duration
+}
+
+var defaultLimits = limits{
+	// Start-up after a crash scans about one file: 0.3 s at 400 MB/s.
+	fileBytes: 128 << 20,
+	// 200 streams of 6 Mbps for 1.3 s.
+	appendQueueBytes: 192 << 20,
+	// A 1 KB record for each of 40,000 streams, with slack.
+	registerQueueBytes: 64 << 20,
+	// Twice the longest segment. The segments of a file expire, or are archived, within that time.
+	compactionDelay: 10 * time.Minute,
+	// Half of the time for a takeover. A refused caller uses another replica.
+	rebuildWaitTimeout: time.Second,
+	// A node that stores 50 MB/s flushes as often when it closes its files.
+	deletionInterval: 2500 * time.Millisecond,
+}
+
+func openStore(config Config, files fileSystem, limits limits) (*Store, error) {
+	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
+	disk := newDisk(config, files, limits)
+	lock, err := disk.lockDirectory()
+	if err != nil {
+		return nil, err
+	}
+	chunks, err := openChunkStore(disk)
+	if err != nil {
+		return nil, errors.Join(err, lock.Close())
+	}
+	registers, err := openRegisterStore(disk)
+	if err != nil {
+		return nil, errors.Join(err, closeStores(disk, chunks, lock))
+	}
+	disk.startSpaceMonitor(chunks.reclaimer.resumeDeferredWork)
+	return &Store{chunks, registers, sync.OnceValue(func() error { return closeStores(disk, chunks, registers, lock) })}, nil
+}
+
+func closeStores(disk *disk, closers ...io.Closer) (err error) {
+	disk.tasks.stopAndWait()
+	for _, closer := range closers {
+		err = errors.Join(err, closer.Close())
+	}
+	return err
+}
+
+// Chunks returns the chunk store.
+func (s *Store) Chunks() env.ChunkStore { return s.chunks }
+
+// Registers returns the register store.
+func (s *Store) Registers() env.RegisterStore { return s.registers }
+
+// Close waits for the I/O in progress and unlocks the directory. Requests that are still queued,
+// or made later, may never complete. It must be called outside an event.
+func (s *Store) Close() error { return s.closeOnce() }

@@ -1,0 +1,136 @@
+package transport
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"net"
+	"time"
+
+	"golang.org/x/sync/semaphore"
+
+	"github.com/covey-live/baton/internal/core/cluster/topology"
+	"github.com/covey-live/baton/internal/core/env"
+)
+
+const (
+	// handshakeTimeout covers TLS and the hello. It is long enough for the CPU contention when
+	// a whole cluster starts on one machine.
+	handshakeTimeout = 30 * time.Second
+	// maxInboundHandshakes lets each of 2,000 peers connect at once. Others wait in the backlog.
+	maxInboundHandshakes = 2048
+	// acceptRetryDelay follows a failed accept, such as one at the file descriptor limit.
+	acceptRetryDelay = 100 * time.Millisecond
+)
+
+type writerState uint8
+
+const (
+	// writerBusy: the hello or a batch is being written, or a write has failed.
+	writerBusy writerState = iota
+	// writerIdle: the connection has no writing goroutine.
+	writerIdle
+	// writerStarting: a goroutine was started, and has not taken its first batch yet.
+	writerStarting
+)
+
+// connection is one authenticated TLS connection.
+type connection struct {
+	peer     *peer
+	lane     env.Lane
+	isDialer bool
+	socket   *batchSocket
+	tls      *tls.Conn
+	// The end of ctx closes the socket and discards undelivered messages.
+	ctx    context.Context
+	cancel context.CancelFunc
+	// established is closed once the peer's hello is handled.
+	established chan struct{}
+
+	// Transport.mutex guards these fields. link is set once, before established is closed.
+	link          *link
+	writerState   writerState
+	lastWriteTime time.Time
+
+	// The writing goroutine owns bytesSinceIdle.
+	bytesSinceIdle int
+}
+
+// authenticatePeer runs the TLS handshake, and checks that the other end is expectedNode.
+func (t *Transport) authenticatePeer(ctx context.Context, conn net.Conn, expectedNode topology.NodeID, isDialer bool) (*connection, error) {
+	socket, err := newBatchSocket(conn)
+	if err != nil {
+		return nil, err
+	}
+	newTLSConn := tls.Server
+	if isDialer {
+		newTLSConn = tls.Client
+	}
+	tlsConn := newTLSConn(socket, t.config.TLS)
+	if err := tlsConn.HandshakeContext(ctx); err != nil {
+		return nil, fmt.Errorf("TLS handshake with node %q: %w", expectedNode, err)
+	}
+	certificates := tlsConn.ConnectionState().PeerCertificates
+	if len(certificates) == 0 {
+		return nil, fmt.Errorf("node %q presented no certificate", expectedNode)
+	}
+	if name := certificates[0].Subject.CommonName; name != string(expectedNode) {
+		return nil, fmt.Errorf("certificate belongs to node %q, expected %q", name, expectedNode)
+	}
+	if expectedNode == t.config.Self.Node {
+		return nil, fmt.Errorf("another process uses this node's ID %q", expectedNode)
+	}
+	t.mutex.Lock()
+	peer := t.getPeer(expectedNode)
+	t.mutex.Unlock()
+	if peer.isLost.Load() {
+		return nil, fmt.Errorf("node %q was declared lost", expectedNode)
+	}
+	result := &connection{peer: peer, isDialer: isDialer, socket: socket, tls: tlsConn, established: make(chan struct{})}
+	result.ctx, result.cancel = context.WithCancel(peer.ctx)
+	context.AfterFunc(result.ctx, func() { conn.Close() })
+	return result, nil
+}
+
+func (t *Transport) acceptConnections() {
+	handshakeSlots := semaphore.NewWeighted(maxInboundHandshakes)
+	for handshakeSlots.Acquire(t.ctx, 1) == nil {
+		conn, err := t.config.Listener.Accept()
+		if errors.Is(err, net.ErrClosed) {
+			return
+		}
+		if err != nil {
+			handshakeSlots.Release(1)
+			t.logWarning("failed to accept a peer connection", "error", err)
+			time.Sleep(acceptRetryDelay)
+			continue
+		}
+		t.goroutines.Go(func() {
+			defer handshakeSlots.Release(1)
+			if err := t.acceptConnection(conn); err != nil {
+				conn.Close()
+				t.logConnectionError(conn.RemoteAddr().String(), err)
+			}
+		})
+	}
+}
+
+func (t *Transport) acceptConnection(conn net.Conn) error {
+	ctx, cancel := context.WithTimeout(t.ctx, handshakeTimeout)
+	defer cancel()
+	defer context.AfterFunc(ctx, func() { conn.Close() })()
+	var claimed preamble
+	if err := readHandshakeMessage(conn, &claimed); err != nil {
+		return fmt.Errorf("read preamble: %w", err)
+	}
+	if err := t.config.Faults.WaitForTransits(ctx, claimed.Node, 1); err != nil { // ClientHello
+		return err
+	}
+	connection, err := t.authenticatePeer(ctx, conn, claimed.Node, false)
+	if err != nil {
+		return err
+	}
+	t.startReader(connection)
+	return nil
+}

@@ -1,0 +1,164 @@
+package transport
+
+import (
+	"context"
+	"math/rand/v2"
+	"net"
+	"time"
+
+	"github.com/covey-live/baton/internal/core/env"
+)
+
+const (
+	// connectTimeout allows one SYN retransmission. Later ones would be ever further apart.
+	connectTimeout = 1500 * time.Millisecond
+
+	minDialBackoff = 50 * time.Millisecond
+	// maxDialBackoff applies while messages are queued.
+	maxDialBackoff = 500 * time.Millisecond
+	// maxIdleDialBackoff applies otherwise. It can be long, because a restarted peer dials first.
+	maxIdleDialBackoff = 30 * time.Second
+)
+
+// dialBackoff is the exponential backoff of one queue. The zero value allows a dial at once.
+type dialBackoff struct {
+	failureTime time.Time
+	delay       time.Duration
+	// jitter scales the delay, by 0.5 to 1.
+	jitter float64
+}
+
+func (b *dialBackoff) reset() { *b = dialBackoff{} }
+
+func (b *dialBackoff) recordFailure() {
+	*b = dialBackoff{time.Now(), min(max(2*b.delay, minDialBackoff), maxIdleDialBackoff), (1 + rand.Float64()) / 2}
+}
+
+func (b *dialBackoff) getRetryTime(hasMessages bool) time.Time {
+	delay := b.delay
+	if hasMessages {
+		delay = min(delay, maxDialBackoff)
+	}
+	return b.failureTime.Add(time.Duration(float64(delay) * b.jitter))
+}
+
+// needsLink reports whether the queue is disconnected and has a reason to connect.
+func (q *sendQueue) needsLink() bool {
+	isInMesh := q.lane == env.LaneControl && q.peer.isInMap
+	return !q.isConnected() && (isInMesh || len(q.messages) > 0)
+}
+
+// connectQueue dispatches a queue that has no link.
+func (t *Transport) connectQueue(queue *sendQueue) {
+	t.dropExpiredMessages(queue)
+	if len(queue.messages) > 0 {
+		t.postponeDispatch(queue, queue.messages[len(queue.messages)-1].enqueueTime.Add(maxDisconnectedAge))
+	}
+	if queue.needsLink() {
+		t.startDials(queue, nil, 1)
+	}
+}
+
+// startDials opens count connections for stripedLink, or for a new link if stripedLink is nil.
+func (t *Transport) startDials(queue *sendQueue, stripedLink *link, count int) {
+	if queue.dialCount > 0 || queue.peer.address == "" || queue.peer.isLost.Load() ||
+		t.postponeDispatch(queue, queue.backoff.getRetryTime(len(queue.messages) > 0)) {
+		return
+	}
+	queue.dialCount = count
+	address := queue.peer.address
+	for range count {
+		t.goroutines.Go(func() {
+			err := t.dialQueue(queue, stripedLink, address)
+			if err != nil {
+				t.logConnectionError(address, err)
+			}
+			t.mutex.Lock()
+			defer t.mutex.Unlock()
+			if err != nil {
+				queue.backoff.recordFailure()
+			}
+			queue.dialCount--
+			t.dispatchQueue(queue)
+		})
+	}
+}
+
+// dialQueue opens one connection, and returns once the peer's hello has arrived.
+func (t *Transport) dialQueue(queue *sendQueue, stripedLink *link, address string) error {
+	if queue.lane == env.LaneControl {
+		releaseSlot, err := t.dialLimiter.acquireSlot(queue.peer.ctx, isPreferredDialer(t.config.Self.Node, queue.peer.id))
+		if err != nil {
+			return err
+		}
+		defer releaseSlot()
+		t.mutex.Lock()
+		isStillNeeded := queue.needsLink()
+		t.mutex.Unlock()
+		if !isStillNeeded {
+			return nil
+		}
+	}
+	startTime := time.Now()
+	connection, err := t.dialPeer(queue.peer, address)
+	if err != nil {
+		return err
+	}
+	connection.lane = queue.lane
+	if !t.adoptDialedConnection(queue, stripedLink, connection) {
+		connection.cancel()
+		return nil
+	}
+	t.sendHello(connection)
+	t.startReader(connection)
+	select {
+	case <-connection.established:
+		t.dialLimiter.recordDialDuration(time.Since(startTime))
+		return nil
+	case <-connection.ctx.Done():
+		return connection.ctx.Err()
+	}
+}
+
+// adoptDialedConnection returns false if the peer's own dial has connected queue in the meantime.
+func (t *Transport) adoptDialedConnection(queue *sendQueue, stripedLink *link, connection *connection) bool {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	switch {
+	case stripedLink != nil:
+		stripedLink.addConnection(connection)
+	case queue.isConnected():
+		return false
+	case t.assignsGeneration(connection):
+		t.attachConnection(connection, hello{})
+	}
+	return true
+}
+
+func (t *Transport) dialPeer(peer *peer, address string) (*connection, error) {
+	ctx, cancel := context.WithTimeout(peer.ctx, handshakeTimeout)
+	defer cancel()
+	if err := t.config.Faults.WaitForTransits(ctx, peer.id, 2); err != nil { // SYN and SYN-ACK
+		return nil, err
+	}
+	// Keepalive probes detect a partition while the handshake only waits for the peer.
+	dialer := net.Dialer{Timeout: connectTimeout, KeepAliveConfig: net.KeepAliveConfig{Enable: true, Idle: time.Second, Interval: time.Second, Count: 3}}
+	conn, err := dialer.DialContext(ctx, "tcp", address)
+	if err != nil {
+		return nil, err
+	}
+	if err := writeHandshakeMessage(conn, preamble{Node: t.config.Self.Node}); err != nil {
+		conn.Close()
+		return nil, err
+	}
+	connection, err := t.authenticatePeer(ctx, conn, peer.id, true)
+	if err != nil {
+		conn.Close()
+		return nil, err
+	}
+	if err := t.config.Faults.WaitForTransits(ctx, peer.id, 1); err != nil { // ServerHello
+		connection.cancel()
+		return nil, err
+	}
+	return connection, nil
+}

@@ -1,0 +1,118 @@
+package transport
+
+import (
+	"context"
+	"sync/atomic"
+
+	"github.com/covey-live/baton/internal/core/cluster/topology"
+	"github.com/covey-live/baton/internal/core/env"
+)
+
+// peer is the state of the transport for one other node.
+type peer struct {
+	id topology.NodeID
+	// ctx ends when the node is lost or the transport closes.
+	ctx           context.Context
+	cancel        context.CancelFunc
+	isLost        atomic.Bool
+	isInOtherSite atomic.Bool
+
+	isInMap bool
+	// address comes from the map, or from the peer's hello while the map does not list it.
+	address string
+	// queues are created on first use. The link of the control queue also receives.
+	queues       [env.LaneCount]*sendQueue
+	inboundLinks [env.LaneCount]*link
+	// reportedLink is the control link of the last OnConnect, or nil after OnDisconnect.
+	reportedLink *link
+}
+
+func (t *Transport) getPeer(id topology.NodeID) *peer {
+	if t.peers[id] == nil {
+		ctx, cancel := context.WithCancel(t.ctx)
+		t.peers[id] = &peer{id: id, ctx: ctx, cancel: cancel}
+	}
+	return t.peers[id]
+}
+
+func (p *peer) applyMapEntry(node topology.Node, ownSite string, isLost bool) {
+	p.isInMap = true
+	p.address = node.PeerAddress
+	p.isInOtherSite.Store(node.Site != ownSite)
+	if isLost {
+		p.isLost.Store(true)
+		p.cancel()
+	}
+}
+
+// dispatchAllPeers visits the peers in the random order of the map, so that two nodes that start
+// together rarely dial each other at the same time.
+func (t *Transport) dispatchAllPeers() {
+	for _, peer := range t.peers {
+		t.dispatchPeer(peer)
+	}
+}
+
+func (t *Transport) dispatchPeer(peer *peer) {
+	peer.getQueue(env.LaneControl)
+	for _, queue := range peer.queues {
+		if queue != nil {
+			t.dispatchQueue(queue)
+		}
+	}
+}
+
+// observeBoot handles proof that the peer is reachable and runs as boot. It retires the links to
+// other boots, which a power loss leaves open, and cancels every dial backoff.
+func (p *peer) observeBoot(boot topology.BootID) {
+	for lane, inbound := range p.inboundLinks {
+		if inbound != nil && inbound.boot != boot {
+			inbound.retire()
+			p.inboundLinks[lane] = nil
+		}
+	}
+	for _, queue := range p.queues {
+		if queue == nil {
+			continue
+		}
+		queue.backoff.reset()
+		if queue.isConnected() && queue.link.boot != 0 && queue.link.boot != boot {
+			queue.link.retire()
+		}
+	}
+}
+
+// retireBrokenLink retires broken. If that is the current control link, the path has probably
+// failed, so the data links are redialed too instead of waiting for TCP to retransmit.
+func (p *peer) retireBrokenLink(broken *link) {
+	if !broken.isRetired && broken.boot != 0 && broken == p.getQueue(env.LaneControl).link {
+		for _, queue := range p.queues {
+			if queue != nil && queue.isConnected() {
+				queue.link.retire()
+			}
+		}
+	}
+	broken.retire()
+}
+
+// reportControlState tells the receiver if the control link changed. It reads the state inside the
+// event, so concurrent calls cannot report an older state last.
+func (t *Transport) reportControlState(peer *peer) {
+	t.config.Run(func() {
+		t.mutex.Lock()
+		var current *link
+		sender := env.Sender{Node: peer.id}
+		if queue := peer.getQueue(env.LaneControl); queue.isConnected() && queue.link.boot != 0 {
+			current, sender.Boot = queue.link, queue.link.boot
+		}
+		hasChanged := t.isRunning && current != peer.reportedLink
+		peer.reportedLink = current
+		t.mutex.Unlock()
+		if hasChanged && current != nil && t.receiver.OnConnect != nil {
+			t.receiver.OnConnect(sender)
+		}
+		if hasChanged && current == nil && t.receiver.OnDisconnect != nil {
+			t.receiver.OnDisconnect(peer.id)
+		}
+	})
+}

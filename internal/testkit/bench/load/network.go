@@ -1,0 +1,74 @@
+package load
+
+import (
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"net"
+	"sync"
+	"time"
+
+	"github.com/covey-live/baton/client"
+	"github.com/covey-live/baton/internal/testkit/bench/link"
+	"github.com/covey-live/baton/internal/testkit/bench/report"
+	"github.com/covey-live/baton/internal/testkit/workload"
+)
+
+func (g *generator) newClientConfig(resolve func() []*server) client.Config {
+	return client.Config{
+		Token:          g.job.Token,
+		TLS:            g.tlsConfig,
+		FailureTimeout: g.job.Client.FailureTimeout,
+		DialStagger:    g.job.Client.DialStagger,
+		Resolve: func(context.Context) ([]client.Endpoint, error) {
+			servers := resolve()
+			endpoints := make([]client.Endpoint, len(servers))
+			for index, server := range servers {
+				endpoints[index] = client.Endpoint{URL: server.ClientURL, Address: server.route.Address}
+			}
+			return endpoints, nil
+		},
+	}
+}
+
+// newDialer completes config, and returns the function that opens all connections of one client.
+func (g *generator) newDialer(planned workload.Client, group workload.ClientGroup, config link.Config) func(context.Context, string, string) (net.Conn, error) {
+	config.Clock, config.BitsPerSecond = g.clock, group.BandwidthKbps*1000
+	config.DialSocket = (&net.Dialer{KeepAlive: -1}).DialContext
+	accessLink := g.links.NewLink(config)
+	return func(ctx context.Context, _, address string) (net.Conn, error) {
+		server := g.directory.byAddress[address]
+		if server == nil {
+			return nil, fmt.Errorf("address %s belongs to no node of the workload", address)
+		}
+		route := server.route
+		route.RoundTrip = group.AccessRoundTrip.Duration
+		if g.job.HasRealDelays {
+			route.Refusals = nil
+		} else {
+			route.RoundTrip += server.roundTripsBySite[planned.Home.Name]
+		}
+		return accessLink.Dial(ctx, route)
+	}
+}
+
+// lagRecorder collects harness lag from many goroutines. Its shards keep lock contention low.
+type lagRecorder [16]struct {
+	sync.Mutex
+	samples report.Samples
+}
+
+func (r *lagRecorder) recordLag(lag time.Duration) {
+	shard := &r[rand.IntN(len(r))]
+	shard.Lock()
+	defer shard.Unlock()
+	shard.samples.Add(lag)
+}
+
+func (r *lagRecorder) addTo(samples *report.Samples) {
+	for index := range r {
+		r[index].Lock()
+		samples.Merge(r[index].samples)
+		r[index].Unlock()
+	}
+}

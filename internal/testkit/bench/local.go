@@ -1,0 +1,177 @@
+package bench
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+	"strings"
+	"time"
+
+	"go.yaml.in/yaml/v3"
+
+	"github.com/covey-live/baton/internal/config"
+	"github.com/covey-live/baton/internal/core/cluster/topology"
+	"github.com/covey-live/baton/internal/node/archive/localstore"
+	"github.com/covey-live/baton/internal/testkit/bench/load"
+	"github.com/covey-live/baton/internal/testkit/bench/report"
+	"github.com/covey-live/baton/internal/testkit/localcluster"
+	"github.com/covey-live/baton/internal/testkit/workload"
+)
+
+// startDelay lets every worker receive the start time before it passes.
+const startDelay = 200 * time.Millisecond
+
+// LocalOptions configure a run on a cluster that the run itself starts.
+type LocalOptions struct {
+	Options
+	ClientTLS bool
+	// NodeConfig is YAML whose keys replace those of each node's configuration.
+	NodeConfig string
+	// LogDirectory and ProfileDirectory, if not empty, receive each node's log and profiles.
+	LogDirectory, ProfileDirectory string
+}
+
+// localRun adds the cluster and its faults to a run.
+type localRun struct {
+	*run
+	options LocalOptions
+	cluster *localcluster.Cluster
+	// objectStore is nil unless the workload archives.
+	objectStore *localstore.Server
+	// settings is the configuration that all nodes share.
+	settings config.Node
+}
+
+// NewClusterSpec returns the cluster of a workload's sites and round trips.
+func NewClusterSpec(w *workload.Workload, directory string) localcluster.Spec {
+	spec := localcluster.Spec{Directory: directory, GetRoundTrip: w.GetRoundTrip}
+	for _, site := range w.Sites {
+		spec.Sites = append(spec.Sites, localcluster.Site{Name: site.Name, Region: site.Region, NodeCount: site.NodeCount})
+	}
+	return spec
+}
+
+// RunLocal runs a workload on a temporary cluster, which it deletes even if ctx ends. An error
+// means that the run could not be completed; Report.GetFailure says whether it passed.
+func RunLocal(ctx context.Context, options LocalOptions) (*report.Report, error) {
+	clientRun, err := newRun(options.Options)
+	if err != nil {
+		return nil, err
+	}
+	for _, directory := range []string{options.LogDirectory, options.ProfileDirectory} {
+		if err := os.MkdirAll(cmp.Or(directory, "."), 0o777); err != nil {
+			return nil, err
+		}
+	}
+	// Unlike /tmp, /var/tmp is on a disk, where a sync has its real cost.
+	directory, err := os.MkdirTemp(cmp.Or(os.Getenv("TMPDIR"), "/var/tmp"), "baton-bench-")
+	if err != nil {
+		return nil, err
+	}
+	defer os.RemoveAll(directory)
+	r := &localRun{run: clientRun, options: options}
+	if r.plan.Archive {
+		if r.objectStore, err = localstore.Start(ctx, directory); err != nil {
+			return nil, err
+		}
+		defer r.objectStore.Close()
+	}
+	if err := r.startCluster(ctx, directory); err != nil {
+		return nil, err
+	}
+	defer r.cluster.Close()
+	if err := errors.Join(r.runWorkload(ctx), r.saveLogs()); err != nil {
+		return nil, cmp.Or(context.Cause(ctx), err)
+	}
+	return report.New(r.plan, &r.result), nil
+}
+
+func (r *localRun) startCluster(ctx context.Context, directory string) (err error) {
+	r.settings = config.DefaultNode()
+	if err := r.configureNode(&r.settings); err != nil {
+		return err
+	}
+	spec := NewClusterSpec(r.plan.Workload, directory)
+	spec.Executable, spec.ClientTLS = r.Executable, r.options.ClientTLS
+	for index, site := range r.plan.Sites {
+		_, spec.Sites[index].JoinsLater = r.plan.NodeFaults.FindJoinTime(topology.NodeID(site.Name + "/1"))
+	}
+	spec.Configure = func(settings *config.Node) { _ = r.configureNode(settings) } // It succeeded above.
+	r.OnStage(fmt.Sprintf("starting %d nodes in %d sites, with data in %s", len(r.plan.Nodes), len(r.plan.Sites), directory))
+	r.cluster, err = localcluster.Start(ctx, spec)
+	return err
+}
+
+func (r *localRun) configureNode(settings *config.Node) error {
+	settings.Retention.MaxAge = r.plan.Retention.Duration
+	if r.objectStore != nil {
+		settings.Archive = r.objectStore.Settings
+	}
+	decoder := yaml.NewDecoder(strings.NewReader(r.options.NodeConfig))
+	decoder.KnownFields(true)
+	if err := decoder.Decode(settings); err != nil && !errors.Is(err, io.EOF) {
+		return fmt.Errorf("invalid node configuration: %w", err)
+	}
+	return nil
+}
+
+func (r *localRun) runWorkload(ctx context.Context) (err error) {
+	if err := r.startWorkers(ctx, r.createJob()); err != nil {
+		return err
+	}
+	defer r.pool.Close()
+	r.clock = workload.NewClock(time.Now().Add(startDelay))
+	defer r.startProgressReports(ctx)()
+	defer startTask(ctx, r.saveProfiles)()
+	monitor := newLocalMonitor(r.cluster)
+	injector := newInjector(r.plan, r.clock, monitor)
+	stopFaults := startTask(ctx, injector.applyFaults)
+	defer stopFaults()
+	changes := make(chan *report.Measurements, 1)
+	defer startTask(ctx, func(ctx context.Context) { changes <- r.applyChanges(ctx, monitor) })()
+	if err := r.runClients(ctx, monitor); err != nil {
+		return err
+	}
+	r.result.Merge(<-changes)
+	r.OnStage("auditing every stream")
+	if err := r.runAudit(load.AuditRequest{Isolations: injector.findIsolations()}); err != nil {
+		return err
+	}
+	stopFaults()
+	r.result.Merge(injector.getMeasurements())
+	if r.plan.SiteLossAudit {
+		err = r.auditSiteLosses(ctx, monitor)
+	}
+	r.recordExits()
+	return err
+}
+
+func (r *localRun) createJob() load.Job {
+	job := load.Job{StreamPrefix: "stream-", Token: r.cluster.Token, URLs: map[topology.NodeID]string{}}
+	for index := range r.plan.Streams {
+		job.StreamIndexes = append(job.StreamIndexes, index)
+	}
+	for _, node := range r.cluster.Nodes {
+		job.URLs[node.ID] = node.URL
+	}
+	job.CAFile, job.ProfileDirectory = r.getCAFile(), r.options.ProfileDirectory
+	return job
+}
+
+func (r *localRun) getCAFile() string { return filepath.Join(r.cluster.Directory, config.CAFileName) }
+
+// recordExits records the figures that include the audits.
+func (r *localRun) recordExits() {
+	for _, node := range r.cluster.Nodes {
+		r.result.PeakRSSBytes = max(r.result.PeakRSSBytes, node.GetUsage().PeakRSSBytes)
+		if count := node.CountUnexpectedExits(); count > 0 {
+			r.result.UnexpectedExitCount += count
+			message := fmt.Sprintf("node %s exited unexpectedly; its log ends with:\n%s", node.ID, node.ReadLogTail())
+			r.result.Evidence = append([]string{message}, r.result.Evidence...)
+		}
+	}
+}

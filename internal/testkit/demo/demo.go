@@ -1,0 +1,127 @@
+// Package demo moves one broadcaster between cities on a temporary cluster, and narrates it.
+package demo
+
+import (
+	"cmp"
+	"context"
+	_ "embed"
+	"fmt"
+	"io"
+	"slices"
+	"time"
+
+	"github.com/dustin/go-humanize"
+
+	"github.com/covey-live/baton/internal/testkit/bench"
+	"github.com/covey-live/baton/internal/testkit/bench/load"
+	"github.com/covey-live/baton/internal/testkit/bench/report"
+	"github.com/covey-live/baton/internal/testkit/workload"
+)
+
+const (
+	progressInterval = 100 * time.Millisecond
+	// statusInterval is the longest time without a line of output.
+	statusInterval    = 4 * time.Second
+	promisedResumeMs  = 2000
+	promisedReadLagMs = 3000
+)
+
+//go:embed demo.yaml
+var workloadText []byte
+
+// Run runs the demo. It returns nil only if every promise held.
+func Run(ctx context.Context, output io.Writer) error {
+	parsed, err := workload.Parse(workloadText)
+	if err != nil {
+		return err
+	}
+	fmt.Fprintln(output, "A reporter in Amsterdam streams at 6 Mbps. A viewer in Istanbul reads the stream live.")
+	narrator := &narrator{output: output, pending: describeFaults(parsed.Faults)}
+	result, err := bench.RunLocal(ctx, bench.LocalOptions{Options: bench.Options{
+		WorkloadText:     workloadText,
+		OnStage:          func(description string) { fmt.Fprintf(output, "\n%s\n", description) },
+		OnProgress:       narrator.printProgress,
+		ProgressInterval: progressInterval,
+		ReportsResumes:   true,
+	}})
+	if err != nil {
+		return err
+	}
+	if err := checkPromises(result, len(parsed.Faults)); err != nil {
+		result.PrintSummary(output)
+		return err
+	}
+	printResult(output, result)
+	return nil
+}
+
+func checkPromises(result *report.Report, faultCount int) error {
+	resumeMs, readLagMs := result.Resume.GetDistribution().Max, result.ReadLag.GetDistribution().Max
+	switch failure := result.GetFailure(); {
+	case failure != nil:
+		return failure
+	case result.HandoffCount < faultCount:
+		return fmt.Errorf("handoff_count is %d, expected at least %d", result.HandoffCount, faultCount)
+	case resumeMs > promisedResumeMs:
+		return fmt.Errorf("a resume took %.0f ms, above the promised %d ms", resumeMs, promisedResumeMs)
+	case readLagMs > promisedReadLagMs:
+		return fmt.Errorf("the read lag reached %.0f ms, above the promised %d ms", readLagMs, promisedReadLagMs)
+	default:
+		return nil
+	}
+}
+
+func printResult(output io.Writer, result *report.Report) {
+	fmt.Fprintf(output, `
+Every promise held across %d handoffs:
+  All %s acked bytes are in the log, with one city down.
+  The viewer received exactly those bytes, with no gap or repeat, at most %.0f ms after each ack.
+  No write of an old owner was committed. Replicas rejected %.0f fenced writes.
+  The slowest resume took %.0f ms.
+`, result.HandoffCount, humanize.Comma(result.AckedBytes), result.ReadLag.GetDistribution().Max,
+		result.NodeCounters["baton_fenced_writes_total"], result.Resume.GetDistribution().Max)
+}
+
+type event struct {
+	time        time.Duration
+	description string
+}
+
+func describeFaults(faults []workload.Fault) []event {
+	var events []event
+	for _, fault := range faults {
+		switch fault.Type {
+		case workload.FaultDisconnect:
+			events = append(events, event{fault.At.Duration, fmt.Sprintf("FAULT   the reporter's link drops for %v", fault.Duration)})
+		case workload.FaultKill:
+			events = append(events, event{fault.At.Duration, fmt.Sprintf("FAULT   the server in %s is killed", fault.Target)})
+		case workload.FaultPause:
+			events = append(events,
+				event{fault.At.Duration, fmt.Sprintf("FAULT   the server in %s is paused for %v", fault.Target, fault.Duration)},
+				event{fault.At.Duration + fault.Duration.Duration, fmt.Sprintf("FAULT   the server in %s continues as a zombie owner", fault.Target)})
+		}
+	}
+	return events
+}
+
+// narrator prints faults and resumes in the order of their times.
+type narrator struct {
+	output        io.Writer
+	pending       []event
+	lastPrintTime time.Duration
+}
+
+func (n *narrator) printProgress(elapsed time.Duration, progress *load.Progress) {
+	for _, resume := range progress.Resumes {
+		n.pending = append(n.pending, event{resume.Time, fmt.Sprintf("OWNER   %s, epoch %d, from offset %s, after %v",
+			resume.Node.Site, resume.Epoch, humanize.Comma(int64(resume.Offset)), resume.Delay.Round(time.Millisecond))})
+	}
+	if elapsed-n.lastPrintTime >= statusInterval {
+		n.pending = append(n.pending, event{elapsed, "        " + humanize.Bytes(progress.AckedBytes) + " acked"})
+	}
+	slices.SortStableFunc(n.pending, func(a, b event) int { return cmp.Compare(a.time, b.time) })
+	for ; len(n.pending) > 0 && n.pending[0].time <= elapsed; n.pending = n.pending[1:] {
+		fmt.Fprintf(n.output, "%6.2f s  %s\n", n.pending[0].time.Seconds(), n.pending[0].description)
+		n.lastPrintTime = elapsed
+	}
+}

@@ -1,0 +1,52 @@
+package sim
+
+import (
+	"encoding/binary"
+	"sort"
+
+	"github.com/covey-live/baton/internal/core/ingest"
+	"github.com/covey-live/baton/internal/testkit/sim/oracle"
+	"github.com/covey-live/baton/protocol"
+)
+
+const (
+	// minChunkBytes holds a random number, which makes each payload unique.
+	minChunkBytes       = 8
+	keyframeProbability = 0.2
+)
+
+// encoder is the model of one session. It keeps every chunk, so that acks can be checked.
+type encoder struct {
+	cluster *Cluster
+	stream  *oracle.Stream
+
+	// state has no session until the first token arrives.
+	state           ingest.ResumeState
+	firstTokenEpoch protocol.Epoch
+	attempt         uint32
+
+	// hasResumed is set by the first Resume, which determines the offset of the first chunk.
+	hasResumed      bool
+	chunks          []protocol.Chunk
+	acked, produced protocol.Offset
+	isEndRequested  bool
+}
+
+// produceChunk appends a chunk to the session, which must have resumed.
+func (e *encoder) produceChunk(byteCount int) {
+	payload := make([]byte, max(byteCount, minChunkBytes))
+	binary.BigEndian.PutUint64(payload, e.cluster.Random.Uint64())
+	chunk := protocol.NewChunk(e.produced, payload)
+	if e.cluster.DrawBool(keyframeProbability) {
+		chunk.Flags = protocol.FlagKeyframe
+	}
+	e.chunks, e.produced = append(e.chunks, chunk), chunk.End()
+}
+
+// listChunks returns the chunks that start in [from, end).
+func (e *encoder) listChunks(from, end protocol.Offset) []protocol.Chunk {
+	findIndex := func(offset protocol.Offset) int {
+		return sort.Search(len(e.chunks), func(index int) bool { return e.chunks[index].Offset >= offset })
+	}
+	return e.chunks[findIndex(from):findIndex(max(from, end))]
+}

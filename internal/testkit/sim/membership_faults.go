@@ -1,0 +1,126 @@
+package sim
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/covey-live/baton/internal/core/cluster/membership"
+	"github.com/covey-live/baton/internal/core/cluster/topology"
+	"github.com/covey-live/baton/internal/core/engine"
+	"github.com/covey-live/baton/internal/testkit/sim/world"
+)
+
+const (
+	// maxMembershipChanges keeps the cluster, and so the cost of its heartbeats, small.
+	maxMembershipChanges = 4
+	maxOperatorDelay     = time.Second
+)
+
+func (f *injector) traceResult(err error) { f.Tracef("operator: membership command error=%v", err) }
+
+func (f *injector) admitMembershipChange() bool {
+	f.membershipChangeCount++
+	return f.membershipChangeCount <= maxMembershipChanges
+}
+
+func (f *injector) growCluster(*world.Node) {
+	if f.admitMembershipChange() {
+		f.addNode(f.Random.IntN(f.scenario.siteCount + 2))
+	}
+}
+
+func (f *injector) addNode(siteIndex int) {
+	description := f.scenario.describeNode(siteIndex, len(f.Nodes))
+	node := f.AddNode(description, f.config.Map)
+	f.scheduleReversal(func() { f.startNode(node) })
+	f.repeatCommand(
+		func(current *topology.Map) bool { _, found := current.FindNode(node.ID); return found },
+		func(service *membership.Service) { service.AddNodes([]topology.Node{description}, f.traceResult) })
+}
+
+// drainNode drains a node, and later removes it, makes it active again, or leaves it.
+func (f *injector) drainNode(node *world.Node) {
+	if !f.admitMembershipChange() {
+		return
+	}
+	ids := []topology.NodeID{node.ID}
+	f.retireNode(node)
+	f.sendCommand(func(service *membership.Service) { service.DrainNodes(ids, f.traceResult) })
+	followUp := drawElement(f.Random, (*membership.Service).RemoveNodes, (*membership.Service).RemoveNodes, (*membership.Service).UndrainNodes)
+	f.scheduleReversal(func() { f.sendCommand(func(service *membership.Service) { followUp(service, ids, f.traceResult) }) })
+}
+
+// loseNodes destroys nodes of the site that may lose data, and declares them lost.
+func (f *injector) loseNodes(preferred *world.Node) {
+	if !f.admitMembershipChange() {
+		return
+	}
+	for _, node := range f.selectLossyNodes(preferred) {
+		if _, isMember := f.oracle.GetLatestMap().FindNode(node.ID); !isMember {
+			continue
+		}
+		f.loseNode(node)
+		f.retireNode(node)
+		f.scheduleReversal(func() {
+			f.repeatCommand(
+				func(current *topology.Map) bool { return current.IsLost(node.ID) },
+				func(service *membership.Service) {
+					service.DeclareLost([]topology.NodeID{node.ID}, false, f.traceResult)
+				})
+		})
+	}
+}
+
+// retireNode adds a node in a new site if the cluster would have too few sites without node.
+func (f *injector) retireNode(node *world.Node) {
+	f.retiredNodes = append(f.retiredNodes, node)
+	sites := map[string]bool{}
+	for _, other := range f.Nodes {
+		if !slices.Contains(f.retiredNodes, other) {
+			sites[other.Site] = true
+		}
+	}
+	if len(sites) < topology.MinSiteCount {
+		f.addNode(len(f.Nodes) + 2)
+	}
+}
+
+func (f *injector) sendCommand(command func(*membership.Service)) {
+	f.runOnEngine(drawElement(f.Random, f.Nodes...), func(e *engine.Engine) { command(e.Membership) })
+}
+
+// repeatCommand acts as an operator who repeats an idempotent command until every node shows its
+// effect, and no disk can lose that any more.
+func (f *injector) repeatCommand(hasEffect func(*topology.Map) bool, command func(*membership.Service)) {
+	lacksEffect := slices.ContainsFunc(f.Nodes, func(node *world.Node) bool { return node.IsRunning() && !hasEffect(node.Env.Topology.Map()) })
+	if lacksEffect {
+		f.sendCommand(command)
+	}
+	if lacksEffect || len(f.reversals) > 0 || !f.isStopped {
+		f.pendingCommandCount++
+		f.AfterFunc(f.DrawDuration(maxOperatorDelay), func() {
+			f.pendingCommandCount--
+			f.repeatCommand(hasEffect, command)
+		})
+	}
+}
+
+// checkMembership returns an error unless node has the latest map, and no change is unfinished.
+func (c *Cluster) checkMembership(node *world.Node) error {
+	current := node.Env.Topology.Map()
+	if latest := c.oracle.GetLatestMap(); current.Version != latest.Version {
+		return fmt.Errorf("node %s has map version %d, expected %d", node.ID, current.Version, latest.Version)
+	}
+	for _, member := range current.Nodes {
+		if member.IsLeaving && member.State == topology.NodeDraining {
+			return fmt.Errorf("node %s has not been removed", member.ID)
+		}
+	}
+	for index, planned := range current.PlanGroups() {
+		if shard := current.Shards[index]; shard.Move != nil || !slices.Equal(shard.Group.Members, planned) {
+			return fmt.Errorf("shard %d has members %v and move %v, expected members %v", index, shard.Group.Members, shard.Move, planned)
+		}
+	}
+	return nil
+}

@@ -1,0 +1,180 @@
+package mutation
+
+// segmentMutants cover S1 to S7.
+var segmentMutants = []Mutant{
+	{
+		Name: "S1 contiguous appends", File: "core/segment/replica.go", Test: "core/segment.TestCommitNeedsTwoContiguousCopies",
+		Original:    "chunks[0].Offset > segment.written || ",
+		Replacement: "",
+	},
+	{
+		Name: "S1 reject a fenced segment", File: "core/segment/replica.go", Test: "testkit/sim.TestFenceThatMissesOneReplicaStopsTheZombie",
+		Original:    "if !message.Key.ID.IsAfter(r.fences[message.Key.Stream].fencedThrough) {",
+		Replacement: "if false {",
+	},
+	{
+		Name: "S1 reject another boot's segment", File: "core/segment/replica.go", Test: "testkit/sim.TestFenceSurvivesPowerLoss",
+		Original:    "if message.Boot != r.env.Boot {",
+		Replacement: "if false {",
+	},
+	{
+		Name: "S1 acknowledge after the sync", File: "core/segment/replica.go", Test: "testkit/sim.TestAckedChunksSurvivePowerLossOfAllSites",
+		Original:    "func(err error) { r.completeWrite(segment, chunks, err) })",
+		Replacement: "func(error) {}); r.completeWrite(segment, chunks, nil)",
+	},
+	{
+		Name: "S1 the fence outlives the segment", File: "core/segment/replica.go", Test: "testkit/sim.TestDeletionKeepsTheFence",
+		Original:    "r.segments.Delete(key)",
+		Replacement: "r.segments.Delete(key); delete(r.fences, key.Stream)",
+	},
+	{
+		Name: "S2 W replicas", File: "core/segment/writer.go", Test: "testkit/sim.TestFailedDiskAcknowledgesNothing",
+		Original:    "synced[len(synced)-record.WriteQuorum]",
+		Replacement: "synced[len(synced)-1]",
+	},
+	{
+		Name: "S2 the record is chosen", File: "core/segment/writer.go", Test: "core/segment.TestCommitNeedsChosenRecord",
+		Original:    "!w.isChosen || w.durable == w.committed",
+		Replacement: "w.durable == w.committed",
+	},
+	{
+		Name: "S3 fence an unseen segment", File: "core/segment/fence.go", Test: "testkit/sim.TestFenceCoversASegmentThatTheReplicaHasNotSeen",
+		Original:    "r.raiseFence(request.Key) // S3",
+		Replacement: "if _, isSeen := r.segments.Get(request.Key); isSeen { r.raiseFence(request.Key) } // S3",
+	},
+	{
+		Name: "S3 sync before the reply", File: "core/segment/fence.go", Test: "testkit/sim.TestFenceWaitsForPendingWrites",
+		Original:    "case segment.pendingWriteCount > 0:",
+		Replacement: "case false:",
+	},
+	{
+		Name: "S3 only the named boot is authoritative", File: "core/segment/fence.go", Test: "testkit/sim.TestReplicaThatLostDataCannotTruncateTheLog",
+		Original:    "&FenceReply{End: end}",
+		Replacement: "&FenceReply{End: end, IsAuthoritative: true}",
+	},
+	{
+		Name: "S3 fence the record's segment, not the token's", File: "core/ingest/takeover.go", Test: "testkit/sim.TestTakeoverFencesTheSegmentThatTheRecordNames",
+		Original:    "(open == nil || open.ID != t.recovery.GetSegmentID())",
+		Replacement: "open == nil",
+	},
+	{
+		Name: "S4 N-W+1 authoritative replies", File: "core/segment/recovery.go", Test: "testkit/sim.TestReplicaThatLostDataCannotTruncateTheLog",
+		Original:    "replicaCount-record.WriteQuorum+1",
+		Replacement: "replicaCount-record.WriteQuorum",
+	},
+	{
+		Name: "S4 or a reply from every replica", File: "core/segment/recovery.go", Test: "testkit/sim.TestAckedChunksSurvivePowerLossOfAllSites",
+		Original:    " || replyCount == replicaCount",
+		Replacement: "",
+	},
+	{
+		Name: "S4 end is the highest length", File: "core/segment/recovery.go", Test: "testkit/sim.TestBackToBackTakeoversKeepChunksAboveTheWatermark",
+		Original:    "reply.End > r.replies[donor].End",
+		Replacement: "reply.End < r.replies[donor].End",
+	},
+	{
+		Name: "S4 copy the tail", File: "core/segment/recovery.go", Test: "testkit/sim.TestTailWithOneCopyGetsASecond",
+		Original:    "ends[len(ends)-record.WriteQuorum]",
+		Replacement: "ends[len(ends)-1]",
+	},
+	{
+		Name: "S4 cut at the W-th length", File: "core/segment/recovery.go", Test: "testkit/sim.TestChunkWithTwoCopiesIsNotCopiedAgain",
+		Original:    "if len(ends) >= record.WriteQuorum {",
+		Replacement: "if false {",
+	},
+	{
+		Name: "S4 cut at the watermark", File: "core/segment/recovery.go", Test: "core/segment.TestRecoveryCutsAtWatermark",
+		Original:    "max(cut, reply.Watermark)",
+		Replacement: "cut",
+	},
+	{
+		Name: "S4 the tail keeps its epochs", File: "core/ingest/opening.go", Test: "testkit/sim.TestBackToBackTakeoversKeepChunksAboveTheWatermark",
+		Original:    "o.writer.Write(chunk)",
+		Replacement: "chunk.Epoch = o.epoch; o.writer.Write(chunk)",
+	},
+	{
+		Name: "S4 the tail is durable before the proposal", File: "core/ingest/opening.go", Test: "testkit/sim.TestTailIsDurableBeforeItsRecordIsProposed",
+		Original:    " && o.writer.GetDurable() >= o.recovered.GetEnd()",
+		Replacement: "",
+	},
+	{
+		Name: "S4 confirm a data loss", File: "core/ingest/takeover.go", Test: "testkit/sim.TestMovedTailIsNotReportedAsDataLoss",
+		Original:    "case snapshot.Promised > epoch:",
+		Replacement: "case false:",
+	},
+	{
+		Name: "S5 stop committing", File: "core/ingest/versions.go", Test: "testkit/sim.TestRollSealsAtTheCommittedOffset",
+		Original:    "uncommitted = o.writer.Close()",
+		Replacement: "uncommitted = nil",
+	},
+	{
+		Name: "S5 seal at the committed offset", File: "core/ingest/versions.go", Test: "testkit/sim.TestRollSealsAtTheCommittedOffset",
+		Original:    "next.SealOpenSegment(o.writer.GetCommitted(),",
+		Replacement: "next.SealOpenSegment(o.writer.GetWritten(),",
+	},
+	{
+		Name: "S5 roll away from a failed replica", File: "core/ingest/versions.go", Test: "testkit/sim.TestFullOrSlowDiskMovesTheSegment",
+		Original:    "case o.isRollDue:",
+		Replacement: "case false:",
+	},
+	{
+		Name: "S6 read below the watermark", File: "core/segment/commit_feed.go", Test: "testkit/sim.TestUncommittedChunkIsNotRead",
+		Original:    "return segment.watermark,",
+		Replacement: "return segment.synced,",
+	},
+	{
+		Name: "S6 push below the watermark", File: "core/segment/replica.go", Test: "testkit/sim.TestUncommittedChunkIsNotRead",
+		Original:    "splitChunks(segment.uncommitted, segment.watermark)",
+		Replacement: "splitChunks(segment.uncommitted, segment.written)",
+	},
+	{
+		Name: "S6 a watermark belongs to one segment", File: "core/read/stream.go", Test: "testkit/sim.TestWatermarkOfANewSegmentDoesNotExposeAStaleTail",
+		Original:    "if st.isOpenSegment(id) {",
+		Replacement: "if st.record.Open != nil {",
+	},
+	{
+		Name: "S6 read below the sealed end", File: "core/read/stream.go", Test: "testkit/sim.TestStaleTailIsNeverRead",
+		Original:    "min(end, sealed.End)",
+		Replacement: "end",
+	},
+	{
+		Name: "S7 delete only on chosen evidence", File: "core/repair/locate.go", Test: "core/repair.TestSweepDeletesOnlyAbandonedSegments",
+		Original:    "case !chosen.HasClosedSegment(key.ID):",
+		Replacement: "case false:",
+	},
+	{
+		Name: "S7 supersede a repair copy before deleting it", File: "core/repair/collect.go", Test: "core/repair.TestDelayedSwapCannotListADeletedCopy",
+		Original:    "s.node.Lease.SwapDescriptor(stream, current, done)",
+		Replacement: "done(nil)",
+	},
+	{
+		Name: "S7 delete no copy in progress", File: "core/repair/collect.go", Test: "core/repair.TestCopyAndDeletionOfOneSegmentExcludeEachOther",
+		Original:    "s.copies.hasJob(key)",
+		Replacement: "false",
+	},
+	{
+		Name: "S7 confirm no copy during its deletion", File: "core/repair/transfer.go", Test: "core/repair.TestCopyAndDeletionOfOneSegmentExcludeEachOther",
+		Original:    "!request.IsUpload && !s.collecting[key]",
+		Replacement: "!request.IsUpload",
+	},
+	{
+		Name: "S7 a copy counts once verified", File: "core/repair/copy.go", Test: "testkit/sim.TestFailedRepairCopyReplacesNoReplica",
+		Original:    "c.done(err)",
+		Replacement: "c.done(nil)",
+	},
+	{
+		Name: "S7 delete only a trimmed object", File: "core/repair/objects.go", Test: "core/repair.TestSweepDeletesObjectsUploadedAfterThePurge",
+		Original:    " || sealed.End > chosen.StartOffset",
+		Replacement: "",
+	},
+	{
+		Name: "S7 a failed chunk write is fatal", File: "core/segment/replica.go", Test: "testkit/sim.TestFailedDiskAcknowledgesNothing",
+		Original:    "if err != nil && !segment.isFailed {",
+		Replacement: "if false {",
+	},
+	{
+		Name: "S7 a failed register write is fatal", File: "core/lease/table.go", Test: "core/lease.TestAcceptorWithFailedStoreStopsVoting",
+		Original:    "if t.recordError(err); t.err == nil {",
+		Replacement: "if true {",
+	},
+}

@@ -1,0 +1,128 @@
+package oracle
+
+import (
+	"slices"
+
+	"github.com/covey-live/baton/internal/core/lease/record"
+	"github.com/covey-live/baton/internal/testkit/sim/world"
+	"github.com/covey-live/baton/protocol"
+)
+
+// durableSiteCount is the number of sites that promise 1 requires.
+const durableSiteCount = 2
+
+// chunkCopy is a chunk that a node has synced.
+type chunkCopy struct {
+	protocol.Chunk
+	node        *world.Node
+	isDestroyed bool
+	// hadSurplusReplica is the result of hasSurplusReplica when a fault destroyed the copy.
+	hadSurplusReplica bool
+}
+
+func (s *Stream) checkCandidates() { s.checkRange(0, s.committedEnd) }
+
+// checkRange checks the committed chunks in [from, end) against every candidate record.
+func (s *Stream) checkRange(from, end protocol.Offset) {
+	chunks := s.committed[s.findChunkIndex(from):s.findChunkIndex(end)]
+	for _, candidate := range s.records.listCandidates() {
+		s.checkLog(candidate.value, chunks)
+	}
+}
+
+// checkLog checks that the log of candidate durably holds the chunks that it has not trimmed.
+func (s *Stream) checkLog(candidate *record.Record, chunks []protocol.Chunk) {
+	var versions []*record.Descriptor
+	for _, chunk := range chunks {
+		if chunk.End() <= candidate.StartOffset {
+			continue
+		}
+		if len(versions) == 0 || versions[0].End != 0 && chunk.Offset >= versions[0].End {
+			versions = s.listSegmentVersions(candidate, chunk.Offset)
+		}
+		if len(versions) == 0 {
+			s.failf(Durability, "the committed chunk at offset %d is not in the log of record %v", chunk.Offset, recordSummary{candidate})
+		}
+		for _, segment := range versions {
+			s.checkCopies(candidate, segment, chunk)
+		}
+	}
+}
+
+// listSegmentVersions returns each descriptor that a reader of candidate could use for offset.
+func (s *Stream) listSegmentVersions(candidate *record.Record, offset protocol.Offset) (versions []*record.Descriptor) {
+	if offset >= candidate.SealedEnd {
+		if candidate.Open == nil {
+			return nil
+		}
+		return []*record.Descriptor{candidate.Open}
+	}
+	if index := s.findDescriptorIndex(offset); index < len(s.descriptors) && s.descriptors[index].start <= offset {
+		register := s.descriptors[index]
+		for _, version := range register.listCandidates() {
+			versions = append(versions, version.value)
+		}
+		if register.latestChosen != nil {
+			return versions
+		}
+	}
+	for index := range candidate.Sealed {
+		if sealed := &candidate.Sealed[index]; sealed.Start <= offset && offset < sealed.End {
+			return append(versions, sealed)
+		}
+	}
+	return nil
+}
+
+func (s *Stream) checkCopies(candidate *record.Record, segment *record.Descriptor, chunk protocol.Chunk) {
+	var buffer [record.ReplicaCount]string
+	sites, hasIntactCopy := buffer[:0], false
+	for _, replica := range segment.Replicas {
+		stored, found := s.findCopy(segment, replica, chunk.Offset)
+		if !found {
+			continue
+		}
+		if !isSameChunk(stored.Chunk, chunk) {
+			s.failf(Contiguity, "chunk %+v is committed, but %s has %+v in the log of record %v", chunk.ChunkHeader, replica.Node, stored.ChunkHeader, recordSummary{candidate})
+		}
+		if hasIntactCopy = hasIntactCopy || !stored.isDestroyed; !slices.Contains(sites, stored.node.Site) {
+			sites = append(sites, stored.node.Site)
+		}
+	}
+	if segment.Archived {
+		s.checkObject(segment, chunk)
+	}
+	if requiredCount := s.oracle.countRequiredSites(segment, durableSiteCount); requiredCount > 0 && (len(sites) < requiredCount || !hasIntactCopy) {
+		s.failf(Durability, "the committed chunk at offset %d was synced in sites %v (has_intact_copy=%t) of segment %v of record %v",
+			chunk.Offset, slices.Clone(sites), hasIntactCopy, segmentSummary{segment}, recordSummary{candidate})
+	}
+}
+
+// findCopy returns the replica's chunk that contains offset, even if a fault has destroyed it.
+func (s *Stream) findCopy(segment *record.Descriptor, replica record.Replica, offset protocol.Offset) (chunkCopy, bool) {
+	key, node := record.SegmentKey{Stream: s.Name, ID: segment.ID}, s.oracle.world.GetNode(replica.Node)
+	if chunk, found := node.Disk.FindChunk(key, offset); found {
+		return chunkCopy{Chunk: chunk, node: node}, true
+	}
+	for _, destroyed := range s.oracle.destroyedCopies[key] {
+		if destroyed.node == node && destroyed.Offset <= offset && offset < destroyed.End() {
+			return destroyed, true
+		}
+	}
+	return chunkCopy{}, false
+}
+
+// readChunk returns any copy of the chunk that contains offset in the log of candidate.
+func (s *Stream) readChunk(candidate *record.Record, offset protocol.Offset) (protocol.Chunk, bool) {
+	for _, segment := range s.listSegmentVersions(candidate, offset) {
+		for _, replica := range segment.Replicas {
+			if stored, found := s.findCopy(segment, replica, offset); found {
+				return stored.Chunk, true
+			}
+		}
+		if archived, found := s.findArchivedChunk(segment, offset); found {
+			return archived, true
+		}
+	}
+	return protocol.Chunk{}, false
+}

@@ -1,0 +1,95 @@
+package oracle
+
+import (
+	"reflect"
+	"slices"
+
+	"github.com/covey-live/baton/internal/core/cluster/topology"
+	"github.com/covey-live/baton/internal/core/lease"
+	"github.com/covey-live/baton/internal/core/lease/record"
+)
+
+// proposal is a value that at least one acceptor has synced.
+type proposal[T any] struct {
+	ballot record.Revision
+	value  T
+	voters []topology.NodeID
+	// holders have synced the proposal, as a vote or a copy, and have not lost their registers since.
+	holders []topology.NodeID
+	// isChosen is set once a majority has voted. It counts votes that a disk has lost since, so it
+	// holds for every chosen proposal and for a few that L6 rejects. No check assumes the converse.
+	isChosen bool
+	// isCertain is set once a majority of the current group are both voters and holders, which L6
+	// cannot reject.
+	isCertain bool
+}
+
+// registerHistory is every proposal of one Paxos register.
+type registerHistory[T any] struct {
+	// proposals is sorted by ballot.
+	proposals []*proposal[T]
+	// latestChosen is nil until a proposal is chosen.
+	latestChosen *proposal[T]
+}
+
+// recordState adds the synced state of one acceptor, and reports whether its proposal is new.
+func (h *registerHistory[T]) recordState(s *Stream, acceptor topology.NodeID, stored lease.StoredRegister, value T) (isNew bool) {
+	index, found := h.findProposal(stored.Accepted)
+	if !found {
+		h.proposals = slices.Insert(h.proposals, index, &proposal[T]{ballot: stored.Accepted, value: value})
+	}
+	voted := h.proposals[index]
+	if found && !reflect.DeepEqual(voted.value, value) {
+		s.failf(Fencing, "ballot %v has two values: %+v and %+v", stored.Accepted, voted.value, value)
+	}
+	// A value below the promise was copied from a peer or accepted earlier; this write is no vote.
+	isVote := stored.Promised == stored.Accepted.Epoch || stored.Accepted.Epoch == 0
+	if !voted.isCertain {
+		if voted.holders = append(voted.holders, acceptor); isVote {
+			voted.voters = append(voted.voters, acceptor)
+		}
+		h.countVotes(s)
+	}
+	return !found
+}
+
+func (h *registerHistory[T]) countVotes(s *Stream) {
+	for _, voted := range h.proposals {
+		if !voted.isChosen && s.oracle.hasMajority(s.Name, voted.voters) {
+			voted.isChosen = true
+			s.oracle.world.Tracef("oracle: stream %s has chosen %T at ballot %v", s.Name, voted.value, voted.ballot)
+		}
+		if voted.isChosen {
+			h.latestChosen = voted
+			voted.isCertain = voted.isCertain || isMajority(voted.selectHolders(voted.voters), s.oracle.GetLatestMap().GetAcceptors(s.Name))
+		}
+	}
+}
+
+func (p *proposal[T]) selectHolders(nodes []topology.NodeID) []topology.NodeID {
+	return slices.DeleteFunc(slices.Clone(nodes), func(node topology.NodeID) bool { return !slices.Contains(p.holders, node) })
+}
+
+func (h *registerHistory[T]) removeHolder(acceptor topology.NodeID) {
+	for _, held := range h.proposals {
+		held.holders = slices.DeleteFunc(held.holders, func(node topology.NodeID) bool { return node == acceptor })
+	}
+}
+
+// isUncertain reports that a later round might build on a proposal below latestChosen.
+func (h *registerHistory[T]) isUncertain() bool {
+	return h.latestChosen != nil && !h.latestChosen.isCertain
+}
+
+func (h *registerHistory[T]) findProposal(ballot record.Revision) (int, bool) {
+	return slices.BinarySearchFunc(h.proposals, ballot, func(known *proposal[T], ballot record.Revision) int { return known.ballot.Compare(ballot) })
+}
+
+// listCandidates returns the proposals on which a later round could build.
+func (h *registerHistory[T]) listCandidates() []*proposal[T] {
+	if h.latestChosen == nil {
+		return h.proposals
+	}
+	index, _ := h.findProposal(h.latestChosen.ballot)
+	return h.proposals[index:]
+}

@@ -1,0 +1,84 @@
+package sim
+
+import (
+	"time"
+
+	"github.com/covey-live/baton/internal/testkit/sim/world"
+	"github.com/covey-live/baton/protocol"
+)
+
+// maxUnackedChunks stands for the encoder's buffer. At the limit it produces nothing.
+const maxUnackedChunks = 24
+
+// publisher drives an encoder as the client library does: it produces chunks on a schedule, and
+// reconnects after an error or a timeout.
+type publisher struct {
+	encoder
+	simulation *simulation
+	// connection is nil between a failure and the next attempt.
+	connection *connection
+	progressAt time.Duration
+	isStopped  bool
+}
+
+func (s *simulation) startPublisher(stream *streamWorkload) {
+	p := &publisher{encoder: encoder{cluster: s.Cluster, stream: stream.Stream}, simulation: s}
+	stream.publishers = append(stream.publishers, p)
+	p.handleTick()
+}
+
+func (p *publisher) handleTick() {
+	s := p.simulation
+	if p.isStopped {
+		return
+	}
+	if p.connection != nil && p.connection.isResumed && p.acked == p.produced && !p.isEndRequested {
+		p.progressAt = s.Now()
+	}
+	if p.hasResumed && !p.isEndRequested && len(p.listChunks(p.acked, p.produced)) < maxUnackedChunks {
+		for range 1 + s.Random.IntN(s.scenario.maxBurstChunks) {
+			p.produceChunk(s.Random.IntN(s.scenario.maxChunkBytes))
+		}
+	}
+	switch {
+	case p.connection == nil:
+		p.reconnect()
+	case s.config.HasLinkEvents && p.connection.isBroken():
+		p.abandonConnection("the connection was reset")
+	case s.Now()-p.progressAt > maxResumeTime:
+		p.abandonConnection("no reply before the timeout")
+	default:
+		p.connection.flush()
+	}
+	s.AfterFunc(s.DrawDuration(2*s.scenario.chunkInterval), p.handleTick)
+}
+
+// reconnect opens a connection to a random node. The caller disposes of the previous one.
+func (p *publisher) reconnect() { p.connectTo(p.simulation.drawClientNode()) }
+
+func (p *publisher) connectTo(node *world.Node) {
+	s := p.simulation
+	p.progressAt = s.Now()
+	p.connection = p.connect(node, connectionOptions{
+		latency:        s.DrawDuration(s.scenario.maxAccessLatency),
+		sendsEarlyData: s.DrawBool(s.scenario.earlyDataProbability),
+		onReply:        p.handleReply,
+	})
+}
+
+func (p *publisher) handleReply() {
+	p.progressAt = p.simulation.Now()
+	switch err := p.connection.err; {
+	case p.connection.isEnded:
+		p.isStopped = true
+	case err != nil:
+		p.isStopped = p.hasResumed && !protocol.GetCode(err).IsRetryable()
+		p.abandonConnection(err.Error())
+	}
+}
+
+func (p *publisher) abandonConnection(cause string) {
+	p.simulation.reportDisruption(p.stream, p.connection.node, cause)
+	p.connection.close()
+	p.connection = nil
+}

@@ -1,0 +1,155 @@
+package world
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/covey-live/baton/internal/core/env"
+	"github.com/covey-live/baton/internal/core/lease/record"
+	"github.com/covey-live/baton/protocol"
+)
+
+// Initial latencies of a Disk.
+const (
+	DefaultSyncLatency = 2 * time.Millisecond
+	DefaultReadLatency = 200 * time.Microsecond
+)
+
+// Disk holds the synced data of a node across its boots.
+// The exported fields may be changed at any time, and survive restarts.
+type Disk struct {
+	ChunkSyncLatency    time.Duration
+	RegisterSyncLatency time.Duration
+	ReadLatency         time.Duration
+	// MaxJitter limits a random extra latency of each sync and read.
+	MaxJitter time.Duration
+	// IsFull makes chunk appends fail with env.ErrDiskFull. Registers use the reserve.
+	IsFull bool
+
+	// OnRegistersSynced, if not nil, observes each register write as it becomes durable.
+	OnRegistersSynced func(entries []env.KeyValue)
+	// OnChunksRemoved, if not nil, is called after the node deleted or overwrote synced chunks.
+	OnChunksRemoved func(key record.SegmentKey)
+	// OnRegistersReplaced, if not nil, is called after a wipe, a rollback or CorruptRegisters.
+	OnRegistersReplaced func()
+
+	node      *Node
+	image     DiskImage
+	hasFailed bool
+}
+
+// DiskImage is the synced contents of a disk. The zero value is an empty disk.
+type DiskImage struct {
+	// segments holds no empty list.
+	segments  map[record.SegmentKey]chunkList
+	registers registerTable
+}
+
+func newDisk(node *Node) *Disk {
+	return &Disk{
+		ChunkSyncLatency:    DefaultSyncLatency,
+		RegisterSyncLatency: DefaultSyncLatency,
+		ReadLatency:         DefaultReadLatency,
+		node:                node,
+		image:               DiskImage{}.clone(),
+	}
+}
+
+func (i DiskImage) clone() DiskImage {
+	segments := make(map[record.SegmentKey]chunkList, len(i.segments))
+	for key, chunks := range i.segments {
+		segments[key] = slices.Clone(chunks)
+	}
+	return DiskImage{segments: segments, registers: i.registers.clone()}
+}
+
+// TakeSnapshot returns a crash-consistent copy of the disk.
+func (d *Disk) TakeSnapshot() DiskImage { return d.image.clone() }
+
+// RestoreSnapshot rolls the disk back to image. The node must be stopped.
+func (d *Disk) RestoreSnapshot(image DiskImage) { d.replaceImage("is rolled back", image) }
+
+// Wipe empties the disk. The node must be stopped.
+func (d *Disk) Wipe() { d.replaceImage("is wiped", DiskImage{}) }
+
+// CorruptRegisters makes the register store open empty, and keeps the chunks.
+// The node must be stopped.
+func (d *Disk) CorruptRegisters() {
+	d.replaceImage("has a corrupt register store", DiskImage{segments: d.image.segments})
+}
+
+func (d *Disk) replaceImage(description string, image DiskImage) {
+	if d.node.IsRunning() {
+		panic(fmt.Sprintf("replace the disk of node %q: it is running", d.node.ID))
+	}
+	d.node.world.Tracef("%s disk %s", d.node.ID, description)
+	d.image = image.clone()
+	if d.OnRegistersReplaced != nil {
+		d.OnRegistersReplaced()
+	}
+}
+
+// CorruptChunk makes the chunk that contains offset fail its checksum, which the store learns
+// when it next reads the payload. It reports whether that chunk is stored.
+func (d *Disk) CorruptChunk(key record.SegmentKey, offset protocol.Offset) bool {
+	chunks := d.image.segments[key]
+	index, found := chunks.findChunk(offset)
+	if found {
+		d.node.world.Tracef("%s disk has a corrupt chunk: segment=%s, offset=%d", d.node.ID, key, chunks[index].Offset)
+		chunks[index].isCorrupt = true
+	}
+	return found
+}
+
+// HasUndetectedCorruption reports whether any corrupt chunk has not been read yet.
+func (d *Disk) HasUndetectedCorruption() bool {
+	for _, chunks := range d.image.segments {
+		if slices.ContainsFunc(chunks, func(stored storedChunk) bool { return stored.isCorrupt && !stored.isKnownCorrupt }) {
+			return true
+		}
+	}
+	return false
+}
+
+// Fail makes every pending and later write of the current boot fail with env.ErrDiskFailed.
+func (d *Disk) Fail() {
+	d.node.world.Tracef("%s disk fails", d.node.ID)
+	d.hasFailed = true
+}
+
+// HasFailed reports whether Fail was called since the node last started.
+func (d *Disk) HasFailed() bool { return d.hasFailed }
+
+// ListSegments returns, in order, the keys that have synced chunks.
+func (d *Disk) ListSegments() []record.SegmentKey {
+	return slices.SortedFunc(maps.Keys(d.image.segments), record.SegmentKey.Compare)
+}
+
+// ListChunks returns, in order, the synced chunks of a segment that are not corrupt.
+func (d *Disk) ListChunks(key record.SegmentKey) []protocol.Chunk {
+	var chunks []protocol.Chunk
+	for _, stored := range d.image.segments[key] {
+		if !stored.isCorrupt {
+			chunks = append(chunks, stored.Chunk)
+		}
+	}
+	return chunks
+}
+
+// FindChunk returns the synced chunk that contains offset, unless it is missing or corrupt.
+func (d *Disk) FindChunk(key record.SegmentKey, offset protocol.Offset) (protocol.Chunk, bool) {
+	chunks := d.image.segments[key]
+	if index, found := chunks.findChunk(offset); found && !chunks[index].isCorrupt {
+		return chunks[index].Chunk, true
+	}
+	return protocol.Chunk{}, false
+}
+
+// ListRegisters returns, in order, the synced entries of the register store.
+func (d *Disk) ListRegisters() []env.KeyValue { return d.image.registers.clone() }
+
+func (d *Disk) drawLatency(base time.Duration) time.Duration {
+	return base + d.node.world.DrawDuration(d.MaxJitter)
+}

@@ -1,0 +1,121 @@
+package world_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/covey-live/baton/internal/core/env"
+	"github.com/covey-live/baton/internal/core/lease/record"
+	"github.com/covey-live/baton/internal/testkit/sim/world"
+	"github.com/covey-live/baton/protocol"
+)
+
+var segmentKey = record.SegmentKey{Stream: "s", ID: record.SegmentID{Epoch: 1}}
+
+// writeBothStores writes chunk number index, of 10 bytes, and a register named after it.
+func writeBothStores(node *world.Node, index int, done func(error)) {
+	node.Chunks.Append(segmentKey, []protocol.Chunk{protocol.NewChunk(protocol.Offset(10*index), make([]byte, 10))}, done)
+	node.Registers.Write([]env.KeyValue{{Key: string(rune('0' + index)), Value: []byte{1}}}, done)
+}
+
+func ignoreError(error) {}
+
+func TestCrashLosesOnlyUnsyncedWrites(t *testing.T) {
+	p := newPair(1)
+	node := p.sender
+	writeBothStores(node, 0, ignoreError)
+	p.RunFor(time.Second)
+	writeBothStores(node, 1, func(error) { t.Error("a write completed after the crash") })
+	entries, err := node.Registers.ScanReverse("", "z", 1)
+	require.NoError(t, err)
+	require.Equal(t, "1", entries[0].Key, "reads must include unsynced register writes")
+
+	node.Restart()
+	p.RunFor(time.Second)
+	require.Len(t, node.Disk.ListChunks(segmentKey), 1)
+	entries, err = node.Registers.Scan("", "z", 10)
+	require.NoError(t, err)
+	require.Equal(t, []env.KeyValue{{Key: "0", Value: []byte{1}}}, entries)
+}
+
+func TestCrashDuringSyncKeepsAnyPrefix(t *testing.T) {
+	survivingCounts := map[int]bool{}
+	for seed := range uint64(50) {
+		node := newPair(seed).sender
+		for index := range 3 {
+			writeBothStores(node, index, ignoreError)
+		}
+		node.CrashDuringSync()
+		chunks := node.Disk.ListChunks(segmentKey)
+		for index, chunk := range chunks {
+			require.EqualValues(t, 10*index, chunk.Offset)
+		}
+		survivingCounts[len(chunks)] = true
+	}
+	require.Len(t, survivingCounts, 4)
+}
+
+func TestSnapshotIsIndependentOfLaterWrites(t *testing.T) {
+	p := newPair(1)
+	disk := p.sender.Disk
+	writeBothStores(p.sender, 0, ignoreError)
+	p.RunFor(time.Second)
+	snapshot := disk.TakeSnapshot()
+	writeBothStores(p.sender, 1, ignoreError)
+	p.RunFor(time.Second)
+	disk.CorruptChunk(segmentKey, 0)
+	p.sender.Crash()
+
+	disk.RestoreSnapshot(snapshot)
+	require.Len(t, disk.ListRegisters(), 1)
+	disk.CorruptRegisters()
+	require.Empty(t, disk.ListRegisters())
+	require.Equal(t, []protocol.Chunk{protocol.NewChunk(0, make([]byte, 10))}, disk.ListChunks(segmentKey))
+	disk.Wipe()
+	require.Empty(t, disk.ListSegments())
+}
+
+func TestCorruptionIsFoundOnlyByReadingThePayload(t *testing.T) {
+	p := newPair(1)
+	node := p.sender
+	for index := range 3 {
+		writeBothStores(node, index, ignoreError)
+	}
+	p.RunFor(time.Second)
+	require.True(t, node.Disk.CorruptChunk(segmentKey, 15))
+
+	var ends []protocol.Offset
+	for _, verify := range []bool{false, true, false} {
+		node.Chunks.FindEnd(segmentKey, 0, verify, func(end protocol.Offset, _ error) { ends = append(ends, end) })
+	}
+	readErrors := map[protocol.Offset]error{}
+	for _, offset := range []protocol.Offset{10, 25, 30} {
+		node.Chunks.Read(segmentKey, offset, 100, 100, func(_ []protocol.Chunk, err error) { readErrors[offset] = err })
+	}
+	p.RunFor(time.Second)
+	require.Equal(t, []protocol.Offset{30, 10, 10}, ends)
+	require.ErrorIs(t, readErrors[10], env.ErrCorrupt)
+	require.NoError(t, readErrors[25])
+	require.ErrorIs(t, readErrors[30], env.ErrNotStored)
+}
+
+func TestFullAndFailedDisksRefuseWrites(t *testing.T) {
+	p := newPair(1)
+	var results []error
+	recordResult := func(err error) { results = append(results, err) }
+	p.sender.Disk.IsFull = true
+	writeBothStores(p.sender, 0, recordResult)
+	p.RunFor(time.Second)
+	p.sender.Disk.IsFull = false
+	writeBothStores(p.sender, 1, recordResult)
+	p.sender.Disk.Fail()
+	p.RunFor(time.Second)
+
+	require.ErrorIs(t, results[0], env.ErrDiskFull)
+	require.NoError(t, results[1])
+	require.ErrorIs(t, results[2], env.ErrDiskFailed)
+	require.ErrorIs(t, results[3], env.ErrDiskFailed)
+	require.Empty(t, p.sender.Disk.ListSegments())
+}

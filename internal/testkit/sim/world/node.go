@@ -1,0 +1,185 @@
+package world
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"time"
+
+	"github.com/covey-live/baton/internal/core/cluster/topology"
+	"github.com/covey-live/baton/internal/core/env"
+)
+
+// wallOrigin is the calendar time at which every world begins.
+var wallOrigin = time.Date(2030, time.January, 1, 0, 0, 0, 0, time.UTC)
+
+// Node is a simulated machine. It outlives the boots of its process.
+type Node struct {
+	topology.Node
+	// InitialMap is the map in the node's configuration, with which each boot starts.
+	InitialMap *topology.Map
+	Disk       *Disk
+
+	// Env, Chunks and Registers belong to the latest boot.
+	Env       *env.Env
+	Chunks    env.ChunkStore
+	Registers env.RegisterStore
+
+	world      *World
+	index      int
+	boot       *boot
+	links      []link // outgoing, by index of the destination
+	metrics    metrics
+	wallOffset time.Duration
+}
+
+// boot is one run of a node's process. It implements env.Scheduler and env.Network.
+type boot struct {
+	node   *Node
+	sender env.Sender
+	// origin is the world time at which the monotonic clock would have read 0.
+	origin     time.Duration
+	hasCrashed bool
+	isPaused   bool
+	// backlog holds the events that became due during a pause.
+	backlog   []*event
+	chunks    chunkStore
+	registers registerStore
+}
+
+// AddNode adds a stopped node with an empty disk.
+func (w *World) AddNode(description topology.Node, initialMap *topology.Map) *Node {
+	node := &Node{Node: description, InitialMap: initialMap, world: w, index: len(w.Nodes), metrics: newMetrics()}
+	node.Disk = newDisk(node)
+	w.Nodes = append(w.Nodes, node)
+	w.nodesByID[node.ID] = node
+	return node
+}
+
+// IsRunning reports whether the node has a process, paused or not.
+func (n *Node) IsRunning() bool { return n.boot != nil }
+
+// IsPaused reports whether the node's process is paused.
+func (n *Node) IsPaused() bool { return n.boot != nil && n.boot.isPaused }
+
+// HasUnsyncedRegisters reports whether a crash now would lose a register write.
+func (n *Node) HasUnsyncedRegisters() bool { return n.boot != nil && len(n.boot.registers.pending) > 0 }
+
+// Start begins a new boot on the current contents of the disk. It panics if the node is running.
+func (n *Node) Start() {
+	if n.IsRunning() {
+		panic(fmt.Sprintf("start node %q: it is already running", n.ID))
+	}
+	w := n.world
+	started := &boot{node: n, origin: w.now, sender: env.Sender{Node: n.ID, Boot: topology.BootID(w.Random.Uint64() | 1)}}
+	started.chunks = chunkStore{disk: n.Disk, syncQueue: syncQueue{boot: started}}
+	started.registers = registerStore{disk: n.Disk, syncQueue: syncQueue{boot: started}, visible: n.Disk.image.registers.clone()}
+	n.boot, n.Chunks, n.Registers = started, &started.chunks, &started.registers
+	n.Disk.hasFailed = false
+	n.Env = &env.Env{
+		Scheduler: started,
+		Self:      n.ID,
+		Boot:      started.sender.Boot,
+		Topology:  topology.NewView(n.InitialMap),
+		Router:    env.NewRouter(started.sender, started, started),
+		Random:    rand.New(rand.NewPCG(w.Random.Uint64(), w.Random.Uint64())),
+		Metrics:   &n.metrics,
+		Logger:    w.newLogger(n.ID),
+	}
+	w.Tracef("%s starts, boot=%d", n.ID, n.Env.Boot)
+	if w.config.OnStart != nil {
+		n.Run(func() { w.config.OnStart(n) })
+	}
+}
+
+// Crash ends the boot, if there is one, and loses every unsynced write.
+func (n *Node) Crash() {
+	if n.IsRunning() {
+		n.world.Tracef("%s crashes", n.ID)
+		n.boot.hasCrashed = true
+		n.boot = nil
+	}
+}
+
+// CrashDuringSync is like Crash, but a random prefix of each store's unsynced writes survives.
+func (n *Node) CrashDuringSync() {
+	if n.IsRunning() {
+		n.boot.chunks.persistRandomPrefix()
+		n.boot.registers.persistRandomPrefix()
+		n.Crash()
+	}
+}
+
+// Restart crashes the node, if it is running, and starts it on the same disk.
+func (n *Node) Restart() {
+	n.Crash()
+	n.Start()
+}
+
+// Pause suspends the process, like SIGSTOP: its clock runs on, and its events accumulate.
+func (n *Node) Pause() {
+	if n.IsRunning() {
+		n.world.Tracef("%s pauses", n.ID)
+		n.boot.isPaused = true
+	}
+}
+
+// Resume ends a pause. As in a real process, the expired timers may run before or after the
+// accumulated messages.
+func (n *Node) Resume() {
+	if !n.IsPaused() {
+		return
+	}
+	n.world.Tracef("%s resumes", n.ID)
+	areTimersFirst := n.world.DrawBool(0.5)
+	for _, isTimer := range []bool{areTimersFirst, !areTimersFirst} {
+		for _, delayed := range n.boot.backlog {
+			if delayed.isTimer == isTimer {
+				n.world.scheduleEvent(0, delayed)
+			}
+		}
+	}
+	n.boot.isPaused, n.boot.backlog = false, nil
+}
+
+// Run runs action as an event of the current boot: at once, or after Resume if the node is paused,
+// or never if the node is stopped.
+func (n *Node) Run(action func()) {
+	if n.IsPaused() {
+		n.boot.backlog = append(n.boot.backlog, &event{action: action, boot: n.boot})
+	} else if n.IsRunning() {
+		n.world.runAction(action)
+	}
+}
+
+// JumpWallClock moves the node's calendar time by delta, in either direction.
+func (n *Node) JumpWallClock(delta time.Duration) {
+	n.world.Tracef("%s wall clock jumps by %s", n.ID, delta)
+	n.wallOffset += delta
+}
+
+// AdvanceMonotonicClock moves the monotonic clock of the current boot forward by delta, so that
+// its timers fire early relative to the rest of the world.
+func (n *Node) AdvanceMonotonicClock(delta time.Duration) {
+	if n.IsRunning() {
+		n.world.Tracef("%s monotonic clock jumps by %s", n.ID, delta)
+		n.boot.origin -= delta
+		n.world.queue.advanceTimers(n.boot, delta, n.world.now)
+	}
+}
+
+func (b *boot) Now() time.Duration { return b.node.world.now - b.origin }
+
+func (b *boot) WallTime() time.Time { return b.node.world.WallTime().Add(b.node.wallOffset) }
+
+func (b *boot) AfterFunc(delay time.Duration, action func()) env.Timer {
+	return b.node.world.scheduleEvent(delay, &event{action: action, boot: b, isTimer: true})
+}
+
+func (b *boot) Post(action func()) {
+	b.node.world.posted = append(b.node.world.posted, event{action: action, boot: b})
+}
+
+// scheduleCompletion runs action after delay, which no clock jump shortens.
+func (b *boot) scheduleCompletion(delay time.Duration, action func()) {
+	b.node.world.scheduleEvent(delay, &event{action: action, boot: b})
+}
