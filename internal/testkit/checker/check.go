@@ -19,10 +19,11 @@ const (
 	StaleWrite       Kind = "stale_write"
 	UncommittedRead  Kind = "uncommitted_read"
 	AckWithoutQuorum Kind = "ack_without_quorum"
+	ReadStall        Kind = "read_stall"
 )
 
 // Kinds lists every kind of violation.
-var Kinds = []Kind{AckedLoss, OffsetRegression, SequenceError, StaleWrite, UncommittedRead, AckWithoutQuorum}
+var Kinds = []Kind{AckedLoss, OffsetRegression, SequenceError, StaleWrite, UncommittedRead, AckWithoutQuorum, ReadStall}
 
 // Violation is one counted instance of a broken promise.
 type Violation struct {
@@ -47,7 +48,7 @@ func (h *History) Check(audit *ReadLog, isolations map[string]workload.Intervals
 	}
 	for _, reader := range h.Readers {
 		reader.checkSequence("a reader", &found)
-		reader.checkCommitted(audited, audit.GetStartOffset(), &found)
+		reader.checkCommitted(audited, audit, &found)
 	}
 	ackedCount := len(h.AckTimes)
 	for _, connection := range slices.Backward(h.Connections) {
@@ -58,7 +59,7 @@ func (h *History) Check(audit *ReadLog, isolations map[string]workload.Intervals
 	return found
 }
 
-// CheckDurability returns the violations that audit shows by itself: sequence errors and loss.
+// CheckDurability returns the violations that audit shows by itself: sequence errors, loss and a stall.
 func (h *History) CheckDurability(audit *ReadLog) []Violation {
 	var found violations
 	audit.checkSequence("the audit", &found)
@@ -68,8 +69,13 @@ func (h *History) CheckDurability(audit *ReadLog) []Violation {
 			next++
 		}
 	}
-	if end := h.Encoder.GetOffset(next); end < h.AckedOffset {
+	if end := h.Encoder.GetOffset(next); end < h.AckedOffset && !audit.hasStalledBefore(end) {
 		found.add(AckedLoss, "acked_offset=%d, but the audit lacks offset %d", h.AckedOffset, end)
+	}
+	if audit.IsIncomplete {
+		found.add(ReadStall, "%v; offsets from %d to acked_offset=%d are unchecked", audit.StallError, audit.getEndOffset(), h.AckedOffset)
+	} else if audit.StallError != nil {
+		found.add(ReadStall, "%v; the second read did not stall", audit.StallError)
 	}
 	return found
 }
@@ -96,12 +102,13 @@ func (l *ReadLog) checkSequence(receiver string, found *violations) {
 	}
 }
 
-// checkCommitted skips chunks below auditStart, which is above 0 only under a retention limit.
-func (l *ReadLog) checkCommitted(audited map[protocol.Offset]ReadChunk, auditStart protocol.Offset, found *violations) {
+// checkCommitted skips the chunks that audit did not reach, and those below its start offset, which
+// is above 0 only under a retention limit.
+func (l *ReadLog) checkCommitted(audited map[protocol.Offset]ReadChunk, audit *ReadLog, found *violations) {
 	for _, chunk := range l.Chunks {
 		committed, isAudited := audited[chunk.Offset]
 		switch {
-		case chunk.Offset < auditStart:
+		case chunk.Offset < audit.GetStartOffset() || audit.hasStalledBefore(chunk.Offset):
 		case !isAudited:
 			found.add(UncommittedRead, "a reader received %+v, which the audit lacks", chunk.ChunkHeader)
 		case chunk.ChunkHeader != committed.ChunkHeader || chunk.Sequence != committed.Sequence:

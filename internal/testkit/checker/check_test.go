@@ -1,6 +1,7 @@
 package checker
 
 import (
+	"os"
 	"slices"
 	"testing"
 	"time"
@@ -22,6 +23,7 @@ type scenario struct {
 	read, audited []protocol.Chunk
 	readTime      time.Duration
 	rejectedCount int
+	stallCount    int
 	isolations    map[string]workload.Intervals
 }
 
@@ -51,7 +53,11 @@ func (s scenario) countViolations() map[Kind]int {
 	history.RecordSend(400, 40)
 	history.RecordAck(400, 50)
 	counts := map[Kind]int{}
-	for _, violation := range history.Check(createReadLog(s.audited, 100), s.isolations) {
+	audit := createReadLog(s.audited, 100)
+	if s.stallCount > 0 {
+		audit.StallError, audit.IsIncomplete = os.ErrDeadlineExceeded, s.stallCount > 1
+	}
+	for _, violation := range history.Check(audit, s.isolations) {
 		counts[violation.Kind]++
 	}
 	return counts
@@ -70,6 +76,10 @@ func TestViolations(t *testing.T) {
 		"correct history":           {func(*scenario) {}, counts{}},
 		"truncated audit":           {func(s *scenario) { s.audited, s.read = s.audited[:3], nil }, counts{AckedLoss: 1}},
 		"failed audit":              {func(s *scenario) { s.audited = nil }, counts{AckedLoss: 1, UncommittedRead: 4}},
+		"one stall":                 {func(s *scenario) { s.stallCount = 1 }, counts{ReadStall: 1}},
+		"two stalls":                {func(s *scenario) { s.stallCount, s.audited = 2, s.audited[:1] }, counts{ReadStall: 1}},
+		"loss after a stall":        {func(s *scenario) { s.stallCount, s.audited = 1, s.audited[:3] }, counts{ReadStall: 1, AckedLoss: 1, UncommittedRead: 1}},
+		"gap before two stalls":     {func(s *scenario) { s.stallCount, s.audited, s.read = 2, s.audited[1:2], nil }, counts{ReadStall: 1, AckedLoss: 1, SequenceError: 1}},
 		"gap in the audit":          {func(s *scenario) { s.audited, s.read = slices.Delete(s.audited, 1, 2), nil }, counts{AckedLoss: 1, SequenceError: 1}},
 		"corrupt audit":             {func(s *scenario) { s.audited[1].Payload[50]++ }, counts{AckedLoss: 1, SequenceError: 1, UncommittedRead: 1}},
 		"wrong offset in the audit": {func(s *scenario) { s.audited[3].Offset, s.read = 301, nil }, counts{AckedLoss: 1, SequenceError: 1}},

@@ -67,6 +67,10 @@ type ReadLog struct {
 	// RejectedCount counts the gaps, repeats and bad checksums that the client library reported
 	// instead of delivering a chunk.
 	RejectedCount int
+	// StallError is not nil if an audit timed out while it waited for a chunk.
+	StallError error
+	// IsIncomplete reports that the audit ended with a stall. The offsets after Chunks are then unknown.
+	IsIncomplete bool
 }
 
 // corruptSequence stands for the sequence number of a payload that failed verification.
@@ -91,3 +95,14 @@ func (l *ReadLog) RecordChunk(chunk protocol.Chunk, at time.Duration) {
 
 // GetStartOffset returns the offset that the reader asked for first.
 func (l *ReadLog) GetStartOffset() protocol.Offset { return l.Encoder.GetOffset(l.FirstSequence) }
+
+func (l *ReadLog) getEndOffset() protocol.Offset {
+	if len(l.Chunks) == 0 {
+		return l.GetStartOffset()
+	}
+	return l.Chunks[len(l.Chunks)-1].End()
+}
+
+func (l *ReadLog) hasStalledBefore(offset protocol.Offset) bool {
+	return l.IsIncomplete && offset >= l.getEndOffset()
+}
