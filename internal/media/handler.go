@@ -69,6 +69,8 @@ type Handler interface {
 	OpenSink(ctx context.Context, request Request) (Sink, error)
 	// ReportLoss reports packets that SRT did not deliver.
 	ReportLoss(request Request, packetCount int)
+	// ReportWarning reports a defect of the input that does not end the connection.
+	ReportWarning(request Request, text string)
 	// ReportClose is the last call for every connection. err is nil after a clean close.
 	ReportClose(request Request, err error)
 }

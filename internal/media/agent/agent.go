@@ -152,6 +152,10 @@ func (h *handler) ReportLoss(_ media.Request, packetCount int) {
 	h.lossReports.Do(func() { h.report("SRT has lost %d packets; each gap is marked as a discontinuity", h.lostPacketCount) })
 }
 
+func (h *handler) ReportWarning(request media.Request, text string) {
+	h.report("warning: encoder %s: %s", request.RemoteAddress, text)
+}
+
 func (h *handler) ReportClose(request media.Request, err error) {
 	if errors.Is(err, media.ErrShutdown) {
 		h.hasTruncatedInput.Store(true)

@@ -152,6 +152,10 @@ func (h *handler) ReportLoss(_ media.Request, packetCount int) {
 	h.lostPackets.Add(float64(packetCount))
 }
 
+func (h *handler) ReportWarning(request media.Request, text string) {
+	h.newLogger(request).Warn("direct encoder warning", "warning", text)
+}
+
 func (h *handler) ReportClose(request media.Request, err error) {
 	if err == nil {
 		h.closes.WithLabelValues(request.Protocol, "ok").Inc()

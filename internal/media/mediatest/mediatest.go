@@ -58,6 +58,8 @@ type Recorder struct {
 	Closed          chan error
 	Chunks          []media.Chunk
 	LostPacketCount int
+	Warnings        []string
+	warningMutex    sync.Mutex
 	// WriteMutex blocks WriteChunk while a test holds it.
 	WriteMutex sync.Mutex
 }
@@ -81,6 +83,13 @@ func (r *Recorder) OpenSink(context.Context, media.Request) (media.Sink, error) 
 
 // ReportLoss implements media.Handler.
 func (r *Recorder) ReportLoss(_ media.Request, packetCount int) { r.LostPacketCount += packetCount }
+
+// ReportWarning implements media.Handler.
+func (r *Recorder) ReportWarning(_ media.Request, text string) {
+	r.warningMutex.Lock()
+	defer r.warningMutex.Unlock()
+	r.Warnings = append(r.Warnings, text)
+}
 
 // ReportClose implements media.Handler.
 func (r *Recorder) ReportClose(_ media.Request, err error) {
