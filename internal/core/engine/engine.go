@@ -4,6 +4,7 @@ package engine
 import (
 	"fmt"
 
+	"github.com/covey-live/baton/internal/core/cluster/clock"
 	"github.com/covey-live/baton/internal/core/cluster/membership"
 	"github.com/covey-live/baton/internal/core/cluster/peers"
 	"github.com/covey-live/baton/internal/core/env"
@@ -32,6 +33,7 @@ type Engine struct {
 	Env        *env.Env
 	Chunks     env.ChunkStore
 	Peers      *peers.Monitor
+	Clock      *clock.Service
 	Lease      *lease.Service
 	Replica    *segment.Replica
 	Ingest     *ingest.Service
@@ -49,6 +51,7 @@ func New(env *env.Env, chunks env.ChunkStore, registers env.RegisterStore, optio
 	}
 	e := &Engine{Env: env, Chunks: chunks, Lease: leases, Replica: segment.NewReplica(env, chunks)}
 	e.Peers = peers.NewMonitor(env, chunks, e.Replica.CountReceivingSegments)
+	e.Clock = clock.NewService(env, e.Peers)
 	e.Ingest = ingest.NewService(env, leases, e.Peers, e.Replica, options.Ingest)
 	e.Egress = read.NewService(env, read.Dependencies{
 		Chunks:           chunks,

@@ -1,0 +1,116 @@
+// Package clock provides a calendar time that no single clock controls. Whatever deletes state
+// because of its age uses it in place of env.Scheduler.WallTime. The package does no I/O.
+//
+// Invariant: each bound is supported by most of the clocks that were read, and by those of at least
+// two sites. No reading is extrapolated, so no monotonic clock affects a bound.
+package clock
+
+import (
+	"slices"
+	"time"
+
+	"github.com/covey-live/baton/internal/core/cluster/peers"
+	"github.com/covey-live/baton/internal/core/cluster/topology"
+	"github.com/covey-live/baton/internal/core/env"
+	"github.com/covey-live/baton/protocol"
+)
+
+const (
+	// minSiteCount tolerates one wrong clock, and maxSiteCount two.
+	minSiteCount, maxSiteCount = 2, 5
+	// readTimeout is eight times the longest wide-area round trip.
+	readTimeout = time.Second
+)
+
+// Bounds is the result of Service.ReadBounds.
+type Bounds struct {
+	// Earliest is not after the true time of the callback. Compare a deadline with it.
+	Earliest time.Time
+	// Latest is not before the true time of the call. Record it as the time of an earlier event.
+	Latest time.Time
+}
+
+type timeRequest struct{}
+
+type timeReply struct {
+	UnixMicroseconds int64 `cbor:"1,keyasint"`
+}
+
+func (*timeRequest) Route() env.Route { return env.Route{Kind: 168} }
+func (*timeReply) Route() env.Route   { return env.Route{Kind: 169} }
+
+// Service reads the clocks of other nodes, and answers their requests.
+type Service struct {
+	env   *env.Env
+	peers *peers.Monitor
+	// waiting holds the callers of the next round. The running one may have readings that precede them.
+	waiting   []func(Bounds, error)
+	isReading bool
+}
+
+// NewService registers the message handler.
+func NewService(environment *env.Env, monitor *peers.Monitor) *Service {
+	env.Serve(environment.Router, func(_ env.Sender, _ *timeRequest, respond func(*timeReply)) {
+		respond(&timeReply{environment.WallTime().UnixMicro()})
+	})
+	return &Service{env: environment, peers: monitor}
+}
+
+// ReadBounds reads one clock in each of several sites, and passes their lower and upper median to
+// done. Concurrent calls share a round. The error has protocol.CodeNoQuorum.
+func (s *Service) ReadBounds(done func(Bounds, error)) {
+	s.waiting = append(s.waiting, done)
+	if !s.isReading {
+		s.isReading = true
+		s.env.Post(s.startRound)
+	}
+}
+
+func (s *Service) startRound() {
+	callers, nodes := s.waiting, s.selectNodes()
+	s.waiting = nil
+	var readings []int64
+	pendingCount := len(nodes)
+	for _, node := range nodes {
+		env.Call(s.env.Router, node, &timeRequest{}, readTimeout, func(_ env.Sender, reply *timeReply, err error) {
+			if err == nil {
+				readings = append(readings, reply.UnixMicroseconds)
+			}
+			if pendingCount--; pendingCount == 0 {
+				s.finishRound(callers, readings)
+			}
+		})
+	}
+}
+
+func (s *Service) finishRound(callers []func(Bounds, error), readings []int64) {
+	bounds, err := computeBounds(readings)
+	for _, done := range callers {
+		done(bounds, err)
+	}
+	if s.isReading = len(s.waiting) > 0; s.isReading {
+		s.startRound()
+	}
+}
+
+// selectNodes returns this node and random reachable ones, all in distinct sites.
+func (s *Service) selectNodes() []topology.NodeID {
+	clusterMap := s.env.Topology.Map()
+	self, _ := clusterMap.FindNode(s.env.Self)
+	nodes, sites := []topology.NodeID{s.env.Self}, []string{self.Site}
+	for _, index := range s.env.Random.Perm(len(clusterMap.Nodes)) {
+		if node := clusterMap.Nodes[index]; len(nodes) < maxSiteCount && !slices.Contains(sites, node.Site) && s.peers.GetStatus(node.ID).IsReachable {
+			nodes, sites = append(nodes, node.ID), append(sites, node.Site)
+		}
+	}
+	return nodes
+}
+
+func computeBounds(readings []int64) (Bounds, error) {
+	if len(readings) < minSiteCount {
+		return Bounds{}, protocol.Errorf(protocol.CodeNoQuorum, "read the clocks of %d sites, expected at least %d", len(readings), minSiteCount)
+	}
+	slices.Sort(readings)
+	// A reading is rounded down, so the upper bound adds its resolution.
+	return Bounds{Earliest: time.UnixMicro(readings[(len(readings)-1)/2]), Latest: time.UnixMicro(readings[len(readings)/2] + 1)}, nil
+}
