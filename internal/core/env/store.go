@@ -26,8 +26,9 @@ var (
 // Only synced chunks are visible to reads.
 type ChunkStore interface {
 	// Append stores chunks, replacing any at the same offsets of the segment, and calls done once
-	// they are synced. Successful appends complete in call order. A store that is used with
-	// a RecyclableMessage must not read the payloads after that.
+	// they are synced. A store that is used with a RecyclableMessage must not read the payloads
+	// after that. Successful appends complete in call order, but a failure may be reported before
+	// or after any other completion: a success says nothing about earlier appends.
 	Append(key record.SegmentKey, chunks []protocol.Chunk, done func(error))
 	// AppendDeferred is like Append, but may wait up to maxDelay for other appends to share the sync.
 	AppendDeferred(key record.SegmentKey, chunks []protocol.Chunk, maxDelay time.Duration, done func(error))
@@ -78,6 +79,7 @@ type RegisterStore interface {
 	// ScanReverse returns, in reverse order, the last maxCount entries with from <= key < end.
 	ScanReverse(from, end string, maxCount int) ([]KeyValue, error)
 	// Write applies entries atomically, and calls done once they and all earlier writes are
-	// synced. Writes complete in call order. Without entries it is a sync barrier.
+	// synced or have reported their failure. A write that is refused with ErrQueueFull is never
+	// visible, and may complete before earlier ones. Without entries it is a sync barrier.
 	Write(entries []KeyValue, done func(error))
 }

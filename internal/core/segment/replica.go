@@ -9,6 +9,7 @@
 package segment
 
 import (
+	"errors"
 	"math"
 	"slices"
 	"time"
@@ -18,6 +19,10 @@ import (
 	"github.com/covey-live/baton/internal/core/lease/record"
 	"github.com/covey-live/baton/protocol"
 )
+
+// errWriteOvertaken stands in for the error of a refused append, which may arrive after the success
+// of a later one.
+var errWriteOvertaken = errors.New("the store refused an earlier append")
 
 // Replica stores the open segments that name this boot of the node.
 type Replica struct {
@@ -158,6 +163,9 @@ func (r *Replica) writeChunks(segment *replicaSegment, message *Append) {
 }
 
 func (r *Replica) completeWrite(segment *replicaSegment, chunks []protocol.Chunk, err error) {
+	if err == nil && chunks[0].Offset != segment.synced { // S1: the synced prefix has no gap
+		err = errWriteOvertaken
+	}
 	if err != nil && !segment.isFailed {
 		segment.isFailed = true
 		r.env.Logger.Warn("replica cannot write segment", "segment", segment.key, "error", err)

@@ -203,7 +203,11 @@ func (d *disk) startSpaceMonitor(onSpace func()) {
 
 // refuseRequest calls done with ErrQueueFull in a later event.
 func (d *disk) refuseRequest(limitName string, limit int, done func(error)) {
-	d.postError(fmt.Errorf("%w: %s=%d", env.ErrQueueFull, limitName, limit), done)
+	d.postError(newRefusal(limitName, limit), done)
+}
+
+func newRefusal(limitName string, limit int) error {
+	return fmt.Errorf("%w: %s=%d", env.ErrQueueFull, limitName, limit)
 }
 
 func (d *disk) postError(err error, done func(error)) {

@@ -38,6 +38,8 @@ type registerStore struct {
 	mutex              sync.Mutex
 	queued, committing registerGroup
 	isCommitting       bool
+	// refused holds the completions of refused writes that have yet to run.
+	refused []func(error)
 }
 
 // registerGroup holds the writes that share one sync.
@@ -170,7 +172,8 @@ func (s *registerStore) Write(entries []env.KeyValue, done func(error)) {
 	defer s.mutex.Unlock()
 	disk := s.database.disk
 	if s.queued.byteCount+s.committing.byteCount >= disk.limits.registerQueueBytes {
-		disk.refuseRequest("register_queue_bytes", disk.limits.registerQueueBytes, done)
+		s.refused = append(s.refused, done)
+		disk.refusals.submit(func() { disk.Run(s.reportRefusals) })
 		return
 	}
 	if s.queued.values == nil {
@@ -188,11 +191,23 @@ func (s *registerStore) Write(entries []env.KeyValue, done func(error)) {
 	}
 }
 
+// reportRefusals runs in an event.
+func (s *registerStore) reportRefusals() {
+	s.mutex.Lock()
+	refused := s.refused
+	s.refused = nil
+	s.mutex.Unlock()
+	for _, done := range refused {
+		done(newRefusal("register_queue_bytes", s.database.disk.limits.registerQueueBytes))
+	}
+}
+
 func (s *registerStore) commitGroups() {
 	for group, exists := s.takeGroup(); exists; group, exists = s.takeGroup() {
 		s.pacer.StartBatch(time.Now())
 		err := s.commitValues(group.values)
 		s.database.disk.Run(func() {
+			s.reportRefusals() // A barrier would otherwise confirm an earlier write that was dropped.
 			for _, done := range group.callbacks {
 				done(err)
 			}

@@ -23,6 +23,11 @@ var segmentMutants = []Mutant{
 		Replacement: "func(error) {}); r.completeWrite(segment, chunks, nil)",
 	},
 	{
+		Name: "S1 acknowledge no chunk after a refused one", File: "core/segment/replica.go", Test: "node/storage.TestReplicaDoesNotAcknowledgePastARefusedAppend",
+		Original:    "err == nil && chunks[0].Offset != segment.synced",
+		Replacement: "false",
+	},
+	{
 		Name: "S1 the fence outlives the segment", File: "core/segment/replica.go", Test: "testkit/sim.TestDeletionKeepsTheFence",
 		Original:    "r.segments.Delete(key)",
 		Replacement: "r.segments.Delete(key); delete(r.fences, key.Stream)",
