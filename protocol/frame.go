@@ -155,7 +155,13 @@ func AppendChunkPrefix(buffer []byte, header ChunkHeader) []byte {
 // directly into an allocation of the exact size. Invalid input yields an *Error; an error of
 // message other than io.EOF is returned unchanged.
 func ReadFrame(message io.Reader) (Frame, error) {
-	decoder := frameDecoder{message: message}
+	return ReadAdmittedFrame(message, func(ChunkHeader) error { return nil })
+}
+
+// ReadAdmittedFrame is like ReadFrame, but calls admitChunk before it allocates a chunk's payload.
+// admitChunk may block, and its error is returned unchanged.
+func ReadAdmittedFrame(message io.Reader, admitChunk func(ChunkHeader) error) (Frame, error) {
+	decoder := frameDecoder{message: message, admitChunk: admitChunk}
 	frame, err := decoder.readFrame()
 	if err != nil {
 		return nil, err
@@ -171,8 +177,9 @@ func ReadFrame(message io.Reader) (Frame, error) {
 }
 
 type frameDecoder struct {
-	message io.Reader
-	scratch [ChunkHeaderBytes]byte
+	message    io.Reader
+	admitChunk func(ChunkHeader) error
+	scratch    [ChunkHeaderBytes]byte
 }
 
 func (d *frameDecoder) readFrame() (Frame, error) {
@@ -222,6 +229,9 @@ func (d *frameDecoder) readChunk() (Frame, error) {
 	}
 	header, err := DecodeChunkHeader(d.scratch[:])
 	if err != nil {
+		return nil, err
+	}
+	if err := d.admitChunk(header); err != nil {
 		return nil, err
 	}
 	chunk := &Chunk{header, make([]byte, header.Length)}

@@ -13,14 +13,13 @@ func getToken(r *http.Request) string {
 	if scheme, token, _ := strings.Cut(r.Header.Get("Authorization"), " "); strings.EqualFold(scheme, "Bearer") {
 		return strings.TrimSpace(token)
 	}
-	return r.URL.Query().Get("token")
+	return r.URL.Query().Get(tokenParameter)
 }
 
 // authorizeStream validates the path value "name", and checks that the request may perform action
 // on that stream.
 func (s *Server) authorizeStream(r *http.Request, action auth.Action) (stream string, claims auth.Claims, err error) {
-	stream = r.PathValue("name")
-	if err := protocol.ValidateStreamName(stream); err != nil {
+	if stream, err = parseStreamName(r); err != nil {
 		return "", auth.Claims{}, err
 	}
 	claims, err = s.Keyring.Authorize(getToken(r), stream, action)

@@ -1,6 +1,7 @@
 package api
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -36,6 +37,7 @@ var (
 // refuses, because a browser cannot read the body of a failed upgrade.
 func (s *Server) handlePublish(w http.ResponseWriter, r *http.Request) {
 	stream, claims, refusal := s.authorizeStream(r, auth.ActionPublish)
+	refusal = cmp.Or(checkParameters(r, protocol.HelloParameter), refusal)
 	if !offersSubprotocol(r) {
 		if refusal == nil {
 			refusal = errSubprotocol
@@ -91,6 +93,8 @@ type frameReceiver struct {
 	conn       net.Conn
 	connection *publish.Connection
 
+	// buffer belongs to the chunk that receiveFrame is processing.
+	buffer       *publish.Buffer
 	helloTimer   *time.Timer
 	unbindClaims func()
 	hasSession   bool
@@ -142,13 +146,16 @@ func (r *frameReceiver) receiveFrame(ctx context.Context) error {
 	if messageType != websocket.MessageBinary {
 		return protocol.Errorf(protocol.CodeMalformedFrame, "received a text message, expected a binary one")
 	}
-	frame, err := protocol.ReadFrame(message)
+	r.buffer = nil
+	frame, err := protocol.ReadAdmittedFrame(message, r.admitChunk)
+	defer r.buffer.Release()
 	if err != nil {
 		return err
 	}
 	switch frame := frame.(type) {
 	case *protocol.Chunk:
-		return r.handleChunk(frame)
+		r.buffer.MarkFilled()
+		return r.connection.Write(*frame)
 	case *protocol.Heartbeat:
 		return nil
 	case *protocol.Hello:
@@ -212,11 +219,12 @@ func (r *frameReceiver) applyHello(ctx context.Context, hello *ingest.Hello) err
 	return r.connection.Start(*hello)
 }
 
-func (r *frameReceiver) handleChunk(chunk *protocol.Chunk) error {
+func (r *frameReceiver) admitChunk(header protocol.ChunkHeader) (err error) {
 	if !r.isStarted || r.isEnding {
-		return protocol.Errorf(protocol.CodeBadRequest, "the chunk at offset=%d is not between a Hello with a resume token and End", chunk.Offset)
+		return protocol.Errorf(protocol.CodeBadRequest, "the chunk at offset=%d is not between a Hello with a resume token and End", header.Offset)
 	}
-	return r.connection.Write(*chunk)
+	r.buffer, err = r.connection.ReserveBuffer(int(header.Length))
+	return err
 }
 
 func (r *frameReceiver) handleEnd() error {

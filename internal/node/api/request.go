@@ -2,9 +2,12 @@ package api
 
 import (
 	"encoding/json"
+	"maps"
 	"math"
 	"net/http"
+	"slices"
 	"strconv"
+	"strings"
 
 	"github.com/covey-live/baton/protocol"
 )
@@ -12,7 +15,32 @@ import (
 const (
 	defaultPageSize = 100
 	maxPageSize     = 1000
+	tokenParameter  = "token"
 )
+
+// parseStreamName returns a copy of the path value "name". The original is a substring of the
+// request line, which it would retain with the token for as long as the node knows the stream.
+func parseStreamName(r *http.Request) (string, error) {
+	stream := r.PathValue("name")
+	if err := protocol.ValidateStreamName(stream); err != nil {
+		return "", err
+	}
+	return strings.Clone(stream), nil
+}
+
+// checkParameters refuses a query parameter that is repeated, or is neither "token" nor one of names.
+func checkParameters(r *http.Request, names ...string) error {
+	query, names := r.URL.Query(), slices.Concat(names, []string{tokenParameter})
+	for _, name := range slices.Sorted(maps.Keys(query)) {
+		if !slices.Contains(names, name) {
+			return protocol.Errorf(protocol.CodeBadRequest, "query parameter %.40q is unknown, expected one of: %s", name, strings.Join(names, ", "))
+		}
+		if count := len(query[name]); count > 1 {
+			return protocol.Errorf(protocol.CodeBadRequest, "query parameter %q occurs %d times, expected once", name, count)
+		}
+	}
+	return nil
+}
 
 // parseIntegerParameter returns the query parameter name, or defaultValue if it is absent.
 func parseIntegerParameter(r *http.Request, name string, defaultValue, minValue, maxValue uint64) (uint64, error) {

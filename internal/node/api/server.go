@@ -24,6 +24,7 @@ import (
 	"github.com/covey-live/baton/internal/core/engine"
 	"github.com/covey-live/baton/internal/media/hls"
 	"github.com/covey-live/baton/internal/node/api/statuspage"
+	"github.com/covey-live/baton/internal/node/budget"
 	"github.com/covey-live/baton/internal/node/host"
 	"github.com/covey-live/baton/internal/node/logreader"
 	"github.com/covey-live/baton/internal/node/publish"
@@ -57,22 +58,36 @@ type Server struct {
 }
 
 func (s *Server) registerRoutes(mux *http.ServeMux) {
-	mux.HandleFunc("GET /healthz", handleLiveness)
-	mux.HandleFunc("GET /readyz", s.handleReadiness)
-	mux.Handle("GET /metrics", promhttp.HandlerFor(s.Gatherer, promhttp.HandlerOpts{DisableCompression: true}))
-	mux.HandleFunc("GET /v1/cluster", s.handleClusterStatus)
-	mux.HandleFunc("GET "+MembershipPath, s.handleMembershipProgress)
-	mux.HandleFunc("POST "+MembershipPath+"/{action}", s.handleMembershipChange)
-	mux.HandleFunc("POST /v1/revocations", s.handleRevocation)
-	mux.HandleFunc("GET /v1/streams", s.handleListStreams)
-	mux.HandleFunc("GET /v1/streams/{name}", s.handleStreamStatus)
-	mux.HandleFunc("GET /v1/streams/{name}/epoch", s.handleStreamEpoch)
-	mux.HandleFunc("DELETE /v1/streams/{name}", s.handleDeleteStream)
-	mux.HandleFunc("POST /v1/streams/{name}/end", s.handleEndStream)
+	streamQueries := budget.New("stream status requests", maxStreamQueries)
+	addRoute(mux, "GET /healthz", handleLiveness)
+	addRoute(mux, "GET /readyz", limitRequests(budget.NewCPUShare("readiness requests", tokenlessCPUShare), s.handleReadiness))
+	addRoute(mux, "GET /metrics", limitRequests(budget.NewCPUShare("metrics requests", tokenlessCPUShare), promhttp.HandlerFor(s.Gatherer, promhttp.HandlerOpts{DisableCompression: true}).ServeHTTP))
+	addRoute(mux, "GET /v1/cluster", limitRequests(budget.New("cluster status requests", maxClusterQueries), s.handleClusterStatus))
+	addRoute(mux, "GET "+MembershipPath, limitRequests(budget.New("membership requests", maxClusterQueries), s.handleMembershipProgress))
+	addRoute(mux, "POST "+MembershipPath+"/{action}", s.handleMembershipChange)
+	addRoute(mux, "POST /v1/revocations", s.handleRevocation)
+	addRoute(mux, "GET /v1/streams", limitRequests(budget.New("stream list requests", maxClusterQueries), s.handleListStreams), "after", "limit")
+	addRoute(mux, "GET /v1/streams/{name}", limitRequests(streamQueries, s.handleStreamStatus), "before", "limit")
+	addRoute(mux, "GET /v1/streams/{name}/epoch", limitRequests(streamQueries, s.handleStreamEpoch))
+	addRoute(mux, "DELETE /v1/streams/{name}", s.handleDeleteStream, "epoch")
+	addRoute(mux, "POST /v1/streams/{name}/end", s.handleEndStream, "epoch")
+	addRoute(mux, "GET /v1/streams/{name}/data", s.handleStreamData, "offset", "follow", "format")
+	// This handler checks its parameters itself, to report an error in a frame.
 	mux.HandleFunc("GET /v1/streams/{name}/publish", s.handlePublish)
-	mux.HandleFunc("GET /v1/streams/{name}/data", s.handleStreamData)
+	// Players, CDNs and links add parameters of their own to these.
 	mux.HandleFunc("GET /v1/streams/{name}/hls/{file}", s.handleHLS)
 	statuspage.RegisterRoutes(mux)
+}
+
+// addRoute registers a handler that accepts only "token" and the given query parameters.
+func addRoute(mux *http.ServeMux, pattern string, handler http.HandlerFunc, parameters ...string) {
+	mux.HandleFunc(pattern, func(w http.ResponseWriter, r *http.Request) {
+		if err := checkParameters(r, parameters...); err != nil {
+			writeError(w, err)
+			return
+		}
+		handler(w, r)
+	})
 }
 
 // NewHTTPServer returns a server for the API with its timeouts and limits. It speaks only

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"net/http"
+	"strings"
 
 	"github.com/covey-live/baton/internal/auth"
 	"github.com/covey-live/baton/internal/core/lease/record"
@@ -79,6 +80,6 @@ func (s *Server) handleListStreams(w http.ResponseWriter, r *http.Request) {
 		writeError(w, err)
 		return
 	}
-	list, err := s.Reader.ListLiveStreams(r.Context(), r.URL.Query().Get("after"), pageSize)
+	list, err := s.Reader.ListLiveStreams(r.Context(), strings.Clone(r.URL.Query().Get("after")), pageSize)
 	writeResult(w, list, err)
 }

@@ -41,6 +41,11 @@ type Connection struct {
 	service *Service
 	observe func(Status)
 	done    chan struct{}
+	// ctx ends when the connection closes.
+	ctx    context.Context
+	cancel context.CancelCauseFunc
+	// rateLimiter is used only by Write.
+	rateLimiter rateLimiter
 	// owner is used only inside events. It is nil before Start and after closing.
 	owner streamOwner
 
@@ -54,7 +59,7 @@ type Connection struct {
 	// admittedAt is the session's ResumeState.AdmittedAt, or 0 until this node admits it.
 	admittedAt         int64
 	remainingProbation tick
-	// isWaiting is set while Write waits for the shared window.
+	// isWaiting is set during a wait for the shared window or for a buffer.
 	isWaiting bool
 }
 
@@ -126,10 +131,14 @@ func (c *Connection) WaitForResume() (protocol.Offset, error) {
 	return c.status.Committed, c.getCloseError()
 }
 
-// Write appends a chunk whose CRC is verified. It blocks before that for the shared window, and
-// afterwards while the connection's own is full. An owner closes its connection if it cannot
-// commit, so both waits are bounded.
+// Write appends a chunk whose CRC is verified. It blocks before that for the rate limit and the
+// shared window, and afterwards while the connection's own is full. An owner closes its connection
+// if it cannot commit, so the waits are bounded.
 func (c *Connection) Write(chunk protocol.Chunk) error {
+	if err := c.rateLimiter.throttleChunk(int(chunk.Length)); err != nil {
+		c.Close(err)
+		return err
+	}
 	s := c.service
 	s.mutex.Lock()
 	c.chargeChunk(chunk.ChunkHeader)
@@ -210,6 +219,7 @@ func (c *Connection) markClosed(cause error) {
 	s := c.service
 	c.updateStatus(func(status *Status) {
 		status.IsClosed, status.Err = true, cause
+		c.cancel(c.getCloseError())
 		c.setProbation(0)
 		if c.admittedAt != 0 {
 			s.admission.streamCount--

@@ -6,6 +6,7 @@
 //   - A connection's unacked bytes exceed its window by at most one chunk (window.go).
 //   - An established session within its reserved window never waits for another session, and is
 //     never shed (shared_window.go, admission.go).
+//   - A chunk is allocated only within its session's allowance or the node's budget (buffer.go).
 //   - No event waits for an encoder: observers run outside events (notifier.go).
 //   - Service.mutex guards the service and all its connections. An event may take it, so its
 //     holder never starts an event.
@@ -24,6 +25,7 @@ import (
 	"github.com/covey-live/baton/internal/core/cluster/topology"
 	"github.com/covey-live/baton/internal/core/engine"
 	"github.com/covey-live/baton/internal/core/ingest"
+	"github.com/covey-live/baton/internal/node/budget"
 	"github.com/covey-live/baton/internal/node/fdtable"
 	"github.com/covey-live/baton/internal/node/host"
 	"github.com/covey-live/baton/protocol"
@@ -70,6 +72,7 @@ type Service struct {
 	adoptions           *rate.Limiter
 	node                atomic.Pointer[topology.Node]
 	workers             sync.WaitGroup
+	bufferBudget        *budget.Budget
 
 	mutex       sync.Mutex
 	connections map[*Connection]struct{}
@@ -78,6 +81,8 @@ type Service struct {
 	isDraining  bool
 	admission   admission
 	notifier    notifier
+	// unfilledBuffers holds the buffers whose bytes are still arriving.
+	unfilledBuffers map[*Buffer]struct{}
 }
 
 // New returns a service without connections. The caller must call Close.
@@ -94,6 +99,8 @@ func New(config Config) *Service {
 		adoptions:           rate.NewLimiter(adoptionRate, adoptionBurst),
 		connections:         map[*Connection]struct{}{},
 		admission:           newAdmission(maxStreams),
+		bufferBudget:        budget.New("frame buffers", maxBufferBytes),
+		unfilledBuffers:     map[*Buffer]struct{}{},
 	}
 }
 
@@ -103,7 +110,8 @@ func New(config Config) *Service {
 // protocol.NodeHeartbeatInterval. Calls never overlap, and the last has IsClosed set. It may
 // write to a socket that has a deadline.
 func (s *Service) Open(observe func(Status)) *Connection {
-	c := &Connection{service: s, observe: observe, done: make(chan struct{})}
+	c := &Connection{service: s, observe: observe, done: make(chan struct{}), rateLimiter: newRateLimiter()}
+	c.ctx, c.cancel = context.WithCancelCause(context.Background())
 	c.changed.L = &s.mutex
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
@@ -174,6 +182,7 @@ func (s *Service) handleTick() bool {
 	s.now++
 	s.startNotifications()
 	s.updateAdmission(roundTrip)
+	s.preemptSlowSenders()
 	for c := range s.connections {
 		if s.now-c.notifiedAt >= heartbeatTicks {
 			s.scheduleNotification(c)
