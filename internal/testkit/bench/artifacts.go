@@ -48,7 +48,7 @@ func (r *localRun) saveProfile(ctx context.Context, node *localcluster.Node, que
 	if err != nil {
 		return err
 	}
-	response, err := http.DefaultClient.Do(request)
+	response, err := r.cluster.HTTPClient.Transport.RoundTrip(request) // Without the timeout of the client.
 	if err != nil {
 		return err
 	}

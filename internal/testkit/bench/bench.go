@@ -44,8 +44,8 @@ type run struct {
 	result report.Measurements
 }
 
-func newRun(options Options) (*run, error) {
-	parsed, err := workload.Parse(options.WorkloadText)
+func newRun(options Options, hasPackets bool) (*run, error) {
+	parsed, err := workload.ParseWithPackets(options.WorkloadText, hasPackets)
 	if err != nil {
 		return nil, fmt.Errorf("invalid workload: %w", err)
 	}

@@ -77,9 +77,10 @@ func (i *injector) newConditionStep(node *localcluster.Node) func(context.Contex
 	}
 }
 
+// getConditions omits the network faults of a run on packets, which packetLinks applies.
 func getConditions(plan *workload.Plan, node topology.Node, at time.Duration) (conditions faults.Conditions) {
 	for _, sender := range plan.Nodes {
-		if plan.NodeFaults.IsBlocked(sender, node, at) {
+		if !plan.Packets.IsEnabled && plan.NodeFaults.IsBlocked(sender, node, at) {
 			conditions.BlockedFrom = append(conditions.BlockedFrom, sender.ID)
 		}
 	}
@@ -88,7 +89,7 @@ func getConditions(plan *workload.Plan, node topology.Node, at time.Duration) (c
 			conditions.SyncDelay += fault.DiskLatency.Duration
 			conditions.DiskBitsPerSecond = cmp.Or(1000*fault.BandwidthKbps, conditions.DiskBitsPerSecond)
 		}
-		if fault.Type == workload.FaultSlowLink && fault.Contains(at) {
+		if !plan.Packets.IsEnabled && fault.Type == workload.FaultSlowLink && fault.Contains(at) {
 			conditions.LinkBitsPerSecond = 1000 * fault.BandwidthKbps
 		}
 	}

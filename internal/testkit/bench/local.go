@@ -29,6 +29,8 @@ const startDelay = 200 * time.Millisecond
 type LocalOptions struct {
 	Options
 	ClientTLS bool
+	// HasPackets is the default of the workload's packets.enabled.
+	HasPackets bool
 	// NodeConfig is YAML whose keys replace those of each node's configuration.
 	NodeConfig string
 	// LogDirectory and ProfileDirectory, if not empty, receive each node's log and profiles.
@@ -40,6 +42,8 @@ type localRun struct {
 	*run
 	options LocalOptions
 	cluster *localcluster.Cluster
+	// links is nil unless the run is on packets.
+	links *packetLinks
 	// objectStore is nil unless the workload archives.
 	objectStore *localstore.Server
 	// settings is the configuration that all nodes share.
@@ -58,7 +62,7 @@ func NewClusterSpec(w *workload.Workload, directory string) localcluster.Spec {
 // RunLocal runs a workload on a temporary cluster, which it deletes even if ctx ends. An error
 // means that the run could not be completed; Report.GetFailure says whether it passed.
 func RunLocal(ctx context.Context, options LocalOptions) (*report.Report, error) {
-	clientRun, err := newRun(options.Options)
+	clientRun, err := newRun(options.Options, options.HasPackets)
 	if err != nil {
 		return nil, err
 	}
@@ -80,6 +84,13 @@ func RunLocal(ctx context.Context, options LocalOptions) (*report.Report, error)
 		}
 		defer r.objectStore.Close()
 	}
+	if r.plan.Packets.IsEnabled {
+		r.links = newPacketLinks(r.plan)
+		defer r.links.Close()
+		if err := r.links.createHosts(); err != nil {
+			return nil, err
+		}
+	}
 	if err := r.startCluster(ctx, directory); err != nil {
 		return nil, err
 	}
@@ -97,6 +108,9 @@ func (r *localRun) startCluster(ctx context.Context, directory string) (err erro
 	}
 	spec := NewClusterSpec(r.plan.Workload, directory)
 	spec.Executable, spec.ClientTLS = r.Executable, r.options.ClientTLS
+	if r.links != nil {
+		spec.Hosts, spec.ClientTLS, spec.GetRoundTrip = r.links.nodeHosts, true, nil
+	}
 	for index, site := range r.plan.Sites {
 		_, spec.Sites[index].JoinsLater = r.plan.NodeFaults.FindJoinTime(topology.NodeID(site.Name + "/1"))
 	}
@@ -125,6 +139,9 @@ func (r *localRun) runWorkload(ctx context.Context) (err error) {
 	}
 	defer r.pool.Close()
 	r.clock = workload.NewClock(time.Now().Add(startDelay))
+	if r.links != nil {
+		r.links.clock.Store(&r.clock)
+	}
 	defer r.startProgressReports(ctx)()
 	defer startTask(ctx, r.saveProfiles)()
 	monitor := newLocalMonitor(r.cluster)
@@ -135,6 +152,9 @@ func (r *localRun) runWorkload(ctx context.Context) (err error) {
 	defer startTask(ctx, func(ctx context.Context) { changes <- r.applyChanges(ctx, monitor) })()
 	if err := r.runClients(ctx, monitor); err != nil {
 		return err
+	}
+	if r.links != nil {
+		r.links.lag.AddTo(&r.result.HarnessLag)
 	}
 	r.result.Merge(<-changes)
 	r.OnStage("auditing every stream")
@@ -157,6 +177,9 @@ func (r *localRun) createJob() load.Job {
 	}
 	for _, node := range r.cluster.Nodes {
 		job.URLs[node.ID] = node.URL
+	}
+	if r.links != nil {
+		job.WorkerPrefix = r.links.clientHost.WrapCommand()
 	}
 	job.CAFile, job.ProfileDirectory = r.getCAFile(), r.options.ProfileDirectory
 	return job

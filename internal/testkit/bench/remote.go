@@ -3,6 +3,7 @@ package bench
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"net/http"
 	"slices"
@@ -33,9 +34,12 @@ type RemoteOptions struct {
 
 // RunRemote runs one shard of a workload. Faults that act on nodes are the operator's to apply.
 func RunRemote(ctx context.Context, options RemoteOptions) (*report.Measurements, error) {
-	r, err := newRun(options.Options)
+	r, err := newRun(options.Options, false)
 	if err != nil {
 		return nil, err
+	}
+	if r.plan.Packets.IsEnabled {
+		return nil, errors.New("packets.enabled emulates links on one machine, and is not available in a remote run")
 	}
 	job, err := options.createJob(ctx, r.plan)
 	if err != nil {

@@ -1,7 +1,7 @@
 // Package localcluster runs a cluster on this machine, one process per node, with injected latency.
 //
 // Invariants:
-//   - Every listener is on loopback.
+//   - Every listener is on loopback, or in a network namespace of Spec.Hosts.
 //   - A node's ports stay reserved until Close, even while the node is dead.
 //   - On Linux, no node outlives the process that started it, even if that one is killed.
 package localcluster
@@ -58,6 +58,8 @@ type Spec struct {
 	// GetRoundTrip, if not nil, returns the latency to inject between nodes of different sites.
 	GetRoundTrip func(a, b topology.Node) time.Duration
 	ClientTLS    bool
+	// Hosts gives nodes their own network namespaces. It requires ClientTLS.
+	Hosts map[topology.NodeID]Host
 	// DirectIngest opens an RTMP and an SRT listener on each node.
 	DirectIngest bool
 	// Configure, if not nil, edits the configuration of each node.
@@ -148,8 +150,9 @@ func openDirectory(directory string) (*Cluster, error) {
 		return nil, fmt.Errorf("lock %s, which another local cluster may be using: %w", directory, err)
 	}
 	tlsConfig := &tls.Config{RootCAs: x509.NewCertPool()}
-	httpClient := &http.Client{Timeout: requestTimeout, Transport: &http.Transport{TLSClientConfig: tlsConfig}}
-	return &Cluster{Directory: directory, TLS: tlsConfig, HTTPClient: httpClient, directoryLock: lock}, nil
+	cluster := &Cluster{Directory: directory, TLS: tlsConfig, directoryLock: lock}
+	cluster.HTTPClient = &http.Client{Timeout: requestTimeout, Transport: &http.Transport{TLSClientConfig: tlsConfig, DialContext: cluster.dialFromOwnHost}}
+	return cluster, nil
 }
 
 func (c *Cluster) provisionNodes(spec Spec) (err error) {

@@ -43,6 +43,7 @@ type Node struct {
 	Command []string
 
 	cluster    *Cluster
+	host       Host
 	ports      PortBlock
 	joinsLater bool
 	roundTrips map[topology.NodeID]time.Duration
@@ -55,22 +56,24 @@ type Node struct {
 }
 
 func newNode(cluster *Cluster, spec Spec, member topology.Node, ports PortBlock) *Node {
-	member.PeerAddress, member.ClientURL = ports.getAddress(peerPort), "http://"+ports.getAddress(clientPort)
+	host := spec.Hosts[member.ID]
+	member.PeerAddress, member.ClientURL = host.formatAddress(ports, peerPort), "http://"+host.formatAddress(ports, clientPort)
 	rtmpScheme := "rtmp://"
 	if spec.ClientTLS {
-		member.ClientURL, rtmpScheme = "https://"+ports.getAddress(clientPort), "rtmps://"
+		member.ClientURL, rtmpScheme = "https://"+host.formatAddress(ports, clientPort), "rtmps://"
 	}
 	directory := provision.GetNodeDirectory(cluster.Directory, member.ID)
 	return &Node{
 		Node:          member,
 		URL:           member.ClientURL,
-		RTMPURL:       rtmpScheme + ports.getAddress(mediaPort) + "/live",
-		SRTURL:        "srt://" + ports.getAddress(mediaPort),
+		RTMPURL:       rtmpScheme + host.formatAddress(ports, mediaPort) + "/live",
+		SRTURL:        "srt://" + host.formatAddress(ports, mediaPort),
 		DebugURL:      "http://" + ports.getAddress(debugPort),
 		Directory:     directory,
 		DataDirectory: filepath.Join(directory, config.DefaultNode().DataDirectory),
 		LogFile:       filepath.Join(directory, "node.log"),
-		Command:       []string{spec.Executable, "node", "--config", filepath.Join(directory, config.NodeFileName)},
+		Command:       host.wrapCommand(spec.Executable, "node", "--config", filepath.Join(directory, config.NodeFileName)),
+		host:          host,
 		cluster:       cluster,
 		ports:         ports,
 	}
@@ -80,9 +83,9 @@ func (n *Node) writeConfiguration(spec Spec) error {
 	settings := config.DefaultNode()
 	settings.MaxCPUCount = n.cluster.getCPUShare()
 	settings.Peer.Listen = n.PeerAddress
-	settings.Client.Listen, settings.Client.PlainHTTP = n.ports.getAddress(clientPort), !spec.ClientTLS
+	settings.Client.Listen, settings.Client.PlainHTTP = n.host.formatAddress(n.ports, clientPort), !spec.ClientTLS
 	settings.Debug = config.Debug{Listen: n.ports.getAddress(debugPort), ConditionsFile: conditionsFileName}
-	if address := n.ports.getAddress(mediaPort); spec.DirectIngest && spec.ClientTLS {
+	if address := n.host.formatAddress(n.ports, mediaPort); spec.DirectIngest && spec.ClientTLS {
 		settings.Direct = config.Direct{RTMPSListen: address, SRTListen: address}
 	} else if spec.DirectIngest {
 		settings.Direct = config.Direct{RTMPListen: address, SRTListen: address}

@@ -75,6 +75,4 @@ func (b PortBlock) Release() { b.reservation.Close() }
 // GetPort returns a port of the block. Indexes 1 to 4 are free to use.
 func (b PortBlock) GetPort(index int) int { return b.firstPort + index }
 
-func (b *PortBlock) getAddress(index int) string {
-	return fmt.Sprintf("127.0.0.1:%d", b.GetPort(index))
-}
+func (b *PortBlock) getAddress(index int) string { return Host{}.formatAddress(*b, index) }

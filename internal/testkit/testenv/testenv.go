@@ -16,13 +16,23 @@ import (
 func RequireProgram(t testing.TB, name string) string {
 	t.Helper()
 	path, err := exec.LookPath(name)
-	if err != nil {
-		if os.Getenv("CI") == "true" {
-			t.Fatalf("CI=true requires the program %q: %v", name, err)
-		}
-		t.Skipf("install %q to run this test", name)
-	}
+	skipOrFail(t, fmt.Sprintf("the program %q", name), err)
 	return path
+}
+
+// RequireNetworkNamespaces is like RequireProgram, for everything that package packetnet needs.
+func RequireNetworkNamespaces(t testing.TB) {
+	t.Helper()
+	skipOrFail(t, "root, /dev/net/tun, iproute2 and util-linux", exec.Command("unshare", "--net", "ip", "tuntap", "add", "mode", "tun").Run())
+}
+
+func skipOrFail(t testing.TB, requirement string, err error) {
+	t.Helper()
+	if err != nil && os.Getenv("CI") == "true" {
+		t.Fatalf("CI=true requires %s: %v", requirement, err)
+	} else if err != nil {
+		t.Skipf("this test requires %s: %v", requirement, err)
+	}
 }
 
 const (

@@ -22,10 +22,14 @@ type Plan struct {
 	FirstFaultTime time.Duration
 	// DisconnectTimes has the start of each drop that a disconnect fault causes.
 	DisconnectTimes []time.Duration
+
+	clientCount int
 }
 
 // Client holds what broadcasters and readers share.
 type Client struct {
+	// Index counts all broadcasters, and then all readers, from 0.
+	Index      int
 	GroupIndex int
 	Home       Site
 	Start      time.Duration
@@ -154,7 +158,8 @@ func (p *Plan) drawClients(groupIndex int, group ClientGroup, random *rand.Rand)
 	var clients []Client
 	for siteIndex, count := range splitCount(group, p.Sites) {
 		for range count {
-			clients = append(clients, Client{groupIndex, p.Sites[siteIndex], group.Start.drawSample(random), random.Uint64()})
+			clients = append(clients, Client{p.clientCount, groupIndex, p.Sites[siteIndex], group.Start.drawSample(random), random.Uint64()})
+			p.clientCount++
 		}
 	}
 	return clients

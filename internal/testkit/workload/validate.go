@@ -24,8 +24,9 @@ const (
 
 // validator collects every problem of a file, so that one run reports them all.
 type validator struct {
-	nodes    []topology.Node
-	problems []error
+	nodes      []topology.Node
+	hasPackets bool
+	problems   []error
 }
 
 func (v *validator) check(isValid bool, format string, arguments ...any) {
@@ -43,7 +44,7 @@ func isNonNegative(value float64) bool { return value >= 0 && !math.IsInf(value,
 // Validate sets the defaults that depend on other fields, and returns an error for each bad value.
 func (w *Workload) Validate() error {
 	w.fillNames()
-	v := &validator{}
+	v := &validator{hasPackets: w.Packets.IsEnabled}
 	if v.checkSites(w.Sites); len(v.problems) > 0 {
 		return errors.Join(v.problems...)
 	}
@@ -53,14 +54,16 @@ func (w *Workload) Validate() error {
 		v.checkSelector(fmt.Sprintf("rtt_ms[%d][0]", index), entry.From)
 		v.checkSelector(fmt.Sprintf("rtt_ms[%d][1]", index), entry.To)
 	}
-	streamCount := 0
+	streamCount, readerCount := 0, 0
 	for index, group := range w.Broadcasters {
 		v.checkBroadcasters(fmt.Sprintf("broadcasters[%d]", index), group)
 		streamCount += group.Count
 	}
 	for index, group := range w.Readers {
 		v.checkReaders(fmt.Sprintf("readers[%d]", index), group, streamCount)
+		readerCount += group.Count
 	}
+	v.checkPackets(w, streamCount+readerCount)
 	for index, fault := range w.Faults {
 		v.checkFault(fmt.Sprintf("faults[%d]", index), fault)
 	}
@@ -93,7 +96,7 @@ func (v *validator) checkNonNegative(field string, value float64) {
 
 func (v *validator) checkClients(field string, group ClientGroup) {
 	v.check(group.Count >= 0 && group.Count <= maxGroupCount, "%s.count is %d, expected 0 to %d", field, group.Count, maxGroupCount)
-	v.checkNonNegative(field+".bandwidth_kbps", group.BandwidthKbps)
+	v.checkInterfaces(field, group)
 	totalWeight := 0.0
 	for _, site := range slices.Sorted(maps.Keys(group.SiteWeights)) {
 		v.checkSiteName(field+".site_weights", site)
@@ -109,7 +112,8 @@ func (v *validator) checkBroadcasters(field string, group BroadcasterGroup) {
 	v.check(err == nil, "%s: bitrate_kbps, chunk_interval_ms and keyframe_ratio: %w", field, err)
 	v.check(group.DropInterval.Duration == 0 || group.DropInterval.Duration >= minDropInterval,
 		"%s.drop_interval_s is %g, expected 0 or at least %g", field, group.DropInterval.Seconds(), minDropInterval.Seconds())
-	checkEnum(v, field+".drop_mode", group.DropMode, DropReset, DropBlackhole, DropDelay)
+	checkEnum(v, field+".drop_mode", group.DropMode, DropReset, DropBlackhole, DropDelay, DropNewAddress)
+	v.check(!v.hasPackets || group.DropMode != DropDelay, "%s.drop_mode delay is not available in a run on packets", field)
 	checkEnum(v, field+".reconnect_to", group.ReconnectTo, ReconnectNearest, ReconnectSameNode, ReconnectOtherSite, ReconnectOtherRegion, ReconnectAny)
 }
 

@@ -36,7 +36,8 @@ type Workload struct {
 	// Retention, if not 0, is the age at which nodes may delete data.
 	Retention Seconds `yaml:"retention_s"`
 	// Archive makes the nodes upload sealed segments to an S3 server that the run starts.
-	Archive bool `yaml:"archive"`
+	Archive bool    `yaml:"archive"`
+	Packets Packets `yaml:"packets"`
 }
 
 // GetDrainEnd returns the time at which unfinished clients are stopped.
@@ -57,12 +58,13 @@ type RoundTrip struct {
 
 // ClientGroup holds the fields that broadcaster and reader groups share.
 type ClientGroup struct {
-	Name            string             `yaml:"name"`
-	Count           int                `yaml:"count"`
-	SiteWeights     map[string]float64 `yaml:"site_weights"`
-	Start           Range              `yaml:"start_s"`
-	AccessRoundTrip Milliseconds       `yaml:"access_rtt_ms"`
-	BandwidthKbps   float64            `yaml:"bandwidth_kbps"`
+	Name        string             `yaml:"name"`
+	Count       int                `yaml:"count"`
+	SiteWeights map[string]float64 `yaml:"site_weights"`
+	Start       Range              `yaml:"start_s"`
+	// Interface is the only access link, unless Interfaces lists them.
+	Interface  `yaml:",inline"`
+	Interfaces []Interface `yaml:"interfaces"`
 }
 
 // DropMode says what a dropped link does with traffic.
@@ -70,9 +72,10 @@ type DropMode string
 
 // The values of drop_mode.
 const (
-	DropReset     DropMode = "reset"
-	DropBlackhole DropMode = "blackhole"
-	DropDelay     DropMode = "delay"
+	DropReset      DropMode = "reset"
+	DropBlackhole  DropMode = "blackhole"
+	DropDelay      DropMode = "delay"
+	DropNewAddress DropMode = "new_address"
 )
 
 // LateDeliveryDelay is the time from the end of a drop in delay mode until the bytes of the old
@@ -179,13 +182,18 @@ var (
 )
 
 // Parse decodes and validates the text of a workload file.
-func Parse(text []byte) (*Workload, error) {
+func Parse(text []byte) (*Workload, error) { return ParseWithPackets(text, false) }
+
+// ParseWithPackets is like Parse, with hasPackets as the default of packets.enabled.
+func ParseWithPackets(text []byte, hasPackets bool) (*Workload, error) {
 	workload := &Workload{
 		Seed:         1,
+		Packets:      defaultPackets,
 		Duration:     Seconds{time.Minute},
 		DNSTTL:       Seconds{5 * time.Second},
 		RandomFaults: RandomFaults{Duration: Range{time.Second, 5 * time.Second}, Gap: Range{time.Second, 3 * time.Second}},
 	}
+	workload.Packets.IsEnabled = hasPackets
 	if err := config.Decode(text, workload); err != nil {
 		return nil, err
 	}

@@ -20,7 +20,7 @@ func (g *generator) runBroadcaster(ctx context.Context, s *stream) error {
 	if err := g.clock.SleepUntil(ctx, s.Start); err != nil {
 		return err
 	}
-	recordLag := g.broadcasterLags[s.GroupIndex].recordLag
+	recordLag := g.broadcasterLags[s.GroupIndex].RecordLag
 	resolver := g.directory.newResolver(s.Client)
 	config := g.newClientConfig(func() []*server {
 		var lastNode *topology.Node
@@ -78,7 +78,7 @@ func (g *generator) runReader(ctx context.Context, s *stream, r *reader) error {
 	}
 	resolver := g.directory.newResolver(r.Client)
 	config := g.newClientConfig(func() []*server { return resolver.resolve(g.clock.Now(), workload.ReconnectNearest, nil) })
-	config.Dial = g.newDialer(r.Client, r.Group.ClientGroup, link.Config{RecordLag: g.readerLags[r.GroupIndex].recordLag})
+	config.Dial = g.newDialer(r.Client, r.Group.ClientGroup, link.Config{RecordLag: g.readerLags[r.GroupIndex].RecordLag})
 	return g.readStream(ctx, config, s.name, client.ReaderOptions{Follow: true}, &r.log, func() {})
 }
 

@@ -40,6 +40,8 @@ type ClientOptions struct {
 // Job says which clients to run against which cluster.
 type Job struct {
 	WorkloadText []byte
+	// WorkerPrefix, if not empty, starts each worker on the clients' host of a run on packets.
+	WorkerPrefix []string
 	// StreamIndexes selects from the streams of the plan.
 	StreamIndexes []int
 	// StreamPrefix and the stream ID form a stream's name.
@@ -88,13 +90,13 @@ type generator struct {
 	links     *link.Group
 	streams   []*stream
 
-	broadcasterLags, readerLags []lagRecorder
+	broadcasterLags, readerLags []LagRecorder
 	auditedCount                atomic.Int64
 }
 
 // Prepare does everything that can be done before the start time is known.
 func (g *generator) Prepare(job Job, _ *struct{}) error {
-	parsed, err := workload.Parse(job.WorkloadText)
+	parsed, err := workload.ParseWithPackets(job.WorkloadText, len(job.WorkerPrefix) > 0)
 	if err != nil {
 		return err
 	}
@@ -107,7 +109,7 @@ func (g *generator) Prepare(job Job, _ *struct{}) error {
 		}
 		g.tlsConfig.RootCAs.AppendCertsFromPEM(bytes.TrimPrefix(certificates, []byte("\ufeff")))
 	}
-	g.broadcasterLags, g.readerLags = make([]lagRecorder, len(parsed.Broadcasters)), make([]lagRecorder, len(parsed.Readers))
+	g.broadcasterLags, g.readerLags = make([]LagRecorder, len(parsed.Broadcasters)), make([]LagRecorder, len(parsed.Readers))
 	for _, index := range job.StreamIndexes {
 		planned := g.plan.Streams[index]
 		g.streams = append(g.streams, newStream(fmt.Sprintf("%s%d", job.StreamPrefix, planned.Encoder.StreamID), planned))

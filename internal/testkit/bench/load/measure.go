@@ -18,10 +18,10 @@ func (g *generator) GetMeasurements(_ struct{}, result *report.Measurements) err
 		s.measure(g.plan.FirstFaultTime, result)
 	}
 	for index := range g.broadcasterLags {
-		g.broadcasterLags[index].addTo(&report.GetElement(&result.Broadcasters, index).HarnessLag)
+		g.broadcasterLags[index].AddTo(&report.GetElement(&result.Broadcasters, index).HarnessLag)
 	}
 	for index := range g.readerLags {
-		g.readerLags[index].addTo(&report.GetElement(&result.Readers, index).HarnessLag)
+		g.readerLags[index].AddTo(&report.GetElement(&result.Readers, index).HarnessLag)
 	}
 	return nil
 }
@@ -50,9 +50,10 @@ func (s *stream) measure(firstFaultTime time.Duration, result *report.Measuremen
 func (s *stream) computeIdealSendTimes() []time.Duration {
 	times := make([]time.Duration, s.ChunkCount)
 	var idleTime time.Duration
+	bitsPerSecond := s.Group.GetBitsPerSecond()
 	for sequence := range times {
 		idleTime = max(idleTime, s.Drops.GetTimeOutside(s.GetGenerationTime(sequence)))
-		idleTime += link.GetTransmissionTime(s.Encoder.GetLength(sequence), s.Group.BandwidthKbps*1000)
+		idleTime += link.GetTransmissionTime(s.Encoder.GetLength(sequence), bitsPerSecond)
 		times[sequence] = idleTime
 	}
 	return times
@@ -89,11 +90,15 @@ func getLatency(start, end time.Duration) time.Duration {
 }
 
 func (m meter) measureAcks(group *report.Metrics, steadyEnd time.Duration) {
-	var maxDelay time.Duration
+	var startupDelay, establishedDelay time.Duration
 	for sequence, idealSendTime := range m.idealSendTimes {
 		generationTime, ackTime, length := m.GetGenerationTime(sequence), m.getAckTime(sequence), int64(m.Encoder.GetLength(sequence))
 		delay := m.getDelay(idealSendTime, ackTime)
-		maxDelay = max(maxDelay, delay)
+		if generationTime < m.Start+steadyMargin {
+			startupDelay = max(startupDelay, delay)
+		} else {
+			establishedDelay = max(establishedDelay, delay)
+		}
 		m.result.GetSecond(generationTime).AckDelay.Add(delay)
 		if generationTime >= m.Start+steadyMargin && generationTime <= steadyEnd {
 			group.SteadyAckLatency.Add(getLatency(generationTime, ackTime))
@@ -105,7 +110,11 @@ func (m meter) measureAcks(group *report.Metrics, steadyEnd time.Duration) {
 			m.result.GetSecond(ackTime).AckedBytes += length
 		}
 	}
-	group.MaxAckDelay.Add(maxDelay)
+	group.MaxAckDelay.Add(max(startupDelay, establishedDelay))
+	group.StartupAckDelay.Add(startupDelay)
+	if m.GetGenerationTime(m.ChunkCount-1) >= m.Start+steadyMargin {
+		group.EstablishedAckDelay.Add(establishedDelay)
+	}
 }
 
 func (m meter) measureReconnects(group *report.Metrics) {

@@ -33,6 +33,12 @@ func (g *generator) newClientConfig(resolve func() []*server) client.Config {
 
 // newDialer completes config, and returns the function that opens all connections of one client.
 func (g *generator) newDialer(planned workload.Client, group workload.ClientGroup, config link.Config) func(context.Context, string, string) (net.Conn, error) {
+	if g.plan.Packets.IsEnabled {
+		source := link.Source{ClientIndex: planned.Index, Drops: config.Drops, DropMode: config.DropMode}
+		return func(ctx context.Context, _, address string) (net.Conn, error) {
+			return source.Dial(ctx, g.clock, address)
+		}
+	}
 	config.Clock, config.BitsPerSecond = g.clock, group.BandwidthKbps*1000
 	config.DialSocket = (&net.Dialer{KeepAlive: -1}).DialContext
 	accessLink := g.links.NewLink(config)
@@ -52,20 +58,22 @@ func (g *generator) newDialer(planned workload.Client, group workload.ClientGrou
 	}
 }
 
-// lagRecorder collects harness lag from many goroutines. Its shards keep lock contention low.
-type lagRecorder [16]struct {
+// LagRecorder collects harness lag from many goroutines. Its shards keep lock contention low.
+type LagRecorder [16]struct {
 	sync.Mutex
 	samples report.Samples
 }
 
-func (r *lagRecorder) recordLag(lag time.Duration) {
+// RecordLag adds one sample.
+func (r *LagRecorder) RecordLag(lag time.Duration) {
 	shard := &r[rand.IntN(len(r))]
 	shard.Lock()
 	defer shard.Unlock()
 	shard.samples.Add(lag)
 }
 
-func (r *lagRecorder) addTo(samples *report.Samples) {
+// AddTo adds the samples so far to samples.
+func (r *LagRecorder) AddTo(samples *report.Samples) {
 	for index := range r {
 		r[index].Lock()
 		samples.Merge(r[index].samples)

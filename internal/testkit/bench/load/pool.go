@@ -8,6 +8,7 @@ import (
 	"os"
 	"os/exec"
 	"runtime"
+	"slices"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -70,7 +71,7 @@ func StartPool(ctx context.Context, executable string, plan *workload.Plan, job 
 	pool := &Pool{}
 	shares := splitStreams(plan, job.StreamIndexes)
 	for range shares {
-		if err := pool.startWorker(ctx, executable, max(2, runtime.GOMAXPROCS(0)/len(shares))); err != nil {
+		if err := pool.startWorker(ctx, slices.Concat(job.WorkerPrefix, []string{executable}, WorkerArguments), max(2, runtime.GOMAXPROCS(0)/len(shares))); err != nil {
 			pool.Close()
 			return nil, fmt.Errorf("start a load worker: %w", err)
 		}
@@ -101,8 +102,8 @@ func splitStreams(plan *workload.Plan, streamIndexes []int) [][]int {
 	return shares
 }
 
-func (p *Pool) startWorker(ctx context.Context, executable string, cpuCount int) error {
-	command := exec.CommandContext(ctx, executable, WorkerArguments...)
+func (p *Pool) startWorker(ctx context.Context, arguments []string, cpuCount int) error {
+	command := exec.CommandContext(ctx, arguments[0], arguments[1:]...)
 	command.Env, command.Stderr = append(os.Environ(), fmt.Sprintf("GOMAXPROCS=%d", cpuCount)), os.Stderr
 	input, err := command.StdinPipe()
 	if err != nil {

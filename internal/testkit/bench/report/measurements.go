@@ -18,14 +18,16 @@ const maxEvidenceCount = 100
 
 // Metrics are the figures that appear both overall and for each group of clients.
 type Metrics struct {
-	Name             string  `json:"name,omitempty"`
-	MaxAckDelay      Samples `json:"max_ack_delay_ms"`
-	MaxReadDelay     Samples `json:"max_read_delay_ms"`
-	Resume           Samples `json:"resume_ms"`
-	Start            Samples `json:"start_ms"`
-	SteadyAckLatency Samples `json:"steady_ack_latency_ms"`
-	ReadLag          Samples `json:"read_lag_ms"`
-	HarnessLag       Samples `json:"harness_lag_ms"`
+	Name                string  `json:"name,omitempty"`
+	MaxAckDelay         Samples `json:"max_ack_delay_ms"`
+	StartupAckDelay     Samples `json:"startup_ack_delay_ms"`
+	EstablishedAckDelay Samples `json:"established_ack_delay_ms"`
+	MaxReadDelay        Samples `json:"max_read_delay_ms"`
+	Resume              Samples `json:"resume_ms"`
+	Start               Samples `json:"start_ms"`
+	SteadyAckLatency    Samples `json:"steady_ack_latency_ms"`
+	ReadLag             Samples `json:"read_lag_ms"`
+	HarnessLag          Samples `json:"harness_lag_ms"`
 	Totals
 }
 
@@ -169,7 +171,8 @@ type namedSamples struct {
 
 func (m *Metrics) listSamples() []namedSamples {
 	return []namedSamples{
-		{"max_ack_delay_ms", &m.MaxAckDelay}, {"resume_ms", &m.Resume}, {"steady_ack_latency_ms", &m.SteadyAckLatency},
+		{"max_ack_delay_ms", &m.MaxAckDelay}, {"startup_ack_delay_ms", &m.StartupAckDelay}, {"established_ack_delay_ms", &m.EstablishedAckDelay},
+		{"resume_ms", &m.Resume}, {"steady_ack_latency_ms", &m.SteadyAckLatency},
 		{"max_read_delay_ms", &m.MaxReadDelay}, {"read_lag_ms", &m.ReadLag}, {"start_ms", &m.Start}, {"harness_lag_ms", &m.HarnessLag},
 	}
 }
