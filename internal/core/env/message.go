@@ -81,7 +81,8 @@ type Sender struct {
 // Network carries envelopes to other nodes, where it passes them to Router.Deliver.
 // It may lose, delay, duplicate or reorder them; a healthy one keeps the order within a lane.
 type Network interface {
-	// Send never blocks. It drops the envelope if the lane's queue to that node is full.
+	// Send never blocks. It drops the envelope if the lane's queue to that node is full, or if
+	// its encoding exceeds MaxMessageBytes.
 	Send(to topology.NodeID, envelope Envelope)
 }
 

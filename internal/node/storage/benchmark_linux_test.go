@@ -48,7 +48,7 @@ func (load appendLoad) runLoad(b *testing.B, store *testStore) {
 	}
 	var pending sync.WaitGroup
 	var latencies []time.Duration
-	window := make(chan struct{}, 64<<20/(load.payloadBytes+requestOverheadBytes))
+	window := make(chan struct{}, 64<<20/(load.payloadBytes+env.QueueOverheadBytes))
 	appendCount, start, startCPU := 0, time.Now(), readCPUSeconds(b)
 	startBytes := store.readMetric("baton_disk_written_bytes_total")
 	for tick := time.Duration(0); b.Loop(); tick += benchmarkTick {

@@ -146,9 +146,9 @@ func appendInterleaved(store *testStore, streamCount, chunkCount, payloadBytes i
 func TestReadLimitsTheChunkCount(t *testing.T) {
 	t.Parallel()
 	store := openConfiguredStore(t, realFiles, Config{Directory: t.TempDir()}, defaultLimits)
-	key, chunks := newKey("a"), generateChunks(1, 0, maxReadChunks+1, 1)
+	key, chunks := newKey("a"), generateChunks(1, 0, env.MaxReadChunks+1, 1)
 	require.NoError(t, <-store.startAppend(key, chunks))
 	actual, err := store.readRange(key, 0, math.MaxUint64, 1<<20)
 	require.NoError(t, err)
-	requireEqualChunks(t, chunks[:maxReadChunks], actual)
+	requireEqualChunks(t, chunks[:env.MaxReadChunks], actual)
 }

@@ -173,7 +173,7 @@ func TestStalledChunkSyncBoundsQueueAndSparesRegisters(t *testing.T) {
 func TestStalledRegisterSyncBoundsQueue(t *testing.T) {
 	t.Parallel()
 	files, smallQueue := newFaultFS(), testLimits
-	smallQueue.registerQueueBytes = requestOverheadBytes
+	smallQueue.registerQueueBytes = env.QueueOverheadBytes
 	store := openConfiguredStore(t, files, Config{}, smallQueue)
 	gate := blockOperation(t, files, "sync", ".log")
 	result := store.startWrite(testEntry)

@@ -15,9 +15,6 @@ import (
 	"github.com/covey-live/baton/protocol"
 )
 
-// maxReadChunks ends a read of tiny chunks at the count that one reply to another node carries.
-const maxReadChunks = 1 << 14
-
 // errStaleEntry reports a record that was deleted or moved after its entry was read. The lookup is
 // repeated; every repetition needs another deletion or compaction.
 var errStaleEntry = errors.New("index entry was removed during the read")
@@ -56,7 +53,7 @@ func limitCount(maxCount int) (needsMore func(recordHeader) bool) {
 }
 
 func limitRead(maxBytes int) (needsMore func(recordHeader) bool) {
-	isBelowCount := limitCount(maxReadChunks)
+	isBelowCount := limitCount(env.MaxReadChunks)
 	return func(header recordHeader) bool {
 		maxBytes -= int(header.Length)
 		return maxBytes > 0 && isBelowCount(header)

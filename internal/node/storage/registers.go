@@ -25,9 +25,6 @@ const (
 	commitCountKey    = "c"
 )
 
-// requestOverheadBytes is charged to a queue for each request, so that empty ones are bounded too.
-const requestOverheadBytes = 256
-
 // registerStore implements env.RegisterStore. Writes collect in a group in memory, which reads
 // consult first, while one goroutine commits the previous group. No event waits for a sync.
 type registerStore struct {
@@ -183,7 +180,7 @@ func (s *registerStore) Write(entries []env.KeyValue, done func(error)) {
 		s.queued.values[entry.Key] = entry.Value
 		s.queued.byteCount += len(entry.Key) + len(entry.Value)
 	}
-	s.queued.byteCount += requestOverheadBytes
+	s.queued.byteCount += env.QueueOverheadBytes
 	s.queued.callbacks = append(s.queued.callbacks, done)
 	if !s.isCommitting {
 		s.isCommitting = true

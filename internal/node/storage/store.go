@@ -73,11 +73,9 @@ type limits struct {
 
 var defaultLimits = limits{
 	// Start-up after a crash scans about one file: 0.3 s at 400 MB/s.
-	fileBytes: 128 << 20,
-	// 200 streams of 6 Mbps for 1.3 s.
-	appendQueueBytes: 192 << 20,
-	// A 1 KB record for each of 40,000 streams, with slack.
-	registerQueueBytes: 64 << 20,
+	fileBytes:          128 << 20,
+	appendQueueBytes:   env.AppendQueueBytes,
+	registerQueueBytes: env.RegisterQueueBytes,
 	// Twice the longest segment. The segments of a file expire, or are archived, within that time.
 	compactionDelay: 10 * time.Minute,
 	// Half of the time for a takeover. A refused caller uses another replica.

@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/covey-live/baton/internal/core/env"
 	"github.com/covey-live/baton/internal/core/lease/record"
 	"github.com/covey-live/baton/internal/node/pacing"
 	"github.com/covey-live/baton/protocol"
@@ -104,7 +105,7 @@ func (w *chunkWriter) submitRequest(request writeRequest) {
 	}
 	w.queue = append(w.queue, request)
 	w.queuedBytes += request.recordBytes
-	w.pendingBytes += request.recordBytes + requestOverheadBytes
+	w.pendingBytes += request.recordBytes + env.QueueOverheadBytes
 	if w.queuedBytes >= maxDeferredBytes {
 		request.maxDelay = 0
 	}
@@ -309,7 +310,7 @@ func (w *chunkWriter) releaseBatch(batch *chunkBatch) {
 	defer w.mutex.Unlock()
 	w.batches = slices.Delete(w.batches, 0, 1)
 	w.idleBuffers = append(w.idleBuffers, batch.buffer)
-	w.pendingBytes -= int(batch.recordBytes) + len(batch.requests)*requestOverheadBytes
+	w.pendingBytes -= int(batch.recordBytes) + len(batch.requests)*env.QueueOverheadBytes
 	if batch.file != nil {
 		w.latency += (time.Since(batch.dueTime) - w.latency) / 4
 		w.latencyTime = time.Now()

@@ -21,9 +21,6 @@ const (
 	placeholderKind env.Kind = 0
 )
 
-// MaxMessageBytes limits the encoding of one message. It is twice the size of the largest chunk.
-const MaxMessageBytes = 8 << 20
-
 var errMessageTooLarge = errors.New("message is too large")
 
 type frame struct {
@@ -59,8 +56,8 @@ func appendFrame(buffer []byte, sequence uint32, envelope env.Envelope) ([]byte,
 }
 
 func checkBodyLength(kind env.Kind, length int64) error {
-	if length > MaxMessageBytes {
-		return fmt.Errorf("%w: kind=%d, length=%d, limit=%d", errMessageTooLarge, kind, length, MaxMessageBytes)
+	if length > env.MaxMessageBytes {
+		return fmt.Errorf("%w: kind=%d, length=%d, limit=%d", errMessageTooLarge, kind, length, env.MaxMessageBytes)
 	}
 	return nil
 }

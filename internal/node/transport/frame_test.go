@@ -20,7 +20,7 @@ func (m *rawMessage) Decode(data []byte) error            { m.body = data; retur
 func TestOversizedFrameIsRefusedBeforeItsBodyIsRead(t *testing.T) {
 	t.Parallel()
 	header := make([]byte, frameHeaderBytes)
-	binary.BigEndian.PutUint32(header, MaxMessageBytes+1)
+	binary.BigEndian.PutUint32(header, env.MaxMessageBytes+1)
 	reader := frameReader{source: bytes.NewReader(header)}
 	_, err := reader.readFrame()
 	require.ErrorIs(t, err, errMessageTooLarge)

@@ -6,21 +6,9 @@ import (
 	"github.com/covey-live/baton/internal/core/env"
 )
 
-const (
-	// messageOverheadBytes is the size charged for a queued message, apart from its payload.
-	messageOverheadBytes = 256
-	// maxDisconnectedAge is how long a message waits for a connection. A dial takes at most three
-	// round trips, and after 3 s every caller has retransmitted or chosen another node.
-	maxDisconnectedAge = 3 * time.Second
-)
-
-// maxQueuedBytes bounds the queue of each lane to one peer. Send drops what does not fit.
-var maxQueuedBytes = [env.LaneCount]int{
-	env.LaneControl: 16 << 20, // 8 messages for each of 8,000 simultaneous takeovers
-	env.LaneMedia:   96 << 20, // 1 s at 800 Mbit/s, which covers a dial and TCP slow start
-	env.LaneRead:    64 << 20, // 1.3 s of the 67 streams that a node owns
-	env.LaneBulk:    64 << 20, // 8 messages of the maximum size
-}
+// maxDisconnectedAge is how long a message waits for a connection. A dial takes at most three
+// round trips, and after 3 s every caller has retransmitted or chosen another node.
+const maxDisconnectedAge = 3 * time.Second
 
 // sendQueue holds the unsent messages of one lane to one peer.
 type sendQueue struct {
@@ -59,11 +47,8 @@ func (q *sendQueue) countSendableMessages() int { return len(q.messages) - q.hel
 
 // addMessage reports whether the queue had room for envelope.
 func (q *sendQueue) addMessage(envelope env.Envelope) bool {
-	byteCount := messageOverheadBytes
-	if message, hasPayload := envelope.Message.(env.PayloadMessage); hasPayload {
-		byteCount += message.CountPayloadBytes()
-	}
-	if q.queuedBytes+byteCount > maxQueuedBytes[q.lane] {
+	byteCount := env.CountQueuedBytes(envelope.Message)
+	if q.queuedBytes+byteCount > q.lane.GetMaxQueuedBytes() {
 		return false
 	}
 	q.messages = append(q.messages, queuedMessage{envelope, byteCount, time.Now()})

@@ -80,7 +80,7 @@ func (r *connectionReader) addFrame(next frame) {
 		r.batch.firstSequence = next.sequence
 	}
 	r.batch.frameCount++
-	r.batch.byteCount += messageOverheadBytes + len(next.body)
+	r.batch.byteCount += env.QueueOverheadBytes + len(next.body)
 	message, err := r.transport.receiver.Router.DecodeMessage(next.kind, next.body)
 	if err != nil {
 		r.transport.metrics.undecodableMessages.Inc()

@@ -28,7 +28,7 @@ func TestEveryLaneDeliversInOrder(t *testing.T) {
 	sender, receiver := newPair(t)
 	startWithOneDialer(sender, receiver)
 	source := rand.NewChaCha8([32]byte{1})
-	random, data := rand.New(source), make([]byte, MaxMessageBytes-9)
+	random, data := rand.New(source), make([]byte, env.MaxMessageBytes-9)
 	_, _ = source.Read(data)
 	for lane := range env.LaneCount {
 		payloads := [][]byte{{}, data}
@@ -155,7 +155,7 @@ func TestUndeliverableMessagesDoNotAffectOthers(t *testing.T) {
 	sender, receiver := newPair(t)
 	startNodes(sender, receiver)
 	sender.loop.Run(func() { sender.router.Send(receiver.entry.ID, &echoReply{"unknown kind"}) })
-	sender.sendMessage(receiver, env.LaneBulk, 1, make([]byte, MaxMessageBytes))
+	sender.sendMessage(receiver, env.LaneBulk, 1, make([]byte, env.MaxMessageBytes))
 	sender.sendMessage(receiver, env.LaneBulk, 2, nil)
 	receiver.requireMessage(sender, 2)
 	require.EqualValues(t, 1, sender.readMetric("baton_peer_dropped_messages_total"))
@@ -168,7 +168,7 @@ func TestQueueToUnreachablePeerIsBoundedAndExpires(t *testing.T) {
 	sender, receiver := cluster.newNode("a/1"), cluster.newNode("b/1")
 	receiver.Close()
 	sender.startWithMap(buildMap(sender, receiver))
-	payload := make([]byte, 1<<20-messageOverheadBytes)
+	payload := make([]byte, 1<<20-env.QueueOverheadBytes)
 	for index := range 100 {
 		sender.sendMessage(receiver, env.LaneBulk, index, payload)
 	}

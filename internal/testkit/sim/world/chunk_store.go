@@ -2,10 +2,8 @@ package world
 
 import (
 	"fmt"
-	"iter"
 	"math"
 	"slices"
-	"sort"
 	"time"
 
 	"github.com/covey-live/baton/internal/core/env"
@@ -13,80 +11,29 @@ import (
 	"github.com/covey-live/baton/protocol"
 )
 
-type storedChunk struct {
-	protocol.Chunk
-	isCorrupt bool
-	// isKnownCorrupt is set once a read of the payload has found the corruption.
-	isKnownCorrupt bool
-}
-
-// chunkList is sorted by offset. It may have gaps, but no overlaps.
-type chunkList []storedChunk
-
-// findChunk returns the index of the first chunk that ends above offset, and whether that chunk
-// contains offset.
-func (l chunkList) findChunk(offset protocol.Offset) (int, bool) {
-	index := sort.Search(len(l), func(index int) bool { return l[index].End() > offset })
-	return index, index < len(l) && l[index].Offset <= offset
-}
-
-// insertChunk replaces the chunks that overlap chunk, and reports whether there were any.
-func (l chunkList) insertChunk(chunk protocol.Chunk) (chunkList, bool) {
-	first, _ := l.findChunk(chunk.Offset)
-	last := first
-	for last < len(l) && l[last].Offset < chunk.End() {
-		last++
-	}
-	return slices.Replace(l, first, last, storedChunk{Chunk: chunk}), last > first
-}
-
-// iterateContiguous yields chunks from the one that contains from, up to end, a gap or a chunk
-// known to be corrupt. With verify, it detects the corruption of the chunks that it visits.
-func (l chunkList) iterateContiguous(from, end protocol.Offset, verify bool) iter.Seq[protocol.Chunk] {
-	return func(yield func(protocol.Chunk) bool) {
-		index, _ := l.findChunk(from)
-		for next := from; next < end && index < len(l) && l[index].Offset <= next; index++ {
-			stored := &l[index]
-			stored.isKnownCorrupt = stored.isKnownCorrupt || verify && stored.isCorrupt
-			if stored.isKnownCorrupt || !yield(stored.Chunk) {
-				return
-			}
-			next = stored.End()
-		}
-	}
-}
-
-// chunkStore implements env.ChunkStore for one boot. A read sees the disk as it is when the
-// read completes.
+// chunkStore implements env.ChunkStore for one boot.
 type chunkStore struct {
 	syncQueue
-	disk            *Disk
 	deferredAppends []func()
+	queryCount      int
 }
 
 func (s *chunkStore) Append(key record.SegmentKey, chunks []protocol.Chunk, done func(error)) {
-	s.StartSync()
-	if s.disk.IsFull && !s.disk.hasFailed {
-		s.boot.scheduleCompletion(0, func() { done(fmt.Errorf("append to segment %s: %w", key, env.ErrDiskFull)) })
-		return
-	}
-	s.enqueueWrite(s.disk.ChunkSyncLatency, pendingWrite{unitCount: len(chunks), done: done, persist: func(chunkCount int) {
-		for _, chunk := range chunks[:chunkCount] {
-			list, hasOverwritten := s.disk.image.segments[key].insertChunk(chunk)
-			s.disk.image.segments[key] = list
-			if hasOverwritten {
-				s.reportRemoval(key)
-			}
-		}
-	}})
+	s.AppendDeferred(key, chunks, 0, done)
 }
 
 func (s *chunkStore) AppendDeferred(key record.SegmentKey, chunks []protocol.Chunk, maxDelay time.Duration, done func(error)) {
-	if maxDelay == 0 {
-		s.Append(key, chunks, done)
+	if w := s.disk.node.world; s.pendingBytes >= s.disk.AppendQueueBytes || w.DrawBool(s.disk.RefusalProbability) {
+		s.refuseWrite(w.DrawDuration(s.disk.MaxRefusalDelay), env.ErrQueueFull, done)
 		return
 	}
-	s.deferredAppends = append(s.deferredAppends, func() { s.Append(key, chunks, done) })
+	owned := slices.Clone(chunks)
+	if maxDelay == 0 {
+		s.StartSync()
+		s.startAppend(key, owned, done)
+		return
+	}
+	s.deferredAppends = append(s.deferredAppends, func() { s.startAppend(key, owned, done) })
 	s.boot.scheduleCompletion(maxDelay, s.StartSync)
 }
 
@@ -98,74 +45,133 @@ func (s *chunkStore) StartSync() {
 	}
 }
 
-func (s *chunkStore) Delete(key record.SegmentKey, done func(error)) {
-	s.StartSync()
-	s.enqueueWrite(s.disk.ChunkSyncLatency, pendingWrite{unitCount: 1, done: done, persist: func(int) {
-		s.disk.node.world.Tracef("%s deletes segment %s", s.disk.node.ID, key)
-		delete(s.disk.image.segments, key)
-		s.reportRemoval(key)
+func (s *chunkStore) startAppend(key record.SegmentKey, chunks []protocol.Chunk, done func(error)) {
+	if s.disk.IsFull && !s.disk.hasFailed && len(chunks) > 0 {
+		s.refuseWrite(0, env.ErrDiskFull, done)
+		return
+	}
+	byteCount := env.QueueOverheadBytes + protocol.CountPayloadBytes(chunks)
+	latency := s.disk.ChunkSyncLatency + s.reserveBandwidth(&s.disk.WriteBandwidth, byteCount)
+	s.enqueueWrite(latency, pendingWrite{byteCount: byteCount, done: done, persist: func(isTorn bool) {
+		for _, chunk := range chunks {
+			if (!isTorn || s.disk.node.world.DrawBool(0.5)) && s.disk.storeChunk(key, chunk) {
+				s.reportRemoval(key)
+			}
+		}
 	}})
 }
 
+func (s *chunkStore) reserveBandwidth(bandwidth *Bandwidth, byteCount int) (delay time.Duration) {
+	now := s.disk.node.world.now
+	return bandwidth.reserveBytes(now, byteCount) - now
+}
+
+// Delete waits for the earlier appends. Later appends and reads may then overtake it.
+func (s *chunkStore) Delete(key record.SegmentKey, done func(error)) {
+	s.StartSync()
+	s.enqueueWrite(s.disk.ChunkSyncLatency, pendingWrite{persist: func(bool) {}, done: func(error) {
+		lastSequence := s.disk.lastSequence
+		s.boot.scheduleCompletion(s.disk.node.world.DrawDuration(s.disk.MaxDeletionDelay), func() { done(s.deleteChunks(key, lastSequence)) })
+	}})
+}
+
+func (s *chunkStore) deleteChunks(key record.SegmentKey, lastSequence uint32) error {
+	if err := s.getFailure(); err != nil {
+		return err
+	}
+	if s.disk.IsRebuildingIndex {
+		return s.wrapError(env.ErrQueueFull)
+	}
+	s.disk.deleteChunks(key, lastSequence)
+	s.reportRemoval(key)
+	return nil
+}
+
 func (s *chunkStore) Read(key record.SegmentKey, from, end protocol.Offset, maxBytes int, done func([]protocol.Chunk, error)) {
-	s.scheduleRead(func() {
-		var chunks []protocol.Chunk
+	transferChunks := func(chunks []protocol.Chunk, err error) {
+		if delay := s.reserveBandwidth(&s.disk.ReadBandwidth, protocol.CountPayloadBytes(chunks)); delay > 0 {
+			s.boot.scheduleCompletion(delay, func() { done(chunks, err) })
+		} else {
+			done(chunks, err)
+		}
+	}
+	submitQuery(s, transferChunks, func() (chunks []protocol.Chunk, err error) {
 		byteCount := 0
 		for chunk := range s.disk.image.segments[key].iterateContiguous(from, end, true) {
 			chunks = append(chunks, chunk)
-			if byteCount += len(chunk.Payload); byteCount >= maxBytes {
+			if byteCount += len(chunk.Payload); byteCount >= maxBytes || len(chunks) == env.MaxReadChunks {
 				break
 			}
 		}
-		done(chunks, s.getReadError(key, from))
+		return chunks, s.getReadError(key, from, end)
 	})
 }
 
 func (s *chunkStore) ReadHeaders(key record.SegmentKey, from, end protocol.Offset, maxCount int, done func([]protocol.ChunkHeader, error)) {
-	s.scheduleRead(func() {
-		var headers []protocol.ChunkHeader
+	submitQuery(s, done, func() (headers []protocol.ChunkHeader, err error) {
 		for chunk := range s.disk.image.segments[key].iterateContiguous(from, end, false) {
 			if headers = append(headers, chunk.ChunkHeader); len(headers) >= maxCount {
 				break
 			}
 		}
-		done(headers, s.getReadError(key, from))
+		return headers, s.getReadError(key, from, end)
 	})
 }
 
 func (s *chunkStore) FindEnd(key record.SegmentKey, start protocol.Offset, verify bool, done func(protocol.Offset, error)) {
-	s.scheduleRead(func() {
+	submitQuery(s, done, func() (protocol.Offset, error) {
 		end := start
 		for chunk := range s.disk.image.segments[key].iterateContiguous(start, math.MaxUint64, verify) {
+			if chunk.Offset != end {
+				break
+			}
 			end = chunk.End()
 		}
-		done(end, nil)
+		return end, nil
 	})
 }
 
 func (s *chunkStore) ListSegments(after record.SegmentKey, maxCount int, done func([]record.SegmentKey, error)) {
-	s.scheduleRead(func() {
+	submitQuery(s, done, func() ([]record.SegmentKey, error) {
 		keys := slices.DeleteFunc(s.disk.ListSegments(), func(key record.SegmentKey) bool { return key.Compare(after) <= 0 })
-		done(keys[:min(len(keys), maxCount)], nil)
+		return keys[:min(len(keys), maxCount)], nil
 	})
 }
 
 func (s *chunkStore) GetHealth() env.DiskHealth {
-	return env.DiskHealth{Failed: s.disk.hasFailed, Full: s.disk.IsFull, SyncLatency: s.disk.ChunkSyncLatency}
+	health := env.DiskHealth{Failed: s.disk.hasFailed || s.disk.IsRebuildingIndex, Full: s.disk.IsFull, SyncLatency: s.disk.ChunkSyncLatency}
+	if len(s.pending) > 0 && s.lastDue > s.disk.node.world.now { // A pause delays only the completions.
+		health.SyncLatency = max(health.SyncLatency, s.disk.node.world.now-s.pending[0].queuedAt)
+	}
+	return health
 }
 
-func (s *chunkStore) scheduleRead(read func()) {
-	s.boot.scheduleCompletion(s.disk.drawLatency(s.disk.ReadLatency), read)
+// submitQuery runs queries alternately at the start and at the end of the read latency, so a result
+// may be older than a write that completes first.
+func submitQuery[T any](s *chunkStore, done func(T, error), query func() (T, error)) {
+	w, latency := s.disk.node.world, s.disk.drawLatency(s.disk.ReadLatency)
+	switch s.queryCount++; {
+	case s.disk.IsRebuildingIndex || w.DrawBool(s.disk.RefusalProbability):
+		var zero T
+		s.boot.scheduleCompletion(latency, func() { done(zero, s.wrapError(env.ErrQueueFull)) })
+	case s.queryCount%2 == 0:
+		result, err := query()
+		s.boot.scheduleCompletion(latency, func() { done(result, err) })
+	default:
+		s.boot.scheduleCompletion(latency, func() { done(query()) })
+	}
 }
 
-func (s *chunkStore) getReadError(key record.SegmentKey, offset protocol.Offset) error {
+func (s *chunkStore) getReadError(key record.SegmentKey, from, end protocol.Offset) error {
 	chunks := s.disk.image.segments[key]
-	index, found := chunks.findChunk(offset)
+	index, found := chunks.findChunk(from)
 	switch {
+	case from >= end:
+		return nil
 	case !found:
-		return fmt.Errorf("read segment %s at offset %d: %w", key, offset, env.ErrNotStored)
+		return fmt.Errorf("read segment %s at offset %d: %w", key, from, env.ErrNotStored)
 	case chunks[index].isKnownCorrupt:
-		return fmt.Errorf("read segment %s at offset %d: %w", key, offset, env.ErrCorrupt)
+		return fmt.Errorf("read segment %s at offset %d: %w", key, from, env.ErrCorrupt)
 	default:
 		return nil
 	}

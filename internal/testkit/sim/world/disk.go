@@ -27,6 +27,21 @@ type Disk struct {
 	MaxJitter time.Duration
 	// IsFull makes chunk appends fail with env.ErrDiskFull. Registers use the reserve.
 	IsFull bool
+	// WriteBandwidth and ReadBandwidth apply to chunks, in addition to the latencies.
+	WriteBandwidth, ReadBandwidth Bandwidth
+
+	// A store refuses writes with env.ErrQueueFull while it has this many bytes pending.
+	AppendQueueBytes, RegisterQueueBytes int
+	// RefusalProbability is that of the same error for any append or chunk query, as when other
+	// streams fill the queues, or the process lacks file descriptors.
+	RefusalProbability float64
+	// RegisterReadRefusalProbability is the same for register reads.
+	RegisterReadRefusalProbability float64
+	// MaxRefusalDelay and MaxDeletionDelay limit the time for which later requests overtake a
+	// refused append, and a deletion.
+	MaxRefusalDelay, MaxDeletionDelay time.Duration
+	// IsRebuildingIndex makes the chunk store refuse queries and deletions, and report a failure.
+	IsRebuildingIndex bool
 
 	// OnRegistersSynced, if not nil, observes each register write as it becomes durable.
 	OnRegistersSynced func(entries []env.KeyValue)
@@ -38,6 +53,15 @@ type Disk struct {
 	node      *Node
 	image     DiskImage
 	hasFailed bool
+	// lastSequence is that of the latest stored chunk.
+	lastSequence uint32
+	// deletedChunks have no index entry, but may still be in a chunk file.
+	deletedChunks []deletedChunk
+}
+
+type deletedChunk struct {
+	protocol.Chunk
+	key record.SegmentKey
 }
 
 // DiskImage is the synced contents of a disk. The zero value is an empty disk.
@@ -52,6 +76,8 @@ func newDisk(node *Node) *Disk {
 		ChunkSyncLatency:    DefaultSyncLatency,
 		RegisterSyncLatency: DefaultSyncLatency,
 		ReadLatency:         DefaultReadLatency,
+		AppendQueueBytes:    env.AppendQueueBytes,
+		RegisterQueueBytes:  env.RegisterQueueBytes,
 		node:                node,
 		image:               DiskImage{}.clone(),
 	}
@@ -85,9 +111,50 @@ func (d *Disk) replaceImage(description string, image DiskImage) {
 		panic(fmt.Sprintf("replace the disk of node %q: it is running", d.node.ID))
 	}
 	d.node.world.Tracef("%s disk %s", d.node.ID, description)
-	d.image = image.clone()
+	d.image, d.deletedChunks = image.clone(), nil
 	if d.OnRegistersReplaced != nil {
 		d.OnRegistersReplaced()
+	}
+}
+
+// storeChunk reports whether chunk replaced another.
+func (d *Disk) storeChunk(key record.SegmentKey, chunk protocol.Chunk) (hasOverwritten bool) {
+	d.lastSequence++
+	d.image.segments[key], hasOverwritten = d.image.segments[key].insertChunk(storedChunk{Chunk: chunk, sequence: d.lastSequence})
+	return hasOverwritten
+}
+
+// deleteChunks deletes the chunks of a segment that were stored up to lastSequence.
+func (d *Disk) deleteChunks(key record.SegmentKey, lastSequence uint32) {
+	d.node.world.Tracef("%s deletes segment %s", d.node.ID, key)
+	d.image.segments[key] = slices.DeleteFunc(d.image.segments[key], func(stored storedChunk) bool {
+		if stored.sequence <= lastSequence && !stored.isCorrupt {
+			d.deletedChunks = append(d.deletedChunks, deletedChunk{stored.Chunk, key})
+		}
+		return stored.sequence <= lastSequence
+	})
+	if len(d.image.segments[key]) == 0 {
+		delete(d.image.segments, key)
+	}
+}
+
+// RestoreDeletedChunks restores a random subset of the deleted chunks, as an index rebuild does.
+func (d *Disk) RestoreDeletedChunks() {
+	for _, deleted := range d.deletedChunks {
+		if _, found := d.image.segments[deleted.key].findChunk(deleted.Offset); !found && d.node.world.DrawBool(0.7) {
+			d.storeChunk(deleted.key, deleted.Chunk)
+		}
+	}
+	d.deletedChunks = nil
+}
+
+// resetBootState forgets what a store keeps only in memory.
+func (d *Disk) resetBootState() {
+	d.hasFailed = false
+	for _, chunks := range d.image.segments {
+		for index := range chunks {
+			chunks[index].isKnownCorrupt = false
+		}
 	}
 }
 
@@ -113,7 +180,8 @@ func (d *Disk) HasUndetectedCorruption() bool {
 	return false
 }
 
-// Fail makes every pending and later write of the current boot fail with env.ErrDiskFailed.
+// Fail makes every pending and later write, and register read, of the current boot fail
+// with env.ErrDiskFailed.
 func (d *Disk) Fail() {
 	d.node.world.Tracef("%s disk fails", d.node.ID)
 	d.hasFailed = true

@@ -40,21 +40,26 @@ func TestCrashLosesOnlyUnsyncedWrites(t *testing.T) {
 	require.Equal(t, []env.KeyValue{{Key: "0", Value: []byte{1}}}, entries)
 }
 
-func TestCrashDuringSyncKeepsAnyPrefix(t *testing.T) {
-	survivingCounts := map[int]bool{}
-	for seed := range uint64(50) {
+func TestCrashDuringSyncKeepsAnyRegisterPrefixAndAnyChunkSubset(t *testing.T) {
+	registerCounts, chunkSubsets := map[int]bool{}, map[[3]bool]bool{}
+	for seed := range uint64(100) {
 		node := newPair(seed).sender
 		for index := range 3 {
 			writeBothStores(node, index, ignoreError)
 		}
 		node.CrashDuringSync()
-		chunks := node.Disk.ListChunks(segmentKey)
-		for index, chunk := range chunks {
-			require.EqualValues(t, 10*index, chunk.Offset)
+		var subset [3]bool
+		for _, chunk := range node.Disk.ListChunks(segmentKey) {
+			subset[chunk.Offset/10] = true
 		}
-		survivingCounts[len(chunks)] = true
+		entries := node.Disk.ListRegisters()
+		for index, entry := range entries {
+			require.Equal(t, string(rune('0'+index)), entry.Key)
+		}
+		registerCounts[len(entries)], chunkSubsets[subset] = true, true
 	}
-	require.Len(t, survivingCounts, 4)
+	require.Len(t, registerCounts, 4)
+	require.Len(t, chunkSubsets, 8)
 }
 
 func TestSnapshotIsIndependentOfLaterWrites(t *testing.T) {
@@ -89,6 +94,7 @@ func TestCorruptionIsFoundOnlyByReadingThePayload(t *testing.T) {
 	var ends []protocol.Offset
 	for _, verify := range []bool{false, true, false} {
 		node.Chunks.FindEnd(segmentKey, 0, verify, func(end protocol.Offset, _ error) { ends = append(ends, end) })
+		p.RunFor(time.Second)
 	}
 	readErrors := map[protocol.Offset]error{}
 	for _, offset := range []protocol.Offset{10, 25, 30} {

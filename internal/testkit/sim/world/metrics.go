@@ -6,6 +6,8 @@ import (
 	"github.com/covey-live/baton/internal/core/env"
 )
 
+var droppedMessages = env.Metric{Name: "sim_send_queue_overflows"}
+
 // metrics implements env.Metrics for all boots of a node. A histogram counts its samples.
 type metrics struct {
 	counters map[*env.Metric]int

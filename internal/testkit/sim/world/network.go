@@ -59,10 +59,17 @@ type Network struct {
 
 // link is one direction between two nodes.
 type link struct {
-	latency     time.Duration
-	hasLatency  bool
-	isBlocked   bool
-	lastArrival [env.LaneCount]time.Duration
+	from, to   *Node
+	latency    time.Duration
+	hasLatency bool
+	isBlocked  bool
+	bandwidth  Bandwidth
+	queues     [env.LaneCount]sendQueue
+}
+
+// SetBandwidth limits the traffic from one node to another. A bytesPerSecond of 0 is no limit.
+func (n *Network) SetBandwidth(from, to topology.NodeID, bytesPerSecond int) {
+	n.getLink(from, to).bandwidth.BytesPerSecond = bytesPerSecond
 }
 
 // SetLatency sets the one-way delay between two nodes, in both directions.
@@ -139,16 +146,16 @@ func (b *boot) Send(to topology.NodeID, envelope env.Envelope) {
 		w.Network.Held = append(w.Network.Held, packet)
 	case action == Drop || direction.isBlocked || w.DrawBool(w.Network.Faults.LossProbability):
 		w.tracePacket("dropped", packet)
-	default:
-		w.Network.transmitPacket(direction, destination, packet)
+	case !direction.enqueuePacket(packet):
+		w.tracePacket("overflowed", packet)
 	}
 }
 
-func (n *Network) transmitPacket(direction *link, destination *Node, packet Packet) {
-	w := n.world
-	lastArrival := &direction.lastArrival[packet.Message.Route().Lane]
-	*lastArrival = max(*lastArrival, w.now+n.getLatency(direction)+w.DrawDuration(n.Faults.MaxJitter))
-	delay := *lastArrival - w.now
+// propagatePacket carries a packet that has left queue.
+func (l *link) propagatePacket(queue *sendQueue, packet Packet) {
+	w, n, destination := l.from.world, l.from.world.Network, l.to
+	queue.lastArrival = max(queue.lastArrival, w.now+n.getLatency(l)+w.DrawDuration(n.Faults.MaxJitter))
+	delay := queue.lastArrival - w.now
 	if w.DrawBool(n.Faults.DuplicationProbability) {
 		n.scheduleArrival(delay+w.DrawDuration(n.Faults.MaxDelay), destination, packet)
 	}
@@ -172,6 +179,10 @@ func (n *Network) deliverPacket(destination *Node, packet Packet) {
 	router := destination.Env.Router
 	if n.world.config.EncodeMessages {
 		encoded, err := env.AppendMessage(nil, packet.Message)
+		if len(encoded) > env.MaxMessageBytes {
+			n.world.tracePacket("overflowed", packet)
+			return
+		}
 		if err == nil {
 			packet.Message, err = router.DecodeMessage(packet.Message.Route().Kind, encoded)
 		}
@@ -195,8 +206,8 @@ func (n *Network) getLink(from, to topology.NodeID) *link {
 }
 
 func (n *Node) getLink(destination *Node) *link {
-	if destination.index >= len(n.links) {
-		n.links = append(n.links, make([]link, len(n.world.Nodes)-len(n.links))...)
+	for destination.index >= len(n.links) {
+		n.links = append(n.links, &link{from: n, to: n.world.Nodes[len(n.links)]})
 	}
-	return &n.links[destination.index]
+	return n.links[destination.index]
 }

@@ -18,6 +18,8 @@ type Node struct {
 	// InitialMap is the map in the node's configuration, with which each boot starts.
 	InitialMap *topology.Map
 	Disk       *Disk
+	// SendBandwidth and ReceiveBandwidth are shared by the node's links to all other nodes.
+	SendBandwidth, ReceiveBandwidth Bandwidth
 
 	// Env, Chunks and Registers belong to the latest boot.
 	Env       *env.Env
@@ -27,7 +29,7 @@ type Node struct {
 	world      *World
 	index      int
 	boot       *boot
-	links      []link // outgoing, by index of the destination
+	links      []*link // outgoing, by index of the destination
 	metrics    metrics
 	wallOffset time.Duration
 }
@@ -71,10 +73,10 @@ func (n *Node) Start() {
 	}
 	w := n.world
 	started := &boot{node: n, origin: w.now, sender: env.Sender{Node: n.ID, Boot: topology.BootID(w.Random.Uint64() | 1)}}
-	started.chunks = chunkStore{disk: n.Disk, syncQueue: syncQueue{boot: started}}
-	started.registers = registerStore{disk: n.Disk, syncQueue: syncQueue{boot: started}, visible: n.Disk.image.registers.clone()}
+	started.chunks = chunkStore{syncQueue: syncQueue{boot: started, disk: n.Disk}}
+	started.registers = registerStore{syncQueue: syncQueue{boot: started, disk: n.Disk}, visible: n.Disk.image.registers.clone()}
 	n.boot, n.Chunks, n.Registers = started, &started.chunks, &started.registers
-	n.Disk.hasFailed = false
+	n.Disk.resetBootState()
 	n.Env = &env.Env{
 		Scheduler: started,
 		Self:      n.ID,
@@ -97,16 +99,20 @@ func (n *Node) Crash() {
 		n.world.Tracef("%s crashes", n.ID)
 		n.boot.hasCrashed = true
 		n.boot = nil
+		n.discardQueuedPackets()
 	}
 }
 
-// CrashDuringSync is like Crash, but a random prefix of each store's unsynced writes survives.
+// CrashDuringSync is like Crash, but a random prefix of the unsynced register writes survives, and
+// a random subset of the unsynced chunks, which may leave gaps.
 func (n *Node) CrashDuringSync() {
-	if n.IsRunning() {
-		n.boot.chunks.persistRandomPrefix()
+	if n.IsRunning() && !n.Disk.hasFailed {
+		for _, write := range n.boot.chunks.pending {
+			write.persist(true)
+		}
 		n.boot.registers.persistRandomPrefix()
-		n.Crash()
 	}
+	n.Crash()
 }
 
 // Restart crashes the node, if it is running, and starts it on the same disk.

@@ -39,12 +39,28 @@ func (t registerTable) applyWrite(entries []env.KeyValue) registerTable {
 // registerStore implements env.RegisterStore for one boot.
 type registerStore struct {
 	syncQueue
-	disk *Disk
 	// visible includes the unsynced writes.
 	visible registerTable
 }
 
+func (s *registerStore) checkReadable() error {
+	if s.disk.node.world.DrawBool(s.disk.RegisterReadRefusalProbability) {
+		return s.wrapError(env.ErrQueueFull)
+	}
+	return s.getFailure()
+}
+
+// persistRandomPrefix models a crash while the log is written.
+func (s *registerStore) persistRandomPrefix() {
+	for _, write := range s.pending[:s.disk.node.world.Random.IntN(len(s.pending)+1)] {
+		write.persist(false)
+	}
+}
+
 func (s *registerStore) Get(key string) ([]byte, error) {
+	if err := s.checkReadable(); err != nil {
+		return nil, err
+	}
 	if index, found := s.visible.findKey(key); found {
 		return s.visible[index].Value, nil
 	}
@@ -52,11 +68,17 @@ func (s *registerStore) Get(key string) ([]byte, error) {
 }
 
 func (s *registerStore) Scan(from, end string, maxCount int) ([]env.KeyValue, error) {
+	if err := s.checkReadable(); err != nil {
+		return nil, err
+	}
 	entries := s.visible.getRange(from, end)
 	return entries[:min(len(entries), maxCount)].clone(), nil
 }
 
 func (s *registerStore) ScanReverse(from, end string, maxCount int) ([]env.KeyValue, error) {
+	if err := s.checkReadable(); err != nil {
+		return nil, err
+	}
 	entries := s.visible.getRange(from, end)
 	entries = entries[max(len(entries)-maxCount, 0):].clone()
 	slices.Reverse(entries)
@@ -64,9 +86,17 @@ func (s *registerStore) ScanReverse(from, end string, maxCount int) ([]env.KeyVa
 }
 
 func (s *registerStore) Write(entries []env.KeyValue, done func(error)) {
+	if s.pendingBytes >= s.disk.RegisterQueueBytes {
+		s.refuseWrite(0, env.ErrQueueFull, done)
+		return
+	}
+	byteCount := env.QueueOverheadBytes
+	for _, entry := range entries {
+		byteCount += len(entry.Key) + len(entry.Value)
+	}
 	entries = slices.Clone(entries)
 	s.visible = s.visible.applyWrite(entries)
-	s.enqueueWrite(s.disk.RegisterSyncLatency, pendingWrite{unitCount: 1, done: done, persist: func(int) {
+	s.enqueueWrite(s.disk.RegisterSyncLatency, pendingWrite{byteCount: byteCount, done: done, persist: func(bool) {
 		s.disk.image.registers = s.disk.image.registers.applyWrite(entries)
 		if s.disk.OnRegistersSynced != nil {
 			s.disk.OnRegistersSynced(entries)

@@ -9,51 +9,53 @@ import (
 
 // pendingWrite is a write that is not synced yet.
 type pendingWrite struct {
-	// unitCount is the number of atomic parts. A crash may persist any prefix of them.
-	unitCount int
-	persist   func(unitCount int)
-	done      func(error)
+	// byteCount is charged to the queue.
+	byteCount int
+	queuedAt  time.Duration
+	// persist stores the write. With isTorn, it stores a random subset of its atomic parts.
+	persist func(isTorn bool)
+	done    func(error)
 }
 
 // syncQueue makes the writes of one store durable in call order.
 type syncQueue struct {
-	boot    *boot
-	pending []pendingWrite
-	lastDue time.Duration
+	boot         *boot
+	disk         *Disk
+	pending      []pendingWrite
+	pendingBytes int
+	lastDue      time.Duration
 }
 
+// enqueueWrite completes write after latency, and after all earlier writes.
 func (q *syncQueue) enqueueWrite(latency time.Duration, write pendingWrite) {
-	node := q.boot.node
-	q.pending = append(q.pending, write)
-	q.lastDue = max(q.lastDue, node.world.now+node.Disk.drawLatency(latency))
-	q.boot.scheduleCompletion(q.lastDue-node.world.now, q.completeOldestWrite)
+	now := q.boot.node.world.now
+	write.queuedAt = now
+	q.pending, q.pendingBytes = append(q.pending, write), q.pendingBytes+write.byteCount
+	q.lastDue = max(q.lastDue, now+q.disk.drawLatency(latency))
+	q.boot.scheduleCompletion(q.lastDue-now, q.completeOldestWrite)
 }
 
 func (q *syncQueue) completeOldestWrite() {
 	write := q.pending[0]
-	q.pending = q.pending[1:]
-	if q.boot.node.Disk.hasFailed {
-		write.done(fmt.Errorf("sync on node %q: %w", q.boot.node.ID, env.ErrDiskFailed))
-		return
+	q.pending, q.pendingBytes = q.pending[1:], q.pendingBytes-write.byteCount
+	err := q.getFailure()
+	if err == nil {
+		write.persist(false)
 	}
-	write.persist(write.unitCount)
-	write.done(nil)
+	write.done(err)
 }
 
-func (q *syncQueue) persistRandomPrefix() {
-	if q.boot.node.Disk.hasFailed {
-		return
+func (q *syncQueue) getFailure() error {
+	if q.disk.hasFailed {
+		return q.wrapError(env.ErrDiskFailed)
 	}
-	totalCount := 0
-	for _, write := range q.pending {
-		totalCount += write.unitCount
-	}
-	remainingCount := q.boot.node.world.Random.IntN(totalCount + 1)
-	for _, write := range q.pending {
-		if remainingCount <= 0 {
-			return
-		}
-		write.persist(min(remainingCount, write.unitCount))
-		remainingCount -= write.unitCount
-	}
+	return nil
+}
+
+func (q *syncQueue) refuseWrite(delay time.Duration, cause error, done func(error)) {
+	q.boot.scheduleCompletion(delay, func() { done(q.wrapError(cause)) })
+}
+
+func (q *syncQueue) wrapError(cause error) error {
+	return fmt.Errorf("disk of node %q: %w", q.boot.node.ID, cause)
 }

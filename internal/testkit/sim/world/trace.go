@@ -7,7 +7,11 @@ import (
 	"strings"
 
 	"github.com/covey-live/baton/internal/core/cluster/topology"
+	"github.com/covey-live/baton/internal/core/env"
 )
+
+// maxTracedBytes is the size above which the trace omits the contents of a message.
+const maxTracedBytes = 256 << 10
 
 // Tracef writes a line with the current time to Config.Trace, if that is set.
 func (w *World) Tracef(format string, arguments ...any) {
@@ -21,8 +25,11 @@ func (w *World) tracePacket(outcome string, packet Packet) {
 		return
 	}
 	// JSON, unlike %v, follows pointers, so the trace holds no addresses and is reproducible.
-	body, err := json.Marshal(packet.Message)
-	if err != nil {
+	var body []byte
+	var err error
+	if byteCount := env.CountQueuedBytes(packet.Message); byteCount > maxTracedBytes {
+		body = fmt.Appendf(nil, "bytes=%d", byteCount)
+	} else if body, err = json.Marshal(packet.Message); err != nil {
 		body = []byte(err.Error())
 	}
 	w.Tracef("%s -> %s %s %T #%04x %s", packet.From.Node, packet.To, outcome, packet.Message, uint16(packet.RequestID), body)
