@@ -17,6 +17,9 @@ max_cpu_count: 0
 # New sessions are refused at this many streams, and resuming ones at twice as many. A node also
 # refuses new sessions whenever its commits fall behind.
 max_streams: 5000
+# The most connections that serve a request with a valid token at once, or half of the process's
+# descriptor limit if that is lower. Readers are refused at three quarters of it.
+max_connections: 100000
 # After SIGTERM, the longest wait for publishers and open segments to move to other nodes.
 drain_timeout: 15s
 # The least time between two batches of media to a peer; the disk syncs at most twice as often.
@@ -78,6 +81,13 @@ client:
   certificate_file: node.crt
   key_file: node.key
   # Serves HTTP without TLS, as for a proxy on this machine. It requires a loopback listen address.
+  plain_http: false
+
+# A listener for /metrics, /healthz and /readyz, such as "10.0.0.5:9090". They need no token. With
+# an address here, client.listen no longer serves /metrics.
+metrics:
+  listen: ""
+  # Serves HTTP without TLS. Otherwise the listener has the certificate of client.listen.
   plain_http: false
 
 # Encoders that connect without `baton publish`; see docs/encoders.md. An empty address disables

@@ -12,6 +12,7 @@ import (
 
 	"github.com/covey-live/baton/internal/core/ingest"
 	"github.com/covey-live/baton/internal/media/srt"
+	"github.com/covey-live/baton/internal/node/connlimit"
 	"github.com/covey-live/baton/internal/node/publish"
 )
 
@@ -43,6 +44,7 @@ type Node struct {
 	LogLevel        slog.Level    `yaml:"log_level"`
 	MaxCPUCount     int           `yaml:"max_cpu_count"`
 	MaxStreams      int           `yaml:"max_streams"`
+	MaxConnections  int           `yaml:"max_connections"`
 	DrainTimeout    time.Duration `yaml:"drain_timeout"`
 	CommitInterval  time.Duration `yaml:"commit_interval"`
 	Storage         Storage       `yaml:"storage"`
@@ -51,6 +53,7 @@ type Node struct {
 	Archive         Archive       `yaml:"archive"`
 	Peer            Peer          `yaml:"peer"`
 	Client          Client        `yaml:"client"`
+	Metrics         Metrics       `yaml:"metrics"`
 	Direct          Direct        `yaml:"direct"`
 	Debug           Debug         `yaml:"debug"`
 }
@@ -78,6 +81,12 @@ type Client struct {
 	PlainHTTP       bool   `yaml:"plain_http"`
 }
 
+// Metrics configures a separate listener for /metrics. With an empty address, Client serves it.
+type Metrics struct {
+	Listen    string `yaml:"listen"`
+	PlainHTTP bool   `yaml:"plain_http"`
+}
+
 // Direct configures RTMP and SRT ingest. An empty address disables its listener.
 type Direct struct {
 	RTMPSListen   string `yaml:"rtmps_listen"`
@@ -101,6 +110,7 @@ func DefaultNode() Node {
 		SigningKeysFile: SigningKeysFileName,
 		LogLevel:        slog.LevelInfo,
 		MaxStreams:      publish.DefaultMaxStreams,
+		MaxConnections:  connlimit.DefaultMaxConnections,
 		DrainTimeout:    15 * time.Second,
 		CommitInterval:  10 * time.Millisecond,
 		Storage:         Storage{MaxSegmentSize: ByteSize(segmentLimits.MaxSegmentBytes), MaxSegmentAge: segmentLimits.MaxSegmentAge},
@@ -150,6 +160,7 @@ func (n *Node) Validate() error {
 	errs := []error{
 		validateRange("max_cpu_count", n.MaxCPUCount, 0, 1024),
 		validateRange("max_streams", n.MaxStreams, 1, 1_000_000),
+		validateRange("max_connections", n.MaxConnections, 1, 20_000_000),
 		validateRange("drain_timeout", n.DrainTimeout, 0, time.Hour),
 		validateRange("commit_interval", n.CommitInterval, 0, 100*time.Millisecond),
 		validateRange("storage.max_segment_size", n.Storage.MaxSegmentSize, 64<<10, 4<<30),
@@ -159,6 +170,7 @@ func (n *Node) Validate() error {
 		n.Archive.validate(),
 		validateAddress("peer.listen", n.Peer.Listen),
 		validateAddress("client.listen", n.Client.Listen),
+		validateOptionalAddress("metrics.listen", n.Metrics.Listen),
 		validateOptionalAddress("direct.rtmps_listen", n.Direct.RTMPSListen),
 		validateOptionalAddress("direct.rtmp_listen", n.Direct.RTMPListen),
 		validateOptionalAddress("direct.srt_listen", n.Direct.SRTListen),

@@ -46,6 +46,8 @@ type Request struct {
 	// Protocol is "rtmp", "rtmps" or "srt".
 	Protocol      string
 	RemoteAddress net.Addr
+	// Conn is nil for SRT. A handler neither reads nor writes it.
+	Conn net.Conn
 	// Stream and Token are as the encoder sent them, and may be empty or invalid.
 	Stream, Token string
 	// Disconnect stops reading from the encoder. What was read still reaches the sink.

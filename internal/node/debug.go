@@ -36,7 +36,7 @@ func (n *node) startDebugServer() error {
 		n.injector = &file.injector
 		mux.HandleFunc("POST /debug/conditions/reload", file.handleReload)
 	}
-	n.serveHTTP(&http.Server{Handler: mux}, listener)
+	n.serveHTTP(&http.Server{Handler: mux}, n.limitListener(listener, false))
 	return nil
 }
 

@@ -3,6 +3,7 @@ package node
 import (
 	"context"
 	"fmt"
+	"net"
 
 	"github.com/covey-live/baton/internal/media"
 	"github.com/covey-live/baton/internal/media/direct"
@@ -19,10 +20,8 @@ func (n *node) startDirectIngest(reader *logreader.Reader) error {
 		key, address string
 		listen       func(address string) (media.Listener, error)
 	}{
-		{"direct.rtmps_listen", settings.RTMPSListen, func(address string) (media.Listener, error) {
-			return rtmp.Listen(address, n.credentials.newClientTLSConfig())
-		}},
-		{"direct.rtmp_listen", settings.RTMPListen, func(address string) (media.Listener, error) { return rtmp.Listen(address, nil) }},
+		{"direct.rtmps_listen", settings.RTMPSListen, func(address string) (media.Listener, error) { return n.listenRTMP(address, true) }},
+		{"direct.rtmp_listen", settings.RTMPListen, func(address string) (media.Listener, error) { return n.listenRTMP(address, false) }},
 		{"direct.srt_listen", settings.SRTListen, func(address string) (media.Listener, error) { return srt.Listen(address, settings.SRTPassphrase) }},
 	} {
 		if endpoint.address == "" {
@@ -39,4 +38,8 @@ func (n *node) startDirectIngest(reader *logreader.Reader) error {
 		})
 	}
 	return nil
+}
+
+func (n *node) listenRTMP(address string, usesTLS bool) (media.Listener, error) {
+	return rtmp.Listen(address, func(socket net.Listener) net.Listener { return n.limitListener(socket, usesTLS) })
 }

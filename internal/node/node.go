@@ -3,7 +3,6 @@ package node
 
 import (
 	"context"
-	"crypto/tls"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -29,6 +28,8 @@ import (
 	"github.com/covey-live/baton/internal/core/env"
 	"github.com/covey-live/baton/internal/media/hls"
 	"github.com/covey-live/baton/internal/node/api"
+	"github.com/covey-live/baton/internal/node/connlimit"
+	"github.com/covey-live/baton/internal/node/fdtable"
 	"github.com/covey-live/baton/internal/node/host"
 	"github.com/covey-live/baton/internal/node/logreader"
 	"github.com/covey-live/baton/internal/node/metrics"
@@ -48,11 +49,12 @@ const (
 )
 
 type node struct {
-	settings config.Node
-	logger   *slog.Logger
-	registry *prometheus.Registry
-	metrics  env.Metrics
-	loop     *host.Loop
+	settings    config.Node
+	logger      *slog.Logger
+	registry    *prometheus.Registry
+	metrics     env.Metrics
+	loop        *host.Loop
+	connections *connlimit.Limiter
 
 	credentials *credentials
 	// injector is nil in a production configuration.
@@ -99,6 +101,7 @@ func (n *node) startComponents() (err error) {
 		return err
 	}
 	n.logger = n.logger.With("node", n.credentials.nodeID)
+	n.connections = connlimit.New(n.settings.MaxConnections, fdtable.GetLimit(), n.registry)
 	pacing.EnableStretching()
 	n.startTask(tuneGarbageCollector)
 	for _, start := range []func() error{n.startDebugServer, n.startEngine, n.startAPI} {
@@ -201,6 +204,7 @@ func (n *node) openNetwork(self env.Sender) (*transport.Transport, error) {
 	network := transport.New(transport.Config{
 		Self:           self,
 		Listener:       listener,
+		Connections:    n.connections,
 		TLS:            auth.NewPeerTLSConfig(n.credentials.peer.Load),
 		Run:            n.loop.Run,
 		Defer:          n.loop.Defer,
@@ -222,22 +226,21 @@ func (n *node) startAPI() error {
 		return err
 	}
 	listener = polling.WrapListener(listener, pacing.NewMediaPacer(n.settings.CommitInterval), n.network.CollectMedia)
-	if !n.settings.Client.PlainHTTP {
-		listener = tls.NewListener(listener, n.credentials.newClientTLSConfig())
-	}
+	listener = n.limitListener(listener, !n.settings.Client.PlainHTTP)
 	n.publisher = publish.New(publish.Config{Loop: n.loop, Engine: n.engine, MaxStreams: n.settings.MaxStreams, Registerer: n.registry})
 	n.addCleanup(n.publisher.Close)
 	reader := logreader.New(n.loop, n.engine.Egress)
 	server := &api.Server{
-		Loop:        n.loop,
-		Engine:      n.engine,
-		Keyring:     n.credentials.keyring,
-		Publisher:   n.publisher,
-		Revocations: n.revocations,
-		Reader:      reader,
-		HLS:         hls.NewService(reader),
-		Gatherer:    n.registry,
-		Logger:      n.logger,
+		Loop:               n.loop,
+		Engine:             n.engine,
+		Keyring:            n.credentials.keyring,
+		Publisher:          n.publisher,
+		Revocations:        n.revocations,
+		Reader:             reader,
+		HLS:                hls.NewService(reader),
+		Gatherer:           n.registry,
+		HasMetricsListener: n.settings.Metrics.Listen != "",
+		Logger:             n.logger,
 	}
 	n.registry.MustRegister(prometheus.NewGaugeFunc(prometheus.GaugeOpts{Name: "baton_ready", Help: "1 if /readyz succeeds."}, func() float64 {
 		if server.CheckReadiness() != nil {
@@ -246,7 +249,22 @@ func (n *node) startAPI() error {
 		return 1
 	}))
 	n.serveHTTP(server.NewHTTPServer(), listener)
+	if err := n.startMetricsServer(server); err != nil {
+		return err
+	}
 	return n.startDirectIngest(reader)
+}
+
+func (n *node) startMetricsServer(server *api.Server) error {
+	if !server.HasMetricsListener {
+		return nil
+	}
+	listener, err := n.openListener("metrics.listen", n.settings.Metrics.Listen)
+	if err != nil {
+		return err
+	}
+	n.serveHTTP(server.NewMetricsServer(), n.limitListener(listener, !n.settings.Metrics.PlainHTTP))
+	return nil
 }
 
 func (n *node) reloadCredentials() {
@@ -264,6 +282,14 @@ func (n *node) openListener(key, address string) (net.Listener, error) {
 	}
 	n.addCleanup(func() { listener.Close() })
 	return listener, nil
+}
+
+// limitListener applies the node's connection limits, and TLS with the client certificate.
+func (n *node) limitListener(listener net.Listener, usesTLS bool) net.Listener {
+	if usesTLS {
+		return n.connections.WrapListener(listener, n.credentials.newClientTLSConfig())
+	}
+	return n.connections.WrapListener(listener, nil)
 }
 
 // serveHTTP serves until the node stops, which cancels every request with CodeDraining.

@@ -10,6 +10,7 @@ package direct
 import (
 	"context"
 	"log/slog"
+	"strings"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -19,6 +20,7 @@ import (
 	"github.com/covey-live/baton/internal/core/ingest"
 	"github.com/covey-live/baton/internal/core/lease/record"
 	"github.com/covey-live/baton/internal/media"
+	"github.com/covey-live/baton/internal/node/connlimit"
 	"github.com/covey-live/baton/internal/node/logreader"
 	"github.com/covey-live/baton/internal/node/publish"
 	"github.com/covey-live/baton/protocol"
@@ -67,6 +69,10 @@ func (h *handler) OpenSink(ctx context.Context, request media.Request) (media.Si
 	if err != nil {
 		return nil, err
 	}
+	if err := connlimit.Activate(request.Conn, connlimit.PriorityHigh); err != nil {
+		return nil, err
+	}
+	request.Stream = strings.Clone(request.Stream) // The original shares its memory with the token.
 	s, err := h.takeOverStream(ctx, request)
 	for attempt := 1; attempt < maxTakeoverAttempts && shouldRetryTakeover(s, err); attempt++ {
 		s, err = h.takeOverStream(ctx, request)

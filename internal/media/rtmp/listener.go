@@ -19,21 +19,18 @@ import (
 // acceptRetryInterval follows a failed accept, such as one without a free file descriptor.
 const acceptRetryInterval = 100 * time.Millisecond
 
-type listener struct {
-	net.Listener
-	protocol string
-}
+type listener struct{ net.Listener }
 
-// Listen opens a TCP listener for RTMP, or for RTMPS if tlsConfig is not nil.
-func Listen(address string, tlsConfig *tls.Config) (media.Listener, error) {
+// Listen opens a TCP listener for RTMP. wrapListener, if not nil, may add limits and TLS.
+func Listen(address string, wrapListener func(net.Listener) net.Listener) (media.Listener, error) {
 	socket, err := net.Listen("tcp", address)
 	if err != nil {
 		return nil, err
 	}
-	if tlsConfig != nil {
-		return listener{tls.NewListener(socket, tlsConfig), "rtmps"}, nil
+	if wrapListener != nil {
+		socket = wrapListener(socket)
 	}
-	return listener{socket, "rtmp"}, nil
+	return listener{socket}, nil
 }
 
 // Serve implements media.Listener.
@@ -58,7 +55,10 @@ func (l listener) serveConnection(listenerContext context.Context, conn net.Conn
 	ctx, disconnect := media.NewConnectionContext(listenerContext)
 	defer disconnect(nil)
 	c := newConnection(newSocket(ctx, conn))
-	request := media.Request{Protocol: l.protocol, RemoteAddress: conn.RemoteAddr(), Disconnect: disconnect, InputWait: &c.socket.inputWait}
+	request := media.Request{Protocol: "rtmp", Conn: conn, RemoteAddress: conn.RemoteAddr(), Disconnect: disconnect, InputWait: &c.socket.inputWait}
+	if _, isTLS := conn.(*tls.Conn); isTLS {
+		request.Protocol = "rtmps"
+	}
 	var err error
 	if request.Stream, request.Token, err = c.readPublishRequest(); err == nil {
 		err = publishStream(ctx, c, handler, request)

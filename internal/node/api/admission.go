@@ -1,9 +1,13 @@
 package api
 
 import (
+	"context"
+	"net"
 	"net/http"
 
+	"github.com/covey-live/baton/internal/auth"
 	"github.com/covey-live/baton/internal/node/budget"
+	"github.com/covey-live/baton/internal/node/connlimit"
 )
 
 const (
@@ -14,6 +18,28 @@ const (
 	// maxStreamQueries allows 500 requests per second at a round trip of 120 ms.
 	maxStreamQueries = 64
 )
+
+type connectionKey struct{}
+
+func attachConnection(ctx context.Context, conn net.Conn) context.Context {
+	return context.WithValue(ctx, connectionKey{}, conn)
+}
+
+// activateConnection exempts the connection from eviction until the end of r, which is authorized
+// for action. It fails at the node's connection limit.
+func activateConnection(r *http.Request, action auth.Action) error {
+	conn, _ := r.Context().Value(connectionKey{}).(net.Conn)
+	if action == auth.ActionRead {
+		return connlimit.Activate(conn, connlimit.PriorityLow)
+	}
+	return connlimit.Activate(conn, connlimit.PriorityHigh)
+}
+
+func handleConnectionState(conn net.Conn, state http.ConnState) {
+	if state == http.StateIdle {
+		connlimit.Deactivate(conn)
+	}
+}
 
 // limitRequests runs next with a slot of slots, which it releases when the reply starts. A client
 // that reads slowly thus holds none.

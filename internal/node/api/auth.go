@@ -16,13 +16,22 @@ func getToken(r *http.Request) string {
 	return r.URL.Query().Get(tokenParameter)
 }
 
+// authorizeRequest checks the token, and then the connection limit.
+func (s *Server) authorizeRequest(r *http.Request, stream string, action auth.Action) (auth.Claims, error) {
+	claims, err := s.Keyring.Authorize(getToken(r), stream, action)
+	if err != nil {
+		return claims, err
+	}
+	return claims, activateConnection(r, action)
+}
+
 // authorizeStream validates the path value "name", and checks that the request may perform action
 // on that stream.
 func (s *Server) authorizeStream(r *http.Request, action auth.Action) (stream string, claims auth.Claims, err error) {
 	if stream, err = parseStreamName(r); err != nil {
 		return "", auth.Claims{}, err
 	}
-	claims, err = s.Keyring.Authorize(getToken(r), stream, action)
+	claims, err = s.authorizeRequest(r, stream, action)
 	return stream, claims, err
 }
 
@@ -38,6 +47,6 @@ func (s *Server) authorizeAnyAction(r *http.Request) (stream string, err error) 
 
 // authorizeCluster checks that the request may perform action on every stream.
 func (s *Server) authorizeCluster(r *http.Request, action auth.Action) error {
-	_, err := s.Keyring.Authorize(getToken(r), auth.AllStreams, action)
+	_, err := s.authorizeRequest(r, auth.AllStreams, action)
 	return err
 }

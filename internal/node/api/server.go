@@ -55,13 +55,22 @@ type Server struct {
 	HLS         *hls.Service
 	Gatherer    prometheus.Gatherer
 	Logger      *slog.Logger
+	// HasMetricsListener moves /metrics from NewHTTPServer to NewMetricsServer.
+	HasMetricsListener bool
+}
+
+func (s *Server) registerMonitoringRoutes(mux *http.ServeMux, includesMetrics bool) {
+	addRoute(mux, "GET /healthz", handleLiveness)
+	addRoute(mux, "GET /readyz", limitRequests(budget.NewCPUShare("readiness requests", tokenlessCPUShare), s.handleReadiness))
+	if includesMetrics {
+		handler := promhttp.HandlerFor(s.Gatherer, promhttp.HandlerOpts{DisableCompression: true})
+		addRoute(mux, "GET /metrics", limitRequests(budget.NewCPUShare("metrics requests", tokenlessCPUShare), handler.ServeHTTP))
+	}
 }
 
 func (s *Server) registerRoutes(mux *http.ServeMux) {
 	streamQueries := budget.New("stream status requests", maxStreamQueries)
-	addRoute(mux, "GET /healthz", handleLiveness)
-	addRoute(mux, "GET /readyz", limitRequests(budget.NewCPUShare("readiness requests", tokenlessCPUShare), s.handleReadiness))
-	addRoute(mux, "GET /metrics", limitRequests(budget.NewCPUShare("metrics requests", tokenlessCPUShare), promhttp.HandlerFor(s.Gatherer, promhttp.HandlerOpts{DisableCompression: true}).ServeHTTP))
+	s.registerMonitoringRoutes(mux, !s.HasMetricsListener)
 	addRoute(mux, "GET /v1/cluster", limitRequests(budget.New("cluster status requests", maxClusterQueries), s.handleClusterStatus))
 	addRoute(mux, "GET "+MembershipPath, limitRequests(budget.New("membership requests", maxClusterQueries), s.handleMembershipProgress))
 	addRoute(mux, "POST "+MembershipPath+"/{action}", s.handleMembershipChange)
@@ -90,13 +99,25 @@ func addRoute(mux *http.ServeMux, pattern string, handler http.HandlerFunc, para
 	})
 }
 
-// NewHTTPServer returns a server for the API with its timeouts and limits. It speaks only
+// NewHTTPServer returns the server of the client listener.
+func (s *Server) NewHTTPServer() *http.Server { return s.newHTTPServer(s.NewHandler()) }
+
+// NewMetricsServer returns a server for /metrics, /healthz and /readyz.
+func (s *Server) NewMetricsServer() *http.Server {
+	mux := http.NewServeMux()
+	s.registerMonitoringRoutes(mux, true)
+	return s.newHTTPServer(s.wrapRoutes(mux))
+}
+
+// newHTTPServer returns a server with the API's timeouts and limits. It speaks only
 // HTTP/1.1: WebSocket needs it, and one request per connection keeps the memory bound simple.
-func (s *Server) NewHTTPServer() *http.Server {
+func (s *Server) newHTTPServer(handler http.Handler) *http.Server {
 	var protocols http.Protocols
 	protocols.SetHTTP1(true)
 	return &http.Server{
-		Handler:        s.NewHandler(),
+		Handler:        handler,
+		ConnContext:    attachConnection,
+		ConnState:      handleConnectionState,
 		Protocols:      &protocols,
 		ReadTimeout:    requestReadTimeout,
 		WriteTimeout:   replyTimeout,
@@ -111,6 +132,10 @@ func (s *Server) NewHTTPServer() *http.Server {
 func (s *Server) NewHandler() http.Handler {
 	mux := http.NewServeMux()
 	s.registerRoutes(mux)
+	return s.wrapRoutes(mux)
+}
+
+func (s *Server) wrapRoutes(mux *http.ServeMux) http.Handler {
 	mux.HandleFunc("/", func(w http.ResponseWriter, r *http.Request) { handleUnknownRoute(mux, w, r) })
 	return s.logPanics(allowAnyOrigin(rejectMalformedQuery(mux)))
 }

@@ -1,4 +1,5 @@
-// Package fdtable grows the process's file descriptor table before a burst of connections needs it.
+// Package fdtable reports the limit of the process's file descriptor table, and grows the table
+// before a burst of connections needs it.
 package fdtable
 
 import "golang.org/x/sys/unix"
@@ -7,11 +8,7 @@ import "golang.org/x/sys/unix"
 // doubling blocks every accept and dial of the process for an RCU grace period, about 30 ms.
 // After a failure the table keeps growing on demand.
 func Reserve(descriptorCount int) {
-	var limit unix.Rlimit
-	if unix.Getrlimit(unix.RLIMIT_NOFILE, &limit) != nil {
-		return
-	}
-	highest := int(min(uint64(descriptorCount), limit.Cur)) - 1
+	highest := min(descriptorCount, GetLimit()) - 1
 	if duplicate, err := unix.FcntlInt(uintptr(unix.Stderr), unix.F_DUPFD_CLOEXEC, highest); err == nil {
 		_ = unix.Close(duplicate)
 	}

@@ -1,12 +1,12 @@
 package polling
 
 import (
-	"crypto/tls"
 	"errors"
 	"iter"
 	"net"
 	"os"
 	"sync"
+	"syscall"
 	"time"
 
 	"github.com/covey-live/baton/internal/node/nonblocking"
@@ -19,10 +19,9 @@ const writeRetryDelay = 20 * time.Millisecond
 // WrapListener, with or without TLS, read gets its input once per batch, and a read timeout
 // ends the input for good.
 func RunReader(conn net.Conn, read func()) {
-	if tlsConn, isTLS := conn.(*tls.Conn); isTLS {
-		conn = tlsConn.NetConn()
-	}
-	if wrapped, isWrapped := conn.(*connection); !isWrapped || wrapped.runPolled(read) != nil {
+	if outer, isOuter := conn.(interface{ NetConn() net.Conn }); isOuter {
+		RunReader(outer.NetConn(), read)
+	} else if wrapped, isWrapped := conn.(*connection); !isWrapped || wrapped.runPolled(read) != nil {
 		read()
 	}
 }
@@ -195,6 +194,12 @@ func (c *connection) Close() error {
 func (c *connection) CloseWrite() error {
 	socket, _ := c.getSocket()
 	return socket.CloseWrite()
+}
+
+// SyscallConn implements syscall.Conn. Its result fails during RunReader.
+func (c *connection) SyscallConn() (syscall.RawConn, error) {
+	socket, _ := c.getSocket()
+	return socket.SyscallConn()
 }
 
 func (c *connection) LocalAddr() net.Addr {

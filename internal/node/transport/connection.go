@@ -8,8 +8,6 @@ import (
 	"net"
 	"time"
 
-	"golang.org/x/sync/semaphore"
-
 	"github.com/covey-live/baton/internal/core/cluster/topology"
 	"github.com/covey-live/baton/internal/core/env"
 )
@@ -18,8 +16,6 @@ const (
 	// handshakeTimeout covers TLS and the hello. It is long enough for the CPU contention when
 	// a whole cluster starts on one machine.
 	handshakeTimeout = 30 * time.Second
-	// maxInboundHandshakes lets each of 2,000 peers connect at once. Others wait in the backlog.
-	maxInboundHandshakes = 2048
 	// acceptRetryDelay follows a failed accept, such as one at the file descriptor limit.
 	acceptRetryDelay = 100 * time.Millisecond
 )
@@ -94,20 +90,19 @@ func (t *Transport) authenticatePeer(ctx context.Context, conn net.Conn, expecte
 }
 
 func (t *Transport) acceptConnections() {
-	handshakeSlots := semaphore.NewWeighted(maxInboundHandshakes)
-	for handshakeSlots.Acquire(t.ctx, 1) == nil {
+	for t.ctx.Err() == nil {
 		conn, err := t.config.Listener.Accept()
 		if errors.Is(err, net.ErrClosed) {
 			return
 		}
 		if err != nil {
-			handshakeSlots.Release(1)
 			t.logWarning("failed to accept a peer connection", "error", err)
 			time.Sleep(acceptRetryDelay)
 			continue
 		}
+		untrack := t.config.Connections.TrackIdle(conn)
 		t.goroutines.Go(func() {
-			defer handshakeSlots.Release(1)
+			defer untrack()
 			if err := t.acceptConnection(conn); err != nil {
 				conn.Close()
 				t.logConnectionError(conn.RemoteAddr().String(), err)

@@ -28,6 +28,7 @@ import (
 
 	"github.com/covey-live/baton/internal/core/cluster/topology"
 	"github.com/covey-live/baton/internal/core/env"
+	"github.com/covey-live/baton/internal/node/connlimit"
 	"github.com/covey-live/baton/internal/node/pacing"
 	"github.com/covey-live/baton/internal/testkit/faults"
 )
@@ -37,6 +38,8 @@ type Config struct {
 	Self env.Sender
 	// Listener accepts TCP connections from peers. Close closes it.
 	Listener net.Listener
+	// Connections limits the inbound connections that are not authenticated yet. It may be nil.
+	Connections *connlimit.Limiter
 	// TLS presents this node's certificate and verifies the peer's chain, as client and as server.
 	// The transport requires the Subject.CommonName of the peer's leaf to be its node ID.
 	TLS *tls.Config

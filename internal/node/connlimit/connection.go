@@ -1,0 +1,120 @@
+package connlimit
+
+import (
+	"crypto/tls"
+	"errors"
+	"net"
+	"sync"
+	"sync/atomic"
+)
+
+// WrapListener returns a listener whose connections are idle until Activate. Unless tlsConfig is
+// nil they use TLS, with handshakes within the limiter's CPU share.
+func (l *Limiter) WrapListener(inner net.Listener, tlsConfig *tls.Config) net.Listener {
+	if tlsConfig == nil {
+		return listener{inner, l}
+	}
+	tlsConfig = tlsConfig.Clone()
+	tlsConfig.GetConfigForClient = func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
+		return nil, hello.Conn.(*connection).admitHandshake(hello.Context())
+	}
+	return tls.NewListener(listener{inner, l}, tlsConfig)
+}
+
+type listener struct {
+	net.Listener
+	limiter *Limiter
+}
+
+func (l listener) Accept() (net.Conn, error) {
+	accepted, err := l.Listener.Accept()
+	if err != nil {
+		return nil, err
+	}
+	return &connection{Conn: accepted, limiter: l.limiter, untrack: l.limiter.TrackIdle(accepted)}, nil
+}
+
+type connectionState int
+
+const (
+	stateIdle connectionState = iota
+	stateActive
+	stateClosed
+)
+
+type connection struct {
+	net.Conn
+	limiter *Limiter
+	// releaseHandshake is set while the connection holds a slot of limiter.handshakes.
+	releaseHandshake atomic.Pointer[func()]
+
+	mutex sync.Mutex
+	state connectionState
+	// untrack removes the connection from the limiter's count for state.
+	untrack func()
+}
+
+// Activate marks conn as active until Deactivate or Close, or fails with protocol.CodeOverloaded.
+// It does nothing unless conn is an idle connection from WrapListener.
+func Activate(conn net.Conn, priority Priority) error {
+	c, found := findLayer[*connection](conn)
+	if !found {
+		return nil
+	}
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.state != stateIdle {
+		return nil
+	}
+	if err := c.limiter.addActive(priority); err != nil {
+		return err
+	}
+	c.untrack()
+	c.state, c.untrack = stateActive, c.limiter.removeActive
+	return nil
+}
+
+// Deactivate makes conn the most recent idle connection.
+func Deactivate(conn net.Conn) {
+	c, found := findLayer[*connection](conn)
+	if !found {
+		return
+	}
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.state != stateClosed {
+		c.untrack()
+		c.state, c.untrack = stateIdle, c.limiter.TrackIdle(c.Conn)
+	}
+}
+
+func (c *connection) Close() error {
+	c.endHandshakeWork()
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.state != stateClosed {
+		c.untrack()
+		c.state = stateClosed
+	}
+	return c.Conn.Close()
+}
+
+// CloseWrite lets net/http end a response without a reset.
+func (c *connection) CloseWrite() error {
+	if socket, found := findLayer[interface{ CloseWrite() error }](c.Conn); found {
+		return socket.CloseWrite()
+	}
+	return errors.ErrUnsupported
+}
+
+// NetConn returns the wrapped connection, like the method of tls.Conn.
+func (c *connection) NetConn() net.Conn { return c.Conn }
+
+// findLayer returns the outermost T among conn and the connections that it wraps.
+func findLayer[T any](conn net.Conn) (T, bool) {
+	layer, found := conn.(T)
+	if wrapper, isWrapper := conn.(interface{ NetConn() net.Conn }); isWrapper && !found {
+		return findLayer[T](wrapper.NetConn())
+	}
+	return layer, found
+}

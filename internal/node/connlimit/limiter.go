@@ -1,0 +1,122 @@
+// Package connlimit bounds the descriptors and the CPU that inbound connections use.
+//
+// A connection is active while it serves a request with a valid token, and otherwise idle. Anyone
+// can open idle connections, so refusing new ones at a limit would lock out every client. The one
+// that has been idle for longest is closed instead.
+//
+// Invariants:
+//   - An active connection is never closed to make room.
+//   - Active and idle connections together use at most 3/4 of the descriptor limit.
+package connlimit
+
+import (
+	"container/list"
+	"io"
+	"sync"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"github.com/covey-live/baton/internal/node/budget"
+	"github.com/covey-live/baton/protocol"
+)
+
+const (
+	// DefaultMaxConnections gives each of 5,000 streams 16 connections, and 4 as a standby.
+	DefaultMaxConnections = 100_000
+	// maxIdleConnections lets the 8,000 encoders of a failed region connect to one node at once.
+	maxIdleConnections = 8192
+	// handshakeCPUShare allows about 500 handshakes per second and CPU.
+	handshakeCPUShare = 0.25
+)
+
+// Priority decides at which load a request is refused.
+type Priority int
+
+const (
+	// PriorityLow is for readers. They leave a quarter of the limit to PriorityHigh.
+	PriorityLow Priority = iota
+	// PriorityHigh is for publishers and administrators.
+	PriorityHigh
+)
+
+// Limiter counts the connections of all listeners of a node. It is safe for concurrent use.
+type Limiter struct {
+	maxActiveCount, maxIdleCount int
+	handshakes                   *budget.Budget
+	drops                        *prometheus.CounterVec
+
+	mutex       sync.Mutex
+	activeCount int
+	// idle holds an io.Closer for each idle connection, oldest first.
+	idle list.List
+}
+
+// New returns a limiter for maxConnections active connections, or fewer if descriptorLimit requires
+// it. registerer may be nil.
+func New(maxConnections, descriptorLimit int, registerer prometheus.Registerer) *Limiter {
+	factory := promauto.With(registerer)
+	l := &Limiter{
+		maxActiveCount: min(maxConnections, descriptorLimit/2),
+		maxIdleCount:   min(maxIdleConnections, descriptorLimit/4),
+		handshakes:     budget.NewCPUShare("TLS handshakes", handshakeCPUShare),
+		drops: factory.NewCounterVec(prometheus.CounterOpts{
+			Name: "baton_connections_dropped_total", Help: "Inbound connections that a limit closed or refused, by reason.",
+		}, []string{"reason"}),
+	}
+	factory.NewGaugeFunc(prometheus.GaugeOpts{
+		Name: "baton_connections_active", Help: "Connections that serve a request with a valid token.",
+	}, func() float64 {
+		l.mutex.Lock()
+		defer l.mutex.Unlock()
+		return float64(l.activeCount)
+	})
+	factory.NewGauge(prometheus.GaugeOpts{
+		Name: "baton_connections_limit", Help: "The lower of max_connections and half of the descriptor limit.",
+	}).Set(float64(l.maxActiveCount))
+	return l
+}
+
+// TrackIdle counts conn as idle, and may close it, until untrack is called. A nil Limiter has no limit.
+func (l *Limiter) TrackIdle(conn io.Closer) (untrack func()) {
+	if l == nil {
+		return func() {}
+	}
+	var evicted io.Closer
+	l.mutex.Lock()
+	element := l.idle.PushBack(conn)
+	if l.idle.Len() > l.maxIdleCount {
+		evicted = l.idle.Remove(l.idle.Front()).(io.Closer)
+	}
+	l.mutex.Unlock()
+	if evicted != nil {
+		l.drops.WithLabelValues("idle_limit").Inc()
+		evicted.Close()
+	}
+	return func() {
+		l.mutex.Lock()
+		defer l.mutex.Unlock()
+		l.idle.Remove(element) // It ignores an element that was removed before.
+	}
+}
+
+func (l *Limiter) addActive(priority Priority) error {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	limit := l.maxActiveCount
+	if priority == PriorityLow {
+		limit -= limit / 4
+	}
+	if l.activeCount >= limit {
+		l.drops.WithLabelValues("max_connections").Inc()
+		return protocol.Errorf(protocol.CodeOverloaded, "the node has %d active connections; max_connections and its descriptor limit allow %d for this request", l.activeCount, limit)
+	}
+	l.activeCount++
+	return nil
+}
+
+func (l *Limiter) removeActive() {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.activeCount--
+}
