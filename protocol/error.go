@@ -3,6 +3,7 @@ package protocol
 import (
 	"errors"
 	"fmt"
+	"strings"
 )
 
 // Code is the stable, machine-readable cause of an Error.
@@ -42,6 +43,24 @@ const (
 	CodeTokenRevoked    Code = "token_revoked"
 	CodeForbidden       Code = "forbidden"
 )
+
+// CodeOutcomeUnknown means that a request may have taken effect, and that a repetition cannot tell.
+const CodeOutcomeUnknown Code = "outcome_unknown"
+
+const outcomeUnknownPrefix = "outcome unknown, the request may have taken effect or may still do so: "
+
+// MarkOutcomeUnknown returns the error of a request that failed with cause after it may have changed
+// something. A retryable code stays; any other would claim that nothing has changed.
+func MarkOutcomeUnknown(cause error) error {
+	code, message := GetCode(cause), cause.Error()
+	if reported, found := errors.AsType[*Error](cause); found {
+		message = strings.TrimPrefix(reported.Message, outcomeUnknownPrefix)
+	}
+	if !code.IsRetryable() {
+		code = CodeOutcomeUnknown
+	}
+	return Errorf(code, "%s%s", outcomeUnknownPrefix, message)
+}
 
 // IsRetryable reports whether a request that failed with this code can succeed unchanged.
 func (c Code) IsRetryable() bool {

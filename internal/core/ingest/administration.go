@@ -6,7 +6,6 @@ import (
 	"github.com/covey-live/baton/internal/core/env"
 	"github.com/covey-live/baton/internal/core/lease"
 	"github.com/covey-live/baton/internal/core/lease/record"
-	"github.com/covey-live/baton/internal/core/segment"
 	"github.com/covey-live/baton/protocol"
 )
 
@@ -26,7 +25,7 @@ func (s *Service) EndStream(stream string, epoch protocol.Epoch, done func(error
 	claim := lease.Claim{MaxSessionEpoch: epoch}
 	s.checkClaim(stream, claim, done, func(snapshot lease.Snapshot) {
 		s.WaitForPendingInput(snapshot.Record, func() {
-			s.sealStream(stream, snapshot, claim, endSession, func(_ record.Record, err error) { done(err) })
+			s.sealStream(stream, snapshot, claim, recordChange{apply: endSession}, func(_ record.Record, err error) { done(err) })
 		})
 	})
 }
@@ -34,17 +33,13 @@ func (s *Service) EndStream(stream string, epoch protocol.Epoch, done func(error
 // EndStreamIfUnchanged is like EndStream, but fails with protocol.CodeConflict if the stream has a
 // record later than observed.
 func (s *Service) EndStreamIfUnchanged(stream string, observed record.Revision, done func(error)) {
-	s.changeStream(stream, lease.Claim{Observed: &observed}, endSession, done)
+	s.changeStream(stream, lease.Claim{Observed: &observed}, recordChange{apply: endSession}, done)
 }
 
 // DeleteStream ends a stream and trims all of it. The record stays, so a reused name continues
 // its epochs and offsets. epoch is as for EndStream.
 func (s *Service) DeleteStream(stream string, epoch protocol.Epoch, done func(error)) {
-	s.changeStream(stream, lease.Claim{MaxSessionEpoch: epoch}, func(next *record.Record) {
-		endSession(next)
-		next.Deleted = true
-		next.Trim(next.SealedEnd)
-	}, done)
+	s.changeStream(stream, lease.Claim{MaxSessionEpoch: epoch}, recordChange{deleteContent, discardTail}, done)
 }
 
 // TrimStream raises the start offset of a stream to start, or to the end of its sealed segments
@@ -55,7 +50,8 @@ func (s *Service) TrimStream(stream string, start protocol.Offset, done func(err
 		case err != nil || chosen.StartOffset >= min(start, chosen.SealedEnd):
 			done(err)
 		case chosen.Open == nil || awaitsTailCopy(chosen):
-			s.changeStream(stream, lease.Claim{Observed: &chosen.Revision}, func(next *record.Record) { next.Trim(start) }, done)
+			trim := recordChange{func(next *record.Record) { next.Trim(start) }, leaveSegmentOpen}
+			s.changeStream(stream, lease.Claim{Observed: &chosen.Revision}, trim, done)
 		default:
 			request := &trimRequest{Stream: stream, Start: min(start, chosen.SealedEnd)}
 			env.Call(s.env.Router, chosen.Owner, request, trimTimeout, func(_ env.Sender, _ *trimReply, err error) {
@@ -72,6 +68,12 @@ func endSession(next *record.Record) {
 	next.Ended, next.Session, next.Attempt, next.Attributes = true, 0, 0, record.SessionAttributes{}
 }
 
+func deleteContent(next *record.Record) {
+	endSession(next)
+	next.Deleted = true
+	next.Trim(next.SealedEnd)
+}
+
 func (s *Service) readExistingStream(stream string, done func(lease.Snapshot, error)) {
 	s.lease.Read(stream, func(snapshot lease.Snapshot, err error) {
 		if err == nil && !snapshot.Record.Exists() {
@@ -81,54 +83,25 @@ func (s *Service) readExistingStream(stream string, done func(lease.Snapshot, er
 	})
 }
 
-func (s *Service) changeStream(stream string, claim lease.Claim, change func(*record.Record), done func(error)) {
+func (s *Service) changeStream(stream string, claim lease.Claim, change recordChange, done func(error)) {
 	s.checkClaim(stream, claim, done, func(snapshot lease.Snapshot) {
 		s.sealStream(stream, snapshot, claim, change, func(_ record.Record, err error) { done(err) })
 	})
 }
 
-// checkClaim calls onAllowed if stream exists and its record does not refuse claim, and otherwise onError.
+// checkClaim calls onAllowed if stream exists and no record that is known to be chosen refuses claim, and otherwise onError.
 func (s *Service) checkClaim(stream string, claim lease.Claim, onError func(error), onAllowed func(lease.Snapshot)) {
 	s.readExistingStream(stream, func(snapshot lease.Snapshot, err error) {
 		switch {
 		case err != nil:
 			onError(err)
-		case claim.IsRefusedBy(snapshot.Record):
+		case snapshot.IsChosen && claim.IsRefusedBy(snapshot.Record):
 			onError(explainRefusal(stream, claim, snapshot.Record))
 		default:
 			onAllowed(snapshot)
 		}
 	})
 }
-
-// sealStream takes a stream over without an encoder, seals it and applies change.
-func (s *Service) sealStream(stream string, snapshot lease.Snapshot, claim lease.Claim, change func(*record.Record), done func(record.Record, error)) *takeover {
-	goal := sealGoal{change: change, done: func(chosen record.Record, err error) {
-		s.moveDescriptors(stream, chosen.Sealed, func(protocol.Offset) {})
-		done(chosen, err)
-	}}
-	t := &takeover{Service: s, goal: goal, stream: stream, claim: claim}
-	t.raiseEpoch(snapshot.Promised)
-	// Trims and deletions must work while every disk is full.
-	t.start(snapshot.Record.Open, s.checkLeaseQuorum)
-	return t
-}
-
-// sealGoal is the takeoverGoal of sealStream. It keeps the session and the attempt.
-type sealGoal struct {
-	change func(*record.Record)
-	done   func(record.Record, error)
-}
-
-func (sealGoal) needsOpenSegment(record.Record) bool { return false }
-
-func (g sealGoal) completeRecord(next *record.Record, _ protocol.Offset, _ *segment.Writer) {
-	g.change(next)
-}
-
-func (sealGoal) handleRetry() {}
-
-func (g sealGoal) handleTakeover(chosen record.Record, err error) { g.done(chosen, err) }
 
 // trimRequest asks the owner of a stream to raise its start offset. The reply follows the chosen record.
 type trimRequest struct {

@@ -133,7 +133,7 @@ func (o *Owner) completeRecord(next *record.Record, end protocol.Offset, writer 
 	}
 }
 
-func (o *Owner) handleRetry() {
+func (o *Owner) handleRejectedProposal() {
 	o.writer = nil
 	if o.encoder == nil {
 		o.service.env.Post(o.Disconnect)
@@ -150,7 +150,7 @@ func (o *Owner) handleTakeover(chosen record.Record, err error) {
 	s.env.Metrics.Add(&takeovers, 1)
 	s.env.Metrics.Observe(&takeoverDuration, s.env.Now()-o.helloAt)
 	o.acked = o.resumeOffset
-	o.adoptRecord(chosen)
+	o.applyChosenRecord(chosen)
 	o.register()
 	if o.encoder != nil {
 		o.encoder.Resume(o.getResumeState(), o.resumeOffset)
@@ -199,7 +199,7 @@ func (o *Owner) close(err error) {
 	s := o.service
 	o.isClosed = true
 	if o.takeover != nil {
-		o.takeover.stop()
+		o.takeover.abandon()
 	}
 	if o.writer != nil {
 		o.writer.Close()

@@ -36,6 +36,8 @@ type probeReply struct {
 	Chosen *record.Record `cbor:"2,keyasint,omitempty"`
 	// IsUnknown means that the node has no such open segment. Its first append may still be queued.
 	IsUnknown bool `cbor:"3,keyasint,omitempty"`
+	// IsCopyingTail means that a takeover, and not the owner, keeps the segment live.
+	IsCopyingTail bool `cbor:"4,keyasint,omitempty"`
 }
 
 func (*probe) Route() env.Route      { return env.Route{Kind: 80, Lane: env.LaneControl} }
@@ -51,6 +53,8 @@ func (s *Service) handleProbe(_ env.Sender, request *probe, respond func(*probeR
 		respond(&probeReply{IsLive: age < liveOwnerAge, Chosen: chosen, IsUnknown: age == math.MaxInt64})
 	}
 	switch age := s.replica.GetRenewalAge(request.Key); {
+	case s.replica.IsTailReserved(request.Key):
+		respond(&probeReply{IsLive: true, IsCopyingTail: true})
 	case age > overdueRenewalAge && age < liveOwnerAge:
 		s.env.AfterFunc(liveOwnerAge-age, func() { reportLease(nil) })
 	case age < liveOwnerAge && request.Owner != "":
@@ -68,8 +72,8 @@ func (s *Service) handleProbe(_ env.Sender, request *probe, respond func(*probeR
 // probeResult is what the probes found. With no field set, the stream is best left alone: its
 // owner is live, or too few replicas answer for a takeover to succeed.
 type probeResult struct {
-	chosen      *record.Record
-	isAbandoned bool
+	chosen                     *record.Record
+	isAbandoned, isCopyingTail bool
 }
 
 // probeRound collects the replies about the open segment of a record.
@@ -80,9 +84,9 @@ type probeRound struct {
 	needsOwner bool
 	done       func(probeResult)
 
-	pendingCount, authoritativeCount int
-	awaited                          []topology.NodeID
-	isLive, hasUnknownReply          bool
+	pendingCount, authoritativeCount       int
+	awaited                                []topology.NodeID
+	isLive, isCopyingTail, hasUnknownReply bool
 }
 
 func (s *Service) probeOwner(stream string, latest record.Record, needsOwner bool, done func(probeResult)) {
@@ -125,11 +129,12 @@ func (p *probeRound) handleReply(from env.Sender, reply *probeReply, err error) 
 	}
 	done := p.done
 	p.done = nil
-	done(probeResult{chosen: reply.Chosen, isAbandoned: isAbandoned})
+	done(probeResult{chosen: reply.Chosen, isAbandoned: isAbandoned, isCopyingTail: p.isCopyingTail})
 }
 
 func (p *probeRound) countReply(from env.Sender, reply *probeReply) {
 	p.isLive = p.isLive || reply.IsLive
+	p.isCopyingTail = p.isCopyingTail || reply.IsCopyingTail
 	p.hasUnknownReply = p.hasUnknownReply || reply.IsUnknown
 	p.awaited = slices.DeleteFunc(p.awaited, func(node topology.NodeID) bool { return node == from.Node })
 	if slices.Contains(p.open.Replicas, record.Replica(from)) {

@@ -61,20 +61,3 @@ func (s *Service) moveDescriptors(stream string, sealed []record.Descriptor, onM
 		s.env.AfterFunc(s.env.AddJitter(descriptorMoveDelay), moveNext)
 	}
 }
-
-// shortenRecord spends a round trip to drop the moved descriptors of an overlong record.
-// Otherwise it calls done at once.
-func (s *Service) shortenRecord(stream string, base record.Record, done func(record.Record)) {
-	if len(base.Sealed) < maxInheritedDescriptors {
-		done(base)
-		return
-	}
-	s.lease.ListDescriptors(stream, base.Sealed[0].Start, len(base.Sealed), func(moved []record.Descriptor, _ error) {
-		for _, descriptor := range moved {
-			if len(base.Sealed) > 0 && descriptor.Start == base.Sealed[0].Start {
-				base.DropSealedThrough(base.Sealed[0].End)
-			}
-		}
-		done(base)
-	})
-}

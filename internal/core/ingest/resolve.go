@@ -23,12 +23,18 @@ type resolution struct {
 	// minimum is the least revision to accept from a stream without a live owner.
 	minimum  record.Revision
 	deadline time.Duration
-	done     func(record.Record, error)
+	// proposerTimeout is how long an unconfirmed record may stay unchanged.
+	proposerTimeout time.Duration
+	done            func(record.Record, error)
 
 	lastSnapshot   lease.Snapshot
 	unchangedSince time.Duration
 	// lastTakeover is nil, or has failed by the time of the next read.
 	lastTakeover *takeover
+	// highest is the highest record that a Prepare has found.
+	highest record.Record
+	// isCopyingTail is the latest probe's report that another takeover is copying a large tail.
+	isCopyingTail bool
 }
 
 // ResolveRecord returns a chosen record that covers everything acked before the call; the zero
@@ -40,15 +46,26 @@ func (s *Service) ResolveRecord(stream string, done func(record.Record, error)) 
 
 func (s *Service) resolveRecord(stream string, minimum record.Revision, done func(record.Record, error)) {
 	now := s.env.Now()
-	r := &resolution{Service: s, stream: stream, minimum: minimum, deadline: now + resolveTimeout, unchangedSince: now, done: done}
+	r := &resolution{Service: s, stream: stream, minimum: minimum, deadline: now + resolveTimeout, unchangedSince: now, done: done, proposerTimeout: abandonedProposalAge}
+	r.readRecord()
+}
+
+// resolveProposal is like ResolveRecord, after a Prepare has found proposed. A client waits for it
+// within quorumTimeout, so the proposer gets half of abandonedProposalAge.
+func (s *Service) resolveProposal(stream string, proposed record.Record, done func(record.Record, error)) {
+	now := s.env.Now()
+	r := &resolution{
+		Service: s, stream: stream, highest: proposed, deadline: now + resolveTimeout, unchangedSince: now, done: done,
+		proposerTimeout: abandonedProposalAge / 2,
+	}
 	r.readRecord()
 }
 
 func (r *resolution) readRecord() {
 	r.lease.Read(r.stream, func(snapshot lease.Snapshot, err error) {
 		// Reads and Prepares may keep reaching different majorities, of which only one has the latest record.
-		if last := r.lastTakeover; last != nil && !snapshot.IsChosen && last.refusing.Revision.IsAfter(snapshot.Record.Revision) {
-			snapshot.Record = last.refusing
+		if !snapshot.IsChosen && r.highest.Revision.IsAfter(snapshot.Record.Revision) {
+			snapshot.Record = r.highest
 		}
 		if snapshot.Record.Revision != r.lastSnapshot.Record.Revision || snapshot.Promised > r.lastSnapshot.Promised {
 			r.lastSnapshot, r.unchangedSince = snapshot, r.env.Now()
@@ -69,7 +86,7 @@ func (r *resolution) readRecord() {
 }
 
 func (r *resolution) handleProbeResult(snapshot lease.Snapshot, result probeResult) {
-	switch {
+	switch r.isCopyingTail = result.isCopyingTail; {
 	case result.isAbandoned:
 		r.closeAbandonedStream(snapshot)
 	case snapshot.IsChosen:
@@ -82,13 +99,16 @@ func (r *resolution) handleProbeResult(snapshot lease.Snapshot, result probeResu
 }
 
 func (r *resolution) closeAbandonedStream(snapshot lease.Snapshot) {
-	if !snapshot.IsChosen && r.env.Now()-r.unchangedSince < abandonedProposalAge && !r.isBlockedByOwnPromise(snapshot) {
+	if !snapshot.IsChosen && r.env.Now()-r.unchangedSince < r.proposerTimeout && !r.isBlockedByOwnPromise(snapshot) {
 		r.scheduleReread()
 		return
 	}
 	snapshot.Promised = max(snapshot.Promised, r.minimum.Epoch)
-	r.lastTakeover = r.sealStream(r.stream, snapshot, lease.Claim{Observed: &snapshot.Record.Revision}, func(*record.Record) {}, func(chosen record.Record, err error) {
+	r.lastTakeover = r.sealStream(r.stream, snapshot, lease.Claim{Observed: &snapshot.Record.Revision}, recordChange{tailFallback: leaveSegmentOpen}, func(chosen record.Record, err error) {
 		if err != nil {
+			if found := r.lastTakeover.base; found.Revision.IsAfter(r.highest.Revision) {
+				r.highest = found
+			}
 			r.scheduleReread()
 			return
 		}
@@ -106,10 +126,13 @@ func (r *resolution) isBlockedByOwnPromise(snapshot lease.Snapshot) bool {
 }
 
 func (r *resolution) scheduleReread() {
-	if r.env.Now() >= r.deadline {
+	switch {
+	case r.env.Now() < r.deadline:
+		r.env.AfterFunc(r.env.AddJitter(rereadDelay), r.readRecord)
+	case r.isCopyingTail:
+		r.done(record.Record{}, protocol.Errorf(protocol.CodeUnavailable, "recovery of stream %q is still copying the tail of its open segment", r.stream))
+	default:
 		r.done(record.Record{}, protocol.Errorf(protocol.CodeNoQuorum, "no record of stream %q was confirmed within %v; awaited replicas: %v",
 			r.stream, resolveTimeout, r.ListAwaitedNodes()))
-		return
 	}
-	r.env.AfterFunc(r.env.AddJitter(rereadDelay), r.readRecord)
 }

@@ -60,8 +60,6 @@ type Service struct {
 	awaitedAt map[topology.NodeID]time.Duration
 	// directOwners holds the owners that have Hello.GetInputWait, from Connect until releaseDirectOwner.
 	directOwners map[record.SessionID]*Owner
-	// firstEpochs holds the new streams whose firstEpoch is won and not yet used.
-	firstEpochs map[string]record.SessionID
 }
 
 // NewService registers the message handlers and starts lease expiry.
@@ -71,7 +69,6 @@ func NewService(environment *env.Env, leases Leases, monitor *peers.Monitor, rep
 		writers:      segment.NewWriterPool(environment, monitor, replica),
 		owners:       map[string]*Owner{},
 		directOwners: map[record.SessionID]*Owner{},
-		firstEpochs:  map[string]record.SessionID{},
 		expiring:     map[record.SegmentKey]bool{},
 		awaitedAt:    map[topology.NodeID]time.Duration{},
 	}

@@ -8,13 +8,8 @@ import (
 	"github.com/covey-live/baton/protocol"
 )
 
-const (
-	// maxEpochStride bounds how far one takeover raises the epoch.
-	maxEpochStride = 16
-	firstEpoch     = 1
-	// firstEpochLifetime covers a round trip to the encoder.
-	firstEpochLifetime = 2 * time.Second
-)
+// maxEpochStride bounds how far one attempt of a takeover raises the epoch.
+const maxEpochStride = 16
 
 // ResumeState is the content of a resume token.
 type ResumeState struct {
@@ -61,33 +56,27 @@ type Encoder interface {
 }
 
 // CreateSession returns the state of a new session, and the highest record that a majority of
-// acceptors reports, which may not be chosen. It changes nothing in a stream that exists. For one
-// that does not, the same round wins firstEpoch, which saves the session's first Hello a round.
+// acceptors reports, which may not be chosen. It stores nothing: a promise could never be deleted.
 func (s *Service) CreateSession(stream string, done func(state ResumeState, latest record.Record, err error)) {
 	if err := s.checkQuorum(stream); err != nil {
 		s.env.Metrics.Add(&refusals, 1)
 		s.env.Post(func() { done(ResumeState{}, record.Record{}, err) })
 		return
 	}
-	s.lease.Prepare(stream, firstEpoch, lease.Claim{Observed: &record.Revision{}}, func(vote lease.Vote) {
-		if vote.Outcome == lease.NoQuorum {
+	s.lease.ReadHighest(stream, func(latest record.Record, err error) {
+		if err != nil {
 			done(ResumeState{}, record.Record{}, s.newLeaseQuorumError(stream))
 			return
 		}
 		session := record.SessionID(max(s.env.Random.Uint64(), 1))
-		if vote.Outcome == lease.Granted {
-			s.firstEpochs[stream] = session
-			s.env.AfterFunc(firstEpochLifetime, func() { delete(s.firstEpochs, stream) })
-		}
-		done(ResumeState{Session: session, Epoch: vote.Record.Revision.Epoch}, vote.Record, nil)
+		done(ResumeState{Session: session, Epoch: latest.Revision.Epoch}, latest, nil)
 	})
 }
 
-// takeFirstEpoch reports whether CreateSession won firstEpoch for session, at most once (L1).
-func (s *Service) takeFirstEpoch(stream string, session record.SessionID) bool {
-	winner, found := s.firstEpochs[stream]
-	delete(s.firstEpochs, stream)
-	return found && winner == session
+// needsChosenRefusal reports whether a client takes the refusal of claim as final (L4). A conditional
+// takeover is simply repeated, and an attempt is stale as soon as its encoder has sent a later one.
+func needsChosenRefusal(claim lease.Claim, refusing record.Record) bool {
+	return claim.Observed == nil && (claim.Session == 0 || claim.Session != refusing.Session)
 }
 
 // explainRefusal returns the error for a claim that refusing makes obsolete (L4).

@@ -10,12 +10,27 @@ import (
 	"github.com/covey-live/baton/protocol"
 )
 
+// takeoverState names what a takeover waits for. Only the first and the last state of the normal
+// path take a round trip:
+//
+//	prepare -> recoverLog -> shortenRecord -> [readTail <-> writeTail] -> propose -> done
+//	   |           `-> confirmDataLoss
+//	   `-> confirmRefusal
+//
+// Any state may fail, or return to prepare with a higher epoch, after backOff if it has a competitor.
+type takeoverState uint8
+
 const (
-	// quorumTimeout limits the wait for promises and fence replies, so that a refusal reaches the
-	// encoder within 2 s. Slow disks or moving a tail may take longer; their own timeouts bound them.
-	quorumTimeout = 1500 * time.Millisecond
-	// rivalBackoff, doubled at most by jitter, lets a competing takeover finish its two rounds.
-	rivalBackoff = 120 * time.Millisecond
+	statePrepare takeoverState = iota
+	stateBackOff
+	stateConfirmRefusal
+	stateRecoverLog
+	stateConfirmDataLoss
+	stateShortenRecord
+	stateReadTail
+	stateWriteTail
+	statePropose
+	stateDone
 )
 
 // takeoverGoal is what distinguishes a takeover for an encoder from one without.
@@ -23,10 +38,11 @@ type takeoverGoal interface {
 	// needsOpenSegment reports whether the record that follows base has an open segment.
 	needsOpenSegment(base record.Record) bool
 	// completeRecord sets the session and state of the record to propose, whose log ends at end.
-	// If it has an open segment, writer may be written to until handleRetry or a failure.
+	// If it has an open segment, writer may be written to until handleRejectedProposal or a failure.
 	completeRecord(next *record.Record, end protocol.Offset, writer *segment.Writer)
-	handleRetry()
-	// handleTakeover is called once, unless the takeover is stopped first.
+	// handleRejectedProposal reports a record that is not known to be chosen. It may still take effect.
+	handleRejectedProposal()
+	// handleTakeover is called once, unless the takeover is abandoned first.
 	handleTakeover(chosen record.Record, err error)
 }
 
@@ -36,74 +52,151 @@ type takeover struct {
 	goal   takeoverGoal
 	stream string
 	claim  lease.Claim
-	// epoch rises with each retry. Callbacks of an earlier epoch are ignored.
-	epoch protocol.Epoch
 	// ackedOffset is the least end that the recovered log must have.
-	ackedOffset protocol.Offset
+	ackedOffset  protocol.Offset
+	tailFallback tailFallback
 
-	// refusing is the record that made the claim obsolete, if any.
-	refusing record.Record
+	state takeoverState
+	// transitionCount identifies the current visit of state. Callbacks of earlier visits are ignored.
+	transitionCount int
+	// epoch rises with each retry.
+	epoch protocol.Epoch
+	// base is the highest record that the latest Prepare found, and recovered is the end of its log.
+	base      record.Record
+	recovered segment.Recovered
 
+	// recovery and tailCopy outlive a retry, as long as base has the same open segment.
 	recovery *segment.Recovery
+	tailCopy *tailCopy
 	// fenced lists every recovery that was started, the current one included.
 	fenced []*segment.Recovery
-	// opening is the second half of the takeover; nil until the log is recovered.
-	opening    *opening
-	timeout    env.Timer
-	isTimedOut bool
-	isStopped  bool
+	// writer writes tailCopy, and in statePropose the open segment of the proposal. It may be nil.
+	writer *segment.Writer
+
+	quorumTimer env.Timer
+	isTimedOut  bool
+	// roundDuration is that of the latest Prepare.
+	roundDuration time.Duration
+	retryCount    int
 }
 
 // start sends the Prepare and, in parallel, the fence for hint, if any, unless checkQuorum fails.
 func (t *takeover) start(hint *record.Descriptor, checkQuorum func(stream string) error) {
-	t.timeout = t.env.AfterFunc(quorumTimeout, t.handleTimeout)
+	t.restartQuorumTimer()
 	if err := checkQuorum(t.stream); err != nil {
 		t.env.Post(func() { t.fail(err) })
 		return
 	}
-	if t.takeFirstEpoch(t.stream, t.claim.Session) && t.epoch == firstEpoch {
-		t.env.Post(func() {
-			if t.isCurrent(firstEpoch) {
-				t.recoverLog(record.Record{})
-			}
-		})
-		return
-	}
 	t.fenceSegment(hint)
-	t.sendPrepare()
+	t.enterState(statePrepare)
 }
 
-func (t *takeover) isCurrent(epoch protocol.Epoch) bool { return !t.isStopped && t.epoch == epoch }
+func (t *takeover) enterState(state takeoverState) {
+	t.state = state
+	t.transitionCount++
+	switch state {
+	case statePrepare:
+		t.onPrepare()
+	case stateBackOff:
+		t.onBackOff()
+	case stateConfirmRefusal:
+		t.onConfirmRefusal()
+	case stateRecoverLog:
+		t.onRecoverLog()
+	case stateConfirmDataLoss:
+		t.onConfirmDataLoss()
+	case stateShortenRecord:
+		t.onShortenRecord()
+	case stateReadTail:
+		t.onReadTail()
+	case stateWriteTail:
+		t.onWriteTail()
+	case statePropose:
+		t.onPropose()
+	case stateDone:
+		t.onDone()
+	}
+}
 
-func (t *takeover) sendPrepare() {
-	epoch := t.epoch
-	t.lease.Prepare(t.stream, epoch, t.claim, func(vote lease.Vote) {
-		if t.isCurrent(epoch) {
-			t.handlePrepareVote(vote)
+// watchState returns a function that reports whether the takeover has left its current state.
+func (t *takeover) watchState() (hasLeft func() bool) {
+	transitionCount := t.transitionCount
+	return func() bool { return t.transitionCount != transitionCount }
+}
+
+// onPrepare asks for the promises of epoch (L1, L4).
+func (t *takeover) onPrepare() {
+	hasLeft, startedAt := t.watchState(), t.env.Now()
+	t.lease.Prepare(t.stream, t.epoch, t.claim, func(vote lease.Vote) {
+		if hasLeft() {
+			return
+		}
+		t.base, t.roundDuration = vote.Record, t.env.Now()-startedAt
+		if t.base.Session == t.claim.Session { // L4: raise the token's epoch
+			t.claim.TokenEpoch = max(t.claim.TokenEpoch, t.base.Revision.Epoch)
+		}
+		switch {
+		case vote.Outcome == lease.Granted:
+			t.enterState(stateRecoverLog)
+		case vote.Outcome == lease.Refused && !vote.IsFinal && needsChosenRefusal(t.claim, t.base): // L4: only a chosen record refuses for good
+			t.epoch = max(t.epoch, vote.Promised)
+			t.enterState(stateConfirmRefusal)
+		case vote.Outcome == lease.Refused:
+			t.fail(explainRefusal(t.stream, t.claim, t.base))
+		case vote.Outcome == lease.NoQuorum:
+			t.retryUnlessTimedOut(vote.Promised)
+		case vote.Promised > t.base.Revision.Epoch:
+			t.retry(vote.Promised, stateBackOff)
+		default:
+			t.retry(vote.Promised, statePrepare)
 		}
 	})
 }
 
-func (t *takeover) handlePrepareVote(vote lease.Vote) {
-	switch vote.Outcome {
-	case lease.Granted:
-		t.recoverLog(vote.Record)
-	case lease.Refused:
-		t.refusing = vote.Record
-		t.fail(explainRefusal(t.stream, t.claim, vote.Record))
-	case lease.Preempted, lease.NoQuorum:
-		if vote.Record.Session == t.claim.Session { // L4: raise the token's epoch
-			t.claim.TokenEpoch = max(t.claim.TokenEpoch, vote.Record.Revision.Epoch)
+// onConfirmRefusal finds the chosen record after base, which may never be chosen, has refused the claim.
+func (t *takeover) onConfirmRefusal() {
+	hasLeft := t.watchState()
+	t.restartQuorumTimer()
+	t.resolveProposal(t.stream, t.base, func(chosen record.Record, err error) {
+		switch {
+		case hasLeft():
+		case err != nil:
+			t.fail(err)
+		case t.claim.IsRefusedBy(chosen):
+			t.fail(explainRefusal(t.stream, t.claim, chosen))
+		default:
+			t.restartQuorumTimer()
+			t.retry(chosen.Revision.Epoch, statePrepare)
 		}
-		t.retry(vote.Promised, vote.Promised > vote.Record.Revision.Epoch)
-	}
+	})
 }
 
-// fenceSegment directs the recovery at open, keeping the replies if it already was.
+// onRecoverLog finds the end of the log of base (S3, S4).
+func (t *takeover) onRecoverLog() {
+	t.fenceSegment(t.base.Open)
+	checkEnd := func(recovered segment.Recovered, err error) {
+		switch t.recovered = recovered; {
+		case err != nil:
+			t.retryAfterSupersededSegment()
+		case t.ackedOffset > recovered.End:
+			t.enterState(stateConfirmDataLoss)
+		default:
+			t.enterState(stateShortenRecord)
+		}
+	}
+	if t.base.Open == nil {
+		checkEnd(segment.Recovered{Cut: t.base.SealedEnd, End: t.base.SealedEnd}, nil)
+		return
+	}
+	t.recovery.Await(checkEnd)
+}
+
+// fenceSegment directs the recovery at open, keeping its progress if it already was.
 func (t *takeover) fenceSegment(open *record.Descriptor) {
 	if t.recovery != nil && (open == nil || open.ID != t.recovery.GetSegmentID()) {
 		t.recovery.Stop()
 		t.recovery = nil
+		t.discardTailCopy()
 	}
 	if t.recovery == nil && open != nil {
 		t.recovery = segment.StartRecovery(t.env, t.stream, *open)
@@ -111,127 +204,144 @@ func (t *takeover) fenceSegment(open *record.Descriptor) {
 	}
 }
 
-func (t *takeover) recoverLog(base record.Record) {
-	t.fenceSegment(base.Open)
-	if base.Open == nil {
-		t.checkRecoveredLog(base, segment.Recovered{Cut: base.SealedEnd})
-		return
-	}
-	t.recovery.Await(func(recovered segment.Recovered, err error) {
-		t.recovery = nil
-		if err != nil {
-			t.retry(0, false)
-			return
-		}
-		t.checkRecoveredLog(base, recovered)
-	})
-}
-
-func (t *takeover) checkRecoveredLog(base record.Record, recovered segment.Recovered) {
-	epoch, end := t.epoch, recovered.GetEnd()
-	if t.ackedOffset > end {
-		t.confirmDataLoss(end)
-		return
-	}
-	t.shortenRecord(t.stream, base, func(base record.Record) {
-		if t.isCurrent(epoch) {
-			t.opening = &opening{takeover: t, base: base, recovered: recovered}
-			t.opening.start()
-		}
-	})
-}
-
-// confirmDataLoss refuses only if no later owner exists, which could have moved the missing tail.
-func (t *takeover) confirmDataLoss(end protocol.Offset) {
-	epoch := t.epoch
+// onConfirmDataLoss refuses only if no later owner exists, which could have moved the missing tail.
+func (t *takeover) onConfirmDataLoss() {
+	hasLeft := t.watchState()
 	t.lease.Read(t.stream, func(snapshot lease.Snapshot, err error) {
 		switch {
-		case !t.isCurrent(epoch):
+		case hasLeft():
 		case err != nil:
 			t.fail(err)
-		case snapshot.Promised > epoch:
-			t.retry(snapshot.Promised, true)
+		case snapshot.Promised > t.epoch:
+			t.retry(snapshot.Promised, stateBackOff)
 		default:
 			t.env.Metrics.Add(&dataLossRefusals, 1)
-			t.fail(protocol.Errorf(protocol.CodeDataLoss, "stream %q ends at offset=%d, below acked_offset=%d", t.stream, end, t.ackedOffset))
+			t.fail(protocol.Errorf(protocol.CodeDataLoss, "stream %q ends at offset=%d, below acked_offset=%d", t.stream, t.recovered.End, t.ackedOffset))
 		}
 	})
 }
 
-// raiseEpoch picks an epoch above promised. Many nodes may start the same conditional takeover at
-// once; their epochs are random, so that the highest wins and the others yield.
-func (t *takeover) raiseEpoch(promised protocol.Epoch) {
-	t.epoch = max(t.epoch, promised) + 1
-	if t.claim.Observed != nil {
-		t.epoch += protocol.Epoch(t.env.Random.IntN(maxEpochStride))
+// onShortenRecord spends a round trip to drop the moved descriptors of base, if it is overlong.
+func (t *takeover) onShortenRecord() {
+	if len(t.base.Sealed) < maxInheritedDescriptors {
+		t.enterState(t.planTailCopy())
+		return
 	}
+	hasLeft := t.watchState()
+	t.lease.ListDescriptors(t.stream, t.base.Sealed[0].Start, len(t.base.Sealed), func(moved []record.Descriptor, _ error) {
+		if hasLeft() {
+			return
+		}
+		for _, descriptor := range moved {
+			if len(t.base.Sealed) > 0 && descriptor.Start == t.base.Sealed[0].Start {
+				t.base.DropSealedThrough(t.base.Sealed[0].End)
+			}
+		}
+		t.enterState(t.planTailCopy())
+	})
 }
 
-// retry starts again with an epoch above promised. A conditional takeover yields to a higher one.
-func (t *takeover) retry(promised protocol.Epoch, hasRival bool) {
-	t.discardOpening()
-	if t.isTimedOut {
-		t.fail(t.explainTimeout())
+// onPropose proposes the first record of epoch (L2).
+func (t *takeover) onPropose() {
+	next, sealedCopy := t.buildRecord()
+	if t.goal.needsOpenSegment(t.base) && !t.openSegment(&next) {
+		t.fail(t.newWriteQuorumError(t.stream))
 		return
 	}
-	if t.claim.Observed != nil && promised > t.epoch {
-		t.fail(protocol.Errorf(protocol.CodeConflict, "stream %q is being taken over with epoch=%d", t.stream, promised))
-		return
-	}
-	t.env.Metrics.Add(&takeoverRetries, 1)
-	t.raiseEpoch(promised)
-	if !hasRival {
-		t.sendPrepare()
-		return
-	}
-	backoff := rivalBackoff
-	if t.claim.Observed != nil {
-		backoff *= 2 // No encoder waits, and the rival does the same work.
-	}
-	t.env.AfterFunc(t.env.AddJitter(backoff), func() {
-		if !t.isStopped {
-			t.sendPrepare()
+	t.goal.completeRecord(&next, t.recovered.End, t.writer)
+	hasLeft := t.watchState()
+	t.proposeRecord(t.stream, next, func(proposed record.Record, vote lease.Vote) {
+		if vote.Outcome == lease.Granted {
+			t.releaseSegments(proposed, sealedCopy)
+		}
+		switch {
+		case hasLeft():
+		case vote.Outcome == lease.Granted:
+			t.writer = nil // The goal keeps it.
+			t.enterState(stateDone)
+			t.goal.handleTakeover(proposed, nil)
+		default:
+			t.retryProposal(vote)
 		}
 	})
 }
 
-func (t *takeover) handleTimeout() {
-	t.isTimedOut = true
-	if t.opening != nil || t.recovery != nil && t.recovery.IsReadingTail() || t.lease.IsAwaitingSyncs(t.stream) {
-		t.timeout = t.env.AfterFunc(quorumTimeout, t.handleTimeout)
-		return
+// buildRecord returns the successor of base, with the recovered segment closed. The segment of
+// tailCopy stays open only for an encoder, and only in the epoch that created it.
+func (t *takeover) buildRecord() (next record.Record, sealedCopy *record.Descriptor) {
+	next, now := t.base, t.env.WallTime()
+	next.Revision = t.getRevision()
+	if t.tailCopy == nil {
+		if next.Open != nil && (!t.recovered.HasTail() || t.tailFallback == discardTail) {
+			next.SealOpenSegment(t.recovered.End, t.recovered.Flags, now)
+		}
+		return next, nil
 	}
-	t.fail(t.explainTimeout())
+	next.SealOpenSegment(t.recovered.Cut, t.recovered.Flags.Subtract(t.tailCopy.flags), now)
+	next.OpenSegment(t.tailCopy.segment.Replicas)
+	next.Open.ID = t.tailCopy.segment.ID
+	if next.Open.ID != next.Revision || !t.goal.needsOpenSegment(t.base) {
+		t.closeWriter()
+		sealedCopy = next.Open
+		next.SealOpenSegment(t.recovered.End, t.tailCopy.flags, now)
+	}
+	return next, sealedCopy
 }
 
-func (t *takeover) explainTimeout() error {
-	if t.recovery == nil || !t.recovery.IsAwaited() {
-		return protocol.Errorf(protocol.CodeNoQuorum, "node %s won no majority of the acceptors %v of stream %q within %v",
-			t.env.Self, t.lease.GetAcceptors(t.stream), t.stream, quorumTimeout)
+// openSegment makes this node the owner in next, with an open segment. It needs a write quorum.
+func (t *takeover) openSegment(next *record.Record) bool {
+	next.Owner = t.env.Self
+	if next.Open != nil {
+		next.Open.Owner = next.Owner
+		return true
 	}
-	awaited := t.recovery.ListAwaitedNodes()
-	t.recordAwaitedNodes(awaited)
-	return protocol.Errorf(protocol.CodeNoQuorum, "recovery of stream %q awaits the replicas %v of segment %v", t.stream, awaited, t.recovery.GetSegmentID())
+	replicas := t.chooseReplicas(false)
+	if replicas == nil {
+		return false
+	}
+	next.OpenSegment(replicas)
+	t.writer = t.writers.OpenWriter(t.stream, *next.Open, t)
+	return true
+}
+
+func (t *takeover) getRevision() record.Revision { return record.Revision{Epoch: t.epoch, Version: 1} }
+
+func (t *takeover) releaseSegments(chosen record.Record, sealedCopy *record.Descriptor) {
+	for _, recovery := range t.fenced {
+		if chosen.HasClosedSegment(recovery.GetSegmentID()) {
+			recovery.ReleaseReplicas()
+		}
+	}
+	t.writers.ReleaseSegment(t.stream, sealedCopy, chosen.SealedEnd)
+}
+
+func (t *takeover) onDone() {
+	t.quorumTimer.Stop()
+	t.fenceSegment(nil)
+	t.closeWriter()
 }
 
 func (t *takeover) fail(err error) {
-	if !t.isStopped {
-		t.stop()
+	if t.state != stateDone {
+		t.enterState(stateDone)
 		t.goal.handleTakeover(record.Record{}, err)
 	}
 }
 
-func (t *takeover) stop() {
-	t.isStopped = true
-	t.timeout.Stop()
-	t.fenceSegment(nil)
-	t.discardOpening()
+// abandon detaches the goal. A takeover that is copying a large tail continues as an expiry, so that
+// the encoder's next attempt need not start again.
+func (t *takeover) abandon() {
+	if !t.hasLargeTailCopy() || t.state == statePropose {
+		t.enterState(stateDone)
+		return
+	}
+	t.claim = lease.Claim{Observed: new(t.tailCopy.baseRevision)}
+	t.goal = &sealGoal{service: t.Service, stream: t.stream, done: func(record.Record, error) {}}
 }
 
-func (t *takeover) discardOpening() {
-	if t.opening != nil {
-		t.opening.closeWriter()
-		t.opening = nil
-		t.goal.handleRetry()
+func (t *takeover) closeWriter() {
+	if t.writer != nil {
+		t.writer.Close()
+		t.writer = nil
 	}
 }

@@ -165,7 +165,7 @@ func (o *Owner) proposeVersion(next record.Record) {
 		switch {
 		case o.isClosed:
 		case vote.Outcome == lease.Granted:
-			o.adoptRecord(chosen)
+			o.applyChosenRecord(chosen)
 			if o.encoder != nil && chosen.Open != nil && chosen.Open != previous {
 				o.encoder.UpdateState(o.getResumeState())
 			}
@@ -179,8 +179,8 @@ func (o *Owner) proposeVersion(next record.Record) {
 	})
 }
 
-// adoptRecord applies a newly chosen record of this owner.
-func (o *Owner) adoptRecord(chosen record.Record) {
+// applyChosenRecord applies a newly chosen record of this owner.
+func (o *Owner) applyChosenRecord(chosen record.Record) {
 	o.chosen, o.isProposing = chosen, false
 	if chosen.Open != nil && chosen.Open.ID == chosen.Revision {
 		o.writer.MarkChosen(o)

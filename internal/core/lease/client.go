@@ -57,6 +57,8 @@ type Vote struct {
 	Record record.Record
 	// Promised is the highest promise among the replies.
 	Promised protocol.Epoch
+	// IsFinal is set with Refused if the replies confirm that Record is chosen (L3).
+	IsFinal bool
 }
 
 // Snapshot is what a majority of acceptors reports about a stream.
@@ -80,6 +82,8 @@ type Client interface {
 	Accept(stream string, proposal record.Record, done func(Vote))
 	// Read asks a majority for the record, and changes no promise.
 	Read(stream string, done func(Snapshot, error))
+	// ReadHighest is like Read, but never waits for further replies that could confirm the record.
+	ReadHighest(stream string, done func(record.Record, error))
 	// Watch passes chosen records of the stream to observer, in rising order, as acceptors report
 	// them. It may skip records, the latest one too if L3 cannot confirm it.
 	Watch(stream string, observer func(record.Record)) (cancel func())

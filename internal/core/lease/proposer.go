@@ -12,8 +12,8 @@ func (s *Service) Prepare(stream string, epoch protocol.Epoch, claim Claim, done
 	s.startPrepare(newRecordID(stream), prepareRequest{Epoch: epoch, Claim: claim}, func(replies *tally) {
 		result := replies.summarize()
 		vote := Vote{Outcome: replies.getOutcome(), Record: decodeValue[record.Record](result.highest.Value), Promised: result.promised}
-		if vote.Outcome == Preempted && claim.IsRefusedBy(vote.Record) { // L4: only the highest record makes a refusal final.
-			vote.Outcome = Refused
+		if vote.Outcome == Preempted && claim.IsRefusedBy(vote.Record) { // L4: only the highest record refuses.
+			vote.Outcome, vote.IsFinal = Refused, result.isChosen
 		}
 		done(vote)
 	})
@@ -32,6 +32,15 @@ func (s *Service) Read(stream string, done func(Snapshot, error)) {
 		done(Snapshot{Record: decodeValue[record.Record](result.highest.Value), Promised: result.promised, IsChosen: result.isChosen}, err)
 	})
 }
+
+// ReadHighest implements Client.
+func (s *Service) ReadHighest(stream string, done func(record.Record, error)) {
+	s.startRound(&round{register: newRecordID(stream), newRequest: newReadRequest, done: func(replies *tally) {
+		done(decodeValue[record.Record](replies.summarize().highest.Value), replies.checkMajority())
+	}})
+}
+
+func newReadRequest(header roundHeader) env.Message { return &readRequest{roundHeader: header} }
 
 func (t *tally) getOutcome() Outcome {
 	switch {
@@ -78,7 +87,7 @@ func (s *Service) startMerge(id registerID, version uint64, value []byte, done f
 func (s *Service) startRead(id registerID, done func(summary, error)) {
 	s.startRound(&round{
 		register:        id,
-		newRequest:      func(header roundHeader) env.Message { return &readRequest{roundHeader: header} },
+		newRequest:      newReadRequest,
 		needsStragglers: func(replies *tally) bool { return replies.isUndecided(replies.summarize().confirmationCount) },
 		done: func(replies *tally) {
 			if err := replies.checkMajority(); err != nil {

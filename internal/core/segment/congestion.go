@@ -96,7 +96,7 @@ func (w *Writer) DropSlowestReplica() bool {
 		return false
 	}
 	w.pool.dropCredit--
-	slowest.isDropped, slowest.isCongested = true, false
+	slowest.isDropped, slowest.isCongested, slowest.unsent = true, false, nil
 	w.pool.env.Metrics.Add(&droppedReplicas, 1)
 	return true
 }

@@ -9,7 +9,6 @@ import (
 const (
 	// maxInlineTailBytes keeps a fence reply within the initial TCP window of the control lane.
 	maxInlineTailBytes = 8 << 10
-	maxTailReplyBytes  = 2 << 20
 	headerPageSize     = 4096
 )
 
@@ -17,7 +16,7 @@ func (r *Replica) handleFence(_ env.Sender, request *Fence, respond func(*FenceR
 	r.raiseFence(request.Key) // S3: seen or not
 	segment, found := r.segments.Get(request.Key)
 	switch {
-	case !request.Key.ID.IsAfter(r.fences[request.Key.Stream].releasedThrough):
+	case r.isReleased(request.Key):
 		respond(&FenceReply{IsSuperseded: true})
 	case request.Boot != r.env.Boot: // S3: only the named boot is authoritative
 		r.reportStoredPrefix(request, respond)
@@ -29,6 +28,11 @@ func (r *Replica) handleFence(_ env.Sender, request *Fence, respond func(*FenceR
 	default:
 		respond(segment.buildFenceReply())
 	}
+}
+
+// isReleased reports whether a chosen record is known to have closed the segment.
+func (r *Replica) isReleased(key record.SegmentKey) bool {
+	return !key.ID.IsAfter(r.fences[key.Stream].releasedThrough)
 }
 
 // raiseFence also renews the lease, once, so that readers and expiry let the takeover finish.
@@ -80,19 +84,6 @@ func (r *Replica) countStoredFlags(key record.SegmentKey, from protocol.Offset, 
 			reply.Flags.Include(header.Flags)
 		}
 		r.countStoredFlags(key, headers[len(headers)-1].End(), reply, respond)
-	})
-}
-
-func (r *Replica) handleReadTail(_ env.Sender, request *ReadTail, respond func(*ReadTailReply)) {
-	if segment, found := r.segments.Get(request.Key); found {
-		respond(&ReadTailReply{Chunks: selectChunks(segment.shareUncommitted(), request.From, min(request.End, request.From+maxTailReplyBytes))})
-		return
-	}
-	r.chunks.Read(request.Key, request.From, request.End, maxTailReplyBytes, func(chunks []protocol.Chunk, err error) {
-		if err != nil {
-			r.env.Logger.Warn("replica cannot read a tail", "segment", request.Key, "offset", request.From, "error", err)
-		}
-		respond(&ReadTailReply{Chunks: chunks})
 	})
 }
 

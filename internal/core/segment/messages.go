@@ -73,11 +73,17 @@ type ReadTail struct {
 	Key  record.SegmentKey `cbor:"1,keyasint"`
 	From protocol.Offset   `cbor:"2,keyasint,omitempty"`
 	End  protocol.Offset   `cbor:"3,keyasint"`
+	// RecoveryID, if not 0, reserves a large tail for one recovery.
+	RecoveryID uint64 `cbor:"4,keyasint,omitempty"`
 }
 
 // ReadTailReply has no chunks if the replica cannot read the first one.
 type ReadTailReply struct {
 	Chunks ChunkList `cbor:"1,keyasint,omitempty"`
+	// IsBusy means that other recoveries hold the reservation, or all that the replica grants.
+	IsBusy bool `cbor:"2,keyasint,omitempty"`
+	// IsSuperseded means that a chosen record has closed the segment.
+	IsSuperseded bool `cbor:"3,keyasint,omitempty"`
 }
 
 // Release tells a replica that a chosen record has closed a segment. It follows the segment's

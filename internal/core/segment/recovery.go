@@ -21,20 +21,20 @@ const (
 // ErrSuperseded reports that a chosen record closed the segment under recovery.
 var ErrSuperseded = errors.New("a later record has sealed the segment")
 
-// Recovered is the outcome of S4. Every offset that the old writer could have committed is
-// below Cut or in Tail.
+// Recovered is the outcome of S4. Every offset that the old writer could have committed is below End.
 type Recovered struct {
-	// Cut is where the old segment is sealed, and Flags counts its chunks below Cut.
-	Cut   protocol.Offset
+	// Cut is where the old segment is sealed. The tail from Cut to End may have a single copy, so the
+	// next segment must begin with it.
+	Cut, End protocol.Offset
+	// Flags counts the chunks of the old segment below End.
 	Flags record.FlagCounts
-	// Tail starts at Cut. It may have a single copy, so the next segment must begin with it.
-	Tail []protocol.Chunk
 }
 
-// GetEnd returns the end of the recovered log.
-func (r Recovered) GetEnd() protocol.Offset {
-	return r.Cut + protocol.Offset(protocol.CountPayloadBytes(r.Tail))
-}
+// HasTail reports whether any chunk needs a further copy.
+func (r Recovered) HasTail() bool { return r.End > r.Cut }
+
+// HasLargeTail reports more than an encoder can leave uncommitted, as after the loss of a disk.
+func (r Recovered) HasLargeTail() bool { return r.End > r.Cut+replicaWindowBytes }
 
 // Recovery fences an open segment and finds its end (S3, S4).
 type Recovery struct {
@@ -46,8 +46,14 @@ type Recovery struct {
 	// round rises when the replies are discarded, so that late ones are ignored.
 	round       int
 	resendTimer env.Timer
-	isDecided   bool
 	done        func(Recovered, error)
+	isStopped   bool
+
+	// result is nil until the replies suffice. Later replies do not change it.
+	result       *Recovered
+	longestIndex int
+	id           uint64
+	pageTimeout  time.Duration
 }
 
 // HasRecoveryQuorum reports whether the replies must include a holder of every committed offset.
@@ -55,9 +61,10 @@ func HasRecoveryQuorum(replicaCount, replyCount, authoritativeCount int) bool {
 	return authoritativeCount >= replicaCount-record.WriteQuorum+1 || replyCount == replicaCount // S4: quorum
 }
 
-// StartRecovery sends the fences. The caller must Stop the recovery, unless Await completes.
+// StartRecovery sends the fences. The caller must Stop the recovery.
 func StartRecovery(env *env.Env, stream string, open record.Descriptor) *Recovery {
 	r := &Recovery{env: env, key: record.SegmentKey{Stream: stream, ID: open.ID}, segment: open, replies: make([]*FenceReply, len(open.Replicas))}
+	r.id, r.pageTimeout = env.Random.Uint64()|1, recoveryCallTimeout
 	r.sendFences()
 	return r
 }
@@ -65,7 +72,7 @@ func StartRecovery(env *env.Env, stream string, open record.Descriptor) *Recover
 // GetSegmentID returns the ID of the segment under recovery.
 func (r *Recovery) GetSegmentID() record.SegmentID { return r.key.ID }
 
-// Await calls done, in a later event, once the replies suffice and the tail is read.
+// Await calls done, in a later event, once the replies suffice. It may be called again after that.
 func (r *Recovery) Await(done func(Recovered, error)) {
 	r.done = done
 	r.env.Post(r.evaluateReplies)
@@ -74,7 +81,7 @@ func (r *Recovery) Await(done func(Recovered, error)) {
 // Stop ends the recovery without a call to done.
 func (r *Recovery) Stop() {
 	r.resendTimer.Stop()
-	r.done = nil
+	r.done, r.isStopped = nil, true
 }
 
 // ReleaseReplicas tells the replicas that a chosen record has closed the segment.
@@ -85,12 +92,6 @@ func (r *Recovery) ReleaseReplicas() {
 		}
 	}
 }
-
-// IsAwaited reports whether a call to Await is pending.
-func (r *Recovery) IsAwaited() bool { return r.done != nil }
-
-// IsReadingTail reports that enough replicas have answered, and only the tail is outstanding.
-func (r *Recovery) IsReadingTail() bool { return r.isDecided }
 
 // ListAwaitedNodes returns the replicas that have not answered.
 func (r *Recovery) ListAwaitedNodes() []topology.NodeID {
@@ -125,7 +126,11 @@ func (r *Recovery) sendFences() {
 }
 
 func (r *Recovery) evaluateReplies() {
-	if r.done == nil || r.isDecided {
+	if r.done == nil {
+		return
+	}
+	if r.result != nil {
+		r.finish(*r.result, nil)
 		return
 	}
 	replyCount, authoritativeCount := 0, 0
@@ -142,66 +147,37 @@ func (r *Recovery) evaluateReplies() {
 		replyCount++
 	}
 	if HasRecoveryQuorum(len(r.replies), replyCount, authoritativeCount) {
-		r.isDecided = true
-		r.resendTimer.Stop()
-		cut, donor := r.findCut()
-		r.readTail(donor, Recovered{Cut: cut, Tail: selectChunks(r.replies[donor].Uncommitted, cut, r.replies[donor].End)})
+		cut, longestIndex := r.findCut()
+		longest := r.replies[longestIndex]
+		r.result, r.longestIndex = &Recovered{Cut: cut, End: max(cut, longest.End), Flags: longest.Flags}, longestIndex
+		r.finish(*r.result, nil)
 	}
 }
 
 // findCut returns the offset below which the segment needs no further copy, and the index of the
 // longest replica.
-func (r *Recovery) findCut() (cut protocol.Offset, donor int) {
-	cut, donor = r.segment.Start, -1
+func (r *Recovery) findCut() (cut protocol.Offset, longestIndex int) {
+	cut, longestIndex = r.segment.Start, -1
 	var ends []protocol.Offset
 	for index, reply := range r.replies {
 		if reply == nil {
 			continue
 		}
 		ends, cut = append(ends, reply.End), max(cut, reply.Watermark)
-		if donor < 0 || reply.End > r.replies[donor].End { // S4: end is the highest length
-			donor = index
+		if longestIndex < 0 || reply.End > r.replies[longestIndex].End { // S4: end is the highest length
+			longestIndex = index
 		}
 	}
 	if len(ends) >= record.WriteQuorum {
 		slices.Sort(ends)
 		cut = max(cut, ends[len(ends)-record.WriteQuorum]) // S4: the W-th highest length
 	}
-	return cut, donor
-}
-
-func (r *Recovery) readTail(donor int, recovered Recovered) {
-	longest := r.replies[donor]
-	from := recovered.GetEnd()
-	if from >= longest.End {
-		recovered.Flags = longest.Flags.Subtract(record.CountFlags(recovered.Tail))
-		r.finish(recovered, nil)
-		return
-	}
-	request := &ReadTail{Key: r.key, From: from, End: longest.End}
-	env.Call(r.env.Router, r.segment.Replicas[donor].Node, request, recoveryCallTimeout, func(_ env.Sender, reply *ReadTailReply, err error) {
-		switch {
-		case r.done == nil:
-		case err != nil || len(reply.Chunks) == 0:
-			r.restartWithVerification()
-		default:
-			recovered.Tail = append(recovered.Tail, reply.Chunks...)
-			r.readTail(donor, recovered)
-		}
-	})
-}
-
-// restartWithVerification asks again after the longest replica could not supply its tail. It
-// then reports its verified prefix, and S4 decides anew whether the replies suffice.
-func (r *Recovery) restartWithVerification() {
-	r.round++
-	r.isDecided = false
-	clear(r.replies)
-	r.sendFences()
+	return cut, longestIndex
 }
 
 func (r *Recovery) finish(recovered Recovered, err error) {
 	done := r.done
-	r.Stop()
+	r.done = nil
+	r.resendTimer.Stop()
 	done(recovered, err)
 }

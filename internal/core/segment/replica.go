@@ -32,8 +32,9 @@ type Replica struct {
 	env    *env.Env
 	chunks env.ChunkStore
 	// fences has an entry for each stream that was fenced or released here during this boot (S1).
-	fences   map[string]streamFence
-	segments env.OrderedMap[record.SegmentKey, *replicaSegment]
+	fences           map[string]streamFence
+	segments         env.OrderedMap[record.SegmentKey, *replicaSegment]
+	tailReservations map[record.SegmentKey]tailReservation
 	commitFeed
 }
 
@@ -51,7 +52,7 @@ type replicaSegment struct {
 	// synced <= written. The watermark may exceed both, when the other replicas are ahead.
 	synced, written, watermark protocol.Offset
 	syncedFlags                record.FlagCounts
-	// uncommitted holds the written chunks above the watermark.
+	// uncommitted holds the written chunks above the watermark, up to about maxRetainedBytes.
 	uncommitted []protocol.Chunk
 	// buffers lists the received payloads that only this segment and the store refer to.
 	buffers []receiveBuffer
@@ -67,6 +68,7 @@ type replicaSegment struct {
 // NewReplica registers the replica's message handlers.
 func NewReplica(environment *env.Env, chunks env.ChunkStore) *Replica {
 	r := &Replica{env: environment, chunks: chunks, fences: map[string]streamFence{}, HasReaders: func(string) bool { return false }}
+	r.tailReservations = map[record.SegmentKey]tailReservation{}
 	env.Handle(environment.Router, r.handleAppend)
 	env.Handle(environment.Router, r.handleRelease)
 	env.Handle(environment.Router, func(_ env.Sender, message *ReleaseFenced) { r.ReleaseSegment(message.Key) })
@@ -176,6 +178,7 @@ func (r *Replica) completeWrite(segment *replicaSegment, chunks []protocol.Chunk
 			segment.synced = chunk.End()
 			segment.syncedFlags.Include(chunk.Flags)
 		}
+		segment.limitRetainedChunks()
 		ack.Status, ack.Synced, ack.HasReaders = AppendSynced, segment.synced, r.HasReaders(segment.key.Stream)
 	}
 	r.env.Router.Send(segment.writer, ack)

@@ -15,13 +15,19 @@ const (
 	stallTimeout = 800 * time.Millisecond
 	// maxReplicaLag fails a replica, which bounds what is queued for it: 2.25 MB at 6 Mbps (S5).
 	maxReplicaLag = 3 * time.Second
+	// replicaWindowBytes bounds the unacknowledged chunks of one segment at one replica, which one
+	// chunk may exceed. It allows 560 Mbit/s at a round trip of 120 ms.
+	replicaWindowBytes = 8 << 20
 )
 
 // replicaProgress is what a writer knows about one of its replicas.
 type replicaProgress struct {
 	record.Replica
-	traffic *nodeTraffic
-	synced  protocol.Offset
+	traffic      *nodeTraffic
+	synced, sent protocol.Offset
+	// unsent holds the chunks from sent on, which wait for the window. It is empty unless isActive.
+	unsent     []protocol.Chunk
+	lastSentAt time.Duration
 	// lastAckAt is the time of the last ack, or of the first write after the replica caught up.
 	lastAckAt time.Duration
 	// The replica has been asked for lagProbeOffset since lagProbeAt. One probe at a time
@@ -42,13 +48,19 @@ type replicaProgress struct {
 
 func (p *replicaProgress) isActive() bool { return !p.isFailed && !p.isDropped }
 
-func (p *replicaProgress) recordWrite(chunk protocol.Chunk, now time.Duration) {
+func (p *replicaProgress) hasWindowRoom() bool { return p.sent < p.synced+replicaWindowBytes }
+
+func (p *replicaProgress) markFailed() { p.isFailed, p.unsent = true, nil }
+
+func (p *replicaProgress) recordSend(chunk protocol.Chunk, now time.Duration) {
+	p.sent = chunk.End()
+	p.traffic.sentCount++
 	if p.synced == chunk.Offset {
 		p.lastAckAt, p.lagProbeOffset, p.lagProbeAt, p.timelyAt = now, chunk.End(), now, now
 	}
 }
 
-func (p *replicaProgress) recordAck(monitor *peers.Monitor, synced, written protocol.Offset, now time.Duration) {
+func (p *replicaProgress) recordAck(monitor *peers.Monitor, synced protocol.Offset, now time.Duration) {
 	if synced <= p.synced {
 		return
 	}
@@ -59,16 +71,22 @@ func (p *replicaProgress) recordAck(monitor *peers.Monitor, synced, written prot
 	if now-p.lagProbeAt < monitor.GetStatus(p.Node).RoundTrip+congestedQueueDelay {
 		p.timelyAt = now
 	}
-	p.lagProbeOffset, p.lagProbeAt = written, now
+	p.lagProbeOffset, p.lagProbeAt = p.sent, now
 }
 
-func (p *replicaProgress) checkHealth(pool *WriterPool, written protocol.Offset) {
-	if !p.isActive() || p.synced == written {
+// checkHealth fails a replica that makes no progress, or that lags behind the write quorum. A slow
+// member of that quorum stays: its replacement would have to be sent the same chunks again.
+func (p *replicaProgress) checkHealth(pool *WriterPool, durable protocol.Offset) {
+	if !p.isActive() || p.synced == p.sent {
 		return
 	}
 	monitor, now, minTimeout := pool.peers, pool.sweepTime, 2*pool.commitLatency
-	if now-p.lagProbeAt >= max(maxReplicaLag, minTimeout) {
-		p.isFailed = true
+	waitingSince := p.lastAckAt
+	if p.synced < durable {
+		waitingSince = p.lagProbeAt
+	}
+	if now-waitingSince >= max(maxReplicaLag, minTimeout) {
+		p.markFailed()
 		monitor.ReportStall(p.Node)
 	} else if !p.isStalled && (now-max(p.lastAckAt, p.traffic.lastAckAt) >= max(stallTimeout, minTimeout) || !monitor.GetStatus(p.Node).IsReachable) {
 		p.isStalled = true

@@ -73,7 +73,7 @@ func (s *testSegment) recoverWithout(excluded ...topology.NodeID) (result *Recov
 	var recovery *Recovery
 	s.GetNode("d/1").Run(func() {
 		recovery = StartRecovery(s.GetNode("d/1").Env, testStream, s.descriptor)
-		recovery.Await(func(recovered Recovered, recoveryError error) { result, err = &recovered, recoveryError })
+		readRecoveredLog(recovery, func(recovered Recovered, recoveryError error) { result, err = &recovered, recoveryError })
 	})
 	s.RunFor(300 * time.Millisecond)
 	recovery.Stop()
@@ -81,12 +81,34 @@ func (s *testSegment) recoverWithout(excluded ...topology.NodeID) (result *Recov
 	return result, err
 }
 
+// readRecoveredLog reads the whole tail, and subtracts its chunks from Recovered.Flags.
+func readRecoveredLog(recovery *Recovery, done func(Recovered, error)) {
+	recovery.Await(func(recovered Recovered, err error) {
+		var readPage func(from protocol.Offset)
+		readPage = func(from protocol.Offset) {
+			if from == recovered.End {
+				done(recovered, err)
+				return
+			}
+			recovery.ReadTail(from, func(page []protocol.Chunk, err error) {
+				if err != nil {
+					readRecoveredLog(recovery, done)
+					return
+				}
+				recovered.Flags = recovered.Flags.Subtract(record.CountFlags(page))
+				readPage(page[len(page)-1].End())
+			})
+		}
+		readPage(recovered.Cut)
+	})
+}
+
 func requireRecovery(t *testing.T, s *testSegment, cut, end protocol.Offset, excluded ...topology.NodeID) Recovered {
 	t.Helper()
 	recovered, err := s.recoverWithout(excluded...)
 	require.NoError(t, err)
 	require.NotNil(t, recovered, "recovery is blocked")
-	require.Equal(t, []protocol.Offset{cut, end}, []protocol.Offset{recovered.Cut, recovered.GetEnd()})
+	require.Equal(t, []protocol.Offset{cut, end}, []protocol.Offset{recovered.Cut, recovered.End})
 	return *recovered
 }
 
@@ -151,7 +173,7 @@ func TestFencedWriterCannotCommit(t *testing.T) {
 }
 
 func TestRecoveryReturnsTailOfLongestReplica(t *testing.T) {
-	for name, chunkSize := range map[string]int{"inline": 100, "paged": maxTailReplyBytes} {
+	for name, chunkSize := range map[string]int{"inline": 100, "paged": TailPageBytes} {
 		t.Run(name, func(t *testing.T) {
 			s := openChosenSegment()
 			s.writeKeyframe(100)

@@ -26,8 +26,9 @@ type WriterObserver interface {
 
 // Writer sends the chunks of one segment to its replicas and commits them (S2).
 //
-// It never retransmits. A replica that misses an append fails, and the owner rolls (S5), so the
-// writer retains only uncommitted chunks. committed <= durable <= written.
+// It sends to each replica within a window of replicaWindowBytes, and never retransmits. A replica
+// that misses an append fails, and the owner rolls (S5), so the writer retains only chunks that are
+// uncommitted or unsent. committed <= durable <= written.
 type Writer struct {
 	pool     *WriterPool
 	observer WriterObserver
@@ -42,22 +43,47 @@ type Writer struct {
 	writeTimes  []time.Duration
 	isChosen    bool
 
-	lastSentAt, syncDelaysExpireAt time.Duration
+	syncDelaysExpireAt time.Duration
 }
 
-// Write sends chunk, which must start at GetWritten.
+// Write sends chunk, which must start at GetWritten, to each replica once its window has room.
 func (w *Writer) Write(chunk protocol.Chunk) {
 	if chunk.Offset != w.written {
 		panic(fmt.Sprintf("write to segment %v at offset=%d, expected offset=%d", w.key, chunk.Offset, w.written))
 	}
 	now := w.pool.env.Now()
-	for index := range w.replicas {
-		w.replicas[index].recordWrite(chunk, w.pool.sweepTime)
-	}
 	w.written = chunk.End()
 	w.uncommitted, w.writeTimes = append(w.uncommitted, chunk), append(w.writeTimes, now)
 	w.updateSyncDelays(now)
-	w.sendAppend([]protocol.Chunk{chunk}, now)
+	chunks := []protocol.Chunk{chunk}
+	for index := range w.replicas {
+		switch replica := &w.replicas[index]; {
+		case !replica.isActive():
+			w.sendToReplica(replica, nil, now) // A dropped replica still needs the watermark.
+		case len(replica.unsent) == 0 && replica.hasWindowRoom():
+			w.sendToReplica(replica, chunks, now)
+		default:
+			replica.unsent = append(replica.unsent, chunk)
+		}
+	}
+}
+
+// IsWindowFull reports whether chunks wait for the window of a responsive replica.
+func (w *Writer) IsWindowFull() bool {
+	return slices.ContainsFunc(w.replicas, func(replica replicaProgress) bool { return len(replica.unsent) > 0 && !replica.isStalled })
+}
+
+// ReleaseDurableChunks frees the chunks below GetDurable before MarkChosen, so that a large tail
+// needs bounded memory. Commit observers do not get them.
+func (w *Writer) ReleaseDurableChunks() {
+	chunks := w.takeDurableChunks()
+	w.writeTimes = w.writeTimes[len(chunks):]
+}
+
+func (w *Writer) takeDurableChunks() (chunks []protocol.Chunk) {
+	chunks, w.uncommitted = splitChunks(w.uncommitted, w.durable)
+	w.committedFlags = w.committedFlags.Add(record.CountFlags(chunks))
+	return chunks
 }
 
 // MarkChosen allows commits, since the record that names the segment is chosen. Later events go
@@ -74,7 +100,7 @@ func (w *Writer) Close() (uncommitted []protocol.Chunk) {
 	return w.uncommitted
 }
 
-// GetWritten returns the end of the chunks sent.
+// GetWritten returns the end of the chunks passed to Write.
 func (w *Writer) GetWritten() protocol.Offset { return w.written }
 
 // GetDurable returns the end of the chunks that a write quorum has synced.
@@ -91,7 +117,7 @@ func (w *Writer) GetUncommittedAge() time.Duration {
 	return w.pool.env.Now() - w.writeTimes[0]
 }
 
-// GetCommittedFlags counts the segment's chunks below GetCommitted.
+// GetCommittedFlags counts the segment's chunks below GetCommitted. It requires MarkChosen.
 func (w *Writer) GetCommittedFlags() record.FlagCounts { return w.committedFlags }
 
 // CountReplicas returns how many replicas acknowledge in time, and how many have failed.
@@ -106,21 +132,24 @@ func (w *Writer) CountReplicas() (responsiveCount, failedCount int) {
 	return responsiveCount, failedCount
 }
 
-func (w *Writer) sendAppend(chunks []protocol.Chunk, now time.Duration) {
-	w.lastSentAt = now
-	for index := range w.replicas {
-		w.sendToReplica(&w.replicas[index], chunks)
+func (w *Writer) fillWindow(replica *replicaProgress) {
+	for len(replica.unsent) > 0 && replica.hasWindowRoom() {
+		var chunks []protocol.Chunk
+		chunks, replica.unsent = splitChunks(replica.unsent, replica.unsent[0].End())
+		w.sendToReplica(replica, chunks, w.pool.env.Now())
 	}
 }
 
-func (w *Writer) sendToReplica(replica *replicaProgress, chunks []protocol.Chunk) {
-	if replica.isDropped {
-		chunks = nil // It would otherwise take the lease for expired.
+// sendToReplica sends the watermark, and chunks, which may be empty.
+func (w *Writer) sendToReplica(replica *replicaProgress, chunks []protocol.Chunk, now time.Duration) {
+	if replica.isFailed {
+		return
 	}
-	if !replica.isFailed {
-		replica.traffic.sentCount += float64(len(chunks))
-		w.pool.env.Router.Send(replica.Node, &Append{Key: w.key, Start: w.start, Boot: replica.Boot, Watermark: w.committed, Chunks: chunks, MaxSyncDelay: replica.syncDelay})
+	for _, chunk := range chunks {
+		replica.recordSend(chunk, w.pool.sweepTime)
 	}
+	replica.lastSentAt = now
+	w.pool.env.Router.Send(replica.Node, &Append{Key: w.key, Start: w.start, Boot: replica.Boot, Watermark: w.committed, Chunks: chunks, MaxSyncDelay: replica.syncDelay})
 }
 
 func (w *Writer) handleAck(node topology.NodeID, ack *AppendAck) {
@@ -132,10 +161,11 @@ func (w *Writer) handleAck(node topology.NodeID, ack *AppendAck) {
 	case AppendFenced:
 		w.observer.HandleFence()
 	case AppendFailed:
-		w.replicas[index].isFailed = true
+		w.replicas[index].markFailed()
 	case AppendSynced:
 		w.replicas[index].hasReaders = ack.HasReaders
-		w.replicas[index].recordAck(w.pool.peers, ack.Synced, w.written, w.pool.sweepTime)
+		w.replicas[index].recordAck(w.pool.peers, ack.Synced, w.pool.sweepTime)
+		w.fillWindow(&w.replicas[index])
 		if durable := w.findQuorumOffset(); durable > w.durable {
 			w.durable = durable
 			w.commitDurableChunks()
@@ -160,19 +190,16 @@ func (w *Writer) commitDurableChunks() {
 	env := w.pool.env
 	env.Metrics.Add(&committedBytes, int(w.durable-w.committed))
 	w.committed = w.durable
-	var chunks []protocol.Chunk
-	chunks, w.uncommitted = splitChunks(w.uncommitted, w.committed)
-	now := env.Now()
-	for index, chunk := range chunks {
-		w.committedFlags.Include(chunk.Flags)
-		env.Metrics.Observe(&commitLatency, now-w.writeTimes[index])
+	chunks, now := w.takeDurableChunks(), env.Now()
+	for _, writeTime := range w.writeTimes[:len(chunks)] {
+		env.Metrics.Observe(&commitLatency, now-writeTime)
+		w.pool.commitLatency = max(w.pool.commitLatency, now-writeTime)
 	}
-	w.pool.commitLatency = max(w.pool.commitLatency, now-w.writeTimes[0])
 	w.writeTimes = w.writeTimes[len(chunks):]
 	w.pool.feed.publishCommit(w.key, chunks)
 	for index := range w.replicas {
 		if replica := &w.replicas[index]; replica.hasReaders && replica.Node != env.Self {
-			w.sendToReplica(replica, nil)
+			w.sendToReplica(replica, nil, now)
 		}
 	}
 }
@@ -180,11 +207,11 @@ func (w *Writer) commitDurableChunks() {
 func (w *Writer) runSweep(now time.Duration) {
 	for index := range w.replicas {
 		replica := &w.replicas[index]
-		replica.checkHealth(w.pool, w.written)
+		replica.checkHealth(w.pool, w.durable)
 		replica.checkCongestion(w.pool.peers, w.written, w.pool.sweepTime)
-	}
-	if now-w.lastSentAt >= RenewalInterval {
-		w.sendAppend(nil, now)
+		if now-replica.lastSentAt >= RenewalInterval {
+			w.sendToReplica(replica, nil, now)
+		}
 	}
 	w.observer.HandleTick()
 }

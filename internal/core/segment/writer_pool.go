@@ -55,10 +55,12 @@ func (p *WriterPool) OpenWriter(stream string, open record.Descriptor, observer 
 		start: open.Start, committed: open.Start, durable: open.Start, written: open.Start,
 	}
 	for _, replica := range open.Replicas {
-		w.replicas = append(w.replicas, replicaProgress{Replica: replica, traffic: p.getTraffic(replica.Node), synced: open.Start, hasReaders: true})
+		w.replicas = append(w.replicas, replicaProgress{Replica: replica, traffic: p.getTraffic(replica.Node), synced: open.Start, sent: open.Start, hasReaders: true})
 	}
 	p.feed.localWriters.Set(w.key, w)
-	w.sendAppend(nil, p.env.Now())
+	for index := range w.replicas {
+		w.sendToReplica(&w.replicas[index], nil, p.env.Now())
+	}
 	p.scheduleSweep()
 	return w
 }

@@ -57,7 +57,7 @@ func getHTTPStatus(code protocol.Code) int {
 	case protocol.CodeInternal, protocol.CodeDataLoss:
 		return http.StatusInternalServerError
 	}
-	if code.IsRetryable() {
+	if code.IsRetryable() || code == protocol.CodeOutcomeUnknown {
 		return http.StatusServiceUnavailable
 	}
 	return http.StatusBadRequest

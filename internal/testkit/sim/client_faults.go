@@ -91,11 +91,11 @@ func (f *injector) endSession(*world.Node) {
 }
 
 func (f *injector) requestEnd(node *world.Node) {
-	f.endStream(node, f.drawStream().Stream, f.trackRequest(node))
+	f.endStream(node, f.drawStream().Stream, 0, f.trackRequest(node))
 }
 
 func (f *injector) requestDelete(node *world.Node) {
-	f.deleteStream(node, f.drawStream().Stream, f.trackRequest(node))
+	f.deleteStream(node, f.drawStream().Stream, 0, f.trackRequest(node))
 }
 
 func (f *injector) requestTrim(node *world.Node) {

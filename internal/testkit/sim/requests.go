@@ -57,14 +57,14 @@ func (c *Cluster) readStream(node *world.Node, stream *oracle.Stream, done func(
 	})
 }
 
-func (c *Cluster) endStream(node *world.Node, stream *oracle.Stream, done func(error)) {
+func (c *Cluster) endStream(node *world.Node, stream *oracle.Stream, epoch protocol.Epoch, done func(error)) {
 	done = c.traceRequest(node, stream, "end", stream.ObserveEnd(), done)
-	c.runOnEngine(node, func(e *engine.Engine) { e.Ingest.EndStream(stream.Name, 0, done) })
+	c.runOnEngine(node, func(e *engine.Engine) { e.Ingest.EndStream(stream.Name, epoch, done) })
 }
 
-func (c *Cluster) deleteStream(node *world.Node, stream *oracle.Stream, done func(error)) {
+func (c *Cluster) deleteStream(node *world.Node, stream *oracle.Stream, epoch protocol.Epoch, done func(error)) {
 	done = c.traceRequest(node, stream, "delete", stream.ObserveDelete(), done)
-	c.runOnEngine(node, func(e *engine.Engine) { e.Ingest.DeleteStream(stream.Name, 0, done) })
+	c.runOnEngine(node, func(e *engine.Engine) { e.Ingest.DeleteStream(stream.Name, epoch, done) })
 }
 
 func (c *Cluster) trimStream(node *world.Node, stream *oracle.Stream, start protocol.Offset, done func(error)) {

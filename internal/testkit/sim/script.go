@@ -36,6 +36,8 @@ var scriptCommands = map[string]func(*scriptStep) string{
 	"delete":     (*scriptStep).requestDelete,
 	"trim":       (*scriptStep).requestTrim,
 
+	"await-request": (*scriptStep).awaitRequest,
+
 	"add-node":     (*scriptStep).addNodes,
 	"remove-node":  (*scriptStep).removeNodes,
 	"declare-lost": (*scriptStep).declareLost,
@@ -79,6 +81,8 @@ type scriptState struct {
 	connections map[string]*connection
 	snapshots   map[*world.Node]world.DiskImage
 	packetRules []*packetRule
+	// requestResult is that of the latest command that called awaitResult.
+	requestResult *string
 }
 
 // scriptStep is one parsed command.
@@ -180,10 +184,15 @@ func (s *scriptStep) takeOffset() protocol.Offset {
 
 // awaitResult runs start, and then the world until start's completion is called or the step times out.
 func (s *scriptStep) awaitResult(start func(done func(result string))) string {
-	result := resultPending
-	start(func(final string) { result = final })
-	s.RunUntil(s.deadline-s.Now(), func() bool { return result != resultPending })
-	return result
+	result := new(resultPending)
+	s.requestResult = result
+	start(func(final string) { *result = final })
+	return s.awaitRequest()
+}
+
+func (s *scriptStep) awaitRequest() string {
+	s.RunUntil(s.deadline-s.Now(), func() bool { return *s.requestResult != resultPending })
+	return *s.requestResult
 }
 
 func (s *scriptStep) awaitError(start func(done func(error))) string {

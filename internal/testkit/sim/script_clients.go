@@ -95,12 +95,16 @@ func (s *scriptStep) followStream() string {
 	return s.awaitResult(poll)
 }
 
+func (s *scriptStep) takeEpoch() protocol.Epoch {
+	return protocol.Epoch(must(strconv.ParseUint(s.takeOption("epoch", "0"), 10, 64)))
+}
+
 func (s *scriptStep) requestEnd() string {
-	return s.awaitError(func(done func(error)) { s.endStream(s.getFirstNode(), s.stream, done) })
+	return s.awaitError(func(done func(error)) { s.endStream(s.getFirstNode(), s.stream, s.takeEpoch(), done) })
 }
 
 func (s *scriptStep) requestDelete() string {
-	return s.awaitError(func(done func(error)) { s.deleteStream(s.getFirstNode(), s.stream, done) })
+	return s.awaitError(func(done func(error)) { s.deleteStream(s.getFirstNode(), s.stream, s.takeEpoch(), done) })
 }
 
 func (s *scriptStep) requestTrim() string {

@@ -14,8 +14,8 @@ func TestTakeoverOutlastsSlowDisks(t *testing.T) {
 	`)
 }
 
-func TestNewStreamStartsInTwoLeaseRounds(t *testing.T) {
-	runScript(t, 3, `connect a wait=45ms => resumed=0`)
+func TestNewStreamStartsInThreeLeaseRounds(t *testing.T) {
+	runScript(t, 3, `connect a wait=65ms => resumed=0 # The read for the session, Prepare and Accept.`)
 }
 
 func TestTailCopyDoesNotDependOnOnePeer(t *testing.T) {

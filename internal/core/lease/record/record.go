@@ -45,7 +45,7 @@ type SessionAttributes struct {
 // The zero value is the record of a stream that never existed.
 type Record struct {
 	Revision Revision `cbor:"1,keyasint"`
-	// Owner is the node that proposed the record.
+	// Owner is the node that serves, or last served, an encoder. A node that only seals leaves it.
 	Owner   topology.NodeID `cbor:"2,keyasint,omitempty"`
 	Session SessionID       `cbor:"3,keyasint,omitempty"`
 	Attempt uint32          `cbor:"4,keyasint,omitempty"`

@@ -78,13 +78,23 @@ var leaseMutants = []Mutant{
 		Replacement: "vote.next.Promised = max(current.Promised, request.Epoch)",
 	},
 	{
-		Name: "L4 only the highest record refuses for good", File: "core/lease/proposer.go", Test: "core/lease.TestRefusalByLowerRecordIsNotFinal",
+		Name: "L4 only the highest record refuses", File: "core/lease/proposer.go", Test: "core/lease.TestRefusalByLowerRecordIsNotFinal",
 		Original:    "claim.IsRefusedBy(vote.Record)",
 		Replacement: "replies.countReplies(func(r *roundReply) bool { return claim.IsRefusedBy(decodeValue[record.Record](r.State.Value)) }) > 0",
 	},
 	{
+		Name: "L4 only a chosen record refuses for good", File: "core/ingest/takeover.go", Test: "testkit/sim.TestRefusalOfASessionIsFinal",
+		Original:    "!vote.IsFinal &&",
+		Replacement: "false &&",
+	},
+	{
+		Name: "L4 only a chosen record refuses an end", File: "core/ingest/administration.go", Test: "testkit/sim.TestConflictOfADeletionIsFinal",
+		Original:    "snapshot.IsChosen && claim",
+		Replacement: "claim",
+	},
+	{
 		Name: "L4 raise the token's epoch", File: "core/ingest/takeover.go", Test: "testkit/sim.TestSessionOvertakesTheUnchosenRecordOfAnother",
-		Original:    "if vote.Record.Session == t.claim.Session {",
+		Original:    "if t.base.Session == t.claim.Session {",
 		Replacement: "if false {",
 	},
 	{

@@ -93,18 +93,18 @@ var segmentMutants = []Mutant{
 		Replacement: "cut",
 	},
 	{
-		Name: "S4 the tail keeps its epochs", File: "core/ingest/opening.go", Test: "testkit/sim.TestBackToBackTakeoversKeepChunksAboveTheWatermark",
-		Original:    "o.writer.Write(chunk)",
-		Replacement: "chunk.Epoch = o.epoch; o.writer.Write(chunk)",
+		Name: "S4 the tail keeps its epochs", File: "core/ingest/takeover_tail.go", Test: "testkit/sim.TestBackToBackTakeoversKeepChunksAboveTheWatermark",
+		Original:    "t.writer.Write(chunk)",
+		Replacement: "chunk.Epoch = t.epoch; t.writer.Write(chunk)",
 	},
 	{
-		Name: "S4 the tail is durable before the proposal", File: "core/ingest/opening.go", Test: "testkit/sim.TestTailIsDurableBeforeItsRecordIsProposed",
-		Original:    " && o.writer.GetDurable() >= o.recovered.GetEnd()",
-		Replacement: "",
+		Name: "S4 the tail is durable before the proposal", File: "core/ingest/takeover_tail.go", Test: "testkit/sim.TestTailIsDurableBeforeItsRecordIsProposed",
+		Original:    "case c.durable == t.recovered.End:",
+		Replacement: "case c.written == t.recovered.End:",
 	},
 	{
 		Name: "S4 confirm a data loss", File: "core/ingest/takeover.go", Test: "testkit/sim.TestMovedTailIsNotReportedAsDataLoss",
-		Original:    "case snapshot.Promised > epoch:",
+		Original:    "case snapshot.Promised > t.epoch:",
 		Replacement: "case false:",
 	},
 	{

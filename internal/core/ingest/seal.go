@@ -1,0 +1,53 @@
+package ingest
+
+import (
+	"github.com/covey-live/baton/internal/core/lease"
+	"github.com/covey-live/baton/internal/core/lease/record"
+	"github.com/covey-live/baton/internal/core/segment"
+	"github.com/covey-live/baton/protocol"
+)
+
+// recordChange is what a takeover without an encoder does besides the seal.
+type recordChange struct {
+	// apply may be nil.
+	apply        func(*record.Record)
+	tailFallback tailFallback
+}
+
+// sealStream takes a stream over without an encoder, seals it and applies change.
+func (s *Service) sealStream(stream string, snapshot lease.Snapshot, claim lease.Claim, change recordChange, done func(record.Record, error)) *takeover {
+	goal := &sealGoal{service: s, stream: stream, applyChange: change.apply, done: done}
+	t := &takeover{Service: s, goal: goal, stream: stream, claim: claim, tailFallback: change.tailFallback}
+	t.raiseEpoch(snapshot.Promised, t.isConditional())
+	// Trims and deletions must work while every disk is full.
+	t.start(snapshot.Record.Open, s.checkLeaseQuorum)
+	return t
+}
+
+// sealGoal is the takeoverGoal of sealStream. It keeps the owner, the session and the attempt.
+type sealGoal struct {
+	service     *Service
+	stream      string
+	applyChange func(*record.Record)
+	done        func(record.Record, error)
+	// mayTakeEffect is set once some acceptor may hold a record with the change.
+	mayTakeEffect bool
+}
+
+func (*sealGoal) needsOpenSegment(record.Record) bool { return false }
+
+func (g *sealGoal) completeRecord(next *record.Record, _ protocol.Offset, _ *segment.Writer) {
+	if g.applyChange != nil {
+		g.applyChange(next)
+	}
+}
+
+func (g *sealGoal) handleRejectedProposal() { g.mayTakeEffect = true }
+
+func (g *sealGoal) handleTakeover(chosen record.Record, err error) {
+	if err != nil && g.mayTakeEffect {
+		err = protocol.MarkOutcomeUnknown(err)
+	}
+	g.service.moveDescriptors(g.stream, chosen.Sealed, func(protocol.Offset) {})
+	g.done(chosen, err)
+}

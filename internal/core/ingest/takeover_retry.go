@@ -1,0 +1,121 @@
+package ingest
+
+import (
+	"time"
+
+	"github.com/covey-live/baton/internal/core/lease"
+	"github.com/covey-live/baton/protocol"
+)
+
+const (
+	// quorumTimeout limits the wait for promises and fence replies, so that a refusal reaches the
+	// encoder within 2 s. Time spent on a competitor or on a tail that makes progress does not count.
+	quorumTimeout = 1500 * time.Millisecond
+	// These limit a backoff before jitter, which doubles it at most.
+	minBackoff = 120 * time.Millisecond
+	maxBackoff = 2 * lease.RoundTimeout
+	// maxRetryCount bounds a takeover that has a quorum and still never completes.
+	maxRetryCount = 8
+)
+
+// raiseEpoch picks an epoch above promised. Nodes that may compete pick at random, so that they do
+// not split the promises of one epoch.
+func (t *takeover) raiseEpoch(promised protocol.Epoch, mayCompete bool) {
+	t.epoch = max(t.epoch, promised) + 1
+	if mayCompete {
+		t.epoch += protocol.Epoch(t.env.Random.IntN(maxEpochStride))
+	}
+}
+
+// isConditional reports a takeover that many nodes may start at once, and that any of them can finish.
+func (t *takeover) isConditional() bool { return t.claim.Observed != nil }
+
+// retry continues in next, statePrepare or stateBackOff, with an epoch above promised. A conditional
+// takeover yields to a higher epoch, unless that would waste a large copy.
+func (t *takeover) retry(promised protocol.Epoch, next takeoverState) {
+	switch {
+	case t.isConditional() && promised > t.epoch && !t.hasLargeTailCopy():
+		t.fail(protocol.Errorf(protocol.CodeConflict, "stream %q is being taken over with epoch=%d", t.stream, promised))
+	case t.retryCount == maxRetryCount:
+		t.fail(protocol.Errorf(protocol.CodeUnavailable, "node %s did not complete a takeover of stream %q in %d retries", t.env.Self, t.stream, maxRetryCount))
+	default:
+		t.retryCount++
+		t.env.Metrics.Add(&takeoverRetries, 1)
+		t.raiseEpoch(promised, t.isConditional() || next == stateBackOff)
+		t.enterState(next)
+	}
+}
+
+// retryUnlessTimedOut follows a step that too few nodes answered.
+func (t *takeover) retryUnlessTimedOut(promised protocol.Epoch) {
+	if t.isTimedOut {
+		t.fail(t.explainTimeout())
+		return
+	}
+	t.retry(promised, statePrepare)
+}
+
+func (t *takeover) retryProposal(vote lease.Vote) {
+	t.closeWriter()
+	t.goal.handleRejectedProposal()
+	if vote.Outcome == lease.NoQuorum {
+		t.retryUnlessTimedOut(vote.Promised)
+		return
+	}
+	t.retry(vote.Promised, stateBackOff)
+}
+
+func (t *takeover) retryAfterSupersededSegment() {
+	t.fenceSegment(nil)
+	t.restartQuorumTimer()
+	t.retry(0, statePrepare)
+}
+
+// onBackOff lets a competing takeover finish its two rounds.
+func (t *takeover) onBackOff() {
+	t.quorumTimer.Stop()
+	hasLeft, backoff := t.watchState(), min(max(minBackoff, 2*t.roundDuration), maxBackoff)
+	if t.isConditional() {
+		backoff *= 2 // No encoder waits, and the competitor does the same work.
+	}
+	t.env.AfterFunc(t.env.AddJitter(backoff), func() {
+		if !hasLeft() {
+			t.restartQuorumTimer()
+			t.enterState(statePrepare)
+		}
+	})
+}
+
+func (t *takeover) restartQuorumTimer() {
+	if t.quorumTimer != nil {
+		t.quorumTimer.Stop()
+	}
+	t.isTimedOut, t.quorumTimer = false, t.env.AfterFunc(quorumTimeout, t.handleQuorumTimeout)
+}
+
+// handleQuorumTimeout lets a state that has a timeout of its own finish.
+func (t *takeover) handleQuorumTimeout() {
+	t.isTimedOut = true
+	hasOwnTimeout := t.state != statePrepare && t.state != stateRecoverLog && t.state != stateConfirmRefusal
+	if hasOwnTimeout || t.lease.IsAwaitingSyncs(t.stream) {
+		t.quorumTimer = t.env.AfterFunc(quorumTimeout, t.handleQuorumTimeout)
+		return
+	}
+	t.fail(t.explainTimeout())
+}
+
+func (t *takeover) explainTimeout() error {
+	switch t.state {
+	case stateRecoverLog:
+		awaited := t.recovery.ListAwaitedNodes()
+		t.recordAwaitedNodes(awaited)
+		return protocol.Errorf(protocol.CodeNoQuorum, "recovery of stream %q awaits the replicas %v of segment %v", t.stream, awaited, t.recovery.GetSegmentID())
+	case stateWriteTail:
+		return t.newWriteQuorumError(t.stream)
+	case stateConfirmRefusal:
+		return protocol.Errorf(protocol.CodeUnavailable, "revision %v of stream %q is not yet known to be chosen", t.base.Revision, t.stream)
+	default:
+		return protocol.Errorf(protocol.CodeNoQuorum, "node %s won no majority of the acceptors %v of stream %q within %v",
+			t.env.Self, t.lease.GetAcceptors(t.stream), t.stream, quorumTimeout)
+	}
+}

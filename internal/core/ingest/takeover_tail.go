@@ -1,0 +1,163 @@
+package ingest
+
+import (
+	"errors"
+
+	"github.com/covey-live/baton/internal/core/lease/record"
+	"github.com/covey-live/baton/internal/core/segment"
+	"github.com/covey-live/baton/protocol"
+)
+
+// tailFallback says what a takeover does if no write quorum can take the tail (S4). Trims and
+// deletions must not need one, because they are what frees full disks.
+type tailFallback uint8
+
+const (
+	failTakeover tailFallback = iota
+	// leaveSegmentOpen leaves the tail to a later takeover.
+	leaveSegmentOpen
+	// discardTail seals the segment at its end. The same record must trim it.
+	discardTail
+)
+
+// awaitsTailCopy reports a record that leaveSegmentOpen produced: its open segment is fenced.
+func awaitsTailCopy(latest record.Record) bool {
+	return latest.Open != nil && latest.Open.ID.Epoch < latest.Revision.Epoch
+}
+
+// tailCopy is the new segment that receives a recovered tail, page by page (S4).
+//
+// A later epoch of the same takeover may still list it. If that epoch's Prepare finds the same open
+// segment, no record has been or will be chosen that abandons the copy, so no node has deleted it (S7).
+type tailCopy struct {
+	segment      record.Descriptor
+	baseRevision record.Revision
+	// flags counts the chunks below written.
+	written, durable protocol.Offset
+	flags            record.FlagCounts
+	isLarge          bool
+}
+
+func (t *takeover) hasLargeTailCopy() bool { return t.tailCopy != nil && t.tailCopy.isLarge }
+
+func (t *takeover) discardTailCopy() {
+	t.closeWriter()
+	t.tailCopy = nil
+}
+
+// planTailCopy returns the state that follows the recovery. It discards a copy that does not fit
+// the recovered tail, or that is incomplete and closed.
+func (t *takeover) planTailCopy() takeoverState {
+	if c, end := t.tailCopy, t.recovered.End; c != nil && c.segment.Start == t.recovered.Cut && c.written <= end && (t.writer != nil || c.durable == end) {
+		return stateWriteTail
+	}
+	if t.discardTailCopy(); t.recovered.HasTail() {
+		return stateReadTail
+	}
+	return statePropose
+}
+
+// onReadTail reads the next page of the tail, and writes it.
+func (t *takeover) onReadTail() {
+	hasLeft, from := t.watchState(), t.recovered.Cut
+	if t.tailCopy != nil {
+		from = t.tailCopy.written
+	}
+	t.recovery.ReadTail(from, func(page []protocol.Chunk, err error) {
+		switch {
+		case hasLeft():
+		case errors.Is(err, segment.ErrSuperseded):
+			t.retryAfterSupersededSegment()
+		case err != nil:
+			t.restartQuorumTimer()
+			t.retry(0, statePrepare)
+		case t.tailCopy != nil || t.openTailCopy():
+			t.writePage(page)
+			t.enterState(stateWriteTail)
+		case t.tailFallback == failTakeover:
+			t.fail(t.newWriteQuorumError(t.stream))
+		default:
+			t.enterState(statePropose)
+		}
+	})
+}
+
+// openTailCopy reports false if there is no write quorum.
+func (t *takeover) openTailCopy() bool {
+	replicas, cut := t.chooseReplicas(true), t.recovered.Cut
+	if replicas == nil {
+		return false
+	}
+	t.env.Metrics.Add(&tailCopies, 1)
+	t.tailCopy = &tailCopy{
+		segment:      record.Descriptor{ID: t.getRevision(), Start: cut, Replicas: replicas},
+		baseRevision: t.base.Revision, written: cut, durable: cut, isLarge: t.recovered.HasLargeTail(),
+	}
+	t.writer = t.writers.OpenWriter(t.stream, t.tailCopy.segment, t)
+	return true
+}
+
+func (t *takeover) writePage(page []protocol.Chunk) {
+	t.writer.ReleaseDurableChunks()
+	for _, chunk := range page { // S4: the tail keeps its epochs
+		t.writer.Write(chunk)
+		t.tailCopy.flags.Include(chunk.Flags)
+	}
+	t.tailCopy.written = t.writer.GetWritten()
+}
+
+// onWriteTail waits until the writer has room for another page, or the whole tail is durable. Each
+// event of the writer runs it again.
+func (t *takeover) onWriteTail() {
+	c := t.tailCopy
+	switch {
+	case c.durable == t.recovered.End: // S4: durable before the proposal
+		t.enterState(statePropose)
+	case t.countUsableReplicas() < record.WriteQuorum:
+		if t.discardTailCopy(); c.isLarge {
+			t.restartQuorumTimer()
+		}
+		t.retryUnlessTimedOut(0)
+	case c.written < t.recovered.End && c.written-c.durable < 2*segment.TailPageBytes && !t.writer.IsWindowFull():
+		t.enterState(stateReadTail)
+	}
+}
+
+// countUsableReplicas leaves out stalled replicas only while a change of replicas loses nothing and
+// can still meet quorumTimeout.
+func (t *takeover) countUsableReplicas() int {
+	responsiveCount, failedCount := t.writer.CountReplicas()
+	if c := t.tailCopy; t.isTimedOut || c.isLarge {
+		return len(c.segment.Replicas) - failedCount
+	}
+	return responsiveCount
+}
+
+// HandleProgress implements segment.WriterObserver.
+func (t *takeover) HandleProgress() {
+	if t.state == statePropose {
+		return
+	}
+	t.tailCopy.durable = t.writer.GetDurable()
+	if t.tailCopy.isLarge {
+		t.restartQuorumTimer()
+	}
+	t.HandleTick()
+}
+
+// HandleTick implements segment.WriterObserver.
+func (t *takeover) HandleTick() {
+	if t.state == stateWriteTail {
+		t.onWriteTail()
+	}
+}
+
+// HandleFence implements segment.WriterObserver.
+func (t *takeover) HandleFence() {
+	if t.state == statePropose {
+		t.goal.handleRejectedProposal()
+	}
+	t.fenceSegment(nil)
+	t.closeWriter()
+	t.retry(0, stateBackOff)
+}

@@ -1,0 +1,64 @@
+package segment
+
+import (
+	"errors"
+	"time"
+
+	"github.com/covey-live/baton/internal/core/env"
+	"github.com/covey-live/baton/protocol"
+)
+
+const (
+	// A page of a large tail is requested again with twice the timeout, up to maxPageTimeout, which
+	// allows 0.7 Mbit/s.
+	maxPageTimeout   = 24 * time.Second
+	busyPollInterval = 200 * time.Millisecond
+)
+
+// ErrTailUnreadable reports that the longest replica did not supply a page of its tail.
+var ErrTailUnreadable = errors.New("the longest replica did not supply its tail")
+
+// ReadTail passes the next page of the tail, which starts at from, to done. It requires a result of
+// Await whose End is above from. It waits for as long as the replica serves other recoveries.
+//
+// After ErrTailUnreadable the replicas are asked for their verified lengths, so the next Await may
+// have another result.
+func (r *Recovery) ReadTail(from protocol.Offset, done func([]protocol.Chunk, error)) {
+	if chunks := selectChunks(r.replies[r.longestIndex].Uncommitted, from, r.result.End); len(chunks) > 0 {
+		r.env.Post(func() { done(chunks, nil) })
+		return
+	}
+	request := &ReadTail{Key: r.key, From: from, End: r.result.End}
+	if r.result.HasLargeTail() {
+		request.RecoveryID = r.id
+	}
+	sentAt := r.env.Now()
+	env.Call(r.env.Router, r.segment.Replicas[r.longestIndex].Node, request, r.pageTimeout, func(_ env.Sender, reply *ReadTailReply, err error) {
+		if err != nil {
+			reply = &ReadTailReply{}
+		}
+		switch {
+		case r.isStopped:
+		case err != nil && r.result.HasLargeTail() && r.pageTimeout < maxPageTimeout:
+			r.pageTimeout = min(2*r.pageTimeout, maxPageTimeout)
+			r.ReadTail(from, done)
+		case reply.IsSuperseded:
+			done(nil, ErrSuperseded)
+		case reply.IsBusy:
+			r.resendTimer = r.env.AfterFunc(busyPollInterval, func() { r.ReadTail(from, done) })
+		case len(reply.Chunks) == 0:
+			r.restartWithVerification()
+			done(nil, ErrTailUnreadable)
+		default:
+			r.pageTimeout = min(max(recoveryCallTimeout, 2*(r.env.Now()-sentAt)), maxPageTimeout)
+			done(reply.Chunks, nil)
+		}
+	})
+}
+
+func (r *Recovery) restartWithVerification() {
+	r.round++
+	r.result = nil
+	clear(r.replies)
+	r.sendFences()
+}

@@ -1,0 +1,71 @@
+package segment
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/covey-live/baton/internal/core/lease/record"
+	"github.com/covey-live/baton/protocol"
+)
+
+// writeBacklog writes chunks of 1 MiB in one event, as a roll does.
+func (s *testSegment) writeBacklog(chunkCount int) {
+	chunk := protocol.NewChunk(0, make([]byte, 1<<20))
+	s.GetNode("a/1").Run(func() {
+		for range chunkCount {
+			chunk.Offset = s.writer.GetWritten()
+			s.writer.Write(chunk)
+		}
+	})
+}
+
+func TestBacklogStaysWithinTheWindowAndFailsNoSlowReplica(t *testing.T) {
+	s := openChosenSegment()
+	for _, node := range s.Nodes {
+		node.Disk.ChunkSyncLatency = maxReplicaLag / 2
+	}
+	s.writeBacklog(32)
+	require.True(t, s.RunUntil(time.Minute, func() bool {
+		for _, replica := range s.replicas {
+			if stored, found := replica.segments.Get(s.writer.key); found {
+				require.LessOrEqual(t, int(stored.written-stored.synced), replicaWindowBytes)
+			}
+		}
+		return s.writer.GetCommitted() == 32<<20
+	}))
+	_, failedCount := s.writer.CountReplicas()
+	require.Zero(t, failedCount)
+}
+
+func TestUnchosenSegmentRetainsBoundedChunks(t *testing.T) {
+	s := openTestSegment()
+	s.Network.Block("a/1", "c/1")
+	s.writeBacklog(24)
+	s.RunFor(time.Second)
+	s.writer.ReleaseDurableChunks()
+	require.Empty(t, s.writer.uncommitted)
+	stored, _ := s.replicas["b/1"].segments.Get(s.writer.key)
+	require.Equal(t, maxRetainedBytes, protocol.CountPayloadBytes(stored.uncommitted))
+
+	s.Network.Latency = time.Millisecond
+	requireRecovery(t, s, 0, 24<<20, "a/1") // The store supplies the rest.
+}
+
+func TestReplicaLimitsItsTailReservations(t *testing.T) {
+	s := openTestSegment()
+	replica := s.replicas["b/1"]
+	getKey := func(index int) record.SegmentKey {
+		return record.SegmentKey{Stream: string(rune('a' + index)), ID: s.descriptor.ID}
+	}
+	for index := range maxTailReservations {
+		require.True(t, replica.reserveTail(getKey(index), 1))
+	}
+	require.False(t, replica.reserveTail(getKey(0), 2))
+	require.False(t, replica.reserveTail(getKey(maxTailReservations), 1))
+	replica.ReleaseSegment(getKey(0))
+	require.True(t, replica.reserveTail(getKey(maxTailReservations), 1))
+	s.RunFor(tailReservationLifetime)
+	require.True(t, replica.reserveTail(getKey(1), 2))
+}

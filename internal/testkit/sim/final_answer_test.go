@@ -1,0 +1,46 @@
+package sim_test
+
+import "testing"
+
+func TestRefusalOfASessionIsFinal(t *testing.T) {
+	for code, request := range map[string]string{"stream_ended": "end c", "session_replaced": "connect c encoder=second"} {
+		t.Run(code, func(t *testing.T) {
+			runScript(t, 3, sealedStream+`
+				drop acceptRequest from=c
+				`+request+` wait=100ms => pending # Only c has the record.
+				restart c
+				run 2s
+				heal
+				connect c => `+code+`
+				isolate c
+				connect a => `+code+`
+			`)
+		})
+	}
+}
+
+func TestConflictOfADeletionIsFinal(t *testing.T) {
+	runScript(t, 3, sealedStream+`
+		drop acceptRequest from=c
+		connect c encoder=second wait=100ms => pending # Only c has the new session.
+		restart c
+		run 2s
+		heal
+		delete c epoch=1 => conflict
+		isolate c
+		delete a epoch=1 => conflict
+		read a => [0, 100)
+	`)
+}
+
+func TestDeletionThatTookEffectIsNoConflict(t *testing.T) {
+	runScript(t, 3, sealedStream+`
+		delete c epoch=1 wait=45ms => pending
+		drop roundReply to=c # The deletion is chosen, and c does not learn it.
+		run 50ms
+		connect a encoder=second => resumed=100
+		heal
+		await-request => outcome_unknown
+		read a => [100, 100)
+	`)
+}

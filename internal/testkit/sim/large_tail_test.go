@@ -1,0 +1,96 @@
+package sim
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/covey-live/baton/internal/core/cluster/topology"
+	"github.com/covey-live/baton/internal/core/segment"
+	"github.com/covey-live/baton/internal/testkit/sim/world"
+	"github.com/covey-live/baton/protocol"
+)
+
+const (
+	largeTailBytes  = 48 << 20
+	resumeLargeTail = " => resumed=50331648"
+)
+
+// startLargeTail leaves a/1 with the only copy of an open segment. Round trips take 400 ms, so a copy
+// of one page per round trip outlasts every timeout of a takeover, a reader and a lease.
+func startLargeTail() *scriptState {
+	state := startScript(1, 5, "fill-disk c d e\nrun 3s\nconnect a => resumed=0\nrecord => sealed=0 owner=a replicas=[a b]")
+	for end := 1 << 20; end <= largeTailBytes; end += 1 << 20 {
+		state.runLine(fmt.Sprintf("append a bytes=%d => acked=%d", 1<<20, end))
+	}
+	for _, node := range state.Nodes {
+		node.Disk.IsFull = false
+	}
+	state.continueScript("restart a\nwipe b\nrun 1s")
+	state.Network.Latency = 200 * time.Millisecond
+	return state
+}
+
+func (s *scriptState) requireTailCopyCount(t *testing.T, expected int) {
+	t.Helper()
+	require.Equal(t, expected, s.GetCounter("baton_tail_copies_total"))
+	s.Network.Latency = world.DefaultLatency
+	s.runLine(fmt.Sprintf("read e wait=20s => [0, %d)", largeTailBytes))
+}
+
+func TestLargeTailIsPaced(t *testing.T) {
+	state := startLargeTail()
+	var maxUnacked protocol.Offset
+	acked := map[topology.NodeID]protocol.Offset{}
+	state.Network.Filter = func(packet world.Packet) world.Action {
+		switch message := packet.Message.(type) {
+		case *segment.AppendAck:
+			acked[packet.From.Node] = message.Synced
+		case *segment.Append:
+			for _, chunk := range message.Chunks {
+				maxUnacked = max(maxUnacked, chunk.End()-acked[packet.To])
+			}
+		}
+		return world.Deliver
+	}
+	state.runLine("connect a wait=30s" + resumeLargeTail)
+	require.LessOrEqual(t, int(maxUnacked), 8<<20)
+	state.requireTailCopyCount(t, 1)
+}
+
+func TestLargeTailCopyOutlivesRetriesAndReaders(t *testing.T) {
+	state := startLargeTail()
+	nodes := []string{"d", "d", "c", "e", "a", "b"}
+	for attempt := 0; ; attempt++ {
+		require.Less(t, attempt, 20, "the encoder never resumes")
+		node := nodes[attempt%len(nodes)]
+		if result, _ := state.runCommand("connect " + node + " wait=1500ms"); " => "+result == resumeLargeTail {
+			state.requireTailCopyCount(t, 1)
+			require.Greater(t, attempt, len(nodes), "the copy ended before every node had a Hello")
+			return
+		}
+		state.continueScript("disconnect " + node + "\nread b wait=0 => pending\nread e wait=0 => pending")
+	}
+}
+
+func TestLargeTailCopyContinuesAfterALostPage(t *testing.T) {
+	state := startLargeTail()
+	state.continueScript(`
+		connect d wait=4s => pending
+		drop ReadTailReply
+		run 1s
+		heal
+		await d wait=20s` + resumeLargeTail)
+	state.requireTailCopyCount(t, 1)
+}
+
+func TestLargeTailIsCopiedAgainAfterACrash(t *testing.T) {
+	state := startLargeTail()
+	state.continueScript(`
+		connect d wait=4s => pending
+		crash d
+		connect c wait=30s` + resumeLargeTail)
+	state.requireTailCopyCount(t, 2)
+}

@@ -1,0 +1,78 @@
+package sim
+
+import (
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/covey-live/baton/internal/core/engine"
+	"github.com/covey-live/baton/internal/testkit/sim/world"
+	"github.com/covey-live/baton/protocol"
+)
+
+// startScript runs the first lines of a script whose state the test then inspects.
+func startScript(seed uint64, siteCount int, lines string) *scriptState {
+	state := newScriptState(ClusterConfig{Seed: seed, Map: world.NewMap(siteCount, 1, 1), Options: engine.DefaultOptions()})
+	state.continueScript(lines)
+	return state
+}
+
+func (s *scriptState) continueScript(lines string) {
+	for line := range strings.Lines(lines) {
+		if strings.TrimSpace(line) != "" {
+			s.runLine(line)
+		}
+	}
+}
+
+func TestRacingSessionsNeverGetNoQuorum(t *testing.T) {
+	outcomeCounts := map[protocol.Code]int{}
+	var slowest time.Duration
+	for seed := range uint64(200) {
+		state := startScript(seed, 3, "connect a => resumed=0\nappend a => acked=100\ncrash a")
+		state.Network.Latency = 60 * time.Millisecond
+		state.continueScript("run 1s\nconnect b encoder=second wait=0 => pending")
+		startedAt := state.Now()
+		state.RunFor(state.DrawDuration(150 * time.Millisecond))
+		state.continueScript("connect c encoder=third wait=0 => pending")
+		first, second := state.connections["b"], state.connections["c"]
+		state.RunUntil(5*time.Second, func() bool { return first.isResumed || second.isResumed })
+		slowest = max(slowest, state.Now()-startedAt)
+		for _, c := range []*connection{first, second} {
+			require.True(t, state.RunUntil(5*time.Second, func() bool { return c.isResumed || c.err != nil }), "seed %d", seed)
+			if !c.isResumed {
+				outcomeCounts[protocol.GetCode(c.err)]++
+			}
+		}
+	}
+	t.Logf("refusals=%v, slowest_resume=%v", outcomeCounts, slowest)
+	delete(outcomeCounts, protocol.CodeSessionReplaced)
+	require.Empty(t, outcomeCounts)
+	require.Less(t, slowest, 5*time.Second, "a race had no winner")
+}
+
+func TestTokenlessHelloStoresNothing(t *testing.T) {
+	state := startScript(1, 3, "connect a wait=0 => pending\nabandon a\nrun 1s")
+	for _, node := range state.Nodes {
+		registers, _, err := state.GetEngine(node).Lease.ListLocalRegisters(0, "", 10)
+		require.NoError(t, err)
+		require.Empty(t, registers)
+	}
+}
+
+func TestNodeThatOnlySealsIsNoOwner(t *testing.T) {
+	for _, request := range []string{"end d", "read d wait=3s => [0, 100)"} {
+		state := startScript(1, 5, `
+			connect a => resumed=0
+			drop Append from=a to=c
+			append a => acked=100
+			crash a
+			`+request+`
+			counter baton_tail_copies_total => positive`)
+		sealed := state.stream.GetRecord()
+		require.EqualValues(t, "a/1", sealed.Owner)
+		require.EqualValues(t, "a/1", sealed.Sealed[0].Owner)
+	}
+}
