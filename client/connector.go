@@ -58,7 +58,7 @@ func newConnector(config Config) (*connector, error) {
 		return nil, err
 	}
 	if config.Resolve == nil {
-		config.Resolve = newDNSResolver(config.Servers).resolveEndpoints
+		config.Resolve = newDNSResolver(config.Servers, net.DefaultResolver.LookupHost).resolveEndpoints
 	}
 	if config.Dial == nil {
 		config.Dial = (&net.Dialer{KeepAlive: -1}).DialContext

@@ -5,59 +5,119 @@ import (
 	"errors"
 	"net"
 	"slices"
-	"sync"
 	"time"
 )
 
 const (
-	// firstLookupTimeout allows for two retransmissions by the system's resolver.
-	firstLookupTimeout = 12 * time.Second
-	// refreshLookupTimeout applies when an earlier answer can be used instead.
-	refreshLookupTimeout = 500 * time.Millisecond
+	// lookupTimeout allows for two retransmissions by the system's resolver.
+	lookupTimeout = 12 * time.Second
+	// maxLookupWait is how long a lookup may delay a connection to an address that is known.
+	maxLookupWait = 500 * time.Millisecond
 )
 
-// dnsResolver expands server URLs to one endpoint per address. A failed lookup yields the
-// previous answer, so a DNS outage does not prevent a reconnect.
+type lookupFunc func(ctx context.Context, host string) (addresses []string, err error)
+
+// dnsResolver expands server URLs to one endpoint per address. A failed or slow lookup yields the
+// previous answer, so a DNS outage does not prevent a reconnect. It is not safe for concurrent use.
 type dnsResolver struct {
-	servers []string
-	answers [][]Endpoint
+	lookupHost lookupFunc
+	servers    []*resolvedServer
+	// results has room for one result per server, so a lookup ends without a receiver.
+	results chan lookupResult
 }
 
-func newDNSResolver(servers []string) *dnsResolver {
-	return &dnsResolver{servers: servers, answers: make([][]Endpoint, len(servers))}
+type resolvedServer struct {
+	url       string
+	endpoints []Endpoint
+	lastError error
+	isPending bool
+	// isSlow is set once a lookup exceeds maxLookupWait, until another is faster. Meanwhile
+	// lookups are awaited only if no server has an address.
+	isSlow bool
 }
 
-func (r *dnsResolver) resolveEndpoints(ctx context.Context) ([]Endpoint, error) {
-	lookupErrors := make([]error, len(r.servers))
-	var lookups sync.WaitGroup
-	for index := range r.servers {
-		lookups.Go(func() { lookupErrors[index] = r.refreshAnswer(ctx, index) })
+type lookupResult struct {
+	server    *resolvedServer
+	endpoints []Endpoint
+	err       error
+	duration  time.Duration
+}
+
+func newDNSResolver(serverURLs []string, lookupHost lookupFunc) *dnsResolver {
+	r := &dnsResolver{lookupHost: lookupHost, results: make(chan lookupResult, len(serverURLs))}
+	for _, serverURL := range serverURLs {
+		r.servers = append(r.servers, &resolvedServer{url: serverURL})
 	}
-	lookups.Wait()
-	if endpoints := slices.Concat(r.answers...); len(endpoints) > 0 {
+	return r
+}
+
+// resolveEndpoints leaves slow lookups running until ctx ends or lookupTimeout passes. The next
+// call uses their answers.
+func (r *dnsResolver) resolveEndpoints(ctx context.Context) ([]Endpoint, error) {
+	for len(r.results) > 0 {
+		(<-r.results).apply()
+	}
+	r.startLookups(ctx)
+	for waitExpired := time.After(maxLookupWait); ; {
+		endpoints, err := r.listEndpoints()
+		if !slices.ContainsFunc(r.servers, func(s *resolvedServer) bool { return s.isPending && (!s.isSlow || len(endpoints) == 0) }) {
+			return endpoints, err
+		}
+		select {
+		case result := <-r.results:
+			result.apply()
+		case <-waitExpired:
+			for _, server := range r.servers {
+				server.isSlow = server.isSlow || server.isPending
+			}
+		case <-ctx.Done():
+			return nil, context.Cause(ctx)
+		}
+	}
+}
+
+func (r *dnsResolver) startLookups(ctx context.Context) {
+	for _, server := range r.servers {
+		if server.isPending {
+			continue
+		}
+		server.isPending = true
+		go func() {
+			startedAt := time.Now()
+			endpoints, err := r.lookupEndpoints(ctx, server.url)
+			r.results <- lookupResult{server, endpoints, err, time.Since(startedAt)}
+		}()
+	}
+}
+
+func (r *dnsResolver) lookupEndpoints(ctx context.Context, serverURL string) (endpoints []Endpoint, err error) {
+	server, err := parseServerURL(serverURL)
+	if err != nil {
+		return nil, err
+	}
+	ctx, cancel := context.WithTimeout(ctx, lookupTimeout)
+	defer cancel()
+	hosts, err := r.lookupHost(ctx, server.Hostname())
+	for _, host := range hosts {
+		endpoints = append(endpoints, Endpoint{URL: serverURL, Address: net.JoinHostPort(host, getPort(server))})
+	}
+	return endpoints, err
+}
+
+func (r lookupResult) apply() {
+	r.server.isPending, r.server.isSlow, r.server.lastError = false, r.duration > maxLookupWait, r.err
+	if r.err == nil {
+		r.server.endpoints = r.endpoints
+	}
+}
+
+// listEndpoints returns the lookup errors only if no server has an address.
+func (r *dnsResolver) listEndpoints() (endpoints []Endpoint, err error) {
+	for _, server := range r.servers {
+		endpoints, err = append(endpoints, server.endpoints...), errors.Join(err, server.lastError)
+	}
+	if len(endpoints) > 0 {
 		return endpoints, nil
 	}
-	return nil, errors.Join(lookupErrors...)
-}
-
-func (r *dnsResolver) refreshAnswer(ctx context.Context, index int) error {
-	server, err := parseServerURL(r.servers[index])
-	if err != nil {
-		return err
-	}
-	timeout := firstLookupTimeout
-	if len(r.answers[index]) > 0 {
-		timeout = refreshLookupTimeout
-	}
-	ctx, cancel := context.WithTimeout(ctx, timeout)
-	defer cancel()
-	hosts, err := net.DefaultResolver.LookupHost(ctx, server.Hostname())
-	if err != nil {
-		return err
-	}
-	r.answers[index] = nil
-	for _, host := range hosts {
-		r.answers[index] = append(r.answers[index], Endpoint{URL: r.servers[index], Address: net.JoinHostPort(host, getPort(server))})
-	}
-	return nil
+	return nil, err
 }
