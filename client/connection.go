@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"errors"
 	"sync"
 	"time"
 
@@ -144,9 +145,9 @@ func (c *connection) takeNextFrame() (frame protocol.Frame, err error) {
 		return frame, nil
 	case !c.isResumed && !c.hello.allowsEarlyData:
 		return nil, nil
-	case c.sentPosition < p.writtenPosition:
+	case c.sentPosition < p.sendablePosition:
 		return c.takeNextChunk()
-	case p.isEnding && !c.isEndSent:
+	case p.isEnding && !c.isEndSent && c.sentPosition == p.writtenPosition:
 		c.isEndSent = true
 		return &protocol.End{}, nil
 	default:
@@ -157,6 +158,9 @@ func (c *connection) takeNextFrame() (frame protocol.Frame, err error) {
 func (c *connection) takeNextChunk() (protocol.Frame, error) {
 	session := &c.publisher.session
 	chunk, err := c.publisher.store.readChunk(c.sentPosition)
+	if errors.Is(err, ErrSpoolDamaged) && (!c.isResumed || c.sentPosition > session.AckedPosition) {
+		return nil, nil // The node may have this chunk, and the earlier ones are still to be acked.
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -254,6 +258,9 @@ func (c *connection) applyResume(resume *protocol.Resume) (ResumeEvent, error) {
 	defer p.mutex.Unlock()
 	if c.hello == nil {
 		return ResumeEvent{}, protocol.Errorf(protocol.CodeMalformedFrame, "the node sent Resume before Hello")
+	}
+	if err := p.checkRecoveredEnd(resume.CommittedOffset); err != nil {
+		return ResumeEvent{}, err
 	}
 	p.session.ResumeToken, p.isSpooledSessionIdle, c.failover = resume.ResumeToken, false, resume.Failover
 	if !p.session.HasResumed {

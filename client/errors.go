@@ -11,6 +11,13 @@ import (
 // ErrClosed is returned by a Publisher or Reader after Close, and by a write after End.
 var ErrClosed = errors.New("the client is closed")
 
+// ErrUnackedBytes is returned by Publisher.Close if it discards or exports unacked bytes.
+var ErrUnackedBytes = errors.New("not every byte was acked")
+
+// ErrSpoolDamaged means that a file of a spool directory is corrupt, truncated or missing. A
+// Publisher stops with it once every chunk before the damage is acked.
+var ErrSpoolDamaged = errors.New("the spool is damaged")
+
 func isError[T error](err error) bool {
 	_, found := errors.AsType[T](err)
 	return found

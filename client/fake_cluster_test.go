@@ -114,7 +114,13 @@ func (c *fakeCluster) startPublisher(options PublisherOptions) *Publisher {
 func startPublisher(t *testing.T, config Config, options PublisherOptions) *Publisher {
 	publisher, err := NewPublisher(config, "news", options)
 	require.NoError(t, err)
-	t.Cleanup(func() { require.NoError(t, publisher.Close()) })
+	t.Cleanup(func() {
+		if err := publisher.Close(); options.SpoolDirectory == "" && publisher.GetStatus().UnackedBytes > 0 {
+			require.ErrorIs(t, err, ErrUnackedBytes)
+		} else {
+			require.NoError(t, err)
+		}
+	})
 	return publisher
 }
 

@@ -19,3 +19,6 @@ func openLockedFile(path string) (*os.File, error) {
 	}
 	return file, nil
 }
+
+// isFileLocked recognizes a sharing violation on an SMB mount.
+func isFileLocked(err error) bool { return errors.Is(err, syscall.EBUSY) }

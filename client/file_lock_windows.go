@@ -1,8 +1,11 @@
 package client
 
 import (
+	"errors"
 	"os"
 	"syscall"
+
+	"golang.org/x/sys/windows"
 )
 
 // openLockedFile opens path without sharing, so it fails while another handle is open.
@@ -16,4 +19,10 @@ func openLockedFile(path string) (*os.File, error) {
 		return nil, err
 	}
 	return os.NewFile(uintptr(handle), path), nil
+}
+
+// isFileLocked includes ERROR_ACCESS_DENIED, with which a rename onto an open file fails.
+func isFileLocked(err error) bool {
+	return errors.Is(err, windows.ERROR_SHARING_VIOLATION) || errors.Is(err, windows.ERROR_LOCK_VIOLATION) ||
+		errors.Is(err, windows.ERROR_USER_MAPPED_FILE) || errors.Is(err, windows.ERROR_ACCESS_DENIED)
 }

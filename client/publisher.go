@@ -2,7 +2,6 @@ package client
 
 import (
 	"bytes"
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -109,6 +108,9 @@ type Publisher struct {
 	options   PublisherOptions
 	connector *connector // Belongs to maintainConnection.
 	store     chunkStore
+	// spool is the store if that is on disk. Otherwise it and syncRequests are nil.
+	spool        *spool
+	syncRequests chan struct{}
 
 	// ctx ends when the Publisher stops. Its cause is the error of all later calls.
 	ctx        context.Context
@@ -126,18 +128,26 @@ type Publisher struct {
 	isEnding        bool
 	uplink          uplinkEstimator
 	status          PublisherStatus
+	// sendablePosition is the end of the chunks that are as durable as the store.
+	sendablePosition position
+	// recoveredPosition is the end of the chunks that earlier processes left in the spool.
+	recoveredPosition position
 	// isSpooledSessionIdle is set until the first Resume, if the spool had no unacked chunk.
 	isSpooledSessionIdle bool
 	// stalledSince is zero while the Publisher is connected and waits for nothing.
 	stalledSince time.Time
-	// acked is closed at the next ack. It is nil while nobody waits.
-	acked   chan struct{}
-	current *connection
+	// progressed is closed at the next ack or sync. It is nil while nobody waits.
+	progressed chan struct{}
+	current    *connection
 }
 
 // NewPublisher starts a session that appends to stream, and replaces its current publisher if it
 // has one. It connects in the background. The caller must call Close.
 func NewPublisher(config Config, stream string, options PublisherOptions) (*Publisher, error) {
+	return newPublisher(config, stream, options, osFileSystem)
+}
+
+func newPublisher(config Config, stream string, options PublisherOptions, files fileSystem) (*Publisher, error) {
 	if err := protocol.ValidateStreamName(stream); err != nil {
 		return nil, err
 	}
@@ -149,7 +159,7 @@ func NewPublisher(config Config, stream string, options PublisherOptions) (*Publ
 		return nil, err
 	}
 	p := &Publisher{stream: stream, options: options, connector: connector, writeSlot: make(chan struct{}, 1), stalledSince: time.Now()}
-	if err := p.openStore(); err != nil {
+	if err := p.openStore(files); err != nil {
 		return nil, err
 	}
 	p.ctx, p.stop = context.WithCancelCause(context.Background())
@@ -158,46 +168,13 @@ func NewPublisher(config Config, stream string, options PublisherOptions) (*Publ
 		return p.finalizeStore()
 	})
 	p.workers.Go(func() { p.stop(p.maintainConnection()) })
+	if p.spool != nil {
+		p.workers.Go(func() { p.stop(p.syncSpool()) })
+	}
 	if options.Timeout > 0 {
 		p.workers.Go(p.enforceTimeout)
 	}
 	return p, nil
-}
-
-func (p *Publisher) openStore() error {
-	if p.options.SpoolDirectory == "" {
-		p.store, p.options.MaxBufferBytes = &memoryStore{}, cmp.Or(p.options.MaxBufferBytes, DefaultMaxBufferBytes)
-		return nil
-	}
-	spool, err := openSpool(p.options.SpoolDirectory, p.stream)
-	if err != nil {
-		return fmt.Errorf("open spool directory %q: %w", p.options.SpoolDirectory, err)
-	}
-	p.store, p.options.MaxBufferBytes = spool, cmp.Or(p.options.MaxBufferBytes, DefaultMaxSpoolBytes)
-	p.session, p.writtenPosition = spool.session, spool.end
-	if p.countUnackedBytes() > 0 {
-		p.writeMarks = []writeMark{{p.writtenPosition, time.Now()}}
-	}
-	p.isSpooledSessionIdle = p.countUnackedBytes() == 0
-	return nil
-}
-
-// finalizeStore keeps the session only if it can resume. The workers and writes must have stopped.
-func (p *Publisher) finalizeStore() error {
-	switch {
-	case p.isEnded():
-		return p.store.close(true)
-	case isSessionRefused(p.Err()):
-		path, err := p.store.exportUnackedBytes()
-		isExported := err == nil
-		if path != "" {
-			err = fmt.Errorf("moved %d unacked bytes from the spool to %q; a prefix of them may be committed at offset %d",
-				p.writtenPosition-p.session.AckedPosition, path, p.session.AckedOffset)
-		}
-		return errors.Join(err, p.store.close(isExported))
-	default:
-		return errors.Join(p.store.saveSession(p.session), p.store.close(false))
-	}
 }
 
 // Write implements io.Writer. It copies data into one or more chunks, and returns before they are
@@ -215,6 +192,7 @@ func (p *Publisher) Write(data []byte) (int, error) {
 
 // WriteChunk appends one chunk of 1 to protocol.MaxPayloadBytes bytes, and returns before it is
 // acked. It blocks while the buffer is full. The caller must not modify payload afterwards.
+// In a spool directory the chunk then survives a crash of the process; see Sync for a power loss.
 func (p *Publisher) WriteChunk(ctx context.Context, payload []byte, timestamp time.Duration, flags protocol.ChunkFlags) error {
 	if len(payload) == 0 || len(payload) > protocol.MaxPayloadBytes {
 		return fmt.Errorf("payload has %d bytes, expected 1 to %d", len(payload), protocol.MaxPayloadBytes)
@@ -264,9 +242,12 @@ func (p *Publisher) End(ctx context.Context) error {
 	return err
 }
 
-// Close disconnects without ending the stream. It discards unacked bytes, unless they are in a
-// spool directory. After session_replaced or stream_ended no node takes those, so Close moves them
-// to a file, names it in its error, and leaves the directory ready for a new session.
+// Close disconnects without ending the stream. It returns nil only if every byte is acked, or is
+// in a spool directory from which the session can resume. Without a spool it discards unacked bytes
+// and returns ErrUnackedBytes, so call End or Flush first.
+//
+// After session_replaced, stream_ended or ErrSpoolDamaged the session cannot resume. Close then does
+// what ExportSpool does, and names the files in an error that wraps ErrUnackedBytes.
 func (p *Publisher) Close() error {
 	p.stop(ErrClosed)
 	p.workers.Wait()
@@ -309,7 +290,7 @@ func (p *Publisher) acquireWriteSlot(ctx context.Context) error {
 
 func (p *Publisher) releaseWriteSlot() { <-p.writeSlot }
 
-// waitUntil evaluates isSatisfied under the mutex after each ack. It calls onBlock, if not nil,
+// waitUntil evaluates isSatisfied under the mutex after each ack or sync. It calls onBlock, if not nil,
 // before it first blocks.
 func (p *Publisher) waitUntil(ctx context.Context, isSatisfied func() bool, onBlock func()) error {
 	for {
@@ -319,10 +300,10 @@ func (p *Publisher) waitUntil(ctx context.Context, isSatisfied func() bool, onBl
 			p.mutex.Unlock()
 			return nil
 		}
-		if p.acked == nil {
-			p.acked = make(chan struct{})
+		if p.progressed == nil {
+			p.progressed = make(chan struct{})
 		}
-		acked := p.acked
+		progressed := p.progressed
 		p.mutex.Unlock()
 		if stopError != nil {
 			return stopError
@@ -332,7 +313,7 @@ func (p *Publisher) waitUntil(ctx context.Context, isSatisfied func() bool, onBl
 			onBlock = nil
 		}
 		select {
-		case <-acked:
+		case <-progressed:
 		case <-p.Done():
 		case <-ctx.Done():
 			return context.Cause(ctx)
@@ -344,6 +325,7 @@ func (p *Publisher) recordWrite(end position) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	p.writtenPosition = end
+	p.requestSync()
 	if last := len(p.writeMarks) - 1; last >= 0 && time.Since(p.writeMarks[last].writtenAt) < writeMarkInterval {
 		p.writeMarks[last].end = end
 	} else {
@@ -379,6 +361,9 @@ func (p *Publisher) countUnackedBytes() int64 {
 
 // isSessionUnused reports that no unacked chunk was sent in this session. None is until a Resume.
 func (p *Publisher) isSessionUnused() bool { return !p.session.HasResumed || p.isSpooledSessionIdle }
+
+// hasConnected reports whether this Publisher, as opposed to its session, has received a Resume.
+func (p *Publisher) hasConnected() bool { return p.status.LastResume != ResumeEvent{} }
 
 func (p *Publisher) isBufferFull() bool { return p.countUnackedBytes() >= p.options.MaxBufferBytes }
 
@@ -420,9 +405,13 @@ func (p *Publisher) applyAck(committed protocol.Offset) {
 	}
 	p.stalledSince, p.status.LastError = time.Time{}, nil
 	p.updateStall()
-	if p.acked != nil {
-		close(p.acked)
-		p.acked = nil
+	p.wakeWaiters()
+}
+
+func (p *Publisher) wakeWaiters() {
+	if p.progressed != nil {
+		close(p.progressed)
+		p.progressed = nil
 	}
 }
 

@@ -73,7 +73,7 @@ func (p *Publisher) createHelloLocked() (*sentHello, error) {
 	}
 	p.session.Attempt++
 	hello := protocol.Hello{ResumeToken: p.session.ResumeToken, Attempt: p.session.Attempt, AckedOffset: p.session.AckedOffset}
-	return &sentHello{hello, !p.isSessionUnused() && !p.options.DisableEarlyData}, p.saveSession()
+	return &sentHello{hello, p.hasConnected() && !p.isSessionUnused() && !p.options.DisableEarlyData}, p.saveSession()
 }
 
 // serveConnection returns the error that ended c, or nil if c still runs on a draining node.

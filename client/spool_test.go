@@ -126,14 +126,14 @@ func createSpool(t testing.TB, content []byte) string {
 }
 
 func encodeTwoRecords() (first, second []byte) {
-	return encodeRecord(protocol.NewChunk(0, []byte("abc"))), encodeRecord(protocol.NewChunk(3, []byte("defg")))
+	return encodeRecord(spoolRecord{Chunk: protocol.NewChunk(0, []byte("abc"))}), encodeRecord(spoolRecord{Chunk: protocol.NewChunk(3, []byte("defg"))})
 }
 
 func TestSpoolDropsATornLastRecord(t *testing.T) {
 	t.Parallel()
 	first, second := encodeTwoRecords()
 	for _, tail := range [][]byte{second[:1], second[:recordHeaderBytes], second[:len(second)-1], make([]byte, 4096)} {
-		spool, err := openSpool(createSpool(t, slices.Concat(first, tail)), "news")
+		spool, err := openSpool(osFileSystem, createSpool(t, slices.Concat(first, tail)), "news")
 		require.NoError(t, err)
 		require.EqualValues(t, 3, spool.end)
 		expected := protocol.NewChunk(3, []byte("x"))
@@ -151,26 +151,32 @@ func TestSpoolReportsCorruptionBeforeTheLastRecord(t *testing.T) {
 	for index := range first {
 		content := slices.Concat(first, second)
 		content[index] ^= 1
-		_, err := openSpool(createSpool(t, content), "news")
-		require.ErrorContains(t, err, "is corrupt at byte 0", "index=%d", index)
+		spool, err := openSpool(unsyncedFileSystem, createSpool(t, content), "news")
+		require.NoError(t, err)
+		_, err = spool.readChunk(0)
+		require.ErrorIs(t, err, ErrSpoolDamaged, "index=%d", index)
+		chunk, err := spool.readChunk(3)
+		require.NoError(t, err)
+		require.Equal(t, "defg", string(chunk.Payload))
+		require.NoError(t, spool.close(false))
 	}
 }
 
 func TestSpoolRefusesAnotherStreamVersionOrProcess(t *testing.T) {
 	t.Parallel()
 	directory := createSpool(t, nil)
-	_, err := openSpool(directory, "sports")
+	_, err := openSpool(osFileSystem, directory, "sports")
 	require.ErrorContains(t, err, `stream "news"`)
 
-	spool, err := openSpool(directory, "news")
+	spool, err := openSpool(osFileSystem, directory, "news")
 	require.NoError(t, err)
-	_, err = openSpool(directory, "news")
+	_, err = openSpool(osFileSystem, directory, "news")
 	require.ErrorContains(t, err, "only one publisher")
 	require.NoError(t, spool.close(false))
 
-	require.NoError(t, os.WriteFile(filepath.Join(directory, manifestFileName), []byte(`{"version": 2}`), 0o600))
-	_, err = openSpool(directory, "news")
-	require.ErrorContains(t, err, "version 2")
+	require.NoError(t, os.WriteFile(filepath.Join(directory, manifestFileName), []byte(`{"version": 3}`), 0o600))
+	_, err = openSpool(osFileSystem, directory, "news")
+	require.ErrorContains(t, err, "version 3")
 }
 
 func FuzzSpoolRecovery(f *testing.F) {
@@ -178,18 +184,21 @@ func FuzzSpoolRecovery(f *testing.F) {
 	f.Add(slices.Concat(first, second))
 	f.Add(slices.Concat(first, second[:20]))
 	f.Fuzz(func(t *testing.T, content []byte) {
-		spool, err := openSpool(createSpool(t, content), "news")
-		if err != nil {
-			require.ErrorContains(t, err, "is corrupt")
-			return
-		}
-		var recovered []byte
-		for start := position(0); start < spool.end; {
+		spool, err := openSpool(unsyncedFileSystem, createSpool(t, content), "news")
+		require.NoError(t, err)
+		var prefix []byte
+		for start, index := position(0), 0; start < spool.end; {
 			chunk, err := spool.readChunk(start)
-			require.NoError(t, err)
-			recovered, start = append(recovered, encodeRecord(chunk)...), chunk.End()
+			if err != nil {
+				require.ErrorIs(t, err, ErrSpoolDamaged)
+				break
+			}
+			require.Equal(t, content[index+recordHeaderBytes:][:chunk.Length], chunk.Payload)
+			prefix, start, index = append(prefix, chunk.Payload...), chunk.End(), index+recordHeaderBytes+len(chunk.Payload)
 		}
-		require.Equal(t, string(content[:len(recovered)]), string(recovered))
-		require.NoError(t, spool.close(false))
+		export, err := spool.exportAndClose()
+		require.NoError(t, err)
+		require.Equal(t, len(prefix) < int(spool.end), export.LostBytes > 0)
+		require.Equal(t, string(prefix), readExports(t, spool.directory)[0])
 	})
 }

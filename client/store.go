@@ -35,17 +35,12 @@ func isSessionRefused(err error) bool {
 // chunkStore holds the unacked chunks, whose Offset fields are positions. One appendChunk call
 // may run concurrently with one call of the other methods.
 type chunkStore interface {
-	// appendChunk and saveSession return once their argument is as durable as the store.
 	appendChunk(chunk protocol.Chunk) error
+	// saveSession returns once session is as durable as the store.
 	saveSession(session sessionState) error
 	readChunk(start position) (protocol.Chunk, error)
 	// releaseChunks allows the store to drop the chunks below session.AckedPosition.
 	releaseChunks(session sessionState)
-	// exportUnackedBytes copies the unacked payload of a durable store to a new file, and releases
-	// it. path is "" if no file was created.
-	exportUnackedBytes() (path string, err error)
-	// close deletes the session if isEnded is set.
-	close(isEnded bool) error
 }
 
 type memoryStore struct {
@@ -83,7 +78,3 @@ func (s *memoryStore) findChunk(start position) (index int, found bool) {
 }
 
 func (s *memoryStore) saveSession(sessionState) error { return nil }
-
-func (s *memoryStore) exportUnackedBytes() (string, error) { return "", nil }
-
-func (s *memoryStore) close(bool) error { return nil }

@@ -1,0 +1,75 @@
+package client
+
+import (
+	"errors"
+	"io"
+	"os"
+	"runtime"
+	"time"
+)
+
+const (
+	// fileLockTimeout covers a virus scanner, an indexer or a backup program that holds a file open.
+	fileLockTimeout       = 30 * time.Second
+	fileLockRetryInterval = 10 * time.Millisecond
+)
+
+// fileSystem holds the calls into which tests inject delays and errors.
+type fileSystem struct {
+	open   func(path string, flags int, mode os.FileMode) (*os.File, error)
+	rename func(oldPath, newPath string) error
+	remove func(path string) error
+	sync   func(file *os.File) error
+}
+
+var osFileSystem = fileSystem{os.OpenFile, os.Rename, os.Remove, (*os.File).Sync}
+
+// retryWhileLocked repeats operation for up to fileLockTimeout while another program locks its file.
+func retryWhileLocked(operation func() error) error {
+	for startedAt := time.Now(); ; time.Sleep(fileLockRetryInterval) {
+		if err := operation(); !isFileLocked(err) || time.Since(startedAt) >= fileLockTimeout {
+			return err
+		}
+	}
+}
+
+func (f fileSystem) openFile(path string, flags int) (file *os.File, err error) {
+	err = retryWhileLocked(func() error {
+		file, err = f.open(path, flags, 0o600)
+		return err
+	})
+	return file, err
+}
+
+// readFile also returns the content that precedes an error.
+func (f fileSystem) readFile(path string) ([]byte, error) {
+	file, err := f.openFile(path, os.O_RDONLY)
+	if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	return io.ReadAll(file)
+}
+
+func (f fileSystem) renameFile(oldPath, newPath string) error {
+	return retryWhileLocked(func() error { return f.rename(oldPath, newPath) })
+}
+
+// removeIfPresent makes one attempt.
+func (f fileSystem) removeIfPresent(path string) error {
+	if err := f.remove(path); !errors.Is(err, os.ErrNotExist) {
+		return err
+	}
+	return nil
+}
+
+func (f fileSystem) syncDirectory(path string) error {
+	if runtime.GOOS == "windows" { // It cannot sync a directory; NTFS journals the entries.
+		return nil
+	}
+	directory, err := f.openFile(path, os.O_RDONLY)
+	if err != nil {
+		return err
+	}
+	return errors.Join(f.sync(directory), directory.Close())
+}

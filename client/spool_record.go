@@ -1,0 +1,76 @@
+package client
+
+import (
+	"bytes"
+	"encoding/binary"
+	"errors"
+	"io"
+	"iter"
+
+	"github.com/covey-live/baton/protocol"
+)
+
+const recordHeaderBytes = protocol.ChunkHeaderBytes + 4
+
+// spoolRecord is a chunk in a spool file: a chunk header, the big-endian CRC-32C of that header, and
+// the payload. The header's offset is a position, and its epoch field holds unsyncedBytes.
+type spoolRecord struct {
+	protocol.Chunk
+	// unsyncedBytes is the payload before this record that was not synced when it was written. It is
+	// always 0 in version 1.
+	unsyncedBytes position
+}
+
+func (r spoolRecord) getSize() int64 { return recordHeaderBytes + int64(r.Length) }
+
+func encodeRecord(record spoolRecord) []byte {
+	record.Epoch = protocol.Epoch(record.unsyncedBytes)
+	encoded := protocol.AppendChunkHeader(make([]byte, 0, record.getSize()), record.ChunkHeader)
+	return append(binary.BigEndian.AppendUint32(encoded, protocol.ComputeCRC(encoded)), record.Payload...)
+}
+
+func readRecord(reader io.Reader, start position) (spoolRecord, error) {
+	var encoded [recordHeaderBytes]byte
+	if _, err := io.ReadFull(reader, encoded[:]); err != nil {
+		return spoolRecord{}, err
+	}
+	header, err := protocol.DecodeChunkHeader(encoded[:])
+	if err != nil || header.Offset != start || position(header.Epoch) > start ||
+		binary.BigEndian.Uint32(encoded[protocol.ChunkHeaderBytes:]) != protocol.ComputeCRC(encoded[:protocol.ChunkHeaderBytes]) {
+		return spoolRecord{}, errors.New("invalid record header")
+	}
+	record := spoolRecord{protocol.Chunk{ChunkHeader: header, Payload: make([]byte, header.Length)}, position(header.Epoch)}
+	record.Epoch = 0
+	if _, err := io.ReadFull(reader, record.Payload); err != nil {
+		return spoolRecord{}, err
+	}
+	return record, record.Verify()
+}
+
+// scanRecords yields each valid record of the file that starts at position start, with its byte
+// index in content. It skips invalid records.
+func scanRecords(content []byte, start position) iter.Seq2[int64, spoolRecord] {
+	return func(yield func(int64, spoolRecord) bool) {
+		for index, validBytes := int64(0), int64(0); index+recordHeaderBytes < int64(len(content)); {
+			if candidate := position(binary.BigEndian.Uint64(content[index:])); isPossibleRecordStart(candidate-start, position(index-validBytes)) {
+				if record, err := readRecord(bytes.NewReader(content[index:]), candidate); err == nil {
+					if !yield(index, record) {
+						return
+					}
+					index += record.getSize()
+					start, validBytes = record.End(), index
+					continue
+				}
+			}
+			index++
+		}
+	}
+}
+
+// isPossibleRecordStart reports whether whole records of skippedBytes can hold payloadBytes.
+func isPossibleRecordStart(payloadBytes, skippedBytes position) bool {
+	if payloadBytes == 0 {
+		return skippedBytes == 0
+	}
+	return payloadBytes < skippedBytes && (skippedBytes-payloadBytes)%recordHeaderBytes == 0
+}

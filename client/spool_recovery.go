@@ -1,0 +1,111 @@
+package client
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+)
+
+// openSpool accepts a session of any stream if stream is empty. If the session cannot resume because
+// the manifest or the watermark is damaged, it succeeds and sets metadataError.
+func openSpool(files fileSystem, directory, stream string) (*spool, error) {
+	if err := os.MkdirAll(directory, 0o700); err != nil {
+		return nil, err
+	}
+	lockFile, err := openLockedFile(filepath.Join(directory, lockFileName))
+	if err != nil {
+		return nil, fmt.Errorf("lock the directory, which only one publisher may use: %w", err)
+	}
+	s := &spool{files: files, directory: directory, stream: stream, lockFile: lockFile, syncSlot: make(chan struct{}, 1)}
+	if err := s.recoverState(); err != nil {
+		s.closeFiles()
+		return nil, err
+	}
+	return s, nil
+}
+
+func (s *spool) recoverState() (err error) {
+	if s.fileStarts, err = listChunkFiles(s.directory); err != nil {
+		return err
+	}
+	if err := s.loadMetadata(); errors.Is(err, ErrSpoolDamaged) {
+		s.metadataError = err
+	} else if err != nil {
+		return err
+	}
+	if len(s.fileStarts) > 0 {
+		if err := s.recoverLastFile(); err != nil {
+			return err
+		}
+	}
+	s.synced = s.end
+	if s.watermarkFile, err = s.files.openFile(s.getPath(watermarkFileName), os.O_WRONLY|os.O_CREATE); err != nil || s.metadataError != nil {
+		return err
+	}
+	// A manifest of version 2 implies a watermark.
+	if err := errors.Join(s.writeWatermark(s.synced), s.files.sync(s.watermarkFile), s.files.syncDirectory(s.directory)); err != nil {
+		return err
+	}
+	return s.saveSession(s.session)
+}
+
+func listChunkFiles(directory string) (starts []position, err error) {
+	entries, err := os.ReadDir(directory)
+	for _, entry := range entries {
+		var start position
+		if _, err := fmt.Sscanf(entry.Name(), chunkFileFormat, &start); err == nil && entry.Name() == fmt.Sprintf(chunkFileFormat, start) {
+			starts = append(starts, start)
+		}
+	}
+	return starts, err
+}
+
+// loadMetadata sets the session, and sets end to the position that is known to have been synced.
+func (s *spool) loadMetadata() error {
+	watermark, watermarkError := s.readWatermark()
+	s.end = watermark
+	manifest, err := s.readManifest()
+	switch {
+	case errors.Is(err, os.ErrNotExist) && len(s.fileStarts) == 0 && watermark == 0:
+		return s.files.syncDirectory(filepath.Dir(filepath.Clean(s.directory)))
+	case err != nil:
+		return err
+	case s.stream != "" && manifest.Stream != "" && manifest.Stream != s.stream:
+		return fmt.Errorf("it holds a session of stream %q, not %q", manifest.Stream, s.stream)
+	}
+	s.stream, s.session, s.end = cmp.Or(s.stream, manifest.Stream), manifest.sessionState, max(watermark, manifest.AckedPosition)
+	if manifest.Version == 1 {
+		return nil
+	}
+	return watermarkError
+}
+
+// recoverLastFile removes a torn tail, and syncs the rest, which a killed process may not have. It
+// leaves a damaged file as it is: readChunk reports the damage if the node lacks those bytes.
+func (s *spool) recoverLastFile() error {
+	start := s.fileStarts[len(s.fileStarts)-1]
+	content, err := s.files.readFile(s.getFilePath(start))
+	if err != nil {
+		return err
+	}
+	s.end = max(s.end, start)
+	for _, record := range scanRecords(content, start) {
+		s.end = max(s.end, record.Offset-record.unsyncedBytes)
+	}
+	validEnd := start
+	for index, record := range scanRecords(content, start) {
+		if record.Offset > s.end { // It follows a torn record.
+			break
+		}
+		validEnd, s.end, s.writeFileBytes = record.End(), max(s.end, record.End()), index+record.getSize()
+	}
+	if validEnd < s.end {
+		return nil
+	}
+	if s.writeFile, err = s.files.openFile(s.getFilePath(start), os.O_WRONLY); err != nil {
+		return err
+	}
+	return errors.Join(s.writeFile.Truncate(s.writeFileBytes), s.files.sync(s.writeFile))
+}
