@@ -13,6 +13,10 @@ const (
 	minTurnBytes   = 1500
 )
 
+// maxUncheckedBytes is the payload up to which a message is taken to fit without being encoded.
+// The rest holds the headers of env.MaxReadChunks chunks.
+const maxUncheckedBytes = env.MaxMessageBytes - 1<<20
+
 // sendQueue is one lane of a link. Queues that share a Bandwidth take turns, as TCP connections do,
 // so a small message waits for a turn of each other busy lane, and never for its backlog.
 type sendQueue struct {
@@ -33,7 +37,7 @@ func (l *link) enqueuePacket(packet Packet) bool {
 		queue.burstAt, queue.burstBytes = now, 0
 	}
 	switch {
-	case byteCount > env.QueueOverheadBytes+env.MaxMessageBytes, queue.queuedBytes+queue.burstBytes+byteCount > lane.GetMaxQueuedBytes():
+	case byteCount > maxUncheckedBytes && isOversized(packet.Message), queue.queuedBytes+queue.burstBytes+byteCount > lane.GetMaxQueuedBytes():
 		l.from.metrics.Add(&droppedMessages, 1)
 		return false
 	case len(queue.packets) == 0 && l.getTurnBytes() == math.MaxInt:
@@ -46,6 +50,11 @@ func (l *link) enqueuePacket(packet Packet) bool {
 		}
 	}
 	return true
+}
+
+func isOversized(message env.Message) bool {
+	encoded, _ := env.AppendMessage(nil, message) // Config.EncodeMessages reports errors.
+	return len(encoded) > env.MaxMessageBytes
 }
 
 func (l *link) listBandwidths() [3]*Bandwidth {
