@@ -12,11 +12,13 @@ import (
 var (
 	// ErrNotStored reports that no stored chunk contains the requested offset.
 	ErrNotStored = errors.New("offset is not stored")
-	// ErrCorrupt reports that stored bytes fail their checksum.
+	// ErrCorrupt reports that stored bytes fail their checksum, or that the device or the filesystem
+	// has lost them. No error but this one and ErrNotStored says anything about what is stored.
 	ErrCorrupt = errors.New("stored data fails its checksum")
 	// ErrDiskFull reports a write that was refused for lack of space. Later writes may succeed.
 	ErrDiskFull = errors.New("disk is full")
-	// ErrQueueFull reports a request that was refused because too many are pending.
+	// ErrQueueFull reports a request that was refused because too many are pending, or for lack of
+	// file descriptors or memory. It had no effect, and may succeed later.
 	ErrQueueFull = errors.New("disk queue is full")
 	// ErrDiskFailed reports a failed write or sync. Every later write of this boot fails too (S7).
 	ErrDiskFailed = errors.New("disk failed")

@@ -27,16 +27,19 @@ type contractStore struct {
 // awaitResult also checks that the request completes at most once, and not during the call.
 func awaitResult[T any](s contractStore, start func(env.ChunkStore, env.RegisterStore, func(T, error))) (result T, err error) {
 	s.t.Helper()
-	err = errPending
-	var completionCount, immediateCount int
+	completions := make(chan func() (T, error), 2)
+	var immediateCount int
 	s.runEvent(func(chunks env.ChunkStore, registers env.RegisterStore) {
-		start(chunks, registers, func(value T, cause error) { result, err, completionCount = value, cause, completionCount+1 })
-		immediateCount = completionCount
+		start(chunks, registers, func(value T, cause error) { completions <- func() (T, error) { return value, cause } })
+		immediateCount = len(completions)
 	})
 	s.advanceTime(completionTimeout)
 	require.Zero(s.t, immediateCount)
-	require.LessOrEqual(s.t, completionCount, 1)
-	return result, err
+	require.LessOrEqual(s.t, len(completions), 1)
+	if len(completions) == 0 {
+		return result, errPending
+	}
+	return (<-completions)()
 }
 
 func (s contractStore) appendChunks(key record.SegmentKey, chunks ...protocol.Chunk) error {

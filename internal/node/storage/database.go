@@ -137,7 +137,7 @@ func (d *database) reportCorruption(cause error) {
 // checkReadError converts an error of Pebble, and marks the database if it shows corruption.
 func (d *database) checkReadError(err error) error {
 	if err == nil || isEnvironmentError(err) {
-		return err
+		return markRefusal(err)
 	}
 	if failure := d.disk.getFailure(); failure != nil {
 		return failure // Pebble may have read a table that failStopFS discarded.

@@ -9,7 +9,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
-// resourcePollInterval spaces the attempts of an operation that lacks space or file descriptors.
+// resourcePollInterval spaces the attempts of an operation that lacks space or resources.
 const resourcePollInterval = 100 * time.Millisecond
 
 // failStopFS is the filesystem that Pebble sees. Pebble panics when a write to its log or manifest
@@ -22,11 +22,11 @@ type failStopFS struct {
 }
 
 // runModification runs modify unless the disk has failed. While the kernel refuses it for lack of
-// space or descriptors, which unlike a failed sync drops no data, it waits.
+// space or resources, which unlike a failed sync drops no data, it waits.
 func (f failStopFS) runModification(modify func() error) {
 	for f.disk.getFailure() == nil {
 		err := modify()
-		canWait := (isOutOfSpace(err) || isOutOfDescriptors(err)) && f.disk.isOpen.Load()
+		canWait := (isOutOfSpace(err) || isOutOfResources(err)) && f.disk.isOpen.Load()
 		if !canWait || !f.disk.tasks.sleep(resourcePollInterval) {
 			_ = f.disk.failOnError(err)
 			return

@@ -1,12 +1,10 @@
 package storage
 
 import (
-	"errors"
 	"fmt"
 	"io"
 	"math"
 	"sync/atomic"
-	"syscall"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -135,36 +133,6 @@ func (d *disk) getFailure() error {
 	return nil
 }
 
-// classifyError converts the error of an operation that creates, extends or removes a file. Lack
-// of space or of file descriptors loses no data, so it is not fatal.
-func (d *disk) classifyError(err error) error {
-	switch {
-	case err == nil || errors.Is(err, env.ErrDiskFailed) || errors.Is(err, env.ErrDiskFull):
-		return err
-	case isOutOfSpace(err):
-		d.isFull.Store(true)
-		return fmt.Errorf("%w: %w", env.ErrDiskFull, err)
-	case isOutOfDescriptors(err):
-		return fmt.Errorf("%w: %w", env.ErrQueueFull, err)
-	}
-	return d.failOnError(err)
-}
-
-func isOutOfSpace(err error) bool {
-	return errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT)
-}
-
-func isOutOfDescriptors(err error) bool {
-	return errors.Is(err, syscall.EMFILE) || errors.Is(err, syscall.ENFILE)
-}
-
-// isEnvironmentError reports whether a read failed for a reason that says nothing about the stored
-// data, such as permissions or a resource limit.
-func isEnvironmentError(err error) bool {
-	errno, isErrno := errors.AsType[syscall.Errno](err)
-	return isErrno && errno != syscall.EIO && errno != syscall.ENOENT && errno != syscall.EBADMSG
-}
-
 // checkSpace updates isFull, and returns ErrDiskFull if neededBytes would reduce the reserve.
 func (d *disk) checkSpace(neededBytes int64) error {
 	usage, err := d.files.GetDiskUsage(d.Directory)
@@ -204,10 +172,6 @@ func (d *disk) startSpaceMonitor(onSpace func()) {
 // refuseRequest calls done with ErrQueueFull in a later event.
 func (d *disk) refuseRequest(limitName string, limit int, done func(error)) {
 	d.postError(newRefusal(limitName, limit), done)
-}
-
-func newRefusal(limitName string, limit int) error {
-	return fmt.Errorf("%w: %s=%d", env.ErrQueueFull, limitName, limit)
 }
 
 func (d *disk) postError(err error, done func(error)) {

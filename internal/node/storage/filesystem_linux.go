@@ -3,11 +3,16 @@ package storage
 import (
 	"errors"
 	"os"
+	"syscall"
 
 	"golang.org/x/sys/unix"
 )
 
 const directIOFlag = unix.O_DIRECT
+
+// ext4, XFS and Btrfs report corrupt metadata as EUCLEAN, and the block layer a critical target
+// error as EREMOTEIO.
+var platformDamageErrnos = []syscall.Errno{unix.EUCLEAN, unix.EREMOTEIO}
 
 func (osFileSystem) GetAllocatedBytes(path string) (int64, error) {
 	var status unix.Stat_t

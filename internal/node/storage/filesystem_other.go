@@ -5,9 +5,12 @@ package storage
 import (
 	"errors"
 	"os"
+	"syscall"
 )
 
 const directIOFlag = 0
+
+var platformDamageErrnos []syscall.Errno
 
 func (osFileSystem) GetAllocatedBytes(path string) (int64, error) {
 	info, err := os.Stat(path)

@@ -12,8 +12,8 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-// faultHook runs before each "create", "allocate", "write", "sync", "punch", "remove" and "read".
-// It may block, or return the error of the operation.
+// faultHook runs before each "create", "allocate", "write", "sync", "punch", "remove", "open"
+// and "read". It may block, or return the error of the operation.
 type faultHook func(operation, path string) error
 
 // faultFS is an in-memory filesystem that injects errors, and whose crash drops unsynced blocks
@@ -74,6 +74,9 @@ func (f *faultFS) Create(path string, category vfs.DiskWriteCategory) (vfs.File,
 }
 
 func (f *faultFS) Open(path string, _ ...vfs.OpenOption) (vfs.File, error) {
+	if err := f.runHook("open", path); err != nil {
+		return nil, err
+	}
 	file, err := f.MemFS.Open(path)
 	return faultFile{file, f, path}, err
 }

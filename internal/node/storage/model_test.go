@@ -68,7 +68,7 @@ func (m *storeModel) runBoot() {
 	var remainingOperations atomic.Int64
 	remainingOperations.Store(1 + m.random.Int64N(500))
 	hook := func(operation, _ string) error {
-		if operation == "read" || remainingOperations.Add(-1) != 0 {
+		if operation == "open" || operation == "read" || remainingOperations.Add(-1) != 0 {
 			return nil
 		}
 		m.hasFault.Store(true)

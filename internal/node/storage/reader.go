@@ -146,7 +146,7 @@ type recordReader struct {
 func (r *recordReader) readPayload(header recordHeader, buffer []byte) ([]byte, error) {
 	err := r.readAt(buffer, header.location)
 	if isEnvironmentError(err) {
-		return nil, newReadError(header.key, header.Offset, err)
+		return nil, newReadError(header.key, header.Offset, markRefusal(err))
 	}
 	if err == nil {
 		stored, _, _ := r.store.marker.decodeHeader(buffer, header.location)

@@ -104,7 +104,8 @@ func (r *reclaimer) replaceIndex() (fileID, error) {
 	var firstNewFile fileID
 	err := r.closeActiveFile(func() error {
 		firstNewFile = fileID(r.writer.activeFileID.Load())
-		if err := r.failOnError(r.index.replaceWithEmpty()); err != nil {
+		failStopFS{r.files, r.disk}.runModification(r.index.replaceWithEmpty)
+		if err := r.getFailure(); err != nil {
 			return err
 		}
 		return r.index.update(func(batch *indexBatch) { batch.setCheckpoint(newCheckpoint(firstNewFile)) })
