@@ -3,17 +3,16 @@ package media
 import (
 	"sync"
 	"time"
+
+	"github.com/covey-live/baton/internal/node/stall"
 )
 
-// maxStopwatchStep keeps a stall of this process from counting as a wait for the encoder.
-const maxStopwatchStep = 100 * time.Millisecond
-
-// Stopwatch sums the intervals in which it runs, but at most maxStopwatchStep between two calls, so
-// its reader must poll it. The zero value is stopped. It is safe for concurrent use.
+// Stopwatch sums the intervals in which it runs, without stalls of this process. It advances only
+// while its reader polls it. The zero value is stopped. It is safe for concurrent use.
 type Stopwatch struct {
 	mutex     sync.Mutex
 	isRunning bool
-	updatedAt time.Time
+	stalls    stall.Detector
 	elapsed   time.Duration
 }
 
@@ -34,9 +33,7 @@ func (s *Stopwatch) GetElapsed() time.Duration {
 }
 
 func (s *Stopwatch) updateElapsed() {
-	now := time.Now()
-	if s.isRunning {
-		s.elapsed += min(now.Sub(s.updatedAt), maxStopwatchStep)
+	if interval, _ := s.stalls.MeasureInterval(); s.isRunning {
+		s.elapsed += interval
 	}
-	s.updatedAt = now
 }

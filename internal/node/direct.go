@@ -9,13 +9,12 @@ import (
 	"github.com/covey-live/baton/internal/media/direct"
 	"github.com/covey-live/baton/internal/media/rtmp"
 	"github.com/covey-live/baton/internal/media/srt"
-	"github.com/covey-live/baton/internal/node/logreader"
 )
 
 // startDirectIngest serves each RTMP, RTMPS and SRT listener that has an address.
-func (n *node) startDirectIngest(reader *logreader.Reader) error {
+func (n *node) startDirectIngest() error {
 	settings := n.settings.Direct
-	handler := direct.NewHandler(direct.Config{Publisher: n.publisher, Reader: reader, Keyring: n.credentials.keyring, Logger: n.logger, Registerer: n.registry})
+	handler := direct.NewHandler(direct.Config{Publisher: n.publisher, Loop: n.loop, Engine: n.engine, Keyring: n.credentials.keyring, Logger: n.logger, Registerer: n.registry})
 	for _, endpoint := range []struct {
 		key, address string
 		listen       func(address string) (media.Listener, error)

@@ -248,11 +248,11 @@ func (n *node) startAPI() error {
 		}
 		return 1
 	}))
-	n.serveHTTP(server.NewHTTPServer(), listener)
-	if err := n.startMetricsServer(server); err != nil {
+	if err := n.startDirectIngest(); err != nil {
 		return err
 	}
-	return n.startDirectIngest(reader)
+	n.serveHTTP(server.NewHTTPServer(), listener)
+	return n.startMetricsServer(server)
 }
 
 func (n *node) startMetricsServer(server *api.Server) error {

@@ -18,13 +18,19 @@ func (s *Service) ReadEpoch(stream string, done func(protocol.Epoch, error)) {
 	s.readExistingStream(stream, func(snapshot lease.Snapshot, err error) { done(snapshot.Record.Revision.Epoch, err) })
 }
 
+// SetEndBarrier makes EndStream wait until barrier calls done. A node thus commits the input of an
+// encoder that cannot resend it.
+func (s *Service) SetEndBarrier(barrier func(latest record.Record, done func())) {
+	s.endBarrier = barrier
+}
+
 // EndStream ends a stream. Its encoder, if any, is refused for good. If epoch is not 0 and a session
 // began after it, EndStream fails with protocol.CodeConflict, so that a delayed request cannot
-// affect a later broadcast (L4). It calls WaitForPendingInput first.
+// affect a later broadcast (L4).
 func (s *Service) EndStream(stream string, epoch protocol.Epoch, done func(error)) {
 	claim := lease.Claim{MaxSessionEpoch: epoch}
 	s.checkClaim(stream, claim, done, func(snapshot lease.Snapshot) {
-		s.WaitForPendingInput(snapshot.Record, func() {
+		s.endBarrier(snapshot.Record, func() {
 			s.sealStream(stream, snapshot, claim, recordChange{apply: endSession}, func(_ record.Record, err error) { done(err) })
 		})
 	})

@@ -45,9 +45,6 @@ func (s *Service) Connect(hello Hello, encoder Encoder) *Owner {
 		Service: s, goal: o, stream: hello.Stream, epoch: hello.chooseFirstEpoch(), ackedOffset: hello.AckedOffset,
 		claim: lease.Claim{Session: hello.State.Session, Attempt: hello.Attempt, TokenEpoch: hello.State.Epoch},
 	}
-	if hello.GetInputWait != nil {
-		s.directOwners[hello.State.Session] = o
-	}
 	o.takeover.start(hello.State.Segment, s.checkQuorum)
 	return o
 }
@@ -204,7 +201,6 @@ func (o *Owner) close(err error) {
 	if o.writer != nil {
 		o.writer.Close()
 	}
-	s.releaseDirectOwner(o, err)
 	if s.owners[o.hello.Stream] == o {
 		delete(s.owners, o.hello.Stream)
 		s.env.Metrics.Set(&ownedStreams, float64(len(s.owners)))

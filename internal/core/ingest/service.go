@@ -55,26 +55,24 @@ type Service struct {
 	writers *segment.WriterPool
 
 	// owners holds, for each stream, the owner with the highest chosen epoch on this node.
-	owners    map[string]*Owner
-	expiring  map[record.SegmentKey]bool
-	awaitedAt map[topology.NodeID]time.Duration
-	// directOwners holds the owners that have Hello.GetInputWait, from Connect until releaseDirectOwner.
-	directOwners map[record.SessionID]*Owner
+	owners     map[string]*Owner
+	expiring   map[record.SegmentKey]bool
+	awaitedAt  map[topology.NodeID]time.Duration
+	endBarrier func(latest record.Record, done func())
 }
 
 // NewService registers the message handlers and starts lease expiry.
 func NewService(environment *env.Env, leases Leases, monitor *peers.Monitor, replica *segment.Replica, options Options) *Service {
 	s := &Service{
 		env: environment, options: options, lease: leases, peers: monitor, replica: replica,
-		writers:      segment.NewWriterPool(environment, monitor, replica),
-		owners:       map[string]*Owner{},
-		directOwners: map[record.SessionID]*Owner{},
-		expiring:     map[record.SegmentKey]bool{},
-		awaitedAt:    map[topology.NodeID]time.Duration{},
+		writers:    segment.NewWriterPool(environment, monitor, replica),
+		owners:     map[string]*Owner{},
+		endBarrier: func(_ record.Record, done func()) { done() },
+		expiring:   map[record.SegmentKey]bool{},
+		awaitedAt:  map[topology.NodeID]time.Duration{},
 	}
 	env.Serve(environment.Router, s.handleProbe)
 	env.Serve(environment.Router, s.handleTrim)
-	env.Serve(environment.Router, s.handleInputProbe)
 	environment.RunPeriodically(expiryInterval, s.expireLeases)
 	exportMetrics(environment.Metrics)
 	return s

@@ -1,8 +1,6 @@
 package ingest
 
 import (
-	"time"
-
 	"github.com/covey-live/baton/internal/core/lease"
 	"github.com/covey-live/baton/internal/core/lease/record"
 	"github.com/covey-live/baton/protocol"
@@ -32,9 +30,6 @@ type Hello struct {
 	Attempt     uint32
 	AckedOffset protocol.Offset
 	Attributes  record.SessionAttributes
-	// GetInputWait returns the total time for which the connection has waited for input. It is nil
-	// if the encoder can resend. It runs inside events and must not block.
-	GetInputWait func() time.Duration
 }
 
 // chooseFirstEpoch gives a later attempt a higher epoch than the attempts that the encoder

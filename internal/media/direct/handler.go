@@ -4,7 +4,8 @@
 // Invariants:
 //   - Each connection is one session, which never ends the stream.
 //   - A chunk is kept until it is committed, and resent if the node regains a lost lease.
-//   - A connection is refused in favor of another only while the other is committing bytes.
+//   - A connection is refused in favor of another only while the other is sending.
+//   - A connection that may be dead or outdated evicts no publisher that is sending.
 package direct
 
 import (
@@ -17,21 +18,16 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"github.com/covey-live/baton/internal/auth"
-	"github.com/covey-live/baton/internal/core/ingest"
-	"github.com/covey-live/baton/internal/core/lease/record"
+	"github.com/covey-live/baton/internal/core/engine"
 	"github.com/covey-live/baton/internal/media"
 	"github.com/covey-live/baton/internal/node/connlimit"
-	"github.com/covey-live/baton/internal/node/logreader"
+	"github.com/covey-live/baton/internal/node/host"
 	"github.com/covey-live/baton/internal/node/publish"
 	"github.com/covey-live/baton/protocol"
 )
 
-const (
-	// reconnectWindow is how long a stream stays open without a connection.
-	reconnectWindow = 120 * time.Second
-	// maxTakeoverAttempts covers a lease expiry that takes an epoch during the takeover.
-	maxTakeoverAttempts = 3
-)
+// reconnectWindow is how long a stream stays open without a connection.
+const reconnectWindow = 120 * time.Second
 
 // These errors omit the name, because a mistyped URL can put the token in it.
 var (
@@ -42,7 +38,8 @@ var (
 // Config holds the dependencies of a handler.
 type Config struct {
 	Publisher  *publish.Service
-	Reader     *logreader.Reader
+	Loop       *host.Loop
+	Engine     *engine.Engine
 	Keyring    *auth.Keyring
 	Logger     *slog.Logger
 	Registerer prometheus.Registerer
@@ -50,18 +47,23 @@ type Config struct {
 
 type handler struct {
 	Config
-	closes      *prometheus.CounterVec
-	lostPackets prometheus.Counter
+	monitor          *inputMonitor
+	closes           *prometheus.CounterVec
+	lostPackets      prometheus.Counter
+	pendingTakeovers prometheus.Gauge
 }
 
 // NewHandler returns the handler for a node's listeners.
 func NewHandler(config Config) media.Handler {
 	factory := promauto.With(config.Registerer)
-	return &handler{
-		Config:      config,
-		closes:      factory.NewCounterVec(prometheus.CounterOpts{Name: "baton_direct_closed_connections_total", Help: "Closed RTMP and SRT connections, by error code or ok."}, []string{"protocol", "code"}),
-		lostPackets: factory.NewCounter(prometheus.CounterOpts{Name: "baton_direct_lost_packets_total", Help: "SRT packets that did not arrive within the latency."}),
+	h := &handler{
+		Config:           config,
+		closes:           factory.NewCounterVec(prometheus.CounterOpts{Name: "baton_direct_closed_connections_total", Help: "Closed RTMP and SRT connections, by error code or ok."}, []string{"protocol", "code"}),
+		lostPackets:      factory.NewCounter(prometheus.CounterOpts{Name: "baton_direct_lost_packets_total", Help: "SRT packets that did not arrive within the latency."}),
+		pendingTakeovers: factory.NewGauge(prometheus.GaugeOpts{Name: "baton_direct_pending_takeovers", Help: "RTMP and SRT connections that wait to become the publisher of their stream."}),
 	}
+	config.Loop.Run(func() { h.monitor = newInputMonitor(config.Engine) })
+	return h
 }
 
 func (h *handler) OpenSink(ctx context.Context, request media.Request) (media.Sink, error) {
@@ -74,9 +76,6 @@ func (h *handler) OpenSink(ctx context.Context, request media.Request) (media.Si
 	}
 	request.Stream = strings.Clone(request.Stream) // The original shares its memory with the token.
 	s, err := h.takeOverStream(ctx, request)
-	for attempt := 1; attempt < maxTakeoverAttempts && shouldRetryTakeover(s, err); attempt++ {
-		s, err = h.takeOverStream(ctx, request)
-	}
 	if err != nil {
 		return nil, err
 	}
@@ -90,15 +89,6 @@ func (h *handler) OpenSink(ctx context.Context, request media.Request) (media.Si
 	return s, nil
 }
 
-func shouldRetryTakeover(failed *session, err error) bool {
-	code := protocol.GetCode(err)
-	if code == protocol.CodeNoQuorum {
-		// A majority has just created the session, so a stall may have used up the takeover's timeout.
-		return failed != nil
-	}
-	return code == protocol.CodeSessionReplaced || code == protocol.CodeLeaseLost || code == protocol.CodeStreamEnded
-}
-
 func (h *handler) authorizeRequest(request media.Request) (auth.Claims, error) {
 	switch {
 	case request.Token == "":
@@ -108,50 +98,6 @@ func (h *handler) authorizeRequest(request media.Request) (auth.Claims, error) {
 	default:
 		return h.Keyring.Authorize(request.Token, request.Stream, auth.ActionPublish)
 	}
-}
-
-func (h *handler) takeOverStream(ctx context.Context, request media.Request) (*session, error) {
-	state, latest, err := h.createSession(ctx, request.Stream)
-	var history evictionHistory
-	if err == nil && latest.Open != nil {
-		state, history, err = h.createReplacementSession(ctx, request.Stream, latest)
-	} else if err == nil {
-		// The previous session may be regaining its lease. If it does, this one is refused and retried.
-		err = h.Publisher.WaitForPendingInput(ctx, latest)
-	}
-	if err != nil {
-		return nil, err
-	}
-	attributes := record.SessionAttributes{ReconnectWindow: reconnectWindow, Annotation: encodeHistory(history)}
-	return startSession(h.Publisher, ingest.Hello{Stream: request.Stream, State: state, Attributes: attributes, GetInputWait: request.InputWait.GetElapsed})
-}
-
-// createReplacementSession returns once the open session of previous may be fenced.
-func (h *handler) createReplacementSession(ctx context.Context, stream string, previous record.Record) (ingest.ResumeState, evictionHistory, error) {
-	waitResult := make(chan error)
-	go func() { waitResult <- h.Publisher.WaitForPendingInput(ctx, previous) }()
-	history, refusal := arbitrateTakeover(ctx, h.Reader, stream, decodeHistory(previous.Attributes.Annotation))
-	if err := <-waitResult; err != nil {
-		return ingest.ResumeState{}, history, err
-	}
-	// A session is refused if the stream has a later epoch than at its creation (L4).
-	state, latest, err := h.createSession(ctx, stream)
-	switch {
-	case err != nil || latest.Open == nil: // The commits of a closed encoder are not contention.
-		return state, evictionHistory{}, err
-	case latest.Session != previous.Session:
-		return state, history, protocol.Errorf(protocol.CodeSessionReplaced, "another encoder took over stream %q first", stream)
-	default:
-		return state, history, refusal
-	}
-}
-
-// createSession changes no record, and fails if the node would refuse a new session.
-func (h *handler) createSession(ctx context.Context, stream string) (ingest.ResumeState, record.Record, error) {
-	connection := h.Publisher.Open(nil)
-	state, latest, err := connection.CreateSession(ctx, stream)
-	connection.Close(err)
-	return state, latest, err
 }
 
 func (h *handler) ReportLoss(_ media.Request, packetCount int) {

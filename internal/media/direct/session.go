@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/covey-live/baton/internal/core/ingest"
@@ -27,16 +28,30 @@ type session struct {
 	hello      ingest.Hello
 	connection *publish.Connection
 	// unacked ends at written. The window of the connection bounds it.
-	unacked     []protocol.Chunk
-	written     protocol.Offset
+	unacked []protocol.Chunk
+	written protocol.Offset
+	// received is a copy of written for probes, which run on other goroutines.
+	received    atomic.Uint64
 	err         error
 	unbindToken func()
+	// unregister stops answering probes for the session.
+	unregister func()
 }
 
-func startSession(publisher *publish.Service, hello ingest.Hello) (*session, error) {
-	s := &session{publisher: publisher, hello: hello}
+func (h *handler) startSession(hello ingest.Hello, inputWait *media.Stopwatch) (*session, error) {
+	s := &session{publisher: h.Publisher, hello: hello}
+	h.Loop.Run(func() {
+		h.monitor.sessions[hello.State.Session] = func() inputProbeReply {
+			return inputProbeReply{HasSession: true, InputWait: inputWait.GetElapsed(), Received: protocol.Offset(s.received.Load())}
+		}
+	})
+	s.unregister = func() { h.Loop.Run(func() { delete(h.monitor.sessions, hello.State.Session) }) }
 	err := s.acquireLease()
+	if err != nil {
+		s.unregister()
+	}
 	s.written = s.hello.AckedOffset
+	s.received.Store(uint64(s.written))
 	return s, err
 }
 
@@ -44,6 +59,7 @@ func (s *session) WriteChunk(input media.Chunk) error {
 	chunk := protocol.NewChunk(s.written, input.Payload)
 	chunk.Timestamp, chunk.Flags = input.Timestamp, input.Flags
 	s.unacked, s.written = append(s.unacked, chunk), chunk.End()
+	s.received.Store(uint64(s.written))
 	_ = s.connection.Write(chunk) // releaseCommitted returns the same error.
 	return s.maintainLease()
 }
@@ -55,6 +71,7 @@ func (s *session) Close() error {
 		time.Sleep(commitPollInterval)
 	}
 	s.connection.Close(nil)
+	s.unregister()
 	return s.err
 }
 

@@ -10,22 +10,18 @@ import (
 	"time"
 
 	"github.com/covey-live/baton/internal/core/env"
+	"github.com/covey-live/baton/internal/node/stall"
 )
 
-const (
-	// A node has a heartbeat timer every 250 ms, so stallThreshold without a timer is a stall of the
-	// process.
-	stallThreshold = 600 * time.Millisecond
-	// stallGracePeriod postpones the timers after a stall by a round trip and a sync. Timeouts would
-	// otherwise precede the replies that wait in the sockets. See journal/stalls.md.
-	stallGracePeriod = 250 * time.Millisecond
-)
+// stallGracePeriod postpones the timers after a stall by a round trip and a sync. Timeouts would
+// otherwise precede the replies that wait in the sockets. See journal/stalls.md.
+const stallGracePeriod = 250 * time.Millisecond
 
 // Loop serializes the events of one node. It has no goroutine: an event runs on the goroutine
 // that brings it, under a mutex, which saves a thread wake-up per event.
 //
-// Run, Stop and Await are for callers outside an event. Defer and the env.Scheduler methods
-// AfterFunc and Post are for callers inside one.
+// Run, Stop, HasStalledSince and Await are for callers outside an event. Defer and the
+// env.Scheduler methods AfterFunc and Post are for callers inside one.
 type Loop struct {
 	origin time.Time
 
@@ -33,8 +29,9 @@ type Loop struct {
 	posted    []func()
 	deferred  []func()
 	isStopped bool
-	// lastTimerAt is 0 until the first timer expires.
-	lastTimerAt, gracePeriodEnd time.Duration
+	// The heartbeat timer polls stalls.
+	stalls       stall.Detector
+	lastStallEnd time.Time
 }
 
 // NewLoop returns a loop whose monotonic clock starts at 0.
@@ -102,14 +99,17 @@ func (l *Loop) AfterFunc(delay time.Duration, event func()) env.Timer {
 	return pending
 }
 
-// recordTimerExpiry returns the remaining grace period, which is positive only after a stall.
-func (l *Loop) recordTimerExpiry() time.Duration {
-	now := l.Now()
-	if l.lastTimerAt != 0 && now-l.lastTimerAt >= stallThreshold {
-		l.gracePeriodEnd = now + stallGracePeriod
+// HasStalledSince reports whether a stall of the process ended after startTime.
+func (l *Loop) HasStalledSince(startTime time.Time) (hasStalled bool) {
+	l.Run(func() { hasStalled = l.getLastStallEnd().After(startTime) })
+	return hasStalled
+}
+
+func (l *Loop) getLastStallEnd() time.Time {
+	if _, isStall := l.stalls.MeasureInterval(); isStall {
+		l.lastStallEnd = time.Now()
 	}
-	l.lastTimerAt = now
-	return l.gracePeriodEnd - now
+	return l.lastStallEnd
 }
 
 // timer closes the race in which the runtime timer has fired but still waits for the mutex.
@@ -122,7 +122,7 @@ type timer struct {
 }
 
 func (t *timer) fire() {
-	switch gracePeriod := t.loop.recordTimerExpiry(); {
+	switch gracePeriod := time.Until(t.loop.getLastStallEnd().Add(stallGracePeriod)); {
 	case t.event == nil:
 	case gracePeriod > 0 && !t.isPostponed:
 		t.isPostponed = true

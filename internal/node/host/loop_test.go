@@ -7,6 +7,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/covey-live/baton/internal/node/stall"
 )
 
 func TestPostedEventsRunInOrderAfterCurrentEvent(t *testing.T) {
@@ -47,9 +49,9 @@ func TestTimerIsPostponedOnlyAfterAStall(t *testing.T) {
 			require.NoError(t, err)
 			return delay
 		}
-		time.Sleep(stallThreshold)
+		time.Sleep(stall.Threshold)
 		require.Equal(t, time.Millisecond, measureDelay(), "a slow start is not a stall")
-		time.Sleep(stallThreshold)
+		time.Sleep(stall.Threshold)
 		require.Equal(t, time.Millisecond+stallGracePeriod, measureDelay())
 		require.Equal(t, time.Millisecond, measureDelay())
 	})

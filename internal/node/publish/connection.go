@@ -88,14 +88,6 @@ func (c *Connection) CreateSession(ctx context.Context, stream string) (ingest.R
 	return created.state, created.latest, err
 }
 
-// WaitForPendingInput blocks for ingest.Service.WaitForPendingInput, and fails only if ctx ends.
-func (s *Service) WaitForPendingInput(ctx context.Context, latest record.Record) error {
-	_, err := host.Await(ctx, s.loop, func(done func(struct{}, error)) {
-		s.engine.Ingest.WaitForPendingInput(latest, func() { done(struct{}{}, nil) })
-	})
-	return err
-}
-
 // Start begins the takeover, unless the node refuses the session.
 func (c *Connection) Start(hello ingest.Hello) error {
 	err := errDraining // A stopped loop runs no event.

@@ -1,0 +1,106 @@
+package direct
+
+import (
+	"time"
+
+	"github.com/covey-live/baton/internal/core/cluster/peers"
+	"github.com/covey-live/baton/internal/core/cluster/topology"
+	"github.com/covey-live/baton/internal/core/engine"
+	"github.com/covey-live/baton/internal/core/env"
+	"github.com/covey-live/baton/internal/core/lease/record"
+	"github.com/covey-live/baton/protocol"
+)
+
+const (
+	probeInterval = 50 * time.Millisecond
+	// These are the delays that a dead owner adds, after and before heartbeats show it.
+	unreachableProbeTimeout = 500 * time.Millisecond
+	probeTimeout            = 2 * time.Second
+	// watchTimeout leaves 10 s of an API reply's 30 s for the takeover.
+	watchTimeout = 20 * time.Second
+)
+
+// inputProbe asks a node for the state of the socket of one of its sessions.
+type inputProbe struct {
+	Session record.SessionID `cbor:"1,keyasint"`
+}
+
+type inputProbeReply struct {
+	HasSession bool `cbor:"1,keyasint,omitempty"`
+	// InputWait is the total time for which the connection has waited for its encoder.
+	InputWait time.Duration `cbor:"2,keyasint,omitempty"`
+	// Received is the end of the chunks read from the encoder, and 0 during the first takeover.
+	Received protocol.Offset `cbor:"3,keyasint,omitempty"`
+}
+
+func (*inputProbe) Route() env.Route      { return env.Route{Kind: 84, Lane: env.LaneControl} }
+func (*inputProbeReply) Route() env.Route { return env.Route{Kind: 85, Lane: env.LaneControl} }
+
+// inputMonitor observes the encoders of direct sessions on any node. It is used only in events.
+type inputMonitor struct {
+	env   *env.Env
+	peers *peers.Monitor
+	// sessions holds this node's sessions, whether or not they have their lease at the moment.
+	sessions map[record.SessionID]func() inputProbeReply
+}
+
+// newInputMonitor also makes the end of a stream wait for the input that a node has received.
+func newInputMonitor(engine *engine.Engine) *inputMonitor {
+	m := &inputMonitor{env: engine.Env, peers: engine.Peers, sessions: map[record.SessionID]func() inputProbeReply{}}
+	env.Serve(m.env.Router, m.handleProbe)
+	engine.Ingest.SetEndBarrier(func(latest record.Record, done func()) {
+		m.watchPublisher(latest, watchLimits{}, func(publisherState) { done() })
+	})
+	return m
+}
+
+func (m *inputMonitor) handleProbe(_ env.Sender, request *inputProbe, respond func(*inputProbeReply)) {
+	var reply inputProbeReply
+	if describeInput, found := m.sessions[request.Session]; found {
+		reply = describeInput()
+	}
+	respond(&reply)
+}
+
+// watchPublisher reports the state of the session of latest, once its connection has no backlog.
+func (m *inputMonitor) watchPublisher(latest record.Record, limits watchLimits, done func(publisherState)) {
+	node := m.findDirectNode(latest)
+	if node == "" {
+		done(publisherNotDirect)
+		return
+	}
+	watch, deadline := inputWatch{limits: limits}, m.env.Now()+watchTimeout
+	var sendProbe func(timeout time.Duration)
+	sendProbe = func(timeout time.Duration) {
+		env.Call(m.env.Router, node, &inputProbe{Session: latest.Session}, timeout, func(_ env.Sender, reply *inputProbeReply, err error) {
+			if err != nil {
+				done(publisherSilent)
+			} else if state, isDecided := watch.addReply(*reply); isDecided {
+				done(state)
+			} else if m.env.Now() >= deadline {
+				done(publisherSending)
+			} else {
+				m.env.AfterFunc(probeInterval, func() { sendProbe(probeTimeout) })
+			}
+		})
+	}
+	if m.peers.GetStatus(node).IsReachable {
+		sendProbe(probeTimeout)
+	} else {
+		sendProbe(max(unreachableProbeTimeout, limits.silence))
+	}
+}
+
+// findDirectNode returns the node that may hold input of the direct session of latest, or "".
+func (m *inputMonitor) findDirectNode(latest record.Record) topology.NodeID {
+	switch {
+	case latest.Attributes.ReconnectWindow == 0 || latest.Ended:
+	case latest.Open != nil:
+		return latest.Open.Owner
+	case latest.Revision.Version == 1 && len(latest.Sealed) > 0: // A takeover sealed it, not the session.
+		if node := latest.Sealed[len(latest.Sealed)-1].Owner; m.peers.GetStatus(node).IsReachable {
+			return node
+		}
+	}
+	return ""
+}

@@ -1,0 +1,86 @@
+package direct
+
+import (
+	"cmp"
+	"time"
+
+	"github.com/covey-live/baton/protocol"
+)
+
+const (
+	// minInputWait is how long a connection must wait for its encoder, in consecutive probes, to
+	// count as without a backlog. The connection of an encoder that has closed never waits.
+	minInputWait = 250 * time.Millisecond
+	// Less than minProbeWait per probe is only the duration of reads. At most maxProbeWait counts
+	// toward minInputWait, since one read may be descheduled.
+	minProbeWait = probeInterval / 10
+	maxProbeWait = 2 * probeInterval
+	// maxBacklogBytes exceeds Linux's largest default TCP buffers, so an encoder that delivers more
+	// is still sending.
+	maxBacklogBytes = 48 << 20
+)
+
+type publisherState int
+
+const (
+	// publisherNotDirect is the state of a stream without an RTMP or SRT connection to observe.
+	publisherNotDirect publisherState = iota
+	publisherClosed
+	// publisherSilent includes a publisher whose node does not answer.
+	publisherSilent
+	// publisherIntermittent sent during the watch, and then was silent.
+	publisherIntermittent
+	publisherSending
+)
+
+// watchLimits bounds the observation of a publisher.
+type watchLimits struct {
+	// silence is the wait without input after which the publisher counts as silent.
+	silence time.Duration
+	// total is the wait after which further input shows that it is still sending.
+	total time.Duration
+}
+
+// inputWatch derives a publisherState from probe replies. Its only clock is the time for which the
+// publisher's connection has waited for input, so no stall of a disk or a node counts as silence.
+type inputWatch struct {
+	limits                              watchLimits
+	previous                            *inputProbeReply
+	firstOffset                         protocol.Offset
+	totalWait, consecutiveWait, silence time.Duration
+	hasSent                             bool
+}
+
+func (w *inputWatch) addReply(reply inputProbeReply) (state publisherState, isDecided bool) {
+	if !reply.HasSession {
+		return publisherClosed, true
+	}
+	previous := cmp.Or(w.previous, &reply)
+	w.previous, w.firstOffset = &reply, cmp.Or(w.firstOffset, reply.Received)
+	w.addWait(reply.InputWait - previous.InputWait)
+	hasNewInput := reply.Received > previous.Received
+	if hasNewInput {
+		w.hasSent, w.silence = true, 0
+	}
+	switch {
+	case reply.Received > w.firstOffset+maxBacklogBytes:
+		return publisherSending, true
+	case w.consecutiveWait < minInputWait:
+		return publisherSending, false
+	case hasNewInput:
+		return publisherSending, w.totalWait >= w.limits.total
+	case w.hasSent:
+		return publisherIntermittent, w.silence >= w.limits.silence
+	default:
+		return publisherSilent, w.silence >= w.limits.silence
+	}
+}
+
+func (w *inputWatch) addWait(wait time.Duration) {
+	if wait < minProbeWait {
+		w.consecutiveWait = 0
+		return
+	}
+	w.totalWait, w.silence = w.totalWait+wait, w.silence+wait
+	w.consecutiveWait += min(wait, maxProbeWait)
+}
