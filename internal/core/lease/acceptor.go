@@ -37,30 +37,32 @@ func (s *Service) beginVote(from env.Sender, header roundHeader) (pendingVote, b
 	if vote.reply == nil {
 		return vote, false
 	}
-	if s.table.isTrimmed(header.Group.ShardIndex, header.Register) {
+	change, isTrimmed, err := s.table.loadRegister(header.Group.ShardIndex, header.Register)
+	if vote.registerChange = change; isTrimmed {
 		vote.reply.TrimOffset = header.Register.Position
 		s.finishVote(vote)
-		return vote, false
 	}
-	vote.key = header.Register.formatKey(header.Group.ShardIndex)
-	vote.stored = s.table.getRegister(vote.key)
-	vote.next = vote.stored
-	return vote, true
+	return vote, err == nil && !isTrimmed
 }
 
 // finishVote stores vote.next, and replies once all the state that the reply reveals is synced.
-func (s *Service) finishVote(vote pendingVote) {
+// After a read error it does neither, and the proposer retransmits.
+func (s *Service) finishVote(vote pendingVote) (isStored bool) {
 	isNewValue := vote.next.Revision != vote.stored.Revision
-	s.table.writeRegisters([]registerChange{vote.registerChange}, func() {
+	err := s.table.writeRegisters([]registerChange{vote.registerChange}, func() {
 		s.env.Router.Send(vote.proposer, vote.reply)
 		if isNewValue {
 			s.notifyLocalObservers(vote.header.Register, vote.next)
 		}
 	})
+	if err != nil {
+		return false
+	}
 	s.reportPendingSync(vote.proposer, vote.header)
 	if isNewValue {
 		s.notifySubscribers(vote.header.Register, vote.next)
 	}
+	return true
 }
 
 func (s *Service) reportPendingSync(proposer topology.NodeID, header roundHeader) {
@@ -127,14 +129,13 @@ func (s *Service) handleMerge(from env.Sender, request *mergeRequest) {
 	if revision := (record.Revision{Version: request.Version}); revision.IsAfter(vote.stored.Revision) {
 		vote.next.Revision, vote.next.Value = revision, request.Value
 	}
-	s.finishVote(vote)
-	if request.Register.Position == trimPosition {
-		s.deleteTrimmedDescriptors(request.Group.ShardIndex, request.Register)
+	if s.finishVote(vote) && request.Register.Position == trimPosition {
+		s.deleteTrimmedDescriptors(request.Group.ShardIndex, request.Register, vote.next)
 	}
 }
 
-func (s *Service) deleteTrimmedDescriptors(shardIndex int, id registerID) {
-	first, last := id.withPosition(0), id.withPosition(s.table.getTrimOffset(shardIndex, id))
+func (s *Service) deleteTrimmedDescriptors(shardIndex int, id registerID, trim register) {
+	first, last := id.withPosition(0), id.withPosition(trim.Revision.Version)
 	s.table.deleteRegisters(first.formatKey(shardIndex), last.formatKey(shardIndex)+"\x00", func() bool { return true })
 }
 
@@ -150,21 +151,29 @@ func (s *Service) handleRead(from env.Sender, request *readRequest) {
 
 func (s *Service) handleList(from env.Sender, request *listRequest) {
 	reply := s.newRoundReply(from.Node, request.roundHeader)
-	if reply == nil {
+	if reply == nil || s.listRegisters(request, reply) != nil {
 		return
-	}
-	shardIndex, id := request.Group.ShardIndex, request.Register
-	reply.TrimOffset, reply.Listed = s.table.getTrimOffset(shardIndex, id), map[uint64]register{}
-	pivotKey := id.withPosition(max(id.Position, reply.TrimOffset) + 1).formatKey(shardIndex)
-	entries := s.table.scan(pivotKey, id.withPosition(valuePosition).formatKey(shardIndex), min(request.AboveCount, maxListCount))
-	if request.BelowCount > 0 {
-		firstKey := id.withPosition(reply.TrimOffset + 1).formatKey(shardIndex)
-		entries = append(entries, s.table.scanReverse(firstKey, pivotKey, min(request.BelowCount, maxListCount))...)
-	}
-	for _, entry := range entries {
-		_, listedID, _ := parseRegisterKey(entry.Key)
-		reply.Listed[listedID.Position] = s.table.decodeStored(entry.Value)
 	}
 	s.table.write(nil, func() { s.env.Router.Send(from.Node, reply) })
 	s.reportPendingSync(from.Node, request.roundHeader)
+}
+
+func (s *Service) listRegisters(request *listRequest, reply *roundReply) error {
+	shardIndex, id := request.Group.ShardIndex, request.Register
+	trimOffset, err := s.table.getTrimOffset(shardIndex, id)
+	if err != nil {
+		return err
+	}
+	reply.TrimOffset, reply.Listed = trimOffset, map[uint64]register{}
+	pivotKey := id.withPosition(max(id.Position, trimOffset) + 1).formatKey(shardIndex)
+	above, err := s.table.scan(pivotKey, id.withPosition(valuePosition).formatKey(shardIndex), min(request.AboveCount, maxListCount))
+	var below []env.KeyValue
+	if err == nil && request.BelowCount > 0 {
+		below, err = s.table.scanReverse(id.withPosition(trimOffset+1).formatKey(shardIndex), pivotKey, min(request.BelowCount, maxListCount))
+	}
+	for _, entry := range append(above, below...) {
+		_, listedID, _ := parseRegisterKey(entry.Key)
+		reply.Listed[listedID.Position] = s.table.decodeStored(entry.Value)
+	}
+	return err
 }

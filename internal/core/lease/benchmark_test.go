@@ -34,8 +34,8 @@ func runRegisterUpdates(b *testing.B, streamCount int) {
 		loop.Run(func() {
 			streamIndex := (index/(2*burstSize)*burstSize + index%burstSize) % streamCount
 			key := newRecordID(fmt.Sprint("stream-", streamIndex)).formatKey(streamIndex % 256)
-			stored := registers.getRegister(key)
-			registers.writeRegisters([]registerChange{{key: key, stored: stored, next: register{Promised: stored.Promised + 1, Value: value}}}, pending.Done)
+			stored, _ := registers.getRegister(key)
+			_ = registers.writeRegisters([]registerChange{{key: key, stored: stored, next: register{Promised: stored.Promised + 1, Value: value}}}, pending.Done)
 		})
 		if index%burstSize == 0 {
 			pending.Wait()

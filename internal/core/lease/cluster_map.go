@@ -27,7 +27,11 @@ type storedMap struct {
 // loadMap starts from the later of the configured map and the stored one.
 func (s *Service) loadMap() error {
 	configured := s.env.Topology.Map()
-	stored := decodeValue[storedMap](s.table.get(mapKey))
+	data, err := s.table.get(mapKey)
+	if err != nil {
+		return err
+	}
+	stored := decodeValue[storedMap](data)
 	switch {
 	case stored.Format == 0:
 		stored.Chosen = configured
@@ -40,6 +44,7 @@ func (s *Service) loadMap() error {
 		stored.Chosen = configured
 	}
 	s.installMap(stored.Chosen, stored.DeclaredLost)
+	s.isLoaded = true
 	return s.table.err
 }
 

@@ -143,7 +143,9 @@ func TestTrimDuringCatchUpIsMerged(t *testing.T) {
 	c.trimDescriptors(segmentBytes)
 	c.Network.Filter = nil
 	c.waitUntilCaughtUp(nodeA)
-	require.EqualValues(t, segmentBytes, c.services[nodeA].table.getTrimOffset(0, newRecordID(testStream)))
+	trimOffset, err := c.services[nodeA].table.getTrimOffset(0, newRecordID(testStream))
+	require.NoError(t, err)
+	require.EqualValues(t, segmentBytes, trimOffset)
 }
 
 func TestLocalStateIsListedAndObserved(t *testing.T) {

@@ -1,7 +1,6 @@
 package lease
 
 import (
-	"bytes"
 	"cmp"
 	"slices"
 	"time"
@@ -46,7 +45,7 @@ func (s *Service) startFetch(node topology.NodeID, batch []*source) {
 	for _, peer := range batch {
 		peer.isFetching = true
 		switch shardIndex := peer.transfer.shardIndex; {
-		case node == s.env.Self || peer.report.Digest == s.table.getShardDigest(shardIndex):
+		case node == s.env.Self || s.table.hasDigest(formatShardPrefix(levelShard, shardIndex), encodeDigest(peer.report.Digest)):
 			peer.isMerged = true
 		case peer.boot != started.peer.Boot:
 			peer.setReport(nil, 0)
@@ -73,15 +72,20 @@ func (s *Service) requestPage(f *fetch) {
 			// Another boot may have an older disk, and a later map may have deleted the shard.
 			s.finishFetch(f, func(peer *source) { peer.setReport(nil, 0) })
 		default:
-			f.pending = slices.Concat(s.listChildRanges(page), page.Remaining, f.pending[rangeCount:])
-			s.mergePage(page, func() { s.continueFetch(f) })
+			err := s.mergePage(page, func() {
+				f.pending = slices.Concat(s.listChildRanges(page), page.Remaining, f.pending[rangeCount:])
+				s.continueFetch(f)
+			})
+			if err != nil {
+				s.table.scheduleRetry(func() { s.requestPage(f) })
+			}
 		}
 	})
 }
 
 func (s *Service) continueFetch(f *fetch) {
 	f.pending = slices.DeleteFunc(f.pending, func(pending keyRange) bool {
-		return bytes.Equal(pending.Digest, s.table.get(formatParentKey(string(pending.Prefix))))
+		return s.table.hasDigest(formatParentKey(string(pending.Prefix)), pending.Digest)
 	})
 	if len(f.pending) > 0 {
 		s.requestPage(f)
@@ -116,36 +120,50 @@ func (s *Service) shuffleRanges(ranges []keyRange) {
 }
 
 // mergePage merges the registers of page. If that changes any, done waits for the sync, which
-// bounds the unsynced data of a fetch.
-func (s *Service) mergePage(page *pageReply, done func()) {
+// bounds the unsynced data of a fetch. After a read error it has merged nothing.
+func (s *Service) mergePage(page *pageReply, done func()) error {
 	var changes []registerChange
 	for _, entry := range page.Entries {
-		key := string(entry.Key)
-		if shardIndex, id, isRegister := parseRegisterKey(key); isRegister && !s.table.isTrimmed(shardIndex, id) {
-			stored := s.table.getRegister(key)
-			changes = append(changes, registerChange{key: key, stored: stored, next: stored.merge(s.table.decodeStored(entry.Value))})
+		shardIndex, id, isRegister := parseRegisterKey(string(entry.Key))
+		if !isRegister {
+			continue
+		}
+		change, isTrimmed, err := s.table.loadRegister(shardIndex, id)
+		if err != nil {
+			return err
+		}
+		if !isTrimmed {
+			change.next = change.stored.merge(s.table.decodeStored(entry.Value))
+			changes = append(changes, change)
 		}
 	}
 	if len(changes) == 0 {
 		done()
-		return
+		return nil
 	}
 	s.env.Metrics.Add(fetchedRegistersMetric, len(changes))
 	slices.SortFunc(changes, func(a, b registerChange) int { return cmp.Compare(a.key, b.key) })
 	changes = slices.CompactFunc(changes, func(a, b registerChange) bool { return a.key == b.key })
-	s.table.writeRegisters(changes, done)
+	if err := s.table.writeRegisters(changes, done); err != nil {
+		return err
+	}
 	for _, change := range changes {
 		if shardIndex, id, _ := parseRegisterKey(change.key); id.Position == trimPosition {
-			s.deleteTrimmedDescriptors(shardIndex, id)
+			s.deleteTrimmedDescriptors(shardIndex, id, change.next)
 		}
 	}
+	return nil
 }
 
 func (s *Service) handlePageRequest(_ env.Sender, request *pageRequest, respond func(*pageReply)) {
 	page := &pageReply{MapVersion: s.chosenMap.Version}
 	byteCount := 0
 	for index, requested := range request.Ranges {
-		if rest := s.appendRange(page, &byteCount, requested); rest != nil {
+		rest, err := s.appendRange(page, &byteCount, requested)
+		if err != nil {
+			return
+		}
+		if rest != nil {
 			page.Remaining = append([]keyRange{*rest}, request.Ranges[index+1:]...)
 			break
 		}
@@ -156,12 +174,16 @@ func (s *Service) handlePageRequest(_ env.Sender, request *pageRequest, respond 
 }
 
 // appendRange adds the entries of requested to page, and returns the part that did not fit, or nil.
-func (s *Service) appendRange(page *pageReply, byteCount *int, requested keyRange) *keyRange {
+func (s *Service) appendRange(page *pageReply, byteCount *int, requested keyRange) (*keyRange, error) {
 	prefix := string(requested.Prefix)
-	for _, entry := range s.table.scan(prefix+string(requested.From), prefix+prefixEnd, max(maxPageEntries-len(page.Entries), 0)+1) {
+	entries, err := s.table.scan(prefix+string(requested.From), prefix+prefixEnd, max(maxPageEntries-len(page.Entries), 0)+1)
+	if err != nil {
+		return nil, err
+	}
+	for _, entry := range entries {
 		if len(page.Entries) >= maxPageEntries || *byteCount >= maxPageBytes {
 			requested.From = []byte(entry.Key[len(prefix):])
-			return &requested
+			return &requested, nil
 		}
 		page.Entries = append(page.Entries, pageEntry{Key: []byte(entry.Key), Value: entry.Value})
 		*byteCount += len(entry.Key) + len(entry.Value)
@@ -169,9 +191,10 @@ func (s *Service) appendRange(page *pageReply, byteCount *int, requested keyRang
 	// Registers of this block may have been trimmed since its digest was sent: add the evidence.
 	if shardIndex, id, isRegister := parseRegisterKey(prefix + "\x00\x00\x00\x00"); isRegister && id.Position>>32 != trimPosition>>32 {
 		key := id.withPosition(trimPosition).formatKey(shardIndex)
-		if value := s.table.get(key); value != nil {
+		var value []byte
+		if value, err = s.table.get(key); value != nil {
 			page.Entries = append(page.Entries, pageEntry{Key: []byte(key), Value: value})
 		}
 	}
-	return nil
+	return nil, err
 }

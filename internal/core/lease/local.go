@@ -65,10 +65,15 @@ func (s *Service) ListLocalShards() (shardIndexes []int) {
 
 // ListLocalRegisters returns at most maxCount of this node's registers of a shard. The registers of
 // a stream are adjacent: its descriptors, ascending, then its record. A page may be short or empty;
-// the listing ends when next is the zero value.
+// the listing ends when next is the zero value and err is nil. Unless Status.StoreError is set, the
+// same call may succeed after an error.
 func (s *Service) ListLocalRegisters(shardIndex int, from Cursor, maxCount int) (page []StoredRegister, next Cursor, err error) {
 	prefix := formatShardPrefix(levelRegister, shardIndex)
-	for index, entry := range s.table.scan(max(prefix, string(from)), prefix+prefixEnd, maxCount+1) {
+	entries, err := s.table.scan(max(prefix, string(from)), prefix+prefixEnd, maxCount+1)
+	if err != nil {
+		return nil, from, err
+	}
+	for index, entry := range entries {
 		if index == maxCount {
 			next = Cursor(entry.Key)
 		} else if stored, isListed := DecodeStoredRegister(entry); isListed {
@@ -82,23 +87,34 @@ func (s *Service) ListLocalRegisters(shardIndex int, from Cursor, maxCount int) 
 // omits the registers that have only a promise.
 func (s *Service) ListLocalRecords(shardIndex int, from Cursor, maxCount int) (page []StoredRegister, next Cursor, err error) {
 	prefix := formatShardPrefix(levelRegister, shardIndex)
+	next = from
 	for range maxCount {
-		entries := s.table.scan(max(prefix, string(from)), prefix+prefixEnd, 1)
+		entries, err := s.table.scan(max(prefix, string(next)), prefix+prefixEnd, 1)
+		if err != nil {
+			return nil, from, err
+		}
 		if len(entries) == 0 {
 			return page, "", s.table.err
 		}
 		_, id, _ := parseRegisterKey(entries[0].Key)
 		id.Position = recordPosition
-		if stored, _ := newStoredRegister(id, s.table.getRegister(id.formatKey(shardIndex))); stored.Record.Exists() {
+		state, err := s.table.getRegister(id.formatKey(shardIndex))
+		if err != nil {
+			return nil, from, err
+		}
+		if stored, _ := newStoredRegister(id, state); stored.Record.Exists() {
 			page = append(page, stored)
 		}
-		from = Cursor(id.withPosition(trimPosition).formatKey(shardIndex) + "\x00")
+		next = Cursor(id.withPosition(trimPosition).formatKey(shardIndex) + "\x00")
 	}
-	return page, from, s.table.err
+	return page, next, s.table.err
 }
 
+// getLocalRegister serves only hints, in which the zero value means "not known here", never "absent".
+// That includes a register that cannot be read.
 func (s *Service) getLocalRegister(id registerID) register {
-	return s.table.getRegister(id.formatKey(s.chosenMap.GetShardIndex(id.Name)))
+	state, _ := s.table.getRegister(id.formatKey(s.chosenMap.GetShardIndex(id.Name)))
+	return state
 }
 
 // GetLocalRecord returns this node's record of a stream, or the zero value. It is a hint.
@@ -114,7 +130,8 @@ func (s *Service) HasLocalDescriptor(stream string, end protocol.Offset) bool {
 // ListLocalDescriptors is like ListDescriptors for this node's own registers. It is a hint.
 func (s *Service) ListLocalDescriptors(stream string, from protocol.Offset, maxCount int) (descriptors []record.Descriptor) {
 	shardIndex, first := s.chosenMap.GetShardIndex(stream), newDescriptorID(stream, from+1)
-	for _, entry := range s.table.scan(first.formatKey(shardIndex), first.withPosition(valuePosition).formatKey(shardIndex), maxCount) {
+	entries, _ := s.table.scan(first.formatKey(shardIndex), first.withPosition(valuePosition).formatKey(shardIndex), maxCount) // See getLocalRegister.
+	for _, entry := range entries {
 		if stored, isListed := DecodeStoredRegister(entry); isListed {
 			descriptors = append(descriptors, *stored.Descriptor)
 		}

@@ -115,7 +115,7 @@ func (s *Service) openMember(target group, move *topology.Move) *member {
 	if existing := s.findMember(target.getID()); existing != nil {
 		return existing
 	}
-	opened := &member{group: target, selfIndex: selfIndex, memberState: decodeValue[memberState](s.table.get(target.getID().formatKey()))}
+	opened := &member{group: target, selfIndex: selfIndex, memberState: s.loadMemberState(target.getID())}
 	opened.HasHandover = opened.HasHandover || target.Generation == 1
 	if move != nil && move.Boots[selfIndex] == s.env.Boot {
 		opened.isCaughtUp, opened.HasHistory = true, true
@@ -124,6 +124,17 @@ func (s *Service) openMember(target group, move *topology.Move) *member {
 		s.startCatchUp(opened)
 	}
 	return opened
+}
+
+// loadMemberState reads only at start-up, which an error fails. A map is stored before the state of
+// its groups, so a group that a later map adds has none.
+func (s *Service) loadMemberState(id groupID) memberState {
+	if s.isLoaded {
+		return memberState{}
+	}
+	data, err := s.table.get(id.formatKey())
+	s.table.recordError(err)
+	return decodeValue[memberState](data)
 }
 
 func (m *member) encodeEntry() env.KeyValue {

@@ -92,7 +92,7 @@ type reportQuery struct {
 
 type reportReply struct {
 	MapVersion uint64 `cbor:"1,keyasint"`
-	// Reports has one entry per query, which is nil if the peer's map lacks the group.
+	// Reports has one entry per query, which is nil if the peer's map lacks the group, or a read failed.
 	Reports []*report `cbor:"2,keyasint"`
 }
 

@@ -27,6 +27,8 @@ type Service struct {
 	env   *env.Env
 	table *table
 
+	// isLoaded is set once the stored map is installed.
+	isLoaded bool
 	// chosenMap is the latest chosen map. env.Topology has it with declaredLost applied.
 	chosenMap *topology.Map
 	// declaredLost is sorted and immutable, and has only nodes that chosenMap does not show as lost.

@@ -3,6 +3,8 @@ package lease
 import (
 	"bytes"
 	"encoding/binary"
+	"errors"
+	"time"
 
 	"github.com/cespare/xxhash/v2"
 	"github.com/hashicorp/golang-lru/v2/simplelru"
@@ -18,10 +20,14 @@ const cachedKeyCount = 16384
 // a refused write would be fatal. An acceptor at this bound ignores requests.
 const maxPendingWrites = 16384
 
+// readRetryDelay follows a transient read error in work that no peer repeats.
+const readRetryDelay = 200 * time.Millisecond
+
 // table stores registers and maintains their digests.
 //
-// After the first store error, reads may return zero values and no callback runs again. Every
-// reply of an acceptor is sent from such a callback, so an acceptor whose store failed is silent.
+// A transient read error, such as a lack of file descriptors, fails only the operation that met it.
+// After any other store error no callback runs again. Every reply of an acceptor is sent from such
+// a callback, so an acceptor whose store failed is silent.
 type table struct {
 	env   *env.Env
 	store env.RegisterStore
@@ -50,26 +56,35 @@ func (t *table) recordError(err error) {
 	}
 }
 
-func (t *table) get(key string) []byte {
+// checkRead records the error of a read, and returns it.
+func (t *table) checkRead(err error) error {
+	if errors.Is(err, env.ErrCorrupt) || errors.Is(err, env.ErrDiskFailed) {
+		t.recordError(err)
+	} else if err != nil {
+		t.env.Metrics.Add(transientReadErrorsMetric, 1)
+	}
+	return err
+}
+
+func (t *table) get(key string) ([]byte, error) {
 	if value, isCached := t.cache.Get(key); isCached {
-		return value
+		return value, nil
 	}
 	value, err := t.store.Get(key)
-	t.recordError(err)
-	t.cache.Add(key, value)
-	return value
+	if err == nil {
+		t.cache.Add(key, value)
+	}
+	return value, t.checkRead(err) // L2: unreadable is never absent.
 }
 
-func (t *table) scan(from, end string, maxCount int) []env.KeyValue {
+func (t *table) scan(from, end string, maxCount int) ([]env.KeyValue, error) {
 	entries, err := t.store.Scan(from, end, maxCount)
-	t.recordError(err)
-	return entries
+	return entries, t.checkRead(err)
 }
 
-func (t *table) scanReverse(from, end string, maxCount int) []env.KeyValue {
+func (t *table) scanReverse(from, end string, maxCount int) ([]env.KeyValue, error) {
 	entries, err := t.store.ScanReverse(from, end, maxCount)
-	t.recordError(err)
-	return entries
+	return entries, t.checkRead(err)
 }
 
 func (t *table) decodeStored(data []byte) register {
@@ -78,24 +93,43 @@ func (t *table) decodeStored(data []byte) register {
 	return stored
 }
 
-func (t *table) getRegister(key string) register { return t.decodeStored(t.get(key)) }
-
-func (t *table) getTrimOffset(shardIndex int, id registerID) uint64 {
-	return t.getRegister(id.withPosition(trimPosition).formatKey(shardIndex)).Revision.Version
+func (t *table) getRegister(key string) (register, error) {
+	data, err := t.get(key)
+	return t.decodeStored(data), err
 }
 
-func (t *table) isTrimmed(shardIndex int, id registerID) bool {
-	return id.isDescriptor() && id.Position <= t.getTrimOffset(shardIndex, id)
+func (t *table) getTrimOffset(shardIndex int, id registerID) (uint64, error) {
+	trim, err := t.getRegister(id.withPosition(trimPosition).formatKey(shardIndex))
+	return trim.Revision.Version, err
 }
 
-func (t *table) getDigest(key string) uint64 {
+// loadRegister returns a change that leaves the register as it is. It is empty if the register is trimmed.
+func (t *table) loadRegister(shardIndex int, id registerID) (change registerChange, isTrimmed bool, err error) {
+	if id.isDescriptor() {
+		if trimOffset, err := t.getTrimOffset(shardIndex, id); err != nil || id.Position <= trimOffset {
+			return change, err == nil, err
+		}
+	}
+	key := id.formatKey(shardIndex)
+	stored, err := t.getRegister(key)
+	return registerChange{key: key, stored: stored, next: stored}, false, err
+}
+
+func (t *table) getDigest(key string) (uint64, error) {
 	var digest [8]byte
-	copy(digest[:], t.get(key))
-	return binary.BigEndian.Uint64(digest[:])
+	data, err := t.get(key)
+	copy(digest[:], data)
+	return binary.BigEndian.Uint64(digest[:]), err
 }
 
-func (t *table) getShardDigest(shardIndex int) uint64 {
+func (t *table) getShardDigest(shardIndex int) (uint64, error) {
 	return t.getDigest(formatShardPrefix(levelShard, shardIndex))
+}
+
+// hasDigest reports whether key is known to have the encoded digest.
+func (t *table) hasDigest(key string, digest []byte) bool {
+	stored, err := t.get(key)
+	return err == nil && bytes.Equal(stored, digest)
 }
 
 // write calls onSynced once entries and all earlier writes are synced, which may be at once.
@@ -119,8 +153,9 @@ func (t *table) write(entries []env.KeyValue, onSynced func()) {
 	})
 }
 
-// writeRegisters is like write. The keys of changes are distinct and sorted.
-func (t *table) writeRegisters(changes []registerChange, onSynced func()) {
+// writeRegisters is like write. The keys of changes are distinct and sorted. It writes nothing if it
+// cannot read a digest.
+func (t *table) writeRegisters(changes []registerChange, onSynced func()) error {
 	entries := make([]env.KeyValue, 0, len(changes)+levelRegister-levelShard)
 	deltas := make([]uint64, 0, 1)
 	for _, change := range changes {
@@ -135,12 +170,17 @@ func (t *table) writeRegisters(changes []registerChange, onSynced func()) {
 			combined ^= delta
 			key := formatDigestKey(level, entries[index].Key)
 			if index+1 == len(deltas) || key != formatDigestKey(level, entries[index+1].Key) {
-				entries = append(entries, env.KeyValue{Key: key, Value: encodeDigest(t.getDigest(key) ^ combined)})
+				digest, err := t.getDigest(key)
+				if err != nil {
+					return err
+				}
+				entries = append(entries, env.KeyValue{Key: key, Value: encodeDigest(digest ^ combined)})
 				combined = 0
 			}
 		}
 	}
 	t.write(entries, onSynced)
+	return nil
 }
 
 // deleteRegisters deletes the registers with from <= key < end, one page per sync, for as long
@@ -150,11 +190,22 @@ func (t *table) deleteRegisters(from, end string, isObsolete func() bool) {
 		return
 	}
 	var changes []registerChange
-	for _, entry := range t.scan(from, end, maxPageEntries) {
+	entries, err := t.scan(from, end, maxPageEntries)
+	for _, entry := range entries {
 		changes = append(changes, registerChange{key: entry.Key, stored: t.decodeStored(entry.Value)})
 	}
 	if len(changes) > 0 {
-		t.writeRegisters(changes, func() { t.deleteRegisters(changes[len(changes)-1].key, end, isObsolete) })
+		err = t.writeRegisters(changes, func() { t.deleteRegisters(changes[len(changes)-1].key, end, isObsolete) })
+	}
+	if err != nil {
+		t.scheduleRetry(func() { t.deleteRegisters(from, end, isObsolete) })
+	}
+}
+
+// scheduleRetry repeats an operation after a read error, unless the store has failed.
+func (t *table) scheduleRetry(retry func()) {
+	if t.err == nil {
+		t.env.AfterFunc(t.env.AddJitter(readRetryDelay), retry)
 	}
 }
 

@@ -184,7 +184,9 @@ func (s *Service) handleReportRequest(from env.Sender, request *reportRequest, r
 			self.Incarnations[peerIndex] = query.Incarnation
 			registrations = append(registrations, self.encodeEntry())
 		}
-		reply.Reports[index] = &report{memberState: self.memberState, IsCaughtUp: self.isCaughtUp, IsRetired: self.isRetired, Digest: s.table.getShardDigest(self.shardIndex)}
+		if digest, err := s.table.getShardDigest(self.shardIndex); err == nil {
+			reply.Reports[index] = &report{memberState: self.memberState, IsCaughtUp: self.isCaughtUp, IsRetired: self.isRetired, Digest: digest}
+		}
 	}
 	s.table.write(registrations, func() { respond(reply) }) // L5: each peer syncs the registration, then replies.
 }

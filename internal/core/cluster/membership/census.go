@@ -106,7 +106,7 @@ func (c *census) continuePass() {
 	}
 	if len(pass.shardIndexes) == 0 {
 		c.running, c.completed, c.nextPassAt = nil, pass, 2*c.env.Now()-pass.startedAt
-	} else if c.scanPage(pass) == nil { // After a store error this node answers no survey.
+	} else if c.scanPage(pass) == nil || c.lease.GetStatus().StoreError == nil { // After a store failure this node answers no survey.
 		c.env.AfterFunc(censusPageDelay, c.continuePass)
 	}
 }

@@ -43,6 +43,11 @@ var leaseMutants = []Mutant{
 		Replacement: "if t.store.Write(entries, func(error) {}); true {",
 	},
 	{
+		Name: "L2 an unreadable register is not empty", File: "core/lease/table.go", Test: "core/lease.TestTransientReadErrorOnlyDelaysAVote",
+		Original:    "return value, t.checkRead(err)",
+		Replacement: "return value, nil",
+	},
+	{
 		Name: "L2 resume only once chosen", File: "core/ingest/proposal.go", Test: "testkit/sim.TestEncoderResumesOnlyOnceItsRecordIsChosen",
 		Original:    "{ done(next, vote) }",
 		Replacement: "{ vote.Outcome = lease.Granted; done(next, vote) }",
