@@ -27,7 +27,8 @@ func GetStreamStatus(ctx context.Context, config Config, stream string) (status 
 }
 
 // EndStream ends stream, and disconnects its publisher if it has one. It may fail with
-// protocol.CodeConflict if a new session begins during the call, and never affects a later one.
+// protocol.CodeConflict or protocol.CodeOutcomeUnknown if a new session begins during the call, and
+// never affects a later one.
 func EndStream(ctx context.Context, config Config, stream string) error {
 	return changeStream(ctx, config, stream, http.MethodPost, "/end")
 }
@@ -51,8 +52,10 @@ func changeStream(ctx context.Context, config Config, stream, method, pathSuffix
 
 // Call makes one request of the HTTP API on the first node that answers. request and response
 // are the JSON bodies, and may be nil. After a retryable failure Call repeats the request on up to
-// two other nodes, so the request must be idempotent.
-func Call(ctx context.Context, config Config, method, path string, request, response any) error {
+// two other nodes, so the request must be idempotent. If a request other than GET fails after an
+// attempt that may have taken effect, the error says so, and is never a refusal such as
+// protocol.CodeConflict: see protocol.MarkOutcomeUnknown.
+func Call(ctx context.Context, config Config, method, path string, request, response any) (err error) {
 	connector, err := newConnector(config)
 	if err != nil {
 		return err
@@ -63,6 +66,12 @@ func Call(ctx context.Context, config Config, method, path string, request, resp
 			return err
 		}
 	}
+	mayTakeEffect := false
+	defer func() {
+		if mayTakeEffect && method != http.MethodGet {
+			err = protocol.MarkOutcomeUnknown(err)
+		}
+	}()
 	for attempt := 1; ; attempt++ {
 		link, err := connector.openLink(ctx, probeLiveness)
 		if err != nil {
@@ -71,6 +80,7 @@ func Call(ctx context.Context, config Config, method, path string, request, resp
 		if err = exchangeJSON(ctx, link, method, path, body, response); err == nil {
 			return nil
 		}
+		mayTakeEffect = mayTakeEffect || protocol.GetCode(err).IsRetryable()
 		if attempt == maxCallAttempts || !connector.isRetryable(err) {
 			return addErrorCode(err)
 		}

@@ -50,16 +50,20 @@ const CodeOutcomeUnknown Code = "outcome_unknown"
 const outcomeUnknownPrefix = "outcome unknown, the request may have taken effect or may still do so: "
 
 // MarkOutcomeUnknown returns the error of a request that failed with cause after it may have changed
-// something. A retryable code stays; any other would claim that nothing has changed.
+// something. A retryable code stays; any other would claim that nothing has changed. nil stays nil.
 func MarkOutcomeUnknown(cause error) error {
-	code, message := GetCode(cause), cause.Error()
-	if reported, found := errors.AsType[*Error](cause); found {
-		message = strings.TrimPrefix(reported.Message, outcomeUnknownPrefix)
+	if cause == nil {
+		return nil
 	}
+	reported, found := errors.AsType[*Error](cause)
+	if !found {
+		return fmt.Errorf("%s%w", outcomeUnknownPrefix, cause)
+	}
+	code := reported.Code
 	if !code.IsRetryable() {
 		code = CodeOutcomeUnknown
 	}
-	return Errorf(code, "%s%s", outcomeUnknownPrefix, message)
+	return Errorf(code, "%s%s", outcomeUnknownPrefix, strings.TrimPrefix(reported.Message, outcomeUnknownPrefix))
 }
 
 // IsRetryable reports whether a request that failed with this code can succeed unchanged.

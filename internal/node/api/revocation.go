@@ -23,6 +23,7 @@ func (s *Server) handleRevocation(w http.ResponseWriter, r *http.Request) {
 		_, err = host.Await(r.Context(), s.Loop, func(done func(struct{}, error)) {
 			s.Revocations.Revoke(revocation.ID, revocation.ExpiresAt, func(err error) { done(struct{}{}, err) })
 		})
+		err = explainChangeError(err)
 	}
 	if err != nil {
 		writeError(w, err)

@@ -51,5 +51,13 @@ func (s *Server) changeStream(r *http.Request, action auth.Action, change stream
 	_, err = host.Await(r.Context(), s.Loop, func(done func(struct{}, error)) {
 		change(stream, epoch, func(err error) { done(struct{}{}, err) })
 	})
+	return explainChangeError(err)
+}
+
+// explainChangeError returns the error of a change that has begun. Only a refusal proves that it had no effect.
+func explainChangeError(err error) error {
+	if protocol.GetCode(err).IsRetryable() {
+		return protocol.MarkOutcomeUnknown(err)
+	}
 	return err
 }

@@ -91,8 +91,8 @@ func (s *Service) editMap(remainingAttempts int, done func(error), edit func(*to
 			switch {
 			case protocol.GetCode(err) != protocol.CodeConflict:
 				done(err)
-			case remainingAttempts > 1:
-				s.editMap(remainingAttempts-1, done, edit)
+			case remainingAttempts > 1: // next may have been chosen and then replaced.
+				s.editMap(remainingAttempts-1, func(err error) { done(protocol.MarkOutcomeUnknown(err)) }, edit)
 			default:
 				done(protocol.Errorf(protocol.CodeUnavailable, "the cluster map changed during each of %d attempts", maxEditAttempts))
 			}
