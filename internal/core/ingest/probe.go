@@ -69,11 +69,12 @@ func (s *Service) handleProbe(_ env.Sender, request *probe, respond func(*probeR
 	}
 }
 
-// probeResult is what the probes found. With no field set, the stream is best left alone: its
-// owner is live, or too few replicas answer for a takeover to succeed.
+// probeResult is what the probes found. With no field set, the owner is live.
 type probeResult struct {
 	chosen                     *record.Record
 	isAbandoned, isCopyingTail bool
+	// isBlocked means that no owner is live, but too few replicas answer for a takeover to succeed.
+	isBlocked bool
 }
 
 // probeRound collects the replies about the open segment of a record.
@@ -124,12 +125,13 @@ func (p *probeRound) handleReply(from env.Sender, reply *probeReply, err error) 
 	if !isDecided || p.done == nil {
 		return
 	}
-	if !p.isLive && !isAbandoned {
+	isBlocked := !p.isLive && !isAbandoned
+	if isBlocked {
 		p.recordAwaitedNodes(p.awaited)
 	}
 	done := p.done
 	p.done = nil
-	done(probeResult{chosen: reply.Chosen, isAbandoned: isAbandoned, isCopyingTail: p.isCopyingTail})
+	done(probeResult{chosen: reply.Chosen, isAbandoned: isAbandoned, isCopyingTail: p.isCopyingTail, isBlocked: isBlocked})
 }
 
 func (p *probeRound) countReply(from env.Sender, reply *probeReply) {

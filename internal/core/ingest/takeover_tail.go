@@ -20,7 +20,8 @@ const (
 	discardTail
 )
 
-// awaitsTailCopy reports a record that leaveSegmentOpen produced: its open segment is fenced.
+// awaitsTailCopy reports a record that leaveSegmentOpen or writeBackRecord produced: the writer of
+// its open segment can no longer change it.
 func awaitsTailCopy(latest record.Record) bool {
 	return latest.Open != nil && latest.Open.ID.Epoch < latest.Revision.Epoch
 }
