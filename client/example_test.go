@@ -8,9 +8,11 @@ import (
 	"strings"
 
 	"github.com/covey-live/baton/client"
+	"github.com/covey-live/baton/client/mpegts"
 )
 
-// This program publishes its standard input, and succeeds once every byte is durable in two sites.
+// This program publishes the MPEG-TS on its standard input so that it plays as HLS. It succeeds
+// once every byte is durable in two sites.
 func ExamplePublisher() {
 	config := client.Config{Servers: strings.Split(os.Getenv("BATON_SERVER"), ","), Token: os.Getenv("BATON_TOKEN")}
 	publisher, err := client.NewPublisher(config, "news", client.PublisherOptions{
@@ -20,7 +22,11 @@ func ExamplePublisher() {
 		log.Panic(err)
 	}
 	defer publisher.Close()
-	if _, err := io.Copy(publisher, os.Stdin); err != nil {
+	writer := mpegts.NewWriter(publisher, mpegts.WriterOptions{})
+	if _, err := io.Copy(writer, os.Stdin); err != nil {
+		log.Panic(err)
+	}
+	if err := writer.Close(); err != nil {
 		log.Panic(err)
 	}
 	if err := publisher.End(context.Background()); err != nil {

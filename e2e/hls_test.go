@@ -139,11 +139,11 @@ func TestEveryNodeServesTheSameCompleteRecordingAsHLS(t *testing.T) {
 	require.Equal(t, slices.Repeat(expected, 2), hashDecodedFrames(t, cluster.Nodes[3].URL+"/v1/streams/news/hls/replay.m3u8?token="+cluster.Token, nil))
 }
 
-func TestLongKeyframeIntervalsAreSplitBelowTheTargetDuration(t *testing.T) {
+func TestLongKeyframeIntervalsRaiseTheTargetDuration(t *testing.T) {
 	t.Parallel()
-	cluster, clip := startCluster(t), encodeClip(t, 20, h264Options+aacOptions+"-g 250")
+	cluster, clip := startCluster(t), encodeClip(t, 21, h264Options+aacOptions+"-g 250")
 	cluster.publishBytes(cluster.Nodes, "news", readFile(t, clip))
-	_, playlist := cluster.sendRequest(cluster.Nodes[1], http.MethodGet, "/v1/streams/news/hls/index.m3u8")
-	require.Regexp(t, `(?s)TARGETDURATION:4\n(.*:4.280000,.*:4.280000,.*:1.4\d+,){2}`, string(playlist))
+	_, playlist := cluster.sendRequest(cluster.Nodes[1], http.MethodGet, "/v1/streams/news/hls/index.m3u8?target_duration=2")
+	require.Regexp(t, `(?s)TARGETDURATION:10\n(.*:10.000000,){2}`, string(playlist))
 	cluster.requireEqualFrames("news", clip)
 }

@@ -147,7 +147,7 @@ func (p *process) requireEncoderFailure(expectedText string) {
 // sendBadInputs sends unsupported codecs and garbage to targetURL, and calls requireReport with the
 // text that the receiver must report for each.
 func sendBadInputs(t *testing.T, scheme, targetURL string, requireReport func(expected string)) {
-	codecs := map[string]string{"-map 0 -c:v mpeg2video": "MPEG-2 video", "-map 1 -c:a libopus": "Opus"}
+	var codecs map[string]string // MPEG-TS is stored whatever its tracks are.
 	format := "mpegts"
 	if scheme == "rtmp" {
 		codecs, format = map[string]string{"-map 0 -c:v flv1": "Sorenson H.263", h264Options + "-map 1 -c:a libmp3lame": "MP3"}, "flv"

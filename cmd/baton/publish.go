@@ -111,7 +111,7 @@ func (f *publishFlags) selectSource(command *cobra.Command) (publishSource, erro
 		return newListenSource(f.listenURL, command.ErrOrStderr())
 	}
 	if f.syntheticBitrate == "" {
-		return newInputSource(command.InOrStdin()), nil
+		return newInputSource(command.InOrStdin(), command.ErrOrStderr()), nil
 	}
 	profile, err := synthetic.ParseProfile(f.syntheticBitrate)
 	return func(ctx context.Context, publisher *client.Publisher) error {

@@ -4,11 +4,12 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"io"
 	"time"
 
 	"github.com/covey-live/baton/client"
-	"github.com/covey-live/baton/internal/media"
+	"github.com/covey-live/baton/client/mpegts"
 )
 
 const (
@@ -19,19 +20,11 @@ const (
 )
 
 // newInputSource sends input unchanged, with keyframe marks where it is MPEG-TS.
-func newInputSource(input io.Reader) publishSource {
+func newInputSource(input io.Reader, diagnostics io.Writer) publishSource {
 	return func(ctx context.Context, publisher *client.Publisher) error {
-		chunker := media.NewChunker(newChunkWriter(publisher))
-		return cmp.Or(copyInput(ctx, flushingWriter{chunker}, input), chunker.Close())
+		writer := mpegts.NewWriter(publisher, mpegts.WriterOptions{OnWarning: func(text string) { fmt.Fprintln(diagnostics, "warning:", text) }})
+		return cmp.Or(copyInput(ctx, writer, input), writer.Close())
 	}
-}
-
-// flushingWriter sends a frame without waiting for the start of the next.
-type flushingWriter struct{ chunker *media.Chunker }
-
-func (w flushingWriter) Write(data []byte) (int, error) {
-	count, err := w.chunker.Write(data)
-	return count, cmp.Or(err, w.chunker.Flush())
 }
 
 // copyInput is io.Copy that returns after ctx ends. No portable call interrupts a read of standard

@@ -12,7 +12,7 @@ import (
 // frame interval of any usual stream.
 const holdTimeout = 200 * time.Millisecond
 
-// Chunker splits a byte stream into one chunk per video frame, or per audio PES packet if there is
+// Chunker splits a byte stream into one chunk per video frame, or per audio PES packet while there is
 // no video. After an error, every method returns that error. The caller must call Close.
 type Chunker struct {
 	mutex    sync.Mutex
@@ -22,10 +22,11 @@ type Chunker struct {
 	isTimerArmed bool
 }
 
-// NewChunker returns a Chunker for any bytes. Those that are not MPEG-TS get no flags. Calls of
-// write never overlap, but may come from another goroutine.
-func NewChunker(write func(Chunk) error) *Chunker {
-	c := &Chunker{}
+// NewChunker returns a Chunker for any bytes. Those that are not MPEG-TS get no flags. warn gets
+// each defect of the input once. Calls of write and warn never overlap, but may come from another goroutine.
+func NewChunker(write func(Chunk) error, warn func(text string)) *Chunker {
+	warnings := warnings{warn, map[string]bool{}}
+	c := &Chunker{splitter: splitter{warnings: warnings, marker: marker{warnings: warnings}}}
 	c.splitter.write = func(chunk Chunk) error {
 		c.isTimerArmed = false
 		c.holdTimer.Stop() // write may block for longer than holdTimeout.
@@ -36,10 +37,10 @@ func NewChunker(write func(Chunk) error) *Chunker {
 	return c
 }
 
-// NewStrictChunker returns a Chunker for one connection of an encoder. It fails on anything but
-// H.264, H.265 and AAC in MPEG-TS, and its first chunk is a discontinuity.
-func NewStrictChunker(write func(Chunk) error) *Chunker {
-	c := NewChunker(write)
+// NewStrictChunker returns a Chunker for one connection of an encoder. It writes only 188-byte
+// packets, fails on an input that has none, and its first chunk is a discontinuity.
+func NewStrictChunker(write func(Chunk) error, warn func(text string)) *Chunker {
+	c := NewChunker(write, warn)
 	c.splitter.isStrict, c.splitter.flags = true, protocol.FlagDiscontinuity
 	return c
 }
@@ -75,7 +76,7 @@ func (c *Chunker) runStep(step func()) error {
 		return c.splitter.err
 	}
 	step()
-	if !c.isTimerArmed && len(c.splitter.buffer) > 0 {
+	if !c.isTimerArmed && c.splitter.hasUnwrittenInput() {
 		c.isTimerArmed = true
 		c.holdTimer.Reset(holdTimeout)
 	}

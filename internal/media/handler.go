@@ -2,11 +2,12 @@
 // needs. Packages rtmp and srt feed it, for the agent and for nodes alike.
 //
 // Invariants:
-//   - The payloads of a Chunker's chunks, concatenated, are its input. Only a strict Chunker omits
-//     bytes: the ones that it rejects, and the unaligned ones around a gap.
+//   - The payloads of a Chunker's chunks, concatenated, are its input. Only a strict Chunker changes
+//     it: it omits the bytes outside packets, and adds the parameter sets that a keyframe lacks.
 //   - A chunk of MPEG-TS is whole packets, unless the input stalls inside a packet.
 //   - A FlagKeyframe chunk starts with the tables that directly precede its frame.
-//   - Timestamps never decrease, except at a FlagDiscontinuity chunk.
+//   - After the first chunk, FlagDiscontinuity implies FlagKeyframe, so every later frame is in an HLS segment.
+//   - Timestamps have the input's jitter, but jump only at a FlagDiscontinuity chunk.
 package media
 
 import (

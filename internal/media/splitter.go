@@ -1,9 +1,8 @@
 package media
 
 import (
-	"bytes"
-	"cmp"
 	"slices"
+	"time"
 
 	"github.com/covey-live/baton/internal/media/mpegts"
 	"github.com/covey-live/baton/protocol"
@@ -13,224 +12,263 @@ const (
 	// maxHeldBytes ends a chunk inside a frame. It is also the step in which input is scanned, so a
 	// chunk stays below protocol.MaxPayloadBytes.
 	maxHeldBytes = 1 << 20
-	// maxFrameHeaderBytes limits the search for the first slice. x265 writes 2.3 KB before it.
-	maxFrameHeaderBytes = 8 << 10
+	// maxDamageBytes without a packet show that the input is not MPEG-TS.
+	maxDamageBytes = 64 << 10
+	// maxTableDistance is 0.5 s, the longest usual interval between tables, at 64 Mbps.
+	maxTableDistance = 4 << 20
 	// allocationBytes is the least growth of the buffer, whose array consecutive chunks share.
 	allocationBytes = 64 << 10
 )
 
-// patPrefix starts the first packet of a PAT.
-var patPrefix = []byte{mpegts.SyncByte, 0x40, mpegts.PATPID}
-
 // splitter is the state machine of a Chunker. It reads no clock.
 type splitter struct {
 	write    func(Chunk) error
+	warnings warnings
 	isStrict bool
 	err      error
 
-	// buffer holds the bytes of the next chunk, which gets flags, and the unscanned input.
-	buffer       []byte
-	flags        protocol.ChunkFlags
-	scannedBytes int
-	// The last tableBytes of the scanned bytes are consecutive tables. The last frameBytes are a
-	// frame with an incomplete header, and the tables before it.
-	tableBytes, frameBytes int
-	framePrefix            []byte
-	isRandomAccess         bool
+	// buffer holds the bytes of the next chunk, which gets timestamp and flags.
+	buffer    []byte
+	timestamp time.Duration
+	flags     protocol.ChunkFlags
+	// The last tableBytes of buffer are consecutive tables. The last headerBytes are the incomplete
+	// header of a frame, and the tables before it.
+	tableBytes, headerBytes int
+	// writtenPendingBytes of the framer's pending input have been written by flushAll.
+	writtenPendingBytes int
+	// foreignBytes counts the bytes since the last packet.
+	packetCount, foreignBytes int64
 
-	// remainderBytes is the rest of a packet whose start was written by flushAll.
-	remainderBytes int
-	// isUnaligned is set from a missing sync byte to the next PAT.
-	isUnaligned bool
-	// isAfterGap is set from a gap to the next frame. A gap need not be whole packets.
-	isAfterGap bool
-
+	framer         mpegts.Framer
 	programScanner mpegts.ProgramScanner
-	tracks         []mpegts.Track
-	// mainTrack, the first video track or else audioTrack, has the frames that start chunks.
-	mainTrack, audioTrack mpegts.Track
-	timeline              timeline
+	frameScanner   mpegts.FrameScanner
+	// guessedTracks are the tracks whose frames precede the first PMT.
+	guessedTracks []mpegts.Track
+	marker        marker
+	hasMainFrame  bool
 }
 
 func (s *splitter) addInput(data []byte) {
 	for part := range slices.Chunk(data, maxHeldBytes) {
 		if cap(s.buffer)-len(s.buffer) < len(part) {
-			s.buffer = slices.Grow(s.buffer, max(len(part), allocationBytes))
+			s.buffer = slices.Grow(s.buffer, max(len(part)+len(s.framer.GetPending()), allocationBytes))
 		}
-		s.buffer = append(s.buffer, part...)
-		for s.err == nil && s.scanInput() {
+		s.framer.Scan(part, s.addSpan)
+		if s.foreignBytes >= maxDamageBytes || s.packetCount*mpegts.PacketBytes >= maxTableDistance {
+			s.checkFormat()
 		}
-		if s.scannedBytes >= maxHeldBytes {
-			s.requireProgram()
+		if len(s.buffer) >= maxHeldBytes {
+			s.writeChunk(s.countDecidedBytes())
+		}
+		if len(s.buffer) >= maxHeldBytes {
 			s.flushScanned()
 		}
 	}
 }
 
-// scanInput takes one step, and reports whether another is possible without more input.
-func (s *splitter) scanInput() bool {
-	switch input := s.buffer[s.scannedBytes:]; {
-	case len(input) == 0:
-		return false
-	case s.remainderBytes > 0:
-		s.scannedBytes = min(s.remainderBytes, len(input))
-		s.remainderBytes -= s.scannedBytes
-		s.flushScanned()
-	case s.isUnaligned:
-		s.skipToPAT(input)
-	case input[0] != mpegts.SyncByte:
-		s.flushScanned()
-		s.isUnaligned = true
-		if s.isStrict && !s.isAfterGap {
-			s.recordError(protocol.Errorf(protocol.CodeMalformedFrame, "the input is not MPEG-TS: a packet starts with %#02x, expected %#02x", input[0], mpegts.SyncByte))
-		}
-	case len(input) < mpegts.PacketBytes:
-		return false
-	default:
-		s.scanPacket(input[:mpegts.PacketBytes])
-	}
-	return true
+func (s *splitter) hasUnwrittenInput() bool {
+	return len(s.buffer) > 0 || len(s.framer.GetPending()) > s.writtenPendingBytes
 }
 
-func (s *splitter) skipToPAT(input []byte) {
-	skipped, _, found := bytes.Cut(input, patPrefix)
-	if s.isStrict {
-		s.buffer = slices.Delete(s.buffer, s.scannedBytes, s.scannedBytes+len(skipped))
-	} else {
-		s.scannedBytes += len(skipped)
+func (s *splitter) addSpan(span []byte, kind mpegts.SpanKind) {
+	writtenBytes := min(len(span), s.writtenPendingBytes)
+	s.writtenPendingBytes -= writtenBytes
+	stored := span[writtenBytes:]
+	if s.isStrict && kind != mpegts.SpanPacket {
+		stored = nil
 	}
-	if found {
-		s.flushScanned()
-		s.isUnaligned, s.isAfterGap = false, s.isStrict || s.timeline.hasFrame
+	if s.buffer = append(s.buffer, stored...); s.headerBytes > 0 {
+		s.headerBytes += len(stored)
+	}
+	// prefixBytes is what a chunk that starts with the span would hold now.
+	prefixBytes, continuesTables := s.tableBytes+len(stored), s.tableBytes > 0
+	if writtenBytes > 0 {
+		prefixBytes = 0
+	}
+	switch kind {
+	case mpegts.SpanPacket:
+		pid := mpegts.Packet(span).GetPID()
+		continuesTables = s.programScanner.IsTable(pid) || (continuesTables && pid == mpegts.NullPID)
+		s.scanPacket(span, prefixBytes)
+	case mpegts.SpanForeign:
+		s.foreignBytes, continuesTables = s.foreignBytes+int64(len(span)), false
+	}
+	if s.tableBytes = 0; continuesTables {
+		s.tableBytes = min(prefixBytes, len(s.buffer))
 	}
 }
 
-func (s *splitter) scanPacket(packet mpegts.Packet) {
+func (s *splitter) scanPacket(packet mpegts.Packet, prefixBytes int) {
+	if s.foreignBytes > 0 && s.hasMainFrame {
+		s.warnings.reportOnce("the MPEG-TS input is damaged: %d bytes after packet %d belong to no packet", s.foreignBytes, s.packetCount)
+		s.marker.endTimeline()
+	}
+	s.packetCount, s.foreignBytes = s.packetCount+1, 0
+	s.updateTracks(packet)
 	pid := packet.GetPID()
-	isTable := s.programScanner.IsTable(pid)
-	isMainTrack := !isTable && pid == s.mainTrack.PID
-	startsFrame := isMainTrack && packet.IsUnitStart()
-	if startsFrame {
-		s.decideFrame(true)
-		s.frameBytes, s.framePrefix, s.isRandomAccess = s.tableBytes, s.framePrefix[:0], packet.IsRandomAccess()
+	if s.programScanner.IsTable(pid) {
+		return
 	}
-	s.scannedBytes += len(packet)
-	if startsFrame || s.frameBytes > 0 {
-		s.frameBytes += len(packet)
+	if pid == s.marker.audioTrack.PID && packet.IsUnitStart() {
+		s.scanAudioStart(packet, prefixBytes)
 	}
-	if isTable || (pid == mpegts.NullPID && s.tableBytes > 0) {
-		s.tableBytes += len(packet)
-	} else {
-		s.tableBytes = 0
+	if pid == s.marker.mainTrack.PID {
+		startsHeader, completesHeader := s.frameScanner.AddPacket(s.marker.mainTrack.Codec, packet)
+		if startsHeader {
+			s.headerBytes = prefixBytes
+		}
+		if completesHeader && s.headerBytes > 0 {
+			s.addMainFrame(s.repeatParameterSets(s.frameScanner.GetFrame()))
+		}
 	}
+}
+
+func (s *splitter) updateTracks(packet mpegts.Packet) {
 	if program := s.programScanner.ScanPacket(packet); program != nil {
+		s.warnings.checkProgram(program)
+		s.marker.hasTables = true
 		s.setTracks(program.Tracks)
-	}
-	if pid == s.audioTrack.PID && packet.IsUnitStart() {
-		s.timeline.updateFormat(&s.timeline.audioFormat, parseAudioFormat(packet.GetPayload()))
-	}
-	if isMainTrack && s.frameBytes > 0 {
-		s.framePrefix = append(s.framePrefix, packet.GetPayload()...)
-		s.decideFrame(len(s.framePrefix) >= maxFrameHeaderBytes)
+	} else if !s.marker.hasTables {
+		if codec, found := mpegts.GuessCodec(packet); found && mpegts.FindTrack(s.guessedTracks, codec.IsVideo) == (mpegts.Track{}) {
+			s.guessedTracks = append(s.guessedTracks, mpegts.Track{PID: packet.GetPID(), Codec: codec})
+			s.setTracks(s.guessedTracks)
+		}
 	}
 }
 
 func (s *splitter) setTracks(tracks []mpegts.Track) {
-	if s.isStrict {
-		s.recordError(checkTracks(tracks))
+	if mpegts.FindMainTrack(tracks) != s.marker.mainTrack {
+		s.frameScanner, s.headerBytes = mpegts.FrameScanner{}, 0
 	}
-	if s.timeline.hasFrame && !slices.Equal(s.tracks, tracks) {
-		s.timeline.hasCodecChanged = true
-	}
-	s.tracks, s.audioTrack = tracks, findTrack(tracks, false)
-	s.mainTrack = cmp.Or(findTrack(tracks, true), s.audioTrack)
+	s.marker.setTracks(tracks)
 }
 
-func findTrack(tracks []mpegts.Track, isVideo bool) mpegts.Track {
-	for _, track := range tracks {
-		if track.Codec.IsVideo == isVideo {
-			return track
+func (s *splitter) scanAudioStart(packet mpegts.Packet, prefixBytes int) {
+	header, data := packet.SplitPES()
+	s.marker.setAudioFormat(mpegts.ParseAudioFormat(data))
+	ticks, found := header.GetDecodeTicks()
+	if !found || s.marker.audioTrack == s.marker.mainTrack || s.headerBytes > 0 || prefixBytes == 0 {
+		return
+	}
+	// Audio directly before the first video frame shares its chunk.
+	if flags, startsChunk := s.marker.addAudioFrame(ticks); startsChunk && (flags != 0 || s.hasMainFrame || s.marker.segmentCount > 1) {
+		s.startChunk(prefixBytes, flags)
+	}
+}
+
+// repeatParameterSets completes a keyframe of a strict input, so that it outlasts the retention of
+// the frame that had the sets. Any other input is stored unchanged, and HLS adds them.
+func (s *splitter) repeatParameterSets(frame mpegts.Frame) mpegts.Frame {
+	track := s.marker.mainTrack
+	if !frame.IsKeyframe || frame.ParameterSets.IsComplete(track.Codec) {
+		return frame
+	}
+	sets := s.marker.sets.Merge(frame.ParameterSets)
+	switch {
+	case !sets.IsComplete(track.Codec):
+		s.warnings.reportOnce("an %s keyframe precedes the parameter sets (SPS and PPS) that decode it; HLS starts at the first keyframe that has them", track.Codec.Name)
+		frame.IsKeyframe = s.marker.hasKeyframe // A later one must still end the segment of the previous codec.
+	case !s.isStrict:
+		s.warnings.reportOnce("the %s keyframes do not repeat the parameter sets (SPS and PPS); HLS adds them only while their first copy is retained", track.Codec.Name)
+	default:
+		if header := frame.EncodeHeader(sets); len(header) < maxHeldBytes {
+			s.replaceHeader(track.PID, append(frame.EncodePreviousEnd(), header...), len(header))
+			frame.ParameterSets = sets
 		}
 	}
-	return mpegts.Track{}
+	return frame
 }
 
-func checkTracks(tracks []mpegts.Track) error {
-	if len(tracks) == 0 {
-		return NewCodecError("(the MPEG-TS program has only tracks of private or unknown stream types)")
-	}
-	for _, track := range tracks {
-		if track.Codec != mpegts.H264 && track.Codec != mpegts.H265 && track.Codec != mpegts.AAC {
-			return NewCodecError(track.Codec.Name)
+// replaceHeader replaces the header's packets of pid. The last frameBytes of packets belong to the frame.
+func (s *splitter) replaceHeader(pid uint16, packets []byte, frameBytes int) {
+	start := len(s.buffer) - s.headerBytes
+	var others []byte
+	for packet := range slices.Chunk(s.buffer[start:], mpegts.PacketBytes) {
+		if mpegts.Packet(packet).GetPID() != pid {
+			others = append(others, packet...)
 		}
 	}
-	return nil
+	s.buffer = append(s.buffer[:start], slices.Insert(packets, len(packets)-frameBytes, others...)...)
+	s.headerBytes = len(others) + frameBytes
 }
 
-// decideFrame starts a chunk at the pending frame, if its header is complete or isForced is set.
-func (s *splitter) decideFrame(isForced bool) {
-	if s.frameBytes == 0 {
-		return
+func (s *splitter) addMainFrame(frame mpegts.Frame) {
+	prefixBytes := s.headerBytes
+	s.headerBytes = 0
+	if flags := s.marker.addMainFrame(frame); flags != 0 || s.hasMainFrame || s.flags&protocol.FlagKeyframe == 0 {
+		s.startChunk(prefixBytes, flags)
 	}
-	frame := parseFrameHeader(s.mainTrack.Codec, s.framePrefix)
-	if !frame.isComplete && !isForced {
-		return
+	s.hasMainFrame = true
+}
+
+// startChunk starts a chunk with the last prefixBytes of the buffer. The first chunk with a frame
+// also keeps the packets before it, which HLS would otherwise omit.
+func (s *splitter) startChunk(prefixBytes int, flags protocol.ChunkFlags) {
+	if s.hasMainFrame || s.marker.segmentCount > 1 {
+		s.writeChunk(len(s.buffer) - prefixBytes)
 	}
-	frameIndex := s.scannedBytes - s.frameBytes
-	if s.frameBytes = 0; !frame.hasTimestamp {
-		return
-	}
-	// The first frame's chunk includes the audio before it, which HLS would otherwise omit.
-	if s.timeline.hasFrame {
-		s.writeChunk(frameIndex)
-	}
-	if s.isAfterGap {
-		s.flags, s.isAfterGap = protocol.FlagDiscontinuity, false
-		s.timeline.endSegment()
-	}
-	frame.isKeyframe = frame.isKeyframe || s.isRandomAccess
-	s.flags |= s.timeline.addFrame(frame)
+	s.timestamp, s.flags = s.marker.getTimestamp(), s.flags|flags
 }
 
 func (s *splitter) markGap() {
-	s.flushScanned()
-	s.buffer, s.remainderBytes, s.isAfterGap = s.buffer[:s.scannedBytes], 0, true
+	s.flushAll()
+	s.framer.DiscardPending()
+	s.frameScanner, s.writtenPendingBytes = mpegts.FrameScanner{}, 0
+	s.marker.endTimeline()
 }
+
+func (s *splitter) countDecidedBytes() int { return len(s.buffer) - max(s.tableBytes, s.headerBytes) }
 
 func (s *splitter) flushDecided() {
-	if s.timeline.hasFrame || s.isUnaligned {
-		s.writeChunk(s.scannedBytes - max(s.tableBytes, s.frameBytes))
+	switch {
+	case s.foreignBytes > maxDamageBytes:
+		s.flushAll()
+	case s.hasMainFrame || s.foreignBytes > 0:
+		s.writeChunk(s.countDecidedBytes())
 	}
 }
 
-// flushScanned writes nothing of a strict input before its codecs are checked.
+// flushScanned decides a frame by the part of its header that has arrived.
 func (s *splitter) flushScanned() {
-	if s.isStrict && s.tracks == nil {
-		return
+	if s.headerBytes > 0 {
+		frame := s.frameScanner.GetFrame()
+		// An input usually starts at a keyframe, and HLS would omit its GOP if it had no flag.
+		frame.IsKeyframe = frame.IsKeyframe || !s.hasMainFrame
+		s.addMainFrame(frame)
 	}
-	s.decideFrame(true)
 	s.tableBytes = 0
-	s.writeChunk(s.scannedBytes)
+	s.writeChunk(len(s.buffer))
 }
 
 // flushAll also writes an incomplete packet, unless the input is strict.
 func (s *splitter) flushAll() {
-	s.flushScanned()
-	if !s.isStrict && len(s.buffer) > 0 {
-		s.scannedBytes, s.remainderBytes = len(s.buffer), mpegts.PacketBytes-len(s.buffer)
-		s.flushScanned()
+	s.framer.Flush(s.addSpan)
+	if s.flushScanned(); !s.isStrict {
+		pending := s.framer.GetPending()
+		s.buffer, s.writtenPendingBytes = append(s.buffer, pending[s.writtenPendingBytes:]...), len(pending)
+		s.writeChunk(len(s.buffer))
 	}
 }
 
 func (s *splitter) endInput() {
-	if s.flushAll(); len(s.buffer) > 0 {
-		s.requireProgram()
+	s.flushAll()
+	s.foreignBytes += int64(len(s.framer.GetPending()))
+	s.checkFormat()
+	if s.hasMainFrame && s.marker.mainTrack.Codec.IsVideo && !s.marker.hasKeyframe {
+		s.warnings.reportOnce("the video has no keyframe or recovery point; it is stored, but no player can decode it")
 	}
 }
 
-func (s *splitter) requireProgram() {
-	if s.isStrict && s.tracks == nil {
-		s.recordError(protocol.Errorf(protocol.CodeMalformedFrame, "the input is not MPEG-TS: its first %d bytes have no PAT and PMT", len(s.buffer)))
+// checkFormat runs once the input should have shown packets and tables.
+func (s *splitter) checkFormat() {
+	switch {
+	case s.marker.hasTables || s.err != nil || s.packetCount+s.foreignBytes == 0:
+	case s.packetCount == 0 && s.isStrict:
+		s.err = protocol.Errorf(protocol.CodeMalformedFrame, "the input is not MPEG-TS: its first %d bytes have no packets of 188, 192 or 204 bytes", s.foreignBytes)
+	case s.packetCount*mpegts.PacketBytes < s.foreignBytes && !s.isStrict:
+		s.warnings.reportOnce("the input is not MPEG-TS; it is stored, but HLS cannot serve it")
+	default:
+		s.warnings.reportOnce("the MPEG-TS input has no PAT and PMT; it is stored, but HLS players need them")
 	}
 }
 
@@ -238,11 +276,9 @@ func (s *splitter) writeChunk(byteCount int) {
 	if byteCount == 0 {
 		return
 	}
-	chunk := Chunk{s.buffer[:byteCount:byteCount], s.timeline.getTimestamp(), s.flags}
-	s.buffer, s.scannedBytes, s.flags = s.buffer[byteCount:], s.scannedBytes-byteCount, 0
+	chunk := Chunk{s.buffer[:byteCount:byteCount], s.timestamp, s.flags}
+	s.buffer, s.flags = s.buffer[byteCount:], 0
 	if s.err == nil {
 		s.err = s.write(chunk)
 	}
 }
-
-func (s *splitter) recordError(err error) { s.err = cmp.Or(s.err, err) }

@@ -1,7 +1,8 @@
 package media
 
 import (
-	"bytes"
+	"maps"
+	"slices"
 	"time"
 
 	"github.com/covey-live/baton/internal/media/mpegts"
@@ -12,78 +13,188 @@ const (
 	// MinMarkInterval is the least time between two FlagKeyframe chunks of one timeline. Each
 	// starts an HLS segment, and in audio or intra-only video every frame is a keyframe.
 	MinMarkInterval = 750 * time.Millisecond
-	// maxSegmentDuration is the least duration that rounds to more than the HLS target duration.
-	maxSegmentDuration = 4500 * time.Millisecond
-	// splitMargin is the least time that a frame is assumed to last when a split is decided.
-	splitMargin = 250 * time.Millisecond
-	// maxFrameInterval is the longest step in decode time that can continue a timeline.
-	maxFrameInterval = 10 * time.Second
-	// An encoder that drops frames resumes at a keyframe. A step to a keyframe is therefore a gap if
-	// it exceeds the previous step by minGapDuration. A step to another frame is a variable frame rate.
-	minGapDuration = time.Second
+	// maxUsualKeyframeInterval covers x264's default of 250 frames at 24 Hz.
+	maxUsualKeyframeInterval = 10500 * time.Millisecond
+	// After maxSegmentDuration without a keyframe, segments are split every splitInterval. No player
+	// can join at those, but one that is playing can continue.
+	maxSegmentDuration = time.Minute
+	splitInterval      = 4 * time.Second
+	// An encoder that drops frames resumes at a keyframe. A step of all tracks to a keyframe is therefore
+	// a gap if it exceeds the previous step by minGapTicks. A step to another frame is a variable frame rate.
+	minGapTicks = mpegts.ClockRate
+	// maxJitterTicks is the longest step back to a keyframe that is not a restart.
+	maxJitterTicks = mpegts.ClockRate / 10
+	// minPauseTicks of audio without a video frame make the audio frames start chunks.
+	minPauseTicks = mpegts.ClockRate
 )
 
-// timeline unwraps the decode times of one track, and chooses the flags of its frames.
+// timeline is the frames from one FlagDiscontinuity to the next.
 type timeline struct {
-	hasFrame      bool
-	ticks         int64
-	frameInterval time.Duration
-	// nextMarkTime is the earliest timestamp of the next FlagKeyframe.
-	nextMarkTime time.Duration
-	// segmentStart is the timestamp of the last FlagKeyframe or FlagSplit. hasSegment is false from a
-	// discontinuity to the next keyframe.
-	segmentStart time.Duration
-	hasSegment   bool
+	clock mpegts.Clock
+	// ticks belongs to the last frame that started a chunk.
+	ticks int64
+	// mainTicks and mainStep are the time of the main track's last frame, and the step to it.
+	mainTicks, mainStep int64
+	// pauseTicks is the time of the first audio frame after the main track's last frame, if hasPauseTicks.
+	pauseTicks    int64
+	hasPauseTicks bool
+	startedPIDs   []uint16
 
-	videoFormat, audioFormat []byte
-	// hasCodecChanged waits for a keyframe, since HLS omits the frames from a discontinuity to one.
-	hasCodecChanged bool
+	segmentCount int
+	segmentTicks int64
+	// hasKeyframe is set from the first video keyframe. Until then, audio frames start the segments.
+	hasKeyframe bool
+	isSplit     bool
+
+	initialSets mpegts.ParameterSets
+	audioFormat mpegts.AudioFormat
+	// isEnding makes the next keyframe a discontinuity. An earlier frame cannot be one, because it
+	// would have to start an HLS segment.
+	isEnding bool
 }
 
-func (t *timeline) getTimestamp() time.Duration { return convertTicks(t.ticks) }
-
-func (t *timeline) addFrame(frame frameHeader) (flags protocol.ChunkFlags) {
-	t.updateFormat(&t.videoFormat, frame.sequenceParameters)
-	if isJump := t.advanceClock(frame); isJump || (frame.isKeyframe && t.hasCodecChanged) {
-		flags, t.hasCodecChanged = protocol.FlagDiscontinuity, false
-		t.endSegment()
-		t.audioFormat = nil // A change of audio that follows belongs to this discontinuity.
-	}
-	if frame.isKeyframe && t.getTimestamp() >= t.nextMarkTime {
-		flags |= protocol.FlagKeyframe
-		t.nextMarkTime = t.getTimestamp() + MinMarkInterval
-		t.segmentStart, t.hasSegment = t.getTimestamp(), true
-	} else if t.hasSegment && t.getTimestamp()+max(t.frameInterval, splitMargin) >= t.segmentStart+maxSegmentDuration {
-		flags |= protocol.FlagSplit
-		t.segmentStart = t.getTimestamp()
-	}
-	return flags
+// marker chooses the timestamps and flags of frames.
+type marker struct {
+	timeline
+	warnings warnings
+	// hasTables is set from the first PMT. The first segment lasts until then, so that it has one.
+	hasTables bool
+	// mainTrack is the first video track, or else audioTrack.
+	mainTrack, audioTrack mpegts.Track
+	// sets are the parameter sets that a decoder of mainTrack holds.
+	sets mpegts.ParameterSets
 }
 
-// endSegment makes the next keyframe, and no earlier frame, start a segment.
-func (t *timeline) endSegment() { t.nextMarkTime, t.hasSegment = 0, false }
+func (m *marker) getTimestamp() time.Duration { return mpegts.ConvertTicks(m.ticks) }
 
-func (t *timeline) advanceClock(frame frameHeader) (isJump bool) {
-	const unusedBits = 64 - mpegts.TimestampBits
-	stepTicks := (frame.decodeTicks - t.ticks) << unusedBits >> unusedBits
-	step := convertTicks(stepTicks)
-	isJump = t.hasFrame && (step < 0 || step > maxFrameInterval || (frame.isKeyframe && step > t.frameInterval+minGapDuration))
-	if isJump || !t.hasFrame {
-		t.hasFrame, t.ticks, t.frameInterval = true, frame.decodeTicks, maxFrameInterval
-	} else {
-		t.ticks, t.frameInterval = t.ticks+stepTicks, step
+func (m *marker) getSegmentDuration() time.Duration {
+	return mpegts.ConvertTicks(m.ticks - m.segmentTicks)
+}
+
+// setTracks ends the timeline if a track in use is replaced. A new track counts from its first frame.
+func (m *marker) setTracks(tracks []mpegts.Track) {
+	for _, track := range []mpegts.Track{m.mainTrack, m.audioTrack} {
+		if track != (mpegts.Track{}) && !slices.Contains(tracks, track) {
+			m.endTimeline()
+		}
 	}
+	previousCodec := m.mainTrack.Codec
+	m.mainTrack, m.audioTrack = mpegts.FindMainTrack(tracks), mpegts.FindTrack(tracks, false)
+	if m.mainTrack.Codec != previousCodec {
+		m.sets = nil
+	}
+}
+
+func (m *marker) endTimeline() { m.isEnding = m.segmentCount > 0 }
+
+func (m *marker) setAudioFormat(format mpegts.AudioFormat) {
+	if format == (mpegts.AudioFormat{}) {
+		return
+	}
+	if m.audioFormat != (mpegts.AudioFormat{}) && m.audioFormat != format {
+		m.endTimeline()
+	}
+	m.audioFormat = format
+}
+
+// advanceClock ends the timeline if a track starts after its first segment. HLS thus finds the
+// track in the last segment of the timeline, and fills it into the others.
+func (m *marker) advanceClock(pid uint16, decodeTicks int64) (ticks, shift int64, isFirst bool) {
+	if isFirst = !slices.Contains(m.startedPIDs, pid); isFirst {
+		m.startedPIDs = append(m.startedPIDs, pid)
+		m.isEnding = m.isEnding || m.segmentCount > 1
+	}
+	ticks, shift = m.clock.Advance(pid, decodeTicks)
+	return ticks, shift, isFirst
+}
+
+// advanceMainTrack reports whether a keyframe at decodeTicks would not continue the timeline.
+func (m *marker) advanceMainTrack(decodeTicks int64) (isJump bool) {
+	latestTicks := m.clock.GetLatestTicks()
+	ticks, shift, isFirst := m.advanceClock(m.mainTrack.PID, decodeTicks)
+	step := ticks - m.mainTicks
+	if isFirst {
+		step = mpegts.MaxStepTicks
+	}
+	isJump = shift != 0 || step < -maxJitterTicks || (!isFirst && ticks-latestTicks > max(m.mainStep, 0)+minGapTicks)
+	m.ticks, m.mainTicks, m.mainStep, m.hasPauseTicks = ticks, ticks, step, false
 	return isJump
 }
 
-// updateFormat records the latest format of a track, unless it is nil.
-func (t *timeline) updateFormat(current *[]byte, latest []byte) {
-	if latest != nil && !bytes.Equal(*current, latest) {
-		t.hasCodecChanged = t.hasCodecChanged || *current != nil
-		*current = bytes.Clone(latest)
+// addMainFrame returns the flags of a frame of the main track.
+func (m *marker) addMainFrame(frame mpegts.Frame) (flags protocol.ChunkFlags) {
+	codec := m.mainTrack.Codec
+	if m.sets.IsSequenceChangedBy(frame.ParameterSets) {
+		m.endTimeline()
+	}
+	m.sets = m.sets.Merge(frame.ParameterSets)
+	isJump := m.advanceMainTrack(frame.DecodeTicks)
+	switch {
+	case !frame.IsKeyframe:
+		return m.continueSegment()
+	case codec.IsVideo && !m.hasKeyframe && m.segmentCount > 0:
+		// The segment that audio started gets the keyframe, so that a player finds both tracks in it.
+		m.hasKeyframe, m.initialSets = true, m.sets
+		return 0
+	}
+	// HLS gives a keyframe without parameter sets those of the start of its timeline.
+	needsNewSets := !frame.ParameterSets.IsComplete(codec) && !maps.Equal(m.initialSets.Merge(frame.ParameterSets), m.sets)
+	if m.segmentCount == 0 || isJump || needsNewSets || m.isEnding {
+		if m.segmentCount > 0 {
+			flags = protocol.FlagDiscontinuity
+		}
+		startTicks := m.ticks
+		if isJump {
+			startTicks = frame.DecodeTicks
+		}
+		m.timeline = timeline{hasKeyframe: codec.IsVideo, initialSets: m.sets}
+		m.advanceMainTrack(startTicks)
+	}
+	return flags | m.startSegment(MinMarkInterval)
+}
+
+// addAudioFrame takes a frame of the audio track of a program with video. It starts a chunk only
+// before the first keyframe and while the video pauses.
+func (m *marker) addAudioFrame(decodeTicks int64) (flags protocol.ChunkFlags, startsChunk bool) {
+	ticks, _, _ := m.advanceClock(m.audioTrack.PID, decodeTicks)
+	if !m.hasPauseTicks {
+		m.pauseTicks, m.hasPauseTicks = ticks, true
+	}
+	if m.hasKeyframe && ticks-m.pauseTicks < minPauseTicks {
+		return 0, false
+	}
+	m.ticks = ticks
+	switch flags = m.continueSegment(); {
+	case m.hasKeyframe || flags != 0:
+		return flags, true
+	case m.segmentCount == 1:
+		return m.startSegment(maxUsualKeyframeInterval), true
+	default:
+		return m.startSegment(MinMarkInterval), true
 	}
 }
 
-func convertTicks(ticks int64) time.Duration {
-	return time.Duration(ticks/mpegts.ClockRate)*time.Second + time.Duration(ticks%mpegts.ClockRate)*time.Second/mpegts.ClockRate
+// startSegment returns FlagKeyframe, unless the current segment is shorter than minDuration.
+func (m *marker) startSegment(minDuration time.Duration) protocol.ChunkFlags {
+	if m.segmentCount > 0 && !m.isSplit && (!m.hasTables || m.getSegmentDuration() < minDuration) {
+		return 0
+	}
+	m.segmentCount, m.segmentTicks, m.isSplit = m.segmentCount+1, m.ticks, false
+	return protocol.FlagKeyframe
+}
+
+// continueSegment returns the flags of a frame at which no decoder can start.
+func (m *marker) continueSegment() protocol.ChunkFlags {
+	if m.segmentCount == 0 && m.segmentTicks == 0 {
+		m.segmentTicks = m.ticks
+	}
+	duration := m.getSegmentDuration()
+	if duration >= maxUsualKeyframeInterval && m.hasTables {
+		m.warnings.reportOnce("the video has had no keyframe or recovery point for %v; HLS viewers can join only at one, so set the encoder's keyframe interval to 2 s", maxUsualKeyframeInterval)
+	}
+	if m.segmentCount == 0 || duration < splitInterval || (duration < maxSegmentDuration && !m.isSplit) {
+		return 0
+	}
+	m.segmentCount, m.segmentTicks, m.isSplit = m.segmentCount+1, m.ticks, true
+	return protocol.FlagSplit
 }

@@ -1,37 +1,37 @@
 package hls
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"sort"
 
-	lru "github.com/hashicorp/golang-lru/v2"
 	"golang.org/x/sync/errgroup"
 
 	"github.com/covey-live/baton/internal/core/lease/record"
 	"github.com/covey-live/baton/internal/core/read"
+	"github.com/covey-live/baton/internal/node/budget"
 	"github.com/covey-live/baton/protocol"
 )
 
 const (
-	// A mark takes 40 bytes, and a minute of video has about 30. Each of the two caches thus holds
-	// a few megabytes, and at most 40 MiB.
-	maxCachedIndexes = 1024
-	maxCachedMarks   = 1024
-	// maxMarks limits a playlist to 12 days at one keyframe in 2 s.
-	maxMarks = 1 << 19
-	// maxConcurrentScans bounds the load that one playlist puts on the replicas.
-	maxConcurrentScans = 16
+	// maxMarks limits a playlist to 48 days at one keyframe in 2 s. Its marks then take 80 MiB.
+	maxMarks           = 1 << 21
+	maxIndexCacheBytes = 128 << 20
+	// A scan takes one unit, and one more for each scanUnitBytes. A node thus scans 16 full log
+	// segments at once, or 512 that a reconnect ended early.
+	maxScanUnits  = 512
+	scanUnitBytes = 4 << 20
+	// descriptorPageSize is the number of log segments that are listed at once.
+	descriptorPageSize = 512
 )
 
-// index describes a range of the log that begins with a log segment. It is immutable.
+// index describes one log segment. It is immutable.
 type index struct {
 	start       protocol.Offset
 	flagsBefore record.FlagCounts
 	// marks are the headers that read.SelectMarks selects.
 	marks []protocol.ChunkHeader
-	// sealedCount is the number of sealed log segments in the range.
-	sealedCount int
 }
 
 func (i index) getEnd() protocol.Offset {
@@ -41,145 +41,154 @@ func (i index) getEnd() protocol.Offset {
 	return i.marks[len(i.marks)-1].End()
 }
 
-// hasAllSegments reports that no retained media segment starts before the range.
-func (i index) hasAllSegments(snapshot read.Snapshot) bool {
-	return i.start <= snapshot.Record.StartOffset || newSequence(i.flagsBefore).Media == 0
-}
-
-// sealedKey identifies a sealed log segment by its end, which is known from the segment after it.
-type sealedKey struct {
+// indexKey identifies a sealed log segment by its end, which is known from the segment after it,
+// and an open one by its ID.
+type indexKey struct {
 	stream string
 	end    protocol.Offset
+	openID record.SegmentID
 }
 
 // indexer scans log segments and caches their indexes.
 type indexer struct {
-	log    Log
-	open   *lru.Cache[record.SegmentKey, index]
-	sealed *lru.Cache[sealedKey, index]
+	log   Log
+	cache *cache[indexKey, index]
+	scans *budget.Budget
 }
 
 func newIndexer(log Log) *indexer {
-	// lru.New fails only for a size below 1.
-	open, _ := lru.New[record.SegmentKey, index](maxCachedIndexes)
-	sealed, _ := lru.New[sealedKey, index](maxCachedIndexes)
-	return &indexer{log: log, open: open, sealed: sealed}
+	return &indexer{log, newCache[indexKey, index](maxIndexCacheBytes), budget.New("scans of chunk headers", maxScanUnits)}
 }
 
 // indexOpenSegment returns the index from the sealed end of snapshot to its committed offset.
 // It scans only the chunks that were committed since the last call.
 func (x *indexer) indexOpenSegment(ctx context.Context, snapshot read.Snapshot) (index, error) {
-	scanned := index{start: snapshot.Record.SealedEnd, flagsBefore: snapshot.Record.SealedFlags}
+	empty := index{start: snapshot.Record.SealedEnd, flagsBefore: snapshot.Record.SealedFlags}
 	if snapshot.Record.Open == nil {
-		return scanned, nil
+		return empty, nil
 	}
 	source := read.SegmentRange{Stream: snapshot.Stream, Segment: *snapshot.Record.Open, End: snapshot.CommittedOffset}
-	if cached, found := x.open.Get(source.GetKey()); found {
-		scanned = cached
-	}
-	scanned, err := x.scanSegment(ctx, source, scanned)
-	if err != nil {
-		return index{}, err
-	}
-	if len(scanned.marks) <= maxCachedMarks {
-		x.open.Add(source.GetKey(), scanned)
-	}
+	scanned, err := x.scanSegment(ctx, source, indexKey{stream: source.Stream, openID: source.Segment.ID})
 	// A concurrent request may have cached the index of a later snapshot.
 	count := sort.Search(len(scanned.marks), func(position int) bool { return scanned.marks[position].Offset >= source.End })
 	scanned.marks = scanned.marks[:count]
-	return scanned, nil
+	return scanned, err
 }
 
-// scanSegment extends prefix, an index of the start of source.Segment, to source.End.
-func (x *indexer) scanSegment(ctx context.Context, source read.SegmentRange, prefix index) (index, error) {
+func (x *indexer) indexSealedSegment(ctx context.Context, stream string, segment record.Descriptor) (index, error) {
+	return x.scanSegment(ctx, read.SegmentRange{Stream: stream, Segment: segment, End: segment.End}, indexKey{stream: stream, end: segment.End})
+}
+
+// scanSegment extends the cached index of the start of source.Segment to source.End.
+func (x *indexer) scanSegment(ctx context.Context, source read.SegmentRange, key indexKey) (index, error) {
+	prefix, _ := x.cache.getValue(key)
+	prefix.start, prefix.flagsBefore = source.Segment.Start, source.Segment.FlagsBefore
 	for prefix.getEnd() < source.End {
 		source.From = prefix.getEnd()
 		marks, err := x.log.FetchMarks(ctx, source)
-		if err != nil {
+		if err = cmp.Or(err, checkMarkCount(source.Stream, uint64(len(prefix.marks)))); err != nil {
 			return index{}, err
 		}
 		prefix.marks = read.SelectMarks(slices.Concat(prefix.marks, marks))
-		if err := checkMarkCount(source.Stream, prefix); err != nil {
-			return index{}, err
-		}
+		x.cache.putValue(key, prefix, cap(prefix.marks)*protocol.ChunkHeaderBytes)
 	}
 	return prefix, nil
 }
 
-// extendBackward adds to suffix at least one and at most maxCount of the log segments before it.
-func (x *indexer) extendBackward(ctx context.Context, snapshot read.Snapshot, suffix index, maxCount int) (index, error) {
-	parts := x.findCachedIndexes(sealedKey{snapshot.Stream, suffix.start}, maxCount)
-	if len(parts) == 0 {
-		var err error
-		if parts, err = x.loadIndexes(ctx, snapshot, suffix.start, maxCount); err != nil {
-			return index{}, err
-		}
+// findDescriptor returns the retained sealed log segment that holds offset.
+func (x *indexer) findDescriptor(ctx context.Context, snapshot read.Snapshot, offset protocol.Offset) (record.Descriptor, error) {
+	segments, err := x.log.ListSealedSegments(ctx, snapshot, offset+1, 1)
+	if err != nil || len(segments) == 0 || segments[0].End <= offset {
+		return record.Descriptor{}, cmp.Or(err, newMissingSegmentError(snapshot.Stream, offset))
 	}
-	if len(parts) == 0 {
-		return index{}, newMissingSegmentError(snapshot.Stream, suffix.start)
-	}
-	joined := index{start: parts[0].start, flagsBefore: parts[0].flagsBefore, sealedCount: suffix.sealedCount + len(parts)}
-	for _, part := range append(parts, suffix) {
-		if part.start != joined.getEnd() {
-			return index{}, newMissingSegmentError(snapshot.Stream, part.start)
-		}
-		joined.marks = append(joined.marks, part.marks...)
-	}
-	return joined, checkMarkCount(snapshot.Stream, joined)
+	return segments[0], nil
 }
 
-// findCachedIndexes returns, ascending, at most maxCount contiguous indexes, the last of which has key.
-func (x *indexer) findCachedIndexes(key sealedKey, maxCount int) []index {
-	var indexes []index
-	for len(indexes) < maxCount {
-		cached, found := x.sealed.Get(key)
-		if !found {
-			break
-		}
-		indexes, key.end = append(indexes, cached), cached.start
+// findIndex returns the index of the log segment that holds offset, or else of the open one.
+func (x *indexer) findIndex(ctx context.Context, snapshot read.Snapshot, offset protocol.Offset) (index, error) {
+	if offset >= snapshot.Record.SealedEnd {
+		return x.indexOpenSegment(ctx, snapshot)
 	}
-	slices.Reverse(indexes)
-	return indexes
-}
-
-// loadIndexes returns, ascending, the indexes of the last maxCount log segments below end.
-func (x *indexer) loadIndexes(ctx context.Context, snapshot read.Snapshot, end protocol.Offset, maxCount int) ([]index, error) {
-	segments, err := x.log.ListSealedSegments(ctx, snapshot, end, maxCount)
-	if err != nil {
-		return nil, err
-	}
-	indexes := make([]index, len(segments))
-	group, ctx := errgroup.WithContext(ctx)
-	group.SetLimit(maxConcurrentScans)
-	for position, segment := range segments {
-		group.Go(func() (err error) {
-			indexes[position], err = x.indexSealedSegment(ctx, snapshot.Stream, segment)
-			return err
-		})
-	}
-	return indexes, group.Wait()
-}
-
-func (x *indexer) indexSealedSegment(ctx context.Context, stream string, segment record.Descriptor) (index, error) {
-	key := sealedKey{stream, segment.End}
-	if cached, found := x.sealed.Get(key); found {
+	if cached, found := x.cache.getValue(indexKey{stream: snapshot.Stream, end: offset + 1}); found {
 		return cached, nil
 	}
-	source := read.SegmentRange{Stream: stream, Segment: segment, End: segment.End}
-	scanned, err := x.scanSegment(ctx, source, index{start: segment.Start, flagsBefore: segment.FlagsBefore, sealedCount: 1})
-	if err == nil && len(scanned.marks) <= maxCachedMarks {
-		x.sealed.Add(key, scanned)
+	segment, err := x.findDescriptor(ctx, snapshot, offset)
+	if err != nil {
+		return index{}, err
 	}
-	return scanned, err
+	return x.indexSealedSegment(ctx, snapshot.Stream, segment)
 }
 
-func checkMarkCount(stream string, checked index) error {
-	if len(checked.marks) > maxMarks {
-		return protocol.Errorf(protocol.CodeBadRequest, "stream %q has more than %d flagged chunks, the limit of one playlist", stream, maxMarks)
+// listDescriptors returns, ascending, at least one and at most maxCount contiguous log segments up to end.
+func (x *indexer) listDescriptors(ctx context.Context, snapshot read.Snapshot, end protocol.Offset, maxCount int) ([]record.Descriptor, error) {
+	segments, err := x.log.ListSealedSegments(ctx, snapshot, end, min(maxCount, descriptorPageSize))
+	isContiguous := len(segments) > 0
+	for _, segment := range slices.Backward(segments) {
+		if isContiguous = isContiguous && segment.End == end; isContiguous {
+			end = segment.Start
+		}
+	}
+	if err != nil || !isContiguous {
+		return nil, cmp.Or(err, newMissingSegmentError(snapshot.Stream, end-1))
+	}
+	return segments, nil
+}
+
+// extendBackward adds to suffix the log segments before it, until it has maxCount or reaches start.
+// It lists further log segments while it scans. Scans for a lower maxCount have priority.
+func (x *indexer) extendBackward(ctx context.Context, snapshot read.Snapshot, suffix []index, start protocol.Offset, maxCount int) ([]index, error) {
+	var added []*index
+	group, ctx := errgroup.WithContext(ctx)
+	group.Go(func() error {
+		var listed []record.Descriptor
+		for end := suffix[0].start; end > start && len(suffix)+len(added) < maxCount; {
+			part, isCached := x.cache.getValue(indexKey{stream: snapshot.Stream, end: end})
+			var err error
+			if !isCached && len(listed) == 0 {
+				if listed, err = x.listDescriptors(ctx, snapshot, end, maxCount-len(suffix)-len(added)); err != nil {
+					return err
+				}
+			}
+			segment := record.Descriptor{Start: part.start, FlagsBefore: part.flagsBefore}
+			if len(listed) > 0 {
+				segment, listed = listed[len(listed)-1], listed[:len(listed)-1]
+			}
+			flags := suffix[len(suffix)-1].flagsBefore.Subtract(segment.FlagsBefore)
+			if err := checkMarkCount(snapshot.Stream, flags.Keyframes+flags.Splits+flags.Discontinuities); err != nil {
+				return err
+			}
+			if added, end = append(added, &part), segment.Start; isCached {
+				continue
+			}
+			release, err := x.scans.AcquireUnits(ctx, int(min(1+(segment.End-segment.Start)/scanUnitBytes, maxScanUnits)), float64(maxCount))
+			if err != nil {
+				return err
+			}
+			group.Go(func() (err error) {
+				defer release()
+				part, err = x.indexSealedSegment(ctx, snapshot.Stream, segment)
+				return err
+			})
+		}
+		return nil
+	})
+	if err := group.Wait(); err != nil {
+		return nil, err
+	}
+	extended := make([]index, 0, len(added)+len(suffix))
+	for _, part := range slices.Backward(added) {
+		extended = append(extended, *part)
+	}
+	return append(extended, suffix...), nil
+}
+
+func checkMarkCount(stream string, count uint64) error {
+	if count > maxMarks {
+		return protocol.Errorf(protocol.CodeBadRequest, "stream %q has more than %d flagged chunks, the limit of one playlist; select a part with start_offset and end_offset", stream, maxMarks)
 	}
 	return nil
 }
 
-func newMissingSegmentError(stream string, end protocol.Offset) error {
-	return protocol.Errorf(protocol.CodeUnavailable, "no segment of stream %q ends at offset %d; it may have been trimmed during the request", stream, end)
+func newMissingSegmentError(stream string, offset protocol.Offset) error {
+	return protocol.Errorf(protocol.CodeUnavailable, "no segment of stream %q holds offset %d; it may have been trimmed during the request", stream, offset)
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"iter"
 	"slices"
+	"sort"
 	"sync/atomic"
 	"time"
 
@@ -20,7 +21,7 @@ const (
 	scanPageSize = 7
 )
 
-// memoryLog is a Log of one stream, whose chunks are one packet each.
+// memoryLog is a Log of one stream.
 type memoryLog struct {
 	record       record.Record
 	sealed       []record.Descriptor
@@ -29,7 +30,7 @@ type memoryLog struct {
 	requestCount atomic.Int64
 }
 
-// apply changes the log, one step for each character of script:
+// apply changes the log, one step for each character of script. A frame has packetBytes.
 //
 //	.  a frame             K  a keyframe
 //	d  a discontinuity     D  a discontinuity at a keyframe
@@ -49,13 +50,13 @@ func (l *memoryLog) apply(script string) *memoryLog {
 			l.record.Trim(l.record.SealedEnd)
 		default:
 			flags := map[rune]protocol.ChunkFlags{'s': protocol.FlagSplit, 'K': protocol.FlagKeyframe, 'd': protocol.FlagDiscontinuity, 'D': protocol.FlagKeyframe | protocol.FlagDiscontinuity}
-			l.appendChunk(flags[step], framePacket)
+			l.appendChunk(flags[step], make([]byte, packetBytes))
 		}
 	}
 	return l
 }
 
-func (l *memoryLog) appendChunk(flags protocol.ChunkFlags, packet []byte) {
+func (l *memoryLog) appendChunk(flags protocol.ChunkFlags, payload []byte) {
 	if l.record.Open == nil {
 		l.record.Open = &record.Descriptor{ID: l.record.Revision, Start: l.record.SealedEnd, FlagsBefore: l.record.SealedFlags}
 	}
@@ -65,7 +66,7 @@ func (l *memoryLog) appendChunk(flags protocol.ChunkFlags, packet []byte) {
 	if flags&protocol.FlagDiscontinuity != 0 {
 		l.timestamp = 0
 	}
-	chunk := protocol.NewChunk(l.getEnd(), packet)
+	chunk := protocol.NewChunk(l.getEnd(), payload)
 	chunk.Flags, chunk.Timestamp = flags, l.timestamp
 	l.chunks, l.timestamp = append(l.chunks, chunk), l.timestamp+frameDuration
 }
@@ -82,10 +83,18 @@ func (l *memoryLog) sealSegment() {
 	l.sealed, l.record.Sealed = append(l.sealed, l.record.Sealed...), nil
 }
 
-func (l *memoryLog) getEnd() protocol.Offset { return protocol.Offset(len(l.chunks) * packetBytes) }
+func (l *memoryLog) getEnd() protocol.Offset {
+	if len(l.chunks) == 0 {
+		return 0
+	}
+	return l.chunks[len(l.chunks)-1].End()
+}
 
 func (l *memoryLog) getChunks(from, end protocol.Offset) []protocol.Chunk {
-	return l.chunks[from/packetBytes : end/packetBytes]
+	findIndex := func(offset protocol.Offset) int {
+		return sort.Search(len(l.chunks), func(index int) bool { return l.chunks[index].Offset >= offset })
+	}
+	return l.chunks[findIndex(from):findIndex(end)]
 }
 
 func (l *memoryLog) ResolveSnapshot(_ context.Context, stream string) (read.Snapshot, error) {

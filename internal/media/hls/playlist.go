@@ -2,102 +2,110 @@ package hls
 
 import (
 	"fmt"
+	"iter"
 	"slices"
 	"time"
 
-	"github.com/covey-live/baton/internal/core/read"
+	"github.com/covey-live/baton/protocol"
 )
 
 const (
-	// DefaultTargetDuration covers the keyframe intervals of live encoders, usually 1 to 4 s.
-	// Package media splits longer ones.
-	DefaultTargetDuration = 4 * time.Second
-	// MaxTargetDuration keeps three target durations in the live window, as RFC 8216 requires.
-	MaxTargetDuration = minWindowDuration / 3
-
-	// maxRoundedExcess is the most that a segment may exceed the target duration by.
-	maxRoundedExcess  = 499 * time.Millisecond
-	minWindowDuration = 30 * time.Second
-	// minWindowSegments leaves one segment to spare, since a player starts three from the end.
-	minWindowSegments = 4
-	// maxWindowSegments holds minWindowDuration even if every frame at 60 Hz is a keyframe.
-	maxWindowSegments = 2000
+	// pageSegmentCount segments have about 25 KB of text.
+	pageSegmentCount = 256
+	// maxTextBytes holds a playlist of maxMarks segments. It limits both the cached pages and those being sent.
+	maxTextBytes = 256 << 20
 )
 
 // Kind selects the part of a stream that a playlist lists.
 type Kind uint8
 
 const (
-	// Live lists the shortest suffix that lasts minWindowDuration and has minWindowSegments.
+	// Live lists the liveWindow.
 	Live Kind = iota
 	// Replay lists everything that is retained.
 	Replay
 )
 
-// Playlist is a media playlist. It is immutable.
+// Selection identifies a playlist.
+type Selection struct {
+	Stream string
+	Kind   Kind
+	// The playlist lists only segments within [Start, End). An End of 0 is no limit.
+	Start, End protocol.Offset
+}
+
+// Playlist is a media playlist with at least one segment. It is immutable.
 type Playlist struct {
-	Segments []Segment
-	IsEnded  bool
-
-	kind      Kind
-	isTrimmed bool
-	// next numbers the playlist while it has no segments.
-	next Sequence
+	kind            Kind
+	isEnded         bool
+	first           Sequence
+	longestDuration time.Duration
+	// pages hold the text of the segments. All playlists of a stream share the full ones.
+	pages [][]byte
 }
 
-func newPlaylist(snapshot read.Snapshot, source index) Playlist {
-	// The first chunk of a session is a discontinuity, so no chunk can extend the segment before it.
-	isLastSegmentComplete := snapshot.Record.Ended || snapshot.Record.SessionStart == snapshot.CommittedOffset
-	segments, next := splitSegments(source, isLastSegmentComplete)
-	return Playlist{
-		Segments:  slices.DeleteFunc(segments, func(segment Segment) bool { return segment.Start < snapshot.Record.StartOffset }),
-		IsEnded:   snapshot.Record.Ended,
-		isTrimmed: snapshot.Record.StartOffset > 0,
-		next:      next,
+// pageKey identifies the text of pageSegmentCount segments. lastURL changes with the signing key.
+type pageKey struct {
+	stream, lastURL string
+	// discontinuity is the number before the first tag of the page.
+	discontinuity uint64
+}
+
+// addSegments sets the fields of playlist that depend on its segments.
+func (s *Service) addSegments(playlist *Playlist, stream string, segments iter.Seq[Segment], formatURL func(Segment) string) {
+	var page []Segment
+	var discontinuity uint64
+	addPage := func() {
+		last := page[len(page)-1]
+		key, isFull := pageKey{stream, formatURL(last), discontinuity}, len(page) == pageSegmentCount
+		text, found := s.pages.getValue(key)
+		if !found || !isFull {
+			if text = encodeSegments(page, discontinuity, formatURL); isFull {
+				s.pages.putValue(key, text, cap(text))
+			}
+		}
+		playlist.pages, discontinuity, page = append(playlist.pages, text), last.Discontinuity, page[:0]
 	}
-}
-
-// findLiveWindow returns the index of the first segment of the live window, and whether earlier
-// segments would leave the window unchanged.
-func findLiveWindow(segments []Segment) (startIndex int, isComplete bool) {
-	var duration time.Duration
-	for position, segment := range slices.Backward(segments) {
-		duration += segment.Duration
-		if count := len(segments) - position; count >= maxWindowSegments || (count >= minWindowSegments && duration >= minWindowDuration) {
-			return position, true
+	for segment := range segments {
+		if page == nil {
+			playlist.first, discontinuity = segment.Sequence, segment.Discontinuity
+		}
+		playlist.longestDuration = max(playlist.longestDuration, segment.Duration)
+		if page = append(page, segment); (segment.Media+1)%pageSegmentCount == 0 {
+			addPage()
 		}
 	}
-	return 0, false
+	if len(page) > 0 {
+		addPage()
+	}
 }
 
-// Encode returns the text of the playlist. A segment that exceeds targetDuration, because the log
-// has no split in it, is listed with the longest allowed duration; its timestamps have the real one.
-func (p Playlist) Encode(targetDuration time.Duration, getURL func(Segment) string) []byte {
-	sequence := p.getFirstSequence()
-	text := fmt.Appendf(nil, "#EXTM3U\n#EXT-X-VERSION:3\n#EXT-X-TARGETDURATION:%d\n#EXT-X-MEDIA-SEQUENCE:%d\n#EXT-X-DISCONTINUITY-SEQUENCE:%d\n",
-		targetDuration/time.Second, sequence.Media, sequence.Discontinuity)
-	if p.kind == Replay {
-		text = append(text, "#EXT-X-START:TIME-OFFSET=0\n"...)
-		if !p.isTrimmed {
-			text = append(text, "#EXT-X-PLAYLIST-TYPE:EVENT\n"...)
-		}
-	}
-	for _, segment := range p.Segments {
+func encodeSegments(segments []Segment, discontinuity uint64, formatURL func(Segment) string) (text []byte) {
+	for _, segment := range segments {
 		// A session without a keyframe leaves two tags in a row. Players count each of them.
-		for ; sequence.Discontinuity < segment.Discontinuity; sequence.Discontinuity++ {
+		for ; discontinuity < segment.Discontinuity; discontinuity++ {
 			text = append(text, "#EXT-X-DISCONTINUITY\n"...)
 		}
-		text = fmt.Appendf(text, "#EXTINF:%.6f,\n%s\n", min(segment.Duration, targetDuration+maxRoundedExcess).Seconds(), getURL(segment))
+		text = fmt.Appendf(text, "#EXTINF:%.6f,\n%s\n", segment.Duration.Truncate(time.Microsecond).Seconds(), formatURL(segment))
 	}
-	if p.IsEnded {
-		text = append(text, "#EXT-X-ENDLIST\n"...)
-	}
-	return text
+	return slices.Clone(text)
 }
 
-func (p Playlist) getFirstSequence() Sequence {
-	if len(p.Segments) == 0 {
-		return p.next
+// Encode returns the text of the playlist in parts, which the caller must not modify. Its target
+// duration is minTargetDuration, or more if a segment needs that.
+//
+// A replay has no EXT-X-PLAYLIST-TYPE: retention may remove its segments, and a session may add some.
+func (p *Playlist) Encode(minTargetDuration time.Duration) (parts [][]byte, byteCount int) {
+	header := fmt.Appendf(nil, "#EXTM3U\n#EXT-X-VERSION:3\n#EXT-X-TARGETDURATION:%d\n#EXT-X-MEDIA-SEQUENCE:%d\n#EXT-X-DISCONTINUITY-SEQUENCE:%d\n",
+		max(minTargetDuration, p.longestDuration.Round(time.Second))/time.Second, p.first.Media, p.first.Discontinuity)
+	if p.kind == Replay {
+		header = append(header, "#EXT-X-START:TIME-OFFSET=0\n"...)
 	}
-	return p.Segments[0].Sequence
+	if parts = append([][]byte{header}, p.pages...); p.isEnded {
+		parts = append(parts, []byte("#EXT-X-ENDLIST\n"))
+	}
+	for _, part := range parts {
+		byteCount += len(part)
+	}
+	return parts, byteCount
 }

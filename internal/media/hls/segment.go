@@ -1,17 +1,17 @@
 package hls
 
 import (
+	"iter"
 	"time"
 
 	"github.com/covey-live/baton/internal/core/lease/record"
 	"github.com/covey-live/baton/protocol"
 )
 
-// The log does not check timestamps. These limits keep a playlist valid whatever they are, and
-// three target durations in its live window.
+// The log does not check timestamps. These limits keep a playlist valid whatever they are.
 const (
 	minSegmentDuration = time.Millisecond
-	maxSegmentDuration = MaxTargetDuration + maxRoundedExcess
+	maxSegmentDuration = 10 * time.Minute
 )
 
 // Segment is a media segment: the payload bytes [Start, End) of the stream.
@@ -32,44 +32,52 @@ func newSequence(flags record.FlagCounts) Sequence {
 	return Sequence{Media: flags.Keyframes + flags.Splits, Discontinuity: max(flags.Discontinuities, 1) - 1}
 }
 
-// splitSegments returns the complete segments that start in source, and the numbers of the next one.
-// The chunks between a discontinuity and the next keyframe cannot be decoded, and are in no segment.
-func splitSegments(source index, isLastSegmentComplete bool) (segments []Segment, next Sequence) {
-	flags := source.flagsBefore
-	// startIndex is the index of the mark that starts the incomplete segment, or -1.
-	startIndex := -1
-	completeSegment := func(end protocol.Offset, endTimestamp time.Duration) {
-		first := source.marks[startIndex]
-		duration := min(max(endTimestamp-first.Timestamp, minSegmentDuration), maxSegmentDuration)
-		segments, startIndex = append(segments, Segment{first.Offset, end, duration, next}), -1
-	}
-	for markIndex, mark := range source.marks {
-		if mark.Flags&protocol.FlagDiscontinuity != 0 {
-			if startIndex >= 0 {
-				completeSegment(mark.Offset, extrapolateTimestamp(source.marks[startIndex:markIndex]))
-			}
-			flags.Discontinuities++
-		}
-		if mark.Flags&(protocol.FlagKeyframe|protocol.FlagSplit) != 0 {
-			if startIndex >= 0 {
-				completeSegment(mark.Offset, mark.Timestamp)
-			}
-			startIndex, next = markIndex, newSequence(flags)
-			flags.Include(mark.Flags &^ protocol.FlagDiscontinuity)
-		}
-	}
-	if startIndex >= 0 && isLastSegmentComplete {
-		completeSegment(source.getEnd(), extrapolateTimestamp(source.marks[startIndex:]))
-	}
-	if startIndex < 0 {
-		next = newSequence(flags)
-	}
-	return segments, next
+func startsSegment(header protocol.ChunkHeader) bool {
+	return header.Flags&(protocol.FlagKeyframe|protocol.FlagSplit) != 0
 }
 
-// extrapolateTimestamp returns the time at which the last chunk ends, assuming that it lasts as
-// long as the one before it.
-func extrapolateTimestamp(marks []protocol.ChunkHeader) time.Duration {
-	last, previous := marks[len(marks)-1].Timestamp, marks[max(0, len(marks)-2)].Timestamp
-	return max(previous, last+(last-previous))
+func isDiscontinuity(header protocol.ChunkHeader) bool {
+	return header.Flags&protocol.FlagDiscontinuity != 0
+}
+
+// splitSegments yields the complete segments that start in the contiguous parts. The chunks between
+// a discontinuity and the next keyframe cannot be decoded, and are in no segment.
+func splitSegments(parts []index, isLastSegmentComplete bool) iter.Seq[Segment] {
+	return func(yield func(Segment) bool) {
+		// first starts the incomplete segment, if it has a length. previous and last are its last marks.
+		var first, previous, last protocol.ChunkHeader
+		var sequence Sequence
+		completeSegment := func(end protocol.Offset, endTimestamp time.Duration) bool {
+			duration := min(max(endTimestamp-first.Timestamp, minSegmentDuration), maxSegmentDuration)
+			return first.Length == 0 || yield(Segment{first.Offset, end, duration, sequence})
+		}
+		flags := parts[0].flagsBefore
+		for _, part := range parts {
+			for _, mark := range part.marks {
+				if isDiscontinuity(mark) {
+					if !completeSegment(mark.Offset, extrapolateTimestamp(previous, last)) {
+						return
+					}
+					first = protocol.ChunkHeader{}
+					flags.Discontinuities++
+				}
+				if startsSegment(mark) {
+					if !completeSegment(mark.Offset, mark.Timestamp) {
+						return
+					}
+					first, last, sequence = mark, mark, newSequence(flags)
+					flags.Include(mark.Flags &^ protocol.FlagDiscontinuity)
+				}
+				previous, last = last, mark
+			}
+		}
+		if isLastSegmentComplete {
+			completeSegment(last.End(), extrapolateTimestamp(previous, last))
+		}
+	}
+}
+
+// extrapolateTimestamp returns the time at which last ends, assuming that it lasts as long as previous.
+func extrapolateTimestamp(previous, last protocol.ChunkHeader) time.Duration {
+	return max(previous.Timestamp, last.Timestamp+(last.Timestamp-previous.Timestamp))
 }

@@ -3,34 +3,44 @@
 // Invariants:
 //   - A playlist is a function of the committed log, so all nodes serve the same one.
 //   - A media segment starts at a keyframe or split chunk, and ends at the next flagged chunk or at
-//     the end of an ended stream. Once listed, it never changes.
-//   - The target duration of a playlist URL never changes.
+//     the end of an ended stream. Once listed, its bounds, duration and frames never change.
 //   - Its media and discontinuity sequence numbers count flagged chunks from offset 0, so neither
 //     a trim nor a new session renumbers it.
-//   - A live playlist reads only the chunk headers of the log segments that its window overlaps.
+//   - A live playlist reads only the chunk headers of its window and the targetHorizon before it.
 package hls
 
 import (
 	"context"
 	"fmt"
 	"iter"
+	"math"
+	"slices"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/singleflight"
 
 	"github.com/covey-live/baton/internal/core/lease/record"
 	"github.com/covey-live/baton/internal/core/read"
+	"github.com/covey-live/baton/internal/node/budget"
 	"github.com/covey-live/baton/protocol"
 )
 
 const (
 	// maxLiveLogSegments bounds the search for the live window, which covers that many reconnects.
 	maxLiveLogSegments = 256
-	// replayPageSize is the number of log segments that a replay lists at once.
-	replayPageSize = 512
 	// buildTimeout ends before the reply times out. A retry finds the scanned log segments cached.
 	buildTimeout = 20 * time.Second
+	// firstSegmentTimeout is how long a request waits for the first segment of a live stream. hls.js
+	// gives up on a request after 20 s.
+	firstSegmentTimeout      = 15 * time.Second
+	firstSegmentPollInterval = 200 * time.Millisecond
+	// maxReplayBuilds bounds the indexes that builds hold. replayCPUFraction is their share of the CPUs.
+	maxReplayBuilds   = 32
+	replayCPUFraction = 0.25
 )
+
+var errTooManyReplays = protocol.Errorf(protocol.CodeOverloaded, "the node is sending %d bytes of replay playlists, which is its limit", maxTextBytes)
 
 // Log is the part of logreader.Reader that HLS uses.
 type Log interface {
@@ -40,64 +50,146 @@ type Log interface {
 	ReadRange(ctx context.Context, stream string, from, end protocol.Offset) iter.Seq2[protocol.Chunk, error]
 }
 
-// Service builds playlists. It is safe for concurrent use.
+// Service builds playlists and media segments. It is safe for concurrent use.
 type Service struct {
 	log     Log
 	indexer *indexer
-	builds  singleflight.Group
+	calls   singleflight.Group
+
+	buildCount              atomic.Uint64
+	pages                   *cache[pageKey, []byte]
+	replayBuilds, replayCPU *budget.Budget
+	reservations            reservations
+
+	snapshots       *cache[string, recentSnapshot]
+	discontinuities *cache[discontinuityKey, protocol.Offset]
+	surveys         *cache[byteRange, *survey]
+	contents        *cache[byteRange, *Content]
+	contentMemory   *budget.Budget
 }
 
 // NewService returns a service with empty caches.
-func NewService(log Log) *Service { return &Service{log: log, indexer: newIndexer(log)} }
+func NewService(log Log) *Service {
+	const smallCacheBytes = 16 << 20
+	return &Service{
+		log:             log,
+		indexer:         newIndexer(log),
+		pages:           newCache[pageKey, []byte](maxTextBytes),
+		replayBuilds:    budget.New("replay playlists", maxReplayBuilds),
+		replayCPU:       budget.NewCPUShare("replay playlists", replayCPUFraction),
+		reservations:    reservations{memory: budget.New("replay playlists", maxTextBytes), bySelection: map[Selection]*reservation{}},
+		snapshots:       newCache[string, recentSnapshot](smallCacheBytes),
+		discontinuities: newCache[discontinuityKey, protocol.Offset](smallCacheBytes),
+		surveys:         newCache[byteRange, *survey](smallCacheBytes),
+		contents:        newCache[byteRange, *Content](smallCacheBytes),
+		contentMemory:   budget.New("media segments", maxLoadedBytes),
+	}
+}
+
+// shareCall runs call once for all concurrent callers with key. It outlives a cancellation of ctx.
+func shareCall[K any, V any](ctx context.Context, s *Service, key K, call func(context.Context) (V, error)) (value V, err error) {
+	results := s.calls.DoChan(fmt.Sprintf("%#v", key), func() (any, error) {
+		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), buildTimeout)
+		defer cancel()
+		return call(ctx)
+	})
+	select {
+	case result := <-results:
+		return result.Val.(V), result.Err
+	case <-ctx.Done():
+		return value, ctx.Err()
+	}
+}
+
+// build is one result of buildPlaylist.
+type build struct {
+	number   uint64
+	playlist *Playlist
+	// isStarting reports that a publisher is sending the first segment.
+	isStarting bool
+}
 
 // BuildPlaylist returns a playlist that reflects everything acked before the call. It is therefore
-// never behind one that another node returned earlier.
-func (s *Service) BuildPlaylist(ctx context.Context, stream string, kind Kind) (Playlist, error) {
-	deadline := time.Now().Add(buildTimeout)
-	ctx, cancel := context.WithDeadline(ctx, deadline)
+// never behind one that another node returned earlier. formatURL must be the same for concurrent calls.
+//
+// It waits for the first segment of a live stream, which sets the target duration. If there is
+// none, the error names the cause.
+func (s *Service) BuildPlaylist(ctx context.Context, selection Selection, formatURL func(Segment) string) (*Playlist, error) {
+	ctx, cancel := context.WithTimeout(ctx, buildTimeout)
 	defer cancel()
-	snapshot, err := s.log.ResolveSnapshot(ctx, stream)
-	if err != nil {
-		return Playlist{}, err
-	}
-	key := fmt.Sprintln(stream, kind, snapshot.Record.Revision, snapshot.CommittedOffset)
-	playlist, err, _ := s.builds.Do(key, func() (any, error) {
-		// Other requests share this build, so it outlives a cancellation of ctx.
-		buildContext, cancel := context.WithDeadline(context.WithoutCancel(ctx), deadline)
-		defer cancel()
-		if kind == Replay {
-			return s.buildReplayPlaylist(buildContext, snapshot)
+	for earlierCount, deadline := s.buildCount.Load(), time.Now().Add(firstSegmentTimeout); ctx.Err() == nil; {
+		result, err := shareCall(ctx, s, selection, func(ctx context.Context) (build, error) { return s.buildPlaylist(ctx, selection, formatURL) })
+		switch {
+		case result.number <= earlierCount:
+		case result.isStarting && time.Now().Before(deadline):
+			time.Sleep(firstSegmentPollInterval)
+		default:
+			return result.playlist, err
 		}
-		return s.buildLivePlaylist(buildContext, snapshot)
-	})
-	return playlist.(Playlist), err
+	}
+	return nil, ctx.Err()
 }
 
-func (s *Service) buildLivePlaylist(ctx context.Context, snapshot read.Snapshot) (Playlist, error) {
-	suffix, err := s.indexer.indexOpenSegment(ctx, snapshot)
+func (s *Service) buildPlaylist(ctx context.Context, selection Selection, formatURL func(Segment) string) (build, error) {
+	result := build{number: s.buildCount.Add(1)}
+	snapshot, err := s.resolveSnapshot(ctx, selection.Stream)
+	if err != nil {
+		return result, err
+	}
+	source := newPlaylistSource(snapshot, selection)
+	if source.end <= snapshot.Record.StartOffset {
+		return result, source.newTrimmedError()
+	}
+	last, err := s.indexer.findIndex(ctx, snapshot, source.end)
+	if err != nil {
+		return result, err
+	}
+	source.parts = []index{last}
+	playlist, addSegments := &Playlist{kind: selection.Kind, isEnded: source.isEnded()}, s.addLiveSegments
+	if selection.Kind == Replay {
+		addSegments = s.addReplaySegments
+	}
+	if err := addSegments(ctx, playlist, source, formatURL); err != nil {
+		return result, err
+	}
+	if len(playlist.pages) == 0 {
+		result.isStarting, err = source.explainEmptyPlaylist()
+		return result, err
+	}
+	result.playlist = playlist
+	return result, nil
+}
+
+func (s *Service) addLiveSegments(ctx context.Context, playlist *Playlist, source *playlistSource, formatURL func(Segment) string) (err error) {
 	for err == nil {
-		playlist := newPlaylist(snapshot, suffix)
-		windowStart, isComplete := findLiveWindow(playlist.Segments)
-		if isComplete || suffix.hasAllSegments(snapshot) || suffix.sealedCount >= maxLiveLogSegments {
-			playlist.Segments = playlist.Segments[windowStart:]
-			return playlist, nil
+		segments := slices.Collect(source.listSegments())
+		if window := findLiveWindow(segments); window.isComplete || source.hasAllSegments() || len(source.parts) >= maxLiveLogSegments {
+			playlist.longestDuration = window.longestDuration
+			s.addSegments(playlist, source.snapshot.Stream, slices.Values(segments[window.startIndex:]), formatURL)
+			return nil
 		}
-		// Doubling keeps both the round trips and the unneeded scans low.
-		count := min(suffix.sealedCount+1, maxLiveLogSegments-suffix.sealedCount)
-		suffix, err = s.indexer.extendBackward(ctx, snapshot, suffix, count)
+		// Geometric growth keeps both the round trips and the unneeded scans low.
+		source.parts, err = s.indexer.extendBackward(ctx, source.snapshot, source.parts, source.start, min(4*len(source.parts), maxLiveLogSegments))
 	}
-	return Playlist{}, err
+	return err
 }
 
-func (s *Service) buildReplayPlaylist(ctx context.Context, snapshot read.Snapshot) (Playlist, error) {
-	suffix, err := s.indexer.indexOpenSegment(ctx, snapshot)
-	for err == nil && !suffix.hasAllSegments(snapshot) {
-		suffix, err = s.indexer.extendBackward(ctx, snapshot, suffix, replayPageSize)
-	}
+func (s *Service) addReplaySegments(ctx context.Context, playlist *Playlist, source *playlistSource, formatURL func(Segment) string) error {
+	releaseBuild, err := s.replayBuilds.AcquireSlot(ctx)
 	if err != nil {
-		return Playlist{}, err
+		return err
 	}
-	playlist := newPlaylist(snapshot, suffix)
-	playlist.kind = Replay
-	return playlist, nil
+	defer releaseBuild()
+	if !source.hasAllSegments() {
+		if source.parts, err = s.indexer.extendBackward(ctx, source.snapshot, source.parts, source.start, math.MaxInt); err != nil {
+			return err
+		}
+	}
+	releaseCPU, err := s.replayCPU.AcquireSlot(ctx)
+	if err != nil {
+		return err
+	}
+	defer releaseCPU()
+	s.addSegments(playlist, source.snapshot.Stream, source.listSegments(), formatURL)
+	return nil
 }

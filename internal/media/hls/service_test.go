@@ -1,26 +1,77 @@
 package hls
 
 import (
+	"context"
 	"fmt"
 	"math/rand/v2"
+	"regexp"
+	"slices"
 	"strings"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/covey-live/baton/internal/core/read"
+	"github.com/covey-live/baton/protocol"
 )
 
-func buildPlaylist(t *testing.T, service *Service, kind Kind) Playlist {
-	t.Helper()
-	playlist, err := service.BuildPlaylist(t.Context(), "news", kind)
-	require.NoError(t, err)
-	return playlist
+// requestPlaylist names each segment by its offsets, divided by unitBytes.
+func requestPlaylist(t *testing.T, service *Service, selection Selection, unitBytes protocol.Offset) (string, error) {
+	selection.Stream = "news"
+	playlist, err := service.BuildPlaylist(t.Context(), selection, func(segment Segment) string {
+		return fmt.Sprintf("%d-%d", segment.Start/unitBytes, segment.End/unitBytes)
+	})
+	if err != nil {
+		return "", err
+	}
+	parts, byteCount := playlist.Encode(DefaultTargetDuration)
+	text := string(slices.Concat(parts...))
+	require.Equal(t, byteCount, len(text))
+	return text, nil
 }
 
-// encodePlaylist names each segment by the indexes of its chunks.
-func encodePlaylist(playlist Playlist) string {
-	return string(playlist.Encode(DefaultTargetDuration, func(segment Segment) string {
-		return fmt.Sprintf("%d-%d", segment.Start/packetBytes, segment.End/packetBytes)
-	}))
+// buildPlaylist names each segment by the indexes of its chunks.
+func buildPlaylist(t *testing.T, service *Service, kind Kind) string {
+	t.Helper()
+	text, err := requestPlaylist(t, service, Selection{Kind: kind}, packetBytes)
+	require.NoError(t, err)
+	return text
+}
+
+// parsePlaylist also checks that no segment exceeds the target duration.
+func parsePlaylist(t *testing.T, text string) (segments []Segment, target time.Duration) {
+	var next Segment
+	_, err := fmt.Sscanf(text, "#EXTM3U\n#EXT-X-VERSION:3\n#EXT-X-TARGETDURATION:%d\n#EXT-X-MEDIA-SEQUENCE:%d\n#EXT-X-DISCONTINUITY-SEQUENCE:%d", &target, &next.Media, &next.Discontinuity)
+	require.NoError(t, err)
+	for line := range strings.FieldsSeq(text) {
+		switch seconds, isDuration := strings.CutPrefix(line, "#EXTINF:"); {
+		case isDuration:
+			next.Duration, err = time.ParseDuration(strings.Replace(seconds, ",", "s", 1))
+		case line == "#EXT-X-DISCONTINUITY":
+			next.Discontinuity++
+		case line[0] != '#':
+			_, err = fmt.Sscanf(line, "%d-%d", &next.Start, &next.End)
+			segments = append(segments, next)
+			next.Media++
+		}
+		require.NoError(t, err)
+	}
+	require.LessOrEqual(t, findLongestDuration(segments).Round(time.Second), target*time.Second)
+	return segments, target * time.Second
+}
+
+func listSegments(t *testing.T, service *Service, kind Kind) []Segment {
+	segments, _ := parsePlaylist(t, buildPlaylist(t, service, kind))
+	return segments
+}
+
+func sumDurations(segments []Segment) (total time.Duration) {
+	for _, segment := range segments {
+		total += segment.Duration
+	}
+	return total
 }
 
 func TestReplayPlaylistText(t *testing.T) {
@@ -31,7 +82,6 @@ func TestReplayPlaylistText(t *testing.T) {
 #EXT-X-MEDIA-SEQUENCE:0
 #EXT-X-DISCONTINUITY-SEQUENCE:0
 #EXT-X-START:TIME-OFFSET=0
-#EXT-X-PLAYLIST-TYPE:EVENT
 #EXTINF:2.000000,
 2-6
 #EXTINF:2.500000,
@@ -41,7 +91,7 @@ func TestReplayPlaylistText(t *testing.T) {
 #EXTINF:1.000000,
 15-17
 #EXT-X-ENDLIST
-`, encodePlaylist(buildPlaylist(t, NewService(log), Replay)))
+`, buildPlaylist(t, NewService(log), Replay))
 }
 
 func TestNumbersContinueAfterAnEndAndATrim(t *testing.T) {
@@ -53,45 +103,50 @@ func TestNumbersContinueAfterAnEndAndATrim(t *testing.T) {
 #EXT-X-DISCONTINUITY-SEQUENCE:1
 #EXTINF:2.000000,
 8-12
-`, encodePlaylist(buildPlaylist(t, NewService(log), Live)))
+`, buildPlaylist(t, NewService(log), Live))
 }
 
 func TestNewSessionKeepsTheLastSegmentListed(t *testing.T) {
 	log := new(memoryLog).apply("D...K...E")
-	expected := buildPlaylist(t, NewService(log), Live).Segments
+	expected := listSegments(t, NewService(log), Live)
 	require.Len(t, expected, 2)
 	for _, script := range []string{"S", "D"} {
-		require.Equal(t, expected, buildPlaylist(t, NewService(log.apply(script)), Live).Segments, "script=%s", script)
+		require.Equal(t, expected, listSegments(t, NewService(log.apply(script)), Live), "script=%s", script)
 	}
 }
 
 func TestPlaylistsDependOnlyOnTheLogAndNeverGoBack(t *testing.T) {
 	const steps = "........................KKKKKKss||||dDE"
 	for seed := range uint64(8) {
-		random, log := rand.New(rand.NewPCG(seed, 0)), new(memoryLog).apply("d")
+		random, log := rand.New(rand.NewPCG(seed, 0)), new(memoryLog).apply("dKK")
 		warm, listed := NewService(log), map[uint64]Segment{}
-		var previousFirst Sequence
+		var previousFirst Segment
 		for range 200 {
 			for range random.IntN(8) {
 				log.apply(string(steps[random.IntN(len(steps))]))
 			}
-			if random.IntN(100) == 0 {
-				log.apply("T")
+			switch random.IntN(200) {
+			case 0:
+				log.apply("|TKK")
+			case 1, 2, 3, 4, 5, 6, 7, 8:
+				log.apply(strings.Repeat(".", random.IntN(80)))
 			}
-			live, replay := buildPlaylist(t, warm, Live), buildPlaylist(t, NewService(log), Replay)
-			require.Equal(t, encodePlaylist(buildPlaylist(t, NewService(log), Live)), encodePlaylist(live), "seed %d", seed)
-			windowStart, _ := findLiveWindow(replay.Segments)
-			require.Len(t, live.Segments, len(replay.Segments)-windowStart, "seed %d", seed)
-			for _, segment := range append(replay.Segments, live.Segments...) {
-				if earlier, found := listed[segment.Media]; found {
+			liveText, replay := buildPlaylist(t, warm, Live), listSegments(t, NewService(log), Replay)
+			require.Equal(t, buildPlaylist(t, NewService(log), Live), liveText, "seed %d", seed)
+			live, target := parsePlaylist(t, liveText)
+			require.Equal(t, replay[len(replay)-len(live):], live, "seed %d", seed)
+			for _, segment := range replay {
+				if earlier, found := listed[segment.Media]; found && earlier != segment {
 					require.Equal(t, earlier, segment, "seed %d", seed)
 				}
 				listed[segment.Media] = segment
 			}
-			first := live.getFirstSequence()
-			require.GreaterOrEqual(t, first.Media, previousFirst.Media, "seed %d", seed)
-			require.GreaterOrEqual(t, first.Discontinuity, previousFirst.Discontinuity, "seed %d", seed)
-			previousFirst = first
+			require.GreaterOrEqual(t, live[0].Media, previousFirst.Media, "seed %d", seed)
+			require.GreaterOrEqual(t, live[0].Discontinuity, previousFirst.Discontinuity, "seed %d", seed)
+			if len(live) < len(replay) {
+				require.GreaterOrEqual(t, sumDurations(live), windowTargetCount*min(target, MaxTargetDuration), "seed %d", seed)
+			}
+			previousFirst = live[0]
 		}
 	}
 }
@@ -100,28 +155,135 @@ func TestLivePlaylistCostDoesNotGrowWithTheStream(t *testing.T) {
 	countRequests := func(minuteCount int) (cold, warm int64) {
 		log := new(memoryLog).apply("d" + strings.Repeat("|"+strings.Repeat("K...", 30), minuteCount) + "|K...")
 		service := NewService(log)
-		require.Len(t, buildPlaylist(t, service, Live).Segments, 15)
+		require.Len(t, listSegments(t, service, Live), 15)
 		cold = log.requestCount.Swap(0)
 		log.apply("K...")
 		buildPlaylist(t, service, Live)
 		return cold, log.requestCount.Load()
 	}
-	coldAfterOneMinute, _ := countRequests(1)
+	coldAfterOneHour, _ := countRequests(60)
 	coldAfterTenHours, warmAfterTenHours := countRequests(600)
-	require.Equal(t, coldAfterOneMinute, coldAfterTenHours)
+	require.Equal(t, coldAfterOneHour, coldAfterTenHours)
 	require.EqualValues(t, 1, warmAfterTenHours)
 }
 
 func TestStreamWithoutKeyframesIsNotScanned(t *testing.T) {
 	log := new(memoryLog).apply(strings.Repeat("d...|", 100))
-	require.Empty(t, buildPlaylist(t, NewService(log), Replay).Segments)
+	_, err := requestPlaylist(t, NewService(log), Selection{Kind: Replay}, 1)
+	require.ErrorContains(t, err, "has no keyframe")
 	require.Zero(t, log.requestCount.Load())
 }
 
-func TestTargetDurationNeverChanges(t *testing.T) {
-	log := new(memoryLog)
-	for _, script := range []string{"D", ".K", strings.Repeat(".K", 40), ".......s", ".........K"} {
-		require.Contains(t, encodePlaylist(buildPlaylist(t, NewService(log.apply(script)), Live)), "#EXT-X-TARGETDURATION:4\n")
+func TestPlaylistWithoutSegmentsIsAnErrorThatNamesTheCause(t *testing.T) {
+	for script, expected := range map[string]string{
+		"d...E":  `bad_request: stream "news" has no keyframe in offsets [0, 752)`,
+		"d...":   `unavailable: stream "news" has no keyframe`,
+		"D...|":  `unavailable: stream "news" has no complete HLS segment`,
+		"D...":   `unavailable: stream "news" has no complete HLS segment`,
+		"E":      `bad_request: stream "news" has no media`,
+		"D.K.ET": `offset_trimmed: retention has removed`,
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			for _, kind := range []Kind{Live, Replay} {
+				_, err := requestPlaylist(t, NewService(new(memoryLog).apply(script)), Selection{Kind: kind}, 1)
+				require.ErrorContains(t, err, expected, "script=%s", script)
+			}
+		})
 	}
-	require.Contains(t, encodePlaylist(buildPlaylist(t, NewService(log), Live)), "#EXTINF:4.000000,\n82-90\n#EXTINF:4.499000,\n90-100\n")
+}
+
+// growingLog applies one script before each snapshot.
+type growingLog struct {
+	*memoryLog
+	scripts []string
+}
+
+func (l *growingLog) ResolveSnapshot(ctx context.Context, stream string) (read.Snapshot, error) {
+	l.memoryLog, l.scripts = l.apply(l.scripts[0]), l.scripts[1:]
+	return l.memoryLog.ResolveSnapshot(ctx, stream)
+}
+
+func TestRequestWaitsForTheFirstSegment(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		log := &growingLog{new(memoryLog), []string{"D", "........", ".......", "K"}}
+		require.Regexp(t, `(?s)TARGETDURATION:8\n.*#EXTINF:8.000000,\n0-16\n$`, buildPlaylist(t, NewService(log), Live))
+	})
+}
+
+func TestTargetDurationCoversRecentSegments(t *testing.T) {
+	log := new(memoryLog).apply("D" + strings.Repeat("...K", 30))
+	for _, step := range []struct {
+		script                       string
+		targetSeconds, windowSeconds float64
+	}{
+		{"", 4, 30},
+		{strings.Repeat(".", 43) + "K", 22, 52},
+		{strings.Repeat("...K", 7), 22, 66},
+		{strings.Repeat("...K", 140), 22, 66},
+		{strings.Repeat("...K", 3), 4, 30},
+	} {
+		segments, target := parsePlaylist(t, buildPlaylist(t, NewService(log.apply(step.script)), Live))
+		require.Equal(t, step.targetSeconds, target.Seconds())
+		require.Equal(t, step.windowSeconds, sumDurations(segments).Seconds())
+	}
+}
+
+func TestPlaylistOfAnOffsetRange(t *testing.T) {
+	service := NewService(new(memoryLog).apply("D.K.|K.ED.K.|K.K."))
+	for _, test := range []struct {
+		start, end protocol.Offset
+		expected   string
+	}{
+		{0, 6, "SEQUENCE:0 SEQUENCE:0 0-2 2-4 4-6 ENDLIST"},
+		{1, 9, "SEQUENCE:1 SEQUENCE:0 2-4 4-6 6-8 ENDLIST"},
+		{6, 0, "SEQUENCE:3 SEQUENCE:1 6-8 8-10 10-12"},
+		{8, 14, "SEQUENCE:4 SEQUENCE:1 8-10 10-12"},
+	} {
+		text, err := requestPlaylist(t, service, Selection{Kind: Replay, Start: test.start * packetBytes, End: test.end * packetBytes}, packetBytes)
+		require.NoError(t, err)
+		require.Equal(t, test.expected, strings.Join(regexp.MustCompile(`SEQUENCE:\d+|\d+-\d+|ENDLIST`).FindAllString(text, -1), " "))
+	}
+}
+
+func TestReplayOfManyReconnectsIsScannedAndEncodedOnce(t *testing.T) {
+	const reconnectCount = 5100
+	log := new(memoryLog).apply(strings.Repeat("D.K.|", reconnectCount))
+	service, urlCount, key := NewService(log), 0, "old"
+	requestText := func() string {
+		playlist, err := service.BuildPlaylist(t.Context(), Selection{Stream: "news", Kind: Replay}, func(segment Segment) string {
+			urlCount++
+			return fmt.Sprint(segment.Start, key)
+		})
+		require.NoError(t, err)
+		parts, _ := playlist.Encode(DefaultTargetDuration)
+		return string(slices.Concat(parts...))
+	}
+	first := requestText()
+	require.Equal(t, reconnectCount-1, strings.Count(first, "#EXT-X-DISCONTINUITY\n"))
+	log.apply("K.").requestCount.Store(0)
+	urlCount = 0
+	require.True(t, strings.HasPrefix(requestText(), first))
+	require.EqualValues(t, 1, log.requestCount.Load())
+	require.Less(t, urlCount, 2*pageSegmentCount)
+	key = "new"
+	require.NotContains(t, requestText(), "old")
+}
+
+func TestRepliesWithOneSelectionShareOneReservation(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		service, news, sport := NewService(new(memoryLog)), Selection{Stream: "news", Kind: Replay}, Selection{Stream: "sport", Kind: Replay}
+		var releases []func()
+		for range 3 {
+			release, err := service.ReserveText(news, maxTextBytes)
+			require.NoError(t, err)
+			releases = append(releases, release)
+		}
+		for _, release := range releases {
+			_, err := service.ReserveText(sport, 1)
+			require.Equal(t, protocol.CodeOverloaded, protocol.GetCode(err))
+			release()
+		}
+		_, err := service.ReserveText(sport, 1)
+		require.NoError(t, err)
+	})
 }

@@ -1,5 +1,7 @@
 package mpegts
 
+import "bytes"
+
 // Codec is a video or audio format.
 type Codec struct {
 	Name    string
@@ -12,6 +14,9 @@ var (
 	H265 = Codec{"H.265", true}
 	AAC  = Codec{"AAC", false}
 )
+
+// HasNALUnits reports whether the codec is H264 or H265.
+func (c Codec) HasNALUnits() bool { return c == H264 || c == H265 }
 
 const (
 	privateStreamType         = 0x06
@@ -43,4 +48,23 @@ func identifyCodec(streamType byte, descriptors []byte) (codec Codec, found bool
 		descriptors = skipCountedBytes(descriptors[1:])
 	}
 	return codec, found
+}
+
+// GuessCodec identifies H.264, H.265 and AAC by the start of a PES packet that precedes its PMT.
+func GuessCodec(packet Packet) (codec Codec, found bool) {
+	header, data := packet.SplitPES()
+	if header == nil {
+		return Codec{}, false
+	}
+	if !header.isVideo() {
+		return AAC, ParseAudioFormat(data) != AudioFormat{}
+	}
+	if _, unit, _ := bytes.Cut(data, StartCode); len(unit) >= 2 {
+		// The second header byte of these H.265 units is 1: layer 0, temporal ID 0.
+		if unit[0]&1 == 0 && unit[1] == 1 && ClassifyNAL(H265, unit[0]) <= NALDelimiter {
+			return H265, true
+		}
+		return H264, ClassifyNAL(H264, unit[0]) <= NALDelimiter
+	}
+	return Codec{}, false
 }

@@ -1,5 +1,5 @@
-// Package mpegts reads the headers and tables of MPEG-TS (ISO/IEC 13818-1) in place, without
-// reassembling frames. Its parsers accept any bytes.
+// Package mpegts reads and edits the packets, tables and frame headers of MPEG-TS (ISO/IEC 13818-1),
+// without reassembling frames. Its parsers accept any bytes.
 package mpegts
 
 import (
@@ -22,6 +22,11 @@ const (
 	ClockRate = 90_000
 	// TimestampBits is the width of a timestamp, which wraps around after 26.5 hours.
 	TimestampBits = 33
+
+	packetHeaderBytes = 4
+	maxPayloadBytes   = PacketBytes - packetHeaderBytes
+	// counterModulus is the period of continuity_counter.
+	counterModulus = 16
 )
 
 // StartCode precedes a PES packet, and each NAL unit in one.
@@ -53,23 +58,61 @@ func (p Packet) GetPayload() []byte {
 
 func (p Packet) hasAdaptationField() bool { return p[3]&0x20 != 0 }
 
-// ParsePES returns the decode time in ticks and the data of a prefix of a PES packet. found is
-// false if the prefix holds no timestamp.
-func ParsePES(prefix []byte) (decodeTicks int64, data []byte, found bool) {
-	const flagsIndex, lengthIndex, timestampBytes = 7, 8, 5
-	if len(prefix) <= lengthIndex || !bytes.HasPrefix(prefix, StartCode) {
-		return 0, nil, false
+func (p Packet) getCounter() byte { return p[3] % counterModulus }
+
+// getTimingField returns the adaptation field without its length, reduced to its indicators and PCR.
+func (p Packet) getTimingField() []byte {
+	const indicatorBits, pcrFlag, pcrBytes = 0xe0, 0x10, 6
+	switch {
+	case !p.hasAdaptationField() || p[4] == 0:
+		return nil
+	case p[5]&pcrFlag != 0 && p[4] > pcrBytes:
+		return append([]byte{p[5] & (indicatorBits | pcrFlag)}, p[6:6+pcrBytes]...)
+	default:
+		return []byte{p[5] & indicatorBits}
 	}
-	hasPTS, hasDTS := prefix[flagsIndex]&0x80 != 0, prefix[flagsIndex]&0x40 != 0
-	field := prefix[lengthIndex+1:]
-	if hasDTS {
-		field = skipBytes(field, timestampBytes)
+}
+
+// packetRun describes consecutive packets of one PID.
+type packetRun struct {
+	pid uint16
+	// counter, isUnitStart and timingField belong to the first packet.
+	counter     byte
+	isUnitStart bool
+	timingField []byte
+	payload     []byte
+}
+
+// countPackets returns the least number of packets that hold the run.
+func (r packetRun) countPackets() int {
+	return (len(r.payload) + r.countFieldBytes() + maxPayloadBytes - 1) / maxPayloadBytes
+}
+
+func (r packetRun) countFieldBytes() int { return len(r.timingField) + min(len(r.timingField), 1) }
+
+// encodeUntil spreads the payload over so many packets that the next one has nextCounter. The
+// payload must have counterModulus bytes besides its header.
+func (r packetRun) encodeUntil(nextCounter byte) []byte {
+	count := r.countPackets()
+	return r.encodePackets(count + int((nextCounter-r.counter-byte(count))%counterModulus))
+}
+
+func (r packetRun) encodePackets(count int) (output []byte) {
+	for ; count > 0; count-- {
+		size := min(maxPayloadBytes-r.countFieldBytes(), len(r.payload)-(count-1))
+		packet := bytes.Repeat([]byte{0xff}, PacketBytes)
+		copy(packet, []byte{SyncByte, byte(r.pid >> 8), byte(r.pid), 0x10 | r.counter%counterModulus})
+		if r.isUnitStart {
+			packet[1] |= 0x40
+		}
+		if size < maxPayloadBytes {
+			packet[3], packet[4], packet[5] = packet[3]|0x20, byte(maxPayloadBytes-size-1), 0
+			copy(packet[5:], r.timingField)
+		}
+		copy(packet[PacketBytes-size:], r.payload)
+		output, r = append(output, packet...), packetRun{pid: r.pid, counter: r.counter + 1, payload: r.payload[size:]}
 	}
-	if !hasPTS || len(field) < timestampBytes {
-		return 0, nil, false
-	}
-	decodeTicks = int64(field[0]>>1&7)<<30 | int64(binary.BigEndian.Uint16(field[1:])>>1)<<15 | int64(binary.BigEndian.Uint16(field[3:])>>1)
-	return decodeTicks, skipCountedBytes(prefix[lengthIndex:]), true
+	return output
 }
 
 func decodePID(field []byte) uint16 { return binary.BigEndian.Uint16(field) & NullPID }

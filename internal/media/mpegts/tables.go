@@ -1,20 +1,18 @@
 package mpegts
 
 import (
+	"bytes"
+	"cmp"
 	"encoding/binary"
 	"slices"
 )
 
 const (
-	patTableID = 0
-	pmtTableID = 2
-	// sectionPrefixBytes precede the bytes that section_length counts.
-	sectionPrefixBytes = 3
-	sectionHeaderBytes = 8
-	sectionCRCBytes    = 4
-	patEntryBytes      = 4
-	pmtHeaderBytes     = 4
-	pmtEntryBytes      = 5
+	patTableID     = 0
+	pmtTableID     = 2
+	patEntryBytes  = 4
+	pmtHeaderBytes = 4
+	pmtEntryBytes  = 5
 )
 
 // Track is one elementary stream of a program.
@@ -23,42 +21,95 @@ type Track struct {
 	Codec Codec
 }
 
-// Program is the first program of a transport stream.
+// FindTrack returns the first video or audio track, or the zero Track.
+func FindTrack(tracks []Track, isVideo bool) Track {
+	for _, track := range tracks {
+		if track.Codec.IsVideo == isVideo {
+			return track
+		}
+	}
+	return Track{}
+}
+
+// FindMainTrack returns the track whose frames start segments: the first video track, or else the first audio track.
+func FindMainTrack(tracks []Track) Track {
+	return cmp.Or(FindTrack(tracks, true), FindTrack(tracks, false))
+}
+
+// Program is the first program of a transport stream. It is immutable.
 type Program struct {
 	// Tracks lists the video and audio tracks.
 	Tracks []Track
-	// Packets holds a copy of the packets of the PAT and the PMT.
-	Packets []byte
+	PMTPID uint16
+	// ProgramCount is the number of programs in the PAT.
+	ProgramCount int
+	// IsFirstEntry is false if the PAT lists the network table first, which hls.js takes for the PMT.
+	IsFirstEntry bool
+
+	pat, pmt section
+}
+
+// EncodeTables returns the packets of the PAT, without the network table, and of the PMT.
+func (p *Program) EncodeTables() []byte {
+	pat := section{p.pat.counter, slices.Clone(p.pat.data[:sectionHeaderBytes])}
+	for _, entry := range listPrograms(p.pat) {
+		pat.data = append(pat.data, entry...)
+	}
+	return append(pat.encodePackets(PATPID), p.pmt.encodePackets(p.PMTPID)...)
+}
+
+// AddTrack returns a program that also has track, whose codec is H264, H265 or AAC.
+func (p *Program) AddTrack(track Track) *Program {
+	extended := *p
+	extended.Tracks = append(slices.Clip(p.Tracks), track)
+	for streamType, codec := range codecsByStreamType {
+		if codec == track.Codec {
+			extended.pmt.data = append(slices.Clip(p.pmt.data), streamType, 0xe0|byte(track.PID>>8), byte(track.PID), 0xf0, 0)
+		}
+	}
+	return &extended
 }
 
 // ProgramScanner follows the PAT and the PMT of the first program. The zero value is ready for use.
 type ProgramScanner struct {
-	pat, pmt      sectionAssembler
-	patPackets    []byte
+	patAssembler, pmtAssembler sectionAssembler
+	// next has the fields that come from the PAT.
+	next          Program
 	programNumber uint16
-	pmtPID        uint16
 }
 
 // IsTable reports whether pid carries the PMT or is reserved for tables.
-func (s *ProgramScanner) IsTable(pid uint16) bool { return pid <= MaxTablePID || pid == s.pmtPID }
+func (s *ProgramScanner) IsTable(pid uint16) bool { return pid <= MaxTablePID || pid == s.next.PMTPID }
 
 // ScanPacket returns the program if packet completes a copy of its PMT, and otherwise nil.
-func (s *ProgramScanner) ScanPacket(packet Packet) *Program {
+func (s *ProgramScanner) ScanPacket(packet Packet) (program *Program) {
 	switch packet.GetPID() {
 	case PATPID:
-		_, entries := s.pat.addPacket(packet, patTableID)
-		for ; len(entries) >= patEntryBytes; entries = entries[patEntryBytes:] {
-			if number := binary.BigEndian.Uint16(entries); number != 0 {
-				s.patPackets, s.programNumber, s.pmtPID = s.pat.packets, number, decodePID(entries[2:])
-				break
+		for _, pat := range s.patAssembler.addPacket(packet, patTableID) {
+			if entries := listPrograms(pat); len(entries) > 0 {
+				s.programNumber = binary.BigEndian.Uint16(entries[0])
+				s.next = Program{PMTPID: decodePID(entries[0][2:]), ProgramCount: len(entries), IsFirstEntry: bytes.HasPrefix(pat.getBody(), entries[0]), pat: pat}
 			}
 		}
-	case s.pmtPID:
-		if number, body := s.pmt.addPacket(packet, pmtTableID); number == s.programNumber && len(body) >= pmtHeaderBytes {
-			return &Program{parseTracks(body), slices.Concat(s.patPackets, s.pmt.packets)}
+	case s.next.PMTPID:
+		for _, pmt := range s.pmtAssembler.addPacket(packet, pmtTableID) {
+			if binary.BigEndian.Uint16(pmt.data[sectionPrefixBytes:]) == s.programNumber && len(pmt.getBody()) >= pmtHeaderBytes {
+				program = new(s.next)
+				program.Tracks, program.pmt = parseTracks(pmt.getBody()), pmt
+			}
 		}
 	}
-	return nil
+	return program
+}
+
+// listPrograms returns the entries of pat, except that of the network table.
+func listPrograms(pat section) (entries [][]byte) {
+	for entry := range slices.Chunk(pat.getBody(), patEntryBytes) {
+		if len(entry) == patEntryBytes && binary.BigEndian.Uint16(entry) != 0 {
+			entries = append(entries, entry)
+		}
+	}
+	return entries
 }
 
 func parseTracks(pmtBody []byte) (tracks []Track) {
@@ -74,33 +125,3 @@ func parseTracks(pmtBody []byte) (tracks []Track) {
 }
 
 func decodeLength(field []byte) int { return int(binary.BigEndian.Uint16(field) & 0x0fff) }
-
-// sectionAssembler collects the packets of one table section, which has at most 4 KiB.
-type sectionAssembler struct {
-	packets, section []byte
-	isIncomplete     bool
-}
-
-// addPacket returns table_id_extension and the body if packet completes a section with tableID.
-func (a *sectionAssembler) addPacket(packet Packet, tableID byte) (extension uint16, body []byte) {
-	payload := packet.GetPayload()
-	if len(payload) == 0 {
-		return 0, nil
-	}
-	if packet.IsUnitStart() {
-		*a, payload = sectionAssembler{isIncomplete: true}, skipCountedBytes(payload)
-	}
-	if !a.isIncomplete {
-		return 0, nil
-	}
-	a.packets, a.section = append(a.packets, packet...), append(a.section, payload...)
-	if len(a.section) < sectionPrefixBytes {
-		return 0, nil
-	}
-	end := sectionPrefixBytes + decodeLength(a.section[1:])
-	a.isIncomplete = len(a.section) < end
-	if a.isIncomplete || a.section[0] != tableID || end < sectionHeaderBytes+sectionCRCBytes {
-		return 0, nil
-	}
-	return binary.BigEndian.Uint16(a.section[sectionPrefixBytes:]), a.section[sectionHeaderBytes : end-sectionCRCBytes]
-}

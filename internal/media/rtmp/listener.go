@@ -74,6 +74,6 @@ func publishStream(ctx context.Context, c *connection, handler media.Handler, re
 	if err != nil {
 		return err
 	}
-	chunker := media.NewStrictChunker(sink.WriteChunk)
+	chunker := media.NewStrictChunker(sink.WriteChunk, func(text string) { handler.ReportWarning(request, text) })
 	return cmp.Or(c.receiveMedia(newRemuxer(chunker)), chunker.Close(), sink.Close())
 }

@@ -96,7 +96,7 @@ func startRelay(t *testing.T, server net.Addr, chooseFault func(datagram []byte)
 func TestLostPacketIsReportedAndMarked(t *testing.T) {
 	t.Parallel()
 	address, recorder := startListener(t, "")
-	input := mediatest.MuxFrames(t, mediatest.GenerateFrames(0, 20, 25))
+	input := mediatest.MuxFrames(t, mediatest.GenerateFrames(0, 20, 15))
 	relay := startRelay(t, address, func(datagram []byte) (time.Duration, bool) {
 		return 0, bytes.HasSuffix(datagram, input[5*testPayloadBytes:6*testPayloadBytes])
 	})
@@ -108,7 +108,7 @@ func TestLostPacketIsReportedAndMarked(t *testing.T) {
 	for _, chunk := range recorder.Chunks[1:] {
 		flags |= chunk.Flags
 	}
-	require.Equal(t, protocol.FlagDiscontinuity, flags)
+	require.Equal(t, protocol.FlagDiscontinuity|protocol.FlagKeyframe, flags)
 }
 
 // blockedHandler never opens a sink.

@@ -79,7 +79,7 @@ func openSink(ctx context.Context, c *connection, handler media.Handler, request
 }
 
 func publishStream(ctx context.Context, c *connection, handler media.Handler, request media.Request, sink media.Sink) error {
-	deliveries, chunker := c.acceptCaller(), media.NewStrictChunker(sink.WriteChunk)
+	deliveries, chunker := c.acceptCaller(), media.NewStrictChunker(sink.WriteChunk, func(text string) { handler.ReportWarning(request, text) })
 	var receiver errgroup.Group
 	receiver.Go(func() error { return c.receivePackets(ctx) })
 	err := writePackets(deliveries, chunker, handler, request)

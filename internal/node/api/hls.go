@@ -1,10 +1,13 @@
 package api
 
 import (
+	"cmp"
 	"encoding/base64"
 	"fmt"
+	"math"
 	"net/http"
 	"strconv"
+	"strings"
 	"time"
 
 	"github.com/covey-live/baton/internal/auth"
@@ -15,10 +18,10 @@ import (
 const (
 	segmentFileFormat       = "%d-%d.ts"
 	segmentSignaturePurpose = "hls-segment"
-	// Without "public", a shared cache does not store the reply to an Authorization header.
-	playlistCacheControl = "max-age=1"
+	playlistCacheControl    = "max-age=1"
 	// A day limits how long a CDN serves the segments of a deleted stream.
-	segmentCacheControl = "public, max-age=86400, immutable"
+	segmentCacheControl            = "public, max-age=86400, immutable"
+	provisionalSegmentCacheControl = "public, max-age=30"
 )
 
 // handleHLS serves GET /v1/streams/{name}/hls/{file}.
@@ -42,43 +45,60 @@ func (s *Server) sendPlaylist(w http.ResponseWriter, r *http.Request, kind hls.K
 	if err != nil {
 		return err
 	}
-	targetSeconds, err := parseIntegerParameter(r, "target_duration", uint64(hls.DefaultTargetDuration/time.Second), 1, uint64(hls.MaxTargetDuration/time.Second))
-	if err != nil {
+	targetSeconds, targetErr := parseIntegerParameter(r, "target_duration", uint64(hls.DefaultTargetDuration/time.Second), 1, uint64(hls.MaxTargetDuration/time.Second))
+	start, startErr := parseIntegerParameter(r, "start_offset", 0, 0, math.MaxInt64-1)
+	end, endErr := parseIntegerParameter(r, "end_offset", 0, start+1, math.MaxInt64)
+	if err := cmp.Or(targetErr, startErr, endErr); err != nil {
 		return err
 	}
-	playlist, err := s.HLS.BuildPlaylist(r.Context(), stream, kind)
-	if err != nil {
-		return err
-	}
-	text := playlist.Encode(time.Duration(targetSeconds)*time.Second, func(segment hls.Segment) string {
+	selection := hls.Selection{Stream: stream, Kind: kind, Start: protocol.Offset(start), End: protocol.Offset(end)}
+	playlist, err := s.HLS.BuildPlaylist(r.Context(), selection, func(segment hls.Segment) string {
 		file := fmt.Sprintf(segmentFileFormat, segment.Start, segment.End)
 		signature := s.Keyring.SignValue(segmentSignaturePurpose, getSignedPath(stream, file))
 		return file + "?signature=" + base64.RawURLEncoding.EncodeToString(signature)
 	})
-	setContentHeaders(w.Header(), "application/vnd.apple.mpegurl", len(text), playlistCacheControl)
+	if err != nil {
+		return err
+	}
+	parts, byteCount := playlist.Encode(time.Duration(targetSeconds) * time.Second)
+	release, err := s.HLS.ReserveText(selection, byteCount)
+	if err != nil {
+		return err
+	}
+	defer release()
+	setContentHeaders(w, r, "application/vnd.apple.mpegurl", byteCount, playlistCacheControl)
 	sendStreamingBody(w, r, func(body *bodyWriter) error {
-		body.write(text)
+		for _, part := range parts {
+			body.write(part)
+		}
 		return body.err
 	})
 	return nil
 }
 
 func (s *Server) sendMediaSegment(w http.ResponseWriter, r *http.Request) error {
-	stream := r.PathValue("name")
+	stream, err := parseStreamName(r)
+	if err != nil {
+		return err
+	}
 	start, end, err := s.authorizeMediaSegment(r, stream)
 	if err != nil {
 		return err
 	}
-	tables, err := s.HLS.FindMissingTables(r.Context(), stream, start, end)
+	content, err := s.HLS.PrepareSegment(r.Context(), stream, start, end)
 	if err != nil {
 		return err
 	}
-	cursor := s.Reader.OpenRange(stream, start, end)
-	defer cursor.Close()
-	setContentHeaders(w.Header(), "video/mp2t", len(tables)+int(end-start), segmentCacheControl)
+	cacheControl := segmentCacheControl
+	if content.IsProvisional {
+		cacheControl = provisionalSegmentCacheControl
+	}
+	setContentHeaders(w, r, "video/mp2t", content.ByteCount, cacheControl)
 	sendStreamingBody(w, r, func(body *bodyWriter) error {
-		body.write(tables)
-		return sendPayloads(r.Context(), body, cursor)
+		return s.HLS.WriteSegment(r.Context(), content, func(data []byte) error {
+			body.write(data)
+			return body.err
+		})
 	})
 	return nil
 }
@@ -86,9 +106,6 @@ func (s *Server) sendMediaSegment(w http.ResponseWriter, r *http.Request) error 
 // authorizeMediaSegment checks that a playlist listed the requested URL. The signature covers the
 // offsets as well as the stream, so a leaked URL gives access to no other segment.
 func (s *Server) authorizeMediaSegment(r *http.Request, stream string) (start, end protocol.Offset, err error) {
-	if err := protocol.ValidateStreamName(stream); err != nil {
-		return 0, 0, err
-	}
 	file := r.PathValue("file")
 	if _, err := fmt.Sscanf(file, segmentFileFormat, &start, &end); err != nil {
 		return 0, 0, protocol.Errorf(protocol.CodeNotFound, "file %.80q is not index.m3u8, replay.m3u8 or a media segment", file)
@@ -97,12 +114,18 @@ func (s *Server) authorizeMediaSegment(r *http.Request, stream string) (start, e
 	if err != nil || !s.Keyring.VerifyValue(segmentSignaturePurpose, getSignedPath(stream, file), signature) {
 		return 0, 0, protocol.Errorf(protocol.CodeForbidden, "parameter signature is missing or not valid for file %.80q of stream %q", file, stream)
 	}
-	return start, end, nil
+	return start, end, activateConnection(r, auth.ActionRead)
 }
 
 func getSignedPath(stream, file string) []byte { return []byte(stream + "/" + file) }
 
-func setContentHeaders(header http.Header, contentType string, length int, cacheControl string) {
+// setContentHeaders keeps the reply to an Authorization header out of shared caches, whose key is
+// only the URL. nginx stores such a reply unless it is "private".
+func setContentHeaders(w http.ResponseWriter, r *http.Request, contentType string, length int, cacheControl string) {
+	if r.Header.Get("Authorization") != "" {
+		cacheControl = "private, " + strings.TrimPrefix(cacheControl, "public, ")
+	}
+	header := w.Header()
 	header.Set("Content-Type", contentType)
 	header.Set("Content-Length", strconv.Itoa(length))
 	header.Set("Cache-Control", cacheControl)

@@ -1,0 +1,222 @@
+package hls
+
+import (
+	"cmp"
+	"context"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/covey-live/baton/internal/media/mpegts"
+	"github.com/covey-live/baton/protocol"
+)
+
+const (
+	// A segment of up to maxLoadedSegmentBytes is read once for all passes over it. maxLoadedBytes
+	// limits the sum of those in memory.
+	maxLoadedSegmentBytes = 16 << 20
+	maxLoadedBytes        = 256 << 20
+	// outputBufferBytes is the memory that one reply holds besides the chunks.
+	outputBufferBytes = 32 << 10
+)
+
+// Content says how the stored bytes of a media segment become a file at which a player can start:
+// 188-byte packets with continuous timestamps, which begin with the tables and a keyframe with its
+// parameter sets, and end with a whole frame. Most segments need no change. It is immutable.
+type Content struct {
+	ByteCount int
+	// IsProvisional reports that the segment would get filler if the broadcast gained a track.
+	IsProvisional bool
+
+	segment byteRange
+	isSplit bool
+	// expiresAt is zero if no later chunk can change the content.
+	expiresAt time.Time
+	// program is nil if the stream has no tables.
+	program        *mpegts.Program
+	prependsTables bool
+	// The tables among the first supersededCount packets are omitted.
+	supersededCount int
+	filler          []byte
+
+	videoPID uint16
+	// The video before firstFrame is omitted if skipsVideo is set. header, if not nil, replaces its header.
+	firstFrame locatedFrame
+	skipsVideo bool
+	header     []byte
+	// lastFrameEnd is the part of the last frame that is stored in the next segment.
+	lastFrameEnd []byte
+}
+
+// PrepareSegment returns the content of the listed segment [start, end).
+func (s *Service) PrepareSegment(ctx context.Context, stream string, start, end protocol.Offset) (*Content, error) {
+	segment := byteRange{stream, start, end}
+	if cached, found := s.contents.getValue(segment); found && (cached.expiresAt.IsZero() || time.Now().Before(cached.expiresAt)) {
+		// A trimmed or deleted segment must fail before its reply starts.
+		for _, err := range s.log.ReadRange(ctx, stream, start, start+1) {
+			return cached, err
+		}
+	}
+	return shareCall(ctx, s, segment, func(ctx context.Context) (*Content, error) {
+		release, err := s.contentMemory.AcquireUnits(ctx, int(min(end-start, maxLoadedSegmentBytes)), 0)
+		if err != nil {
+			return nil, err
+		}
+		defer release()
+		content := &Content{segment: segment}
+		source, first, err := s.loadSegment(ctx, segment)
+		if err == nil {
+			err = content.planChanges(s.newLookup(ctx, segment), source, first)
+		}
+		if err == nil {
+			err = content.writePackets(source, func(data []byte) error { content.ByteCount += len(data); return nil })
+		}
+		if err != nil {
+			return nil, err
+		}
+		s.contents.putValue(segment, content, len(content.filler)+len(content.header)+len(content.lastFrameEnd)+content.firstFrame.CountBytes())
+		return content, nil
+	})
+}
+
+// WriteSegment passes the content.ByteCount bytes to write, which must not retain them.
+func (s *Service) WriteSegment(ctx context.Context, content *Content, write func([]byte) error) error {
+	return content.writePackets(s.log.ReadRange(ctx, content.segment.stream, content.segment.start, content.segment.end), write)
+}
+
+func (s *Service) loadSegment(ctx context.Context, segment byteRange) (source chunkSource, first protocol.Chunk, err error) {
+	source = s.log.ReadRange(ctx, segment.stream, segment.start, segment.end)
+	var chunks []protocol.Chunk
+	for chunk, err := range source {
+		if err != nil || segment.end-segment.start > maxLoadedSegmentBytes {
+			return source, chunk, err
+		}
+		chunks = append(chunks, chunk)
+		first = chunks[0]
+	}
+	return newChunkSource(chunks...), first, nil
+}
+
+func (c *Content) planChanges(l *lookup, source chunkSource, first protocol.Chunk) error {
+	next := l.readContinuation(c.segment.end)
+	if err := c.planTables(l, source, next); err != nil || c.program == nil {
+		return cmp.Or(err, l.err)
+	}
+	own, err := surveyFrames(source, c.program)
+	if err != nil {
+		return err
+	}
+	c.isSplit = first.Flags&protocol.FlagKeyframe == 0
+	c.planVideo(l, own, first, next)
+	var duration time.Duration
+	if next.Length > 0 {
+		duration = next.Timestamp - first.Timestamp
+	}
+	c.fillMissingTrack(l, own, duration)
+	return l.err
+}
+
+func (c *Content) planTables(l *lookup, source chunkSource, next protocol.Chunk) error {
+	tables, err := surveyTables(source)
+	if err == nil && tables.packetCount == 0 {
+		err = protocol.Errorf(protocol.CodeBadRequest, "stream %q is not MPEG-TS at offset %d", c.segment.stream, c.segment.start)
+	}
+	if err != nil {
+		return err
+	}
+	c.program, c.prependsTables, c.supersededCount = tables.program, tables.isLate, tables.supersededCount
+	if c.program == nil {
+		tables, _ = surveyTables(newChunkSource(next)) // Only reading the log fails.
+		if c.program = tables.program; c.program == nil {
+			c.program = l.findProgram(c.segment.start)
+		}
+		c.prependsTables = c.program != nil
+	}
+	if c.program != nil && !c.program.IsFirstEntry {
+		c.prependsTables, c.supersededCount = true, math.MaxInt
+	}
+	return nil
+}
+
+func (c *Content) planVideo(l *lookup, own *survey, first, next protocol.Chunk) {
+	codec := own.video.Codec
+	c.videoPID, c.firstFrame = own.video.PID, own.firstFrame
+	// No frame before the first keyframe of a timeline can be decoded.
+	if c.skipsVideo = isDiscontinuity(first.ChunkHeader) && own.firstKeyframe.lastNumber != 0; c.skipsVideo {
+		c.firstFrame = own.firstKeyframe
+	}
+	var sets mpegts.ParameterSets
+	if c.firstFrame.IsKeyframe && !c.firstFrame.ParameterSets.IsComplete(codec) {
+		sets = l.findParameterSets(c.segment.start, codec).Merge(c.firstFrame.ParameterSets)
+		if c.skipsVideo && !sets.IsComplete(codec) && own.firstCompleteKeyframe.lastNumber != 0 {
+			c.firstFrame, sets = own.firstCompleteKeyframe, nil
+		}
+	}
+	// Both segments at a boundary decide from its chunk, so that exactly one has the end of the frame.
+	c.lastFrameEnd = c.findPreviousEnd(next)
+	if len(sets) > 0 || c.findPreviousEnd(first) != nil {
+		c.header = c.firstFrame.EncodeHeader(sets)
+	}
+}
+
+// findPreviousEnd returns the packets for the bytes that precede the first frame of chunk in its PES packet.
+func (c *Content) findPreviousEnd(chunk protocol.Chunk) []byte {
+	frames, _ := surveyFrames(newChunkSource(chunk), c.program) // Only reading the log fails.
+	return frames.firstFrame.EncodePreviousEnd()
+}
+
+func (c *Content) hasTrack(pid uint16) bool {
+	return c.program != nil && slices.ContainsFunc(c.program.Tracks, func(track mpegts.Track) bool { return track.PID == pid })
+}
+
+func (c *Content) writePackets(source chunkSource, write func([]byte) error) (writeErr error) {
+	output := make([]byte, 0, outputBufferBytes)
+	if c.prependsTables {
+		output = append(append(output, c.program.EncodeTables()...), c.filler...)
+	}
+	var clock mpegts.Clock
+	if c.firstFrame.lastNumber != 0 {
+		clock.Advance(c.videoPID, c.firstFrame.DecodeTicks)
+	}
+	untilWriteFails := func(yield func(protocol.Chunk, error) bool) {
+		source(func(chunk protocol.Chunk, err error) bool { return yield(chunk, cmp.Or(err, writeErr)) })
+	}
+	err := scanPackets(untilWriteFails, func(number int, packet mpegts.Packet) {
+		if len(output)+len(packet) > outputBufferBytes && writeErr == nil {
+			output, writeErr = output[:0], write(output)
+		}
+		output = c.appendPacket(output, &clock, number, packet)
+	})
+	if err = cmp.Or(err, writeErr); err != nil {
+		return err
+	}
+	return write(append(output, c.lastFrameEnd...))
+}
+
+func (c *Content) appendPacket(output []byte, clock *mpegts.Clock, number int, packet mpegts.Packet) []byte {
+	pid := packet.GetPID()
+	if number <= c.supersededCount && (pid == mpegts.PATPID || pid == c.program.PMTPID) {
+		return output
+	}
+	if number <= c.firstFrame.lastNumber && pid == c.videoPID {
+		switch isHeader := number >= c.firstFrame.firstNumber; {
+		case number == c.firstFrame.lastNumber && c.header != nil:
+			return append(output, c.header...)
+		case isHeader && c.header != nil, !isHeader && c.skipsVideo:
+			return output
+		}
+	}
+	output = append(output, packet...)
+	if packet.IsUnitStart() && c.hasTrack(pid) {
+		header, _ := mpegts.Packet(output[len(output)-len(packet):]).SplitPES()
+		if ticks, found := header.GetDecodeTicks(); found {
+			if _, shift := clock.Advance(pid, ticks); shift != 0 {
+				header.ShiftTimestamps(shift)
+			}
+		}
+		if header != nil && pid == c.videoPID && c.lastFrameEnd != nil {
+			header.ClearLength()
+		}
+	}
+	return output
+}

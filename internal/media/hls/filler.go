@@ -1,0 +1,83 @@
+package hls
+
+import (
+	"math"
+	"time"
+
+	"github.com/covey-live/baton/internal/media/mpegts"
+)
+
+const (
+	// minAudioGapTicks exceeds the audio that ffmpeg collects in one PES packet. A shorter segment may
+	// have no audio although the track continues.
+	minAudioGapTicks = mpegts.ClockRate * 9 / 10
+	// A filler picture must have the bytes that mpegts.EncodePES needs, and is cached with its segment.
+	minPictureBytes, maxPictureBytes = 16, 1 << 20
+)
+
+// fillMissingTrack gives a segment the track that it lacks and other segments have. A browser
+// creates its decoders for the first segment that it loads: it fails on a further track, and waits
+// forever for a missing one. duration is the listed one, or 0 if that is unknown.
+func (c *Content) fillMissingTrack(l *lookup, own *survey, duration time.Duration) {
+	present := own.video
+	switch hasVideo, hasAudio := own.video.pesCount > 0, own.audio.pesCount > 0; {
+	case hasVideo == hasAudio, hasVideo && own.audio.PID != 0 && own.video.duration < minAudioGapTicks:
+		return
+	case hasAudio:
+		present = own.audio
+	}
+	startTicks, endTicks := present.startTicks, present.getEndTicks()
+	if duration > 0 {
+		endTicks = startTicks + int64(math.Round(duration.Seconds()*mpegts.ClockRate))
+	}
+	endTicks = min(endTicks, startTicks+int64(maxSegmentDuration/time.Second)*mpegts.ClockRate)
+
+	// Package media ends a timeline after the segment in which a track starts.
+	timeline := l.findTimeline(c.segment.start)
+	start, end := l.findTimelineStart(timeline), l.findTimelineStart(timeline+1)
+	lastStart := l.findSegmentBefore(end)
+	if reference := l.surveySegment(lastStart); present.Codec.IsVideo {
+		for _, findReference := range []func() *survey{
+			func() *survey { return l.surveySegment(start) },
+			func() *survey { return l.surveySegment(end) },
+			func() *survey { return l.surveySegment(l.findSegmentBefore(start)) },
+		} {
+			if reference.audio.pesCount == 0 {
+				reference = findReference()
+			}
+		}
+		track := c.selectFillerTrack(own.audio.Track, reference.audio.Track)
+		c.setFiller(track, mpegts.AAC, reference.audioFormat.EncodeSilence(track.PID, startTicks, endTicks))
+	} else if reference.firstCompleteKeyframe.lastNumber != 0 && reference.video.Codec.HasNALUnits() && !c.isSplit {
+		// A picture would corrupt the frames after a split, which refer to earlier ones.
+		track := c.selectFillerTrack(own.video.Track, reference.video.Track)
+		var picture []byte
+		if picture, l.err = reference.extractKeyframe(l.readSegment(lastStart), maxPictureBytes); len(picture) >= minPictureBytes {
+			// A player takes the duration of the last frame from the one before it.
+			c.setFiller(track, reference.video.Codec, append(mpegts.EncodePES(track, startTicks, picture), mpegts.EncodePES(track, (startTicks+endTicks)/2, picture)...))
+		}
+	}
+	if c.filler == nil && end == l.snapshot.CommittedOffset {
+		c.IsProvisional, c.expiresAt = !l.snapshot.Record.Ended, time.Now().Add(maxSnapshotAge)
+	}
+}
+
+// selectFillerTrack returns declared if the program has that track, and otherwise reference on a free PID.
+func (c *Content) selectFillerTrack(declared, reference mpegts.Track) mpegts.Track {
+	if declared.PID != 0 {
+		return declared
+	}
+	for reference.PID == c.program.PMTPID || c.hasTrack(reference.PID) {
+		reference.PID++
+	}
+	return reference
+}
+
+func (c *Content) setFiller(track mpegts.Track, codec mpegts.Codec, packets []byte) {
+	if packets == nil || track.Codec != codec {
+		return
+	}
+	if c.filler, c.prependsTables = packets, true; !c.hasTrack(track.PID) {
+		c.program, c.supersededCount = c.program.AddTrack(track), math.MaxInt
+	}
+}

@@ -1,0 +1,67 @@
+package hls
+
+import (
+	"slices"
+	"time"
+)
+
+const (
+	// DefaultTargetDuration covers the keyframe intervals of live encoders, usually 1 to 4 s.
+	DefaultTargetDuration = 4 * time.Second
+	// MaxTargetDuration is the most that a request can ask for. The live window holds
+	// windowTargetCount of it, as RFC 8216 requires.
+	MaxTargetDuration = 10 * time.Second
+
+	windowTargetCount = 3
+	// minWindowSegments leaves one segment to spare, since a player starts three from the end.
+	minWindowSegments = 4
+	// maxSuffixSegments holds a window even if every frame at 60 Hz is a keyframe.
+	maxSuffixSegments = 2000
+	// targetHorizon is how long a segment counts for the target duration of a live playlist. The
+	// target is thus constant under scene cuts, and one pause does not delay viewers for good.
+	targetHorizon = 5 * time.Minute
+)
+
+// findSuffix returns the index of the shortest suffix that has minCount and minDuration, or
+// maxSuffixSegments. It returns 0 and false if there is none.
+func findSuffix(segments []Segment, minCount int, minDuration time.Duration) (startIndex int, found bool) {
+	var duration time.Duration
+	for position, segment := range slices.Backward(segments) {
+		duration += segment.Duration
+		if count := len(segments) - position; count >= maxSuffixSegments || (count >= minCount && duration >= minDuration) {
+			return position, true
+		}
+	}
+	return 0, false
+}
+
+func findLongestDuration(segments []Segment) (longest time.Duration) {
+	for _, segment := range segments {
+		longest = max(longest, segment.Duration)
+	}
+	return longest
+}
+
+// liveWindow is the suffix of a stream's segments that its live playlist lists.
+type liveWindow struct {
+	startIndex int
+	// longestDuration is that of the segments in the window or within targetHorizon.
+	longestDuration time.Duration
+	// isComplete reports that earlier segments would leave the window unchanged.
+	isComplete bool
+}
+
+// findLiveWindow returns the shortest suffix with windowTargetCount target durations. If the target
+// has risen, it is shorter for a while, because a removed segment must not return.
+func findLiveWindow(segments []Segment) liveWindow {
+	window := liveWindow{isComplete: len(segments) > 0}
+	for end := len(segments); end > window.startIndex; end-- {
+		horizonIndex, hasHorizon := findSuffix(segments[:end], 0, targetHorizon)
+		target := max(MaxTargetDuration, findLongestDuration(segments[horizonIndex:end]).Round(time.Second))
+		startIndex, hasStart := findSuffix(segments[:end], minWindowSegments, windowTargetCount*target)
+		window.startIndex, window.isComplete = max(window.startIndex, startIndex), window.isComplete && hasHorizon && hasStart
+	}
+	horizonIndex, _ := findSuffix(segments, 0, targetHorizon)
+	window.longestDuration = findLongestDuration(segments[min(horizonIndex, window.startIndex):])
+	return window
+}

@@ -1,0 +1,75 @@
+package mpegts
+
+import (
+	"bytes"
+
+	"github.com/bluenviron/mediacommon/v2/pkg/bits"
+	"github.com/bluenviron/mediacommon/v2/pkg/codecs/mpeg4audio"
+)
+
+// AudioFormat holds the profile, sample rate and channel bits of an ADTS header. The zero value is no format.
+type AudioFormat [2]byte
+
+// ParseAudioFormat returns the format of the ADTS header that starts data, if there is one.
+func ParseAudioFormat(data []byte) AudioFormat {
+	if len(data) < 4 || data[0] != 0xff || data[1]&0xf6 != 0xf0 {
+		return AudioFormat{}
+	}
+	return AudioFormat{data[2] &^ 0x02, data[3] & 0xc0}
+}
+
+// The syntactic elements of a raw_data_block (ISO/IEC 14496-3).
+const singleChannelElement, channelPairElement, lowFrequencyElement, endElement = 0, 1, 3, 7
+
+var elementsByChannelConfiguration = map[uint8][]uint64{
+	1: {singleChannelElement},
+	2: {channelPairElement},
+	3: {singleChannelElement, channelPairElement},
+	4: {singleChannelElement, channelPairElement, singleChannelElement},
+	5: {singleChannelElement, channelPairElement, channelPairElement},
+	6: {singleChannelElement, channelPairElement, channelPairElement, lowFrequencyElement},
+	7: {singleChannelElement, channelPairElement, channelPairElement, channelPairElement, lowFrequencyElement},
+}
+
+// EncodeSilence returns packets with the silent frames that start in [startTicks, endTicks). Frames
+// start at multiples of their duration, so those of adjacent intervals are contiguous. It returns
+// nil for a format without a standard channel configuration.
+func (f AudioFormat) EncodeSilence(pid uint16, startTicks, endTicks int64) (packets []byte) {
+	// Two frames have the bytes that EncodePES needs.
+	const minFrameCount, maxFrameCount, scaledFrameTicks = 2, 256, mpeg4audio.SamplesPerAccessUnit * ClockRate
+	var frames mpeg4audio.ADTSPackets
+	if frames.Unmarshal([]byte{0xff, 0xf1, f[0], f[1], 0x01, 0x1f, 0xfc, 0}) != nil || frames[0].ChannelConfig == 0 {
+		return nil
+	}
+	frames[0].AU = encodeSilentBlock(elementsByChannelConfiguration[frames[0].ChannelConfig])
+	frame, err := frames.Marshal()
+	if err != nil {
+		return nil
+	}
+	rate := int64(frames[0].SampleRate)
+	index, end := (startTicks*rate+scaledFrameTicks-1)/scaledFrameTicks, (endTicks*rate+scaledFrameTicks-1)/scaledFrameTicks
+	for end = max(end, index+minFrameCount); index < end; {
+		count := end - index
+		if count > maxFrameCount {
+			count = maxFrameCount - minFrameCount
+		}
+		packets = append(packets, EncodePES(Track{pid, AAC}, index*scaledFrameTicks/rate, bytes.Repeat(frame, int(count)))...)
+		index += count
+	}
+	return packets
+}
+
+// encodeSilentBlock gives each channel no scale factor band. All its fields are then zero.
+func encodeSilentBlock(elements []uint64) []byte {
+	const elementBits, tagBits, channelBits, maxBlockBytes = 3, 4, 22, 32
+	block, position, tags := make([]byte, maxBlockBytes), 0, map[uint64]uint64{}
+	for _, element := range elements {
+		bits.WriteBitsUnsafe(block, &position, element<<tagBits|tags[element], elementBits+tagBits)
+		tags[element]++
+		if position += channelBits; element == channelPairElement {
+			position += 1 + channelBits // common_window and the second channel
+		}
+	}
+	bits.WriteBitsUnsafe(block, &position, endElement, elementBits)
+	return block[:(position+7)/8]
+}

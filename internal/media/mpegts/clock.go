@@ -1,0 +1,82 @@
+package mpegts
+
+import (
+	"slices"
+	"time"
+)
+
+const (
+	// MaxStepTicks is the most that a decode time may be ahead of every track without being a jump.
+	MaxStepTicks = 10 * ClockRate
+	// maxReorderTicks is the longest step back that is not a jump. It covers jitter, and B-frames that have no DTS.
+	maxReorderTicks = ClockRate
+)
+
+// Clock maps the decode times of a program's tracks to one continuous timeline. It unwraps them and
+// removes jumps. A track that pauses while another continues does not jump. The zero value is ready for use.
+type Clock struct{ tracks []trackClock }
+
+type trackClock struct {
+	pid uint16
+	// ticks is the latest time on the timeline, and step its distance from the one before.
+	ticks, step int64
+	shift       int64
+}
+
+// GetLatestTicks returns the time of the track that is furthest ahead.
+func (c *Clock) GetLatestTicks() (latest int64) {
+	for index, track := range c.tracks {
+		if index == 0 || track.ticks > latest {
+			latest = track.ticks
+		}
+	}
+	return latest
+}
+
+// Advance returns the time on the timeline of a track's next decode time, and the shift that it includes.
+func (c *Clock) Advance(pid uint16, decodeTicks int64) (ticks, shift int64) {
+	if len(c.tracks) == 0 {
+		c.tracks = []trackClock{{pid: pid, ticks: decodeTicks}}
+		return decodeTicks, 0
+	}
+	index := slices.IndexFunc(c.tracks, func(track trackClock) bool { return track.pid == pid })
+	if index < 0 {
+		latest := c.GetLatestTicks()
+		ticks = c.findTime(decodeTicks, latest-MaxStepTicks, latest)
+		c.tracks = append(c.tracks, trackClock{pid: pid, ticks: ticks, shift: wrapTicks(ticks - decodeTicks)})
+		return ticks, wrapTicks(ticks - decodeTicks)
+	}
+	track := &c.tracks[index]
+	// The lower bound ignores the last step, which may have led to an outlier.
+	step := max(track.step, 0)
+	ticks = c.findTime(decodeTicks, track.ticks-step-maxReorderTicks, track.ticks+min(step, maxReorderTicks))
+	track.ticks, track.step, track.shift = ticks, ticks-track.ticks, wrapTicks(ticks-decodeTicks)
+	return ticks, track.shift
+}
+
+// findTime prefers no shift, or the shift of some track, so that tracks that jump together stay in sync.
+func (c *Clock) findTime(decodeTicks, earliest, expected int64) int64 {
+	best, isFound, latest := expected, false, c.GetLatestTicks()+MaxStepTicks
+	tryShift := func(shift int64) {
+		distance := wrapTicks(decodeTicks + shift - expected)
+		if ticks := expected + distance; ticks >= earliest && ticks <= latest && (!isFound || max(distance, -distance) < max(best-expected, expected-best)) {
+			best, isFound = ticks, true
+		}
+	}
+	tryShift(0)
+	for _, track := range c.tracks {
+		tryShift(track.shift)
+	}
+	return best
+}
+
+// wrapTicks returns the value nearest to 0 that equals difference modulo the range of a timestamp.
+func wrapTicks(difference int64) int64 {
+	const unusedBits = 64 - TimestampBits
+	return difference << unusedBits >> unusedBits
+}
+
+// ConvertTicks returns the duration of ticks.
+func ConvertTicks(ticks int64) time.Duration {
+	return time.Duration(ticks/ClockRate)*time.Second + time.Duration(ticks%ClockRate)*time.Second/ClockRate
+}

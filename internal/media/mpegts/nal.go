@@ -1,0 +1,100 @@
+package mpegts
+
+import (
+	"github.com/bluenviron/mediacommon/v2/pkg/bits"
+	"github.com/bluenviron/mediacommon/v2/pkg/codecs/h264"
+	"github.com/bluenviron/mediacommon/v2/pkg/codecs/h265"
+)
+
+// NALKind classifies the NAL units of H.264 and H.265 alike.
+type NALKind int
+
+// The parameter sets come first, in the order that a decoder needs them.
+const (
+	NALVideoParameters NALKind = iota
+	NALSequenceParameters
+	NALPictureParameters
+	NALDelimiter
+	NALKeyframeSlice
+	NALSlice
+	NALSEI
+	NALOther
+)
+
+// ClassifyNAL returns the kind of the NAL unit that starts with firstByte.
+func ClassifyNAL(codec Codec, firstByte byte) NALKind {
+	if codec == H264 {
+		return classifyH264(h264.NALUType(firstByte & 0x1f))
+	}
+	return classifyH265(h265.NALUType(firstByte >> 1 & 0x3f))
+}
+
+func classifyH264(unitType h264.NALUType) NALKind {
+	switch unitType {
+	case h264.NALUTypeSPS:
+		return NALSequenceParameters
+	case h264.NALUTypePPS:
+		return NALPictureParameters
+	case h264.NALUTypeAccessUnitDelimiter:
+		return NALDelimiter
+	case h264.NALUTypeIDR:
+		return NALKeyframeSlice
+	case h264.NALUTypeNonIDR, h264.NALUTypeDataPartitionA:
+		return NALSlice
+	case h264.NALUTypeSEI:
+		return NALSEI
+	default:
+		return NALOther
+	}
+}
+
+func classifyH265(unitType h265.NALUType) NALKind {
+	switch {
+	case unitType < h265.NALUType_BLA_W_LP:
+		return NALSlice
+	case unitType <= h265.NALUType_CRA_NUT:
+		return NALKeyframeSlice
+	case unitType >= h265.NALUType_VPS_NUT && unitType <= h265.NALUType_AUD_NUT:
+		return NALVideoParameters + NALKind(unitType-h265.NALUType_VPS_NUT)
+	case unitType == h265.NALUType_PREFIX_SEI_NUT:
+		return NALSEI
+	default:
+		return NALOther
+	}
+}
+
+func getNALHeaderBytes(codec Codec) int {
+	if codec == H264 {
+		return 1
+	}
+	return 2
+}
+
+// isIntraSlice reads slice_type from the start of an H.264 slice header.
+func isIntraSlice(header []byte) bool {
+	const intraType, typeCount = 2, 5
+	position := 0
+	_, _ = bits.ReadGolombUnsigned(header, &position) // The next read fails too.
+	sliceType, err := bits.ReadGolombUnsigned(header, &position)
+	return err == nil && sliceType%typeCount == intraType
+}
+
+// HasRecoveryPoint searches the messages of an SEI unit. Open GOPs and intra refresh begin with one.
+func HasRecoveryPoint(codec Codec, unit []byte) bool {
+	const recoveryPointType = 6
+	messages := h264.EmulationPreventionRemove(skipBytes(unit, getNALHeaderBytes(codec)))
+	readValue := func() (value int) {
+		for isContinued := true; isContinued && len(messages) > 0; messages = messages[1:] {
+			value, isContinued = value+int(messages[0]), messages[0] == 0xff
+		}
+		return value
+	}
+	for len(messages) > 1 {
+		if readValue() == recoveryPointType {
+			return true
+		}
+		size := readValue()
+		messages = skipBytes(messages, size)
+	}
+	return false
+}
