@@ -179,15 +179,15 @@ func (s *Server) parsePipelinedHello(r *http.Request, stream string) (*ingest.He
 	if err := json.Unmarshal([]byte(body), &hello); err != nil {
 		return nil, protocol.Errorf(protocol.CodeMalformedFrame, "query parameter %q is not a valid Hello: %.200v", protocol.HelloParameter, err)
 	}
-	return s.checkHello(stream, &hello)
+	return s.checkHello(r.Context(), stream, &hello)
 }
 
 // checkHello verifies the resume token, if there is one, and decides whether to redirect.
-func (s *Server) checkHello(stream string, hello *protocol.Hello) (*ingest.Hello, error) {
+func (s *Server) checkHello(ctx context.Context, stream string, hello *protocol.Hello) (*ingest.Hello, error) {
 	if hello.ResumeToken == "" {
 		return &ingest.Hello{Stream: stream}, nil
 	}
-	state, err := decodeResumeToken(s.Keyring, stream, hello.ResumeToken)
+	state, err := s.resolveResumeToken(ctx, stream, hello.ResumeToken)
 	if err != nil {
 		return nil, err
 	}
@@ -201,7 +201,7 @@ func (r *frameReceiver) handleHello(ctx context.Context, hello *protocol.Hello) 
 	if r.isStarted || (r.hasSession && hello.ResumeToken == "") {
 		return protocol.Errorf(protocol.CodeBadRequest, "Hello was repeated on one connection")
 	}
-	checked, err := r.server.checkHello(r.stream, hello)
+	checked, err := r.server.checkHello(ctx, r.stream, hello)
 	if err != nil {
 		return err
 	}

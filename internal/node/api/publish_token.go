@@ -1,6 +1,7 @@
 package api
 
 import (
+	"context"
 	"encoding/base64"
 
 	"github.com/fxamacker/cbor/v2"
@@ -23,13 +24,35 @@ func encodeResumeToken(keyring *auth.Keyring, stream string, state ingest.Resume
 	return base64.RawURLEncoding.EncodeToString(append(signature, body...))
 }
 
-func decodeResumeToken(keyring *auth.Keyring, stream, token string) (state ingest.ResumeState, err error) {
-	decoded, err := base64.RawURLEncoding.DecodeString(token)
-	if err == nil && len(decoded) > auth.SignatureBytes {
-		signature, body := decoded[:auth.SignatureBytes], decoded[auth.SignatureBytes:]
-		if keyring.VerifyValue(resumeTokenPurpose, append([]byte(stream+"\x00"), body...), signature) && cbor.Unmarshal(body, &state) == nil {
-			return state, nil
+// resolveResumeToken returns the state with which a Hello may claim stream.
+//
+// A spool can outlive the key that signed its token. Of such a token only the session ID and the
+// attempt are used. At epoch 0 the record of any other session refuses the claim (L4), so the token
+// can only continue the stream's current session, whose random ID no other client is told.
+func (s *Server) resolveResumeToken(ctx context.Context, stream, token string) (ingest.ResumeState, error) {
+	state, isSigned := decodeResumeToken(s.Keyring, stream, token)
+	if isSigned {
+		return state, nil
+	}
+	if state.Session != 0 {
+		// A stream without a record would refuse no claim.
+		if _, err := s.readEpoch(ctx, stream); protocol.GetCode(err) != protocol.CodeNotFound {
+			return ingest.ResumeState{Session: state.Session, Attempt: state.Attempt}, err
 		}
 	}
-	return state, protocol.Errorf(protocol.CodeInvalidToken, "the resume token was not issued for stream %q with a current key of this cluster", stream)
+	return ingest.ResumeState{}, protocol.Errorf(protocol.CodeInvalidToken,
+		"the resume token was not issued for stream %q with a current key of this cluster; if it is from a spool directory, run `baton spool export`", stream)
+}
+
+// decodeResumeToken returns the zero state if token is malformed.
+func decodeResumeToken(keyring *auth.Keyring, stream, token string) (state ingest.ResumeState, isSigned bool) {
+	decoded, err := base64.RawURLEncoding.DecodeString(token)
+	if err != nil || len(decoded) <= auth.SignatureBytes {
+		return ingest.ResumeState{}, false
+	}
+	signature, body := decoded[:auth.SignatureBytes], decoded[auth.SignatureBytes:]
+	if cbor.Unmarshal(body, &state) != nil {
+		return ingest.ResumeState{}, false
+	}
+	return state, keyring.VerifyValue(resumeTokenPurpose, append([]byte(stream+"\x00"), body...), signature)
 }
