@@ -86,6 +86,9 @@ func (u *upstream) handleTick(now time.Duration) {
 func (u *upstream) replaceSilentSource() {
 	u.stream.env.Metrics.Add(upstreamTimeoutsCounter, 1)
 	u.excludedUntil[u.source.node] = u.stream.env.Now() + exclusionDuration
+	if u.source.node == u.stream.env.Self { // The owner's appends do not reach this node, so its pushes would not either.
+		u.excludedUntil[u.stream.record.Owner] = u.excludedUntil[u.source.node]
+	}
 	u.startSubscription(u.chooseSource())
 }
 
