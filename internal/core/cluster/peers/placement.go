@@ -109,7 +109,20 @@ func (m *Monitor) selectNodesWithSuspects(requiredCount int) []*peer {
 		chosen = append(chosen, best)
 		candidates = slices.DeleteFunc(candidates, func(candidate *peer) bool { return candidate.Site == best.Site })
 	}
+	if m.isRegionIsolated(chosen) {
+		return chosen[:1]
+	}
 	return chosen
+}
+
+// isRegionIsolated reports that chosen lies in this node's region only because no other region
+// answers, and that no record can be chosen without one. A record with these replicas would be chosen
+// just as the other regions return, and its segment would then not survive the loss of this one.
+func (m *Monitor) isRegionIsolated(chosen []*peer) bool {
+	isRemote := func(known *peer) bool { return known.Region != m.self.Region && known.status.IsReachable }
+	hasMajority := func(shard topology.Shard) bool { return m.IsMajorityReachable(shard.Group.Members) }
+	return len(chosen) > 1 && !slices.ContainsFunc(chosen, isRemote) && !slices.ContainsFunc(m.peers, isRemote) &&
+		!slices.ContainsFunc(m.env.Topology.Map().Shards, hasMajority)
 }
 
 // findBestCandidate picks the next replica. The first two decide the commit latency, so they are
