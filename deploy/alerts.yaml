@@ -82,13 +82,13 @@ groups:
         annotations:
           summary: The key or certificate files are invalid, so the node would not start again. See its log.
       - alert: BatonUnderReplicated
-        expr: baton_under_replicated_segments > 0
+        expr: baton_under_replicated_segments != 0 # It is NaN while the count is unknown.
         for: 30m
         labels: {severity: warning}
         annotations:
-          summary: Sealed segments have lacked a copy for 30 minutes. Restore the nodes that are down, or add a site.
+          summary: For 30 minutes, segments have lacked a copy or could not be counted. Restore the nodes that are down, or add a site.
       - alert: BatonArchiveBacklog
-        expr: baton_archive_backlog_segments > 100
+        expr: baton_archive_backlog_segments unless baton_archive_backlog_segments <= 100 # That includes NaN.
         for: 15m
         labels: {severity: warning}
         annotations:

@@ -122,7 +122,7 @@ tests:
         exp_samples: *faulty
   - interval: 1m
     input_series:
-      - {series: 'baton_under_replicated_segments{job="baton", instance="faulty"}', values: 1x60}
+      - {series: 'baton_under_replicated_segments{job="baton", instance="faulty"}', values: 1x20 NaN NaN 1x40}
       - {series: 'baton_under_replicated_segments{job="baton", instance="healthy"}', values: 500x10 0x50}
     promql_expr_test:
       - expr: count by (instance) (ALERTS{alertname="BatonUnderReplicated", alertstate="firing"})
@@ -130,7 +130,7 @@ tests:
         exp_samples: *faulty
   - interval: 1m
     input_series:
-      - {series: 'baton_archive_backlog_segments{job="baton", instance="faulty"}', values: 101x60}
+      - {series: 'baton_archive_backlog_segments{job="baton", instance="faulty"}', values: 101x10 NaN 101x50}
       - {series: 'baton_archive_backlog_segments{job="baton", instance="healthy"}', values: 500x10 100x50}
     promql_expr_test:
       - expr: count by (instance) (ALERTS{alertname="BatonArchiveBacklog", alertstate="firing"})

@@ -45,7 +45,10 @@ func TestStreamSurvivesTheWipeOfEachDiskInTurn(t *testing.T) {
 	data := generateRandomBytes(8 << 20)
 	c.publishBytes(c.Nodes, "news", data)
 	for _, node := range c.Nodes {
+		c.startClient(c.Nodes, "cluster", "can-erase", string(node.ID)).requireFailure("stop it first")
 		require.NoError(t, node.Kill())
+		others := slices.DeleteFunc(slices.Clone(c.Nodes), func(other *localcluster.Node) bool { return other == node })
+		c.startClient(others, "cluster", "can-erase", string(node.ID), "--wait", "20s").requireSuccess()
 		require.NoError(t, os.RemoveAll(node.DataDirectory))
 		c.startNode(node)
 		waitUntil(t, "the wiped node has every byte", func() bool {
@@ -80,4 +83,15 @@ func TestStatusShowsUnderReplication(t *testing.T) {
 	c.waitForClusterStatus(c.Nodes[1:], `under-replicated segments +[1-9]`)
 	c.startNode(c.Nodes[0])
 	c.waitForClusterStatus(c.Nodes[1:], `under-replicated segments +0`)
+}
+
+func TestCountIsUnknownAndErasingIsRefusedWithoutAQuorum(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, withSites("abc", ""), withPromptRepair(func(*config.Node) {}))
+	c.waitForClusterStatus(c.Nodes[:1], `under-replicated segments +0`)
+	require.NoError(t, c.Nodes[1].Kill())
+	require.NoError(t, c.Nodes[2].Kill())
+	c.waitForClusterStatus(c.Nodes[:1], `under-replicated segments +unknown`)
+	c.startClient(c.Nodes[:1], "cluster", "can-erase", "b").requireFailure("lease registers")
+	c.startClient(c.Nodes[:1], "cluster", "can-erase", "z").requireFailure(`no node or site is named "z"`)
 }

@@ -72,10 +72,15 @@ type ClusterStatus struct {
 	// AwaitedNodes must answer, or be declared lost, before the answering node can make progress.
 	AwaitedNodes []string     `json:"awaited_nodes,omitempty"`
 	Nodes        []NodeStatus `json:"nodes"`
-	// UnderReplicatedSegments and UnarchivedSegments count what the reachable nodes found in their latest audits.
+	// UnderReplicatedSegments and UnarchivedSegments are lower bounds unless HasCompleteCounts is
+	// set. They are then UnknownCount in place of 0.
 	UnderReplicatedSegments int64 `json:"under_replicated_segments"`
 	UnarchivedSegments      int64 `json:"unarchived_segments"`
+	HasCompleteCounts       bool  `json:"counts_complete"`
 }
+
+// UnknownCount is a count that has found nothing so far, but is not complete.
+const UnknownCount = -1
 
 // NodeStatus describes one member of the cluster.
 type NodeStatus struct {

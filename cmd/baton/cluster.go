@@ -37,6 +37,7 @@ change by itself; if a command is interrupted, run it again.`,
 		newChangeCommand(flags, "remove", "Drain nodes, then remove them permanently", runRemove),
 		newDeclareLostCommand(flags),
 		newProgressCommand(flags),
+		newCanEraseCommand(flags),
 	)
 	return command
 }

@@ -77,11 +77,22 @@ func printStreamTable(table io.Writer, status protocol.StreamStatus) {
 	}
 }
 
+func formatCount(count int64, isComplete bool) string {
+	switch {
+	case isComplete:
+		return fmt.Sprint(count)
+	case count > 0:
+		return fmt.Sprintf("%d or more (still counting)", count)
+	default:
+		return "unknown (still counting)"
+	}
+}
+
 func printClusterTable(table io.Writer, status protocol.ClusterStatus) {
 	fmt.Fprintf(table, "answered by\t%s\nready\t%t\nmap version\t%d\n", status.Node, status.IsReady, status.MapVersion)
-	fmt.Fprintf(table, "under-replicated segments\t%d\n", status.UnderReplicatedSegments)
-	if status.UnarchivedSegments > 0 {
-		fmt.Fprintf(table, "unarchived segments\t%d\n", status.UnarchivedSegments)
+	fmt.Fprintf(table, "under-replicated segments\t%s\n", formatCount(status.UnderReplicatedSegments, status.HasCompleteCounts))
+	if status.UnarchivedSegments != 0 {
+		fmt.Fprintf(table, "unarchived segments\t%s\n", formatCount(status.UnarchivedSegments, status.HasCompleteCounts))
 	}
 	if len(status.AwaitedNodes) > 0 {
 		fmt.Fprintf(table, "awaiting\t%s\n", strings.Join(status.AwaitedNodes, " "))

@@ -36,7 +36,7 @@ storage:
 
 # Give every node the same repair, retention and archive settings. See docs/retention.md.
 repair:
-  # A segment is audited one to two delays after a replica restarts, and three to six after its seal.
+  # A segment is audited three to six delays after its seal, and one delay after a replica stops.
   audit_delay: 10s
   # The copies on a node that is unreachable for this long are recreated on other nodes.
   unreachable_timeout: 10m

@@ -65,13 +65,15 @@ func New(env *env.Env, chunks env.ChunkStore, registers env.RegisterStore, optio
 	e.Replica.HasReaders = e.Egress.HasLiveReaders
 	e.Membership = membership.NewService(env, leases, e.Peers, e.Ingest)
 	e.Repair = repair.NewService(env, repair.Dependencies{
-		Chunks:  chunks,
-		Lease:   leases,
-		Peers:   e.Peers,
-		Replica: e.Replica,
-		Ingest:  e.Ingest,
-		Egress:  e.Egress,
-		Archive: options.Archive,
+		Chunks:    chunks,
+		Registers: registers,
+		Clock:     e.Clock,
+		Lease:     leases,
+		Peers:     e.Peers,
+		Replica:   e.Replica,
+		Ingest:    e.Ingest,
+		Egress:    e.Egress,
+		Archive:   options.Archive,
 	}, options.Repair)
 	return e, nil
 }

@@ -2,6 +2,7 @@ package repair
 
 import (
 	"errors"
+	"slices"
 	"time"
 
 	"github.com/covey-live/baton/internal/core/cluster/topology"
@@ -17,18 +18,23 @@ const auditBatchDelay = 50 * time.Millisecond
 type copyState uint8
 
 const (
-	// copyDamaged is missing, short, known to be corrupt, or on a failed disk or a lost node.
+	// copyDamaged is missing, short, unreadable, or on a failed disk or a lost node.
 	copyDamaged copyState = iota
 	// copyUnknown is on a node that did not answer, or is overloaded.
 	copyUnknown
 	copyComplete
 )
 
-// auditedSegment is a chosen descriptor with the state of each of its copies.
+// auditedSegment is a descriptor with the state of each of its copies.
 type auditedSegment struct {
 	record.Descriptor
 	stream string
-	states map[topology.NodeID]copyState
+	// states has one entry for each of Replicas.
+	states []copyState
+}
+
+func (a auditedSegment) getState(node topology.NodeID) copyState {
+	return a.states[slices.IndexFunc(a.Replicas, func(replica record.Replica) bool { return replica.Node == node })]
 }
 
 func (a auditedSegment) getKey() record.SegmentKey {
@@ -36,11 +42,16 @@ func (a auditedSegment) getKey() record.SegmentKey {
 }
 
 func (a auditedSegment) selectReplicas(replicas []record.Replica, state copyState) []record.Replica {
-	return filterReplicas(replicas, func(node topology.NodeID) bool { return a.states[node] == state })
+	return filterReplicas(replicas, func(node topology.NodeID) bool { return a.getState(node) == state })
 }
 
-func (a auditedSegment) countCompleteCopies() int {
-	return len(a.selectReplicas(a.Replicas, copyComplete))
+func (a auditedSegment) countCompleteCopies() (count int) {
+	for _, state := range a.states {
+		if state == copyComplete {
+			count++
+		}
+	}
+	return count
 }
 
 // auditBatch is an auditRequest that has not been sent.
@@ -51,13 +62,30 @@ type auditBatch struct {
 }
 
 func (s *Service) auditSegment(stream string, sealed record.Descriptor, done func(auditedSegment)) {
-	audited := auditedSegment{Descriptor: sealed, stream: stream, states: map[topology.NodeID]copyState{}}
-	runConcurrently(sealed.Replicas, func(replica record.Replica, done func(error)) {
+	s.auditReplicas(stream, sealed, func(topology.NodeID) bool { return false }, done)
+}
+
+// auditReplicas does not ask the nodes whose copies are known to be complete. It may call done at once.
+func (s *Service) auditReplicas(stream string, sealed record.Descriptor, isKnownComplete func(topology.NodeID) bool, done func(auditedSegment)) {
+	audited := auditedSegment{Descriptor: sealed, stream: stream, states: make([]copyState, len(sealed.Replicas))}
+	pendingCount := len(sealed.Replicas) + 1
+	completeOne := func() {
+		if pendingCount--; pendingCount == 0 {
+			done(audited)
+		}
+	}
+	for index, replica := range sealed.Replicas {
+		if isKnownComplete(replica.Node) {
+			audited.states[index] = copyComplete
+			completeOne()
+			continue
+		}
 		s.auditCopy(replica.Node, auditedCopy{audited.getKey(), sealed.Start, sealed.End}, func(state copyState) {
-			audited.states[replica.Node] = state
-			done(nil)
+			audited.states[index] = state
+			completeOne()
 		})
-	}, func(error) { done(audited) })
+	}
+	completeOne()
 }
 
 func (s *Service) auditCopy(node topology.NodeID, audited auditedCopy, done func(copyState)) {
@@ -84,7 +112,10 @@ func (s *Service) sendAudits(node topology.NodeID) {
 	batch := s.audits[node]
 	delete(s.audits, node)
 	batch.timer.Stop()
-	env.Call(s.env.Router, node, &auditRequest{batch.copies}, callTimeout, func(_ env.Sender, reply *auditReply, err error) {
+	env.Call(s.env.Router, node, &auditRequest{batch.copies}, callTimeout, func(from env.Sender, reply *auditReply, err error) {
+		if err == nil {
+			s.node.Peers.RecordStorageState(from, reply.Storage)
+		}
 		for index, done := range batch.callbacks {
 			if err == nil && index < len(reply.States) {
 				done(reply.States[index])
@@ -101,7 +132,8 @@ func (s *Service) serveAudit(_ env.Sender, request *auditRequest, respond func(*
 	var auditNext func()
 	auditNext = func() {
 		if len(states) == len(request.Copies) {
-			respond(&auditReply{states})
+			s.env.Metrics.Add(auditedCopiesCounter, len(states))
+			s.saveInventory(func() { respond(&auditReply{states, s.inventory.advertised}) })
 			return
 		}
 		audited := request.Copies[len(states)]
@@ -109,7 +141,7 @@ func (s *Service) serveAudit(_ env.Sender, request *auditRequest, respond func(*
 			state := copyComplete
 			if errors.Is(err, env.ErrQueueFull) {
 				state = copyUnknown
-			} else if err != nil || end < audited.End || s.node.Chunks.GetHealth().Failed {
+			} else if err != nil || end < audited.End || s.isDamaged(audited.Key) || s.node.Chunks.GetHealth().Failed {
 				state = copyDamaged
 			}
 			states = append(states, state)

@@ -1,16 +1,20 @@
 package repair
 
 import (
+	"cmp"
+	"maps"
+	"slices"
 	"time"
 
 	"github.com/covey-live/baton/internal/core/cluster/topology"
 	"github.com/covey-live/baton/internal/core/env"
+	"github.com/covey-live/baton/protocol"
 )
 
-// backlogTimeout exceeds any round trip between two sites.
-const backlogTimeout = 500 * time.Millisecond
+// backlogTimeout is eight times the longest wide-area round trip.
+const backlogTimeout = time.Second
 
-// Backlog counts the outstanding work that the latest inspections found.
+// Backlog counts outstanding work.
 type Backlog struct {
 	UnderReplicatedSegments int64 `cbor:"1,keyasint,omitempty"`
 	UnarchivedSegments      int64 `cbor:"2,keyasint,omitempty"`
@@ -23,23 +27,160 @@ func (b *Backlog) addMultiple(other Backlog, factor int64) {
 	b.UnarchivedBytes += factor * other.UnarchivedBytes
 }
 
-// SumBacklogs passes the total backlog of the nodes that answer to done.
-func (s *Service) SumBacklogs(done func(Backlog)) {
-	var total Backlog
-	runConcurrently(s.env.Topology.Map().Nodes, func(node topology.Node, done func(error)) {
-		if !s.node.Peers.GetStatus(node.ID).IsReachable {
-			done(nil)
-			return
-		}
-		env.Call(s.env.Router, node.ID, &backlogRequest{}, backlogTimeout, func(_ env.Sender, reply *backlogReply, err error) {
-			if err == nil {
-				total.addMultiple(Backlog(*reply), 1)
-			}
-			done(err)
-		})
-	}, func(error) { done(total) })
+// mergeBacklogs combines two counts that may include the same segments.
+func mergeBacklogs(a, b Backlog) Backlog {
+	return Backlog{max(a.UnderReplicatedSegments, b.UnderReplicatedSegments), max(a.UnarchivedSegments, b.UnarchivedSegments), max(a.UnarchivedBytes, b.UnarchivedBytes)}
 }
 
-func (s *Service) serveBacklog(_ env.Sender, _ *backlogRequest, respond func(*backlogReply)) {
-	respond(new(backlogReply(s.backlog)))
+// nodeBacklog counts segments that list a node.
+type nodeBacklog struct {
+	// MissingCopies counts the audited descriptors whose copy the node did not report complete.
+	MissingCopies int64 `cbor:"1,keyasint,omitempty"`
+	// AtRiskSegments lack at least two of their required copies.
+	AtRiskSegments int64 `cbor:"2,keyasint,omitempty"`
+	OpenSegments   int64 `cbor:"3,keyasint,omitempty"`
+	// ExampleStream has one of the segments that are open or at risk.
+	ExampleStream string `cbor:"4,keyasint,omitempty"`
+}
+
+func (b *nodeBacklog) add(other nodeBacklog) {
+	b.MissingCopies += other.MissingCopies
+	b.AtRiskSegments += other.AtRiskSegments
+	b.OpenSegments += other.OpenSegments
+	b.ExampleStream = cmp.Or(b.ExampleStream, other.ExampleStream)
+}
+
+// clusterBacklog combines the replies to a backlogRequest.
+type clusterBacklog struct {
+	Backlog
+	// selected sums the backlogs of the request's SelectedNodes.
+	selected nodeBacklog
+	// incompleteShardCount counts the shards without a scan that accounts for every known fault.
+	incompleteShardCount int
+	// uninspectedCount counts the streams with a degraded segment that no inspection has counted yet.
+	uninspectedCount int
+	replies          map[topology.NodeID]*backlogReply
+	// unknownNodes did not reply, or have a fault of which the request did not know.
+	unknownNodes []topology.NodeID
+}
+
+// CountBacklog passes the backlog of the cluster to done. Unless isComplete is set, its counts are
+// lower bounds, with protocol.UnknownCount in place of 0.
+func (s *Service) CountBacklog(done func(total Backlog, isComplete bool)) {
+	s.collectBacklogs(s.listReachableNodes(), nil, func(total clusterBacklog) {
+		isComplete := total.incompleteShardCount+total.uninspectedCount+len(total.unknownNodes) == 0
+		done(s.markUnknownCounts(total.Backlog, isComplete), isComplete)
+	})
+}
+
+func (s *Service) markUnknownCounts(found Backlog, isComplete bool) Backlog {
+	if !isComplete && found.UnderReplicatedSegments == 0 {
+		found.UnderReplicatedSegments = protocol.UnknownCount
+	}
+	if !isComplete && found.UnarchivedSegments == 0 && s.node.Archive != nil {
+		found.UnarchivedSegments, found.UnarchivedBytes = protocol.UnknownCount, protocol.UnknownCount
+	}
+	return found
+}
+
+func (s *Service) listReachableNodes() (nodes []topology.NodeID) {
+	for _, node := range s.env.Topology.Map().Nodes {
+		if s.node.Peers.GetStatus(node.ID).IsReachable {
+			nodes = append(nodes, node.ID)
+		}
+	}
+	return nodes
+}
+
+func (s *Service) listCoordinators() []topology.NodeID {
+	coordinators := map[topology.NodeID]bool{}
+	for shardIndex := range s.shards {
+		coordinators[s.findShardCoordinator(shardIndex)] = true
+	}
+	return slices.Sorted(maps.Keys(coordinators))
+}
+
+func (c nodeCondition) getFault() nodeFault {
+	return nodeFault{State: c.state, IsUnreachable: c.presence != nodePresent, Audit: c.audit}
+}
+
+func (s *Service) collectBacklogs(nodes, selectedNodes []topology.NodeID, done func(clusterBacklog)) {
+	s.refreshConditions()
+	request := &backlogRequest{Faults: map[topology.NodeID]nodeFault{}, SelectedNodes: selectedNodes}
+	for node, condition := range s.conditions {
+		if fault := condition.getFault(); fault != (nodeFault{}) {
+			request.Faults[node] = fault
+		}
+	}
+	total, shards := clusterBacklog{replies: map[topology.NodeID]*backlogReply{}}, make([]shardBacklog, len(s.shards))
+	var damagedCount int64
+	runConcurrently(nodes, func(node topology.NodeID, done func(error)) {
+		env.Call(s.env.Router, node, request, backlogTimeout, func(_ env.Sender, reply *backlogReply, err error) {
+			if err != nil || !reply.IsExpected {
+				total.unknownNodes = append(total.unknownNodes, node)
+			}
+			if err == nil {
+				total.replies[node] = reply
+				total.selected.add(reply.Selected)
+				total.uninspectedCount += reply.UninspectedStreams
+				damagedCount = max(damagedCount, int64(reply.DamagedCopies))
+				for _, counted := range reply.Shards {
+					if index := counted.Index; index >= 0 && index < len(shards) {
+						shards[index] = shardBacklog{Backlog: mergeBacklogs(shards[index].Backlog, counted.Backlog), IsComplete: shards[index].IsComplete || counted.IsComplete}
+					}
+				}
+			}
+			done(nil)
+		})
+	}, func(error) {
+		for _, counted := range shards {
+			if total.addMultiple(counted.Backlog, 1); !counted.IsComplete {
+				total.incompleteShardCount++
+			}
+		}
+		total.UnderReplicatedSegments = max(total.UnderReplicatedSegments, damagedCount)
+		slices.Sort(total.unknownNodes)
+		done(total)
+	})
+}
+
+func (s *Service) serveBacklog(_ env.Sender, request *backlogRequest, respond func(*backlogReply)) {
+	s.refreshInventory()
+	s.refreshConditions()
+	knowsFaults := s.env.Now()-s.lastTickAt <= failoverTimeout
+	for node, fault := range request.Faults {
+		known := s.conditions[node].getFault()
+		if storage, boot := s.node.Peers.GetStorageState(node); storage.IsAudited && fault.Audit == (auditID{boot, storage.ResetCount}) {
+			fault.Audit = auditID{} // The sender has not yet heard that this audit has ended.
+		}
+		knowsFaults = knowsFaults && fault == known
+	}
+	reply := s.describeBacklog()
+	own := s.conditions[s.env.Self].audit
+	reply.IsExpected, reply.VotingShards = own == auditID{} || own == request.Faults[s.env.Self].Audit, s.node.Lease.ListLocalShards()
+	for index := range reply.Shards {
+		counted := &reply.Shards[index]
+		if counted.IsComplete = counted.IsComplete && knowsFaults; counted.IsComplete {
+			for _, node := range request.SelectedNodes {
+				reply.Selected.add(s.shards[counted.Index].result.byNode[node])
+			}
+		}
+	}
+	respond(reply)
+}
+
+func (s *Service) describeBacklog() *backlogReply {
+	reply := &backlogReply{UninspectedStreams: s.uninspectedCount, DamagedCopies: len(s.inventory.Damaged)}
+	for shardIndex := range s.shards {
+		shard := &s.shards[shardIndex]
+		counted := shardBacklog{Backlog: shard.taskBacklog, Index: shardIndex, IsComplete: s.isCurrent(shard)}
+		if shard.result != nil {
+			counted.Backlog = mergeBacklogs(counted.Backlog, shard.result.backlog)
+		}
+		if counted.IsComplete || counted.Backlog != (Backlog{}) || s.findShardCoordinator(shardIndex) == s.env.Self {
+			reply.addMultiple(counted.Backlog, 1)
+			reply.Shards = append(reply.Shards, counted)
+		}
+	}
+	return reply
 }

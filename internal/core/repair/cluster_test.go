@@ -12,6 +12,7 @@ import (
 
 	"github.com/covey-live/baton/internal/core/cluster/topology"
 	"github.com/covey-live/baton/internal/core/engine"
+	"github.com/covey-live/baton/internal/core/env"
 	"github.com/covey-live/baton/internal/core/ingest"
 	"github.com/covey-live/baton/internal/core/lease"
 	"github.com/covey-live/baton/internal/core/lease/record"
@@ -37,6 +38,40 @@ type testCluster struct {
 	published []byte
 	// owner is that of the latest openSegment.
 	owner *ingest.Owner
+	// unreadableNode fails every read of a payload until it stores chunks again. It may be nil.
+	unreadableNode *world.Node
+}
+
+var errUnreadable = errors.New("structure needs cleaning")
+
+// faultyStore implements testCluster.unreadableNode, with an error of which the index knows nothing.
+type faultyStore struct {
+	env.ChunkStore
+	cluster *testCluster
+	node    *world.Node
+}
+
+func (s faultyStore) Read(key record.SegmentKey, from, end protocol.Offset, maxBytes int, done func([]protocol.Chunk, error)) {
+	if s.cluster.unreadableNode == s.node {
+		s.node.Env.Post(func() { done(nil, errUnreadable) })
+		return
+	}
+	s.ChunkStore.Read(key, from, end, maxBytes, done)
+}
+
+func (s faultyStore) FindEnd(key record.SegmentKey, start protocol.Offset, verify bool, done func(protocol.Offset, error)) {
+	if verify && s.cluster.unreadableNode == s.node {
+		s.node.Env.Post(func() { done(start, errUnreadable) })
+		return
+	}
+	s.ChunkStore.FindEnd(key, start, verify, done)
+}
+
+func (s faultyStore) Append(key record.SegmentKey, chunks []protocol.Chunk, done func(error)) {
+	if s.cluster.unreadableNode == s.node {
+		s.cluster.unreadableNode = nil
+	}
+	s.ChunkStore.Append(key, chunks, done)
 }
 
 func newCluster(t *testing.T, edits ...func(*testCluster)) *testCluster {
@@ -54,7 +89,7 @@ func newClusterWithMap(t *testing.T, clusterMap *topology.Map, edits ...func(*te
 		if c.store != nil {
 			options.Archive = c.store.NewArchive(node.Env, node.Chunks)
 		}
-		started, err := engine.New(node.Env, node.Chunks, node.Registers, options)
+		started, err := engine.New(node.Env, faultyStore{node.Chunks, c, node}, node.Registers, options)
 		require.NoError(t, err)
 		c.engines[node] = started
 	}})

@@ -2,6 +2,7 @@ package repair
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"time"
 
@@ -19,32 +20,48 @@ const (
 	// maxFetchDelay is the same for the link and the source's disk, beyond the two round trips that
 	// a batch takes on an idle link.
 	maxFetchDelay = 80 * time.Millisecond
+	// stripeBytes is the part of a segment that is fetched one batch at a time: 8 round trips.
+	stripeBytes = 8 * batchBytes
 )
 
-// segmentCopy completes the local copy of a sealed segment. It fetches a batch while it syncs earlier ones.
+// segmentCopy completes the local copy of a sealed segment.
 type segmentCopy struct {
 	*Service
-	key    record.SegmentKey
-	sealed record.Descriptor
+	key      record.SegmentKey
+	sealed   record.Descriptor
+	priority int
 	// sources has a descriptor for each replica or archive to read. Fetching from one at a time avoids
 	// hedged requests, which would double the traffic of a saturated link.
-	sources     []record.Descriptor
+	sources []record.Descriptor
+	// batchCount counts the batches that are being fetched or synced.
+	batchCount int
+	// needsVerification is set if a read of the local copy failed, which the index does not show.
+	needsVerification bool
+	err               error
+	done              func(error)
+}
+
+// stripe copies the chunks that start in [cursor, end). It fetches a batch while it syncs earlier ones.
+type stripe struct {
+	*segmentCopy
+	cursor, end protocol.Offset
 	sourceIndex int
 	// failureCount counts the sources that lack the chunk at cursor.
 	failureCount int
-	cursor       protocol.Offset
-	// batchCount counts the batches that are being fetched or synced.
-	batchCount int
-	err        error
-	done       func(error)
 }
 
-// copySegment verifies the local prefix of a segment and fetches the rest.
-func (s *Service) copySegment(key record.SegmentKey, sealed record.Descriptor, done func(error)) {
-	c := &segmentCopy{Service: s, key: key, sealed: sealed, sources: s.listSources(sealed), batchCount: 1, done: done}
-	s.node.Chunks.FindEnd(key, sealed.Start, true, func(verifiedEnd protocol.Offset, err error) {
-		c.cursor, c.err = verifiedEnd, err
-		c.requestBatch()
+// copySegment verifies the local prefix of a segment and fetches the rest, all stripes at once.
+func (s *Service) copySegment(key record.SegmentKey, sealed record.Descriptor, priority int, done func(error)) {
+	c := &segmentCopy{Service: s, key: key, sealed: sealed, priority: priority, sources: s.listSources(sealed), batchCount: 1, done: done}
+	s.node.Chunks.FindEnd(key, sealed.Start, true, func(from protocol.Offset, err error) {
+		if errors.Is(err, env.ErrQueueFull) {
+			c.err = err
+		} else if err != nil { // New chunks replace the unreadable ones.
+			from, c.needsVerification = sealed.Start, true
+		}
+		for ; from < sealed.End; from += stripeBytes {
+			(&stripe{segmentCopy: c, cursor: from, end: min(from+stripeBytes, sealed.End)}).requestBatch()
+		}
 		c.completeBatch(nil)
 	})
 }
@@ -63,24 +80,24 @@ func (s *Service) listSources(sealed record.Descriptor) (sources []record.Descri
 	return sources
 }
 
-func (c *segmentCopy) requestBatch() {
+func (c *stripe) requestBatch() {
 	switch {
-	case c.err != nil || c.cursor >= c.sealed.End:
+	case c.err != nil || c.cursor >= c.end:
 	case c.failureCount == len(c.sources):
 		c.err = fmt.Errorf("none of %d reachable sources returned offset %d", len(c.sources), c.cursor)
 	case c.node.Chunks.GetHealth().Full:
 		c.err = env.ErrDiskFull // The reserve is for open segments.
 	default:
 		c.batchCount++
-		c.throttle.acquireSlot(c.fetchBatch)
+		c.throttle.acquireSlot(c.priority, int(min(c.end-c.cursor, batchBytes)), c.fetchBatch)
 	}
 }
 
-func (c *segmentCopy) fetchBatch(release releaseSlot) {
+func (c *stripe) fetchBatch(release releaseSlot) {
 	source := c.sources[c.sourceIndex]
 	deadline := c.env.Now() + maxFetchDelay
 	skipSource := func() {
-		release(0, c.env.Now() > deadline)
+		release(c.env.Now() > deadline)
 		c.sourceIndex, c.failureCount = (c.sourceIndex+1)%len(c.sources), c.failureCount+1
 		c.requestBatch()
 		c.completeBatch(nil)
@@ -93,21 +110,24 @@ func (c *segmentCopy) fetchBatch(release releaseSlot) {
 		}
 		deadline += 2 * status.RoundTrip
 	}
-	c.node.Egress.FetchChunks(read.SegmentRange{Stream: c.key.Stream, Segment: source, From: c.cursor, End: c.sealed.End}, func(chunks []protocol.Chunk, err error) {
+	c.node.Egress.FetchChunks(read.SegmentRange{Stream: c.key.Stream, Segment: source, From: c.cursor, End: c.end}, func(chunks []protocol.Chunk, err error) {
 		fetchedAt := c.env.Now()
 		if err != nil {
 			skipSource()
 			return
 		}
+		next := chunks[len(chunks)-1].End()
+		if chunks[0].Offset < c.cursor && len(chunks) > 1 { // The previous stripe has that chunk.
+			chunks = chunks[1:]
+		}
 		c.node.Chunks.Append(c.key, chunks, func(err error) {
-			byteCount := protocol.CountPayloadBytes(chunks)
 			if err == nil {
-				c.env.Metrics.Add(repairedBytesCounter, byteCount)
+				c.env.Metrics.Add(repairedBytesCounter, protocol.CountPayloadBytes(chunks))
 			}
-			release(byteCount, fetchedAt > deadline || c.env.Now()-fetchedAt > maxAppendLatency)
+			release(fetchedAt > deadline || c.env.Now()-fetchedAt > maxAppendLatency)
 			c.completeBatch(err)
 		})
-		c.cursor, c.failureCount = chunks[len(chunks)-1].End(), 0
+		c.cursor, c.failureCount = next, 0
 		c.requestBatch()
 	})
 }
@@ -117,13 +137,15 @@ func (c *segmentCopy) completeBatch(err error) {
 	if c.batchCount--; c.batchCount > 0 {
 		return
 	}
-	c.node.Chunks.FindEnd(c.key, c.sealed.Start, false, func(end protocol.Offset, err error) {
+	c.node.Chunks.FindEnd(c.key, c.sealed.Start, c.needsVerification, func(end protocol.Offset, err error) {
 		if err = cmp.Or(c.err, err); err == nil && end < c.sealed.End {
 			err = fmt.Errorf("copy ends at offset %d, expected %d", end, c.sealed.End)
 		}
 		if err != nil {
 			c.env.Metrics.Add(failedCopiesCounter, 1)
 			c.env.Logger.Warn("repair copy failed", "segment", c.key.String(), "error", err)
+		} else {
+			c.clearDamage(c.key)
 		}
 		// The request may be late, or its coordinator may never list the copy.
 		c.scheduleCollection(c.key)

@@ -104,9 +104,14 @@ func TestSweepDeletesOnlyAbandonedSegments(t *testing.T) {
 }
 
 func TestDelayedSwapCannotListADeletedCopy(t *testing.T) {
-	c := newCluster(t, withOptions(func(options *repair.Options) { options.UnreachableTimeout = time.Minute }))
+	clusterMap := world.NewMap(5, 1, 1)
+	for clusterMap.GetShardIndex(stream)%5 < 3 { // The coordinator must hold no copy, or its pause would get the same target listed.
+		clusterMap = world.NewMap(5, 1, clusterMap.ShardCount+1)
+	}
+	c := newClusterWithMap(t, clusterMap, withOptions(func(options *repair.Options) { options.UnreachableTimeout = time.Minute }))
 	sealed := c.publishSegments(8)
-	c.RunFor(time.Minute)
+	c.RunFor(100 * time.Second)
+	initialVersion := c.listDescriptors()[0].Version
 	c.filterPackets(world.Hold, func(packet world.Packet) bool { return hasType(packet, "*repair.transferReply") })
 	c.Network.Isolate(sealed.Owner)
 	c.waitUntil(func() bool { return len(c.Network.Held) > 0 })
@@ -132,8 +137,8 @@ func TestDelayedSwapCannotListADeletedCopy(t *testing.T) {
 	}
 
 	for _, current := range c.listDescriptors() {
-		if current.Version == 0 {
-			require.NotContains(t, confirmed, getKey(current), "the swap to version 1 can still be chosen")
+		if current.Version == initialVersion {
+			require.NotContains(t, confirmed, getKey(current), "the swap to the next version can still be chosen")
 		}
 	}
 	coordinator.Resume()
@@ -218,7 +223,9 @@ func TestRetentionByAgeSurvivesRestarts(t *testing.T) {
 		c.RunFor(50 * time.Second)
 		node.Restart()
 	}
-	c.RunFor(45 * time.Second)
+	first := c.listDescriptors()[0]
+	require.WithinRange(t, time.UnixMilli(first.ConfirmedAt), time.UnixMilli(first.SealedAt), time.UnixMilli(first.SealedAt).Add(100*time.Second))
+	c.RunFor(time.UnixMilli(first.ConfirmedAt).Add(10*time.Minute - 5*time.Second).Sub(c.WallTime()))
 	c.requireReadable(0)
 	c.RunFor(20 * time.Second)
 	require.EqualValues(t, segmentBytes, c.readRecord().StartOffset)

@@ -3,7 +3,6 @@ package repair
 import (
 	"errors"
 	"slices"
-	"time"
 
 	"github.com/covey-live/baton/internal/core/lease/record"
 	"github.com/covey-live/baton/protocol"
@@ -23,15 +22,17 @@ type inspection struct {
 	listDescriptors func(stream string, from protocol.Offset, maxCount int, done func([]record.Descriptor, error))
 	// cursor is the end of the audited segments, and unfinishedFrom the start of the first that needs work.
 	cursor, unfinishedFrom protocol.Offset
-	found                  Backlog
-	needsRetry             bool
-	release                func()
+	findings
+	// isDegraded is taken from the task, and returned to it unless the audit completes.
+	isDegraded bool
+	release    func()
 }
 
 func (s *Service) newInspection(task *streamTask, release func()) *inspection {
 	s.env.Metrics.Add(inspectionsCounter, 1)
 	i := &inspection{Service: s, task: task, stream: task.Stream, cursor: task.From, unfinishedFrom: noOffset, release: release}
-	task.From, task.repairCount = noOffset, 0
+	i.isDegraded = task.IsDegraded
+	task.From, task.repairCount, task.IsDegraded, task.IsUrgent = noOffset, 0, false, false
 	return i
 }
 
@@ -47,19 +48,19 @@ func (s *Service) inspectByQuorum(task *streamTask, release func()) {
 		i.latest = chosen
 		i.broadcastDeletion()
 		// The lease may not have expired yet, or too few replicas may have answered the probes.
-		i.needsRetry = s.mayBeAbandoned(chosen)
+		i.needsRetry = s.mayBeAbandoned(chosen.Open)
 		i.moveDescriptors(continueWith(i.finish, i.runSteps))
 	})
 }
 
 // mayBeAbandoned reports an open segment with an unreachable owner, or with a restarted replica,
 // which no longer tracks the lease.
-func (s *Service) mayBeAbandoned(latest record.Record) bool {
+func (s *Service) mayBeAbandoned(open *record.Descriptor) bool {
 	hasRestarted := func(replica record.Replica) bool {
 		status := s.node.Peers.GetStatus(replica.Node)
 		return status.IsReachable && status.Boot != replica.Boot
 	}
-	return latest.Open != nil && (!s.node.Peers.GetStatus(latest.Owner).IsReachable || slices.ContainsFunc(latest.Open.Replicas, hasRestarted))
+	return open != nil && (!s.node.Peers.GetStatus(open.Owner).IsReachable || slices.ContainsFunc(open.Replicas, hasRestarted))
 }
 
 // runSteps runs the steps independently, so that an archive outage does not delay a repair.
@@ -107,7 +108,11 @@ func (i *inspection) auditSegments(done func(error)) {
 		}
 		runConcurrently(page, func(sealed record.Descriptor, done func(error)) {
 			i.auditSegment(i.stream, sealed, func(audited auditedSegment) {
-				i.queueWork(audited)
+				work := i.planWork(audited)
+				if !work.isEmpty() {
+					i.unfinishedFrom = min(i.unfinishedFrom, audited.Start)
+				}
+				i.queueWork(audited, work, &i.findings, func(kind jobKind, err error) { i.handleJobResult(audited, kind, err) })
 				done(nil)
 			})
 		}, func(error) {
@@ -117,47 +122,37 @@ func (i *inspection) auditSegments(done func(error)) {
 	})
 }
 
-func (i *inspection) queueWork(audited auditedSegment) {
-	step, isSatisfied := i.planStep(audited)
-	if audited.countCompleteCopies() < i.countRequiredCopies(audited.Descriptor) && (step == nil || !i.isRoutineRepair(audited)) {
-		i.found.UnderReplicatedSegments++
+// handleJobResult requests the inspection that follows a change. A confirmation needs one only after an error.
+func (s *Service) handleJobResult(audited auditedSegment, kind jobKind, err error) {
+	if isConfirmation := kind == confirmationJob; isConfirmation == (err != nil) {
+		s.requestInspection(streamReport{Stream: audited.stream, From: audited.Start, NeedsQuorum: true})
 	}
-	needsArchival := i.node.Archive != nil && !audited.Archived
-	if needsArchival {
-		i.found.UnarchivedSegments++
-		i.found.UnarchivedBytes += int64(audited.End - audited.Start)
+	if kind == repairJob && err == nil {
+		s.countRepair(audited.stream)
 	}
-	if step != nil {
-		i.queueJob(&i.repairs, audited, i.repairSegment)
-	}
-	if needsArchival {
-		i.queueJob(&i.archivals, audited, i.archiveSegment)
-	}
-	if needsArchival || !isSatisfied {
-		i.needsRetry, i.unfinishedFrom = true, min(i.unfinishedFrom, audited.Start)
-	}
-}
-
-// isRoutineRepair reports a recently sealed segment with a write quorum of copies, none of whose nodes
-// had a fault. Takeovers leave such segments all the time, so counting them would hide real faults.
-func (s *Service) isRoutineRepair(audited auditedSegment) bool {
-	hadFault := func(replica record.Replica) bool {
-		status := s.node.Peers.GetStatus(replica.Node)
-		return !status.IsReachable || !status.AcceptsSegments || status.Boot != replica.Boot
-	}
-	age := s.env.WallTime().Sub(time.UnixMilli(audited.SealedAt)).Abs()
-	return age < routineRepairFactor*s.options.AuditDelay && audited.countCompleteCopies() >= record.WriteQuorum && !slices.ContainsFunc(audited.Replicas, hadFault)
 }
 
 func (i *inspection) finish(err error) {
-	task := i.task
-	task.merge(streamReport{From: min(i.unfinishedFrom, i.cursor), NeedsQuorum: err != nil && !errors.Is(err, errNotMoved)})
+	task, shard := i.task, i.getShard(i.stream)
+	isCounted := i.latest.Exists() && i.cursor >= i.latest.SealedEnd || err == nil
+	if i.isDegraded {
+		i.uninspectedCount--
+	}
+	i.mergeReport(task, streamReport{
+		From: min(i.unfinishedFrom, i.cursor), NeedsQuorum: err != nil && !errors.Is(err, errNotMoved), IsDegraded: i.isDegraded && !isCounted, isBackground: true,
+	})
 	task.isInspecting = false
-	if isAudited := i.latest.Exists() && i.cursor >= i.latest.SealedEnd; isAudited || err == nil || errors.Is(err, errNotMoved) {
-		i.backlog.addMultiple(task.backlog, -1)
-		i.backlog.addMultiple(i.found, 1)
-		task.backlog = i.found
-		i.exportBacklog()
+	if i.latest.Exists() || err == nil {
+		task.open = i.latest.Open
+	}
+	if err == nil && !i.needsRetry && (task.isInScanResult || task.backlog.UnderReplicatedSegments > 0) {
+		task.isInScanResult = false
+		shard.hasProgress = true
+	}
+	if isCounted || errors.Is(err, errNotMoved) {
+		shard.taskBacklog.addMultiple(task.backlog, -1)
+		shard.taskBacklog.addMultiple(i.backlog, 1)
+		task.backlog = i.backlog
 	}
 	if err != nil {
 		i.env.Logger.Debug("inspection failed", "stream", i.stream, "error", err)
@@ -168,7 +163,7 @@ func (i *inspection) finish(err error) {
 		i.scheduleInspection(task, routineDelayFactor*i.options.AuditDelay)
 	} else if err != nil || i.needsRetry {
 		i.scheduleRetry(task)
-	} else if task.retryCount = 0; task.timer == nil {
+	} else if task.retryCount = 0; task.timer == nil && task.open == nil {
 		i.tasks.Delete(i.stream)
 	}
 	i.env.Post(i.release)

@@ -1,11 +1,21 @@
 package repair
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
+	"github.com/covey-live/baton/internal/core/cluster/clock"
 	"github.com/covey-live/baton/internal/core/lease/record"
+)
+
+const (
+	// maxClockSpread limits how much longer a fast clock retains a segment when only two sites answer.
+	maxClockSpread = time.Minute
+	// maxConcurrentConfirmations allows about 200 seals per second, at three round trips of 100 ms each.
+	maxConcurrentConfirmations = 64
 )
 
 var (
@@ -13,29 +23,30 @@ var (
 	errNoCompleteCopy = errors.New("no reachable replica has a complete copy")
 )
 
-// queueJob runs work on the state that the segment has when the job starts. If the queue is full,
-// a later inspection adds the job again.
-func (s *Service) queueJob(queue *workQueue[record.SegmentKey], audited auditedSegment, work func(auditedSegment, func(error))) {
-	queue.addJob(audited.getKey(), audited.countCompleteCopies(), func(release func()) {
-		finish := func(err error) {
-			if err == nil {
-				s.requestInspection(streamReport{Stream: audited.stream, From: audited.Start, NeedsQuorum: true})
-				if queue == &s.repairs {
-					s.countRepair(audited.stream)
-				}
-			} else {
-				s.env.Logger.Debug("segment job failed", "segment", audited.getKey(), "error", err)
-			}
-			release()
-		}
-		s.readDescriptor(audited.stream, audited.Descriptor, func(current record.Descriptor, err error) {
+// segmentJob calls done once, in a later event.
+type segmentJob = func(audited auditedSegment, done func(error))
+
+// withChosenState runs job on the chosen descriptor and the copies that the segment has when it starts.
+func (s *Service) withChosenState(job segmentJob) segmentJob {
+	return func(queued auditedSegment, done func(error)) {
+		s.readDescriptor(queued.stream, queued.Descriptor, func(current record.Descriptor, err error) {
 			if err != nil {
-				finish(err)
+				done(err)
 				return
 			}
-			s.auditSegment(audited.stream, current, func(current auditedSegment) { work(current, finish) })
+			s.auditSegment(queued.stream, current, func(audited auditedSegment) { job(audited, done) })
 		})
-	})
+	}
+}
+
+// confirmSegment records the time from which retention counts, and that all copies are complete.
+func (s *Service) confirmSegment(audited auditedSegment, done func(error)) {
+	next := audited.Descriptor
+	if next.IsAudited = audited.IsAudited || audited.countCompleteCopies() == len(audited.Replicas); next.IsAudited == audited.IsAudited && next.ConfirmedAt != 0 {
+		s.env.Post(func() { done(nil) })
+		return
+	}
+	s.swapDescriptor(audited.stream, audited.Descriptor, next, done)
 }
 
 // readDescriptor returns the latest chosen version of a descriptor that has been in its register.
@@ -52,29 +63,58 @@ func (s *Service) readDescriptor(stream string, sealed record.Descriptor, done f
 	})
 }
 
-// repairSegment takes steps until the replica set needs no further change.
+// completeCopies has each of targets complete and verify its copy.
+func (s *Service) completeCopies(audited auditedSegment, targets []record.Replica, done func(error)) {
+	request := &transferRequest{Stream: audited.stream, Segment: audited.Descriptor, Priority: s.getPriority(audited)}
+	runConcurrently(targets, func(target record.Replica, done func(error)) { s.requestTransfer(target.Node, request, done) }, done)
+}
+
+// repairSegment takes steps until the replica set of a chosen descriptor needs no further change.
 func (s *Service) repairSegment(audited auditedSegment, done func(error)) {
 	step, _ := s.planStep(audited)
 	if step == nil {
-		done(nil)
+		s.confirmSegment(audited, done)
 		return
 	}
-	request := &transferRequest{Stream: audited.stream, Segment: audited.Descriptor, Priority: audited.countCompleteCopies()}
-	runConcurrently(step.targets, func(target record.Replica, done func(error)) { s.requestTransfer(target.Node, request, done) }, continueWith(done, func() {
+	s.completeCopies(audited, step.targets, continueWith(done, func() {
 		if slices.Equal(step.replicas, audited.Replicas) {
 			done(nil)
 			return
 		}
 		next := audited.Descriptor
-		next.Version, next.Replicas = next.Version+1, step.replicas
-		s.swapDescriptor(audited.stream, audited.Descriptor, next, continueWith(done, func() {
-			s.auditSegment(audited.stream, next, func(current auditedSegment) { s.repairSegment(current, done) })
-		}))
+		next.Replicas, next.IsAudited = step.replicas, false // A new replica may lose its disk before next is chosen.
+		s.swapDescriptor(audited.stream, audited.Descriptor, next, continueWith(done, func() { s.withChosenState(s.repairSegment)(audited, done) }))
 	}))
 }
 
-// swapDescriptor checks new replicas in the event that proposes them, which the removal of a node relies on.
+// swapDescriptor proposes next as the successor of current, which is chosen. The first successor gets ConfirmedAt.
 func (s *Service) swapDescriptor(stream string, current, next record.Descriptor, done func(error)) {
+	next.Version = current.Version + 1
+	if next.ConfirmedAt != 0 {
+		s.proposeDescriptor(stream, current, next, done)
+		return
+	}
+	s.node.Clock.ReadBounds(func(bounds clock.Bounds, err error) {
+		if spread := bounds.Latest.Sub(bounds.Earliest); spread > maxClockSpread {
+			err = fmt.Errorf("the clocks of the reachable sites differ by %v, expected at most %v", spread, maxClockSpread)
+		}
+		if err == nil {
+			next.ConfirmedAt = bounds.Latest.UnixMilli() + 1
+		} else if next.Archived == current.Archived && next.IsAudited == current.IsAudited && slices.Equal(next.Replicas, current.Replicas) {
+			done(err)
+			return
+		}
+		s.proposeDescriptor(stream, current, next, func(swapErr error) {
+			if maxAge := s.options.Retention.MaxAge; maxAge > 0 && err == nil {
+				s.scheduleExpiry(stream, maxAge)
+			}
+			done(cmp.Or(swapErr, err))
+		})
+	})
+}
+
+// proposeDescriptor checks new replicas in the event that proposes them, which the removal of a node relies on.
+func (s *Service) proposeDescriptor(stream string, current, next record.Descriptor, done func(error)) {
 	for _, replica := range next.Replicas {
 		if !hasReplica(current.Replicas, replica.Node) && (!s.isActive(replica.Node) || s.node.Peers.GetStatus(replica.Node).Boot != replica.Boot) {
 			done(fmt.Errorf("node %s restarted or became inactive during the copy", replica.Node))
@@ -118,9 +158,9 @@ func (s *Service) markArchived(stream string, uploaded record.Descriptor, done f
 			return
 		}
 		next := current
-		next.Version, next.Archived = next.Version+1, true
+		next.Archived = true
 		if s.countRequiredCopies(next) == 0 {
-			next.Replicas = nil
+			next.Replicas, next.IsAudited = nil, true
 		}
 		s.swapDescriptor(stream, current, next, done)
 	})

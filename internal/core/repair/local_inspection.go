@@ -14,13 +14,13 @@ var (
 )
 
 // inspectLocally audits the segments in this node's own registers, and sends no lease message.
-// The jobs that it queues read their descriptors from a quorum.
+// The jobs that it queues change only chosen descriptors.
 func (s *Service) inspectLocally(task *streamTask, release func()) {
 	i := s.newInspection(task, release)
 	latest := s.node.Lease.GetLocalRecord(i.stream)
 	isStale := !latest.Exists() || task.Revision.IsAfter(latest.Revision)
 	// A trim that is not chosen would hide the reported segments.
-	if task.NeedsQuorum || isStale || s.mayBeAbandoned(latest) || isAwaitingReconnect(latest) || i.cursor < latest.StartOffset {
+	if task.NeedsQuorum || isStale || s.mayBeAbandoned(latest.Open) || isAwaitingReconnect(latest) || i.cursor < latest.StartOffset {
 		i.finish(errNeedsQuorum)
 		return
 	}
@@ -29,7 +29,7 @@ func (s *Service) inspectLocally(task *streamTask, release func()) {
 		if start > latest.StartOffset {
 			err = errNeedsQuorum
 		} else if errors.Is(err, errNotMoved) {
-			i.found = task.backlog // Nothing was audited.
+			i.backlog = task.backlog // Nothing was audited.
 		}
 		continueWith(i.finish, func() { i.auditSegments(i.finish) })(err)
 	})

@@ -3,6 +3,8 @@ package repair
 import (
 	"time"
 
+	"github.com/covey-live/baton/internal/core/cluster/peers"
+	"github.com/covey-live/baton/internal/core/cluster/topology"
 	"github.com/covey-live/baton/internal/core/env"
 	"github.com/covey-live/baton/internal/core/lease/record"
 	"github.com/covey-live/baton/protocol"
@@ -28,9 +30,21 @@ type streamReport struct {
 	Revision record.Revision `cbor:"3,keyasint"`
 	// NeedsQuorum reports evidence of work that the coordinator's own registers may lack.
 	NeedsQuorum bool `cbor:"4,keyasint,omitempty"`
+	// IsDegraded reports a segment that was sealed with too few replicas, or with a faulty one. The
+	// backlog is incomplete until its inspection.
+	IsDegraded bool `cbor:"5,keyasint,omitempty"`
+	// IsUrgent reports a segment whose replicas are all in one region.
+	IsUrgent bool `cbor:"6,keyasint,omitempty"`
+
+	// isBackground is set if only scans asked for the inspection.
+	isBackground bool
+	// isInScanResult is set if the backlog of the shard's last scan includes the stream.
+	isInScanResult bool
 }
 
 func (r *streamReport) merge(other streamReport) {
+	r.IsDegraded, r.IsUrgent = r.IsDegraded || other.IsDegraded, r.IsUrgent || other.IsUrgent
+	r.isBackground, r.isInScanResult = r.isBackground && other.isBackground, r.isInScanResult || other.isInScanResult
 	r.From, r.NeedsQuorum = min(r.From, other.From), r.NeedsQuorum || other.NeedsQuorum
 	if other.Revision.IsAfter(r.Revision) {
 		r.Revision = other.Revision
@@ -53,6 +67,8 @@ type auditedCopy struct {
 // auditReply has one state for each copy of the request.
 type auditReply struct {
 	States []copyState `cbor:"1,keyasint"`
+	// Storage has a version that includes the complete copies.
+	Storage peers.StorageState `cbor:"2,keyasint,omitzero"`
 }
 
 // transferRequest asks a node to complete and verify its copy of a segment, or to upload that copy.
@@ -87,9 +103,38 @@ type deletedStream struct {
 	Stream string `cbor:"1,keyasint"`
 }
 
-type backlogRequest struct{}
+type backlogRequest struct {
+	// Faults has the nodes that may lack copies, as far as the sender knows.
+	Faults map[topology.NodeID]nodeFault `cbor:"1,keyasint,omitempty"`
+	// SelectedNodes are those among Faults that backlogReply.Selected covers.
+	SelectedNodes []topology.NodeID `cbor:"2,keyasint,omitempty"`
+}
 
-type backlogReply Backlog
+type nodeFault struct {
+	State         topology.NodeState `cbor:"1,keyasint,omitempty"`
+	IsUnreachable bool               `cbor:"2,keyasint,omitempty"`
+	Audit         auditID            `cbor:"3,keyasint,omitzero"`
+}
+
+type backlogReply struct {
+	// Backlog sums Shards.
+	Backlog
+	// Shards has those that the sender coordinates or has work in.
+	Shards   []shardBacklog `cbor:"4,keyasint,omitempty"`
+	Selected nodeBacklog    `cbor:"5,keyasint,omitzero"`
+	// IsExpected is false if the sender needs an audit that the request's Faults lacks.
+	IsExpected         bool  `cbor:"6,keyasint,omitempty"`
+	UninspectedStreams int   `cbor:"7,keyasint,omitempty"`
+	DamagedCopies      int   `cbor:"8,keyasint,omitempty"`
+	VotingShards       []int `cbor:"9,keyasint,omitempty"`
+}
+
+type shardBacklog struct {
+	Backlog
+	Index int `cbor:"4,keyasint,omitempty"`
+	// IsComplete reports a scan that accounts for the request's Faults, and for all that the sender knows.
+	IsComplete bool `cbor:"5,keyasint,omitempty"`
+}
 
 func newRoute(kind env.Kind) env.Route {
 	return env.Route{Kind: kind, Lane: env.LaneControl}

@@ -37,7 +37,11 @@ func isOnlyInArchive(sealed record.Descriptor) bool {
 // planStep returns the next step that is possible now, or nil. isSatisfied reports that none is needed.
 func (s *Service) planStep(audited auditedSegment) (step *repairStep, isSatisfied bool) {
 	requiredCount := s.countRequiredCopies(audited.Descriptor)
-	retained := filterReplicas(audited.Replicas, func(node topology.NodeID) bool { return s.canRetainCopy(node, audited.states[node]) })
+	isInactive := func(replica record.Replica) bool { return !s.isActive(replica.Node) }
+	if len(audited.Replicas) == requiredCount && audited.countCompleteCopies() == requiredCount && !slices.ContainsFunc(audited.Replicas, isInactive) {
+		return s.planRegionSpread(audited)
+	}
+	retained := filterReplicas(audited.Replicas, func(node topology.NodeID) bool { return s.canRetainCopy(node, audited.getState(node)) })
 	complete, damaged := audited.selectReplicas(retained, copyComplete), audited.selectReplicas(retained, copyDamaged)
 	switch {
 	case len(complete) >= requiredCount && len(audited.Replicas) > requiredCount:
@@ -48,10 +52,8 @@ func (s *Service) planStep(audited auditedSegment) (step *repairStep, isSatisfie
 		return &repairStep{targets: damaged, replicas: audited.Replicas}, false
 	case len(retained) < requiredCount:
 		return s.planReplacement(audited, retained), false
-	case len(complete) < requiredCount:
-		return nil, false
 	default:
-		return s.planRegionSpread(audited)
+		return nil, false
 	}
 }
 
@@ -62,7 +64,7 @@ func (s *Service) canRetainCopy(node topology.NodeID, state copyState) bool {
 	case state == copyDamaged:
 		return s.node.Peers.GetStatus(node).AcceptsSegments
 	default:
-		return state == copyComplete || s.scanner.conditions[node].presence != nodeTimedOut
+		return state == copyComplete || s.conditions[node].presence != nodeTimedOut
 	}
 }
 
@@ -81,7 +83,7 @@ func (s *Service) planReplacement(audited auditedSegment, retained []record.Repl
 	if inSameSite := filterReplicas(leaving, func(node topology.NodeID) bool { return s.getNode(node).Site == target.Site }); len(inSameSite) > 0 {
 		replaced = inSameSite[0].Node
 	} else if len(audited.Replicas) >= record.ReplicaCount {
-		replaced = slices.MinFunc(leaving, func(a, b record.Replica) int { return cmp.Compare(audited.states[a.Node], audited.states[b.Node]) }).Node
+		replaced = slices.MinFunc(leaving, func(a, b record.Replica) int { return cmp.Compare(audited.getState(a.Node), audited.getState(b.Node)) }).Node
 	}
 	return s.newExchange(audited, replaced, target.ID)
 }

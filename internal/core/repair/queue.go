@@ -1,17 +1,9 @@
 package repair
 
-import (
-	"cmp"
+import "cmp"
 
-	"github.com/covey-live/baton/internal/core/lease/record"
-)
-
-const (
-	// lowestPriority is the last to run. The priority of a repair is its number of complete copies.
-	lowestPriority = record.ReplicaCount
-	// maxWaitingJobs bounds each priority of a queue at about 4 MB, which describes 2 TB of full segments.
-	maxWaitingJobs = 1 << 14
-)
+// maxWaitingJobs bounds each priority of a queue at about 10 MB, which describes 2 TB of full segments.
+const maxWaitingJobs = 1 << 14
 
 // workQueue runs a bounded number of jobs at once, by priority and then in order, and one per key.
 type workQueue[K comparable] struct {
@@ -25,6 +17,8 @@ const runningPriority = -1
 
 type job[K comparable] struct {
 	key K
+	// weight is the number of slots that the job takes. It starts once one is free.
+	weight int
 	// run calls release once, in a later event.
 	run func(release func())
 }
@@ -36,7 +30,11 @@ func newWorkQueue[K comparable](slotCount int) workQueue[K] {
 // addJob queues run, unless key has a job that is running or at least as urgent.
 // It returns false if the queue is full.
 func (q *workQueue[K]) addJob(key K, priority int, run func(release func())) bool {
-	priority = min(max(priority, 0), lowestPriority)
+	return q.addWeightedJob(key, priority, 1, run)
+}
+
+func (q *workQueue[K]) addWeightedJob(key K, priority, weight int, run func(release func())) bool {
+	priority = clampPriority(priority)
 	if existing, found := q.priorities[key]; found && existing <= priority {
 		return true
 	}
@@ -44,14 +42,20 @@ func (q *workQueue[K]) addJob(key K, priority int, run func(release func())) boo
 		return false
 	}
 	q.priorities[key] = priority
-	q.waiting[priority] = append(q.waiting[priority], job[K]{key, run})
+	q.waiting[priority] = append(q.waiting[priority], job[K]{key, weight, run})
 	q.startJobs()
 	return true
 }
 
+func clampPriority(priority int) int { return min(max(priority, 0), lowestPriority) }
+
 func (q *workQueue[K]) hasJob(key K) bool {
 	_, found := q.priorities[key]
 	return found
+}
+
+func (q *workQueue[K]) isHalfEmpty(priority int) bool {
+	return len(q.waiting[priority]) <= maxWaitingJobs/2
 }
 
 func (q *workQueue[K]) startJobs() {
@@ -63,10 +67,10 @@ func (q *workQueue[K]) startJobs() {
 			if current, found := q.priorities[next.key]; !found || current != priority {
 				continue // A more urgent job replaced it.
 			}
-			q.freeSlots--
+			q.freeSlots -= next.weight
 			q.priorities[next.key] = runningPriority
 			next.run(func() {
-				q.freeSlots++
+				q.freeSlots += next.weight
 				delete(q.priorities, next.key)
 				q.startJobs()
 			})

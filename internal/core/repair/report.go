@@ -20,24 +20,34 @@ type pendingReport struct {
 	dueAt time.Duration
 }
 
-func (s *Service) reportRegister(stored lease.StoredRegister, needsQuorum bool) {
-	report := streamReport{Stream: stored.Stream, From: noOffset}
-	if segments := listSegments(stored); len(segments) > 0 {
-		report.From = segments[0].Start
-	}
-	latest := stored.Record
-	if latest == nil {
-		latest = new(s.node.Lease.GetLocalRecord(stored.Stream))
-		sealed := stored.Descriptor
-		needsQuorum = needsQuorum || sealed.Version > 0 || sealed.End <= latest.StartOffset || sealed.End > latest.SealedEnd
+func (s *Service) handleAccept(stored lease.StoredRegister) {
+	report := streamReport{Stream: stored.Stream}
+	if sealed := stored.Descriptor; sealed != nil {
+		latest := s.node.Lease.GetLocalRecord(stored.Stream)
+		if (sealed.Version == 0 || sealed.IsAudited) && sealed.End > latest.StartOffset {
+			return // The record that sealed the segment was reported, or a coordinator has finished with it.
+		}
+		report.From, report.Revision, report.NeedsQuorum = sealed.Start, latest.Revision, true
 	} else {
-		needsQuorum = needsQuorum || latest.Deleted || isAwaitingReconnect(*latest) || s.hasTrimmedDescriptor(stored.Stream, *latest)
+		report = s.newRecordReport(stored.Stream, *stored.Record)
 	}
-	report.Revision, report.NeedsQuorum = latest.Revision, needsQuorum
 	s.reportStream(report)
 	if task, found := s.tasks.Get(stored.Stream); found && stored.Record != nil && isAwaitingReconnect(*stored.Record) {
 		s.scheduleInspection(task, task.trackReconnectWindow(*stored.Record, s.env.Now()))
 	}
+}
+
+func (s *Service) newRecordReport(stream string, latest record.Record) streamReport {
+	report := streamReport{Stream: stream, From: latest.SealedEnd, Revision: latest.Revision}
+	for _, sealed := range latest.Sealed {
+		report.From = min(report.From, sealed.Start)
+		isUrgent := s.lacksRegionSpread(sealed.Replicas)
+		if (isUrgent || len(sealed.Replicas) < record.ReplicaCount || slices.ContainsFunc(sealed.Replicas, s.hadFault)) && !s.node.Lease.HasLocalDescriptor(stream, sealed.End) {
+			report.IsDegraded, report.IsUrgent = true, report.IsUrgent || isUrgent
+		}
+	}
+	report.NeedsQuorum = report.IsUrgent || latest.Deleted || isAwaitingReconnect(latest) || s.hasTrimmedDescriptor(stream, latest)
+	return report
 }
 
 func (s *Service) hasTrimmedDescriptor(stream string, latest record.Record) bool {

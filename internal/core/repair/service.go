@@ -2,9 +2,9 @@
 // archives them, applies retention, closes abandoned streams and deletes obsolete copies.
 // It does no I/O.
 //
-// Every acceptor reports the streams that may need work to the stream's coordinator, which is one
-// of its acceptors. The coordinator audits the copies and directs the replicas. It reads its own
-// registers while a stream is healthy, and changes nothing without reading a quorum.
+// Each shard has a coordinator, which is one of its acceptors. Every acceptor reports the streams that
+// change to it, and it inspects each of them. It scans the whole shard only when it takes the shard
+// over, or when a node may have lost copies. It changes no descriptor that it does not know to be chosen.
 // Reports and the choice of coordinator are hints: several coordinators only duplicate work.
 //
 // Invariants (S7):
@@ -17,6 +17,7 @@ package repair
 import (
 	"time"
 
+	"github.com/covey-live/baton/internal/core/cluster/clock"
 	"github.com/covey-live/baton/internal/core/cluster/peers"
 	"github.com/covey-live/baton/internal/core/cluster/topology"
 	"github.com/covey-live/baton/internal/core/env"
@@ -73,12 +74,14 @@ type Archive interface {
 
 // Dependencies are the other parts of the node that a Service uses.
 type Dependencies struct {
-	Chunks  env.ChunkStore
-	Lease   *lease.Service
-	Peers   *peers.Monitor
-	Replica *segment.Replica
-	Ingest  *ingest.Service
-	Egress  *read.Service
+	Chunks    env.ChunkStore
+	Registers env.RegisterStore
+	Clock     *clock.Service
+	Lease     *lease.Service
+	Peers     *peers.Monitor
+	Replica   *segment.Replica
+	Ingest    *ingest.Service
+	Egress    *read.Service
 	// Archive is nil if the node has none.
 	Archive Archive
 }
@@ -89,21 +92,34 @@ type Service struct {
 	node    Dependencies
 	options Options
 
+	conditions    conditionSet
+	histories     map[topology.NodeID]*nodeHistory
+	hasAbsentNode bool
+	lastTickAt    time.Duration
+
 	// The state of an acceptor.
-	scanner scanner
 	reports env.OrderedMap[string, pendingReport]
 
-	// The state of a coordinator. tasks has at most one entry for each stream of the node's shards.
+	// The state of a coordinator.
+	shards []shardState
+	// scans holds those that are ready to list registers. scanAuditCount counts their unanswered audits.
+	scans          []*shardScan
+	scanAuditCount int
+	// tasks has the streams that are live, changed recently, or need work soon.
 	tasks                               env.OrderedMap[string, *streamTask]
 	localInspections, quorumInspections workQueue[string]
 	// pacedUntil is the earliest start of the next quorum inspection during an outage.
-	pacedUntil time.Duration
-	repairs    workQueue[record.SegmentKey]
-	archivals  workQueue[record.SegmentKey]
-	audits     map[topology.NodeID]*auditBatch
-	backlog    Backlog
+	pacedUntil    time.Duration
+	repairs       workQueue[record.SegmentKey]
+	archivals     workQueue[record.SegmentKey]
+	audits        map[topology.NodeID]*auditBatch
+	confirmations workQueue[record.SegmentKey]
+	// uninspectedCount counts the tasks and inspections that have a degraded segment to count.
+	uninspectedCount int
 
 	// The state of a replica. No key is in both copies and collecting.
+	inventory       inventory
+	verifications   workQueue[record.SegmentKey]
 	copies, uploads transferSet
 	throttle        throttle
 	collections     workQueue[record.SegmentKey]
@@ -118,10 +134,14 @@ func NewService(environment *env.Env, dependencies Dependencies, options Options
 		options:           options,
 		localInspections:  newWorkQueue[string](maxLocalInspections),
 		quorumInspections: newWorkQueue[string](maxQuorumInspections),
-		repairs:           newWorkQueue[record.SegmentKey](maxConcurrentCopies),
+		repairs:           newWorkQueue[record.SegmentKey](copySlotCount),
 		archivals:         newWorkQueue[record.SegmentKey](maxConcurrentArchivals),
+		confirmations:     newWorkQueue[record.SegmentKey](maxConcurrentConfirmations),
+		verifications:     newWorkQueue[record.SegmentKey](1),
+		histories:         map[topology.NodeID]*nodeHistory{},
+		shards:            make([]shardState, environment.Topology.Map().ShardCount),
 		audits:            map[topology.NodeID]*auditBatch{},
-		copies:            newTransferSet(environment, maxConcurrentCopies),
+		copies:            newTransferSet(environment, copySlotCount),
 		uploads:           newTransferSet(environment, maxConcurrentUploads),
 		throttle:          throttle{env: environment, maxBytesPerSecond: options.MaxBytesPerSecond, window: initialWindow},
 		collections:       newWorkQueue[record.SegmentKey](maxConcurrentCollections),
@@ -133,9 +153,10 @@ func NewService(environment *env.Env, dependencies Dependencies, options Options
 	env.Serve(environment.Router, s.serveBacklog)
 	env.Handle(environment.Router, s.handleDeletedStream)
 	env.Handle(environment.Router, s.handleObsoleteCopy)
-	dependencies.Egress.OnDamagedCopy(func(stream string, damaged record.Descriptor) { s.reportDamage(stream, damaged.Start) })
+	dependencies.Egress.OnDamagedCopy(s.handleFailedRead)
+	s.loadInventory()
+	s.startTicks()
 	s.exportMetrics()
-	s.startScanner()
 	s.startSweeps()
 	return s
 }

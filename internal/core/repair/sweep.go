@@ -99,6 +99,7 @@ func (s *Service) scrubRange(key record.SegmentKey, from, end protocol.Offset, d
 		}
 		if err != nil {
 			s.env.Metrics.Add(scrubErrorsCounter, 1)
+			s.markDamaged(key)
 			s.reportDamage(key.Stream, from)
 			done()
 			return

@@ -22,17 +22,21 @@ const (
 	routineDelayFactor = 3
 	// routineRepairFactor, in audit delays, covers a routine inspection and the copy that it starts.
 	routineRepairFactor = 12
-	// confirmationDelayDivisor shortens the audit delay after a stream's last repair, to 1 s by default.
-	confirmationDelayDivisor = 10
+	// shortDelayDivisor shortens the audit delay to 1 s by default. That applies to an urgent report, after
+	// a stream's last repair, and while a node that restarted learns whether it needs an audit.
+	shortDelayDivisor = 10
 	// maxRetryShift limits the delay between the inspections of a blocked stream to 16 audit delays.
 	maxRetryShift = 4
 )
 
-// streamTask is a coordinator's state of one stream. It exists while an inspection is scheduled or running.
+// streamTask is a coordinator's state of one stream. It exists while an inspection is scheduled or
+// running, and while the stream has an open segment.
 type streamTask struct {
 	// streamReport merges the reports that the next inspection covers.
 	streamReport
 	isInspecting bool
+	// open is the open segment that the last inspection found, or nil.
+	open *record.Descriptor
 	// gapOffset is where the last local inspection lacked a descriptor register.
 	gapOffset protocol.Offset
 	// timer is nil unless an inspection is scheduled for dueAt.
@@ -64,19 +68,36 @@ func (t *streamTask) trackReconnectWindow(latest record.Record, now time.Duratio
 }
 
 func (s *Service) getAuditDelay(report streamReport) time.Duration {
-	if report.NeedsQuorum {
+	switch {
+	case report.IsUrgent:
+		return s.options.AuditDelay / shortDelayDivisor
+	case report.NeedsQuorum:
 		return s.options.AuditDelay
+	default:
+		return routineDelayFactor * s.options.AuditDelay
 	}
-	return routineDelayFactor * s.options.AuditDelay
+}
+
+// openTask adds report to the task of its stream. The caller schedules the inspection.
+func (s *Service) openTask(report streamReport) *streamTask {
+	task, found := s.tasks.Get(report.Stream)
+	if !found {
+		task = &streamTask{streamReport: streamReport{Stream: report.Stream, From: noOffset, isBackground: true}, gapOffset: noOffset}
+		s.tasks.Set(report.Stream, task)
+	}
+	s.mergeReport(task, report)
+	return task
+}
+
+func (s *Service) mergeReport(task *streamTask, report streamReport) {
+	if report.IsDegraded && !task.IsDegraded {
+		s.uninspectedCount++
+	}
+	task.merge(report)
 }
 
 func (s *Service) requestInspection(report streamReport) {
-	task, found := s.tasks.Get(report.Stream)
-	if !found {
-		task = &streamTask{streamReport: report, gapOffset: noOffset}
-		s.tasks.Set(report.Stream, task)
-	}
-	task.merge(report)
+	task := s.openTask(report)
 	task.retryCount = 0
 	if now, delay := s.env.Now(), s.getAuditDelay(report); task.timer == nil || task.dueAt > now+2*delay {
 		s.scheduleInspection(task, roundUp(now+delay/4+s.env.AddJitter(delay*3/4), delay/4)-now)
@@ -88,14 +109,14 @@ func (s *Service) requestInspection(report streamReport) {
 func (s *Service) countRepair(stream string) {
 	task, _ := s.tasks.Get(stream)
 	if task.repairCount++; task.repairCount == task.backlog.UnderReplicatedSegments {
-		s.scheduleInspection(task, s.options.AuditDelay/confirmationDelayDivisor)
+		s.scheduleInspection(task, s.options.AuditDelay/shortDelayDivisor)
 	}
 }
 
-// resetRetryDelays retries the blocked streams, because a change of any node may unblock them.
-func (s *Service) resetRetryDelays() {
+// rescheduleTasks follows a change of any node, which may unblock a stream or leave its segment without an owner.
+func (s *Service) rescheduleTasks() {
 	for _, task := range s.tasks.All() {
-		if task.retryCount > 0 {
+		if task.retryCount > 0 || s.mayBeAbandoned(task.open) {
 			s.requestInspection(task.streamReport)
 		}
 	}
@@ -112,7 +133,7 @@ func (s *Service) getRetryDelay(retryCount int) time.Duration {
 
 // scheduleInspection inspects the stream after delay, unless an inspection is due earlier.
 func (s *Service) scheduleInspection(task *streamTask, delay time.Duration) {
-	delay = min(delay, math.MaxInt64/2) // A client chooses the reconnect window, so dueAt could overflow.
+	delay = min(delay, never) // A client chooses the reconnect window, so dueAt could overflow.
 	dueAt := s.env.Now() + delay
 	if task.timer != nil {
 		if task.dueAt <= dueAt {
@@ -145,17 +166,22 @@ func (s *Service) queueInspection(task *streamTask) {
 // paceInspection leaves the lease layer to takeovers while a node is absent.
 func (s *Service) paceInspection(task *streamTask, release func()) {
 	var delay time.Duration
-	if now := s.env.Now(); s.scanner.hasAbsentNode {
+	if now := s.env.Now(); s.hasAbsentNode {
 		delay = max(s.pacedUntil-now, 0)
 		s.pacedUntil = now + delay + s.options.AuditDelay/outageInspectionsPerDelay
 	}
 	s.env.AfterFunc(delay, func() { s.inspectByQuorum(task, release) })
 }
 
-// getPriority puts reconnect windows before audits, and those before retries.
+// getPriority puts urgent reports and reconnect windows first, then other changes such as deletions,
+// and then the streams that a scan found. Each retry lowers the priority.
 func (t *streamTask) getPriority() int {
-	if t.disconnectedRevision != (record.Revision{}) {
+	switch {
+	case t.IsUrgent || t.disconnectedRevision != record.Revision{}:
 		return t.retryCount
+	case t.isBackground:
+		return t.retryCount + 2
+	default:
+		return t.retryCount + 1
 	}
-	return t.retryCount + 1
 }

@@ -22,12 +22,12 @@ func TestThrottleFillsADiskWithoutALongQueue(t *testing.T) {
 				idleAt, busyTime = max(idleAt, env.Now())+writeTime, busyTime+writeTime
 				latency, isOutlier := idleAt-env.Now(), env.Random.IntN(20) == 0
 				maxLatency = max(maxLatency, latency)
-				env.AfterFunc(latency, func() { release(1, latency > maxAppendLatency || isOutlier) })
-				limiter.acquireSlot(copyBatch)
+				env.AfterFunc(latency, func() { release(latency > maxAppendLatency || isOutlier) })
+				limiter.acquireSlot(0, batchBytes, copyBatch)
 			})
 		}
-		for range maxConcurrentCopies {
-			simulated.Nodes[0].Run(func() { limiter.acquireSlot(copyBatch) })
+		for range maxWindow / batchBytes {
+			simulated.Nodes[0].Run(func() { limiter.acquireSlot(0, batchBytes, copyBatch) })
 		}
 		simulated.RunFor(duration)
 		require.Greater(t, busyTime, duration*9/10, "write_time=%v", writeTime)

@@ -12,13 +12,21 @@ import (
 const (
 	// transferPollInterval is how long a request waits for its transfer before the reply is transferPending.
 	transferPollInterval = 2 * time.Second
-	// maxConcurrentCopies fills the throttle's largest window, since a copy has one fetch in flight.
-	maxConcurrentCopies = maxWindow
+	// copySlotCount lets the running copies fill the throttle's largest window. See getCopyWeight.
+	copySlotCount = maxWindow / minBatchCost
+	// minCopyWeight and minExchangeWeight allow 2,048 small copies, or 128 that also need lease rounds.
+	minCopyWeight, minExchangeWeight = 4, 64
 	// maxConcurrentUploads carries a node's 50 MB/s of ingest at 12.5 MB/s per connection.
 	maxConcurrentUploads = 4
 	// maxConcurrentArchivals lets one coordinator use the upload slots of several replicas.
 	maxConcurrentArchivals = 4 * maxConcurrentUploads
 )
+
+// getCopyWeight returns the slots that a copy takes: the bytes that it can have in flight, in units of minBatchCost.
+func getCopyWeight(sealed record.Descriptor) int {
+	length := int(sealed.End - sealed.Start)
+	return max((length/stripeBytes*batchBytes+min(length%stripeBytes, batchBytes))/minBatchCost, minCopyWeight)
+}
 
 // requestTransfer repeats request until node reports its result.
 func (s *Service) requestTransfer(node topology.NodeID, request *transferRequest, done func(error)) {
@@ -38,11 +46,12 @@ func (s *Service) requestTransfer(node topology.NodeID, request *transferRequest
 
 func (s *Service) serveTransfer(_ env.Sender, request *transferRequest, respond func(*transferReply)) {
 	key := record.SegmentKey{Stream: request.Stream, ID: request.Segment.ID}
+	priority := clampPriority(request.Priority)
 	switch {
 	case request.IsUpload && s.node.Archive != nil:
-		s.uploads.joinTransfer(key, request.Priority, respond, func(done func(error)) { s.uploadSegment(request.Stream, request.Segment, done) })
+		s.uploads.joinTransfer(key, priority, 1, respond, func(done func(error)) { s.uploadSegment(request.Stream, request.Segment, done) })
 	case !request.IsUpload && !s.collecting[key]:
-		s.copies.joinTransfer(key, request.Priority, respond, func(done func(error)) { s.copySegment(key, request.Segment, done) })
+		s.copies.joinTransfer(key, priority, getCopyWeight(request.Segment), respond, func(done func(error)) { s.copySegment(key, request.Segment, priority, done) })
 	default:
 		respond(&transferReply{transferFailed})
 	}
@@ -65,13 +74,13 @@ func newTransferSet(env *env.Env, slotCount int) transferSet {
 	return transferSet{newWorkQueue[record.SegmentKey](slotCount), env, map[record.SegmentKey]*transferPoll{}}
 }
 
-func (t *transferSet) joinTransfer(key record.SegmentKey, priority int, respond func(*transferReply), run func(done func(error))) {
+func (t *transferSet) joinTransfer(key record.SegmentKey, priority, weight int, respond func(*transferReply), run func(done func(error))) {
 	if t.polls[key] == nil {
 		t.polls[key] = &transferPoll{timer: t.env.AfterFunc(transferPollInterval, func() { t.sendReplies(key, transferPending) })}
 	}
 	t.polls[key].responders = append(t.polls[key].responders, respond)
 	// If the queue is full, the request that follows transferPending adds the job.
-	t.addJob(key, priority, func(release func()) {
+	t.addWeightedJob(key, priority, weight, func(release func()) {
 		run(func(err error) {
 			status := transferVerified
 			if err != nil {

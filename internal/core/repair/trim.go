@@ -3,7 +3,9 @@ package repair
 import (
 	"cmp"
 	"slices"
+	"time"
 
+	"github.com/covey-live/baton/internal/core/cluster/clock"
 	"github.com/covey-live/baton/internal/core/lease/record"
 	"github.com/covey-live/baton/protocol"
 )
@@ -24,14 +26,30 @@ func (i *inspection) enforceRetention(done func(error)) {
 	})
 }
 
+// readRetentionTime passes a lower bound of the calendar time to done, or the zero time if no segment expires by age.
+func (s *Service) readRetentionTime(done func(time.Time, error)) {
+	if s.options.Retention.MaxAge == 0 {
+		done(time.Time{}, nil)
+		return
+	}
+	s.node.Clock.ReadBounds(func(bounds clock.Bounds, err error) {
+		done(bounds.Earliest, err) // S7: several sites support the current time.
+	})
+}
+
 // findRetentionStart returns the end of the expired segments that follow start, and schedules an
 // inspection for the next expiry.
 func (i *inspection) findRetentionStart(start protocol.Offset, done func(protocol.Offset, error)) {
-	policy := i.options.Retention
-	if !policy.CanExpire(start, i.latest.SealedEnd) {
+	if !i.options.Retention.CanExpire(start, i.latest.SealedEnd) {
 		done(start, nil)
 		return
 	}
+	i.readRetentionTime(func(now time.Time, clockErr error) { // Without a time, the size limit still applies.
+		i.skipExpiredPage(start, now, func(start protocol.Offset, err error) { done(start, cmp.Or(err, clockErr)) })
+	})
+}
+
+func (i *inspection) skipExpiredPage(start protocol.Offset, now time.Time, done func(protocol.Offset, error)) {
 	i.listDescriptors(i.stream, start, descriptorPageSize, func(page []record.Descriptor, err error) {
 		page = selectSegmentsBelow(page, i.latest.SealedEnd)
 		if err != nil || len(page) == 0 {
@@ -39,13 +57,13 @@ func (i *inspection) findRetentionStart(start protocol.Offset, done func(protoco
 			return
 		}
 		for _, sealed := range page {
-			remaining, expires := policy.GetTimeToLive(sealed, i.latest.SealedEnd, i.env.WallTime())
+			remaining, expires := i.options.Retention.GetTimeToLive(sealed, i.latest.SealedEnd, now)
 			if expires && remaining == 0 {
 				start = sealed.End
 				continue
 			}
 			if expires {
-				i.scheduleInspection(i.task, max(remaining, i.options.AuditDelay))
+				i.scheduleExpiry(i.stream, max(remaining, i.options.AuditDelay/shortDelayDivisor))
 			}
 			done(start, nil)
 			return

@@ -17,9 +17,9 @@ func (s *Server) handleClusterStatus(w http.ResponseWriter, r *http.Request) {
 		return
 	}
 	status, err := host.Await(r.Context(), s.Loop, func(done func(protocol.ClusterStatus, error)) {
-		s.Engine.Repair.SumBacklogs(func(backlog repair.Backlog) {
+		s.Engine.Repair.CountBacklog(func(backlog repair.Backlog, isComplete bool) {
 			status := s.describeCluster()
-			status.UnderReplicatedSegments, status.UnarchivedSegments = backlog.UnderReplicatedSegments, backlog.UnarchivedSegments
+			status.UnderReplicatedSegments, status.UnarchivedSegments, status.HasCompleteCounts = backlog.UnderReplicatedSegments, backlog.UnarchivedSegments, isComplete
 			done(status, nil)
 		})
 	})
@@ -30,6 +30,7 @@ func (s *Server) handleClusterStatus(w http.ResponseWriter, r *http.Request) {
 func (s *Server) describeCluster() protocol.ClusterStatus {
 	clusterMap := s.Engine.Env.Topology.Map()
 	status := protocol.ClusterStatus{Node: string(s.Engine.Env.Self), MapVersion: clusterMap.Version, IsReady: s.findReadinessError() == nil}
+	status.UnderReplicatedSegments, status.UnarchivedSegments = protocol.UnknownCount, protocol.UnknownCount
 	awaitedNodes := slices.Concat(s.Engine.Lease.GetStatus().AwaitedNodes, s.Engine.Ingest.ListAwaitedNodes())
 	slices.Sort(awaitedNodes)
 	for _, node := range slices.Compact(awaitedNodes) {

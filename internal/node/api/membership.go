@@ -3,6 +3,7 @@ package api
 import (
 	"context"
 	"net/http"
+	"strings"
 	"time"
 
 	"github.com/covey-live/baton/internal/auth"
@@ -15,6 +16,8 @@ import (
 const (
 	// MembershipPath returns a membership.Progress. Changes are posted to MembershipPath/ACTION.
 	MembershipPath = "/v1/cluster/membership"
+	// EraseCheckPath returns an EraseCheck for the comma-separated nodes or sites in the parameter "targets".
+	EraseCheckPath = "/v1/cluster/can-erase"
 	// maxMembershipBodyBytes holds 1,000 nodes at 250 bytes each.
 	maxMembershipBodyBytes = 256 << 10
 	// membershipTimeout leaves time for the error reply within replyTimeout.
@@ -29,6 +32,13 @@ type MembershipChange struct {
 	Targets []string `json:"targets,omitempty"`
 	// AcceptDataLoss lets "declare-lost" cover more than one site.
 	AcceptDataLoss bool `json:"accept_data_loss,omitempty"`
+}
+
+// EraseCheck says whether the disks of some nodes may be erased now.
+type EraseCheck struct {
+	CanErase bool `json:"can_erase"`
+	// Reasons is empty if and only if CanErase is set.
+	Reasons []string `json:"reasons,omitempty"`
 }
 
 // NewNode describes a node to add.
@@ -94,16 +104,40 @@ func (s *Server) startChange(action string, change MembershipChange, done func(e
 		done(protocol.Errorf(protocol.CodeNotFound, "action %.40q is not add, drain, undrain, remove or declare-lost", action))
 		return
 	}
-	nodes, err := topology.SelectNodes(s.Engine.Env.Topology.Map().Nodes, change.Targets)
+	nodes, err := s.resolveTargets(change.Targets)
 	if err != nil {
-		done(protocol.Errorf(protocol.CodeBadRequest, "%v", err))
+		done(err)
 		return
 	}
-	var ids []topology.NodeID
+	start(nodes, done)
+}
+
+// resolveTargets returns the nodes that targets name, directly or by site. It runs in an event.
+func (s *Server) resolveTargets(targets []string) (ids []topology.NodeID, err error) {
+	nodes, err := topology.SelectNodes(s.Engine.Env.Topology.Map().Nodes, targets)
+	if err != nil {
+		return nil, protocol.Errorf(protocol.CodeBadRequest, "%v", err)
+	}
 	for _, node := range nodes {
 		ids = append(ids, node.ID)
 	}
-	start(ids, done)
+	return ids, nil
+}
+
+func (s *Server) handleEraseCheck(w http.ResponseWriter, r *http.Request) {
+	if err := s.authorizeCluster(r, auth.ActionAdmin); err != nil {
+		writeError(w, err)
+		return
+	}
+	result, err := host.Await(r.Context(), s.Loop, func(done func(EraseCheck, error)) {
+		nodes, err := s.resolveTargets(strings.FieldsFunc(r.URL.Query().Get("targets"), func(character rune) bool { return character == ',' }))
+		if err != nil {
+			done(EraseCheck{}, err)
+			return
+		}
+		s.Engine.Repair.CheckErase(nodes, func(reasons []string) { done(EraseCheck{CanErase: len(reasons) == 0, Reasons: reasons}, nil) })
+	})
+	writeResult(w, result, err)
 }
 
 func (s *Server) startAddition(entries []NewNode, done func(error)) {

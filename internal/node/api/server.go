@@ -73,6 +73,7 @@ func (s *Server) registerRoutes(mux *http.ServeMux) {
 	s.registerMonitoringRoutes(mux, !s.HasMetricsListener)
 	addRoute(mux, "GET /v1/cluster", limitRequests(budget.New("cluster status requests", maxClusterQueries), s.handleClusterStatus))
 	addRoute(mux, "GET "+MembershipPath, limitRequests(budget.New("membership requests", maxClusterQueries), s.handleMembershipProgress))
+	addRoute(mux, "GET "+EraseCheckPath, limitRequests(budget.New("erase checks", maxClusterQueries), s.handleEraseCheck), "targets")
 	addRoute(mux, "POST "+MembershipPath+"/{action}", s.handleMembershipChange)
 	addRoute(mux, "POST /v1/revocations", s.handleRevocation)
 	addRoute(mux, "GET /v1/streams", limitRequests(budget.New("stream list requests", maxClusterQueries), s.handleListStreams), "after", "limit")

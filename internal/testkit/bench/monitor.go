@@ -4,6 +4,7 @@ import (
 	"context"
 	"io/fs"
 	"maps"
+	"math"
 	"net/http"
 	"path/filepath"
 	"slices"
@@ -87,13 +88,21 @@ func (n *nodeMonitor) addSamples(samples map[string]float64, scrapeTime time.Tim
 	n.latest, n.latestTime = samples, scrapeTime
 }
 
+// countUnderReplicated returns 1 for a node that is still counting, so that no sum is a false 0.
+func countUnderReplicated(samples map[string]float64) int {
+	if count := samples["baton_under_replicated_segments"]; !math.IsNaN(count) {
+		return int(count)
+	}
+	return 1
+}
+
 func (n *nodeMonitor) sampleResources(ctx context.Context) report.Resources {
 	samples := n.scrapeMetrics(ctx, scrapeTimeout)
 	increases := n.getIncreases()
 	resources := report.Resources{
 		TotalCPUSeconds:             increases["process_cpu_seconds_total"],
 		TotalRepairedBytes:          int64(increases["baton_repaired_bytes_total"]),
-		UnderReplicatedSegmentCount: int(samples["baton_under_replicated_segments"]),
+		UnderReplicatedSegmentCount: countUnderReplicated(samples),
 		MaxRSSBytes:                 int64(samples["process_resident_memory_bytes"]),
 		MaxGoroutineCount:           int(samples["go_goroutines"]),
 		MaxFileDescriptorCount:      int(samples["process_open_fds"]),

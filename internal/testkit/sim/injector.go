@@ -73,6 +73,9 @@ type injector struct {
 	lossySite string
 	snapshots map[*world.Node]world.DiskImage
 
+	// wrongClockNode is nil until a wall clock has jumped.
+	wrongClockNode *world.Node
+
 	membershipChangeCount int
 	// retiredNodes were lost, or asked to drain.
 	retiredNodes []*world.Node

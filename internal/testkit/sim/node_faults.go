@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -54,9 +55,11 @@ func (f *injector) pauseNode(node *world.Node) {
 	f.scheduleReversal(node.Resume)
 }
 
+// jumpWallClock affects the same node throughout a run, which retention must tolerate.
 func (f *injector) jumpWallClock(node *world.Node) {
+	f.wrongClockNode = cmp.Or(f.wrongClockNode, node)
+	node = f.wrongClockNode
 	delta := f.DrawDuration(2*maxWallClockJump) - maxWallClockJump
-	f.oracle.ObserveWallClockJump()
 	node.JumpWallClock(delta)
 	f.scheduleReversal(func() { node.JumpWallClock(-delta) })
 }

@@ -69,7 +69,8 @@ func (m *Monitor) sendPing(known *peer) {
 }
 
 func (m *Monitor) handlePing(from env.Sender, message *ping) {
-	m.env.Router.Send(from.Node, &pong{Advertisement: m.getAdvertisement(), PingSentAt: message.SentAt, PingBoot: from.Boot})
+	m.RecordStorageState(from, message.Advertisement.Storage)
+	m.env.Router.Send(from.Node, &pong{Advertisement: m.getAdvertisement(), PingSentAt: message.SentAt, PingBoot: from.Boot, PreviousVersion: m.getPreviousVersion(from.Node)})
 	if known, found := m.byID[from.Node]; found {
 		m.setStatus(known, applyAdvertisement(known.status, from, message.Advertisement))
 	}
@@ -81,6 +82,8 @@ func (m *Monitor) handlePong(from env.Sender, message *pong) {
 	if !found || message.PingBoot != m.env.Boot {
 		return
 	}
+	m.RecordStorageState(from, message.Advertisement.Storage)
+	m.reportPreviousVersion(from.Node, message.PreviousVersion)
 	status := applyAdvertisement(known.status, from, message.Advertisement)
 	status.IsReachable = true
 	status.RoundTrip = known.estimateRoundTrip(m.env.Now() - message.PingSentAt)
@@ -115,6 +118,7 @@ func (m *Monitor) getAdvertisement() advertisement {
 		IsDraining:       status.IsDraining,
 		OpenSegmentCount: status.OpenSegmentCount,
 		SegmentLimit:     int(m.segmentLimit),
+		Storage:          m.self.storage.current,
 	}
 }
 

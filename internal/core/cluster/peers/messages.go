@@ -14,6 +14,8 @@ type advertisement struct {
 	IsDraining       bool `cbor:"3,keyasint,omitempty"`
 	OpenSegmentCount int  `cbor:"4,keyasint,omitempty"`
 	SegmentLimit     int  `cbor:"5,keyasint,omitempty"`
+
+	Storage StorageState `cbor:"16,keyasint,omitzero"`
 }
 
 type ping struct {
@@ -26,6 +28,8 @@ type pong struct {
 	Advertisement advertisement   `cbor:"1,keyasint"`
 	PingSentAt    time.Duration   `cbor:"2,keyasint"`
 	PingBoot      topology.BootID `cbor:"3,keyasint"`
+	// PreviousVersion is the last one that the sender heard from an earlier boot of the receiver.
+	PreviousVersion StorageVersion `cbor:"16,keyasint,omitzero"`
 }
 
 // congestionReport says that the sender's appends reach the receiver's disk late.

@@ -30,7 +30,8 @@ type Status struct {
 
 type peer struct {
 	topology.Node
-	status Status
+	status  Status
+	storage storageHistory
 
 	nextPingAt time.Duration
 	// isAwaitingPong is set from awaitingSince, the first ping after the last pong.
@@ -54,6 +55,7 @@ type Monitor struct {
 	countOpenSegments func() int
 	segmentLimit      float64
 	observers         []func(topology.NodeID, Status)
+	versionObservers  []func(topology.NodeID, StorageVersion)
 
 	self  *peer
 	byID  map[topology.NodeID]*peer

@@ -45,7 +45,7 @@ type Descriptor struct {
 	// Replicas are in distinct sites.
 	// A replica of a sealed segment may hold only a prefix until repair completes it.
 	Replicas []Replica `cbor:"4,keyasint,omitempty"`
-	// SealedAt is the sealing node's wall clock in Unix milliseconds, for retention by age.
+	// SealedAt is the sealing node's wall clock in Unix milliseconds. No deletion depends on it.
 	SealedAt int64 `cbor:"5,keyasint,omitempty"`
 	// Version is 0 as sealed, and rises with each update of the descriptor register.
 	Version uint64 `cbor:"6,keyasint,omitempty"`
@@ -55,6 +55,11 @@ type Descriptor struct {
 	FlagsBefore FlagCounts `cbor:"8,keyasint,omitempty"`
 	// Owner is the node that wrote the segment.
 	Owner topology.NodeID `cbor:"9,keyasint,omitempty"`
+	// ConfirmedAt, if not 0, is a time in Unix milliseconds that follows the seal according to the
+	// clocks of several sites. Retention by age counts from it. It is 0 in version 0.
+	ConfirmedAt int64 `cbor:"20,keyasint,omitempty"`
+	// IsAudited is set once each of Replicas has reported a complete copy. It is false in version 0.
+	IsAudited bool `cbor:"21,keyasint,omitempty"`
 }
 
 // FlagCounts counts the chunks that carry each flag. It lets a reader number the keyframes of a

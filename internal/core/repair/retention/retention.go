@@ -12,7 +12,7 @@ import (
 
 // Policy expires a segment as soon as either limit does. A limit of 0 is disabled.
 type Policy struct {
-	// MaxAge counts from the seal, so every byte is retained at least this long.
+	// MaxAge counts from record.Descriptor.ConfirmedAt, so every byte is retained at least this long.
 	MaxAge time.Duration
 	// MaxStreamBytes expires a segment once this many sealed bytes of its stream follow it.
 	MaxStreamBytes int64
@@ -24,13 +24,13 @@ func (p Policy) CanExpire(start, sealedEnd protocol.Offset) bool {
 }
 
 // GetTimeToLive returns the time until sealed expires, which is 0 if it has expired.
-// expires is false if only growth of the stream beyond sealedEnd can expire it.
+// expires is false if only its confirmation, or growth of the stream beyond sealedEnd, can expire it.
 func (p Policy) GetTimeToLive(sealed record.Descriptor, sealedEnd protocol.Offset, now time.Time) (remaining time.Duration, expires bool) {
 	switch {
 	case p.reachesSizeLimit(sealed.End, sealedEnd):
 		return 0, true
-	case p.MaxAge > 0:
-		return max(time.UnixMilli(sealed.SealedAt).Add(p.MaxAge).Sub(now), 0), true
+	case p.MaxAge > 0 && sealed.ConfirmedAt != 0:
+		return max(time.UnixMilli(sealed.ConfirmedAt).Add(p.MaxAge).Sub(now), 0), true // S7: several sites support the start of the age.
 	default:
 		return 0, false
 	}

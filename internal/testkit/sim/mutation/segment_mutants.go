@@ -168,6 +168,16 @@ var segmentMutants = []Mutant{
 		Replacement: "c.done(nil)",
 	},
 	{
+		Name: "S7 several sites support the current time", File: "core/repair/trim.go", Test: "core/repair.TestOneWrongClockNeitherAdvancesNorPreventsAnExpiry",
+		Original:    "done(bounds.Earliest, err)",
+		Replacement: "done(s.env.WallTime(), err)",
+	},
+	{
+		Name: "S7 several sites support the start of the age", File: "core/repair/retention/retention.go", Test: "core/repair.TestOneWrongClockNeitherAdvancesNorPreventsAnExpiry",
+		Original:    "time.UnixMilli(sealed.ConfirmedAt)",
+		Replacement: "time.UnixMilli(sealed.SealedAt)",
+	},
+	{
 		Name: "S7 delete only a trimmed object", File: "core/repair/objects.go", Test: "core/repair.TestSweepDeletesObjectsUploadedAfterThePurge",
 		Original:    " || sealed.End > chosen.StartOffset",
 		Replacement: "",

@@ -65,9 +65,8 @@ type Oracle struct {
 	// destroyedCopies holds what injected faults have destroyed since the last ForgetDataLoss.
 	destroyedCopies map[record.SegmentKey][]chunkCopy
 
-	policy             Policy
-	objectCount        int
-	hasWallClockJumped bool
+	policy      Policy
+	objectCount int
 }
 
 // New returns the oracle of a world in which no node has started.

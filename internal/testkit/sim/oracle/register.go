@@ -3,6 +3,7 @@ package oracle
 import (
 	"reflect"
 	"slices"
+	"time"
 
 	"github.com/covey-live/baton/internal/core/cluster/topology"
 	"github.com/covey-live/baton/internal/core/lease"
@@ -13,7 +14,9 @@ import (
 type proposal[T any] struct {
 	ballot record.Revision
 	value  T
-	voters []topology.NodeID
+	// storedAt is the true time of the first sync.
+	storedAt time.Duration
+	voters   []topology.NodeID
 	// holders have synced the proposal, as a vote or a copy, and have not lost their registers since.
 	holders []topology.NodeID
 	// isChosen is set once a majority has voted. It counts votes that a disk has lost since, so it
@@ -36,7 +39,7 @@ type registerHistory[T any] struct {
 func (h *registerHistory[T]) recordState(s *Stream, acceptor topology.NodeID, stored lease.StoredRegister, value T) (isNew bool) {
 	index, found := h.findProposal(stored.Accepted)
 	if !found {
-		h.proposals = slices.Insert(h.proposals, index, &proposal[T]{ballot: stored.Accepted, value: value})
+		h.proposals = slices.Insert(h.proposals, index, &proposal[T]{ballot: stored.Accepted, value: value, storedAt: s.oracle.world.Now()})
 	}
 	voted := h.proposals[index]
 	if found && !reflect.DeepEqual(voted.value, value) {

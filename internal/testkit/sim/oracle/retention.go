@@ -17,9 +17,6 @@ type Policy struct {
 	HasArchive, ArchiveSurvivesSiteLoss bool
 }
 
-// ObserveWallClockJump suspends the check of Policy.MaxAge, which assumes correct clocks.
-func (o *Oracle) ObserveWallClockJump() { o.hasWallClockJumped = true }
-
 func (o *Oracle) observeArchive() {
 	previousCount := o.objectCount
 	if o.objectCount = o.Archive.Objects.Len(); o.objectCount < previousCount {
@@ -32,7 +29,7 @@ func (s *Stream) permitExpiredSegments(sealedEnd protocol.Offset) {
 	o := s.oracle
 	for _, proposed := range s.records.proposals {
 		for _, sealed := range proposed.value.Sealed {
-			isOld := o.hasWallClockJumped || o.world.WallTime().Sub(time.UnixMilli(sealed.SealedAt)) >= o.policy.MaxAge
+			isOld := o.world.Now()-proposed.storedAt >= o.policy.MaxAge
 			isExcess := sealed.End+protocol.Offset(o.policy.MaxStreamBytes) <= sealedEnd
 			if o.policy.MaxAge > 0 && isOld || o.policy.MaxStreamBytes > 0 && isExcess {
 				s.PermitTrim(sealed.End)

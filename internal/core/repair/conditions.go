@@ -1,0 +1,151 @@
+package repair
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/covey-live/baton/internal/core/cluster/topology"
+)
+
+// failoverTimeout is how long a node may be unreachable, or not vote, before its shards get another coordinator.
+const failoverTimeout = 5 * time.Second
+
+// presence classifies the time for which a node has been unreachable.
+type presence uint8
+
+const (
+	nodePresent presence = iota
+	nodeUnreachable
+	// nodeAbsent follows failoverTimeout.
+	nodeAbsent
+	// nodeTimedOut follows Options.UnreachableTimeout.
+	nodeTimedOut
+)
+
+// auditID identifies one request of a node for an audit of all its copies.
+type auditID struct {
+	Boot       topology.BootID `cbor:"1,keyasint,omitempty"`
+	ResetCount uint64          `cbor:"2,keyasint,omitempty"`
+}
+
+// nodeCondition is the state of a node on which the result of a scan depends. It is zero for a healthy node.
+type nodeCondition struct {
+	state           topology.NodeState
+	presence        presence
+	refusesSegments bool
+	// audit is zero unless the node is reachable and may have lost copies.
+	audit auditID
+}
+
+// conditionSet is an immutable map of the nodes that are not healthy.
+type conditionSet map[topology.NodeID]nodeCondition
+
+// covers reports whether the result of a scan under c is valid under current.
+func (c conditionSet) covers(current conditionSet) bool {
+	for node, scanned := range c {
+		if current[node].audit == (auditID{}) {
+			scanned.audit = auditID{} // The end of an audit changes no copy.
+		}
+		if scanned != current[node] {
+			return false
+		}
+	}
+	for node := range current {
+		if _, found := c[node]; !found {
+			return false
+		}
+	}
+	return true
+}
+
+// nodeHistory is what this node has observed of another.
+type nodeHistory struct {
+	boot topology.BootID
+	// reachableAt and votingAt are the last times at which the node was so.
+	reachableAt, votingAt time.Duration
+	// restartedUntil ends the period after a restart in which the earlier boot may have had unsent reports.
+	restartedUntil time.Duration
+	canCoordinate  bool
+}
+
+// refreshConditions updates s.conditions and s.histories from the heartbeats.
+func (s *Service) refreshConditions() {
+	now, current, hasRestart := s.env.Now(), conditionSet{}, false
+	s.hasAbsentNode = false
+	for _, node := range s.env.Topology.Map().Nodes {
+		history := s.histories[node.ID]
+		if history == nil {
+			history = &nodeHistory{reachableAt: now, votingAt: now}
+			s.histories[node.ID] = history
+		}
+		if boot := s.node.Peers.GetStatus(node.ID).Boot; boot != history.boot {
+			if history.boot != 0 {
+				hasRestart, history.restartedUntil = true, now+failoverTimeout+routineDelayFactor*s.options.AuditDelay
+			}
+			history.boot = boot
+		}
+		condition := s.observeNode(node, history)
+		if condition != (nodeCondition{}) {
+			current[node.ID] = condition
+		}
+		s.hasAbsentNode = s.hasAbsentNode || condition.presence == nodeAbsent && node.State == topology.NodeActive
+	}
+	if hasRestart {
+		s.invalidateShardsWithLostReports()
+	}
+	if hasRestart || !maps.Equal(current, s.conditions) {
+		s.conditions = current
+		s.rescheduleTasks()
+	}
+}
+
+func (s *Service) observeNode(node topology.Node, history *nodeHistory) nodeCondition {
+	now, status, condition := s.env.Now(), s.node.Peers.GetStatus(node.ID), nodeCondition{state: node.State}
+	switch storage, boot := s.node.Peers.GetStorageState(node.ID); {
+	case node.State == topology.NodeLost || node.State == topology.NodeRemoved:
+	case status.IsReachable:
+		history.reachableAt, condition.refusesSegments = now, !status.AcceptsSegments
+		if !storage.IsCatchingUp {
+			history.votingAt = now
+		}
+		if !storage.IsAudited {
+			condition.audit = auditID{boot, storage.ResetCount}
+		}
+	case now-history.reachableAt > s.options.UnreachableTimeout:
+		condition.presence = nodeTimedOut
+	case now-history.reachableAt > failoverTimeout:
+		condition.presence = nodeAbsent
+	default:
+		condition.presence = nodeUnreachable
+	}
+	history.canCoordinate = now-history.votingAt <= failoverTimeout
+	return condition
+}
+
+// findShardCoordinator returns the first acceptor that votes, in an order that depends on the shard.
+func (s *Service) findShardCoordinator(shardIndex int) topology.NodeID {
+	acceptors := s.env.Topology.Map().Shards[shardIndex].Group.Members
+	for offset := range acceptors {
+		node := acceptors[(shardIndex+offset)%len(acceptors)]
+		if history := s.histories[node]; history == nil || history.canCoordinate {
+			return node
+		}
+	}
+	return acceptors[shardIndex%len(acceptors)]
+}
+
+func (s *Service) findCoordinator(stream string) topology.NodeID {
+	return s.findShardCoordinator(s.env.Topology.Map().GetShardIndex(stream))
+}
+
+// invalidateShardsWithLostReports handles a change that the coordinator missed, and whose voters
+// have all restarted before they reported it.
+func (s *Service) invalidateShardsWithLostReports() {
+	isStable := func(node topology.NodeID) bool { return s.histories[node].restartedUntil <= s.env.Now() }
+	for shardIndex, assigned := range s.env.Topology.Map().Shards {
+		if len(slices.DeleteFunc(slices.Clone(assigned.Group.Members), isStable)) >= assigned.Group.CountMajority() {
+			s.shards[shardIndex].invalidate()
+		}
+	}
+}

@@ -1,0 +1,62 @@
+package repair
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/covey-live/baton/internal/core/cluster/topology"
+)
+
+// CheckErase passes the reasons why the disks of nodes must not be erased now to done. With none, no
+// segment and no register depends on them.
+func (s *Service) CheckErase(nodes []topology.NodeID, done func(reasons []string)) {
+	nodes = slices.DeleteFunc(slices.Clone(nodes), func(node topology.NodeID) bool { return s.getNode(node).State == topology.NodeRemoved })
+	if len(nodes) == 0 {
+		s.env.Post(func() { done(nil) })
+		return
+	}
+	reachable := s.listReachableNodes()
+	s.collectBacklogs(reachable, nodes, func(total clusterBacklog) {
+		var reasons []string
+		addReason := func(applies bool, format string, arguments ...any) {
+			if applies {
+				reasons = append(reasons, fmt.Sprintf(format, arguments...))
+			}
+		}
+		for _, node := range reachable {
+			addReason(slices.Contains(nodes, node), "node %s is running and can take new data at any time: stop it first", node)
+			if reply := total.replies[node]; reply != nil {
+				addReason(reply.DamagedCopies > 0, "node %s has %d unreadable copies that are not repaired yet", node, reply.DamagedCopies)
+			}
+		}
+		addReason(len(total.unknownNodes) > 0, "the state of nodes %v is not known yet", total.unknownNodes)
+		addReason(total.incompleteShardCount > 0, "the copies of %d of %d shards are not counted yet", total.incompleteShardCount, len(s.shards))
+		found := total.selected
+		addReason(found.OpenSegments > 0, "%d open segments list %v, and their recovery may need those copies", found.OpenSegments, nodes)
+		addReason(found.AtRiskSegments > 0, "%d sealed segments that list %v lack another copy too", found.AtRiskSegments, nodes)
+		if found.ExampleStream != "" {
+			reasons[len(reasons)-1] += fmt.Sprintf("; see stream %q", found.ExampleStream)
+		}
+		shardCount := s.countDependentShards(nodes, total.replies)
+		addReason(shardCount > 0, "%d shards with lease registers on %v are moving, or lack a majority of other acceptors that vote", shardCount, nodes)
+		done(reasons)
+	})
+}
+
+// countDependentShards counts the shards in which one of nodes could not catch up from an empty disk (L5).
+func (s *Service) countDependentShards(nodes []topology.NodeID, replies map[topology.NodeID]*backlogReply) (shardCount int) {
+	isErased := func(node topology.NodeID) bool { return slices.Contains(nodes, node) }
+	hasErasedMember := func(group topology.Group) bool { return slices.ContainsFunc(group.Members, isErased) }
+	for shardIndex, shard := range s.env.Topology.Map().Shards {
+		voterCount := 0
+		for _, node := range shard.Group.Members {
+			if reply := replies[node]; reply != nil && !isErased(node) && slices.Contains(reply.VotingShards, shardIndex) {
+				voterCount++
+			}
+		}
+		if slices.ContainsFunc(shard.ListGroups(), hasErasedMember) && (shard.Move != nil || voterCount < shard.Group.CountMajority()) {
+			shardCount++
+		}
+	}
+	return shardCount
+}

@@ -1,0 +1,194 @@
+package repair
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/fxamacker/cbor/v2"
+
+	"github.com/covey-live/baton/internal/core/cluster/peers"
+	"github.com/covey-live/baton/internal/core/cluster/topology"
+	"github.com/covey-live/baton/internal/core/env"
+	"github.com/covey-live/baton/internal/core/lease/record"
+	"github.com/covey-live/baton/protocol"
+)
+
+const (
+	// inventoryKey holds a storedInventory in the register store. It is local to the node.
+	inventoryKey = "inventory.v1"
+	// maxDamagedCopies keeps a storedInventory below 40 KB. The store and the scrubber find further ones again.
+	maxDamagedCopies = 256
+)
+
+// storedInventory is what a node knows about its own copies.
+type storedInventory struct {
+	// Version rises, and is synced, before the node reports any copy complete. Peers remember it, so
+	// that the next boot can tell whether its disk was rolled back.
+	Version peers.StorageVersion `cbor:"1,keyasint"`
+	// IsAudited is set while the node has the copy of every audited descriptor that lists it.
+	IsAudited bool `cbor:"2,keyasint,omitempty"`
+	// Damaged lists the copies that failed a read and have not been verified since.
+	Damaged []record.SegmentKey `cbor:"3,keyasint,omitempty"`
+}
+
+type inventory struct {
+	storedInventory
+	// advertised follows storedInventory once that is synced.
+	advertised peers.StorageState
+	resetCount uint64
+	// inherited is the version of an audited disk with which this boot started, until a peer has heard a later one.
+	inherited peers.StorageVersion
+	// confirmingSites have a peer that has heard no later version than inherited.
+	confirmingSites []string
+	isDiskFailed    bool
+	isPolling       bool
+}
+
+func (s *Service) loadInventory() {
+	var stored storedInventory
+	if data, err := s.node.Registers.Get(inventoryKey); err != nil || cbor.Unmarshal(data, &stored) != nil {
+		stored = storedInventory{} // That costs an audit.
+	}
+	s.inventory.storedInventory = storedInventory{Version: peers.StorageVersion{Boot: s.env.Boot}, Damaged: stored.Damaged}
+	s.refreshInventory()
+	if stored.IsAudited {
+		// The registers may have outlived the chunk files.
+		s.node.Chunks.ListSegments(record.SegmentKey{}, 1, func(keys []record.SegmentKey, _ error) {
+			if len(keys) > 0 && s.inventory.resetCount == 0 {
+				s.inventory.inherited = stored.Version
+			}
+		})
+	}
+	s.node.Peers.OnPreviousVersion(s.checkInheritedVersion)
+	s.env.RunPeriodically(s.options.AuditDelay, s.pollAudit)
+	s.env.RunPeriodically(routineRepairFactor*s.options.AuditDelay, s.reportDamagedCopies)
+}
+
+// checkInheritedVersion skips the audit of this boot once two sites confirm that its disk lost nothing.
+func (s *Service) checkInheritedVersion(peer topology.NodeID, heard peers.StorageVersion) {
+	switch own := &s.inventory; {
+	case own.inherited.Boot == 0:
+	case !own.inherited.Includes(heard):
+		s.requestAudit()
+	case len(own.confirmingSites) < record.WriteQuorum && !slices.Contains(own.confirmingSites, s.getNode(peer).Site):
+		if own.confirmingSites = append(own.confirmingSites, s.getNode(peer).Site); len(own.confirmingSites) == record.WriteQuorum {
+			own.IsAudited = true
+			s.saveInventory(func() {})
+		}
+	}
+}
+
+// requestAudit makes the coordinators audit every copy that a descriptor expects on this node.
+func (s *Service) requestAudit() {
+	own := &s.inventory
+	own.resetCount++
+	own.IsAudited, own.inherited = false, peers.StorageVersion{}
+	own.advertised.IsAudited, own.advertised.ResetCount = false, own.resetCount
+	s.advertiseInventory()
+	s.saveInventory(func() {})
+}
+
+func (s *Service) refreshInventory() {
+	own := &s.inventory
+	if isFailed := s.node.Chunks.GetHealth().Failed; isFailed != own.isDiskFailed { // A rebuilt index may lack copies.
+		own.isDiskFailed = isFailed
+		s.requestAudit()
+	}
+	own.advertised.IsCatchingUp = !s.node.Lease.GetStatus().IsCaughtUp
+	s.advertiseInventory()
+}
+
+// pollAudit ends this node's audit once every coordinator has found all its copies complete.
+func (s *Service) pollAudit() {
+	own, resetCount := &s.inventory, s.inventory.resetCount
+	if own.IsAudited || own.isPolling || own.isDiskFailed {
+		return
+	}
+	own.isPolling = true
+	s.collectBacklogs(s.listCoordinators(), []topology.NodeID{s.env.Self}, func(total clusterBacklog) {
+		if own.isPolling = false; total.incompleteShardCount == 0 && total.selected.MissingCopies == 0 && own.resetCount == resetCount {
+			own.IsAudited = true
+			s.saveInventory(func() {})
+		}
+	})
+}
+
+// saveInventory stores the next version and then advertises it. It does so after a failed write too:
+// the next boot then finds its disk behind.
+func (s *Service) saveInventory(done func()) {
+	own := &s.inventory
+	own.Version.Sequence++
+	data, err := cbor.Marshal(own.storedInventory)
+	if err != nil {
+		panic(fmt.Sprintf("encode %s: %v", inventoryKey, err))
+	}
+	sequence := own.Version.Sequence
+	s.node.Registers.Write([]env.KeyValue{{Key: inventoryKey, Value: data}}, func(error) {
+		own.advertised.Sequence, own.advertised.IsAudited = max(own.advertised.Sequence, sequence), own.IsAudited
+		s.advertiseInventory()
+		done()
+	})
+}
+
+func (s *Service) advertiseInventory() {
+	s.node.Peers.RecordStorageState(env.Sender{Node: s.env.Self, Boot: s.env.Boot}, s.inventory.advertised)
+}
+
+// handleFailedRead reports a copy. One that is merely short needs no mark, since the index shows that.
+func (s *Service) handleFailedRead(stream string, segment record.Descriptor) {
+	key := record.SegmentKey{Stream: stream, ID: segment.ID}
+	s.reportDamage(stream, segment.Start)
+	if s.isDamaged(key) {
+		return
+	}
+	s.verifications.addJob(key, 0, func(release func()) {
+		finish := func(_ []protocol.Chunk, err error) {
+			if err != nil && !errors.Is(err, env.ErrNotStored) && !errors.Is(err, env.ErrQueueFull) {
+				s.markDamaged(key)
+			}
+			release()
+		}
+		s.node.Chunks.FindEnd(key, segment.Start, true, func(end protocol.Offset, err error) {
+			if err != nil || segment.End != 0 && end >= segment.End {
+				finish(nil, err)
+				return
+			}
+			s.node.Chunks.Read(key, end, end+1, 1, finish)
+		})
+	})
+}
+
+func (s *Service) isDamaged(key record.SegmentKey) bool {
+	return slices.Contains(s.inventory.Damaged, key)
+}
+
+func (s *Service) markDamaged(key record.SegmentKey) {
+	if own := &s.inventory; !s.isDamaged(key) && len(own.Damaged) < maxDamagedCopies {
+		own.Damaged = append(own.Damaged, key)
+		s.saveInventory(func() {})
+	}
+}
+
+func (s *Service) clearDamage(key record.SegmentKey) {
+	if index := slices.Index(s.inventory.Damaged, key); index >= 0 {
+		s.inventory.Damaged = slices.Delete(s.inventory.Damaged, index, index+1)
+		s.saveInventory(func() {})
+	}
+}
+
+// reportDamagedCopies repeats the reports, because a coordinator keeps them only in memory.
+func (s *Service) reportDamagedCopies() {
+	for _, key := range s.inventory.Damaged {
+		s.verifications.addJob(key, lowestPriority, func(release func()) {
+			s.locateSegment(key, func(current *record.Descriptor, err error) {
+				if err == nil && current != nil && hasReplica(current.Replicas, s.env.Self) {
+					s.reportDamage(key.Stream, current.Start)
+				} else if err == nil {
+					s.clearDamage(key)
+				}
+				release()
+			})
+		})
+	}
+}

@@ -1,0 +1,69 @@
+package repair_test
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/covey-live/baton/internal/core/repair"
+	"github.com/covey-live/baton/internal/testkit/sim/world"
+)
+
+const maxAge = 6 * time.Minute
+
+// The first node seals the segment, and one of the first two coordinates it.
+func TestOneWrongClockNeitherAdvancesNorPreventsAnExpiry(t *testing.T) {
+	for index := range 3 {
+		for _, offset := range []time.Duration{-8 * time.Hour, 8 * time.Hour} {
+			t.Run(fmt.Sprintf("node_index=%d,offset=%v", index, offset), func(t *testing.T) {
+				c := newClusterWithMap(t, world.NewMap(3, 1, 2), withOptions(func(options *repair.Options) { options.Retention.MaxAge = maxAge }))
+				c.Nodes[index].JumpWallClock(offset)
+				c.publishSegments(1)
+				c.RunFor(maxAge)
+				c.requireReadable(0)
+				c.RunFor(100 * time.Second)
+				require.EqualValues(t, segmentBytes, c.readRecord().StartOffset)
+			})
+		}
+	}
+}
+
+// Version 0 of a descriptor is in the released format, which has only the time of the sealing node.
+func TestDescriptorWithOnlyASealTimeIsRetainedAfterThatClockIsCorrected(t *testing.T) {
+	c := newCluster(t, withOptions(func(options *repair.Options) { options.AuditDelay = time.Hour }))
+	c.Nodes[0].JumpWallClock(-8 * time.Hour)
+	c.publishSegments(1)
+	c.RunFor(30 * time.Second)
+	require.Zero(t, c.listDescriptors()[0].Version)
+
+	c.Nodes[0].JumpWallClock(8 * time.Hour)
+	c.options.Repair = repair.DefaultOptions()
+	c.options.Repair.Retention.MaxAge = maxAge
+	for _, node := range c.Nodes {
+		node.Restart()
+	}
+	c.RunFor(maxAge)
+	c.requireReadable(0)
+	c.waitForStoredCopies(0)
+}
+
+func TestNewAgeLimitAppliesToEarlierSegments(t *testing.T) {
+	c := newSettledCluster(t, 1)
+	c.RunFor(maxAge)
+	c.options.Repair.Retention.MaxAge = maxAge
+	for _, node := range c.Nodes {
+		node.Restart()
+	}
+	c.RunFor(10 * time.Second)
+	require.EqualValues(t, segmentBytes, c.readRecord().StartOffset)
+}
+
+func TestDistantExpiryNeedsNoTask(t *testing.T) {
+	c := newSettledCluster(t, 1, withOptions(func(options *repair.Options) { options.Retention.MaxAge, options.SweepInterval = maxAge, time.Minute }))
+	for _, e := range c.engines {
+		require.Zero(t, e.Repair.CountTasks())
+	}
+	c.waitForStoredCopies(0)
+}

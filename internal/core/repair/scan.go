@@ -1,0 +1,221 @@
+package repair
+
+import (
+	"slices"
+	"time"
+
+	"github.com/covey-live/baton/internal/core/cluster/topology"
+	"github.com/covey-live/baton/internal/core/lease"
+	"github.com/covey-live/baton/internal/core/lease/record"
+)
+
+const (
+	// A page takes about 1 ms, so scans use at most a third of the event loop.
+	scanPageSize  = 256
+	scanPageDelay = 2 * time.Millisecond
+	// maxScanAudits, in segments, keeps scans at their full rate over a round trip of 120 ms.
+	maxScanAudits = 64 * maxBatchEntries
+	// maxScanTasks bounds the tasks that scans create to about 8 MB. A later scan creates the rest.
+	maxScanTasks = 1 << 14
+)
+
+// shardScan is one pass over the local registers of a shard, after they were merged with those of a
+// majority. It reads no quorum, and asks only the replicas that may lack their copy.
+type shardScan struct {
+	*Service
+	shard      *shardState
+	shardIndex int
+	// conditions are those at the start of the scan.
+	conditions  conditionSet
+	isFullAudit bool
+	cancelSync  func()
+	isSynced    bool
+	// now is a lower bound of the calendar time, if the retention policy needs one.
+	now    time.Time
+	cursor lease.Cursor
+	// pendingCount counts the unanswered audits, and the listing until it ends.
+	pendingCount, pageCount int
+
+	findings
+	// byNode has entries only for the nodes in conditions.
+	byNode   map[topology.NodeID]nodeBacklog
+	rescanAt time.Duration
+}
+
+func (s *Service) startScan(shardIndex int) {
+	s.env.Metrics.Add(scansCounter, 1)
+	shard := &s.shards[shardIndex]
+	scan := &shardScan{
+		Service: s, shard: shard, shardIndex: shardIndex, conditions: s.conditions, isFullAudit: s.env.Now() >= shard.fullAuditAt,
+		pendingCount: 1, byNode: map[topology.NodeID]nodeBacklog{},
+	}
+	shard.running, shard.outdatedAt, shard.dueAt, shard.hasProgress = scan, never, never, false
+	scan.cancelSync = s.node.Lease.SyncShard(shardIndex, func() {
+		s.readRetentionTime(func(now time.Time, err error) {
+			scan.now, scan.needsRetry, scan.isSynced = now, err != nil, true
+			if s.scans = append(s.scans, scan); len(s.scans) == 1 {
+				s.env.AfterFunc(scanPageDelay, s.continueScans)
+			}
+		})
+	})
+}
+
+// continueScans lists about one page. It repeats while s.scans is not empty.
+func (s *Service) continueScans() {
+	for remaining := scanPageSize; remaining > 0 && len(s.scans) > 0 && s.scanAuditCount < maxScanAudits; {
+		scan := s.scans[0]
+		if scan.shard.running == scan {
+			remaining -= scan.scanPage() + 1
+		}
+		if scan.shard.running != scan || scan.cursor == "" && scan.pageCount > 0 {
+			s.scans = slices.Delete(s.scans, 0, 1)
+			scan.completeStep()
+		}
+	}
+	if len(s.scans) > 0 {
+		s.env.AfterFunc(scanPageDelay, s.continueScans)
+	}
+}
+
+func (scan *shardScan) completeStep() {
+	if scan.pendingCount--; scan.pendingCount == 0 && scan.shard.running == scan {
+		scan.finishScan(scan)
+	}
+}
+
+func (scan *shardScan) scanPage() (registerCount int) {
+	page, next, err := scan.node.Lease.ListLocalRegisters(scan.shardIndex, scan.cursor, scanPageSize)
+	if err != nil { // The next event retries. After a permanent error, this node stops coordinating.
+		return scanPageSize
+	}
+	scan.env.Metrics.Add(scannedRegistersCounter, len(page))
+	scan.cursor = next
+	scan.pageCount++
+	for start, end := 0, 0; start < len(page); start = end {
+		for end < len(page) && page[end].Stream == page[start].Stream {
+			end++
+		}
+		scan.scanStream(page[start].Stream, page[start:end])
+	}
+	return len(page)
+}
+
+// scanStream handles adjacent registers of one stream. Its record is the last of all its registers.
+func (scan *shardScan) scanStream(stream string, registers []lease.StoredRegister) {
+	latest := registers[len(registers)-1].Record
+	if latest == nil {
+		latest = new(scan.node.Lease.GetLocalRecord(stream))
+		scan.needsRetry = scan.needsRetry || !latest.Exists()
+	}
+	for _, stored := range registers {
+		switch sealed := stored.Descriptor; {
+		case sealed == nil:
+			scan.scanRecord(stored, registers)
+		case sealed.End <= latest.StartOffset:
+			scan.delegateStream(streamReport{Stream: stream, From: noOffset, NeedsQuorum: true})
+		default:
+			if stored.IsUnconfirmed() {
+				scan.delegateStream(streamReport{Stream: stream, From: sealed.Start, NeedsQuorum: true})
+			}
+			if sealed.Start <= latest.StartOffset {
+				if remaining, expires := scan.options.Retention.GetTimeToLive(*sealed, latest.SealedEnd, scan.now); expires {
+					scan.scheduleExpiry(stream, remaining)
+				}
+			}
+			scan.scanSegment(stream, *sealed, true)
+		}
+	}
+}
+
+func (scan *shardScan) scanRecord(stored lease.StoredRegister, registers []lease.StoredRegister) {
+	stream, latest := stored.Stream, *stored.Record
+	for _, sealed := range latest.Sealed {
+		isRegister := func(other lease.StoredRegister) bool {
+			return other.Descriptor != nil && other.Descriptor.End == sealed.End
+		}
+		if !slices.ContainsFunc(registers, isRegister) && !scan.node.Lease.HasLocalDescriptor(stream, sealed.End) {
+			scan.scanSegment(stream, sealed, false)
+		}
+	}
+	needsQuorum := stored.IsUnconfirmed() || isAwaitingReconnect(latest) || scan.mayBeAbandoned(latest.Open)
+	if !needsQuorum && latest.Open == nil {
+		return
+	}
+	report := streamReport{Stream: stream, From: latest.SealedEnd, NeedsQuorum: needsQuorum}
+	// A live owner rolls away from a failed replica before a scan starts, so this segment is blocked or abandoned.
+	if report.isInScanResult = latest.Open != nil && slices.ContainsFunc(latest.Open.Replicas, scan.isInterrupted); report.isInScanResult {
+		scan.backlog.UnderReplicatedSegments++
+		scan.needsRetry = true
+		for _, replica := range latest.Open.Replicas {
+			scan.countOnNode(replica.Node, nodeBacklog{OpenSegments: 1, ExampleStream: stream})
+		}
+	}
+	scan.delegateStream(report)
+}
+
+// scanSegment audits a sealed segment. One without a register may not be chosen, so it gets no job here.
+func (scan *shardScan) scanSegment(stream string, sealed record.Descriptor, hasRegister bool) {
+	isTrusted := func(node topology.NodeID) bool {
+		condition := scan.conditions[node]
+		return sealed.IsAudited && condition.presence == nodePresent && condition.audit == auditID{} && condition.state <= topology.NodeDraining
+	}
+	scan.pendingCount++
+	scan.scanAuditCount++
+	skipsAudit := func(node topology.NodeID) bool { return !scan.isFullAudit && isTrusted(node) }
+	scan.auditReplicas(stream, sealed, skipsAudit, func(audited auditedSegment) {
+		// The next scan would not ask a trusted node again, so a task has to follow its copy.
+		isUnexpected := slices.ContainsFunc(sealed.Replicas, func(replica record.Replica) bool {
+			return audited.getState(replica.Node) == copyDamaged && isTrusted(replica.Node)
+		})
+		scan.countSegment(audited, !hasRegister || isUnexpected)
+		scan.scanAuditCount--
+		scan.completeStep()
+	})
+}
+
+func (scan *shardScan) countSegment(audited auditedSegment, needsTask bool) {
+	isAtRisk := audited.countCompleteCopies() < scan.countRequiredCopies(audited.Descriptor)-1
+	for _, replica := range audited.Replicas {
+		if isAtRisk {
+			scan.countOnNode(replica.Node, nodeBacklog{AtRiskSegments: 1, ExampleStream: audited.stream})
+		}
+		if audited.IsAudited && audited.getState(replica.Node) != copyComplete {
+			scan.needsRetry = true
+			scan.countOnNode(replica.Node, nodeBacklog{MissingCopies: 1})
+		}
+	}
+	work := scan.planWork(audited)
+	switch isCounted := work.backlog.UnderReplicatedSegments > 0; {
+	case work.isEmpty() && !needsTask:
+	case needsTask || !isCounted && scan.isRecent(audited.Descriptor):
+		// A busy shard always has recent segments, so their work must not call for another scan.
+		scan.backlog.UnderReplicatedSegments += work.backlog.UnderReplicatedSegments
+		scan.needsRetry = scan.needsRetry || isCounted
+		scan.delegateStream(streamReport{Stream: audited.stream, From: audited.Start, NeedsQuorum: isCounted, isInScanResult: isCounted})
+	default:
+		scan.needsRetry = true
+		shard := scan.shard
+		scan.queueWork(audited, work, &scan.findings, func(_ jobKind, err error) {
+			if err == nil {
+				shard.hasProgress = true
+			}
+		})
+	}
+}
+
+func (scan *shardScan) countOnNode(node topology.NodeID, found nodeBacklog) {
+	if _, hasCondition := scan.conditions[node]; hasCondition {
+		found.add(scan.byNode[node])
+		scan.byNode[node] = found
+	}
+}
+
+// delegateStream requests an inspection, which runs after those that acceptors request.
+func (scan *shardScan) delegateStream(report streamReport) {
+	if _, found := scan.tasks.Get(report.Stream); !found && scan.tasks.Len() >= 2*maxScanTasks {
+		scan.needsRetry = true
+		return
+	}
+	report.isBackground = true
+	scan.requestInspection(report)
+}

@@ -1,0 +1,155 @@
+package repair
+
+import (
+	"slices"
+	"time"
+
+	"github.com/covey-live/baton/internal/core/cluster/topology"
+	"github.com/covey-live/baton/internal/core/lease/record"
+)
+
+// The priorities of repairs, most urgent first.
+const (
+	// priorityOneCopy and priorityOneRegion segments would not survive the loss of one region.
+	priorityOneCopy = iota
+	priorityOneRegion
+	priorityMissingCopy
+	lowestPriority
+)
+
+type jobKind uint8
+
+const (
+	repairJob jobKind = iota
+	archivalJob
+	confirmationJob
+)
+
+// segmentWork is what a sealed segment needs.
+type segmentWork struct {
+	backlog Backlog
+	// step is the repair that is possible now, or nil.
+	step                                          *repairStep
+	needsRepair, needsArchival, needsConfirmation bool
+}
+
+func (w segmentWork) isEmpty() bool {
+	return !w.needsRepair && !w.needsArchival && !w.needsConfirmation
+}
+
+// findings sums the work that an inspection or a scan found.
+type findings struct {
+	backlog         Backlog
+	needsRetry      bool
+	rejected        rejectedJobs
+	runningJobCount int
+}
+
+// rejectedJobs counts the jobs that found their queue full, and names the queue of the most urgent.
+type rejectedJobs struct {
+	count    int
+	queue    *workQueue[record.SegmentKey]
+	kind     jobKind
+	priority int
+}
+
+func (s *Service) planWork(audited auditedSegment) (work segmentWork) {
+	step, isSatisfied := s.planStep(audited)
+	work.step, work.needsRepair = step, !isSatisfied
+	completeCount, requiredCount := audited.countCompleteCopies(), s.countRequiredCopies(audited.Descriptor)
+	if !isSatisfied && requiredCount > 0 && (s.getPriority(audited) <= priorityOneRegion || completeCount < requiredCount && (step == nil || !s.isRoutineRepair(audited))) {
+		work.backlog.UnderReplicatedSegments = 1
+	}
+	if work.needsArchival = s.node.Archive != nil && !audited.Archived; work.needsArchival {
+		work.backlog.UnarchivedSegments, work.backlog.UnarchivedBytes = 1, int64(audited.End-audited.Start)
+	}
+	work.needsConfirmation = audited.ConfirmedAt == 0 || !audited.IsAudited && completeCount == len(audited.Replicas)
+	return work
+}
+
+// queueWork queues the jobs of work and adds it to found. Each job passes its result to onResult.
+func (s *Service) queueWork(audited auditedSegment, work segmentWork, found *findings, onResult func(jobKind, error)) {
+	found.backlog.addMultiple(work.backlog, 1)
+	found.needsRetry = found.needsRetry || work.needsRepair || work.needsArchival
+	priority := s.getPriority(audited)
+	queueJob := func(kind jobKind, queue *workQueue[record.SegmentKey], weight int, run segmentJob) {
+		isQueued := queue.addWeightedJob(audited.getKey(), priority, weight, func(release func()) {
+			found.runningJobCount++
+			run(audited, func(err error) {
+				found.runningJobCount--
+				if err != nil {
+					s.env.Logger.Debug("segment job failed", "segment", audited.getKey(), "error", err)
+				}
+				onResult(kind, err)
+				release()
+			})
+		})
+		if rejected := &found.rejected; !isQueued {
+			if rejected.count == 0 || kind < rejected.kind || kind == rejected.kind && priority < rejected.priority {
+				rejected.queue, rejected.kind, rejected.priority = queue, kind, priority
+			}
+			found.needsRetry = true
+			rejected.count++
+		}
+	}
+	if work.step != nil {
+		run, minWeight := s.withChosenState(s.repairSegment), minExchangeWeight
+		if slices.Equal(work.step.replicas, audited.Replicas) { // Completing a listed copy needs no quorum.
+			minWeight = minCopyWeight
+			run = func(audited auditedSegment, done func(error)) { s.completeCopies(audited, work.step.targets, done) }
+		}
+		queueJob(repairJob, &s.repairs, max(getCopyWeight(audited.Descriptor), minWeight), run)
+	}
+	if work.needsArchival {
+		queueJob(archivalJob, &s.archivals, 1, s.withChosenState(s.archiveSegment))
+	}
+	// A second swap would defeat that of a repair, unless the repair keeps failing and delays retention.
+	if changesReplicas := work.step != nil && !slices.Equal(work.step.replicas, audited.Replicas); work.needsConfirmation && (!changesReplicas || audited.ConfirmedAt == 0 && !s.isRecent(audited.Descriptor)) {
+		run := s.confirmSegment
+		if audited.Version > 0 { // Version 0 has only one possible value.
+			run = s.withChosenState(run)
+		}
+		queueJob(confirmationJob, &s.confirmations, 1, run)
+	}
+}
+
+func (s *Service) getPriority(audited auditedSegment) int {
+	switch complete := audited.selectReplicas(audited.Replicas, copyComplete); {
+	case len(complete) <= 1:
+		return priorityOneCopy
+	case s.lacksRegionSpread(complete):
+		return priorityOneRegion
+	case len(complete) < record.ReplicaCount:
+		return priorityMissingCopy
+	default:
+		return lowestPriority
+	}
+}
+
+// lacksRegionSpread reports that replicas are all in one region, and that the cluster has another.
+func (s *Service) lacksRegionSpread(replicas []record.Replica) bool {
+	distinct, _ := s.partitionByRegion(replicas)
+	return len(distinct) == 1 && slices.ContainsFunc(s.env.Topology.Map().Nodes, func(node topology.Node) bool {
+		return node.State == topology.NodeActive && !s.hasRegion(distinct, node.Region)
+	})
+}
+
+// isRoutineRepair reports a recently sealed segment none of whose nodes had a fault. Takeovers leave
+// such segments with a short third copy all the time, so counting them would hide real faults.
+func (s *Service) isRoutineRepair(audited auditedSegment) bool {
+	return !audited.IsAudited && s.isRecent(audited.Descriptor) && !slices.ContainsFunc(audited.Replicas, s.hadFault)
+}
+
+func (s *Service) isRecent(sealed record.Descriptor) bool {
+	return s.env.WallTime().Sub(time.UnixMilli(sealed.SealedAt)).Abs() < routineRepairFactor*s.options.AuditDelay
+}
+
+// isInterrupted reports that the boot that replica names is not reachable.
+func (s *Service) isInterrupted(replica record.Replica) bool {
+	status := s.node.Peers.GetStatus(replica.Node)
+	return !status.IsReachable || status.Boot != replica.Boot
+}
+
+func (s *Service) hadFault(replica record.Replica) bool {
+	return s.isInterrupted(replica) || !s.node.Peers.GetStatus(replica.Node).AcceptsSegments
+}
