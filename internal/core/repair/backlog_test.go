@@ -167,6 +167,10 @@ func (c *testCluster) blockOpenSegment() {
 	c.openSegment(record.SessionAttributes{})
 	c.Nodes[0].Crash()
 	wipeNode(c.Nodes[1])
+	_, err := awaitResult(c, func(e *engine.Engine, done func(bool, error)) { // Its promise leaves the record unconfirmed.
+		e.Ingest.DeleteStream(stream, 0, func(err error) { done(true, err) })
+	})
+	require.Error(c.t, err)
 }
 
 func TestBlockedOpenSegmentIsCountedAndPreventsErasing(t *testing.T) {
