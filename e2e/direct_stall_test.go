@@ -55,9 +55,10 @@ func TestDiskStallDoesNotEndTheProtectionOfAnEncoder(t *testing.T) {
 			require.NoError(t, node.SetConditions(faults.Conditions{SyncDelay: delay}))
 		}
 	}
-	setSyncDelay(2500 * time.Millisecond)
+	const stallDuration = 2 * time.Second
+	setSyncDelay(stallDuration)
 	competitor := startFFmpeg(t, clip, formatDirectURL(cluster.Nodes[0], "rtmp", "news", cluster.Token))
-	time.Sleep(200 * time.Millisecond) // Each replica starts one slow sync.
+	time.Sleep(stallDuration * 9 / 10) // No second slow sync starts.
 	setSyncDelay(0)
 	competitor.requireEncoderFailure("conflict")
 	cluster.requireLiveOwner(cluster.Nodes[1], "news")

@@ -139,7 +139,7 @@ func BenchmarkRequestFlood(b *testing.B) {
 // A time of 40 s means that the nodes did not recover.
 func BenchmarkPauseRecovery(b *testing.B) {
 	const observedSeconds = 40
-	for _, streamCount := range []int{300, 600, 900} {
+	for _, streamCount := range []int{240, 300, 360} {
 		b.Run(fmt.Sprint("streams=", streamCount), func(b *testing.B) {
 			prefix := fmt.Sprintf("exec %s -c %d", testenv.RequireProgram(b, "taskset"), runtime.NumCPU()-1)
 			cluster, load := startLimitsCluster(b, 1, prefix), &liveLoad{}

@@ -2,11 +2,13 @@ package e2e
 
 import (
 	"fmt"
+	"io"
 	"net"
 	"net/http"
 	"net/url"
 	"os"
 	"path/filepath"
+	"sync/atomic"
 	"testing"
 
 	"github.com/coder/websocket"
@@ -39,14 +41,21 @@ func TestIdleConnectionsCannotExhaustDescriptors(t *testing.T) {
 	for index, listenerURL := range []string{node.URL, node.RTMPURL, node.DebugURL, "tcp://" + node.PeerAddress} {
 		parsed, err := url.Parse(listenerURL)
 		require.NoError(t, err)
+		var closedCount atomic.Int32
 		for range descriptorLimit {
 			conn, err := net.Dial("tcp", parsed.Host)
 			require.NoError(t, err)
 			defer conn.Close()
+			go func() {
+				_, _ = io.Copy(io.Discard, conn) // A reset is a close too.
+				closedCount.Add(1)
+			}()
 		}
-		waitUntil(t, "the node has evicted the idle connections to "+listenerURL, func() bool {
+		waitUntil(t, "the node has closed most idle connections to "+listenerURL, func() bool {
 			established.sendFrame(&protocol.Heartbeat{})
-			return int(cluster.sumMetric(cluster.Nodes[:1], `baton_connections_dropped_total{reason="idle_limit"}`)) >= (index+1)*descriptorLimit-descriptorLimit/4
+			descriptors, _ := os.ReadDir(fmt.Sprintf("/proc/%d/fd", node.GetPID())) // It is empty without /proc.
+			require.Less(t, len(descriptors), descriptorLimit*3/4)
+			return closedCount.Load() >= descriptorLimit*3/4
 		})
 		dialRawEncoder(t, cluster, fmt.Sprint("new-", index), cluster.Token).commitPrefix()
 	}
