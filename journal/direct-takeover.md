@@ -70,3 +70,26 @@ publish. With 300 ms and 24 MB unpaced, `baton end` lost 7 and 53 of 346 audio f
 reconnect lost none. The test therefore sends many small frames, which take more commit windows.
 Without the wait, `baton end` then kept 805 of 1,724 audio frames, and the reconnect was refused with
 `no_quorum` in three of three runs. With it, all four cases keep every frame.
+
+## Stalls of a node or a disk
+
+Two faults remained. With one sync of 2 s on every node, a competitor evicted a protected encoder in
+2 of 2 runs, because arbitration took the lack of commits for silence. And a node that was paused
+during an RTMP takeover woke, found a newer session, retried, and evicted it for a connection that
+the encoder had abandoned.
+
+Arbitration no longer watches commits. The probe for pending input also reports the offset that the
+owner has read, and one watch answers both questions. Its clock is the owner's time waiting for input,
+which stands still under backpressure and during a stall of the owner. The watch moved from the core
+to `media/direct`. A resumable session is no longer watched, since it does not return once replaced.
+
+| Option for the abandoned connection | Problem |
+|---|---|
+| Check the socket for a FIN | A lost link sends none. It is built, but is not sufficient. |
+| An RTMP ping before the takeover | Not built: an encoder that ignores pings could never take over. |
+| The connection's arrival time in the annotation | Not built: a node with a slow clock could never evict. |
+| After a stall, or if the session has changed since the first read, treat the publisher as protected | **Chosen.** A live encoder that is refused this way must connect once more. |
+
+The first disk test passed on the old code: it removed the injected delay after 200 ms, too early.
+The SRT variant of the pause test passes on the old code too, since an SRT takeover is cancelled
+1.5 s after the caller's last handshake.

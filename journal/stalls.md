@@ -25,8 +25,9 @@ Options that were not built:
 - A loop clock that excludes stalls. It would also cover a takeover that needs several more round
   trips, but a resumed node would underestimate the age of leases and of everything that it has cached.
 
-A disk that stalls for 1.2 s while the processes run still ends the protection of an encoder,
-since the probe sees only commits.
+The tick count of the probe and the stopwatch's cap were later replaced: `stall.Detector` now serves
+the loop and the stopwatch, and the probe has no clock of its own. See
+[direct-takeover.md](direct-takeover.md#stalls-of-a-node-or-a-disk).
 
 ## Input lost after a clean close
 
