@@ -12,7 +12,7 @@ import (
 
 func main() {
 	root := &cobra.Command{Use: "baton-sim", Short: "Check Baton's protocol in a deterministic simulator", SilenceUsage: true}
-	root.AddCommand(newSoakCommand(), newReplayCommand(), newMutateCommand())
+	root.AddCommand(newSoakCommand(), newReplayCommand(), newMutateCommand(), newHistoryCommand())
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt)
 	err := root.ExecuteContext(ctx)
 	stop()

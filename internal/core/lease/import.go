@@ -1,0 +1,23 @@
+package lease
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/covey-live/baton/internal/core/env"
+)
+
+// ImportRegisters adds new registers of one shard, and their digests, to the store of a stopped
+// node. It lets tests and benchmarks start from a long history. The caller awaits the sync.
+func ImportRegisters(environment *env.Env, store env.RegisterStore, shardIndex int, registers []StoredRegister) error {
+	changes := make([]registerChange, len(registers))
+	for index, stored := range registers {
+		id, value := newRecordID(stored.Stream), any(stored.Record)
+		if stored.Descriptor != nil {
+			id, value = newDescriptorID(stored.Stream, stored.Descriptor.End), stored.Descriptor
+		}
+		changes[index] = registerChange{key: id.formatKey(shardIndex), next: register{Promised: stored.Promised, Revision: stored.Accepted, Value: encodeValue(value)}}
+	}
+	slices.SortFunc(changes, func(a, b registerChange) int { return cmp.Compare(a.key, b.key) })
+	return newTable(environment, store).writeRegisters(changes, func() {})
+}
