@@ -36,7 +36,11 @@ type encoder struct {
 func (e *encoder) produceChunk(byteCount int) {
 	payload := make([]byte, max(byteCount, minChunkBytes))
 	binary.BigEndian.PutUint64(payload, e.cluster.Random.Uint64())
-	chunk := protocol.NewChunk(e.produced, payload)
+	e.appendChunk(protocol.NewChunk(e.produced, payload))
+}
+
+func (e *encoder) appendChunk(chunk protocol.Chunk) {
+	chunk.Offset = e.produced
 	if e.cluster.DrawBool(keyframeProbability) {
 		chunk.Flags = protocol.FlagKeyframe
 	}

@@ -20,6 +20,7 @@ type faultType struct {
 var faultTypes = []faultType{
 	{"crash", 6, (*injector).crashOneNode},
 	{"site_crash", 1, (*injector).crashSite},
+	{"region_outage", 2, (*injector).failRegion},
 	{"cold_start", 1, (*injector).crashAllNodes},
 	{"graceful_restart", 2, (*injector).drainAndRestart},
 	{"pause", 6, (*injector).pauseNode},
@@ -29,6 +30,10 @@ var faultTypes = []faultType{
 	{"lane_stall", 4, (*injector).stallLane},
 	{"partition", 4, (*injector).partitionNetwork},
 	{"packet_faults", 2, (*injector).disturbPackets},
+	{"throttled_node", 2, (*injector).throttleNode},
+	{"refused_requests", 4, (*injector).refuseRequests},
+	{"index_rebuild", 2, (*injector).rebuildIndex},
+	{"slow_deletions", 2, (*injector).delayDeletions},
 	{"slow_disk", 3, (*injector).slowDisk},
 	{"full_disk", 2, (*injector).fillDisk},
 	{"all_disks_full", 2, (*injector).fillAllDisks},
@@ -64,6 +69,8 @@ type injector struct {
 	// reversals end the faults. Each does nothing after its first call.
 	reversals []func()
 	isStopped bool
+	// isInLongOutage suspends the start and the end of faults.
+	isInLongOutage bool
 	// stalls select the packets to hold.
 	stalls []*stall
 	// activeSplit is nil unless a round is being split.
@@ -96,20 +103,40 @@ func (s *simulation) runFaultPhase() {
 	for len(f.enabled) == 0 {
 		f.enableFaultTypes()
 	}
-	s.Network.Filter = f.filterPacket
-	for s.Now() < s.scenario.faultPhaseDuration {
-		s.RunFor(s.DrawDuration(2 * s.scenario.meanFaultInterval))
-		f.injectFault(f.drawTarget())
+	s.Network.Filter, s.finalRetryProbability = f.filterPacket, 0.75
+	if s.scenario.hasBacklog {
+		f.runBacklog()
+	}
+	f.injectFaults(s.scenario.faultPhaseDuration)
+	if s.scenario.longOutageDuration > 0 {
+		f.runLongOutage()
+		f.injectFaults(s.DrawDuration(s.scenario.faultPhaseDuration))
 	}
 	s.RunFor(f.drawFaultDuration() / 2)
 
 	s.Tracef("phase: faults end")
-	f.isStopped, s.Network.Filter = true, nil
+	f.isStopped, s.Network.Filter, s.finalRetryProbability = true, nil, 0
 	for len(f.reversals) > 0 {
 		reverse := f.reversals[0]
 		f.reversals = f.reversals[1:]
 		reverse()
 	}
+}
+
+func (f *injector) injectFaults(duration time.Duration) {
+	for deadline := f.Now() + duration; f.Now() < deadline; {
+		f.RunFor(f.DrawDuration(2 * f.scenario.meanFaultInterval))
+		f.injectFault(f.drawTarget())
+	}
+}
+
+// runLongOutage prolongs every active fault by minutes.
+func (f *injector) runLongOutage() {
+	f.Tracef("phase: long outage")
+	f.oracle.Counters["long_outages"]++
+	f.isInLongOutage = true
+	f.RunFor(f.scenario.longOutageDuration)
+	f.isInLongOutage = false
 }
 
 func (f *injector) enableFaultTypes() {
@@ -123,7 +150,7 @@ func (f *injector) enableFaultTypes() {
 }
 
 func (f *injector) injectFault(node *world.Node) {
-	if !f.isStopped {
+	if !f.isStopped && !f.isInLongOutage {
 		fault := drawElement(f.Random, f.enabled...)
 		f.Tracef("fault: %s at %s", fault.name, node.ID)
 		f.oracle.Counters["drawn_"+fault.name]++
@@ -161,7 +188,13 @@ func (f *injector) scheduleReversalAfter(duration time.Duration, reverse func())
 		}
 	}
 	f.reversals = append(f.reversals, reverseOnce)
-	f.AfterFunc(duration, reverseOnce)
+	f.AfterFunc(duration, func() {
+		if f.isInLongOutage {
+			f.AfterFunc(f.scenario.longOutageDuration, reverseOnce)
+		} else {
+			reverseOnce()
+		}
+	})
 }
 
 func (f *injector) getProfile(kind env.Kind) *kindProfile {
@@ -188,6 +221,8 @@ func (f *injector) filterPacket(packet world.Packet) world.Action {
 	case f.activeSplit != nil && f.activeSplit.shouldHoldPacket(packet),
 		slices.ContainsFunc(f.stalls, func(active *stall) bool { return active.matchPacket(packet) }):
 		return world.Hold
+	case f.isInLongOutage:
+		return world.Deliver
 	case f.DrawBool(profile.dropProbability):
 		return world.Drop
 	case f.DrawBool(profile.delayProbability):

@@ -19,9 +19,9 @@ const (
 	// maxResumeTime and maxReadLag are the limits of promises 5 and 4.
 	maxResumeTime = 2 * time.Second
 	maxReadLag    = 3 * time.Second
-	// recoveryTimeout limits each wait for progress once the faults have ended. It is several
-	// times the longest timer on the path, the 10 s for which a slow disk stays excluded.
-	recoveryTimeout = 40 * time.Second
+	// baseRecoveryTimeout is several times the longest timer on the path, the 10 s for which a slow
+	// disk stays excluded.
+	baseRecoveryTimeout = 40 * time.Second
 	// settlingTime lets the delayed packets arrive, and the takeovers that they start time out.
 	settlingTime = maxResidualDelay + maxResumeTime
 	// liveReaderLag is the lag below which a reader has caught up after the faults.
@@ -61,7 +61,7 @@ func (s *simulation) waitUntil(timeout time.Duration, check func() error) {
 
 // waitForStreams is waitUntil for a check that must hold for all streams at once.
 func (s *simulation) waitForStreams(check func(*streamWorkload) error) {
-	s.waitUntil(recoveryTimeout, func() error {
+	s.waitUntil(s.recoveryTimeout, func() error {
 		for _, stream := range s.streams {
 			if err := check(stream); err != nil {
 				return fmt.Errorf("stream %q: %w", stream.Name, err)
@@ -74,9 +74,9 @@ func (s *simulation) waitForStreams(check func(*streamWorkload) error) {
 // awaitRecovery checks that every node, request, publisher and reader makes progress, and that
 // every segment returns to three copies.
 func (s *simulation) awaitRecovery() {
-	s.waitUntil(recoveryTimeout, s.checkNodes)
+	s.waitUntil(s.recoveryTimeout, s.checkNodes)
 	s.RunFor(settlingTime)
-	s.waitUntil(recoveryTimeout, s.checkNodes)
+	s.waitUntil(s.recoveryTimeout, s.checkNodes)
 	s.awaitNewChunks()
 	s.waitForStreams(s.checkPlacement)
 	for _, node := range s.Nodes {
@@ -96,7 +96,7 @@ func (s *simulation) awaitScrub(node *world.Node) {
 	}
 	for startedPassCount := 0; startedPassCount < 2 && needsScrub(); {
 		progress := node.GetGauge(progressGauge)
-		s.waitUntil(recoveryTimeout, func() error {
+		s.waitUntil(s.recoveryTimeout, func() error {
 			if node.GetGauge(progressGauge) == progress && needsScrub() {
 				return fmt.Errorf("node %s has a corrupt chunk, and its scrubber stays at progress %.2f", node.ID, progress)
 			}
@@ -191,7 +191,7 @@ func (s *simulation) checkNormalOperation() {
 	s.isStrict = true
 	hasOutage := s.DrawBool(0.5)
 	if hasOutage {
-		s.stopSite(s.drawClientNode().Site)
+		s.stopNodes(s.drawOutage())
 	}
 	for _, stream := range s.streams {
 		s.startReader(stream)
@@ -212,11 +212,11 @@ func (s *simulation) checkNormalOperation() {
 	}
 }
 
-func (s *simulation) stopSite(site string) {
-	for _, node := range s.listSiteNodes(site) {
+func (s *simulation) stopNodes(nodes []*world.Node) {
+	for _, node := range nodes {
 		s.crashNode(node)
 	}
-	s.stopReaders(func(r *reader) bool { return r.node.Site == site })
+	s.stopReaders(func(r *reader) bool { return slices.Contains(nodes, r.node) })
 }
 
 func (s *simulation) stopReaders(isSelected func(*reader) bool) {
@@ -246,7 +246,7 @@ func (s *simulation) endStreams() {
 func (s *simulation) auditStream(stream *streamWorkload) {
 	node, start, result := s.drawClientNode(), stream.GetRecord().StartOffset, errNoReply
 	s.readStream(node, stream.Stream, func(_ read.Snapshot, err error) { result = err })
-	s.RunUntil(recoveryTimeout, func() bool { return !errors.Is(result, errNoReply) })
+	s.RunUntil(s.recoveryTimeout, func() bool { return !errors.Is(result, errNoReply) })
 	switch {
 	case result == nil || protocol.GetCode(result) == protocol.CodeNotFound: // The oracle has found its cause.
 	case stream.GetRecord().StartOffset > start:
@@ -260,7 +260,7 @@ func (s *simulation) awaitCleanup() {
 	s.Tracef("phase: cleanup")
 	s.stopReaders(func(*reader) bool { return true })
 	start, sweepTimeout := s.Now(), s.computeSweepTimeout()
-	s.waitUntil(recoveryTimeout, func() error { return s.oracle.CheckCleanup(sweepTimeout <= recoveryTimeout) })
+	s.waitUntil(s.recoveryTimeout, func() error { return s.oracle.CheckCleanup(sweepTimeout <= s.recoveryTimeout) })
 	s.waitUntil(start+sweepTimeout-s.Now(), func() error { return s.oracle.CheckCleanup(true) })
 }
 

@@ -19,6 +19,8 @@ type publisher struct {
 	connection *connection
 	progressAt time.Duration
 	isStopped  bool
+	// backlogBytes remain to be produced as large chunks.
+	backlogBytes int
 }
 
 func (s *simulation) startPublisher(stream *streamWorkload) {
@@ -72,8 +74,12 @@ func (p *publisher) handleReply() {
 	case p.connection.isEnded:
 		p.isStopped = true
 	case err != nil:
-		p.isStopped = p.hasResumed && !protocol.GetCode(err).IsRetryable()
+		// An encoder that missed a final refusal, or was restarted, sends another Hello.
+		p.isStopped = p.hasResumed && !protocol.GetCode(err).IsRetryable() && !p.simulation.DrawBool(p.simulation.finalRetryProbability)
 		p.abandonConnection(err.Error())
+	case p.backlogBytes > 0:
+		p.produceBacklog()
+		p.connection.flush()
 	}
 }
 

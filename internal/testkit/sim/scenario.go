@@ -22,6 +22,7 @@ type scenario struct {
 	maxLinkLatency   time.Duration
 	maxAccessLatency time.Duration
 	maxSyncLatency   time.Duration
+	capacity         capacity
 
 	streamCount, maxReaderCount   int
 	chunkInterval                 time.Duration
@@ -42,6 +43,11 @@ type scenario struct {
 	burstProbability float64
 	// unreliableKindProbability and triggerKindProbability apply to each message type.
 	unreliableKindProbability, triggerKindProbability float64
+
+	// A backlog precedes the faults, and a long outage interrupts them. Both are rare, because they
+	// multiply the cost of a run.
+	hasBacklog         bool
+	longOutageDuration time.Duration
 }
 
 func drawElement[T any](random *rand.Rand, elements ...T) T {
@@ -51,7 +57,7 @@ func drawElement[T any](random *rand.Rand, elements ...T) T {
 func drawScenario(random *rand.Rand) scenario {
 	drawMilliseconds := func(values ...time.Duration) time.Duration { return drawElement(random, values...) * time.Millisecond }
 	siteCount := drawElement(random, 3, 3, 3, 4, 4, 5, 5, 5, 6, 7)
-	return scenario{
+	drawn := scenario{
 		siteCount:        siteCount,
 		regionCount:      drawElement(random, siteCount, siteCount, 1+random.IntN(siteCount)),
 		shardCount:       drawElement(random, 1, 1, 2, 3),
@@ -88,6 +94,22 @@ func drawScenario(random *rand.Rand) scenario {
 		unreliableKindProbability: drawElement(random, 0, 0.1, 0.3),
 		triggerKindProbability:    drawElement(random, 0, 0.1, 0.3),
 	}
+	switch rank := random.IntN(256); {
+	case rank == 0:
+		// The longest exceeds the default UnreachableTimeout. Few segments keep the minutes cheap.
+		drawn.longOutageDuration = drawElement[time.Duration](random, 2, 6, 12) * time.Minute
+		drawn.streamCount, drawn.chunkInterval, drawn.segmentChunkCount, drawn.maxSegmentAge = 1, 400*time.Millisecond, 1000, time.Minute
+	case rank <= 8:
+		drawn.hasBacklog, drawn.maxSegmentAge = true, time.Minute
+	}
+	if drawn.hasBacklog || random.IntN(8) == 0 {
+		drawn.capacity = capacity{
+			node: drawElement(random, 0, 100, 1000) * megabit,
+			link: drawElement(random, 0, 0, 100) * megabit,
+			disk: drawElement(random, 0, 400, 4000) * megabit,
+		}
+	}
+	return drawn
 }
 
 func (s scenario) buildClusterConfig(seed uint64, random *rand.Rand) ClusterConfig {
@@ -99,7 +121,9 @@ func (s scenario) buildClusterConfig(seed uint64, random *rand.Rand) ClusterConf
 		}
 	}
 	options := engine.DefaultOptions()
-	options.Ingest.MaxSegmentBytes = int64(s.segmentChunkCount * s.maxChunkBytes / 2)
+	if !s.hasBacklog {
+		options.Ingest.MaxSegmentBytes = int64(s.segmentChunkCount * s.maxChunkBytes / 2)
+	}
 	options.Ingest.MaxSegmentAge = s.maxSegmentAge
 	options.Repair = s.repair
 	return ClusterConfig{
@@ -107,7 +131,7 @@ func (s scenario) buildClusterConfig(seed uint64, random *rand.Rand) ClusterConf
 		Seed:           seed,
 		Map:            topology.NewMap(nodes, s.shardCount),
 		Options:        options,
-		EncodeMessages: random.IntN(16) == 0,
+		EncodeMessages: random.IntN(16) == 0 && !s.hasBacklog, // Encoding copies the payloads.
 		HasLinkEvents:  random.IntN(2) == 0,
 	}
 }

@@ -33,6 +33,11 @@ type simulation struct {
 	pendingCommandCount int
 	// isStrict is set while the time limits of promises 4 and 5 apply.
 	isStrict bool
+	// recoveryTimeout limits each wait for progress once the faults have ended.
+	recoveryTimeout time.Duration
+	largeChunkCount int
+	// finalRetryProbability is that of a publisher ignoring a final refusal. It is 0 after the faults.
+	finalRetryProbability float64
 }
 
 // streamWorkload holds the clients of one stream.
@@ -80,13 +85,14 @@ func recoverViolation(run func()) (err error) {
 
 func newSimulation(seed uint64, trace io.Writer) *simulation {
 	random := rand.New(rand.NewPCG(seed, 1))
-	s := &simulation{scenario: drawScenario(random)}
+	s := &simulation{scenario: drawScenario(random), recoveryTimeout: baseRecoveryTimeout}
 	config := s.scenario.buildClusterConfig(seed, random)
 	config.Trace = trace
 	s.Cluster = NewCluster(config)
 	s.Tracef("scenario: %+v", s.scenario)
 	for _, node := range s.Nodes {
 		s.drawLatencies(node)
+		s.drawBandwidths(node)
 	}
 	for index := range s.scenario.streamCount {
 		stream := &streamWorkload{Stream: s.oracle.GetStream(fmt.Sprintf("s%d", index))}

@@ -37,11 +37,13 @@ type Hello struct {
 	// committedEnd and endedEpoch are those of the stream when the node received the Hello.
 	committedEnd protocol.Offset
 	endedEpoch   protocol.Epoch
+	// wasRefused is set if any node had refused the session for good by then.
+	wasRefused bool
 }
 
 // ObserveHello must be called when a node receives a Hello.
 func (s *Stream) ObserveHello(claim Claim) *Hello {
-	return &Hello{stream: s, claim: claim, committedEnd: s.committedEnd, endedEpoch: s.endedEpoch}
+	return &Hello{stream: s, claim: claim, committedEnd: s.committedEnd, endedEpoch: s.endedEpoch, wasRefused: slices.Contains(s.refusedSessions, claim.Session)}
 }
 
 // CheckResume checks a Resume. The caller also passes its offset to CheckAck.
@@ -57,6 +59,9 @@ func (h *Hello) CheckResume(epoch protocol.Epoch, offset protocol.Offset) {
 	}
 	if h.claim.FirstTokenEpoch < h.endedEpoch {
 		s.failf(Fencing, "a session that was ended after epoch %d resumed at epoch %d", h.endedEpoch, epoch)
+	}
+	if h.wasRefused {
+		s.failf(Fencing, "a session that was refused for good resumed at epoch %d", epoch)
 	}
 	for _, other := range s.resumptions {
 		if other.epoch < epoch {
@@ -144,6 +149,9 @@ func (h *Hello) CheckRefusal(err error) {
 	}
 	if !isTransient(code) && !slices.ContainsFunc(h.stream.records.proposals, isCause) {
 		h.stream.failf(Resumption, "attempt %d was refused without cause: %v", h.claim.Attempt, err)
+	}
+	if code == protocol.CodeSessionReplaced || code == protocol.CodeStreamEnded {
+		h.stream.refusedSessions = append(h.stream.refusedSessions, h.claim.Session)
 	}
 }
 

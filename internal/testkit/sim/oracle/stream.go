@@ -28,6 +28,8 @@ type Stream struct {
 	acks []ack
 
 	resumptions []resumption
+	// refusedSessions were told session_replaced or stream_ended.
+	refusedSessions []record.SessionID
 	// endedEpoch is the highest epoch that resumed before a successful call to end the stream.
 	endedEpoch protocol.Epoch
 

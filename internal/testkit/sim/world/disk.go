@@ -18,7 +18,7 @@ const (
 )
 
 // Disk holds the synced data of a node across its boots.
-// The exported fields may be changed at any time, and survive restarts.
+// The exported fields may be changed at any time, and survive restarts unless stated.
 type Disk struct {
 	ChunkSyncLatency    time.Duration
 	RegisterSyncLatency time.Duration
@@ -35,7 +35,7 @@ type Disk struct {
 	// RefusalProbability is that of the same error for any append or chunk query, as when other
 	// streams fill the queues, or the process lacks file descriptors.
 	RefusalProbability float64
-	// RegisterReadRefusalProbability is the same for register reads.
+	// RegisterReadRefusalProbability is the same for register reads. A start resets it.
 	RegisterReadRefusalProbability float64
 	// MaxRefusalDelay and MaxDeletionDelay limit the time for which later requests overtake a
 	// refused append, and a deletion.
@@ -150,7 +150,7 @@ func (d *Disk) RestoreDeletedChunks() {
 
 // resetBootState forgets what a store keeps only in memory.
 func (d *Disk) resetBootState() {
-	d.hasFailed = false
+	d.hasFailed, d.RegisterReadRefusalProbability = false, 0
 	for _, chunks := range d.image.segments {
 		for index := range chunks {
 			chunks[index].isKnownCorrupt = false
