@@ -17,7 +17,7 @@ type StreamStatus struct {
 	Name  string      `json:"name"`
 	State StreamState `json:"state"`
 	Epoch Epoch       `json:"epoch"`
-	// Owner is the node that holds, or last held, the lease.
+	// Owner is the node that serves, or last served, a publisher.
 	Owner           string `json:"owner"`
 	StartOffset     Offset `json:"start_offset"`
 	CommittedOffset Offset `json:"committed_offset"`
@@ -33,7 +33,7 @@ type SegmentStatus struct {
 	StartOffset Offset `json:"start_offset"`
 	// EndOffset is the committed offset while the segment is open.
 	EndOffset Offset `json:"end_offset"`
-	// Owner is the node that wrote the segment.
+	// Owner is the node that served the publisher of the segment.
 	Owner      string   `json:"owner"`
 	Replicas   []string `json:"replicas"`
 	IsOpen     bool     `json:"open,omitempty"`

@@ -10,8 +10,8 @@ import (
 
 const (
 	// A page of a large tail is requested again with twice the timeout, up to maxPageTimeout, which
-	// allows 0.7 Mbit/s.
-	maxPageTimeout   = 24 * time.Second
+	// allows 1.4 Mbit/s.
+	maxPageTimeout   = 12 * time.Second
 	busyPollInterval = 200 * time.Millisecond
 )
 

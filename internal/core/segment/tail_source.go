@@ -12,36 +12,65 @@ import (
 const (
 	// TailPageBytes is the size of a ReadTailReply, which its last chunk may exceed.
 	TailPageBytes = 2 << 20
-	// maxTailReservations keeps the pages in flight from one replica far below the bound of a send
-	// queue, when a lost disk leaves all its streams with a large tail.
-	maxTailReservations = 4
+	// A lost disk leaves all its streams with a tail at once. maxReservedBytes bounds what their copies
+	// from one replica have in flight, to 2 s at 100 Mbit/s. A copy holds at most maxCopyBytes.
+	maxReservedBytes = 24 << 20
+	maxCopyBytes     = 3 * TailPageBytes
+	// maxUnreservedTailBytes covers a keyframe, so that an ordinary takeover never waits.
+	maxUnreservedTailBytes = 512 << 10
 	// tailReservationLifetime is how long a recovery that has died delays the next one.
 	tailReservationLifetime = 5 * time.Second
 	// maxRetainedBytes exceeds what an encoder may leave uncommitted. Only a tail copy reaches it.
 	maxRetainedBytes = 2 * replicaWindowBytes
 )
 
-// tailReservation lets one recovery at a time copy a large tail. It only avoids duplicate work; no
-// safety rule depends on it.
+// tailReservation admits the copy of a tail. It only paces work; no safety rule depends on it.
 type tailReservation struct {
+	// recoveryID is the only recovery that may copy a large tail. It is 0 for any other tail.
 	recoveryID uint64
+	byteCount  protocol.Offset
 	expiresAt  time.Duration
 }
 
 // IsTailReserved reports whether a takeover is copying a large tail of the segment from this replica.
 func (r *Replica) IsTailReserved(key record.SegmentKey) bool {
-	reservation, found := r.tailReservations[key]
-	return found && r.env.Now() < reservation.expiresAt && !r.isReleased(key)
+	reservation := r.tailReservations[key]
+	return reservation.recoveryID != 0 && !r.isObsoleteReservation(key, reservation)
 }
 
-func (r *Replica) reserveTail(key record.SegmentKey, recoveryID uint64) bool {
-	maps.DeleteFunc(r.tailReservations, func(key record.SegmentKey, _ tailReservation) bool { return !r.IsTailReserved(key) })
-	current, found := r.tailReservations[key]
-	if found && current.recoveryID != recoveryID || !found && len(r.tailReservations) >= maxTailReservations {
+func (r *Replica) isObsoleteReservation(key record.SegmentKey, reservation tailReservation) bool {
+	return r.env.Now() >= reservation.expiresAt || r.isReleased(key)
+}
+
+// reserveTail reports whether request may be served now.
+func (r *Replica) reserveTail(request *ReadTail) bool {
+	maps.DeleteFunc(r.tailReservations, r.isObsoleteReservation)
+	reservation, found := r.tailReservations[request.Key]
+	if !found {
+		reservation = tailReservation{recoveryID: request.RecoveryID, byteCount: min(request.End-request.From, maxCopyBytes)}
+	}
+	switch {
+	case reservation.recoveryID != request.RecoveryID:
+		return false
+	case reservation.byteCount <= maxUnreservedTailBytes:
+		return true
+	case !found && !r.hasRoomFor(reservation):
 		return false
 	}
-	r.tailReservations[key] = tailReservation{recoveryID, r.env.Now() + tailReservationLifetime}
+	reservation.expiresAt = r.env.Now() + tailReservationLifetime
+	r.tailReservations[request.Key] = reservation
 	return true
+}
+
+func (r *Replica) hasRoomFor(added tailReservation) bool {
+	byteCount := added.byteCount
+	if added.recoveryID != 0 {
+		byteCount += maxCopyBytes // Long copies leave room for the tail of a live encoder.
+	}
+	for _, reservation := range r.tailReservations {
+		byteCount += reservation.byteCount
+	}
+	return byteCount <= maxReservedBytes
 }
 
 func (r *Replica) handleReadTail(_ env.Sender, request *ReadTail, respond func(*ReadTailReply)) {
@@ -49,7 +78,7 @@ func (r *Replica) handleReadTail(_ env.Sender, request *ReadTail, respond func(*
 		respond(&ReadTailReply{IsSuperseded: true})
 		return
 	}
-	if request.RecoveryID != 0 && !r.reserveTail(request.Key, request.RecoveryID) {
+	if !r.reserveTail(request) {
 		respond(&ReadTailReply{IsBusy: true})
 		return
 	}

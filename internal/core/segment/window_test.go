@@ -56,16 +56,20 @@ func TestUnchosenSegmentRetainsBoundedChunks(t *testing.T) {
 func TestReplicaLimitsItsTailReservations(t *testing.T) {
 	s := openTestSegment()
 	replica := s.replicas["b/1"]
-	getKey := func(index int) record.SegmentKey {
-		return record.SegmentKey{Stream: string(rune('a' + index)), ID: s.descriptor.ID}
+	reserve := func(stream string, tailBytes protocol.Offset, recoveryID uint64) bool {
+		return replica.reserveTail(&ReadTail{Key: record.SegmentKey{Stream: stream, ID: s.descriptor.ID}, End: tailBytes, RecoveryID: recoveryID})
 	}
-	for index := range maxTailReservations {
-		require.True(t, replica.reserveTail(getKey(index), 1))
+	const largeTailBytes = 100 << 20
+	for _, stream := range []string{"first", "second", "third"} {
+		require.True(t, reserve(stream, largeTailBytes, 1))
 	}
-	require.False(t, replica.reserveTail(getKey(0), 2))
-	require.False(t, replica.reserveTail(getKey(maxTailReservations), 1))
-	replica.ReleaseSegment(getKey(0))
-	require.True(t, replica.reserveTail(getKey(maxTailReservations), 1))
+	require.False(t, reserve("first", largeTailBytes, 2))
+	require.False(t, reserve("fourth", largeTailBytes, 1))
+	require.True(t, reserve("backlog", maxCopyBytes, 0))
+	require.False(t, reserve("other-backlog", maxCopyBytes, 0))
+	require.True(t, reserve("keyframe", maxUnreservedTailBytes, 0))
+	replica.ReleaseSegment(record.SegmentKey{Stream: "first", ID: s.descriptor.ID})
+	require.True(t, reserve("other-backlog", maxCopyBytes, 0))
 	s.RunFor(tailReservationLifetime)
-	require.True(t, replica.reserveTail(getKey(1), 2))
+	require.True(t, reserve("second", largeTailBytes, 2))
 }

@@ -75,7 +75,7 @@ func (s *Server) handleMembershipChange(w http.ResponseWriter, r *http.Request) 
 		s.startChange(action, change, func(err error) { done(s.describeCluster(), err) })
 	})
 	if err != nil {
-		writeError(w, err)
+		writeError(w, explainChangeError(err))
 		return
 	}
 	s.Logger.Info("membership change recorded", "action", action, "targets", change.Targets, "nodes", change.Nodes, "client_address", r.RemoteAddr)

@@ -53,7 +53,7 @@ type Descriptor struct {
 	Archived bool `cbor:"7,keyasint,omitempty"`
 	// FlagsBefore counts the flagged chunks of the stream below Start, trimmed ones included.
 	FlagsBefore FlagCounts `cbor:"8,keyasint,omitempty"`
-	// Owner is the node that wrote the segment.
+	// Owner is the node that wrote the segment for an encoder. A tail that was only copied keeps its owner.
 	Owner topology.NodeID `cbor:"9,keyasint,omitempty"`
 	// ConfirmedAt, if not 0, is a time in Unix milliseconds that follows the seal according to the
 	// clocks of several sites. Retention by age counts from it. It is 0 in version 0.

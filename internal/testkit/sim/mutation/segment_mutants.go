@@ -74,8 +74,8 @@ var segmentMutants = []Mutant{
 	},
 	{
 		Name: "S4 end is the highest length", File: "core/segment/recovery.go", Test: "testkit/sim.TestBackToBackTakeoversKeepChunksAboveTheWatermark",
-		Original:    "reply.End > r.replies[donor].End",
-		Replacement: "reply.End < r.replies[donor].End",
+		Original:    "reply.End > r.replies[longestIndex].End",
+		Replacement: "reply.End < r.replies[longestIndex].End",
 	},
 	{
 		Name: "S4 copy the tail", File: "core/segment/recovery.go", Test: "testkit/sim.TestTailWithOneCopyGetsASecond",
@@ -188,7 +188,7 @@ var segmentMutants = []Mutant{
 		Replacement: "if false {",
 	},
 	{
-		Name: "S7 a failed register write is fatal", File: "core/lease/table.go", Test: "core/lease.TestAcceptorWithFailedStoreStopsVoting",
+		Name: "S7 a failed register write is fatal", File: "core/lease/table.go", Test: "core/lease.TestVoteWhoseSyncFailsIsNotSent",
 		Original:    "if t.recordError(err); t.err == nil {",
 		Replacement: "if true {",
 	},

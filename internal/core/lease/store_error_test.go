@@ -44,3 +44,12 @@ func TestCatchUpIsCompleteDespiteTransientReadErrors(t *testing.T) {
 		require.True(t, c.services[nodeA].table.hasDigest(formatShardPrefix(levelShard, 0), digest), "seed %d", seed)
 	}
 }
+
+func TestVoteWhoseSyncFailsIsNotSent(t *testing.T) {
+	c := newCluster(t, 3)
+	c.restrictLinks(proposerP, nodeA, nodeB)
+	require.Equal(t, Granted, c.runPrepare(proposerP, 1).Outcome) // Later reads are cached, and cannot fail.
+	c.GetNode(nodeA).Disk.Fail()
+	require.Equal(t, NoQuorum, c.runPrepare(proposerP, 2).Outcome)
+	require.Error(t, c.services[nodeA].GetStatus().StoreError)
+}
