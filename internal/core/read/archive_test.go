@@ -21,8 +21,9 @@ type singleChunkArchive struct {
 	chunk protocol.Chunk
 }
 
-func (a singleChunkArchive) Read(_ SegmentRange, _ int, done func([]protocol.Chunk, error)) {
+func (a singleChunkArchive) Read(_ SegmentRange, _ int, done func([]protocol.Chunk, error)) (cancel func()) {
 	a.env.Post(func() { done([]protocol.Chunk{a.chunk}, nil) })
+	return func() {}
 }
 
 func (a singleChunkArchive) ReadHeaders(_ SegmentRange, _ int, done func([]protocol.ChunkHeader, error)) {

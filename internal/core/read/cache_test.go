@@ -22,7 +22,7 @@ func newChunks(firstIndex, count int) (chunks []protocol.Chunk) {
 func TestCacheFindsEveryChunkOfOverlappingRuns(t *testing.T) {
 	for seed := range uint64(20) {
 		random := rand.New(rand.NewPCG(seed, 0))
-		cache, isCached := newChunkCache(1<<20, time.Second), map[int]bool{}
+		cache, isCached := newChunkCache(1<<20, 0, time.Second), map[int]bool{}
 		for range 30 {
 			firstIndex, count := random.IntN(60), 1+random.IntN(6)
 			cache.insertChunks("s", newChunks(firstIndex, count), 0)
@@ -39,13 +39,13 @@ func TestCacheFindsEveryChunkOfOverlappingRuns(t *testing.T) {
 			}
 		}
 		cache.evictRuns(time.Second)
-		require.Zero(t, cache.usedBytes)
+		require.Zero(t, cache.countBytes())
 		require.Empty(t, cache.runs)
 	}
 }
 
 func TestCacheEvictsTheOldestRunAtItsLimit(t *testing.T) {
-	cache := newChunkCache(2*(testChunkBytes+chunkOverheadBytes), time.Second)
+	cache := newChunkCache(2*(testChunkBytes+chunkOverheadBytes), 0, time.Second)
 	for _, stream := range []string{"first", "second", "third"} {
 		cache.insertChunks(stream, newChunks(0, 1), 0)
 	}

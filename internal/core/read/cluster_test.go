@@ -2,6 +2,8 @@ package read_test
 
 import (
 	"encoding/binary"
+	"flag"
+	"fmt"
 	"testing"
 	"time"
 
@@ -33,13 +35,19 @@ type cluster struct {
 }
 
 func startCluster(t *testing.T, nodesPerSite int) *cluster {
-	return startClusterWithOptions(t, nodesPerSite, func(*world.Node) engine.Options { return engine.DefaultOptions() })
+	return startClusterWithOptions(t, nodesPerSite, getDefaultOptions)
 }
 
 func startClusterWithOptions(t *testing.T, nodesPerSite int, newOptions func(*world.Node) engine.Options) *cluster {
 	t.Parallel()
+	return startSeededCluster(t, 1, nodesPerSite, newOptions)
+}
+
+func getDefaultOptions(*world.Node) engine.Options { return engine.DefaultOptions() }
+
+func startSeededCluster(t *testing.T, seed uint64, nodesPerSite int, newOptions func(*world.Node) engine.Options) *cluster {
 	c := &cluster{t: t, engines: map[topology.NodeID]*engine.Engine{}}
-	c.World = world.NewStopped(world.Config{Seed: 1, Map: world.NewMap(5, nodesPerSite, 2), EncodeMessages: true, OnStart: func(node *world.Node) {
+	c.World = world.NewStopped(world.Config{Seed: seed, Map: world.NewMap(5, nodesPerSite, 2), EncodeMessages: true, OnStart: func(node *world.Node) {
 		started, err := engine.New(node.Env, node.Chunks, node.Registers, newOptions(node))
 		require.NoError(t, err)
 		c.engines[node.ID] = started
@@ -172,7 +180,7 @@ func (p *publisher) generateChunk() {
 // stopGenerating returns in the event that acks the last chunk.
 func (p *publisher) stopGenerating() {
 	p.isGenerating = false
-	require.True(p.cluster.t, p.cluster.RunUntil(2*time.Second, func() bool { return p.acked == p.connection.nextOffset }))
+	require.True(p.cluster.t, p.cluster.RunUntil(2*time.Second, func() bool { return p.acked >= p.connection.nextOffset }))
 }
 
 func (p *publisher) endStream() {
@@ -206,15 +214,16 @@ type reader struct {
 	offset       protocol.Offset
 	receiveTimes map[protocol.Offset]time.Duration
 	err          error
+	isPrefix     bool
 }
 
 func (c *cluster) startReader(node topology.NodeID, from protocol.Offset, follow bool) *reader {
 	r := &reader{offset: from, receiveTimes: map[protocol.Offset]time.Duration{}}
 	service := c.engines[node].Egress
 	c.GetNode(node).Run(func() {
-		service.OpenRead(streamName, from, follow, func(end protocol.Offset, err error) {
-			r.err = err
-			c.continueReading(service, r, end)
+		service.OpenRead(streamName, from, follow, func(extent read.Extent, err error) {
+			r.err, r.isPrefix = err, extent.IsPrefix
+			c.continueReading(service, r, extent.End)
 		})
 	})
 	return r
@@ -222,6 +231,13 @@ func (c *cluster) startReader(node topology.NodeID, from protocol.Offset, follow
 
 func (c *cluster) continueReading(service *read.Service, r *reader, end protocol.Offset) {
 	if r.err != nil {
+		return
+	}
+	if r.isPrefix && r.offset == end {
+		service.ResolveEnd(streamName, r.offset, func(end protocol.Offset, err error) {
+			r.err, r.isPrefix = err, false
+			c.continueReading(service, r, end)
+		})
 		return
 	}
 	service.Read(streamName, r.offset, end, func(chunks []protocol.Chunk, err error) {
@@ -255,4 +271,16 @@ func (c *cluster) getMaxLag(p *publisher, r *reader) (maxLag time.Duration) {
 	}
 	c.t.Logf("maximum read lag: %v", maxLag)
 	return maxLag
+}
+
+var seedCount = flag.Uint64("seeds", 8, "number of seeds of each randomized test")
+
+func runSeeds(t *testing.T, nodesPerSite int, test func(*testing.T, *cluster)) {
+	t.Parallel()
+	for seed := range *seedCount {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			test(t, startSeededCluster(t, seed, nodesPerSite, getDefaultOptions))
+		})
+	}
 }

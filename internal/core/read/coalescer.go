@@ -27,3 +27,13 @@ func (c *coalescer[T]) startQuery() {
 		c.startQuery()
 	})
 }
+
+// failWaiting fails the callers that wait for the next query.
+func (c *coalescer[T]) failWaiting(err error) {
+	var zero T
+	callbacks := c.waiting
+	c.waiting = nil
+	for _, done := range callbacks {
+		done(zero, err)
+	}
+}

@@ -1,92 +1,114 @@
 package read
 
 import (
-	"errors"
+	"container/list"
 	"slices"
 	"time"
 
-	"github.com/covey-live/baton/internal/core/cluster/topology"
-	"github.com/covey-live/baton/internal/core/env"
-	"github.com/covey-live/baton/internal/core/lease/record"
 	"github.com/covey-live/baton/protocol"
 )
 
 const (
-	// maxFetchBytes limits the range of one fetch. A replica holds each reply in memory until it is sent.
-	maxFetchBytes = 1 << 20
-	// maxReadBytes lets a store return that whole range even if its first chunk starts before it.
-	maxReadBytes = maxFetchBytes + protocol.MaxPayloadBytes
-	// maxBatchChunks keeps the headers of tiny chunks, at 640 KiB, from exceeding the size of a message.
-	maxBatchChunks = 1 << 14
-	// maxBulkFetches bounds the replies in flight to a node at 32 MiB. Further fetches queue.
-	maxBulkFetches = 32
-	// minBulkFetches take targetFetchTime at 17 Mbit/s, and maxBulkFetches at 270 Mbit/s.
-	minBulkFetches  = 2
-	targetFetchTime = fetchTimeout / 4
 	// An urgent fetch fills a gap behind the live end of a stream, typically one or two chunks after
 	// a handoff. It never queues behind historical reads.
-	maxUrgentBytes   = 1 << 20
-	maxUrgentFetches = 128
-	// fetchTimeout only ends a fetch whose every source is silent; hedging covers a single one.
-	fetchTimeout = 4 * time.Second
+	maxUrgentBytes = 1 << 20
+	// initialChunkBytes, a keyframe at 6 Mbps, is the assumed chunk length of a stream not yet read.
+	initialChunkBytes = 256 << 10
+	// minArchiveFetchBytes keeps the latency of a request from dominating the time of an archive read.
+	minArchiveFetchBytes = 512 << 10
 )
 
-// SegmentRange is the offsets [From, End) of one segment. They must be committed in that segment.
-type SegmentRange struct {
-	Stream  string            `cbor:"1,keyasint"`
-	Segment record.Descriptor `cbor:"2,keyasint"`
-	From    protocol.Offset   `cbor:"3,keyasint"`
-	End     protocol.Offset   `cbor:"4,keyasint"`
+var errCanceled = protocol.Errorf(protocol.CodeUnavailable, "the read was canceled")
+
+// fetch brings one range into the cache, for all readers of this node.
+type fetch struct {
+	stream *stream
+	source SegmentRange
+	// next is the first offset that has not arrived. All waiters wait for it.
+	next    protocol.Offset
+	waiters []*fetchWait
+
+	isUrgent, mayUseRelay bool
+	chargedBytes          int
+	// queueElement is not nil while the fetch is in its limiter's queue.
+	queueElement *list.Element
+	startedAt    time.Duration
+	running      runningAttempt
 }
 
-// GetKey returns the key of the segment.
-func (r SegmentRange) GetKey() record.SegmentKey {
-	return record.SegmentKey{Stream: r.Stream, ID: r.Segment.ID}
+// fetchWait lets the owner of a request cancel the fetch that the request waits for.
+type fetchWait struct {
+	// fetch and done are nil except during a wait.
+	fetch      *fetch
+	done       func([]protocol.Chunk, error)
+	isCanceled bool
 }
 
-// limitLength returns the prefix of r that one fetch reads.
-func (r SegmentRange) limitLength() SegmentRange {
-	r.End = min(r.End, r.From+maxFetchBytes)
-	return r
-}
-
-// OnDamagedCopy registers observer for each read that finds this node's copy of a segment corrupt,
-// or shorter than its sealed end. The descriptor is the reader's, and may be open or obsolete.
-func (s *Service) OnDamagedCopy(observer func(stream string, segment record.Descriptor)) {
-	s.damageObservers = append(s.damageObservers, observer)
-}
-
-// FetchChunks returns a non-empty, verified prefix of source, starting with the chunk that contains
-// source.From. It asks the replicas, nearest first, and then the archive, and bypasses caches and
-// relays. The caller bounds its concurrent calls. The error has protocol.CodeUnavailable.
-func (s *Service) FetchChunks(source SegmentRange, done func([]protocol.Chunk, error)) {
-	runFetch(s, source, s.listFetchAttempts(source, false), done)
-}
-
-// loadChunks is FetchChunks for readers: concurrent calls share one fetch, whose result is cached.
-// The result may extend past source.End.
-func (st *stream) loadChunks(source SegmentRange, mayUseRelay bool, done func([]protocol.Chunk, error)) {
-	s := st.service
-	st.fetches[source.From] = append(st.fetches[source.From], done)
-	if len(st.fetches[source.From]) > 1 {
+// loadChunks calls done as soon as the chunk at source.From has arrived, with the chunks that came
+// with it. They may extend past source.End. If done gets no chunk and no error, the fetch has ended
+// early, and the caller tries again.
+func (w *fetchWait) loadChunks(st *stream, source SegmentRange, mayUseRelay bool, done func([]protocol.Chunk, error)) {
+	if w.isCanceled {
+		done(nil, errCanceled)
 		return
 	}
-	isUrgent := st.isUrgent(source)
-	listAttempts := func(source SegmentRange) []fetchAttempt { return s.listFetchAttempts(source, isUrgent) }
-	s.getLimiter(isUrgent).runTask(func(release func()) {
-		startedAt, attempts := s.env.Now(), listAttempts(source)
-		if mayUseRelay {
-			attempts = st.prependRelayAttempt(attempts, source, isUrgent)
+	if w.fetch, w.done = st.findFetch(source.From), done; w.fetch == nil {
+		isUrgent := st.isUrgent(source)
+		if !isUrgent {
+			source = source.shortenFetch(st.service.bulkFetches.getFetchBytes())
 		}
-		attempts = append(attempts, listRelocationAttempts(st, source, listAttempts)...)
-		runFetch(s, source, attempts, func(chunks []protocol.Chunk, err error) {
-			if !isUrgent && !s.hasNearbyReplica(source.Segment) {
-				s.adjustBulkLimit(s.env.Now() - startedAt)
-			}
-			release()
-			st.completeFetch(source.From, chunks, err)
-		})
-	})
+		w.fetch = st.addFetch(source, isUrgent, mayUseRelay)
+	}
+	w.fetch.waiters = append(w.fetch.waiters, w)
+}
+
+func (w *fetchWait) complete(chunks []protocol.Chunk, err error) {
+	done := w.done
+	w.fetch, w.done = nil, nil
+	done(chunks, err)
+}
+
+// cancel fails the current and all later waits, and stops a fetch that has no other waiter.
+func (w *fetchWait) cancel() {
+	w.isCanceled = true
+	f := w.fetch
+	if f == nil || !slices.Contains(f.waiters, w) {
+		return
+	}
+	if f.waiters = slices.DeleteFunc(f.waiters, func(other *fetchWait) bool { return other == w }); len(f.waiters) == 0 {
+		f.stop()
+	}
+	f.stream.env.Post(func() { w.complete(nil, errCanceled) })
+}
+
+// shortenFetch returns a prefix of r of about maxBytes.
+func (r SegmentRange) shortenFetch(maxBytes int) SegmentRange {
+	if len(r.Segment.Replicas) == 0 {
+		maxBytes = max(maxBytes, minArchiveFetchBytes)
+	}
+	return r.limitLength(maxBytes)
+}
+
+func (st *stream) findFetch(next protocol.Offset) *fetch {
+	if index := slices.IndexFunc(st.fetches, func(f *fetch) bool { return f.next == next }); index >= 0 {
+		return st.fetches[index]
+	}
+	return nil
+}
+
+// addFetch fetches source up to the first offset that is cached or that another fetch brings.
+func (st *stream) addFetch(source SegmentRange, isUrgent, mayUseRelay bool) *fetch {
+	source.End = st.service.fetchedChunks.findGapEnd(st.name, source.From, source.End)
+	for _, other := range st.fetches {
+		if other.next > source.From {
+			source.End = min(source.End, other.next)
+		}
+	}
+	f := &fetch{stream: st, source: source.limitLength(maxFetchBytes), next: source.From, isUrgent: isUrgent, mayUseRelay: mayUseRelay}
+	f.chargedBytes = max(int(f.source.End-f.source.From), st.chunkBytes, minFetchBytes)
+	st.fetches = append(st.fetches, f)
+	st.service.getLimiter(isUrgent).addFetch(f)
+	return f
 }
 
 func (st *stream) isUrgent(source SegmentRange) bool {
@@ -100,133 +122,76 @@ func (s *Service) getLimiter(isUrgent bool) *limiter {
 	return &s.bulkFetches
 }
 
-// adjustBulkLimit keeps the median duration of wide-area fetches at targetFetchTime or below. Replies
-// that queue for longer are hedged and then time out, and their duplicates keep the link saturated.
-func (s *Service) adjustBulkLimit(fetchTime time.Duration) {
-	if slots := &s.bulkFetches; fetchTime <= targetFetchTime {
-		slots.slotCount = min(slots.slotCount+1, maxBulkFetches)
-	} else if !slots.hasFreeSlot() {
-		slots.slotCount = max(slots.slotCount-1, minBulkFetches)
+func (f *fetch) start() {
+	st, s, mode := f.stream, f.stream.service, streamedFetch
+	if f.isUrgent {
+		mode = urgentFetch
 	}
+	listAttempts := func(source SegmentRange) []fetchAttempt { return s.listFetchAttempts(source, mode) }
+	attempts := listAttempts(f.source)
+	if f.mayUseRelay {
+		attempts = st.prependRelayAttempt(attempts, f.source, mode)
+	}
+	f.startedAt = s.env.Now()
+	f.running = runFetch(s, f.source, append(attempts, listRelocationAttempts(st, f.source, listAttempts)...), f.handlePiece)
 }
 
-func (st *stream) completeFetch(from protocol.Offset, chunks []protocol.Chunk, err error) {
-	if err == nil {
-		st.service.fetchedChunks.insertChunks(st.name, chunks, st.env.Now())
-	}
-	callbacks := st.fetches[from]
-	delete(st.fetches, from)
-	for _, done := range callbacks {
-		done(chunks, err)
-	}
-}
-
-func runFetch[T any](s *Service, source SegmentRange, attempts []attempt[[]T], done func([]T, error)) {
-	s.env.Metrics.Add(fetchesCounter, 1)
-	runHedged(s.env, attempts, func(result []T, isFinal bool) {
-		if isFinal && len(result) > 0 {
-			done(result, nil)
-			return
+func (f *fetch) handlePiece(received piece, err error) {
+	st, s := f.stream, f.stream.service
+	if received.rest != nil {
+		f.running, received.rest.onPiece = received.rest, f.handlePiece
+	} else {
+		if !f.isUrgent && !s.hasNearbyReplica(f.source.Segment) {
+			s.bulkFetches.adjustWindow(f.chargedBytes, s.env.Now()-f.startedAt)
 		}
-		s.env.Metrics.Add(failedFetchesCounter, 1)
-		done(nil, protocol.Errorf(protocol.CodeUnavailable, "no copy of offset %d of segment %s is readable: replicas=%v, archived=%t",
-			source.From, source.GetKey(), s.sortReplicas(source.Segment), source.Segment.Archived))
-	})
+		f.stop()
+	}
+	if len(received.chunks) > 0 {
+		st.deliverChunks(received.chunks, append(slices.Clone(st.fetches), f))
+	}
+	if received.rest == nil {
+		f.releaseWaiters(err)
+	}
 }
 
-type fetchAttempt = attempt[[]protocol.Chunk]
-
-func (s *Service) listFetchAttempts(source SegmentRange, isUrgent bool) []fetchAttempt {
-	nodes := s.sortReplicas(source.Segment)
-	// A gap in the live chunks often means that the writer has failed, which heartbeats show later.
-	if isUrgent && len(nodes) > 1 && nodes[0] == source.Segment.Replicas[0].Node && !s.isNearby(nodes[0]) {
-		nodes[0], nodes[1] = nodes[1], nodes[0]
-	}
-	var attempts []fetchAttempt
-	for _, node := range nodes {
-		attempts = append(attempts, s.newFetchAttempt(node, fetchRequest{Source: source}, isUrgent))
-	}
-	if archive := s.dependencies.Archive; archive != nil && source.Segment.Archived {
-		attempts = append(attempts, fetchAttempt{fetchTimeout, func(done func([]protocol.Chunk, bool)) {
-			archive.Read(source.limitLength(), maxReadBytes, func(chunks []protocol.Chunk, err error) { done(chunks, err == nil && len(chunks) > 0) })
-		}})
-	}
-	return attempts
-}
-
-func (st *stream) prependRelayAttempt(direct []fetchAttempt, source SegmentRange, isUrgent bool) []fetchAttempt {
-	s := st.service
-	relay, found := st.findRelay()
-	if !found || len(direct) == 0 || s.hasNearbyReplica(source.Segment) {
-		return direct
-	}
-	relayed := s.newFetchAttempt(relay, fetchRequest{Source: source, IsForRelay: true}, isUrgent)
-	relayed.hedgeDelay += direct[0].hedgeDelay
-	return append([]fetchAttempt{relayed}, direct...)
-}
-
-func (s *Service) newFetchAttempt(node topology.NodeID, request fetchRequest, isUrgent bool) fetchAttempt {
-	var message env.Message = &request
-	if isUrgent {
-		message = (*urgentFetchRequest)(&request)
-	}
-	return fetchAttempt{s.getHedgeDelay(node, isUrgent), func(done func([]protocol.Chunk, bool)) {
-		env.Call(s.env.Router, node, message, fetchTimeout, func(_ env.Sender, reply chunkReply, err error) {
-			if err != nil {
-				done(nil, false)
-				return
+// deliverChunks advances each of fetches whose next offset is in chunks. The chunk on the boundary
+// of two ranges advances both.
+func (st *stream) deliverChunks(chunks []protocol.Chunk, fetches []*fetch) {
+	start, end := chunks[0].Offset, getEnd(chunks)
+	st.chunkBytes = int(end-start) / len(chunks)
+	st.service.fetchedChunks.insertChunks(st.name, chunks, st.env.Now())
+	var waiters []*fetchWait
+	for _, f := range fetches {
+		if start <= f.next && f.next < end {
+			waiters, f.waiters, f.next = append(waiters, f.waiters...), nil, end
+			if end >= f.source.End {
+				f.stop()
 			}
-			done(reply.getChunks(), len(reply.getChunks()) > 0)
-		})
-	}}
-}
-
-func (s *Service) serveUrgentFetch(from env.Sender, request *urgentFetchRequest, respond func(*urgentFetchReply)) {
-	s.serveFetch(from, (*fetchRequest)(request), func(reply *fetchReply) { respond(&urgentFetchReply{reply.chunkList}) })
-}
-
-func (s *Service) serveFetch(_ env.Sender, request *fetchRequest, respond func(*fetchReply)) {
-	source := request.Source
-	sendChunks := func(chunks []protocol.Chunk, _ error) {
-		respond(&fetchReply{chunkList{sliceChunks(chunks, source.From, source.End)}})
-	}
-	if !request.IsForRelay {
-		s.readLocalCopy(source, sendChunks)
-		return
-	}
-	runRequest(s, source.Stream, sendChunks, func(st *stream, done func([]protocol.Chunk, error)) {
-		if chunks := st.findCachedChunks(source.From, source.End); len(chunks) > 0 || !st.canRelay(source) {
-			done(chunks, nil)
-			return
 		}
-		st.loadChunks(source, false, done)
-	})
+	}
+	for _, waiter := range waiters {
+		waiter.complete(chunks, nil)
+	}
 }
 
-// canRelay reports that a fetch of source would not wait for a slot. The requesting node holds one of
-// its own, so busy nodes that queued each other's requests would deadlock.
-func (st *stream) canRelay(source SegmentRange) bool {
-	slots := st.service.getLimiter(st.isUrgent(source))
-	return len(slots.queue) == 0 && (slots.hasFreeSlot() || len(st.fetches[source.From]) > 0)
+func (f *fetch) releaseWaiters(err error) {
+	waiters := f.waiters
+	f.waiters = nil
+	for _, waiter := range waiters {
+		waiter.complete(nil, err)
+	}
 }
 
-func (s *Service) readLocalCopy(source SegmentRange, done func([]protocol.Chunk, error)) {
-	s.dependencies.Chunks.Read(source.GetKey(), source.From, source.limitLength().End, maxReadBytes, func(chunks []protocol.Chunk, err error) {
-		s.reportDamage(source, err)
-		// The clone keeps a cache from retaining the chunks that are cut off.
-		done(slices.Clone(sliceChunks(chunks, source.From, source.End)), err)
-	})
-}
-
-// reportDamage notifies the observers if err shows that the local copy needs repair.
-// The copy of an open segment may lag without being damaged.
-func (s *Service) reportDamage(source SegmentRange, err error) {
-	isShort := errors.Is(err, env.ErrNotStored) && source.Segment.End != 0
-	if !isShort && !errors.Is(err, env.ErrCorrupt) {
+// stop may be called more than once.
+func (f *fetch) stop() {
+	st := f.stream
+	index := slices.Index(st.fetches, f)
+	if index < 0 {
 		return
 	}
-	s.env.Metrics.Add(damagedCopiesCounter, 1)
-	for _, observer := range s.damageObservers {
-		observer(source.Stream, source.Segment)
+	st.fetches = slices.Delete(st.fetches, index, index+1)
+	if f.running != nil {
+		f.running.cancel()
 	}
+	st.service.getLimiter(f.isUrgent).removeFetch(f)
 }

@@ -165,7 +165,10 @@ func TestFollowersReplaceAFailedUpstream(t *testing.T) {
 }
 
 func TestFollowersSurviveLostAndReorderedMessages(t *testing.T) {
-	c := startCluster(t, 2)
+	runSeeds(t, 2, followWithMessageLoss)
+}
+
+func followWithMessageLoss(t *testing.T, c *cluster) {
 	p := c.startPublisher("a/1", streamName)
 	readers := c.startFollowers(p, c.listNodes()...)
 	c.Network.Filter = func(packet world.Packet) world.Action {

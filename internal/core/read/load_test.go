@@ -2,39 +2,79 @@ package read_test
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/covey-live/baton/internal/core/cluster/topology"
-	"github.com/covey-live/baton/internal/core/env"
-	"github.com/covey-live/baton/internal/testkit/sim/world"
 	"github.com/covey-live/baton/protocol"
 )
 
-// readBurst is a set of reads that start together, and are repeated until they succeed.
+// maxChunkInterval is the longest that a read with a reachable copy may wait for a chunk.
+const maxChunkInterval = 3 * time.Second
+
+// readBurst is a set of readers, each of which retries until it has its whole range.
 type readBurst struct {
 	*cluster
-	pendingCount int
+	pendingCount, errorCount int
+	maxInterval              time.Duration
+	// bytesPerSecond, if not 0, is the rate at which each reader takes chunks.
+	bytesPerSecond int
 }
 
 func (b *readBurst) startRead(node topology.NodeID, stream string, from, end protocol.Offset) {
 	b.pendingCount++
-	b.GetNode(node).Run(func() {
-		b.engines[node].Egress.ReadPart(stream, from, end, func(_ []protocol.Chunk, err error) {
-			if b.pendingCount--; err != nil {
-				b.startRead(node, stream, from, end)
-			}
-		})
-	})
+	waitingSince := b.Now()
+	var readNext func()
+	handleChunks := func(chunks []protocol.Chunk, err error) {
+		if err != nil {
+			b.errorCount++
+			readNext()
+			return
+		}
+		for _, chunk := range chunks {
+			require.True(b.t, chunk.Offset <= from && from < chunk.End())
+			from = chunk.End()
+		}
+		var delay time.Duration
+		if b.bytesPerSecond > 0 {
+			delay = time.Duration(protocol.CountPayloadBytes(chunks)) * time.Second / time.Duration(b.bytesPerSecond)
+		}
+		b.maxInterval, waitingSince = max(b.maxInterval, b.Now()-waitingSince), b.Now()+delay
+		if from < end {
+			b.AfterFunc(delay, readNext)
+		} else {
+			b.pendingCount--
+		}
+	}
+	readNext = func() { b.GetNode(node).Run(func() { b.engines[node].Egress.Read(stream, from, end, handleChunks) }) }
+	readNext()
 }
 
 func (b *readBurst) measureDuration() time.Duration {
 	startedAt := b.Now()
-	b.RunUntil(time.Minute, func() bool { return b.pendingCount == 0 })
-	b.t.Logf("duration=%v, pending_count=%d, hedge_count=%d", b.Now()-startedAt, b.pendingCount, b.ListCounters()["baton_read_hedges_total"])
+	b.RunUntil(2*time.Minute, func() bool { return b.pendingCount == 0 })
+	b.t.Logf("duration=%v, max_interval=%v, error_count=%d, hedge_count=%d", b.Now()-startedAt, b.maxInterval, b.errorCount, b.ListCounters()["baton_read_hedges_total"])
+	require.Zero(b.t, b.pendingCount)
 	return b.Now() - startedAt
+}
+
+var zeroPayload = make([]byte, protocol.MaxPayloadBytes)
+
+// recordChunks publishes chunks of the given lengths through a/1, and ends the stream.
+func (c *cluster) recordChunks(stream string, lengths []int) *publisher {
+	p := c.startPublisher("a/1", stream)
+	for current := p.connection; len(lengths) > 0; p.stopGenerating() {
+		for limit := current.nextOffset + 1<<20; len(lengths) > 0 && current.nextOffset < limit; lengths = lengths[1:] {
+			chunk := protocol.NewChunk(current.nextOffset, zeroPayload[:lengths[0]])
+			current.nextOffset = chunk.End()
+			current.node.Run(func() { current.owner.Write(chunk) })
+		}
+	}
+	p.endStream()
+	return p
 }
 
 func TestBusyNodesThatRelayForEachOtherDoNotDeadlock(t *testing.T) {
@@ -54,32 +94,51 @@ func TestBusyNodesThatRelayForEachOtherDoNotDeadlock(t *testing.T) {
 }
 
 func TestSaturatedLinkCarriesFewDuplicateReplies(t *testing.T) {
-	const partBytes, partCount = 1000 * chunkBytes, 150
-	const byteTransferTime = 80 * time.Nanosecond // 100 Mbit/s
+	const rangeBytes, readerCount = 1_000_000, 150
+	const linkBytesPerSecond = 100_000_000 / 8
 	c := startCluster(t, 1)
-	p := c.startPublisher("a/1", streamName)
-	payload := make([]byte, partBytes/20)
-	for current := p.connection; p.acked < partCount*partBytes; p.stopGenerating() {
-		for range 20 {
-			chunk := protocol.NewChunk(current.nextOffset, payload)
-			current.nextOffset = chunk.End()
-			current.node.Run(func() { current.owner.Write(chunk) })
-		}
-	}
-	p.endStream()
-	var idleAt time.Duration
-	c.Network.Filter = func(packet world.Packet) world.Action {
-		message, hasPayload := packet.Message.(env.PayloadMessage)
-		if !hasPayload || packet.To != "e/1" {
-			return world.Deliver
-		}
-		idleAt = max(idleAt, c.Now()) + time.Duration(message.CountPayloadBytes())*byteTransferTime
-		c.AfterFunc(idleAt-c.Now(), func() { c.Network.Release(func(held world.Packet) bool { return held == packet }) })
-		return world.Hold
-	}
+	c.recordChunks(streamName, slices.Repeat([]int{rangeBytes / 20}, 20*readerCount))
+	c.GetNode("e/1").ReceiveBandwidth.BytesPerSecond = linkBytesPerSecond
 	burst := readBurst{cluster: c}
-	for index := range protocol.Offset(partCount) {
-		burst.startRead("e/1", streamName, index*partBytes, (index+1)*partBytes)
+	for index := range protocol.Offset(readerCount) {
+		burst.startRead("e/1", streamName, index*rangeBytes, (index+1)*rangeBytes)
 	}
-	require.InEpsilon(t, partCount*partBytes*byteTransferTime, burst.measureDuration(), 0.5)
+	require.InEpsilon(t, readerCount*rangeBytes*time.Second/linkBytesPerSecond, burst.measureDuration(), 0.25)
+	require.Less(t, burst.maxInterval, maxChunkInterval)
+}
+
+func TestEveryColdReadAdvancesOnSaturatedDisks(t *testing.T) {
+	for _, readerNodeCount := range []int{1, 8} {
+		t.Run(fmt.Sprint(readerNodeCount), func(t *testing.T) {
+			const rangeBytes, readerCount, diskBytesPerSecond = 1 << 20, 200, 12 << 20
+			c := startCluster(t, 4)
+			c.recordChunks(streamName, slices.Repeat([]int{rangeBytes / 128}, 128*readerCount))
+			for _, node := range c.Nodes {
+				node.Disk.ReadBandwidth.BytesPerSecond = diskBytesPerSecond
+			}
+			burst, nodes := readBurst{cluster: c}, append(c.listSiteNodes("e"), c.listSiteNodes("d")...)
+			for index := range protocol.Offset(readerCount) {
+				burst.startRead(nodes[int(index)%readerNodeCount], streamName, index*rangeBytes, (index+1)*rangeBytes)
+			}
+			require.Less(t, burst.measureDuration(), readerCount*rangeBytes*time.Second/diskBytesPerSecond*5/4)
+			require.Less(t, burst.maxInterval, maxChunkInterval)
+			require.Zero(t, burst.errorCount)
+		})
+	}
+}
+
+func TestReadAheadServesFastAndSlowReadersWithoutWaste(t *testing.T) {
+	const fastBytes, slowBytes, slowReaderCount = 200 << 20, 4 << 20, 20
+	c := startCluster(t, 1)
+	c.recordChunks(streamName, slices.Repeat([]int{32 << 10}, (fastBytes+slowReaderCount*slowBytes)/(32<<10)))
+	bytesBySite := c.countWideAreaBytes()
+	fast, slow := readBurst{cluster: c}, readBurst{cluster: c, bytesPerSecond: 750_000}
+	for index := range protocol.Offset(slowReaderCount) {
+		slow.startRead("e/1", streamName, fastBytes+index*slowBytes, fastBytes+(index+1)*slowBytes)
+	}
+	c.RunFor(time.Second)
+	fast.startRead("e/1", streamName, 0, fastBytes)
+	require.Less(t, fast.measureDuration(), 14*2*maxLatency)
+	slow.measureDuration()
+	require.InEpsilon(t, fastBytes+slowReaderCount*slowBytes, bytesBySite["e"], 0.1)
 }

@@ -29,21 +29,23 @@ type marksAttempt = attempt[[]protocol.ChunkHeader]
 func (s *Service) listMarksAttempts(source SegmentRange) []marksAttempt {
 	var attempts []marksAttempt
 	for _, node := range s.sortReplicas(source.Segment) {
-		attempts = append(attempts, marksAttempt{s.getHedgeDelay(node, false), func(done func([]protocol.ChunkHeader, bool)) {
+		attempts = append(attempts, marksAttempt{"replica " + string(node), s.getHedgeDelay(node, false), func(done func([]protocol.ChunkHeader, error)) runningAttempt {
 			env.Call(s.env.Router, node, &marksRequest{Source: source}, fetchTimeout, func(_ env.Sender, reply *marksReply, err error) {
 				if err != nil {
-					done(nil, false)
+					done(nil, err)
 					return
 				}
-				done(reply.marks, len(reply.marks) > 0)
+				done(reply.marks, checkNotEmpty(reply.marks, nil))
 			})
+			return nil
 		}})
 	}
 	if archive := s.dependencies.Archive; archive != nil && source.Segment.Archived {
-		attempts = append(attempts, marksAttempt{fetchTimeout, func(done func([]protocol.ChunkHeader, bool)) {
+		attempts = append(attempts, marksAttempt{"archive", fetchTimeout, func(done func([]protocol.ChunkHeader, error)) runningAttempt {
 			archive.ReadHeaders(source, maxScannedHeaders, func(headers []protocol.ChunkHeader, err error) {
-				done(SelectMarks(headers), err == nil && len(headers) > 0)
+				done(SelectMarks(headers), checkNotEmpty(headers, err))
 			})
+			return nil
 		}})
 	}
 	return attempts

@@ -40,9 +40,26 @@ const pushHeaderBytes = 25
 type fetchRequest struct {
 	Source     SegmentRange `cbor:"1,keyasint"`
 	IsForRelay bool         `cbor:"2,keyasint,omitempty"`
+	// TransferID, if not 0, lets the node send pieces ahead of the reply, which is the last piece.
+	TransferID uint64 `cbor:"3,keyasint,omitempty"`
 }
 
 type fetchReply struct{ chunkList }
+
+// fetchPiece carries the next chunks of a transfer or, without chunks, the cause of its failure.
+// Its encoding is the transfer ID (8 bytes, big-endian), the failure (1), and the chunks.
+type fetchPiece struct {
+	transferID uint64
+	failure    fetchFailure
+	chunkList
+}
+
+const pieceHeaderBytes = 9
+
+// cancelFetch ends a transfer whose requester no longer needs it.
+type cancelFetch struct {
+	TransferID uint64 `cbor:"1,keyasint"`
+}
 
 // urgentFetchRequest is a fetchRequest that is answered on the lane of live chunks.
 type urgentFetchRequest fetchRequest
@@ -99,6 +116,8 @@ func (*committedOffsetRequest) Route() env.Route { return newRoute(109, env.Lane
 func (*committedOffsetReply) Route() env.Route   { return newRoute(110, env.LaneControl) }
 func (*listRequest) Route() env.Route            { return newRoute(111, env.LaneControl) }
 func (*listReply) Route() env.Route              { return newRoute(112, env.LaneControl) }
+func (*fetchPiece) Route() env.Route             { return newRoute(113, env.LaneBulk) }
+func (*cancelFetch) Route() env.Route            { return newRoute(114, env.LaneControl) }
 
 // chunkList is encoded as a concatenation of chunks. Decoding verifies their checksums and that
 // they are contiguous.
@@ -143,6 +162,18 @@ func (p *push) Decode(data []byte) error {
 	p.watermark = protocol.Offset(binary.BigEndian.Uint64(data[16:]))
 	p.key.Stream = string(data[pushHeaderBytes:nameEnd])
 	return p.chunkList.Decode(data[nameEnd:])
+}
+
+func (p *fetchPiece) AppendEncoding(buffer []byte) []byte {
+	return p.chunkList.AppendEncoding(append(binary.BigEndian.AppendUint64(buffer, p.transferID), byte(p.failure)))
+}
+
+func (p *fetchPiece) Decode(data []byte) error {
+	if len(data) < pieceHeaderBytes {
+		return fmt.Errorf("piece of %d bytes ends within its header", len(data))
+	}
+	p.transferID, p.failure = binary.BigEndian.Uint64(data), fetchFailure(data[pieceHeaderBytes-1])
+	return p.chunkList.Decode(data[pieceHeaderBytes:])
 }
 
 func (r *marksReply) AppendEncoding(buffer []byte) []byte {

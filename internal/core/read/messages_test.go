@@ -15,8 +15,9 @@ func FuzzDecodeBinaryMessages(f *testing.F) {
 	f.Add((&push{record.SegmentKey{Stream: "news", ID: record.SegmentID{Epoch: 2, Version: 1}}, 50, chunks}).AppendEncoding(nil))
 	f.Add(chunks.AppendEncoding(nil))
 	f.Add((&marksReply{[]protocol.ChunkHeader{chunks.chunks[0].ChunkHeader}}).AppendEncoding(nil))
+	f.Add((&fetchPiece{7, failureCorrupt, chunks}).AppendEncoding(nil))
 	f.Fuzz(func(t *testing.T, data []byte) {
-		for _, message := range []env.BinaryMessage{&push{}, &fetchReply{}, &marksReply{}} {
+		for _, message := range []env.BinaryMessage{&push{}, &fetchReply{}, &fetchPiece{}, &marksReply{}} {
 			if message.Decode(data) == nil {
 				require.Equal(t, string(data), string(message.AppendEncoding(nil)))
 			}

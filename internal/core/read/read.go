@@ -18,49 +18,22 @@ const (
 	descriptorPageSize = 128
 )
 
-// OpenRead checks that a read can start at from, and returns the end to pass to Read: NoEnd with
-// follow, and otherwise a committed offset that includes everything acked before the call.
-func (s *Service) OpenRead(name string, from protocol.Offset, follow bool, done func(end protocol.Offset, err error)) {
-	if follow {
-		runRequest(s, name, done, func(st *stream, done func(protocol.Offset, error)) { st.openFollowingRead(from, done) })
-		return
-	}
-	s.ResolveSnapshot(name, func(snapshot Snapshot, err error) {
-		if err == nil {
-			err = checkOffset(name, snapshot.Record, from)
-		}
-		if err == nil && from > snapshot.CommittedOffset {
-			err = newBadOffsetError(name, from, snapshot.CommittedOffset)
-		}
-		done(snapshot.CommittedOffset, err)
-	})
-}
-
-func (st *stream) openFollowingRead(from protocol.Offset, done func(protocol.Offset, error)) {
-	if st.isReceiving() && checkOffset(st.name, st.record, from) == nil {
-		done(NoEnd, nil)
-		return
-	}
-	st.recordQueries.requestResult(func(chosen record.Record, err error) {
-		if err == nil {
-			err = checkOffset(st.name, chosen, from)
-		}
-		done(NoEnd, err)
-	})
-}
-
 // Read returns contiguous committed chunks below end, starting with the one that contains from.
 // The caller must not modify the slice. The error is io.EOF at end, or at the end of an ended
 // stream. With NoEnd, Read returns no chunks and no error if none is committed within PollTimeout.
 //
-// A reader has no state on the node between calls, so a slow or abandoned one costs nothing.
-func (s *Service) Read(name string, from, end protocol.Offset, done func([]protocol.Chunk, error)) {
+// Between calls a reader has only a read-ahead window, which expires. cancel drops the fetch that
+// the read waits for; done is still called.
+func (s *Service) Read(name string, from, end protocol.Offset, done func([]protocol.Chunk, error)) (cancel func()) {
+	r := &read{from: from, end: end, pollDeadline: s.env.Now() + PollTimeout}
 	runRequest(s, name, done, func(st *stream, done func([]protocol.Chunk, error)) {
 		if end == NoEnd && st.follower != nil {
 			st.follower.neededAt = s.env.Now()
 		}
-		(&read{stream: st, from: from, end: end, pollDeadline: s.env.Now() + PollTimeout, done: done}).advance()
+		r.stream, r.done = st, done
+		r.advance()
 	})
+	return r.wait.cancel
 }
 
 // read is one call of Service.Read.
@@ -69,6 +42,7 @@ type read struct {
 	from, end    protocol.Offset
 	pollDeadline time.Duration
 	done         func([]protocol.Chunk, error)
+	wait         fetchWait
 
 	// hasResolvedRecord reports that the stream's record was resolved after the call.
 	hasResolvedRecord bool
@@ -93,6 +67,7 @@ func (r *read) advance() {
 	case finalError != nil:
 		r.done(nil, finalError)
 	default:
+		st.refreshRecord()
 		r.findChunks()
 	}
 }
@@ -101,7 +76,7 @@ func (r *read) findChunks() {
 	st := r.stream
 	switch chunks := st.findCachedChunks(r.from, r.end); {
 	case len(chunks) > 0:
-		r.done(chunks, nil)
+		r.returnChunks(chunks)
 	case r.from < st.watermark:
 		r.locateSegment()
 	case r.end != NoEnd:
@@ -155,24 +130,43 @@ func (r *read) locateSegment() {
 			r.startFetch(source)
 			return
 		}
-		r.handleFetch(nil, protocol.Errorf(protocol.CodeUnavailable, "no segment of stream %q contains offset %d", st.name, r.from))
+		r.handleFetch(nil, protocol.Errorf(protocol.CodeUnavailable, "no segment of stream %q contains offset %d", st.name, r.from), true)
 	})
 }
 
 func (r *read) startFetch(source SegmentRange) {
-	r.stream.loadChunks(source, true, r.handleFetch)
-	r.stream.prefetchSegments(source.End, min(r.end, r.from+maxFetchBytes))
-	r.stream.prefetchDescriptors(r.from)
-}
-
-func (r *read) handleFetch(chunks []protocol.Chunk, err error) {
-	if err == nil || r.hasRetriedFetch {
-		r.done(sliceChunks(chunks, r.from, r.end), err)
+	st, startedAt := r.stream, r.stream.env.Now()
+	if r.wait.isCanceled {
+		r.done(nil, errCanceled)
 		return
 	}
-	// The bytes may have been trimmed, or moved to another segment or other replicas.
-	r.hasRetriedFetch = true
-	r.resolveRecord()
+	windowBytes := st.moveWindow(r.from, r.from, r.end)
+	r.wait.loadChunks(st, source.shortenFetch(windowBytes), true, func(chunks []protocol.Chunk, err error) {
+		// A fetch that has timed out has also looked for new copies, so a second one would only delay the error.
+		r.handleFetch(chunks, err, st.env.Now()-startedAt < fetchTimeout || st.isObsolete(source))
+	})
+	st.readAhead(r.from, r.end, windowBytes)
+}
+
+func (r *read) handleFetch(chunks []protocol.Chunk, err error, mayRetry bool) {
+	switch {
+	case len(chunks) > 0:
+		r.returnChunks(sliceChunks(chunks, r.from, r.end))
+	case err == nil:
+		r.advance()
+	case r.hasRetriedFetch || r.wait.isCanceled || !mayRetry:
+		r.done(nil, err)
+	default: // The bytes may have been trimmed, or moved to another segment or other replicas.
+		r.hasRetriedFetch = true
+		r.resolveRecord()
+	}
+}
+
+func (r *read) returnChunks(chunks []protocol.Chunk) {
+	st, next := r.stream, getEnd(chunks)
+	st.service.fetchedChunks.markRead(st.name, chunks, st.env.Now())
+	st.readAhead(next, r.end, st.moveWindow(r.from, next, r.end))
+	r.done(chunks, nil)
 }
 
 func checkExists(name string, chosen record.Record) error {

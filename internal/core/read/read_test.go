@@ -249,39 +249,3 @@ func TestTinyChunksFitInMessages(t *testing.T) {
 	require.NoError(t, err)
 	require.Less(t, len(fetched)*protocol.ChunkHeaderBytes, maxMessageBytes)
 }
-
-func TestPartsEndWithTheirSegmentsAndAreReadInFull(t *testing.T) {
-	c := startCluster(t, 1)
-	segments := c.recordStream(3)
-	readPart := func(end protocol.Offset) int {
-		chunks, err := awaitResult(c, "e/1", func(e *engine.Engine, done func([]protocol.Chunk, error)) {
-			e.Egress.ReadPart(streamName, 0, end, done)
-		})
-		require.NoError(t, err)
-		return protocol.CountPayloadBytes(chunks)
-	}
-	require.Equal(t, chunkBytes, readPart(1))
-	require.EqualValues(t, segments[0].End, readPart(segments[0].End), "the cached first chunk must not end the part")
-	expected := []protocol.Offset{segments[0].End, segments[1].End, segments[2].End}
-	require.Equal(t, expected, c.engines["e/1"].Egress.SplitRange(streamName, 1, read.NoEnd, 10))
-}
-
-func TestReadJoinsARunningFetchWhoseFirstChunkIsCached(t *testing.T) {
-	c := startCluster(t, 1)
-	segment := c.recordStream(1)[0]
-	node := c.GetNode(c.findSiteWithoutReplica(&segment)[0])
-	readPart := func(from, end protocol.Offset) {
-		node.Run(func() {
-			c.engines[node.ID].Egress.ReadPart(streamName, from, end, func(_ []protocol.Chunk, err error) { require.NoError(t, err) })
-		})
-	}
-	c.readToEnd(node.ID, segment.End-1)
-	bytesBySite := c.countWideAreaBytes()
-	readPart(0, 1)
-	c.RunFor(maxLatency * 3 / 2)
-	readPart(1, 4*chunkBytes)
-	c.RunFor(maxLatency * 3 / 2)
-	readPart(1, 4*chunkBytes)
-	c.RunFor(time.Second)
-	require.Equal(t, (1+4)*chunkBytes, bytesBySite[node.Site])
-}

@@ -1,6 +1,7 @@
 package read
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -16,14 +17,32 @@ const relocationHedgeDelay = 400 * time.Millisecond
 //
 // The first attempt reads the descriptor register, and runs listAttempts for any new copy. The second
 // reads the record, and ends the fetch without a result if the log no longer has source.
-func listRelocationAttempts[T any](st *stream, source SegmentRange, listAttempts func(SegmentRange) []attempt[[]T]) []attempt[[]T] {
-	fetchNewCopies := func(done func([]T, bool)) {
-		st.findNewCopies(source, func(relocated SegmentRange) { runHedged(st.env, listAttempts(relocated), done) })
+func listRelocationAttempts[T any](st *stream, source SegmentRange, listAttempts func(SegmentRange) []attempt[T]) []attempt[T] {
+	fetchNewCopies := func(done func(T, error)) runningAttempt {
+		var running runningAttempt
+		isCanceled := false
+		st.findNewCopies(source, func(relocated SegmentRange) {
+			if !isCanceled {
+				running = runHedged(st.env, listAttempts(relocated), done)
+			}
+		})
+		return cancelFunc(func() {
+			if isCanceled = true; running != nil {
+				running.cancel()
+			}
+		})
 	}
-	checkRecord := func(done func([]T, bool)) {
-		st.recordQueries.requestResult(func(_ record.Record, err error) { done(nil, err == nil && st.isObsolete(source)) })
+	checkRecord := func(done func(T, error)) runningAttempt {
+		st.recordQueries.requestResult(func(_ record.Record, err error) {
+			var zero T
+			if err == nil && st.isObsolete(source) {
+				err = errObsoleteRange
+			}
+			done(zero, cmp.Or(err, errNoSource))
+		})
+		return nil
 	}
-	return []attempt[[]T]{{relocationHedgeDelay, fetchNewCopies}, {fetchTimeout, checkRecord}}
+	return []attempt[T]{{"new copies", relocationHedgeDelay, fetchNewCopies}, {"lease record", fetchTimeout, checkRecord}}
 }
 
 // findNewCopies returns source with only the copies that its descriptor has gained, possibly none.

@@ -12,6 +12,7 @@
 package read
 
 import (
+	"container/list"
 	"slices"
 	"time"
 
@@ -58,7 +59,8 @@ type Replica interface {
 // Archive reads segments whose descriptor has Archived set. Its methods behave like those of
 // env.ChunkStore, and always call done, in a later event.
 type Archive interface {
-	Read(source SegmentRange, maxBytes int, done func([]protocol.Chunk, error))
+	// cancel makes the read fail early.
+	Read(source SegmentRange, maxBytes int, done func([]protocol.Chunk, error)) (cancel func())
 	ReadHeaders(source SegmentRange, maxCount int, done func([]protocol.ChunkHeader, error))
 }
 
@@ -91,6 +93,16 @@ type Service struct {
 	// Separate caches keep a historical scan from evicting live chunks.
 	pushedChunks, fetchedChunks *chunkCache
 	urgentFetches, bulkFetches  limiter
+	// readAheadBytes and readAheadCount cover the windows of all streams.
+	readAheadBytes, readAheadCount int
+
+	downloads map[uint64]*download
+	// lastTransferID starts at the boot ID, so a piece for an earlier boot matches no download.
+	lastTransferID uint64
+	senders        map[topology.NodeID]senderProgress
+	// transfers holds the streamed transfers to other nodes.
+	transfers map[transferID]*transfer
+	diskQueue diskQueue
 
 	// siteNodes are the members of this node's site.
 	siteNodes       []topology.NodeID
@@ -100,13 +112,17 @@ type Service struct {
 // NewService registers the message handlers of the read path.
 func NewService(environment *env.Env, dependencies Dependencies) *Service {
 	s := &Service{
-		env:           environment,
-		dependencies:  dependencies,
-		streamsByName: map[string]*stream{},
-		pushedChunks:  newChunkCache(maxPushedBytes, pushedChunkLifetime),
-		fetchedChunks: newChunkCache(maxFetchedBytes, fetchedChunkLifetime),
-		urgentFetches: limiter{slotCount: maxUrgentFetches},
-		bulkFetches:   limiter{slotCount: maxBulkFetches},
+		env:            environment,
+		dependencies:   dependencies,
+		streamsByName:  map[string]*stream{},
+		pushedChunks:   newChunkCache(maxPushedBytes, 0, pushedChunkLifetime),
+		fetchedChunks:  newChunkCache(maxFetchedBytes, maxUnreadBytes, fetchedChunkLifetime),
+		bulkFetches:    limiter{windowBytes: initialBulkWindowBytes},
+		downloads:      map[uint64]*download{},
+		lastTransferID: uint64(environment.Boot),
+		senders:        map[topology.NodeID]senderProgress{},
+		transfers:      map[transferID]*transfer{},
+		diskQueue:      diskQueue{byPosition: map[transferPosition]*list.Element{}},
 	}
 	s.updateSiteNodes(environment.Topology.Map())
 	environment.Topology.OnChange(s.updateSiteNodes)
@@ -114,6 +130,8 @@ func NewService(environment *env.Env, dependencies Dependencies) *Service {
 	env.Handle(environment.Router, s.handleSubscribe)
 	env.Handle(environment.Router, s.handleUnsubscribe)
 	env.Handle(environment.Router, s.handlePush)
+	env.Handle(environment.Router, s.handleFetchPiece)
+	env.Handle(environment.Router, s.handleCancelFetch)
 	env.Serve(environment.Router, s.serveFetch)
 	env.Serve(environment.Router, s.serveUrgentFetch)
 	env.Serve(environment.Router, s.serveMarks)
@@ -164,12 +182,13 @@ func (s *Service) handleTick() {
 	now := s.env.Now()
 	for _, st := range s.streams {
 		st.expireSubscribers(now)
+		st.expireWindows(now)
 		if st.follower != nil {
 			st.follower.handleTick(now)
 		}
 	}
 	s.streams = slices.DeleteFunc(s.streams, func(st *stream) bool {
-		isIdle := st.pendingCount == 0 && st.follower == nil && now-st.usedAt > streamIdleTimeout
+		isIdle := st.pendingCount == 0 && st.follower == nil && len(st.fetches) == 0 && len(st.windows) == 0 && now-st.usedAt > streamIdleTimeout
 		if isIdle {
 			delete(s.streamsByName, st.name)
 		}
@@ -177,7 +196,7 @@ func (s *Service) handleTick() {
 	})
 	s.pushedChunks.evictRuns(now)
 	s.fetchedChunks.evictRuns(now)
-	cachedBytes := s.pushedChunks.usedBytes + s.fetchedChunks.usedBytes
+	cachedBytes := s.pushedChunks.countBytes() + s.fetchedChunks.countBytes()
 	s.env.Metrics.Set(cachedBytesGauge, float64(cachedBytes))
 	s.env.Metrics.Set(streamsGauge, float64(len(s.streams)))
 	if s.isTicking = len(s.streams) > 0 || cachedBytes > 0; s.isTicking {

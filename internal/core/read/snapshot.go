@@ -74,11 +74,15 @@ func (q *snapshotQuery) handleRecord(chosen record.Record, err error) {
 	case err != nil || chosen.Open == nil:
 		q.complete(Snapshot{st.name, chosen, chosen.SealedEnd}, err)
 	case st.env.Now() >= q.deadline:
-		q.complete(Snapshot{}, protocol.Errorf(protocol.CodeUnavailable, "owner %s of stream %q did not report its committed offset within %s", chosen.Owner, st.name, snapshotTimeout))
+		err = protocol.Errorf(protocol.CodeUnavailable,
+			"owner %s of stream %q did not report its committed offset within %s, and its open segment at offset %d was not recovered from the replicas %v",
+			chosen.Owner, st.name, snapshotTimeout, chosen.SealedEnd, st.service.sortReplicas(*chosen.Open))
+		st.snapshotQueries.failWaiting(err) // The rounds have continued during their wait.
+		q.complete(Snapshot{}, err)
 	default:
 		q.retryTimer = st.env.AfterFunc(snapshotRetryDelay, q.startRound)
-		st.queryOwner(chosen, func(reply *committedOffsetReply, hasReply bool) {
-			if hasReply && reply.IsOwned && q.done != nil {
+		st.queryOwner(chosen, func(reply *committedOffsetReply, err error) {
+			if err == nil && reply.IsOwned && q.done != nil {
 				st.raiseWatermark(chosen.Open.ID, reply.Committed)
 				q.complete(Snapshot{st.name, chosen, reply.Committed}, nil)
 			}
@@ -96,11 +100,12 @@ func (q *snapshotQuery) complete(snapshot Snapshot, err error) {
 }
 
 // queryOwner asks the owner directly, and then through the replicas, in case only one route has failed.
-func (st *stream) queryOwner(chosen record.Record, done func(*committedOffsetReply, bool)) {
+func (st *stream) queryOwner(chosen record.Record, done func(*committedOffsetReply, error)) {
 	request := &committedOffsetRequest{Key: record.SegmentKey{Stream: st.name, ID: chosen.Open.ID}, Owner: chosen.Owner}
 	newAttempt := func(node topology.NodeID) attempt[*committedOffsetReply] {
-		return attempt[*committedOffsetReply]{st.service.getHedgeDelay(node, true), func(done func(*committedOffsetReply, bool)) {
+		return attempt[*committedOffsetReply]{string(node), st.service.getHedgeDelay(node, true), func(done func(*committedOffsetReply, error)) runningAttempt {
 			st.service.callCommittedOffset(node, request, done)
+			return nil
 		}}
 	}
 	attempts := []attempt[*committedOffsetReply]{newAttempt(chosen.Owner)}
@@ -112,9 +117,9 @@ func (st *stream) queryOwner(chosen record.Record, done func(*committedOffsetRep
 	runHedged(st.env, attempts, done)
 }
 
-func (s *Service) callCommittedOffset(node topology.NodeID, request *committedOffsetRequest, done func(*committedOffsetReply, bool)) {
+func (s *Service) callCommittedOffset(node topology.NodeID, request *committedOffsetRequest, done func(*committedOffsetReply, error)) {
 	env.Call(s.env.Router, node, request, controlTimeout, func(_ env.Sender, reply *committedOffsetReply, err error) {
-		done(reply, err == nil)
+		done(reply, err)
 	})
 }
 
@@ -124,8 +129,8 @@ func (s *Service) serveCommittedOffset(_ env.Sender, request *committedOffsetReq
 		respond(&committedOffsetReply{Committed: committed, IsOwned: isOwned})
 		return
 	}
-	s.callCommittedOffset(request.Owner, request, func(reply *committedOffsetReply, hasReply bool) {
-		if hasReply {
+	s.callCommittedOffset(request.Owner, request, func(reply *committedOffsetReply, err error) {
+		if err == nil {
 			respond(reply)
 		}
 	})

@@ -32,8 +32,11 @@ type stream struct {
 
 	recordQueries   coalescer[record.Record]
 	snapshotQueries coalescer[Snapshot]
-	// fetches holds the callbacks of each running fetch, by its first offset.
-	fetches map[protocol.Offset][]func([]protocol.Chunk, error)
+	fetches         []*fetch
+	// chunkBytes is the mean length of the chunks that were fetched last.
+	chunkBytes int
+	// windows holds the read-ahead of each reader, in bytes, by the offset of its next read.
+	windows map[protocol.Offset]decayingSum
 
 	// follower is not nil while this node receives live chunks.
 	follower    *follower
@@ -41,7 +44,7 @@ type stream struct {
 }
 
 func newStream(service *Service, name string) *stream {
-	st := &stream{service: service, env: service.env, name: name, fetches: map[protocol.Offset][]func([]protocol.Chunk, error){}}
+	st := &stream{service: service, env: service.env, name: name, chunkBytes: initialChunkBytes, windows: map[protocol.Offset]decayingSum{}}
 	st.recordQueries.query = st.queryRecord
 	st.snapshotQueries.query = st.querySnapshot
 	return st
@@ -57,6 +60,13 @@ func (st *stream) queryRecord(done func(record.Record, error)) {
 		}
 		done(st.handleResolvedRecord(reported.Record, err))
 	})
+}
+
+// refreshRecord reads the record again before it expires, so that a running read need not wait for it.
+func (st *stream) refreshRecord() {
+	if st.follower == nil && !st.recordQueries.isRunning && st.env.Now() >= st.recordExpiresAt-maxRecordAge/2 {
+		st.recordQueries.requestResult(func(record.Record, error) {}) // A read repeats a failed query.
+	}
 }
 
 // resolveRecord is like queryRecord, but also seals an open segment that has no live owner.
@@ -128,10 +138,6 @@ func (st *stream) findRange(from, end protocol.Offset) (SegmentRange, bool) {
 func (st *stream) findCachedChunks(from, end protocol.Offset) []protocol.Chunk {
 	if chunks := st.service.pushedChunks.findChunks(st.name, from, end); len(chunks) > 0 {
 		return chunks
-	}
-	// After a cached prefix, the caller would fetch the rest of a running fetch a second time.
-	if len(st.fetches[from]) > 0 {
-		return nil
 	}
 	return st.service.fetchedChunks.findChunks(st.name, from, end)
 }

@@ -17,13 +17,15 @@ import (
 
 // dataFormat is one value of the "format" parameter.
 type dataFormat struct {
-	setHeader func(http.Header, *logreader.Cursor)
-	sendBody  func(context.Context, *bodyWriter, *logreader.Cursor) error
+	// prepareReply, if not nil, runs before the status of a reply without follow is sent.
+	prepareReply func(context.Context, *http.Request, *logreader.Cursor) error
+	setHeader    func(http.Header, *logreader.Cursor)
+	sendBody     func(context.Context, *bodyWriter, *logreader.Cursor) error
 }
 
 var dataFormats = map[string]dataFormat{
-	"raw":    {setPayloadHeader, sendPayloads},
-	"chunks": {setFramesHeader, sendFrames},
+	"raw":    {preparePayloads, setPayloadHeader, sendPayloads},
+	"chunks": {nil, setFramesHeader, sendFrames},
 }
 
 func (s *Server) handleStreamData(w http.ResponseWriter, r *http.Request) {
@@ -43,6 +45,12 @@ func (s *Server) handleStreamData(w http.ResponseWriter, r *http.Request) {
 		return
 	}
 	defer cursor.Close()
+	if format.prepareReply != nil && !follow {
+		if err := format.prepareReply(ctx, r, cursor); err != nil {
+			writeError(w, err)
+			return
+		}
+	}
 	w.Header().Set("Cache-Control", "no-store")
 	format.setHeader(w.Header(), cursor)
 	sendStreamingBody(w, r, func(body *bodyWriter) error { return format.sendBody(ctx, body, cursor) })
@@ -58,6 +66,18 @@ func parseDataFormat(r *http.Request, follow bool) (dataFormat, error) {
 		return format, protocol.Errorf(protocol.CodeBadRequest, "follow=true needs HTTP/1.1 or format=chunks: %s cannot mark a truncated reply", r.Proto)
 	}
 	return format, nil
+}
+
+// preparePayloads waits for the first chunk, because a raw body cannot name the cause of a failure.
+// HEAD has only Content-Length to report, and HTTP/1.0 needs it to mark a truncated reply.
+func preparePayloads(ctx context.Context, r *http.Request, cursor *logreader.Cursor) error {
+	if r.Method == http.MethodHead || !r.ProtoAtLeast(1, 1) {
+		return cursor.WaitForEnd(ctx, nil)
+	}
+	if err := cursor.WaitForChunks(ctx, nil); !errors.Is(err, io.EOF) {
+		return err
+	}
+	return nil
 }
 
 func setPayloadHeader(header http.Header, cursor *logreader.Cursor) {

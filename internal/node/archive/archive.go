@@ -108,9 +108,9 @@ func formatObjectName(stream string, sealed record.Descriptor) string {
 	return fmt.Sprintf("%s/%020d-%020d-%s.segment", stream, sealed.Start, sealed.End, sealed.ID)
 }
 
-func (a *Archive) startRequest(slots *semaphore.Weighted, name string, timeout time.Duration, request func(context.Context) error, done func(error)) {
+func (a *Archive) startRequest(slots *semaphore.Weighted, name string, timeout time.Duration, request func(context.Context) error, done func(error)) (cancel func()) {
+	ctx, cancel := context.WithTimeout(a.ctx, timeout)
 	a.requests.Go(func() {
-		ctx, cancel := context.WithTimeout(a.ctx, timeout)
 		defer cancel()
 		err := slots.Acquire(ctx, 1)
 		if err == nil {
@@ -122,4 +122,5 @@ func (a *Archive) startRequest(slots *semaphore.Weighted, name string, timeout t
 		}
 		a.loop.Run(func() { done(err) })
 	})
+	return cancel
 }

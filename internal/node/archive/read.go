@@ -17,10 +17,10 @@ type blockKey struct {
 }
 
 // Read implements read.Archive.
-func (a *Archive) Read(source read.SegmentRange, maxBytes int, done func([]protocol.Chunk, error)) {
+func (a *Archive) Read(source read.SegmentRange, maxBytes int, done func([]protocol.Chunk, error)) (cancel func()) {
 	name := formatObjectName(source.Stream, source.Segment)
 	var chunks []protocol.Chunk
-	a.startRequest(a.readSlots, name, requestTimeout, func(ctx context.Context) (err error) {
+	return a.startRequest(a.readSlots, name, requestTimeout, func(ctx context.Context) (err error) {
 		chunks, err = a.readChunks(ctx, name, source, maxBytes)
 		return err
 	}, func(err error) { done(chunks, err) })

@@ -4,21 +4,15 @@ import (
 	"sync"
 	"time"
 
-	"github.com/hashicorp/golang-lru/v2/simplelru"
-	"golang.org/x/sync/semaphore"
-
 	"github.com/covey-live/baton/protocol"
 )
 
 const (
-	// maxSmallBatchBytes separates live batches, typically one chunk, from the full MiB of a
-	// historical one.
-	maxSmallBatchBytes = 1<<20 - 1
-	// maxLargeBytes bounds the large batches that cursors hold: it admits 128 slow clients at distinct
-	// offsets. A further large batch fails with protocol.CodeOverloaded. Live readers are unaffected.
-	maxLargeBytes = 128 << 20
-	// maxRecentBatches keeps a burst of chunks for the readers that are still writing an earlier one.
-	maxRecentBatches = 64
+	// maxLiveBatchBytes is the size above which a batch at the live end of a stream counts as bulk.
+	maxLiveBatchBytes = 1<<20 - 1
+	// maxBulkBytes bounds the bulk batches that cursors hold: it admits 128 or more slow clients at
+	// distinct offsets. A further one fails with protocol.CodeOverloaded. Live readers are unaffected.
+	maxBulkBytes = 128 << 20
 	// maxBatchAge limits the sharing of a batch, because only a new read detects a trim or a deletion.
 	maxBatchAge = 5 * time.Second
 )
@@ -27,22 +21,17 @@ const (
 type batchKey struct {
 	stream    string
 	from, end protocol.Offset
-	// isPart selects read.Service.ReadPart.
-	isPart bool
 }
 
 type readResult struct {
 	chunks []protocol.Chunk
-	// readAheadEnd is the offset below which to read ahead after chunks. It is 0 without chunks.
-	readAheadEnd protocol.Offset
-	err          error
+	// hasBacklog reports that the chunks are far behind the live end of their stream.
+	hasBacklog bool
+	err        error
 }
 
-// batchSource calls read.Service from outside the event loop.
-type batchSource interface {
-	startRead(key batchKey, done func(readResult))
-	splitRange(stream string, from, end protocol.Offset, maxCount int) []protocol.Offset
-}
+// batchSource calls read.Service.Read from outside the event loop.
+type batchSource func(key batchKey, done func(readResult)) (cancel func())
 
 // batch is the result of one read, shared by the cursors at its position.
 type batch struct {
@@ -55,29 +44,28 @@ type batch struct {
 	completed, ready chan struct{}
 	// readResult is valid once ready is closed.
 	readResult
+	// cancelRead is set before the cursor that started the read releases the batch.
+	cancelRead func()
 
 	// The table's mutex guards these fields.
 	referenceCount int
-	largeBytes     int
+	bulkBytes      int
+	isPublished    bool
 }
 
-// batchTable finds or starts the batch at a position.
+// batchTable finds or starts the batch at a position. It keeps no batch that no cursor holds.
 type batchTable struct {
-	batchSource
-	partBudget *semaphore.Weighted
+	startRead batchSource
 
 	mutex sync.Mutex
 	// held has the batches that cursors hold and that are pending or have chunks.
-	held map[batchKey]*batch
-	// recent has the latest small batches with chunks.
-	recent       *simplelru.LRU[batchKey, *batch]
+	held         map[batchKey]*batch
 	lastSequence uint64
-	largeBytes   int
+	bulkBytes    int
 }
 
 func newBatchTable(source batchSource) *batchTable {
-	recent, _ := simplelru.NewLRU[batchKey, *batch](maxRecentBatches, nil) // It fails only for a size below 1.
-	return &batchTable{batchSource: source, partBudget: semaphore.NewWeighted(maxNodeParts), held: map[batchKey]*batch{}, recent: recent}
+	return &batchTable{startRead: source, held: map[batchKey]*batch{}}
 }
 
 func (t *batchTable) getLastSequence() uint64 {
@@ -90,9 +78,6 @@ func (t *batchTable) getLastSequence() uint64 {
 func (t *batchTable) acquireBatch(key batchKey) *batch {
 	t.mutex.Lock()
 	b, found := t.held[key]
-	if !found {
-		b, found = t.recent.Get(key)
-	}
 	if found = found && time.Since(b.startedAt) < maxBatchAge; !found {
 		t.lastSequence++
 		b = &batch{key: key, sequence: t.lastSequence, startedAt: time.Now(), completed: make(chan struct{}, 1), ready: make(chan struct{})}
@@ -102,13 +87,7 @@ func (t *batchTable) acquireBatch(key batchKey) *batch {
 	t.mutex.Unlock()
 
 	if !found {
-		t.startRead(key, func(result readResult) {
-			// Chunks of this size span several parts, each of which would fetch them again.
-			if protocol.CountPayloadBytes(result.chunks) > maxPartBytes {
-				if result.readAheadEnd = 0; key.isPart {
-					result.chunks = nil
-				}
-			}
+		b.cancelRead = t.startRead(key, func(result readResult) {
 			b.readResult = result
 			b.completed <- struct{}{}
 		})
@@ -121,26 +100,31 @@ func (t *batchTable) publishBatch(b *batch) {
 	defer close(b.ready)
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
+	b.isPublished = true
 	switch size := protocol.CountPayloadBytes(b.chunks); {
 	case size == 0:
 		t.removeHeldBatch(b)
-	case size <= maxSmallBatchBytes:
-		t.recent.Add(b.key, b)
-	case t.largeBytes+size <= maxLargeBytes:
-		b.largeBytes = size
-		t.largeBytes += size
+	case size <= maxLiveBatchBytes && !b.hasBacklog:
+	case t.bulkBytes+size <= maxBulkBytes:
+		b.bulkBytes = size
+		t.bulkBytes += size
 	default:
 		t.removeHeldBatch(b)
-		b.chunks, b.err = nil, protocol.Errorf(protocol.CodeOverloaded, "slow readers hold %d bytes, at the limit of %d", t.largeBytes, maxLargeBytes)
+		b.chunks, b.err = nil, protocol.Errorf(protocol.CodeOverloaded, "slow readers hold %d bytes, at the limit of %d", t.bulkBytes, maxBulkBytes)
 	}
 }
 
+// releaseBatch cancels a pending read that no other cursor waits for.
 func (t *batchTable) releaseBatch(b *batch) {
 	t.mutex.Lock()
-	defer t.mutex.Unlock()
 	if b.referenceCount--; b.referenceCount == 0 {
 		t.removeHeldBatch(b)
-		t.largeBytes -= b.largeBytes
+		t.bulkBytes -= b.bulkBytes
+	}
+	isAbandoned := b.referenceCount == 0 && !b.isPublished
+	t.mutex.Unlock()
+	if isAbandoned {
+		b.cancelRead()
 	}
 }
 

@@ -18,69 +18,119 @@ type Cursor struct {
 	// current is the batch that is awaited, or the one that ReadChunks returned last.
 	current   *batch
 	isWaiting bool
-	readAhead readAhead
+	// unread holds the chunks that WaitForChunks received, which start at position.from.
+	unread []protocol.Chunk
+
+	// resolveEnd is not nil while position.end is only the end of a prefix.
+	resolveEnd func() <-chan resolvedEnd
+	// endResults is not nil while a call of resolveEnd is pending.
+	endResults <-chan resolvedEnd
+	// onClose, if not nil, gets the offset of the next read.
+	onClose func(protocol.Offset)
+}
+
+type resolvedEnd struct {
+	end protocol.Offset
+	err error
 }
 
 func newCursor(batches *batchTable, position batchKey) *Cursor {
-	c := &Cursor{batches: batches, position: position, openSequence: batches.getLastSequence()}
-	c.readAhead = readAhead{batches: batches, windowParts: minWindowParts}
-	if position.end != read.NoEnd {
-		c.readAhead.end = position.end
-	}
-	return c
+	return &Cursor{batches: batches, position: position, openSequence: batches.getLastSequence()}
 }
 
 // GetOffset returns the offset of the next byte.
 func (c *Cursor) GetOffset() protocol.Offset { return c.position.from }
 
-// GetEnd returns the offset at which the cursor ends, or read.NoEnd if it follows the stream.
-func (c *Cursor) GetEnd() protocol.Offset { return c.position.end }
+// GetEnd returns the offset at which the cursor ends. It is read.NoEnd if the cursor follows the
+// stream, or if the stream's open segment has kept the end from being known yet.
+func (c *Cursor) GetEnd() protocol.Offset {
+	if c.resolveEnd != nil {
+		return read.NoEnd
+	}
+	return c.position.end
+}
 
 // ReadChunks returns the next chunks, starting with the one that contains GetOffset, or io.EOF.
 // The caller must not modify them. If timeout, which may be nil, fires first, ReadChunks returns no
 // chunks and no error, and the next call continues to wait.
 func (c *Cursor) ReadChunks(ctx context.Context, timeout <-chan time.Time) ([]protocol.Chunk, error) {
-	for ctx.Err() == nil {
+	err := c.WaitForChunks(ctx, timeout)
+	chunks := c.unread
+	if c.unread = nil; len(chunks) > 0 {
+		c.position.from = chunks[len(chunks)-1].End()
+	}
+	return chunks, err
+}
+
+// WaitForChunks is like ReadChunks, but leaves the chunks for its next call.
+func (c *Cursor) WaitForChunks(ctx context.Context, timeout <-chan time.Time) error {
+	for len(c.unread) == 0 {
+		if ctx.Err() != nil {
+			return context.Cause(ctx)
+		}
 		if c.position.from >= c.position.end {
-			return nil, io.EOF
+			if err := c.WaitForEnd(ctx, timeout); err != nil || c.resolveEnd != nil {
+				return err
+			}
+		}
+		if c.position.from >= c.position.end {
+			return io.EOF
 		}
 		if !c.isWaiting {
 			c.releaseCurrentBatch()
-			c.current, c.isWaiting = c.readAhead.acquireBatch(c.position), true
+			c.current, c.isWaiting = c.batches.acquireBatch(c.position), true
 		}
-		b := c.current
 		select {
-		case <-b.completed:
-			c.batches.publishBatch(b)
-		case <-b.ready:
+		case <-c.current.completed:
+			c.batches.publishBatch(c.current)
+		case <-c.current.ready:
 		case <-timeout:
-			return nil, nil
+			return nil
 		case <-ctx.Done():
 			continue
 		}
-		c.isWaiting, c.readAhead.end = false, min(b.readAheadEnd, c.position.end)
-		chunks := b.chunks
-		for len(chunks) > 0 && chunks[0].End() <= c.position.from {
-			chunks = chunks[1:]
+		b := c.current
+		if c.unread, c.isWaiting = b.chunks, false; len(b.chunks) == 0 {
+			c.releaseCurrentBatch()
 		}
-		if len(chunks) > 0 {
-			c.position.from = chunks[len(chunks)-1].End()
-			return chunks, nil
-		}
-		c.releaseCurrentBatch()
 		// An answer such as io.EOF may be obsolete if its read began before this cursor was opened.
-		// A failed part is read again on demand.
-		if b.err != nil && !b.key.isPart && b.sequence > c.openSequence {
-			return nil, b.err
+		if b.err != nil && b.sequence > c.openSequence {
+			return b.err
 		}
 	}
-	return nil, context.Cause(ctx)
+	return nil
 }
 
-// Close releases the cursor's batches.
+// WaitForEnd waits until GetEnd is final, or timeout, which may be nil, fires.
+func (c *Cursor) WaitForEnd(ctx context.Context, timeout <-chan time.Time) error {
+	if c.resolveEnd == nil {
+		return nil
+	}
+	if c.endResults == nil {
+		c.endResults = c.resolveEnd()
+	}
+	select {
+	case result := <-c.endResults:
+		if c.endResults = nil; result.err == nil {
+			c.position.end, c.resolveEnd = result.end, nil
+		}
+		return result.err
+	case <-timeout:
+		return nil
+	case <-ctx.Done():
+		return context.Cause(ctx)
+	}
+}
+
+// Close drops the work that only this cursor needs.
 func (c *Cursor) Close() {
 	c.releaseCurrentBatch()
-	c.readAhead.releaseParts()
+	if len(c.unread) > 0 {
+		c.position.from = c.unread[len(c.unread)-1].End()
+	}
+	if c.onClose != nil && c.position.from < c.position.end {
+		c.onClose(c.position.from)
+	}
 }
 
 func (c *Cursor) releaseCurrentBatch() {

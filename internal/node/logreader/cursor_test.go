@@ -16,21 +16,18 @@ import (
 
 type readCallback = func([]protocol.Chunk, error)
 
-// onDemandSource is a batchSource without read-ahead.
-type onDemandSource func(batchKey, readCallback)
-
-func (read onDemandSource) startRead(key batchKey, done func(readResult)) {
-	read(key, func(chunks []protocol.Chunk, err error) { done(readResult{chunks: chunks, err: err}) })
-}
-
-func (onDemandSource) splitRange(string, protocol.Offset, protocol.Offset, int) []protocol.Offset {
-	return nil
+// newTestTable returns a table whose reads ignore cancellation.
+func newTestTable(startRead func(batchKey, readCallback)) *batchTable {
+	return newBatchTable(func(key batchKey, done func(readResult)) func() {
+		startRead(key, func(chunks []protocol.Chunk, err error) { done(readResult{chunks: chunks, err: err}) })
+		return func() {}
+	})
 }
 
 // newManualTable returns a table whose reads the test completes.
 func newManualTable() (*batchTable, chan readCallback) {
 	reads := make(chan readCallback, 1000)
-	return newBatchTable(onDemandSource(func(_ batchKey, done readCallback) { reads <- done })), reads
+	return newTestTable(func(_ batchKey, done readCallback) { reads <- done }), reads
 }
 
 func openCursor(table *batchTable, from protocol.Offset) *Cursor {
@@ -105,14 +102,14 @@ func TestCursorIgnoresAnEndThatPredatesIt(t *testing.T) {
 
 func TestSlowReadersHoldBoundedMemory(t *testing.T) {
 	const liveOffset = 1 << 40
-	payload := make([]byte, 2*maxSmallBatchBytes)
-	table := newBatchTable(onDemandSource(func(key batchKey, done readCallback) {
+	payload := make([]byte, 2*maxLiveBatchBytes)
+	table := newTestTable(func(key batchKey, done readCallback) {
 		if key.from == liveOffset {
 			done([]protocol.Chunk{protocol.NewChunk(key.from, payload[:1])}, nil)
 		} else {
 			done([]protocol.Chunk{protocol.NewChunk(key.from, payload)}, nil)
 		}
-	}))
+	})
 	readAt := func(from protocol.Offset, expected protocol.Code) *Cursor {
 		cursor := openCursor(table, from)
 		_, err := cursor.ReadChunks(t.Context(), nil)
@@ -120,20 +117,20 @@ func TestSlowReadersHoldBoundedMemory(t *testing.T) {
 		return cursor
 	}
 	var slow *Cursor
-	for index := range maxLargeBytes / len(payload) {
+	for index := range maxBulkBytes / len(payload) {
 		slow = readAt(protocol.Offset(index*len(payload)), "")
 	}
-	readAt(maxLargeBytes, protocol.CodeOverloaded)
+	readAt(maxBulkBytes, protocol.CodeOverloaded)
 	readAt(liveOffset, "")
 	slow.Close()
-	readAt(maxLargeBytes, "")
+	readAt(maxBulkBytes, "")
 }
 
 func TestOldBatchDoesNotHideADeletion(t *testing.T) {
-	for _, payloadBytes := range []int{1, maxSmallBatchBytes + 1} {
+	for _, payloadBytes := range []int{1, maxLiveBatchBytes + 1} {
 		synctest.Test(t, func(t *testing.T) {
 			result := readResult{chunks: []protocol.Chunk{protocol.NewChunk(0, make([]byte, payloadBytes))}}
-			table := newBatchTable(onDemandSource(func(_ batchKey, done readCallback) { done(result.chunks, result.err) }))
+			table := newTestTable(func(_ batchKey, done readCallback) { done(result.chunks, result.err) })
 			earlier := openCursor(table, 0)
 			_, err := earlier.ReadChunks(t.Context(), nil)
 			require.NoError(t, err)
@@ -146,7 +143,42 @@ func TestOldBatchDoesNotHideADeletion(t *testing.T) {
 			earlier.Close()
 			later.Close()
 			require.Empty(t, table.held)
-			require.Zero(t, table.largeBytes)
+			require.Zero(t, table.bulkBytes)
 		})
 	}
+}
+
+func TestClosingTheLastCursorCancelsItsRead(t *testing.T) {
+	cancelCount := 0
+	table := newBatchTable(func(batchKey, func(readResult)) func() { return func() { cancelCount++ } })
+	cursors := []*Cursor{openCursor(table, 0), openCursor(table, 0)}
+	for _, cursor := range cursors {
+		require.NoError(t, cursor.WaitForChunks(t.Context(), time.After(0)))
+	}
+	for expectedCount, cursor := range cursors {
+		cursor.Close()
+		require.Equal(t, expectedCount, cancelCount)
+	}
+}
+
+func TestPrefixEndsOnlyAtTheResolvedEnd(t *testing.T) {
+	table := newTestTable(func(key batchKey, done readCallback) {
+		done([]protocol.Chunk{protocol.NewChunk(key.from, []byte{1})}, nil)
+	})
+	cursor, ends := newCursor(table, batchKey{stream: "news", end: 1}), make(chan resolvedEnd, 1)
+	cursor.resolveEnd = func() <-chan resolvedEnd { return ends }
+	requireRead := func(timeout <-chan time.Time, expectedCount int, expectedError error) {
+		t.Helper()
+		chunks, err := cursor.ReadChunks(t.Context(), timeout)
+		require.Equal(t, expectedError, err)
+		require.Len(t, chunks, expectedCount)
+	}
+	require.Equal(t, read.NoEnd, cursor.GetEnd())
+	requireRead(nil, 1, nil)
+	requireRead(time.After(0), 0, nil)
+	ends <- resolvedEnd{err: io.ErrNoProgress}
+	requireRead(nil, 0, io.ErrNoProgress)
+	ends <- resolvedEnd{end: 2}
+	requireRead(nil, 1, nil)
+	requireRead(nil, 0, io.EOF)
 }

@@ -3,9 +3,8 @@
 // Invariants:
 //   - Cursors at the same position share one batch, so a chunk costs the event loop one call and
 //     one goroutine wake-up however many readers it has.
-//   - A cursor holds one batch, and reads ahead only within a node-wide budget that it never waits
-//     for. A slow reader therefore blocks nobody: it reads from the replicas what the caches no
-//     longer hold.
+//   - A cursor holds one batch. A slow reader therefore blocks nobody. Read-ahead and caching are
+//     those of package read.
 package logreader
 
 import (
@@ -31,43 +30,47 @@ type Reader struct {
 // New returns the reader of service, which runs on loop.
 func New(loop *host.Loop, service *read.Service) *Reader {
 	r := &Reader{loop: loop, service: service}
-	r.batches = newBatchTable(r)
+	r.batches = newBatchTable(r.startRead)
 	return r
 }
 
-func (r *Reader) startRead(key batchKey, done func(readResult)) {
-	read := r.service.Read
-	if key.isPart {
-		read = r.service.ReadPart
-	}
+func (r *Reader) startRead(key batchKey, done func(readResult)) (cancel func()) {
+	var cancelRead func()
 	r.loop.Run(func() {
-		read(key.stream, key.from, key.end, func(chunks []protocol.Chunk, err error) {
-			result := readResult{chunks: chunks, err: err}
-			if len(chunks) > 0 {
-				result.readAheadEnd = r.service.GetBacklogEnd(key.stream, chunks[len(chunks)-1].End())
-			}
-			done(result)
+		cancelRead = r.service.Read(key.stream, key.from, key.end, func(chunks []protocol.Chunk, err error) {
+			done(readResult{chunks, r.service.HasBacklog(key.stream, key.from), err})
 		})
 	})
-}
-
-func (r *Reader) splitRange(stream string, from, end protocol.Offset, maxCount int) (ends []protocol.Offset) {
-	r.loop.Run(func() { ends = r.service.SplitRange(stream, from, end, maxCount) })
-	return ends
+	return func() { r.loop.Run(cancelRead) }
 }
 
 // OpenRead returns a cursor at from. Without follow, it ends after everything acked before the call.
+// If the open segment is blocked, it returns the sealed segments and then an error.
 func (r *Reader) OpenRead(ctx context.Context, stream string, from protocol.Offset, follow bool) (*Cursor, error) {
-	end, err := host.Await(ctx, r.loop, func(done func(protocol.Offset, error)) { r.service.OpenRead(stream, from, follow, done) })
+	extent, err := host.Await(ctx, r.loop, func(done func(read.Extent, error)) { r.service.OpenRead(stream, from, follow, done) })
 	if err != nil {
 		return nil, err
 	}
-	return newCursor(r.batches, batchKey{stream: stream, from: from, end: end}), nil
+	cursor := r.OpenRange(stream, from, extent.End)
+	if extent.IsPrefix {
+		cursor.resolveEnd = func() <-chan resolvedEnd { return r.resolveEnd(stream, cursor.GetOffset()) }
+	}
+	return cursor, nil
+}
+
+func (r *Reader) resolveEnd(stream string, from protocol.Offset) <-chan resolvedEnd {
+	results := make(chan resolvedEnd, 1)
+	r.loop.Run(func() {
+		r.service.ResolveEnd(stream, from, func(end protocol.Offset, err error) { results <- resolvedEnd{end, err} })
+	})
+	return results
 }
 
 // OpenRange returns a cursor over [from, end), which the caller knows to be committed.
 func (r *Reader) OpenRange(stream string, from, end protocol.Offset) *Cursor {
-	return newCursor(r.batches, batchKey{stream: stream, from: from, end: end})
+	cursor := newCursor(r.batches, batchKey{stream: stream, from: from, end: end})
+	cursor.onClose = func(next protocol.Offset) { r.loop.Run(func() { r.service.CloseRead(stream, next) }) }
+	return cursor
 }
 
 // ReadRange yields the chunks that overlap [from, end), which the caller knows to be committed.

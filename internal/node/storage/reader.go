@@ -70,7 +70,7 @@ func (s *chunkStore) readChunkHeaders(key record.SegmentKey, from, end protocol.
 
 func (s *chunkStore) readChunks(key record.SegmentKey, from, end protocol.Offset, maxBytes int) (chunks []protocol.Chunk, err error) {
 	headers, err := s.findRecords(key, from, end, limitRead(maxBytes))
-	reader := recordReader{store: s}
+	reader := recordReader{store: s, pending: headers}
 	defer reader.closeFile()
 	for _, header := range headers {
 		var payload []byte
@@ -123,7 +123,7 @@ func (s *chunkStore) findVerifiedEnd(key record.SegmentKey, start protocol.Offse
 
 // verifyRecords returns the offset at which the intact prefix of headers ends.
 func (s *chunkStore) verifyRecords(headers []recordHeader) (protocol.Offset, error) {
-	reader := recordReader{store: s}
+	reader := recordReader{store: s, pending: headers}
 	defer reader.closeFile()
 	var buffer []byte
 	for _, header := range headers {
@@ -140,11 +140,14 @@ type recordReader struct {
 	store  *chunkStore
 	file   vfs.File
 	fileID fileID
+	// pending starts with the record that is read next.
+	pending []recordHeader
 }
 
 // readPayload reads a record into buffer, which has its size, and returns the verified payload.
 func (r *recordReader) readPayload(header recordHeader, buffer []byte) ([]byte, error) {
 	err := r.readAt(buffer, header.location)
+	r.pending = r.pending[1:]
 	if isEnvironmentError(err) {
 		return nil, newReadError(header.key, header.Offset, markRefusal(err))
 	}
@@ -171,6 +174,7 @@ func (r *recordReader) readAt(buffer []byte, source location) error {
 			return err
 		}
 		r.file, r.fileID = file, source.file
+		r.prefetchRecords()
 	}
 	_, err := r.file.ReadAt(buffer, source.position)
 	return err

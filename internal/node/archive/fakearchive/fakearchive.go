@@ -64,7 +64,7 @@ func (a *archive) Delete(stream string, sealed record.Descriptor, done func(erro
 	}, done)
 }
 
-func (a *archive) Read(source read.SegmentRange, maxBytes int, done func([]protocol.Chunk, error)) {
+func (a *archive) Read(source read.SegmentRange, maxBytes int, done func([]protocol.Chunk, error)) (cancel func()) {
 	var chunks []protocol.Chunk
 	a.startRequest(func() error {
 		object, _ := a.Objects.Get(source.GetKey())
@@ -78,6 +78,7 @@ func (a *archive) Read(source read.SegmentRange, maxBytes int, done func([]proto
 		}
 		return nil
 	}, func(err error) { done(chunks, err) })
+	return func() {}
 }
 
 func (a *archive) ReadHeaders(source read.SegmentRange, maxCount int, done func([]protocol.ChunkHeader, error)) {

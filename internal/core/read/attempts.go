@@ -1,0 +1,158 @@
+package read
+
+import (
+	"time"
+
+	"github.com/covey-live/baton/internal/core/cluster/topology"
+	"github.com/covey-live/baton/internal/core/env"
+	"github.com/covey-live/baton/internal/core/lease/record"
+	"github.com/covey-live/baton/protocol"
+)
+
+const (
+	// maxFetchBytes limits the range of one fetch.
+	maxFetchBytes = 1 << 20
+	// maxBatchBytes limits the payload of one message. A range that starts inside a chunk of the
+	// maximum size may end inside another, and no message holds both.
+	maxBatchBytes = maxFetchBytes + protocol.MaxPayloadBytes
+	// maxBatchChunks keeps the headers of tiny chunks, at 640 KiB, from exceeding the size of a message.
+	maxBatchChunks = 1 << 14
+	// fetchTimeout only ends a fetch whose every source is silent; hedging covers a single one.
+	fetchTimeout = 4 * time.Second
+	// retransmitDelay is the silence after which the request of a reader is sent again, once.
+	retransmitDelay = time.Second
+)
+
+// SegmentRange is the offsets [From, End) of one segment. They must be committed in that segment.
+type SegmentRange struct {
+	Stream  string            `cbor:"1,keyasint"`
+	Segment record.Descriptor `cbor:"2,keyasint"`
+	From    protocol.Offset   `cbor:"3,keyasint"`
+	End     protocol.Offset   `cbor:"4,keyasint"`
+}
+
+// GetKey returns the key of the segment.
+func (r SegmentRange) GetKey() record.SegmentKey {
+	return record.SegmentKey{Stream: r.Stream, ID: r.Segment.ID}
+}
+
+func (r SegmentRange) limitLength(maxBytes int) SegmentRange {
+	r.End = min(r.End, r.From+protocol.Offset(maxBytes))
+	return r
+}
+
+// fetchMode says how a node returns a range.
+type fetchMode int
+
+const (
+	// streamedFetch returns pieces on the bulk lane as they are read.
+	streamedFetch fetchMode = iota
+	// singleReplyFetch returns a prefix in one message on the bulk lane.
+	singleReplyFetch
+	// urgentFetch returns a prefix in one message on the lane of live chunks, without queueing.
+	urgentFetch
+)
+
+// piece is a part of the result of a fetch. Only a last piece that is not the first may be empty.
+type piece struct {
+	chunks []protocol.Chunk
+	// rest delivers the following pieces. It is nil in the last one.
+	rest *download
+}
+
+type fetchAttempt = attempt[piece]
+
+// FetchChunks returns a non-empty, verified prefix of source, starting with the chunk that contains
+// source.From. It asks the replicas, nearest first, and then the archive, and bypasses caches and
+// relays. The caller bounds its concurrent calls. The error has protocol.CodeUnavailable.
+func (s *Service) FetchChunks(source SegmentRange, done func([]protocol.Chunk, error)) {
+	runFetch(s, source, s.listFetchAttempts(source.limitLength(maxFetchBytes), singleReplyFetch), func(only piece, err error) { done(only.chunks, err) })
+}
+
+func runFetch[T any](s *Service, source SegmentRange, attempts []attempt[T], done func(T, error)) runningAttempt {
+	s.env.Metrics.Add(fetchesCounter, 1)
+	return runHedged(s.env, attempts, func(result T, err error) {
+		if err != nil {
+			s.env.Metrics.Add(failedFetchesCounter, 1)
+			err = protocol.Errorf(protocol.CodeUnavailable, "no copy of offset %d of segment %s is readable: %v", source.From, source.GetKey(), err)
+		}
+		done(result, err)
+	})
+}
+
+func (s *Service) listFetchAttempts(source SegmentRange, mode fetchMode) []fetchAttempt {
+	nodes := s.sortReplicas(source.Segment)
+	// A gap in the live chunks often means that the writer has failed, which heartbeats show later.
+	if mode == urgentFetch && len(nodes) > 1 && nodes[0] == source.Segment.Replicas[0].Node && !s.isNearby(nodes[0]) {
+		nodes[0], nodes[1] = nodes[1], nodes[0]
+	}
+	var attempts []fetchAttempt
+	for _, node := range nodes {
+		attempts = append(attempts, s.newFetchAttempt(node, fetchRequest{Source: source}, mode))
+	}
+	if archive := s.dependencies.Archive; archive != nil && source.Segment.Archived {
+		attempts = append(attempts, fetchAttempt{"archive", fetchTimeout, func(done func(piece, error)) runningAttempt {
+			return cancelFunc(archive.Read(source, maxBatchBytes, func(chunks []protocol.Chunk, err error) {
+				done(piece{chunks: chunks}, checkNotEmpty(chunks, err))
+			}))
+		}})
+	}
+	return attempts
+}
+
+func (st *stream) prependRelayAttempt(direct []fetchAttempt, source SegmentRange, mode fetchMode) []fetchAttempt {
+	s := st.service
+	relay, found := st.findRelay()
+	if !found || len(direct) == 0 || s.hasNearbyReplica(source.Segment) {
+		return direct
+	}
+	relayed := s.newFetchAttempt(relay, fetchRequest{Source: source, IsForRelay: true}, mode)
+	relayed.name = "relay " + string(relay)
+	relayed.hedgeDelay += min(direct[0].hedgeDelay, pieceTimeout)
+	return append([]fetchAttempt{relayed}, direct...)
+}
+
+func (s *Service) newFetchAttempt(node topology.NodeID, request fetchRequest, mode fetchMode) fetchAttempt {
+	return fetchAttempt{"replica " + string(node), s.getHedgeDelay(node, mode == urgentFetch), func(done func(piece, error)) runningAttempt {
+		switch mode {
+		case streamedFetch:
+			return s.startDownload(node, request, done)
+		case urgentFetch:
+			return s.startUrgentCall(node, (*urgentFetchRequest)(&request), done)
+		default:
+			callForChunks(s.env.Router, node, &request, fetchTimeout, func(chunks []protocol.Chunk, err error) { done(piece{chunks: chunks}, err) })
+			return nil
+		}
+	}}
+}
+
+func (s *Service) startUrgentCall(node topology.NodeID, request *urgentFetchRequest, done func(piece, error)) runningAttempt {
+	var retransmitTimer env.Timer
+	isDone := false
+	handleReply := func(chunks []protocol.Chunk, err error) {
+		if retransmitTimer.Stop(); !isDone {
+			isDone = true
+			done(piece{chunks: chunks}, err)
+		}
+	}
+	callForChunks(s.env.Router, node, request, fetchTimeout, handleReply)
+	retransmitTimer = s.env.AfterFunc(retransmitDelay, func() { callForChunks(s.env.Router, node, request, fetchTimeout, handleReply) })
+	return cancelFunc(retransmitTimer.Stop)
+}
+
+func callForChunks(router *env.Router, node topology.NodeID, request env.Message, timeout time.Duration, done func([]protocol.Chunk, error)) {
+	env.Call(router, node, request, timeout, func(_ env.Sender, reply chunkReply, err error) {
+		if err != nil {
+			done(nil, err)
+			return
+		}
+		done(reply.getChunks(), checkNotEmpty(reply.getChunks(), nil))
+	})
+}
+
+func checkNotEmpty[T any](result []T, err error) error {
+	if err == nil && len(result) == 0 {
+		return failureUnspecified
+	}
+	return err
+}

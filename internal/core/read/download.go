@@ -1,0 +1,120 @@
+package read
+
+import (
+	"time"
+
+	"github.com/covey-live/baton/internal/core/cluster/topology"
+	"github.com/covey-live/baton/internal/core/env"
+	"github.com/covey-live/baton/protocol"
+)
+
+const (
+	// pieceTimeout is the silence after a piece at which a download ends. The fetch of the rest then
+	// has 2 s to find a working copy before its reader has waited for 3 s.
+	pieceTimeout = time.Second
+	// maxDownloadTime ends a download that is still advancing, and frees a call whose reply is lost.
+	maxDownloadTime = 30 * time.Second
+)
+
+// download is the receiving side of a transfer. It times out only without progress.
+type download struct {
+	service *Service
+	node    topology.NodeID
+	id      uint64
+	// request is nil once it has been retransmitted.
+	request *fetchRequest
+	// progressAt is the time of the last piece, or requestedAt.
+	requestedAt, progressAt time.Duration
+	hasPiece                bool
+	timer                   env.Timer
+	// onPiece gets an error only in place of the first piece. It is nil once the download has ended.
+	onPiece func(piece, error)
+}
+
+// senderProgress describes the pieces that one node has sent to this one.
+type senderProgress struct {
+	lastPieceAt time.Duration
+	// latestRequestAt is the highest requestedAt of a download that has received a piece.
+	latestRequestAt time.Duration
+}
+
+func (s *Service) startDownload(node topology.NodeID, request fetchRequest, onPiece func(piece, error)) *download {
+	s.lastTransferID++
+	d := &download{service: s, node: node, id: s.lastTransferID, request: &request, requestedAt: s.env.Now(), progressAt: s.env.Now(), onPiece: onPiece}
+	s.downloads[d.id], request.TransferID = d, d.id
+	d.timer = s.env.AfterFunc(retransmitDelay, d.checkProgress)
+	callForChunks(s.env.Router, node, &request, maxDownloadTime, d.complete)
+	return d
+}
+
+func (s *Service) handleFetchPiece(from env.Sender, message *fetchPiece) {
+	switch d := s.downloads[message.transferID]; {
+	case d == nil || d.node != from.Node:
+	case len(message.chunks) == 0:
+		d.complete(nil, message.failure)
+	default:
+		d.recordPiece()
+		d.onPiece(piece{message.chunks, d}, nil)
+	}
+}
+
+func (d *download) recordPiece() {
+	s := d.service
+	d.hasPiece, d.progressAt = true, s.env.Now()
+	s.senders[d.node] = senderProgress{d.progressAt, max(s.senders[d.node].latestRequestAt, d.requestedAt)}
+}
+
+// isQueued relies on the sender serving its transfers in turn, over one ordered lane: a piece for a
+// much later request shows that this one is lost or stuck.
+func (d *download) isQueued() bool {
+	sender, found := d.service.senders[d.node]
+	tolerance := d.service.getHedgeDelay(d.node, false)
+	isSending := found && d.service.env.Now()-sender.lastPieceAt < tolerance
+	return isSending && sender.latestRequestAt < d.progressAt+tolerance
+}
+
+func (d *download) checkProgress() {
+	timeout := fetchTimeout
+	if d.hasPiece {
+		timeout = pieceTimeout
+	} else if d.request != nil && !d.isQueued() { // A node that has the original ignores this one.
+		callForChunks(d.service.env.Router, d.node, d.request, maxDownloadTime, d.complete)
+		d.request = nil
+	}
+	remaining := d.progressAt + timeout - d.service.env.Now()
+	if remaining > 0 || d.isQueued() {
+		d.timer = d.service.env.AfterFunc(min(max(remaining, bulkServiceTime), pieceTimeout), d.checkProgress)
+		return
+	}
+	d.sendCancel()
+	d.complete(nil, env.ErrTimeout)
+}
+
+func (d *download) complete(chunks []protocol.Chunk, err error) {
+	onPiece := d.onPiece
+	if onPiece == nil {
+		return
+	}
+	if len(chunks) > 0 {
+		d.recordPiece()
+	}
+	if d.close(); d.hasPiece {
+		err = nil
+	}
+	onPiece(piece{chunks: chunks}, err)
+}
+
+func (d *download) cancel() {
+	if d.onPiece != nil {
+		d.sendCancel()
+		d.close()
+	}
+}
+
+func (d *download) sendCancel() { d.service.env.Router.Send(d.node, &cancelFetch{TransferID: d.id}) }
+
+func (d *download) close() {
+	d.timer.Stop()
+	d.onPiece = nil
+	delete(d.service.downloads, d.id)
+}

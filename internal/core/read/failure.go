@@ -1,0 +1,43 @@
+package read
+
+import (
+	"errors"
+
+	"github.com/covey-live/baton/internal/core/env"
+)
+
+// fetchFailure is the reason why a node returns no chunk. Its values are part of the wire format.
+type fetchFailure uint8
+
+const (
+	failureUnspecified fetchFailure = iota
+	failureNotStored
+	failureCorrupt
+	failureOverloaded
+)
+
+func classifyFailure(err error) fetchFailure {
+	switch {
+	case errors.Is(err, env.ErrNotStored):
+		return failureNotStored
+	case errors.Is(err, env.ErrCorrupt):
+		return failureCorrupt
+	case errors.Is(err, env.ErrQueueFull), errors.Is(err, failureOverloaded):
+		return failureOverloaded
+	default:
+		return failureUnspecified
+	}
+}
+
+func (f fetchFailure) Error() string {
+	switch f {
+	case failureNotStored:
+		return env.ErrNotStored.Error()
+	case failureCorrupt:
+		return env.ErrCorrupt.Error()
+	case failureOverloaded:
+		return "too many reads are queued"
+	default:
+		return "the reply has no chunk"
+	}
+}

@@ -1,0 +1,84 @@
+package read
+
+import (
+	"time"
+
+	"github.com/covey-live/baton/internal/core/lease/record"
+	"github.com/covey-live/baton/protocol"
+)
+
+// sealedPrefixDelay is how long a read waits for the committed offset before it starts on the
+// sealed segments, which do not depend on the open one.
+const sealedPrefixDelay = time.Second
+
+// Extent says how far a read goes.
+type Extent struct {
+	// End is the end to pass to Read.
+	End protocol.Offset
+	// IsPrefix reports that End covers only sealed segments, because the committed offset
+	// is not yet known. The read is incomplete until ResolveEnd has returned its true end.
+	IsPrefix bool
+}
+
+// OpenRead checks that a read can start at from. The extent ends at NoEnd with follow, and otherwise,
+// unless it is a prefix, at a committed offset that includes everything acked before the call.
+func (s *Service) OpenRead(name string, from protocol.Offset, follow bool, done func(Extent, error)) {
+	runRequest(s, name, done, func(st *stream, done func(Extent, error)) {
+		if follow {
+			st.openFollowingRead(from, done)
+		} else {
+			st.openFiniteRead(from, done)
+		}
+	})
+}
+
+func (st *stream) openFiniteRead(from protocol.Offset, done func(Extent, error)) {
+	isDone := false
+	complete := func(extent Extent, err error) {
+		if !isDone {
+			isDone = true
+			done(extent, err)
+		}
+	}
+	prefixTimer := st.env.AfterFunc(sealedPrefixDelay, func() {
+		st.recordQueries.requestResult(func(chosen record.Record, err error) {
+			if err == nil && checkOffset(st.name, chosen, from) == nil {
+				complete(Extent{End: max(from, chosen.SealedEnd), IsPrefix: true}, nil)
+			}
+		})
+	})
+	st.resolveEnd(from, func(end protocol.Offset, err error) {
+		prefixTimer.Stop()
+		complete(Extent{End: end}, err)
+	})
+}
+
+// ResolveEnd returns the end of a read without follow that has reached from.
+func (s *Service) ResolveEnd(name string, from protocol.Offset, done func(protocol.Offset, error)) {
+	runRequest(s, name, done, func(st *stream, done func(protocol.Offset, error)) { st.resolveEnd(from, done) })
+}
+
+func (st *stream) resolveEnd(from protocol.Offset, done func(protocol.Offset, error)) {
+	st.snapshotQueries.requestResult(func(snapshot Snapshot, err error) {
+		if err == nil {
+			err = checkOffset(st.name, snapshot.Record, from)
+		}
+		if err == nil && from > snapshot.CommittedOffset {
+			err = newBadOffsetError(st.name, from, snapshot.CommittedOffset)
+		}
+		done(snapshot.CommittedOffset, err)
+	})
+}
+
+func (st *stream) openFollowingRead(from protocol.Offset, done func(Extent, error)) {
+	if st.isReceiving() && checkOffset(st.name, st.record, from) == nil {
+		done(Extent{End: NoEnd}, nil)
+		return
+	}
+	st.recordQueries.requestResult(func(chosen record.Record, err error) {
+		if err == nil {
+			err = checkOffset(st.name, chosen, from)
+		}
+		done(Extent{End: NoEnd}, err)
+	})
+}
