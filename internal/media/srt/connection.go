@@ -122,7 +122,7 @@ func (c *connection) handleDatagram(received datagram) {
 
 func (c *connection) handleData(received datagram) {
 	header := received.Header()
-	if isErrorCorrection := header.MessageNumber == 0; isErrorCorrection {
+	if isErrorCorrection := c.request.HasFilter && header.MessageNumber == 0; isErrorCorrection {
 		return
 	}
 	if c.keys != nil && c.keys.EncryptOrDecryptPayload(received.Data(), header.KeyBaseEncryptionFlag, header.PacketSequenceNumber.Val()) != nil {

@@ -53,12 +53,6 @@ func (l *listener) handleHandshake(ctx context.Context, handler media.Handler, r
 		reply.ExtensionField, reply.SynCookie = inductionMagic, cookie
 		h.sendReply(reply)
 	case request.HandshakeType != packet.HSTYPE_CONCLUSION || request.SynCookie != cookie:
-	case request.Version != handshakeVersion || request.SRTHS == nil:
-		h.sendRejection(gosrt.REJ_VERSION)
-	case request.SRTHS.SRTFlags.STREAM || (request.HasCongestionCtl && request.CongestionCtl != "live"):
-		h.sendRejection(gosrt.REJ_CONGESTION)
-	case request.HasGroup:
-		h.sendRejection(gosrt.REJ_GROUP)
 	case l.forwardPacket(key, received):
 	case !l.startConnection(ctx, handler, key, newConnection(h, l.passphrase)):
 		h.sendRejection(gosrt.REJX_DOWN)
@@ -77,6 +71,20 @@ type handshake struct {
 	caller
 	request       packet.CIFHandshake
 	localSocketID uint32
+}
+
+// checkMode accepts only a single connection in live mode.
+func (h *handshake) checkMode() (gosrt.RejectionReason, error) {
+	switch request := h.request; {
+	case request.Version != handshakeVersion || request.SRTHS == nil:
+		return gosrt.REJ_VERSION, protocol.Errorf(protocol.CodeBadRequest, "SRT handshake version %d is not supported, expected %d with the HSREQ extension (libsrt 1.3 or later)", request.Version, handshakeVersion)
+	case request.SRTHS.SRTFlags.STREAM || (request.HasCongestionCtl && request.CongestionCtl != "live"):
+		return gosrt.REJ_CONGESTION, protocol.Errorf(protocol.CodeBadRequest, "SRT file mode is not supported, expected transtype=live")
+	case request.HasGroup:
+		return gosrt.REJ_GROUP, protocol.Errorf(protocol.CodeBadRequest, "SRT bonding is not supported, expected a single connection")
+	default:
+		return 0, nil
+	}
 }
 
 func (h *handshake) getLatency() time.Duration {

@@ -29,6 +29,7 @@ type listener struct {
 	// secret derives cookies and socket IDs, so a handshake needs no state before its conclusion.
 	secret      []byte
 	connections sync.WaitGroup
+	attempts    attemptTable
 
 	mutex sync.Mutex
 	// inboxes has an entry for each running connection. It gets no new one once isStopping is set.
@@ -104,7 +105,7 @@ func (l *listener) startConnection(ctx context.Context, handler media.Handler, k
 	}
 	l.inboxes[key] = c.inbox
 	l.connections.Go(func() {
-		serveConnection(ctx, c, handler)
+		serveConnection(ctx, c, handler, &l.attempts)
 		l.mutex.Lock()
 		defer l.mutex.Unlock()
 		delete(l.inboxes, key)

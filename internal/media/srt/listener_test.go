@@ -2,7 +2,6 @@ package srt
 
 import (
 	"bytes"
-	"context"
 	"net"
 	"slices"
 	"strings"
@@ -15,7 +14,6 @@ import (
 	"github.com/datarhei/gosrt/packet"
 	"github.com/stretchr/testify/require"
 
-	"github.com/covey-live/baton/internal/media"
 	"github.com/covey-live/baton/internal/media/mediatest"
 	"github.com/covey-live/baton/protocol"
 )
@@ -111,24 +109,6 @@ func TestLostPacketIsReportedAndMarked(t *testing.T) {
 	require.Equal(t, protocol.FlagDiscontinuity|protocol.FlagKeyframe, flags)
 }
 
-// blockedHandler never opens a sink.
-type blockedHandler struct{ *mediatest.Recorder }
-
-func (blockedHandler) OpenSink(ctx context.Context, _ media.Request) (media.Sink, error) {
-	<-ctx.Done()
-	return nil, context.Cause(ctx)
-}
-
-func TestCallerIsNotAcceptedBeforeItsSinkIsOpen(t *testing.T) {
-	t.Parallel()
-	listener, err := Listen("127.0.0.1:0", "")
-	require.NoError(t, err)
-	handler := blockedHandler{&mediatest.Recorder{Closed: make(chan error, 1)}}
-	mediatest.ServeListener(t, listener, handler)
-	require.Error(t, sendInput(t, listener.Addr(), "", nil))
-	require.ErrorIs(t, <-handler.Closed, errHandshakeAbandoned)
-}
-
 func FuzzHandleDatagram(f *testing.F) {
 	f.Add([]byte("\x00\x00\x00\x05\xc8\x00\x00\x01--------payload"))
 	f.Add([]byte("\x80\x06\x00\x00\x00\x00\x00\x01--------"))
@@ -161,7 +141,7 @@ func TestPassphraseMismatchIsRejected(t *testing.T) {
 var validStreamIDs = []string{
 	"news?token=a.b", "live/news?token=a.b", "/live/news?x=1&token=a.b", "publish:news:a.b", "publish:live/news:user:a.b",
 	"publish:news:token=a.b", "publish:news?token=a.b", "#!::m=publish,r=news,s=a.b", "#!::r=news,token=a.b",
-	"#!::h=host,r=live/news?token=a.b,m=publish", "%23%21%3A%3Am%3Dpublish%2Cr%3Dnews%2Cs%3Da.b",
+	"#!::bmd_uuid=1,bmd_name=ATEM,u=news?token=a.b", "#!::h=host,r=live/news?token=a.b,m=publish", "%23%21%3A%3Am%3Dpublish%2Cr%3Dnews%2Cs%3Da.b",
 }
 
 func TestParseStreamID(t *testing.T) {

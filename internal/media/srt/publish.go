@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"net"
-	"time"
 
 	gosrt "github.com/datarhei/gosrt"
 	"golang.org/x/sync/errgroup"
@@ -13,11 +12,6 @@ import (
 	"github.com/covey-live/baton/internal/media"
 	"github.com/covey-live/baton/protocol"
 )
-
-// handshakeSilenceTimeout is six intervals at which a waiting caller repeats its handshake.
-const handshakeSilenceTimeout = 1500 * time.Millisecond
-
-var errHandshakeAbandoned = protocol.Errorf(protocol.CodeTimeout, "the SRT caller's connect timeout expired before the takeover was complete")
 
 // rejectionReasons holds the only explanation that SRT can give a caller.
 var rejectionReasons = map[protocol.Code]gosrt.RejectionReason{
@@ -33,49 +27,29 @@ var rejectionReasons = map[protocol.Code]gosrt.RejectionReason{
 
 // serveConnection opens the sink before it accepts the caller. An encoder thus cannot send
 // everything, and then end the stream or reconnect, while this connection's takeover is under way.
-func serveConnection(listenerContext context.Context, c *connection, handler media.Handler) {
+func serveConnection(listenerContext context.Context, c *connection, handler media.Handler, attempts *attemptTable) {
 	ctx, disconnect := media.NewConnectionContext(listenerContext)
 	defer disconnect(nil)
 	request := media.Request{Protocol: "srt", RemoteAddress: net.UDPAddrFromAddrPort(c.address), Disconnect: disconnect, InputWait: &media.Stopwatch{}}
 	var sink media.Sink
 	var err error
-	if request.Stream, request.Token, err = parseStreamID(c.request.StreamId); err == nil {
+	request.Stream, request.Token, err = parseStreamID(c.request.StreamId)
+	modeReason, modeErr := c.checkMode()
+	if err = cmp.Or(modeErr, err); err == nil {
 		c.keys, err = c.unwrapKeys(c.passphrase)
 	}
 	if err == nil {
-		sink, err = openSink(ctx, c, handler, request)
+		sink, err = attempts.openSink(ctx, c, handler, request)
 	}
 	switch {
 	case errors.Is(err, errPassphrase):
 		c.sendRejection(gosrt.REJ_BADSECRET)
 	case err != nil:
-		c.sendRejection(cmp.Or(rejectionReasons[protocol.GetCode(err)], gosrt.REJX_DOWN))
+		c.sendRejection(cmp.Or(modeReason, rejectionReasons[protocol.GetCode(err)], gosrt.REJX_DOWN))
 	default:
 		err = cmp.Or(publishStream(ctx, c, handler, request, sink), sink.Close())
 	}
 	handler.ReportClose(request, err)
-}
-
-// openSink cancels the takeover if the caller stops waiting, so that it cannot evict a later attempt.
-func openSink(ctx context.Context, c *connection, handler media.Handler, request media.Request) (sink media.Sink, err error) {
-	opened := make(chan struct{})
-	go func() {
-		defer close(opened)
-		sink, err = handler.OpenSink(ctx, request)
-	}()
-	var silence time.Duration // It is counted in ticks, which excludes a stall of this process.
-	for ticks := time.Tick(tickInterval); ; {
-		select {
-		case <-c.inbox:
-			silence = 0
-		case <-ticks:
-			if silence += tickInterval; silence >= handshakeSilenceTimeout {
-				request.Disconnect(errHandshakeAbandoned)
-			}
-		case <-opened:
-			return sink, err
-		}
-	}
 }
 
 func publishStream(ctx context.Context, c *connection, handler media.Handler, request media.Request, sink media.Sink) error {

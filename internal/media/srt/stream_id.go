@@ -19,6 +19,8 @@ var errPlayback = protocol.Errorf(protocol.CodeBadRequest, "the SRT stream ID ha
 //	#!::m=publish,r=NAME,s=TOKEN
 //	#!::m=publish,r=NAME,token=TOKEN
 //	#!::m=publish,r=NAME?token=TOKEN
+//
+// Blackmagic encoders send the stream key as u, and no r.
 func parseStreamID(streamID string) (stream, token string, err error) {
 	if decoded, err := url.PathUnescape(streamID); err == nil {
 		streamID = decoded
@@ -34,7 +36,7 @@ func parseStreamID(streamID string) (stream, token string, err error) {
 		if values["m"] != "publish" {
 			return "", "", errPlayback
 		}
-		resource, token = values["r"], cmp.Or(values["token"], values["s"])
+		resource, token = cmp.Or(values["r"], values["u"]), cmp.Or(values["token"], values["s"])
 	case mode == "publish" && rest != "":
 		resource, token, _ = strings.Cut(rest, ":")
 		token = strings.TrimPrefix(token[strings.LastIndex(token, ":")+1:], "token=")
