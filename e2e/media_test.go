@@ -150,7 +150,7 @@ func sendBadInputs(t *testing.T, scheme, targetURL string, requireReport func(ex
 	var codecs map[string]string // MPEG-TS is stored whatever its tracks are.
 	format := "mpegts"
 	if scheme == "rtmp" {
-		codecs, format = map[string]string{"-map 0 -c:v flv1": "Sorenson H.263", h264Options + "-map 1 -c:a libmp3lame": "MP3"}, "flv"
+		codecs, format = map[string]string{"-map 0 -c:v flv1": "Sorenson H.263", h264Options + "-map 1 -c:a pcm_alaw -ar 8000": "G.711 A-law"}, "flv"
 	}
 	for options, name := range codecs {
 		arguments := "-nostdin -v error -re -f lavfi -i testsrc2 -f lavfi -i sine " + options + " -f " + format + " " + targetURL

@@ -102,8 +102,3 @@ func SplitToken(resource string) (path, token string) {
 	parameters, _ := url.ParseQuery(query) // It returns the well-formed parameters in any case.
 	return strings.Trim(path, "/"), strings.TrimSuffix(parameters.Get("token"), "/")
 }
-
-// NewCodecError returns the error for an unsupported codec.
-func NewCodecError(codecName string) error {
-	return protocol.Errorf(protocol.CodeBadRequest, "unsupported codec %s, expected H.264, H.265 or AAC", codecName)
-}

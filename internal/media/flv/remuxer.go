@@ -1,170 +1,279 @@
-package rtmp
+// Package flv converts the tags of FLV and Enhanced RTMP to MPEG-TS, without transcoding. It reads
+// no clock, and ignores onMetaData, which encoders often get wrong.
+//
+// Invariants:
+//   - Every frame is written, or else a warning or an error says why not.
+//   - The PMT lists a track from its first frame on.
+//   - A random access point has its parameter sets, and in the first track follows the PAT and the PMT.
+package flv
 
 import (
 	"bytes"
-	"context"
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 	"time"
 
-	"github.com/asticode/go-astits"
-	"github.com/bluenviron/mediacommon/v2/pkg/codecs/h264"
-	"github.com/bluenviron/mediacommon/v2/pkg/codecs/mpeg4audio"
-
-	"github.com/covey-live/baton/internal/media"
-	"github.com/covey-live/baton/internal/media/mpegts"
 	"github.com/covey-live/baton/protocol"
 )
 
 const (
-	videoPID, audioPID           = 0x100, 0x101
-	videoStreamID, audioStreamID = 0xe0, 0xc0
-	// decodeDelay is the lead of decode times over the program clock. It covers the skew between tracks.
-	decodeDelay = 700 * time.Millisecond
-	// maxConfigurationBytes bounds the memory for decoding a record. x265 writes 2.4 KB.
+	// maxTracksPerKind keeps the PMT in one packet. OBS has 6 audio tracks.
+	maxTracksPerKind = 8
+	// maxConfigurationBytes bounds the memory for decoding a sequence header. x265 writes 2.4 KB.
 	maxConfigurationBytes = 64 << 10
+	// Warnings beyond the first maxWarningCount are reported at exponentially growing intervals.
+	maxWarningCount = 8
 )
 
-var streamTypes = map[mpegts.Codec]astits.StreamType{
-	mpegts.H264: astits.StreamTypeH264Video, mpegts.H265: astits.StreamTypeH265Video, mpegts.AAC: astits.StreamTypeAACAudio,
+// timedDataNames are the data messages that hold content, and not a description of the tracks.
+var timedDataNames = []string{"onTextData", "onCaption", "onCaptionInfo", "onCuePoint"}
+
+type track struct {
+	trackKey
+	codecName string
+	converter converter
+	// hasFrame is set from the arrival of the first frame.
+	hasFrame bool
+	// lacksConfiguration is set while the queue has a frame that precedes the sequence header.
+	lacksConfiguration bool
+	clock              trackClock
 }
 
-// remuxer converts each FLV tag to MPEG-TS at once. A track joins the program with its first tag,
-// so nothing waits to learn which tracks exist.
-type remuxer struct {
-	output  io.Writer
-	muxer   *astits.Muxer
-	packets bytes.Buffer
-	video   *videoTrack
-	audio   *mpeg4audio.AudioSpecificConfig
-	// audioMarkTime is the time of the last random access point of a stream without video.
-	audioMarkTime time.Duration
+// Remuxer converts the tags of one publisher. It queues them only at the start, so that the first
+// PMT lists every track and a refused codec leaves no output, and for a late sequence header.
+type Remuxer struct {
+	program *programWriter
+	// tracks is sorted by ID, with video first.
+	tracks []*track
+	queue  packetQueue
+	// firstTrack is the first of the tracks that had frames at the start, and nil before it.
+	firstTrack *track
+	err        error
+
+	warn         func(text string)
+	warningCount int
+	hasTimedData bool
 }
 
-func newRemuxer(output io.Writer) *remuxer {
-	r := &remuxer{output: output, audioMarkTime: -media.MinMarkInterval}
-	r.muxer = astits.NewMuxer(context.Background(), &r.packets)
-	r.muxer.SetPCRPID(audioPID)
-	return r
+// NewRemuxer returns a Remuxer that writes whole packets to output. The caller must call Close.
+func NewRemuxer(output io.Writer, warn func(text string)) *Remuxer {
+	return &Remuxer{program: newProgramWriter(output), warn: warn}
 }
 
-func (r *remuxer) writeVideoTag(decodeTime time.Duration, body []byte) error {
-	parsed, err := parseVideoTag(body)
-	if err != nil || len(parsed.data) == 0 {
-		return err
-	}
-	return r.flushPackets(parsed, r.muxVideo(decodeTime, parsed, isKeyframeTag(body)))
-}
-
-func (r *remuxer) writeAudioTag(decodeTime time.Duration, body []byte) error {
-	parsed, err := parseAudioTag(body)
+// WriteTag ignores a tag of an unknown type. After an error, every method returns that error.
+func (r *Remuxer) WriteTag(tag Tag) error {
 	switch {
-	case err != nil || parsed.codec != mpegts.AAC:
-		return err
-	case parsed.packetType == packetConfiguration:
-		err = r.configureAudio(parsed.data)
-	case parsed.packetType == packetFrame && len(parsed.data) > 0:
-		err = r.muxAudioFrame(decodeTime, parsed)
-	}
-	return r.flushPackets(parsed, err)
-}
-
-func (r *remuxer) flushPackets(source tag, muxErr error) error {
-	if muxErr != nil {
-		return protocol.Errorf(protocol.CodeMalformedFrame, "invalid %s in an RTMP message: %.200v", source.codec.Name, muxErr)
-	}
-	_, err := r.packets.WriteTo(r.output)
-	return err
-}
-
-func (r *remuxer) muxVideo(decodeTime time.Duration, source tag, isFlagged bool) error {
-	if r.video == nil || r.video.codec != source.codec {
-		r.video = &videoTrack{codec: source.codec, lengthBytes: 4}
-		r.muxer.SetPCRPID(videoPID)
-		if err := r.setTrack(videoPID, source.codec); err != nil {
-			return err
-		}
-	}
-	switch {
-	case source.packetType == packetFrame:
-		return r.muxVideoFrame(decodeTime, source, isFlagged)
-	case source.packetType != packetConfiguration:
-		return nil
-	case len(source.data) > maxConfigurationBytes:
-		return fmt.Errorf("the configuration record has %d bytes, above the limit of %d", len(source.data), maxConfigurationBytes)
+	case r.err != nil:
+	case tag.Type == TypeAggregate:
+		r.err = r.addAggregate(tag)
 	default:
-		return r.video.setConfiguration(source.data)
+		r.err = r.addTag(tag)
 	}
+	return r.err
 }
 
-func (r *remuxer) muxVideoFrame(decodeTime time.Duration, frame tag, isFlagged bool) error {
-	units, isKeyframe, err := r.video.convertFrame(frame.data, isFlagged)
-	if err != nil {
-		return err
+// Close writes the queued frames.
+func (r *Remuxer) Close() error {
+	if r.err == nil || r.hasStarted() {
+		r.err = cmp.Or(r.err, r.flushQueue())
 	}
-	if frame.data, err = h264.AnnexB(units).Marshal(); err != nil {
-		return err
-	}
-	return r.muxFrame(decodeTime, frame, isKeyframe)
+	return r.err
 }
 
-// configureAudio also accepts the empty record with which ffmpeg announces a track.
-func (r *remuxer) configureAudio(record []byte) error {
-	if r.audio == nil {
-		r.audio = &mpeg4audio.AudioSpecificConfig{}
-		if err := r.setTrack(audioPID, mpegts.AAC); err != nil {
-			return err
+// addAggregate moves the tags in aggregate so that the first has its timestamp.
+func (r *Remuxer) addAggregate(aggregate Tag) error {
+	var offset *uint32
+	err := ParseTags(aggregate.Body, func(tag Tag) error {
+		if offset == nil {
+			offset = new(aggregate.Milliseconds - tag.Milliseconds)
 		}
-	}
-	if len(record) == 0 {
+		tag.Milliseconds += *offset
+		return r.addTag(tag)
+	})
+	if errors.Is(err, errTruncated) {
+		r.reportWarning("dropped the end of an aggregate message: %v", err)
 		return nil
 	}
-	return r.audio.Unmarshal(record)
-}
-
-func (r *remuxer) muxAudioFrame(decodeTime time.Duration, frame tag) (err error) {
-	const maxADTSPayloadBytes = 1<<13 - 8
-	if r.audio == nil || r.audio.SampleRate == 0 {
-		return errors.New("a frame precedes the AudioSpecificConfig")
-	}
-	if len(frame.data) > maxADTSPayloadBytes {
-		return fmt.Errorf("a frame has %d bytes, above the limit of %d", len(frame.data), maxADTSPayloadBytes)
-	}
-	frame.data, err = mpeg4audio.ADTSPackets{{Type: r.audio.Type, SampleRate: r.audio.SampleRate, ChannelConfig: r.audio.ChannelConfig, AU: frame.data}}.Marshal()
-	if err != nil {
-		return err
-	}
-	isRandomAccess := r.video == nil && (decodeTime-r.audioMarkTime).Abs() >= media.MinMarkInterval
-	if isRandomAccess {
-		r.audioMarkTime = decodeTime
-	}
-	return r.muxFrame(decodeTime, frame, isRandomAccess)
-}
-
-func (r *remuxer) setTrack(pid uint16, codec mpegts.Codec) error {
-	_ = r.muxer.RemoveElementaryStream(pid) // It fails only for a new track.
-	return r.muxer.AddElementaryStream(astits.PMTElementaryStream{ElementaryPID: pid, StreamType: streamTypes[codec]})
-}
-
-// muxFrame writes one PES packet. The muxer repeats the PAT and the PMT before a random access point.
-func (r *remuxer) muxFrame(decodeTime time.Duration, frame tag, isRandomAccess bool) error {
-	times := &astits.PESOptionalHeader{MarkerBits: 2, PTSDTSIndicator: astits.PTSDTSIndicatorOnlyPTS, PTS: newClockReference(decodeTime + decodeDelay + frame.compositionOffset)}
-	if frame.compositionOffset != 0 {
-		times.PTSDTSIndicator, times.DTS = astits.PTSDTSIndicatorBothPresent, newClockReference(decodeTime+decodeDelay)
-	}
-	data := &astits.MuxerData{PID: audioPID, PES: &astits.PESData{Header: &astits.PESHeader{StreamID: audioStreamID, OptionalHeader: times}, Data: frame.data}}
-	if frame.codec.IsVideo {
-		data.PID, data.PES.Header.StreamID = videoPID, videoStreamID
-	}
-	if frame.codec.IsVideo || r.video == nil {
-		data.AdaptationField = &astits.PacketAdaptationField{RandomAccessIndicator: isRandomAccess, HasPCR: true, PCR: newClockReference(decodeTime)}
-	}
-	_, err := r.muxer.WriteData(data)
 	return err
 }
 
-// newClockReference is continuous where RTMP's timestamps wrap: 2^32 ms is a multiple of 2^33 ticks.
-func newClockReference(mediaTime time.Duration) *astits.ClockReference {
-	return &astits.ClockReference{Base: (mediaTime.Milliseconds() * (mpegts.ClockRate / 1000)) & (1<<mpegts.TimestampBits - 1)}
+func (r *Remuxer) addTag(tag Tag) error {
+	if tag.Type == TypeData {
+		r.checkDataMessage(tag.Body)
+	}
+	if tag.Type != TypeVideo && tag.Type != TypeAudio {
+		return nil
+	}
+	packets, err := parsePackets(tag)
+	if err != nil {
+		r.reportWarning("dropped an RTMP media message of %d bytes: %v", len(tag.Body), err)
+		return nil
+	}
+	for _, parsed := range packets {
+		if err := r.addPacket(parsed); err != nil {
+			return err
+		}
+	}
+	if r.queue.isFull() || !r.isWaiting() {
+		return r.flushQueue()
+	}
+	return nil
+}
+
+func (r *Remuxer) checkDataMessage(body []byte) {
+	const stringMarker = 2
+	fields := fieldReader{data: bytes.TrimPrefix(body, []byte{stringMarker})}
+	if name := string(fields.readBytes(fields.readInteger(2))); !r.hasTimedData && slices.Contains(timedDataNames, name) {
+		r.hasTimedData = true
+		r.reportWarning("RTMP data messages such as %s are not stored; captions inside the video are", name)
+	}
+}
+
+func (r *Remuxer) addPacket(added packet) error {
+	if added.isVideo && added.packetType == packetFrameWithoutOffset {
+		added.packetType = packetFrame
+	}
+	switch isEmpty := len(added.data) == 0; {
+	case added.packetType == packetSequenceEnd || added.packetType == packetMetadata:
+		return nil
+	case isEmpty && (added.packetType != packetConfiguration || added.codec.newConverter == nil):
+		return nil // ffmpeg announces a track with an empty sequence header.
+	case added.codec.newConverter == nil:
+		return protocol.Errorf(protocol.CodeBadRequest, "unsupported codec %s, expected %s", added.codec.name, carriedCodecs)
+	case added.packetType != packetConfiguration && added.packetType != packetFrame:
+		r.reportWarning("%s: dropped a message of the unknown packet type %d", added.codec.name, added.packetType)
+		return nil
+	}
+	target, err := r.findOrAddTrack(added)
+	if err != nil {
+		return err
+	}
+	queued := queuedPacket{added, target, target.converter}
+	if added.packetType == packetFrame {
+		target.hasFrame, target.lacksConfiguration = true, !queued.isConvertible()
+	} else if len(added.data) > 0 && (target.lacksConfiguration || !target.hasFrame) {
+		return r.writePacket(queued) // It also applies to the queued frames, which the next frame releases.
+	}
+	if r.hasStarted() && len(r.queue.packets) == 0 && !target.lacksConfiguration {
+		return r.writePacket(queued)
+	}
+	r.queue.addPacket(queued)
+	return nil
+}
+
+func (r *Remuxer) findOrAddTrack(added packet) (*track, error) {
+	const trackIDCount = 256
+	getRank := func(key trackKey) int {
+		if key.isVideo {
+			return int(key.id)
+		}
+		return trackIDCount + int(key.id)
+	}
+	index, found := slices.BinarySearchFunc(r.tracks, getRank(added.trackKey), func(known *track, rank int) int { return getRank(known.trackKey) - rank })
+	if !found {
+		if r.countTracks(added.isVideo) == maxTracksPerKind {
+			return nil, protocol.Errorf(protocol.CodeBadRequest, "too many RTMP tracks, expected at most %d of video and %[1]d of audio", maxTracksPerKind)
+		}
+		r.tracks = slices.Insert(r.tracks, index, &track{trackKey: added.trackKey})
+	}
+	target := r.tracks[index]
+	if target.codecName != added.codec.name {
+		target.codecName, target.converter = added.codec.name, added.codec.newConverter()
+	}
+	return target, nil
+}
+
+func (r *Remuxer) countTracks(isVideo bool) (count int) {
+	for _, known := range r.tracks {
+		if known.isVideo == isVideo {
+			count++
+		}
+	}
+	return count
+}
+
+func (r *Remuxer) hasStarted() bool { return r.firstTrack != nil }
+
+func (r *Remuxer) isWaiting() bool {
+	if !r.hasStarted() && r.queue.duration < maxTrackWait && (r.countTracks(true) == 0 || r.countTracks(false) == 0) {
+		return true
+	}
+	return slices.ContainsFunc(r.tracks, func(known *track) bool { return known.lacksConfiguration || (!r.hasStarted() && !known.hasFrame) })
+}
+
+func (r *Remuxer) flushQueue() error {
+	queue := r.queue
+	r.queue = packetQueue{}
+	if !r.hasStarted() {
+		r.startTracks(queue)
+	}
+	for _, queued := range queue.packets {
+		if queued.track.lacksConfiguration = false; !queued.isConvertible() {
+			result := queued.converter.(configurableConverter).inferConfiguration(queue.listFrames(queued))
+			r.reportWarning("%s: the frames have no sequence header; %s", queued.codec.name, result)
+		}
+		if err := r.writePacket(queued); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// startTracks moves a track with an unrelated clock to that of the first track. It compares the
+// latest frames, because a relay may give the first ones the timestamp 0.
+func (r *Remuxer) startTracks(queue packetQueue) {
+	for _, started := range r.tracks {
+		milliseconds, found := queue.findLatestTimestamp(started)
+		if !found {
+			continue
+		}
+		if !r.hasStarted() {
+			r.firstTrack, started.clock.inputTime = started, time.Duration(milliseconds)*time.Millisecond
+		}
+		if skew := subtractTimestamps(milliseconds, r.firstTrack.clock.getMilliseconds()); skew.Abs() > maxTrackSkew {
+			started.clock.skew = skew
+			r.reportWarning("%s: the timestamps differ from those of the first track by %v, and were aligned with them", started.codecName, skew)
+		}
+	}
+}
+
+// writePacket returns a converter's error only if that refuses the track.
+func (r *Remuxer) writePacket(written queuedPacket) error {
+	var frame accessUnit
+	var err error
+	switch {
+	case written.packetType == packetFrame:
+		frame, err = written.converter.convertFrame(written.packet)
+	case len(written.data) > maxConfigurationBytes:
+		err = fmt.Errorf("ignored a sequence header of %d bytes, above the limit of %d", len(written.data), maxConfigurationBytes)
+	case len(written.data) > 0:
+		err = written.converter.setConfiguration(written.data)
+	}
+	if refusal, isRefused := errors.AsType[*protocol.Error](err); isRefused {
+		return refusal
+	} else if err != nil {
+		r.reportWarning("%s: %v", written.codec.name, err)
+	}
+	if len(frame.data) == 0 {
+		return nil
+	}
+	if !frame.isContinuation {
+		written.track.clock.addFrame(written.packet, r.firstTrack.clock.getMilliseconds())
+	}
+	if err := r.program.updateTables(r.tracks); err != nil {
+		return err
+	}
+	return r.program.writeFrame(written.trackKey, frame, written.track.clock.times)
+}
+
+func (r *Remuxer) reportWarning(format string, arguments ...any) {
+	r.warningCount++
+	if r.warningCount < maxWarningCount {
+		r.warn(fmt.Sprintf(format, arguments...))
+	} else if isPowerOfTwo := r.warningCount&(r.warningCount-1) == 0; isPowerOfTwo {
+		r.warn(fmt.Sprintf(format, arguments...) + fmt.Sprintf(" (warning_count=%d; the next is reported at %d)", r.warningCount, 2*r.warningCount))
+	}
 }

@@ -1,112 +1,157 @@
-package rtmp
+package flv
 
 import (
-	"bytes"
 	"fmt"
 	"slices"
 
-	"github.com/abema/go-mp4"
+	"github.com/asticode/go-astits"
+	"github.com/bluenviron/mediacommon/v2/pkg/codecs/h264"
+	"github.com/bluenviron/mediacommon/v2/pkg/codecs/h265"
 
-	"github.com/covey-live/baton/internal/media"
 	"github.com/covey-live/baton/internal/media/mpegts"
 )
 
-// maxNALCount bounds the memory for one frame. The highest level of H.265 allows 600 slices.
-const maxNALCount = 1024
-
-// accessUnitDelimiters start every frame in MPEG-TS.
-var accessUnitDelimiters = map[mpegts.Codec][]byte{mpegts.H264: {0x09, 0xf0}, mpegts.H265: {0x46, 0x01, 0x50}}
-
-// parameterSets is indexed by media.NALKind.
-type parameterSets [media.NALPictureParameters + 1][][]byte
-
-// videoTrack converts length-prefixed NAL units to Annex B frames at whose keyframes a decoder can start.
-type videoTrack struct {
-	codec mpegts.Codec
-	// lengthBytes is the size of the prefix of each NAL unit.
-	lengthBytes   int
-	parameterSets parameterSets
+// nalSyntax is what differs between H.264 and H.265.
+type nalSyntax struct {
+	codec       mpegts.Codec
+	streamType  astits.StreamType
+	headerBytes int
+	// delimiter starts every frame in MPEG-TS.
+	delimiter    []byte
+	unmarshalSPS func(unit []byte) error
 }
 
-// setConfiguration applies an AVCDecoderConfigurationRecord or an HEVCDecoderConfigurationRecord.
-func (v *videoTrack) setConfiguration(record []byte) (err error) {
-	var units [][]byte
-	if v.codec == mpegts.H264 {
-		box := mp4.AVCDecoderConfiguration{AnyTypeBox: mp4.AnyTypeBox{Type: mp4.BoxTypeAvcC()}}
-		_, err = mp4.Unmarshal(bytes.NewReader(record), uint64(len(record)), &box, mp4.Context{})
-		v.lengthBytes = int(box.LengthSizeMinusOne) + 1
-		for _, set := range slices.Concat(box.SequenceParameterSets, box.PictureParameterSets) {
-			units = append(units, set.NALUnit)
-		}
-	} else {
-		var box mp4.HvcC
-		_, err = mp4.Unmarshal(bytes.NewReader(record), uint64(len(record)), &box, mp4.Context{})
-		v.lengthBytes = int(box.LengthSizeMinusOne) + 1
-		for _, array := range box.NaluArrays {
-			for _, set := range array.Nalus {
-				units = append(units, set.NALUnit)
-			}
+var (
+	h264Syntax = &nalSyntax{mpegts.H264, astits.StreamTypeH264Video, 1, []byte{0x09, 0xf0}, func(unit []byte) error { return new(h264.SPS).Unmarshal(unit) }}
+	h265Syntax = &nalSyntax{mpegts.H265, astits.StreamTypeH265Video, 2, []byte{0x46, 0x01, 0x50}, func(unit []byte) error { return new(h265.SPS).Unmarshal(unit) }}
+)
+
+func (s *nalSyntax) classifyUnit(unit []byte) mpegts.NALKind {
+	return mpegts.ClassifyNAL(s.codec, unit[0])
+}
+
+func (s *nalSyntax) isSlice(unit []byte) bool {
+	kind := s.classifyUnit(unit)
+	return kind == mpegts.NALSlice || kind == mpegts.NALKeyframeSlice
+}
+
+func (s *nalSyntax) isSPS(unit []byte) bool {
+	return s.classifyUnit(unit) == mpegts.NALSequenceParameters
+}
+
+func (s *nalSyntax) isValidSPS(unit []byte) bool { return s.isSPS(unit) && s.unmarshalSPS(unit) == nil }
+
+// isFirstSlice reads first_mb_in_slice or first_slice_segment_in_pic_flag.
+func (s *nalSyntax) isFirstSlice(slice []byte) bool {
+	return len(slice) <= s.headerBytes || slice[s.headerBytes]&0x80 != 0
+}
+
+// nalConverter converts H.264 or H.265 to Annex B frames at whose keyframes a decoder can start.
+type nalConverter struct {
+	*nalSyntax
+	framing       nalFraming
+	parameterSets mpegts.ParameterSets
+	isConfigured  bool
+	// prefixUnits arrived without a slice, and belong to the next frame. It is in Annex B.
+	prefixUnits []byte
+	// frameMilliseconds is the timestamp of the last frame, if hasFrame is set.
+	frameMilliseconds uint32
+	hasFrame          bool
+}
+
+func newH264Converter() converter {
+	return &nalConverter{nalSyntax: h264Syntax, framing: defaultFraming}
+}
+
+func newH265Converter() converter {
+	return &nalConverter{nalSyntax: h265Syntax, framing: defaultFraming}
+}
+
+func (c *nalConverter) getFormat() streamFormat { return streamFormat{streamType: c.streamType} }
+
+func (c *nalConverter) setConfiguration(record []byte) error {
+	for _, parseRecord := range recordParsers {
+		units, framing := parseRecord(record)
+		if c.detectCodec(units); slices.ContainsFunc(units, c.isSPS) {
+			c.framing, c.isConfigured = framing, true
+			c.prefixUnits, _ = h264.AnnexB(units).Marshal() // It cannot fail.
+			return nil
 		}
 	}
-	v.storeParameterSets(units)
-	return err
+	return fmt.Errorf("ignored a sequence header without an SPS, which starts with %#.8x", record)
 }
 
-// storeParameterSets replaces the stored sets of each kind that occurs in units.
-func (v *videoTrack) storeParameterSets(units [][]byte) {
-	var latest parameterSets
+// detectCodec believes the SPS and not the tag: before Enhanced RTMP, H.265 was sent under the ID of H.264.
+func (c *nalConverter) detectCodec(units [][]byte) {
+	for _, other := range []*nalSyntax{h264Syntax, h265Syntax} {
+		if other != c.nalSyntax && slices.ContainsFunc(units, other.isValidSPS) {
+			*c = nalConverter{nalSyntax: other, framing: c.framing, isConfigured: true}
+		}
+	}
+}
+
+func (c *nalConverter) canConvert(frame packet) bool {
+	if !c.isConfigured {
+		units, _ := c.splitFrame(frame.data)
+		c.isConfigured = slices.ContainsFunc(units, c.isSPS)
+	}
+	return c.isConfigured
+}
+
+func (c *nalConverter) inferConfiguration([]packet) string {
+	c.isConfigured = true
+	return "they are stored, but cannot be decoded before an SPS and a PPS arrive"
+}
+
+// splitFrame changes the framing if another fits and the current one does not.
+func (c *nalConverter) splitFrame(data []byte) (units [][]byte, err error) {
+	units, invalidBytes := c.framing.splitUnits(data)
+	for _, framing := range []nalFraming{defaultFraming, longAnnexBFraming, annexBFraming} {
+		if invalidBytes == 0 || (framing == annexBFraming && c.hasFrame && !c.framing.isAnnexB()) {
+			break
+		}
+		if otherUnits, otherInvalidBytes := framing.splitUnits(data); otherInvalidBytes == 0 {
+			c.framing, units, invalidBytes = framing, otherUnits, 0
+		}
+	}
+	if c.detectCodec(units); invalidBytes > 0 {
+		err = fmt.Errorf("dropped the last %d of a frame's %d bytes: a NAL unit length is invalid, or there are more than %d units", invalidBytes, len(data), maxNALCount)
+	}
+	return units, err
+}
+
+func (c *nalConverter) convertFrame(frame packet) (converted accessUnit, err error) {
+	units, err := c.splitFrame(frame.data)
+	prefixUnits, _ := annexBFraming.splitUnits(c.prefixUnits)
+	units, c.prefixUnits = append(prefixUnits, units...), nil
+	units = slices.DeleteFunc(units, func(unit []byte) bool { return c.classifyUnit(unit) == mpegts.NALDelimiter })
 	for _, unit := range units {
-		if kind := v.classifyUnit(unit); kind <= media.NALPictureParameters {
-			latest[kind] = append(latest[kind], bytes.Clone(unit))
-			v.parameterSets[kind] = latest[kind]
-		}
+		c.parameterSets = c.parameterSets.AddUnit(c.codec, unit)
 	}
+	sliceIndex := slices.IndexFunc(units, c.isSlice)
+	converted.isContinuation = sliceIndex < 0 || (c.hasFrame && frame.milliseconds == c.frameMilliseconds && !c.isFirstSlice(units[sliceIndex]))
+	if !converted.isContinuation {
+		c.hasFrame, c.frameMilliseconds = true, frame.milliseconds
+		converted.isRandomAccess = frame.hasKeyframeFlag || slices.ContainsFunc(units[:sliceIndex+1], c.isRandomAccessUnit)
+		units = c.addFrameHeaders(units, converted.isRandomAccess)
+	}
+	converted.data, _ = h264.AnnexB(units).Marshal() // It cannot fail.
+	if sliceIndex < 0 && len(units) < maxNALCount && len(converted.data) <= maxConfigurationBytes {
+		c.prefixUnits, converted.data = converted.data, nil
+	}
+	return converted, err
 }
 
-// convertFrame returns the NAL units to write. isFlagged is the keyframe flag of the tag.
-func (v *videoTrack) convertFrame(data []byte, isFlagged bool) (output [][]byte, isKeyframe bool, err error) {
-	units, err := v.splitUnits(data)
-	if err != nil {
-		return nil, false, err
-	}
-	v.storeParameterSets(units)
-	isKeyframe = slices.ContainsFunc(units, func(unit []byte) bool {
-		kind := v.classifyUnit(unit)
-		return kind == media.NALKeyframeSlice || (isFlagged && kind == media.NALSlice)
-	})
-	output = [][]byte{accessUnitDelimiters[v.codec]}
-	if isKeyframe {
-		output = append(output, slices.Concat(v.parameterSets[:]...)...)
-	}
-	return append(output, slices.DeleteFunc(units, func(unit []byte) bool {
-		kind := v.classifyUnit(unit)
-		return kind == media.NALDelimiter || (isKeyframe && kind <= media.NALPictureParameters)
-	})...), isKeyframe, nil
+func (c *nalConverter) isRandomAccessUnit(unit []byte) bool {
+	kind := c.classifyUnit(unit)
+	return kind == mpegts.NALKeyframeSlice || (kind == mpegts.NALSEI && mpegts.HasRecoveryPoint(c.codec, unit))
 }
 
-func (v *videoTrack) splitUnits(data []byte) (units [][]byte, err error) {
-	for len(data) > 0 {
-		var length uint64
-		for _, digit := range data[:min(v.lengthBytes, len(data))] {
-			length = length<<8 | uint64(digit)
-		}
-		end := uint64(v.lengthBytes) + length
-		switch {
-		case end > uint64(len(data)):
-			return nil, fmt.Errorf("a NAL unit needs %d bytes, but %d remain", end, len(data))
-		case len(units) == maxNALCount:
-			return nil, fmt.Errorf("a frame has more than %d NAL units", maxNALCount)
-		case length > 0:
-			units = append(units, data[v.lengthBytes:end])
-		}
-		data = data[end:]
+func (c *nalConverter) addFrameHeaders(units [][]byte, isRandomAccess bool) [][]byte {
+	headers := [][]byte{c.delimiter}
+	if isRandomAccess {
+		headers, _ = appendDelimitedUnits(headers, c.parameterSets.EncodeUnits())
+		units = slices.DeleteFunc(units, func(unit []byte) bool { return c.classifyUnit(unit) <= mpegts.NALPictureParameters })
 	}
-	return units, nil
-}
-
-func (v *videoTrack) classifyUnit(unit []byte) media.NALKind {
-	if len(unit) == 0 {
-		return media.NALOther
-	}
-	return media.ClassifyNAL(v.codec, unit[0])
+	return append(headers, units...)
 }

@@ -26,8 +26,8 @@ var (
 	clientHandshake = append([]byte{3}, make([]byte, 2*1536)...)
 
 	h264Configuration = []byte("\x17\x00\x00\x00\x00\x01\x42\x00\x1e\xff\xe1\x00\x02\x67\x42\x01\x00\x02\x68\x01")
-	h264Keyframe      = []byte("\x17\x01\x00\x00\x50\x00\x00\x00\x02\x65\x01")
-	h265Keyframe      = []byte("\x93hvc1\x00\x00\x00\x03\x26\x01\x01")
+	h264Keyframe      = []byte("\x17\x01\x00\x00\x50\x00\x00\x00\x02\x65\x88")
+	h265Keyframe      = []byte("\x93hvc1\x00\x00\x00\x03\x26\x01\x81")
 	aacConfiguration  = []byte("\xaf\x00\x12\x10")
 	aacFrame          = []byte("\xaf\x01\x21\x10")
 )
@@ -39,13 +39,14 @@ func encodeMessage(t testing.TB, messageType message.Type, timestamp time.Durati
 	return output.Bytes()
 }
 
-func encodePublishCommands(t testing.TB) (encoded []byte) {
-	for _, values := range []amf0.Data{{"connect", 1.0, amf0.Object{{Key: "app", Value: "live"}}}, {"createStream", 2.0, nil}, {"publish", 3.0, nil, "news"}} {
-		body, err := values.Marshal()
-		require.NoError(t, err)
-		encoded = append(encoded, encodeMessage(t, message.TypeCommandAMF0, 0, body)...)
-	}
-	return encoded
+func encodeCommand(t testing.TB, values ...any) []byte {
+	body, err := amf0.Data(values).Marshal()
+	require.NoError(t, err)
+	return encodeMessage(t, message.TypeCommandAMF0, 0, body)
+}
+
+func encodePublishCommands(t testing.TB) []byte {
+	return slices.Concat(encodeCommand(t, "connect", 1.0, amf0.Object{{Key: "app", Value: "live"}}), encodeCommand(t, "createStream", 2.0, nil), encodeCommand(t, "publish", 3.0, nil, "news"))
 }
 
 // serveInput serves a client that sends a handshake and input, and then closes or stalls. It runs on a fake clock.
@@ -82,16 +83,14 @@ func TestBadInputGetsASpecificError(t *testing.T) {
 	for expected, input := range map[string][]byte{
 		"no RTMP publish command arrived":  nil,
 		"sent no media":                    commands,
-		"invalid RTMP command":             []byte("text"),
+		"invalid RTMP command":             encodeMessage(t, message.TypeCommandAMF0, 0, []byte("\x02\x00\x07connect\x00\x3f\xf0\x00\x00\x00\x00\x00\x00\x03")),
 		"before the publish command":       encodeMessage(t, message.TypeVideo, 0, make([]byte, 4*maxSetupBytes)),
 		"of incomplete messages":           slices.Concat(commands, encodeIncompleteMessages(t)),
 		"an RTMP command has 400000 bytes": encodePublish(message.TypeCommandAMF0, string(bytes.Repeat([]byte("\x03\x00\x01a"), 100000))),
 		"chunk size is 0":                  encodePublish(message.TypeSetChunkSize, "\x00\x00\x00\x00"),
+		"has 11534336 bytes":               slices.Concat(commands, []byte("\x04\x00\x00\x00\xb0\x00\x00\x09\x00\x00\x00\x00")),
+		"names another stream":             slices.Concat(commands, encodeCommand(t, "publish", 4.0, nil, "other")),
 		"unsupported codec AV1":            encodePublish(message.TypeVideo, "\x90av01\x81"),
-		`unsupported codec "Opus"`:         encodePublish(message.TypeAudio, "\x90Opus\x01"),
-		"without multitrack":               encodePublish(message.TypeVideo, "\x96\x00avc1"),
-		"a NAL unit needs 13 bytes":        encodePublish(message.TypeVideo, "\x17\x01\x00\x00\x00\x00\x00\x00\x09\x65"),
-		"precedes the AudioSpecificConfig": encodePublish(message.TypeAudio, string(aacFrame)),
 	} {
 		recorder, err := serveInput(t, input, true)
 		require.ErrorContains(t, err, expected)
@@ -107,7 +106,7 @@ func TestTimestampsWrapAndCodecChangesAreMarked(t *testing.T) {
 		encodeMessage(t, message.TypeAudio, wrapTime-time.Second, aacFrame),
 		encodeMessage(t, message.TypeVideo, wrapTime-time.Second, h264Keyframe),
 		encodeMessage(t, message.TypeVideo, 0, h264Keyframe),
-		encodeMessage(t, message.TypeAudio, 0, []byte("\xaf\x00\x11\x90")),
+		encodeMessage(t, message.TypeAudio, 0, []byte("\xaf\x00\x12\x08")),
 		encodeMessage(t, message.TypeAudio, 0, aacFrame),
 		encodeMessage(t, message.TypeVideo, time.Second, h264Keyframe),
 		encodeMessage(t, message.TypeVideo, 2*time.Second, h265Keyframe),
@@ -130,34 +129,11 @@ func TestCompleteMessagesDoNotExhaustTheReadLimit(t *testing.T) {
 	require.Greater(t, len(mediatest.JoinPayloads(recorder.Chunks)), 20<<20)
 }
 
-func TestParseTarget(t *testing.T) {
-	for _, parts := range [][2]string{
-		{"live", "news?token=a.b"}, {"live/", "news?token=a.b\r\n"}, {"live?token=a.b", "news"}, {"live/news?token=a.b", ""},
-		{"", "live/news?token=a.b"}, {"live/news", "?token=a.b"}, {"app", "news?x=1&token=a.b"},
-	} {
-		stream, token := parseTarget(parts[0], parts[1])
-		require.Equal(t, []string{"news", "a.b"}, []string{stream, token}, "%q", parts)
-	}
-}
-
 func FuzzConnection(f *testing.F) {
 	f.Add(slices.Concat(encodePublishCommands(f), encodeMessage(f, message.TypeSetWindowAckSize, 0, []byte{0, 0, 0, 9}), encodeMessage(f, message.TypeVideo, 0, h264Keyframe)))
 	f.Fuzz(func(t *testing.T, input []byte) {
 		_, err := serveInput(t, input, false)
 		require.NotEqual(t, protocol.CodeInternal, protocol.GetCode(err), "%v", err)
-	})
-}
-
-func FuzzRemuxer(f *testing.F) {
-	f.Add(h264Configuration, h264Keyframe, aacConfiguration, aacFrame)
-	f.Add([]byte("\x90hvc1\x01\x01\x60\x00\x00\x00\x90\x00\x00\x00\x00\x00\x3c\xf0\x00\xfc\xfd\xf8\xf8\x00\x00\x0f\x01\xa1\x00\x01\x00\x02\x42\x01"), h265Keyframe, []byte("\x90mp4a\x12\x10"), []byte("\x91mp4a\x21"))
-	f.Fuzz(func(t *testing.T, videoConfiguration, videoFrame, audioConfiguration, audioFrame []byte) {
-		var output bytes.Buffer
-		r := newRemuxer(&output)
-		if r.writeVideoTag(0, videoConfiguration) == nil && r.writeAudioTag(0, audioConfiguration) == nil && r.writeVideoTag(0, videoFrame) == nil {
-			_ = r.writeAudioTag(0, audioFrame)
-		}
-		require.Zero(t, output.Len()%mpegts.PacketBytes)
 	})
 }
 

@@ -1,7 +1,8 @@
-// Package rtmp accepts RTMP publishers, and remuxes their H.264, H.265 and AAC to MPEG-TS chunks.
+// Package rtmp accepts RTMP publishers, and passes their media through package flv to MPEG-TS chunks.
 //
-// It uses gortmplib's handshake, chunk stream and AMF0 packages, but not its ServerConn, which
-// decodes AMF0 of any size and depth before a caller can refuse it. See journal/media-ingest.md.
+// It uses gortmplib's handshake, message writer and AMF0 packages. The library's ServerConn decodes
+// AMF0 of any size and depth before a caller can refuse it, and its chunk reader fails on what some
+// encoders send. See journal/media-ingest.md and journal/encoder-compatibility.md.
 package rtmp
 
 import (
@@ -14,6 +15,7 @@ import (
 	"time"
 
 	"github.com/covey-live/baton/internal/media"
+	"github.com/covey-live/baton/internal/media/flv"
 )
 
 // acceptRetryInterval follows a failed accept, such as one without a free file descriptor.
@@ -74,6 +76,8 @@ func publishStream(ctx context.Context, c *connection, handler media.Handler, re
 	if err != nil {
 		return err
 	}
-	chunker := media.NewStrictChunker(sink.WriteChunk, func(text string) { handler.ReportWarning(request, text) })
-	return cmp.Or(c.receiveMedia(newRemuxer(chunker)), chunker.Close(), sink.Close())
+	warn := func(text string) { handler.ReportWarning(request, text) }
+	chunker := media.NewStrictChunker(sink.WriteChunk, warn)
+	remuxer := flv.NewRemuxer(chunker, warn)
+	return cmp.Or(c.receiveMedia(remuxer), remuxer.Close(), chunker.Close(), sink.Close())
 }

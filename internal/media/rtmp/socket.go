@@ -17,8 +17,6 @@ const (
 	// takes 3 KiB, and an encoder repeats its token in up to five fields.
 	setupTimeout  = 10 * time.Second
 	maxSetupBytes = 64 << 10
-	// maxIncompleteBytes limits the messages under assembly. gortmplib allows 10 MiB for each of 62.
-	maxIncompleteBytes = 12 << 20
 	// lingerTimeout limits a write, and the wait for an encoder to read an error.
 	lingerTimeout = 2 * time.Second
 	// recheckTimeout follows media.IdleTimeout, which also expires if this process was paused.
@@ -31,7 +29,7 @@ const (
 
 var (
 	errSetupTimeout = protocol.Errorf(protocol.CodeTimeout, "no RTMP publish command arrived within %v", setupTimeout)
-	errReadLimit    = protocol.Errorf(protocol.CodeFrameTooLarge, "the RTMP input exceeds %d bytes before the publish command, or %d bytes of incomplete messages", maxSetupBytes, maxIncompleteBytes)
+	errReadLimit    = protocol.Errorf(protocol.CodeFrameTooLarge, "the RTMP input exceeds %d bytes before the publish command", maxSetupBytes)
 )
 
 // socket applies timeouts, a read limit and cancellation to a connection.
@@ -40,7 +38,7 @@ type socket struct {
 	conn net.Conn
 	// setupDeadline is zero once the encoder publishes.
 	setupDeadline  time.Time
-	readLimit      int
+	setupBytes     int
 	hasWriteFailed bool
 	drainDuration  time.Duration
 	drainedBytes   int
@@ -49,22 +47,28 @@ type socket struct {
 
 func newSocket(ctx context.Context, conn net.Conn) *socket {
 	context.AfterFunc(ctx, func() { _ = conn.SetReadDeadline(time.Now()) })
-	s := &socket{ctx: ctx, conn: conn, setupDeadline: time.Now().Add(setupTimeout), readLimit: maxSetupBytes}
+	s := &socket{ctx: ctx, conn: conn, setupDeadline: time.Now().Add(setupTimeout)}
 	_ = conn.SetWriteDeadline(s.setupDeadline) // The first read of a TLS connection also writes.
 	return s
 }
 
 func (s *socket) Read(buffer []byte) (int, error) {
-	if s.readLimit <= 0 {
-		return 0, errReadLimit
-	}
 	if !s.setupDeadline.IsZero() {
-		return s.readUntil(buffer, s.setupDeadline, errSetupTimeout)
+		return s.readDuringSetup(buffer)
 	}
 	count, err := s.readUntil(buffer, time.Now().Add(media.IdleTimeout), media.ErrIdle)
 	if count == 0 && errors.Is(err, media.ErrIdle) {
 		return s.readUntil(buffer, time.Now().Add(recheckTimeout), media.ErrIdle)
 	}
+	return count, err
+}
+
+func (s *socket) readDuringSetup(buffer []byte) (int, error) {
+	if s.setupBytes >= maxSetupBytes {
+		return 0, errReadLimit
+	}
+	count, err := s.readUntil(buffer, s.setupDeadline, errSetupTimeout)
+	s.setupBytes += count
 	return count, err
 }
 
@@ -75,7 +79,6 @@ func (s *socket) readUntil(buffer []byte, deadline time.Time, timeoutErr error) 
 		count, err = s.conn.Read(buffer)
 		s.inputWait.SetRunning(false)
 	}
-	s.readLimit -= count
 	switch isShutdown := errors.Is(context.Cause(s.ctx), media.ErrShutdown); {
 	case isShutdown && count > 0:
 		return count, nil
@@ -98,7 +101,6 @@ func (s *socket) drainInput(buffer []byte) (int, error) {
 		count, err := s.conn.Read(buffer)
 		s.drainDuration += time.Since(startTime)
 		s.drainedBytes += count
-		s.readLimit -= count
 		if count > 0 || !errors.Is(err, os.ErrDeadlineExceeded) {
 			return count, err
 		}
@@ -116,14 +118,7 @@ func (s *socket) Write(data []byte) (int, error) {
 	return len(data), nil
 }
 
-func (s *socket) endSetup() { s.setupDeadline, s.readLimit = time.Time{}, maxIncompleteBytes }
-
-// releaseBytes returns the size of a complete message to the read limit.
-func (s *socket) releaseBytes(count int) {
-	if s.setupDeadline.IsZero() {
-		s.readLimit = min(s.readLimit+count, maxIncompleteBytes)
-	}
-}
+func (s *socket) endSetup() { s.setupDeadline = time.Time{} }
 
 // discardInput prevents the TCP reset of a close with unread input, which can overtake the last write.
 // It waits in steps, so that a stall of this process does not use up lingerTimeout.

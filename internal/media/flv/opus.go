@@ -1,0 +1,57 @@
+package flv
+
+import (
+	"fmt"
+
+	"github.com/asticode/go-astits"
+	"github.com/bluenviron/mediacommon/v2/pkg/codecs/opus"
+	"github.com/bluenviron/mediacommon/v2/pkg/formats/mpegts/substructs"
+
+	"github.com/covey-live/baton/protocol"
+)
+
+// opusMappingsByChannelCount holds the stream count, coupled stream count and channel mapping that
+// a channel_config_code of MPEG-TS implies for mapping family 1. They are the defaults of libopus.
+var opusMappingsByChannelCount = map[byte]string{
+	1: "\x01\x00\x00",
+	2: "\x01\x01\x00\x01",
+	3: "\x02\x01\x00\x02\x01",
+	4: "\x02\x02\x00\x01\x02\x03",
+	5: "\x03\x02\x00\x04\x01\x02\x03",
+	6: "\x04\x02\x00\x04\x01\x02\x03\x05",
+	7: "\x04\x03\x00\x04\x01\x02\x03\x05\x06",
+	8: "\x05\x03\x00\x06\x01\x02\x03\x04\x05\x07",
+}
+
+// opusConverter prefixes each Opus packet with a control header.
+type opusConverter struct{ channelCount byte }
+
+// newOpusConverter assumes stereo, since mono and stereo need no sequence header.
+func newOpusConverter() converter { return &opusConverter{channelCount: 2} }
+
+func (c *opusConverter) setConfiguration(record []byte) error {
+	var header opus.IDHeader
+	if err := header.Unmarshal(record); err != nil {
+		return fmt.Errorf("ignored an invalid sequence header: %w", err)
+	}
+	mapping, hasMapping := opusMappingsByChannelCount[header.ChannelCount]
+	isSingleStream := header.ChannelMappingFamily == 0 && header.ChannelCount <= 2
+	isSurround := header.ChannelMappingFamily == 1 && string(header.ChannelMappingTable) == mapping
+	if !hasMapping || (!isSingleStream && !isSurround) {
+		return protocol.Errorf(protocol.CodeBadRequest, "unsupported Opus channel mapping (family=%d, channel_count=%d), expected mono, stereo or the default surround mapping of libopus",
+			header.ChannelMappingFamily, header.ChannelCount)
+	}
+	c.channelCount = header.ChannelCount
+	return nil
+}
+
+func (*opusConverter) convertFrame(frame packet) (accessUnit, error) {
+	unit := substructs.OpusAccessUnit{ControlHeader: substructs.OpusControlHeader{PayloadSize: len(frame.data)}, Packet: frame.data}
+	data := make([]byte, unit.MarshalSize())
+	_, err := unit.MarshalTo(data)
+	return accessUnit{data: data}, err
+}
+
+func (c *opusConverter) getFormat() streamFormat {
+	return streamFormat{streamType: astits.StreamTypePrivateData, registration: "Opus", opusChannelCount: c.channelCount}
+}

@@ -1,0 +1,70 @@
+package rtmp
+
+import (
+	"bytes"
+	"cmp"
+	"encoding/binary"
+	"strings"
+
+	"github.com/bluenviron/gortmplib/pkg/amf0"
+
+	"github.com/covey-live/baton/internal/media"
+	"github.com/covey-live/baton/protocol"
+)
+
+// maxCommandBytes bounds the recursion of the AMF0 decoder.
+const maxCommandBytes = 16 << 10
+
+// command is an AMF0 command.
+type command struct {
+	name string
+	// transactionID is 0 if the encoder expects no result.
+	transactionID int
+	// arguments starts with the command object. It is set only for connect and publish.
+	arguments [2]any
+}
+
+// decodeCommand also accepts an AMF3 command message, which is a zero byte and then AMF0. It skips
+// the arguments of other commands, since they may have types that the decoder lacks.
+func decodeCommand(body []byte) (decoded command, err error) {
+	const stringHeaderBytes, numberBytes = 3, 9
+	if len(body) > maxCommandBytes {
+		return command{}, protocol.Errorf(protocol.CodeFrameTooLarge, "an RTMP command has %d bytes, above the limit of %d", len(body), maxCommandBytes)
+	}
+	if body = bytes.TrimPrefix(body, []byte{0}); len(body) < stringHeaderBytes {
+		return command{}, nil
+	}
+	headerBytes := min(len(body), stringHeaderBytes+int(binary.BigEndian.Uint16(body[1:]))+numberBytes)
+	if header, _ := amf0.Unmarshal(body[:headerBytes]); len(header) == 2 {
+		decoded.name, _ = header[0].(string)
+		transactionID, _ := header[1].(float64)
+		decoded.transactionID = int(transactionID)
+	}
+	if decoded.name != "connect" && decoded.name != "publish" {
+		return decoded, nil
+	}
+	arguments, err := amf0.Unmarshal(body[headerBytes:])
+	copy(decoded.arguments[:], arguments)
+	return decoded, err
+}
+
+// getProperty returns a string of the command object, which may be an object or an ECMA array.
+func (c command) getProperty(key string) string {
+	object, _ := c.arguments[0].(amf0.Object)
+	if array, isArray := c.arguments[0].(amf0.ECMAArray); isArray {
+		object = amf0.Object(array)
+	}
+	value, _ := object.GetString(key)
+	return value
+}
+
+// parseTarget accepts APPLICATION/NAME?token=TOKEN wherever the encoder has split it, and with the
+// token on either part or only in tcUrl.
+func parseTarget(connect, publish command) (stream, token string) {
+	streamKey, _ := publish.arguments[1].(string)
+	keyPath, keyToken := media.SplitToken(streamKey)
+	applicationPath, applicationToken := media.SplitToken(connect.getProperty("app"))
+	_, urlToken := media.SplitToken(connect.getProperty("tcUrl"))
+	_, stream, _ = strings.Cut(strings.Trim(applicationPath+"/"+keyPath, "/"), "/")
+	return stream, cmp.Or(keyToken, applicationToken, urlToken)
+}
