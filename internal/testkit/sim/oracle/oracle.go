@@ -13,6 +13,7 @@
 package oracle
 
 import (
+	"bytes"
 	"cmp"
 	"fmt"
 	"slices"
@@ -64,9 +65,16 @@ type Oracle struct {
 	maps []*topology.Map
 	// destroyedCopies holds what injected faults have destroyed since the last ForgetDataLoss.
 	destroyedCopies map[record.SegmentKey][]chunkCopy
+	// lastDecoded, by key, lets the acceptors of a round share one decoding.
+	lastDecoded map[string]decodedRegister
 
 	policy      Policy
 	objectCount int
+}
+
+type decodedRegister struct {
+	lease.StoredRegister
+	encoded []byte
 }
 
 // New returns the oracle of a world in which no node has started.
@@ -74,6 +82,7 @@ func New(observed *world.World, policy Policy) *Oracle {
 	o := &Oracle{
 		Counters:        map[string]int{},
 		world:           observed,
+		lastDecoded:     map[string]decodedRegister{},
 		destroyedCopies: map[record.SegmentKey][]chunkCopy{},
 		policy:          policy,
 	}
@@ -127,15 +136,26 @@ func (o *Oracle) observeMap(used *topology.Map) {
 
 func (o *Oracle) observeRegisters(acceptor topology.NodeID, entries []env.KeyValue) {
 	for _, entry := range entries {
-		stored, isRegister := lease.DecodeStoredRegister(entry)
-		switch {
-		case !isRegister || stored.Accepted == record.Revision{}:
+		switch stored := o.decodeRegister(entry); {
+		case stored.Accepted == record.Revision{}:
 		case stored.Record != nil:
 			o.GetStream(stored.Stream).observeRecord(acceptor, stored)
 		default:
 			o.GetStream(stored.Stream).observeDescriptor(acceptor, stored)
 		}
 	}
+}
+
+// decodeRegister returns the zero value for an entry that is not a record or descriptor.
+func (o *Oracle) decodeRegister(entry env.KeyValue) lease.StoredRegister {
+	if last := o.lastDecoded[entry.Key]; bytes.Equal(last.encoded, entry.Value) {
+		return last.StoredRegister
+	}
+	stored, isRegister := lease.DecodeStoredRegister(entry)
+	if isRegister {
+		o.lastDecoded[entry.Key] = decodedRegister{stored, entry.Value}
+	}
+	return stored
 }
 
 func (o *Oracle) observeRegisterLoss(acceptor topology.NodeID) {

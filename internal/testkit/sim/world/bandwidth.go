@@ -10,11 +10,16 @@ type Bandwidth struct {
 	idleAt time.Duration
 }
 
-// reserveBytes returns the time at which a transfer that is queued now completes.
-func (b *Bandwidth) reserveBytes(now time.Duration, byteCount int) time.Duration {
+// getCompletionTime returns the time at which a transfer that is queued now would complete.
+func (b *Bandwidth) getCompletionTime(now time.Duration, byteCount int) time.Duration {
 	if b.BytesPerSecond == 0 {
 		return now
 	}
-	b.idleAt = max(b.idleAt, now) + time.Duration(byteCount)*time.Second/time.Duration(b.BytesPerSecond)
+	return max(b.idleAt, now) + time.Duration(byteCount)*time.Second/time.Duration(b.BytesPerSecond)
+}
+
+// reserveBytes queues a transfer, and returns its completion time.
+func (b *Bandwidth) reserveBytes(now time.Duration, byteCount int) time.Duration {
+	b.idleAt = b.getCompletionTime(now, byteCount)
 	return b.idleAt
 }

@@ -2,6 +2,7 @@ package world
 
 import (
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/covey-live/baton/internal/core/cluster/topology"
@@ -54,7 +55,8 @@ type Network struct {
 	// Held lists the packets that Filter held, in the order in which they were sent.
 	Held []Packet
 
-	world *World
+	world        *World
+	idleArrivals []*arrival
 }
 
 // link is one direction between two nodes.
@@ -117,16 +119,15 @@ func (n *Network) Heal() {
 // Release sends the held packets for which isSelected holds, or all of them if it is nil, and
 // returns their count. Released packets bypass the filter, the partitions and the random faults.
 func (n *Network) Release(isSelected func(Packet) bool) int {
-	held := n.Held
-	n.Held = nil
-	for _, packet := range held {
-		if isSelected == nil || isSelected(packet) {
-			n.scheduleArrival(n.getLatency(n.getLink(packet.From.Node, packet.To)), n.world.GetNode(packet.To), packet)
-		} else {
-			n.Held = append(n.Held, packet)
+	heldCount := len(n.Held)
+	n.Held = slices.DeleteFunc(n.Held, func(packet Packet) bool {
+		if isSelected != nil && !isSelected(packet) {
+			return false
 		}
-	}
-	return len(held) - len(n.Held)
+		n.scheduleArrival(n.getLatency(n.getLink(packet.From.Node, packet.To)), n.world.GetNode(packet.To), packet)
+		return true
+	})
+	return heldCount - len(n.Held)
 }
 
 // Send implements env.Network.
@@ -151,10 +152,10 @@ func (b *boot) Send(to topology.NodeID, envelope env.Envelope) {
 	}
 }
 
-// propagatePacket carries a packet that has left queue.
-func (l *link) propagatePacket(queue *sendQueue, packet Packet) {
+// propagatePacket carries a packet whose last byte leaves queue at departure.
+func (l *link) propagatePacket(queue *sendQueue, packet Packet, departure time.Duration) {
 	w, n, destination := l.from.world, l.from.world.Network, l.to
-	queue.lastArrival = max(queue.lastArrival, w.now+n.getLatency(l)+w.DrawDuration(n.Faults.MaxJitter))
+	queue.lastArrival = max(queue.lastArrival, departure+n.getLatency(l)+w.DrawDuration(n.Faults.MaxJitter))
 	delay := queue.lastArrival - w.now
 	if w.DrawBool(n.Faults.DuplicationProbability) {
 		n.scheduleArrival(delay+w.DrawDuration(n.Faults.MaxDelay), destination, packet)
@@ -165,14 +166,34 @@ func (l *link) propagatePacket(queue *sendQueue, packet Packet) {
 	n.scheduleArrival(delay, destination, packet)
 }
 
+// arrival is the event of a packet in flight. It is reused, because most events are arrivals.
+type arrival struct {
+	event
+	destination *Node
+	packet      Packet
+}
+
 func (n *Network) scheduleArrival(delay time.Duration, destination *Node, packet Packet) {
-	n.world.AfterFunc(delay, func() {
-		if destination.IsPaused() {
-			destination.Run(func() { n.deliverPacket(destination, packet) })
-		} else if destination.IsRunning() {
-			n.deliverPacket(destination, packet)
+	if len(n.idleArrivals) == 0 {
+		added := &arrival{}
+		added.action = func() {
+			n.idleArrivals = append(n.idleArrivals, added)
+			n.receivePacket(added.destination, added.packet)
 		}
-	})
+		n.idleArrivals = append(n.idleArrivals, added)
+	}
+	lastIndex := len(n.idleArrivals) - 1
+	next := n.idleArrivals[lastIndex]
+	next.destination, next.packet, n.idleArrivals = destination, packet, n.idleArrivals[:lastIndex]
+	n.world.scheduleEvent(delay, &next.event)
+}
+
+func (n *Network) receivePacket(destination *Node, packet Packet) {
+	if destination.IsPaused() {
+		destination.Run(func() { n.deliverPacket(destination, packet) })
+	} else if destination.IsRunning() {
+		n.deliverPacket(destination, packet)
+	}
 }
 
 func (n *Network) deliverPacket(destination *Node, packet Packet) {

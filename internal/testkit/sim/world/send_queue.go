@@ -23,7 +23,7 @@ type sendQueue struct {
 	packets []Packet
 	// queuedBytes is charged for packets. transmittedBytes of them have left, or leave in this turn.
 	queuedBytes, transmittedBytes int
-	// Even without a bandwidth limit, the burstBytes that are sent at one instant must fit in the queue.
+	// burstBytes bypassed packets at the instant burstAt. They too must fit in the queue.
 	burstBytes  int
 	burstAt     time.Duration
 	lastArrival time.Duration
@@ -32,17 +32,17 @@ type sendQueue struct {
 // enqueuePacket reports whether the packet is within the limits of its lane.
 func (l *link) enqueuePacket(packet Packet) bool {
 	lane, byteCount := packet.Message.Route().Lane, env.CountQueuedBytes(packet.Message)
-	queue := &l.queues[lane]
-	if now := l.from.world.now; queue.burstAt != now {
+	queue, now := &l.queues[lane], l.from.world.now
+	if queue.burstAt != now {
 		queue.burstAt, queue.burstBytes = now, 0
 	}
 	switch {
 	case byteCount > maxUncheckedBytes && isOversized(packet.Message), queue.queuedBytes+queue.burstBytes+byteCount > lane.GetMaxQueuedBytes():
 		l.from.metrics.Add(&droppedMessages, 1)
 		return false
-	case len(queue.packets) == 0 && l.getTurnBytes() == math.MaxInt:
+	case len(queue.packets) == 0 && l.transmitsWithinOneTurn(byteCount):
 		queue.burstBytes += byteCount
-		l.propagatePacket(queue, packet)
+		l.propagatePacket(queue, packet, l.reserveBytes(byteCount))
 	default:
 		queue.packets, queue.queuedBytes = append(queue.packets, packet), queue.queuedBytes+byteCount
 		if len(queue.packets) == 1 {
@@ -61,6 +61,23 @@ func (l *link) listBandwidths() [3]*Bandwidth {
 	return [...]*Bandwidth{&l.from.SendBandwidth, &l.bandwidth, &l.to.ReceiveBandwidth}
 }
 
+func (l *link) transmitsWithinOneTurn(byteCount int) bool {
+	now := l.from.world.now
+	for _, bandwidth := range l.listBandwidths() {
+		if bandwidth.getCompletionTime(now, byteCount) > now+time.Second/turnsPerSecond {
+			return false
+		}
+	}
+	return true
+}
+
+func (l *link) reserveBytes(byteCount int) (completedAt time.Duration) {
+	for _, bandwidth := range l.listBandwidths() {
+		completedAt = max(completedAt, bandwidth.reserveBytes(l.from.world.now, byteCount))
+	}
+	return completedAt
+}
+
 func (l *link) getTurnBytes() int {
 	turnBytes := math.MaxInt
 	for _, bandwidth := range l.listBandwidths() {
@@ -74,12 +91,9 @@ func (l *link) getTurnBytes() int {
 // startTurn belongs to the kernel: it continues during a pause, and ends with a crash.
 func (l *link) startTurn(queue *sendQueue) {
 	w, sender := l.from.world, l.from.boot
-	byteCount, completedAt := min(l.getTurnBytes(), queue.queuedBytes-queue.transmittedBytes), w.now
+	byteCount := min(l.getTurnBytes(), queue.queuedBytes-queue.transmittedBytes)
 	queue.transmittedBytes += byteCount
-	for _, bandwidth := range l.listBandwidths() {
-		completedAt = max(completedAt, bandwidth.reserveBytes(w.now, byteCount))
-	}
-	w.AfterFunc(completedAt-w.now, func() {
+	w.AfterFunc(l.reserveBytes(byteCount)-w.now, func() {
 		if !sender.hasCrashed {
 			l.completeTurn(queue)
 		}
@@ -94,7 +108,7 @@ func (l *link) completeTurn(queue *sendQueue) {
 			return
 		}
 		queue.queuedBytes, queue.transmittedBytes = queue.queuedBytes-byteCount, queue.transmittedBytes-byteCount
-		l.propagatePacket(queue, queue.packets[0])
+		l.propagatePacket(queue, queue.packets[0], l.from.world.now)
 	}
 }
 
