@@ -38,9 +38,6 @@ func newMutateCommand() *cobra.Command {
 }
 
 func checkMutants(ctx context.Context, mutants []mutation.Mutant, seedCount uint64, output io.Writer) error {
-	if baseline := sim.Soak(ctx, 0, seedCount, func(error) {}); baseline.FailedCount > 0 {
-		return fmt.Errorf("%d of the first %d seeds fail without a mutant", baseline.FailedCount, seedCount)
-	}
 	var (
 		workers     errgroup.Group
 		mutex       sync.Mutex // guards killedCount and output
@@ -68,10 +65,26 @@ func checkMutants(ctx context.Context, mutants []mutation.Mutant, seedCount uint
 
 func killMutant(ctx context.Context, mutant mutation.Mutant, seedCount uint64) (killer string, err error) {
 	if seedCount > 0 {
-		return mutant.RunSeeds(ctx, seedCount)
+		return killWithSeeds(ctx, mutant, seedCount)
 	}
 	if err := mutant.Test.CheckPasses(ctx); err != nil {
 		return "", err
 	}
-	return string(mutant.Test), mutant.RunTest(ctx)
+	if err := mutant.RunTest(ctx); err != nil || mutant.SeedCount == 0 {
+		return string(mutant.Test), err
+	}
+	killer, err = killWithSeeds(ctx, mutant, mutant.SeedCount)
+	return fmt.Sprintf("%s, and %s", mutant.Test, killer), err
+}
+
+// killWithSeeds counts a failed seed only if it passes without the mutant.
+func killWithSeeds(ctx context.Context, mutant mutation.Mutant, seedCount uint64) (killer string, err error) {
+	seed, failure, err := mutant.RunSeeds(ctx, seedCount)
+	if err != nil {
+		return "", err
+	}
+	if _, err := sim.Run(seed, nil); err != nil {
+		return "", fmt.Errorf("without a mutant: %w", err)
+	}
+	return failure, nil
 }

@@ -70,7 +70,7 @@ func (f *injector) runBacklog() {
 		if !slices.ContainsFunc(stream.listPublishers(), func(p *publisher) bool { return p.backlogBytes > 0 }) {
 			break
 		}
-		if f.DrawBool(f.scenario.burstProbability / 4) {
+		if f.DrawBool(f.scenario.burstProbability / 16) {
 			f.injectFault(f.drawTarget())
 		}
 	}

@@ -69,8 +69,10 @@ type injector struct {
 	// reversals end the faults. Each does nothing after its first call.
 	reversals []func()
 	isStopped bool
-	// isInLongOutage suspends the start and the end of faults.
+	// isInLongOutage suspends profiles, and the start and the end of faults.
 	isInLongOutage bool
+	// isInBacklog suspends profiles, since one lost append rolls the segment that is to grow large.
+	isInBacklog bool
 	// stalls select the packets to hold.
 	stalls []*stall
 	// activeSplit is nil unless a round is being split.
@@ -97,6 +99,9 @@ type kindProfile struct {
 	nextTriggerAt time.Duration
 }
 
+// reliableProfile is never modified.
+var reliableProfile kindProfile
+
 // runFaultPhase injects random faults for the scenario's duration, and then ends all of them.
 func (s *simulation) runFaultPhase() {
 	f := &injector{simulation: s, profiles: map[env.Kind]*kindProfile{}, snapshots: map[*world.Node]world.DiskImage{}}
@@ -105,7 +110,9 @@ func (s *simulation) runFaultPhase() {
 	}
 	s.Network.Filter, s.finalRetryProbability = f.filterPacket, 0.75
 	if s.scenario.hasBacklog {
+		f.isInBacklog = true
 		f.runBacklog()
+		f.isInBacklog = false
 	}
 	f.injectFaults(s.scenario.faultPhaseDuration)
 	if s.scenario.longOutageDuration > 0 {
@@ -198,6 +205,9 @@ func (f *injector) scheduleReversalAfter(duration time.Duration, reverse func())
 }
 
 func (f *injector) getProfile(kind env.Kind) *kindProfile {
+	if f.isInBacklog || f.isInLongOutage {
+		return &reliableProfile
+	}
 	profile, found := f.profiles[kind]
 	if !found {
 		profile = &kindProfile{isTrigger: f.DrawBool(f.scenario.triggerKindProbability)}
@@ -221,8 +231,6 @@ func (f *injector) filterPacket(packet world.Packet) world.Action {
 	case f.activeSplit != nil && f.activeSplit.shouldHoldPacket(packet),
 		slices.ContainsFunc(f.stalls, func(active *stall) bool { return active.matchPacket(packet) }):
 		return world.Hold
-	case f.isInLongOutage:
-		return world.Deliver
 	case f.DrawBool(profile.dropProbability):
 		return world.Drop
 	case f.DrawBool(profile.delayProbability):

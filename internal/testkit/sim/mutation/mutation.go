@@ -22,15 +22,22 @@ import (
 // ErrSurvived reports a mutant that no check noticed.
 var ErrSurvived = errors.New("the mutant survived")
 
-var failedSeedPattern = regexp.MustCompile(`(?m)^seed \d+: [^:\n]*`)
+var failedSeedPattern = regexp.MustCompile(`(?m)^seed (\d+): .{0,160}`)
 
 // Mutant removes one clause of a rule.
 type Mutant struct {
 	Name string
 	// File is relative to internal/. Original must occur in it exactly once.
 	File, Original, Replacement string
-	Test                        Test
+	// MoreEdits, each in another file, remove the rest of a clause that has several parts.
+	MoreEdits []Edit
+	Test      Test
+	// SeedCount, if not 0, is the number of random seeds within which one must fail too.
+	SeedCount uint64
 }
+
+// Edit is a further replacement of a Mutant, with the same fields.
+type Edit struct{ File, Original, Replacement string }
 
 // Test names a test as "PACKAGE.FUNCTION", with the package relative to internal/.
 type Test string
@@ -73,43 +80,55 @@ func (m Mutant) RunTest(ctx context.Context) error {
 }
 
 // RunSeeds runs the simulator on the mutant, and describes the first seed that fails.
-func (m Mutant) RunSeeds(ctx context.Context, seedCount uint64) (failure string, err error) {
+func (m Mutant) RunSeeds(ctx context.Context, seedCount uint64) (seed uint64, failure string, err error) {
 	err = m.runWithOverlay(func(overlayFlag string) error {
 		output, err := runGo(ctx, "run", overlayFlag, "./cmd/baton-sim", "soak", "--first-seed=0", "--max-failures=1", "--seeds="+strconv.FormatUint(seedCount, 10))
-		switch failure = failedSeedPattern.FindString(output); {
+		switch match := failedSeedPattern.FindStringSubmatch(output); {
 		case err == nil:
 			return fmt.Errorf("%w: %d seeds pass", ErrSurvived, seedCount)
-		case failure == "":
+		case match == nil:
 			return fmt.Errorf("the simulator did not run: %w\n%s", err, output)
 		default:
-			return nil
+			failure = match[0]
+			seed, err = strconv.ParseUint(match[1], 10, 64)
+			return err
 		}
 	})
-	return failure, err
+	return seed, failure, err
 }
 
 func (m Mutant) runWithOverlay(run func(overlayFlag string) error) error {
-	path := filepath.Join("internal", m.File)
-	source, err := os.ReadFile(path)
-	if err != nil {
-		return err
-	}
-	if count := strings.Count(string(source), m.Original); count != 1 {
-		return fmt.Errorf("the patch does not apply: %s has %d occurrences of %q, expected 1", path, count, m.Original)
-	}
 	directory, err := os.MkdirTemp("", "baton-mutant-")
 	if err != nil {
 		return err
 	}
 	defer os.RemoveAll(directory)
 
-	mutantPath, overlayPath := filepath.Join(directory, "mutant.go"), filepath.Join(directory, "overlay.json")
-	overlay, err := json.Marshal(map[string]any{"Replace": map[string]string{path: mutantPath}})
-	mutated := strings.Replace(string(source), m.Original, m.Replacement, 1)
-	if err := errors.Join(err, os.WriteFile(mutantPath, []byte(mutated), 0o600), os.WriteFile(overlayPath, overlay, 0o600)); err != nil {
+	mutantPaths := map[string]string{}
+	for index, edit := range append([]Edit{{m.File, m.Original, m.Replacement}}, m.MoreEdits...) {
+		path := filepath.Join("internal", edit.File)
+		mutantPaths[path] = filepath.Join(directory, fmt.Sprintf("mutant%d.go", index))
+		if err := edit.writeMutatedFile(path, mutantPaths[path]); err != nil {
+			return err
+		}
+	}
+	overlayPath := filepath.Join(directory, "overlay.json")
+	overlay, err := json.Marshal(map[string]any{"Replace": mutantPaths})
+	if err := errors.Join(err, os.WriteFile(overlayPath, overlay, 0o600)); err != nil {
 		return err
 	}
 	return run("-overlay=" + overlayPath)
+}
+
+func (e Edit) writeMutatedFile(path, mutantPath string) error {
+	source, err := os.ReadFile(path)
+	if err != nil {
+		return err
+	}
+	if count := strings.Count(string(source), e.Original); count != 1 {
+		return fmt.Errorf("the patch does not apply: %s has %d occurrences of %q, expected 1", path, count, e.Original)
+	}
+	return os.WriteFile(mutantPath, []byte(strings.Replace(string(source), e.Original, e.Replacement, 1)), 0o600)
 }
 
 func runGo(ctx context.Context, arguments ...string) (string, error) {

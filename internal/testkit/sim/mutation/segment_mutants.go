@@ -26,6 +26,7 @@ var segmentMutants = []Mutant{
 		Name: "S1 acknowledge no chunk after a refused one", File: "core/segment/replica.go", Test: "node/storage.TestReplicaDoesNotAcknowledgePastARefusedAppend",
 		Original:    "err == nil && chunks[0].Offset != segment.synced",
 		Replacement: "false",
+		SeedCount:   1000,
 	},
 	{
 		Name: "S1 the fence outlives the segment", File: "core/segment/replica.go", Test: "testkit/sim.TestDeletionKeepsTheFence",
@@ -101,6 +102,19 @@ var segmentMutants = []Mutant{
 		Name: "S4 the tail is durable before the proposal", File: "core/ingest/takeover_tail.go", Test: "testkit/sim.TestTailIsDurableBeforeItsRecordIsProposed",
 		Original:    "case c.durable == t.recovered.End:",
 		Replacement: "case c.written == t.recovered.End:",
+	},
+	{
+		Name: "S4 pace the tail", File: "core/segment/replica_progress.go", Test: "testkit/sim.TestLargeTailIsPaced",
+		Original:    "p.sent < p.synced+replicaWindowBytes",
+		Replacement: "true",
+		MoreEdits: []Edit{{
+			File:     "core/segment/tail_read.go",
+			Original: "done(reply.Chunks, nil)",
+			Replacement: `if end := reply.Chunks[len(reply.Chunks)-1].End(); end < r.result.End {
+				r.ReadTail(end, func(rest []protocol.Chunk, err error) { done(append(reply.Chunks, rest...), err) })
+			} else { done(reply.Chunks, nil) }`,
+		}},
+		SeedCount: 5000,
 	},
 	{
 		Name: "S4 confirm a data loss", File: "core/ingest/takeover.go", Test: "testkit/sim.TestMovedTailIsNotReportedAsDataLoss",

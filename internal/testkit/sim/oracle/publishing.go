@@ -140,9 +140,9 @@ func (h *Hello) CheckRefusal(err error) {
 		case protocol.CodeStaleAttempt:
 			return other.Session == h.claim.Session && other.Attempt > h.claim.Attempt
 		case protocol.CodeSessionReplaced:
-			return other.Session != h.claim.Session && other.Revision.Epoch > h.claim.FirstTokenEpoch
+			return proposed.isChosen && other.Session != h.claim.Session && other.Revision.Epoch > h.claim.FirstTokenEpoch
 		case protocol.CodeStreamEnded:
-			return other.Ended && h.stream.isEndRequested
+			return proposed.isChosen && other.Ended && h.stream.isEndRequested
 		default:
 			return false
 		}
