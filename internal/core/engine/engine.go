@@ -62,6 +62,7 @@ func New(env *env.Env, chunks env.ChunkStore, registers env.RegisterStore, optio
 		ResolveRecord:    e.Ingest.ResolveRecord,
 		ListOwnedStreams: e.Ingest.ListOwnedStreams,
 	})
+	e.Peers.GetFenceGeneration = e.Replica.GetFenceGeneration
 	e.Replica.HasReaders = e.Egress.HasLiveReaders
 	e.Membership = membership.NewService(env, leases, e.Peers, e.Ingest)
 	e.Repair = repair.NewService(env, repair.Dependencies{

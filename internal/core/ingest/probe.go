@@ -139,7 +139,7 @@ func (p *probeRound) countReply(from env.Sender, reply *probeReply) {
 	p.isCopyingTail = p.isCopyingTail || reply.IsCopyingTail
 	p.hasUnknownReply = p.hasUnknownReply || reply.IsUnknown
 	p.awaited = slices.DeleteFunc(p.awaited, func(node topology.NodeID) bool { return node == from.Node })
-	if slices.Contains(p.open.Replicas, record.Replica(from)) {
+	if slices.ContainsFunc(p.open.Replicas, func(replica record.Replica) bool { return replica.Node == from.Node && replica.Boot == from.Boot }) {
 		p.authoritativeCount++
 	}
 }

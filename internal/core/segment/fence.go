@@ -18,7 +18,7 @@ func (r *Replica) handleFence(_ env.Sender, request *Fence, respond func(*FenceR
 	switch {
 	case r.isReleased(request.Key):
 		respond(&FenceReply{IsSuperseded: true})
-	case request.Boot != r.env.Boot: // S3: only the named boot is authoritative
+	case !r.knowsFence(request.Key, request.Boot): // S3: only the named boot is authoritative
 		r.reportStoredPrefix(request, respond)
 	case !found:
 		respond(&FenceReply{End: request.Start, IsAuthoritative: true})
@@ -32,15 +32,19 @@ func (r *Replica) handleFence(_ env.Sender, request *Fence, respond func(*FenceR
 
 // isReleased reports whether a chosen record is known to have closed the segment.
 func (r *Replica) isReleased(key record.SegmentKey) bool {
-	return !key.ID.IsAfter(r.fences[key.Stream].releasedThrough)
+	return !key.ID.IsAfter(r.fences.getFence(key.Stream).releasedThrough)
 }
 
 // raiseFence also renews the lease, once, so that readers and expiry let the takeover finish.
 func (r *Replica) raiseFence(key record.SegmentKey) {
-	if fence := r.fences[key.Stream]; key.ID.IsAfter(fence.fencedThrough) {
-		fence.fencedThrough = key.ID
-		r.fences[key.Stream] = fence
+	if len(r.fences.current) >= fencesPerGeneration {
+		r.StartFenceGeneration()
 	}
+	fence := r.fences.getFence(key.Stream)
+	if key.ID.IsAfter(fence.fencedThrough) {
+		fence.fencedThrough = key.ID
+	}
+	r.fences.setFence(key.Stream, fence) // Even an unchanged fence moves to the current generation.
 	if segment, found := r.segments.Get(key); found && !segment.isFenced {
 		segment.isFenced, segment.renewedAt = true, r.env.Now()
 		if segment.writer != r.env.Self {

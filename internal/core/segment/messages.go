@@ -14,7 +14,7 @@ import (
 type Append struct {
 	Key   record.SegmentKey
 	Start protocol.Offset
-	// Boot is the boot ID that the segment names for the receiver.
+	// Boot is the record.Replica.GetFenceScope of the receiver, here and in a Fence.
 	Boot      topology.BootID
 	Watermark protocol.Offset
 	Chunks    []protocol.Chunk

@@ -114,7 +114,7 @@ func (r *Recovery) sendFences() {
 		if r.replies[index] != nil {
 			continue
 		}
-		request := &Fence{Key: r.key, Start: r.segment.Start, Boot: replica.Boot, Verify: round > 0}
+		request := &Fence{Key: r.key, Start: r.segment.Start, Boot: replica.GetFenceScope(), Verify: round > 0}
 		env.Call(r.env.Router, replica.Node, request, recoveryCallTimeout, func(_ env.Sender, reply *FenceReply, err error) {
 			if err == nil && round == r.round && r.replies[index] == nil {
 				r.replies[index] = reply

@@ -4,7 +4,7 @@
 // Invariants:
 //   - A segment has one writer, so its replicas hold prefixes of the same chunks.
 //   - A replica acknowledges only synced bytes, and nothing that arrives after a fence.
-//   - The fence of a stream never decreases within a boot, and no other boot takes its segments.
+//   - A segment that a replica has fenced stays rejected, also once its fence is dropped or lost.
 //   - A watermark belongs to one segment and never exceeds what its writer committed.
 package segment
 
@@ -29,20 +29,12 @@ type Replica struct {
 	// HasReaders reports whether a reader on this node follows stream.
 	HasReaders func(stream string) bool
 
-	env    *env.Env
-	chunks env.ChunkStore
-	// fences has an entry for each stream that was fenced or released here during this boot (S1).
-	fences           map[string]streamFence
+	env              *env.Env
+	chunks           env.ChunkStore
+	fences           fenceTable
 	segments         env.OrderedMap[record.SegmentKey, *replicaSegment]
 	tailReservations map[record.SegmentKey]tailReservation
 	commitFeed
-}
-
-type streamFence struct {
-	// fencedThrough is the highest segment that is rejected. It is at least releasedThrough.
-	fencedThrough record.SegmentID
-	// releasedThrough is the highest segment that a chosen record is known to have closed.
-	releasedThrough record.SegmentID
 }
 
 // replicaSegment is the state of a segment from its first append until its release.
@@ -67,7 +59,7 @@ type replicaSegment struct {
 
 // NewReplica registers the replica's message handlers.
 func NewReplica(environment *env.Env, chunks env.ChunkStore) *Replica {
-	r := &Replica{env: environment, chunks: chunks, fences: map[string]streamFence{}, HasReaders: func(string) bool { return false }}
+	r := &Replica{env: environment, chunks: chunks, HasReaders: func(string) bool { return false }}
 	r.tailReservations = map[record.SegmentKey]tailReservation{}
 	env.Handle(environment.Router, r.handleAppend)
 	env.Handle(environment.Router, r.handleRelease)
@@ -105,9 +97,9 @@ func (r *Replica) ListExpiredSegments(leaseDuration time.Duration) []record.Segm
 // ReleaseSegment drops the in-memory state of a segment that a chosen record has closed.
 func (r *Replica) ReleaseSegment(key record.SegmentKey) {
 	r.raiseFence(key)
-	if fence := r.fences[key.Stream]; key.ID.IsAfter(fence.releasedThrough) {
+	if fence := r.fences.getFence(key.Stream); key.ID.IsAfter(fence.releasedThrough) {
 		fence.releasedThrough = key.ID
-		r.fences[key.Stream] = fence
+		r.fences.setFence(key.Stream, fence)
 	}
 	r.segments.Delete(key)
 }
@@ -120,11 +112,11 @@ func (r *Replica) handleRelease(_ env.Sender, message *Release) {
 }
 
 func (r *Replica) handleAppend(from env.Sender, message *Append) {
-	if message.Boot != r.env.Boot { // S1: a restart fences everything
+	if !r.knowsFence(message.Key, message.Boot) {
 		r.env.Router.Send(from.Node, &AppendAck{Key: message.Key, Status: AppendFailed})
 		return
 	}
-	if !message.Key.ID.IsAfter(r.fences[message.Key.Stream].fencedThrough) { // S1: fenced
+	if !message.Key.ID.IsAfter(r.fences.getFence(message.Key.Stream).fencedThrough) { // S1: fenced
 		r.env.Metrics.Add(&FencedWrites, 1)
 		r.env.Router.Send(from.Node, &AppendAck{Key: message.Key, Status: AppendFenced})
 		return

@@ -149,7 +149,7 @@ func (w *Writer) sendToReplica(replica *replicaProgress, chunks []protocol.Chunk
 		replica.recordSend(chunk, w.pool.sweepTime)
 	}
 	replica.lastSentAt = now
-	w.pool.env.Router.Send(replica.Node, &Append{Key: w.key, Start: w.start, Boot: replica.Boot, Watermark: w.committed, Chunks: chunks, MaxSyncDelay: replica.syncDelay})
+	w.pool.env.Router.Send(replica.Node, &Append{Key: w.key, Start: w.start, Boot: replica.GetFenceScope(), Watermark: w.committed, Chunks: chunks, MaxSyncDelay: replica.syncDelay})
 }
 
 func (w *Writer) handleAck(node topology.NodeID, ack *AppendAck) {

@@ -24,6 +24,7 @@ var faultTypes = []faultType{
 	{"cold_start", 1, (*injector).crashAllNodes},
 	{"graceful_restart", 2, (*injector).drainAndRestart},
 	{"pause", 6, (*injector).pauseNode},
+	{"dropped_fences", 3, (*injector).dropFences},
 	{"wall_clock_jump", 1, (*injector).jumpWallClock},
 	{"monotonic_clock_jump", 2, (*injector).jumpMonotonicClock},
 	{"link_failure", 6, (*injector).blockLink},

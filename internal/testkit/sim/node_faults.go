@@ -50,6 +50,13 @@ func (f *injector) drainAndRestart(node *world.Node) {
 	f.scheduleRestart(node)
 }
 
+// dropFences stands for the other streams that fill a replica's table of fences.
+func (f *injector) dropFences(node *world.Node) {
+	for range 1 + f.Random.IntN(2) {
+		f.runOnEngine(node, func(e *engine.Engine) { e.Replica.StartFenceGeneration() })
+	}
+}
+
 func (f *injector) pauseNode(node *world.Node) {
 	node.Pause()
 	f.scheduleReversal(node.Resume)

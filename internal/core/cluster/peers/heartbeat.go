@@ -48,6 +48,9 @@ func (m *Monitor) runHeartbeats() {
 func (m *Monitor) updateSelf(isDraining bool) {
 	status := m.self.status
 	status.AcceptsSegments, status.IsDiskSlow, status.IsDraining = m.disk.isUsable(), m.disk.isSlow, isDraining
+	if m.GetFenceGeneration != nil {
+		status.FenceGeneration = m.GetFenceGeneration()
+	}
 	isChanged := status != m.self.status
 	status.OpenSegmentCount = m.countOpenSegments()
 	m.setStatus(m.self, status)
@@ -113,6 +116,7 @@ func (p *peer) estimateRoundTrip(sample time.Duration) time.Duration {
 func (m *Monitor) getAdvertisement() advertisement {
 	status := m.self.status
 	return advertisement{
+		FenceGeneration:  status.FenceGeneration,
 		IsDiskUnusable:   !status.AcceptsSegments,
 		IsDiskSlow:       status.IsDiskSlow,
 		IsDraining:       status.IsDraining,
@@ -123,7 +127,7 @@ func (m *Monitor) getAdvertisement() advertisement {
 }
 
 func applyAdvertisement(status Status, from env.Sender, advertised advertisement) Status {
-	status.Boot = from.Boot
+	status.Boot, status.FenceGeneration = from.Boot, advertised.FenceGeneration
 	status.AcceptsSegments = !advertised.IsDiskUnusable
 	status.IsDiskSlow = advertised.IsDiskSlow
 	status.IsDraining = advertised.IsDraining

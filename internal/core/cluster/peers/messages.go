@@ -16,6 +16,8 @@ type advertisement struct {
 	SegmentLimit     int  `cbor:"5,keyasint,omitempty"`
 
 	Storage StorageState `cbor:"16,keyasint,omitzero"`
+
+	FenceGeneration uint32 `cbor:"20,keyasint,omitempty"`
 }
 
 type ping struct {

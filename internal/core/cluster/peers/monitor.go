@@ -15,6 +15,8 @@ import (
 
 // Status is the latest knowledge about one node.
 type Status struct {
+	// FenceGeneration is the one that a new segment names for Boot.
+	FenceGeneration uint32
 	// Boot is 0 until the node has been heard.
 	Boot        topology.BootID
 	RoundTrip   time.Duration
@@ -50,6 +52,9 @@ type peer struct {
 
 // Monitor holds the status of every node of the map, this one included.
 type Monitor struct {
+	// GetFenceGeneration, if not nil, returns the one to announce.
+	GetFenceGeneration func() uint32
+
 	env               *env.Env
 	disk              diskMonitor
 	countOpenSegments func() int

@@ -41,7 +41,7 @@ func assignReplicas(chosen []*peer) []record.Replica {
 	replicas := make([]record.Replica, len(chosen))
 	for index, known := range chosen {
 		known.status.OpenSegmentCount++ // until its next heartbeat, so that a burst spreads out
-		replicas[index] = record.Replica{Node: known.ID, Boot: known.status.Boot}
+		replicas[index] = record.Replica{Node: known.ID, Boot: known.status.Boot, FenceGeneration: known.status.FenceGeneration}
 	}
 	return replicas
 }

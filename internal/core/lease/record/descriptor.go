@@ -34,7 +34,12 @@ func (k SegmentKey) String() string { return k.Stream + "@" + k.ID.String() }
 type Replica struct {
 	Node topology.NodeID `cbor:"1,keyasint"`
 	Boot topology.BootID `cbor:"2,keyasint"`
+	// FenceGeneration is the one that the boot had announced when the segment was placed (S1).
+	FenceGeneration uint32 `cbor:"3,keyasint,omitempty"`
 }
+
+// GetFenceScope combines Boot and FenceGeneration. Boot IDs are random, so the sum identifies both.
+func (r Replica) GetFenceScope() topology.BootID { return r.Boot + topology.BootID(r.FenceGeneration) }
 
 // Descriptor says which offsets a segment covers and where its copies are.
 type Descriptor struct {

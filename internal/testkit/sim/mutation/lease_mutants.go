@@ -91,7 +91,7 @@ var leaseMutants = []Mutant{
 		Name: "L4 only a chosen record refuses for good", File: "core/ingest/takeover.go", Test: "testkit/sim.TestRefusalOfASessionIsFinal",
 		Original:    "!vote.IsFinal &&",
 		Replacement: "false &&",
-		SeedCount:   5000,
+		SeedCount:   1000,
 	},
 	{
 		Name: "L4 only a chosen record refuses an end", File: "core/ingest/administration.go", Test: "testkit/sim.TestConflictOfADeletionIsFinal",

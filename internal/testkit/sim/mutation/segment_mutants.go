@@ -9,12 +9,12 @@ var segmentMutants = []Mutant{
 	},
 	{
 		Name: "S1 reject a fenced segment", File: "core/segment/replica.go", Test: "testkit/sim.TestFenceThatMissesOneReplicaStopsTheZombie",
-		Original:    "if !message.Key.ID.IsAfter(r.fences[message.Key.Stream].fencedThrough) {",
+		Original:    "if !message.Key.ID.IsAfter(r.fences.getFence(message.Key.Stream).fencedThrough) {",
 		Replacement: "if false {",
 	},
 	{
 		Name: "S1 reject another boot's segment", File: "core/segment/replica.go", Test: "testkit/sim.TestFenceSurvivesPowerLoss",
-		Original:    "if message.Boot != r.env.Boot {",
+		Original:    "if !r.knowsFence(message.Key, message.Boot) {",
 		Replacement: "if false {",
 	},
 	{
@@ -31,7 +31,17 @@ var segmentMutants = []Mutant{
 	{
 		Name: "S1 the fence outlives the segment", File: "core/segment/replica.go", Test: "testkit/sim.TestDeletionKeepsTheFence",
 		Original:    "r.segments.Delete(key)",
-		Replacement: "r.segments.Delete(key); delete(r.fences, key.Stream)",
+		Replacement: "r.segments.Delete(key); delete(r.fences.current, key.Stream)",
+	},
+	{
+		Name: "S1 reject a segment of a dropped generation", File: "core/segment/fence_table.go", Test: "core/segment.TestDroppedFenceStillRejectsASegmentThatTheReplicaHasNotSeen",
+		Original:    "if named+1 >= current {",
+		Replacement: "if true {",
+	},
+	{
+		Name: "S1 an open segment keeps its fence", File: "core/segment/fence_table.go", Test: "core/segment.TestOpenSegmentOutlivesItsFenceGeneration",
+		Original:    "r.fences.setFence(key.Stream, r.fences.getFence(key.Stream))",
+		Replacement: "_ = key",
 	},
 	{
 		Name: "S2 W replicas", File: "core/segment/writer.go", Test: "testkit/sim.TestFailedDiskAcknowledgesNothing",
