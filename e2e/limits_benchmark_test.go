@@ -44,7 +44,9 @@ const liveChunksPerSecond = 10
 
 func (l *liveLoad) startStream(b *testing.B, settings client.Config, stream string, bitsPerSecond int) {
 	payload, startTime, ackedCount := make([]byte, bitsPerSecond/8/liveChunksPerSecond), time.Now(), 0
-	getDueTime := func(index int) time.Time { return startTime.Add(time.Duration(index) * time.Second / liveChunksPerSecond) }
+	getDueTime := func(index int) time.Time {
+		return startTime.Add(time.Duration(index) * time.Second / liveChunksPerSecond)
+	}
 	publisher, err := client.NewPublisher(settings, stream, client.PublisherOptions{OnAck: func(offset protocol.Offset) {
 		l.mutex.Lock()
 		defer l.mutex.Unlock()
@@ -139,7 +141,7 @@ func BenchmarkRequestFlood(b *testing.B) {
 // A time of 40 s means that the nodes did not recover.
 func BenchmarkPauseRecovery(b *testing.B) {
 	const observedSeconds = 40
-	for _, streamCount := range []int{600, 750} {
+	for _, streamCount := range []int{600, 800} {
 		b.Run(fmt.Sprint("streams=", streamCount), func(b *testing.B) {
 			prefix := fmt.Sprintf("exec %s -c %d", testenv.RequireProgram(b, "taskset"), runtime.NumCPU()-1)
 			cluster, load := startLimitsCluster(b, 1, prefix), &liveLoad{}
@@ -169,6 +171,9 @@ func BenchmarkPauseRecovery(b *testing.B) {
 			resumeSeconds, second := observedSeconds, 1
 			for ; second < observedSeconds; second++ {
 				chunkCount, p99 := load.measureAcks(time.Second)
+				if second == 2 {
+					b.ReportMetric(float64(100*chunkCount/(liveChunksPerSecond*streamCount)), "%-ack-rate-at-2s")
+				}
 				if chunkCount >= liveChunksPerSecond*streamCount/2 {
 					resumeSeconds = min(resumeSeconds, second)
 				}
