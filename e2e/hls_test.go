@@ -72,17 +72,22 @@ func (c testCluster) startLiveVideo() {
 	})
 }
 
+// startBrowserScript runs a script of e2e/browser against the last node.
+func (c testCluster) startBrowserScript(script string, arguments ...string) *process {
+	node, chromium := testenv.RequireProgram(c.t, "node"), testenv.RequireProgram(c.t, "chromium")
+	testenv.RequireProgram(c.t, "browser/node_modules/.bin/playwright-core") // npm ci --prefix e2e/browser
+	command := exec.Command(node, append([]string{"browser/" + script}, arguments...)...)
+	command.Env = append(os.Environ(), "CHROMIUM="+chromium, "BATON_SERVER="+c.Nodes[4].URL, "BATON_TOKEN="+c.Token)
+	return startProcess(c.t, command)
+}
+
 // runBrowserScript runs a script of e2e/browser against a live stream, and kills the stream's owner
 // once the script prints that it is playing.
 func runBrowserScript(t *testing.T, script string) {
-	node, chromium := testenv.RequireProgram(t, "node"), testenv.RequireProgram(t, "chromium")
-	testenv.RequireProgram(t, "browser/node_modules/.bin/playwright-core") // npm ci --prefix e2e/browser
 	cluster := startCluster(t)
 	cluster.startLiveVideo()
 	viewerNode := cluster.Nodes[4]
-	command := exec.Command(node, "browser/"+script)
-	command.Env = append(os.Environ(), "CHROMIUM="+chromium, "BATON_SERVER="+viewerNode.URL, "BATON_TOKEN="+cluster.Token)
-	browser := startProcess(t, command)
+	browser := cluster.startBrowserScript(script)
 	browser.waitForOutput(1)
 
 	owner := cluster.waitForCommit(viewerNode, "news", 1).Owner

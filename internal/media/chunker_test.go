@@ -61,6 +61,7 @@ func TestMarksDoNotDependOnWriteSizes(t *testing.T) {
 		"intra only":          {generateFrames(0, 40, 1), []string{"K@0s", "K@760ms", "K@1.52s"}},
 		"long GOP":            {generateFrames(0, 260, 250), []string{"K@0s", "K@10s"}},
 		"GOP above a minute":  {generateFrames(0, 1660, 1650), []string{"K@0s", "S@1m0s", "S@1m4s", "K@1m6s"}},
+		"field pictures":      {[]mediatest.Frame{{IsKeyframe: true}, {DecodeTicks: 1800, IsKeyframe: true}, {DecodeTicks: 88200}, {DecodeTicks: 90000, IsKeyframe: true}, {DecodeTicks: 91800, IsKeyframe: true}}, []string{"K@0s", "K@1s"}},
 		"early frame":         {shiftFrame(generateFrames(0, 60, 25), 10, -3690), []string{"K@0s", "K@1s", "K@2s"}},
 		"early keyframe":      {shiftFrame(generateFrames(0, 60, 25), 25, -3690), []string{"K@0s", "K@959ms", "K@2s"}},
 		"outlier ahead":       {shiftFrame(generateFrames(0, 60, 25), 10, 450000), []string{"K@0s", "K@1s", "K@2s"}},

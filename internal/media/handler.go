@@ -6,7 +6,7 @@
 //     it: it omits the bytes outside packets, and adds the parameter sets that a keyframe lacks.
 //   - A chunk of MPEG-TS is whole packets, unless the input stalls inside a packet.
 //   - A FlagKeyframe chunk starts with the tables that directly precede its frame.
-//   - After the first chunk, FlagDiscontinuity implies FlagKeyframe, so every later frame is in an HLS segment.
+//   - After the first chunk, a FlagDiscontinuity chunk starts an HLS segment, so HLS omits no later frame.
 //   - Timestamps have the input's jitter, but jump only at a FlagDiscontinuity chunk.
 package media
 

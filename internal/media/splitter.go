@@ -145,13 +145,15 @@ func (s *splitter) setTracks(tracks []mpegts.Track) {
 
 func (s *splitter) scanAudioStart(packet mpegts.Packet, prefixBytes int) {
 	header, data := packet.SplitPES()
-	s.marker.setAudioFormat(mpegts.ParseAudioFormat(data))
-	ticks, found := header.GetDecodeTicks()
-	if !found || s.marker.audioTrack == s.marker.mainTrack || s.headerBytes > 0 || prefixBytes == 0 {
+	ticks, hasTimestamp := header.GetDecodeTicks()
+	canStartChunk := hasTimestamp && s.marker.audioTrack != s.marker.mainTrack && s.headerBytes == 0 && prefixBytes > 0
+	formatFlags := s.marker.setAudioFormat(mpegts.ParseAudioFormat(data), canStartChunk)
+	if !canStartChunk {
 		return
 	}
+	flags, startsChunk := s.marker.addAudioFrame(ticks)
 	// Audio directly before the first video frame shares its chunk.
-	if flags, startsChunk := s.marker.addAudioFrame(ticks); startsChunk && (flags != 0 || s.hasMainFrame || s.marker.segmentCount > 1) {
+	if flags |= formatFlags; flags != 0 || (startsChunk && (s.hasMainFrame || s.marker.segmentCount > 1)) {
 		s.startChunk(prefixBytes, flags)
 	}
 }

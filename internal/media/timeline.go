@@ -1,6 +1,7 @@
 package media
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 	"time"
@@ -87,14 +88,19 @@ func (m *marker) setTracks(tracks []mpegts.Track) {
 
 func (m *marker) endTimeline() { m.isEnding = m.segmentCount > 0 }
 
-func (m *marker) setAudioFormat(format mpegts.AudioFormat) {
-	if format == (mpegts.AudioFormat{}) {
-		return
-	}
-	if m.audioFormat != (mpegts.AudioFormat{}) && m.audioFormat != format {
+// setAudioFormat returns the flags of an audio frame in a program with video. A new sample rate
+// cannot wait for a keyframe: hls.js reads it only at a discontinuity, and every player would fail.
+func (m *marker) setAudioFormat(format mpegts.AudioFormat, canStartChunk bool) protocol.ChunkFlags {
+	previous := m.audioFormat
+	switch m.audioFormat = cmp.Or(format, previous); {
+	case previous == (mpegts.AudioFormat{}) || previous == m.audioFormat:
+	case canStartChunk && m.hasKeyframe && !previous.HasSameRate(format):
+		m.segmentCount, m.segmentTicks, m.isSplit, m.initialSets = m.segmentCount+1, m.ticks, true, m.sets
+		return protocol.FlagDiscontinuity | protocol.FlagSplit
+	default:
 		m.endTimeline()
 	}
-	m.audioFormat = format
+	return 0
 }
 
 // advanceClock ends the timeline if a track starts after its first segment. HLS thus finds the
@@ -136,6 +142,9 @@ func (m *marker) addMainFrame(frame mpegts.Frame) (flags protocol.ChunkFlags) {
 		// The segment that audio started gets the keyframe, so that a player finds both tracks in it.
 		m.hasKeyframe, m.initialSets = true, m.sets
 		return 0
+	}
+	if codec == mpegts.H264 && !frame.IsIDR && m.segmentCount > 0 {
+		m.warnings.reportOnce("the H.264 video has open GOPs or intra refresh; HLS segments start at its recovery points, but browsers can join only at IDR frames")
 	}
 	// HLS gives a keyframe without parameter sets those of the start of its timeline.
 	needsNewSets := !frame.ParameterSets.IsComplete(codec) && !maps.Equal(m.initialSets.Merge(frame.ParameterSets), m.sets)

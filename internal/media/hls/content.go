@@ -141,8 +141,9 @@ func (c *Content) planTables(l *lookup, source chunkSource, next protocol.Chunk)
 func (c *Content) planVideo(l *lookup, own *survey, first, next protocol.Chunk) {
 	codec := own.video.Codec
 	c.videoPID, c.firstFrame = own.video.PID, own.firstFrame
-	// No frame before the first keyframe of a timeline can be decoded.
-	if c.skipsVideo = isDiscontinuity(first.ChunkHeader) && own.firstKeyframe.lastNumber != 0; c.skipsVideo {
+	// No frame before the first keyframe of a timeline can be decoded. Audio starts a segment only there.
+	isFirstKeyframe := isDiscontinuity(first.ChunkHeader) || (own.startsWithAudio && !c.isSplit)
+	if c.skipsVideo = isFirstKeyframe && own.firstKeyframe.lastNumber != 0; c.skipsVideo {
 		c.firstFrame = own.firstKeyframe
 	}
 	var sets mpegts.ParameterSets

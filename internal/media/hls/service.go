@@ -131,11 +131,23 @@ func (s *Service) BuildPlaylist(ctx context.Context, selection Selection, format
 }
 
 func (s *Service) buildPlaylist(ctx context.Context, selection Selection, formatURL func(Segment) string) (build, error) {
-	result := build{number: s.buildCount.Add(1)}
+	number := s.buildCount.Add(1)
 	snapshot, err := s.resolveSnapshot(ctx, selection.Stream)
-	if err != nil {
-		return result, err
+	for err == nil {
+		result, buildErr := s.buildFromSnapshot(ctx, snapshot, selection, formatURL)
+		// Retention may remove a log segment before it is scanned.
+		previousStart := snapshot.Record.StartOffset
+		if protocol.GetCode(buildErr) == protocol.CodeUnavailable && !result.isStarting {
+			snapshot, err = s.resolveSnapshot(ctx, selection.Stream)
+		}
+		if result.number = number; snapshot.Record.StartOffset <= previousStart {
+			return result, buildErr
+		}
 	}
+	return build{number: number}, err
+}
+
+func (s *Service) buildFromSnapshot(ctx context.Context, snapshot read.Snapshot, selection Selection, formatURL func(Segment) string) (result build, err error) {
 	source := newPlaylistSource(snapshot, selection)
 	if source.end <= snapshot.Record.StartOffset {
 		return result, source.newTrimmedError()

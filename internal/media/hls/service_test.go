@@ -210,6 +210,22 @@ func TestRequestWaitsForTheFirstSegment(t *testing.T) {
 	})
 }
 
+// trimmingLog trims its first log segment after the first snapshot.
+type trimmingLog struct{ *memoryLog }
+
+func (l trimmingLog) ResolveSnapshot(ctx context.Context, stream string) (read.Snapshot, error) {
+	defer l.record.Trim(l.sealed[0].End)
+	return l.memoryLog.ResolveSnapshot(ctx, stream)
+}
+
+func TestPlaylistSurvivesATrimDuringItsBuild(t *testing.T) {
+	for _, kind := range []Kind{Live, Replay} {
+		log := new(memoryLog).apply("D.K.D.|.K.K.|K.")
+		expected := listSegments(t, NewService(log), kind)[3:]
+		require.Equal(t, expected, listSegments(t, NewService(trimmingLog{log}), kind))
+	}
+}
+
 func TestTargetDurationCoversRecentSegments(t *testing.T) {
 	log := new(memoryLog).apply("D" + strings.Repeat("...K", 30))
 	for _, step := range []struct {

@@ -81,9 +81,10 @@ func addsTracks(before, after []mpegts.Track) bool {
 
 // survey describes the frames of a media segment. It is immutable.
 type survey struct {
-	program      *mpegts.Program
-	video, audio trackSurvey
-	audioFormat  mpegts.AudioFormat
+	program         *mpegts.Program
+	video, audio    trackSurvey
+	audioFormat     mpegts.AudioFormat
+	startsWithAudio bool
 	// These are of the video. firstCompleteKeyframe has all its parameter sets.
 	firstFrame, firstKeyframe, firstCompleteKeyframe locatedFrame
 	// finalSets merges the parameter sets of all frames.
@@ -121,6 +122,7 @@ func surveyFrames(source chunkSource, program *mpegts.Program) (*survey, error) 
 		switch packet.GetPID() {
 		case mpegts.PATPID:
 		case result.audio.PID:
+			result.startsWithAudio = result.startsWithAudio || result.video.pesCount == 0
 			if data := result.audio.addPacket(&audioClock, packet); result.audioFormat == (mpegts.AudioFormat{}) {
 				result.audioFormat = mpegts.ParseAudioFormat(data)
 			}

@@ -18,6 +18,9 @@ func ParseAudioFormat(data []byte) AudioFormat {
 	return AudioFormat{data[2] &^ 0x02, data[3] & 0xc0}
 }
 
+// HasSameRate reports whether both formats have the same profile and sample rate.
+func (f AudioFormat) HasSameRate(other AudioFormat) bool { return f[0]>>2 == other[0]>>2 }
+
 // The syntactic elements of a raw_data_block (ISO/IEC 14496-3).
 const singleChannelElement, channelPairElement, lowFrequencyElement, endElement = 0, 1, 3, 7
 

@@ -17,7 +17,9 @@ type Frame struct {
 	DecodeTicks int64
 	// IsKeyframe reports that a decoder can start at the frame: it is audio, an IDR or IRAP picture,
 	// or a recovery point.
-	IsKeyframe    bool
+	IsKeyframe bool
+	// IsIDR reports an IDR picture of H.264, or an IRAP picture of H.265.
+	IsIDR         bool
 	ParameterSets ParameterSets
 
 	// header has the elementary stream bytes of the header as its payload.
@@ -131,7 +133,8 @@ func (s *FrameScanner) scanUnits(codec Codec) bool {
 			s.hasStarted, s.frame.startIndex, s.frame.insertIndex = true, previousEnd, previousEnd
 		}
 		if s.unitIndex = unitIndex; isSlice {
-			s.frame.IsKeyframe = s.frame.IsKeyframe || kind == NALKeyframeSlice || s.isUnsignaledRecoveryPoint(codec == H264 && isIntraSlice(body))
+			s.frame.IsIDR = kind == NALKeyframeSlice
+			s.frame.IsKeyframe = s.frame.IsKeyframe || s.frame.IsIDR || s.isUnsignaledRecoveryPoint(codec == H264 && isIntraSlice(body))
 			return true
 		}
 	}
