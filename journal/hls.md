@@ -13,7 +13,7 @@ A player may change nodes between two requests, and a CDN may mix their replies.
 | Number segments by timestamp | Not built: timestamps restart with a session, and a long keyframe interval skips numbers. |
 | One segment per keyframe, numbered by the count of earlier keyframes | Chosen. Each log segment's descriptor carries two format-neutral counters. |
 
-A live playlist scans chunk headers backward until it has 30 s. Replicas return only flagged headers and the few needed for durations. In `TestLivePlaylistCostDoesNotGrowWithTheStream`, a node without a cache makes as many requests after ten hours as after one minute, and a node with one makes a single request.
+A live playlist scans chunk headers backward until it has its window and five more minutes. Replicas return only flagged headers and the few needed for durations. In `TestLivePlaylistCostDoesNotGrowWithTheStream`, a node without a cache makes as many requests after ten hours as after one hour, and a node with one makes a single request.
 
 Each playlist request also resolves the committed offset, which takes up to three wide-area round trips that concurrent requests share. Serving from a node's own subscription would be faster, but then a second node could serve an older playlist.
 
@@ -26,6 +26,8 @@ The cost of the choice is that the target duration cannot be known in advance. A
 | A constant of 4 s that the URL can override | Chosen. With a 2 s interval players start 12 s behind instead of 6 s, unless the URL has `target_duration=2`. |
 
 With only the constant, a segment above the target still raised the value, and x264's default interval gives such segments. The chunker therefore flags a frame as a split before a segment would round to 5 s, and descriptors count those flags too. A reader cannot choose the cuts, because it could not number them without scanning from the start. Where the log has no split (a foreign client, one very long frame, or a lower `target_duration`), `EXTINF` is capped: a wrong duration for that segment, in place of a changed target for the playlist.
+
+Those splits and the cap were a mistake: players could not join at a split. [hls-segments.md](hls-segments.md) replaces them, and [hls-replay.md](hls-replay.md) covers long recordings.
 
 ## Surprises
 
