@@ -95,6 +95,7 @@ func (m *marker) setAudioFormat(format mpegts.AudioFormat, canStartChunk bool) p
 	switch m.audioFormat = cmp.Or(format, previous); {
 	case previous == (mpegts.AudioFormat{}) || previous == m.audioFormat:
 	case canStartChunk && m.hasKeyframe && !previous.HasSameRate(format):
+		m.warnings.reportOnce("the AAC sample rate or profile changes between keyframes; HLS viewers cannot join until the next keyframe")
 		m.segmentCount, m.segmentTicks, m.isSplit, m.initialSets = m.segmentCount+1, m.ticks, true, m.sets
 		return protocol.FlagDiscontinuity | protocol.FlagSplit
 	default:
@@ -108,7 +109,10 @@ func (m *marker) setAudioFormat(format mpegts.AudioFormat, canStartChunk bool) p
 func (m *marker) advanceClock(pid uint16, decodeTicks int64) (ticks, shift int64, isFirst bool) {
 	if isFirst = !slices.Contains(m.startedPIDs, pid); isFirst {
 		m.startedPIDs = append(m.startedPIDs, pid)
-		m.isEnding = m.isEnding || m.segmentCount > 1
+	}
+	if isFirst && m.segmentCount > 1 && !m.isEnding {
+		m.warnings.reportOnce("the track with PID %d starts after the first HLS segment; viewers who are already playing may have to reload", pid)
+		m.endTimeline()
 	}
 	ticks, shift = m.clock.Advance(pid, decodeTicks)
 	return ticks, shift, isFirst

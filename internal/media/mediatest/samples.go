@@ -71,7 +71,11 @@ func (s Sample) withRecoveryPoints() Sample {
 
 func (s Sample) withSplit(index int) Sample {
 	s.SegmentCount, s.SplitIndex = s.SegmentCount+1, index
-	return s
+	return s.withWarning("cannot join until the next keyframe")
+}
+
+func (s Sample) withLateTrack(track string) Sample {
+	return s.withFiller(track).withWarning("starts after the first HLS segment")
 }
 
 func (s Sample) withoutBrowser() Sample { s.PlaysInBrowser = false; return s }
@@ -127,10 +131,10 @@ var Samples = map[string]Sample{
 	"video-pauses":          newSample(bothOptions+"-t 18", deleteInterval(videoPID, 4, 16)).withSegments(3, 18).withWarning("no keyframe or recovery point for"),
 	"video-ends-early":      newSample(bothOptions, deleteInterval(videoPID, 4, 9)).withSegments(2, 8),
 	"audio-pauses":          newSample(bothOptions, deleteInterval(audioPID, 1, 7)).withFiller("audio"),
-	"late-declared-audio":   newSample(bothOptions+"-ac 6", deleteInterval(audioPID, -1, 5)).withFiller("audio"),
+	"late-declared-audio":   newSample(bothOptions+"-ac 6", deleteInterval(audioPID, -1, 5)).withLateTrack("audio"),
 	"late-declared-video":   newSample(bothOptions, deleteInterval(videoPID, -1, 4)).withSegments(2, 8).withSkippedAudio(4),
-	"late-undeclared-audio": newSample(h264Options+firstHalf+bothOptions+"-ac 2 -tables_version 1"+secondHalf, nil).withFiller("audio"),
-	"late-undeclared-video": newSample(aacOptions+"-streamid 0:257 -pes_payload_size 0"+firstHalf+bothOptions+"-tables_version 1"+secondHalf, nil).withSegments(7, 8).withFiller("video"),
+	"late-undeclared-audio": newSample(h264Options+firstHalf+bothOptions+"-ac 2 -tables_version 1"+secondHalf, nil).withLateTrack("audio"),
+	"late-undeclared-video": newSample(aacOptions+"-streamid 0:257 -pes_payload_size 0"+firstHalf+bothOptions+"-tables_version 1"+secondHalf, nil).withSegments(7, 8).withLateTrack("video"),
 	"audio-25-ms-early":     newSample(aacOptions+"-streamid 0:257 -t 0.025 -output_ts_offset 0.95|"+bothOptions+"-tables_version 1 -output_ts_offset 1", nil),
 }
 
