@@ -3,7 +3,7 @@ package mutation
 // segmentMutants cover S1 to S7.
 var segmentMutants = []Mutant{
 	{
-		Name: "S1 contiguous appends", File: "core/segment/replica.go", Test: "core/segment.TestCommitNeedsTwoContiguousCopies",
+		Name: "S1 contiguous appends", File: "core/segment/replica.go", Test: "core/segment.TestReplicaStoresNothingAfterAMissedAppend",
 		Original:    "chunks[0].Offset > segment.written || ",
 		Replacement: "",
 	},
