@@ -23,6 +23,7 @@ const (
 
 // session is the media.Sink of one encoder connection.
 type session struct {
+	inputLimiter
 	publisher *publish.Service
 	// hello is the last one sent, with AckedOffset kept current.
 	hello      ingest.Hello
@@ -67,6 +68,7 @@ func (s *session) WriteChunk(input media.Chunk) error {
 // Close waits until every chunk is committed.
 func (s *session) Close() error {
 	s.unbindToken()
+	s.ReleaseInput()
 	for len(s.unacked) > 0 && s.maintainLease() == nil {
 		time.Sleep(commitPollInterval)
 	}
@@ -99,6 +101,7 @@ func canResume(err error) bool {
 // acquireLease takes over the stream on a new connection, and resends the uncommitted chunks.
 func (s *session) acquireLease() error {
 	s.connection = s.publisher.Open(nil)
+	s.currentConnection.Store(s.connection)
 	s.hello.Attempt++
 	if err := s.connection.Start(s.hello); err != nil {
 		s.connection.Close(err)

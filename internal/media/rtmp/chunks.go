@@ -10,6 +10,7 @@ import (
 
 	"github.com/bluenviron/gortmplib/pkg/message"
 
+	"github.com/covey-live/baton/internal/media"
 	"github.com/covey-live/baton/internal/media/flv"
 	"github.com/covey-live/baton/protocol"
 )
@@ -46,6 +47,7 @@ type chunkReader struct {
 	chunkBytes      int
 	streams         map[uint32]*chunkStream
 	incompleteBytes int
+	limiter         media.InputLimiter
 	// omitsExtendedTimestamp is set for an encoder that, like librtmp, does not repeat the extended
 	// timestamp in chunks of format 3. This first shows after 4.66 hours.
 	omitsExtendedTimestamp bool
@@ -53,11 +55,14 @@ type chunkReader struct {
 }
 
 func newChunkReader(input io.Reader) *chunkReader {
-	return &chunkReader{input: bufio.NewReaderSize(input, readBufferBytes), chunkBytes: initialChunkBytes, streams: map[uint32]*chunkStream{}}
+	return &chunkReader{input: bufio.NewReaderSize(input, readBufferBytes), chunkBytes: initialChunkBytes, limiter: media.NoInputLimit{}, streams: map[uint32]*chunkStream{}}
 }
 
 // readMessage returns io.EOF only if no message is incomplete.
 func (r *chunkReader) readMessage() (flv.Tag, error) {
+	if r.incompleteBytes == 0 {
+		r.limiter.ReleaseInput()
+	}
 	for {
 		if _, err := r.input.Peek(1); err != nil && (r.incompleteBytes == 0 || !errors.Is(err, io.EOF)) {
 			return flv.Tag{}, err
@@ -158,6 +163,7 @@ func (r *chunkReader) reserveBytes(messageBytes int) error {
 	case r.incompleteBytes > maxIncompleteBytes:
 		return protocol.Errorf(protocol.CodeFrameTooLarge, "the RTMP input exceeds %d bytes of incomplete messages", maxIncompleteBytes)
 	default:
+		r.limiter.ReserveInput(r.incompleteBytes)
 		return nil
 	}
 }
@@ -188,7 +194,9 @@ func (r *chunkReader) readField(byteCount int) ([]byte, error) {
 func (r *chunkReader) takeMessage(stream *chunkStream) flv.Tag {
 	taken := stream.current
 	stream.current.Body = nil
-	r.incompleteBytes -= stream.messageBytes
+	if r.incompleteBytes -= stream.messageBytes; r.incompleteBytes == 0 {
+		r.limiter.MarkInputComplete()
+	}
 	return taken
 }
 

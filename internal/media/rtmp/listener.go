@@ -76,6 +76,9 @@ func publishStream(ctx context.Context, c *connection, handler media.Handler, re
 	if err != nil {
 		return err
 	}
+	if limiter, isLimiter := sink.(media.InputLimiter); isLimiter {
+		c.reader.limiter = limiter
+	}
 	warn := func(text string) { handler.ReportWarning(request, text) }
 	chunker := media.NewStrictChunker(sink.WriteChunk, warn)
 	remuxer := flv.NewRemuxer(chunker, warn)
