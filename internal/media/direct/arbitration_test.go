@@ -51,13 +51,13 @@ func watchFakePublisher(t *testing.T, publisher fakePublisher, rules arbitration
 		cluster.RunFor(3 * time.Second)
 	} else {
 		ownerNode.Run(func() {
-			monitor := newInputMonitor(cluster.GetEngine(ownerNode))
+			monitor := NewInputMonitor(cluster.GetEngine(ownerNode))
 			startTime := monitor.env.Now()
 			monitor.sessions[latest.Session] = func() inputProbeReply { return publisher.describeInput(monitor.env.Now() - startTime) }
 		})
 	}
 	nextNode.Run(func() {
-		monitor := newInputMonitor(cluster.GetEngine(nextNode))
+		monitor := NewInputMonitor(cluster.GetEngine(nextNode))
 		startTime := monitor.env.Now()
 		monitor.watchPublisher(latest, rules.getLimits(), func(result publisherState) { state, duration = result, monitor.env.Now()-startTime })
 	})

@@ -18,7 +18,6 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"github.com/covey-live/baton/internal/auth"
-	"github.com/covey-live/baton/internal/core/engine"
 	"github.com/covey-live/baton/internal/media"
 	"github.com/covey-live/baton/internal/node/connlimit"
 	"github.com/covey-live/baton/internal/node/host"
@@ -39,7 +38,7 @@ var (
 type Config struct {
 	Publisher  *publish.Service
 	Loop       *host.Loop
-	Engine     *engine.Engine
+	Monitor    *InputMonitor
 	Keyring    *auth.Keyring
 	Logger     *slog.Logger
 	Registerer prometheus.Registerer
@@ -47,7 +46,6 @@ type Config struct {
 
 type handler struct {
 	Config
-	monitor          *inputMonitor
 	closes           *prometheus.CounterVec
 	lostPackets      prometheus.Counter
 	pendingTakeovers prometheus.Gauge
@@ -56,14 +54,12 @@ type handler struct {
 // NewHandler returns the handler for a node's listeners.
 func NewHandler(config Config) media.Handler {
 	factory := promauto.With(config.Registerer)
-	h := &handler{
+	return &handler{
 		Config:           config,
 		closes:           factory.NewCounterVec(prometheus.CounterOpts{Name: "baton_direct_closed_connections_total", Help: "Closed RTMP and SRT connections, by error code or ok."}, []string{"protocol", "code"}),
 		lostPackets:      factory.NewCounter(prometheus.CounterOpts{Name: "baton_direct_lost_packets_total", Help: "SRT packets that did not arrive within the latency."}),
 		pendingTakeovers: factory.NewGauge(prometheus.GaugeOpts{Name: "baton_direct_pending_takeovers", Help: "RTMP and SRT connections that wait to become the publisher of their stream."}),
 	}
-	config.Loop.Run(func() { h.monitor = newInputMonitor(config.Engine) })
-	return h
 }
 
 func (h *handler) OpenSink(ctx context.Context, request media.Request) (media.Sink, error) {

@@ -36,17 +36,18 @@ type inputProbeReply struct {
 func (*inputProbe) Route() env.Route      { return env.Route{Kind: 84, Lane: env.LaneControl} }
 func (*inputProbeReply) Route() env.Route { return env.Route{Kind: 85, Lane: env.LaneControl} }
 
-// inputMonitor observes the encoders of direct sessions on any node. It is used only in events.
-type inputMonitor struct {
+// InputMonitor observes the encoders of direct sessions on any node. It is used only in events.
+type InputMonitor struct {
 	env   *env.Env
 	peers *peers.Monitor
 	// sessions holds this node's sessions, whether or not they have their lease at the moment.
 	sessions map[record.SessionID]func() inputProbeReply
 }
 
-// newInputMonitor also makes the end of a stream wait for the input that a node has received.
-func newInputMonitor(engine *engine.Engine) *inputMonitor {
-	m := &inputMonitor{env: engine.Env, peers: engine.Peers, sessions: map[record.SessionID]func() inputProbeReply{}}
+// NewInputMonitor also makes the end of a stream wait for the input that a node has received.
+// It registers a message handler, so it must run before the network starts.
+func NewInputMonitor(engine *engine.Engine) *InputMonitor {
+	m := &InputMonitor{env: engine.Env, peers: engine.Peers, sessions: map[record.SessionID]func() inputProbeReply{}}
 	env.Serve(m.env.Router, m.handleProbe)
 	engine.Ingest.SetEndBarrier(func(latest record.Record, done func()) {
 		m.watchPublisher(latest, watchLimits{}, func(publisherState) { done() })
@@ -54,7 +55,7 @@ func newInputMonitor(engine *engine.Engine) *inputMonitor {
 	return m
 }
 
-func (m *inputMonitor) handleProbe(_ env.Sender, request *inputProbe, respond func(*inputProbeReply)) {
+func (m *InputMonitor) handleProbe(_ env.Sender, request *inputProbe, respond func(*inputProbeReply)) {
 	var reply inputProbeReply
 	if describeInput, found := m.sessions[request.Session]; found {
 		reply = describeInput()
@@ -63,7 +64,7 @@ func (m *inputMonitor) handleProbe(_ env.Sender, request *inputProbe, respond fu
 }
 
 // watchPublisher reports the state of the session of latest, once its connection has no backlog.
-func (m *inputMonitor) watchPublisher(latest record.Record, limits watchLimits, done func(publisherState)) {
+func (m *InputMonitor) watchPublisher(latest record.Record, limits watchLimits, done func(publisherState)) {
 	node := m.findDirectNode(latest)
 	if node == "" {
 		done(publisherNotDirect)
@@ -92,7 +93,7 @@ func (m *inputMonitor) watchPublisher(latest record.Record, limits watchLimits, 
 }
 
 // findDirectNode returns the node that may hold input of the direct session of latest, or "".
-func (m *inputMonitor) findDirectNode(latest record.Record) topology.NodeID {
+func (m *InputMonitor) findDirectNode(latest record.Record) topology.NodeID {
 	switch {
 	case latest.Attributes.ReconnectWindow == 0 || latest.Ended:
 	case latest.Open != nil:

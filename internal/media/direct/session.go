@@ -42,11 +42,11 @@ type session struct {
 func (h *handler) startSession(hello ingest.Hello, inputWait *media.Stopwatch) (*session, error) {
 	s := &session{publisher: h.Publisher, hello: hello}
 	h.Loop.Run(func() {
-		h.monitor.sessions[hello.State.Session] = func() inputProbeReply {
+		h.Monitor.sessions[hello.State.Session] = func() inputProbeReply {
 			return inputProbeReply{HasSession: true, InputWait: inputWait.GetElapsed(), Received: protocol.Offset(s.received.Load())}
 		}
 	})
-	s.unregister = func() { h.Loop.Run(func() { delete(h.monitor.sessions, hello.State.Session) }) }
+	s.unregister = func() { h.Loop.Run(func() { delete(h.Monitor.sessions, hello.State.Session) }) }
 	err := s.acquireLease()
 	if err != nil {
 		s.unregister()

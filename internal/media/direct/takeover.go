@@ -76,7 +76,7 @@ func (t *takeover) createArbitratedSession(ctx context.Context) (state ingest.Re
 	}
 	rules := arbitration{stream: t.request.Stream, previous: previous, isStale: t.isStale(previous)}
 	publisher, err := host.Await(ctx, t.Loop, func(done func(publisherState, error)) {
-		t.monitor.watchPublisher(previous, rules.getLimits(), func(publisher publisherState) { done(publisher, nil) })
+		t.Monitor.watchPublisher(previous, rules.getLimits(), func(publisher publisherState) { done(publisher, nil) })
 	})
 	if err == nil {
 		history, err = rules.decideTakeover(publisher)

@@ -12,12 +12,12 @@ var errHandshakeAbandoned = errors.New("the client closed the connection before 
 func (c *connection) admitHandshake(ctx context.Context) error {
 	release, err := c.limiter.handshakes.AcquireSlot(ctx)
 	if err != nil {
-		c.limiter.drops.WithLabelValues("handshake_timeout").Inc()
+		c.limiter.drops.WithLabelValues(reasonHandshakeTimeout).Inc()
 		return err
 	}
 	if HasPeerClosed(c) {
 		release()
-		c.limiter.drops.WithLabelValues("handshake_abandoned").Inc()
+		c.limiter.drops.WithLabelValues(reasonHandshakeAbandoned).Inc()
 		return errHandshakeAbandoned
 	}
 	c.releaseHandshake.Store(&release)

@@ -30,6 +30,14 @@ const (
 	handshakeCPUShare = 0.25
 )
 
+// Values of the label "reason".
+const (
+	reasonIdleLimit          = "idle_limit"
+	reasonMaxConnections     = "max_connections"
+	reasonHandshakeTimeout   = "handshake_timeout"
+	reasonHandshakeAbandoned = "handshake_abandoned"
+)
+
 // Priority decides at which load a request is refused.
 type Priority int
 
@@ -64,6 +72,9 @@ func New(maxConnections, descriptorLimit int, registerer prometheus.Registerer) 
 			Name: "baton_connections_dropped_total", Help: "Inbound connections that a limit closed or refused, by reason.",
 		}, []string{"reason"}),
 	}
+	for _, reason := range []string{reasonIdleLimit, reasonMaxConnections, reasonHandshakeTimeout, reasonHandshakeAbandoned} {
+		l.drops.WithLabelValues(reason) // A series that starts at 0 shows its first increase.
+	}
 	factory.NewGaugeFunc(prometheus.GaugeOpts{
 		Name: "baton_connections_active", Help: "Connections that serve a request with a valid token.",
 	}, func() float64 {
@@ -90,7 +101,7 @@ func (l *Limiter) TrackIdle(conn io.Closer) (untrack func()) {
 	}
 	l.mutex.Unlock()
 	if evicted != nil {
-		l.drops.WithLabelValues("idle_limit").Inc()
+		l.drops.WithLabelValues(reasonIdleLimit).Inc()
 		evicted.Close()
 	}
 	return func() {
@@ -108,7 +119,7 @@ func (l *Limiter) addActive(priority Priority) error {
 		limit -= limit / 4
 	}
 	if l.activeCount >= limit {
-		l.drops.WithLabelValues("max_connections").Inc()
+		l.drops.WithLabelValues(reasonMaxConnections).Inc()
 		return protocol.Errorf(protocol.CodeOverloaded, "the node has %d active connections; max_connections and its descriptor limit allow %d for this request", l.activeCount, limit)
 	}
 	l.activeCount++
