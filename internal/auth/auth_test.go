@@ -133,7 +133,7 @@ func TestSignatureCoversPurposeAndValue(t *testing.T) {
 func TestBoundContextEndsWithItsToken(t *testing.T) {
 	for expected, invalidate := range map[protocol.Code]func(*Keyring, Claims){
 		protocol.CodeTokenExpired: func(*Keyring, Claims) { time.Sleep(2 * time.Hour) },
-		protocol.CodeTokenRevoked: func(k *Keyring, claims Claims) { k.SetRevocations(Revocations{claims.ID: 0}) },
+		protocol.CodeTokenRevoked: func(k *Keyring, claims Claims) { k.SetRevocations("page", Revocations{claims.ID: 0}) },
 		protocol.CodeInvalidToken: func(k *Keyring, _ Claims) { k.SetKeys(GenerateKeys()) },
 	} {
 		synctest.Test(t, func(t *testing.T) {
@@ -141,7 +141,7 @@ func TestBoundContextEndsWithItsToken(t *testing.T) {
 			claims, err := keyring.VerifyToken(issueToken(t, keyring, "news", ActionRead))
 			require.NoError(t, err)
 			earlier, releaseEarlier := keyring.BindContext(t.Context(), claims)
-			keyring.SetRevocations(Revocations{"another token": 0})
+			keyring.SetRevocations("page", Revocations{"another token": 0})
 			require.NoError(t, earlier.Err())
 
 			invalidate(keyring, claims)

@@ -18,9 +18,9 @@ type Keyring struct {
 	keys    atomic.Pointer[Keys]
 	isStale atomic.Bool
 
-	mutex       sync.Mutex
-	revocations Revocations
-	bindings    map[*Claims]context.CancelCauseFunc
+	mutex           sync.Mutex
+	revocationPages map[string]Revocations
+	bindings        map[*Claims]context.CancelCauseFunc
 }
 
 // Revocations maps the ID of each revoked token to its expiry in Unix seconds.
@@ -28,7 +28,7 @@ type Revocations map[string]int64
 
 // NewKeyring returns a keyring that owns keys, which must be valid.
 func NewKeyring(keys Keys) *Keyring {
-	keyring := &Keyring{bindings: map[*Claims]context.CancelCauseFunc{}}
+	keyring := &Keyring{revocationPages: map[string]Revocations{}, bindings: map[*Claims]context.CancelCauseFunc{}}
 	keyring.keys.Store(&keys)
 	return keyring
 }
@@ -38,16 +38,22 @@ func (k *Keyring) SetKeys(keys Keys) {
 	k.mutex.Lock()
 	defer k.mutex.Unlock()
 	k.keys.Store(&keys)
-	k.cancelRevokedBindings()
+	k.cancelBindings(k.checkSigningKey)
 }
 
-// SetRevocations replaces the revocations, and cancels the contexts bound to revoked tokens.
-func (k *Keyring) SetRevocations(revocations Revocations) {
+// SetRevocations replaces one page of the revocation list, and cancels the contexts bound to its
+// tokens. The caller must not modify revocations afterwards.
+func (k *Keyring) SetRevocations(pageName string, revocations Revocations) {
 	k.mutex.Lock()
 	defer k.mutex.Unlock()
-	k.revocations = revocations
-	k.cancelRevokedBindings()
+	if k.revocationPages[pageName] = revocations; len(revocations) == 0 {
+		delete(k.revocationPages, pageName)
+	}
+	k.cancelBindings(revocations.checkToken)
 }
+
+// GetActiveKeyID returns the ID of the key that signs.
+func (k *Keyring) GetActiveKeyID() string { return k.keys.Load().Active }
 
 // SetStale records whether the revocations may be incomplete, as they are after a start.
 func (k *Keyring) SetStale(isStale bool) { k.isStale.Store(isStale) }
@@ -105,10 +111,10 @@ func computeSignature(secret, purpose string, value []byte) []byte {
 	return mac.Sum(nil)[:SignatureBytes]
 }
 
-// cancelRevokedBindings requires the mutex.
-func (k *Keyring) cancelRevokedBindings() {
+// cancelBindings requires the mutex.
+func (k *Keyring) cancelBindings(checkClaims func(Claims) error) {
 	for claims, cancel := range k.bindings {
-		if err := k.checkRevocation(*claims); err != nil {
+		if err := checkClaims(*claims); err != nil {
 			cancel(err)
 		}
 	}
@@ -116,9 +122,22 @@ func (k *Keyring) cancelRevokedBindings() {
 
 // checkRevocation requires the mutex.
 func (k *Keyring) checkRevocation(claims Claims) error {
-	if _, isRevoked := k.revocations[claims.ID]; isRevoked {
+	for _, revocations := range k.revocationPages {
+		if err := revocations.checkToken(claims); err != nil {
+			return err
+		}
+	}
+	return k.checkSigningKey(claims)
+}
+
+func (r Revocations) checkToken(claims Claims) error {
+	if _, isRevoked := r[claims.ID]; isRevoked {
 		return protocol.Errorf(protocol.CodeTokenRevoked, "the access token with ID %q is revoked", claims.ID)
 	}
+	return nil
+}
+
+func (k *Keyring) checkSigningKey(claims Claims) error {
 	if _, err := k.keys.Load().findSecret(claims.KeyID); err != nil {
 		return protocol.Errorf(protocol.CodeInvalidToken, "%v", err)
 	}

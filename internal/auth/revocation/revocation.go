@@ -1,40 +1,39 @@
 // Package revocation keeps the list of revoked access tokens on every node. It does no I/O.
 //
-// The list is one cluster-wide value of the lease layer. Each node stores a copy, so verifying a
-// token needs no lookup, and a node that restarts without a quorum keeps what it knew.
+// The list is a set of pages, each a cluster-wide value of the lease layer. The root page holds the
+// first entries and the versions of the other pages, so one read tells a node which of them changed.
+// Each node stores a copy, so verifying a token needs no lookup, and a node that restarts without a
+// quorum keeps what it knew.
 //
 // Invariants:
-//   - A node's copy is a chosen version, and its version never decreases within a boot.
-//   - The disk may be old or empty, so the copy is stale until this boot has read from a quorum.
-//   - An entry leaves the list only after its token has expired.
+//   - A node's copy of a page is a chosen version. That of the root never decreases within a boot.
+//   - The disk may be old or empty, so the copy is stale until this boot has read the root from a
+//     quorum, and has every page at the version that the root names or a later one.
+//   - An entry leaves the list only after its token has expired by the clocks of several sites.
 package revocation
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
+	"slices"
 	"time"
 
 	"github.com/fxamacker/cbor/v2"
 
 	"github.com/covey-live/baton/internal/auth"
+	"github.com/covey-live/baton/internal/core/cluster/clock"
 	"github.com/covey-live/baton/internal/core/cluster/topology"
 	"github.com/covey-live/baton/internal/core/env"
 	"github.com/covey-live/baton/internal/core/lease"
-	"github.com/covey-live/baton/protocol"
 )
 
 const (
-	// valueName names the cluster-wide value, a CBOR auth.Revocations, and the key of the local copy.
-	valueName = "revocations.v1"
-	// MaxCount keeps the value, which travels on the control lane, near 64 KB at 32 bytes an entry.
-	MaxCount = 2000
-	// expiryMargin keeps an entry past its token's expiry, for nodes whose clocks are behind.
-	expiryMargin = time.Hour
 	// pollInterval bounds the delay when a notice is lost, or its sender crashed first.
 	pollInterval = 30 * time.Second
 	retryDelay   = 250 * time.Millisecond
-	// maxAttemptCount bounds how often Revoke retries after a concurrent revocation.
-	maxAttemptCount = 10
+	// maxPageReadCount bounds the concurrent reads, at 512 KB from each acceptor.
+	maxPageReadCount = 8
 )
 
 var revokedTokensGauge = &env.Metric{Name: "baton_revoked_tokens", Help: "Entries in this node's copy of the revocation list."}
@@ -45,9 +44,14 @@ type Values interface {
 	SwapValue(name string, next lease.ClusterValue, done func(error))
 }
 
+// Clock is *clock.Service.
+type Clock interface {
+	ReadBounds(done func(clock.Bounds, error))
+}
+
 // Verifier is the part of *auth.Keyring that receives the list.
 type Verifier interface {
-	SetRevocations(revocations auth.Revocations)
+	SetRevocations(pageName string, revocations auth.Revocations)
 	SetStale(isStale bool)
 }
 
@@ -60,86 +64,50 @@ func (*notice) Route() env.Route { return env.Route{Kind: 190, Lane: env.LaneCon
 
 // Service is the revocation state machine of one node.
 type Service struct {
-	env      *env.Env
-	values   Values
-	store    env.RegisterStore
-	verifier Verifier
+	env            *env.Env
+	values         Values
+	clock          Clock
+	store          env.RegisterStore
+	verifier       Verifier
+	maxPagesPerKey int
 
-	version        uint64
+	// pages holds the root and the pages that it references. They are immutable.
+	pages          map[string]page
 	noticedVersion uint64
 	isRefreshing   bool
 	hasTriedRead   bool
+
+	// requests await the next update. Each belongs to an open request of an administrator.
+	requests   []request
+	isUpdating bool
 }
 
-// NewService passes the stored list, and then each later one, to verifier.
-func NewService(environment *env.Env, values Values, store env.RegisterStore, verifier Verifier) (*Service, error) {
-	s := &Service{env: environment, values: values, store: store, verifier: verifier}
+// NewService passes the stored pages, and then each later version, to verifier.
+func NewService(environment *env.Env, values Values, clock Clock, store env.RegisterStore, verifier Verifier) (*Service, error) {
+	s := &Service{env: environment, values: values, clock: clock, store: store, verifier: verifier, maxPagesPerKey: maxPagesPerKey, pages: map[string]page{}}
 	verifier.SetStale(true)
-	var stored lease.ClusterValue
-	data, err := store.Get(valueName)
-	if data != nil {
-		err = cbor.Unmarshal(data, &stored)
-	}
-	if err != nil {
+	environment.Metrics.Set(revokedTokensGauge, 0)
+	if err := s.loadPage(rootName); err != nil {
 		return nil, fmt.Errorf("load the revocation list: %w", err)
 	}
-	environment.Metrics.Set(revokedTokensGauge, 0)
 	env.Handle(environment.Router, s.handleNotice)
 	environment.RunPeriodically(pollInterval, s.refreshList)
 	s.refreshList()
-	return s, s.adoptValue(stored)
+	return s, nil
 }
 
 // HasTriedRead reports whether this boot's first read of the list has succeeded or timed out.
 func (s *Service) HasTriedRead() bool { return s.hasTriedRead }
 
-// NotifyNode tells node the version of this node's copy. Call it when node becomes reachable.
+// NotifyNode tells node the version of this node's root. Call it when node becomes reachable.
 func (s *Service) NotifyNode(node topology.NodeID) {
-	if s.version > 0 {
-		s.env.Router.Send(node, &notice{Version: s.version})
+	if version := s.pages[rootName].version; version > 0 {
+		s.env.Router.Send(node, &notice{Version: version})
 	}
-}
-
-// Revoke adds a token to the list. After a nil error the entry is on a quorum.
-func (s *Service) Revoke(tokenID string, expiresAt time.Time, done func(error)) {
-	attemptCount := 0
-	var runAttempt func()
-	runAttempt = func() {
-		attemptCount++
-		s.swapList(tokenID, expiresAt, func(err error) {
-			if protocol.GetCode(err) == protocol.CodeConflict && attemptCount < maxAttemptCount {
-				s.env.AfterFunc(s.env.AddJitter(retryDelay), runAttempt)
-			} else {
-				done(err)
-			}
-		})
-	}
-	runAttempt()
-}
-
-func (s *Service) swapList(tokenID string, expiresAt time.Time, done func(error)) {
-	s.values.ReadValue(valueName, func(value lease.ClusterValue, err error) {
-		if err == nil {
-			value, err = addEntry(value, tokenID, expiresAt, s.env.WallTime())
-		}
-		if err != nil {
-			done(err)
-			return
-		}
-		s.values.SwapValue(valueName, value, func(err error) {
-			if err == nil {
-				err = s.adoptValue(value)
-				for _, node := range s.env.Topology.Map().Nodes {
-					s.NotifyNode(node.ID)
-				}
-			}
-			done(err)
-		})
-	})
 }
 
 func (s *Service) handleNotice(_ env.Sender, message *notice) {
-	if message.Version > s.version {
+	if message.Version > s.pages[rootName].version {
 		s.noticedVersion = max(s.noticedVersion, message.Version)
 		s.refreshList()
 	}
@@ -148,67 +116,101 @@ func (s *Service) handleNotice(_ env.Sender, message *notice) {
 func (s *Service) refreshList() {
 	if !s.isRefreshing {
 		s.isRefreshing = true
-		s.readUntilCurrent()
+		s.readPages([]string{rootName})
 	}
 }
 
-func (s *Service) readUntilCurrent() {
-	s.values.ReadValue(valueName, func(value lease.ClusterValue, err error) {
-		if err == nil {
-			err = s.adoptValue(value)
-		}
-		if err == nil {
-			s.verifier.SetStale(false)
-		}
-		s.hasTriedRead = true
-		if s.isRefreshing = err != nil || s.version < s.noticedVersion; s.isRefreshing {
-			s.env.AfterFunc(s.env.AddJitter(retryDelay), s.readUntilCurrent)
-		}
-	})
+// readPages reads the named pages, and then those that are outdated.
+func (s *Service) readPages(names []string) {
+	pendingCount, hasFailed := len(names), false
+	for _, name := range names {
+		s.values.ReadValue(name, func(value lease.ClusterValue, err error) {
+			if err != nil || s.adoptPage(name, value) != nil {
+				hasFailed = true
+			}
+			if pendingCount--; pendingCount == 0 {
+				s.continueRefresh(hasFailed)
+			}
+		})
+	}
 }
 
-func (s *Service) adoptValue(value lease.ClusterValue) error {
-	if value.Version <= s.version {
+func (s *Service) continueRefresh(hasFailed bool) {
+	outdated := s.listOutdatedPages()
+	if !hasFailed && len(outdated) > 0 {
+		// The random order keeps a page without a quorum from blocking the others.
+		s.env.Random.Shuffle(len(outdated), func(a, b int) { outdated[a], outdated[b] = outdated[b], outdated[a] })
+		s.readPages(outdated[:min(len(outdated), maxPageReadCount)])
+		return
+	}
+	if !hasFailed {
+		s.verifier.SetStale(false)
+	}
+	s.hasTriedRead = true
+	if s.isRefreshing = hasFailed || s.pages[rootName].version < s.noticedVersion; s.isRefreshing {
+		s.env.AfterFunc(s.env.AddJitter(retryDelay), func() { s.readPages([]string{rootName}) })
+	}
+}
+
+func (s *Service) listOutdatedPages() []string {
+	references := s.pages[rootName].references
+	return slices.DeleteFunc(slices.Sorted(maps.Keys(references)), func(name string) bool { return s.pages[name].version >= references[name] })
+}
+
+// loadPage loads the local copy of a page, and of those that it references.
+func (s *Service) loadPage(name string) error {
+	data, err := s.store.Get(name)
+	if err != nil || data == nil {
+		return err
+	}
+	var stored lease.ClusterValue
+	if err := cbor.Unmarshal(data, &stored); err != nil {
+		return err
+	}
+	loaded, err := decodePage(stored)
+	s.setPage(name, loaded)
+	for _, reference := range slices.Sorted(maps.Keys(loaded.references)) {
+		err = cmp.Or(err, s.loadPage(reference))
+	}
+	return err
+}
+
+// adoptPage ignores an older version, and a page that the root does not reference.
+func (s *Service) adoptPage(name string, value lease.ClusterValue) error {
+	if value.Version <= s.pages[name].version || !s.isListed(name) {
 		return nil
 	}
-	list, err := decodeList(value)
-	if err != nil {
+	adopted, decodeError := decodePage(value)
+	encoded, encodeError := cbor.Marshal(value)
+	if err := cmp.Or(decodeError, encodeError); err != nil {
 		return err
 	}
-	encoded, err := cbor.Marshal(value)
-	if err != nil {
-		return err
+	s.setPage(name, adopted)
+	changes := []env.KeyValue{{Key: name, Value: encoded}}
+	for _, name := range slices.Sorted(maps.Keys(s.pages)) {
+		if !s.isListed(name) {
+			s.setPage(name, page{})
+			changes = append(changes, env.KeyValue{Key: name})
+		}
 	}
-	// A failed write costs only the copy: the next boot reads the list from a quorum.
-	s.store.Write([]env.KeyValue{{Key: valueName, Value: encoded}}, func(error) {})
-	s.version = value.Version
-	s.env.Metrics.Set(revokedTokensGauge, float64(len(list)))
-	s.verifier.SetRevocations(list)
+	// A failed write costs only the copy: the next boot reads the page from a quorum.
+	s.store.Write(changes, func(error) {})
 	return nil
 }
 
-// addEntry returns the next version of value, with the token and without expired entries.
-func addEntry(value lease.ClusterValue, tokenID string, expiresAt, now time.Time) (lease.ClusterValue, error) {
-	list, err := decodeList(value)
-	if err != nil {
-		return value, err
-	}
-	maps.DeleteFunc(list, func(_ string, expiry int64) bool { return expiry < now.Add(-expiryMargin).Unix() })
-	list[tokenID] = max(list[tokenID], expiresAt.Unix())
-	if len(list) > MaxCount {
-		return value, protocol.Errorf(protocol.CodeBadRequest, "%d unexpired tokens are revoked, which is the limit: rotate the signing key instead", MaxCount)
-	}
-	data, err := cbor.Marshal(list)
-	return lease.ClusterValue{Version: value.Version + 1, Data: data}, err
+func (s *Service) isListed(name string) bool {
+	return name == rootName || s.pages[rootName].references[name] > 0
 }
 
-func decodeList(value lease.ClusterValue) (auth.Revocations, error) {
-	list := auth.Revocations{}
-	if value.Version == 0 {
-		return list, nil
+// setPage removes the page if next is the zero value.
+func (s *Service) setPage(name string, next page) {
+	if s.pages[name] = next; next.version == 0 {
+		delete(s.pages, name)
 	}
-	if err := cbor.Unmarshal(value.Data, &list); err != nil {
-		return nil, fmt.Errorf("decode version %d of the revocation list: %w", value.Version, err)
+	s.verifier.SetRevocations(name, next.entries)
+	entryCount := 0
+	for _, listed := range s.pages {
+		entryCount += len(listed.entries)
 	}
-	return list, nil
+	s.env.Metrics.Set(revokedTokensGauge, float64(entryCount))
 }

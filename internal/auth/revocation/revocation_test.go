@@ -1,17 +1,15 @@
 package revocation
 
 import (
-	"fmt"
 	"maps"
 	"slices"
 	"testing"
 	"time"
 
-	"github.com/fxamacker/cbor/v2"
 	"github.com/stretchr/testify/require"
 
 	"github.com/covey-live/baton/internal/auth"
-	"github.com/covey-live/baton/internal/core/lease"
+	"github.com/covey-live/baton/internal/core/engine"
 	"github.com/covey-live/baton/internal/testkit/sim/world"
 	"github.com/covey-live/baton/protocol"
 )
@@ -24,20 +22,20 @@ type testCluster struct {
 }
 
 type testVerifier struct {
-	list    auth.Revocations
+	pages   map[string]auth.Revocations
 	isStale bool
 }
 
-func (v *testVerifier) SetRevocations(list auth.Revocations) { v.list = list }
-func (v *testVerifier) SetStale(isStale bool)                { v.isStale = isStale }
+func (v *testVerifier) SetRevocations(name string, list auth.Revocations) { v.pages[name] = list }
+func (v *testVerifier) SetStale(isStale bool)                             { v.isStale = isStale }
 
 func newTestCluster(t *testing.T) *testCluster {
 	c := &testCluster{t: t, services: map[*world.Node]*Service{}, verifiers: map[*world.Node]*testVerifier{}}
 	c.World = world.New(world.Config{Seed: 1, Map: world.NewMap(5, 2, 4), EncodeMessages: true, OnStart: func(node *world.Node) {
-		c.verifiers[node] = &testVerifier{}
-		leases, err := lease.NewService(node.Env, node.Registers)
+		c.verifiers[node] = &testVerifier{pages: map[string]auth.Revocations{}}
+		started, err := engine.New(node.Env, node.Chunks, node.Registers, engine.DefaultOptions())
 		require.NoError(t, err)
-		c.services[node], err = NewService(node.Env, leases, node.Registers, c.verifiers[node])
+		c.services[node], err = NewService(node.Env, started.Lease, started.Clock, node.Registers, c.verifiers[node])
 		require.NoError(t, err)
 	}})
 	c.RunFor(3 * time.Second)
@@ -48,7 +46,7 @@ func newTestCluster(t *testing.T) *testCluster {
 func (c *testCluster) startRevocation(node *world.Node, tokenID string) (waitForResult func() error) {
 	var results []error
 	node.Run(func() {
-		c.services[node].Revoke(tokenID, node.Env.WallTime().Add(time.Hour), func(err error) { results = append(results, err) })
+		c.services[node].Revoke(Token{ID: tokenID, ExpiresAt: c.WallTime().Add(time.Hour)}, func(err error) { results = append(results, err) })
 	})
 	return func() error {
 		require.True(c.t, c.RunUntil(time.Minute, func() bool { return len(results) == 1 }))
@@ -59,8 +57,15 @@ func (c *testCluster) startRevocation(node *world.Node, tokenID string) (waitFor
 func (c *testCluster) requireListsAfter(delay time.Duration, expected ...string) {
 	c.t.Helper()
 	c.RunFor(delay)
+	expected = slices.Sorted(slices.Values(expected))
 	for _, node := range c.Nodes {
-		require.Equal(c.t, expected, slices.Sorted(maps.Keys(c.verifiers[node].list)), "node %s", node.ID)
+		var actual []string
+		for _, entries := range c.verifiers[node].pages {
+			actual = slices.AppendSeq(actual, maps.Keys(entries))
+		}
+		slices.Sort(actual)
+		// After a conflict, an entry may be in two pages.
+		require.True(c.t, slices.Equal(expected, slices.Compact(actual)), "node %s has %d entries, expected %d", node.ID, len(actual), len(expected))
 	}
 }
 
@@ -96,22 +101,4 @@ func TestIsolatedNodeCannotRevokeAndLaterPollsTheList(t *testing.T) {
 	c.RunFor(time.Second)
 	c.Network.Heal()
 	c.requireListsAfter(pollInterval+time.Second, "b")
-}
-
-func TestFullListRefusesUntilEntriesExpire(t *testing.T) {
-	expiry, list := time.Unix(1_000_000, 0), auth.Revocations{}
-	for index := range MaxCount {
-		list[fmt.Sprint(index)] = expiry.Unix()
-	}
-	data, err := cbor.Marshal(list)
-	require.NoError(t, err)
-	full, later := lease.ClusterValue{Version: 1, Data: data}, expiry.Add(24*time.Hour)
-	_, err = addEntry(full, "new", later, expiry.Add(expiryMargin))
-	require.ErrorContains(t, err, "rotate the signing key")
-
-	next, err := addEntry(full, "new", later, expiry.Add(expiryMargin+time.Second))
-	require.NoError(t, err)
-	list, err = decodeList(next)
-	require.NoError(t, err)
-	require.Equal(t, auth.Revocations{"new": later.Unix()}, list)
 }

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/covey-live/baton/internal/auth"
+	"github.com/covey-live/baton/internal/auth/revocation"
 	"github.com/covey-live/baton/internal/node/host"
 	"github.com/covey-live/baton/protocol"
 )
@@ -18,10 +19,10 @@ type Revocation struct {
 }
 
 func (s *Server) handleRevocation(w http.ResponseWriter, r *http.Request) {
-	revocation, err := s.parseRevocation(w, r)
+	token, err := s.parseRevocation(w, r)
 	if err == nil {
 		_, err = host.Await(r.Context(), s.Loop, func(done func(struct{}, error)) {
-			s.Revocations.Revoke(revocation.ID, revocation.ExpiresAt, func(err error) { done(struct{}{}, err) })
+			s.Revocations.Revoke(token, func(err error) { done(struct{}{}, err) })
 		})
 		err = explainChangeError(err)
 	}
@@ -29,27 +30,27 @@ func (s *Server) handleRevocation(w http.ResponseWriter, r *http.Request) {
 		writeError(w, err)
 		return
 	}
-	s.Logger.Info("token revoked", "token_id", revocation.ID, "expires_at", revocation.ExpiresAt, "client_address", r.RemoteAddr)
-	writeJSON(w, revocation)
+	s.Logger.Info("token revoked", "token_id", token.ID, "expires_at", token.ExpiresAt, "client_address", r.RemoteAddr)
+	writeJSON(w, Revocation{ID: token.ID, ExpiresAt: token.ExpiresAt})
 }
 
-func (s *Server) parseRevocation(w http.ResponseWriter, r *http.Request) (Revocation, error) {
+func (s *Server) parseRevocation(w http.ResponseWriter, r *http.Request) (revocation.Token, error) {
 	if err := s.authorizeCluster(r, auth.ActionAdmin); err != nil {
-		return Revocation{}, err
+		return revocation.Token{}, err
 	}
 	var body Revocation
 	if err := decodeBody(w, r, 2*auth.MaxTokenBytes, &body); err != nil {
-		return Revocation{}, err
+		return revocation.Token{}, err
 	}
 	if body.Token != "" {
 		claims, err := s.Keyring.ParseToken(body.Token)
 		if err != nil {
-			return Revocation{}, protocol.Errorf(protocol.CodeBadRequest, "the token to revoke is not valid: %v", err)
+			return revocation.Token{}, protocol.Errorf(protocol.CodeBadRequest, "the token to revoke is not valid: %v", err)
 		}
-		return Revocation{ID: claims.ID, ExpiresAt: claims.ExpiresAt.UTC()}, nil
+		return revocation.Token{ID: claims.ID, ExpiresAt: claims.ExpiresAt.UTC(), KeyID: claims.KeyID}, nil
 	}
 	if body.ID == "" || len(body.ID) > auth.MaxTokenIDBytes || !body.ExpiresAt.After(time.Now()) {
-		return Revocation{}, protocol.Errorf(protocol.CodeBadRequest, "expected a token, or an id of 1 to %d bytes with a future expires_at", auth.MaxTokenIDBytes)
+		return revocation.Token{}, protocol.Errorf(protocol.CodeBadRequest, "expected a token, or an id of 1 to %d bytes with a future expires_at", auth.MaxTokenIDBytes)
 	}
-	return body, nil
+	return revocation.Token{ID: body.ID, ExpiresAt: body.ExpiresAt, KeyID: s.Keyring.GetActiveKeyID()}, nil
 }
