@@ -3,7 +3,8 @@
 //
 // Invariants:
 //   - The name and the bytes of an object depend only on its segment, so any replica may upload it.
-//   - An upload succeeds only after the whole object was read back and matched the local copy.
+//   - An upload succeeds only if the store has verified its checksums, or else after the whole
+//     object was read back and matched the local copy.
 //   - A read returns only chunks that pass their checksums.
 package archive
 
@@ -35,8 +36,9 @@ const (
 
 // ObjectStore is a bucket. Its methods are safe for concurrent use.
 type ObjectStore interface {
-	// PutObject creates or replaces an object atomically.
-	PutObject(ctx context.Context, name string, content io.Reader, size int64) error
+	// PutObject creates or replaces an object atomically. isVerified reports that the store is known
+	// to have compared every byte with a checksum that this node computed.
+	PutObject(ctx context.Context, name string, content io.Reader, size int64) (isVerified bool, err error)
 	OpenRange(ctx context.Context, name string, position, length int64) (io.ReadCloser, error)
 	// DeleteObject succeeds if the object does not exist.
 	DeleteObject(ctx context.Context, name string) error

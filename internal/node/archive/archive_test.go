@@ -27,12 +27,12 @@ type memoryStore struct {
 	corruptsUploads bool
 }
 
-func (s *memoryStore) PutObject(_ context.Context, _ string, content io.Reader, size int64) (err error) {
+func (s *memoryStore) PutObject(_ context.Context, _ string, content io.Reader, size int64) (_ bool, err error) {
 	s.putCount++
 	if s.object, err = io.ReadAll(content); s.corruptsUploads {
 		s.object[size-1]++
 	}
-	return err
+	return false, err
 }
 
 func (s *memoryStore) OpenRange(_ context.Context, _ string, position, length int64) (io.ReadCloser, error) {

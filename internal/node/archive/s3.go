@@ -2,15 +2,13 @@ package archive
 
 import (
 	"context"
-	"errors"
-	"fmt"
 	"io"
 	"net/url"
 	"path"
 	"strings"
+	"sync/atomic"
 
 	"github.com/minio/minio-go/v7"
-	"github.com/minio/minio-go/v7/pkg/credentials"
 )
 
 // listPageSize is small because the caller usually needs only the first name.
@@ -27,6 +25,8 @@ type S3Config struct {
 type s3Store struct {
 	client         minio.Core
 	bucket, prefix string
+	// lastProbe is nil until a probe has had a definite result.
+	lastProbe atomic.Pointer[probeResult]
 }
 
 // OpenS3 loads the credentials. It sends no request, so a node starts while its store is down.
@@ -44,28 +44,10 @@ func OpenS3(config S3Config) (ObjectStore, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &s3Store{minio.Core{Client: client}, config.Bucket, config.Prefix}, nil
-}
-
-func loadCredentials(file string) (*credentials.Credentials, error) {
-	keys, failure := credentials.NewEnvAWS(), errors.New("credentials_file is empty, and AWS_ACCESS_KEY_ID or AWS_SECRET_ACCESS_KEY is not set")
-	if file != "" {
-		keys = credentials.NewFileAWSCredentials(file, "default")
-		failure = fmt.Errorf("credentials_file %s is unreadable, or lacks aws_access_key_id or aws_secret_access_key under [default]", file)
-	}
-	// A parse error quotes a line of the file, which may hold the secret.
-	if value, err := keys.GetWithContext(nil); err != nil || value.AccessKeyID == "" || value.SecretAccessKey == "" {
-		return nil, failure
-	}
-	return keys, nil
+	return &s3Store{client: minio.Core{Client: client}, bucket: config.Bucket, prefix: config.Prefix}, nil
 }
 
 func (s *s3Store) getKey(name string) string { return path.Join("/", s.prefix, name)[1:] }
-
-func (s *s3Store) PutObject(ctx context.Context, name string, content io.Reader, size int64) error {
-	_, err := s.client.Client.PutObject(ctx, s.bucket, s.getKey(name), content, size, minio.PutObjectOptions{})
-	return err
-}
 
 func (s *s3Store) OpenRange(ctx context.Context, name string, position, length int64) (io.ReadCloser, error) {
 	var options minio.GetObjectOptions

@@ -34,7 +34,8 @@ func TestIterationFindsTheFirstObjectOfEachStream(t *testing.T) {
 			}
 		}
 		for _, name := range names {
-			require.NoError(t, store.PutObject(t.Context(), name, strings.NewReader("x"), 1))
+			_, err := store.PutObject(t.Context(), name, strings.NewReader("x"), 1)
+			require.NoError(t, err)
 		}
 		expected := []string{"news 7.90 [90, 100)", "news-2 7.90 [90, 100)", "news.3 7.90 [90, 100)", "news4 7.90 [90, 100)"}
 		require.ElementsMatch(t, expected, listFirstObjects(t, store), "prefix=%q", prefix)

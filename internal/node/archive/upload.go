@@ -33,10 +33,12 @@ func (a *Archive) Upload(stream string, sealed record.Descriptor, done func(erro
 			return err
 		}
 		index := encodeIndex(headers)
+		// The object exists only after an earlier attempt. A versioned bucket would keep both uploads.
 		if a.verifyObject(ctx, name, index, headers) == nil {
 			return nil
 		}
-		if err := a.store.PutObject(ctx, name, io.MultiReader(bytes.NewReader(index), local), int64(len(index))+payloadBytes); err != nil {
+		isVerified, err := a.store.PutObject(ctx, name, io.MultiReader(bytes.NewReader(index), local), int64(len(index))+payloadBytes)
+		if err != nil || isVerified {
 			return err
 		}
 		return a.verifyObject(ctx, name, index, headers)
@@ -103,6 +105,9 @@ func (c *localCopy) Read(buffer []byte) (int, error) {
 			return 0, err
 		}
 		for _, chunk := range chunks {
+			if err := chunk.Verify(); err != nil { // The store verifies only what this reader returns.
+				return 0, err
+			}
 			c.unread, c.cursor = append(c.unread, chunk.Payload), chunk.End()
 		}
 	}
