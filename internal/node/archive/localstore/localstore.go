@@ -70,6 +70,10 @@ func Start(ctx context.Context, directory string) (_ *Server, err error) {
 		}
 		time.Sleep(pollInterval)
 	}
+	// After its first write, the server blocks further ones until about 15 s after its start.
+	if err := s.probeBucket(ctx); err != nil {
+		return nil, err
+	}
 	return s, nil
 }
 
