@@ -66,18 +66,19 @@ func (c Config) validate() error {
 	if c.Resolve == nil && len(c.Servers) == 0 {
 		return errors.New("no server is configured")
 	}
-	for _, server := range c.Servers {
+	for index, server := range c.Servers {
 		if _, err := parseServerURL(server); err != nil {
-			return err
+			return fmt.Errorf("server %d of %d: %w", index+1, len(c.Servers), err)
 		}
 	}
 	return nil
 }
 
+// parseServerURL does not quote server in its error, because it may contain a token or a password.
 func parseServerURL(server string) (*url.URL, error) {
 	parsed, err := url.Parse(server)
-	if err != nil || (parsed.Scheme != "http" && parsed.Scheme != "https") || parsed.Hostname() == "" || parsed.RawQuery != "" {
-		return nil, fmt.Errorf("server %q is not a URL of the form http(s)://HOST[:PORT]", server)
+	if err != nil || (parsed.Scheme != "http" && parsed.Scheme != "https") || parsed.Hostname() == "" || parsed.RawQuery != "" || parsed.User != nil {
+		return nil, errors.New("the address is not a URL of the form http(s)://HOST[:PORT], without credentials or a query")
 	}
 	return parsed, nil
 }

@@ -193,9 +193,10 @@ func TestChangedTokenIsSentWithoutAReconnect(t *testing.T) {
 }
 
 func TestInvalidArgumentsAreRejected(t *testing.T) {
-	for _, server := range []string{"", "server0.invalid:7001", "ws://server0.invalid", "http://", "http://server0.invalid?token=x"} {
+	for _, server := range []string{"", "server0.invalid:7001", "ws://server0.invalid", "http://", "http://server0.invalid?token=hunter2", "http://user:hunter2@server0.invalid"} {
 		_, err := NewPublisher(Config{Servers: []string{server}}, "news", PublisherOptions{})
 		require.ErrorContains(t, err, "is not a URL")
+		require.NotContains(t, err.Error(), "hunter2")
 	}
 	_, err := NewReader(Config{}, "../news", ReaderOptions{})
 	require.Equal(t, protocol.CodeBadStreamName, protocol.GetCode(err))

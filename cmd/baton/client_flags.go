@@ -13,6 +13,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/covey-live/baton/client"
+	"github.com/covey-live/baton/internal/config"
 )
 
 // clientFlags are the flags of every command that calls a cluster.
@@ -61,13 +62,13 @@ func loadTrustedCertificates(path string) (*tls.Config, error) {
 	return &tls.Config{RootCAs: pool}, nil
 }
 
-// readTrimmedFile returns the text of a file without a byte order mark or surrounding white space.
+// readTrimmedFile returns the text of a file without surrounding white space.
 func readTrimmedFile(path string) (string, error) {
-	data, err := os.ReadFile(path)
+	data, err := config.ReadTextFile(path)
 	if err != nil {
 		return "", err
 	}
-	text := strings.TrimSpace(strings.TrimPrefix(string(data), "\ufeff"))
+	text := strings.TrimSpace(string(data))
 	if text == "" {
 		return "", fmt.Errorf("file %q is empty", path)
 	}

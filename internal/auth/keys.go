@@ -53,20 +53,28 @@ func (k *Keys) RemoveKey(keyID string) error {
 // Validate checks that the active key exists and that no secret is too short.
 func (k *Keys) Validate() error {
 	if _, found := k.Secrets[k.Active]; !found {
-		return fmt.Errorf("the active key %q is not in secrets", k.Active)
+		return fmt.Errorf("the active key %s is not in secrets", quoteKeyID(k.Active))
 	}
 	for keyID, secret := range k.Secrets {
 		if len(secret) < minSecretBytes {
-			return fmt.Errorf("the secret of key %q has %d bytes, expected at least %d", keyID, len(secret), minSecretBytes)
+			return fmt.Errorf("the secret of key %s has %d bytes, expected at least %d", quoteKeyID(keyID), len(secret), minSecretBytes)
 		}
 	}
 	return nil
 }
 
+// quoteKeyID omits an ID that is long enough to contain a misplaced secret.
+func quoteKeyID(keyID string) string {
+	if len(keyID) >= minSecretBytes {
+		return fmt.Sprintf("with an ID of %d bytes", len(keyID))
+	}
+	return fmt.Sprintf("%q", keyID)
+}
+
 func (k *Keys) findSecret(keyID string) ([]byte, error) {
 	secret, found := k.Secrets[keyID]
 	if !found {
-		return nil, fmt.Errorf("this cluster has no signing key %.64q", keyID)
+		return nil, fmt.Errorf("this cluster has no signing key %s", quoteKeyID(keyID))
 	}
 	return []byte(secret), nil
 }

@@ -12,6 +12,7 @@ import (
 	"math"
 	"os"
 	"reflect"
+	"regexp"
 	"slices"
 	"strings"
 
@@ -20,6 +21,10 @@ import (
 
 // maxFileBytes holds the topology of 20,000 nodes at 200 bytes each.
 const maxFileBytes = 4 << 20
+
+// keyPrefix matches the part of an unknown key that an error may quote. A missing space or colon
+// joins a value, which may be a secret, to its key.
+var keyPrefix = regexp.MustCompile(`^(?:[^:=\s._]{0,24}(?:[._]|$))*(?:[^:=\s._]{0,24}[:=\s])?`)
 
 // File is the content of a YAML file.
 type File interface {
@@ -50,6 +55,9 @@ func Decode(data []byte, target File) error {
 	}
 	var document yaml.Node
 	if err := yaml.Unmarshal(data, &document); err != nil {
+		if strings.Contains(err.Error(), "unknown anchor") { // The library quotes the value, which may be a secret.
+			return errors.New("a value starts with *, but no anchor has that name: put the value in quotes")
+		}
 		return err
 	}
 	decoder := yaml.NewDecoder(bytes.NewReader(data))
@@ -72,6 +80,9 @@ func locateError(node *yaml.Node, valueType reflect.Type, path string) error {
 	switch {
 	case node.Tag == "!!null" && strings.HasSuffix(path, "]"):
 		return fmt.Errorf("line %d: list entry %s is empty", node.Line, path)
+	case node.Kind == yaml.ScalarNode && (!strings.HasPrefix(node.Tag, "!!") || node.Anchor != "" && node.Tag == "!!null"):
+		// The library would drop a passphrase that starts with one of these characters.
+		return fmt.Errorf("line %d: the value of %s starts with ! or &: put it in quotes", node.Line, path)
 	case valueType.Kind() == reflect.Int && hasFraction(node):
 		return fmt.Errorf("line %d: bad value for %s: expected an integer", node.Line, path)
 	case hasUnmarshaler(valueType):
@@ -119,7 +130,7 @@ func locateFieldError(mapping *yaml.Node, structType reflect.Type, path string) 
 		keyPath := strings.TrimPrefix(path+"."+key.Value, ".")
 		fieldType, isKnown := fieldTypes[key.Value]
 		if !isKnown {
-			return fmt.Errorf("line %d: unknown key %.80q, expected one of: %s", key.Line, keyPath, strings.Join(slices.Sorted(maps.Keys(fieldTypes)), ", "))
+			return fmt.Errorf("line %d: unknown key %.80q, expected one of: %s", key.Line, keyPrefix.FindString(keyPath), strings.Join(slices.Sorted(maps.Keys(fieldTypes)), ", "))
 		}
 		if err := locateError(value, fieldType, keyPath); err != nil {
 			return err

@@ -4,7 +4,6 @@ import (
 	"crypto/tls"
 	"errors"
 	"fmt"
-	"os"
 	"sync/atomic"
 
 	"github.com/covey-live/baton/internal/auth"
@@ -37,10 +36,7 @@ func (c *credentials) reloadFiles() error {
 	var keys auth.Keys
 	keysErr := config.LoadFile(c.settings.SigningKeysFile, &keys)
 	peer, peerErr := c.readPeerCredentials()
-	client, clientErr := tls.LoadX509KeyPair(c.settings.Client.CertificateFile, c.settings.Client.KeyFile)
-	if clientErr != nil {
-		clientErr = fmt.Errorf("client.certificate_file %s: %w", c.settings.Client.CertificateFile, clientErr)
-	}
+	client, clientErr := c.readClientCertificate()
 	if err := errors.Join(keysErr, peerErr, clientErr); err != nil {
 		c.metrics.Set(reloadFailedGauge, 1)
 		return err
@@ -53,16 +49,33 @@ func (c *credentials) reloadFiles() error {
 	return nil
 }
 
+func readKeyPair(certificateFile, keyFile string) (auth.KeyPair, error) {
+	certificate, certificateErr := config.ReadTextFile(certificateFile)
+	key, keyErr := config.ReadTextFile(keyFile)
+	return auth.KeyPair{Certificate: certificate, Key: key}, errors.Join(certificateErr, keyErr)
+}
+
+func (c *credentials) readClientCertificate() (certificate tls.Certificate, err error) {
+	files := c.settings.Client
+	pair, err := readKeyPair(files.CertificateFile, files.KeyFile)
+	if err != nil {
+		return certificate, fmt.Errorf("read client.certificate_file and client.key_file: %w", err)
+	}
+	if certificate, err = tls.X509KeyPair(pair.Certificate, pair.Key); err != nil {
+		return certificate, fmt.Errorf("client.certificate_file %s with client.key_file %s: %w", files.CertificateFile, files.KeyFile, err)
+	}
+	return certificate, nil
+}
+
 // readPeerCredentials sets nodeID at its first call.
 func (c *credentials) readPeerCredentials() (*auth.PeerCredentials, error) {
 	files := c.settings.Peer
-	authorities, authoritiesErr := os.ReadFile(files.CAFile)
-	certificate, certificateErr := os.ReadFile(files.CertificateFile)
-	key, keyErr := os.ReadFile(files.KeyFile)
-	if err := errors.Join(authoritiesErr, certificateErr, keyErr); err != nil {
-		return nil, err
+	authorities, authoritiesErr := config.ReadTextFile(files.CAFile)
+	pair, pairErr := readKeyPair(files.CertificateFile, files.KeyFile)
+	if err := errors.Join(authoritiesErr, pairErr); err != nil {
+		return nil, fmt.Errorf("read peer.ca_file, peer.certificate_file and peer.key_file: %w", err)
 	}
-	peer, err := auth.ParsePeerCredentials(authorities, auth.KeyPair{Certificate: certificate, Key: key})
+	peer, err := auth.ParsePeerCredentials(authorities, pair)
 	if err != nil {
 		return nil, fmt.Errorf("peer.certificate_file %s with peer.ca_file %s: %w", files.CertificateFile, files.CAFile, err)
 	}

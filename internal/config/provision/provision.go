@@ -48,7 +48,7 @@ func WriteCluster(directory string, layout *config.Topology) error {
 	files := map[string][]byte{}
 	for _, name := range []string{config.CAFileName, caKeyFileName, config.SigningKeysFileName, config.InitialMapFileName} {
 		var err error
-		if files[name], err = os.ReadFile(filepath.Join(directory, name)); err != nil {
+		if files[name], err = config.ReadTextFile(filepath.Join(directory, name)); err != nil {
 			return err
 		}
 	}

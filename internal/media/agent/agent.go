@@ -43,7 +43,7 @@ var ErrEncoderConnected = errors.New("an encoder was still connected, so its las
 func Listen(rawURL string) (media.Listener, error) {
 	parsed, err := url.Parse(rawURL)
 	if err != nil || (parsed.Scheme != "rtmp" && parsed.Scheme != "srt") || parsed.Hostname() == "" || parsed.Port() == "" {
-		address, _, _ := strings.Cut(rawURL, "?") // The query may hold the passphrase.
+		address := rawURL[:strings.IndexAny(rawURL+"?", "?=")] // The rest may hold the passphrase.
 		return nil, fmt.Errorf("%q is not rtmp://HOST:PORT or srt://HOST:PORT, such as rtmp://127.0.0.1:1935", address)
 	}
 	parameters, err := url.ParseQuery(parsed.RawQuery)

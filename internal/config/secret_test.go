@@ -1,0 +1,50 @@
+package config_test
+
+import (
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/covey-live/baton/internal/auth"
+	"github.com/covey-live/baton/internal/config"
+)
+
+func TestErrorsQuoteNoSecret(t *testing.T) {
+	secret := strings.Repeat("hunter2", 5)
+	for content, target := range map[string]config.File{
+		"active: SECRET\nsecrets: {a: SECRET}":                &auth.Keys{},
+		"active: a\nsecrets: {a: SECRET, b:SECRET}":           &auth.Keys{},
+		"active: a\nsecrets: {a: SECRET, SECRET: b}":          &auth.Keys{},
+		"active: a\nsecrets: {a: *SECRET}":                    &auth.Keys{},
+		"active: a\nsecrets: SECRET":                          &auth.Keys{},
+		"active: a\nSECRET:":                                  &auth.Keys{},
+		"direct: {srt_passphrase:SECRET}":                     new(config.DefaultNode()),
+		"direct: {srt_passphrase=hunter2}":                    new(config.DefaultNode()),
+		"direct:\n  srt_passphrase: *SECRET":                  new(config.DefaultNode()),
+		"direct:\n  srt_passphrase: !SECRET":                  new(config.DefaultNode()),
+		"direct:\n  srt_passphrase: &SECRET":                  new(config.DefaultNode()),
+		"archive: {endpoint: 'https://id:SECRET@s3.invalid'}": new(config.DefaultNode()),
+	} {
+		err := config.Decode([]byte(strings.ReplaceAll(content, "SECRET", secret)), target)
+		require.Error(t, err, content)
+		require.NotContains(t, err.Error(), "hunter2")
+	}
+	for _, text := range []string{"-----BEGIN PRIVATE KEY-----\nhunter2", "eyJhbGc.eyJleHA.hunter2"} {
+		_, err := config.ReadTextFile(filepath.Join(t.TempDir(), text))
+		require.ErrorContains(t, err, "expected the path of a file")
+		require.NotContains(t, err.Error(), "hunter2")
+	}
+}
+
+func TestTextFileIsDecodedByItsByteOrderMark(t *testing.T) {
+	for _, content := range []string{"ab", "\ufeffab", "\xff\xfea\x00b\x00", "\xfe\xff\x00a\x00b"} {
+		path := filepath.Join(t.TempDir(), "token.txt")
+		require.NoError(t, os.WriteFile(path, []byte(content), 0o600))
+		text, err := config.ReadTextFile(path)
+		require.NoError(t, err)
+		require.Equal(t, "ab", string(text))
+	}
+}
