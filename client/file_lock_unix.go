@@ -22,3 +22,8 @@ func openLockedFile(path string) (*os.File, error) {
 
 // isFileLocked recognizes a sharing violation on an SMB mount.
 func isFileLocked(err error) bool { return errors.Is(err, syscall.EBUSY) }
+
+// closeLockedFile unlocks explicitly, because a forked child shares the lock until its exec.
+func closeLockedFile(file *os.File) error {
+	return errors.Join(syscall.Flock(int(file.Fd()), syscall.LOCK_UN), file.Close())
+}

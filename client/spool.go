@@ -266,9 +266,10 @@ func (s *spool) deleteSession() error {
 }
 
 func (s *spool) closeFiles() {
-	for _, file := range []*os.File{s.writeFile, s.readFile, s.watermarkFile, s.lockFile} {
+	for _, file := range []*os.File{s.writeFile, s.readFile, s.watermarkFile} {
 		_ = file.Close() // It may be nil or closed. Only a sync reports durability.
 	}
+	_ = closeLockedFile(s.lockFile) // The lock ends with the process at the latest.
 }
 
 func (s *spool) getPath(name string) string { return filepath.Join(s.directory, name) }
