@@ -64,6 +64,8 @@ type takeover struct {
 	// base is the highest record that the latest Prepare found, and recovered is the end of its log.
 	base      record.Record
 	recovered segment.Recovered
+	// recoveredRevision is that of base in the latest stateRecoverLog.
+	recoveredRevision record.Revision
 
 	// recovery and tailCopy outlive a retry, as long as base has the same open segment.
 	recovery *segment.Recovery
@@ -173,6 +175,7 @@ func (t *takeover) onConfirmRefusal() {
 
 // onRecoverLog finds the end of the log of base (S3, S4).
 func (t *takeover) onRecoverLog() {
+	t.recoveredRevision = t.base.Revision
 	t.fenceSegment(t.base.Open)
 	checkEnd := func(recovered segment.Recovered, err error) {
 		switch t.recovered = recovered; {
@@ -335,7 +338,7 @@ func (t *takeover) abandon() {
 		t.enterState(stateDone)
 		return
 	}
-	t.claim = lease.Claim{Observed: new(t.tailCopy.baseRevision)}
+	t.claim = lease.Claim{Observed: new(t.recoveredRevision)}
 	t.goal = &sealGoal{service: t.Service, stream: t.stream, done: func(record.Record, error) {}}
 }
 

@@ -31,15 +31,16 @@ func awaitsTailCopy(latest record.Record) bool {
 // A later epoch of the same takeover may still list it. If that epoch's Prepare finds the same open
 // segment, no record has been or will be chosen that abandons the copy, so no node has deleted it (S7).
 type tailCopy struct {
-	segment      record.Descriptor
-	baseRevision record.Revision
+	segment record.Descriptor
 	// flags counts the chunks below written.
 	written, durable protocol.Offset
 	flags            record.FlagCounts
-	isLarge          bool
 }
 
-func (t *takeover) hasLargeTailCopy() bool { return t.tailCopy != nil && t.tailCopy.isLarge }
+// hasLargeTailCopy includes a copy whose first page is in flight.
+func (t *takeover) hasLargeTailCopy() bool {
+	return t.recovered.HasLargeTail() && (t.tailCopy != nil || t.state == stateReadTail && t.recovery != nil && !t.recovery.IsTailBusy())
+}
 
 func (t *takeover) discardTailCopy() {
 	t.closeWriter()
@@ -91,8 +92,8 @@ func (t *takeover) openTailCopy() bool {
 	}
 	t.env.Metrics.Add(&tailCopies, 1)
 	t.tailCopy = &tailCopy{
-		segment:      record.Descriptor{ID: t.getRevision(), Start: cut, Replicas: replicas},
-		baseRevision: t.base.Revision, written: cut, durable: cut, isLarge: t.recovered.HasLargeTail(),
+		segment: record.Descriptor{ID: t.getRevision(), Start: cut, Replicas: replicas},
+		written: cut, durable: cut,
 	}
 	t.writer = t.writers.OpenWriter(t.stream, t.tailCopy.segment, t)
 	return true
@@ -115,7 +116,7 @@ func (t *takeover) onWriteTail() {
 	case c.durable == t.recovered.End: // S4: durable before the proposal
 		t.enterState(statePropose)
 	case t.countUsableReplicas() < record.WriteQuorum:
-		if t.discardTailCopy(); c.isLarge {
+		if t.discardTailCopy(); t.recovered.HasLargeTail() {
 			t.restartQuorumTimer()
 		}
 		t.retryUnlessTimedOut(0)
@@ -128,8 +129,8 @@ func (t *takeover) onWriteTail() {
 // can still meet quorumTimeout.
 func (t *takeover) countUsableReplicas() int {
 	responsiveCount, failedCount := t.writer.CountReplicas()
-	if c := t.tailCopy; t.isTimedOut || c.isLarge {
-		return len(c.segment.Replicas) - failedCount
+	if t.isTimedOut || t.recovered.HasLargeTail() {
+		return len(t.tailCopy.segment.Replicas) - failedCount
 	}
 	return responsiveCount
 }
@@ -140,7 +141,7 @@ func (t *takeover) HandleProgress() {
 		return
 	}
 	t.tailCopy.durable = t.writer.GetDurable()
-	if t.tailCopy.isLarge {
+	if t.recovered.HasLargeTail() {
 		t.restartQuorumTimer()
 	}
 	t.HandleTick()

@@ -73,7 +73,7 @@ type ReadTail struct {
 	Key  record.SegmentKey `cbor:"1,keyasint"`
 	From protocol.Offset   `cbor:"2,keyasint,omitempty"`
 	End  protocol.Offset   `cbor:"3,keyasint"`
-	// RecoveryID, if not 0, reserves a large tail for one recovery.
+	// RecoveryID, if not 0, reserves a large tail for one recovery. An empty range only renews that.
 	RecoveryID uint64 `cbor:"4,keyasint,omitempty"`
 }
 

@@ -33,8 +33,8 @@ type Recovered struct {
 // HasTail reports whether any chunk needs a further copy.
 func (r Recovered) HasTail() bool { return r.End > r.Cut }
 
-// HasLargeTail reports more than an encoder can leave uncommitted, as after the loss of a disk.
-func (r Recovered) HasLargeTail() bool { return r.End > r.Cut+replicaWindowBytes }
+// HasLargeTail reports a tail whose copy may outlast a connection of the encoder, and needs a reservation.
+func (r Recovered) HasLargeTail() bool { return r.End > r.Cut+maxUnreservedTailBytes }
 
 // Recovery fences an open segment and finds its end (S3, S4).
 type Recovery struct {
@@ -53,7 +53,10 @@ type Recovery struct {
 	result       *Recovered
 	longestIndex int
 	id           uint64
-	pageTimeout  time.Duration
+	isRenewing   bool
+	// isTailBusy is set while the longest replica serves other recoveries.
+	isTailBusy  bool
+	pageTimeout time.Duration
 }
 
 // HasRecoveryQuorum reports whether the replies must include a holder of every committed offset.

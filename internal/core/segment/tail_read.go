@@ -31,13 +31,14 @@ func (r *Recovery) ReadTail(from protocol.Offset, done func([]protocol.Chunk, er
 	request := &ReadTail{Key: r.key, From: from, End: r.result.End}
 	if r.result.HasLargeTail() {
 		request.RecoveryID = r.id
+		r.scheduleRenewal()
 	}
 	sentAt := r.env.Now()
 	env.Call(r.env.Router, r.segment.Replicas[r.longestIndex].Node, request, r.pageTimeout, func(_ env.Sender, reply *ReadTailReply, err error) {
 		if err != nil {
 			reply = &ReadTailReply{}
 		}
-		switch {
+		switch r.isTailBusy = reply.IsBusy; {
 		case r.isStopped:
 		case err != nil && r.result.HasLargeTail() && r.pageTimeout < maxPageTimeout:
 			r.pageTimeout = min(2*r.pageTimeout, maxPageTimeout)
@@ -52,6 +53,23 @@ func (r *Recovery) ReadTail(from protocol.Offset, done func([]protocol.Chunk, er
 		default:
 			r.pageTimeout = min(max(recoveryCallTimeout, 2*(r.env.Now()-sentAt)), maxPageTimeout)
 			done(reply.Chunks, nil)
+		}
+	})
+}
+
+// IsTailBusy reports whether ReadTail waits for other recoveries.
+func (r *Recovery) IsTailBusy() bool { return r.isTailBusy }
+
+// scheduleRenewal keeps the reservation until Stop, however slowly pages are read and written.
+func (r *Recovery) scheduleRenewal() {
+	if r.isRenewing {
+		return
+	}
+	r.isRenewing = true
+	r.env.AfterFunc(tailReservationLifetime/4, func() {
+		if r.isRenewing = false; !r.isStopped && r.result != nil {
+			r.env.Router.Send(r.segment.Replicas[r.longestIndex].Node, &ReadTail{Key: r.key, From: r.result.End, End: r.result.End, RecoveryID: r.id})
+			r.scheduleRenewal()
 		}
 	})
 }

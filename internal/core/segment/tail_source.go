@@ -19,14 +19,13 @@ const (
 	// maxUnreservedTailBytes covers a keyframe, so that an ordinary takeover never waits.
 	maxUnreservedTailBytes = 512 << 10
 	// tailReservationLifetime is how long a recovery that has died delays the next one.
-	tailReservationLifetime = 5 * time.Second
+	tailReservationLifetime = 2 * time.Second
 	// maxRetainedBytes exceeds what an encoder may leave uncommitted. Only a tail copy reaches it.
 	maxRetainedBytes = 2 * replicaWindowBytes
 )
 
-// tailReservation admits the copy of a tail. It only paces work; no safety rule depends on it.
+// tailReservation admits one copy of a large tail. It only paces work; no safety rule depends on it.
 type tailReservation struct {
-	// recoveryID is the only recovery that may copy a large tail. It is 0 for any other tail.
 	recoveryID uint64
 	byteCount  protocol.Offset
 	expiresAt  time.Duration
@@ -34,8 +33,8 @@ type tailReservation struct {
 
 // IsTailReserved reports whether a takeover is copying a large tail of the segment from this replica.
 func (r *Replica) IsTailReserved(key record.SegmentKey) bool {
-	reservation := r.tailReservations[key]
-	return reservation.recoveryID != 0 && !r.isObsoleteReservation(key, reservation)
+	reservation, found := r.tailReservations[key]
+	return found && !r.isObsoleteReservation(key, reservation)
 }
 
 func (r *Replica) isObsoleteReservation(key record.SegmentKey, reservation tailReservation) bool {
@@ -44,17 +43,15 @@ func (r *Replica) isObsoleteReservation(key record.SegmentKey, reservation tailR
 
 // reserveTail reports whether request may be served now.
 func (r *Replica) reserveTail(request *ReadTail) bool {
+	if request.RecoveryID == 0 {
+		return true
+	}
 	maps.DeleteFunc(r.tailReservations, r.isObsoleteReservation)
 	reservation, found := r.tailReservations[request.Key]
-	if !found {
-		reservation = tailReservation{recoveryID: request.RecoveryID, byteCount: min(request.End-request.From, maxCopyBytes)}
+	if tailBytes := request.End - request.From; !found && tailBytes > 0 && r.hasRoomForTail(tailBytes) {
+		reservation = tailReservation{recoveryID: request.RecoveryID, byteCount: min(tailBytes, maxCopyBytes)}
 	}
-	switch {
-	case reservation.recoveryID != request.RecoveryID:
-		return false
-	case reservation.byteCount <= maxUnreservedTailBytes:
-		return true
-	case !found && !r.hasRoomFor(reservation):
+	if reservation.recoveryID != request.RecoveryID {
 		return false
 	}
 	reservation.expiresAt = r.env.Now() + tailReservationLifetime
@@ -62,11 +59,9 @@ func (r *Replica) reserveTail(request *ReadTail) bool {
 	return true
 }
 
-func (r *Replica) hasRoomFor(added tailReservation) bool {
-	byteCount := added.byteCount
-	if added.recoveryID != 0 {
-		byteCount += maxCopyBytes // Long copies leave room for the tail of a live encoder.
-	}
+// hasRoomForTail makes long copies leave room for the shorter tail of a live encoder.
+func (r *Replica) hasRoomForTail(tailBytes protocol.Offset) bool {
+	byteCount := min(tailBytes, 2*maxCopyBytes)
 	for _, reservation := range r.tailReservations {
 		byteCount += reservation.byteCount
 	}
@@ -78,7 +73,11 @@ func (r *Replica) handleReadTail(_ env.Sender, request *ReadTail, respond func(*
 		respond(&ReadTailReply{IsSuperseded: true})
 		return
 	}
-	if !r.reserveTail(request) {
+	isAdmitted := r.reserveTail(request)
+	if request.From == request.End {
+		return
+	}
+	if !isAdmitted {
 		respond(&ReadTailReply{IsBusy: true})
 		return
 	}

@@ -65,11 +65,11 @@ func TestReplicaLimitsItsTailReservations(t *testing.T) {
 	}
 	require.False(t, reserve("first", largeTailBytes, 2))
 	require.False(t, reserve("fourth", largeTailBytes, 1))
-	require.True(t, reserve("backlog", maxCopyBytes, 0))
-	require.False(t, reserve("other-backlog", maxCopyBytes, 0))
+	require.True(t, reserve("backlog", maxCopyBytes, 1))
+	require.False(t, reserve("other-backlog", maxCopyBytes, 1))
 	require.True(t, reserve("keyframe", maxUnreservedTailBytes, 0))
 	replica.ReleaseSegment(record.SegmentKey{Stream: "first", ID: s.descriptor.ID})
-	require.True(t, reserve("other-backlog", maxCopyBytes, 0))
+	require.True(t, reserve("other-backlog", maxCopyBytes, 1))
 	s.RunFor(tailReservationLifetime)
 	require.True(t, reserve("second", largeTailBytes, 2))
 }

@@ -94,3 +94,16 @@ func TestLargeTailIsCopiedAgainAfterACrash(t *testing.T) {
 		connect c wait=30s` + resumeLargeTail)
 	state.requireTailCopyCount(t, 2)
 }
+
+func TestShortTailOnASlowLinkOutlivesRetries(t *testing.T) {
+	state := startScript(1, 5, `
+		connect a => resumed=0
+		drop Append from=a to=c
+		append a bytes=1000000 => acked=1000000
+		crash a`)
+	state.Network.SetBandwidth("b/1", "d/1", 400_000)
+	for range 3 {
+		state.continueScript("connect d wait=700ms => pending\ndisconnect d")
+	}
+	state.runLine("connect d => resumed=1000000")
+}
