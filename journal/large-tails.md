@@ -30,14 +30,16 @@ to a status that covers the tail.
 | 90 MiB | 0.6 s, 166 to 175 MB resident | 1.0 s, 119 to 136 MB | 1 |
 | 120 MiB | not run | 1.3 s, 128 to 142 MB | 1 |
 | 50 MiB at 100 Mbit/s | never | 4.5 s; the link needs 4.2 | 1 |
-| 10 streams of 20 MiB at 100 Mbit/s | not run | 17.0 s; the link needs 16.8 | 10 |
+| 10 streams of 20 MiB at 100 Mbit/s | not run | 17.1 s; the link needs 16.8 | 10 |
 | 67 streams of 2 MiB | not run | 11.5 s; 11.2 | 67 |
-| 40 streams of 6 MiB | not run | 29.5 s; 20.1 | 58 |
+| 40 streams of 6 MiB | not run | 20.8 s; 20.1 | 40 |
 
 ## Wrong guesses
 
 - The first version admitted four tails above 8 MiB per replica, and any number of smaller ones. The
-  last row was then still stuck after 70 s. Admission now counts bytes, from 512 KiB on. Its 18 extra
-  copies were not traced; tails of that size are not exclusive to one copier.
+  last row was then still stuck after 70 s. Admission by bytes, from 512 KiB on, made that 29.5 s
+  with 58 copies.
+- Tails below 8 MiB still had no single copier, and ended with their encoder's connection. Two seeds in
+  20,000 then restarted a tail of 2.3 and of 6 MiB forever. One threshold of 512 KiB now decides all three.
 - A page's timeout first doubled up to 24 s. With pages of 100 bytes, one seed in 10,000 then had a
   request without a reply after 40 s. The timeouts now add up to 21 s.
