@@ -3,6 +3,7 @@ module github.com/covey-live/baton
 go 1.26.8
 
 require (
+	github.com/Eyevinn/mp4ff v0.64.0
 	github.com/abema/go-mp4 v1.7.1
 	github.com/asticode/go-astits v1.16.0
 	github.com/bluenviron/gortmplib v1.0.1

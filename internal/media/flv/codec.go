@@ -7,7 +7,7 @@ import (
 )
 
 // carriedCodecs names the codecs that have a converter.
-const carriedCodecs = "H.264, H.265, MPEG-4 Part 2, AAC, MP3, Opus, AC-3 or E-AC-3"
+const carriedCodecs = "H.264, H.265, H.266, MPEG-4 Part 2, AAC, MP3, Opus, AC-3 or E-AC-3"
 
 // converter turns the packets of one track into an elementary stream of MPEG-TS. An error is a
 // warning for the publisher, and the track continues after it.
@@ -60,7 +60,8 @@ var (
 		7: {name: "G.711 A-law"}, 8: {name: "G.711 mu-law"}, 10: aacCodec, 11: {name: "Speex"}, 14: mp3Codec,
 	}
 	codecsByFourCC = map[string]codec{
-		"avc1": h264Codec, "hvc1": h265Codec, "vvc1": {name: "H.266"}, "av01": {name: "AV1"}, "vp08": {name: "VP8"}, "vp09": {name: "VP9"},
+		"avc1": h264Codec, "hvc1": h265Codec, "av01": {name: "AV1"}, "vp08": {name: "VP8"}, "vp09": {name: "VP9"},
+		"vvc1": {name: "H.266", newConverter: newH266Converter, hasCompositionOffset: true},
 		"mp4a": aacCodec, ".mp3": mp3Codec, "fLaC": {name: "FLAC"},
 		"Opus": {name: "Opus", newConverter: newOpusConverter},
 		"ac-3": newCopiedCodec("AC-3", streamFormat{streamType: astits.StreamTypeAC3Audio, registration: "AC-3"}),

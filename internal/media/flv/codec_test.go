@@ -1,7 +1,10 @@
 package flv
 
 import (
+	"os/exec"
+	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -45,6 +48,16 @@ func TestMPEG4Part2DecodesFrameForFrame(t *testing.T) {
 	t.Parallel()
 	const options = "-map 0 -c:v mpeg4 -bf 2 -strict unofficial"
 	requireEqualFrames(t, mediatest.HashDecodedFrames(t, encodeFile(t, options+" -f nut")), remuxTags(t, encodeTags(t, options)))
+}
+
+// ffmpeg has no H.266 encoder of its own, so the source is a sample in the mp4ff module.
+func TestH266DecodesFrameForFrame(t *testing.T) {
+	t.Parallel()
+	moduleDirectory, err := exec.Command("go", "list", "-m", "-f", "{{.Dir}}", "github.com/Eyevinn/mp4ff").Output()
+	require.NoError(t, err)
+	path := filepath.Join(strings.TrimSpace(string(moduleDirectory)), "mp4/testdata/vvc_400kbps_2s.mp4")
+	file := mediatest.RunReference(t, "-i", path, "-frames", "20", "-c", "copy", "-f", "flv", "-")
+	requireEqualFrames(t, mediatest.HashDecodedFrames(t, file), remuxTags(t, parseFile(t, file)))
 }
 
 // ffmpeg encodes only AAC-LC, so other configurations are written for frames that are valid in both.

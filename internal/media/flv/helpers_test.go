@@ -37,8 +37,12 @@ func encodeFile(t testing.TB, options string) []byte {
 	return bytes.Clone(file.([]byte))
 }
 
-func encodeTags(t testing.TB, options string) (tags []Tag) {
-	require.NoError(t, ParseTags(encodeFile(t, options+" -f flv")[len(fileHeader):], func(tag Tag) error {
+func encodeTags(t testing.TB, options string) []Tag {
+	return parseFile(t, encodeFile(t, options+" -f flv"))
+}
+
+func parseFile(t testing.TB, file []byte) (tags []Tag) {
+	require.NoError(t, ParseTags(file[len(fileHeader):], func(tag Tag) error {
 		tags = append(tags, tag)
 		return nil
 	}))

@@ -2,9 +2,11 @@ package flv
 
 import (
 	"bytes"
+	"fmt"
 	"slices"
 
 	"github.com/abema/go-mp4"
+	"github.com/bluenviron/mediacommon/v2/pkg/codecs/h264"
 
 	"github.com/covey-live/baton/internal/media/mpegts"
 )
@@ -58,6 +60,19 @@ func appendDelimitedUnits(units [][]byte, data []byte) (_ [][]byte, excessBytes 
 		}
 	}
 	return units, len(data)
+}
+
+// describeInvalidBytes returns nil if invalidBytes is 0.
+func describeInvalidBytes(frame []byte, invalidBytes int) error {
+	if invalidBytes == 0 {
+		return nil
+	}
+	return fmt.Errorf("dropped the last %d of a frame's %d bytes: a NAL unit length is invalid, or there are more than %d units", invalidBytes, len(frame), maxNALCount)
+}
+
+func encodeAnnexB(units [][]byte) []byte {
+	data, _ := h264.AnnexB(units).Marshal() // It cannot fail.
+	return data
 }
 
 // recordParsers return what they can decode of a sequence header, since some encoders write

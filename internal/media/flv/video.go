@@ -74,7 +74,7 @@ func (c *nalConverter) setConfiguration(record []byte) error {
 		units, framing := parseRecord(record)
 		if c.detectCodec(units); slices.ContainsFunc(units, c.isSPS) {
 			c.framing, c.isConfigured = framing, true
-			c.prefixUnits, _ = h264.AnnexB(units).Marshal() // It cannot fail.
+			c.prefixUnits = encodeAnnexB(units)
 			return nil
 		}
 	}
@@ -114,10 +114,8 @@ func (c *nalConverter) splitFrame(data []byte) (units [][]byte, err error) {
 			c.framing, units, invalidBytes = framing, otherUnits, 0
 		}
 	}
-	if c.detectCodec(units); invalidBytes > 0 {
-		err = fmt.Errorf("dropped the last %d of a frame's %d bytes: a NAL unit length is invalid, or there are more than %d units", invalidBytes, len(data), maxNALCount)
-	}
-	return units, err
+	c.detectCodec(units)
+	return units, describeInvalidBytes(data, invalidBytes)
 }
 
 func (c *nalConverter) convertFrame(frame packet) (converted accessUnit, err error) {
@@ -135,7 +133,7 @@ func (c *nalConverter) convertFrame(frame packet) (converted accessUnit, err err
 		converted.isRandomAccess = frame.hasKeyframeFlag || slices.ContainsFunc(units[:sliceIndex+1], c.isRandomAccessUnit)
 		units = c.addFrameHeaders(units, converted.isRandomAccess)
 	}
-	converted.data, _ = h264.AnnexB(units).Marshal() // It cannot fail.
+	converted.data = encodeAnnexB(units)
 	if sliceIndex < 0 && len(units) < maxNALCount && len(converted.data) <= maxConfigurationBytes {
 		c.prefixUnits, converted.data = converted.data, nil
 	}
