@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/covey-live/baton/internal/media/mediatest"
+	"github.com/covey-live/baton/internal/media/mpegts"
 	"github.com/covey-live/baton/protocol"
 )
 
@@ -125,6 +126,21 @@ func TestConfigurationChangesInMidStream(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestEachFrameIsListedWithItsOwnCodecAcrossAChange(t *testing.T) {
+	tags := []Tag{{TypeAudio, 0, []byte("\x91ac-3\x0b\x77")}, {TypeAudio, 32, []byte("\x91ec-3\x0b\x77")}, {TypeAudio, 900, []byte("\x91ec-3\x0b\x77")}, {TypeAudio, 932, []byte("\x91Opus\xfc")}}
+	var scanner mpegts.ProgramScanner
+	var listedName string
+	var frameCodecNames []string
+	for packet := range slices.Chunk(mpegts.Packet(remuxTags(t, tags)), mpegts.PacketBytes) {
+		if program := scanner.ScanPacket(packet); program != nil {
+			listedName = program.Tracks[0].Codec.Name
+		} else if packet.GetPID() == firstAudioPID {
+			frameCodecNames = append(frameCodecNames, listedName)
+		}
+	}
+	require.Equal(t, []string{"AC-3", "E-AC-3", "E-AC-3", "Opus"}, frameCodecNames)
 }
 
 func TestTagsWithManyTracksAndModifiers(t *testing.T) {

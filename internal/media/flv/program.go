@@ -73,8 +73,11 @@ func newProgramWriter(output io.Writer) *programWriter {
 // tracks is sorted, with video first.
 func (w *programWriter) updateTables(tracks []*track) error {
 	for _, listed := range tracks {
-		format := listed.converter.getFormat()
-		if !listed.hasFrame || w.formats[listed.trackKey] == format {
+		if !listed.hasFrame() {
+			continue
+		}
+		format := listed.listedConverter.getFormat()
+		if w.formats[listed.trackKey] == format {
 			continue
 		}
 		_ = w.muxer.RemoveElementaryStream(listed.getPID()) // It fails only for a new track.
@@ -83,7 +86,7 @@ func (w *programWriter) updateTables(tracks []*track) error {
 			return err
 		}
 		w.formats[listed.trackKey], w.haveTablesChanged = format, true
-		w.clockTrack = tracks[slices.IndexFunc(tracks, func(candidate *track) bool { return candidate.hasFrame })].trackKey
+		w.clockTrack = tracks[slices.IndexFunc(tracks, (*track).hasFrame)].trackKey
 		w.muxer.SetPCRPID(w.clockTrack.getPID())
 	}
 	return nil

@@ -34,13 +34,15 @@ var timedDataNames = []string{"onTextData", "onCaption", "onCaptionInfo", "onCue
 type track struct {
 	trackKey
 	codecName string
-	converter converter
-	// hasFrame is set from the arrival of the first frame.
-	hasFrame bool
+	// converter takes the packets that arrive. listedConverter describes the track in the PMT, and
+	// is nil until its first frame arrives. They differ while the queue holds a change of codec.
+	converter, listedConverter converter
 	// lacksConfiguration is set while the queue has a frame that precedes the sequence header.
 	lacksConfiguration bool
 	clock              trackClock
 }
+
+func (t *track) hasFrame() bool { return t.listedConverter != nil }
 
 // Remuxer converts the tags of one publisher. It queues them only at the start, so that the first
 // PMT lists every track and a refused codec leaves no output, and for a late sequence header.
@@ -153,8 +155,8 @@ func (r *Remuxer) addPacket(added packet) error {
 	}
 	queued := queuedPacket{added, target, target.converter}
 	if added.packetType == packetFrame {
-		target.hasFrame, target.lacksConfiguration = true, !queued.isConvertible()
-	} else if len(added.data) > 0 && (target.lacksConfiguration || !target.hasFrame) {
+		target.listedConverter, target.lacksConfiguration = cmp.Or(target.listedConverter, target.converter), !queued.isConvertible()
+	} else if len(added.data) > 0 && (target.lacksConfiguration || !target.hasFrame()) {
 		return r.writePacket(queued) // It also applies to the queued frames, which the next frame releases.
 	}
 	if r.hasStarted() && len(r.queue.packets) == 0 && !target.lacksConfiguration {
@@ -180,7 +182,7 @@ func (r *Remuxer) findOrAddTrack(added packet) (*track, error) {
 		r.tracks = slices.Insert(r.tracks, index, &track{trackKey: added.trackKey})
 	}
 	target := r.tracks[index]
-	if target.codecName != added.codec.name {
+	if !found || (target.codecName != added.codec.name && len(added.data) > 0) {
 		target.codecName, target.converter = added.codec.name, added.codec.newConverter()
 	}
 	return target, nil
@@ -201,7 +203,7 @@ func (r *Remuxer) isWaiting() bool {
 	if !r.hasStarted() && r.queue.duration < maxTrackWait && (r.countTracks(true) == 0 || r.countTracks(false) == 0) {
 		return true
 	}
-	return slices.ContainsFunc(r.tracks, func(known *track) bool { return known.lacksConfiguration || (!r.hasStarted() && !known.hasFrame) })
+	return slices.ContainsFunc(r.tracks, func(known *track) bool { return known.lacksConfiguration || (!r.hasStarted() && !known.hasFrame()) })
 }
 
 func (r *Remuxer) flushQueue() error {
@@ -263,6 +265,7 @@ func (r *Remuxer) writePacket(written queuedPacket) error {
 	if !frame.isContinuation {
 		written.track.clock.addFrame(written.packet, r.firstTrack.clock.getMilliseconds())
 	}
+	written.track.listedConverter = written.converter
 	if err := r.program.updateTables(r.tracks); err != nil {
 		return err
 	}

@@ -85,7 +85,7 @@ var encoderVariantsByName = map[string]func([]Tag) []Tag{
 	},
 	"tags without media": func(tags []Tag) []Tag {
 		empty := []Tag{{TypeVideo, 0, []byte("\x17\x00\x00\x00\x00")}, {TypeAudio, 0, []byte("\xaf\x00")}, {TypeAudio, 0, nil}, {TypeAudio, 0, []byte("\xaf\x01")},
-			{TypeVideo, 0, []byte("\x57\x00")}, {TypeVideo, 0, []byte("\x17\x02")}, {TypeVideo, 0, []byte("\x27\x01\x00\x00\x00\x00\x00\x00\x00")}}
+			{TypeVideo, 0, []byte("\x57\x00")}, {TypeVideo, 0, []byte("\x90hvc1")}, {TypeVideo, 0, []byte("\x17\x02")}, {TypeVideo, 0, []byte("\x27\x01\x00\x00\x00\x00\x00\x00\x00")}}
 		return slices.Concat(empty, tags[:100], empty, tags[100:])
 	},
 	"no metadata": func(tags []Tag) []Tag { return tags[1:] },
