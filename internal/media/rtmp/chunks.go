@@ -48,7 +48,7 @@ type chunkReader struct {
 	streams         map[uint32]*chunkStream
 	incompleteBytes int
 	limiter         media.InputLimiter
-	// omitsExtendedTimestamp is set for an encoder that, like librtmp, does not repeat the extended
+	// omitsExtendedTimestamp is set for an encoder that, like OBS before 2024, does not repeat the extended
 	// timestamp in chunks of format 3. This first shows after 4.66 hours.
 	omitsExtendedTimestamp bool
 	field                  [11]byte
