@@ -78,7 +78,7 @@ func (s *Service) handlePrepare(from env.Sender, request *prepareRequest) {
 	}
 	vote.next = vote.stored.merge(request.Known)
 	switch current := vote.next; {
-	case request.Claim != (Claim{}) && request.Claim.IsRefusedBy(decodeValue[record.Record](current.Value)): // L4: refuse without promising.
+	case request.Claim != (Claim{}) && request.Claim.IsRefusedBy(s.decodeRecord(current.Value)): // L4: refuse without promising.
 		s.env.Metrics.Add(refusalsMetric, 1)
 	case request.Register.isDescriptor() && len(current.Value) == 0:
 		// A descriptor register never exists without a value, so a range read can count registers.
@@ -116,7 +116,7 @@ func (s *Service) opensSegmentOnLeavingNode(request *acceptRequest) bool {
 	if len(s.leavingNodes) == 0 || request.Register.Position != recordPosition {
 		return false
 	}
-	open := decodeValue[record.Record](request.Value).Open
+	open := s.decodeRecord(request.Value).Open
 	return open != nil && open.ID == request.Revision &&
 		slices.ContainsFunc(open.Replicas, func(replica record.Replica) bool { return s.leavingNodes[replica.Node] })
 }

@@ -37,16 +37,16 @@ func DecodeStoredRegister(entry env.KeyValue) (StoredRegister, bool) {
 	if err != nil {
 		return StoredRegister{}, false
 	}
-	return newStoredRegister(id, state)
+	return new(recordDecoder).newStoredRegister(id, state)
 }
 
-func newStoredRegister(id registerID, state register) (StoredRegister, bool) {
+func (d *recordDecoder) newStoredRegister(id registerID, state register) (StoredRegister, bool) {
 	stored := StoredRegister{Stream: id.Name, Promised: state.Promised, Accepted: state.Revision}
 	switch {
 	case id.isDescriptor():
 		stored.Descriptor = new(decodeValue[record.Descriptor](state.Value))
 	case id.Position == recordPosition:
-		stored.Record = new(decodeValue[record.Record](state.Value))
+		stored.Record = new(d.decodeRecord(state.Value))
 	default:
 		return StoredRegister{}, false
 	}
@@ -102,7 +102,7 @@ func (s *Service) ListLocalRecords(shardIndex int, from Cursor, maxCount int) (p
 		if err != nil {
 			return nil, from, err
 		}
-		if stored, _ := newStoredRegister(id, state); stored.Record.Exists() {
+		if stored, _ := s.newStoredRegister(id, state); stored.Record.Exists() {
 			page = append(page, stored)
 		}
 		next = Cursor(id.withPosition(trimPosition).formatKey(shardIndex) + "\x00")
@@ -119,7 +119,7 @@ func (s *Service) getLocalRegister(id registerID) register {
 
 // GetLocalRecord returns this node's record of a stream, or the zero value. It is a hint.
 func (s *Service) GetLocalRecord(stream string) record.Record {
-	return decodeValue[record.Record](s.getLocalRegister(newRecordID(stream)).Value)
+	return s.decodeRecord(s.getLocalRegister(newRecordID(stream)).Value)
 }
 
 // HasLocalDescriptor reports whether this node has a register for the sealed segment that ends at end.
@@ -149,7 +149,7 @@ func (s *Service) notifyLocalObservers(id registerID, state register) {
 	if len(s.localObservers) == 0 {
 		return
 	}
-	if stored, isReported := newStoredRegister(id, state); isReported {
+	if stored, isReported := s.newStoredRegister(id, state); isReported {
 		for _, observer := range s.localObservers {
 			observer(stored)
 		}

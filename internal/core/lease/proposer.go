@@ -11,7 +11,7 @@ import (
 func (s *Service) Prepare(stream string, epoch protocol.Epoch, claim Claim, done func(Vote)) {
 	s.startPrepare(newRecordID(stream), prepareRequest{Epoch: epoch, Claim: claim}, func(replies *tally) {
 		result := replies.summarize()
-		vote := Vote{Outcome: replies.getOutcome(), Record: decodeValue[record.Record](result.highest.Value), Promised: result.promised}
+		vote := Vote{Outcome: replies.getOutcome(), Record: s.decodeRecord(result.highest.Value), Promised: result.promised}
 		if vote.Outcome == Preempted && claim.IsRefusedBy(vote.Record) { // L4: only the highest record refuses.
 			vote.Outcome, vote.IsFinal = Refused, result.isChosen
 		}
@@ -29,14 +29,14 @@ func (s *Service) Accept(stream string, proposal record.Record, done func(Vote))
 // Read implements Client.
 func (s *Service) Read(stream string, done func(Snapshot, error)) {
 	s.startRead(newRecordID(stream), func(result summary, err error) {
-		done(Snapshot{Record: decodeValue[record.Record](result.highest.Value), Promised: result.promised, IsChosen: result.isChosen}, err)
+		done(Snapshot{Record: s.decodeRecord(result.highest.Value), Promised: result.promised, IsChosen: result.isChosen}, err)
 	})
 }
 
 // ReadHighest implements Client.
 func (s *Service) ReadHighest(stream string, done func(record.Record, error)) {
 	s.startRound(&round{register: newRecordID(stream), newRequest: newReadRequest, done: func(replies *tally) {
-		done(decodeValue[record.Record](replies.summarize().highest.Value), replies.checkMajority())
+		done(s.decodeRecord(replies.summarize().highest.Value), replies.checkMajority())
 	}})
 }
 

@@ -26,6 +26,7 @@ import (
 type Service struct {
 	env   *env.Env
 	table *table
+	recordDecoder
 
 	// isLoaded is set once the stored map is installed.
 	isLoaded bool

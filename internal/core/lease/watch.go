@@ -35,7 +35,7 @@ func (s *Service) Watch(stream string, observer func(record.Record)) (cancel fun
 		observe: func(replies *tally) {
 			if result := replies.summarize(); result.isChosen && result.highest.Revision.IsAfter(delivered) {
 				delivered = result.highest.Revision
-				observer(decodeValue[record.Record](result.highest.Value))
+				observer(s.decodeRecord(result.highest.Value))
 			}
 		},
 		deadline: s.env.Now() + subscriptionRenewalInterval,
