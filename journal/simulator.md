@@ -154,3 +154,42 @@ At 4b2fd98, 1 of 1,008,000 seeds failed: 818075063650, again because the injecto
 In the next million, 32 seeds failed, all with one panic of the injector: that stricter rule can refuse even the first data loss, and it then drew a node from an empty list. The fix changes no other seed, and those 32 pass.
 
 At e96a8dc, 1,008,000 new seeds all passed.
+
+## Where the model was kinder than the real parts
+
+Millions of seeds passed at 42c205a, which had three bugs of the core: an ack past a refused append, a
+final refusal by an unchosen record, and a tail copy that never finished. The simulated store never
+refused out of order, the oracle took any proposal as the cause of a refusal, and no chunk exceeded 12 KB.
+
+One contract test now runs against both stores, and one against both networks. Writing them showed
+further differences, all in the model: a crash kept only prefixes of the chunks, known corruption
+survived a restart, a failed disk still served registers, `FindEnd` accepted a start inside a chunk,
+and an empty range was an error. Not modelled: the 3 s for which the transport keeps messages for a
+disconnected peer, the backpressure of a paused receiver, and the latency of register reads.
+
+Scaling the limits down would have given large tails at no cost, but with other constants than
+production has. All runs share 256 payloads of 1 to 4 MiB instead, so only the events cost time.
+
+| Reverted fix | Seeds that fail |
+|---|---|
+| Ack past a refused append | The first is seed 3 |
+| Refusal by an unchosen record, seen as a later `Resume` | The first is seed 603 |
+| The same, with the oracle requiring a chosen cause | About 90 of 2,000 |
+| Unpaced tail, first attempt | The first is seed 1,024 |
+| The same, with no message loss and fewer faults while the backlog is sent | 8 of 2,000 |
+| The code before the tail fix, in place of a mutant | 18 of 2,000 |
+
+The first 15,000 seeds with a bandwidth model found two more bugs, both at 100 Mbit/s. Tails of 4 to
+8 MiB were below the size that gets a reservation, so competing takeovers copied them without end.
+Read-ahead requested many parts of one 4 MiB chunk, got the whole chunk for each, and timed out behind them.
+
+The new faults made a seed dearer: a backlog costs about 95 ms, and a long outage 380 ms. CPU time per
+seed, in three runs of 1,000 seeds, each beside the others on a busy machine:
+
+| Version | ms |
+|---|---|
+| Before the new faults | 33.6, 34.7, 34.1 |
+| With them, and with reused packet events, in-place `Release` and one decoding per round in the oracle, which were not timed separately | 36.7, 39.1, 37.1 |
+| And the lease service remembering its last decoded record | 32.7, 36.4, 31.9 |
+
+A `GOGC` of 400 or 3,000 in place of 1,000 gained nothing.

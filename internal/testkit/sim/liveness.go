@@ -83,7 +83,7 @@ func (s *simulation) awaitRecovery() {
 		s.awaitScrub(node)
 	}
 	s.waitForStreams(func(stream *streamWorkload) error {
-		return cmp.Or(s.checkPlacement(stream), stream.checkReaders(s.Now()-liveReaderLag), s.oracle.CheckReplication(record.ReplicaCount))
+		return cmp.Or(s.checkPlacement(stream), s.checkRegionSpread(stream), stream.checkReaders(s.Now()-liveReaderLag), s.oracle.CheckReplication(record.ReplicaCount))
 	})
 }
 

@@ -1,9 +1,11 @@
 package sim
 
 import (
+	"fmt"
 	"slices"
 
 	"github.com/covey-live/baton/internal/core/cluster/topology"
+	"github.com/covey-live/baton/internal/core/lease/record"
 	"github.com/covey-live/baton/internal/testkit/sim/world"
 )
 
@@ -41,14 +43,30 @@ func (s *simulation) drawOutage() []*world.Node {
 
 // toleratesLossOfRegion reports whether two other regions are active, and hold a majority of each group.
 func (s *simulation) toleratesLossOfRegion(region string) bool {
-	latest, otherRegions := s.oracle.GetLatestMap(), map[string]bool{}
-	for _, member := range latest.Nodes {
-		if member.Region != region && member.State == topology.NodeActive {
-			otherRegions[member.Region] = true
-		}
-	}
+	otherRegions := s.listActiveRegions()
+	delete(otherRegions, region)
 	isInside := func(id topology.NodeID) bool { return s.GetNode(id).Region == region }
-	return len(otherRegions) >= 2 && !slices.ContainsFunc(latest.Shards, func(shard topology.Shard) bool {
+	return len(otherRegions) >= 2 && !slices.ContainsFunc(s.oracle.GetLatestMap().Shards, func(shard topology.Shard) bool {
 		return 2*len(slices.DeleteFunc(slices.Clone(shard.Group.Members), isInside)) <= len(shard.Group.Members)
 	})
+}
+
+func (s *simulation) listActiveRegions() map[string]bool {
+	regions := map[string]bool{}
+	for _, member := range s.oracle.GetLatestMap().Nodes {
+		if member.State == topology.NodeActive {
+			regions[member.Region] = true
+		}
+	}
+	return regions
+}
+
+// checkRegionSpread returns an error unless, as far as the cluster has that many, the stream's open
+// segment spans three regions, and each sealed one two.
+func (s *simulation) checkRegionSpread(stream *streamWorkload) error {
+	regionCount := len(s.listActiveRegions())
+	if open := stream.GetRecord().Open; open != nil && s.oracle.CountRegions(open) < min(regionCount, record.ReplicaCount) {
+		return fmt.Errorf("open segment %v has replicas %v, although %d regions are active", open.ID, open.Replicas, regionCount)
+	}
+	return stream.CheckSealedRegions(min(regionCount, 2))
 }
