@@ -79,7 +79,7 @@ func TestIndexRebuildWaitsForFileDescriptors(t *testing.T) {
 		files := newFaultFS()
 		store, chunks := openTestStore(t, files), generateChunks(1, 0, 1, 100)
 		require.NoError(t, <-store.startAppend(newKey("a"), chunks))
-		files.injectFault("create", "index", func() error { return syscall.EMFILE })
+		files.injectFault("create", "index.corrupt", func() error { return syscall.EMFILE })
 		store.chunks.reclaimer.requestRebuild()
 		time.Sleep(time.Second)
 		files.setHook(nil)
