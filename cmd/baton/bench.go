@@ -48,7 +48,7 @@ docs/workloads.md describes the workload file and the report.`,
 	flags.StringVar(&options.NodeConfig, "node-config", "", "`YAML` whose keys replace those of each node's configuration")
 	flags.StringVar(&options.LogDirectory, "log-directory", "", "keep each node's log in this `directory`")
 	flags.StringVar(&options.ProfileDirectory, "profile-directory", "", "write profiles of the nodes and load workers to this `directory`")
-	command.AddCommand(newBenchRemoteCommand(), newBenchMergeCommand(), newBenchWorkerCommand())
+	command.AddCommand(newBenchPrepareCommand(), newBenchRemoteCommand(), newBenchMergeCommand(), newBenchWorkerCommand())
 	return command
 }
 

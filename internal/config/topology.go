@@ -73,7 +73,7 @@ func (t *Topology) ListNodes() []topology.Node {
 // Validate checks that the nodes are well formed and distinct, and that they can form a cluster.
 func (t *Topology) Validate() error {
 	for index, hostname := range t.ClientHostnames {
-		if !isHost(strings.TrimPrefix(hostname, "*.")) {
+		if !IsHost(strings.TrimPrefix(hostname, "*.")) {
 			return fmt.Errorf("client_hostnames[%d] is %q, expected a DNS name or an IP address", index, hostname)
 		}
 	}
@@ -128,11 +128,11 @@ func ValidateNode(node topology.Node) error {
 	if err := validateAddress("peer_address", node.PeerAddress); err != nil {
 		return err
 	}
-	if host, _, _ := net.SplitHostPort(node.PeerAddress); !isHost(host) {
+	if host, _, _ := net.SplitHostPort(node.PeerAddress); !IsHost(host) {
 		return fmt.Errorf("host is %q, expected a DNS name or an IP address without a port", host)
 	}
 	parsed, err := url.Parse(node.ClientURL)
-	if err != nil || parsed.Scheme != "https" && parsed.Scheme != "http" || !isHost(parsed.Hostname()) || node.ClientURL != parsed.Scheme+"://"+parsed.Host {
+	if err != nil || parsed.Scheme != "https" && parsed.Scheme != "http" || !IsHost(parsed.Hostname()) || node.ClientURL != parsed.Scheme+"://"+parsed.Host {
 		return fmt.Errorf("client_url is %q, expected https://HOST:PORT", node.ClientURL)
 	}
 	if parsed.Scheme == "http" && !IsLoopback(parsed.Host) {
@@ -141,4 +141,5 @@ func ValidateNode(node topology.Node) error {
 	return nil
 }
 
-func isHost(host string) bool { return hostnamePattern.MatchString(host) || net.ParseIP(host) != nil }
+// IsHost reports whether host is a DNS name or an IP address.
+func IsHost(host string) bool { return hostnamePattern.MatchString(host) || net.ParseIP(host) != nil }

@@ -113,14 +113,14 @@ func renderNodeFile(peerAddress string, clientURL *url.URL) string {
 	clientAddress := net.JoinHostPort(clientURL.Hostname(), cmp.Or(clientURL.Port(), "443"))
 	return strings.NewReplacer(
 		"data_directory: "+defaults.DataDirectory, "data_directory: "+dataDirectory,
-		strconv.Quote(defaults.Peer.Listen), strconv.Quote(getListenAddress(peerAddress)),
-		strconv.Quote(defaults.Client.Listen), strconv.Quote(getListenAddress(clientAddress)),
+		strconv.Quote(defaults.Peer.Listen), strconv.Quote(GetListenAddress(peerAddress)),
+		strconv.Quote(defaults.Client.Listen), strconv.Quote(GetListenAddress(clientAddress)),
 		"plain_http: false", "plain_http: "+strconv.FormatBool(clientURL.Scheme == "http"),
 	).Replace(config.DefaultNodeFile)
 }
 
-// getListenAddress drops the host, which may be that of a NAT gateway, unless it is loopback.
-func getListenAddress(advertisedAddress string) string {
+// GetListenAddress drops the host, which may be that of a NAT gateway, unless it is loopback.
+func GetListenAddress(advertisedAddress string) string {
 	if config.IsLoopback(advertisedAddress) {
 		return advertisedAddress
 	}
