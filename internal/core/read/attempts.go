@@ -1,6 +1,7 @@
 package read
 
 import (
+	"errors"
 	"time"
 
 	"github.com/covey-live/baton/internal/core/cluster/topology"
@@ -41,12 +42,22 @@ func (r SegmentRange) limitLength(maxBytes int) SegmentRange {
 	return r
 }
 
+// checkReadAhead fails if r, whose first chunk is given, would largely repeat the previous range.
+func (r SegmentRange) checkReadAhead(first protocol.ChunkHeader) error {
+	if first.Offset < r.From && protocol.Offset(first.Length) > (r.End-r.From)/2 {
+		return failureInsideLargeChunk
+	}
+	return nil
+}
+
 // fetchMode says how a node returns a range.
 type fetchMode int
 
 const (
 	// streamedFetch returns pieces on the bulk lane as they are read.
 	streamedFetch fetchMode = iota
+	// readAheadFetch is a streamedFetch that may fail with failureInsideLargeChunk.
+	readAheadFetch
 	// singleReplyFetch returns a prefix in one message on the bulk lane.
 	singleReplyFetch
 	// urgentFetch returns a prefix in one message on the lane of live chunks, without queueing.
@@ -72,7 +83,7 @@ func (s *Service) FetchChunks(source SegmentRange, done func([]protocol.Chunk, e
 func runFetch[T any](s *Service, source SegmentRange, attempts []attempt[T], done func(T, error)) runningAttempt {
 	s.env.Metrics.Add(fetchesCounter, 1)
 	return runHedged(s.env, attempts, func(result T, err error) {
-		if err != nil {
+		if err != nil && !errors.Is(err, failureInsideLargeChunk) {
 			s.env.Metrics.Add(failedFetchesCounter, 1)
 			err = protocol.Errorf(protocol.CodeUnavailable, "no copy of offset %d of segment %s is readable: %v", source.From, source.GetKey(), err)
 		}
@@ -92,12 +103,32 @@ func (s *Service) listFetchAttempts(source SegmentRange, mode fetchMode) []fetch
 	}
 	if archive := s.dependencies.Archive; archive != nil && source.Segment.Archived {
 		attempts = append(attempts, fetchAttempt{"archive", fetchTimeout, func(done func(piece, error)) runningAttempt {
-			return cancelFunc(archive.Read(source, maxBatchBytes, func(chunks []protocol.Chunk, err error) {
-				done(piece{chunks: chunks}, checkNotEmpty(chunks, err))
-			}))
+			return readArchive(archive, source, mode, done)
 		}})
 	}
 	return attempts
+}
+
+func readArchive(archive Archive, source SegmentRange, mode fetchMode, done func(piece, error)) cancelFunc {
+	readChunks := func() (cancel func()) {
+		return archive.Read(source, maxBatchBytes, func(chunks []protocol.Chunk, err error) { done(piece{chunks: chunks}, checkNotEmpty(chunks, err)) })
+	}
+	if mode != readAheadFetch {
+		return readChunks()
+	}
+	isCanceled := false
+	cancel := func() { isCanceled = true }
+	archive.ReadHeaders(source, 1, func(headers []protocol.ChunkHeader, err error) {
+		if err = checkNotEmpty(headers, err); err == nil {
+			err = source.checkReadAhead(headers[0])
+		}
+		if err != nil {
+			done(piece{}, err)
+		} else if !isCanceled {
+			cancel = readChunks()
+		}
+	})
+	return func() { cancel() }
 }
 
 func (st *stream) prependRelayAttempt(direct []fetchAttempt, source SegmentRange, mode fetchMode) []fetchAttempt {
@@ -115,12 +146,16 @@ func (st *stream) prependRelayAttempt(direct []fetchAttempt, source SegmentRange
 func (s *Service) newFetchAttempt(node topology.NodeID, request fetchRequest, mode fetchMode) fetchAttempt {
 	return fetchAttempt{"replica " + string(node), s.getHedgeDelay(node, mode == urgentFetch), func(done func(piece, error)) runningAttempt {
 		switch mode {
-		case streamedFetch:
+		case streamedFetch, readAheadFetch:
+			request.IsReadAhead = mode == readAheadFetch
 			return s.startDownload(node, request, done)
 		case urgentFetch:
 			return s.startUrgentCall(node, (*urgentFetchRequest)(&request), done)
 		default:
-			callForChunks(s.env.Router, node, &request, fetchTimeout, func(chunks []protocol.Chunk, err error) { done(piece{chunks: chunks}, err) })
+			callForChunks(s.env.Router, node, &request, fetchTimeout, func(chunks []protocol.Chunk, err error) {
+				s.recordArrival(node, chunks, 0)
+				done(piece{chunks: chunks}, err)
+			})
 			return nil
 		}
 	}}

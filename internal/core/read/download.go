@@ -1,6 +1,7 @@
 package read
 
 import (
+	"slices"
 	"time"
 
 	"github.com/covey-live/baton/internal/core/cluster/topology"
@@ -19,6 +20,7 @@ const (
 // download is the receiving side of a transfer. It times out only without progress.
 type download struct {
 	service *Service
+	stream  string
 	node    topology.NodeID
 	id      uint64
 	// request is nil once it has been retransmitted.
@@ -40,37 +42,49 @@ type senderProgress struct {
 
 func (s *Service) startDownload(node topology.NodeID, request fetchRequest, onPiece func(piece, error)) *download {
 	s.lastTransferID++
-	d := &download{service: s, node: node, id: s.lastTransferID, request: &request, requestedAt: s.env.Now(), progressAt: s.env.Now(), onPiece: onPiece}
+	d := &download{service: s, stream: request.Source.Stream, node: node, id: s.lastTransferID, request: &request, requestedAt: s.env.Now(), progressAt: s.env.Now(), onPiece: onPiece}
 	s.downloads[d.id], request.TransferID = d, d.id
 	d.timer = s.env.AfterFunc(retransmitDelay, d.checkProgress)
-	callForChunks(s.env.Router, node, &request, maxDownloadTime, d.complete)
+	callForChunks(s.env.Router, node, &request, maxDownloadTime, func(chunks []protocol.Chunk, err error) {
+		delete(s.downloads, d.id)
+		d.complete(chunks, err)
+	})
 	return d
 }
 
 func (s *Service) handleFetchPiece(from env.Sender, message *fetchPiece) {
 	switch d := s.downloads[message.transferID]; {
 	case d == nil || d.node != from.Node:
-	case len(message.chunks) == 0:
-		d.complete(nil, message.failure)
+	case len(message.chunks) == 0 || d.onPiece == nil:
+		d.complete(message.chunks, message.failure)
 	default:
-		d.recordPiece()
+		d.recordPiece(message.chunks)
 		d.onPiece(piece{message.chunks, d}, nil)
 	}
 }
 
-func (d *download) recordPiece() {
-	s := d.service
-	d.hasPiece, d.progressAt = true, s.env.Now()
-	s.senders[d.node] = senderProgress{d.progressAt, max(s.senders[d.node].latestRequestAt, d.requestedAt)}
+// recordArrival also counts the chunks of canceled fetches, because later replies queue behind them.
+// requestedAt is 0 if it is unknown.
+func (s *Service) recordArrival(node topology.NodeID, chunks []protocol.Chunk, requestedAt time.Duration) {
+	if len(chunks) > 0 {
+		s.senders[node] = senderProgress{s.env.Now(), max(s.senders[node].latestRequestAt, requestedAt)}
+	}
 }
 
-// isQueued relies on the sender serving its transfers in turn, over one ordered lane: a piece for a
-// much later request shows that this one is lost or stuck.
-func (d *download) isQueued() bool {
+func (d *download) recordPiece(chunks []protocol.Chunk) {
+	if d.service.recordArrival(d.node, chunks, d.requestedAt); len(chunks) > 0 {
+		d.hasPiece, d.progressAt = true, d.service.env.Now()
+	}
+}
+
+func (d *download) isQueued() bool { return d.isBehindOthers(d.service.getHedgeDelay(d.node, false)) }
+
+// isBehindOthers reports that the sender has delivered an earlier piece within maxSilence. It serves
+// its transfers in turn, over one ordered lane, so a piece for a much later request shows that this
+// one is lost or stuck.
+func (d *download) isBehindOthers(maxSilence time.Duration) bool {
 	sender, found := d.service.senders[d.node]
-	tolerance := d.service.getHedgeDelay(d.node, false)
-	isSending := found && d.service.env.Now()-sender.lastPieceAt < tolerance
-	return isSending && sender.latestRequestAt < d.progressAt+tolerance
+	return found && d.service.env.Now()-sender.lastPieceAt < maxSilence && sender.latestRequestAt < d.progressAt+maxSilence
 }
 
 func (d *download) checkProgress() {
@@ -82,7 +96,7 @@ func (d *download) checkProgress() {
 		d.request = nil
 	}
 	remaining := d.progressAt + timeout - d.service.env.Now()
-	if remaining > 0 || d.isQueued() {
+	if remaining > 0 || d.isBehindOthers(timeout) {
 		d.timer = d.service.env.AfterFunc(min(max(remaining, bulkServiceTime), pieceTimeout), d.checkProgress)
 		return
 	}
@@ -91,17 +105,24 @@ func (d *download) checkProgress() {
 }
 
 func (d *download) complete(chunks []protocol.Chunk, err error) {
+	d.recordPiece(chunks)
 	onPiece := d.onPiece
 	if onPiece == nil {
+		d.deliverLatePiece(chunks)
 		return
-	}
-	if len(chunks) > 0 {
-		d.recordPiece()
 	}
 	if d.close(); d.hasPiece {
 		err = nil
 	}
 	onPiece(piece{chunks: chunks}, err)
+}
+
+// deliverLatePiece uses chunks that were in flight when the download ended. On a saturated link they
+// arrive long before those of the fetch that replaced it.
+func (d *download) deliverLatePiece(chunks []protocol.Chunk) {
+	if st := d.service.streamsByName[d.stream]; st != nil && len(st.fetches) > 0 && len(chunks) > 0 {
+		st.deliverChunks(chunks, slices.Clone(st.fetches))
+	}
 }
 
 func (d *download) cancel() {
@@ -116,5 +137,4 @@ func (d *download) sendCancel() { d.service.env.Router.Send(d.node, &cancelFetch
 func (d *download) close() {
 	d.timer.Stop()
 	d.onPiece = nil
-	delete(d.service.downloads, d.id)
 }

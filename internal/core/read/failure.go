@@ -14,15 +14,19 @@ const (
 	failureNotStored
 	failureCorrupt
 	failureOverloaded
+	// failureInsideLargeChunk refuses a read-ahead. The fetch of the previous range brings that chunk.
+	failureInsideLargeChunk
 )
 
 func classifyFailure(err error) fetchFailure {
-	switch {
+	switch failure, isFailure := errors.AsType[fetchFailure](err); {
+	case isFailure:
+		return failure
 	case errors.Is(err, env.ErrNotStored):
 		return failureNotStored
 	case errors.Is(err, env.ErrCorrupt):
 		return failureCorrupt
-	case errors.Is(err, env.ErrQueueFull), errors.Is(err, failureOverloaded):
+	case errors.Is(err, env.ErrQueueFull):
 		return failureOverloaded
 	default:
 		return failureUnspecified
@@ -37,6 +41,8 @@ func (f fetchFailure) Error() string {
 		return env.ErrCorrupt.Error()
 	case failureOverloaded:
 		return "too many reads are queued"
+	case failureInsideLargeChunk:
+		return "the range starts inside a large chunk"
 	default:
 		return "the reply has no chunk"
 	}

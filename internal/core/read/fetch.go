@@ -2,6 +2,7 @@ package read
 
 import (
 	"container/list"
+	"errors"
 	"slices"
 	"time"
 
@@ -28,8 +29,9 @@ type fetch struct {
 	next    protocol.Offset
 	waiters []*fetchWait
 
-	isUrgent, mayUseRelay bool
-	chargedBytes          int
+	mode         fetchMode
+	mayUseRelay  bool
+	chargedBytes int
 	// queueElement is not nil while the fetch is in its limiter's queue.
 	queueElement *list.Element
 	startedAt    time.Duration
@@ -42,6 +44,8 @@ type fetchWait struct {
 	fetch      *fetch
 	done       func([]protocol.Chunk, error)
 	isCanceled bool
+	// isReadAhead is set by a relay whose requester accepts failureInsideLargeChunk.
+	isReadAhead bool
 }
 
 // loadChunks calls done as soon as the chunk at source.From has arrived, with the chunks that came
@@ -53,11 +57,10 @@ func (w *fetchWait) loadChunks(st *stream, source SegmentRange, mayUseRelay bool
 		return
 	}
 	if w.fetch, w.done = st.findFetch(source.From), done; w.fetch == nil {
-		isUrgent := st.isUrgent(source)
-		if !isUrgent {
+		if !st.isUrgent(source) {
 			source = source.shortenFetch(st.service.bulkFetches.getFetchBytes())
 		}
-		w.fetch = st.addFetch(source, isUrgent, mayUseRelay)
+		w.fetch = st.addFetch(source, w.isReadAhead, mayUseRelay)
 	}
 	w.fetch.waiters = append(w.fetch.waiters, w)
 }
@@ -65,6 +68,9 @@ func (w *fetchWait) loadChunks(st *stream, source SegmentRange, mayUseRelay bool
 func (w *fetchWait) complete(chunks []protocol.Chunk, err error) {
 	done := w.done
 	w.fetch, w.done = nil, nil
+	if errors.Is(err, failureInsideLargeChunk) && !w.isReadAhead {
+		err = nil
+	}
 	done(chunks, err)
 }
 
@@ -97,17 +103,22 @@ func (st *stream) findFetch(next protocol.Offset) *fetch {
 }
 
 // addFetch fetches source up to the first offset that is cached or that another fetch brings.
-func (st *stream) addFetch(source SegmentRange, isUrgent, mayUseRelay bool) *fetch {
+func (st *stream) addFetch(source SegmentRange, isReadAhead, mayUseRelay bool) *fetch {
 	source.End = st.service.fetchedChunks.findGapEnd(st.name, source.From, source.End)
 	for _, other := range st.fetches {
 		if other.next > source.From {
 			source.End = min(source.End, other.next)
 		}
 	}
-	f := &fetch{stream: st, source: source.limitLength(maxFetchBytes), next: source.From, isUrgent: isUrgent, mayUseRelay: mayUseRelay}
+	f := &fetch{stream: st, source: source.limitLength(maxFetchBytes), next: source.From, mode: streamedFetch, mayUseRelay: mayUseRelay}
+	if st.isUrgent(source) {
+		f.mode = urgentFetch
+	} else if isReadAhead {
+		f.mode = readAheadFetch
+	}
 	f.chargedBytes = max(int(f.source.End-f.source.From), st.chunkBytes, minFetchBytes)
 	st.fetches = append(st.fetches, f)
-	st.service.getLimiter(isUrgent).addFetch(f)
+	st.service.getLimiter(f.mode == urgentFetch).addFetch(f)
 	return f
 }
 
@@ -123,10 +134,7 @@ func (s *Service) getLimiter(isUrgent bool) *limiter {
 }
 
 func (f *fetch) start() {
-	st, s, mode := f.stream, f.stream.service, streamedFetch
-	if f.isUrgent {
-		mode = urgentFetch
-	}
+	st, s, mode := f.stream, f.stream.service, f.mode
 	listAttempts := func(source SegmentRange) []fetchAttempt { return s.listFetchAttempts(source, mode) }
 	attempts := listAttempts(f.source)
 	if f.mayUseRelay {
@@ -138,10 +146,12 @@ func (f *fetch) start() {
 
 func (f *fetch) handlePiece(received piece, err error) {
 	st, s := f.stream, f.stream.service
-	if received.rest != nil {
+	// A download that late pieces of another have overtaken would spend its next turns on duplicates.
+	isRunning := received.rest != nil && getEnd(received.chunks) >= f.next
+	if isRunning {
 		f.running, received.rest.onPiece = received.rest, f.handlePiece
 	} else {
-		if !f.isUrgent && !s.hasNearbyReplica(f.source.Segment) {
+		if f.mode != urgentFetch && !s.hasNearbyReplica(f.source.Segment) {
 			s.bulkFetches.adjustWindow(f.chargedBytes, s.env.Now()-f.startedAt)
 		}
 		f.stop()
@@ -149,7 +159,7 @@ func (f *fetch) handlePiece(received piece, err error) {
 	if len(received.chunks) > 0 {
 		st.deliverChunks(received.chunks, append(slices.Clone(st.fetches), f))
 	}
-	if received.rest == nil {
+	if !isRunning {
 		f.releaseWaiters(err)
 	}
 }
@@ -164,7 +174,8 @@ func (st *stream) deliverChunks(chunks []protocol.Chunk, fetches []*fetch) {
 	for _, f := range fetches {
 		if start <= f.next && f.next < end {
 			waiters, f.waiters, f.next = append(waiters, f.waiters...), nil, end
-			if end >= f.source.End {
+			willBeRefused := f.mode == readAheadFetch && f.source.checkReadAhead(chunks[len(chunks)-1].ChunkHeader) != nil
+			if end >= f.source.End || willBeRefused {
 				f.stop()
 			}
 		}
@@ -193,5 +204,5 @@ func (f *fetch) stop() {
 	if f.running != nil {
 		f.running.cancel()
 	}
-	st.service.getLimiter(f.isUrgent).removeFetch(f)
+	st.service.getLimiter(f.mode == urgentFetch).removeFetch(f)
 }

@@ -11,9 +11,9 @@ const (
 	maxRunningBytes = 128 << 20
 	// minFetchBytes is what a reader may fetch while others fill the window.
 	minFetchBytes = 32 << 10
-	// The bulk window takes targetFetchTime at 17, 67 and 270 Mbit/s.
+	// The bulk window takes targetFetchTime at 17, 34 and 270 Mbit/s.
 	minBulkWindowBytes     = 2 << 20
-	initialBulkWindowBytes = 8 << 20
+	initialBulkWindowBytes = 4 << 20
 	maxBulkWindowBytes     = 32 << 20
 	targetFetchTime        = fetchTimeout / 4
 )

@@ -142,3 +142,36 @@ func TestReadAheadServesFastAndSlowReadersWithoutWaste(t *testing.T) {
 	slow.measureDuration()
 	require.InEpsilon(t, fastBytes+slowReaderCount*slowBytes, bytesBySite["e"], 0.1)
 }
+
+func TestReadAheadDoesNotRepeatLargeChunks(t *testing.T) {
+	c := startCluster(t, 2)
+	lengths := append(slices.Repeat([]int{chunkBytes}, 100), slices.Repeat([]int{protocol.MaxPayloadBytes}, 8)...)
+	end := c.recordChunks(streamName, lengths).connection.nextOffset
+	for _, node := range c.listSiteNodes("e") { // One of them reads through the other.
+		burst, bytesBySite := readBurst{cluster: c}, c.countWideAreaBytes()
+		burst.startRead(node, streamName, 0, end)
+		burst.measureDuration()
+		c.RunFor(time.Minute)
+		require.InEpsilon(t, int(end), bytesBySite["e"], 0.01)
+	}
+	require.Zero(t, c.GetCounter("baton_read_failed_fetches_total"))
+}
+
+func TestRepliesToCanceledFetchesDoNotTimeOutASlowLink(t *testing.T) {
+	const rangeBytes, readerCount, linkBytesPerSecond = 28 * 75_000, 84, 15_000_000 / 8
+	c := startCluster(t, 4)
+	c.recordChunks(streamName, slices.Repeat([]int{75_000}, 28*readerCount))
+	burst, nodes := readBurst{cluster: c}, c.listSiteNodes("e")
+	for _, sender := range c.Nodes {
+		for _, receiver := range nodes {
+			if sender.Site != "e" {
+				c.Network.SetBandwidth(sender.ID, receiver, linkBytesPerSecond)
+			}
+		}
+	}
+	for index := range protocol.Offset(readerCount) {
+		burst.startRead(nodes[int(index)%len(nodes)], streamName, index*rangeBytes, (index+1)*rangeBytes)
+	}
+	require.Less(t, burst.measureDuration(), readerCount/4*rangeBytes*time.Second/linkBytesPerSecond*3/2)
+	require.Zero(t, burst.errorCount)
+}

@@ -42,6 +42,8 @@ type fetchRequest struct {
 	IsForRelay bool         `cbor:"2,keyasint,omitempty"`
 	// TransferID, if not 0, lets the node send pieces ahead of the reply, which is the last piece.
 	TransferID uint64 `cbor:"3,keyasint,omitempty"`
+	// IsReadAhead lets the node fail with failureInsideLargeChunk.
+	IsReadAhead bool `cbor:"4,keyasint,omitempty"`
 }
 
 type fetchReply struct{ chunkList }

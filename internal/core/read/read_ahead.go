@@ -118,7 +118,7 @@ func (st *stream) readAhead(from, end protocol.Offset, windowBytes int) {
 		if source = source.shortenFetch(min(maxFetchBytes, max(windowBytes/2, minFetchBytes))); !found || source.End > windowEnd {
 			return
 		}
-		from = st.addFetch(source, st.isUrgent(source), true).source.End
+		from = st.addFetch(source, true, true).source.End
 	}
 }
 

@@ -18,15 +18,15 @@ func (s *Service) OnDamagedCopy(observer func(stream string, segment record.Desc
 func (s *Service) serveUrgentFetch(_ env.Sender, request *urgentFetchRequest, respond func(*urgentFetchReply)) {
 	sendChunks := func(chunks []protocol.Chunk, _ error) { respond(&urgentFetchReply{chunkList{chunks}}) }
 	if request.IsForRelay {
-		s.relayChunks(request.Source, sendChunks)
+		s.relayChunks(request.Source, false, sendChunks)
 	} else {
 		s.readLocalCopy(request.Source, sendChunks)
 	}
 }
 
 // relayChunks gets a prefix of source for another node of this site.
-func (s *Service) relayChunks(source SegmentRange, done func([]protocol.Chunk, error)) (cancel func()) {
-	wait := &fetchWait{}
+func (s *Service) relayChunks(source SegmentRange, isReadAhead bool, done func([]protocol.Chunk, error)) (cancel func()) {
+	wait := &fetchWait{isReadAhead: isReadAhead}
 	runRequest(s, source.Stream, done, func(st *stream, done func([]protocol.Chunk, error)) { st.relayChunks(source, wait, done) })
 	return wait.cancel
 }
@@ -44,13 +44,21 @@ func (st *stream) relayChunks(source SegmentRange, wait *fetchWait, done func([]
 	switch chunks := st.findCachedChunks(source.From, source.End); {
 	case len(chunks) > 0:
 		handleChunks(chunks, nil)
-	case st.service.getLimiter(st.isUrgent(source)).canStart():
+	case st.canRelay(source):
 		wait.loadChunks(st, source, false, handleChunks)
 	default:
-		// The requester's fetch counts against its own limit, so busy nodes that queued each other's
-		// requests would deadlock.
 		done(nil, failureOverloaded)
 	}
+}
+
+// canRelay reports that a fetch of source would not queue here, where busy nodes would wait for each
+// other, nor on a full link, where the requester's hedge would duplicate it.
+func (st *stream) canRelay(source SegmentRange) bool {
+	if st.isUrgent(source) {
+		return st.service.urgentFetches.canStart()
+	}
+	fetches := &st.service.bulkFetches
+	return fetches.canStart() && (!fetches.isWindowFull() || st.findFetch(source.From) != nil)
 }
 
 func (s *Service) readLocalCopy(source SegmentRange, done func([]protocol.Chunk, error)) {

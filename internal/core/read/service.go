@@ -96,6 +96,7 @@ type Service struct {
 	// readAheadBytes and readAheadCount cover the windows of all streams.
 	readAheadBytes, readAheadCount int
 
+	// downloads holds each download until its reply arrives, even if it has ended.
 	downloads map[uint64]*download
 	// lastTransferID starts at the boot ID, so a piece for an earlier boot matches no download.
 	lastTransferID uint64

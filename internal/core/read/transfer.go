@@ -36,6 +36,8 @@ type transfer struct {
 	// source starts at the first offset not yet sent.
 	source    SegmentRange
 	isRelayed bool
+	// needsStartCheck is set until the first chunk of a read-ahead has passed checkReadAhead.
+	needsStartCheck bool
 	// chunkBytes is the mean length of the chunks of the last piece, or 0 before the first.
 	chunkBytes int
 	// respond is nil once the transfer has ended.
@@ -72,7 +74,7 @@ type diskQueue struct {
 func (s *Service) serveFetch(from env.Sender, request *fetchRequest, respond func(*fetchReply)) {
 	t := &transfer{
 		service: s, id: transferID{from.Node, request.TransferID},
-		source: request.Source.limitLength(maxFetchBytes), isRelayed: request.IsForRelay, respond: respond,
+		source: request.Source.limitLength(maxFetchBytes), isRelayed: request.IsForRelay, needsStartCheck: request.IsReadAhead, respond: respond,
 	}
 	if t.isStreamed() {
 		if s.transfers[t.id] != nil { // The network has duplicated the request.
@@ -98,7 +100,8 @@ func (t *transfer) getPosition() transferPosition {
 
 func (t *transfer) requestPiece() {
 	if t.isRelayed {
-		t.cancelWait = t.service.relayChunks(t.source, t.sendPiece)
+		t.cancelWait = t.service.relayChunks(t.source, t.needsStartCheck, t.sendPiece)
+		t.needsStartCheck = false
 		return
 	}
 	t.queuedAt = t.service.env.Now()
@@ -120,6 +123,11 @@ func (q *diskQueue) addTransfer(t *transfer) {
 	t.cancelWait = func() { q.takeTransfer(element) }
 }
 
+// getShareBytes returns one transfer's part of a round.
+func (q *diskQueue) getShareBytes(now time.Duration) int {
+	return max(q.recentBytes.getValue(now, roundTime), minRoundBytes) / max(q.transfers.Len()+q.runningCount, 1)
+}
+
 func (q *diskQueue) takeTransfer(element *list.Element) *transfer {
 	t := q.transfers.Remove(element).(*transfer)
 	delete(q.byPosition, t.getPosition())
@@ -134,7 +142,7 @@ func (s *Service) startDiskReads() {
 			s.env.Metrics.Add(droppedTransfersCounter, 1)
 			q.takeTransfer(oldest).sendPiece(nil, failureOverloaded)
 		case q.runningCount < maxBulkDiskReads:
-			shareBytes := max(q.recentBytes.getValue(s.env.Now(), roundTime), minRoundBytes) / (q.transfers.Len() + q.runningCount)
+			shareBytes := q.getShareBytes(s.env.Now())
 			q.takeTransfer(oldest).readPiece(shareBytes)
 		default:
 			return
@@ -145,11 +153,24 @@ func (s *Service) startDiskReads() {
 func (t *transfer) readPiece(shareBytes int) {
 	s := t.service
 	s.diskQueue.runningCount++
-	s.readLocalCopy(t.source.limitLength(t.getPieceBytes(shareBytes)), func(chunks []protocol.Chunk, err error) {
+	finishTurn := func(chunks []protocol.Chunk, err error) {
 		s.diskQueue.runningCount--
 		s.diskQueue.recentBytes.add(max(protocol.CountPayloadBytes(chunks), len(chunks)*diskBlockBytes), s.env.Now(), roundTime)
 		t.sendPiece(chunks, err)
 		s.startDiskReads()
+	}
+	readChunks := func() { s.readLocalCopy(t.source.limitLength(t.getPieceBytes(shareBytes)), finishTurn) }
+	if !t.needsStartCheck {
+		readChunks()
+		return
+	}
+	t.needsStartCheck = false
+	s.dependencies.Chunks.ReadHeaders(t.source.GetKey(), t.source.From, t.source.End, 1, func(headers []protocol.ChunkHeader, _ error) {
+		if len(headers) > 0 && t.source.checkReadAhead(headers[0]) != nil {
+			finishTurn(nil, failureInsideLargeChunk)
+		} else {
+			readChunks() // It repeats and reports any error.
+		}
 	})
 }
 
