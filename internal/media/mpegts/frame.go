@@ -78,7 +78,12 @@ type FrameScanner struct {
 }
 
 // GetFrame returns what is known of the latest frame. It is valid until the next call of AddPacket.
-func (s *FrameScanner) GetFrame() Frame { return s.frame }
+// Until the first slice has arrived, random_access_indicator decides whether it is a keyframe.
+func (s *FrameScanner) GetFrame() Frame {
+	frame := s.frame
+	frame.IsKeyframe = frame.IsKeyframe || (s.isPending && s.isRandomAccess)
+	return frame
+}
 
 // AddPacket reports whether packet starts a header, which abandons an incomplete one, and whether it completes one.
 func (s *FrameScanner) AddPacket(codec Codec, packet Packet) (startsHeader, completesHeader bool) {
