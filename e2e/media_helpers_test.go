@@ -67,6 +67,8 @@ func startGStreamer(t *testing.T, secondCount int, url string) (encoder *process
 	muxer, sink := "flvmux streamable=true", "rtmp2sink location="+url
 	if strings.HasPrefix(url, "srt") {
 		muxer, sink = "mpegtsmux alignment=7", "srtsink uri="+url
+		// srtsink discards its send buffer at the close, so an idle branch keeps the pipeline open for 1 s.
+		sink += fmt.Sprintf(" audiotestsrc num-buffers=%d samplesperbuffer=8000 ! audio/x-raw,rate=8000 ! fakesink sync=true", secondCount+1)
 	}
 	pipeline := fmt.Sprintf(`-q videotestsrc num-buffers=%d pattern=ball ! video/x-raw,format=I420,width=320,height=180,framerate=25/1
 		! x264enc tune=zerolatency key-int-max=25 ! h264parse ! queue ! muxer.

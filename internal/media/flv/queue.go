@@ -8,7 +8,7 @@ import (
 
 const (
 	// maxTrackWait is how long the start waits for a kind of track that the encoder has not announced.
-	// It is below the 0.5 s of silence after which a competing encoder may take over.
+	// It delays the first chunk of every connection with only video or only audio.
 	maxTrackWait = 250 * time.Millisecond
 	// maxConfigurationWait is how long a frame waits for its sequence header, and the start waits
 	// for the first frame of an announced track.

@@ -107,6 +107,20 @@ func TestMessageNumberZeroIsDataUnlessTheCallerUsesErrorCorrection(t *testing.T)
 	}
 }
 
+func TestDataThatTheShutdownPacketOvertakesIsDelivered(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		data, shutdown := packet.NewPacket(nil), packet.NewPacket(nil)
+		shutdown.Header().IsControlPacket, shutdown.Header().ControlType = true, packet.CTRLTYPE_SHUTDOWN
+		request := packet.CIFHandshake{SRTHS: &packet.CIFHandshakeExtension{}, InitialPacketSequenceNumber: getSequence(data)}
+		c := newConnection(handshake{caller: caller{conn: &net.UDPConn{}}, request: request}, "")
+		deliveries := c.acceptCaller()
+		time.AfterFunc(tickInterval-time.Millisecond, func() { c.inbox <- datagram{shutdown, time.Now()} })
+		time.AfterFunc(tickInterval+time.Millisecond, func() { c.inbox <- datagram{data, time.Now()} })
+		require.NoError(t, c.receivePackets(t.Context()))
+		require.Len(t, deliveries, 1)
+	})
+}
+
 func TestFileModeIsRefusedWithAnErrorThatNamesIt(t *testing.T) {
 	t.Parallel()
 	address, recorder := startListener(t, "")

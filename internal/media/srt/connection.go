@@ -2,6 +2,7 @@ package srt
 
 import (
 	"context"
+	"sync/atomic"
 	"time"
 
 	"github.com/datarhei/gosrt/crypto"
@@ -46,7 +47,8 @@ type connection struct {
 	recoveryTime time.Time
 
 	lastPacketTime, lastDataTime time.Time
-	hasCallerClosed              bool
+	hasCallerClosed              atomic.Bool
+	inputWait                    media.Stopwatch
 
 	ackNumber                    uint32
 	ackTimes                     [ackHistoryLength]time.Time
@@ -67,7 +69,11 @@ func (c *connection) acceptCaller() <-chan delivery {
 
 // receivePackets returns nil if the caller closed. It always delivers everything that it received.
 func (c *connection) receivePackets(ctx context.Context) (err error) {
-	for ticks := time.Tick(tickInterval); err == nil && !c.hasCallerClosed; {
+	for ticks, isLastTick := time.Tick(tickInterval), false; err == nil && !isLastTick; {
+		// One more tick takes the data that the shutdown packet has overtaken.
+		if isLastTick = c.hasCallerClosed.Load(); isLastTick {
+			c.inputWait.SetRunning(false)
+		}
 		<-ticks
 		err = c.handleTick(ctx, time.Now())
 	}
@@ -87,7 +93,7 @@ func (c *connection) handleTick(ctx context.Context, now time.Time) error {
 	}
 	c.buffer.deliverPackets(c.recoveryTime)
 	switch {
-	case c.hasCallerClosed:
+	case c.hasCallerClosed.Load():
 		return nil
 	case now.Sub(c.lastPacketTime) > peerTimeout:
 		return errPeerTimeout
@@ -116,7 +122,7 @@ func (c *connection) handleDatagram(received datagram) {
 	case header.ControlType == packet.CTRLTYPE_USER && header.SubType == packet.EXTTYPE_KMREQ:
 		c.handleKeyRefresh(received)
 	case header.ControlType == packet.CTRLTYPE_SHUTDOWN:
-		c.hasCallerClosed = true
+		c.hasCallerClosed.Store(true)
 	}
 }
 

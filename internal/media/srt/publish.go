@@ -30,7 +30,7 @@ var rejectionReasons = map[protocol.Code]gosrt.RejectionReason{
 func serveConnection(listenerContext context.Context, c *connection, handler media.Handler, attempts *attemptTable) {
 	ctx, disconnect := media.NewConnectionContext(listenerContext)
 	defer disconnect(nil)
-	request := media.Request{Protocol: "srt", RemoteAddress: net.UDPAddrFromAddrPort(c.address), Disconnect: disconnect, InputWait: &media.Stopwatch{}}
+	request := media.Request{Protocol: "srt", RemoteAddress: net.UDPAddrFromAddrPort(c.address), Disconnect: disconnect, InputWait: &c.inputWait}
 	var sink media.Sink
 	var err error
 	request.Stream, request.Token, err = parseStreamID(c.request.StreamId)
@@ -56,14 +56,14 @@ func publishStream(ctx context.Context, c *connection, handler media.Handler, re
 	deliveries, chunker := c.acceptCaller(), media.NewStrictChunker(sink.WriteChunk, func(text string) { handler.ReportWarning(request, text) })
 	var receiver errgroup.Group
 	receiver.Go(func() error { return c.receivePackets(ctx) })
-	err := writePackets(deliveries, chunker, handler, request)
+	err := c.writePackets(deliveries, chunker, handler, request)
 	request.Disconnect(err)
 	return cmp.Or(err, chunker.Close(), receiver.Wait())
 }
 
-func writePackets(deliveries <-chan delivery, chunker *media.Chunker, handler media.Handler, request media.Request) error {
+func (c *connection) writePackets(deliveries <-chan delivery, chunker *media.Chunker, handler media.Handler, request media.Request) error {
 	for {
-		request.InputWait.SetRunning(true)
+		request.InputWait.SetRunning(!c.hasCallerClosed.Load())
 		next, isOpen := <-deliveries
 		request.InputWait.SetRunning(false)
 		if !isOpen {
