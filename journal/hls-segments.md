@@ -23,7 +23,7 @@ The edits change the length. Chunked replies would avoid a pass, but nginx speak
 
 ## Discontinuities
 
-The chunker defers a discontinuity to the next keyframe, and the segment reply removes the jump until then. Both use `mpegts.Clock`. It compares a track with all tracks, so that paused video is no jump, and gives tracks that jump together the same shift.
+The chunker defers a discontinuity to the next keyframe, and the segment reply removes the jump until then. Both use `mpegts.Clock`. It compares a track with all tracks, so that paused video is no jump, and gives tracks that jump together the same shift. A single track may pause for 60 s: removing a 15 s pause from video with B-frames lost 32 of 449 frames in hls.js, because its presentation times jump before its decode times.
 
 One change cannot wait. hls.js reads the AAC configuration only at a discontinuity: a change from 48 to 32 kHz stopped it with a decode error, and a change of the channel count did not. A new sample rate thus starts a segment at once, without a keyframe. In a trial of such a split in mid-GOP, hls.js played 360 of 360 frames.
 

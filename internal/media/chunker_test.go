@@ -73,7 +73,7 @@ func TestMarksDoNotDependOnWriteSizes(t *testing.T) {
 		"restart":             {slices.Repeat(generateFrames(0, 5, 25), 2), []string{"K@0s", "DK@0s"}},
 		"dropped frames":      {append(generateFrames(0, 5, 25), generateFrames(180000, 5, 25)...), []string{"K@0s", "DK@2s"}},
 		"variable frame rate": {append(generateFrames(0, 5, 25), generateFrames(180000, 5, 25)[1:]...), []string{"K@0s"}},
-		"jump inside a GOP":   {append(generateFrames(0, 5, 25), generateFrames(5400000, 5, 3)[1:]...), []string{"K@0s", "DK@1m0.12s"}},
+		"jump inside a GOP":   {append(generateFrames(0, 5, 25), generateFrames(10800000, 5, 3)[1:]...), []string{"K@0s", "DK@2m0.12s"}},
 		"new SPS":             {append(generateFrames(0, 5, 25), mediatest.Frame{DecodeTicks: 18000, IsKeyframe: true, Level: 40}), []string{"K@0s", "DK@200ms"}},
 	} {
 		input := mediatest.MuxFrames(t, test.frames)

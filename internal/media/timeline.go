@@ -124,7 +124,7 @@ func (m *marker) advanceMainTrack(decodeTicks int64) (isJump bool) {
 	ticks, shift, isFirst := m.advanceClock(m.mainTrack.PID, decodeTicks)
 	step := ticks - m.mainTicks
 	if isFirst {
-		step = mpegts.MaxStepTicks
+		step = mpegts.MaxPauseTicks
 	}
 	isJump = shift != 0 || step < -maxJitterTicks || (!isFirst && ticks-latestTicks > max(m.mainStep, 0)+minGapTicks)
 	m.ticks, m.mainTicks, m.mainStep, m.hasPauseTicks = ticks, ticks, step, false
@@ -180,7 +180,8 @@ func (m *marker) addAudioFrame(decodeTicks int64) (flags protocol.ChunkFlags, st
 	switch flags = m.continueSegment(); {
 	case m.hasKeyframe || flags != 0:
 		return flags, true
-	case m.segmentCount == 1:
+	case m.segmentCount == 1 || slices.Contains(m.startedPIDs, m.mainTrack.PID):
+		// A keyframe is due. Without it, the segment would have only video that cannot be decoded.
 		return m.startSegment(maxUsualKeyframeInterval), true
 	default:
 		return m.startSegment(MinMarkInterval), true

@@ -129,12 +129,14 @@ var Samples = map[string]Sample{
 	"jump-back-in-gop":  newSample(bothOptions, shiftTimestamps(-3*mpegts.ClockRate, func(u unit) bool { return u.seconds >= 3 })),
 
 	"video-pauses":          newSample(bothOptions+"-t 18", deleteInterval(videoPID, 4, 16)).withSegments(3, 18).withWarning("no keyframe or recovery point for"),
+	"video-only-pauses":     newSample(h264Options+"-t 20 -vf select=not(between(t\\,5\\,17)) -fps_mode passthrough", nil).withSegments(4, 20).withWarning("no keyframe or recovery point for"),
 	"video-ends-early":      newSample(bothOptions, deleteInterval(videoPID, 4, 9)).withSegments(2, 8),
 	"audio-pauses":          newSample(bothOptions, deleteInterval(audioPID, 1, 7)).withFiller("audio"),
 	"late-declared-audio":   newSample(bothOptions+"-ac 6", deleteInterval(audioPID, -1, 5)).withLateTrack("audio"),
 	"late-declared-video":   newSample(bothOptions, deleteInterval(videoPID, -1, 4)).withSegments(2, 8).withSkippedAudio(4),
 	"late-undeclared-audio": newSample(h264Options+firstHalf+bothOptions+"-ac 2 -tables_version 1"+secondHalf, nil).withLateTrack("audio"),
 	"late-undeclared-video": newSample(aacOptions+"-streamid 0:257 -pes_payload_size 0"+firstHalf+bothOptions+"-tables_version 1"+secondHalf, nil).withSegments(7, 8).withLateTrack("video"),
+	"late-video-in-gop":     newSample(aacOptions+"-streamid 0:257 -pes_payload_size 0"+firstHalf+bothOptions+"-tables_version 1"+secondHalf+" -t 6", deleteInterval(videoPID, 0, 4.2)).withSegments(7, 10).withLateTrack("video"),
 	"audio-25-ms-early":     newSample(aacOptions+"-streamid 0:257 -t 0.025 -output_ts_offset 0.95|"+bothOptions+"-tables_version 1 -output_ts_offset 1", nil),
 }
 

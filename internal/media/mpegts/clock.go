@@ -6,8 +6,10 @@ import (
 )
 
 const (
-	// MaxStepTicks is the most that a decode time may be ahead of every track without being a jump.
-	MaxStepTicks = 10 * ClockRate
+	// maxStepTicks is the most that a decode time may be ahead of every track without being a jump.
+	maxStepTicks = 10 * ClockRate
+	// MaxPauseTicks replaces maxStepTicks for a single track, such as the video of an idle screen.
+	MaxPauseTicks = 60 * ClockRate
 	// maxReorderTicks is the longest step back that is not a jump. It covers jitter, and B-frames that have no DTS.
 	maxReorderTicks = ClockRate
 )
@@ -42,21 +44,24 @@ func (c *Clock) Advance(pid uint16, decodeTicks int64) (ticks, shift int64) {
 	index := slices.IndexFunc(c.tracks, func(track trackClock) bool { return track.pid == pid })
 	if index < 0 {
 		latest := c.GetLatestTicks()
-		ticks = c.findTime(decodeTicks, latest-MaxStepTicks, latest)
+		ticks = c.findTime(decodeTicks, latest-maxStepTicks, latest, false)
 		c.tracks = append(c.tracks, trackClock{pid: pid, ticks: ticks, shift: wrapTicks(ticks - decodeTicks)})
 		return ticks, wrapTicks(ticks - decodeTicks)
 	}
 	track := &c.tracks[index]
 	// The lower bound ignores the last step, which may have led to an outlier.
 	step := max(track.step, 0)
-	ticks = c.findTime(decodeTicks, track.ticks-step-maxReorderTicks, track.ticks+min(step, maxReorderTicks))
+	ticks = c.findTime(decodeTicks, track.ticks-step-maxReorderTicks, track.ticks+min(step, maxReorderTicks), len(c.tracks) == 1)
 	track.ticks, track.step, track.shift = ticks, ticks-track.ticks, wrapTicks(ticks-decodeTicks)
 	return ticks, track.shift
 }
 
 // findTime prefers no shift, or the shift of some track, so that tracks that jump together stay in sync.
-func (c *Clock) findTime(decodeTicks, earliest, expected int64) int64 {
-	best, isFound, latest := expected, false, c.GetLatestTicks()+MaxStepTicks
+func (c *Clock) findTime(decodeTicks, earliest, expected int64, isOnlyTrack bool) int64 {
+	best, isFound, latest := expected, false, c.GetLatestTicks()+maxStepTicks
+	if isOnlyTrack {
+		latest += MaxPauseTicks - maxStepTicks
+	}
 	tryShift := func(shift int64) {
 		distance := wrapTicks(decodeTicks + shift - expected)
 		if ticks := expected + distance; ticks >= earliest && ticks <= latest && (!isFound || max(distance, -distance) < max(best-expected, expected-best)) {
