@@ -56,7 +56,7 @@ func TestBrowserPlaysEverySampleFromItsStartAndItsLastSegment(t *testing.T) {
 		}
 		input, path, delay := sample.Encode(t), name+"/hls/replay.m3u8", 100*len(playbacks)
 		publishers.Go(func() error { return cluster.publishMPEGTS(name, bytes.NewReader(input)) })
-		playbacks = append(playbacks, playback{path, delay, 4, sample.Seconds - sample.SkippedSeconds - 0.5, -1})
+		playbacks = append(playbacks, playback{path, delay, 4, sample.Seconds - 0.5, -1})
 		if !sample.HasRecoveryPoints {
 			playbacks = append(playbacks, playback{path, delay, 4, 0.5, sample.Seconds - 1})
 		}

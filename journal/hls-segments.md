@@ -38,7 +38,7 @@ A segment that starts at a keyframe is as long as the GOP, and RFC 8216 requires
 | The longest listed segment | The first version. With scene cuts it changes whenever a long segment leaves the window. |
 | The longest segment of the last 5 minutes, and no playlist before the first segment | Chosen. It is constant for a constant GOP. |
 
-A rising target must not bring removed segments back, so the window starts at the latest of all its earlier starts. With this, 50 of 50 joins played. The price is latency: three times 10 s for a 250-frame GOP at 25 Hz, where the splits gave 12 s.
+A rising target must not bring removed segments back, so the window starts at the latest of all its earlier starts. With this, 50 of 50 joins played; with splits every 4 s, 20 of 50 did. The price is latency: three times 10 s for a 250-frame GOP at 25 Hz, where the splits gave 12 s.
 
 ## Late tracks
 
@@ -55,6 +55,7 @@ A viewer who joined before the track started still fails when it does, and must 
 ## Surprises
 
 - Chromium played through open GOPs and intra refresh, but could not join at either kind of recovery point. ffmpeg could. The publisher gets a warning.
+- The browser test first called `play()`, and passed. With only `autoplay`, hls.js stayed at 0 s when audio preceded the first keyframe by 2 s, because it skips a gap only while it plays. That keyframe is now shown from the start of the audio, which adds no frame.
 - With 7 packets missing from a frame, Chromium stopped with a decode error, before and after this change; with 70 missing it played. Omitting damaged frames would break the rule that HLS has every frame that ffmpeg decodes.
 - A rewritten frame header must not break the continuity counters of the next segment. Spreading it over a multiple of 16 extra packets keeps them with no state.
 - Of 46 sample streams that the previous version stored, 43 give the same frame counts as it served. The other three gain only silent audio.

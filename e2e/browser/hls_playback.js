@@ -24,11 +24,10 @@ async function playStream({ url, path, delay, rate, seconds, position }) {
   await waitFor(delay);
   /** @type {typeof import("hls.js").default} */
   const Hls = Reflect.get(window, "Hls");
-  const video = document.body.appendChild(Object.assign(document.createElement("video"), { muted: true, width: 32, defaultPlaybackRate: rate }));
+  const video = document.body.appendChild(Object.assign(document.createElement("video"), { muted: true, autoplay: true, width: 32, height: 18, defaultPlaybackRate: rate }));
   const player = new Hls({ startPosition: position, enableWorker: false });
   let failure = "";
   player.on(Hls.Events.ERROR, (_, error) => (failure ||= error.fatal ? `${error.details}: ${error.error.message}` : ""));
-  player.on(Hls.Events.MEDIA_ATTACHED, () => video.play().catch(() => {}));
   player.loadSource(url);
   player.attachMedia(video);
   const getPlayedSeconds = () =>

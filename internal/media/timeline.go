@@ -91,6 +91,9 @@ func (m *marker) endTimeline() { m.isEnding = m.segmentCount > 0 }
 // setAudioFormat returns the flags of an audio frame in a program with video. A new sample rate
 // cannot wait for a keyframe: hls.js reads it only at a discontinuity, and every player would fail.
 func (m *marker) setAudioFormat(format mpegts.AudioFormat, canStartChunk bool) protocol.ChunkFlags {
+	if format != (mpegts.AudioFormat{}) && !format.IsWidelySupported() {
+		m.warnings.reportOnce("the AAC audio has a profile other than LC or HE, or a channel layout such as 2.1 or 4.1; it is stored, but browsers may fail to play the stream")
+	}
 	previous := m.audioFormat
 	switch m.audioFormat = cmp.Or(format, previous); {
 	case previous == (mpegts.AudioFormat{}) || previous == m.audioFormat:

@@ -28,8 +28,8 @@ func (w warnings) checkProgram(program *mpegts.Program) {
 	if len(program.Tracks) == 0 {
 		w.reportOnce("the MPEG-TS program has no video or audio track of a known stream type; it is stored, but HLS cannot serve it")
 	}
-	if video := mpegts.FindTrack(program.Tracks, true).Codec; video != (mpegts.Codec{}) && !video.HasNALUnits() {
-		w.reportOnce("the video codec is %s; it is stored, but most HLS players need H.264", video.Name)
+	if video := mpegts.FindTrack(program.Tracks, true).Codec; video != (mpegts.Codec{}) && video != mpegts.H264 {
+		w.reportOnce("the video codec is %s; it is stored, but many HLS players need H.264", video.Name)
 	}
 	if audio := mpegts.FindTrack(program.Tracks, false).Codec; audio != (mpegts.Codec{}) && audio != mpegts.AAC {
 		w.reportOnce("the audio codec is %s; it is stored, but many HLS players need AAC", audio.Name)

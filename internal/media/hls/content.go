@@ -155,7 +155,8 @@ func (c *Content) planVideo(l *lookup, own *survey, first, next protocol.Chunk) 
 	}
 	// Both segments at a boundary decide from its chunk, so that exactly one has the end of the frame.
 	c.lastFrameEnd = c.findPreviousEnd(next)
-	if len(sets) > 0 || c.findPreviousEnd(first) != nil {
+	if leadTicks := c.measureAudioLead(l, own); leadTicks > 0 || len(sets) > 0 || c.findPreviousEnd(first) != nil {
+		c.firstFrame.Frame = c.firstFrame.ShiftTimestamps(-leadTicks)
 		c.header = c.firstFrame.EncodeHeader(sets)
 	}
 }

@@ -164,8 +164,10 @@ func TestEverySampleIsServedFrameForFrame(t *testing.T) {
 				}
 				if requireFrames(stored, ""); !isStrict {
 					require.True(t, bytes.Equal(input, stored))
-					require.Len(t, warnings, min(1, len(sample.Warning)))
-					require.Contains(t, strings.Join(warnings, ""), sample.Warning)
+					require.Len(t, warnings, len(sample.Warnings))
+					for index, text := range sample.Warnings {
+						require.Contains(t, warnings[index], text)
+					}
 				}
 				segments, files := downloadReplay(t, log)
 				require.Len(t, segments, sample.SegmentCount)
@@ -182,7 +184,7 @@ func TestEverySampleIsServedFrameForFrame(t *testing.T) {
 					}
 					requireContinuousTimestamps(t, file, lastTicks)
 				}
-				if !isStrict && len(expected["video"]) > 0 {
+				if !isStrict && len(expected["video"]) > 0 && !sample.HasProgramConfig {
 					// Intra refresh takes one segment to complete a picture.
 					joined := hashFrames(t, slices.Concat(files[max(1, len(files)-2):]...))["video"]
 					require.GreaterOrEqual(t, len(joined), 50)

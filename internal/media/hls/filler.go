@@ -11,9 +11,41 @@ const (
 	// minAudioGapTicks exceeds the audio that ffmpeg collects in one PES packet. A shorter segment may
 	// have no audio although the track continues.
 	minAudioGapTicks = mpegts.ClockRate * 9 / 10
+	// Players skip a gap below minStartGapTicks. maxStartGapTicks exceeds the audio that package media
+	// puts before a keyframe; a longer gap is a jump.
+	minStartGapTicks, maxStartGapTicks = mpegts.ClockRate / 4, 12 * mpegts.ClockRate
 	// A filler picture must have the bytes that mpegts.EncodePES needs, and is cached with its segment.
 	minPictureBytes, maxPictureBytes = 16, 1 << 20
 )
+
+// measureStartGap returns the ticks from startTicks to endTicks if they need filling, and otherwise 0.
+func measureStartGap(startTicks, endTicks int64) int64 {
+	if gap := mpegts.WrapTicks(endTicks - startTicks); gap >= minStartGapTicks && gap <= maxStartGapTicks {
+		return gap
+	}
+	return 0
+}
+
+// measureAudioLead returns how much earlier the first keyframe of a timeline must be shown to start
+// with the audio. A browser does not start to play at a time that has no video.
+func (c *Content) measureAudioLead(l *lookup, own *survey) int64 {
+	lead := measureStartGap(own.audio.startTicks, c.firstFrame.DecodeTicks)
+	if lead == 0 || !c.skipsVideo || own.audio.pesCount == 0 || !own.video.Codec.HasNALUnits() || l.surveyPreviousSegment(c.segment.start).video.pesCount > 0 {
+		return 0
+	}
+	return lead
+}
+
+// fillAudioStart continues the silence of the previous segment up to the first audio frame.
+func (c *Content) fillAudioStart(l *lookup, own *survey) {
+	if gap := measureStartGap(own.video.startTicks, own.audio.startTicks); gap > 0 && l.surveyPreviousSegment(c.segment.start).lacksAudio() {
+		c.setFiller(own.audio.Track, mpegts.AAC, own.audioFormat.EncodeSilence(own.audio.PID, own.video.startTicks, own.video.startTicks+gap))
+	}
+}
+
+func (s *survey) lacksAudio() bool {
+	return s.video.pesCount > 0 && s.audio.pesCount == 0 && (s.audio.PID == 0 || s.video.duration >= minAudioGapTicks)
+}
 
 // fillMissingTrack gives a segment the track that it lacks and other segments have. A browser
 // creates its decoders for the first segment that it loads: it fails on a further track, and waits
@@ -21,10 +53,13 @@ const (
 func (c *Content) fillMissingTrack(l *lookup, own *survey, duration time.Duration) {
 	present := own.video
 	switch hasVideo, hasAudio := own.video.pesCount > 0, own.audio.pesCount > 0; {
-	case hasVideo == hasAudio, hasVideo && own.audio.PID != 0 && own.video.duration < minAudioGapTicks:
+	case hasVideo && hasAudio:
+		c.fillAudioStart(l, own)
 		return
 	case hasAudio:
 		present = own.audio
+	case !own.lacksAudio():
+		return
 	}
 	startTicks, endTicks := present.startTicks, present.getEndTicks()
 	if duration > 0 {
@@ -44,6 +79,11 @@ func (c *Content) fillMissingTrack(l *lookup, own *survey, duration time.Duratio
 		} {
 			if reference.audio.pesCount == 0 {
 				reference = findReference()
+			}
+		}
+		if reference.audio.pesCount > 0 {
+			if previous := l.surveyPreviousSegment(c.segment.start).audio; previous.pesCount > 0 {
+				startTicks -= measureStartGap(previous.getEndTicks(), startTicks)
 			}
 		}
 		track := c.selectFillerTrack(own.audio.Track, reference.audio.Track)

@@ -182,6 +182,14 @@ func (l *lookup) surveySegment(offset protocol.Offset) *survey {
 	return result
 }
 
+// surveyPreviousSegment describes the segment before offset, if its timeline has one.
+func (l *lookup) surveyPreviousSegment(offset protocol.Offset) *survey {
+	if start := l.findSegmentBefore(offset); start >= l.findTimelineStart(l.findTimeline(offset)) {
+		return l.surveySegment(start)
+	}
+	return &survey{}
+}
+
 // searchEarlierSegments calls visit, latest first, with the first and last segments of the timelines
 // before offset, until it returns true. isFirst distinguishes the two.
 func (l *lookup) searchEarlierSegments(offset protocol.Offset, visit func(earlier *survey, isFirst bool) bool) {

@@ -18,21 +18,21 @@ import (
 // Sample is a kind of MPEG-TS that encoders send. Unless its options differ, it has 8 s of H.264
 // with B-frames and a keyframe every 2 s, at 25 frames per second, and AAC.
 type Sample struct {
-	// Warning is part of the only warning that the publisher gets, if there is one.
-	Warning string
+	// Warnings holds a part of each warning that the publisher gets.
+	Warnings []string
 	// SegmentCount and Seconds are those of its HLS playlist.
 	SegmentCount int
 	Seconds      float64
 	// SplitIndex, if not 0, is the index of a segment that starts without a keyframe.
 	SplitIndex int
+	// HasProgramConfig is set if only the first AAC frame has the channel layout, which HLS does not repeat.
+	HasProgramConfig bool
 	// FilledTrack is "video" or "audio" if HLS adds frames to that track.
 	FilledTrack string
 	// PlaysInBrowser is false for what Chromium cannot decode.
 	PlaysInBrowser bool
 	// HasRecoveryPoints is set if only the first segment starts at an IDR frame, which Chromium needs to join.
 	HasRecoveryPoints bool
-	// SkippedSeconds is the audio before the first picture of the first segment, which hls.js skips.
-	SkippedSeconds float64
 
 	// options are those of ffmpeg. Each "|" starts another clip, whose bytes are appended.
 	options   string
@@ -58,11 +58,9 @@ func (s Sample) withSegments(count int, seconds float64) Sample {
 	return s
 }
 
-func (s Sample) withWarning(text string) Sample { s.Warning = text; return s }
+func (s Sample) withWarning(text string) Sample { s.Warnings = append(s.Warnings, text); return s }
 
 func (s Sample) withFiller(track string) Sample { s.FilledTrack = track; return s }
-
-func (s Sample) withSkippedAudio(seconds float64) Sample { s.SkippedSeconds = seconds; return s }
 
 func (s Sample) withRecoveryPoints() Sample {
 	s.HasRecoveryPoints = true
@@ -76,6 +74,11 @@ func (s Sample) withSplit(index int) Sample {
 
 func (s Sample) withLateTrack(track string) Sample {
 	return s.withFiller(track).withWarning("starts after the first HLS segment")
+}
+
+func (s Sample) withProgramConfig() Sample {
+	s.HasProgramConfig = true
+	return s.withWarning("such as 2.1")
 }
 
 func (s Sample) withoutBrowser() Sample { s.PlaysInBrowser = false; return s }
@@ -93,9 +96,11 @@ var Samples = map[string]Sample{
 	"slices":              newSample(bothOptions+"-slices 4", splitFrames),
 	"long-gop":            newSample(bothOptions+"-g 500 -t 24", nil).withSegments(2, 24).withWarning("no keyframe or recovery point for"),
 	"constant-mux-rate":   newSample(bothOptions+"-muxrate 1M", nil),
-	"h265-open-gop":       newSample(h265Options+aacOptions, nil).withoutBrowser(),
+	"h265-open-gop":       newSample(h265Options+aacOptions, nil).withWarning("H.265").withoutBrowser(),
 	"mpeg2-video":         newSample("-map 0 -c:v mpeg2video -g 50 "+aacOptions, setRandomAccess(false)).withWarning("MPEG-2 video").withoutBrowser(),
 	"mp2-audio":           newSample(h264Options+"-map 1 -c:a mp2", nil).withWarning("MP2").withoutBrowser(),
+	"aac-main":            newSample(bothOptions+"-profile:a aac_main", nil).withWarning("profile other than LC").withoutBrowser(),
+	"aac-program-config":  newSample(bothOptions+"-ch_layout 2.1", nil).withProgramConfig().withoutBrowser(),
 	"two-audio-tracks":    newSample(bothOptions+"-map 1", nil),
 	"two-programs":        newSample(bothOptions+"-map 0 -map 1 -program st=0:st=1 -program st=2:st=3", nil).withWarning("2 programs"),
 	"network-table":       newSample(bothOptions+"-mpegts_flags nit", nil),
@@ -112,11 +117,11 @@ var Samples = map[string]Sample{
 		return slices.Insert(data, 200*mpegts.PacketBytes, make([]byte, 50)...)
 	}),
 
-	"start-in-gop":        newSample(bothOptions, deleteUnits(func(u unit) bool { return u.seconds < 1 })).withSegments(3, 7).withSkippedAudio(1),
+	"start-in-gop":        newSample(bothOptions, deleteUnits(func(u unit) bool { return u.seconds < 1 })).withSegments(3, 7),
 	"tables-after-frames": newSample(bothOptions, deleteUnits(func(u unit) bool { return u.header == nil && u.seconds < 3 })).withSegments(3, 8),
 	"tables-once":         newSample(bothOptions, deleteUnits(func(u unit) bool { return u.header == nil && u.seconds > 0 })),
 	"h264-sets-once":      newSample(bothOptions, deleteRepeatedParameterSets(mpegts.H264)).withWarning("do not repeat"),
-	"h265-sets-once":      newSample(h265Options+aacOptions, deleteRepeatedParameterSets(mpegts.H265)).withWarning("do not repeat").withoutBrowser(),
+	"h265-sets-once":      newSample(h265Options+aacOptions, deleteRepeatedParameterSets(mpegts.H265)).withWarning("H.265").withWarning("do not repeat").withoutBrowser(),
 	"new-pps-once":        newSample(h264Options+firstHalf+h264Options+"-crf 35"+secondHalf, deleteRepeatedParameterSets(mpegts.H264)).withWarning("do not repeat"),
 	"sets-in-own-pes":     newSample(bothOptions, separateParameterSets),
 	"two-frames-per-pes":  newSample(bothOptions+"-bf 0", joinFramePairs),
@@ -133,7 +138,7 @@ var Samples = map[string]Sample{
 	"video-ends-early":      newSample(bothOptions, deleteInterval(videoPID, 4, 9)).withSegments(2, 8),
 	"audio-pauses":          newSample(bothOptions, deleteInterval(audioPID, 1, 7)).withFiller("audio"),
 	"late-declared-audio":   newSample(bothOptions+"-ac 6", deleteInterval(audioPID, -1, 5)).withLateTrack("audio"),
-	"late-declared-video":   newSample(bothOptions, deleteInterval(videoPID, -1, 4)).withSegments(2, 8).withSkippedAudio(4),
+	"late-declared-video":   newSample(bothOptions, deleteInterval(videoPID, -1, 4)).withSegments(2, 8),
 	"late-undeclared-audio": newSample(h264Options+firstHalf+bothOptions+"-ac 2 -tables_version 1"+secondHalf, nil).withLateTrack("audio"),
 	"late-undeclared-video": newSample(aacOptions+"-streamid 0:257 -pes_payload_size 0"+firstHalf+bothOptions+"-tables_version 1"+secondHalf, nil).withSegments(7, 8).withLateTrack("video"),
 	"late-video-in-gop":     newSample(aacOptions+"-streamid 0:257 -pes_payload_size 0"+firstHalf+bothOptions+"-tables_version 1"+secondHalf+" -t 6", deleteInterval(videoPID, 0, 4.2)).withSegments(7, 10).withLateTrack("video"),

@@ -21,6 +21,11 @@ func ParseAudioFormat(data []byte) AudioFormat {
 // HasSameRate reports whether both formats have the same profile and sample rate.
 func (f AudioFormat) HasSameRate(other AudioFormat) bool { return f[0]>>2 == other[0]>>2 }
 
+// IsWidelySupported reports whether the format is AAC-LC with a standard channel configuration.
+func (f AudioFormat) IsWidelySupported() bool {
+	return mpeg4audio.ObjectType(f[0]>>6+1) == mpeg4audio.ObjectTypeAACLC && f[0]&1|f[1] != 0
+}
+
 // The syntactic elements of a raw_data_block (ISO/IEC 14496-3).
 const singleChannelElement, channelPairElement, lowFrequencyElement, endElement = 0, 1, 3, 7
 

@@ -45,14 +45,14 @@ func (c *Clock) Advance(pid uint16, decodeTicks int64) (ticks, shift int64) {
 	if index < 0 {
 		latest := c.GetLatestTicks()
 		ticks = c.findTime(decodeTicks, latest-maxStepTicks, latest, false)
-		c.tracks = append(c.tracks, trackClock{pid: pid, ticks: ticks, shift: wrapTicks(ticks - decodeTicks)})
-		return ticks, wrapTicks(ticks - decodeTicks)
+		c.tracks = append(c.tracks, trackClock{pid: pid, ticks: ticks, shift: WrapTicks(ticks - decodeTicks)})
+		return ticks, WrapTicks(ticks - decodeTicks)
 	}
 	track := &c.tracks[index]
 	// The lower bound ignores the last step, which may have led to an outlier.
 	step := max(track.step, 0)
 	ticks = c.findTime(decodeTicks, track.ticks-step-maxReorderTicks, track.ticks+min(step, maxReorderTicks), len(c.tracks) == 1)
-	track.ticks, track.step, track.shift = ticks, ticks-track.ticks, wrapTicks(ticks-decodeTicks)
+	track.ticks, track.step, track.shift = ticks, ticks-track.ticks, WrapTicks(ticks-decodeTicks)
 	return ticks, track.shift
 }
 
@@ -63,7 +63,7 @@ func (c *Clock) findTime(decodeTicks, earliest, expected int64, isOnlyTrack bool
 		latest += MaxPauseTicks - maxStepTicks
 	}
 	tryShift := func(shift int64) {
-		distance := wrapTicks(decodeTicks + shift - expected)
+		distance := WrapTicks(decodeTicks + shift - expected)
 		if ticks := expected + distance; ticks >= earliest && ticks <= latest && (!isFound || max(distance, -distance) < max(best-expected, expected-best)) {
 			best, isFound = ticks, true
 		}
@@ -75,8 +75,8 @@ func (c *Clock) findTime(decodeTicks, earliest, expected int64, isOnlyTrack bool
 	return best
 }
 
-// wrapTicks returns the value nearest to 0 that equals difference modulo the range of a timestamp.
-func wrapTicks(difference int64) int64 {
+// WrapTicks returns the value nearest to 0 that equals difference modulo the range of a timestamp.
+func WrapTicks(difference int64) int64 {
 	const unusedBits = 64 - TimestampBits
 	return difference << unusedBits >> unusedBits
 }

@@ -39,6 +39,14 @@ func (f Frame) Clone() Frame {
 	return f
 }
 
+// ShiftTimestamps returns a copy that is decoded and presented ticks later.
+func (f Frame) ShiftTimestamps(ticks int64) Frame {
+	f = f.Clone()
+	f.DecodeTicks += ticks
+	f.pesHeader.ShiftTimestamps(ticks)
+	return f
+}
+
 // EncodePreviousEnd returns packets that continue the previous PES packet with the bytes before the frame.
 func (f Frame) EncodePreviousEnd() []byte {
 	run := f.getPreviousEnd()
