@@ -1,7 +1,6 @@
 package client
 
 import (
-	"bufio"
 	"cmp"
 	"context"
 	"crypto/tls"
@@ -131,24 +130,6 @@ func (c *connector) listEndpoints(ctx context.Context) ([]Endpoint, error) {
 
 func findServer(endpoints []Endpoint, serverURL string) int {
 	return slices.IndexFunc(endpoints, func(listed Endpoint) bool { return listed.URL == serverURL })
-}
-
-// dialEndpoint may run concurrently with other dials of the same race.
-func (c *connector) dialEndpoint(ctx context.Context, endpoint Endpoint) (*link, error) {
-	server, err := parseServerURL(endpoint.URL)
-	if err != nil {
-		return nil, err
-	}
-	startedAt := time.Now()
-	conn, err := c.config.Dial(ctx, "tcp", cmp.Or(endpoint.Address, getAddress(server)))
-	if err != nil {
-		return nil, err
-	}
-	transport := &monitoredConn{Conn: conn}
-	return &link{
-		endpoint: endpoint, server: server, token: c.token, roundTrip: time.Since(startedAt),
-		transport: transport, conn: transport, reader: bufio.NewReaderSize(transport, responseBufferBytes),
-	}, nil
 }
 
 func getAddress(server *url.URL) string { return net.JoinHostPort(server.Hostname(), getPort(server)) }

@@ -105,6 +105,7 @@ type writeMark struct {
 // from the committed offset after each reconnect. It is safe for concurrent use.
 type Publisher struct {
 	stream    string
+	config    Config
 	options   PublisherOptions
 	connector *connector // Belongs to maintainConnection.
 	store     chunkStore
@@ -138,7 +139,7 @@ type Publisher struct {
 	stalledSince time.Time
 	// progressed is closed at the next ack or sync. It is nil while nobody waits.
 	progressed chan struct{}
-	current    *connection
+	current    *attempt
 }
 
 // NewPublisher starts a session that appends to stream, and replaces its current publisher if it
@@ -158,7 +159,7 @@ func newPublisher(config Config, stream string, options PublisherOptions, files 
 	if err != nil {
 		return nil, err
 	}
-	p := &Publisher{stream: stream, options: options, connector: connector, writeSlot: make(chan struct{}, 1), stalledSince: time.Now()}
+	p := &Publisher{stream: stream, config: connector.config, options: options, connector: connector, writeSlot: make(chan struct{}, 1), stalledSince: time.Now()}
 	if err := p.openStore(files); err != nil {
 		return nil, err
 	}

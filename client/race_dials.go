@@ -134,7 +134,7 @@ func (r *race) startDial(ctx context.Context, dialed *candidate) {
 	dialCtx, cancelDial := context.WithCancel(ctx)
 	dialed.cancelDial = cancelDial
 	r.workers.Go(func() {
-		link, err := r.connector.dialEndpoint(dialCtx, r.endpoints[dialed.index])
+		link, err := dialLink(dialCtx, r.connector.config, r.endpoints[dialed.index], r.connector.token, anyPath)
 		select {
 		case r.transitions <- transition{dialed, link, err, time.Now()}:
 		case <-ctx.Done():

@@ -11,7 +11,7 @@ var errDrained = protocol.Errorf(protocol.CodeDraining, "the node asked its publ
 
 // maintainConnection returns the error that stops the Publisher.
 func (p *Publisher) maintainConnection() error {
-	var draining *connection
+	var draining *attempt
 	for {
 		next, err := p.openConnection()
 		if draining != nil {
@@ -22,11 +22,10 @@ func (p *Publisher) maintainConnection() error {
 		}
 		var failed *link
 		if err == nil {
-			if err = p.serveConnection(next); err == nil {
-				draining = next
+			if draining, err = p.serveLink(next); err == nil {
 				continue
 			}
-			failed = next.link
+			failed = next
 		}
 		if err := p.handleFailure(failed, err); err != nil {
 			return err
@@ -34,11 +33,11 @@ func (p *Publisher) maintainConnection() error {
 	}
 }
 
-func (p *Publisher) openConnection() (*connection, error) {
+func (p *Publisher) openConnection() (*link, error) {
 	if p.options.OnAttempt != nil {
 		p.options.OnAttempt()
 	}
-	winner, err := p.connector.openLink(p.ctx, func(ctx context.Context, link *link, isExclusive bool) (err error) {
+	return p.connector.openLink(p.ctx, func(ctx context.Context, link *link, isExclusive bool) (err error) {
 		if !isExclusive || p.options.DisableHelloPipelining {
 			return upgradeLink(ctx, link, p.stream, nil)
 		}
@@ -47,10 +46,6 @@ func (p *Publisher) openConnection() (*connection, error) {
 		}
 		return upgradeLink(ctx, link, p.stream, &link.hello.Hello)
 	})
-	if err != nil {
-		return nil, err
-	}
-	return newConnection(p, winner), nil
 }
 
 type sentHello struct {
@@ -76,15 +71,33 @@ func (p *Publisher) createHelloLocked() (*sentHello, error) {
 	return &sentHello{hello, p.hasConnected() && !p.isSessionUnused() && !p.options.DisableEarlyData}, p.saveSession()
 }
 
-// serveConnection returns the error that ended c, or nil if c still runs on a draining node.
-func (p *Publisher) serveConnection(c *connection) error {
-	c.start()
+// serveLink returns the error that ended the attempt, or the attempt if it still runs on a draining node.
+func (p *Publisher) serveLink(first *link) (*attempt, error) {
+	drainRequests := make(chan []string, 1)
+	var alternatives []string
+	var failover string
+	first.transport.startMonitor(&p.connector.timeout)
+	c := p.startAttempt([]*link{first}, func(frame protocol.Frame) {
+		switch frame := frame.(type) {
+		case *protocol.Session:
+			failover = frame.Failover
+		case *protocol.Resume:
+			failover = frame.Failover
+		case *protocol.Refuse:
+			alternatives = frame.Alternatives
+		case *protocol.Drain:
+			select {
+			case drainRequests <- frame.Alternatives:
+			default:
+			}
+		}
+	})
 	select {
-	case alternatives := <-c.drainRequests:
+	case alternatives := <-drainRequests:
 		p.connector.recordSuccess()
 		p.connector.recordAlternatives(c.link, alternatives)
 		p.connector.refusedAt[c.link.endpoint] = time.Now()
-		return nil
+		return c, nil
 	case <-c.ctx.Done():
 	}
 	err := context.Cause(c.ctx)
@@ -92,9 +105,9 @@ func (p *Publisher) serveConnection(c *connection) error {
 	if c.hasProgressed {
 		p.connector.recordSuccess()
 	}
-	p.connector.recordAlternatives(c.link, c.alternatives)
-	p.connector.recordFailover(c.link, c.failover)
-	return err
+	p.connector.recordAlternatives(c.link, alternatives)
+	p.connector.recordFailover(c.link, failover)
+	return nil, err
 }
 
 // handleFailure returns nil when it is time for the next round of attempts.

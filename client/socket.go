@@ -27,10 +27,20 @@ var (
 type socket struct {
 	conn   *websocket.Conn
 	stream *upgradedStream
+	// isV2 says that the node has selected protocol.SubprotocolV2.
+	isV2 bool
+	// peeked is the result of the next receiveFrame, if peekFrame has started to read it.
+	peeked *peekedFrame
+}
+
+type peekedFrame struct {
+	ready chan struct{}
+	frame protocol.Frame
+	err   error
 }
 
 // upgradeLink sets link.socket. The request carries hello unless it is nil.
-func upgradeLink(ctx context.Context, link *link, stream string, hello *protocol.Hello) error {
+func upgradeLink(ctx context.Context, link *link, stream string, hello protocol.Frame) error {
 	path := "/v1/streams/" + stream + "/publish"
 	if hello != nil {
 		body, err := json.Marshal(hello)
@@ -42,7 +52,7 @@ func upgradeLink(ctx context.Context, link *link, stream string, hello *protocol
 	upgraded := &upgradedStream{link: link}
 	conn, _, err := websocket.Dial(ctx, link.formatURL(path), &websocket.DialOptions{ //nolint:bodyclose // The body is the link.
 		HTTPClient:   &http.Client{Transport: upgraded},
-		Subprotocols: []string{protocol.Subprotocol},
+		Subprotocols: []string{protocol.SubprotocolV2, protocol.Subprotocol},
 	})
 	if upgraded.requestError != nil {
 		return upgraded.requestError // Unlike err, it does not quote the URL with the resume token.
@@ -50,8 +60,8 @@ func upgradeLink(ctx context.Context, link *link, stream string, hello *protocol
 	if err != nil {
 		return err
 	}
-	link.socket = &socket{conn, upgraded}
-	if conn.Subprotocol() != protocol.Subprotocol {
+	link.socket = &socket{conn: conn, stream: upgraded, isV2: conn.Subprotocol() == protocol.SubprotocolV2}
+	if !link.socket.isV2 && conn.Subprotocol() != protocol.Subprotocol {
 		return fmt.Errorf("upgrade selected subprotocol %q, expected %q", conn.Subprotocol(), protocol.Subprotocol)
 	}
 	return nil
@@ -64,7 +74,31 @@ func (s *socket) sendFrame(frame protocol.Frame) error {
 	return s.stream.coalesceWrites(func() error { return s.conn.Write(context.Background(), websocket.MessageBinary, *message) })
 }
 
+// peekFrame returns a channel that is closed once receiveFrame would not block. A caller that stops
+// waiting may pass the socket to another receiver. The read ends when the link is closed.
+func (s *socket) peekFrame() <-chan struct{} {
+	if s.peeked == nil {
+		peeked := &peekedFrame{ready: make(chan struct{})}
+		s.peeked = peeked
+		go func() {
+			defer close(peeked.ready)
+			peeked.frame, peeked.err = s.readFrame()
+		}()
+	}
+	return s.peeked.ready
+}
+
 func (s *socket) receiveFrame() (protocol.Frame, error) {
+	peeked := s.peeked
+	if peeked == nil {
+		return s.readFrame()
+	}
+	<-peeked.ready
+	s.peeked = nil
+	return peeked.frame, peeked.err
+}
+
+func (s *socket) readFrame() (protocol.Frame, error) {
 	_, message, err := s.conn.Reader(context.Background())
 	if err != nil {
 		return nil, err

@@ -11,6 +11,8 @@ import (
 const (
 	// Subprotocol is the WebSocket subprotocol that names version 1 of the ingest protocol.
 	Subprotocol = "baton.v1"
+	// SubprotocolV2 names version 2, which adds standbys and several connections per attempt.
+	SubprotocolV2 = "baton.v2"
 	// HelloParameter is the query parameter of the upgrade request that may carry the JSON body
 	// of the first Hello, which saves one round trip.
 	HelloParameter = "hello"

@@ -8,6 +8,7 @@ import (
 	"net"
 	"net/http"
 	"os"
+	"slices"
 	"strings"
 	"time"
 
@@ -26,6 +27,9 @@ const helloTimeout = 10 * time.Second
 // pollingDelay is the age from which a connection is read once per commit interval. By then its
 // takeover and the upload of its backlog have normally finished.
 const pollingDelay = time.Second
+
+// subprotocols is in order of preference.
+var subprotocols = []string{protocol.SubprotocolV2, protocol.Subprotocol}
 
 var (
 	errHelloTimeout = protocol.Errorf(protocol.CodeTimeout, "no Hello with a resume token arrived within %v", helloTimeout)
@@ -58,15 +62,15 @@ func (s *Server) handlePublish(w http.ResponseWriter, r *http.Request) {
 	}
 	hijacker := &encoderHijacker{ResponseWriter: w}
 	// Any origin may connect, for the reason given at allowAnyOrigin.
-	socket, err := websocket.Accept(hijacker, r, &websocket.AcceptOptions{Subprotocols: []string{protocol.Subprotocol}, InsecureSkipVerify: true})
+	socket, err := websocket.Accept(hijacker, r, &websocket.AcceptOptions{Subprotocols: subprotocols, InsecureSkipVerify: true})
 	if err != nil {
 		return // Accept has replied.
 	}
 	socket.SetReadLimit(-1) // protocol.ReadFrame has a limit for each frame type.
-	sender := &frameSender{server: s, stream: stream, socket: socket, conn: &hijacker.conn}
+	sender := &frameSender{server: s, stream: stream, socket: socket, conn: &hijacker.conn, isV2: socket.Subprotocol() == protocol.SubprotocolV2}
 	connection := s.Publisher.Open(sender.sendStatus)
 	if refusal == nil {
-		receiver := frameReceiver{server: s, stream: stream, socket: socket, conn: hijacker.conn.Conn, connection: connection}
+		receiver := frameReceiver{server: s, stream: stream, socket: socket, conn: hijacker.conn.Conn, connection: connection, isV2: sender.isV2}
 		refusal = receiver.receiveFrames(r.Context(), claims, hello)
 	}
 	connection.Close(refusal)
@@ -78,7 +82,7 @@ func (s *Server) handlePublish(w http.ResponseWriter, r *http.Request) {
 
 func offersSubprotocol(r *http.Request) bool {
 	for offer := range strings.SplitSeq(strings.Join(r.Header.Values("Sec-WebSocket-Protocol"), ","), ",") {
-		if strings.TrimSpace(offer) == protocol.Subprotocol {
+		if slices.Contains(subprotocols, strings.TrimSpace(offer)) {
 			return true
 		}
 	}
@@ -92,6 +96,7 @@ type frameReceiver struct {
 	socket     *websocket.Conn
 	conn       net.Conn
 	connection *publish.Connection
+	isV2       bool
 
 	// buffer belongs to the chunk that receiveFrame is processing.
 	buffer       *publish.Buffer
@@ -214,9 +219,14 @@ func (r *frameReceiver) applyHello(ctx context.Context, hello *ingest.Hello) err
 		_, _, err := r.connection.CreateSession(ctx, r.stream)
 		return err
 	}
+	r.markStarted()
+	return r.connection.Start(*hello)
+}
+
+// markStarted records that the connection belongs to an attempt.
+func (r *frameReceiver) markStarted() {
 	r.helloTimer.Stop()
 	r.isStarted = true
-	return r.connection.Start(*hello)
 }
 
 func (r *frameReceiver) admitChunk(header protocol.ChunkHeader) (err error) {

@@ -21,6 +21,7 @@ type frameSender struct {
 	stream string
 	socket *websocket.Conn
 	conn   *encoderConn
+	isV2   bool
 
 	sent        publish.Status
 	tokenSentAt time.Time

@@ -13,22 +13,20 @@ const tokenPollInterval = time.Second
 
 var errSessionFinished = protocol.Errorf(protocol.CodeLeaseLost, "the spooled session had already ended; starting a new session")
 
-// connection runs the ingest protocol on one link, with a sending and a receiving goroutine.
-// A Publisher runs one connection at a time.
-type connection struct {
+// attempt runs the ingest protocol with one node, from a Hello on. A Publisher runs one at a time.
+type attempt struct {
 	publisher *Publisher
 	link      *link
 
-	ctx           context.Context
-	fail          context.CancelCauseFunc
-	workers       sync.WaitGroup
-	wakeups       chan struct{}
-	drainRequests chan []string
+	ctx     context.Context
+	fail    context.CancelCauseFunc
+	workers sync.WaitGroup
+	wakeups chan struct{}
+	// onNotice gets the frames that concern the choice of a node. It must not block.
+	onNotice func(protocol.Frame)
 
 	// The receiver writes these. Others read them after close.
 	hasProgressed bool
-	alternatives  []string
-	failover      string
 
 	// The publisher's mutex guards the rest.
 	hello        *sentHello // The last one sent, or nil if one is due.
@@ -36,16 +34,16 @@ type connection struct {
 	isEndSent    bool
 	sentPosition position
 	pendingToken string
+	lastHeardAt  time.Time
 }
 
-func newConnection(publisher *Publisher, link *link) *connection {
-	c := &connection{publisher: publisher, link: link, hello: link.hello, wakeups: make(chan struct{}, 1), drainRequests: make(chan []string, 1)}
-	c.ctx, c.fail = context.WithCancelCause(publisher.ctx)
-	return c
-}
-
-func (c *connection) start() {
-	p := c.publisher
+// startAttempt takes over links, which are upgraded and lead to one node. The first carries Hello.
+func (p *Publisher) startAttempt(links []*link, onNotice func(protocol.Frame)) *attempt {
+	c := &attempt{publisher: p, link: links[0], hello: links[0].hello, wakeups: make(chan struct{}, 1), onNotice: onNotice, lastHeardAt: time.Now()}
+	c.ctx, c.fail = context.WithCancelCause(p.ctx)
+	for _, unused := range links[1:] {
+		unused.close()
+	}
 	p.mutex.Lock()
 	p.current = c
 	p.uplink.discardSample()
@@ -53,28 +51,35 @@ func (c *connection) start() {
 	if p.options.OnConnect != nil {
 		p.options.OnConnect(c.link.endpoint)
 	}
-	c.link.transport.startMonitor(&p.connector.timeout)
 	c.workers.Go(c.sendFrames)
 	c.workers.Go(func() { c.fail(c.link.explainError(c.receiveFrames())) })
-	if p.connector.config.GetToken != nil {
+	if p.config.GetToken != nil {
 		c.workers.Go(c.pollToken)
 	}
+	return c
 }
 
-func (c *connection) close(cause error) {
+// getLastHeardAt returns the time of the node's last frame, or that of the start.
+func (c *attempt) getLastHeardAt() time.Time {
+	c.publisher.mutex.Lock()
+	defer c.publisher.mutex.Unlock()
+	return c.lastHeardAt
+}
+
+func (c *attempt) close(cause error) {
 	c.fail(cause)
 	c.link.close()
 	c.workers.Wait()
 }
 
-func (c *connection) wakeSender() {
+func (c *attempt) wakeSender() {
 	select {
 	case c.wakeups <- struct{}{}:
 	default:
 	}
 }
 
-func (c *connection) pollToken() {
+func (c *attempt) pollToken() {
 	p := c.publisher
 	for current := c.link.token; ; {
 		select {
@@ -83,7 +88,7 @@ func (c *connection) pollToken() {
 			return
 		}
 		// After an error the current token stays in use, and the node reports its expiry.
-		if token, err := p.connector.config.GetToken(c.ctx); err == nil && token != current {
+		if token, err := p.config.GetToken(c.ctx); err == nil && token != current {
 			current = token
 			p.mutex.Lock()
 			c.pendingToken = token
@@ -95,7 +100,7 @@ func (c *connection) pollToken() {
 
 // sendFrames does not report a failed write. The receiver fails too, after it has read the node's
 // Refuse if there is one.
-func (c *connection) sendFrames() {
+func (c *attempt) sendFrames() {
 	ticker := time.NewTicker(protocol.EncoderHeartbeatInterval / 2)
 	defer ticker.Stop()
 	for hasSent := false; c.ctx.Err() == nil; {
@@ -129,7 +134,7 @@ func (c *connection) sendFrames() {
 }
 
 // takeNextFrame returns nil if nothing may be sent now.
-func (c *connection) takeNextFrame() (frame protocol.Frame, err error) {
+func (c *attempt) takeNextFrame() (frame protocol.Frame, err error) {
 	p := c.publisher
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
@@ -155,7 +160,7 @@ func (c *connection) takeNextFrame() (frame protocol.Frame, err error) {
 	}
 }
 
-func (c *connection) takeNextChunk() (protocol.Frame, error) {
+func (c *attempt) takeNextChunk() (protocol.Frame, error) {
 	session := &c.publisher.session
 	chunk, err := c.publisher.store.readChunk(c.sentPosition)
 	if errors.Is(err, ErrSpoolDamaged) && (!c.isResumed || c.sentPosition > session.AckedPosition) {
@@ -173,7 +178,7 @@ func (c *connection) takeNextChunk() (protocol.Frame, error) {
 	return &chunk, nil
 }
 
-func (c *connection) receiveFrames() error {
+func (c *attempt) receiveFrames() error {
 	for {
 		frame, err := c.link.socket.receiveFrame()
 		if err == nil {
@@ -188,53 +193,53 @@ func (c *connection) receiveFrames() error {
 
 // allowForQueueDelay extends the wait for the next frame. The node's TCP may hold that frame until
 // the last one is acknowledged, and the acknowledgement queues behind the chunks in flight.
-func (c *connection) allowForQueueDelay() {
+func (c *attempt) allowForQueueDelay() {
 	p := c.publisher
 	p.mutex.Lock()
+	c.lastHeardAt = time.Now()
 	delay := p.uplink.estimateQueueDelay(p.session.AckedPosition, c.sentPosition)
 	p.mutex.Unlock()
 	c.link.transport.setMinTimeout(2*protocol.NodeHeartbeatInterval + delay)
 }
 
-func (c *connection) handleFrame(frame protocol.Frame) error {
+func (c *attempt) handleFrame(frame protocol.Frame) error {
 	switch frame := frame.(type) {
 	case *protocol.Heartbeat:
 		return nil
 	case *protocol.Session:
 		c.handleSession(frame)
+		c.onNotice(frame)
 		return nil
 	case *protocol.Resume:
+		defer c.onNotice(frame)
 		return c.handleResume(frame)
 	case *protocol.Ack:
 		return c.handleAck(frame.CommittedOffset)
 	case *protocol.Ended:
 		return c.handleEnded(frame)
-	case *protocol.Drain:
-		select {
-		case c.drainRequests <- frame.Alternatives:
-		default:
-		}
-		return nil
 	case *protocol.Refuse:
-		c.alternatives = frame.Alternatives
+		c.onNotice(frame)
 		return &frame.Error
-	default:
+	case *protocol.Hello, *protocol.Chunk, *protocol.End, *protocol.Authorize:
 		return protocol.Errorf(protocol.CodeMalformedFrame, "a node must not send a frame of type %T", frame)
+	default:
+		c.onNotice(frame)
+		return nil
 	}
 }
 
-func (c *connection) handleSession(session *protocol.Session) {
+func (c *attempt) handleSession(session *protocol.Session) {
 	p := c.publisher
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	p.session.ResumeToken, c.failover = session.ResumeToken, session.Failover
+	p.session.ResumeToken = session.ResumeToken
 	if c.hello != nil && c.hello.ResumeToken == "" {
 		c.hello = nil
 		c.wakeSender()
 	}
 }
 
-func (c *connection) handleResume(resume *protocol.Resume) error {
+func (c *attempt) handleResume(resume *protocol.Resume) error {
 	event, err := c.applyResume(resume)
 	if err != nil {
 		return err
@@ -252,7 +257,7 @@ func (c *connection) handleResume(resume *protocol.Resume) error {
 	return nil
 }
 
-func (c *connection) applyResume(resume *protocol.Resume) (ResumeEvent, error) {
+func (c *attempt) applyResume(resume *protocol.Resume) (ResumeEvent, error) {
 	p := c.publisher
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
@@ -262,7 +267,7 @@ func (c *connection) applyResume(resume *protocol.Resume) (ResumeEvent, error) {
 	if err := p.checkRecoveredEnd(resume.CommittedOffset); err != nil {
 		return ResumeEvent{}, err
 	}
-	p.session.ResumeToken, p.isSpooledSessionIdle, c.failover = resume.ResumeToken, false, resume.Failover
+	p.session.ResumeToken, p.isSpooledSessionIdle = resume.ResumeToken, false
 	if !p.session.HasResumed {
 		p.session.HasResumed, p.session.AckedOffset = true, resume.CommittedOffset
 		if err := p.saveSession(); err != nil {
@@ -277,7 +282,7 @@ func (c *connection) applyResume(resume *protocol.Resume) (ResumeEvent, error) {
 }
 
 // handleAck calls OnAck before it releases Flush and End, so their callers have seen every ack.
-func (c *connection) handleAck(committed protocol.Offset) error {
+func (c *attempt) handleAck(committed protocol.Offset) error {
 	p := c.publisher
 	p.mutex.Lock()
 	isConnected, isDuplicate, err := p.status.IsConnected, committed == p.session.AckedOffset, p.checkAck(committed)
@@ -299,7 +304,7 @@ func (c *connection) handleAck(committed protocol.Offset) error {
 	return nil
 }
 
-func (c *connection) handleEnded(ended *protocol.Ended) error {
+func (c *attempt) handleEnded(ended *protocol.Ended) error {
 	if err := c.handleAck(ended.EndOffset); err != nil {
 		return err
 	}

@@ -1,0 +1,51 @@
+package client
+
+import (
+	"bufio"
+	"cmp"
+	"context"
+	"time"
+
+	"github.com/covey-live/baton/protocol"
+)
+
+// anyPath lets dialLink use the network interface that connects first.
+const anyPath = -1
+
+// dialLink opens a TCP connection. config must have its defaults set.
+func dialLink(ctx context.Context, config Config, endpoint Endpoint, token string, pathIndex int) (*link, error) {
+	server, err := parseServerURL(endpoint.URL)
+	if err != nil {
+		return nil, err
+	}
+	startedAt := time.Now()
+	conn, err := config.Dial(ctx, "tcp", cmp.Or(endpoint.Address, getAddress(server)))
+	if err != nil {
+		return nil, err
+	}
+	transport := &monitoredConn{Conn: conn}
+	return &link{
+		endpoint: endpoint, server: server, token: token, roundTrip: time.Since(startedAt), pathIndex: max(pathIndex, 0),
+		transport: transport, conn: transport, reader: bufio.NewReaderSize(transport, responseBufferBytes),
+	}, nil
+}
+
+// dialSocket opens an upgraded link. The request carries first, a Hello or a Join, unless it is nil.
+func dialSocket(ctx context.Context, config Config, endpoint Endpoint, token string, pathIndex int, stream string, first protocol.Frame) (*link, error) {
+	link, err := dialLink(ctx, config, endpoint, token, pathIndex)
+	if err != nil {
+		return nil, err
+	}
+	defer link.closeOnCancel(ctx)()
+	if link.server.Scheme == "https" {
+		err = link.startTLS(ctx, config.TLS)
+	}
+	if err == nil {
+		err = upgradeLink(ctx, link, stream, first)
+	}
+	if err != nil {
+		defer link.close()
+		return nil, link.explainError(err)
+	}
+	return link, nil
+}
