@@ -207,10 +207,10 @@ func TestLateFirstResumeDoesNotAffectTheNextHello(t *testing.T) {
 	publisher := &Publisher{ctx: t.Context(), store: &memoryStore{}, session: sessionState{ResumeToken: "new"}, writeSlot: make(chan struct{}, 1)}
 	publisher.options.MaxBufferBytes = DefaultMaxBufferBytes
 	writeText(t, publisher, "a")
-	openConnection := func() *connection {
+	openConnection := func() *attempt {
 		hello, err := publisher.createHello()
 		require.NoError(t, err)
-		return newConnection(publisher, &link{hello: hello})
+		return &attempt{publisher: publisher, link: &link{}, hello: hello}
 	}
 	draining, next := openConnection(), openConnection()
 	event, err := draining.applyResume(&protocol.Resume{ResumeToken: "resumed"})
