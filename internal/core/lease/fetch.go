@@ -15,6 +15,8 @@ const (
 	maxPageRanges  = maxPageEntries
 	// maxPageBytes is exceeded by at most one entry per range.
 	maxPageBytes = 256 << 10
+	// maxFetchShardCount gives a node that lacks all 256 shards four pages in flight per peer.
+	maxFetchShardCount = 64
 	// The timeout of a page doubles from minPageTimeout to maxPageTimeout, which allows 0.5 Mbps.
 	minPageTimeout = 500 * time.Millisecond
 	maxPageTimeout = 4 * time.Second
@@ -25,10 +27,12 @@ const (
 // page of ranges per level. Registers only rise in the merge order, so the result includes the
 // peer's state at the time of its reports.
 type fetch struct {
-	peer    env.Sender
-	targets []fetchTarget
-	pending []keyRange
-	timeout time.Duration
+	peer                env.Sender
+	targets             []fetchTarget
+	pending             []keyRange
+	timeout, lastPageAt time.Duration
+	// hasLargeShards enables bulk copies.
+	hasLargeShards bool
 }
 
 type fetchTarget struct {
@@ -38,6 +42,12 @@ type fetchTarget struct {
 
 func (t fetchTarget) isObsolete() bool {
 	return t.source.transfer.isDone || t.source.report != t.report
+}
+
+func (s *Service) startFetches(node topology.NodeID, sources []*source) {
+	for batch := range slices.Chunk(sources, maxFetchShardCount) {
+		s.startFetch(node, batch)
+	}
 }
 
 func (s *Service) startFetch(node topology.NodeID, batch []*source) {
@@ -60,9 +70,18 @@ func (s *Service) startFetch(node topology.NodeID, batch []*source) {
 
 func (s *Service) requestPage(f *fetch) {
 	if f.targets = slices.DeleteFunc(f.targets, fetchTarget.isObsolete); len(f.targets) == 0 || s.table.err != nil {
+		s.endBulkCopy(f)
 		return
 	}
-	rangeCount := min(len(f.pending), maxPageRanges)
+	rangeCount := s.selectRanges(f)
+	if len(f.pending) == 0 {
+		s.finishFetch(f, func(peer *source) { peer.isMerged = true })
+		return
+	}
+	if rangeCount == 0 {
+		s.env.AfterFunc(retransmitInterval/2, func() { s.requestPage(f) })
+		return
+	}
 	env.Call(s.env.Router, f.peer.Node, &pageRequest{Ranges: f.pending[:rangeCount]}, f.timeout, func(from env.Sender, page *pageReply, err error) {
 		switch {
 		case err != nil:
@@ -71,27 +90,41 @@ func (s *Service) requestPage(f *fetch) {
 		case from != f.peer || !s.checkMapVersion(from.Node, page.MapVersion):
 			// Another boot may have an older disk, and a later map may have deleted the shard.
 			s.finishFetch(f, func(peer *source) { peer.setReport(nil, 0) })
+		case !f.hasLargeShards && s.showsLargeMissingShard(page):
+			f.hasLargeShards = true
+			s.requestPage(f)
 		default:
+			if f.lastPageAt = s.env.Now(); f.pending[0].isBulk() && len(page.Entries) > 0 {
+				s.table.absentRange = s.table.findAbsentRange(string(page.Entries[0].Key), string(page.Entries[len(page.Entries)-1].Key))
+			}
 			err := s.mergePage(page, func() {
 				f.pending = slices.Concat(s.listChildRanges(page), page.Remaining, f.pending[rangeCount:])
-				s.continueFetch(f)
+				s.requestPage(f)
 			})
-			if err != nil {
+			if s.table.absentRange = (pathRange{}); err != nil {
 				s.table.scheduleRetry(func() { s.requestPage(f) })
 			}
 		}
 	})
 }
 
-func (s *Service) continueFetch(f *fetch) {
-	f.pending = slices.DeleteFunc(f.pending, func(pending keyRange) bool {
-		return s.table.hasDigest(formatParentKey(string(pending.Prefix)), pending.Digest)
-	})
-	if len(f.pending) > 0 {
-		s.requestPage(f)
-		return
+// selectRanges moves the ranges of the next request to the front of f.pending, and returns their
+// number. It drops those that equal the local ones.
+func (s *Service) selectRanges(f *fetch) int {
+	if s.selectBulkRange(f) {
+		return 1
 	}
-	s.finishFetch(f, func(peer *source) { peer.isMerged = true })
+	var selected, postponed []keyRange
+	for _, pending := range f.pending {
+		switch shardIndex := pending.getShardIndex(); {
+		case len(selected) == maxPageRanges || s.isCopiedByOther(f, shardIndex):
+			postponed = append(postponed, pending)
+		case !s.table.hasDigest(formatParentKey(string(pending.Prefix)), pending.Digest):
+			selected = append(selected, pending)
+		}
+	}
+	f.pending = slices.Concat(selected, postponed)
+	return len(selected)
 }
 
 func (s *Service) finishFetch(f *fetch, update func(*source)) {

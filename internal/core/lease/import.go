@@ -19,5 +19,9 @@ func ImportRegisters(environment *env.Env, store env.RegisterStore, shardIndex i
 		changes[index] = registerChange{key: id.formatKey(shardIndex), next: register{Promised: stored.Promised, Revision: stored.Accepted, Value: encodeValue(value)}}
 	}
 	slices.SortFunc(changes, func(a, b registerChange) int { return cmp.Compare(a.key, b.key) })
-	return newTable(environment, store).writeRegisters(changes, func() {})
+	target := newTable(environment, store)
+	if len(changes) > 0 {
+		target.absentRange = target.findAbsentRange(changes[0].key, changes[len(changes)-1].key)
+	}
+	return target.writeRegisters(changes, func() {})
 }

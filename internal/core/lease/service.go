@@ -48,7 +48,9 @@ type Service struct {
 	localObservers []func(StoredRegister)
 
 	// transfers has at most three running entries per shard.
-	transfers           []*transfer
+	transfers []*transfer
+	// bulkCopies has the fetch that copies each shard in key order. Other fetches postpone that shard.
+	bulkCopies          map[int]*fetch
 	isTransferScheduled bool
 	transferTimer       env.Timer
 }
@@ -75,6 +77,7 @@ func NewService(environment *env.Env, store env.RegisterStore) (*Service, error)
 		lostNodes:     map[topology.NodeID]bool{},
 		leavingNodes:  map[topology.NodeID]bool{},
 		nextNoticeAt:  map[topology.NodeID]time.Duration{},
+		bulkCopies:    map[int]*fetch{},
 		rounds:        map[uint64]*round{},
 		slowRounds:    map[registerID]*round{},
 		shards:        make([]localShard, environment.Topology.Map().ShardCount),

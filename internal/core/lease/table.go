@@ -32,7 +32,9 @@ type table struct {
 	env   *env.Env
 	store env.RegisterStore
 	// cache is write-through, and also holds the absence of a key.
-	cache             *simplelru.LRU[string, []byte]
+	cache *simplelru.LRU[string, []byte]
+	// absentRange is set only during the reads of one merge.
+	absentRange       pathRange
 	pendingWriteCount int
 	err               error
 }
@@ -69,6 +71,9 @@ func (t *table) checkRead(err error) error {
 func (t *table) get(key string) ([]byte, error) {
 	if value, isCached := t.cache.Get(key); isCached {
 		return value, nil
+	}
+	if t.absentRange.contains(key) {
+		return nil, nil
 	}
 	value, err := t.store.Get(key)
 	if err == nil {
@@ -134,7 +139,7 @@ func (t *table) hasDigest(key string, digest []byte) bool {
 
 // write calls onSynced once entries and all earlier writes are synced, which may be at once.
 func (t *table) write(entries []env.KeyValue, onSynced func()) {
-	if t.err != nil {
+	if t.absentRange = (pathRange{}); t.err != nil {
 		return
 	}
 	if len(entries) == 0 && t.pendingWriteCount == 0 {

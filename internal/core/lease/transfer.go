@@ -107,7 +107,7 @@ func (s *Service) scheduleTransfers() {
 func (s *Service) driveTransfers() {
 	s.forEachPeerBatch(func(peer *source) bool {
 		return peer.hasReport() && !peer.isFetching && !peer.transfer.skipsRegisters
-	}, s.startFetch)
+	}, s.startFetches)
 	for index := 0; index < len(s.transfers) && s.table.err == nil; index++ { // advance may append a transfer.
 		if !s.transfers[index].isDone {
 			s.transfers[index].advance()

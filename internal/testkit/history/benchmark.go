@@ -95,8 +95,9 @@ func (b Benchmark) measureRestarts(ctx context.Context) error {
 		run  func() error
 	}{
 		{"idle", func() error { return nil }},
-		{"restart after SIGTERM", func() error { return errors.Join(node.Terminate(), node.Start()) }},
 		{"restart after SIGKILL", func() error { return errors.Join(node.Kill(), node.Start()) }},
+		{"restart after SIGTERM", func() error { return errors.Join(node.Terminate(), node.Start()) }},
+		{"idle, with all sweeps running", func() error { return nil }},
 	} {
 		before, start := b.sumUsage(), time.Now()
 		if err := errors.Join(phase.run(), node.WaitUntilReady(ctx)); err != nil {

@@ -106,7 +106,7 @@ func (s Streams) WriteStores(stores Stores) error {
 		}
 	}
 	for shardIndex, indexes := range indexesByShard {
-		for batch := range slices.Chunk(indexes, 2*maxPendingWrites) {
+		for batch := range slices.Chunk(indexes, 8*maxPendingWrites) {
 			if err := s.writeRegisters(stores, shardIndex, batch); err != nil {
 				return fmt.Errorf("write the registers of node %s: %w", stores.Env.Self, err)
 			}
