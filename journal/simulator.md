@@ -133,7 +133,7 @@ At 8fad149, 3 of 1,008,000 seeds failed. Each passes there with its fix, and its
 
 | Seed | Cause | Fix |
 |---|---|---|
-| 87671401053 (promise 1) | **A node was removed while the log could still need it.** A deletion reached a minority, and a handover copied it to the whole new group, under a higher promise. Every acceptor's census therefore found no segment. A proposer with that promise may still build on the earlier record, which lists the node. Asking every acceptor had been thought to rule this out ([membership.md](membership.md)). The regression test has such a record chosen after the removal. | The census first confirms every record or descriptor that has a higher promise. |
+| 87671401053 (promise 1) | **A node was removed while the log could still need it.** A deletion reached a minority, and a handover copied it to the whole new group, under a higher promise. Every acceptor's reference count therefore found no segment. A proposer with that promise may still build on the earlier record, which lists the node. Asking every acceptor had been thought to rule this out ([membership.md](membership.md)). The regression test has such a record chosen after the removal. | The reference count first confirms every record or descriptor that has a higher promise. |
 | 923726030801 (promise 5) | One of three sites had just died, and the new owner still suspected the only other node. It copied the tail to each of the dead site's two nodes in turn, with no third replica, and refused after 1.5 s. | A tail copy takes a suspect third replica in preference to none. |
 | 154676299372 (final read) | The check. The owner had dropped a third copy, and its own was then corrupted. The recovery phase took the open segment for complete, so the outage began while the only intact copy was in that site. No byte was lost. | Recovery also requires, within the same 40 s, that no replica of an open segment is 1 s behind. |
 

@@ -106,7 +106,7 @@ func (c *testCluster) getMap(id topology.NodeID) *topology.Map {
 	return c.GetNode(id).Env.Topology.Map()
 }
 
-// waitUntilBalanced reads only the map, because a survey would itself drive the prefetch.
+// waitUntilBalanced reads only the map, because a status poll would itself drive the prefetch.
 func (c *testCluster) waitUntilBalanced(via topology.NodeID) {
 	c.t.Helper()
 	var checked *topology.Map

@@ -32,10 +32,10 @@ type NodeProgress struct {
 	SegmentCount int `json:"segment_count,omitempty"`
 }
 
-// GetProgress surveys the acceptors. It needs no quorum, but fails on a node that reaches no other,
+// GetProgress polls the acceptors. It needs no quorum, but fails on a node that reaches no other,
 // such as a removed one, because its map may be outdated.
 func (s *Service) GetProgress(done func(Progress, error)) {
-	s.runSurvey(true, func(result *survey) {
+	s.pollStatus(true, func(result *statusPoll) {
 		if result.clusterMap != s.env.Topology.Map() { // Nodes with the later map did not reply.
 			s.GetProgress(done)
 			return
@@ -48,8 +48,8 @@ func (s *Service) GetProgress(done func(Progress, error)) {
 			MapVersion:        result.clusterMap.Version,
 			PendingShardCount: s.countPendingShards(result.clusterMap),
 			NeedsSite:         result.clusterMap.CountActiveSites() < topology.MinSiteCount,
-			HasSegmentCounts:  result.hasCompleteCensus(),
-			AwaitedNodes:      slices.Sorted(slices.Values(result.silentNodes)),
+			HasSegmentCounts:  result.hasAllSegmentCounts(),
+			AwaitedNodes:      slices.Sorted(slices.Values(result.unresponsiveNodes)),
 		}
 		shardCounts := countShardsByNode(result.clusterMap)
 		for _, node := range result.clusterMap.Nodes {

@@ -19,7 +19,7 @@ const (
 type reconciler struct {
 	stepDelay time.Duration
 	stepTimer env.Timer
-	// isStepRunning is set from a survey until its proposal, if any, has ended.
+	// isStepRunning is set from a status poll until its proposal, if any, has ended.
 	isStepRunning bool
 }
 
@@ -47,7 +47,7 @@ func (s *Service) runStep() {
 		return
 	}
 	s.isStepRunning = true
-	s.runSurvey(awaitsRemoval, func(result *survey) {
+	s.pollStatus(awaitsRemoval, func(result *statusPoll) {
 		next := s.planNextMap(result)
 		if next == nil || result.clusterMap != s.env.Topology.Map() {
 			s.scheduleStep()
@@ -70,10 +70,10 @@ func (s *Service) countPendingShards(clusterMap *topology.Map) (count int) {
 	return count
 }
 
-// planNextMap returns the surveyed map after the first kind of step that is possible, or nil.
-func (s *Service) planNextMap(result *survey) *topology.Map {
+// planNextMap returns the polled map after the first kind of step that is possible, or nil.
+func (s *Service) planNextMap(result *statusPoll) *topology.Map {
 	next := *result.clusterMap
-	for _, planShards := range []func(*survey) []topology.Shard{finishMoves, s.startMoves} {
+	for _, planShards := range []func(*statusPoll) []topology.Shard{finishMoves, s.startMoves} {
 		next.Shards = planShards(result)
 		if !slices.EqualFunc(next.Shards, result.clusterMap.Shards, func(a, b topology.Shard) bool { return a.Move == b.Move }) {
 			return &next
@@ -85,7 +85,7 @@ func (s *Service) planNextMap(result *survey) *topology.Map {
 	return nil
 }
 
-func finishMoves(result *survey) []topology.Shard {
+func finishMoves(result *statusPoll) []topology.Shard {
 	shards := slices.Clone(result.clusterMap.Shards)
 	for shardIndex, shard := range shards {
 		repliedCount, votingCount := result.countVoters(shardIndex)
@@ -99,7 +99,7 @@ func finishMoves(result *survey) []topology.Shard {
 
 // startMoves starts the moves that canMove allows, once all their prefetches are complete: a new
 // map version would discard an incomplete one.
-func (s *Service) startMoves(result *survey) []topology.Shard {
+func (s *Service) startMoves(result *statusPoll) []topology.Shard {
 	clusterMap := result.clusterMap
 	shards := slices.Clone(clusterMap.Shards)
 	for shardIndex, shard := range shards {
@@ -121,7 +121,7 @@ func (s *Service) startMoves(result *survey) []topology.Shard {
 
 // canMove reports whether a handover would complete at once, and give the shard no further
 // acceptor that is down.
-func canMove(result *survey, shardIndex int, planned topology.Group) bool {
+func canMove(result *statusPoll, shardIndex int, planned topology.Group) bool {
 	current := result.clusterMap.Shards[shardIndex].Group
 	runningCount := 0
 	for _, node := range planned.Members {
@@ -135,8 +135,8 @@ func canMove(result *survey, shardIndex int, planned topology.Group) bool {
 	return runningCount >= planned.CountMajority() && votingCount >= current.CountMajority()
 }
 
-func listRemovableNodes(result *survey) (removable []topology.NodeID) {
-	if !result.hasCompleteCensus() {
+func listRemovableNodes(result *statusPoll) (removable []topology.NodeID) {
+	if !result.hasAllSegmentCounts() {
 		return nil
 	}
 	shardCounts := countShardsByNode(result.clusterMap)

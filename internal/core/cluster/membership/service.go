@@ -44,10 +44,10 @@ type RecordResolver interface {
 
 // Service is the membership state machine of one boot of one node.
 type Service struct {
-	env    *env.Env
-	lease  *lease.Service
-	peers  PeerMonitor
-	census *census
+	env        *env.Env
+	lease      *lease.Service
+	peers      PeerMonitor
+	references *referenceCounter
 
 	// plannedGroups is the result of plannedFor.PlanGroups.
 	plannedFor    *topology.Map
@@ -58,8 +58,8 @@ type Service struct {
 
 // NewService registers the handlers and resumes any unfinished change.
 func NewService(environment *env.Env, leases *lease.Service, monitor PeerMonitor, records RecordResolver) *Service {
-	s := &Service{env: environment, lease: leases, peers: monitor, census: newCensus(environment, leases, records)}
-	env.Serve(environment.Router, s.handleSurvey)
+	s := &Service{env: environment, lease: leases, peers: monitor, references: newReferenceCounter(environment, leases, records)}
+	env.Serve(environment.Router, s.serveStatus)
 	environment.Topology.OnChange(func(*topology.Map) { s.restartReconciler() })
 	s.restartReconciler()
 	environment.RunPeriodically(unpublishedMapCheckInterval, s.checkUnpublishedMap)

@@ -12,26 +12,26 @@ import (
 
 const (
 	// A page takes under 1 ms to decode, so a pass uses at most a third of the event loop.
-	censusPageSize  = 256
-	censusPageDelay = 2 * time.Millisecond
+	scanPageSize  = 256
+	scanPageDelay = 2 * time.Millisecond
 )
 
-// census counts the segments in this acceptor's registers that list each inactive node. A local
+// referenceCounter counts the segments in this acceptor's registers that list each inactive node. A local
 // register may be stale, so a node's count starts only at a segment that a quorum read confirms.
 // A count of 0 is therefore exact, and any other is an estimate.
-type census struct {
+type referenceCounter struct {
 	env     *env.Env
 	lease   *lease.Service
 	records RecordResolver
 
 	// running and completed are the current pass and the last one; each may be nil.
-	running, completed *censusPass
+	running, completed *referenceScan
 	// nextPassAt leaves as much time between passes as the last one took.
 	nextPassAt time.Duration
 }
 
-// censusPass is one scan of all local shards under one map.
-type censusPass struct {
+// referenceScan is one scan of all local shards under one map.
+type referenceScan struct {
 	clusterMap *topology.Map
 	startedAt  time.Duration
 	counts     map[topology.NodeID]int
@@ -52,27 +52,27 @@ type reference struct {
 	revision record.Revision
 }
 
-func newCensus(env *env.Env, leases *lease.Service, records RecordResolver) *census {
-	c := &census{env: env, lease: leases, records: records}
+func newReferenceCounter(env *env.Env, leases *lease.Service, records RecordResolver) *referenceCounter {
+	c := &referenceCounter{env: env, lease: leases, records: records}
 	leases.OnAccept(c.handleAccept)
 	return c
 }
 
 // handleAccept counts a descriptor that may have moved from a record ahead of the scan
 // to a register behind it.
-func (c *census) handleAccept(stored lease.StoredRegister) {
+func (c *referenceCounter) handleAccept(stored lease.StoredRegister) {
 	if c.running != nil && stored.Descriptor != nil {
 		c.running.countSegment(*stored.Descriptor)
 	}
 }
 
 // pollCounts starts a pass if one is due, and returns the latest counts under the current map, or nil.
-func (c *census) pollCounts() map[topology.NodeID]int {
+func (c *referenceCounter) pollCounts() map[topology.NodeID]int {
 	clusterMap := c.env.Topology.Map()
 	isCurrent := c.completed != nil && c.completed.clusterMap == clusterMap
 	if c.running == nil && (!isCurrent || c.env.Now() >= c.nextPassAt) {
 		if shardIndexes := c.lease.ListLocalShards(); len(shardIndexes) == countShardsByNode(clusterMap)[c.env.Self] {
-			c.running = &censusPass{clusterMap: clusterMap, startedAt: c.env.Now(), counts: map[topology.NodeID]int{}, shardIndexes: shardIndexes}
+			c.running = &referenceScan{clusterMap: clusterMap, startedAt: c.env.Now(), counts: map[topology.NodeID]int{}, shardIndexes: shardIndexes}
 			c.env.Post(c.continuePass)
 		}
 	}
@@ -82,7 +82,7 @@ func (c *census) pollCounts() map[topology.NodeID]int {
 	return c.completed.counts
 }
 
-func (c *census) continuePass() {
+func (c *referenceCounter) continuePass() {
 	pass := c.running
 	if pass.clusterMap != c.env.Topology.Map() {
 		c.running = nil
@@ -106,13 +106,13 @@ func (c *census) continuePass() {
 	}
 	if len(pass.shardIndexes) == 0 {
 		c.running, c.completed, c.nextPassAt = nil, pass, 2*c.env.Now()-pass.startedAt
-	} else if c.scanPage(pass) == nil || c.lease.GetStatus().StoreError == nil { // After a store failure this node answers no survey.
-		c.env.AfterFunc(censusPageDelay, c.continuePass)
+	} else if c.scanPage(pass) == nil || c.lease.GetStatus().StoreError == nil { // After a store failure this node answers no status poll.
+		c.env.AfterFunc(scanPageDelay, c.continuePass)
 	}
 }
 
-func (c *census) scanPage(pass *censusPass) error {
-	for remaining := censusPageSize; remaining > 0 && len(pass.shardIndexes) > 0; {
+func (c *referenceCounter) scanPage(pass *referenceScan) error {
+	for remaining := scanPageSize; remaining > 0 && len(pass.shardIndexes) > 0; {
 		page, next, err := c.lease.ListLocalRegisters(pass.shardIndexes[0], pass.cursor, remaining)
 		if err != nil {
 			return err
@@ -131,7 +131,7 @@ func (c *census) scanPage(pass *censusPass) error {
 	return nil
 }
 
-func (c *census) listReferences(stored lease.StoredRegister) (references []reference) {
+func (c *referenceCounter) listReferences(stored lease.StoredRegister) (references []reference) {
 	if stored.Descriptor != nil {
 		return []reference{{stream: stored.Stream, segment: *stored.Descriptor}}
 	}
@@ -149,7 +149,7 @@ func (c *census) listReferences(stored lease.StoredRegister) (references []refer
 // confirmNextRegister adds the references of a register's chosen value. Catch-up or a handover can
 // copy an unchosen value to every acceptor, while a proposer with a higher promise still builds on
 // the previous one. Without a quorum, that value counts as listing every inactive node.
-func (c *census) confirmNextRegister(pass *censusPass) {
+func (c *referenceCounter) confirmNextRegister(pass *referenceScan) {
 	stored := pass.unconfirmed[0]
 	pass.unconfirmed = pass.unconfirmed[1:]
 	finish := func(err error) {
@@ -177,7 +177,7 @@ func (c *census) confirmNextRegister(pass *censusPass) {
 
 // resolveReference finds the chosen segment that starts where the referenced one does, or the zero
 // value. If the reference may still be chosen, or no quorum answers, it returns the referenced one.
-func (c *census) resolveReference(local reference, done func(record.Descriptor)) {
+func (c *referenceCounter) resolveReference(local reference, done func(record.Descriptor)) {
 	c.records.ResolveRecord(local.stream, func(chosen record.Record, err error) {
 		if err != nil || local.revision.IsAfter(chosen.Revision) {
 			done(local.segment)
@@ -199,7 +199,7 @@ func (c *census) resolveReference(local reference, done func(record.Descriptor))
 	})
 }
 
-func (p *censusPass) listInactiveNodes(segment record.Descriptor) (nodes []topology.NodeID) {
+func (p *referenceScan) listInactiveNodes(segment record.Descriptor) (nodes []topology.NodeID) {
 	for _, replica := range segment.Replicas {
 		if node, _ := p.clusterMap.FindNode(replica.Node); node.State != topology.NodeActive {
 			nodes = append(nodes, node.ID)
@@ -208,7 +208,7 @@ func (p *censusPass) listInactiveNodes(segment record.Descriptor) (nodes []topol
 	return nodes
 }
 
-func (p *censusPass) countSegment(segment record.Descriptor) {
+func (p *referenceScan) countSegment(segment record.Descriptor) {
 	for _, node := range p.listInactiveNodes(segment) {
 		p.counts[node]++
 	}
