@@ -46,12 +46,20 @@ type ChunkStore interface {
 	// FindEnd returns the end of the contiguous chunks that begin at start, or start if there are
 	// none. It excludes chunks known to be corrupt; with verify, it first reads and checks them.
 	FindEnd(key record.SegmentKey, start protocol.Offset, verify bool, done func(protocol.Offset, error))
+	// FindEnds is FindEnd without verify for many segments. No other request waits behind it.
+	FindEnds(starts []SegmentStart, done func([]protocol.Offset, error))
 	// ListSegments returns, in order, at most maxCount keys above after that have stored chunks.
 	ListSegments(after record.SegmentKey, maxCount int, done func([]record.SegmentKey, error))
 	// Delete removes the chunks of every earlier Append to the segment, and frees their space.
 	Delete(key record.SegmentKey, done func(error))
 	// GetHealth returns the current state of the disk.
 	GetHealth() DiskHealth
+}
+
+// SegmentStart is one lookup of ChunkStore.FindEnds.
+type SegmentStart struct {
+	Key   record.SegmentKey
+	Start protocol.Offset
 }
 
 // DiskHealth says whether a disk should receive new segments.

@@ -11,8 +11,12 @@ import (
 	"github.com/covey-live/baton/protocol"
 )
 
-// auditBatchDelay collects the audits of concurrent inspections into one request per node.
-const auditBatchDelay = 50 * time.Millisecond
+const (
+	// auditBatchDelay collects the audits of concurrent inspections into one request per node.
+	auditBatchDelay = 50 * time.Millisecond
+	// maxConcurrentLookups is the number of cores that a node spends on audits.
+	maxConcurrentLookups = 4
+)
 
 // copyState is the result of auditing one copy, in rising order of usefulness.
 type copyState uint8
@@ -112,11 +116,20 @@ func (s *Service) sendAudits(node topology.NodeID) {
 	batch := s.audits[node]
 	delete(s.audits, node)
 	batch.timer.Stop()
-	env.Call(s.env.Router, node, &auditRequest{batch.copies}, callTimeout, func(from env.Sender, reply *auditReply, err error) {
+	s.requestAudits(node, batch.copies, batch.callbacks)
+}
+
+// requestAudits repeats the request for as long as the node replies that it has not started it.
+func (s *Service) requestAudits(node topology.NodeID, copies []auditedCopy, callbacks []func(copyState)) {
+	env.Call(s.env.Router, node, &auditRequest{copies}, callTimeout, func(from env.Sender, reply *auditReply, err error) {
+		if err == nil && len(reply.States) == 0 {
+			s.requestAudits(node, copies, callbacks)
+			return
+		}
 		if err == nil {
 			s.node.Peers.RecordStorageState(from, reply.Storage)
 		}
-		for index, done := range batch.callbacks {
+		for index, done := range callbacks {
 			if err == nil && index < len(reply.States) {
 				done(reply.States[index])
 			} else {
@@ -126,27 +139,43 @@ func (s *Service) sendAudits(node topology.NodeID) {
 	})
 }
 
-// serveAudit looks up one copy at a time, so that the lookup of a fence never queues behind a batch.
+// serveAudit drops a request that has waited for pollInterval, since every coordinator may ask at once.
 func (s *Service) serveAudit(_ env.Sender, request *auditRequest, respond func(*auditReply)) {
-	var states []copyState
-	var auditNext func()
-	auditNext = func() {
-		if len(states) == len(request.Copies) {
-			s.env.Metrics.Add(auditedCopiesCounter, len(states))
-			s.saveInventory(func() { respond(&auditReply{states, s.inventory.advertised}) })
+	isDropped := false
+	timer := s.env.AfterFunc(pollInterval, func() {
+		isDropped = true
+		respond(&auditReply{})
+	})
+	s.lookups.addJob(request, 0, func(release func()) {
+		if timer.Stop(); isDropped {
+			s.env.Post(release)
 			return
 		}
-		audited := request.Copies[len(states)]
-		s.node.Chunks.FindEnd(audited.Key, audited.Start, false, func(end protocol.Offset, err error) {
-			state := copyComplete
-			if errors.Is(err, env.ErrQueueFull) {
-				state = copyUnknown
-			} else if err != nil || end < audited.End || s.isDamaged(audited.Key) || s.node.Chunks.GetHealth().Failed {
-				state = copyDamaged
-			}
-			states = append(states, state)
-			auditNext()
+		s.lookUpCopies(request.Copies, func(states []copyState) {
+			release()
+			s.saveInventory(func() { respond(&auditReply{states, s.inventory.advertised}) })
 		})
+	})
+}
+
+func (s *Service) lookUpCopies(copies []auditedCopy, done func([]copyState)) {
+	starts := make([]env.SegmentStart, len(copies))
+	for index, audited := range copies {
+		starts[index] = env.SegmentStart{Key: audited.Key, Start: audited.Start}
 	}
-	auditNext()
+	s.env.Metrics.Add(auditedCopiesCounter, len(copies))
+	s.node.Chunks.FindEnds(starts, func(ends []protocol.Offset, err error) {
+		states, isFailed := make([]copyState, len(copies)), s.node.Chunks.GetHealth().Failed
+		for index, audited := range copies {
+			switch {
+			case errors.Is(err, env.ErrQueueFull):
+				states[index] = copyUnknown
+			case err != nil || isFailed || ends[index] < audited.End || s.isDamaged(audited.Key):
+				states[index] = copyDamaged
+			default:
+				states[index] = copyComplete
+			}
+		}
+		done(states)
+	})
 }

@@ -43,17 +43,12 @@ type conditionSet map[topology.NodeID]nodeCondition
 
 // covers reports whether the result of a scan under c is valid under current.
 func (c conditionSet) covers(current conditionSet) bool {
-	for node, scanned := range c {
-		if current[node].audit == (auditID{}) {
-			scanned.audit = auditID{} // The end of an audit changes no copy.
-		}
-		if scanned != current[node] {
-			return false
-		}
-	}
-	for node := range current {
-		if _, found := c[node]; !found {
-			return false
+	for _, nodes := range []conditionSet{c, current} {
+		for node := range nodes {
+			// Neither the end of an audit nor a full disk changes a copy. A failed disk starts an audit.
+			if scanned, now := c[node], current[node]; scanned.state != now.state || scanned.presence != now.presence || now.audit != (auditID{}) && scanned.audit != now.audit {
+				return false
+			}
 		}
 	}
 	return true
@@ -97,6 +92,9 @@ func (s *Service) refreshConditions() {
 	if hasRestart || !maps.Equal(current, s.conditions) {
 		s.conditions = current
 		s.rescheduleTasks()
+		for shardIndex := range s.shards { // The change may unblock a repair.
+			s.shards[shardIndex].recordProgress(false)
+		}
 	}
 }
 
@@ -126,13 +124,18 @@ func (s *Service) observeNode(node topology.Node, history *nodeHistory) nodeCond
 // findShardCoordinator returns the first acceptor that votes, in an order that depends on the shard.
 func (s *Service) findShardCoordinator(shardIndex int) topology.NodeID {
 	acceptors := s.env.Topology.Map().Shards[shardIndex].Group.Members
-	for offset := range acceptors {
-		node := acceptors[(shardIndex+offset)%len(acceptors)]
+	first := shardIndex % len(acceptors)
+	for rank := range acceptors {
+		index := first
+		if rank > 0 { // The shards of a failed node spread over all the others.
+			index += 1 + (shardIndex/len(acceptors)+rank)%(len(acceptors)-1)
+		}
+		node := acceptors[index%len(acceptors)]
 		if history := s.histories[node]; history == nil || history.canCoordinate {
 			return node
 		}
 	}
-	return acceptors[shardIndex%len(acceptors)]
+	return acceptors[first]
 }
 
 func (s *Service) findCoordinator(stream string) topology.NodeID {

@@ -12,3 +12,5 @@ func (s *Service) RequestCopy(node topology.NodeID, stream string, sealed record
 func (s *Service) QueueCollection(key record.SegmentKey) { s.queueCollection(key, 0) }
 
 func (s *Service) CountTasks() int { return s.tasks.Len() }
+
+const MaxWaitingJobs = maxWaitingJobs

@@ -2,10 +2,7 @@ package repair
 
 import (
 	"errors"
-	"fmt"
 	"slices"
-
-	"github.com/fxamacker/cbor/v2"
 
 	"github.com/covey-live/baton/internal/core/cluster/peers"
 	"github.com/covey-live/baton/internal/core/cluster/topology"
@@ -46,10 +43,7 @@ type inventory struct {
 }
 
 func (s *Service) loadInventory() {
-	var stored storedInventory
-	if data, err := s.node.Registers.Get(inventoryKey); err != nil || cbor.Unmarshal(data, &stored) != nil {
-		stored = storedInventory{} // That costs an audit.
-	}
+	stored := loadLocalValue[storedInventory](s.node.Registers, inventoryKey)
 	s.inventory.storedInventory = storedInventory{Version: peers.StorageVersion{Boot: s.env.Boot}, Damaged: stored.Damaged}
 	s.refreshInventory()
 	if stored.IsAudited {
@@ -119,12 +113,8 @@ func (s *Service) pollAudit() {
 func (s *Service) saveInventory(done func()) {
 	own := &s.inventory
 	own.Version.Sequence++
-	data, err := cbor.Marshal(own.storedInventory)
-	if err != nil {
-		panic(fmt.Sprintf("encode %s: %v", inventoryKey, err))
-	}
 	sequence := own.Version.Sequence
-	s.node.Registers.Write([]env.KeyValue{{Key: inventoryKey, Value: data}}, func(error) {
+	saveLocalValue(s.node.Registers, inventoryKey, own.storedInventory, func() {
 		own.advertised.Sequence, own.advertised.IsAudited = max(own.advertised.Sequence, sequence), own.IsAudited
 		s.advertiseInventory()
 		done()

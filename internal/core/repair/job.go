@@ -9,6 +9,7 @@ import (
 
 	"github.com/covey-live/baton/internal/core/cluster/clock"
 	"github.com/covey-live/baton/internal/core/lease/record"
+	"github.com/covey-live/baton/protocol"
 )
 
 const (
@@ -83,7 +84,14 @@ func (s *Service) repairSegment(audited auditedSegment, done func(error)) {
 		}
 		next := audited.Descriptor
 		next.Replicas, next.IsAudited = step.replicas, false // A new replica may lose its disk before next is chosen.
-		s.swapDescriptor(audited.stream, audited.Descriptor, next, continueWith(done, func() { s.withChosenState(s.repairSegment)(audited, done) }))
+		s.swapDescriptor(audited.stream, audited.Descriptor, next, func(err error) {
+			// The replica that the previous step dropped causes a conflict when it supersedes its copy.
+			if err != nil && protocol.GetCode(err) != protocol.CodeConflict {
+				done(err)
+				return
+			}
+			s.withChosenState(s.repairSegment)(audited, done)
+		})
 	}))
 }
 

@@ -13,7 +13,7 @@ import (
 const (
 	// maxBatchEntries keeps a report or an audit below 40 KB, even with the longest stream names.
 	maxBatchEntries = 128
-	// callTimeout covers transferPollInterval and a round trip on a busy node.
+	// callTimeout covers pollInterval and a round trip on a busy node.
 	callTimeout = 4 * time.Second
 )
 
@@ -64,7 +64,7 @@ type auditedCopy struct {
 	End   protocol.Offset   `cbor:"3,keyasint"`
 }
 
-// auditReply has one state for each copy of the request.
+// auditReply has one state for each copy of the request, or none if the request was dropped.
 type auditReply struct {
 	States []copyState `cbor:"1,keyasint"`
 	// Storage has a version that includes the complete copies.

@@ -37,8 +37,7 @@ func isOnlyInArchive(sealed record.Descriptor) bool {
 // planStep returns the next step that is possible now, or nil. isSatisfied reports that none is needed.
 func (s *Service) planStep(audited auditedSegment) (step *repairStep, isSatisfied bool) {
 	requiredCount := s.countRequiredCopies(audited.Descriptor)
-	isInactive := func(replica record.Replica) bool { return !s.isActive(replica.Node) }
-	if len(audited.Replicas) == requiredCount && audited.countCompleteCopies() == requiredCount && !slices.ContainsFunc(audited.Replicas, isInactive) {
+	if len(audited.Replicas) == requiredCount && audited.countCompleteCopies() == requiredCount && !slices.ContainsFunc(audited.Replicas, s.isInactive) {
 		return s.planRegionSpread(audited)
 	}
 	retained := filterReplicas(audited.Replicas, func(node topology.NodeID) bool { return s.canRetainCopy(node, audited.getState(node)) })
@@ -160,6 +159,8 @@ func (s *Service) getNode(id topology.NodeID) topology.Node {
 func (s *Service) isActive(id topology.NodeID) bool {
 	return s.getNode(id).State == topology.NodeActive
 }
+
+func (s *Service) isInactive(replica record.Replica) bool { return !s.isActive(replica.Node) }
 
 func hasReplica(replicas []record.Replica, node topology.NodeID) bool {
 	return slices.ContainsFunc(replicas, func(replica record.Replica) bool { return replica.Node == node })

@@ -41,12 +41,13 @@ func (s *Service) newRecordReport(stream string, latest record.Record) streamRep
 	report := streamReport{Stream: stream, From: latest.SealedEnd, Revision: latest.Revision}
 	for _, sealed := range latest.Sealed {
 		report.From = min(report.From, sealed.Start)
+		report.NeedsQuorum = report.NeedsQuorum || slices.ContainsFunc(sealed.Replicas, s.isInactive)
 		isUrgent := s.lacksRegionSpread(sealed.Replicas)
 		if (isUrgent || len(sealed.Replicas) < record.ReplicaCount || slices.ContainsFunc(sealed.Replicas, s.hadFault)) && !s.node.Lease.HasLocalDescriptor(stream, sealed.End) {
 			report.IsDegraded, report.IsUrgent = true, report.IsUrgent || isUrgent
 		}
 	}
-	report.NeedsQuorum = report.IsUrgent || latest.Deleted || isAwaitingReconnect(latest) || s.hasTrimmedDescriptor(stream, latest)
+	report.NeedsQuorum = report.NeedsQuorum || report.IsUrgent || latest.Deleted || isAwaitingReconnect(latest) || s.hasTrimmedDescriptor(stream, latest)
 	return report
 }
 

@@ -185,19 +185,20 @@ func (scan *shardScan) countSegment(audited auditedSegment, needsTask bool) {
 		}
 	}
 	work := scan.planWork(audited)
+	isLeaving := slices.ContainsFunc(audited.Replicas, scan.isInactive)
 	switch isCounted := work.backlog.UnderReplicatedSegments > 0; {
 	case work.isEmpty() && !needsTask:
-	case needsTask || !isCounted && scan.isRecent(audited.Descriptor):
+	case needsTask || !isCounted && !isLeaving && scan.isRecent(audited.Descriptor):
 		// A busy shard always has recent segments, so their work must not call for another scan.
 		scan.backlog.UnderReplicatedSegments += work.backlog.UnderReplicatedSegments
 		scan.needsRetry = scan.needsRetry || isCounted
-		scan.delegateStream(streamReport{Stream: audited.stream, From: audited.Start, NeedsQuorum: isCounted, isInScanResult: isCounted})
+		scan.delegateStream(streamReport{Stream: audited.stream, From: audited.Start, NeedsQuorum: isCounted || isLeaving, isInScanResult: isCounted})
 	default:
 		scan.needsRetry = true
 		shard := scan.shard
-		scan.queueWork(audited, work, &scan.findings, func(_ jobKind, err error) {
+		scan.queueWork(audited, work, &scan.findings, func(kind jobKind, err error) {
 			if err == nil {
-				shard.hasProgress = true
+				shard.recordProgress(kind == repairJob && isCounted)
 			}
 		})
 	}

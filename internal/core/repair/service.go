@@ -119,6 +119,7 @@ type Service struct {
 
 	// The state of a replica. No key is in both copies and collecting.
 	inventory       inventory
+	lookups         workQueue[*auditRequest]
 	verifications   workQueue[record.SegmentKey]
 	copies, uploads transferSet
 	throttle        throttle
@@ -137,6 +138,7 @@ func NewService(environment *env.Env, dependencies Dependencies, options Options
 		repairs:           newWorkQueue[record.SegmentKey](copySlotCount),
 		archivals:         newWorkQueue[record.SegmentKey](maxConcurrentArchivals),
 		confirmations:     newWorkQueue[record.SegmentKey](maxConcurrentConfirmations),
+		lookups:           newWorkQueue[*auditRequest](maxConcurrentLookups),
 		verifications:     newWorkQueue[record.SegmentKey](1),
 		histories:         map[topology.NodeID]*nodeHistory{},
 		shards:            make([]shardState, environment.Topology.Map().ShardCount),

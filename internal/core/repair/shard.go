@@ -42,6 +42,13 @@ func (shard *shardState) invalidate() {
 	}
 }
 
+// recordProgress keeps the count of the last scan current. Only another scan lowers it to 0.
+func (shard *shardState) recordProgress(isCountedRepair bool) {
+	if shard.hasProgress = true; isCountedRepair && shard.result != nil && shard.result.backlog.UnderReplicatedSegments > 1 {
+		shard.result.backlog.UnderReplicatedSegments--
+	}
+}
+
 func (s *Service) getShard(stream string) *shardState {
 	return &s.shards[s.env.Topology.Map().GetShardIndex(stream)]
 }

@@ -2,7 +2,6 @@ package repair
 
 import (
 	"errors"
-	"slices"
 	"time"
 
 	"github.com/covey-live/baton/internal/core/env"
@@ -17,6 +16,8 @@ const (
 	// pass out of the node's catch-up, and away from segments that were written since.
 	sweepDelayFactor = 3
 	keyPageSize      = 1024
+	// checkpointVisitCount is the most visits that a restart repeats.
+	checkpointVisitCount = 64
 	// scrubBatchBytes delays another request to the disk by a few milliseconds at most.
 	scrubBatchBytes = 1 << 20
 )
@@ -25,51 +26,85 @@ const (
 type segmentVisitor func(key record.SegmentKey, progress float64, done func())
 
 func (s *Service) startSweeps() {
-	s.runSweeps(s.options.SweepInterval, func(key record.SegmentKey, _ float64, done func()) {
+	s.startSweep("sweep.v1", s.options.SweepInterval, func(key record.SegmentKey, _ float64, done func()) {
 		s.queueCollection(key, maxRetryShift)
 		done()
 	})
 	if s.options.ScrubBytesPerSecond > 0 {
-		s.runSweeps(s.options.ScrubInterval, s.scrubSegment)
+		s.startSweep("scrub.v1", s.options.ScrubInterval, s.scrubSegment)
 	}
 	if s.node.Archive != nil {
 		s.env.AfterFunc(s.env.AddJitter(sweepDelayFactor*s.options.AuditDelay), func() { s.sweepArchive("") })
 	}
 }
 
-// runSweeps visits every local copy, and repeats that within interval. A pass starts at a random
-// copy, so that a node that restarts often still reaches all of them.
-func (s *Service) runSweeps(interval time.Duration, visit segmentVisitor) {
-	startDelay := sweepDelayFactor * s.options.AuditDelay // Jitter at most doubles it.
-	s.listLocalSegments(nil, func(keys []record.SegmentKey) {
-		first := s.env.Random.IntN(len(keys) + 1)
-		keys = slices.Concat(keys[first:], keys[:first])
-		var visitFrom func(index int)
-		visitFrom = func(index int) {
-			if index == len(keys) {
-				s.env.AfterFunc(max(0, interval-2*startDelay), func() { s.runSweeps(interval, visit) })
-				return
-			}
-			visit(keys[index], float64(index+1)/float64(len(keys)), func() { s.env.AfterFunc(sweepDelay, func() { visitFrom(index + 1) }) })
+// sweepCheckpoint is stored, so that a node that restarts often still reaches all its copies.
+type sweepCheckpoint struct {
+	// After is the last key that the current pass has visited.
+	After        record.SegmentKey `cbor:"1,keyasint"`
+	VisitedCount int               `cbor:"2,keyasint,omitempty"`
+	// PreviousCount is the length of the previous pass, and so an estimate of that of the current one.
+	PreviousCount int `cbor:"3,keyasint,omitempty"`
+}
+
+// sweep visits every local copy, one page of keys at a time, and repeats that within interval.
+type sweep struct {
+	*Service
+	sweepCheckpoint
+	storeKey string
+	interval time.Duration
+	visit    segmentVisitor
+	// isResumed is set during a pass that an earlier boot began. A complete one follows at once.
+	isResumed bool
+}
+
+func (s *Service) startSweep(storeKey string, interval time.Duration, visit segmentVisitor) {
+	checkpoint := loadLocalValue[sweepCheckpoint](s.node.Registers, storeKey)
+	(&sweep{s, checkpoint, storeKey, interval, visit, checkpoint.VisitedCount > 0}).listPage(sweepDelayFactor * s.options.AuditDelay)
+}
+
+// listPage lists the next keys, and visits them after one to two times delay.
+func (w *sweep) listPage(delay time.Duration) {
+	w.node.Chunks.ListSegments(w.After, keyPageSize, func(keys []record.SegmentKey, err error) {
+		expectedCount := w.VisitedCount + len(keys)
+		isLastPage := len(keys) < keyPageSize
+		if !isLastPage {
+			expectedCount = max(expectedCount+keyPageSize, w.PreviousCount)
 		}
-		s.env.AfterFunc(s.env.AddJitter(startDelay), func() { visitFrom(0) })
+		if err != nil {
+			w.env.AfterFunc(w.options.AuditDelay, func() { w.listPage(delay) })
+		} else {
+			w.env.AfterFunc(w.env.AddJitter(delay), func() { w.visitKeys(keys, expectedCount, isLastPage) })
+		}
 	})
 }
 
-// listLocalSegments appends the keys that follow keys, until the end or a store error.
-// The keys of 10 TB of full segments take about 5 MB.
-func (s *Service) listLocalSegments(keys []record.SegmentKey, done func([]record.SegmentKey)) {
-	var after record.SegmentKey
-	if len(keys) > 0 {
-		after = keys[len(keys)-1]
+func (w *sweep) visitKeys(keys []record.SegmentKey, expectedCount int, isLastPage bool) {
+	switch {
+	case len(keys) > 0:
+		w.visit(keys[0], float64(w.VisitedCount+1)/float64(expectedCount), func() {
+			if w.After, w.VisitedCount = keys[0], w.VisitedCount+1; w.VisitedCount%checkpointVisitCount == 0 {
+				saveLocalValue(w.node.Registers, w.storeKey, w.sweepCheckpoint, func() {})
+			}
+			w.env.AfterFunc(sweepDelay, func() { w.visitKeys(keys[1:], expectedCount, isLastPage) })
+		})
+	case isLastPage:
+		w.finishPass()
+	default:
+		w.listPage(0)
 	}
-	s.node.Chunks.ListSegments(after, keyPageSize, func(page []record.SegmentKey, err error) {
-		if err != nil || len(page) == 0 {
-			done(keys)
-			return
-		}
-		s.listLocalSegments(append(keys, page...), done)
-	})
+}
+
+func (w *sweep) finishPass() {
+	if w.sweepCheckpoint = (sweepCheckpoint{PreviousCount: w.VisitedCount}); w.PreviousCount >= checkpointVisitCount {
+		saveLocalValue(w.node.Registers, w.storeKey, w.sweepCheckpoint, func() {})
+	}
+	startDelay := sweepDelayFactor * w.options.AuditDelay
+	pause := max(0, w.interval-2*startDelay)
+	if w.isResumed {
+		w.isResumed, pause = false, 0
+	}
+	w.env.AfterFunc(pause, func() { w.listPage(startDelay) })
 }
 
 func (s *Service) scrubSegment(key record.SegmentKey, progress float64, done func()) {

@@ -10,8 +10,8 @@ import (
 )
 
 const (
-	// transferPollInterval is how long a request waits for its transfer before the reply is transferPending.
-	transferPollInterval = 2 * time.Second
+	// pollInterval is how long a request waits for its transfer or audit before the reply says to repeat it.
+	pollInterval = 2 * time.Second
 	// copySlotCount lets the running copies fill the throttle's largest window. See getCopyWeight.
 	copySlotCount = maxWindow / minBatchCost
 	// minCopyWeight and minExchangeWeight allow 2,048 small copies, or 128 that also need lease rounds.
@@ -64,7 +64,7 @@ type transferSet struct {
 	polls map[record.SegmentKey]*transferPoll
 }
 
-// transferPoll holds the requests for one transfer that arrived within one transferPollInterval.
+// transferPoll holds the requests for one transfer that arrived within one pollInterval.
 type transferPoll struct {
 	responders []func(*transferReply)
 	timer      env.Timer
@@ -76,7 +76,7 @@ func newTransferSet(env *env.Env, slotCount int) transferSet {
 
 func (t *transferSet) joinTransfer(key record.SegmentKey, priority, weight int, respond func(*transferReply), run func(done func(error))) {
 	if t.polls[key] == nil {
-		t.polls[key] = &transferPoll{timer: t.env.AfterFunc(transferPollInterval, func() { t.sendReplies(key, transferPending) })}
+		t.polls[key] = &transferPoll{timer: t.env.AfterFunc(pollInterval, func() { t.sendReplies(key, transferPending) })}
 	}
 	t.polls[key].responders = append(t.polls[key].responders, respond)
 	// If the queue is full, the request that follows transferPending adds the job.
@@ -93,7 +93,7 @@ func (t *transferSet) joinTransfer(key record.SegmentKey, priority, weight int, 
 			if t.polls[key] != nil {
 				finish()
 			} else { // The next request is in flight, and must not restart the transfer.
-				t.env.AfterFunc(transferPollInterval/2, finish)
+				t.env.AfterFunc(pollInterval/2, finish)
 			}
 		})
 	})

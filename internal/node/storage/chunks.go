@@ -18,10 +18,10 @@ const maxQueuedRequests = 1 << 16
 // none waits behind a slower kind.
 type chunkStore struct {
 	*chunkDirectory
-	index                         *chunkIndex
-	writer                        *chunkWriter
-	reclaimer                     *reclaimer
-	lookups, reads, verifications *workerPool
+	index                                 *chunkIndex
+	writer                                *chunkWriter
+	reclaimer                             *reclaimer
+	lookups, reads, verifications, audits *workerPool
 }
 
 func openChunkStore(disk *disk) (*chunkStore, error) {
@@ -45,7 +45,7 @@ func openChunkStore(disk *disk) (*chunkStore, error) {
 	}
 	return &chunkStore{
 		chunkDirectory: directory, index: index, writer: writer, reclaimer: reclaimer,
-		lookups: newPool(4), reads: newPool(16), verifications: newPool(4),
+		lookups: newPool(4), reads: newPool(16), verifications: newPool(4), audits: newPool(4),
 	}, nil
 }
 
@@ -87,6 +87,18 @@ func (s *chunkStore) FindEnd(key record.SegmentKey, start protocol.Offset, verif
 		pool, find = s.verifications, s.findVerifiedEnd
 	}
 	submitQuery(s.index, pool, done, func() (protocol.Offset, error) { return find(key, start) })
+}
+
+func (s *chunkStore) FindEnds(starts []env.SegmentStart, done func([]protocol.Offset, error)) {
+	submitQuery(s.index, s.audits, done, func() (ends []protocol.Offset, err error) {
+		ends = make([]protocol.Offset, len(starts))
+		for index, segment := range starts {
+			if ends[index], err = s.findIndexedEnd(segment.Key, segment.Start); err != nil {
+				return nil, err
+			}
+		}
+		return ends, nil
+	})
 }
 
 func (s *chunkStore) ListSegments(after record.SegmentKey, maxCount int, done func([]record.SegmentKey, error)) {

@@ -87,6 +87,11 @@ func (s contractStore) requireEnd(key record.SegmentKey, start protocol.Offset, 
 	end, err := s.findEnd(key, start, verify)
 	require.NoError(s.t, err)
 	require.Equal(s.t, expected, end)
+	ends, err := awaitResult(s, func(store env.ChunkStore, _ env.RegisterStore, done func([]protocol.Offset, error)) {
+		store.FindEnds([]env.SegmentStart{{Key: record.SegmentKey{Stream: "absent"}, Start: 7}, {Key: key, Start: start}}, done)
+	})
+	require.NoError(s.t, err)
+	require.Equal(s.t, []protocol.Offset{7, expected}, ends)
 }
 
 func (s contractStore) listSegments(after record.SegmentKey, maxCount int) ([]record.SegmentKey, error) {

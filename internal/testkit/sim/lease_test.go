@@ -101,7 +101,7 @@ func TestVoteOfAWipedAcceptorDoesNotCount(t *testing.T) {
 
 func TestEveryNodeIsReplacedUnderAnOwnerWithAStaleMap(t *testing.T) {
 	config := newClusterConfig(t, 3)
-	config.Options.Repair.AuditDelay = time.Minute // The old nodes keep their segments, and so still run.
+	config.Options.Repair.AuditDelay = time.Minute
 	require.NoError(t, sim.RunScript(config, `
 		connect a => resumed=0
 		append a => acked=100
@@ -109,6 +109,7 @@ func TestEveryNodeIsReplacedUnderAnOwnerWithAStaleMap(t *testing.T) {
 		run 1s
 		pause a
 		append a wait=0 => pending
+		drop auditRequest transferRequest # The old nodes keep their segments, and so still run.
 		remove-node a b c via=b
 		run 20s
 		connect d encoder=second => resumed=100

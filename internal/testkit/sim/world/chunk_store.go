@@ -119,16 +119,27 @@ func (s *chunkStore) ReadHeaders(key record.SegmentKey, from, end protocol.Offse
 }
 
 func (s *chunkStore) FindEnd(key record.SegmentKey, start protocol.Offset, verify bool, done func(protocol.Offset, error)) {
-	submitQuery(s, done, func() (protocol.Offset, error) {
-		end := start
-		for chunk := range s.disk.image.segments[key].iterateContiguous(start, math.MaxUint64, verify) {
-			if chunk.Offset != end {
-				break
-			}
-			end = chunk.End()
+	submitQuery(s, done, func() (protocol.Offset, error) { return s.findEnd(key, start, verify), nil })
+}
+
+func (s *chunkStore) FindEnds(starts []env.SegmentStart, done func([]protocol.Offset, error)) {
+	submitQuery(s, done, func() (ends []protocol.Offset, _ error) {
+		for _, segment := range starts {
+			ends = append(ends, s.findEnd(segment.Key, segment.Start, false))
 		}
-		return end, nil
+		return ends, nil
 	})
+}
+
+func (s *chunkStore) findEnd(key record.SegmentKey, start protocol.Offset, verify bool) protocol.Offset {
+	end := start
+	for chunk := range s.disk.image.segments[key].iterateContiguous(start, math.MaxUint64, verify) {
+		if chunk.Offset != end {
+			break
+		}
+		end = chunk.End()
+	}
+	return end
 }
 
 func (s *chunkStore) ListSegments(after record.SegmentKey, maxCount int, done func([]record.SegmentKey, error)) {

@@ -1,0 +1,28 @@
+package repair
+
+import (
+	"fmt"
+
+	"github.com/fxamacker/cbor/v2"
+
+	"github.com/covey-live/baton/internal/core/env"
+)
+
+// loadLocalValue returns a value that only this node stores, or the zero value if it is unreadable.
+// The loss of such a value only repeats work.
+func loadLocalValue[T any](store env.RegisterStore, key string) T {
+	var value, zero T
+	if data, err := store.Get(key); err != nil || cbor.Unmarshal(data, &value) != nil {
+		return zero
+	}
+	return value
+}
+
+// saveLocalValue calls done once the write is synced or has failed.
+func saveLocalValue(store env.RegisterStore, key string, value any, done func()) {
+	data, err := cbor.Marshal(value)
+	if err != nil {
+		panic(fmt.Sprintf("encode %s: %v", key, err))
+	}
+	store.Write([]env.KeyValue{{Key: key, Value: data}}, func(error) { done() })
+}
