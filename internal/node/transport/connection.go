@@ -10,6 +10,7 @@ import (
 
 	"github.com/covey-live/baton/internal/core/cluster/topology"
 	"github.com/covey-live/baton/internal/core/env"
+	"github.com/covey-live/baton/internal/node/tcpsocket"
 )
 
 const (
@@ -58,6 +59,11 @@ func (t *Transport) authenticatePeer(ctx context.Context, conn net.Conn, expecte
 	socket, err := newBatchSocket(conn)
 	if err != nil {
 		return nil, err
+	}
+	if err := tcpsocket.SelectBBR(socket.raw); err != nil && !errors.Is(err, net.ErrClosed) {
+		t.bbrWarning.Do(func() {
+			t.config.Logger.Warn("peer connections cannot use BBR; install deploy/60-baton.conf", "error", err)
+		})
 	}
 	newTLSConn := tls.Server
 	if isDialer {

@@ -75,6 +75,7 @@ type Transport struct {
 	goroutines  sync.WaitGroup
 	dialLimiter *dialLimiter
 	warnings    rate.Sometimes
+	bbrWarning  sync.Once
 
 	// mutex guards the fields below and all peers, queues and links. Events acquire it, so it is
 	// never held during I/O or a call to Config.Run.

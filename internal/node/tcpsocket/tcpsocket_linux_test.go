@@ -1,0 +1,37 @@
+package tcpsocket
+
+import (
+	"net"
+	"syscall"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
+)
+
+// dialLoopback returns a connection whose peer never reads.
+func dialLoopback(t *testing.T) (net.Conn, syscall.RawConn) {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	require.NoError(t, err)
+	t.Cleanup(func() { listener.Close() })
+	conn, err := net.Dial("tcp", listener.Addr().String())
+	require.NoError(t, err)
+	t.Cleanup(func() { conn.Close() })
+	socket, err := conn.(*net.TCPConn).SyscallConn()
+	require.NoError(t, err)
+	return conn, socket
+}
+
+func TestSelectBBRReportsWhetherTheSocketUsesIt(t *testing.T) {
+	_, socket := dialLoopback(t)
+	require.NoError(t, runSystemCall(socket, "setsockopt", func(descriptor int) error {
+		return unix.SetsockoptString(descriptor, unix.IPPROTO_TCP, unix.TCP_CONGESTION, "reno")
+	}))
+	selectErr := SelectBBR(socket)
+	var selected string
+	require.NoError(t, runSystemCall(socket, "getsockopt", func(descriptor int) (err error) {
+		selected, err = unix.GetsockoptString(descriptor, unix.IPPROTO_TCP, unix.TCP_CONGESTION)
+		return err
+	}))
+	require.Equal(t, selectErr == nil, selected == "bbr", "selected=%q, error=%v", selected, selectErr)
+}
