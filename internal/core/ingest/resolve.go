@@ -35,8 +35,6 @@ type resolution struct {
 	highest record.Record
 	// isCopyingTail is the latest probe's report that another takeover is copying a large tail.
 	isCopyingTail bool
-	// blockedProbeCount counts the latest consecutive probes that found the open segment blocked.
-	blockedProbeCount int
 }
 
 // ResolveRecord returns a chosen record that covers everything acked before the call; the zero
@@ -88,9 +86,7 @@ func (r *resolution) readRecord() {
 }
 
 func (r *resolution) handleProbeResult(snapshot lease.Snapshot, result probeResult) {
-	if r.blockedProbeCount++; !result.isBlocked {
-		r.blockedProbeCount = 0
-	}
+	writtenBack, isConfirmed := findConfirmedWriteBack(snapshot.Record)
 	switch r.isCopyingTail = result.isCopyingTail; {
 	case result.isAbandoned:
 		r.closeAbandonedStream(snapshot)
@@ -98,7 +94,9 @@ func (r *resolution) handleProbeResult(snapshot lease.Snapshot, result probeResu
 		r.done(snapshot.Record, nil)
 	case result.chosen != nil:
 		r.done(*result.chosen, nil)
-	case r.blockedProbeCount >= minBlockedProbeCount && snapshot.Record.StartOffset < snapshot.Record.SealedEnd:
+	case isConfirmed:
+		r.done(writtenBack, nil)
+	case result.isBlocked && snapshot.Record.StartOffset < snapshot.Record.SealedEnd:
 		r.writeBackRecord(snapshot)
 	default:
 		r.scheduleReread()
