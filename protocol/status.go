@@ -21,6 +21,8 @@ type StreamStatus struct {
 	Owner           string `json:"owner"`
 	StartOffset     Offset `json:"start_offset"`
 	CommittedOffset Offset `json:"committed_offset"`
+	// SessionStartOffset is the offset at which the latest session began.
+	SessionStartOffset Offset `json:"session_start_offset"`
 	// Segments is one page of the retained segments, ascending.
 	Segments []SegmentStatus `json:"segments"`
 	// NextBefore, if not 0, is the "before" parameter that returns the preceding page.
@@ -69,6 +71,8 @@ type ClusterStatus struct {
 	MapVersion uint64 `json:"map_version"`
 	// IsReady reports that the answering node is caught up and can reach a quorum.
 	IsReady bool `json:"ready"`
+	// NotReadyReason is the error of GET /readyz.
+	NotReadyReason *Error `json:"not_ready_reason,omitempty"`
 	// AwaitedNodes must answer, or be declared lost, before the answering node can make progress.
 	AwaitedNodes []string     `json:"awaited_nodes,omitempty"`
 	Nodes        []NodeStatus `json:"nodes"`

@@ -62,19 +62,31 @@ var tokenParser = jwt.NewParser(jwt.WithValidMethods([]string{jwt.SigningMethodH
 
 // IssueToken returns a token with a random ID that allows actions on streams until expiresAt.
 func (k *Keyring) IssueToken(streams []string, actions []Action, expiresAt time.Time) (string, error) {
-	if err := validateScope(streams, actions); err != nil {
+	keys := k.keys.Load()
+	return keys.signToken(Claims{ID: rand.Text(), ExpiresAt: expiresAt, Streams: streams, Actions: actions, KeyID: keys.Active})
+}
+
+// DeriveReadToken returns a token that allows only reading stream, which parent must allow. It has
+// the ID, expiry and signing key of parent, so it is valid exactly as long.
+func (k *Keyring) DeriveReadToken(parent Claims, stream string) (string, error) {
+	parent.Streams, parent.Actions = []string{stream}, []Action{ActionRead}
+	return k.keys.Load().signToken(parent)
+}
+
+func (k *Keys) signToken(claims Claims) (string, error) {
+	secret, err := k.findSecret(claims.KeyID)
+	if err := errors.Join(err, validateScope(claims.Streams, claims.Actions)); err != nil {
 		return "", err
 	}
 	token := jwt.NewWithClaims(jwt.SigningMethodHS256, jwtClaims{
-		RegisteredClaims: jwt.RegisteredClaims{ID: rand.Text(), ExpiresAt: jwt.NewNumericDate(expiresAt)},
-		Streams:          streams,
-		Actions:          actions,
+		RegisteredClaims: jwt.RegisteredClaims{ID: claims.ID, ExpiresAt: jwt.NewNumericDate(claims.ExpiresAt)},
+		Streams:          claims.Streams,
+		Actions:          claims.Actions,
 	})
-	keys := k.keys.Load()
-	token.Header["kid"] = keys.Active
-	encoded, err := token.SignedString([]byte(keys.Secrets[keys.Active]))
+	token.Header["kid"] = claims.KeyID
+	encoded, err := token.SignedString(secret)
 	if len(encoded) > MaxTokenBytes {
-		return "", fmt.Errorf("a token for %d streams has %d bytes, above the limit of %d: use a prefix such as \"news-*\"", len(streams), len(encoded), MaxTokenBytes)
+		return "", fmt.Errorf("a token for %d streams has %d bytes, above the limit of %d: use a prefix such as \"news-*\"", len(claims.Streams), len(encoded), MaxTokenBytes)
 	}
 	return encoded, err
 }

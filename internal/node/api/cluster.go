@@ -1,6 +1,7 @@
 package api
 
 import (
+	"errors"
 	"net/http"
 	"slices"
 
@@ -28,8 +29,9 @@ func (s *Server) handleClusterStatus(w http.ResponseWriter, r *http.Request) {
 
 // describeCluster runs in an event.
 func (s *Server) describeCluster() protocol.ClusterStatus {
-	clusterMap := s.Engine.Env.Topology.Map()
-	status := protocol.ClusterStatus{Node: string(s.Engine.Env.Self), MapVersion: clusterMap.Version, IsReady: s.findReadinessError() == nil}
+	clusterMap, readinessErr := s.Engine.Env.Topology.Map(), s.findReadinessError()
+	status := protocol.ClusterStatus{Node: string(s.Engine.Env.Self), MapVersion: clusterMap.Version, IsReady: readinessErr == nil}
+	status.NotReadyReason, _ = errors.AsType[*protocol.Error](readinessErr)
 	status.UnderReplicatedSegments, status.UnarchivedSegments = protocol.UnknownCount, protocol.UnknownCount
 	awaitedNodes := slices.Concat(s.Engine.Lease.GetStatus().AwaitedNodes, s.Engine.Ingest.ListAwaitedNodes())
 	slices.Sort(awaitedNodes)

@@ -81,6 +81,7 @@ func (s *Server) registerRoutes(mux *http.ServeMux) {
 	addRoute(mux, "GET /v1/streams/{name}/epoch", limitRequests(streamQueries, s.handleStreamEpoch))
 	addRoute(mux, "DELETE /v1/streams/{name}", s.handleDeleteStream, "epoch")
 	addRoute(mux, "POST /v1/streams/{name}/end", s.handleEndStream, "epoch")
+	addRoute(mux, "POST /v1/streams/{name}/read-token", s.handleReadToken)
 	addRoute(mux, "GET /v1/streams/{name}/data", s.handleStreamData, "offset", "follow", "format")
 	// This handler checks its parameters itself, to report an error in a frame.
 	mux.HandleFunc("GET /v1/streams/{name}/publish", s.handlePublish)

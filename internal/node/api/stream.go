@@ -41,13 +41,14 @@ func (s *Server) resolveStreamStatus(ctx context.Context, stream string, before 
 
 func newStreamStatus(snapshot read.Snapshot, page []record.Descriptor) protocol.StreamStatus {
 	status := protocol.StreamStatus{
-		Name:            snapshot.Stream,
-		State:           snapshot.GetState(),
-		Epoch:           snapshot.Record.Revision.Epoch,
-		Owner:           string(snapshot.Record.Owner),
-		StartOffset:     snapshot.Record.StartOffset,
-		CommittedOffset: snapshot.CommittedOffset,
-		Segments:        make([]protocol.SegmentStatus, len(page)),
+		Name:               snapshot.Stream,
+		State:              snapshot.GetState(),
+		Epoch:              snapshot.Record.Revision.Epoch,
+		Owner:              string(snapshot.Record.Owner),
+		StartOffset:        snapshot.Record.StartOffset,
+		CommittedOffset:    snapshot.CommittedOffset,
+		SessionStartOffset: snapshot.Record.SessionStart,
+		Segments:           make([]protocol.SegmentStatus, len(page)),
 	}
 	for index, segment := range page {
 		status.Segments[index] = newSegmentStatus(segment, snapshot.CommittedOffset)
