@@ -3,19 +3,35 @@ package read
 import (
 	"cmp"
 	"slices"
-	"sort"
+	"strings"
 
 	"github.com/covey-live/baton/internal/core/env"
 	"github.com/covey-live/baton/protocol"
 )
 
-// ListLiveStreams returns the first maxCount live streams whose names sort above after.
-// It asks every node for the streams that it owns, so its cost does not depend on how many streams
-// have ended. The result is not a quorum read: a stream in the middle of a handoff may be missing.
-func (s *Service) ListLiveStreams(after string, maxCount int, done func(protocol.StreamList)) {
+// ListQuery selects the first MaxCount live streams whose names sort above After, and contain
+// Search in any letter case.
+type ListQuery struct {
+	After    string `cbor:"1,keyasint,omitempty"`
+	MaxCount int    `cbor:"2,keyasint"`
+	Search   string `cbor:"3,keyasint,omitempty"`
+}
+
+// filterStreams deletes the streams that After or Search excludes.
+func (q ListQuery) filterStreams(streams []protocol.LiveStream) []protocol.LiveStream {
+	search := strings.ToLower(q.Search)
+	return slices.DeleteFunc(streams, func(stream protocol.LiveStream) bool {
+		return stream.Name <= q.After || !strings.Contains(strings.ToLower(stream.Name), search)
+	})
+}
+
+// ListLiveStreams asks every reachable node for the streams that it owns, so its cost does not
+// depend on how many streams have ended. The result is not a quorum read: a stream in the middle of
+// a handoff may be missing.
+func (s *Service) ListLiveStreams(query ListQuery, done func(protocol.StreamList)) {
 	list := protocol.StreamList{Streams: []protocol.LiveStream{}}
-	// One extra entry shows whether another page follows.
-	request := &listRequest{After: after, MaxCount: maxCount + 1}
+	request := listRequest(query)
+	request.MaxCount++ // One extra entry shows whether another page follows.
 	pendingCount := 0
 	handleReply := func(from env.Sender, reply *listReply, err error) {
 		if err != nil {
@@ -26,18 +42,27 @@ func (s *Service) ListLiveStreams(after string, maxCount int, done func(protocol
 		if pendingCount--; pendingCount > 0 {
 			return
 		}
-		if len(list.Streams) > maxCount {
-			list.Streams, list.NextAfter = list.Streams[:maxCount], list.Streams[maxCount-1].Name
+		if len(list.Streams) > query.MaxCount {
+			list.Streams, list.NextAfter = list.Streams[:query.MaxCount], list.Streams[query.MaxCount-1].Name
 		}
+		// A node that does not know Search ignores it. That shortens a page, but loses no match.
+		list.Streams = query.filterStreams(list.Streams)
 		slices.Sort(list.UnreachableNodes)
 		done(list)
 	}
 	clusterMap := s.env.Topology.Map()
 	for _, node := range clusterMap.Nodes {
-		if !clusterMap.IsLost(node.ID) {
+		switch {
+		case clusterMap.IsLost(node.ID):
+		case s.dependencies.Peers.GetStatus(node.ID).IsReachable:
 			pendingCount++
-			env.Call(s.env.Router, node.ID, request, controlTimeout, handleReply)
+			env.Call(s.env.Router, node.ID, &request, controlTimeout, handleReply)
+		default:
+			list.UnreachableNodes = append(list.UnreachableNodes, string(node.ID))
 		}
+	}
+	if pendingCount == 0 { // This node is not a member, and reaches none.
+		s.env.Post(func() { done(list) })
 	}
 }
 
@@ -52,7 +77,6 @@ func mergeLiveStreams(merged, added []protocol.LiveStream, maxCount int) []proto
 }
 
 func (s *Service) serveList(_ env.Sender, request *listRequest, respond func(*listReply)) {
-	owned := s.dependencies.ListOwnedStreams()
-	owned = owned[sort.Search(len(owned), func(index int) bool { return owned[index].Name > request.After }):]
-	respond(&listReply{Streams: owned[:min(len(owned), max(request.MaxCount, 0))]})
+	matches := ListQuery(*request).filterStreams(s.dependencies.ListOwnedStreams())
+	respond(&listReply{Streams: matches[:min(len(matches), max(request.MaxCount, 0))]})
 }

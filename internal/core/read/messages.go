@@ -92,10 +92,7 @@ type committedOffsetReply struct {
 	IsOwned   bool            `cbor:"2,keyasint,omitempty"`
 }
 
-type listRequest struct {
-	After    string `cbor:"1,keyasint,omitempty"`
-	MaxCount int    `cbor:"2,keyasint"`
-}
+type listRequest ListQuery
 
 type listReply struct {
 	Streams []protocol.LiveStream `cbor:"1,keyasint,omitempty"`

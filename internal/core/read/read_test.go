@@ -218,7 +218,7 @@ func TestListLiveStreamsPagesAcrossOwners(t *testing.T) {
 	c.RunFor(3 * time.Second)
 	listPage := func(after string) (entries []string, list protocol.StreamList) {
 		list, _ = awaitResult(c, "b/1", func(e *engine.Engine, done func(protocol.StreamList, error)) {
-			e.Egress.ListLiveStreams(after, 2, func(list protocol.StreamList) { done(list, nil) })
+			e.Egress.ListLiveStreams(read.ListQuery{After: after, MaxCount: 2}, func(list protocol.StreamList) { done(list, nil) })
 		})
 		for _, stream := range list.Streams {
 			entries = append(entries, stream.Name+" "+stream.Owner)

@@ -5,6 +5,7 @@ import (
 	"context"
 	"net/http"
 	"strings"
+	"unicode/utf8"
 
 	"github.com/covey-live/baton/internal/auth"
 	"github.com/covey-live/baton/internal/core/lease/record"
@@ -77,10 +78,22 @@ func newSegmentStatus(segment record.Descriptor, committed protocol.Offset) prot
 
 func (s *Server) handleListStreams(w http.ResponseWriter, r *http.Request) {
 	pageSize, pageSizeError := parsePageSize(r)
-	if err := cmp.Or(s.authorizeCluster(r, auth.ActionRead), pageSizeError); err != nil {
+	after, afterError := parseNameParameter(r, "after")
+	search, searchError := parseNameParameter(r, "search")
+	if err := cmp.Or(s.authorizeCluster(r, auth.ActionRead), pageSizeError, afterError, searchError); err != nil {
 		writeError(w, err)
 		return
 	}
-	list, err := s.Reader.ListLiveStreams(r.Context(), strings.Clone(r.URL.Query().Get("after")), pageSize)
+	list, err := s.Reader.ListLiveStreams(r.Context(), read.ListQuery{After: after, MaxCount: pageSize, Search: search})
 	writeResult(w, list, err)
+}
+
+// parseNameParameter returns text that is sent to every node, and compared with stream names.
+func parseNameParameter(r *http.Request, name string) (string, error) {
+	const maxNameBytes = 128
+	value := r.URL.Query().Get(name)
+	if !utf8.ValidString(value) || len(value) > maxNameBytes {
+		return "", protocol.Errorf(protocol.CodeBadRequest, "parameter %s is %.40q, expected at most %d bytes of UTF-8", name, value, maxNameBytes)
+	}
+	return strings.Clone(value), nil
 }

@@ -110,9 +110,9 @@ func (r *Reader) FetchMarks(ctx context.Context, source read.SegmentRange) ([]pr
 	return host.Await(ctx, r.loop, func(done func([]protocol.ChunkHeader, error)) { r.service.FetchMarks(source, done) })
 }
 
-// ListLiveStreams returns the first maxCount live streams whose names sort above after.
-func (r *Reader) ListLiveStreams(ctx context.Context, after string, maxCount int) (protocol.StreamList, error) {
+// ListLiveStreams returns one page of the live streams.
+func (r *Reader) ListLiveStreams(ctx context.Context, query read.ListQuery) (protocol.StreamList, error) {
 	return host.Await(ctx, r.loop, func(done func(protocol.StreamList, error)) {
-		r.service.ListLiveStreams(after, maxCount, func(list protocol.StreamList) { done(list, nil) })
+		r.service.ListLiveStreams(query, func(list protocol.StreamList) { done(list, nil) })
 	})
 }
