@@ -5,6 +5,7 @@ export interface StreamStatus {
   epoch: number;
   owner: string;
   start_offset: number;
+  session_start_offset: number;
   committed_offset: number;
   segments: SegmentStatus[];
   next_before?: number;
@@ -27,7 +28,10 @@ export interface StreamList {
 export interface ClusterStatus {
   node: string;
   ready: boolean;
+  not_ready_reason?: { message: string };
   awaited_nodes?: string[];
+  under_replicated_segments: number;
+  counts_complete: boolean;
   nodes: NodeStatus[];
 }
 

@@ -1,11 +1,12 @@
-import { runPoll } from "./api.js";
-import { createElement, setChildren } from "./dom.js";
-import { startPlayer } from "./player.js";
+import { fetchJSON } from "./api.js";
+import { createElement, getElement, setChildren } from "./dom.js";
+import { Player } from "./player.js";
+import { runPoll } from "./poll.js";
 
 /** @import { SegmentStatus, StreamStatus } from "../types.d.ts" */
 
-/** The golden angle, which gives consecutive epochs distinct hues. */
-const hueStepDegrees = 137.5;
+/** Epochs are blue to purple, because green, yellow and red mean health. */
+const [minHueDegrees, hueRangeDegrees, hueStepDegrees] = [220, 130, 50];
 
 /**
  * Keeps the state, timeline and player of a stream current until signal aborts.
@@ -16,26 +17,39 @@ const hueStepDegrees = 137.5;
 export function showStream(name, token, signal) {
   const path = `v1/streams/${encodeURIComponent(name)}`;
   setChildren("stream-title", name);
-  for (const id of ["stream-error", "stream-summary", "timeline", "epochs", "timeline-summary", "player-message"]) setChildren(id);
-  const [liveURL, replayURL] = ["index", "replay"].map((file) => `${path}/hls/${file}.m3u8?${new URLSearchParams({ token })}`);
-  setChildren("playlist-links", createElement("a", { href: liveURL }, "Live playlist"), " · ", createElement("a", { href: replayURL }, "Replay playlist"));
-  let hasPlayer = false;
-
-  /** @param {StreamStatus} stream */
-  function handleStatus(stream) {
-    renderStream(stream);
-    if (!hasPlayer) startPlayer(stream.state === "ended" ? replayURL : liveURL, signal);
-    hasPlayer = true;
-  }
-
-  runPoll(token, signal, { path, intervalMilliseconds: 1000, errorElementId: "stream-error", render: handleStatus });
+  const details = getElement("stream-details", HTMLElement);
+  /** @type {Player | undefined} */
+  let player;
+  signal.addEventListener("abort", () => player?.stopPlayback());
+  runPoll(signal, {
+    sectionId: "stream",
+    intervalMilliseconds: 1000,
+    async fetchReply() {
+      player ??= new Player(path, (await fetchJSON(`${path}/read-token`, token, signal, "POST")).token);
+      return fetchJSON(path, token, signal);
+    },
+    renderReply(/** @type {StreamStatus} */ stream) {
+      details.hidden = false;
+      renderStream(stream);
+      player?.followStatus(stream);
+    },
+    forbiddenMessage: `To see this stream, enter a token from “baton token --stream ${name} --action read”.`,
+    clearSection() {
+      details.hidden = true;
+      player?.stopPlayback();
+    },
+    handleStale(error) {
+      player?.markStateUnknown();
+      if (error?.isTokenError) player?.stopPlayback();
+    },
+  });
 }
 
 /** @param {StreamStatus} stream */
 function renderStream(stream) {
   setChildren(
     "stream-summary",
-    createElement("strong", { className: stream.state }, stream.state),
+    createElement("strong", { className: `state ${stream.state}` }, stream.state),
     ` · epoch ${stream.epoch} · owner ${stream.owner} · ${formatSize(stream.committed_offset - stream.start_offset)} committed`,
   );
   const epochs = mergeSegmentsByEpoch(stream.segments);
@@ -75,12 +89,12 @@ function renderEpochRow(range) {
 
 /** @param {number} epoch */
 function getEpochColor(epoch) {
-  return `oklch(0.52 0.12 ${epoch * hueStepDegrees})`;
+  return `oklch(0.52 0.12 ${minHueDegrees + ((epoch * hueStepDegrees) % hueRangeDegrees)})`;
 }
 
 /** @param {number} byteCount */
 function formatSize(byteCount) {
   const units = ["B", "kB", "MB", "GB", "TB"];
   const exponent = Math.min(Math.floor(Math.log10(Math.max(byteCount, 1)) / 3), units.length - 1);
-  return `${(byteCount / 1000 ** exponent).toFixed(Math.min(exponent, 1))} ${units[exponent]}`;
+  return `${(byteCount / 1000 ** exponent).toFixed(Math.min(exponent, 1))}\u00a0${units[exponent]}`;
 }

@@ -1,0 +1,233 @@
+// Runs the scenario that its argument names. e2e/status_page_test.go provides the actions.
+import assert from "node:assert/strict";
+import { setTimeout as sleep } from "node:timers/promises";
+import { server, token, waitForPlayback } from "./browser.js";
+import { openStatusPage, requestAction, runOnStatusPage, saveScreenshot, submitText, waitForText } from "./status_helpers.js";
+
+/** @import { Page } from "playwright-core" */
+
+/** Runs in the page, and compares whether any visible text is green with isExpected. */
+function checkGreenText(/** @type {boolean} */ isExpected) {
+  const hasGreenText = [...document.querySelectorAll("body *")].some((element) => {
+    const [red, green, blue] = (getComputedStyle(element).color.match(/\d+/g) ?? []).map(Number);
+    return element.checkVisibility() && green > Math.max(red, blue) + 30;
+  });
+  return hasGreenText === isExpected;
+}
+
+/** @param {Page} page */
+async function waitForHealthyPage(page) {
+  await page.locator("#cluster:not(.stale) .healthy").nth(3).waitFor();
+  await page.locator("#stream:not(.stale) .live").waitFor();
+  await page.locator("#alert").waitFor({ state: "hidden" });
+  await waitForText(page, "#player-caption", "Following the live stream.");
+  await page.waitForFunction(checkGreenText, true);
+}
+
+/** @param {Page} page */
+async function openLiveStream(page) {
+  await page.getByRole("link", { name: "news" }).click();
+  await waitForHealthyPage(page);
+  await waitForPlayback(page, 0.5);
+}
+
+/**
+ * @param {Page} page
+ * @param {string | RegExp} alertText
+ * @param {string[]} staleSectionIds
+ */
+async function waitForOutage(page, alertText, staleSectionIds = ["cluster", "list", "stream"]) {
+  await waitForText(page, "#alert", alertText);
+  for (const id of staleSectionIds) await waitForText(page, `#${id}-age`, "Out of date");
+  await waitForText(page, "#player-caption", "unknown");
+  await page.waitForFunction(checkGreenText, false);
+}
+
+/** @param {Page} page */
+async function waitForReplayFromStart(page) {
+  await page.waitForFunction(() => {
+    const video = document.getElementsByTagName("video")[0];
+    return video.src.includes("replay") && Number.isFinite(video.duration) && video.duration > 7 && video.played.length > 0 && video.played.start(0) < 1;
+  });
+  await waitForPlayback(page, 0.5);
+}
+
+/** @param {Page} page */
+async function requirePhoneLayout(page) {
+  await page.setViewportSize({ width: 320, height: 640 });
+  assert.equal(await page.evaluate(() => document.documentElement.scrollWidth), 320);
+}
+
+/** @type {Record<string, (page: Page) => Promise<void>>} */
+const scenarios = {
+  async killServingNode(page) {
+    await openLiveStream(page);
+    await requestAction("pause");
+    await waitForOutage(page, "overdue");
+    await requestAction("resume");
+    await waitForHealthyPage(page);
+
+    await requestAction("kill");
+    await waitForOutage(page, "does not answer");
+    await waitForText(page, "#player-message", "does not answer");
+    await saveScreenshot(page, "dead-node");
+    await requirePhoneLayout(page);
+    await saveScreenshot(page, "dead-node-phone");
+
+    assert.equal(await page.locator("#other-nodes a").count(), 4);
+    await page.locator("#other-nodes a").first().click();
+    await page.locator("#token-prompt").waitFor();
+    await submitText(page, "Access token", token);
+    await waitForHealthyPage(page);
+    await waitForPlayback(page, 0.5);
+    await saveScreenshot(page, "phone");
+  },
+
+  async loseQuorum(page) {
+    await openLiveStream(page);
+    await waitForText(page, "#copies", /: 0$/);
+    await requestAction("partition");
+    await waitForOutage(page, "quorum", ["stream"]);
+    await waitForText(page, "#sites", "not ready");
+    await waitForText(page, "#copies", /: unknown$/);
+    await waitForText(page, "#list-summary", "are not listed");
+    await waitForText(page, "#player-message", /no_quorum|unavailable/);
+    await saveScreenshot(page, "no-quorum");
+    await requestAction("heal");
+    await waitForHealthyPage(page);
+    await page.locator("#player-message").waitFor({ state: "hidden" });
+    await waitForPlayback(page, 0.5);
+  },
+
+  async useTokens(page) {
+    await openLiveStream(page);
+    assert(!(await page.content()).includes(token), "the page holds the token");
+    const link = new URL((await page.getByRole("link", { name: "Live playlist" }).getAttribute("href")) ?? "", server);
+    await page.request.get(link.href, { failOnStatusCode: true });
+
+    await submitText(page, "Access token", link.searchParams.get("token") ?? "");
+    await waitForText(page, "#cluster-error", "enter a token that allows read on “*”");
+    await waitForText(page, "#list-error", "open a stream by its name");
+    await waitForPlayback(page, 0.5);
+    await submitText(page, "Stream name", "sports");
+    await waitForText(page, "#stream-error", "baton token --stream sports --action read");
+    await submitText(page, "Stream name", "news");
+
+    for (const invalidToken of ["wrong", "“quoted”"]) {
+      await submitText(page, "Access token", invalidToken);
+      await waitForText(page, "#alert", /does not accept the token.*baton token/);
+    }
+
+    await submitText(page, "Access token", await requestAction("issue expiring token"));
+    await waitForHealthyPage(page);
+    await waitForOutage(page, /has expired.*baton token/);
+
+    await submitText(page, "Access token", token);
+    await waitForHealthyPage(page);
+    await waitForPlayback(page, 0.5);
+    await page.request.post(`${server}/v1/revocations?token=${token}`, { data: { token }, failOnStatusCode: true });
+    await waitForOutage(page, /was revoked.*baton token/);
+  },
+
+  async followStreamState(page) {
+    await requestAction("publish");
+    await openLiveStream(page);
+    await page.getByRole("button", { name: "Replay" }).click();
+    await waitForText(page, "#player-caption", "Replay. The stream is still being published.");
+    await waitForReplayFromStart(page);
+    await page.getByRole("button", { name: "Watch live" }).click();
+    await waitForPlayback(page, 0.5);
+
+    await requestAction("disconnect");
+    await waitForText(page, "#player-caption", "Replay. The publisher is disconnected.");
+    await waitForReplayFromStart(page);
+    await requestAction("end");
+    await waitForText(page, "#player-caption", "Replay. The stream has ended.");
+    await waitForReplayFromStart(page);
+
+    // The second broadcast has another width, so a frame of the first cannot pass for it.
+    const widths = await page.evaluateHandle(() => {
+      const video = document.getElementsByTagName("video")[0];
+      const widths = new Set();
+      video.addEventListener("timeupdate", () => video.videoWidth && document.getElementById("player-caption")?.textContent === "Following the live stream." && widths.add(video.videoWidth));
+      return widths;
+    });
+    await requestAction("publish at width 320");
+    await waitForHealthyPage(page);
+    await waitForPlayback(page, 1);
+    assert.deepEqual(await widths.evaluate((widths) => [...widths]), [320]);
+
+    await requestAction("delete");
+    await waitForText(page, "#stream-error", "not_found");
+    assert(await page.locator("#stream-details").isHidden());
+    assert.equal(await page.locator("video").getAttribute("src"), null);
+    await waitForText(page, "#list-summary", "Found no live stream.");
+  },
+
+  async explainPlayerErrors(page) {
+    await submitText(page, "Stream name", "text");
+    await waitForText(page, "#player-message", /has no keyframe.*HLS needs MPEG-TS/);
+    await submitText(page, "Stream name", "mpeg2");
+    await waitForText(page, "#player-message", "this browser cannot play it");
+
+    await page.route(/\.ts\?/, (route) => route.fulfill({ status: 503, json: { code: "unavailable", message: "no replica answers" } }));
+    await submitText(page, "Stream name", "h264");
+    await waitForText(page, "#player-message", "unavailable: no replica answers");
+    await page.unrouteAll();
+    await waitForReplayFromStart(page);
+    assert.equal(await page.locator("#player-message").textContent(), "");
+  },
+
+  async searchAndPageList(page) {
+    /** @param {string[]} expected */
+    const waitForNames = (expected) =>
+      page.waitForFunction((text) => [...document.querySelectorAll("#streams a")].map((link) => link.textContent).join() === text, expected.join());
+    const names = (await requestAction("list names")).split(" ");
+    await waitForNames(names.slice(0, 25));
+    await page.getByRole("button", { name: "Next" }).click();
+    await waitForNames(names.slice(25, 50));
+    await page.getByRole("button", { name: "Next" }).click();
+    await waitForNames(names.slice(50));
+    assert(await page.getByRole("button", { name: "Next" }).isDisabled());
+
+    await page.locator("#streams a").last().click();
+    await page.locator("#epochs tr").first().waitFor();
+    await requirePhoneLayout(page);
+    await saveScreenshot(page, "list-phone");
+    await page.getByRole("button", { name: "Previous" }).click();
+    await waitForNames(names.slice(25, 50));
+
+    const matches = names.filter((name) => name.includes("odd"));
+    await page.getByLabel("Stream name").fill("ODD");
+    await waitForNames(matches.slice(0, 25));
+    await page.getByRole("button", { name: "Next" }).click();
+    await waitForNames(matches.slice(25));
+  },
+
+  // The joins are spread over one keyframe interval, and each must play without a retry.
+  async joinLongGOPs(firstPage) {
+    const browser = firstPage.context().browser() ?? assert.fail("the page has no browser");
+    const joins = Array.from({ length: 12 }, async (_, index) => {
+      const page = await browser.newPage();
+      page.setDefaultTimeout(60000);
+      await openStatusPage(page);
+      const errors = await page.evaluateHandle(() => {
+        /** @type {unknown[]} */
+        const errors = [];
+        const video = document.getElementsByTagName("video")[0];
+        video.addEventListener("error", () => errors.push(video.error?.message));
+        return errors;
+      });
+      await sleep((index * 10000) / 12);
+      await submitText(page, "Stream name", "news");
+      await waitForPlayback(page, 2);
+      assert.deepEqual(await errors.jsonValue(), []);
+      assert(await page.evaluate(() => document.getElementsByTagName("video")[0].getVideoPlaybackQuality().totalVideoFrames > 25), "no video was decoded");
+      await page.close();
+    });
+    await Promise.all(joins);
+  },
+};
+
+await runOnStatusPage(scenarios[process.argv[2]]);
+console.log("done");

@@ -1,0 +1,181 @@
+package e2e
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"net/http"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/covey-live/baton/client"
+	"github.com/covey-live/baton/internal/auth"
+	"github.com/covey-live/baton/internal/testkit/localcluster"
+	"github.com/covey-live/baton/protocol"
+)
+
+// browserActions are what a scenario can request by name. The result is sent to the scenario.
+type browserActions map[string]func() (string, error)
+
+func newBrowserAction(action func() error) func() (string, error) {
+	return func() (string, error) { return "", action() }
+}
+
+// runStatusScenario runs a scenario of browser/status_scenarios.js on the page of the last node.
+func (c testCluster) runStatusScenario(name string, actions browserActions) {
+	browser := c.startBrowserScript("status_scenarios.js", name)
+	for index := 0; ; index++ {
+		var lines []string
+		waitUntil(c.t, "the scenario requests an action or is done", func() bool {
+			hasExited := false
+			select {
+			case <-browser.exited:
+				hasExited = true
+			default:
+			}
+			lines = strings.Split(string(browser.stdout.getBytes()), "\n")
+			return hasExited || len(lines) > index+1
+		})
+		if lines[index] == "" || lines[index] == "done" {
+			browser.requireSuccess()
+			return
+		}
+		require.Contains(c.t, actions, lines[index])
+		result, err := actions[lines[index]]()
+		require.NoError(c.t, err, lines[index])
+		browser.writeInput([]byte(result + "\n"))
+	}
+}
+
+// startFrames publishes "news" until the test ends. disconnect stops without ending the stream.
+func (c testCluster) startFrames(chunks []protocol.Chunk, backlog time.Duration) (disconnect func()) {
+	ctx, cancel := context.WithCancel(c.t.Context())
+	var group sync.WaitGroup
+	group.Go(func() {
+		c.t.Logf("the publisher stopped: %v", c.publishFrames(ctx, c.Nodes[:3], "news", chunks, backlog))
+	})
+	c.t.Cleanup(group.Wait)
+	return cancel
+}
+
+func TestBrowserStatusPageOffersOtherNodesWhenItsNodeDies(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t)
+	cluster.startLiveVideo()
+	node := cluster.Nodes[4]
+	cluster.runStatusScenario("killServingNode", browserActions{"pause": newBrowserAction(node.Pause), "resume": newBrowserAction(node.Resume), "kill": newBrowserAction(node.Kill)})
+}
+
+func TestBrowserStatusPageShowsALostQuorum(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t)
+	cluster.startLiveVideo()
+	cluster.runStatusScenario("loseQuorum", browserActions{
+		"partition": func() (string, error) { cluster.isolateNodes(cluster.Nodes[3:]...); return "", nil },
+		"heal":      func() (string, error) { cluster.isolateNodes(); return "", nil },
+	})
+}
+
+func TestBrowserStatusPageExplainsTokenErrors(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t)
+	cluster.startLiveVideo()
+	cluster.runStatusScenario("useTokens", browserActions{"issue expiring token": func() (string, error) {
+		return cluster.Keyring.IssueToken([]string{auth.AllStreams}, []auth.Action{auth.ActionRead}, time.Now().Add(12*time.Second))
+	}})
+}
+
+func TestBrowserStatusPagePlayerFollowsTheStreamState(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t)
+	var disconnect func()
+	newCommandAction := func(command string) func() (string, error) {
+		return func() (string, error) {
+			cluster.startClient(cluster.Nodes, command, "news").requireSuccess()
+			return "", nil
+		}
+	}
+	cluster.runStatusScenario("followStreamState", browserActions{
+		"publish": func() (string, error) {
+			disconnect = cluster.startFrames(encodeFrameChunks(t, "-t 90"), 11*time.Second)
+			waitUntil(t, "the playlist has five segments", func() bool { return cluster.countListedSegments() >= 5 })
+			return "", nil
+		},
+		"publish at width 320": func() (string, error) {
+			cluster.startFrames(encodeFrameChunks(t, "-t 90 -s 320x180"), 0)
+			return "", nil
+		},
+		"disconnect": func() (string, error) { disconnect(); return "", nil },
+		"end":        newCommandAction("end"),
+		"delete":     newCommandAction("delete"),
+	})
+}
+
+func (c testCluster) countListedSegments() int {
+	_, playlist := c.sendRequest(c.Nodes[4], http.MethodGet, "/v1/streams/news/hls/index.m3u8")
+	return strings.Count(string(playlist), "#EXTINF")
+}
+
+func TestBrowserStatusPagePlayerNamesTheCauseOfAnError(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t)
+	cluster.publishBytes(cluster.Nodes, "text", []byte("not video"))
+	cluster.publishBytes(cluster.Nodes, "mpeg2", readFile(t, encodeClip(t, 10, "-map 0 -c:v mpeg2video")))
+	cluster.publishBytes(cluster.Nodes, "h264", readFile(t, encodeClip(t, 10, h264Options+aacOptions)))
+	cluster.runStatusScenario("explainPlayerErrors", nil)
+}
+
+func TestBrowserStatusPageSearchesAndPagesTheList(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t)
+	var names []string
+	for index := range 56 {
+		names = append(names, fmt.Sprintf("camera-%02d-%s", index, []string{"even", "odd"}[index%2]))
+	}
+	names = append(names, strings.Repeat("w", 128))
+	for _, name := range names {
+		publisher, err := client.NewPublisher(client.Config{Servers: localcluster.ListURLs(cluster.Nodes[len(name)%3]), Token: cluster.Token}, name, client.PublisherOptions{})
+		require.NoError(t, err)
+		t.Cleanup(func() { publisher.Close() })
+		require.NoError(t, publisher.WriteChunk(t.Context(), []byte("data"), 0, 0))
+	}
+	cluster.runStatusScenario("searchAndPageList", browserActions{"list names": func() (string, error) { return strings.Join(names, " "), nil }})
+}
+
+func TestBrowserStatusPageJoinsALiveStreamWithLongGOPs(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t)
+	cluster.startFrames(encodeFrameChunks(t, "-t 150 -g 250 -s 160x90"), 45*time.Second)
+	waitUntil(t, "the playlist has four segments", func() bool { return cluster.countListedSegments() >= 4 })
+	cluster.runStatusScenario("joinLongGOPs", nil)
+}
+
+func TestReadTokenAllowsOneStreamUntilItsParentIsRevoked(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t)
+	cluster.publishBytes(cluster.Nodes, "news", []byte("data"))
+	code, body := cluster.sendRequest(cluster.Nodes[0], http.MethodPost, "/v1/streams/news/read-token")
+	require.Equal(t, http.StatusOK, code)
+	var reply struct{ Token string }
+	require.NoError(t, json.Unmarshal(body, &reply))
+
+	expected, err := cluster.Keyring.ParseToken(cluster.Token)
+	require.NoError(t, err)
+	expected.Streams, expected.Actions = []string{"news"}, []auth.Action{auth.ActionRead}
+	claims, err := cluster.Keyring.ParseToken(reply.Token)
+	require.NoError(t, err)
+	require.Equal(t, expected, claims)
+
+	viewer := client.Config{Servers: localcluster.ListURLs(cluster.Nodes[0]), Token: reply.Token}
+	getCode := func(method, path string) protocol.Code {
+		return protocol.GetCode(client.Call(t.Context(), viewer, method, path, nil, new(any)))
+	}
+	require.Empty(t, getCode(http.MethodGet, "/v1/streams/news"))
+	require.Equal(t, protocol.CodeForbidden, getCode(http.MethodPost, "/v1/streams/sports/read-token"))
+	cluster.startClient(cluster.Nodes, "token", "revoke", cluster.Token).requireSuccess()
+	waitUntil(t, "the read token is revoked", func() bool { return getCode(http.MethodGet, "/v1/streams/news") == protocol.CodeTokenRevoked })
+}
