@@ -33,6 +33,10 @@ func TestNodeExportsEveryMetricOfTheAlertsAndDocs(t *testing.T) {
 	replaced := startLiveStream(cluster, cluster.Token)
 	cluster.publishBytes(cluster.Nodes, "news", []byte("data"))
 	replaced.publisher.requireFailure("session_replaced")
+	waitUntil(t, "a third copy is acknowledged", func() bool {
+		cluster.publishBytes(cluster.Nodes[:1], "news", []byte("data")) // The first segments may precede the third node.
+		return cluster.sumMetric(cluster.Nodes[:1], "baton_third_copy_lag_seconds_count") > 0
+	})
 	samples, err := cluster.Nodes[0].ReadMetrics(t.Context())
 	require.NoError(t, err)
 	for _, path := range []string{alertRulesFile, "../docs/monitoring.md"} {

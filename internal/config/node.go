@@ -10,10 +10,10 @@ import (
 	"strconv"
 	"time"
 
+	"github.com/covey-live/baton/internal/core/flow"
 	"github.com/covey-live/baton/internal/core/ingest"
 	"github.com/covey-live/baton/internal/media/srt"
 	"github.com/covey-live/baton/internal/node/connlimit"
-	"github.com/covey-live/baton/internal/node/publish"
 )
 
 // Names of the files in a node's directory.
@@ -109,7 +109,7 @@ func DefaultNode() Node {
 		InitialMapFile:  InitialMapFileName,
 		SigningKeysFile: SigningKeysFileName,
 		LogLevel:        slog.LevelInfo,
-		MaxStreams:      publish.DefaultMaxStreams,
+		MaxStreams:      flow.DefaultMaxStreams,
 		MaxConnections:  connlimit.DefaultMaxConnections,
 		DrainTimeout:    15 * time.Second,
 		CommitInterval:  10 * time.Millisecond,

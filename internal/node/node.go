@@ -30,6 +30,7 @@ import (
 	"github.com/covey-live/baton/internal/media/hls"
 	"github.com/covey-live/baton/internal/node/api"
 	"github.com/covey-live/baton/internal/node/connlimit"
+	"github.com/covey-live/baton/internal/node/cpuload"
 	"github.com/covey-live/baton/internal/node/fdtable"
 	"github.com/covey-live/baton/internal/node/host"
 	"github.com/covey-live/baton/internal/node/logreader"
@@ -104,7 +105,8 @@ func (n *node) startComponents() (err error) {
 	}
 	n.logger = n.logger.With("node", n.credentials.nodeID)
 	n.connections = connlimit.New(n.settings.MaxConnections, fdtable.GetLimit(), n.registry)
-	pacing.EnableStretching()
+	cpuload.EnableSampling()
+	fdtable.Reserve(2 * n.settings.MaxStreams)
 	n.startTask(tuneGarbageCollector)
 	for _, start := range []func() error{n.startDebugServer, n.startEngine, n.startAPI} {
 		if err := start(); err != nil {
@@ -230,7 +232,7 @@ func (n *node) startAPI() error {
 	}
 	listener = polling.WrapListener(listener, pacing.NewMediaPacer(n.settings.CommitInterval), n.network.CollectMedia)
 	listener = n.limitListener(listener, !n.settings.Client.PlainHTTP)
-	n.publisher = publish.New(publish.Config{Loop: n.loop, Engine: n.engine, MaxStreams: n.settings.MaxStreams, Registerer: n.registry})
+	n.publisher = publish.New(publish.Config{Loop: n.loop, Engine: n.engine, Registerer: n.registry})
 	n.addCleanup(n.publisher.Close)
 	reader := logreader.New(n.loop, n.engine.Egress)
 	server := &api.Server{

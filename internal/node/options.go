@@ -5,14 +5,17 @@ import (
 
 	"github.com/covey-live/baton/internal/core/engine"
 	"github.com/covey-live/baton/internal/core/env"
+	"github.com/covey-live/baton/internal/core/flow"
 	"github.com/covey-live/baton/internal/core/repair"
 	"github.com/covey-live/baton/internal/core/repair/retention"
 	"github.com/covey-live/baton/internal/node/archive"
+	"github.com/covey-live/baton/internal/node/cpuload"
 )
 
 func (n *node) buildEngineOptions(chunks env.ChunkStore) (options engine.Options, err error) {
 	settings := n.settings
 	options = engine.DefaultOptions()
+	options.Flow = flow.Options{MaxStreams: settings.MaxStreams, GetCPUUtilization: cpuload.GetProcessUtilization}
 	options.Ingest.MaxSegmentBytes = int64(settings.Storage.MaxSegmentSize)
 	options.Ingest.MaxSegmentAge = settings.Storage.MaxSegmentAge
 	options.Repair.AuditDelay = settings.Repair.AuditDelay

@@ -8,6 +8,7 @@ import (
 	"github.com/covey-live/baton/internal/core/cluster/membership"
 	"github.com/covey-live/baton/internal/core/cluster/peers"
 	"github.com/covey-live/baton/internal/core/env"
+	"github.com/covey-live/baton/internal/core/flow"
 	"github.com/covey-live/baton/internal/core/ingest"
 	"github.com/covey-live/baton/internal/core/lease"
 	"github.com/covey-live/baton/internal/core/read"
@@ -17,6 +18,7 @@ import (
 
 // Options holds the settings of the state machines.
 type Options struct {
+	Flow   flow.Options
 	Ingest ingest.Options
 	Repair repair.Options
 	// Archive is nil if the node has none.
@@ -25,13 +27,14 @@ type Options struct {
 
 // DefaultOptions returns the production settings.
 func DefaultOptions() Options {
-	return Options{Ingest: ingest.DefaultOptions(), Repair: repair.DefaultOptions()}
+	return Options{Flow: flow.Options{MaxStreams: flow.DefaultMaxStreams}, Ingest: ingest.DefaultOptions(), Repair: repair.DefaultOptions()}
 }
 
 // Engine is the protocol state of one boot of a node. Use it only inside events.
 type Engine struct {
 	Env        *env.Env
 	Chunks     env.ChunkStore
+	Flow       *flow.Controller
 	Peers      *peers.Monitor
 	Clock      *clock.Service
 	Lease      *lease.Service
@@ -49,10 +52,11 @@ func New(env *env.Env, chunks env.ChunkStore, registers env.RegisterStore, optio
 	if err != nil {
 		return nil, fmt.Errorf("start the lease layer: %w", err)
 	}
-	e := &Engine{Env: env, Chunks: chunks, Lease: leases, Replica: segment.NewReplica(env, chunks)}
-	e.Peers = peers.NewMonitor(env, chunks, e.Replica.CountReceivingSegments)
+	e := &Engine{Env: env, Chunks: chunks, Lease: leases, Flow: flow.NewController(env, registers, options.Flow)}
+	e.Replica = segment.NewReplica(env, chunks, e.Flow)
+	e.Peers = peers.NewMonitor(env, chunks, e.Flow, e.Replica.CountOpenSegments)
 	e.Clock = clock.NewService(env, e.Peers)
-	e.Ingest = ingest.NewService(env, leases, e.Peers, e.Replica, options.Ingest)
+	e.Ingest = ingest.NewService(env, leases, e.Peers, e.Flow, e.Replica, options.Ingest)
 	e.Egress = read.NewService(env, read.Dependencies{
 		Chunks:           chunks,
 		Lease:            leases,

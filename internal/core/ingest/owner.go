@@ -3,6 +3,7 @@ package ingest
 import (
 	"time"
 
+	"github.com/covey-live/baton/internal/core/flow"
 	"github.com/covey-live/baton/internal/core/lease"
 	"github.com/covey-live/baton/internal/core/lease/record"
 	"github.com/covey-live/baton/internal/core/segment"
@@ -28,10 +29,14 @@ type Owner struct {
 	sessionStart protocol.Offset
 	writer       *segment.Writer
 
+	// session is nil if the node did not admit it. queue holds the chunks that wait for its turn.
+	session *flow.Session
+	queue   []protocol.Chunk
+
 	acked protocol.Offset
 	// stalledFor is the time, counted in ticks, for which written chunks have seen no commit.
 	stalledFor time.Duration
-	// inputError is the encoder's first violation of contiguity.
+	// inputError is the encoder's first violation of contiguity, or the refusal of its session.
 	inputError     error
 	isEndRequested bool
 	isClosed       bool
@@ -41,6 +46,10 @@ type Owner struct {
 // Connect takes the stream over for encoder.
 func (s *Service) Connect(hello Hello, encoder Encoder) *Owner {
 	o := &Owner{service: s, hello: hello, helloAt: s.env.Now(), encoder: encoder}
+	if o.inputError = o.admitSession(); o.inputError != nil {
+		s.env.Post(func() { o.close(o.inputError) })
+		return o
+	}
 	o.takeover = &takeover{
 		Service: s, goal: o, stream: hello.Stream, epoch: hello.chooseFirstEpoch(), ackedOffset: hello.AckedOffset,
 		claim: lease.Claim{Session: hello.State.Session, Attempt: hello.Attempt, TokenEpoch: hello.State.Epoch},
@@ -85,7 +94,7 @@ func (o *Owner) Disconnect() {
 }
 
 func (o *Owner) appendChunk(chunk protocol.Chunk) {
-	switch written := o.writer.GetWritten(); {
+	switch written := o.getReceivedEnd(); {
 	case o.inputError != nil || chunk.End() <= o.resumeOffset && written == o.resumeOffset:
 	case chunk.Offset > written:
 		o.rejectInput(protocol.Errorf(protocol.CodeOffsetGap, "chunk starts at offset=%d, expected offset=%d", chunk.Offset, written))
@@ -96,7 +105,8 @@ func (o *Owner) appendChunk(chunk protocol.Chunk) {
 		if chunk.Offset == o.sessionStart {
 			chunk.Flags |= protocol.FlagDiscontinuity
 		}
-		o.writer.Write(chunk)
+		o.queue = append(o.queue, chunk)
+		o.writeQueuedChunks()
 	}
 }
 
@@ -131,7 +141,7 @@ func (o *Owner) completeRecord(next *record.Record, end protocol.Offset, writer 
 }
 
 func (o *Owner) handleRejectedProposal() {
-	o.writer = nil
+	o.writer, o.queue = nil, nil
 	if o.encoder == nil {
 		o.service.env.Post(o.Disconnect)
 	}
@@ -169,7 +179,7 @@ func (o *Owner) register() {
 }
 
 func (o *Owner) getResumeState() ResumeState {
-	return ResumeState{Session: o.chosen.Session, Epoch: o.epoch, Attempt: o.hello.Attempt, Segment: o.chosen.Open, AdmittedAt: o.hello.State.AdmittedAt}
+	return ResumeState{Session: o.chosen.Session, Epoch: o.epoch, Attempt: o.hello.Attempt, Segment: o.chosen.Open, AdmittedAt: o.hello.State.AdmittedAt, BytesPerSecond: o.hello.State.BytesPerSecond}
 }
 
 // HandleProgress implements segment.WriterObserver.
@@ -205,11 +215,12 @@ func (o *Owner) close(err error) {
 		delete(s.owners, o.hello.Stream)
 		s.env.Metrics.Set(&ownedStreams, float64(len(s.owners)))
 	}
-	if protocol.GetCode(err) == protocol.CodeNoQuorum {
-		s.env.Metrics.Add(&refusals, 1)
+	if o.session != nil {
+		o.session.Close()
 	}
+	s.countRefusal(err)
 	encoder := o.encoder
-	o.takeover, o.writer, o.earlyData, o.encoder = nil, nil, nil, nil
+	o.takeover, o.writer, o.earlyData, o.queue, o.encoder = nil, nil, nil, nil, nil
 	if encoder != nil {
 		encoder.Close(err)
 	}

@@ -16,6 +16,7 @@ import (
 	"github.com/covey-live/baton/internal/core/cluster/peers"
 	"github.com/covey-live/baton/internal/core/cluster/topology"
 	"github.com/covey-live/baton/internal/core/env"
+	"github.com/covey-live/baton/internal/core/flow"
 	"github.com/covey-live/baton/internal/core/lease"
 	"github.com/covey-live/baton/internal/core/lease/record"
 	"github.com/covey-live/baton/internal/core/segment"
@@ -51,6 +52,7 @@ type Service struct {
 	options Options
 	lease   Leases
 	peers   *peers.Monitor
+	flow    *flow.Controller
 	replica *segment.Replica
 	writers *segment.WriterPool
 
@@ -62,9 +64,9 @@ type Service struct {
 }
 
 // NewService registers the message handlers and starts lease expiry.
-func NewService(environment *env.Env, leases Leases, monitor *peers.Monitor, replica *segment.Replica, options Options) *Service {
+func NewService(environment *env.Env, leases Leases, monitor *peers.Monitor, controller *flow.Controller, replica *segment.Replica, options Options) *Service {
 	s := &Service{
-		env: environment, options: options, lease: leases, peers: monitor, replica: replica,
+		env: environment, options: options, lease: leases, peers: monitor, flow: controller, replica: replica,
 		writers:    segment.NewWriterPool(environment, monitor, replica),
 		owners:     map[string]*Owner{},
 		endBarrier: func(_ record.Record, done func()) { done() },
@@ -124,4 +126,10 @@ func (s *Service) newLeaseQuorumError(stream string) error {
 
 func (s *Service) newWriteQuorumError(stream string) error {
 	return protocol.Errorf(protocol.CodeNoQuorum, "node %s cannot write stream %q to disks in %d sites", s.env.Self, stream, record.WriteQuorum)
+}
+
+func (s *Service) countRefusal(err error) {
+	if protocol.GetCode(err) == protocol.CodeNoQuorum {
+		s.env.Metrics.Add(&refusals, 1)
+	}
 }

@@ -1,6 +1,8 @@
 package ingest
 
 import (
+	"cmp"
+
 	"github.com/covey-live/baton/internal/core/lease"
 	"github.com/covey-live/baton/internal/core/lease/record"
 	"github.com/covey-live/baton/protocol"
@@ -20,6 +22,8 @@ type ResumeState struct {
 	Segment *record.Descriptor `cbor:"4,keyasint,omitempty"`
 	// AdmittedAt is the wall clock in Unix milliseconds, or 0 for a session that is new or was shed.
 	AdmittedAt int64 `cbor:"5,keyasint,omitempty"`
+	// BytesPerSecond is the bitrate of an established session, or 0.
+	BytesPerSecond int64 `cbor:"10,keyasint,omitempty"`
 }
 
 // Hello is an encoder's request to own a stream.
@@ -30,6 +34,8 @@ type Hello struct {
 	Attempt     uint32
 	AckedOffset protocol.Offset
 	Attributes  record.SessionAttributes
+	// CannotResend is set for an encoder that would lose the chunks of a refused session.
+	CannotResend bool
 }
 
 // chooseFirstEpoch gives a later attempt a higher epoch than the attempts that the encoder
@@ -53,8 +59,8 @@ type Encoder interface {
 // CreateSession returns the state of a new session, and the highest record that a majority of
 // acceptors reports, which may not be chosen. It stores nothing: a promise could never be deleted.
 func (s *Service) CreateSession(stream string, done func(state ResumeState, latest record.Record, err error)) {
-	if err := s.checkQuorum(stream); err != nil {
-		s.env.Metrics.Add(&refusals, 1)
+	if err := cmp.Or(s.checkQuorum(stream), s.flow.CheckAdmission(false)); err != nil {
+		s.countRefusal(err)
 		s.env.Post(func() { done(ResumeState{}, record.Record{}, err) })
 		return
 	}

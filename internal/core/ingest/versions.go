@@ -13,11 +13,9 @@ const (
 	// placementCheckInterval, doubled at most by jitter, spreads out the rolls that follow the loss
 	// of a replica. Commits continue on the other two meanwhile.
 	placementCheckInterval = time.Second
-	// A roll resends the uncommitted chunks, so an optional one waits while they are this old.
-	congestedCommitAge = 400 * time.Millisecond
-	// A roll restores a dropped copy after restoreDelay, doubled at most by jitter, so that the load
-	// returns gradually.
-	restoreDelay = 10 * time.Second
+	// A roll resends the uncommitted chunks. The next optional one waits until minRollSpacing times as
+	// many bytes are committed, so resends cannot displace commits on a full cluster.
+	minRollSpacing = 8
 	// An owner that commits nothing for isolationTimeout closes its connection if heartbeats show
 	// no quorum, and after maxCommitStall in any case, so that the encoder tries another node.
 	isolationTimeout = 800 * time.Millisecond
@@ -29,10 +27,10 @@ type versions struct {
 	chosen      record.Record
 	isProposing bool
 
-	isRollDue        bool
-	rollAtOffset     protocol.Offset
-	rollAt           time.Duration
-	checkPlacementAt time.Duration
+	isRollDue                   bool
+	minRollOffset, rollAtOffset protocol.Offset
+	rollAt                      time.Duration
+	checkPlacementAt            time.Duration
 
 	// Descriptors up to moveRequestedThrough are on their way to their registers, and those up to
 	// movedThrough have arrived.
@@ -45,7 +43,9 @@ type versions struct {
 
 // HandleTick implements segment.WriterObserver.
 func (o *Owner) HandleTick() {
-	if o.writer.GetWritten() > o.acked {
+	o.session.RecordTick()
+	o.writeQueuedChunks()
+	if o.getReceivedEnd() > o.acked {
 		o.stalledFor += segment.SweepInterval
 	}
 	if err := o.checkStall(); err != nil {
@@ -74,30 +74,20 @@ func (o *Owner) shouldRoll() bool {
 	if committed := o.writer.GetCommitted(); committed >= o.rollAtOffset || now >= o.rollAt && committed > o.chosen.SealedEnd {
 		return true
 	}
-	if o.relieveCongestion() {
-		return true
-	}
 	responsiveCount, failedCount := o.writer.CountReplicas()
-	if responsiveCount >= record.WriteQuorum && (now < o.checkPlacementAt || failedCount == 0 && o.writer.GetUncommittedAge() > congestedCommitAge) {
-		return false
+	if responsiveCount >= record.WriteQuorum {
+		if failedCount == 0 && o.acked < min(o.minRollOffset, o.writer.GetWritten()) {
+			return false
+		}
+		if o.service.peers.ReserveMove(o.chosen.Open.Replicas, o.session.GetBitrate(), o.writer.GetUncommittedAge(), o.writer.GetCopyLag()) {
+			return true
+		}
+		if now < o.checkPlacementAt {
+			return false
+		}
 	}
 	o.checkPlacementAt = now + env.AddJitter(placementCheckInterval)
 	return failedCount > 0 || o.service.peers.CanImprove(o.chosen.Open.Replicas)
-}
-
-// relieveCongestion reports whether a roll should move a copy off a congested node. If commits are
-// late, or no other node has room, the third copy yields its bandwidth. See journal/overload.md.
-func (o *Owner) relieveCongestion() (needsRoll bool) {
-	env, monitor, replicas := o.service.env, o.service.peers, o.chosen.Open.Replicas
-	if !o.writer.HasCongestedReplica() && !monitor.HasSlowDisk(replicas) {
-		return false
-	}
-	canMove := monitor.CanAvoidCongestion(replicas)
-	if (!canMove || o.writer.GetUncommittedAge() > congestedCommitAge) && o.writer.DropSlowestReplica() {
-		o.rollAt = min(o.rollAt, env.Now()+env.AddJitter(restoreDelay))
-		return false
-	}
-	return canMove && o.writer.ReserveRoll()
 }
 
 // proposeNextVersion starts the most urgent change of the record, if any.
@@ -109,7 +99,7 @@ func (o *Owner) proposeNextVersion() {
 		return
 	}
 	switch sealed := o.chosen.Sealed; {
-	case (o.encoder == nil || o.isEndRequested) && o.writer.GetCommitted() == o.writer.GetWritten():
+	case (o.encoder == nil || o.isEndRequested) && o.writer.GetCommitted() == o.getReceivedEnd():
 		next := o.buildNextRecord()
 		o.sealSegment(&next)
 		next.Ended = o.isEndRequested
@@ -147,6 +137,7 @@ func (o *Owner) rollSegment() {
 	s.env.Metrics.Add(&rolls, 1)
 	next := o.buildNextRecord()
 	uncommitted := o.sealSegment(&next)
+	o.minRollOffset = next.SealedEnd + protocol.Offset(minRollSpacing*protocol.CountPayloadBytes(uncommitted))
 	next.OpenSegment(replicas)
 	o.writer = s.writers.OpenWriter(o.hello.Stream, *next.Open, o)
 	for _, chunk := range uncommitted {

@@ -8,6 +8,7 @@ import (
 
 	"github.com/covey-live/baton/internal/core/cluster/peers"
 	"github.com/covey-live/baton/internal/core/env"
+	"github.com/covey-live/baton/internal/core/flow"
 	"github.com/covey-live/baton/internal/core/lease"
 	"github.com/covey-live/baton/internal/core/lease/record"
 	"github.com/covey-live/baton/internal/core/segment"
@@ -34,8 +35,9 @@ func TestOnlyArchivedSegmentsFallThroughToTheArchive(t *testing.T) {
 	archived := newChunks(0, 1)[0]
 	var service *Service
 	cluster := world.New(world.Config{Seed: 1, Map: world.NewMap(3, 1, 1), EncodeMessages: true, OnStart: func(node *world.Node) {
-		replica := segment.NewReplica(node.Env, node.Chunks)
-		monitor := peers.NewMonitor(node.Env, node.Chunks, replica.CountOpenSegments)
+		controller := flow.NewController(node.Env, node.Registers, flow.Options{})
+		replica := segment.NewReplica(node.Env, node.Chunks, controller)
+		monitor := peers.NewMonitor(node.Env, node.Chunks, controller, replica.CountOpenSegments)
 		leases, err := lease.NewService(node.Env, node.Registers)
 		require.NoError(t, err)
 		service = NewService(node.Env, Dependencies{Chunks: node.Chunks, Lease: leases, Replica: replica, Peers: monitor, Archive: singleChunkArchive{node.Env, archived}})

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/covey-live/baton/internal/core/flow"
 	"github.com/covey-live/baton/internal/core/lease/record"
 	"github.com/covey-live/baton/protocol"
 )
@@ -12,10 +13,11 @@ import (
 // Append and AppendAck are sent once per chunk and replica, so they avoid the reflection of CBOR:
 //
 //	Append:    prefix(start, boot, watermark, max sync delay in ms) | chunk...
-//	AppendAck: prefix(status, synced, has readers)
+//	AppendAck: prefix(status, synced, has readers) | hold time in ms | queue delay in ms
 //	prefix:    name length u8 | stream name | epoch | version | fields, all unsigned varints
 //
-// The version in the transport's handshake covers this layout.
+// The version in the transport's handshake covers this layout. A receiver ignores further bytes of an
+// AppendAck, and takes absent times as 0.
 
 // ChunkList is a sequence of chunks that CBOR carries as one byte string. Decoding verifies them.
 type ChunkList []protocol.Chunk
@@ -53,13 +55,18 @@ func (a *AppendAck) AppendEncoding(buffer []byte) []byte {
 	if a.HasReaders {
 		hasReaders = 1
 	}
-	return appendPrefix(buffer, a.Key, uint64(a.Status), uint64(a.Synced), hasReaders)
+	return appendPrefix(buffer, a.Key, uint64(a.Status), uint64(a.Synced), hasReaders,
+		uint64(a.Feedback.HoldTime.Milliseconds()), uint64(a.Feedback.QueueDelay.Milliseconds()))
 }
 
 // Decode implements env.BinaryMessage.
 func (a *AppendAck) Decode(data []byte) error {
-	var status, hasReaders uint64
-	_, err := decodePrefix(data, &a.Key, &status, (*uint64)(&a.Synced), &hasReaders)
+	var status, hasReaders, holdMilliseconds, queueMilliseconds uint64
+	rest, err := decodePrefix(data, &a.Key, &status, (*uint64)(&a.Synced), &hasReaders)
+	if len(rest) > 0 {
+		_, err = decodeUvarints(rest, &holdMilliseconds, &queueMilliseconds)
+	}
+	a.Feedback = flow.Feedback{HoldTime: time.Duration(holdMilliseconds) * time.Millisecond, QueueDelay: time.Duration(queueMilliseconds) * time.Millisecond}
 	a.Status, a.HasReaders = AppendStatus(min(status, uint64(AppendFailed))), hasReaders != 0
 	return err
 }

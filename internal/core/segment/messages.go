@@ -5,6 +5,7 @@ import (
 
 	"github.com/covey-live/baton/internal/core/cluster/topology"
 	"github.com/covey-live/baton/internal/core/env"
+	"github.com/covey-live/baton/internal/core/flow"
 	"github.com/covey-live/baton/internal/core/lease/record"
 	"github.com/covey-live/baton/protocol"
 )
@@ -43,6 +44,7 @@ type AppendAck struct {
 	Synced protocol.Offset
 	// HasReaders asks for each new watermark at once, and not with the next chunk.
 	HasReaders bool
+	Feedback   flow.Feedback
 }
 
 // Fence makes a replica reject a segment and all earlier ones of its stream (S3).

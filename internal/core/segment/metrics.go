@@ -16,9 +16,21 @@ var (
 		Name: "baton_committed_bytes_total",
 		Help: "Payload bytes committed by the segment writers of this node.",
 	}
-	droppedReplicas = env.Metric{
-		Name: "baton_dropped_replicas_total",
-		Help: "Third copies that this node stopped writing, to leave the bandwidth to commits.",
+	trailingBytes = env.Metric{
+		Name: "baton_trailing_bytes",
+		Help: "Committed bytes that lack their third copy, in the segments that this node writes.",
+	}
+	underReplicatedByteSeconds = env.Metric{
+		Name: "baton_trailing_byte_seconds_total",
+		Help: "Integral of baton_trailing_bytes over time.",
+	}
+	unsentCopyBytes = env.Metric{
+		Name: "baton_unsent_copy_bytes_total",
+		Help: "Committed bytes whose third copy this node left to repair.",
+	}
+	copyLag = env.Metric{
+		Name: "baton_third_copy_lag_seconds",
+		Help: "Time from a commit until its third copy is acknowledged.",
 	}
 	uncommittedBytes = env.Metric{
 		Name: "baton_uncommitted_bytes",

@@ -16,6 +16,7 @@ import (
 
 	"github.com/covey-live/baton/internal/core/cluster/topology"
 	"github.com/covey-live/baton/internal/core/env"
+	"github.com/covey-live/baton/internal/core/flow"
 	"github.com/covey-live/baton/internal/core/lease/record"
 	"github.com/covey-live/baton/protocol"
 )
@@ -31,6 +32,7 @@ type Replica struct {
 
 	env              *env.Env
 	chunks           env.ChunkStore
+	flow             *flow.Controller
 	fences           fenceTable
 	segments         env.OrderedMap[record.SegmentKey, *replicaSegment]
 	tailReservations map[record.SegmentKey]tailReservation
@@ -58,8 +60,8 @@ type replicaSegment struct {
 }
 
 // NewReplica registers the replica's message handlers.
-func NewReplica(environment *env.Env, chunks env.ChunkStore) *Replica {
-	r := &Replica{env: environment, chunks: chunks, HasReaders: func(string) bool { return false }}
+func NewReplica(environment *env.Env, chunks env.ChunkStore, controller *flow.Controller) *Replica {
+	r := &Replica{env: environment, chunks: chunks, flow: controller, HasReaders: func(string) bool { return false }}
 	r.tailReservations = map[record.SegmentKey]tailReservation{}
 	env.Handle(environment.Router, r.handleAppend)
 	env.Handle(environment.Router, r.handleRelease)
@@ -123,10 +125,12 @@ func (r *Replica) handleAppend(from env.Sender, message *Append) {
 	}
 	segment := r.openSegment(from.Node, message)
 	segment.renewedAt = r.env.Now()
+	previousEnd := max(segment.written, segment.watermark)
 	if len(message.Chunks) > 0 {
 		r.writeChunks(segment, message)
 	}
 	r.advanceWatermark(segment, message.Watermark)
+	r.flow.RecordGrowth(int(max(segment.written, segment.watermark) - previousEnd))
 }
 
 func (r *Replica) openSegment(writer topology.NodeID, message *Append) *replicaSegment {
@@ -153,10 +157,17 @@ func (r *Replica) writeChunks(segment *replicaSegment, message *Append) {
 		segment.buffers = append(segment.buffers, receiveBuffer{segment.written, message.recycle})
 	}
 	segment.pendingWriteCount++
-	r.chunks.AppendDeferred(segment.key, chunks, message.MaxSyncDelay, func(err error) { r.completeWrite(segment, chunks, err) }) // S1: ack after the sync
+	write := pendingWrite{chunks, r.flow.StartAppend(protocol.CountPayloadBytes(chunks), message.MaxSyncDelay)}
+	r.chunks.AppendDeferred(segment.key, chunks, message.MaxSyncDelay, func(err error) { r.completeWrite(segment, write, err) }) // S1: ack after the sync
 }
 
-func (r *Replica) completeWrite(segment *replicaSegment, chunks []protocol.Chunk, err error) {
+type pendingWrite struct {
+	chunks  []protocol.Chunk
+	started flow.DiskAppend
+}
+
+func (r *Replica) completeWrite(segment *replicaSegment, write pendingWrite, err error) {
+	chunks := write.chunks
 	if err == nil && chunks[0].Offset != segment.synced { // S1: the synced prefix has no gap
 		err = errWriteOvertaken
 	}
@@ -172,6 +183,9 @@ func (r *Replica) completeWrite(segment *replicaSegment, chunks []protocol.Chunk
 		}
 		segment.limitRetainedChunks()
 		ack.Status, ack.Synced, ack.HasReaders = AppendSynced, segment.synced, r.HasReaders(segment.key.Stream)
+		ack.Feedback = r.flow.CompleteAppend(segment.writer, write.started)
+	} else {
+		r.flow.CancelAppend(write.started)
 	}
 	r.env.Router.Send(segment.writer, ack)
 

@@ -1,9 +1,10 @@
 package segment
 
 import (
+	"slices"
 	"time"
 
-	"github.com/covey-live/baton/internal/core/cluster/peers"
+	"github.com/covey-live/baton/internal/core/flow"
 	"github.com/covey-live/baton/internal/core/lease/record"
 	"github.com/covey-live/baton/protocol"
 )
@@ -13,8 +14,11 @@ const (
 	// appends. Silence on one segment is not enough: on a congested link that is only queueing,
 	// and a roll would add its resent chunks to the congestion.
 	stallTimeout = 800 * time.Millisecond
-	// maxReplicaLag fails a replica, which bounds what is queued for it: 2.25 MB at 6 Mbps (S5).
-	maxReplicaLag = 3 * time.Second
+	// rollDuration is what a roll adds to an ack. A third copy that lags by more cannot substitute
+	// for a silent replica, so rollDuration then replaces stallTimeout.
+	rollDuration = 300 * time.Millisecond
+	// ackTimeout without progress fails a replica (S5).
+	ackTimeout = 3 * time.Second
 	// replicaWindowBytes bounds the unacknowledged chunks of one segment at one replica, which one
 	// chunk may exceed. It allows 560 Mbit/s at a round trip of 120 ms.
 	replicaWindowBytes = 8 << 20
@@ -23,72 +27,79 @@ const (
 // replicaProgress is what a writer knows about one of its replicas.
 type replicaProgress struct {
 	record.Replica
-	traffic      *nodeTraffic
+	link *flow.Link
+	// priority is flow.PriorityRedundancy for the copy that may trail, and otherwise flow.PriorityLive.
+	priority flow.Priority
+	waiter   flow.Waiter
+
 	synced, sent protocol.Offset
-	// unsent holds the chunks from sent on, which wait for the window. It is empty unless isActive.
-	unsent     []protocol.Chunk
+	inFlight     []sentChunk
+	// unsent holds the latest chunks from sent on. Earlier ones are on the writer's own disk.
+	unsent    []protocol.Chunk
+	isLoading bool
+	// unsentSweepCount counts the consecutive sweeps that found chunks waiting.
+	unsentSweepCount int
+
 	lastSentAt time.Duration
-	// lastAckAt is the time of the last ack, or of the first write after the replica caught up.
-	lastAckAt time.Duration
-	// The replica has been asked for lagProbeOffset since lagProbeAt. One probe at a time
-	// measures its lag without a timestamp per chunk.
-	lagProbeOffset protocol.Offset
-	lagProbeAt     time.Duration
-	// timelyAt is when the replica was last caught up, or answered a probe without a standing queue.
-	timelyAt time.Duration
-
-	syncDelay   time.Duration
-	hasReaders  bool
-	isCongested bool
-	isStalled   bool
-	// Both are final: the replica gets no more chunks. Its earlier acks still count. Only a
-	// failure calls for a roll at once.
-	isFailed, isDropped bool
+	// idleDuration is the time, counted in sweeps, for which chunks in flight have had no ack.
+	idleDuration time.Duration
+	syncDelay    time.Duration
+	hasReaders   bool
+	isStalled    bool
+	// isFailed is final: the replica gets no more chunks. Its earlier acks still count.
+	isFailed bool
+	// release, if not nil, is sent behind the last chunk of a sealed segment.
+	release *Release
 }
 
-func (p *replicaProgress) isActive() bool { return !p.isFailed && !p.isDropped }
+type sentChunk struct {
+	end      protocol.Offset
+	transfer flow.Transfer
+}
 
-func (p *replicaProgress) hasWindowRoom() bool { return p.sent < p.synced+replicaWindowBytes }
+// isThrottled reports that chunks have waited for longer than a keyframe makes them.
+func (p *replicaProgress) isThrottled() bool { return p.unsentSweepCount > 1 && !p.isFailed }
 
-func (p *replicaProgress) markFailed() { p.isFailed, p.unsent = true, nil }
+func (p *replicaProgress) markFailed() {
+	p.waiter.Cancel()
+	for _, chunk := range p.inFlight {
+		p.link.Cancel(chunk.transfer)
+	}
+	p.isFailed, p.unsent, p.inFlight = true, nil, nil
+}
 
-func (p *replicaProgress) recordSend(chunk protocol.Chunk, now time.Duration) {
+func (p *replicaProgress) recordSend(chunk protocol.Chunk) {
 	p.sent = chunk.End()
-	p.traffic.sentCount++
-	if p.synced == chunk.Offset {
-		p.lastAckAt, p.lagProbeOffset, p.lagProbeAt, p.timelyAt = now, chunk.End(), now, now
-	}
+	p.inFlight = append(p.inFlight, sentChunk{p.sent, p.link.Start(p.priority, int(chunk.Length))})
 }
 
-func (p *replicaProgress) recordAck(monitor *peers.Monitor, synced protocol.Offset, now time.Duration) {
-	if synced <= p.synced {
+func (p *replicaProgress) recordAck(ack *AppendAck) {
+	p.hasReaders = ack.HasReaders
+	if ack.Synced <= p.synced {
 		return
 	}
-	p.synced, p.lastAckAt, p.isStalled = synced, now, false
-	if synced < p.lagProbeOffset {
-		return
+	p.synced, p.idleDuration, p.isStalled = ack.Synced, 0, false
+	count := 0
+	for ; count < len(p.inFlight) && p.inFlight[count].end <= p.synced; count++ {
+		p.link.Complete(p.inFlight[count].transfer, ack.Feedback)
 	}
-	if now-p.lagProbeAt < monitor.GetStatus(p.Node).RoundTrip+congestedQueueDelay {
-		p.timelyAt = now
-	}
-	p.lagProbeOffset, p.lagProbeAt = p.sent, now
+	p.inFlight = slices.Delete(p.inFlight, 0, count)
 }
 
-// checkHealth fails a replica that makes no progress, or that lags behind the write quorum. A slow
-// member of that quorum stays: its replacement would have to be sent the same chunks again.
-func (p *replicaProgress) checkHealth(pool *WriterPool, durable protocol.Offset) {
-	if !p.isActive() || p.synced == p.sent {
+// checkHealth fails a replica that makes no progress. A slow one stays: its replacement would have
+// to be sent the same chunks again.
+func (p *replicaProgress) checkHealth(pool *WriterPool, end protocol.Offset, silenceTimeout time.Duration) {
+	if p.isFailed || p.synced >= max(p.sent, end) {
 		return
 	}
-	monitor, now, minTimeout := pool.peers, pool.sweepTime, 2*pool.commitLatency
-	waitingSince := p.lastAckAt
-	if p.synced < durable {
-		waitingSince = p.lagProbeAt
+	monitor, minTimeout := pool.peers, 2*pool.commitLatency
+	if p.idleDuration += SweepInterval; len(p.inFlight) == 0 { // It only waits for room on its link.
+		p.idleDuration = min(p.idleDuration, p.link.GetSilence())
 	}
-	if now-waitingSince >= max(maxReplicaLag, minTimeout) {
+	if p.idleDuration >= max(ackTimeout, minTimeout) {
 		p.markFailed()
 		monitor.ReportStall(p.Node)
-	} else if !p.isStalled && (now-max(p.lastAckAt, p.traffic.lastAckAt) >= max(stallTimeout, minTimeout) || !monitor.GetStatus(p.Node).IsReachable) {
+	} else if !p.isStalled && (min(p.idleDuration, p.link.GetSilence()) >= max(silenceTimeout, minTimeout) || !monitor.GetStatus(p.Node).IsReachable) {
 		p.isStalled = true
 		monitor.ReportStall(p.Node)
 	}

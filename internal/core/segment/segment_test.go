@@ -10,6 +10,7 @@ import (
 
 	"github.com/covey-live/baton/internal/core/cluster/peers"
 	"github.com/covey-live/baton/internal/core/cluster/topology"
+	"github.com/covey-live/baton/internal/core/flow"
 	"github.com/covey-live/baton/internal/core/lease/record"
 	"github.com/covey-live/baton/internal/testkit/sim/world"
 	"github.com/covey-live/baton/protocol"
@@ -34,9 +35,10 @@ func (s *testSegment) HandleFence()    { s.isFenced = true }
 func openTestSegment() *testSegment {
 	s := &testSegment{replicas: map[topology.NodeID]*Replica{}, pools: map[topology.NodeID]*WriterPool{}}
 	s.World = world.New(world.Config{Map: world.NewMap(4, 1, 1), EncodeMessages: true, OnStart: func(node *world.Node) {
-		replica := NewReplica(node.Env, node.Chunks)
+		controller := flow.NewController(node.Env, node.Registers, flow.Options{})
+		replica := NewReplica(node.Env, node.Chunks, controller)
 		s.replicas[node.ID] = replica
-		s.pools[node.ID] = NewWriterPool(node.Env, peers.NewMonitor(node.Env, node.Chunks, replica.CountOpenSegments), replica)
+		s.pools[node.ID] = NewWriterPool(node.Env, peers.NewMonitor(node.Env, node.Chunks, controller, replica.CountOpenSegments), replica)
 	}})
 	s.RunFor(time.Second)
 	s.descriptor.ID = record.SegmentID{Epoch: 1, Version: 1}

@@ -16,10 +16,9 @@ const (
 )
 
 // updateSyncDelays lets the replicas that a commit does not wait for share later, larger syncs. It
-// defers nothing during a takeover, or while any replica is congested, stalled or failed.
+// defers nothing during a takeover, or while any replica is trailing, stalled or failed.
 func (w *Writer) updateSyncDelays(now time.Duration) {
-	isCongested := slices.ContainsFunc(w.replicas, func(replica replicaProgress) bool { return replica.isCongested })
-	if responsiveCount, _ := w.CountReplicas(); !w.isChosen || isCongested || responsiveCount < len(w.replicas) {
+	if responsiveCount, _ := w.CountReplicas(); !w.isChosen || w.hasTrailingReplica() || responsiveCount < len(w.replicas) {
 		for index := range w.replicas {
 			w.replicas[index].syncDelay = 0
 		}

@@ -24,7 +24,7 @@ func (s *testSegment) writeBacklog(chunkCount int) {
 func TestBacklogStaysWithinTheWindowAndFailsNoSlowReplica(t *testing.T) {
 	s := openChosenSegment()
 	for _, node := range s.Nodes {
-		node.Disk.ChunkSyncLatency = maxReplicaLag / 2
+		node.Disk.ChunkSyncLatency = ackTimeout / 2
 	}
 	s.writeBacklog(32)
 	require.True(t, s.RunUntil(time.Minute, func() bool {

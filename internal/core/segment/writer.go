@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/covey-live/baton/internal/core/cluster/topology"
+	"github.com/covey-live/baton/internal/core/flow"
 	"github.com/covey-live/baton/internal/core/lease/record"
 	"github.com/covey-live/baton/protocol"
 )
@@ -26,27 +27,31 @@ type WriterObserver interface {
 
 // Writer sends the chunks of one segment to its replicas and commits them (S2).
 //
-// It sends to each replica within a window of replicaWindowBytes, and never retransmits. A replica
-// that misses an append fails, and the owner rolls (S5), so the writer retains only chunks that are
-// uncommitted or unsent. committed <= durable <= written.
+// It never retransmits. A replica that misses an append fails, and the owner rolls (S5), so the
+// writer retains only chunks that are uncommitted or unsent. committed <= durable <= written.
 type Writer struct {
 	pool     *WriterPool
 	observer WriterObserver
 	key      record.SegmentKey
 	start    protocol.Offset
-	replicas []replicaProgress
+	replicas []*replicaProgress
+	// own is the replica on this node, or nil.
+	own *replicaProgress
 
 	committed, durable, written protocol.Offset
 	committedFlags              record.FlagCounts
 	// uncommitted and writeTimes are parallel.
 	uncommitted []protocol.Chunk
 	writeTimes  []time.Duration
-	isChosen    bool
+	commitMarks []commitMark
+
+	isChosen, isClosed bool
+	closedAt           time.Duration
 
 	syncDelaysExpireAt time.Duration
 }
 
-// Write sends chunk, which must start at GetWritten, to each replica once its window has room.
+// Write sends chunk, which must start at GetWritten, to each replica once its window and link have room.
 func (w *Writer) Write(chunk protocol.Chunk) {
 	if chunk.Offset != w.written {
 		panic(fmt.Sprintf("write to segment %v at offset=%d, expected offset=%d", w.key, chunk.Offset, w.written))
@@ -55,22 +60,12 @@ func (w *Writer) Write(chunk protocol.Chunk) {
 	w.written = chunk.End()
 	w.uncommitted, w.writeTimes = append(w.uncommitted, chunk), append(w.writeTimes, now)
 	w.updateSyncDelays(now)
-	chunks := []protocol.Chunk{chunk}
-	for index := range w.replicas {
-		switch replica := &w.replicas[index]; {
-		case !replica.isActive():
-			w.sendToReplica(replica, nil, now) // A dropped replica still needs the watermark.
-		case len(replica.unsent) == 0 && replica.hasWindowRoom():
-			w.sendToReplica(replica, chunks, now)
-		default:
+	for _, replica := range w.replicas {
+		if !replica.isFailed {
 			replica.unsent = append(replica.unsent, chunk)
+			w.feedReplica(replica)
 		}
 	}
-}
-
-// IsWindowFull reports whether chunks wait for the window of a responsive replica.
-func (w *Writer) IsWindowFull() bool {
-	return slices.ContainsFunc(w.replicas, func(replica replicaProgress) bool { return len(replica.unsent) > 0 && !replica.isStalled })
 }
 
 // ReleaseDurableChunks frees the chunks below GetDurable before MarkChosen, so that a large tail
@@ -95,9 +90,15 @@ func (w *Writer) MarkChosen(observer WriterObserver) {
 
 // Close stops all commits (S5). It returns the chunks above GetCommitted.
 func (w *Writer) Close() (uncommitted []protocol.Chunk) {
-	w.pool.feed.localWriters.Delete(w.key)
-	w.pool.feed.publishClose(w.key)
-	return w.uncommitted
+	w.pool.replica.localWriters.Delete(w.key)
+	w.pool.replica.publishClose(w.key)
+	w.isClosed, w.closedAt = true, w.pool.env.Now()
+	for _, replica := range w.replicas {
+		replica.priority = flow.PriorityRedundancy
+		replica.waiter.Cancel()
+	}
+	uncommitted, w.uncommitted = w.uncommitted, nil
+	return uncommitted
 }
 
 // GetWritten returns the end of the chunks passed to Write.
@@ -125,51 +126,37 @@ func (w *Writer) CountReplicas() (responsiveCount, failedCount int) {
 	for _, replica := range w.replicas {
 		if replica.isFailed {
 			failedCount++
-		} else if !replica.isStalled && !replica.isDropped {
+		} else if !replica.isStalled && (replica.sent >= w.committed || w.GetCopyLag() < rollDuration) {
 			responsiveCount++
 		}
 	}
 	return responsiveCount, failedCount
 }
 
-func (w *Writer) fillWindow(replica *replicaProgress) {
-	for len(replica.unsent) > 0 && replica.hasWindowRoom() {
-		var chunks []protocol.Chunk
-		chunks, replica.unsent = splitChunks(replica.unsent, replica.unsent[0].End())
-		w.sendToReplica(replica, chunks, w.pool.env.Now())
+func (w *Writer) findReplica(node topology.NodeID) *replicaProgress {
+	for _, replica := range w.replicas {
+		if replica.Node == node {
+			return replica
+		}
 	}
-}
-
-// sendToReplica sends the watermark, and chunks, which may be empty.
-func (w *Writer) sendToReplica(replica *replicaProgress, chunks []protocol.Chunk, now time.Duration) {
-	if replica.isFailed {
-		return
-	}
-	for _, chunk := range chunks {
-		replica.recordSend(chunk, w.pool.sweepTime)
-	}
-	replica.lastSentAt = now
-	w.pool.env.Router.Send(replica.Node, &Append{Key: w.key, Start: w.start, Boot: replica.GetFenceScope(), Watermark: w.committed, Chunks: chunks, MaxSyncDelay: replica.syncDelay})
+	return nil
 }
 
 func (w *Writer) handleAck(node topology.NodeID, ack *AppendAck) {
-	index := slices.IndexFunc(w.replicas, func(replica replicaProgress) bool { return replica.Node == node })
-	if index < 0 {
-		return
-	}
-	switch ack.Status {
-	case AppendFenced:
-		w.observer.HandleFence()
-	case AppendFailed:
-		w.replicas[index].markFailed()
-	case AppendSynced:
-		w.replicas[index].hasReaders = ack.HasReaders
-		w.replicas[index].recordAck(w.pool.peers, ack.Synced, w.pool.sweepTime)
-		w.fillWindow(&w.replicas[index])
-		if durable := w.findQuorumOffset(); durable > w.durable {
+	switch replica := w.findReplica(node); {
+	case replica == nil:
+	case ack.Status == AppendSynced:
+		replica.recordAck(ack)
+		w.feedReplica(replica)
+		if durable := w.findQuorumOffset(); durable > w.durable && !w.isClosed { // S5: nothing commits after Close
 			w.durable = durable
 			w.commitDurableChunks()
 			w.observer.HandleProgress()
+		}
+		w.removeCommitMarks()
+	default:
+		if replica.markFailed(); ack.Status == AppendFenced && !w.isClosed {
+			w.observer.HandleFence()
 		}
 	}
 }
@@ -196,22 +183,50 @@ func (w *Writer) commitDurableChunks() {
 		w.pool.commitLatency = max(w.pool.commitLatency, now-writeTime)
 	}
 	w.writeTimes = w.writeTimes[len(chunks):]
-	w.pool.feed.publishCommit(w.key, chunks)
-	for index := range w.replicas {
-		if replica := &w.replicas[index]; replica.hasReaders && replica.Node != env.Self {
-			w.sendToReplica(replica, nil, now)
+	w.addCommitMark(now)
+	w.pool.replica.publishCommit(w.key, chunks)
+	for _, replica := range w.replicas {
+		if (replica.hasReaders || replica.sent < w.committed) && replica != w.own {
+			w.sendToReplica(replica, nil)
 		}
 	}
 }
 
-func (w *Writer) runSweep(now time.Duration) {
-	for index := range w.replicas {
-		replica := &w.replicas[index]
-		replica.checkHealth(w.pool, w.durable)
-		replica.checkCongestion(w.pool.peers, w.written, w.pool.sweepTime)
-		if now-replica.lastSentAt >= RenewalInterval {
-			w.sendToReplica(replica, nil, now)
+func (w *Writer) runSweep() {
+	now, silenceTimeout := w.pool.env.Now(), stallTimeout
+	if w.hasTrailingReplica() && w.GetCopyLag() >= rollDuration {
+		silenceTimeout = rollDuration
+	}
+	if !w.isClosed {
+		w.assignPriorities()
+	}
+	for _, replica := range w.replicas {
+		if replica.sent < w.committed {
+			replica.checkHealth(w.pool, w.getFeedEnd(replica), stallTimeout)
+		} else {
+			replica.checkHealth(w.pool, w.getFeedEnd(replica), silenceTimeout)
+		}
+		w.feedReplica(replica)
+		w.evictChunks(replica)
+		if replica.unsentSweepCount++; replica.sent == w.written || replica.priority == flow.PriorityLive && replica.sent >= w.committed {
+			replica.unsentSweepCount = 0
+		}
+		if !w.isClosed && now-replica.lastSentAt >= RenewalInterval {
+			w.sendToReplica(replica, nil)
 		}
 	}
-	w.observer.HandleTick()
+	if !w.isClosed {
+		w.observer.HandleTick()
+	}
+}
+
+func (w *Writer) hasTrailingReplica() bool {
+	return slices.ContainsFunc(w.replicas, func(replica *replicaProgress) bool { return !replica.isFailed && replica.sent < w.committed })
+}
+
+// isFinished reports whether a closed writer has nothing in flight, and nothing that it may still send.
+func (w *Writer) isFinished() bool {
+	isBusy := func(replica *replicaProgress) bool { return len(replica.inFlight) > 0 || replica.release != nil }
+	awaitsSeal := w.hasTrailingReplica() && w.pool.env.Now()-w.closedAt < ackTimeout
+	return w.isClosed && !awaitsSeal && !slices.ContainsFunc(w.replicas, isBusy)
 }

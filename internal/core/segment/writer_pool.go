@@ -4,46 +4,41 @@ import (
 	"time"
 
 	"github.com/covey-live/baton/internal/core/cluster/peers"
-	"github.com/covey-live/baton/internal/core/cluster/topology"
 	"github.com/covey-live/baton/internal/core/env"
+	"github.com/covey-live/baton/internal/core/flow"
 	"github.com/covey-live/baton/internal/core/lease/record"
 	"github.com/covey-live/baton/protocol"
 )
 
 // SweepInterval is how often writers check their replicas. One timer serves all streams.
-const SweepInterval = 100 * time.Millisecond
+const SweepInterval = flow.TickInterval
 
 // WriterPool routes acks to the writers of a node and runs their timeouts.
 type WriterPool struct {
-	env              *env.Env
-	peers            *peers.Monitor
-	feed             *commitFeed
+	env     *env.Env
+	peers   *peers.Monitor
+	replica *Replica
+	// writers includes the closed ones that still have chunks to send or acks to await.
+	writers          env.OrderedMap[record.SegmentKey, *Writer]
 	isSweepScheduled bool
-	// sweepTime advances only with sweeps, so a pause of this process is not blamed on replicas.
-	sweepTime time.Duration
-	// traffic has an entry for each node that has been a replica.
-	traffic map[topology.NodeID]*nodeTraffic
 	// commitLatency is the highest recent one. Replica timeouts are at least twice as long, because
 	// on a saturated link every timeout would add a roll's resent chunks to the queue.
 	commitLatency time.Duration
-	// The credits pace the reactions to congestion. Each sweep adds reliefsPerSweep.
-	rollCredit, dropCredit int
 }
 
 // NewWriterPool returns a pool whose commits reach the observers of replica.
 func NewWriterPool(environment *env.Env, monitor *peers.Monitor, replica *Replica) *WriterPool {
-	p := &WriterPool{env: environment, peers: monitor, feed: &replica.commitFeed, traffic: map[topology.NodeID]*nodeTraffic{}}
+	p := &WriterPool{env: environment, peers: monitor, replica: replica}
 	env.Handle(environment.Router, func(from env.Sender, ack *AppendAck) {
-		if ack.Status == AppendSynced {
-			p.getTraffic(from.Node).recordAck(p.sweepTime)
-		}
-		if writer, found := p.feed.localWriters.Get(ack.Key); found {
+		if writer, found := p.writers.Get(ack.Key); found {
 			writer.handleAck(from.Node, ack)
 		}
 	})
-	environment.Metrics.Add(&committedBytes, 0)
-	environment.Metrics.Add(&droppedReplicas, 0)
+	for _, counter := range []*env.Metric{&committedBytes, &underReplicatedByteSeconds, &unsentCopyBytes} {
+		environment.Metrics.Add(counter, 0)
+	}
 	environment.Metrics.Set(&uncommittedBytes, 0)
+	environment.Metrics.Set(&trailingBytes, 0)
 	return p
 }
 
@@ -54,57 +49,64 @@ func (p *WriterPool) OpenWriter(stream string, open record.Descriptor, observer 
 		pool: p, observer: observer, key: record.SegmentKey{Stream: stream, ID: open.ID},
 		start: open.Start, committed: open.Start, durable: open.Start, written: open.Start,
 	}
-	for _, replica := range open.Replicas {
-		w.replicas = append(w.replicas, replicaProgress{Replica: replica, traffic: p.getTraffic(replica.Node), synced: open.Start, sent: open.Start, hasReaders: true})
+	for _, listed := range open.Replicas {
+		replica := &replicaProgress{Replica: listed, link: p.replica.flow.GetLink(listed.Node), synced: open.Start, sent: open.Start, hasReaders: true}
+		replica.waiter.Wake = func() { w.feedReplica(replica) }
+		if w.replicas = append(w.replicas, replica); listed.Node == p.env.Self {
+			w.own = replica
+		}
+		w.sendToReplica(replica, nil)
 	}
-	p.feed.localWriters.Set(w.key, w)
-	for index := range w.replicas {
-		w.sendToReplica(&w.replicas[index], nil, p.env.Now())
-	}
+	w.assignPriorities()
+	p.replica.localWriters.Set(w.key, w)
+	p.writers.Set(w.key, w)
 	p.scheduleSweep()
 	return w
 }
 
-// ReleaseSegment tells the replicas of closed, if not nil, that a chosen record sealed it at sealedEnd.
+// ReleaseSegment tells the replicas of closed, if not nil, that a chosen record sealed it at
+// sealedEnd. A trailing replica is first sent the rest of its chunks.
 func (p *WriterPool) ReleaseSegment(stream string, closed *record.Descriptor, sealedEnd protocol.Offset) {
 	if closed == nil {
 		return
 	}
 	release := &Release{Key: record.SegmentKey{Stream: stream, ID: closed.ID}, SealedEnd: sealedEnd}
-	for _, replica := range closed.Replicas {
-		p.env.Router.Send(replica.Node, release)
+	writer, hasWriter := p.writers.Get(release.Key)
+	for _, listed := range closed.Replicas {
+		if !hasWriter {
+			p.env.Router.Send(listed.Node, release)
+		} else if replica := writer.findReplica(listed.Node); replica != nil {
+			replica.release = release
+			writer.feedReplica(replica)
+		}
 	}
-}
-
-func (p *WriterPool) getTraffic(node topology.NodeID) *nodeTraffic {
-	traffic := p.traffic[node]
-	if traffic == nil {
-		traffic = &nodeTraffic{}
-		p.traffic[node] = traffic
-	}
-	return traffic
 }
 
 func (p *WriterPool) scheduleSweep() {
-	if !p.isSweepScheduled && p.feed.localWriters.Len() > 0 {
+	if !p.isSweepScheduled && p.writers.Len() > 0 {
 		p.isSweepScheduled = true
 		p.env.AfterFunc(SweepInterval, p.runSweep)
 	}
 }
 
 func (p *WriterPool) runSweep() {
-	p.sweepTime += SweepInterval
 	p.commitLatency -= p.commitLatency / 10
-	p.rollCredit, p.dropCredit = min(p.rollCredit, 0)+reliefsPerSweep, reliefsPerSweep
-	now, uncommittedTotal := p.env.Now(), protocol.Offset(0)
-	for _, writer := range p.feed.localWriters.All() {
-		uncommittedTotal += writer.written - writer.committed
-		writer.runSweep(now)
-	}
-	for _, traffic := range p.traffic {
-		traffic.decayCounts()
+	var uncommittedTotal, trailingTotal protocol.Offset
+	for key, writer := range p.writers.All() {
+		writer.runSweep()
+		missingBytes := writer.committed - writer.getReplicatedEnd()
+		if writer.isFinished() {
+			p.writers.Delete(key)
+			p.env.Metrics.Add(&unsentCopyBytes, int(missingBytes))
+			continue
+		}
+		if trailingTotal += missingBytes; !writer.isClosed {
+			uncommittedTotal += writer.written - writer.committed
+		}
 	}
 	p.env.Metrics.Set(&uncommittedBytes, float64(uncommittedTotal))
+	p.env.Metrics.Set(&trailingBytes, float64(trailingTotal))
+	p.env.Metrics.Add(&underReplicatedByteSeconds, int(float64(trailingTotal)*SweepInterval.Seconds()))
 	p.isSweepScheduled = false
 	p.scheduleSweep()
 }

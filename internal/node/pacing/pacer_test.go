@@ -4,16 +4,12 @@ import (
 	"testing"
 	"time"
 
-	"github.com/prometheus/procfs"
 	"github.com/stretchr/testify/require"
 )
 
 func TestIntervalStretchesWithUtilization(t *testing.T) {
-	first := newSample(nil, procfs.CPUStat{User: 900, Idle: 100}, time.Time{})
-	require.Zero(t, first.utilization)
-	for busySeconds, expectedMilliseconds := range map[float64]float64{0: 10, 50: 10, 65: 25, 80: 40, 100: 40} {
-		sample := newSample(first, procfs.CPUStat{User: 900, System: busySeconds, Idle: 100, Iowait: 100 - busySeconds}, time.Time{})
-		require.InDelta(t, expectedMilliseconds/1000, new(NewMediaPacer(10*time.Millisecond)).getInterval(sample.utilization).Seconds(), 1e-6)
+	for utilization, expectedMilliseconds := range map[float64]float64{0: 10, 0.5: 10, 0.65: 25, 0.8: 40, 1: 40} {
+		require.InDelta(t, expectedMilliseconds/1000, new(NewMediaPacer(10*time.Millisecond)).getInterval(utilization).Seconds(), 1e-6)
 	}
 }
 

@@ -9,9 +9,10 @@ import (
 const (
 	// maxBufferBytes is shared by the chunks that exceed their session's allowance.
 	maxBufferBytes = 64 << 20
-	// A session's allowance is minBufferAllowance plus rateTicks of its bitrate. Once the session is
+	// A session's allowance is minBufferAllowance plus allowanceSeconds of its bitrate. Once the session is
 	// established it is at least establishedBufferAllowance, which holds a keyframe of 10 Mbps.
 	minBufferAllowance         = 64 << 10
+	allowanceSeconds           = 2
 	establishedBufferAllowance = 512 << 10
 	// While others wait, a sender has fillGraceTicks to fill its buffer. Unless its rank is
 	// preemptionFactor times the first waiter's, it also has the time of a transfer at 1 Mbit/s.
@@ -40,16 +41,16 @@ func (c *Connection) ReserveBuffer(byteCount int) (buffer *Buffer, err error) {
 	s := c.service
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	allowance := minBufferAllowance + rateTicks*c.window.meanTickBytes
-	if byteCount <= allowance || c.remainingProbation == 0 && byteCount <= establishedBufferAllowance {
+	bytesPerSecond := int(c.status.State.BytesPerSecond)
+	allowance := minBufferAllowance + allowanceSeconds*bytesPerSecond
+	if byteCount <= allowance || bytesPerSecond > 0 && byteCount <= establishedBufferAllowance {
 		return buffer, nil
 	}
 	buffer = &Buffer{connection: c, byteCount: byteCount, rank: float64(byteCount) / float64(allowance)}
-	c.isWaiting = true
 	s.mutex.Unlock()
 	buffer.release, err = s.bufferBudget.AcquireUnits(c.ctx, byteCount, buffer.rank)
 	s.mutex.Lock()
-	if c.isWaiting = false; err != nil {
+	if err != nil {
 		return nil, err
 	}
 	buffer.reservedAt, s.unfilledBuffers[buffer] = s.now, struct{}{}

@@ -6,7 +6,6 @@ import (
 	"errors"
 	"math"
 	"sync"
-	"time"
 
 	"github.com/covey-live/baton/internal/core/ingest"
 	"github.com/covey-live/baton/internal/core/lease/record"
@@ -55,12 +54,6 @@ type Connection struct {
 	window                         window
 	isNotificationDue, isObserving bool
 	notifiedAt                     tick
-	resumedAt                      time.Time
-	// admittedAt is the session's ResumeState.AdmittedAt, or 0 until this node admits it.
-	admittedAt         int64
-	remainingProbation tick
-	// isWaiting is set during a wait for the shared window or for a buffer.
-	isWaiting bool
 }
 
 // CreateSession returns the state of a new session, and the latest record of the stream, which
@@ -71,10 +64,7 @@ func (c *Connection) CreateSession(ctx context.Context, stream string) (ingest.R
 		latest record.Record
 	}
 	s := c.service
-	s.mutex.Lock()
-	err := s.checkAdmission(false)
-	s.mutex.Unlock()
-	if err != nil {
+	if err := s.checkAdmission(false); err != nil {
 		return ingest.ResumeState{}, record.Record{}, err
 	}
 	created, err := host.Await(ctx, s.loop, func(done func(result, error)) {
@@ -92,25 +82,15 @@ func (c *Connection) CreateSession(ctx context.Context, stream string) (ingest.R
 func (c *Connection) Start(hello ingest.Hello) error {
 	err := errDraining // A stopped loop runs no event.
 	c.service.loop.Run(func() {
-		if err = c.admitSession(&hello.State); err == nil {
+		if err = c.service.checkAdmission(hello.State.AdmittedAt != 0); err == nil {
+			c.service.mutex.Lock()
+			c.status.State.BytesPerSecond = hello.State.BytesPerSecond // Early data needs its buffer allowance.
+			c.service.mutex.Unlock()
+			hello.CannotResend = c.observe == nil
 			c.owner = c.service.connectOwner(hello, (*encoder)(c))
 		}
 	})
 	return err
-}
-
-func (c *Connection) admitSession(state *ingest.ResumeState) error {
-	s := c.service
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	if err := cmp.Or(c.getCloseError(), s.checkAdmission(state.AdmittedAt != 0)); err != nil {
-		return err
-	}
-	state.AdmittedAt = cmp.Or(state.AdmittedAt, time.Now().UnixMilli())
-	c.admittedAt = state.AdmittedAt
-	c.setProbation(getRemainingProbation(c.admittedAt))
-	s.admission.streamCount++
-	return nil
 }
 
 // WaitForResume returns the offset at which to write. A new session must not write before it.
@@ -123,8 +103,8 @@ func (c *Connection) WaitForResume() (protocol.Offset, error) {
 	return c.status.Committed, c.getCloseError()
 }
 
-// Write appends a chunk whose CRC is verified. It blocks before that for the rate limit and the
-// shared window, and afterwards while the connection's own is full. An owner closes its connection
+// Write appends a chunk whose CRC is verified. It blocks before that for the rate limit,
+// and afterwards while the connection's own is full. An owner closes its connection
 // if it cannot commit, so the waits are bounded.
 func (c *Connection) Write(chunk protocol.Chunk) error {
 	if err := c.rateLimiter.throttleChunk(int(chunk.Length)); err != nil {
@@ -142,24 +122,17 @@ func (c *Connection) Write(chunk protocol.Chunk) error {
 	})
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	for c.window.isFull(s.admission.sharedWindow.nodeBytes) {
+	for c.window.isFull(s.unackedBytes) {
 		c.changed.Wait()
 	}
 	return c.getCloseError()
 }
 
-// chargeChunk requires the mutex, and releases it while it waits.
+// chargeChunk requires the mutex.
 func (c *Connection) chargeChunk(header protocol.ChunkHeader) {
-	s, byteCount := c.service, int(header.Length)+chunkOverheadBytes
-	isUnacked := func() bool { return !c.status.IsClosed && header.End() > c.status.Committed }
-	c.isWaiting = true
-	isShared := s.admission.sharedWindow.reserveBytes(byteCount, &c.changed, func() bool {
-		return isUnacked() && !c.window.hasReservation(byteCount, c.remainingProbation > 0)
-	})
-	c.isWaiting = false
-	if isUnacked() {
-		c.window.addChunk(unackedChunk{header.End(), byteCount, time.Now(), isShared})
-		s.admission.sharedWindow.nodeBytes += byteCount
+	if byteCount := int(header.Length) + chunkOverheadBytes; !c.status.IsClosed && header.End() > c.status.Committed {
+		c.window.addChunk(unackedChunk{header.End(), byteCount})
+		c.service.unackedBytes += byteCount
 	}
 }
 
@@ -169,12 +142,7 @@ func (c *Connection) releaseChunks() {
 	if c.status.IsClosed {
 		end = math.MaxUint64
 	}
-	c.window.releaseChunks(end, func(chunk unackedChunk) {
-		if !c.status.IsClosed && !chunk.writtenAt.Before(c.resumedAt) { // Resume may ack early data at once.
-			s.admission.sharedWindow.recordAck(chunk)
-		}
-		s.admission.sharedWindow.releaseChunk(chunk)
-	})
+	s.unackedBytes -= c.window.releaseChunks(end)
 }
 
 // End starts to commit everything written and to end the stream. Wait returns the outcome.
@@ -212,14 +180,6 @@ func (c *Connection) markClosed(cause error) {
 	c.updateStatus(func(status *Status) {
 		status.IsClosed, status.Err = true, cause
 		c.cancel(c.getCloseError())
-		c.setProbation(0)
-		if c.admittedAt != 0 {
-			s.admission.streamCount--
-		}
-		if errors.Is(cause, errSaturated) && status.IsResumed { // A shed session must be admitted again.
-			status.State.AdmittedAt = 0
-			status.StateVersion++
-		}
 		if refusal, found := errors.AsType[*protocol.Error](cause); found {
 			s.metrics.refusals.WithLabelValues(string(refusal.Code)).Inc()
 		}
@@ -263,7 +223,6 @@ func (e *encoder) Resume(state ingest.ResumeState, committed protocol.Offset) {
 	(*Connection)(e).updateStatus(func(status *Status) {
 		status.State, status.IsResumed, status.ResumeOffset, status.Committed = state, true, committed, committed
 		status.StateVersion++
-		e.resumedAt = time.Now()
 	})
 }
 

@@ -8,6 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/covey-live/baton/internal/core/ingest"
 	"github.com/covey-live/baton/protocol"
 )
 
@@ -45,13 +46,9 @@ func measureBufferWait(t *testing.T, connection *Connection, byteCount int) time
 }
 
 func TestSlowSendersCannotHoldBuffersAgainstOtherStreams(t *testing.T) {
-	runWithService(t, 0, func(t *testing.T, service *Service) {
+	runWithService(t, func(t *testing.T, service *Service) {
 		live := startStream(t, service, newHello, nil)
-		for range 100 { // 10 s at 20 Mbps.
-			require.NoError(t, live.connection.Write(protocol.Chunk{ChunkHeader: protocol.ChunkHeader{Offset: live.written, Length: 250_000}}))
-			live.ackWritten()
-			time.Sleep(100 * time.Millisecond)
-		}
+		(*encoder)(live.connection).UpdateState(ingest.ResumeState{BytesPerSecond: 2_500_000})
 		slowSenders, reservedCount := startSlowSenders(t, service, 300)
 		require.EqualValues(t, maxBufferBytes/protocol.MaxPayloadBytes, reservedCount.Load())
 
@@ -63,7 +60,7 @@ func TestSlowSendersCannotHoldBuffersAgainstOtherStreams(t *testing.T) {
 }
 
 func TestSlowSenderKeepsItsBufferWithoutContention(t *testing.T) {
-	runWithService(t, 0, func(t *testing.T, service *Service) {
+	runWithService(t, func(t *testing.T, service *Service) {
 		slowSenders, _ := startSlowSenders(t, service, maxBufferBytes/protocol.MaxPayloadBytes)
 		time.Sleep(5 * time.Minute)
 		require.Zero(t, countClosed(slowSenders))
@@ -71,7 +68,7 @@ func TestSlowSenderKeepsItsBufferWithoutContention(t *testing.T) {
 }
 
 func TestSendersOfEqualRankGetTheTimeOfOneMegabitPerSecond(t *testing.T) {
-	runWithService(t, 0, func(t *testing.T, service *Service) {
+	runWithService(t, func(t *testing.T, service *Service) {
 		slowSenders, _ := startSlowSenders(t, service, 20)
 		time.Sleep(33 * time.Second)
 		require.Zero(t, countClosed(slowSenders))
@@ -86,7 +83,7 @@ func TestStreamRateIsLimited(t *testing.T) {
 		expectedChunkRate float64
 	}{"bytes": {1_000_000, maxStreamBytesPerSecond / 1_000_000}, "chunks": {1, maxStreamChunksPerSecond}} {
 		t.Run(name, func(t *testing.T) {
-			runWithService(t, 0, func(t *testing.T, service *Service) {
+			runWithService(t, func(t *testing.T, service *Service) {
 				owner, startTime, chunkCount := startStream(t, service, resumingHello, nil), time.Now(), 0.0
 				for ; owner.connection.Write(protocol.Chunk{ChunkHeader: protocol.ChunkHeader{Offset: owner.written, Length: test.length}}) == nil; chunkCount++ {
 					service.loop.Run(func() { (*encoder)(owner.connection).Ack(owner.written) })

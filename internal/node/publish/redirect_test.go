@@ -26,7 +26,7 @@ func TestOnlyBurstFromNeighborIsRedirected(t *testing.T) {
 		"no target":          {"failed", nil, arrivalCount},
 	} {
 		t.Run(name, func(t *testing.T) {
-			runWithService(t, 0, func(t *testing.T, service *Service) {
+			runWithService(t, func(t *testing.T, service *Service) {
 				neighbors := map[topology.NodeID]bool{"failed": false, "reachable": true}
 				service.alternatives.Store(&alternativeCache{otherRegions: test.otherRegions, neighbors: neighbors, expiresAt: time.Hour})
 				admittedCount := 0

@@ -1,11 +1,9 @@
 // Package publish connects encoders to the ingest state machines, whatever their transport. It adds
-// what real time requires: backpressure, admission control, heartbeats and drain. Everything in it
+// what real time requires: backpressure, memory limits, heartbeats and drain. Everything in it
 // is safe for concurrent use, outside events.
 //
 // Invariants:
 //   - A connection's unacked bytes exceed its window by at most one chunk (window.go).
-//   - An established session within its reserved window never waits for another session, and is
-//     never shed (shared_window.go, admission.go).
 //   - A chunk is allocated only within its session's allowance or the node's budget (buffer.go).
 //   - No event waits for an encoder: observers run outside events (notifier.go).
 //   - Service.mutex guards the service and all its connections. An event may take it, so its
@@ -13,7 +11,6 @@
 package publish
 
 import (
-	"cmp"
 	"context"
 	"sync"
 	"sync/atomic"
@@ -26,13 +23,12 @@ import (
 	"github.com/covey-live/baton/internal/core/engine"
 	"github.com/covey-live/baton/internal/core/ingest"
 	"github.com/covey-live/baton/internal/node/budget"
-	"github.com/covey-live/baton/internal/node/fdtable"
 	"github.com/covey-live/baton/internal/node/host"
 	"github.com/covey-live/baton/protocol"
 )
 
 const (
-	// tickInterval batches the heartbeats of all connections, and samples their commit delays.
+	// tickInterval batches the heartbeats of all connections.
 	tickInterval   = 100 * time.Millisecond
 	heartbeatTicks = tick(protocol.NodeHeartbeatInterval / tickInterval)
 )
@@ -42,13 +38,10 @@ type tick int64
 
 var errDraining = protocol.Errorf(protocol.CodeDraining, "the node is shutting down")
 
-// Config holds the dependencies and the limit of a Service.
+// Config holds the dependencies of a Service.
 type Config struct {
 	Loop   *host.Loop
 	Engine *engine.Engine
-	// MaxStreams is the stream count at which new sessions are refused. Resuming sessions are
-	// admitted up to twice that. 0 means DefaultMaxStreams.
-	MaxStreams int
 	// Registerer may be nil.
 	Registerer prometheus.Registerer
 }
@@ -62,45 +55,40 @@ type streamOwner interface {
 
 // Service holds the encoder connections of one node.
 type Service struct {
-	loop                *host.Loop
-	engine              *engine.Engine
-	connectOwner        func(ingest.Hello, ingest.Encoder) streamOwner
-	getReplicaRoundTrip func() time.Duration
-	metrics             metrics
-	alternatives        atomic.Pointer[alternativeCache]
-	arrivals            *rate.Limiter
-	adoptions           *rate.Limiter
-	node                atomic.Pointer[topology.Node]
-	workers             sync.WaitGroup
-	bufferBudget        *budget.Budget
+	loop         *host.Loop
+	engine       *engine.Engine
+	connectOwner func(ingest.Hello, ingest.Encoder) streamOwner
+	metrics      metrics
+	alternatives atomic.Pointer[alternativeCache]
+	arrivals     *rate.Limiter
+	adoptions    *rate.Limiter
+	node         atomic.Pointer[topology.Node]
+	workers      sync.WaitGroup
+	bufferBudget *budget.Budget
 
-	mutex       sync.Mutex
-	connections map[*Connection]struct{}
-	now         tick
-	isTicking   bool
-	isDraining  bool
-	admission   admission
-	notifier    notifier
+	mutex        sync.Mutex
+	connections  map[*Connection]struct{}
+	now          tick
+	isTicking    bool
+	isDraining   bool
+	unackedBytes int
+	notifier     notifier
 	// unfilledBuffers holds the buffers whose bytes are still arriving.
 	unfilledBuffers map[*Buffer]struct{}
 }
 
 // New returns a service without connections. The caller must call Close.
 func New(config Config) *Service {
-	maxStreams := cmp.Or(config.MaxStreams, DefaultMaxStreams)
-	fdtable.Reserve(2 * maxStreams)
 	return &Service{
 		loop: config.Loop, engine: config.Engine, metrics: newMetrics(config.Registerer),
 		connectOwner: func(hello ingest.Hello, encoder ingest.Encoder) streamOwner {
 			return config.Engine.Ingest.Connect(hello, encoder)
 		},
-		getReplicaRoundTrip: func() time.Duration { return config.Engine.Peers.GetReplicaRoundTrip() },
-		arrivals:            rate.NewLimiter(arrivalRate, arrivalBurst),
-		adoptions:           rate.NewLimiter(adoptionRate, adoptionBurst),
-		connections:         map[*Connection]struct{}{},
-		admission:           newAdmission(maxStreams),
-		bufferBudget:        budget.New("frame buffers", maxBufferBytes),
-		unfilledBuffers:     map[*Buffer]struct{}{},
+		arrivals:        rate.NewLimiter(arrivalRate, arrivalBurst),
+		adoptions:       rate.NewLimiter(adoptionRate, adoptionBurst),
+		connections:     map[*Connection]struct{}{},
+		bufferBudget:    budget.New("frame buffers", maxBufferBytes),
+		unfilledBuffers: map[*Buffer]struct{}{},
 	}
 }
 
@@ -175,28 +163,31 @@ func (s *Service) runTicks() {
 
 // handleTick reports whether a further tick is needed.
 func (s *Service) handleTick() bool {
-	var roundTrip time.Duration
-	s.loop.Run(func() { roundTrip = s.getReplicaRoundTrip() })
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.now++
 	s.startNotifications()
-	s.updateAdmission(roundTrip)
 	s.preemptSlowSenders()
 	for c := range s.connections {
 		if s.now-c.notifiedAt >= heartbeatTicks {
 			s.scheduleNotification(c)
 		}
 	}
-	s.metrics.unackedBytes.Set(float64(s.admission.sharedWindow.nodeBytes))
+	s.metrics.unackedBytes.Set(float64(s.unackedBytes))
 	s.isTicking = len(s.connections) > 0
 	return s.isTicking
 }
 
-// checkAdmission requires the mutex.
+// checkAdmission applies the limits that the state machines do not know.
 func (s *Service) checkAdmission(isResuming bool) error {
-	if s.isDraining {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	switch {
+	case s.isDraining:
 		return errDraining
+	case !isResuming && s.unackedBytes >= maxNodeBytes:
+		return protocol.Errorf(protocol.CodeOverloaded, "the node holds %d unacked bytes, and its limit is %d", s.unackedBytes, maxNodeBytes)
+	default:
+		return nil
 	}
-	return s.admission.checkSession(isResuming)
 }

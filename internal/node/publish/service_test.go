@@ -16,7 +16,7 @@ import (
 
 var (
 	newHello      = ingest.Hello{Attempt: 1}
-	resumingHello = ingest.Hello{Attempt: 2, State: ingest.ResumeState{Attempt: 1, AdmittedAt: 1}}
+	resumingHello = ingest.Hello{Attempt: 2, State: ingest.ResumeState{Attempt: 1, AdmittedAt: 1, BytesPerSecond: 4000}}
 )
 
 // fakeOwner commits only when a test calls ackWritten.
@@ -46,12 +46,11 @@ func (o *fakeOwner) writeUntilBlocked(length uint32) {
 	synctest.Wait()
 }
 
-func runWithService(t *testing.T, maxStreams int, test func(*testing.T, *Service)) {
+func runWithService(t *testing.T, test func(*testing.T, *Service)) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
-		service := New(Config{Loop: host.NewLoop(), MaxStreams: maxStreams})
+		service := New(Config{Loop: host.NewLoop()})
 		defer service.Close()
-		service.getReplicaRoundTrip = func() time.Duration { return 0 }
 		service.connectOwner = func(hello ingest.Hello, target ingest.Encoder) streamOwner {
 			service.loop.Post(func() { target.Resume(hello.State, 0) })
 			return &fakeOwner{connection: (*Connection)(target.(*encoder))}
@@ -76,7 +75,7 @@ func requireRefusal(t *testing.T, service *Service, hello ingest.Hello, expected
 }
 
 func TestBacklogAdvancesOneWindowPerCommit(t *testing.T) {
-	runWithService(t, 0, func(t *testing.T, service *Service) {
+	runWithService(t, func(t *testing.T, service *Service) {
 		owner := startStream(t, service, newHello, nil)
 		owner.writeUntilBlocked(128 << 10)
 		require.EqualValues(t, maxWindowBytes, owner.written)
@@ -85,12 +84,12 @@ func TestBacklogAdvancesOneWindowPerCommit(t *testing.T) {
 		owner.connection.Close(nil)
 		require.True(t, owner.isDisconnected)
 		require.ErrorIs(t, owner.connection.Wait(), ErrDisconnected)
-		require.Zero(t, service.admission.sharedWindow.nodeBytes)
+		require.Zero(t, service.unackedBytes)
 	})
 }
 
 func TestTinyChunksAreChargedForTheirOverhead(t *testing.T) {
-	runWithService(t, 0, func(t *testing.T, service *Service) {
+	runWithService(t, func(t *testing.T, service *Service) {
 		owner := startStream(t, service, newHello, nil)
 		owner.writeUntilBlocked(1)
 		require.LessOrEqual(t, int(owner.written), maxWindowBytes/chunkOverheadBytes)
@@ -98,7 +97,7 @@ func TestTinyChunksAreChargedForTheirOverhead(t *testing.T) {
 }
 
 func TestFullNodeLimitsEveryStreamToOneChunk(t *testing.T) {
-	runWithService(t, 0, func(t *testing.T, service *Service) {
+	runWithService(t, func(t *testing.T, service *Service) {
 		const streamCount, length = 1100, 64 << 10
 		var last *fakeOwner
 		for range streamCount {
@@ -106,36 +105,24 @@ func TestFullNodeLimitsEveryStreamToOneChunk(t *testing.T) {
 			last.writeUntilBlocked(length)
 		}
 		require.EqualValues(t, length, last.written)
-		require.Less(t, service.admission.sharedWindow.nodeBytes, maxNodeBytes+streamCount*length)
+		require.Less(t, service.unackedBytes, maxNodeBytes+streamCount*length)
 		requireRefusal(t, service, newHello, protocol.CodeOverloaded)
-	})
-}
-
-func TestStreamLimitReservesCapacityForResumingSessions(t *testing.T) {
-	runWithService(t, 1, func(t *testing.T, service *Service) {
-		first := startStream(t, service, newHello, nil)
-		requireRefusal(t, service, newHello, protocol.CodeOverloaded)
-		startStream(t, service, resumingHello, nil)
-		requireRefusal(t, service, resumingHello, protocol.CodeOverloaded)
-		first.connection.End()
-		require.NoError(t, first.connection.Wait())
-		startStream(t, service, resumingHello, nil)
 	})
 }
 
 // A node without quorum must reach the ingest layer, whose refusal names that cause.
 func TestStalledCommitsAreNotReportedAsOverload(t *testing.T) {
-	runWithService(t, 0, func(t *testing.T, service *Service) {
+	runWithService(t, func(t *testing.T, service *Service) {
 		for range 10 {
 			startStream(t, service, newHello, nil).writeUntilBlocked(1 << 20)
 			time.Sleep(500 * time.Millisecond)
 		}
-		require.Equal(t, 10, service.admission.streamCount)
+		require.Len(t, service.connections, 10)
 	})
 }
 
 func TestBlockedObserverDelaysNoOtherHeartbeat(t *testing.T) {
-	runWithService(t, 0, func(t *testing.T, service *Service) {
+	runWithService(t, func(t *testing.T, service *Service) {
 		unblocked := make(chan struct{})
 		defer close(unblocked)
 		startStream(t, service, newHello, func(Status) { <-unblocked })
@@ -148,7 +135,7 @@ func TestBlockedObserverDelaysNoOtherHeartbeat(t *testing.T) {
 }
 
 func TestDrainWaitsForEncodersAndClosesTheRest(t *testing.T) {
-	runWithService(t, 0, func(t *testing.T, service *Service) {
+	runWithService(t, func(t *testing.T, service *Service) {
 		var status Status
 		moving := startStream(t, service, newHello, func(latest Status) { status = latest })
 		remaining := startStream(t, service, newHello, func(Status) {})
@@ -161,7 +148,7 @@ func TestDrainWaitsForEncodersAndClosesTheRest(t *testing.T) {
 
 		require.NoError(t, moving.connection.Write(protocol.NewChunk(0, []byte("abc"))))
 		moving.ackWritten()
-		require.Equal(t, Status{State: ingest.ResumeState{AdmittedAt: time.Now().UnixMilli()}, StateVersion: 1, IsResumed: true, Committed: 3, IsDraining: true}, status)
+		require.Equal(t, Status{StateVersion: 1, IsResumed: true, Committed: 3, IsDraining: true}, status)
 		moving.connection.Close(nil)
 		require.NoError(t, ctx.Err())
 

@@ -10,6 +10,7 @@ import (
 
 	"github.com/covey-live/baton/internal/core/cluster/topology"
 	"github.com/covey-live/baton/internal/core/env"
+	"github.com/covey-live/baton/internal/core/flow"
 	"github.com/covey-live/baton/internal/core/segment"
 	"github.com/covey-live/baton/protocol"
 )
@@ -32,7 +33,8 @@ func TestReplicaDoesNotAcknowledgePastARefusedAppend(t *testing.T) {
 		store, recorder := openConfiguredStore(t, newFaultFS(), Config{}, oneAppend), &ackRecorder{}
 		self := env.Sender{Node: "b/1", Boot: 1}
 		router := env.NewRouter(self, recorder, store.loop)
-		segment.NewReplica(&env.Env{Scheduler: store.loop, Self: self.Node, Boot: self.Boot, Router: router, Metrics: recorder, Logger: slog.New(slog.DiscardHandler)}, store.Chunks())
+		environment := &env.Env{Scheduler: store.loop, Self: self.Node, Boot: self.Boot, Router: router, Metrics: recorder, Logger: slog.New(slog.DiscardHandler)}
+		segment.NewReplica(environment, store.Chunks(), flow.NewController(environment, store.Registers(), flow.Options{}))
 		key, chunks := newKey("s"), generateChunks(1, 0, 3, 100)
 		deliverAppends := func(chunks ...protocol.Chunk) {
 			store.loop.Run(func() {

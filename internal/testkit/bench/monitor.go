@@ -29,8 +29,9 @@ const (
 	scrapeConcurrency = 8
 
 	latenessBucketPrefix = `baton_injected_delay_lateness_seconds_bucket{le="`
-	// overflowLatenessSeconds stands for the upper bound of the +Inf bucket.
-	overflowLatenessSeconds = 100
+	copyLagBucketPrefix  = `baton_third_copy_lag_seconds_bucket{le="`
+	// overflowSeconds stands for the upper bound of the +Inf bucket.
+	overflowSeconds = 100
 )
 
 // nodeMonitor accumulates the counters of one node across its restarts.
@@ -103,6 +104,7 @@ func (n *nodeMonitor) sampleResources(ctx context.Context) report.Resources {
 		TotalCPUSeconds:             increases["process_cpu_seconds_total"],
 		TotalRepairedBytes:          int64(increases["baton_repaired_bytes_total"]),
 		UnderReplicatedSegmentCount: countUnderReplicated(samples),
+		TotalTrailingBytes:          int64(samples["baton_trailing_bytes"]),
 		MaxRSSBytes:                 int64(samples["process_resident_memory_bytes"]),
 		MaxGoroutineCount:           int(samples["go_goroutines"]),
 		MaxFileDescriptorCount:      int(samples["process_open_fds"]),
@@ -186,7 +188,8 @@ func (m *monitor) getMeasurements(ctx context.Context) *report.Measurements {
 	m.result.CPUSeconds, m.result.MeasuredNodeCount, m.result.NodeCounters = cpuSeconds, len(m.nodes), map[string]float64{}
 	for _, node := range m.nodes {
 		increases := node.getIncreases()
-		m.result.HarnessLag.Merge(getDelayLateness(increases))
+		m.result.HarnessLag.Merge(getHistogramSamples(increases, latenessBucketPrefix))
+		m.result.ThirdCopyLag.Merge(getHistogramSamples(increases, copyLagBucketPrefix))
 		for name, increase := range increases {
 			if strings.HasPrefix(name, "baton_") && strings.HasSuffix(name, "_total") {
 				m.result.NodeCounters[name] += increase
@@ -196,20 +199,19 @@ func (m *monitor) getMeasurements(ctx context.Context) *report.Measurements {
 	return &m.result
 }
 
-// getDelayLateness returns the lateness of the delays injected between nodes. Each sample has the
-// upper bound of its histogram bucket.
-func getDelayLateness(series map[string]float64) (lateness report.Samples) {
+// getHistogramSamples gives each sample the upper bound of its bucket.
+func getHistogramSamples(series map[string]float64, bucketPrefix string) (samples report.Samples) {
 	cumulativeCounts := map[float64]int{}
 	for name, count := range series {
-		if label, isBucket := strings.CutPrefix(name, latenessBucketPrefix); isBucket {
+		if label, isBucket := strings.CutPrefix(name, bucketPrefix); isBucket {
 			bound, _ := strconv.ParseFloat(strings.TrimSuffix(label, `"}`), 64)
-			cumulativeCounts[min(bound, overflowLatenessSeconds)] = int(count)
+			cumulativeCounts[min(bound, overflowSeconds)] = int(count)
 		}
 	}
 	previousCount := 0
 	for _, bound := range slices.Sorted(maps.Keys(cumulativeCounts)) {
-		lateness.AddRepeated(time.Duration(bound*float64(time.Second)), cumulativeCounts[bound]-previousCount)
+		samples.AddRepeated(time.Duration(bound*float64(time.Second)), cumulativeCounts[bound]-previousCount)
 		previousCount = cumulativeCounts[bound]
 	}
-	return lateness
+	return samples
 }

@@ -18,6 +18,6 @@ func TestCountersAccumulateAcrossRestarts(t *testing.T) {
 }
 
 func TestDelayLatenessUsesUpperBounds(t *testing.T) {
-	lateness := getDelayLateness(map[string]float64{latenessBucketPrefix + `0.001"}`: 90, latenessBucketPrefix + `0.05"}`: 99, latenessBucketPrefix + `+Inf"}`: 100})
-	require.Equal(t, report.Distribution{Count: 100, P50: 1, P99: 50, Max: 1000 * overflowLatenessSeconds}, lateness.GetDistribution())
+	lateness := getHistogramSamples(map[string]float64{latenessBucketPrefix + `0.001"}`: 90, latenessBucketPrefix + `0.05"}`: 99, latenessBucketPrefix + `+Inf"}`: 100}, latenessBucketPrefix)
+	require.Equal(t, report.Distribution{Count: 100, P50: 1, P99: 50, Max: 1000 * overflowSeconds}, lateness.GetDistribution())
 }

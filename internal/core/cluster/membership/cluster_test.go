@@ -10,6 +10,7 @@ import (
 	"github.com/covey-live/baton/internal/core/cluster/membership"
 	"github.com/covey-live/baton/internal/core/cluster/peers"
 	"github.com/covey-live/baton/internal/core/cluster/topology"
+	"github.com/covey-live/baton/internal/core/flow"
 	"github.com/covey-live/baton/internal/core/ingest"
 	"github.com/covey-live/baton/internal/core/lease"
 	"github.com/covey-live/baton/internal/core/lease/record"
@@ -37,9 +38,10 @@ func newCluster(t *testing.T, seed uint64, siteCount int) *testCluster {
 	c.World = world.New(world.Config{Seed: seed, Map: world.NewMap(siteCount, 1, testShardCount), EncodeMessages: true, OnStart: func(node *world.Node) {
 		leases, err := lease.NewService(node.Env, node.Registers)
 		require.NoError(t, err)
-		replica := segment.NewReplica(node.Env, node.Chunks)
-		monitor := peers.NewMonitor(node.Env, node.Chunks, replica.CountOpenSegments)
-		records := ingest.NewService(node.Env, leases, monitor, replica, ingest.DefaultOptions())
+		controller := flow.NewController(node.Env, node.Registers, flow.Options{})
+		replica := segment.NewReplica(node.Env, node.Chunks, controller)
+		monitor := peers.NewMonitor(node.Env, node.Chunks, controller, replica.CountOpenSegments)
+		records := ingest.NewService(node.Env, leases, monitor, controller, replica, ingest.DefaultOptions())
 		c.nodes[node.ID] = testNode{Service: membership.NewService(node.Env, leases, monitor, records), lease: leases}
 	}})
 	c.RunFor(time.Second)

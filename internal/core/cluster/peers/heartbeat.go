@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/covey-live/baton/internal/core/env"
+	"github.com/covey-live/baton/internal/core/flow"
 )
 
 const (
@@ -24,8 +25,6 @@ const (
 var unreachablePeers = env.Metric{Name: "baton_unreachable_peers", Help: "Nodes of the map that do not answer heartbeats."}
 
 func (m *Monitor) runHeartbeats() {
-	m.disk.sample()
-	m.updateSegmentLimit()
 	m.updateSelf(m.self.status.IsDraining)
 	now, unreachableCount := m.env.Now(), 0
 	for _, known := range m.peers {
@@ -46,13 +45,17 @@ func (m *Monitor) runHeartbeats() {
 
 // updateSelf refreshes this node's status, and tells all nodes at once if it matters to placement.
 func (m *Monitor) updateSelf(isDraining bool) {
-	status := m.self.status
-	status.AcceptsSegments, status.IsDiskSlow, status.IsDraining = m.disk.isUsable(), m.disk.isSlow, isDraining
+	status, disk := m.self.status, m.chunks.GetHealth()
+	m.flow.CheckDisk(disk)
+	status.AcceptsSegments, status.IsDiskSlow, status.IsDraining = !disk.Failed && !disk.Full, m.flow.IsDiskSlow(), isDraining
 	if m.GetFenceGeneration != nil {
 		status.FenceGeneration = m.GetFenceGeneration()
 	}
 	isChanged := status != m.self.status
-	status.OpenSegmentCount = m.countOpenSegments()
+	status.OpenSegmentCount, status.SpareCapacity = m.countOpenSegments(), flow.MaxCapacity
+	if status.IsDiskSlow { // The node's own copy uses no link, and another in its place would cost it more CPU time.
+		status.SpareCapacity = m.flow.GetSpareCapacity()
+	}
 	m.setStatus(m.self, status)
 	if isChanged {
 		for _, known := range m.peers {
@@ -116,13 +119,13 @@ func (p *peer) estimateRoundTrip(sample time.Duration) time.Duration {
 func (m *Monitor) getAdvertisement() advertisement {
 	status := m.self.status
 	return advertisement{
-		FenceGeneration:  status.FenceGeneration,
-		IsDiskUnusable:   !status.AcceptsSegments,
-		IsDiskSlow:       status.IsDiskSlow,
-		IsDraining:       status.IsDraining,
-		OpenSegmentCount: status.OpenSegmentCount,
-		SegmentLimit:     int(m.segmentLimit),
-		Storage:          m.self.storage.current,
+		FenceGeneration:     status.FenceGeneration,
+		IsDiskUnusable:      !status.AcceptsSegments,
+		IsDiskSlow:          status.IsDiskSlow,
+		IsDraining:          status.IsDraining,
+		OpenSegmentCount:    status.OpenSegmentCount,
+		UnavailableCapacity: flow.MaxCapacity - m.flow.GetSpareCapacity(),
+		Storage:             m.self.storage.current,
 	}
 }
 
@@ -132,6 +135,6 @@ func applyAdvertisement(status Status, from env.Sender, advertised advertisement
 	status.IsDiskSlow = advertised.IsDiskSlow
 	status.IsDraining = advertised.IsDraining
 	status.OpenSegmentCount = advertised.OpenSegmentCount
-	status.SegmentLimit = advertised.SegmentLimit
+	status.SpareCapacity = flow.MaxCapacity - advertised.UnavailableCapacity
 	return status
 }

@@ -13,7 +13,8 @@ type advertisement struct {
 	IsDiskSlow       bool `cbor:"2,keyasint,omitempty"`
 	IsDraining       bool `cbor:"3,keyasint,omitempty"`
 	OpenSegmentCount int  `cbor:"4,keyasint,omitempty"`
-	SegmentLimit     int  `cbor:"5,keyasint,omitempty"`
+	// UnavailableCapacity is flow.MaxCapacity minus the spare capacity. Key 5 is retired.
+	UnavailableCapacity int64 `cbor:"6,keyasint,omitempty"`
 
 	Storage StorageState `cbor:"16,keyasint,omitzero"`
 
@@ -34,9 +35,6 @@ type pong struct {
 	PreviousVersion StorageVersion `cbor:"16,keyasint,omitzero"`
 }
 
-// congestionReport says that the sender's appends reach the receiver's disk late.
-type congestionReport struct{}
-
 // openMediaLane and openReadLane have no content. Sending one makes the transport connect the
 // lane before a takeover needs it.
 type (
@@ -48,7 +46,3 @@ func (*ping) Route() env.Route          { return env.Route{Kind: 1, Lane: env.La
 func (*pong) Route() env.Route          { return env.Route{Kind: 2, Lane: env.LaneControl} }
 func (*openMediaLane) Route() env.Route { return env.Route{Kind: 3, Lane: env.LaneMedia} }
 func (*openReadLane) Route() env.Route  { return env.Route{Kind: 4, Lane: env.LaneRead} }
-
-func (*congestionReport) Route() env.Route {
-	return env.Route{Kind: 5, Lane: env.LaneControl}
-}

@@ -11,6 +11,7 @@ import (
 
 	"github.com/covey-live/baton/internal/core/cluster/topology"
 	"github.com/covey-live/baton/internal/core/env"
+	"github.com/covey-live/baton/internal/core/flow"
 )
 
 // Status is the latest knowledge about one node.
@@ -26,8 +27,8 @@ type Status struct {
 	IsDiskSlow       bool
 	IsDraining       bool
 	OpenSegmentCount int
-	// SegmentLimit is the count above which the node's link or disk is congested.
-	SegmentLimit int
+	// SpareCapacity is the node's flow.Controller.GetSpareCapacity.
+	SpareCapacity int64
 }
 
 type peer struct {
@@ -42,7 +43,6 @@ type peer struct {
 	samples        [sampleWindow]time.Duration
 	sampleCount    int
 	suspectUntil   time.Duration
-	nextReportAt   time.Duration
 
 	rank      placementRank
 	isPartner bool
@@ -56,9 +56,9 @@ type Monitor struct {
 	GetFenceGeneration func() uint32
 
 	env               *env.Env
-	disk              diskMonitor
+	chunks            env.ChunkStore
+	flow              *flow.Controller
 	countOpenSegments func() int
-	segmentLimit      float64
 	observers         []func(topology.NodeID, Status)
 	versionObservers  []func(topology.NodeID, StorageVersion)
 
@@ -66,21 +66,22 @@ type Monitor struct {
 	byID  map[topology.NodeID]*peer
 	peers []*peer // other nodes that are not lost, in map order
 
-	partners         []*peer
-	partnersExpireAt time.Duration
+	partners                     []*peer
+	partnersExpireAt             time.Duration
+	nextMoveAt, nextUrgentMoveAt time.Duration
 }
 
 // NewMonitor starts the heartbeats. countOpenSegments reports this node's load.
-func NewMonitor(environment *env.Env, chunks env.ChunkStore, countOpenSegments func() int) *Monitor {
-	m := &Monitor{env: environment, disk: diskMonitor{chunks: chunks}, countOpenSegments: countOpenSegments, segmentLimit: noSegmentLimit}
-	m.self = &peer{Node: topology.Node{ID: environment.Self}, status: Status{Boot: environment.Boot, IsReachable: true, AcceptsSegments: true, SegmentLimit: noSegmentLimit}}
+func NewMonitor(environment *env.Env, chunks env.ChunkStore, controller *flow.Controller, countOpenSegments func() int) *Monitor {
+	m := &Monitor{env: environment, chunks: chunks, flow: controller, countOpenSegments: countOpenSegments}
+	controller.GetRoundTrip = func(node topology.NodeID) time.Duration { return m.GetStatus(node).RoundTrip }
+	m.self = &peer{Node: topology.Node{ID: environment.Self}, status: Status{Boot: environment.Boot, IsReachable: true, AcceptsSegments: true, SpareCapacity: flow.MaxCapacity}}
 	m.byID = map[topology.NodeID]*peer{environment.Self: m.self}
 	m.applyMap(environment.Topology.Map())
 	environment.Topology.OnChange(m.applyMap)
 
 	env.Handle(environment.Router, m.handlePing)
 	env.Handle(environment.Router, m.handlePong)
-	env.Handle(environment.Router, func(env.Sender, *congestionReport) { m.decreaseSegmentLimit(reportDecreaseFactor) })
 	env.Handle(environment.Router, func(env.Sender, *openMediaLane) {})
 	env.Handle(environment.Router, func(env.Sender, *openReadLane) {})
 	environment.Post(m.runHeartbeats)
@@ -96,7 +97,7 @@ func (m *Monitor) GetStatus(node topology.NodeID) Status {
 	return Status{}
 }
 
-// OnChange registers observer for changes of any status field but RoundTrip and the segment counts.
+// OnChange registers observer for changes of any status field but RoundTrip and the load.
 func (m *Monitor) OnChange(observer func(node topology.NodeID, status Status)) {
 	m.observers = append(m.observers, observer)
 }
@@ -160,7 +161,7 @@ func (m *Monitor) markUnreachable(known *peer) {
 func (m *Monitor) setStatus(known *peer, status Status) {
 	previous := known.status
 	known.status = status
-	previous.RoundTrip, previous.OpenSegmentCount, previous.SegmentLimit = status.RoundTrip, status.OpenSegmentCount, status.SegmentLimit
+	previous.RoundTrip, previous.OpenSegmentCount, previous.SpareCapacity = status.RoundTrip, status.OpenSegmentCount, status.SpareCapacity
 	if previous == status {
 		return
 	}

@@ -117,7 +117,7 @@ func (m *Monitor) rankCandidates() []*peer {
 	slices.SortFunc(candidates, func(a, b *peer) int {
 		return cmp.Or(
 			cmp.Compare(m.getHealth(a), m.getHealth(b)),
-			cmp.Compare(a.status.getExcessLoad(), b.status.getExcessLoad()),
+			cmp.Compare(a.status.getCapacityDeficit(), b.status.getCapacityDeficit()),
 			cmp.Compare(a.rank.roundTripClass, b.rank.roundTripClass),
 			cmp.Compare(a.rank.regionDistance, b.rank.regionDistance),
 			cmp.Compare(a.rank.siteDistance, b.rank.siteDistance),

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/covey-live/baton/internal/core/cluster/topology"
+	"github.com/covey-live/baton/internal/core/flow"
 	"github.com/covey-live/baton/internal/core/lease/record"
 )
 
@@ -40,7 +41,9 @@ func (m *Monitor) ChooseTailReplicas() []record.Replica {
 func assignReplicas(chosen []*peer) []record.Replica {
 	replicas := make([]record.Replica, len(chosen))
 	for index, known := range chosen {
-		known.status.OpenSegmentCount++ // until its next heartbeat, so that a burst spreads out
+		// Both last until the node's next heartbeat, so that a burst spreads out.
+		known.status.OpenSegmentCount++
+		known.status.SpareCapacity -= flow.AssumedBitrate
 		replicas[index] = record.Replica{Node: known.ID, Boot: known.status.Boot, FenceGeneration: known.status.FenceGeneration}
 	}
 	return replicas
@@ -48,14 +51,6 @@ func assignReplicas(chosen []*peer) []record.Replica {
 
 // CanReachWriteQuorum reports whether ChooseReplicas would return at least record.WriteQuorum nodes.
 func (m *Monitor) CanReachWriteQuorum() bool { return len(m.selectNodes()) >= record.WriteQuorum }
-
-// GetReplicaRoundTrip returns the round trip to the farthest node that ChooseReplicas would return.
-func (m *Monitor) GetReplicaRoundTrip() (roundTrip time.Duration) {
-	for _, known := range m.selectNodes() {
-		roundTrip = max(roundTrip, known.status.RoundTrip)
-	}
-	return roundTrip
-}
 
 // CanImprove reports whether ChooseReplicas would return a healthier or wider set than replicas.
 func (m *Monitor) CanImprove(replicas []record.Replica) bool {
@@ -67,7 +62,11 @@ func (m *Monitor) CanImprove(replicas []record.Replica) bool {
 		}
 		current = append(current, known)
 	}
-	return m.scorePlacement(m.selectNodes()) > m.scorePlacement(current)
+	selected := m.selectNodes()
+	// To omit one stalled node and keep another would only send that one the same chunks again.
+	isFutile := !slices.ContainsFunc(selected, func(known *peer) bool { return !slices.Contains(current, known) }) &&
+		slices.ContainsFunc(selected, func(known *peer) bool { return m.getHealth(known) != healthy && !known.status.IsDraining })
+	return !isFutile && m.scorePlacement(selected) > m.scorePlacement(current)
 }
 
 // ReportStall makes placement avoid a node whose replica stopped acknowledging appends.
@@ -139,7 +138,7 @@ func (m *Monitor) findBestCandidate(candidates, chosen []*peer) *peer {
 			compareFalseFirst(containsRegion(chosen, a.Region), containsRegion(chosen, b.Region)),
 			cmp.Compare(m.getHealth(a), m.getHealth(b)),
 			cmp.Compare(max(a.suspectUntil, now), max(b.suspectUntil, now)),
-			cmp.Compare(a.status.getExcessLoad(), b.status.getExcessLoad()),
+			cmp.Compare(a.status.getCapacityDeficit(), b.status.getCapacityDeficit()),
 			compareFalseFirst(a != m.self, b != m.self),
 			compareFalseFirst(isOverloaded(a), isOverloaded(b)),
 			cmp.Compare(a.rank.roundTripClass, b.rank.roundTripClass),

@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/covey-live/baton/internal/core/cluster/topology"
+	"github.com/covey-live/baton/internal/core/flow"
 	"github.com/covey-live/baton/internal/testkit/sim/world"
 )
 
@@ -28,7 +29,7 @@ func startCluster(regionCount, sitesPerRegion int) *testCluster {
 	}
 	c := &testCluster{monitors: map[topology.NodeID]*Monitor{}}
 	c.World = world.NewStopped(world.Config{Map: topology.NewMap(nodes, 1), EncodeMessages: true, OnStart: func(node *world.Node) {
-		c.monitors[node.ID] = NewMonitor(node.Env, node.Chunks, func() int { return 0 })
+		c.monitors[node.ID] = NewMonitor(node.Env, node.Chunks, flow.NewController(node.Env, node.Registers, flow.Options{}), func() int { return 0 })
 	}})
 	for _, from := range c.Nodes {
 		for _, to := range c.Nodes {
@@ -51,6 +52,11 @@ func (c *testCluster) chooseNodes(owner topology.NodeID) []string {
 	return nodes
 }
 
+func (c *testCluster) slowDownDisk(node topology.NodeID) {
+	disk := c.GetNode(node).Disk
+	disk.ChunkSyncLatency, disk.RegisterSyncLatency = 200*time.Millisecond, 200*time.Millisecond
+}
+
 func TestPlacementAvoidsUnhealthyNodes(t *testing.T) {
 	for _, testCase := range []struct {
 		name       string
@@ -61,7 +67,7 @@ func TestPlacementAvoidsUnhealthyNodes(t *testing.T) {
 		{"one-way partition", func(c *testCluster) { c.Network.Block("a0", "b0") }, []string{"a0", "c0", "d0"}},
 		{"full disk", func(c *testCluster) { c.GetNode("b0").Disk.IsFull = true }, []string{"a0", "c0", "d0"}},
 		{"own full disk", func(c *testCluster) { c.GetNode("a0").Disk.IsFull = true }, []string{"b0", "c0", "d0"}},
-		{"slow disk", func(c *testCluster) { c.GetNode("c0").Disk.ChunkSyncLatency = 200 * time.Millisecond }, []string{"a0", "b0", "d0"}},
+		{"slow disk", func(c *testCluster) { c.slowDownDisk("c0") }, []string{"a0", "b0", "d0"}},
 		{"draining", func(c *testCluster) { c.GetNode("b0").Run(c.monitors["b0"].StartDraining) }, []string{"a0", "c0", "d0"}},
 		{"two sites left", func(c *testCluster) { c.GetNode("b0").Crash(); c.GetNode("c0").Pause() }, []string{"a0", "d0"}},
 		{"isolated", func(c *testCluster) { c.Network.Isolate("a0") }, []string{"a0"}},
@@ -75,7 +81,7 @@ func TestPlacementAvoidsUnhealthyNodes(t *testing.T) {
 			testCase.applyFault(c)
 			c.RunFor(2 * time.Second)
 			require.Equal(t, testCase.expected, c.chooseNodes("a0"))
-			require.True(t, c.monitors["a0"].CanImprove(initial) || c.monitors["a0"].CanAvoidCongestion(initial))
+			require.True(t, c.monitors["a0"].CanImprove(initial) || c.monitors["a0"].ReserveMove(initial, 1, 0, 0))
 			require.False(t, c.monitors["a0"].CanImprove(c.monitors["a0"].ChooseReplicas()))
 		})
 	}
@@ -98,7 +104,7 @@ func TestPlacementSpansRegionsWhileAllOtherRegionsAreSuspect(t *testing.T) {
 func TestNodeOfSameSiteSubstitutesForFullDisk(t *testing.T) {
 	monitors := map[topology.NodeID]*Monitor{}
 	c := &testCluster{monitors: monitors, World: world.New(world.Config{Map: world.NewMap(3, 2, 1), OnStart: func(node *world.Node) {
-		monitors[node.ID] = NewMonitor(node.Env, node.Chunks, func() int { return 0 })
+		monitors[node.ID] = NewMonitor(node.Env, node.Chunks, flow.NewController(node.Env, node.Registers, flow.Options{}), func() int { return 0 })
 	}})}
 	c.GetNode("a/1").Disk.IsFull = true
 	c.RunFor(2 * time.Second)
@@ -107,7 +113,7 @@ func TestNodeOfSameSiteSubstitutesForFullDisk(t *testing.T) {
 
 func TestPlacementKeepsSlowDiskAsThirdCopy(t *testing.T) {
 	c := startCluster(3, 1)
-	c.GetNode("b0").Disk.ChunkSyncLatency = 200 * time.Millisecond
+	c.slowDownDisk("b0")
 	c.RunFor(2 * time.Second)
 	require.Equal(t, []string{"a0", "c0", "b0"}, c.chooseNodes("a0"))
 }
@@ -164,7 +170,7 @@ func TestCopiesSpreadWhenOneSiteOfRegionIsNearest(t *testing.T) {
 	}
 	c, segmentCounts := &testCluster{monitors: map[topology.NodeID]*Monitor{}}, map[string]int{}
 	c.World = world.NewStopped(world.Config{Map: topology.NewMap(nodes, 1), OnStart: func(node *world.Node) {
-		c.monitors[node.ID] = NewMonitor(node.Env, node.Chunks, func() int { return segmentCounts[node.Site] })
+		c.monitors[node.ID] = NewMonitor(node.Env, node.Chunks, flow.NewController(node.Env, node.Registers, flow.Options{}), func() int { return segmentCounts[node.Site] })
 	}})
 	for _, from := range c.Nodes {
 		latency := 40 * time.Millisecond

@@ -27,6 +27,7 @@ type Metrics struct {
 	Start               Samples `json:"start_ms"`
 	SteadyAckLatency    Samples `json:"steady_ack_latency_ms"`
 	ReadLag             Samples `json:"read_lag_ms"`
+	ThirdCopyLag        Samples `json:"third_copy_lag_ms"`
 	HarnessLag          Samples `json:"harness_lag_ms"`
 	Totals
 }
@@ -57,6 +58,7 @@ type Resources struct {
 	MaxFileDescriptorCount      int     `json:"max_file_descriptor_count"`
 	TotalDiskBytes              int64   `json:"total_disk_bytes"`
 	TotalCPUSeconds             float64 `json:"total_cpu_s"`
+	TotalTrailingBytes          int64   `json:"total_trailing_bytes"`
 	TotalRepairedBytes          int64   `json:"total_repaired_bytes"`
 	UnderReplicatedSegmentCount int     `json:"under_replicated_segment_count"`
 }
@@ -173,7 +175,8 @@ func (m *Metrics) listSamples() []namedSamples {
 	return []namedSamples{
 		{"max_ack_delay_ms", &m.MaxAckDelay}, {"startup_ack_delay_ms", &m.StartupAckDelay}, {"established_ack_delay_ms", &m.EstablishedAckDelay},
 		{"resume_ms", &m.Resume}, {"steady_ack_latency_ms", &m.SteadyAckLatency},
-		{"max_read_delay_ms", &m.MaxReadDelay}, {"read_lag_ms", &m.ReadLag}, {"start_ms", &m.Start}, {"harness_lag_ms", &m.HarnessLag},
+		{"max_read_delay_ms", &m.MaxReadDelay}, {"read_lag_ms", &m.ReadLag}, {"start_ms", &m.Start},
+		{"third_copy_lag_ms", &m.ThirdCopyLag}, {"harness_lag_ms", &m.HarnessLag},
 	}
 }
 
@@ -205,6 +208,7 @@ func (r *Resources) Merge(other Resources) {
 	r.MaxRSSBytes = max(r.MaxRSSBytes, other.MaxRSSBytes)
 	r.MaxGoroutineCount = max(r.MaxGoroutineCount, other.MaxGoroutineCount)
 	r.MaxFileDescriptorCount = max(r.MaxFileDescriptorCount, other.MaxFileDescriptorCount)
+	r.TotalTrailingBytes += other.TotalTrailingBytes
 	r.TotalRepairedBytes += other.TotalRepairedBytes
 	r.UnderReplicatedSegmentCount += other.UnderReplicatedSegmentCount
 	r.TotalDiskBytes += other.TotalDiskBytes

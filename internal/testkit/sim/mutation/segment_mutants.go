@@ -19,8 +19,8 @@ var segmentMutants = []Mutant{
 	},
 	{
 		Name: "S1 acknowledge after the sync", File: "core/segment/replica.go", Test: "testkit/sim.TestAckedChunksSurvivePowerLossOfAllSites",
-		Original:    "func(err error) { r.completeWrite(segment, chunks, err) })",
-		Replacement: "func(error) {}); r.completeWrite(segment, chunks, nil)",
+		Original:    "func(err error) { r.completeWrite(segment, write, err) })",
+		Replacement: "func(error) {}); r.completeWrite(segment, write, nil)",
 	},
 	{
 		Name: "S1 acknowledge no chunk after a refused one", File: "core/segment/replica.go", Test: "node/storage.TestReplicaDoesNotAcknowledgePastARefusedAppend",
@@ -114,9 +114,9 @@ var segmentMutants = []Mutant{
 		Replacement: "case c.written == t.recovered.End:",
 	},
 	{
-		Name: "S4 pace the tail", File: "core/segment/replica_progress.go", Test: "testkit/sim.TestLargeTailIsPaced",
-		Original:    "p.sent < p.synced+replicaWindowBytes",
-		Replacement: "true",
+		Name: "S4 pace the tail", File: "core/segment/writer_send.go", Test: "testkit/sim.TestLargeTailIsPaced",
+		Original:    "min(w.getFeedEnd(replica), replica.synced+replicaWindowBytes) {\n\t\tswitch {\n\t\tcase !replica.link.HasRoom(replica.priority):",
+		Replacement: "w.getFeedEnd(replica) {\nswitch {\ncase false:",
 		MoreEdits: []Edit{{
 			File:     "core/segment/tail_read.go",
 			Original: "done(reply.Chunks, nil)",

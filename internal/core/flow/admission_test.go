@@ -1,0 +1,138 @@
+package flow_test
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/covey-live/baton/internal/core/flow"
+	"github.com/covey-live/baton/internal/core/lease/record"
+	"github.com/covey-live/baton/internal/testkit/sim/world"
+	"github.com/covey-live/baton/protocol"
+)
+
+const (
+	roundTrip = 40 * time.Millisecond
+	// burstInterval starts 143 streams a second on one node.
+	burstInterval = 7 * time.Millisecond
+	// maxDisturbance is how much other traffic may delay an established stream.
+	maxDisturbance = 300 * time.Millisecond
+)
+
+func TestOverloadRefusesOnlyNewSessions(t *testing.T) {
+	c := startThreeSites(t, 100, roundTrip)
+	established := c.establishStreams(c.Nodes[0], 50)
+	excess := c.offerStreams(c.Nodes[0], 400, burstInterval, 0)
+	c.RunFor(2 * time.Second)
+	resuming := c.offerStreams(c.Nodes[0], 1, 0, 0)
+	resuming[0].hello.State.AdmittedAt, resuming[0].hello.State.BytesPerSecond = 1, streamRate
+	c.RunFor(4 * time.Second)
+	require.InDelta(t, 93, len(c.streams.listOpen()), 8)
+
+	c.ackedBytes = 0
+	var refusalDelays []time.Duration
+	for _, s := range excess {
+		if c.RunFor(25 * time.Millisecond); s.err != nil {
+			require.Equal(t, protocol.CodeOverloaded, protocol.GetCode(s.err))
+			refusalDelays = append(refusalDelays, s.getAge(s.ackedCount)-(c.Now()-s.closedAt))
+			s.connectTo(s.node)
+		}
+	}
+	slices.Sort(refusalDelays)
+	require.Less(t, refusalDelays[len(refusalDelays)*99/100], time.Second)
+	require.Greater(t, c.ackedBytes, 85*streamRate*10)
+	require.NoError(t, resuming[0].err)
+	require.Less(t, established.getMaxAckDelay(), roundTrip+maxDisturbance)
+	require.Less(t, c.getMeanCopyLag(), time.Second)
+}
+
+func TestStallOrLatencyStepDuringARampRefusesNobody(t *testing.T) {
+	for name, applyFault := range map[string]func(*cluster){
+		"stall": func(c *cluster) {
+			for _, node := range c.Nodes {
+				node.Run(func() { // One append occupies the disk for 2 s.
+					node.Disk.WriteBandwidth.BytesPerSecond = int(deltaChunk.Length) / 2
+					node.Chunks.Append(record.SegmentKey{Stream: "stall"}, []protocol.Chunk{deltaChunk}, func(error) {})
+					node.Disk.WriteBandwidth.BytesPerSecond = 130 * streamRate
+				})
+			}
+		},
+		"latency step": func(c *cluster) { c.setSyncLatency(125*time.Millisecond, c.Nodes...) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := startThreeSites(t, 130, roundTrip)
+			c.offerStreams(c.Nodes[0], 80, burstInterval, 0)
+			c.RunFor(81 * burstInterval)
+			applyFault(c)
+			c.RunFor(6 * time.Second)
+			c.offerStreams(c.Nodes[0], 20, burstInterval, 0)
+			c.RunFor(10 * time.Second)
+			require.Equal(t, 100, len(c.streams.listOpen()))
+			require.Less(t, c.streams.getMaxAckDelay(), 2500*time.Millisecond)
+		})
+	}
+}
+
+func TestBurstThatFitsIsNotSlowed(t *testing.T) {
+	for _, roundTrip := range []time.Duration{20 * time.Millisecond, 120 * time.Millisecond} {
+		t.Run(roundTrip.String(), func(t *testing.T) {
+			c := startThreeSites(t, 200, roundTrip) // Each stream starts with a keyframe.
+			c.offerStreams(c.Nodes[0], 100, burstInterval, 0)
+			c.RunFor(10 * time.Second)
+			// The takeover takes two round trips, and the commit one.
+			require.Less(t, c.streams.getMaxAckDelay(), 3*roundTrip+max(roundTrip, 2*flow.TickInterval))
+		})
+	}
+}
+
+func TestSlowCommitsWithoutQueueAreNotOverload(t *testing.T) {
+	c := startThreeSites(t, 150, roundTrip)
+	c.setSyncLatency(200*time.Millisecond, c.Nodes...)
+	c.offerStreams(c.Nodes[0], 100, burstInterval, 0)
+	c.RunFor(10 * time.Second)
+	require.Equal(t, 100, len(c.streams.listOpen()))
+	require.Less(t, c.streams.getMaxBacklog(), 800*time.Millisecond)
+}
+
+func TestBacklogOnAnIdleNodeCatchesUpAfterSyncsBecomeSlow(t *testing.T) {
+	c := startThreeSites(t, 150, roundTrip)
+	c.establishStreams(c.Nodes[0], 1)
+	c.setSyncLatency(200*time.Millisecond, c.Nodes...)
+	backlog := c.offerStreams(c.Nodes[0], 1, 0, 20*time.Second)
+	c.RunFor(10 * time.Second)
+	require.Less(t, backlog.getMaxBacklog(), time.Second)
+}
+
+func TestBacklogsUseOnlySpareBandwidth(t *testing.T) {
+	c := startThreeSites(t, 100, roundTrip)
+	established := c.establishStreams(c.Nodes[0], 60)
+	backlogs := c.offerStreams(c.Nodes[0], 10, burstInterval, 30*time.Second)
+	c.RunFor(3 * time.Second)
+	added := c.offerStreams(c.Nodes[0], 2, burstInterval, 0)
+	c.RunFor(9 * time.Second) // The spare bandwidth carries the backlogs in 10.5 s.
+	require.Less(t, backlogs.getMaxBacklog(), time.Second)
+	require.Less(t, append(established, added...).getMaxAckDelay(), roundTrip+maxDisturbance)
+}
+
+func TestStreamAndCPULimitsReserveCapacityForResumingSessions(t *testing.T) {
+	var controller *flow.Controller
+	utilization := 0.95
+	world.New(world.Config{Map: world.NewMap(3, 1, 1), OnStart: func(node *world.Node) {
+		controller = flow.NewController(node.Env, node.Registers, flow.Options{MaxStreams: 1, GetCPUUtilization: func() float64 { return utilization }})
+	}})
+	require.ErrorContains(t, controller.CheckAdmission(false), "95% of its CPU time")
+	require.NoError(t, controller.CheckAdmission(true))
+	utilization = 0.5
+	require.NoError(t, controller.CheckAdmission(false))
+	first := controller.OpenSession(0, true, nil)
+	require.ErrorContains(t, controller.CheckAdmission(false), "max_streams=1")
+	require.NoError(t, controller.CheckAdmission(true))
+	controller.OpenSession(streamRate, true, nil)
+	require.Equal(t, protocol.CodeOverloaded, protocol.GetCode(controller.CheckAdmission(true)))
+	first.Close()
+	first.Close()
+	require.NoError(t, controller.CheckAdmission(true))
+	require.Error(t, controller.CheckAdmission(false))
+}

@@ -1,0 +1,33 @@
+package flow
+
+import "time"
+
+// mustYield reports whether this link recently had a queue, and live traffic alone has one on another
+// link. The two may share this node's uplink, which TCP divides evenly whatever the priorities.
+func (l *Link) mustYield() bool {
+	if l.peakDelay <= minQueueDelay || !l.isOutbound() {
+		return false
+	}
+	for _, other := range l.controller.links.All() {
+		if other.isOutbound() && other.peakDelay > minQueueDelay && other.silence == 0 && float64(other.liveBytes) > other.getWindowBytes(PriorityRedundancy) {
+			return true
+		}
+	}
+	return false
+}
+
+func (l *Link) isOutbound() bool { return !l.isInbound && l.node != l.controller.env.Self }
+
+// reportQueue omits the part of delay that the other links have too, which this node's uplink causes.
+func (l *Link) reportQueue(delay time.Duration) {
+	var weightedSum, totalRate float64
+	for _, other := range l.controller.links.All() {
+		if other != l && other.isOutbound() {
+			rate := float64(other.inFlightBytes+other.queueTicks) / (other.GetLatency() + minQueueDelay).Seconds() // A link that has just yielded still counts.
+			weightedSum, totalRate = weightedSum+rate*float64(other.peakDelay), totalRate+rate
+		}
+	}
+	if delay -= time.Duration(weightedSum / max(totalRate, 1)); delay > minQueueDelay {
+		l.controller.env.Router.Send(l.node, &queueReport{Delay: delay})
+	}
+}
