@@ -1,3 +1,26 @@
-// Package tcpsocket tunes and inspects the kernel's TCP state of a socket. On systems other than
-// Linux it does nothing.
+// Package tcpsocket tunes and inspects the kernel's TCP state of a socket. It needs Linux; elsewhere
+// every call fails.
 package tcpsocket
+
+import "time"
+
+// InitialWindowPackets is the congestion window of a new or idle connection.
+const InitialWindowPackets = 10
+
+// SendState describes the sending side of a connection.
+type SendState struct {
+	PacketBytes int
+	// WindowBytes is the congestion window.
+	WindowBytes int
+	// FreeWindowBytes is what a write can add without waiting for an acknowledgement.
+	FreeWindowBytes int
+	UnsentBytes     int
+	// IsReceiverFull says that the peer does not read. Before Linux 5.4 it is always true.
+	IsReceiverFull bool
+	// PacingRate is in bytes per second.
+	PacingRate              float64
+	RoundTrip, MinRoundTrip time.Duration
+	// These count from the start of the connection. The packet counts wrap around.
+	AckedBytes                        int64
+	SentPackets, RetransmittedPackets uint32
+}

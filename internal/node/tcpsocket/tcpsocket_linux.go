@@ -4,15 +4,73 @@ import (
 	"cmp"
 	"os"
 	"syscall"
+	"time"
 
 	"golang.org/x/sys/unix"
 )
+
+// optionMinRetransmissionTimeout is TCP_RTO_MIN_US.
+const optionMinRetransmissionTimeout = 45
 
 // SelectBBR selects a congestion control that does not take random loss for congestion. It fails
 // if the kernel lacks BBR or does not allow it.
 func SelectBBR(socket syscall.RawConn) error {
 	return runSystemCall(socket, "setsockopt TCP_CONGESTION=bbr", func(descriptor int) error {
 		return unix.SetsockoptString(descriptor, unix.IPPROTO_TCP, unix.TCP_CONGESTION, "bbr")
+	})
+}
+
+// SetUserTimeout makes the connection fail once written data stays unacknowledged for timeout.
+func SetUserTimeout(socket syscall.RawConn, timeout time.Duration) error {
+	return setOption(socket, unix.TCP_USER_TIMEOUT, int(timeout.Milliseconds()))
+}
+
+// ShortenRetransmissionTimeout makes a connection with few packets in flight retransmit without
+// exponential backoff. From Linux 6.15, it also waits margin beyond the round trip, not 200 ms.
+func ShortenRetransmissionTimeout(socket syscall.RawConn, margin time.Duration) error {
+	return cmp.Or(setOption(socket, unix.TCP_THIN_LINEAR_TIMEOUTS, 1), setOption(socket, optionMinRetransmissionTimeout, int(margin.Microseconds())))
+}
+
+// GetSendState makes one system call.
+func GetSendState(socket syscall.RawConn) (state SendState, err error) {
+	err = runSystemCall(socket, "getsockopt TCP_INFO", func(descriptor int) error {
+		info, err := unix.GetsockoptTCPInfo(descriptor, unix.IPPROTO_TCP, unix.TCP_INFO)
+		if err == nil {
+			state = convertInfo(info)
+		}
+		return err
+	})
+	return state, err
+}
+
+func convertInfo(info *unix.TCPInfo) SendState {
+	packetBytes, windowPackets := int(info.Snd_mss), int(info.Snd_cwnd)
+	if info.Unacked == 0 && info.Last_data_sent >= info.Rto/1000 { // The next write may restart slow start.
+		windowPackets = min(windowPackets, InitialWindowPackets)
+	}
+	inFlightPackets := int(info.Unacked+info.Retrans) - int(info.Sacked+info.Lost)
+	freeBytes := min((windowPackets-inFlightPackets)*packetBytes, int(info.Snd_wnd)-int(info.Unacked)*packetBytes)
+	if info.Unacked == 0 { // TCP probes a closed receive window only while it has data.
+		freeBytes = max(freeBytes, packetBytes)
+	}
+	return SendState{
+		PacketBytes:          packetBytes,
+		WindowBytes:          windowPackets * packetBytes,
+		FreeWindowBytes:      max(0, freeBytes-int(info.Notsent_bytes)),
+		UnsentBytes:          int(info.Notsent_bytes),
+		IsReceiverFull:       info.Snd_wnd < info.Snd_mss,
+		PacingRate:           float64(info.Pacing_rate),
+		RoundTrip:            time.Duration(info.Rtt) * time.Microsecond,
+		MinRoundTrip:         time.Duration(info.Min_rtt) * time.Microsecond,
+		AckedBytes:           int64(info.Bytes_acked),
+		SentPackets:          info.Data_segs_out,
+		RetransmittedPackets: info.Total_retrans,
+	}
+}
+
+func setOption(socket syscall.RawConn, option, value int) error {
+	return runSystemCall(socket, "setsockopt", func(descriptor int) error {
+		return unix.SetsockoptInt(descriptor, unix.IPPROTO_TCP, option, value)
 	})
 }
 

@@ -5,7 +5,17 @@ package tcpsocket
 import (
 	"errors"
 	"syscall"
+	"time"
 )
 
 // SelectBBR always fails.
 func SelectBBR(syscall.RawConn) error { return errors.ErrUnsupported }
+
+// SetUserTimeout always fails.
+func SetUserTimeout(syscall.RawConn, time.Duration) error { return errors.ErrUnsupported }
+
+// ShortenRetransmissionTimeout always fails.
+func ShortenRetransmissionTimeout(syscall.RawConn, time.Duration) error { return errors.ErrUnsupported }
+
+// GetSendState always fails.
+func GetSendState(syscall.RawConn) (SendState, error) { return SendState{}, errors.ErrUnsupported }

@@ -1,20 +1,17 @@
 package transport
 
 import (
-	"context"
 	"crypto/tls"
 	"fmt"
 	"io"
 	"net"
 	"runtime"
 	"slices"
-	"sync"
 	"syscall"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
-	"golang.org/x/time/rate"
 
 	"github.com/covey-live/baton/internal/core/cluster/topology"
 	"github.com/covey-live/baton/internal/core/env"
@@ -131,57 +128,6 @@ func BenchmarkPacedControl(b *testing.B) {
 			compareWithPlainTLS(b, env.LaneControl, 200, messageCount, 2*time.Millisecond, "cpu-us/message", 1e6)
 		})
 	}
-}
-
-// BenchmarkStriping sends media through a proxy that limits each connection to 180 Mbit/s.
-func BenchmarkStriping(b *testing.B) {
-	for _, chunkCount := range []int{2, 7, 14, 20} {
-		b.Run(fmt.Sprintf("%dMbps", chunkCount*60), func(b *testing.B) {
-			sender, receiver := newPair(b)
-			receiver.entry.PeerAddress = startRateLimitedProxy(b, receiver.entry.PeerAddress, 180e6/8)
-			measureTransport(b, sender, receiver, env.LaneMedia, chunkBytes, chunkCount, 10*time.Millisecond)
-		})
-	}
-}
-
-// startRateLimitedProxy returns the address of a proxy to target that runs until b ends.
-func startRateLimitedProxy(b *testing.B, target string, bytesPerSecond rate.Limit) string {
-	var goroutines sync.WaitGroup
-	b.Cleanup(goroutines.Wait)
-	ctx, listener := b.Context(), listenOnLoopback(b)
-	goroutines.Go(func() {
-		for {
-			client, err := listener.Accept()
-			if err != nil {
-				return
-			}
-			goroutines.Go(func() {
-				defer client.Close()
-				server, err := net.Dial("tcp", target)
-				if err != nil {
-					return
-				}
-				defer server.Close()
-				context.AfterFunc(ctx, func() { client.Close() })
-				goroutines.Go(func() { _, _ = io.Copy(client, server) })
-				// A small receive buffer keeps the backlog at the sender, as a full TCP window does.
-				if client.(*net.TCPConn).SetReadBuffer(128<<10) == nil {
-					_, _ = io.Copy(rateLimitedWriter{server, rate.NewLimiter(bytesPerSecond, 128<<10)}, client)
-				}
-			})
-		}
-	})
-	return listener.Addr().String()
-}
-
-type rateLimitedWriter struct {
-	io.Writer
-	limiter *rate.Limiter
-}
-
-func (w rateLimitedWriter) Write(data []byte) (int, error) {
-	time.Sleep(w.limiter.ReserveN(time.Now(), len(data)).Delay())
-	return w.Writer.Write(data)
 }
 
 // BenchmarkMeshStart reports the cost of the control mesh, per node and peer.

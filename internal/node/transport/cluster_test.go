@@ -231,5 +231,5 @@ func (n *testNode) waitForQueue(peer *testNode, lane env.Lane, condition func(*s
 }
 
 func isFlushed(queue *sendQueue) bool {
-	return len(queue.messages) == 0 && queue.isConnected() && queue.link.connections[0].writerState == writerIdle
+	return len(queue.messages) == 0 && queue.isConnected() && !queue.link.hasWriter && queue.link.connections[0].isWritable.Load()
 }

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"net"
+	"sync/atomic"
 	"time"
 
 	"github.com/covey-live/baton/internal/core/cluster/topology"
@@ -17,19 +18,10 @@ const (
 	// handshakeTimeout covers TLS and the hello. It is long enough for the CPU contention when
 	// a whole cluster starts on one machine.
 	handshakeTimeout = 30 * time.Second
+	// handshakeCPUShare is separate from that of clients, so neither can exclude the other.
+	handshakeCPUShare = 0.25
 	// acceptRetryDelay follows a failed accept, such as one at the file descriptor limit.
 	acceptRetryDelay = 100 * time.Millisecond
-)
-
-type writerState uint8
-
-const (
-	// writerBusy: the hello or a batch is being written, or a write has failed.
-	writerBusy writerState = iota
-	// writerIdle: the connection has no writing goroutine.
-	writerIdle
-	// writerStarting: a goroutine was started, and has not taken its first batch yet.
-	writerStarting
 )
 
 // connection is one authenticated TLS connection.
@@ -45,17 +37,21 @@ type connection struct {
 	// established is closed once the peer's hello is handled.
 	established chan struct{}
 
-	// Transport.mutex guards these fields. link is set once, before established is closed.
-	link          *link
-	writerState   writerState
-	lastWriteTime time.Time
+	openTime time.Time
+	// isWritable is false before the hello, while a batch waits for the socket, and after a failure.
+	isWritable atomic.Bool
 
-	// The writing goroutine owns bytesSinceIdle.
-	bytesSinceIdle int
+	// Transport.mutex guards these fields. link is set once, before established is closed.
+	link *link
+	// isSurplus says that the link has closed the connection, and continues without it.
+	isSurplus bool
+
+	// The link's writer owns stripe.
+	stripe stripe
 }
 
 // authenticatePeer runs the TLS handshake, and checks that the other end is expectedNode.
-func (t *Transport) authenticatePeer(ctx context.Context, conn net.Conn, expectedNode topology.NodeID, isDialer bool) (*connection, error) {
+func (t *Transport) authenticatePeer(ctx context.Context, conn net.Conn, expectedNode topology.NodeID, isDialer, isAdditional bool) (*connection, error) {
 	socket, err := newBatchSocket(conn)
 	if err != nil {
 		return nil, err
@@ -68,9 +64,12 @@ func (t *Transport) authenticatePeer(ctx context.Context, conn net.Conn, expecte
 	newTLSConn := tls.Server
 	if isDialer {
 		newTLSConn = tls.Client
+		if err := writeHandshakeMessage(socket, preamble{Node: t.config.Self.Node, IsAdditional: isAdditional}); err != nil {
+			return nil, err
+		}
 	}
 	tlsConn := newTLSConn(socket, t.config.TLS)
-	if err := tlsConn.HandshakeContext(ctx); err != nil {
+	if err := t.runHandshake(ctx, tlsConn, socket, isAdditional); err != nil {
 		return nil, fmt.Errorf("TLS handshake with node %q: %w", expectedNode, err)
 	}
 	certificates := tlsConn.ConnectionState().PeerCertificates
@@ -89,10 +88,25 @@ func (t *Transport) authenticatePeer(ctx context.Context, conn net.Conn, expecte
 	if peer.isLost.Load() {
 		return nil, fmt.Errorf("node %q was declared lost", expectedNode)
 	}
-	result := &connection{peer: peer, isDialer: isDialer, socket: socket, tls: tlsConn, established: make(chan struct{})}
+	result := &connection{peer: peer, isDialer: isDialer, socket: socket, tls: tlsConn, established: make(chan struct{}), openTime: time.Now()}
 	result.ctx, result.cancel = context.WithCancel(peer.ctx)
 	context.AfterFunc(result.ctx, func() { conn.Close() })
 	return result, nil
+}
+
+// runHandshake runs each step within the CPU share, and holds no slot while it waits for the peer.
+// Older handshakes go first, but a link's first connection goes before all additional ones.
+func (t *Transport) runHandshake(ctx context.Context, tlsConn *tls.Conn, socket *batchSocket, isAdditional bool) error {
+	rankTime := time.Now()
+	if isAdditional {
+		rankTime = rankTime.Add(handshakeTimeout)
+	}
+	socket.admitInput = func() (func(), error) { return t.handshakes.AcquireUnits(ctx, 1, float64(rankTime.UnixMicro())) }
+	defer func() {
+		socket.releaseInput()
+		socket.admitInput = nil
+	}()
+	return tlsConn.HandshakeContext(ctx)
 }
 
 func (t *Transport) acceptConnections() {
@@ -128,7 +142,7 @@ func (t *Transport) acceptConnection(conn net.Conn) error {
 	if err := t.config.Faults.WaitForTransits(ctx, claimed.Node, 1); err != nil { // ClientHello
 		return err
 	}
-	connection, err := t.authenticatePeer(ctx, conn, claimed.Node, false)
+	connection, err := t.authenticatePeer(ctx, conn, claimed.Node, false, claimed.IsAdditional)
 	if err != nil {
 		return err
 	}

@@ -6,6 +6,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/covey-live/baton/internal/core/env"
+	"github.com/covey-live/baton/internal/testkit/packetnet"
 	"github.com/covey-live/baton/internal/testkit/sim/world"
 )
 
@@ -25,13 +26,15 @@ type networkFixture struct {
 // runContract runs test against the real network, and the simulated one with and without a bandwidth.
 func runContract(t *testing.T, test func(*testing.T, networkFixture)) {
 	t.Parallel()
-	t.Run("real", func(t *testing.T) { test(t, newRealFixture(t)) })
+	t.Run("real", func(t *testing.T) { test(t, newRealFixture(newPair(t))) })
+	t.Run("real and striped", func(t *testing.T) {
+		test(t, newRealFixture(newPacketPair(t, "reno", packetnet.Path{Delay: minStripedRoundTrip})))
+	})
 	t.Run("simulated", func(t *testing.T) { test(t, newSimulatedFixture(t, 0)) })
 	t.Run("simulated with bandwidth", func(t *testing.T) { test(t, newSimulatedFixture(t, 100e6)) })
 }
 
-func newRealFixture(t *testing.T) networkFixture {
-	sender, receiver := newPair(t)
+func newRealFixture(sender, receiver *testNode) networkFixture {
 	return networkFixture{
 		sender: sender.config.Self,
 		sendMessages: func(messages ...*testMessage) {
@@ -42,7 +45,7 @@ func newRealFixture(t *testing.T) networkFixture {
 			})
 		},
 		connect:        func() { startWithOneDialer(sender, receiver) },
-		receiveMessage: func() receivedMessage { return receiveValue(t, receiver.messages) },
+		receiveMessage: func() receivedMessage { return receiveValue(receiver, receiver.messages) },
 	}
 }
 

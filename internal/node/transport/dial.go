@@ -66,6 +66,7 @@ func (t *Transport) startDials(queue *sendQueue, stripedLink *link, count int) {
 		return
 	}
 	queue.dialCount = count
+	t.metrics.dials.Add(float64(count))
 	address := queue.peer.address
 	for range count {
 		t.goroutines.Go(func() {
@@ -100,7 +101,7 @@ func (t *Transport) dialQueue(queue *sendQueue, stripedLink *link, address strin
 		}
 	}
 	startTime := time.Now()
-	connection, err := t.dialPeer(queue.peer, address)
+	connection, err := t.dialPeer(queue.peer, address, stripedLink != nil)
 	if err != nil {
 		return err
 	}
@@ -122,6 +123,7 @@ func (t *Transport) dialQueue(queue *sendQueue, stripedLink *link, address strin
 
 // adoptDialedConnection returns false if the peer's own dial has connected queue in the meantime.
 func (t *Transport) adoptDialedConnection(queue *sendQueue, stripedLink *link, connection *connection) bool {
+	striper := t.newStriper(connection)
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	switch {
@@ -131,27 +133,22 @@ func (t *Transport) adoptDialedConnection(queue *sendQueue, stripedLink *link, c
 		return false
 	case t.assignsGeneration(connection):
 		t.attachConnection(connection, hello{})
+		connection.link.striper = striper
 	}
 	return true
 }
 
-func (t *Transport) dialPeer(peer *peer, address string) (*connection, error) {
+func (t *Transport) dialPeer(peer *peer, address string, isAdditional bool) (*connection, error) {
 	ctx, cancel := context.WithTimeout(peer.ctx, handshakeTimeout)
 	defer cancel()
 	if err := t.config.Faults.WaitForTransits(ctx, peer.id, 2); err != nil { // SYN and SYN-ACK
 		return nil, err
 	}
-	// Keepalive probes detect a partition while the handshake only waits for the peer.
-	dialer := net.Dialer{Timeout: connectTimeout, KeepAliveConfig: net.KeepAliveConfig{Enable: true, Idle: time.Second, Interval: time.Second, Count: 3}}
-	conn, err := dialer.DialContext(ctx, "tcp", address)
+	conn, err := t.dialTCP(ctx, address)
 	if err != nil {
 		return nil, err
 	}
-	if err := writeHandshakeMessage(conn, preamble{Node: t.config.Self.Node}); err != nil {
-		conn.Close()
-		return nil, err
-	}
-	connection, err := t.authenticatePeer(ctx, conn, peer.id, true)
+	connection, err := t.authenticatePeer(ctx, conn, peer.id, true, isAdditional)
 	if err != nil {
 		conn.Close()
 		return nil, err
@@ -161,4 +158,10 @@ func (t *Transport) dialPeer(peer *peer, address string) (*connection, error) {
 		return nil, err
 	}
 	return connection, nil
+}
+
+func dialTCP(ctx context.Context, address string) (net.Conn, error) {
+	// Keepalive probes detect a partition while the handshake only waits for the peer.
+	dialer := net.Dialer{Timeout: connectTimeout, KeepAliveConfig: net.KeepAliveConfig{Enable: true, Idle: time.Second, Interval: time.Second, Count: 3}}
+	return dialer.DialContext(ctx, "tcp", address)
 }

@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"cmp"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -9,14 +10,17 @@ import (
 	"github.com/covey-live/baton/internal/core/env"
 )
 
-// A frame is one envelope. TLS protects its integrity. All integers are big-endian:
+// A frame is one envelope, or a fragment of one. TLS protects its integrity. All integers are big-endian:
 //
 //	body length u32 | sequence u32 | request ID u64 | kind u16 | flags u8 | body
 //
-// The sequence counts the frames of a link in one direction, from 0, and wraps around.
+// The sequence counts the frames of a link in one direction, from 0, and wraps around. The fragments
+// of an envelope have consecutive numbers. Fragments and repeated frames need stripingProtocol.
 const (
 	frameHeaderBytes = 19
 	flagReply        = 1 << 0
+	// flagMoreFragments is set on all fragments but the last, and flagContinuation on all but the first.
+	flagMoreFragments, flagContinuation = 1 << 1, 1 << 2
 	// placeholderKind belongs to no message. It fills the sequence number of an unsendable one.
 	placeholderKind env.Kind = 0
 )
@@ -27,32 +31,47 @@ type frame struct {
 	sequence  uint32
 	requestID uint64
 	kind      env.Kind
-	isReply   bool
+	flags     uint8
 	body      []byte
 	// recycleBody is nil unless body is from a pool.
 	recycleBody func()
 }
 
-// appendFrame always appends one frame. If it returns an error, that frame is a placeholder.
-func appendFrame(buffer []byte, sequence uint32, envelope env.Envelope) ([]byte, error) {
-	bodyStart := len(buffer) + frameHeaderBytes
-	kind := envelope.Message.Route().Kind
-	buffer, err := env.AppendMessage(append(buffer, make([]byte, frameHeaderBytes)...), envelope.Message)
-	if err == nil {
-		err = checkBodyLength(kind, int64(len(buffer)-bodyStart))
+func (f *frame) isFragment() bool { return f.flags&(flagMoreFragments|flagContinuation) != 0 }
+
+// encodeFrame appends the body to buffer, which is empty. If it returns an error, the frame is a placeholder.
+func encodeFrame(buffer []byte, envelope env.Envelope) (frame, error) {
+	encoded := frame{requestID: envelope.RequestID, kind: envelope.Message.Route().Kind}
+	body, err := env.AppendMessage(buffer, envelope.Message)
+	if err = cmp.Or(err, checkBodyLength(encoded.kind, int64(len(body)))); err != nil {
+		return frame{kind: placeholderKind}, err
 	}
-	if err != nil {
-		buffer, kind = buffer[:bodyStart], placeholderKind
+	if encoded.body = body; envelope.IsReply {
+		encoded.flags = flagReply
 	}
-	header := buffer[bodyStart-frameHeaderBytes:]
-	binary.BigEndian.PutUint32(header, uint32(len(buffer)-bodyStart))
-	binary.BigEndian.PutUint32(header[4:], sequence)
-	binary.BigEndian.PutUint64(header[8:], envelope.RequestID)
-	binary.BigEndian.PutUint16(header[16:], uint16(kind))
-	if envelope.IsReply {
-		header[18] = flagReply
+	return encoded, nil
+}
+
+func (f *frame) appendHeader(buffer []byte) []byte {
+	buffer = binary.BigEndian.AppendUint32(buffer, uint32(len(f.body)))
+	buffer = binary.BigEndian.AppendUint32(buffer, f.sequence)
+	buffer = binary.BigEndian.AppendUint64(buffer, f.requestID)
+	return append(binary.BigEndian.AppendUint16(buffer, uint16(f.kind)), f.flags)
+}
+
+// allocateBody gives each body its own buffer, so a retained payload retains no other message.
+func (f *frame) allocateBody(lane env.Lane, length int) {
+	if (lane == env.LaneMedia || f.isFragment()) && length >= minPooledBodyBytes {
+		f.body, f.recycleBody = getPooledBody(length)
+	} else {
+		f.body = make([]byte, length)
 	}
-	return buffer, err
+}
+
+func (f *frame) releaseBody() {
+	if f.recycleBody != nil {
+		f.recycleBody()
+	}
 }
 
 func checkBodyLength(kind env.Kind, length int64) error {
@@ -68,7 +87,6 @@ type frameReader struct {
 	header [frameHeaderBytes]byte
 }
 
-// readFrame allocates each body separately, so a retained payload retains no other message.
 func (r *frameReader) readFrame() (frame, error) {
 	if _, err := io.ReadFull(r.source, r.header[:]); err != nil {
 		return frame{}, err
@@ -78,16 +96,12 @@ func (r *frameReader) readFrame() (frame, error) {
 		sequence:  binary.BigEndian.Uint32(r.header[4:]),
 		requestID: binary.BigEndian.Uint64(r.header[8:]),
 		kind:      env.Kind(binary.BigEndian.Uint16(r.header[16:])),
-		isReply:   r.header[18]&flagReply != 0,
+		flags:     r.header[18],
 	}
 	if err := checkBodyLength(result.kind, int64(length)); err != nil {
 		return frame{}, err
 	}
-	if r.lane == env.LaneMedia && length >= minPooledBodyBytes {
-		result.body, result.recycleBody = getPooledBody(int(length))
-	} else {
-		result.body = make([]byte, length)
-	}
+	result.allocateBody(r.lane, int(length))
 	_, err := io.ReadFull(r.source, result.body)
 	return result, err
 }

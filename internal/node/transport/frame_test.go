@@ -10,13 +10,6 @@ import (
 	"github.com/covey-live/baton/internal/core/env"
 )
 
-// rawMessage encodes to the kind and body of a frame.
-type rawMessage frame
-
-func (m *rawMessage) Route() env.Route                    { return env.Route{Kind: m.kind} }
-func (m *rawMessage) AppendEncoding(buffer []byte) []byte { return append(buffer, m.body...) }
-func (m *rawMessage) Decode(data []byte) error            { m.body = data; return nil }
-
 func TestOversizedFrameIsRefusedBeforeItsBodyIsRead(t *testing.T) {
 	t.Parallel()
 	header := make([]byte, frameHeaderBytes)
@@ -26,11 +19,11 @@ func TestOversizedFrameIsRefusedBeforeItsBodyIsRead(t *testing.T) {
 	require.ErrorIs(t, err, errMessageTooLarge)
 }
 
-// FuzzReadFrame checks that every decoded frame encodes to the bytes that it was decoded from,
-// apart from unknown flags.
+// FuzzReadFrame checks that every decoded frame encodes to the bytes that it was decoded from.
 func FuzzReadFrame(f *testing.F) {
-	seed, err := appendFrame(nil, 7, env.Envelope{RequestID: 9, IsReply: true, Message: &echoReply{"text"}})
+	encoded, err := encodeFrame(nil, env.Envelope{RequestID: 9, IsReply: true, Message: &echoReply{"text"}})
 	require.NoError(f, err)
+	seed := append(encoded.appendHeader(nil), encoded.body...)
 	f.Add(bytes.Repeat(seed, 2))
 	f.Add(seed[:len(seed)-1])
 	f.Fuzz(func(t *testing.T, data []byte) {
@@ -40,9 +33,7 @@ func FuzzReadFrame(f *testing.F) {
 			if err != nil {
 				return
 			}
-			encoded, err := appendFrame(nil, decoded.sequence, env.Envelope{RequestID: decoded.requestID, IsReply: decoded.isReply, Message: (*rawMessage)(&decoded)})
-			require.NoError(t, err)
-			encoded[frameHeaderBytes-1] |= data[frameHeaderBytes-1] &^ flagReply
+			encoded := append(decoded.appendHeader(nil), decoded.body...)
 			require.True(t, bytes.HasPrefix(data, encoded))
 			data = data[len(encoded):]
 		}

@@ -26,12 +26,17 @@ const (
 	protocolVersion       = 1
 	handshakeHeaderBytes  = 8
 	maxHandshakeBodyBytes = 1024
+	// stripingProtocol is the ALPN name with which a node accepts fragments and repeated frames, and
+	// keeps a link of which one connection closes.
+	stripingProtocol = "baton-peer/2"
 )
 
 // preamble names the dialer before TLS authenticates it, so that a failed handshake is logged
 // with a node ID, and injected faults apply to the handshake.
 type preamble struct {
 	Node topology.NodeID `cbor:"1,keyasint"`
+	// IsAdditional says that the connection's link already has another.
+	IsAdditional bool `cbor:"2,keyasint,omitempty"`
 }
 
 type hello struct {
@@ -123,7 +128,7 @@ func (t *Transport) sendHello(connection *connection) {
 	}
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	connection.writerState = writerIdle
+	connection.isWritable.Store(true)
 	t.dispatchPeer(connection.peer)
 }
 

@@ -16,11 +16,21 @@ type link struct {
 	// generation orders the links of one lane between two boots: the highest is current.
 	generation uint64
 	// boot is the peer's boot ID, or 0 until its hello arrives.
-	boot             topology.BootID
-	connections      []*connection
-	isRetired        bool
+	boot        topology.BootID
+	connections []*connection
+	isRetired   bool
+	// hasWriter is set while a goroutine writes. It owns striper and nextSendSequence.
+	hasWriter bool
+	// striper is nil if the link has only one connection.
+	striper          *striper
 	nextSendSequence uint32
-	sequencer        sequencer
+	// wakeTime is when a striped link needs its writer again. While isBlocked, it waits until then.
+	wakeTime  time.Time
+	isBlocked bool
+
+	sequencer sequencer
+	// reassembler is used only while sequencer delivers.
+	reassembler reassembler
 }
 
 func (l *link) addConnection(added *connection) {

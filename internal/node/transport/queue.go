@@ -56,12 +56,19 @@ func (q *sendQueue) addMessage(envelope env.Envelope) bool {
 	return true
 }
 
-// takeBatch removes the sendable messages that fit in maxBytes, and at least one.
-func (q *sendQueue) takeBatch(maxBytes int) []queuedMessage {
-	count, byteCount := 1, q.messages[0].byteCount
-	for count < q.countSendableMessages() && byteCount+q.messages[count].byteCount <= maxBytes {
-		byteCount += q.messages[count].byteCount
-		count++
+func (q *sendQueue) countSendableBytes() int {
+	byteCount := q.queuedBytes
+	for _, held := range q.messages[q.countSendableMessages():] {
+		byteCount -= held.byteCount
+	}
+	return byteCount
+}
+
+// takeBatch removes sendable messages until they reach targetBytes.
+func (q *sendQueue) takeBatch(targetBytes int) []queuedMessage {
+	count := 0
+	for ; count < q.countSendableMessages() && targetBytes > 0; count++ {
+		targetBytes -= q.messages[count].byteCount
 	}
 	return q.takeMessages(count)
 }

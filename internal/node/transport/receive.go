@@ -12,21 +12,14 @@ import (
 	"github.com/covey-live/baton/internal/testkit/faults"
 )
 
-// connectionReader decodes the frames of one connection, and delivers those of one read together.
+// connectionReader reads the frames of one connection, and delivers those of one read together.
 type connectionReader struct {
 	transport  *Transport
 	connection *connection
 	delayQueue *faults.DelayQueue
 	sender     env.Sender
-	batch      receivedBatch
-}
-
-// receivedBatch holds the decodable messages among frames with consecutive sequence numbers.
-type receivedBatch struct {
-	firstSequence uint32
-	frameCount    uint32
-	byteCount     int
-	envelopes     []env.Envelope
+	batch      []frame
+	batchBytes int
 }
 
 // startReader reads on a new goroutine, so an idle connection does not retain the large stack of
@@ -38,12 +31,13 @@ func (t *Transport) startReader(connection *connection) {
 		delayQueue: t.config.Faults.NewDelayQueue(connection.ctx, connection.peer.id, t.metrics.observeLateness),
 	}
 	t.metrics.connections.Inc()
+	t.connectionCount.Add(1)
 	t.goroutines.Go(func() {
 		err := reader.readConnection()
 		reader.scheduleBatch()
 		reader.delayQueue.Drain()
 		t.logConnectionError(string(connection.peer.id), err)
-		t.closeConnection(connection)
+		t.closeConnection(connection, err)
 	})
 }
 
@@ -70,61 +64,69 @@ func (r *connectionReader) readConnection() error {
 		if err != nil {
 			return err
 		}
-		r.addFrame(next)
+		r.batch, r.batchBytes = append(r.batch, next), r.batchBytes+countBufferedBytes(next)
 	}
-}
-
-func (r *connectionReader) addFrame(next frame) {
-	if next.sequence != r.batch.firstSequence+r.batch.frameCount {
-		r.scheduleBatch()
-		r.batch.firstSequence = next.sequence
-	}
-	r.batch.frameCount++
-	r.batch.byteCount += env.QueueOverheadBytes + len(next.body)
-	message, err := r.transport.receiver.Router.DecodeMessage(next.kind, next.body)
-	if err != nil {
-		r.transport.metrics.undecodableMessages.Inc()
-		r.transport.logWarning("skipped a message that cannot be decoded", "peer", r.sender.Node, "error", err)
-		return
-	}
-	if recyclable, isRecyclable := message.(env.RecyclableMessage); isRecyclable {
-		recyclable.SetRecycler(next.recycleBody)
-	}
-	r.batch.envelopes = append(r.batch.envelopes, env.Envelope{RequestID: next.requestID, IsReply: next.isReply, Message: message})
 }
 
 func (r *connectionReader) scheduleBatch() {
-	if r.batch.frameCount == 0 {
+	batch, byteCount := r.batch, r.batchBytes
+	if r.batch, r.batchBytes = nil, 0; len(batch) == 0 {
 		return
 	}
-	batch := r.batch
-	r.batch = receivedBatch{}
 	if r.connection.lane != env.LaneControl {
-		r.transport.config.Faults.WaitForLink(r.connection.ctx, batch.byteCount)
+		r.transport.config.Faults.WaitForLink(r.connection.ctx, byteCount)
 	}
-	r.delayQueue.Schedule(batch.byteCount, func() {
-		if link := r.connection.link; link != nil {
-			link.sequencer.submitBatch(r.connection.ctx, batch, r.deliverBatch)
+	r.delayQueue.Schedule(byteCount, func() {
+		if link := r.connection.link; link != nil && r.connection.ctx.Err() == nil {
+			link.sequencer.submitFrames(r.connection.ctx, batch, r.deliverFrames)
 		}
 	})
 }
 
-func (r *connectionReader) deliverBatch(batch receivedBatch) {
+// deliverFrames takes the frames of all connections of the link.
+func (r *connectionReader) deliverFrames(frames []frame) {
+	envelopes := r.decodeFrames(frames)
+	if len(envelopes) == 0 {
+		return
+	}
 	r.transport.config.Run(func() {
 		if r.connection.peer.isLost.Load() {
 			return
 		}
-		for _, envelope := range batch.envelopes {
+		for _, envelope := range envelopes {
 			r.transport.receiver.Router.Deliver(r.sender, envelope)
 		}
 	})
 }
 
-func (t *Transport) closeConnection(connection *connection) {
+func (r *connectionReader) decodeFrames(frames []frame) (envelopes []env.Envelope) {
+	for _, next := range frames {
+		whole, isComplete := r.connection.link.reassembler.addFrame(r.connection.lane, next)
+		if !isComplete {
+			continue
+		}
+		message, err := r.transport.receiver.Router.DecodeMessage(whole.kind, whole.body)
+		if err != nil {
+			r.transport.metrics.undecodableMessages.Inc()
+			r.transport.logWarning("skipped a message that cannot be decoded", "peer", r.sender.Node, "error", err)
+			continue
+		}
+		if recyclable, isRecyclable := message.(env.RecyclableMessage); isRecyclable {
+			recyclable.SetRecycler(whole.recycleBody)
+		}
+		envelopes = append(envelopes, env.Envelope{RequestID: whole.requestID, IsReply: whole.flags&flagReply != 0, Message: message})
+	}
+	return envelopes
+}
+
+func (t *Transport) closeConnection(connection *connection, readErr error) {
 	connection.cancel()
 	t.metrics.connections.Dec()
+	t.connectionCount.Add(-1)
 	t.mutex.Lock()
-	if connection.link != nil {
+	// The sender of a data link closes idle connections. If it fails, it closes all of them.
+	isClosedBySender := connection.lane != env.LaneControl && !connection.isDialer && errors.Is(readErr, io.EOF)
+	if connection.link != nil && !connection.isSurplus && !isClosedBySender {
 		connection.peer.retireBrokenLink(connection.link)
 	}
 	t.dispatchPeer(connection.peer)

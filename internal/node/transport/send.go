@@ -1,28 +1,16 @@
 package transport
 
 import (
-	"errors"
+	"cmp"
+	"slices"
 	"time"
 
 	"github.com/covey-live/baton/internal/core/env"
 )
 
 const (
-	// maxBatchBytes is the most that one system call writes, unless a single message is larger.
-	// It is also the unit of striping: a connection at 180 Mbit/s sends it in 23 ms.
+	// maxBatchBytes is the size at which a batch, which is one system call, takes no further message.
 	maxBatchBytes = 512 << 10
-	// A new or idle connection starts with initialBatchBytes, which take it three round trips. The
-	// limit doubles whenever the connection has written batchGrowthRatio times as much.
-	initialBatchBytes = 64 << 10
-	batchGrowthRatio  = 32
-	// maxStripeCount bounds the connections of a link. With default Linux buffers one connection
-	// carries about 180 Mbit/s at a 100 ms round trip, and a node must send 800 Mbit/s.
-	maxStripeCount = 8
-	// congestionDelay is the queueing delay above which a link uses more connections.
-	congestionDelay = 50 * time.Millisecond
-	// stripeIdleTimeout is the idle time after which an additional connection is used only under
-	// congestion: its congestion window has decayed, and a slow batch delays all later ones.
-	stripeIdleTimeout = 500 * time.Millisecond
 	// encryptThresholdBytes keeps encoded frames in the CPU cache until they are encrypted.
 	encryptThresholdBytes = 32 << 10
 	// maxInlineBytes is about 0.5 ms of work, which the goroutine of an event does itself in place
@@ -34,60 +22,44 @@ const (
 // dispatchQueue starts what queue needs next: a writer, a dial or a timer. It is called, with the
 // mutex held, after every change to the queue or its link.
 func (t *Transport) dispatchQueue(queue *sendQueue) {
-	if !t.isRunning {
-		return
-	}
-	if !queue.isConnected() {
+	switch link := queue.link; {
+	case !t.isRunning:
+	case !queue.isConnected():
 		t.connectQueue(queue)
-		return
-	}
-	if queue.countSendableMessages() == 0 {
-		return
-	}
-	congestionTime := queue.getCongestionTime()
-	if connection := queue.link.selectConnection(congestionTime); connection != nil {
-		if connection.writerState == writerIdle {
-			connection.writerState = writerStarting
-			t.goroutines.Go(func() { t.writeQueue(queue, connection) })
-		}
-	} else if queue.lane != env.LaneControl && !t.postponeDispatch(queue, congestionTime) {
-		t.startDials(queue, queue.link, maxStripeCount-len(queue.link.connections))
+	case link.needsWriter(queue):
+		link.hasWriter = true
+		t.goroutines.Go(func() { t.writeQueue(queue, link) })
+	case link.striper != nil && !link.hasWriter && !t.postponeDispatch(queue, link.wakeTime):
+		t.dispatchQueue(queue)
 	}
 }
 
 // dispatchInEvent is dispatchQueue, except that the event's own goroutine writes a small batch.
 func (t *Transport) dispatchInEvent(queue *sendQueue) {
-	cost := queue.queuedBytes + writeOverheadBytes
-	if t.isRunning && queue.isConnected() && queue.countSendableMessages() > 0 && t.inlineBytes+cost <= maxInlineBytes {
-		if connection := queue.link.selectConnection(queue.getCongestionTime()); connection != nil && connection.writerState == writerIdle {
-			connection.writerState = writerStarting
-			t.inlineBytes += cost
-			t.goroutines.Add(1)
-			t.config.Defer(func() { t.writeInline(queue, connection, cost) })
-			return
-		}
+	link, cost := queue.link, queue.queuedBytes+writeOverheadBytes
+	if !t.isRunning || !queue.isConnected() || t.inlineBytes+cost > maxInlineBytes || !link.needsWriter(queue) {
+		t.dispatchQueue(queue)
+		return
 	}
-	t.dispatchQueue(queue)
+	link.hasWriter = true
+	t.inlineBytes += cost
+	t.goroutines.Add(1)
+	t.config.Defer(func() { t.writeInline(queue, link, cost) })
 }
 
-func (q *sendQueue) getCongestionTime() time.Time {
-	return q.messages[0].enqueueTime.Add(congestionDelay)
+func (l *link) needsWriter(queue *sendQueue) bool {
+	switch {
+	case l.hasWriter:
+		return false
+	case l.striper == nil:
+		return queue.countSendableMessages() > 0 && l.connections[0].isWritable.Load()
+	default:
+		return !l.isBlocked && l.hasUnsentFrames(queue) || time.Until(l.wakeTime) <= 0
+	}
 }
 
-// selectConnection returns the connection for the next batch, or nil if none is available. It
-// rotates over those in use, so that no single socket accumulates a backlog.
-func (l *link) selectConnection(congestionTime time.Time) *connection {
-	var selected *connection
-	for index, candidate := range l.connections {
-		if candidate.writerState == writerStarting {
-			return candidate
-		}
-		isEligible := index == 0 || time.Since(candidate.lastWriteTime) < stripeIdleTimeout || time.Until(congestionTime) <= 0
-		if isEligible && candidate.writerState == writerIdle && (selected == nil || candidate.lastWriteTime.Before(selected.lastWriteTime)) {
-			selected = candidate
-		}
-	}
-	return selected
+func (l *link) hasUnsentFrames(queue *sendQueue) bool {
+	return queue.countSendableMessages() > 0 || l.striper != nil && l.striper.hasFrames()
 }
 
 // postponeDispatch reports whether retryTime is in the future, and if so dispatches queue by then.
@@ -111,103 +83,102 @@ func (t *Transport) postponeDispatch(queue *sendQueue, retryTime time.Time) bool
 	return true
 }
 
-// writeInline writes one batch without blocking, and leaves all further work to a goroutine.
-func (t *Transport) writeInline(queue *sendQueue, connection *connection, cost int) {
+// writeInline writes one batch, and leaves all further work to a goroutine.
+func (t *Transport) writeInline(queue *sendQueue, link *link, cost int) {
 	defer t.goroutines.Done()
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	t.inlineBytes -= cost
-	if connection.releaseIfDone(queue) || !t.writeNextBatch(queue, connection, connection.socket.tryFlushBatch) {
-		return
-	}
-	if connection.socket.batchBuffer != nil || !connection.releaseIfDone(queue) {
-		t.goroutines.Go(func() {
-			if connection.checkWrite(connection.socket.flushBatch()) {
-				t.writeQueue(queue, connection)
-			}
-		})
-	}
+	t.writeNextBatch(queue, link)
+	t.releaseWriter(queue, link)
 }
 
-// writeQueue writes batches to connection until the queue is empty or the link is retired.
-func (t *Transport) writeQueue(queue *sendQueue, connection *connection) {
+// writeQueue writes batches until the queue is empty or no connection takes one.
+func (t *Transport) writeQueue(queue *sendQueue, link *link) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	for isHealthy := true; isHealthy && !connection.releaseIfDone(queue); {
-		isHealthy = t.writeNextBatch(queue, connection, connection.socket.flushBatch)
+	for hasMore := true; hasMore; {
+		hasMore = t.writeNextBatch(queue, link) && link.hasUnsentFrames(queue)
 	}
+	t.releaseWriter(queue, link)
 }
 
-// releaseIfDone makes the connection idle if it has nothing to write.
-func (c *connection) releaseIfDone(queue *sendQueue) (isDone bool) {
-	if isDone = c.link.isRetired || queue.countSendableMessages() == 0; isDone {
-		c.writerState = writerIdle
+func (t *Transport) releaseWriter(queue *sendQueue, link *link) {
+	if link.striper != nil && !link.isRetired && t.isRunning {
+		t.adjustStripes(queue, link)
 	}
-	return isDone
-}
-
-// writeNextBatch reports whether the write succeeded. It releases the mutex meanwhile.
-func (t *Transport) writeNextBatch(queue *sendQueue, connection *connection, flushBatch func() error) bool {
-	if time.Since(connection.lastWriteTime) >= stripeIdleTimeout {
-		connection.bytesSinceIdle = 0
-	}
-	link, batchLimit := connection.link, connection.getBatchLimit()
-	batch, firstSequence := queue.takeBatch(batchLimit), link.nextSendSequence
-	link.nextSendSequence += uint32(len(batch))
-	connection.writerState = writerBusy
+	link.hasWriter = false
 	t.dispatchQueue(queue)
+}
+
+// writeNextBatch reports whether it wrote a batch. It releases the mutex meanwhile, and never blocks.
+func (t *Transport) writeNextBatch(queue *sendQueue, link *link) bool {
+	if link.isRetired {
+		return false
+	}
+	if link.striper != nil {
+		return t.writeStripedBatch(queue, link)
+	}
+	connection := link.connections[0]
+	if !connection.isWritable.Load() {
+		return false
+	}
+	batch := queue.takeBatch(maxBatchBytes)
 	t.mutex.Unlock()
-	err := errors.Join(connection.socket.limitUnsentBytes(batchLimit), t.encryptBatch(connection, batch, firstSequence), flushBatch())
+	defer t.mutex.Lock()
+	t.writeFrames(queue, connection, len(batch), func(buffer []byte, index int) []byte {
+		// The body is encoded where it belongs, so the append below copies nothing.
+		encoded := t.encodeMessage(queue.peer, buffer[len(buffer):][frameHeaderBytes:frameHeaderBytes], batch[index].envelope)
+		encoded.sequence = link.nextSendSequence
+		link.nextSendSequence++
+		return append(encoded.appendHeader(buffer), encoded.body...)
+	})
 	clear(batch)
-	t.mutex.Lock()
-	connection.lastWriteTime = time.Now()
-	return connection.checkWrite(err)
+	return true
 }
 
-// checkWrite reports whether err is nil. If not, the connection stays busy. Its reader retires the
-// link, after it has delivered what the peer sent before the failure.
-func (c *connection) checkWrite(err error) bool {
+func (t *Transport) encodeMessage(to *peer, buffer []byte, envelope env.Envelope) frame {
+	encoded, err := encodeFrame(buffer, envelope)
 	if err != nil {
-		time.AfterFunc(drainTimeout, func() { c.socket.Close() })
+		t.metrics.droppedMessages.Inc()
+		t.logWarning("dropped a message that cannot be encoded", "peer", to.id, "error", err)
 	}
-	return err == nil
+	t.metrics.sentMessages.Inc()
+	return encoded
 }
 
-// getBatchLimit bounds the next batch, and the unsent bytes in the socket before it. The limit follows
-// TCP slow start, because what a connection has taken delays the later batches of all others.
-func (c *connection) getBatchLimit() int {
-	limit := initialBatchBytes
-	for limit < maxBatchBytes && c.bytesSinceIdle >= batchGrowthRatio*limit {
-		limit *= 2
-	}
-	return limit
-}
-
-// encryptBatch encodes and encrypts batch into the socket's buffer.
-func (t *Transport) encryptBatch(connection *connection, batch []queuedMessage, firstSequence uint32) error {
+// writeFrames encrypts frameCount frames and writes them as one batch. A goroutine writes what the
+// socket does not take at once.
+func (t *Transport) writeFrames(queue *sendQueue, connection *connection, frameCount int, appendFrame func(buffer []byte, index int) []byte) {
 	pool := getBufferPool(connection.lane)
-	plaintext := pool.getBuffer()
-	defer pool.putBuffer(plaintext)
+	buffer := pool.getBuffer()
+	defer pool.putBuffer(buffer)
 	connection.socket.beginBatch(pool)
-	frames := (*plaintext)[:0]
-	for index, message := range batch {
-		var err error
-		if frames, err = appendFrame(frames, firstSequence+uint32(index), message.envelope); err != nil {
-			t.metrics.droppedMessages.Inc()
-			t.logWarning("dropped a message that cannot be encoded", "peer", connection.peer.id, "error", err)
-		}
-		if len(frames) >= encryptThresholdBytes || index == len(batch)-1 {
-			if _, err := connection.tls.Write(frames); err != nil {
-				return err
-			}
-			frames = frames[:0]
+	var err error
+	for index, plaintext := 0, (*buffer)[:0]; index < frameCount && err == nil; index++ {
+		if plaintext = appendFrame(slices.Grow(plaintext, frameHeaderBytes), index); len(plaintext) >= encryptThresholdBytes || index == frameCount-1 {
+			_, err = connection.tls.Write(plaintext)
+			plaintext = plaintext[:0]
 		}
 	}
-	byteCount := connection.socket.countBatchBytes()
-	connection.bytesSinceIdle += byteCount
-	t.metrics.sentMessages.Add(float64(len(batch)))
 	if connection.peer.isInOtherSite.Load() {
-		t.metrics.interSiteSentBytes.Add(float64(byteCount))
+		t.metrics.interSiteSentBytes.Add(float64(connection.socket.countBatchBytes()))
 	}
-	return nil
+	if err = cmp.Or(err, connection.socket.tryFlushBatch()); err != nil || connection.socket.batchBuffer != nil {
+		connection.isWritable.Store(false)
+		t.goroutines.Go(func() { t.finishBatch(queue, connection, err) })
+	}
+}
+
+// finishBatch leaves a failed connection unwritable. Its reader retires the link, after it has
+// delivered what the peer sent before the failure.
+func (t *Transport) finishBatch(queue *sendQueue, connection *connection, writeErr error) {
+	if writeErr != nil || connection.socket.flushBatch() != nil {
+		time.AfterFunc(drainTimeout, func() { connection.socket.Close() })
+		return
+	}
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	connection.isWritable.Store(true)
+	t.dispatchQueue(queue)
 }

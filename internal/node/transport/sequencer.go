@@ -3,73 +3,95 @@ package transport
 import (
 	"context"
 	"sync"
+
+	"github.com/covey-live/baton/internal/core/env"
 )
 
-// maxReorderBytes covers 160 ms, or one retransmission, at 800 Mbit/s.
-const maxReorderBytes = 16 << 20
+// maxReorderBytes covers 320 ms, or two retransmissions, at 800 Mbit/s.
+const maxReorderBytes = 32 << 20
 
-// sequencer makes the connections of a link deliver in sequence order. A connection that is ahead
-// continues to read up to maxReorderBytes: TCP enlarges a receive window only while it is read,
-// and a closed window costs the sender further round trips.
+// sequencer makes the connections of a link deliver each frame once, in sequence order. A connection
+// that is ahead continues to read up to maxReorderBytes: TCP enlarges a receive window only while it
+// is read, and a closed window costs the sender further round trips.
 type sequencer struct {
-	mutex        sync.Mutex
-	nextSequence uint32
-	// pending holds the batches that arrived early, by their first sequence number.
-	pending      map[uint32]receivedBatch
-	pendingBytes int
-	// advanced is non-nil while a connection waits, and is closed when nextSequence changes.
+	mutex sync.Mutex
+	// ready holds undelivered frames up to nextSequence, and early those after the first gap.
+	ready                           []frame
+	early                           map[uint32]frame
+	deliveredSequence, nextSequence uint32
+	bufferedBytes                   int
+	isDelivering                    bool
+	// advanced is non-nil while a connection waits, and is closed when deliveredSequence changes.
 	advanced chan struct{}
 }
 
-// submitBatch passes batch, and the pending batches that follow it, to deliver. If batch is early,
-// a later call delivers it. submitBatch blocks while there is no room for it, until ctx ends.
-func (s *sequencer) submitBatch(ctx context.Context, batch receivedBatch, deliver func(receivedBatch)) {
-	for isNext := s.admitBatch(ctx, batch); isNext; batch, isNext = s.advanceSequence(batch.frameCount) {
-		deliver(batch)
+func isBefore(sequence, other uint32) bool { return int32(sequence-other) < 0 }
+
+func countBufferedBytes(buffered frame) int { return env.QueueOverheadBytes + len(buffered.body) }
+
+// submitFrames passes all frames before the first gap to deliver, whose calls never overlap. While
+// the buffer is full, it blocks until the last of frames is delivered or ctx ends.
+func (s *sequencer) submitFrames(ctx context.Context, frames []frame, deliver func([]frame)) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for _, added := range frames {
+		s.addFrame(added)
+	}
+	for len(s.ready) > 0 && !s.isDelivering {
+		s.deliverReadyFrames(deliver)
+	}
+	for s.bufferedBytes > maxReorderBytes && !isBefore(frames[len(frames)-1].sequence, s.deliveredSequence) && ctx.Err() == nil {
+		s.waitForDelivery(ctx)
 	}
 }
 
-// admitBatch reports whether batch is next. Otherwise batch is pending, or ctx has ended.
-func (s *sequencer) admitBatch(ctx context.Context, batch receivedBatch) (isNext bool) {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	for ctx.Err() == nil {
-		if s.nextSequence == batch.firstSequence {
-			return true
-		}
-		if s.pendingBytes+batch.byteCount <= maxReorderBytes {
-			if s.pending == nil {
-				s.pending = map[uint32]receivedBatch{}
-			}
-			s.pending[batch.firstSequence] = batch
-			s.pendingBytes += batch.byteCount
-			return false
-		}
-		if s.advanced == nil {
-			s.advanced = make(chan struct{})
-		}
-		advanced := s.advanced
-		s.mutex.Unlock()
-		select {
-		case <-advanced:
-		case <-ctx.Done():
-		}
-		s.mutex.Lock()
+func (s *sequencer) addFrame(added frame) {
+	if _, isDuplicate := s.early[added.sequence]; isDuplicate || isBefore(added.sequence, s.nextSequence) {
+		return
 	}
-	return false
+	s.bufferedBytes += countBufferedBytes(added)
+	if added.sequence != s.nextSequence {
+		if s.early == nil {
+			s.early = map[uint32]frame{}
+		}
+		s.early[added.sequence] = added
+		return
+	}
+	for found := true; found; added, found = s.early[s.nextSequence] {
+		delete(s.early, s.nextSequence)
+		s.ready = append(s.ready, added)
+		s.nextSequence++
+	}
 }
 
-// advanceSequence skips frameCount delivered frames, and takes the pending batch that follows them.
-func (s *sequencer) advanceSequence(frameCount uint32) (next receivedBatch, found bool) {
+// deliverReadyFrames releases the mutex meanwhile.
+func (s *sequencer) deliverReadyFrames(deliver func([]frame)) {
+	frames, byteCount := s.ready, 0
+	s.ready, s.isDelivering = nil, true
+	s.mutex.Unlock()
+	for _, delivered := range frames {
+		byteCount += countBufferedBytes(delivered)
+	}
+	deliver(frames)
 	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	s.nextSequence += frameCount
-	if s.advanced != nil {
+	s.bufferedBytes -= byteCount
+	s.deliveredSequence += uint32(len(frames))
+	if s.isDelivering = false; s.advanced != nil {
 		close(s.advanced)
 		s.advanced = nil
 	}
-	next, found = s.pending[s.nextSequence]
-	delete(s.pending, s.nextSequence)
-	s.pendingBytes -= next.byteCount
-	return next, found
+}
+
+// waitForDelivery releases the mutex meanwhile.
+func (s *sequencer) waitForDelivery(ctx context.Context) {
+	if s.advanced == nil {
+		s.advanced = make(chan struct{})
+	}
+	advanced := s.advanced
+	s.mutex.Unlock()
+	defer s.mutex.Lock()
+	select {
+	case <-advanced:
+	case <-ctx.Done():
+	}
 }

@@ -1,13 +1,26 @@
 package transport
 
 import (
-	"errors"
 	"fmt"
 	"net"
 	"sync"
+	"sync/atomic"
 	"syscall"
+	"time"
 
 	"github.com/covey-live/baton/internal/core/env"
+	"github.com/covey-live/baton/internal/node/tcpsocket"
+)
+
+const (
+	// controlUserTimeout closes a connection whose data the peer's kernel does not acknowledge.
+	// Beyond it, TCP's exponential backoff would notice the end of a partition later than a new dial.
+	controlUserTimeout = 3 * time.Second
+	// dataUserTimeout is longer, because the timeout also applies to a live receiver whose window
+	// is closed. Data links are retired earlier if the control connection breaks.
+	dataUserTimeout = 20 * time.Second
+	// retransmissionMargin is how long beyond a round trip a lost packet waits if none follows it.
+	retransmissionMargin = 25 * time.Millisecond
 )
 
 // bufferPool lends buffers of one size to the connections that are reading or writing right now.
@@ -19,8 +32,8 @@ type bufferPool struct {
 var (
 	// A control buffer holds about 150 lease messages.
 	controlBuffers = bufferPool{bufferBytes: 32 << 10}
-	// A data buffer holds a full batch with its TLS record overhead.
-	dataBuffers = bufferPool{bufferBytes: maxBatchBytes + 8<<10}
+	// A data buffer holds a full batch whose last message is a keyframe.
+	dataBuffers = bufferPool{bufferBytes: 2 * maxBatchBytes}
 )
 
 func getBufferPool(lane env.Lane) *bufferPool {
@@ -44,6 +57,8 @@ func (p *bufferPool) putBuffer(buffer *[]byte) { p.buffers.Put(buffer) }
 type batchSocket struct {
 	net.Conn
 	raw syscall.RawConn
+	// writtenBytes counts from the start of the connection, and includes the unflushed batch.
+	writtenBytes atomic.Int64
 
 	// The reading goroutine owns these fields. Reads are unbuffered while readPool is nil.
 	readPool   *bufferPool
@@ -51,6 +66,9 @@ type batchSocket struct {
 	unread     []byte
 	// beforeRead is called when all buffered input is consumed, before a read that may block.
 	beforeRead func()
+	// admitInput is set during the TLS handshake. Each read calls it, and the next calls releaseInput.
+	admitInput   func() (release func(), err error)
+	releaseInput func()
 
 	// writeMutex is needed because the reading goroutine may write a TLS alert or key update.
 	writeMutex sync.Mutex
@@ -60,7 +78,6 @@ type batchSocket struct {
 	// The writing goroutine owns these fields.
 	batchPool   *bufferPool
 	batchBuffer *[]byte
-	unsentLimit int
 }
 
 func newBatchSocket(conn net.Conn) (*batchSocket, error) {
@@ -72,18 +89,28 @@ func newBatchSocket(conn net.Conn) (*batchSocket, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &batchSocket{Conn: conn, raw: raw}, nil
+	return &batchSocket{Conn: conn, raw: raw, releaseInput: func() {}}, nil
 }
 
 // finishHandshake enables buffered reads. It also disables keepalive probes: heartbeats now test
 // the path, and with TCP_USER_TIMEOUT set, a single lost probe could close an idle connection.
 func (s *batchSocket) finishHandshake(lane env.Lane, beforeRead func()) error {
 	s.readPool, s.beforeRead = getBufferPool(lane), beforeRead
-	return errors.Join(s.Conn.(*net.TCPConn).SetKeepAlive(false), setSocketOptions(s.raw, lane))
+	// These options only save time, and not every system has them.
+	if lane == env.LaneControl {
+		_ = tcpsocket.SetUserTimeout(s.raw, controlUserTimeout)
+		_ = tcpsocket.ShortenRetransmissionTimeout(s.raw, retransmissionMargin)
+	} else {
+		_ = tcpsocket.SetUserTimeout(s.raw, dataUserTimeout)
+	}
+	return s.Conn.(*net.TCPConn).SetKeepAlive(false)
 }
 
 // Read implements io.Reader.
 func (s *batchSocket) Read(destination []byte) (int, error) {
+	if s.admitInput != nil {
+		return s.readHandshake(destination)
+	}
 	if s.readPool == nil {
 		return s.Conn.Read(destination)
 	}
@@ -101,25 +128,30 @@ func (s *batchSocket) Read(destination []byte) (int, error) {
 	return byteCount, nil
 }
 
+func (s *batchSocket) readHandshake(destination []byte) (int, error) {
+	s.releaseInput()
+	byteCount, err := s.Conn.Read(destination)
+	if err != nil {
+		return 0, err
+	}
+	release, err := s.admitInput()
+	if err != nil {
+		return 0, err
+	}
+	s.releaseInput = release
+	return byteCount, nil
+}
+
 // Write implements io.Writer.
 func (s *batchSocket) Write(data []byte) (int, error) {
 	s.writeMutex.Lock()
 	defer s.writeMutex.Unlock()
+	s.writtenBytes.Add(int64(len(data)))
 	if s.batch == nil {
 		return s.Conn.Write(data)
 	}
 	s.batch = append(s.batch, data...)
 	return len(data), nil
-}
-
-// limitUnsentBytes makes writes block while the socket has byteCount unsent bytes, so that a backlog
-// stays in the send queue, where other connections of the link can take it.
-func (s *batchSocket) limitUnsentBytes(byteCount int) error {
-	if s.unsentLimit == byteCount {
-		return nil
-	}
-	s.unsentLimit = byteCount
-	return setUnsentLimit(s.raw, byteCount)
 }
 
 // beginBatch collects all writes in a buffer from pool until they are flushed.

@@ -2,45 +2,9 @@ package transport
 
 import (
 	"cmp"
-	"os"
-	"syscall"
-	"time"
 
-	"golang.org/x/sys/unix"
-
-	"github.com/covey-live/baton/internal/core/env"
 	"github.com/covey-live/baton/internal/node/nonblocking"
 )
-
-const (
-	// controlUserTimeout closes a connection whose data the peer's kernel does not acknowledge.
-	// It allows three retransmissions at a 120 ms round trip. Beyond that, TCP's exponential
-	// backoff would notice the end of a partition later than a new dial does.
-	controlUserTimeout = 3 * time.Second
-	// dataUserTimeout is longer, because the timeout also applies to a live receiver whose window
-	// is closed. Data links are retired earlier if the control connection breaks.
-	dataUserTimeout = 20 * time.Second
-)
-
-func setSocketOptions(raw syscall.RawConn, lane env.Lane) error {
-	userTimeout := dataUserTimeout
-	if lane == env.LaneControl {
-		userTimeout = controlUserTimeout
-	}
-	return setTCPOption(raw, unix.TCP_USER_TIMEOUT, int(userTimeout.Milliseconds()))
-}
-
-func setUnsentLimit(raw syscall.RawConn, byteCount int) error {
-	return setTCPOption(raw, unix.TCP_NOTSENT_LOWAT, byteCount)
-}
-
-func setTCPOption(raw syscall.RawConn, option, value int) error {
-	var optionErr error
-	err := raw.Control(func(descriptor uintptr) {
-		optionErr = unix.SetsockoptInt(int(descriptor), unix.IPPROTO_TCP, option, value)
-	})
-	return cmp.Or(err, os.NewSyscallError("setsockopt", optionErr))
-}
 
 // fillReadBuffer waits for input without holding a buffer.
 func (s *batchSocket) fillReadBuffer() error {

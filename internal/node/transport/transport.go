@@ -7,11 +7,11 @@
 //   - A link delivers a prefix of what was written to it, in order. Messages are lost or
 //     reordered only when a queue overflows or expires, or a link is replaced.
 //   - Send and SetMap never block. Encoding, TLS and decoding run outside events.
-//   - An idle connection has one parked goroutine, no timer and no batch buffer.
+//   - An idle connection has one parked goroutine and no batch buffer.
 //
 // Every pair of nodes keeps one control connection, which carries both directions. On the other
 // lanes the sender dials at its first message and the link then stays open, so any small message
-// prepares a lane for later use.
+// prepares a lane for later use. A wide-area link has as many connections as its rate needs; see striper.
 package transport
 
 import (
@@ -21,6 +21,7 @@ import (
 	"log/slog"
 	"net"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -28,7 +29,9 @@ import (
 
 	"github.com/covey-live/baton/internal/core/cluster/topology"
 	"github.com/covey-live/baton/internal/core/env"
+	"github.com/covey-live/baton/internal/node/budget"
 	"github.com/covey-live/baton/internal/node/connlimit"
+	"github.com/covey-live/baton/internal/node/fdtable"
 	"github.com/covey-live/baton/internal/node/pacing"
 	"github.com/covey-live/baton/internal/testkit/faults"
 )
@@ -73,9 +76,15 @@ type Transport struct {
 	ctx         context.Context
 	cancel      context.CancelFunc
 	goroutines  sync.WaitGroup
+	dialTCP     func(ctx context.Context, address string) (net.Conn, error)
 	dialLimiter *dialLimiter
+	handshakes  *budget.Budget
 	warnings    rate.Sometimes
 	bbrWarning  sync.Once
+	// A link adds connections only while connectionCount is below maxConnectionCount.
+	connectionCount    atomic.Int64
+	maxConnectionCount int
+	stripeIdleTimeout  time.Duration
 
 	// mutex guards the fields below and all peers, queues and links. Events acquire it, so it is
 	// never held during I/O or a call to Config.Run.
@@ -95,6 +104,7 @@ func New(config Config) *Transport {
 	config.TLS.MinVersion = tls.VersionTLS13
 	config.TLS.SessionTicketsDisabled = true
 	config.TLS.DynamicRecordSizingDisabled = true
+	config.TLS.NextProtos = []string{stripingProtocol}
 	ctx, cancel := context.WithCancel(context.Background())
 	return &Transport{
 		config:      config,
@@ -103,9 +113,14 @@ func New(config Config) *Transport {
 		cancel:      cancel,
 		media:       flusher{pacer: pacing.NewMediaPacer(config.CommitInterval)},
 		control:     flusher{pacer: pacing.NewControlPacer()},
+		dialTCP:     dialTCP,
 		dialLimiter: newDialLimiter(),
+		handshakes:  budget.NewCPUShare("peer handshakes", handshakeCPUShare),
 		warnings:    rate.Sometimes{First: 10, Interval: time.Second},
 		peers:       map[topology.NodeID]*peer{},
+
+		maxConnectionCount: fdtable.GetLimit() / 8,
+		stripeIdleTimeout:  stripeIdleTimeout,
 	}
 }
 

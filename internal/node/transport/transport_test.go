@@ -181,7 +181,7 @@ func TestQueueToUnreachablePeerIsBoundedAndExpires(t *testing.T) {
 	receiver.requireMessage(sender, 100)
 }
 
-func TestCongestedLinkStripesAndKeepsOrder(t *testing.T) {
+func TestCongestedLinkKeepsOrderAndDelaysNoOtherLane(t *testing.T) {
 	t.Parallel()
 	sender, receiver := newPair(t)
 	startWithOneDialer(sender, receiver)
@@ -196,7 +196,7 @@ func TestCongestedLinkStripesAndKeepsOrder(t *testing.T) {
 		sender.sendMessage(receiver, env.LaneMedia, index, payload)
 	}
 	sender.waitForQueue(receiver, env.LaneMedia, func(queue *sendQueue) bool {
-		return queue.isConnected() && len(queue.link.connections) == maxStripeCount
+		return queue.isConnected() && !queue.link.hasWriter && queue.link.nextSendSequence > 0 && !queue.link.connections[0].isWritable.Load()
 	})
 	sender.sendMessage(receiver, env.LaneControl, -1, nil)
 	sender.waitForQueue(receiver, env.LaneControl, isFlushed)

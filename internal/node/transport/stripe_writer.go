@@ -1,0 +1,115 @@
+package transport
+
+import (
+	"slices"
+	"time"
+
+	"github.com/covey-live/baton/internal/core/env"
+	"github.com/covey-live/baton/internal/node/tcpsocket"
+)
+
+const (
+	// minStripedRoundTrip excludes the links within a site, where one connection is enough.
+	minStripedRoundTrip = 3 * time.Millisecond
+	// minMediaStripeCount connections stay open for the streams of a failover, because a dial takes
+	// two round trips.
+	minMediaStripeCount = 32
+	// stripeIdleTimeout is the time without a write after which a further connection is closed.
+	stripeIdleTimeout = 30 * time.Second
+)
+
+// newStriper returns nil if the link that starts with first uses only that connection.
+func (t *Transport) newStriper(first *connection) *striper {
+	if first.lane == env.LaneControl || first.tls.ConnectionState().NegotiatedProtocol != stripingProtocol {
+		return nil
+	}
+	state, err := tcpsocket.GetSendState(first.socket.raw)
+	if err != nil || state.IsReceiverFull || state.MinRoundTrip < minStripedRoundTrip {
+		return nil
+	}
+	return &striper{limiter: stripeLimiter{
+		metrics: &t.metrics, maxCount: getMinStripeCount(first.lane),
+		roundTrip: state.MinRoundTrip, baseRoundTrip: state.MinRoundTrip, sampleTime: time.Now(),
+	}}
+}
+
+func getMinStripeCount(lane env.Lane) int {
+	if lane == env.LaneMedia {
+		return minMediaStripeCount
+	}
+	return 1
+}
+
+// writeStripedBatch reports whether it wrote a batch. It releases the mutex meanwhile.
+func (t *Transport) writeStripedBatch(queue *sendQueue, link *link) bool {
+	striper, connections, hasMessages := link.striper, link.connections, queue.countSendableMessages() > 0
+	var selected *connection
+	var maxBytes int
+	t.mutex.Unlock()
+	if striper.pollConnections(connections, time.Now()); hasMessages || striper.hasFrames() {
+		selected, maxBytes = striper.selectConnection(connections)
+	}
+	t.mutex.Lock()
+	link.isBlocked = selected == nil && (hasMessages || striper.hasFrames())
+	if selected == nil || link.isRetired {
+		return false
+	}
+	var batch []queuedMessage
+	if hasMessages && striper.unsentBytes < maxBytes {
+		batch = queue.takeBatch(maxBytes - striper.unsentBytes)
+	}
+	t.mutex.Unlock()
+	defer t.mutex.Lock()
+	for _, message := range batch {
+		buffer, recycle := getPooledBody(message.byteCount)
+		encoded := t.encodeMessage(queue.peer, buffer[:0], message.envelope)
+		encoded.recycleBody = recycle
+		striper.addMessage(encoded)
+	}
+	clear(batch)
+	frames, resentBytes := striper.takeFrames(&link.nextSendSequence, maxBytes)
+	if resentBytes > 0 {
+		t.metrics.resentBytes.Add(float64(resentBytes))
+		selected.stripe.isFull = len(striper.resends) > 0
+	}
+	t.writeFrames(queue, selected, len(frames), func(buffer []byte, index int) []byte {
+		return append(frames[index].appendHeader(buffer), frames[index].body...)
+	})
+	recordBatch(selected, frames, time.Now())
+	return true
+}
+
+// adjustStripes opens and closes connections, and schedules the writer's next run.
+func (t *Transport) adjustStripes(queue *sendQueue, link *link) {
+	striper, minCount, now := link.striper, getMinStripeCount(queue.lane), time.Now()
+	neededCount := minCount
+	switch {
+	case link.isBlocked:
+		if queue.dialCount == 0 {
+			striper.limiter.raiseLimit(link.connections, queue.countSendableBytes()+striper.unsentBytes+len(striper.resends)*maxFragmentBytes, now)
+		}
+		neededCount = max(minCount, striper.limiter.maxCount)
+		link.wakeTime = striper.nextPollTime
+	case len(striper.unacked) > 0:
+		link.wakeTime = now.Add(max(targetDelay, striper.limiter.roundTrip))
+	default:
+		link.wakeTime = now.Add(t.stripeIdleTimeout)
+	}
+	link.closeIdleStripes(neededCount, now.Add(-t.stripeIdleTimeout))
+	if count := min(neededCount-len(link.connections), t.maxConnectionCount-int(t.connectionCount.Load())); count > 0 {
+		t.startDials(queue, link, count)
+	}
+}
+
+// closeIdleStripes closes the last connections, down to minCount, if they are unused since idleTime.
+func (l *link) closeIdleStripes(minCount int, idleTime time.Time) {
+	for count := len(l.connections); count > minCount; count-- {
+		last := l.connections[count-1]
+		if last.stripe.lastWriteTime.After(idleTime) || last.openTime.After(idleTime) || last.stripe.AckedBytes < last.socket.writtenBytes.Load() {
+			return
+		}
+		l.connections, last.isSurplus = slices.Delete(l.connections, count-1, count), true
+		l.striper.limiter.maxCount = min(l.striper.limiter.maxCount, count-1)
+		last.cancel()
+	}
+}
