@@ -11,8 +11,8 @@ import (
 	"github.com/covey-live/baton/protocol"
 )
 
-// backlogTimeout is eight times the longest wide-area round trip.
-const backlogTimeout = time.Second
+// queryTimeout is eight times the longest wide-area round trip.
+const queryTimeout = time.Second
 
 // Backlog counts outstanding work.
 type Backlog struct {
@@ -115,7 +115,7 @@ func (s *Service) collectBacklogs(nodes, selectedNodes []topology.NodeID, done f
 	total, shards := clusterBacklog{replies: map[topology.NodeID]*backlogReply{}}, make([]shardBacklog, len(s.shards))
 	var damagedCount int64
 	runConcurrently(nodes, func(node topology.NodeID, done func(error)) {
-		env.Call(s.env.Router, node, request, backlogTimeout, func(_ env.Sender, reply *backlogReply, err error) {
+		env.Call(s.env.Router, node, request, queryTimeout, func(_ env.Sender, reply *backlogReply, err error) {
 			if err != nil || !reply.IsExpected {
 				total.unknownNodes = append(total.unknownNodes, node)
 			}

@@ -19,7 +19,7 @@ type inspection struct {
 	stream string
 	// latest and listDescriptors give chosen values, except in a local inspection, which changes nothing.
 	latest          record.Record
-	listDescriptors func(stream string, from protocol.Offset, maxCount int, done func([]record.Descriptor, error))
+	listDescriptors descriptorLister
 	// cursor is the end of the audited segments, and unfinishedFrom the start of the first that needs work.
 	cursor, unfinishedFrom protocol.Offset
 	findings

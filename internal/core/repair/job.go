@@ -83,7 +83,9 @@ func (s *Service) repairSegment(audited auditedSegment, done func(error)) {
 			return
 		}
 		next := audited.Descriptor
-		next.Replicas, next.IsAudited = step.replicas, false // A new replica may lose its disk before next is chosen.
+		isNew := func(replica record.Replica) bool { return !hasReplica(audited.Replicas, replica.Node) }
+		// A new replica may lose its disk before next is chosen.
+		next.Replicas, next.IsAudited = step.replicas, next.IsAudited && !slices.ContainsFunc(step.replicas, isNew)
 		s.swapDescriptor(audited.stream, audited.Descriptor, next, func(err error) {
 			// The replica that the previous step dropped causes a conflict when it supersedes its copy.
 			if err != nil && protocol.GetCode(err) != protocol.CodeConflict {

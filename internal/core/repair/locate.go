@@ -4,6 +4,8 @@ import (
 	"errors"
 	"slices"
 
+	"github.com/covey-live/baton/internal/core/cluster/topology"
+	"github.com/covey-live/baton/internal/core/env"
 	"github.com/covey-live/baton/internal/core/lease"
 	"github.com/covey-live/baton/internal/core/lease/record"
 	"github.com/covey-live/baton/protocol"
@@ -28,34 +30,84 @@ func (s *Service) readChosenRecord(stream string, done func(record.Record, error
 // an error is positive evidence that the segment is abandoned or trimmed, both of which are final.
 func (s *Service) locateSegment(key record.SegmentKey, done func(*record.Descriptor, error)) {
 	s.readChosenRecord(key.Stream, func(chosen record.Record, err error) {
-		switch inRecord := findSegment(chosen.Sealed, key.ID); {
-		case err != nil:
+		if err != nil {
 			done(nil, err)
-		case !chosen.HasClosedSegment(key.ID):
-			done(nil, errNotClosed)
-		case inRecord != nil:
-			s.node.Lease.ListDescriptors(key.Stream, inRecord.Start, 1, func(page []record.Descriptor, err error) {
-				done(findSegment(append(slices.Clip(page), *inRecord), key.ID), err)
-			})
-		default:
-			// A retained descriptor leaves the record only after its register is chosen.
-			movedEnd := chosen.SealedEnd
-			if len(chosen.Sealed) > 0 {
-				movedEnd = chosen.Sealed[0].Start
-			}
-			s.searchRegisters(key, chosen.StartOffset, chosen.StartOffset, movedEnd, done)
+			return
 		}
+		locateInLog(key, chosen, s.node.Lease.ListDescriptors, done)
 	})
+}
+
+// descriptorLister is lease.Client.ListDescriptors, or its equivalent for local registers.
+type descriptorLister func(stream string, from protocol.Offset, maxCount int, done func([]record.Descriptor, error))
+
+func locateInLog(key record.SegmentKey, chosen record.Record, listDescriptors descriptorLister, done func(*record.Descriptor, error)) {
+	switch inRecord := findSegment(chosen.Sealed, key.ID); {
+	case !chosen.HasClosedSegment(key.ID):
+		done(nil, errNotClosed)
+	case inRecord != nil:
+		listDescriptors(key.Stream, inRecord.Start, 1, func(page []record.Descriptor, err error) {
+			done(findSegment(append(slices.Clip(page), *inRecord), key.ID), err)
+		})
+	default:
+		// A retained descriptor leaves the record only after its register is chosen.
+		movedEnd := chosen.SealedEnd
+		if len(chosen.Sealed) > 0 {
+			movedEnd = chosen.Sealed[0].Start
+		}
+		searchRegisters(key, listDescriptors, chosen.StartOffset, chosen.StartOffset, movedEnd, done)
+	}
+}
+
+// findListedCopies asks the coordinators which of keys their own registers list on this node. That is
+// a hint, which saves a quorum read for each copy that stays.
+func (s *Service) findListedCopies(keys []record.SegmentKey, done func(map[record.SegmentKey]auditedCopy)) {
+	var coordinators []topology.NodeID
+	batches, listed := map[topology.NodeID][]record.SegmentKey{}, map[record.SegmentKey]auditedCopy{}
+	for _, key := range keys {
+		coordinator := s.findCoordinator(key.Stream)
+		if batches[coordinator] = append(batches[coordinator], key); len(batches[coordinator]) == 1 && s.node.Peers.GetStatus(coordinator).IsReachable {
+			coordinators = append(coordinators, coordinator)
+		}
+	}
+	runConcurrently(coordinators, func(coordinator topology.NodeID, done func(error)) {
+		env.Call(s.env.Router, coordinator, &locateRequest{batches[coordinator]}, queryTimeout, func(_ env.Sender, reply *locateReply, err error) {
+			if err == nil {
+				for _, found := range reply.Listed {
+					listed[found.Key] = found
+				}
+			}
+			done(nil)
+		})
+	}, func(error) { done(listed) })
+}
+
+func (s *Service) serveLocate(from env.Sender, request *locateRequest, respond func(*locateReply)) {
+	reply := &locateReply{}
+	listLocally := func(stream string, from protocol.Offset, maxCount int, done func([]record.Descriptor, error)) {
+		done(s.node.Lease.ListLocalDescriptors(stream, from, maxCount), nil)
+	}
+	for _, key := range request.Keys {
+		if !s.getShard(key.Stream).isValid {
+			continue
+		}
+		locateInLog(key, s.node.Lease.GetLocalRecord(key.Stream), listLocally, func(local *record.Descriptor, _ error) {
+			if local != nil && hasReplica(local.Replicas, from.Node) {
+				reply.Listed = append(reply.Listed, auditedCopy{key, local.Start, local.End})
+			}
+		})
+	}
+	respond(reply)
 }
 
 // searchRegisters bisects the descriptors that end in (low, high], whose IDs rise with their offsets.
 // It excludes an offset range only if other segments cover it, never because a listing omits it.
-func (s *Service) searchRegisters(key record.SegmentKey, low, probe, high protocol.Offset, done func(*record.Descriptor, error)) {
+func searchRegisters(key record.SegmentKey, listDescriptors descriptorLister, low, probe, high protocol.Offset, done func(*record.Descriptor, error)) {
 	if low >= high {
 		done(nil, nil)
 		return
 	}
-	s.node.Lease.ListDescriptors(key.Stream, probe, searchPageSize, func(page []record.Descriptor, err error) {
+	listDescriptors(key.Stream, probe, searchPageSize, func(page []record.Descriptor, err error) {
 		page = slices.DeleteFunc(slices.Clone(page), func(sealed record.Descriptor) bool { return sealed.Start >= high })
 		switch {
 		case err != nil:
@@ -72,7 +124,7 @@ func (s *Service) searchRegisters(key record.SegmentKey, low, probe, high protoc
 			done(findSegment(page, key.ID), nil)
 			return
 		}
-		s.searchRegisters(key, low, low+(high-low)/2, high, done)
+		searchRegisters(key, listDescriptors, low, low+(high-low)/2, high, done)
 	})
 }
 

@@ -103,6 +103,15 @@ type deletedStream struct {
 	Stream string `cbor:"1,keyasint"`
 }
 
+// locateRequest asks which of at most maxBatchEntries segments list the sender, in the receiver's own registers.
+type locateRequest struct {
+	Keys []record.SegmentKey `cbor:"1,keyasint"`
+}
+
+type locateReply struct {
+	Listed []auditedCopy `cbor:"1,keyasint,omitempty"`
+}
+
 type backlogRequest struct {
 	// Faults has the nodes that may lack copies, as far as the sender knows.
 	Faults map[topology.NodeID]nodeFault `cbor:"1,keyasint,omitempty"`
@@ -150,3 +159,5 @@ func (*obsoleteCopy) Route() env.Route    { return newRoute(126) }
 func (*backlogRequest) Route() env.Route  { return newRoute(127) }
 func (*backlogReply) Route() env.Route    { return newRoute(128) }
 func (*deletedStream) Route() env.Route   { return newRoute(129) }
+func (*locateRequest) Route() env.Route   { return newRoute(130) }
+func (*locateReply) Route() env.Route     { return newRoute(131) }

@@ -153,6 +153,7 @@ func NewService(environment *env.Env, dependencies Dependencies, options Options
 	env.Serve(environment.Router, s.serveAudit)
 	env.Serve(environment.Router, s.serveTransfer)
 	env.Serve(environment.Router, s.serveBacklog)
+	env.Serve(environment.Router, s.serveLocate)
 	env.Handle(environment.Router, s.handleDeletedStream)
 	env.Handle(environment.Router, s.handleObsoleteCopy)
 	dependencies.Egress.OnDamagedCopy(s.handleFailedRead)

@@ -23,11 +23,14 @@ const (
 )
 
 // segmentVisitor processes one local copy, which completes the fraction progress of its pass.
-type segmentVisitor func(key record.SegmentKey, progress float64, done func())
+// listed is the zero value unless the coordinator has confirmed that a descriptor lists the copy.
+type segmentVisitor func(key record.SegmentKey, listed auditedCopy, progress float64, done func())
 
 func (s *Service) startSweeps() {
-	s.startSweep("sweep.v1", s.options.SweepInterval, func(key record.SegmentKey, _ float64, done func()) {
-		s.queueCollection(key, maxRetryShift)
+	s.startSweep("sweep.v1", s.options.SweepInterval, func(key record.SegmentKey, listed auditedCopy, _ float64, done func()) {
+		if listed.End == 0 {
+			s.queueCollection(key, maxRetryShift)
+		}
 		done()
 	})
 	if s.options.ScrubBytesPerSecond > 0 {
@@ -79,14 +82,24 @@ func (w *sweep) listPage(delay time.Duration) {
 	})
 }
 
+func (w *sweep) visitBatch(keys []record.SegmentKey, listed map[record.SegmentKey]auditedCopy, expectedCount int, done func()) {
+	if len(keys) == 0 {
+		done()
+		return
+	}
+	w.visit(keys[0], listed[keys[0]], float64(w.VisitedCount+1)/float64(expectedCount), func() {
+		if w.After, w.VisitedCount = keys[0], w.VisitedCount+1; w.VisitedCount%checkpointVisitCount == 0 {
+			saveLocalValue(w.node.Registers, w.storeKey, w.sweepCheckpoint, func() {})
+		}
+		w.env.AfterFunc(sweepDelay, func() { w.visitBatch(keys[1:], listed, expectedCount, done) })
+	})
+}
+
 func (w *sweep) visitKeys(keys []record.SegmentKey, expectedCount int, isLastPage bool) {
-	switch {
-	case len(keys) > 0:
-		w.visit(keys[0], float64(w.VisitedCount+1)/float64(expectedCount), func() {
-			if w.After, w.VisitedCount = keys[0], w.VisitedCount+1; w.VisitedCount%checkpointVisitCount == 0 {
-				saveLocalValue(w.node.Registers, w.storeKey, w.sweepCheckpoint, func() {})
-			}
-			w.env.AfterFunc(sweepDelay, func() { w.visitKeys(keys[1:], expectedCount, isLastPage) })
+	switch batch := keys[:min(len(keys), checkpointVisitCount)]; {
+	case len(batch) > 0:
+		w.findListedCopies(batch, func(listed map[record.SegmentKey]auditedCopy) {
+			w.visitBatch(batch, listed, expectedCount, func() { w.visitKeys(keys[len(batch):], expectedCount, isLastPage) })
 		})
 	case isLastPage:
 		w.finishPass()
@@ -107,24 +120,42 @@ func (w *sweep) finishPass() {
 	w.env.AfterFunc(pause, func() { w.listPage(startDelay) })
 }
 
-func (s *Service) scrubSegment(key record.SegmentKey, progress float64, done func()) {
+// scrubSegment reads a quorum only if the copy is not known to be listed, or fails a read: by then it may be obsolete.
+func (s *Service) scrubSegment(key record.SegmentKey, listed auditedCopy, progress float64, done func()) {
 	finish := func() {
 		s.env.Metrics.Set(scrubProgressGauge, progress)
 		done()
 	}
-	s.locateSegment(key, func(current *record.Descriptor, err error) {
-		if err != nil || current == nil || !hasReplica(current.Replicas, s.env.Self) {
+	s.scrubRange(key, listed.Start, listed.End, func(intactEnd protocol.Offset) {
+		if listed.End != 0 && intactEnd >= listed.End {
 			finish()
 			return
 		}
-		s.scrubRange(key, current.Start, current.End, finish)
+		s.scrubChosenRange(key, intactEnd, finish)
 	})
 }
 
-// scrubRange reads [from, end) of a copy. The store remembers a corrupt chunk, so the audit finds it.
-func (s *Service) scrubRange(key record.SegmentKey, from, end protocol.Offset, done func()) {
+func (s *Service) scrubChosenRange(key record.SegmentKey, from protocol.Offset, done func()) {
+	s.locateSegment(key, func(current *record.Descriptor, err error) {
+		if err != nil || current == nil || !hasReplica(current.Replicas, s.env.Self) {
+			done()
+			return
+		}
+		s.scrubRange(key, max(from, current.Start), current.End, func(intactEnd protocol.Offset) {
+			if intactEnd < current.End {
+				s.env.Metrics.Add(scrubErrorsCounter, 1)
+				s.markDamaged(key)
+				s.reportDamage(key.Stream, intactEnd)
+			}
+			done()
+		})
+	})
+}
+
+// scrubRange reads [from, end) of a copy, and passes the end of its readable prefix to done.
+func (s *Service) scrubRange(key record.SegmentKey, from, end protocol.Offset, done func(intactEnd protocol.Offset)) {
 	if from >= end {
-		done()
+		done(from)
 		return
 	}
 	s.node.Chunks.Read(key, from, end, scrubBatchBytes, func(chunks []protocol.Chunk, err error) {
@@ -133,10 +164,7 @@ func (s *Service) scrubRange(key record.SegmentKey, from, end protocol.Offset, d
 			return
 		}
 		if err != nil {
-			s.env.Metrics.Add(scrubErrorsCounter, 1)
-			s.markDamaged(key)
-			s.reportDamage(key.Stream, from)
-			done()
+			done(from)
 			return
 		}
 		byteCount := protocol.CountPayloadBytes(chunks)
