@@ -197,7 +197,7 @@ func (scan *shardScan) countSegment(audited auditedSegment, needsTask bool) {
 		scan.needsRetry = true
 		shard := scan.shard
 		scan.queueWork(audited, work, &scan.findings, func(kind jobKind, err error) {
-			if err == nil {
+			if err == nil && kind != confirmationJob {
 				shard.recordProgress(kind == repairJob && isCounted)
 			}
 		})

@@ -33,6 +33,8 @@ type shardState struct {
 	hasProgress bool
 	// taskBacklog sums the backlogs of this node's tasks in the shard.
 	taskBacklog Backlog
+	// repairJobCount counts those that are waiting or running.
+	repairJobCount int
 }
 
 func (shard *shardState) invalidate() {
@@ -95,7 +97,7 @@ func (s *Service) assignShards(wasPaused bool) {
 		shard, isCoordinated := &s.shards[shardIndex], isVoting && s.findShardCoordinator(shardIndex) == s.env.Self
 		if isCoordinated != shard.isCoordinated || wasPaused {
 			shard.invalidate()
-			*shard = shardState{isCoordinated: isCoordinated, outdatedAt: never, dueAt: never, fullAuditAt: s.drawFullAuditTime(), taskBacklog: shard.taskBacklog}
+			*shard = shardState{isCoordinated: isCoordinated, outdatedAt: never, dueAt: never, fullAuditAt: s.drawFullAuditTime(), taskBacklog: shard.taskBacklog, repairJobCount: shard.repairJobCount}
 		}
 	}
 }
@@ -125,10 +127,10 @@ func (s *Service) startDueScans() {
 		if !s.isCurrent(shard) {
 			shard.outdatedAt, shard.retryCount = min(shard.outdatedAt, now), 0
 			isDue = now >= shard.outdatedAt+changeDelay || changeDelay < tickInterval
-		} else if shard.outdatedAt = never; now >= shard.result.rescanAt && shard.result.runningJobCount == 0 {
-			if rejected := shard.result.rejected; rejected.count == 0 {
-				isDue = isDue || shard.hasProgress && shard.result.needsRetry
-			} else if refillCount > 0 && rejected.queue.isHalfEmpty(rejected.priority) {
+		} else if shard.outdatedAt = never; now >= shard.result.rescanAt && shard.repairJobCount == 0 {
+			rejected := shard.result.rejected
+			isDue = isDue || shard.hasProgress && shard.result.needsRetry && (rejected.count == 0 || rejected.kind != repairJob)
+			if rejected.count > 0 && refillCount > 0 && rejected.queue.isHalfEmpty(rejected.priority) {
 				isDue, refillCount = true, refillCount-rejected.count
 			}
 		}

@@ -39,10 +39,9 @@ func (w segmentWork) isEmpty() bool {
 
 // findings sums the work that an inspection or a scan found.
 type findings struct {
-	backlog         Backlog
-	needsRetry      bool
-	rejected        rejectedJobs
-	runningJobCount int
+	backlog    Backlog
+	needsRetry bool
+	rejected   rejectedJobs
 }
 
 // rejectedJobs counts the jobs that found their queue full, and names the queue of the most urgent.
@@ -71,12 +70,14 @@ func (s *Service) planWork(audited auditedSegment) (work segmentWork) {
 func (s *Service) queueWork(audited auditedSegment, work segmentWork, found *findings, onResult func(jobKind, error)) {
 	found.backlog.addMultiple(work.backlog, 1)
 	found.needsRetry = found.needsRetry || work.needsRepair || work.needsArchival
-	priority := s.getPriority(audited)
+	priority, shard := s.getPriority(audited), s.getShard(audited.stream)
 	queueJob := func(kind jobKind, queue *workQueue[record.SegmentKey], weight int, run segmentJob) {
+		isNewRepair := kind == repairJob && !queue.hasJob(audited.getKey())
 		isQueued := queue.addWeightedJob(audited.getKey(), priority, weight, func(release func()) {
-			found.runningJobCount++
 			run(audited, func(err error) {
-				found.runningJobCount--
+				if kind == repairJob {
+					shard.repairJobCount--
+				}
 				if err != nil {
 					s.env.Logger.Debug("segment job failed", "segment", audited.getKey(), "error", err)
 				}
@@ -90,6 +91,8 @@ func (s *Service) queueWork(audited auditedSegment, work segmentWork, found *fin
 			}
 			found.needsRetry = true
 			rejected.count++
+		} else if isNewRepair {
+			shard.repairJobCount++
 		}
 	}
 	if work.step != nil {
