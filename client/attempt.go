@@ -46,7 +46,6 @@ func (p *Publisher) startAttempt(links []*link, onNotice func(protocol.Frame)) *
 	}
 	p.mutex.Lock()
 	p.current = c
-	p.uplink.discardSample()
 	p.mutex.Unlock()
 	if p.options.OnConnect != nil {
 		p.options.OnConnect(c.link.endpoint)
@@ -172,9 +171,6 @@ func (c *attempt) takeNextChunk() (protocol.Frame, error) {
 	c.sentPosition = chunk.End()
 	chunk.Offset = session.AckedOffset + (chunk.Offset - session.AckedPosition)
 	chunk.Attempt = c.hello.Attempt
-	if c.isResumed {
-		c.publisher.uplink.recordSend(session.AckedPosition, c.sentPosition)
-	}
 	return &chunk, nil
 }
 
@@ -187,19 +183,14 @@ func (c *attempt) receiveFrames() error {
 		if err != nil {
 			return err
 		}
-		c.allowForQueueDelay()
+		c.recordFrame()
 	}
 }
 
-// allowForQueueDelay extends the wait for the next frame. The node's TCP may hold that frame until
-// the last one is acknowledged, and the acknowledgement queues behind the chunks in flight.
-func (c *attempt) allowForQueueDelay() {
-	p := c.publisher
-	p.mutex.Lock()
+func (c *attempt) recordFrame() {
+	c.publisher.mutex.Lock()
+	defer c.publisher.mutex.Unlock()
 	c.lastHeardAt = time.Now()
-	delay := p.uplink.estimateQueueDelay(p.session.AckedPosition, c.sentPosition)
-	p.mutex.Unlock()
-	c.link.transport.setMinTimeout(2*protocol.NodeHeartbeatInterval + delay)
 }
 
 func (c *attempt) handleFrame(frame protocol.Frame) error {
@@ -300,7 +291,6 @@ func (c *attempt) handleAck(committed protocol.Offset) error {
 	defer p.mutex.Unlock()
 	p.applyAck(committed)
 	c.hasProgressed = true
-	p.uplink.recordAck(p.session.AckedPosition)
 	return nil
 }
 

@@ -16,14 +16,6 @@ import (
 	"fmt"
 	"net"
 	"net/url"
-	"time"
-)
-
-const (
-	// DefaultFailureTimeout is 2.5 times protocol.NodeHeartbeatInterval.
-	DefaultFailureTimeout = time.Second
-	// DefaultDialStagger is long enough for a node in the same site to accept a connection.
-	DefaultDialStagger = 5 * time.Millisecond
 )
 
 // Config says how to reach a cluster.
@@ -45,13 +37,6 @@ type Config struct {
 	Resolve func(ctx context.Context) ([]Endpoint, error)
 	// Dial, if set, opens every TCP connection.
 	Dial func(ctx context.Context, network, address string) (net.Conn, error)
-
-	// FailureTimeout is the shortest silence after which the client leaves a node. The timeout
-	// grows on a link with long delays. 0 means DefaultFailureTimeout.
-	FailureTimeout time.Duration
-	// DialStagger is how long the first node is dialed alone after a connection was lost.
-	// 0 means DefaultDialStagger.
-	DialStagger time.Duration
 }
 
 // Endpoint is one address of a server.

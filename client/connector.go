@@ -32,19 +32,17 @@ const (
 // earlier ones. It is not safe for concurrent use.
 type connector struct {
 	config    Config
-	timeout   failureTimeout
 	token     string
 	roundTrip time.Duration
 
 	alternatives []Endpoint
-	failover     Endpoint
-	refusedAt    map[Endpoint]time.Time
-	// These describe the last failure, and apply to the next race only.
-	isLinkLost     bool
-	isAfterSilence bool
-	isAfterOutage  bool
-	isRedirected   bool
-	avoidedRegion  string
+	// standby is the latest that a node has named. DNS may list nothing but a failed region.
+	standby   Endpoint
+	refusedAt map[Endpoint]time.Time
+	// avoidedRegion had no quorum at the last failure. It applies to the next round only.
+	avoidedRegion string
+	// unconnectedSince is the start of the consecutive rounds that have reached no node.
+	unconnectedSince time.Time
 
 	hasSucceeded bool
 	// These cover the failures since the last success.
@@ -64,7 +62,6 @@ func newConnector(config Config) (*connector, error) {
 	}
 	return &connector{
 		config:    config,
-		timeout:   failureTimeout{minimum: cmp.Or(config.FailureTimeout, DefaultFailureTimeout)},
 		token:     config.Token,
 		roundTrip: initialRoundTrip,
 		refusedAt: map[Endpoint]time.Time{},
@@ -73,6 +70,11 @@ func newConnector(config Config) (*connector, error) {
 
 // openLink runs one round of connection attempts.
 func (c *connector) openLink(ctx context.Context, handshake handshakeFunc) (*link, error) {
+	return c.openLinkTo(ctx, nil, handshake)
+}
+
+// openLinkTo is like openLink, but dials only endpoints, unless that is nil.
+func (c *connector) openLinkTo(ctx context.Context, endpoints []Endpoint, handshake handshakeFunc) (_ *link, err error) {
 	if c.config.GetToken != nil {
 		token, err := c.config.GetToken(ctx)
 		if err == nil {
@@ -81,50 +83,42 @@ func (c *connector) openLink(ctx context.Context, handshake handshakeFunc) (*lin
 			return nil, fmt.Errorf("get the access token: %w", err)
 		}
 	}
-	endpoints, err := c.listEndpoints(ctx)
-	if err != nil {
-		return nil, err
-	}
-	stagger := waveInterval + min(c.roundTrip, time.Second)
-	race := race{
-		connector: c, endpoints: endpoints, handshake: handshake, firstStagger: stagger, waveStagger: stagger,
-		isAfterSilence: c.isAfterSilence, isAfterOutage: c.isAfterOutage, avoidedRegion: c.avoidedRegion, handshakeMargin: handshakeMargin,
-	}
-	if c.isLinkLost {
-		race.firstStagger, race.handshakeMargin = cmp.Or(c.config.DialStagger, DefaultDialStagger), reconnectHandshakeMargin
-		if index := findServer(endpoints, c.failover.URL); index > 0 {
-			race.failover = &candidate{index: index, wave: 1}
+	if endpoints == nil {
+		if endpoints, err = c.listEndpoints(ctx); err != nil {
+			return nil, err
 		}
 	}
-	c.isLinkLost, c.isAfterSilence, c.isRedirected, c.avoidedRegion = false, false, false, ""
-	link, err := race.run(ctx)
-	c.isAfterOutage = err != nil && race.handshakeError == nil
+	dial := staggeredDial{connector: c, endpoints: endpoints, handshake: handshake, avoidedRegion: c.avoidedRegion, unconnectedSince: cmp.Or(c.unconnectedSince, time.Now())}
+	c.avoidedRegion, c.unconnectedSince = "", time.Time{}
+	link, err := dial.run(ctx)
 	if err != nil {
+		if len(dial.hasConnected) == 0 && ctx.Err() == nil {
+			c.unconnectedSince = dial.unconnectedSince
+		}
 		return nil, err
 	}
-	c.roundTrip = link.roundTrip
-	c.timeout.raiseTo(protocol.NodeHeartbeatInterval+3*link.roundTrip, time.Now()) // One TCP retransmission.
+	c.roundTrip = link.roundTrip % time.Second // TCP repeats a lost SYN after whole seconds.
 	return link, nil
 }
 
 // listEndpoints returns the resolver's answer and then the nodes that other nodes named, except that
-// those that refused recently come last, and the targets of a redirect first.
+// the standby comes second, and those that refused recently last.
 func (c *connector) listEndpoints(ctx context.Context) ([]Endpoint, error) {
 	answer, err := c.config.Resolve(ctx)
 	endpoints := slices.Clone(answer)
-	for _, named := range append(slices.Clip(c.alternatives), c.failover) {
-		if named.URL != "" && findServer(endpoints, named.URL) < 0 {
+	for _, named := range c.alternatives {
+		if findServer(endpoints, named.URL) < 0 {
 			endpoints = append(endpoints, named)
 		}
+	}
+	if c.standby.URL != "" && findServer(endpoints, c.standby.URL) != 0 {
+		endpoints = slices.Insert(endpoints, min(1, len(endpoints)), c.standby)
 	}
 	if len(endpoints) == 0 {
 		return nil, cmp.Or(err, errors.New("the resolver returned no address"))
 	}
 	maps.DeleteFunc(c.refusedAt, func(_ Endpoint, refusedAt time.Time) bool { return time.Since(refusedAt) > refusalExpiry })
 	slices.SortStableFunc(endpoints, func(a, b Endpoint) int { return c.refusedAt[a].Compare(c.refusedAt[b]) })
-	if c.isRedirected {
-		endpoints = slices.Concat(c.alternatives, slices.DeleteFunc(endpoints, func(listed Endpoint) bool { return slices.Contains(c.alternatives, listed) }))
-	}
 	return endpoints, nil
 }
 
@@ -143,19 +137,11 @@ func (c *connector) recordFailure(failed *link, err error) {
 	if c.failureCount++; c.failureCount == 1 {
 		c.firstFailureAt = time.Now()
 	}
-	c.isRedirected = protocol.GetCode(err) == protocol.CodeRedirected
 	if failed == nil {
 		return
 	}
 	reported := findNodeError(err)
 	if reported == nil {
-		c.isLinkLost = true
-		if silence, isSilent := errors.AsType[silenceError](err); isSilent {
-			c.isAfterSilence = true
-			if c.failureCount > 1 { // The timeout may be too short for any connection to progress.
-				c.timeout.raiseTo(2*silence.duration, time.Now())
-			}
-		}
 		if c.failureCount > 1 { // The node completes handshakes, but does not serve.
 			c.refusedAt[failed.endpoint] = time.Now()
 		}
@@ -163,7 +149,7 @@ func (c *connector) recordFailure(failed *link, err error) {
 	}
 	c.refusalCount++
 	// These errors say nothing about the node.
-	if reported.Code == protocol.CodeLeaseLost || reported.Code == protocol.CodeNotFound || isTokenCode(reported.Code) {
+	if reported.Code == protocol.CodeLeaseLost || reported.Code == protocol.CodeNotFound || isTokenCode(reported.Code) || isSessionRefused(err) {
 		return
 	}
 	c.refusedAt[failed.endpoint] = time.Now()
@@ -175,12 +161,6 @@ func (c *connector) recordFailure(failed *link, err error) {
 func (c *connector) recordAlternatives(sender *link, servers []string) {
 	if len(servers) > 0 {
 		c.alternatives = parseNamedServers(sender, servers...)
-	}
-}
-
-func (c *connector) recordFailover(sender *link, server string) {
-	if endpoints := parseNamedServers(sender, server); len(endpoints) > 0 {
-		c.failover = endpoints[0]
 	}
 }
 
@@ -207,7 +187,7 @@ func (c *connector) isRetryable(err error) bool {
 }
 
 func (c *connector) waitBeforeRetry(ctx context.Context) error {
-	if c.failureCount <= 1 || c.isRedirected && c.failureCount == 2 {
+	if c.failureCount <= 1 {
 		return context.Cause(ctx)
 	}
 	delay := minRetryDelay + time.Since(c.firstFailureAt)/20 + time.Duration(max(c.refusalCount-1, 0))*refusalRetryDelay

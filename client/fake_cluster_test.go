@@ -56,7 +56,6 @@ type fakeNode struct {
 	roundTrip time.Duration
 	mode      nodeMode
 	refusal   *protocol.Refuse
-	failover  string
 	// modifyReply changes the frames of a read.
 	modifyReply func([]protocol.Frame) []protocol.Frame
 
@@ -219,11 +218,6 @@ func (n *fakeNode) handlePublish(w http.ResponseWriter, r *http.Request) {
 		return
 	}
 	w.Header().Set(protocol.RegionHeader, n.region)
-	if n.refusal != nil && n.refusal.Code == protocol.CodeRedirected && r.URL.Query().Has(protocol.HelloParameter) {
-		w.WriteHeader(http.StatusServiceUnavailable)
-		_ = json.NewEncoder(w).Encode(n.refusal)
-		return
-	}
 	socket, err := websocket.Accept(w, r, &websocket.AcceptOptions{Subprotocols: []string{protocol.Subprotocol}})
 	if err != nil {
 		return
@@ -306,7 +300,7 @@ func (n *fakeNode) applyHello(hello *protocol.Hello) []protocol.Frame {
 	}
 	c.isEnded = c.isEnded && session == c.session
 	c.session, c.attempt = session, hello.Attempt
-	replies := []protocol.Frame{&protocol.Resume{ResumeToken: hello.ResumeToken, Node: n.name, CommittedOffset: c.getEnd(), Failover: n.failover}}
+	replies := []protocol.Frame{&protocol.Resume{ResumeToken: hello.ResumeToken, Node: n.name, CommittedOffset: c.getEnd()}}
 	if c.isEnded {
 		replies = append(replies, &protocol.Ended{EndOffset: c.getEnd()})
 	}

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/covey-live/baton/protocol"
@@ -121,13 +122,14 @@ type Publisher struct {
 
 	// writeSlot is a mutex that orders writes, End and Close, and can be awaited with a context.
 	writeSlot chan struct{}
+	// maxChunkBytes is the largest payload so far. It changes only under writeSlot.
+	maxChunkBytes atomic.Uint32
 
 	mutex           sync.Mutex
 	session         sessionState
 	writtenPosition position
 	writeMarks      []writeMark
 	isEnding        bool
-	uplink          uplinkEstimator
 	status          PublisherStatus
 	// sendablePosition is the end of the chunks that are as durable as the store.
 	sendablePosition position
@@ -135,6 +137,8 @@ type Publisher struct {
 	recoveredPosition position
 	// isSpooledSessionIdle is set until the first Resume, if the spool had no unacked chunk.
 	isSpooledSessionIdle bool
+	// wasSessionRefused makes later sessions wait for a quorum read.
+	wasSessionRefused bool
 	// stalledSince is zero while the Publisher is connected and waits for nothing.
 	stalledSince time.Time
 	// progressed is closed at the next ack or sync. It is nil while nobody waits.
@@ -214,6 +218,7 @@ func (p *Publisher) WriteChunk(ctx context.Context, payload []byte, timestamp ti
 	if err := p.store.appendChunk(chunk); err != nil {
 		return err
 	}
+	p.maxChunkBytes.Store(max(p.maxChunkBytes.Load(), chunk.Length))
 	p.recordWrite(chunk.End())
 	return nil
 }

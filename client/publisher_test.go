@@ -63,34 +63,24 @@ func TestSlowUplinkCausesNoReconnect(t *testing.T) {
 	})
 }
 
-func TestFailureTimeoutFollowsGrowingGapsAndDecays(t *testing.T) {
-	runWithFakeCluster(t, 2, func(t *testing.T, cluster *fakeCluster) {
-		publisher := cluster.startPublisher(PublisherOptions{})
-		commitText(t, publisher, "a")
-		for gap := 500 * time.Millisecond; gap <= 4*time.Second; gap *= 2 {
-			cluster.setMode(1, modePaused)
-			time.Sleep(gap)
-			cluster.setMode(1, modeLive)
-			commitText(t, publisher, "b")
-		}
-		require.EqualValues(t, 1, publisher.GetStatus().LastResume.Attempt)
-		time.Sleep(time.Minute)
-		cluster.setMode(1, modeDropping)
-		require.Less(t, commitText(t, publisher, "c"), 1500*time.Millisecond)
-	})
-}
-
-func TestSilenceBehindALargeChunkIsNoFailure(t *testing.T) {
-	runWithFakeCluster(t, 2, func(t *testing.T, cluster *fakeCluster) {
-		cluster.uplinkBytesPerSecond = 50_000
-		publisher := cluster.startPublisher(PublisherOptions{})
-		commitText(t, publisher, strings.Repeat("a", 5000))
-		time.AfterFunc(500*time.Millisecond, func() { cluster.setMode(1, modePaused) })
-		time.AfterFunc(3*time.Second, func() { cluster.setMode(1, modeLive) })
-		commitText(t, publisher, strings.Repeat("k", 160_000))
-		require.EqualValues(t, 1, publisher.GetStatus().LastResume.Attempt)
-		require.NoError(t, publisher.End(t.Context()))
-	})
+// A full uplink queue and a pause of the whole cluster both silence every node at once.
+func TestSilenceOfAllNodesCausesNoMove(t *testing.T) {
+	for name, mode := range map[string]nodeMode{"dropped": modeDropping, "paused": modePaused} {
+		t.Run(name, func(t *testing.T) {
+			runWithFakeCluster(t, 2, func(t *testing.T, cluster *fakeCluster) {
+				publisher := cluster.startPublisher(PublisherOptions{})
+				commitText(t, publisher, "a")
+				for gap := 500 * time.Millisecond; gap <= 8*time.Second; gap *= 2 {
+					cluster.setMode(2, mode)
+					time.Sleep(gap)
+					cluster.setMode(2, modeLive)
+					time.Sleep(2 * time.Second)
+					commitText(t, publisher, "b")
+				}
+				require.EqualValues(t, 1, publisher.GetStatus().LastResume.Attempt)
+			})
+		})
+	}
 }
 
 func TestDrainingNodeCommitsUntilTheNextIsConnected(t *testing.T) {

@@ -61,6 +61,10 @@ type Reader struct {
 	link      *link
 	body      io.Reader
 	openedAt  time.Time
+	// supervisor and stopSupervisor are set with body. successor is a link that the last supervisor opened.
+	supervisor     *supervisor
+	stopSupervisor func(cause error)
+	successor      *link
 	// offset is the first byte not yet returned. It is a chunk boundary once hasChunk is set.
 	offset     protocol.Offset
 	hasChunk   bool
@@ -119,11 +123,13 @@ func (r *Reader) Close() error {
 	r.stop()
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	r.closeLink()
+	r.closeLink(ErrClosed)
+	r.closeSuccessor()
 	return nil
 }
 
 func (r *Reader) receiveWithRetries(ctx context.Context) (protocol.Chunk, error) {
+	defer r.closeSuccessor()
 	var lastError error
 	for stalledSince := time.Now(); ; {
 		chunk, err := r.attemptRead(ctx, stalledSince)
@@ -136,8 +142,9 @@ func (r *Reader) receiveWithRetries(ctx context.Context) (protocol.Chunk, error)
 		if r.options.Follow && r.body != nil && (findNodeError(err) == nil || time.Since(r.openedAt) > provenLinkAge) {
 			stalledSince = time.Now()
 		}
-		r.connector.recordFailure(r.link, err)
-		r.closeLink()
+		failed := r.link
+		r.closeLink(err)
+		r.connector.recordFailure(failed, err)
 		if ctx.Err() != nil {
 			return protocol.Chunk{}, context.Cause(ctx)
 		}
@@ -200,13 +207,15 @@ func (r *Reader) receiveChunk() (protocol.Chunk, error) {
 		switch frame := frame.(type) {
 		case *protocol.Heartbeat:
 			r.connector.recordSuccess()
+		case *protocol.Advice:
+			r.supervisor.handleFrame(frame)
 		case *protocol.Chunk:
 			r.connector.recordSuccess()
 			r.offset, r.hasChunk, r.rejectedCount = frame.End(), true, 0
 			return *frame, nil
 		case *protocol.Ended:
 			r.isComplete = true
-			r.closeLink()
+			r.closeLink(io.EOF)
 			return protocol.Chunk{}, io.EOF
 		case *protocol.Refuse:
 			return protocol.Chunk{}, &frame.Error
@@ -227,23 +236,36 @@ func (r *Reader) checkFrame(frame protocol.Frame) error {
 		if frame.EndOffset > r.offset {
 			return protocol.Errorf(protocol.CodeOffsetGap, "the reply stops at offset %d, below end_offset=%d", r.offset, frame.EndOffset)
 		}
-	case *protocol.Heartbeat, *protocol.Refuse:
+	case *protocol.Heartbeat, *protocol.Advice, *protocol.Refuse:
 	default:
 		return protocol.Errorf(protocol.CodeMalformedFrame, "a read must not contain a frame of type %T", frame)
 	}
 	return nil
 }
 
-func (r *Reader) openBody(ctx context.Context) (err error) {
-	if err := r.connector.waitBeforeRetry(ctx); err != nil {
-		return err
+func (r *Reader) openLink(ctx context.Context) (*link, error) {
+	if successor := r.successor; successor != nil {
+		r.successor = nil
+		return successor, nil
 	}
-	if r.link, err = r.connector.openLink(ctx, probeLiveness); err != nil {
+	if err := r.connector.waitBeforeRetry(ctx); err != nil {
+		return nil, err
+	}
+	return r.connector.openLink(ctx, probeLiveness)
+}
+
+func (r *Reader) openBody(ctx context.Context) (err error) {
+	if r.link, err = r.openLink(ctx); err != nil {
 		return err
 	}
 	defer r.link.closeOnTimeout(ctx, responseHeaderTimeout+2*r.link.roundTrip)()
 	path := fmt.Sprintf("/v1/streams/%s/data?format=chunks&offset=%d&follow=%t", r.stream, r.offset, r.options.Follow)
-	response, err := r.link.sendRequest(http.MethodGet, path, nil) //nolint:bodyclose // Closing the link releases it.
+	request, err := http.NewRequest(http.MethodGet, r.link.formatURL(path), nil)
+	if err != nil {
+		return err
+	}
+	request.Header.Set(protocol.AdviceHeader, "true")
+	response, err := r.link.RoundTrip(request) //nolint:bodyclose // Closing the link releases it.
 	if err != nil {
 		return err
 	}
@@ -251,16 +273,44 @@ func (r *Reader) openBody(ctx context.Context) (err error) {
 		return fmt.Errorf("reply has content type %q, expected %q", contentType, protocol.ChunksContentType)
 	}
 	r.body, r.openedAt = response.Body, time.Now()
-	r.link.transport.startMonitor(&r.connector.timeout)
+	r.startSupervisor()
 	if r.options.OnConnect != nil {
 		r.options.OnConnect(r.link.endpoint)
 	}
 	return nil
 }
 
-func (r *Reader) closeLink() {
+// startSupervisor closes the link, and thereby ends a pending read, once it has a successor.
+func (r *Reader) startSupervisor() {
+	ctx, cancel := context.WithCancelCause(r.ctx)
+	supervisor := newSupervisor(r.connector, r.link, probeLiveness, func(ctx context.Context, s *standby) error { return s.watchAsReader(ctx, r.stream) })
+	successors := make(chan []*link, 1)
+	go func() {
+		next, cause := supervisor.run(ctx, supervisor.link.transport.getLastHeardAt)
+		_ = supervisor.link.transport.closeWithCause(cause)
+		successors <- next
+	}()
+	r.supervisor, r.stopSupervisor = supervisor, func(cause error) {
+		cancel(cause)
+		if next := <-successors; next != nil {
+			r.successor = next[0]
+		}
+	}
+}
+
+func (r *Reader) closeLink(cause error) {
+	if r.body != nil {
+		r.stopSupervisor(cause)
+	}
 	if r.link != nil {
 		r.link.close()
 		r.link, r.body = nil, nil
+	}
+}
+
+func (r *Reader) closeSuccessor() {
+	if r.successor != nil {
+		r.successor.close()
+		r.successor = nil
 	}
 }

@@ -2,42 +2,37 @@ package client
 
 import (
 	"context"
-	"time"
 
 	"github.com/covey-live/baton/protocol"
 )
 
-var errDrained = protocol.Errorf(protocol.CodeDraining, "the node asked its publishers to move")
-
 // maintainConnection returns the error that stops the Publisher.
 func (p *Publisher) maintainConnection() error {
-	var draining *attempt
-	for {
-		next, err := p.openConnection()
-		if draining != nil {
-			// It has kept committing while the next connection was opened.
-			draining.close(errDrained)
-			p.reportDisconnect(errDrained)
-			draining = nil
+	for next := []*link(nil); ; {
+		if p.options.OnAttempt != nil {
+			p.options.OnAttempt()
 		}
 		var failed *link
-		if err == nil {
-			if draining, err = p.serveLink(next); err == nil {
-				continue
-			}
-			failed = next
+		var err error
+		if next == nil {
+			next, err = p.openConnection()
 		}
-		if err := p.handleFailure(failed, err); err != nil {
+		if err == nil {
+			failed = next[0]
+			next, err = p.serveLinks(next)
+		}
+		if err = p.handleFailure(failed, err); err == nil && next == nil {
+			err = p.connector.waitBeforeRetry(p.ctx)
+		}
+		if err != nil {
+			closeLinks(next)
 			return err
 		}
 	}
 }
 
-func (p *Publisher) openConnection() (*link, error) {
-	if p.options.OnAttempt != nil {
-		p.options.OnAttempt()
-	}
-	return p.connector.openLink(p.ctx, func(ctx context.Context, link *link, isExclusive bool) (err error) {
+func (p *Publisher) openConnection() ([]*link, error) {
+	opened, err := p.connector.openLink(p.ctx, func(ctx context.Context, link *link, isExclusive bool) (err error) {
 		if !isExclusive || p.options.DisableHelloPipelining {
 			return upgradeLink(ctx, link, p.stream, nil)
 		}
@@ -46,6 +41,10 @@ func (p *Publisher) openConnection() (*link, error) {
 		}
 		return upgradeLink(ctx, link, p.stream, &link.hello.Hello)
 	})
+	if err != nil {
+		return nil, err
+	}
+	return []*link{opened}, nil
 }
 
 type sentHello struct {
@@ -64,60 +63,36 @@ func (p *Publisher) createHello() (*sentHello, error) {
 
 func (p *Publisher) createHelloLocked() (*sentHello, error) {
 	if p.session.ResumeToken == "" {
-		return &sentHello{}, nil
+		return &sentHello{Hello: protocol.Hello{IsOptimistic: !p.wasSessionRefused}}, nil
 	}
 	p.session.Attempt++
 	hello := protocol.Hello{ResumeToken: p.session.ResumeToken, Attempt: p.session.Attempt, AckedOffset: p.session.AckedOffset}
 	return &sentHello{hello, p.hasConnected() && !p.isSessionUnused() && !p.options.DisableEarlyData}, p.saveSession()
 }
 
-// serveLink returns the error that ended the attempt, or the attempt if it still runs on a draining node.
-func (p *Publisher) serveLink(first *link) (*attempt, error) {
-	drainRequests := make(chan []string, 1)
-	var alternatives []string
-	var failover string
-	first.transport.startMonitor(&p.connector.timeout)
-	c := p.startAttempt([]*link{first}, func(frame protocol.Frame) {
-		switch frame := frame.(type) {
-		case *protocol.Session:
-			failover = frame.Failover
-		case *protocol.Resume:
-			failover = frame.Failover
-		case *protocol.Refuse:
-			alternatives = frame.Alternatives
-		case *protocol.Drain:
-			select {
-			case drainRequests <- frame.Alternatives:
-			default:
-			}
-		}
-	})
-	select {
-	case alternatives := <-drainRequests:
-		p.connector.recordSuccess()
-		p.connector.recordAlternatives(c.link, alternatives)
-		p.connector.refusedAt[c.link.endpoint] = time.Now()
-		return c, nil
-	case <-c.ctx.Done():
-	}
-	err := context.Cause(c.ctx)
-	c.close(err)
-	if c.hasProgressed {
+// serveLinks runs one attempt. It returns why that ended, and the links of the next if they are open.
+func (p *Publisher) serveLinks(links []*link) (next []*link, cause error) {
+	supervisor := newSupervisor(p.connector, links[0],
+		func(ctx context.Context, link *link, _ bool) error { return upgradeLink(ctx, link, p.stream, nil) },
+		func(ctx context.Context, s *standby) error {
+			return s.watchAsPublisher(ctx, p.stream, int(p.maxChunkBytes.Load()))
+		})
+	current := p.startAttempt(links, supervisor.handleFrame)
+	next, cause = supervisor.run(current.ctx, current.getLastHeardAt)
+	if current.close(cause); current.hasProgressed {
 		p.connector.recordSuccess()
 	}
-	p.connector.recordAlternatives(c.link, alternatives)
-	p.connector.recordFailover(c.link, failover)
-	return nil, err
+	return next, cause
 }
 
-// handleFailure returns nil when it is time for the next round of attempts.
+// handleFailure returns nil if another attempt can succeed.
 func (p *Publisher) handleFailure(failed *link, err error) error {
 	p.reportDisconnect(addErrorCode(err))
 	if !p.discardUnusedSession(err) && !p.connector.isRetryable(err) {
 		return addErrorCode(err)
 	}
 	p.connector.recordFailure(failed, err)
-	return p.connector.waitBeforeRetry(p.ctx)
+	return p.Err()
 }
 
 // discardUnusedSession drops an obsolete session in which none of the unacked chunks was sent,
@@ -129,6 +104,7 @@ func (p *Publisher) discardUnusedSession(err error) bool {
 		return false
 	}
 	p.session.reset()
+	p.wasSessionRefused = true
 	return true
 }
 

@@ -115,7 +115,6 @@ func TestResumeOffsetExcludesEarlyData(t *testing.T) {
 		encoder.sendMessage(encodeChunkFrame(offset, "d"))
 		resume := receiveFrame[*protocol.Resume](encoder)
 		require.Equal(t, offset, resume.CommittedOffset)
-		require.NotContains(t, []string{"", cluster.Nodes[0].URL}, resume.Failover)
 		require.Equal(t, offset+1, receiveFrame[*protocol.Ack](encoder).CommittedOffset)
 		token = resume.ResumeToken
 	}

@@ -58,13 +58,13 @@ type Hello struct {
 	Attempt uint32 `json:"attempt,omitempty"`
 	// AckedOffset is the highest offset acked to the session, and 0 before its first Resume.
 	AckedOffset Offset `json:"acked_offset,omitempty"`
+	// IsOptimistic asks for a Session without a wide-area round trip. In rare cases it is then refused.
+	IsOptimistic bool `json:"optimistic,omitempty"`
 }
 
 // Session carries the token for the next Hello: the first of a new session, or a fresher one.
 type Session struct {
 	ResumeToken string `json:"resume_token"`
-	// Failover is the base URL of a node in another region, for use if this region fails.
-	Failover string `json:"failover,omitempty"`
 }
 
 // Resume says that the node owns the stream. It counts as an Ack of CommittedOffset.
@@ -73,8 +73,6 @@ type Resume struct {
 	Node            string `json:"node"`
 	Epoch           Epoch  `json:"epoch"`
 	CommittedOffset Offset `json:"committed_offset"`
-	// Failover is as in Session.
-	Failover string `json:"failover,omitempty"`
 }
 
 // Ack says that every byte below CommittedOffset is durable in at least two sites.
@@ -210,6 +208,12 @@ func (d *frameDecoder) readFrame() (Frame, error) {
 		return d.readJSON(&Refuse{})
 	case typeDrain:
 		return d.readJSON(&Drain{})
+	case typeAdvice:
+		return d.readJSON(&Advice{})
+	case typeWatch:
+		return d.readJSON(&Watch{})
+	case typeNotice:
+		return d.readJSON(&Notice{})
 	case typeAuthorize:
 		return d.readJSON(&Authorize{})
 	default:

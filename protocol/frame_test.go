@@ -21,8 +21,9 @@ func createSampleChunk() *Chunk {
 
 func createSampleFrames() []Frame {
 	return []Frame{
-		&Hello{}, &Hello{"token", 2, 500}, &Session{"token", "https://b.example"}, &Resume{"token", "ams/1", 3, 900, ""}, createSampleChunk(), &Ack{1 << 40},
+		&Hello{}, &Hello{"token", 2, 500, true}, &Session{"token"}, &Resume{"token", "ams/1", 3, 900}, createSampleChunk(), &Ack{1 << 40},
 		&Heartbeat{}, &End{}, &Ended{1200}, &Drain{[]string{"https://fra.example"}}, &Authorize{"token"},
+		&Advice{"ams/1", "https://b.example", true, "https://c.example"}, &Watch{"ams/1", 2}, &Notice{OwnerSilent, 2},
 		NewRefuse(Errorf(CodeNoQuorum, "no majority")), NewRefuse(errors.New("other failure")),
 	}
 }

@@ -132,8 +132,6 @@ type benchFlags struct {
 func (f *benchFlags) registerFlags(command *cobra.Command) {
 	flags := command.Flags()
 	flags.StringVar(&f.workloadPath, "workload", "", "workload `file`")
-	flags.DurationVar(&f.client.FailureTimeout, "failure-timeout", 0, "override the client library's FailureTimeout")
-	flags.DurationVar(&f.client.DialStagger, "dial-stagger", 0, "override the client library's DialStagger")
 	flags.BoolVar(&f.client.DisableHelloPipelining, "disable-hello-pipelining", false, "send Hello only after the WebSocket upgrade")
 	flags.BoolVar(&f.client.DisableEarlyData, "disable-early-data", false, "send chunks only after Resume")
 	cobra.CheckErr(command.MarkFlagRequired("workload"))

@@ -14,6 +14,7 @@ import (
 	"github.com/covey-live/baton/internal/core/read"
 	"github.com/covey-live/baton/internal/core/repair"
 	"github.com/covey-live/baton/internal/core/segment"
+	"github.com/covey-live/baton/internal/core/standby"
 )
 
 // Options holds the settings of the state machines.
@@ -40,6 +41,7 @@ type Engine struct {
 	Lease      *lease.Service
 	Replica    *segment.Replica
 	Ingest     *ingest.Service
+	Standby    *standby.Service
 	Egress     *read.Service
 	Membership *membership.Service
 	Repair     *repair.Service
@@ -57,6 +59,7 @@ func New(env *env.Env, chunks env.ChunkStore, registers env.RegisterStore, optio
 	e.Peers = peers.NewMonitor(env, chunks, e.Flow, e.Replica.CountOpenSegments)
 	e.Clock = clock.NewService(env, e.Peers)
 	e.Ingest = ingest.NewService(env, leases, e.Peers, e.Flow, e.Replica, options.Ingest)
+	e.Standby = standby.NewService(env, standby.Dependencies{Peers: e.Peers, GetSpareCapacity: e.Flow.GetSpareCapacity, GetAcceptors: leases.GetAcceptors})
 	e.Egress = read.NewService(env, read.Dependencies{
 		Chunks:           chunks,
 		Lease:            leases,

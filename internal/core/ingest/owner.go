@@ -45,6 +45,7 @@ type Owner struct {
 
 // Connect takes the stream over for encoder.
 func (s *Service) Connect(hello Hello, encoder Encoder) *Owner {
+	hello.State.Home = s.chooseHome(hello)
 	o := &Owner{service: s, hello: hello, helloAt: s.env.Now(), encoder: encoder}
 	if o.inputError = o.admitSession(); o.inputError != nil {
 		s.env.Post(func() { o.close(o.inputError) })
@@ -179,7 +180,9 @@ func (o *Owner) register() {
 }
 
 func (o *Owner) getResumeState() ResumeState {
-	return ResumeState{Session: o.chosen.Session, Epoch: o.epoch, Attempt: o.hello.Attempt, Segment: o.chosen.Open, AdmittedAt: o.hello.State.AdmittedAt, BytesPerSecond: o.hello.State.BytesPerSecond}
+	state := o.hello.State
+	state.Session, state.Epoch, state.Attempt, state.Segment = o.chosen.Session, o.epoch, o.hello.Attempt, o.chosen.Open
+	return state
 }
 
 // HandleProgress implements segment.WriterObserver.

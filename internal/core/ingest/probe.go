@@ -49,10 +49,10 @@ func (s *Service) handleProbe(_ env.Sender, request *probe, respond func(*probeR
 		return
 	}
 	reportLease := func(chosen *record.Record) {
-		age := s.replica.GetRenewalAge(request.Key)
+		age := s.getRenewalAge(request.Key)
 		respond(&probeReply{IsLive: age < liveOwnerAge, Chosen: chosen, IsUnknown: age == math.MaxInt64})
 	}
-	switch age := s.replica.GetRenewalAge(request.Key); {
+	switch age := s.getRenewalAge(request.Key); {
 	case s.replica.IsTailReserved(request.Key):
 		respond(&probeReply{IsLive: true, IsCopyingTail: true})
 	case age > overdueRenewalAge && age < liveOwnerAge:

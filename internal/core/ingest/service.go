@@ -61,6 +61,8 @@ type Service struct {
 	expiring   map[record.SegmentKey]bool
 	awaitedAt  map[topology.NodeID]time.Duration
 	endBarrier func(latest record.Record, done func())
+	// observedAt is the last call of getRunningTime.
+	runningSince, observedAt time.Duration
 }
 
 // NewService registers the message handlers and starts lease expiry.

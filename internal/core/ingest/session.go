@@ -3,6 +3,7 @@ package ingest
 import (
 	"cmp"
 
+	"github.com/covey-live/baton/internal/core/cluster/topology"
 	"github.com/covey-live/baton/internal/core/lease"
 	"github.com/covey-live/baton/internal/core/lease/record"
 	"github.com/covey-live/baton/protocol"
@@ -14,7 +15,7 @@ const maxEpochStride = 16
 // ResumeState is the content of a resume token.
 type ResumeState struct {
 	Session record.SessionID `cbor:"1,keyasint"`
-	// Epoch is the session's latest, or for a new session the highest that a majority reported.
+	// Epoch is the session's latest, or for a new session that of the record read for it.
 	Epoch protocol.Epoch `cbor:"2,keyasint,omitempty"`
 	// Attempt is the one that won Epoch; 0 for a new session.
 	Attempt uint32 `cbor:"3,keyasint,omitempty"`
@@ -24,6 +25,8 @@ type ResumeState struct {
 	AdmittedAt int64 `cbor:"5,keyasint,omitempty"`
 	// BytesPerSecond is the bitrate of an established session, or 0.
 	BytesPerSecond int64 `cbor:"10,keyasint,omitempty"`
+	// Home is the node of another region that the session left for a standby, and should return to.
+	Home topology.NodeID `cbor:"11,keyasint,omitempty"`
 }
 
 // Hello is an encoder's request to own a stream.
@@ -36,6 +39,10 @@ type Hello struct {
 	Attributes  record.SessionAttributes
 	// CannotResend is set for an encoder that would lose the chunks of a refused session.
 	CannotResend bool
+	// IsOptimistic selects CreateOptimisticSession, for a Hello without a session.
+	IsOptimistic bool
+	// WatchedOwner is the previous owner, if this node was the encoder's standby.
+	WatchedOwner topology.NodeID
 }
 
 // chooseFirstEpoch gives a later attempt a higher epoch than the attempts that the encoder
@@ -59,12 +66,22 @@ type Encoder interface {
 // CreateSession returns the state of a new session, and the highest record that a majority of
 // acceptors reports, which may not be chosen. It stores nothing: a promise could never be deleted.
 func (s *Service) CreateSession(stream string, done func(state ResumeState, latest record.Record, err error)) {
+	s.createSession(stream, s.lease.ReadHighest, done)
+}
+
+// CreateOptimisticSession is like CreateSession, but asks only the nearest acceptor. If that one is
+// behind, the token's epoch is too low, which can only make L4 refuse the session.
+func (s *Service) CreateOptimisticSession(stream string, done func(state ResumeState, latest record.Record, err error)) {
+	s.createSession(stream, s.lease.ReadNearest, done)
+}
+
+func (s *Service) createSession(stream string, readRecord func(string, func(record.Record, error)), done func(ResumeState, record.Record, error)) {
 	if err := cmp.Or(s.checkQuorum(stream), s.flow.CheckAdmission(false)); err != nil {
 		s.countRefusal(err)
 		s.env.Post(func() { done(ResumeState{}, record.Record{}, err) })
 		return
 	}
-	s.lease.ReadHighest(stream, func(latest record.Record, err error) {
+	readRecord(stream, func(latest record.Record, err error) {
 		if err != nil {
 			done(ResumeState{}, record.Record{}, s.newLeaseQuorumError(stream))
 			return

@@ -84,6 +84,8 @@ type Client interface {
 	Read(stream string, done func(Snapshot, error))
 	// ReadHighest is like Read, but never waits for further replies that could confirm the record.
 	ReadHighest(stream string, done func(record.Record, error))
+	// ReadNearest returns the record of the first acceptor that replies, which may be outdated.
+	ReadNearest(stream string, done func(record.Record, error))
 	// Watch passes chosen records of the stream to observer, in rising order, as acceptors report
 	// them. It may skip records, the latest one too if L3 cannot confirm it.
 	Watch(stream string, observer func(record.Record)) (cancel func())

@@ -40,6 +40,19 @@ func (s *Service) ReadHighest(stream string, done func(record.Record, error)) {
 	}})
 }
 
+// ReadNearest implements Client.
+func (s *Service) ReadNearest(stream string, done func(record.Record, error)) {
+	r := &round{register: newRecordID(stream), newRequest: newReadRequest, needsOneReply: true}
+	r.done = func(replies *tally) {
+		if !r.hasEnoughReplies() {
+			done(record.Record{}, replies.checkMajority())
+			return
+		}
+		done(s.decodeRecord(replies.summarize().highest.Value), nil)
+	}
+	s.startRound(r)
+}
+
 func newReadRequest(header roundHeader) env.Message { return &readRequest{roundHeader: header} }
 
 func (t *tally) getOutcome() Outcome {

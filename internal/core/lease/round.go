@@ -32,6 +32,8 @@ type round struct {
 	// needsStragglers reports whether more replies than a majority could improve the result. If it
 	// is nil, the first majority decides.
 	needsStragglers func(*tally) bool
+	// needsOneReply ends the round at the first reply.
+	needsOneReply bool
 	// done receives the replies once. It is nil for a watch, which has observe instead.
 	done    func(*tally)
 	observe func(*tally)
@@ -67,7 +69,7 @@ func (s *Service) closeRound(r *round) {
 
 func (s *Service) finishRound(r *round) {
 	s.closeRound(r)
-	if !r.tally.hasMajority() {
+	if !r.hasEnoughReplies() {
 		s.env.Metrics.Add(roundTimeoutsMetric, 1)
 	}
 	r.done(&r.tally)
@@ -116,9 +118,13 @@ func (s *Service) handleRoundReply(from env.Sender, reply *roundReply) {
 			r.tally.replies[index] = nil
 		}
 	}
-	if r.tally.hasMajority() {
+	if r.hasEnoughReplies() {
 		s.evaluateRound(r)
 	}
+}
+
+func (r *round) hasEnoughReplies() bool {
+	return r.tally.hasMajority() || r.needsOneReply && slices.ContainsFunc(r.tally.replies[:], func(reply *roundReply) bool { return reply != nil })
 }
 
 func (s *Service) handleSyncNotice(from env.Sender, notice *syncNotice) {

@@ -53,7 +53,12 @@ func (s *Server) handleStreamData(w http.ResponseWriter, r *http.Request) {
 	}
 	w.Header().Set("Cache-Control", "no-store")
 	format.setHeader(w.Header(), cursor)
-	sendStreamingBody(w, r, func(body *bodyWriter) error { return format.sendBody(ctx, body, cursor) })
+	sendStreamingBody(w, r, func(body *bodyWriter) error {
+		if follow && r.Header.Get(protocol.AdviceHeader) == "true" {
+			defer s.Publisher.AdviseReader(body.pendingAdvice.Store)()
+		}
+		return format.sendBody(ctx, body, cursor)
+	})
 }
 
 func parseDataFormat(r *http.Request, follow bool) (dataFormat, error) {
@@ -114,9 +119,13 @@ func sendFrames(ctx context.Context, body *bodyWriter, cursor *logreader.Cursor)
 	heartbeatTimer := time.NewTimer(protocol.NodeHeartbeatInterval)
 	defer heartbeatTimer.Stop()
 	var prefix []byte
-	for body.flush() == nil {
-		heartbeatTimer.Reset(protocol.NodeHeartbeatInterval)
+	for interval := protocol.NodeHeartbeatInterval; body.flush() == nil; {
+		heartbeatTimer.Reset(interval)
 		chunks, err := cursor.ReadChunks(ctx, heartbeatTimer.C)
+		if advice := body.pendingAdvice.Swap(nil); advice != nil {
+			body.write(protocol.AppendDelimitedFrame(nil, advice))
+			interval = 3 * protocol.OwnerHeartbeatInterval / 2
+		}
 		switch {
 		case errors.Is(err, io.EOF):
 			body.write(protocol.AppendDelimitedFrame(nil, &protocol.Ended{EndOffset: cursor.GetOffset()}))

@@ -3,7 +3,10 @@ package api
 import (
 	"net/http"
 	"slices"
+	"sync/atomic"
 	"time"
+
+	"github.com/covey-live/baton/protocol"
 )
 
 // maxWriteBytes per replyTimeout sets the slowest client that stays connected: 70 kbit/s.
@@ -14,6 +17,8 @@ type bodyWriter struct {
 	writer     http.ResponseWriter
 	controller *http.ResponseController
 	err        error
+	// pendingAdvice, if not nil, is still to be sent in a body of frames.
+	pendingAdvice atomic.Pointer[protocol.Advice]
 }
 
 // sendStreamingBody replies with status 200 and the body that send writes. If send fails, it closes

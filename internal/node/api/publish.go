@@ -54,12 +54,6 @@ func (s *Server) handlePublish(w http.ResponseWriter, r *http.Request) {
 	if refusal == nil {
 		hello, refusal = s.parsePipelinedHello(r, stream)
 	}
-	// Redirects come in thousands, and cost far less without an upgrade. A browser sets no header.
-	if protocol.GetCode(refusal) == protocol.CodeRedirected && r.Header.Get("Authorization") != "" {
-		w.Header().Set("Connection", "close")
-		writeJSONWithStatus(w, http.StatusServiceUnavailable, s.newRefuse(refusal))
-		return
-	}
 	hijacker := &encoderHijacker{ResponseWriter: w}
 	// Any origin may connect, for the reason given at allowAnyOrigin.
 	socket, err := websocket.Accept(hijacker, r, &websocket.AcceptOptions{Subprotocols: subprotocols, InsecureSkipVerify: true})
@@ -165,6 +159,8 @@ func (r *frameReceiver) receiveFrame(ctx context.Context) error {
 		return nil
 	case *protocol.Hello:
 		return r.handleHello(ctx, frame)
+	case *protocol.Watch:
+		return r.handleWatch(frame)
 	case *protocol.Authorize:
 		return r.handleAuthorize(ctx, frame)
 	case *protocol.End:
@@ -187,10 +183,10 @@ func (s *Server) parsePipelinedHello(r *http.Request, stream string) (*ingest.He
 	return s.checkHello(r.Context(), stream, &hello)
 }
 
-// checkHello verifies the resume token, if there is one, and decides whether to redirect.
+// checkHello verifies the resume token, if there is one.
 func (s *Server) checkHello(ctx context.Context, stream string, hello *protocol.Hello) (*ingest.Hello, error) {
 	if hello.ResumeToken == "" {
-		return &ingest.Hello{Stream: stream}, nil
+		return &ingest.Hello{Stream: stream, IsOptimistic: hello.IsOptimistic}, nil
 	}
 	state, err := s.resolveResumeToken(ctx, stream, hello.ResumeToken)
 	if err != nil {
@@ -199,7 +195,7 @@ func (s *Server) checkHello(ctx context.Context, stream string, hello *protocol.
 	if hello.Attempt <= state.Attempt {
 		return nil, protocol.Errorf(protocol.CodeStaleAttempt, "Hello has attempt=%d, expected more than the resume token's attempt=%d", hello.Attempt, state.Attempt)
 	}
-	return &ingest.Hello{Stream: stream, State: state, Attempt: hello.Attempt, AckedOffset: hello.AckedOffset}, s.Publisher.CheckRedirect(state)
+	return &ingest.Hello{Stream: stream, State: state, Attempt: hello.Attempt, AckedOffset: hello.AckedOffset}, nil
 }
 
 func (r *frameReceiver) handleHello(ctx context.Context, hello *protocol.Hello) error {
@@ -216,16 +212,25 @@ func (r *frameReceiver) handleHello(ctx context.Context, hello *protocol.Hello) 
 func (r *frameReceiver) applyHello(ctx context.Context, hello *ingest.Hello) error {
 	if hello.State.Session == 0 {
 		r.hasSession = true
-		_, _, err := r.connection.CreateSession(ctx, r.stream)
+		createSession := r.connection.CreateSession
+		if hello.IsOptimistic {
+			createSession = r.connection.CreateOptimisticSession
+		}
+		_, _, err := createSession(ctx, r.stream)
 		return err
 	}
 	r.markStarted()
-	return r.connection.Start(*hello)
+	err := r.connection.Start(*hello)
+	if r.isV2 {
+		r.connection.RequestAdvice()
+	}
+	return err
 }
 
 // markStarted records that the connection belongs to an attempt.
 func (r *frameReceiver) markStarted() {
 	r.helloTimer.Stop()
+	r.connection.StopWatching()
 	r.isStarted = true
 }
 

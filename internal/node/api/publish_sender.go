@@ -34,7 +34,7 @@ func (s *frameSender) sendStatus(status publish.Status) {
 	if status.IsResumed && !previous.IsResumed {
 		s.sendFrame(&protocol.Resume{
 			ResumeToken: s.createResumeToken(), Node: string(s.server.Publisher.GetNode().ID),
-			Epoch: status.State.Epoch, CommittedOffset: status.ResumeOffset, Failover: s.server.Publisher.ChooseFailover(),
+			Epoch: status.State.Epoch, CommittedOffset: status.ResumeOffset,
 		})
 		previous.Committed, previous.StateVersion = status.ResumeOffset, status.StateVersion
 	}
@@ -42,14 +42,20 @@ func (s *frameSender) sendStatus(status publish.Status) {
 		s.sendFrame(&protocol.Ack{CommittedOffset: status.Committed})
 	}
 	if status.StateVersion != previous.StateVersion || (status.IsResumed && time.Since(s.tokenSentAt) > resumeTokenInterval) {
-		s.sendFrame(&protocol.Session{ResumeToken: s.createResumeToken(), Failover: s.server.Publisher.ChooseFailover()})
+		s.sendFrame(&protocol.Session{ResumeToken: s.createResumeToken()})
+	}
+	if status.Advice != previous.Advice {
+		s.sendFrame(&s.sent.Advice)
+	}
+	if status.Notice != previous.Notice || status.WatchCount != previous.WatchCount {
+		s.sendFrame(&s.sent.Notice)
 	}
 	switch {
 	case status.IsClosed:
 		s.conn.startClosing()
 		s.sendFrame(s.createLastFrame())
 	case status.IsDraining && !previous.IsDraining:
-		s.sendFrame(&protocol.Drain{Alternatives: s.server.Publisher.ListAlternatives(protocol.CodeDraining)})
+		s.sendFrame(&protocol.Drain{Alternatives: s.server.Publisher.ListAlternatives()})
 	case len(s.buffer) == 0:
 		s.sendFrame(&protocol.Heartbeat{})
 	}
@@ -69,8 +75,8 @@ func (s *frameSender) createLastFrame() protocol.Frame {
 
 func (s *Server) newRefuse(err error) *protocol.Refuse {
 	refuse := protocol.NewRefuse(err)
-	if refuse.Code == protocol.CodeOverloaded || refuse.Code == protocol.CodeDraining || refuse.Code == protocol.CodeRedirected {
-		refuse.Alternatives = s.Publisher.ListAlternatives(refuse.Code)
+	if refuse.Code == protocol.CodeOverloaded || refuse.Code == protocol.CodeDraining {
+		refuse.Alternatives = s.Publisher.ListAlternatives()
 	}
 	return refuse
 }

@@ -83,6 +83,7 @@ func (s *Server) registerRoutes(mux *http.ServeMux) {
 	addRoute(mux, "POST /v1/streams/{name}/end", s.handleEndStream, "epoch")
 	addRoute(mux, "POST /v1/streams/{name}/read-token", s.handleReadToken)
 	addRoute(mux, "GET /v1/streams/{name}/data", s.handleStreamData, "offset", "follow", "format")
+	addRoute(mux, "GET /v1/streams/{name}/watch", s.handleReaderWatch, "node")
 	// This handler checks its parameters itself, to report an error in a frame.
 	mux.HandleFunc("GET /v1/streams/{name}/publish", s.handlePublish)
 	// Players, CDNs and links add parameters of their own to these.

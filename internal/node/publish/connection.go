@@ -29,6 +29,10 @@ type Status struct {
 	ResumeOffset, Committed protocol.Offset
 	// IsDraining asks the encoder to move to another node.
 	IsDraining bool
+	// Advice follows RequestAdvice, and Notice follows Watch, whose calls WatchCount counts.
+	Advice     protocol.Advice
+	Notice     protocol.Notice
+	WatchCount int
 	// Once IsClosed is set, Err is the cause, or nil if the session has ended the stream.
 	IsClosed bool
 	Err      error
@@ -46,19 +50,30 @@ type Connection struct {
 	// rateLimiter is used only by Write.
 	rateLimiter rateLimiter
 	// owner is used only inside events. It is nil before Start and after closing.
-	owner streamOwner
+	owner   streamOwner
+	standby standbyState
 
 	// The service's mutex guards the rest.
 	status                         Status
 	changed                        sync.Cond
 	window                         window
 	isNotificationDue, isObserving bool
+	isIdle                         bool
 	notifiedAt                     tick
 }
 
 // CreateSession returns the state of a new session, and the latest record of the stream, which
 // may not be chosen. It changes nothing in the cluster.
 func (c *Connection) CreateSession(ctx context.Context, stream string) (ingest.ResumeState, record.Record, error) {
+	return c.createSession(ctx, stream, (*ingest.Service).CreateSession)
+}
+
+// CreateOptimisticSession is CreateSession with ingest.Service.CreateOptimisticSession.
+func (c *Connection) CreateOptimisticSession(ctx context.Context, stream string) (ingest.ResumeState, record.Record, error) {
+	return c.createSession(ctx, stream, (*ingest.Service).CreateOptimisticSession)
+}
+
+func (c *Connection) createSession(ctx context.Context, stream string, create func(*ingest.Service, string, func(ingest.ResumeState, record.Record, error))) (ingest.ResumeState, record.Record, error) {
 	type result struct {
 		state  ingest.ResumeState
 		latest record.Record
@@ -68,7 +83,7 @@ func (c *Connection) CreateSession(ctx context.Context, stream string) (ingest.R
 		return ingest.ResumeState{}, record.Record{}, err
 	}
 	created, err := host.Await(ctx, s.loop, func(done func(result, error)) {
-		s.engine.Ingest.CreateSession(stream, func(state ingest.ResumeState, latest record.Record, err error) {
+		create(s.engine.Ingest, stream, func(state ingest.ResumeState, latest record.Record, err error) {
 			if err == nil {
 				(*encoder)(c).UpdateState(state)
 			}
@@ -86,7 +101,7 @@ func (c *Connection) Start(hello ingest.Hello) error {
 			c.service.mutex.Lock()
 			c.status.State.BytesPerSecond = hello.State.BytesPerSecond // Early data needs its buffer allowance.
 			c.service.mutex.Unlock()
-			hello.CannotResend = c.observe == nil
+			hello.CannotResend, hello.WatchedOwner = c.observe == nil, c.standby.watchedOwner
 			c.owner = c.service.connectOwner(hello, (*encoder)(c))
 		}
 	})
@@ -159,6 +174,7 @@ func (c *Connection) End() {
 func (c *Connection) Close(cause error) {
 	c.markClosed(cmp.Or(cause, ErrDisconnected))
 	c.service.loop.Run(func() {
+		c.standby.close()
 		if owner := c.owner; owner != nil {
 			c.owner = nil
 			owner.Disconnect()
@@ -239,5 +255,6 @@ func (e *encoder) UpdateState(state ingest.ResumeState) {
 
 func (e *encoder) Close(err error) {
 	e.owner = nil
+	e.standby.close()
 	(*Connection)(e).markClosed(err)
 }

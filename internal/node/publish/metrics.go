@@ -7,7 +7,6 @@ import (
 
 type metrics struct {
 	unackedBytes prometheus.Gauge
-	redirects    prometheus.Counter
 	refusals     *prometheus.CounterVec
 }
 
@@ -16,9 +15,6 @@ func newMetrics(registerer prometheus.Registerer) metrics {
 	return metrics{
 		unackedBytes: factory.NewGauge(prometheus.GaugeOpts{
 			Name: "baton_publish_unacked_bytes", Help: "Memory held by chunks that encoders sent and that are not acked yet.",
-		}),
-		redirects: factory.NewCounter(prometheus.CounterOpts{
-			Name: "baton_publish_redirects_total", Help: "Encoders from another node of this region that were sent to other regions.",
 		}),
 		refusals: factory.NewCounterVec(prometheus.CounterOpts{
 			Name: "baton_publish_refusals_total", Help: "Encoder connections that the node refused or closed, by error code.",

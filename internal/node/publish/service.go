@@ -17,7 +17,6 @@ import (
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
-	"golang.org/x/time/rate"
 
 	"github.com/covey-live/baton/internal/core/cluster/topology"
 	"github.com/covey-live/baton/internal/core/engine"
@@ -29,7 +28,7 @@ import (
 
 const (
 	// tickInterval batches the heartbeats of all connections.
-	tickInterval   = 100 * time.Millisecond
+	tickInterval   = protocol.OwnerHeartbeatInterval
 	heartbeatTicks = tick(protocol.NodeHeartbeatInterval / tickInterval)
 )
 
@@ -60,8 +59,6 @@ type Service struct {
 	connectOwner func(ingest.Hello, ingest.Encoder) streamOwner
 	metrics      metrics
 	alternatives atomic.Pointer[alternativeCache]
-	arrivals     *rate.Limiter
-	adoptions    *rate.Limiter
 	node         atomic.Pointer[topology.Node]
 	workers      sync.WaitGroup
 	bufferBudget *budget.Budget
@@ -84,8 +81,6 @@ func New(config Config) *Service {
 		connectOwner: func(hello ingest.Hello, encoder ingest.Encoder) streamOwner {
 			return config.Engine.Ingest.Connect(hello, encoder)
 		},
-		arrivals:        rate.NewLimiter(arrivalRate, arrivalBurst),
-		adoptions:       rate.NewLimiter(adoptionRate, adoptionBurst),
 		connections:     map[*Connection]struct{}{},
 		bufferBudget:    budget.New("frame buffers", maxBufferBytes),
 		unfilledBuffers: map[*Buffer]struct{}{},
@@ -169,7 +164,7 @@ func (s *Service) handleTick() bool {
 	s.startNotifications()
 	s.preemptSlowSenders()
 	for c := range s.connections {
-		if s.now-c.notifiedAt >= heartbeatTicks {
+		if c.isHeartbeatDue() {
 			s.scheduleNotification(c)
 		}
 	}

@@ -3,6 +3,7 @@ package sim
 import (
 	"time"
 
+	"github.com/covey-live/baton/internal/core/cluster/topology"
 	"github.com/covey-live/baton/internal/core/engine"
 	"github.com/covey-live/baton/internal/core/ingest"
 	"github.com/covey-live/baton/internal/core/lease/record"
@@ -15,8 +16,13 @@ import (
 type connectionOptions struct {
 	latency        time.Duration
 	sendsEarlyData bool
+	isOptimistic   bool
 	// onReply, if not nil, runs after each reply has been applied.
 	onReply func()
+	// onHello, if not nil, runs on the node once it has received a Hello with a resume token.
+	onHello func(*connection)
+	// watchedOwner is as in ingest.Hello.
+	watchedOwner topology.NodeID
 }
 
 // connection is an encoder's ordered byte stream to one boot of one node.
@@ -59,7 +65,7 @@ func (e *encoder) connect(node *world.Node, options connectionOptions) *connecti
 func (c *connection) sendHello() {
 	e := c.encoder
 	e.attempt++
-	hello := ingest.Hello{Stream: e.stream.Name, State: e.state, Attempt: e.attempt, AckedOffset: e.acked}
+	hello := ingest.Hello{Stream: e.stream.Name, State: e.state, Attempt: e.attempt, AckedOffset: e.acked, WatchedOwner: c.watchedOwner}
 	c.server.claim = oracle.Claim{Session: e.state.Session, FirstTokenEpoch: e.firstTokenEpoch, Attempt: e.attempt}
 	c.sendFrame(func() { c.server.handleHello(hello) })
 	c.sent, c.maySend = e.acked, c.sendsEarlyData && e.hasResumed
@@ -186,7 +192,11 @@ type serverSide struct {
 
 func (s *serverSide) handleTokenRequest() {
 	c := s.connection
-	c.engine.Ingest.CreateSession(c.encoder.stream.Name, func(state ingest.ResumeState, _ record.Record, err error) {
+	createSession := c.engine.Ingest.CreateSession
+	if c.isOptimistic {
+		createSession = c.engine.Ingest.CreateOptimisticSession
+	}
+	createSession(c.encoder.stream.Name, func(state ingest.ResumeState, _ record.Record, err error) {
 		c.sendReply(func() { c.handleToken(state, err) })
 	})
 }
@@ -195,6 +205,9 @@ func (s *serverSide) handleHello(hello ingest.Hello) {
 	s.traceFrame("Hello", hello.AckedOffset)
 	s.hello, s.acked = s.connection.encoder.stream.ObserveHello(s.claim), hello.AckedOffset
 	s.owner = s.connection.engine.Ingest.Connect(hello, s)
+	if onHello := s.connection.onHello; onHello != nil {
+		onHello(s.connection)
+	}
 }
 
 func (s *serverSide) handleDisconnect() {

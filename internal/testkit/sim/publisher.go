@@ -64,6 +64,7 @@ func (p *publisher) connectTo(node *world.Node) {
 	p.connection = p.connect(node, connectionOptions{
 		latency:        s.DrawDuration(s.scenario.maxAccessLatency),
 		sendsEarlyData: s.DrawBool(s.scenario.earlyDataProbability),
+		isOptimistic:   s.DrawBool(0.5),
 		onReply:        p.handleReply,
 	})
 }

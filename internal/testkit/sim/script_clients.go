@@ -16,6 +16,7 @@ func (s *scriptStep) connectEncoder() string {
 		s.encoders[name] = &encoder{cluster: s.Cluster, stream: s.stream}
 	}
 	options := connectionOptions{sendsEarlyData: must(strconv.ParseBool(s.takeOption("early", "false")))}
+	options.isOptimistic = must(strconv.ParseBool(s.takeOption("optimistic", "false")))
 	opened := s.encoders[name].connect(s.getFirstNode(), options)
 	s.connections[s.takeOption("as", s.arguments[0])] = opened
 	return s.awaitReply(opened)

@@ -57,6 +57,10 @@ func Run(seed uint64, trace io.Writer) (counters map[string]int, err error) {
 		s.runFaultPhase()
 		s.awaitRecovery()
 		s.checkNormalOperation()
+		if seed%singleFaultInterval == 0 {
+			runSingleFault(seed, trace)
+			s.oracle.Counters["single_faults"]++
+		}
 		counters = s.ListCounters()
 		for name, count := range s.oracle.Counters {
 			counters["sim_"+name] = count

@@ -18,6 +18,25 @@ func TestNewStreamStartsInThreeLeaseRounds(t *testing.T) {
 	runScript(t, 3, `connect a wait=65ms => resumed=0 # The read for the session, Prepare and Accept.`)
 }
 
+func TestOptimisticSessionStartsInTwoLeaseRounds(t *testing.T) {
+	runScript(t, 3, `
+		connect a optimistic=true wait=45ms => resumed=0
+		finish a => ended
+		connect b encoder=second optimistic=true wait=45ms => resumed=0
+	`)
+}
+
+func TestOptimisticSessionFromALaggingAcceptorDisturbsNoOwner(t *testing.T) {
+	runScript(t, 3, `
+		drop acceptRequest to=c
+		connect a => resumed=0
+		heal
+		connect c encoder=second optimistic=true => session_replaced
+		append a => acked=100
+		connect c encoder=second => resumed=100
+	`)
+}
+
 func TestTailCopyDoesNotDependOnOnePeer(t *testing.T) {
 	runScript(t, 3, `
 		connect a => resumed=0

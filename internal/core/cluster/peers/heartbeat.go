@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/covey-live/baton/internal/core/cluster/topology"
 	"github.com/covey-live/baton/internal/core/env"
 	"github.com/covey-live/baton/internal/core/flow"
 )
@@ -70,13 +71,13 @@ func (m *Monitor) sendPing(known *peer) {
 	if !known.isAwaitingPong {
 		known.isAwaitingPong, known.awaitingSince = true, now
 	}
-	known.nextPingAt = now + partnerPingInterval
-	m.env.Router.Send(known.ID, &ping{Advertisement: m.getAdvertisement(), SentAt: now})
+	known.nextPingAt, known.pingSentAt = now+partnerPingInterval, now
+	m.env.Router.Send(known.ID, &ping{Advertisement: m.getAdvertisement(known.ID), SentAt: now})
 }
 
 func (m *Monitor) handlePing(from env.Sender, message *ping) {
 	m.RecordStorageState(from, message.Advertisement.Storage)
-	m.env.Router.Send(from.Node, &pong{Advertisement: m.getAdvertisement(), PingSentAt: message.SentAt, PingBoot: from.Boot, PreviousVersion: m.getPreviousVersion(from.Node)})
+	m.env.Router.Send(from.Node, &pong{Advertisement: m.getAdvertisement(from.Node), PingSentAt: message.SentAt, PingBoot: from.Boot, PreviousVersion: m.getPreviousVersion(from.Node)})
 	if known, found := m.byID[from.Node]; found {
 		m.setStatus(known, applyAdvertisement(known.status, from, message.Advertisement))
 	}
@@ -93,7 +94,7 @@ func (m *Monitor) handlePong(from env.Sender, message *pong) {
 	status := applyAdvertisement(known.status, from, message.Advertisement)
 	status.IsReachable = true
 	status.RoundTrip = known.estimateRoundTrip(m.env.Now() - message.PingSentAt)
-	known.isAwaitingPong = false
+	known.isAwaitingPong, known.pongReceivedAt = false, m.env.Now()
 	known.nextPingAt = message.PingSentAt + m.choosePingInterval(known)
 	m.setStatus(known, status)
 }
@@ -116,8 +117,11 @@ func (p *peer) estimateRoundTrip(sample time.Duration) time.Duration {
 	return slices.Min(p.samples[:min(p.sampleCount, len(p.samples))])
 }
 
-func (m *Monitor) getAdvertisement() advertisement {
+func (m *Monitor) getAdvertisement(receiver topology.NodeID) advertisement {
 	status := m.self.status
+	if m.GetReservation != nil {
+		status.IsStandby, status.Reservation = true, m.GetReservation(receiver)
+	}
 	return advertisement{
 		FenceGeneration:     status.FenceGeneration,
 		IsDiskUnusable:      !status.AcceptsSegments,
@@ -125,6 +129,8 @@ func (m *Monitor) getAdvertisement() advertisement {
 		IsDraining:          status.IsDraining,
 		OpenSegmentCount:    status.OpenSegmentCount,
 		UnavailableCapacity: flow.MaxCapacity - m.flow.GetSpareCapacity(),
+		IsStandby:           status.IsStandby,
+		Reservation:         status.Reservation,
 		Storage:             m.self.storage.current,
 	}
 }
@@ -134,6 +140,7 @@ func applyAdvertisement(status Status, from env.Sender, advertised advertisement
 	status.AcceptsSegments = !advertised.IsDiskUnusable
 	status.IsDiskSlow = advertised.IsDiskSlow
 	status.IsDraining = advertised.IsDraining
+	status.IsStandby, status.Reservation = advertised.IsStandby, advertised.Reservation
 	status.OpenSegmentCount = advertised.OpenSegmentCount
 	status.SpareCapacity = flow.MaxCapacity - advertised.UnavailableCapacity
 	return status

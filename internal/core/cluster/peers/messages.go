@@ -15,6 +15,9 @@ type advertisement struct {
 	OpenSegmentCount int  `cbor:"4,keyasint,omitempty"`
 	// UnavailableCapacity is flow.MaxCapacity minus the spare capacity. Key 5 is retired.
 	UnavailableCapacity int64 `cbor:"6,keyasint,omitempty"`
+	// IsStandby is set by every node that runs package standby. Reservation is for the receiver.
+	IsStandby   bool  `cbor:"10,keyasint,omitempty"`
+	Reservation int64 `cbor:"11,keyasint,omitempty"`
 
 	Storage StorageState `cbor:"16,keyasint,omitzero"`
 

@@ -29,6 +29,10 @@ type Status struct {
 	OpenSegmentCount int
 	// SpareCapacity is the node's flow.Controller.GetSpareCapacity.
 	SpareCapacity int64
+	// IsStandby says that the node can be one. Reservation is the bytes per second that it would take
+	// over if this node's region failed.
+	IsStandby   bool
+	Reservation int64
 }
 
 type peer struct {
@@ -36,7 +40,7 @@ type peer struct {
 	status  Status
 	storage storageHistory
 
-	nextPingAt time.Duration
+	nextPingAt, pingSentAt, pongReceivedAt time.Duration
 	// isAwaitingPong is set from awaitingSince, the first ping after the last pong.
 	isAwaitingPong bool
 	awaitingSince  time.Duration
@@ -54,6 +58,8 @@ type peer struct {
 type Monitor struct {
 	// GetFenceGeneration, if not nil, returns the one to announce.
 	GetFenceGeneration func() uint32
+	// GetReservation, if not nil, returns the Status.Reservation to announce to node.
+	GetReservation func(node topology.NodeID) int64
 
 	env               *env.Env
 	chunks            env.ChunkStore
@@ -162,7 +168,7 @@ func (m *Monitor) setStatus(known *peer, status Status) {
 	previous := known.status
 	known.status = status
 	previous.RoundTrip, previous.OpenSegmentCount, previous.SpareCapacity = status.RoundTrip, status.OpenSegmentCount, status.SpareCapacity
-	if previous == status {
+	if previous.Reservation = status.Reservation; previous == status {
 		return
 	}
 	m.invalidatePartners()

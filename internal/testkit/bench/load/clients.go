@@ -27,7 +27,7 @@ func (g *generator) runBroadcaster(ctx context.Context, s *stream) error {
 		s.update(func() { lastNode = s.lastNode })
 		return resolver.resolve(g.clock.Now(), s.Group.ReconnectTo, lastNode)
 	})
-	config.Dial = g.newDialer(s.Client, s.Group.ClientGroup, link.Config{Drops: s.Drops, DropMode: s.Group.DropMode, RecordLag: recordLag})
+	config.Dial = g.forceHandoffs(s, g.newDialer(s.Client, s.Group.ClientGroup, link.Config{Drops: s.Drops, DropMode: s.Group.DropMode, RecordLag: recordLag}))
 	publisher, err := client.NewPublisher(config, s.name, g.newPublisherOptions(s))
 	if err != nil {
 		return err

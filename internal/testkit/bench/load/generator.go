@@ -33,7 +33,6 @@ const (
 
 // ClientOptions override the defaults of the client library. Zero values keep them.
 type ClientOptions struct {
-	FailureTimeout, DialStagger              time.Duration
 	DisableHelloPipelining, DisableEarlyData bool
 }
 

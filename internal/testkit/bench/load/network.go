@@ -16,10 +16,8 @@ import (
 
 func (g *generator) newClientConfig(resolve func() []*server) client.Config {
 	return client.Config{
-		Token:          g.job.Token,
-		TLS:            g.tlsConfig,
-		FailureTimeout: g.job.Client.FailureTimeout,
-		DialStagger:    g.job.Client.DialStagger,
+		Token: g.job.Token,
+		TLS:   g.tlsConfig,
 		Resolve: func(context.Context) ([]client.Endpoint, error) {
 			servers := resolve()
 			endpoints := make([]client.Endpoint, len(servers))

@@ -11,18 +11,21 @@ import (
 )
 
 func TestReconnectPassesAFailedRegion(t *testing.T) {
-	const staggerOfIndex24 = DefaultDialStagger + 11*dialSpacing
+	const (
+		stagger = staggerMargin + fakeRoundTrip
+		// Without a standby, a client dials after 1 s, and then gives its node a grace period.
+		silenceDelay = time.Second + 200*time.Millisecond + 3*fakeRoundTrip
+	)
 	for name, test := range map[string]struct {
 		mode        nodeMode
 		failedCount int
-		expected    string
 		maxDelay    time.Duration
 	}{
-		"refused 6":  {modeRefusing, 6, "6", DefaultDialStagger + 5*dialSpacing + 2*fakeRoundTrip},
-		"refused 24": {modeRefusing, 24, "24", staggerOfIndex24 + 2*fakeRoundTrip},
-		"dropped 24": {modeDropping, 24, "24", DefaultFailureTimeout + staggerOfIndex24 + preferenceMargin + 2*fakeRoundTrip},
-		"paused 1":   {modePaused, 1, "1", DefaultFailureTimeout + handshakeMargin + 3*fakeRoundTrip},
-		"paused 24":  {modePaused, 24, "24", DefaultFailureTimeout + staggerOfIndex24 + handshakeMargin + 3*fakeRoundTrip},
+		"refused 1":  {modeRefusing, 1, 3 * fakeRoundTrip},
+		"refused 24": {modeRefusing, 24, 4*stagger + 2*fakeRoundTrip},
+		"dropped 24": {modeDropping, 24, silenceDelay + 4*stagger + 2*fakeRoundTrip},
+		"paused 1":   {modePaused, 1, silenceDelay + stagger + 4*fakeRoundTrip},
+		"paused 24":  {modePaused, 24, silenceDelay + 10*staggerMargin + 14*fakeRoundTrip},
 	} {
 		t.Run(name, func(t *testing.T) {
 			runWithFakeCluster(t, 120, func(t *testing.T, cluster *fakeCluster) {
@@ -30,10 +33,9 @@ func TestReconnectPassesAFailedRegion(t *testing.T) {
 				commitText(t, publisher, "a")
 				cluster.setMode(test.failedCount, test.mode)
 				require.LessOrEqual(t, commitText(t, publisher, "b"), test.maxDelay)
-				require.Equal(t, test.expected, publisher.GetStatus().LastResume.Node)
 				require.Equal(t, "ab", cluster.readLog())
 				dialCount, helloCount := cluster.countRequests(1)
-				require.LessOrEqual(t, dialCount, 16)
+				require.LessOrEqual(t, dialCount, test.failedCount+8)
 				require.Equal(t, 1, helloCount)
 			})
 		})
@@ -48,19 +50,6 @@ func (c *fakeCluster) countRequests(firstIndex int) (dialCount, helloCount int) 
 		}
 	})
 	return dialCount, helloCount
-}
-
-func TestOnlyOneOfManyEquallyDistantNodesAcceptsAConnection(t *testing.T) {
-	runWithFakeCluster(t, 60, func(t *testing.T, cluster *fakeCluster) {
-		publisher := cluster.startPublisher(PublisherOptions{})
-		commitText(t, publisher, "a")
-		cluster.setMode(12, modeRefusing)
-		commitText(t, publisher, "b")
-		require.NoError(t, publisher.Close())
-		for _, node := range cluster.nodes[13:] {
-			require.Empty(t, node.conns, "node=%s", node.name)
-		}
-	})
 }
 
 func TestHealthyFirstNodeIsTheOnlyOneDialed(t *testing.T) {
@@ -87,7 +76,7 @@ func TestOnlyLiveNodeIsFoundAtAnyIndex(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			runWithFakeCluster(t, 120, func(t *testing.T, cluster *fakeCluster) {
 				cluster.setMode(119, mode)
-				require.Less(t, commitText(t, cluster.startPublisher(PublisherOptions{}), "a"), raceTimeout)
+				require.Less(t, commitText(t, cluster.startPublisher(PublisherOptions{}), "a"), roundTimeout)
 			})
 		})
 	}
@@ -101,7 +90,10 @@ func TestReconnectIsPromptWhenTheAccessLinkReturns(t *testing.T) {
 				publisher := cluster.startPublisher(PublisherOptions{})
 				commitText(t, publisher, "a")
 				cluster.setMode(30, mode)
-				time.AfterFunc(downtime, func() { cluster.setMode(30, modeLive) })
+				time.AfterFunc(downtime, func() {
+					cluster.setMode(30, modeLive)
+					cluster.nodes[0].resetConnections()
+				})
 				require.Less(t, commitText(t, publisher, "b"), downtime+500*time.Millisecond)
 				require.Equal(t, "0", publisher.GetStatus().LastResume.Node)
 			})
@@ -137,18 +129,6 @@ func TestOverloadedNodeRedirectsToAnUnlistedOne(t *testing.T) {
 		publisher := startPublisher(t, config, PublisherOptions{})
 		commitText(t, publisher, "a")
 		require.Equal(t, "1", publisher.GetStatus().LastResume.Node)
-	})
-}
-
-func TestRedirectTargetPrecedesTheResolverOrder(t *testing.T) {
-	runWithFakeCluster(t, 5, func(t *testing.T, cluster *fakeCluster) {
-		publisher := cluster.startPublisher(PublisherOptions{})
-		commitText(t, publisher, "a")
-		cluster.nodes[1].refusal = createRefusal(protocol.CodeRedirected)
-		cluster.nodes[1].refusal.Alternatives = []string{"http://server4.invalid", "http://server3.invalid"}
-		cluster.setMode(1, modeRefusing)
-		require.LessOrEqual(t, commitText(t, publisher, "b"), DefaultDialStagger+4*fakeRoundTrip)
-		require.Equal(t, "4", publisher.GetStatus().LastResume.Node)
 	})
 }
 

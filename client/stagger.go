@@ -1,0 +1,200 @@
+package client
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"time"
+)
+
+const (
+	// roundTimeout covers TCP, TLS and the upgrade at a round trip of 1.5 s.
+	roundTimeout = 5 * time.Second
+	// staggerMargin, plus the round trips that a dial or handshake needs, is the wait before the next dial.
+	staggerMargin = 100 * time.Millisecond
+	// outageDuration without any connection suggests that the access link is down.
+	outageDuration = time.Second
+)
+
+// handshakeFunc makes one request on a link and reads the response. isExclusive is set if no
+// other handshake is pending, so that this link is expected to win.
+type handshakeFunc func(ctx context.Context, link *link, isExclusive bool) error
+
+// dialResult ends a TCP dial, or with isHandshake the handshake that follows it.
+type dialResult struct {
+	index       int
+	link        *link
+	err         error
+	isHandshake bool
+}
+
+// staggeredDial returns the first node that completes a handshake. A failure starts the next listed
+// endpoint. A timeout skips ahead, since silent nodes are usually neighbors, and repeats the first
+// endpoint, since TCP retransmits a SYN only after 1 s.
+type staggeredDial struct {
+	connector *connector
+	endpoints []Endpoint
+	handshake handshakeFunc
+	// A node of avoidedRegion wins only if no other does within outageDuration.
+	avoidedRegion string
+	// unconnectedSince is the start of this round, or of earlier ones that connected to no node.
+	unconnectedSince time.Time
+
+	undialed                     []int
+	skipIndex                    int
+	hasConnected                 map[int]bool
+	pendingCount, handshakeCount int
+	// handshakeDeadline is when the latest handshake counts as stalled.
+	handshakeDeadline time.Time
+	timer             *time.Timer
+	results           chan dialResult
+	workers           sync.WaitGroup
+	avoidedLink       *link
+	// dialError and handshakeError are the first of their kind.
+	dialError, handshakeError error
+}
+
+func (d *staggeredDial) run(parent context.Context) (winner *link, err error) {
+	ctx, cancel := context.WithTimeout(parent, roundTimeout)
+	stagger, startedAt := staggerMargin+d.connector.roundTrip, time.Now()
+	d.hasConnected, d.results, d.timer = map[int]bool{}, make(chan dialResult), time.NewTimer(stagger)
+	defer func() {
+		cancel()
+		d.workers.Wait()
+		if d.avoidedLink != nil && d.avoidedLink != winner {
+			d.avoidedLink.close()
+		}
+	}()
+	for index := range d.endpoints {
+		d.undialed = append(d.undialed, index)
+	}
+	for d.dialNext(ctx, 0); d.pendingCount > 0 && ctx.Err() == nil && (d.avoidedLink == nil || time.Since(startedAt) < outageDuration); {
+		select {
+		case result := <-d.results:
+			if d.handleResult(ctx, result) {
+				return result.link, nil
+			}
+		case <-d.timer.C:
+			if d.timer.Reset(stagger); !d.hasConnected[0] {
+				d.startDial(ctx, 0)
+			}
+			d.skipAhead(ctx)
+		case <-ctx.Done():
+		}
+	}
+	if d.avoidedLink != nil && parent.Err() == nil {
+		return d.avoidedLink, nil
+	}
+	return nil, cmp.Or(context.Cause(parent), d.handshakeError, d.dialError, fmt.Errorf("none of %d addresses answered within %v", len(d.endpoints), roundTimeout))
+}
+
+// handleResult reports whether the link of result has won.
+func (d *staggeredDial) handleResult(ctx context.Context, result dialResult) bool {
+	if d.pendingCount--; result.isHandshake {
+		d.handshakeCount--
+	}
+	switch {
+	case result.err != nil && result.isHandshake:
+		d.handshakeError = cmp.Or(d.handshakeError, result.link.explainError(result.err))
+		d.connector.recordAlternatives(result.link, result.link.alternatives)
+		result.link.close()
+		d.dialNext(ctx, 0)
+	case result.err != nil:
+		if isRepeat := d.dialError != nil && result.index == 0; !isRepeat || d.pendingCount == 0 {
+			d.dialNext(ctx, 0)
+		}
+		d.dialError = cmp.Or(d.dialError, result.err)
+	case !result.isHandshake && d.hasConnected[result.index]:
+		result.link.close()
+	case !result.isHandshake:
+		d.startHandshake(ctx, result)
+	case d.avoidedRegion == "" || result.link.region != d.avoidedRegion:
+		return true
+	default:
+		if d.avoidedLink = cmp.Or(d.avoidedLink, result.link); d.avoidedLink != result.link {
+			result.link.close()
+		}
+		d.skipAhead(ctx)
+	}
+	return false
+}
+
+// skipAhead dials the indexes 1, 4, 13 and 40, or the last, and then any. A DNS answer lists up to 24
+// nodes of one region.
+func (d *staggeredDial) skipAhead(ctx context.Context) {
+	if last := len(d.endpoints) - 1; d.skipIndex < last {
+		d.skipIndex = min(3*d.skipIndex+1, last)
+		d.dialNext(ctx, d.skipIndex)
+	} else {
+		d.dialNext(ctx, rand.IntN(len(d.endpoints)))
+	}
+}
+
+// dialNext dials the first undialed endpoint from minIndex on, or else the last one.
+func (d *staggeredDial) dialNext(ctx context.Context, minIndex int) {
+	if len(d.undialed) > 0 {
+		position, _ := slices.BinarySearch(d.undialed, minIndex)
+		position = min(position, len(d.undialed)-1)
+		d.startDial(ctx, d.undialed[position])
+		d.undialed = slices.Delete(d.undialed, position, position+1)
+	}
+}
+
+func (d *staggeredDial) startDial(ctx context.Context, index int) {
+	d.startWorker(ctx, func() dialResult {
+		link, err := dialLink(ctx, d.connector.config, d.endpoints[index], d.connector.token, anyPath)
+		return dialResult{index: index, link: link, err: err}
+	})
+}
+
+func (d *staggeredDial) startHandshake(ctx context.Context, result dialResult) {
+	link, delay := result.link, time.Duration(0)
+	if result.index > 0 && d.handshakeCount > 0 {
+		delay = max(0, time.Until(d.handshakeDeadline))
+	}
+	if result.index > 0 && !d.hasConnected[0] && time.Since(d.unconnectedSince) >= outageDuration {
+		// The access link may have just returned, and the first endpoint should win then.
+		delay = max(delay, d.connector.roundTrip+staggerMargin)
+		d.startDial(ctx, 0)
+	}
+	isExclusive := d.handshakeCount == 0 && d.avoidedRegion == "" && delay == 0
+	d.hasConnected[result.index] = true
+	d.handshakeCount++
+	// Overloaded nodes are slow too, so each further handshake waits longer.
+	d.handshakeDeadline = time.Now().Add(delay + 2*(link.roundTrip%time.Second) + time.Duration(d.handshakeCount)*staggerMargin)
+	d.timer.Reset(time.Until(d.handshakeDeadline))
+	d.startWorker(ctx, func() dialResult {
+		stopClosing := link.closeOnCancel(ctx)
+		result.isHandshake, result.err = true, sleepFor(ctx, delay)
+		if result.err == nil && link.server.Scheme == "https" {
+			result.err = link.startTLS(ctx, d.connector.config.TLS)
+		}
+		if result.err == nil {
+			result.err = d.handshake(ctx, link, isExclusive)
+		}
+		if !stopClosing() {
+			result.err = context.Cause(ctx)
+		}
+		return result
+	})
+}
+
+func (d *staggeredDial) startWorker(ctx context.Context, work func() dialResult) {
+	d.pendingCount++
+	d.workers.Go(func() {
+		result := work()
+		if ctx.Err() == nil {
+			select {
+			case d.results <- result:
+				return
+			case <-ctx.Done():
+			}
+		}
+		if result.link != nil {
+			result.link.close()
+		}
+	})
+}

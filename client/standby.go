@@ -1,0 +1,205 @@
+package client
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"math/rand/v2"
+	"net/http"
+	"net/url"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/covey-live/baton/protocol"
+)
+
+const (
+	// standbyDelay, doubled at most by jitter, precedes each connection to a standby. The handshakes thus
+	// miss a stream's start, and the storm that has moved it.
+	standbyDelay = time.Second
+	// watchInterval keeps an idle connection within the node's limit of 10 s. It is also the time
+	// that a standby has to answer.
+	watchInterval = 4 * time.Second
+	// Each idle connection serves standbyLinkBytes of the largest chunk, which slow start sends in
+	// under three round trips.
+	standbyLinkBytes = 80 << 10
+	maxStandbyLinks  = 4
+)
+
+// watchFunc connects s, and sends its notices until it fails or ctx ends. In that case it
+// leaves s.links ready for use, or returns an error.
+type watchFunc func(ctx context.Context, s *standby) error
+
+// standby keeps idle connections to the node that is next if the current one fails.
+type standby struct {
+	// notices gets the zero value when the connections are lost.
+	notices chan protocol.Notice
+	probes  chan uint32
+	cancel  context.CancelFunc
+	worker  sync.WaitGroup
+
+	// The rest belongs to worker.
+	config   Config
+	endpoint Endpoint
+	token    string
+	watch    protocol.Watch
+	links    []*link
+}
+
+func startStandby(config Config, endpoint Endpoint, token string, watch protocol.Watch, watchOwner watchFunc) *standby {
+	ctx, cancel := context.WithCancel(context.Background())
+	s := &standby{notices: make(chan protocol.Notice), probes: make(chan uint32, 1), cancel: cancel, config: config, endpoint: endpoint, token: token, watch: watch}
+	s.worker.Go(func() {
+		for s.waitBeforeDial(ctx) && watchOwner(ctx, s) != nil {
+			closeLinks(s.links)
+			s.links = nil
+			s.sendNotice(ctx, protocol.Notice{})
+		}
+	})
+	return s
+}
+
+// probe asks for a notice with sequence, and ends any wait before a connection.
+func (s *standby) probe(sequence uint32) {
+	select {
+	case <-s.probes:
+	default:
+	}
+	s.probes <- sequence
+}
+
+// stop returns the open links, which the caller must close.
+func (s *standby) stop() []*link {
+	s.cancel()
+	s.worker.Wait()
+	return s.links
+}
+
+func (s *standby) waitBeforeDial(ctx context.Context) bool {
+	select {
+	case <-ctx.Done():
+		return false
+	case s.watch.Sequence = <-s.probes:
+	case <-time.After(standbyDelay + rand.N(standbyDelay)):
+	}
+	if s.config.GetToken != nil {
+		if token, err := s.config.GetToken(ctx); err == nil { // Otherwise the previous one may still be valid.
+			s.token = token
+		}
+	}
+	return true
+}
+
+func (s *standby) sendNotice(ctx context.Context, notice protocol.Notice) {
+	select {
+	case s.notices <- notice:
+	case <-ctx.Done():
+	}
+}
+
+// watchAsPublisher is a watchFunc, given a stream and the size of its largest chunk. The first link
+// carries the notices. The others only have to stay open.
+func (s *standby) watchAsPublisher(ctx context.Context, stream string, maxChunkBytes int) error {
+	if err := s.dialSockets(ctx, stream, min(1+maxChunkBytes/standbyLinkBytes, maxStandbyLinks)); err != nil {
+		return err
+	}
+	ticker := time.NewTicker(watchInterval)
+	defer ticker.Stop()
+	first, hasAnswered := s.links[0].socket, false
+	err := s.sendWatches()
+	for err == nil {
+		select {
+		case <-ctx.Done():
+			return nil
+		case s.watch.Sequence = <-s.probes:
+			err = first.sendFrame(&s.watch)
+		case <-ticker.C:
+			if !hasAnswered {
+				return silenceError{watchInterval}
+			}
+			hasAnswered, err = false, s.sendWatches()
+		case <-first.peekFrame():
+			var frame protocol.Frame
+			switch frame, err = first.receiveFrame(); frame := frame.(type) {
+			case *protocol.Notice:
+				hasAnswered = true
+				s.sendNotice(ctx, *frame)
+			case *protocol.Refuse, *protocol.Drain:
+				return errDrained
+			}
+		}
+	}
+	return err
+}
+
+// dialSockets fails only if no connection opens.
+func (s *standby) dialSockets(ctx context.Context, stream string, count int) error {
+	ctx, cancel := context.WithTimeout(ctx, roundTimeout)
+	defer cancel()
+	links, failures := make([]*link, count), make([]error, count)
+	var dials sync.WaitGroup
+	for index := range count {
+		dials.Go(func() {
+			links[index], failures[index] = dialSocket(ctx, s.config, s.endpoint, s.token, anyPath, stream, nil)
+		})
+	}
+	dials.Wait()
+	if s.links = slices.DeleteFunc(links, func(opened *link) bool { return opened == nil }); len(s.links) == 0 {
+		return errors.Join(failures...)
+	}
+	return nil
+}
+
+func (s *standby) sendWatches() error {
+	err := s.links[0].socket.sendFrame(&s.watch)
+	for _, other := range s.links[1:] {
+		err = errors.Join(err, other.socket.sendFrame(&protocol.Watch{}))
+	}
+	return err
+}
+
+// watchAsReader is a watchFunc, given a stream. The link is free for a read while the owner is silent.
+func (s *standby) watchAsReader(ctx context.Context, stream string) error {
+	dialCtx, cancel := context.WithTimeout(ctx, roundTimeout)
+	defer cancel()
+	opened, err := dialLink(dialCtx, s.config, s.endpoint, s.token, anyPath)
+	if err != nil {
+		return err
+	}
+	if s.links = []*link{opened}; opened.server.Scheme == "https" {
+		err = opened.startTLS(dialCtx, s.config.TLS)
+	}
+	for err == nil {
+		var notice protocol.Notice
+		if notice, err = s.requestNotice(ctx, stream); err == nil && notice.Owner == protocol.OwnerSilent && !s.offerLink(ctx) {
+			return nil
+		}
+	}
+	return err
+}
+
+func (s *standby) requestNotice(ctx context.Context, stream string) (notice protocol.Notice, err error) {
+	stopClosing := s.links[0].closeOnTimeout(ctx, protocol.MaxWatchDuration+watchInterval)
+	response, err := s.links[0].sendRequest(http.MethodGet, "/v1/streams/"+stream+"/watch?node="+url.QueryEscape(s.watch.Node), nil)
+	if err == nil {
+		err = errors.Join(json.NewDecoder(response.Body).Decode(&notice), response.Body.Close())
+	}
+	stopClosing()
+	return notice, errors.Join(err, ctx.Err())
+}
+
+// offerLink reports the owner as silent for standbyDelay. It returns false if ctx ends first.
+func (s *standby) offerLink(ctx context.Context) bool {
+	for expired := time.After(standbyDelay); ; {
+		s.sendNotice(ctx, protocol.Notice{Owner: protocol.OwnerSilent, Sequence: s.watch.Sequence})
+		select {
+		case <-ctx.Done():
+			return false
+		case s.watch.Sequence = <-s.probes:
+		case <-expired:
+			s.sendNotice(ctx, protocol.Notice{})
+			return ctx.Err() == nil
+		}
+	}
+}

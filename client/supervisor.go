@@ -1,0 +1,274 @@
+package client
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"github.com/covey-live/baton/internal/core/handoff"
+	"github.com/covey-live/baton/protocol"
+)
+
+var (
+	errDrained = protocol.Errorf(protocol.CodeDraining, "the node asked this client to move")
+	errStalled = protocol.Errorf(protocol.CodeNoQuorum, "the node cannot commit, and sent this client to its standby")
+)
+
+// supervisor does the I/O of a handoff.Detector: it keeps a standby for one connection, and opens the
+// links that succeed it. It uses the connector only during run.
+type supervisor struct {
+	connector *connector
+	link      *link
+	// handshake must take nothing from the current node, which may still answer.
+	handshake handshakeFunc
+	watch     watchFunc
+	wakeups   chan struct{}
+
+	mutex    sync.Mutex
+	received nodeRequests
+
+	// The rest belongs to run.
+	applied   nodeRequests
+	startedAt time.Time
+	detector  *handoff.Detector
+	standby   *standby
+	dial      *backgroundDial
+}
+
+// nodeRequests is what the current node has said about other nodes.
+type nodeRequests struct {
+	advice       protocol.Advice
+	alternatives []string
+	isDraining   bool
+}
+
+// backgroundDial opens a link while the current connection goes on.
+type backgroundDial struct {
+	// isRequested says that the node has asked for the move, so the link is used at once.
+	isRequested bool
+	cancel      context.CancelFunc
+	// done is nil once link is set.
+	done chan *link
+	link *link
+}
+
+func newSupervisor(connector *connector, link *link, handshake handshakeFunc, watch watchFunc) *supervisor {
+	return &supervisor{connector: connector, link: link, handshake: handshake, watch: watch, wakeups: make(chan struct{}, 1)}
+}
+
+// handleFrame takes a frame of the current node. It does not block, and is safe for concurrent use.
+func (s *supervisor) handleFrame(frame protocol.Frame) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	switch frame := frame.(type) {
+	case *protocol.Advice:
+		s.received.advice = *frame
+	case *protocol.Refuse:
+		s.received.alternatives = frame.Alternatives
+	case *protocol.Drain:
+		s.received.alternatives, s.received.isDraining = frame.Alternatives, true
+	default:
+		return
+	}
+	select {
+	case s.wakeups <- struct{}{}:
+	default:
+	}
+}
+
+// run returns when the client should move, or ctx ends because the connection has. next holds
+// the links on which to continue, if there are any.
+func (s *supervisor) run(ctx context.Context, getLastHeardAt func() time.Time) (next []*link, cause error) {
+	s.startedAt, s.detector = time.Now(), handoff.NewDetector(0, s.link.roundTrip%time.Second)
+	defer s.stopDial()
+	defer s.closeStandby()
+	timer := time.NewTimer(0)
+	defer timer.Stop()
+	for {
+		var notices <-chan protocol.Notice
+		var dialed <-chan *link
+		if s.standby != nil {
+			notices = s.standby.notices
+		}
+		if s.dial != nil {
+			dialed = s.dial.done
+		}
+		select {
+		case <-timer.C:
+		case <-s.wakeups:
+		case <-ctx.Done():
+		case notice := <-notices:
+			s.handleNotice(notice)
+		case link := <-dialed:
+			if s.handleDialed(link) {
+				return s.takeDialedLink(), errDrained
+			}
+		}
+		if s.applyRequests(ctx); ctx.Err() != nil {
+			return s.chooseSuccessor(context.Cause(ctx)), context.Cause(ctx)
+		}
+		if next, cause = s.applyDecisions(ctx, getLastHeardAt); next != nil {
+			return next, cause
+		}
+		timer.Reset(s.detector.GetDeadline() - time.Since(s.startedAt))
+	}
+}
+
+func (s *supervisor) handleNotice(notice protocol.Notice) {
+	if notice == (protocol.Notice{}) {
+		s.detector.HandleStandbyLoss()
+	} else {
+		s.detector.HandleNotice(time.Since(s.startedAt), notice)
+	}
+}
+
+// handleDialed reports whether to move to dialed now. That is nil if an advised move has failed.
+func (s *supervisor) handleDialed(dialed *link) bool {
+	switch s.dial.link, s.dial.done = dialed, nil; {
+	case dialed == nil:
+		s.stopDial()
+	case s.dial.isRequested:
+		return true
+	default:
+		s.detector.HandleDialed(time.Since(s.startedAt))
+	}
+	return false
+}
+
+func (s *supervisor) applyRequests(ctx context.Context) {
+	previous := s.applied
+	s.mutex.Lock()
+	s.applied = s.received
+	s.mutex.Unlock()
+	advice := s.applied.advice
+	if s.detector.HandleAdvice(advice); advice.Standby != previous.advice.Standby {
+		s.replaceStandby()
+	}
+	if s.applied.isDraining && !previous.isDraining {
+		s.recordRequests()
+		s.connector.refusedAt[s.link.endpoint] = time.Now()
+		s.startDial(ctx, true, nil)
+	}
+	if targets := parseNamedServers(s.link, advice.MoveTo); advice.MoveTo != previous.advice.MoveTo && targets != nil && s.dial == nil {
+		s.startDial(ctx, true, targets)
+	}
+}
+
+// recordRequests tells the connector of the nodes that the current one has named.
+func (s *supervisor) recordRequests() {
+	s.stopDial()
+	s.connector.recordAlternatives(s.link, s.applied.alternatives)
+	if endpoints := parseNamedServers(s.link, s.applied.advice.Standby); endpoints != nil {
+		s.connector.standby = endpoints[0]
+	}
+}
+
+func (s *supervisor) applyDecisions(ctx context.Context, getLastHeardAt func() time.Time) (next []*link, cause error) {
+	for {
+		heardAt := getLastHeardAt()
+		switch s.detector.Decide(time.Since(s.startedAt), heardAt.Sub(s.startedAt)) {
+		case handoff.Wait:
+			return nil, nil
+		case handoff.Probe: // An attempt reconnects to a silent owner by itself.
+			s.probeStandby()
+		case handoff.ReconnectStandby:
+			s.replaceStandby()
+			s.probeStandby()
+		case handoff.StartDialing:
+			if !s.applied.isDraining {
+				s.recordRequests()
+				s.startDial(ctx, false, nil)
+			}
+		case handoff.StopDialing:
+			if !s.applied.isDraining {
+				s.stopDial()
+			}
+		case handoff.MoveToDialed:
+			next = s.takeDialedLink()
+		case handoff.MoveToStandby:
+			next = s.takeStandbyLinks()
+		}
+		if next == nil {
+			continue
+		}
+		if s.recordRequests(); s.applied.advice.IsStalled {
+			return next, errStalled
+		}
+		return next, silenceError{time.Since(heardAt)}
+	}
+}
+
+// chooseSuccessor returns the links to the standby if cause shows that the node has failed. After any
+// other refusal a nearer node will do.
+func (s *supervisor) chooseSuccessor(cause error) []*link {
+	s.recordRequests()
+	reported := findNodeError(cause)
+	if s.detector.IsStandbyReady() && (reported == nil || reported.Code == protocol.CodeNoQuorum) {
+		return s.takeStandbyLinks()
+	}
+	return nil
+}
+
+func (s *supervisor) replaceStandby() {
+	s.closeStandby()
+	if endpoints := parseNamedServers(s.link, s.applied.advice.Standby); endpoints != nil {
+		s.standby = startStandby(s.connector.config, endpoints[0], s.link.token, protocol.Watch{Node: s.applied.advice.Node, Sequence: s.detector.GetSequence()}, s.watch)
+	}
+}
+
+func (s *supervisor) probeStandby() {
+	if s.standby != nil {
+		s.standby.probe(s.detector.GetSequence())
+	}
+}
+
+// takeStandbyLinks returns nil if they have just failed.
+func (s *supervisor) takeStandbyLinks() (links []*link) {
+	if s.standby != nil {
+		links, s.standby = s.standby.stop(), nil
+	}
+	s.detector.HandleStandbyLoss()
+	return links
+}
+
+func (s *supervisor) closeStandby() { closeLinks(s.takeStandbyLinks()) }
+
+// startDial tries targets once, or if that is nil, all endpoints until one answers.
+func (s *supervisor) startDial(ctx context.Context, isRequested bool, targets []Endpoint) {
+	ctx, cancel := context.WithCancel(ctx)
+	done := make(chan *link, 1)
+	s.dial = &backgroundDial{isRequested: isRequested, cancel: cancel, done: done}
+	go func() {
+		for {
+			link, err := s.connector.openLinkTo(ctx, targets, s.handshake)
+			if err == nil || targets != nil || sleepFor(ctx, staggerMargin) != nil {
+				done <- link
+				return
+			}
+		}
+	}()
+}
+
+func (s *supervisor) takeDialedLink() (links []*link) {
+	if s.dial != nil && s.dial.link != nil {
+		links, s.dial.link = []*link{s.dial.link}, nil
+	}
+	return links
+}
+
+func (s *supervisor) stopDial() {
+	if s.dial == nil {
+		return
+	}
+	if s.dial.cancel(); s.dial.done != nil {
+		s.dial.link = <-s.dial.done
+	}
+	closeLinks(s.takeDialedLink())
+	s.dial = nil
+}
+
+func closeLinks(links []*link) {
+	for _, link := range links {
+		link.close()
+	}
+}

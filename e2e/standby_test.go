@@ -1,0 +1,105 @@
+package e2e
+
+import (
+	"context"
+	"errors"
+	"io"
+	"net"
+	"net/http"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/covey-live/baton/client"
+)
+
+// standbyDialer lets a test wait for a client's standby, and then forbid further connections.
+type standbyDialer struct {
+	ownerURL                 string
+	hasRequested, isDisabled atomic.Bool
+}
+
+type observedConn struct {
+	net.Conn
+	hasWritten *atomic.Bool
+}
+
+func (c observedConn) Write(data []byte) (int, error) {
+	defer c.hasWritten.Store(true)
+	return c.Conn.Write(data)
+}
+
+func (d *standbyDialer) dialNode(ctx context.Context, network, address string) (net.Conn, error) {
+	if d.isDisabled.Load() {
+		return nil, errors.New("the test allows no new connection")
+	}
+	conn, err := new(net.Dialer).DialContext(ctx, network, address)
+	if err != nil || "http://"+address == d.ownerURL {
+		return conn, err
+	}
+	return observedConn{conn, &d.hasRequested}, nil
+}
+
+func (d *standbyDialer) createConfig(cluster testCluster) client.Config {
+	return client.Config{Servers: []string{d.ownerURL}, Token: cluster.Token, Dial: d.dialNode}
+}
+
+func (d *standbyDialer) disableAfterStandby(t *testing.T) {
+	waitUntil(t, "the client has connected to a standby", d.hasRequested.Load)
+	time.Sleep(time.Second) // The standby's first Notice is not observable.
+	d.isDisabled.Store(true)
+}
+
+func TestPublisherMovesToItsStandbyWithoutDialing(t *testing.T) {
+	t.Parallel()
+	for name, injectFault := range map[string]func(testCluster) error{
+		"killed":   func(c testCluster) error { return c.Nodes[0].Kill() },
+		"paused":   func(c testCluster) error { return c.Nodes[0].Pause() },
+		"isolated": func(c testCluster) error { c.isolateNodes(c.Nodes[0]); return nil },
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			cluster, data := startCluster(t), generateRandomBytes(600_000)
+			dialer := &standbyDialer{ownerURL: cluster.Nodes[0].URL}
+			publisher, err := client.NewPublisher(dialer.createConfig(cluster), "news", client.PublisherOptions{Timeout: waitTimeout})
+			require.NoError(t, err)
+			defer publisher.Close()
+			_, err = publisher.Write(data[:300_000])
+			require.NoError(t, errors.Join(err, publisher.Flush(t.Context())))
+			dialer.disableAfterStandby(t)
+
+			require.NoError(t, injectFault(cluster))
+			_, err = publisher.Write(data[300_000:])
+			require.NoError(t, errors.Join(err, publisher.End(t.Context())))
+			requireEqualBytes(t, data, cluster.readStream(cluster.Nodes[1:], "news"))
+		})
+	}
+}
+
+func TestReaderMovesToItsStandbyWithoutDialing(t *testing.T) {
+	t.Parallel()
+	cluster, data := startCluster(t), generateRandomBytes(200_000)
+	publisher := cluster.startClient(cluster.Nodes[1:], "publish", "news")
+	publisher.writeInput(data[:100_000])
+	dialer := &standbyDialer{ownerURL: cluster.Nodes[0].URL}
+	reader, err := client.NewReader(dialer.createConfig(cluster), "news", client.ReaderOptions{Follow: true, Timeout: waitTimeout})
+	require.NoError(t, err)
+	defer reader.Close()
+	var received lockedBuffer
+	result := make(chan error, 1)
+	go func() {
+		_, err := io.Copy(&received, reader)
+		result <- err
+	}()
+	dialer.disableAfterStandby(t)
+
+	require.NoError(t, cluster.Nodes[0].Pause())
+	publisher.writeInput(data[100_000:])
+	publisher.requireSuccess()
+	require.NoError(t, <-result)
+	requireEqualBytes(t, data, received.getBytes())
+	code, _ := cluster.sendRequest(cluster.Nodes[1], http.MethodGet, "/v1/streams/news/watch?node=absent")
+	require.Equal(t, http.StatusBadRequest, code)
+}

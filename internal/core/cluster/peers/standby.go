@@ -1,0 +1,49 @@
+package peers
+
+import (
+	"time"
+
+	"github.com/covey-live/baton/internal/core/cluster/topology"
+)
+
+// probeInterval spaces the pings of ProbeNode.
+const probeInterval = 90 * time.Millisecond
+
+// GetNode returns the map's entry of node; the zero value if it is lost or not in the map.
+func (m *Monitor) GetNode(node topology.NodeID) topology.Node {
+	if known, found := m.byID[node]; found {
+		return known.Node
+	}
+	return topology.Node{}
+}
+
+// ListPartners returns the nodes on which this one places segments, best first.
+func (m *Monitor) ListPartners() []topology.NodeID {
+	m.refreshPartners()
+	nodes := make([]topology.NodeID, len(m.partners))
+	for index, partner := range m.partners {
+		nodes[index] = partner.ID
+	}
+	return nodes
+}
+
+// AddReservation changes Status.Reservation until the next heartbeat of node, so that a burst spreads out.
+func (m *Monitor) AddReservation(node topology.NodeID, bytesPerSecond int64) {
+	if known, found := m.byID[node]; found {
+		known.status.Reservation = max(0, known.status.Reservation+bytesPerSecond)
+	}
+}
+
+// ProbeNode pings node unless it just has, and returns the age of its latest pong.
+func (m *Monitor) ProbeNode(node topology.NodeID) time.Duration {
+	known, found := m.byID[node]
+	switch now := m.env.Now(); {
+	case known == m.self:
+		return 0
+	case !found:
+		return now
+	case now >= known.pingSentAt+probeInterval:
+		m.sendPing(known)
+	}
+	return m.env.Now() - known.pongReceivedAt
+}

@@ -1,0 +1,175 @@
+// Package handoff decides when a client leaves its node. It does no I/O: the client package and the
+// simulator both run it. Package standby is the nodes' half. See journal/standby.md.
+//
+// Invariants:
+//   - Silence alone never moves a client. Another node must have lost the owner too, or must have
+//     answered over the same access link while the owner did not.
+//   - A wrong move costs one takeover. No promise depends on this package.
+package handoff
+
+import (
+	"math"
+	"time"
+
+	"github.com/covey-live/baton/protocol"
+)
+
+const (
+	// confirmedTimeout applies while the standby has lost the owner too. It exceeds the longest gap
+	// between an owner's frames.
+	confirmedTimeout = 2*protocol.OwnerHeartbeatInterval + 20*time.Millisecond
+	// probeTimeout is the silence after which the client probes the owner and the standby.
+	probeTimeout = 3 * protocol.OwnerHeartbeatInterval
+	// dialTimeout is the silence after which it dials every address.
+	dialTimeout = time.Second
+	// Once another node has answered, the owner gets gracePeriod plus the round trips of a new
+	// connection: TCP, TLS and the upgrade. The old one may be in retransmission backoff.
+	gracePeriod         = 200 * time.Millisecond
+	reconnectRoundTrips = 3
+	// stallGracePeriod applies instead if the standby was stalled, since the owner may have been too.
+	stallGracePeriod = 2 * time.Second
+	// maxLateness is how late a call of Decide may be. After a stall of the client, the owner's frames
+	// may still be in the socket.
+	maxLateness = 50 * time.Millisecond
+
+	never = time.Duration(math.MaxInt64)
+)
+
+// Action is what the client must do next.
+type Action uint8
+
+const (
+	// Wait means that Decide is next due at GetDeadline, or after any other call.
+	Wait Action = iota
+	// Probe means: reconnect to the owner, connect to the standby if necessary, and send it a
+	// Watch with GetSequence.
+	Probe
+	// ReconnectStandby means: replace the connections to the standby, and send a Watch with GetSequence.
+	ReconnectStandby
+	// StartDialing means: dial every address, and call HandleDialed once a node has answered.
+	StartDialing
+	// StopDialing reverses StartDialing, and closes the connection that it opened.
+	StopDialing
+	// MoveToStandby and MoveToDialed mean: send Hello there. They are the Detector's last action.
+	MoveToStandby
+	MoveToDialed
+)
+
+// Detector watches one connection to an owner. All times are on one monotonic clock.
+type Detector struct {
+	roundTrip time.Duration
+	heardAt   time.Duration
+	deadline  time.Duration
+	// isPostponed is set while a late call is repeated.
+	isPostponed bool
+
+	advice protocol.Advice
+	// notice is the latest on an open connection to the standby, or zero.
+	notice   protocol.Notice
+	sequence uint32
+
+	isProbing, isDialing, hasReconnectedStandby bool
+	// These are when the owner's grace period ends after each kind of answer, or never.
+	standbyMoveAt, dialedMoveAt time.Duration
+}
+
+// NewDetector returns the Detector of a connection that was opened at now.
+func NewDetector(now, roundTrip time.Duration) *Detector {
+	return &Detector{roundTrip: roundTrip, heardAt: now, deadline: never, standbyMoveAt: never, dialedMoveAt: never}
+}
+
+// GetDeadline returns when Decide is due after it has returned Wait.
+func (d *Detector) GetDeadline() time.Duration { return d.deadline }
+
+// GetSequence returns the sequence number for every Watch.
+func (d *Detector) GetSequence() uint32 { return d.sequence }
+
+// HandleAdvice takes the owner's latest advice.
+func (d *Detector) HandleAdvice(advice protocol.Advice) {
+	if advice.Standby != d.advice.Standby {
+		d.HandleStandbyLoss()
+	}
+	if advice != d.advice {
+		d.advice, d.hasReconnectedStandby = advice, false
+	}
+}
+
+// HandleNotice takes a frame of the standby.
+func (d *Detector) HandleNotice(now time.Duration, notice protocol.Notice) {
+	d.notice = notice
+	if d.isProbing && d.IsStandbyReady() && d.standbyMoveAt == never {
+		d.standbyMoveAt = d.getGraceEnd(now)
+		if notice.Owner == protocol.OwnerUnknown {
+			d.standbyMoveAt = now + stallGracePeriod
+		}
+	}
+}
+
+// HandleStandbyLoss reports that the connections to the standby are closed.
+func (d *Detector) HandleStandbyLoss() { d.notice, d.standbyMoveAt = protocol.Notice{}, never }
+
+// HandleDialed reports that a node has answered after StartDialing.
+func (d *Detector) HandleDialed(now time.Duration) { d.dialedMoveAt = d.getGraceEnd(now) }
+
+// IsStandbyReady reports whether the standby has answered the latest probe. If so, it is where to go
+// when the connection to the owner breaks.
+func (d *Detector) IsStandbyReady() bool {
+	return d.notice.Owner != "" && d.notice.Sequence == d.sequence
+}
+
+// Decide returns the next action; call it until that is Wait. heardAt is the time of the owner's
+// latest frame.
+func (d *Detector) Decide(now, heardAt time.Duration) Action {
+	if heardAt > d.heardAt {
+		d.heardAt, d.isProbing, d.standbyMoveAt = heardAt, false, never
+		if d.isDialing {
+			d.isDialing, d.dialedMoveAt = false, never
+			return StopDialing
+		}
+	}
+	if d.advice.IsStalled && d.IsStandbyReady() {
+		return MoveToStandby
+	}
+	if d.advice.IsStalled && d.advice.Standby != "" && !d.hasReconnectedStandby {
+		d.hasReconnectedStandby = true
+		return ReconnectStandby
+	}
+	if d.isPostponed && now < d.deadline {
+		return Wait
+	}
+	if d.isPostponed = !d.isPostponed && now-d.deadline > maxLateness; d.isPostponed {
+		d.deadline = now + min(now-d.deadline, gracePeriod)
+		return Wait
+	}
+	return d.checkSilence(now)
+}
+
+func (d *Detector) checkSilence(now time.Duration) Action {
+	d.deadline = now + dialTimeout
+	isDue := func(at time.Duration) bool {
+		if now < at {
+			d.deadline = min(d.deadline, at)
+		}
+		return now >= at
+	}
+	switch {
+	case d.notice.Owner == protocol.OwnerSilent && d.IsStandbyReady() && isDue(d.heardAt+confirmedTimeout), isDue(d.standbyMoveAt):
+		return MoveToStandby
+	case d.standbyMoveAt == never && isDue(d.dialedMoveAt):
+		return MoveToDialed
+	case !d.isProbing && d.advice.Standby != "" && isDue(d.heardAt+probeTimeout):
+		d.isProbing = true
+		d.sequence++
+		return Probe
+	case !d.isDialing && d.standbyMoveAt == never && isDue(d.heardAt+dialTimeout):
+		d.isDialing = true
+		return StartDialing
+	case d.isProbing || d.isDialing: // The caller does not report each frame.
+		isDue(now + protocol.OwnerHeartbeatInterval)
+	}
+	return Wait
+}
+
+func (d *Detector) getGraceEnd(now time.Duration) time.Duration {
+	return now + gracePeriod + reconnectRoundTrips*d.roundTrip
+}

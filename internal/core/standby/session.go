@@ -1,0 +1,115 @@
+package standby
+
+import (
+	"time"
+
+	"github.com/covey-live/baton/internal/core/cluster/topology"
+	"github.com/covey-live/baton/protocol"
+)
+
+const (
+	// lateCommitTicks without a commit, 150 to 200 ms, make an owner probe the stream's acceptors.
+	lateCommitTicks = 4
+	// probeMargin is how much longer than its round trip an acceptor may take to answer.
+	probeMargin = 120 * time.Millisecond
+)
+
+// Advice is protocol.Advice with nodes in place of their URLs.
+type Advice struct {
+	Standby, MoveTo topology.NodeID
+	IsStalled       bool
+}
+
+// Publisher is the ingest side of a session.
+type Publisher interface {
+	GetStream() string
+	// GetHome returns the node of another region that the session left for a standby, or "".
+	GetHome() topology.NodeID
+	// GetBitrate returns bytes per second.
+	GetBitrate() int64
+	// GetProgress returns the acked offset, and whether a takeover or a chunk is waiting.
+	GetProgress() (acked protocol.Offset, isWaiting bool)
+}
+
+// Session is one client of this node.
+type Session struct {
+	service   *Service
+	publisher Publisher
+	onAdvice  func(Advice)
+
+	advice, sentAdvice Advice
+	bytesPerSecond     int64
+	acked              protocol.Offset
+	// waitTicks counts the ticks for which the publisher has waited without progress.
+	waitTicks int
+	// movableAt is the earliest time of the next advice to move, and moveAdvisedAt that of the last.
+	movableAt, moveAdvisedAt time.Duration
+}
+
+// OpenSession calls onAdvice, in later events, whenever the advice for a client changes. publisher
+// is nil for a reader, which only gets a standby. The caller must call Close.
+func (s *Service) OpenSession(publisher Publisher, onAdvice func(Advice)) *Session {
+	session := &Session{service: s, publisher: publisher, onAdvice: onAdvice, movableAt: s.env.Now() + settlingTime}
+	s.sessions.Set(session, struct{}{})
+	s.scheduleTick()
+	return session
+}
+
+// Close releases the reservation. It may be called more than once.
+func (s *Session) Close() {
+	s.assignStandby("")
+	s.service.sessions.Delete(s)
+}
+
+func (s *Service) updateSessions() {
+	s.updateOverload()
+	unreservedCount := 0
+	for session := range s.sessions.All() {
+		if session.publisher != nil {
+			session.updateBitrate()
+			session.updateStall()
+			session.updateMove()
+		}
+		if !session.updateStandby() {
+			unreservedCount++
+		}
+		if session.advice != session.sentAdvice {
+			session.sentAdvice = session.advice
+			session.onAdvice(session.advice)
+		}
+	}
+	s.env.Metrics.Set(&unreserved, float64(unreservedCount))
+}
+
+func (s *Session) updateBitrate() {
+	if current := s.publisher.GetBitrate(); current != s.bytesPerSecond {
+		s.service.addAssignment(s.advice.Standby, 0, current-s.bytesPerSecond)
+		s.bytesPerSecond = current
+	}
+}
+
+// updateStall sends the client on if commits have stopped and no majority answers. With a majority the
+// owner can roll, which succeeds even where a takeover would not: after the loss of both other replicas.
+func (s *Session) updateStall() {
+	acked, isWaiting := s.publisher.GetProgress()
+	if s.waitTicks++; acked != s.acked || !isWaiting || s.service.hasRecentlyStalled() {
+		s.acked, s.waitTicks = acked, 0
+	}
+	isStalled := s.waitTicks >= lateCommitTicks && !s.probeAcceptors(time.Duration(s.waitTicks-lateCommitTicks)*tickInterval)
+	if isStalled && !s.advice.IsStalled {
+		s.service.env.Metrics.Add(&stalledStreams, 1)
+	}
+	s.advice.IsStalled = isStalled
+}
+
+// probeAcceptors reports whether a majority has answered, or still may after probeDuration.
+func (s *Session) probeAcceptors(probeDuration time.Duration) bool {
+	monitor := s.service.Peers
+	acceptors, responsiveCount := s.service.GetAcceptors(s.publisher.GetStream()), 0
+	for _, node := range acceptors {
+		if min(monitor.ProbeNode(node), probeDuration) < monitor.GetStatus(node).RoundTrip+probeMargin {
+			responsiveCount++
+		}
+	}
+	return responsiveCount > len(acceptors)/2
+}

@@ -1,0 +1,38 @@
+package api
+
+import (
+	"context"
+	"errors"
+	"net/http"
+
+	"github.com/covey-live/baton/internal/auth"
+	"github.com/covey-live/baton/internal/core/cluster/topology"
+	"github.com/covey-live/baton/protocol"
+)
+
+// handleWatch keeps a connection without a Hello open. Its token still bounds its life.
+func (r *frameReceiver) handleWatch(watch *protocol.Watch) error {
+	if !r.isV2 || r.isStarted {
+		return protocol.Errorf(protocol.CodeBadRequest, "Watch needs the subprotocol %s, and must precede Hello and Join", protocol.SubprotocolV2)
+	}
+	r.helloTimer.Reset(helloTimeout)
+	return r.connection.Watch(*watch)
+}
+
+// handleReaderWatch replies once the node that serves a reader is silent, or after protocol.MaxWatchDuration.
+func (s *Server) handleReaderWatch(w http.ResponseWriter, r *http.Request) {
+	if _, _, err := s.authorizeStream(r, auth.ActionRead); err != nil {
+		writeError(w, err)
+		return
+	}
+	ctx, cancel := context.WithTimeout(r.Context(), protocol.MaxWatchDuration)
+	defer cancel()
+	switch err := s.Publisher.WaitForSilence(ctx, topology.NodeID(r.URL.Query().Get("node"))); {
+	case err == nil:
+		writeJSON(w, protocol.Notice{Owner: protocol.OwnerSilent})
+	case errors.Is(err, context.DeadlineExceeded):
+		writeJSON(w, protocol.Notice{Owner: protocol.OwnerAlive})
+	default:
+		writeError(w, err)
+	}
+}

@@ -1,0 +1,130 @@
+package publish
+
+import (
+	"context"
+
+	"github.com/covey-live/baton/internal/core/cluster/topology"
+	"github.com/covey-live/baton/internal/core/standby"
+	"github.com/covey-live/baton/internal/node/host"
+	"github.com/covey-live/baton/protocol"
+)
+
+// standbyState is a connection's part in package standby. It is used only inside events.
+type standbyState struct {
+	// watch is set while this node is the encoder's standby, and session while it is its owner.
+	watch   *standby.Watch
+	session *standby.Session
+	// watchedOwner outlives watch.
+	watchedOwner topology.NodeID
+}
+
+// Watch makes the connection idle: it gets no heartbeats, and Status.Notice follows the owner that
+// request names, if any.
+func (c *Connection) Watch(request protocol.Watch) (err error) {
+	s := c.service
+	s.mutex.Lock()
+	c.isIdle = true
+	isDraining := s.isDraining
+	s.mutex.Unlock()
+	if isDraining {
+		return errDraining
+	}
+	if request.Node == "" {
+		return nil
+	}
+	s.loop.Run(func() {
+		if owner := topology.NodeID(request.Node); owner != c.standby.watchedOwner && c.ctx.Err() == nil {
+			c.standby.close()
+			c.standby.watchedOwner = owner
+			c.standby.watch, err = s.engine.Standby.WatchOwner(owner, func(state protocol.OwnerState) {
+				c.updateStatus(func(status *Status) { status.Notice.Owner = state })
+			})
+		}
+		if watch := c.standby.watch; watch != nil {
+			c.updateStatus(func(status *Status) {
+				status.Notice = protocol.Notice{Owner: watch.GetState(), Sequence: request.Sequence}
+				status.WatchCount++
+			})
+		}
+	})
+	return err
+}
+
+// StopWatching reverses Watch.
+func (c *Connection) StopWatching() {
+	c.service.mutex.Lock()
+	wasIdle := c.isIdle
+	c.isIdle = false
+	c.service.mutex.Unlock()
+	if wasIdle {
+		c.service.loop.Run(c.standby.close)
+	}
+}
+
+// RequestAdvice makes the node keep Status.Advice current, and call the observer at
+// protocol.OwnerHeartbeatInterval. It follows Start.
+func (c *Connection) RequestAdvice() {
+	s := c.service
+	s.loop.Run(func() {
+		if publisher, isOpen := c.owner.(standby.Publisher); isOpen {
+			c.standby.session = s.engine.Standby.OpenSession(publisher, func(advice standby.Advice) {
+				c.updateStatus(func(status *Status) { status.Advice = s.encodeAdvice(advice) })
+			})
+		}
+	})
+}
+
+// isHeartbeatDue requires the mutex.
+func (c *Connection) isHeartbeatDue() bool {
+	elapsed := c.service.now - c.notifiedAt
+	return !c.isIdle && (elapsed >= heartbeatTicks || elapsed > 1 && c.status.Advice.Standby != "")
+}
+
+func (s *standbyState) close() {
+	if s.watch != nil {
+		s.watch.Close()
+	}
+	if s.session != nil {
+		s.session.Close()
+	}
+	s.watch, s.session = nil, nil
+}
+
+// encodeAdvice runs inside an event.
+func (s *Service) encodeAdvice(advice standby.Advice) protocol.Advice {
+	monitor := s.engine.Peers
+	return protocol.Advice{
+		Node: string(s.engine.Env.Self), IsStalled: advice.IsStalled,
+		Standby: monitor.GetNode(advice.Standby).ClientURL, MoveTo: monitor.GetNode(advice.MoveTo).ClientURL,
+	}
+}
+
+// AdviseReader calls onAdvice, which must not block, with a reader's standby until stop is called.
+func (s *Service) AdviseReader(onAdvice func(*protocol.Advice)) (stop func()) {
+	var state standbyState
+	s.loop.Run(func() {
+		state.session = s.engine.Standby.OpenSession(nil, func(advice standby.Advice) { onAdvice(new(s.encodeAdvice(advice))) })
+	})
+	return func() { s.loop.Run(state.close) }
+}
+
+// WaitForSilence returns nil once the heartbeats of node have stopped.
+func (s *Service) WaitForSilence(ctx context.Context, node topology.NodeID) error {
+	var state standbyState
+	defer s.loop.Run(state.close)
+	_, err := host.Await(ctx, s.loop, func(done func(struct{}, error)) {
+		checkState := func(owner protocol.OwnerState) {
+			if owner == protocol.OwnerSilent {
+				state.close()
+				done(struct{}{}, nil)
+			}
+		}
+		var err error
+		if state.watch, err = s.engine.Standby.WatchOwner(node, checkState); err != nil {
+			done(struct{}{}, err)
+			return
+		}
+		checkState(state.watch.GetState())
+	})
+	return err
+}
