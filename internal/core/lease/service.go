@@ -42,6 +42,8 @@ type Service struct {
 	rounds map[uint64]*round
 	// slowRounds has, for a register, the latest round that was extended for slow disks.
 	slowRounds map[registerID]*round
+	// updates has the running update of a register, followed by the queued ones.
+	updates map[registerID][]*registerUpdate
 
 	shards         []localShard
 	subscriptions  map[registerID][]subscription
@@ -80,6 +82,7 @@ func NewService(environment *env.Env, store env.RegisterStore) (*Service, error)
 		bulkCopies:    map[int]*fetch{},
 		rounds:        map[uint64]*round{},
 		slowRounds:    map[registerID]*round{},
+		updates:       map[registerID][]*registerUpdate{},
 		shards:        make([]localShard, environment.Topology.Map().ShardCount),
 		subscriptions: map[registerID][]subscription{},
 	}

@@ -9,97 +9,162 @@ import (
 )
 
 const (
-	// maxUpdateAttempts and updateBackoff spread duelling proposers over about 2 s in total.
-	maxUpdateAttempts = 7
-	updateBackoff     = 80 * time.Millisecond
+	// updateTimeout limits the time for which other proposers may preempt an update.
+	updateTimeout = 10 * time.Second
+	// minUpdateBackoff covers a competitor's syncs when the round trip is short.
+	minUpdateBackoff = 40 * time.Millisecond
+	// epochSpread is the range of the random increment of a retried epoch. Proposers of one epoch can
+	// all lose, whereas the highest of distinct epochs wins.
+	epochSpread = 64
 )
 
 // registerUpdate is a read-modify-write of a register that has no long-lived owner.
+//
+// A Prepare makes the register unconfirmed for every reader (L3), whose write-backs would preempt it
+// in turn. So a node runs one update of a register at a time, and an update that meets a competitor
+// only reads until that competitor has finished or stalled.
 type registerUpdate struct {
 	id registerID
-	// epoch is the next one to try.
+	// epoch is the first one to try. It is 0 for a write-back, which needs only a chosen value that is
+	// at least known.
 	epoch protocol.Epoch
 	// known is the highest state seen, for the acceptors that missed the register's creation.
 	known register
-	// modify returns the value to propose. It may run once per attempt.
+	// promised is the highest promise seen.
+	promised protocol.Epoch
+	// modify returns the value to propose. It may run any number of times.
 	modify func(current []byte) []byte
 	// done receives the chosen value, which is empty if the register is absent or trimmed.
-	done         func(chosen []byte, err error)
-	attemptCount int
-	// isWriteBack marks an update that only needs any chosen value.
-	isWriteBack bool
+	done func(chosen []byte, err error)
+
+	queuedAt, startedAt time.Duration
+	// roundTime is the duration of the latest read or Prepare.
+	roundTime time.Duration
 }
 
-func (s *Service) runUpdate(update registerUpdate) {
-	s.startPrepare(update.id, prepareRequest{Epoch: update.epoch, Known: update.known}, func(promises *tally) {
-		if highest := promises.summarize().highest; highest.Revision.IsAfter(update.known.Revision) {
-			update.known = highest // The replies to an Accept carry no value.
+func (u *registerUpdate) isWriteBack() bool { return u.epoch == 0 }
+
+// observeState reports whether result shows a promise or a value that u has not seen.
+func (u *registerUpdate) observeState(result summary) (hasChanged bool) {
+	if hasChanged = result.highest.Revision.IsAfter(u.known.Revision); hasChanged {
+		u.known = result.highest
+	}
+	hasChanged = hasChanged || result.promised > u.promised
+	u.promised = max(u.promised, result.promised)
+	return hasChanged
+}
+
+// isIdle reports a chosen value that no proposer is replacing.
+func (r summary) isIdle() bool { return r.isChosen && r.promised == r.highest.Revision.Epoch }
+
+func (s *Service) enqueueUpdate(update *registerUpdate) {
+	update.queuedAt = s.env.Now()
+	if s.updates[update.id] = append(s.updates[update.id], update); len(s.updates[update.id]) == 1 {
+		s.startUpdate(update)
+	}
+}
+
+func (s *Service) startUpdate(update *registerUpdate) {
+	if update.startedAt = s.env.Now(); update.promised == 0 {
+		s.proposeUpdate(update, update.epoch)
+	} else {
+		s.awaitCompetitor(update)
+	}
+}
+
+// finishUpdate also finishes the queued updates that chosen satisfies, or that waited throughout a failure.
+func (s *Service) finishUpdate(update *registerUpdate, chosen register, err error) {
+	finished, remaining := []*registerUpdate{update}, []*registerUpdate(nil)
+	for _, queued := range s.updates[update.id][1:] {
+		if err != nil && queued.queuedAt <= update.startedAt ||
+			err == nil && queued.isWriteBack() && !queued.known.Revision.IsAfter(chosen.Revision) {
+			finished = append(finished, queued)
+		} else {
+			remaining = append(remaining, queued)
 		}
+	}
+	if delete(s.updates, update.id); len(remaining) > 0 {
+		s.updates[update.id] = remaining
+		s.startUpdate(remaining[0])
+	}
+	for _, each := range finished {
+		each.done(chosen.Value, err)
+	}
+}
+
+func (s *Service) proposeUpdate(update *registerUpdate, epoch protocol.Epoch) {
+	sentAt := s.env.Now()
+	s.startPrepare(update.id, prepareRequest{Epoch: epoch, Known: update.known}, func(promises *tally) {
+		result := promises.summarize()
+		update.roundTime = s.env.Now() - sentAt
+		update.observeState(result)
 		if promises.getOutcome() != Granted {
-			s.retryUpdate(update, promises)
+			s.handleRejection(update, promises)
 			return
 		}
-		value := update.modify(promises.summarize().highest.Value)
-		if len(value) == 0 {
-			update.done(nil, nil)
+		proposal := register{Revision: record.Revision{Epoch: epoch}, Value: update.modify(result.highest.Value)}
+		if len(proposal.Value) == 0 {
+			s.finishUpdate(update, register{}, nil)
 			return
 		}
-		s.startAccept(update.id, record.Revision{Epoch: update.epoch}, value, func(votes *tally) {
+		s.startAccept(update.id, proposal.Revision, proposal.Value, func(votes *tally) {
 			if votes.getOutcome() != Granted {
-				s.retryUpdate(update, votes)
+				update.observeState(votes.summarize())
+				s.handleRejection(update, votes)
 				return
 			}
-			update.done(value, nil)
+			s.finishUpdate(update, proposal, nil)
 		})
 	})
 }
 
-func (s *Service) retryUpdate(update registerUpdate, replies *tally) {
+func (s *Service) handleRejection(update *registerUpdate, replies *tally) {
 	switch result := replies.summarize(); {
 	case !replies.hasMajority():
-		update.done(nil, replies.checkMajority())
+		s.finishUpdate(update, register{}, replies.checkMajority())
 	case replies.getTrimOffset() != 0, update.id.isDescriptor() && len(update.known.Value) == 0:
-		update.done(nil, nil)
-	case update.attemptCount+1 == maxUpdateAttempts:
-		update.done(nil, protocol.Errorf(protocol.CodeNoQuorum, "update of a register of %q was preempted %d times", update.id.Name, maxUpdateAttempts))
+		s.finishUpdate(update, register{}, nil)
+	case result.isIdle(): // The replies to an Accept have a promise and no revision, so they never are.
+		s.retryUpdate(update, result)
 	default:
-		delay := s.env.AddJitter(time.Duration(update.attemptCount) * updateBackoff)
-		update.epoch = max(update.epoch, result.promised) + 1
-		update.attemptCount++
-		s.env.AfterFunc(delay, func() {
-			if update.isWriteBack {
-				s.rereadRegister(update)
-			} else {
-				s.runUpdate(update)
-			}
-		})
+		s.awaitCompetitor(update)
 	}
 }
 
-// rereadRegister runs a write-back only if the register is still unconfirmed. Its Prepare makes the
-// register unconfirmed for every other reader, so immediate write-backs would preempt each other forever.
-func (s *Service) rereadRegister(update registerUpdate) {
-	s.env.AfterFunc(s.env.AddJitter(updateBackoff), func() {
+// retryUpdate proposes a higher epoch, unless result confirms a value that update would not change.
+func (s *Service) retryUpdate(update *registerUpdate, result summary) {
+	if current := result.highest; result.isChosen && bytes.Equal(update.modify(current.Value), current.Value) {
+		s.finishUpdate(update, current, nil)
+		return
+	}
+	s.proposeUpdate(update, update.promised+1+protocol.Epoch(s.env.Random.IntN(epochSpread)))
+}
+
+// awaitCompetitor reads the register after each round trip, for as long as it changes.
+func (s *Service) awaitCompetitor(update *registerUpdate) {
+	if s.env.Now() >= update.startedAt+updateTimeout {
+		s.finishUpdate(update, register{}, protocol.Errorf(protocol.CodeNoQuorum, "update of a register of %q was preempted for %s", update.id.Name, updateTimeout))
+		return
+	}
+	s.env.AfterFunc(s.env.AddJitter(max(update.roundTime, minUpdateBackoff)), func() {
+		sentAt := s.env.Now()
 		s.startRead(update.id, func(result summary, err error) {
-			if err != nil || result.isChosen {
-				update.done(result.highest.Value, err)
-				return
+			update.roundTime = s.env.Now() - sentAt
+			switch hasChanged := update.observeState(result); {
+			case err != nil:
+				s.finishUpdate(update, register{}, err)
+			case !hasChanged, result.isIdle(), result.isChosen && update.isWriteBack():
+				s.retryUpdate(update, result)
+			default:
+				s.awaitCompetitor(update)
 			}
-			isContended := result.promised >= update.epoch
-			update.epoch = max(update.epoch, result.promised+1)
-			if isContended && update.attemptCount+1 < maxUpdateAttempts {
-				update.attemptCount++
-				s.rereadRegister(update)
-				return
-			}
-			s.runUpdate(update)
 		})
 	})
 }
 
 // swapRegister writes next, whose version is nextVersion, if isReplaceable holds for the current value.
 func (s *Service) swapRegister(id registerID, next []byte, nextVersion uint64, isReplaceable func(current []byte) bool, done func(error)) {
-	s.runUpdate(registerUpdate{
+	s.enqueueUpdate(&registerUpdate{
 		id:    id,
 		epoch: protocol.Epoch(max(nextVersion, 1)), // Without contention, each version takes one epoch.
 		modify: func(current []byte) []byte {
@@ -130,5 +195,5 @@ func (s *Service) resolveValue(id registerID, result summary, done func(chosen [
 		s.startMerge(id, highest.Revision.Version, highest.Value, func(err error) { done(highest.Value, err) })
 		return
 	}
-	s.rereadRegister(registerUpdate{id: id, isWriteBack: true, epoch: result.promised + 1, known: highest, modify: func(current []byte) []byte { return current }, done: done})
+	s.enqueueUpdate(&registerUpdate{id: id, promised: result.promised, known: highest, modify: func(current []byte) []byte { return current }, done: done})
 }
