@@ -1,0 +1,3 @@
+module github.com/covey-live/baton/protomodel
+
+go 1.26.8

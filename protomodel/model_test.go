@@ -1,0 +1,69 @@
+package main
+
+import (
+	"os"
+	"strings"
+	"testing"
+)
+
+const (
+	lostChunk      = "acked or read chunk is not in the latest chosen log"
+	lostRecord     = "a chosen record was lost"
+	duplicateEpoch = "two winners of one epoch"
+)
+
+// TestScenarios runs the searches that take seconds. run.sh has the others.
+func TestScenarios(t *testing.T) {
+	for _, test := range []struct {
+		specification, prefixFile, expectedViolation string
+		runCount                                     int64
+	}{
+		{specification: "A-buffered"},
+		{specification: "A-same-epoch"},
+		{specification: "A-n2-kinds:checkStaleFence,checkDataLoss"},
+		{specification: "B3-incarnations:checkIncarnations"},
+		{specification: "C"},
+		{specification: "A-same-epoch:noL1Strict", expectedViolation: duplicateEpoch},
+		{specification: "A-two-chunks:noS1BootID", expectedViolation: lostChunk},
+		{specification: "A-two-chunks:noS3Authoritative", expectedViolation: lostChunk},
+		{specification: "B3:noL5", expectedViolation: lostRecord},
+		{specification: "B5-same-epoch:noConfirm,caughtUpPeers,l6InCatchUp", prefixFile: "cold_start_prefix.txt", expectedViolation: duplicateEpoch},
+		{specification: "C:tokenlessHello", expectedViolation: "an abandoned Hello took the stream from the live connection"},
+
+		{specification: "A-witness"},
+		{specification: "B3-witness"},
+		{specification: "A-witness-deep:checkStaleFence,checkDataLoss", runCount: 3000},
+		{specification: "B3-witness-deep", runCount: 3000},
+		{specification: "B5-witness-deep:excludeWipedPeers", runCount: 3000},
+		{specification: "A-witness:noW1BeforeAck", expectedViolation: lostChunk},
+		{specification: "A-witness:noW1ReleaseEvidence", expectedViolation: lostChunk},
+		{specification: "A-witness:noW2Boots", expectedViolation: lostChunk},
+		{specification: "B3-witness-stale:noW3PeerCheck", prefixFile: "stale_witness_prefix.txt", expectedViolation: duplicateEpoch},
+
+		// A bare count of syncs accepts a boot on an empty disk that died before it caught up, an older
+		// snapshot with a higher count, and a disk with a corrupt chunk.
+		{specification: "B3-witness:counterWithoutCatchUp", expectedViolation: duplicateEpoch},
+		{specification: "B3-witness:counterWithoutBoot", expectedViolation: duplicateEpoch},
+		{specification: "A-witness:counterWithoutLengths", expectedViolation: lostChunk},
+	} {
+		t.Run(test.specification, func(t *testing.T) {
+			limits := Limits{MaxStates: 6_000_000, RunCount: test.runCount, WorkerCount: 6}
+			if test.prefixFile != "" {
+				content, err := os.ReadFile("testdata/" + test.prefixFile)
+				if err != nil {
+					t.Fatal(err)
+				}
+				limits.Prefix = strings.Split(strings.TrimSpace(string(content)), "\n")
+			}
+			result, err := runScenario(test.specification, limits)
+			switch {
+			case err != nil:
+				t.Fatal(err)
+			case result.Violation != test.expectedViolation:
+				t.Fatalf("violation=%q, expected %q; trace: %q", result.Violation, test.expectedViolation, result.Trace)
+			case result.Violation == "" && test.runCount == 0 && !result.Exhausted:
+				t.Fatalf("the search stopped at %d states", result.Count)
+			}
+		})
+	}
+}
