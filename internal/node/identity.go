@@ -12,16 +12,20 @@ import (
 
 const identityFilePrefix = "identity-"
 
-// claimDataDirectory refuses a directory that another node wrote, or that was written under an
-// initial map that assigns shards differently: two such maps have quorums that do not intersect.
-// The identity is the name of an empty file, so a crash cannot leave a partial one.
-func claimDataDirectory(directory string, self topology.NodeID, initialMap *topology.Map) error {
+func formatIdentity(self topology.NodeID, initialMap *topology.Map) string {
 	digest := sha256.New()
 	fmt.Fprintf(digest, "%q", self)
 	for _, member := range initialMap.Nodes {
 		fmt.Fprintf(digest, "%q%q", member.ID, member.Region)
 	}
-	expectedName := fmt.Sprintf("%s%x", identityFilePrefix, digest.Sum(nil)[:8])
+	return fmt.Sprintf("%s%x", identityFilePrefix, digest.Sum(nil)[:8])
+}
+
+// claimDataDirectory refuses a directory that another node wrote, or that was written under an
+// initial map that assigns shards differently: two such maps have quorums that do not intersect.
+// The identity is the name of an empty file, so a crash cannot leave a partial one.
+func claimDataDirectory(directory string, self topology.NodeID, initialMap *topology.Map) error {
+	expectedName := formatIdentity(self, initialMap)
 	if err := os.MkdirAll(directory, 0o700); err != nil {
 		return fmt.Errorf("create data_directory: %w", err)
 	}

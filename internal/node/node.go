@@ -144,6 +144,7 @@ func (n *node) startEngine() error {
 		Random:    rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())),
 		Metrics:   n.metrics,
 		Logger:    n.logger,
+		Witness:   n.openWitness(self, initialMap),
 	}
 	network.SetMap(initialMap)
 	environment.Topology.OnChange(network.SetMap)

@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"github.com/covey-live/baton/internal/core/cluster/topology"
+	"github.com/covey-live/baton/internal/core/witness"
 )
 
 // Env is everything that the state machines of one boot of one node may use.
@@ -26,6 +27,7 @@ type Env struct {
 	Random   *rand.Rand
 	Metrics  Metrics
 	Logger   *slog.Logger
+	Witness  *witness.Witness
 }
 
 // Scheduler provides time and orders events. Clocks serve liveness only.

@@ -9,6 +9,7 @@ import (
 	"github.com/covey-live/baton/internal/core/env"
 	"github.com/covey-live/baton/internal/core/lease/record"
 	"github.com/covey-live/baton/internal/core/segment"
+	"github.com/covey-live/baton/protocol"
 )
 
 const (
@@ -28,6 +29,9 @@ type probe struct {
 	// Owner, if set, asks a replica to get probeReply.Chosen from that node, to which the sender may
 	// have no route.
 	Owner topology.NodeID `cbor:"2,keyasint,omitempty"`
+	// Start and FenceScope are those of the fence that a takeover would send to the recipient.
+	Start      protocol.Offset `cbor:"3,keyasint,omitempty"`
+	FenceScope topology.BootID `cbor:"4,keyasint,omitempty"`
 }
 
 type probeReply struct {
@@ -38,6 +42,8 @@ type probeReply struct {
 	IsUnknown bool `cbor:"3,keyasint,omitempty"`
 	// IsCopyingTail means that a takeover, and not the owner, keeps the segment live.
 	IsCopyingTail bool `cbor:"4,keyasint,omitempty"`
+	// IsWitnessed means that the node has restarted, and still answers a fence authoritatively (W2).
+	IsWitnessed bool `cbor:"5,keyasint,omitempty"`
 }
 
 func (*probe) Route() env.Route      { return env.Route{Kind: 80, Lane: env.LaneControl} }
@@ -50,7 +56,9 @@ func (s *Service) handleProbe(_ env.Sender, request *probe, respond func(*probeR
 	}
 	reportLease := func(chosen *record.Record) {
 		age := s.getRenewalAge(request.Key)
-		respond(&probeReply{IsLive: age < liveOwnerAge, Chosen: chosen, IsUnknown: age == math.MaxInt64})
+		s.replica.CheckWitness(segment.Fence{Key: request.Key, Start: request.Start, Boot: request.FenceScope}, func(isWitnessed bool) {
+			respond(&probeReply{IsLive: age < liveOwnerAge, Chosen: chosen, IsUnknown: age == math.MaxInt64, IsWitnessed: isWitnessed})
+		})
 	}
 	switch age := s.getRenewalAge(request.Key); {
 	case s.replica.IsTailReserved(request.Key):
@@ -102,11 +110,16 @@ func (s *Service) probeOwner(stream string, latest record.Record, needsOwner boo
 		targets = append(targets, latest.Owner)
 	}
 	round.pendingCount = len(targets)
-	request := &probe{Key: record.SegmentKey{Stream: stream, ID: latest.Open.ID}}
-	if needsOwner {
-		request.Owner = latest.Owner
-	}
 	for _, target := range targets {
+		request := &probe{Key: record.SegmentKey{Stream: stream, ID: latest.Open.ID}, Start: latest.Open.Start}
+		if needsOwner {
+			request.Owner = latest.Owner
+		}
+		for _, replica := range latest.Open.Replicas {
+			if replica.Node == target {
+				request.FenceScope = replica.GetFenceScope()
+			}
+		}
 		env.Call(s.env.Router, target, request, probeTimeout, round.handleReply)
 	}
 }
@@ -139,7 +152,7 @@ func (p *probeRound) countReply(from env.Sender, reply *probeReply) {
 	p.isCopyingTail = p.isCopyingTail || reply.IsCopyingTail
 	p.hasUnknownReply = p.hasUnknownReply || reply.IsUnknown
 	p.awaited = slices.DeleteFunc(p.awaited, func(node topology.NodeID) bool { return node == from.Node })
-	if slices.ContainsFunc(p.open.Replicas, func(replica record.Replica) bool { return replica.Node == from.Node && replica.Boot == from.Boot }) {
+	if reply.IsWitnessed || slices.ContainsFunc(p.open.Replicas, func(replica record.Replica) bool { return replica.Node == from.Node && replica.Boot == from.Boot }) {
 		p.authoritativeCount++
 	}
 }

@@ -6,8 +6,12 @@ import (
 )
 
 // startCatchUp runs L5 for one group: learn the highest incarnation, register the next one, merge
-// the peers' state, and confirm that no peer restarted meanwhile.
+// the peers' state, and confirm that no peer restarted meanwhile. A member that has lost nothing since
+// it last did so needs only the first step (W3).
 func (s *Service) startCatchUp(self *member) {
+	if self.isCaughtUp { // It has found that it lacks state.
+		self.Lineage = 0
+	}
 	self.catchUp.cancel()
 	learning := s.startTransfer(self.group, false)
 	self.isCaughtUp, self.catchUp = false, learning
@@ -19,7 +23,13 @@ func (s *Service) startCatchUp(self *member) {
 		highest = max(highest, received.Incarnations[self.selfIndex]) // L5: learn the highest incarnation.
 	}
 	learning.advance = func() {
-		if s.hasEnoughPeers(learning, (*source).hasReport) {
+		canResume := self.Lineage == s.table.version.Lineage && // W3: caught up, and verified at every start since.
+			highest == self.Incarnations[self.selfIndex] // W3: no boot that the witness missed has caught up.
+		if canResume && learning.countSources((*source).hasReport)+1 >= learning.CountMajority() { // W3: a majority, itself included.
+			learning.isDone = true
+			s.markCaughtUp(self)
+			s.acquireHandover(self)
+		} else if s.hasEnoughPeers(learning, (*source).hasReport) {
 			learning.isDone = true
 			s.startRegistration(self, highest+1)
 		}
@@ -40,7 +50,7 @@ func (s *Service) hasEnoughPeers(catchUp *transfer, isCounted func(*source) bool
 func (s *Service) startRegistration(self *member, incarnation uint64) {
 	registration := s.startTransfer(self.group, false)
 	self.catchUp, self.Incarnations[self.selfIndex] = registration, incarnation
-	registration.incarnation = incarnation
+	registration.incarnation, self.Lineage = incarnation, 0
 	registration.needsReport = func(peer *source) bool {
 		return peer.lacksReport() || !peer.report.HasHistory || !peer.isConfirmed
 	}
@@ -99,9 +109,13 @@ func (s *Service) finishCatchUp(self *member) {
 		s.restartCatchUp(self)
 		return
 	}
-	self.isCaughtUp, self.HasHistory, self.catchUp = true, true, nil
-	s.saveMember(self)
+	s.markCaughtUp(self)
 	s.acquireHandover(self)
+}
+
+func (s *Service) markCaughtUp(self *member) {
+	self.isCaughtUp, self.HasHistory, self.Lineage, self.catchUp = true, true, s.table.version.Lineage, nil
+	s.saveMember(self)
 }
 
 func (s *Service) restartCatchUp(self *member) {

@@ -26,6 +26,9 @@ type storedMap struct {
 
 // loadMap starts from the later of the configured map and the stored one.
 func (s *Service) loadMap() error {
+	if err := s.table.verifyStore(); err != nil {
+		return err
+	}
 	configured := s.env.Topology.Map()
 	data, err := s.table.get(mapKey)
 	if err != nil {

@@ -34,13 +34,20 @@ type memberState struct {
 	HasHandover bool `cbor:"3,keyasint,omitempty"`
 }
 
+// storedMember is the value of the key of a group.
+type storedMember struct {
+	memberState
+	// Lineage is the storeVersion.Lineage in which the member completed L5 with its incarnation, or 0.
+	Lineage uint64 `cbor:"4,keyasint,omitempty"`
+}
+
 // member is this node's role in one group. The groups of one shard share their registers, which
 // is safe because any acceptor may merge any other's state.
 type member struct {
 	group
-	memberState
+	storedMember
 	selfIndex int
-	// isCaughtUp is set once this boot has completed L5.
+	// isCaughtUp is set once this boot has completed L5, or resumed under W3.
 	isCaughtUp bool
 	// isRetired is set once this node's map has a later group for the shard.
 	isRetired bool
@@ -115,11 +122,10 @@ func (s *Service) openMember(target group, move *topology.Move) *member {
 	if existing := s.findMember(target.getID()); existing != nil {
 		return existing
 	}
-	opened := &member{group: target, selfIndex: selfIndex, memberState: s.loadMemberState(target.getID())}
+	opened := &member{group: target, selfIndex: selfIndex, storedMember: s.loadMemberState(target.getID())}
 	opened.HasHandover = opened.HasHandover || target.Generation == 1
 	if move != nil && move.Boots[selfIndex] == s.env.Boot {
-		opened.isCaughtUp, opened.HasHistory = true, true
-		s.saveMember(opened)
+		s.markCaughtUp(opened)
 	} else {
 		s.startCatchUp(opened)
 	}
@@ -128,17 +134,17 @@ func (s *Service) openMember(target group, move *topology.Move) *member {
 
 // loadMemberState reads only at start-up, which an error fails. A map is stored before the state of
 // its groups, so a group that a later map adds has none.
-func (s *Service) loadMemberState(id groupID) memberState {
+func (s *Service) loadMemberState(id groupID) storedMember {
 	if s.isLoaded {
-		return memberState{}
+		return storedMember{}
 	}
 	data, err := s.table.get(id.formatKey())
 	s.table.recordError(err)
-	return decodeValue[memberState](data)
+	return decodeValue[storedMember](data)
 }
 
 func (m *member) encodeEntry() env.KeyValue {
-	return env.KeyValue{Key: m.getID().formatKey(), Value: encodeValue(m.memberState)}
+	return env.KeyValue{Key: m.getID().formatKey(), Value: encodeValue(m.storedMember)}
 }
 
 // saveMember does not wait for the sync, because every later reply does.

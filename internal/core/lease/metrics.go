@@ -10,6 +10,7 @@ var (
 	finishedRegistersMetric   = &env.Metric{Name: "baton_lease_finished_registers_total", Help: "Unconfirmed register values that a read wrote back."}
 	catchUpRepeatsMetric      = &env.Metric{Name: "baton_lease_catch_up_repeats_total", Help: "Registrations repeated because a peer restarted."}
 	catchUpRestartsMetric     = &env.Metric{Name: "baton_lease_catch_up_restarts_total", Help: "Catch-ups restarted because this acceptor was shown a higher incarnation of itself."}
+	verifiedRestartsMetric    = &env.Metric{Name: "baton_lease_verified_restarts_total", Help: "Starts at which the register store matched the restart witness."}
 	fetchedRegistersMetric    = &env.Metric{Name: "baton_lease_fetched_registers_total", Help: "Registers received in catch-up and shard moves."}
 	handoversMetric           = &env.Metric{Name: "baton_lease_handovers_total", Help: "Shards whose state this node merged from their previous group."}
 	storeFailuresMetric       = &env.Metric{Name: "baton_lease_store_failures_total", Help: "Register store failures, after which this node does not vote."}
@@ -18,6 +19,7 @@ var (
 	counters = []*env.Metric{
 		refusalsMetric, supersededRepliesMetric, roundTimeoutsMetric, retransmissionsMetric, finishedRegistersMetric,
 		catchUpRepeatsMetric, catchUpRestartsMetric, fetchedRegistersMetric, handoversMetric, storeFailuresMetric, transientReadErrorsMetric,
+		verifiedRestartsMetric,
 	}
 
 	mapVersionMetric = &env.Metric{Name: "baton_cluster_map_version", Help: "Version of this node's cluster map."}

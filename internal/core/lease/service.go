@@ -6,7 +6,7 @@
 //   - At most one Prepare round is granted each epoch of a register (L1).
 //   - An acceptor's register only rises in the order of register.merge, and no reply reveals a
 //     vote that is not synced (L2).
-//   - An acceptor votes in a group only after this boot has caught up (L5), with the state of the
+//   - An acceptor votes in a group only after this boot has caught up (L5, W3), with the state of the
 //     previous group, and until it learns of the next group.
 //   - A quorum lies within one group, and has no reply from a superseded incarnation (L6).
 //   - A node's map version and its set of lost nodes never decrease within a boot.

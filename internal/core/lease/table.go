@@ -36,6 +36,7 @@ type table struct {
 	// absentRange is set only during the reads of one merge.
 	absentRange       pathRange
 	pendingWriteCount int
+	version           storeVersion
 	err               error
 }
 
@@ -47,12 +48,14 @@ type registerChange struct {
 
 func newTable(env *env.Env, store env.RegisterStore) *table {
 	cache, _ := simplelru.NewLRU[string, []byte](cachedKeyCount, nil) // It fails only for a size below 1.
-	return &table{env: env, store: store, cache: cache}
+	boot := uint64(env.Boot)
+	return &table{env: env, store: store, cache: cache, version: storeVersion{Boot: boot, Latest: boot, Lineage: boot}}
 }
 
 func (t *table) recordError(err error) {
 	if err != nil && t.err == nil {
 		t.err = err
+		t.env.Witness.SetRegisterVersion(0) // The store may have a write but not an earlier one.
 		t.env.Metrics.Add(storeFailuresMetric, 1)
 		t.env.Logger.Error("register store failed; this node stops voting until it restarts", "error", err)
 	}
@@ -149,11 +152,17 @@ func (t *table) write(entries []env.KeyValue, onSynced func()) {
 	for _, entry := range entries {
 		t.cache.Add(entry.Key, entry.Value)
 	}
+	if len(entries) > 0 {
+		t.version.Latest++
+		entries = append(entries, t.version.encodeEntry())
+	}
+	version := t.version.Latest
 	t.pendingWriteCount++
 	t.store.Write(entries, func(err error) {
 		t.pendingWriteCount--
 		if t.recordError(err); t.err == nil {
-			onSynced() // L2: acceptors sync before they reply.
+			t.env.Witness.SetRegisterVersion(version) // W1: after the sync and before the reply.
+			onSynced()                                // L2: acceptors sync before they reply.
 		}
 	})
 }
@@ -161,7 +170,7 @@ func (t *table) write(entries []env.KeyValue, onSynced func()) {
 // writeRegisters is like write. The keys of changes are distinct and sorted. It writes nothing if it
 // cannot read a digest.
 func (t *table) writeRegisters(changes []registerChange, onSynced func()) error {
-	entries := make([]env.KeyValue, 0, len(changes)+levelRegister-levelShard)
+	entries := make([]env.KeyValue, 0, len(changes)+levelRegister-levelShard+1)
 	deltas := make([]uint64, 0, 1)
 	for _, change := range changes {
 		if stored, next := change.stored.encode(), change.next.encode(); !bytes.Equal(stored, next) {

@@ -18,7 +18,7 @@ func (r *Replica) handleFence(_ env.Sender, request *Fence, respond func(*FenceR
 	switch {
 	case r.isReleased(request.Key):
 		respond(&FenceReply{IsSuperseded: true})
-	case !r.knowsFence(request.Key, request.Boot): // S3: only the named boot is authoritative
+	case !r.knowsFence(request.Key, request.Boot): // S3: another boot is authoritative only under W2
 		r.reportStoredPrefix(request, respond)
 	case !found:
 		respond(&FenceReply{End: request.Start, IsAuthoritative: true})
@@ -69,13 +69,15 @@ func (r *Replica) reportStoredPrefix(request *Fence, respond func(*FenceReply)) 
 			r.env.Logger.Warn("replica cannot answer a fence", "segment", request.Key, "error", err)
 			return
 		}
-		r.countStoredFlags(request.Key, request.Start, &FenceReply{End: end}, respond)
+		r.countStoredFlags(request.Key, request.Start, &FenceReply{End: end, IsAuthoritative: r.matchesWitness(request.Key, request.Boot, end)}, respond)
 	})
 }
 
 func (r *Replica) countStoredFlags(key record.SegmentKey, from protocol.Offset, reply *FenceReply, respond func(*FenceReply)) {
 	if from >= reply.End {
-		r.env.Metrics.Add(&nonAuthoritativeReplies, 1)
+		if !reply.IsAuthoritative {
+			r.env.Metrics.Add(&nonAuthoritativeReplies, 1)
+		}
 		respond(reply)
 		return
 	}

@@ -18,6 +18,7 @@ import (
 	"github.com/covey-live/baton/internal/core/env"
 	"github.com/covey-live/baton/internal/core/flow"
 	"github.com/covey-live/baton/internal/core/lease/record"
+	"github.com/covey-live/baton/internal/core/witness"
 	"github.com/covey-live/baton/protocol"
 )
 
@@ -57,6 +58,9 @@ type replicaSegment struct {
 	isFailed  bool
 	isFenced  bool
 	renewedAt time.Duration
+
+	isReleased  bool
+	witnessSlot witness.Slot
 }
 
 // NewReplica registers the replica's message handlers.
@@ -103,7 +107,11 @@ func (r *Replica) ReleaseSegment(key record.SegmentKey) {
 		fence.releasedThrough = key.ID
 		r.fences.setFence(key.Stream, fence)
 	}
+	if segment, found := r.segments.Get(key); found {
+		segment.isReleased = true
+	}
 	r.segments.Delete(key)
+	r.env.Witness.ReleaseSegment(key)
 }
 
 func (r *Replica) handleRelease(_ env.Sender, message *Release) {
@@ -182,6 +190,7 @@ func (r *Replica) completeWrite(segment *replicaSegment, write pendingWrite, err
 			segment.syncedFlags.Include(chunk.Flags)
 		}
 		segment.limitRetainedChunks()
+		r.witnessSyncedEnd(segment)
 		ack.Status, ack.Synced, ack.HasReaders = AppendSynced, segment.synced, r.HasReaders(segment.key.Stream)
 		ack.Feedback = r.flow.CompleteAppend(segment.writer, write.started)
 	} else {

@@ -12,6 +12,7 @@ import (
 	"github.com/covey-live/baton/internal/core/env"
 	"github.com/covey-live/baton/internal/core/flow"
 	"github.com/covey-live/baton/internal/core/segment"
+	"github.com/covey-live/baton/internal/core/witness"
 	"github.com/covey-live/baton/protocol"
 )
 
@@ -33,7 +34,7 @@ func TestReplicaDoesNotAcknowledgePastARefusedAppend(t *testing.T) {
 		store, recorder := openConfiguredStore(t, newFaultFS(), Config{}, oneAppend), &ackRecorder{}
 		self := env.Sender{Node: "b/1", Boot: 1}
 		router := env.NewRouter(self, recorder, store.loop)
-		environment := &env.Env{Scheduler: store.loop, Self: self.Node, Boot: self.Boot, Router: router, Metrics: recorder, Logger: slog.New(slog.DiscardHandler)}
+		environment := &env.Env{Scheduler: store.loop, Self: self.Node, Boot: self.Boot, Router: router, Witness: witness.Open(nil, self.Boot), Metrics: recorder, Logger: slog.New(slog.DiscardHandler)}
 		segment.NewReplica(environment, store.Chunks(), flow.NewController(environment, store.Registers(), flow.Options{}))
 		key, chunks := newKey("s"), generateChunks(1, 0, 3, 100)
 		deliverAppends := func(chunks ...protocol.Chunk) {

@@ -12,6 +12,7 @@ import (
 
 	"github.com/covey-live/baton/internal/core/cluster/topology"
 	"github.com/covey-live/baton/internal/core/env"
+	"github.com/covey-live/baton/internal/core/witness"
 	"github.com/covey-live/baton/internal/node/metrics"
 	"github.com/covey-live/baton/internal/node/storage"
 	"github.com/covey-live/baton/internal/testkit/localcluster"
@@ -57,7 +58,7 @@ func writeDirectory(node *localcluster.Node, clusterMap *topology.Map, streams [
 		return err
 	}
 	stores := Stores{
-		Env:       &env.Env{Self: node.ID, Topology: topology.NewView(clusterMap), Metrics: metrics.NewExporter(prometheus.NewRegistry()), Logger: slog.Default()},
+		Env:       &env.Env{Self: node.ID, Topology: topology.NewView(clusterMap), Metrics: metrics.NewExporter(prometheus.NewRegistry()), Logger: slog.Default(), Witness: witness.Open(nil, 0)},
 		Chunks:    store.Chunks(),
 		Registers: store.Registers(),
 		RunWrites: func(writes []func(func(error))) (err error) {

@@ -26,7 +26,9 @@ type ClusterConfig struct {
 	EncodeMessages bool
 	// HasLinkEvents tells peers of each start and crash, as connection setup and resets do.
 	HasLinkEvents bool
-	Trace         io.Writer
+	// WitnessSurvivalProbability is the fraction of random crashes that end only the process.
+	WitnessSurvivalProbability float64
+	Trace                      io.Writer
 }
 
 // Cluster runs a production engine on each node of a world, under the checks of an oracle.
@@ -111,10 +113,12 @@ func (c *Cluster) destroyRemovedNodes(current *topology.Map) {
 	}
 }
 
-// crashNode ends the node's boot. Some of its unsynced writes may survive.
+// crashNode ends the node's boot. Some of its unsynced writes may survive, and so may its witness.
 func (c *Cluster) crashNode(node *world.Node) {
 	if node.IsRunning() {
-		node.CrashDuringSync()
+		if node.KillProcess(); !c.DrawBool(c.config.WitnessSurvivalProbability) {
+			node.Crash()
+		}
 		c.sendLinkEvent(node, func(peer *engine.Engine) { peer.Peers.HandleDisconnect(node.ID) })
 	}
 }

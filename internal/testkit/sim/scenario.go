@@ -133,6 +133,8 @@ func (s scenario) buildClusterConfig(seed uint64, random *rand.Rand) ClusterConf
 		Options:        options,
 		EncodeMessages: random.IntN(16) == 0 && !s.hasBacklog, // Encoding copies the payloads.
 		HasLinkEvents:  random.IntN(2) == 0,
+
+		WitnessSurvivalProbability: drawElement(random, 0, 0.7, 1),
 	}
 }
 

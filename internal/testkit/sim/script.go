@@ -62,6 +62,8 @@ var scriptCommands = map[string]func(*scriptStep) string{
 	"destroy":   forEachNode(func(s *scriptStep, node *world.Node) { s.loseNode(node) }),
 	"corrupt":   forEachNode((*scriptStep).corruptChunk),
 
+	"restart-process": forEachNode((*scriptStep).restartProcess),
+
 	"forget-loss": func(s *scriptStep) string { return strconv.FormatBool(s.oracle.ForgetDataLoss()) },
 
 	"isolate": forEachNode(func(s *scriptStep, node *world.Node) { s.Network.Isolate(node.ID) }),

@@ -65,8 +65,8 @@ var segmentMutants = []Mutant{
 	},
 	{
 		Name: "S3 only the named boot is authoritative", File: "core/segment/fence.go", Test: "testkit/sim.TestReplicaThatLostDataCannotTruncateTheLog",
-		Original:    "&FenceReply{End: end}",
-		Replacement: "&FenceReply{End: end, IsAuthoritative: true}",
+		Original:    "r.matchesWitness(request.Key, request.Boot, end)",
+		Replacement: "true",
 	},
 	{
 		Name: "S3 fence the record's segment, not the token's", File: "core/ingest/takeover.go", Test: "testkit/sim.TestTakeoverFencesTheSegmentThatTheRecordNames",

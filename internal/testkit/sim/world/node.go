@@ -7,7 +7,11 @@ import (
 
 	"github.com/covey-live/baton/internal/core/cluster/topology"
 	"github.com/covey-live/baton/internal/core/env"
+	"github.com/covey-live/baton/internal/core/witness"
 )
+
+// witnessedSegmentCount is the capacity of a new node's witness.
+const witnessedSegmentCount = 256
 
 // wallOrigin is the calendar time at which every world begins.
 var wallOrigin = time.Date(2030, time.January, 1, 0, 0, 0, 0, time.UTC)
@@ -20,6 +24,8 @@ type Node struct {
 	Disk       *Disk
 	// SendBandwidth and ReceiveBandwidth are shared by the node's links to all other nodes.
 	SendBandwidth, ReceiveBandwidth Bandwidth
+	// WitnessMemory survives KillProcess, but not Crash. A boot that starts while it is nil has no witness.
+	WitnessMemory witness.Memory
 
 	// Env, Chunks and Registers belong to the latest boot.
 	Env       *env.Env
@@ -51,7 +57,7 @@ type boot struct {
 // AddNode adds a stopped node with an empty disk.
 func (w *World) AddNode(description topology.Node, initialMap *topology.Map) *Node {
 	node := &Node{Node: description, InitialMap: initialMap, world: w, index: len(w.Nodes), metrics: newMetrics()}
-	node.Disk = newDisk(node)
+	node.Disk, node.WitnessMemory = newDisk(node), make(witness.Words, witness.CountWords(witnessedSegmentCount))
 	w.Nodes = append(w.Nodes, node)
 	w.nodesByID[node.ID] = node
 	return node
@@ -86,6 +92,7 @@ func (n *Node) Start() {
 		Random:    rand.New(rand.NewPCG(w.Random.Uint64(), w.Random.Uint64())),
 		Metrics:   &n.metrics,
 		Logger:    w.newLogger(n.ID),
+		Witness:   witness.Open(n.WitnessMemory, started.sender.Boot),
 	}
 	w.Tracef("%s starts, boot=%d", n.ID, n.Env.Boot)
 	if w.config.OnStart != nil {
@@ -93,8 +100,16 @@ func (n *Node) Start() {
 	}
 }
 
-// Crash ends the boot, if there is one, and loses every unsynced write.
+// Crash is a power loss. It ends the boot, if there is one, and loses every unsynced write and the witness.
 func (n *Node) Crash() {
+	n.endBoot()
+	if n.WitnessMemory != nil {
+		n.world.Tracef("%s loses its witness", n.ID)
+		n.WitnessMemory = make(witness.Words, n.WitnessMemory.Len())
+	}
+}
+
+func (n *Node) endBoot() {
 	if n.IsRunning() {
 		n.world.Tracef("%s crashes", n.ID)
 		n.boot.hasCrashed = true
@@ -103,16 +118,22 @@ func (n *Node) Crash() {
 	}
 }
 
-// CrashDuringSync is like Crash, but a random prefix of the unsynced register writes survives, and
-// a random subset of the unsynced chunks, which may leave gaps.
+// CrashDuringSync is like Crash, but keeps the unsynced writes that KillProcess does.
 func (n *Node) CrashDuringSync() {
+	n.KillProcess()
+	n.Crash()
+}
+
+// KillProcess ends the boot, if there is one. The witness survives, as do a random prefix of the
+// unsynced register writes, and a random subset of the unsynced chunks, which may leave gaps.
+func (n *Node) KillProcess() {
 	if n.IsRunning() && !n.Disk.hasFailed {
 		for _, write := range n.boot.chunks.pending {
 			write.persist(true)
 		}
 		n.boot.registers.persistRandomPrefix()
 	}
-	n.Crash()
+	n.endBoot()
 }
 
 // Restart crashes the node, if it is running, and starts it on the same disk.

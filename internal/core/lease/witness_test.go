@@ -1,0 +1,49 @@
+package lease
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/covey-live/baton/internal/core/witness"
+)
+
+func TestKillBetweenTheFirstSyncAndTheWitnessUpdateNeedsNoCatchUp(t *testing.T) {
+	c := newCluster(t, 3)
+	require.Equal(t, Granted, c.runPrepare(proposerP, 1).Outcome)
+	c.GetNode(nodeC).Crash()
+	node, incarnations := c.GetNode(nodeA), c.services[nodeA].shards[0].current.Incarnations
+	for range 2 {
+		node.KillProcess()
+		memory := slices.Clone(node.WitnessMemory.(witness.Words))
+		node.Start()
+		c.waitUntil(func() bool { return !node.HasUnsyncedRegisters() })
+		node.WitnessMemory = memory
+	}
+	node.KillProcess()
+	node.Start()
+	c.waitUntilCaughtUp(nodeA)
+	require.Equal(t, incarnations, c.services[nodeA].shards[0].current.Incarnations)
+	require.Equal(t, Preempted, c.runPrepare(proposerQ, 1).Outcome)
+}
+
+func TestWitnessThatMissedABootDoesNotReplaceCatchUp(t *testing.T) {
+	c := newCluster(t, 3)
+	c.RunFor(time.Second)
+	node := c.GetNode(nodeA)
+	node.KillProcess()
+	memory, snapshot := node.WitnessMemory, node.Disk.TakeSnapshot()
+	node.WitnessMemory = nil
+	node.Start()
+	c.waitUntilCaughtUp(nodeA)
+	require.Equal(t, Granted, c.runAccept(proposerP, newRecord(1, 1)))
+
+	node.KillProcess()
+	node.Disk.RestoreSnapshot(snapshot)
+	node.WitnessMemory = memory
+	node.Start()
+	c.waitUntilCaughtUp(nodeA)
+	require.Equal(t, newRecord(1, 1), c.services[nodeA].GetLocalRecord(testStream))
+}
