@@ -150,7 +150,7 @@ func (c *testCluster) startTakeovers(streamCount int, interval time.Duration) *t
 	startNext = func(count int) {
 		node, stream := c.Nodes[c.Random.IntN(len(c.Nodes))], load.streams[count%streamCount]
 		if node.IsRunning() && c.nodes[node.ID].lease.GetStatus().IsCaughtUp {
-			node.Run(func() { load.runTakeover(c.nodes[node.ID].lease, stream, stream.nextEpoch, c.Now()) })
+			node.Run(func() { load.runTakeover(node, stream, stream.nextEpoch, c.Now()) })
 		}
 		c.AfterFunc(interval, func() { startNext(count + 1) })
 	}
@@ -158,12 +158,14 @@ func (c *testCluster) startTakeovers(streamCount int, interval time.Duration) *t
 	return load
 }
 
-func (l *takeoverLoad) runTakeover(client lease.Client, stream *streamHistory, epoch protocol.Epoch, startedAt time.Duration) {
+func (l *takeoverLoad) runTakeover(node *world.Node, stream *streamHistory, epoch protocol.Epoch, startedAt time.Duration) {
+	client := l.nodes[node.ID].lease
 	isGranted := func(vote lease.Vote) bool {
 		elapsed := l.Now() - startedAt
 		l.maxDuration = max(l.maxDuration, elapsed)
 		if vote.Outcome != lease.Granted && elapsed < 3*time.Second {
-			l.runTakeover(client, stream, max(epoch, vote.Promised)+1, startedAt)
+			// Like a real takeover, it backs off. Immediate retries can preempt each other for good.
+			node.Env.AfterFunc(l.DrawDuration(min(elapsed, 500*time.Millisecond)), func() { l.runTakeover(node, stream, max(epoch, vote.Promised)+1, startedAt) })
 		}
 		return vote.Outcome == lease.Granted
 	}
