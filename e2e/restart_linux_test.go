@@ -88,7 +88,7 @@ func TestRestartOnAnotherDiskOrAfterARebootAwaitsTheDeadSite(t *testing.T) {
 			require.NoError(t, restarted.Kill())
 			injectFault(cluster, restarted, snapshotDirectory)
 			require.Zero(t, cluster.startUnreadyNode(restarted)["baton_lease_verified_restarts_total"])
-			cluster.startNode(behind)
+			cluster.startUnreadyNode(behind)
 			// With a vote of the restarted node, the answer would be that the stream does not exist.
 			statusCode, body := cluster.sendRequest(behind, http.MethodGet, "/v1/streams/news")
 			require.Equal(t, http.StatusServiceUnavailable, statusCode, "%s", body)
