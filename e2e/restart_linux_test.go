@@ -7,9 +7,11 @@ import (
 	"path/filepath"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/covey-live/baton/internal/config"
 	"github.com/covey-live/baton/internal/testkit/localcluster"
 )
 
@@ -20,7 +22,11 @@ func TestProcessRestartWithDeadSitesBlocksNoStream(t *testing.T) {
 		for _, test := range []struct{ siteCount, deadCount int }{{3, 1}, {5, 1}, {5, 2}} {
 			t.Run(fmt.Sprintf("%s,%d_of_%d_sites_dead", signalName, test.deadCount, test.siteCount), func(t *testing.T) {
 				t.Parallel()
-				cluster := startCluster(t, func(spec *localcluster.Spec) { spec.Sites = spec.Sites[:test.siteCount] })
+				cluster := startCluster(t, func(spec *localcluster.Spec) {
+					spec.Sites = spec.Sites[:test.siteCount]
+					// With two sites left, segments cannot leave a draining node.
+					spec.Configure = func(settings *config.Node) { settings.DrainTimeout = 2 * time.Second }
+				})
 				// One of two sites fails before any segment lists it, since a replica set survives only one loss.
 				for _, node := range cluster.Nodes[:test.deadCount-1] {
 					require.NoError(t, node.Kill())
