@@ -6,308 +6,246 @@ import (
 	"sync"
 	"time"
 
+	"github.com/covey-live/baton/internal/core/uplink"
 	"github.com/covey-live/baton/protocol"
 )
 
 const tokenPollInterval = time.Second
 
-var errSessionFinished = protocol.Errorf(protocol.CodeLeaseLost, "the spooled session had already ended; starting a new session")
-
-// attempt runs the ingest protocol with one node, from a Hello on. A Publisher runs one at a time.
+// attempt runs the ingest protocol with one node, from a Hello on, over the connections that its
+// scheduler asks for. A Publisher runs one attempt at a time.
 type attempt struct {
 	publisher *Publisher
-	link      *link
+	// link carries the Hello, as the member first.
+	link  *link
+	first *member
+	// onNotice gets the frames that concern the choice of a node, possibly repeated. It must not block.
+	onNotice  func(protocol.Frame)
+	startedAt time.Time
 
 	ctx     context.Context
 	fail    context.CancelCauseFunc
 	workers sync.WaitGroup
 	wakeups chan struct{}
-	// onNotice gets the frames that concern the choice of a node. It must not block.
-	onNotice func(protocol.Frame)
+	// numbered is closed once hello has the attempt number that joins need.
+	numbered chan struct{}
 
-	// The receiver writes these. Others read them after close.
+	// receiveMutex serializes the frames of all connections. It is taken before the publisher's mutex.
+	receiveMutex sync.Mutex
+	// hasProgressed may be read after close.
 	hasProgressed bool
 
 	// The publisher's mutex guards the rest.
-	hello        *sentHello // The last one sent, or nil if one is due.
-	isResumed    bool
-	isEndSent    bool
+	scheduler *uplink.Scheduler
+	members   map[*uplink.Connection]*member
+	hello     *sentHello // The last one sent, or nil if one is due.
+	isResumed bool
+	// sentPosition is the end of the chunks that the scheduler has.
 	sentPosition position
-	pendingToken string
+	token, node  string
 	lastHeardAt  time.Time
+	// joinEndpoint is that of link, until that leads to another node. ownEndpoint is from Resume.
+	joinEndpoint, ownEndpoint Endpoint
+	// pathErrors has the cause of each path's last failed dial.
+	pathErrors []error
 }
 
 // startAttempt takes over links, which are upgraded and lead to one node. The first carries Hello.
 func (p *Publisher) startAttempt(links []*link, onNotice func(protocol.Frame)) *attempt {
-	c := &attempt{publisher: p, link: links[0], hello: links[0].hello, wakeups: make(chan struct{}, 1), onNotice: onNotice, lastHeardAt: time.Now()}
-	c.ctx, c.fail = context.WithCancelCause(p.ctx)
-	for _, unused := range links[1:] {
-		unused.close()
-	}
 	p.mutex.Lock()
-	p.current = c
-	p.mutex.Unlock()
-	if p.options.OnConnect != nil {
-		p.options.OnConnect(c.link.endpoint)
+	defer p.mutex.Unlock()
+	pathCount := max(1, len(p.config.Interfaces))
+	a := &attempt{
+		publisher: p, link: links[0], onNotice: onNotice, startedAt: time.Now(), wakeups: make(chan struct{}, 1), numbered: make(chan struct{}),
+		scheduler: uplink.NewScheduler(pathCount, links[0].socket.isV2), members: map[*uplink.Connection]*member{},
+		token: links[0].token, lastHeardAt: time.Now(), joinEndpoint: links[0].endpoint, pathErrors: make([]error, pathCount),
 	}
-	c.workers.Go(c.sendFrames)
-	c.workers.Go(func() { c.fail(c.link.explainError(c.receiveFrames())) })
+	a.ctx, a.fail = context.WithCancelCause(p.ctx)
+	p.current, a.first = a, a.adoptLink(a.link)
+	a.first.isAccepted = true
+	if a.link.hello != nil {
+		a.setHello(a.link.hello)
+	} else if err := a.enqueueHello(); err != nil {
+		p.stop(err)
+	}
+	for _, link := range links[1:] {
+		if a.hello == nil || a.hello.Attempt == 0 || !a.link.socket.isV2 {
+			link.close()
+			continue
+		}
+		m := a.adoptLink(link)
+		m.enqueueFrame(a.createJoin(m))
+	}
+	a.workers.Go(a.runScheduler)
 	if p.config.GetToken != nil {
-		c.workers.Go(c.pollToken)
+		a.workers.Go(a.pollToken)
 	}
-	return c
+	return a
+}
+
+func (a *attempt) close(cause error) {
+	a.fail(cause)
+	a.workers.Wait()
 }
 
 // getLastHeardAt returns the time of the node's last frame, or that of the start.
-func (c *attempt) getLastHeardAt() time.Time {
-	c.publisher.mutex.Lock()
-	defer c.publisher.mutex.Unlock()
-	return c.lastHeardAt
+func (a *attempt) getLastHeardAt() time.Time {
+	a.publisher.mutex.Lock()
+	defer a.publisher.mutex.Unlock()
+	return a.lastHeardAt
 }
 
-func (c *attempt) close(cause error) {
-	c.fail(cause)
-	c.link.close()
-	c.workers.Wait()
-}
+func (a *attempt) getElapsed() time.Duration { return time.Since(a.startedAt) }
 
-func (c *attempt) wakeSender() {
-	select {
-	case c.wakeups <- struct{}{}:
-	default:
-	}
-}
+func (a *attempt) wakeSender() { sendWakeup(a.wakeups) }
 
-func (c *attempt) pollToken() {
-	p := c.publisher
-	for current := c.link.token; ; {
-		select {
-		case <-time.After(tokenPollInterval):
-		case <-c.ctx.Done():
-			return
-		}
+func (a *attempt) pollToken() {
+	p := a.publisher
+	for sleepFor(a.ctx, tokenPollInterval) == nil {
 		// After an error the current token stays in use, and the node reports its expiry.
-		if token, err := p.config.GetToken(c.ctx); err == nil && token != current {
-			current = token
+		if token, err := p.config.GetToken(a.ctx); err == nil {
 			p.mutex.Lock()
-			c.pendingToken = token
+			a.token = token
 			p.mutex.Unlock()
-			c.wakeSender()
+			a.wakeSender()
 		}
 	}
 }
 
-// sendFrames does not report a failed write. The receiver fails too, after it has read the node's
-// Refuse if there is one.
-func (c *attempt) sendFrames() {
-	ticker := time.NewTicker(protocol.EncoderHeartbeatInterval / 2)
-	defer ticker.Stop()
-	for hasSent := false; c.ctx.Err() == nil; {
-		frame, err := c.takeNextFrame()
+func (a *attempt) runScheduler() {
+	p := a.publisher
+	timer := time.NewTimer(0)
+	defer timer.Stop()
+	for {
+		select {
+		case <-a.ctx.Done():
+			return
+		case <-a.wakeups:
+		case <-timer.C:
+		}
+		err := a.loadChunks()
+		p.mutex.Lock()
+		if err == nil && a.hello == nil {
+			err = a.enqueueHello()
+		}
 		if err != nil {
-			c.publisher.stop(err)
-			return
+			p.stop(err)
+		} else {
+			a.updateMembers()
+			a.enqueueFrames()
 		}
-		if frame == nil {
-			select {
-			case <-c.ctx.Done():
-				return
-			case <-c.wakeups:
-				continue
-			case <-ticker.C:
-			}
-			if hasSent {
-				hasSent = false
-				continue
-			}
-			frame = &protocol.Heartbeat{}
-		}
-		if chunk, isChunk := frame.(*protocol.Chunk); isChunk && c.publisher.options.OnSend != nil {
-			c.publisher.options.OnSend(chunk.ChunkHeader)
-		}
-		if c.link.socket.sendFrame(frame) != nil {
-			return
-		}
-		hasSent = true
+		timer.Reset(a.scheduler.GetPollInterval())
+		p.mutex.Unlock()
 	}
 }
 
-// takeNextFrame returns nil if nothing may be sent now.
-func (c *attempt) takeNextFrame() (frame protocol.Frame, err error) {
-	p := c.publisher
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	c.sentPosition = max(c.sentPosition, p.session.AckedPosition)
-	switch {
-	case p.Err() != nil: // The session state may not be durable.
-		return nil, p.Err()
-	case c.hello == nil:
-		c.hello, err = p.createHelloLocked()
-		return &c.hello.Hello, err
-	case c.pendingToken != "":
-		frame, c.pendingToken = &protocol.Authorize{Token: c.pendingToken}, ""
-		return frame, nil
-	case !c.isResumed && !c.hello.allowsEarlyData:
-		return nil, nil
-	case c.sentPosition < p.sendablePosition:
-		return c.takeNextChunk()
-	case p.isEnding && !c.isEndSent && c.sentPosition == p.writtenPosition:
-		c.isEndSent = true
-		return &protocol.End{}, nil
-	default:
-		return nil, nil
+// loadChunks gives the scheduler every chunk that may be sent now.
+func (a *attempt) loadChunks() error {
+	p := a.publisher
+	for {
+		p.mutex.Lock()
+		header, err := a.loadNextChunk()
+		p.mutex.Unlock()
+		if header == nil {
+			return err
+		}
+		if p.options.hooks.OnSend != nil {
+			p.options.hooks.OnSend(*header)
+		}
 	}
 }
 
-func (c *attempt) takeNextChunk() (protocol.Frame, error) {
-	session := &c.publisher.session
-	chunk, err := c.publisher.store.readChunk(c.sentPosition)
-	if errors.Is(err, ErrSpoolDamaged) && (!c.isResumed || c.sentPosition > session.AckedPosition) {
+// The remaining methods require the publisher's mutex.
+
+// loadNextChunk returns nil if no chunk may be sent now.
+func (a *attempt) loadNextChunk() (*protocol.ChunkHeader, error) {
+	p := a.publisher
+	a.sentPosition = max(a.sentPosition, p.session.AckedPosition)
+	offset := a.getSentOffset()
+	if !a.canSend() || a.sentPosition >= p.sendablePosition || !a.scheduler.HasRoom(offset) {
+		return nil, nil
+	}
+	chunk, err := p.store.readChunk(a.sentPosition)
+	if errors.Is(err, ErrSpoolDamaged) && (!a.isResumed || a.sentPosition > p.session.AckedPosition) {
 		return nil, nil // The node may have this chunk, and the earlier ones are still to be acked.
 	}
 	if err != nil {
 		return nil, err
 	}
-	c.sentPosition = chunk.End()
-	chunk.Offset = session.AckedOffset + (chunk.Offset - session.AckedPosition)
-	chunk.Attempt = c.hello.Attempt
-	return &chunk, nil
+	a.sentPosition = chunk.End()
+	chunk.Offset, chunk.Attempt = offset, a.hello.Attempt
+	a.scheduler.AddChunk(a.getElapsed(), chunk)
+	return &chunk.ChunkHeader, nil
 }
 
-func (c *attempt) receiveFrames() error {
-	for {
-		frame, err := c.link.socket.receiveFrame()
-		if err == nil {
-			err = c.handleFrame(frame)
-		}
-		if err != nil {
-			return err
-		}
-		c.recordFrame()
-	}
+// canSend is false once the Publisher has stopped, because the session state may not be durable.
+func (a *attempt) canSend() bool {
+	return a.ctx.Err() == nil && a.hello != nil && (a.isResumed || a.hello.allowsEarlyData)
 }
 
-func (c *attempt) recordFrame() {
-	c.publisher.mutex.Lock()
-	defer c.publisher.mutex.Unlock()
-	c.lastHeardAt = time.Now()
+func (a *attempt) getSentOffset() protocol.Offset {
+	session := &a.publisher.session
+	return session.AckedOffset + (max(a.sentPosition, session.AckedPosition) - session.AckedPosition)
 }
 
-func (c *attempt) handleFrame(frame protocol.Frame) error {
-	switch frame := frame.(type) {
-	case *protocol.Heartbeat:
-		return nil
-	case *protocol.Session:
-		c.handleSession(frame)
-		c.onNotice(frame)
-		return nil
-	case *protocol.Resume:
-		defer c.onNotice(frame)
-		return c.handleResume(frame)
-	case *protocol.Ack:
-		return c.handleAck(frame.CommittedOffset)
-	case *protocol.Ended:
-		return c.handleEnded(frame)
-	case *protocol.Refuse:
-		c.onNotice(frame)
-		return &frame.Error
-	case *protocol.Hello, *protocol.Chunk, *protocol.End, *protocol.Authorize:
-		return protocol.Errorf(protocol.CodeMalformedFrame, "a node must not send a frame of type %T", frame)
-	default:
-		c.onNotice(frame)
-		return nil
-	}
+func (a *attempt) adoptLink(link *link) *member {
+	m := a.addMember(a.scheduler.AddConnection(a.getElapsed(), link.pathIndex, link.roundTrip%time.Second)) // TCP repeats a lost SYN after whole seconds.
+	a.openMember(m, link)
+	return m
 }
 
-func (c *attempt) handleSession(session *protocol.Session) {
-	p := c.publisher
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	p.session.ResumeToken = session.ResumeToken
-	if c.hello != nil && c.hello.ResumeToken == "" {
-		c.hello = nil
-		c.wakeSender()
-	}
-}
-
-func (c *attempt) handleResume(resume *protocol.Resume) error {
-	event, err := c.applyResume(resume)
-	if err != nil {
+func (a *attempt) enqueueHello() error {
+	if err := a.publisher.Err(); err != nil {
 		return err
 	}
-	if onResume := c.publisher.options.OnResume; onResume != nil {
-		onResume(event)
+	hello, err := a.publisher.createHelloLocked()
+	if err == nil {
+		a.setHello(hello)
+		a.first.enqueueFrame(&hello.Hello)
 	}
-	if err := c.handleAck(resume.CommittedOffset); err != nil {
-		return err
-	}
-	c.publisher.mutex.Lock()
-	defer c.publisher.mutex.Unlock()
-	c.isResumed = true
-	c.wakeSender()
-	return nil
+	return err
 }
 
-func (c *attempt) applyResume(resume *protocol.Resume) (ResumeEvent, error) {
-	p := c.publisher
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	if c.hello == nil {
-		return ResumeEvent{}, protocol.Errorf(protocol.CodeMalformedFrame, "the node sent Resume before Hello")
+func (a *attempt) setHello(hello *sentHello) {
+	if a.hello = hello; hello.Attempt != 0 {
+		a.scheduler.SkipTo(hello.AckedOffset)
+		close(a.numbered)
 	}
-	if err := p.checkRecoveredEnd(resume.CommittedOffset); err != nil {
-		return ResumeEvent{}, err
+}
+
+func (a *attempt) updateMembers() {
+	p, now := a.publisher, a.getElapsed()
+	if !a.canSend() { // The handshakes overlap the wait for Resume.
+		a.scheduler.ExpectBurst(now, p.countUnackedBytes())
 	}
-	p.session.ResumeToken, p.isSpooledSessionIdle = resume.ResumeToken, false
-	if !p.session.HasResumed {
-		p.session.HasResumed, p.session.AckedOffset = true, resume.CommittedOffset
-		if err := p.saveSession(); err != nil {
-			return ResumeEvent{}, err
+	dials, closes := a.scheduler.Update(now)
+	for _, connection := range closes {
+		a.removeMember(a.members[connection], a.link.describeError(silenceError{time.Since(a.lastHeardAt)}))
+	}
+	for _, connection := range dials {
+		a.startDial(a.addMember(connection))
+	}
+}
+
+func (a *attempt) enqueueFrames() {
+	p, now := a.publisher, a.getElapsed()
+	for connection, frame := a.scheduler.TakeFrame(now); connection != nil; connection, frame = a.scheduler.TakeFrame(now) {
+		a.members[connection].enqueueFrame(frame)
+	}
+	isEndDue := p.isEnding && a.canSend() && a.sentPosition == p.writtenPosition
+	for _, m := range a.members {
+		if m.isOpen && m.token != a.token {
+			m.token = a.token
+			m.enqueueFrame(&protocol.Authorize{Token: a.token})
+		}
+		switch {
+		case !isEndDue || !m.isOpen || m.isEndSent:
+		case a.link.socket.isV2:
+			m.isEndSent = true
+			m.enqueueFrame(&protocol.EndAt{EndOffset: a.getSentOffset()})
+		case !a.scheduler.HasUnsentBytes():
+			m.isEndSent = true
+			m.enqueueFrame(&protocol.End{})
 		}
 	}
-	c.hasProgressed = p.countUnackedBytes() == 0
-	p.status.IsConnected = true
-	p.status.LastResume = ResumeEvent{Node: resume.Node, Endpoint: c.link.endpoint, Epoch: resume.Epoch, Offset: resume.CommittedOffset, Attempt: c.hello.Attempt}
-	p.updateStall()
-	return p.status.LastResume, nil
-}
-
-// handleAck calls OnAck before it releases Flush and End, so their callers have seen every ack.
-func (c *attempt) handleAck(committed protocol.Offset) error {
-	p := c.publisher
-	p.mutex.Lock()
-	isConnected, isDuplicate, err := p.status.IsConnected, committed == p.session.AckedOffset, p.checkAck(committed)
-	p.mutex.Unlock()
-	if !isConnected {
-		return protocol.Errorf(protocol.CodeMalformedFrame, "the node acked offset %d before Resume", committed)
-	}
-	if err != nil || isDuplicate {
-		return err
-	}
-	if p.options.OnAck != nil {
-		p.options.OnAck(committed)
-	}
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	p.applyAck(committed)
-	c.hasProgressed = true
-	return nil
-}
-
-func (c *attempt) handleEnded(ended *protocol.Ended) error {
-	if err := c.handleAck(ended.EndOffset); err != nil {
-		return err
-	}
-	p := c.publisher
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	if p.isEnding && p.countUnackedBytes() == 0 {
-		p.stop(errEnded)
-		return errEnded
-	}
-	// An earlier process ended this session, and stopped before it cleared the spool directory.
-	// Nothing was committed after that End, so the unacked chunks belong to a new session.
-	p.session.reset()
-	c.isResumed = false
-	return errSessionFinished
 }

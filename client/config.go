@@ -37,6 +37,9 @@ type Config struct {
 	Resolve func(ctx context.Context) ([]Endpoint, error)
 	// Dial, if set, opens every TCP connection.
 	Dial func(ctx context.Context, network, address string) (net.Conn, error)
+	// Interfaces, if set, replace Dial and the system's route. A Publisher sends on all of them at
+	// once. Other requests use the one that connects first.
+	Interfaces []Interface
 }
 
 // Endpoint is one address of a server.
@@ -56,7 +59,7 @@ func (c Config) validate() error {
 			return fmt.Errorf("server %d of %d: %w", index+1, len(c.Servers), err)
 		}
 	}
-	return nil
+	return validateInterfaces(c.Interfaces)
 }
 
 // parseServerURL does not quote server in its error, because it may contain a token or a password.

@@ -75,13 +75,8 @@ func (c *connector) openLink(ctx context.Context, handshake handshakeFunc) (*lin
 
 // openLinkTo is like openLink, but dials only endpoints, unless that is nil.
 func (c *connector) openLinkTo(ctx context.Context, endpoints []Endpoint, handshake handshakeFunc) (_ *link, err error) {
-	if c.config.GetToken != nil {
-		token, err := c.config.GetToken(ctx)
-		if err == nil {
-			c.token = token
-		} else if c.token == "" { // Otherwise the previous token may still be valid.
-			return nil, fmt.Errorf("get the access token: %w", err)
-		}
+	if err := c.refreshToken(ctx); err != nil {
+		return nil, err
 	}
 	if endpoints == nil {
 		if endpoints, err = c.listEndpoints(ctx); err != nil {
@@ -99,6 +94,19 @@ func (c *connector) openLinkTo(ctx context.Context, endpoints []Endpoint, handsh
 	}
 	c.roundTrip = link.roundTrip % time.Second // TCP repeats a lost SYN after whole seconds.
 	return link, nil
+}
+
+func (c *connector) refreshToken(ctx context.Context) error {
+	if c.config.GetToken == nil {
+		return nil
+	}
+	token, err := c.config.GetToken(ctx)
+	if err == nil {
+		c.token = token
+	} else if c.token == "" { // Otherwise the previous token may still be valid.
+		return fmt.Errorf("get the access token: %w", err)
+	}
+	return nil
 }
 
 // listEndpoints returns the resolver's answer and then the nodes that other nodes named, except that

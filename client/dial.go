@@ -4,6 +4,8 @@ import (
 	"bufio"
 	"cmp"
 	"context"
+	"errors"
+	"net"
 	"time"
 
 	"github.com/covey-live/baton/protocol"
@@ -19,7 +21,15 @@ func dialLink(ctx context.Context, config Config, endpoint Endpoint, token strin
 		return nil, err
 	}
 	startedAt := time.Now()
-	conn, err := config.Dial(ctx, "tcp", cmp.Or(endpoint.Address, getAddress(server)))
+	var conn net.Conn
+	switch address := cmp.Or(endpoint.Address, getAddress(server)); {
+	case len(config.Interfaces) == 0:
+		conn, err = config.Dial(ctx, "tcp", address)
+	case pathIndex == anyPath:
+		conn, pathIndex, err = dialAnyInterface(ctx, config.Interfaces, address)
+	default:
+		conn, err = config.Interfaces[pathIndex].dialTCP(ctx, address)
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -48,4 +58,37 @@ func dialSocket(ctx context.Context, config Config, endpoint Endpoint, token str
 		return nil, link.explainError(err)
 	}
 	return link, nil
+}
+
+// dialAnyInterface returns the first connection that any interface opens.
+func dialAnyInterface(ctx context.Context, interfaces []Interface, address string) (conn net.Conn, pathIndex int, err error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	type result struct {
+		conn  net.Conn
+		index int
+		err   error
+	}
+	results := make(chan result)
+	for index, candidate := range interfaces {
+		go func() {
+			conn, err := candidate.dialTCP(ctx, address)
+			results <- result{conn, index, err}
+		}()
+	}
+	for range interfaces {
+		switch dialed := <-results; {
+		case dialed.err != nil:
+			err = errors.Join(err, dialed.err)
+		case conn != nil:
+			_ = dialed.conn.Close()
+		default:
+			conn, pathIndex = dialed.conn, dialed.index
+			cancel()
+		}
+	}
+	if conn == nil {
+		return nil, 0, err
+	}
+	return conn, pathIndex, nil
 }

@@ -39,9 +39,9 @@ func addErrorCode(err error) error {
 	case findNodeError(err) != nil:
 		return err
 	case isError[silenceError](err):
-		return protocol.Errorf(protocol.CodeTimeout, "%v", err)
+		return protocol.Errorf(protocol.CodeTimeout, "%w", err)
 	default:
-		return protocol.Errorf(protocol.CodeUnavailable, "%v", err)
+		return protocol.Errorf(protocol.CodeUnavailable, "%w", err)
 	}
 }
 

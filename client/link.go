@@ -82,7 +82,8 @@ func (l *link) sendRequest(method, path string, body io.Reader) (*http.Response,
 
 func (l *link) decodeErrorResponse(response *http.Response) error {
 	var reported protocol.Refuse
-	if json.NewDecoder(io.LimitReader(response.Body, protocol.MaxControlBytes)).Decode(&reported) == nil && reported.Code != "" {
+	body, _ := io.ReadAll(io.LimitReader(response.Body, protocol.MaxControlBytes)) // A truncated body is invalid JSON.
+	if json.Unmarshal(body, &reported) == nil && reported.Code != "" {
 		l.alternatives = reported.Alternatives
 		return &reported.Error
 	}
@@ -94,6 +95,10 @@ func (l *link) explainError(err error) error {
 	if findNodeError(err) == nil {
 		err = cmp.Or(l.transport.getCloseCause(), err)
 	}
+	return l.describeError(err)
+}
+
+func (l *link) describeError(err error) error {
 	return fmt.Errorf("server %s: %w", l.endpoint.URL, err)
 }
 

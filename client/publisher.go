@@ -10,6 +10,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/covey-live/baton/internal/clienthooks"
 	"github.com/covey-live/baton/protocol"
 )
 
@@ -42,23 +43,9 @@ type PublisherOptions struct {
 	// has the code of the last failure.
 	Timeout time.Duration
 
-	// DisableHelloPipelining sends Hello after the upgrade. That keeps resume tokens out of URLs,
-	// for a proxy that rejects long ones, but each reconnect takes a round trip longer.
-	// See journal/reconnect-path.md.
-	DisableHelloPipelining bool
-	// DisableEarlyData sends no chunk before Resume. That never resends a committed byte, for a
-	// metered link, but each reconnect takes a round trip longer. See journal/reconnect-path.md.
-	DisableEarlyData bool
-
 	// The callbacks are optional. They run on several goroutines, and must neither block nor
 	// call a method other than GetStatus.
 
-	// OnAttempt reports the start of a round of connection attempts.
-	OnAttempt func()
-	// OnConnect reports the node that gets the chunks from now on.
-	OnConnect func(Endpoint)
-	// OnSend reports a chunk just before it is sent or resent.
-	OnSend func(protocol.ChunkHeader)
 	// OnResume reports that a node has taken over the stream.
 	OnResume func(ResumeEvent)
 	// OnAck reports each increase of the acked offset.
@@ -67,6 +54,12 @@ type PublisherOptions struct {
 	OnDisconnect func(error)
 	// OnBufferFull reports a write that blocks at MaxBufferBytes.
 	OnBufferFull func()
+
+	hooks clienthooks.Hooks
+}
+
+func init() {
+	clienthooks.AttachHooks = func(options any, hooks clienthooks.Hooks) { options.(*PublisherOptions).hooks = hooks }
 }
 
 // ResumeEvent describes a completed takeover.
@@ -92,6 +85,11 @@ type PublisherStatus struct {
 	// UnackedDuration is the time since the oldest unacked byte was written.
 	UnackedDuration time.Duration
 	IsBufferFull    bool
+	// UplinkBitsPerSecond is the sum over Paths. While UnackedDuration grows it is all that the uplink
+	// and the node accept, and an encoder catches up only at a bitrate below it.
+	UplinkBitsPerSecond int64
+	// Paths has an entry for each of Config.Interfaces, or one for the system's route.
+	Paths []PathStatus
 	// LastError is the latest failure since the last progress, or nil.
 	LastError error
 }
@@ -274,6 +272,10 @@ func (p *Publisher) GetStatus() PublisherStatus {
 	status.AckedOffset, status.UnackedBytes, status.IsBufferFull = p.session.AckedOffset, p.countUnackedBytes(), p.isBufferFull()
 	if len(p.writeMarks) > 0 {
 		status.UnackedDuration = time.Since(p.writeMarks[0].writtenAt)
+	}
+	status.Paths = p.listPaths()
+	for _, path := range status.Paths {
+		status.UplinkBitsPerSecond += path.BitsPerSecond
 	}
 	return status
 }

@@ -9,6 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/covey-live/baton/internal/core/uplink"
 	"github.com/covey-live/baton/protocol"
 )
 
@@ -18,7 +19,7 @@ func (c *fakeCluster) setWithholdingAcks(isWithholding bool) {
 
 func TestResumeSkipsCommittedButUnackedChunks(t *testing.T) {
 	for name, options := range map[string]PublisherOptions{
-		"default": {}, "no pipelining": {DisableHelloPipelining: true}, "no early data": {DisableEarlyData: true}, "spool": {SpoolDirectory: t.TempDir()},
+		"default": {}, "spool": {SpoolDirectory: t.TempDir()},
 	} {
 		t.Run(name, func(t *testing.T) {
 			runWithFakeCluster(t, 2, func(t *testing.T, cluster *fakeCluster) {
@@ -200,13 +201,13 @@ func TestLateFirstResumeDoesNotAffectTheNextHello(t *testing.T) {
 	openConnection := func() *attempt {
 		hello, err := publisher.createHello()
 		require.NoError(t, err)
-		return &attempt{publisher: publisher, link: &link{}, hello: hello}
+		return &attempt{ctx: t.Context(), scheduler: uplink.NewScheduler(1, true), publisher: publisher, link: &link{}, hello: hello}
 	}
 	draining, next := openConnection(), openConnection()
 	event, err := draining.applyResume(&protocol.Resume{ResumeToken: "resumed"})
 	require.NoError(t, err)
 	require.EqualValues(t, 1, event.Attempt)
-	frame, err := next.takeNextFrame()
+	frame, err := next.loadNextChunk()
 	require.NoError(t, err)
 	require.Nil(t, frame, "a node refuses early data behind the token of a new session")
 }

@@ -9,8 +9,8 @@ import (
 // maintainConnection returns the error that stops the Publisher.
 func (p *Publisher) maintainConnection() error {
 	for next := []*link(nil); ; {
-		if p.options.OnAttempt != nil {
-			p.options.OnAttempt()
+		if p.options.hooks.OnAttempt != nil {
+			p.options.hooks.OnAttempt()
 		}
 		var failed *link
 		var err error
@@ -33,7 +33,7 @@ func (p *Publisher) maintainConnection() error {
 
 func (p *Publisher) openConnection() ([]*link, error) {
 	opened, err := p.connector.openLink(p.ctx, func(ctx context.Context, link *link, isExclusive bool) (err error) {
-		if !isExclusive || p.options.DisableHelloPipelining {
+		if !isExclusive {
 			return upgradeLink(ctx, link, p.stream, nil)
 		}
 		if link.hello, err = p.createHello(); err != nil {
@@ -67,7 +67,7 @@ func (p *Publisher) createHelloLocked() (*sentHello, error) {
 	}
 	p.session.Attempt++
 	hello := protocol.Hello{ResumeToken: p.session.ResumeToken, Attempt: p.session.Attempt, AckedOffset: p.session.AckedOffset}
-	return &sentHello{hello, p.hasConnected() && !p.isSessionUnused() && !p.options.DisableEarlyData}, p.saveSession()
+	return &sentHello{hello, p.hasConnected() && !p.isSessionUnused()}, p.saveSession()
 }
 
 // serveLinks runs one attempt. It returns why that ended, and the links of the next if they are open.

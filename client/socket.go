@@ -4,7 +4,9 @@ import (
 	"bufio"
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
+	"io"
 	"net/http"
 	"net/url"
 	"sync"
@@ -16,6 +18,8 @@ import (
 
 // writeBufferBytes holds 100 ms of a 6 Mbps stream, so a typical chunk takes one system call.
 const writeBufferBytes = 128 << 10
+
+var errNodeDisconnected = errors.New("the node closed the connection")
 
 // Buffers belong to a connection only while it sends a frame.
 var (
@@ -39,15 +43,19 @@ type peekedFrame struct {
 	err   error
 }
 
-// upgradeLink sets link.socket. The request carries hello unless it is nil.
-func upgradeLink(ctx context.Context, link *link, stream string, hello protocol.Frame) error {
+// upgradeLink sets link.socket. The request carries first, a Hello or a Join, unless it is nil.
+func upgradeLink(ctx context.Context, link *link, stream string, first protocol.Frame) error {
 	path := "/v1/streams/" + stream + "/publish"
-	if hello != nil {
-		body, err := json.Marshal(hello)
+	if first != nil {
+		body, err := json.Marshal(first)
 		if err != nil {
 			return err
 		}
-		path += "?" + url.Values{protocol.HelloParameter: {string(body)}}.Encode()
+		parameter := protocol.HelloParameter
+		if _, isJoin := first.(*protocol.Join); isJoin {
+			parameter = protocol.JoinParameter
+		}
+		path += "?" + url.Values{parameter: {string(body)}}.Encode()
 	}
 	upgraded := &upgradedStream{link: link}
 	conn, _, err := websocket.Dial(ctx, link.formatURL(path), &websocket.DialOptions{ //nolint:bodyclose // The body is the link.
@@ -67,11 +75,19 @@ func upgradeLink(ctx context.Context, link *link, stream string, hello protocol.
 	return nil
 }
 
-func (s *socket) sendFrame(frame protocol.Frame) error {
+// sendFrame passes small frames to the socket in one write.
+func (s *socket) sendFrame(frames ...protocol.Frame) error {
 	message := messagePool.Get().(*[]byte)
 	defer messagePool.Put(message)
-	*message = protocol.AppendFrame((*message)[:0], frame)
-	return s.stream.coalesceWrites(func() error { return s.conn.Write(context.Background(), websocket.MessageBinary, *message) })
+	return s.stream.coalesceWrites(func() error {
+		for _, frame := range frames {
+			*message = protocol.AppendFrame((*message)[:0], frame)
+			if err := s.conn.Write(context.Background(), websocket.MessageBinary, *message); err != nil {
+				return err
+			}
+		}
+		return nil
+	})
 }
 
 // peekFrame returns a channel that is closed once receiveFrame would not block. A caller that stops
@@ -154,6 +170,12 @@ func (s *upgradedStream) Write(data []byte) (int, error) {
 	return s.link.conn.Write(data)
 }
 
-func (s *upgradedStream) Read(buffer []byte) (int, error) { return s.link.reader.Read(buffer) }
+func (s *upgradedStream) Read(buffer []byte) (int, error) {
+	byteCount, err := s.link.reader.Read(buffer)
+	if err == io.EOF { // The library would report the end of the message, and thus a malformed frame.
+		err = errNodeDisconnected
+	}
+	return byteCount, err
+}
 
 func (s *upgradedStream) Close() error { return s.link.transport.Close() }

@@ -75,7 +75,7 @@ func TestAckedSpoolOfAReplacedSessionStartsANewOne(t *testing.T) {
 		commitText(t, cluster.startPublisher(PublisherOptions{}), "b")
 
 		var sentOffsets []protocol.Offset
-		options.OnSend = func(header protocol.ChunkHeader) { sentOffsets = append(sentOffsets, header.Offset) }
+		options.hooks.OnSend = func(header protocol.ChunkHeader) { sentOffsets = append(sentOffsets, header.Offset) }
 		second := cluster.startPublisher(options)
 		commitText(t, second, "c")
 		require.NoError(t, second.Close())

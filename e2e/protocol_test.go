@@ -24,10 +24,15 @@ type rawEncoder struct {
 
 func dialRawEncoder(t *testing.T, cluster testCluster, stream, token string) rawEncoder {
 	t.Helper()
+	return dialWithSubprotocol(t, cluster, stream, token, protocol.Subprotocol)
+}
+
+func dialWithSubprotocol(t *testing.T, cluster testCluster, stream, token, subprotocol string) rawEncoder {
+	t.Helper()
 	ctx, cancel := context.WithTimeout(t.Context(), waitTimeout)
 	t.Cleanup(cancel)
 	target := cluster.Nodes[0].URL + "/v1/streams/" + url.PathEscape(stream) + "/publish?token=" + token
-	socket, _, err := websocket.Dial(ctx, target, &websocket.DialOptions{Subprotocols: []string{protocol.Subprotocol}}) //nolint:bodyclose // The socket owns it.
+	socket, _, err := websocket.Dial(ctx, target, &websocket.DialOptions{Subprotocols: []string{subprotocol}}) //nolint:bodyclose // The socket owns it.
 	require.NoError(t, err)
 	t.Cleanup(func() { _ = socket.CloseNow() })
 	return rawEncoder{t, ctx, socket}

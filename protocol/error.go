@@ -63,7 +63,8 @@ func MarkOutcomeUnknown(cause error) error {
 	if !code.IsRetryable() {
 		code = CodeOutcomeUnknown
 	}
-	return Errorf(code, "%s%s", outcomeUnknownPrefix, strings.TrimPrefix(reported.Message, outcomeUnknownPrefix))
+	message := outcomeUnknownPrefix + strings.TrimPrefix(reported.Message, outcomeUnknownPrefix)
+	return &Error{Code: code, Message: message, Retryable: code.IsRetryable(), cause: reported.cause}
 }
 
 // IsRetryable reports whether a request that failed with this code can succeed unchanged.
@@ -81,12 +82,18 @@ type Error struct {
 	Code      Code   `json:"code"`
 	Message   string `json:"message"`
 	Retryable bool   `json:"retryable"`
+	// cause is not sent over the network.
+	cause error
 }
 
-// Errorf returns an *Error with the given code and a formatted message.
+// Errorf returns an *Error with the given code and a formatted message. The verb %w wraps a cause.
 func Errorf(code Code, format string, arguments ...any) error {
-	return &Error{Code: code, Message: fmt.Sprintf(format, arguments...), Retryable: code.IsRetryable()}
+	formatted := fmt.Errorf(format, arguments...)
+	return &Error{Code: code, Message: formatted.Error(), Retryable: code.IsRetryable(), cause: errors.Unwrap(formatted)}
 }
+
+// Unwrap returns the local cause, such as a *net.OpError, or nil.
+func (e *Error) Unwrap() error { return e.cause }
 
 func (e *Error) Error() string { return string(e.Code) + ": " + e.Message }
 

@@ -73,6 +73,8 @@ type Resume struct {
 	Node            string `json:"node"`
 	Epoch           Epoch  `json:"epoch"`
 	CommittedOffset Offset `json:"committed_offset"`
+	// URL is the node's own base URL, for joins that a load balancer would send elsewhere.
+	URL string `json:"url,omitempty"`
 }
 
 // Ack says that every byte below CommittedOffset is durable in at least two sites.
@@ -133,6 +135,10 @@ func AppendFrame(buffer []byte, frame Frame) []byte {
 	switch frame := frame.(type) {
 	case *Chunk:
 		return AppendChunk(buffer, *frame)
+	case *Piece:
+		return appendPiece(buffer, frame)
+	case *Receipt:
+		return appendReceipt(buffer, frame)
 	case *Ack:
 		return binary.BigEndian.AppendUint64(buffer, uint64(frame.CommittedOffset))
 	case *Heartbeat, *End:
@@ -189,6 +195,14 @@ func (d *frameDecoder) readFrame() (Frame, error) {
 	switch frameType(d.scratch[0]) {
 	case typeChunk:
 		return d.readChunk()
+	case typePiece:
+		return d.readPiece()
+	case typeReceipt:
+		return d.readReceipt()
+	case typeJoin:
+		return d.readJSON(&Join{})
+	case typeEndAt:
+		return d.readJSON(&EndAt{})
 	case typeAck:
 		err := d.readField("committed offset", d.scratch[:8])
 		return &Ack{Offset(binary.BigEndian.Uint64(d.scratch[:]))}, err
@@ -229,11 +243,15 @@ func (d *frameDecoder) readField(name string, field []byte) error {
 	return err
 }
 
-func (d *frameDecoder) readChunk() (Frame, error) {
+func (d *frameDecoder) readChunkHeader() (ChunkHeader, error) {
 	if err := d.readField("chunk header", d.scratch[:]); err != nil {
-		return nil, err
+		return ChunkHeader{}, err
 	}
-	header, err := DecodeChunkHeader(d.scratch[:])
+	return DecodeChunkHeader(d.scratch[:])
+}
+
+func (d *frameDecoder) readChunk() (Frame, error) {
+	header, err := d.readChunkHeader()
 	if err != nil {
 		return nil, err
 	}

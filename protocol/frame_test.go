@@ -20,12 +20,12 @@ func createSampleChunk() *Chunk {
 }
 
 func createSampleFrames() []Frame {
-	return []Frame{
-		&Hello{}, &Hello{"token", 2, 500, true}, &Session{"token"}, &Resume{"token", "ams/1", 3, 900}, createSampleChunk(), &Ack{1 << 40},
+	return append(createSampleUplinkFrames(),
+		&Hello{}, &Hello{"token", 2, 500, true}, &Session{"token"}, &Resume{"token", "ams/1", 3, 900, "https://ams.example"}, createSampleChunk(), &Ack{1 << 40},
 		&Heartbeat{}, &End{}, &Ended{1200}, &Drain{[]string{"https://fra.example"}}, &Authorize{"token"},
 		&Advice{"ams/1", "https://b.example", true, "https://c.example"}, &Watch{"ams/1", 2}, &Notice{OwnerSilent, 2},
 		NewRefuse(Errorf(CodeNoQuorum, "no majority")), NewRefuse(errors.New("other failure")),
-	}
+	)
 }
 
 func TestChunkFrameMatchesTheSpecification(t *testing.T) {

@@ -126,14 +126,11 @@ func newBenchWorkerCommand() *cobra.Command {
 // benchFlags are the flags that local and remote runs share.
 type benchFlags struct {
 	workloadPath string
-	client       load.ClientOptions
 }
 
 func (f *benchFlags) registerFlags(command *cobra.Command) {
 	flags := command.Flags()
 	flags.StringVar(&f.workloadPath, "workload", "", "workload `file`")
-	flags.BoolVar(&f.client.DisableHelloPipelining, "disable-hello-pipelining", false, "send Hello only after the WebSocket upgrade")
-	flags.BoolVar(&f.client.DisableEarlyData, "disable-early-data", false, "send chunks only after Resume")
 	cobra.CheckErr(command.MarkFlagRequired("workload"))
 }
 
@@ -145,7 +142,6 @@ func (f *benchFlags) getOptions(command *cobra.Command, outputPath string) (benc
 	}
 	return bench.Options{
 		WorkloadText:     text,
-		Client:           f.client,
 		OnStage:          func(description string) { command.PrintErrln(description) },
 		ProgressInterval: benchProgressInterval,
 		OnProgress: func(elapsed time.Duration, p *load.Progress) {

@@ -28,6 +28,7 @@ type publishFlags struct {
 	syntheticBitrate string
 	listenURL        string
 	bufferSize       string
+	interfaceNames   []string
 }
 
 func newPublishCommand() *cobra.Command {
@@ -45,6 +46,7 @@ connected after 2 s, the stream is ended after what was read. The exit status is
 cases. A second interrupt exits at once.`,
 		Example: `  ffmpeg -re -i input.mp4 -c copy -f mpegts - | baton publish news
   baton publish news --listen rtmp://127.0.0.1:1935
+  baton publish news --listen srt://127.0.0.1:9000 --interface wwan0 --interface wwan1
   baton publish test --synthetic 6Mbps
   baton publish news --spool-directory spool --token-file token.txt < recording.ts`,
 		Args: cobra.ExactArgs(1),
@@ -56,6 +58,7 @@ cases. A second interrupt exits at once.`,
 	command.Flags().StringVar(&flags.syntheticBitrate, "synthetic", "", "generate the input at this `bitrate`, such as 6Mbps, until interrupted")
 	command.Flags().StringVar(&flags.listenURL, "listen", "", "take the input from an encoder at this `URL`, rtmp://HOST:PORT or srt://HOST:PORT, until interrupted")
 	command.MarkFlagsMutuallyExclusive("synthetic", "listen")
+	command.Flags().StringArrayVar(&flags.interfaceNames, "interface", nil, "send through the network interface with this `name`; repeat the flag to bond several (default: the system's route)")
 	command.Flags().StringVar(&flags.options.SpoolDirectory, "spool-directory", "", "keep unacked bytes and the session in this `directory`, to resume after a crash")
 	command.Flags().StringVar(&flags.bufferSize, "buffer-size", "", "stop reading the input at this `size` of unacked bytes (default 64MiB, or 4GiB with a spool directory)")
 	command.Flags().DurationVar(&flags.options.Timeout, "timeout", 0, "give up after this `duration` without progress (default never)")
@@ -66,6 +69,9 @@ func runPublish(command *cobra.Command, stream string, flags *publishFlags) erro
 	config, err := flags.getConfig()
 	if err != nil {
 		return err
+	}
+	for _, name := range flags.interfaceNames {
+		config.Interfaces = append(config.Interfaces, client.Interface{Name: name})
 	}
 	options, err := flags.getOptions()
 	if err != nil {

@@ -1,10 +1,13 @@
 package main
 
 import (
+	"cmp"
 	"fmt"
 	"io"
 	"os"
+	"strings"
 	"time"
+	"unicode/utf8"
 
 	"github.com/dustin/go-humanize"
 	"golang.org/x/term"
@@ -18,6 +21,7 @@ const (
 	// bitrateSampleCount samples span 2 s, a common keyframe interval.
 	bitrateSampleCount = 9
 	eraseTerminalLine  = "\r\x1b[K"
+	moveCursorUp       = "\x1b[A"
 )
 
 // reportPublishProgress prints a line for each change of state until publisher stops. On a
@@ -27,7 +31,8 @@ func reportPublishProgress(output io.Writer, publisher *client.Publisher) {
 	if isTerminal(output) {
 		statusOutput = output
 	}
-	var previous client.PublisherStatus
+	previous := client.PublisherStatus{Paths: make([]client.PathStatus, len(publisher.GetStatus().Paths))}
+	wrappedRowCount := 0
 	var ackedSamples []int64
 	for ticks := time.Tick(publishProgressInterval); ; {
 		select {
@@ -35,16 +40,27 @@ func reportPublishProgress(output io.Writer, publisher *client.Publisher) {
 		case <-publisher.Done():
 		}
 		status := publisher.GetStatus()
-		fmt.Fprint(statusOutput, eraseTerminalLine)
+		fmt.Fprint(statusOutput, eraseTerminalLine+strings.Repeat(moveCursorUp+eraseTerminalLine, wrappedRowCount))
 		printPublishEvents(output, previous, status)
 		if publisher.Err() != nil {
 			return
 		}
 		ackedSamples = append(ackedSamples[max(0, len(ackedSamples)+1-bitrateSampleCount):], status.AckedBytes)
 		span := time.Duration(max(1, len(ackedSamples)-1)) * publishProgressInterval
-		fmt.Fprint(statusOutput, formatStatusLine(status, 8*float64(status.AckedBytes-ackedSamples[0])/span.Seconds()))
-		previous = status
+		line := formatStatusLine(status, 8*float64(status.AckedBytes-ackedSamples[0])/span.Seconds())
+		fmt.Fprint(statusOutput, line)
+		previous, wrappedRowCount = status, countWrappedRows(statusOutput, line)
 	}
+}
+
+// countWrappedRows returns the number of terminal rows that line takes after its first.
+func countWrappedRows(output io.Writer, line string) int {
+	if file, isFile := output.(*os.File); isFile {
+		if width, _, err := term.GetSize(int(file.Fd())); err == nil && width > 0 {
+			return (utf8.RuneCountInString(line) - 1) / width
+		}
+	}
+	return 0
 }
 
 func isTerminal(output io.Writer) bool {
@@ -59,8 +75,21 @@ func printPublishEvents(output io.Writer, previous, status client.PublisherStatu
 	if status.LastError != nil && protocol.GetCode(status.LastError) != protocol.GetCode(previous.LastError) {
 		fmt.Fprintf(output, "disconnected: %v\n", status.LastError)
 	}
+	for index, path := range status.Paths {
+		printPathEvent(output, previous.Paths[index], path)
+	}
 	if isInputStalled(status) && !isInputStalled(previous) {
 		fmt.Fprintf(output, "buffer full at %s unacked: the input is paused until acks arrive; nothing is dropped\n", humanize.Bytes(uint64(status.UnackedBytes)))
+	}
+}
+
+func printPathEvent(output io.Writer, previous, path client.PathStatus) {
+	switch {
+	case path.Interface == "":
+	case path.LastError != nil && previous.LastError == nil:
+		fmt.Fprintf(output, "path down: %v\n", path.LastError)
+	case path.ConnectionCount > 0 && previous.LastError != nil:
+		fmt.Fprintf(output, "path up: interface %q\n", path.Interface)
 	}
 }
 
@@ -79,5 +108,19 @@ func formatStatusLine(status client.PublisherStatus, bitsPerSecond float64) stri
 	if status.IsBufferFull {
 		line += "  buffer full"
 	}
+	for _, path := range status.Paths {
+		if status.IsConnected {
+			line += "  " + formatPath(path)
+		}
+	}
 	return line
+}
+
+// formatPath returns, for example, "[wwan0 3.1 Mbps 82 ms x4]" for 4 connections.
+func formatPath(path client.PathStatus) string {
+	name := cmp.Or(path.Interface, "uplink")
+	if path.ConnectionCount == 0 {
+		return fmt.Sprintf("[%s down]", name)
+	}
+	return fmt.Sprintf("[%s %s %d ms x%d]", name, humanize.SIWithDigits(float64(path.BitsPerSecond), 1, "bps"), path.RoundTrip.Milliseconds(), path.ConnectionCount)
 }

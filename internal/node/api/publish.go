@@ -25,7 +25,8 @@ import (
 const helloTimeout = 10 * time.Second
 
 // pollingDelay is the age from which a connection is read once per commit interval. By then its
-// takeover and the upload of its backlog have normally finished.
+// takeover and the upload of its backlog have normally finished. Each piece restarts it, because
+// the encoder measures the delay of its Receipt.
 const pollingDelay = time.Second
 
 // subprotocols is in order of preference.
@@ -41,7 +42,7 @@ var (
 // refuses, because a browser cannot read the body of a failed upgrade.
 func (s *Server) handlePublish(w http.ResponseWriter, r *http.Request) {
 	stream, claims, refusal := s.authorizeStream(r, auth.ActionPublish)
-	refusal = cmp.Or(checkParameters(r, protocol.HelloParameter), refusal)
+	refusal = cmp.Or(checkParameters(r, protocol.HelloParameter, protocol.JoinParameter), refusal)
 	if !offersSubprotocol(r) {
 		if refusal == nil {
 			refusal = errSubprotocol
@@ -50,9 +51,9 @@ func (s *Server) handlePublish(w http.ResponseWriter, r *http.Request) {
 		return
 	}
 	w.Header().Set(protocol.RegionHeader, s.Publisher.GetNode().Region)
-	var hello *ingest.Hello
+	var firstFrame protocol.Frame
 	if refusal == nil {
-		hello, refusal = s.parsePipelinedHello(r, stream)
+		firstFrame, refusal = parsePipelinedFrame(r)
 	}
 	hijacker := &encoderHijacker{ResponseWriter: w}
 	// Any origin may connect, for the reason given at allowAnyOrigin.
@@ -62,16 +63,22 @@ func (s *Server) handlePublish(w http.ResponseWriter, r *http.Request) {
 	}
 	socket.SetReadLimit(-1) // protocol.ReadFrame has a limit for each frame type.
 	sender := &frameSender{server: s, stream: stream, socket: socket, conn: &hijacker.conn, isV2: socket.Subprotocol() == protocol.SubprotocolV2}
-	connection := s.Publisher.Open(sender.sendStatus)
+	receiver := frameReceiver{server: s, stream: stream, socket: socket, conn: hijacker.conn.Conn, sender: sender, isV2: sender.isV2}
+	receiver.connection = s.Publisher.Open(sender.observeConnection)
 	if refusal == nil {
-		receiver := frameReceiver{server: s, stream: stream, socket: socket, conn: hijacker.conn.Conn, connection: connection, isV2: sender.isV2}
-		refusal = receiver.receiveFrames(r.Context(), claims, hello)
+		refusal = receiver.receiveFrames(r.Context(), claims, firstFrame)
 	}
-	connection.Close(refusal)
-	<-connection.Done()
+	if closed := receiver.closeSocket(refusal); closed != nil {
+		<-closed.Done()
+	}
 	// The closing handshake consumes pending input, which would otherwise cause a TCP reset that
 	// can overtake the last frame.
 	_ = socket.Close(websocket.StatusNormalClosure, "")
+	if receiver.removeAttempt != nil { // The attempt continues on the sockets that have joined it.
+		<-receiver.connection.Done()
+		receiver.removeAttempt()
+		receiver.member.attempt.workers.Wait()
+	}
 }
 
 func offersSubprotocol(r *http.Request) bool {
@@ -91,32 +98,41 @@ type frameReceiver struct {
 	conn       net.Conn
 	connection *publish.Connection
 	isV2       bool
+	sender     *frameSender
+	// member is set by a Hello or Join of version 2. removeAttempt is set by that Hello.
+	member        *member
+	removeAttempt func()
 
 	// buffer belongs to the chunk that receiveFrame is processing.
-	buffer       *publish.Buffer
-	helloTimer   *time.Timer
-	unbindClaims func()
-	hasSession   bool
-	isStarted    bool
-	isEnding     bool
+	buffer          *publish.Buffer
+	helloTimer      *time.Timer
+	pollingStartsAt time.Time
+	unbindClaims    func()
+	hasWholeChunks  bool
+	hasSession      bool
+	isStarted       bool
+	isEnding        bool
 }
 
 // receiveFrames returns the reason to close the connection.
-func (r *frameReceiver) receiveFrames(ctx context.Context, claims auth.Claims, pipelinedHello *ingest.Hello) error {
+func (r *frameReceiver) receiveFrames(ctx context.Context, claims auth.Claims, firstFrame protocol.Frame) error {
 	r.helloTimer = time.AfterFunc(helloTimeout, func() { r.connection.Close(errHelloTimeout) })
 	defer r.helloTimer.Stop()
 	r.bindClaims(ctx, claims)
 	defer func() { r.unbindClaims() }()
 	var err error
-	if pipelinedHello != nil {
-		err = r.applyHello(ctx, pipelinedHello)
+	if firstFrame != nil {
+		err = r.handleFrame(ctx, firstFrame)
 	}
-	for startTime := time.Now(); err == nil && (!r.isStarted || time.Since(startTime) < pollingDelay); {
-		err = r.receiveFrame(ctx)
-	}
-	if err == nil {
+	r.pollingStartsAt = time.Now().Add(pollingDelay)
+	shouldPoll := func() bool { return r.hasWholeChunks && time.Since(r.pollingStartsAt) > 0 }
+	for err == nil {
+		if !shouldPoll() {
+			err = r.receiveFrame(ctx)
+			continue
+		}
 		polling.RunReader(r.conn, func() {
-			for err == nil {
+			for err == nil && shouldPoll() {
 				err = r.receiveFrame(ctx)
 			}
 		})
@@ -127,10 +143,24 @@ func (r *frameReceiver) receiveFrames(ctx context.Context, claims auth.Claims, p
 	return err
 }
 
+// closeSocket returns the connection that it has closed, whose observer sends the last frame. It
+// returns nil if the attempt continues on other sockets.
+func (r *frameReceiver) closeSocket(cause error) *publish.Connection {
+	connection := r.connection
+	if member := r.sender.member.Load(); member != nil {
+		if !isAttemptError(cause) && member.leave() {
+			return nil
+		}
+		connection = member.attempt.connection
+	}
+	connection.Close(cause)
+	return connection
+}
+
 // bindClaims closes the connection when the token expires or is revoked.
 func (r *frameReceiver) bindClaims(ctx context.Context, claims auth.Claims) {
 	ctx, release := r.server.Keyring.BindContext(ctx, claims)
-	stop := context.AfterFunc(ctx, func() { r.connection.Close(context.Cause(ctx)) })
+	stop := context.AfterFunc(ctx, func() { r.closeSocket(context.Cause(ctx)) })
 	r.unbindClaims = func() {
 		stop()
 		release()
@@ -147,14 +177,23 @@ func (r *frameReceiver) receiveFrame(ctx context.Context) error {
 	}
 	r.buffer = nil
 	frame, err := protocol.ReadAdmittedFrame(message, r.admitChunk)
-	defer r.buffer.Release()
+	defer func() { r.buffer.Release() }()
 	if err != nil {
 		return err
 	}
+	return r.handleFrame(ctx, frame)
+}
+
+func (r *frameReceiver) handleFrame(ctx context.Context, frame protocol.Frame) error {
 	switch frame := frame.(type) {
 	case *protocol.Chunk:
-		r.buffer.MarkFilled()
-		return r.connection.Write(*frame)
+		return r.handleChunk(frame)
+	case *protocol.Piece:
+		return r.handlePiece(frame)
+	case *protocol.Join:
+		return r.handleJoin(ctx, frame)
+	case *protocol.EndAt:
+		return r.handleEndAt(frame)
 	case *protocol.Heartbeat:
 		return nil
 	case *protocol.Hello:
@@ -170,17 +209,24 @@ func (r *frameReceiver) receiveFrame(ctx context.Context) error {
 	}
 }
 
-// parsePipelinedHello returns nil if the request carries no Hello.
-func (s *Server) parsePipelinedHello(r *http.Request, stream string) (*ingest.Hello, error) {
-	body := r.URL.Query().Get(protocol.HelloParameter)
+// parsePipelinedFrame returns nil if the request carries neither a Hello nor a Join.
+func parsePipelinedFrame(r *http.Request) (protocol.Frame, error) {
+	query := r.URL.Query()
+	parameter, frame := protocol.HelloParameter, protocol.Frame(&protocol.Hello{})
+	if query.Has(protocol.JoinParameter) {
+		if query.Has(parameter) {
+			return nil, protocol.Errorf(protocol.CodeBadRequest, "query parameters %q and %q exclude each other", parameter, protocol.JoinParameter)
+		}
+		parameter, frame = protocol.JoinParameter, &protocol.Join{}
+	}
+	body := query.Get(parameter)
 	if body == "" {
 		return nil, nil
 	}
-	var hello protocol.Hello
-	if err := json.Unmarshal([]byte(body), &hello); err != nil {
-		return nil, protocol.Errorf(protocol.CodeMalformedFrame, "query parameter %q is not a valid Hello: %.200v", protocol.HelloParameter, err)
+	if err := json.Unmarshal([]byte(body), frame); err != nil {
+		return nil, protocol.Errorf(protocol.CodeMalformedFrame, "query parameter %q is not a valid JSON body: %.200v", parameter, err)
 	}
-	return s.checkHello(r.Context(), stream, &hello)
+	return frame, nil
 }
 
 // checkHello verifies the resume token, if there is one.
@@ -220,11 +266,10 @@ func (r *frameReceiver) applyHello(ctx context.Context, hello *ingest.Hello) err
 		return err
 	}
 	r.markStarted()
-	err := r.connection.Start(*hello)
 	if r.isV2 {
-		r.connection.RequestAdvice()
+		return r.startAttempt(hello)
 	}
-	return err
+	return r.connection.Start(*hello)
 }
 
 // markStarted records that the connection belongs to an attempt.
@@ -238,8 +283,23 @@ func (r *frameReceiver) admitChunk(header protocol.ChunkHeader) (err error) {
 	if !r.isStarted || r.isEnding {
 		return protocol.Errorf(protocol.CodeBadRequest, "the chunk at offset=%d is not between a Hello with a resume token and End", header.Offset)
 	}
-	r.buffer, err = r.connection.ReserveBuffer(int(header.Length))
+	if r.member != nil {
+		r.buffer, err = r.member.attempt.reserveBuffer(header)
+	} else {
+		r.buffer, err = r.connection.ReserveBuffer(int(header.Length))
+	}
 	return err
+}
+
+func (r *frameReceiver) handleChunk(chunk *protocol.Chunk) error {
+	r.hasWholeChunks = true
+	buffer := r.buffer
+	if r.member != nil {
+		r.buffer = nil
+		return r.member.addChunk(*chunk, buffer)
+	}
+	buffer.MarkFilled()
+	return r.connection.Write(*chunk)
 }
 
 func (r *frameReceiver) handleEnd() error {
@@ -247,6 +307,9 @@ func (r *frameReceiver) handleEnd() error {
 		return protocol.Errorf(protocol.CodeBadRequest, "End precedes a Hello with a resume token")
 	}
 	r.isEnding = true
+	if r.member != nil {
+		return r.member.attempt.endAfterLastChunk()
+	}
 	r.connection.End()
 	return nil
 }

@@ -2,10 +2,14 @@ package api
 
 import (
 	"bufio"
+	"errors"
+	"io"
 	"net"
 	"net/http"
 	"sync"
 	"time"
+
+	"github.com/covey-live/baton/internal/node/publish"
 )
 
 const (
@@ -41,7 +45,11 @@ type encoderConn struct {
 
 func (c *encoderConn) Read(buffer []byte) (int, error) {
 	c.extendDeadline(&c.readDeadline, c.SetReadDeadline)
-	return c.Conn.Read(buffer)
+	byteCount, err := c.Conn.Read(buffer)
+	if errors.Is(err, io.EOF) { // The WebSocket library would report the end of the message, and thus a malformed frame.
+		err = publish.ErrDisconnected
+	}
+	return byteCount, err
 }
 
 func (c *encoderConn) Write(data []byte) (int, error) {
@@ -58,9 +66,14 @@ func (c *encoderConn) extendDeadline(deadline *time.Time, setDeadline func(time.
 	}
 }
 
-func (c *encoderConn) startClosing() {
+func (c *encoderConn) startClosing() { c.setFinalDeadline(closingTimeout) }
+
+// interrupt fails every read and write.
+func (c *encoderConn) interrupt() { c.setFinalDeadline(0) }
+
+func (c *encoderConn) setFinalDeadline(timeout time.Duration) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	c.isClosing = true
-	_ = c.SetDeadline(time.Now().Add(closingTimeout))
+	_ = c.SetDeadline(time.Now().Add(timeout))
 }

@@ -2,6 +2,8 @@ package api
 
 import (
 	"context"
+	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/coder/websocket"
@@ -23,22 +25,80 @@ type frameSender struct {
 	conn   *encoderConn
 	isV2   bool
 
+	// member is set once the socket belongs to a version 2 attempt.
+	member atomic.Pointer[member]
+
+	mutex       sync.Mutex
+	isJoin      bool
+	receipt     protocol.Receipt
 	sent        publish.Status
 	tokenSentAt time.Time
 	buffer      []byte
 }
 
+// observeConnection gets the statuses of the publish.Connection that was opened for this socket.
+func (s *frameSender) observeConnection(status publish.Status) {
+	s.mutex.Lock()
+	member, isJoin := s.member.Load(), s.isJoin
+	if member == nil {
+		s.sendChanges(status)
+	}
+	s.mutex.Unlock()
+	if member != nil && !isJoin {
+		member.attempt.sendStatus(status)
+	}
+}
+
+// attach switches to the statuses of an attempt. A joined socket gets its first Receipt at once.
+func (s *frameSender) attach(member *member, isJoin bool, status publish.Status) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.member.Store(member)
+	if s.isJoin = isJoin; isJoin && !s.sent.IsClosed {
+		s.sent, s.tokenSentAt = publish.Status{IsResumed: true}, time.Now()
+		s.writeReceipt()
+		s.sendChanges(status)
+	}
+}
+
 func (s *frameSender) sendStatus(status publish.Status) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.sendChanges(status)
+}
+
+func (s *frameSender) sendReceipt() {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if !s.sent.IsClosed {
+		s.writeReceipt()
+	}
+}
+
+// The remaining methods of frameSender require the mutex.
+
+func (s *frameSender) writeReceipt() {
+	s.member.Load().attempt.fillReceipt(&s.receipt)
+	s.sendFrame(&s.receipt)
+}
+
+func (s *frameSender) sendChanges(status publish.Status) {
+	if s.sent.IsClosed {
+		return
+	}
+	hasReceipts := s.member.Load() != nil
 	previous := s.sent
 	s.sent, s.buffer = status, s.buffer[:0]
-	if status.IsResumed && !previous.IsResumed {
+	if status.IsResumed && !previous.IsResumed && !s.isJoin {
 		s.sendFrame(&protocol.Resume{
 			ResumeToken: s.createResumeToken(), Node: string(s.server.Publisher.GetNode().ID),
-			Epoch: status.State.Epoch, CommittedOffset: status.ResumeOffset,
+			Epoch: status.State.Epoch, CommittedOffset: status.ResumeOffset, URL: s.server.Publisher.GetNode().ClientURL,
 		})
 		previous.Committed, previous.StateVersion = status.ResumeOffset, status.StateVersion
 	}
-	if status.Committed != previous.Committed {
+	if hasReceipts {
+		s.writeReceipt()
+	} else if status.Committed != previous.Committed {
 		s.sendFrame(&protocol.Ack{CommittedOffset: status.Committed})
 	}
 	if status.StateVersion != previous.StateVersion || (status.IsResumed && time.Since(s.tokenSentAt) > resumeTokenInterval) {

@@ -44,7 +44,7 @@ const (
 
 var routeMethods = []string{http.MethodGet, http.MethodHead, http.MethodPost, http.MethodPut, http.MethodDelete}
 
-// Server holds what the handlers use. Its fields do not change once it serves requests.
+// Server holds what the handlers use. Its exported fields do not change once it serves requests.
 type Server struct {
 	Loop        *host.Loop
 	Engine      *engine.Engine
@@ -57,6 +57,8 @@ type Server struct {
 	Logger      *slog.Logger
 	// HasMetricsListener moves /metrics from NewHTTPServer to NewMetricsServer.
 	HasMetricsListener bool
+
+	attempts attemptRegistry
 }
 
 func (s *Server) registerMonitoringRoutes(mux *http.ServeMux, includesMetrics bool) {

@@ -34,8 +34,15 @@ type Buffer struct {
 
 // ReserveBuffer blocks until the caller may allocate byteCount bytes for input, or the connection
 // closes. The caller calls MarkFilled once it has read them, and Release once Write has returned.
-func (c *Connection) ReserveBuffer(byteCount int) (buffer *Buffer, err error) {
-	if byteCount <= minBufferAllowance {
+func (c *Connection) ReserveBuffer(byteCount int) (*Buffer, error) {
+	return c.ReserveFurtherBuffer(byteCount, 0)
+}
+
+// ReserveFurtherBuffer is ReserveBuffer for a caller that has other buffers of heldBytes, which
+// count against the allowance. Calls may be concurrent.
+func (c *Connection) ReserveFurtherBuffer(byteCount, heldBytes int) (buffer *Buffer, err error) {
+	totalBytes := byteCount + heldBytes
+	if totalBytes <= minBufferAllowance {
 		return buffer, nil
 	}
 	s := c.service
@@ -43,10 +50,10 @@ func (c *Connection) ReserveBuffer(byteCount int) (buffer *Buffer, err error) {
 	defer s.mutex.Unlock()
 	bytesPerSecond := int(c.status.State.BytesPerSecond)
 	allowance := minBufferAllowance + allowanceSeconds*bytesPerSecond
-	if byteCount <= allowance || bytesPerSecond > 0 && byteCount <= establishedBufferAllowance {
+	if totalBytes <= allowance || bytesPerSecond > 0 && totalBytes <= establishedBufferAllowance {
 		return buffer, nil
 	}
-	buffer = &Buffer{connection: c, byteCount: byteCount, rank: float64(byteCount) / float64(allowance)}
+	buffer = &Buffer{connection: c, byteCount: byteCount, rank: float64(totalBytes) / float64(allowance)}
 	s.mutex.Unlock()
 	buffer.release, err = s.bufferBudget.AcquireUnits(c.ctx, byteCount, buffer.rank)
 	s.mutex.Lock()

@@ -25,7 +25,6 @@ type Options struct {
 	WorkloadText []byte
 	// Executable is the baton binary. It defaults to this process's.
 	Executable string
-	Client     load.ClientOptions
 	// OnStage is called when a stage of the run begins.
 	OnStage func(description string)
 	// OnProgress is called at every multiple of ProgressInterval after the start.
@@ -57,7 +56,7 @@ func newRun(options Options, hasPackets bool) (*run, error) {
 
 // startWorkers completes job from the options. The caller must close r.pool.
 func (r *run) startWorkers(ctx context.Context, job load.Job) (err error) {
-	job.WorkloadText, job.Client, job.ReportsResumes = r.WorkloadText, r.Client, r.ReportsResumes
+	job.WorkloadText, job.ReportsResumes = r.WorkloadText, r.ReportsResumes
 	r.pool, err = load.StartPool(ctx, r.Executable, r.plan, job)
 	return err
 }

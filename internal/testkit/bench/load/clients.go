@@ -3,11 +3,13 @@ package load
 import (
 	"context"
 	"errors"
+	"fmt"
 	"io"
 	"math"
 	"time"
 
 	"github.com/covey-live/baton/client"
+	"github.com/covey-live/baton/internal/clienthooks"
 	"github.com/covey-live/baton/internal/core/cluster/topology"
 	"github.com/covey-live/baton/internal/testkit/bench/link"
 	"github.com/covey-live/baton/internal/testkit/checker"
@@ -27,7 +29,10 @@ func (g *generator) runBroadcaster(ctx context.Context, s *stream) error {
 		s.update(func() { lastNode = s.lastNode })
 		return resolver.resolve(g.clock.Now(), s.Group.ReconnectTo, lastNode)
 	})
-	config.Dial = g.forceHandoffs(s, g.newDialer(s.Client, s.Group.ClientGroup, link.Config{Drops: s.Drops, DropMode: s.Group.DropMode, RecordLag: recordLag}))
+	for index := range s.Group.ListInterfaces() {
+		dial := g.newDialer(s.Client, s.Group.ClientGroup, index, link.Config{Drops: s.Drops, DropMode: s.Group.DropMode, RecordLag: recordLag})
+		config.Interfaces = append(config.Interfaces, client.Interface{Name: fmt.Sprintf("link%d", index), Dial: g.forceHandoffs(s, dial)})
+	}
 	publisher, err := client.NewPublisher(config, s.name, g.newPublisherOptions(s))
 	if err != nil {
 		return err
@@ -45,16 +50,10 @@ func (g *generator) runBroadcaster(ctx context.Context, s *stream) error {
 }
 
 func (g *generator) newPublisherOptions(s *stream) client.PublisherOptions {
-	return client.PublisherOptions{
-		MaxBufferBytes:         math.MaxInt64, // Generation never waits for acks.
-		DisableHelloPipelining: g.job.Client.DisableHelloPipelining,
-		DisableEarlyData:       g.job.Client.DisableEarlyData,
-		OnAttempt:              func() { s.update(func() { s.recordAttempt(g.clock.Now()) }) },
-		OnAck:                  func(offset protocol.Offset) { s.update(func() { s.history.RecordAck(offset, g.clock.Now()) }) },
-		OnDisconnect:           func(err error) { s.update(func() { s.recordConnectionError(err) }) },
-		OnSend: func(header protocol.ChunkHeader) {
-			s.update(func() { s.history.RecordSend(header.End(), g.clock.Now()) })
-		},
+	options := client.PublisherOptions{
+		MaxBufferBytes: math.MaxInt64, // Generation never waits for acks.
+		OnAck:          func(offset protocol.Offset) { s.update(func() { s.history.RecordAck(offset, g.clock.Now()) }) },
+		OnDisconnect:   func(err error) { s.update(func() { s.recordConnectionError(err) }) },
 		OnResume: func(event client.ResumeEvent) {
 			s.update(func() {
 				now, node := g.clock.Now(), &g.directory.byAddress[event.Endpoint.Address].Node
@@ -65,6 +64,13 @@ func (g *generator) newPublisherOptions(s *stream) client.PublisherOptions {
 			})
 		},
 	}
+	clienthooks.AttachHooks(&options, clienthooks.Hooks{
+		OnAttempt: func() { s.update(func() { s.recordAttempt(g.clock.Now()) }) },
+		OnSend: func(header protocol.ChunkHeader) {
+			s.update(func() { s.history.RecordSend(header.End(), g.clock.Now()) })
+		},
+	})
+	return options
 }
 
 // runReader follows the stream, and returns nil at its end.
@@ -78,7 +84,7 @@ func (g *generator) runReader(ctx context.Context, s *stream, r *reader) error {
 	}
 	resolver := g.directory.newResolver(r.Client)
 	config := g.newClientConfig(func() []*server { return resolver.resolve(g.clock.Now(), workload.ReconnectNearest, nil) })
-	config.Dial = g.newDialer(r.Client, r.Group.ClientGroup, link.Config{RecordLag: g.readerLags[r.GroupIndex].RecordLag})
+	config.Dial = g.newDialer(r.Client, r.Group.ClientGroup, 0, link.Config{RecordLag: g.readerLags[r.GroupIndex].RecordLag})
 	return g.readStream(ctx, config, s.name, client.ReaderOptions{Follow: true}, &r.log, func() {})
 }
 

@@ -31,11 +31,6 @@ const (
 	promisedReadLag = 3 * time.Second
 )
 
-// ClientOptions override the defaults of the client library. Zero values keep them.
-type ClientOptions struct {
-	DisableHelloPipelining, DisableEarlyData bool
-}
-
 // Job says which clients to run against which cluster.
 type Job struct {
 	WorkloadText []byte
@@ -49,7 +44,6 @@ type Job struct {
 	Token        string
 	// CAFile, if not empty, replaces the system's certificate authorities.
 	CAFile string
-	Client ClientOptions
 	// HasRealDelays is set if the network to the nodes is real, so that rtt_ms is not injected.
 	HasRealDelays bool
 	// ReportsResumes fills Progress.Resumes.

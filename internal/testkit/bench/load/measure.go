@@ -36,6 +36,7 @@ func (s *stream) measure(firstFaultTime time.Duration, result *report.Measuremen
 	group.Start.Add(m.getDelay(s.Drops.GetTimeOutside(s.Start), m.getAckTime(0)))
 	m.measureAcks(group, min(firstFaultTime, s.Drops.FindNext(0).Start)-steadyMargin)
 	m.measureReconnects(group)
+	m.measureRecoveries(group)
 	m.recordFailure("broadcaster", s.err)
 	for _, r := range s.readers {
 		if r.isStarted {
@@ -131,6 +132,23 @@ func (m meter) measureReconnects(group *report.Metrics) {
 	group.HandoffCount += len(m.handoffTimes)
 	for _, handoffTime := range m.handoffTimes {
 		m.result.GetSecond(handoffTime).HandoffCount++
+	}
+}
+
+// measureRecoveries omits a drop that begins during a backlog.
+func (m meter) measureRecoveries(group *report.Metrics) {
+	isLive := func(sequence int) bool {
+		return m.getDelay(m.idealSendTimes[sequence], m.getAckTime(sequence)) < time.Second
+	}
+	for _, drop := range m.Drops {
+		// This chunk cannot have left the link before the drop.
+		uptime := m.Drops.GetTimeOutside(drop.Start)
+		first, _ := slices.BinarySearch(m.idealSendTimes, uptime+1)
+		if first == 0 || drop.End > m.GetGenerationTime(m.ChunkCount-1) || m.GetGenerationTime(first) < drop.Start-time.Second || !isLive(max(0, first-10)) {
+			continue
+		}
+		linkTime := link.GetTransmissionTime(m.Encoder.GetLength(first), m.Group.GetBitsPerSecond())
+		group.Recovery.Add(m.getDelay(uptime+linkTime, m.getAckTime(first)))
 	}
 }
 

@@ -29,10 +29,10 @@ func (g *generator) newClientConfig(resolve func() []*server) client.Config {
 	}
 }
 
-// newDialer completes config, and returns the function that opens all connections of one client.
-func (g *generator) newDialer(planned workload.Client, group workload.ClientGroup, config link.Config) func(context.Context, string, string) (net.Conn, error) {
+// newDialer completes config, and returns the function that opens all connections of one access link.
+func (g *generator) newDialer(planned workload.Client, group workload.ClientGroup, interfaceIndex int, config link.Config) func(context.Context, string, string) (net.Conn, error) {
 	if g.plan.Packets.IsEnabled {
-		source := link.Source{ClientIndex: planned.Index, Drops: config.Drops, DropMode: config.DropMode}
+		source := link.Source{ClientIndex: planned.Index, InterfaceIndex: interfaceIndex, Drops: config.Drops, DropMode: config.DropMode}
 		return func(ctx context.Context, _, address string) (net.Conn, error) {
 			return source.Dial(ctx, g.clock, address)
 		}

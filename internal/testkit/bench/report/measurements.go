@@ -20,6 +20,7 @@ const maxEvidenceCount = 100
 type Metrics struct {
 	Name                string  `json:"name,omitempty"`
 	MaxAckDelay         Samples `json:"max_ack_delay_ms"`
+	Recovery            Samples `json:"recovery_ms"`
 	StartupAckDelay     Samples `json:"startup_ack_delay_ms"`
 	EstablishedAckDelay Samples `json:"established_ack_delay_ms"`
 	MaxReadDelay        Samples `json:"max_read_delay_ms"`
@@ -174,6 +175,7 @@ type namedSamples struct {
 func (m *Metrics) listSamples() []namedSamples {
 	return []namedSamples{
 		{"max_ack_delay_ms", &m.MaxAckDelay}, {"startup_ack_delay_ms", &m.StartupAckDelay}, {"established_ack_delay_ms", &m.EstablishedAckDelay},
+		{"recovery_ms", &m.Recovery},
 		{"resume_ms", &m.Resume}, {"steady_ack_latency_ms", &m.SteadyAckLatency},
 		{"max_read_delay_ms", &m.MaxReadDelay}, {"read_lag_ms", &m.ReadLag}, {"start_ms", &m.Start},
 		{"third_copy_lag_ms", &m.ThirdCopyLag}, {"harness_lag_ms", &m.HarnessLag},

@@ -1,0 +1,221 @@
+package client
+
+import (
+	"context"
+	"time"
+
+	"github.com/covey-live/baton/internal/core/uplink"
+	"github.com/covey-live/baton/protocol"
+)
+
+// joinHandshakeTimeout covers TLS, the upgrade and the first Receipt behind a queue of a second.
+const joinHandshakeTimeout = 4 * time.Second
+
+// member is one connection of an attempt. The publisher's mutex guards its fields.
+type member struct {
+	*uplink.Connection
+	ctx    context.Context
+	cancel context.CancelFunc
+	// isOpen is set once the connection's Hello or Join is sent or queued, and isAccepted once the
+	// node has answered that. Only then does a Refuse concern the whole attempt.
+	isOpen, isAccepted bool
+	token              string
+	isEndSent          bool
+	queue              []protocol.Frame
+	wakeups            chan struct{}
+}
+
+// addMember requires the mutex.
+func (a *attempt) addMember(connection *uplink.Connection) *member {
+	m := &member{Connection: connection, wakeups: make(chan struct{}, 1)}
+	m.ctx, m.cancel = context.WithCancel(a.ctx)
+	a.members[connection] = m
+	return m
+}
+
+// removeMember closes m, which the scheduler no longer lists. It requires the mutex.
+func (a *attempt) removeMember(m *member, cause error) {
+	delete(a.members, m.Connection)
+	hasOpenMember := false
+	for _, other := range a.members {
+		hasOpenMember = hasOpenMember || other.isOpen
+	}
+	if !hasOpenMember || m == a.first && !a.isResumed {
+		a.fail(cause)
+	}
+	m.cancel()
+}
+
+// openMember starts to exchange frames on link. It requires the mutex.
+func (a *attempt) openMember(m *member, link *link) {
+	m.isOpen, m.token = true, link.token
+	m.MarkOpen(a.getElapsed())
+	link.closeOnCancel(m.ctx)
+	a.workers.Go(func() { a.sendFrames(m, link) })
+	a.workers.Go(func() {
+		defer link.close()
+		err := a.receiveFrames(m, link)
+		a.handleMemberFailure(m, link.explainError(err))
+	})
+	a.wakeSender()
+}
+
+func (a *attempt) handleMemberFailure(m *member, err error) {
+	p := a.publisher
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if a.members[m.Connection] == nil {
+		return
+	}
+	switch reported := findNodeError(err); {
+	case reported == nil:
+	case m.isAccepted || reported.Code == protocol.CodeLeaseLost && a.isResumed && a.scheduler.IsSilent(a.getElapsed()):
+		a.fail(err)
+	case (reported.Code == protocol.CodeUnavailable || reported.Code == protocol.CodeBadRequest) && a.ownEndpoint != Endpoint{}:
+		a.joinEndpoint = a.ownEndpoint // A load balancer has chosen another node, possibly of version 1.
+	}
+	a.scheduler.RemoveConnection(a.getElapsed(), m.Connection)
+	if !m.isAccepted {
+		a.pathErrors[m.GetPathIndex()] = err
+	}
+	a.removeMember(m, err)
+	a.wakeSender()
+}
+
+// createJoin requires the mutex.
+func (a *attempt) createJoin(m *member) *protocol.Join {
+	return &protocol.Join{ResumeToken: a.publisher.session.ResumeToken, Attempt: a.hello.Attempt, Connection: m.ID, Node: a.node}
+}
+
+// startDial requires the mutex.
+func (a *attempt) startDial(m *member) {
+	endpoint, token, dialTimeout := a.joinEndpoint, a.token, m.GetDialTimeout()
+	a.workers.Go(func() {
+		link, err := a.dialMember(m, endpoint, token, dialTimeout)
+		if err != nil {
+			a.handleMemberFailure(m, err)
+			return
+		}
+		a.publisher.mutex.Lock()
+		defer a.publisher.mutex.Unlock()
+		a.openMember(m, link)
+	})
+}
+
+// dialMember returns once the node has accepted the Join, whose Receipt spares needless resends.
+func (a *attempt) dialMember(m *member, endpoint Endpoint, token string, dialTimeout time.Duration) (*link, error) {
+	p := a.publisher
+	ctx, cancel := context.WithTimeout(m.ctx, dialTimeout)
+	defer cancel()
+	link, err := dialLink(ctx, p.config, endpoint, token, m.GetPathIndex())
+	if err != nil {
+		return nil, err
+	}
+	p.mutex.Lock()
+	m.MarkConnected(a.getElapsed(), link.roundTrip)
+	p.mutex.Unlock()
+	if err := a.joinLink(m, link); err != nil {
+		defer link.close()
+		return nil, link.explainError(err)
+	}
+	return link, nil
+}
+
+func (a *attempt) joinLink(m *member, link *link) error {
+	p := a.publisher
+	defer link.closeOnTimeout(m.ctx, joinHandshakeTimeout+2*link.roundTrip)()
+	if link.server.Scheme == "https" {
+		if err := link.startTLS(m.ctx, p.config.TLS); err != nil {
+			return err
+		}
+	}
+	select {
+	case <-a.numbered:
+	case <-m.ctx.Done():
+		return context.Cause(m.ctx)
+	}
+	p.mutex.Lock()
+	join := a.createJoin(m)
+	p.mutex.Unlock()
+	if err := upgradeLink(m.ctx, link, p.stream, join); err != nil {
+		return err
+	}
+	for !m.isAccepted { // Only this goroutine writes it.
+		if err := a.receiveFrame(m, link); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// enqueueFrame requires the mutex.
+func (m *member) enqueueFrame(frame protocol.Frame) {
+	m.queue = append(m.queue, frame)
+	sendWakeup(m.wakeups)
+}
+
+func sendWakeup(wakeups chan<- struct{}) {
+	select {
+	case wakeups <- struct{}{}:
+	default:
+	}
+}
+
+// sendFrames does not report a failed write. The receiver fails too, after it has read the node's
+// Refuse if there is one.
+func (a *attempt) sendFrames(m *member, link *link) {
+	ticker := time.NewTicker(protocol.EncoderHeartbeatInterval / 2)
+	defer ticker.Stop()
+	for hasSent := false; ; {
+		frames := a.takeFrames(m)
+		if len(frames) == 0 {
+			select {
+			case <-m.ctx.Done():
+				return
+			case <-m.wakeups:
+				continue
+			case <-ticker.C:
+			}
+			if hasSent {
+				hasSent = false
+				continue
+			}
+			frames = append(frames, &protocol.Heartbeat{})
+		}
+		if link.socket.sendFrame(frames...) != nil {
+			return
+		}
+		hasSent = true
+	}
+}
+
+func (a *attempt) takeFrames(m *member) (frames []protocol.Frame) {
+	a.publisher.mutex.Lock()
+	defer a.publisher.mutex.Unlock()
+	if frames, m.queue = m.queue, nil; len(frames) == 0 {
+		if m.MarkFlushed(); a.scheduler.HasUnsentBytes() {
+			a.wakeSender()
+		}
+	}
+	return frames
+}
+
+func (a *attempt) receiveFrames(m *member, link *link) (err error) {
+	for err == nil {
+		err = a.receiveFrame(m, link)
+	}
+	return err
+}
+
+func (a *attempt) receiveFrame(m *member, link *link) error {
+	frame, err := link.socket.receiveFrame()
+	if err != nil {
+		return err
+	}
+	a.receiveMutex.Lock()
+	defer a.receiveMutex.Unlock()
+	if a.ctx.Err() != nil {
+		return context.Cause(a.ctx)
+	}
+	return a.handleFrame(m, frame)
+}

@@ -1,0 +1,177 @@
+package client
+
+import (
+	"time"
+
+	"github.com/covey-live/baton/protocol"
+)
+
+var errSessionFinished = protocol.Errorf(protocol.CodeLeaseLost, "the spooled session had already ended; starting a new session")
+
+// handleFrame requires receiveMutex.
+func (a *attempt) handleFrame(m *member, frame protocol.Frame) error {
+	isResumed := a.recordFrame(m, frame)
+	if refuse, isRefuse := frame.(*protocol.Refuse); isRefuse {
+		if m.isAccepted {
+			a.onNotice(refuse)
+		}
+		return &refuse.Error
+	}
+	switch frame.(type) {
+	case *protocol.Session, *protocol.Ended:
+		if !isResumed && m != a.first {
+			return nil // The connection of the Hello repeats it after Resume.
+		}
+	}
+	switch frame := frame.(type) {
+	case *protocol.Heartbeat:
+		return nil
+	case *protocol.Receipt:
+		if !isResumed {
+			return nil
+		}
+		return a.handleReceipt(frame)
+	case *protocol.Ack:
+		return a.handleAck(frame.CommittedOffset)
+	case *protocol.Ended:
+		return a.handleEnded(frame)
+	case *protocol.Session:
+		a.handleSession(frame)
+	case *protocol.Resume:
+		if err := a.handleResume(frame); err != nil {
+			return err
+		}
+	case *protocol.Hello, *protocol.Join, *protocol.Chunk, *protocol.Piece, *protocol.End, *protocol.EndAt, *protocol.Authorize:
+		return protocol.Errorf(protocol.CodeMalformedFrame, "a node must not send a frame of type %T", frame)
+	}
+	a.onNotice(frame)
+	return nil
+}
+
+// recordFrame updates what the scheduler knows of the connections.
+func (a *attempt) recordFrame(m *member, frame protocol.Frame) (isResumed bool) {
+	a.publisher.mutex.Lock()
+	defer a.publisher.mutex.Unlock()
+	if receipt, isReceipt := frame.(*protocol.Receipt); isReceipt {
+		m.isAccepted = true
+		if a.scheduler.HandleReceipt(a.getElapsed(), receipt); len(a.members) > 1 || a.sentPosition < a.publisher.sendablePosition {
+			a.wakeSender()
+		}
+	}
+	if m.isAccepted {
+		a.scheduler.MarkHeard(a.getElapsed(), m.Connection)
+	}
+	if m == a.first || m.isAccepted && a.isResumed { // Without Resume the attempt cannot progress.
+		a.lastHeardAt = time.Now()
+	}
+	return a.isResumed
+}
+
+// handleReceipt ignores a committed offset that another connection has overtaken.
+func (a *attempt) handleReceipt(receipt *protocol.Receipt) error {
+	a.publisher.mutex.Lock()
+	committed := max(receipt.CommittedOffset, a.publisher.session.AckedOffset)
+	a.publisher.mutex.Unlock()
+	return a.handleAck(committed)
+}
+
+func (a *attempt) handleSession(session *protocol.Session) {
+	p := a.publisher
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.session.ResumeToken = session.ResumeToken
+	if a.hello != nil && a.hello.ResumeToken == "" {
+		a.hello = nil
+		a.wakeSender()
+	}
+}
+
+func (a *attempt) handleResume(resume *protocol.Resume) error {
+	event, err := a.applyResume(resume)
+	if err != nil {
+		return err
+	}
+	if onResume := a.publisher.options.OnResume; onResume != nil {
+		onResume(event)
+	}
+	if err := a.handleAck(resume.CommittedOffset); err != nil {
+		return err
+	}
+	a.publisher.mutex.Lock()
+	defer a.publisher.mutex.Unlock()
+	a.isResumed, a.node = true, resume.Node
+	if named := parseNamedServers(a.link, resume.URL); len(named) > 0 {
+		a.ownEndpoint = named[0]
+	}
+	a.scheduler.SkipTo(resume.CommittedOffset)
+	a.wakeSender()
+	return nil
+}
+
+func (a *attempt) applyResume(resume *protocol.Resume) (ResumeEvent, error) {
+	p := a.publisher
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if a.hello == nil {
+		return ResumeEvent{}, protocol.Errorf(protocol.CodeMalformedFrame, "the node sent Resume before Hello")
+	}
+	if err := p.checkRecoveredEnd(resume.CommittedOffset); err != nil {
+		return ResumeEvent{}, err
+	}
+	p.session.ResumeToken, p.isSpooledSessionIdle = resume.ResumeToken, false
+	if !p.session.HasResumed {
+		p.session.HasResumed, p.session.AckedOffset = true, resume.CommittedOffset
+		if err := p.saveSession(); err != nil {
+			return ResumeEvent{}, err
+		}
+	}
+	a.hasProgressed = p.countUnackedBytes() == 0
+	p.status.IsConnected = true
+	p.status.LastResume = ResumeEvent{Node: resume.Node, Endpoint: a.link.endpoint, Epoch: resume.Epoch, Offset: resume.CommittedOffset, Attempt: a.hello.Attempt}
+	p.updateStall()
+	return p.status.LastResume, nil
+}
+
+// handleAck calls OnAck before it releases Flush and End, so their callers have seen every ack.
+func (a *attempt) handleAck(committed protocol.Offset) error {
+	p := a.publisher
+	p.mutex.Lock()
+	isConnected, isDuplicate, err := p.status.IsConnected, committed == p.session.AckedOffset, p.checkAck(committed)
+	p.mutex.Unlock()
+	if !isConnected {
+		return protocol.Errorf(protocol.CodeMalformedFrame, "the node acked offset %d before Resume", committed)
+	}
+	if err != nil || isDuplicate {
+		return err
+	}
+	if p.options.OnAck != nil {
+		p.options.OnAck(committed)
+	}
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.applyAck(committed)
+	a.hasProgressed = true
+	if !a.link.socket.isV2 {
+		a.scheduler.HandleAck(a.getElapsed(), a.first.Connection, committed)
+		a.wakeSender()
+	}
+	return nil
+}
+
+func (a *attempt) handleEnded(ended *protocol.Ended) error {
+	if err := a.handleAck(ended.EndOffset); err != nil {
+		return err
+	}
+	p := a.publisher
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if p.isEnding && p.countUnackedBytes() == 0 {
+		p.stop(errEnded)
+		return errEnded
+	}
+	// An earlier process ended this session, and stopped before it cleared the spool directory.
+	// Nothing was committed after that End, so the unacked chunks belong to a new session.
+	p.session.reset()
+	a.fail(errSessionFinished) // No other connection may apply a frame to the new session.
+	return errSessionFinished
+}

@@ -1,0 +1,225 @@
+package client
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"fmt"
+	"io"
+	"net/http"
+	"sync"
+	"time"
+
+	"github.com/covey-live/baton/protocol"
+)
+
+const (
+	// callTimeout is the time for which a node may work on one reply.
+	callTimeout = 30 * time.Second
+	// maxCallAttempts lets a call pass two nodes that have no quorum or are draining.
+	maxCallAttempts = 3
+	// maxIdleCallers limits the connections that a Client keeps between calls.
+	maxIdleCallers = 16
+	// idleProbeMargin, plus two round trips, is the time in which a kept connection must answer.
+	idleProbeMargin = 250 * time.Millisecond
+)
+
+// Client makes requests to a cluster. It keeps its connections and DNS answers between calls, and
+// is safe for concurrent use.
+type Client struct {
+	config Config
+
+	mutex    sync.Mutex
+	idle     []*caller
+	isClosed bool
+}
+
+// caller serves one call at a time.
+type caller struct {
+	connector *connector
+	link      *link // Nil unless the last response was read to its end.
+}
+
+// New returns a Client that connects at its first call. The caller must call Close.
+func New(config Config) (*Client, error) {
+	connector, err := newConnector(config)
+	if err != nil {
+		return nil, err
+	}
+	return &Client{config: connector.config, idle: []*caller{{connector: connector}}}, nil
+}
+
+// Close closes the idle connections, and makes later calls fail with ErrClosed. It does not affect
+// calls in progress, Publishers or Readers.
+func (c *Client) Close() {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	for _, idle := range c.idle {
+		idle.closeLink()
+	}
+	c.idle, c.isClosed = nil, true
+}
+
+// NewPublisher is like the function NewPublisher. A Publisher has connections of its own.
+func (c *Client) NewPublisher(stream string, options PublisherOptions) (*Publisher, error) {
+	return NewPublisher(c.config, stream, options)
+}
+
+// NewReader is like the function NewReader. A Reader has connections of its own.
+func (c *Client) NewReader(stream string, options ReaderOptions) (*Reader, error) {
+	return NewReader(c.config, stream, options)
+}
+
+// GetStreamStatus returns the state of stream with its latest segments.
+func (c *Client) GetStreamStatus(ctx context.Context, stream string) (status protocol.StreamStatus, err error) {
+	if err = protocol.ValidateStreamName(stream); err == nil {
+		err = c.Call(ctx, http.MethodGet, "/v1/streams/"+stream, nil, &status)
+	}
+	return status, err
+}
+
+// EndStream ends stream, and disconnects its publisher if it has one. It may fail with
+// protocol.CodeConflict or protocol.CodeOutcomeUnknown if a new session begins during the call, and
+// never affects a later one.
+func (c *Client) EndStream(ctx context.Context, stream string) error {
+	return c.changeStream(ctx, stream, http.MethodPost, "/end")
+}
+
+// DeleteStream is like EndStream, and also permanently deletes the bytes of stream.
+func (c *Client) DeleteStream(ctx context.Context, stream string) error {
+	return c.changeStream(ctx, stream, http.MethodDelete, "")
+}
+
+// changeStream makes the request conditional on the current epoch, and thereby idempotent.
+func (c *Client) changeStream(ctx context.Context, stream, method, pathSuffix string) error {
+	if err := protocol.ValidateStreamName(stream); err != nil {
+		return err
+	}
+	var current protocol.StreamEpoch
+	if err := c.Call(ctx, http.MethodGet, "/v1/streams/"+stream+"/epoch", nil, &current); err != nil {
+		return err
+	}
+	return c.Call(ctx, method, fmt.Sprintf("/v1/streams/%s%s?epoch=%d", stream, pathSuffix, current.Epoch), nil, nil)
+}
+
+// Call makes one request of the HTTP API on the first node that answers. request and response
+// are the JSON bodies, and may be nil. After a retryable failure Call repeats the request on up to
+// two other nodes, so the request must be idempotent. If a request other than GET fails after an
+// attempt that may have taken effect, the error says so, and is never a refusal such as
+// protocol.CodeConflict: see protocol.MarkOutcomeUnknown.
+func (c *Client) Call(ctx context.Context, method, path string, request, response any) (err error) {
+	var body []byte
+	if request != nil {
+		if body, err = json.Marshal(request); err != nil {
+			return err
+		}
+	}
+	caller, err := c.acquireCaller()
+	if err != nil {
+		return err
+	}
+	defer c.releaseCaller(caller)
+	mayTakeEffect, connector := false, caller.connector
+	defer func() {
+		if mayTakeEffect && method != http.MethodGet {
+			err = protocol.MarkOutcomeUnknown(err)
+		}
+	}()
+	connector.failureCount, connector.refusalCount = 0, 0 // An earlier call's failures cause no backoff.
+	for attempt := 1; ; attempt++ {
+		link, err := caller.takeLink(ctx)
+		if err != nil {
+			return addErrorCode(err)
+		}
+		if err = caller.exchangeJSON(ctx, link, method, path, body, response); err == nil {
+			return nil
+		}
+		mayTakeEffect = mayTakeEffect || protocol.GetCode(err).IsRetryable()
+		if attempt == maxCallAttempts || !connector.isRetryable(err) {
+			return addErrorCode(err)
+		}
+		connector.recordFailure(link, err)
+		if err := connector.waitBeforeRetry(ctx); err != nil {
+			return err
+		}
+	}
+}
+
+func (c *Client) acquireCaller() (*caller, error) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.isClosed {
+		return nil, ErrClosed
+	}
+	if last := len(c.idle) - 1; last >= 0 {
+		acquired := c.idle[last]
+		c.idle = c.idle[:last]
+		return acquired, nil
+	}
+	connector, err := newConnector(c.config)
+	return &caller{connector: connector}, err
+}
+
+func (c *Client) releaseCaller(released *caller) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.isClosed || len(c.idle) == maxIdleCallers {
+		released.closeLink()
+	} else {
+		c.idle = append(c.idle, released)
+	}
+}
+
+func (c *caller) closeLink() {
+	if c.link != nil {
+		c.link.close()
+		c.link = nil
+	}
+}
+
+// takeLink probes a kept connection first. A request that failed on one that had been dead all along
+// would have an unknown outcome, or would wait for callTimeout.
+func (c *caller) takeLink(ctx context.Context) (*link, error) {
+	if kept := c.link; kept != nil {
+		if err := c.connector.refreshToken(ctx); err != nil {
+			return nil, err
+		}
+		kept.token = c.connector.token
+		stop := kept.closeOnTimeout(ctx, idleProbeMargin+2*kept.roundTrip)
+		err := probeLiveness(ctx, kept, false)
+		if stop(); err == nil && kept.transport.getCloseCause() == nil {
+			c.link = nil
+			return kept, nil
+		}
+		c.closeLink()
+	}
+	return c.connector.openLink(ctx, probeLiveness)
+}
+
+// exchangeJSON keeps link after a final answer, and closes it otherwise.
+func (c *caller) exchangeJSON(ctx context.Context, link *link, method, path string, body []byte, result any) error {
+	defer link.closeOnTimeout(ctx, callTimeout)()
+	response, err := link.sendRequest(method, path, bytes.NewReader(body)) //nolint:bodyclose // The link owns it.
+	if err == nil && result != nil {
+		err = json.NewDecoder(response.Body).Decode(result)
+	}
+	if err == nil {
+		_, _ = io.Copy(io.Discard, response.Body) // If this fails, so does the next probe.
+	} else {
+		err = link.explainError(err)
+	}
+	if c.link = link; protocol.GetCode(err).IsRetryable() {
+		c.closeLink()
+	}
+	return err
+}
+
+// probeLiveness is the handshake for plain requests. Those may wait for a quorum, so their
+// duration does not tell a paused node from a running one.
+func probeLiveness(_ context.Context, link *link, _ bool) error {
+	response, err := link.sendRequest(http.MethodGet, "/healthz", nil)
+	if err != nil {
+		return err
+	}
+	return response.Body.Close() // It consumes the body.
+}

@@ -1,0 +1,106 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net"
+	"slices"
+	"strings"
+	"syscall"
+	"time"
+
+	"github.com/covey-live/baton/internal/core/uplink"
+)
+
+// Interface is one of the links that a Publisher bonds.
+type Interface struct {
+	// Name is that of a network interface, such as wwan0, en0 or "Cellular 2". The interface may
+	// disappear and return while it is in use.
+	Name string
+	// Dial, if set, opens the TCP connections of this link. Name is then only a label.
+	Dial func(ctx context.Context, network, address string) (net.Conn, error)
+}
+
+// PathStatus describes one Interface, or the system's route.
+type PathStatus struct {
+	// Interface is empty for the system's route.
+	Interface string
+	// ConnectionCount is 0 while the node is not heard on this path.
+	ConnectionCount int
+	RoundTrip       time.Duration
+	// BitsPerSecond is the payload that reached the node in the last 2 s.
+	BitsPerSecond int64
+	// LastError is why the last dial failed, while ConnectionCount is 0. It may be nil.
+	LastError error
+}
+
+// validateInterfaces accepts a missing interface beside a present one, as a modem may be attached later.
+func validateInterfaces(interfaces []Interface) error {
+	if len(interfaces) > uplink.MaxPathCount {
+		return fmt.Errorf("%d interfaces are configured, expected at most %d", len(interfaces), uplink.MaxPathCount)
+	}
+	var names []string
+	for _, configured := range interfaces {
+		if configured.Name == "" || slices.Contains(names, configured.Name) {
+			return fmt.Errorf("interface name %q is empty or repeated", configured.Name)
+		}
+		names = append(names, configured.Name)
+	}
+	if len(names) == 0 || slices.ContainsFunc(interfaces, func(configured Interface) bool { return configured.Dial != nil }) {
+		return nil
+	}
+	present, err := net.Interfaces()
+	if err != nil {
+		return err
+	}
+	var presentNames []string
+	for _, device := range present {
+		if slices.Contains(names, device.Name) {
+			return nil
+		}
+		presentNames = append(presentNames, device.Name)
+	}
+	return fmt.Errorf("none of the network interfaces %q exists; this host has %q", names, presentNames)
+}
+
+func (i Interface) dialTCP(ctx context.Context, address string) (conn net.Conn, err error) {
+	if i.Dial != nil {
+		conn, err = i.Dial(ctx, "tcp", address)
+	} else {
+		conn, err = (&net.Dialer{KeepAlive: -1, Control: i.bindSocket}).DialContext(ctx, "tcp", address)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("interface %q: %w", i.Name, err)
+	}
+	return conn, nil
+}
+
+// bindSocket looks the interface up each time, because a modem that reconnects gets a new index.
+func (i Interface) bindSocket(network, _ string, socket syscall.RawConn) error {
+	device, err := net.InterfaceByName(i.Name)
+	if err != nil {
+		return err
+	}
+	controlError := socket.Control(func(descriptor uintptr) { err = bindToDevice(descriptor, device, strings.HasSuffix(network, "6")) })
+	return errors.Join(controlError, err)
+}
+
+// listPaths requires the mutex.
+func (p *Publisher) listPaths() []PathStatus {
+	paths := make([]PathStatus, max(1, len(p.config.Interfaces)))
+	for index := range paths {
+		path := &paths[index]
+		if len(p.config.Interfaces) > 0 {
+			path.Interface = p.config.Interfaces[index].Name
+		}
+		if a := p.current; a != nil {
+			status := a.scheduler.GetPathStatus(a.getElapsed(), index)
+			path.ConnectionCount, path.RoundTrip, path.BitsPerSecond = status.ConnectionCount, status.RoundTrip, status.BitsPerSecond
+			if path.ConnectionCount == 0 {
+				path.LastError = a.pathErrors[index]
+			}
+		}
+	}
+	return paths
+}

@@ -1,0 +1,148 @@
+package uplink
+
+import (
+	"time"
+
+	"github.com/covey-live/baton/protocol"
+)
+
+type connectionState int
+
+const (
+	stateDialing connectionState = iota
+	// stateHandshaking lasts from the TCP handshake until the connection may carry pieces.
+	stateHandshaking
+	stateOpen
+	// stateRetiring takes no new frame, and closes once none is in flight.
+	stateRetiring
+)
+
+// Connection is the scheduler's record of one TCP connection.
+type Connection struct {
+	// ID is the connection's number in Join and Receipt.
+	ID    uint32
+	path  *path
+	state connectionState
+	// heardAt is the time of the last frame or change of state.
+	heardAt, deliveredAt time.Duration
+	isWriting            bool
+	// isRedial marks a connection that was dialed because its path was silent.
+	isRedial bool
+
+	inFlight           []*transmission
+	inFlightBytes      int
+	receivedFrameCount uint32
+	// windowBytes follows TCP's congestion window, which no portable interface reveals.
+	windowBytes int
+	// reducedAt is the time of the last reduction of windowBytes, or 0 during slow start.
+	reducedAt time.Duration
+	// meanDelay is a moving average of the time from a piece to its Receipt.
+	meanDelay time.Duration
+}
+
+// GetPathIndex returns the index of the network interface.
+func (c *Connection) GetPathIndex() int { return c.path.index }
+
+// MarkConnected records a TCP handshake that took roundTrip.
+func (c *Connection) MarkConnected(now, roundTrip time.Duration) {
+	c.path.hasReconnected = c.path.hasReconnected || c.path.countHandshakes(now) == 0
+	c.state, c.heardAt = stateHandshaking, now
+	c.path.recordRoundTrip(now, roundTrip)
+	c.path.probeRoundTrip = roundTrip
+}
+
+// MarkOpen records that the connection's Hello or Join precedes its next frame.
+func (c *Connection) MarkOpen(now time.Duration) { c.state, c.heardAt = stateOpen, now }
+
+// MarkHeard records a frame from the node. That does not end a silence while frames are in flight,
+// because the sending direction may stay in retransmission backoff for seconds.
+func (s *Scheduler) MarkHeard(now time.Duration, c *Connection) {
+	if !s.canJoin || !c.isSilent(now) || len(c.inFlight) == 0 || c.deliveredAt > c.heardAt+c.path.getSilenceTimeout() {
+		c.heardAt = now
+	}
+}
+
+// MarkFlushed records that the socket has accepted every frame so far.
+func (c *Connection) MarkFlushed() { c.isWriting = false }
+
+// getPieceBlockCount grows with the bytes in flight, so a fast connection needs few frames.
+func (c *Connection) getPieceBlockCount() int {
+	return max(1, min(c.inFlightBytes/8, protocol.MaxPieceBytes)/protocol.BlockBytes)
+}
+
+func (c *Connection) recordSend(now time.Duration, chunk *pendingChunk, startBlock, endBlock int) *transmission {
+	p, byteCount := c.path, len(chunk.getBlocks(startBlock, endBlock))
+	_, pathBytes := p.chooseConnection(now)
+	t := &transmission{
+		chunk: chunk, startBlock: startBlock, endBlock: endBlock, resendBlock: startBlock, byteCount: byteCount,
+		sentAt: now, dueAt: now + p.getTimeout(pathBytes+byteCount), queuedBytes: c.inFlightBytes, pathDeliveredBytes: p.deliveredBytes,
+	}
+	c.inFlight, c.inFlightBytes, c.isWriting = append(c.inFlight, t), c.inFlightBytes+byteCount, true
+	return t
+}
+
+func (c *Connection) recordDelivery(now time.Duration, frameCount int) {
+	c.deliveredAt = now
+	for _, t := range c.inFlight[:frameCount] {
+		c.updateWindow(now, t)
+		c.path.recordDelivery(now, c, t)
+		t.chunk.markReceived(t.startBlock, t.endBlock)
+		c.inFlightBytes -= t.byteCount
+		c.meanDelay += (now - t.sentAt - c.meanDelay) / 4
+	}
+	c.inFlight, c.receivedFrameCount = c.inFlight[frameCount:], c.receivedFrameCount+uint32(frameCount)
+}
+
+// updateWindow shrinks the window if t was lost or has waited in the socket buffer.
+func (c *Connection) updateWindow(now time.Duration, t *transmission) {
+	p, usedBytes := c.path, t.queuedBytes+t.byteCount
+	excessDelay := max(p.latest.getOvertakingDelay(now, t), p.latestProbe.getOvertakingDelay(now, t))
+	switch {
+	case t.isWhole, usedBytes > 2*c.windowBytes && c.reducedAt == 0: // The rate of a connection without a limit shows its window.
+		c.windowBytes = max(initialWindowBytes, int(float64(usedBytes)*min(1, p.recentRoundTrip.getMinimum().Seconds()/max(now-t.sentAt, 1).Seconds())))
+	case t.sentAt < c.reducedAt:
+	case excessDelay > p.getReorderMargin():
+		factor := min(0.7, 2*(1-float64(excessDelay)/float64(now-t.sentAt)))
+		c.windowBytes, c.reducedAt = max(protocol.BlockBytes, int(factor*float64(min(c.windowBytes, max(usedBytes, c.inFlightBytes))))), now
+	case 2*max(usedBytes, c.inFlightBytes) < c.windowBytes:
+	case c.reducedAt == 0:
+		c.windowBytes += t.byteCount
+	default:
+		c.windowBytes += max(t.byteCount/16, t.byteCount*protocol.BlockBytes/2/c.windowBytes)
+	}
+}
+
+// isLate reports whether t should be sent again on any connection. TCP repairs most losses within
+// a round trip, so a copy may race it only if that displaces nothing.
+func (c *Connection) isLate(now time.Duration, t *transmission, hasBacklog bool) bool {
+	p := c.path
+	margin := p.getReorderMargin()
+	if hasBacklog || p.isInflated(p.latest.roundTrip) {
+		margin += 2 * p.latest.roundTrip
+	}
+	return p.latest.getOvertakingDelay(now, t) > margin
+}
+
+// isOverdue reports whether t should be sent again on another path.
+func (c *Connection) isOverdue(now time.Duration, t *transmission, hasBacklog bool) bool {
+	switch {
+	case now-c.heardAt > protocol.OwnerHeartbeatInterval*3/2: // The path is down, not only lossy.
+		return now > c.inFlight[0].dueAt
+	case hasBacklog:
+		return now > t.dueAt+2*c.path.meanRoundTrip
+	default:
+		return now > t.dueAt
+	}
+}
+
+// getStallDuration returns how far the connection is behind the others of its path.
+func (c *Connection) getStallDuration(now time.Duration) time.Duration {
+	if len(c.inFlight) == 0 {
+		return 0
+	}
+	return c.path.latest.getOvertakingDelay(now, c.inFlight[0])
+}
+
+func (c *Connection) isSilent(now time.Duration) bool {
+	return now-c.heardAt > c.path.getSilenceTimeout()
+}

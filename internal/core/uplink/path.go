@@ -1,0 +1,212 @@
+package uplink
+
+import (
+	"math"
+	"slices"
+	"time"
+
+	"github.com/covey-live/baton/protocol"
+)
+
+const (
+	never = time.Duration(math.MaxInt64)
+
+	// These are assumed until they are measured.
+	initialRoundTrip      = 150 * time.Millisecond
+	initialBytesPerSecond = 1_000_000
+	// windowGain times the bandwidth-delay product lets the rate double in each round trip.
+	windowGain = 2
+	// processingDelay allows for scheduling on both hosts, and for a node's batched reads.
+	processingDelay = 20 * time.Millisecond
+	// burstDuration is the time within which frames on different connections leave in any order.
+	burstDuration = 5 * time.Millisecond
+	// maxBurstBytes limits a connection before its window is known. Four carry a handoff's backlog.
+	maxBurstBytes = 256 << 10
+	// initialWindowBytes is TCP's initial congestion window. Only loss makes a window smaller.
+	initialWindowBytes = 14_000
+)
+
+// path is one network interface. Its connections share a bottleneck, so their frames would arrive
+// in order but for loss and for waits in socket buffers.
+type path struct {
+	index       int
+	connections []*Connection
+
+	// baseRoundTrip has the propagation delay. recentRoundTrip includes another flow's standing queue.
+	baseRoundTrip, recentRoundTrip extremeFilter[time.Duration]
+	meanRoundTrip                  time.Duration
+	bytesPerSecond                 extremeFilter[float64]
+	deliveredBytes                 int
+	goodput                        rateMeter
+	// hasWindow is false while TCP alone limits the bytes in flight.
+	hasWindow bool
+	// latest is the delivered piece that was sent last, apart from the probe's.
+	latest, latestProbe delivery
+
+	// probe carries one block at a time. That never waits in a socket buffer, so its delay is the
+	// link's own.
+	probe *Connection
+	// probeRoundTrip is a sample that Update has not seen yet, or 0.
+	probeRoundTrip, previousProbeRoundTrip time.Duration
+
+	targetCount, maxCount int
+	// neededAt is the last time at which more than one connection was useful.
+	neededAt time.Duration
+	// The link counts as full until saturatedUntil. saturatedBytesPerSecond was its rate then, or is 0.
+	saturatedUntil          time.Duration
+	saturatedBytesPerSecond float64
+
+	nextDialAt, nextRedialAt time.Duration
+	// hasReconnected is set from the first TCP handshake of a series until the next Update.
+	// reconnectCount counts the series of the current silence.
+	hasReconnected bool
+	reconnectCount int
+}
+
+func newPath(index, pathCount int) *path {
+	p := &path{index: index, targetCount: 1, maxCount: min(maxPathConnections, maxConnections/pathCount), hasWindow: pathCount > 1}
+	p.baseRoundTrip.period, p.recentRoundTrip.period, p.bytesPerSecond.period = 5*time.Minute, 2*time.Second, time.Second
+	if pathCount == 1 {
+		p.bytesPerSecond.addSample(0, initialBytesPerSecond)
+	} else { // Pieces on a slow path would delay those on the others.
+		p.bytesPerSecond.addSample(0, initialBytesPerSecond/4)
+	}
+	return p
+}
+
+func (p *path) recordRoundTrip(now, roundTrip time.Duration) {
+	if !p.baseRoundTrip.hasSample {
+		p.meanRoundTrip = roundTrip
+	}
+	p.meanRoundTrip += (roundTrip - p.meanRoundTrip) / 8
+	p.baseRoundTrip.addSample(now, roundTrip)
+	p.recentRoundTrip.addSample(now, roundTrip)
+}
+
+func (p *path) recordDelivery(now time.Duration, c *Connection, t *transmission) {
+	p.deliveredBytes += t.byteCount
+	if !t.chunk.isReceived[t.endBlock-1] {
+		p.goodput.addBytes(now, t.byteCount)
+	}
+	if t.isWhole {
+		return
+	}
+	roundTrip := max(now-t.sentAt, time.Microsecond)
+	isLoss := t.queuedBytes+t.byteCount <= initialWindowBytes && p.latest.getOvertakingDelay(now, t) > p.getReorderMargin()
+	if isLoss && !p.isInflated(p.latest.roundTrip) {
+		p.neededAt, p.hasWindow = now, true
+	}
+	p.recordRoundTrip(now, roundTrip)
+	if c == p.probe && t.queuedBytes == 0 {
+		p.probeRoundTrip, p.latestProbe = roundTrip, delivery{t.sentAt, roundTrip}
+	} else if t.sentAt >= p.latest.sentAt {
+		p.latest = delivery{t.sentAt, roundTrip}
+	}
+	// A sample is below the link's rate unless the piece has waited, here or in the network.
+	rate := float64(p.deliveredBytes-t.pathDeliveredBytes) / roundTrip.Seconds()
+	if rate > p.bytesPerSecond.getMaximum() || t.sentAt-t.chunk.addedAt > burstDuration || p.isInflated(p.recentRoundTrip.getMinimum()) {
+		p.bytesPerSecond.addSample(now, rate)
+	}
+}
+
+func (p *path) getBaseRoundTrip() time.Duration {
+	if !p.baseRoundTrip.hasSample {
+		return initialRoundTrip
+	}
+	return p.baseRoundTrip.getMinimum()
+}
+
+func (p *path) isInflated(roundTrip time.Duration) bool {
+	return roundTrip > p.getBaseRoundTrip()+p.getReorderMargin()
+}
+
+func (p *path) getReorderMargin() time.Duration { return p.getBaseRoundTrip()/4 + processingDelay }
+
+// getSilenceTimeout exceeds the longest gap between heartbeats.
+func (p *path) getSilenceTimeout() time.Duration {
+	return protocol.OwnerHeartbeatInterval*5/2 + p.getBaseRoundTrip()
+}
+
+func (p *path) getTransferTime(byteCount int) time.Duration {
+	return time.Duration(float64(byteCount) / p.bytesPerSecond.getMaximum() * float64(time.Second))
+}
+
+// estimateDelay returns the time until the Receipt of the last of inFlightBytes.
+func (p *path) estimateDelay(inFlightBytes int) time.Duration {
+	return p.recentRoundTrip.getMinimum() + p.getTransferTime(inFlightBytes)
+}
+
+func (p *path) getTimeout(inFlightBytes int) time.Duration {
+	return max(p.meanRoundTrip, p.estimateDelay(inFlightBytes)) + 2*p.getReorderMargin()
+}
+
+// getWindowBytes keeps a backlog out of the socket buffers, where no other connection can take it.
+func (p *path) getWindowBytes() int {
+	if !p.hasWindow {
+		return math.MaxInt
+	}
+	delay := windowGain*p.recentRoundTrip.getMinimum() + processingDelay
+	return max(int(p.bytesPerSecond.getMaximum()*delay.Seconds()), (len(p.connections)+1)*protocol.BlockBytes)
+}
+
+type delivery struct{ sentAt, roundTrip time.Duration }
+
+// getOvertakingDelay returns how long ago t would have been delivered at the speed of d, or 0
+// unless d was sent after t.
+func (d delivery) getOvertakingDelay(now time.Duration, t *transmission) time.Duration {
+	if d.sentAt <= t.sentAt+burstDuration {
+		return 0
+	}
+	return now - t.sentAt - d.roundTrip
+}
+
+// chooseConnection returns the least loaded connection that can take a piece, or nil. The bytes of
+// a stalled connection have mostly left the bottleneck, so inFlightBytes omits them.
+func (p *path) chooseConnection(now time.Duration) (best *Connection, inFlightBytes int) {
+	isPathSilent := p.isSilent(now)
+	hasWindows := len(p.connections) > 1 && (p.hasWindow || slices.ContainsFunc(p.connections, func(c *Connection) bool { return c.state < stateOpen }))
+	for _, c := range p.connections {
+		if c.getStallDuration(now) > p.getReorderMargin() || c.isSilent(now) && !isPathSilent {
+			continue
+		}
+		if inFlightBytes += c.inFlightBytes; hasWindows && c.inFlightBytes > c.windowBytes {
+			inFlightBytes -= c.inFlightBytes - c.windowBytes // These wait in the socket buffer.
+		}
+		hasRoom := c.inFlightBytes == 0 || c != p.probe && (!hasWindows && c.inFlightBytes < maxBurstBytes || len(p.connections) == 1 || c.inFlightBytes+protocol.BlockBytes/2 < c.windowBytes)
+		if c.state == stateOpen && hasRoom && (best == nil || c.inFlightBytes < best.inFlightBytes) {
+			best = c
+		}
+	}
+	return best, inFlightBytes
+}
+
+func (p *path) isSilent(now time.Duration) bool {
+	return !slices.ContainsFunc(p.connections, func(c *Connection) bool { return c.state >= stateOpen && !c.isSilent(now) })
+}
+
+// isHealthy reports whether some connection is heard and has no overdue frame.
+func (p *path) isHealthy(now time.Duration) bool {
+	return slices.ContainsFunc(p.connections, func(c *Connection) bool {
+		return c.state == stateOpen && !c.isSilent(now) && (len(c.inFlight) == 0 || now <= c.inFlight[0].dueAt)
+	})
+}
+
+// PathStatus describes one network interface.
+type PathStatus struct {
+	// ConnectionCount omits silent connections.
+	ConnectionCount int
+	RoundTrip       time.Duration
+	BitsPerSecond   int64
+}
+
+// GetPathStatus returns the state of the path with the given index.
+func (s *Scheduler) GetPathStatus(now time.Duration, index int) PathStatus {
+	p := s.paths[index]
+	status := PathStatus{RoundTrip: p.recentRoundTrip.getMinimum(), BitsPerSecond: p.goodput.getBitsPerSecond(now)}
+	for _, c := range p.connections {
+		if c.state == stateOpen && (!s.canJoin || !c.isSilent(now)) {
+			status.ConnectionCount++
+		}
+	}
+	return status
+}

@@ -1,0 +1,247 @@
+package uplink
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/covey-live/baton/protocol"
+)
+
+const (
+	// maxPathConnections carry 6 Mbps and its keyframes at 3% loss and 100 ms.
+	maxPathConnections = 24
+	// maxConnections leaves room at the node for connections whose failure it has not noticed.
+	maxConnections = protocol.MaxAttemptConnections * 3 / 4
+	// MaxPathCount leaves each path 6 connections.
+	MaxPathCount = 8
+	// growthFactor reaches maxPathConnections in two steps, of which each takes 5 round trips.
+	growthFactor = 4
+	// burstConnections, four and a probe, shorten slow start by two round trips. That is worth their
+	// handshakes from minBurstBytes and minBurstRoundTrip on.
+	burstConnections  = 5
+	minBurstBytes     = 128 << 10
+	minBurstRoundTrip = 15 * time.Millisecond
+	// shrinkDelay spans two keyframes.
+	shrinkDelay      = 4 * time.Second
+	shrinkInterval   = 500 * time.Millisecond
+	throttleDuration = time.Second
+
+	// maxStallDuration allows for two retransmission timeouts. A new connection is faster than a third.
+	maxStallDuration = 1500 * time.Millisecond
+	// maxSilence is the time after which the node has closed the connection too.
+	maxSilence = 10 * time.Second
+	// A silent path is dialed every minRedialInterval or round trip, because TCP repeats a SYN only
+	// after 1 s. A path that works is dialed again failedDialDelay after a failure.
+	minRedialInterval = 100 * time.Millisecond
+	failedDialDelay   = time.Second
+)
+
+// AddConnection records a connection that the caller has dialed by itself.
+func (s *Scheduler) AddConnection(now time.Duration, pathIndex int, roundTrip time.Duration) *Connection {
+	p := s.paths[pathIndex]
+	c := s.createConnection(now, p)
+	c.state = stateHandshaking
+	p.recordRoundTrip(now, roundTrip)
+	p.raiseTarget(now, len(p.connections))
+	return c
+}
+
+// RemoveConnection records that c has failed. Its frames in flight are sent again.
+func (s *Scheduler) RemoveConnection(now time.Duration, c *Connection) {
+	s.removeConnection(c)
+	if !c.path.isSilent(now) {
+		c.path.nextDialAt = now + failedDialDelay
+	}
+}
+
+// ExpectBurst prepares a single path for byteCount bytes that are about to be added at once.
+func (s *Scheduler) ExpectBurst(now time.Duration, byteCount int64) {
+	if p := s.paths[0]; len(s.paths) == 1 && byteCount >= minBurstBytes && p.getBaseRoundTrip() >= minBurstRoundTrip {
+		p.raiseTarget(now, burstConnections)
+	}
+}
+
+// GetDialTimeout returns the timeout for the TCP handshake.
+func (c *Connection) GetDialTimeout() time.Duration { return time.Second + 3*c.path.getBaseRoundTrip() }
+
+// Update returns the connections that the caller must dial, and those that it must close. The
+// latter are already removed.
+func (s *Scheduler) Update(now time.Duration) (dials, closes []*Connection) {
+	for _, p := range s.paths {
+		closes = append(closes, s.removeObsoleteConnections(now, p)...)
+		if !s.canJoin {
+			continue
+		}
+		isSilent := p.isSilent(now)
+		if !isSilent {
+			p.reconnectCount = 0
+			s.updateTarget(now, p)
+			p.assignRoles(now)
+		}
+		dialCount := p.takeDialCount(now, isSilent)
+		if isSilent && p.hasReconnected {
+			if p.reconnectCount++; p.reconnectCount == 1 { // The other connections for the backlog follow one round trip later.
+				s.ExpectBurst(now, s.countPendingBytes())
+				dialCount = min(p.targetCount, burstConnections) - p.countHandshakes(now)
+			}
+		}
+		p.hasReconnected = false
+		for range dialCount {
+			c := s.createConnection(now, p)
+			c.isRedial, dials = isSilent, append(dials, c)
+		}
+	}
+	return dials, closes
+}
+
+// takeRejoin reports whether a connection that was dialed during a silence has opened since the last call.
+func (p *path) takeRejoin() bool {
+	if !slices.ContainsFunc(p.connections, func(c *Connection) bool { return c.isRedial && c.state == stateOpen }) {
+		return false
+	}
+	for _, c := range p.connections {
+		c.isRedial = false
+	}
+	p.hasWindow = true
+	return true
+}
+
+func (s *Scheduler) removeObsoleteConnections(now time.Duration, p *path) (removed []*Connection) {
+	// After an outage, the old connections are in retransmission backoff.
+	hasRejoined := p.takeRejoin()
+	stallTimeout := maxStallDuration + 2*p.meanRoundTrip
+	hasReplacement := slices.ContainsFunc(p.connections, func(c *Connection) bool {
+		return c.state == stateOpen && !c.isSilent(now) && c.getStallDuration(now) <= stallTimeout
+	})
+	for _, c := range p.connections {
+		isFinished := c.state == stateRetiring && len(c.inFlight) == 0 || max(now-c.heardAt, c.getStallDuration(now)) > stallTimeout
+		if hasRejoined && (c.state == stateDialing || c.state >= stateOpen && c.isSilent(now)) || c.state >= stateOpen && (hasReplacement && isFinished || now-c.heardAt > maxSilence) {
+			removed = append(removed, c)
+		}
+	}
+	for _, c := range removed {
+		s.removeConnection(c)
+	}
+	return removed
+}
+
+// updateTarget adds connections while chunks are late and the link has no queue, and removes them
+// when neither that nor a random loss has occurred for shrinkDelay.
+func (s *Scheduler) updateTarget(now time.Duration, p *path) {
+	probeRoundTrip := p.probeRoundTrip
+	p.probeRoundTrip = 0
+	if probeRoundTrip > 0 {
+		// One delayed probe may have been lost. A queue that has overflowed is empty for about its length.
+		if roundTrip := min(probeRoundTrip, p.previousProbeRoundTrip); p.isInflated(roundTrip) {
+			p.saturatedBytesPerSecond, p.saturatedUntil, p.hasWindow = p.bytesPerSecond.getMaximum(), now+5*roundTrip/2, true
+		}
+		p.previousProbeRoundTrip = probeRoundTrip
+	}
+	var backlogAge time.Duration
+	if len(s.chunks) > 0 && now >= s.throttledUntil {
+		backlogAge = now - s.chunks[0].addedAt
+	}
+	isLate := backlogAge > p.getExpectedAge()
+	p.hasWindow = p.hasWindow || isLate
+	switch {
+	case !isLate:
+	case p.targetCount == 1:
+		p.raiseTarget(now, 2) // The second connection is the probe.
+	case len(s.unsent) > 0 && probeRoundTrip > 0 && !p.isInflated(probeRoundTrip) && now >= p.saturatedUntil && 2*len(p.listOpenConnections(now)) >= p.targetCount:
+		p.raiseTarget(now, growthFactor*p.targetCount)
+		p.saturatedBytesPerSecond = 0
+	}
+	// A backlog keeps the probe, and keeps the others unless the link is full.
+	if now-p.neededAt > shrinkDelay+4*p.getBaseRoundTrip() && (!isLate || p.targetCount > 2 && now < p.saturatedUntil) {
+		p.targetCount, p.neededAt = max(1, p.targetCount*2/3), now-shrinkDelay+shrinkInterval
+	}
+}
+
+// getExpectedAge returns the age up to which a chunk that the node lacks is no sign of a problem.
+func (p *path) getExpectedAge() time.Duration {
+	age := 2*p.getBaseRoundTrip() + 5*processingDelay
+	if p.targetCount > 1 {
+		return age
+	}
+	age += protocol.OwnerHeartbeatInterval
+	if c := p.connections[0]; p.saturatedBytesPerSecond > 0 && len(c.inFlight) > 0 {
+		byteCount := c.inFlight[0].queuedBytes + c.inFlight[0].byteCount
+		age += time.Duration(float64(byteCount) / p.saturatedBytesPerSecond * float64(time.Second))
+	}
+	return age
+}
+
+func (p *path) raiseTarget(now time.Duration, count int) {
+	p.targetCount, p.neededAt = min(max(p.targetCount, count), p.maxCount), now
+}
+
+// assignRoles retires the connections above the target, and chooses the probe.
+func (p *path) assignRoles(now time.Duration) {
+	open := p.listOpenConnections(now)
+	for len(open) > p.targetCount {
+		// The oldest connections have the largest congestion windows, unless they are slow.
+		index := slices.IndexFunc(open, func(c *Connection) bool { return c.meanDelay > 2*p.meanRoundTrip+protocol.OwnerHeartbeatInterval })
+		if index < 0 {
+			index = len(open) - 1
+		}
+		open[index].state = stateRetiring
+		open = slices.Delete(open, index, index+1)
+	}
+	switch {
+	case len(open) < 2, len(open) < burstConnections && !p.hasWindow: // A first burst needs every window.
+		p.probe = nil
+	case !slices.Contains(open, p.probe) || p.probe.getStallDuration(now) > p.getReorderMargin():
+		p.probe = slices.MinFunc(open[1:], func(a, b *Connection) int { return cmp.Compare(a.inFlightBytes, b.inFlightBytes) })
+	}
+}
+
+// countHandshakes omits those that have taken too long. That limit doubles with each series, because
+// a paused node's kernel accepts every connection, and each costs the node a TLS handshake later.
+func (p *path) countHandshakes(now time.Duration) (count int) {
+	timeout := (minRedialInterval + 3*p.getBaseRoundTrip()/2) << min(p.reconnectCount, 4)
+	for _, c := range p.connections {
+		if c.state == stateHandshaking && now-c.heardAt < timeout {
+			count++
+		}
+	}
+	return count
+}
+
+func (s *Scheduler) countPendingBytes() int64 {
+	if len(s.chunks) == 0 {
+		return 0
+	}
+	return int64(s.chunks[len(s.chunks)-1].End() - s.chunks[0].Offset)
+}
+
+func (p *path) listOpenConnections(now time.Duration) []*Connection {
+	return slices.DeleteFunc(slices.Clone(p.connections), func(c *Connection) bool { return c.state != stateOpen || c.isSilent(now) })
+}
+
+func (p *path) takeDialCount(now time.Duration, isSilent bool) int {
+	if !isSilent {
+		if now < p.nextDialAt {
+			return 0
+		}
+		return p.targetCount - len(p.connections)
+	}
+	if now < p.nextRedialAt || p.countHandshakes(now) > 0 {
+		return 0
+	}
+	p.nextRedialAt = now + max(minRedialInterval, p.getBaseRoundTrip())
+	return 1
+}
+
+func (s *Scheduler) createConnection(now time.Duration, p *path) *Connection {
+	c := &Connection{ID: s.nextConnectionID, path: p, heardAt: now, windowBytes: initialWindowBytes}
+	s.nextConnectionID++
+	p.connections = append(p.connections, c)
+	return c
+}
+
+func (s *Scheduler) removeConnection(c *Connection) {
+	c.path.connections = slices.DeleteFunc(c.path.connections, func(listed *Connection) bool { return listed == c })
+	s.orphans, c.inFlight = append(s.orphans, c.inFlight...), nil
+	slices.SortFunc(s.orphans, func(a, b *transmission) int { return cmp.Compare(a.getResendOffset(), b.getResendOffset()) })
+}

@@ -1,0 +1,95 @@
+package uplink
+
+import (
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+)
+
+const (
+	ms     = time.Millisecond
+	second = time.Second
+)
+
+func TestStreamStaysLive(t *testing.T) {
+	modem := func(outages ...[2]time.Duration) modelLink {
+		return modelLink{bitsPerSecond: 10e6, roundTrip: 80 * ms, outages: outages}
+	}
+	// A delay ends at the node, so it lacks the commit and the ack.
+	for name, c := range map[string]struct {
+		links       []modelLink
+		quantile    float64
+		maxDelay    time.Duration
+		maxOverhead float64
+	}{
+		"1% loss":             {[]modelLink{{bitsPerSecond: 12e6, roundTrip: 80 * ms, lossRate: 0.01}}, 0.99, 540 * ms, 0.1},
+		"3% loss":             {[]modelLink{{bitsPerSecond: 12e6, roundTrip: 100 * ms, lossRate: 0.03}}, 0.99, 1100 * ms, 0.25},
+		"modems fail in turn": {[]modelLink{modem([2]time.Duration{10 * second, 14 * second}), modem([2]time.Duration{16050 * ms, 28 * second})}, 1, 640 * ms, 0.05},
+		"narrow modems":       {[]modelLink{{bitsPerSecond: 4.5e6, roundTrip: 80 * ms}, {bitsPerSecond: 4.5e6, roundTrip: 80 * ms}}, 0.99, 450 * ms, 0.02},
+		"one useless modem":   {[]modelLink{modem(), {bitsPerSecond: 0.2e6, roundTrip: 300 * ms, queueDelay: 2 * second}}, 0.99, 400 * ms, 0.02},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			for seed := range uint64(3) {
+				m := runModel(t, seed, 6e6, 30*second, c.links...)
+				t.Logf("seed=%d delay=%v start=%v overhead=%.3f dials=%d peak=%d", seed, m.getDelay(3*second, c.quantile), m.getDelay(0, 1), m.getOverhead(), m.dialCount, m.peakCount)
+				assert.LessOrEqual(t, m.getDelay(3*second, c.quantile), c.maxDelay)
+				assert.LessOrEqual(t, m.getOverhead(), c.maxOverhead)
+			}
+		})
+	}
+}
+
+func TestLinkWithoutRandomLossEndsWithOneConnection(t *testing.T) {
+	for name, link := range map[string]modelLink{
+		"fast":        {bitsPerSecond: 100e6, roundTrip: 40 * ms},
+		"twofold":     {bitsPerSecond: 12e6, roundTrip: 80 * ms},
+		"nearly full": {bitsPerSecond: 7e6, roundTrip: 80 * ms, queueDelay: 2 * second},
+	} {
+		m := runModel(t, 1, 6e6, 60*second, link)
+		assert.Len(t, m.sockets, 1, name)
+		assert.LessOrEqual(t, m.dialCount, 2, name)
+		assert.Less(t, m.getOverhead(), 0.01, name)
+	}
+}
+
+func TestFullLinkGetsOnlyAProbe(t *testing.T) {
+	m := runModel(t, 1, 6e6, 30*second, modelLink{bitsPerSecond: 4e6, roundTrip: 80 * ms, queueDelay: second})
+	assert.Equal(t, 2, m.peakCount)
+	assert.Less(t, m.getOverhead(), 0.02)
+	assert.InEpsilon(t, 4e6, m.scheduler.GetPathStatus(m.now, 0).BitsPerSecond, 0.1)
+}
+
+func TestSlowConnectionIsReplaced(t *testing.T) {
+	m := runModel(t, 1, 6e6, 40*second, modelLink{bitsPerSecond: 20e6, roundTrip: 80 * ms, firstWindowLimit: 1})
+	assert.Less(t, m.getDelay(5*second, 1), 600*ms)
+	require.Len(t, m.sockets, 1)
+	assert.NotZero(t, m.sockets[0].ID)
+}
+
+func TestBacklogFillsTheLinkAfterAnOutage(t *testing.T) {
+	const roundTrip, start, end = 80 * ms, 5 * second, 13 * second
+	m := runModel(t, 1, 6e6, 30*second, modelLink{bitsPerSecond: 12e6, roundTrip: roundTrip, outages: [][2]time.Duration{{start, end}}})
+	assert.Less(t, m.delays[start/chunkInterval], end-start+6*roundTrip+100*ms+42*ms)
+	// 8 s of 6 Mbps take 4.44 s at 90% of the link.
+	assert.Less(t, m.delays[end/chunkInterval], 6*roundTrip+100*ms+4440*ms)
+}
+
+// runModel checks that every chunk arrives intact, once, in order and within the window.
+func TestEveryChunkArrivesOverRandomLinks(t *testing.T) {
+	for seed := range uint64(40) {
+		random := rand.New(rand.NewPCG(seed, 1))
+		links := make([]modelLink, 1+random.IntN(3))
+		for index := range links {
+			start := time.Duration(random.IntN(6000)) * ms
+			links[index] = modelLink{
+				bitsPerSecond: float64(1+random.IntN(20)) * 1e6, roundTrip: time.Duration(1+random.IntN(400)) * ms, lossRate: float64(random.IntN(3)*random.IntN(5)) / 100,
+				queueDelay: time.Duration(10+random.IntN(1000)) * ms, outages: [][2]time.Duration{{start, start + time.Duration(random.IntN(12000))*ms}},
+			}
+		}
+		runModel(t, seed, 100_000+random.IntN(8e6), 8*second, links...)
+	}
+}

@@ -1,0 +1,267 @@
+package api
+
+import (
+	"math"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/covey-live/baton/internal/core/uplink"
+	"github.com/covey-live/baton/internal/node/publish"
+	"github.com/covey-live/baton/protocol"
+)
+
+// throttleThreshold is the wait for a window or a buffer from which receipts report it.
+const throttleThreshold = 50 * time.Millisecond
+
+var errAttemptClosed = protocol.Errorf(protocol.CodeLeaseLost, "the attempt named in Join is not open on this node")
+
+// attempt merges the sockets of one version 2 attempt into one publish.Connection, which stays
+// open as long as any of them.
+type attempt struct {
+	connection *publish.Connection
+	workers    sync.WaitGroup
+	// statusMutex orders the statuses that each socket is told. It is taken before mutex.
+	statusMutex sync.Mutex
+
+	mutex       sync.Mutex
+	status      publish.Status
+	members     []*member
+	assembler   uplink.Assembler
+	isAppending bool
+	hasJoins    bool
+	// endOffset is math.MaxUint64 before EndAt.
+	endOffset protocol.Offset
+	isEnded   bool
+	// waitCount calls may be blocked, and none has returned since progressAt.
+	waitCount               int
+	progressAt, throttledAt time.Time
+}
+
+// member is one socket of an attempt, whose mutex guards progress and activeAt.
+type member struct {
+	attempt  *attempt
+	sender   *frameSender
+	progress protocol.ConnectionProgress
+	activeAt time.Time
+}
+
+func newAttempt(connection *publish.Connection, ackedOffset protocol.Offset) *attempt {
+	a := &attempt{connection: connection, endOffset: math.MaxUint64}
+	a.assembler.SkipTo(ackedOffset)
+	return a
+}
+
+// addMember makes sender report the attempt. At the limit it closes the socket that has been idle
+// longest, which is probably one that an outage has left behind.
+func (a *attempt) addMember(number uint32, sender *frameSender) (*member, error) {
+	a.statusMutex.Lock()
+	defer a.statusMutex.Unlock()
+	added := &member{attempt: a, sender: sender, progress: protocol.ConnectionProgress{Connection: number}, activeAt: time.Now()}
+	status, err := a.insertMember(added)
+	if err != nil {
+		return nil, err
+	}
+	sender.attach(added, number != 0, status)
+	return added, nil
+}
+
+func (a *attempt) insertMember(added *member) (publish.Status, error) {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	if a.status.IsClosed {
+		return a.status, errAttemptClosed
+	}
+	if slices.ContainsFunc(a.members, func(m *member) bool { return m.progress.Connection == added.progress.Connection }) {
+		return a.status, protocol.Errorf(protocol.CodeBadRequest, "the attempt already has connection=%d", added.progress.Connection)
+	}
+	if len(a.members) == protocol.MaxAttemptConnections {
+		a.removeMember(slices.MinFunc(a.members, func(x, y *member) int { return x.activeAt.Compare(y.activeAt) }))
+	}
+	a.members, a.hasJoins = append(slices.Clip(a.members), added), added.progress.Connection != 0
+	return a.status, nil
+}
+
+// removeMember requires the mutex. It copies members, which sendStatus reads without it.
+func (a *attempt) removeMember(removed *member) {
+	a.members = slices.DeleteFunc(slices.Clone(a.members), func(m *member) bool { return m == removed })
+	removed.sender.conn.interrupt()
+}
+
+// isAttemptError reports whether cause is invalid input, as opposed to a failure of one socket.
+func isAttemptError(cause error) bool {
+	code := protocol.GetCode(cause)
+	return !code.IsRetryable() && code != protocol.CodeTokenExpired && code != protocol.CodeTokenRevoked
+}
+
+// leave removes the socket, unless it is the last one or the attempt is closed.
+func (m *member) leave() (hasLeft bool) {
+	a := m.attempt
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	if a.status.IsClosed || len(a.members) == 1 && a.members[0] == m {
+		return false
+	}
+	a.removeMember(m)
+	return true
+}
+
+// sendStatus reports to every socket, because any of them may be the only one that works.
+func (a *attempt) sendStatus(status publish.Status) {
+	a.statusMutex.Lock()
+	defer a.statusMutex.Unlock()
+	a.mutex.Lock()
+	a.status = status
+	if a.assembler.SkipTo(status.ResumeOffset); status.IsClosed {
+		a.assembler.Close()
+	}
+	a.startAppending()
+	members := a.members
+	a.mutex.Unlock()
+	for _, m := range members {
+		m.sender.sendStatus(status)
+	}
+}
+
+func (a *attempt) fillReceipt(receipt *protocol.Receipt) {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	receipt.CommittedOffset, receipt.AssembledOffset = a.status.Committed, a.assembler.GetNextOffset()
+	receipt.IsThrottled = a.waitCount > 0 && time.Since(a.progressAt) > throttleThreshold || time.Since(a.throttledAt) < 2*protocol.OwnerHeartbeatInterval
+	receipt.Connections = receipt.Connections[:0]
+	for _, m := range a.members {
+		receipt.Connections = append(receipt.Connections, m.progress)
+	}
+}
+
+// reserveBuffer precedes the reading of a whole chunk.
+func (a *attempt) reserveBuffer(header protocol.ChunkHeader) (buffer *publish.Buffer, err error) {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	_, heldBytes, err := a.checkChunk(header)
+	if err == nil {
+		a.runUnlocked(func() { buffer, err = a.connection.ReserveFurtherBuffer(int(header.Length), heldBytes) })
+	}
+	return buffer, err
+}
+
+// addChunk takes the ownership of buffer. It appends on the calling goroutine, so one socket with
+// whole chunks costs no wake-up, and gets backpressure from TCP.
+func (m *member) addChunk(chunk protocol.Chunk, buffer *publish.Buffer) error {
+	a := m.attempt
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	if err := a.assembler.AddChunk(chunk, buffer); err != nil {
+		return err
+	}
+	m.countFrame()
+	if !a.isAppending && a.hasWork() {
+		a.isAppending = true
+		a.appendNext()
+		a.isAppending = false
+	}
+	a.startAppending()
+	return nil
+}
+
+// addPiece appends on another goroutine. The encoder would take a blocked socket for a lossy one.
+func (m *member) addPiece(piece *protocol.Piece) error {
+	a := m.attempt
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	var buffer *publish.Buffer
+	isNew, heldBytes, err := a.checkChunk(piece.ChunkHeader)
+	if isNew {
+		a.runUnlocked(func() { buffer, err = a.connection.ReserveFurtherBuffer(int(piece.Length), heldBytes) })
+	}
+	if err == nil {
+		err = a.assembler.AddPiece(piece, buffer)
+	}
+	if err == nil {
+		m.countFrame()
+		a.startAppending()
+	}
+	return err
+}
+
+func (a *attempt) setEndOffset(offset protocol.Offset) error {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	if next := a.assembler.GetNextOffset(); offset < next || a.endOffset != math.MaxUint64 && offset != a.endOffset {
+		return protocol.Errorf(protocol.CodeBadRequest, "end_offset=%d is below assembled_offset=%d or differs from an earlier EndAt", offset, next)
+	}
+	a.endOffset = offset
+	a.startAppending()
+	return nil
+}
+
+// endAfterLastChunk handles End, which is valid only if it cannot have overtaken a chunk.
+func (a *attempt) endAfterLastChunk() error {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	if a.hasJoins {
+		return protocol.Errorf(protocol.CodeBadRequest, "an attempt with a Join ends with EndAt, not End")
+	}
+	a.endOffset = a.assembler.GetEndOffset()
+	a.startAppending()
+	return nil
+}
+
+// The remaining methods require the mutex.
+
+func (m *member) countFrame() {
+	m.progress.FrameCount++
+	m.activeAt = time.Now()
+}
+
+func (a *attempt) checkChunk(header protocol.ChunkHeader) (isNew bool, heldBytes int, err error) {
+	if header.End() > a.endOffset {
+		return false, 0, protocol.Errorf(protocol.CodeBadRequest, "the chunk at offset=%d ends after end_offset=%d", header.Offset, a.endOffset)
+	}
+	return a.assembler.CheckChunk(header)
+}
+
+func (a *attempt) hasWork() bool {
+	return !a.isEnded && !a.status.IsClosed && (a.assembler.HasNextChunk() || a.assembler.GetNextOffset() >= a.endOffset)
+}
+
+func (a *attempt) startAppending() {
+	if a.isAppending || !a.hasWork() {
+		return
+	}
+	a.isAppending = true
+	a.workers.Go(func() {
+		a.mutex.Lock()
+		defer a.mutex.Unlock()
+		for a.hasWork() {
+			a.appendNext()
+		}
+		a.isAppending = false
+	})
+}
+
+func (a *attempt) appendNext() {
+	if a.assembler.GetNextOffset() >= a.endOffset {
+		a.isEnded = true
+		a.runUnlocked(a.connection.End)
+		return
+	}
+	chunk, buffer := a.assembler.TakeChunk()
+	defer buffer.Release()
+	a.runUnlocked(func() { _ = a.connection.Write(chunk) }) // It fails only on a closed connection, whose status has the cause.
+}
+
+// runUnlocked releases the mutex for a call that may block, and measures the wait.
+func (a *attempt) runUnlocked(call func()) {
+	if a.waitCount++; a.waitCount == 1 {
+		a.progressAt = time.Now()
+	}
+	a.mutex.Unlock()
+	call()
+	a.mutex.Lock()
+	now := time.Now()
+	if now.Sub(a.progressAt) > throttleThreshold {
+		a.throttledAt = now
+	}
+	a.waitCount, a.progressAt = a.waitCount-1, now
+}
