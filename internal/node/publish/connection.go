@@ -59,6 +59,7 @@ type Connection struct {
 	window                         window
 	isNotificationDue, isObserving bool
 	isIdle                         bool
+	hasFastHeartbeats              bool
 	notifiedAt                     tick
 }
 

@@ -65,6 +65,9 @@ func (c *Connection) StopWatching() {
 // protocol.OwnerHeartbeatInterval. It follows Start.
 func (c *Connection) RequestAdvice() {
 	s := c.service
+	s.mutex.Lock()
+	c.hasFastHeartbeats = true
+	s.mutex.Unlock()
 	s.loop.Run(func() {
 		if publisher, isOpen := c.owner.(standby.Publisher); isOpen {
 			c.standby.session = s.engine.Standby.OpenSession(publisher, func(advice standby.Advice) {
@@ -77,7 +80,7 @@ func (c *Connection) RequestAdvice() {
 // isHeartbeatDue requires the mutex.
 func (c *Connection) isHeartbeatDue() bool {
 	elapsed := c.service.now - c.notifiedAt
-	return !c.isIdle && (elapsed >= heartbeatTicks || elapsed > 1 && c.status.Advice.Standby != "")
+	return !c.isIdle && (elapsed >= heartbeatTicks || elapsed > 1 && c.hasFastHeartbeats)
 }
 
 func (s *standbyState) close() {
