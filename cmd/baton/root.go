@@ -23,7 +23,7 @@ func newRootCommand() *cobra.Command {
 	})
 	root.AddCommand(
 		newDemoCommand(), newDevCommand(), newBenchCommand(),
-		newPublishCommand(), newSpoolCommand(), newReadCommand(), newEndCommand(), newDeleteCommand(), newStatusCommand(),
+		newPublishCommand(), newSpoolCommand(), newReadCommand(), newEndCommand(), newDeleteCommand(), newKeyCommand(), newStatusCommand(),
 		newInitCommand(), newNodeCommand(), newTokenCommand(), newClusterCommand(), newVersionCommand(),
 	)
 	addUsageToArgumentErrors(root)

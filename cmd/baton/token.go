@@ -3,6 +3,8 @@ package main
 import (
 	"fmt"
 	"path/filepath"
+	"slices"
+	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -16,6 +18,7 @@ func newTokenCommand() *cobra.Command {
 		keyFile              signingKeyFile
 		streams, actionNames []string
 		lifetime             time.Duration
+		needsJWT             bool
 	)
 	command := &cobra.Command{
 		Use:   "token --stream PATTERN --action ACTION",
@@ -37,7 +40,13 @@ func newTokenCommand() *cobra.Command {
 			for _, name := range actionNames {
 				actions = append(actions, auth.Action(name))
 			}
-			token, err := auth.NewKeyring(keys).IssueToken(streams, actions, time.Now().Add(lifetime))
+			keyring, expiresAt := auth.NewKeyring(keys), time.Now().Add(lifetime)
+			var token string
+			if !needsJWT && len(streams) == 1 && !strings.HasSuffix(streams[0], "*") && slices.Equal(actions, []auth.Action{auth.ActionPublish}) {
+				token, err = keyring.IssueCompactToken(streams[0], expiresAt)
+			} else {
+				token, err = keyring.IssueToken(streams, actions, expiresAt)
+			}
 			if err != nil {
 				return err
 			}
@@ -47,8 +56,9 @@ func newTokenCommand() *cobra.Command {
 	}
 	keyFile.registerFlag(command)
 	command.Flags().StringSliceVar(&streams, "stream", nil, "stream `names`, or prefixes that end in *")
-	command.Flags().StringSliceVar(&actionNames, "action", nil, "`actions`: publish, read, or admin, which includes both")
+	command.Flags().StringSliceVar(&actionNames, "action", nil, "`actions`: publish, read, keys, or admin, which includes them all")
 	command.Flags().DurationVar(&lifetime, "ttl", 24*time.Hour, "time until the token expires")
+	command.Flags().BoolVar(&needsJWT, "jwt", false, "print a JWT even for publishing one stream, which otherwise gets a shorter format")
 	cobra.CheckErr(command.MarkFlagRequired("stream"))
 	cobra.CheckErr(command.MarkFlagRequired("action"))
 	command.AddCommand(newTokenRevokeCommand(), newTokenKeyCommand())

@@ -19,7 +19,7 @@ func newTokenKeyCommand() *cobra.Command {
 to every node and send the node SIGHUP.`,
 		Example: `  baton token key add               # nodes now accept the new key
   baton token key activate NEW_ID   # it now signs
-  baton token key remove OLD_ID     # once the old key's tokens have expired`,
+  baton token key retire OLD_ID     # once the old key's tokens have expired`,
 		Args: cobra.NoArgs,
 	}
 	var keyFile signingKeyFile
@@ -32,17 +32,33 @@ to every node and send the node SIGHUP.`,
 			}
 			fmt.Fprintln(command.OutOrStdout(), keyID)
 		}
+		for _, keyID := range slices.Sorted(maps.Keys(keys.BackendSecrets)) {
+			fmt.Fprintln(command.OutOrStdout(), keyID, "(backend)")
+		}
+		for _, keyID := range slices.Sorted(maps.Keys(keys.RetiredSecrets)) {
+			fmt.Fprintln(command.OutOrStdout(), keyID, "(retired)")
+		}
 		return err
 	}
+	var isForBackend bool
+	addCommand := newKeyEditCommand("add", "Add an inactive key and print its ID", 0, func(keys *auth.Keys, _ []string) error {
+		addKey := keys.AddKey
+		if isForBackend {
+			addKey = keys.AddBackendKey
+		}
+		_, err := fmt.Fprintln(command.OutOrStdout(), addKey())
+		return err
+	})
+	addCommand.Flags().BoolVar(&isForBackend, "backend", false, "add a key for a backend, which cannot sign admin tokens")
 	command.AddCommand(
-		newKeyEditCommand("add", "Add an inactive key and print its ID", 0, func(keys *auth.Keys, _ []string) error {
-			_, err := fmt.Fprintln(command.OutOrStdout(), keys.AddKey())
-			return err
+		addCommand,
+		newKeyEditCommand("retire ID", "Invalidate everything that a key signed, except stream keys", 1, func(keys *auth.Keys, arguments []string) error {
+			return keys.RetireKey(arguments[0])
 		}),
 		newKeyEditCommand("activate ID", "Sign with this key from now on", 1, func(keys *auth.Keys, arguments []string) error {
 			return keys.ActivateKey(arguments[0])
 		}),
-		newKeyEditCommand("remove ID", "Remove a key, which invalidates everything that it signed", 1, func(keys *auth.Keys, arguments []string) error {
+		newKeyEditCommand("remove ID", "Remove a key, which invalidates everything that it signed, stream keys included", 1, func(keys *auth.Keys, arguments []string) error {
 			return keys.RemoveKey(arguments[0])
 		}),
 	)

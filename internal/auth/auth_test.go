@@ -102,7 +102,7 @@ func TestStaleKeyringAllowsOnlyClusterRequests(t *testing.T) {
 func TestKeyRotation(t *testing.T) {
 	keys := GenerateKeys()
 	oldKeyID, newKeyID := keys.Active, keys.AddKey()
-	lagging := NewKeyring(Keys{keys.Active, maps.Clone(keys.Secrets)})
+	lagging := NewKeyring(Keys{Active: keys.Active, Secrets: maps.Clone(keys.Secrets)})
 	oldToken, oldSignature := issueToken(t, lagging, "news", ActionRead), lagging.SignValue("resume", nil)
 	require.ErrorContains(t, keys.RemoveKey(oldKeyID), "is active")
 	require.ErrorContains(t, keys.ActivateKey("missing"), `no signing key "missing"`)

@@ -69,8 +69,11 @@ func (k *Keyring) CheckFreshness() error {
 // BindContext returns a context that ends when the token of claims expires, is revoked or loses
 // its signing key. context.Cause then returns a *protocol.Error. The caller must call release.
 func (k *Keyring) BindContext(parent context.Context, claims Claims) (ctx context.Context, release context.CancelFunc) {
-	ctx, stopTimer := context.WithDeadlineCause(parent, claims.ExpiresAt, newExpiryError(claims.ExpiresAt))
-	ctx, cancel := context.WithCancelCause(ctx)
+	stopTimer := func() {}
+	if claims.KeyGeneration == 0 {
+		parent, stopTimer = context.WithDeadlineCause(parent, claims.ExpiresAt, newExpiryError(claims.ExpiresAt))
+	}
+	ctx, cancel := context.WithCancelCause(parent)
 	k.mutex.Lock()
 	defer k.mutex.Unlock()
 	k.bindings[&claims] = cancel
@@ -79,6 +82,7 @@ func (k *Keyring) BindContext(parent context.Context, claims Claims) (ctx contex
 	}
 	return ctx, func() {
 		stopTimer()
+		cancel(nil)
 		k.mutex.Lock()
 		defer k.mutex.Unlock()
 		delete(k.bindings, &claims)
@@ -94,12 +98,17 @@ func (k *Keyring) SignValue(purpose string, value []byte) (signature []byte) {
 
 // VerifyValue reports whether SignValue returned signature under any current key.
 func (k *Keyring) VerifyValue(purpose string, value, signature []byte) bool {
-	for _, secret := range k.keys.Load().Secrets {
+	_, found := findSigner(k.keys.Load().Secrets, purpose, value, signature)
+	return found
+}
+
+func findSigner(secrets map[string]string, purpose string, value, signature []byte) (keyID string, found bool) {
+	for keyID, secret := range secrets {
 		if hmac.Equal(signature, computeSignature(secret, purpose, value)) {
-			return true
+			return keyID, true
 		}
 	}
-	return false
+	return "", false
 }
 
 // computeSignature separates purpose from value with NUL, which the signed part of a JWT never
@@ -138,7 +147,11 @@ func (r Revocations) checkToken(claims Claims) error {
 }
 
 func (k *Keyring) checkSigningKey(claims Claims) error {
-	if _, err := k.keys.Load().findSecret(claims.KeyID); err != nil {
+	keys := k.keys.Load()
+	if claims.KeyGeneration != 0 && keys.RetiredSecrets[claims.KeyID] != "" {
+		return nil
+	}
+	if _, err := keys.findSecret(claims.KeyID); err != nil {
 		return protocol.Errorf(protocol.CodeInvalidToken, "%v", err)
 	}
 	return nil

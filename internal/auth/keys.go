@@ -1,8 +1,11 @@
 package auth
 
 import (
+	"cmp"
 	"crypto/rand"
 	"fmt"
+	"maps"
+	"slices"
 	"strings"
 	"time"
 )
@@ -10,11 +13,15 @@ import (
 // minSecretBytes is the key size that RFC 7518 requires for HS256.
 const minSecretBytes = 32
 
-// Keys is the content of a signing key file. Every key verifies; the active one signs.
+// Keys is the content of a signing key file. The active key signs.
 type Keys struct {
 	Active string `yaml:"active"`
 	// Secrets maps key IDs to secrets. The HMAC key is the text itself, without decoding.
 	Secrets map[string]string `yaml:"secrets"`
+	// BackendSecrets verify only JWTs without ActionAdmin, so a backend may hold one.
+	BackendSecrets map[string]string `yaml:"backend_secrets,omitempty"`
+	// RetiredSecrets verify only stream keys, which thus survive a rotation.
+	RetiredSecrets map[string]string `yaml:"retired_secrets,omitempty"`
 }
 
 // GenerateKeys returns one random, active key.
@@ -31,9 +38,48 @@ func (k *Keys) AddKey() string {
 	return keyID
 }
 
+// AddBackendKey adds a random key to BackendSecrets, and returns its ID.
+func (k *Keys) AddBackendKey() string {
+	keyID := k.AddKey()
+	k.moveSecret(keyID, &k.BackendSecrets)
+	return keyID
+}
+
+// RetireKey moves an inactive key to RetiredSecrets.
+func (k *Keys) RetireKey(keyID string) error {
+	if err := cmp.Or(k.checkInactive(keyID), k.checkUnrestricted(keyID)); err != nil {
+		return err
+	}
+	k.moveSecret(keyID, &k.RetiredSecrets)
+	return nil
+}
+
+func (k *Keys) moveSecret(keyID string, target *map[string]string) {
+	if *target == nil {
+		*target = map[string]string{}
+	}
+	(*target)[keyID] = k.Secrets[keyID]
+	delete(k.Secrets, keyID)
+}
+
+func (k *Keys) checkInactive(keyID string) error {
+	if keyID == k.Active {
+		return fmt.Errorf("key %q is active: activate another key first", keyID)
+	}
+	return nil
+}
+
+func (k *Keys) checkUnrestricted(keyID string) error {
+	if k.BackendSecrets[keyID] != "" {
+		return fmt.Errorf("key %s is a backend key, which can only be removed", quoteKeyID(keyID))
+	}
+	_, err := k.findSecret(keyID)
+	return err
+}
+
 // ActivateKey makes an existing key the one that signs.
 func (k *Keys) ActivateKey(keyID string) error {
-	if _, err := k.findSecret(keyID); err != nil {
+	if err := k.checkUnrestricted(keyID); err != nil {
 		return err
 	}
 	k.Active = keyID
@@ -42,22 +88,37 @@ func (k *Keys) ActivateKey(keyID string) error {
 
 // RemoveKey removes an existing, inactive key.
 func (k *Keys) RemoveKey(keyID string) error {
-	if keyID == k.Active {
-		return fmt.Errorf("key %q is active: activate another key first", keyID)
+	if err := k.checkInactive(keyID); err != nil {
+		return err
+	}
+	if k.RetiredSecrets[keyID] != "" {
+		delete(k.RetiredSecrets, keyID)
+		return nil
 	}
 	_, err := k.findSecret(keyID)
 	delete(k.Secrets, keyID)
+	delete(k.BackendSecrets, keyID)
 	return err
 }
 
-// Validate checks that the active key exists and that no secret is too short.
+// Validate checks that the active key exists, that IDs are unique and that no secret is too short.
 func (k *Keys) Validate() error {
 	if _, found := k.Secrets[k.Active]; !found {
 		return fmt.Errorf("the active key %s is not in secrets", quoteKeyID(k.Active))
 	}
-	for keyID, secret := range k.Secrets {
-		if len(secret) < minSecretBytes {
-			return fmt.Errorf("the secret of key %s has %d bytes, expected at least %d", quoteKeyID(keyID), len(secret), minSecretBytes)
+	isListed := map[string]bool{}
+	for _, secrets := range []map[string]string{k.Secrets, k.BackendSecrets, k.RetiredSecrets} {
+		for keyID, secret := range secrets {
+			if len(secret) < minSecretBytes {
+				return fmt.Errorf("the secret of key %s has %d bytes, expected at least %d", quoteKeyID(keyID), len(secret), minSecretBytes)
+			}
+			if isListed[keyID] {
+				return fmt.Errorf("key %s is listed twice", quoteKeyID(keyID))
+			}
+			if k.BackendSecrets[keyID] == "" && slices.Contains(slices.Collect(maps.Values(k.BackendSecrets)), secret) {
+				return fmt.Errorf("key %s has the secret of a backend key", quoteKeyID(keyID))
+			}
+			isListed[keyID] = true
 		}
 	}
 	return nil
@@ -71,9 +132,13 @@ func quoteKeyID(keyID string) string {
 	return fmt.Sprintf("%q", keyID)
 }
 
+// findSecret returns the secret of a key that may sign tokens.
 func (k *Keys) findSecret(keyID string) ([]byte, error) {
-	secret, found := k.Secrets[keyID]
-	if !found {
+	if k.RetiredSecrets[keyID] != "" {
+		return nil, fmt.Errorf("signing key %s is retired", quoteKeyID(keyID))
+	}
+	secret := cmp.Or(k.Secrets[keyID], k.BackendSecrets[keyID])
+	if secret == "" {
 		return nil, fmt.Errorf("this cluster has no signing key %s", quoteKeyID(keyID))
 	}
 	return []byte(secret), nil

@@ -1,9 +1,9 @@
-// Package auth issues and verifies access tokens, signed values and node certificates.
+// Package auth issues and verifies access tokens, stream keys, signed values and node certificates.
 //
 // Invariants:
 //   - Verification uses only this node's memory: it needs no lookup and no quorum.
 //   - Every accepted token has an ID and an expiry, so it can be revoked and its revocation can
-//     be discarded.
+//     be discarded. A stream key has neither: package ingest checks its generation.
 //   - No error message contains a token or a key.
 package auth
 
@@ -23,10 +23,11 @@ import (
 // Action is an operation that a token allows on its streams.
 type Action string
 
-// ActionAdmin includes the other actions.
+// ActionKeys issues and resets stream keys. ActionAdmin includes the other actions.
 const (
 	ActionPublish Action = "publish"
 	ActionRead    Action = "read"
+	ActionKeys    Action = "keys"
 	ActionAdmin   Action = "admin"
 )
 
@@ -38,6 +39,8 @@ const (
 	MaxTokenBytes = 4096
 	// MaxTokenIDBytes limits the ID of a token, and so the size of a revocation.
 	MaxTokenIDBytes = 64
+	// notBeforeLeeway accepts a token from an issuer whose clock is ahead.
+	notBeforeLeeway = time.Minute
 )
 
 // Claims is the content of an access token.
@@ -49,6 +52,10 @@ type Claims struct {
 	Actions []Action
 	// KeyID names the key that signed the token.
 	KeyID string
+	// KeyGeneration is that of a stream key, and 0 for a token.
+	KeyGeneration uint64
+	// streamDigest replaces Streams in a compact token.
+	streamDigest string
 }
 
 // jwtClaims is the payload of a token, which is a JWT signed with HS256.
@@ -58,7 +65,7 @@ type jwtClaims struct {
 	Actions []Action `json:"actions"`
 }
 
-var tokenParser = jwt.NewParser(jwt.WithValidMethods([]string{jwt.SigningMethodHS256.Name}), jwt.WithExpirationRequired(), jwt.WithStrictDecoding())
+var tokenParser = jwt.NewParser(jwt.WithValidMethods([]string{jwt.SigningMethodHS256.Name}), jwt.WithExpirationRequired(), jwt.WithStrictDecoding(), jwt.WithLeeway(notBeforeLeeway))
 
 // IssueToken returns a token with a random ID that allows actions on streams until expiresAt.
 func (k *Keyring) IssueToken(streams []string, actions []Action, expiresAt time.Time) (string, error) {
@@ -130,11 +137,29 @@ func (k *Keyring) ParseToken(token string) (Claims, error) {
 	if len(token) > MaxTokenBytes {
 		return Claims{}, protocol.Errorf(protocol.CodeInvalidToken, "the access token has %d bytes, above the limit of %d", len(token), MaxTokenBytes)
 	}
+	claims, err := k.keys.Load().parseAnyFormat(token)
+	if err == nil && !time.Now().Before(claims.ExpiresAt) { // The parser applies its leeway to the expiry too.
+		return Claims{}, newExpiryError(claims.ExpiresAt)
+	}
+	return claims, err
+}
+
+func (k *Keys) parseAnyFormat(token string) (Claims, error) {
+	if strings.HasPrefix(token, streamKeyPrefix) {
+		return Claims{}, protocol.Errorf(protocol.CodeForbidden, "expected an access token: a stream key only lets an encoder publish, until `baton key reset`")
+	}
+	if encoded, isCompact := strings.CutPrefix(token, compactTokenPrefix); isCompact {
+		return k.parseCompactToken(encoded)
+	}
+	return k.parseJWT(token)
+}
+
+func (k *Keys) parseJWT(token string) (Claims, error) {
 	var payload jwtClaims
 	var keyID string
 	_, err := tokenParser.ParseWithClaims(token, &payload, func(parsed *jwt.Token) (any, error) {
 		keyID, _ = parsed.Header["kid"].(string)
-		return k.keys.Load().findSecret(keyID)
+		return k.findSecret(keyID)
 	})
 	switch {
 	case errors.Is(err, jwt.ErrTokenExpired):
@@ -143,6 +168,8 @@ func (k *Keyring) ParseToken(token string) (Claims, error) {
 		return Claims{}, protocol.Errorf(protocol.CodeInvalidToken, "access %v", err)
 	case payload.ID == "" || len(payload.ID) > MaxTokenIDBytes:
 		return Claims{}, protocol.Errorf(protocol.CodeInvalidToken, "the access token's jti has %d bytes, expected 1 to %d", len(payload.ID), MaxTokenIDBytes)
+	case k.BackendSecrets[keyID] != "" && slices.Contains(payload.Actions, ActionAdmin):
+		return Claims{}, protocol.Errorf(protocol.CodeInvalidToken, "the access token has the action admin, which the backend key %s cannot sign", quoteKeyID(keyID))
 	}
 	return Claims{ID: payload.ID, ExpiresAt: payload.ExpiresAt.Time, Streams: payload.Streams, Actions: payload.Actions, KeyID: keyID}, nil
 }
@@ -152,6 +179,9 @@ func (c Claims) Allows(stream string, action Action) bool {
 	hasAction := slices.Contains(c.Actions, action) || slices.Contains(c.Actions, ActionAdmin)
 	if stream == AllStreams {
 		return hasAction && slices.Contains(c.Streams, AllStreams)
+	}
+	if c.streamDigest != "" {
+		return hasAction && c.streamDigest == computeStreamDigest(stream)
 	}
 	return hasAction && slices.ContainsFunc(c.Streams, func(pattern string) bool {
 		if prefix, isPrefix := strings.CutSuffix(pattern, "*"); isPrefix {
@@ -171,8 +201,8 @@ func validateScope(streams []string, actions []Action) error {
 		}
 	}
 	for _, action := range actions {
-		if action != ActionPublish && action != ActionRead && action != ActionAdmin {
-			return fmt.Errorf("unknown action %q, expected publish, read or admin", action)
+		if action != ActionPublish && action != ActionRead && action != ActionKeys && action != ActionAdmin {
+			return fmt.Errorf("unknown action %q, expected publish, read, keys or admin", action)
 		}
 	}
 	return nil

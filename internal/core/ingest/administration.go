@@ -42,10 +42,27 @@ func (s *Service) EndStreamIfUnchanged(stream string, observed record.Revision, 
 	s.changeStream(stream, lease.Claim{Observed: &observed}, recordChange{apply: endSession}, done)
 }
 
-// DeleteStream ends a stream and trims all of it. The record stays, so a reused name continues
-// its epochs and offsets. epoch is as for EndStream.
+// DeleteStream ends a stream, revokes its key and trims all of it. The record stays, so a reused name
+// continues its epochs and offsets. epoch is as for EndStream.
 func (s *Service) DeleteStream(stream string, epoch protocol.Epoch, done func(error)) {
-	s.changeStream(stream, lease.Claim{MaxSessionEpoch: epoch}, recordChange{deleteContent, discardTail}, done)
+	claim := lease.Claim{MaxSessionEpoch: epoch}
+	var snapshot lease.Snapshot
+	var generation uint64
+	completeOne := joinTwoCalls(func(err error) {
+		if err != nil {
+			done(err)
+			return
+		}
+		s.deleteAfterRevokingKey(stream, snapshot, claim, generation, done)
+	})
+	s.checkClaim(stream, claim, completeOne, func(allowed lease.Snapshot) {
+		snapshot = allowed
+		completeOne(nil)
+	})
+	s.lease.ReadKeyGeneration(stream, func(current uint64, err error) {
+		generation = current
+		completeOne(err)
+	})
 }
 
 // TrimStream raises the start offset of a stream to start, or to the end of its sealed segments

@@ -55,6 +55,7 @@ func (s *Service) Connect(hello Hello, encoder Encoder) *Owner {
 		Service: s, goal: o, stream: hello.Stream, epoch: hello.chooseFirstEpoch(), ackedOffset: hello.AckedOffset,
 		claim: lease.Claim{Session: hello.State.Session, Attempt: hello.Attempt, TokenEpoch: hello.State.Epoch},
 	}
+	o.takeover.startKeyCheck(hello)
 	o.takeover.start(hello.State.Segment, s.checkQuorum)
 	return o
 }
@@ -152,9 +153,10 @@ func (o *Owner) handleTakeover(chosen record.Record, err error) {
 	s := o.service
 	o.takeover, o.earlyData = nil, nil
 	if err != nil {
-		o.close(err)
+		o.closeAfterRefusal(err)
 		return
 	}
+	o.hello.State.KeyGeneration = o.hello.Attributes.KeyGeneration
 	s.env.Metrics.Add(&takeovers, 1)
 	s.env.Metrics.Observe(&takeoverDuration, s.env.Now()-o.helloAt)
 	o.acked = o.resumeOffset

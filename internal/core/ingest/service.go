@@ -42,6 +42,7 @@ func DefaultOptions() Options {
 // Leases is the lease layer as ingest uses it.
 type Leases interface {
 	lease.Client
+	KeyGenerations
 	GetAcceptors(stream string) []topology.NodeID
 	IsAwaitingSyncs(stream string) bool
 }

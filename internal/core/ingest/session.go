@@ -19,6 +19,8 @@ type ResumeState struct {
 	Epoch protocol.Epoch `cbor:"2,keyasint,omitempty"`
 	// Attempt is the one that won Epoch; 0 for a new session.
 	Attempt uint32 `cbor:"3,keyasint,omitempty"`
+	// KeyGeneration is that of the stream key with which Attempt resumed, or 0.
+	KeyGeneration uint64 `cbor:"20,keyasint,omitempty"`
 	// Segment is a hint: fencing it beside the Prepare saves a round trip.
 	Segment *record.Descriptor `cbor:"4,keyasint,omitempty"`
 	// AdmittedAt is the wall clock in Unix milliseconds, or 0 for a session that is new or was shed.

@@ -15,6 +15,7 @@ import (
 //
 //	prepare -> recoverLog -> shortenRecord -> [readTail <-> writeTail] -> propose -> done
 //	   |           `-> confirmDataLoss
+//	   |-> checkKey -> recoverLog
 //	   `-> confirmRefusal
 //
 // Any state may fail, or return to prepare with a higher epoch, after backOff if it has a competitor.
@@ -24,6 +25,7 @@ const (
 	statePrepare takeoverState = iota
 	stateBackOff
 	stateConfirmRefusal
+	stateCheckKey
 	stateRecoverLog
 	stateConfirmDataLoss
 	stateShortenRecord
@@ -55,6 +57,8 @@ type takeover struct {
 	// ackedOffset is the least end that the recovered log must have.
 	ackedOffset  protocol.Offset
 	tailFallback tailFallback
+	// isCheckingKey is set while the read of startKeyCheck is in flight.
+	isCheckingKey bool
 
 	state takeoverState
 	// transitionCount identifies the current visit of state. Callbacks of earlier visits are ignored.
@@ -103,6 +107,7 @@ func (t *takeover) enterState(state takeoverState) {
 		t.onBackOff()
 	case stateConfirmRefusal:
 		t.onConfirmRefusal()
+	case stateCheckKey: // The callback of startKeyCheck leaves it.
 	case stateRecoverLog:
 		t.onRecoverLog()
 	case stateConfirmDataLoss:
@@ -138,6 +143,8 @@ func (t *takeover) onPrepare() {
 			t.claim.TokenEpoch = max(t.claim.TokenEpoch, t.base.Revision.Epoch)
 		}
 		switch {
+		case vote.Outcome == lease.Granted && t.isCheckingKey: // K1: wait for the check
+			t.enterState(stateCheckKey)
 		case vote.Outcome == lease.Granted:
 			t.enterState(stateRecoverLog)
 		case vote.Outcome == lease.Refused && !vote.IsFinal && needsChosenRefusal(t.claim, t.base): // L4: only a chosen record refuses for good

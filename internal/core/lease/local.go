@@ -113,7 +113,7 @@ func (s *Service) ListLocalRecords(shardIndex int, from Cursor, maxCount int) (p
 // getLocalRegister serves only hints, in which the zero value means "not known here", never "absent".
 // That includes a register that cannot be read.
 func (s *Service) getLocalRegister(id registerID) register {
-	state, _ := s.table.getRegister(id.formatKey(s.chosenMap.GetShardIndex(id.Name)))
+	state, _ := s.table.getRegister(id.formatKey(s.chosenMap.GetShardIndex(id.getShardingName())))
 	return state
 }
 

@@ -42,13 +42,17 @@ func (s *Service) ReadHighest(stream string, done func(record.Record, error)) {
 
 // ReadNearest implements Client.
 func (s *Service) ReadNearest(stream string, done func(record.Record, error)) {
-	r := &round{register: newRecordID(stream), newRequest: newReadRequest, needsOneReply: true}
+	s.readNearestValue(newRecordID(stream), func(value []byte, err error) { done(s.decodeRecord(value), err) })
+}
+
+func (s *Service) readNearestValue(id registerID, done func([]byte, error)) {
+	r := &round{register: id, newRequest: newReadRequest, needsOneReply: true}
 	r.done = func(replies *tally) {
 		if !r.hasEnoughReplies() {
-			done(record.Record{}, replies.checkMajority())
+			done(nil, replies.checkMajority())
 			return
 		}
-		done(s.decodeRecord(replies.summarize().highest.Value), nil)
+		done(replies.summarize().highest.Value, nil)
 	}
 	s.startRound(r)
 }

@@ -171,7 +171,7 @@ func (r *read) returnChunks(chunks []protocol.Chunk) {
 
 func checkExists(name string, chosen record.Record) error {
 	switch {
-	case !chosen.Exists():
+	case !chosen.Exists(), chosen.Deleted && chosen.Owner == "": // The latter only has a key.
 		return protocol.Errorf(protocol.CodeNotFound, "stream %q does not exist", name)
 	case chosen.Deleted:
 		return protocol.Errorf(protocol.CodeNotFound, "stream %q was deleted", name)

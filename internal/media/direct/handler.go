@@ -71,7 +71,7 @@ func (h *handler) OpenSink(ctx context.Context, request media.Request) (media.Si
 		return nil, err
 	}
 	request.Stream = strings.Clone(request.Stream) // The original shares its memory with the token.
-	s, err := h.takeOverStream(ctx, request)
+	s, err := h.takeOverStream(ctx, request, claims.KeyGeneration)
 	if err != nil {
 		return nil, err
 	}
@@ -92,7 +92,7 @@ func (h *handler) authorizeRequest(request media.Request) (auth.Claims, error) {
 	case protocol.ValidateStreamName(request.Stream) != nil:
 		return auth.Claims{}, errStreamName
 	default:
-		return h.Keyring.Authorize(request.Token, request.Stream, auth.ActionPublish)
+		return h.Keyring.AuthorizePublisher(request.Token, request.Stream)
 	}
 }
 

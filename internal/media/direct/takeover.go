@@ -29,14 +29,16 @@ type takeover struct {
 	*handler
 	request   media.Request
 	startTime time.Time
+	// keyGeneration is 0 for an encoder with a token.
+	keyGeneration uint64
 	// firstRecord is the record that the first attempt read.
 	firstRecord *record.Record
 }
 
-func (h *handler) takeOverStream(ctx context.Context, request media.Request) (*session, error) {
+func (h *handler) takeOverStream(ctx context.Context, request media.Request, keyGeneration uint64) (*session, error) {
 	h.pendingTakeovers.Inc()
 	defer h.pendingTakeovers.Dec()
-	t := takeover{handler: h, request: request, startTime: time.Now()}
+	t := takeover{handler: h, request: request, startTime: time.Now(), keyGeneration: keyGeneration}
 	s, err := t.runAttempt(ctx)
 	for attempt := 1; attempt < maxTakeoverAttempts && shouldRetryTakeover(s, err); attempt++ {
 		s, err = t.runAttempt(ctx)
@@ -61,7 +63,7 @@ func (t *takeover) runAttempt(ctx context.Context) (*session, error) {
 	if connlimit.HasPeerClosed(t.request.Conn) {
 		return nil, errEncoderLeft
 	}
-	attributes := record.SessionAttributes{ReconnectWindow: reconnectWindow, Annotation: encodeHistory(history)}
+	attributes := record.SessionAttributes{ReconnectWindow: reconnectWindow, Annotation: encodeHistory(history), KeyGeneration: t.keyGeneration}
 	return t.startSession(ingest.Hello{Stream: t.request.Stream, State: state, Attributes: attributes}, t.request.InputWait)
 }
 
@@ -105,7 +107,7 @@ func (t *takeover) isStale(latest record.Record) bool {
 // createSession changes no record, and fails if the node would refuse a new session.
 func (t *takeover) createSession(ctx context.Context) (ingest.ResumeState, record.Record, error) {
 	connection := t.Publisher.Open(nil)
-	state, latest, err := connection.CreateSession(ctx, t.request.Stream)
+	state, latest, err := connection.CreateSession(ctx, ingest.Hello{Stream: t.request.Stream, Attributes: record.SessionAttributes{KeyGeneration: t.keyGeneration}})
 	connection.Close(err)
 	return state, latest, err
 }

@@ -41,7 +41,7 @@ var (
 // handlePublish serves the ingest protocol of docs/protocol.md. It upgrades even a request that it
 // refuses, because a browser cannot read the body of a failed upgrade.
 func (s *Server) handlePublish(w http.ResponseWriter, r *http.Request) {
-	stream, claims, refusal := s.authorizeStream(r, auth.ActionPublish)
+	stream, claims, refusal := s.authorizePublisher(r)
 	refusal = cmp.Or(checkParameters(r, protocol.HelloParameter, protocol.JoinParameter), refusal)
 	if !offersSubprotocol(r) {
 		if refusal == nil {
@@ -103,6 +103,9 @@ type frameReceiver struct {
 	member        *member
 	removeAttempt func()
 
+	// keyGeneration is that of the current credential.
+	keyGeneration uint64
+
 	// buffer belongs to the chunk that receiveFrame is processing.
 	buffer          *publish.Buffer
 	helloTimer      *time.Timer
@@ -159,6 +162,7 @@ func (r *frameReceiver) closeSocket(cause error) *publish.Connection {
 
 // bindClaims closes the connection when the token expires or is revoked.
 func (r *frameReceiver) bindClaims(ctx context.Context, claims auth.Claims) {
+	r.keyGeneration = claims.KeyGeneration
 	ctx, release := r.server.Keyring.BindContext(ctx, claims)
 	stop := context.AfterFunc(ctx, func() { r.closeSocket(context.Cause(ctx)) })
 	r.unbindClaims = func() {
@@ -256,13 +260,10 @@ func (r *frameReceiver) handleHello(ctx context.Context, hello *protocol.Hello) 
 }
 
 func (r *frameReceiver) applyHello(ctx context.Context, hello *ingest.Hello) error {
+	hello.Attributes.KeyGeneration = r.keyGeneration
 	if hello.State.Session == 0 {
 		r.hasSession = true
-		createSession := r.connection.CreateSession
-		if hello.IsOptimistic {
-			createSession = r.connection.CreateOptimisticSession
-		}
-		_, _, err := createSession(ctx, r.stream)
+		_, _, err := r.connection.CreateSession(ctx, *hello)
 		return err
 	}
 	r.markStarted()
@@ -315,7 +316,10 @@ func (r *frameReceiver) handleEnd() error {
 }
 
 func (r *frameReceiver) handleAuthorize(ctx context.Context, frame *protocol.Authorize) error {
-	claims, err := r.server.Keyring.Authorize(frame.Token, r.stream, auth.ActionPublish)
+	claims, err := r.server.Keyring.AuthorizePublisher(frame.Token, r.stream)
+	if err == nil {
+		err = r.server.checkStreamKey(ctx, r.stream, claims.KeyGeneration, r.keyGeneration)
+	}
 	if err != nil {
 		return err
 	}

@@ -101,6 +101,9 @@ func (r *frameReceiver) handleJoin(ctx context.Context, join *protocol.Join) err
 		return protocol.Errorf(protocol.CodeUnavailable, "Join names node %.100q, but has reached node %q", join.Node, self)
 	}
 	state, err := r.server.resolveResumeToken(ctx, r.stream, join.ResumeToken)
+	if err == nil {
+		err = r.server.checkStreamKey(ctx, r.stream, r.keyGeneration, state.KeyGeneration)
+	}
 	if err != nil {
 		return err
 	}

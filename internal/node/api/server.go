@@ -82,6 +82,8 @@ func (s *Server) registerRoutes(mux *http.ServeMux) {
 	addRoute(mux, "GET /v1/streams/{name}", limitRequests(streamQueries, s.handleStreamStatus), "before", "limit")
 	addRoute(mux, "GET /v1/streams/{name}/epoch", limitRequests(streamQueries, s.handleStreamEpoch))
 	addRoute(mux, "DELETE /v1/streams/{name}", s.handleDeleteStream, "epoch")
+	addRoute(mux, "POST /v1/streams/{name}/key", s.handleIssueKey)
+	addRoute(mux, "POST /v1/streams/{name}/key/reset", s.handleResetKey, "generation")
 	addRoute(mux, "POST /v1/streams/{name}/end", s.handleEndStream, "epoch")
 	addRoute(mux, "POST /v1/streams/{name}/read-token", s.handleReadToken)
 	addRoute(mux, "GET /v1/streams/{name}/data", s.handleStreamData, "offset", "follow", "format")

@@ -65,16 +65,7 @@ type Connection struct {
 
 // CreateSession returns the state of a new session, and the latest record of the stream, which
 // may not be chosen. It changes nothing in the cluster.
-func (c *Connection) CreateSession(ctx context.Context, stream string) (ingest.ResumeState, record.Record, error) {
-	return c.createSession(ctx, stream, (*ingest.Service).CreateSession)
-}
-
-// CreateOptimisticSession is CreateSession with ingest.Service.CreateOptimisticSession.
-func (c *Connection) CreateOptimisticSession(ctx context.Context, stream string) (ingest.ResumeState, record.Record, error) {
-	return c.createSession(ctx, stream, (*ingest.Service).CreateOptimisticSession)
-}
-
-func (c *Connection) createSession(ctx context.Context, stream string, create func(*ingest.Service, string, func(ingest.ResumeState, record.Record, error))) (ingest.ResumeState, record.Record, error) {
+func (c *Connection) CreateSession(ctx context.Context, hello ingest.Hello) (ingest.ResumeState, record.Record, error) {
 	type result struct {
 		state  ingest.ResumeState
 		latest record.Record
@@ -84,7 +75,7 @@ func (c *Connection) createSession(ctx context.Context, stream string, create fu
 		return ingest.ResumeState{}, record.Record{}, err
 	}
 	created, err := host.Await(ctx, s.loop, func(done func(result, error)) {
-		create(s.engine.Ingest, stream, func(state ingest.ResumeState, latest record.Record, err error) {
+		s.engine.Ingest.CreateSessionFor(hello, func(state ingest.ResumeState, latest record.Record, err error) {
 			if err == nil {
 				(*encoder)(c).UpdateState(state)
 			}

@@ -66,7 +66,8 @@ func (c *connection) sendHello() {
 	e := c.encoder
 	e.attempt++
 	hello := ingest.Hello{Stream: e.stream.Name, State: e.state, Attempt: e.attempt, AckedOffset: e.acked, WatchedOwner: c.watchedOwner}
-	c.server.claim = oracle.Claim{Session: e.state.Session, FirstTokenEpoch: e.firstTokenEpoch, Attempt: e.attempt}
+	c.server.claim = oracle.Claim{Session: e.state.Session, FirstTokenEpoch: e.firstTokenEpoch, Attempt: e.attempt, KeyGeneration: e.keyGeneration}
+	hello.Attributes.KeyGeneration = e.keyGeneration
 	c.sendFrame(func() { c.server.handleHello(hello) })
 	c.sent, c.maySend = e.acked, c.sendsEarlyData && e.hasResumed
 	c.flush()
@@ -192,11 +193,8 @@ type serverSide struct {
 
 func (s *serverSide) handleTokenRequest() {
 	c := s.connection
-	createSession := c.engine.Ingest.CreateSession
-	if c.isOptimistic {
-		createSession = c.engine.Ingest.CreateOptimisticSession
-	}
-	createSession(c.encoder.stream.Name, func(state ingest.ResumeState, _ record.Record, err error) {
+	hello := ingest.Hello{Stream: c.encoder.stream.Name, IsOptimistic: c.isOptimistic, Attributes: record.SessionAttributes{KeyGeneration: c.encoder.keyGeneration}}
+	c.engine.Ingest.CreateSessionFor(hello, func(state ingest.ResumeState, _ record.Record, err error) {
 		c.sendReply(func() { c.handleToken(state, err) })
 	})
 }

@@ -19,6 +19,8 @@ const (
 type encoder struct {
 	cluster *Cluster
 	stream  *oracle.Stream
+	// keyGeneration is 0 for an encoder with a token.
+	keyGeneration uint64
 
 	// state has no session until the first token arrives.
 	state           ingest.ResumeState

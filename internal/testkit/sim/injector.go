@@ -60,6 +60,7 @@ var faultTypes = []faultType{
 	{"session_end", 2, (*injector).endSession},
 	{"operator_end", 2, (*injector).requestEnd},
 	{"delete", 1, (*injector).requestDelete},
+	{"key_reset", 2, (*injector).requestKeyReset},
 	{"trim", 2, (*injector).requestTrim},
 	{"full_read", 3, (*injector).requestFullRead},
 }

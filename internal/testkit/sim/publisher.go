@@ -24,7 +24,7 @@ type publisher struct {
 }
 
 func (s *simulation) startPublisher(stream *streamWorkload) {
-	p := &publisher{encoder: encoder{cluster: s.Cluster, stream: stream.Stream}, simulation: s}
+	p := &publisher{encoder: encoder{cluster: s.Cluster, stream: stream.Stream, keyGeneration: stream.GetKeyGeneration()}, simulation: s}
 	stream.publishers = append(stream.publishers, p)
 	p.handleTick()
 }
@@ -77,6 +77,9 @@ func (p *publisher) handleReply() {
 	case err != nil:
 		// An encoder that missed a final refusal, or was restarted, sends another Hello.
 		p.isStopped = p.hasResumed && !protocol.GetCode(err).IsRetryable() && !p.simulation.DrawBool(p.simulation.finalRetryProbability)
+		if protocol.GetCode(err) == protocol.CodeTokenRevoked && !p.hasResumed {
+			p.keyGeneration = 0 // The user replaces the key with a token.
+		}
 		p.abandonConnection(err.Error())
 	case p.backlogBytes > 0:
 		p.produceBacklog()

@@ -36,6 +36,9 @@ var scriptCommands = map[string]func(*scriptStep) string{
 	"delete":     (*scriptStep).requestDelete,
 	"trim":       (*scriptStep).requestTrim,
 
+	"issue-key": (*scriptStep).requestKey,
+	"reset-key": (*scriptStep).requestKeyReset,
+
 	"await-request": (*scriptStep).awaitRequest,
 
 	"add-node":     (*scriptStep).addNodes,

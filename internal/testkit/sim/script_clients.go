@@ -15,6 +15,7 @@ func (s *scriptStep) connectEncoder() string {
 	if s.encoders[name] == nil {
 		s.encoders[name] = &encoder{cluster: s.Cluster, stream: s.stream}
 	}
+	s.encoders[name].keyGeneration = s.takeKeyGeneration()
 	options := connectionOptions{sendsEarlyData: must(strconv.ParseBool(s.takeOption("early", "false")))}
 	options.isOptimistic = must(strconv.ParseBool(s.takeOption("optimistic", "false")))
 	opened := s.encoders[name].connect(s.getFirstNode(), options)

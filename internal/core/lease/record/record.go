@@ -39,6 +39,8 @@ type SessionAttributes struct {
 	ReconnectWindow time.Duration `cbor:"1,keyasint,omitempty"`
 	// Annotation is opaque to the log.
 	Annotation []byte `cbor:"2,keyasint,omitempty"`
+	// KeyGeneration is that of the encoder's stream key, or 0 if it has a token.
+	KeyGeneration uint64 `cbor:"10,keyasint,omitempty"`
 }
 
 // Record says who owns a stream and which segments make up its log.

@@ -16,6 +16,7 @@ func (s *Stream) ObserveEnd() (confirm func()) {
 // ObserveDelete is like ObserveEnd, for a request to delete the stream.
 func (s *Stream) ObserveDelete() (confirm func()) {
 	s.isDeleteRequested = true
+	s.keys.revocationCount++
 	confirmEnd, committedEnd := s.ObserveEnd(), s.committedEnd
 	return func() {
 		confirmEnd()

@@ -21,6 +21,7 @@ type Claim struct {
 	// FirstTokenEpoch is the epoch in the token with which the session began.
 	FirstTokenEpoch protocol.Epoch
 	Attempt         uint32
+	KeyGeneration   uint64
 }
 
 // resumption is a Resume that a node has sent.
@@ -39,11 +40,14 @@ type Hello struct {
 	endedEpoch   protocol.Epoch
 	// wasRefused is set if any node had refused the session for good by then.
 	wasRefused bool
+	// wasKeyReset is set if a reset of the claim's key had succeeded by then.
+	wasKeyReset bool
 }
 
 // ObserveHello must be called when a node receives a Hello.
 func (s *Stream) ObserveHello(claim Claim) *Hello {
-	return &Hello{stream: s, claim: claim, committedEnd: s.committedEnd, endedEpoch: s.endedEpoch, wasRefused: slices.Contains(s.refusedSessions, claim.Session)}
+	return &Hello{stream: s, claim: claim, committedEnd: s.committedEnd, endedEpoch: s.endedEpoch, wasRefused: slices.Contains(s.refusedSessions, claim.Session),
+		wasKeyReset: claim.KeyGeneration != 0 && claim.KeyGeneration < s.keys.confirmedGeneration}
 }
 
 // CheckResume checks a Resume. The caller also passes its offset to CheckAck.
@@ -59,6 +63,9 @@ func (h *Hello) CheckResume(epoch protocol.Epoch, offset protocol.Offset) {
 	}
 	if h.claim.FirstTokenEpoch < h.endedEpoch {
 		s.failf(Fencing, "a session that was ended after epoch %d resumed at epoch %d", h.endedEpoch, epoch)
+	}
+	if h.wasKeyReset {
+		s.failf(Fencing, "a key of generation %d resumed at epoch %d after its reset", h.claim.KeyGeneration, epoch)
 	}
 	if h.wasRefused {
 		s.failf(Fencing, "a session that was refused for good resumed at epoch %d", epoch)
@@ -141,6 +148,8 @@ func (h *Hello) CheckRefusal(err error) {
 			return other.Session == h.claim.Session && other.Attempt > h.claim.Attempt
 		case protocol.CodeSessionReplaced:
 			return proposed.isChosen && other.Session != h.claim.Session && other.Revision.Epoch > h.claim.FirstTokenEpoch
+		case protocol.CodeTokenRevoked:
+			return h.claim.KeyGeneration != 0 && h.claim.KeyGeneration <= h.stream.keys.revocationCount
 		case protocol.CodeStreamEnded:
 			return proposed.isChosen && other.Ended && h.stream.isEndRequested
 		default:

@@ -14,6 +14,8 @@ import (
 
 // Stream is the omniscient view of one stream.
 type Stream struct {
+	keys keyHistory
+
 	Name string
 
 	oracle  *Oracle

@@ -1,0 +1,62 @@
+package api
+
+import (
+	"cmp"
+	"context"
+	"math"
+	"net/http"
+
+	"github.com/covey-live/baton/internal/auth"
+	"github.com/covey-live/baton/internal/node/host"
+	"github.com/covey-live/baton/protocol"
+)
+
+func (s *Server) handleIssueKey(w http.ResponseWriter, r *http.Request) {
+	stream, _, err := s.authorizeStream(r, auth.ActionKeys)
+	if err != nil {
+		writeError(w, err)
+		return
+	}
+	generation, err := host.Await(r.Context(), s.Loop, func(done func(uint64, error)) { s.Engine.Ingest.IssueKey(stream, done) })
+	writeResult(w, s.newStreamKey(stream, generation), err)
+}
+
+func (s *Server) handleResetKey(w http.ResponseWriter, r *http.Request) {
+	stream, _, authorizeError := s.authorizeStream(r, auth.ActionKeys)
+	revoked, parameterError := parseIntegerParameter(r, "generation", 0, 1, math.MaxInt64)
+	if err := cmp.Or(authorizeError, parameterError); err != nil {
+		writeError(w, err)
+		return
+	}
+	generation, err := host.Await(r.Context(), s.Loop, func(done func(uint64, error)) { s.Engine.Ingest.ResetKey(stream, revoked, done) })
+	if err == nil {
+		s.Logger.Info("stream key reset", "stream", stream, "generation", generation, "client_address", r.RemoteAddr)
+	}
+	writeResult(w, s.newStreamKey(stream, generation), err)
+}
+
+func (s *Server) newStreamKey(stream string, generation uint64) protocol.StreamKey {
+	return protocol.StreamKey{Stream: stream, Key: s.Keyring.SignStreamKey(stream, generation), Generation: generation}
+}
+
+// authorizePublisher is like authorizeStream for auth.ActionPublish, but also accepts a stream key.
+func (s *Server) authorizePublisher(r *http.Request) (stream string, claims auth.Claims, err error) {
+	if stream, err = parseStreamName(r); err != nil {
+		return "", claims, err
+	}
+	if claims, err = s.Keyring.AuthorizePublisher(getToken(r), stream); err != nil {
+		return stream, claims, err
+	}
+	return stream, claims, activateConnection(r, auth.ActionPublish)
+}
+
+// checkStreamKey checks a key that no takeover will check, unless it has checkedGeneration.
+func (s *Server) checkStreamKey(ctx context.Context, stream string, generation, checkedGeneration uint64) error {
+	if generation == 0 || generation == checkedGeneration {
+		return nil
+	}
+	_, err := host.Await(ctx, s.Loop, func(done func(struct{}, error)) {
+		s.Engine.Ingest.CheckKey(stream, generation, func(err error) { done(struct{}{}, err) })
+	})
+	return err
+}
