@@ -81,6 +81,11 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: The key or certificate files are invalid, so the node would not start again. See its log.
+      - alert: BatonConfigurationInvalid
+        expr: baton_configuration_invalid == 1
+        labels: {severity: warning}
+        annotations:
+          summary: The node would not start again with its current files. Run `baton config check` on it.
       - alert: BatonUnderReplicated
         expr: baton_under_replicated_segments != 0 # It is NaN while the count is unknown.
         for: 30m

@@ -122,6 +122,14 @@ tests:
         exp_samples: *faulty
   - interval: 1m
     input_series:
+      - {series: 'baton_configuration_invalid{job="baton", instance="faulty"}', values: 1x30}
+      - {series: 'baton_configuration_invalid{job="baton", instance="healthy"}', values: 0x30}
+    promql_expr_test:
+      - expr: count by (instance) (ALERTS{alertname="BatonConfigurationInvalid", alertstate="firing"})
+        eval_time: 20m
+        exp_samples: *faulty
+  - interval: 1m
+    input_series:
       - {series: 'baton_under_replicated_segments{job="baton", instance="faulty"}', values: 1x20 NaN NaN 1x40}
       - {series: 'baton_under_replicated_segments{job="baton", instance="healthy"}', values: 500x10 0x50}
     promql_expr_test:

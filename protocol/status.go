@@ -81,6 +81,15 @@ type ClusterStatus struct {
 	UnderReplicatedSegments int64 `json:"under_replicated_segments"`
 	UnarchivedSegments      int64 `json:"unarchived_segments"`
 	HasCompleteCounts       bool  `json:"counts_complete"`
+	// Settings groups the nodes that reported theirs, largest group first. There should be one group.
+	Settings []SettingsGroup `json:"settings,omitempty"`
+}
+
+// SettingsGroup is the nodes that have the same retention and archive settings.
+type SettingsGroup struct {
+	Nodes []string `json:"nodes"`
+	// Values maps keys of baton.yaml, such as "retention.max_age", to YAML scalars.
+	Values map[string]string `json:"values"`
 }
 
 // UnknownCount is a count that has found nothing so far, but is not complete.

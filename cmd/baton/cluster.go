@@ -101,7 +101,7 @@ func newDeclareLostCommand(flags *clientFlags) *cobra.Command {
 func newAddCommand(flags *clientFlags) *cobra.Command {
 	var topologyFile, directory string
 	command := newChangeCommand(flags, "add", "Add nodes of a topology file, and create their files", func(change *clusterChange) error {
-		added, err := loadAddedNodes(topologyFile, change.body.Targets)
+		added, err := loadAddedNodes(topologyFile, directory, change.body.Targets)
 		if err != nil {
 			return err
 		}
@@ -118,9 +118,9 @@ func newAddCommand(flags *clientFlags) *cobra.Command {
 	return command
 }
 
-func loadAddedNodes(topologyFile string, targets []string) (*config.Topology, error) {
-	var layout config.Topology
-	if err := config.LoadFile(topologyFile, &layout); err != nil {
+func loadAddedNodes(topologyFile, directory string, targets []string) (*config.Topology, error) {
+	layout, _, err := loadCluster(topologyFile, directory)
+	if err != nil {
 		return nil, err
 	}
 	nodes, err := topology.SelectNodes(layout.ListNodes(), targets)
@@ -133,6 +133,9 @@ func loadAddedNodes(topologyFile string, targets []string) (*config.Topology, er
 }
 
 func runAdd(change *clusterChange, directory string, added *config.Topology) error {
+	if err := change.checkAddedSettings(directory, added); err != nil {
+		return err
+	}
 	for _, node := range added.Nodes {
 		change.body.Nodes = append(change.body.Nodes, api.NewNode{Name: node.Name, Region: node.Region, PeerAddress: node.PeerAddress, ClientURL: node.ClientURL})
 	}

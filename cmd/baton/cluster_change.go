@@ -4,12 +4,15 @@ import (
 	"context"
 	"fmt"
 	"net/http"
+	"path/filepath"
 	"slices"
 	"time"
 
 	"github.com/spf13/cobra"
 
 	"github.com/covey-live/baton/client"
+	"github.com/covey-live/baton/internal/config"
+	"github.com/covey-live/baton/internal/config/provision"
 	"github.com/covey-live/baton/internal/core/cluster/membership"
 	"github.com/covey-live/baton/internal/core/cluster/topology"
 	"github.com/covey-live/baton/internal/node/api"
@@ -32,6 +35,27 @@ type clusterChange struct {
 
 func (c *clusterChange) postAction(action string) error {
 	return client.Call(c.command.Context(), c.config, http.MethodPost, api.MembershipPath+"/"+action, c.body, &c.recorded)
+}
+
+// checkAddedSettings refuses a node whose retention or archive settings no running node has.
+func (c *clusterChange) checkAddedSettings(directory string, added *config.Topology) error {
+	configurations, err := provision.LoadConfigurations(directory, added)
+	if err != nil {
+		return err
+	}
+	var status protocol.ClusterStatus
+	if err := client.Call(c.command.Context(), c.config, http.MethodGet, "/v1/cluster", nil, &status); err != nil || len(status.Settings) == 0 {
+		return err
+	}
+	for _, configuration := range configurations {
+		settings := configuration.GetEffective().GetClusterSettings()
+		delete(settings, "archive.endpoint") // A new site may reach the same bucket at another address.
+		if !slices.ContainsFunc(status.Settings, func(group protocol.SettingsGroup) bool { return len(settings.ListDifferentKeys(group.Values)) == 0 }) {
+			return fmt.Errorf("node %s would have %s: put the cluster's settings in %s", configuration.Node,
+				describeDifference(settings, status.Settings[0]), filepath.Join(directory, config.NodeFileName))
+		}
+	}
+	return nil
 }
 
 func (c *clusterChange) printLine(line string) {

@@ -1,11 +1,11 @@
 package main
 
 import (
+	"errors"
 	"fmt"
 
 	"github.com/spf13/cobra"
 
-	"github.com/covey-live/baton/internal/config"
 	"github.com/covey-live/baton/internal/config/provision"
 )
 
@@ -15,7 +15,7 @@ func newInitCommand() *cobra.Command {
 	var topologyFile, directory string
 	command := &cobra.Command{
 		Use:   "init --topology FILE --directory DIR",
-		Short: "Create a cluster's map and credentials",
+		Short: "Create a cluster's map, credentials and configuration files",
 		Long: `Create a cluster's CA, signing key and initial map in DIR, and in DIR/nodes/SITE/ID
 the files to copy to each machine. The topology file needs at least three sites:
 
@@ -27,17 +27,19 @@ the files to copy to each machine. The topology file needs at least three sites:
 
 "host" stands for peer_address HOST:7000 and client_url https://HOST:7443.
 
-Run it again to renew every certificate, to create the files of a node that you added to the
-topology, or to copy changed signing keys to the nodes' directories. It never replaces the CA,
-the signing keys, the initial map or a baton.yaml.`,
+Each node's baton.yaml is built from the shared file DIR/baton.yaml, and from the optional
+DIR/overrides/SITE.yaml and DIR/overrides/SITE/ID.yaml.
+
+Run it again to apply changes to those files or to the signing keys, and to renew every
+certificate. It never replaces the CA, the signing keys, the initial map or a file that you edited.`,
 		Example: "  baton init --topology topology.yaml --directory cluster",
 		Args:    cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
-			var layout config.Topology
-			if err := config.LoadFile(topologyFile, &layout); err != nil {
+			layout, configurations, err := loadCluster(topologyFile, directory)
+			if err != nil {
 				return err
 			}
-			if err := provision.WriteCluster(directory, &layout); err != nil {
+			if err := errors.Join(provision.WriteCluster(directory, layout), provision.CreateSharedFile(directory)); err != nil {
 				return err
 			}
 			output := command.OutOrStdout()
@@ -45,6 +47,7 @@ the signing keys, the initial map or a baton.yaml.`,
 				fmt.Fprintf(output, "%s  region=%s  peer=%s  client=%s\n", provision.GetNodeDirectory(directory, node.ID), node.Region, node.PeerAddress, node.ClientURL)
 			}
 			fmt.Fprintln(output, "Copy each directory to /etc/baton on its machine, and run 'baton node' there.")
+			reportEditedFiles(command, directory, configurations)
 			return nil
 		},
 	}

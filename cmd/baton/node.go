@@ -20,7 +20,8 @@ func newNodeCommand() *cobra.Command {
 		Long: `Run one node from the files that 'baton init' created for it.
 
 SIGTERM or SIGINT moves the node's publishers and open segments to other nodes, and then stops it;
-a second signal stops it at once. SIGHUP reloads its keys and certificates.`,
+a second signal stops it at once. SIGHUP reloads its keys and certificates, and logs any setting
+that is invalid or needs a restart.`,
 		Example: "  baton node --config cluster/nodes/ams/1/baton.yaml",
 		Args:    cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
@@ -32,9 +33,9 @@ a second signal stops it at once. SIGHUP reloads its keys and certificates.`,
 			}
 			logger := slog.New(slog.NewJSONHandler(command.ErrOrStderr(), &slog.HandlerOptions{Level: settings.LogLevel}))
 			logger.Info("node starting", "version", describeVersion(), "config_file", configFile)
-			return node.Run(command.Context(), settings, logger, reloads)
+			return node.Run(command.Context(), configFile, settings, logger, reloads)
 		},
 	}
-	command.Flags().StringVar(&configFile, "config", "/etc/baton/"+config.NodeFileName, "configuration `file`")
+	command.Flags().StringVar(&configFile, "config", defaultConfigFile, "configuration `file`")
 	return command
 }

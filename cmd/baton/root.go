@@ -24,7 +24,7 @@ func newRootCommand() *cobra.Command {
 	root.AddCommand(
 		newDemoCommand(), newDevCommand(), newBenchCommand(),
 		newPublishCommand(), newSpoolCommand(), newReadCommand(), newEndCommand(), newDeleteCommand(), newKeyCommand(), newStatusCommand(),
-		newInitCommand(), newNodeCommand(), newTokenCommand(), newClusterCommand(), newVersionCommand(),
+		newInitCommand(), newConfigCommand(), newNodeCommand(), newTokenCommand(), newClusterCommand(), newVersionCommand(),
 	)
 	addUsageToArgumentErrors(root)
 	return root

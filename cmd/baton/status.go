@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"slices"
 	"strings"
 	"text/tabwriter"
 
@@ -12,6 +13,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/covey-live/baton/client"
+	"github.com/covey-live/baton/internal/config"
 	"github.com/covey-live/baton/protocol"
 )
 
@@ -88,14 +90,37 @@ func formatCount(count int64, isComplete bool) string {
 	}
 }
 
+func describeDifference(settings config.Settings, reference protocol.SettingsGroup) string {
+	keys := settings.ListDifferentKeys(reference.Values)
+	return fmt.Sprintf("%s, unlike %s (%s)", settings.FormatKeys(keys), abbreviateNames(reference.Nodes), config.Settings(reference.Values).FormatKeys(keys))
+}
+
+func listNodesWithUnknownSettings(status protocol.ClusterStatus) (names []string) {
+	for _, node := range status.Nodes {
+		if node.IsReachable && !slices.ContainsFunc(status.Settings, func(group protocol.SettingsGroup) bool { return slices.Contains(group.Nodes, node.Name) }) {
+			names = append(names, node.Name)
+		}
+	}
+	return names
+}
+
 func printClusterTable(table io.Writer, status protocol.ClusterStatus) {
 	fmt.Fprintf(table, "answered by\t%s\nready\t%t\nmap version\t%d\n", status.Node, status.IsReady, status.MapVersion)
+	if status.NotReadyReason != nil {
+		fmt.Fprintf(table, "not ready because\t%s\n", status.NotReadyReason.Message)
+	}
 	fmt.Fprintf(table, "under-replicated segments\t%s\n", formatCount(status.UnderReplicatedSegments, status.HasCompleteCounts))
 	if status.UnarchivedSegments != 0 {
 		fmt.Fprintf(table, "unarchived segments\t%s\n", formatCount(status.UnarchivedSegments, status.HasCompleteCounts))
 	}
 	if len(status.AwaitedNodes) > 0 {
 		fmt.Fprintf(table, "awaiting\t%s\n", strings.Join(status.AwaitedNodes, " "))
+	}
+	for _, group := range status.Settings[min(1, len(status.Settings)):] {
+		fmt.Fprintf(table, "settings differ\t%s: %s\n", strings.Join(group.Nodes, " "), describeDifference(group.Values, status.Settings[0]))
+	}
+	if names := listNodesWithUnknownSettings(status); len(names) > 0 {
+		fmt.Fprintf(table, "settings unknown\t%s\n", abbreviateNames(names))
 	}
 	fmt.Fprint(table, "\nNODE\tSITE\tREGION\tSTATE\tROUND TRIP\tACCEPTS SEGMENTS\tOPEN SEGMENTS\tURL\n")
 	for _, node := range status.Nodes {

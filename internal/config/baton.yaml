@@ -1,7 +1,8 @@
-# The configuration of one Baton node, with the default of every key.
+# The configuration of a Baton node. A key that is omitted has its default.
 # Relative paths start at this file's directory. The node's name comes from its peer certificate,
 # so every machine can have the same file.
-# SIGHUP reloads the contents of the key and certificate files. Other changes need a restart.
+# SIGHUP reloads the contents of the key and certificate files. Other changes need a restart;
+# SIGHUP logs them, and `baton config check` validates them.
 
 # Holds the node's segments and lease records. Use a local disk.
 data_directory: data

@@ -21,4 +21,12 @@ func (s *ByteSize) UnmarshalText(text []byte) error {
 	return nil
 }
 
-func (s ByteSize) String() string { return humanize.IBytes(uint64(s)) }
+// String uses a unit only if the result is exact.
+func (s ByteSize) String() string {
+	for _, text := range []string{humanize.IBytes(uint64(s)), humanize.Bytes(uint64(s))} {
+		if size, err := humanize.ParseBytes(text); err == nil && size == uint64(s) {
+			return text
+		}
+	}
+	return fmt.Sprintf("%d B", int64(s))
+}

@@ -168,6 +168,7 @@ func (n *Node) Validate() error {
 		n.Repair.validate(),
 		n.Retention.validate(),
 		n.Archive.validate(),
+		n.validateListeners(),
 		validateAddress("peer.listen", n.Peer.Listen),
 		validateAddress("client.listen", n.Client.Listen),
 		validateOptionalAddress("metrics.listen", n.Metrics.Listen),

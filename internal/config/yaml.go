@@ -26,6 +26,9 @@ const maxFileBytes = 4 << 20
 // joins a value, which may be a secret, to its key.
 var keyPrefix = regexp.MustCompile(`^(?:[^:=\s._]{0,24}(?:[._]|$))*(?:[^:=\s._]{0,24}[:=\s])?`)
 
+// pastedCharacter matches common causes of a syntax error, which the library does not name.
+var pastedCharacter = regexp.MustCompile("(?m)^ *\t|\u00a0|^```")
+
 // File is the content of a YAML file.
 type File interface {
 	Validate() error
@@ -57,6 +60,9 @@ func Decode(data []byte, target File) error {
 	if err := yaml.Unmarshal(data, &document); err != nil {
 		if strings.Contains(err.Error(), "unknown anchor") { // The library quotes the value, which may be a secret.
 			return errors.New("a value starts with *, but no anchor has that name: put the value in quotes")
+		}
+		if match := pastedCharacter.FindIndex(data); match != nil {
+			return fmt.Errorf("%w (line %d has a tab, a no-break space or a Markdown fence)", err, 1+bytes.Count(data[:match[0]], []byte("\n")))
 		}
 		return err
 	}

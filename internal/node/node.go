@@ -74,8 +74,8 @@ type node struct {
 }
 
 // Run runs a node until ctx ends, and then drains and stops it. Each value from reloads makes it
-// read its key and certificate files again.
-func Run(ctx context.Context, settings config.Node, logger *slog.Logger, reloads <-chan os.Signal) error {
+// read its key and certificate files again, and check configFile, which is the source of settings.
+func Run(ctx context.Context, configFile string, settings config.Node, logger *slog.Logger, reloads <-chan os.Signal) error {
 	if settings.MaxCPUCount > 0 {
 		runtime.GOMAXPROCS(settings.MaxCPUCount)
 	}
@@ -83,6 +83,8 @@ func Run(ctx context.Context, settings config.Node, logger *slog.Logger, reloads
 	registry.MustRegister(collectors.NewGoCollector(), collectors.NewBuildInfoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
 	n := &node{settings: settings, logger: logger, registry: registry, metrics: metrics.NewExporter(registry), loop: host.NewLoop(), failures: make(chan error, 1)}
 	defer n.runCleanups()
+	n.metrics.Set(invalidConfigurationGauge, 0)
+	n.metrics.Set(restartRequiredGauge, 0)
 	if err := n.startComponents(); err != nil {
 		return err
 	}
@@ -90,6 +92,7 @@ func Run(ctx context.Context, settings config.Node, logger *slog.Logger, reloads
 		select {
 		case <-reloads:
 			n.reloadCredentials()
+			n.reportConfigurationChanges(configFile)
 		case err := <-n.failures:
 			return err
 		case <-ctx.Done():

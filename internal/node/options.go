@@ -24,6 +24,7 @@ func (n *node) buildEngineOptions(chunks env.ChunkStore) (options engine.Options
 	options.Repair.ScrubBytesPerSecond = int64(settings.Repair.ScrubRate)
 	options.Repair.Retention = retention.Policy{MaxAge: settings.Retention.MaxAge, MaxStreamBytes: int64(settings.Retention.MaxStreamSize)}
 	options.Repair.ArchiveSurvivesSiteLoss = settings.Archive.SurvivesSiteLoss
+	options.ClusterSettings = settings.GetClusterSettings()
 	if settings.Archive.Endpoint != "" {
 		options.Archive, err = n.openArchive(chunks)
 	}

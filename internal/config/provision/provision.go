@@ -2,31 +2,25 @@
 // nodes/SITE/ID everything that one machine needs.
 //
 // Invariants:
-//   - An existing CA, signing key file, initial map or node configuration is never replaced.
+//   - An existing CA, signing key file, initial map or edited configuration is never replaced.
+//   - If the configuration of any node is invalid, nothing is written.
 //   - The CA's private key is in no node's directory.
 package provision
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
 	"net"
 	"net/url"
 	"os"
 	"path/filepath"
-	"strconv"
-	"strings"
 
 	"github.com/covey-live/baton/internal/auth"
 	"github.com/covey-live/baton/internal/config"
 	"github.com/covey-live/baton/internal/core/cluster/topology"
 )
 
-const (
-	caKeyFileName = "ca.key"
-	// serviceDataDirectory is the StateDirectory of deploy/baton.service.
-	serviceDataDirectory = "/var/lib/baton"
-)
+const caKeyFileName = "ca.key"
 
 // GetNodeDirectory returns the directory of node within a cluster directory.
 func GetNodeDirectory(directory string, node topology.NodeID) string {
@@ -36,6 +30,10 @@ func GetNodeDirectory(directory string, node topology.NodeID) string {
 // WriteCluster creates whatever the cluster directory lacks. Every node of the topology, which
 // must be valid, gets a new certificate and current copies of the shared files.
 func WriteCluster(directory string, layout *config.Topology) error {
+	configurations, err := LoadConfigurations(directory, layout)
+	if err != nil {
+		return err
+	}
 	if initialMapPath := filepath.Join(directory, config.InitialMapFileName); isMissing(initialMapPath) {
 		// The map is written last, so a secret that is missing later is an error and not replaced.
 		if err := CreateSecrets(directory); err != nil {
@@ -47,13 +45,12 @@ func WriteCluster(directory string, layout *config.Topology) error {
 	}
 	files := map[string][]byte{}
 	for _, name := range []string{config.CAFileName, caKeyFileName, config.SigningKeysFileName, config.InitialMapFileName} {
-		var err error
 		if files[name], err = config.ReadTextFile(filepath.Join(directory, name)); err != nil {
 			return err
 		}
 	}
-	for _, node := range layout.ListNodes() {
-		if err := writeNode(GetNodeDirectory(directory, node.ID), node, layout.ClientHostnames, files); err != nil {
+	for index, node := range layout.ListNodes() {
+		if err := writeNode(GetNodeDirectory(directory, node.ID), node, configurations[index], layout.ClientHostnames, files); err != nil {
 			return fmt.Errorf("write the files of node %s: %w", node.ID, err)
 		}
 	}
@@ -78,7 +75,7 @@ func CreateSecrets(directory string) error {
 	return nil
 }
 
-func writeNode(nodeDirectory string, node topology.Node, clientHostnames []string, clusterFiles map[string][]byte) error {
+func writeNode(nodeDirectory string, node topology.Node, configuration Configuration, clientHostnames []string, clusterFiles map[string][]byte) error {
 	clientURL, err := url.Parse(node.ClientURL)
 	if err != nil {
 		return err
@@ -92,8 +89,8 @@ func writeNode(nodeDirectory string, node topology.Node, clientHostnames []strin
 	for _, name := range []string{config.CAFileName, config.SigningKeysFileName, config.InitialMapFileName} {
 		files[name] = clusterFiles[name]
 	}
-	if isMissing(filepath.Join(nodeDirectory, config.NodeFileName)) {
-		files[config.NodeFileName] = []byte(renderNodeFile(node.PeerAddress, clientURL))
+	if configuration.Edited == nil {
+		files[config.NodeFileName] = []byte(addGeneratedHeader(configuration.Generated.GetSettings().EncodeFile()))
 	}
 	for name, data := range files {
 		if err := WriteFile(filepath.Join(nodeDirectory, name), data); err != nil {
@@ -101,22 +98,6 @@ func writeNode(nodeDirectory string, node topology.Node, clientHostnames []strin
 		}
 	}
 	return nil
-}
-
-// renderNodeFile edits the text of the default file, which keeps its comments.
-func renderNodeFile(peerAddress string, clientURL *url.URL) string {
-	defaults := config.DefaultNode()
-	dataDirectory := serviceDataDirectory
-	if config.IsLoopback(peerAddress) {
-		dataDirectory = defaults.DataDirectory // Nodes on one machine need distinct directories.
-	}
-	clientAddress := net.JoinHostPort(clientURL.Hostname(), cmp.Or(clientURL.Port(), "443"))
-	return strings.NewReplacer(
-		"data_directory: "+defaults.DataDirectory, "data_directory: "+dataDirectory,
-		strconv.Quote(defaults.Peer.Listen), strconv.Quote(GetListenAddress(peerAddress)),
-		strconv.Quote(defaults.Client.Listen), strconv.Quote(GetListenAddress(clientAddress)),
-		"plain_http: false", "plain_http: "+strconv.FormatBool(clientURL.Scheme == "http"),
-	).Replace(config.DefaultNodeFile)
 }
 
 // GetListenAddress drops the host, which may be that of a NAT gateway, unless it is loopback.

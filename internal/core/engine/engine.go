@@ -7,6 +7,7 @@ import (
 	"github.com/covey-live/baton/internal/core/cluster/clock"
 	"github.com/covey-live/baton/internal/core/cluster/membership"
 	"github.com/covey-live/baton/internal/core/cluster/peers"
+	"github.com/covey-live/baton/internal/core/cluster/settings"
 	"github.com/covey-live/baton/internal/core/env"
 	"github.com/covey-live/baton/internal/core/flow"
 	"github.com/covey-live/baton/internal/core/ingest"
@@ -19,6 +20,9 @@ import (
 
 // Options holds the settings of the state machines.
 type Options struct {
+	// ClusterSettings are compared with those of other nodes.
+	ClusterSettings map[string]string
+
 	Flow   flow.Options
 	Ingest ingest.Options
 	Repair repair.Options
@@ -38,6 +42,7 @@ type Engine struct {
 	Flow       *flow.Controller
 	Peers      *peers.Monitor
 	Clock      *clock.Service
+	Settings   *settings.Service
 	Lease      *lease.Service
 	Replica    *segment.Replica
 	Ingest     *ingest.Service
@@ -72,6 +77,7 @@ func New(env *env.Env, chunks env.ChunkStore, registers env.RegisterStore, optio
 	e.Peers.GetFenceGeneration = e.Replica.GetFenceGeneration
 	e.Replica.HasReaders = e.Egress.HasLiveReaders
 	e.Membership = membership.NewService(env, leases, e.Peers, e.Ingest)
+	e.Settings = settings.NewService(env, e.Peers, options.ClusterSettings)
 	e.Repair = repair.NewService(env, repair.Dependencies{
 		Chunks:    chunks,
 		Registers: registers,

@@ -2,6 +2,7 @@ package read
 
 import (
 	"errors"
+	"fmt"
 	"time"
 
 	"github.com/covey-live/baton/internal/core/cluster/topology"
@@ -85,6 +86,9 @@ func runFetch[T any](s *Service, source SegmentRange, attempts []attempt[T], don
 	return runHedged(s.env, attempts, func(result T, err error) {
 		if err != nil && !errors.Is(err, failureInsideLargeChunk) {
 			s.env.Metrics.Add(failedFetchesCounter, 1)
+			if source.Segment.Archived && s.dependencies.Archive == nil {
+				err = fmt.Errorf("it is archived, but node %s has no archive settings; local copies: %w", s.env.Self, err)
+			}
 			err = protocol.Errorf(protocol.CodeUnavailable, "no copy of offset %d of segment %s is readable: %v", source.From, source.GetKey(), err)
 		}
 		done(result, err)

@@ -21,7 +21,10 @@ func (s *Server) handleClusterStatus(w http.ResponseWriter, r *http.Request) {
 		s.Engine.Repair.CountBacklog(func(backlog repair.Backlog, isComplete bool) {
 			status := s.describeCluster()
 			status.UnderReplicatedSegments, status.UnarchivedSegments, status.HasCompleteCounts = backlog.UnderReplicatedSegments, backlog.UnarchivedSegments, isComplete
-			done(status, nil)
+			s.Engine.Settings.ListGroups(func(groups []protocol.SettingsGroup) {
+				status.Settings = groups
+				done(status, nil)
+			})
 		})
 	})
 	writeResult(w, status, err)

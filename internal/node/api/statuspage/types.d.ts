@@ -32,6 +32,7 @@ export interface ClusterStatus {
   awaited_nodes?: string[];
   under_replicated_segments: number;
   counts_complete: boolean;
+  settings?: { nodes: string[] }[];
   nodes: NodeStatus[];
 }
 

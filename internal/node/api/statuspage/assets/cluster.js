@@ -19,7 +19,7 @@ export function showCluster(token, signal) {
     fetchReply: () => fetchJSON("v1/cluster", token, signal),
     renderReply: renderCluster,
     forbiddenMessage: "To see the nodes, enter a token that allows read on “*”.",
-    clearSection: () => ["cluster-summary", "copies", "sites"].forEach((id) => setChildren(id)),
+    clearSection: () => ["cluster-summary", "copies", "settings", "sites"].forEach((id) => setChildren(id)),
     handleStale: clearReadiness,
   });
 }
@@ -34,6 +34,8 @@ function renderCluster(cluster) {
   const awaited = cluster.awaited_nodes ? ` Waiting for ${cluster.awaited_nodes.join(", ")}.` : "";
   setChildren("cluster-summary", `${reachableCount} of ${members.length} nodes are reachable from ${cluster.node}.${awaited}`);
   setChildren("copies", "Under-replicated segments: ", renderUnderReplicatedCount(cluster));
+  const differentNodes = cluster.settings?.slice(1).flatMap((group) => group.nodes).join(", ");
+  setChildren("settings", differentNodes ? `Retention or archive settings differ on ${differentNodes}. “baton status” shows how.` : "");
   const sites = [...Map.groupBy(members, (node) => node.site)].map(([site, nodes]) => {
     const title = createElement("h3", {}, `${site} `, createElement("small", { className: "detail" }, nodes[0].region));
     return createElement("article", {}, title, createElement("ul", {}, ...nodes.map((node) => renderNode(node, cluster))));
