@@ -78,16 +78,25 @@ type KeyValue struct {
 	Value []byte
 }
 
-// RegisterStore is the ordered key-value store of the lease layer. Its syncs never wait for media.
-// Reads are synchronous, served from a cache in the common case, and include unsynced writes.
-// A store found corrupt at start-up opens empty; it never opens with single entries missing.
-type RegisterStore interface {
+// RegisterReader reads a RegisterStore. Each call is atomic, includes unsynced writes, and may wait
+// for the disk.
+type RegisterReader interface {
 	// Get returns the value of key, or nil if it has none. The caller must not modify the value.
 	Get(key string) ([]byte, error)
 	// Scan returns, in order, the first maxCount entries with from <= key < end.
 	Scan(from, end string, maxCount int) ([]KeyValue, error)
 	// ScanReverse returns, in reverse order, the last maxCount entries with from <= key < end.
 	ScanReverse(from, end string, maxCount int) ([]KeyValue, error)
+}
+
+// RegisterStore is the ordered key-value store of the lease layer. Its syncs never wait for media.
+// A store found corrupt at start-up opens empty; it never opens with single entries missing.
+type RegisterStore interface {
+	// RegisterReader blocks the node. It serves start-up, and keys beside those that a Query just read.
+	RegisterReader
+	// Query runs query concurrently with the node's events, so the two may share no mutable state, and
+	// then passes its error to done. After ErrQueueFull, query may not have run.
+	Query(query func(RegisterReader) error, done func(error))
 	// Write applies entries atomically, and calls done once they and all earlier writes are
 	// synced or have reported their failure. A write that is refused with ErrQueueFull is never
 	// visible, and may complete before earlier ones. Without entries it is a sync barrier.

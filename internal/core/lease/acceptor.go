@@ -1,6 +1,7 @@
 package lease
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/covey-live/baton/internal/core/cluster/topology"
@@ -29,6 +30,28 @@ func (s *Service) newRoundReply(proposer topology.NodeID, header roundHeader) *r
 		return nil
 	}
 	return &roundReply{RoundID: header.RoundID, Generation: voter.Generation, Incarnations: voter.Incarnations}
+}
+
+// deferUntilCached reports whether a request would wait for the disk. It then loads the keys, and calls
+// retry. After a read error the proposer retransmits.
+func deferUntilCached[R any](s *Service, from env.Sender, request R, header roundHeader, isWrite bool, retry func(*Service, env.Sender, R)) bool {
+	shardIndex, id := header.Group.ShardIndex, header.Register
+	keys := s.table.appendUncachedKeys(nil, shardIndex, id, isWrite)
+	if isWrite && id.isDescriptor() { // The observers of OnAccept read the record.
+		keys = s.table.appendUncachedKeys(keys, shardIndex, id.withPosition(recordPosition), false)
+	}
+	if len(keys) == 0 {
+		return false
+	}
+	if s.newRoundReply(from.Node, header) != nil {
+		s.reportDiskWait(from.Node, header)
+		s.table.loadKeys(keys, func(err error) {
+			if err == nil {
+				retry(s, from, request)
+			}
+		})
+	}
+	return true
 }
 
 // beginVote loads the register of a request. It reports false if the request needs no further handling.
@@ -66,12 +89,21 @@ func (s *Service) finishVote(vote pendingVote) (isStored bool) {
 }
 
 func (s *Service) reportPendingSync(proposer topology.NodeID, header roundHeader) {
-	if header.IsRetransmission && s.table.pendingWriteCount > 0 {
+	if s.table.pendingWriteCount > 0 {
+		s.reportDiskWait(proposer, header)
+	}
+}
+
+func (s *Service) reportDiskWait(proposer topology.NodeID, header roundHeader) {
+	if header.IsRetransmission && s.table.err == nil {
 		s.env.Router.Send(proposer, &syncNotice{RoundID: header.RoundID})
 	}
 }
 
 func (s *Service) handlePrepare(from env.Sender, request *prepareRequest) {
+	if deferUntilCached(s, from, request, request.roundHeader, true, (*Service).handlePrepare) {
+		return
+	}
 	vote, isAdmitted := s.beginVote(from, request.roundHeader)
 	if !isAdmitted {
 		return
@@ -93,6 +125,9 @@ func (s *Service) handlePrepare(from env.Sender, request *prepareRequest) {
 }
 
 func (s *Service) handleAccept(from env.Sender, request *acceptRequest) {
+	if deferUntilCached(s, from, request, request.roundHeader, true, (*Service).handleAccept) {
+		return
+	}
 	vote, isAdmitted := s.beginVote(from, request.roundHeader)
 	if !isAdmitted {
 		return
@@ -122,6 +157,9 @@ func (s *Service) opensSegmentOnLeavingNode(request *acceptRequest) bool {
 }
 
 func (s *Service) handleMerge(from env.Sender, request *mergeRequest) {
+	if deferUntilCached(s, from, request, request.roundHeader, true, (*Service).handleMerge) {
+		return
+	}
 	vote, isAdmitted := s.beginVote(from, request.roundHeader)
 	if !isAdmitted {
 		return
@@ -143,6 +181,9 @@ func (s *Service) handleRead(from env.Sender, request *readRequest) {
 	if request.Subscribe {
 		s.addSubscription(from.Node, request.roundHeader)
 	}
+	if deferUntilCached(s, from, request, request.roundHeader, false, (*Service).handleRead) {
+		return
+	}
 	if vote, isAdmitted := s.beginVote(from, request.roundHeader); isAdmitted {
 		vote.reply.State = vote.stored
 		s.finishVote(vote)
@@ -150,30 +191,45 @@ func (s *Service) handleRead(from env.Sender, request *readRequest) {
 }
 
 func (s *Service) handleList(from env.Sender, request *listRequest) {
-	reply := s.newRoundReply(from.Node, request.roundHeader)
-	if reply == nil || s.listRegisters(request, reply) != nil {
+	if s.newRoundReply(from.Node, request.roundHeader) == nil {
 		return
 	}
-	s.table.write(nil, func() { s.env.Router.Send(from.Node, reply) })
-	s.reportPendingSync(from.Node, request.roundHeader)
+	s.reportDiskWait(from.Node, request.roundHeader)
+	var trimOffset uint64
+	var entries []env.KeyValue
+	s.table.queryRange(request.formatKey(0), request.formatKey(trimPosition)+"\x00", func(reader env.RegisterReader) (err error) {
+		trimOffset, entries, err = request.readEntries(reader)
+		return err
+	}, func(err error) {
+		reply := s.newRoundReply(from.Node, request.roundHeader)
+		if err != nil || reply == nil {
+			return
+		}
+		reply.TrimOffset, reply.Listed = trimOffset, map[uint64]register{}
+		for _, entry := range entries {
+			_, id, _ := parseRegisterKey(entry.Key)
+			reply.Listed[id.Position] = s.table.decodeStored(entry.Value)
+		}
+		s.table.write(nil, func() { s.env.Router.Send(from.Node, reply) })
+	})
 }
 
-func (s *Service) listRegisters(request *listRequest, reply *roundReply) error {
-	shardIndex, id := request.Group.ShardIndex, request.Register
-	trimOffset, err := s.table.getTrimOffset(shardIndex, id)
-	if err != nil {
-		return err
+func (r *listRequest) formatKey(position uint64) string {
+	return r.Register.withPosition(position).formatKey(r.Group.ShardIndex)
+}
+
+func (r *listRequest) readEntries(reader env.RegisterReader) (trimOffset uint64, entries []env.KeyValue, err error) {
+	data, err := reader.Get(r.formatKey(trimPosition))
+	trim, decodeErr := decodeRegister(data)
+	if err := cmp.Or(err, decodeErr); err != nil {
+		return 0, nil, err
 	}
-	reply.TrimOffset, reply.Listed = trimOffset, map[uint64]register{}
-	pivotKey := id.withPosition(max(id.Position, trimOffset) + 1).formatKey(shardIndex)
-	above, err := s.table.scan(pivotKey, id.withPosition(valuePosition).formatKey(shardIndex), min(request.AboveCount, maxListCount))
+	trimOffset = trim.Revision.Version
+	pivotKey := r.formatKey(max(r.Register.Position, trimOffset) + 1)
+	above, err := reader.Scan(pivotKey, r.formatKey(valuePosition), min(r.AboveCount, maxListCount))
 	var below []env.KeyValue
-	if err == nil && request.BelowCount > 0 {
-		below, err = s.table.scanReverse(id.withPosition(trimOffset+1).formatKey(shardIndex), pivotKey, min(request.BelowCount, maxListCount))
+	if err == nil && r.BelowCount > 0 {
+		below, err = reader.ScanReverse(r.formatKey(trimOffset+1), pivotKey, min(r.BelowCount, maxListCount))
 	}
-	for _, entry := range append(above, below...) {
-		_, listedID, _ := parseRegisterKey(entry.Key)
-		reply.Listed[listedID.Position] = s.table.decodeStored(entry.Value)
-	}
-	return err
+	return trimOffset, append(above, below...), err
 }

@@ -5,6 +5,8 @@ import (
 	"encoding/binary"
 	"maps"
 	"time"
+
+	"github.com/covey-live/baton/internal/core/env"
 )
 
 // A large shard of which this node has nothing is copied in key order by one fetch. A walk of its
@@ -66,12 +68,33 @@ func (r pathRange) contains(key string) bool {
 	return (key[0] == levelBlock || key[0] == levelRegister) && r.from <= key[1:] && key[1:] < r.end
 }
 
-// findAbsentRange returns the streams after that of the register key first, through that of last, if
-// this node has no register of any. One scan then replaces their point reads.
-func (t *table) findAbsentRange(first, last string) pathRange {
-	from, end := first[:len(first)-positionBytes]+prefixEnd, last[:len(last)-positionBytes]+prefixEnd
-	if stored, err := t.scan(from, end, 1); err != nil || len(stored) > 0 {
-		return pathRange{}
-	}
-	return pathRange{from[1:], end[1:]}
+// newPathRange returns the streams after that of the register key first, through that of last.
+func newPathRange(first, last string) pathRange {
+	return pathRange{first[1:len(first)-positionBytes] + prefixEnd, last[1:len(last)-positionBytes] + prefixEnd}
+}
+
+func (r pathRange) formatRegisterKeys() (from, end string) {
+	return string(levelRegister) + r.from, string(levelRegister) + r.end
+}
+
+// loadSparseRange is loadKeys for the registers from first through last. If this node has none in their
+// newPathRange, one scan replaces the point reads, and done runs with that absentRange.
+func (t *table) loadSparseRange(first, last string, listUncachedKeys func() []string, done func(error)) {
+	absent := newPathRange(first, last)
+	from, end := absent.formatRegisterKeys()
+	t.scanAsync(from, end, 1, func(stored []env.KeyValue, err error) {
+		if err != nil || len(stored) > 0 {
+			absent = pathRange{}
+		}
+		t.absentRange = absent
+		keys, seen := listUncachedKeys(), t.lastWrite
+		t.absentRange = pathRange{}
+		t.loadKeys(keys, func(err error) {
+			if !seen.hasLaterWrite(from, end) {
+				t.absentRange = absent
+			}
+			done(err)
+			t.absentRange = pathRange{}
+		})
+	})
 }

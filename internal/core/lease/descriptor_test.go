@@ -103,10 +103,19 @@ func TestRangeReadFinishesUnconfirmedSwap(t *testing.T) {
 	require.Equal(t, expected, c.listAfter(0, 1))
 }
 
+func (c *testCluster) listLocalRegisters(node topology.NodeID, from Cursor, maxCount int) (page []StoredRegister, next Cursor) {
+	page = runQuery(c, node, func(s *Service, done func([]StoredRegister, error)) {
+		s.ListLocalRegisters(0, from, maxCount, func(page []StoredRegister, cursor Cursor, err error) {
+			next = cursor
+			done(page, err)
+		})
+	})
+	return page, next
+}
+
 func (c *testCluster) listLocalDescriptors(node topology.NodeID) (descriptors []record.Descriptor) {
 	for cursor := Cursor(""); ; {
-		page, next, err := c.services[node].ListLocalRegisters(0, cursor, 2)
-		require.NoError(c.t, err)
+		page, next := c.listLocalRegisters(node, cursor, 2)
 		for _, stored := range page {
 			descriptors = append(descriptors, *stored.Descriptor)
 		}
@@ -154,8 +163,7 @@ func TestLocalStateIsListedAndObserved(t *testing.T) {
 	c.services[nodeA].OnAccept(func(stored StoredRegister) { observed = append(observed, stored) })
 	c.writeStreams(3, 4, 1)
 	c.writeStreams(3, 4, 1)
-	listed, _, err := c.services[nodeA].ListLocalRegisters(0, "", 100)
-	require.NoError(t, err)
+	listed, _ := c.listLocalRegisters(nodeA, "", 100)
 	require.Len(t, listed, 3*5)
 	require.ElementsMatch(t, listed, observed)
 

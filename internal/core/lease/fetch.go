@@ -82,7 +82,7 @@ func (s *Service) requestPage(f *fetch) {
 		s.env.AfterFunc(retransmitInterval/2, func() { s.requestPage(f) })
 		return
 	}
-	env.Call(s.env.Router, f.peer.Node, &pageRequest{Ranges: f.pending[:rangeCount]}, f.timeout, func(from env.Sender, page *pageReply, err error) {
+	env.Call(s.env.Router, f.peer.Node, &pageRequest{Ranges: slices.Clone(f.pending[:rangeCount])}, f.timeout, func(from env.Sender, page *pageReply, err error) {
 		switch {
 		case err != nil:
 			f.timeout = min(2*f.timeout, maxPageTimeout)
@@ -94,18 +94,39 @@ func (s *Service) requestPage(f *fetch) {
 			f.hasLargeShards = true
 			s.requestPage(f)
 		default:
-			if f.lastPageAt = s.env.Now(); f.pending[0].isBulk() && len(page.Entries) > 0 {
-				s.table.absentRange = s.table.findAbsentRange(string(page.Entries[0].Key), string(page.Entries[len(page.Entries)-1].Key))
-			}
-			err := s.mergePage(page, func() {
-				f.pending = slices.Concat(s.listChildRanges(page), page.Remaining, f.pending[rangeCount:])
-				s.requestPage(f)
+			f.lastPageAt = s.env.Now()
+			s.loadPage(page, f.pending[0].isBulk(), func(err error) {
+				if err == nil {
+					err = s.mergePage(page, func() {
+						f.pending = slices.Concat(s.listChildRanges(page), page.Remaining, f.pending[rangeCount:])
+						s.requestPage(f)
+					})
+				}
+				if err != nil {
+					s.table.scheduleRetry(func() { s.requestPage(f) })
+				}
 			})
-			if s.table.absentRange = (pathRange{}); err != nil {
-				s.table.scheduleRetry(func() { s.requestPage(f) })
-			}
 		}
 	})
+}
+
+// loadPage calls done, possibly at once, when page can be merged and compared without the disk.
+func (s *Service) loadPage(page *pageReply, isBulk bool, done func(error)) {
+	listUncachedKeys := func() (keys []string) {
+		for _, entry := range page.Entries {
+			if shardIndex, id, isRegister := parseRegisterKey(string(entry.Key)); isRegister {
+				keys = s.table.appendUncachedKeys(keys, shardIndex, id, true)
+			} else {
+				keys = s.table.appendUncached(keys, string(entry.Key))
+			}
+		}
+		return keys
+	}
+	if isBulk && len(page.Entries) > 0 {
+		s.table.loadSparseRange(string(page.Entries[0].Key), string(page.Entries[len(page.Entries)-1].Key), listUncachedKeys, done)
+	} else {
+		s.table.loadKeys(listUncachedKeys(), done)
+	}
 }
 
 // selectRanges moves the ranges of the next request to the front of f.pending, and returns their
@@ -189,27 +210,33 @@ func (s *Service) mergePage(page *pageReply, done func()) error {
 }
 
 func (s *Service) handlePageRequest(_ env.Sender, request *pageRequest, respond func(*pageReply)) {
-	page := &pageReply{MapVersion: s.chosenMap.Version}
+	page := &pageReply{}
+	s.table.store.Query(func(reader env.RegisterReader) error { return page.appendRanges(reader, request.Ranges) }, func(err error) {
+		if s.table.checkRead(err) == nil && s.table.err == nil {
+			page.MapVersion = s.chosenMap.Version // A map that arrived during the query may have deleted registers.
+			respond(page)
+		}
+	})
+}
+
+func (page *pageReply) appendRanges(reader env.RegisterReader, ranges []keyRange) error {
 	byteCount := 0
-	for index, requested := range request.Ranges {
-		rest, err := s.appendRange(page, &byteCount, requested)
-		if err != nil {
-			return
-		}
+	for index, requested := range ranges {
+		rest, err := page.appendRange(reader, &byteCount, requested)
 		if rest != nil {
-			page.Remaining = append([]keyRange{*rest}, request.Ranges[index+1:]...)
-			break
+			page.Remaining = append([]keyRange{*rest}, ranges[index+1:]...)
+		}
+		if rest != nil || err != nil {
+			return err
 		}
 	}
-	if s.table.err == nil {
-		respond(page)
-	}
+	return nil
 }
 
 // appendRange adds the entries of requested to page, and returns the part that did not fit, or nil.
-func (s *Service) appendRange(page *pageReply, byteCount *int, requested keyRange) (*keyRange, error) {
+func (page *pageReply) appendRange(reader env.RegisterReader, byteCount *int, requested keyRange) (*keyRange, error) {
 	prefix := string(requested.Prefix)
-	entries, err := s.table.scan(prefix+string(requested.From), prefix+prefixEnd, max(maxPageEntries-len(page.Entries), 0)+1)
+	entries, err := reader.Scan(prefix+string(requested.From), prefix+prefixEnd, max(maxPageEntries-len(page.Entries), 0)+1)
 	if err != nil {
 		return nil, err
 	}
@@ -225,7 +252,7 @@ func (s *Service) appendRange(page *pageReply, byteCount *int, requested keyRang
 	if shardIndex, id, isRegister := parseRegisterKey(prefix + "\x00\x00\x00\x00"); isRegister && id.Position>>32 != trimPosition>>32 {
 		key := id.withPosition(trimPosition).formatKey(shardIndex)
 		var value []byte
-		if value, err = s.table.get(key); value != nil {
+		if value, err = reader.Get(key); value != nil {
 			page.Entries = append(page.Entries, pageEntry{Key: []byte(key), Value: value})
 		}
 	}

@@ -21,7 +21,11 @@ func ImportRegisters(environment *env.Env, store env.RegisterStore, shardIndex i
 	slices.SortFunc(changes, func(a, b registerChange) int { return cmp.Compare(a.key, b.key) })
 	target := newTable(environment, store)
 	if len(changes) > 0 {
-		target.absentRange = target.findAbsentRange(changes[0].key, changes[len(changes)-1].key)
+		absent := newPathRange(changes[0].key, changes[len(changes)-1].key)
+		from, end := absent.formatRegisterKeys()
+		if stored, err := store.Scan(from, end, 1); err == nil && len(stored) == 0 {
+			target.absentRange = absent
+		}
 	}
 	return target.writeRegisters(changes, func() {})
 }

@@ -1,6 +1,8 @@
 package lease
 
 import (
+	"cmp"
+
 	"github.com/covey-live/baton/internal/core/env"
 	"github.com/covey-live/baton/internal/core/lease/record"
 	"github.com/covey-live/baton/protocol"
@@ -67,23 +69,23 @@ func (s *Service) ListLocalShards() (shardIndexes []int) {
 // a stream are adjacent: its descriptors, ascending, then its record. A page may be short or empty;
 // the listing ends when next is the zero value and err is nil. Unless Status.StoreError is set, the
 // same call may succeed after an error.
-func (s *Service) ListLocalRegisters(shardIndex int, from Cursor, maxCount int) (page []StoredRegister, next Cursor, err error) {
+func (s *Service) ListLocalRegisters(shardIndex int, from Cursor, maxCount int, done func(page []StoredRegister, next Cursor, err error)) {
 	prefix := formatShardPrefix(levelRegister, shardIndex)
-	entries, err := s.table.scan(max(prefix, string(from)), prefix+prefixEnd, maxCount+1)
-	if err != nil {
-		return nil, from, err
-	}
-	for index, entry := range entries {
-		if index == maxCount {
-			next = Cursor(entry.Key)
-		} else if stored, isListed := DecodeStoredRegister(entry); isListed {
-			page = append(page, stored)
+	s.table.scanAsync(max(prefix, string(from)), prefix+prefixEnd, maxCount+1, func(entries []env.KeyValue, err error) {
+		var page []StoredRegister
+		var next Cursor
+		for index, entry := range entries {
+			if index == maxCount {
+				next = Cursor(entry.Key)
+			} else if stored, isListed := DecodeStoredRegister(entry); isListed {
+				page = append(page, stored)
+			}
 		}
-	}
-	return page, next, s.table.err
+		done(page, next, cmp.Or(err, s.table.err))
+	})
 }
 
-// ListLocalRecords is like ListLocalRegisters, but skips descriptors without reading them, and
+// ListLocalRecords is like ListLocalRegisters, but blocks, skips descriptors without reading them, and
 // omits the registers that have only a promise.
 func (s *Service) ListLocalRecords(shardIndex int, from Cursor, maxCount int) (page []StoredRegister, next Cursor, err error) {
 	prefix := formatShardPrefix(levelRegister, shardIndex)
@@ -115,6 +117,18 @@ func (s *Service) ListLocalRecords(shardIndex int, from Cursor, maxCount int) (p
 func (s *Service) getLocalRegister(id registerID) register {
 	state, _ := s.table.getRegister(id.formatKey(s.chosenMap.GetShardIndex(id.getShardingName())))
 	return state
+}
+
+// PrefetchStream reads a stream's record, and what ListLocalDescriptors would return, into the
+// store's cache, so that the hints below do not wait for the disk in done.
+func (s *Service) PrefetchStream(stream string, from protocol.Offset, maxCount int, done func()) {
+	request := &listRequest{AboveCount: maxCount}
+	request.Group.ShardIndex, request.Register = s.chosenMap.GetShardIndex(stream), newDescriptorID(stream, from)
+	s.table.store.Query(func(reader env.RegisterReader) error {
+		_, _, listErr := request.readEntries(reader)
+		_, err := reader.Get(request.formatKey(recordPosition))
+		return cmp.Or(listErr, err)
+	}, func(error) { done() })
 }
 
 // GetLocalRecord returns this node's record of a stream, or the zero value. It is a hint.

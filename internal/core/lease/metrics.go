@@ -11,6 +11,7 @@ var (
 	catchUpRepeatsMetric      = &env.Metric{Name: "baton_lease_catch_up_repeats_total", Help: "Registrations repeated because a peer restarted."}
 	catchUpRestartsMetric     = &env.Metric{Name: "baton_lease_catch_up_restarts_total", Help: "Catch-ups restarted because this acceptor was shown a higher incarnation of itself."}
 	verifiedRestartsMetric    = &env.Metric{Name: "baton_lease_verified_restarts_total", Help: "Starts at which the register store matched the restart witness."}
+	blockingReadsMetric       = &env.Metric{Name: "baton_lease_blocking_reads_total", Help: "Reads of the register store during which the node ran no other event."}
 	fetchedRegistersMetric    = &env.Metric{Name: "baton_lease_fetched_registers_total", Help: "Registers received in catch-up and shard moves."}
 	handoversMetric           = &env.Metric{Name: "baton_lease_handovers_total", Help: "Shards whose state this node merged from their previous group."}
 	storeFailuresMetric       = &env.Metric{Name: "baton_lease_store_failures_total", Help: "Register store failures, after which this node does not vote."}
@@ -19,7 +20,7 @@ var (
 	counters = []*env.Metric{
 		refusalsMetric, supersededRepliesMetric, roundTimeoutsMetric, retransmissionsMetric, finishedRegistersMetric,
 		catchUpRepeatsMetric, catchUpRestartsMetric, fetchedRegistersMetric, handoversMetric, storeFailuresMetric, transientReadErrorsMetric,
-		verifiedRestartsMetric,
+		verifiedRestartsMetric, blockingReadsMetric,
 	}
 
 	mapVersionMetric = &env.Metric{Name: "baton_cluster_map_version", Help: "Version of this node's cluster map."}

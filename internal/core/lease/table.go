@@ -2,6 +2,7 @@ package lease
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/binary"
 	"errors"
 	"time"
@@ -32,7 +33,9 @@ type table struct {
 	env   *env.Env
 	store env.RegisterStore
 	// cache is write-through, and also holds the absence of a key.
-	cache *simplelru.LRU[string, []byte]
+	cache     *simplelru.LRU[string, []byte]
+	loads     map[string]*keyLoad
+	lastWrite *writeLogEntry
 	// absentRange is set only during the reads of one merge.
 	absentRange       pathRange
 	pendingWriteCount int
@@ -49,7 +52,10 @@ type registerChange struct {
 func newTable(env *env.Env, store env.RegisterStore) *table {
 	cache, _ := simplelru.NewLRU[string, []byte](cachedKeyCount, nil) // It fails only for a size below 1.
 	boot := uint64(env.Boot)
-	return &table{env: env, store: store, cache: cache, version: storeVersion{Boot: boot, Latest: boot, Lineage: boot}}
+	return &table{
+		env: env, store: store, cache: cache, loads: map[string]*keyLoad{}, lastWrite: &writeLogEntry{},
+		version: storeVersion{Boot: boot, Latest: boot, Lineage: boot},
+	}
 }
 
 func (t *table) recordError(err error) {
@@ -78,7 +84,7 @@ func (t *table) get(key string) ([]byte, error) {
 	if t.absentRange.contains(key) {
 		return nil, nil
 	}
-	value, err := t.store.Get(key)
+	value, err := t.getBlockingReader().Get(key)
 	if err == nil {
 		t.cache.Add(key, value)
 	}
@@ -86,12 +92,7 @@ func (t *table) get(key string) ([]byte, error) {
 }
 
 func (t *table) scan(from, end string, maxCount int) ([]env.KeyValue, error) {
-	entries, err := t.store.Scan(from, end, maxCount)
-	return entries, t.checkRead(err)
-}
-
-func (t *table) scanReverse(from, end string, maxCount int) ([]env.KeyValue, error) {
-	entries, err := t.store.ScanReverse(from, end, maxCount)
+	entries, err := t.getBlockingReader().Scan(from, end, maxCount)
 	return entries, t.checkRead(err)
 }
 
@@ -153,6 +154,7 @@ func (t *table) write(entries []env.KeyValue, onSynced func()) {
 		t.cache.Add(entry.Key, entry.Value)
 	}
 	if len(entries) > 0 {
+		t.invalidateReads(entries)
 		t.version.Latest++
 		entries = append(entries, t.version.encodeEntry())
 	}
@@ -203,17 +205,33 @@ func (t *table) deleteRegisters(from, end string, isObsolete func() bool) {
 	if !isObsolete() {
 		return
 	}
-	var changes []registerChange
-	entries, err := t.scan(from, end, maxPageEntries)
-	for _, entry := range entries {
-		changes = append(changes, registerChange{key: entry.Key, stored: t.decodeStored(entry.Value)})
+	t.scanAsync(from, end, maxPageEntries, func(entries []env.KeyValue, err error) {
+		var keys []string
+		for _, entry := range entries {
+			shardIndex, id, _ := parseRegisterKey(entry.Key)
+			t.cache.Add(entry.Key, entry.Value)
+			keys = t.appendUncachedKeys(keys, shardIndex, id, true)
+		}
+		t.loadKeys(keys, func(loadErr error) {
+			if err = cmp.Or(err, loadErr); err == nil && len(entries) > 0 && isObsolete() {
+				err = t.deleteEntries(entries, func() { t.deleteRegisters(entries[len(entries)-1].Key, end, isObsolete) })
+			}
+			if err != nil {
+				t.scheduleRetry(func() { t.deleteRegisters(from, end, isObsolete) })
+			}
+		})
+	})
+}
+
+func (t *table) deleteEntries(entries []env.KeyValue, onSynced func()) (err error) {
+	changes := make([]registerChange, len(entries))
+	for index, entry := range entries {
+		changes[index].key = entry.Key
+		if changes[index].stored, err = t.getRegister(entry.Key); err != nil {
+			return err
+		}
 	}
-	if len(changes) > 0 {
-		err = t.writeRegisters(changes, func() { t.deleteRegisters(changes[len(changes)-1].key, end, isObsolete) })
-	}
-	if err != nil {
-		t.scheduleRetry(func() { t.deleteRegisters(from, end, isObsolete) })
-	}
+	return t.writeRegisters(changes, onSynced)
 }
 
 // scheduleRetry repeats an operation after a read error, unless the store has failed.

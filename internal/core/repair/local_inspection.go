@@ -17,6 +17,11 @@ var (
 // The jobs that it queues change only chosen descriptors.
 func (s *Service) inspectLocally(task *streamTask, release func()) {
 	i := s.newInspection(task, release)
+	s.node.Lease.PrefetchStream(i.stream, 0, 1, i.auditLocalRegisters)
+}
+
+func (i *inspection) auditLocalRegisters() {
+	s, task := i.Service, i.task
 	latest := s.node.Lease.GetLocalRecord(i.stream)
 	isStale := !latest.Exists() || task.Revision.IsAfter(latest.Revision)
 	// A trim that is not chosen would hide the reported segments.
@@ -37,14 +42,16 @@ func (s *Service) inspectLocally(task *streamTask, release func()) {
 
 // listLocalDescriptors stops at a missing register. The owner gets one more inspection to create it.
 func (i *inspection) listLocalDescriptors(stream string, from protocol.Offset, maxCount int, done func([]record.Descriptor, error)) {
-	page := i.node.Lease.ListLocalDescriptors(stream, from, maxCount)
-	switch page = page[:countContiguous(page, from)]; {
-	case len(page) > 0:
-		i.env.AfterFunc(0, func() { done(page, nil) }) // A long stream must not hold the event loop.
-	case i.task.gapOffset != from && slices.ContainsFunc(i.latest.Sealed, func(sealed record.Descriptor) bool { return sealed.Start == from }):
-		i.task.gapOffset = from
-		done(nil, errNotMoved)
-	default:
-		done(nil, errNeedsQuorum)
-	}
+	i.node.Lease.PrefetchStream(stream, from, maxCount, func() {
+		page := i.node.Lease.ListLocalDescriptors(stream, from, maxCount)
+		switch page = page[:countContiguous(page, from)]; {
+		case len(page) > 0:
+			done(page, nil)
+		case i.task.gapOffset != from && slices.ContainsFunc(i.latest.Sealed, func(sealed record.Descriptor) bool { return sealed.Start == from }):
+			i.task.gapOffset = from
+			done(nil, errNotMoved)
+		default:
+			done(nil, errNeedsQuorum)
+		}
+	})
 }

@@ -60,20 +60,32 @@ func (s *Service) startScan(shardIndex int) {
 	})
 }
 
-// continueScans lists about one page. It repeats while s.scans is not empty.
+// continueScans lists one page. It repeats while s.scans is not empty.
 func (s *Service) continueScans() {
-	for remaining := scanPageSize; remaining > 0 && len(s.scans) > 0 && s.scanAuditCount < maxScanAudits; {
-		scan := s.scans[0]
-		if scan.shard.running == scan {
-			remaining -= scan.scanPage() + 1
-		}
+	scan := s.scans[0]
+	finishPage := func(registerCount int) {
 		if scan.shard.running != scan || scan.cursor == "" && scan.pageCount > 0 {
 			s.scans = slices.Delete(s.scans, 0, 1)
 			scan.completeStep()
 		}
+		if len(s.scans) > 0 {
+			s.env.AfterFunc(scanPageDelay*time.Duration(registerCount)/scanPageSize, s.continueScans)
+		}
 	}
-	if len(s.scans) > 0 {
-		s.env.AfterFunc(scanPageDelay, s.continueScans)
+	switch {
+	case scan.shard.running != scan:
+		finishPage(0)
+	case s.scanAuditCount >= maxScanAudits:
+		finishPage(scanPageSize)
+	default:
+		s.node.Lease.ListLocalRegisters(scan.shardIndex, scan.cursor, scanPageSize, func(page []lease.StoredRegister, next lease.Cursor, err error) {
+			if err != nil || scan.shard.running != scan { // After a permanent error, this node stops coordinating.
+				finishPage(scanPageSize)
+				return
+			}
+			scan.scanPage(page, next)
+			finishPage(len(page))
+		})
 	}
 }
 
@@ -83,11 +95,7 @@ func (scan *shardScan) completeStep() {
 	}
 }
 
-func (scan *shardScan) scanPage() (registerCount int) {
-	page, next, err := scan.node.Lease.ListLocalRegisters(scan.shardIndex, scan.cursor, scanPageSize)
-	if err != nil { // The next event retries. After a permanent error, this node stops coordinating.
-		return scanPageSize
-	}
+func (scan *shardScan) scanPage(page []lease.StoredRegister, next lease.Cursor) {
 	scan.env.Metrics.Add(scannedRegistersCounter, len(page))
 	scan.cursor = next
 	scan.pageCount++
@@ -97,7 +105,6 @@ func (scan *shardScan) scanPage() (registerCount int) {
 		}
 		scan.scanStream(page[start].Stream, page[start:end])
 	}
-	return len(page)
 }
 
 // scanStream handles adjacent registers of one stream. Its record is the last of all its registers.

@@ -31,7 +31,11 @@ type registerStore struct {
 	database     *database
 	commitNumber uint64       // owned by the committing goroutine
 	pacer        pacing.Pacer // likewise
+	queries      *workerPool
+	// closeMutex orders Close after the reads in progress.
+	closeMutex sync.RWMutex
 
+	// mutex is never held during I/O, since events take it.
 	mutex              sync.Mutex
 	queued, committing registerGroup
 	isCommitting       bool
@@ -57,6 +61,7 @@ func openRegisterStore(disk *disk) (*registerStore, error) {
 		disk.tasks.start(func() { failStopFS{disk.files, disk}.runModification(database.writeMarker) })
 	})
 	store := &registerStore{database: database, pacer: pacing.NewControlPacer()}
+	store.queries = &workerPool{tasks: disk.tasks, maxWorkers: 16, maxJobs: maxQueuedRequests}
 	return store, database.openOrReplace(store.loadCommitNumber)
 }
 
@@ -74,8 +79,8 @@ func (s *registerStore) loadCommitNumber() error {
 }
 
 func (s *registerStore) Close() error {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
+	s.closeMutex.Lock()
+	defer s.closeMutex.Unlock()
 	return s.database.Close()
 }
 
@@ -91,9 +96,20 @@ func (s *registerStore) checkReadable() error {
 
 func encodeRegisterKey(key string) []byte { return []byte(registerKeyPrefix + key) }
 
+func (s *registerStore) Query(query func(env.RegisterReader) error, done func(error)) {
+	disk := s.database.disk
+	isQueued := s.queries.submit(func() {
+		err := query(s)
+		disk.Run(func() { done(err) })
+	})
+	if !isQueued {
+		disk.refuseRequest("max_queued_reads", s.queries.maxJobs, done)
+	}
+}
+
 func (s *registerStore) Get(key string) ([]byte, error) {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
+	s.closeMutex.RLock()
+	defer s.closeMutex.RUnlock()
 	if err := s.checkReadable(); err != nil {
 		return nil, err
 	}
@@ -104,6 +120,8 @@ func (s *registerStore) Get(key string) ([]byte, error) {
 }
 
 func (s *registerStore) getPendingValue(key string) (value []byte, isPending bool) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
 	if value, isPending = s.queued.values[key]; !isPending {
 		value, isPending = s.committing.values[key]
 	}
@@ -118,50 +136,55 @@ func (s *registerStore) ScanReverse(from, end string, maxCount int) ([]env.KeyVa
 	return s.scanRange(from, end, maxCount, true)
 }
 
-func (s *registerStore) scanRange(from, end string, maxCount int, isReverse bool) ([]env.KeyValue, error) {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
+func (s *registerStore) scanRange(from, end string, maxCount int, isReverse bool) (entries []env.KeyValue, err error) {
+	s.closeMutex.RLock()
+	defer s.closeMutex.RUnlock()
 	if err := s.checkReadable(); err != nil || from >= end || maxCount <= 0 {
 		return nil, err
 	}
-	entries, err := s.scanCommitted(from, end, maxCount, isReverse)
+	pending, iterator, err := s.openRange(from, end)
 	if err != nil {
-		return nil, err
+		return nil, s.database.checkReadError(err)
 	}
-	for _, values := range []map[string][]byte{s.queued.values, s.committing.values} {
-		for key := range values {
-			if key < from || key >= end {
-				continue
-			}
-			if value, _ := s.getPendingValue(key); value != nil {
-				entries = append(entries, env.KeyValue{Key: key, Value: value})
-			}
+	seekFirst, advance := iterator.First, iterator.Next
+	if isReverse {
+		seekFirst, advance = iterator.Last, iterator.Prev
+	}
+	for isValid := seekFirst(); isValid; isValid = len(entries) < maxCount && advance() {
+		key := string(iterator.Key()[len(registerKeyPrefix):])
+		if _, isPending := pending[key]; !isPending {
+			entries = append(entries, env.KeyValue{Key: key, Value: append([]byte{}, iterator.Value()...)})
+		}
+	}
+	if err := iterator.Close(); err != nil {
+		return nil, s.database.checkReadError(err)
+	}
+	for key, value := range pending {
+		if value != nil {
+			entries = append(entries, env.KeyValue{Key: key, Value: value})
 		}
 	}
 	slices.SortFunc(entries, func(a, b env.KeyValue) int { return cmp.Compare(a.Key, b.Key) })
-	entries = slices.CompactFunc(entries, func(a, b env.KeyValue) bool { return a.Key == b.Key })
 	if isReverse {
 		slices.Reverse(entries)
 	}
 	return entries[:min(len(entries), maxCount)], nil
 }
 
-// scanCommitted scans the database, and skips the keys that have a pending write.
-func (s *registerStore) scanCommitted(from, end string, maxCount int, isReverse bool) (entries []env.KeyValue, err error) {
-	err = s.database.iterateRange(encodeRegisterKey(from), encodeRegisterKey(end), func(iterator *pebble.Iterator) error {
-		seekFirst, advance := iterator.First, iterator.Next
-		if isReverse {
-			seekFirst, advance = iterator.Last, iterator.Prev
-		}
-		for isValid := seekFirst(); isValid; isValid = len(entries) < maxCount && advance() {
-			key := string(iterator.Key()[len(registerKeyPrefix):])
-			if _, isPending := s.getPendingValue(key); !isPending {
-				entries = append(entries, env.KeyValue{Key: key, Value: append([]byte{}, iterator.Value()...)})
+// openRange returns the pending writes and the database of one instant, for from <= key < end.
+func (s *registerStore) openRange(from, end string) (pending map[string][]byte, iterator *pebble.Iterator, err error) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	pending = map[string][]byte{}
+	for _, values := range []map[string][]byte{s.committing.values, s.queued.values} {
+		for key, value := range values {
+			if from <= key && key < end {
+				pending[key] = value
 			}
 		}
-		return nil
-	})
-	return entries, err
+	}
+	iterator, err = s.database.NewIter(&pebble.IterOptions{LowerBound: encodeRegisterKey(from), UpperBound: encodeRegisterKey(end)})
+	return pending, iterator, err
 }
 
 func (s *registerStore) Write(entries []env.KeyValue, done func(error)) {

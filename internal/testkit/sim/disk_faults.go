@@ -8,7 +8,7 @@ import (
 )
 
 func (f *injector) slowDisk(node *world.Node) {
-	latency := drawElement(f.Random, &node.Disk.ChunkSyncLatency, &node.Disk.RegisterSyncLatency, &node.Disk.ReadLatency)
+	latency := drawElement(f.Random, &node.Disk.ChunkSyncLatency, &node.Disk.RegisterSyncLatency, &node.Disk.ReadLatency, &node.Disk.RegisterReadLatency)
 	*latency = f.DrawDuration(maxResidualDelay)
 	f.scheduleReversal(func() { *latency = 0 })
 }

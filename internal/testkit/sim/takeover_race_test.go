@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/covey-live/baton/internal/core/engine"
+	"github.com/covey-live/baton/internal/core/lease"
 	"github.com/covey-live/baton/internal/testkit/sim/world"
 	"github.com/covey-live/baton/protocol"
 )
@@ -56,9 +57,13 @@ func TestRacingSessionsNeverGetNoQuorum(t *testing.T) {
 func TestTokenlessHelloStoresNothing(t *testing.T) {
 	state := startScript(1, 3, "connect a wait=0 => pending\nabandon a\nrun 1s")
 	for _, node := range state.Nodes {
-		registers, _, err := state.GetEngine(node).Lease.ListLocalRegisters(0, "", 10)
-		require.NoError(t, err)
-		require.Empty(t, registers)
+		isListed := false
+		state.GetEngine(node).Lease.ListLocalRegisters(0, "", 10, func(registers []lease.StoredRegister, _ lease.Cursor, err error) {
+			require.NoError(t, err)
+			require.Empty(t, registers)
+			isListed = true
+		})
+		require.True(t, state.RunUntil(time.Second, func() bool { return isListed }))
 	}
 }
 

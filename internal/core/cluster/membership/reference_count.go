@@ -106,16 +106,18 @@ func (c *referenceCounter) continuePass() {
 	}
 	if len(pass.shardIndexes) == 0 {
 		c.running, c.completed, c.nextPassAt = nil, pass, 2*c.env.Now()-pass.startedAt
-	} else if c.scanPage(pass) == nil || c.lease.GetStatus().StoreError == nil { // After a store failure this node answers no status poll.
-		c.env.AfterFunc(scanPageDelay, c.continuePass)
+	} else {
+		c.scanPage(pass)
 	}
 }
 
-func (c *referenceCounter) scanPage(pass *referenceScan) error {
-	for remaining := scanPageSize; remaining > 0 && len(pass.shardIndexes) > 0; {
-		page, next, err := c.lease.ListLocalRegisters(pass.shardIndexes[0], pass.cursor, remaining)
+func (c *referenceCounter) scanPage(pass *referenceScan) {
+	c.lease.ListLocalRegisters(pass.shardIndexes[0], pass.cursor, scanPageSize, func(page []lease.StoredRegister, next lease.Cursor, err error) {
 		if err != nil {
-			return err
+			if c.lease.GetStatus().StoreError == nil { // After a store failure this node answers no status poll.
+				c.env.AfterFunc(scanPageDelay, c.continuePass)
+			}
+			return
 		}
 		for _, stored := range page {
 			pass.pending = append(pass.pending, c.listReferences(stored)...)
@@ -126,9 +128,8 @@ func (c *referenceCounter) scanPage(pass *referenceScan) error {
 		if pass.cursor = next; next == "" {
 			pass.shardIndexes = pass.shardIndexes[1:]
 		}
-		remaining -= len(page) + 1
-	}
-	return nil
+		c.env.AfterFunc(scanPageDelay*time.Duration(len(page))/scanPageSize, c.continuePass)
+	})
 }
 
 func (c *referenceCounter) listReferences(stored lease.StoredRegister) (references []reference) {

@@ -43,9 +43,19 @@ var leaseMutants = []Mutant{
 		Replacement: "if t.store.Write(entries, func(error) {}); true {",
 	},
 	{
-		Name: "L2 an unreadable register is not empty", File: "core/lease/table.go", Test: "core/lease.TestTransientReadErrorOnlyDelaysAVote",
-		Original:    "return value, t.checkRead(err)",
-		Replacement: "return value, nil",
+		Name: "L2 an unreadable register is not empty", File: "core/lease/load.go", Test: "core/lease.TestTransientReadErrorOnlyDelaysAVote",
+		Original:    "delete(t.loads, load.key); err == nil",
+		Replacement: "delete(t.loads, load.key); true",
+	},
+	{
+		Name: "L2 a slow read replaces no later vote", File: "core/lease/load.go", Test: "core/lease.TestSlowReadDoesNotReplaceALaterWrite",
+		Original:    "t.loads[load.key] != load",
+		Replacement: "false",
+	},
+	{
+		Name: "L2 a slow scan includes later votes", File: "core/lease/load.go", Test: "core/lease.TestSlowReadDoesNotReplaceALaterWrite",
+		Original:    "err == nil && seen.hasLaterWrite(from, end)",
+		Replacement: "seen == nil",
 	},
 	{
 		Name: "L2 resume only once chosen", File: "core/ingest/proposal.go", Test: "testkit/sim.TestEncoderResumesOnlyOnceItsRecordIsChosen",

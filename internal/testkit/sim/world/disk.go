@@ -23,6 +23,7 @@ type Disk struct {
 	ChunkSyncLatency    time.Duration
 	RegisterSyncLatency time.Duration
 	ReadLatency         time.Duration
+	RegisterReadLatency time.Duration
 	// MaxJitter limits a random extra latency of each sync and read.
 	MaxJitter time.Duration
 	// IsFull makes chunk appends fail with env.ErrDiskFull. Registers use the reserve.
@@ -76,6 +77,7 @@ func newDisk(node *Node) *Disk {
 		ChunkSyncLatency:    DefaultSyncLatency,
 		RegisterSyncLatency: DefaultSyncLatency,
 		ReadLatency:         DefaultReadLatency,
+		RegisterReadLatency: DefaultReadLatency,
 		AppendQueueBytes:    env.AppendQueueBytes,
 		RegisterQueueBytes:  env.RegisterQueueBytes,
 		node:                node,

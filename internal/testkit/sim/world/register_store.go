@@ -40,7 +40,8 @@ func (t registerTable) applyWrite(entries []env.KeyValue) registerTable {
 type registerStore struct {
 	syncQueue
 	// visible includes the unsynced writes.
-	visible registerTable
+	visible    registerTable
+	queryCount int
 }
 
 func (s *registerStore) checkReadable() error {
@@ -55,6 +56,17 @@ func (s *registerStore) persistRandomPrefix() {
 	for _, write := range s.pending[:s.disk.node.world.Random.IntN(len(s.pending)+1)] {
 		write.persist(false)
 	}
+}
+
+// Query runs queries alternately at the start and at the end of the read latency, so a result may be
+// older than a write that precedes done.
+func (s *registerStore) Query(query func(env.RegisterReader) error, done func(error)) {
+	complete := func() { done(query(s)) }
+	if s.queryCount++; s.queryCount%2 == 0 {
+		err := query(s)
+		complete = func() { done(err) }
+	}
+	s.boot.scheduleCompletion(s.disk.drawLatency(s.disk.RegisterReadLatency), complete)
 }
 
 func (s *registerStore) Get(key string) ([]byte, error) {
