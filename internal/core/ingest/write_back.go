@@ -1,6 +1,8 @@
 package ingest
 
 import (
+	"time"
+
 	"github.com/covey-live/baton/internal/core/lease"
 	"github.com/covey-live/baton/internal/core/lease/record"
 	"github.com/covey-live/baton/protocol"
@@ -12,53 +14,65 @@ import (
 //
 // The segment stays open and may be unfenced, so the record keeps the owner, which alone knows the
 // committed offset.
-func (r *resolution) writeBackRecord(snapshot lease.Snapshot) {
-	epoch := max(snapshot.Promised, r.minimum.Epoch) + 1 + protocol.Epoch(r.env.Random.IntN(maxEpochStride))
-	r.lease.Prepare(r.stream, epoch, lease.Claim{Observed: &snapshot.Record.Revision}, func(promise lease.Vote) {
-		if promise.Outcome != lease.Granted || promise.Record.Revision != snapshot.Record.Revision {
-			r.retryWriteBack(snapshot.Record, promise)
-			return
+func (r *resolution) writeBackRecord(seen lease.Snapshot) {
+	sentAt := r.env.Now()
+	epoch := max(seen.Promised, r.minimum.Epoch) + 1 + protocol.Epoch(r.env.Random.IntN(maxEpochStride))
+	r.lease.Prepare(r.stream, epoch, lease.Claim{Observed: &seen.Record.Revision}, func(promise lease.Vote) {
+		roundTime := r.env.Now() - sentAt
+		_, isConfirmed := findConfirmedWriteBack(promise.Record)
+		switch found := (lease.Snapshot{Record: promise.Record, Promised: promise.Promised}); {
+		case promise.Outcome == lease.Granted && found.Record.Revision == seen.Record.Revision:
+			r.acceptWriteBack(found.Record, epoch, roundTime)
+		case promise.Outcome == lease.NoQuorum || !hasSameOpenSegment(found.Record, seen.Record) || r.env.Now() >= r.deadline:
+			r.scheduleReread()
+		case found.Promised == epoch && !isConfirmed: // This promise has preempted every rival.
+			r.writeBackRecord(found)
+		default:
+			r.awaitRivals(found, roundTime)
 		}
-		next := promise.Record
-		next.Revision = record.Revision{Epoch: epoch, Version: 1}
-		r.lease.Accept(r.stream, next, func(vote lease.Vote) {
-			if vote.Outcome != lease.Granted {
-				r.retryWriteBack(next, vote)
-				return
+	})
+}
+
+// awaitRivals reads the record, which has the blocked segment of seen, until it is confirmed or has
+// stopped changing. A Prepare before then would preempt the write-back of another reader.
+func (r *resolution) awaitRivals(seen lease.Snapshot, roundTime time.Duration) {
+	r.env.AfterFunc(r.env.AddJitter(max(roundTime/2, rereadDelay)), func() {
+		sentAt := r.env.Now()
+		r.lease.Read(r.stream, func(current lease.Snapshot, err error) {
+			roundTime := r.env.Now() - sentAt
+			switch chosen, isChosen := FindChosenRecord(current); {
+			case err != nil || !hasSameOpenSegment(current.Record, seen.Record):
+				r.scheduleReread()
+			case isChosen:
+				r.done(chosen, nil)
+			case r.env.Now() >= r.deadline:
+				r.scheduleReread()
+			case current.Promised > seen.Promised || current.Record.Revision.IsAfter(seen.Record.Revision):
+				r.awaitRivals(current, roundTime)
+			default:
+				r.writeBackRecord(seen)
 			}
-			confirmation := next
-			confirmation.Revision.Version++
-			r.lease.Accept(r.stream, confirmation, func(lease.Vote) {}) // Without it, a later resolution writes back again.
-			r.moveDescriptors(r.stream, next.Sealed, func(protocol.Offset) {})
-			r.done(next, nil)
 		})
 	})
 }
 
-// retryWriteBack needs no new probe while the highest record has the same open segment.
-func (r *resolution) retryWriteBack(latest record.Record, vote lease.Vote) {
-	blocked := latest.Open.ID
-	if vote.Record.Revision.IsAfter(latest.Revision) {
-		latest = vote.Record
-	}
-	hasRival := vote.Outcome == lease.Preempted || vote.Outcome == lease.Refused
-	switch writtenBack, isConfirmed := findConfirmedWriteBack(latest); {
-	case isConfirmed:
-		r.done(writtenBack, nil)
-	case !hasRival || latest.Open == nil || latest.Open.ID != blocked || r.env.Now() >= r.deadline:
-		r.scheduleReread()
-	default:
-		r.env.AfterFunc(r.env.AddJitter(rereadDelay), func() {
-			// Only the retry that finds no newer promise proceeds, so that retries do not preempt each other.
-			r.lease.Read(r.stream, func(current lease.Snapshot, err error) {
-				if err == nil && current.Promised == vote.Promised && current.Record.Revision == latest.Revision {
-					r.writeBackRecord(current)
-				} else {
-					r.retryWriteBack(latest, lease.Vote{Outcome: lease.Preempted, Record: current.Record, Promised: current.Promised})
-				}
-			})
-		})
-	}
+func hasSameOpenSegment(latest, blocked record.Record) bool {
+	return latest.Open != nil && latest.Open.ID == blocked.Open.ID
+}
+
+func (r *resolution) acceptWriteBack(next record.Record, epoch protocol.Epoch, roundTime time.Duration) {
+	next.Revision = record.Revision{Epoch: epoch, Version: 1}
+	r.lease.Accept(r.stream, next, func(vote lease.Vote) {
+		confirmation := next
+		confirmation.Revision.Version++
+		if vote.Outcome != lease.Granted { // L3: only a chosen write-back is confirmed.
+			r.awaitRivals(lease.Snapshot{Record: next, Promised: vote.Promised}, roundTime)
+			return
+		}
+		r.lease.Accept(r.stream, confirmation, func(lease.Vote) {}) // Without it, a later resolution writes back again.
+		r.moveDescriptors(r.stream, next.Sealed, func(protocol.Offset) {})
+		r.done(next, nil)
+	})
 }
 
 // findConfirmedWriteBack returns the chosen record that reported confirms. A write-back proposes an
@@ -70,4 +84,12 @@ func findConfirmedWriteBack(reported record.Record) (chosen record.Record, found
 	}
 	reported.Revision.Version = 1
 	return reported, true
+}
+
+// FindChosenRecord returns the record that snapshot shows to be chosen (L3).
+func FindChosenRecord(snapshot lease.Snapshot) (chosen record.Record, found bool) {
+	if snapshot.IsChosen {
+		return snapshot.Record, true
+	}
+	return findConfirmedWriteBack(snapshot.Record)
 }

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/covey-live/baton/internal/core/env"
+	"github.com/covey-live/baton/internal/core/ingest"
 	"github.com/covey-live/baton/internal/core/lease"
 	"github.com/covey-live/baton/internal/core/lease/record"
 	"github.com/covey-live/baton/protocol"
@@ -54,11 +55,12 @@ func newStream(service *Service, name string) *stream {
 // does not depend on the owner or on the replicas of the open segment.
 func (st *stream) queryRecord(done func(record.Record, error)) {
 	st.service.dependencies.Lease.Read(st.name, func(reported lease.Snapshot, err error) {
-		if err == nil && !reported.IsChosen { // L3
+		chosen, isChosen := ingest.FindChosenRecord(reported)
+		if err == nil && !isChosen { // L3
 			st.resolveRecord(done)
 			return
 		}
-		done(st.handleResolvedRecord(reported.Record, err))
+		done(st.handleResolvedRecord(chosen, err))
 	})
 }
 

@@ -73,6 +73,16 @@ var leaseMutants = []Mutant{
 		Replacement: "&& (true || hasHigherPromise)",
 	},
 	{
+		Name: "L3 only a second version confirms a write-back", File: "core/ingest/write_back.go", Test: "core/read.TestWriteBackAtAMinorityIsNotChosen",
+		Original:    "reported.Revision.Version != 2",
+		Replacement: "false",
+	},
+	{
+		Name: "L3 confirm only a chosen write-back", File: "core/ingest/write_back.go", Test: "core/read.TestWriteBackAtAMinorityIsNotChosen",
+		Original:    "if vote.Outcome != lease.Granted {",
+		Replacement: "if r.lease.Accept(r.stream, confirmation, func(lease.Vote) {}); vote.Outcome != lease.Granted {",
+	},
+	{
 		Name: "L4 refuse a replaced session", File: "core/lease/client.go", Test: "testkit/sim.TestReplacedSessionNeverResumes",
 		Original:    "return stored.Revision.Epoch > c.TokenEpoch",
 		Replacement: "return false",

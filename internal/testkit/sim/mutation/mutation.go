@@ -43,7 +43,9 @@ type Edit struct{ File, Original, Replacement string }
 type Test string
 
 // ListMutants returns the mutants of all rules.
-func ListMutants() []Mutant { return slices.Concat(leaseMutants, segmentMutants, witnessMutants, keyMutants) }
+func ListMutants() []Mutant {
+	return slices.Concat(leaseMutants, segmentMutants, witnessMutants, keyMutants)
+}
 
 // CheckPasses returns an error unless the test exists and passes on the unchanged code.
 func (t Test) CheckPasses(ctx context.Context) error {
