@@ -124,10 +124,10 @@ func TestEveryNodeServesTheSameCompleteRecordingAsHLS(t *testing.T) {
 	require.NoError(t, cluster.publishFrames(t.Context(), cluster.Nodes[:1], "news", chunks, time.Hour))
 	require.NoError(t, cluster.publishFrames(t.Context(), cluster.Nodes[4:], "news", chunks, time.Hour))
 
-	for file, expectedCount := range map[string]int{"index.m3u8": 15, "replay.m3u8": 20} {
+	for file, expectedCount := range map[string]int{"index.m3u8": 10, "replay.m3u8": 20, "replay.m3u8?broadcast=news~0": 10} {
 		_, expected := cluster.sendRequest(cluster.Nodes[0], http.MethodGet, "/v1/streams/news/hls/"+file)
 		require.Equal(t, expectedCount, strings.Count(string(expected), "#EXTINF:2.000000,"))
-		require.Equal(t, 1, strings.Count(string(expected), "#EXT-X-DISCONTINUITY\n"))
+		require.Equal(t, expectedCount/10-1, strings.Count(string(expected), "#EXT-X-DISCONTINUITY\n"))
 		require.Contains(t, string(expected), "#EXT-X-ENDLIST")
 		for _, node := range cluster.Nodes[1:] {
 			_, actual := cluster.sendRequest(node, http.MethodGet, "/v1/streams/news/hls/"+file)
@@ -141,6 +141,14 @@ func TestEveryNodeServesTheSameCompleteRecordingAsHLS(t *testing.T) {
 	}
 	expected := hashDecodedFrames(t, "-", video)
 	require.Len(t, expected, len(chunks)-1)
+	for _, start := range []int{0, len(video)} {
+		url := fmt.Sprintf("%s/v1/streams/news/hls/replay.m3u8?broadcast=news~%d&token=%s", cluster.Nodes[2].URL, start, cluster.Token)
+		require.Equal(t, expected, hashDecodedFrames(t, url, nil))
+	}
+	for id, expectedCode := range map[string]int{"news~1": http.StatusNotFound, "sport~0": http.StatusNotFound, "": http.StatusBadRequest} {
+		code, _ := cluster.sendRequest(cluster.Nodes[0], http.MethodGet, "/v1/streams/news/hls/replay.m3u8?broadcast="+id)
+		require.Equal(t, expectedCode, code, id)
+	}
 	require.Equal(t, slices.Repeat(expected, 2), hashDecodedFrames(t, cluster.Nodes[3].URL+"/v1/streams/news/hls/replay.m3u8?token="+cluster.Token, nil))
 }
 

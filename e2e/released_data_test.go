@@ -56,6 +56,7 @@ func TestDataOfTheFirstReleaseOpensWhole(t *testing.T) {
 			}
 			c.startClient(server, "status", "sealed", "--token", c.issueTokenWithID("valid")).requireSuccess()
 		}
+		require.ElementsMatch(t, []string{"sealed 0-700000", "open 0-null", "spooled 0-5000000", "archived 0-30000"}, c.listBroadcasts())
 		extended := generateFixtureBytes("open", 100_000)
 		c.publishBytes(c.Nodes, "open", extended[90_000:])
 		requireEqualBytes(t, extended, c.readStream(c.Nodes, "open"))

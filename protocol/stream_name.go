@@ -1,10 +1,24 @@
 package protocol
 
-import "regexp"
+import (
+	"regexp"
+	"slices"
+	"strings"
+)
 
 const streamNameSyntax = `[A-Za-z0-9][A-Za-z0-9._-]{0,127}`
 
 var streamNamePattern = regexp.MustCompile(`^` + streamNameSyntax + `$`)
+
+// MatchStream reports whether patterns include stream, or a prefix of it followed by "*".
+func MatchStream(patterns []string, stream string) bool {
+	return slices.ContainsFunc(patterns, func(pattern string) bool {
+		if prefix, isPrefix := strings.CutSuffix(pattern, "*"); isPrefix {
+			return strings.HasPrefix(stream, prefix)
+		}
+		return pattern == stream
+	})
+}
 
 // ValidateStreamName returns an error with CodeBadStreamName unless name is a valid stream name.
 func ValidateStreamName(name string) error {

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"errors"
 	"fmt"
 	"io"
 	"os"
@@ -9,6 +10,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/covey-live/baton/internal/config"
 	"github.com/covey-live/baton/internal/testkit/bench"
 	"github.com/covey-live/baton/internal/testkit/localcluster"
 	"github.com/covey-live/baton/internal/testkit/workload"
@@ -16,14 +18,17 @@ import (
 
 func newDevCommand() *cobra.Command {
 	var directory, workloadFile string
+	settings := config.DefaultNode()
 	command := &cobra.Command{
-		Use:   "dev --directory DIR [--workload FILE]",
+		Use:   "dev --directory DIR [--workload FILE] [--webhook-url URL]",
 		Short: "Run a local cluster until interrupted",
 		Long: `Run a cluster on loopback, one process per node: five cities, 20 to 120 ms apart.
 
 Once every node is ready, DIR/dev.json lists the nodes and a token that allows everything, and
 DIR/env.sh points the client commands at them. A node that dies is not restarted: run its
-"command" from dev.json. The next run in DIR reuses its data.`,
+"command" from dev.json. The next run in DIR reuses its data.
+
+Both files also have the secret that signs the events for --webhook-url.`,
 		Example: `  baton dev --directory /tmp/baton
 
   # In another terminal:
@@ -33,10 +38,17 @@ DIR/env.sh points the client commands at them. A node that dies is not restarted
 		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
 			spec, err := loadDevSpec(directory, workloadFile)
-			if err != nil {
+			if err := errors.Join(err, settings.Webhook.Validate(), settings.Broadcasts.Validate()); err != nil {
 				return err
 			}
 			spec.DirectIngest = true
+			configureNode := spec.Configure
+			spec.Configure = func(node *config.Node) {
+				if configureNode != nil {
+					configureNode(node)
+				}
+				node.Webhook, node.Broadcasts = settings.Webhook, settings.Broadcasts
+			}
 			cluster, err := localcluster.Start(command.Context(), spec)
 			if err != nil {
 				return err
@@ -52,6 +64,8 @@ DIR/env.sh points the client commands at them. A node that dies is not restarted
 	}
 	command.Flags().StringVar(&directory, "directory", "", "`directory` for credentials, configuration, logs and data")
 	command.Flags().StringVar(&workloadFile, "workload", "", "workload `file` whose sites and rtt_ms replace the default cities")
+	command.Flags().StringVar(&settings.Webhook.URL, "webhook-url", "", "`URL` that receives the events of broadcasts")
+	command.Flags().DurationVar(&settings.Broadcasts.Timeout, "broadcast-timeout", settings.Broadcasts.Timeout, "end a broadcast that has had no publisher for this long")
 	cobra.CheckErr(command.MarkFlagRequired("directory"))
 	return command
 }

@@ -183,12 +183,7 @@ func (c Claims) Allows(stream string, action Action) bool {
 	if c.streamDigest != "" {
 		return hasAction && c.streamDigest == computeStreamDigest(stream)
 	}
-	return hasAction && slices.ContainsFunc(c.Streams, func(pattern string) bool {
-		if prefix, isPrefix := strings.CutSuffix(pattern, "*"); isPrefix {
-			return strings.HasPrefix(stream, prefix)
-		}
-		return pattern == stream
-	})
+	return hasAction && protocol.MatchStream(c.Streams, stream)
 }
 
 func validateScope(streams []string, actions []Action) error {

@@ -67,6 +67,19 @@ archive:
   # If true, an archived segment has no local copies. If false, it has two.
   survives_site_loss: false
 
+# Give every node the same broadcasts and webhook settings. See docs/broadcasts.md.
+broadcasts:
+  # A broadcast ends once it has had no publisher for this long; after direct RTMP or SRT, for at most 2m.
+  # Bytes that a spool delivers later are kept, as a new broadcast.
+  timeout: 10m
+
+webhook:
+  # Receives an event when a broadcast starts, is interrupted, resumes or ends. It must be https, or
+  # http with a loopback address. If empty, no events are recorded.
+  url: ""
+  # One secret per line, each of which signs every request. SIGHUP reloads it.
+  secrets_file: webhook-secrets
+
 # Connections between nodes, always with mutual TLS.
 peer:
   listen: ":7000"

@@ -3,7 +3,6 @@ package config
 import (
 	"errors"
 	"fmt"
-	"net"
 	"net/url"
 	"time"
 
@@ -66,8 +65,8 @@ func (a Archive) validate() error {
 	if err != nil || endpoint.Host == "" || endpoint.User != nil || endpoint.RequestURI() != "/" {
 		return errors.New("archive.endpoint must be a URL without credentials or a path, such as https://s3.example.com")
 	}
-	if endpoint.Scheme != "https" && (endpoint.Scheme != "http" || !IsLoopback(net.JoinHostPort(endpoint.Hostname(), "0"))) {
-		return fmt.Errorf("archive.endpoint has scheme %q, expected https, or http with a loopback address", endpoint.Scheme)
+	if err := validateScheme("archive.endpoint", endpoint); err != nil {
+		return err
 	}
 	if err := s3utils.CheckValidBucketName(a.Bucket); err != nil {
 		return fmt.Errorf("archive.bucket is %q: %w", a.Bucket, err)

@@ -51,6 +51,8 @@ type Node struct {
 	Repair          Repair        `yaml:"repair"`
 	Retention       Retention     `yaml:"retention"`
 	Archive         Archive       `yaml:"archive"`
+	Broadcasts      Broadcasts    `yaml:"broadcasts"`
+	Webhook         Webhook       `yaml:"webhook"`
 	Peer            Peer          `yaml:"peer"`
 	Client          Client        `yaml:"client"`
 	Metrics         Metrics       `yaml:"metrics"`
@@ -115,6 +117,8 @@ func DefaultNode() Node {
 		CommitInterval:  10 * time.Millisecond,
 		Storage:         Storage{MaxSegmentSize: ByteSize(segmentLimits.MaxSegmentBytes), MaxSegmentAge: segmentLimits.MaxSegmentAge},
 		Repair:          getDefaultRepair(),
+		Broadcasts:      getDefaultBroadcasts(),
+		Webhook:         Webhook{SecretsFile: WebhookSecretsFileName},
 		Peer:            Peer{Listen: ":" + defaultPeerPort, CAFile: CAFileName, CertificateFile: CertificateFileName, KeyFile: KeyFileName},
 		Client:          Client{Listen: ":" + defaultClientPort, CertificateFile: CertificateFileName, KeyFile: KeyFileName},
 	}
@@ -146,6 +150,7 @@ func (n *Node) listPaths() []pathSetting {
 		{"initial_map_file", &n.InitialMapFile, true},
 		{"signing_keys_file", &n.SigningKeysFile, true},
 		{"archive.credentials_file", &n.Archive.CredentialsFile, false},
+		{"webhook.secrets_file", &n.Webhook.SecretsFile, n.Webhook.URL != ""},
 		{"peer.ca_file", &n.Peer.CAFile, true},
 		{"peer.certificate_file", &n.Peer.CertificateFile, true},
 		{"peer.key_file", &n.Peer.KeyFile, true},
@@ -169,6 +174,8 @@ func (n *Node) Validate() error {
 		n.Retention.validate(),
 		n.Archive.validate(),
 		n.validateListeners(),
+		n.Broadcasts.Validate(),
+		n.Webhook.Validate(),
 		validateAddress("peer.listen", n.Peer.Listen),
 		validateAddress("client.listen", n.Client.Listen),
 		validateOptionalAddress("metrics.listen", n.Metrics.Listen),

@@ -2,6 +2,7 @@ package config
 
 import (
 	"fmt"
+	"hash/crc32"
 	"maps"
 	"path"
 	"reflect"
@@ -15,7 +16,7 @@ import (
 // Settings maps keys such as "retention.max_age" to their values as YAML scalars.
 type Settings map[string]string
 
-// GetSettings returns every key, including the secret direct.srt_passphrase.
+// GetSettings returns every key, including the secrets direct.srt_passphrase and webhook.url.
 func (n Node) GetSettings() Settings {
 	settings := Settings{}
 	settings.addFields("", reflect.ValueOf(n))
@@ -41,8 +42,11 @@ func (n Node) GetClusterSettings() Settings {
 	settings := n.GetSettings()
 	maps.DeleteFunc(settings, func(key, _ string) bool {
 		section, name, _ := strings.Cut(key, ".")
-		return section != "retention" && (section != "archive" || name == "credentials_file" || name == "region")
+		return section != "retention" && section != "broadcasts" && (section != "archive" || name == "credentials_file" || name == "region")
 	})
+	if settings["webhook.url"] = `""`; n.Webhook.URL != "" {
+		settings["webhook.url"] = fmt.Sprintf(`"checksum %08x"`, crc32.ChecksumIEEE([]byte(n.Webhook.URL)))
+	}
 	return settings
 }
 
@@ -56,7 +60,7 @@ func (s Settings) FormatKeys(keys []string) string {
 	var entries []string
 	for _, key := range keys {
 		value := s[key]
-		if key == "direct.srt_passphrase" {
+		if key == "direct.srt_passphrase" || key == "webhook.url" {
 			value = "(secret)"
 		}
 		entries = append(entries, key+"="+value)

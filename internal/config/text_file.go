@@ -9,8 +9,8 @@ import (
 	"golang.org/x/text/transform"
 )
 
-// inlineSecret matches a PEM block or a JWT.
-var inlineSecret = regexp.MustCompile(`-----BEGIN |eyJ[\w-]+\.eyJ`)
+// inlineSecret matches a PEM block, a JWT or a webhook secret.
+var inlineSecret = regexp.MustCompile(`-----BEGIN |eyJ[\w-]+\.eyJ|whsec_`)
 
 // ReadTextFile returns a token, key or certificate file as UTF-8 without a byte order mark.
 // Notepad may write such a mark, and a redirection in Windows PowerShell writes UTF-16.

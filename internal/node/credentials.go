@@ -10,6 +10,7 @@ import (
 	"github.com/covey-live/baton/internal/config"
 	"github.com/covey-live/baton/internal/core/cluster/topology"
 	"github.com/covey-live/baton/internal/core/env"
+	"github.com/covey-live/baton/internal/node/webhook"
 )
 
 var (
@@ -25,6 +26,8 @@ type credentials struct {
 	keyring  *auth.Keyring
 	peer     atomic.Pointer[auth.PeerCredentials]
 	client   atomic.Pointer[tls.Certificate]
+
+	webhookSecrets atomic.Pointer[webhook.Secrets]
 }
 
 func loadCredentials(settings config.Node, metrics env.Metrics) (*credentials, error) {
@@ -37,13 +40,15 @@ func (c *credentials) reloadFiles() error {
 	keysErr := config.LoadFile(c.settings.SigningKeysFile, &keys)
 	peer, peerErr := c.readPeerCredentials()
 	client, clientErr := c.readClientCertificate()
-	if err := errors.Join(keysErr, peerErr, clientErr); err != nil {
+	secrets, secretsErr := readWebhookSecrets(c.settings.Webhook)
+	if err := errors.Join(keysErr, peerErr, clientErr, secretsErr); err != nil {
 		c.metrics.Set(reloadFailedGauge, 1)
 		return err
 	}
 	c.keyring.SetKeys(keys)
 	c.peer.Store(peer)
 	c.client.Store(&client)
+	c.webhookSecrets.Store(&secrets)
 	c.metrics.Set(reloadFailedGauge, 0)
 	c.metrics.Set(certificateExpiryGauge, float64(min(peer.Certificate.Leaf.NotAfter.Unix(), client.Leaf.NotAfter.Unix())))
 	return nil

@@ -25,6 +25,10 @@ func (n *node) buildEngineOptions(chunks env.ChunkStore) (options engine.Options
 	options.Repair.Retention = retention.Policy{MaxAge: settings.Retention.MaxAge, MaxStreamBytes: int64(settings.Retention.MaxStreamSize)}
 	options.Repair.ArchiveSurvivesSiteLoss = settings.Archive.SurvivesSiteLoss
 	options.ClusterSettings = settings.GetClusterSettings()
+	options.Repair.BroadcastTimeout = settings.Broadcasts.Timeout
+	if settings.Webhook.URL != "" {
+		options.Receiver = n.openWebhookSender()
+	}
 	if settings.Archive.Endpoint != "" {
 		options.Archive, err = n.openArchive(chunks)
 	}

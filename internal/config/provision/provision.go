@@ -43,8 +43,11 @@ func WriteCluster(directory string, layout *config.Topology) error {
 			return err
 		}
 	}
+	if err := createWebhookSecret(directory); err != nil {
+		return err
+	}
 	files := map[string][]byte{}
-	for _, name := range []string{config.CAFileName, caKeyFileName, config.SigningKeysFileName, config.InitialMapFileName} {
+	for _, name := range []string{config.CAFileName, caKeyFileName, config.SigningKeysFileName, config.WebhookSecretsFileName, config.InitialMapFileName} {
 		if files[name], err = config.ReadTextFile(filepath.Join(directory, name)); err != nil {
 			return err
 		}
@@ -86,7 +89,7 @@ func writeNode(nodeDirectory string, node topology.Node, configuration Configura
 		return err
 	}
 	files := map[string][]byte{config.CertificateFileName: pair.Certificate, config.KeyFileName: pair.Key}
-	for _, name := range []string{config.CAFileName, config.SigningKeysFileName, config.InitialMapFileName} {
+	for _, name := range []string{config.CAFileName, config.SigningKeysFileName, config.WebhookSecretsFileName, config.InitialMapFileName} {
 		files[name] = clusterFiles[name]
 	}
 	if configuration.Edited == nil {

@@ -4,6 +4,7 @@ package engine
 import (
 	"fmt"
 
+	"github.com/covey-live/baton/internal/core/broadcast"
 	"github.com/covey-live/baton/internal/core/cluster/clock"
 	"github.com/covey-live/baton/internal/core/cluster/membership"
 	"github.com/covey-live/baton/internal/core/cluster/peers"
@@ -28,6 +29,8 @@ type Options struct {
 	Repair repair.Options
 	// Archive is nil if the node has none.
 	Archive repair.Archive
+	// Receiver is nil if the node sends no events.
+	Receiver broadcast.Receiver
 }
 
 // DefaultOptions returns the production settings.
@@ -50,6 +53,8 @@ type Engine struct {
 	Egress     *read.Service
 	Membership *membership.Service
 	Repair     *repair.Service
+	Time       *clock.Estimator
+	Broadcasts *broadcast.Service
 }
 
 // New starts the state machines. It must run inside an event, before any message is delivered.
@@ -89,6 +94,17 @@ func New(env *env.Env, chunks env.ChunkStore, registers env.RegisterStore, optio
 		Egress:    e.Egress,
 		Archive:   options.Archive,
 	}, options.Repair)
+	e.Time = clock.NewEstimator(e.Clock)
+	e.Broadcasts = broadcast.NewService(env, broadcast.Dependencies{
+		Lease:           leases,
+		Peers:           e.Peers,
+		Clock:           e.Clock,
+		Time:            e.Time,
+		ResolveRecord:   e.Ingest.ResolveRecordFrom,
+		FindCoordinator: e.Repair.FindCoordinator,
+		Receiver:        options.Receiver,
+	})
+	e.Ingest.Histories = e.Broadcasts
 	return e, nil
 }
 

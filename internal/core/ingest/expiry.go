@@ -50,7 +50,7 @@ func (s *Service) expireLeases() {
 // expireLease releases a segment once a chosen record has closed it, and has one chosen if needed.
 func (s *Service) expireLease(key record.SegmentKey) {
 	s.expiring[key] = true
-	s.resolveRecord(key.Stream, key.ID, func(chosen record.Record, err error) {
+	s.ResolveRecordFrom(key.Stream, key.ID, func(chosen record.Record, err error) {
 		if err == nil && chosen.HasClosedSegment(key.ID) {
 			s.replica.ReleaseSegment(key)
 			delete(s.expiring, key)

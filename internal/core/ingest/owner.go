@@ -134,7 +134,8 @@ func (o *Owner) completeRecord(next *record.Record, end protocol.Offset, writer 
 		next.Ended, next.Deleted = false, false
 	}
 	next.Attempt, next.Attributes = o.hello.Attempt, o.hello.Attributes
-	o.epoch, o.resumeOffset, o.sessionStart, o.writer = next.Revision.Epoch, end, next.SessionStart, writer
+	next.IsTimedOut = false
+	o.epoch, o.resumeOffset, o.sessionStart, o.writer = next.Revision.Epoch, end, next.GetDiscontinuityOffset(), writer
 	if writer != nil {
 		for _, chunk := range o.earlyData {
 			o.appendChunk(chunk)

@@ -34,10 +34,18 @@ func (s *Service) chooseReplicas(hasTail bool) []record.Replica {
 	return replicas
 }
 
-// proposeRecord timestamps and proposes next. done receives the record as proposed.
-func (s *Service) proposeRecord(stream string, next record.Record, done func(proposed record.Record, vote lease.Vote)) {
+// proposeRecord timestamps and proposes next, whose log reaches end. done receives the record as proposed.
+func (s *Service) proposeRecord(stream string, next record.Record, end protocol.Offset, done func(proposed record.Record, vote lease.Vote)) {
 	next.ProposedAt = s.env.WallTime().UnixMilli()
-	s.lease.Accept(stream, next, func(vote lease.Vote) { done(next, vote) })
+	previousEvent := next.GetHistory().GetLastEventPosition()
+	s.Histories.UpdateHistory(&next, max(end, next.SealedEnd))
+	s.lease.Accept(stream, next, func(vote lease.Vote) {
+		if vote.Outcome == lease.Granted { // B1: only a chosen record has events.
+			hasNewEvents := next.History.GetLastEventPosition() != previousEvent
+			s.Histories.HandleChosenRecord(stream, next, hasNewEvents, func(moved record.HistoryProgress) { s.handleMovedHistory(stream, moved) })
+		}
+		done(next, vote)
+	})
 }
 
 // moveDescriptors copies the sealed descriptors of a chosen record to their registers, in order,

@@ -41,10 +41,12 @@ type resolution struct {
 // value if the stream never existed. If L3 cannot confirm the latest record, or its open segment
 // has no live owner, it takes the stream over without an encoder. It never disturbs a live owner.
 func (s *Service) ResolveRecord(stream string, done func(record.Record, error)) {
-	s.resolveRecord(stream, record.Revision{}, done)
+	s.ResolveRecordFrom(stream, record.Revision{}, done)
 }
 
-func (s *Service) resolveRecord(stream string, minimum record.Revision, done func(record.Record, error)) {
+// ResolveRecordFrom is like ResolveRecord, and raises the revision of a stream without a live owner to
+// at least minimum, so that no proposal up to minimum can be chosen later.
+func (s *Service) ResolveRecordFrom(stream string, minimum record.Revision, done func(record.Record, error)) {
 	now := s.env.Now()
 	r := &resolution{Service: s, stream: stream, minimum: minimum, deadline: now + resolveTimeout, unchangedSince: now, done: done, proposerTimeout: abandonedProposalAge}
 	r.readRecord()

@@ -64,6 +64,9 @@ type Service struct {
 	endBarrier func(latest record.Record, done func())
 	// observedAt is the last call of getRunningTime.
 	runningSince, observedAt time.Duration
+
+	// Histories must be set before the first event.
+	Histories Histories
 }
 
 // NewService registers the message handlers and starts lease expiry.

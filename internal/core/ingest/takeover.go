@@ -182,7 +182,7 @@ func (t *takeover) onConfirmRefusal() {
 
 // onRecoverLog finds the end of the log of base (S3, S4).
 func (t *takeover) onRecoverLog() {
-	t.recoveredRevision = t.base.Revision
+	t.recoveredRevision, t.base.History = t.base.Revision, new(t.base.GetHistory())
 	t.fenceSegment(t.base.Open)
 	checkEnd := func(recovered segment.Recovered, err error) {
 		switch t.recovered = recovered; {
@@ -231,14 +231,28 @@ func (t *takeover) onConfirmDataLoss() {
 	})
 }
 
-// onShortenRecord spends a round trip to drop the moved descriptors of base, if it is overlong.
+// onShortenRecord spends a round trip to drop the moved descriptors and history of base, if it is overlong.
 func (t *takeover) onShortenRecord() {
-	if len(t.base.Sealed) < maxInheritedDescriptors {
+	if !isOverlong(t.base) {
 		t.enterState(t.planTailCopy())
 		return
 	}
-	hasLeft := t.watchState()
-	t.lease.ListDescriptors(t.stream, t.base.Sealed[0].Start, len(t.base.Sealed), func(moved []record.Descriptor, _ error) {
+	hasLeft, pendingCount, from := t.watchState(), 2, t.base.SealedEnd
+	completeOne := func() {
+		if pendingCount--; pendingCount == 0 {
+			t.enterState(t.planTailCopy())
+		}
+	}
+	t.Histories.ReadProgress(t.stream, t.base, func(moved record.HistoryProgress) {
+		if !hasLeft() {
+			t.base.DropMovedHistory(moved)
+			completeOne()
+		}
+	})
+	if len(t.base.Sealed) > 0 {
+		from = t.base.Sealed[0].Start
+	}
+	t.lease.ListDescriptors(t.stream, from, len(t.base.Sealed), func(moved []record.Descriptor, _ error) {
 		if hasLeft() {
 			return
 		}
@@ -247,7 +261,7 @@ func (t *takeover) onShortenRecord() {
 				t.base.DropSealedThrough(t.base.Sealed[0].End)
 			}
 		}
-		t.enterState(t.planTailCopy())
+		completeOne()
 	})
 }
 
@@ -259,8 +273,11 @@ func (t *takeover) onPropose() {
 		return
 	}
 	t.goal.completeRecord(&next, t.recovered.End, t.writer)
-	hasLeft := t.watchState()
-	t.proposeRecord(t.stream, next, func(proposed record.Record, vote lease.Vote) {
+	hasLeft, end := t.watchState(), t.recovered.End
+	if awaitsTailCopy(next) { // A later recovery may find another end.
+		end = next.SealedEnd
+	}
+	t.proposeRecord(t.stream, next, end, func(proposed record.Record, vote lease.Vote) {
 		if vote.Outcome == lease.Granted {
 			t.releaseSegments(proposed, sealedCopy)
 		}

@@ -35,6 +35,7 @@ type versions struct {
 	// Descriptors up to moveRequestedThrough are on their way to their registers, and those up to
 	// movedThrough have arrived.
 	movedThrough, moveRequestedThrough protocol.Offset
+	movedHistory                       record.HistoryProgress
 
 	trimOffset protocol.Offset
 	// confirmTrim answers the latest trim request.
@@ -106,7 +107,7 @@ func (o *Owner) proposeNextVersion() {
 		o.proposeVersion(next)
 	case o.isRollDue:
 		o.rollSegment()
-	case o.confirmTrim != nil || len(sealed) >= compactionThreshold && sealed[len(sealed)-1].End <= o.movedThrough:
+	case o.confirmTrim != nil || o.needsHistoryVersion() || len(sealed) >= compactionThreshold && sealed[len(sealed)-1].End <= o.movedThrough:
 		o.proposeVersion(o.buildNextRecord())
 	}
 }
@@ -115,6 +116,7 @@ func (o *Owner) buildNextRecord() record.Record {
 	next := o.chosen
 	next.Revision.Version++
 	next.DropSealedThrough(o.movedThrough)
+	next.DropMovedHistory(o.movedHistory)
 	next.Trim(o.trimOffset)
 	return next
 }
@@ -149,7 +151,7 @@ func (o *Owner) rollSegment() {
 func (o *Owner) proposeVersion(next record.Record) {
 	s, previous := o.service, o.chosen.Open
 	o.isProposing = true
-	s.proposeRecord(o.hello.Stream, next, func(chosen record.Record, vote lease.Vote) {
+	s.proposeRecord(o.hello.Stream, next, o.acked, func(chosen record.Record, vote lease.Vote) {
 		if vote.Outcome == lease.Granted && chosen.Open != previous {
 			s.writers.ReleaseSegment(o.hello.Stream, previous, chosen.SealedEnd)
 		}

@@ -82,19 +82,25 @@ func (s *Service) readDescriptorPage(listing *descriptorListing) {
 	})
 }
 
-// selectPage returns the pageSize registers nearest to the cursor. Each reply lists that many of
-// its acceptor's own, so an acceptor that omits one of these does not have it.
-func (l *descriptorListing) selectPage(replies *tally, pageSize int) (page []listedRegister) {
-	var positions []uint64
-	for _, reply := range replies.replies {
+// listPositions returns, ascending, the positions in the replies to a listRequest.
+func (t *tally) listPositions() (positions []uint64) {
+	for _, reply := range t.replies {
 		if reply != nil {
 			positions = slices.AppendSeq(positions, maps.Keys(reply.Listed))
 		}
 	}
-	if slices.Sort(positions); l.isReverse {
+	slices.Sort(positions)
+	return slices.Compact(positions)
+}
+
+// selectPage returns the pageSize registers nearest to the cursor. Each reply lists that many of
+// its acceptor's own, so an acceptor that omits one of these does not have it.
+func (l *descriptorListing) selectPage(replies *tally, pageSize int) (page []listedRegister) {
+	positions := replies.listPositions()
+	if l.isReverse {
 		slices.Reverse(positions)
 	}
-	for _, position := range slices.Compact(positions) {
+	for _, position := range positions {
 		if len(page) == pageSize {
 			break
 		}

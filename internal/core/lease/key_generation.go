@@ -1,19 +1,12 @@
 package lease
 
 import (
-	"strings"
-
 	"github.com/covey-live/baton/protocol"
 )
 
 // keyGenerationSuffix follows a stream's name in the name of the value whose version is the generation
 // of its key. That is not a field of the record, which a node of an earlier release would drop.
-const keyGenerationSuffix = "#key"
-
-// getShardingName puts a stream's key generation on the acceptors of its record.
-func (id registerID) getShardingName() string {
-	return strings.TrimSuffix(id.Name, keyGenerationSuffix)
-}
+const keyGenerationSuffix = suffixSeparator + "key"
 
 // ReadKeyGeneration returns the generation of the key of stream, or 0 if none was ever issued.
 func (s *Service) ReadKeyGeneration(stream string, done func(uint64, error)) {

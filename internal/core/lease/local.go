@@ -45,6 +45,8 @@ func DecodeStoredRegister(entry env.KeyValue) (StoredRegister, bool) {
 func (d *recordDecoder) newStoredRegister(id registerID, state register) (StoredRegister, bool) {
 	stored := StoredRegister{Stream: id.Name, Promised: state.Promised, Accepted: state.Revision}
 	switch {
+	case id.getStream() != id.Name:
+		return StoredRegister{}, false
 	case id.isDescriptor():
 		stored.Descriptor = new(decodeValue[record.Descriptor](state.Value))
 	case id.Position == recordPosition:
@@ -104,7 +106,7 @@ func (s *Service) ListLocalRecords(shardIndex int, from Cursor, maxCount int) (p
 		if err != nil {
 			return nil, from, err
 		}
-		if stored, _ := s.newStoredRegister(id, state); stored.Record.Exists() {
+		if stored, isRecord := s.newStoredRegister(id, state); isRecord && stored.Record.Exists() {
 			page = append(page, stored)
 		}
 		next = Cursor(id.withPosition(trimPosition).formatKey(shardIndex) + "\x00")
@@ -115,7 +117,7 @@ func (s *Service) ListLocalRecords(shardIndex int, from Cursor, maxCount int) (p
 // getLocalRegister serves only hints, in which the zero value means "not known here", never "absent".
 // That includes a register that cannot be read.
 func (s *Service) getLocalRegister(id registerID) register {
-	state, _ := s.table.getRegister(id.formatKey(s.chosenMap.GetShardIndex(id.getShardingName())))
+	state, _ := s.table.getRegister(id.formatKey(s.chosenMap.GetShardIndex(id.getStream())))
 	return state
 }
 

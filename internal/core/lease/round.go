@@ -54,7 +54,7 @@ func (s *Service) startRound(r *round) {
 
 func (s *Service) openRound(r *round) {
 	r.id = s.env.Random.Uint64() | 1
-	r.tally.group = s.getGroup(s.chosenMap.GetShardIndex(r.register.getShardingName()))
+	r.tally.group = s.getGroup(s.chosenMap.GetShardIndex(r.register.getStream()))
 	s.rounds[r.id] = r
 	s.sendRequest(r, r.tally.isAwaited)
 }

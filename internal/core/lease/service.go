@@ -26,7 +26,8 @@ import (
 type Service struct {
 	env   *env.Env
 	table *table
-	recordDecoder
+	*recordDecoder
+	isIndexed bool
 
 	// isLoaded is set once the stored map is installed.
 	isLoaded bool
@@ -86,6 +87,7 @@ func NewService(environment *env.Env, store env.RegisterStore) (*Service, error)
 		shards:        make([]localShard, environment.Topology.Map().ShardCount),
 		subscriptions: map[registerID][]subscription{},
 	}
+	s.recordDecoder = &s.table.recordDecoder
 	for _, counter := range counters {
 		environment.Metrics.Add(counter, 0)
 	}
@@ -103,6 +105,7 @@ func NewService(environment *env.Env, store env.RegisterStore) (*Service, error)
 	if err := s.loadMap(); err != nil {
 		return nil, fmt.Errorf("load lease state: %w", err)
 	}
+	s.startBackfill()
 	environment.RunPeriodically(gossipInterval, func() {
 		s.gossipMap()
 		s.expireSubscriptions()

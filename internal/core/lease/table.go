@@ -11,6 +11,7 @@ import (
 	"github.com/hashicorp/golang-lru/v2/simplelru"
 
 	"github.com/covey-live/baton/internal/core/env"
+	"github.com/covey-live/baton/internal/core/lease/localindex"
 )
 
 // cachedKeyCount holds the register and the two lower digests of 5,000 active streams in about
@@ -32,6 +33,7 @@ const readRetryDelay = 200 * time.Millisecond
 type table struct {
 	env   *env.Env
 	store env.RegisterStore
+	recordDecoder
 	// cache is write-through, and also holds the absence of a key.
 	cache     *simplelru.LRU[string, []byte]
 	loads     map[string]*keyLoad
@@ -151,7 +153,9 @@ func (t *table) write(entries []env.KeyValue, onSynced func()) {
 		return
 	}
 	for _, entry := range entries {
-		t.cache.Add(entry.Key, entry.Value)
+		if !localindex.IsIndexKey(entry.Key) {
+			t.cache.Add(entry.Key, entry.Value)
+		}
 	}
 	if len(entries) > 0 {
 		t.invalidateReads(entries)
@@ -194,6 +198,9 @@ func (t *table) writeRegisters(changes []registerChange, onSynced func()) error 
 				combined = 0
 			}
 		}
+	}
+	for _, change := range changes {
+		t.indexChange((*localindex.Batch)(&entries), change)
 	}
 	t.write(entries, onSynced)
 	return nil

@@ -57,7 +57,7 @@ func (r *read) advance() {
 		return
 	}
 	finalError := checkOffset(st.name, st.record, r.from)
-	if finalError == nil && st.record.Ended && r.from == st.record.SealedEnd {
+	if finalError == nil && st.record.HasEnded() && r.from == st.record.SealedEnd {
 		finalError = io.EOF
 	}
 	isRecordRecent := st.follower != nil || st.env.Now() < st.recordExpiresAt
@@ -187,7 +187,7 @@ func checkOffset(name string, chosen record.Record, from protocol.Offset) error 
 		return err
 	case from < chosen.StartOffset:
 		return protocol.Errorf(protocol.CodeOffsetTrimmed, "offset %d of stream %q is no longer retained: start_offset=%d", from, name, chosen.StartOffset)
-	case chosen.Ended && from > chosen.SealedEnd:
+	case chosen.HasEnded() && from > chosen.SealedEnd:
 		return newBadOffsetError(name, from, chosen.SealedEnd)
 	default:
 		return nil

@@ -29,7 +29,7 @@ type Snapshot struct {
 // GetState says whether the stream has a publisher.
 func (s Snapshot) GetState() protocol.StreamState {
 	switch {
-	case s.Record.Ended:
+	case s.Record.HasEnded():
 		return protocol.StreamEnded
 	case s.Record.Open != nil:
 		return protocol.StreamLive

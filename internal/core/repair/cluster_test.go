@@ -81,6 +81,7 @@ func newCluster(t *testing.T, edits ...func(*testCluster)) *testCluster {
 func newClusterWithMap(t *testing.T, clusterMap *topology.Map, edits ...func(*testCluster)) *testCluster {
 	t.Parallel()
 	c := &testCluster{t: t, options: engine.DefaultOptions(), engines: map[*world.Node]*engine.Engine{}}
+	c.options.Repair.BroadcastTimeout = 24 * time.Hour // publishSegments leaves the stream disconnected.
 	for _, edit := range edits {
 		edit(c)
 	}

@@ -138,7 +138,8 @@ func (s *Service) findShardCoordinator(shardIndex int) topology.NodeID {
 	return acceptors[first]
 }
 
-func (s *Service) findCoordinator(stream string) topology.NodeID {
+// FindCoordinator returns the coordinator of a stream's shard. It is a hint.
+func (s *Service) FindCoordinator(stream string) topology.NodeID {
 	return s.findShardCoordinator(s.env.Topology.Map().GetShardIndex(stream))
 }
 

@@ -65,7 +65,7 @@ func (s *Service) mayBeAbandoned(open *record.Descriptor) bool {
 
 // runSteps runs the steps independently, so that an archive outage does not delay a repair.
 func (i *inspection) runSteps() {
-	steps := []func(done func(error)){i.enforceReconnectWindow, i.enforceRetention, i.auditSegments}
+	steps := []func(done func(error)){i.enforceReconnectWindow, i.dateBroadcast, i.enforceRetention, i.auditSegments}
 	runConcurrently(steps, func(step func(func(error)), done func(error)) { step(done) }, i.finish)
 }
 
@@ -83,17 +83,6 @@ func (i *inspection) moveDescriptors(done func(error)) {
 			i.node.Lease.CreateDescriptor(i.stream, listed, done)
 		}, done)
 	})
-}
-
-func (i *inspection) enforceReconnectWindow(done func(error)) {
-	if !isAwaitingReconnect(i.latest) {
-		done(nil)
-	} else if remaining := i.task.trackReconnectWindow(i.latest, i.env.Now()); remaining > 0 {
-		i.scheduleInspection(i.task, remaining)
-		done(nil)
-	} else {
-		i.node.Ingest.EndStreamIfUnchanged(i.stream, i.latest.Revision, done)
-	}
 }
 
 func (i *inspection) auditSegments(done func(error)) {

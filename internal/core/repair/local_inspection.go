@@ -25,11 +25,15 @@ func (i *inspection) auditLocalRegisters() {
 	latest := s.node.Lease.GetLocalRecord(i.stream)
 	isStale := !latest.Exists() || task.Revision.IsAfter(latest.Revision)
 	// A trim that is not chosen would hide the reported segments.
-	if task.NeedsQuorum || isStale || s.mayBeAbandoned(latest.Open) || isAwaitingReconnect(latest) || i.cursor < latest.StartOffset {
+	if task.NeedsQuorum || isStale || s.mayBeAbandoned(latest.Open) || i.cursor < latest.StartOffset {
 		i.finish(errNeedsQuorum)
 		return
 	}
-	i.latest, i.listDescriptors = latest, i.listLocalDescriptors
+	if i.latest, i.listDescriptors = latest, i.listLocalDescriptors; i.checkReconnectWindow() {
+		i.backlog = task.backlog // Nothing was audited.
+		i.finish(errNeedsQuorum)
+		return
+	}
 	i.findRetentionStart(latest.StartOffset, func(start protocol.Offset, err error) {
 		if start > latest.StartOffset {
 			err = errNeedsQuorum

@@ -65,7 +65,7 @@ func (s *Service) findListedCopies(keys []record.SegmentKey, done func(map[recor
 	var coordinators []topology.NodeID
 	batches, listed := map[topology.NodeID][]record.SegmentKey{}, map[record.SegmentKey]auditedCopy{}
 	for _, key := range keys {
-		coordinator := s.findCoordinator(key.Stream)
+		coordinator := s.FindCoordinator(key.Stream)
 		if batches[coordinator] = append(batches[coordinator], key); len(batches[coordinator]) == 1 && s.node.Peers.GetStatus(coordinator).IsReachable {
 			coordinators = append(coordinators, coordinator)
 		}

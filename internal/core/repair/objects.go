@@ -26,7 +26,7 @@ func (s *Service) uploadSegment(stream string, sealed record.Descriptor, done fu
 // Trimming removes a prefix of a stream, so one request for its first object suffices.
 func (s *Service) sweepArchive(previous string) {
 	continueAfter := func(delay time.Duration, stream string) { s.env.AfterFunc(delay, func() { s.sweepArchive(stream) }) }
-	if s.findCoordinator(archiveSweepName) != s.env.Self {
+	if s.FindCoordinator(archiveSweepName) != s.env.Self {
 		continueAfter(s.options.SweepInterval, previous)
 		return
 	}

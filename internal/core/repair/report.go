@@ -33,7 +33,7 @@ func (s *Service) handleAccept(stored lease.StoredRegister) {
 	}
 	s.reportStream(report)
 	if task, found := s.tasks.Get(stored.Stream); found && stored.Record != nil && isAwaitingReconnect(*stored.Record) {
-		s.scheduleInspection(task, task.trackReconnectWindow(*stored.Record, s.env.Now()))
+		s.scheduleInspection(task, s.trackReconnectWindow(task, *stored.Record))
 	}
 }
 
@@ -47,7 +47,7 @@ func (s *Service) newRecordReport(stream string, latest record.Record) streamRep
 			report.IsDegraded, report.IsUrgent = true, report.IsUrgent || isUrgent
 		}
 	}
-	report.NeedsQuorum = report.NeedsQuorum || report.IsUrgent || latest.Deleted || isAwaitingReconnect(latest) || s.hasTrimmedDescriptor(stream, latest)
+	report.NeedsQuorum = report.NeedsQuorum || report.IsUrgent || latest.Deleted || needsStartTime(latest) || s.hasTrimmedDescriptor(stream, latest)
 	return report
 }
 
@@ -60,7 +60,7 @@ func (s *Service) reportDamage(stream string, offset protocol.Offset) {
 }
 
 func (s *Service) reportStream(report streamReport) {
-	if s.findCoordinator(report.Stream) == s.env.Self {
+	if s.FindCoordinator(report.Stream) == s.env.Self {
 		s.requestInspection(report)
 		return
 	}
@@ -86,7 +86,7 @@ func (s *Service) sendReports() {
 		if report.dueAt > now {
 			continue
 		}
-		coordinator := s.findCoordinator(stream)
+		coordinator := s.FindCoordinator(stream)
 		if batch, _ := batches.Get(coordinator); len(batch) < maxReportsPerTick {
 			batches.Set(coordinator, append(batch, report.streamReport))
 			s.reports.Delete(stream)

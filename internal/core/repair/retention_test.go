@@ -61,7 +61,9 @@ func TestNewAgeLimitAppliesToEarlierSegments(t *testing.T) {
 }
 
 func TestDistantExpiryNeedsNoTask(t *testing.T) {
-	c := newSettledCluster(t, 1, withOptions(func(options *repair.Options) { options.Retention.MaxAge, options.SweepInterval = maxAge, time.Minute }))
+	c := newSettledCluster(t, 1, withOptions(func(options *repair.Options) {
+		options.Retention.MaxAge, options.SweepInterval, options.BroadcastTimeout = maxAge, time.Minute, time.Second
+	}))
 	for _, e := range c.engines {
 		require.Zero(t, e.Repair.CountTasks())
 	}

@@ -144,8 +144,8 @@ func (scan *shardScan) scanRecord(stored lease.StoredRegister, registers []lease
 			scan.scanSegment(stream, sealed, false)
 		}
 	}
-	needsQuorum := stored.IsUnconfirmed() || isAwaitingReconnect(latest) || scan.mayBeAbandoned(latest.Open)
-	if !needsQuorum && latest.Open == nil {
+	needsQuorum := stored.IsUnconfirmed() || needsStartTime(latest) || scan.mayBeAbandoned(latest.Open)
+	if !needsQuorum && latest.Open == nil && !isAwaitingReconnect(latest) {
 		return
 	}
 	report := streamReport{Stream: stream, From: latest.SealedEnd, NeedsQuorum: needsQuorum}

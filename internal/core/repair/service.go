@@ -45,6 +45,8 @@ type Options struct {
 	// SweepInterval is the pause between two searches of the disk, or of the archive, for obsolete copies.
 	SweepInterval time.Duration
 	Retention     retention.Policy
+	// BroadcastTimeout is how long a stream may have no publisher before it ends.
+	BroadcastTimeout time.Duration
 	// ArchiveSurvivesSiteLoss lets an archived segment drop all its replicas, and not only the third.
 	ArchiveSurvivesSiteLoss bool
 }
@@ -57,6 +59,7 @@ func DefaultOptions() Options {
 		ScrubBytesPerSecond: 8 << 20,
 		ScrubInterval:       24 * time.Hour,
 		SweepInterval:       time.Hour,
+		BroadcastTimeout:    10 * time.Minute,
 	}
 }
 

@@ -49,22 +49,9 @@ type streamTask struct {
 	// broadcastRevision is that of the last deletion that this task announced.
 	broadcastRevision record.Revision
 
-	// disconnectedAt is when this node first saw disconnectedRevision.
-	disconnectedRevision record.Revision
-	disconnectedAt       time.Duration
-}
-
-func isAwaitingReconnect(latest record.Record) bool {
-	return latest.Open == nil && !latest.Ended && latest.Attributes.ReconnectWindow > 0
-}
-
-// trackReconnectWindow returns the rest of the reconnect window of latest. It counts on the local
-// monotonic clock, so a wrong calendar time never ends a stream early.
-func (t *streamTask) trackReconnectWindow(latest record.Record, now time.Duration) time.Duration {
-	if t.disconnectedRevision != latest.Revision {
-		t.disconnectedRevision, t.disconnectedAt = latest.Revision, now
-	}
-	return max(latest.Attributes.ReconnectWindow-(now-t.disconnectedAt), 0)
+	// disconnectedAt is when this node first saw disconnection, which is the zero value without one.
+	disconnection  disconnection
+	disconnectedAt time.Duration
 }
 
 func (s *Service) getAuditDelay(report streamReport) time.Duration {
@@ -177,7 +164,7 @@ func (s *Service) paceInspection(task *streamTask, release func()) {
 // and then the streams that a scan found. Each retry lowers the priority.
 func (t *streamTask) getPriority() int {
 	switch {
-	case t.IsUrgent || t.disconnectedRevision != record.Revision{}:
+	case t.IsUrgent || t.disconnection != disconnection{}:
 		return t.retryCount
 	case t.isBackground:
 		return t.retryCount + 2

@@ -14,7 +14,11 @@ import (
 func (i *inspection) enforceRetention(done func(error)) {
 	previous := i.latest.StartOffset
 	i.findRetentionStart(previous, func(start protocol.Offset, listErr error) {
-		purge := func() { i.purgeSegments(0, start, nil, func(err error) { done(cmp.Or(listErr, err)) }) }
+		purge := func() {
+			i.purgeSegments(0, start, nil, func(purgeErr error) {
+				i.trimBroadcasts(start, func(err error) { done(cmp.Or(listErr, purgeErr, err)) })
+			})
+		}
 		if start == previous {
 			purge()
 			return

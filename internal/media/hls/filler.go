@@ -98,7 +98,7 @@ func (c *Content) fillMissingTrack(l *lookup, own *survey, duration time.Duratio
 		}
 	}
 	if c.filler == nil && end == l.snapshot.CommittedOffset {
-		c.IsProvisional, c.expiresAt = !l.snapshot.Record.Ended, time.Now().Add(maxSnapshotAge)
+		c.IsProvisional, c.expiresAt = !l.snapshot.Record.HasEnded(), time.Now().Add(maxSnapshotAge)
 	}
 }
 

@@ -32,6 +32,10 @@ type Selection struct {
 	Kind   Kind
 	// The playlist lists only segments within [Start, End). An End of 0 is no limit.
 	Start, End protocol.Offset
+
+	// LimitToBroadcast sets these.
+	isBroadcast    bool
+	broadcastStart protocol.Offset
 }
 
 // Playlist is a media playlist with at least one segment. It is immutable.

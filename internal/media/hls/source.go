@@ -20,18 +20,19 @@ type playlistSource struct {
 }
 
 func newPlaylistSource(snapshot read.Snapshot, selection Selection) *playlistSource {
+	selection.applyBroadcasts(snapshot.Record)
 	retainedStart := snapshot.Record.StartOffset
 	return &playlistSource{snapshot: snapshot, start: max(selection.Start, retainedStart), end: cmp.Or(selection.End, read.NoEnd), isTrimmed: retainedStart > selection.Start}
 }
 
-// isLastSegmentComplete relies on the first chunk of a session being a discontinuity.
+// isLastSegmentComplete relies on the first chunk of a session or broadcast being a discontinuity.
 func (s *playlistSource) isLastSegmentComplete() bool {
-	return s.snapshot.Record.Ended || s.snapshot.Record.SessionStart == s.snapshot.CommittedOffset
+	return s.snapshot.Record.HasEnded() || s.snapshot.Record.GetDiscontinuityOffset() == s.snapshot.CommittedOffset
 }
 
 func (s *playlistSource) isEnded() bool {
 	committed := s.snapshot.CommittedOffset
-	return s.snapshot.Record.Ended || s.end < committed || (s.end == committed && s.isLastSegmentComplete())
+	return s.snapshot.Record.HasEnded() || s.end < committed || (s.end == committed && s.isLastSegmentComplete())
 }
 
 // hasAllSegments reports that no selected media segment starts before parts.

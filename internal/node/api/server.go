@@ -78,6 +78,7 @@ func (s *Server) registerRoutes(mux *http.ServeMux) {
 	addRoute(mux, "GET "+EraseCheckPath, limitRequests(budget.New("erase checks", maxClusterQueries), s.handleEraseCheck), "targets")
 	addRoute(mux, "POST "+MembershipPath+"/{action}", s.handleMembershipChange)
 	addRoute(mux, "POST /v1/revocations", s.handleRevocation)
+	addRoute(mux, "GET /v1/broadcasts", limitRequests(budget.New("broadcast list requests", maxClusterQueries), s.handleListBroadcasts), "stream", "from", "to", "after", "limit")
 	addRoute(mux, "GET /v1/streams", limitRequests(budget.New("stream list requests", maxClusterQueries), s.handleListStreams), "after", "limit", "search")
 	addRoute(mux, "GET /v1/streams/{name}", limitRequests(streamQueries, s.handleStreamStatus), "before", "limit")
 	addRoute(mux, "GET /v1/streams/{name}/epoch", limitRequests(streamQueries, s.handleStreamEpoch))

@@ -7,6 +7,7 @@ import (
 	"path/filepath"
 	"strings"
 
+	"github.com/covey-live/baton/internal/config"
 	"github.com/covey-live/baton/internal/config/provision"
 	"github.com/covey-live/baton/internal/core/cluster/topology"
 )
@@ -19,8 +20,9 @@ const (
 
 // Manifest describes a running cluster to scripts.
 type Manifest struct {
-	Token string         `json:"token"`
-	Nodes []ManifestNode `json:"nodes"`
+	Token         string         `json:"token"`
+	WebhookSecret string         `json:"webhook_secret"`
+	Nodes         []ManifestNode `json:"nodes"`
 }
 
 // ManifestNode describes one node of a Manifest.
@@ -41,11 +43,15 @@ type ManifestNode struct {
 // WriteManifest atomically writes a shell file that points clients at the cluster, and then the
 // manifest.
 func (c *Cluster) WriteManifest() error {
-	environment := fmt.Appendf(nil, "export BATON_SERVER=%s\nexport BATON_TOKEN=%s\n", strings.Join(ListURLs(c.Nodes...), ","), c.Token)
+	secret, err := c.ReadWebhookSecret()
+	if err != nil {
+		return err
+	}
+	environment := fmt.Appendf(nil, "export BATON_SERVER=%s\nexport BATON_TOKEN=%s\nexport BATON_WEBHOOK_SECRET=%s\n", strings.Join(ListURLs(c.Nodes...), ","), c.Token, secret)
 	if err := provision.WriteFile(filepath.Join(c.Directory, EnvironmentFileName), environment); err != nil {
 		return err
 	}
-	manifest := Manifest{Token: c.Token}
+	manifest := Manifest{Token: c.Token, WebhookSecret: secret}
 	for _, node := range c.Nodes {
 		manifest.Nodes = append(manifest.Nodes, ManifestNode{
 			Name: node.ID, Site: node.Site, Region: node.Region,
@@ -58,6 +64,12 @@ func (c *Cluster) WriteManifest() error {
 		return err
 	}
 	return provision.WriteFile(filepath.Join(c.Directory, ManifestFileName), append(data, '\n'))
+}
+
+// ReadWebhookSecret returns the first of the secrets that sign events.
+func (c *Cluster) ReadWebhookSecret() (string, error) {
+	text, err := config.ReadTextFile(filepath.Join(c.Directory, config.WebhookSecretsFileName))
+	return append(strings.Fields(string(text)), "")[0], err
 }
 
 // removeManifest keeps a script that waits for the manifest from reading a stopped cluster's.

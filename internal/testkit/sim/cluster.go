@@ -22,6 +22,8 @@ type ClusterConfig struct {
 	Options engine.Options
 	// HasArchive gives all nodes a simulated object store as Options.Archive.
 	HasArchive bool
+	// HasReceiver gives all nodes a simulated webhook receiver as Options.Receiver.
+	HasReceiver bool
 	// EncodeMessages round-trips every message through the codec.
 	EncodeMessages bool
 	// HasLinkEvents tells peers of each start and crash, as connection setup and resets do.
@@ -40,6 +42,7 @@ type Cluster struct {
 	engines map[*world.Node]*engine.Engine
 	// destroyedNodes never start again.
 	destroyedNodes []*world.Node
+	webhooks       webhookFaults
 }
 
 // NewCluster returns a cluster whose nodes have just started on empty disks.
@@ -68,6 +71,9 @@ func (c *Cluster) startEngine(node *world.Node) {
 	options := c.config.Options
 	if c.config.HasArchive {
 		options.Archive = c.oracle.Archive.NewArchive(node.Env, node.Chunks)
+	}
+	if c.config.HasReceiver {
+		options.Receiver = webhookClient{c, node.Env}
 	}
 	started, err := engine.New(node.Env, node.Chunks, node.Registers, options)
 	if err != nil {

@@ -63,12 +63,14 @@ func TestFenceSurvivesPowerLoss(t *testing.T) {
 func TestFenceWaitsForPendingWrites(t *testing.T) {
 	runScript(t, 5, `
 		connect a => resumed=0
+		append a => acked=100
+		run 100ms # The version that starts the broadcast is chosen.
 		drop Append to=c
 		slow-disk b latency=300ms
 		append a wait=20ms => pending
 		drop Fence ReleaseFenced to=a
-		connect d => resumed=100 # b had taken the chunk, and a will commit it.
-		await a => acked=100
+		connect d => resumed=200 # b had taken the chunk, and a will commit it.
+		await a => acked=200
 	`)
 }
 
@@ -138,6 +140,7 @@ func TestRejectedSealOfAZombieCountsAsAFencedWrite(t *testing.T) {
 	runScript(t, 5, `
 		connect a => resumed=0
 		append a => acked=100
+		run 100ms # The version that starts the broadcast is chosen.
 		pause a
 		disconnect a
 		run 10ms

@@ -40,6 +40,7 @@ var faultTypes = []faultType{
 	{"all_disks_full", 2, (*injector).fillAllDisks},
 	{"failed_disk", 2, (*injector).failDisk},
 	{"archive_outage", 1, (*injector).failArchive},
+	{"receiver_outage", 2, (*injector).failReceiver},
 	{"empty_disk", 4, (*injector).wipeDisk},
 	{"old_disk", 4, (*injector).rollBackDisk},
 	{"swapped_disk", 4, (*injector).swapDisk},
@@ -62,6 +63,7 @@ var faultTypes = []faultType{
 	{"delete", 1, (*injector).requestDelete},
 	{"key_reset", 2, (*injector).requestKeyReset},
 	{"trim", 2, (*injector).requestTrim},
+	{"broadcast_listing", 2, (*injector).requestListing},
 	{"full_read", 3, (*injector).requestFullRead},
 }
 

@@ -20,6 +20,7 @@ func TestOwnerProposesOneVersionAtATime(t *testing.T) {
 	runScript(t, 5, `
 		connect a => resumed=0
 		append a => acked=100
+		run 100ms # The version that starts the broadcast is chosen.
 		hold roundReply to=a
 		fill-disk b
 		record within=5s => sealed=100 owner=a replicas=[a c d]

@@ -207,6 +207,7 @@ func (s *simulation) checkNormalOperation() {
 	for _, stream := range s.streams {
 		s.auditStream(stream)
 	}
+	s.auditBroadcasts()
 	if !hasOutage && s.DrawBool(0.25) { // Cleanup takes a full sweep, which doubles the cost of a run.
 		s.awaitCleanup()
 	}

@@ -80,6 +80,7 @@ func drawScenario(random *rand.Rand) scenario {
 			UnreachableTimeout:      drawMilliseconds(1000, 600_000),
 			ScrubBytesPerSecond:     repair.DefaultOptions().ScrubBytesPerSecond,
 			ScrubInterval:           8 * time.Second,
+			BroadcastTimeout:        drawMilliseconds(300, 2000, 600_000),
 			SweepInterval:           8 * time.Second,
 			Retention:               drawElement(random, retention.Policy{}, retention.Policy{}, retention.Policy{}, retention.Policy{MaxAge: 3 * time.Second}, retention.Policy{MaxStreamBytes: 1000}),
 			ArchiveSurvivesSiteLoss: drawElement(random, false, true),
@@ -128,6 +129,7 @@ func (s scenario) buildClusterConfig(seed uint64, random *rand.Rand) ClusterConf
 	options.Repair = s.repair
 	return ClusterConfig{
 		HasArchive:     s.hasArchive,
+		HasReceiver:    random.IntN(4) > 0,
 		Seed:           seed,
 		Map:            topology.NewMap(nodes, s.shardCount),
 		Options:        options,

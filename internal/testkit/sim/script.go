@@ -41,6 +41,16 @@ var scriptCommands = map[string]func(*scriptStep) string{
 
 	"await-request": (*scriptStep).awaitRequest,
 
+	"broadcasts":     (*scriptStep).describeBroadcasts,
+	"events":         (*scriptStep).describeEvents,
+	"event-count":    (*scriptStep).countEvents,
+	"event-times":    (*scriptStep).checkEventTimes,
+	"history-size":   (*scriptStep).checkHistorySize,
+	"jump-clock":     withoutResult((*scriptStep).jumpWallClocks),
+	"stop-receiver":  withoutResult(func(s *scriptStep) { s.webhooks.requestLossProbability = 1 }),
+	"start-receiver": withoutResult(func(s *scriptStep) { s.webhooks = webhookFaults{} }),
+	"block-receiver": forEachNode(func(s *scriptStep, node *world.Node) { s.webhooks.blockedNodes = append(s.webhooks.blockedNodes, node) }),
+
 	"add-node":     (*scriptStep).addNodes,
 	"remove-node":  (*scriptStep).removeNodes,
 	"declare-lost": (*scriptStep).declareLost,

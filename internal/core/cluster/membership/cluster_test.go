@@ -7,6 +7,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/covey-live/baton/internal/core/broadcast"
+	"github.com/covey-live/baton/internal/core/cluster/clock"
 	"github.com/covey-live/baton/internal/core/cluster/membership"
 	"github.com/covey-live/baton/internal/core/cluster/peers"
 	"github.com/covey-live/baton/internal/core/cluster/topology"
@@ -42,6 +44,7 @@ func newCluster(t *testing.T, seed uint64, siteCount int) *testCluster {
 		replica := segment.NewReplica(node.Env, node.Chunks, controller)
 		monitor := peers.NewMonitor(node.Env, node.Chunks, controller, replica.CountOpenSegments)
 		records := ingest.NewService(node.Env, leases, monitor, controller, replica, ingest.DefaultOptions())
+		records.Histories = broadcast.NewService(node.Env, broadcast.Dependencies{Lease: leases, Time: clock.NewEstimator(clock.NewService(node.Env, monitor))})
 		c.nodes[node.ID] = testNode{Service: membership.NewService(node.Env, leases, monitor, records), lease: leases}
 	}})
 	c.RunFor(time.Second)

@@ -71,6 +71,11 @@ type Record struct {
 	SealedFlags FlagCounts `cbor:"14,keyasint,omitempty"`
 	// SessionEpoch is the first epoch of the latest session. It stays when Session is cleared.
 	SessionEpoch protocol.Epoch `cbor:"15,keyasint,omitempty"`
+	// History is nil in the record of a node without broadcasts. Use GetHistory.
+	History *History `cbor:"20,keyasint,omitempty"`
+	// IsTimedOut ends the stream for readers, but lets Session resume. A node that does not know the
+	// field sees a disconnected stream.
+	IsTimedOut bool `cbor:"21,keyasint,omitempty"`
 }
 
 // Exists reports whether the stream ever had an owner.

@@ -28,6 +28,8 @@ type Stream struct {
 	committedEnd protocol.Offset
 	// acks is ascending in both time and offset.
 	acks []ack
+	// events are in the order of their first receipt.
+	events []protocol.Event
 
 	resumptions []resumption
 	// refusedSessions were told session_replaced or stream_ended.

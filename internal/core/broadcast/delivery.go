@@ -1,0 +1,262 @@
+package broadcast
+
+import (
+	"slices"
+	"time"
+
+	"github.com/covey-live/baton/internal/core/cluster/clock"
+	"github.com/covey-live/baton/internal/core/env"
+	"github.com/covey-live/baton/internal/core/lease"
+	"github.com/covey-live/baton/internal/core/lease/localindex"
+	"github.com/covey-live/baton/internal/core/lease/record"
+)
+
+const (
+	// maxDeliveries bounds their memory to about 20 MB. Acceptors report the other streams again.
+	maxDeliveries = 1 << 14
+	// MaxActiveDeliveries limits a node's requests to the receiver. It allows 640 per second at 100 ms each.
+	MaxActiveDeliveries = 64
+	logPageSize         = 16
+	// The delay of a retry doubles from minRetryDelay to 16 times that, and jitter doubles it at most.
+	minRetryDelay = time.Second
+	maxRetryShift = 4
+	// After every delegationInterval failures another acceptor tries, since only this node's route to
+	// the receiver may be down.
+	delegationInterval = 4
+	// trimDelay, doubled at most by jitter, lets the events of one reconnect share a trim.
+	trimDelay = 2 * time.Second
+	// noticeDelay is how long a report waits for the proposer's notice, which saves a quorum read.
+	noticeDelay = 300 * time.Millisecond
+	// maxEventAge bounds the event logs of a cluster whose receiver is gone.
+	maxEventAge = 72 * time.Hour
+)
+
+// delivery sends the events of one stream to the receiver, one at a time and in order. It is waiting
+// for its timer, or else ready or active.
+type delivery struct {
+	*Service
+	stream string
+	// chosen is the latest notice, and reported the latest event that any acceptor holds.
+	chosen   *eventNotice
+	reported localindex.PendingEvent
+	// logged holds the next events of the log, if any precede those of chosen.
+	logged []record.Event
+	// delivered is a position through which every event is confirmed or expired, and trimmed the latest trim.
+	delivered, trimmed record.EventPosition
+	// expiredBefore is a time in Unix milliseconds, as of the last failure.
+	expiredBefore int64
+
+	timer        env.Timer
+	trimAt       time.Duration
+	failureCount int
+}
+
+// openDelivery returns nil at maxDeliveries. A new delivery starts after noticeDelay.
+func (s *Service) openDelivery(stream string) *delivery {
+	d, found := s.deliveries[stream]
+	if !found && len(s.deliveries) < maxDeliveries {
+		d = &delivery{Service: s, stream: stream, chosen: &eventNotice{}, trimAt: s.env.Now() + s.env.AddJitter(trimDelay)}
+		d.timer = s.env.AfterFunc(noticeDelay, d.markReady)
+		s.deliveries[stream] = d
+	}
+	return d
+}
+
+func (s *Service) handleNotice(notice *eventNotice) {
+	if d := s.openDelivery(notice.Stream); d != nil {
+		if d.applyNotice(notice); d.timer != nil && d.failureCount == 0 {
+			d.markReady()
+		}
+	}
+}
+
+func (s *Service) handleReport(report *pendingReport) {
+	for _, pending := range report.Events {
+		if d := s.openDelivery(pending.Stream); d != nil && pending.Position > d.reported.Position {
+			d.reported = pending
+		}
+	}
+}
+
+func (d *delivery) applyNotice(notice *eventNotice) {
+	if notice.Revision.IsAfter(d.chosen.Revision) {
+		d.chosen = notice
+	}
+}
+
+func (d *delivery) markReady() {
+	d.timer.Stop()
+	d.timer, d.ready = nil, append(d.ready, d)
+	d.startDeliveries()
+}
+
+func (s *Service) startDeliveries() {
+	for ; s.activeCount < MaxActiveDeliveries && len(s.ready) > 0; s.activeCount++ {
+		d := s.ready[0]
+		s.ready[0], s.ready = nil, s.ready[1:]
+		lease.EventLog.ReadLocalTrim(s.node.Lease, d.stream, func(position uint64) {
+			d.delivered = max(d.delivered, record.EventPosition(position))
+			if d.delivered == 0 && !slices.Contains(s.node.Lease.GetAcceptors(d.stream), s.env.Self) {
+				d.readLog() // Only that tells this node which events are delivered.
+			} else {
+				d.runNextStep()
+			}
+		})
+	}
+}
+
+func (d *delivery) runNextStep() {
+	switch event, found := d.findNextEvent(); {
+	case found:
+		d.sendEvent(event)
+	case d.delivered < d.chosen.MovedThrough:
+		d.readLog()
+	case d.reported.Position > max(d.delivered, d.chosen.Final):
+		d.resolveRecord()
+	case d.env.Now() < d.trimAt:
+		d.setFailureCount(0)
+		d.waitFor(d.trimAt - d.env.Now())
+	default:
+		d.delivered = max(d.delivered, d.chosen.Final)
+		d.finishDelivery()
+	}
+}
+
+func (d *delivery) findNextEvent() (next record.Event, found bool) {
+	events := d.chosen.Events
+	if d.delivered < d.chosen.MovedThrough { // B3: the log precedes the record.
+		events = d.logged
+	}
+	for _, event := range events {
+		if event.Position > d.delivered {
+			return event, true
+		}
+	}
+	return record.Event{}, false
+}
+
+func (d *delivery) sendEvent(event record.Event) {
+	if event.At < d.expiredBefore {
+		d.env.Metrics.Add(expiredCounter, 1)
+		d.delivered = event.Position
+		d.runNextStep()
+		return
+	}
+	d.node.Receiver.SendEvent(NewEvent(d.stream, event), func(err error) {
+		if err != nil { // B3: only a confirmed event is delivered.
+			d.handleSendFailure(event)
+			return
+		}
+		d.env.Metrics.Add(deliveredCounter, 1)
+		d.delivered = event.Position
+		d.setFailureCount(0)
+		d.runNextStep()
+	})
+}
+
+func (d *delivery) handleSendFailure(event record.Event) {
+	d.env.Metrics.Add(failuresCounter, 1)
+	if d.node.Time.GetTime().Sub(time.UnixMilli(event.At)) < maxEventAge {
+		d.scheduleRetry()
+		return
+	}
+	d.node.Clock.ReadBounds(func(bounds clock.Bounds, _ error) {
+		if d.expiredBefore = bounds.Earliest.Add(-maxEventAge).UnixMilli(); event.At < d.expiredBefore {
+			d.runNextStep()
+		} else {
+			d.scheduleRetry()
+		}
+	})
+}
+
+func (d *delivery) readLog() {
+	movedThrough := d.chosen.MovedThrough
+	lease.EventLog.List(d.node.Lease, d.stream, uint64(d.delivered), logPageSize, func(page lease.LogPage[record.Event], err error) {
+		if d.logged = nil; err != nil {
+			d.scheduleRetry()
+			return
+		}
+		for _, entry := range page.Entries {
+			if entry.Value.Position <= movedThrough { // Appends are concurrent, so later entries may have gaps.
+				d.logged = append(d.logged, entry.Value)
+			}
+		}
+		if trimmed := record.EventPosition(page.TrimPosition); trimmed > d.delivered {
+			d.delivered = trimmed
+		} else if len(d.logged) == 0 {
+			// These events left the record because they were delivered, by a trim that only a minority has.
+			d.delivered = max(d.delivered, movedThrough)
+		}
+		d.runNextStep()
+	})
+}
+
+// resolveRecord also replaces a reported record that its proposer abandoned, so that the reports end.
+func (d *delivery) resolveRecord() {
+	minimum := d.reported.Revision
+	d.reported = localindex.PendingEvent{}
+	d.node.ResolveRecord(d.stream, minimum, func(chosen record.Record, err error) { // B1: a report is only a hint.
+		if err == nil {
+			d.applyNotice(newEventNotice(d.stream, chosen))
+		}
+		d.runNextStep()
+	})
+}
+
+// finishDelivery keeps the delivery until the trim ends, so that a new notice finds what is delivered.
+func (d *delivery) finishDelivery() {
+	d.setFailureCount(0)
+	d.releaseSlot()
+	d.trimLog(func() {
+		if d.chosen.Final <= d.delivered {
+			delete(d.deliveries, d.stream)
+			return
+		}
+		d.trimAt, d.timer = d.env.Now()+trimDelay, d.env.AfterFunc(0, d.markReady)
+	})
+}
+
+// trimLog ignores a failure: each acceptor that misses the trim reports the stream again.
+func (d *delivery) trimLog(done func()) {
+	d.trimmed = d.delivered
+	lease.EventLog.Trim(d.node.Lease, d.stream, uint64(d.delivered), func(error) { done() })
+}
+
+// scheduleRetry leaves the retries to the coordinator.
+func (d *delivery) scheduleRetry() {
+	if d.trimmed < d.delivered {
+		d.trimLog(func() {})
+	}
+	if d.node.FindCoordinator(d.stream) != d.env.Self {
+		d.setFailureCount(0)
+		delete(d.deliveries, d.stream)
+		d.releaseSlot()
+		return
+	}
+	delay := d.env.AddJitter(minRetryDelay << min(d.failureCount, maxRetryShift))
+	if d.setFailureCount(d.failureCount + 1); d.failureCount%delegationInterval == 0 {
+		acceptors := d.node.Lease.GetAcceptors(d.stream)
+		other := acceptors[(slices.Index(acceptors, d.env.Self)+1+d.env.Random.IntN(len(acceptors)-1))%len(acceptors)]
+		pending := localindex.PendingEvent{Stream: d.stream, Position: d.chosen.Final, Revision: d.chosen.Revision}
+		d.delegateDelivery(other, &pendingReport{[]localindex.PendingEvent{pending}}, func() {})
+	}
+	d.waitFor(delay)
+}
+
+func (d *delivery) setFailureCount(count int) {
+	if change := min(count, 1) - min(d.failureCount, 1); change != 0 {
+		d.failingCount += change
+		d.env.Metrics.Set(failingGauge, float64(d.failingCount))
+	}
+	d.failureCount = count
+}
+
+func (d *delivery) waitFor(delay time.Duration) {
+	d.timer = d.env.AfterFunc(delay, d.markReady)
+	d.releaseSlot()
+}
+
+func (s *Service) releaseSlot() {
+	s.activeCount--
+	s.startDeliveries()
+}

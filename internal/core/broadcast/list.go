@@ -1,0 +1,140 @@
+package broadcast
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+
+	"github.com/covey-live/baton/internal/core/cluster/topology"
+	"github.com/covey-live/baton/internal/core/env"
+	"github.com/covey-live/baton/internal/core/lease/localindex"
+	"github.com/covey-live/baton/protocol"
+)
+
+const (
+	searchTimeout = 2 * callTimeout
+	// maxSearchCount limits the searches that fill one page.
+	maxSearchCount = 8
+	// minSearchEntries leaves room for an acceptor that has more than its share of a page.
+	minSearchEntries = 16
+)
+
+// Query selects the first MaxCount broadcasts above the position After that overlap a period.
+type Query struct {
+	// Stream is "" for all streams. Either way, a stream must match Patterns, as in protocol.MatchStream.
+	Stream   string   `cbor:"1,keyasint,omitempty"`
+	Patterns []string `cbor:"2,keyasint"`
+	// The period is [From, To) in Unix milliseconds. Neither is negative.
+	From     int64               `cbor:"3,keyasint,omitempty"`
+	To       int64               `cbor:"4,keyasint"`
+	After    localindex.Position `cbor:"5,keyasint,omitzero"`
+	MaxCount int                 `cbor:"6,keyasint"`
+}
+
+func (q Query) overlaps(startedAt, endedAt int64) bool {
+	return startedAt < q.To && (endedAt == 0 || endedAt >= q.From)
+}
+
+// Page is the result of a Query, ascending by position. It may be short or empty before the last one.
+type Page struct {
+	Broadcasts []Listed
+	// Next is the After of the next page, or the zero value on the last one.
+	Next localindex.Position
+}
+
+// ListBroadcasts finds candidates in the indexes of a majority of each shard's acceptors, and confirms
+// each with its stream's chosen record. Its cost depends on the page, and not on what is stored.
+func (s *Service) ListBroadcasts(query Query, done func(Page, error)) {
+	s.fillPage(query, nil, maxSearchCount, done)
+}
+
+func (s *Service) fillPage(query Query, listed []Listed, remainingSearches int, done func(Page, error)) {
+	s.findCandidates(query, func(found candidates, err error) {
+		if err != nil {
+			done(Page{}, err)
+			return
+		}
+		s.confirmCandidates(query, found.Entries, func(confirmed []Listed, err error) {
+			listed, query.After = append(listed, confirmed...), found.Through
+			switch query.MaxCount -= len(confirmed); {
+			case err != nil:
+				done(Page{}, err)
+			case found.Through == endPosition:
+				done(Page{Broadcasts: listed}, nil)
+			case query.MaxCount == 0 || remainingSearches == 1:
+				done(Page{Broadcasts: listed, Next: found.Through}, nil)
+			default:
+				s.fillPage(query, listed, remainingSearches-1, done)
+			}
+		})
+	})
+}
+
+// findCandidates waits for no node beyond the first majority of each shard.
+func (s *Service) findCandidates(query Query, done func(candidates, error)) {
+	clusterMap, found := s.env.Topology.Map(), candidates{Through: endPosition}
+	// missingVotes has, by shard, the replies that its majority lacks.
+	missingVotes, shardCounts := map[int]int{}, map[topology.NodeID]int{}
+	for shardIndex, shard := range clusterMap.Shards {
+		if query.Stream == "" || shardIndex == clusterMap.GetShardIndex(query.Stream) {
+			missingVotes[shardIndex] = shard.Group.CountMajority() // B4: a majority of each shard.
+			for _, node := range shard.Group.Members {
+				shardCounts[node]++
+			}
+		}
+	}
+	pendingCount, totalShardCount := len(shardCounts), len(missingVotes)
+	handleReply := func(_ env.Sender, reply *searchReply, err error) {
+		if pendingCount--; len(missingVotes) == 0 {
+			return
+		}
+		if err == nil && reply.MapVersion == clusterMap.Version {
+			found.merge(reply.candidates, query.MaxCount)
+			for _, shardIndex := range reply.VotingShards {
+				if missingVotes[shardIndex]--; missingVotes[shardIndex] <= 0 {
+					delete(missingVotes, shardIndex)
+				}
+			}
+		}
+		if len(missingVotes) == 0 {
+			done(found, nil)
+		} else if pendingCount == 0 {
+			done(candidates{}, protocol.Errorf(protocol.CodeNoQuorum, "in %d of %d shards, no majority of the acceptors searched its index of broadcasts", len(missingVotes), totalShardCount))
+		}
+	}
+	for _, node := range slices.Sorted(maps.Keys(shardCounts)) {
+		request := searchRequest(query)
+		request.MaxCount = min(query.MaxCount, 2*query.MaxCount*shardCounts[node]/totalShardCount+minSearchEntries)
+		env.Call(s.env.Router, node, &request, searchTimeout, handleReply)
+	}
+}
+
+// confirmCandidates drops each entry that is not the position of a retained broadcast within the period.
+func (s *Service) confirmCandidates(query Query, entries []localindex.BroadcastEntry, done func([]Listed, error)) {
+	var startsByStream env.OrderedMap[string, []protocol.Offset]
+	isCandidate := map[localindex.Position]bool{}
+	for _, entry := range entries {
+		starts, _ := startsByStream.Get(entry.Stream)
+		startsByStream.Set(entry.Stream, append(starts, entry.Start))
+		isCandidate[entry.Position] = true
+	}
+	var confirmed []Listed
+	var firstErr error
+	pendingCount := startsByStream.Len() + 1
+	completeOne := func(found []Listed, err error) {
+		for _, listed := range found {
+			if isCandidate[listed.getPosition()] && query.overlaps(listed.StartedAt, listed.EndedAt) {
+				confirmed = append(confirmed, listed)
+			}
+		}
+		firstErr = cmp.Or(firstErr, err)
+		if pendingCount--; pendingCount == 0 {
+			slices.SortFunc(confirmed, func(a, b Listed) int { return a.getPosition().Compare(b.getPosition()) })
+			done(confirmed, firstErr)
+		}
+	}
+	for stream, starts := range startsByStream.All() {
+		s.FindBroadcasts(stream, starts, completeOne)
+	}
+	completeOne(nil, nil)
+}

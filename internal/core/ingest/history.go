@@ -1,0 +1,54 @@
+package ingest
+
+import (
+	"github.com/covey-live/baton/internal/core/lease"
+	"github.com/covey-live/baton/internal/core/lease/record"
+	"github.com/covey-live/baton/protocol"
+)
+
+const (
+	// historyCompactionThreshold is the number of moved broadcasts and events that is worth a record
+	// version of its own.
+	historyCompactionThreshold = 16
+	// maxInheritedHistory is above the two events that a reconnect adds, times maxInheritedDescriptors.
+	maxInheritedHistory = 4 * maxInheritedDescriptors
+)
+
+// Histories maintains the record.History of streams. No method delays its caller.
+type Histories interface {
+	// UpdateHistory completes a record to propose. end is committed once that is chosen.
+	UpdateHistory(next *record.Record, end protocol.Offset)
+	// HandleChosenRecord follows each proposal that was chosen. onMoved reports what later records may drop.
+	HandleChosenRecord(stream string, chosen record.Record, hasNewEvents bool, onMoved func(record.HistoryProgress))
+	// ReadProgress reports what a successor of base may drop. After an error that is nothing.
+	ReadProgress(stream string, base record.Record, done func(record.HistoryProgress))
+}
+
+// TimeOutStream ends a disconnected stream but keeps its session, which may still deliver its bytes as a
+// new broadcast. It fails with protocol.CodeConflict if the stream has a record later than observed.
+func (s *Service) TimeOutStream(stream string, observed record.Revision, done func(error)) {
+	s.changeStream(stream, lease.Claim{Observed: &observed}, recordChange{apply: func(next *record.Record) { next.IsTimedOut = true }}, done)
+}
+
+// SetFirstSealTime applies record.Record.SetFirstSealTime to a stream without a publisher. observed
+// is as for TimeOutStream.
+func (s *Service) SetFirstSealTime(stream string, observed record.Revision, sealedAt int64, done func(error)) {
+	s.changeStream(stream, lease.Claim{Observed: &observed}, recordChange{apply: func(next *record.Record) { next.SetFirstSealTime(sealedAt) }}, done)
+}
+
+func (s *Service) handleMovedHistory(stream string, moved record.HistoryProgress) {
+	if o, found := s.owners[stream]; found {
+		o.movedHistory = record.HistoryProgress{BroadcastEnd: max(o.movedHistory.BroadcastEnd, moved.BroadcastEnd), Event: max(o.movedHistory.Event, moved.Event)}
+	}
+}
+
+// needsHistoryVersion reports a first byte that the record does not show, or a history worth shortening.
+func (o *Owner) needsHistoryVersion() bool {
+	broadcastCount, eventCount := o.chosen.History.CountMoved(o.movedHistory)
+	return o.chosen.History.OmitsBytes(o.acked) || broadcastCount+eventCount >= historyCompactionThreshold
+}
+
+func isOverlong(base record.Record) bool {
+	history := base.GetHistory()
+	return len(base.Sealed) >= maxInheritedDescriptors || len(history.Broadcasts)+len(history.Events) >= maxInheritedHistory
+}
