@@ -134,7 +134,7 @@ func (a *attempt) runScheduler() {
 			a.updateMembers()
 			a.enqueueFrames()
 		}
-		timer.Reset(a.scheduler.GetPollInterval())
+		timer.Reset(a.scheduler.GetPollInterval(a.getElapsed()))
 		p.mutex.Unlock()
 	}
 }

@@ -52,6 +52,8 @@ type path struct {
 	targetCount, maxCount int
 	// neededAt is the last time at which more than one connection was useful.
 	neededAt time.Duration
+	// lossyUntil follows a random loss. limitedSince is when chunks became late on a link with room.
+	lossyUntil, limitedSince time.Duration
 	// The link counts as full until saturatedUntil. saturatedBytesPerSecond was its rate then, or is 0.
 	saturatedUntil          time.Duration
 	saturatedBytesPerSecond float64
@@ -94,7 +96,7 @@ func (p *path) recordDelivery(now time.Duration, c *Connection, t *transmission)
 	roundTrip := max(now-t.sentAt, time.Microsecond)
 	isLoss := t.queuedBytes+t.byteCount <= initialWindowBytes && p.latest.getOvertakingDelay(now, t) > p.getReorderMargin()
 	if isLoss && !p.isInflated(p.latest.roundTrip) {
-		p.neededAt, p.hasWindow = now, true
+		p.neededAt, p.lossyUntil, p.hasWindow = now, now+shrinkDelay, true
 	}
 	p.recordRoundTrip(now, roundTrip)
 	if c == p.probe && t.queuedBytes == 0 {

@@ -17,6 +17,8 @@ const (
 	MaxPathCount = 8
 	// growthFactor reaches maxPathConnections in two steps, of which each takes 5 round trips.
 	growthFactor = 4
+	// slowStartRoundTrips is how long connections without loss get to grow their own windows.
+	slowStartRoundTrips = 6
 	// burstConnections, four and a probe, shorten slow start by two round trips. That is worth their
 	// handshakes from minBurstBytes and minBurstRoundTrip on.
 	burstConnections  = 5
@@ -144,13 +146,17 @@ func (s *Scheduler) updateTarget(now time.Duration, p *path) {
 	}
 	isLate := backlogAge > p.getExpectedAge()
 	p.hasWindow = p.hasWindow || isLate
+	hasRoom := len(s.unsent) > 0 && probeRoundTrip > 0 && !p.isInflated(probeRoundTrip) && 2*len(p.listOpenConnections(now)) >= p.targetCount
 	switch {
-	case !isLate:
-	case p.targetCount == 1:
+	case isLate && p.targetCount == 1:
 		p.raiseTarget(now, 2) // The second connection is the probe.
-	case len(s.unsent) > 0 && probeRoundTrip > 0 && !p.isInflated(probeRoundTrip) && now >= p.saturatedUntil && 2*len(p.listOpenConnections(now)) >= p.targetCount:
+	case !isLate || now < p.saturatedUntil:
+		p.limitedSince = now
+	case hasRoom && (now < p.lossyUntil || now-p.limitedSince > slowStartRoundTrips*p.getBaseRoundTrip()+5*processingDelay):
 		p.raiseTarget(now, growthFactor*p.targetCount)
-		p.saturatedBytesPerSecond = 0
+		p.saturatedBytesPerSecond, p.limitedSince = 0, now
+	case hasRoom:
+		p.raiseTarget(now, burstConnections)
 	}
 	// A backlog keeps the probe, and keeps the others unless the link is full.
 	if now-p.neededAt > shrinkDelay+4*p.getBaseRoundTrip() && (!isLate || p.targetCount > 2 && now < p.saturatedUntil) {

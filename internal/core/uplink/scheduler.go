@@ -134,8 +134,8 @@ func (s *Scheduler) HandleAck(now time.Duration, c *Connection, committed protoc
 }
 
 // GetPollInterval returns the longest delay until the next Update.
-func (s *Scheduler) GetPollInterval() time.Duration {
-	if len(s.chunks) > 0 && s.findOnlyConnection() == nil {
+func (s *Scheduler) GetPollInterval(now time.Duration) time.Duration {
+	if len(s.chunks) > 0 && (s.findOnlyConnection() == nil || s.canJoin && s.IsSilent(now+idlePollInterval)) {
 		return busyPollInterval
 	}
 	return idlePollInterval
