@@ -1,14 +1,14 @@
-# Uplinks of 12 Mbit/s that go silent, and return with the same or a new address.
+# Uplinks of 12 Mbit/s that go silent for 0.2 and 2 s, and return with the same or a new address.
 duration_s: 60
 packets: {enabled: true}
 sites: [{name: ams, region: west}, {name: mil, region: central}, {name: sto, region: north}]
 rtt_ms: [[ams, mil, 20], [ams, sto, 30], [mil, sto, 50]]
 broadcasters:
-  - {name: drop-0.2s, count: 4, keyframe_ratio: 5, site_weights: {ams: 1},
-     access_rtt_ms: 80, bandwidth_kbps: 12000, drop_mode: blackhole, drop_interval_s: 10, drop_duration_s: 0.2}
-  - {name: drop-2s, count: 4, keyframe_ratio: 5, site_weights: {ams: 1},
-     access_rtt_ms: 80, bandwidth_kbps: 12000, drop_mode: blackhole, drop_interval_s: 15, drop_duration_s: 2}
-  - {name: drop-20s, count: 4, keyframe_ratio: 5, site_weights: {ams: 1},
-     access_rtt_ms: 80, bandwidth_kbps: 12000, drop_mode: blackhole, drop_interval_s: 40, drop_duration_s: 20}
-  - {name: new-address, count: 4, keyframe_ratio: 5, site_weights: {ams: 1},
-     access_rtt_ms: 80, bandwidth_kbps: 12000, drop_mode: new_address, drop_interval_s: 10, drop_duration_s: 0.2}
+  - &link {name: same-address, count: 6, keyframe_ratio: 5, site_weights: {ams: 1}, start_s: [0, 2],
+           access_rtt_ms: 80, bandwidth_kbps: 12000, drop_mode: blackhole}
+  - {<<: *link, name: new-address, drop_mode: new_address}
+faults:
+  - {type: disconnect, target: ams, at_s: 12, spread_s: 2, duration_s: 0.2}
+  - {type: disconnect, target: ams, at_s: 24, spread_s: 2, duration_s: 0.2}
+  - {type: disconnect, target: ams, at_s: 36, spread_s: 2, duration_s: 2}
+  - {type: disconnect, target: ams, at_s: 50, spread_s: 2, duration_s: 2}
