@@ -97,7 +97,7 @@ func (s *Service) requestPage(f *fetch) {
 			f.lastPageAt = s.env.Now()
 			s.loadPage(page, f.pending[0].isBulk(), func(err error) {
 				if err == nil {
-					err = s.mergePage(page, func() {
+					err = s.mergePage(f.withoutOptionalPromises(page), func() {
 						f.pending = slices.Concat(s.listChildRanges(page), page.Remaining, f.pending[rangeCount:])
 						s.requestPage(f)
 					})

@@ -21,6 +21,8 @@ type transfer struct {
 	incarnation uint64
 	// skipsRegisters makes the transfer collect reports only.
 	skipsRegisters bool
+	// skipsPromises makes the transfer merge values only.
+	skipsPromises bool
 	// needsReport reports whether to query a source.
 	needsReport func(*source) bool
 	// onReport handles a report that was requested while the transfer had the given version.
