@@ -39,13 +39,13 @@ func TestVideoSurvivesKilledOwnerAndZombie(t *testing.T) {
 	require.NoError(t, killed.Kill())
 	zombie := waitForLiveOwner()
 	require.NotEqual(t, killed.ID, zombie.ID)
-	cluster.startNode(killed)
 
 	require.NoError(t, zombie.Pause())
 	pauseEnd := time.After(pauseDuration)
 	successor := waitForLiveOwner()
 	require.NotEqual(t, zombie.ID, successor.ID)
 	<-pauseEnd
+	cluster.startNode(killed) // The publisher would return to a node that had been back for 15 s.
 	epoch := cluster.waitForCommit(readerNode, "news", 1).Epoch
 	require.NoError(t, zombie.Resume())
 	waitUntil(t, "the zombie's writes are counted as fenced", func() bool { return cluster.sumMetric(cluster.Nodes, "baton_fenced_writes_total") > 0 })
