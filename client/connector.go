@@ -21,6 +21,8 @@ const (
 	initialRoundTrip = 150 * time.Millisecond
 	// refusalExpiry is how long a node that refused is listed last.
 	refusalExpiry = 10 * time.Second
+	// maxLostLinks without progress suggest a node that completes handshakes, but does not serve.
+	maxLostLinks = 3
 	// A retry waits for minRetryDelay, plus 5% of the outage so far, plus refusalRetryDelay for
 	// each earlier refusal, because those cost a node work. The first retry does not wait.
 	minRetryDelay     = 20 * time.Millisecond
@@ -46,8 +48,8 @@ type connector struct {
 
 	hasSucceeded bool
 	// These cover the failures since the last success.
-	failureCount, refusalCount int
-	firstFailureAt             time.Time
+	failureCount, refusalCount, lostLinkCount int
+	firstFailureAt                            time.Time
 }
 
 func newConnector(config Config) (*connector, error) {
@@ -137,7 +139,7 @@ func findServer(endpoints []Endpoint, serverURL string) int {
 func getAddress(server *url.URL) string { return net.JoinHostPort(server.Hostname(), getPort(server)) }
 
 func (c *connector) recordSuccess() {
-	c.hasSucceeded, c.failureCount, c.refusalCount = true, 0, 0
+	c.hasSucceeded, c.failureCount, c.refusalCount, c.lostLinkCount = true, 0, 0, 0
 }
 
 // recordFailure takes the error that ended failed, or a round of attempts if failed is nil.
@@ -150,7 +152,8 @@ func (c *connector) recordFailure(failed *link, err error) {
 	}
 	reported := findNodeError(err)
 	if reported == nil {
-		if c.failureCount > 1 { // The node completes handshakes, but does not serve.
+		// Fewer are likely with a dropping access link, which is no reason to leave the nearest node.
+		if c.lostLinkCount++; c.lostLinkCount > maxLostLinks {
 			c.refusedAt[failed.endpoint] = time.Now()
 		}
 		return

@@ -60,6 +60,8 @@ type staggeredDial struct {
 func (d *staggeredDial) run(parent context.Context) (winner *link, err error) {
 	ctx, cancel := context.WithTimeout(parent, roundTimeout)
 	stagger, startedAt := staggerMargin+d.connector.roundTrip, time.Now()
+	redials := time.NewTicker(max(staggerMargin, d.connector.roundTrip*5/4))
+	defer redials.Stop()
 	d.hasConnected, d.results, d.timer = map[int]bool{}, make(chan dialResult), time.NewTimer(stagger)
 	defer func() {
 		cancel()
@@ -78,10 +80,12 @@ func (d *staggeredDial) run(parent context.Context) (winner *link, err error) {
 				return result.link, nil
 			}
 		case <-d.timer.C:
-			if d.timer.Reset(stagger); !d.hasConnected[0] {
+			d.timer.Reset(stagger)
+			d.skipAhead(ctx)
+		case <-redials.C:
+			if !d.hasConnected[0] {
 				d.startDial(ctx, 0)
 			}
-			d.skipAhead(ctx)
 		case <-ctx.Done():
 		}
 	}

@@ -21,7 +21,8 @@ type Router struct {
 	handlers  map[Kind]func(Sender, Envelope)
 	calls     map[uint64]pendingCall
 	// lastRequestID starts at the boot ID, so a reply to an earlier boot matches no call (L5).
-	lastRequestID uint64
+	lastRequestID  uint64
+	deliveryCounts map[topology.NodeID]uint64
 }
 
 type pendingCall struct {
@@ -38,13 +39,14 @@ type messagePointer[T any] interface {
 // NewRouter returns the router of one boot of a node.
 func NewRouter(self Sender, network Network, scheduler Scheduler) *Router {
 	return &Router{
-		self:          self,
-		network:       network,
-		scheduler:     scheduler,
-		factories:     map[Kind]func() Message{},
-		handlers:      map[Kind]func(Sender, Envelope){},
-		calls:         map[uint64]pendingCall{},
-		lastRequestID: uint64(self.Boot),
+		self:           self,
+		network:        network,
+		scheduler:      scheduler,
+		factories:      map[Kind]func() Message{},
+		handlers:       map[Kind]func(Sender, Envelope){},
+		calls:          map[uint64]pendingCall{},
+		lastRequestID:  uint64(self.Boot),
+		deliveryCounts: map[topology.NodeID]uint64{},
 	}
 }
 
@@ -90,6 +92,7 @@ func (r *Router) Send(to topology.NodeID, message Message) {
 
 // Deliver runs the handler of envelope, or completes the call that it answers.
 func (r *Router) Deliver(from Sender, envelope Envelope) {
+	r.deliveryCounts[from.Node]++
 	if envelope.IsReply {
 		if call, found := r.calls[envelope.RequestID]; found && call.to == from.Node {
 			call.complete(from, envelope.Message)
@@ -98,6 +101,9 @@ func (r *Router) Deliver(from Sender, envelope Envelope) {
 		handler(from, envelope)
 	}
 }
+
+// CountDeliveries returns how many messages of any kind have arrived from node.
+func (r *Router) CountDeliveries(node topology.NodeID) uint64 { return r.deliveryCounts[node] }
 
 // DecodeMessage decodes a message, which may retain data. It is safe for concurrent use.
 func (r *Router) DecodeMessage(kind Kind, data []byte) (Message, error) {

@@ -26,6 +26,9 @@ const (
 	// connection: TCP, TLS and the upgrade. The old one may be in retransmission backoff.
 	gracePeriod         = 200 * time.Millisecond
 	reconnectRoundTrips = 3
+	// aliveGracePeriod is added while the standby hears the owner. It covers two more retransmissions, so
+	// that congestion moves few clients.
+	aliveGracePeriod = 400 * time.Millisecond
 	// stallGracePeriod applies instead if the standby was stalled, since the owner may have been too.
 	stallGracePeriod = 2 * time.Second
 	// maxLateness is how late a call of Decide may be. After a stall of the client, the owner's frames
@@ -98,7 +101,7 @@ func (d *Detector) HandleAdvice(advice protocol.Advice) {
 func (d *Detector) HandleNotice(now time.Duration, notice protocol.Notice) {
 	d.notice = notice
 	if d.isProbing && d.IsStandbyReady() && d.standbyMoveAt == never {
-		d.standbyMoveAt = d.getGraceEnd(now)
+		d.standbyMoveAt = d.getGraceEnd(now) + aliveGracePeriod
 		if notice.Owner == protocol.OwnerUnknown {
 			d.standbyMoveAt = now + stallGracePeriod
 		}

@@ -9,6 +9,8 @@ import (
 const (
 	// moveInterval paces a node's voluntary moves, so that the targets' spare capacity keeps up.
 	moveInterval = 250 * time.Millisecond
+	// overloadMoveInterval is longer, since the whole cluster may be overloaded, and each move adds work.
+	overloadMoveInterval = 2 * time.Second
 	// settlingTime is how long a session stays on a node, and how long a target must have been healthy.
 	settlingTime = 15 * time.Second
 	// overloadTime lets other owners move their copies away first, which no client notices.
@@ -47,7 +49,7 @@ func (s *Session) updateMove() {
 	service.nextMoveAt, s.movableAt = now+moveInterval, now+moveTimeout
 	target := service.chooseTarget(home, s.bytesPerSecond)
 	if target == "" && isOverloaded {
-		target = service.chooseTarget(service.env.Self, s.bytesPerSecond)
+		target, service.nextMoveAt = service.chooseTarget(service.env.Self, s.bytesPerSecond), now+overloadMoveInterval
 	}
 	if target != "" {
 		s.advice.MoveTo, s.moveAdvisedAt, s.movableAt = target, now, now+moveRetryInterval

@@ -43,6 +43,8 @@ type Service struct {
 	// As an owner:
 	sessions    env.OrderedMap[*Session, struct{}]
 	assignments env.OrderedMap[topology.NodeID, *assignment]
+	// committedAt is the last tick in which any session had progressed.
+	committedAt time.Duration
 	moves
 
 	// As a standby:

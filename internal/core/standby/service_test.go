@@ -119,6 +119,32 @@ func TestFailedAndDrainingStandbysAreReplaced(t *testing.T) {
 	require.Equal(t, len(c.publishers), counts["b/2"]+counts["c/2"])
 }
 
+// waitingPublisher always has an unacked chunk. It advances by step in each tick.
+type waitingPublisher struct {
+	idlePublisher
+	acked, step protocol.Offset
+}
+
+func (p *waitingPublisher) GetProgress() (protocol.Offset, bool) {
+	p.acked += p.step
+	return p.acked, true
+}
+
+func TestOwnerSendsNoClientOnWhileAnySessionCommits(t *testing.T) {
+	c := startCluster()
+	starved, served := &waitingPublisher{}, &waitingPublisher{step: 1}
+	c.Nodes[0].Run(func() {
+		c.engines["a/1"].Standby.OpenSession(starved, func(advice standby.Advice) { starved.advice = advice })
+		c.engines["a/1"].Standby.OpenSession(served, func(standby.Advice) {})
+	})
+	c.Network.Isolate("a/1")
+	c.RunFor(time.Second)
+	require.False(t, starved.advice.IsStalled)
+	served.step = 0
+	c.RunFor(500 * time.Millisecond)
+	require.True(t, starved.advice.IsStalled)
+}
+
 func TestOverloadedOwnerPacesMovesWithinItsRegion(t *testing.T) {
 	c := startCluster()
 	getTarget := func(publisher *idlePublisher) topology.NodeID { return publisher.movedTo }
@@ -126,7 +152,7 @@ func TestOverloadedOwnerPacesMovesWithinItsRegion(t *testing.T) {
 	c.cpuUtilizations["a/1"] = 1
 	c.RunFor(4 * time.Second)
 	require.Equal(t, len(c.publishers), c.countSessions(getTarget)[""])
-	c.RunFor(3 * time.Second)
+	c.RunFor(8 * time.Second)
 	require.Len(t, c.countSessions(getTarget), 2)
-	require.InDelta(t, 8, c.countSessions(getTarget)["a/2"], 1)
+	require.Equal(t, 4, c.countSessions(getTarget)["a/2"])
 }

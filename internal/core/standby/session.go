@@ -88,14 +88,19 @@ func (s *Session) updateBitrate() {
 	}
 }
 
-// updateStall sends the client on if commits have stopped and no majority answers. With a majority the
+// updateStall sends the client on if all commits have stopped and no majority answers. With a majority the
 // owner can roll, which succeeds even where a takeover would not: after the loss of both other replicas.
 func (s *Session) updateStall() {
 	acked, isWaiting := s.publisher.GetProgress()
+	if acked != s.acked {
+		s.service.committedAt = s.service.env.Now()
+	}
 	if s.waitTicks++; acked != s.acked || !isWaiting || s.service.hasRecentlyStalled() {
 		s.acked, s.waitTicks = acked, 0
 	}
-	isStalled := s.waitTicks >= lateCommitTicks && !s.probeAcceptors(time.Duration(s.waitTicks-lateCommitTicks)*tickInterval)
+	// A node that still commits for other sessions is congested, and moves would add to that.
+	waitTicks := min(s.waitTicks, int((s.service.env.Now()-s.service.committedAt)/tickInterval))
+	isStalled := waitTicks >= lateCommitTicks && !s.probeAcceptors(time.Duration(waitTicks-lateCommitTicks)*tickInterval)
 	if isStalled && !s.advice.IsStalled {
 		s.service.env.Metrics.Add(&stalledStreams, 1)
 	}

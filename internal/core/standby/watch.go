@@ -21,7 +21,10 @@ func (*heartbeat) Route() env.Route { return env.Route{Kind: 230, Lane: env.Lane
 // watchedOwner is a node that has named this one as a standby, or that a client asks about.
 type watchedOwner struct {
 	bytesPerSecond int64
+	// reservationAge counts the ticks since the last heartbeat, and silentTicks those since any message.
+	reservationAge int
 	silentTicks    int
+	deliveryCount  uint64
 	watches        env.OrderedMap[*Watch, struct{}]
 }
 
@@ -69,26 +72,30 @@ func (s *Service) getOwner(node topology.NodeID) *watchedOwner {
 
 func (s *Service) handleHeartbeat(from env.Sender, message *heartbeat) {
 	owner := s.getOwner(from.Node)
-	wasSilent := owner.silentTicks >= silenceTicks
-	if owner.bytesPerSecond, owner.silentTicks = message.BytesPerSecond, 0; wasSilent {
-		owner.notifyWatches(protocol.OwnerAlive)
-	}
+	owner.bytesPerSecond, owner.reservationAge = message.BytesPerSecond, 0
 }
 
+// checkOwners takes any message for a sign of life, since loss may stall the lane of the heartbeats alone.
 func (s *Service) checkOwners() {
 	var maxReservation int64
 	reservations := map[string]int64{}
 	for node, owner := range s.owners.All() {
+		if count := s.env.Router.CountDeliveries(node); count != owner.deliveryCount {
+			if owner.silentTicks >= silenceTicks {
+				owner.notifyWatches(protocol.OwnerAlive)
+			}
+			owner.deliveryCount, owner.silentTicks = count, 0
+		}
 		domain := s.getFailureDomain(node)
 		reservations[domain] += owner.bytesPerSecond
 		if maxReservation = max(maxReservation, reservations[domain]); s.hasRecentlyStalled() {
 			continue
 		}
-		switch owner.silentTicks++; {
-		case owner.silentTicks == silenceTicks && owner.watches.Len() > 0:
+		if owner.silentTicks++; owner.silentTicks == silenceTicks && owner.watches.Len() > 0 {
 			s.env.Metrics.Add(&silentOwners, 1)
 			owner.notifyWatches(protocol.OwnerSilent)
-		case owner.silentTicks >= reservationTicks:
+		}
+		if owner.reservationAge++; owner.reservationAge >= reservationTicks {
 			if owner.bytesPerSecond = 0; owner.watches.Len() == 0 {
 				s.owners.Delete(node)
 			}
