@@ -78,8 +78,8 @@ type Controller struct {
 }
 
 type linkKey struct {
-	node      topology.NodeID
-	isInbound bool
+	node                  topology.NodeID
+	isInbound, isBulkLane bool
 }
 
 // NewController registers the message handler. registers is used only to time a sync.
@@ -94,10 +94,14 @@ func NewController(environment *env.Env, registers env.RegisterStore, options Op
 // GetLink returns the link from this node to the disk of node, which may be this one.
 func (c *Controller) GetLink(node topology.NodeID) *Link { return c.getLink(linkKey{node: node}) }
 
-// GetInboundLink returns the link for what this node fetches from node.
-func (c *Controller) GetInboundLink(node topology.NodeID) *Link {
-	return c.getLink(linkKey{node: node, isInbound: true})
+// GetBulkLink returns the link for what node fetches from this one. It has its own connections, and
+// thus its own queue.
+func (c *Controller) GetBulkLink(node topology.NodeID) *Link {
+	return c.getLink(linkKey{node: node, isBulkLane: true})
 }
+
+// GetInboundLink returns the link for what this node fetches to its disk, from all sources together.
+func (c *Controller) GetInboundLink() *Link { return c.getLink(linkKey{isInbound: true}) }
 
 func (c *Controller) getLink(key linkKey) *Link {
 	link, found := c.links.Get(key)

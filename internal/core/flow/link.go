@@ -18,6 +18,9 @@ const (
 	// After queueMemoryTicks without a queue, the traffic that is limited to a bitrate gets
 	// startupGain times its window, so that a burst of sessions need not wait for the estimate.
 	queueMemoryTicks, startupGain = 10, 8
+	// Fetches have no bitrate. Their window grows by slowStartGain for each byte that
+	// met no queue, up to as many times its size.
+	slowStartGain = 2
 	// All nodes let their queues drain for drainDuration of each drainInterval of calendar time. A
 	// heartbeat then sees the bare round trip, which would otherwise creep up with the queue.
 	drainInterval, drainDuration = 8 * time.Second, 800 * time.Millisecond
@@ -43,7 +46,9 @@ type Link struct {
 	silence time.Duration
 	// queueTicks counts down from queueMemoryTicks since the link last had a queue.
 	queueTicks int
-	isDraining bool
+	// unqueuedBytes counts the completions since the last that met a queue, or since the link was idle.
+	unqueuedBytes int
+	isDraining    bool
 	// isSaturated says that the link has a queue that does not shrink, and that no stall explains.
 	isSaturated           bool
 	previousInFlightBytes int
@@ -85,8 +90,18 @@ func (l *Link) hasWindowRoom(priority Priority) bool {
 	if l.inFlightBytes == 0 {
 		return true
 	}
-	inFlightBytes := float64(l.inFlightBytes)
-	return inFlightBytes < l.getWindowBytes(priority) || priority == PriorityBulk && float64(l.bulkBytes) < bulkShare*inFlightBytes
+	if priority == PriorityBulk && l.mustYield() && l.controller.hasBulkShare() {
+		return false
+	}
+	return float64(l.inFlightBytes) < l.getWindowBytes(priority) || priority == PriorityBulk && l.isBulkLane && float64(l.bulkBytes) < bulkShare*float64(l.inFlightBytes+l.countAppendBytes())
+}
+
+// countAppendBytes returns the bytes of appends that are in flight to the same node.
+func (l *Link) countAppendBytes() int {
+	if appends, found := l.controller.links.Get(linkKey{node: l.node}); found {
+		return appends.inFlightBytes
+	}
+	return 0
 }
 
 func (l *Link) getWindowBytes(priority Priority) float64 {
@@ -100,7 +115,11 @@ func (l *Link) getWindowBytes(priority Priority) float64 {
 	} else if priority == PriorityLive { // It takes its bandwidth from other senders, which the estimate does not show.
 		bandwidth = max(2*bandwidth, initialBandwidth)
 	}
-	return bandwidth * (l.controller.GetRoundTrip(l.node) + l.extraLatency - l.GetQueueDelay() + maxQueueDelay).Seconds()
+	windowBytes := bandwidth * (l.controller.GetRoundTrip(l.node) + l.extraLatency - l.GetQueueDelay() + maxQueueDelay).Seconds()
+	if l.isBulkLane || l.isInbound {
+		windowBytes += slowStartGain * min(windowBytes, float64(l.unqueuedBytes))
+	}
+	return windowBytes
 }
 
 // Start counts byteCount bytes as in flight.
@@ -117,6 +136,9 @@ func (l *Link) Complete(transfer Transfer, feedback Feedback) {
 	l.completedBytes, l.totalLatency = l.completedBytes+transfer.byteCount, l.totalLatency+latency
 	l.networkTime.addSample(latency - feedback.HoldTime)
 	l.receiverDelay, l.silence = feedback.QueueDelay, 0
+	if l.unqueuedBytes += transfer.byteCount; l.queueTicks > 0 || l.isBulkLane && latency > l.controller.GetRoundTrip(l.node)+minQueueDelay {
+		l.unqueuedBytes = 0
+	}
 	l.Cancel(transfer)
 }
 
@@ -141,6 +163,9 @@ func (l *Link) GetQueueDelay() time.Duration {
 	return max(l.networkDelay, l.receiverDelay)
 }
 
+// GetBandwidth returns the estimate in bytes per second.
+func (l *Link) GetBandwidth() float64 { return l.bandwidth }
+
 // GetSilence returns the time for which bytes have been in flight without any completion.
 func (l *Link) GetSilence() time.Duration { return l.silence }
 
@@ -163,6 +188,7 @@ func (l *Link) update(elapsed time.Duration) (isActive bool) {
 		l.silence, l.unsampledTime = l.silence+TickInterval, l.unsampledTime+elapsed
 	default:
 		l.networkDelay, l.receiverDelay, l.extraLatency, l.silence, l.isDraining = 0, 0, 0, 0, false
+		l.unqueuedBytes = 0
 		l.recordTickWithoutQueue()
 	}
 	l.peakDelay = max(l.networkDelay, l.peakDelay-l.peakDelay/queueMemoryTicks)

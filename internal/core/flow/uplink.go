@@ -2,10 +2,11 @@ package flow
 
 import "time"
 
-// mustYield reports whether this link recently had a queue, and live traffic alone has one on another
-// link. The two may share this node's uplink, which TCP divides evenly whatever the priorities.
+// mustYield reports whether this link is on the bulk lane or recently had a queue, and live traffic
+// alone has one on another link.
+// The two may share this node's uplink, which TCP divides evenly whatever the priorities.
 func (l *Link) mustYield() bool {
-	if l.peakDelay <= minQueueDelay || !l.isOutbound() {
+	if !l.isBulkLane && (l.peakDelay <= minQueueDelay || !l.isOutbound()) {
 		return false
 	}
 	for _, other := range l.controller.links.All() {
@@ -16,7 +17,20 @@ func (l *Link) mustYield() bool {
 	return false
 }
 
-func (l *Link) isOutbound() bool { return !l.isInbound && l.node != l.controller.env.Self }
+// hasBulkShare reports whether bulk traffic has bulkShare of all that this node sends.
+func (c *Controller) hasBulkShare() bool {
+	var bulkRate, totalRate float64
+	for _, link := range c.links.All() {
+		if seconds := (link.GetLatency() + minQueueDelay).Seconds(); link.isBulkLane || link.isOutbound() {
+			bulkRate, totalRate = bulkRate+float64(link.bulkBytes)/seconds, totalRate+float64(link.inFlightBytes)/seconds
+		}
+	}
+	return bulkRate >= bulkShare*totalRate
+}
+
+func (l *Link) isOutbound() bool {
+	return !l.isInbound && !l.isBulkLane && l.node != l.controller.env.Self
+}
 
 // reportQueue omits the part of delay that the other links have too, which this node's uplink causes.
 func (l *Link) reportQueue(delay time.Duration) {

@@ -40,7 +40,7 @@ func TestOnlyArchivedSegmentsFallThroughToTheArchive(t *testing.T) {
 		monitor := peers.NewMonitor(node.Env, node.Chunks, controller, replica.CountOpenSegments)
 		leases, err := lease.NewService(node.Env, node.Registers)
 		require.NoError(t, err)
-		service = NewService(node.Env, Dependencies{Chunks: node.Chunks, Lease: leases, Replica: replica, Peers: monitor, Archive: singleChunkArchive{node.Env, archived}})
+		service = NewService(node.Env, Dependencies{Chunks: node.Chunks, Lease: leases, Replica: replica, Flow: controller, Peers: monitor, Archive: singleChunkArchive{node.Env, archived}})
 	}})
 	for isArchived, expectedCount := range map[bool]int{false: 0, true: 1} {
 		sealed := record.Descriptor{End: archived.End(), Replicas: []record.Replica{{Node: "a/1"}}, Archived: isArchived}
@@ -51,7 +51,8 @@ func TestOnlyArchivedSegmentsFallThroughToTheArchive(t *testing.T) {
 			counts = append(counts, count)
 		}
 		cluster.GetNode(service.env.Self).Run(func() {
-			service.FetchChunks(source, func(chunks []protocol.Chunk, err error) { recordResult(len(chunks), err) })
+			chunkCount := 0
+			service.FetchChunks(source, PurposeRepair, func(chunks []protocol.Chunk, _ func()) { chunkCount += len(chunks) }, func(err error) { recordResult(chunkCount, err) })
 			service.FetchMarks(source, func(marks []protocol.ChunkHeader, err error) { recordResult(len(marks), err) })
 		})
 		cluster.RunFor(time.Second)

@@ -46,7 +46,7 @@ func (r SegmentRange) limitLength(maxBytes int) SegmentRange {
 // checkReadAhead fails if r, whose first chunk is given, would largely repeat the previous range.
 func (r SegmentRange) checkReadAhead(first protocol.ChunkHeader) error {
 	if first.Offset < r.From && protocol.Offset(first.Length) > (r.End-r.From)/2 {
-		return failureInsideLargeChunk
+		return failureReadAheadRefused
 	}
 	return nil
 }
@@ -57,10 +57,8 @@ type fetchMode int
 const (
 	// streamedFetch returns pieces on the bulk lane as they are read.
 	streamedFetch fetchMode = iota
-	// readAheadFetch is a streamedFetch that may fail with failureInsideLargeChunk.
+	// readAheadFetch is a streamedFetch that may fail with failureReadAheadRefused.
 	readAheadFetch
-	// singleReplyFetch returns a prefix in one message on the bulk lane.
-	singleReplyFetch
 	// urgentFetch returns a prefix in one message on the lane of live chunks, without queueing.
 	urgentFetch
 )
@@ -70,21 +68,52 @@ type piece struct {
 	chunks []protocol.Chunk
 	// rest delivers the following pieces. It is nil in the last one.
 	rest *download
+	// origin is nil for an urgent fetch and for the archive.
+	origin *download
 }
 
 type fetchAttempt = attempt[piece]
 
-// FetchChunks returns a non-empty, verified prefix of source, starting with the chunk that contains
-// source.From. It asks the replicas, nearest first, and then the archive, and bypasses caches and
-// relays. The caller bounds its concurrent calls. The error has protocol.CodeUnavailable.
-func (s *Service) FetchChunks(source SegmentRange, done func([]protocol.Chunk, error)) {
-	runFetch(s, source, s.listFetchAttempts(source.limitLength(maxFetchBytes), singleReplyFetch), func(only piece, err error) { done(only.chunks, err) })
+// FetchChunks passes a verified prefix of source to onPiece, in order and starting with the chunk that
+// contains source.From. It asks the replicas, nearest first, and then the archive, and bypasses caches
+// and relays. The caller bounds its concurrent calls. done gets an error, with
+// protocol.CodeUnavailable, only if there was no piece. onPiece calls ackPiece once it has stored the chunks.
+func (s *Service) FetchChunks(source SegmentRange, purpose Purpose, onPiece func(chunks []protocol.Chunk, ackPiece func()), done func(error)) {
+	next := source.From
+	var handlePiece func(piece, error)
+	handlePiece = func(received piece, err error) {
+		receivedAt := s.env.Now()
+		ackPiece := func() {
+			if d := received.origin; d != nil {
+				s.ackPiece(d.node, d.id, received.chunks, s.env.Now()-receivedAt)
+			}
+		}
+		isContiguous := len(received.chunks) > 0 && received.chunks[0].Offset <= next
+		if from := next; isContiguous && getEnd(received.chunks) > next {
+			next = getEnd(received.chunks)
+			onPiece(sliceChunks(received.chunks, from, next), ackPiece)
+		} else {
+			ackPiece()
+		}
+		if received.rest != nil && isContiguous {
+			received.rest.onPiece = handlePiece
+			return
+		}
+		if received.rest != nil {
+			received.rest.cancel()
+		}
+		if err == nil && next == source.From {
+			err = protocol.Errorf(protocol.CodeUnavailable, "the piece with offset %d of segment %s was lost", next, source.GetKey())
+		}
+		done(err)
+	}
+	runFetch(s, source, s.listFetchAttempts(source.limitLength(maxFetchBytes), streamedFetch, purpose), handlePiece)
 }
 
 func runFetch[T any](s *Service, source SegmentRange, attempts []attempt[T], done func(T, error)) runningAttempt {
 	s.env.Metrics.Add(fetchesCounter, 1)
 	return runHedged(s.env, attempts, func(result T, err error) {
-		if err != nil && !errors.Is(err, failureInsideLargeChunk) {
+		if err != nil && !errors.Is(err, failureReadAheadRefused) {
 			s.env.Metrics.Add(failedFetchesCounter, 1)
 			if source.Segment.Archived && s.dependencies.Archive == nil {
 				err = fmt.Errorf("it is archived, but node %s has no archive settings; local copies: %w", s.env.Self, err)
@@ -95,7 +124,7 @@ func runFetch[T any](s *Service, source SegmentRange, attempts []attempt[T], don
 	})
 }
 
-func (s *Service) listFetchAttempts(source SegmentRange, mode fetchMode) []fetchAttempt {
+func (s *Service) listFetchAttempts(source SegmentRange, mode fetchMode, purpose Purpose) []fetchAttempt {
 	nodes := s.sortReplicas(source.Segment)
 	// A gap in the live chunks often means that the writer has failed, which heartbeats show later.
 	if mode == urgentFetch && len(nodes) > 1 && nodes[0] == source.Segment.Replicas[0].Node && !s.isNearby(nodes[0]) {
@@ -103,7 +132,7 @@ func (s *Service) listFetchAttempts(source SegmentRange, mode fetchMode) []fetch
 	}
 	var attempts []fetchAttempt
 	for _, node := range nodes {
-		attempts = append(attempts, s.newFetchAttempt(node, fetchRequest{Source: source}, mode))
+		attempts = append(attempts, s.newFetchAttempt(node, fetchRequest{Source: source, Purpose: purpose}, mode))
 	}
 	if archive := s.dependencies.Archive; archive != nil && source.Segment.Archived {
 		attempts = append(attempts, fetchAttempt{"archive", fetchTimeout, func(done func(piece, error)) runningAttempt {
@@ -149,19 +178,11 @@ func (st *stream) prependRelayAttempt(direct []fetchAttempt, source SegmentRange
 
 func (s *Service) newFetchAttempt(node topology.NodeID, request fetchRequest, mode fetchMode) fetchAttempt {
 	return fetchAttempt{"replica " + string(node), s.getHedgeDelay(node, mode == urgentFetch), func(done func(piece, error)) runningAttempt {
-		switch mode {
-		case streamedFetch, readAheadFetch:
-			request.IsReadAhead = mode == readAheadFetch
-			return s.startDownload(node, request, done)
-		case urgentFetch:
+		if mode == urgentFetch {
 			return s.startUrgentCall(node, (*urgentFetchRequest)(&request), done)
-		default:
-			callForChunks(s.env.Router, node, &request, fetchTimeout, func(chunks []protocol.Chunk, err error) {
-				s.recordArrival(node, chunks, 0)
-				done(piece{chunks: chunks}, err)
-			})
-			return nil
 		}
+		request.IsReadAhead = mode == readAheadFetch
+		return s.startDownload(node, request, done)
 	}}
 }
 

@@ -21,8 +21,8 @@ const (
 type download struct {
 	service *Service
 	stream  string
-	node    topology.NodeID
-	id      uint64
+	senderKey
+	id uint64
 	// request is nil once it has been retransmitted.
 	request *fetchRequest
 	// progressAt is the time of the last piece, or requestedAt.
@@ -33,7 +33,13 @@ type download struct {
 	onPiece func(piece, error)
 }
 
-// senderProgress describes the pieces that one node has sent to this one.
+// senderKey names the transfers that a node serves in turn.
+type senderKey struct {
+	node    topology.NodeID
+	purpose Purpose
+}
+
+// senderProgress describes the pieces of one senderKey.
 type senderProgress struct {
 	lastPieceAt time.Duration
 	// latestRequestAt is the highest requestedAt of a download that has received a piece.
@@ -42,37 +48,51 @@ type senderProgress struct {
 
 func (s *Service) startDownload(node topology.NodeID, request fetchRequest, onPiece func(piece, error)) *download {
 	s.lastTransferID++
-	d := &download{service: s, stream: request.Source.Stream, node: node, id: s.lastTransferID, request: &request, requestedAt: s.env.Now(), progressAt: s.env.Now(), onPiece: onPiece}
+	d := &download{service: s, stream: request.Source.Stream, senderKey: senderKey{node, request.Purpose}, id: s.lastTransferID, request: &request, requestedAt: s.env.Now(), progressAt: s.env.Now(), onPiece: onPiece}
 	s.downloads[d.id], request.TransferID = d, d.id
 	d.timer = s.env.AfterFunc(retransmitDelay, d.checkProgress)
 	callForChunks(s.env.Router, node, &request, maxDownloadTime, func(chunks []protocol.Chunk, err error) {
 		delete(s.downloads, d.id)
-		d.complete(chunks, err)
+		d.handleReply(chunks, err)
 	})
 	return d
 }
 
+func (d *download) handleReply(chunks []protocol.Chunk, err error) {
+	if !d.defersAcks() {
+		d.service.ackPiece(d.node, d.id, chunks, 0)
+	}
+	d.complete(chunks, err)
+}
+
+// defersAcks reports that onPiece acks each piece once it is stored, so that the disk paces the sender.
+func (d *download) defersAcks() bool { return d != nil && d.purpose != purposeRead && d.onPiece != nil }
+
+func (s *Service) ackPiece(node topology.NodeID, transferID uint64, chunks []protocol.Chunk, holdTime time.Duration) {
+	if len(chunks) > 0 && node != s.env.Self {
+		s.env.Router.Send(node, &pieceAck{transferID, getEnd(chunks), s.dependencies.Flow.GetQueueDelay(), holdTime})
+	}
+}
+
 func (s *Service) handleFetchPiece(from env.Sender, message *fetchPiece) {
-	switch d := s.downloads[message.transferID]; {
+	d := s.downloads[message.transferID]
+	if !d.defersAcks() {
+		s.ackPiece(from.Node, message.transferID, message.chunks, 0)
+	}
+	switch {
 	case d == nil || d.node != from.Node:
 	case len(message.chunks) == 0 || d.onPiece == nil:
 		d.complete(message.chunks, message.failure)
 	default:
 		d.recordPiece(message.chunks)
-		d.onPiece(piece{message.chunks, d}, nil)
+		d.onPiece(piece{message.chunks, d, d}, nil)
 	}
 }
 
-// recordArrival also counts the chunks of canceled fetches, because later replies queue behind them.
-// requestedAt is 0 if it is unknown.
-func (s *Service) recordArrival(node topology.NodeID, chunks []protocol.Chunk, requestedAt time.Duration) {
-	if len(chunks) > 0 {
-		s.senders[node] = senderProgress{s.env.Now(), max(s.senders[node].latestRequestAt, requestedAt)}
-	}
-}
-
+// recordPiece also counts the chunks of canceled fetches, because later replies queue behind them.
 func (d *download) recordPiece(chunks []protocol.Chunk) {
-	if d.service.recordArrival(d.node, chunks, d.requestedAt); len(chunks) > 0 {
+	if senders := d.service.senders; len(chunks) > 0 {
+		senders[d.senderKey] = senderProgress{d.service.env.Now(), max(senders[d.senderKey].latestRequestAt, d.requestedAt)}
 		d.hasPiece, d.progressAt = true, d.service.env.Now()
 	}
 }
@@ -83,7 +103,7 @@ func (d *download) isQueued() bool { return d.isBehindOthers(d.service.getHedgeD
 // its transfers in turn, over one ordered lane, so a piece for a much later request shows that this
 // one is lost or stuck.
 func (d *download) isBehindOthers(maxSilence time.Duration) bool {
-	sender, found := d.service.senders[d.node]
+	sender, found := d.service.senders[d.senderKey]
 	return found && d.service.env.Now()-sender.lastPieceAt < maxSilence && sender.latestRequestAt < d.progressAt+maxSilence
 }
 
@@ -92,7 +112,7 @@ func (d *download) checkProgress() {
 	if d.hasPiece {
 		timeout = pieceTimeout
 	} else if d.request != nil && !d.isQueued() { // A node that has the original ignores this one.
-		callForChunks(d.service.env.Router, d.node, d.request, maxDownloadTime, d.complete)
+		callForChunks(d.service.env.Router, d.node, d.request, maxDownloadTime, d.handleReply)
 		d.request = nil
 	}
 	remaining := d.progressAt + timeout - d.service.env.Now()
@@ -114,7 +134,7 @@ func (d *download) complete(chunks []protocol.Chunk, err error) {
 	if d.close(); d.hasPiece {
 		err = nil
 	}
-	onPiece(piece{chunks: chunks}, err)
+	onPiece(piece{chunks: chunks, origin: d}, err)
 }
 
 // deliverLatePiece uses chunks that were in flight when the download ended. On a saturated link they

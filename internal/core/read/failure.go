@@ -14,8 +14,9 @@ const (
 	failureNotStored
 	failureCorrupt
 	failureOverloaded
-	// failureInsideLargeChunk refuses a read-ahead. The fetch of the previous range brings that chunk.
-	failureInsideLargeChunk
+	// failureReadAheadRefused says that the sender is saturated, or that the range starts inside a large
+	// chunk, which the fetch of the previous range brings.
+	failureReadAheadRefused
 )
 
 func classifyFailure(err error) fetchFailure {
@@ -41,8 +42,8 @@ func (f fetchFailure) Error() string {
 		return env.ErrCorrupt.Error()
 	case failureOverloaded:
 		return "too many reads are queued"
-	case failureInsideLargeChunk:
-		return "the range starts inside a large chunk"
+	case failureReadAheadRefused:
+		return "the read-ahead was refused"
 	default:
 		return "the reply has no chunk"
 	}

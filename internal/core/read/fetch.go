@@ -4,7 +4,6 @@ import (
 	"container/list"
 	"errors"
 	"slices"
-	"time"
 
 	"github.com/covey-live/baton/protocol"
 )
@@ -34,7 +33,6 @@ type fetch struct {
 	chargedBytes int
 	// queueElement is not nil while the fetch is in its limiter's queue.
 	queueElement *list.Element
-	startedAt    time.Duration
 	running      runningAttempt
 }
 
@@ -44,7 +42,7 @@ type fetchWait struct {
 	fetch      *fetch
 	done       func([]protocol.Chunk, error)
 	isCanceled bool
-	// isReadAhead is set by a relay whose requester accepts failureInsideLargeChunk.
+	// isReadAhead is set by a relay whose requester accepts failureReadAheadRefused.
 	isReadAhead bool
 }
 
@@ -58,7 +56,7 @@ func (w *fetchWait) loadChunks(st *stream, source SegmentRange, mayUseRelay bool
 	}
 	if w.fetch, w.done = st.findFetch(source.From), done; w.fetch == nil {
 		if !st.isUrgent(source) {
-			source = source.shortenFetch(st.service.bulkFetches.getFetchBytes())
+			source = source.shortenFetch(st.service.bulkFetches.getFetchBytes(st.env.Now()))
 		}
 		w.fetch = st.addFetch(source, w.isReadAhead, mayUseRelay)
 	}
@@ -68,7 +66,7 @@ func (w *fetchWait) loadChunks(st *stream, source SegmentRange, mayUseRelay bool
 func (w *fetchWait) complete(chunks []protocol.Chunk, err error) {
 	done := w.done
 	w.fetch, w.done = nil, nil
-	if errors.Is(err, failureInsideLargeChunk) && !w.isReadAhead {
+	if errors.Is(err, failureReadAheadRefused) && !w.isReadAhead {
 		err = nil
 	}
 	done(chunks, err)
@@ -135,25 +133,21 @@ func (s *Service) getLimiter(isUrgent bool) *limiter {
 
 func (f *fetch) start() {
 	st, s, mode := f.stream, f.stream.service, f.mode
-	listAttempts := func(source SegmentRange) []fetchAttempt { return s.listFetchAttempts(source, mode) }
+	listAttempts := func(source SegmentRange) []fetchAttempt { return s.listFetchAttempts(source, mode, purposeRead) }
 	attempts := listAttempts(f.source)
 	if f.mayUseRelay {
 		attempts = st.prependRelayAttempt(attempts, f.source, mode)
 	}
-	f.startedAt = s.env.Now()
 	f.running = runFetch(s, f.source, append(attempts, listRelocationAttempts(st, f.source, listAttempts)...), f.handlePiece)
 }
 
 func (f *fetch) handlePiece(received piece, err error) {
-	st, s := f.stream, f.stream.service
+	st := f.stream
 	// A download that late pieces of another have overtaken would spend its next turns on duplicates.
 	isRunning := received.rest != nil && getEnd(received.chunks) >= f.next
 	if isRunning {
 		f.running, received.rest.onPiece = received.rest, f.handlePiece
 	} else {
-		if f.mode != urgentFetch && !s.hasNearbyReplica(f.source.Segment) {
-			s.bulkFetches.adjustWindow(f.chargedBytes, s.env.Now()-f.startedAt)
-		}
 		f.stop()
 	}
 	if len(received.chunks) > 0 {
@@ -170,6 +164,7 @@ func (st *stream) deliverChunks(chunks []protocol.Chunk, fetches []*fetch) {
 	start, end := chunks[0].Offset, getEnd(chunks)
 	st.chunkBytes = int(end-start) / len(chunks)
 	st.service.fetchedChunks.insertChunks(st.name, chunks, st.env.Now())
+	st.service.bulkFetches.fetchedBytes.add(int(end-start), st.env.Now(), readAheadPeriod)
 	var waiters []*fetchWait
 	for _, f := range fetches {
 		if start <= f.next && f.next < end {

@@ -99,7 +99,7 @@ func (h *hedge[T]) handleResult(index int, result T, err error) {
 	}
 	h.runningCount--
 	h.started[index] = nil
-	if err == nil || errors.Is(err, errObsoleteRange) || errors.Is(err, failureInsideLargeChunk) {
+	if err == nil || errors.Is(err, errObsoleteRange) || errors.Is(err, failureReadAheadRefused) {
 		h.complete(result, err)
 		return
 	}

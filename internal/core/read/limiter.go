@@ -11,17 +11,14 @@ const (
 	maxRunningBytes = 128 << 20
 	// minFetchBytes is what a reader may fetch while others fill the window.
 	minFetchBytes = 32 << 10
-	// The bulk window takes targetFetchTime at 17, 34 and 270 Mbit/s.
-	minBulkWindowBytes     = 2 << 20
-	initialBulkWindowBytes = 4 << 20
-	maxBulkWindowBytes     = 32 << 20
-	targetFetchTime        = fetchTimeout / 4
+	// A node requests ahead what it has fetched in 1 s, within these limits.
+	minBulkWindowBytes, maxBulkWindowBytes = 4 << 20, 32 << 20
 )
 
 // limiter starts fetches in order, up to maxRunningBytes. maxPendingRequests bounds its queue.
-// Above windowBytes, fetches get shorter instead of waiting, so that every reader advances.
+// Above the window, fetches get shorter instead of waiting, so that every reader advances.
 type limiter struct {
-	windowBytes                int
+	fetchedBytes               decayingSum
 	runningBytes, runningCount int
 	queue                      list.List
 }
@@ -29,12 +26,18 @@ type limiter struct {
 // canStart reports that a new fetch would not queue.
 func (l *limiter) canStart() bool { return l.queue.Len() == 0 && l.runningBytes < maxRunningBytes }
 
-func (l *limiter) isWindowFull() bool { return l.runningBytes >= l.windowBytes }
+func (l *limiter) getWindowBytes(now time.Duration) int {
+	return min(minBulkWindowBytes+readAheadGrowth*l.fetchedBytes.getValue(now, readAheadPeriod), maxBulkWindowBytes)
+}
+
+func (l *limiter) isWindowFull(now time.Duration) bool {
+	return l.runningBytes >= l.getWindowBytes(now)
+}
 
 // getFetchBytes returns the length limit of a fetch that a reader waits for. Such fetches may exceed
 // the window by half, because read-ahead fills it.
-func (l *limiter) getFetchBytes() int {
-	sharedBytes := l.windowBytes * 3 / 2
+func (l *limiter) getFetchBytes(now time.Duration) int {
+	sharedBytes := l.getWindowBytes(now) * 3 / 2
 	return max(minFetchBytes, min(sharedBytes/(l.runningCount+1), sharedBytes-l.runningBytes))
 }
 
@@ -60,15 +63,5 @@ func (l *limiter) startFetches() {
 		l.runningBytes += f.chargedBytes
 		l.runningCount++
 		f.start()
-	}
-}
-
-// adjustWindow keeps the median duration of wide-area fetches at targetFetchTime or below, so that
-// the first piece of a new fetch does not wait for longer on a saturated link.
-func (l *limiter) adjustWindow(fetchedBytes int, fetchTime time.Duration) {
-	if fetchTime <= targetFetchTime && 2*l.runningBytes >= l.windowBytes {
-		l.windowBytes = min(l.windowBytes+fetchedBytes, maxBulkWindowBytes)
-	} else if fetchTime > targetFetchTime && l.isWindowFull() {
-		l.windowBytes = max(l.windowBytes-fetchedBytes, minBulkWindowBytes)
 	}
 }

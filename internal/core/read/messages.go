@@ -3,6 +3,7 @@ package read
 import (
 	"encoding/binary"
 	"fmt"
+	"time"
 
 	"github.com/covey-live/baton/internal/core/cluster/topology"
 	"github.com/covey-live/baton/internal/core/env"
@@ -42,8 +43,9 @@ type fetchRequest struct {
 	IsForRelay bool         `cbor:"2,keyasint,omitempty"`
 	// TransferID, if not 0, lets the node send pieces ahead of the reply, which is the last piece.
 	TransferID uint64 `cbor:"3,keyasint,omitempty"`
-	// IsReadAhead lets the node fail with failureInsideLargeChunk.
-	IsReadAhead bool `cbor:"4,keyasint,omitempty"`
+	// IsReadAhead lets the node fail with failureReadAheadRefused.
+	IsReadAhead bool    `cbor:"4,keyasint,omitempty"`
+	Purpose     Purpose `cbor:"5,keyasint,omitempty"`
 }
 
 type fetchReply struct{ chunkList }
@@ -57,6 +59,15 @@ type fetchPiece struct {
 }
 
 const pieceHeaderBytes = 9
+
+// pieceAck reports the arrival of the piece of a transfer that ends at End.
+type pieceAck struct {
+	TransferID uint64          `cbor:"1,keyasint"`
+	End        protocol.Offset `cbor:"2,keyasint"`
+	// QueueDelay and HoldTime are those of flow.Feedback.
+	QueueDelay time.Duration `cbor:"3,keyasint,omitempty"`
+	HoldTime   time.Duration `cbor:"4,keyasint,omitempty"`
+}
 
 // cancelFetch ends a transfer whose requester no longer needs it.
 type cancelFetch struct {
@@ -117,6 +128,7 @@ func (*listRequest) Route() env.Route            { return newRoute(111, env.Lane
 func (*listReply) Route() env.Route              { return newRoute(112, env.LaneControl) }
 func (*fetchPiece) Route() env.Route             { return newRoute(113, env.LaneBulk) }
 func (*cancelFetch) Route() env.Route            { return newRoute(114, env.LaneControl) }
+func (*pieceAck) Route() env.Route               { return newRoute(115, env.LaneControl) }
 
 // chunkList is encoded as a concatenation of chunks. Decoding verifies their checksums and that
 // they are contiguous.

@@ -3,6 +3,7 @@ package read_test
 import (
 	"fmt"
 	"io"
+	"slices"
 	"testing"
 	"time"
 
@@ -245,7 +246,13 @@ func TestTinyChunksFitInMessages(t *testing.T) {
 	c.GetNode("a/1").Run(func() {
 		c.GetNode("a/1").Chunks.Append(source.GetKey(), chunks, func(err error) { require.NoError(t, err) })
 	})
-	fetched, err := awaitResult(c, "b/1", func(e *engine.Engine, done func([]protocol.Chunk, error)) { e.Egress.FetchChunks(source, done) })
+	fetched, err := awaitResult(c, "b/1", func(e *engine.Engine, done func([]protocol.Chunk, error)) {
+		var pieces [][]protocol.Chunk
+		e.Egress.FetchChunks(source, read.PurposeRepair, func(piece []protocol.Chunk, _ func()) { pieces = append(pieces, piece) }, func(err error) {
+			require.Len(t, slices.Concat(pieces...), chunkCount)
+			done(slices.MaxFunc(pieces, func(a, b []protocol.Chunk) int { return len(a) - len(b) }), err)
+		})
+	})
 	require.NoError(t, err)
 	require.Less(t, len(fetched)*protocol.ChunkHeaderBytes, maxMessageBytes)
 }

@@ -58,7 +58,7 @@ func (st *stream) canRelay(source SegmentRange) bool {
 		return st.service.urgentFetches.canStart()
 	}
 	fetches := &st.service.bulkFetches
-	return fetches.canStart() && (!fetches.isWindowFull() || st.findFetch(source.From) != nil)
+	return fetches.canStart() && (!fetches.isWindowFull(st.env.Now()) || st.findFetch(source.From) != nil)
 }
 
 func (s *Service) readLocalCopy(source SegmentRange, done func([]protocol.Chunk, error)) {

@@ -19,6 +19,7 @@ import (
 	"github.com/covey-live/baton/internal/core/cluster/peers"
 	"github.com/covey-live/baton/internal/core/cluster/topology"
 	"github.com/covey-live/baton/internal/core/env"
+	"github.com/covey-live/baton/internal/core/flow"
 	"github.com/covey-live/baton/internal/core/lease"
 	"github.com/covey-live/baton/internal/core/lease/record"
 	"github.com/covey-live/baton/protocol"
@@ -70,6 +71,7 @@ type Dependencies struct {
 	Lease   Lease
 	Peers   Peers
 	Replica Replica
+	Flow    *flow.Controller
 	// Archive is nil if the node has none.
 	Archive Archive
 	// ResolveRecord returns the latest chosen record, or the zero value if there is none.
@@ -100,10 +102,11 @@ type Service struct {
 	downloads map[uint64]*download
 	// lastTransferID starts at the boot ID, so a piece for an earlier boot matches no download.
 	lastTransferID uint64
-	senders        map[topology.NodeID]senderProgress
+	senders        map[senderKey]senderProgress
 	// transfers holds the streamed transfers to other nodes.
-	transfers map[transferID]*transfer
-	diskQueue diskQueue
+	transfers    map[transferID]*transfer
+	diskQueue    diskQueue
+	pieceSenders map[topology.NodeID]*pieceSender
 
 	// siteNodes are the members of this node's site.
 	siteNodes       []topology.NodeID
@@ -118,10 +121,10 @@ func NewService(environment *env.Env, dependencies Dependencies) *Service {
 		streamsByName:  map[string]*stream{},
 		pushedChunks:   newChunkCache(maxPushedBytes, 0, pushedChunkLifetime),
 		fetchedChunks:  newChunkCache(maxFetchedBytes, maxUnreadBytes, fetchedChunkLifetime),
-		bulkFetches:    limiter{windowBytes: initialBulkWindowBytes},
 		downloads:      map[uint64]*download{},
 		lastTransferID: uint64(environment.Boot),
-		senders:        map[topology.NodeID]senderProgress{},
+		senders:        map[senderKey]senderProgress{},
+		pieceSenders:   map[topology.NodeID]*pieceSender{},
 		transfers:      map[transferID]*transfer{},
 		diskQueue:      diskQueue{byPosition: map[transferPosition]*list.Element{}},
 	}
@@ -133,6 +136,7 @@ func NewService(environment *env.Env, dependencies Dependencies) *Service {
 	env.Handle(environment.Router, s.handlePush)
 	env.Handle(environment.Router, s.handleFetchPiece)
 	env.Handle(environment.Router, s.handleCancelFetch)
+	env.Handle(environment.Router, s.handlePieceAck)
 	env.Serve(environment.Router, s.serveFetch)
 	env.Serve(environment.Router, s.serveUrgentFetch)
 	env.Serve(environment.Router, s.serveMarks)

@@ -24,6 +24,8 @@ const (
 	// firstPieceBytes is small because the length of the chunks, and thus their cost, is not yet known.
 	firstPieceBytes = 64 << 10
 	maxPieceBytes   = 256 << 10
+	// pieceTransferTime limits a piece on a slow link, which would take a longer transfer for a queue.
+	pieceTransferTime = 10 * time.Millisecond
 	// maxQueueTime is the wait for a turn after which a transfer is refused. The refusal precedes the
 	// requester's timeout, so the disk reads nothing for a requester that has given up.
 	maxQueueTime = fetchTimeout / 2
@@ -34,8 +36,9 @@ type transfer struct {
 	service *Service
 	id      transferID
 	// source starts at the first offset not yet sent.
-	source    SegmentRange
-	isRelayed bool
+	source                 SegmentRange
+	purpose                Purpose
+	isRelayed, isReadAhead bool
 	// needsStartCheck is set until the first chunk of a read-ahead has passed checkReadAhead.
 	needsStartCheck bool
 	// chunkBytes is the mean length of the chunks of the last piece, or 0 before the first.
@@ -59,6 +62,7 @@ type transferPosition struct {
 	requester  topology.NodeID
 	key        record.SegmentKey
 	from       protocol.Offset
+	purpose    Purpose
 	isStreamed bool
 }
 
@@ -73,8 +77,8 @@ type diskQueue struct {
 
 func (s *Service) serveFetch(from env.Sender, request *fetchRequest, respond func(*fetchReply)) {
 	t := &transfer{
-		service: s, id: transferID{from.Node, request.TransferID},
-		source: request.Source.limitLength(maxFetchBytes), isRelayed: request.IsForRelay, needsStartCheck: request.IsReadAhead, respond: respond,
+		service: s, id: transferID{from.Node, request.TransferID}, purpose: min(request.Purpose, purposeCount-1),
+		source: request.Source.limitLength(maxFetchBytes), isRelayed: request.IsForRelay, isReadAhead: request.IsReadAhead, needsStartCheck: request.IsReadAhead, respond: respond,
 	}
 	if t.isStreamed() {
 		if s.transfers[t.id] != nil { // The network has duplicated the request.
@@ -87,21 +91,31 @@ func (s *Service) serveFetch(from env.Sender, request *fetchRequest, respond fun
 
 func (s *Service) handleCancelFetch(from env.Sender, message *cancelFetch) {
 	if t := s.transfers[transferID{from.Node, message.TransferID}]; t != nil {
-		s.env.Metrics.Add(droppedTransfersCounter, 1)
-		t.complete(nil)
+		t.drop()
 	}
 }
+
+func (t *transfer) drop() {
+	t.service.env.Metrics.Add(droppedTransfersCounter, 1)
+	t.complete(nil)
+}
+
+// isPaced is false for a requester that takes a single reply, because it sends no ack.
+func (t *transfer) isPaced() bool { return t.isStreamed() && t.id.requester != t.service.env.Self }
 
 func (t *transfer) isStreamed() bool { return t.id.number != 0 }
 
 func (t *transfer) getPosition() transferPosition {
-	return transferPosition{t.id.requester, t.source.GetKey(), t.source.From, t.isStreamed()}
+	return transferPosition{t.id.requester, t.source.GetKey(), t.source.From, t.purpose, t.isStreamed()}
 }
 
 func (t *transfer) requestPiece() {
+	if sender := t.service.pieceSenders[t.id.requester]; t.isReadAhead && sender != nil && sender.isSaturated() {
+		t.sendPiece(nil, failureReadAheadRefused)
+		return
+	}
 	if t.isRelayed {
-		t.cancelWait = t.service.relayChunks(t.source, t.needsStartCheck, t.sendPiece)
-		t.needsStartCheck = false
+		t.cancelWait = t.service.relayChunks(t.source, t.isReadAhead, t.queuePiece)
 		return
 	}
 	t.queuedAt = t.service.env.Now()
@@ -124,8 +138,9 @@ func (q *diskQueue) addTransfer(t *transfer) {
 }
 
 // getShareBytes returns one transfer's part of a round.
-func (q *diskQueue) getShareBytes(now time.Duration) int {
-	return max(q.recentBytes.getValue(now, roundTime), minRoundBytes) / max(q.transfers.Len()+q.runningCount, 1)
+func (s *Service) getShareBytes() int {
+	q := &s.diskQueue
+	return max(q.recentBytes.getValue(s.env.Now(), roundTime), minRoundBytes) / max(q.transfers.Len()+q.runningCount, len(s.transfers), 1)
 }
 
 func (q *diskQueue) takeTransfer(element *list.Element) *transfer {
@@ -142,7 +157,7 @@ func (s *Service) startDiskReads() {
 			s.env.Metrics.Add(droppedTransfersCounter, 1)
 			q.takeTransfer(oldest).sendPiece(nil, failureOverloaded)
 		case q.runningCount < maxBulkDiskReads:
-			shareBytes := q.getShareBytes(s.env.Now())
+			shareBytes := s.getShareBytes()
 			q.takeTransfer(oldest).readPiece(shareBytes)
 		default:
 			return
@@ -156,7 +171,7 @@ func (t *transfer) readPiece(shareBytes int) {
 	finishTurn := func(chunks []protocol.Chunk, err error) {
 		s.diskQueue.runningCount--
 		s.diskQueue.recentBytes.add(max(protocol.CountPayloadBytes(chunks), len(chunks)*diskBlockBytes), s.env.Now(), roundTime)
-		t.sendPiece(chunks, err)
+		t.queuePiece(chunks, err)
 		s.startDiskReads()
 	}
 	readChunks := func() { s.readLocalCopy(t.source.limitLength(t.getPieceBytes(shareBytes)), finishTurn) }
@@ -167,7 +182,7 @@ func (t *transfer) readPiece(shareBytes int) {
 	t.needsStartCheck = false
 	s.dependencies.Chunks.ReadHeaders(t.source.GetKey(), t.source.From, t.source.End, 1, func(headers []protocol.ChunkHeader, _ error) {
 		if len(headers) > 0 && t.source.checkReadAhead(headers[0]) != nil {
-			finishTurn(nil, failureInsideLargeChunk)
+			finishTurn(nil, failureReadAheadRefused)
 		} else {
 			readChunks() // It repeats and reports any error.
 		}
@@ -176,13 +191,25 @@ func (t *transfer) readPiece(shareBytes int) {
 
 // getPieceBytes counts a chunk below diskBlockBytes as a whole block of shareBytes.
 func (t *transfer) getPieceBytes(shareBytes int) int {
+	maxBytes := maxPieceBytes
+	if t.isPaced() {
+		maxBytes = min(maxBytes, int(t.service.dependencies.Flow.GetBulkLink(t.id.requester).GetBandwidth()*pieceTransferTime.Seconds()))
+	}
 	switch {
 	case !t.isStreamed(): // The requester pays a round trip for each piece.
 		return max(shareBytes, maxPieceBytes)
 	case t.chunkBytes == 0:
-		return max(1, min(shareBytes, firstPieceBytes))
+		return max(1, min(shareBytes, firstPieceBytes, maxBytes))
 	default:
-		return max(1, min(shareBytes/diskBlockBytes*min(t.chunkBytes, diskBlockBytes), maxPieceBytes))
+		return max(1, min(shareBytes/diskBlockBytes*min(t.chunkBytes, diskBlockBytes), maxBytes))
+	}
+}
+
+func (t *transfer) queuePiece(chunks []protocol.Chunk, err error) {
+	if t.respond != nil && len(chunks) > 0 && t.isPaced() {
+		t.service.getPieceSender(t.id.requester).addPiece(t, chunks)
+	} else {
+		t.sendPiece(chunks, err)
 	}
 }
 

@@ -109,7 +109,7 @@ func TestCanceledReadsLeaveTheDiskQueue(t *testing.T) {
 func (c *cluster) fetchEach(sources []read.SegmentRange) (successCount int, lastError error) {
 	c.GetNode("e/1").Run(func() {
 		for index, source := range sources {
-			c.engines["e/1"].Egress.FetchChunks(source, func(_ []protocol.Chunk, err error) {
+			c.engines["e/1"].Egress.FetchChunks(source, read.PurposeRepair, discardPiece, func(err error) {
 				if err == nil {
 					successCount++
 				} else if index == len(sources)-1 {

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
-	"time"
 
 	"github.com/covey-live/baton/internal/core/cluster/topology"
 	"github.com/covey-live/baton/internal/core/env"
@@ -13,16 +12,8 @@ import (
 	"github.com/covey-live/baton/protocol"
 )
 
-const (
-	// maxAppendLatency is the disk latency above which copies back off. Live appends share the
-	// disk's queue, so it is under half of the 100 ms that repair may add to an ack.
-	maxAppendLatency = 40 * time.Millisecond
-	// maxFetchDelay is the same for the link and the source's disk, beyond the two round trips that
-	// a batch takes on an idle link.
-	maxFetchDelay = 80 * time.Millisecond
-	// stripeBytes is the part of a segment that is fetched one batch at a time: 8 round trips.
-	stripeBytes = 8 * batchBytes
-)
+// stripeBytes is the part of a segment that is fetched one batch at a time: 8 round trips.
+const stripeBytes = 8 * batchBytes
 
 // segmentCopy completes the local copy of a sealed segment.
 type segmentCopy struct {
@@ -47,7 +38,8 @@ type stripe struct {
 	cursor, end protocol.Offset
 	sourceIndex int
 	// failureCount counts the sources that lack the chunk at cursor.
-	failureCount int
+	failureCount     int
+	hasSkippedSource bool
 }
 
 // copySegment verifies the local prefix of a segment and fetches the rest, all stripes at once.
@@ -62,7 +54,7 @@ func (s *Service) copySegment(key record.SegmentKey, sealed record.Descriptor, p
 		for ; from < sealed.End; from += stripeBytes {
 			(&stripe{segmentCopy: c, cursor: from, end: min(from+stripeBytes, sealed.End)}).requestBatch()
 		}
-		c.completeBatch(nil)
+		c.completeBatch()
 	})
 }
 
@@ -93,47 +85,89 @@ func (c *stripe) requestBatch() {
 	}
 }
 
+// selectSource selects the replica with the fewest running fetches, so a slow one gets few.
+func (c *stripe) selectSource() {
+	for index, source := range c.sources {
+		if len(source.Replicas) > 0 && c.throttle.fetchCounts[source.Replicas[0].Node] < c.throttle.fetchCounts[c.sources[c.sourceIndex].Replicas[0].Node] {
+			c.sourceIndex = index
+		}
+	}
+}
+
+func (c *stripe) addFetchCount(source record.Descriptor, delta int) {
+	for _, replica := range source.Replicas {
+		c.throttle.fetchCounts[replica.Node] += delta
+	}
+}
+
 func (c *stripe) fetchBatch(release releaseSlot) {
+	if !c.hasSkippedSource {
+		c.selectSource()
+	}
 	source := c.sources[c.sourceIndex]
-	deadline := c.env.Now() + maxFetchDelay
 	skipSource := func() {
-		release(c.env.Now() > deadline)
+		release(false)
+		c.hasSkippedSource = true
 		c.sourceIndex, c.failureCount = (c.sourceIndex+1)%len(c.sources), c.failureCount+1
 		c.requestBatch()
-		c.completeBatch(nil)
+		c.completeBatch()
 	}
 	for _, replica := range source.Replicas {
-		status := c.node.Peers.GetStatus(replica.Node)
-		if !status.IsReachable { // Each waiting copy would otherwise hold a slot until its fetch times out.
+		if !c.node.Peers.GetStatus(replica.Node).IsReachable { // Each waiting copy would otherwise hold a slot until its fetch times out.
 			skipSource()
 			return
 		}
-		deadline += 2 * status.RoundTrip
 	}
-	c.node.Egress.FetchChunks(read.SegmentRange{Stream: c.key.Stream, Segment: source, From: c.cursor, End: c.end}, func(chunks []protocol.Chunk, err error) {
-		fetchedAt := c.env.Now()
+	pendingCount := 1 // The fetch, and each append.
+	completeStep := func(err error) {
+		c.err = cmp.Or(c.err, err)
+		if pendingCount--; pendingCount == 0 {
+			release(c.err == nil)
+			c.completeBatch()
+		}
+	}
+	handlePiece := func(chunks []protocol.Chunk, ackPiece func()) {
+		pendingCount++
+		c.appendPiece(chunks, func(err error) {
+			ackPiece()
+			completeStep(err)
+		})
+	}
+	c.addFetchCount(source, 1)
+	c.node.Egress.FetchChunks(read.SegmentRange{Stream: c.key.Stream, Segment: source, From: c.cursor, End: c.end}, getFetchPurpose(c.priority), handlePiece, func(err error) {
+		c.addFetchCount(source, -1)
 		if err != nil {
 			skipSource()
 			return
 		}
-		next := chunks[len(chunks)-1].End()
-		if chunks[0].Offset < c.cursor && len(chunks) > 1 { // The previous stripe has that chunk.
-			chunks = chunks[1:]
-		}
-		c.node.Chunks.Append(c.key, chunks, func(err error) {
-			if err == nil {
-				c.env.Metrics.Add(repairedBytesCounter, protocol.CountPayloadBytes(chunks))
-			}
-			release(fetchedAt > deadline || c.env.Now()-fetchedAt > maxAppendLatency)
-			c.completeBatch(err)
-		})
-		c.cursor, c.failureCount = next, 0
 		c.requestBatch()
+		completeStep(nil)
 	})
 }
 
-func (c *segmentCopy) completeBatch(err error) {
-	c.err = cmp.Or(c.err, err)
+func (c *stripe) appendPiece(chunks []protocol.Chunk, done func(error)) {
+	next := chunks[len(chunks)-1].End()
+	if chunks[0].Offset < c.cursor { // The previous stripe has that chunk.
+		chunks = chunks[1:]
+	}
+	if c.cursor, c.failureCount = next, 0; len(chunks) == 0 {
+		done(nil)
+		return
+	}
+	byteCount := protocol.CountPayloadBytes(chunks)
+	started := c.node.Flow.StartAppend(byteCount, 0)
+	c.node.Chunks.Append(c.key, chunks, func(err error) {
+		if err == nil {
+			c.env.Metrics.Add(repairedBytesCounter, byteCount)
+			c.node.Flow.CompleteAppend(c.env.Self, started)
+		} else {
+			c.node.Flow.CancelAppend(started)
+		}
+		done(err)
+	})
+}
+
+func (c *segmentCopy) completeBatch() {
 	if c.batchCount--; c.batchCount > 0 {
 		return
 	}

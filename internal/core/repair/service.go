@@ -21,6 +21,7 @@ import (
 	"github.com/covey-live/baton/internal/core/cluster/peers"
 	"github.com/covey-live/baton/internal/core/cluster/topology"
 	"github.com/covey-live/baton/internal/core/env"
+	"github.com/covey-live/baton/internal/core/flow"
 	"github.com/covey-live/baton/internal/core/ingest"
 	"github.com/covey-live/baton/internal/core/lease"
 	"github.com/covey-live/baton/internal/core/lease/record"
@@ -83,6 +84,7 @@ type Dependencies struct {
 	Lease     *lease.Service
 	Peers     *peers.Monitor
 	Replica   *segment.Replica
+	Flow      *flow.Controller
 	Ingest    *ingest.Service
 	Egress    *read.Service
 	// Archive is nil if the node has none.
@@ -148,7 +150,7 @@ func NewService(environment *env.Env, dependencies Dependencies, options Options
 		audits:            map[topology.NodeID]*auditBatch{},
 		copies:            newTransferSet(environment, copySlotCount),
 		uploads:           newTransferSet(environment, maxConcurrentUploads),
-		throttle:          throttle{env: environment, maxBytesPerSecond: options.MaxBytesPerSecond, window: initialWindow},
+		throttle:          throttle{env: environment, maxBytesPerSecond: options.MaxBytesPerSecond, flow: dependencies.Flow, fetchCounts: map[topology.NodeID]int{}},
 		collections:       newWorkQueue[record.SegmentKey](maxConcurrentCollections),
 		collecting:        map[record.SegmentKey]bool{},
 	}

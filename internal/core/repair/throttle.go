@@ -1,33 +1,35 @@
 package repair
 
 import (
+	"slices"
 	"time"
 
+	"github.com/covey-live/baton/internal/core/cluster/topology"
 	"github.com/covey-live/baton/internal/core/env"
+	"github.com/covey-live/baton/internal/core/flow"
+	"github.com/covey-live/baton/internal/core/read"
 )
 
 const (
 	// batchBytes is the most that one fetch returns, unless one chunk is larger.
 	batchBytes = 1 << 20
 	// minBatchCost is charged for a smaller batch, which bounds their number.
-	minBatchCost  = 16 << 10
-	initialWindow = 4 * batchBytes
-	// maxWindow bounds the bytes in flight: 1 GB/s if a fetch and its sync take 128 ms.
-	maxWindow = 128 * batchBytes
-	// Each batch changes the window by its cost over one of these divisors. A window of congested batches
-	// halves it, and it is stable when a fifth are congested, so an occasional slow sync costs little.
-	increaseDivisor, decreaseDivisor = 8, 2
+	minBatchCost = 16 << 10
+	// maxInFlightBytes bounds memory. It allows 1 GB/s if a fetch and its sync take 128 ms.
+	maxInFlightBytes = 128 * batchBytes
 )
 
-// releaseSlot ends a batch. isCongested reports that the link or a disk delayed it.
-type releaseSlot func(isCongested bool)
-
-// throttle limits the bytes that all copies to a node have in flight, and their rate.
+// throttle starts the batches of all copies to a node, within the window of its inbound link and
+// the rate limit. Each source also paces them on its own link.
 type throttle struct {
-	env                   *env.Env
-	maxBytesPerSecond     int64
-	window, inFlightBytes int
-	waiting               [lowestPriority + 1][]waitingBatch
+	env               *env.Env
+	flow              *flow.Controller
+	maxBytesPerSecond int64
+	inFlightBytes     int
+	waiting           [lowestPriority + 1][]waitingBatch
+	waiter            flow.Waiter
+	// fetchCounts has the number of running fetches from each source.
+	fetchCounts map[topology.NodeID]int
 	// pacedUntil is when the rate limit has accounted for every started batch.
 	pacedUntil time.Duration
 	isPaced    bool
@@ -38,6 +40,16 @@ type waitingBatch struct {
 	start     func(releaseSlot)
 }
 
+// releaseSlot ends a batch.
+type releaseSlot func(isStored bool)
+
+func getFetchPurpose(priority int) read.Purpose {
+	if priority <= priorityOneRegion {
+		return read.PurposeUrgentRepair
+	}
+	return read.PurposeRepair
+}
+
 // acquireSlot starts batches by priority, and then in order.
 func (t *throttle) acquireSlot(priority, byteCount int, start func(releaseSlot)) {
 	t.waiting[priority] = append(t.waiting[priority], waitingBatch{byteCount, start})
@@ -45,27 +57,36 @@ func (t *throttle) acquireSlot(priority, byteCount int, start func(releaseSlot))
 }
 
 func (t *throttle) startBatches() {
-	for priority := range t.waiting {
-		for len(t.waiting[priority]) > 0 && t.inFlightBytes+t.waiting[priority][0].byteCount <= t.window && !t.isPaced {
-			batch := t.waiting[priority][0]
-			t.waiting[priority] = t.waiting[priority][1:]
-			t.startBatch(batch)
+	link := t.flow.GetInboundLink()
+	for !t.isPaced && t.inFlightBytes < maxInFlightBytes {
+		priority := slices.IndexFunc(t.waiting[:], func(batches []waitingBatch) bool { return len(batches) > 0 })
+		if priority < 0 {
+			return
 		}
+		linkPriority := getFetchPurpose(priority).GetPriority()
+		if !link.HasRoom(linkPriority) {
+			t.waiter.Wake = t.startBatches
+			link.Wait(linkPriority, &t.waiter)
+			return
+		}
+		batch := t.waiting[priority][0]
+		t.waiting[priority] = t.waiting[priority][1:]
+		t.startBatch(batch, link, linkPriority)
 	}
 }
 
-func (t *throttle) startBatch(batch waitingBatch) {
-	cost := max(batch.byteCount, minBatchCost)
+func (t *throttle) startBatch(batch waitingBatch, link *flow.Link, priority flow.Priority) {
+	cost, startedAt := max(batch.byteCount, minBatchCost), t.env.Now()
+	reservation := link.Start(priority, cost)
 	t.inFlightBytes += cost
 	t.paceBatch(batch.byteCount)
-	batch.start(func(isCongested bool) {
-		if isCongested {
-			t.window = max(t.window-cost/decreaseDivisor, batchBytes)
-		} else if 2*t.inFlightBytes > t.window { // An unused window says nothing about capacity.
-			t.window = min(t.window+cost/increaseDivisor, maxWindow)
-		}
+	batch.start(func(isStored bool) {
 		t.env.Post(func() {
-			t.inFlightBytes -= cost
+			if t.inFlightBytes -= cost; isStored { // Sources report the queues on their links.
+				link.Complete(reservation, flow.Feedback{HoldTime: t.env.Now() - startedAt, QueueDelay: t.flow.GetQueueDelay()})
+			} else {
+				link.Cancel(reservation)
+			}
 			t.startBatches()
 		})
 	})

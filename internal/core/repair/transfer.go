@@ -12,8 +12,8 @@ import (
 const (
 	// pollInterval is how long a request waits for its transfer or audit before the reply says to repeat it.
 	pollInterval = 2 * time.Second
-	// copySlotCount lets the running copies fill the throttle's largest window. See getCopyWeight.
-	copySlotCount = maxWindow / minBatchCost
+	// copySlotCount lets the running copies fill maxInFlightBytes. See getCopyWeight.
+	copySlotCount = maxInFlightBytes / minBatchCost
 	// minCopyWeight and minExchangeWeight allow 2,048 small copies, or 128 that also need lease rounds.
 	minCopyWeight, minExchangeWeight = 4, 64
 	// maxConcurrentUploads carries a node's 50 MB/s of ingest at 12.5 MB/s per connection.
@@ -50,6 +50,9 @@ func (s *Service) serveTransfer(_ env.Sender, request *transferRequest, respond 
 	switch {
 	case request.IsUpload && s.node.Archive != nil:
 		s.uploads.joinTransfer(key, priority, 1, respond, func(done func(error)) { s.uploadSegment(request.Stream, request.Segment, done) })
+	case !request.IsUpload && priority > priorityOneRegion && s.node.Replica.GetRenewalAge(key) < pollInterval && !s.copies.hasJob(key):
+		// The segment's writer still feeds this trailing copy.
+		s.env.AfterFunc(pollInterval, func() { respond(&transferReply{transferPending}) })
 	case !request.IsUpload && !s.collecting[key]:
 		s.copies.joinTransfer(key, priority, getCopyWeight(request.Segment), respond, func(done func(error)) { s.copySegment(key, request.Segment, priority, done) })
 	default:

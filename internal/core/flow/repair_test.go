@@ -1,0 +1,63 @@
+package flow_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/covey-live/baton/internal/testkit/sim/world"
+)
+
+const repairedBytesCounter = "baton_repaired_bytes_total"
+
+func TestRepairUsesSpareCapacityWithoutDelayingAcks(t *testing.T) {
+	const capacity, liveCount, recordedCount, maxDelayIncrease = 40, 6, 30, 100 * time.Millisecond
+	for name, getBottleneck := range map[string]func(*world.Node) *world.Bandwidth{
+		"downlink": func(node *world.Node) *world.Bandwidth { return &node.ReceiveBandwidth },
+		"uplink":   func(node *world.Node) *world.Bandwidth { return &node.SendBandwidth },
+		"disk":     func(node *world.Node) *world.Bandwidth { return &node.Disk.WriteBandwidth },
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := startThreeSites(t, 0, 80*time.Millisecond)
+			recorded := c.establishStreams(c.Nodes[0], recordedCount)
+			c.RunFor(50 * time.Second)
+			for _, s := range recorded {
+				s.isResumed = false
+				s.node.Run(s.owner.End)
+			}
+			c.RunFor(time.Second)
+			for _, node := range c.Nodes {
+				getBottleneck(node).BytesPerSecond = capacity * streamRate
+			}
+			c.establishStreams(c.Nodes[0], liveCount)
+			quietP99, _ := c.measureAcks(2 * time.Second)
+			wiped := c.Nodes[2]
+			wiped.Crash()
+			wiped.Disk.Wipe()
+			wiped.Start()
+			require.True(t, c.RunUntil(time.Minute, func() bool { return c.GetCounter(repairedBytesCounter) > 0 }))
+
+			const seconds = 24
+			var maxP99, maxLatency time.Duration
+			for range seconds {
+				p99, _ := c.measureAcks(time.Second)
+				maxP99, maxLatency = max(maxP99, p99), max(maxLatency, c.engines[c.Nodes[0]].Flow.GetLink(wiped.ID).GetLatency())
+			}
+			require.Greater(t, c.GetCounter(repairedBytesCounter), (capacity-liveCount)*streamRate*seconds*3/4)
+			require.Less(t, maxP99, quietP99+maxDelayIncrease)
+			require.Less(t, maxLatency, quietP99+maxDelayIncrease, "latency of appends to the wiped node")
+		})
+	}
+}
+
+func TestCopiesThatTrailPastARollDoNotDelayAcks(t *testing.T) {
+	t.Parallel()
+	c := startRegions(t, 1, 1)
+	c.establishStreams(c.Nodes[0], 40)
+	c.Nodes[0].SendBandwidth.BytesPerSecond = 60 * streamRate
+	p99, _ := c.measureAcks(4 * time.Minute)
+	require.Positive(t, c.GetCounter(repairedBytesCounter))
+	require.Less(t, p99, 600*time.Millisecond)
+	require.Less(t, c.streams.getMaxAckDelay(), 2*time.Second)
+}
