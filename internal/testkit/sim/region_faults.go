@@ -54,7 +54,7 @@ func (s *simulation) toleratesLossOfRegion(region string) bool {
 func (s *simulation) listActiveRegions() map[string]bool {
 	regions := map[string]bool{}
 	for _, member := range s.oracle.GetLatestMap().Nodes {
-		if member.State == topology.NodeActive {
+		if member.State == topology.NodeActive && !s.isDestroyed(s.GetNode(member.ID)) { // No new map records the loss of a node without shards.
 			regions[member.Region] = true
 		}
 	}
