@@ -132,6 +132,7 @@ func TestLostSiteIsDeclaredWithoutQuorumAndReplaced(t *testing.T) {
 	c.startClient(survivors, "cluster", "declare-lost", "c").requireFailure("is running")
 	require.NoError(t, c.Nodes[2].Kill())
 	require.NoError(t, c.Nodes[0].Kill())
+	require.NoError(t, c.Nodes[0].RemoveWitness())
 	require.NoError(t, c.Nodes[0].Start())
 	c.startAddition(survivors, "d").requireFailure("no_quorum")
 

@@ -107,7 +107,7 @@ func (c *Cluster) Close() {
 		group.Go(func() {
 			_ = node.Kill() // It fails only if the node is not running.
 			node.ports.Release()
-			_ = node.RemoveWitness() // A node that never started has none.
+			_ = node.RemoveWitness()
 		})
 	}
 	group.Wait()

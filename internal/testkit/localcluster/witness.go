@@ -7,4 +7,4 @@ import (
 )
 
 // RemoveWitness makes the next start of a stopped node equal to one after a reboot.
-func (n *Node) RemoveWitness() error { return os.Remove(witnessfile.GetPath(n.DataDirectory)) }
+func (n *Node) RemoveWitness() error { return os.RemoveAll(witnessfile.GetPath(n.DataDirectory)) }
