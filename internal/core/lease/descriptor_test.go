@@ -167,13 +167,6 @@ func TestLocalStateIsListedAndObserved(t *testing.T) {
 	require.Len(t, listed, 3*5)
 	require.ElementsMatch(t, listed, observed)
 
-	c.runPrepare(proposerP, 1)
-	first, cursor, err := c.services[nodeA].ListLocalRecords(0, "", 2)
-	require.NoError(t, err)
-	rest, cursor, err := c.services[nodeA].ListLocalRecords(0, cursor, 100)
-	require.NoError(t, err)
-	require.Empty(t, cursor)
-	require.Len(t, append(first, rest...), 3)
 	require.Equal(t, []int{0}, c.services[nodeA].ListLocalShards())
 	require.Empty(t, c.services[proposerP].ListLocalShards())
 }

@@ -87,33 +87,6 @@ func (s *Service) ListLocalRegisters(shardIndex int, from Cursor, maxCount int, 
 	})
 }
 
-// ListLocalRecords is like ListLocalRegisters, but blocks, skips descriptors without reading them, and
-// omits the registers that have only a promise.
-func (s *Service) ListLocalRecords(shardIndex int, from Cursor, maxCount int) (page []StoredRegister, next Cursor, err error) {
-	prefix := formatShardPrefix(levelRegister, shardIndex)
-	next = from
-	for range maxCount {
-		entries, err := s.table.scan(max(prefix, string(next)), prefix+prefixEnd, 1)
-		if err != nil {
-			return nil, from, err
-		}
-		if len(entries) == 0 {
-			return page, "", s.table.err
-		}
-		_, id, _ := parseRegisterKey(entries[0].Key)
-		id.Position = recordPosition
-		state, err := s.table.getRegister(id.formatKey(shardIndex))
-		if err != nil {
-			return nil, from, err
-		}
-		if stored, isRecord := s.newStoredRegister(id, state); isRecord && stored.Record.Exists() {
-			page = append(page, stored)
-		}
-		next = Cursor(id.withPosition(trimPosition).formatKey(shardIndex) + "\x00")
-	}
-	return page, next, s.table.err
-}
-
 // getLocalRegister serves only hints, in which the zero value means "not known here", never "absent".
 // That includes a register that cannot be read.
 func (s *Service) getLocalRegister(id registerID) register {

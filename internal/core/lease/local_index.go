@@ -41,8 +41,7 @@ func (s *Service) IsIndexed() bool { return s.isIndexed }
 
 // ScanLocalKeys passes the first maxCount entries with from <= key < end to done.
 func (s *Service) ScanLocalKeys(from, end string, maxCount int, done func([]env.KeyValue, error)) {
-	entries, err := s.table.scan(from, end, maxCount)
-	s.env.Post(func() { done(entries, err) })
+	s.table.scanAsync(from, end, maxCount, done)
 }
 
 // DeletePendingEvent removes an index entry whose event is known to be delivered.

@@ -91,6 +91,9 @@ func (Log[T]) buildPage(replies *tally, maxCount int) LogPage[T] {
 
 // ReadLocalTrim passes a lower bound of the log's trim position to done: this node's, or 0.
 func (l Log[T]) ReadLocalTrim(s *Service, stream string, done func(position uint64)) {
-	position := s.getLocalRegister(l.newID(stream, trimPosition)).Revision.Version
-	s.env.Post(func() { done(position) })
+	id := l.newID(stream, trimPosition)
+	s.table.loadKeys(s.table.appendUncachedKeys(nil, s.chosenMap.GetShardIndex(stream), id, false), func(error) {
+		position := s.getLocalRegister(id).Revision.Version
+		s.env.Post(func() { done(position) })
+	})
 }

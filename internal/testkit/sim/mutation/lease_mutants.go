@@ -59,7 +59,7 @@ var leaseMutants = []Mutant{
 	},
 	{
 		Name: "L2 resume only once chosen", File: "core/ingest/proposal.go", Test: "testkit/sim.TestEncoderResumesOnlyOnceItsRecordIsChosen",
-		Original:    "{ done(next, vote) }",
+		Original:    "done(next, vote)",
 		Replacement: "{ vote.Outcome = lease.Granted; done(next, vote) }",
 	},
 	{
