@@ -153,6 +153,7 @@ func (s *Service) serveAudit(_ env.Sender, request *auditRequest, respond func(*
 		}
 		s.lookUpCopies(request.Copies, func(states []copyState) {
 			release()
+			s.inventory.HasCopies = s.inventory.HasCopies || slices.Contains(states, copyComplete)
 			s.saveInventory(func() { respond(&auditReply{states, s.inventory.advertised}) })
 		})
 	})

@@ -109,7 +109,7 @@ func (s *Service) deleteCopy(key record.SegmentKey, done func(error)) {
 	s.node.Replica.ReleaseSegment(key)
 	s.node.Chunks.Delete(key, continueWith(done, func() {
 		s.env.Metrics.Add(deletedCopiesCounter, 1)
-		s.clearDamage(key)
+		s.recordDeletion(key)
 		done(nil)
 	}))
 }

@@ -76,6 +76,15 @@ func TestRestartThatLostNothingAuditsNothing(t *testing.T) {
 	require.Equal(t, scannedCount+2*streamCount, c.GetCounter("baton_repair_scanned_registers_total"), "each shard is scanned once")
 }
 
+func TestRestartOfANodeWhoseCopiesAreAllArchivedCausesNoScanElsewhere(t *testing.T) {
+	c := newSettledCluster(t, 2, withArchive(true))
+	c.waitForStoredCopies(0)
+	scanCount := c.GetCounter("baton_repair_scans_total")
+	c.Nodes[2].Restart()
+	c.RunFor(time.Minute)
+	require.Equal(t, scanCount, c.GetCounter("baton_repair_scans_total"))
+}
+
 func TestNodeThatLostOnlyItsChunksIsAudited(t *testing.T) {
 	c := newSettledCluster(t, 2)
 	node := c.Nodes[1]

@@ -27,6 +27,8 @@ type storedInventory struct {
 	IsAudited bool `cbor:"2,keyasint,omitempty"`
 	// Damaged lists the copies that failed a read and have not been verified since.
 	Damaged []record.SegmentKey `cbor:"3,keyasint,omitempty"`
+	// HasCopies shows the next boot that an empty chunk store has lost them.
+	HasCopies bool `cbor:"4,keyasint,omitempty"`
 }
 
 type inventory struct {
@@ -44,12 +46,12 @@ type inventory struct {
 
 func (s *Service) loadInventory() {
 	stored := loadLocalValue[storedInventory](s.node.Registers, inventoryKey)
-	s.inventory.storedInventory = storedInventory{Version: peers.StorageVersion{Boot: s.env.Boot}, Damaged: stored.Damaged}
+	s.inventory.storedInventory = storedInventory{Version: peers.StorageVersion{Boot: s.env.Boot}, Damaged: stored.Damaged, HasCopies: stored.HasCopies}
 	s.refreshInventory()
 	if stored.IsAudited {
 		// The registers may have outlived the chunk files.
 		s.node.Chunks.ListSegments(record.SegmentKey{}, 1, func(keys []record.SegmentKey, _ error) {
-			if len(keys) > 0 && s.inventory.resetCount == 0 {
+			if (len(keys) > 0 || !stored.HasCopies) && s.inventory.resetCount == 0 {
 				s.inventory.inherited = stored.Version
 			}
 		})
@@ -146,6 +148,18 @@ func (s *Service) handleFailedRead(stream string, segment record.Descriptor) {
 			}
 			s.node.Chunks.Read(key, end, end+1, 1, finish)
 		})
+	})
+}
+
+// recordDeletion follows the deletion of a local copy.
+func (s *Service) recordDeletion(key record.SegmentKey) {
+	s.clearDamage(key)
+	own, sequence := &s.inventory, s.inventory.Version.Sequence
+	s.node.Chunks.ListSegments(record.SegmentKey{}, 1, func(keys []record.SegmentKey, err error) {
+		if err == nil && len(keys) == 0 && own.HasCopies && own.Version.Sequence == sequence {
+			own.HasCopies = false
+			s.saveInventory(func() {})
+		}
 	})
 }
 
