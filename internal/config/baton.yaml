@@ -66,6 +66,8 @@ archive:
   credentials_file: ""
   # If true, an archived segment has no local copies. If false, it has two.
   survives_site_loss: false
+  # If true, a segment has two copies until its upload, not three. Requires survives_site_loss.
+  omit_third_copy: false
 
 # Give every node the same broadcasts and webhook settings. See docs/broadcasts.md.
 broadcasts:

@@ -64,6 +64,7 @@ func TestNodeErrorsNameTheKey(t *testing.T) {
 		"storage: {max_segment_size: 128}":       "storage.max_segment_size is 128 B, expected 64 KiB to",
 		"retention: {max_stream_size: 500}":      "retention.max_stream_size is 500 B, expected 64 KiB to",
 		"retention: {max_age: -1h}":              "retention.max_age is -1h",
+		"archive: {omit_third_copy: true}":       "requires archive.survives_site_loss",
 		"archive: {survives_site_loss: true}":    "archive.endpoint must be a URL",
 		"archive: {endpoint: 'https://a:b@s3'}":  "without credentials",
 		"archive: {endpoint: 'http://s3'}":       "expected https",

@@ -33,6 +33,7 @@ type Archive struct {
 	Prefix           string `yaml:"prefix"`
 	CredentialsFile  string `yaml:"credentials_file"`
 	SurvivesSiteLoss bool   `yaml:"survives_site_loss"`
+	OmitThirdCopy    bool   `yaml:"omit_third_copy"`
 }
 
 func getDefaultRepair() Repair {
@@ -60,6 +61,9 @@ func (r Retention) validate() error {
 func (a Archive) validate() error {
 	if a == (Archive{}) {
 		return nil
+	}
+	if a.OmitThirdCopy && !a.SurvivesSiteLoss {
+		return errors.New("archive.omit_third_copy is true, which requires archive.survives_site_loss")
 	}
 	endpoint, err := url.Parse(a.Endpoint)
 	if err != nil || endpoint.Host == "" || endpoint.User != nil || endpoint.RequestURI() != "/" {

@@ -24,6 +24,7 @@ func (n *node) buildEngineOptions(chunks env.ChunkStore) (options engine.Options
 	options.Repair.ScrubBytesPerSecond = int64(settings.Repair.ScrubRate)
 	options.Repair.Retention = retention.Policy{MaxAge: settings.Retention.MaxAge, MaxStreamBytes: int64(settings.Retention.MaxStreamSize)}
 	options.Repair.ArchiveSurvivesSiteLoss = settings.Archive.SurvivesSiteLoss
+	options.Ingest.OmitsThirdCopy, options.Repair.OmitsThirdCopy = settings.Archive.OmitThirdCopy, settings.Archive.OmitThirdCopy
 	options.ClusterSettings = settings.GetClusterSettings()
 	options.Repair.BroadcastTimeout = settings.Broadcasts.Timeout
 	if settings.Webhook.URL != "" {

@@ -31,6 +31,11 @@ const awaitedNodeRetention = 10 * time.Second
 type Options struct {
 	MaxSegmentBytes int64
 	MaxSegmentAge   time.Duration
+	// OmitsThirdCopy halves the traffic between sites. It is off because the loss of one site then leaves
+	// minutes of acked bytes with a single copy, and the loss of a replica delays acks by a roll. Turn
+	// it on if that traffic limits the cluster and the archive survives the loss of a site.
+	// See journal/third-copy.md.
+	OmitsThirdCopy bool
 }
 
 // DefaultOptions rolls a 6 Mbps stream about every 3 minutes. A roll delays acks by one round
@@ -79,6 +84,7 @@ func NewService(environment *env.Env, leases Leases, monitor *peers.Monitor, con
 		expiring:   map[record.SegmentKey]bool{},
 		awaitedAt:  map[topology.NodeID]time.Duration{},
 	}
+	s.writers.OmitsThirdCopy = options.OmitsThirdCopy
 	env.Serve(environment.Router, s.handleProbe)
 	env.Serve(environment.Router, s.handleTrim)
 	environment.RunPeriodically(expiryInterval, s.expireLeases)

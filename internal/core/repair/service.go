@@ -50,6 +50,8 @@ type Options struct {
 	BroadcastTimeout time.Duration
 	// ArchiveSurvivesSiteLoss lets an archived segment drop all its replicas, and not only the third.
 	ArchiveSurvivesSiteLoss bool
+	// OmitsThirdCopy leaves a segment with two copies for as long as its upload should take. See ingest.Options.
+	OmitsThirdCopy bool
 }
 
 // DefaultOptions returns the production settings.

@@ -54,6 +54,9 @@ type rejectedJobs struct {
 
 func (s *Service) planWork(audited auditedSegment) (work segmentWork) {
 	step, isSatisfied := s.planStep(audited)
+	if s.options.OmitsThirdCopy && !audited.Archived && s.isRecent(audited.Descriptor) && s.getPriority(audited) >= priorityMissingCopy {
+		step, isSatisfied = nil, true
+	}
 	work.step, work.needsRepair = step, !isSatisfied
 	completeCount, requiredCount := audited.countCompleteCopies(), s.countRequiredCopies(audited.Descriptor)
 	if !isSatisfied && requiredCount > 0 && (s.getPriority(audited) <= priorityOneRegion || completeCount < requiredCount && (step == nil || !s.isRoutineRepair(audited))) {
@@ -63,6 +66,9 @@ func (s *Service) planWork(audited auditedSegment) (work segmentWork) {
 		work.backlog.UnarchivedSegments, work.backlog.UnarchivedBytes = 1, int64(audited.End-audited.Start)
 	}
 	work.needsConfirmation = audited.ConfirmedAt == 0 || !audited.IsAudited && completeCount == len(audited.Replicas)
+	if work.needsArchival && s.isRecent(audited.Descriptor) { // The swap that records the upload confirms it too.
+		work.needsConfirmation = false
+	}
 	return work
 }
 

@@ -38,14 +38,16 @@ func (w *Writer) removeCommitMarks() {
 	w.commitMarks = slices.Delete(w.commitMarks, 0, count)
 }
 
-// getReplicatedEnd returns the end of the committed chunks that have record.ReplicaCount copies.
+// getReplicatedEnd returns the end of the committed chunks that have all their intended copies.
 func (w *Writer) getReplicatedEnd() protocol.Offset {
 	if len(w.replicas) < record.ReplicaCount {
 		return w.start
 	}
 	end := w.committed
 	for _, replica := range w.replicas {
-		end = min(end, replica.synced)
+		if replica != w.omitted {
+			end = min(end, replica.synced)
+		}
 	}
 	return end
 }

@@ -37,6 +37,8 @@ type Writer struct {
 	replicas []*replicaProgress
 	// own is the replica on this node, or nil.
 	own *replicaProgress
+	// omitted is the replica that gets no further payload, or nil.
+	omitted *replicaProgress
 
 	committed, durable, written protocol.Offset
 	committedFlags              record.FlagCounts
@@ -61,7 +63,7 @@ func (w *Writer) Write(chunk protocol.Chunk) {
 	w.uncommitted, w.writeTimes = append(w.uncommitted, chunk), append(w.writeTimes, now)
 	w.updateSyncDelays(now)
 	for _, replica := range w.replicas {
-		if !replica.isFailed {
+		if !replica.isFailed && replica != w.omitted {
 			replica.unsent = append(replica.unsent, chunk)
 			w.feedReplica(replica)
 		}
@@ -126,7 +128,7 @@ func (w *Writer) CountReplicas() (responsiveCount, failedCount int) {
 	for _, replica := range w.replicas {
 		if replica.isFailed {
 			failedCount++
-		} else if !replica.isStalled && (replica.sent >= w.committed || w.GetCopyLag() < rollDuration) {
+		} else if replica != w.omitted && !replica.isStalled && (replica.sent >= w.committed || w.GetCopyLag() < rollDuration) {
 			responsiveCount++
 		}
 	}
@@ -184,6 +186,7 @@ func (w *Writer) commitDurableChunks() {
 	}
 	w.writeTimes = w.writeTimes[len(chunks):]
 	w.addCommitMark(now)
+	w.omitThirdCopy()
 	w.pool.replica.publishCommit(w.key, chunks)
 	for _, replica := range w.replicas {
 		if (replica.hasReaders || replica.sent < w.committed) && replica != w.own {
@@ -194,7 +197,7 @@ func (w *Writer) commitDurableChunks() {
 
 func (w *Writer) runSweep() {
 	now, silenceTimeout := w.pool.env.Now(), stallTimeout
-	if w.hasTrailingReplica() && w.GetCopyLag() >= rollDuration {
+	if w.omitted != nil || w.hasTrailingReplica() && w.GetCopyLag() >= rollDuration {
 		silenceTimeout = rollDuration
 	}
 	if !w.isClosed {
@@ -221,7 +224,9 @@ func (w *Writer) runSweep() {
 }
 
 func (w *Writer) hasTrailingReplica() bool {
-	return slices.ContainsFunc(w.replicas, func(replica *replicaProgress) bool { return !replica.isFailed && replica.sent < w.committed })
+	return slices.ContainsFunc(w.replicas, func(replica *replicaProgress) bool {
+		return !replica.isFailed && replica != w.omitted && replica.sent < w.committed
+	})
 }
 
 // isFinished reports whether a closed writer has nothing in flight, and nothing that it may still send.

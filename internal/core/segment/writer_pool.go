@@ -15,6 +15,9 @@ const SweepInterval = flow.TickInterval
 
 // WriterPool routes acks to the writers of a node and runs their timeouts.
 type WriterPool struct {
+	// OmitsThirdCopy is ingest.Options.OmitsThirdCopy.
+	OmitsThirdCopy bool
+
 	env     *env.Env
 	peers   *peers.Monitor
 	replica *Replica

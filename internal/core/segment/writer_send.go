@@ -24,6 +24,9 @@ const (
 // a copy to feed it from. A congested replica thus changes roles with a third that keeps up. One that
 // does not keep up may share that congestion, so it substitutes only for a silent replica.
 func (w *Writer) assignPriorities() {
+	if w.omitted != nil {
+		return
+	}
 	hasThrottledReplica := slices.ContainsFunc(w.replicas, (*replicaProgress).isThrottled)
 	var slowest *replicaProgress
 	var highestDelay time.Duration
@@ -67,7 +70,7 @@ func (w *Writer) feedReplica(replica *replicaProgress) {
 		}
 	}
 	replica.waiter.Cancel()
-	if replica.release != nil && (replica.isFailed || replica.sent >= w.committed) {
+	if replica.release != nil && (replica.isFailed || replica == w.omitted || replica.sent >= w.committed) {
 		w.pool.env.Router.Send(replica.Node, replica.release)
 		replica.release = nil
 	}
@@ -76,6 +79,8 @@ func (w *Writer) feedReplica(replica *replicaProgress) {
 // getFeedEnd is 0 from Close until the seal is chosen: appends would keep the lease from expiring.
 func (w *Writer) getFeedEnd(replica *replicaProgress) protocol.Offset {
 	switch {
+	case replica == w.omitted:
+		return 0
 	case !w.isClosed:
 		return w.written
 	case replica.release != nil:

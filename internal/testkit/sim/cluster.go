@@ -51,10 +51,15 @@ func NewCluster(config ClusterConfig) *Cluster {
 	c.World = world.NewStopped(world.Config{
 		Seed: config.Seed, Map: config.Map, OnStart: c.startEngine, EncodeMessages: config.EncodeMessages, Trace: config.Trace,
 	})
+	var thirdCopyDelay time.Duration
+	if config.Options.Repair.OmitsThirdCopy {
+		thirdCopyDelay = 12 * config.Options.Repair.AuditDelay // The documented 2 minutes.
+	}
 	c.oracle = oracle.New(c.World, oracle.Policy{
 		MaxAge:                  config.Options.Repair.Retention.MaxAge,
 		MaxStreamBytes:          config.Options.Repair.Retention.MaxStreamBytes,
 		HasArchive:              config.HasArchive,
+		ThirdCopyDelay:          thirdCopyDelay,
 		ArchiveSurvivesSiteLoss: config.Options.Repair.ArchiveSurvivesSiteLoss,
 	})
 	for _, node := range c.Nodes {

@@ -170,6 +170,10 @@ func (s *simulation) checkPlacement(stream *streamWorkload) error {
 		}
 		return end < stream.GetAckedOffsetAt(s.Now()-maxReplicaLag)
 	}
+	requiredCount := record.ReplicaCount
+	if s.config.Options.Ingest.OmitsThirdCopy {
+		requiredCount = record.WriteQuorum
+	}
 	switch {
 	case stream.HasUnconfirmedSegment():
 		return errors.New("a majority has an unchosen record with an open segment")
@@ -177,7 +181,7 @@ func (s *simulation) checkPlacement(stream *streamWorkload) error {
 		return nil
 	case stream.isAbandoned:
 		return fmt.Errorf("segment %v has no publisher, but is not sealed", open.ID)
-	case len(open.Replicas) < record.ReplicaCount || slices.ContainsFunc(open.Replicas, isObsolete) || slices.ContainsFunc(open.Replicas, isBehind):
+	case len(open.Replicas) < record.ReplicaCount || slices.ContainsFunc(open.Replicas, isObsolete) || len(slices.DeleteFunc(slices.Clone(open.Replicas), isBehind)) < requiredCount:
 		return fmt.Errorf("the owner has not rolled segment %v with replicas %v", open.ID, open.Replicas)
 	default:
 		return nil

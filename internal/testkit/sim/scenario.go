@@ -127,6 +127,9 @@ func (s scenario) buildClusterConfig(seed uint64, random *rand.Rand) ClusterConf
 	}
 	options.Ingest.MaxSegmentAge = s.maxSegmentAge
 	options.Repair = s.repair
+	if s.hasArchive && s.repair.ArchiveSurvivesSiteLoss && seed%2 == 0 {
+		options.Ingest.OmitsThirdCopy, options.Repair.OmitsThirdCopy = true, true
+	}
 	return ClusterConfig{
 		HasArchive:     s.hasArchive,
 		HasReceiver:    random.IntN(4) > 0,

@@ -3,6 +3,7 @@ package oracle
 import (
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/covey-live/baton/internal/core/lease/record"
 	"github.com/covey-live/baton/internal/testkit/sim/world"
@@ -71,7 +72,8 @@ func (o *Oracle) CheckReplication(siteCount int) error {
 		for _, candidate := range s.records.listCandidates() {
 			for _, segment := range s.listSealedSegments(candidate.value) {
 				expected := o.countRequiredSites(segment, siteCount)
-				if s.isForgottenProposal(segment) { // No one can repair it.
+				awaitsUpload := o.world.WallTime().Sub(time.UnixMilli(segment.SealedAt)).Abs() < o.policy.ThirdCopyDelay
+				if awaitsUpload || s.isForgottenProposal(segment) { // No one can repair the latter.
 					expected = min(expected, durableSiteCount)
 				}
 				if sites := s.listCompleteSites(segment); len(sites) < expected {

@@ -15,6 +15,8 @@ type Policy struct {
 	MaxAge                              time.Duration
 	MaxStreamBytes                      int64
 	HasArchive, ArchiveSurvivesSiteLoss bool
+	// ThirdCopyDelay is the time after its seal for which a segment needs only two copies.
+	ThirdCopyDelay time.Duration
 }
 
 func (o *Oracle) observeArchive() {
