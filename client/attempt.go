@@ -44,6 +44,7 @@ type attempt struct {
 	sentPosition position
 	token, node  string
 	lastHeardAt  time.Time
+	reportedAt   time.Duration
 	// joinEndpoint is that of link, until that leads to another node. ownEndpoint is from Resume.
 	joinEndpoint, ownEndpoint Endpoint
 	// pathErrors has the cause of each path's last failed dial.
@@ -232,6 +233,7 @@ func (a *attempt) enqueueFrames() {
 	for connection, frame := a.scheduler.TakeFrame(now); connection != nil; connection, frame = a.scheduler.TakeFrame(now) {
 		a.members[connection].enqueueFrame(frame)
 	}
+	a.enqueueReport(now)
 	isEndDue := p.isEnding && a.canSend() && a.sentPosition == p.writtenPosition
 	for _, m := range a.members {
 		if m.isOpen && m.token != a.token {

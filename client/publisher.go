@@ -127,6 +127,7 @@ type Publisher struct {
 	session         sessionState
 	writtenPosition position
 	writeMarks      []writeMark
+	discontinuities []position
 	isEnding        bool
 	status          PublisherStatus
 	// sendablePosition is the end of the chunks that are as durable as the store.
@@ -217,7 +218,7 @@ func (p *Publisher) WriteChunk(ctx context.Context, payload []byte, timestamp ti
 		return err
 	}
 	p.maxChunkBytes.Store(max(p.maxChunkBytes.Load(), chunk.Length))
-	p.recordWrite(chunk.End())
+	p.recordWrite(chunk.ChunkHeader)
 	return nil
 }
 
@@ -329,10 +330,13 @@ func (p *Publisher) waitUntil(ctx context.Context, isSatisfied func() bool, onBl
 	}
 }
 
-func (p *Publisher) recordWrite(end position) {
+func (p *Publisher) recordWrite(header protocol.ChunkHeader) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	p.writtenPosition = end
+	end := header.End()
+	if p.writtenPosition = end; header.Flags&protocol.FlagDiscontinuity != 0 {
+		p.recordDiscontinuity(header.Offset)
+	}
 	p.requestSync()
 	if last := len(p.writeMarks) - 1; last >= 0 && time.Since(p.writeMarks[last].writtenAt) < writeMarkInterval {
 		p.writeMarks[last].end = end

@@ -33,12 +33,15 @@ func (e invalidFrameError) Unwrap() error { return e.error }
 type ReaderOptions struct {
 	// Offset is the first byte to read.
 	Offset protocol.Offset
+	Range  ReadRange
 	// Follow waits for the stream to exist, and for new bytes until it is ended. Otherwise the
 	// Reader stops at the committed offset.
 	Follow bool
 	// Timeout, if not 0, fails a read after this long without progress. Following an idle stream
 	// on a working connection counts as progress. The error has the code of the last failure.
 	Timeout time.Duration
+	// OnStart, if set, reports the offset of the first byte, once and before that byte is returned.
+	OnStart func(protocol.Offset)
 	// OnConnect, if set, reports each node that starts to serve the read.
 	OnConnect func(Endpoint)
 	// OnDisconnect, if set, reports each failure, including a chunk that was rejected.
@@ -67,6 +70,7 @@ type Reader struct {
 	successor      *link
 	// offset is the first byte not yet returned. It is a chunk boundary once hasChunk is set.
 	offset     protocol.Offset
+	hasStarted bool
 	hasChunk   bool
 	isComplete bool
 	// rejectedCount counts the invalid frames since the last valid chunk.
@@ -75,7 +79,7 @@ type Reader struct {
 
 // NewReader returns a Reader, which connects at its first read. The caller must call Close.
 func NewReader(config Config, stream string, options ReaderOptions) (*Reader, error) {
-	if err := protocol.ValidateStreamName(stream); err != nil {
+	if err := errors.Join(protocol.ValidateStreamName(stream), options.Range.validate(options.Offset)); err != nil {
 		return nil, err
 	}
 	connector, err := newConnector(config)
@@ -89,12 +93,12 @@ func NewReader(config Config, stream string, options ReaderOptions) (*Reader, er
 
 // Read implements io.Reader. It starts exactly at ReaderOptions.Offset.
 func (r *Reader) Read(buffer []byte) (int, error) {
-	if len(r.unread) == 0 {
+	for len(r.unread) == 0 {
 		chunk, err := r.ReadChunk(context.Background())
 		if err != nil {
 			return 0, err
 		}
-		r.unread = chunk.Payload[max(chunk.Offset, r.options.Offset)-chunk.Offset:]
+		r.unread = r.slicePayload(chunk)
 	}
 	count := copy(buffer, r.unread)
 	r.unread = r.unread[count:]
@@ -112,7 +116,7 @@ func (r *Reader) ReadChunk(ctx context.Context) (protocol.Chunk, error) {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	defer context.AfterFunc(r.ctx, func() { cancel(ErrClosed) })()
-	if r.isComplete {
+	if end := r.options.Range.EndOffset; r.isComplete || r.hasStarted && end != 0 && r.offset >= end {
 		return protocol.Chunk{}, io.EOF
 	}
 	return r.receiveWithRetries(ctx)
@@ -259,8 +263,7 @@ func (r *Reader) openBody(ctx context.Context) (err error) {
 		return err
 	}
 	defer r.link.closeOnTimeout(ctx, responseHeaderTimeout+2*r.link.roundTrip)()
-	path := fmt.Sprintf("/v1/streams/%s/data?format=chunks&offset=%d&follow=%t", r.stream, r.offset, r.options.Follow)
-	request, err := http.NewRequest(http.MethodGet, r.link.formatURL(path), nil)
+	request, err := http.NewRequest(http.MethodGet, r.link.formatURL(r.formatPath()), nil)
 	if err != nil {
 		return err
 	}
@@ -271,6 +274,9 @@ func (r *Reader) openBody(ctx context.Context) (err error) {
 	}
 	if contentType := response.Header.Get("Content-Type"); contentType != protocol.ChunksContentType {
 		return fmt.Errorf("reply has content type %q, expected %q", contentType, protocol.ChunksContentType)
+	}
+	if err := r.applyStartOffset(response.Header); err != nil {
+		return err
 	}
 	r.body, r.openedAt = response.Body, time.Now()
 	r.startSupervisor()

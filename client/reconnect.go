@@ -66,7 +66,7 @@ func (p *Publisher) createHelloLocked() (*sentHello, error) {
 		return &sentHello{Hello: protocol.Hello{IsOptimistic: !p.wasSessionRefused}}, nil
 	}
 	p.session.Attempt++
-	hello := protocol.Hello{ResumeToken: p.session.ResumeToken, Attempt: p.session.Attempt, AckedOffset: p.session.AckedOffset}
+	hello := protocol.Hello{ResumeToken: p.session.ResumeToken, Attempt: p.session.Attempt, AckedOffset: p.session.AckedOffset, WriteTimes: p.listWriteTimes()}
 	return &sentHello{hello, p.hasConnected() && !p.isSessionUnused()}, p.saveSession()
 }
 

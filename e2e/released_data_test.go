@@ -57,6 +57,9 @@ func TestDataOfTheFirstReleaseOpensWhole(t *testing.T) {
 			c.startClient(server, "status", "sealed", "--token", c.issueTokenWithID("valid")).requireSuccess()
 		}
 		require.ElementsMatch(t, []string{"sealed 0-700000", "open 0-null", "spooled 0-5000000", "archived 0-30000"}, c.listBroadcasts())
+		sealed := generateFixtureBytes("sealed", 700_000)
+		requireEqualBytes(t, sealed, c.startClient(c.Nodes, "read", "sealed", "--start-time", "2020-01-01T00:00:00Z", "--end-time", "2100-01-01T00:00:00Z").requireSuccess())
+		require.Empty(t, c.startClient(c.Nodes, "read", "sealed", "--start-time", "2100-01-01T00:00:00Z").requireSuccess())
 		extended := generateFixtureBytes("open", 100_000)
 		c.publishBytes(c.Nodes, "open", extended[90_000:])
 		requireEqualBytes(t, extended, c.readStream(c.Nodes, "open"))

@@ -40,7 +40,7 @@ type ChunkHeader struct {
 	Offset Offset
 	// Epoch belongs to the owner that first wrote the chunk. An encoder sends 0.
 	Epoch Epoch
-	// Timestamp is the media time of the chunk. The log does not interpret it.
+	// Timestamp is the media time of the chunk, or 0.
 	Timestamp time.Duration
 	// Length is the payload size, from 1 to MaxPayloadBytes.
 	Length uint32

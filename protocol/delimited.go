@@ -13,6 +13,9 @@ import (
 // fills every NodeHeartbeatInterval without a chunk. The last frame is Ended or Refuse.
 const ChunksContentType = "application/vnd.baton.chunks.v1"
 
+// StartOffsetHeader is the header of a read's reply that gives the offset of its first byte.
+const StartOffsetHeader = "Baton-Start-Offset"
+
 const delimiterBytes = 4
 
 var errTruncatedBody = fmt.Errorf("body ends before its last frame: %w", io.ErrUnexpectedEOF)

@@ -58,6 +58,8 @@ type Hello struct {
 	Attempt uint32 `json:"attempt,omitempty"`
 	// AckedOffset is the highest offset acked to the session, and 0 before its first Resume.
 	AckedOffset Offset `json:"acked_offset,omitempty"`
+	// WriteTimes date the first unacked chunk and the later discontinuities, if they have waited.
+	WriteTimes []WriteTime `json:"write_times,omitempty"`
 	// IsOptimistic asks for a Session without a wide-area round trip. In rare cases it is then refused.
 	IsOptimistic bool `json:"optimistic,omitempty"`
 }
@@ -201,6 +203,8 @@ func (d *frameDecoder) readFrame() (Frame, error) {
 		return d.readReceipt()
 	case typeJoin:
 		return d.readJSON(&Join{})
+	case typeReport:
+		return d.readJSON(&Report{})
 	case typeEndAt:
 		return d.readJSON(&EndAt{})
 	case typeAck:

@@ -23,6 +23,10 @@ type StreamStatus struct {
 	CommittedOffset Offset `json:"committed_offset"`
 	// SessionStartOffset is the offset at which the latest session began.
 	SessionStartOffset Offset `json:"session_start_offset"`
+	// Publisher is nil unless a publisher is connected and its node has answered.
+	Publisher *PublisherHealth `json:"publisher,omitempty"`
+	// Connections lists the latest ones, ascending.
+	Connections []ConnectionStatus `json:"connections"`
 	// Segments is one page of the retained segments, ascending.
 	Segments []SegmentStatus `json:"segments"`
 	// NextBefore, if not 0, is the "before" parameter that returns the preceding page.

@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
 
@@ -18,7 +19,8 @@ func newReadCommand() *cobra.Command {
 		Use:   "read STREAM",
 		Short: "Write the committed bytes of a stream to standard output",
 		Example: `  baton read news > recording.ts
-  baton read news --follow | ffplay -`,
+  baton read news --follow --latest-keyframe | ffplay -
+  baton read news --start-time 2027-01-08T14:00:00Z --end-time 2027-01-08T14:00:30Z > clip.ts`,
 		Args: cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, arguments []string) error {
 			config, err := flags.getConfig()
@@ -26,18 +28,30 @@ func newReadCommand() *cobra.Command {
 				return err
 			}
 			options.OnDisconnect = newRetryReporter(command.ErrOrStderr(), options.Follow)
-			return copyStream(command.Context(), command.OutOrStdout(), config, arguments[0], options)
+			if command.Flags().Changed("end-offset") && options.Range.EndOffset == 0 {
+				return errors.New("--end-offset is 0, expected at least 1")
+			}
+			options.OnStart = func(offset protocol.Offset) {
+				if options.Offset = offset; options.Range.StartsAtLatestKeyframe || !options.Range.StartTime.IsZero() {
+					fmt.Fprintf(command.ErrOrStderr(), "start_offset=%d\n", offset)
+				}
+			}
+			return copyStream(command.Context(), command.OutOrStdout(), config, arguments[0], &options)
 		},
 	}
 	flags.registerFlags(command)
 	command.Flags().Uint64Var((*uint64)(&options.Offset), "offset", 0, "first byte to read")
+	command.Flags().BoolVar(&options.Range.StartsAtLatestKeyframe, "latest-keyframe", false, "start at the latest keyframe, and print its offset to standard error")
+	command.Flags().Func("start-time", "start at the keyframe for this `time`, and print its offset to standard error", newTimeParser(&options.Range.StartTime))
+	command.Flags().Uint64Var((*uint64)(&options.Range.EndOffset), "end-offset", 0, "first byte to omit")
+	command.Flags().Func("end-time", "stop at this `time`", newTimeParser(&options.Range.EndTime))
 	command.Flags().BoolVar(&options.Follow, "follow", false, "wait for the stream to start, and for new bytes until it is ended")
 	command.Flags().DurationVar(&options.Timeout, "timeout", 0, "give up after this `duration` without progress (default never)")
 	return command
 }
 
-func copyStream(ctx context.Context, output io.Writer, config client.Config, stream string, options client.ReaderOptions) error {
-	reader, err := client.NewReader(config, stream, options)
+func copyStream(ctx context.Context, output io.Writer, config client.Config, stream string, options *client.ReaderOptions) error {
+	reader, err := client.NewReader(config, stream, *options)
 	if err != nil {
 		return err
 	}

@@ -21,6 +21,8 @@ await runOnStatusPage(async (page) => {
 
   await waitForText(page, "#sites .error", "unreachable");
   await page.locator("#epochs tr").nth(1).waitFor();
+  await page.locator("#connections tr").nth(1).waitFor();
+  await waitForText(page, "#publisher", "from 127.0.0.1 · backlog");
   await waitForPlayback(page, 15);
   await saveScreenshot(page, "status-page");
 

@@ -124,3 +124,10 @@ debug:
   listen: ""
   # Injects the latency, partitions and disk delay in this JSON file. It requires debug.listen.
   conditions_file: ""
+
+# The addresses or prefixes, such as [10.0.0.0/24], of load balancers that may state a client's address.
+load_balancers:
+  # These must start each client, RTMP and RTMPS connection with a PROXY protocol header, version 1 or 2.
+  proxy_protocol:
+  # These are HTTP proxies that set X-Forwarded-For.
+  forwarded_for:

@@ -57,6 +57,7 @@ type Node struct {
 	Client          Client        `yaml:"client"`
 	Metrics         Metrics       `yaml:"metrics"`
 	Direct          Direct        `yaml:"direct"`
+	LoadBalancers   LoadBalancers `yaml:"load_balancers"`
 	Debug           Debug         `yaml:"debug"`
 }
 
@@ -176,6 +177,7 @@ func (n *Node) Validate() error {
 		n.validateListeners(),
 		n.Broadcasts.Validate(),
 		n.Webhook.Validate(),
+		n.LoadBalancers.validate(),
 		validateAddress("peer.listen", n.Peer.Listen),
 		validateAddress("client.listen", n.Client.Listen),
 		validateOptionalAddress("metrics.listen", n.Metrics.Listen),

@@ -62,8 +62,8 @@ type Request struct {
 type Sink interface {
 	// WriteChunk may block to apply backpressure.
 	WriteChunk(chunk Chunk) error
-	// Close is the last call. It returns an error if a written chunk may be lost.
-	Close() error
+	// Close is the last call. cause is nil after a clean close. It returns an error if a written chunk may be lost.
+	Close(cause error) error
 }
 
 // Handler decides where connections publish. It is safe for concurrent use.

@@ -40,5 +40,7 @@ func (n *node) startDirectIngest() error {
 }
 
 func (n *node) listenRTMP(address string, usesTLS bool) (media.Listener, error) {
-	return rtmp.Listen(address, func(socket net.Listener) net.Listener { return n.limitListener(socket, usesTLS) })
+	return rtmp.Listen(address, func(socket net.Listener) net.Listener {
+		return n.limitListener(n.proxyProtocolSources.WrapListener(socket), usesTLS)
+	})
 }

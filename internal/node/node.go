@@ -37,6 +37,7 @@ import (
 	"github.com/covey-live/baton/internal/node/metrics"
 	"github.com/covey-live/baton/internal/node/pacing"
 	"github.com/covey-live/baton/internal/node/polling"
+	"github.com/covey-live/baton/internal/node/proxy"
 	"github.com/covey-live/baton/internal/node/publish"
 	"github.com/covey-live/baton/internal/node/storage"
 	"github.com/covey-live/baton/internal/node/transport"
@@ -71,6 +72,8 @@ type node struct {
 	failures chan error
 	// cleanups run in reverse order when the node stops.
 	cleanups []func()
+
+	proxyProtocolSources proxy.Sources
 }
 
 // Run runs a node until ctx ends, and then drains and stops it. Each value from reloads makes it
@@ -234,22 +237,27 @@ func (n *node) startAPI() error {
 	if err != nil {
 		return err
 	}
+	var forwardedForSources proxy.Sources
+	if n.proxyProtocolSources, forwardedForSources, err = n.settings.LoadBalancers.ParseSources(); err != nil {
+		return err
+	}
 	listener = polling.WrapListener(listener, pacing.NewMediaPacer(n.settings.CommitInterval), n.network.CollectMedia)
-	listener = n.limitListener(listener, !n.settings.Client.PlainHTTP)
+	listener = n.limitListener(n.proxyProtocolSources.WrapListener(listener), !n.settings.Client.PlainHTTP)
 	n.publisher = publish.New(publish.Config{Loop: n.loop, Engine: n.engine, Registerer: n.registry})
 	n.addCleanup(n.publisher.Close)
 	reader := logreader.New(n.loop, n.engine.Egress)
 	server := &api.Server{
-		Loop:               n.loop,
-		Engine:             n.engine,
-		Keyring:            n.credentials.keyring,
-		Publisher:          n.publisher,
-		Revocations:        n.revocations,
-		Reader:             reader,
-		HLS:                hls.NewService(reader),
-		Gatherer:           n.registry,
-		HasMetricsListener: n.settings.Metrics.Listen != "",
-		Logger:             n.logger,
+		ForwardedForSources: forwardedForSources,
+		Loop:                n.loop,
+		Engine:              n.engine,
+		Keyring:             n.credentials.keyring,
+		Publisher:           n.publisher,
+		Revocations:         n.revocations,
+		Reader:              reader,
+		HLS:                 hls.NewService(reader),
+		Gatherer:            n.registry,
+		HasMetricsListener:  n.settings.Metrics.Listen != "",
+		Logger:              n.logger,
 	}
 	n.registry.MustRegister(prometheus.NewGaugeFunc(prometheus.GaugeOpts{Name: "baton_ready", Help: "1 if /readyz succeeds."}, func() float64 {
 		if server.CheckReadiness() != nil {

@@ -3,6 +3,7 @@ package engine
 
 import (
 	"fmt"
+	"time"
 
 	"github.com/covey-live/baton/internal/core/broadcast"
 	"github.com/covey-live/baton/internal/core/cluster/clock"
@@ -71,6 +72,7 @@ func New(env *env.Env, chunks env.ChunkStore, registers env.RegisterStore, optio
 	e.Ingest = ingest.NewService(env, leases, e.Peers, e.Flow, e.Replica, options.Ingest)
 	e.Standby = standby.NewService(env, standby.Dependencies{Peers: e.Peers, GetSpareCapacity: e.Flow.GetSpareCapacity, GetAcceptors: leases.GetAcceptors})
 	e.Egress = read.NewService(env, read.Dependencies{
+		GetTime:          func() time.Time { return e.Time.GetTime() },
 		Chunks:           chunks,
 		Lease:            leases,
 		Peers:            e.Peers,
@@ -106,7 +108,7 @@ func New(env *env.Env, chunks env.ChunkStore, registers env.RegisterStore, optio
 		FindCoordinator: e.Repair.FindCoordinator,
 		Receiver:        options.Receiver,
 	})
-	e.Ingest.Histories = e.Broadcasts
+	e.Ingest.Histories, e.Ingest.GetTime = e.Broadcasts, e.Time.GetTime
 	return e, nil
 }
 

@@ -40,6 +40,8 @@ type Owner struct {
 	inputError     error
 	isEndRequested bool
 	isClosed       bool
+	anchors        anchorTracker
+	health         ownerHealth
 	versions
 }
 
@@ -104,6 +106,7 @@ func (o *Owner) appendChunk(chunk protocol.Chunk) {
 		o.rejectInput(protocol.Errorf(protocol.CodeOffsetOverlap, "chunk starts at offset=%d, expected offset=%d", chunk.Offset, written))
 	default:
 		chunk.Epoch = o.epoch
+		o.anchors.observeChunk(chunk.ChunkHeader, chunk.Offset == o.sessionStart, o.service.getUnixMilliseconds())
 		if chunk.Offset == o.sessionStart {
 			chunk.Flags |= protocol.FlagDiscontinuity
 		}
@@ -117,7 +120,7 @@ func (o *Owner) rejectInput(err error) {
 	o.inputError, o.isEndRequested = err, false
 	o.service.env.Post(func() {
 		if encoder := o.encoder; encoder != nil {
-			o.Disconnect()
+			o.DisconnectWithCause(err)
 			encoder.Close(err)
 		}
 	})
@@ -129,6 +132,7 @@ func (o *Owner) needsOpenSegment(base record.Record) bool {
 }
 
 func (o *Owner) completeRecord(next *record.Record, end protocol.Offset, writer *segment.Writer) {
+	o.recordConnection(next, end)
 	if next.Session != o.hello.State.Session {
 		next.Session, next.SessionStart, next.SessionEpoch = o.hello.State.Session, end, next.Revision.Epoch
 		next.Ended, next.Deleted = false, false
@@ -136,6 +140,7 @@ func (o *Owner) completeRecord(next *record.Record, end protocol.Offset, writer 
 	next.Attempt, next.Attributes = o.hello.Attempt, o.hello.Attributes
 	next.IsTimedOut = false
 	o.epoch, o.resumeOffset, o.sessionStart, o.writer = next.Revision.Epoch, end, next.GetDiscontinuityOffset(), writer
+	o.startAnchors(next, end)
 	if writer != nil {
 		for _, chunk := range o.earlyData {
 			o.appendChunk(chunk)

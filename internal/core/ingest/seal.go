@@ -40,6 +40,7 @@ func (g *sealGoal) completeRecord(next *record.Record, _ protocol.Offset, _ *seg
 	if g.applyChange != nil {
 		g.applyChange(next)
 	}
+	g.service.recordSeal(next)
 }
 
 func (g *sealGoal) handleRejectedProposal() { g.mayTakeEffect = true }

@@ -62,6 +62,9 @@ type Service struct {
 	replica *segment.Replica
 	writers *segment.WriterPool
 
+	// GetTime dates chunks and connections.
+	GetTime func() time.Time
+
 	// owners holds, for each stream, the owner with the highest chosen epoch on this node.
 	owners     map[string]*Owner
 	expiring   map[record.SegmentKey]bool
@@ -78,6 +81,7 @@ type Service struct {
 func NewService(environment *env.Env, leases Leases, monitor *peers.Monitor, controller *flow.Controller, replica *segment.Replica, options Options) *Service {
 	s := &Service{
 		env: environment, options: options, lease: leases, peers: monitor, flow: controller, replica: replica,
+		GetTime:    environment.WallTime,
 		writers:    segment.NewWriterPool(environment, monitor, replica),
 		owners:     map[string]*Owner{},
 		endBarrier: func(_ record.Record, done func()) { done() },
@@ -87,6 +91,7 @@ func NewService(environment *env.Env, leases Leases, monitor *peers.Monitor, con
 	s.writers.OmitsThirdCopy = options.OmitsThirdCopy
 	env.Serve(environment.Router, s.handleProbe)
 	env.Serve(environment.Router, s.handleTrim)
+	env.Serve(environment.Router, s.handleHealth)
 	environment.RunPeriodically(expiryInterval, s.expireLeases)
 	exportMetrics(environment.Metrics)
 	return s

@@ -39,6 +39,11 @@ type Hello struct {
 	Attempt     uint32
 	AckedOffset protocol.Offset
 	Attributes  record.SessionAttributes
+	// WriteTimes are valid, and relative to AckedOffset.
+	WriteTimes []protocol.WriteTime
+	// Protocol and Address are as in record.Connection.
+	Protocol string
+	Address  []byte
 	// CannotResend is set for an encoder that would lose the chunks of a refused session.
 	CannotResend bool
 	// IsOptimistic selects CreateOptimisticSession, for a Hello without a session.

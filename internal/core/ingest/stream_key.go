@@ -70,6 +70,7 @@ func (s *Service) endSessionBelow(stream string, minGeneration uint64, done func
 			deleteContent(next)
 		} else if next.Attributes.KeyGeneration < minGeneration { // K2: end the session
 			endSession(next)
+			next.EndConnection(protocol.CodeTokenRevoked, s.getUnixMilliseconds())
 		}
 	}}
 	s.lease.Read(stream, func(snapshot lease.Snapshot, err error) {

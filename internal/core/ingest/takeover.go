@@ -296,7 +296,7 @@ func (t *takeover) onPropose() {
 // buildRecord returns the successor of base, with the recovered segment closed. The segment of
 // tailCopy stays open only for an encoder, and only in the epoch that created it.
 func (t *takeover) buildRecord() (next record.Record, sealedCopy *record.Descriptor) {
-	next, now := t.base, t.env.WallTime()
+	next, now := t.base, t.GetTime()
 	next.Revision = t.getRevision()
 	if t.tailCopy == nil {
 		if next.Open != nil && (!t.recovered.HasTail() || t.tailFallback == discardTail) {

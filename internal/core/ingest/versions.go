@@ -44,6 +44,7 @@ type versions struct {
 
 // HandleTick implements segment.WriterObserver.
 func (o *Owner) HandleTick() {
+	o.health.recordSample(rateSample{o.service.env.Now(), o.acked})
 	o.session.RecordTick()
 	o.writeQueuedChunks()
 	if o.getReceivedEnd() > o.acked {
@@ -104,10 +105,12 @@ func (o *Owner) proposeNextVersion() {
 		next := o.buildNextRecord()
 		o.sealSegment(&next)
 		next.Ended = o.isEndRequested
+		o.recordConnectionEnd(&next)
 		o.proposeVersion(next)
 	case o.isRollDue:
 		o.rollSegment()
-	case o.confirmTrim != nil || o.needsHistoryVersion() || len(sealed) >= compactionThreshold && sealed[len(sealed)-1].End <= o.movedThrough:
+	case o.confirmTrim != nil || o.needsHistoryVersion() || o.anchors.needsVersion(o.chosen.Anchors, o.acked) ||
+		len(sealed) >= compactionThreshold && sealed[len(sealed)-1].End <= o.movedThrough:
 		o.proposeVersion(o.buildNextRecord())
 	}
 }
@@ -115,6 +118,7 @@ func (o *Owner) proposeNextVersion() {
 func (o *Owner) buildNextRecord() record.Record {
 	next := o.chosen
 	next.Revision.Version++
+	o.anchors.moveAnchors(&next, o.writer.GetCommitted())
 	next.DropSealedThrough(o.movedThrough)
 	next.DropMovedHistory(o.movedHistory)
 	next.Trim(o.trimOffset)
@@ -124,7 +128,7 @@ func (o *Owner) buildNextRecord() record.Record {
 // sealSegment stops committing, and seals at the committed offset (S5). It returns the rest.
 func (o *Owner) sealSegment(next *record.Record) (uncommitted []protocol.Chunk) {
 	uncommitted = o.writer.Close()
-	next.SealOpenSegment(o.writer.GetCommitted(), o.writer.GetCommittedFlags(), o.service.env.WallTime())
+	next.SealOpenSegment(o.writer.GetCommitted(), o.writer.GetCommittedFlags(), o.service.GetTime())
 	o.writer = nil
 	return uncommitted
 }

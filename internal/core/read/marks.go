@@ -19,18 +19,27 @@ const (
 // discontinuity, and the last two. The prefix thus ends with the last header returned.
 // The error has protocol.CodeUnavailable.
 func (s *Service) FetchMarks(source SegmentRange, done func([]protocol.ChunkHeader, error)) {
+	s.fetchHeaders(marksRequest{Source: source}, done)
+}
+
+func (s *Service) fetchHeaders(request marksRequest, done func([]protocol.ChunkHeader, error)) {
+	source := request.Source
+	listAttempts := func(source SegmentRange) []marksAttempt {
+		return s.listMarksAttempts(&marksRequest{source, request.NeedsAllHeaders})
+	}
 	runRequest(s, source.Stream, done, func(st *stream, done func([]protocol.ChunkHeader, error)) {
-		runFetch(s, source, append(s.listMarksAttempts(source), listRelocationAttempts(st, source, s.listMarksAttempts)...), done)
+		runFetch(s, source, append(listAttempts(source), listRelocationAttempts(st, source, listAttempts)...), done)
 	})
 }
 
 type marksAttempt = attempt[[]protocol.ChunkHeader]
 
-func (s *Service) listMarksAttempts(source SegmentRange) []marksAttempt {
+func (s *Service) listMarksAttempts(request *marksRequest) []marksAttempt {
+	source := request.Source
 	var attempts []marksAttempt
 	for _, node := range s.sortReplicas(source.Segment) {
 		attempts = append(attempts, marksAttempt{"replica " + string(node), s.getHedgeDelay(node, false), func(done func([]protocol.ChunkHeader, error)) runningAttempt {
-			env.Call(s.env.Router, node, &marksRequest{Source: source}, fetchTimeout, func(_ env.Sender, reply *marksReply, err error) {
+			env.Call(s.env.Router, node, request, fetchTimeout, func(_ env.Sender, reply *marksReply, err error) {
 				if err != nil {
 					done(nil, err)
 					return
@@ -43,7 +52,7 @@ func (s *Service) listMarksAttempts(source SegmentRange) []marksAttempt {
 	if archive := s.dependencies.Archive; archive != nil && source.Segment.Archived {
 		attempts = append(attempts, marksAttempt{"archive", fetchTimeout, func(done func([]protocol.ChunkHeader, error)) runningAttempt {
 			archive.ReadHeaders(source, maxScannedHeaders, func(headers []protocol.ChunkHeader, err error) {
-				done(SelectMarks(headers), checkNotEmpty(headers, err))
+				done(request.selectHeaders(headers), checkNotEmpty(headers, err))
 			})
 			return nil
 		}})
@@ -55,8 +64,15 @@ func (s *Service) serveMarks(_ env.Sender, request *marksRequest, respond func(*
 	source := request.Source
 	s.dependencies.Chunks.ReadHeaders(source.GetKey(), source.From, source.End, maxScannedHeaders, func(headers []protocol.ChunkHeader, err error) {
 		s.reportDamage(source, err)
-		respond(&marksReply{SelectMarks(headers)})
+		respond(&marksReply{request.selectHeaders(headers)})
 	})
+}
+
+func (r *marksRequest) selectHeaders(headers []protocol.ChunkHeader) []protocol.ChunkHeader {
+	if r.NeedsAllHeaders {
+		return headers
+	}
+	return SelectMarks(headers)
 }
 
 // SelectMarks returns those of the contiguous headers that FetchMarks reports.

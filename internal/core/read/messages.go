@@ -87,6 +87,8 @@ type chunkReply interface {
 
 type marksRequest struct {
 	Source SegmentRange `cbor:"1,keyasint"`
+	// NeedsAllHeaders omits SelectMarks. A node of an earlier release ignores it.
+	NeedsAllHeaders bool `cbor:"2,keyasint,omitempty"`
 }
 
 // marksReply is encoded as a concatenation of chunk headers.

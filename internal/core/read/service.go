@@ -67,6 +67,8 @@ type Archive interface {
 
 // Dependencies are the other parts of the node that a Service uses.
 type Dependencies struct {
+	// GetTime is the clock that dates chunks.
+	GetTime func() time.Time
 	Chunks  env.ChunkStore
 	Lease   Lease
 	Peers   Peers

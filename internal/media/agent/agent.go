@@ -138,7 +138,7 @@ func (h *handler) setWriting(isWriting bool) {
 	h.isWriting, h.lastWriteTime = isWriting, time.Now()
 }
 
-func (h *handler) Close() error {
+func (h *handler) Close(error) error {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
 	h.disconnect = nil

@@ -66,13 +66,13 @@ func (s *session) WriteChunk(input media.Chunk) error {
 }
 
 // Close waits until every chunk is committed.
-func (s *session) Close() error {
+func (s *session) Close(cause error) error {
 	s.unbindToken()
 	s.ReleaseInput()
 	for len(s.unacked) > 0 && s.maintainLease() == nil {
 		time.Sleep(commitPollInterval)
 	}
-	s.connection.Close(nil)
+	s.connection.Close(cause)
 	s.unregister()
 	return s.err
 }

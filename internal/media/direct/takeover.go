@@ -9,6 +9,7 @@ import (
 	"github.com/covey-live/baton/internal/media"
 	"github.com/covey-live/baton/internal/node/connlimit"
 	"github.com/covey-live/baton/internal/node/host"
+	"github.com/covey-live/baton/internal/node/proxy"
 	"github.com/covey-live/baton/protocol"
 )
 
@@ -64,7 +65,8 @@ func (t *takeover) runAttempt(ctx context.Context) (*session, error) {
 		return nil, errEncoderLeft
 	}
 	attributes := record.SessionAttributes{ReconnectWindow: reconnectWindow, Annotation: encodeHistory(history), KeyGeneration: t.keyGeneration}
-	return t.startSession(ingest.Hello{Stream: t.request.Stream, State: state, Attributes: attributes}, t.request.InputWait)
+	address := proxy.ParseHost(t.request.RemoteAddress.String()).AsSlice()
+	return t.startSession(ingest.Hello{Stream: t.request.Stream, Protocol: t.request.Protocol, Address: address, State: state, Attributes: attributes}, t.request.InputWait)
 }
 
 // createArbitratedSession returns once the current session of the stream, if any, may be fenced.

@@ -30,6 +30,7 @@ const (
 type index struct {
 	start       protocol.Offset
 	flagsBefore record.FlagCounts
+	timeline    record.Timeline
 	// marks are the headers that read.SelectMarks selects.
 	marks []protocol.ChunkHeader
 }
@@ -71,7 +72,7 @@ func (x *indexer) indexOpenSegment(ctx context.Context, snapshot read.Snapshot) 
 	scanned, err := x.scanSegment(ctx, source, indexKey{stream: source.Stream, openID: source.Segment.ID})
 	// A concurrent request may have cached the index of a later snapshot.
 	count := sort.Search(len(scanned.marks), func(position int) bool { return scanned.marks[position].Offset >= source.End })
-	scanned.marks = scanned.marks[:count]
+	scanned.marks, scanned.timeline = scanned.marks[:count], record.Timeline{Anchors: snapshot.Record.Anchors, End: source.End}
 	return scanned, err
 }
 
@@ -82,7 +83,7 @@ func (x *indexer) indexSealedSegment(ctx context.Context, stream string, segment
 // scanSegment extends the cached index of the start of source.Segment to source.End.
 func (x *indexer) scanSegment(ctx context.Context, source read.SegmentRange, key indexKey) (index, error) {
 	prefix, _ := x.cache.getValue(key)
-	prefix.start, prefix.flagsBefore = source.Segment.Start, source.Segment.FlagsBefore
+	prefix.start, prefix.flagsBefore, prefix.timeline = source.Segment.Start, source.Segment.FlagsBefore, source.Segment.GetTimeline()
 	for prefix.getEnd() < source.End {
 		source.From = prefix.getEnd()
 		marks, err := x.log.FetchMarks(ctx, source)

@@ -79,7 +79,7 @@ func (l *memoryLog) sealSegment() {
 	for _, chunk := range l.getChunks(l.record.SealedEnd, l.getEnd()) {
 		flags.Include(chunk.Flags)
 	}
-	l.record.SealOpenSegment(l.getEnd(), flags, time.Time{})
+	l.record.SealOpenSegment(l.getEnd(), flags, time.UnixMilli(0))
 	l.sealed, l.record.Sealed = append(l.sealed, l.record.Sealed...), nil
 }
 

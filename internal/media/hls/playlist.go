@@ -53,6 +53,9 @@ type pageKey struct {
 	stream, lastURL string
 	// discontinuity is the number before the first tag of the page.
 	discontinuity uint64
+	// These change if a segment without an anchor is sealed.
+	firstTime, lastTime int64
+	kind                Kind
 }
 
 // addSegments sets the fields of playlist that depend on its segments.
@@ -61,10 +64,10 @@ func (s *Service) addSegments(playlist *Playlist, stream string, segments iter.S
 	var discontinuity uint64
 	addPage := func() {
 		last := page[len(page)-1]
-		key, isFull := pageKey{stream, formatURL(last), discontinuity}, len(page) == pageSegmentCount
+		key, isFull := pageKey{stream, formatURL(last), discontinuity, page[0].Time, last.Time, playlist.kind}, len(page) == pageSegmentCount
 		text, found := s.pages.getValue(key)
 		if !found || !isFull {
-			if text = encodeSegments(page, discontinuity, formatURL); isFull {
+			if text = encodeSegments(page, playlist.kind, discontinuity, formatURL); isFull {
 				s.pages.putValue(key, text, cap(text))
 			}
 		}
@@ -84,12 +87,18 @@ func (s *Service) addSegments(playlist *Playlist, stream string, segments iter.S
 	}
 }
 
-func encodeSegments(segments []Segment, discontinuity uint64, formatURL func(Segment) string) (text []byte) {
+func encodeSegments(segments []Segment, kind Kind, discontinuity uint64, formatURL func(Segment) string) (text []byte) {
+	// A replay has only the times that a player cannot derive from the previous one and the durations.
+	var derivedTime time.Time
 	for _, segment := range segments {
 		// A session without a keyframe leaves two tags in a row. Players count each of them.
 		for ; discontinuity < segment.Discontinuity; discontinuity++ {
-			text = append(text, "#EXT-X-DISCONTINUITY\n"...)
+			text, derivedTime = append(text, "#EXT-X-DISCONTINUITY\n"...), time.Time{}
 		}
+		if startTime := time.UnixMilli(segment.Time).UTC(); segment.Time != 0 && (kind == Live || startTime.Sub(derivedTime).Abs() > 2*time.Millisecond) {
+			text, derivedTime = startTime.AppendFormat(append(text, "#EXT-X-PROGRAM-DATE-TIME:"...), "2006-01-02T15:04:05.000Z\n"), startTime
+		}
+		derivedTime = derivedTime.Add(segment.Duration)
 		text = fmt.Appendf(text, "#EXTINF:%.6f,\n%s\n", segment.Duration.Truncate(time.Microsecond).Seconds(), formatURL(segment))
 	}
 	return slices.Clone(text)

@@ -18,6 +18,8 @@ const (
 type Segment struct {
 	Start, End protocol.Offset
 	Duration   time.Duration
+	// Time is the wall-clock time of the first chunk in Unix milliseconds, or 0 if it is unknown.
+	Time int64
 	Sequence
 }
 
@@ -47,13 +49,15 @@ func splitSegments(parts []index, isLastSegmentComplete bool) iter.Seq[Segment] 
 		// first starts the incomplete segment, if it has a length. previous and last are its last marks.
 		var first, previous, last protocol.ChunkHeader
 		var sequence Sequence
+		var startTime int64
 		completeSegment := func(end protocol.Offset, endTimestamp time.Duration) bool {
 			duration := min(max(endTimestamp-first.Timestamp, minSegmentDuration), maxSegmentDuration)
-			return first.Length == 0 || yield(Segment{first.Offset, end, duration, sequence})
+			return first.Length == 0 || yield(Segment{first.Offset, end, duration, startTime, sequence})
 		}
 		flags := parts[0].flagsBefore
 		for _, part := range parts {
-			for _, mark := range part.marks {
+			times := part.timeline.ComputeTimes(part.marks)
+			for markIndex, mark := range part.marks {
 				if isDiscontinuity(mark) {
 					if !completeSegment(mark.Offset, extrapolateTimestamp(previous, last)) {
 						return
@@ -65,7 +69,7 @@ func splitSegments(parts []index, isLastSegmentComplete bool) iter.Seq[Segment] 
 					if !completeSegment(mark.Offset, mark.Timestamp) {
 						return
 					}
-					first, last, sequence = mark, mark, newSequence(flags)
+					first, last, sequence, startTime = mark, mark, newSequence(flags), times[markIndex]
 					flags.Include(mark.Flags &^ protocol.FlagDiscontinuity)
 				}
 				previous, last = last, mark

@@ -108,4 +108,4 @@ func (r *Recorder) WriteChunk(chunk media.Chunk) error {
 }
 
 // Close implements media.Sink.
-func (r *Recorder) Close() error { return nil }
+func (r *Recorder) Close(error) error { return nil }

@@ -82,5 +82,6 @@ func publishStream(ctx context.Context, c *connection, handler media.Handler, re
 	warn := func(text string) { handler.ReportWarning(request, text) }
 	chunker := media.NewStrictChunker(sink.WriteChunk, warn)
 	remuxer := flv.NewRemuxer(chunker, warn)
-	return cmp.Or(c.receiveMedia(remuxer), remuxer.Close(), chunker.Close(), sink.Close())
+	err = cmp.Or(c.receiveMedia(remuxer), remuxer.Close(), chunker.Close())
+	return cmp.Or(err, sink.Close(err))
 }

@@ -47,7 +47,8 @@ func serveConnection(listenerContext context.Context, c *connection, handler med
 	case err != nil:
 		c.sendRejection(cmp.Or(modeReason, rejectionReasons[protocol.GetCode(err)], gosrt.REJX_DOWN))
 	default:
-		err = cmp.Or(publishStream(ctx, c, handler, request, sink), sink.Close())
+		err = publishStream(ctx, c, handler, request, sink)
+		err = cmp.Or(err, sink.Close(err))
 	}
 	handler.ReportClose(request, err)
 }

@@ -30,16 +30,16 @@ var dataFormats = map[string]dataFormat{
 
 func (s *Server) handleStreamData(w http.ResponseWriter, r *http.Request) {
 	stream, claims, authorizeError := s.authorizeStream(r, auth.ActionRead)
-	offset, offsetError := parseOffsetParameter(r, "offset", 0)
-	follow, followError := parseBooleanParameter(r, "follow")
+	requested, rangeError := parseDataRange(r)
+	follow := requested.follow
 	format, formatError := parseDataFormat(r, follow)
-	if err := cmp.Or(authorizeError, offsetError, followError, formatError); err != nil {
+	if err := cmp.Or(authorizeError, rangeError, formatError); err != nil {
 		writeError(w, err)
 		return
 	}
 	ctx, release := s.Keyring.BindContext(r.Context(), claims)
 	defer release()
-	cursor, err := s.Reader.OpenRead(ctx, stream, offset, follow)
+	cursor, err := s.openDataRange(ctx, stream, requested)
 	if err != nil {
 		writeError(w, err)
 		return
@@ -52,6 +52,7 @@ func (s *Server) handleStreamData(w http.ResponseWriter, r *http.Request) {
 		}
 	}
 	w.Header().Set("Cache-Control", "no-store")
+	w.Header().Set(protocol.StartOffsetHeader, strconv.FormatUint(uint64(cursor.GetOffset()), 10))
 	format.setHeader(w.Header(), cursor)
 	sendStreamingBody(w, r, func(body *bodyWriter) error {
 		if follow && r.Header.Get(protocol.AdviceHeader) == "true" {
@@ -104,7 +105,7 @@ func sendPayloads(ctx context.Context, body *bodyWriter, cursor *logreader.Curso
 			return err
 		}
 		for _, chunk := range chunks {
-			body.write(chunk.Payload[max(offset, chunk.Offset)-chunk.Offset:])
+			body.write(chunk.Payload[max(offset, chunk.Offset)-chunk.Offset : min(cursor.GetOffset(), chunk.End())-chunk.Offset])
 		}
 	}
 	return body.err

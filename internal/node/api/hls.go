@@ -55,6 +55,9 @@ func (s *Server) sendPlaylist(w http.ResponseWriter, r *http.Request, kind hls.K
 	if err := s.selectBroadcast(r, &selection); err != nil {
 		return err
 	}
+	if err := s.applyTimeRange(r, &selection); err != nil {
+		return err
+	}
 	playlist, err := s.HLS.BuildPlaylist(r.Context(), selection, func(segment hls.Segment) string {
 		file := fmt.Sprintf(segmentFileFormat, segment.Start, segment.End)
 		signature := s.Keyring.SignValue(segmentSignaturePurpose, getSignedPath(stream, file))

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"net"
 	"net/http"
+	"net/netip"
 	"os"
 	"slices"
 	"strings"
@@ -64,6 +65,7 @@ func (s *Server) handlePublish(w http.ResponseWriter, r *http.Request) {
 	socket.SetReadLimit(-1) // protocol.ReadFrame has a limit for each frame type.
 	sender := &frameSender{server: s, stream: stream, socket: socket, conn: &hijacker.conn, isV2: socket.Subprotocol() == protocol.SubprotocolV2}
 	receiver := frameReceiver{server: s, stream: stream, socket: socket, conn: hijacker.conn.Conn, sender: sender, isV2: sender.isV2}
+	receiver.address = s.ForwardedForSources.GetClientAddress(r)
 	receiver.connection = s.Publisher.Open(sender.observeConnection)
 	if refusal == nil {
 		refusal = receiver.receiveFrames(r.Context(), claims, firstFrame)
@@ -105,6 +107,8 @@ type frameReceiver struct {
 
 	// keyGeneration is that of the current credential.
 	keyGeneration uint64
+	address       netip.Addr
+	reportedAt    time.Time
 
 	// buffer belongs to the chunk that receiveFrame is processing.
 	buffer          *publish.Buffer
@@ -196,6 +200,8 @@ func (r *frameReceiver) handleFrame(ctx context.Context, frame protocol.Frame) e
 		return r.handlePiece(frame)
 	case *protocol.Join:
 		return r.handleJoin(ctx, frame)
+	case *protocol.Report:
+		return r.handleReport(frame)
 	case *protocol.EndAt:
 		return r.handleEndAt(frame)
 	case *protocol.Heartbeat:
@@ -245,7 +251,7 @@ func (s *Server) checkHello(ctx context.Context, stream string, hello *protocol.
 	if hello.Attempt <= state.Attempt {
 		return nil, protocol.Errorf(protocol.CodeStaleAttempt, "Hello has attempt=%d, expected more than the resume token's attempt=%d", hello.Attempt, state.Attempt)
 	}
-	return &ingest.Hello{Stream: stream, State: state, Attempt: hello.Attempt, AckedOffset: hello.AckedOffset}, nil
+	return &ingest.Hello{Stream: stream, State: state, Attempt: hello.Attempt, AckedOffset: hello.AckedOffset, WriteTimes: hello.WriteTimes}, protocol.ValidateWriteTimes(hello.WriteTimes)
 }
 
 func (r *frameReceiver) handleHello(ctx context.Context, hello *protocol.Hello) error {
@@ -260,7 +266,7 @@ func (r *frameReceiver) handleHello(ctx context.Context, hello *protocol.Hello) 
 }
 
 func (r *frameReceiver) applyHello(ctx context.Context, hello *ingest.Hello) error {
-	hello.Attributes.KeyGeneration = r.keyGeneration
+	hello.Attributes.KeyGeneration, hello.Protocol, hello.Address = r.keyGeneration, "websocket", r.address.AsSlice()
 	if hello.State.Session == 0 {
 		r.hasSession = true
 		_, _, err := r.connection.CreateSession(ctx, *hello)

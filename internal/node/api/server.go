@@ -27,6 +27,7 @@ import (
 	"github.com/covey-live/baton/internal/node/budget"
 	"github.com/covey-live/baton/internal/node/host"
 	"github.com/covey-live/baton/internal/node/logreader"
+	"github.com/covey-live/baton/internal/node/proxy"
 	"github.com/covey-live/baton/internal/node/publish"
 	"github.com/covey-live/baton/protocol"
 )
@@ -55,6 +56,8 @@ type Server struct {
 	HLS         *hls.Service
 	Gatherer    prometheus.Gatherer
 	Logger      *slog.Logger
+	// ForwardedForSources may set X-Forwarded-For.
+	ForwardedForSources proxy.Sources
 	// HasMetricsListener moves /metrics from NewHTTPServer to NewMetricsServer.
 	HasMetricsListener bool
 
@@ -87,7 +90,7 @@ func (s *Server) registerRoutes(mux *http.ServeMux) {
 	addRoute(mux, "POST /v1/streams/{name}/key/reset", s.handleResetKey, "generation")
 	addRoute(mux, "POST /v1/streams/{name}/end", s.handleEndStream, "epoch")
 	addRoute(mux, "POST /v1/streams/{name}/read-token", s.handleReadToken)
-	addRoute(mux, "GET /v1/streams/{name}/data", s.handleStreamData, "offset", "follow", "format")
+	addRoute(mux, "GET /v1/streams/{name}/data", s.handleStreamData, "offset", "follow", "format", "start", "start_time", "end_offset", "end_time")
 	addRoute(mux, "GET /v1/streams/{name}/watch", s.handleReaderWatch, "node")
 	// This handler checks its parameters itself, to report an error in a frame.
 	mux.HandleFunc("GET /v1/streams/{name}/publish", s.handlePublish)

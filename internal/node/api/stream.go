@@ -14,22 +14,23 @@ import (
 )
 
 func (s *Server) handleStreamStatus(w http.ResponseWriter, r *http.Request) {
-	stream, _, authorizeError := s.authorizeStream(r, auth.ActionRead)
+	stream, claims, authorizeError := s.authorizeStream(r, auth.ActionRead)
 	before, beforeError := parseOffsetParameter(r, "before", read.NoEnd)
 	pageSize, pageSizeError := parsePageSize(r)
 	if err := cmp.Or(authorizeError, beforeError, pageSizeError); err != nil {
 		writeError(w, err)
 		return
 	}
-	status, err := s.resolveStreamStatus(r.Context(), stream, before, pageSize)
+	status, err := s.resolveStreamStatus(r.Context(), stream, before, pageSize, claims.Allows(stream, auth.ActionAdmin))
 	writeResult(w, status, err)
 }
 
-func (s *Server) resolveStreamStatus(ctx context.Context, stream string, before protocol.Offset, pageSize int) (protocol.StreamStatus, error) {
+func (s *Server) resolveStreamStatus(ctx context.Context, stream string, before protocol.Offset, pageSize int, includesAddresses bool) (protocol.StreamStatus, error) {
 	snapshot, err := s.Reader.ResolveSnapshot(ctx, stream)
 	if err != nil {
 		return protocol.StreamStatus{}, err
 	}
+	addHealth := s.startHealthRead(ctx, snapshot, includesAddresses)
 	segments, err := s.Reader.ListSealedSegments(ctx, snapshot, before, pageSize)
 	if err != nil {
 		return protocol.StreamStatus{}, err
@@ -37,7 +38,9 @@ func (s *Server) resolveStreamStatus(ctx context.Context, stream string, before 
 	if open := snapshot.Record.Open; open != nil && open.Start < before {
 		segments = append(segments, *open)
 	}
-	return newStreamStatus(snapshot, segments[max(0, len(segments)-pageSize):]), nil
+	status := newStreamStatus(snapshot, segments[max(0, len(segments)-pageSize):])
+	addHealth(&status)
+	return status, nil
 }
 
 func newStreamStatus(snapshot read.Snapshot, page []record.Descriptor) protocol.StreamStatus {

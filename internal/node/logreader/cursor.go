@@ -25,6 +25,9 @@ type Cursor struct {
 	resolveEnd func() <-chan resolvedEnd
 	// endResults is not nil while a call of resolveEnd is pending.
 	endResults <-chan resolvedEnd
+	// limit ends the cursor without changing position, so that it still shares its batches.
+	limit     protocol.Offset
+	timeLimit *timeLimit
 	// onClose, if not nil, gets the offset of the next read.
 	onClose func(protocol.Offset)
 }
@@ -35,7 +38,7 @@ type resolvedEnd struct {
 }
 
 func newCursor(batches *batchTable, position batchKey) *Cursor {
-	return &Cursor{batches: batches, position: position, openSequence: batches.getLastSequence()}
+	return &Cursor{batches: batches, position: position, limit: read.NoEnd, openSequence: batches.getLastSequence()}
 }
 
 // GetOffset returns the offset of the next byte.
@@ -54,12 +57,15 @@ func (c *Cursor) GetEnd() protocol.Offset {
 // The caller must not modify them. If timeout, which may be nil, fires first, ReadChunks returns no
 // chunks and no error, and the next call continues to wait.
 func (c *Cursor) ReadChunks(ctx context.Context, timeout <-chan time.Time) ([]protocol.Chunk, error) {
-	err := c.WaitForChunks(ctx, timeout)
-	chunks := c.unread
-	if c.unread = nil; len(chunks) > 0 {
-		c.position.from = chunks[len(chunks)-1].End()
+	if err := c.WaitForChunks(ctx, timeout); len(c.unread) == 0 {
+		return nil, err
 	}
-	return chunks, err
+	if isChecked, err := c.applyLimits(ctx, timeout); !isChecked {
+		return nil, err
+	}
+	chunks := c.unread
+	c.unread, c.position.from = nil, min(chunks[len(chunks)-1].End(), c.limit)
+	return chunks, nil
 }
 
 // WaitForChunks is like ReadChunks, but leaves the chunks for its next call.
@@ -73,7 +79,7 @@ func (c *Cursor) WaitForChunks(ctx context.Context, timeout <-chan time.Time) er
 				return err
 			}
 		}
-		if c.position.from >= c.position.end {
+		if c.position.from >= min(c.position.end, c.limit) {
 			return io.EOF
 		}
 		if !c.isWaiting {
@@ -112,7 +118,7 @@ func (c *Cursor) WaitForEnd(ctx context.Context, timeout <-chan time.Time) error
 	select {
 	case result := <-c.endResults:
 		if c.endResults = nil; result.err == nil {
-			c.position.end, c.resolveEnd = result.end, nil
+			c.position.end, c.resolveEnd = min(result.end, c.limit), nil
 		}
 		return result.err
 	case <-timeout:

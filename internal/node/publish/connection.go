@@ -161,6 +161,15 @@ func (c *Connection) End() {
 	})
 }
 
+// ApplyReport passes a valid report to the owner.
+func (c *Connection) ApplyReport(report *protocol.Report) {
+	c.service.loop.Run(func() {
+		if c.owner != nil {
+			c.owner.ApplyReport(report)
+		}
+	})
+}
+
 // Close records cause, unless the connection is closed already. The node still commits what was
 // written, and then seals the segment.
 func (c *Connection) Close(cause error) {
@@ -169,7 +178,7 @@ func (c *Connection) Close(cause error) {
 		c.standby.close()
 		if owner := c.owner; owner != nil {
 			c.owner = nil
-			owner.Disconnect()
+			owner.DisconnectWithCause(cause)
 		}
 	})
 }

@@ -49,7 +49,8 @@ type Config struct {
 type streamOwner interface {
 	Write(chunk protocol.Chunk)
 	End()
-	Disconnect()
+	ApplyReport(report *protocol.Report)
+	DisconnectWithCause(cause error)
 }
 
 // Service holds the encoder connections of one node.

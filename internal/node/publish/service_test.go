@@ -28,7 +28,8 @@ type fakeOwner struct {
 
 func (o *fakeOwner) Write(chunk protocol.Chunk) { o.written += protocol.Offset(chunk.Length) }
 func (o *fakeOwner) End()                       { (*encoder)(o.connection).Close(nil) }
-func (o *fakeOwner) Disconnect()                { o.isDisconnected = true }
+func (*fakeOwner) ApplyReport(*protocol.Report) {}
+func (o *fakeOwner) DisconnectWithCause(error)  { o.isDisconnected = true }
 
 func (o *fakeOwner) ackWritten() {
 	o.connection.service.loop.Run(func() { (*encoder)(o.connection).Ack(o.written) })

@@ -62,6 +62,8 @@ var scriptCommands = map[string]func(*scriptStep) string{
 	"counter": (*scriptStep).describeCounter,
 	"run":     withoutResult(func(s *scriptStep) { s.RunFor(must(time.ParseDuration(s.arguments[0]))) }),
 
+	"connections": (*scriptStep).describeConnections,
+
 	"crash":     forEachNode(func(_ *scriptStep, node *world.Node) { node.Crash() }),
 	"restart":   forEachNode(func(_ *scriptStep, node *world.Node) { node.Restart() }),
 	"pause":     forEachNode(func(_ *scriptStep, node *world.Node) { node.Pause() }),

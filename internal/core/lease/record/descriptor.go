@@ -65,6 +65,8 @@ type Descriptor struct {
 	ConfirmedAt int64 `cbor:"20,keyasint,omitempty"`
 	// IsAudited is set once each of Replicas has reported a complete copy. It is false in version 0.
 	IsAudited bool `cbor:"21,keyasint,omitempty"`
+	// Anchors date the chunks of a sealed segment. The first may lie below Start.
+	Anchors []Anchor `cbor:"30,keyasint,omitempty"`
 }
 
 // FlagCounts counts the chunks that carry each flag. It lets a reader number the keyframes of a

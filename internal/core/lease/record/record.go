@@ -69,6 +69,10 @@ type Record struct {
 	ProposedAt int64 `cbor:"13,keyasint,omitempty"`
 	// SealedFlags counts the flagged chunks below SealedEnd.
 	SealedFlags FlagCounts `cbor:"14,keyasint,omitempty"`
+	// Anchors date the bytes from SealedEnd on. The first may lie below it.
+	Anchors []Anchor `cbor:"30,keyasint,omitempty"`
+	// Connections lists the latest ones, ascending.
+	Connections []Connection `cbor:"31,keyasint,omitempty"`
 	// SessionEpoch is the first epoch of the latest session. It stays when Session is cleared.
 	SessionEpoch protocol.Epoch `cbor:"15,keyasint,omitempty"`
 	// History is nil in the record of a node without broadcasts. Use GetHistory.
@@ -94,6 +98,7 @@ func (r *Record) SealOpenSegment(end protocol.Offset, flags FlagCounts, now time
 	r.Open = nil
 	if end > sealed.Start {
 		sealed.End, sealed.SealedAt = end, now.UnixMilli()
+		sealed.Anchors, r.Anchors = splitAnchors(r.Anchors, end)
 		r.Sealed = append(slices.Clip(r.Sealed), sealed)
 		r.SealedEnd, r.SealedFlags = end, r.SealedFlags.Add(flags)
 	}

@@ -7,8 +7,29 @@ export interface StreamStatus {
   start_offset: number;
   session_start_offset: number;
   committed_offset: number;
+  publisher?: PublisherHealth;
+  connections?: ConnectionStatus[];
   segments: SegmentStatus[];
   next_before?: number;
+}
+
+export interface PublisherHealth {
+  bits_per_second: number;
+  address?: string;
+  report_age_ms?: number;
+  uplink?: {
+    backlog_ms: number;
+    paths: { interface: string; connections: number; round_trip_ms: number; bits_per_second: number }[] | null;
+  };
+}
+
+export interface ConnectionStatus {
+  node: string;
+  protocol: string;
+  address?: string;
+  started_at: string;
+  ended_at?: string;
+  end_reason?: string;
 }
 
 export interface SegmentStatus {

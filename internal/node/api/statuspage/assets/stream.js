@@ -1,5 +1,6 @@
 import { fetchJSON } from "./api.js";
 import { createElement, getElement, setChildren } from "./dom.js";
+import { renderHealth } from "./health.js";
 import { Player } from "./player.js";
 import { runPoll } from "./poll.js";
 
@@ -31,6 +32,7 @@ export function showStream(name, token, signal) {
     renderReply(/** @type {StreamStatus} */ stream) {
       details.hidden = false;
       renderStream(stream);
+      renderHealth(stream);
       player?.followStatus(stream);
     },
     forbiddenMessage: `To see this stream, enter a token from “baton token --stream ${name} --action read”.`,

@@ -1,0 +1,29 @@
+package config
+
+import (
+	"fmt"
+
+	"github.com/covey-live/baton/internal/node/proxy"
+)
+
+// LoadBalancers lists the peers that may state a client's address.
+type LoadBalancers struct {
+	ProxyProtocol []string `yaml:"proxy_protocol"`
+	ForwardedFor  []string `yaml:"forwarded_for"`
+}
+
+// ParseSources parses both lists.
+func (l LoadBalancers) ParseSources() (proxyProtocol, forwardedFor proxy.Sources, err error) {
+	if proxyProtocol, err = proxy.ParseSources(l.ProxyProtocol); err != nil {
+		return nil, nil, fmt.Errorf("load_balancers.proxy_protocol: %w", err)
+	}
+	if forwardedFor, err = proxy.ParseSources(l.ForwardedFor); err != nil {
+		return nil, nil, fmt.Errorf("load_balancers.forwarded_for: %w", err)
+	}
+	return proxyProtocol, forwardedFor, nil
+}
+
+func (l LoadBalancers) validate() error {
+	_, _, err := l.ParseSources()
+	return err
+}

@@ -1,0 +1,39 @@
+package record
+
+import (
+	"slices"
+
+	"github.com/covey-live/baton/internal/core/cluster/topology"
+	"github.com/covey-live/baton/protocol"
+)
+
+// MaxConnectionCount bounds the connections of a record, at about 60 bytes each.
+const MaxConnectionCount = 6
+
+// Connection describes an encoder's connection for diagnosis. No rule reads it.
+type Connection struct {
+	Epoch    protocol.Epoch  `cbor:"1,keyasint"`
+	Node     topology.NodeID `cbor:"2,keyasint"`
+	Protocol string          `cbor:"3,keyasint,omitempty"`
+	// Address is an IP address of 4 or 16 bytes.
+	Address []byte `cbor:"4,keyasint,omitempty"`
+	// StartedAt is in Unix milliseconds.
+	StartedAt int64 `cbor:"5,keyasint"`
+	// EndReason is empty while the connection is open.
+	EndReason            protocol.Code `cbor:"6,keyasint,omitempty"`
+	DurationMilliseconds int64         `cbor:"7,keyasint,omitempty"`
+}
+
+// AddConnection drops the oldest connection at MaxConnectionCount.
+func (r *Record) AddConnection(added Connection) {
+	r.Connections = append(slices.Clip(r.Connections[max(0, len(r.Connections)+1-MaxConnectionCount):]), added)
+}
+
+// EndConnection ends the last connection, unless it has ended. now is in Unix milliseconds.
+func (r *Record) EndConnection(reason protocol.Code, now int64) {
+	if index := len(r.Connections) - 1; index >= 0 && r.Connections[index].EndReason == "" {
+		r.Connections = slices.Clone(r.Connections)
+		last := &r.Connections[index]
+		last.EndReason, last.DurationMilliseconds = reason, max(now-last.StartedAt, 0)
+	}
+}

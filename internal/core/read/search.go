@@ -1,0 +1,133 @@
+package read
+
+import (
+	"slices"
+
+	"github.com/covey-live/baton/internal/core/lease/record"
+	"github.com/covey-live/baton/protocol"
+)
+
+// searchPageSize descriptors cover the last three hours of a 6 Mbps stream, and end a bisection six steps early.
+const searchPageSize = 64
+
+// search finds segments and chunk headers in one snapshot. A step that fails calls fail in place of its callback.
+type search struct {
+	*Service
+	snapshot Snapshot
+	fail     func(error)
+	// listed holds the descriptors, and marks the marks by segment start, that earlier steps have read.
+	listed []record.Descriptor
+	marks  map[protocol.Offset][]protocol.ChunkHeader
+}
+
+func startSearch[T any](s *Service, name string, done func(T, error), run func(*search)) {
+	fail := func(err error) { done(*new(T), err) }
+	s.ResolveSnapshot(name, func(snapshot Snapshot, err error) {
+		if err != nil {
+			fail(err)
+			return
+		}
+		run(&search{Service: s, snapshot: snapshot, fail: fail, marks: map[protocol.Offset][]protocol.ChunkHeader{}})
+	})
+}
+
+// findSegment returns the retained part of the segment that holds offset, which is retained and committed.
+func (s *search) findSegment(offset protocol.Offset, done func(SegmentRange)) {
+	name, chosen := s.snapshot.Stream, s.snapshot.Record
+	if offset >= chosen.SealedEnd {
+		done(SegmentRange{name, *chosen.Open, chosen.SealedEnd, s.snapshot.CommittedOffset})
+		return
+	}
+	holdsOffset := func(sealed record.Descriptor) bool { return sealed.Start <= offset && offset < sealed.End }
+	if index := slices.IndexFunc(s.listed, holdsOffset); index >= 0 {
+		sealed := s.listed[index]
+		done(SegmentRange{name, sealed, max(sealed.Start, chosen.StartOffset), sealed.End})
+		return
+	}
+	s.ListSealedSegments(s.snapshot, offset+1, searchPageSize, func(page []record.Descriptor, err error) {
+		if err == nil && !slices.ContainsFunc(page, holdsOffset) {
+			err = protocol.Errorf(protocol.CodeUnavailable, "no segment of stream %q holds offset %d; it may have been trimmed during the request", name, offset)
+		}
+		if err != nil {
+			s.fail(err)
+			return
+		}
+		s.listed = append(s.listed, page...)
+		s.findSegment(offset, done)
+	})
+}
+
+func (s *search) getTimeline(source SegmentRange) record.Timeline {
+	if source.Segment.End != 0 {
+		return source.Segment.GetTimeline()
+	}
+	return record.Timeline{Anchors: s.snapshot.Record.Anchors, End: source.End, EndTime: s.dependencies.GetTime().UnixMilli()}
+}
+
+// segmentPredicate holds for a prefix of a stream's segments.
+type segmentPredicate func(source SegmentRange, done func(bool))
+
+// findLastSegment returns the last segment in [start, end) for which predicate holds, or nil. It tries
+// the last one, since most requests are for recent media, and then halves the range with each step.
+func (s *search) findLastSegment(start, end protocol.Offset, predicate segmentPredicate, done func(*SegmentRange)) {
+	var found *SegmentRange
+	var probe func(protocol.Offset)
+	start = max(start, s.snapshot.Record.StartOffset)
+	probe = func(offset protocol.Offset) {
+		if start >= end {
+			done(found)
+			return
+		}
+		s.findSegment(offset, func(source SegmentRange) {
+			predicate(source, func(holds bool) {
+				if holds {
+					found, start = &source, source.End
+				} else {
+					end = source.From
+				}
+				probe(start + (end-start)/2)
+			})
+		})
+	}
+	probe(end - 1)
+}
+
+// scanMarks returns the marks of a result of findSegment. At most maxScannedHeaders chunks lie between two.
+func (s *search) scanMarks(source SegmentRange, done func([]protocol.ChunkHeader)) {
+	marks, rest := s.marks[source.From], source
+	if len(marks) > 0 {
+		rest.From = marks[len(marks)-1].End()
+	}
+	if rest.From >= rest.End {
+		done(marks)
+		return
+	}
+	s.readHeaders(marksRequest{Source: rest}, func(page []protocol.ChunkHeader) {
+		s.marks[source.From] = append(marks, page...)
+		s.scanMarks(source, done)
+	})
+}
+
+func (s *search) readHeaders(request marksRequest, done func([]protocol.ChunkHeader)) {
+	if request.Source.From >= request.Source.End {
+		done(nil)
+		return
+	}
+	s.fetchHeaders(request, func(headers []protocol.ChunkHeader, err error) {
+		if err != nil {
+			s.fail(err)
+			return
+		}
+		done(headers)
+	})
+}
+
+// findLastIndex returns -1 if no element matches.
+func findLastIndex[T any](elements []T, matches func(T) bool) int {
+	for index, element := range slices.Backward(elements) {
+		if matches(element) {
+			return index
+		}
+	}
+	return -1
+}

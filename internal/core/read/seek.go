@@ -1,0 +1,227 @@
+package read
+
+import (
+	"slices"
+	"time"
+
+	"github.com/covey-live/baton/internal/core/lease/record"
+	"github.com/covey-live/baton/protocol"
+)
+
+const (
+	// maxChunkMilliseconds is how long the last chunk before a discontinuity or the end is taken to last.
+	maxChunkMilliseconds = 1000
+	// maxKeyframeSegments bounds the search for the next keyframe, which covers that many reconnects.
+	maxKeyframeSegments = 8
+)
+
+// Position is the result of a lookup by time.
+type Position struct {
+	Offset protocol.Offset
+	// IsPending reports that the stream is open and has not reached the time. Offset is then the committed one.
+	IsPending bool
+}
+
+// GetTime returns the time that a chunk arriving now would get.
+func (s *Service) GetTime() time.Time { return s.dependencies.GetTime() }
+
+// FindLatestKeyframe returns the offset of the last keyframe, or the committed offset if there is none
+// since the last discontinuity.
+func (s *Service) FindLatestKeyframe(name string, done func(Position, error)) {
+	startSearch(s, name, done, func(s *search) {
+		committed := s.snapshot.CommittedOffset
+		if s.snapshot.GetState() != protocol.StreamEnded && s.snapshot.Record.SessionStart == committed {
+			done(Position{Offset: committed}, nil)
+			return
+		}
+		s.findKeyframeBelow(committed, committed, func(offset protocol.Offset) { done(Position{Offset: offset}, nil) })
+	})
+}
+
+// FindStartTime returns the keyframe from which a decoder can show the time at. If that time has no
+// media, it returns the next media, and in a stream without keyframes the chunk of that time.
+func (s *Service) FindStartTime(name string, at time.Time, done func(Position, error)) {
+	complete := func(offset protocol.Offset) { done(Position{Offset: offset}, nil) }
+	startSearch(s, name, done, func(s *search) {
+		s.findChunkBefore(at.UnixMilli()+1, func(chunk timedChunk) {
+			switch next := s.getPositionAfter(chunk); {
+			case chunk.Length > 0 && at.UnixMilli()-chunk.time <= maxChunkMilliseconds:
+				s.findKeyframeBelow(chunk.End(), max(chunk.Offset, s.snapshot.Record.StartOffset), complete)
+			case next.Offset == s.snapshot.CommittedOffset:
+				done(next, nil)
+			default:
+				s.findFlaggedChunk(next.Offset, 1, func(mark protocol.ChunkHeader) {
+					if mark.Offset == next.Offset && mark.Flags&protocol.FlagDiscontinuity != 0 || chunk.Length == 0 && mark.Flags&protocol.FlagKeyframe != 0 {
+						complete(mark.Offset)
+					} else {
+						s.findKeyframeBelow(next.Offset, next.Offset, complete)
+					}
+				})
+			}
+		})
+	})
+}
+
+// FindEndTime returns the first chunk whose time is not before at. With roundsUp, it returns the first
+// such chunk that has a flag, and so ends an HLS segment.
+func (s *Service) FindEndTime(name string, at time.Time, roundsUp bool, done func(Position, error)) {
+	startSearch(s, name, done, func(s *search) {
+		s.findChunkBefore(at.UnixMilli(), func(chunk timedChunk) {
+			position := s.getPositionAfter(chunk)
+			if !roundsUp || chunk.Length == 0 {
+				done(position, nil)
+				return
+			}
+			s.findFlaggedChunk(position.Offset, maxKeyframeSegments, func(mark protocol.ChunkHeader) { done(s.getPosition(mark.Offset), nil) })
+		})
+	})
+}
+
+// timedChunk is a header with its time in Unix milliseconds. The zero value is no chunk.
+type timedChunk struct {
+	protocol.ChunkHeader
+	time int64
+}
+
+func (s *search) getPositionAfter(chunk timedChunk) Position {
+	return s.getPosition(max(chunk.End(), s.snapshot.Record.StartOffset))
+}
+
+func (s *search) getPosition(offset protocol.Offset) Position {
+	return Position{offset, offset == s.snapshot.CommittedOffset && s.snapshot.GetState() != protocol.StreamEnded}
+}
+
+// findChunkBefore returns the last chunk whose time is before limit. It finds the anchor first: the times
+// of anchors ascend, but media that arrived faster than real time can overlap a later session.
+func (s *search) findChunkBefore(limit int64, done func(timedChunk)) {
+	hasEarlierAnchor := func(source SegmentRange, done func(bool)) {
+		if timeline := s.getTimeline(source); len(timeline.Anchors) > 0 {
+			done(timeline.Anchors[0].Time < limit)
+		} else {
+			done(timeline.EndTime < limit)
+		}
+	}
+	s.findLastSegment(0, s.snapshot.CommittedOffset, hasEarlierAnchor, func(source *SegmentRange) {
+		s.narrowByTimestamp(source, limit, func(source *SegmentRange) {
+			if source == nil {
+				s.scanNextSegment(s.snapshot.Record.StartOffset, limit, timedChunk{}, done)
+				return
+			}
+			s.scanSegment(*source, limit, func(chunk timedChunk) {
+				if chunk.End() < source.End {
+					done(chunk)
+					return
+				}
+				s.scanNextSegment(source.End, limit, chunk, done)
+			})
+		})
+	})
+}
+
+// narrowByTimestamp returns, of the segments that share the relevant anchor of last, the last one that starts before limit.
+func (s *search) narrowByTimestamp(last *SegmentRange, limit int64, done func(*SegmentRange)) {
+	if last == nil || len(s.getTimeline(*last).Anchors) == 0 {
+		done(last)
+		return
+	}
+	anchors := s.getTimeline(*last).Anchors
+	anchor := anchors[findLastIndex(anchors, func(anchor record.Anchor) bool { return anchor.Time < limit })]
+	s.findLastSegment(anchor.Offset, last.End, func(source SegmentRange, done func(bool)) {
+		if source.From <= anchor.Offset {
+			done(true)
+			return
+		}
+		s.readHeaders(marksRequest{Source: source.limitLength(1)}, func(first []protocol.ChunkHeader) {
+			done(s.getTimeline(source).ComputeTimes(first)[0] < limit)
+		})
+	}, done)
+}
+
+// scanNextSegment is needed because a segment without an anchor shows its start time only to a scan.
+func (s *search) scanNextSegment(start protocol.Offset, limit int64, previous timedChunk, done func(timedChunk)) {
+	if start >= s.snapshot.CommittedOffset {
+		done(previous)
+		return
+	}
+	s.findSegment(start, func(source SegmentRange) {
+		s.scanSegment(source, limit, func(chunk timedChunk) {
+			if chunk.Length == 0 {
+				chunk = previous
+			}
+			done(chunk)
+		})
+	})
+}
+
+// scanSegment returns the last chunk of source before limit, or one without a length at its start.
+func (s *search) scanSegment(source SegmentRange, limit int64, done func(timedChunk)) {
+	timeline := s.getTimeline(source)
+	selectChunk := func(headers []protocol.ChunkHeader) (chunk timedChunk, nextIndex int) {
+		times := timeline.ComputeTimes(headers)
+		if index := findLastIndex(times, func(time int64) bool { return time < limit }); index >= 0 {
+			return timedChunk{headers[index], times[index]}, index + 1
+		}
+		return timedChunk{ChunkHeader: protocol.ChunkHeader{Offset: source.From}}, 0
+	}
+	s.scanMarks(source, func(marks []protocol.ChunkHeader) {
+		mark, nextIndex := selectChunk(marks)
+		between := source
+		if between.From = mark.End(); nextIndex < len(marks) {
+			between.End = marks[nextIndex].Offset
+		}
+		s.readHeaders(marksRequest{Source: between, NeedsAllHeaders: true}, func(headers []protocol.ChunkHeader) {
+			chunk, _ := selectChunk(slices.Concat(marks[:nextIndex], headers, marks[nextIndex:]))
+			done(chunk)
+		})
+	})
+}
+
+// findKeyframeBelow returns the last retained keyframe below end, or fallback if a discontinuity follows it.
+func (s *search) findKeyframeBelow(end, fallback protocol.Offset, done func(protocol.Offset)) {
+	if end <= s.snapshot.Record.StartOffset {
+		done(fallback)
+		return
+	}
+	countFlags := func(source SegmentRange) uint64 {
+		return source.Segment.FlagsBefore.Keyframes + source.Segment.FlagsBefore.Discontinuities
+	}
+	s.findSegment(end-1, func(source SegmentRange) {
+		s.scanMarks(source, func(marks []protocol.ChunkHeader) {
+			switch index := findLastIndex(marks, func(mark protocol.ChunkHeader) bool {
+				return mark.Offset >= source.From && mark.Offset < end && mark.Flags&(protocol.FlagKeyframe|protocol.FlagDiscontinuity) != 0
+			}); {
+			case index < 0:
+				hasFewerFlags := func(earlier SegmentRange, done func(bool)) { done(countFlags(earlier) < countFlags(source)) }
+				s.findLastSegment(0, source.From, hasFewerFlags, func(flagged *SegmentRange) {
+					if flagged == nil {
+						done(fallback)
+					} else {
+						s.findKeyframeBelow(flagged.End, fallback, done)
+					}
+				})
+			case marks[index].Flags&protocol.FlagKeyframe != 0:
+				done(marks[index].Offset)
+			default:
+				done(fallback)
+			}
+		})
+	})
+}
+
+// findFlaggedChunk returns the first chunk with a flag from start, within segmentCount segments.
+// If there is none, it returns a header that has only the offset at which the search ended.
+func (s *search) findFlaggedChunk(start protocol.Offset, segmentCount int, done func(protocol.ChunkHeader)) {
+	if start >= s.snapshot.CommittedOffset || segmentCount == 0 {
+		done(protocol.ChunkHeader{Offset: start})
+		return
+	}
+	s.findSegment(start, func(source SegmentRange) {
+		s.scanMarks(source, func(marks []protocol.ChunkHeader) {
+			if index := slices.IndexFunc(marks, func(mark protocol.ChunkHeader) bool { return mark.Offset >= start && mark.Flags != 0 }); index >= 0 {
+				done(marks[index])
+			} else {
+				s.findFlaggedChunk(source.End, segmentCount-1, done)
+			}
+		})
+	})
+}

@@ -1,0 +1,106 @@
+package logreader
+
+import (
+	"context"
+	"io"
+	"sort"
+	"time"
+
+	"github.com/covey-live/baton/internal/core/read"
+	"github.com/covey-live/baton/internal/node/host"
+	"github.com/covey-live/baton/protocol"
+)
+
+// maxTimeLead is how far the time of a live chunk may be ahead of this node's clock. Until an end time
+// is that near, a cursor makes no lookup for it.
+const maxTimeLead = 10 * time.Second
+
+// FindLatestKeyframe returns the position at which a decoder can join the stream.
+func (r *Reader) FindLatestKeyframe(ctx context.Context, stream string) (read.Position, error) {
+	return host.Await(ctx, r.loop, func(done func(read.Position, error)) { r.service.FindLatestKeyframe(stream, done) })
+}
+
+// FindStartTime returns the position of a read that starts at a wall-clock time.
+func (r *Reader) FindStartTime(ctx context.Context, stream string, at time.Time) (read.Position, error) {
+	return host.Await(ctx, r.loop, func(done func(read.Position, error)) { r.service.FindStartTime(stream, at, done) })
+}
+
+// FindEndTime returns the position of a read that ends at a wall-clock time.
+func (r *Reader) FindEndTime(ctx context.Context, stream string, at time.Time, roundsUp bool) (read.Position, error) {
+	return host.Await(ctx, r.loop, func(done func(read.Position, error)) { r.service.FindEndTime(stream, at, roundsUp, done) })
+}
+
+// LimitTime makes cursor, which has not been read, end before the first chunk that is not before at.
+func (r *Reader) LimitTime(ctx context.Context, cursor *Cursor, at time.Time) error {
+	stream := cursor.position.stream
+	position, err := r.FindEndTime(ctx, stream, at, false)
+	if err != nil {
+		return err
+	}
+	var remaining time.Duration
+	r.loop.Run(func() { remaining = at.Add(-maxTimeLead).Sub(r.service.GetTime()) })
+	cursor.timeLimit = &timeLimit{firstLookupAt: time.Now().Add(remaining), startLookup: func(results chan<- lookupResult) {
+		r.loop.Run(func() {
+			r.service.FindEndTime(stream, at, false, func(position read.Position, err error) { results <- lookupResult{position, err} })
+		})
+	}}
+	cursor.applyLookup(position)
+	return nil
+}
+
+// timeLimit is an end time that the stream had not reached at the last lookup.
+type timeLimit struct {
+	firstLookupAt time.Time
+	startLookup   func(chan<- lookupResult)
+	// The chunks below checkedEnd precede the time.
+	checkedEnd protocol.Offset
+	// results is not nil while a lookup is pending.
+	results chan lookupResult
+}
+
+type lookupResult struct {
+	position read.Position
+	err      error
+}
+
+// LimitOffset makes the cursor end at end, or at once if it is past that. The last chunk may extend beyond end.
+func (c *Cursor) LimitOffset(end protocol.Offset) {
+	c.limit = max(end, c.position.from)
+	if c.position.end != read.NoEnd && c.limit <= c.position.end {
+		c.position.end, c.resolveEnd = c.limit, nil
+	}
+}
+
+func (c *Cursor) applyLookup(position read.Position) {
+	if c.timeLimit.checkedEnd = position.Offset; !position.IsPending {
+		c.timeLimit = nil
+		c.LimitOffset(position.Offset)
+	}
+}
+
+// applyLimits drops the unread chunks beyond the limits. It reports false if timeout fires first.
+func (c *Cursor) applyLimits(ctx context.Context, timeout <-chan time.Time) (isChecked bool, err error) {
+	if l := c.timeLimit; l != nil && c.unread[len(c.unread)-1].End() > l.checkedEnd && time.Now().After(l.firstLookupAt) {
+		if l.results == nil {
+			l.results = make(chan lookupResult, 1)
+			l.startLookup(l.results)
+		}
+		select {
+		case result := <-l.results:
+			if l.results = nil; result.err != nil {
+				return false, result.err
+			}
+			c.applyLookup(result.position)
+		case <-timeout:
+			return false, nil
+		case <-ctx.Done():
+			return false, context.Cause(ctx)
+		}
+	}
+	if c.position.from >= c.limit {
+		c.unread = nil
+		return false, io.EOF
+	}
+	c.unread = c.unread[:sort.Search(len(c.unread), func(index int) bool { return c.unread[index].Offset >= c.limit })]
+	return true, nil
+}

@@ -1,0 +1,34 @@
+package mutation
+
+var timeMutants = []Mutant{
+	{
+		Name: "T1 a reconnect keeps the anchor", File: "core/ingest/anchors.go", Test: "core/read.TestTimesSurviveRandomReconnectsAndBacklogs",
+		Original:    "count > 0 { // T1",
+		Replacement: "count < 0 { // T1",
+	},
+	{
+		Name: "T1 a new session inherits no anchor", File: "core/ingest/anchors.go", Test: "core/read.TestLookupsRoundToKeyframesAndSkipGaps",
+		Original:    "end == next.SessionStart { // T1",
+		Replacement: "false { // T1",
+	},
+	{
+		Name: "T1 the encoder's age", File: "core/ingest/anchors.go", Test: "core/read.TestEncoderDatesASessionThatBeganOffline",
+		Original:    "written.Offset == arrival.Offset { // T1",
+		Replacement: "false { // T1",
+	},
+	{
+		Name: "T1 anchors ascend", File: "core/ingest/anchors.go", Test: "core/read.TestEncoderDatesASessionThatBeganOffline",
+		Original:    "max(fallback, t.minTime, t.current.Time)) // T1",
+		Replacement: "fallback) // T1",
+	},
+	{
+		Name: "T2 only a constant lag", File: "core/ingest/anchors.go", Test: "core/read.TestSlowUplinkKeepsItsTimesAndAPauseIsCorrected",
+		Original:    "isNear(t.minLag, t.previousMinLag, maxLagChange) { // T2",
+		Replacement: "true { // T2",
+	},
+	{
+		Name: "T2 correct a drift", File: "core/ingest/anchors.go", Test: "core/read.TestSlowUplinkKeepsItsTimesAndAPauseIsCorrected",
+		Original:    "isNear(t.minLag, t.previousMinLag, maxLagChange) { // T2",
+		Replacement: "false { // T2",
+	},
+}

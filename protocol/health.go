@@ -1,0 +1,40 @@
+package protocol
+
+import "time"
+
+// Reasons for the end of a connection, besides the Code of an error.
+const (
+	// ReasonFinished means that the publisher ended the stream.
+	ReasonFinished Code = "finished"
+	// ReasonClosed means that the publisher or the network closed the connection.
+	ReasonClosed Code = "closed"
+	// ReasonReconnected means that the session resumed on another connection first.
+	ReasonReconnected Code = "reconnected"
+	// ReasonNodeLost means that the node stopped renewing its lease.
+	ReasonNodeLost Code = "node_lost"
+)
+
+// PublisherHealth describes the connected publisher of a stream.
+type PublisherHealth struct {
+	// BitsPerSecond is the committed payload of the last 4 to 8 s.
+	BitsPerSecond uint64 `json:"bits_per_second" cbor:"1,keyasint"`
+	// Uplink is nil unless the publisher has sent a Report, which has the age ReportAgeMilliseconds.
+	Uplink                *Uplink `json:"uplink,omitempty" cbor:"2,keyasint,omitempty"`
+	ReportAgeMilliseconds int64   `json:"report_age_ms,omitempty" cbor:"3,keyasint,omitempty"`
+	// Address is that of the first connection, and is given only to an admin token.
+	Address string `json:"address,omitempty" cbor:"-"`
+}
+
+// ConnectionStatus describes one connection that became the publisher of a stream.
+type ConnectionStatus struct {
+	Epoch Epoch  `json:"epoch"`
+	Node  string `json:"node"`
+	// Protocol is "websocket", "rtmp", "rtmps" or "srt".
+	Protocol string `json:"protocol"`
+	// Address is given only to an admin token.
+	Address   string    `json:"address,omitempty"`
+	StartedAt time.Time `json:"started_at"`
+	// EndedAt and EndReason are absent while the connection is open.
+	EndedAt   time.Time `json:"ended_at,omitzero"`
+	EndReason Code      `json:"end_reason,omitempty"`
+}
