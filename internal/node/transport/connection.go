@@ -29,6 +29,7 @@ type connection struct {
 	peer     *peer
 	lane     env.Lane
 	isDialer bool
+	usesBBR  bool
 	socket   *batchSocket
 	tls      *tls.Conn
 	// The end of ctx closes the socket and discards undelivered messages.
@@ -56,9 +57,10 @@ func (t *Transport) authenticatePeer(ctx context.Context, conn net.Conn, expecte
 	if err != nil {
 		return nil, err
 	}
-	if err := tcpsocket.SelectBBR(socket.raw); err != nil && !errors.Is(err, net.ErrClosed) {
+	bbrErr := tcpsocket.SelectBBR(socket.raw)
+	if bbrErr != nil && !errors.Is(bbrErr, net.ErrClosed) {
 		t.bbrWarning.Do(func() {
-			t.config.Logger.Warn("peer connections cannot use BBR; install deploy/60-baton.conf", "error", err)
+			t.config.Logger.Warn("peer connections cannot use BBR; install deploy/60-baton.conf", "error", bbrErr)
 		})
 	}
 	newTLSConn := tls.Server
@@ -88,7 +90,7 @@ func (t *Transport) authenticatePeer(ctx context.Context, conn net.Conn, expecte
 	if peer.isLost.Load() {
 		return nil, fmt.Errorf("node %q was declared lost", expectedNode)
 	}
-	result := &connection{peer: peer, isDialer: isDialer, socket: socket, tls: tlsConn, established: make(chan struct{}), openTime: time.Now()}
+	result := &connection{peer: peer, isDialer: isDialer, usesBBR: bbrErr == nil, socket: socket, tls: tlsConn, established: make(chan struct{}), openTime: time.Now()}
 	result.ctx, result.cancel = context.WithCancel(peer.ctx)
 	context.AfterFunc(result.ctx, func() { conn.Close() })
 	return result, nil

@@ -28,7 +28,7 @@ func newPacketPair(t testing.TB, congestionControl string, path packetnet.Path) 
 	addNode := func(id topology.NodeID, address netip.Addr) *testNode {
 		host, err := network.AddHost(packetnet.HostConfig{
 			Interfaces:        []packetnet.Interface{{Name: "eth0", Addresses: netip.PrefixFrom(address, 32)}},
-			CongestionControl: congestionControl, LocksCongestionControl: true,
+			CongestionControl: congestionControl, LocksCongestionControl: congestionControl != "bbr",
 		})
 		require.NoError(t, err)
 		node := cluster.newNode(id, func(config *Config) {

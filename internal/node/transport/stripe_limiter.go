@@ -10,10 +10,12 @@ import (
 const (
 	// maxStripeCount carries 600 Mbit/s with Reno at a round trip of 80 ms and 0.5% loss.
 	maxStripeCount = 256
-	// minGrowthLimit is how many connections a link may add at once; a larger link may double.
-	// Their initial windows hold a keyframe of a 6 Mbps stream.
-	minGrowthLimit     = 32
-	initialWindowBytes = tcpsocket.InitialWindowPackets * 1400
+	// A link may add connections with initial windows of burstBytes at once, or double their number.
+	// That is a keyframe of a 6 Mbps stream, and 32 connections with an MTU of 1,500 bytes.
+	burstBytes = 450 << 10
+	// bbrStartupGain is how many initial windows a new connection sends in three round trips. BBR
+	// pays those once, and the other algorithms after every pause.
+	bbrStartupGain = 7
 	// maxQueueDelay is the rise of the round trip that shows a saturated path.
 	maxQueueDelay = 15 * time.Millisecond
 	// baseRoundTripDrift is the rate at which the base round trip follows a longer route.
@@ -28,14 +30,21 @@ const (
 // stripeLimiter decides how many connections a link uses: as many as its backlog needs, unless the
 // path or the receiver is the limit.
 type stripeLimiter struct {
-	metrics  *metrics
-	maxCount int
+	metrics *metrics
+	usesBBR bool
+	// minCount connections stay open, and the first maxCount are in use.
+	minCount, maxCount int
 	// roundTrip is the median of the connections in use, and baseRoundTrip its minimum.
 	roundTrip, baseRoundTrip time.Duration
 	isSaturated              bool
 	// The packet counts cover the time since sampleTime.
 	sentPackets, lostPackets                   float64
 	sampleTime, nextGrowthTime, congestionTime time.Time
+}
+
+// countNeededConnections returns how many new connections like c send byteCount bytes at once.
+func countNeededConnections(c *connection, byteCount int) int {
+	return 1 + byteCount/(tcpsocket.InitialWindowPackets*c.stripe.PacketBytes)
 }
 
 func (l *stripeLimiter) recordPackets(sentCount, retransmittedCount uint32) {
@@ -88,18 +97,26 @@ func (l *stripeLimiter) raiseLimit(connections []*connection, backlogBytes int, 
 		return
 	}
 	count, excessBytes := min(l.maxCount, len(connections)), float64(backlogBytes)
+	toleratedWindows := float64(targetDelay) / float64(l.roundTrip)
+	if l.usesBBR && count == len(connections) {
+		// BBR sends a window within the two round trips of a dial, and keeps the larger one that results.
+		toleratedWindows = max(toleratedWindows, 1)
+	}
 	for _, c := range connections[:count] {
 		if c.stripe.IsReceiverFull {
 			return
 		}
 		if !c.stripe.isStalled {
-			excessBytes -= float64(c.stripe.WindowBytes) * float64(targetDelay) / float64(l.roundTrip)
+			excessBytes -= float64(c.stripe.WindowBytes) * toleratedWindows
 		}
 	}
 	if excessBytes <= 0 {
 		return
 	}
-	addedCount := min(1+int(excessBytes)/initialWindowBytes, max(minGrowthLimit, count))
+	if l.usesBBR {
+		excessBytes /= bbrStartupGain
+	}
+	addedCount := min(countNeededConnections(connections[0], int(excessBytes)), max(countNeededConnections(connections[0], burstBytes), count))
 	if l.isCongested() {
 		addedCount = 1
 	}

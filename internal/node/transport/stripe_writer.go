@@ -11,9 +11,6 @@ import (
 const (
 	// minStripedRoundTrip excludes the links within a site, where one connection is enough.
 	minStripedRoundTrip = 3 * time.Millisecond
-	// minMediaStripeCount connections stay open for the streams of a failover, because a dial takes
-	// two round trips.
-	minMediaStripeCount = 32
 	// stripeIdleTimeout is the time without a write after which a further connection is closed.
 	stripeIdleTimeout = 30 * time.Second
 )
@@ -27,17 +24,24 @@ func (t *Transport) newStriper(first *connection) *striper {
 	if err != nil || state.IsReceiverFull || state.MinRoundTrip < minStripedRoundTrip {
 		return nil
 	}
+	first.stripe.SendState = state
+	minCount := getMinStripeCount(first)
 	return &striper{limiter: stripeLimiter{
-		metrics: &t.metrics, maxCount: getMinStripeCount(first.lane),
+		metrics: &t.metrics, usesBBR: first.usesBBR, minCount: minCount, maxCount: minCount,
 		roundTrip: state.MinRoundTrip, baseRoundTrip: state.MinRoundTrip, sampleTime: time.Now(),
 	}}
 }
 
-func getMinStripeCount(lane env.Lane) int {
-	if lane == env.LaneMedia {
-		return minMediaStripeCount
+// getMinStripeCount keeps connections open for the streams of a failover, because a dial takes two round trips.
+func getMinStripeCount(first *connection) int {
+	switch {
+	case first.lane != env.LaneMedia:
+		return 1
+	case first.usesBBR:
+		return countNeededConnections(first, burstBytes/bbrStartupGain)
+	default:
+		return countNeededConnections(first, burstBytes/2)
 	}
-	return 1
 }
 
 // writeStripedBatch reports whether it wrote a batch. It releases the mutex meanwhile.
@@ -67,7 +71,7 @@ func (t *Transport) writeStripedBatch(queue *sendQueue, link *link) bool {
 		striper.addMessage(encoded)
 	}
 	clear(batch)
-	frames, resentBytes := striper.takeFrames(&link.nextSendSequence, maxBytes)
+	frames, resentBytes := striper.takeFrames(&link.nextSendSequence, maxBytes, selected.stripe.getMaxFragmentBytes())
 	if resentBytes > 0 {
 		t.metrics.resentBytes.Add(float64(resentBytes))
 		selected.stripe.isFull = len(striper.resends) > 0
@@ -81,12 +85,12 @@ func (t *Transport) writeStripedBatch(queue *sendQueue, link *link) bool {
 
 // adjustStripes opens and closes connections, and schedules the writer's next run.
 func (t *Transport) adjustStripes(queue *sendQueue, link *link) {
-	striper, minCount, now := link.striper, getMinStripeCount(queue.lane), time.Now()
+	striper, minCount, now := link.striper, link.striper.limiter.minCount, time.Now()
 	neededCount := minCount
 	switch {
 	case link.isBlocked:
 		if queue.dialCount == 0 {
-			striper.limiter.raiseLimit(link.connections, queue.countSendableBytes()+striper.unsentBytes+len(striper.resends)*maxFragmentBytes, now)
+			striper.limiter.raiseLimit(link.connections, queue.countSendableBytes()+striper.countBacklogBytes(), now)
 		}
 		neededCount = max(minCount, striper.limiter.maxCount)
 		link.wakeTime = striper.nextPollTime

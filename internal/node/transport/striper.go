@@ -8,15 +8,13 @@ import (
 )
 
 const (
-	// maxFragmentBytes fits in the window of a new connection, so that any can resend a fragment.
-	maxFragmentBytes = 12 << 10
 	// fragmentOverheadBytes adds the header and tag of a TLS record to the frame header.
 	fragmentOverheadBytes = frameHeaderBytes + 22
 	maxTLSRecordBytes     = 16<<10 + 22
 	// targetDelay is how long bytes may wait for a window to open.
 	targetDelay = 25 * time.Millisecond
 	// The kernel does not report that a window has opened, so a link with a backlog polls.
-	pollsPerRoundTrip, minPollInterval = 16, time.Millisecond
+	pollsPerRoundTrip, minPollInterval = 8, 2 * time.Millisecond
 )
 
 // striper divides the frames of a wide-area link among its connections. The link's writer owns it.
@@ -43,18 +41,31 @@ type stripe struct {
 	isFull, isStalled bool
 }
 
+// getMaxFragmentBytes lets connections with much smaller windows resend the fragments of this one.
+func (s *stripe) getMaxFragmentBytes() int {
+	return max((tcpsocket.InitialWindowPackets-1)*s.PacketBytes, s.WindowBytes/8)
+}
+
 type sentFrame struct {
 	frame
 	connection *connection
 	// endOffset is how many bytes of connection the receiver needs to read the frame.
-	endOffset   int64
-	sendTime    time.Time
-	needsResend bool
+	endOffset              int64
+	sendTime               time.Time
+	needsResend, wasResent bool
 }
 
 func (f *sentFrame) isAcked() bool { return f.connection.stripe.AckedBytes >= f.endOffset }
 
 func (s *striper) hasFrames() bool { return len(s.unsent)+len(s.resends) > 0 }
+
+func (s *striper) countBacklogBytes() int {
+	byteCount := s.unsentBytes
+	for _, stalled := range s.resends {
+		byteCount += len(stalled.body) + fragmentOverheadBytes
+	}
+	return byteCount
+}
 
 func (s *striper) addMessage(encoded frame) {
 	s.unsent = append(s.unsent, encoded)
@@ -113,9 +124,9 @@ func (s *striper) findStalledFrames(now time.Time) {
 	for _, sent := range s.unacked {
 		stripe := &sent.connection.stripe
 		sentOffset := sent.connection.socket.writtenBytes.Load() - int64(stripe.UnsentBytes)
-		isBlocked := stripe.UnsentBytes > 2*stripe.WindowBytes && sent.endOffset > sentOffset
+		isBlocked := !sent.wasResent && !s.limiter.isCongested() && stripe.UnsentBytes > 2*stripe.WindowBytes && sent.endOffset > sentOffset
 		if !sent.needsResend && !sent.isAcked() && (isBlocked || sent.sendTime.Before(overdueTime)) {
-			sent.needsResend, stripe.isStalled = true, true
+			sent.needsResend, sent.wasResent, stripe.isStalled = true, true, true
 			s.resends = append(s.resends, sent)
 		}
 	}
@@ -147,7 +158,7 @@ func (s *striper) getWritableBytes(state *stripe) int {
 }
 
 // takeFrames returns the next frames, which fill maxBytes on the wire.
-func (s *striper) takeFrames(nextSequence *uint32, maxBytes int) (taken []*sentFrame, resentBytes int) {
+func (s *striper) takeFrames(nextSequence *uint32, maxBytes, maxFragmentBytes int) (taken []*sentFrame, resentBytes int) {
 	for ; len(s.resends) > 0 && maxBytes > 0; s.resends = s.resends[1:] {
 		byteCount := len(s.resends[0].body)
 		if maxBytes -= byteCount + fragmentOverheadBytes; maxBytes < 0 && len(taken) > 0 {
