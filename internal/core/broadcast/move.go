@@ -2,7 +2,9 @@ package broadcast
 
 import (
 	"slices"
+	"time"
 
+	"github.com/covey-live/baton/internal/core/env"
 	"github.com/covey-live/baton/internal/core/lease"
 	"github.com/covey-live/baton/internal/core/lease/record"
 )
@@ -17,6 +19,13 @@ const (
 	longHistoryCount = 3 * minMovedEvents
 )
 
+type scheduledMove struct {
+	// chosen is the latest record.
+	chosen record.Record
+	delay  time.Duration
+	timer  env.Timer
+}
+
 // scheduleMove copies the earlier broadcasts and undelivered events of a chosen record to the logs.
 // After a failure, the next record repeats the move.
 func (s *Service) scheduleMove(stream string, chosen record.Record, onMoved func(record.HistoryProgress)) {
@@ -24,15 +33,19 @@ func (s *Service) scheduleMove(stream string, chosen record.Record, onMoved func
 	if len(history.Broadcasts) < 2 && len(history.Events) < minMovedEvents {
 		return
 	}
-	_, isScheduled := s.moves[stream]
-	if s.moves[stream] = chosen; isScheduled {
-		return
-	}
 	if len(history.Broadcasts)+len(history.Events) >= longHistoryCount {
 		delay /= 10
 	}
-	s.env.AfterFunc(s.env.AddJitter(delay), func() {
-		latest := s.moves[stream]
+	if scheduled, found := s.moves[stream]; found {
+		if scheduled.chosen = chosen; scheduled.delay <= delay {
+			return
+		}
+		scheduled.timer.Stop()
+	}
+	move := &scheduledMove{chosen: chosen, delay: delay}
+	s.moves[stream] = move
+	move.timer = s.env.AfterFunc(s.env.AddJitter(delay), func() {
+		latest := move.chosen
 		delete(s.moves, stream)
 		s.ReadProgress(stream, latest, func(moved record.HistoryProgress) { s.moveHistory(stream, latest.GetHistory(), moved, onMoved) })
 	})

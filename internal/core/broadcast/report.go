@@ -120,6 +120,10 @@ func (s *Service) sendReports(undelivered []localindex.PendingEvent) {
 	}
 	for coordinator, batch := range batches.All() {
 		report := &pendingReport{batch}
-		s.delegateDelivery(coordinator, report, func() { s.handleReport(report) })
+		s.delegateDelivery(coordinator, report, func() {
+			if s.node.Peers.GetStatus(coordinator).IsReachable {
+				s.handleReport(report)
+			}
+		})
 	}
 }

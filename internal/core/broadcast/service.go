@@ -44,8 +44,8 @@ type Service struct {
 	env  *env.Env
 	node Dependencies
 
-	// moves has the latest chosen record of each stream whose move is scheduled.
-	moves map[string]record.Record
+	// moves has the streams whose move is scheduled.
+	moves map[string]*scheduledMove
 
 	deliveries map[string]*delivery
 	// ready holds the deliveries that wait for one of MaxActiveDeliveries.
@@ -66,7 +66,7 @@ var (
 
 // NewService registers the message handlers and starts the search for undelivered events.
 func NewService(environment *env.Env, dependencies Dependencies) *Service {
-	s := &Service{env: environment, node: dependencies, moves: map[string]record.Record{}, deliveries: map[string]*delivery{}}
+	s := &Service{env: environment, node: dependencies, moves: map[string]*scheduledMove{}, deliveries: map[string]*delivery{}}
 	env.Serve(environment.Router, s.serveNotice)
 	env.Serve(environment.Router, s.serveReport)
 	env.Serve(environment.Router, s.serveSearch)

@@ -31,6 +31,8 @@ type LocalOptions struct {
 	ClientTLS bool
 	// HasPackets is the default of the workload's packets.enabled.
 	HasPackets bool
+	// HasWebhooks gives the nodes a receiver of events.
+	HasWebhooks bool
 	// NodeConfig is YAML whose keys replace those of each node's configuration.
 	NodeConfig string
 	// LogDirectory and ProfileDirectory, if not empty, receive each node's log and profiles.
@@ -46,6 +48,8 @@ type localRun struct {
 	links *packetLinks
 	// objectStore is nil unless the workload archives.
 	objectStore *localstore.Server
+	// receiver is nil without HasWebhooks.
+	receiver *webhookReceiver
 	// settings is the configuration that all nodes share.
 	settings config.Node
 }
@@ -78,6 +82,13 @@ func RunLocal(ctx context.Context, options LocalOptions) (*report.Report, error)
 	}
 	defer os.RemoveAll(directory)
 	r := &localRun{run: clientRun, options: options}
+	if options.HasWebhooks {
+		r.receiver = startWebhookReceiver()
+		defer func() {
+			r.receiver.Close()
+			r.OnStage(r.receiver.formatSummary())
+		}()
+	}
 	if r.plan.Archive {
 		if r.objectStore, err = localstore.Start(ctx, directory); err != nil {
 			return nil, err
@@ -122,6 +133,9 @@ func (r *localRun) startCluster(ctx context.Context, directory string) (err erro
 
 func (r *localRun) configureNode(settings *config.Node) error {
 	settings.Retention.MaxAge = r.plan.Retention.Duration
+	if r.receiver != nil {
+		settings.Webhook.URL = r.receiver.URL
+	}
 	if r.objectStore != nil {
 		settings.Archive = r.objectStore.Settings
 	}

@@ -25,6 +25,8 @@ const (
 type Benchmark struct {
 	Cluster *localcluster.Cluster
 	Streams []Streams
+	// ListingCount is the number of listings whose cost is averaged. 0 skips them.
+	ListingCount int
 	// Window is the time over which the cost of a restart is summed. 0 skips the restarts.
 	Window time.Duration
 	// RepairTimeout limits the wait for the repair of the wiped node. 0 skips the wipe.
@@ -48,6 +50,11 @@ func (b Benchmark) Run(ctx context.Context) error {
 		}
 	}
 	sleep(ctx, auditEndDelay)
+	if b.ListingCount > 0 {
+		if err := b.measureListing(ctx); err != nil {
+			return err
+		}
+	}
 	if b.Window > 0 {
 		if err := b.measureRestarts(ctx); err != nil {
 			return err

@@ -29,6 +29,8 @@ type Streams struct {
 	Count        int
 	SegmentBytes int
 	SealedAt     time.Time
+	// Interval, if not 0, ends each stream that long before the previous one, after a broadcast of 20 min on average.
+	Interval time.Duration
 	// IsOnlyInArchive gives the segments no copies. No archive object is written.
 	IsOnlyInArchive bool
 	// IsUnconfirmed leaves the descriptors at version 0, as they are before their first audit.
@@ -58,10 +60,16 @@ var segmentID = record.SegmentID{Epoch: 1, Version: 1}
 
 func (s Streams) buildRegisters(clusterMap *topology.Map, index int) []lease.StoredRegister {
 	name, owner := s.FormatName(index), clusterMap.Nodes[index%len(clusterMap.Nodes)].ID
+	s.SealedAt = s.SealedAt.Add(-time.Duration(index) * s.Interval)
 	ended := record.Record{Revision: segmentID, Owner: owner, Session: 1<<63 + record.SessionID(index), Attempt: 1, SessionEpoch: 1, Ended: true, ProposedAt: s.SealedAt.UnixMilli()}
 	ended.OpenSegment(s.ChooseReplicas(clusterMap, index))
 	ended.Revision.Version++
 	ended.SealOpenSegment(protocol.Offset(s.SegmentBytes), record.FlagCounts{}, s.SealedAt)
+	if s.Interval != 0 {
+		duration := time.Duration(rand.New(rand.NewPCG(uint64(index), 2)).ExpFloat64() * float64(20*time.Minute))
+		ended.History = new(ended.GetHistory())
+		ended.History.Broadcasts[0].StartedAt -= duration.Milliseconds()
+	}
 
 	sealed := ended.Sealed[0]
 	moved := lease.StoredRegister{Stream: name, Accepted: record.Revision{Version: 1}, Descriptor: &sealed}

@@ -108,6 +108,7 @@ func TestEndThatIsNeverChosenIsNeitherSentNorListed(t *testing.T) {
 		drop acceptRequest
 		end a wait=200ms => pending # Only a has accepted the end.
 		broadcasts a wait=8s => no_quorum
+		run 5s
 		crash a
 		heal
 		connect c => resumed=100
