@@ -152,3 +152,11 @@ tests:
       - expr: count by (instance) (ALERTS{alertname="BatonArchiveFailing", alertstate="firing"})
         eval_time: 20m
         exp_samples: *faulty
+  - interval: 1m
+    input_series:
+      - {series: 'baton_event_retrying_streams{job="baton", instance="faulty"}', values: 1x30}
+      - {series: 'baton_event_retrying_streams{job="baton", instance="healthy"}', values: 0x7 50x3 0x20}
+    promql_expr_test:
+      - expr: count by (instance) (ALERTS{alertname="BatonWebhookFailing", alertstate="firing"})
+        eval_time: 10m
+        exp_samples: *faulty
