@@ -15,6 +15,8 @@ const (
 	// one, that rate is only a lower bound, and a higher estimate fades at idleGain.
 	queuedGain, idleGain = 0.5, 0.02
 	bulkShare            = 0.1
+	// A delivery rate of rampRatio times the recent peak shows that TCP is still in slow start.
+	rampRatio = 1.1
 	// After queueMemoryTicks without a queue, the traffic that is limited to a bitrate gets
 	// startupGain times its window, so that a burst of sessions need not wait for the estimate.
 	queueMemoryTicks, startupGain = 10, 8
@@ -34,7 +36,7 @@ type Link struct {
 	controller *Controller
 	linkKey
 
-	bandwidth float64
+	bandwidth, peakRate float64
 	// extraLatency is the mean time of a transfer beyond the round trip.
 	extraLatency time.Duration
 	// networkDelay is the standing queue before the receiver, and receiverDelay what it reports.
@@ -52,10 +54,10 @@ type Link struct {
 	// isSaturated says that the link has a queue that does not shrink, and that no stall explains.
 	isSaturated           bool
 	previousInFlightBytes int
-	// stallDebt is how much longer the last silence may be the cause of a queue.
-	stallDebt time.Duration
-	waiters   [priorityCount][]*Waiter
-	isWaking  bool
+	// transientTime is how much longer the last silence or slow start may be the cause of a queue.
+	transientTime time.Duration
+	waiters       [priorityCount][]*Waiter
+	isWaking      bool
 
 	// These cover the completions since the last tick that had any.
 	completedBytes              int
@@ -193,10 +195,10 @@ func (l *Link) update(elapsed time.Duration) (isActive bool) {
 	}
 	l.peakDelay = max(l.networkDelay, l.peakDelay-l.peakDelay/queueMemoryTicks)
 	l.wakeWaiters()
-	if l.stallDebt = max(0, l.stallDebt-TickInterval); l.silence > maxQueueDelays[PriorityLive] {
-		l.stallDebt = max(l.stallDebt, l.silence)
+	if l.transientTime = max(0, l.transientTime-TickInterval); l.silence > maxQueueDelays[PriorityLive] {
+		l.transientTime = max(l.transientTime, l.silence)
 	}
-	l.isSaturated = l.silence == 0 && l.stallDebt == 0 && l.GetQueueDelay() > minQueueDelay && 20*l.inFlightBytes >= 19*l.previousInFlightBytes
+	l.isSaturated = l.silence == 0 && l.transientTime == 0 && l.GetQueueDelay() > minQueueDelay && 20*l.inFlightBytes >= 19*l.previousInFlightBytes
 	l.previousInFlightBytes = l.inFlightBytes
 	return isActive
 }
@@ -205,7 +207,11 @@ func (l *Link) updateEstimates(elapsed time.Duration) {
 	roundTrip, previousDelay := l.controller.GetRoundTrip(l.node), l.networkDelay
 	l.extraLatency = max(0, l.totalLatency/time.Duration(l.networkTime.count)-roundTrip)
 	l.networkDelay = max(0, l.networkTime.value-roundTrip)
-	switch rate := float64(l.completedBytes) / (elapsed + l.unsampledTime).Seconds(); {
+	rate := float64(l.completedBytes) / (elapsed + l.unsampledTime).Seconds()
+	if rate > rampRatio*l.peakRate && l.networkDelay > l.receiverDelay/2 {
+		l.transientTime = max(l.transientTime, 2*(roundTrip+TickInterval))
+	}
+	switch l.peakRate = max(rate, (1-idleGain)*l.peakRate); {
 	case l.GetQueueDelay() > minQueueDelay:
 		l.bandwidth, l.queueTicks = smoothRate(l.bandwidth, max(rate, minBandwidth), queuedGain), queueMemoryTicks
 	default:

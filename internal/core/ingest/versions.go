@@ -13,7 +13,7 @@ const (
 	// placementCheckInterval, doubled at most by jitter, spreads out the rolls that follow the loss
 	// of a replica. Commits continue on the other two meanwhile.
 	placementCheckInterval = time.Second
-	// A roll resends the uncommitted chunks. The next optional one waits until minRollSpacing times as
+	// A roll resends the chunks in flight. The next optional one waits until minRollSpacing times as
 	// many bytes are committed, so resends cannot displace commits on a full cluster.
 	minRollSpacing = 8
 	// An owner that commits nothing for isolationTimeout closes its connection if heartbeats show
@@ -142,8 +142,8 @@ func (o *Owner) rollSegment() {
 	}
 	s.env.Metrics.Add(&rolls, 1)
 	next := o.buildNextRecord()
+	o.minRollOffset = o.writer.GetCommitted() + minRollSpacing*o.writer.CountResendBytes()
 	uncommitted := o.sealSegment(&next)
-	o.minRollOffset = next.SealedEnd + protocol.Offset(minRollSpacing*protocol.CountPayloadBytes(uncommitted))
 	next.OpenSegment(replicas)
 	o.writer = s.writers.OpenWriter(o.hello.Stream, *next.Open, o)
 	for _, chunk := range uncommitted {

@@ -112,6 +112,17 @@ func (w *Writer) GetDurable() protocol.Offset { return w.durable }
 // GetCommitted returns the end of the chunks that may be acked and read.
 func (w *Writer) GetCommitted() protocol.Offset { return w.committed }
 
+// CountResendBytes returns the most uncommitted bytes that were sent to any other node.
+func (w *Writer) CountResendBytes() protocol.Offset {
+	sent := w.committed
+	for _, replica := range w.replicas {
+		if replica != w.own && !replica.isStalled && !replica.isFailed {
+			sent = max(sent, replica.sent)
+		}
+	}
+	return sent - w.committed
+}
+
 // GetUncommittedAge returns the time since the oldest uncommitted chunk was written, or 0.
 func (w *Writer) GetUncommittedAge() time.Duration {
 	if len(w.writeTimes) == 0 {

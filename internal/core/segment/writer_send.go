@@ -133,10 +133,14 @@ func (w *Writer) IsWindowFull() bool {
 	return slices.ContainsFunc(w.replicas, func(replica *replicaProgress) bool { return len(replica.unsent) > 0 && !replica.isStalled })
 }
 
-// FindFullLink returns a link that commits wait for and that has no room for priority, or nil.
+// FindFullLink returns a link that commits wait for and that has no room for priority, or nil. One
+// full link to another node does not hold up a new session, whose third copy can commit instead.
 func (w *Writer) FindFullLink(priority flow.Priority) *flow.Link {
+	hasSubstitute := priority == flow.PriorityNew && slices.ContainsFunc(w.replicas, func(replica *replicaProgress) bool {
+		return replica.priority != flow.PriorityLive && !replica.isFailed && !replica.isStalled && replica.sent == w.written && replica.link.HasRoom(priority)
+	})
 	for _, replica := range w.replicas {
-		if replica.priority == flow.PriorityLive && !replica.isFailed && !replica.isStalled && !replica.link.HasRoom(priority) {
+		if replica.priority == flow.PriorityLive && !replica.isFailed && !replica.isStalled && !replica.link.HasRoom(priority) && (replica == w.own || !hasSubstitute) {
 			return replica.link
 		}
 	}
