@@ -196,6 +196,7 @@ func (s *simulation) checkNormalOperation() {
 	hasOutage := s.DrawBool(0.5)
 	if hasOutage {
 		s.stopNodes(s.drawOutage())
+		s.restartSurvivingProcess()
 	}
 	for _, stream := range s.streams {
 		s.startReader(stream)

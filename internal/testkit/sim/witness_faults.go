@@ -51,6 +51,22 @@ func (f *injector) shrinkWitness(node *world.Node) {
 	node.WitnessMemory = make(witness.Words, witness.CountWords(f.Random.IntN(4)))
 }
 
+// restartSurvivingProcess follows half of the final outages in which every witness is intact. The time
+// limits of normal operation then apply from the node's first heartbeats.
+func (s *simulation) restartSurvivingProcess() {
+	if counters := s.oracle.Counters; counters["drawn_stale_witness"]+counters["drawn_small_witness"] > 0 || s.DrawBool(0.5) {
+		return
+	}
+	s.oracle.Counters["final_process_restarts"]++
+	node := drawElement(s.Random, s.selectNodes((*world.Node).IsRunning)...)
+	node.KillProcess()
+	s.stopReaders(func(*reader) bool { return true })
+	node.Start()
+	s.isStrict = false
+	s.RunFor(2*s.scenario.maxLinkLatency + maxLinkEventDelay)
+	s.isStrict = true
+}
+
 // restartProcess keeps the node's witness, on the disk that the option of that name selects.
 func (s *scriptStep) restartProcess(node *world.Node) {
 	node.KillProcess()

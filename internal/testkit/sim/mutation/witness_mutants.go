@@ -34,6 +34,12 @@ var witnessMutants = []Mutant{
 		Replacement: "storedEnd >= min(acknowledgedEnd, 1)",
 	},
 	{
+		Name: "W2 a verified replica is authoritative", File: "core/segment/fence_witness.go", Test: "testkit/sim.TestProcessRestartWithADeadSiteBlocksNoSegment",
+		Original:    "return isKnown && storedEnd",
+		Replacement: "return false && isKnown && storedEnd",
+		SeedCount:   200,
+	},
+	{
 		Name: "W3 the store has the witnessed write", File: "core/lease/store_version.go", Test: acceptorWitnessTest,
 		Original:    "witnessed-v.Boot <= v.Latest-v.Boot",
 		Replacement: "witnessed-v.Boot <= 1<<32",
