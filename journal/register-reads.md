@@ -32,3 +32,8 @@ The longest event mostly measures the scheduler: cached requests, which read not
 
 `baton_lease_blocking_reads_total` counts what still reads in an event: start-up, shard digests, and the
 hints of repair and membership, most of which lie beside keys that were just read.
+
+With a million ended streams on tmpfs (`baton-sim history`), a wiped node was ready after 24 s when they were
+archived, and after 42 and 31 s when it also had 600,000 copies to repair, at load averages of 100 to 200.
+In the last run, compactions took 26% of its CPU, merging pages 16% and audits 11%. A restart with
+a witness was ready 0.2 to 0.3 s after SIGKILL.
