@@ -1,0 +1,72 @@
+//go:build unix
+
+package e2e
+
+import (
+	"encoding/json"
+	"net"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/covey-live/baton/client"
+	"github.com/covey-live/baton/internal/testkit/localcluster"
+	"github.com/covey-live/baton/internal/testkit/testenv"
+)
+
+func TestExampleBackendFollowsABroadcastAcrossAKilledOwner(t *testing.T) {
+	t.Parallel()
+	source, directory := encodeClip(t, 15, "-c:v libx264 -preset ultrafast -g 25 -c:a aac"), t.TempDir()
+	startProcess(t, exec.Command("go", "build", "-o", directory, "../examples/backend")).requireSuccess()
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	require.NoError(t, err)
+	dev := startBaton(t, "dev", "--directory", directory, "--webhook-url", "http://"+listener.Addr().String())
+	defer stopAgent(dev)
+	dev.waitForOutput(1)
+	var manifest localcluster.Manifest
+	require.NoError(t, json.Unmarshal(readFile(t, filepath.Join(directory, localcluster.ManifestFileName)), &manifest))
+	startWithEnvironment := func(arguments ...string) *process {
+		return startProcess(t, exec.Command("sh", append([]string{"-c", `. "$0" && exec "$@"`, filepath.Join(directory, localcluster.EnvironmentFileName)}, arguments...)...))
+	}
+
+	require.NoError(t, listener.Close())
+	backend := startWithEnvironment(filepath.Join(directory, "backend"), "--listen", listener.Addr().String(), "--output-directory", directory)
+	waitForText := func(expected string) (output string) {
+		waitUntil(t, "the backend prints "+expected, func() bool {
+			require.Empty(t, string(backend.stderr.getBytes()))
+			output = string(backend.stdout.getBytes())
+			return strings.Contains(output, expected)
+		})
+		return output
+	}
+	key := strings.Fields(waitForText("\n"))[1]
+	agent := startWithEnvironment(testenv.BuildBaton(t), "publish", "news", "--token", key, "--listen", "rtmp://127.0.0.1:0")
+	waitForDiagnostic(agent, "listening")
+	encoder := startFFmpeg(t, source, parseAgentURL("rtmp", agent.stderr.getBytes()))
+	waitForText("broadcast.started")
+	status, err := client.GetStreamStatus(t.Context(), client.Config{Servers: []string{manifest.Nodes[0].URL}, Token: manifest.Token}, "news")
+	require.NoError(t, err)
+	previewPath, clipPath := filepath.Join(directory, "news~0-preview.mp4"), filepath.Join(directory, "news~0-clip.mp4")
+	waitUntil(t, "ffmpeg has opened the preview", func() bool { _, err := os.Stat(previewPath); return err == nil })
+	killProcess(t, manifest.Nodes[slices.IndexFunc(manifest.Nodes, func(node localcluster.ManifestNode) bool { return string(node.Name) == status.Owner })].PID)
+	waitForText("broadcast.resumed")
+	encoder.requireSuccess()
+	stopAgent(agent)
+
+	waitForText("wrote " + previewPath)
+	require.Regexp(t, `^key .*\nbroadcast.started news~0 .* offset=0\n(broadcast.interrupted news~0 .*\nbroadcast.resumed news~0 .*\n)+broadcast.ended news~0 .*\n(wrote .*\n){2}$`,
+		waitForText("wrote "+clipPath))
+	sourceFrames, clipFrames := hashDecodedFrames(t, source, nil), hashDecodedFrames(t, clipPath, nil)
+	clipStart := slices.Index(sourceFrames, clipFrames[0])
+	require.Positive(t, clipStart)
+	require.Less(t, clipStart+len(clipFrames), len(sourceFrames))
+	require.Equal(t, sourceFrames[clipStart:][:len(clipFrames)], clipFrames)
+	previewFrames := hashDecodedFrames(t, previewPath, nil)
+	require.NotEmpty(t, previewFrames)
+	require.Zero(t, len(previewFrames)%25, "the preview has every frame from a keyframe on")
+}
