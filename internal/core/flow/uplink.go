@@ -45,3 +45,19 @@ func (l *Link) reportQueue(delay time.Duration) {
 		l.controller.env.Router.Send(l.node, &queueReport{Delay: delay})
 	}
 }
+
+// IsUplinkFull reports that several links are in use and that all recently had a long queue. A copy
+// then gains nothing on another node.
+func (c *Controller) IsUplinkFull() bool {
+	queuedCount := 0
+	for _, link := range c.links.All() {
+		switch {
+		case !link.isOutbound():
+		case link.peakDelay > congestedQueueDelay:
+			queuedCount++
+		case link.liveBytes > 0 && link.extraLatency > 0:
+			return false
+		}
+	}
+	return queuedCount > 1
+}

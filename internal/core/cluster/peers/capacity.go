@@ -30,7 +30,7 @@ func (m *Monitor) ReserveMove(replicas []record.Replica, bytesPerSecond int64, u
 	if isLate {
 		nextMoveAt, interval = &m.nextUrgentMoveAt, urgentMoveInterval
 	}
-	if now < *nextMoveAt || !slices.ContainsFunc(replicas, isOverloaded) {
+	if now < *nextMoveAt || !slices.ContainsFunc(replicas, isOverloaded) || m.flow.IsUplinkFull() {
 		return false
 	}
 	var current, selected deficitSum
