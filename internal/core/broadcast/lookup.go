@@ -2,12 +2,15 @@ package broadcast
 
 import (
 	"slices"
+	"time"
 
 	"github.com/covey-live/baton/internal/core/lease"
 	"github.com/covey-live/baton/internal/core/lease/localindex"
 	"github.com/covey-live/baton/internal/core/lease/record"
 	"github.com/covey-live/baton/protocol"
 )
+
+const rereadDelay = 50 * time.Millisecond
 
 // Listed is a broadcast that a chosen record confirms.
 type Listed struct {
@@ -35,12 +38,27 @@ type lookup struct {
 // FindBroadcasts returns the retained broadcasts of a stream that start at one of starts, in any order.
 func (s *Service) FindBroadcasts(stream string, starts []protocol.Offset, done func([]Listed, error)) {
 	l := &lookup{Service: s, stream: stream, starts: slices.Sorted(slices.Values(starts)), done: done}
-	s.node.Lease.Read(stream, func(snapshot lease.Snapshot, err error) {
+	l.readRecord(s.env.Now() + searchTimeout)
+}
+
+// readRecord waits for a proposal that changes the broadcasts. It may be chosen, and its events sent,
+// while the owner still reports its predecessor.
+func (l *lookup) readRecord(deadline time.Duration) {
+	l.node.Lease.Read(l.stream, func(snapshot lease.Snapshot, err error) {
 		if err != nil || snapshot.IsChosen { // B1: only a chosen record is listed.
 			l.handleRecord(snapshot.Record, err)
-		} else {
-			s.node.ResolveRecord(stream, record.Revision{}, l.handleRecord)
+			return
 		}
+		l.node.ResolveRecord(l.stream, record.Revision{}, func(chosen record.Record, err error) {
+			switch proposed := snapshot.Record; {
+			case err != nil || !proposed.Revision.IsAfter(chosen.Revision) || slices.Equal(proposed.GetHistory().Broadcasts, chosen.GetHistory().Broadcasts):
+				l.handleRecord(chosen, err)
+			case l.env.Now() < deadline:
+				l.env.AfterFunc(l.env.AddJitter(rereadDelay), func() { l.readRecord(deadline) })
+			default:
+				l.done(nil, protocol.Errorf(protocol.CodeUnavailable, "revision %v of stream %q changes its broadcasts, and is not yet known to be chosen", proposed.Revision, l.stream))
+			}
+		})
 	})
 }
 

@@ -72,7 +72,7 @@ func (s *Service) serveSearch(_ env.Sender, request *searchRequest, respond func
 func (s *search) scanClass(class int) {
 	if class == localindex.ClassCount {
 		if s.env.Topology.Map().Version == s.reply.MapVersion { // A later map may have deleted a shard.
-			s.respond(s.reply)
+			s.node.Lease.WaitUntilSynced(func() { s.respond(s.reply) })
 		}
 		return
 	}

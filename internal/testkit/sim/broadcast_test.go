@@ -269,6 +269,20 @@ func TestListingFollowsRetentionAndDeletion(t *testing.T) {
 	`)
 }
 
+func TestListingIncludesAStartThatItsOwnerDoesNotKnowToBeChosen(t *testing.T) {
+	runEventScript(t, `
+		connect b => resumed=0
+		drop acceptRequest to=d,e
+		drop roundReply to=b
+		append b => acked=100
+		run 50ms
+		drop readRequest to=a
+		broadcasts e wait=600ms => pending
+		heal
+		await-request => [0-0]
+	`)
+}
+
 func TestListingWaitsForAMajority(t *testing.T) {
 	runEventScript(t, `
 		drop acceptRequest to=d,e

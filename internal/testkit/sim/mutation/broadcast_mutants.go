@@ -48,6 +48,11 @@ var broadcastMutants = []Mutant{
 		Replacement: "if true {",
 	},
 	{
+		Name: "B4 a listing awaits a proposed change", File: "core/broadcast/lookup.go", Test: "testkit/sim.TestListingIncludesAStartThatItsOwnerDoesNotKnowToBeChosen",
+		Original:    "!proposed.Revision.IsAfter(chosen.Revision)",
+		Replacement: "true",
+	},
+	{
 		Name: "B4 a majority of each shard is searched", File: "core/broadcast/list.go", Test: "testkit/sim.TestListingWaitsForAMajority",
 		Original:    "shard.Group.CountMajority() // B4",
 		Replacement: "1 // B4",

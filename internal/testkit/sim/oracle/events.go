@@ -100,7 +100,7 @@ func (s *Stream) CheckEventsComplete() error {
 		isItsEnd := func(event protocol.Event) bool {
 			return event.Type == protocol.EventBroadcastEnded && event.Data.Offset == proposed.value.SealedEnd
 		}
-		if proposed.isCertain && proposed.value.HasEnded() && proposed.value.SealedEnd > 0 && !slices.ContainsFunc(s.events, isItsEnd) {
+		if proposed.isInherited && proposed.value.HasEnded() && proposed.value.SealedEnd > 0 && !slices.ContainsFunc(s.events, isItsEnd) {
 			return fmt.Errorf("no event reports the end in record %v", recordSummary{proposed.value})
 		}
 	}

@@ -20,7 +20,7 @@ func (s *Stream) ObserveListing() (check func([]broadcast.Listed)) {
 		}
 	}
 	for _, proposed := range s.records.proposals {
-		if proposed.isCertain {
+		if proposed.isInherited {
 			expected = append(expected, proposed.value.GetHistory().Broadcasts...)
 		}
 	}

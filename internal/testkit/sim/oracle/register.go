@@ -25,6 +25,9 @@ type proposal[T any] struct {
 	// isCertain is set once a majority of the current group are both voters and holders, which L6
 	// cannot reject.
 	isCertain bool
+	// isInherited is set if it was certain before any higher proposal, so that all of those build on it.
+	// A shard move can make the voters of a superseded proposal a majority.
+	isInherited bool
 }
 
 // registerHistory is every proposal of one Paxos register.
@@ -65,6 +68,7 @@ func (h *registerHistory[T]) countVotes(s *Stream) {
 		if voted.isChosen {
 			h.latestChosen = voted
 			voted.isCertain = voted.isCertain || isMajority(voted.selectHolders(voted.voters), s.oracle.GetLatestMap().GetAcceptors(s.Name))
+			voted.isInherited = voted.isInherited || voted.isCertain && voted == h.proposals[len(h.proposals)-1]
 		}
 	}
 }
