@@ -126,12 +126,12 @@ func TestReadsByTime(t *testing.T) {
 	cluster.runSubtest("future end", func(t *testing.T, cluster testCluster) {
 		stream := cluster.startTimedStream("future")
 		stream.writeChunks(6)
-		reader := cluster.startClient(cluster.Nodes[2:], "read", "future", "--follow", "--end-time", formatTimeAfter(stream.getStartTime(), 8.5))
+		reader := cluster.startClient(cluster.Nodes[2:], "read", "future", "--follow", "--end-time", formatTimeAfter(stream.getStartTime(), 100.5))
 		reader.waitForOutput(6000)
 		stream.writeChunks(1)
 		reader.waitForOutput(7000)
-		stream.writeChunks(5)
-		requireEqualBytes(t, stream.data[:9000], reader.requireSuccess())
+		stream.writeChunks(200)
+		requireEqualBytes(t, stream.data[:101_000], reader.requireSuccess())
 	})
 }
 

@@ -72,6 +72,7 @@ func (s *Service) endSessionBelow(stream string, minGeneration uint64, done func
 			endSession(next)
 			next.EndConnection(protocol.CodeTokenRevoked, s.getUnixMilliseconds())
 		}
+		next.EndConnection(protocol.CodeLeaseLost, s.getUnixMilliseconds())
 	}}
 	s.lease.Read(stream, func(snapshot lease.Snapshot, err error) {
 		if err != nil {

@@ -1,6 +1,7 @@
 package read
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -20,6 +21,8 @@ type Position struct {
 	Offset protocol.Offset
 	// IsPending reports that the stream is open and has not reached the time. Offset is then the committed one.
 	IsPending bool
+	// Remaining is set for a pending end time, and counts from the last chunk, or from now if there is none.
+	Remaining time.Duration
 }
 
 // GetTime returns the time that a chunk arriving now would get.
@@ -68,6 +71,9 @@ func (s *Service) FindEndTime(name string, at time.Time, roundsUp bool, done fun
 	startSearch(s, name, done, func(s *search) {
 		s.findChunkBefore(at.UnixMilli(), func(chunk timedChunk) {
 			position := s.getPositionAfter(chunk)
+			if position.IsPending {
+				position.Remaining = at.Sub(time.UnixMilli(cmp.Or(chunk.time, s.GetTime().UnixMilli()))).Truncate(time.Millisecond)
+			}
 			if !roundsUp || chunk.Length == 0 {
 				done(position, nil)
 				return
@@ -88,7 +94,7 @@ func (s *search) getPositionAfter(chunk timedChunk) Position {
 }
 
 func (s *search) getPosition(offset protocol.Offset) Position {
-	return Position{offset, offset == s.snapshot.CommittedOffset && s.snapshot.GetState() != protocol.StreamEnded}
+	return Position{Offset: offset, IsPending: offset == s.snapshot.CommittedOffset && s.snapshot.GetState() != protocol.StreamEnded}
 }
 
 // findChunkBefore returns the last chunk whose time is before limit. It finds the anchor first: the times

@@ -37,7 +37,9 @@ type recorder struct {
 
 func (r *recorder) getTime() time.Time { return r.GetNode("e/1").Env.WallTime() }
 
-func (r *recorder) beginSession() { r.publisher, r.sessionIndex, r.timestamp = nil, len(r.chunks), 0 }
+func (r *recorder) beginSession() {
+	r.publisher, r.sessionIndex, r.timestamp = nil, len(r.chunks), time.Second
+}
 
 // connectTo sends the backlog as fast as the node commits it.
 func (r *recorder) connectTo(node topology.NodeID, writeTimes ...protocol.WriteTime) {
@@ -154,7 +156,7 @@ func TestLookupsRoundToKeyframesAndSkipGaps(t *testing.T) {
 	} {
 		require.Equal(t, expected, [3]protocol.Offset{r.findStart(at).Offset / chunkBytes, r.findEnd(at, false).Offset / chunkBytes, r.findEnd(at, true).Offset / chunkBytes}, at)
 	}
-	require.Equal(t, read.Position{Offset: 75 * chunkBytes, IsPending: true}, r.findEnd(r.getTime(), false))
+	require.Equal(t, read.Position{Offset: 75 * chunkBytes, IsPending: true, Remaining: time.Hour}, r.findEnd(r.chunks[74].recordedAt.Add(time.Hour), false))
 }
 
 func TestTimesSurviveRandomReconnectsAndBacklogs(t *testing.T) {

@@ -11,9 +11,9 @@ import (
 	"github.com/covey-live/baton/protocol"
 )
 
-// maxTimeLead is how far the time of a live chunk may be ahead of this node's clock. Until an end time
-// is that near, a cursor makes no lookup for it.
-const maxTimeLead = 10 * time.Second
+// lookupMargin covers the error of this node's clock. A cursor makes no lookup for an end time until
+// either that clock or the timestamps of its chunks are this near.
+const lookupMargin = 10 * time.Second
 
 // FindLatestKeyframe returns the position at which a decoder can join the stream.
 func (r *Reader) FindLatestKeyframe(ctx context.Context, stream string) (read.Position, error) {
@@ -38,7 +38,7 @@ func (r *Reader) LimitTime(ctx context.Context, cursor *Cursor, at time.Time) er
 		return err
 	}
 	var remaining time.Duration
-	r.loop.Run(func() { remaining = at.Add(-maxTimeLead).Sub(r.service.GetTime()) })
+	r.loop.Run(func() { remaining = at.Add(-lookupMargin).Sub(r.service.GetTime()) })
 	cursor.timeLimit = &timeLimit{firstLookupAt: time.Now().Add(remaining), startLookup: func(results chan<- lookupResult) {
 		r.loop.Run(func() {
 			r.service.FindEndTime(stream, at, false, func(position read.Position, err error) { results <- lookupResult{position, err} })
@@ -54,8 +54,24 @@ type timeLimit struct {
 	startLookup   func(chan<- lookupResult)
 	// The chunks below checkedEnd precede the time.
 	checkedEnd protocol.Offset
+	// remaining is the media time from lastCounted to the end time.
+	remaining   time.Duration
+	lastCounted protocol.ChunkHeader
 	// results is not nil while a lookup is pending.
 	results chan lookupResult
+}
+
+// needsLookup reports whether any of chunks may be at or after the time.
+func (l *timeLimit) needsLookup(chunks []protocol.Chunk) bool {
+	for _, chunk := range chunks {
+		if chunk.Offset >= l.lastCounted.End() {
+			if chunk.Offset >= l.checkedEnd {
+				l.remaining -= min(max(chunk.Timestamp-l.lastCounted.Timestamp, 0), l.remaining)
+			}
+			l.lastCounted = chunk.ChunkHeader
+		}
+	}
+	return l.lastCounted.End() > l.checkedEnd && (l.remaining < lookupMargin || time.Now().After(l.firstLookupAt))
 }
 
 type lookupResult struct {
@@ -72,7 +88,7 @@ func (c *Cursor) LimitOffset(end protocol.Offset) {
 }
 
 func (c *Cursor) applyLookup(position read.Position) {
-	if c.timeLimit.checkedEnd = position.Offset; !position.IsPending {
+	if c.timeLimit.checkedEnd, c.timeLimit.remaining = position.Offset, position.Remaining; !position.IsPending {
 		c.timeLimit = nil
 		c.LimitOffset(position.Offset)
 	}
@@ -80,7 +96,7 @@ func (c *Cursor) applyLookup(position read.Position) {
 
 // applyLimits drops the unread chunks beyond the limits. It reports false if timeout fires first.
 func (c *Cursor) applyLimits(ctx context.Context, timeout <-chan time.Time) (isChecked bool, err error) {
-	if l := c.timeLimit; l != nil && c.unread[len(c.unread)-1].End() > l.checkedEnd && time.Now().After(l.firstLookupAt) {
+	if l := c.timeLimit; l != nil && l.needsLookup(c.unread) {
 		if l.results == nil {
 			l.results = make(chan lookupResult, 1)
 			l.startLookup(l.results)

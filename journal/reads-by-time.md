@@ -1,0 +1,33 @@
+# Reads by time, and stream health
+
+The log had one wall-clock time per segment, that of its seal by one node's clock.
+
+| Where a chunk's time comes from | Result |
+|---|---|
+| Its arrival, in the chunk header | Changes the disk, archive and wire formats, and puts a ten-minute backlog into the seconds of its upload. Not built. |
+| The encoder's calendar | Cameras have wrong clocks, and RTMP carries none. Not built. |
+| The seal, minus the media time | Late by the lease timeout or the backlog, and unknown while the segment is open. Kept for segments of 42c205a: for a 12 s recording by that binary, it gave a start 0.4 s after ffmpeg was launched. |
+| Anchors in the record and descriptors | Chosen. A reconnect inherits the anchor, so a storm writes none. A session's first one shares the record version that starts its broadcast. |
+
+**Offline starts.** Timestamps cannot date the first chunk of a timeline. The client sends that chunk's age, which
+needs only a monotonic clock. The spool stores no times, so after a restart of the client such a chunk gets its
+arrival time.
+
+**Uploads faster than real time** have times in the future. Clamping them to the arrival would make
+`EXT-X-PROGRAM-DATE-TIME` step back at every roll. They stay, and a lookup bisects twice: by anchor times, which
+ascend, and then by the first timestamps of the segments that share the anchor. That takes 4 round trips with 32
+segments and 14 with 1,024. The steps are sequential; concurrent probes would shorten them.
+
+**A future end time** was first checked only once the wall clock came within 10 s. A reader that followed a fast
+upload would have passed it, so the cursor also counts the timestamps that it delivers.
+
+**Known errors.** If an owner dies within one round trip of committing a discontinuity, its successor inherits the
+previous anchor until T2 corrects it. Beyond 16 anchors in a segment, the surplus timelines count back from the next.
+
+**Health.** Descriptors could hold an unbounded history of connections, but a connection without bytes has no
+descriptor, and those matter most to support. The record lists the last six, at about 60 bytes each, and changes them
+only in proposals that happen anyway. Bitrate, backlog and paths stay in the owner's memory, and a status request
+reads them beside the descriptors.
+
+nginx cannot send the PROXY protocol from its HTTP proxy, so `X-Forwarded-For` is accepted too. Each has its own
+list of sources: with one list, a client could send whichever header its load balancer passes through.
