@@ -15,7 +15,7 @@ import (
 func (n *node) buildEngineOptions(chunks env.ChunkStore) (options engine.Options, err error) {
 	settings := n.settings
 	options = engine.DefaultOptions()
-	options.Flow = flow.Options{MaxStreams: settings.MaxStreams, GetCPUUtilization: cpuload.GetProcessUtilization}
+	options.Flow = flow.Options{MaxStreams: settings.MaxStreams, GetCPUUtilization: cpuload.GetProcessUtilization, GetProtocolDelay: n.network.GetProtocolDelay}
 	options.Ingest.MaxSegmentBytes = int64(settings.Storage.MaxSegmentSize)
 	options.Ingest.MaxSegmentAge = settings.Storage.MaxSegmentAge
 	options.Repair.AuditDelay = settings.Repair.AuditDelay

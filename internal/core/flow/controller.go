@@ -62,6 +62,9 @@ type Options struct {
 	MaxStreams int
 	// GetCPUUtilization, if not nil, returns the fraction of its available CPU time that the node uses.
 	GetCPUUtilization func() float64
+	// GetProtocolDelay, if not nil, returns how long pacing and retransmissions may delay a message on
+	// a path without a queue. Sending less would not shorten that time.
+	GetProtocolDelay func(topology.NodeID, env.Lane) time.Duration
 }
 
 // Controller holds the flow state of one node.

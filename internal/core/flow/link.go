@@ -136,6 +136,7 @@ func (l *Link) Start(priority Priority, byteCount int) Transfer {
 func (l *Link) Complete(transfer Transfer, feedback Feedback) {
 	latency := l.controller.env.Now() - transfer.startedAt
 	l.completedBytes, l.totalLatency = l.completedBytes+transfer.byteCount, l.totalLatency+latency
+	latency -= l.getProtocolDelay()
 	l.networkTime.addSample(latency - feedback.HoldTime)
 	l.receiverDelay, l.silence = feedback.QueueDelay, 0
 	if l.unqueuedBytes += transfer.byteCount; l.queueTicks > 0 || l.isBulkLane && latency > l.controller.GetRoundTrip(l.node)+minQueueDelay {

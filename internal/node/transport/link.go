@@ -25,8 +25,9 @@ type link struct {
 	striper          *striper
 	nextSendSequence uint32
 	// wakeTime is when a striped link needs its writer again. While isBlocked, it waits until then.
-	wakeTime  time.Time
-	isBlocked bool
+	wakeTime      time.Time
+	isBlocked     bool
+	protocolDelay time.Duration
 
 	sequencer sequencer
 	// reassembler is used only while sequencer delivers.

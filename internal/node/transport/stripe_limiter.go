@@ -38,8 +38,8 @@ type stripeLimiter struct {
 	roundTrip, baseRoundTrip time.Duration
 	isSaturated              bool
 	// The packet counts cover the time since sampleTime.
-	sentPackets, lostPackets                   float64
-	sampleTime, nextGrowthTime, congestionTime time.Time
+	sentPackets, lostPackets                             float64
+	sampleTime, lossTime, nextGrowthTime, congestionTime time.Time
 }
 
 // countNeededConnections returns how many new connections like c send byteCount bytes at once.
@@ -85,6 +85,9 @@ func (l *stripeLimiter) addSample(roundTrips []time.Duration, now time.Time) {
 		l.maxCount, l.congestionTime = max(1, min(l.maxCount, len(roundTrips))*3/4), now
 		// A path looks empty while TCP recovers, and for longer after a higher loss.
 		l.postponeGrowth(now.Add(l.roundTrip + time.Duration(float64(congestionMemory/2)*min(1, l.lostPackets/l.sentPackets))))
+	}
+	if l.lostPackets > 0 {
+		l.lossTime = now
 	}
 	l.metrics.sentPackets.Add(l.sentPackets)
 	l.metrics.retransmittedPackets.Add(l.lostPackets)

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/covey-live/baton/internal/core/cluster/topology"
 	"github.com/covey-live/baton/internal/core/env"
 	"github.com/covey-live/baton/internal/node/tcpsocket"
 )
@@ -87,6 +88,7 @@ func (t *Transport) writeStripedBatch(queue *sendQueue, link *link) bool {
 func (t *Transport) adjustStripes(queue *sendQueue, link *link) {
 	striper, minCount, now := link.striper, link.striper.limiter.minCount, time.Now()
 	neededCount := minCount
+	link.protocolDelay = striper.estimateProtocolDelay()
 	switch {
 	case link.isBlocked:
 		if queue.dialCount == 0 {
@@ -103,6 +105,16 @@ func (t *Transport) adjustStripes(queue *sendQueue, link *link) {
 	if count := min(neededCount-len(link.connections), t.maxConnectionCount-int(t.connectionCount.Load())); count > 0 {
 		t.startDials(queue, link, count)
 	}
+}
+
+// GetProtocolDelay implements flow.Options.GetProtocolDelay.
+func (t *Transport) GetProtocolDelay(node topology.NodeID, lane env.Lane) time.Duration {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if known := t.peers[node]; known != nil && known.getQueue(lane).isConnected() {
+		return known.getQueue(lane).link.protocolDelay
+	}
+	return 0
 }
 
 // closeIdleStripes closes the last connections, down to minCount, if they are unused since idleTime.

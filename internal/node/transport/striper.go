@@ -83,6 +83,18 @@ func (s *striper) getResendTimeout() time.Duration {
 	return s.getPacingHorizon() + 3*s.limiter.roundTrip + 2*targetDelay
 }
 
+// estimateProtocolDelay returns what pacing and retransmissions add to a message, unless the path has a queue.
+func (s *striper) estimateProtocolDelay() time.Duration {
+	switch l := &s.limiter; {
+	case l.isSaturated || l.isCongested():
+		return 0
+	case l.sampleTime.Sub(l.lossTime) < s.getResendTimeout():
+		return s.getPacingHorizon() + l.baseRoundTrip
+	default:
+		return s.getPacingHorizon()
+	}
+}
+
 // updateSendState keeps the last state of a closed socket, whose reader retires the link.
 func (s *striper) updateSendState(c *connection) {
 	if state, err := tcpsocket.GetSendState(c.socket.raw); err == nil {
