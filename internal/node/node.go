@@ -40,6 +40,7 @@ import (
 	"github.com/covey-live/baton/internal/node/proxy"
 	"github.com/covey-live/baton/internal/node/publish"
 	"github.com/covey-live/baton/internal/node/storage"
+	"github.com/covey-live/baton/internal/node/tcpsocket"
 	"github.com/covey-live/baton/internal/node/transport"
 	"github.com/covey-live/baton/internal/testkit/faults"
 	"github.com/covey-live/baton/protocol"
@@ -293,7 +294,7 @@ func (n *node) reloadCredentials() {
 }
 
 func (n *node) openListener(key, address string) (net.Listener, error) {
-	listener, err := net.Listen("tcp", address)
+	listener, err := tcpsocket.Listen(address)
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", key, err)
 	}

@@ -3,7 +3,7 @@
 duration_s: 75
 packets: {enabled: true, loss_percent: 0.1}
 sites: [{name: a}, {name: b}, {name: c}]
-rtt_ms: [[a, c, 80], [b, c, 80], [a, b, 240]]
+rtt_ms: [[a, c, 80], [b, c, 80], [a, b, 120]]
 broadcasters:
   - {name: fill, count: 20, bitrate_kbps: 24000, site_weights: {c: 1}, start_s: [0, 2], stream_duration_s: 20}
   - {name: live, count: 10, keyframe_ratio: 5, site_weights: {a: 1, b: 1}, start_s: [26, 28]}

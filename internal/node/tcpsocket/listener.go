@@ -1,0 +1,26 @@
+package tcpsocket
+
+import "net"
+
+// Listen returns a TCP listener whose connections use BBR where the kernel allows it. A loss-based
+// connection carries less than one stream to a reader at 60 ms and 0.5% loss.
+func Listen(address string) (net.Listener, error) {
+	inner, err := net.Listen("tcp", address)
+	if err != nil {
+		return nil, err
+	}
+	return listener{inner.(*net.TCPListener)}, nil
+}
+
+type listener struct{ *net.TCPListener }
+
+func (l listener) Accept() (net.Conn, error) {
+	conn, err := l.AcceptTCP()
+	if err != nil {
+		return nil, err
+	}
+	if socket, err := conn.SyscallConn(); err == nil {
+		_ = SelectBBR(socket) // The transport warns of a failure.
+	}
+	return conn, nil
+}
