@@ -41,7 +41,7 @@ repair:
   audit_delay: 10s
   # The copies on a node that is unreachable for this long are recreated on other nodes.
   unreachable_timeout: 10m
-  # Bytes per second that repair copies to this node. With 0, it only backs off as latency rises.
+  # Bytes per second that repair copies to this node. With 0, it takes what live streams leave.
   max_rate: 0
   # Bytes per second that are read to find corruption, with a day between passes. 0 disables that.
   scrub_rate: 8MiB
