@@ -65,16 +65,26 @@ func (s *Scheduler) MarkHeard(now time.Duration, c *Connection) {
 // MarkFlushed records that the socket has accepted every frame so far.
 func (c *Connection) MarkFlushed() { c.isWriting = false }
 
-// getPieceBlockCount grows with the bytes in flight, so a fast connection needs few frames.
-func (c *Connection) getPieceBlockCount() int {
-	return max(1, min(c.inFlightBytes/8, protocol.MaxPieceBytes)/protocol.BlockBytes)
+// getPieceBlockCount is small only where a loss or a failed path would hold a large piece back,
+// because each piece costs a packet and a Receipt.
+func (c *Connection) getPieceBlockCount(now time.Duration) int {
+	p, byteCount := c.path, protocol.MaxPieceBytes
+	switch {
+	case c == p.probe:
+		return 1
+	case p.isBonded || p.targetCount > burstConnections || now < p.lossyUntil:
+		byteCount = c.inFlightBytes / 8
+	case p.hasConnectionWindows():
+		byteCount = c.windowBytes / 2
+	}
+	return max(1, min(byteCount, protocol.MaxPieceBytes)/protocol.BlockBytes)
 }
 
 func (c *Connection) recordSend(now time.Duration, chunk *pendingChunk, startBlock, endBlock int) *transmission {
 	p, byteCount := c.path, len(chunk.getBlocks(startBlock, endBlock))
 	_, pathBytes := p.chooseConnection(now)
 	t := &transmission{
-		chunk: chunk, startBlock: startBlock, endBlock: endBlock, resendBlock: startBlock, byteCount: byteCount,
+		chunk: chunk, startBlock: startBlock, endBlock: endBlock, resendBlock: startBlock, byteCount: byteCount, isProbe: c == p.probe,
 		sentAt: now, dueAt: now + p.getTimeout(pathBytes+byteCount), queuedBytes: c.inFlightBytes, pathDeliveredBytes: p.deliveredBytes,
 	}
 	c.inFlight, c.inFlightBytes, c.isWriting = append(c.inFlight, t), c.inFlightBytes+byteCount, true
@@ -85,7 +95,7 @@ func (c *Connection) recordDelivery(now time.Duration, frameCount int) {
 	c.deliveredAt = now
 	for _, t := range c.inFlight[:frameCount] {
 		c.updateWindow(now, t)
-		c.path.recordDelivery(now, c, t)
+		c.path.recordDelivery(now, t)
 		t.chunk.markReceived(t.startBlock, t.endBlock)
 		c.inFlightBytes -= t.byteCount
 		c.meanDelay += (now - t.sentAt - c.meanDelay) / 4

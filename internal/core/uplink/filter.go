@@ -31,30 +31,39 @@ func (f *extremeFilter[T]) getMaximum() T { return max(f.maximum[0], f.maximum[1
 
 // A rateMeter averages over 2 s, a typical keyframe interval.
 const (
-	meterSlotCount    = 8
-	meterSlotDuration = 250 * time.Millisecond
+	meterPeriod       = 2 * time.Second
+	meterSlotDuration = 100 * time.Millisecond
 )
 
+// rateMeter measures from one delivery to another, because a single one can be a large chunk.
 type rateMeter struct {
-	// slots has one more entry for the slot in progress.
-	slots [meterSlotCount + 1]struct{ number, byteCount int }
+	// samples has the last delivery of each recent slot.
+	samples    []meterSample
+	totalBytes int64
+}
+
+type meterSample struct {
+	at         time.Duration
+	totalBytes int64
 }
 
 func (m *rateMeter) addBytes(now time.Duration, byteCount int) {
-	number := int(now / meterSlotDuration)
-	slot := &m.slots[number%len(m.slots)]
-	if slot.number != number {
-		slot.number, slot.byteCount = number, 0
+	m.totalBytes += int64(byteCount)
+	if last := len(m.samples) - 1; last > 0 && m.samples[last].at/meterSlotDuration == now/meterSlotDuration {
+		m.samples = m.samples[:last]
 	}
-	slot.byteCount += byteCount
+	for m.samples = append(m.samples, meterSample{now, m.totalBytes}); len(m.samples) > 1 && now-m.samples[1].at >= meterPeriod; {
+		m.samples = m.samples[1:]
+	}
 }
 
 func (m *rateMeter) getBitsPerSecond(now time.Duration) int64 {
-	var byteCount int64
-	for _, slot := range m.slots {
-		if age := int(now/meterSlotDuration) - slot.number; age >= 1 && age <= meterSlotCount {
-			byteCount += int64(slot.byteCount)
-		}
+	if len(m.samples) < 2 {
+		return 0
 	}
-	return 8 * byteCount * int64(time.Second/meterSlotDuration) / meterSlotCount
+	first, last := m.samples[0], m.samples[len(m.samples)-1]
+	if now-last.at > meterPeriod {
+		return 0
+	}
+	return int64(8 * float64(last.totalBytes-first.totalBytes) / max(last.at-first.at, meterSlotDuration).Seconds())
 }

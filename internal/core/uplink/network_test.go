@@ -51,11 +51,11 @@ type model struct {
 	assembler Assembler
 	sockets   []*modelSocket
 
-	chunks                  []protocol.Chunk
-	addedCount              int
-	delays                  []time.Duration // By chunk, from its generation until it is assembled.
-	sentBytes, dialCount    int
-	peakCount, reservations int
+	chunks                           []protocol.Chunk
+	addedCount                       int
+	delays                           []time.Duration // By chunk, from its generation until it is assembled.
+	sentBytes, frameCount, dialCount int
+	peakCount, reservations          int
 }
 
 type modelReservation struct{ count *int }
@@ -153,7 +153,7 @@ func (m *model) runScheduler() {
 	for c, frame := m.scheduler.TakeFrame(m.now); c != nil; c, frame = m.scheduler.TakeFrame(m.now) {
 		socket, byteCount := m.findSocket(c), c.inFlight[len(c.inFlight)-1].byteCount
 		require.True(m.t, socket.isOpen)
-		m.sentBytes += byteCount
+		m.sentBytes, m.frameCount = m.sentBytes+byteCount, m.frameCount+1
 		socket.segments = append(append(socket.segments, make([]protocol.Frame, byteCount/segmentBytes)...), frame)
 		m.sendSegments(socket)
 	}

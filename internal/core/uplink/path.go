@@ -30,6 +30,7 @@ const (
 // in order but for loss and for waits in socket buffers.
 type path struct {
 	index       int
+	isBonded    bool
 	connections []*Connection
 
 	// baseRoundTrip has the propagation delay. recentRoundTrip includes another flow's standing queue.
@@ -53,7 +54,9 @@ type path struct {
 	// neededAt is the last time at which more than one connection was useful.
 	neededAt time.Duration
 	// lossyUntil follows a random loss. limitedSince is when chunks became late on a link with room.
-	lossyUntil, limitedSince time.Duration
+	lostAt, lossyUntil, limitedSince time.Duration
+	// nextProbeAt keeps a full link at one connection.
+	nextProbeAt time.Duration
 	// The link counts as full until saturatedUntil. saturatedBytesPerSecond was its rate then, or is 0.
 	saturatedUntil          time.Duration
 	saturatedBytesPerSecond float64
@@ -66,7 +69,7 @@ type path struct {
 }
 
 func newPath(index, pathCount int) *path {
-	p := &path{index: index, targetCount: 1, maxCount: min(maxPathConnections, maxConnections/pathCount), hasWindow: pathCount > 1}
+	p := &path{index: index, targetCount: 1, maxCount: min(maxPathConnections, maxConnections/pathCount), isBonded: pathCount > 1, hasWindow: pathCount > 1}
 	p.baseRoundTrip.period, p.recentRoundTrip.period, p.bytesPerSecond.period = 5*time.Minute, 2*time.Second, time.Second
 	if pathCount == 1 {
 		p.bytesPerSecond.addSample(0, initialBytesPerSecond)
@@ -85,7 +88,7 @@ func (p *path) recordRoundTrip(now, roundTrip time.Duration) {
 	p.recentRoundTrip.addSample(now, roundTrip)
 }
 
-func (p *path) recordDelivery(now time.Duration, c *Connection, t *transmission) {
+func (p *path) recordDelivery(now time.Duration, t *transmission) {
 	p.deliveredBytes += t.byteCount
 	if !t.chunk.isReceived[t.endBlock-1] {
 		p.goodput.addBytes(now, t.byteCount)
@@ -96,10 +99,10 @@ func (p *path) recordDelivery(now time.Duration, c *Connection, t *transmission)
 	roundTrip := max(now-t.sentAt, time.Microsecond)
 	isLoss := t.queuedBytes+t.byteCount <= initialWindowBytes && p.latest.getOvertakingDelay(now, t) > p.getReorderMargin()
 	if isLoss && !p.isInflated(p.latest.roundTrip) {
-		p.neededAt, p.lossyUntil, p.hasWindow = now, now+shrinkDelay, true
+		p.recordLoss(now)
 	}
 	p.recordRoundTrip(now, roundTrip)
-	if c == p.probe && t.queuedBytes == 0 {
+	if t.isProbe {
 		p.probeRoundTrip, p.latestProbe = roundTrip, delivery{t.sentAt, roundTrip}
 	} else if t.sentAt >= p.latest.sentAt {
 		p.latest = delivery{t.sentAt, roundTrip}
@@ -109,6 +112,17 @@ func (p *path) recordDelivery(now time.Duration, c *Connection, t *transmission)
 	if rate > p.bytesPerSecond.getMaximum() || t.sentAt-t.chunk.addedAt > burstDuration || p.isInflated(p.recentRoundTrip.getMinimum()) {
 		p.bytesPerSecond.addSample(now, rate)
 	}
+}
+
+// recordLoss ignores an isolated event, which a stall of either host can cause too.
+func (p *path) recordLoss(now time.Duration) {
+	if now-p.lostAt < processingDelay {
+		return
+	}
+	if p.lostAt > 0 && now-p.lostAt < shrinkDelay/2 {
+		p.neededAt, p.lossyUntil, p.hasWindow = now, now+shrinkDelay, true
+	}
+	p.lostAt = now
 }
 
 func (p *path) getBaseRoundTrip() time.Duration {
@@ -126,7 +140,7 @@ func (p *path) getReorderMargin() time.Duration { return p.getBaseRoundTrip()/4 
 
 // getSilenceTimeout exceeds the longest gap between heartbeats.
 func (p *path) getSilenceTimeout() time.Duration {
-	return protocol.OwnerHeartbeatInterval*5/2 + p.getBaseRoundTrip()
+	return protocol.OwnerHeartbeatInterval*5/2 + processingDelay + p.getBaseRoundTrip()
 }
 
 func (p *path) getTransferTime(byteCount int) time.Duration {
@@ -166,7 +180,7 @@ func (d delivery) getOvertakingDelay(now time.Duration, t *transmission) time.Du
 // a stalled connection have mostly left the bottleneck, so inFlightBytes omits them.
 func (p *path) chooseConnection(now time.Duration) (best *Connection, inFlightBytes int) {
 	isPathSilent := p.isSilent(now)
-	hasWindows := len(p.connections) > 1 && (p.hasWindow || slices.ContainsFunc(p.connections, func(c *Connection) bool { return c.state < stateOpen }))
+	hasWindows := p.hasConnectionWindows()
 	for _, c := range p.connections {
 		if c.getStallDuration(now) > p.getReorderMargin() || c.isSilent(now) && !isPathSilent {
 			continue
@@ -180,6 +194,11 @@ func (p *path) chooseConnection(now time.Duration) (best *Connection, inFlightBy
 		}
 	}
 	return best, inFlightBytes
+}
+
+// hasConnectionWindows also holds while connections are being dialed, so that work is left for them.
+func (p *path) hasConnectionWindows() bool {
+	return len(p.connections) > 1 && (p.hasWindow || slices.ContainsFunc(p.connections, func(c *Connection) bool { return c.state < stateOpen }))
 }
 
 func (p *path) isSilent(now time.Duration) bool {

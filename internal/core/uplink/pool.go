@@ -25,9 +25,8 @@ const (
 	minBurstBytes     = 128 << 10
 	minBurstRoundTrip = 15 * time.Millisecond
 	// shrinkDelay spans two keyframes.
-	shrinkDelay      = 4 * time.Second
-	shrinkInterval   = 500 * time.Millisecond
-	throttleDuration = time.Second
+	shrinkDelay    = 4 * time.Second
+	shrinkInterval = 500 * time.Millisecond
 
 	// maxStallDuration allows for two retransmission timeouts. A new connection is faster than a third.
 	maxStallDuration = 1500 * time.Millisecond
@@ -128,8 +127,7 @@ func (s *Scheduler) removeObsoleteConnections(now time.Duration, p *path) (remov
 	return removed
 }
 
-// updateTarget adds connections while chunks are late and the link has no queue, and removes them
-// when neither that nor a random loss has occurred for shrinkDelay.
+// updateTarget adds connections while chunks are late and the link has no queue.
 func (s *Scheduler) updateTarget(now time.Duration, p *path) {
 	probeRoundTrip := p.probeRoundTrip
 	p.probeRoundTrip = 0
@@ -141,16 +139,16 @@ func (s *Scheduler) updateTarget(now time.Duration, p *path) {
 		p.previousProbeRoundTrip = probeRoundTrip
 	}
 	var backlogAge time.Duration
-	if len(s.chunks) > 0 && now >= s.throttledUntil {
-		backlogAge = now - s.chunks[0].addedAt
+	if len(s.chunks) > 0 {
+		backlogAge = now - max(s.chunks[0].addedAt, s.throttledAt)
 	}
 	isLate := backlogAge > p.getExpectedAge()
 	p.hasWindow = p.hasWindow || isLate
 	hasRoom := len(s.unsent) > 0 && probeRoundTrip > 0 && !p.isInflated(probeRoundTrip) && 2*len(p.listOpenConnections(now)) >= p.targetCount
 	switch {
-	case isLate && p.targetCount == 1:
+	case isLate && p.targetCount == 1 && now >= p.nextProbeAt:
 		p.raiseTarget(now, 2) // The second connection is the probe.
-	case !isLate || now < p.saturatedUntil:
+	case !isLate || p.targetCount == 1 || now < p.saturatedUntil:
 		p.limitedSince = now
 	case hasRoom && (now < p.lossyUntil || now-p.limitedSince > slowStartRoundTrips*p.getBaseRoundTrip()+5*processingDelay):
 		p.raiseTarget(now, growthFactor*p.targetCount)
@@ -158,9 +156,21 @@ func (s *Scheduler) updateTarget(now time.Duration, p *path) {
 	case hasRoom:
 		p.raiseTarget(now, burstConnections)
 	}
-	// A backlog keeps the probe, and keeps the others unless the link is full.
-	if now-p.neededAt > shrinkDelay+4*p.getBaseRoundTrip() && (!isLate || p.targetCount > 2 && now < p.saturatedUntil) {
-		p.targetCount, p.neededAt = max(1, p.targetCount*2/3), now-shrinkDelay+shrinkInterval
+	p.lowerTarget(now, isLate)
+}
+
+// lowerTarget returns to one connection at once after a burst. With loss, or with a backlog on a full
+// link, it closes a third at a time, because the link may need the rest.
+func (p *path) lowerTarget(now time.Duration, isLate bool) {
+	isFull, idleTime := isLate && now < p.saturatedUntil, now-p.neededAt-4*p.getBaseRoundTrip()
+	switch isLossy := p.isBonded || now < p.lossyUntil+shrinkDelay && p.lossyUntil > 0; {
+	case p.targetCount == 1 || isLate && !isFull:
+	case !isLossy && isFull && p.targetCount == 2:
+		p.targetCount, p.nextProbeAt = 1, now+shrinkDelay
+	case !isLossy && !isLate && p.targetCount <= burstConnections && idleTime > shrinkInterval:
+		p.targetCount = 1
+	case idleTime > shrinkDelay && (!isLate || p.targetCount > 2):
+		p.targetCount, p.neededAt = p.targetCount*2/3, now-shrinkDelay+shrinkInterval
 	}
 }
 
@@ -170,7 +180,7 @@ func (p *path) getExpectedAge() time.Duration {
 	if p.targetCount > 1 {
 		return age
 	}
-	age += protocol.OwnerHeartbeatInterval
+	age += 2 * protocol.OwnerHeartbeatInterval
 	if c := p.connections[0]; p.saturatedBytesPerSecond > 0 && len(c.inFlight) > 0 {
 		byteCount := c.inFlight[0].queuedBytes + c.inFlight[0].byteCount
 		age += time.Duration(float64(byteCount) / p.saturatedBytesPerSecond * float64(time.Second))
@@ -188,7 +198,7 @@ func (p *path) assignRoles(now time.Duration) {
 	for len(open) > p.targetCount {
 		// The oldest connections have the largest congestion windows, unless they are slow.
 		index := slices.IndexFunc(open, func(c *Connection) bool { return c.meanDelay > 2*p.meanRoundTrip+protocol.OwnerHeartbeatInterval })
-		if index < 0 {
+		if index < 0 || now < p.saturatedUntil { // On a full link the busiest connection has the longest delay.
 			index = len(open) - 1
 		}
 		open[index].state = stateRetiring

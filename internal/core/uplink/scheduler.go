@@ -36,8 +36,8 @@ type Scheduler struct {
 	assembledOffset protocol.Offset
 	// orphans were in flight on a connection that has closed.
 	orphans []*transmission
-	// throttledUntil suspends growth, because the node has caused the backlog.
-	throttledUntil time.Duration
+	// throttledAt is when the node last held input back. Time before it makes no chunk late.
+	throttledAt time.Duration
 }
 
 type pendingChunk struct {
@@ -61,6 +61,7 @@ type transmission struct {
 	queuedBytes, pathDeliveredBytes int
 	// isWhole marks a Chunk frame, whose Receipt may be delayed by a heartbeat interval.
 	isWhole bool
+	isProbe bool
 }
 
 // NewScheduler returns a scheduler for pathCount network interfaces. Without canJoin, which a node
@@ -120,7 +121,7 @@ func (s *Scheduler) HandleReceipt(now time.Duration, receipt *protocol.Receipt) 
 		}
 	}
 	if receipt.IsThrottled {
-		s.throttledUntil = now + throttleDuration
+		s.throttledAt = now
 	}
 	s.SkipTo(receipt.AssembledOffset)
 }
@@ -165,7 +166,7 @@ func (s *Scheduler) TakeFrame(now time.Duration) (*Connection, protocol.Frame) {
 		return nil, nil
 	}
 	chunk := s.unsent[0]
-	start, end := chunk.sentBlockCount, min(len(chunk.isReceived), chunk.sentBlockCount+c.getPieceBlockCount())
+	start, end := chunk.sentBlockCount, min(len(chunk.isReceived), chunk.sentBlockCount+c.getPieceBlockCount(now))
 	s.markSent(chunk, end)
 	return c, c.recordSend(now, chunk, start, end).createPiece()
 }
@@ -199,7 +200,7 @@ func (s *Scheduler) takeResend(now time.Duration) (*Connection, *protocol.Piece)
 		return nil, nil
 	}
 	start := first.resendBlock
-	first.resendBlock = min(first.endBlock, start+target.getPieceBlockCount())
+	first.resendBlock = min(first.endBlock, start+target.getPieceBlockCount(now))
 	return target, target.recordSend(now, first.chunk, start, first.resendBlock).createPiece()
 }
 
@@ -234,6 +235,9 @@ func (s *Scheduler) findOnlyConnection() (only *Connection) {
 		return nil
 	}
 	for c := range s.iterateConnections {
+		if c.state == stateRetiring && len(c.inFlight) == 0 {
+			continue
+		}
 		if only != nil || c.state != stateOpen {
 			return nil
 		}

@@ -7,6 +7,8 @@ import (
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+
+	"github.com/covey-live/baton/protocol"
 )
 
 const (
@@ -52,6 +54,7 @@ func TestLinkWithoutRandomLossEndsWithOneConnection(t *testing.T) {
 		m := runModel(t, 1, 6e6, 60*second, link)
 		assert.Len(t, m.sockets, 1, name)
 		assert.LessOrEqual(t, m.dialCount, 2, name)
+		assert.LessOrEqual(t, m.frameCount, len(m.chunks)*11/10, name)
 		assert.Less(t, m.getOverhead(), 0.01, name)
 	}
 }
@@ -60,7 +63,41 @@ func TestFullLinkGetsOnlyAProbe(t *testing.T) {
 	m := runModel(t, 1, 6e6, 30*second, modelLink{bitsPerSecond: 4e6, roundTrip: 80 * ms, queueDelay: second})
 	assert.Equal(t, 2, m.peakCount)
 	assert.Less(t, m.getOverhead(), 0.02)
+}
+
+func TestRateOfAFullLinkIsReported(t *testing.T) {
+	// The queue never overflows, so no retransmission shifts bytes between the meter's periods.
+	m := runModel(t, 1, 6e6, 10*second, modelLink{bitsPerSecond: 4e6, roundTrip: 80 * ms, queueDelay: 10 * second})
 	assert.InEpsilon(t, 4e6, m.scheduler.GetPathStatus(m.now, 0).BitsPerSecond, 0.1)
+}
+
+func TestHandoffUsesLargePiecesAndThenOneConnection(t *testing.T) {
+	s := NewScheduler(1, true)
+	for range 4 {
+		s.AddConnection(0, 0, 40*ms).MarkOpen(0)
+	}
+	s.AddChunk(0, protocol.NewChunk(0, make([]byte, 312_000)))
+	s.Update(0)
+	frameCounts := map[uint32]uint32{}
+	for c, _ := s.TakeFrame(0); c != nil; c, _ = s.TakeFrame(0) {
+		frameCounts[c.ID]++
+	}
+	require.Equal(t, map[uint32]uint32{0: 2, 1: 1, 2: 1, 3: 1}, frameCounts)
+
+	// The node has every piece, but holds the chunk back. That adds no connection.
+	receipt := &protocol.Receipt{IsThrottled: true}
+	for id, count := range frameCounts {
+		receipt.Connections = append(receipt.Connections, protocol.ConnectionProgress{Connection: id, FrameCount: count})
+	}
+	for now := 40 * ms; now < 10*second; now += 200 * ms {
+		for c := range s.iterateConnections {
+			s.MarkHeard(now, c)
+		}
+		s.HandleReceipt(now, receipt)
+		dials, _ := s.Update(now)
+		require.Empty(t, dials)
+		require.True(t, now < second || s.findOnlyConnection() != nil)
+	}
 }
 
 func TestSlowConnectionIsReplaced(t *testing.T) {

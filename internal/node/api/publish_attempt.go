@@ -11,8 +11,9 @@ import (
 	"github.com/covey-live/baton/protocol"
 )
 
-// throttleThreshold is the wait for a window or a buffer from which receipts report it.
-const throttleThreshold = 50 * time.Millisecond
+// throttleThreshold is the blockedTime from which receipts report throttling. It is reached by one
+// wait of that length, or by shorter ones that take over half of the time.
+const throttleThreshold = 100 * time.Millisecond
 
 var errAttemptClosed = protocol.Errorf(protocol.CodeLeaseLost, "the attempt named in Join is not open on this node")
 
@@ -33,9 +34,12 @@ type attempt struct {
 	// endOffset is math.MaxUint64 before EndAt.
 	endOffset protocol.Offset
 	isEnded   bool
-	// waitCount calls may be blocked, and none has returned since progressAt.
-	waitCount               int
-	progressAt, throttledAt time.Time
+	// waitCount calls may be blocked. blockedTime, as of measuredAt, rises during them and falls otherwise.
+	waitCount   int
+	blockedTime time.Duration
+	measuredAt  time.Time
+	// latest has carried the last Chunk or Piece.
+	latest *member
 }
 
 // member is one socket of an attempt, whose mutex guards progress and activeAt.
@@ -85,6 +89,9 @@ func (a *attempt) insertMember(added *member) (publish.Status, error) {
 // removeMember requires the mutex. It copies members, which sendStatus reads without it.
 func (a *attempt) removeMember(removed *member) {
 	a.members = slices.DeleteFunc(slices.Clone(a.members), func(m *member) bool { return m == removed })
+	if a.latest == removed {
+		a.latest = nil
+	}
 	removed.sender.conn.interrupt()
 }
 
@@ -106,7 +113,8 @@ func (m *member) leave() (hasLeft bool) {
 	return true
 }
 
-// sendStatus reports to every socket, because any of them may be the only one that works.
+// sendStatus reports to every socket, because any of them may be the only one that works. A commit
+// goes at once only to the socket that was last used.
 func (a *attempt) sendStatus(status publish.Status) {
 	a.statusMutex.Lock()
 	defer a.statusMutex.Unlock()
@@ -116,10 +124,10 @@ func (a *attempt) sendStatus(status publish.Status) {
 		a.assembler.Close()
 	}
 	a.startAppending()
-	members := a.members
+	members, latest := a.members, a.latest
 	a.mutex.Unlock()
 	for _, m := range members {
-		m.sender.sendStatus(status)
+		m.sender.sendStatus(status, m == latest || latest == nil)
 	}
 }
 
@@ -127,7 +135,8 @@ func (a *attempt) fillReceipt(receipt *protocol.Receipt) {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
 	receipt.CommittedOffset, receipt.AssembledOffset = a.status.Committed, a.assembler.GetNextOffset()
-	receipt.IsThrottled = a.waitCount > 0 && time.Since(a.progressAt) > throttleThreshold || time.Since(a.throttledAt) < 2*protocol.OwnerHeartbeatInterval
+	a.updateBlockedTime()
+	receipt.IsThrottled = a.blockedTime > throttleThreshold
 	receipt.Connections = receipt.Connections[:0]
 	for _, m := range a.members {
 		receipt.Connections = append(receipt.Connections, m.progress)
@@ -211,7 +220,7 @@ func (a *attempt) endAfterLastChunk() error {
 
 func (m *member) countFrame() {
 	m.progress.FrameCount++
-	m.activeAt = time.Now()
+	m.activeAt, m.attempt.latest = time.Now(), m
 }
 
 func (a *attempt) checkChunk(header protocol.ChunkHeader) (isNew bool, heldBytes int, err error) {
@@ -253,15 +262,21 @@ func (a *attempt) appendNext() {
 
 // runUnlocked releases the mutex for a call that may block, and measures the wait.
 func (a *attempt) runUnlocked(call func()) {
-	if a.waitCount++; a.waitCount == 1 {
-		a.progressAt = time.Now()
-	}
+	a.updateBlockedTime()
+	a.waitCount++
 	a.mutex.Unlock()
 	call()
 	a.mutex.Lock()
+	a.updateBlockedTime()
+	a.waitCount--
+}
+
+func (a *attempt) updateBlockedTime() {
 	now := time.Now()
-	if now.Sub(a.progressAt) > throttleThreshold {
-		a.throttledAt = now
+	if elapsed := now.Sub(a.measuredAt); a.waitCount > 0 {
+		a.blockedTime = min(a.blockedTime+elapsed, 4*throttleThreshold)
+	} else {
+		a.blockedTime = max(a.blockedTime-elapsed, 0)
 	}
-	a.waitCount, a.progressAt = a.waitCount-1, now
+	a.measuredAt = now
 }

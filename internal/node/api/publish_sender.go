@@ -16,6 +16,10 @@ import (
 // encoders do not depend on a retired key.
 const resumeTokenInterval = 30 * time.Second
 
+// minHeartbeatInterval suppresses a heartbeat after another Receipt. Statuses come at least every
+// 200 ms, so an idle socket is silent for at most 250 ms.
+const minHeartbeatInterval = protocol.OwnerHeartbeatInterval / 2
+
 // frameSender tells an encoder how the status of its connection has changed. It keeps no queue:
 // a later Ack or Session replaces one that is not sent yet.
 type frameSender struct {
@@ -28,12 +32,13 @@ type frameSender struct {
 	// member is set once the socket belongs to a version 2 attempt.
 	member atomic.Pointer[member]
 
-	mutex       sync.Mutex
-	isJoin      bool
-	receipt     protocol.Receipt
-	sent        publish.Status
-	tokenSentAt time.Time
-	buffer      []byte
+	mutex         sync.Mutex
+	isJoin        bool
+	receipt       protocol.Receipt
+	sent          publish.Status
+	receiptSentAt time.Time
+	tokenSentAt   time.Time
+	buffer        []byte
 }
 
 // observeConnection gets the statuses of the publish.Connection that was opened for this socket.
@@ -41,7 +46,7 @@ func (s *frameSender) observeConnection(status publish.Status) {
 	s.mutex.Lock()
 	member, isJoin := s.member.Load(), s.isJoin
 	if member == nil {
-		s.sendChanges(status)
+		s.sendChanges(status, true)
 	}
 	s.mutex.Unlock()
 	if member != nil && !isJoin {
@@ -57,14 +62,14 @@ func (s *frameSender) attach(member *member, isJoin bool, status publish.Status)
 	if s.isJoin = isJoin; isJoin && !s.sent.IsClosed {
 		s.sent, s.tokenSentAt = publish.Status{IsResumed: true}, time.Now()
 		s.writeReceipt()
-		s.sendChanges(status)
+		s.sendChanges(status, true)
 	}
 }
 
-func (s *frameSender) sendStatus(status publish.Status) {
+func (s *frameSender) sendStatus(status publish.Status, isInUse bool) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	s.sendChanges(status)
+	s.sendChanges(status, isInUse)
 }
 
 func (s *frameSender) sendReceipt() {
@@ -80,9 +85,10 @@ func (s *frameSender) sendReceipt() {
 func (s *frameSender) writeReceipt() {
 	s.member.Load().attempt.fillReceipt(&s.receipt)
 	s.sendFrame(&s.receipt)
+	s.receiptSentAt = time.Now()
 }
 
-func (s *frameSender) sendChanges(status publish.Status) {
+func (s *frameSender) sendChanges(status publish.Status, isInUse bool) {
 	if s.sent.IsClosed {
 		return
 	}
@@ -97,7 +103,9 @@ func (s *frameSender) sendChanges(status publish.Status) {
 		previous.Committed, previous.StateVersion = status.ResumeOffset, status.StateVersion
 	}
 	if hasReceipts {
-		s.writeReceipt()
+		if isInUse || time.Since(s.receiptSentAt) > minHeartbeatInterval {
+			s.writeReceipt()
+		}
 	} else if status.Committed != previous.Committed {
 		s.sendFrame(&protocol.Ack{CommittedOffset: status.Committed})
 	}
@@ -116,7 +124,7 @@ func (s *frameSender) sendChanges(status publish.Status) {
 		s.sendFrame(s.createLastFrame())
 	case status.IsDraining && !previous.IsDraining:
 		s.sendFrame(&protocol.Drain{Alternatives: s.server.Publisher.ListAlternatives()})
-	case len(s.buffer) == 0:
+	case len(s.buffer) == 0 && !hasReceipts:
 		s.sendFrame(&protocol.Heartbeat{})
 	}
 }
