@@ -63,6 +63,8 @@ either setting. The switch is last present in 592fbe0, and was removed with the 
 
 ## Striping
 
+[peer-links.md](peer-links.md) describes what replaced this.
+
 Frames carry a per-link sequence number. When a queue's delay exceeds 50 ms the link opens seven
 more connections; the receiver stops reading one that is ahead. `BenchmarkStriping` limits each
 connection to 180 Mbit/s with a proxy. Latency p50 / p99 in ms, after ramp-up:

@@ -61,11 +61,15 @@ func (t *Transport) connectQueue(queue *sendQueue) {
 
 // startDials opens count connections for stripedLink, or for a new link if stripedLink is nil.
 func (t *Transport) startDials(queue *sendQueue, stripedLink *link, count int) {
-	if queue.dialCount > 0 || queue.peer.address == "" || queue.peer.isLost.Load() ||
+	dialCount := &queue.dialCount
+	if stripedLink != nil {
+		dialCount = &stripedLink.dialCount
+	}
+	if *dialCount > 0 || queue.peer.address == "" || queue.peer.isLost.Load() ||
 		t.postponeDispatch(queue, queue.backoff.getRetryTime(len(queue.messages) > 0)) {
 		return
 	}
-	queue.dialCount = count
+	*dialCount = count
 	t.metrics.dials.Add(float64(count))
 	address := queue.peer.address
 	for range count {
@@ -79,7 +83,7 @@ func (t *Transport) startDials(queue *sendQueue, stripedLink *link, count int) {
 			if err != nil {
 				queue.backoff.recordFailure()
 			}
-			queue.dialCount--
+			*dialCount--
 			t.dispatchQueue(queue)
 		})
 	}

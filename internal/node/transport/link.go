@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"slices"
 	"time"
 
 	"github.com/covey-live/baton/internal/core/cluster/topology"
@@ -19,6 +20,8 @@ type link struct {
 	boot        topology.BootID
 	connections []*connection
 	isRetired   bool
+	// dialCount is separate from that of the queue, so slow additions never delay a new link.
+	dialCount int
 	// hasWriter is set while a goroutine writes. It owns striper and nextSendSequence.
 	hasWriter bool
 	// striper is nil if the link has only one connection.
@@ -41,6 +44,10 @@ func (l *link) addConnection(added *connection) {
 	} else {
 		l.connections = append(l.connections, added)
 	}
+}
+
+func (l *link) removeConnection(removed *connection) {
+	l.connections = slices.DeleteFunc(l.connections, func(other *connection) bool { return other == removed })
 }
 
 // retire stops sending on the link, and closes its connections after drainTimeout.

@@ -126,7 +126,11 @@ func (t *Transport) closeConnection(connection *connection, readErr error) {
 	t.mutex.Lock()
 	// The sender of a data link closes idle connections. If it fails, it closes all of them.
 	isClosedBySender := connection.lane != env.LaneControl && !connection.isDialer && errors.Is(readErr, io.EOF)
-	if connection.link != nil && !connection.isSurplus && !isClosedBySender {
+	switch {
+	case connection.link == nil || connection.isSurplus:
+	case isClosedBySender:
+		connection.link.removeConnection(connection)
+	default:
 		connection.peer.retireBrokenLink(connection.link)
 	}
 	t.dispatchPeer(connection.peer)

@@ -1,7 +1,6 @@
 package transport
 
 import (
-	"slices"
 	"time"
 
 	"github.com/covey-live/baton/internal/core/cluster/topology"
@@ -91,7 +90,7 @@ func (t *Transport) adjustStripes(queue *sendQueue, link *link) {
 	link.protocolDelay = striper.estimateProtocolDelay()
 	switch {
 	case link.isBlocked:
-		if queue.dialCount == 0 {
+		if link.dialCount == 0 {
 			striper.limiter.raiseLimit(link.connections, queue.countSendableBytes()+striper.countBacklogBytes(), now)
 		}
 		neededCount = max(minCount, striper.limiter.maxCount)
@@ -124,7 +123,8 @@ func (l *link) closeIdleStripes(minCount int, idleTime time.Time) {
 		if last.stripe.lastWriteTime.After(idleTime) || last.openTime.After(idleTime) || last.stripe.AckedBytes < last.socket.writtenBytes.Load() {
 			return
 		}
-		l.connections, last.isSurplus = slices.Delete(l.connections, count-1, count), true
+		l.removeConnection(last)
+		last.isSurplus = true
 		l.striper.limiter.maxCount = min(l.striper.limiter.maxCount, count-1)
 		last.cancel()
 	}

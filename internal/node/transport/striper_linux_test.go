@@ -15,7 +15,7 @@ import (
 
 const testDelay = 10 * time.Millisecond
 
-// transferRandomMessages checks that 6 MB in messages of all sizes arrive once, whole and in order.
+// transferRandomMessages checks that messages of all sizes arrive once, whole and in order.
 func transferRandomMessages(sender, receiver *testNode, lane env.Lane) {
 	source := rand.NewChaCha8([32]byte{2})
 	random, data := rand.New(source), make([]byte, 4<<20)
@@ -35,7 +35,7 @@ func transferRandomMessages(sender, receiver *testNode, lane env.Lane) {
 func (n *testNode) waitForConnections(peer *testNode, lane env.Lane, count int) (current *link) {
 	n.waitForQueue(peer, lane, func(queue *sendQueue) bool {
 		current = queue.link
-		return queue.isConnected() && queue.dialCount == 0 && len(current.connections) == count
+		return queue.isConnected() && current.dialCount == 0 && len(current.connections) == count
 	})
 	return current
 }
@@ -58,7 +58,10 @@ func TestLinkAddsConnectionsForABacklogAndClosesThemWhenIdle(t *testing.T) {
 	require.Greater(t, sender.readMetric("baton_peer_dials_total"), 2.0)
 	first := sender.waitForConnections(receiver, env.LaneRead, 1)
 	waitUntil(t, func() bool { return receiver.readMetric("baton_peer_connections") == 2 })
-	receiver.waitForQueue(sender, env.LaneRead, func(queue *sendQueue) bool { return !queue.peer.inboundLinks[env.LaneRead].isRetired })
+	receiver.waitForQueue(sender, env.LaneRead, func(queue *sendQueue) bool {
+		inbound := queue.peer.inboundLinks[env.LaneRead]
+		return !inbound.isRetired && len(inbound.connections) == 1
+	})
 	transferRandomMessages(sender, receiver, env.LaneRead)
 	require.Same(t, first, sender.waitForConnections(receiver, env.LaneRead, 1))
 }

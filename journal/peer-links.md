@@ -1,0 +1,73 @@
+# Peer links under loss
+
+Unless stated, a figure is one run on a 32-thread machine with a load average of 40 to 230. Times are in ms.
+
+## Problem
+
+One loss-based connection carries 1.22 × MSS / (RTT × √loss): 5.6 Mbit/s at 80 ms and 0.1%, less than one
+stream. A link opened eight connections once its queue was 50 ms old, and each took whole messages of up
+to 512 KiB whatever its window. On separate machines with CUBIC, readers lagged by 17 s.
+
+## Options
+
+`packets/backbone-loss.yaml` with CUBIC as the default, p99:
+
+| Variant | Read lag | Steady ack |
+|---|---|---|
+| BBR, eight connections as before (7bb5b67) | 769 | 744 |
+| BBR, frames by free window | 111, 119 | 258, 194 |
+| CUBIC, frames by free window | 528, 138, 247 | 1,918, 218, 308 |
+
+The first CUBIC run was slow only in its first 7 s, in which client handshakes timed out too. The cause
+is not established. That BBR alone would do was a wrong guess.
+
+The chosen design (1da608d) reads `TCP_INFO` before each write, and cuts messages to the free window. It
+fills the first connections exactly, because Linux enlarges only a full window, and a packet beyond the window
+waits a round trip. `TCP_NOTSENT_LOWAT` would avoid polling, but reports only that a socket has run
+empty; it was not tried.
+
+`BenchmarkFailover` moves 30 streams, each with 400 ms of backlog, onto an idle link of 80 ms with 0.1% loss:
+
+| Variant | Worst delay in the first 7 s | p99 afterwards |
+|---|---|---|
+| Eight connections, CUBIC | 3,639, and 693 messages dropped | 19,626 |
+| Eight connections, BBR | 831 | 344 |
+| By free window, 16 kept open, CUBIC | 551 | 178 |
+| The same with BBR | 600 | 151 |
+| 32 kept open, CUBIC and BBR, at twice the machine load | 695, 634 | 154, 164 |
+
+With 100 streams the third and fourth rows were 764 / 389 and 727 / 256, and at 0.5% loss 946 / 392 and 954 / 364.
+
+## Too many connections
+
+The first version kept 32 connections per media link, and assumed packets of 1,400 bytes. On separate
+machines with BBR and an MTU of 60,000, a server had 650 connections, most of them unused, and cut every chunk
+into 12 KiB. Since 09004f7, counts and fragments follow the packet size and the window, and a BBR link dials only
+for a backlog above its whole window.
+
+## A full path
+
+`BenchmarkBottleneck` offers 54 Mbit/s to a link of 50 with a queue of 50 ms. Retransmitted packets, in percent:
+
+| Variant | BBR | CUBIC |
+|---|---|---|
+| A stalled connection is replaced at once | 25, with 11 MB resent | 1.1 |
+| It counts against the limit | 31, with 0.6 MB resent | 1.0 |
+| A congested link keeps its sockets backlogged | 14 | 0.8 |
+
+A socket that never holds more than it can send is application-limited, and BBR then never leaves its startup
+phase. In the last row the link used one to three connections, and one BBR connection alone also lost over 30% in some
+round trips. With a queue of 5 ms, BBR still delivers less than it did on eight connections: 42 Mbit/s
+left a delay of 1.8 s against 0.3 s. In a node, the flow controller keeps the offered load below this.
+
+## The flow controller
+
+It takes the least latency of a tick for the standing queue. On an ordered link at 480 Mbit/s and 0.1% loss, nearly every
+message waits for some retransmission, and BBR paces each chunk. The transport therefore reports that delay, as
+long as TCP's own round trip is not inflated. A lone reader's 600 MB took 13.6 s without this and 6.5 s with it.
+
+## Sparse traffic
+
+`BenchmarkSparseLoss`, 5% loss at 40 ms: p99 is 98 on the control lane, with `TCP_RTO_MIN_US` at 25 ms, and 227 on
+a data lane without it. Data lanes keep the default, since Linux also restarts slow start after one idle timeout.
+It gained nothing in `BenchmarkBottleneck`. A second control connection would work on kernels before 6.15, and double the mesh.
