@@ -61,3 +61,19 @@ func TestCopiesThatTrailPastARollDoNotDelayAcks(t *testing.T) {
 	require.Less(t, p99, 600*time.Millisecond)
 	require.Less(t, c.streams.getMaxAckDelay(), 2*time.Second)
 }
+
+func TestRepairDoesNotFetchWhatAClosedWriterStillSends(t *testing.T) {
+	c := startThreeSites(t, 0, 80*time.Millisecond)
+	c.establishStreams(c.Nodes[0], 10)
+	c.Nodes[0].SendBandwidth.BytesPerSecond = 15 * streamRate
+	c.RunFor(time.Minute)
+	for _, s := range c.streams {
+		s.isResumed = false
+		s.node.Run(s.owner.End)
+	}
+	c.RunFor(time.Second)
+	c.Nodes[0].SendBandwidth.BytesPerSecond = 4 * streamRate
+	c.RunFor(2 * time.Minute)
+	require.Zero(t, c.Nodes[0].GetGauge("baton_trailing_bytes"))
+	require.Equal(t, c.GetCounter("baton_unsent_copy_bytes_total"), c.GetCounter(repairedBytesCounter))
+}
