@@ -190,7 +190,7 @@ func (a *attempt) getSentOffset() protocol.Offset {
 }
 
 func (a *attempt) adoptLink(link *link) *member {
-	m := a.addMember(a.scheduler.AddConnection(a.getElapsed(), link.pathIndex, link.roundTrip%time.Second)) // TCP repeats a lost SYN after whole seconds.
+	m := a.addMember(a.scheduler.AddConnection(a.getElapsed(), link.pathIndex, link.roundTrip))
 	a.openMember(m, link)
 	return m
 }

@@ -47,6 +47,9 @@ func (c *Connection) GetPathIndex() int { return c.path.index }
 func (c *Connection) MarkConnected(now, roundTrip time.Duration) {
 	c.path.hasReconnected = c.path.hasReconnected || c.path.countHandshakes(now) == 0
 	c.state, c.heardAt = stateHandshaking, now
+	if c.isRedial && c.path.reconnectCount == 0 { // A new address may have a longer route, which is no queue.
+		c.path.baseRoundTrip.hasSample = false
+	}
 	c.path.recordRoundTrip(now, roundTrip)
 	c.path.probeRoundTrip = roundTrip
 }

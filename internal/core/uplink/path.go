@@ -98,7 +98,7 @@ func (p *path) recordDelivery(now time.Duration, t *transmission) {
 	}
 	roundTrip := max(now-t.sentAt, time.Microsecond)
 	isLoss := t.queuedBytes+t.byteCount <= initialWindowBytes && p.latest.getOvertakingDelay(now, t) > p.getReorderMargin()
-	if isLoss && !p.isInflated(p.latest.roundTrip) {
+	if isLoss && !p.isInflated(p.latest.roundTrip*2/3) { // A chunk causes some queue, but an overflow more.
 		p.recordLoss(now)
 	}
 	p.recordRoundTrip(now, roundTrip)

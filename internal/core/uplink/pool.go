@@ -167,11 +167,16 @@ func (p *path) lowerTarget(now time.Duration, isLate bool) {
 	case p.targetCount == 1 || isLate && !isFull:
 	case !isLossy && isFull && p.targetCount == 2:
 		p.targetCount, p.nextProbeAt = 1, now+shrinkDelay
-	case !isLossy && !isLate && p.targetCount <= burstConnections && idleTime > shrinkInterval:
+	case !isLossy && !isLate && p.targetCount <= burstConnections && idleTime > shrinkInterval && p.fitsFirstConnection(now):
 		p.targetCount = 1
 	case idleTime > shrinkDelay && (!isLate || p.targetCount > 2):
 		p.targetCount, p.neededAt = p.targetCount*2/3, now-shrinkDelay+shrinkInterval
 	}
+}
+
+// fitsFirstConnection reports whether the oldest connection's window alone carries the current rate.
+func (p *path) fitsFirstConnection(now time.Duration) bool {
+	return float64(8*p.connections[0].windowBytes) >= float64(p.goodput.getBitsPerSecond(now))*p.getBaseRoundTrip().Seconds()
 }
 
 // getExpectedAge returns the age up to which a chunk that the node lacks is no sign of a problem.

@@ -100,6 +100,16 @@ func TestHandoffUsesLargePiecesAndThenOneConnection(t *testing.T) {
 	}
 }
 
+func TestLongerRouteAfterASilenceIsNoQueue(t *testing.T) {
+	s := NewScheduler(1, true)
+	s.AddConnection(0, 0, 20*ms).MarkOpen(0)
+	require.True(t, s.paths[0].isInflated(100*ms))
+	dials, _ := s.Update(second)
+	require.Len(t, dials, 1)
+	dials[0].MarkConnected(second+100*ms, 100*ms)
+	require.False(t, s.paths[0].isInflated(100*ms))
+}
+
 func TestSlowConnectionIsReplaced(t *testing.T) {
 	m := runModel(t, 1, 6e6, 40*second, modelLink{bitsPerSecond: 20e6, roundTrip: 80 * ms, firstWindowLimit: 1})
 	assert.Less(t, m.getDelay(5*second, 1), 600*ms)
