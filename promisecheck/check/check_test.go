@@ -1,0 +1,113 @@
+package check
+
+import (
+	"net/http"
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/covey-live/baton/promisecheck/history"
+)
+
+// corruptions holds, for each rule, a change to the fixture that violates it.
+var corruptions = map[string]func(*fixture){
+	"nodes_recover":                func(f *fixture) { f.NodeFailures = []string{"exited"} },
+	"running_node_is_not_erasable": func(f *fixture) { f.EraseAnswers[0].CanErase = true },
+	"stream_is_readable":           func(f *fixture) { f.stream.Audits[0].IsComplete = false },
+	"acked_bytes_survive":          func(f *fixture) { f.stream.Audits[0].EndOffset = 400 },
+	"observed_bytes_survive":       func(f *fixture) { f.status.Reply.CommittedOffset = 600 },
+	"agent_succeeds":               func(f *fixture) { f.agentStream.Agent.Error = "exit status 1" },
+	"isolated_site_commits_nothing": func(f *fixture) {
+		f.Faults = []history.Fault{{Nodes: []string{"ams/1"}, Isolation: newInterval(1.9, 2.5)}}
+	},
+
+	"resume_covers_known_bytes":      func(f *fixture) { f.moved.ResumeOffset = 100 },
+	"ack_is_end_of_sent_chunk":       func(f *fixture) { f.first.Acks[1].Offset = 50 },
+	"ended_covers_all_input":         func(f *fixture) { f.moved.EndOffset = 300 },
+	"replaced_session_never_resumes": func(f *fixture) { f.moved.Epoch = 4 },
+	"highest_attempt_wins":           func(f *fixture) { f.first.Number = 3 },
+	"epochs_increase":                func(f *fixture) { f.moved.Epoch = 1 },
+	"stale_owner_acks_nothing":       func(f *fixture) { f.first.Acks = append(f.first.Acks, history.Ack{At: toTime(4.5), Offset: 300}) },
+
+	"retryable_matches_code":  func(f *fixture) { f.refused.Retryable = true },
+	"final_refusal_has_cause": func(f *fixture) { f.refused.Code = "session_replaced" },
+	"refusal_is_final":        func(f *fixture) { f.first.RefusedAt, f.first.Code = toTime(3.15), "stream_ended" },
+
+	"reply_is_well_formed":         func(f *fixture) { f.audit.FormatError = "wrong checksum" },
+	"read_is_contiguous":           func(f *fixture) { f.audit.Ranges = slices.Delete(f.audit.Ranges, 1, 2) },
+	"chunk_never_changes":          func(f *fixture) { f.audit.Ranges[1].Epoch = 2 },
+	"read_matches_input":           func(f *fixture) { f.audit.Ranges[4].Checksum = f.audit.Ranges[0].Checksum },
+	"chunk_keeps_length_and_flags": func(f *fixture) { f.audit.Ranges[4].Flags = 1 },
+	"one_epoch_per_range":          func(f *fixture) { f.follow.Ranges[2].Epoch, f.follow.Ranges[2].Attempt = 1, 1 },
+	"read_covers_acks":             func(f *fixture) { f.audit.Ranges = f.audit.Ranges[:4] },
+	"follow_stops_only_at_end":     func(f *fixture) { f.follow.Ranges = f.follow.Ranges[:3] },
+	"read_error_has_cause":         func(f *fixture) { f.audit.IsComplete, f.audit.Code = false, "offset_trimmed" },
+	"clip_matches_times":           func(f *fixture) { f.clip.StartTime = toTime(2.5) },
+
+	"status_covers_acks":      func(f *fixture) { f.status.Reply.CommittedOffset = 300 },
+	"state_is_current":        func(f *fixture) { f.status.Reply.State = "live" },
+	"trim_has_cause":          func(f *fixture) { f.status.Reply.StartOffset = 100 },
+	"segments_are_contiguous": func(f *fixture) { f.status.Reply.Segments[0].EndOffset = 300 },
+	"replicas_span_sites":     func(f *fixture) { f.status.Reply.Segments[0].Replicas[1] = "ams/2" },
+	"not_found_has_cause":     func(f *fixture) { f.status.StatusCode = http.StatusNotFound },
+	"conflict_has_cause":      func(f *fixture) { f.end.StatusCode = http.StatusConflict },
+	"end_stops_publisher":     func(f *fixture) { f.end.Interval = newInterval(10.5, 10.9) },
+	"outdated_end_conflicts":  func(f *fixture) { f.end.Precondition, f.end.PreconditionRead = 2, newInterval(7, 8) },
+	"deleted_bytes_are_gone":  func(f *fixture) { f.end.Kind = history.Delete },
+
+	"key_changes_once_per_reset": func(f *fixture) { f.reset.Reply.Generation = 3 },
+	"key_never_reverts":          func(f *fixture) { f.reset.Reply.Key = "one" },
+	"reset_stops_publisher":      func(f *fixture) { f.reset.Interval = newInterval(8, 9) },
+
+	"resume_within_2s": func(f *fixture) { f.second.HelloAt = toTime(8) },
+	"read_within_3s":   func(f *fixture) { f.follow.Ranges[3].At = toTime(8.5) },
+
+	"agent_run_is_one_broadcast":  func(f *fixture) { f.agentStream.ListedBroadcasts = nil },
+	"event_is_signed":             func(f *fixture) { f.stream.Deliveries[0].HasValidSignature = false },
+	"event_is_true":               func(f *fixture) { f.stream.Deliveries[1].Data.Offset = 100 },
+	"repeated_event_is_identical": func(f *fixture) { f.stream.Deliveries[1].ID = f.stream.Deliveries[0].ID },
+	"events_arrive_in_order":      func(f *fixture) { slices.Reverse(f.stream.Deliveries[1:3]) },
+	"event_sequence_has_no_gap":   func(f *fixture) { f.stream.Deliveries[1].WasAccepted = false },
+	"event_is_delivered":          func(f *fixture) { f.stream.Deliveries = f.stream.Deliveries[:4] },
+	"list_reflects_events":        func(f *fixture) { f.listing.Reply.Broadcasts[0].EndOffset = 0 },
+	"listed_broadcast_is_real":    func(f *fixture) { f.stream.ListedBroadcasts[1].EndOffset = 450 },
+}
+
+func TestCorrectHistoryHasNoViolation(t *testing.T) {
+	report := CheckHistory(newFixture().History, true)
+	require.Empty(t, report.Violations)
+	for rule := range report.CaseCounts {
+		require.Contains(t, corruptions, rule)
+	}
+}
+
+func TestEachRuleDetectsItsViolation(t *testing.T) {
+	for rule, corrupt := range corruptions {
+		t.Run(rule, func(t *testing.T) {
+			f := newFixture()
+			corrupt(f)
+			require.Contains(t, CheckHistory(f.History, true).Violations, rule)
+		})
+	}
+}
+
+func TestTimeLimitsApplyOnlyInNormalOperation(t *testing.T) {
+	interval := newInterval(9, 9.5)
+	otherSite := history.Fault{Interval: interval, Nodes: []string{"mil/1"}, IsSiteOutage: true}
+	for name, test := range map[string]struct {
+		faults        []history.Fault
+		stalls        []history.Interval
+		expectedCount int
+	}{
+		"another site is down": {faults: []history.Fault{otherSite}, expectedCount: 1},
+		"two faults overlap":   {faults: []history.Fault{otherSite, otherSite}},
+		"the node is down":     {faults: []history.Fault{{Interval: interval, Nodes: []string{"ams/1"}, IsSiteOutage: true}}},
+		"the checker stalled":  {stalls: []history.Interval{interval}},
+	} {
+		f := newFixture()
+		corruptions["resume_within_2s"](f)
+		f.Faults, f.Stalls = test.faults, test.stalls
+		require.Len(t, CheckHistory(f.History, true).Violations["resume_within_2s"], test.expectedCount, name)
+	}
+}

@@ -1,0 +1,81 @@
+package check
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/covey-live/baton/promisecheck/history"
+)
+
+const (
+	resumeLimit  = 2 * time.Second
+	readLagLimit = 3 * time.Second
+	// recoveryMargin follows each fault, for TCP's retransmission timers and the clients' backlogs.
+	recoveryMargin = 3 * time.Second
+)
+
+// isNormalOperation reports whether time limits apply to node: at most one other site is down, and
+// the recording process ran on time.
+func (s *stream) isNormalOperation(node string, interval history.Interval) bool {
+	outageCount := 0
+	for _, fault := range s.record.Faults {
+		if fault.Overlaps(history.Interval{Start: interval.Start - recoveryMargin, End: interval.End}) {
+			if outageCount++; outageCount > 1 || !fault.IsSiteOutage || slices.Contains(fault.Nodes, node) {
+				return false
+			}
+		}
+	}
+	if slices.ContainsFunc(s.record.Stalls, interval.Overlaps) {
+		s.report.Coverage["timing_cases_skipped_for_stalls"]++
+		return false
+	}
+	return true
+}
+
+// checkResumeTimes checks promise 5.
+func (s *stream) checkResumeTimes() {
+	for _, a := range s.attempts {
+		wait := history.Interval{Start: a.HelloAt, End: cmp.Or(a.ResumedAt, a.RefusedAt, a.ClosedAt)}
+		isSuperseded := slices.ContainsFunc(s.attempts, func(other attempt) bool {
+			return other.HelloAt < wait.End && (other.session == a.session && other.Number > a.Number || other.session != a.session && other.HelloAt > a.HelloAt-resumeLimit)
+		})
+		if isSuperseded || !s.isNormalOperation(a.Node, wait) {
+			continue
+		}
+		s.expect("resume_within_2s", wait.End-wait.Start <= resumeLimit && (a.ResumedAt != 0 || a.Code != "no_quorum"), "%v waited %v", a, wait.End-wait.Start)
+		if a.ResumedAt != 0 {
+			s.report.Latencies["resume"] = append(s.report.Latencies["resume"], wait.End-wait.Start)
+		}
+	}
+}
+
+// checkReadLag checks the time limit of promise 4, for each follower that had caught up.
+func (s *stream) checkReadLag() {
+	for _, r := range s.Reads {
+		caughtUpIndex := slices.IndexFunc(r.Ranges, func(part history.Range) bool { return part.Offset >= s.acked.getOffset(max(0, part.At-time.Second)) })
+		if !r.Follows || caughtUpIndex < 0 {
+			continue
+		}
+		var received timeline
+		for _, part := range r.Ranges {
+			received = append(received, history.Ack{At: part.At, Offset: part.Offset + part.Length})
+		}
+		for _, ack := range s.acked {
+			lag := max(0, min(received.getTime(ack.Offset), r.End)-ack.At)
+			if ack.At > r.Ranges[caughtUpIndex].At && ack.At < r.End && !s.mayLoseOwner(ack) && s.isNormalOperation(r.Node, history.Interval{Start: ack.At, End: ack.At + min(lag, readLagLimit)}) {
+				s.expect("read_within_3s", lag <= readLagLimit, "%v lacked ack %+v for %v", read{r}, ack, lag)
+				s.report.Latencies["read_lag"] = append(s.report.Latencies["read_lag"], lag)
+			}
+		}
+	}
+}
+
+// mayLoseOwner reports the documented exception: the owner failed right after ack.
+func (s *stream) mayLoseOwner(ack history.Ack) bool {
+	return slices.ContainsFunc(s.record.Faults, func(fault history.Fault) bool {
+		return (fault.Start-ack.At).Abs() < time.Second && slices.ContainsFunc(s.resumes, func(a attempt) bool {
+			return slices.Contains(fault.Nodes, a.Node) && slices.Contains(a.Acks, ack)
+		})
+	})
+}

@@ -1,0 +1,19 @@
+module github.com/covey-live/baton/promisecheck
+
+go 1.26.8
+
+replace github.com/covey-live/baton => ../
+
+require (
+	github.com/coder/websocket v1.8.17
+	github.com/covey-live/baton v0.0.0
+	github.com/prometheus/procfs v0.22.0
+	github.com/standard-webhooks/standard-webhooks/libraries v1.3.0
+	github.com/stretchr/testify v1.12.1
+	golang.org/x/sync v0.25.0
+)
+
+require (
+	go.yaml.in/yaml/v3 v3.0.6 // indirect
+	golang.org/x/sys v0.51.0 // indirect
+)

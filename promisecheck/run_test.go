@@ -1,0 +1,57 @@
+package main
+
+import (
+	"flag"
+	"os"
+	"path/filepath"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/covey-live/baton/internal/testkit/sim/mutation"
+	"github.com/covey-live/baton/internal/testkit/testenv"
+	"github.com/covey-live/baton/promisecheck/cluster"
+)
+
+var runsMutants = flag.Bool("mutants", false, "run TestMutantsViolatePromises, which takes several minutes")
+
+func TestMain(m *testing.M) {
+	// The executables are built in the server's module.
+	cluster.PanicOnError(os.Chdir(".."))
+	testenv.RunMain(m)
+}
+
+func TestPromisesHoldUnderFaults(t *testing.T) {
+	testenv.RequireNetworkNamespaces(t)
+	_, err := runAndCheck(options{executable: testenv.BuildBaton(t), duration: 25 * time.Second, streamCount: 8, injectsFaults: true})
+	require.NoError(t, err)
+}
+
+func TestMutantsViolatePromises(t *testing.T) {
+	for _, name := range []string{
+		"L4 refuse a replaced session",
+		"L4 refuse a stale attempt",
+		"S2 W replicas",
+		"S4 end is the highest length",
+		"K2 end the session",
+		"B3 only a confirmed event is delivered",
+	} {
+		t.Run(name, func(t *testing.T) {
+			mutants := mutation.ListMutants()
+			index := slices.IndexFunc(mutants, func(mutant mutation.Mutant) bool { return mutant.Name == name })
+			require.NotEqual(t, -1, index, "no mutant has this name")
+			if !*runsMutants {
+				t.Skip("this test requires -mutants")
+			}
+			t.Parallel()
+			executable := filepath.Join(t.TempDir(), "baton")
+			require.NoError(t, mutants[index].BuildExecutable(t.Context(), executable))
+			directory, err := runAndCheck(options{executable: executable, seed: 1, duration: time.Minute, streamCount: 16, injectsFaults: true})
+			require.ErrorIs(t, err, errViolation)
+			t.Log(err)
+			require.NoError(t, os.RemoveAll(directory))
+		})
+	}
+}
