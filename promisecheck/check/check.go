@@ -52,6 +52,7 @@ func CheckHistory(record *history.History, checksTiming bool) *Report {
 		if checksTiming {
 			s.checkResumeTimes()
 			s.checkReadLag()
+			s.checkLeaseLosses()
 		}
 	}
 	return r

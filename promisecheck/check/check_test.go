@@ -60,8 +60,9 @@ var corruptions = map[string]func(*fixture){
 	"key_never_reverts":          func(f *fixture) { f.reset.Reply.Key = "one" },
 	"reset_stops_publisher":      func(f *fixture) { f.reset.Interval = newInterval(8, 9) },
 
-	"resume_within_2s": func(f *fixture) { f.second.HelloAt = toTime(8) },
-	"read_within_3s":   func(f *fixture) { f.follow.Ranges[3].At = toTime(8.5) },
+	"resume_within_2s":     func(f *fixture) { f.second.HelloAt = toTime(8) },
+	"lease_loss_has_cause": func(f *fixture) { f.first.RefusedAt, f.first.Code = toTime(3.15), "lease_lost" },
+	"read_within_3s":       func(f *fixture) { f.follow.Ranges[3].At = toTime(8.5) },
 
 	"agent_run_is_one_broadcast":  func(f *fixture) { f.agentStream.ListedBroadcasts = nil },
 	"event_is_signed":             func(f *fixture) { f.stream.Deliveries[0].HasValidSignature = false },

@@ -9,6 +9,9 @@ import (
 
 var retryableCodes = []string{"no_quorum", "overloaded", "draining", "lease_lost", "timeout", "unavailable", "internal"}
 
+// finalCodes end a session for good.
+var finalCodes = []string{"session_replaced", "stream_ended"}
+
 func (s *stream) checkRefusals() {
 	for _, a := range s.attempts {
 		if a.RefusedAt == 0 {
@@ -20,7 +23,7 @@ func (s *stream) checkRefusals() {
 			continue
 		}
 		s.expect("final_refusal_has_cause", s.hasCause(a), "%v", a)
-		if slices.Contains([]string{"session_replaced", "stream_ended"}, a.Code) {
+		if slices.Contains(finalCodes, a.Code) {
 			s.expectStopped("refusal_is_final", a.session, a.RefusedAt, a)
 		}
 	}
@@ -43,7 +46,7 @@ func (s *stream) hasCause(a attempt) bool {
 
 func (s *stream) mayBeReplaced(writer *session, at history.Time) bool {
 	return slices.ContainsFunc(s.sessions, func(other *session) bool {
-		return other != writer && other.firstHelloAt < at && (other.firstResumeAt == never || other.firstEpoch > writer.firstEpoch)
+		return other != writer && other.firstHelloAt < at && other.mayFollow(writer)
 	})
 }
 
@@ -82,7 +85,7 @@ func (s *stream) findLatestWriter(at history.Time) *session {
 // have followed it. A nil writer precedes all sessions.
 func (s *stream) holdsForSuccessor(writer *session, at history.Time, predicate func(*session, history.Time) bool) bool {
 	return slices.ContainsFunc(s.sessions, func(other *session) bool {
-		return (writer == nil || other.firstResumeAt == never || other.firstEpoch >= writer.firstEpoch) && predicate(other, at)
+		return (writer == nil || other == writer || other.mayFollow(writer)) && predicate(other, at)
 	})
 }
 

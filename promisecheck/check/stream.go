@@ -61,6 +61,16 @@ func (s *session) getProducedOffset(at history.Time) int64 {
 	return s.producedOffset
 }
 
+// mayFollow reports whether s may have taken the stream after writer.
+func (s *session) mayFollow(writer *session) bool {
+	if s.firstResumeAt != never {
+		return s.firstEpoch > writer.firstEpoch
+	}
+	return !slices.ContainsFunc(s.Attempts, func(a *history.Attempt) bool {
+		return slices.Contains(finalCodes, a.Code) && a.RefusedAt < writer.firstHelloAt
+	})
+}
+
 func (s *session) findChunk(offset int64) (history.SourceChunk, bool) {
 	index, isFound := slices.BinarySearchFunc(s.Chunks, offset, func(chunk history.SourceChunk, offset int64) int { return cmp.Compare(chunk.Offset, offset) })
 	if !isFound {

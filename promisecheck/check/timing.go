@@ -13,6 +13,8 @@ const (
 	readLagLimit = 3 * time.Second
 	// recoveryMargin follows each fault, for TCP's retransmission timers and the clients' backlogs.
 	recoveryMargin = 3 * time.Second
+	// leaseLossWindow covers the 5 s of silence after which an owner loses its lease.
+	leaseLossWindow = 6 * time.Second
 )
 
 // isNormalOperation reports whether time limits apply to node: at most one other site is down, and
@@ -47,6 +49,26 @@ func (s *stream) checkResumeTimes() {
 		if a.ResumedAt != 0 {
 			s.report.Latencies["resume"] = append(s.report.Latencies["resume"], wait.End-wait.Start)
 		}
+	}
+}
+
+// checkLeaseLosses checks that readers, delayed Hellos and outdated requests do not disconnect a
+// publisher. A late owner can lose its lease too, so this depends on timing.
+func (s *stream) checkLeaseLosses() {
+	for _, a := range s.resumes {
+		recent := history.Interval{Start: a.RefusedAt - leaseLossWindow, End: a.RefusedAt}
+		hasFault := slices.ContainsFunc(s.record.Faults, func(fault history.Fault) bool { return fault.Overlaps(recent) })
+		if a.Code != "lease_lost" || hasFault || !s.isNormalOperation(a.Node, recent) {
+			continue
+		}
+		hasHello := slices.ContainsFunc(s.attempts, func(other attempt) bool {
+			isLaterAttempt := other.session == a.session && other.Number > a.Number && other.HelloAt < a.RefusedAt
+			return isLaterAttempt || other != a && other.HelloAt < a.ResumedAt && other.HelloAt > recent.Start
+		})
+		hasRequest := slices.ContainsFunc(s.Requests, func(request *history.Request) bool {
+			return request.Precondition != 0 && request.Start < a.ResumedAt && request.Overlaps(recent)
+		})
+		s.expect("lease_loss_has_cause", hasHello || hasRequest || s.mayBeReplaced(a.session, a.RefusedAt) || s.mayBeEnded(a.session, a.RefusedAt), "%v", a)
 	}
 }
 
