@@ -8,15 +8,15 @@ import (
 	"errors"
 	"flag"
 	"fmt"
+	"maps"
 	"os"
 	"path/filepath"
+	"slices"
 	"time"
 
 	"github.com/covey-live/baton/promisecheck/check"
 	"github.com/covey-live/baton/promisecheck/history"
 )
-
-var errViolation = errors.New("the history violates a promise")
 
 type options struct {
 	executable, oldExecutable, historyFile  string
@@ -92,7 +92,7 @@ func checkFile(historyFile string, checksTiming bool) error {
 	report := check.CheckHistory(&record, checksTiming)
 	report.Print(os.Stdout)
 	if len(report.Violations) > 0 {
-		return fmt.Errorf("%s: %w", historyFile, errViolation)
+		return fmt.Errorf("%s violates %v", historyFile, slices.Sorted(maps.Keys(report.Violations)))
 	}
 	return nil
 }

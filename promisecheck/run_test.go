@@ -30,13 +30,13 @@ func TestPromisesHoldUnderFaults(t *testing.T) {
 }
 
 func TestMutantsViolatePromises(t *testing.T) {
-	for _, name := range []string{
-		"L4 refuse a replaced session",
-		"L4 refuse a stale attempt",
-		"S2 W replicas",
-		"S4 end is the highest length",
-		"K2 end the session",
-		"B3 only a confirmed event is delivered",
+	for name, expectedRule := range map[string]string{
+		"L4 refuse a replaced session":           "replaced_session_never_resumes",
+		"L4 refuse a stale attempt":              "highest_attempt_wins",
+		"S2 W replicas":                          "isolated_site_commits_nothing",
+		"S4 end is the highest length":           "resume_covers_known_bytes",
+		"K2 end the session":                     "reset_stops_publisher",
+		"B3 only a confirmed event is delivered": "event_sequence_has_no_gap",
 	} {
 		t.Run(name, func(t *testing.T) {
 			mutants := mutation.ListMutants()
@@ -49,7 +49,7 @@ func TestMutantsViolatePromises(t *testing.T) {
 			executable := filepath.Join(t.TempDir(), "baton")
 			require.NoError(t, mutants[index].BuildExecutable(t.Context(), executable))
 			directory, err := runAndCheck(options{executable: executable, seed: 1, duration: time.Minute, streamCount: 16, injectsFaults: true})
-			require.ErrorIs(t, err, errViolation)
+			require.ErrorContains(t, err, expectedRule)
 			t.Log(err)
 			require.NoError(t, os.RemoveAll(directory))
 		})
