@@ -8,8 +8,8 @@ import (
 	"github.com/covey-live/baton/protocol"
 )
 
-// minReportedAge keeps write times out of the Hello of an ordinary handoff.
-const minReportedAge = time.Second
+// minReportedAge omits the times that differ little from a chunk's arrival.
+const minReportedAge = 250 * time.Millisecond
 
 // The methods of this file require the publisher's mutex.
 

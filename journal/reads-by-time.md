@@ -21,8 +21,11 @@ segments and 14 with 1,024. The steps are sequential; concurrent probes would sh
 **A future end time** was first checked only once the wall clock came within 10 s. A reader that followed a fast
 upload would have passed it, so the cursor also counts the timestamps that it delivers.
 
-**Known errors.** If an owner dies within one round trip of committing a discontinuity, its successor inherits the
-previous anchor until T2 corrects it. Beyond 16 anchors in a segment, the surplus timelines count back from the next.
+**A lost anchor.** The promise check found a session dated 1.25 s late: its owner was lost between the first chunk and
+that chunk's anchor, and the successor used the backlog's arrival. It now uses the age of the first unacked chunk, and
+discards an inherited anchor that contradicts it. The few chunks of the lost owner still count back from the seal.
+
+**Known errors.** A lost anchor of a forward timestamp jump is corrected only by T2. Beyond 16 anchors in a segment, the surplus timelines count back from the next.
 
 **Health.** Descriptors could hold an unbounded history of connections, but a connection without bytes has no
 descriptor, and those matter most to support. The record lists the last six, at about 60 bytes each, and changes them

@@ -59,8 +59,10 @@ func (t *anchorTracker) setWriteTimes(base protocol.Offset, times []protocol.Wri
 
 // anchorAtWriteTime anchors a chunk at the time that the encoder gave it, or else at fallback.
 func (t *anchorTracker) anchorAtWriteTime(arrival record.Anchor, fallback int64) {
+	// Without an anchor, the chunks since the acked offset are only those in flight when an owner was lost.
+	isFirstAnchor := t.current.Time == 0
 	for _, written := range t.writeTimes {
-		if written.Offset == arrival.Offset { // T1: the encoder's age
+		if isFirstAnchor && written.Offset < arrival.Offset || written.Offset == arrival.Offset { // T1: the encoder's age
 			fallback = written.Time
 		}
 	}
@@ -68,10 +70,27 @@ func (t *anchorTracker) anchorAtWriteTime(arrival record.Anchor, fallback int64)
 	t.addAnchor(arrival)
 }
 
+// discardOutdatedAnchor detects a discontinuity whose owner was lost before it recorded the anchor: the
+// inherited one then dates a connection's first chunk before an earlier chunk.
+func (t *anchorTracker) discardOutdatedAnchor(first protocol.ChunkHeader) {
+	earliest := t.current.Time
+	for _, written := range t.writeTimes {
+		if written.Offset <= first.Offset {
+			earliest = max(earliest, written.Time)
+		}
+	}
+	if t.current.ConvertTimestamp(first.Timestamp) < earliest-maxLagMilliseconds { // T1: a lost later anchor
+		t.minTime, t.current = max(t.minTime, t.current.Time), record.Anchor{}
+	}
+}
+
 // observeChunk takes a header as the encoder sent it. isFirst marks the start of a session or broadcast.
 func (t *anchorTracker) observeChunk(header protocol.ChunkHeader, isFirst bool, now int64) {
 	arrival, previous := record.Anchor{Offset: header.Offset, Timestamp: header.Timestamp, Time: now}, t.previous
 	t.hasTimestamps = t.hasTimestamps || header.Timestamp != 0
+	if previous.Time == 0 {
+		t.discardOutdatedAnchor(header)
+	}
 	switch {
 	case t.current.Time == 0, header.Flags&protocol.FlagDiscontinuity != 0, previous.Time == 0 && !t.hasTimestamps,
 		previous.Time != 0 && (header.Timestamp-previous.Timestamp).Abs() > maxTimestampStep:

@@ -189,6 +189,30 @@ func TestEncoderDatesASessionThatBeganOffline(t *testing.T) {
 	r.requireTimes(0, 2)
 }
 
+func TestOwnerThatDiesBeforeItsFirstAnchorShiftsNoTime(t *testing.T) {
+	r := startRecorder(startCluster(t, 1))
+	r.recordFor(chunkInterval, 1) // The replicas have the first chunk, and the owner has not committed it.
+	r.GetNode("a/1").Crash()
+	r.recordFor(20*time.Second, 0)
+	r.connectTo("b/1", protocol.WriteTime{AgeMilliseconds: uint64(r.getTime().Sub(r.chunks[0].recordedAt).Milliseconds())})
+	r.requireTimes(0, 2)
+	require.Zero(t, r.findStart(r.chunks[10].recordedAt).Offset)
+}
+
+func TestOwnerThatDiesAtADiscontinuityShiftsNoTime(t *testing.T) {
+	r := startRecorder(startCluster(t, 1))
+	r.recordFor(10*time.Second, 1)
+	r.timestamp = time.Second
+	r.addChunk(r.getTime())
+	r.chunks[len(r.chunks)-1].Flags |= protocol.FlagDiscontinuity
+	r.recordFor(chunkInterval, 1)
+	r.GetNode("a/1").Crash()
+	r.recordFor(20*time.Second, 0)
+	oldest := r.chunks[r.publisher.acked/chunkBytes]
+	r.connectTo("b/1", protocol.WriteTime{AgeMilliseconds: uint64(r.getTime().Sub(oldest.recordedAt).Milliseconds())})
+	r.requireTimes(0, 3)
+}
+
 func TestSlowUplinkKeepsItsTimesAndAPauseIsCorrected(t *testing.T) {
 	r := startRecorder(startCluster(t, 1))
 	r.recordFor(150*time.Second, 0.8)

@@ -17,6 +17,16 @@ var timeMutants = []Mutant{
 		Replacement: "false { // T1",
 	},
 	{
+		Name: "T1 a lost first anchor", File: "core/ingest/anchors.go", Test: "core/read.TestOwnerThatDiesBeforeItsFirstAnchorShiftsNoTime",
+		Original:    "isFirstAnchor := t.current.Time == 0",
+		Replacement: "isFirstAnchor := false",
+	},
+	{
+		Name: "T1 a lost later anchor", File: "core/ingest/anchors.go", Test: "core/read.TestOwnerThatDiesAtADiscontinuityShiftsNoTime",
+		Original:    "earliest-maxLagMilliseconds { // T1",
+		Replacement: "0*earliest { // T1",
+	},
+	{
 		Name: "T1 anchors ascend", File: "core/ingest/anchors.go", Test: "core/read.TestEncoderDatesASessionThatBeganOffline",
 		Original:    "max(fallback, t.minTime, t.current.Time)) // T1",
 		Replacement: "fallback) // T1",
