@@ -58,6 +58,9 @@ func (a *attempt) recordFrame(m *member, frame protocol.Frame) (isResumed bool) 
 			a.wakeSender()
 		}
 	}
+	if advice, isAdvice := frame.(*protocol.Advice); isAdvice {
+		a.scheduler.SetHeartbeatDelay(advice.GetHeartbeatDelay())
+	}
 	if m.isAccepted {
 		a.scheduler.MarkHeard(a.getElapsed(), m.Connection)
 	}

@@ -132,8 +132,10 @@ func (d *staggeredDial) skipAhead(ctx context.Context) {
 	if last := len(d.endpoints) - 1; d.skipIndex < last {
 		d.skipIndex = min(3*d.skipIndex+1, last)
 		d.dialNext(ctx, d.skipIndex)
-	} else {
-		d.dialNext(ctx, rand.IntN(len(d.endpoints)))
+	} else if index := rand.IntN(len(d.endpoints)); len(d.undialed) > 0 {
+		d.dialNext(ctx, index)
+	} else if index > 0 && !d.hasConnected[index] { // The access link may have been down.
+		d.startDial(ctx, index)
 	}
 }
 

@@ -101,6 +101,17 @@ func TestReconnectIsPromptWhenTheAccessLinkReturns(t *testing.T) {
 	}
 }
 
+func TestLaterNodeIsDialedAgainWhenTheAccessLinkReturns(t *testing.T) {
+	runWithFakeCluster(t, 6, func(t *testing.T, cluster *fakeCluster) {
+		cluster.setMode(6, modeDropping)
+		time.AfterFunc(1500*time.Millisecond, func() {
+			cluster.setMode(6, modeLive)
+			cluster.setMode(1, modeDropping)
+		})
+		require.Less(t, commitText(t, cluster.startPublisher(PublisherOptions{}), "a"), roundTimeout)
+	})
+}
+
 func TestRegionWithoutQuorumGetsOneHello(t *testing.T) {
 	runWithFakeCluster(t, 48, func(t *testing.T, cluster *fakeCluster) {
 		for _, node := range cluster.nodes[:24] {

@@ -7,6 +7,8 @@ import "time"
 const OwnerHeartbeatInterval = 100 * time.Millisecond
 
 const (
+	// SparseHeartbeatDelay extends every silence timeout while Advice.IsSparse is set.
+	SparseHeartbeatDelay = NodeHeartbeatInterval - 2*OwnerHeartbeatInterval
 	// AdviceHeader, with the value "true" in a request to follow chunks, asks for Advice frames among them.
 	AdviceHeader = "Baton-Advice"
 	// MaxWatchDuration is how long a standby holds a reader's request for a Notice.
@@ -30,6 +32,16 @@ type Advice struct {
 	IsStalled bool `json:"stalled,omitempty"`
 	// MoveTo is the base URL of a nearer or less loaded node. The encoder stays if it cannot reach it.
 	MoveTo string `json:"move_to,omitempty"`
+	// IsSparse says that the gaps between the owner's frames may be SparseHeartbeatDelay longer.
+	IsSparse bool `json:"sparse,omitempty"`
+}
+
+// GetHeartbeatDelay returns what to add to every silence timeout.
+func (a Advice) GetHeartbeatDelay() time.Duration {
+	if a.IsSparse {
+		return SparseHeartbeatDelay
+	}
+	return 0
 }
 
 // Watch asks a standby for a Notice now, and for one whenever it loses or regains the owner.

@@ -155,16 +155,16 @@ func (d *Detector) checkSilence(now time.Duration) Action {
 		}
 		return now >= at
 	}
-	switch {
-	case d.notice.Owner == protocol.OwnerSilent && d.IsStandbyReady() && isDue(d.heardAt+confirmedTimeout), isDue(d.standbyMoveAt):
+	switch heardAt := d.heardAt + d.advice.GetHeartbeatDelay(); {
+	case d.notice.Owner == protocol.OwnerSilent && d.IsStandbyReady() && isDue(heardAt+confirmedTimeout), isDue(d.standbyMoveAt):
 		return MoveToStandby
 	case d.standbyMoveAt == never && isDue(d.dialedMoveAt):
 		return MoveToDialed
-	case !d.isProbing && d.advice.Standby != "" && isDue(d.heardAt+probeTimeout):
+	case !d.isProbing && d.advice.Standby != "" && isDue(heardAt+probeTimeout):
 		d.isProbing = true
 		d.sequence++
 		return Probe
-	case !d.isDialing && d.standbyMoveAt == never && isDue(d.heardAt+dialTimeout):
+	case !d.isDialing && d.standbyMoveAt == never && isDue(heardAt+dialTimeout):
 		d.isDialing = true
 		return StartDialing
 	case d.isProbing || d.isDialing: // The caller does not report each frame.

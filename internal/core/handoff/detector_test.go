@@ -51,6 +51,9 @@ func TestDetectorActions(t *testing.T) {
 		"client was stalled": {
 			events{100: sendNotice(protocol.OwnerSilent, 0), 150: func(c *testClient) { c.stalledUntil = 2 * time.Second }, 2010: hearOwner}, 2200, actions{},
 		},
+		"sparse heartbeats": {events{
+			50: func(c *testClient) { c.HandleAdvice(protocol.Advice{Standby: "b", IsSparse: true}) }, 100: sendNotice(protocol.OwnerSilent, 0),
+		}, 5000, actions{420: MoveToStandby}},
 		"owner cannot commit": {events{100: adviseStall}, 5000, actions{100: MoveToStandby}},
 		"owner cannot commit after a new address": {
 			events{600: adviseStall, 800: sendNotice(protocol.OwnerSilent, 1)}, 5000, actions{300: Probe, 600: ReconnectStandby, 800: MoveToStandby},

@@ -10,14 +10,16 @@ import (
 const (
 	// lateCommitTicks without a commit, 150 to 200 ms, make an owner probe the stream's acceptors.
 	lateCommitTicks = 4
+	// sparseBitrate, 256 kbps in bytes per second, is where frequent heartbeats cost as much as the stream.
+	sparseBitrate = 32_000
 	// probeMargin is how much longer than its round trip an acceptor may take to answer.
 	probeMargin = 120 * time.Millisecond
 )
 
 // Advice is protocol.Advice with nodes in place of their URLs.
 type Advice struct {
-	Standby, MoveTo topology.NodeID
-	IsStalled       bool
+	Standby, MoveTo     topology.NodeID
+	IsStalled, IsSparse bool
 }
 
 // Publisher is the ingest side of a session.
@@ -84,7 +86,7 @@ func (s *Service) updateSessions() {
 func (s *Session) updateBitrate() {
 	if current := s.publisher.GetBitrate(); current != s.bytesPerSecond {
 		s.service.addAssignment(s.advice.Standby, 0, current-s.bytesPerSecond)
-		s.bytesPerSecond = current
+		s.bytesPerSecond, s.advice.IsSparse = current, current < sparseBitrate
 	}
 }
 

@@ -29,9 +29,10 @@ const (
 // path is one network interface. Its connections share a bottleneck, so their frames would arrive
 // in order but for loss and for waits in socket buffers.
 type path struct {
-	index       int
-	isBonded    bool
-	connections []*Connection
+	heartbeatDelay time.Duration
+	index          int
+	isBonded       bool
+	connections    []*Connection
 
 	// baseRoundTrip has the propagation delay. recentRoundTrip includes another flow's standing queue.
 	baseRoundTrip, recentRoundTrip extremeFilter[time.Duration]

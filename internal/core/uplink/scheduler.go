@@ -134,12 +134,19 @@ func (s *Scheduler) HandleAck(now time.Duration, c *Connection, committed protoc
 	s.SkipTo(committed)
 }
 
+// SetHeartbeatDelay extends the silence after which a connection counts as failed.
+func (s *Scheduler) SetHeartbeatDelay(delay time.Duration) {
+	for _, p := range s.paths {
+		p.heartbeatDelay = delay
+	}
+}
+
 // GetPollInterval returns the longest delay until the next Update.
 func (s *Scheduler) GetPollInterval(now time.Duration) time.Duration {
 	if len(s.chunks) > 0 && (s.findOnlyConnection() == nil || s.canJoin && s.IsSilent(now+idlePollInterval)) {
 		return busyPollInterval
 	}
-	return idlePollInterval
+	return idlePollInterval + s.paths[0].heartbeatDelay
 }
 
 // TakeFrame returns the next Chunk or Piece and its connection, or nil. The caller writes each

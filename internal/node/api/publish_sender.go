@@ -109,7 +109,8 @@ func (s *frameSender) sendChanges(status publish.Status, isInUse bool) {
 	} else if status.Committed != previous.Committed {
 		s.sendFrame(&protocol.Ack{CommittedOffset: status.Committed})
 	}
-	if status.StateVersion != previous.StateVersion || (status.IsResumed && time.Since(s.tokenSentAt) > resumeTokenInterval) {
+	// On a join, the token from before Resume could arrive after it, and replace the newer one.
+	if status.StateVersion != previous.StateVersion && (status.IsResumed || !s.isJoin) || (status.IsResumed && time.Since(s.tokenSentAt) > resumeTokenInterval) {
 		s.sendFrame(&protocol.Session{ResumeToken: s.createResumeToken()})
 	}
 	if status.Advice != previous.Advice {

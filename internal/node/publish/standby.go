@@ -80,7 +80,7 @@ func (c *Connection) RequestAdvice() {
 // isHeartbeatDue requires the mutex.
 func (c *Connection) isHeartbeatDue() bool {
 	elapsed := c.service.now - c.notifiedAt
-	return !c.isIdle && (elapsed >= heartbeatTicks || elapsed > 1 && c.hasFastHeartbeats)
+	return !c.isIdle && (elapsed >= heartbeatTicks || elapsed > 1 && c.hasFastHeartbeats && !c.status.Advice.IsSparse)
 }
 
 func (s *standbyState) close() {
@@ -97,7 +97,7 @@ func (s *standbyState) close() {
 func (s *Service) encodeAdvice(advice standby.Advice) protocol.Advice {
 	monitor := s.engine.Peers
 	return protocol.Advice{
-		Node: string(s.engine.Env.Self), IsStalled: advice.IsStalled,
+		Node: string(s.engine.Env.Self), IsStalled: advice.IsStalled, IsSparse: advice.IsSparse,
 		Standby: monitor.GetNode(advice.Standby).ClientURL, MoveTo: monitor.GetNode(advice.MoveTo).ClientURL,
 	}
 }
