@@ -141,7 +141,7 @@ func (p *path) getReorderMargin() time.Duration { return p.getBaseRoundTrip()/4 
 
 // getSilenceTimeout exceeds the longest gap between heartbeats.
 func (p *path) getSilenceTimeout() time.Duration {
-	return protocol.OwnerHeartbeatInterval*5/2 + processingDelay + p.getBaseRoundTrip()
+	return protocol.OwnerHeartbeatInterval*5/2 + p.heartbeatDelay + processingDelay + p.getBaseRoundTrip()
 }
 
 func (p *path) getTransferTime(byteCount int) time.Duration {
