@@ -1,11 +1,127 @@
-# The independent promise check
+# Independent promise check
 
-## Problem
+The simulator and `baton bench` share their authors' assumptions. This check used a separate recorder
+and checker, kept outside the repository, that import no Baton package. They drive the binary on
+`baton dev` clusters of 3 and 5 sites through the commands, HTTP and the documented wire protocol.
+
+## Promises checked
+
+| Promise | Check |
+|---|---|
+| 1. Durability | Every retained acked chunk is in the log, and is read with each site stopped in turn. |
+| 2. Contiguity | Every chunk read was sent at that offset and never changes. No resume is below an earlier ack or read. |
+| 3. Fencing | No older epoch follows a resume offset. A late `Hello` or replaced session never resumes. |
+| 4. Reads | Order; status and reads cover earlier acks; no false 404 or end; lag under 3 s without faults. |
+| 5. Resume or refuse | Under 2 s from `Hello`. An isolated node refuses and acks nothing. |
+| Commands | `publish` and `read --follow` byte for byte; the spool across SIGKILL; exit codes. |
+| Media | Equal decoded frames through the RTMP agent, raw and HLS; stable playlists; direct RTMP and SRT. |
+| Operations | Repair, retention by size, deletion and freed space, membership, tokens, the reconnect window. |
+
+The checker detected each of 9 alterations of a recorded history. Segments were limited to 2 MiB and
+`audit_delay` to 1 s, to make rolls and repairs frequent.
+
+## Results
+
+13 runs, from 7bb6db7 to e65fcad, had 159 faults, 18,417 resumes, 4,273 late `Hello`s, 281 deletions,
+835 kills of a spooling publisher, 7.5 GB acked and 43 GB read. None violated a promise. One run
+reported a wrong end offset because the recorder sent chunks after `End`; the recorder was corrected,
+and the same fault schedule passed.
+
+| Faults | Count |
+|---|---|
+| Kill of one or two nodes; series of 12 kills; restart of all | 17; 15; 7 |
+| SIGTERM; pause; slow disk | 12; 6; 9 |
+| Full, one-way or random partition | 29 |
+| Empty; old; bit-flipped disk, some with all nodes restarting | 10; 7; 18 |
+| Addition and removal; addition and declared loss, each with kills | 20; 9 |
+
+The slowest resume took 0.67 s without faults and 1.54 s with them. The slowest refusal by an isolated
+node took 1.50 s. The highest read lag without faults was 0.74 s.
+
+## Findings
+
+The random faults found none of these. They came from reading the code and from 134 scripted checks.
+
+| Finding | State at e65fcad |
+|---|---|
+| A `DELETE` or `end` that waited in a paused node's socket deleted or stopped a later broadcast. | Fixed in e670d00 |
+| After `stream_ended` or `session_replaced`, a spool directory failed every later run and consumed its input. | Fixed |
+| `baton demo` failed 3 of 4 runs: the publisher resumed in another city than the script assumed. | Passed 3 of 3 after 09374fb |
+| A deleted stream's HLS segments were served from a cache without expiry. | Fixed in 8bf5bb0; up to 10 s is documented |
+| Reopening an ended stream removed the last listed HLS segment. | Fixed in 8dd49e6 |
+| A malformed query, such as `offset=5;follow=true`, returned the bytes from offset 0. | Fixed in 0302baa |
+| A duplicate `Hello` resumed, although the protocol page said `stale_attempt`. | Page corrected in 247e66e |
+| Ten 1 s direct RTMP publishes, then `baton end`, gave 229 of 250 frames in 1 of 7 runs. | Both causes below were later reproduced, and fixed in bab7889 |
+
+The last may be the documented eviction of a connection that commits nothing for 0.5 s, or `end`
+fencing an uncommitted tail. Sync delays of 150 to 400 ms reproduced neither.
+
+## Not checked
+
+Power loss (SIGKILL keeps the page cache), full or failing disks, clock errors, the archive, retention
+by age, client TLS, key rotation, the SRT agent, competing direct encoders, `baton init`, `baton bench`
+beyond the demo, storms and scale. Added nodes had no injected latency. Only two of the fault runs, with
+18 faults, and the scripted checks followed the fixes.
+
+## Reruns
+
+| Commit | Result |
+|---|---|
+| c2f779a | 137 of 137 scripted checks. Four of five fault runs were clean; in one, the under-replicated count was not 0 after 67 s (see repair.md). |
+| fb75753 | 137 of 137, and all five fault runs clean, with the same checker and seed. |
+
+## Second check, after the performance and overload work
+
+| Change | Added check |
+|---|---|
+| Recycled buffers, deferred syncs, dropped third copies | 6 Mbps streams with intermittent readers. After each run, every node's chunk files are decoded. Each record must pass its CRC, unless a deletion punched it. Each retained segment of the recorder's streams must have three replicas equal to the log within 2 minutes. This detected a flipped bit. One run uses a `-race` build. |
+| Congestion, admission, shedding | Bandwidth limits on one or all links or disks; slow syncs on a majority; up to 40 `baton publish` processes on one node, compared byte for byte. |
+| Resume | `no_quorum` is now a violation for a lone encoder while at most one other node is faulty. The 2 s now also apply while one other node is slow. |
+| First epoch | Two or three encoders race for each new name. Scripts use a first epoch after a rival, a later attempt or a deletion. |
+| Other | 86 scripted checks, which also cover the failover node, deletion and retention on full disks, long keyframe intervals, and SRT with up to 5% loss, reordering and duplication. |
+
+| Commit | Result |
+|---|---|
+| 5c7a29a, f771a4d | No violation of promises 1 to 3. The findings and the checker's errors are below. |
+| c4ed95a | 223 of 223 scripted checks, and all ten fault runs clean, with new seeds. No data race. |
+| d463110 | The same, with new seeds: 125 faults, 11,256 resumes, 5.2 GB acked, 33,579 complete copies. The slowest resume took 0.69 s without faults, 1.19 s with one other node faulty, and 5.77 s otherwise. |
+
+The runs on c4ed95a had 123 faults, 11,191 resumes, 2,386 late `Hello`s, 716 contested names, 438
+`overloaded` refusals, 414 dropped replicas, 5.3 GB acked and 33 GB read. All 32,691 copies were complete
+18 s after the end; on 5c7a29a that took up to 68 s. The slowest resume took 0.71 s without faults, 1.39 s
+with one other node faulty, and 5.15 s under the other faults, which include saturation and slow
+majorities and have no time check. The highest read lag without faults was 0.49 s.
+
+| Finding | State at c4ed95a |
+|---|---|
+| `baton_read_damaged_copies_total` rose by 11 to 171 in every run. Without injected bit flips, `baton_disk_corruptions_total` stayed 0 and no stored record was bad, so these were short or absent copies. `baton_scrub_errors_total` also reached 1 in two such runs. | Neither counter shows corruption by itself |
+| With two or three of three nodes limited to 1 to 13 Mbps, takeovers ended in `no_quorum` after up to 4.6 s, and the message blamed the acceptors. | 88be0ac showed no gain: 14 refusals before and 18 after, in one run each. 2c0e09c changed the message; not rechecked |
+| With all disks full, `/readyz` said "cannot reach a quorum". | Message changed in b3b3718 |
+| A keyframe interval of 4.32 s gave HLS segments of 0.04 s, below the documented 0.75 s. | Page corrected |
+
+The checker had these errors. No second person has reviewed their corrections.
+
+- An injected bandwidth wait outlasts its limit, by up to 45 s. The checker therefore took a read lag of
+  3.4 s for normal operation, and the refusals above for the effect of one slow node. A fault now ends when
+  no node's stacks show such a wait. Three runs of 5c7a29a then had 1,303 resumes beside one slow node, in
+  at most 0.94 s, and no such refusal.
+- It allowed the state `ended` only at the end of a run. It now requires an earlier `End` on that stream.
+- A script took a renewed `Session` frame for the reply to a chunk.
+- The test of the checker removed the faults from its history, so correct refusals failed it.
+
+Still not checked: power loss, so a deferred sync that is acked early would pass; failing disks; clock
+errors; the archive; retention by age; client TLS; key rotation; redirects; competing direct encoders;
+storms and scale. Direct ingest ran with slow disks but not with process stalls, so this check says
+nothing about the input loss in [stalls.md](stalls.md) or its fixes.
+
+## Third check: `promisecheck/`, on packets and in the repository
+
+### Problem
 
 The simulator and `baton bench` share the server's codec, client and assumptions, and the simulator has no
 TCP, TLS, files or processes. A promise that the code and its tests both misread would pass.
 
-## Method
+### Method
 
 `promisecheck/` was written from the README and the user pages, by an author who wrote none of the server.
 Server code was read only to reduce a violation. [docs/testing.md](../docs/testing.md#promise-check) has the commands.
@@ -37,7 +153,7 @@ Promised, and not checked here:
 - The 2 s of an event, and a receiver that is down for an hour: this one is down for 5 s of each minute.
 - The agent's individual acks. Only its exit status, and what readers and the receiver got, are recorded.
 
-## Decisions
+### Decisions
 
 | Choice | Alternative | Reason |
 |---|---|---|
@@ -45,5 +161,3 @@ Promised, and not checked here:
 | Bytes are a function of session and position | Keep payloads | The record needs one checksum per range, and a raw read at any offset can be verified. A run of 70 s is about 12 MB. |
 | One site may lose data at any time, and only `can-erase` changes which | Wait for a count of 0 | The documents say that the count is not enough. This stays in the fault model, and makes a wrong answer cost data. |
 | A thread's wait for a CPU disables the time limits | Only a timer that is 100 ms late | That was the first version. At a load average of 300 on 32 cores it saw 0 to 2 stalls per run, while the median resume rose from 0.23 s to 0.4–0.7 s and the worst to 2.9 s. The scheduler favours a thread that sleeps. |
-
-## Results

@@ -33,8 +33,8 @@ func TestMutantsViolatePromises(t *testing.T) {
 	for name, expectedRule := range map[string]string{
 		"L4 refuse a replaced session":           "replaced_session_never_resumes",
 		"L4 refuse a stale attempt":              "highest_attempt_wins",
-		"S2 W replicas":                          "isolated_site_commits_nothing",
-		"S4 end is the highest length":           "resume_covers_known_bytes",
+		"S2 W replicas":                          "stale_owner_acks_nothing",
+		"S4 end is the highest length":           "chunk_never_changes",
 		"K2 end the session":                     "reset_stops_publisher",
 		"B3 only a confirmed event is delivered": "event_sequence_has_no_gap",
 	} {

@@ -119,7 +119,7 @@ func (s *stream) mayBeTrimmed(offset int64, at history.Time) bool {
 func (s *stream) checkClip(r read) {
 	const rounding = 5 * time.Millisecond
 	writer := s.findLatestWriter(r.EndTime)
-	if writer == nil || len(writer.Chunks) == 0 || s.committed.getTime(writer.startOffset+1) > r.StartTime-rounding {
+	if writer == nil || !writer.hasStableTimes() || s.committed.getTime(writer.startOffset+1) > r.StartTime-rounding {
 		return
 	}
 	maxDelay := s.committed.getTime(writer.startOffset+1) - writer.Chunks[0].CreatedAt + rounding
@@ -139,4 +139,11 @@ func (s *stream) checkClip(r read) {
 	first, _ := writer.findChunk(r.Offset)
 	s.expect("clip_matches_times", first.IsKeyframe && minStart <= r.Offset && r.Offset <= maxStart && minEnd <= r.GetEndOffset() && r.GetEndOffset() <= maxEnd,
 		"%v for times %v to %v, expected offset %d to %d and end_offset %d to %d", r, r.StartTime, r.EndTime, minStart, maxStart, minEnd, maxEnd)
+}
+
+// hasStableTimes is false in the documented exception: the owner was lost right after the first chunk.
+func (s *session) hasStableTimes() bool {
+	return slices.ContainsFunc(s.Attempts, func(a *history.Attempt) bool {
+		return a.ResumeOffset == s.startOffset && len(a.Acks) > 1 && a.Acks[len(a.Acks)-1].Offset > s.getProducedOffset(a.Acks[1].At+800*time.Millisecond)
+	})
 }

@@ -56,7 +56,7 @@ func (a *actor) auditStream(ctx context.Context, nodes []*cluster.Node) (audit h
 // ReadClips reads a few ranges of each session by time.
 func (l *Load) ReadClips() {
 	l.visitStreams(func(ctx context.Context, a *actor) {
-		for range min(6, 3*len(a.stream.Sessions)) {
+		for range min(12, 3*len(a.stream.Sessions)) {
 			if chunks := a.stream.Sessions[a.random.IntN(len(a.stream.Sessions))].Chunks; len(chunks) > 0 {
 				startTime := chunks[a.random.IntN(len(chunks))].CreatedAt
 				a.readData(ctx, a.pickNode(), &history.Read{StartTime: startTime, EndTime: startTime + chunkInterval + a.drawDuration(time.Second)}, requestTimeout)
