@@ -13,6 +13,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/covey-live/baton/client"
+	"github.com/covey-live/baton/protocol"
 )
 
 // standbyDialer lets a test wait for a client's standby, and then forbid further connections.
@@ -102,4 +103,15 @@ func TestReaderMovesToItsStandbyWithoutDialing(t *testing.T) {
 	requireEqualBytes(t, data, received.getBytes())
 	code, _ := cluster.sendRequest(cluster.Nodes[1], http.MethodGet, "/v1/streams/news/watch?node=absent")
 	require.Equal(t, http.StatusBadRequest, code)
+}
+
+// Frames of different connections arrive in any order, so that token could replace the one of Resume.
+func TestJoinNeverGetsTheTokenOfANewSession(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t)
+	first := dialVersion2(t, cluster, "news", &protocol.Hello{})
+	newToken := receiveFrame[*protocol.Session](first).ResumeToken
+	joined := dialVersion2(t, cluster, "news", &protocol.Join{ResumeToken: newToken, Attempt: 1, Connection: 1})
+	first.sendFrame(&protocol.Hello{ResumeToken: newToken, Attempt: 1})
+	require.NotEqual(t, newToken, receiveFrame[*protocol.Session](joined).ResumeToken)
 }
