@@ -148,7 +148,7 @@ func (n *node) startEngine() error {
 		Boot:      self.Boot,
 		Topology:  topology.NewView(initialMap),
 		Router:    env.NewRouter(self, network, n.loop),
-		Random:    rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())),
+		Random:    newSecureRandom(),
 		Metrics:   n.metrics,
 		Logger:    n.logger,
 		Witness:   n.openWitness(self, initialMap),
