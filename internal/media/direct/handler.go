@@ -49,6 +49,7 @@ type handler struct {
 	closes           *prometheus.CounterVec
 	lostPackets      prometheus.Counter
 	pendingTakeovers prometheus.Gauge
+	largeInputs      largeInputList
 }
 
 // NewHandler returns the handler for a node's listeners.

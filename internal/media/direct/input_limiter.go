@@ -1,13 +1,60 @@
 package direct
 
 import (
+	"slices"
+	"sync"
 	"sync/atomic"
 
 	"github.com/covey-live/baton/internal/node/publish"
+	"github.com/covey-live/baton/protocol"
 )
 
-// interleavedBytes may exceed a reservation, so that audio inside a video frame does not wait again.
-const interleavedBytes = 64 << 10
+const (
+	// interleavedBytes may exceed a reservation, so that audio inside a video frame does not wait again.
+	interleavedBytes = 64 << 10
+	// maxLargeInputBytes is three times the node's frame buffers.
+	maxLargeInputBytes = 192 << 20
+)
+
+var errLargeInputLimit = protocol.Errorf(protocol.CodeOverloaded, "the node holds %d bytes of large incomplete RTMP messages, which is its limit, and this one is the oldest", maxLargeInputBytes)
+
+// largeInputList holds the inputs that exceed their session's allowance, oldest first. It bounds
+// their memory, because a frame is still read after its buffer was preempted.
+type largeInputList struct {
+	mutex     sync.Mutex
+	inputs    []*largeInput
+	byteCount int
+}
+
+type largeInput struct {
+	byteCount  int
+	disconnect func(error)
+}
+
+// addInput disconnects the oldest senders until the list is within maxLargeInputBytes.
+func (l *largeInputList) addInput(added *largeInput) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.inputs, l.byteCount = append(l.inputs, added), l.byteCount+added.byteCount
+	for l.byteCount > maxLargeInputBytes {
+		l.inputs[0].disconnect(errLargeInputLimit)
+		l.deleteIndex(0)
+	}
+}
+
+func (l *largeInputList) removeInput(removed *largeInput) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if index := slices.Index(l.inputs, removed); index >= 0 {
+		l.deleteIndex(index)
+	}
+}
+
+// deleteIndex requires the mutex.
+func (l *largeInputList) deleteIndex(index int) {
+	l.byteCount -= l.inputs[index].byteCount
+	l.inputs = slices.Delete(l.inputs, index, index+1)
+}
 
 // inputLimiter implements media.InputLimiter with the node's frame buffers.
 type inputLimiter struct {
@@ -15,6 +62,10 @@ type inputLimiter struct {
 	currentConnection atomic.Pointer[publish.Connection]
 	buffer            *publish.Buffer
 	reservedBytes     int
+	largeInputs       *largeInputList
+	// largeInput is nil while reservedBytes is within the session's allowance.
+	largeInput *largeInput
+	disconnect func(error)
 }
 
 func (l *inputLimiter) ReserveInput(byteCount int) {
@@ -23,13 +74,19 @@ func (l *inputLimiter) ReserveInput(byteCount int) {
 	}
 	l.ReleaseInput() // Waiting with a reservation could deadlock.
 	// The encoder cannot resend, so the frame is read even if the connection has closed.
-	l.buffer, _ = l.currentConnection.Load().ReserveBuffer(byteCount)
-	l.reservedBytes = byteCount
+	buffer, err := l.currentConnection.Load().ReserveBuffer(byteCount)
+	if l.buffer, l.reservedBytes = buffer, byteCount; buffer != nil || err != nil {
+		l.largeInput = &largeInput{byteCount, l.disconnect}
+		l.largeInputs.addInput(l.largeInput)
+	}
 }
 
 func (l *inputLimiter) MarkInputComplete() { l.buffer.MarkFilled() }
 
 func (l *inputLimiter) ReleaseInput() {
 	l.buffer.Release()
-	l.buffer, l.reservedBytes = nil, 0
+	if l.largeInput != nil {
+		l.largeInputs.removeInput(l.largeInput)
+	}
+	l.buffer, l.largeInput, l.reservedBytes = nil, nil, 0
 }

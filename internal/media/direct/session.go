@@ -39,11 +39,12 @@ type session struct {
 	unregister func()
 }
 
-func (h *handler) startSession(hello ingest.Hello, inputWait *media.Stopwatch) (*session, error) {
+func (h *handler) startSession(hello ingest.Hello, request media.Request) (*session, error) {
 	s := &session{publisher: h.Publisher, hello: hello}
+	s.largeInputs, s.disconnect = &h.largeInputs, request.Disconnect
 	h.Loop.Run(func() {
 		h.Monitor.sessions[hello.State.Session] = func() inputProbeReply {
-			return inputProbeReply{HasSession: true, InputWait: inputWait.GetElapsed(), Received: protocol.Offset(s.received.Load())}
+			return inputProbeReply{HasSession: true, InputWait: request.InputWait.GetElapsed(), Received: protocol.Offset(s.received.Load())}
 		}
 	})
 	s.unregister = func() { h.Loop.Run(func() { delete(h.Monitor.sessions, hello.State.Session) }) }

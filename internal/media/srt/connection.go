@@ -39,6 +39,11 @@ type connection struct {
 	handshake
 	inbox      chan datagram
 	passphrase string
+	// onAccept runs once inbox is replaced by one for data packets.
+	onAccept func()
+	// chargedCount is this connection's part of memory.
+	memory       *memoryUsage
+	chargedCount int
 	// keys is nil without encryption.
 	keys   crypto.Crypto
 	buffer reorderBuffer
@@ -56,13 +61,15 @@ type connection struct {
 }
 
 func newConnection(h handshake, passphrase string) *connection {
-	return &connection{handshake: h, inbox: make(chan datagram, maxInboxPackets), passphrase: passphrase, roundTrip: initialRoundTrip, roundTripVariance: initialRoundTrip / 2}
+	return &connection{handshake: h, inbox: make(chan datagram, maxPendingPackets), passphrase: passphrase, memory: new(memoryUsage), onAccept: func() {}, roundTrip: initialRoundTrip, roundTripVariance: initialRoundTrip / 2}
 }
 
 // acceptCaller returns the packets that receivePackets will deliver.
 func (c *connection) acceptCaller() <-chan delivery {
 	c.buffer = reorderBuffer{next: c.request.InitialPacketSequenceNumber, deliveries: make(chan delivery, maxBufferedPackets)}
 	c.lastPacketTime, c.lastDataTime, c.recoveryTime = time.Now(), time.Now(), time.Now()
+	c.inbox = make(chan datagram, maxInboxPackets)
+	c.onAccept()
 	c.sendAcceptance()
 	return c.buffer.deliveries
 }
@@ -92,9 +99,11 @@ func (c *connection) handleTick(ctx context.Context, now time.Time) error {
 		c.handleDatagram(<-c.inbox)
 	}
 	c.buffer.deliverPackets(c.recoveryTime)
-	switch {
+	switch memoryErr := c.chargeMemory(); {
 	case c.hasCallerClosed.Load():
 		return nil
+	case memoryErr != nil:
+		return memoryErr
 	case now.Sub(c.lastPacketTime) > peerTimeout:
 		return errPeerTimeout
 	case len(c.buffer.deliveries) > 0: // The caller may be waiting for free slots.

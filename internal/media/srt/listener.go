@@ -30,11 +30,14 @@ type listener struct {
 	secret      []byte
 	connections sync.WaitGroup
 	attempts    attemptTable
+	memory      memoryUsage
 
 	mutex sync.Mutex
 	// inboxes has an entry for each running connection. It gets no new one once isStopping is set.
 	inboxes    map[connectionKey]chan<- datagram
 	isStopping bool
+	// pendingCount is the number of connections whose caller is not yet accepted.
+	pendingCount int
 }
 
 type connectionKey struct {
@@ -96,19 +99,29 @@ func (l *listener) forwardPacket(key connectionKey, received packet.Packet) bool
 	return found
 }
 
-// startConnection reports false if the listener is stopping.
+// startConnection reports false if the listener is stopping, or has maxPendingCallers.
 func (l *listener) startConnection(ctx context.Context, handler media.Handler, key connectionKey, c *connection) bool {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	if l.isStopping {
+	if l.isStopping || l.pendingCount >= maxPendingCallers {
 		return false
 	}
 	l.inboxes[key] = c.inbox
+	l.pendingCount++
+	leavePending := sync.OnceFunc(func() { l.pendingCount-- })
+	c.memory, c.onAccept = &l.memory, func() {
+		l.mutex.Lock()
+		defer l.mutex.Unlock()
+		l.inboxes[key] = c.inbox
+		leavePending()
+	}
 	l.connections.Go(func() {
 		serveConnection(ctx, c, handler, &l.attempts)
 		l.mutex.Lock()
 		defer l.mutex.Unlock()
 		delete(l.inboxes, key)
+		leavePending()
+		l.memory.packetCount.Add(-int64(c.chargedCount))
 	})
 	return true
 }

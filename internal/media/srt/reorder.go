@@ -43,16 +43,23 @@ type reorderBuffer struct {
 	deliveries chan delivery
 	// isCallerBlocked is set from a full buffer until the next new packet.
 	isCallerBlocked bool
+	// isNodeFull reduces the flow window. Packets that an earlier window allowed are still held.
+	isNodeFull bool
 }
 
 func getSequence(data packet.Packet) circular.Number { return data.Header().PacketSequenceNumber }
 
-// getFlowWindow returns how many packets fit, from next on.
-func (b *reorderBuffer) getFlowWindow() int { return maxBufferedPackets - len(b.deliveries) }
+// getFlowWindow returns how many packets the caller may send, from next on.
+func (b *reorderBuffer) getFlowWindow() int {
+	if b.isNodeFull {
+		return max(minBufferedPackets-len(b.deliveries), minFlowWindow)
+	}
+	return maxBufferedPackets - len(b.deliveries)
+}
 
 // addPacket ignores a duplicate, a packet that is already lost, and one that does not fit.
 func (b *reorderBuffer) addPacket(data packet.Packet, deadline time.Time) {
-	if getSequence(data).Lt(b.next) || len(b.held) >= b.getFlowWindow() {
+	if getSequence(data).Lt(b.next) || len(b.held)+len(b.deliveries) >= maxBufferedPackets {
 		return
 	}
 	index, isDuplicate := slices.BinarySearchFunc(b.held, getSequence(data).Distance(b.next), func(held heldPacket, distance uint32) int {
@@ -75,7 +82,7 @@ func (b *reorderBuffer) deliverPackets(now time.Time) {
 		followsGap := !getSequence(held.Packet).Equals(b.next)
 		isFull := b.getFlowWindow() <= minFlowWindow
 		b.isCallerBlocked = b.isCallerBlocked || isFull
-		if isFull || b.isCallerBlocked && count > 0 || followsGap && held.deadline.After(now) {
+		if isFull || b.isCallerBlocked && count > 0 && len(b.held)-count < minFlowWindow || followsGap && held.deadline.After(now) {
 			break
 		}
 		b.deliverPacket(held.Packet)
