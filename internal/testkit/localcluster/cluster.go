@@ -28,6 +28,7 @@ import (
 	"github.com/covey-live/baton/internal/config"
 	"github.com/covey-live/baton/internal/config/provision"
 	"github.com/covey-live/baton/internal/core/cluster/topology"
+	"github.com/covey-live/baton/internal/node/witnessfile"
 )
 
 // TopologyFileName is the file in the cluster's directory that lists its nodes for `baton init`.
@@ -91,6 +92,7 @@ func Start(ctx context.Context, spec Spec) (*Cluster, error) {
 	}
 	cluster.removeManifest()
 	if err = cluster.provisionNodes(spec); err == nil {
+		cluster.linkWitnesses()
 		err = cluster.startNodes(ctx)
 	}
 	if err != nil {
@@ -107,7 +109,7 @@ func (c *Cluster) Close() {
 		group.Go(func() {
 			_ = node.Kill() // It fails only if the node is not running.
 			node.ports.Release()
-			_ = node.RemoveWitness()
+			removeLinkedWitness(witnessfile.GetPath(node.DataDirectory))
 		})
 	}
 	group.Wait()
