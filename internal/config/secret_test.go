@@ -48,3 +48,10 @@ func TestTextFileIsDecodedByItsByteOrderMark(t *testing.T) {
 		require.Equal(t, "ab", string(text))
 	}
 }
+
+func TestFormattedSettingsOmitTheWebhookURL(t *testing.T) {
+	configuration := config.DefaultNode()
+	configuration.Webhook.URL = "https://backend.invalid/hunter2"
+	require.Equal(t, "webhook.url=(secret)", configuration.GetSettings().FormatKeys([]string{"webhook.url"}))
+	require.NotContains(t, configuration.GetClusterSettings()["webhook.url"], "hunter2")
+}

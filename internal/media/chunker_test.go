@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -201,14 +202,20 @@ func BenchmarkChunker(b *testing.B) {
 func FuzzChunker(f *testing.F) {
 	f.Add(mediatest.MuxFrames(f, mediatest.GenerateFrames(0, 2, 1)), uint16(500))
 	f.Fuzz(func(t *testing.T, input []byte, writeBytes uint16) {
-		chunks, _, err := runChunker(t, media.NewChunker, input, 1+int(writeBytes))
+		chunks, warnings, err := runChunker(t, media.NewChunker, input, 1+int(writeBytes))
 		require.NoError(t, err)
 		require.True(t, bytes.Equal(input, mediatest.JoinPayloads(chunks)))
+		rewritesHeaders := strings.Contains(strings.Join(warnings, "\n"), "do not repeat the parameter sets")
 		chunks, _, _ = runChunker(t, media.NewStrictChunker, input, 1+int(writeBytes))
 		for index, chunk := range chunks {
 			require.False(t, index > 0 && chunk.Flags == protocol.FlagDiscontinuity, "chunk %d is a discontinuity without a keyframe", index)
 			require.EqualValues(t, mpegts.SyncByte, chunk.Payload[0])
 			require.Zero(t, len(chunk.Payload)%mpegts.PacketBytes)
+			for packet := range slices.Chunk(chunk.Payload, mpegts.PacketBytes) {
+				var found bool
+				_, input, found = bytes.Cut(input, packet)
+				require.True(t, found || rewritesHeaders, "chunk %d has a packet that is changed, repeated or reordered", index)
+			}
 		}
 	})
 }

@@ -59,7 +59,7 @@ func TestStallOrLatencyStepDuringARampRefusesNobody(t *testing.T) {
 				})
 			}
 		},
-		"latency step": func(c *cluster) { c.setSyncLatency(125*time.Millisecond, c.Nodes...) },
+		"latency step": func(c *cluster) { c.setSyncLatency(250*time.Millisecond, c.Nodes...) },
 	} {
 		t.Run(name, func(t *testing.T) {
 			c := startThreeSites(t, 130, roundTrip)
@@ -78,7 +78,7 @@ func TestStallOrLatencyStepDuringARampRefusesNobody(t *testing.T) {
 func TestBurstThatFitsIsNotSlowed(t *testing.T) {
 	for _, roundTrip := range []time.Duration{20 * time.Millisecond, 120 * time.Millisecond} {
 		t.Run(roundTrip.String(), func(t *testing.T) {
-			c := startThreeSites(t, 200, roundTrip) // Each stream starts with a keyframe.
+			c := startThreeSites(t, 150, roundTrip) // Each stream starts with a keyframe.
 			c.offerStreams(c.Nodes[0], 100, burstInterval, 0)
 			c.RunFor(10 * time.Second)
 			// The takeover takes two round trips, and the commit one.
@@ -89,17 +89,17 @@ func TestBurstThatFitsIsNotSlowed(t *testing.T) {
 
 func TestSlowCommitsWithoutQueueAreNotOverload(t *testing.T) {
 	c := startThreeSites(t, 150, roundTrip)
-	c.setSyncLatency(200*time.Millisecond, c.Nodes...)
+	c.setSyncLatency(400*time.Millisecond-roundTrip, c.Nodes...)
 	c.offerStreams(c.Nodes[0], 100, burstInterval, 0)
 	c.RunFor(10 * time.Second)
 	require.Equal(t, 100, len(c.streams.listOpen()))
-	require.Less(t, c.streams.getMaxBacklog(), 800*time.Millisecond)
+	require.Less(t, c.streams.getMaxBacklog(), 500*time.Millisecond)
 }
 
 func TestBacklogOnAnIdleNodeCatchesUpAfterSyncsBecomeSlow(t *testing.T) {
 	c := startThreeSites(t, 150, roundTrip)
 	c.establishStreams(c.Nodes[0], 1)
-	c.setSyncLatency(200*time.Millisecond, c.Nodes...)
+	c.setSyncLatency(400*time.Millisecond-roundTrip, c.Nodes...)
 	backlog := c.offerStreams(c.Nodes[0], 1, 0, 20*time.Second)
 	c.RunFor(10 * time.Second)
 	require.Less(t, backlog.getMaxBacklog(), time.Second)

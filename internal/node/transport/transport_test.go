@@ -119,6 +119,9 @@ func TestNewBootReplacesOpenConnections(t *testing.T) {
 		booted.startWithMap(buildMap(survivor, booted))
 		exchangeOnEveryLane(booted, survivor)
 		require.Equal(t, booted.config.Self, receiveValue(t, survivor.connects))
+		booted.mutex.Lock()
+		booted.isRunning = false // A node without power does not dial again.
+		booted.mutex.Unlock()
 	}
 }
 

@@ -62,10 +62,15 @@ func (f *injector) pauseNode(node *world.Node) {
 	f.scheduleReversal(node.Resume)
 }
 
-// jumpWallClock affects the same node throughout a run, which retention must tolerate.
+// jumpWallClock affects one node throughout half of the runs, which retention must tolerate.
+// Every other promise must hold with any number of wrong clocks.
 func (f *injector) jumpWallClock(node *world.Node) {
 	f.wrongClockNode = cmp.Or(f.wrongClockNode, node)
-	node = f.wrongClockNode
+	if f.config.Seed%4 < 2 {
+		node = f.wrongClockNode
+	} else if node != f.wrongClockNode {
+		f.oracle.ObserveSecondWrongClock()
+	}
 	delta := f.DrawDuration(2*maxWallClockJump) - maxWallClockJump
 	node.JumpWallClock(delta)
 	f.scheduleReversal(func() { node.JumpWallClock(-delta) })

@@ -68,8 +68,9 @@ type Oracle struct {
 	// lastDecoded, by key, lets the acceptors of a round share one decoding.
 	lastDecoded map[string]decodedRegister
 
-	policy      Policy
-	objectCount int
+	policy                Policy
+	objectCount           int
+	hasSeveralWrongClocks bool
 }
 
 type decodedRegister struct {

@@ -19,6 +19,9 @@ type Policy struct {
 	ThirdCopyDelay time.Duration
 }
 
+// ObserveSecondWrongClock suspends the check of Policy.MaxAge, which tolerates one wrong clock.
+func (o *Oracle) ObserveSecondWrongClock() { o.hasSeveralWrongClocks = true }
+
 func (o *Oracle) observeArchive() {
 	previousCount := o.objectCount
 	if o.objectCount = o.Archive.Objects.Len(); o.objectCount < previousCount {
@@ -31,7 +34,7 @@ func (s *Stream) permitExpiredSegments(sealedEnd protocol.Offset) {
 	o := s.oracle
 	for _, proposed := range s.records.proposals {
 		for _, sealed := range proposed.value.Sealed {
-			isOld := o.world.Now()-proposed.storedAt >= o.policy.MaxAge
+			isOld := o.hasSeveralWrongClocks || o.world.Now()-proposed.storedAt >= o.policy.MaxAge
 			isExcess := sealed.End+protocol.Offset(o.policy.MaxStreamBytes) <= sealedEnd
 			if o.policy.MaxAge > 0 && isOld || o.policy.MaxStreamBytes > 0 && isExcess {
 				s.PermitTrim(sealed.End)
