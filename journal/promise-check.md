@@ -135,7 +135,7 @@ Server code was read only to reduce a violation. [docs/testing.md](../docs/testi
 | Resume within 2 s, or refuse | guarantees 5 | `resume_within_2s`, `isolated_site_commits_nothing` |
 | A restart blocks nothing; a node recovers from any disk | guarantees 5, operations | `nodes_recover`, and `resume_within_2s` after a restart with a site down |
 | Refusals are final and true | protocol | `refusal_is_final`, `final_refusal_has_cause`, `retryable_matches_code`, `reply_is_well_formed` |
-| `Ended`, and status 0 of the agent, cover all input | protocol, cli | `ended_covers_all_input`, `agent_succeeds` |
+| `Ended`, and status 0 of the agent, cover all input | protocol, cli | `ended_covers_all_input`, `agent_succeeds`, `session_finishes`, `run_commits_data` |
 | End and delete take effect, and a late copy does not | http-api | `end_stops_publisher`, `deleted_bytes_are_gone`, `outdated_end_conflicts`, `conflict_has_cause`, `not_found_has_cause`, `lease_loss_has_cause` |
 | A status is current | http-api | `status_covers_acks`, `state_is_current`, `segments_are_contiguous` |
 | `can-erase` is safe | operations | `running_node_is_not_erasable`; a second site's disk is erased as soon as it agrees, and the audit follows |

@@ -55,6 +55,7 @@ func CheckHistory(record *history.History, checksTiming bool) *Report {
 			s.checkLeaseLosses()
 		}
 	}
+	r.expect("run_commits_data", r.CaseCounts["one_epoch_per_range"] > 0, "no chunk of the checker's client was read")
 	return r
 }
 

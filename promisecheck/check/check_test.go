@@ -17,6 +17,8 @@ var corruptions = map[string]func(*fixture){
 	"stream_is_readable":           func(f *fixture) { f.stream.Audits[0].IsComplete = false },
 	"acked_bytes_survive":          func(f *fixture) { f.stream.Audits[0].EndOffset = 400 },
 	"observed_bytes_survive":       func(f *fixture) { f.status.Reply.CommittedOffset = 600 },
+	"run_commits_data":             func(f *fixture) { f.stream.Reads = nil },
+	"session_finishes":             func(f *fixture) { f.moved.EndedAt = 0 },
 	"agent_succeeds":               func(f *fixture) { f.agentStream.Agent.Error = "exit status 1" },
 	"isolated_site_commits_nothing": func(f *fixture) {
 		f.Faults = []history.Fault{{Nodes: []string{"ams/1"}, Isolation: newInterval(1.9, 2.5)}}

@@ -20,6 +20,12 @@ func (s *stream) checkDurability() {
 		s.report.Coverage[fmt.Sprint("agent/killed=", s.Agent.WasKilled)]++
 		s.expect("agent_succeeds", s.Agent.Error == "", "%s", s.Agent.Error)
 	}
+	for _, recorded := range s.Sessions {
+		isFinished := slices.ContainsFunc(recorded.Attempts, func(a *history.Attempt) bool {
+			return a.EndedAt != 0 || a.RefusedAt != 0 && !a.Retryable && a.Code != "stale_attempt"
+		})
+		s.expect("session_finishes", isFinished, "session %d was neither ended nor refused in %d attempts", recorded.ContentSeed, len(recorded.Attempts))
+	}
 	for _, fault := range s.record.Faults {
 		for _, a := range s.attempts {
 			if slices.Contains(fault.Nodes, a.Node) && fault.Isolation.Overlaps(history.Interval{Start: a.HelloAt, End: a.ClosedAt}) {
