@@ -28,6 +28,7 @@ runs on a busy machine.
 | The TCP handshake counts as a probe, and windows apply as soon as a chunk is late | 0.5 to 2.2 s (model, 3%) | 0.50 to 0.54 s |
 | A connection that was silent counts as heard only once it delivers | 1.96 s beyond an 8 s outage (model) | 0.44 s |
 | Redial after one round trip instead of two, and dial the other four at the first TCP handshake | 0.44 s (model) | 0.35 s |
+| Five connections for the first keyframe, at A = 40 | Median start 558 to 591 ms | 492 to 522 ms |
 | Without loss, wait six round trips before growing past five | A clean start opened 20 connections | 5 |
 | Large pieces without loss, receipts on one connection, and an immediate return to one connection (b7a6ca2) | 3.5 connections and 15 receipts per chunk on real servers | 1 connection, and 1.4 packets back per chunk on loopback |
 | Return to one only if its window carries the rate (310cc92) | p99 1,055 ms at 1%, a regression of the previous row | 556 ms |
@@ -50,6 +51,11 @@ Connections are added only while a probe finds no queue, and a bulk upload keeps
 one TCP flow, and like RTMP it then falls behind, while libsrt takes its bitrate from the other flow. On a lossy link
 the other flow is limited by loss, and 24 connections take nothing from it. Winning a shared queue with more connections would
 work, and is a policy that was not chosen.
+
+## Server CPU
+
+With 60 clean streams for 60 s on a busy machine, one run each, clients that offered only `baton.v1` gave 97 streams per core, and those with `baton.v2` 89.
+That includes the standby, and eight more handshakes per stream. The profile puts about 3% in the connection handlers.
 
 ## Known limits
 
