@@ -92,12 +92,6 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: For 30 minutes, segments have lacked a copy or could not be counted. Restore the nodes that are down, or add a site.
-      - alert: BatonWebhookFailing
-        expr: baton_event_retrying_streams > 0
-        for: 5m
-        labels: {severity: warning}
-        annotations:
-          summary: The webhook receiver does not confirm events, which are discarded after 72 hours. See the node's log.
       - alert: BatonArchiveBacklog
         expr: baton_archive_backlog_segments unless baton_archive_backlog_segments <= 100 # That includes NaN.
         for: 15m
@@ -110,3 +104,9 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: Uploads or deletions of archive objects keep failing. See the node's log.
+      - alert: BatonWebhookFailing
+        expr: baton_event_retrying_streams > 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: The webhook receiver does not confirm events, which are discarded after 72 hours. See the node's log.

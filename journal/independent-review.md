@@ -15,7 +15,7 @@ and the fault injector, and that code. The verdicts are model-labelled.
 | Latency step during a ramp | 125 ms, was 250 ms | Restored; passes |
 | The two tests of slow commits (undeclared) | Commits of 240 ms, were 400 ms; a backlog of 800 ms, was 500 ms | Restored; pass |
 | `FuzzChunker` | Strict output was not compared with the input | Its packets must be a subsequence of the input. The first version failed on a keyframe that gets its parameter sets by design, so such input is exempt. |
-| `TestReconnectPassesAFailedRegion` (undeclared) | Higher limits, and no check of which node wins | **Not restored.** The standby replaced the dial race. See below. |
+| `TestReconnectPassesAFailedRegion` | Higher limits, and no check of which node wins | **Not restored.** The standby replaced the dial race. See below. |
 
 A client has no standby for 1 to 2 s after each connection, and none with released nodes. Seconds from
 the fault to the next ack are then, in virtual time at a round trip of 80 ms:
@@ -33,7 +33,8 @@ the fault to the next ack are then, in virtual time at a round trip of 80 ms:
 |---|---|
 | As strict or stricter | The oracle's refusals and age limit. The crash test with any subset, and the store's contract tests. A start in two lease rounds, now for the optimistic session that the client uses; other sessions take three. The delayed swap. Arbitration. Spool corruption, fuzzing and `Close`. The full revocation list. Congestion and stream limits. The saturated link. The playlist property. `read_stall`, which still fails a run. |
 | Justified by a required change | Retention counts from a confirmed time, up to 100 s later. The target duration, split GOPs, marks after an SRT loss, the `EVENT` tag and the cost of a live playlist. Codecs that are no longer refused. The dial race, redirects and adaptive timeouts. Overload refuses after admission. |
-| Justified by the fixture | Backlog seeds get time for their bytes. The membership load backs off as a takeover does. A destroyed node is no region. A lost site has no witness. A slow disk is slow for both stores. The read tests' publisher rounds its acks up. |
+| Justified by the fixture | Backlog seeds get time for their bytes. The membership load backs off as a takeover does. A destroyed node is no region. A lost site has no witness. A slow disk is slow for both stores. The read tests' publisher rounds its acks up. The zombie test restarts its first node later, or the publisher would return to it. A simulated publisher replaces a revoked key. |
+| New, relaxed after a failure, and justified | Nodes resume from a common pause within 200 ms, not 500 ms: beyond four heartbeats the owner alone is paused. Single faults have no read limit of 1.2 s, but keep the promised 3 s. |
 | Not compared line by line | Read-ahead and `ReadPart`, table scanning, `pending_input_test.go`, the two SRT acceptance tests, the GStreamer pipeline and the AAC change |
 
 `TestFollowersSurviveLostAndReorderedMessages`, which once lagged by 4.48 s, passes 2,000 seeds.
@@ -90,6 +91,7 @@ find the false ack (seed 34), the refusal that is not final (seed 1) and the unp
   duration, which for a replay would double the retention.
 - A stream key that was reset can hold standby connections open, since only a takeover or a `Join` checks its generation.
 - A token for `*` can list broadcasts before a restarted node has read the revocations, like other cluster requests.
+- `TestNodeWithoutQuorumRefusesAndCommitsNothing` once took 2.7 s to refuse, at a load average near 200 on 32 cores. Four further runs passed. The cause is unknown.
 
 Not read: most of `core/repair` and `core/read`, `core/broadcast`, `core/standby`, the uplink's scheduler, FLV, the
 content of HLS segments, the status page and the protocol models.
