@@ -40,7 +40,8 @@ inspections; inspections due after the run are not counted. That run also showed
 scrub looking up segments written since the start. Listing before the delay cut the cluster's
 descriptor list requests from 3,425 to 317 (one run each).
 
-A restart still causes a quorum inspection of each retained stream that involves the node.
+A restart still caused a quorum inspection of each retained stream that involves the node.
+[history.md](history.md) replaces that, and the coordinator per stream.
 
 ## Deleting a copy that a repair may still list
 

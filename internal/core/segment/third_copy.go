@@ -5,7 +5,7 @@ import (
 	"github.com/covey-live/baton/internal/core/lease/record"
 )
 
-// omitThirdCopy stops the payload to one replica for the rest of the segment, once a commit shows that
+// omitThirdCopy stops the payload to one replica for the rest of the segment, once acks show that
 // this node and a replica in another region work. That replica still gets watermarks and answers fences
 // (S4). If either of the others fails, the owner rolls, and the next segment starts on three again.
 func (w *Writer) omitThirdCopy() {
@@ -17,7 +17,7 @@ func (w *Writer) omitThirdCopy() {
 		switch {
 		case replica.priority == flow.PriorityRedundancy:
 			third = replica
-		case replica.isFailed || replica.isStalled || replica.synced < w.committed:
+		case replica.isFailed || replica.isStalled || replica.synced == w.start || replica.sent < w.written:
 			return
 		case replica != w.own:
 			second = replica
@@ -27,5 +27,19 @@ func (w *Writer) omitThirdCopy() {
 	ownNode, _ := clusterMap.FindNode(w.own.Node)
 	if secondNode, _ := clusterMap.FindNode(second.Node); third != nil && secondNode.Region != ownNode.Region {
 		w.omitted, third.unsent = third, nil
+	}
+}
+
+// detectSilentSecond stalls the only remote copy one sweep before checkHealth would. Sweeps count a silence
+// only to within their interval, so the exact age of the oldest chunk guards against a false stall.
+func (w *Writer) detectSilentSecond() {
+	if w.omitted == nil || w.GetUncommittedAge() < max(rollDuration, 2*w.pool.commitLatency) {
+		return
+	}
+	for _, replica := range w.replicas {
+		if replica != w.omitted && replica != w.own && !replica.isStalled && replica.synced <= w.committed && replica.link.GetSilence() >= rollDuration-SweepInterval {
+			replica.isStalled = true
+			w.pool.peers.ReportStall(replica.Node)
+		}
 	}
 }

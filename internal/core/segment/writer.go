@@ -213,6 +213,7 @@ func (w *Writer) runSweep() {
 	}
 	if !w.isClosed {
 		w.assignPriorities()
+		w.detectSilentSecond()
 	}
 	for _, replica := range w.replicas {
 		if replica.sent < w.committed {
