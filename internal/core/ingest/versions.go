@@ -89,6 +89,9 @@ func (o *Owner) shouldRoll() bool {
 		}
 	}
 	o.checkPlacementAt = now + env.AddJitter(placementCheckInterval)
+	if o.service.options.OmitsThirdCopy && o.service.peers.CanRestoreOwnCopy(o.chosen.Open.Replicas) {
+		return true // Without that copy, every byte crosses three links.
+	}
 	return failedCount > 0 || o.service.peers.CanImprove(o.chosen.Open.Replicas)
 }
 

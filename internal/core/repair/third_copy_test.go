@@ -71,3 +71,19 @@ func TestOwnerWithoutAThirdCopyRollsAwayFromASilentSecond(t *testing.T) {
 	c.RunFor(35 * time.Second)
 	require.Equal(t, exposedBytes, c.GetCounter("baton_repaired_bytes_total"))
 }
+
+func TestOwnerReturnsToTwoCopiesOnceItsOwnDiskRecovers(t *testing.T) {
+	c, _ := newTwoCopyCluster(t)
+	for _, isFull := range []bool{true, false} {
+		c.Nodes[0].Disk.IsFull = isFull
+		c.RunFor(5 * time.Second)
+	}
+	for range 10 {
+		c.appendChunk()
+	}
+	key, storedCount := getKey(*c.readRecord().Open), 0
+	for _, node := range c.Nodes {
+		storedCount += len(node.Disk.ListChunks(key))
+	}
+	require.Equal(t, 2*10+1, storedCount)
+}

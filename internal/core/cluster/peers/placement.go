@@ -69,6 +69,12 @@ func (m *Monitor) CanImprove(replicas []record.Replica) bool {
 	return !isFutile && m.scorePlacement(selected) > m.scorePlacement(current)
 }
 
+// CanRestoreOwnCopy reports whether ChooseReplicas would return this node, which replicas lacks.
+func (m *Monitor) CanRestoreOwnCopy(replicas []record.Replica) bool {
+	isSelf := func(replica record.Replica) bool { return replica.Node == m.env.Self }
+	return !slices.ContainsFunc(replicas, isSelf) && slices.Contains(m.selectNodes(), m.self)
+}
+
 // ReportStall makes placement avoid a node whose replica stopped acknowledging appends.
 func (m *Monitor) ReportStall(node topology.NodeID) {
 	if known, found := m.byID[node]; found {
