@@ -80,7 +80,9 @@ segment is now fetched in stripes of 8 MiB at once.
 With 6.4 GB and a link of 250 MB/s, the new code reached 140, 145, 194 and 214 MB/s, and 42c205a 70, 158
 and 170, in runs that lacked CPU: the window takes scheduling delay for congestion. These runs flatter
 42c205a, whose audit after the cold start was already due at the wipe. They do not separate the versions.
-With 4.6 GB at a lower load the figures were 236 and 129. Nothing was rerun on separate machines.
+With 4.6 GB at a lower load the figures were 236 and 129. One run of 6.4 GB with CPU priority reached 220.
+All of these predate the flow controller, with which two runs reached 156 and 219. Nothing was rerun on
+separate machines, so the two causes come from reading the code against that run's timeline.
 
 Segments of 1,000 bytes are bound by index lookups and not by the link: 5,400 to 6,100 per second with
 100,000 streams, and 1,900 to 3,300 with 1,000,000, where the index outgrows its 16 MiB cache.
