@@ -63,3 +63,6 @@ That includes the standby, and eight more handshakes per stream. The profile put
 - A 10 ms queue loses whole pieces in bursts, which TCP repairs only by timeout. The stream is complete, but seconds late.
 - A new attempt starts without the previous one's connection count.
 - A host or network that stalls single connections at random looks like loss, and gets more connections.
+- Delay jitter above a quarter of the round trip plus 20 ms looks like a queue, and stops growth. The emulator has no jitter. On a machine
+  at seven times its CPUs, one of three agent runs at 3% loss fell 18 s behind after 310cc92; it was not traced, and this is the likely cause.
+  Beside a bulk upload on 16 Mbit/s, the same runs had a p99 of 5 to 9 s, against 21 s before b7a6ca2.
