@@ -137,7 +137,7 @@ func (s *Schedule) UpgradeNodes(executable string, duration time.Duration, withF
 		node := s.cluster.Nodes[index]
 		s.cluster.injectFault("upgrade", []*Node{node}, 0, func(f *fault) {
 			node.terminate()
-			node.Executable = executable
+			node.Executable, f.record.UpgradedAt = executable, f.history.Now()
 			node.start()
 			f.record.IsSiteOutage = true
 		})

@@ -254,6 +254,8 @@ type Fault struct {
 	IsSiteOutage bool
 	// Isolation is when no packet passed between Nodes, which are in one site, and other nodes.
 	Isolation Interval
+	// UpgradedAt is when the old executable had exited, in a step of a rolling upgrade.
+	UpgradedAt Time
 }
 
 // EraseAnswer is one reply of can-erase.
