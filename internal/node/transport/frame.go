@@ -35,6 +35,8 @@ type frame struct {
 	body      []byte
 	// recycleBody is nil unless body is from a pool.
 	recycleBody func()
+	// message is set once a received body is decoded.
+	message env.Message
 }
 
 func (f *frame) isFragment() bool { return f.flags&(flagMoreFragments|flagContinuation) != 0 }

@@ -64,6 +64,9 @@ func (r *connectionReader) readConnection() error {
 		if err != nil {
 			return err
 		}
+		if !next.isFragment() { // The body is still in the CPU cache.
+			r.decodeBody(&next)
+		}
 		r.batch, r.batchBytes = append(r.batch, next), r.batchBytes+countBufferedBytes(next)
 	}
 }
@@ -102,21 +105,27 @@ func (r *connectionReader) deliverFrames(frames []frame) {
 func (r *connectionReader) decodeFrames(frames []frame) (envelopes []env.Envelope) {
 	for _, next := range frames {
 		whole, isComplete := r.connection.link.reassembler.addFrame(r.connection.lane, next)
-		if !isComplete {
-			continue
+		if isComplete && next.isFragment() {
+			r.decodeBody(&whole)
 		}
-		message, err := r.transport.receiver.Router.DecodeMessage(whole.kind, whole.body)
-		if err != nil {
-			r.transport.metrics.undecodableMessages.Inc()
-			r.transport.logWarning("skipped a message that cannot be decoded", "peer", r.sender.Node, "error", err)
-			continue
+		if whole.message != nil {
+			envelopes = append(envelopes, env.Envelope{RequestID: whole.requestID, IsReply: whole.flags&flagReply != 0, Message: whole.message})
 		}
-		if recyclable, isRecyclable := message.(env.RecyclableMessage); isRecyclable {
-			recyclable.SetRecycler(whole.recycleBody)
-		}
-		envelopes = append(envelopes, env.Envelope{RequestID: whole.requestID, IsReply: whole.flags&flagReply != 0, Message: message})
 	}
 	return envelopes
+}
+
+func (r *connectionReader) decodeBody(whole *frame) {
+	message, err := r.transport.receiver.Router.DecodeMessage(whole.kind, whole.body)
+	if err != nil {
+		r.transport.metrics.undecodableMessages.Inc()
+		r.transport.logWarning("skipped a message that cannot be decoded", "peer", r.sender.Node, "error", err)
+		return
+	}
+	if recyclable, isRecyclable := message.(env.RecyclableMessage); isRecyclable {
+		recyclable.SetRecycler(whole.recycleBody)
+	}
+	whole.message = message
 }
 
 func (t *Transport) closeConnection(connection *connection, readErr error) {
