@@ -99,3 +99,19 @@ Ack p99 in `cpu` was 100 to 102 ms before, and 97 to 98 after.
   4.3 times, and **misses** the target of 5. A profile before the last change had 16% in the scheduler, 12% in
   AES-GCM, 13% in copies, 7% in the monitor thread and 7% in disk calls. Injected delay adds a timer wake-up to each
   peer batch, which counts for Baton and not for JetStream.
+
+## Polling on an idle machine
+
+`cpu.yaml`, streams per core, in three alternating rounds:
+
+| Variant | Runs |
+|---|---|
+| 42c205a | 140, 144, 154 |
+| 0a494a6 | 112, 123, 125 |
+| 0a494a6 without polled sockets | 106, 121, 122 |
+
+Polling won each round, by 2 to 6%, which is less than the rounds differ. It stays while the node costs more than 42c205a.
+
+In one pair of profiles on a busy machine, the nodes took 40.9 s against 32.9. Receiving from encoders rose from 3.5 s to 6.2,
+over half of it outside the poller, because each piece suspends polling for 1 s. Frames to encoders rose from 0.8 s to 2.3.
+Decoding peer messages rose from 0.8 s to 1.7, since it had moved behind the injected delay; it now follows the read again.

@@ -71,3 +71,10 @@ long as TCP's own round trip is not inflated. A lone reader's 600 MB took 13.6 s
 `BenchmarkSparseLoss`, 5% loss at 40 ms: p99 is 98 on the control lane, with `TCP_RTO_MIN_US` at 25 ms, and 227 on
 a data lane without it. Data lanes keep the default, since Linux also restarts slow start after one idle timeout.
 It gained nothing in `BenchmarkBottleneck`. A second control connection would work on kernels before 6.15, and double the mesh.
+
+## Misses
+
+On an idle machine at 0a494a6, `isolation/slow-links.yaml` on packets left bystanders at 6 to 9 s, with 5% of the packets
+retransmitted and 3,100 dials by 15 nodes. With five nodes, one of them slow and none killed, the figure was 342, against 415 before.
+The cause in the larger workload is not established. Neither is that of a read lag of 10.6 s, in one of three runs with
+CUBIC, 100 streams and 0.5% loss.
