@@ -6,6 +6,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/covey-live/baton/internal/core/handoff"
 	"github.com/covey-live/baton/internal/core/uplink"
 	"github.com/covey-live/baton/protocol"
 )
@@ -44,11 +45,13 @@ type attempt struct {
 	sentPosition position
 	token, node  string
 	lastHeardAt  time.Time
+	isSparse     bool
 	reportedAt   time.Duration
 	// joinEndpoint is that of link, until that leads to another node. ownEndpoint is from Resume.
 	joinEndpoint, ownEndpoint Endpoint
 	// pathErrors has the cause of each path's last failed dial.
-	pathErrors []error
+	pathErrors   []error
+	dialFailedAt time.Time
 }
 
 // startAttempt takes over links, which are upgraded and lead to one node. The first carries Hello.
@@ -94,6 +97,19 @@ func (a *attempt) getLastHeardAt() time.Time {
 	a.publisher.mutex.Lock()
 	defer a.publisher.mutex.Unlock()
 	return a.lastHeardAt
+}
+
+func (a *attempt) getRejoin() handoff.Rejoin {
+	a.publisher.mutex.Lock()
+	defer a.publisher.mutex.Unlock()
+	switch {
+	case !a.link.socket.isV2, a.isResumed && a.scheduler.IsReachable(a.getElapsed()): // A Join gets no Resume.
+		return handoff.RejoinPending
+	case a.dialFailedAt.After(a.lastHeardAt):
+		return handoff.RejoinFailed
+	default:
+		return handoff.RejoinUnanswered
+	}
 }
 
 func (a *attempt) getElapsed() time.Duration { return time.Since(a.startedAt) }
@@ -216,7 +232,7 @@ func (a *attempt) setHello(hello *sentHello) {
 
 func (a *attempt) updateMembers() {
 	p, now := a.publisher, a.getElapsed()
-	if !a.canSend() { // The handshakes overlap the wait for Resume.
+	if !a.canSend() || !a.isResumed && len(a.members) == 1 { // The handshakes overlap the wait for Resume.
 		a.scheduler.ExpectBurst(now, p.countUnackedBytes())
 	}
 	dials, closes := a.scheduler.Update(now)

@@ -76,7 +76,7 @@ func (a *attempt) handleMemberFailure(m *member, err error) {
 	}
 	a.scheduler.RemoveConnection(a.getElapsed(), m.Connection)
 	if !m.isAccepted {
-		a.pathErrors[m.GetPathIndex()] = err
+		a.pathErrors[m.GetPathIndex()], a.dialFailedAt = err, time.Now()
 	}
 	a.removeMember(m, err)
 	a.wakeSender()

@@ -59,6 +59,7 @@ func (a *attempt) recordFrame(m *member, frame protocol.Frame) (isResumed bool) 
 		}
 	}
 	if advice, isAdvice := frame.(*protocol.Advice); isAdvice {
+		a.isSparse = advice.IsSparse
 		a.scheduler.SetHeartbeatDelay(advice.GetHeartbeatDelay())
 	}
 	if m.isAccepted {

@@ -39,7 +39,9 @@ type connector struct {
 
 	alternatives []Endpoint
 	// standby is the latest that a node has named. DNS may list nothing but a failed region.
-	standby   Endpoint
+	standby Endpoint
+	// previous served the last link. It comes first while the resolver's first endpoint is in refusedAt.
+	previous  Endpoint
 	refusedAt map[Endpoint]time.Time
 	// avoidedRegion had no quorum at the last failure. It applies to the next round only.
 	avoidedRegion string
@@ -128,6 +130,9 @@ func (c *connector) listEndpoints(ctx context.Context) ([]Endpoint, error) {
 		return nil, cmp.Or(err, errors.New("the resolver returned no address"))
 	}
 	maps.DeleteFunc(c.refusedAt, func(_ Endpoint, refusedAt time.Time) bool { return time.Since(refusedAt) > refusalExpiry })
+	if _, isRefused := c.refusedAt[endpoints[0]]; isRefused && c.previous.URL != "" {
+		endpoints = slices.Insert(slices.DeleteFunc(endpoints, func(listed Endpoint) bool { return listed == c.previous }), 0, c.previous)
+	}
 	slices.SortStableFunc(endpoints, func(a, b Endpoint) int { return c.refusedAt[a].Compare(c.refusedAt[b]) })
 	return endpoints, nil
 }
@@ -151,7 +156,8 @@ func (c *connector) recordFailure(failed *link, err error) {
 		return
 	}
 	reported := findNodeError(err)
-	if reported == nil {
+	if c.previous = (Endpoint{}); reported == nil {
+		c.previous = failed.endpoint
 		// Fewer are likely with a dropping access link, which is no reason to leave the nearest node.
 		if c.lostLinkCount++; c.lostLinkCount > maxLostLinks {
 			c.refusedAt[failed.endpoint] = time.Now()

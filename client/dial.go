@@ -35,7 +35,7 @@ func dialLink(ctx context.Context, config Config, endpoint Endpoint, token strin
 	}
 	transport := &monitoredConn{Conn: conn}
 	return &link{
-		endpoint: endpoint, server: server, token: token, roundTrip: time.Since(startedAt), pathIndex: max(pathIndex, 0),
+		endpoint: endpoint, server: server, token: token, roundTrip: time.Since(startedAt), connectedAt: time.Now(), pathIndex: max(pathIndex, 0),
 		transport: transport, conn: transport, reader: bufio.NewReaderSize(transport, responseBufferBytes),
 	}, nil
 }

@@ -24,10 +24,11 @@ const (
 
 // link is one connection to a node, from the TCP handshake on.
 type link struct {
-	endpoint  Endpoint
-	server    *url.URL
-	token     string
-	roundTrip time.Duration
+	endpoint    Endpoint
+	server      *url.URL
+	token       string
+	roundTrip   time.Duration
+	connectedAt time.Time
 	// pathIndex is the index of the network interface, or 0 for the system's route.
 	pathIndex int
 	transport *monitoredConn

@@ -7,6 +7,7 @@ import (
 	"io"
 	"net/http"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/covey-live/baton/protocol"
@@ -20,6 +21,8 @@ const (
 	// maxRejectedFrames is the number of invalid frames at one offset after which a Reader fails.
 	// Until then it reads that offset again through another node.
 	maxRejectedFrames = 3
+	// paddingChunkCount of the largest chunks are about half of the backlog after a move.
+	paddingChunkCount = 4
 )
 
 var errReadTimeout = errors.New("ReaderOptions.Timeout has passed")
@@ -57,7 +60,8 @@ type Reader struct {
 	ctx  context.Context
 	stop context.CancelFunc
 	// unread is the rest of the last chunk that Read took.
-	unread []byte
+	unread        []byte
+	maxChunkBytes atomic.Int64
 
 	mutex     sync.Mutex // Held during ReadChunk.
 	connector *connector
@@ -216,6 +220,7 @@ func (r *Reader) receiveChunk() (protocol.Chunk, error) {
 		case *protocol.Chunk:
 			r.connector.recordSuccess()
 			r.offset, r.hasChunk, r.rejectedCount = frame.End(), true, 0
+			r.maxChunkBytes.Store(max(r.maxChunkBytes.Load(), int64(frame.Length)))
 			return *frame, nil
 		case *protocol.Ended:
 			r.isComplete = true
@@ -289,7 +294,9 @@ func (r *Reader) openBody(ctx context.Context) (err error) {
 // startSupervisor closes the link, and thereby ends a pending read, once it has a successor.
 func (r *Reader) startSupervisor() {
 	ctx, cancel := context.WithCancelCause(r.ctx)
-	supervisor := newSupervisor(r.connector, r.link, probeLiveness, func(ctx context.Context, s *standby) error { return s.watchAsReader(ctx, r.stream) })
+	supervisor := newSupervisor(r.connector, r.link, probeLiveness, func(ctx context.Context, s *standby) error {
+		return s.watchAsReader(ctx, r.stream, min(paddingChunkCount*r.maxChunkBytes.Load(), protocol.MaxWatchPaddingBytes))
+	})
 	successors := make(chan []*link, 1)
 	go func() {
 		next, cause := supervisor.run(ctx, supervisor.link.transport.getLastHeardAt)

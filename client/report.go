@@ -8,8 +8,12 @@ import (
 	"github.com/covey-live/baton/protocol"
 )
 
-// minReportedAge omits the times that differ little from a chunk's arrival.
-const minReportedAge = 250 * time.Millisecond
+const (
+	// minReportedAge omits the times that differ little from a chunk's arrival.
+	minReportedAge = 250 * time.Millisecond
+	// sparseReportInterval applies to a small stream without a backlog, whose Report costs more than a chunk.
+	sparseReportInterval = 5 * protocol.ReportInterval
+)
 
 // The methods of this file require the publisher's mutex.
 
@@ -51,6 +55,11 @@ func (p *Publisher) createReport() *protocol.Report {
 // enqueueReport uses a random connection, so that a dead one loses only some of the reports.
 func (a *attempt) enqueueReport(now time.Duration) {
 	if !a.link.socket.isV2 || !a.isResumed || now-a.reportedAt < protocol.ReportInterval {
+		return
+	}
+	marks := a.publisher.writeMarks
+	hasBacklog := len(marks) > 0 && time.Since(marks[0].writtenAt) >= protocol.ReportInterval
+	if a.isSparse && !hasBacklog && a.reportedAt > 0 && now-a.reportedAt < sparseReportInterval {
 		return
 	}
 	for _, m := range a.members {

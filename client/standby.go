@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
+	"fmt"
 	"math/rand/v2"
 	"net/http"
 	"net/url"
@@ -160,7 +161,8 @@ func (s *standby) sendWatches() error {
 }
 
 // watchAsReader is a watchFunc, given a stream. The link is free for a read while the owner is silent.
-func (s *standby) watchAsReader(ctx context.Context, stream string) error {
+// It first carries paddingBytes, so that the read need not begin with slow start: BBR keeps an idle window.
+func (s *standby) watchAsReader(ctx context.Context, stream string, paddingBytes int64) error {
 	dialCtx, cancel := context.WithTimeout(ctx, roundTimeout)
 	defer cancel()
 	opened, err := dialLink(dialCtx, s.config, s.endpoint, s.token, anyPath)
@@ -170,18 +172,18 @@ func (s *standby) watchAsReader(ctx context.Context, stream string) error {
 	if s.links = []*link{opened}; opened.server.Scheme == "https" {
 		err = opened.startTLS(dialCtx, s.config.TLS)
 	}
-	for err == nil {
+	for ; err == nil; paddingBytes = 0 {
 		var notice protocol.Notice
-		if notice, err = s.requestNotice(ctx, stream); err == nil && notice.Owner == protocol.OwnerSilent && !s.offerLink(ctx) {
+		if notice, err = s.requestNotice(ctx, stream, paddingBytes); err == nil && notice.Owner == protocol.OwnerSilent && !s.offerLink(ctx) {
 			return nil
 		}
 	}
 	return err
 }
 
-func (s *standby) requestNotice(ctx context.Context, stream string) (notice protocol.Notice, err error) {
+func (s *standby) requestNotice(ctx context.Context, stream string, paddingBytes int64) (notice protocol.Notice, err error) {
 	stopClosing := s.links[0].closeOnTimeout(ctx, protocol.MaxWatchDuration+watchInterval)
-	response, err := s.links[0].sendRequest(http.MethodGet, "/v1/streams/"+stream+"/watch?node="+url.QueryEscape(s.watch.Node), nil)
+	response, err := s.links[0].sendRequest(http.MethodGet, fmt.Sprintf("/v1/streams/%s/watch?node=%s&padding=%d", stream, url.QueryEscape(s.watch.Node), paddingBytes), nil)
 	if err == nil {
 		err = errors.Join(json.NewDecoder(response.Body).Decode(&notice), response.Body.Close())
 	}

@@ -23,6 +23,8 @@ type supervisor struct {
 	handshake handshakeFunc
 	watch     watchFunc
 	wakeups   chan struct{}
+	// getRejoin is nil for a reader, which has only its old connection.
+	getRejoin func() handoff.Rejoin
 
 	mutex    sync.Mutex
 	received nodeRequests
@@ -130,7 +132,7 @@ func (s *supervisor) handleDialed(dialed *link) bool {
 	case s.dial.isRequested:
 		return true
 	default:
-		s.detector.HandleDialed(time.Since(s.startedAt))
+		s.detector.HandleDialed(time.Since(s.startedAt), dialed.connectedAt.Sub(s.startedAt))
 	}
 	return false
 }
@@ -164,6 +166,9 @@ func (s *supervisor) recordRequests() {
 }
 
 func (s *supervisor) applyDecisions(ctx context.Context, getLastHeardAt func() time.Time) (next []*link, cause error) {
+	if s.getRejoin != nil {
+		s.detector.SetRejoin(s.getRejoin())
+	}
 	for {
 		heardAt := getLastHeardAt()
 		switch s.detector.Decide(time.Since(s.startedAt), heardAt.Sub(s.startedAt)) {
@@ -186,7 +191,9 @@ func (s *supervisor) applyDecisions(ctx context.Context, getLastHeardAt func() t
 		case handoff.MoveToDialed:
 			next = s.takeDialedLink()
 		case handoff.MoveToStandby:
-			next = s.takeStandbyLinks()
+			if next = s.takeStandbyLinks(); next != nil {
+				s.connector.refusedAt[s.link.endpoint] = time.Now()
+			}
 		}
 		if next == nil {
 			continue

@@ -42,18 +42,19 @@ type liveLoad struct {
 
 const liveChunksPerSecond = 10
 
-func (l *liveLoad) startStream(b *testing.B, settings client.Config, stream string, bitsPerSecond int) {
+func (l *liveLoad) startStream(b *testing.B, settings client.Config, stream string, bitsPerSecond int, options client.PublisherOptions) {
 	payload, startTime, ackedCount := make([]byte, bitsPerSecond/8/liveChunksPerSecond), time.Now(), 0
 	getDueTime := func(index int) time.Time {
 		return startTime.Add(time.Duration(index) * time.Second / liveChunksPerSecond)
 	}
-	publisher, err := client.NewPublisher(settings, stream, client.PublisherOptions{OnAck: func(offset protocol.Offset) {
+	options.OnAck = func(offset protocol.Offset) {
 		l.mutex.Lock()
 		defer l.mutex.Unlock()
 		for ; ackedCount < int(offset)/len(payload); ackedCount++ {
 			l.ackDelays = append(l.ackDelays, time.Since(getDueTime(ackedCount)))
 		}
-	}})
+	}
+	publisher, err := client.NewPublisher(settings, stream, options)
 	require.NoError(b, err)
 	b.Cleanup(func() { _ = publisher.Close() }) // The last chunks are unacked.
 	go func() {
@@ -109,7 +110,7 @@ func BenchmarkLargeChunks(b *testing.B) {
 func BenchmarkRequestFlood(b *testing.B) {
 	cluster, load := startLimitsCluster(b, 2, "exec"), &liveLoad{}
 	for index := range 10 {
-		load.startStream(b, newClientConfig(cluster, 0), fmt.Sprint("live-", index), 6_000_000)
+		load.startStream(b, newClientConfig(cluster, 0), fmt.Sprint("live-", index), 6_000_000, client.PublisherOptions{})
 	}
 	httpClient := &http.Client{Transport: &http.Transport{TLSClientConfig: cluster.TLS, MaxIdleConnsPerHost: 500}}
 	defer httpClient.CloseIdleConnections()
@@ -137,28 +138,40 @@ func BenchmarkRequestFlood(b *testing.B) {
 	}
 }
 
+// startOneCPULoad returns three nodes that share one CPU, with streamCount established streams of 64 kbps.
+func startOneCPULoad(b *testing.B, streamCount int) (*localcluster.Cluster, *liveLoad) {
+	prefix := fmt.Sprintf("exec %s -c %d", testenv.RequireProgram(b, "taskset"), runtime.NumCPU()-1)
+	cluster, load := startLimitsCluster(b, 1, prefix), &liveLoad{}
+	for index := range streamCount {
+		load.startStream(b, newClientConfig(cluster, index%3), fmt.Sprint("audio-", index), 64_000, client.PublisherOptions{})
+		time.Sleep(10 * time.Millisecond)
+	}
+	time.Sleep(5 * time.Second)
+	return cluster, load
+}
+
+// measureCPUPercent returns the share of one CPU that all nodes use during wait.
+func measureCPUPercent(cluster *localcluster.Cluster, wait func()) float64 {
+	sumCPUTime := func() (total time.Duration) {
+		for _, node := range cluster.Nodes {
+			total += node.GetUsage().CPUTime
+		}
+		return total
+	}
+	cpuTimeBefore, startedAt := sumCPUTime(), time.Now()
+	wait()
+	return 100 * (sumCPUTime() - cpuTimeBefore).Seconds() / time.Since(startedAt).Seconds()
+}
+
 // BenchmarkPauseRecovery pauses three nodes that share one CPU for 3 s, under streams of 64 kbps.
 // A time of 40 s means that the nodes did not recover.
 func BenchmarkPauseRecovery(b *testing.B) {
 	const observedSeconds = 40
 	for _, streamCount := range []int{600, 800} {
 		b.Run(fmt.Sprint("streams=", streamCount), func(b *testing.B) {
-			prefix := fmt.Sprintf("exec %s -c %d", testenv.RequireProgram(b, "taskset"), runtime.NumCPU()-1)
-			cluster, load := startLimitsCluster(b, 1, prefix), &liveLoad{}
-			for index := range streamCount {
-				load.startStream(b, newClientConfig(cluster, index%3), fmt.Sprint("audio-", index), 64_000)
-				time.Sleep(10 * time.Millisecond)
-			}
-			sumCPUTime := func() (total time.Duration) {
-				for _, node := range cluster.Nodes {
-					total += node.GetUsage().CPUTime
-				}
-				return total
-			}
-			time.Sleep(5 * time.Second)
-			cpuTimeBefore := sumCPUTime()
-			_, p99 := load.measureAcks(2 * time.Second)
-			b.ReportMetric(100*(sumCPUTime()-cpuTimeBefore).Seconds()/2, "load-%")
+			cluster, load := startOneCPULoad(b, streamCount)
+			var p99 time.Duration
+			b.ReportMetric(measureCPUPercent(cluster, func() { _, p99 = load.measureAcks(2 * time.Second) }), "load-%")
 			b.ReportMetric(float64(p99.Milliseconds()), "steady-p99-ms")
 
 			for _, node := range cluster.Nodes {

@@ -13,6 +13,8 @@ const (
 	AdviceHeader = "Baton-Advice"
 	// MaxWatchDuration is how long a standby holds a reader's request for a Notice.
 	MaxWatchDuration = 8 * time.Second
+	// MaxWatchPaddingBytes limits the padding with which a reader opens its standby's congestion window.
+	MaxWatchPaddingBytes = 512 << 10
 )
 
 // These frames need SubprotocolV2.

@@ -58,6 +58,18 @@ const (
 	MoveToDialed
 )
 
+// Rejoin is the state of a client's new connections to a silent owner.
+type Rejoin uint8
+
+const (
+	// RejoinPending means that a connection to the owner may be about to work.
+	RejoinPending Rejoin = iota
+	// RejoinUnanswered means that none has completed its TCP handshake.
+	RejoinUnanswered
+	// RejoinFailed means the same, and that the last dial has failed.
+	RejoinFailed
+)
+
 // Detector watches one connection to an owner. All times are on one monotonic clock.
 type Detector struct {
 	roundTrip time.Duration
@@ -72,13 +84,16 @@ type Detector struct {
 	sequence uint32
 
 	isProbing, isDialing, hasReconnectedStandby bool
+	rejoin                                      Rejoin
+	probedAt                                    time.Duration
 	// These are when the owner's grace period ends after each kind of answer, or never.
-	standbyMoveAt, dialedMoveAt time.Duration
+	// connectedMoveAt replaces dialedMoveAt unless rejoin is RejoinPending.
+	standbyMoveAt, dialedMoveAt, connectedMoveAt time.Duration
 }
 
 // NewDetector returns the Detector of a connection that was opened at now.
 func NewDetector(now, roundTrip time.Duration) *Detector {
-	return &Detector{roundTrip: roundTrip, heardAt: now, deadline: never, standbyMoveAt: never, dialedMoveAt: never}
+	return &Detector{roundTrip: roundTrip, heardAt: now, deadline: never, standbyMoveAt: never, dialedMoveAt: never, connectedMoveAt: never}
 }
 
 // GetDeadline returns when Decide is due after it has returned Wait.
@@ -99,6 +114,9 @@ func (d *Detector) HandleAdvice(advice protocol.Advice) {
 
 // HandleNotice takes a frame of the standby.
 func (d *Detector) HandleNotice(now time.Duration, notice protocol.Notice) {
+	if notice.Owner == protocol.OwnerSilent && d.isProbing && now < d.probedAt+gracePeriod {
+		notice.Sequence = d.sequence // It has crossed the probe, and no outage has delayed it.
+	}
 	d.notice = notice
 	if d.isProbing && d.IsStandbyReady() && d.standbyMoveAt == never {
 		d.standbyMoveAt = d.getGraceEnd(now) + aliveGracePeriod
@@ -111,8 +129,14 @@ func (d *Detector) HandleNotice(now time.Duration, notice protocol.Notice) {
 // HandleStandbyLoss reports that the connections to the standby are closed.
 func (d *Detector) HandleStandbyLoss() { d.notice, d.standbyMoveAt = protocol.Notice{}, never }
 
-// HandleDialed reports that a node has answered after StartDialing.
-func (d *Detector) HandleDialed(now time.Duration) { d.dialedMoveAt = d.getGraceEnd(now) }
+// HandleDialed reports that a node has answered after StartDialing. connectedAt is the end of its
+// TCP handshake, from which the access link is known to work.
+func (d *Detector) HandleDialed(now, connectedAt time.Duration) {
+	d.dialedMoveAt, d.connectedMoveAt = d.getGraceEnd(now), connectedAt+gracePeriod+d.roundTrip
+}
+
+// SetRejoin precedes Decide. Without it, the state is RejoinPending.
+func (d *Detector) SetRejoin(rejoin Rejoin) { d.rejoin = rejoin }
 
 // IsStandbyReady reports whether the standby has answered the latest probe. If so, it is where to go
 // when the connection to the owner breaks.
@@ -126,7 +150,7 @@ func (d *Detector) Decide(now, heardAt time.Duration) Action {
 	if heardAt > d.heardAt {
 		d.heardAt, d.isProbing, d.standbyMoveAt = heardAt, false, never
 		if d.isDialing {
-			d.isDialing, d.dialedMoveAt = false, never
+			d.isDialing, d.dialedMoveAt, d.connectedMoveAt = false, never, never
 			return StopDialing
 		}
 	}
@@ -158,13 +182,13 @@ func (d *Detector) checkSilence(now time.Duration) Action {
 	switch heardAt := d.heardAt + d.advice.GetHeartbeatDelay(); {
 	case d.notice.Owner == protocol.OwnerSilent && d.IsStandbyReady() && isDue(heardAt+confirmedTimeout), isDue(d.standbyMoveAt):
 		return MoveToStandby
-	case d.standbyMoveAt == never && isDue(d.dialedMoveAt):
+	case d.standbyMoveAt == never && (isDue(d.dialedMoveAt) || d.rejoin != RejoinPending && isDue(d.connectedMoveAt)):
 		return MoveToDialed
 	case !d.isProbing && d.advice.Standby != "" && isDue(heardAt+probeTimeout):
-		d.isProbing = true
+		d.isProbing, d.probedAt = true, now
 		d.sequence++
 		return Probe
-	case !d.isDialing && d.standbyMoveAt == never && isDue(heardAt+dialTimeout):
+	case !d.isDialing && d.standbyMoveAt == never && (isDue(heardAt+dialTimeout) || d.isProbing && d.rejoin == RejoinFailed):
 		d.isDialing = true
 		return StartDialing
 	case d.isProbing || d.isDialing: // The caller does not report each frame.

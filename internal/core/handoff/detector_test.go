@@ -18,11 +18,13 @@ type testClient struct {
 type events map[int]func(*testClient)
 
 func hearOwner(c *testClient)    { c.heardAt = c.now }
-func completeDial(c *testClient) { c.HandleDialed(c.now) }
+func completeDial(c *testClient) { c.HandleDialed(c.now, c.now-80*time.Millisecond) }
 func adviseStall(c *testClient) {
 	c.heardAt = c.now
 	c.HandleAdvice(protocol.Advice{Standby: "b", IsStalled: true})
 }
+
+func setRejoin(rejoin Rejoin) func(*testClient) { return func(c *testClient) { c.SetRejoin(rejoin) } }
 
 func sendNotice(owner protocol.OwnerState, sequence uint32) func(*testClient) {
 	return func(c *testClient) { c.HandleNotice(c.now, protocol.Notice{Owner: owner, Sequence: sequence}) }
@@ -44,6 +46,10 @@ func TestDetectorActions(t *testing.T) {
 		"answer to an older probe":  {events{350: hearOwner, 700: sendNotice(protocol.OwnerAlive, 1)}, 1300, actions{300: Probe, 650: Probe}},
 		"access link is down":       {events{3000: hearOwner}, 3200, actions{300: Probe, 1000: StartDialing, 3000: StopDialing}},
 		"both nodes have failed":    {events{1300: completeDial}, 5000, actions{300: Probe, 1000: StartDialing, 1620: MoveToDialed}},
+		"notice crosses the probe":  {events{310: sendNotice(protocol.OwnerSilent, 0)}, 5000, actions{300: Probe, 310: MoveToStandby}},
+		"outage delays a notice":    {events{800: sendNotice(protocol.OwnerSilent, 0), 900: hearOwner}, 1100, actions{300: Probe}},
+		"owner answers no SYN":      {events{400: setRejoin(RejoinUnanswered), 1300: completeDial}, 5000, actions{300: Probe, 1000: StartDialing, 1460: MoveToDialed}},
+		"owner refuses dials":       {events{400: setRejoin(RejoinFailed), 520: completeDial}, 5000, actions{300: Probe, 400: StartDialing, 680: MoveToDialed}},
 		"standby was stalled too": {
 			events{3000: sendNotice(protocol.OwnerUnknown, 1), 3100: completeDial, 4900: hearOwner}, 5100,
 			actions{300: Probe, 1000: StartDialing, 4900: StopDialing},

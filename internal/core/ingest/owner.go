@@ -166,6 +166,7 @@ func (o *Owner) handleTakeover(chosen record.Record, err error) {
 	s.env.Metrics.Add(&takeovers, 1)
 	s.env.Metrics.Observe(&takeoverDuration, s.env.Now()-o.helloAt)
 	o.acked = o.resumeOffset
+	o.service.commitCount++
 	o.applyChosenRecord(chosen)
 	o.register()
 	if o.encoder != nil {
@@ -197,6 +198,7 @@ func (o *Owner) getResumeState() ResumeState {
 func (o *Owner) HandleProgress() {
 	if committed := o.writer.GetCommitted(); committed > o.acked {
 		o.acked, o.stalledFor = committed, 0
+		o.service.commitCount++
 		if o.encoder != nil {
 			o.encoder.Ack(committed)
 		}

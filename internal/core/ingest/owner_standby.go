@@ -4,7 +4,6 @@ import (
 	"cmp"
 
 	"github.com/covey-live/baton/internal/core/cluster/topology"
-	"github.com/covey-live/baton/protocol"
 )
 
 // chooseHome returns the ResumeState.Home of a session that arrives with hello.
@@ -30,7 +29,10 @@ func (o *Owner) GetBitrate() int64 {
 	return o.session.GetBitrate()
 }
 
-// GetProgress implements standby.Publisher.
-func (o *Owner) GetProgress() (acked protocol.Offset, isWaiting bool) {
-	return o.acked, o.takeover != nil || o.isProposing || o.writer != nil && o.getReceivedEnd() > o.acked
+// CountCommits returns how many takeovers and acks this node's sessions have had.
+func (s *Service) CountCommits() uint64 { return s.commitCount }
+
+// IsWaiting implements standby.Publisher.
+func (o *Owner) IsWaiting() bool {
+	return o.takeover != nil || o.isProposing || o.writer != nil && o.getReceivedEnd() > o.acked
 }

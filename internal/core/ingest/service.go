@@ -66,10 +66,11 @@ type Service struct {
 	GetTime func() time.Time
 
 	// owners holds, for each stream, the owner with the highest chosen epoch on this node.
-	owners     map[string]*Owner
-	expiring   map[record.SegmentKey]bool
-	awaitedAt  map[topology.NodeID]time.Duration
-	endBarrier func(latest record.Record, done func())
+	owners      map[string]*Owner
+	expiring    map[record.SegmentKey]bool
+	awaitedAt   map[topology.NodeID]time.Duration
+	endBarrier  func(latest record.Record, done func())
+	commitCount uint64
 	// observedAt is the last call of getRunningTime.
 	runningSince, observedAt time.Duration
 

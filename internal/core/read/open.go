@@ -11,6 +11,9 @@ import (
 // sealed segments, which do not depend on the open one.
 const sealedPrefixDelay = time.Second
 
+// openWatchDelay exceeds a usual quorum read.
+const openWatchDelay = 150 * time.Millisecond
+
 // Extent says how far a read goes.
 type Extent struct {
 	// End is the end to pass to Read.
@@ -75,10 +78,26 @@ func (st *stream) openFollowingRead(from protocol.Offset, done func(Extent, erro
 		done(Extent{End: NoEnd}, nil)
 		return
 	}
+	isDone, cancelWatch := false, func() {}
+	complete := func(err error) {
+		if !isDone {
+			isDone = true
+			st.env.Post(cancelWatch)
+			done(Extent{End: NoEnd}, err)
+		}
+	}
+	// During a handoff the query may wait for the failed owner, while the next one's record is chosen.
+	watchTimer := st.env.AfterFunc(openWatchDelay, func() {
+		cancelWatch = st.service.dependencies.Lease.Watch(st.name, func(chosen record.Record) {
+			if latest, _ := st.handleResolvedRecord(chosen, nil); checkOffset(st.name, latest, from) == nil {
+				complete(nil)
+			}
+		})
+	})
 	st.recordQueries.requestResult(func(chosen record.Record, err error) {
-		if err == nil {
+		if watchTimer.Stop(); err == nil {
 			err = checkOffset(st.name, chosen, from)
 		}
-		done(Extent{End: NoEnd}, err)
+		complete(err)
 	})
 }

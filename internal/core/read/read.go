@@ -78,6 +78,9 @@ func (r *read) findChunks() {
 	case len(chunks) > 0:
 		r.returnChunks(chunks)
 	case r.from < st.watermark:
+		if r.end == NoEnd && st.record.Open != nil && st.watermark-r.from <= maxUrgentBytes {
+			st.startFollowing(r.from) // The subscription overlaps the fetch.
+		}
 		r.locateSegment()
 	case r.end != NoEnd:
 		r.resolveWatermark()

@@ -13,6 +13,9 @@ import (
 // subscriptionLifetime is how long a node pushes to a subscriber that does not renew.
 const subscriptionLifetime = 5 * time.Second
 
+// pushBytes is the size from which a push takes no further chunk.
+const pushBytes = 48 << 10
+
 // subscriber is a node that receives the live chunks of a stream from this one.
 // A stream has at most one subscriber per node of the cluster.
 type subscriber struct {
@@ -60,7 +63,9 @@ func (st *stream) answerAsReplica(to topology.NodeID, request *subscribe, isNew 
 		return
 	}
 	sendChunks := func(chunks []protocol.Chunk, _ error) {
-		st.env.Router.Send(to, &push{key, watermark, chunkList{chunks}})
+		for _, message := range splitPush(key, watermark, chunks) {
+			st.env.Router.Send(to, message)
+		}
 	}
 	if isNew && request.From < watermark {
 		st.service.readLocalCopy(SegmentRange{st.name, *request.Record.Open, request.From, watermark}, sendChunks) // S6
@@ -87,15 +92,22 @@ func (s *Service) handleUnsubscribe(from env.Sender, request *unsubscribe) {
 
 func (s *Service) handleCommit(key record.SegmentKey, chunks []protocol.Chunk) {
 	st := s.streamsByName[key.Stream]
-	if st == nil {
+	if st == nil || len(chunks) == 0 {
 		return
 	}
-	// A backlog that commits at once is split, to keep each message within the size of a fetch.
-	for len(chunks) > 0 {
-		batch := slices.Clone(sliceChunks(chunks, 0, chunks[0].Offset+maxFetchBytes))
-		st.pushToSubscribers(&push{key, getEnd(batch), chunkList{batch}}, false)
-		chunks = chunks[len(batch):]
+	for _, message := range splitPush(key, getEnd(chunks), chunks) {
+		st.pushToSubscribers(message, false)
 	}
+}
+
+// splitPush lets a subscriber use the start of a backlog while the rest is in transit. Only the last
+// message has the whole watermark, which would make the subscriber fetch that rest too.
+func splitPush(key record.SegmentKey, watermark protocol.Offset, chunks []protocol.Chunk) (messages []*push) {
+	for len(chunks) > 0 && chunks[len(chunks)-1].Offset >= chunks[0].Offset+pushBytes {
+		batch := slices.Clone(sliceChunks(chunks, 0, chunks[0].Offset+pushBytes))
+		messages, chunks = append(messages, &push{key, getEnd(batch), chunkList{batch}}), chunks[len(batch):]
+	}
+	return append(messages, &push{key, watermark, chunkList{slices.Clone(chunks)}})
 }
 
 func (st *stream) pushToSubscribers(message *push, isRelayed bool) {

@@ -33,6 +33,8 @@ type Dependencies struct {
 	// GetSpareCapacity returns this node's, in bytes per second.
 	GetSpareCapacity func() int64
 	GetAcceptors     func(stream string) []topology.NodeID
+	// CountCommits rises whenever a session of this node progresses.
+	CountCommits func() uint64
 }
 
 // Service holds both roles of one node.
@@ -44,7 +46,9 @@ type Service struct {
 	sessions    env.OrderedMap[*Session, struct{}]
 	assignments env.OrderedMap[topology.NodeID, *assignment]
 	// committedAt is the last tick in which any session had progressed.
-	committedAt time.Duration
+	committedAt   time.Duration
+	commitCount   uint64
+	hasPeerChange bool
 	moves
 
 	// As a standby:
@@ -59,7 +63,9 @@ func NewService(environment *env.Env, dependencies Dependencies) *Service {
 	s := &Service{Dependencies: dependencies, env: environment, moves: moves{changedAt: map[topology.NodeID]time.Duration{}}}
 	env.Handle(environment.Router, s.handleHeartbeat)
 	s.Peers.GetReservation = s.getReservation
-	s.Peers.OnChange(func(node topology.NodeID, _ peers.Status) { s.changedAt[node] = environment.Now() })
+	s.Peers.OnChange(func(node topology.NodeID, _ peers.Status) {
+		s.changedAt[node], s.hasPeerChange = environment.Now(), true
+	})
 	exportMetrics(environment.Metrics)
 	return s
 }

@@ -11,7 +11,6 @@ import (
 	"github.com/covey-live/baton/internal/core/flow"
 	"github.com/covey-live/baton/internal/core/standby"
 	"github.com/covey-live/baton/internal/testkit/sim/world"
-	"github.com/covey-live/baton/protocol"
 )
 
 // idlePublisher has a bitrate, and never waits for a commit.
@@ -21,10 +20,10 @@ type idlePublisher struct {
 	movedTo topology.NodeID
 }
 
-func (*idlePublisher) GetStream() string                    { return "news" }
-func (*idlePublisher) GetHome() topology.NodeID             { return "" }
-func (*idlePublisher) GetBitrate() int64                    { return flow.AssumedBitrate }
-func (*idlePublisher) GetProgress() (protocol.Offset, bool) { return 0, false }
+func (*idlePublisher) GetStream() string        { return "news" }
+func (*idlePublisher) GetHome() topology.NodeID { return "" }
+func (*idlePublisher) GetBitrate() int64        { return flow.AssumedBitrate }
+func (*idlePublisher) IsWaiting() bool          { return false }
 
 // testCluster has the regions a, b and c, with two nodes each. Each node of a has 30 sessions.
 type testCluster struct {
@@ -119,28 +118,25 @@ func TestFailedAndDrainingStandbysAreReplaced(t *testing.T) {
 	require.Equal(t, len(c.publishers), counts["b/2"]+counts["c/2"])
 }
 
-// waitingPublisher always has an unacked chunk. It advances by step in each tick.
-type waitingPublisher struct {
-	idlePublisher
-	acked, step protocol.Offset
-}
+// waitingPublisher always has an unacked chunk.
+type waitingPublisher struct{ idlePublisher }
 
-func (p *waitingPublisher) GetProgress() (protocol.Offset, bool) {
-	p.acked += p.step
-	return p.acked, true
-}
+func (*waitingPublisher) IsWaiting() bool { return true }
 
 func TestOwnerSendsNoClientOnWhileAnySessionCommits(t *testing.T) {
 	c := startCluster()
-	starved, served := &waitingPublisher{}, &waitingPublisher{step: 1}
+	starved, commitCount, commitsPerTick := &waitingPublisher{}, uint64(0), uint64(1)
+	c.engines["a/1"].Standby.CountCommits = func() uint64 {
+		commitCount += commitsPerTick
+		return commitCount
+	}
 	c.Nodes[0].Run(func() {
 		c.engines["a/1"].Standby.OpenSession(starved, func(advice standby.Advice) { starved.advice = advice })
-		c.engines["a/1"].Standby.OpenSession(served, func(standby.Advice) {})
 	})
 	c.Network.Isolate("a/1")
 	c.RunFor(time.Second)
 	require.False(t, starved.advice.IsStalled)
-	served.step = 0
+	commitsPerTick = 0
 	c.RunFor(500 * time.Millisecond)
 	require.True(t, starved.advice.IsStalled)
 }

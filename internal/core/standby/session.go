@@ -4,7 +4,6 @@ import (
 	"time"
 
 	"github.com/covey-live/baton/internal/core/cluster/topology"
-	"github.com/covey-live/baton/protocol"
 )
 
 const (
@@ -12,6 +11,8 @@ const (
 	lateCommitTicks = 4
 	// sparseBitrate, 256 kbps in bytes per second, is where frequent heartbeats cost as much as the stream.
 	sparseBitrate = 32_000
+	// updateTicks, 400 ms, is the period at which a session is updated while its node commits and no peer changes.
+	updateTicks = 8
 	// probeMargin is how much longer than its round trip an acceptor may take to answer.
 	probeMargin = 120 * time.Millisecond
 )
@@ -29,8 +30,8 @@ type Publisher interface {
 	GetHome() topology.NodeID
 	// GetBitrate returns bytes per second.
 	GetBitrate() int64
-	// GetProgress returns the acked offset, and whether a takeover or a chunk is waiting.
-	GetProgress() (acked protocol.Offset, isWaiting bool)
+	// IsWaiting reports whether a takeover or a chunk is waiting.
+	IsWaiting() bool
 }
 
 // Session is one client of this node.
@@ -41,9 +42,11 @@ type Session struct {
 
 	advice, sentAdvice Advice
 	bytesPerSecond     int64
-	acked              protocol.Offset
 	// waitTicks counts the ticks for which the publisher has waited without progress.
 	waitTicks int
+	// skipTicks counts down to the next periodic update.
+	skipTicks      int
+	hasReservation bool
 	// movableAt is the earliest time of the next advice to move, and moveAdvisedAt that of the last.
 	movableAt, moveAdvisedAt time.Duration
 }
@@ -65,22 +68,32 @@ func (s *Session) Close() {
 
 func (s *Service) updateSessions() {
 	s.updateOverload()
-	unreservedCount := 0
+	if count := s.CountCommits(); count != s.commitCount {
+		s.commitCount, s.committedAt = count, s.env.Now()
+	}
+	isUrgent, unreservedCount := s.hasPeerChange || s.env.Now()-s.committedAt >= tickInterval/2, 0
 	for session := range s.sessions.All() {
-		if session.publisher != nil {
-			session.updateBitrate()
-			session.updateStall()
-			session.updateMove()
+		if session.skipTicks--; isUrgent || session.skipTicks <= 0 || session.advice.IsStalled {
+			session.update()
 		}
-		if !session.updateStandby() {
+		if !session.hasReservation {
 			unreservedCount++
 		}
-		if session.advice != session.sentAdvice {
-			session.sentAdvice = session.advice
-			session.onAdvice(session.advice)
-		}
 	}
+	s.hasPeerChange = false
 	s.env.Metrics.Set(&unreserved, float64(unreservedCount))
+}
+
+func (s *Session) update() {
+	if s.publisher != nil {
+		s.updateBitrate()
+		s.updateStall()
+		s.updateMove()
+	}
+	if s.hasReservation, s.skipTicks = s.updateStandby(), updateTicks; s.advice != s.sentAdvice {
+		s.sentAdvice = s.advice
+		s.onAdvice(s.advice)
+	}
 }
 
 func (s *Session) updateBitrate() {
@@ -93,12 +106,8 @@ func (s *Session) updateBitrate() {
 // updateStall sends the client on if all commits have stopped and no majority answers. With a majority the
 // owner can roll, which succeeds even where a takeover would not: after the loss of both other replicas.
 func (s *Session) updateStall() {
-	acked, isWaiting := s.publisher.GetProgress()
-	if acked != s.acked {
-		s.service.committedAt = s.service.env.Now()
-	}
-	if s.waitTicks++; acked != s.acked || !isWaiting || s.service.hasRecentlyStalled() {
-		s.acked, s.waitTicks = acked, 0
+	if s.waitTicks++; !s.publisher.IsWaiting() || s.service.hasRecentlyStalled() {
+		s.waitTicks = 0
 	}
 	// A node that still commits for other sessions is congested, and moves would add to that.
 	waitTicks := min(s.waitTicks, int((s.service.env.Now()-s.service.committedAt)/tickInterval))

@@ -142,7 +142,9 @@ func (s *Scheduler) updateTarget(now time.Duration, p *path) {
 	if len(s.chunks) > 0 {
 		backlogAge = now - max(s.chunks[0].addedAt, s.throttledAt)
 	}
-	isLate := backlogAge > p.getExpectedAge()
+	// No congestion window delays a backlog below the initial one. A busy node does, and handshakes would add to its load.
+	isSmall := p.targetCount == 1 && s.countPendingBytes() < initialWindowBytes && backlogAge < maxStallDuration
+	isLate := !isSmall && backlogAge > p.getExpectedAge()
 	p.hasWindow = p.hasWindow || isLate
 	hasRoom := len(s.unsent) > 0 && probeRoundTrip > 0 && !p.isInflated(probeRoundTrip) && 2*len(p.listOpenConnections(now)) >= p.targetCount
 	switch {

@@ -87,6 +87,16 @@ func (s *Scheduler) IsSilent(now time.Duration) bool {
 	return !slices.ContainsFunc(s.paths, func(p *path) bool { return !p.isSilent(now) })
 }
 
+// IsReachable reports whether some connection is heard, or has just completed its TCP handshake.
+func (s *Scheduler) IsReachable(now time.Duration) bool {
+	for c := range s.iterateConnections {
+		if c.state == stateHandshaking {
+			return true
+		}
+	}
+	return !s.IsSilent(now)
+}
+
 // AddChunk requires HasRoom, and a chunk that continues the previous one or starts at SkipTo's offset.
 func (s *Scheduler) AddChunk(now time.Duration, chunk protocol.Chunk) {
 	if chunk.End() <= s.assembledOffset {

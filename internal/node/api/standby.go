@@ -1,9 +1,11 @@
 package api
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"net/http"
+	"strings"
 
 	"github.com/covey-live/baton/internal/auth"
 	"github.com/covey-live/baton/internal/core/cluster/topology"
@@ -21,8 +23,14 @@ func (r *frameReceiver) handleWatch(watch *protocol.Watch) error {
 
 // handleReaderWatch replies once the node that serves a reader is silent, or after protocol.MaxWatchDuration.
 func (s *Server) handleReaderWatch(w http.ResponseWriter, r *http.Request) {
-	if _, _, err := s.authorizeStream(r, auth.ActionRead); err != nil {
+	_, _, authorizeError := s.authorizeStream(r, auth.ActionRead)
+	paddingBytes, paddingError := parseIntegerParameter(r, "padding", 0, 0, protocol.MaxWatchPaddingBytes)
+	if err := cmp.Or(authorizeError, paddingError); err != nil {
 		writeError(w, err)
+		return
+	}
+	if paddingBytes > 0 {
+		writeJSON(w, map[string]string{"padding": strings.Repeat(" ", int(paddingBytes))})
 		return
 	}
 	ctx, cancel := context.WithTimeout(r.Context(), protocol.MaxWatchDuration)

@@ -208,7 +208,7 @@ func (c *standbyClient) applyDecisions() {
 			c.openStandby(c.standby.node.ID)
 		case handoff.StartDialing:
 			c.dialOtherNodes(func() {
-				c.detector.HandleDialed(c.run.Now())
+				c.detector.HandleDialed(c.run.Now(), c.run.Now())
 				c.applyDecisions()
 			})
 		case handoff.StopDialing:
