@@ -28,6 +28,9 @@ const (
 	minRetryDelay     = 20 * time.Millisecond
 	refusalRetryDelay = 50 * time.Millisecond
 	maxRetryDelay     = time.Second
+	// A client that no node has admitted doubles its delay from the second overloaded node on, at most
+	// this often. Each retry costs a full cluster a TLS handshake.
+	maxOverloadDoublings = 4
 )
 
 // connector opens one client's successive links, and applies what it learned from the failures of
@@ -48,7 +51,8 @@ type connector struct {
 	// unconnectedSince is the start of the consecutive rounds that have reached no node.
 	unconnectedSince time.Time
 
-	hasSucceeded bool
+	hasSucceeded  bool
+	overloadCount int
 	// These cover the failures since the last success.
 	failureCount, refusalCount, lostLinkCount int
 	firstFailureAt                            time.Time
@@ -152,6 +156,9 @@ func (c *connector) recordFailure(failed *link, err error) {
 	if c.failureCount++; c.failureCount == 1 {
 		c.firstFailureAt = time.Now()
 	}
+	if protocol.GetCode(err) == protocol.CodeOverloaded {
+		c.overloadCount++
+	}
 	if failed == nil {
 		return
 	}
@@ -208,7 +215,9 @@ func (c *connector) waitBeforeRetry(ctx context.Context) error {
 		return context.Cause(ctx)
 	}
 	delay := minRetryDelay + time.Since(c.firstFailureAt)/20 + time.Duration(max(c.refusalCount-1, 0))*refusalRetryDelay
-	delay = min(delay, maxRetryDelay)
+	if delay = min(delay, maxRetryDelay); !c.hasSucceeded && c.overloadCount >= 2 {
+		delay = maxRetryDelay << min(c.overloadCount-2, maxOverloadDoublings)
+	}
 	return sleepFor(ctx, delay-rand.N(delay/2))
 }
 

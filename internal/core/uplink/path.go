@@ -30,9 +30,11 @@ const (
 // in order but for loss and for waits in socket buffers.
 type path struct {
 	heartbeatDelay time.Duration
-	index          int
-	isBonded       bool
-	connections    []*Connection
+	// silentAt is the last Update at which the path was silent.
+	silentAt    time.Duration
+	index       int
+	isBonded    bool
+	connections []*Connection
 
 	// baseRoundTrip has the propagation delay. recentRoundTrip includes another flow's standing queue.
 	baseRoundTrip, recentRoundTrip extremeFilter[time.Duration]

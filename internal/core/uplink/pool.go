@@ -75,7 +75,9 @@ func (s *Scheduler) Update(now time.Duration) (dials, closes []*Connection) {
 			continue
 		}
 		isSilent := p.isSilent(now)
-		if !isSilent {
+		if isSilent {
+			p.silentAt = now
+		} else {
 			p.reconnectCount = 0
 			s.updateTarget(now, p)
 			p.assignRoles(now)
@@ -142,9 +144,7 @@ func (s *Scheduler) updateTarget(now time.Duration, p *path) {
 	if len(s.chunks) > 0 {
 		backlogAge = now - max(s.chunks[0].addedAt, s.throttledAt)
 	}
-	// No congestion window delays a backlog below the initial one. A busy node does, and handshakes would add to its load.
-	isSmall := p.targetCount == 1 && s.countPendingBytes() < initialWindowBytes && backlogAge < maxStallDuration
-	isLate := !isSmall && backlogAge > p.getExpectedAge()
+	isLate := backlogAge > p.getExpectedAge() && !s.fitsAnyConnection(now, p)
 	p.hasWindow = p.hasWindow || isLate
 	hasRoom := len(s.unsent) > 0 && probeRoundTrip > 0 && !p.isInflated(probeRoundTrip) && 2*len(p.listOpenConnections(now)) >= p.targetCount
 	switch {
@@ -159,6 +159,13 @@ func (s *Scheduler) updateTarget(now time.Duration, p *path) {
 		p.raiseTarget(now, burstConnections)
 	}
 	p.lowerTarget(now, isLate)
+}
+
+// fitsAnyConnection reports a sparse stream, or a backlog within the initial window, on a connection that
+// delivers. Only a busy node delays those, and handshakes would add to its load.
+func (s *Scheduler) fitsAnyConnection(now time.Duration, p *path) bool {
+	return p.targetCount == 1 && (p.heartbeatDelay > 0 || s.countPendingBytes() < initialWindowBytes) &&
+		now-max(p.connections[0].deliveredAt, p.silentAt, s.chunks[0].addedAt) < maxStallDuration
 }
 
 // lowerTarget returns to one connection at once after a burst. With loss, or with a backlog on a full
