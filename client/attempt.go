@@ -24,10 +24,11 @@ type attempt struct {
 	onNotice  func(protocol.Frame)
 	startedAt time.Time
 
-	ctx     context.Context
-	fail    context.CancelCauseFunc
-	workers sync.WaitGroup
-	wakeups chan struct{}
+	ctx       context.Context
+	fail      context.CancelCauseFunc
+	workers   sync.WaitGroup
+	wakeups   chan struct{}
+	pollTimer *time.Timer
 	// numbered is closed once hello has the attempt number that joins need.
 	numbered chan struct{}
 
@@ -62,7 +63,7 @@ func (p *Publisher) startAttempt(links []*link, onNotice func(protocol.Frame)) *
 	a := &attempt{
 		publisher: p, link: links[0], onNotice: onNotice, startedAt: time.Now(), wakeups: make(chan struct{}, 1), numbered: make(chan struct{}),
 		scheduler: uplink.NewScheduler(pathCount, links[0].socket.isV2), members: map[*uplink.Connection]*member{},
-		token: links[0].token, lastHeardAt: time.Now(), joinEndpoint: links[0].endpoint, pathErrors: make([]error, pathCount),
+		pollTimer: time.NewTimer(0), token: links[0].token, lastHeardAt: time.Now(), joinEndpoint: links[0].endpoint, pathErrors: make([]error, pathCount),
 	}
 	a.ctx, a.fail = context.WithCancelCause(p.ctx)
 	p.current, a.first = a, a.adoptLink(a.link)
@@ -88,7 +89,9 @@ func (p *Publisher) startAttempt(links []*link, onNotice func(protocol.Frame)) *
 }
 
 func (a *attempt) close(cause error) {
+	a.publisher.mutex.Lock() // No handleWork may add a worker during the wait.
 	a.fail(cause)
+	a.publisher.mutex.Unlock()
 	a.workers.Wait()
 }
 
@@ -130,49 +133,57 @@ func (a *attempt) pollToken() {
 }
 
 func (a *attempt) runScheduler() {
-	p := a.publisher
-	timer := time.NewTimer(0)
-	defer timer.Stop()
+	defer a.pollTimer.Stop()
 	for {
 		select {
 		case <-a.ctx.Done():
 			return
 		case <-a.wakeups:
-		case <-timer.C:
+		case <-a.pollTimer.C:
 		}
-		err := a.loadChunks()
-		p.mutex.Lock()
-		if err == nil && a.hello == nil {
-			err = a.enqueueHello()
-		}
-		if err != nil {
-			p.stop(err)
-		} else {
-			a.updateMembers()
-			a.enqueueFrames()
-		}
-		timer.Reset(a.scheduler.GetPollInterval(a.getElapsed()))
-		p.mutex.Unlock()
-	}
-}
-
-// loadChunks gives the scheduler every chunk that may be sent now.
-func (a *attempt) loadChunks() error {
-	p := a.publisher
-	for {
-		p.mutex.Lock()
-		header, err := a.loadNextChunk()
-		p.mutex.Unlock()
-		if header == nil {
-			return err
-		}
-		if p.options.hooks.OnSend != nil {
-			p.options.hooks.OnSend(*header)
-		}
+		a.publisher.mutex.Lock()
+		a.scheduleFrames()
+		a.publisher.mutex.Unlock()
 	}
 }
 
 // The remaining methods require the publisher's mutex.
+
+// handleWork spares a live stream on one connection the wake-up of runScheduler.
+func (a *attempt) handleWork() {
+	if a.isResumed && a.ctx.Err() == nil && len(a.members) == 1 && !a.scheduler.HasUnsentBytes() {
+		a.scheduleFrames()
+	} else {
+		a.wakeSender()
+	}
+}
+
+func (a *attempt) scheduleFrames() {
+	err := a.loadChunks()
+	if err == nil && a.hello == nil {
+		err = a.enqueueHello()
+	}
+	if err != nil {
+		a.publisher.stop(err)
+	} else {
+		a.updateMembers()
+		a.enqueueFrames()
+	}
+	a.pollTimer.Reset(a.scheduler.GetPollInterval(a.getElapsed()))
+}
+
+// loadChunks gives the scheduler every chunk that may be sent now.
+func (a *attempt) loadChunks() error {
+	for {
+		header, err := a.loadNextChunk()
+		if header == nil {
+			return err
+		}
+		if onSend := a.publisher.options.hooks.OnSend; onSend != nil {
+			onSend(*header)
+		}
+	}
+}
 
 // loadNextChunk returns nil if no chunk may be sent now.
 func (a *attempt) loadNextChunk() (*protocol.ChunkHeader, error) {

@@ -382,7 +382,7 @@ func (p *Publisher) isBufferFull() bool { return p.countUnackedBytes() >= p.opti
 func (p *Publisher) announceWork() {
 	p.updateStall()
 	if p.current != nil {
-		p.current.wakeSender()
+		p.current.handleWork()
 	}
 }
 

@@ -7,7 +7,7 @@ import "github.com/covey-live/baton/protocol"
 type Hooks struct {
 	// OnAttempt reports the start of a round of connection attempts.
 	OnAttempt func()
-	// OnSend reports a chunk before an attempt sends its first byte.
+	// OnSend reports a chunk before an attempt sends its first byte. It must not call the Publisher.
 	OnSend func(protocol.ChunkHeader)
 }
 
