@@ -60,7 +60,7 @@ That includes the standby, and eight more handshakes per stream. The profile put
 ## Known limits
 
 - A stream's first seconds on a lossy link are 1 to 3 s late, because growth takes two rounds of handshakes.
-- A 10 ms queue loses whole pieces in bursts, which TCP repairs only by timeout. The stream is complete, but seconds late.
+- A 10 ms queue loses whole pieces in bursts, which TCP repairs only by timeout. The stream is complete, but 3 s late at 6df2b33, and 14 to 18 s at c9ecac0 on a busy host.
 - A new attempt starts without the previous one's connection count.
 - A host or network that stalls single connections at random looks like loss, and gets more connections.
 - Delay jitter above a quarter of the round trip plus 20 ms looks like a queue, and stops growth. The emulator has no jitter. On a machine
