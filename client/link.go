@@ -32,6 +32,8 @@ type link struct {
 	// pathIndex is the index of the network interface, or 0 for the system's route.
 	pathIndex int
 	transport *monitoredConn
+	// records is between TLS and transport.
+	records corkedConn
 	// conn is transport, or TLS over it. It is read only through reader.
 	conn   net.Conn
 	reader *bufio.Reader
@@ -48,7 +50,9 @@ func (l *link) startTLS(ctx context.Context, config *tls.Config) error {
 	config = cmp.Or(config, &tls.Config{}).Clone()
 	config.ServerName = cmp.Or(config.ServerName, l.server.Hostname())
 	config.NextProtos = []string{"http/1.1"}
-	secured := tls.Client(l.transport, config)
+	config.DynamicRecordSizingDisabled = true // A node reads no frame before its end.
+	l.records.Conn = l.transport
+	secured := tls.Client(&l.records, config)
 	l.conn = secured
 	l.reader.Reset(secured)
 	return secured.HandshakeContext(ctx)

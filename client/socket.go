@@ -57,7 +57,7 @@ func upgradeLink(ctx context.Context, link *link, stream string, first protocol.
 		}
 		path += "?" + url.Values{parameter: {string(body)}}.Encode()
 	}
-	upgraded := &upgradedStream{link: link}
+	upgraded := &upgradedStream{link: link, frames: corkedConn{Conn: link.conn}}
 	conn, _, err := websocket.Dial(ctx, link.formatURL(path), &websocket.DialOptions{ //nolint:bodyclose // The body is the link.
 		HTTPClient:   &http.Client{Transport: upgraded},
 		Subprotocols: []string{protocol.SubprotocolV2, protocol.Subprotocol},
@@ -128,8 +128,7 @@ type upgradedStream struct {
 	link         *link
 	requestError error
 
-	mutex  sync.Mutex // The library answers pings on the receiving goroutine.
-	writer *bufio.Writer
+	frames corkedConn
 }
 
 func (s *upgradedStream) RoundTrip(request *http.Request) (*http.Response, error) {
@@ -142,33 +141,10 @@ func (s *upgradedStream) RoundTrip(request *http.Request) (*http.Response, error
 }
 
 func (s *upgradedStream) coalesceWrites(write func() error) error {
-	writer := writerPool.Get().(*bufio.Writer)
-	defer writerPool.Put(writer)
-	defer writer.Reset(nil)
-	writer.Reset(s.link.conn)
-	s.mutex.Lock()
-	s.writer = writer
-	s.mutex.Unlock()
-
-	err := write()
-
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	s.writer = nil
-	if err != nil {
-		return err
-	}
-	return writer.Flush()
+	return s.link.records.writeCorked(func() error { return s.frames.writeCorked(write) })
 }
 
-func (s *upgradedStream) Write(data []byte) (int, error) {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	if s.writer != nil {
-		return s.writer.Write(data)
-	}
-	return s.link.conn.Write(data)
-}
+func (s *upgradedStream) Write(data []byte) (int, error) { return s.frames.Write(data) }
 
 func (s *upgradedStream) Read(buffer []byte) (int, error) {
 	byteCount, err := s.link.reader.Read(buffer)

@@ -2,6 +2,7 @@ package flow
 
 import (
 	"slices"
+	"time"
 
 	"github.com/covey-live/baton/protocol"
 )
@@ -10,6 +11,8 @@ const (
 	// DefaultMaxStreams bounds memory and file descriptors. At usual bitrates a lack of capacity
 	// refuses new sessions long before it.
 	DefaultMaxStreams = 5000
+	// MaxCopyLag is how far a third copy may trail before its redundancy counts as lost.
+	MaxCopyLag = 5 * time.Second
 	// maxStarvedTicks is how much of its share a new session may lose to a full link. It exceeds what
 	// coinciding keyframes cause. Once one has lost half as much, further ones are refused at once.
 	maxStarvedTicks = 4
@@ -17,12 +20,21 @@ const (
 
 var errSaturated = protocol.Errorf(protocol.CodeOverloaded, "the node is short of bandwidth, and serves earlier sessions first")
 
+var errRedundancyLost = protocol.Errorf(protocol.CodeOverloaded, "the node is short of bandwidth, and most of its third copies trail by over %v", MaxCopyLag)
+
 type admission struct {
 	sessionCount, lastOrder int
 	// newSessions is in the order of admission, which is also the order in which links serve them.
 	// Those that fit thus get their whole bitrate, and the others nothing.
-	newSessions  []*Session
-	starvedTicks float64
+	newSessions      []*Session
+	starvedTicks     float64
+	isRedundancyLost bool
+}
+
+// RecordTrailingCopies takes the number of this node's open segments that trail by over MaxCopyLag. If
+// one link alone has a queue, the fault is that of its receiver, and must not stop new sessions.
+func (c *Controller) RecordTrailingCopies(count int) {
+	c.isRedundancyLost = 2*count > c.sessionCount && c.countQueuedLinks() > 1
 }
 
 // CheckAdmission returns an error with protocol.CodeOverloaded if the node takes no further session.
@@ -35,6 +47,8 @@ func (c *Controller) CheckAdmission(isResuming bool) error {
 		return protocol.Errorf(protocol.CodeOverloaded, "the node has %d streams, and max_streams=%d", c.sessionCount, c.options.MaxStreams)
 	case utilization > targetUtilization:
 		return protocol.Errorf(protocol.CodeOverloaded, "the node uses %.0f%% of its CPU time, and serves earlier sessions first", 100*utilization)
+	case c.isRedundancyLost:
+		return errRedundancyLost
 	case 2*c.starvedTicks > maxStarvedTicks:
 		return errSaturated
 	default:

@@ -27,8 +27,10 @@ const (
 	// PriorityLive is for the copies that a commit waits for, within the bitrate of an established
 	// session, and for recovery tails.
 	PriorityLive Priority = iota
-	// PriorityRedundancy is for third copies, and the repair of segments with one copy.
+	// PriorityRedundancy is for third copies that keep up, and the repair of segments with one copy.
 	PriorityRedundancy
+	// PriorityTrailing is for third copies that have fallen behind.
+	PriorityTrailing
 	// PriorityNew is for sessions that are not established.
 	PriorityNew
 	// PriorityBacklog is for what a session sends beyond its bitrate.
@@ -38,14 +40,20 @@ const (
 	priorityCount
 )
 
-// maxQueueDelays holds the delay that each priority tolerates. Even live traffic waits at its sender
-// and not in the link, so that a roll to another link leaves little behind.
-var maxQueueDelays = [priorityCount]time.Duration{
-	PriorityLive:       150 * time.Millisecond,
-	PriorityRedundancy: 90 * time.Millisecond,
-	PriorityNew:        congestedQueueDelay,
-	PriorityBacklog:    30 * time.Millisecond,
-	PriorityBulk:       minQueueDelay,
+// queueDelays are the standing queues in front of a disk, and on the network before it.
+type queueDelays struct{ disk, network time.Duration }
+
+// tolerances holds the delays that each priority tolerates. Even live traffic waits at its sender
+// and not in the link, so that a roll to another link leaves little behind. A network, unlike a disk,
+// drops packets when it is full, and its delay is noisy. Trailing copies therefore leave it slack, and
+// its delay alone refuses a new session only when live traffic suffers.
+var tolerances = [priorityCount]queueDelays{
+	PriorityLive:       {disk: 150 * time.Millisecond, network: 150 * time.Millisecond},
+	PriorityRedundancy: {disk: 90 * time.Millisecond, network: 90 * time.Millisecond},
+	PriorityTrailing:   {disk: 90 * time.Millisecond, network: 40 * time.Millisecond},
+	PriorityNew:        {disk: congestedQueueDelay, network: 150 * time.Millisecond},
+	PriorityBacklog:    {disk: 30 * time.Millisecond, network: 30 * time.Millisecond},
+	PriorityBulk:       {disk: minQueueDelay, network: minQueueDelay},
 }
 
 const (

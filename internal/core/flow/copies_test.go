@@ -35,6 +35,7 @@ func TestThirdCopiesTrailOnASlowUplinkAndCatchUpWithoutRepair(t *testing.T) {
 	_, sentRatio := c.measureAcks(100 * time.Second)
 	require.InDelta(t, 1.5, sentRatio, 0.1)
 	require.Greater(t, c.getMeanCopyLag(), 45*time.Second)
+	require.ErrorContains(t, c.engines[c.Nodes[0]].Flow.CheckAdmission(false), "third copies trail")
 
 	for _, s := range c.streams[:10] { // Their segments are sealed while they trail.
 		s.isResumed = false
@@ -44,6 +45,7 @@ func TestThirdCopiesTrailOnASlowUplinkAndCatchUpWithoutRepair(t *testing.T) {
 	c.RunFor(15 * time.Second) // The spare bandwidth carries 60 s of all streams in 11 s.
 	require.Less(t, c.getMeanCopyLag(), 200*time.Millisecond)
 	require.Less(t, c.streams[10:].getMaxAckDelay(), time.Second)
+	require.NoError(t, c.engines[c.Nodes[0]].Flow.CheckAdmission(false))
 	require.Zero(t, c.GetCounter("baton_unsent_copy_bytes_total"))
 }
 

@@ -39,8 +39,9 @@ type Link struct {
 	bandwidth, peakRate float64
 	// extraLatency is the mean time of a transfer beyond the round trip.
 	extraLatency time.Duration
-	// networkDelay is the standing queue before the receiver, and receiverDelay what it reports.
-	networkDelay, receiverDelay time.Duration
+	// networkDelay is the standing queue before the receiver, and reported the receiver's own.
+	networkDelay time.Duration
+	reported     queueDelays
 	// peakDelay is the highest recent networkDelay.
 	peakDelay                           time.Duration
 	inFlightBytes, liveBytes, bulkBytes int
@@ -76,8 +77,8 @@ type Transfer struct {
 type Feedback struct {
 	// HoldTime is the part of the latency that was not spent on the network.
 	HoldTime time.Duration
-	// QueueDelay is the receiver's Controller.GetQueueDelay.
-	QueueDelay time.Duration
+	// DiskDelay and InboundDelay are the queues that all senders to the receiver share.
+	DiskDelay, InboundDelay time.Duration
 }
 
 // HasRoom reports whether a transfer of any size may start. It never overtakes a waiter.
@@ -86,7 +87,7 @@ func (l *Link) HasRoom(priority Priority) bool {
 }
 
 func (l *Link) hasWindowRoom(priority Priority) bool {
-	if (priority == PriorityRedundancy || priority == PriorityBacklog) && l.mustYield() {
+	if (priority == PriorityRedundancy || priority == PriorityTrailing || priority == PriorityBacklog) && l.mustYield() {
 		return false
 	}
 	if l.inFlightBytes == 0 {
@@ -107,9 +108,10 @@ func (l *Link) countAppendBytes() int {
 }
 
 func (l *Link) getWindowBytes(priority Priority) float64 {
-	maxQueueDelay := maxQueueDelays[priority]
-	if l.isDraining && priority != PriorityLive {
-		maxQueueDelay -= maxQueueDelays[PriorityRedundancy] + minQueueDelay
+	delays := l.getQueueDelays()
+	headroom := min(tolerances[priority].disk-delays.disk, tolerances[priority].network-delays.network)
+	if l.isDraining && priority != PriorityLive && priority != PriorityNew {
+		headroom = min(headroom, -minQueueDelay-delays.network)
 	}
 	bandwidth := l.bandwidth
 	if l.queueTicks == 0 && (priority == PriorityLive || priority == PriorityNew) {
@@ -117,7 +119,7 @@ func (l *Link) getWindowBytes(priority Priority) float64 {
 	} else if priority == PriorityLive { // It takes its bandwidth from other senders, which the estimate does not show.
 		bandwidth = max(2*bandwidth, initialBandwidth)
 	}
-	windowBytes := bandwidth * (l.controller.GetRoundTrip(l.node) + l.extraLatency - l.GetQueueDelay() + maxQueueDelay).Seconds()
+	windowBytes := bandwidth * (l.controller.GetRoundTrip(l.node) + l.extraLatency + headroom).Seconds()
 	if l.isBulkLane || l.isInbound {
 		windowBytes += slowStartGain * min(windowBytes, float64(l.unqueuedBytes))
 	}
@@ -138,7 +140,7 @@ func (l *Link) Complete(transfer Transfer, feedback Feedback) {
 	l.completedBytes, l.totalLatency = l.completedBytes+transfer.byteCount, l.totalLatency+latency
 	latency -= l.getProtocolDelay()
 	l.networkTime.addSample(latency - feedback.HoldTime)
-	l.receiverDelay, l.silence = feedback.QueueDelay, 0
+	l.reported, l.silence = queueDelays{feedback.DiskDelay, feedback.InboundDelay}, 0
 	if l.unqueuedBytes += transfer.byteCount; l.queueTicks > 0 || l.isBulkLane && latency > l.controller.GetRoundTrip(l.node)+minQueueDelay {
 		l.unqueuedBytes = 0
 	}
@@ -160,10 +162,15 @@ func (l *Link) GetLatency() time.Duration {
 
 // GetQueueDelay returns the longest standing queue on the link.
 func (l *Link) GetQueueDelay() time.Duration {
-	if l.node == l.controller.env.Self {
-		return l.controller.disk.queueDelay
+	delays := l.getQueueDelays()
+	return max(delays.disk, delays.network)
+}
+
+func (l *Link) getQueueDelays() queueDelays {
+	if l.node == l.controller.env.Self && !l.isInbound {
+		return queueDelays{disk: l.controller.disk.queueDelay}
 	}
-	return max(l.networkDelay, l.receiverDelay)
+	return queueDelays{l.reported.disk, max(l.networkDelay, l.reported.network)}
 }
 
 // GetBandwidth returns the estimate in bytes per second.
@@ -190,13 +197,13 @@ func (l *Link) update(elapsed time.Duration) (isActive bool) {
 	case l.inFlightBytes > 0:
 		l.silence, l.unsampledTime = l.silence+TickInterval, l.unsampledTime+elapsed
 	default:
-		l.networkDelay, l.receiverDelay, l.extraLatency, l.silence, l.isDraining = 0, 0, 0, 0, false
+		l.networkDelay, l.reported, l.extraLatency, l.silence, l.isDraining = 0, queueDelays{}, 0, 0, false
 		l.unqueuedBytes = 0
 		l.recordTickWithoutQueue()
 	}
 	l.peakDelay = max(l.networkDelay, l.peakDelay-l.peakDelay/queueMemoryTicks)
 	l.wakeWaiters()
-	if l.transientTime = max(0, l.transientTime-TickInterval); l.silence > maxQueueDelays[PriorityLive] {
+	if l.transientTime = max(0, l.transientTime-TickInterval); l.silence > tolerances[PriorityLive].network {
 		l.transientTime = max(l.transientTime, l.silence)
 	}
 	l.isSaturated = l.silence == 0 && l.transientTime == 0 && l.GetQueueDelay() > minQueueDelay && 20*l.inFlightBytes >= 19*l.previousInFlightBytes
@@ -209,7 +216,7 @@ func (l *Link) updateEstimates(elapsed time.Duration) {
 	l.extraLatency = max(0, l.totalLatency/time.Duration(l.networkTime.count)-roundTrip)
 	l.networkDelay = max(0, l.networkTime.value-roundTrip)
 	rate := float64(l.completedBytes) / (elapsed + l.unsampledTime).Seconds()
-	if rate > rampRatio*l.peakRate && l.networkDelay > l.receiverDelay/2 {
+	if rate > rampRatio*l.peakRate && l.networkDelay > l.GetQueueDelay()/2 {
 		l.transientTime = max(l.transientTime, 2*(roundTrip+TickInterval))
 	}
 	switch l.peakRate = max(rate, (1-idleGain)*l.peakRate); {

@@ -68,7 +68,12 @@ func (c *Controller) CompleteAppend(writer topology.NodeID, started DiskAppend) 
 	}
 	known.syncedBytes += started.byteCount
 	c.scheduleTick()
-	return Feedback{HoldTime: c.disk.completeAppend(started), QueueDelay: c.GetQueueDelay()}
+	return c.NewFeedback(c.disk.completeAppend(started))
+}
+
+// NewFeedback returns what to tell the sender of a transfer that this node held for holdTime.
+func (c *Controller) NewFeedback(holdTime time.Duration) Feedback {
+	return Feedback{HoldTime: holdTime, DiskDelay: c.disk.queueDelay, InboundDelay: c.inboundDelay}
 }
 
 // GetQueueDelay returns the standing queue that all senders to this node share.
@@ -87,7 +92,7 @@ func (c *Controller) GetSpareCapacity() int64 {
 	spareCapacity := int64(targetUtilization*capacity - c.load)
 	if 2*c.congestedTicks > loadTicks {
 		// Trailing copies use any rest. A longer queue than theirs must drain within 1 s.
-		return min(0, spareCapacity) - int64(c.throughput*max(0, c.GetQueueDelay()-maxQueueDelays[PriorityRedundancy]).Seconds())
+		return min(0, spareCapacity) - int64(c.throughput*max(0, c.GetQueueDelay()-tolerances[PriorityRedundancy].network).Seconds())
 	}
 	return spareCapacity
 }
@@ -114,7 +119,8 @@ func (c *Controller) updateReceiver(elapsed time.Duration) (isActive bool) {
 	c.disk.update()
 	c.updateSenders(elapsed)
 	c.load, c.offeredBytes = smoothRate(c.load, float64(c.offeredBytes)/elapsed.Seconds(), 1.0/loadTicks), 0
-	if c.GetQueueDelay() > congestedQueueDelay || c.disk.isSlow() {
+	isFallingBehind := c.inboundDelay > 0 && c.throughput < c.load/uncongestedHeadroom
+	if c.GetQueueDelay() > congestedQueueDelay || isFallingBehind || c.countCongestedLinks() > 1 || c.disk.isSlow() {
 		c.congestedTicks = min(c.congestedTicks+1, loadTicks)
 	} else {
 		c.congestedTicks = max(c.congestedTicks-1, 0)

@@ -57,7 +57,7 @@ func TestCopiesThatTrailPastARollDoNotDelayAcks(t *testing.T) {
 	c.establishStreams(c.Nodes[0], 40)
 	c.Nodes[0].SendBandwidth.BytesPerSecond = 60 * streamRate
 	p99, _ := c.measureAcks(4 * time.Minute)
-	require.Positive(t, c.GetCounter(repairedBytesCounter))
+	require.Greater(t, c.Nodes[0].GetGauge("baton_trailing_bytes"), float64(40*streamRate*60), "over a segment of each stream")
 	require.Less(t, p99, 600*time.Millisecond)
 	require.Less(t, c.streams.getMaxAckDelay(), 2*time.Second)
 }

@@ -61,3 +61,23 @@ func (c *Controller) IsUplinkFull() bool {
 	}
 	return queuedCount > 1
 }
+
+func (c *Controller) countQueuedLinks() (count int) {
+	for _, link := range c.links.All() {
+		if link.isOutbound() && !link.isBulkLane && link.queueTicks > 0 {
+			count++
+		}
+	}
+	return count
+}
+
+// countCongestedLinks counts the links on which this node's live traffic is delayed. Two have this
+// node as their likely cause.
+func (c *Controller) countCongestedLinks() (count int) {
+	for _, link := range c.links.All() {
+		if link.isOutbound() && link.liveBytes > 0 && link.networkDelay > congestedQueueDelay {
+			count++
+		}
+	}
+	return count
+}

@@ -64,7 +64,7 @@ const pieceHeaderBytes = 9
 type pieceAck struct {
 	TransferID uint64          `cbor:"1,keyasint"`
 	End        protocol.Offset `cbor:"2,keyasint"`
-	// QueueDelay and HoldTime are those of flow.Feedback.
+	// QueueDelay is the longer delay of flow.Feedback, and HoldTime its hold time.
 	QueueDelay time.Duration `cbor:"3,keyasint,omitempty"`
 	HoldTime   time.Duration `cbor:"4,keyasint,omitempty"`
 }

@@ -157,7 +157,7 @@ func (s *Service) handlePieceAck(from env.Sender, ack *pieceAck) {
 	p.progressAt = s.env.Now()
 	if index := slices.IndexFunc(p.unacked, func(sent unackedPiece) bool { return sent.transferID == ack.TransferID && sent.end == ack.End }); index >= 0 {
 		p.cancelReservations(index)
-		p.link.Complete(p.unacked[0].reservation, flow.Feedback{HoldTime: ack.HoldTime + p.measureTransmissionTime(p.unacked[0], ack.HoldTime), QueueDelay: ack.QueueDelay})
+		p.link.Complete(p.unacked[0].reservation, flow.Feedback{HoldTime: ack.HoldTime + p.measureTransmissionTime(p.unacked[0], ack.HoldTime), InboundDelay: ack.QueueDelay})
 		p.unacked = p.unacked[1:]
 	}
 }

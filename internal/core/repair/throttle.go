@@ -83,7 +83,7 @@ func (t *throttle) startBatch(batch waitingBatch, link *flow.Link, priority flow
 	batch.start(func(isStored bool) {
 		t.env.Post(func() {
 			if t.inFlightBytes -= cost; isStored { // Sources report the queues on their links.
-				link.Complete(reservation, flow.Feedback{HoldTime: t.env.Now() - startedAt, QueueDelay: t.flow.GetQueueDelay()})
+				link.Complete(reservation, t.flow.NewFeedback(t.env.Now()-startedAt))
 			} else {
 				link.Cancel(reservation)
 			}

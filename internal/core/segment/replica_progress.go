@@ -60,6 +60,13 @@ type sentChunk struct {
 // isThrottled reports that chunks have waited for longer than a keyframe makes them.
 func (p *replicaProgress) isThrottled() bool { return p.unsentSweepCount > 1 && !p.isFailed }
 
+func (p *replicaProgress) getSendPriority() flow.Priority {
+	if p.priority == flow.PriorityRedundancy && p.isThrottled() {
+		return flow.PriorityTrailing
+	}
+	return p.priority
+}
+
 func (p *replicaProgress) markFailed() {
 	p.waiter.Cancel()
 	for _, chunk := range p.inFlight {

@@ -226,7 +226,7 @@ func (w *Writer) runSweep() {
 		if replica.unsentSweepCount++; replica.sent == w.written || replica.priority == flow.PriorityLive && replica.sent >= w.committed {
 			replica.unsentSweepCount = 0
 		}
-		if !w.isClosed && now-replica.lastSentAt >= RenewalInterval {
+		if (!w.isClosed || replica.release != nil) && now-replica.lastSentAt >= RenewalInterval {
 			w.sendToReplica(replica, nil)
 		}
 	}

@@ -95,6 +95,7 @@ func (p *WriterPool) scheduleSweep() {
 func (p *WriterPool) runSweep() {
 	p.commitLatency -= p.commitLatency / 10
 	var uncommittedTotal, trailingTotal protocol.Offset
+	trailingCount := 0
 	for key, writer := range p.writers.All() {
 		writer.runSweep()
 		missingBytes := writer.committed - writer.getReplicatedEnd()
@@ -105,8 +106,12 @@ func (p *WriterPool) runSweep() {
 		}
 		if trailingTotal += missingBytes; !writer.isClosed {
 			uncommittedTotal += writer.written - writer.committed
+			if writer.GetCopyLag() > flow.MaxCopyLag && writer.hasTrailingReplica() {
+				trailingCount++
+			}
 		}
 	}
+	p.replica.flow.RecordTrailingCopies(trailingCount)
 	p.env.Metrics.Set(&uncommittedBytes, float64(uncommittedTotal))
 	p.env.Metrics.Set(&trailingBytes, float64(trailingTotal))
 	p.env.Metrics.Add(&underReplicatedByteSeconds, int(float64(trailingTotal)*SweepInterval.Seconds()))

@@ -58,8 +58,8 @@ func (w *Writer) assignPriorities() {
 func (w *Writer) feedReplica(replica *replicaProgress) {
 	for !replica.isFailed && !replica.isLoading && replica.sent < min(w.getFeedEnd(replica), replica.synced+replicaWindowBytes) {
 		switch {
-		case !replica.link.HasRoom(replica.priority):
-			replica.link.Wait(replica.priority, &replica.waiter)
+		case !replica.link.HasRoom(replica.getSendPriority()):
+			replica.link.Wait(replica.getSendPriority(), &replica.waiter)
 			return
 		case len(replica.unsent) > 0 && replica.unsent[0].Offset == replica.sent:
 			var chunks []protocol.Chunk
@@ -109,10 +109,15 @@ func (w *Writer) loadChunks(replica *replicaProgress) {
 	})
 }
 
-// evictChunks frees the older unsent chunks that the writer's own copy has synced.
+// evictChunks frees the unsent chunks that the writer's own copy has synced, once the replica trails
+// too far for them to be sent soon.
 func (w *Writer) evictChunks(replica *replicaProgress) {
-	if w.own != nil && w.committed > replica.sent+maxTrailingBytes {
-		_, replica.unsent = splitChunks(replica.unsent, min(w.own.synced, w.committed-maxTrailingBytes))
+	switch {
+	case w.own == nil:
+	case w.isClosed && w.own.synced >= w.committed:
+		replica.unsent = nil
+	case w.committed > replica.sent+maxTrailingBytes:
+		_, replica.unsent = splitChunks(replica.unsent, min(w.own.synced, w.committed))
 	}
 }
 

@@ -38,9 +38,9 @@ func getMinStripeCount(first *connection) int {
 	case first.lane != env.LaneMedia:
 		return 1
 	case first.usesBBR:
-		return countNeededConnections(first, burstBytes/bbrStartupGain)
+		return max(assuredStripeCount, countNeededConnections(first, burstBytes/bbrStartupGain))
 	default:
-		return countNeededConnections(first, burstBytes/2)
+		return max(assuredStripeCount, countNeededConnections(first, burstBytes/2))
 	}
 }
 

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/covey-live/baton/internal/core/env"
 	"github.com/covey-live/baton/internal/core/flow"
 	"github.com/covey-live/baton/internal/core/lease/record"
 )
@@ -14,8 +15,10 @@ const (
 	urgentMoveInterval = 25 * time.Millisecond
 )
 
-// maxTolerableDelay of its commits or its third copy leaves a segment where it is: a roll delays it too.
+// maxTolerableDelay of its commits leaves a segment where it is: a roll delays it too.
 const maxTolerableDelay = 400 * time.Millisecond
+
+var segmentMoves = env.Metric{Name: "baton_segment_moves_total", Help: "Rolls that took a copy off a node without spare capacity."}
 
 // ReserveMove reports whether a segment of bytesPerSecond should leave replicas, because one of them
 // has too many copies and ChooseReplicas would return fewer nodes without spare capacity. For a late
@@ -24,7 +27,7 @@ func (m *Monitor) ReserveMove(replicas []record.Replica, bytesPerSecond int64, u
 	now, isLate := m.env.Now(), uncommittedAge > maxTolerableDelay
 	isOverloaded := func(replica record.Replica) bool {
 		status := m.GetStatus(replica.Node)
-		return status.SpareCapacity < 0 && (status.IsDiskSlow || isLate || copyLag > maxTolerableDelay)
+		return status.SpareCapacity < 0 && (status.IsDiskSlow || isLate || copyLag > flow.MaxCopyLag/2)
 	}
 	nextMoveAt, interval := &m.nextMoveAt, moveInterval
 	if isLate {
@@ -48,6 +51,7 @@ func (m *Monitor) ReserveMove(replicas []record.Replica, bytesPerSecond int64, u
 			m.byID[replica.Node].status.SpareCapacity += bytesPerSecond // until its next heartbeat
 		}
 	}
+	m.env.Metrics.Add(&segmentMoves, 1)
 	*nextMoveAt = max(*nextMoveAt, now-flow.TickInterval) + interval
 	return true
 }

@@ -90,6 +90,7 @@ func NewMonitor(environment *env.Env, chunks env.ChunkStore, controller *flow.Co
 	env.Handle(environment.Router, m.handlePong)
 	env.Handle(environment.Router, func(env.Sender, *openMediaLane) {})
 	env.Handle(environment.Router, func(env.Sender, *openReadLane) {})
+	environment.Metrics.Add(&segmentMoves, 0)
 	environment.Post(m.runHeartbeats)
 	environment.RunPeriodically(heartbeatTick, m.runHeartbeats)
 	return m

@@ -115,7 +115,7 @@ var segmentMutants = []Mutant{
 	},
 	{
 		Name: "S4 pace the tail", File: "core/segment/writer_send.go", Test: "testkit/sim.TestLargeTailIsPaced",
-		Original:    "min(w.getFeedEnd(replica), replica.synced+replicaWindowBytes) {\n\t\tswitch {\n\t\tcase !replica.link.HasRoom(replica.priority):",
+		Original:    "min(w.getFeedEnd(replica), replica.synced+replicaWindowBytes) {\n\t\tswitch {\n\t\tcase !replica.link.HasRoom(replica.getSendPriority()):",
 		Replacement: "w.getFeedEnd(replica) {\nswitch {\ncase false:",
 		MoreEdits: []Edit{{
 			File:     "core/segment/tail_read.go",
