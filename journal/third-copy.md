@@ -32,6 +32,7 @@ sent 1.100 and 1.276, with no repair at all. The first guess, that the condition
 strict, was wrong: the worse run followed its relaxation. The excess between sites was about twice that
 on disk, which fits an owner without a copy of its own: a stall makes it roll away from its disk, and it
 then sends three copies until the segment is full. It now rolls back once its disk is healthy.
+The one run since sent 1.008. It had no reconnect, so it may also have met fewer stalls.
 
 Those two runs also had 8 and 6 reconnects after stalls of the machine, where the run with three copies
 had none. Without a third copy, nothing masks a stall of the second.

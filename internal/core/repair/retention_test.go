@@ -13,7 +13,7 @@ import (
 
 const maxAge = 6 * time.Minute
 
-// The first node seals the segment, and one of the first two coordinates it.
+// The first node seals the segment, and one of the three coordinates it.
 func TestOneWrongClockNeitherAdvancesNorPreventsAnExpiry(t *testing.T) {
 	for index := range 3 {
 		for _, offset := range []time.Duration{-8 * time.Hour, 8 * time.Hour} {
@@ -21,7 +21,11 @@ func TestOneWrongClockNeitherAdvancesNorPreventsAnExpiry(t *testing.T) {
 				c := newClusterWithMap(t, world.NewMap(3, 1, 2), withOptions(func(options *repair.Options) { options.Retention.MaxAge = maxAge }))
 				c.Nodes[index].JumpWallClock(offset)
 				c.publishSegments(1)
-				c.RunFor(maxAge)
+				c.RunFor(maxAge / 2)
+				for _, node := range c.Nodes {
+					node.Restart() // The coordinator then compares the age with the limit again.
+				}
+				c.RunFor(maxAge / 2)
 				c.requireReadable(0)
 				c.RunFor(100 * time.Second)
 				require.EqualValues(t, segmentBytes, c.readRecord().StartOffset)
