@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/covey-live/baton/internal/core/repair"
+	"github.com/covey-live/baton/internal/testkit/history"
 	"github.com/covey-live/baton/internal/testkit/sim/world"
 )
 
@@ -36,20 +37,14 @@ func TestOneWrongClockNeitherAdvancesNorPreventsAnExpiry(t *testing.T) {
 
 // Version 0 of a descriptor is in the released format, which has only the time of the sealing node.
 func TestDescriptorWithOnlyASealTimeIsRetainedAfterThatClockIsCorrected(t *testing.T) {
-	c := newCluster(t, withOptions(func(options *repair.Options) { options.AuditDelay = time.Hour }))
-	c.Nodes[0].JumpWallClock(-8 * time.Hour)
-	c.publishSegments(1)
-	c.RunFor(30 * time.Second)
-	require.Zero(t, c.listDescriptors()[0].Version)
-
-	c.Nodes[0].JumpWallClock(8 * time.Hour)
-	c.options.Repair = repair.DefaultOptions()
-	c.options.Repair.Retention.MaxAge = maxAge
+	c := newCluster(t, withOptions(func(options *repair.Options) { options.Retention.MaxAge = maxAge }))
+	c.addHistory(history.Streams{Count: 1, IsUnconfirmed: true}) // Its seal time is an hour early.
+	c.RunFor(maxAge / 2)
 	for _, node := range c.Nodes {
 		node.Restart()
 	}
-	c.RunFor(maxAge)
-	c.requireReadable(0)
+	c.RunFor(maxAge / 2)
+	require.Equal(t, 3, c.countStoredCopies())
 	c.waitForStoredCopies(0)
 }
 

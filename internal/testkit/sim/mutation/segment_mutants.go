@@ -197,7 +197,7 @@ var segmentMutants = []Mutant{
 		Replacement: "done(s.env.WallTime(), err)",
 	},
 	{
-		Name: "S7 several sites support the start of the age", File: "core/repair/retention/retention.go", Test: "core/repair.TestOneWrongClockNeitherAdvancesNorPreventsAnExpiry",
+		Name: "S7 several sites support the start of the age", File: "core/repair/retention/retention.go", Test: "core/repair.TestDescriptorWithOnlyASealTimeIsRetainedAfterThatClockIsCorrected",
 		Original:    "time.UnixMilli(sealed.ConfirmedAt)",
 		Replacement: "time.UnixMilli(sealed.SealedAt)",
 	},
