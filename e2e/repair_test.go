@@ -63,16 +63,20 @@ func TestCopiesOfAnUnreachableNodeAreReplaced(t *testing.T) {
 	c := startCluster(t, withPromptRepair(func(settings *config.Node) { settings.Repair.UnreachableTimeout = 3 * time.Second }))
 	data := generateRandomBytes(4 << 20)
 	c.publishBytes(c.Nodes[:1], "news", data)
-	require.NotZero(t, countListedBytes(c.waitForCommit(c.Nodes[1], "news", len(data)), c.Nodes[0]))
-	require.NoError(t, c.Nodes[0].Kill())
-	c.waitForStream(c.Nodes[1], "news", func(status protocol.StreamStatus) bool {
+	// The first node with a copy is the owner, unless placement has avoided its disk as slow.
+	committed := c.waitForCommit(c.Nodes[1], "news", len(data))
+	killedIndex := slices.IndexFunc(c.Nodes, func(node *localcluster.Node) bool { return countListedBytes(committed, node) > 0 })
+	require.NotEqual(t, -1, killedIndex, "no node has a copy")
+	require.NoError(t, c.Nodes[killedIndex].Kill())
+	liveNodes := slices.Concat(c.Nodes[:killedIndex], c.Nodes[killedIndex+1:])
+	c.waitForStream(liveNodes[0], "news", func(status protocol.StreamStatus) bool {
 		listedBytes := 0.0
-		for _, node := range c.Nodes[1:] {
+		for _, node := range liveNodes {
 			listedBytes += countListedBytes(status, node)
 		}
 		return int(listedBytes) == 3*len(data)
 	})
-	requireEqualBytes(t, data, c.readStream(c.Nodes[1:], "news"))
+	requireEqualBytes(t, data, c.readStream(liveNodes, "news"))
 }
 
 func TestStatusShowsUnderReplication(t *testing.T) {
