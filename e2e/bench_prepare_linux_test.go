@@ -30,11 +30,14 @@ load: {west: [127.0.0.1, 127.0.0.2], "l'est": [127.0.0.2]}`, ports.GetPort(1)), 
 duration_s: 4
 sites: [{name: a, region: west}, {name: b, region: west}, {name: "l'est"}]`)).requireSuccess()
 
+	runtimeDirectory, err := os.MkdirTemp("/dev/shm", "baton-test-") // The witnesses outlive their nodes.
+	require.NoError(t, err)
+	t.Cleanup(func() { require.NoError(t, os.RemoveAll(runtimeDirectory)) })
 	startScripts := func(name string, arguments ...string) (scripts []*process) {
 		for _, host := range []string{"127.0.0.1", "127.0.0.2"} {
 			// A script stops its children on SIGTERM, but startProcess ends a failed test with SIGKILL.
 			command := exec.Command("sh", append([]string{"-c", `setpriv --pdeathsig TERM "$@" & trap 'kill $!; wait' TERM; wait $!`, "sh", filepath.Join(directory, "hosts", host, name)}, arguments...)...)
-			command.Env = append(os.Environ(), "BATON="+testenv.BuildBaton(t))
+			command.Env = append(os.Environ(), "BATON="+testenv.BuildBaton(t), "RUNTIME_DIRECTORY="+runtimeDirectory)
 			scripts = append(scripts, startProcess(t, command))
 		}
 		return scripts
