@@ -3,7 +3,7 @@
 ## Problem
 
 Between 611fff5 and 155c81d, 32 tests were removed or renamed and others changed, and much code was added
-that the simulator does not run. A reviewer who wrote none of it read the changed assertions, the oracle
+that the simulator does not run. A model that wrote none of it read the changed assertions, the oracle
 and the fault injector, and that code. The verdicts are model-labelled.
 
 ## Tests that had become weaker

@@ -123,7 +123,7 @@ TCP, TLS, files or processes. A promise that the code and its tests both misread
 
 ### Method
 
-`promisecheck/` was written from the README and the user pages, by an author who wrote none of the server.
+`promisecheck/` was written from the README and the user pages, by a model that wrote none of the server.
 Server code was read only to reduce a violation. [docs/testing.md](../docs/testing.md#promise-check) has the commands.
 
 | Promise | Source | Rules |

@@ -5,7 +5,7 @@ cities of a region equally far. These runs looked for what that hides, and found
 
 The machines were virtual machines on shared AMD EPYC hosts, with 5 to 9% CPU steal on average and up
 to 45%. Delays between regions were applied to packets, below TCP (BBR, 60,000-byte MTU), by tunnels
-that use the machine's own cores. Each row is one run; time did not allow three alternating runs.
+that use the machine's own cores. Each row is one run.
 
 ## Installation
 
@@ -13,7 +13,7 @@ docs/operations.md was followed on three machines: build, credentials, installat
 the check, and a revocation. Signing-key and CA rotation, a rolling restart and an erased disk then
 ran under one publisher, whose 15 MB read back identically. No step was wrong. Files were copied
 without SSH, and systemd was not running: the unit passed `systemd-analyze verify`, but only its
-`ExecStart` and signals were run, by hand. Its sandbox settings are **untested**.
+`ExecStart` and signals were run, from a shell. Its sandbox settings are **untested**.
 
 ## Power loss, a full disk and a destroyed site
 
