@@ -45,6 +45,9 @@ When a site fails, each segment with a copy there has one copy left until repair
 failed disk in that time loses acked video, which three copies would survive. `baton cluster can-erase`
 also refuses a node for longer.
 
+The reverse order is as bad, and the simulator found it: nothing scrubs an open segment, so a chunk that
+is silently corrupted there has one copy until the upload, and an outage of that copy makes it unreadable.
+
 ## Choice
 
 Three copies stay the default. The option halves the traffic, but it doubles the delay of a stream that

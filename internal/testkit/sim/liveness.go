@@ -79,6 +79,9 @@ func (s *simulation) awaitRecovery() {
 	s.waitUntil(s.recoveryTimeout, s.checkNodes)
 	s.awaitNewChunks()
 	s.waitForStreams(s.checkPlacement)
+	if s.config.Options.Ingest.OmitsThirdCopy { // Those chunks have one copy until the seal, so an outage would be a second fault.
+		s.waitUntil(s.recoveryTimeout+s.scenario.maxSegmentAge, s.oracle.CheckOpenSegmentsIntact)
+	}
 	for _, node := range s.Nodes {
 		s.awaitScrub(node)
 	}

@@ -1,6 +1,7 @@
 package oracle
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -32,12 +33,11 @@ func (o *Oracle) InjectDataLoss(node *world.Node, destroy func()) {
 // ForgetDataLoss stops excusing destroyed copies if no log depends on one any more, and reports
 // whether it did. Another site may then lose data.
 func (o *Oracle) ForgetDataLoss() bool {
+	if o.CheckOpenSegmentsIntact() != nil { // An ack of the destroyed copy may still be in flight to the writer.
+		return false
+	}
 	for key, copies := range o.destroyedCopies {
 		s := o.GetStream(key.Stream)
-		// An ack of the destroyed copy may still be in flight to the writer of an open segment.
-		if !s.GetRecord().HasClosedSegment(key.ID) {
-			return false
-		}
 		// So may its verification, to a repair that then drops the surplus replica of an archived segment.
 		if slices.ContainsFunc(copies, func(stored chunkCopy) bool { return stored.hadSurplusReplica && s.hasSurplusReplica(key.ID, stored) }) {
 			return false
@@ -48,6 +48,16 @@ func (o *Oracle) ForgetDataLoss() bool {
 	}
 	clear(o.destroyedCopies)
 	return true
+}
+
+// CheckOpenSegmentsIntact returns an error if a fault has destroyed chunks of a segment that is not closed.
+func (o *Oracle) CheckOpenSegmentsIntact() error {
+	for key := range o.destroyedCopies {
+		if !o.GetStream(key.Stream).GetRecord().HasClosedSegment(key.ID) {
+			return errors.New("a segment that has lost chunks is still open")
+		}
+	}
+	return nil
 }
 
 // hasUncertainRegister reports that the log may still depend on copies that no candidate lists.
