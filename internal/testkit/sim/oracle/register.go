@@ -8,6 +8,7 @@ import (
 	"github.com/covey-live/baton/internal/core/cluster/topology"
 	"github.com/covey-live/baton/internal/core/lease"
 	"github.com/covey-live/baton/internal/core/lease/record"
+	"github.com/covey-live/baton/protocol"
 )
 
 // proposal is a value that at least one acceptor has synced.
@@ -28,6 +29,9 @@ type proposal[T any] struct {
 	// isInherited is set if it was certain before any higher proposal, so that all of those build on it.
 	// A shard move can make the voters of a superseded proposal a majority.
 	isInherited bool
+	// hasForgottenPromise is set if a voter had promised a higher epoch before it lost its registers. Its
+	// write may be a step of its catch-up, and a proposer may still count on that promise.
+	hasForgottenPromise bool
 }
 
 // registerHistory is every proposal of one Paxos register.
@@ -36,6 +40,8 @@ type registerHistory[T any] struct {
 	proposals []*proposal[T]
 	// latestChosen is nil until a proposal is chosen.
 	latestChosen *proposal[T]
+	// maxPromises includes the promises that an acceptor has lost.
+	maxPromises map[topology.NodeID]protocol.Epoch
 }
 
 // recordState adds the synced state of one acceptor, and reports whether its proposal is new.
@@ -50,9 +56,14 @@ func (h *registerHistory[T]) recordState(s *Stream, acceptor topology.NodeID, st
 	}
 	// A value below the promise was copied from a peer or accepted earlier; this write is no vote.
 	isVote := stored.Promised == stored.Accepted.Epoch || stored.Accepted.Epoch == 0
+	if h.maxPromises == nil {
+		h.maxPromises = map[topology.NodeID]protocol.Epoch{}
+	}
+	h.maxPromises[acceptor] = max(h.maxPromises[acceptor], stored.Promised)
 	if !voted.isCertain {
 		if voted.holders = append(voted.holders, acceptor); isVote {
 			voted.voters = append(voted.voters, acceptor)
+			voted.hasForgottenPromise = voted.hasForgottenPromise || stored.Promised < h.maxPromises[acceptor]
 		}
 		h.countVotes(s)
 	}
@@ -68,7 +79,7 @@ func (h *registerHistory[T]) countVotes(s *Stream) {
 		if voted.isChosen {
 			h.latestChosen = voted
 			voted.isCertain = voted.isCertain || isMajority(voted.selectHolders(voted.voters), s.oracle.GetLatestMap().GetAcceptors(s.Name))
-			voted.isInherited = voted.isInherited || voted.isCertain && voted == h.proposals[len(h.proposals)-1]
+			voted.isInherited = voted.isInherited || voted.isCertain && !voted.hasForgottenPromise && voted == h.proposals[len(h.proposals)-1]
 		}
 	}
 }
