@@ -161,3 +161,43 @@ Promised, and not checked here:
 | Bytes are a function of session and position | Keep payloads | The record needs one checksum per range, and a raw read at any offset can be verified. A run of 70 s is about 12 MB. |
 | One site may lose data at any time, and only `can-erase` changes which | Wait for a count of 0 | The documents say that the count is not enough. This stays in the fault model, and makes a wrong answer cost data. |
 | A thread's wait for a CPU disables the time limits | Only a timer that is 100 ms late | That was the first version. At a load average of 300 on 32 cores it saw 0 to 2 stalls per run, while the median resume rose from 0.23 s to 0.4–0.7 s and the worst to 2.9 s. The scheduler favours a thread that sleeps. |
+
+### Can it fail?
+
+Each of the 54 rules fails on its own alteration of a correct record (`check/check_test.go`). Six mutants of the
+server ran for a minute each, twice, and were caught all 12 times. The test names one rule per mutant; for S2 and S4 it
+was chosen after the first run.
+
+| Mutant | Rules violated |
+|---|---|
+| L4 refuse a replaced session | `replaced_session_never_resumes`, and 12 or more others |
+| L4 refuse a stale attempt | Only `highest_attempt_wins` |
+| S2 W replicas | `stale_owner_acks_nothing`, and 12 or more others |
+| S4 end is the highest length | `chunk_never_changes`, and 8 or more others |
+| K2 end the session | Only `reset_stops_publisher` |
+| B3 only a confirmed event is delivered | `event_is_delivered`, `event_sequence_has_no_gap`, `events_arrive_in_order` |
+
+### Results
+
+These runs used successive commits up to d2ab7cb, mostly for 2 minutes with 16 streams. One had 80 streams, and two a
+`-race` build of the server, with no race. Ten earlier runs, during development, are not counted.
+
+| | Faults | Rolling upgrade from 42c205a |
+|---|---|---|
+| Runs; with a violation | 34; 3 | 13, of which 9 with faults; 1 |
+| Faults | 598, with 24 erasures after `can-erase` | 91 |
+| Committed | 12.2 GB | 5.7 GB |
+| Resumes; through a standby; joins | 9,570; 1,676; 9,713 | 4,657; 280; 2,322 |
+| Events; reads by time | 21,611; 992 | None |
+| `Hello`s under the 2 s limit; slowest resume | 1,416; 1.24 s | 1,906; 1.18 s |
+| Acks under the 3 s limit; highest lag | 138,498; 0.98 s | 179,209; 1.79 s |
+
+None violated one of the five promises. The load average was mostly 100 to 300 on 32 cores, and 47% of the
+eligible timing cases were skipped because the checker was short of CPU. `lease_loss_has_cause` needs 6 s without a
+fault, so only the upgrades and `-faults=false` exercise it.
+
+| Finding | Wrong part | State |
+|---|---|---|
+| An owner that is lost between a session's first chunk and its anchor made the whole session late by the outage. A development run and two of the above; two of the three were reduced. | Server and documents | b60f837 corrects it for publishers that send write times, and documents the rest. The checker now skips such sessions, so it does not verify that fix. |
+| During an upgrade, a node of 42c205a sent `stream_ended`, and the session later resumed. No byte was lost. | The old release | Fixed before this check. The rule now applies only to refusals from upgraded nodes. |
+| A node that was paused for 20 s dated new broadcasts 20 s early, so a read by time returned another broadcast. The clock estimator took readings from before the pause as current. | Server | Found at d2ab7cb |
