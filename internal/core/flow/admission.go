@@ -23,6 +23,7 @@ var errSaturated = protocol.Errorf(protocol.CodeOverloaded, "the node is short o
 var errRedundancyLost = protocol.Errorf(protocol.CodeOverloaded, "the node is short of bandwidth, and most of its third copies trail by over %v", MaxCopyLag)
 
 type admission struct {
+	cpuProjection
 	sessionCount, lastOrder int
 	// newSessions is in the order of admission, which is also the order in which links serve them.
 	// Those that fit thus get their whole bitrate, and the others nothing.
@@ -45,7 +46,7 @@ func (c *Controller) CheckAdmission(isResuming bool) error {
 		return nil
 	case c.sessionCount >= c.options.MaxStreams:
 		return protocol.Errorf(protocol.CodeOverloaded, "the node has %d streams, and max_streams=%d", c.sessionCount, c.options.MaxStreams)
-	case utilization > targetUtilization:
+	case c.projectUtilization(c.env.Now(), utilization, c.sessionCount) > targetUtilization:
 		return protocol.Errorf(protocol.CodeOverloaded, "the node uses %.0f%% of its CPU time, and serves earlier sessions first", 100*utilization)
 	case c.isRedundancyLost:
 		return errRedundancyLost
