@@ -158,13 +158,18 @@ func (f *fetch) handlePiece(received piece, err error) {
 	}
 }
 
-// deliverChunks advances each of fetches whose next offset is in chunks. The chunk on the boundary
-// of two ranges advances both.
 func (st *stream) deliverChunks(chunks []protocol.Chunk, fetches []*fetch) {
 	start, end := chunks[0].Offset, getEnd(chunks)
 	st.chunkBytes = int(end-start) / len(chunks)
 	st.service.fetchedChunks.insertChunks(st.name, chunks, st.env.Now())
 	st.service.bulkFetches.fetchedBytes.add(int(end-start), st.env.Now(), readAheadPeriod)
+	advanceFetches(chunks, fetches)
+}
+
+// advanceFetches advances each of fetches whose next offset is in chunks. The chunk on the boundary
+// of two ranges advances both.
+func advanceFetches(chunks []protocol.Chunk, fetches []*fetch) {
+	start, end := chunks[0].Offset, getEnd(chunks)
 	var waiters []*fetchWait
 	for _, f := range fetches {
 		if start <= f.next && f.next < end {

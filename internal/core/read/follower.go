@@ -1,6 +1,7 @@
 package read
 
 import (
+	"slices"
 	"time"
 
 	"github.com/covey-live/baton/internal/core/env"
@@ -59,7 +60,9 @@ func (s *Service) handlePush(from env.Sender, message *push) {
 		}
 	}
 	f.upstream.handlePush(from.Node, message)
-	st.pushToSubscribers(message, true)
+	if st.pushToSubscribers(message, true); len(message.chunks) > 0 {
+		advanceFetches(message.chunks, slices.Clone(st.fetches)) // The reply of a fetch queues behind a backlog of pushes.
+	}
 	f.wakeReads()
 }
 
