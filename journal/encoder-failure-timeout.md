@@ -1,5 +1,7 @@
 # The encoder's failure timeout
 
+[standby.md](standby.md) has the design that replaced this one.
+
 ## Problem
 
 An encoder should leave a silent node in about 1 s, and must not leave a healthy one on a nearly full uplink.

@@ -1,5 +1,7 @@
 # Overload and congestion
 
+[flow.md](flow.md) has the design that replaced this one.
+
 Times are in ms. Unless a cell lists several, each figure is one run on a machine that had other work.
 Runs of one version differ by up to 30% on `burst` and by more on `slow-links`, so smaller steps prove
 nothing. Runs that the harness marked invalid are left out, unless the text says otherwise. No run had
@@ -16,7 +18,7 @@ a violation.
    of them, and got them back 5 s later.
 
 Injected bandwidth limits reproduce both on four cores (`workloads/isolation/`, run with data in tmpfs).
-`BenchmarkUnevenLinks` in `internal/ingest` models the 30 machines deterministically.
+`BenchmarkUnevenLinks` in `internal/core/flow` models the 30 machines deterministically.
 
 ## Who gets the bandwidth
 

@@ -16,7 +16,7 @@ Considered and not built:
 
 ## What the simulation showed
 
-The tests in `internal/egress` run five sites, all 120 ms apart. The figures are the lag of the first reader that missed its limit; all cases now meet theirs.
+The tests in `internal/core/read` run five sites, all 120 ms apart. The figures are the lag of the first reader that missed its limit; all cases now meet theirs.
 
 | Case | First version | Limit | Cause and fix |
 |---|---|---|---|

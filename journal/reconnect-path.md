@@ -1,5 +1,7 @@
 # The encoder's reconnect path
 
+[standby.md](standby.md) has the design that replaced the dial race, the redirect and the flags named here.
+
 ## Problem
 
 When a region dies, a broadcaster waits for detection, a connection, the takeover and one commit. With an
