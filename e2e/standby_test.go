@@ -6,6 +6,7 @@ import (
 	"io"
 	"net"
 	"net/http"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -18,18 +19,26 @@ import (
 
 // standbyDialer lets a test wait for a client's standby, and then forbid further connections.
 type standbyDialer struct {
-	ownerURL                 string
-	hasRequested, isDisabled atomic.Bool
+	ownerURL   string
+	isDisabled atomic.Bool
+	// requestTimes maps each open connection to a standby to the time of its first write.
+	requestTimes sync.Map
 }
 
 type observedConn struct {
 	net.Conn
-	hasWritten *atomic.Bool
+	requestTimes *sync.Map
+	firstWrite   sync.Once
 }
 
-func (c observedConn) Write(data []byte) (int, error) {
-	defer c.hasWritten.Store(true)
+func (c *observedConn) Write(data []byte) (int, error) {
+	c.firstWrite.Do(func() { c.requestTimes.Store(c, time.Now()) })
 	return c.Conn.Write(data)
+}
+
+func (c *observedConn) Close() error {
+	c.requestTimes.Delete(c)
+	return c.Conn.Close()
 }
 
 func (d *standbyDialer) dialNode(ctx context.Context, network, address string) (net.Conn, error) {
@@ -40,16 +49,23 @@ func (d *standbyDialer) dialNode(ctx context.Context, network, address string) (
 	if err != nil || "http://"+address == d.ownerURL {
 		return conn, err
 	}
-	return observedConn{conn, &d.hasRequested}, nil
+	return &observedConn{Conn: conn, requestTimes: &d.requestTimes}, nil
 }
 
 func (d *standbyDialer) createConfig(cluster testCluster) client.Config {
 	return client.Config{Servers: []string{d.ownerURL}, Token: cluster.Token, Dial: d.dialNode}
 }
 
+// disableAfterStandby waits for a connection that is still open: the owner replaces a standby whose disk is slow.
 func (d *standbyDialer) disableAfterStandby(t *testing.T) {
-	waitUntil(t, "the client has connected to a standby", d.hasRequested.Load)
-	time.Sleep(time.Second) // The standby's first Notice is not observable.
+	waitUntil(t, "the client has been connected to a standby for 1 s", func() bool { // The standby's first Notice is not observable.
+		for _, requestedAt := range d.requestTimes.Range {
+			if time.Since(requestedAt.(time.Time)) >= time.Second {
+				return true
+			}
+		}
+		return false
+	})
 	d.isDisabled.Store(true)
 }
 
