@@ -260,6 +260,7 @@ func (s *supervisor) takeDialedLink() (links []*link) {
 	if s.dial != nil && s.dial.link != nil {
 		links, s.dial.link = []*link{s.dial.link}, nil
 	}
+	s.detector.HandleDialedLoss()
 	return links
 }
 

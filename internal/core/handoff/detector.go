@@ -135,6 +135,9 @@ func (d *Detector) HandleDialed(now, connectedAt time.Duration) {
 	d.dialedMoveAt, d.connectedMoveAt = d.getGraceEnd(now), connectedAt+gracePeriod+d.roundTrip
 }
 
+// HandleDialedLoss reports that the connection of HandleDialed is closed.
+func (d *Detector) HandleDialedLoss() { d.dialedMoveAt, d.connectedMoveAt = never, never }
+
 // SetRejoin precedes Decide. Without it, the state is RejoinPending.
 func (d *Detector) SetRejoin(rejoin Rejoin) { d.rejoin = rejoin }
 
@@ -150,7 +153,8 @@ func (d *Detector) Decide(now, heardAt time.Duration) Action {
 	if heardAt > d.heardAt {
 		d.heardAt, d.isProbing, d.standbyMoveAt = heardAt, false, never
 		if d.isDialing {
-			d.isDialing, d.dialedMoveAt, d.connectedMoveAt = false, never, never
+			d.isDialing = false
+			d.HandleDialedLoss()
 			return StopDialing
 		}
 	}
