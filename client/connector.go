@@ -93,8 +93,12 @@ func (c *connector) openLinkTo(ctx context.Context, endpoints []Endpoint, handsh
 	}
 	dial := staggeredDial{connector: c, endpoints: endpoints, handshake: handshake, avoidedRegion: c.avoidedRegion, unconnectedSince: cmp.Or(c.unconnectedSince, time.Now())}
 	c.avoidedRegion, c.unconnectedSince = "", time.Time{}
+	startedAt := time.Now()
 	link, err := dial.run(ctx)
 	if err != nil {
+		if len(dial.hasConnected) > 0 && time.Since(startedAt) > roundTimeout/2 { // A node without CPU time queues handshakes.
+			c.overloadCount += len(dial.hasConnected)
+		}
 		if len(dial.hasConnected) == 0 && ctx.Err() == nil {
 			c.unconnectedSince = dial.unconnectedSince
 		}

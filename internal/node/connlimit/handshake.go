@@ -3,6 +3,17 @@ package connlimit
 import (
 	"context"
 	"errors"
+	"time"
+
+	"github.com/covey-live/baton/internal/node/cpuload"
+)
+
+const (
+	// A new connection costs about three times its key exchange. Above saturatedUtilization, handshakes
+	// therefore get a fifth of their share, so that established streams keep their CPU time.
+	saturatedUtilization, extraHoldRatio = 0.9, 4
+	// maxExtraHoldTime limits the effect of a handshake that was preempted.
+	maxExtraHoldTime = 4 * time.Millisecond
 )
 
 var errHandshakeAbandoned = errors.New("the client closed the connection before its TLS handshake was admitted")
@@ -20,8 +31,17 @@ func (c *connection) admitHandshake(ctx context.Context) error {
 		c.limiter.drops.WithLabelValues(reasonHandshakeAbandoned).Inc()
 		return errHandshakeAbandoned
 	}
+	if cpuload.GetInstantUtilization() > saturatedUtilization {
+		release = extendHoldTime(release)
+	}
 	c.releaseHandshake.Store(&release)
 	return nil
+}
+
+// extendHoldTime returns a function that calls release after a further multiple of the time until its own call.
+func extendHoldTime(release func()) func() {
+	startedAt := time.Now()
+	return func() { time.AfterFunc(min(extraHoldRatio*time.Since(startedAt), maxExtraHoldTime), release) }
 }
 
 func (c *connection) endHandshakeWork() {

@@ -31,6 +31,8 @@ type sample struct {
 	cpuTimes
 	takenAt                             time.Time
 	hostUtilization, processUtilization float64
+	// instantUtilization is processUtilization without smoothing.
+	instantUtilization float64
 }
 
 // EnableSampling takes the first sample.
@@ -46,6 +48,9 @@ func GetHostUtilization(now time.Time) float64 { return getSample(now).hostUtili
 // GetProcessUtilization returns the fraction that the process uses of the CPU time that it could get,
 // within GOMAXPROCS, which follows a container's quota. It never blocks.
 func GetProcessUtilization() float64 { return getSample(time.Now()).processUtilization }
+
+// GetInstantUtilization is like GetProcessUtilization, but covers only the last sample.
+func GetInstantUtilization() float64 { return getSample(time.Now()).instantUtilization }
 
 func getSample(now time.Time) sample {
 	previous := latest.Load()
@@ -71,7 +76,8 @@ func (s *sample) computeNext(times cpuTimes, now time.Time, cpuLimit int) *sampl
 	}
 	limitSeconds := float64(cpuLimit) * now.Sub(s.takenAt).Seconds()
 	availableSeconds := min(limitSeconds, max(processSeconds+idleSeconds, guaranteedShare*limitSeconds))
-	next.processUtilization = s.processUtilization + processGain*(processSeconds/availableSeconds-s.processUtilization)
+	next.instantUtilization = processSeconds / availableSeconds
+	next.processUtilization = s.processUtilization + processGain*(next.instantUtilization-s.processUtilization)
 	return next
 }
 
