@@ -66,7 +66,7 @@ const (
 	RejoinPending Rejoin = iota
 	// RejoinUnanswered means that none has completed its TCP handshake.
 	RejoinUnanswered
-	// RejoinFailed means the same, and that the last dial has failed.
+	// RejoinFailed means the same, and that a dial has failed. The owner gets no grace period.
 	RejoinFailed
 )
 
@@ -186,7 +186,8 @@ func (d *Detector) checkSilence(now time.Duration) Action {
 	switch heardAt := d.heardAt + d.advice.GetHeartbeatDelay(); {
 	case d.notice.Owner == protocol.OwnerSilent && d.IsStandbyReady() && isDue(heardAt+confirmedTimeout), isDue(d.standbyMoveAt):
 		return MoveToStandby
-	case d.standbyMoveAt == never && (isDue(d.dialedMoveAt) || d.rejoin != RejoinPending && isDue(d.connectedMoveAt)):
+	case d.standbyMoveAt == never && (isDue(d.dialedMoveAt) || d.rejoin != RejoinPending && isDue(d.connectedMoveAt)),
+		d.rejoin == RejoinFailed && d.dialedMoveAt != never:
 		return MoveToDialed
 	case !d.isProbing && d.advice.Standby != "" && isDue(heardAt+probeTimeout):
 		d.isProbing, d.probedAt = true, now

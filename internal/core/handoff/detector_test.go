@@ -49,7 +49,7 @@ func TestDetectorActions(t *testing.T) {
 		"notice crosses the probe":  {events{310: sendNotice(protocol.OwnerSilent, 0)}, 5000, actions{300: Probe, 310: MoveToStandby}},
 		"outage delays a notice":    {events{800: sendNotice(protocol.OwnerSilent, 0), 900: hearOwner}, 1100, actions{300: Probe}},
 		"owner answers no SYN":      {events{400: setRejoin(RejoinUnanswered), 1300: completeDial}, 5000, actions{300: Probe, 1000: StartDialing, 1460: MoveToDialed}},
-		"owner refuses dials":       {events{400: setRejoin(RejoinFailed), 520: completeDial}, 5000, actions{300: Probe, 400: StartDialing, 680: MoveToDialed}},
+		"owner refuses dials":       {events{400: setRejoin(RejoinFailed), 520: completeDial}, 5000, actions{300: Probe, 400: StartDialing, 520: MoveToDialed}},
 		"standby was stalled too": {
 			events{3000: sendNotice(protocol.OwnerUnknown, 1), 3100: completeDial, 4900: hearOwner}, 5100,
 			actions{300: Probe, 1000: StartDialing, 4900: StopDialing},
