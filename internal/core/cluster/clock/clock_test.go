@@ -12,14 +12,18 @@ import (
 	"github.com/covey-live/baton/protocol"
 )
 
-// readBounds reads the bounds on the first of five sites, of which runningCount run.
-func readBounds(t *testing.T, runningCount, wrongIndex int, offset time.Duration) (bounds clock.Bounds, calledAt, completedAt time.Time, err error) {
-	engines := map[*world.Node]*engine.Engine{}
-	w := world.New(world.Config{Seed: 1, Map: world.NewMap(5, 2, 1), EncodeMessages: true, OnStart: func(node *world.Node) {
+func startFiveSites(t *testing.T, engines map[*world.Node]*engine.Engine) *world.World {
+	return world.New(world.Config{Seed: 1, Map: world.NewMap(5, 2, 1), EncodeMessages: true, OnStart: func(node *world.Node) {
 		started, err := engine.New(node.Env, node.Chunks, node.Registers, engine.DefaultOptions())
 		require.NoError(t, err)
 		engines[node] = started
 	}})
+}
+
+// readBounds reads the bounds on the first of five sites, of which runningCount run.
+func readBounds(t *testing.T, runningCount, wrongIndex int, offset time.Duration) (bounds clock.Bounds, calledAt, completedAt time.Time, err error) {
+	engines := map[*world.Node]*engine.Engine{}
+	w := startFiveSites(t, engines)
 	for index, node := range w.Nodes {
 		if siteIndex := index / 2; siteIndex >= runningCount {
 			node.Crash()

@@ -25,9 +25,11 @@ func NewEstimator(service *Service) *Estimator {
 }
 
 func (e *Estimator) refreshBounds() {
+	startedAt := e.service.env.Now()
 	e.service.ReadBounds(func(bounds Bounds, err error) {
 		delay := readTimeout / 2
-		if err == nil && bounds.Latest.Sub(bounds.Earliest) <= maxSkew {
+		isFresh := e.service.env.Now()-startedAt <= maxSkew // A pause of this process ages the readings.
+		if err == nil && isFresh && bounds.Latest.Sub(bounds.Earliest) <= maxSkew {
 			e.bounds, e.readAt, delay = bounds, e.service.env.Now(), estimateInterval
 		}
 		e.service.env.AfterFunc(delay, e.refreshBounds)

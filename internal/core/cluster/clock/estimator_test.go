@@ -1,0 +1,29 @@
+package clock_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/covey-live/baton/internal/core/cluster/clock"
+	"github.com/covey-live/baton/internal/core/engine"
+	"github.com/covey-live/baton/internal/testkit/sim/world"
+)
+
+func TestPauseDuringARoundDoesNotShiftTheEstimate(t *testing.T) {
+	engines := map[*world.Node]*engine.Engine{}
+	w := startFiveSites(t, engines)
+	node := w.Nodes[0]
+	for delay := time.Duration(0); delay < 200*time.Millisecond; delay += 5 * time.Millisecond {
+		w.RunFor(3 * time.Second)
+		var estimator *clock.Estimator
+		node.Run(func() { estimator = clock.NewEstimator(engines[node].Clock) })
+		w.RunFor(delay)
+		node.Pause()
+		w.RunFor(5 * time.Second)
+		node.Resume()
+		w.RunFor(100 * time.Millisecond)
+		require.WithinDuration(t, w.WallTime(), estimator.GetTime(), time.Second, "pause after %v", delay)
+	}
+}
