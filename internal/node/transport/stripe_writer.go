@@ -32,10 +32,10 @@ func (t *Transport) newStriper(first *connection) *striper {
 	}}
 }
 
-// getMinStripeCount keeps connections open for the streams of a failover, because a dial takes two round trips.
+// getMinStripeCount keeps connections open for the streams and recovered tails of a failover, because a dial takes two round trips.
 func getMinStripeCount(first *connection) int {
 	switch {
-	case first.lane != env.LaneMedia:
+	case first.lane == env.LaneBulk:
 		return 1
 	case first.usesBBR:
 		return max(assuredStripeCount, countNeededConnections(first, burstBytes/bbrStartupGain))
@@ -86,6 +86,9 @@ func (t *Transport) writeStripedBatch(queue *sendQueue, link *link) bool {
 // adjustStripes opens and closes connections, and schedules the writer's next run.
 func (t *Transport) adjustStripes(queue *sendQueue, link *link) {
 	striper, minCount, now := link.striper, link.striper.limiter.minCount, time.Now()
+	if queue.peer.queues[env.LaneMedia] == nil { // Any node may serve a reader, but only a few share segments.
+		minCount = 1
+	}
 	neededCount := minCount
 	link.protocolDelay = striper.estimateProtocolDelay()
 	switch {
