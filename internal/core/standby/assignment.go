@@ -122,6 +122,9 @@ func (s *Service) addAssignment(node topology.NodeID, sessionCount int, bytesPer
 func (s *Service) sendHeartbeats() {
 	for node, assigned := range s.assignments.All() {
 		s.env.Router.Send(node, &heartbeat{BytesPerSecond: assigned.bytesPerSecond})
+		if assigned.bytesPerSecond >= flow.AssumedBitrate/2 { // Less has tails that fit into the reply to a fence.
+			s.Peers.ConnectReplicas(node)
+		}
 		if assigned.sessionCount > 0 {
 			continue
 		}

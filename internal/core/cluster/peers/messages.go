@@ -38,11 +38,13 @@ type pong struct {
 	PreviousVersion StorageVersion `cbor:"16,keyasint,omitzero"`
 }
 
-// openMediaLane and openReadLane have no content. Sending one makes the transport connect the
-// lane before a takeover needs it.
+// openMediaLane and openReadLane make the transport connect their lane before a takeover needs it.
 type (
 	openMediaLane struct{}
-	openReadLane  struct{}
+	openReadLane  struct {
+		// ForwardTo, if set, is a node to which the receiver opens its own lane.
+		ForwardTo topology.NodeID `cbor:"1,keyasint,omitempty"`
+	}
 )
 
 func (*ping) Route() env.Route          { return env.Route{Kind: 1, Lane: env.LaneControl} }

@@ -52,6 +52,8 @@ type peer struct {
 	isPartner bool
 	// openLanesAt is when the lanes to a new partner are opened; 0 once they are.
 	openLanesAt time.Duration
+	// standbyLanes has the boots of both ends of each lane of ConnectReplicas. It is nil until the node is a replica.
+	standbyLanes map[topology.NodeID][2]topology.BootID
 }
 
 // Monitor holds the status of every node of the map, this one included.
@@ -89,7 +91,7 @@ func NewMonitor(environment *env.Env, chunks env.ChunkStore, controller *flow.Co
 	env.Handle(environment.Router, m.handlePing)
 	env.Handle(environment.Router, m.handlePong)
 	env.Handle(environment.Router, func(env.Sender, *openMediaLane) {})
-	env.Handle(environment.Router, func(env.Sender, *openReadLane) {})
+	env.Handle(environment.Router, m.handleOpenReadLane)
 	environment.Metrics.Add(&segmentMoves, 0)
 	environment.Post(m.runHeartbeats)
 	environment.RunPeriodically(heartbeatTick, m.runHeartbeats)

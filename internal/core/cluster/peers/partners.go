@@ -19,8 +19,6 @@ const (
 	// roundTripTolerance is the difference below which two round trips count as equal.
 	roundTripTolerance     = 8 * time.Millisecond
 	partnerRefreshInterval = time.Second
-	// laneOpeningDelay avoids connections to nodes that are partners only while others still start.
-	laneOpeningDelay = 500 * time.Millisecond
 )
 
 // placementRank orders equally healthy nodes. The distances count along rings of the regions, of each
@@ -157,14 +155,4 @@ func (m *Monitor) setPartner(known *peer, isPartner bool) {
 		known.nextPingAt, known.openLanesAt = min(known.nextPingAt, now+partnerPingInterval), now+laneOpeningDelay
 	}
 	known.isPartner = isPartner
-}
-
-func (m *Monitor) openPartnerLanes() {
-	for _, partner := range m.partners {
-		if partner.openLanesAt != 0 && m.env.Now() >= partner.openLanesAt {
-			partner.openLanesAt = 0
-			m.env.Router.Send(partner.ID, &openMediaLane{})
-			m.env.Router.Send(partner.ID, &openReadLane{})
-		}
-	}
 }

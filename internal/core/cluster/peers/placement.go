@@ -44,6 +44,9 @@ func assignReplicas(chosen []*peer) []record.Replica {
 		// Both last until the node's next heartbeat, so that a burst spreads out.
 		known.status.OpenSegmentCount++
 		known.status.SpareCapacity -= flow.AssumedBitrate
+		if known.standbyLanes == nil {
+			known.standbyLanes = map[topology.NodeID][2]topology.BootID{}
+		}
 		replicas[index] = record.Replica{Node: known.ID, Boot: known.status.Boot, FenceGeneration: known.status.FenceGeneration}
 	}
 	return replicas
