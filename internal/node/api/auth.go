@@ -1,6 +1,7 @@
 package api
 
 import (
+	"cmp"
 	"net/http"
 	"strings"
 
@@ -49,4 +50,11 @@ func (s *Server) authorizeAnyAction(r *http.Request) (stream string, err error) 
 func (s *Server) authorizeCluster(r *http.Request, action auth.Action) error {
 	_, err := s.authorizeRequest(r, auth.AllStreams, action)
 	return err
+}
+
+// authorizeAllStreams is like authorizeCluster, but fails while the revocations may be incomplete.
+// Only the requests with which an operator restores a quorum must work then.
+func (s *Server) authorizeAllStreams(r *http.Request, action auth.Action) error {
+	freshnessErr := s.Keyring.CheckFreshness() // It comes first, as in Keyring.Authorize.
+	return cmp.Or(s.authorizeCluster(r, action), freshnessErr)
 }

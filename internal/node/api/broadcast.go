@@ -48,7 +48,12 @@ func (s *Server) authorizeListing(r *http.Request) (stream string, patterns []st
 		return "", nil, err
 	}
 	firstPattern := append(claims.Streams, auth.AllStreams)[0]
-	if _, err = s.authorizeRequest(r, cmp.Or(stream, firstPattern), auth.ActionRead); err != nil {
+	if scope := cmp.Or(stream, firstPattern); scope == auth.AllStreams {
+		err = s.authorizeAllStreams(r, auth.ActionRead)
+	} else {
+		_, err = s.authorizeRequest(r, scope, auth.ActionRead)
+	}
+	if err != nil {
 		return "", nil, err
 	}
 	if len(claims.Streams) == 1 && protocol.ValidateStreamName(firstPattern) == nil {

@@ -107,6 +107,7 @@ type frameReceiver struct {
 
 	// keyGeneration is that of the current credential.
 	keyGeneration uint64
+	keyMonitor    keyMonitor
 	address       netip.Addr
 	reportedAt    time.Time
 

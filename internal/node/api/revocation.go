@@ -35,7 +35,7 @@ func (s *Server) handleRevocation(w http.ResponseWriter, r *http.Request) {
 }
 
 func (s *Server) parseRevocation(w http.ResponseWriter, r *http.Request) (revocation.Token, error) {
-	if err := s.authorizeCluster(r, auth.ActionAdmin); err != nil {
+	if err := s.authorizeAllStreams(r, auth.ActionAdmin); err != nil {
 		return revocation.Token{}, err
 	}
 	var body Revocation

@@ -83,7 +83,7 @@ func (s *Server) handleListStreams(w http.ResponseWriter, r *http.Request) {
 	pageSize, pageSizeError := parsePageSize(r)
 	after, afterError := parseNameParameter(r, "after")
 	search, searchError := parseNameParameter(r, "search")
-	if err := cmp.Or(s.authorizeCluster(r, auth.ActionRead), pageSizeError, afterError, searchError); err != nil {
+	if err := cmp.Or(s.authorizeAllStreams(r, auth.ActionRead), pageSizeError, afterError, searchError); err != nil {
 		writeError(w, err)
 		return
 	}
