@@ -56,8 +56,9 @@ func TestCopiesThatTrailPastARollDoNotDelayAcks(t *testing.T) {
 	c := startRegions(t, 1, 1)
 	c.establishStreams(c.Nodes[0], 40)
 	c.Nodes[0].SendBandwidth.BytesPerSecond = 60 * streamRate
-	p99, _ := c.measureAcks(4 * time.Minute)
-	require.Greater(t, c.Nodes[0].GetGauge("baton_trailing_bytes"), float64(40*streamRate*60), "over a segment of each stream")
+	p99, _ := c.measureAcks(6 * time.Minute)
+	require.Greater(t, c.Nodes[0].GetGauge("baton_trailing_bytes"), float64(40*streamRate*60), "over a minute of each stream")
+	require.Positive(t, c.GetCounter(repairedBytesCounter))
 	require.Less(t, p99, 600*time.Millisecond)
 	require.Less(t, c.streams.getMaxAckDelay(), 2*time.Second)
 }

@@ -63,6 +63,7 @@ func TestFullLinkGetsOnlyAProbe(t *testing.T) {
 	m := runModel(t, 1, 6e6, 30*second, modelLink{bitsPerSecond: 4e6, roundTrip: 80 * ms, queueDelay: second})
 	assert.Equal(t, 2, m.peakCount)
 	assert.Less(t, m.getOverhead(), 0.02)
+	assert.InEpsilon(t, 4e6, m.scheduler.GetPathStatus(m.now, 0).BitsPerSecond, 0.1)
 }
 
 func TestRateOfAFullLinkIsReported(t *testing.T) {
