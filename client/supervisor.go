@@ -192,6 +192,7 @@ func (s *supervisor) applyDecisions(ctx context.Context, getLastHeardAt func() t
 			next = s.takeDialedLink()
 		case handoff.MoveToStandby:
 			if next = s.takeStandbyLinks(); next != nil {
+				s.stopDial() // It uses the connector.
 				s.connector.refusedAt[s.link.endpoint] = time.Now()
 			}
 		}
