@@ -89,9 +89,25 @@ find the false ack (seed 34), the refusal that is not final (seed 1) and the unp
 - HLS departs from RFC 8216 in three ways. The target duration can rise ([hls-segments.md](hls-segments.md)). A later session removes
   `EXT-X-ENDLIST`, except with `broadcast`. A segment expires with its playlist entry: the RFC's grace period is the playlist's
   duration, which for a replay would double the retention.
-- A stream key that was reset can hold standby connections open, since only a takeover or a `Join` checks its generation.
-- A token for `*` can list broadcasts before a restarted node has read the revocations, like other cluster requests.
 - `TestNodeWithoutQuorumRefusesAndCommitsNothing` once took 2.7 s to refuse, at a load average near 200 on 32 cores. Four further runs passed. The cause is unknown.
 
 Not read: most of `core/repair` and `core/read`, `core/broadcast`, `core/standby`, the uplink's scheduler, FLV, the
 content of HLS segments, the status page and the protocol models.
+
+## Second review
+
+Another model read the transport, the client's attempts and standby, `omit_third_copy` and the tests changed
+up to e5579d2. Each fault has a test that fails without its fix.
+
+| Fault | Fix |
+|---|---|
+| A move to the standby wrote the connector's map while a background dial iterated over it, which can end the client's process | The dial stops first. |
+| A reset stream key kept standby connections | A `Watch` starts a check every 30 s, and a later one reports it. Waiting for the check would delay a failover, and fail without a quorum. |
+| A token for `*` listed broadcasts and streams, and revoked tokens, before a restarted node had read the revocations | These requests wait for the list. Status and membership cannot, since they restore a quorum. |
+
+| Test | Verdict |
+|---|---|
+| `TestCopiesThatTrailPastARollDoNotDelayAcks` | It no longer covered repair, which now starts in the fifth minute. It runs for six, with both preconditions and the same limits. |
+| The rate of a full link with a queue of 1 s | Restored; passes. After a run of 10 s, not 30 s, the meter reads 2.1 of 4 Mbps; from 11 to 50 s it is within 2%. |
+| `clip_matches_times` | Justified, but it skips more than the documented case: any session whose first connection lasted under about 0.8 s. |
+| The others: transport, broadcasts, the stale map, the oracle's two-copy and forgotten-promise rules, and the checker's upgrade and stall rules | Justified |
