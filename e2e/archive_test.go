@@ -37,15 +37,22 @@ func (c testCluster) waitUntilArchived(stream string, expectedCopyCount int) pro
 	})
 }
 
+// waitUntilOnlyInArchive also waits for the deletion of the copies, which an older record may still list.
+func (c testCluster) waitUntilOnlyInArchive(stream string) protocol.StreamStatus {
+	c.t.Helper()
+	status := c.waitUntilArchived(stream, 0)
+	waitUntil(c.t, "the local copies are deleted", func() bool {
+		return int(c.sumMetric(c.Nodes, "baton_deleted_copies_total")) >= 3*len(status.Segments)
+	})
+	return status
+}
+
 func TestArchivedStreamIsReadAndDeleted(t *testing.T) {
 	t.Parallel()
 	c, store := startArchivingCluster(t, true)
 	data := generateRandomBytes(20 << 20) // An object above 16 MiB has a multipart upload.
 	c.publishBytes(c.Nodes, "news", data)
-	status := c.waitUntilArchived("news", 0)
-	waitUntil(t, "the local copies are deleted", func() bool {
-		return int(c.sumMetric(c.Nodes, "baton_deleted_copies_total")) >= 3*len(status.Segments)
-	})
+	status := c.waitUntilOnlyInArchive("news")
 	requireEqualBytes(t, data, c.readStream(c.Nodes, "news"))
 	requireEqualBytes(t, data[12345678:], c.startClient(c.Nodes[3:], "read", "news", "--offset", "12345678").requireSuccess())
 	names, err := store.ListObjects(t.Context())
@@ -65,8 +72,7 @@ func TestHLSIsServedFromTheArchive(t *testing.T) {
 	chunks := encodeFrameChunks(t, "-t 8")
 	c, _ := startArchivingCluster(t, true)
 	require.NoError(t, c.publishFrames(t.Context(), c.Nodes[:1], "news", chunks, time.Hour))
-	c.waitUntilArchived("news", 0)
-	waitUntil(t, "the local copies are deleted", func() bool { return c.sumMetric(c.Nodes, "baton_deleted_copies_total") >= 3 })
+	c.waitUntilOnlyInArchive("news")
 	hashes := hashDecodedFrames(t, c.Nodes[3].URL+"/v1/streams/news/hls/index.m3u8?token="+c.Token, nil)
 	require.Len(t, hashes, 8*25)
 	require.Equal(t, hashDecodedFrames(t, "-", c.readStream(c.Nodes, "news")), hashes)

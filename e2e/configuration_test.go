@@ -113,7 +113,7 @@ func TestNodeWithoutArchiveSettingsIsNamed(t *testing.T) {
 	t.Parallel()
 	cluster, _ := startArchivingCluster(t, true)
 	require.NoError(t, cluster.publishFrames(t.Context(), cluster.Nodes[:1], "news", encodeFrameChunks(t, "-t 4"), time.Hour))
-	cluster.waitUntilArchived("news", 0)
+	cluster.waitUntilOnlyInArchive("news")
 	require.NotContains(t, string(cluster.startClient(cluster.Nodes, "status").requireSuccess()), "settings differ")
 
 	node := cluster.Nodes[4]
