@@ -66,7 +66,7 @@ func (p *Publisher) startAttempt(links []*link, onNotice func(protocol.Frame)) *
 		pollTimer: time.NewTimer(0), token: links[0].token, lastHeardAt: time.Now(), joinEndpoint: links[0].endpoint, pathErrors: make([]error, pathCount),
 	}
 	a.ctx, a.fail = context.WithCancelCause(p.ctx)
-	p.current, a.first = a, a.adoptLink(a.link)
+	p.current, a.first = a, a.addLink(a.link)
 	a.first.isAccepted = true
 	if a.link.hello != nil {
 		a.setHello(a.link.hello)
@@ -78,7 +78,7 @@ func (p *Publisher) startAttempt(links []*link, onNotice func(protocol.Frame)) *
 			link.close()
 			continue
 		}
-		m := a.adoptLink(link)
+		m := a.addLink(link)
 		m.enqueueFrame(a.createJoin(m))
 	}
 	a.workers.Go(a.runScheduler)
@@ -216,7 +216,7 @@ func (a *attempt) getSentOffset() protocol.Offset {
 	return session.AckedOffset + (max(a.sentPosition, session.AckedPosition) - session.AckedPosition)
 }
 
-func (a *attempt) adoptLink(link *link) *member {
+func (a *attempt) addLink(link *link) *member {
 	m := a.addMember(a.scheduler.AddConnection(a.getElapsed(), link.pathIndex, link.roundTrip))
 	a.openMember(m, link)
 	return m

@@ -155,7 +155,7 @@ In the next million, 32 seeds failed, all with one panic of the injector: that s
 
 At e96a8dc, 1,008,000 new seeds all passed.
 
-## Where the model was kinder than the real parts
+## Where the model was more permissive than the real parts
 
 Millions of seeds passed at 42c205a, which had three bugs of the core: an ack past a refused append, a
 final refusal by an unchosen record, and a tail copy that never finished. The simulated store never
@@ -183,7 +183,7 @@ The first 15,000 seeds with a bandwidth model found two more bugs, both at 100 M
 8 MiB were below the size that gets a reservation, so competing takeovers copied them without end.
 Read-ahead requested many parts of one 4 MiB chunk, got the whole chunk for each, and timed out behind them.
 
-The new faults made a seed dearer: a backlog costs about 95 ms, and a long outage 380 ms. CPU time per
+The new faults made a seed more expensive: a backlog costs about 95 ms, and a long outage 380 ms. CPU time per
 seed, in three runs of 1,000 seeds, each beside the others on a busy machine:
 
 | Version | ms |

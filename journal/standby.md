@@ -1,4 +1,4 @@
-# A standby and two witnesses
+# A standby and two failure detectors
 
 After a silent failure a client waited 1 s or more, and then spent about as long on TCP, TLS, the upgrade,
 the takeover and slow start. [reconnect-path.md](reconnect-path.md) had rejected a standby on links without
@@ -40,7 +40,7 @@ over 1,300 sessions moved without any fault. Four changes followed together; the
 |---|---|---|
 | Only heartbeats show that an owner lives | One retransmission timeout on their lane is a silence | Any message does |
 | A session without commits or pongs is sent on | A congested node starves single sessions | Only if no session commits |
-| One witness waits 200 ms | Less than a second retransmission | 600 ms |
+| The client alone waits 200 ms | Less than a second retransmission | 600 ms |
 | An overloaded owner moves 4 sessions per second | All nodes may be overloaded | One per 2 s |
 
 A timeout on acks alone was not built. An owner that has lost both other replicas can roll, while a takeover

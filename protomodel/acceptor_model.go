@@ -22,7 +22,7 @@ type acceptorConfig struct {
 
 type acceptorDisk struct {
 	promised, record, incarnation uint8 // record is a proposer index plus 1
-	retired, initialized          bool  // adopted the new map version; merged the old group's state
+	retired, initialized          bool  // applied the new map version; merged the old group's state
 	vector                        [maxMembers]uint8
 	version, parent               diskVersion // parent is the witnessed version that the boot of version verified
 	resumable                     bool        // caught up, with only verified starts since

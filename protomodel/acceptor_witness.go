@@ -51,7 +51,7 @@ func (config *acceptorConfig) writeFirstVersion(member *member, boot uint8) {
 	}
 }
 
-// startBoot wraps emit, so that each restart of the member at index occurs with every fate of its witness.
+// startBoot wraps emit, so that each restart of the member at index occurs with every state of its witness.
 func (config *acceptorConfig) startBoot(index int, emit func(Step, acceptorState)) func(Step, acceptorState) {
 	return func(step Step, restarted acceptorState) {
 		emitVariant := func(suffix string, witness diskVersion, phase uint8, ignoresWitness bool) {

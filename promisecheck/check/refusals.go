@@ -34,7 +34,7 @@ func (s *stream) precedesUpgrade(node string, at history.Time) bool {
 	return slices.ContainsFunc(s.record.Faults, func(fault history.Fault) bool { return at < fault.UpgradedAt && slices.Contains(fault.Nodes, node) })
 }
 
-// hasCause is false for every code that blames the client, which follows the protocol, and for data_loss.
+// hasCause is false for every code that reports an error of the client, which follows the protocol, and for data_loss.
 func (s *stream) hasCause(a attempt) bool {
 	switch a.Code {
 	case "stale_attempt":

@@ -125,7 +125,7 @@ func (s *Service) readPages(names []string) {
 	pendingCount, hasFailed := len(names), false
 	for _, name := range names {
 		s.values.ReadValue(name, func(value lease.ClusterValue, err error) {
-			if err != nil || s.adoptPage(name, value) != nil {
+			if err != nil || s.applyPage(name, value) != nil {
 				hasFailed = true
 			}
 			if pendingCount--; pendingCount == 0 {
@@ -175,17 +175,17 @@ func (s *Service) loadPage(name string) error {
 	return err
 }
 
-// adoptPage ignores an older version, and a page that the root does not reference.
-func (s *Service) adoptPage(name string, value lease.ClusterValue) error {
+// applyPage ignores an older version, and a page that the root does not reference.
+func (s *Service) applyPage(name string, value lease.ClusterValue) error {
 	if value.Version <= s.pages[name].version || !s.isListed(name) {
 		return nil
 	}
-	adopted, decodeError := decodePage(value)
+	decoded, decodeError := decodePage(value)
 	encoded, encodeError := cbor.Marshal(value)
 	if err := cmp.Or(decodeError, encodeError); err != nil {
 		return err
 	}
-	s.setPage(name, adopted)
+	s.setPage(name, decoded)
 	changes := []env.KeyValue{{Key: name, Value: encoded}}
 	for _, name := range slices.Sorted(maps.Keys(s.pages)) {
 		if !s.isListed(name) {

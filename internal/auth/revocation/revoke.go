@@ -114,13 +114,13 @@ func (u *update) writeReference(name string, value lease.ClusterValue, done func
 		root.references[name] = max(root.references[name], value.Version)
 	}, func(_ lease.ClusterValue, err error) {
 		if err == nil {
-			err = u.adoptPage(name, value)
+			err = u.applyPage(name, value)
 		}
 		done(err)
 	})
 }
 
-// changePage prunes and edits the latest version of a page, and adopts the result once it is chosen.
+// changePage prunes and edits the latest version of a page, and applies the result once it is chosen.
 func (u *update) changePage(name string, attempt int, edit func(page), done func(lease.ClusterValue, error)) {
 	u.values.ReadValue(name, func(value lease.ClusterValue, err error) {
 		if err == nil {
@@ -135,7 +135,7 @@ func (u *update) changePage(name string, attempt int, edit func(page), done func
 		u.values.SwapValue(name, value, func(err error) {
 			switch {
 			case err == nil:
-				finish(value, u.adoptPage(name, value))
+				finish(value, u.applyPage(name, value))
 			case attempt < maxAttemptCount: // Contention fails a swap in several ways. Without a quorum the read fails.
 				u.env.AfterFunc(u.env.AddJitter(retryDelay), func() { u.changePage(name, attempt+1, edit, finish) })
 			default:

@@ -17,7 +17,7 @@ import (
 )
 
 // TickInterval is the period of all measurements. Timeouts count ticks, so a pause of this process
-// is not blamed on a link.
+// is not attributed to a link.
 const TickInterval = 100 * time.Millisecond
 
 // Priority orders the traffic that shares a link. Lease and fence messages have their own lane.
@@ -46,7 +46,7 @@ type queueDelays struct{ disk, network time.Duration }
 // tolerances holds the delays that each priority tolerates. Even live traffic waits at its sender
 // and not in the link, so that a roll to another link leaves little behind. A network, unlike a disk,
 // drops packets when it is full, and its delay is noisy. Trailing copies therefore leave it slack, and
-// its delay alone refuses a new session only when live traffic suffers.
+// its delay alone refuses a new session only when live traffic is delayed.
 var tolerances = [priorityCount]queueDelays{
 	PriorityLive:       {disk: 150 * time.Millisecond, network: 150 * time.Millisecond},
 	PriorityRedundancy: {disk: 90 * time.Millisecond, network: 90 * time.Millisecond},

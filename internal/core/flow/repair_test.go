@@ -31,7 +31,7 @@ func TestRepairUsesSpareCapacityWithoutDelayingAcks(t *testing.T) {
 				getBottleneck(node).BytesPerSecond = capacity * streamRate
 			}
 			c.establishStreams(c.Nodes[0], liveCount)
-			quietP99, _ := c.measureAcks(2 * time.Second)
+			baselineP99, _ := c.measureAcks(2 * time.Second)
 			wiped := c.Nodes[2]
 			wiped.Crash()
 			wiped.Disk.Wipe()
@@ -45,8 +45,8 @@ func TestRepairUsesSpareCapacityWithoutDelayingAcks(t *testing.T) {
 				maxP99, maxLatency = max(maxP99, p99), max(maxLatency, c.engines[c.Nodes[0]].Flow.GetLink(wiped.ID).GetLatency())
 			}
 			require.Greater(t, c.GetCounter(repairedBytesCounter), (capacity-liveCount)*streamRate*seconds*3/4)
-			require.Less(t, maxP99, quietP99+maxDelayIncrease)
-			require.Less(t, maxLatency, quietP99+maxDelayIncrease, "latency of appends to the wiped node")
+			require.Less(t, maxP99, baselineP99+maxDelayIncrease)
+			require.Less(t, maxLatency, baselineP99+maxDelayIncrease, "latency of appends to the wiped node")
 		})
 	}
 }

@@ -26,7 +26,7 @@ const (
 	// connection: TCP, TLS and the upgrade. The old one may be in retransmission backoff.
 	gracePeriod         = 200 * time.Millisecond
 	reconnectRoundTrips = 3
-	// aliveGracePeriod is added while the standby hears the owner. It covers two more retransmissions, so
+	// aliveGracePeriod is added while the standby reaches the owner. It covers two more retransmissions, so
 	// that congestion moves few clients.
 	aliveGracePeriod = 400 * time.Millisecond
 	// stallGracePeriod applies instead if the standby was stalled, since the owner may have been too.

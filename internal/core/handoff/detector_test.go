@@ -17,8 +17,8 @@ type testClient struct {
 
 type events map[int]func(*testClient)
 
-func hearOwner(c *testClient)    { c.heardAt = c.now }
-func completeDial(c *testClient) { c.HandleDialed(c.now, c.now-80*time.Millisecond) }
+func receiveOwnerFrame(c *testClient) { c.heardAt = c.now }
+func completeDial(c *testClient)      { c.HandleDialed(c.now, c.now-80*time.Millisecond) }
 func adviseStall(c *testClient) {
 	c.heardAt = c.now
 	c.HandleAdvice(protocol.Advice{Standby: "b", IsStalled: true})
@@ -38,24 +38,24 @@ func TestDetectorActions(t *testing.T) {
 		end      int
 		expected actions
 	}{
-		"two witnesses":             {events{250: sendNotice(protocol.OwnerSilent, 0)}, 5000, actions{250: MoveToStandby}},
+		"confirmed by the standby":  {events{250: sendNotice(protocol.OwnerSilent, 0)}, 5000, actions{250: MoveToStandby}},
 		"early notice":              {events{100: sendNotice(protocol.OwnerSilent, 0)}, 5000, actions{220: MoveToStandby}},
-		"only the standby's notice": {events{100: sendNotice(protocol.OwnerSilent, 0), 200: hearOwner, 400: hearOwner}, 600, actions{}},
+		"only the standby's notice": {events{100: sendNotice(protocol.OwnerSilent, 0), 200: receiveOwnerFrame, 400: receiveOwnerFrame}, 600, actions{}},
 		"only the client's silence": {events{420: sendNotice(protocol.OwnerAlive, 1)}, 5000, actions{300: Probe, 1140: MoveToStandby}},
-		"owner answers the probe":   {events{420: sendNotice(protocol.OwnerAlive, 1), 1130: hearOwner}, 1400, actions{300: Probe}},
-		"answer to an older probe":  {events{350: hearOwner, 700: sendNotice(protocol.OwnerAlive, 1)}, 1300, actions{300: Probe, 650: Probe}},
-		"access link is down":       {events{3000: hearOwner}, 3200, actions{300: Probe, 1000: StartDialing, 3000: StopDialing}},
+		"owner answers the probe":   {events{420: sendNotice(protocol.OwnerAlive, 1), 1130: receiveOwnerFrame}, 1400, actions{300: Probe}},
+		"answer to an older probe":  {events{350: receiveOwnerFrame, 700: sendNotice(protocol.OwnerAlive, 1)}, 1300, actions{300: Probe, 650: Probe}},
+		"access link is down":       {events{3000: receiveOwnerFrame}, 3200, actions{300: Probe, 1000: StartDialing, 3000: StopDialing}},
 		"both nodes have failed":    {events{1300: completeDial}, 5000, actions{300: Probe, 1000: StartDialing, 1620: MoveToDialed}},
 		"notice crosses the probe":  {events{310: sendNotice(protocol.OwnerSilent, 0)}, 5000, actions{300: Probe, 310: MoveToStandby}},
-		"outage delays a notice":    {events{800: sendNotice(protocol.OwnerSilent, 0), 900: hearOwner}, 1100, actions{300: Probe}},
+		"outage delays a notice":    {events{800: sendNotice(protocol.OwnerSilent, 0), 900: receiveOwnerFrame}, 1100, actions{300: Probe}},
 		"owner answers no SYN":      {events{400: setRejoin(RejoinUnanswered), 1300: completeDial}, 5000, actions{300: Probe, 1000: StartDialing, 1460: MoveToDialed}},
 		"owner refuses dials":       {events{400: setRejoin(RejoinFailed), 520: completeDial}, 5000, actions{300: Probe, 400: StartDialing, 520: MoveToDialed}},
 		"standby was stalled too": {
-			events{3000: sendNotice(protocol.OwnerUnknown, 1), 3100: completeDial, 4900: hearOwner}, 5100,
+			events{3000: sendNotice(protocol.OwnerUnknown, 1), 3100: completeDial, 4900: receiveOwnerFrame}, 5100,
 			actions{300: Probe, 1000: StartDialing, 4900: StopDialing},
 		},
 		"client was stalled": {
-			events{100: sendNotice(protocol.OwnerSilent, 0), 150: func(c *testClient) { c.stalledUntil = 2 * time.Second }, 2010: hearOwner}, 2200, actions{},
+			events{100: sendNotice(protocol.OwnerSilent, 0), 150: func(c *testClient) { c.stalledUntil = 2 * time.Second }, 2010: receiveOwnerFrame}, 2200, actions{},
 		},
 		"sparse heartbeats": {events{
 			50: func(c *testClient) { c.HandleAdvice(protocol.Advice{Standby: "b", IsSparse: true}) }, 100: sendNotice(protocol.OwnerSilent, 0),

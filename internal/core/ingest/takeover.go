@@ -18,7 +18,7 @@ import (
 //	   |-> checkKey -> recoverLog
 //	   `-> confirmRefusal
 //
-// Any state may fail, or return to prepare with a higher epoch, after backOff if it has a competitor.
+// Any state may fail, or return to prepare with a higher epoch, after backOff if it has a competing proposer.
 type takeoverState uint8
 
 const (

@@ -9,7 +9,7 @@ import (
 
 const (
 	// quorumTimeout limits the wait for promises and fence replies, so that a refusal reaches the
-	// encoder within 2 s. Time spent on a competitor or on a tail that makes progress does not count.
+	// encoder within 2 s. Time spent on a competing proposer or on a tail that makes progress does not count.
 	quorumTimeout = 1500 * time.Millisecond
 	// These limit a backoff before jitter, which doubles it at most.
 	minBackoff = 120 * time.Millisecond
@@ -76,7 +76,7 @@ func (t *takeover) onBackOff() {
 	t.quorumTimer.Stop()
 	hasLeft, backoff := t.watchState(), min(max(minBackoff, 2*t.roundDuration), maxBackoff)
 	if t.isConditional() {
-		backoff *= 2 // No encoder waits, and the competitor does the same work.
+		backoff *= 2 // No encoder waits, and the other proposer does the same work.
 	}
 	t.env.AfterFunc(t.env.AddJitter(backoff), func() {
 		if !hasLeft() {

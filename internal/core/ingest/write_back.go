@@ -25,17 +25,17 @@ func (r *resolution) writeBackRecord(seen lease.Snapshot) {
 			r.acceptWriteBack(found.Record, epoch, roundTime)
 		case promise.Outcome == lease.NoQuorum || !hasSameOpenSegment(found.Record, seen.Record) || r.env.Now() >= r.deadline:
 			r.scheduleReread()
-		case found.Promised == epoch && !isConfirmed: // This promise has preempted every rival.
+		case found.Promised == epoch && !isConfirmed: // This promise has preempted every other proposer.
 			r.writeBackRecord(found)
 		default:
-			r.awaitRivals(found, roundTime)
+			r.awaitOtherProposers(found, roundTime)
 		}
 	})
 }
 
-// awaitRivals reads the record, which has the blocked segment of seen, until it is confirmed or has
+// awaitOtherProposers reads the record, which has the blocked segment of seen, until it is confirmed or has
 // stopped changing. A Prepare before then would preempt the write-back of another reader.
-func (r *resolution) awaitRivals(seen lease.Snapshot, roundTime time.Duration) {
+func (r *resolution) awaitOtherProposers(seen lease.Snapshot, roundTime time.Duration) {
 	r.env.AfterFunc(r.env.AddJitter(max(roundTime/2, rereadDelay)), func() {
 		sentAt := r.env.Now()
 		r.lease.Read(r.stream, func(current lease.Snapshot, err error) {
@@ -48,7 +48,7 @@ func (r *resolution) awaitRivals(seen lease.Snapshot, roundTime time.Duration) {
 			case r.env.Now() >= r.deadline:
 				r.scheduleReread()
 			case current.Promised > seen.Promised || current.Record.Revision.IsAfter(seen.Record.Revision):
-				r.awaitRivals(current, roundTime)
+				r.awaitOtherProposers(current, roundTime)
 			default:
 				r.writeBackRecord(seen)
 			}
@@ -66,7 +66,7 @@ func (r *resolution) acceptWriteBack(next record.Record, epoch protocol.Epoch, r
 		confirmation := next
 		confirmation.Revision.Version++
 		if vote.Outcome != lease.Granted { // L3: only a chosen write-back is confirmed.
-			r.awaitRivals(lease.Snapshot{Record: next, Promised: vote.Promised}, roundTime)
+			r.awaitOtherProposers(lease.Snapshot{Record: next, Promised: vote.Promised}, roundTime)
 			return
 		}
 		r.lease.Accept(r.stream, confirmation, func(lease.Vote) {}) // Without it, a later resolution writes back again.

@@ -10,7 +10,7 @@ import (
 // it last did so needs only the first step (W3).
 func (s *Service) startCatchUp(self *member) {
 	if self.isCaughtUp { // It has found that it lacks state.
-		self.Lineage = 0
+		self.BaseBoot = 0
 	}
 	self.catchUp.cancel()
 	learning := s.startTransfer(self.group, false)
@@ -23,7 +23,7 @@ func (s *Service) startCatchUp(self *member) {
 		highest = max(highest, received.Incarnations[self.selfIndex]) // L5: learn the highest incarnation.
 	}
 	learning.advance = func() {
-		canResume := self.Lineage == s.table.version.Lineage && // W3: caught up, and verified at every start since.
+		canResume := self.BaseBoot == s.table.version.BaseBoot && // W3: caught up, and verified at every start since.
 			highest == self.Incarnations[self.selfIndex] // W3: no boot that the witness missed has caught up.
 		if canResume && learning.countSources((*source).hasReport)+1 >= learning.CountMajority() { // W3: a majority, itself included.
 			learning.isDone = true
@@ -50,7 +50,7 @@ func (s *Service) hasEnoughPeers(catchUp *transfer, isCounted func(*source) bool
 func (s *Service) startRegistration(self *member, incarnation uint64) {
 	registration := s.startTransfer(self.group, false)
 	self.catchUp, self.Incarnations[self.selfIndex] = registration, incarnation
-	registration.incarnation, self.Lineage = incarnation, 0
+	registration.incarnation, self.BaseBoot = incarnation, 0
 	registration.needsReport = func(peer *source) bool {
 		return peer.lacksReport() || !peer.report.HasHistory || !peer.isConfirmed
 	}
@@ -114,7 +114,7 @@ func (s *Service) finishCatchUp(self *member) {
 }
 
 func (s *Service) markCaughtUp(self *member) {
-	self.isCaughtUp, self.HasHistory, self.Lineage, self.catchUp = true, true, s.table.version.Lineage, nil
+	self.isCaughtUp, self.HasHistory, self.BaseBoot, self.catchUp = true, true, s.table.version.BaseBoot, nil
 	s.saveMember(self)
 }
 

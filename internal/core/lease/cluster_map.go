@@ -51,7 +51,7 @@ func (s *Service) loadMap() error {
 	return s.table.err
 }
 
-// PublishMap adopts a chosen map, unless this node has that version already, and sends it to all nodes.
+// PublishMap applies a chosen map, unless this node has that version already, and sends it to all nodes.
 func (s *Service) PublishMap(chosen *topology.Map) {
 	if s.mergeMap(chosen, nil) {
 		s.broadcastNotice(s.newMapNotice(true))
@@ -65,7 +65,7 @@ func (s *Service) DeclareLost(nodes []topology.NodeID) {
 	s.broadcastNotice(s.newMapNotice(false))
 }
 
-// mergeMap adopts whatever is new in chosen and declaredLost, and reports whether anything was.
+// mergeMap applies whatever is new in chosen and declaredLost, and reports whether anything was.
 func (s *Service) mergeMap(chosen *topology.Map, declaredLost []topology.NodeID) bool {
 	if chosen.Version <= s.chosenMap.Version {
 		chosen = s.chosenMap

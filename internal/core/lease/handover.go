@@ -32,7 +32,7 @@ func (s *Service) startHandover(self *member, previous group) {
 	var known incarnations
 	handover.onReport = func(peer *source, received *report, boot topology.BootID, _ int) {
 		hasFinalState := received.IsCaughtUp && received.HasHandover &&
-			received.IsRetired // Shard move: the old member has adopted the new map.
+			received.IsRetired // Shard move: the old member has applied the new map.
 		if !hasFinalState || peer.hasReport() {
 			return
 		}

@@ -34,7 +34,7 @@ func newMovingCluster(t *testing.T) movingCluster {
 	return movingCluster{c, moving}
 }
 
-func (c movingCluster) adoptMap(chosen *topology.Map, nodes ...topology.NodeID) {
+func (c movingCluster) applyMap(chosen *topology.Map, nodes ...topology.NodeID) {
 	for _, id := range nodes {
 		c.GetNode(id).Run(func() { c.services[id].PublishMap(chosen) })
 	}
@@ -43,10 +43,10 @@ func (c movingCluster) adoptMap(chosen *topology.Map, nodes ...topology.NodeID) 
 
 func TestHandoverMergesMajorityOfRetiredGroup(t *testing.T) {
 	c := newMovingCluster(t)
-	c.adoptMap(c.moving, nodeC, nodeX, nodeY, nodeZ, proposerQ)
+	c.applyMap(c.moving, nodeC, nodeX, nodeY, nodeZ, proposerQ)
 	require.Equal(t, NoQuorum, c.runPrepare(proposerQ, 1).Outcome)
 	require.Equal(t, Granted, c.runAccept(proposerP, newRecord(1, 1)))
-	c.adoptMap(c.moving, nodeB)
+	c.applyMap(c.moving, nodeB)
 	require.Equal(t, NoQuorum, c.runAccept(proposerP, newRecord(1, 2)))
 	require.Equal(t, Vote{Outcome: Preempted, Record: newRecord(1, 1), Promised: 1}, c.runPrepare(proposerQ, 1))
 
@@ -56,20 +56,20 @@ func TestHandoverMergesMajorityOfRetiredGroup(t *testing.T) {
 
 func TestHandoverDiscardsSupersededReport(t *testing.T) {
 	c := newMovingCluster(t)
-	c.adoptMap(c.moving, nodeA, nodeX, nodeY, nodeZ, proposerQ)
+	c.applyMap(c.moving, nodeA, nodeX, nodeY, nodeZ, proposerQ)
 	c.restartEmpty(nodeA)
 	c.waitUntilCaughtUp(nodeA)
 	c.restrictLinks(proposerP, nodeA, nodeC)
 	require.Equal(t, Granted, c.runAccept(proposerP, newRecord(1, 1)))
-	c.adoptMap(c.moving, nodeB)
+	c.applyMap(c.moving, nodeB)
 	require.False(t, c.services[nodeX].canVote(0))
-	c.adoptMap(c.moving, nodeA)
+	c.applyMap(c.moving, nodeA)
 	require.Equal(t, newRecord(1, 1), c.runRead(proposerQ).Record)
 }
 
 func TestRetirementSurvivesDiskLoss(t *testing.T) {
 	c := newMovingCluster(t)
-	c.adoptMap(c.moving, nodeA, nodeB, nodeX, nodeY, nodeZ)
+	c.applyMap(c.moving, nodeA, nodeB, nodeX, nodeY, nodeZ)
 	c.restartEmpty(nodeA)
 	require.Equal(t, NoQuorum, c.runAccept(proposerP, newRecord(1, 1)))
 }
@@ -81,7 +81,7 @@ func TestOldMemberCatchesUpBeforeHandover(t *testing.T) {
 	c.runAccept(proposerP, newRecord(1, 1))
 	c.GetNode(nodeB).Pause()
 	c.restartWithDisk(nodeA, image)
-	c.adoptMap(c.moving, nodeA, nodeC, nodeX, nodeY, nodeZ, proposerQ)
+	c.applyMap(c.moving, nodeA, nodeC, nodeX, nodeY, nodeZ, proposerQ)
 	c.GetNode(nodeB).Resume()
 	require.Equal(t, newRecord(1, 1), c.runRead(proposerQ).Record)
 }
@@ -90,13 +90,13 @@ func TestMoveDoesNotWaitForDeadNewMember(t *testing.T) {
 	c := newMovingCluster(t)
 	c.runAccept(proposerP, newRecord(1, 1))
 	c.GetNode(nodeZ).Crash()
-	c.adoptMap(c.moving, nodeA, nodeB, nodeX, nodeY, proposerQ)
+	c.applyMap(c.moving, nodeA, nodeB, nodeX, nodeY, proposerQ)
 	require.True(t, c.runRead(proposerQ).IsChosen)
 
 	finished := *c.moving
 	finished.Version, finished.Shards = 3, []topology.Shard{{Group: c.moving.Shards[0].Group}}
 	c.GetNode(nodeZ).Start()
-	c.adoptMap(&finished, nodeA, nodeB, nodeX, nodeY, nodeZ)
+	c.applyMap(&finished, nodeA, nodeB, nodeX, nodeY, nodeZ)
 	require.True(t, c.services[nodeZ].canVote(0), "the marker is inherited through catch-up")
 	require.Equal(t, newRecord(1, 1), c.services[nodeZ].GetLocalRecord(testStream))
 	require.Empty(t, c.listTreeEntries(nodeA))
@@ -104,11 +104,11 @@ func TestMoveDoesNotWaitForDeadNewMember(t *testing.T) {
 
 func TestRestartedNewMemberCatchesUp(t *testing.T) {
 	c := newMovingCluster(t)
-	c.adoptMap(c.moving, nodeA, nodeB, nodeX, nodeY, nodeZ, proposerP, proposerQ)
+	c.applyMap(c.moving, nodeA, nodeB, nodeX, nodeY, nodeZ, proposerP, proposerQ)
 	c.restrictLinks(proposerP, nodeX, nodeY)
 	require.Equal(t, Granted, c.runPrepare(proposerP, 1).Outcome)
 	c.restartEmpty(nodeX)
-	c.adoptMap(c.moving, nodeX)
+	c.applyMap(c.moving, nodeX)
 	c.restrictLinks(proposerQ, nodeX, nodeZ)
 	require.Equal(t, Preempted, c.runPrepare(proposerQ, 1).Outcome)
 }

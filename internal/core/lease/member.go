@@ -37,8 +37,8 @@ type memberState struct {
 // storedMember is the value of the key of a group.
 type storedMember struct {
 	memberState
-	// Lineage is the storeVersion.Lineage in which the member completed L5 with its incarnation, or 0.
-	Lineage uint64 `cbor:"4,keyasint,omitempty"`
+	// BaseBoot is the storeVersion.BaseBoot in which the member completed L5 with its incarnation, or 0.
+	BaseBoot uint64 `cbor:"4,keyasint,omitempty"`
 }
 
 // member is this node's role in one group. The groups of one shard share their registers, which

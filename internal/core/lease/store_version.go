@@ -16,8 +16,8 @@ type storeVersion struct {
 	// Parent is the witnessed version that Boot verified, or 0. The witness still holds it if the
 	// process is killed right after its first sync.
 	Parent uint64
-	// Lineage is the latest boot that could not verify its disk. No confirmed write was lost since.
-	Lineage uint64
+	// BaseBoot is the latest boot that could not verify its disk. No confirmed write was lost since.
+	BaseBoot uint64
 }
 
 func (v storeVersion) includes(witnessed uint64) bool {
@@ -27,19 +27,19 @@ func (v storeVersion) includes(witnessed uint64) bool {
 
 func (v storeVersion) encodeEntry() env.KeyValue {
 	data := make([]byte, 0, 32)
-	for _, field := range [...]uint64{v.Boot, v.Latest, v.Parent, v.Lineage} {
+	for _, field := range [...]uint64{v.Boot, v.Latest, v.Parent, v.BaseBoot} {
 		data = binary.BigEndian.AppendUint64(data, field)
 	}
 	return env.KeyValue{Key: versionKey, Value: data}
 }
 
-// verifyStore continues the stored lineage if the store has the witnessed write. It precedes all writes.
+// verifyStore keeps the stored BaseBoot if the store has the witnessed write. It precedes all writes.
 func (t *table) verifyStore() error {
 	data, err := t.store.Get(versionKey)
 	var stored storeVersion
 	_, _ = binary.Decode(data, binary.BigEndian, &stored) // An absent version stays 0, and includes nothing.
 	if witnessed := t.env.Witness.GetRegisterVersion(); stored.includes(witnessed) {
-		t.version.Parent, t.version.Lineage = witnessed, stored.Lineage
+		t.version.Parent, t.version.BaseBoot = witnessed, stored.BaseBoot
 		t.env.Metrics.Add(verifiedRestartsMetric, 1)
 	} else if witnessed != 0 && err == nil {
 		t.env.Logger.Warn("the register store lacks writes of the previous process; catching up from peers")

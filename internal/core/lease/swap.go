@@ -11,7 +11,7 @@ import (
 const (
 	// updateTimeout limits the time for which other proposers may preempt an update.
 	updateTimeout = 10 * time.Second
-	// minUpdateBackoff covers a competitor's syncs when the round trip is short.
+	// minUpdateBackoff covers a competing proposer's syncs when the round trip is short.
 	minUpdateBackoff = 40 * time.Millisecond
 	// epochSpread is the range of the random increment of a retried epoch. Proposers of one epoch can
 	// all lose, whereas the highest of distinct epochs wins.
@@ -21,8 +21,8 @@ const (
 // registerUpdate is a read-modify-write of a register that has no long-lived owner.
 //
 // A Prepare makes the register unconfirmed for every reader (L3), whose write-backs would preempt it
-// in turn. So a node runs one update of a register at a time, and an update that meets a competitor
-// only reads until that competitor has finished or stalled.
+// in turn. So a node runs one update of a register at a time, and an update that meets a competing proposer
+// only reads until that proposer has finished or stalled.
 type registerUpdate struct {
 	id registerID
 	// epoch is the first one to try. It is 0 for a write-back, which needs only a chosen value that is
@@ -68,7 +68,7 @@ func (s *Service) startUpdate(update *registerUpdate) {
 	if update.startedAt = s.env.Now(); update.promised == 0 {
 		s.proposeUpdate(update, update.epoch)
 	} else {
-		s.awaitCompetitor(update)
+		s.awaitOtherProposer(update)
 	}
 }
 
@@ -127,7 +127,7 @@ func (s *Service) handleRejection(update *registerUpdate, replies *tally) {
 	case result.isIdle(): // The replies to an Accept have a promise and no revision, so they never are.
 		s.retryUpdate(update, result)
 	default:
-		s.awaitCompetitor(update)
+		s.awaitOtherProposer(update)
 	}
 }
 
@@ -140,8 +140,8 @@ func (s *Service) retryUpdate(update *registerUpdate, result summary) {
 	s.proposeUpdate(update, update.promised+1+protocol.Epoch(s.env.Random.IntN(epochSpread)))
 }
 
-// awaitCompetitor reads the register after each round trip, for as long as it changes.
-func (s *Service) awaitCompetitor(update *registerUpdate) {
+// awaitOtherProposer reads the register after each round trip, for as long as it changes.
+func (s *Service) awaitOtherProposer(update *registerUpdate) {
 	if s.env.Now() >= update.startedAt+updateTimeout {
 		s.finishUpdate(update, register{}, protocol.Errorf(protocol.CodeNoQuorum, "update of a register of %q was preempted for %s", update.id.Name, updateTimeout))
 		return
@@ -156,7 +156,7 @@ func (s *Service) awaitCompetitor(update *registerUpdate) {
 			case !hasChanged, result.isIdle(), result.isChosen && update.isWriteBack():
 				s.retryUpdate(update, result)
 			default:
-				s.awaitCompetitor(update)
+				s.awaitOtherProposer(update)
 			}
 		})
 	})

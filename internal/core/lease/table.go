@@ -56,7 +56,7 @@ func newTable(env *env.Env, store env.RegisterStore) *table {
 	boot := uint64(env.Boot)
 	return &table{
 		env: env, store: store, cache: cache, loads: map[string]*keyLoad{}, lastWrite: &writeLogEntry{},
-		version: storeVersion{Boot: boot, Latest: boot, Lineage: boot},
+		version: storeVersion{Boot: boot, Latest: boot, BaseBoot: boot},
 	}
 }
 

@@ -40,7 +40,7 @@ func (st *stream) startFollowing(from protocol.Offset) {
 	now := st.env.Now()
 	if st.follower == nil {
 		st.follower = &follower{stream: st, upstream: upstream{stream: st, nextOffset: from}, confirmedAt: now}
-		st.follower.cancelWatch = st.service.dependencies.Lease.Watch(st.name, st.adoptRecord)
+		st.follower.cancelWatch = st.service.dependencies.Lease.Watch(st.name, st.applyRecord)
 		st.follower.upstream.handleSegmentChange()
 	}
 	st.follower.neededAt = now

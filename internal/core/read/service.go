@@ -1,7 +1,7 @@
 // Package read reads the committed log of any stream through any node. It does no I/O.
 //
 // Invariants:
-//   - Every record that a node adopts is chosen (L3).
+//   - Every record that a node applies is chosen (L3).
 //   - A chunk is read from a segment only below that segment's own watermark, or below its sealed
 //     end in a chosen record (S6). A committed chunk never changes, so any node may cache or relay it.
 //   - A final answer (end of stream, not found, trimmed, bad offset) rests on a record that was

@@ -81,12 +81,12 @@ func (st *stream) resolveRecord(done func(record.Record, error)) {
 func (st *stream) handleResolvedRecord(chosen record.Record, err error) (record.Record, error) {
 	if err == nil {
 		st.recordExpiresAt = st.env.Now() + maxRecordAge
-		st.adoptRecord(chosen)
+		st.applyRecord(chosen)
 	}
 	return st.record, err
 }
 
-func (st *stream) adoptRecord(chosen record.Record) {
+func (st *stream) applyRecord(chosen record.Record) {
 	if !chosen.Revision.IsAfter(st.record.Revision) {
 		return
 	}

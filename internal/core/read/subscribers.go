@@ -42,7 +42,7 @@ func (s *Service) handleSubscribe(from env.Sender, request *subscribe) {
 		return
 	}
 	st := s.useStream(request.Stream)
-	st.adoptRecord(request.Record)
+	st.applyRecord(request.Record)
 	requested := subscription{from, request.Record.Open.ID, request.IsForRelay}
 	isNew := !slices.ContainsFunc(st.subscribers, func(existing subscriber) bool { return existing.subscription == requested })
 	st.removeSubscriber(from.Node)

@@ -196,7 +196,7 @@ func (t *transfer) getPieceBytes(shareBytes int) int {
 		maxBytes = min(maxBytes, int(t.service.dependencies.Flow.GetBulkLink(t.id.requester).GetBandwidth()*pieceTransferTime.Seconds()))
 	}
 	switch {
-	case !t.isStreamed(): // The requester pays a round trip for each piece.
+	case !t.isStreamed(): // The requester needs a round trip for each piece.
 		return max(shareBytes, maxPieceBytes)
 	case t.chunkBytes == 0:
 		return max(1, min(shareBytes, firstPieceBytes, maxBytes))

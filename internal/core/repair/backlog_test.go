@@ -62,8 +62,8 @@ func (c *testCluster) blockRepair() {
 	c.filterPackets(world.Drop, func(packet world.Packet) bool { return hasType(packet, "*read.fetchReply") })
 }
 
-// newSettledCluster returns a cluster whose first three nodes hold segmentCount audited segments.
-func newSettledCluster(t *testing.T, segmentCount int, edits ...func(*testCluster)) *testCluster {
+// newAuditedCluster returns a cluster whose first three nodes hold segmentCount audited segments.
+func newAuditedCluster(t *testing.T, segmentCount int, edits ...func(*testCluster)) *testCluster {
 	c := newCluster(t, edits...)
 	c.publishSegments(segmentCount)
 	c.RunFor(3 * time.Minute)
@@ -74,7 +74,7 @@ func newSettledCluster(t *testing.T, segmentCount int, edits ...func(*testCluste
 func TestCountIsNeverZeroFromAWipeUntilItsRepair(t *testing.T) {
 	for index := range 3 {
 		t.Run(fmt.Sprint(index), func(t *testing.T) {
-			c := newSettledCluster(t, 3)
+			c := newAuditedCluster(t, 3)
 			c.blockRepair()
 			wipeNode(c.Nodes[index])
 			c.requireNonzeroCount()
@@ -93,7 +93,7 @@ func TestCountIsNeverZeroFromAWipeUntilItsRepair(t *testing.T) {
 func TestCountIsNeverZeroWhileACoordinatorIsUnreachable(t *testing.T) {
 	for index := range 5 {
 		t.Run(fmt.Sprint(index), func(t *testing.T) {
-			c := newSettledCluster(t, 3)
+			c := newAuditedCluster(t, 3)
 			c.blockRepair()
 			wipeNode(c.Nodes[(index+1)%3])
 			c.waitForCount(3)
@@ -107,7 +107,7 @@ func TestCountIsNeverZeroWhileACoordinatorIsUnreachable(t *testing.T) {
 }
 
 func TestCountIsUnknownWithoutAQuorum(t *testing.T) {
-	c := newSettledCluster(t, 1)
+	c := newAuditedCluster(t, 1)
 	for _, node := range c.Nodes[:3] {
 		node.Crash()
 	}
@@ -126,7 +126,7 @@ func TestCountIsNeverZeroAfterASealWithTwoReplicas(t *testing.T) {
 }
 
 func TestUnreadableCopyIsCountedAcrossARestartAndReplaced(t *testing.T) {
-	c := newSettledCluster(t, 1, withOptions(func(options *repair.Options) { options.ScrubInterval = 10 * time.Minute }))
+	c := newAuditedCluster(t, 1, withOptions(func(options *repair.Options) { options.ScrubInterval = 10 * time.Minute }))
 	c.blockRepair()
 	c.unreadableNode = c.Nodes[1]
 	c.RunFor(5 * time.Minute)
@@ -144,7 +144,7 @@ func TestUnreadableCopyIsCountedAcrossARestartAndReplaced(t *testing.T) {
 }
 
 func TestNodeMayBeErasedOnceItIsStoppedAndOtherCopiesAreComplete(t *testing.T) {
-	c := newSettledCluster(t, 3)
+	c := newAuditedCluster(t, 3)
 	c.requireEraseRefused(c.Nodes[2], "stop it first")
 	c.blockRepair()
 	wipeNode(c.Nodes[1])

@@ -60,7 +60,7 @@ func (i *inspection) enforceReconnectWindow(done func(error)) {
 	}
 }
 
-func (i *inspection) dateBroadcast(done func(error)) {
+func (i *inspection) setBroadcastStartTime(done func(error)) {
 	if !needsStartTime(i.latest) {
 		done(nil)
 		return

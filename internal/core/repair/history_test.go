@@ -50,7 +50,7 @@ func (c *testCluster) addHistory(streams history.Streams) history.Streams {
 	return streams
 }
 
-func (c *testCluster) addSettledHistory(streamCount int) history.Streams {
+func (c *testCluster) addAuditedHistory(streamCount int) history.Streams {
 	streams := c.addHistory(history.Streams{Count: streamCount})
 	c.RunFor(20 * time.Second)
 	require.Zero(c.t, c.countUnderReplicated())
@@ -64,7 +64,7 @@ func (c *testCluster) isCaughtUp(node *world.Node) bool {
 func TestRestartThatLostNothingAuditsNothing(t *testing.T) {
 	const streamCount = 500
 	c := newClusterWithMap(t, world.NewMap(5, 1, 10))
-	c.addSettledHistory(streamCount)
+	c.addAuditedHistory(streamCount)
 	auditedCount, scannedCount := c.GetCounter(auditedCopiesCounter), c.GetCounter("baton_repair_scanned_registers_total")
 	for _, node := range c.Nodes {
 		node.Restart()
@@ -77,7 +77,7 @@ func TestRestartThatLostNothingAuditsNothing(t *testing.T) {
 }
 
 func TestRestartOfANodeWhoseCopiesAreAllArchivedCausesNoScanElsewhere(t *testing.T) {
-	c := newSettledCluster(t, 2, withArchive(true))
+	c := newAuditedCluster(t, 2, withArchive(true))
 	c.waitForStoredCopies(0)
 	scanCount := c.GetCounter("baton_repair_scans_total")
 	c.Nodes[2].Restart()
@@ -86,7 +86,7 @@ func TestRestartOfANodeWhoseCopiesAreAllArchivedCausesNoScanElsewhere(t *testing
 }
 
 func TestNodeThatLostOnlyItsChunksIsAudited(t *testing.T) {
-	c := newSettledCluster(t, 2)
+	c := newAuditedCluster(t, 2)
 	node := c.Nodes[1]
 	for _, key := range node.Disk.ListSegments() {
 		node.Run(func() { node.Chunks.Delete(key, func(error) {}) })
@@ -99,7 +99,7 @@ func TestNodeThatLostOnlyItsChunksIsAudited(t *testing.T) {
 func TestWipeIsRepairedWithoutInspectionsWhenItOverflowsTheQueue(t *testing.T) {
 	const streamCount = repair.MaxWaitingJobs + 4000
 	c := newClusterWithMap(t, world.NewMap(3, 1, 1))
-	c.addSettledHistory(streamCount)
+	c.addAuditedHistory(streamCount)
 	c.Nodes[2].Disk.ChunkSyncLatency = time.Second
 	wipeNode(c.Nodes[2])
 	c.RunFor(3 * time.Second)
@@ -168,7 +168,7 @@ func TestZeroCountAndEraseCheckMatchTheDisksUnderRandomFaults(t *testing.T) {
 			c := newClusterWithMap(t, world.NewMap(siteCount, 1, 4), withOptions(func(options *repair.Options) {
 				options.AuditDelay, options.MaxBytesPerSecond, options.ScrubBytesPerSecond = time.Second, 4*chunkBytes, 0
 			}))
-			streams := c.addSettledHistory(20)
+			streams := c.addAuditedHistory(20)
 			countFewestCopies := func() int {
 				counts := make([]int, streams.Count)
 				for index := range counts {

@@ -65,7 +65,7 @@ func (s *Service) mayBeAbandoned(open *record.Descriptor) bool {
 
 // runSteps runs the steps independently, so that an archive outage does not delay a repair.
 func (i *inspection) runSteps() {
-	steps := []func(done func(error)){i.enforceReconnectWindow, i.dateBroadcast, i.enforceRetention, i.auditSegments}
+	steps := []func(done func(error)){i.enforceReconnectWindow, i.setBroadcastStartTime, i.enforceRetention, i.auditSegments}
 	runConcurrently(steps, func(step func(func(error)), done func(error)) { step(done) }, i.finish)
 }
 

@@ -49,7 +49,7 @@ func TestDescriptorWithOnlyASealTimeIsRetainedAfterThatClockIsCorrected(t *testi
 }
 
 func TestNewAgeLimitAppliesToEarlierSegments(t *testing.T) {
-	c := newSettledCluster(t, 1)
+	c := newAuditedCluster(t, 1)
 	c.RunFor(maxAge)
 	c.options.Repair.Retention.MaxAge = maxAge
 	for _, node := range c.Nodes {
@@ -60,7 +60,7 @@ func TestNewAgeLimitAppliesToEarlierSegments(t *testing.T) {
 }
 
 func TestDistantExpiryNeedsNoTask(t *testing.T) {
-	c := newSettledCluster(t, 1, withOptions(func(options *repair.Options) {
+	c := newAuditedCluster(t, 1, withOptions(func(options *repair.Options) {
 		options.Retention.MaxAge, options.SweepInterval, options.BroadcastTimeout = maxAge, time.Minute, time.Second
 	}))
 	for _, e := range c.engines {

@@ -31,23 +31,23 @@ type assignment struct {
 // candidate describes a standby as it would be with one more session.
 type candidate struct {
 	node topology.NodeID
-	// isDeclining is set if the reservation for this region exceeds the node's spare capacity.
-	isDeclining bool
-	roundTrip   time.Duration
-	utilization float64
+	// isOvercommitted is set if the reservation for this region exceeds the node's spare capacity.
+	isOvercommitted bool
+	roundTrip       time.Duration
+	utilization     float64
 }
 
 func (s *Service) evaluateCandidate(node topology.NodeID, addedBytesPerSecond int64) candidate {
 	status := s.Peers.GetStatus(node)
 	reservation := status.Reservation + addedBytesPerSecond
 	return candidate{
-		node: node, isDeclining: reservation > status.SpareCapacity, roundTrip: status.RoundTrip,
+		node: node, isOvercommitted: reservation > status.SpareCapacity, roundTrip: status.RoundTrip,
 		utilization: float64(reservation) / float64(min(max(status.SpareCapacity, flow.AssumedBitrate), maxWeight)),
 	}
 }
 
 // chooseStandby returns the least utilized of the nearest partners in other regions, or failing that
-// in other sites. If all decline it still names one, since the session would go somewhere anyway.
+// in other sites. If all are overcommitted it still names one, since the session would go somewhere anyway.
 func (s *Service) chooseStandby(bytesPerSecond int64) (best candidate, found bool) {
 	self := s.getNode(s.env.Self)
 	var candidates []candidate
@@ -60,7 +60,7 @@ func (s *Service) chooseStandby(bytesPerSecond int64) (best candidate, found boo
 		return candidate{}, false
 	}
 	candidates = preferCandidates(candidates, func(c candidate) bool { return s.getNode(c.node).Region != self.Region })
-	candidates = preferCandidates(candidates, func(c candidate) bool { return !c.isDeclining })
+	candidates = preferCandidates(candidates, func(c candidate) bool { return !c.isOvercommitted })
 	nearest := slices.MinFunc(candidates, func(a, b candidate) int { return cmp.Compare(a.roundTrip, b.roundTrip) })
 	candidates = preferCandidates(candidates, func(c candidate) bool { return c.roundTrip <= nearest.roundTrip+roundTripMargin })
 	return slices.MinFunc(candidates, func(a, b candidate) int { return cmp.Compare(a.utilization, b.utilization) }), true
@@ -84,20 +84,20 @@ func (s *Session) updateStandby() bool {
 		if found {
 			s.assignStandby(best.node)
 		}
-		return found && !best.isDeclining
+		return found && !best.isOvercommitted
 	}
-	isDeclining := service.evaluateCandidate(s.advice.Standby, 0).isDeclining
+	isOvercommitted := service.evaluateCandidate(s.advice.Standby, 0).isOvercommitted
 	isInRegion := func(node topology.NodeID) bool {
 		return service.getNode(node).Region == service.getNode(service.env.Self).Region
 	}
-	if (isDeclining || isInRegion(s.advice.Standby)) && now >= service.nextReassignAt {
+	if (isOvercommitted || isInRegion(s.advice.Standby)) && now >= service.nextReassignAt {
 		service.nextReassignAt = now + reassignInterval
-		if best, found := service.chooseStandby(s.bytesPerSecond); found && !best.isDeclining && (isDeclining || !isInRegion(best.node)) {
+		if best, found := service.chooseStandby(s.bytesPerSecond); found && !best.isOvercommitted && (isOvercommitted || !isInRegion(best.node)) {
 			s.assignStandby(best.node)
 			return true
 		}
 	}
-	return !isDeclining
+	return !isOvercommitted
 }
 
 func (s *Session) assignStandby(node topology.NodeID) {

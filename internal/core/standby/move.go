@@ -11,8 +11,8 @@ const (
 	moveInterval = 250 * time.Millisecond
 	// overloadMoveInterval is longer, since the whole cluster may be overloaded, and each move adds work.
 	overloadMoveInterval = 2 * time.Second
-	// settlingTime is how long a session stays on a node, and how long a target must have been healthy.
-	settlingTime = 15 * time.Second
+	// moveCooldown is how long a session stays on a node, and how long a target must have been healthy.
+	moveCooldown = 15 * time.Second
 	// overloadTime lets other owners move their copies away first, which no client notices.
 	overloadTime = 5 * time.Second
 	// A client that has not moved after moveTimeout cannot reach the target. It is asked again after
@@ -66,7 +66,7 @@ func (s *Service) chooseTarget(preferred topology.NodeID, bytesPerSecond int64) 
 		if node.Region != region || node.State != topology.NodeActive {
 			continue
 		}
-		if nodeCount++; !s.canServeClients(node.ID) || s.env.Now() < s.changedAt[node.ID]+settlingTime {
+		if nodeCount++; !s.canServeClients(node.ID) || s.env.Now() < s.changedAt[node.ID]+moveCooldown {
 			continue
 		}
 		// The margin keeps the move from overloading the target in turn.

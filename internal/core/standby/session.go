@@ -54,7 +54,7 @@ type Session struct {
 // OpenSession calls onAdvice, in later events, whenever the advice for a client changes. publisher
 // is nil for a reader, which only gets a standby. The caller must call Close.
 func (s *Service) OpenSession(publisher Publisher, onAdvice func(Advice)) *Session {
-	session := &Session{service: s, publisher: publisher, onAdvice: onAdvice, movableAt: s.env.Now() + settlingTime}
+	session := &Session{service: s, publisher: publisher, onAdvice: onAdvice, movableAt: s.env.Now() + moveCooldown}
 	s.sessions.Set(session, struct{}{})
 	s.scheduleTick()
 	return session

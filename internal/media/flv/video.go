@@ -81,7 +81,7 @@ func (c *nalConverter) setConfiguration(record []byte) error {
 	return fmt.Errorf("ignored a sequence header without an SPS, which starts with %#.8x", record)
 }
 
-// detectCodec believes the SPS and not the tag: before Enhanced RTMP, H.265 was sent under the ID of H.264.
+// detectCodec uses the SPS and not the tag: before Enhanced RTMP, H.265 was sent under the ID of H.264.
 func (c *nalConverter) detectCodec(units [][]byte) {
 	for _, other := range []*nalSyntax{h264Syntax, h265Syntax} {
 		if other != c.nalSyntax && slices.ContainsFunc(units, other.isValidSPS) {

@@ -102,7 +102,7 @@ func (c *Content) planChanges(l *lookup, source chunkSource, first protocol.Chun
 	if err := c.planTables(l, source, next); err != nil || c.program == nil {
 		return cmp.Or(err, l.err)
 	}
-	own, err := surveyFrames(source, c.program)
+	own, err := summarizeFrames(source, c.program)
 	if err != nil {
 		return err
 	}
@@ -117,7 +117,7 @@ func (c *Content) planChanges(l *lookup, source chunkSource, first protocol.Chun
 }
 
 func (c *Content) planTables(l *lookup, source chunkSource, next protocol.Chunk) error {
-	tables, err := surveyTables(source)
+	tables, err := summarizeTables(source)
 	if err == nil && tables.packetCount == 0 {
 		err = protocol.Errorf(protocol.CodeBadRequest, "stream %q is not MPEG-TS at offset %d", c.segment.stream, c.segment.start)
 	}
@@ -126,7 +126,7 @@ func (c *Content) planTables(l *lookup, source chunkSource, next protocol.Chunk)
 	}
 	c.program, c.prependsTables, c.supersededCount = tables.program, tables.isLate, tables.supersededCount
 	if c.program == nil {
-		tables, _ = surveyTables(newChunkSource(next)) // Only reading the log fails.
+		tables, _ = summarizeTables(newChunkSource(next)) // Only reading the log fails.
 		if c.program = tables.program; c.program == nil {
 			c.program = l.findProgram(c.segment.start)
 		}
@@ -138,7 +138,7 @@ func (c *Content) planTables(l *lookup, source chunkSource, next protocol.Chunk)
 	return nil
 }
 
-func (c *Content) planVideo(l *lookup, own *survey, first, next protocol.Chunk) {
+func (c *Content) planVideo(l *lookup, own *frameSummary, first, next protocol.Chunk) {
 	codec := own.video.Codec
 	c.videoPID, c.firstFrame = own.video.PID, own.firstFrame
 	// No frame before the first keyframe of a timeline can be decoded. Audio starts a segment only there.
@@ -163,7 +163,7 @@ func (c *Content) planVideo(l *lookup, own *survey, first, next protocol.Chunk) 
 
 // findPreviousEnd returns the packets for the bytes that precede the first frame of chunk in its PES packet.
 func (c *Content) findPreviousEnd(chunk protocol.Chunk) []byte {
-	frames, _ := surveyFrames(newChunkSource(chunk), c.program) // Only reading the log fails.
+	frames, _ := summarizeFrames(newChunkSource(chunk), c.program) // Only reading the log fails.
 	return frames.firstFrame.EncodePreviousEnd()
 }
 

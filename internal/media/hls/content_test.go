@@ -116,9 +116,9 @@ func isSubsequence(part, whole []string) bool {
 // requireJoinPoint checks that file starts with its tables, and its video with a whole keyframe and its parameter sets.
 func requireJoinPoint(t *testing.T, file []byte, expected map[string][]string) {
 	source := newChunkSource(protocol.NewChunk(0, file))
-	tables, _ := surveyTables(source)
+	tables, _ := summarizeTables(source)
 	require.True(t, tables.program != nil && !tables.isLate && tables.program.IsFirstEntry)
-	frames, _ := surveyFrames(source, tables.program)
+	frames, _ := summarizeFrames(source, tables.program)
 	require.Equal(t, len(expected["audio"]) > 0, frames.audio.pesCount > 0)
 	if first := frames.firstFrame; len(expected["video"]) > 0 {
 		require.True(t, first.IsKeyframe && first.ParameterSets.IsComplete(frames.video.Codec))

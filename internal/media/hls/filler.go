@@ -28,29 +28,29 @@ func measureStartGap(startTicks, endTicks int64) int64 {
 
 // measureAudioLead returns how much earlier the first keyframe of a timeline must be shown to start
 // with the audio. A browser does not start to play at a time that has no video.
-func (c *Content) measureAudioLead(l *lookup, own *survey) int64 {
+func (c *Content) measureAudioLead(l *lookup, own *frameSummary) int64 {
 	lead := measureStartGap(own.audio.startTicks, c.firstFrame.DecodeTicks)
-	if lead == 0 || !c.skipsVideo || own.audio.pesCount == 0 || !own.video.Codec.HasNALUnits() || l.surveyPreviousSegment(c.segment.start).video.pesCount > 0 {
+	if lead == 0 || !c.skipsVideo || own.audio.pesCount == 0 || !own.video.Codec.HasNALUnits() || l.summarizePreviousSegment(c.segment.start).video.pesCount > 0 {
 		return 0
 	}
 	return lead
 }
 
 // fillAudioStart continues the silence of the previous segment up to the first audio frame.
-func (c *Content) fillAudioStart(l *lookup, own *survey) {
-	if gap := measureStartGap(own.video.startTicks, own.audio.startTicks); gap > 0 && l.surveyPreviousSegment(c.segment.start).lacksAudio() {
+func (c *Content) fillAudioStart(l *lookup, own *frameSummary) {
+	if gap := measureStartGap(own.video.startTicks, own.audio.startTicks); gap > 0 && l.summarizePreviousSegment(c.segment.start).lacksAudio() {
 		c.setFiller(own.audio.Track, mpegts.AAC, own.audioFormat.EncodeSilence(own.audio.PID, own.video.startTicks, own.video.startTicks+gap))
 	}
 }
 
-func (s *survey) lacksAudio() bool {
+func (s *frameSummary) lacksAudio() bool {
 	return s.video.pesCount > 0 && s.audio.pesCount == 0 && (s.audio.PID == 0 || s.video.duration >= minAudioGapTicks)
 }
 
 // fillMissingTrack gives a segment the track that it lacks and other segments have. A browser
 // creates its decoders for the first segment that it loads: it fails on a further track, and waits
 // forever for a missing one. duration is the listed one, or 0 if that is unknown.
-func (c *Content) fillMissingTrack(l *lookup, own *survey, duration time.Duration) {
+func (c *Content) fillMissingTrack(l *lookup, own *frameSummary, duration time.Duration) {
 	present := own.video
 	switch hasVideo, hasAudio := own.video.pesCount > 0, own.audio.pesCount > 0; {
 	case hasVideo && hasAudio:
@@ -71,18 +71,18 @@ func (c *Content) fillMissingTrack(l *lookup, own *survey, duration time.Duratio
 	timeline := l.findTimeline(c.segment.start)
 	start, end := l.findTimelineStart(timeline), l.findTimelineStart(timeline+1)
 	lastStart := l.findSegmentBefore(end)
-	if reference := l.surveySegment(lastStart); present.Codec.IsVideo {
-		for _, findReference := range []func() *survey{
-			func() *survey { return l.surveySegment(start) },
-			func() *survey { return l.surveySegment(end) },
-			func() *survey { return l.surveySegment(l.findSegmentBefore(start)) },
+	if reference := l.summarizeSegment(lastStart); present.Codec.IsVideo {
+		for _, findReference := range []func() *frameSummary{
+			func() *frameSummary { return l.summarizeSegment(start) },
+			func() *frameSummary { return l.summarizeSegment(end) },
+			func() *frameSummary { return l.summarizeSegment(l.findSegmentBefore(start)) },
 		} {
 			if reference.audio.pesCount == 0 {
 				reference = findReference()
 			}
 		}
 		if reference.audio.pesCount > 0 {
-			if previous := l.surveyPreviousSegment(c.segment.start).audio; previous.pesCount > 0 {
+			if previous := l.summarizePreviousSegment(c.segment.start).audio; previous.pesCount > 0 {
 				startTicks -= measureStartGap(previous.getEndTicks(), startTicks)
 			}
 		}

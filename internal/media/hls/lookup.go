@@ -161,42 +161,42 @@ func (l *lookup) readSegment(offset protocol.Offset) chunkSource {
 	}
 }
 
-// surveySegment describes the segment that readSegment returns.
-func (l *lookup) surveySegment(offset protocol.Offset) *survey {
+// summarizeSegment describes the segment that readSegment returns.
+func (l *lookup) summarizeSegment(offset protocol.Offset) *frameSummary {
 	if !l.isReadable(offset) {
-		return &survey{}
+		return &frameSummary{}
 	}
 	key := l.getReferenceRange(offset)
-	if cached, found := l.surveys.getValue(key); found {
+	if cached, found := l.summaries.getValue(key); found {
 		return cached
 	}
-	tables, tablesErr := surveyTables(l.readSegment(offset))
-	result, err := surveyFrames(l.readSegment(offset), tables.program)
+	tables, tablesErr := summarizeTables(l.readSegment(offset))
+	result, err := summarizeFrames(l.readSegment(offset), tables.program)
 	if err = cmp.Or(tablesErr, err); err != nil {
 		if protocol.GetCode(err) != protocol.CodeOffsetTrimmed {
 			l.err = err
 		}
-		return &survey{}
+		return &frameSummary{}
 	}
-	l.surveys.putValue(key, result, len(result.finalSets.EncodeUnits())+result.firstFrame.CountBytes()+result.firstKeyframe.CountBytes()+result.firstCompleteKeyframe.CountBytes())
+	l.summaries.putValue(key, result, len(result.finalSets.EncodeUnits())+result.firstFrame.CountBytes()+result.firstKeyframe.CountBytes()+result.firstCompleteKeyframe.CountBytes())
 	return result
 }
 
-// surveyPreviousSegment describes the segment before offset, if its timeline has one.
-func (l *lookup) surveyPreviousSegment(offset protocol.Offset) *survey {
+// summarizePreviousSegment describes the segment before offset, if its timeline has one.
+func (l *lookup) summarizePreviousSegment(offset protocol.Offset) *frameSummary {
 	if start := l.findSegmentBefore(offset); start >= l.findTimelineStart(l.findTimeline(offset)) {
-		return l.surveySegment(start)
+		return l.summarizeSegment(start)
 	}
-	return &survey{}
+	return &frameSummary{}
 }
 
 // searchEarlierSegments calls visit, latest first, with the first and last segments of the timelines
 // before offset, until it returns true. isFirst distinguishes the two.
-func (l *lookup) searchEarlierSegments(offset protocol.Offset, visit func(earlier *survey, isFirst bool) bool) {
+func (l *lookup) searchEarlierSegments(offset protocol.Offset, visit func(earlier *frameSummary, isFirst bool) bool) {
 	last := l.findTimeline(offset)
 	for number := last; number > 0 && last-number < maxInheritedTimelines; number-- {
 		start := l.findTimelineStart(number)
-		if (start < offset && visit(l.surveySegment(start), true)) || !l.isReadable(start-1) || visit(l.surveySegment(l.findSegmentBefore(start)), false) {
+		if (start < offset && visit(l.summarizeSegment(start), true)) || !l.isReadable(start-1) || visit(l.summarizeSegment(l.findSegmentBefore(start)), false) {
 			return
 		}
 	}
@@ -204,9 +204,9 @@ func (l *lookup) searchEarlierSegments(offset protocol.Offset, visit func(earlie
 
 // findProgram returns the tables that were last sent before offset, or nil.
 func (l *lookup) findProgram(offset protocol.Offset) *mpegts.Program {
-	program := l.surveySegment(l.findSegmentBefore(offset)).program
+	program := l.summarizeSegment(l.findSegmentBefore(offset)).program
 	if program == nil {
-		l.searchEarlierSegments(offset, func(earlier *survey, _ bool) bool {
+		l.searchEarlierSegments(offset, func(earlier *frameSummary, _ bool) bool {
 			program = earlier.program
 			return program != nil
 		})
@@ -217,7 +217,7 @@ func (l *lookup) findProgram(offset protocol.Offset) *mpegts.Program {
 // findParameterSets returns the sets for a keyframe at offset that has none. Package media starts a
 // timeline at such a keyframe if they have changed, so they are those of the start of its timeline.
 func (l *lookup) findParameterSets(offset protocol.Offset, codec mpegts.Codec) (sets mpegts.ParameterSets) {
-	l.searchEarlierSegments(offset, func(earlier *survey, isFirst bool) bool {
+	l.searchEarlierSegments(offset, func(earlier *frameSummary, isFirst bool) bool {
 		switch {
 		case earlier.video.Codec != codec:
 		case isFirst:

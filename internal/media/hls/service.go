@@ -6,7 +6,7 @@
 //     the end of an ended stream. Once listed, its bounds, duration and frames never change.
 //   - Its media and discontinuity sequence numbers count flagged chunks from offset 0, so neither
 //     a trim nor a new session renumbers it.
-//   - A live playlist reads only the chunk headers of its window and the targetHorizon before it.
+//   - A live playlist reads only the chunk headers of its window and the targetLookback before it.
 package hls
 
 import (
@@ -32,7 +32,7 @@ const (
 	// buildTimeout ends before the reply times out. A retry finds the scanned log segments cached.
 	buildTimeout = 20 * time.Second
 	// firstSegmentTimeout is how long a request waits for the first segment of a live stream. hls.js
-	// gives up on a request after 20 s.
+	// cancels a request after 20 s.
 	firstSegmentTimeout      = 15 * time.Second
 	firstSegmentPollInterval = 200 * time.Millisecond
 	// maxReplayBuilds bounds the indexes that builds hold. replayCPUFraction is their share of the CPUs.
@@ -63,7 +63,7 @@ type Service struct {
 
 	snapshots       *cache[string, recentSnapshot]
 	discontinuities *cache[discontinuityKey, protocol.Offset]
-	surveys         *cache[byteRange, *survey]
+	summaries       *cache[byteRange, *frameSummary]
 	contents        *cache[byteRange, *Content]
 	contentMemory   *budget.Budget
 }
@@ -80,7 +80,7 @@ func NewService(log Log) *Service {
 		reservations:    reservations{memory: budget.New("replay playlists", maxTextBytes), bySelection: map[Selection]*reservation{}},
 		snapshots:       newCache[string, recentSnapshot](smallCacheBytes),
 		discontinuities: newCache[discontinuityKey, protocol.Offset](smallCacheBytes),
-		surveys:         newCache[byteRange, *survey](smallCacheBytes),
+		summaries:       newCache[byteRange, *frameSummary](smallCacheBytes),
 		contents:        newCache[byteRange, *Content](smallCacheBytes),
 		contentMemory:   budget.New("media segments", maxLoadedBytes),
 	}

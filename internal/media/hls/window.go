@@ -17,9 +17,9 @@ const (
 	minWindowSegments = 4
 	// maxSuffixSegments holds a window even if every frame at 60 Hz is a keyframe.
 	maxSuffixSegments = 2000
-	// targetHorizon is how long a segment counts for the target duration of a live playlist. The
+	// targetLookback is how long a segment counts for the target duration of a live playlist. The
 	// target is thus constant under scene cuts, and one pause does not delay viewers for good.
-	targetHorizon = 5 * time.Minute
+	targetLookback = 5 * time.Minute
 )
 
 // findSuffix returns the index of the shortest suffix that has minCount and minDuration, or
@@ -45,7 +45,7 @@ func findLongestDuration(segments []Segment) (longest time.Duration) {
 // liveWindow is the suffix of a stream's segments that its live playlist lists.
 type liveWindow struct {
 	startIndex int
-	// longestDuration is that of the segments in the window or within targetHorizon.
+	// longestDuration is that of the segments in the window or within targetLookback.
 	longestDuration time.Duration
 	// isComplete reports that earlier segments would leave the window unchanged.
 	isComplete bool
@@ -56,12 +56,12 @@ type liveWindow struct {
 func findLiveWindow(segments []Segment) liveWindow {
 	window := liveWindow{isComplete: len(segments) > 0}
 	for end := len(segments); end > window.startIndex; end-- {
-		horizonIndex, hasHorizon := findSuffix(segments[:end], 0, targetHorizon)
-		target := max(MaxTargetDuration, findLongestDuration(segments[horizonIndex:end]).Round(time.Second))
+		lookbackIndex, hasLookback := findSuffix(segments[:end], 0, targetLookback)
+		target := max(MaxTargetDuration, findLongestDuration(segments[lookbackIndex:end]).Round(time.Second))
 		startIndex, hasStart := findSuffix(segments[:end], minWindowSegments, windowTargetCount*target)
-		window.startIndex, window.isComplete = max(window.startIndex, startIndex), window.isComplete && hasHorizon && hasStart
+		window.startIndex, window.isComplete = max(window.startIndex, startIndex), window.isComplete && hasLookback && hasStart
 	}
-	horizonIndex, _ := findSuffix(segments, 0, targetHorizon)
-	window.longestDuration = findLongestDuration(segments[min(horizonIndex, window.startIndex):])
+	lookbackIndex, _ := findSuffix(segments, 0, targetLookback)
+	window.longestDuration = findLongestDuration(segments[min(lookbackIndex, window.startIndex):])
 	return window
 }

@@ -73,7 +73,7 @@ func (f Frame) EncodeHeader(sets ParameterSets) []byte {
 	return run.encodeUntil(f.nextCounter)
 }
 
-// FrameScanner reads the frame headers of one track. It believes the NAL units, because muxers set
+// FrameScanner reads the frame headers of one track. It uses the NAL units, because muxers set
 // random_access_indicator on no frame, or on all. The zero value is ready for use.
 type FrameScanner struct {
 	frame Frame

@@ -16,7 +16,7 @@ import (
 )
 
 const (
-	// outputChunkBytes is large because ffmpeg adopts the server's chunk size.
+	// outputChunkBytes is large because ffmpeg uses the server's chunk size.
 	outputChunkBytes           = 64 << 10
 	acknowledgementWindowBytes = 2_500_000
 	dynamicBandwidthLimit      = 2

@@ -22,7 +22,7 @@ import (
 )
 
 const (
-	// QueueTimeout limits the wait in AcquireSlot. It is below the 5 s after which clients give up.
+	// QueueTimeout limits the wait in AcquireSlot. It is below the 5 s after which clients time out.
 	QueueTimeout = 3 * time.Second
 	// cpuShareWindow is the period over which a CPU share is averaged. It also limits the delay
 	// after one task, whose measured duration may include a pause of the process.
@@ -39,8 +39,8 @@ type Budget struct {
 	mutex     sync.Mutex
 	usedUnits int
 	waiters   []*waiter
-	// repaidAt is the time at which the CPU share covers all finished work.
-	repaidAt time.Time
+	// availableAt is the time at which the CPU share covers all finished work.
+	availableAt time.Time
 }
 
 type waiter struct {
@@ -153,7 +153,7 @@ func (b *Budget) chargeCPUTime(startTime time.Time) time.Duration {
 	defer b.mutex.Unlock()
 	now := time.Now()
 	cost := time.Duration(float64(now.Sub(startTime)) / b.cpuCount)
-	delay := min(max(b.repaidAt.Sub(startTime), -cpuShareWindow)+cost-now.Sub(startTime), cpuShareWindow)
-	b.repaidAt = now.Add(delay)
+	delay := min(max(b.availableAt.Sub(startTime), -cpuShareWindow)+cost-now.Sub(startTime), cpuShareWindow)
+	b.availableAt = now.Add(delay)
 	return delay
 }

@@ -110,7 +110,7 @@ func (t *Transport) dialQueue(queue *sendQueue, stripedLink *link, address strin
 		return err
 	}
 	connection.lane = queue.lane
-	if !t.adoptDialedConnection(queue, stripedLink, connection) {
+	if !t.registerDialedConnection(queue, stripedLink, connection) {
 		connection.cancel()
 		return nil
 	}
@@ -125,8 +125,8 @@ func (t *Transport) dialQueue(queue *sendQueue, stripedLink *link, address strin
 	}
 }
 
-// adoptDialedConnection returns false if the peer's own dial has connected queue in the meantime.
-func (t *Transport) adoptDialedConnection(queue *sendQueue, stripedLink *link, connection *connection) bool {
+// registerDialedConnection returns false if the peer's own dial has connected queue in the meantime.
+func (t *Transport) registerDialedConnection(queue *sendQueue, stripedLink *link, connection *connection) bool {
 	striper := t.newStriper(connection)
 	t.mutex.Lock()
 	defer t.mutex.Unlock()

@@ -8,7 +8,7 @@ import (
 )
 
 // drainTimeout is how long the connections of a retired link still deliver what is in flight.
-// It also gives the peer time to adopt the replacement before the old connection closes.
+// It also gives the peer time to register the replacement before the old connection closes.
 const drainTimeout = 5 * time.Second
 
 // link is one ordered sequence of frames, striped over one or more connections.

@@ -10,9 +10,9 @@ import (
 const (
 	// maxStripeCount carries 600 Mbit/s with Reno at a round trip of 80 ms and 0.5% loss.
 	maxStripeCount = 256
-	// assuredStripeCount connections are available even on a path that looks saturated. Jitter looks
+	// guaranteedStripeCount connections are available even on a path that looks saturated. Jitter looks
 	// the same, and one connection that has carried little takes seconds to speed up.
-	assuredStripeCount = 6
+	guaranteedStripeCount = 6
 	// A link may add connections with initial windows of burstBytes at once, or double their number.
 	// That is a keyframe of a 6 Mbps stream, and 32 connections with an MTU of 1,500 bytes.
 	burstBytes = 450 << 10
@@ -85,7 +85,7 @@ func (l *stripeLimiter) addSample(roundTrips []time.Duration, now time.Time) {
 		lossRate = maxQueuedLossRate
 	}
 	if l.lostPackets >= max(minLostPackets, lossRate*l.sentPackets) && len(roundTrips) > 0 {
-		l.maxCount, l.congestionTime = max(min(l.maxCount, assuredStripeCount), min(l.maxCount, len(roundTrips))*3/4), now
+		l.maxCount, l.congestionTime = max(min(l.maxCount, guaranteedStripeCount), min(l.maxCount, len(roundTrips))*3/4), now
 		// A path looks empty while TCP recovers, and for longer after a higher loss.
 		l.postponeGrowth(now.Add(l.roundTrip + time.Duration(float64(congestionMemory/2)*min(1, l.lostPackets/l.sentPackets))))
 	}
@@ -99,7 +99,7 @@ func (l *stripeLimiter) addSample(roundTrips []time.Duration, now time.Time) {
 
 // raiseLimit handles backlogBytes that found no free window.
 func (l *stripeLimiter) raiseLimit(connections []*connection, backlogBytes int, now time.Time) {
-	if l.isSaturated && l.maxCount >= assuredStripeCount || now.Before(l.nextGrowthTime) {
+	if l.isSaturated && l.maxCount >= guaranteedStripeCount || now.Before(l.nextGrowthTime) {
 		return
 	}
 	count, excessBytes := min(l.maxCount, len(connections)), float64(backlogBytes)

@@ -38,9 +38,9 @@ func getMinStripeCount(first *connection) int {
 	case first.lane == env.LaneBulk:
 		return 1
 	case first.usesBBR:
-		return max(assuredStripeCount, countNeededConnections(first, burstBytes/bbrStartupGain))
+		return max(guaranteedStripeCount, countNeededConnections(first, burstBytes/bbrStartupGain))
 	default:
-		return max(assuredStripeCount, countNeededConnections(first, burstBytes/2))
+		return max(guaranteedStripeCount, countNeededConnections(first, burstBytes/2))
 	}
 }
 

@@ -72,15 +72,15 @@ func (s *striper) addMessage(encoded frame) {
 	s.unsentBytes += len(encoded.body)
 }
 
-// getPacingHorizon is how long the kernel may hold written bytes to pace them. It paces a new
+// getMaxPacingDelay is how long the kernel may hold written bytes to pace them. It paces a new
 // connection's window over a third of a round trip.
-func (s *striper) getPacingHorizon() time.Duration {
+func (s *striper) getMaxPacingDelay() time.Duration {
 	return max(targetDelay, s.limiter.baseRoundTrip/2)
 }
 
 // getResendTimeout lets TCP repair a loss, and the loss of the retransmission, first.
 func (s *striper) getResendTimeout() time.Duration {
-	return s.getPacingHorizon() + 3*s.limiter.roundTrip + 2*targetDelay
+	return s.getMaxPacingDelay() + 3*s.limiter.roundTrip + 2*targetDelay
 }
 
 // estimateProtocolDelay returns what pacing and retransmissions add to a message, unless the path has a queue.
@@ -89,9 +89,9 @@ func (s *striper) estimateProtocolDelay() time.Duration {
 	case l.isSaturated || l.isCongested():
 		return 0
 	case l.sampleTime.Sub(l.lossTime) < s.getResendTimeout():
-		return s.getPacingHorizon() + l.baseRoundTrip
+		return s.getMaxPacingDelay() + l.baseRoundTrip
 	default:
-		return s.getPacingHorizon()
+		return s.getMaxPacingDelay()
 	}
 }
 
@@ -165,7 +165,7 @@ func (s *striper) getWritableBytes(state *stripe) int {
 	if s.limiter.isCongested() {
 		return min(maxBatchBytes, max(state.WindowBytes/2, 2*state.PacketBytes)-state.UnsentBytes)
 	}
-	pacedBytes := max(state.PacingRate*s.getPacingHorizon().Seconds(), float64(2*state.PacketBytes))
+	pacedBytes := max(state.PacingRate*s.getMaxPacingDelay().Seconds(), float64(2*state.PacketBytes))
 	return min(state.FreeWindowBytes, int(min(pacedBytes-float64(state.UnsentBytes), maxBatchBytes)))
 }
 

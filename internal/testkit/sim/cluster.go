@@ -111,7 +111,7 @@ func (c *Cluster) loseNode(node *world.Node) {
 }
 
 // destroyRemovedNodes discards a machine as soon as any node reports it removed. That is not a
-// data loss of the fault model: the oracle excuses none of its copies.
+// data loss of the fault model: the oracle exempts none of its copies.
 func (c *Cluster) destroyRemovedNodes(current *topology.Map) {
 	for _, member := range current.Nodes {
 		if node := c.GetNode(member.ID); member.State == topology.NodeRemoved && !c.isDestroyed(node) {

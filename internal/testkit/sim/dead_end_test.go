@@ -192,7 +192,7 @@ func TestReaderDoesNotWaitForItsOwnFailedTakeover(t *testing.T) {
 	`)
 }
 
-func TestReaderAdoptsTheRecordThatRefusedItsTakeover(t *testing.T) {
+func TestReaderAppliesTheRecordThatRefusedItsTakeover(t *testing.T) {
 	runScript(t, 5, sealedStream+`
 		drop acceptRequest from=d to=b,c,e
 		connect d wait=100ms => pending # Only a and d have the record.

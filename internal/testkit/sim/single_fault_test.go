@@ -22,7 +22,7 @@ func TestStreamsStayLiveDuringASingleFault(t *testing.T) {
 				}), "seed %d", seed)
 			}
 			t.Logf("ack_delays=%v, read_delays=%v", ackDelays, readDelays)
-			if fault.name != "partition from clients" { // It has only one witness.
+			if fault.name != "partition from clients" { // The standby still reaches the owner.
 				require.Less(t, slices.Max(ackDelays), maxDelay)
 			}
 		})

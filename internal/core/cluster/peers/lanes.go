@@ -7,8 +7,8 @@ import (
 	"github.com/covey-live/baton/internal/core/env"
 )
 
-// laneOpeningDelay avoids connections to nodes that are partners only while others still start.
-const laneOpeningDelay = 500 * time.Millisecond
+// laneDialDelay avoids connections to nodes that are partners only while others still start.
+const laneDialDelay = 500 * time.Millisecond
 
 func (m *Monitor) openPartnerLanes() {
 	for _, partner := range m.partners {

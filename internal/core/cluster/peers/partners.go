@@ -152,7 +152,7 @@ func getBusyThreshold(referenceCount int) int { return referenceCount*3/2 + load
 func (m *Monitor) setPartner(known *peer, isPartner bool) {
 	if isPartner && !known.isPartner {
 		now := m.env.Now()
-		known.nextPingAt, known.openLanesAt = min(known.nextPingAt, now+partnerPingInterval), now+laneOpeningDelay
+		known.nextPingAt, known.openLanesAt = min(known.nextPingAt, now+partnerPingInterval), now+laneDialDelay
 	}
 	known.isPartner = isPartner
 }

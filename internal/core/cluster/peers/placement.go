@@ -67,9 +67,9 @@ func (m *Monitor) CanImprove(replicas []record.Replica) bool {
 	}
 	selected := m.selectNodes()
 	// To omit one stalled node and keep another would only send that one the same chunks again.
-	isFutile := !slices.ContainsFunc(selected, func(known *peer) bool { return !slices.Contains(current, known) }) &&
+	isNoOp := !slices.ContainsFunc(selected, func(known *peer) bool { return !slices.Contains(current, known) }) &&
 		slices.ContainsFunc(selected, func(known *peer) bool { return m.getHealth(known) != healthy && !known.status.IsDraining })
-	return !isFutile && m.scorePlacement(selected) > m.scorePlacement(current)
+	return !isNoOp && m.scorePlacement(selected) > m.scorePlacement(current)
 }
 
 // CanRestoreOwnCopy reports whether ChooseReplicas would return this node, which replicas lacks.

@@ -51,7 +51,7 @@ var witnessMutants = []Mutant{
 	},
 	{
 		Name: "W3 caught up since the last unverified start", File: "core/lease/catch_up.go", Test: acceptorWitnessTest,
-		Original:    "self.Lineage == s.table.version.Lineage",
+		Original:    "self.BaseBoot == s.table.version.BaseBoot",
 		Replacement: "s.table.version.Parent != 0",
 	},
 	{

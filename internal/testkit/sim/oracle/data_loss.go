@@ -10,7 +10,7 @@ import (
 	"github.com/covey-live/baton/internal/testkit/sim/world"
 )
 
-// InjectDataLoss runs destroy, which damages the disk of node, and excuses the copies that it
+// InjectDataLoss runs destroy, which damages the disk of node, and exempts the copies that it
 // removes. The caller keeps within the fault model: one site, until ForgetDataLoss succeeds.
 func (o *Oracle) InjectDataLoss(node *world.Node, destroy func()) {
 	before := map[record.SegmentKey][]chunkCopy{}

@@ -5,7 +5,7 @@
 // Each check runs in the event that could violate it, so the invariants hold after every step:
 //
 //   - A committed chunk is in the log of the latest chosen record, and of every later proposal,
-//     since the next takeover may adopt any of them.
+//     since the next takeover may extend any of them.
 //   - It is synced, unchanged, on replicas of that log in two sites. A copy that an injected fault
 //     destroyed still counts, but never as the only one. An archive that survives the loss of a
 //     site replaces both.

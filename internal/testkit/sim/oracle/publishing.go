@@ -72,9 +72,9 @@ func (h *Hello) CheckResume(epoch protocol.Epoch, offset protocol.Offset) {
 	}
 	for _, other := range s.resumptions {
 		if other.epoch < epoch {
-			s.checkSuccession(other, resumed)
+			s.checkResumeOrder(other, resumed)
 		} else {
-			s.checkSuccession(resumed, other)
+			s.checkResumeOrder(resumed, other)
 		}
 	}
 	s.resumptions = append(s.resumptions, resumed)
@@ -83,9 +83,9 @@ func (h *Hello) CheckResume(epoch protocol.Epoch, offset protocol.Offset) {
 	}
 }
 
-// checkSuccession rejects a stale attempt, and a session that was created before the earlier one
+// checkResumeOrder rejects a stale attempt, and a session that was created before the earlier one
 // resumed. The latter includes every replaced session.
-func (s *Stream) checkSuccession(earlier, later resumption) {
+func (s *Stream) checkResumeOrder(earlier, later resumption) {
 	switch {
 	case earlier.epoch == later.epoch:
 		s.failf(Fencing, "two connections resumed at epoch %d", later.epoch)

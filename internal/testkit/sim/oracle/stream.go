@@ -79,18 +79,18 @@ func (s *Stream) observeRecord(acceptor topology.NodeID, stored lease.StoredRegi
 		}
 	}
 	if proposed.Revision.IsAfter(previous.Revision) {
-		s.countAdoption(previous, proposed)
+		s.countUnchosenRecovery(previous, proposed)
 		s.checkStartOffset(proposed)
 		s.checkLog(proposed, s.committed)
 	}
 }
 
-// countAdoption counts a takeover that seals a segment which only an unchosen record names.
-func (s *Stream) countAdoption(chosen, proposed *record.Record) {
+// countUnchosenRecovery counts a takeover that seals a segment which only an unchosen record names.
+func (s *Stream) countUnchosenRecovery(chosen, proposed *record.Record) {
 	if slices.ContainsFunc(proposed.Sealed, func(sealed record.Descriptor) bool {
 		return sealed.ID.IsAfter(chosen.Revision) && sealed.ID.Epoch < proposed.Revision.Epoch
 	}) {
-		s.oracle.Counters["adopted_unchosen_records"]++
+		s.oracle.Counters["recovered_unchosen_records"]++
 	}
 }
 

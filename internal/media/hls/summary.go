@@ -47,8 +47,8 @@ func scanPackets(source chunkSource, visit func(number int, packet mpegts.Packet
 	return nil
 }
 
-// tableSurvey describes the tables of a media segment.
-type tableSurvey struct {
+// tableSummary describes the tables of a media segment.
+type tableSummary struct {
 	packetCount int
 	// program is the first one, or the last that only adds tracks to it. It may be nil.
 	program *mpegts.Program
@@ -58,7 +58,7 @@ type tableSurvey struct {
 	isLate bool
 }
 
-func surveyTables(source chunkSource) (result tableSurvey, err error) {
+func summarizeTables(source chunkSource) (result tableSummary, err error) {
 	var scanner mpegts.ProgramScanner
 	hasFrame := false
 	err = scanPackets(source, func(number int, packet mpegts.Packet) {
@@ -79,10 +79,10 @@ func addsTracks(before, after []mpegts.Track) bool {
 	return len(after) > len(before) && !slices.ContainsFunc(before, func(track mpegts.Track) bool { return !slices.Contains(after, track) })
 }
 
-// survey describes the frames of a media segment. It is immutable.
-type survey struct {
+// frameSummary describes the frames of a media segment. It is immutable.
+type frameSummary struct {
 	program         *mpegts.Program
-	video, audio    trackSurvey
+	video, audio    trackSummary
 	audioFormat     mpegts.AudioFormat
 	startsWithAudio bool
 	// These are of the video. firstCompleteKeyframe has all its parameter sets.
@@ -97,7 +97,7 @@ type locatedFrame struct {
 	firstNumber, lastNumber int
 }
 
-type trackSurvey struct {
+type trackSummary struct {
 	mpegts.Track
 	// pesCount PES packets have timestamps. The last is duration after startTicks.
 	pesCount             int
@@ -105,12 +105,12 @@ type trackSurvey struct {
 }
 
 // getEndTicks assumes that the last PES packet has the mean duration of the others.
-func (t trackSurvey) getEndTicks() int64 {
+func (t trackSummary) getEndTicks() int64 {
 	return t.startTicks + t.duration + t.duration/int64(max(t.pesCount-1, 1))
 }
 
-func surveyFrames(source chunkSource, program *mpegts.Program) (*survey, error) {
-	result := &survey{program: program}
+func summarizeFrames(source chunkSource, program *mpegts.Program) (*frameSummary, error) {
+	result := &frameSummary{program: program}
 	if program == nil {
 		return result, nil
 	}
@@ -140,7 +140,7 @@ func surveyFrames(source chunkSource, program *mpegts.Program) (*survey, error) 
 }
 
 // addPacket returns the data of packet if it starts a PES packet with a timestamp.
-func (t *trackSurvey) addPacket(clock *mpegts.Clock, packet mpegts.Packet) []byte {
+func (t *trackSummary) addPacket(clock *mpegts.Clock, packet mpegts.Packet) []byte {
 	header, data := packet.SplitPES()
 	ticks, found := header.GetDecodeTicks()
 	if !found {
@@ -153,7 +153,7 @@ func (t *trackSurvey) addPacket(clock *mpegts.Clock, packet mpegts.Packet) []byt
 	return data
 }
 
-func (s *survey) addFrame(frame locatedFrame) {
+func (s *frameSummary) addFrame(frame locatedFrame) {
 	s.finalSets = s.finalSets.Merge(frame.ParameterSets)
 	keepFirst := func(first *locatedFrame, isCandidate bool) {
 		if isCandidate && first.lastNumber == 0 {
@@ -168,7 +168,7 @@ func (s *survey) addFrame(frame locatedFrame) {
 
 // extractKeyframe returns the elementary stream bytes of the first complete keyframe, or nil if
 // there are more than maxBytes.
-func (s *survey) extractKeyframe(source chunkSource, maxBytes int) ([]byte, error) {
+func (s *frameSummary) extractKeyframe(source chunkSource, maxBytes int) ([]byte, error) {
 	frame, isComplete := s.firstCompleteKeyframe, false
 	picture := frame.GetHeaderData(nil)
 	err := scanPackets(source, func(number int, packet mpegts.Packet) {
