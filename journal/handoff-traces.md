@@ -22,7 +22,7 @@ The last is a positive feedback: a busy node made chunks late. At full scale the
 against 549 for the first release. The machine is about 80% busy, and the slowest seconds of one run were those in which the
 last streams started. Another run delayed all groups by 1 s and had 101 `lease_lost` errors, which was not traced.
 
-Three runs on a contended host are left out of the manual. With 98 CPU seconds withheld, the moved streams' p99 was 989. With 171,
+Three runs on a contended host are not in the manual's table. With 98 CPU seconds withheld, the moved streams' p99 was 989. With 171,
 the run was invalid, at 11 s. With 251, `packets/reference-storm` stopped acking before its fault, with 1,218 `no_quorum`
 errors, and never recovered. That was not explained, and three later runs did not repeat it.
 
