@@ -1,6 +1,7 @@
 package standby
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/covey-live/baton/internal/core/cluster/topology"
@@ -9,8 +10,6 @@ import (
 const (
 	// moveInterval paces a node's voluntary moves, so that the targets' spare capacity keeps up.
 	moveInterval = 250 * time.Millisecond
-	// overloadMoveInterval is longer, since the whole cluster may be overloaded, and each move adds work.
-	overloadMoveInterval = 2 * time.Second
 	// moveCooldown is how long a session stays on a node, and how long a target must have been healthy.
 	moveCooldown = 15 * time.Second
 	// overloadTime lets other owners move their copies away first, which no client notices.
@@ -49,7 +48,7 @@ func (s *Session) updateMove() {
 	service.nextMoveAt, s.movableAt = now+moveInterval, now+moveTimeout
 	target := service.chooseTarget(home, s.bytesPerSecond)
 	if target == "" && isOverloaded {
-		target, service.nextMoveAt = service.chooseTarget(service.env.Self, s.bytesPerSecond), now+overloadMoveInterval
+		target = cmp.Or(service.chooseTarget(service.env.Self, s.bytesPerSecond), service.choosePartner(s.bytesPerSecond))
 	}
 	if target != "" {
 		s.advice.MoveTo, s.moveAdvisedAt, s.movableAt = target, now, now+moveRetryInterval
@@ -69,8 +68,7 @@ func (s *Service) chooseTarget(preferred topology.NodeID, bytesPerSecond int64) 
 		if nodeCount++; !s.canServeClients(node.ID) || s.env.Now() < s.changedAt[node.ID]+moveCooldown {
 			continue
 		}
-		// The margin keeps the move from overloading the target in turn.
-		if healthyCount++; s.Peers.GetStatus(node.ID).SpareCapacity < 4*bytesPerSecond {
+		if healthyCount++; !s.hasRoom(node.ID, bytesPerSecond) {
 			continue
 		}
 		if node.ID == preferred {
@@ -82,4 +80,19 @@ func (s *Service) chooseTarget(preferred topology.NodeID, bytesPerSecond int64) 
 		return ""
 	}
 	return targets[s.env.Random.IntN(len(targets))]
+}
+
+// choosePartner returns the nearest partner with room, or "". After a storm a whole region may have none.
+func (s *Service) choosePartner(bytesPerSecond int64) topology.NodeID {
+	for _, node := range s.Peers.ListPartners() {
+		if s.canServeClients(node) && s.hasRoom(node, bytesPerSecond) {
+			return node
+		}
+	}
+	return ""
+}
+
+// hasRoom includes a margin, so that a move does not overload node in turn.
+func (s *Service) hasRoom(node topology.NodeID, bytesPerSecond int64) bool {
+	return s.Peers.GetStatus(node).SpareCapacity >= 4*bytesPerSecond
 }

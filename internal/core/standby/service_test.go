@@ -150,5 +150,20 @@ func TestOverloadedOwnerPacesMovesWithinItsRegion(t *testing.T) {
 	require.Equal(t, len(c.publishers), c.countSessions(getTarget)[""])
 	c.RunFor(8 * time.Second)
 	require.Len(t, c.countSessions(getTarget), 2)
-	require.Equal(t, 4, c.countSessions(getTarget)["a/2"])
+	require.InDelta(t, 28, c.countSessions(getTarget)["a/2"], 1, "four per second, for 7 s")
+}
+
+func TestOverloadedRegionMovesSessionsOnlyToNodesWithRoom(t *testing.T) {
+	c := startCluster()
+	getTarget := func(publisher *idlePublisher) topology.NodeID { return publisher.movedTo }
+	c.RunFor(15 * time.Second)
+	for _, node := range c.Nodes {
+		c.cpuUtilizations[node.ID] = 1
+	}
+	c.RunFor(10 * time.Second)
+	require.Equal(t, len(c.publishers), c.countSessions(getTarget)[""])
+	c.cpuUtilizations["c/2"] = 0
+	c.RunFor(4 * time.Second)
+	require.Len(t, c.countSessions(getTarget), 2)
+	require.Positive(t, c.countSessions(getTarget)["c/2"])
 }
