@@ -87,12 +87,27 @@ func (c *Cluster) listBroadcasts(node *world.Node, stream *oracle.Stream, query 
 // auditBroadcasts follows the end of all publishers.
 func (s *simulation) auditBroadcasts() {
 	if s.config.HasReceiver {
-		s.waitForStreams(func(stream *streamWorkload) error { return stream.CheckEventsComplete() })
+		for _, stream := range s.streams {
+			s.awaitEvents(stream)
+		}
 	}
 	node, result := s.drawClientNode(), errNoReply
 	s.listRandomPages(node, func(err error) { result = err })
 	if s.RunUntil(s.recoveryTimeout, func() bool { return !errors.Is(result, errNoReply) }); result != nil {
 		oracle.Failf(oracle.Progress, "broadcasts cannot be listed through %s: %v", node.ID, result)
+	}
+}
+
+// awaitEvents applies the timeout to each event, since a stream's events are delivered one at a time.
+func (s *simulation) awaitEvents(stream *streamWorkload) {
+	for stream.CheckEventsComplete() != nil {
+		eventCount := len(stream.ListEvents())
+		s.waitUntil(s.recoveryTimeout, func() error {
+			if len(stream.ListEvents()) > eventCount {
+				return nil
+			}
+			return stream.CheckEventsComplete()
+		})
 	}
 }
 

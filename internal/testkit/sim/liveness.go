@@ -77,6 +77,7 @@ func (s *simulation) awaitRecovery() {
 	s.waitUntil(s.recoveryTimeout, s.checkNodes)
 	s.RunFor(settlingTime)
 	s.waitUntil(s.recoveryTimeout, s.checkNodes)
+	s.waitForStreams((*streamWorkload).checkBacklogAcked)
 	s.awaitNewChunks()
 	s.waitForStreams(s.checkPlacement)
 	if s.config.Options.Ingest.OmitsThirdCopy { // Those chunks have one copy until the seal, so an outage would be a second fault.

@@ -83,10 +83,11 @@ func (o *Oracle) CheckReplication(siteCount int) error {
 			for _, segment := range s.listSealedSegments(candidate.value) {
 				expected := o.countRequiredSites(segment, siteCount)
 				awaitsUpload := o.world.WallTime().Sub(time.UnixMilli(segment.SealedAt)).Abs() < o.policy.ThirdCopyDelay
-				if awaitsUpload || s.isForgottenProposal(segment) { // No one can repair the latter.
+				sites := s.listCompleteSites(segment)
+				if awaitsUpload && o.spansRegions(segment, sites) || s.isForgottenProposal(segment) { // No one can repair the latter.
 					expected = min(expected, durableSiteCount)
 				}
-				if sites := s.listCompleteSites(segment); len(sites) < expected {
+				if len(sites) < expected {
 					return fmt.Errorf("segment %v of stream %q is complete in sites %v, expected %d sites", segmentSummary{segment}, s.Name, sites, expected)
 				}
 			}
@@ -96,6 +97,14 @@ func (o *Oracle) CheckReplication(siteCount int) error {
 		}
 	}
 	return nil
+}
+
+// spansRegions reports whether the replicas of segment in sites span two regions, if all of them do.
+func (o *Oracle) spansRegions(segment *record.Descriptor, sites []string) bool {
+	complete := record.Descriptor{Replicas: slices.DeleteFunc(slices.Clone(segment.Replicas), func(replica record.Replica) bool {
+		return !slices.Contains(sites, o.world.GetNode(replica.Node).Site)
+	})}
+	return o.CountRegions(&complete) >= min(2, o.CountRegions(segment))
 }
 
 // isForgottenProposal reports an unchosen version of a descriptor that no current acceptor has.
