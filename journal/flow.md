@@ -62,3 +62,33 @@ Sending less does not make a sync faster, so the two must be told apart.
 
 One ambiguity remains. A disk with slow syncs that also runs above about 75% of the highest bandwidth seen
 looks queued, and its node refuses new sessions.
+
+## On separate machines
+
+The reference storm, with 67 streams on each of 30 virtual machines. Plain TCP gave each 1.6 to 2.2 Gbit/s, and hosts
+withheld up to 60% of a machine's CPU time. Each row adds to the one above, and each figure is one run. The rows below
+"Other machines" are comparable only with each other.
+
+| Version | Moved streams' p99 | What was wrong |
+|---|---|---|
+| 42c205a | 3,680 | |
+| The controller, standby, uplink and striping, first run together | 29,772 | Clients and peers sent several times the packets. 34 streams per core, and 3,204 shed sessions |
+| Fewer pieces, receipts and peer connections | 19,375 | Trailing copies kept the network full, so it dropped live packets. |
+| Separate tolerances for disk and network; clients coalesce TLS records (together) | 8,775 | 6,185 segments moved, to links in slow start. |
+| Six connections per lane, and no moves of segments | 15,076 | Weak nodes kept their copies. |
+| Six connections, with moves | 4,400 | |
+| Other machines: 42c205a | 4,792 | |
+| Closed writers free their memory, and late live traffic lowers the spare capacity | 2,913; 3,211 | Takeovers took 200 without a tail, and up to 1,150 with one. |
+| Six connections for tails; replicas connect to standbys in advance (together) | 4,996; 1,792; 4,119 | Streams of the neighboring regions fell 12 to 18 s behind. In a trace they were those of the weakest node. |
+| An overloaded owner moves four sessions per second, to any partner with room | [Current figures](../docs/benchmarks.md#regional-storm-on-separate-machines) | |
+
+Wrong guess: the model predicts the machines. Its links queue but never drop, and a packet costs it no CPU time.
+
+A tail still costs a read and a write over links that have carried little: 100 to 800 in a trace. The client has the same
+bytes, and four open connections. Not built: a takeover that takes the tail from the client.
+
+## Size
+
+Counted by file, without tests. The seven mechanisms under "Problem" and the repair throttle had 710 lines. One controller
+with six priorities now has 1,070, and 1,656 with its call sites, the CPU sampler and what remains of the window and the pacer.
+**The goal of less code is missed.** The transport and the client each also decide their number of connections.

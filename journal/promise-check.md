@@ -200,4 +200,7 @@ fault, so only the upgrades and `-faults=false` exercise it.
 |---|---|---|
 | An owner that is lost between a session's first chunk and its anchor made the whole session late by the outage. A development run and two of the above; two of the three were reduced. | Server and documents | b60f837 corrects it for publishers that send write times, and documents the rest. The checker now skips such sessions, so it does not verify that fix. |
 | During an upgrade, a node of 42c205a sent `stream_ended`, and the session later resumed. No byte was lost. | The old release | Fixed before this check. The rule now applies only to refusals from upgraded nodes. |
-| A node that was paused for 20 s dated new broadcasts 20 s early, so a read by time returned another broadcast. The clock estimator took readings from before the pause as current. | Server | Found at d2ab7cb |
+| A node that was paused for 20 s dated new broadcasts 20 s early, so a read by time returned another broadcast. The clock estimator took readings from before the pause as current. | Server | Fixed in 66c5211 |
+| A node refused one `Hello` with `no_quorum` before the first fault, at a load average of about 160. | Not traced | It did not recur with the same seed. |
+
+The last row is from seven runs at e5579d2. Four fault runs and two upgrades at 348559d violated no rule.
