@@ -200,6 +200,7 @@ A `GOGC` of 400 or 3,000 in place of 1,000 gained nothing.
 |---|---|---|
 | Before d2ab7cb | 494,000 | The oracle took a catch-up write for a vote. An outage followed the corruption of one of two copies under `omit_third_copy`. |
 | 348559d | 1,001,000 | Two resumes took over 2 s with a 4 MiB tail, which promise 5 excludes. One outage preceded the repair of a corrupt copy under `omit_third_copy`. 1,200 events of one stream took over 40 s to deliver. |
+| 9332eca | 1,001,000, from 940,000,000 | None |
 
 Each was fixed in the harness, which now waits for that part of the recovery. The two with `omit_third_copy` are
 [its stated risk](third-copy.md#the-risk). A stream's events go out one at a time, at about 20 per second in the simulator.
