@@ -35,7 +35,7 @@ type admission struct {
 // RecordTrailingCopies takes the number of this node's open segments that trail by over MaxCopyLag. If
 // one link alone has a queue, the fault is that of its receiver, and must not stop new sessions.
 func (c *Controller) RecordTrailingCopies(count int) {
-	c.isRedundancyLost = 2*count > c.sessionCount && c.countQueuedLinks() > 1
+	c.isRedundancyLost = 2*count > c.sessionCount && c.affectsSeveralLinks((*Link).hadRecentQueue)
 }
 
 // CheckAdmission returns an error with protocol.CodeOverloaded if the node takes no further session.

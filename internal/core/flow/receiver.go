@@ -120,7 +120,7 @@ func (c *Controller) updateReceiver(elapsed time.Duration) (isActive bool) {
 	c.updateSenders(elapsed)
 	c.load, c.offeredBytes = smoothRate(c.load, float64(c.offeredBytes)/elapsed.Seconds(), 1.0/loadTicks), 0
 	isFallingBehind := c.inboundDelay > 0 && c.throughput < c.load/uncongestedHeadroom
-	if c.GetQueueDelay() > congestedQueueDelay || isFallingBehind || c.countCongestedLinks() > 1 || c.disk.isSlow() {
+	if c.GetQueueDelay() > congestedQueueDelay || isFallingBehind || c.affectsSeveralLinks((*Link).delaysLiveTraffic) || c.disk.isSlow() {
 		c.congestedTicks = min(c.congestedTicks+1, loadTicks)
 	} else {
 		c.congestedTicks = max(c.congestedTicks-1, 0)

@@ -62,22 +62,20 @@ func (c *Controller) IsUplinkFull() bool {
 	return queuedCount > 1
 }
 
-func (c *Controller) countQueuedLinks() (count int) {
+// affectsSeveralLinks reports whether isAffected holds for two or more outbound links, which makes this
+// node the likely cause.
+func (c *Controller) affectsSeveralLinks(isAffected func(*Link) bool) bool {
+	affectedCount := 0
 	for _, link := range c.links.All() {
-		if link.isOutbound() && !link.isBulkLane && link.queueTicks > 0 {
-			count++
+		if link.isOutbound() && isAffected(link) {
+			affectedCount++
 		}
 	}
-	return count
+	return affectedCount > 1
 }
 
-// countCongestedLinks counts the links on which this node's live traffic is delayed. Two have this
-// node as their likely cause.
-func (c *Controller) countCongestedLinks() (count int) {
-	for _, link := range c.links.All() {
-		if link.isOutbound() && link.liveBytes > 0 && link.networkDelay > congestedQueueDelay {
-			count++
-		}
-	}
-	return count
+func (l *Link) hadRecentQueue() bool { return l.queueTicks > 0 }
+
+func (l *Link) delaysLiveTraffic() bool {
+	return l.liveBytes > 0 && l.networkDelay > congestedQueueDelay
 }
