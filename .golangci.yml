@@ -34,6 +34,16 @@ linters:
             - { pkg: net, desc: core does no I/O }
             - { pkg: syscall, desc: core does no I/O }
             - { pkg: golang.org/x/sys, desc: core does no I/O }
+        node:
+          list-mode: lax
+          files: ["**/internal/node/**", "!$test"]
+          deny:
+            - { pkg: github.com/covey-live/baton/internal/testkit, desc: a node links no test harness }
+        media:
+          list-mode: lax
+          files: ["**/internal/media/**"]
+          deny:
+            - { pkg: github.com/covey-live/baton/internal/node, desc: the agent uses media without a node }
     forbidigo:
       forbid:
         - { pattern: '^time\.(Now|Since|Until|Sleep|After|AfterFunc|Tick|NewTimer|NewTicker)$', msg: use env.Scheduler }

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/covey-live/baton/internal/core/uplink"
+	"github.com/covey-live/baton/internal/quiclink"
 	"github.com/covey-live/baton/protocol"
 )
 
@@ -19,10 +20,12 @@ type member struct {
 	// isOpen is set once the connection's Hello or Join is sent or queued, and isAccepted once the
 	// node has answered that. Only then does a Refuse concern the whole attempt.
 	isOpen, isAccepted bool
-	token              string
-	isEndSent          bool
-	queue              []protocol.Frame
-	wakeups            chan struct{}
+	// quic is set once a QUIC connection is open.
+	quic      *quiclink.Conn
+	token     string
+	isEndSent bool
+	queue     []protocol.Frame
+	wakeups   chan struct{}
 }
 
 // addMember requires the mutex.
@@ -36,6 +39,9 @@ func (a *attempt) addMember(connection *uplink.Connection) *member {
 // removeMember closes m, which the scheduler no longer lists. It requires the mutex.
 func (a *attempt) removeMember(m *member, cause error) {
 	delete(a.members, m.Connection)
+	if m.quic != nil {
+		a.publisher.lastProgress[m.GetPathIndex()] = m.quic.GetProgress()
+	}
 	hasOpenMember := false
 	for _, other := range a.members {
 		hasOpenMember = hasOpenMember || other.isOpen
@@ -48,8 +54,13 @@ func (a *attempt) removeMember(m *member, cause error) {
 
 // openMember starts to exchange frames on link. It requires the mutex.
 func (a *attempt) openMember(m *member, link *link) {
-	m.isOpen, m.token = true, link.token
-	m.MarkOpen(a.getElapsed())
+	if m.isOpen, m.token, m.quic = true, link.token, link.quic; m.quic != nil {
+		m.quic.RaiseRate(a.publisher.lastProgress[link.path.index])
+	} else {
+		a.scheduler.SetTCPProperties(link.path.index, link.tcp)
+	}
+	m.MarkOpen(a.getElapsed(), m.quic != nil)
+	a.routes[link.path.index].markWorking(link)
 	link.closeOnCancel(m.ctx)
 	a.workers.Go(func() { a.sendFrames(m, link) })
 	a.workers.Go(func() {
@@ -71,12 +82,10 @@ func (a *attempt) handleMemberFailure(m *member, err error) {
 	case reported == nil:
 	case m.isAccepted || reported.Code == protocol.CodeLeaseLost && a.isResumed && a.scheduler.IsSilent(a.getElapsed()):
 		a.fail(err)
-	case (reported.Code == protocol.CodeUnavailable || reported.Code == protocol.CodeBadRequest) && a.ownEndpoint != Endpoint{}:
-		a.joinEndpoint = a.ownEndpoint // A load balancer has chosen another node, possibly of version 1.
 	}
 	a.scheduler.RemoveConnection(a.getElapsed(), m.Connection)
 	if !m.isAccepted {
-		a.pathErrors[m.GetPathIndex()], a.dialFailedAt = err, time.Now()
+		a.recordFailedJoin(m, err)
 	}
 	a.removeMember(m, err)
 	a.wakeSender()
@@ -89,25 +98,35 @@ func (a *attempt) createJoin(m *member) *protocol.Join {
 
 // startDial requires the mutex.
 func (a *attempt) startDial(m *member) {
-	endpoint, token, dialTimeout := a.joinEndpoint, a.token, m.GetDialTimeout()
+	p, dialTimeout := a.publisher, m.GetDialTimeout()
+	request := dialRequest{
+		path: p.connector.paths[m.GetPathIndex()], endpoint: a.routes[m.GetPathIndex()].endpoint, token: a.token, tls: p.config.TLS, dial: m.Dial, roundTrip: m.GetRoundTrip(),
+	}
+	if m.IsSwitch() && m.Dial == uplink.DialQUIC && a.ownEndpoint.URL != "" && a.ownEndpoint.URL != request.endpoint.URL {
+		request.endpoint = a.ownEndpoint // A load balancer may pass only TCP.
+	}
 	a.workers.Go(func() {
-		link, err := a.dialMember(m, endpoint, token, dialTimeout)
+		link, err := a.dialMember(m, request, dialTimeout)
 		if err != nil {
 			a.handleMemberFailure(m, err)
 			return
 		}
 		a.publisher.mutex.Lock()
 		defer a.publisher.mutex.Unlock()
+		if a.members[m.Connection] == nil {
+			link.close()
+			return
+		}
 		a.openMember(m, link)
 	})
 }
 
 // dialMember returns once the node has accepted the Join, whose Receipt spares needless resends.
-func (a *attempt) dialMember(m *member, endpoint Endpoint, token string, dialTimeout time.Duration) (*link, error) {
+func (a *attempt) dialMember(m *member, request dialRequest, dialTimeout time.Duration) (*link, error) {
 	p := a.publisher
 	ctx, cancel := context.WithTimeout(m.ctx, dialTimeout)
 	defer cancel()
-	link, err := dialLink(ctx, p.config, endpoint, token, m.GetPathIndex())
+	link, err := dialLink(ctx, request)
 	if err != nil {
 		return nil, err
 	}
@@ -123,12 +142,13 @@ func (a *attempt) dialMember(m *member, endpoint Endpoint, token string, dialTim
 
 func (a *attempt) joinLink(m *member, link *link) error {
 	p := a.publisher
-	defer link.closeOnTimeout(m.ctx, joinHandshakeTimeout+2*link.roundTrip)()
-	if link.server.Scheme == "https" {
-		if err := link.startTLS(m.ctx, p.config.TLS); err != nil {
-			return err
-		}
+	timeout := joinHandshakeTimeout + 2*link.roundTrip
+	ctx, cancel := context.WithTimeoutCause(m.ctx, timeout, silenceError{timeout})
+	defer cancel()
+	if err := link.secure(ctx); err != nil {
+		return err
 	}
+	defer link.closeOnCancel(ctx)()
 	select {
 	case <-a.numbered:
 	case <-m.ctx.Done():
@@ -148,6 +168,13 @@ func (a *attempt) joinLink(m *member, link *link) error {
 	return nil
 }
 
+// reportQUICProgress requires the mutex.
+func (m *member) reportQUICProgress(now time.Duration) {
+	if m.quic != nil {
+		m.SetQUICProgress(now, m.quic.GetProgress().QUICProgress)
+	}
+}
+
 // enqueueFrame requires the mutex.
 func (m *member) enqueueFrame(frame protocol.Frame) {
 	m.queue = append(m.queue, frame)
@@ -164,9 +191,10 @@ func sendWakeup(wakeups chan<- struct{}) {
 // sendFrames does not report a failed write. The receiver fails too, after it has read the node's
 // Refuse if there is one.
 func (a *attempt) sendFrames(m *member, link *link) {
-	ticker := time.NewTicker(protocol.EncoderHeartbeatInterval / 2)
-	defer ticker.Stop()
-	for hasSent := false; ; {
+	const heartbeatDelay = protocol.EncoderHeartbeatInterval * 3 / 4
+	timer := time.NewTimer(heartbeatDelay)
+	defer timer.Stop()
+	for {
 		frames := a.takeFrames(m)
 		if len(frames) == 0 {
 			select {
@@ -174,18 +202,14 @@ func (a *attempt) sendFrames(m *member, link *link) {
 				return
 			case <-m.wakeups:
 				continue
-			case <-ticker.C:
+			case <-timer.C:
+				frames = append(frames, &protocol.Heartbeat{})
 			}
-			if hasSent {
-				hasSent = false
-				continue
-			}
-			frames = append(frames, &protocol.Heartbeat{})
 		}
 		if link.socket.sendFrame(frames...) != nil {
 			return
 		}
-		hasSent = true
+		timer.Reset(heartbeatDelay)
 	}
 }
 
@@ -196,6 +220,9 @@ func (a *attempt) takeFrames(m *member) (frames []protocol.Frame) {
 		if m.MarkFlushed(); a.scheduler.HasUnsentBytes() {
 			a.wakeSender()
 		}
+	}
+	if m.quic != nil {
+		m.quic.SetBacklog(len(frames) > 0 || a.scheduler.HasUnsentBytes() || a.sentPosition < a.publisher.sendablePosition)
 	}
 	return frames
 }

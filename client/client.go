@@ -46,7 +46,7 @@ func New(config Config) (*Client, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &Client{config: connector.config, idle: []*caller{{connector: connector}}}, nil
+	return &Client{config: config, idle: []*caller{{connector: connector}}}, nil
 }
 
 // Close closes the idle connections, and makes later calls fail with ErrClosed. It does not affect

@@ -6,12 +6,12 @@ import (
 	"fmt"
 	"net"
 	"slices"
-	"strings"
-	"syscall"
 	"time"
 
 	"github.com/covey-live/baton/internal/core/uplink"
 )
+
+var errNoSourceAddress = errors.New("the interface has no address of that IP version")
 
 // Interface is one of the links that a Publisher bonds.
 type Interface struct {
@@ -20,6 +20,8 @@ type Interface struct {
 	Name string
 	// Dial, if set, opens the TCP connections of this link. Name is then only a label.
 	Dial func(ctx context.Context, network, address string) (net.Conn, error)
+	// DialUDP is as in Config.
+	DialUDP func(ctx context.Context, address string) (net.Conn, error)
 }
 
 // PathStatus describes one Interface, or the system's route.
@@ -28,14 +30,15 @@ type PathStatus struct {
 	Interface string
 	// ConnectionCount is 0 while the node is not heard on this path.
 	ConnectionCount int
-	RoundTrip       time.Duration
+	// Transport is TransportQUIC or TransportTCP, or empty while ConnectionCount is 0.
+	Transport Transport
+	RoundTrip time.Duration
 	// BitsPerSecond is the payload that reached the node in the last 2 s.
 	BitsPerSecond int64
 	// LastError is why the last dial failed, while ConnectionCount is 0. It may be nil.
 	LastError error
 }
 
-// validateInterfaces accepts a missing interface beside a present one, as a modem may be attached later.
 func validateInterfaces(interfaces []Interface) error {
 	if len(interfaces) > uplink.MaxPathCount {
 		return fmt.Errorf("%d interfaces are configured, expected at most %d", len(interfaces), uplink.MaxPathCount)
@@ -45,6 +48,15 @@ func validateInterfaces(interfaces []Interface) error {
 		if configured.Name == "" || slices.Contains(names, configured.Name) {
 			return fmt.Errorf("interface name %q is empty or repeated", configured.Name)
 		}
+		names = append(names, configured.Name)
+	}
+	return nil
+}
+
+// requirePresentInterface accepts a missing interface beside a present one.
+func requirePresentInterface(interfaces []Interface) error {
+	var names []string
+	for _, configured := range interfaces {
 		names = append(names, configured.Name)
 	}
 	if len(names) == 0 || slices.ContainsFunc(interfaces, func(configured Interface) bool { return configured.Dial != nil }) {
@@ -64,26 +76,24 @@ func validateInterfaces(interfaces []Interface) error {
 	return fmt.Errorf("none of the network interfaces %q exists; this host has %q", names, presentNames)
 }
 
-func (i Interface) dialTCP(ctx context.Context, address string) (conn net.Conn, err error) {
-	if i.Dial != nil {
-		conn, err = i.Dial(ctx, "tcp", address)
-	} else {
-		conn, err = (&net.Dialer{KeepAlive: -1, Control: i.bindSocket}).DialContext(ctx, "tcp", address)
-	}
-	if err != nil {
-		return nil, fmt.Errorf("interface %q: %w", i.Name, err)
-	}
-	return conn, nil
-}
-
-// bindSocket looks the interface up each time, because a modem that reconnects gets a new index.
-func (i Interface) bindSocket(network, _ string, socket syscall.RawConn) error {
-	device, err := net.InterfaceByName(i.Name)
+// bindToInterface looks the interface up each time, because a modem that reconnects gets a new index.
+// Without an address of the family, Linux would send from the address of another interface.
+func bindToInterface(descriptor uintptr, name string, isIPv6 bool) error {
+	device, err := net.InterfaceByName(name)
 	if err != nil {
 		return err
 	}
-	controlError := socket.Control(func(descriptor uintptr) { err = bindToDevice(descriptor, device, strings.HasSuffix(network, "6")) })
-	return errors.Join(controlError, err)
+	addresses, err := device.Addrs()
+	if err != nil {
+		return err
+	}
+	if !slices.ContainsFunc(addresses, func(address net.Addr) bool {
+		network, isIP := address.(*net.IPNet)
+		return isIP && (network.IP.To4() == nil) == isIPv6 && !network.IP.IsLinkLocalUnicast()
+	}) {
+		return errNoSourceAddress
+	}
+	return bindToDevice(descriptor, device, isIPv6)
 }
 
 // listPaths requires the mutex.
@@ -98,7 +108,9 @@ func (p *Publisher) listPaths() []PathStatus {
 			status := a.scheduler.GetPathStatus(a.getElapsed(), index)
 			path.ConnectionCount, path.RoundTrip, path.BitsPerSecond = status.ConnectionCount, status.RoundTrip, status.BitsPerSecond
 			if path.ConnectionCount == 0 {
-				path.LastError = a.pathErrors[index]
+				path.LastError = a.routes[index].lastError
+			} else if path.Transport = TransportTCP; status.IsQUIC {
+				path.Transport = TransportQUIC
 			}
 		}
 	}

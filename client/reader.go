@@ -37,8 +37,8 @@ type ReaderOptions struct {
 	// Offset is the first byte to read.
 	Offset protocol.Offset
 	Range  ReadRange
-	// Follow waits for the stream to exist, and for new bytes until it is ended. Otherwise the
-	// Reader stops at the committed offset.
+	// Follow waits for the stream to exist, and for new bytes until it is ended. A broadcast that
+	// times out gives protocol.CodeIncomplete. Without Follow the Reader stops at the committed offset.
 	Follow bool
 	// Timeout, if not 0, fails a read after this long without progress. Following an idle stream
 	// on a working connection counts as progress. The error has the code of the last failure.
@@ -60,8 +60,9 @@ type Reader struct {
 	ctx  context.Context
 	stop context.CancelFunc
 	// unread is the rest of the last chunk that Read took.
-	unread        []byte
-	maxChunkBytes atomic.Int64
+	unread             []byte
+	maxChunkBytes      atomic.Int64
+	firstChunkReceived chan struct{}
 
 	mutex     sync.Mutex // Held during ReadChunk.
 	connector *connector
@@ -90,7 +91,7 @@ func NewReader(config Config, stream string, options ReaderOptions) (*Reader, er
 	if err != nil {
 		return nil, err
 	}
-	r := &Reader{stream: stream, options: options, connector: connector, offset: options.Offset}
+	r := &Reader{stream: stream, options: options, connector: connector, offset: options.Offset, firstChunkReceived: make(chan struct{})}
 	r.ctx, r.stop = context.WithCancel(context.Background())
 	return r, nil
 }
@@ -219,8 +220,10 @@ func (r *Reader) receiveChunk() (protocol.Chunk, error) {
 			r.supervisor.handleFrame(frame)
 		case *protocol.Chunk:
 			r.connector.recordSuccess()
+			if r.maxChunkBytes.Store(max(r.maxChunkBytes.Load(), int64(frame.Length))); !r.hasChunk {
+				close(r.firstChunkReceived)
+			}
 			r.offset, r.hasChunk, r.rejectedCount = frame.End(), true, 0
-			r.maxChunkBytes.Store(max(r.maxChunkBytes.Load(), int64(frame.Length)))
 			return *frame, nil
 		case *protocol.Ended:
 			r.isComplete = true
@@ -295,8 +298,9 @@ func (r *Reader) openBody(ctx context.Context) (err error) {
 func (r *Reader) startSupervisor() {
 	ctx, cancel := context.WithCancelCause(r.ctx)
 	supervisor := newSupervisor(r.connector, r.link, probeLiveness, func(ctx context.Context, s *standby) error {
-		return s.watchAsReader(ctx, r.stream, min(paddingChunkCount*r.maxChunkBytes.Load(), protocol.MaxWatchPaddingBytes))
+		return s.watchAsReader(ctx, r.stream, r.waitForPaddingBytes)
 	})
+	supervisor.setStandbyRoute(standbyRoute{path: r.link.path})
 	successors := make(chan []*link, 1)
 	go func() {
 		next, cause := supervisor.run(ctx, supervisor.link.transport.getLastHeardAt)
@@ -309,6 +313,16 @@ func (r *Reader) startSupervisor() {
 			r.successor = next[0]
 		}
 	}
+}
+
+// waitForPaddingBytes waits up to standbyDelay for the first chunk, whose size sets the padding of a standby.
+func (r *Reader) waitForPaddingBytes(ctx context.Context) int64 {
+	select {
+	case <-r.firstChunkReceived:
+	case <-ctx.Done():
+	case <-time.After(standbyDelay):
+	}
+	return min(paddingChunkCount*r.maxChunkBytes.Load(), protocol.MaxWatchPaddingBytes)
 }
 
 func (r *Reader) closeLink(cause error) {

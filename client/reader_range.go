@@ -13,7 +13,13 @@ import (
 
 // ReadRange selects a part of a stream. At most one of ReaderOptions.Offset, StartsAtLatestKeyframe
 // and StartTime may be set, and at most one of EndOffset and EndTime.
+//
+// A Reader waits for an EndTime that has passed, since its publisher may have a backlog. Without Follow,
+// any other end that the stream has not reached gives protocol.CodeIncomplete after the last byte.
 type ReadRange struct {
+	// StartsAtKeyframeBeforeOffset moves the start back from ReaderOptions.Offset to the last keyframe
+	// up to there, so that a restarted decoder can produce the frame at that offset.
+	StartsAtKeyframeBeforeOffset bool
 	// StartsAtLatestKeyframe joins a live stream where a decoder can start.
 	StartsAtLatestKeyframe bool
 	// StartTime starts at the last keyframe that is not after this wall-clock time.
@@ -25,11 +31,13 @@ type ReadRange struct {
 }
 
 // needsStartLookup reports whether a node chooses the first offset.
-func (r ReadRange) needsStartLookup() bool { return r.StartsAtLatestKeyframe || !r.StartTime.IsZero() }
+func (r ReadRange) needsStartLookup() bool {
+	return r.StartsAtKeyframeBeforeOffset || r.StartsAtLatestKeyframe || !r.StartTime.IsZero()
+}
 
 func (r ReadRange) validate(offset protocol.Offset) error {
 	switch {
-	case r.needsStartLookup() && offset != 0, r.StartsAtLatestKeyframe && !r.StartTime.IsZero():
+	case (r.StartsAtLatestKeyframe || !r.StartTime.IsZero()) && (offset != 0 || r.StartsAtKeyframeBeforeOffset), r.StartsAtLatestKeyframe && !r.StartTime.IsZero():
 		return errors.New("a read starts at only one of an offset, the latest keyframe and a time")
 	case r.EndOffset != 0 && !r.EndTime.IsZero():
 		return errors.New("a read ends at only one of an offset and a time")
@@ -46,6 +54,8 @@ func (r *Reader) formatPath() string {
 	switch {
 	case r.hasStarted || !requested.needsStartLookup():
 		query.Set("offset", fmt.Sprint(r.offset))
+	case requested.StartsAtKeyframeBeforeOffset:
+		query.Set("keyframe_before", fmt.Sprint(r.offset))
 	case requested.StartsAtLatestKeyframe:
 		query.Set("start", "keyframe")
 	default:

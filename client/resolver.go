@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"net"
+	"net/url"
 	"slices"
 	"time"
 )
@@ -21,7 +22,9 @@ type lookupFunc func(ctx context.Context, host string) (addresses []string, err 
 // previous answer, so a DNS outage does not prevent a reconnect. It is not safe for concurrent use.
 type dnsResolver struct {
 	lookupHost lookupFunc
-	servers    []*resolvedServer
+	// isProxied, if set, reports whether a proxy resolves the server's name.
+	isProxied func(server *url.URL) bool
+	servers   []*resolvedServer
 	// results has room for one result per server, so a lookup ends without a receiver.
 	results chan lookupResult
 }
@@ -94,6 +97,9 @@ func (r *dnsResolver) lookupEndpoints(ctx context.Context, serverURL string) (en
 	server, err := parseServerURL(serverURL)
 	if err != nil {
 		return nil, err
+	}
+	if r.isProxied != nil && r.isProxied(server) {
+		return []Endpoint{{URL: serverURL, Address: getAddress(server)}}, nil
 	}
 	ctx, cancel := context.WithTimeout(ctx, lookupTimeout)
 	defer cancel()

@@ -11,21 +11,22 @@ import (
 )
 
 func TestReconnectPassesAFailedRegion(t *testing.T) {
+	// These are the limits of the first release, whose client left a node after 1 s of silence.
 	const (
-		stagger = staggerMargin + fakeRoundTrip
-		// Without a standby, a client dials after 1 s, and then gives its node a grace period.
-		silenceDelay = time.Second + 200*time.Millisecond + 3*fakeRoundTrip
+		delayOfIndex24 = 49 * time.Millisecond
+		silenceDelay   = time.Second
 	)
 	for name, test := range map[string]struct {
 		mode        nodeMode
 		failedCount int
+		expected    string
 		maxDelay    time.Duration
 	}{
-		"refused 1":  {modeRefusing, 1, 3 * fakeRoundTrip},
-		"refused 24": {modeRefusing, 24, 4*stagger + 2*fakeRoundTrip},
-		"dropped 24": {modeDropping, 24, silenceDelay + 4*stagger + 2*fakeRoundTrip},
-		"paused 1":   {modePaused, 1, silenceDelay + stagger + 4*fakeRoundTrip},
-		"paused 24":  {modePaused, 24, silenceDelay + 10*staggerMargin + 14*fakeRoundTrip},
+		"refused 6":  {modeRefusing, 6, "6", 25*time.Millisecond + 2*fakeRoundTrip},
+		"refused 24": {modeRefusing, 24, "24", delayOfIndex24 + 2*fakeRoundTrip},
+		"dropped 24": {modeDropping, 24, "24", silenceDelay + delayOfIndex24 + 150*time.Millisecond + 2*fakeRoundTrip},
+		"paused 1":   {modePaused, 1, "1", silenceDelay + 100*time.Millisecond + 3*fakeRoundTrip},
+		"paused 24":  {modePaused, 24, "24", silenceDelay + delayOfIndex24 + 100*time.Millisecond + 3*fakeRoundTrip},
 	} {
 		t.Run(name, func(t *testing.T) {
 			runWithFakeCluster(t, 120, func(t *testing.T, cluster *fakeCluster) {
@@ -33,9 +34,10 @@ func TestReconnectPassesAFailedRegion(t *testing.T) {
 				commitText(t, publisher, "a")
 				cluster.setMode(test.failedCount, test.mode)
 				require.LessOrEqual(t, commitText(t, publisher, "b"), test.maxDelay)
+				require.Equal(t, test.expected, publisher.GetStatus().LastResume.Node)
 				require.Equal(t, "ab", cluster.readLog())
 				dialCount, helloCount := cluster.countRequests(1)
-				require.LessOrEqual(t, dialCount, test.failedCount+8)
+				require.LessOrEqual(t, dialCount, 16)
 				require.Equal(t, 1, helloCount)
 			})
 		})
@@ -147,6 +149,6 @@ func TestAlternativesNeverDowngradeTLS(t *testing.T) {
 	server, err := parseServerURL("https://server0.invalid")
 	require.NoError(t, err)
 	var connector connector
-	connector.recordAlternatives(&link{server: server}, []string{"http://server1.invalid", "https://server2.invalid"})
+	connector.recordRefusal(&link{server: server}, protocol.Refuse{Alternatives: []string{"http://server1.invalid", "https://server2.invalid"}})
 	require.Equal(t, []Endpoint{{URL: "https://server2.invalid", Address: "server2.invalid:443"}}, connector.alternatives)
 }

@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/covey-live/baton/internal/core/handoff"
 	"github.com/covey-live/baton/protocol"
 )
 
@@ -32,5 +33,32 @@ func TestSupervisorLeavesASilentNodeThatStartsToDrain(t *testing.T) {
 			drain.Stop()
 			closeLinks(append(next, current))
 		}
+	})
+}
+
+func TestStandbyIsDialedAtOnceAndAnAdvisedMoveUsesItsLink(t *testing.T) {
+	runWithFakeCluster(t, 2, func(t *testing.T, cluster *fakeCluster) {
+		handshake := func(ctx context.Context, link *link, _ bool) error { return upgradeLink(ctx, link, "news", nil) }
+		connector, err := newConnector(cluster.getConfig())
+		require.NoError(t, err)
+		current, err := connector.openLink(t.Context(), handshake)
+		require.NoError(t, err)
+		supervisor, startedAt := newSupervisor(connector, current, handshake, func(ctx context.Context, s *standby) error {
+			return s.watchAsPublisher(ctx, "news", func() int { return 0 })
+		}), time.Now()
+		supervisor.getRejoin = func() handoff.Rejoin { return handoff.RejoinPending }
+		const standbyURL, moveDelay = "http://server1.invalid", 3 * fakeRoundTrip
+		supervisor.setStandbyRoute(standbyRoute{path: current.path})
+		supervisor.handleFrame(&protocol.Advice{Standby: standbyURL})
+		time.AfterFunc(moveDelay-time.Millisecond, func() { cluster.nodes[1].broadcastFrame(&protocol.Notice{Owner: protocol.OwnerAlive}) })
+		time.AfterFunc(moveDelay, func() { supervisor.handleFrame(&protocol.Advice{Standby: standbyURL, MoveTo: standbyURL}) })
+		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+		defer cancel()
+		next, _ := supervisor.run(ctx, time.Now)
+		defer closeLinks(append(next, current))
+		require.Equal(t, moveDelay, time.Since(startedAt))
+		require.Len(t, next, 1)
+		dialCount, _ := cluster.countRequests(1)
+		require.Equal(t, 1, dialCount)
 	})
 }

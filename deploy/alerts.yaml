@@ -37,6 +37,12 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: Over 1% of chunks take more than 1 s to commit.
+      - alert: BatonNodeLate
+        expr: quantile_over_time(0.5, baton_lateness_seconds[5m]) > 0.2
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: The node's commits are late most of the time. It or its replicas lack CPU time, bandwidth or disk throughput.
       - alert: BatonUncommittedBacklog
         expr: baton_uncommitted_bytes > 1e6 + 2 * rate(baton_committed_bytes_total[2m])
         for: 2m
@@ -86,6 +92,12 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: The node would not start again with its current files. Run `baton config check` on it.
+      - alert: BatonDeletionRestricted
+        expr: baton_deletion_restricted == 1
+        for: 30m
+        labels: {severity: warning}
+        annotations:
+          summary: Retention or archiving is held back, because other nodes have different settings. baton status names them.
       - alert: BatonUnderReplicated
         expr: baton_under_replicated_segments != 0 # It is NaN while the count is unknown.
         for: 30m

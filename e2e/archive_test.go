@@ -11,7 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/covey-live/baton/internal/config"
-	"github.com/covey-live/baton/internal/node/archive/localstore"
+	"github.com/covey-live/baton/internal/testkit/localstore"
 	"github.com/covey-live/baton/internal/testkit/testenv"
 	"github.com/covey-live/baton/protocol"
 )

@@ -60,12 +60,19 @@ func requirePromises(t *testing.T, arguments ...string) (report benchReport) {
 	require.Zero(t, report["unexpected_exit_count"])
 	require.Zero(t, report["unfinished_client_count"])
 	require.Equal(t, report["generated_bytes"], report["acked_bytes"])
-	if report.getNumber("harness_lag_ms", "p99") > 50 {
-		require.Len(t, report["invalid_reasons"], 1)
-	} else {
-		bench.requireSuccess()
-	}
+	require.Equal(t, report.getNumber("harness_lag_ms", "p99") > 50, bench.requireSuccessOrOnlyHarnessLag())
 	return report
+}
+
+// requireSuccessOrOnlyHarnessLag requires exit code 0, or else code 1 with an overloaded machine as its only cause.
+func (p *process) requireSuccessOrOnlyHarnessLag() (hasHarnessLag bool) {
+	p.t.Helper()
+	if p.waitForExit() == 0 {
+		return false
+	}
+	require.Equal(p.t, 1, p.waitForExit(), "exit code of %s", p.command)
+	require.Regexp(p.t, `(^|\n)baton: the run is invalid: harness_lag_ms\.p99 is [^\n]*\n$`, string(p.stderr.getBytes()))
+	return true
 }
 
 func TestPromisesHoldUnderScriptedFaults(t *testing.T) {

@@ -95,7 +95,12 @@ func TestEventsWaitForTheReceiverAndASpoolOutlastsTheTimeout(t *testing.T) {
 		}
 	})
 	spoolDirectory := c.createSpool("news", "unsent")
-	require.Equal(t, "acked ", string(c.startClient(c.Nodes, "read", "news", "--follow").requireSuccess()))
+	follower := c.startClient(c.Nodes, "read", "news", "--follow")
+	follower.requireFailure(`incomplete: the broadcast of stream "news" timed out at offset 6`)
+	require.Equal(t, "acked ", string(follower.stdout.getBytes()))
+	code, _ := c.sendRequest(c.Nodes[1], http.MethodGet, "/v1/streams/news/data?offset=6&follow=true")
+	require.Equal(t, http.StatusConflict, code)
+	c.startClient(c.Nodes, "read", "news", "--end-time", "0s").requireFailure("incomplete")
 	for _, node := range c.Nodes {
 		require.NoError(t, node.Kill())
 		c.startNode(node)
@@ -138,6 +143,7 @@ func TestBroadcastsAreFilteredAndPaged(t *testing.T) {
 		"after=" + page.NextAfter: all[3:],
 		"stream=news-1":           {all[0], all[2]},
 		"stream=unknown":          nil,
+		"to=0001-01-01T00:00:00Z": nil,
 		"from=" + formatTime(*page.Broadcasts[1].EndedAt): all[1:],
 		"to=" + formatTime(page.Broadcasts[1].StartedAt):  all[:1],
 	} {
@@ -161,4 +167,51 @@ func TestBroadcastsAreFilteredAndPaged(t *testing.T) {
 	c.startClient(c.Nodes, "list", issueToken(auth.ActionPublish, "*")).requireFailure("forbidden")
 	c.startClient(c.Nodes, "delete", "news-1").requireSuccess()
 	require.Regexp(t, `^ID .*\nsport~0 +sport .* 5 B +0 +5\nnews-2~0 .*\n$`, string(c.startClient(c.Nodes, "list").requireSuccess()))
+}
+
+// A stopped encoder keeps its socket open, so only the lack of media shows it.
+func TestStoppedEncoderInterruptsItsBroadcast(t *testing.T) {
+	t.Parallel()
+	receiver := &webhookReceiver{}
+	server := httptest.NewServer(receiver)
+	t.Cleanup(server.Close)
+	c := startCluster(t, enableDirectIngest, func(spec *localcluster.Spec) {
+		spec.Configure = func(settings *config.Node) { settings.Webhook.URL = server.URL }
+	})
+	secret, err := c.ReadWebhookSecret()
+	require.NoError(t, err)
+	receiver.setSecret(secret)
+	clip := encodeClip(t, 10, h264Options+aacOptions)
+	agent, agentURL := c.startAgent(c.Nodes, "agent", "rtmp")
+	for stream, url := range map[string]string{"agent": agentURL, "direct": formatDirectURL(c.Nodes[0], "rtmp", "direct", c.Token)} {
+		c.runSubtest(stream, func(t *testing.T, c testCluster) {
+			waitForLastEvent := func(expected ...protocol.EventType) {
+				waitUntil(t, fmt.Sprintf("the last event is one of %v", expected), func() bool { return slices.Contains(expected, receiver.getLastType(stream)) })
+			}
+			encoder := startFFmpeg(t, clip, url)
+			waitForLastEvent(protocol.EventBroadcastStarted, protocol.EventBroadcastResumed)
+			encoder.sendSignal(syscall.SIGSTOP)
+			c.waitForStream(c.Nodes[3], stream, func(status protocol.StreamStatus) bool { return status.State == protocol.StreamIdle })
+			waitForLastEvent(protocol.EventBroadcastInterrupted)
+			encoder.sendSignal(syscall.SIGCONT)
+			waitForLastEvent(protocol.EventBroadcastResumed)
+			if encoder.requireSuccess(); stream == "agent" {
+				stopAgent(agent)
+			} else {
+				c.startClient(c.Nodes, "end", stream).requireSuccess()
+			}
+			c.requireEqualFrames(stream, clip)
+		})
+	}
+}
+
+func (r *webhookReceiver) getLastType(stream string) (last protocol.EventType) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	for _, event := range r.events {
+		if event.Data.Stream == stream {
+			last = event.Type
+		}
+	}
+	return last
 }

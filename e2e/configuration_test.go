@@ -46,11 +46,41 @@ func TestInitBuildsEveryFileFromTheSharedOne(t *testing.T) {
 	startCommand("init").requireFailure("baton.yaml: line 2: bad value for retention.max_age")
 
 	writeFile("baton.yaml", "retention:\n  max_age: 720h")
-	writeFile("nodes/mil/1/baton.yaml", "data_directory: /var/lib/baton")
+	writeFile("nodes/mil/1/baton.yaml", "{data_directory: /var/lib/baton, max_streams: 7, retention: {max_age: 720h}}")
 	command := startCommand("init")
 	command.requireSuccess()
-	require.Contains(t, string(command.stderr.getBytes()), "\n  mil/1: retention.max_age=0s\n")
+	require.Contains(t, string(command.stderr.getBytes()), "\n  mil/1: max_streams=7\n")
 	require.Contains(t, string(readFile(t, filepath.Join(directory, "nodes/ams/2/baton.yaml"))), "max_age: 720h")
+}
+
+func TestInitAndCheckRefuseNodesWithDifferentClusterSettings(t *testing.T) {
+	t.Parallel()
+	const shared = "{retention: {max_age: 720h}, archive: {endpoint: 'https://s3.invalid', bucket: video}, webhook: {url: 'https://a.invalid/hunter2'}}"
+	for _, test := range []struct{ name, text, expected string }{
+		{"overrides/mil.yaml", "retention: {max_age: 10s}", "mil/1: retention.max_age=10s"},
+		{"overrides/mil/1.yaml", "retention: {max_stream_size: 1GiB}", "mil/1: retention.max_stream_size=1.0 GiB"},
+		{"overrides/mil.yaml", "archive: {survives_site_loss: true}", "mil/1: archive.survives_site_loss=true"},
+		{"overrides/mil.yaml", "archive: {prefix: staging}", `mil/1: archive.prefix="staging"`},
+		{"overrides/mil.yaml", "broadcasts: {timeout: 1s}", "mil/1: broadcasts.timeout=1s"},
+		{"overrides/mil.yaml", "webhook: {url: ''}", `mil/1: webhook.url=""`},
+		{"overrides/mil.yaml", "webhook: {url: 'https://b.invalid/hunter2'}", `mil/1: webhook.url="checksum `},
+		{"nodes/mil/1/baton.yaml", strings.Replace(shared, "720h", "10s", 1), "mil/1: retention.max_age=10s"},
+		{"overrides/mil.yaml", "archive: {endpoint: 'https://mil.invalid', region: south}", ""},
+	} {
+		directory := t.TempDir()
+		require.NoError(t, provision.WriteFile(filepath.Join(directory, config.NodeFileName), []byte(shared)))
+		require.NoError(t, provision.WriteFile(filepath.Join(directory, test.name), []byte(test.text)))
+		for _, arguments := range [][]string{{"config", "check"}, {"init"}} {
+			command := startBaton(t, append(arguments, "--topology", "../deploy/topology.yaml", "--directory", directory)...)
+			if test.expected == "" {
+				command.requireSuccess()
+				continue
+			}
+			command.requireFailure(test.expected)
+			require.NotContains(t, string(command.stderr.getBytes()), "hunter2")
+			require.NoFileExists(t, filepath.Join(directory, config.CAFileName))
+		}
+	}
 }
 
 func TestAddedNodeGetsTheSharedSettingsOrIsRefused(t *testing.T) {
@@ -58,9 +88,16 @@ func TestAddedNodeGetsTheSharedSettingsOrIsRefused(t *testing.T) {
 	cluster := startCluster(t, withSites("abc", "d"), func(spec *localcluster.Spec) {
 		spec.Configure = func(settings *config.Node) { settings.Retention.MaxAge = time.Hour }
 	})
-	path := filepath.Join(cluster.Nodes[3].Directory, config.NodeFileName)
-	require.NoError(t, os.Remove(path))
+	require.NoError(t, os.Remove(filepath.Join(cluster.Nodes[3].Directory, config.NodeFileName)))
+	cluster.startAddition(cluster.Nodes[:3], "d", "--no-wait").requireFailure("d/1: retention.max_age=0s")
+	for _, node := range cluster.Nodes[:3] { // The running nodes then differ from the cluster directory.
+		require.NoError(t, os.Remove(filepath.Join(node.Directory, config.NodeFileName)))
+	}
 	cluster.startAddition(cluster.Nodes[:3], "d", "--no-wait").requireFailure("node d/1 would have retention.max_age=0s, unlike")
+	require.NoError(t, provision.WriteFile(filepath.Join(cluster.Directory, config.NodeFileName), []byte("{retention: {max_age: 1h}, webhook: {url: 'https://a.invalid/'}}")))
+	refused := cluster.startAddition(cluster.Nodes[:3], "d", "--no-wait")
+	refused.requireFailure(`node d/1 would have webhook.url="checksum `)
+	require.Contains(t, string(refused.stderr.getBytes()), `unlike a/1 b/1 c/1 (webhook.url="")`)
 	require.NotContains(t, string(cluster.startClient(cluster.Nodes[:3], "status").requireSuccess()), "d/1")
 
 	require.NoError(t, provision.WriteFile(filepath.Join(cluster.Directory, config.NodeFileName), []byte("retention: {max_age: 60m}")))

@@ -7,15 +7,14 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/covey-live/baton/internal/testkit/faults"
+	"github.com/covey-live/baton/internal/node/faults"
 	"github.com/covey-live/baton/internal/testkit/localcluster"
-	"github.com/covey-live/baton/protocol"
 )
 
 // requireLiveOwner checks that node owns stream, and that its encoder still commits.
 func (c testCluster) requireLiveOwner(node *localcluster.Node, stream string) {
 	c.t.Helper()
-	status := c.waitForStream(node, stream, func(status protocol.StreamStatus) bool { return status.State == protocol.StreamLive })
+	status := c.waitForStream(node, stream, hasPublisher)
 	require.Equal(c.t, string(node.ID), status.Owner)
 	c.waitForCommit(node, stream, int(status.CommittedOffset)+1)
 	require.NotContains(c.t, string(readFile(c.t, node.LogFile)), "session_replaced")

@@ -50,7 +50,7 @@ func (c testCluster) startDirectEncoder(node *localcluster.Node, scheme, stream,
 	c.t.Helper()
 	encoder := startProcess(c.t, newFFmpegCommand("-re -stream_loop -1", clip, formatDirectURL(node, scheme, stream, token)))
 	status := c.waitForStream(node, stream, func(status protocol.StreamStatus) bool {
-		return status.State == protocol.StreamLive && status.Owner == string(node.ID)
+		return hasPublisher(status) && status.Owner == string(node.ID)
 	})
 	c.waitForCommit(node, stream, int(status.CommittedOffset)+1)
 	return encoder
@@ -227,7 +227,7 @@ func TestDirectSessionRegainsItsLeaseOnAFullNode(t *testing.T) {
 	require.Equal(t, 1, int(countRefusals(protocol.CodeOverloaded)), "only the new session may be refused as overloaded")
 	cluster.isolateNodes()
 	after := cluster.waitForStream(node, "direct", func(status protocol.StreamStatus) bool {
-		return status.State == protocol.StreamLive && status.Epoch > before.Epoch
+		return hasPublisher(status) && status.Epoch > before.Epoch
 	})
 	cluster.waitForCommit(node, "direct", int(after.CommittedOffset)+1)
 }

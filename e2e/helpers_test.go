@@ -21,7 +21,7 @@ import (
 
 	"github.com/covey-live/baton/internal/config"
 	"github.com/covey-live/baton/internal/core/cluster/topology"
-	"github.com/covey-live/baton/internal/testkit/faults"
+	"github.com/covey-live/baton/internal/node/faults"
 	"github.com/covey-live/baton/internal/testkit/localcluster"
 	"github.com/covey-live/baton/internal/testkit/testenv"
 	"github.com/covey-live/baton/protocol"
@@ -75,6 +75,7 @@ func (c testCluster) startClient(servers []*localcluster.Node, arguments ...stri
 	command.Env = append(os.Environ(),
 		"BATON_SERVER="+strings.Join(localcluster.ListURLs(servers...), ","),
 		"BATON_TOKEN="+c.Token,
+		"XDG_STATE_HOME="+c.Directory,
 		"BATON_CA_FILE="+filepath.Join(c.Directory, config.CAFileName))
 	return startProcess(c.t, command)
 }
@@ -118,6 +119,10 @@ func (c testCluster) waitForStream(node *localcluster.Node, stream string, isExp
 		return code == http.StatusOK && isExpected(status)
 	})
 	return status
+}
+
+func hasPublisher(status protocol.StreamStatus) bool {
+	return status.State == protocol.StreamLive || status.State == protocol.StreamIdle
 }
 
 // waitForCommit waits until node reports that at least byteCount bytes of stream are committed.

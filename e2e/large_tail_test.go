@@ -8,7 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/covey-live/baton/client"
-	"github.com/covey-live/baton/internal/testkit/faults"
+	"github.com/covey-live/baton/internal/node/faults"
 	"github.com/covey-live/baton/internal/testkit/localcluster"
 	"github.com/covey-live/baton/protocol"
 )

@@ -11,8 +11,6 @@ import (
 	"github.com/bluenviron/gortmplib/pkg/handshake"
 	"github.com/bluenviron/gortmplib/pkg/message"
 	"github.com/stretchr/testify/require"
-
-	"github.com/covey-live/baton/protocol"
 )
 
 // dialRawRTMP sends a publish command with a chunk size of 4 MiB, and reads no reply.
@@ -48,11 +46,11 @@ func TestRTMPMessagesAreNotBufferedBeyondTheBudget(t *testing.T) {
 		go func() { _, _ = conn.Write(incompleteVideo) }() // Most writes block until the test ends.
 	}
 	for index := range senderCount {
-		cluster.waitForStream(node, fmt.Sprint("large-", index), func(status protocol.StreamStatus) bool { return status.State == protocol.StreamLive })
+		cluster.waitForStream(node, fmt.Sprint("large-", index), hasPublisher)
 	}
 	startFFmpeg(t, clip, formatDirectURL(node, "rtmp", "live", cluster.Token)).requireSuccess()
 	cluster.waitForCommit(node, "live", 1)
-	heapBytes := int(cluster.sumMetric(cluster.Nodes[:1], "go_memstats_heap_alloc_bytes"))
+	heapBytes := cluster.getHeapBytes()
 	t.Logf("heap_bytes=%d", heapBytes)
 	require.Less(t, heapBytes, senderCount*messageBytes*3/4)
 }

@@ -3,11 +3,13 @@
 package e2e
 
 import (
+	"cmp"
 	"fmt"
 	"io"
 	"net/http"
 	"regexp"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -110,10 +112,14 @@ func TestReadsByTime(t *testing.T) {
 		for query, expected := range map[string][]byte{
 			"start=keyframe": stream.data[4000:], "offset=1500&end_offset=3001": stream.data[1500:3001], "offset=1500&end_offset=1600&follow=true": stream.data[1500:1600],
 			"end_offset=99999": stream.data, "end_offset=6000&follow=true": stream.data, "start=keyframe&end_offset=10": nil, "start_time=2100-01-01T00:00:00Z": nil,
+			"keyframe_before=3999": stream.data, "keyframe_before=4000": stream.data[4000:], "end_time=0001-01-01T00:00:00Z": nil,
 		} {
 			requireEqualBytes(t, expected, stream.fetchPath("/data?"+query))
 		}
 		requireEqualBytes(t, stream.data[1500:3001], cluster.startClient(cluster.Nodes, "read", "offsets", "--offset=1500", "--end-offset=3001").requireSuccess())
+		requireEqualBytes(t, stream.data[4000:], cluster.startClient(cluster.Nodes, "read", "offsets", "--offset=5500", "--keyframe-before").requireSuccess())
+		cluster.startClient(cluster.Nodes, "read", "offsets", "--offset=6001", "--keyframe-before").requireFailure("bad_offset")
+		require.Empty(t, cluster.startClient(cluster.Nodes, "read", "offsets", "--end-time=0001-01-01T00:00:00Z").requireSuccess())
 		for query, expected := range map[string]string{
 			"start=live": "is not keyframe", "start=keyframe&offset=0": "exclude each other", "start_time=yesterday": "RFC 3339", "offset=2&end_offset=1": "is below",
 			"start_time=2027-01-02T00:00:00Z&end_time=2027-01-01T00:00:00Z": "is not after",
@@ -121,6 +127,38 @@ func TestReadsByTime(t *testing.T) {
 			code, body := cluster.sendRequest(cluster.Nodes[0], http.MethodGet, "/v1/streams/offsets/data?"+query)
 			require.Equal(t, http.StatusBadRequest, code)
 			require.Contains(t, string(body), expected)
+		}
+	})
+	cluster.runSubtest("backlog", func(t *testing.T, cluster testCluster) {
+		stream := cluster.startTimedStream("backlog")
+		stream.writeChunks(5)
+		startTime := stream.getStartTime()
+		end := formatTimeAfter(startTime, 6.5)
+		time.Sleep(time.Until(startTime.Add(7 * time.Second)))
+		code, body := cluster.sendRequest(cluster.Nodes[3], http.MethodGet, "/v1/streams/backlog/data?end_time="+end)
+		require.Equal(t, http.StatusServiceUnavailable, code)
+		require.Contains(t, string(body), "has not reached end_time")
+		reader := cluster.startClient(cluster.Nodes[2:], "read", "backlog", "--end-time", end)
+		waitForDiagnostic(reader, "retrying")
+		stream.writeChunks(10)
+		requireEqualBytes(t, stream.data[:7000], reader.requireSuccess())
+	})
+	cluster.runSubtest("unreached end", func(t *testing.T, cluster testCluster) {
+		stream := cluster.startTimedStream("unreached")
+		stream.writeChunks(6)
+		require.NoError(t, stream.publisher.Flush(t.Context()))
+		ends := []string{"end_offset=6001", "end_time=2100-01-01T00:00:00Z"}
+		for _, end := range ends {
+			response, err := cluster.HTTPClient.Head(cluster.Nodes[3].URL + "/v1/streams/unreached/data?" + end + "&token=" + cluster.Token)
+			require.NoError(t, cmp.Or(err, response.Body.Close()))
+			require.Equal(t, "true", response.Header.Get("Baton-Incomplete"))
+			reader := cluster.startClient(cluster.Nodes, "read", "unreached", "--"+strings.Replace(end, "_", "-", 1))
+			reader.requireFailure("incomplete: ")
+			requireEqualBytes(t, stream.data, reader.stdout.getBytes())
+		}
+		require.NoError(t, stream.publisher.End(t.Context()))
+		for _, end := range ends {
+			requireEqualBytes(t, stream.data, cluster.startClient(cluster.Nodes, "read", "unreached", "--"+strings.Replace(end, "_", "-", 1)).requireSuccess())
 		}
 	})
 	cluster.runSubtest("future end", func(t *testing.T, cluster testCluster) {

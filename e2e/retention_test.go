@@ -1,3 +1,5 @@
+//go:build unix
+
 package e2e
 
 import (
@@ -10,6 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/covey-live/baton/internal/config"
+	"github.com/covey-live/baton/internal/testkit/localcluster"
 	"github.com/covey-live/baton/internal/testkit/testenv"
 	"github.com/covey-live/baton/protocol"
 )
@@ -65,9 +68,34 @@ func TestRetentionByAgeTrimsLiveAndEndedStreams(t *testing.T) {
 	publisher := c.startClient(c.Nodes[:1], "publish", "news")
 	publisher.writeInput(generateRandomBytes(1000))
 	c.waitForStream(c.Nodes[4], "news", func(status protocol.StreamStatus) bool {
-		return status.StartOffset == 1000 && status.State == protocol.StreamLive
+		return status.StartOffset == 1000 && hasPublisher(status)
 	})
 	publisher.writeInput(generateRandomBytes(1000))
 	publisher.requireSuccess()
 	c.waitForStream(c.Nodes[4], "news", func(status protocol.StreamStatus) bool { return status.StartOffset == 2000 })
+}
+
+func TestShortRetentionOfOneSiteDeletesNothing(t *testing.T) {
+	t.Parallel()
+	const streamCount = 30
+	c := startCluster(t, withPromptRepair(func(settings *config.Node) { settings.Retention.MaxAge = 720 * time.Hour }))
+	shortenRetention := func(node *localcluster.Node) {
+		editConfiguration(t, node, func(settings *config.Node) { settings.Retention.MaxAge = time.Second })
+		require.NoError(t, node.Terminate())
+		c.startNode(node)
+	}
+	shortenRetention(c.Nodes[4])
+	for index := range streamCount {
+		c.publishBytes(c.Nodes[:1], fmt.Sprint("news", index), []byte("data"))
+	}
+	time.Sleep(6 * time.Second) // A slow machine can only hide a deletion.
+	require.Zero(t, c.sumMetric(c.Nodes, "baton_retention_trimmed_bytes_total"))
+	require.EqualValues(t, 1, c.sumMetric(c.Nodes[4:], "baton_deletion_restricted"))
+
+	for _, node := range c.Nodes[:4] {
+		shortenRetention(node)
+	}
+	for index := range streamCount {
+		c.waitForStream(c.Nodes[0], fmt.Sprint("news", index), func(status protocol.StreamStatus) bool { return status.StartOffset > 0 })
+	}
 }

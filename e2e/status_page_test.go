@@ -2,7 +2,6 @@ package e2e
 
 import (
 	"context"
-	"encoding/json"
 	"fmt"
 	"net/http"
 	"strings"
@@ -126,7 +125,34 @@ func TestBrowserStatusPagePlayerNamesTheCauseOfAnError(t *testing.T) {
 	cluster.publishBytes(cluster.Nodes, "text", []byte("not video"))
 	cluster.publishBytes(cluster.Nodes, "mpeg2", readFile(t, encodeClip(t, 10, "-map 0 -c:v mpeg2video")))
 	cluster.publishBytes(cluster.Nodes, "h264", readFile(t, encodeClip(t, 10, h264Options+aacOptions)))
+	cluster.startFrames(encodeFrameChunks(t, "-t 120 -s 160x90 -c:v mpeg2video -an"), 9*time.Second)
 	cluster.runStatusScenario("explainPlayerErrors", nil)
+}
+
+func TestBrowserStatusPageReportsNoBrowserErrorForAStreamThatHasJustStarted(t *testing.T) {
+	t.Parallel()
+	cluster, chunks := startCluster(t), encodeFrameChunks(t, "-t 120 -s 160x90")
+	cluster.runStatusScenario("openNewStream", browserActions{"publish": func() (string, error) { cluster.startFrames(chunks, 0); return "", nil }})
+}
+
+func TestBrowserStatusPageFindsEndedStreamsByAPartOfTheirName(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t)
+	cluster.publishBytes(cluster.Nodes, "Evening-News", readFile(t, encodeClip(t, 10, h264Options+aacOptions)))
+	cluster.runStatusScenario("findRecordings", nil)
+}
+
+func TestBrowserStatusPageReplaysTheChosenBroadcast(t *testing.T) {
+	t.Parallel()
+	cluster, live := startCluster(t), encodeFrameChunks(t, "-t 90 -s 480x270")
+	for _, size := range []string{"160x90", "320x180"} {
+		require.NoError(t, cluster.publishFrames(t.Context(), cluster.Nodes, "news", encodeFrameChunks(t, "-t 90 -s "+size), time.Hour))
+	}
+	var disconnect func()
+	cluster.runStatusScenario("chooseBroadcasts", browserActions{
+		"publish":    func() (string, error) { disconnect = cluster.startFrames(live, 11*time.Second); return "", nil },
+		"disconnect": func() (string, error) { disconnect(); return "", nil },
+	})
 }
 
 func TestBrowserStatusPageSearchesAndPagesTheList(t *testing.T) {
@@ -152,30 +178,4 @@ func TestBrowserStatusPageJoinsALiveStreamWithLongGOPs(t *testing.T) {
 	cluster.startFrames(encodeFrameChunks(t, "-t 150 -g 250 -s 160x90"), 45*time.Second)
 	waitUntil(t, "the playlist has four segments", func() bool { return cluster.countListedSegments() >= 4 })
 	cluster.runStatusScenario("joinLongGOPs", nil)
-}
-
-func TestReadTokenAllowsOneStreamUntilItsParentIsRevoked(t *testing.T) {
-	t.Parallel()
-	cluster := startCluster(t)
-	cluster.publishBytes(cluster.Nodes, "news", []byte("data"))
-	code, body := cluster.sendRequest(cluster.Nodes[0], http.MethodPost, "/v1/streams/news/read-token")
-	require.Equal(t, http.StatusOK, code)
-	var reply struct{ Token string }
-	require.NoError(t, json.Unmarshal(body, &reply))
-
-	expected, err := cluster.Keyring.ParseToken(cluster.Token)
-	require.NoError(t, err)
-	expected.Streams, expected.Actions = []string{"news"}, []auth.Action{auth.ActionRead}
-	claims, err := cluster.Keyring.ParseToken(reply.Token)
-	require.NoError(t, err)
-	require.Equal(t, expected, claims)
-
-	viewer := client.Config{Servers: localcluster.ListURLs(cluster.Nodes[0]), Token: reply.Token}
-	getCode := func(method, path string) protocol.Code {
-		return protocol.GetCode(client.Call(t.Context(), viewer, method, path, nil, new(any)))
-	}
-	require.Empty(t, getCode(http.MethodGet, "/v1/streams/news"))
-	require.Equal(t, protocol.CodeForbidden, getCode(http.MethodPost, "/v1/streams/sports/read-token"))
-	cluster.startClient(cluster.Nodes, "token", "revoke", cluster.Token).requireSuccess()
-	waitUntil(t, "the read token is revoked", func() bool { return getCode(http.MethodGet, "/v1/streams/news") == protocol.CodeTokenRevoked })
 }

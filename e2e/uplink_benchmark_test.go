@@ -1,18 +1,16 @@
 package e2e
 
 import (
-	"bufio"
 	"bytes"
-	"crypto/sha256"
+	"context"
 	"encoding/binary"
 	"fmt"
 	"io"
+	"math/rand/v2"
 	"net"
-	"os"
+	"net/http"
 	"os/exec"
-	"path/filepath"
 	"slices"
-	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -22,146 +20,154 @@ import (
 
 	"github.com/covey-live/baton/client"
 	"github.com/covey-live/baton/internal/testkit/localcluster"
+	"github.com/covey-live/baton/internal/testkit/packetnet"
 	"github.com/covey-live/baton/internal/testkit/testenv"
 )
 
 const (
-	comparisonFrameRate = 30
-	comparisonSeconds   = 40
-	// The first comparisonWarmUpSeconds are sent, but not counted. A frame is lost if any byte of it is
-	// missing comparisonDrainTime after the last one was sent.
-	comparisonWarmUpSeconds = 4
-	comparisonDrainTime     = 10 * time.Second
+	// The clip has 6 Mbps, with a keyframe of 312 KB every 2 s, in messages of SRT's usual size.
+	comparisonFrameRate, comparisonKeyframeInterval = 30, 60
+	messageBytes, keyframeMessages, groupMessages   = 1316, 237, 1140
+	comparisonSeconds, comparisonWarmUpSeconds      = 40, 3
+	// A frame is lost if any byte of it is missing comparisonDrainTime after the last one was sent.
+	comparisonDrainTime = 5 * time.Second
 )
 
-// container divides a file into units that cross a transport unchanged.
-type container struct {
-	name        string
-	headerBytes int
-	// readUnit returns the unit's bytes, and the part of them that is video, if any.
-	readUnit func(*bufio.Reader) (unit, video []byte, startsFrame bool, err error)
-}
-
-var (
-	tsContainer = container{"mpegts", 0, func(input *bufio.Reader) (unit, video []byte, startsFrame bool, err error) {
-		unit = make([]byte, 188)
-		if _, err = io.ReadFull(input, unit); binary.BigEndian.Uint16(unit[1:])&0x1fff != 0x100 {
-			return unit, nil, false, err
-		}
-		return unit, unit, unit[1]&0x40 != 0, err
-	}}
-	flvContainer = container{"flv", 13, func(input *bufio.Reader) (unit, video []byte, startsFrame bool, err error) {
-		header, err := input.Peek(4)
-		if err != nil {
-			return nil, nil, false, err
-		}
-		unit = make([]byte, 15+binary.BigEndian.Uint32(header)&0xffffff)
-		if _, err = io.ReadFull(input, unit); unit[0] != 9 || unit[12] != 1 {
-			return unit, nil, false, err
-		}
-		return unit, unit[16 : len(unit)-4], true, err
-	}}
-)
-
-// comparedTransport is a running sender and receiver. getServerCPU may stop the receiver.
+// comparedTransport is a running sender and receiver.
 type comparedTransport struct {
-	input        io.Writer
-	output       io.Reader
-	getServerCPU func() time.Duration
+	input  io.Writer
+	output io.Reader
 }
 
-// BenchmarkUplinkComparison sends one 6 Mbps clip over the same packet links with `baton publish`,
-// libsrt and nginx-rtmp. A frame's delay lasts until a reader on the server has all its bytes.
-func BenchmarkUplinkComparison(b *testing.B) {
+type comparedLink struct {
+	name   string
+	modems []modem
+	// runSecond, if set, is called at the start of each second.
+	runSecond     func(n *uplinkNetwork, second int)
+	hasCompetitor bool
+}
+
+// scheduleFault applies fault to a modem from startSecond until endSecond.
+func scheduleFault(modemIndex, startSecond, endSecond int, fault pathFault) func(*uplinkNetwork, int) {
+	return func(n *uplinkNetwork, second int) {
+		switch second {
+		case startSecond:
+			n.setFault(modemIndex, fault)
+		case endSecond:
+			n.setFault(modemIndex)
+		}
+	}
+}
+
+func limitUDP(megabitsPerSecond float64) pathFault {
+	policer := &packetnet.Bottleneck{BitsPerSecond: 1e6 * megabitsPerSecond, MaxQueueDelay: 20 * time.Millisecond}
+	return func(path *packetnet.Path, _ int, isUplink bool) {
+		if isUplink {
+			path.UDP = &packetnet.Path{Delay: path.Delay, Bottleneck: policer}
+		}
+	}
+}
+
+func listComparedLinks() []comparedLink {
 	const ms = time.Millisecond
-	type outage struct{ modemIndex, startSecond, endSecond int }
-	for _, link := range []struct {
-		name          string
-		modems        []modem
-		outages       []outage
-		hasCompetitor bool
-	}{
-		{name: "clean", modems: []modem{{12, 80 * ms, 0}}},
-		{name: "loss-1", modems: []modem{{12, 80 * ms, 1}}},
-		{name: "loss-3", modems: []modem{{12, 100 * ms, 3}}},
-		{name: "drop-2s", modems: []modem{{12, 80 * ms, 0}}, outages: []outage{{0, 15, 17}}},
-		{name: "alternating", modems: []modem{{10, 80 * ms, 0}, {10, 80 * ms, 0}}, outages: []outage{{0, 10, 14}, {1, 20, 24}}},
-		{name: "narrow", modems: []modem{{4.5, 80 * ms, 0}, {4.5, 80 * ms, 0}}},
-		{name: "shared-16", modems: []modem{{16, 80 * ms, 0}}, hasCompetitor: true},
-		{name: "shared-8", modems: []modem{{8, 80 * ms, 0}}, hasCompetitor: true},
-		{name: "shared-lossy", modems: []modem{{12, 80 * ms, 1}}, hasCompetitor: true},
-	} {
+	plain := func(megabitsPerSecond float64) modem {
+		return modem{megabitsPerSecond: megabitsPerSecond, roundTrip: 80 * ms}
+	}
+	jittery := func(reorders bool) []modem {
+		return []modem{{megabitsPerSecond: 12, roundTrip: 80 * ms, jitter: &packetnet.Jitter{MaxDelay: 40 * ms, Reorders: reorders}}}
+	}
+	rates := rand.New(rand.NewPCG(1, 2))
+	return []comparedLink{
+		{name: "clean", modems: []modem{plain(12)}},
+		{name: "loss-1", modems: []modem{{megabitsPerSecond: 12, roundTrip: 80 * ms, lossPercent: 1}}},
+		{name: "loss-3", modems: []modem{{megabitsPerSecond: 12, roundTrip: 100 * ms, lossPercent: 3}}},
+		{name: "shallow", modems: []modem{{megabitsPerSecond: 9, roundTrip: 80 * ms, queueDelay: 10 * ms}}},
+		{name: "distant", modems: []modem{{megabitsPerSecond: 12, roundTrip: 300 * ms, lossPercent: 0.5}}},
+		{name: "shared-16", modems: []modem{plain(16)}, hasCompetitor: true},
+		{name: "shared-4", modems: []modem{plain(4)}, hasCompetitor: true},
+		{name: "varying", modems: []modem{plain(12)}, runSecond: func(n *uplinkNetwork, _ int) { n.bottlenecks[0].SetRate(4e6 + 16e6*rates.Float64()) }},
+		{name: "jitter", modems: jittery(false)},
+		{name: "reordering", modems: jittery(true)},
+		{name: "drop-2s", modems: []modem{plain(12)}, runSecond: scheduleFault(0, 15, 17, dropAll)},
+		{name: "udp-blocked", modems: []modem{plain(12)}, runSecond: scheduleFault(0, 15, comparisonSeconds, dropUDP)},
+		{name: "udp-limited", modems: []modem{plain(12)}, runSecond: scheduleFault(0, 15, comparisonSeconds, limitUDP(2))},
+		{name: "narrow", modems: []modem{plain(4.5), plain(4.5)}},
+		{name: "alternating", modems: []modem{plain(10), plain(10)}, runSecond: func(n *uplinkNetwork, second int) {
+			scheduleFault(0, 10, 14, dropAll)(n, second)
+			scheduleFault(1, 20, 24, dropAll)(n, second)
+		}},
+		{name: "good-and-slow", modems: []modem{plain(12), {megabitsPerSecond: 0.5, roundTrip: 60 * ms, queueDelay: 3 * time.Second}}},
+		{name: "good-and-bad", modems: []modem{plain(12), {megabitsPerSecond: 0.5, roundTrip: 300 * ms, lossPercent: 5, queueDelay: 3 * time.Second}}},
+	}
+}
+
+// BenchmarkUplinkComparison sends one clip over the same packet links with `baton publish` and with
+// libsrt. A frame's delay lasts until a reader on the server has all its bytes.
+func BenchmarkUplinkComparison(b *testing.B) {
+	for index, named := range listComparedLinks() {
 		for _, transport := range []struct {
-			name      string
-			container container
-			start     func(*testing.B, *uplinkNetwork) comparedTransport
+			name  string
+			start func(*testing.B, *uplinkNetwork) comparedTransport
 		}{
-			{"baton", tsContainer, startBatonTransport},
-			{"srt", tsContainer, newSRTStarter(fmt.Sprintf("latency=%d", 4*link.modems[0].roundTrip/ms))},
-			{"srt-lossless", tsContainer, newSRTStarter("tsbpdmode=0&tlpktdrop=0")},
-			{"rtmp", flvContainer, startRTMPTransport},
+			{"auto", newBatonStarter(client.TransportAuto)},
+			{"tcp", newBatonStarter(client.TransportTCP)},
+			{"srt", newSRTStarter("tsbpdmode=0&tlpktdrop=0")},
+			{"srt-latency", newSRTStarter(fmt.Sprintf("latency=%d", 4*named.modems[0].roundTrip.Milliseconds()))},
 		} {
-			b.Run(link.name+"/"+transport.name, func(b *testing.B) {
-				clip, network := newTrackedClip(b, transport.container), startUplinkNetwork(b, link.modems...)
-				running := transport.start(b, network)
-				go clip.receiveFrames(running.output)
-				competitorBytes := new(atomic.Int64)
-				if link.hasCompetitor {
-					startBulkUpload(b, network, competitorBytes)
-				}
-				for _, o := range link.outages {
-					time.AfterFunc(time.Duration(o.startSecond)*time.Second, func() { network.isDown[o.modemIndex].Store(true) })
-					time.AfterFunc(time.Duration(o.endSecond)*time.Second, func() { network.isDown[o.modemIndex].Store(false) })
-				}
-				startTime := time.Now()
-				go clip.sendFrames(running.input, startTime)
-				time.Sleep(comparisonSeconds * time.Second)
-				b.ReportMetric(float64(competitorBytes.Load())*8e-6/comparisonSeconds, "other-flow-Mbit/s")
-				time.Sleep(comparisonDrainTime)
-				clip.reportDelays(b, startTime)
-				b.ReportMetric(100*running.getServerCPU().Seconds()/comparisonSeconds, "server-cpu-%")
+			b.Run(named.name+"/"+transport.name, func(b *testing.B) {
+				link := listComparedLinks()[index]
+				network := startUplinkNetwork(b, link.modems...)
+				link.measureTransport(b, network, transport.start(b, network))
 			})
 		}
 	}
 }
 
-type trackedClip struct {
-	container container
-	frames    [][]byte
-
-	mutex sync.Mutex
-	// frameIndexes maps each missing unit of video to its frame.
-	frameIndexes  map[[sha256.Size]byte]int
-	missingCounts []int
-	arrivalTimes  []time.Time
+func (l comparedLink) measureTransport(b *testing.B, network *uplinkNetwork, running comparedTransport) {
+	clip, competitorBytes := newTrackedClip(), new(atomic.Int64)
+	go clip.receiveFrames(running.output)
+	if l.hasCompetitor {
+		startBulkUpload(b, network, competitorBytes)
+	}
+	startTime := time.Now()
+	go clip.sendFrames(running.input, startTime)
+	for second := range comparisonSeconds {
+		if l.runSecond != nil {
+			l.runSecond(network, second)
+		}
+		time.Sleep(time.Until(startTime.Add(time.Duration(second+1) * time.Second)))
+	}
+	b.ReportMetric(float64(clip.receivedBytes.Load())*8e-6/comparisonSeconds, "Mbit/s")
+	b.ReportMetric(float64(competitorBytes.Load())*8e-6/comparisonSeconds, "other-flow-Mbit/s")
+	time.Sleep(comparisonDrainTime)
+	clip.reportDelays(b, startTime)
 }
 
-func newTrackedClip(b *testing.B, format container) *trackedClip {
+// trackedClip has messages that start with the index of their frame. Without MPEG-TS's sync byte, the
+// agent holds none of them back.
+type trackedClip struct {
+	frames        [][]byte
+	receivedBytes atomic.Int64
+
+	mutex        sync.Mutex
+	missingBytes []int
+	arrivalTimes []time.Time
+}
+
+func newTrackedClip() *trackedClip {
+	c := &trackedClip{}
 	// The clip is a second longer than the counted part, because a sender may hold back its last frames.
-	encoded, err := exec.Command(testenv.RequireProgram(b, "ffmpeg"), strings.Fields(fmt.Sprintf(
-		"-v error -f lavfi -i testsrc2=s=640x360:r=%d:d=%d,noise=alls=30 -c:v libx264 -preset ultrafast -g 60 -b:v 5800k -maxrate 5800k -bufsize 4000k -f %s -",
-		comparisonFrameRate, comparisonSeconds+1, format.name))...).Output()
-	require.NoError(b, err)
-	c := &trackedClip{container: format, frames: [][]byte{bytes.Clone(encoded[:format.headerBytes])}, frameIndexes: map[[sha256.Size]byte]int{}}
-	for input := bufio.NewReader(bytes.NewReader(encoded[format.headerBytes:])); ; {
-		unit, video, startsFrame, err := format.readUnit(input)
-		if err != nil {
-			break
+	for index := range (comparisonSeconds + 1) * comparisonFrameRate {
+		position, messageCount := index%comparisonKeyframeInterval, keyframeMessages
+		if position > 0 {
+			const otherMessages, otherFrames = groupMessages - keyframeMessages, comparisonKeyframeInterval - 1
+			messageCount = position*otherMessages/otherFrames - (position-1)*otherMessages/otherFrames
 		}
-		if startsFrame && len(c.frameIndexes) > 0 {
-			c.frames = append(c.frames, nil)
-		}
-		last := len(c.frames) - 1
-		if c.frames[last] = append(c.frames[last], unit...); video != nil {
-			c.frameIndexes[sha256.Sum256(video)] = last
-		}
+		message := make([]byte, messageBytes)
+		binary.BigEndian.PutUint32(message, uint32(2*index))
+		c.frames, c.missingBytes = append(c.frames, bytes.Repeat(message, messageCount)), append(c.missingBytes, messageCount*messageBytes)
 	}
-	c.missingCounts, c.arrivalTimes = make([]int, len(c.frames)), make([]time.Time, len(c.frames))
-	for _, index := range c.frameIndexes {
-		c.missingCounts[index]++
-	}
-	b.ReportMetric(float64(len(encoded))*8e-6/(comparisonSeconds+1), "clip-Mbps")
-	b.ReportMetric(float64(len(c.frames[10*comparisonFrameRate]))/1000, "keyframe-kB")
+	c.arrivalTimes = make([]time.Time, len(c.frames))
 	return c
 }
 
@@ -180,16 +186,14 @@ func (c *trackedClip) sendFrames(input io.Writer, startTime time.Time) {
 }
 
 func (c *trackedClip) receiveFrames(output io.Reader) {
-	input := bufio.NewReader(output)
-	for _, err := input.Discard(c.container.headerBytes); err == nil; {
-		var video []byte
-		_, video, _, err = c.container.readUnit(input)
-		digest := sha256.Sum256(video)
-		c.mutex.Lock()
-		if index, isMissing := c.frameIndexes[digest]; isMissing {
-			delete(c.frameIndexes, digest)
-			c.missingCounts[index], c.arrivalTimes[index] = c.missingCounts[index]-1, time.Now()
+	for message := make([]byte, messageBytes); ; {
+		if _, err := io.ReadFull(output, message); err != nil {
+			return
 		}
+		index := binary.BigEndian.Uint32(message) / 2
+		c.receivedBytes.Add(messageBytes)
+		c.mutex.Lock()
+		c.missingBytes[index], c.arrivalTimes[index] = c.missingBytes[index]-messageBytes, time.Now()
 		c.mutex.Unlock()
 	}
 }
@@ -197,59 +201,66 @@ func (c *trackedClip) receiveFrames(output io.Reader) {
 func (c *trackedClip) reportDelays(b *testing.B, startTime time.Time) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	const startIndex, endIndex = comparisonWarmUpSeconds * comparisonFrameRate, comparisonSeconds * comparisonFrameRate
-	var delays []time.Duration
-	for index := startIndex; index < endIndex; index++ {
-		if c.missingCounts[index] == 0 {
-			delays = append(delays, c.arrivalTimes[index].Sub(getFrameTime(startTime, index)))
+	const endIndex = comparisonSeconds * comparisonFrameRate
+	listDelays := func(startIndex int) (delays []time.Duration) {
+		for index := startIndex; index < endIndex; index++ {
+			if c.missingBytes[index] == 0 {
+				delays = append(delays, c.arrivalTimes[index].Sub(getFrameTime(startTime, index)))
+			}
 		}
+		return slices.Sorted(slices.Values(delays))
 	}
-	b.ReportMetric(100-100*float64(len(delays))/(endIndex-startIndex), "lost-%")
-	if slices.Sort(delays); len(delays) > 0 {
-		b.ReportMetric(float64(delays[len(delays)/2].Milliseconds()), "p50-ms")
-		b.ReportMetric(float64(delays[len(delays)*99/100].Milliseconds()), "p99-ms")
+	all, steady := listDelays(0), listDelays(comparisonWarmUpSeconds*comparisonFrameRate)
+	b.ReportMetric(100-100*float64(len(all))/endIndex, "lost-%")
+	if len(steady) > 0 {
+		b.ReportMetric(float64(all[len(all)/2].Milliseconds()), "p50-ms")
+		b.ReportMetric(float64(all[len(all)*99/100].Milliseconds()), "p99-ms")
+		b.ReportMetric(float64(steady[len(steady)*99/100].Milliseconds()), "steady-p99-ms")
 	}
 }
 
-// startCommand returns a function that kills command and returns its CPU time.
-func startCommand(b *testing.B, command *exec.Cmd) (input io.Writer, output io.Reader, stop func() time.Duration) {
+func startCommand(b *testing.B, command *exec.Cmd) (input io.Writer, output io.Reader) {
 	input, err := command.StdinPipe()
 	require.NoError(b, err)
 	output, err = command.StdoutPipe()
 	require.NoError(b, err)
 	require.NoError(b, command.Start())
-	stop = sync.OnceValue(func() time.Duration {
-		_, _ = command.Process.Kill(), command.Wait()
-		return command.ProcessState.UserTime() + command.ProcessState.SystemTime()
-	})
-	b.Cleanup(func() { stop() })
-	return input, output, stop
+	b.Cleanup(func() { _, _ = command.Process.Kill(), command.Wait() })
+	return input, output
 }
 
-func startBatonTransport(b *testing.B, network *uplinkNetwork) comparedTransport {
-	spec := localcluster.DefaultSpec(b.TempDir())
-	spec.Executable = testenv.BuildBaton(b)
-	network.configureCluster(&spec)
-	cluster, err := localcluster.Start(b.Context(), spec)
-	require.NoError(b, err)
-	b.Cleanup(cluster.Close)
-	input, _, _ := startCommand(b, network.newAgentCommand(b, cluster))
-	time.Sleep(2 * time.Second)
-	config := client.Config{Servers: []string{cluster.Nodes[0].URL}, Token: cluster.Token, TLS: cluster.TLS, Dial: network.server.DialContext}
-	reader, err := client.NewReader(config, "news", client.ReaderOptions{Follow: true})
-	require.NoError(b, err)
-	b.Cleanup(func() { reader.Close() })
-	initialCPU := cluster.Nodes[0].GetUsage().CPUTime
-	return comparedTransport{input, reader, func() time.Duration { return cluster.Nodes[0].GetUsage().CPUTime - initialCPU }}
+func newBatonStarter(transport client.Transport) func(*testing.B, *uplinkNetwork) comparedTransport {
+	return func(b *testing.B, network *uplinkNetwork) comparedTransport {
+		spec := localcluster.DefaultSpec(b.TempDir())
+		spec.Executable = testenv.BuildBaton(b)
+		network.configureCluster(&spec)
+		cluster, err := localcluster.Start(b.Context(), spec)
+		require.NoError(b, err)
+		b.Cleanup(cluster.Close)
+		agent := network.newAgentCommand(cluster)
+		if transport != client.TransportAuto {
+			agent.Args = append(agent.Args, "--transport", string(transport))
+		}
+		input, _ := startCommand(b, agent)
+		time.Sleep(2 * time.Second)
+		dial := cluster.HTTPClient.Transport.(*http.Transport).DialContext
+		config := client.Config{Token: cluster.Token, TLS: cluster.TLS, Dial: dial, Resolve: func(context.Context) ([]client.Endpoint, error) {
+			return []client.Endpoint{{URL: cluster.Nodes[0].URL}}, nil
+		}}
+		reader, err := client.NewReader(config, "news", client.ReaderOptions{Follow: true})
+		require.NoError(b, err)
+		b.Cleanup(func() { reader.Close() })
+		return comparedTransport{input, reader}
+	}
 }
 
 func newSRTStarter(options string) func(*testing.B, *uplinkNetwork) comparedTransport {
 	return func(b *testing.B, network *uplinkNetwork) comparedTransport {
 		program := testenv.RequireProgram(b, "srt-live-transmit")
-		_, output, stop := startCommand(b, newHostCommand(network.server, program, "-q", "srt://:9000?"+options, "file://con"))
-		input, _, _ := startCommand(b, newHostCommand(network.encoder, program, "-q", "-chunk:1316", "file://con", "srt://"+uplinkServerAddress+":9000?"+options))
+		_, output := startCommand(b, newHostCommand(network.server, program, "-q", "srt://:9000?"+options, "file://con"))
+		input, _ := startCommand(b, newHostCommand(network.encoder, program, "-q", "-chunk:1316", "file://con", "srt://"+uplinkServerAddress+":9000?"+options))
 		time.Sleep(2 * time.Second)
-		return comparedTransport{messageWriter{input}, output, stop}
+		return comparedTransport{messageWriter{input}, output}
 	}
 }
 
@@ -257,29 +268,12 @@ func newSRTStarter(options string) func(*testing.B, *uplinkNetwork) comparedTran
 type messageWriter struct{ pipe io.Writer }
 
 func (w messageWriter) Write(data []byte) (int, error) {
-	for message := range slices.Chunk(data, 1316) {
+	for message := range slices.Chunk(data, messageBytes) {
 		if _, err := w.pipe.Write(message); err != nil {
 			return 0, err
 		}
 	}
 	return len(data), nil
-}
-
-func startRTMPTransport(b *testing.B, network *uplinkNetwork) comparedTransport {
-	directory := b.TempDir()
-	require.NoError(b, os.WriteFile(filepath.Join(directory, "nginx.conf"), []byte(`load_module /usr/lib/nginx/modules/ngx_rtmp_module.so;
-daemon off; master_process off; pid nginx.pid; error_log stderr; events {}
-rtmp { access_log off; server { listen 1935; max_message 4M; application live { live on; } } }`), 0o600))
-	_, _, stop := startCommand(b, newHostCommand(network.server, testenv.RequireProgram(b, "nginx"), "-p", directory, "-c", "nginx.conf", "-e", "stderr"))
-	time.Sleep(time.Second)
-	const url = "rtmp://" + uplinkServerAddress + "/live/news"
-	formatArguments := func(input, output string) []string {
-		return strings.Fields("ffmpeg -v error -probesize 32 -analyzeduration 1 -fpsprobesize 0 -i " + input + " -c copy -flush_packets 1 -f flv " + output)
-	}
-	_, output, _ := startCommand(b, newHostCommand(network.server, formatArguments(url, "-")...))
-	input, _, _ := startCommand(b, newHostCommand(network.encoder, formatArguments("-", "-tcp_nodelay 1 "+url)...))
-	time.Sleep(time.Second)
-	return comparedTransport{input, output, stop}
 }
 
 // startBulkUpload runs one TCP connection as fast as it can over the first modem.

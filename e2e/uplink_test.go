@@ -2,10 +2,14 @@ package e2e
 
 import (
 	"fmt"
+	"io"
+	"log"
+	"net"
+	"net/http"
+	"net/http/httptest"
 	"net/netip"
-	"os"
-	"os/exec"
-	"path/filepath"
+	"net/url"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -13,111 +17,280 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/covey-live/baton/internal/config"
 	"github.com/covey-live/baton/internal/core/cluster/topology"
 	"github.com/covey-live/baton/internal/testkit/localcluster"
 	"github.com/covey-live/baton/internal/testkit/packetnet"
-	"github.com/covey-live/baton/internal/testkit/testenv"
+	"github.com/covey-live/baton/protocol"
 )
 
-// modem is one access link of an uplinkNetwork.
-type modem struct {
-	megabitsPerSecond float64
-	roundTrip         time.Duration
-	lossPercent       float64
+const uplinkPartBytes = 200_000
+
+var (
+	wifi     = modem{megabitsPerSecond: 20, roundTrip: 5 * time.Millisecond}
+	cellular = modem{megabitsPerSecond: 20, roundTrip: 40 * time.Millisecond}
+)
+
+// uplinkTest is `baton publish` with a pipe as its input, on an uplinkNetwork.
+type uplinkTest struct {
+	*uplinkNetwork
+	t       *testing.T
+	cluster testCluster
+	agent   *process
+	written []byte
 }
 
-// uplinkNetwork has an encoder's host with the devices wwan0, wwan1 and so on, and three nodes that
-// are 20 ms apart. The first is nearest to the encoder.
-type uplinkNetwork struct {
-	encoder, server *packetnet.Host
-	nodeHosts       map[topology.NodeID]localcluster.Host
-	isDown          []atomic.Bool // By modem.
+func newUplinkTest(t *testing.T, modems ...modem) *uplinkTest {
+	t.Parallel()
+	network := startUplinkNetwork(t, modems...)
+	return &uplinkTest{uplinkNetwork: network, t: t, cluster: startCluster(t, network.configureCluster)}
 }
 
-const uplinkServerAddress = "10.1.0.1"
+func (u *uplinkTest) startAgent(environment ...string) {
+	command := u.newAgentCommand(u.cluster.Cluster)
+	command.Env = append(command.Env, environment...)
+	u.agent = startProcess(u.t, command)
+}
 
-func startUplinkNetwork(t testing.TB, modems ...modem) *uplinkNetwork {
-	testenv.RequireNetworkNamespaces(t)
-	n := &uplinkNetwork{isDown: make([]atomic.Bool, len(modems)), nodeHosts: map[topology.NodeID]localcluster.Host{}}
-	var devices []packetnet.Interface
-	var bottlenecks []*packetnet.Bottleneck
-	for index, link := range modems {
-		devices = append(devices, packetnet.Interface{Name: fmt.Sprintf("wwan%d", index), Addresses: netip.MustParsePrefix(fmt.Sprintf("10.2.%d.1/32", index))})
-		bottlenecks = append(bottlenecks, &packetnet.Bottleneck{BitsPerSecond: 1e6 * link.megabitsPerSecond, MaxQueueDelay: 250 * time.Millisecond})
+func (u *uplinkTest) writePart() {
+	part := generateRandomBytes(uplinkPartBytes)
+	u.written = append(u.written, part...)
+	u.agent.writeInput(part)
+}
+
+func (u *uplinkTest) getObserver() *localcluster.Node {
+	return u.cluster.Nodes[slices.IndexFunc(u.cluster.Nodes, func(node *localcluster.Node) bool { return node.GetPID() != 0 })]
+}
+
+func (u *uplinkTest) commitPart() protocol.StreamStatus {
+	u.writePart()
+	return u.cluster.waitForCommit(u.getObserver(), "news", len(u.written))
+}
+
+// waitForTransports waits until the stream's health has these transports, with "" for a path that is down.
+func (u *uplinkTest) waitForTransports(expected ...string) protocol.StreamStatus {
+	return u.cluster.waitForStream(u.getObserver(), "news", func(status protocol.StreamStatus) bool {
+		return status.Publisher != nil && status.Publisher.Uplink != nil &&
+			slices.EqualFunc(status.Publisher.Uplink.Paths, expected, func(path protocol.UplinkPath, transport string) bool { return path.Transport == transport })
+	})
+}
+
+func (u *uplinkTest) waitForMessage(text string) {
+	waitUntil(u.t, "the agent reports "+text, func() bool { return strings.Contains(string(u.agent.stderr.getBytes()), text) })
+}
+
+func (u *uplinkTest) requireCompleteStream() {
+	u.commitPart()
+	u.agent.requireSuccess()
+	_, stored := u.cluster.sendRequest(u.getObserver(), "GET", "/v1/streams/news/data")
+	requireEqualBytes(u.t, u.written, stored)
+}
+
+func (u *uplinkTest) killOwner(status protocol.StreamStatus) {
+	require.NoError(u.t, u.cluster.FindNode(topology.NodeID(status.Owner)).Kill())
+}
+
+func (u *uplinkTest) listenOnHost(host *packetnet.Host, address string) (listener net.Listener) {
+	require.NoError(u.t, host.Run(func() (err error) {
+		listener, err = net.Listen("tcp", address)
+		return err
+	}))
+	u.t.Cleanup(func() { listener.Close() })
+	return listener
+}
+
+// startPortal returns the fault of a link on which a portal answers DNS with its own address, and every
+// connection with its own certificate.
+func (u *uplinkTest) startPortal() pathFault {
+	portal := u.addHost(
+		packetnet.Interface{Name: "eth0", Addresses: netip.MustParsePrefix("10.1.0.99/24")},
+		newDevice("eth1", formatUplinkAddress(1, uplinkNameServerIndex, true)))
+	u.serveNames(portal, func(_ int, isIPv6 bool) netip.Addr { return formatUplinkAddress(1, 99, isIPv6) })
+	for _, node := range u.cluster.Nodes {
+		server, err := url.Parse(node.URL)
+		require.NoError(u.t, err)
+		portalServer := &httptest.Server{Listener: u.listenOnHost(portal, ":"+server.Port()), Config: &http.Server{
+			Handler:  http.HandlerFunc(func(http.ResponseWriter, *http.Request) { u.t.Error("the agent has sent a request to the portal") }),
+			ErrorLog: log.New(io.Discard, "", 0),
+		}}
+		portalServer.StartTLS()
+		u.t.Cleanup(portalServer.Close)
 	}
-	network := packetnet.New(packetnet.Config{FindPath: func(source, destination netip.Addr) packetnet.Path {
-		encoder, node := source, destination
-		if source.As4()[1] == 1 {
-			encoder, node = destination, source
+	return func(path *packetnet.Path, _ int, isUplink bool) {
+		if isUplink {
+			path.Interceptor = portal
 		}
-		if encoder.As4()[1] == 1 {
-			return packetnet.Path{Delay: 10 * time.Millisecond}
-		}
-		index := encoder.As4()[2]
-		path := packetnet.Path{Delay: modems[index].roundTrip / 2, LossRate: modems[index].lossPercent / 100}
-		if node.As4()[3] > 1 {
-			path.Delay += 10 * time.Millisecond
-		}
-		if n.isDown[index].Load() {
-			path.LossRate = 1
-		} else if source == encoder {
-			path.Bottleneck = bottlenecks[index]
-		}
-		return path
-	}})
-	t.Cleanup(network.Close)
-	addHost := func(devices ...packetnet.Interface) *packetnet.Host {
-		host, err := network.AddHost(packetnet.HostConfig{Interfaces: devices, CongestionControl: "cubic"})
-		require.NoError(t, err)
-		return host
 	}
-	n.encoder = addHost(devices...)
-	for index, id := range []topology.NodeID{"ams/1", "mil/1", "sto/1"} {
-		address := fmt.Sprintf("10.1.0.%d", index+1)
-		n.nodeHosts[id] = localcluster.Host{Host: addHost(packetnet.Interface{Name: "eth0", Addresses: netip.MustParsePrefix(address + "/32")}), Address: address}
-	}
-	n.server = n.nodeHosts["ams/1"].Host
-	return n
 }
 
-func (n *uplinkNetwork) configureCluster(spec *localcluster.Spec) {
-	spec.Sites, spec.Hosts, spec.ClientTLS, spec.GetRoundTrip = spec.Sites[:len(n.nodeHosts)], n.nodeHosts, true, nil
-}
+func dropLargePackets(path *packetnet.Path, _ int, _ bool) { path.MaxPacketBytes = 1280 }
 
-func newHostCommand(host *packetnet.Host, arguments ...string) *exec.Cmd {
-	arguments = host.WrapCommand(arguments...)
-	command := exec.Command(arguments[0], arguments[1:]...)
-	command.SysProcAttr = localcluster.NewChildAttributes()
-	return command
-}
-
-// newAgentCommand publishes standard input to the stream "news" over all modems.
-func (n *uplinkNetwork) newAgentCommand(t testing.TB, cluster *localcluster.Cluster) *exec.Cmd {
-	command := newHostCommand(n.encoder, testenv.BuildBaton(t), "publish", "news")
-	for index := range n.isDown {
-		command.Args = append(command.Args, fmt.Sprintf("--interface=wwan%d", index))
+func dropDNS(path *packetnet.Path, serverIndex int, _ bool) {
+	if serverIndex == uplinkNameServerIndex {
+		path.LossRate = 1
 	}
-	command.Env = append(os.Environ(), "BATON_SERVER="+strings.Join(localcluster.ListURLs(cluster.Nodes...), ","),
-		"BATON_TOKEN="+cluster.Token, "BATON_CA_FILE="+filepath.Join(cluster.Directory, config.CAFileName))
-	return command
 }
 
 func TestAgentContinuesOnEitherInterface(t *testing.T) {
-	t.Parallel()
-	network := startUplinkNetwork(t, modem{10, 40 * time.Millisecond, 0}, modem{10, 60 * time.Millisecond, 1})
-	cluster := startCluster(t, network.configureCluster)
-	network.isDown[0].Store(true) // That is the system's route.
-	agent := startProcess(t, network.newAgentCommand(t, cluster.Cluster))
-	const partBytes = 300_000
-	data := generateRandomBytes(3 * partBytes)
+	u := newUplinkTest(t, cellular, modem{megabitsPerSecond: 10, roundTrip: 60 * time.Millisecond, lossPercent: 1})
+	u.setFault(0, dropAll) // That is the system's route.
+	u.startAgent()
 	for index := range 3 {
-		network.isDown[1-index%2].Store(false)
-		network.isDown[index%2].Store(true)
-		agent.writeInput(data[index*partBytes:][:partBytes])
-		cluster.waitForCommit(cluster.Nodes[0], "news", (index+1)*partBytes)
+		u.setFault(1 - index%2)
+		u.setFault(index%2, dropAll)
+		u.commitPart()
 	}
-	agent.requireSuccess()
-	_, stored := cluster.sendRequest(cluster.Nodes[0], "GET", "/v1/streams/news/data")
-	requireEqualBytes(t, data, stored)
+	u.requireCompleteStream()
+}
+
+func TestAgentWaitsForItsFirstInterface(t *testing.T) {
+	absent := cellular
+	absent.isAbsent = true
+	u := newUplinkTest(t, absent, absent)
+	u.startAgent()
+	u.writePart()
+	u.waitForMessage(`interface "wwan1"`)
+	u.attachModem(1)
+	u.waitForTransports("", protocol.TransportQUIC)
+	u.attachModem(0)
+	u.waitForTransports(protocol.TransportQUIC, protocol.TransportQUIC)
+	u.requireCompleteStream()
+}
+
+func TestAgentBondsIPv4WithIPv6(t *testing.T) {
+	ipv6 := cellular
+	ipv6.isIPv6 = true
+	u := newUplinkTest(t, wifi, ipv6)
+	u.startAgent()
+	u.waitForTransports(protocol.TransportQUIC, protocol.TransportQUIC)
+	u.setFault(0, dropAll)
+	u.killOwner(u.commitPart())
+	u.requireCompleteStream()
+}
+
+func TestAgentIgnoresAPortalBesideAModem(t *testing.T) {
+	u := newUplinkTest(t, wifi, cellular)
+	portal := u.startPortal()
+	u.setFault(0, portal)
+	u.startAgent()
+	u.commitPart()
+	u.waitForTransports("", protocol.TransportQUIC)
+	u.setFault(0)
+	u.waitForTransports(protocol.TransportQUIC, protocol.TransportQUIC)
+	u.setFault(0, portal)
+	u.killOwner(u.commitPart())
+	u.requireCompleteStream()
+}
+
+func TestAgentWaitsForTheLoginAtAPortal(t *testing.T) {
+	u := newUplinkTest(t, wifi)
+	u.setFault(0, u.startPortal())
+	u.startAgent()
+	u.writePart()
+	u.waitForMessage("certificate")
+	u.setFault(0)
+	u.requireCompleteStream()
+}
+
+func TestAgentPassesALinkThatDropsLargePackets(t *testing.T) {
+	for transport, faults := range map[string][]pathFault{protocol.TransportQUIC: {dropLargePackets}, protocol.TransportTCP: {dropLargePackets, dropUDP}} {
+		t.Run(transport, func(t *testing.T) {
+			u := newUplinkTest(t, cellular)
+			u.setFault(0, faults...)
+			u.startAgent()
+			u.waitForTransports(transport)
+			u.requireCompleteStream()
+		})
+	}
+}
+
+func TestAgentPassesALinkBelowTheLeastMTUOfQUIC(t *testing.T) {
+	u := newUplinkTest(t, cellular)
+	u.setFault(0, func(path *packetnet.Path, _ int, _ bool) { path.MaxPacketBytes = 576 })
+	u.startAgent()
+	u.requireCompleteStream()
+}
+
+func TestAgentOutlastsAFailureOfDNS(t *testing.T) {
+	u := newUplinkTest(t, wifi, cellular)
+	u.setFault(0, dropDNS) // That is the system's route.
+	u.startAgent()
+	u.waitForTransports(protocol.TransportQUIC, protocol.TransportQUIC)
+	u.setFault(1, dropDNS)
+	u.killOwner(u.commitPart())
+	u.requireCompleteStream()
+}
+
+func TestAgentChangesTransportWithoutATakeover(t *testing.T) {
+	u := newUplinkTest(t, cellular)
+	u.setFault(0, dropUDP)
+	u.startAgent()
+	epoch := u.waitForTransports(protocol.TransportTCP).Epoch
+	for _, faults := range [][]pathFault{nil, {dropUDP}, nil} {
+		u.setFault(0, faults...)
+		u.commitPart()
+		expected := protocol.TransportQUIC
+		if faults != nil {
+			expected = protocol.TransportTCP
+		}
+		require.Equal(t, epoch, u.waitForTransports(expected).Epoch)
+	}
+	u.requireCompleteStream()
+}
+
+func TestAgentLeavesUDPThatIsLimited(t *testing.T) {
+	u := newUplinkTest(t, cellular)
+	u.setFault(0, limitUDP(0.5))
+	u.startAgent()
+	u.waitForTransports(protocol.TransportQUIC)
+	for range 20 { // UDP would need over a minute.
+		u.writePart()
+	}
+	u.waitForTransports(protocol.TransportTCP)
+	u.requireCompleteStream()
+}
+
+func TestAgentUsesTheProxyOfItsEnvironment(t *testing.T) {
+	const proxyIndex = 80
+	u := newUplinkTest(t, cellular)
+	var directCount atomic.Int64
+	u.setFault(0, func(path *packetnet.Path, serverIndex int, _ bool) {
+		if serverIndex != proxyIndex {
+			path.LossRate = 1
+			directCount.Add(1)
+		}
+	})
+	listener := u.listenOnHost(u.addServer(proxyIndex), ":3128")
+	proxy := &http.Server{Handler: http.HandlerFunc(u.serveTunnel)}
+	go func() { _ = proxy.Serve(listener) }()
+	defer proxy.Close()
+	u.startAgent(fmt.Sprintf("HTTPS_PROXY=http://user:secret@%s:3128", formatUplinkAddress(1, proxyIndex, false)))
+	u.killOwner(u.waitForTransports(protocol.TransportTCP))
+	u.requireCompleteStream()
+	require.Zero(t, directCount.Load(), "packets that bypassed the proxy")
+}
+
+// serveTunnel connects only to the nodes of the test.
+func (u *uplinkTest) serveTunnel(w http.ResponseWriter, r *http.Request) {
+	isNode := slices.Contains(localcluster.ListURLs(u.cluster.Nodes...), "https://"+r.Host)
+	if !isNode || r.Method != http.MethodConnect || r.Header.Get("Proxy-Authorization") != "Basic dXNlcjpzZWNyZXQ=" {
+		w.WriteHeader(http.StatusProxyAuthRequired)
+		return
+	}
+	node, err := u.cluster.HTTPClient.Transport.(*http.Transport).DialContext(r.Context(), "tcp", r.Host)
+	if err != nil {
+		w.WriteHeader(http.StatusBadGateway)
+		return
+	}
+	defer node.Close()
+	agent, _, err := http.NewResponseController(w).Hijack()
+	if err != nil {
+		return
+	}
+	defer agent.Close()
+	_, _ = io.WriteString(agent, "HTTP/1.1 200 OK\r\n\r\n")
+	go func() {
+		_, _ = io.Copy(node, agent)
+		node.Close()
+	}()
+	_, _ = io.Copy(agent, node)
 }

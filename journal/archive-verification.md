@@ -16,3 +16,17 @@ in the S3 client and one for the ETag. Their CPU time was not measured, and AWS 
 A wrong guess: the first upload to SeaweedFS timed out, and `Content-MD5` was the suspect. It took
 13.2 s with and without the header. The server blocks its second write until about 15 s after its
 start, so the test server's readiness check now writes twice.
+
+## Google Cloud Storage
+
+For that endpoint's name alone, the S3 client ignores the part size. It held a whole segment of 128 MiB in memory, and
+sent it in one request, whose ETag never matched the expected multipart one. So each such object was read back.
+
+| Option | Result |
+|---|---|
+| Multipart through the client's low-level calls | Not built. Google documents that the ETag of such an object is not an MD5, so it would still be read back. |
+| Expect the ETag of one request | Not enough: four uploads would hold up to 16 GiB at the largest segment size. |
+| Compute the MD5 in a first pass over the local copy, and stream one request | Chosen. Against a mock, 128 MiB allocate under 16 MiB, and nothing is downloaded. |
+
+A purge also deletes objects that were never uploaded, so `NoSuchKey` now counts as success. The real service was not tested.
+MinIO needed no change, with or without Object Lock.

@@ -59,3 +59,33 @@ Every run with a receiver used 8 to 25% more CPU, which the profiles do not expl
 the sender. Maintaining the indexes takes 1.5% with or without a receiver.
 
 3,000 simulator seeds took 132 CPU seconds before `fdaf64d`, and 153 with it.
+
+## A receiver that hangs for some streams
+
+Each such request held one of 64 slots for 15 s. With 300 of those streams per node, the events of healthy streams waited
+132 s in `TestReceiverThatHangsForSomeStreamsDelaysNoOthers`, and now wait 2 s, which includes a retry.
+
+| Option | Result |
+|---|---|
+| More slots | Moves the threshold, and sends a healthy receiver larger bursts. Not built. |
+| Separate slots for retries | A first attempt is not known to hang, so 300 of them still take 70 s. Not built. |
+| A shorter timeout | Breaks receivers that use the documented 15 s. Not built. |
+| A request gives up its slot after 1 s, and fewer failures go first | Chosen. A receiver that is slow for all streams gets up to 1,024 requests from a node, and can answer with `Retry-After`. |
+
+## A silent encoder
+
+Events followed connections, so a dead encoder behind a running agent stayed `live`, and a silent link took 10 s or 30 s to show.
+The owner now counts the time without a chunk, for every kind of publisher. The difficulty is the way back: receivers order events by epoch and
+type, so `resumed` after `interrupted` needs a new epoch.
+
+| Option | Result |
+|---|---|
+| Close the connection after 6 s | Every slow publisher reconnects for each chunk, and each reconnect would count as `resumed`. Not built. |
+| Seal, and keep the connection | A sealed owner does not learn of an end, a key reset or a new session. Not built. |
+| Take a new epoch at the timeout | It would race with the reconnect of every publisher whose link is silent. Not built. |
+| One record version at the timeout, and a new epoch at the next chunk | Chosen. That chunk waits for a takeover, and only if an event was recorded. |
+
+With the timeout at 1.5 chunk intervals, 5,999 of 6,000 simulator seeds passed. In the other, a `broadcasts.timeout` of 300 ms ended an
+idle broadcast, which costs its connected publisher one reconnect by design. One seed in eight has the short media timeout, unless its broadcast timeout is that low.
+
+On three nodes, `interrupted` arrived 6.0 to 6.3 s after ffmpeg was stopped or its link was cut, through the agent and directly. A 2 s gap caused no event.

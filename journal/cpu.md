@@ -115,3 +115,72 @@ Polling won each round, by 2 to 6%, which is less than the rounds differ. It sta
 In one pair of profiles on a busy machine, the nodes took 40.9 s against 32.9. Receiving from encoders rose from 3.5 s to 6.2,
 over half of it outside the poller, because each piece suspends polling for 1 s. Frames to encoders rose from 0.8 s to 2.3.
 Decoding peer messages rose from 0.8 s to 1.7, since it had moved behind the injected delay; it now follows the read again.
+
+## What remains, and what each mechanism gains
+
+Unless stated, two variants ran **at the same time** on a busy machine, so that both had the same noise; runs in turn differed by up
+to 25% even on an idle virtual machine. `cpu.yaml` was cut to 10 s. The *small storm* is `regional-storm.yaml` with 10 nodes and 1,744 streams.
+
+| Mechanism switched off | CPU time, `cpu.yaml` | Small storm | Result |
+|---|---|---|---|
+| Polled sockets and `CollectMedia` | +4%, +6%, +6%; in turn on an idle machine −5%, +17%, +4% | +7% | Kept |
+| Deferred syncs | In turn on an idle machine +7%, +15%, +6% | | Kept |
+| The GOGC loop, for a ballast | 0% | | [Deleted](garbage-collection.md#the-loop-is-gone) |
+
+Without the stretching of intervals, the full storm collapsed, but so did every other variant of that series, so the
+pacers have no result of their own. They are one function of one signal.
+
+In a profile of `cpu.yaml` with the kernel, Go's scheduler and monitor thread take 21%, sockets 17%, AES-GCM 10%, copies 11%, and the disk 10%.
+A third of all wake-ups is `resetspinning`: the thread that finds work wakes another to look for more. Against the first release
+the excess is spread out. In the small storm it was, in percent of the old total: scheduler 2.8, decoding of records 2.5, garbage collection 1.8,
+`/proc/stat` 1.3, slices of received frames 2, stack growth 0.9, JSON from encoders 0.7, and register reads 1.7.
+
+| Change | Share of the small storm's profile, before and after |
+|---|---|
+| Received batches are pooled, and skip the sequencer's copy | 1.7%, 0.4% |
+| A vote's record is decoded once | 1.9%, 1.1% |
+| Only the CPU lines of `/proc/stat` are parsed | 0.8%, 0.2% |
+| Disk and delay goroutines grow their stack at once | 2.1%, 1.5% |
+| All of these, with read buffers of 256 KiB | 2.6% less in total |
+
+**The targets are missed.** At 5a2e9e1, in turn on an idle machine, `cpu.yaml` gave 136, 138 and 132 streams per core, and the first release 144, 156 and 146.
+The small storm took about a fifth more CPU time than the first release. `cellular-churn.yaml` took 61.6 s against 60.9, in one run before the ballast.
+
+Rejected:
+
+- **One thread** (`max_cpu_count: 1`) takes 23% less CPU time in `cpu.yaml`, and two take 9% less. On an overloaded machine the small storm collapsed on one, and not on three.
+- **One thread while the node uses under 0.7 cores** (added in 3bc74dc, removed in 586b4b6) took 8 and 11% less in `cpu.yaml`, and 18% less in the small storm. But the storm's p99
+  rose from 455 to 568 ms: disk calls hold the only processor, and a burst waits for the next sample. A node at its planned load would gain nothing.
+- **Profile-guided optimization** gave +1%, +8% and −8% in turn, which is noise.
+
+## The storm on too few cores
+
+At 9edc38d, `regional-storm.yaml` on 20 idle cores had a p99 of 29.9 s for moved streams, with one client unfinished. The first release had 1.6 s.
+On 32 cores the nodes took 596 s against 534, and the p99 was 796 ms against 697. The median was lower, 451 against 470, but the harness's
+lag p99 was 23 ms against 10, and unaffected streams were 114 ms later too. That points to the run queue rather than the takeover; no single stream was traced.
+
+Half the storm on 10 cores of a shared machine collapses too, before its fault. Clients and nodes share those cores, and in the small storm
+the clients' process takes a third more than in the first release (39.8 s against 29.8) and the nodes 17% more. Each figure below is one run.
+
+| Dials of one load worker with 1,670 clients, per 2 s of the collapse | Before | With both changes |
+|---|---|---|
+| Redials of a silent owner | 760 to 2,040 | 330 to 1,460 |
+| Repeated SYNs to a round's first endpoint | 730 to 4,900 | 125 to 530 |
+
+Each change acts on one row. They have no separate runs.
+
+- **A small stream awaits one more heartbeat.** A sparse stream redialed once a heartbeat was late by about 60 ms and a round trip. Those
+  dials came first: 2,000 in 2 s, against 650 for all starts and standbys. The cost is that such a stream on TCP finds its new address up to 400 ms later.
+- **A round postpones further dials by eight times its own timer's lateness**, up to 1 s. Dials were a quarter of the clients' profile.
+
+**Neither ends the collapse.** With a fifth fewer streams and both changes, 4,010 streams had 3,304 advised moves, 1,186 shed sessions, 95 ejections and
+9,073 peer dials, and the load workers lagged by 7 s. Nodes that share saturated cores are late in turn, so they take each other for outliers.
+
+| Other change | Result |
+|---|---|
+| A reader's padding bypasses the JSON encoder | `reader-fan-out.yaml` cut to 12 s, variants at the same time: 15.9 s against 17.7. The rest of its rise is spread out. |
+| `TCP_CORK` around each chunk of a read, which net/http writes in three calls (not kept) | 15.3 s in the same series, which is within the noise |
+| `stack.Grow` no longer zeroes its frame | That was 0.6% of the small storm's profile |
+| Batch intervals that keep rising above 80% utilization, to 2.3 to 2.8 times today's limits (not kept) | The half storm still collapsed |
+
+With the kept changes, at be60dad, the full storm on 20 idle cores still collapsed: a p99 of 32.8 s, with 8,314 advised moves. Every client finished.

@@ -81,7 +81,7 @@ the encoder had abandoned.
 Arbitration no longer watches commits. The probe for pending input also reports the offset that the
 owner has read, and one watch answers both questions. Its clock is the owner's time waiting for input,
 which stands still under backpressure and during a stall of the owner. The watch moved from the core
-to `media/direct`. A resumable session is no longer watched, since it does not return once replaced.
+to `node/direct`. A resumable session is no longer watched, since it does not return once replaced.
 
 | Option for the abandoned connection | Problem |
 |---|---|

@@ -26,6 +26,26 @@ All rows but the first stop the quorum timeout during a backoff, and draw the ne
 Exponential backoff was the wrong guess. The second collision usually hits the winner's `Accept`, and
 the loser is then refused by that record, so a longer wait only delays both.
 
+That test had two sessions and an existing stream. With up to five, and new streams too, 125 sessions in 10,800 races
+(36 configurations, round trips of 30 and 120 ms) got `unavailable`, and the slowest first `Resume` took 4.5 s. Each row adds to the one above:
+
+| Change | `unavailable` | Slowest first `Resume` |
+|---|---|---|
+| An absent record no longer disproves a proposal. It counts as chosen whatever the promises, so the loser prepared again at once, eight times, and preempted the winner each time. | 92 | 2.7 s |
+| The higher epoch backs off less, so that the later `Prepare` is declined | 43 | 3.0 s |
+| A read precedes each further `Prepare` | 13 | 3.9 s |
+| The backoff is half a round shorter | 13 | 3.3 s |
+| A proposer gets eight rounds before a refused session seals for it | 13 | 3.3 s |
+| A read that finds a refusing record leads to no `Prepare` | 10 | 3.2 s |
+| The quorum timeout restarts whenever a competitor makes progress | 0 in 36,000 races | 3.2 s |
+
+Two proposers that read within one round trip of each other can still collide, so the time has a tail: with two
+sessions the worst of 6,000 races at 120 ms took 2.1 s from the creation of the first.
+
+With five sessions for a new stream at 120 ms, the median of 3,000 races is 0.41 s, 29 take over 2 s, and the worst 3.4 s. In the slow ones a proposal is on
+one acceptor only, so a competitor's read misses it and its `Prepare` preempts it. A proposer that skips the backoff when it finds its own proposal
+left 15 over 2 s and a worst of 3.0 s, and changed nothing for two sessions. That was not worth a further rule.
+
 ## The promise of a tokenless `Hello`
 
 Winning epoch 1 while creating the session saved a new stream one round ([storm.md](storm.md): a p99

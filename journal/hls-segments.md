@@ -59,3 +59,20 @@ A viewer who joined before the track started still fails when it does, and must 
 - With 7 packets missing from a frame, Chromium stopped with a decode error, before and after this change; with 70 missing it played. Omitting damaged frames would break the rule that HLS has every frame that ffmpeg decodes.
 - A rewritten frame header must not break the continuity counters of the next segment. Spreading it over a multiple of 16 extra packets keeps them with no state.
 - Of 46 sample streams that the previous version stored, 43 give the same frame counts as it served. The other three gain only silent audio.
+
+## Video that pauses
+
+A screen capture sends no frame while nothing changes, and the playlist stood still until the split at 60 s. Audio now splits segments every 4 s.
+
+| Video in those segments | Outcome |
+|---|---|
+| None | The replay played. Live, with a 22 s pause, a playing hls.js stalled for good when the video returned, and one that joined in the pause failed with `bufferAppendError`. |
+| The last keyframe, as for a late track | Shows an old picture for the whole pause, and corrupts the frames after it. Not built. |
+| Generated skip frames | Needs slice headers for each profile, and nobody can join at them. Not built. |
+| Every frame since the keyframe, one tick apart, at both ends | Chosen. Both players played through, and ffmpeg decodes the frames after the pause unchanged. |
+
+An open GOP of H.265 starts at a CRA picture, whose unchanged repetition did not decode. The copy is a BLA picture, which restarts the count.
+Only ffmpeg has decoded the result.
+
+It costs two groups of pictures for each 4 s, at most the bitrate of a moving picture with a 2 s keyframe interval. A display may show an
+earlier frame for one refresh at a segment boundary; that was not measured.

@@ -15,7 +15,7 @@ and the fault injector, and that code. The verdicts are model-labelled.
 | Latency step during a ramp | 125 ms, was 250 ms | Restored; passes |
 | The two tests of slow commits (undeclared) | Commits of 240 ms, were 400 ms; a backlog of 800 ms, was 500 ms | Restored; pass |
 | `FuzzChunker` | Strict output was not compared with the input | Its packets must be a subsequence of the input. The first version failed on a keyframe that gets its parameter sets by design, so such input is exempt. |
-| `TestReconnectPassesAFailedRegion` | Higher limits, and no check of which node wins | **Not restored.** The standby replaced the dial race. See below. |
+| `TestReconnectPassesAFailedRegion` | Higher limits, and no check of which node wins | Not restored then, because the standby replaced the dial race. [uplink.md](uplink.md#reconnects) restored both. |
 
 A client has no standby for 1 to 2 s after each connection, and none with released nodes. Seconds from
 the fault to the next ack are then, in virtual time at a round trip of 80 ms:

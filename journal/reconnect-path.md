@@ -75,3 +75,12 @@ virtual time, `TestReconnectPassesAFailedRegion` passes 24 paused nodes within 3
 A standby connection to another region would save at most the TCP round trip and the stagger. It would double
 the connections of every node, and it dies with the access link in the far more common cellular drop.
 [storm.md](storm.md) describes the failover node, which is dialed only after a loss.
+
+## Cellular churn against the first release
+
+[docs/benchmarks.md](../docs/benchmarks.md#handoffs) has the figures. None of 12 runs on an idle host, with data on tmpfs, repeated the earlier stall of 7 to 10 s.
+
+- A traced reset on TCP took 246 ms from the link's return to `Resume`, which is 3A + 2R and 25 ms.
+- With TLS on TCP, the steady ack latency was 139 ms against the first release's 117, in one pair of runs on a shared host. Without TLS it was 114. The cause is not known.
+- On TCP, a drop during a rejoin's handshake suspends dials until that handshake times out.
+- The emulated link counts the headers of UDP, but not those of TCP. About 5% of a backlog of 12 s would explain QUIC's delay on narrow links. No control confirms it.

@@ -107,6 +107,34 @@ with 19,222 reconnects, the cluster's count was then 0 in all 120 samples. A wip
 count at once, as before. A second gauge for the age of the oldest segment was not built: it would
 serve the alert, but not an operator who waits for 0.
 
+## A last copy that waited
+
+In `workloads/repair-tail.yaml`, one site returns with an old disk and then every process restarts, at 64 s. The count
+stayed above 0 until 135 s with repair idle. The first guess was a job stuck at a low priority. A log of every task showed two
+other causes: the count was unknown, not positive, while degraded segments awaited a routine inspection, and a scan that
+found a last copy without a descriptor register left it to an inspection 10 to 20 s later. Reading the code for the same
+kind found the guessed one too, and three more.
+
+| A last copy waited for | Now |
+|---|---|
+| The routine inspection after a degraded seal, 30 to 100 s | An audit at the seal, and an urgent inspection if it finds one copy |
+| The inspection that a scan requests, 10 to 20 s | It is urgent, and skips the pacing of an outage |
+| Its own running job, which kept its priority at the coordinator, the target and the throttle | A later request raises all three |
+| A slot that slower jobs held | Jobs of the first priority wait only for each other |
+| The retry backoff, up to 320 s | A tenth of that |
+| `unreachable_timeout`, 10 min, with two replicas down | One of them is replaced after the scan |
+
+Inspecting every degraded seal at once would be simpler, but adds three lease rounds per stream to a storm. So a seal whose
+replicas are all reachable is inspected at once, and one with an unreachable replica costs only a batched audit.
+
+| Version | First sample with a count of 0 (every 5 s) |
+|---|---|
+| Before | 135 s |
+| Early inspections | 90 s |
+| Also counting a repair that a scan had queued toward its stream's recount | 75 s |
+
+One run each, on a shared machine. Two more runs of the last version also had 0 at 75 s, and no unreadable stream after the loss of a site.
+
 ## Copy rate
 
 A copy fetches from one source at a time, since hedged reads would double the traffic exactly when

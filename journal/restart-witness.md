@@ -45,6 +45,27 @@ The chosen rules have no violation in exhaustive searches of 0.4, 4.0 and 8.2 mi
 The format lives in the core, over an array of words, so the simulator runs it and a test can kill the
 process after every single store.
 
+## A repeated segment key
+
+A cluster that is rebuilt on empty disks keeps its witness files, and repeats keys such as `news@1.1`. The
+index had one slot per key, so it returned the end of whichever boot had the lowest slot: 100 where 5,000
+was acked. The highest end of all slots would be safe, but would block a new segment that is shorter than its
+old namesake. A lookup now uses only the slots of the boot that the segment names. The property test had
+drawn distinct keys for each boot, and now repeats them.
+
+## Knowing that the file will survive
+
+The gauge was 1 for any tmpfs, and a container gets a new `/dev/shm` at each start.
+
+| Evidence | Result |
+|---|---|
+| The file had a valid header at this start | Not built. It is 0 until the first restart, and 1 after a restart inside one container. |
+| `RUNTIME_DIRECTORY` is set | Not built. It may name a private tmpfs too. |
+| The mount is a subdirectory of a tmpfs, or the host's init has it at the same path | Chosen. Runtimes mount the whole of a tmpfs that they create. |
+
+The host's whole `/dev/shm` inside a container survives, but cannot be told from a private one, so it reports
+0. The node uses the file in either case. The test uses namespaces from `unshare`; Docker and Kubernetes were not run.
+
 ## Left as it is
 
 A reboot still blocks. A failed register store clears the version, since it may hold a write but not an

@@ -204,3 +204,35 @@ A `GOGC` of 400 or 3,000 in place of 1,000 gained nothing.
 
 Each was fixed in the harness, which now waits for that part of the recovery. The two with `omit_third_copy` are
 [its stated risk](third-copy.md#the-risk). A stream's events go out one at a time, at about 20 per second in the simulator.
+Those seeds were not recorded; a soak now prints them as a row of this table.
+
+## Two fixes of the harness that were too wide
+
+| Check | As weakened | Now |
+|---|---|---|
+| Events | 40 s for each event. A mutant that waits 30 s after each failed 5 of 100 seeds, against 48 before. | 40 s in all, plus the receiver's 100 ms for each. That mutant fails 45 of 100, and is part of the mutation check. |
+| Promise 5 | The run waited until every large chunk was acked, on any link. | No wait. The 2 s grow only by the transfer time of the unacked bytes, which is 0 without a bandwidth limit. |
+
+Only two seeds in a million had reached a move with a large chunk in flight, so one in 16 now sends one on purpose.
+With that in every seed, at e74a121, 6 of 8,500 failed (1545, 3633, 3981, 4999, 5495, 7424). In the three that were traced,
+no bandwidth was limited, a large chunk had gone to a replica that then died, and the stream made no progress for 2 s. The
+likely cause is that those bytes keep their link's window full.
+
+## After the rewrite of flow control
+
+| Commit | Seeds | Failures |
+|---|---|---|
+| dca27a6 | 20,000, from 1 | 10529 |
+| 90e8f51, with a large chunk in every seed | 8,500, from 1 | 1500, 1708, 2181, 2580, 2916, 3628, 5832, 7022, 7182 |
+| 05f9806, with a large chunk in every seed | 11,000, from 1 | None |
+| 6c5c27f | 40,000, from 1 | None |
+
+All ten broke promise 5, for two causes in the product:
+
+- **10529, 2181, 7022, 7182.** A replica restarted with a large chunk in flight. The writer had closed or had no room to send,
+  so nothing told it for the 3 s of its timeout, and those bytes filled the link's window for every other stream. This
+  confirms the guess above. A writer now fails a replica once heartbeats show another boot.
+- **The other six.** A session whose token had no bitrate yet counted as new after each reconnect, and was shed with
+  `overloaded`, once even before its `Resume`. A session that was admitted before is no longer shed.
+
+The soak never reaches a redirect, an advised move or a standby's notice: their counters are 0 in every seed.

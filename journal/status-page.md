@@ -26,8 +26,25 @@ The player is still the browser's own. Once segments started only at keyframes (
 |---|---|
 | No links, or links without a token | The video element needs a URL with a credential anyway, and Firefox users need the links. |
 | A signed playlist URL, or a new token with a short lifetime | It would outlive the revocation of the token that created it. |
-| A token for one stream with the parent's ID, expiry and key | Chosen. It needs no new state or check. |
+| A token for one stream with the parent's ID, expiry and key | Chosen at first, but revoking it revoked the parent. It now has [its own ID](segment-urls.md#limited-tokens). |
 
 ## List
 
 A page waited 1 s for the request to a dead node to time out. It now skips the nodes that heartbeats show as unreachable, and takes one round trip. Each owner applies the search to its own streams, so a reply has at most one page of entries. A prefix search would have needed no new message field, but operators often know only a part of a name.
+
+## A browser that "cannot play it"
+
+The page blamed the browser after two failures, in 12 of 28 opens of a stream that then played. There were two causes, with one error text:
+
+| Cause in Chromium 156 | Evidence | Change |
+|---|---|---|
+| A live playlist has fewer than three segments. | Eight pages that opened a new stream, with 2 s or 10 s segments, played only from the third on. | The page waits for the third. |
+| With the `autoplay` attribute it loads a live playlist while paused, and some joins fail with "Segment queue never had any data". | 13 of 48 joins failed with the attribute, and 0 of 96 with a call of `play()` right after `src` is set. | The page calls `play()`. |
+
+The first answer to the second cause was to retry, and to blame the browser only if the same segments also fail as an ended playlist. That
+removed the message, but 3 of 14 joins still failed once. The check remains, for stalls.
+
+## Search
+
+Only live streams were searched, so any inexact name of an ended stream "did not exist". The listing of broadcasts already scans an index with every stream's
+name, and now takes the same `search`. An index of names would have been faster for a rare name among millions of broadcasts, but it is a third kind of index entry to maintain.

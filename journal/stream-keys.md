@@ -36,3 +36,16 @@ admin key. Getting a key needs the action `keys`: a creator's publish token must
 **Compact tokens.** `baton token` works without a node, so it cannot print a stream key. A publish token for one
 stream is now binary, with 71 characters, and its URL has 113. It holds a digest of the name, so it can be
 verified and revoked without knowing the stream.
+
+**The record is the commit point of a deletion.** The first version raised the generation and then took an epoch. A delayed
+`DELETE` could thus revoke the key of a later broadcast and be refused afterwards, and it took any deleted record above its
+epoch for proof that it was a repetition, which left the key valid after a 204.
+
+| Option | Result |
+|---|---|
+| Confirm the record before the raise | Narrows the window. A broadcast can still begin between the two. |
+| Delete, then raise, then end the sessions in between | A camera reconnects within that window, and the stream exists again after the 204. |
+| Revoke in the deletion's record, and then raise the register | Chosen. One Paxos decision refuses or applies both. An old node that drops the field finds the register raised. |
+
+The same field lets acceptors refuse an old key without a promise, and refuse a repeated reset as they would its old key.
+Both had cost the current publisher its lease, as had the fence that a `Hello` sends beside its `Prepare`.

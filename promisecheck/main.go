@@ -16,21 +16,25 @@ import (
 
 	"github.com/covey-live/baton/promisecheck/check"
 	"github.com/covey-live/baton/promisecheck/history"
+	"github.com/covey-live/baton/promisecheck/load"
 )
 
 type options struct {
-	executable, oldExecutable, historyFile  string
-	seed                                    uint64
-	duration                                time.Duration
-	streamCount                             int
-	injectsFaults, checksTiming, keepsFiles bool
+	executable, oldExecutable, historyFile, transport string
+	seed                                              uint64
+	duration                                          time.Duration
+	streamCount                                       int
+	injectsFaults, checksTiming, keepsFiles           bool
+	rollsBack                                         bool
 }
 
 func main() {
 	var o options
 	flag.StringVar(&o.executable, "baton", "", "absolute `path` of the executable to check")
 	flag.StringVar(&o.oldExecutable, "upgrade-from", "", "absolute `path` of an older executable, from which to upgrade under load")
+	flag.BoolVar(&o.rollsBack, "roll-back", false, "return every node to -upgrade-from in the second half of the run")
 	flag.StringVar(&o.historyFile, "history", "", "check this `file` of an earlier run, and start no cluster")
+	flag.StringVar(&o.transport, "transport", load.TransportMixed, "`transport` of the publishers: quic, tcp or mixed")
 	flag.Uint64Var(&o.seed, "seed", 0, "selects the topology, the faults and the load")
 	flag.DurationVar(&o.duration, "duration", 2*time.Minute, "time in which faults start")
 	flag.IntVar(&o.streamCount, "streams", 16, "number of concurrent streams")
@@ -50,6 +54,12 @@ func runCommand(o options) error {
 	}
 	if !filepath.IsAbs(o.executable) || o.oldExecutable != "" && !filepath.IsAbs(o.oldExecutable) {
 		return fmt.Errorf("expected absolute paths: -baton=%q, -upgrade-from=%q", o.executable, o.oldExecutable)
+	}
+	if o.rollsBack && o.oldExecutable == "" {
+		return errors.New("-roll-back requires -upgrade-from")
+	}
+	if !slices.Contains([]string{load.TransportMixed, load.TransportQUIC, load.TransportTCP}, o.transport) || o.transport == load.TransportQUIC && o.oldExecutable != "" {
+		return fmt.Errorf("-transport is %q, expected tcp, mixed, or without -upgrade-from quic", o.transport)
 	}
 	if o.streamCount < 4 || o.streamCount > 400 {
 		return fmt.Errorf("-streams is %d, expected 4 to 400", o.streamCount)

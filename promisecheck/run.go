@@ -3,6 +3,7 @@ package main
 import (
 	"cmp"
 	"context"
+	"os/exec"
 	"sync"
 
 	"github.com/covey-live/baton/promisecheck/cluster"
@@ -13,7 +14,8 @@ import (
 // recordRun installs a cluster in directory, and records one run.
 func recordRun(o options, directory string) (*history.History, error) {
 	record := history.New()
-	isUpgrade := o.oldExecutable != ""
+	// The first release has no stream keys, events or times.
+	record.StartsOnFirstRelease = o.oldExecutable != "" && exec.Command(o.oldExecutable, "key", "--help").Run() != nil
 	nodes, err := cluster.Install(directory, cmp.Or(o.oldExecutable, o.executable), cluster.Topologies[o.seed%uint64(len(cluster.Topologies))], record)
 	if err != nil {
 		return nil, err
@@ -21,12 +23,14 @@ func recordRun(o options, directory string) (*history.History, error) {
 	defer nodes.Close()
 	clients := &load.Load{
 		Cluster: nodes, History: record, Directory: directory, AgentExecutables: []string{o.executable},
-		StreamCount: o.streamCount, Seed: o.seed, UsesKeys: !isUpgrade,
+		StreamCount: o.streamCount, Seed: o.seed, UsesKeys: !record.StartsOnFirstRelease, Transport: cmp.Or(o.transport, load.TransportMixed),
 	}
 	var extraSettings string
-	if isUpgrade {
+	if o.oldExecutable != "" {
 		clients.AgentExecutables = append(clients.AgentExecutables, o.oldExecutable)
-	} else {
+		clients.Transport = load.TransportTCP // The older nodes may lack QUIC. The agents still try it.
+	}
+	if !record.StartsOnFirstRelease {
 		record.HasWebhook, extraSettings = true, load.WebhookSettings
 		defer clients.StartWebhook()()
 	}
@@ -48,7 +52,7 @@ func recordRun(o options, directory string) (*history.History, error) {
 	group.Wait()
 
 	clients.AuditStreams(nodes.Nodes)
-	if !isUpgrade { // The first release stored no times.
+	if !record.StartsOnFirstRelease {
 		clients.ReadClips()
 	}
 	schedule.RunWithoutSite(clients.AuditStreams)
@@ -61,6 +65,9 @@ func runSchedule(o options, schedule *cluster.Schedule) {
 	ctx, cancel := context.WithTimeout(context.Background(), o.duration)
 	defer cancel()
 	switch {
+	case o.rollsBack:
+		schedule.UpgradeNodes(o.executable, o.duration/2, o.injectsFaults)
+		schedule.UpgradeNodes(o.oldExecutable, o.duration/2, o.injectsFaults)
 	case o.oldExecutable != "":
 		schedule.UpgradeNodes(o.executable, o.duration, o.injectsFaults)
 	case o.injectsFaults:

@@ -3,6 +3,7 @@ package main
 import (
 	"flag"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"slices"
 	"testing"
@@ -24,8 +25,30 @@ func TestMain(m *testing.M) {
 }
 
 func TestPromisesHoldUnderFaults(t *testing.T) {
+	t.Parallel()
 	testenv.RequireNetworkNamespaces(t)
 	_, err := runAndCheck(options{executable: testenv.BuildBaton(t), duration: 25 * time.Second, streamCount: 8, injectsFaults: true})
+	require.NoError(t, err)
+}
+
+// buildRelease builds a released commit from the repository's history.
+func buildRelease(t *testing.T, commit string) (executable string) {
+	if err := exec.Command("git", "cat-file", "-e", commit+"^{commit}").Run(); err != nil {
+		t.Skipf("this test requires a clone with commit %s: %v", commit, err)
+	}
+	directory := t.TempDir()
+	const script = `git archive "$1" | tar -x -C "$2" && go build -C "$2" -buildvcs=false ./cmd/baton`
+	output, err := exec.Command("sh", "-c", script, "sh", commit, directory).CombinedOutput()
+	require.NoError(t, err, "%s", output)
+	return filepath.Join(directory, "baton")
+}
+
+func TestPromisesHoldAcrossAnUpgradeAndARollback(t *testing.T) {
+	t.Parallel()
+	testenv.RequireNetworkNamespaces(t)
+	_, err := runAndCheck(options{
+		executable: testenv.BuildBaton(t), oldExecutable: buildRelease(t, "39bfb1f"), rollsBack: true, seed: 1, duration: 40 * time.Second, streamCount: 8,
+	})
 	require.NoError(t, err)
 }
 

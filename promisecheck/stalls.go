@@ -10,7 +10,7 @@ import (
 	"github.com/covey-live/baton/promisecheck/history"
 )
 
-// The machine is too busy for a verdict on timing if, within one sampleInterval, a timer is late or
+// The machine is too busy for a check of timing if, within one sampleInterval, a timer is late or
 // a thread waits for a CPU for longer than maxSchedulingDelay. Nodes have this process's priority.
 const (
 	sampleInterval     = 100 * time.Millisecond

@@ -16,6 +16,9 @@ const ChunksContentType = "application/vnd.baton.chunks.v1"
 // StartOffsetHeader is the header of a read's reply that gives the offset of its first byte.
 const StartOffsetHeader = "Baton-Start-Offset"
 
+// IncompleteHeader is "true" in the reply of a read without follow that stops before its requested end.
+const IncompleteHeader = "Baton-Incomplete"
+
 const delimiterBytes = 4
 
 var errTruncatedBody = fmt.Errorf("body ends before its last frame: %w", io.ErrUnexpectedEOF)
@@ -36,6 +39,11 @@ func AppendDelimitedChunkPrefix(buffer []byte, header ChunkHeader) []byte {
 // ReadDelimitedFrame decodes the next frame of body as ReadFrame does. The caller stops at Ended
 // or Refuse, so the end of body is always an error, which wraps io.ErrUnexpectedEOF.
 func ReadDelimitedFrame(body io.Reader) (Frame, error) {
+	return ReadAdmittedDelimitedFrame(body, func(ChunkHeader) error { return nil })
+}
+
+// ReadAdmittedDelimitedFrame is like ReadDelimitedFrame, with admitChunk as in ReadAdmittedFrame.
+func ReadAdmittedDelimitedFrame(body io.Reader, admitChunk func(ChunkHeader) error) (Frame, error) {
 	var delimiter [delimiterBytes]byte
 	if _, err := io.ReadFull(&exactReader{body, delimiterBytes}, delimiter[:]); err != nil {
 		return nil, err
@@ -44,7 +52,7 @@ func ReadDelimitedFrame(body io.Reader) (Frame, error) {
 	if size > MaxFrameBytes {
 		return nil, Errorf(CodeFrameTooLarge, "frame has %d bytes, above the limit of %d", size, MaxFrameBytes)
 	}
-	return ReadFrame(&exactReader{body, int(size)})
+	return ReadAdmittedFrame(&exactReader{body, int(size)}, admitChunk)
 }
 
 // exactReader is an io.LimitedReader for which an early end of source is errTruncatedBody.

@@ -44,6 +44,10 @@ const (
 	CodeForbidden       Code = "forbidden"
 )
 
+// CodeIncomplete ends a read that has returned every committed byte of its range, if the rest of the
+// range may still arrive: a later request can return more.
+const CodeIncomplete Code = "incomplete"
+
 // CodeOutcomeUnknown means that a request may have taken effect, and that a repetition cannot tell.
 const CodeOutcomeUnknown Code = "outcome_unknown"
 

@@ -10,7 +10,9 @@ const (
 	ReasonClosed Code = "closed"
 	// ReasonReconnected means that the session resumed on another connection first.
 	ReasonReconnected Code = "reconnected"
-	// ReasonNodeLost means that the node stopped renewing its lease.
+	// ReasonMoved means that the publisher left after the node had asked it to move.
+	ReasonMoved Code = "moved"
+	// ReasonNodeLost means that the node stopped, paused or was cut off.
 	ReasonNodeLost Code = "node_lost"
 )
 
@@ -21,6 +23,8 @@ type PublisherHealth struct {
 	// Uplink is nil unless the publisher has sent a Report, which has the age ReportAgeMilliseconds.
 	Uplink                *Uplink `json:"uplink,omitempty" cbor:"2,keyasint,omitempty"`
 	ReportAgeMilliseconds int64   `json:"report_age_ms,omitempty" cbor:"3,keyasint,omitempty"`
+	// BacklogMilliseconds is Uplink.BacklogMilliseconds, brought up to date with the commits since the report.
+	BacklogMilliseconds uint64 `json:"backlog_ms,omitempty" cbor:"4,keyasint,omitempty"`
 	// Address is that of the first connection, and is given only to an admin token.
 	Address string `json:"address,omitempty" cbor:"-"`
 }
@@ -29,12 +33,12 @@ type PublisherHealth struct {
 type ConnectionStatus struct {
 	Epoch Epoch  `json:"epoch"`
 	Node  string `json:"node"`
-	// Protocol is "websocket", "rtmp", "rtmps" or "srt".
+	// Protocol is "quic", "websocket", "rtmp", "rtmps" or "srt".
 	Protocol string `json:"protocol"`
 	// Address is given only to an admin token.
 	Address   string    `json:"address,omitempty"`
 	StartedAt time.Time `json:"started_at"`
-	// EndedAt and EndReason are absent while the connection is open.
+	// EndedAt and EndReason are absent while the connection is open. EndedAt excludes the silence before a failure was noticed.
 	EndedAt   time.Time `json:"ended_at,omitzero"`
 	EndReason Code      `json:"end_reason,omitempty"`
 }

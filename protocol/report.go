@@ -39,6 +39,8 @@ type UplinkPath struct {
 	ConnectionCount       uint32 `json:"connections" cbor:"2,keyasint"`
 	RoundTripMilliseconds uint32 `json:"round_trip_ms" cbor:"3,keyasint"`
 	BitsPerSecond         uint64 `json:"bits_per_second" cbor:"4,keyasint"`
+	// Transport is TransportQUIC or TransportTCP, or empty if the path is down or the encoder does not say.
+	Transport string `json:"transport,omitempty" cbor:"5,keyasint,omitempty"`
 }
 
 // WriteTime dates an unacked chunk without reference to the encoder's calendar.
@@ -46,6 +48,8 @@ type WriteTime struct {
 	// Distance is the chunk's offset minus the acked offset, or minus the start of a new session.
 	Distance        Offset `json:"distance"`
 	AgeMilliseconds uint64 `json:"age_ms"`
+	// FollowsPause says that more time has passed before the chunk than its timestamp shows.
+	FollowsPause bool `json:"pause,omitempty"`
 }
 
 // ValidateWriteTimes returns an *Error if times exceeds a limit.
@@ -69,6 +73,9 @@ func (r *Report) Validate() error {
 	for _, path := range r.Paths {
 		if len(path.Interface) > MaxInterfaceNameBytes {
 			return Errorf(CodeBadRequest, "Report has an interface name of %d bytes, expected at most %d", len(path.Interface), MaxInterfaceNameBytes)
+		}
+		if path.Transport != "" && path.Transport != TransportQUIC && path.Transport != TransportTCP {
+			return Errorf(CodeBadRequest, "Report has transport=%.20q, expected %q or %q", path.Transport, TransportQUIC, TransportTCP)
 		}
 	}
 	return ValidateWriteTimes(r.WriteTimes)

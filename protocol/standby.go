@@ -63,7 +63,7 @@ type Notice struct {
 // OwnerState says whether a standby receives an owner's heartbeats.
 type OwnerState string
 
-// Values of OwnerState. A standby that was recently stalled itself reports OwnerUnknown.
+// Values of OwnerState. A standby that is stalled or in a general shortage reports OwnerUnknown.
 const (
 	OwnerAlive   OwnerState = "alive"
 	OwnerSilent  OwnerState = "silent"

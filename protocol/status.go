@@ -4,8 +4,10 @@ package protocol
 type StreamState string
 
 const (
-	// StreamLive means that a segment is open.
+	// StreamLive means that a segment is open, and that the stream is not idle.
 	StreamLive StreamState = "live"
+	// StreamIdle means that a segment is open, but that its publisher has sent no chunk for 6 s.
+	StreamIdle StreamState = "idle"
 	// StreamDisconnected means that the stream is not ended and that no segment is open.
 	StreamDisconnected StreamState = "disconnected"
 	// StreamEnded means that the stream was ended deliberately. A new session may append to it.
@@ -66,6 +68,8 @@ type LiveStream struct {
 	Epoch           Epoch  `json:"epoch" cbor:"2,keyasint"`
 	Owner           string `json:"owner" cbor:"3,keyasint"`
 	CommittedOffset Offset `json:"committed_offset" cbor:"4,keyasint"`
+	// IsIdle is set in the state StreamIdle.
+	IsIdle bool `json:"idle,omitempty" cbor:"40,keyasint,omitempty"`
 }
 
 // ClusterStatus is the reply to GET /v1/cluster: the cluster as the answering node observes it.
@@ -89,7 +93,7 @@ type ClusterStatus struct {
 	Settings []SettingsGroup `json:"settings,omitempty"`
 }
 
-// SettingsGroup is the nodes that have the same retention and archive settings.
+// SettingsGroup is the nodes that have the same retention, archive, broadcasts and webhook settings.
 type SettingsGroup struct {
 	Nodes []string `json:"nodes"`
 	// Values maps keys of baton.yaml, such as "retention.max_age", to YAML scalars.

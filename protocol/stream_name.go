@@ -27,3 +27,8 @@ func ValidateStreamName(name string) error {
 	}
 	return nil
 }
+
+// MatchSearch reports whether stream contains search, in any letter case.
+func MatchSearch(search, stream string) bool {
+	return search == "" || strings.Contains(strings.ToLower(stream), strings.ToLower(search))
+}

@@ -26,6 +26,8 @@ func TestScenarios(t *testing.T) {
 		{specification: "A-same-epoch:noL1Strict", expectedViolation: duplicateEpoch},
 		{specification: "A-two-chunks:noS1BootID", expectedViolation: lostChunk},
 		{specification: "A-two-chunks:noS3Authoritative", expectedViolation: lostChunk},
+		{specification: "A-two-chunks:noS4DropAllReplies", expectedViolation: lostChunk},
+		{specification: "A-two-chunks:noS4DropAuthoritative", expectedViolation: lostChunk},
 		{specification: "B3:noL5", expectedViolation: lostRecord},
 		{specification: "B5-same-epoch:noConfirm,caughtUpPeers,l6InCatchUp", prefixFile: "cold_start_prefix.txt", expectedViolation: duplicateEpoch},
 		{specification: "C:tokenlessHello", expectedViolation: "an abandoned Hello took the stream from the live connection"},

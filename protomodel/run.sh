@@ -26,6 +26,7 @@ run_mutants() {
     A-two-epochs:{noS2Chosen,noS5Stop,noS5SealAtCommitted,noS7Evidence,noRefence,noAcceptAfterChosen} \
     A-two-chunks:{noS1Contiguous,noS1Fence,noS1BootID,noS1Sync,noS2Quorum,noS3Unseen,noS3Authoritative} \
     A-two-chunks:{noS4Quorum,noS4Tail,noS4Copy,noS4CutLength,noS4CutWatermark,noS4Labels,noS6Watermark} \
+    A-two-chunks:{noS4DropAllReplies,noS4DropAuthoritative} \
     B3:{noL3Promise,noL5,noL5OtherMembers,noL5Promise,noL5Record,noL6Prepare,noL6Accept,noL6Read} \
     B5:noL6Accept B5-directed:checkIncarnations,noConfirm B3-move:{noL6Handover,noMoveRetire,noMoveMajority}
 }

@@ -307,6 +307,29 @@ func (config *segmentConfig) emitRecovery(state *segmentState, index int, emit f
 	} else if config.Has(noS4Copy) {
 		cut = end
 	}
+	config.emitTailCopy(state, index, cut, end, emit)
+	if end > cut && config.canDropTail(proposer, old) {
+		config.emitTailCopy(state, index, cut, cut, emit)
+	}
+}
+
+// canDropTail reports that no write quorum has a chunk above the cut (S4). A node drops the tail only for a session
+// that can resend it. The model lets any takeover do so, since no invariant may depend on that resend.
+func (config *segmentConfig) canDropTail(proposer *takeover, old *segment) bool {
+	switch {
+	case config.Has(noS4DropAllReplies):
+		return proposer.authoritative == proposer.replies
+	case config.Has(noS4DropAuthoritative):
+		return proposer.replies == old.replicas
+	default:
+		return proposer.authoritative == old.replicas
+	}
+}
+
+// emitTailCopy opens the new segment with the chunks from cut to end.
+func (config *segmentConfig) emitTailCopy(state *segmentState, index int, cut, end uint8, emit func(Step, segmentState)) {
+	proposer := &state.proposers[index]
+	old := &state.segments[proposer.target]
 	if proposer.helloAcked > end {
 		promised := state.promised
 		slices.Sort(promised[:])

@@ -1,13 +1,16 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"io"
 	"maps"
 	"math/rand/v2"
+	"os/exec"
 	"runtime/debug"
 	"slices"
+	"strings"
 	"text/tabwriter"
 	"time"
 
@@ -69,12 +72,19 @@ func runSoak(ctx context.Context, options soakOptions, output, progress io.Write
 	for _, name := range slices.Sorted(maps.Keys(result.Paths)) {
 		fmt.Fprintf(table, "%s\t%d\t%d\n", name, result.Paths[name].Total, result.Paths[name].SeedCount)
 	}
-	fmt.Fprintf(table, "\n%d passed, %d failed, first_seed=%d, elapsed=%v\n", result.PassedCount, result.FailedCount, options.firstSeed, time.Since(startedAt).Round(time.Second))
+	fmt.Fprintf(table, "\n%d passed, %d failed, first_seed=%d, elapsed=%v\n", result.PassedCount, len(result.FailedSeeds), options.firstSeed, time.Since(startedAt).Round(time.Second))
 	if err := table.Flush(); err != nil {
 		return err
 	}
-	if result.FailedCount > 0 {
-		return fmt.Errorf("%d seeds failed", result.FailedCount)
+	if len(result.FailedSeeds) > 0 {
+		return fmt.Errorf("%d seeds failed; add this row and their causes to journal/simulator.md:\n| %s | %d, from %d | %v |",
+			len(result.FailedSeeds), describeCommit(), result.PassedCount+len(result.FailedSeeds), options.firstSeed, result.FailedSeeds)
 	}
 	return ctx.Err()
+}
+
+// describeCommit names the working tree, since a seed reproduces only there. `go run` stamps no revision.
+func describeCommit() string {
+	output, _ := exec.Command("git", "describe", "--always", "--dirty").Output()
+	return cmp.Or(strings.TrimSpace(string(output)), "unknown commit")
 }

@@ -44,7 +44,7 @@ docs/workloads.md describes the workload file and the report.`,
 	flags := command.Flags()
 	flags.StringVar(&reportPath, "report", "", "write the JSON report to this `file`")
 	flags.BoolVar(&options.ClientTLS, "client-tls", false, "use TLS for clients too, not only between nodes")
-	flags.BoolVar(&options.HasPackets, "packets", false, "run TCP and TLS over emulated packet links; needs Linux and root")
+	flags.BoolVar(&options.HasPackets, "packets", false, "run QUIC, TCP and TLS over emulated packet links; needs Linux and root")
 	flags.BoolVar(&options.HasWebhooks, "webhooks", false, "receive the events of broadcasts, and print their delay")
 	flags.StringVar(&options.NodeConfig, "node-config", "", "`YAML` whose keys replace those of each node's configuration")
 	flags.StringVar(&options.LogDirectory, "log-directory", "", "keep each node's log in this `directory`")

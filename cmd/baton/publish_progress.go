@@ -2,8 +2,11 @@ package main
 
 import (
 	"cmp"
+	"crypto/tls"
+	"errors"
 	"fmt"
 	"io"
+	"net"
 	"os"
 	"strings"
 	"time"
@@ -25,8 +28,8 @@ const (
 )
 
 // reportPublishProgress prints a line for each change of state until publisher stops. On a
-// terminal it also keeps a status line up to date.
-func reportPublishProgress(output io.Writer, publisher *client.Publisher) {
+// terminal it also keeps a status line up to date. pausesInput is set for a source that waits at a full buffer.
+func reportPublishProgress(output io.Writer, publisher *client.Publisher, pausesInput bool) {
 	statusOutput := io.Discard
 	if isTerminal(output) {
 		statusOutput = output
@@ -42,6 +45,9 @@ func reportPublishProgress(output io.Writer, publisher *client.Publisher) {
 		status := publisher.GetStatus()
 		fmt.Fprint(statusOutput, eraseTerminalLine+strings.Repeat(moveCursorUp+eraseTerminalLine, wrappedRowCount))
 		printPublishEvents(output, previous, status)
+		if pausesInput && isInputStalled(status) && !isInputStalled(previous) {
+			fmt.Fprintf(output, "buffer full at %s unacked: the input is paused until acks arrive, so a live encoder drops frames; --buffer-size raises the limit\n", humanize.Bytes(uint64(status.UnackedBytes)))
+		}
 		if publisher.Err() != nil {
 			return
 		}
@@ -72,14 +78,31 @@ func printPublishEvents(output io.Writer, previous, status client.PublisherStatu
 	if resume := status.LastResume; resume != previous.LastResume {
 		fmt.Fprintf(output, "publishing to %s (%s) at epoch %d from offset %d\n", resume.Node, resume.Endpoint.URL, resume.Epoch, resume.Offset)
 	}
-	if status.LastError != nil && protocol.GetCode(status.LastError) != protocol.GetCode(previous.LastError) {
+	if status.LastError != nil && classifyError(status.LastError) != classifyError(previous.LastError) {
 		fmt.Fprintf(output, "disconnected: %v\n", status.LastError)
 	}
 	for index, path := range status.Paths {
 		printPathEvent(output, previous.Paths[index], path)
 	}
-	if isInputStalled(status) && !isInputStalled(previous) {
-		fmt.Fprintf(output, "buffer full at %s unacked: the input is paused until acks arrive; nothing is dropped\n", humanize.Bytes(uint64(status.UnackedBytes)))
+	printDiskEvents(output, previous, status)
+}
+
+// classifyError is equal for errors that a user would fix in the same way.
+func classifyError(err error) string {
+	_, isUntrusted := errors.AsType[*tls.CertificateVerificationError](err)
+	_, isUnresolved := errors.AsType[*net.DNSError](err)
+	return fmt.Sprint(protocol.GetCode(err), isUntrusted, isUnresolved)
+}
+
+func printDiskEvents(output io.Writer, previous, status client.PublisherStatus) {
+	if status.HasSpoolGap && !previous.HasSpoolGap {
+		fmt.Fprintln(output, "warning: the previous run stopped while it could not write the spool, and lost what it held in memory; the new input follows the spool in a new session")
+	}
+	switch {
+	case status.DiskError != nil && previous.DiskError == nil:
+		fmt.Fprintf(output, "warning: continuing from memory, which holds less and is lost in a crash: %v\n", status.DiskError)
+	case status.DiskError == nil && previous.DiskError != nil:
+		fmt.Fprintln(output, "the disk takes unacked bytes again")
 	}
 }
 
@@ -116,11 +139,14 @@ func formatStatusLine(status client.PublisherStatus, bitsPerSecond float64) stri
 	return line
 }
 
-// formatPath returns, for example, "[wwan0 3.1 Mbps 82 ms x4]" for 4 connections.
+// formatPath returns, for example, "[wwan0 quic 3.1 Mbps 82 ms]", or "[wwan0 tcp x4 3.1 Mbps 82 ms]" for 4 connections.
 func formatPath(path client.PathStatus) string {
-	name := cmp.Or(path.Interface, "uplink")
+	name, transport := cmp.Or(path.Interface, "uplink"), string(path.Transport)
 	if path.ConnectionCount == 0 {
 		return fmt.Sprintf("[%s down]", name)
 	}
-	return fmt.Sprintf("[%s %s %d ms x%d]", name, humanize.SIWithDigits(float64(path.BitsPerSecond), 1, "bps"), path.RoundTrip.Milliseconds(), path.ConnectionCount)
+	if path.ConnectionCount > 1 {
+		transport += fmt.Sprintf(" x%d", path.ConnectionCount)
+	}
+	return fmt.Sprintf("[%s %s %s %d ms]", name, transport, humanize.SIWithDigits(float64(path.BitsPerSecond), 1, "bps"), path.RoundTrip.Milliseconds())
 }

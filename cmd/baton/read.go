@@ -20,6 +20,7 @@ func newReadCommand() *cobra.Command {
 		Short: "Write the committed bytes of a stream to standard output",
 		Example: `  baton read news > recording.ts
   baton read news --follow --latest-keyframe | ffplay -
+  baton read news --follow --offset 7400000 --keyframe-before | ffmpeg -i - part2.mp4
   baton read news --start-time 2027-01-08T14:00:00Z --end-time 2027-01-08T14:00:30Z > clip.ts`,
 		Args: cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, arguments []string) error {
@@ -32,7 +33,7 @@ func newReadCommand() *cobra.Command {
 				return errors.New("--end-offset is 0, expected at least 1")
 			}
 			options.OnStart = func(offset protocol.Offset) {
-				if options.Offset = offset; options.Range.StartsAtLatestKeyframe || !options.Range.StartTime.IsZero() {
+				if options.Offset = offset; options.Range.StartsAtKeyframeBeforeOffset || options.Range.StartsAtLatestKeyframe || !options.Range.StartTime.IsZero() {
 					fmt.Fprintf(command.ErrOrStderr(), "start_offset=%d\n", offset)
 				}
 			}
@@ -41,6 +42,7 @@ func newReadCommand() *cobra.Command {
 	}
 	flags.registerFlags(command)
 	command.Flags().Uint64Var((*uint64)(&options.Offset), "offset", 0, "first byte to read")
+	command.Flags().BoolVar(&options.Range.StartsAtKeyframeBeforeOffset, "keyframe-before", false, "start at the last keyframe up to --offset, and print its offset to standard error")
 	command.Flags().BoolVar(&options.Range.StartsAtLatestKeyframe, "latest-keyframe", false, "start at the latest keyframe, and print its offset to standard error")
 	command.Flags().Func("start-time", "start at the keyframe for this `time`, and print its offset to standard error", newTimeParser(&options.Range.StartTime))
 	command.Flags().Uint64Var((*uint64)(&options.Range.EndOffset), "end-offset", 0, "first byte to omit")

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"io"
+	"strings"
 	"time"
 
 	"github.com/dustin/go-humanize"
@@ -22,9 +23,11 @@ func printHealth(table io.Writer, status protocol.StreamStatus) {
 			fmt.Fprintf(table, "address\t%s\n", publisher.Address)
 		}
 		if uplink := publisher.Uplink; uplink != nil {
-			fmt.Fprintf(table, "backlog\t%s, %.1f s (reported %.1f s ago)\n", humanize.Bytes(uplink.BacklogBytes), float64(uplink.BacklogMilliseconds)/1000, float64(publisher.ReportAgeMilliseconds)/1000)
+			fmt.Fprintf(table, "backlog\t%.1f s (%s and %.1f s in a report from %.1f s ago)\n", float64(cmp.Or(publisher.BacklogMilliseconds, uplink.BacklogMilliseconds))/1000,
+				humanize.Bytes(uplink.BacklogBytes), float64(uplink.BacklogMilliseconds)/1000, float64(publisher.ReportAgeMilliseconds)/1000)
 			for _, path := range uplink.Paths {
-				fmt.Fprintf(table, "path %q\t%s, round trip %d ms, connections: %d\n", cmp.Or(path.Interface, "default"), formatBitrate(path.BitsPerSecond), path.RoundTripMilliseconds, path.ConnectionCount)
+				fmt.Fprintf(table, "path %q\t%s, round trip %d ms, %s: %d\n", cmp.Or(path.Interface, "default"), formatBitrate(path.BitsPerSecond), path.RoundTripMilliseconds,
+					strings.TrimSpace(path.Transport+" connections"), path.ConnectionCount)
 			}
 		}
 	}

@@ -153,6 +153,7 @@ const scenarios = {
       return widths;
     });
     await requestAction("publish at width 320");
+    await page.getByRole("button", { name: "Watch live" }).click();
     await waitForHealthyPage(page);
     await waitForPlayback(page, 1);
     assert.deepEqual(await widths.evaluate((widths) => [...widths]), [320]);
@@ -168,6 +169,9 @@ const scenarios = {
     await submitText(page, "Stream name", "text");
     await waitForText(page, "#player-message", /has no keyframe.*HLS needs MPEG-TS/);
     await submitText(page, "Stream name", "mpeg2");
+    await waitForText(page, "#player-message", "this browser cannot play it");
+    await submitText(page, "Stream name", "news");
+    await waitForText(page, "#player-caption", "Following the live stream.");
     await waitForText(page, "#player-message", "this browser cannot play it");
 
     await page.route(/\.ts\?/, (route) => route.fulfill({ status: 503, json: { code: "unavailable", message: "no replica answers" } }));
@@ -202,6 +206,84 @@ const scenarios = {
     await waitForNames(matches.slice(0, 25));
     await page.getByRole("button", { name: "Next" }).click();
     await waitForNames(matches.slice(25));
+  },
+
+  async openNewStream(firstPage) {
+    const browser = firstPage.context().browser() ?? assert.fail("the page has no browser");
+    const pages = await Promise.all(Array.from({ length: 8 }, () => browser.newPage()));
+    await Promise.all(pages.map(openStatusPage));
+    await requestAction("publish");
+    const opens = pages.map(async (page, index) => {
+      page.setDefaultTimeout(60000);
+      const messages = await page.locator("#player-message").evaluateHandle((element) => {
+        /** @type {string[]} */
+        const messages = [];
+        new MutationObserver(() => messages.push(element.textContent)).observe(element, { childList: true });
+        return messages;
+      });
+      await page.locator("#player").evaluate((video, messages) => video.addEventListener("error", () => messages.push("failed join")), messages);
+      await sleep(index * 1000);
+      for (let joinCount = 0; joinCount < 3; joinCount++) {
+        await submitText(page, "Stream name", "news");
+        await waitForPlayback(page, 1);
+        await submitText(page, "Stream name", "absent");
+        await page.locator("#player:not([src])").waitFor({ state: "attached" });
+      }
+      assert.doesNotMatch((await messages.jsonValue()).join(), /cannot play|failed join/);
+      await page.close();
+    });
+    await Promise.all(opens);
+  },
+
+  async findRecordings(page) {
+    for (const search of ["Evening-News", "evening-news", "NEWS"]) {
+      await page.getByLabel("Stream name").clear();
+      await page.locator("#recordings").waitFor({ state: "hidden" });
+      await page.getByLabel("Stream name").fill(search);
+      await waitForText(page, "#recorded-streams a", "Evening-News");
+    }
+    await submitText(page, "Stream name", "absent");
+    await waitForText(page, "#stream-error", "does not exist");
+    await waitForText(page, "#recordings-summary", "Found no recording with “absent”");
+    await submitText(page, "Stream name", "evening");
+    await waitForText(page, "#stream-error", "No stream has exactly the name “evening”");
+    await saveScreenshot(page, "similar-names");
+    await page.locator("#similar-streams").getByRole("link", { name: "Evening-News" }).click();
+    await waitForReplayFromStart(page);
+    assert(await page.locator("#similar-streams").isHidden());
+  },
+
+  // The three broadcasts of the stream have the widths 160, 320 and 480.
+  async chooseBroadcasts(page) {
+    const waitForWidth = async (/** @type {number} */ width) => {
+      await page.waitForFunction((width) => document.getElementsByTagName("video")[0].videoWidth === width, width);
+      await waitForPlayback(page, 0.5);
+    };
+    await submitText(page, "Stream name", "news");
+    await waitForWidth(320);
+    const loadCount = await page.evaluateHandle(() => {
+      const count = { value: 0 };
+      document.getElementsByTagName("video")[0].addEventListener("loadstart", () => count.value++);
+      return count;
+    });
+    await requestAction("publish");
+    await waitForText(page, "#player-caption", "Replay. The stream is still being published.");
+    await page.locator("#broadcast option").nth(3).waitFor({ state: "attached" });
+    await waitForWidth(320);
+    assert.deepEqual(await loadCount.jsonValue(), { value: 0 });
+
+    await page.getByLabel("Replay a broadcast").selectOption("news~0");
+    await waitForWidth(160);
+    await saveScreenshot(page, "broadcasts");
+    await requirePhoneLayout(page);
+    await page.getByRole("button", { name: "Watch live" }).click();
+    await waitForWidth(480);
+
+    await requestAction("disconnect");
+    await waitForText(page, "#player-caption", "Replay. The publisher is disconnected.");
+    await waitForReplayFromStart(page);
+    await requestAction("publish");
+    await waitForText(page, "#player-caption", "Following the live stream.");
   },
 
   // The joins are spread over one keyframe interval, and each must play without a retry.

@@ -49,7 +49,8 @@ func (j mediaJobs) runFFmpeg(source protocol.EventData, options client.ReaderOpt
 	path := filepath.Join(j.outputDirectory, source.Broadcast+"-"+fileSuffix)
 	command := exec.Command("ffmpeg", slices.Concat([]string{"-v", "error", "-y", "-f", "mpegts", "-i", "-"}, outputOptions, []string{"file:" + path})...)
 	command.Stdin, command.Stderr = reader, os.Stderr
-	if err := command.Run(); err != nil {
+	// The read of a broadcast that has timed out is incomplete, and ffmpeg has had all that there is.
+	if err := command.Run(); err != nil && protocol.GetCode(err) != protocol.CodeIncomplete {
 		return err
 	}
 	fmt.Println("wrote", path)

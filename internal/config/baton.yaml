@@ -16,7 +16,7 @@ log_level: info
 # The most CPUs that the node uses at once. 0 means all that the process may use.
 max_cpu_count: 0
 # New sessions are refused at this many streams, and resuming ones at twice as many. A node also
-# refuses new sessions whenever its commits fall behind.
+# refuses new sessions while its commits are late, or its third copies trail by 5 s.
 max_streams: 5000
 # The most connections that serve a request with a valid token at once, or half of the process's
 # descriptor limit if that is lower. Readers are refused at three quarters of it.
@@ -71,7 +71,7 @@ archive:
 
 # Give every node the same broadcasts and webhook settings. See docs/broadcasts.md.
 broadcasts:
-  # A broadcast ends once it has had no publisher for this long; after direct RTMP or SRT, for at most 2m.
+  # A broadcast ends once it has had no media for this long; after direct RTMP or SRT, for at most 2m.
   # Bytes that a spool delivers later are kept, as a new broadcast.
   timeout: 10m
 
@@ -89,7 +89,7 @@ peer:
   certificate_file: node.crt
   key_file: node.key
 
-# Publishers, readers, health checks and metrics.
+# Publishers, readers, health checks and metrics. With TLS, publishers also use the UDP port of that number.
 client:
   listen: ":7443"
   # Clients need the cluster's ca.crt to verify the default certificate. For browsers and phones,

@@ -13,6 +13,9 @@ import (
 	"go.yaml.in/yaml/v3"
 )
 
+// checksumPrefix starts the value that stands for webhook.url in GetClusterSettings.
+const checksumPrefix = `"checksum `
+
 // Settings maps keys such as "retention.max_age" to their values as YAML scalars.
 type Settings map[string]string
 
@@ -36,7 +39,7 @@ func (s Settings) addFields(prefix string, section reflect.Value) {
 	}
 }
 
-// GetClusterSettings returns the settings that must be the same on all nodes. None is secret.
+// GetClusterSettings returns the settings that nodes compare. None is secret.
 func (n Node) GetClusterSettings() Settings {
 	n.Archive.Endpoint, n.Archive.Prefix = strings.TrimSuffix(n.Archive.Endpoint, "/"), path.Join("/", n.Archive.Prefix)[1:]
 	settings := n.GetSettings()
@@ -45,7 +48,7 @@ func (n Node) GetClusterSettings() Settings {
 		return section != "retention" && section != "broadcasts" && (section != "archive" || name == "credentials_file" || name == "region")
 	})
 	if settings["webhook.url"] = `""`; n.Webhook.URL != "" {
-		settings["webhook.url"] = fmt.Sprintf(`"checksum %08x"`, crc32.ChecksumIEEE([]byte(n.Webhook.URL)))
+		settings["webhook.url"] = fmt.Sprintf(`%s%08x"`, checksumPrefix, crc32.ChecksumIEEE([]byte(n.Webhook.URL)))
 	}
 	return settings
 }
@@ -55,12 +58,18 @@ func (s Settings) ListDifferentKeys(other Settings) []string {
 	return slices.DeleteFunc(slices.Sorted(maps.Keys(s)), func(key string) bool { return other[key] == "" || other[key] == s[key] })
 }
 
+// ListConflictingKeys is like ListDifferentKeys for two results of GetClusterSettings. It omits
+// archive.endpoint, since sites may reach one bucket at different addresses.
+func (s Settings) ListConflictingKeys(other Settings) []string {
+	return slices.DeleteFunc(s.ListDifferentKeys(other), func(key string) bool { return key == "archive.endpoint" })
+}
+
 // FormatKeys returns KEY=VALUE for each of keys, without the value of a secret.
 func (s Settings) FormatKeys(keys []string) string {
 	var entries []string
 	for _, key := range keys {
 		value := s[key]
-		if key == "direct.srt_passphrase" || key == "webhook.url" {
+		if isSecret := key == "direct.srt_passphrase" || key == "webhook.url" && !strings.HasPrefix(value, checksumPrefix); isSecret && value != `""` {
 			value = "(secret)"
 		}
 		entries = append(entries, key+"="+value)

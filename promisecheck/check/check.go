@@ -15,7 +15,7 @@ import (
 
 const maxPrintedViolations = 5
 
-// Report is the verdict on one history.
+// Report is the result of checking one history.
 type Report struct {
 	// Violations and CaseCounts are indexed by the name of a rule.
 	Violations map[string][]string

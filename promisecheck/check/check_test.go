@@ -119,6 +119,7 @@ func TestRefusalIsFinalOnceItsNodeIsUpgraded(t *testing.T) {
 	for upgradedAt, expectedCount := range map[float64]int{0.5: 1, 30: 0} {
 		f := newFixture()
 		corruptions["refusal_is_final"](f)
+		f.StartsOnFirstRelease = true
 		f.Faults = []history.Fault{{Nodes: []string{"ams/1"}, UpgradedAt: toTime(upgradedAt)}, {Nodes: []string{"mil/1"}, UpgradedAt: toTime(40)}}
 		require.Equal(t, expectedCount, min(1, len(CheckHistory(f.History, false).Violations["refusal_is_final"])))
 	}

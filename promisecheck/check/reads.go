@@ -93,7 +93,7 @@ func (s *stream) checkReadOutcome(r read) {
 		}
 	case r.Code != "":
 		hasCause := slices.Contains(retryableCodes, r.Code) || r.Code == "not_found" && s.mayBeAbsent(r.Interval) ||
-			r.Code == "offset_trimmed" && s.mayBeTrimmed(r.GetEndOffset(), r.End)
+			r.Code == "offset_trimmed" && s.mayBeTrimmed(r.GetEndOffset(), r.End) || r.Code == "incomplete" && r.EndTime > r.Start && r.GetEndOffset() >= ackedOffset
 		s.expect("read_error_has_cause", hasCause, "%v", r)
 	}
 }
@@ -122,7 +122,7 @@ func (s *stream) checkClip(r read) {
 	if writer == nil || !writer.hasStableTimes() || s.committed.getTime(writer.startOffset+1) > r.StartTime-rounding {
 		return
 	}
-	maxDelay := s.committed.getTime(writer.startOffset+1) - writer.Chunks[0].CreatedAt + rounding
+	maxDelay := s.findLatestStartTime(writer) - writer.Chunks[0].CreatedAt + rounding
 	minEnd, maxEnd := writer.getProducedOffset(r.EndTime-maxDelay), writer.getProducedOffset(r.EndTime+rounding)
 	if lastWriter, _ := s.findWriter(maxEnd); lastWriter != writer || maxEnd >= s.committed.getOffset(never) || s.mayBeTrimmed(writer.startOffset, r.End) {
 		return
@@ -139,6 +139,24 @@ func (s *stream) checkClip(r read) {
 	first, _ := writer.findChunk(r.Offset)
 	s.expect("clip_matches_times", first.IsKeyframe && minStart <= r.Offset && r.Offset <= maxStart && minEnd <= r.GetEndOffset() && r.GetEndOffset() <= maxEnd,
 		"%v for times %v to %v, expected offset %d to %d and end_offset %d to %d", r, r.StartTime, r.EndTime, minStart, maxStart, minEnd, maxEnd)
+}
+
+// findLatestStartTime bounds the time of a session's first chunk: its ack, or else the end of the
+// previous session's times, if that is at most maxStartShift later.
+func (s *stream) findLatestStartTime(writer *session) history.Time {
+	const maxChunkDuration, maxStartShift = 100 * time.Millisecond, 2 * time.Second
+	latest := s.committed.getTime(writer.startOffset + 1)
+	previous, _ := s.findWriter(writer.startOffset - 1)
+	if previous == nil || previous == writer {
+		return latest
+	}
+	for _, chunk := range slices.Backward(previous.Chunks) {
+		if chunk.Offset < writer.startOffset {
+			previousEnd := s.findLatestStartTime(previous) + chunk.CreatedAt - previous.Chunks[0].CreatedAt + maxChunkDuration
+			return max(latest, min(previousEnd, latest+maxStartShift))
+		}
+	}
+	return latest
 }
 
 // hasStableTimes is false in the documented exception: the owner was lost right after the first chunk.

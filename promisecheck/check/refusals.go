@@ -31,7 +31,7 @@ func (s *stream) checkRefusals() {
 }
 
 func (s *stream) precedesUpgrade(node string, at history.Time) bool {
-	return slices.ContainsFunc(s.record.Faults, func(fault history.Fault) bool { return at < fault.UpgradedAt && slices.Contains(fault.Nodes, node) })
+	return s.record.StartsOnFirstRelease && slices.ContainsFunc(s.record.Faults, func(fault history.Fault) bool { return at < fault.UpgradedAt && slices.Contains(fault.Nodes, node) })
 }
 
 // hasCause is false for every code that reports an error of the client, which follows the protocol, and for data_loss.

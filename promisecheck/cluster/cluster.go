@@ -10,6 +10,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"net"
 	"net/http"
 	"net/netip"
 	"os"
@@ -21,6 +22,8 @@ import (
 	"github.com/covey-live/baton/internal/testkit/packetnet"
 	"github.com/covey-live/baton/promisecheck/history"
 )
+
+const clientPort = 7443
 
 // Topologies list nodes as REGION:SITE/ID.
 var Topologies = [][]string{
@@ -56,7 +59,7 @@ func Install(directory, executable string, topology []string, record *history.Hi
 	}
 	topologyText := "nodes:\n"
 	for index, entry := range topology {
-		node := &Node{index: index, Executable: executable, history: record, URL: fmt.Sprintf("https://%s:7443", getAddress(index))}
+		node := &Node{index: index, Executable: executable, history: record, URL: fmt.Sprintf("https://%s:%d", getAddress(index), clientPort)}
 		node.region, node.Name, _ = strings.Cut(entry, ":")
 		node.site, _, _ = strings.Cut(node.Name, "/")
 		node.directory = filepath.Join(directory, "cluster", "nodes", node.Name)
@@ -84,6 +87,18 @@ func Install(directory, executable string, topology []string, record *history.Hi
 		node.localClient = newHTTPClient(node.Host, authorities)
 	}
 	return c, err
+}
+
+// PrepareQUIC returns a new UDP socket on ClientHost, and what else a QUIC connection to node needs.
+func (c *Cluster) PrepareQUIC(node *Node) (packets net.PacketConn, address net.Addr, config *tls.Config) {
+	PanicOnError(c.ClientHost.Run(func() (err error) {
+		packets, err = net.ListenPacket("udp4", ":0")
+		return err
+	}))
+	host := getAddress(node.index)
+	config = c.HTTPClient.Transport.(*http.Transport).TLSClientConfig.Clone()
+	config.ServerName = host.String()
+	return packets, net.UDPAddrFromAddrPort(netip.AddrPortFrom(host, clientPort)), config
 }
 
 // newHTTPClient reuses no connection, so net/http never repeats a request.

@@ -89,7 +89,7 @@ func (p *Process) Stop(signal syscall.Signal) {
 // sendSignal ignores a process that has exited.
 func (p *Process) sendSignal(signal syscall.Signal) { _ = p.command.Process.Signal(signal) }
 
-// PanicOnError aborts a run whose own machine fails, since it can have no verdict.
+// PanicOnError aborts a run whose own machine fails, since it can have no valid result.
 func PanicOnError(err error) {
 	if err != nil {
 		panic(err)

@@ -24,8 +24,8 @@ type History struct {
 	Origin  time.Time
 	Streams map[string]*Stream
 	Faults  []Fault
-	// HasWebhook is false in an upgrade, since the first release records no broadcasts.
-	HasWebhook bool
+	// HasWebhook is false with StartsOnFirstRelease, since that release records no broadcasts.
+	HasWebhook, StartsOnFirstRelease bool
 	// Stalls are the intervals in which the recording process ran late.
 	Stalls       []Interval
 	EraseAnswers []EraseAnswer

@@ -24,6 +24,9 @@ func (a *actor) runAgents(ctx context.Context, streamIndex int) {
 func (a *actor) runAgent(ctx context.Context, executable string) {
 	run := &history.AgentRun{ContentSeed: a.random.Uint64() >> 16, Interval: history.Interval{Start: a.History.Now()}}
 	arguments := []string{executable, "publish", a.stream.Name}
+	if a.Transport != TransportMixed && len(a.AgentExecutables) == 1 { // An older agent may lack the flag.
+		arguments = append(arguments, "--transport", a.Transport)
+	}
 	if a.drawChance(2) {
 		spoolDirectory := filepath.Join(a.Directory, a.stream.Name+".spool")
 		defer os.RemoveAll(spoolDirectory)

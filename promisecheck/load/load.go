@@ -1,5 +1,5 @@
 // Package load runs publishers, readers and operators against a cluster, and records what they
-// send and receive. It judges nothing.
+// send and receive. It checks nothing.
 package load
 
 import (
@@ -27,8 +27,16 @@ type Load struct {
 	StreamCount      int
 	Seed             uint64
 	// UsesKeys requires that every node supports stream keys.
-	UsesKeys bool
+	UsesKeys  bool
+	Transport string
 }
+
+// Values of Load.Transport. With TransportMixed, a session alternates between the two, and agents choose.
+const (
+	TransportMixed = "mixed"
+	TransportQUIC  = "quic"
+	TransportTCP   = "tcp"
+)
 
 // actor is one goroutine's access to a stream.
 type actor struct {

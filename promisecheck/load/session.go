@@ -6,6 +6,7 @@ import (
 	"net/url"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/covey-live/baton/promisecheck/cluster"
@@ -26,8 +27,10 @@ type session struct {
 	*actor
 	accessToken  string
 	subprotocols []string
-	standby      *standby
-	attempts     sync.WaitGroup
+	// dialCount makes every second connection of TransportMixed a QUIC one.
+	dialCount atomic.Int64
+	standby   *standby
+	attempts  sync.WaitGroup
 
 	// mutex guards the fields below, which attempts share.
 	mutex       sync.Mutex
@@ -71,7 +74,7 @@ func (a *actor) publishWithKeys(ctx context.Context) {
 func (a *actor) runSession(ctx context.Context, accessToken string, keyGeneration int64, duration time.Duration) {
 	s := &session{actor: a, accessToken: accessToken, subprotocols: []string{wire.Version2, wire.Version1}}
 	s.record = history.Session{ContentSeed: a.random.Uint64() >> 16, KeyGeneration: keyGeneration}
-	if a.drawChance(3) {
+	if a.drawChance(3) && a.Transport != TransportQUIC {
 		s.subprotocols = s.subprotocols[1:]
 	}
 	if !s.requestResumeToken() {
@@ -94,6 +97,10 @@ func (a *actor) runSession(ctx context.Context, accessToken string, keyGeneratio
 func (s *session) dialNode(node *cluster.Node) (*wire.Connection, error) {
 	ctx, cancel := context.WithTimeout(context.Background(), dialTimeout)
 	defer cancel()
+	if s.Transport == TransportQUIC || s.Transport == TransportMixed && len(s.subprotocols) > 1 && s.dialCount.Add(1)%2 == 0 {
+		packets, address, config := s.Cluster.PrepareQUIC(node)
+		return wire.DialQUIC(ctx, packets, address, config, wire.Fields{"stream": s.stream.Name, "token": s.accessToken}, s.History.Now)
+	}
 	address := node.URL + "/v1/streams/" + s.stream.Name + "/publish?token=" + url.QueryEscape(s.accessToken)
 	return wire.Dial(ctx, s.Cluster.HTTPClient, address, s.subprotocols, s.History.Now)
 }

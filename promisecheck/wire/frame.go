@@ -29,6 +29,8 @@ const (
 	Advice
 	Watch
 	Notice
+
+	Open, Opened byte = 21, 22
 )
 
 // Chunk flags, and the unit of a Piece.

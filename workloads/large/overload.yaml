@@ -1,5 +1,5 @@
 # 300 streams are admitted, then 900 more arrive: twice what one disk carries. Writes up to 20 GB.
-# The exit code is 1 if refused streams do not finish in the drain. Judge the admitted group.
+# The exit code is 1 if refused streams do not finish in the drain. Evaluate the admitted group.
 duration_s: 16
 sites:
   - {name: ams, region: west}

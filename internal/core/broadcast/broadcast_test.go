@@ -3,6 +3,7 @@ package broadcast_test
 import (
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -36,12 +37,14 @@ func TestListingEqualsAFilterOverAllBroadcasts(t *testing.T) {
 			Stream:   []string{"", "", sample.Stream}[c.Random.IntN(3)],
 			Patterns: [][]string{{"*"}, {"s1*", sample.Stream}}[c.Random.IntN(2)],
 			From:     max(sample.StartedAt, sample.EndedAt) + c.Random.Int64N(3) - 1,
+			Search:   []string{"", "", "S1", "2"}[c.Random.IntN(4)],
 			MaxCount: 1 << c.Random.IntN(8),
 		}
 		query.To = query.From + c.Random.Int64N(1<<c.Random.IntN(34))
 		expected := slices.DeleteFunc(slices.Clone(stored), func(listed broadcast.Listed) bool {
 			return listed.StartedAt >= query.To || listed.EndedAt != 0 && listed.EndedAt < query.From ||
-				query.Stream != "" && listed.Stream != query.Stream || !protocol.MatchStream(query.Patterns, listed.Stream)
+				query.Stream != "" && listed.Stream != query.Stream || !protocol.MatchStream(query.Patterns, listed.Stream) ||
+				!strings.Contains(strings.ToUpper(listed.Stream), query.Search)
 		})
 		require.Equal(t, expected, append([]broadcast.Listed{}, c.listAllPages(query)...), "%+v", query)
 	}
@@ -122,7 +125,7 @@ func TestStreamWithoutAHistoryIsIndexedAndDatedByItsFirstSegment(t *testing.T) {
 }
 
 func TestEventsOfAStormDelayNoAck(t *testing.T) {
-	const streamCount = 300
+	const streamCount = 400 // Those that the four other nodes coordinate outnumber their slots.
 	measureAckDelay := func(hasReceiver bool, receiverLatency time.Duration) time.Duration {
 		c := newCluster(t, 5, hasReceiver)
 		var encoders []*testEncoder
@@ -144,9 +147,12 @@ func TestEventsOfAStormDelayNoAck(t *testing.T) {
 		c.receiverLatency = receiverLatency
 		c.Nodes[0].Crash()
 		delay := connectAll(1)
-		if c.RunFor(2 * time.Second); hasReceiver && receiverLatency == 0 {
+		if hasReceiver && receiverLatency == 0 {
+			c.RunFor(2 * time.Second)
 			require.Equal(t, 3*streamCount, len(c.eventIDs))
 		} else {
+			c.waitUntil(func() bool { return !hasReceiver || c.requestCount > streamCount })
+			c.RunFor(900 * time.Millisecond) // No request has yet outlasted its slot.
 			require.LessOrEqual(t, c.requestCount, streamCount+4*broadcast.MaxActiveDeliveries)
 		}
 		return delay

@@ -25,8 +25,10 @@ type testCluster struct {
 	engines map[*world.Node]*engine.Engine
 	// The receiver answers each request after receiverLatency.
 	receiverLatency time.Duration
-	requestCount    int
-	eventIDs        map[string]bool
+	// answerEvent, if not nil, replaces that.
+	answerEvent  func(event protocol.Event) (latency time.Duration, err error)
+	requestCount int
+	eventIDs     map[string]bool
 }
 
 type testReceiver struct {
@@ -37,13 +39,18 @@ type testReceiver struct {
 func (r testReceiver) SendEvent(event protocol.Event, done func(error)) {
 	r.eventIDs[event.ID] = true
 	r.requestCount++
-	r.env.AfterFunc(r.receiverLatency, func() { done(nil) })
+	latency, err := r.receiverLatency, error(nil)
+	if r.answerEvent != nil {
+		latency, err = r.answerEvent(event)
+	}
+	r.env.AfterFunc(latency, func() { done(err) })
 }
 
 func newCluster(t *testing.T, siteCount int, hasReceiver bool) *testCluster {
 	c := &testCluster{t: t, eventIDs: map[string]bool{}, engines: map[*world.Node]*engine.Engine{}}
 	c.World = world.New(world.Config{Seed: 1, Map: world.NewMap(siteCount, 1, 8), EncodeMessages: true, OnStart: func(node *world.Node) {
 		options := engine.DefaultOptions()
+		options.Ingest.MediaTimeout = time.Hour // A testEncoder stands for one that keeps sending.
 		if hasReceiver {
 			options.Receiver = testReceiver{c, node.Env}
 		}

@@ -1,6 +1,7 @@
 package broadcast
 
 import (
+	"errors"
 	"slices"
 	"time"
 
@@ -14,12 +15,17 @@ import (
 const (
 	// maxDeliveries bounds their memory to about 20 MB. Acceptors report the other streams again.
 	maxDeliveries = 1 << 14
-	// MaxActiveDeliveries limits a node's requests to the receiver. It allows 640 per second at 100 ms each.
+	// MaxActiveDeliveries is the number of a node's slots for requests. It allows 640 per second at 100 ms each.
 	MaxActiveDeliveries = 64
-	logPageSize         = 16
+	// slotTimeout is the time after which a request continues without its slot, so that a receiver that
+	// hangs for some streams still gets the events of others. Requests of 15 s then number at most 1,024.
+	slotTimeout = time.Second
+	logPageSize = 16
 	// The delay of a retry doubles from minRetryDelay to 16 times that, and jitter doubles it at most.
 	minRetryDelay = time.Second
 	maxRetryShift = 4
+	// maxRequestedDelay bounds a RetryAfterError.
+	maxRequestedDelay = time.Hour
 	// After every delegationInterval failures another acceptor tries, since only this node's route to
 	// the receiver may be down.
 	delegationInterval = 4
@@ -49,6 +55,7 @@ type delivery struct {
 	timer        env.Timer
 	trimAt       time.Duration
 	failureCount int
+	hasSlot      bool
 }
 
 // openDelivery returns nil at maxDeliveries. A new delivery starts after noticeDelay.
@@ -86,14 +93,26 @@ func (d *delivery) applyNotice(notice *eventNotice) {
 
 func (d *delivery) markReady() {
 	d.timer.Stop()
-	d.timer, d.ready = nil, append(d.ready, d)
+	d.timer = nil
+	d.requestSlot()
+}
+
+func (d *delivery) requestSlot() {
+	queue := &d.ready[min(d.failureCount, maxRetryShift)]
+	*queue = append(*queue, d)
 	d.startDeliveries()
 }
 
 func (s *Service) startDeliveries() {
-	for ; s.activeCount < MaxActiveDeliveries && len(s.ready) > 0; s.activeCount++ {
-		d := s.ready[0]
-		s.ready[0], s.ready = nil, s.ready[1:]
+	for s.activeCount < MaxActiveDeliveries {
+		index := slices.IndexFunc(s.ready[:], func(queue []*delivery) bool { return len(queue) > 0 })
+		if index < 0 {
+			return
+		}
+		d := s.ready[index][0]
+		s.ready[index][0], s.ready[index] = nil, s.ready[index][1:]
+		d.hasSlot = true
+		s.activeCount++
 		lease.EventLog.ReadLocalTrim(s.node.Lease, d.stream, func(position uint64) {
 			d.delivered = max(d.delivered, record.EventPosition(position))
 			if d.delivered == 0 && !slices.Contains(s.node.Lease.GetAcceptors(d.stream), s.env.Self) {
@@ -142,9 +161,15 @@ func (d *delivery) sendEvent(event record.Event) {
 		d.runNextStep()
 		return
 	}
+	if !d.hasSlot {
+		d.requestSlot()
+		return
+	}
+	slotTimer := d.env.AfterFunc(slotTimeout, d.releaseSlot)
 	d.node.Receiver.SendEvent(NewEvent(d.stream, event), func(err error) {
+		slotTimer.Stop()
 		if err != nil { // B3: only a confirmed event is delivered.
-			d.handleSendFailure(event)
+			d.handleSendFailure(event, err)
 			return
 		}
 		d.env.Metrics.Add(deliveredCounter, 1)
@@ -154,17 +179,17 @@ func (d *delivery) sendEvent(event record.Event) {
 	})
 }
 
-func (d *delivery) handleSendFailure(event record.Event) {
+func (d *delivery) handleSendFailure(event record.Event, cause error) {
 	d.env.Metrics.Add(failuresCounter, 1)
 	if d.node.Time.GetTime().Sub(time.UnixMilli(event.At)) < maxEventAge {
-		d.scheduleRetry()
+		d.scheduleRetry(cause)
 		return
 	}
 	d.node.Clock.ReadBounds(func(bounds clock.Bounds, _ error) {
 		if d.expiredBefore = bounds.Earliest.Add(-maxEventAge).UnixMilli(); event.At < d.expiredBefore {
 			d.runNextStep()
 		} else {
-			d.scheduleRetry()
+			d.scheduleRetry(cause)
 		}
 	})
 }
@@ -173,7 +198,7 @@ func (d *delivery) readLog() {
 	movedThrough := d.chosen.MovedThrough
 	lease.EventLog.List(d.node.Lease, d.stream, uint64(d.delivered), logPageSize, func(page lease.LogPage[record.Event], err error) {
 		if d.logged = nil; err != nil {
-			d.scheduleRetry()
+			d.scheduleRetry(err)
 			return
 		}
 		for _, entry := range page.Entries {
@@ -223,7 +248,7 @@ func (d *delivery) trimLog(done func()) {
 }
 
 // scheduleRetry leaves the retries to the coordinator.
-func (d *delivery) scheduleRetry() {
+func (d *delivery) scheduleRetry(cause error) {
 	if d.trimmed < d.delivered {
 		d.trimLog(func() {})
 	}
@@ -234,7 +259,10 @@ func (d *delivery) scheduleRetry() {
 		return
 	}
 	delay := d.env.AddJitter(minRetryDelay << min(d.failureCount, maxRetryShift))
-	if d.setFailureCount(d.failureCount + 1); d.failureCount%delegationInterval == 0 {
+	d.setFailureCount(d.failureCount + 1)
+	if requested, found := errors.AsType[*RetryAfterError](cause); found {
+		delay = max(delay, min(requested.Delay, maxRequestedDelay)+d.env.AddJitter(minRetryDelay/2))
+	} else if d.failureCount%delegationInterval == 0 {
 		acceptors := d.node.Lease.GetAcceptors(d.stream)
 		other := acceptors[(slices.Index(acceptors, d.env.Self)+1+d.env.Random.IntN(len(acceptors)-1))%len(acceptors)]
 		pending := localindex.PendingEvent{Stream: d.stream, Position: d.chosen.Final, Revision: d.chosen.Revision}
@@ -256,7 +284,10 @@ func (d *delivery) waitFor(delay time.Duration) {
 	d.releaseSlot()
 }
 
-func (s *Service) releaseSlot() {
-	s.activeCount--
-	s.startDeliveries()
+func (d *delivery) releaseSlot() {
+	if d.hasSlot {
+		d.hasSlot = false
+		d.activeCount--
+		d.startDeliveries()
+	}
 }

@@ -29,6 +29,12 @@ type Query struct {
 	To       int64               `cbor:"4,keyasint"`
 	After    localindex.Position `cbor:"5,keyasint,omitzero"`
 	MaxCount int                 `cbor:"6,keyasint"`
+	// Search is a part of the stream's name, in any letter case.
+	Search string `cbor:"7,keyasint,omitempty"`
+}
+
+func (q Query) matchesStream(stream string) bool {
+	return protocol.MatchStream(q.Patterns, stream) && protocol.MatchSearch(q.Search, stream)
 }
 
 func (q Query) overlaps(startedAt, endedAt int64) bool {
@@ -114,6 +120,9 @@ func (s *Service) confirmCandidates(query Query, entries []localindex.BroadcastE
 	var startsByStream env.OrderedMap[string, []protocol.Offset]
 	isCandidate := map[localindex.Position]bool{}
 	for _, entry := range entries {
+		if !query.matchesStream(entry.Stream) { // A node that does not know Search ignores it.
+			continue
+		}
 		starts, _ := startsByStream.Get(entry.Stream)
 		startsByStream.Set(entry.Stream, append(starts, entry.Start))
 		isCandidate[entry.Position] = true

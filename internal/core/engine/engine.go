@@ -70,7 +70,7 @@ func New(env *env.Env, chunks env.ChunkStore, registers env.RegisterStore, optio
 	e.Peers = peers.NewMonitor(env, chunks, e.Flow, e.Replica.CountOpenSegments)
 	e.Clock = clock.NewService(env, e.Peers)
 	e.Ingest = ingest.NewService(env, leases, e.Peers, e.Flow, e.Replica, options.Ingest)
-	e.Standby = standby.NewService(env, standby.Dependencies{Peers: e.Peers, GetSpareCapacity: e.Flow.GetSpareCapacity, GetAcceptors: leases.GetAcceptors, CountCommits: e.Ingest.CountCommits})
+	e.Standby = standby.NewService(env, standby.Dependencies{Peers: e.Peers, GetAcceptors: leases.GetAcceptors, CountExcessSessions: e.Flow.CountExcessSessions, CountCommits: e.Ingest.CountCommits})
 	e.Egress = read.NewService(env, read.Dependencies{
 		GetTime:          func() time.Time { return e.Time.GetTime() },
 		Chunks:           chunks,
@@ -83,12 +83,13 @@ func New(env *env.Env, chunks env.ChunkStore, registers env.RegisterStore, optio
 		ListOwnedStreams: e.Ingest.ListOwnedStreams,
 	})
 	e.Peers.GetFenceGeneration = e.Replica.GetFenceGeneration
-	e.Replica.HasReaders = e.Egress.HasLiveReaders
+	e.Replica.HasReaders, e.Ingest.OnOwnedRecord = e.Egress.HasLiveReaders, e.Egress.HandleOwnedRecord
 	e.Membership = membership.NewService(env, leases, e.Peers, e.Ingest)
-	e.Settings = settings.NewService(env, e.Peers, options.ClusterSettings)
+	e.Settings = settings.NewService(env, e.Peers, options.ClusterSettings, options.Repair.GetDeletionPolicy(options.Archive != nil))
 	e.Repair = repair.NewService(env, repair.Dependencies{
 		Chunks:    chunks,
 		Registers: registers,
+		Settings:  e.Settings,
 		Clock:     e.Clock,
 		Lease:     leases,
 		Peers:     e.Peers,
@@ -110,6 +111,16 @@ func New(env *env.Env, chunks env.ChunkStore, registers env.RegisterStore, optio
 	})
 	e.Ingest.Histories, e.Ingest.GetTime = e.Broadcasts, e.Time.GetTime
 	return e, nil
+}
+
+// AdviseReader opens the standby session of a live reader of stream. The caller must close it.
+func (e *Engine) AdviseReader(stream string, onAdvice func(standby.Advice)) *standby.Session {
+	return e.Standby.OpenSession(nil, func(advice standby.Advice) {
+		if advice.MoveTo != "" {
+			e.Egress.AnnounceReader(stream, advice.MoveTo)
+		}
+		onAdvice(advice)
+	})
 }
 
 // HandleConnect tells the state machines that a link to peer came up.

@@ -61,6 +61,9 @@ func TestDetectorActions(t *testing.T) {
 			50: func(c *testClient) { c.HandleAdvice(protocol.Advice{Standby: "b", IsSparse: true}) }, 100: sendNotice(protocol.OwnerSilent, 0),
 		}, 5000, actions{420: MoveToStandby}},
 		"owner cannot commit": {events{100: adviseStall}, 5000, actions{100: MoveToStandby}},
+		"standby cannot commit either": {
+			events{50: sendNotice(protocol.OwnerUnknown, 0), 100: adviseStall, 300: sendNotice(protocol.OwnerAlive, 0)}, 5000, actions{300: MoveToStandby},
+		},
 		"owner cannot commit after a new address": {
 			events{600: adviseStall, 800: sendNotice(protocol.OwnerSilent, 1)}, 5000, actions{300: Probe, 600: ReconnectStandby, 800: MoveToStandby},
 		},

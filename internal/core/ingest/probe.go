@@ -55,12 +55,12 @@ func (s *Service) handleProbe(_ env.Sender, request *probe, respond func(*probeR
 		return
 	}
 	reportLease := func(chosen *record.Record) {
-		age := s.getRenewalAge(request.Key)
+		age := s.replica.GetRenewalAge(request.Key)
 		s.replica.CheckWitness(segment.Fence{Key: request.Key, Start: request.Start, Boot: request.FenceScope}, func(isWitnessed bool) {
 			respond(&probeReply{IsLive: age < liveOwnerAge, Chosen: chosen, IsUnknown: age == math.MaxInt64, IsWitnessed: isWitnessed})
 		})
 	}
-	switch age := s.getRenewalAge(request.Key); {
+	switch age := s.replica.GetRenewalAge(request.Key); {
 	case s.replica.IsTailReserved(request.Key):
 		respond(&probeReply{IsLive: true, IsCopyingTail: true})
 	case age > overdueRenewalAge && age < liveOwnerAge:
@@ -89,6 +89,8 @@ type probeResult struct {
 type probeRound struct {
 	*Service
 	open *record.Descriptor
+	// awaitedOwner is the record's owner until it has replied.
+	awaitedOwner topology.NodeID
 	// needsOwner makes the round wait for the owner even if a replica reports it live.
 	needsOwner bool
 	done       func(probeResult)
@@ -99,7 +101,7 @@ type probeRound struct {
 }
 
 func (s *Service) probeOwner(stream string, latest record.Record, needsOwner bool, done func(probeResult)) {
-	round := &probeRound{Service: s, open: latest.Open, needsOwner: needsOwner, done: done}
+	round := &probeRound{Service: s, open: latest.Open, awaitedOwner: latest.Owner, needsOwner: needsOwner, done: done}
 	for _, replica := range latest.Open.Replicas {
 		if !s.env.Topology.Map().IsLost(replica.Node) {
 			round.awaited = append(round.awaited, replica.Node)
@@ -131,6 +133,12 @@ func (p *probeRound) handleReply(from env.Sender, reply *probeReply, err error) 
 	} else {
 		p.countReply(from, reply)
 	}
+	if p.isOwnerSlow() {
+		if p.pendingCount > 0 && !p.isLive {
+			return
+		}
+		p.isLive = true
+	}
 	replicaCount := len(p.open.Replicas)
 	isAbandoned := !p.isLive && (!p.hasUnknownReply || p.pendingCount == 0) &&
 		segment.HasRecoveryQuorum(replicaCount, replicaCount-len(p.awaited), p.authoritativeCount)
@@ -147,7 +155,15 @@ func (p *probeRound) handleReply(from env.Sender, reply *probeReply, err error) 
 	done(probeResult{chosen: reply.Chosen, isAbandoned: isAbandoned, isCopyingTail: p.isCopyingTail, isBlocked: isBlocked})
 }
 
+// isOwnerSlow reports that a shortage may have delayed the owner's appends, so only it can say that it has closed.
+func (p *probeRound) isOwnerSlow() bool {
+	return p.peers.IsShortageGeneral() && p.peers.GetStatus(p.awaitedOwner).IsReachable
+}
+
 func (p *probeRound) countReply(from env.Sender, reply *probeReply) {
+	if from.Node == p.awaitedOwner {
+		p.awaitedOwner = ""
+	}
 	p.isLive = p.isLive || reply.IsLive
 	p.isCopyingTail = p.isCopyingTail || reply.IsCopyingTail
 	p.hasUnknownReply = p.hasUnknownReply || reply.IsUnknown

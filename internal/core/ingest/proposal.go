@@ -3,6 +3,7 @@ package ingest
 import (
 	"time"
 
+	"github.com/covey-live/baton/internal/core/cluster/peers"
 	"github.com/covey-live/baton/internal/core/lease"
 	"github.com/covey-live/baton/internal/core/lease/record"
 	"github.com/covey-live/baton/protocol"
@@ -19,12 +20,8 @@ const (
 )
 
 // chooseReplicas returns the replica set of a new segment, or nil if there is no write quorum.
-func (s *Service) chooseReplicas(hasTail bool) []record.Replica {
-	choose := s.peers.ChooseReplicas
-	if hasTail {
-		choose = s.peers.ChooseTailReplicas
-	}
-	replicas := choose()
+func (s *Service) chooseReplicas(request peers.Placement) []record.Replica {
+	replicas := s.peers.ChooseReplicas(request)
 	if len(replicas) < record.WriteQuorum {
 		return nil
 	}
@@ -39,12 +36,24 @@ func (s *Service) proposeRecord(stream string, next record.Record, end protocol.
 	next.ProposedAt = s.env.WallTime().UnixMilli()
 	previousEvent := next.GetHistory().GetLastEventPosition()
 	s.Histories.UpdateHistory(&next, max(end, next.SealedEnd))
-	s.lease.Accept(stream, next, func(vote lease.Vote) {
+	s.requestVotes(stream, next, s.env.Now()+maxCommitStall, func(vote lease.Vote) {
 		if vote.Outcome == lease.Granted { // B1: only a chosen record has events.
 			hasNewEvents := next.History.GetLastEventPosition() != previousEvent
 			s.Histories.HandleChosenRecord(stream, next, hasNewEvents, func(moved record.HistoryProgress) { s.handleMovedHistory(stream, moved) })
 		}
 		done(next, vote)
+	})
+}
+
+// requestVotes repeats an owner's round until deadline while its peers are congested, since a failed one closes the
+// session. The revision and the value stay the same, as in a retransmission (L2).
+func (s *Service) requestVotes(stream string, next record.Record, deadline time.Duration, done func(lease.Vote)) {
+	s.lease.Accept(stream, next, func(vote lease.Vote) {
+		if vote.Outcome == lease.NoQuorum && next.Revision.Version > 1 && s.env.Now() < deadline && s.peers.IsCongested() {
+			s.requestVotes(stream, next, deadline, done)
+			return
+		}
+		done(vote)
 	})
 }
 

@@ -25,7 +25,9 @@ type resolution struct {
 	deadline time.Duration
 	// proposerTimeout is how long an unconfirmed record may stay unchanged.
 	proposerTimeout time.Duration
-	done            func(record.Record, error)
+	// onProgress, if not nil, is called when a read finds a new record or promise.
+	onProgress func()
+	done       func(record.Record, error)
 
 	lastSnapshot   lease.Snapshot
 	unchangedSince time.Duration
@@ -52,13 +54,13 @@ func (s *Service) ResolveRecordFrom(stream string, minimum record.Revision, done
 	r.readRecord()
 }
 
-// resolveProposal is like ResolveRecord, after a Prepare has found proposed. A client waits for it
-// within quorumTimeout, so the proposer gets half of abandonedProposalAge.
-func (s *Service) resolveProposal(stream string, proposed record.Record, done func(record.Record, error)) {
+// resolveProposal is like ResolveRecord, after a Prepare has found proposed. A client waits for it,
+// so the proposer gets only the time to back off and prepare again, if that Prepare has preempted it.
+func (s *Service) resolveProposal(stream string, proposed record.Record, roundDuration time.Duration, onProgress func(), done func(record.Record, error)) {
 	now := s.env.Now()
 	r := &resolution{
 		Service: s, stream: stream, highest: proposed, deadline: now + resolveTimeout, unchangedSince: now, done: done,
-		proposerTimeout: abandonedProposalAge / 2,
+		proposerTimeout: min(max(abandonedProposalAge/2, 8*roundDuration), abandonedProposalAge), onProgress: onProgress,
 	}
 	r.readRecord()
 }
@@ -66,11 +68,14 @@ func (s *Service) resolveProposal(stream string, proposed record.Record, done fu
 func (r *resolution) readRecord() {
 	r.lease.Read(r.stream, func(snapshot lease.Snapshot, err error) {
 		// Reads and Prepares may keep reaching different majorities, of which only one has the latest record.
-		if !snapshot.IsChosen && r.highest.Revision.IsAfter(snapshot.Record.Revision) {
-			snapshot.Record = r.highest
+		// An absent record counts as chosen whatever the promises, so it is no evidence against a proposal.
+		if (!snapshot.IsChosen || !snapshot.Record.Exists()) && r.highest.Revision.IsAfter(snapshot.Record.Revision) {
+			snapshot.Record, snapshot.IsChosen = r.highest, false
 		}
 		if snapshot.Record.Revision != r.lastSnapshot.Record.Revision || snapshot.Promised > r.lastSnapshot.Promised {
-			r.lastSnapshot, r.unchangedSince = snapshot, r.env.Now()
+			if r.lastSnapshot, r.unchangedSince = snapshot, r.env.Now(); r.onProgress != nil {
+				r.onProgress()
+			}
 		}
 		switch {
 		case err != nil:

@@ -3,6 +3,7 @@ package ingest
 import (
 	"errors"
 
+	"github.com/covey-live/baton/internal/core/cluster/peers"
 	"github.com/covey-live/baton/internal/core/lease/record"
 	"github.com/covey-live/baton/internal/core/segment"
 	"github.com/covey-live/baton/protocol"
@@ -59,13 +60,20 @@ func (t *takeover) planTailCopy() takeoverState {
 	return statePropose
 }
 
+func (t *takeover) getTailOffset() protocol.Offset {
+	if t.tailCopy != nil {
+		return t.tailCopy.written
+	}
+	return t.recovered.Cut
+}
+
 // onReadTail reads the next page of the tail, and writes it.
 func (t *takeover) onReadTail() {
-	hasLeft, from := t.watchState(), t.recovered.Cut
-	if t.tailCopy != nil {
-		from = t.tailCopy.written
+	if t.rebuildTail() {
+		return
 	}
-	t.recovery.ReadTail(from, func(page []protocol.Chunk, err error) {
+	hasLeft := t.watchState()
+	t.recovery.ReadTail(t.getTailOffset(), func(page []protocol.Chunk, err error) {
 		switch {
 		case hasLeft():
 		case errors.Is(err, segment.ErrSuperseded):
@@ -73,20 +81,40 @@ func (t *takeover) onReadTail() {
 		case err != nil:
 			t.restartQuorumTimer()
 			t.retry(0, statePrepare)
-		case t.tailCopy != nil || t.openTailCopy():
-			t.writePage(page)
-			t.enterState(stateWriteTail)
-		case t.tailFallback == failTakeover:
-			t.fail(t.newWriteQuorumError(t.stream))
 		default:
-			t.enterState(statePropose)
+			t.handlePage(page)
 		}
 	})
 }
 
+// rebuildTail reports whether the encoder's early data supplied the next page. It has crossed a warm connection
+// by the time that a fetch from another replica begins.
+func (t *takeover) rebuildTail() bool {
+	if t.state != stateReadTail || t.base.Session != t.claim.Session {
+		return false
+	}
+	page := t.recovery.RebuildTail(t.getTailOffset(), t.goal.listEarlyData())
+	if len(page) > 0 {
+		t.handlePage(page)
+	}
+	return len(page) > 0
+}
+
+func (t *takeover) handlePage(page []protocol.Chunk) {
+	switch {
+	case t.tailCopy != nil || t.openTailCopy():
+		t.writePage(page)
+		t.enterState(stateWriteTail)
+	case t.tailFallback == failTakeover:
+		t.fail(t.newWriteQuorumError(t.stream))
+	default:
+		t.enterState(statePropose)
+	}
+}
+
 // openTailCopy reports false if there is no write quorum.
 func (t *takeover) openTailCopy() bool {
-	replicas, cut := t.chooseReplicas(true), t.recovered.Cut
+	replicas, cut := t.chooseReplicas(peers.Placement{Load: t.load, HasTail: true}), t.recovered.Cut
 	if replicas == nil {
 		return false
 	}

@@ -3,6 +3,8 @@ package ingest
 import (
 	"time"
 
+	"github.com/covey-live/baton/internal/core/cluster/peers"
+	"github.com/covey-live/baton/internal/core/flow"
 	"github.com/covey-live/baton/internal/core/lease"
 	"github.com/covey-live/baton/internal/core/lease/record"
 	"github.com/covey-live/baton/internal/core/segment"
@@ -13,9 +15,6 @@ const (
 	// placementCheckInterval, doubled at most by jitter, spreads out the rolls that follow the loss
 	// of a replica. Commits continue on the other two meanwhile.
 	placementCheckInterval = time.Second
-	// A roll resends the chunks in flight. The next optional one waits until minRollSpacing times as
-	// many bytes are committed, so resends cannot displace commits on a full cluster.
-	minRollSpacing = 8
 	// An owner that commits nothing for isolationTimeout closes its connection if heartbeats show
 	// no quorum, and after maxCommitStall in any case, so that the encoder tries another node.
 	isolationTimeout = 800 * time.Millisecond
@@ -27,10 +26,10 @@ type versions struct {
 	chosen      record.Record
 	isProposing bool
 
-	isRollDue                   bool
-	minRollOffset, rollAtOffset protocol.Offset
-	rollAt                      time.Duration
-	checkPlacementAt            time.Duration
+	isRollDue        bool
+	rollAtOffset     protocol.Offset
+	rollAt           time.Duration
+	checkPlacementAt time.Duration
 
 	// Descriptors up to moveRequestedThrough are on their way to their registers, and those up to
 	// movedThrough have arrived.
@@ -45,16 +44,17 @@ type versions struct {
 // HandleTick implements segment.WriterObserver.
 func (o *Owner) HandleTick() {
 	o.health.recordSample(rateSample{o.service.env.Now(), o.acked})
-	o.session.RecordTick()
-	o.writeQueuedChunks()
-	if o.getReceivedEnd() > o.acked {
+	o.measureSilence()
+	o.session.RecordTick(o.GetLateness())
+	o.writer.SetPriority(o.session.GetPriority())
+	if o.writer.GetWritten() > o.acked {
 		o.stalledFor += segment.SweepInterval
 	}
 	if err := o.checkStall(); err != nil {
 		o.close(err)
 		return
 	}
-	o.isRollDue = !o.isProposing && o.shouldRoll() && o.service.checkQuorum(o.hello.Stream) == nil
+	o.isRollDue = !o.isProposing && (o.shouldRoll() || o.anchors.needsSegment(o.chosen.Anchors)) && o.service.checkQuorum(o.hello.Stream) == nil
 	o.proposeNextVersion()
 }
 
@@ -62,7 +62,7 @@ func (o *Owner) checkStall() error {
 	switch {
 	case o.stalledFor >= maxCommitStall:
 		return o.service.newWriteQuorumError(o.hello.Stream)
-	case o.stalledFor >= isolationTimeout:
+	case o.stalledFor >= isolationTimeout && !o.service.peers.IsCongested():
 		return o.service.checkQuorum(o.hello.Stream)
 	default:
 		return nil
@@ -77,22 +77,15 @@ func (o *Owner) shouldRoll() bool {
 		return true
 	}
 	responsiveCount, failedCount := o.writer.CountReplicas()
-	if responsiveCount >= record.WriteQuorum {
-		if failedCount == 0 && o.acked < min(o.minRollOffset, o.writer.GetWritten()) {
-			return false
-		}
-		if o.service.peers.ReserveMove(o.chosen.Open.Replicas, o.session.GetBitrate(), o.writer.GetUncommittedAge(), o.writer.GetCopyLag()) {
-			return true
-		}
-		if now < o.checkPlacementAt {
-			return false
-		}
+	isCheckDue := now >= o.checkPlacementAt || o.writer.GetUncommittedAge() >= o.lateness.threshold
+	if responsiveCount >= record.WriteQuorum && (!isCheckDue || failedCount == 0 && o.service.peers.IsShortageGeneral() && !o.service.flow.CanRetry()) {
+		return false
 	}
 	o.checkPlacementAt = now + env.AddJitter(placementCheckInterval)
 	if o.service.options.OmitsThirdCopy && o.service.peers.CanRestoreOwnCopy(o.chosen.Open.Replicas) {
 		return true // Without that copy, every byte crosses three links.
 	}
-	return failedCount > 0 || o.service.peers.CanImprove(o.chosen.Open.Replicas)
+	return failedCount > 0 || o.service.peers.CanImprove(o.chosen.Open.Replicas, o.isCopyLate)
 }
 
 // proposeNextVersion starts the most urgent change of the record, if any.
@@ -104,15 +97,19 @@ func (o *Owner) proposeNextVersion() {
 		return
 	}
 	switch sealed := o.chosen.Sealed; {
-	case (o.encoder == nil || o.isEndRequested) && o.writer.GetCommitted() == o.getReceivedEnd():
+	case o.isIdle && len(o.earlyData) > 0:
+		o.leaveIdleState()
+	case (o.encoder == nil || o.isEndRequested) && o.writer.GetCommitted() == o.writer.GetWritten():
 		next := o.buildNextRecord()
 		o.sealSegment(&next)
 		next.Ended = o.isEndRequested
 		o.recordConnectionEnd(&next)
 		o.proposeVersion(next)
+	case o.needsIdleVersion():
+		o.proposeIdleVersion()
 	case o.isRollDue:
 		o.rollSegment()
-	case o.confirmTrim != nil || o.needsHistoryVersion() || o.anchors.needsVersion(o.chosen.Anchors, o.acked) ||
+	case o.confirmTrim != nil || len(o.corrections) > 0 || o.needsHistoryVersion() || o.anchors.needsVersion(o.chosen.Anchors, o.acked) ||
 		len(sealed) >= compactionThreshold && sealed[len(sealed)-1].End <= o.movedThrough:
 		o.proposeVersion(o.buildNextRecord())
 	}
@@ -125,6 +122,7 @@ func (o *Owner) buildNextRecord() record.Record {
 	next.DropSealedThrough(o.movedThrough)
 	next.DropMovedHistory(o.movedHistory)
 	next.Trim(o.trimOffset)
+	o.applyCorrections(&next)
 	return next
 }
 
@@ -139,14 +137,14 @@ func (o *Owner) sealSegment(next *record.Record) (uncommitted []protocol.Chunk) 
 func (o *Owner) rollSegment() {
 	s := o.service
 	o.isRollDue = false
-	replicas := s.chooseReplicas(false)
+	replicas := s.chooseReplicas(peers.Placement{Load: o.session.GetLoad(), Current: o.chosen.Open.Replicas})
 	if replicas == nil {
 		return
 	}
 	s.env.Metrics.Add(&rolls, 1)
 	next := o.buildNextRecord()
-	o.minRollOffset = o.writer.GetCommitted() + minRollSpacing*o.writer.CountResendBytes()
 	uncommitted := o.sealSegment(&next)
+	s.flow.RecordRetry((len(replicas) - 1) * (protocol.CountPayloadBytes(uncommitted) + flow.StreamOverhead))
 	next.OpenSegment(replicas)
 	o.writer = s.writers.OpenWriter(o.hello.Stream, *next.Open, o)
 	for _, chunk := range uncommitted {
@@ -182,6 +180,7 @@ func (o *Owner) proposeVersion(next record.Record) {
 // applyChosenRecord applies a newly chosen record of this owner.
 func (o *Owner) applyChosenRecord(chosen record.Record) {
 	o.chosen, o.isProposing = chosen, false
+	o.service.OnOwnedRecord(o.hello.Stream, chosen)
 	if chosen.Open != nil && chosen.Open.ID == chosen.Revision {
 		o.writer.MarkChosen(o)
 		o.scheduleRoll()

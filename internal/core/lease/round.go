@@ -47,7 +47,7 @@ type round struct {
 }
 
 func (s *Service) startRound(r *round) {
-	r.deadline, r.slowDeadline = s.env.Now()+RoundTimeout, s.env.Now()+slowRoundTimeout
+	r.deadline, r.slowDeadline = s.env.GetRunningTime()+RoundTimeout, s.env.GetRunningTime()+slowRoundTimeout
 	s.openRound(r)
 	s.scheduleRetransmission(r)
 }
@@ -85,8 +85,8 @@ func (s *Service) sendRequest(r *round, isRecipient func(memberIndex int) bool) 
 }
 
 func (s *Service) scheduleRetransmission(r *round) {
-	r.timer = s.env.AfterFunc(min(retransmitInterval, r.deadline-s.env.Now()), func() {
-		now := s.env.Now()
+	r.timer = s.env.AfterFunc(min(retransmitInterval, r.deadline-s.env.GetRunningTime()), func() {
+		now := s.env.GetRunningTime()
 		if now >= r.deadline && now < r.slowDeadline && r.tally.isAwaitingSyncs(now) {
 			r.deadline = now + retransmitInterval
 			s.slowRounds[r.register] = r
@@ -130,7 +130,7 @@ func (r *round) hasEnoughReplies() bool {
 func (s *Service) handleSyncNotice(from env.Sender, notice *syncNotice) {
 	if r := s.rounds[notice.RoundID]; r != nil {
 		if index := slices.Index(r.tally.Members, from.Node); index >= 0 {
-			r.tally.syncingUntil[index] = s.env.Now() + syncNoticeLifetime
+			r.tally.syncingUntil[index] = s.env.GetRunningTime() + syncNoticeLifetime
 		}
 	}
 }
@@ -147,8 +147,8 @@ func (s *Service) evaluateRound(r *round) {
 		r.observe(&r.tally)
 	case r.needsStragglers == nil || !r.needsStragglers(&r.tally):
 		s.finishRound(r)
-	case s.env.Now()+stragglerTimeout < r.deadline:
-		r.deadline = s.env.Now() + stragglerTimeout
+	case s.env.GetRunningTime()+stragglerTimeout < r.deadline:
+		r.deadline = s.env.GetRunningTime() + stragglerTimeout
 		r.timer.Stop()
 		s.scheduleRetransmission(r)
 	}

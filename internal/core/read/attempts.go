@@ -3,6 +3,7 @@ package read
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/covey-live/baton/internal/core/cluster/topology"
@@ -129,6 +130,10 @@ func (s *Service) listFetchAttempts(source SegmentRange, mode fetchMode, purpose
 	// A gap in the live chunks often means that the writer has failed, which heartbeats show later.
 	if mode == urgentFetch && len(nodes) > 1 && nodes[0] == source.Segment.Replicas[0].Node && !s.isNearby(nodes[0]) {
 		nodes[0], nodes[1] = nodes[1], nodes[0]
+	}
+	if mode == urgentFetch {
+		outliers := slices.DeleteFunc(slices.Clone(nodes), func(node topology.NodeID) bool { return !s.isOutlier(node) })
+		nodes = append(slices.DeleteFunc(nodes, s.isOutlier), outliers...)
 	}
 	var attempts []fetchAttempt
 	for _, node := range nodes {

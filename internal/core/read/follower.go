@@ -60,7 +60,7 @@ func (s *Service) handlePush(from env.Sender, message *push) {
 		}
 	}
 	f.upstream.handlePush(from.Node, message)
-	if st.pushToSubscribers(message, true); len(message.chunks) > 0 {
+	if st.relayPush(message); len(message.chunks) > 0 {
 		advanceFetches(message.chunks, slices.Clone(st.fetches)) // The reply of a fetch queues behind a backlog of pushes.
 	}
 	f.wakeReads()
@@ -81,7 +81,7 @@ func (f *follower) wakeReads() {
 func (f *follower) handleTick(now time.Duration) {
 	if len(f.waitingReads) == 0 && now-f.neededAt > followerIdleTimeout {
 		f.cancelWatch()
-		f.upstream.cancelSubscription()
+		f.upstream.cancelSubscriptions()
 		f.stream.follower = nil
 		return
 	}

@@ -74,9 +74,12 @@ func (st *stream) resolveEnd(from protocol.Offset, done func(protocol.Offset, er
 }
 
 func (st *stream) openFollowingRead(from protocol.Offset, done func(Extent, error)) {
-	if st.isReceiving() && checkOffset(st.name, st.record, from) == nil {
+	if st.isReceiving() && checkFollowedOffset(st.name, st.record, from) == nil {
 		done(Extent{End: NoEnd}, nil)
 		return
+	}
+	if hasRecord := st.env.Now() < st.recordExpiresAt || st.recordQueries.isRunning; hasRecord && from >= st.watermark {
+		st.startFollowing(from) // The subscription overlaps the query.
 	}
 	isDone, cancelWatch := false, func() {}
 	complete := func(err error) {
@@ -89,14 +92,14 @@ func (st *stream) openFollowingRead(from protocol.Offset, done func(Extent, erro
 	// During a handoff the query may wait for the failed owner, while the next one's record is chosen.
 	watchTimer := st.env.AfterFunc(openWatchDelay, func() {
 		cancelWatch = st.service.dependencies.Lease.Watch(st.name, func(chosen record.Record) {
-			if latest, _ := st.handleResolvedRecord(chosen, nil); checkOffset(st.name, latest, from) == nil {
+			if latest, _ := st.handleResolvedRecord(chosen, nil); checkFollowedOffset(st.name, latest, from) == nil {
 				complete(nil)
 			}
 		})
 	})
 	st.recordQueries.requestResult(func(chosen record.Record, err error) {
 		if watchTimer.Stop(); err == nil {
-			err = checkOffset(st.name, chosen, from)
+			err = checkFollowedOffset(st.name, chosen, from)
 		}
 		complete(err)
 	})

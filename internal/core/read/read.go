@@ -20,7 +20,8 @@ const (
 
 // Read returns contiguous committed chunks below end, starting with the one that contains from.
 // The caller must not modify the slice. The error is io.EOF at end, or at the end of an ended
-// stream. With NoEnd, Read returns no chunks and no error if none is committed within PollTimeout.
+// stream, and has protocol.CodeIncomplete at the end of one that has timed out.
+// With NoEnd, Read returns no chunks and no error if none is committed within PollTimeout.
 //
 // Between calls a reader has only a read-ahead window, which expires. cancel drops the fetch that
 // the read waits for; done is still called.
@@ -56,8 +57,8 @@ func (r *read) advance() {
 		r.done(nil, io.EOF)
 		return
 	}
-	finalError := checkOffset(st.name, st.record, r.from)
-	if finalError == nil && st.record.HasEnded() && r.from == st.record.SealedEnd {
+	finalError := checkFollowedOffset(st.name, st.record, r.from)
+	if finalError == nil && st.record.Ended && r.from == st.record.SealedEnd {
 		finalError = io.EOF
 	}
 	isRecordRecent := st.follower != nil || st.env.Now() < st.recordExpiresAt
@@ -195,6 +196,15 @@ func checkOffset(name string, chosen record.Record, from protocol.Offset) error 
 	default:
 		return nil
 	}
+}
+
+// checkFollowedOffset is checkOffset for a read that needs a byte at from.
+func checkFollowedOffset(name string, chosen record.Record, from protocol.Offset) error {
+	err := checkOffset(name, chosen, from)
+	if err == nil && chosen.IsTimedOut && !chosen.Ended && from == chosen.SealedEnd {
+		return protocol.Errorf(protocol.CodeIncomplete, "the broadcast of stream %q timed out at offset %d, and its session may still resume there", name, from)
+	}
+	return err
 }
 
 func newBadOffsetError(name string, offset, committed protocol.Offset) error {

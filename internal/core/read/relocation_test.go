@@ -8,7 +8,7 @@ import (
 
 	"github.com/covey-live/baton/internal/core/engine"
 	"github.com/covey-live/baton/internal/core/read"
-	"github.com/covey-live/baton/internal/node/archive/fakearchive"
+	"github.com/covey-live/baton/internal/testkit/fakearchive"
 	"github.com/covey-live/baton/internal/testkit/sim"
 	"github.com/covey-live/baton/internal/testkit/sim/world"
 	"github.com/covey-live/baton/protocol"

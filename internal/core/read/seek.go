@@ -19,8 +19,11 @@ const (
 // Position is the result of a lookup by time.
 type Position struct {
 	Offset protocol.Offset
-	// IsPending reports that the stream is open and has not reached the time. Offset is then the committed one.
+	// IsPending reports that the stream has not reached the time, and that its session can continue.
+	// Offset is then the committed one.
 	IsPending bool
+	// IsOverdue is set with IsPending if no media is expected soon: the last broadcast has timed out.
+	IsOverdue bool
 	// Remaining is set for a pending end time, and counts from the last chunk, or from now if there is none.
 	Remaining time.Duration
 }
@@ -28,16 +31,22 @@ type Position struct {
 // GetTime returns the time that a chunk arriving now would get.
 func (s *Service) GetTime() time.Time { return s.dependencies.GetTime() }
 
-// FindLatestKeyframe returns the offset of the last keyframe, or the committed offset if there is none
-// since the last discontinuity.
-func (s *Service) FindLatestKeyframe(name string, done func(Position, error)) {
+// FindKeyframe returns the last keyframe that starts at or before offset, which is the committed one
+// for NoEnd. It returns that offset itself if no keyframe since the last discontinuity is retained.
+func (s *Service) FindKeyframe(name string, offset protocol.Offset, done func(Position, error)) {
 	startSearch(s, name, done, func(s *search) {
-		committed := s.snapshot.CommittedOffset
-		if s.snapshot.GetState() != protocol.StreamEnded && s.snapshot.Record.SessionStart == committed {
-			done(Position{Offset: committed}, nil)
-			return
+		chosen, committed := s.snapshot.Record, s.snapshot.CommittedOffset
+		if offset == NoEnd {
+			offset = committed
 		}
-		s.findKeyframeBelow(committed, committed, func(offset protocol.Offset) { done(Position{Offset: offset}, nil) })
+		switch err := checkOffset(name, chosen, offset); {
+		case err != nil || offset > committed:
+			s.fail(cmp.Or(err, newBadOffsetError(name, offset, committed)))
+		case offset == committed && !chosen.HasEnded() && chosen.SessionStart == committed:
+			done(Position{Offset: committed}, nil)
+		default:
+			s.findKeyframeBelow(min(offset+1, committed), offset, func(keyframe protocol.Offset) { done(Position{Offset: keyframe}, nil) })
+		}
 	})
 }
 
@@ -94,7 +103,9 @@ func (s *search) getPositionAfter(chunk timedChunk) Position {
 }
 
 func (s *search) getPosition(offset protocol.Offset) Position {
-	return Position{Offset: offset, IsPending: offset == s.snapshot.CommittedOffset && s.snapshot.GetState() != protocol.StreamEnded}
+	chosen := s.snapshot.Record
+	isPending := offset == s.snapshot.CommittedOffset && !chosen.Ended
+	return Position{Offset: offset, IsPending: isPending, IsOverdue: isPending && (chosen.IsTimedOut || chosen.IsIdleAt(offset) && !chosen.HasIdleBroadcast())}
 }
 
 // findChunkBefore returns the last chunk whose time is before limit. It finds the anchor first: the times

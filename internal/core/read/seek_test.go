@@ -33,6 +33,10 @@ type recorder struct {
 	timestamp    time.Duration
 	// isRaw omits flags and timestamps.
 	isRaw bool
+	// clockError is the media time that each chunk has too much.
+	clockError time.Duration
+	// sendsReports makes recordFor report the backlog every second.
+	sendsReports bool
 }
 
 func (r *recorder) getTime() time.Time { return r.GetNode("e/1").Env.WallTime() }
@@ -83,7 +87,7 @@ func (r *recorder) recordUntil(end time.Time) {
 func (r *recorder) addChunk(recordedAt time.Time) {
 	chunk := newChunk(protocol.Offset(len(r.chunks) * chunkBytes))
 	if !r.isRaw {
-		if chunk.Timestamp, r.timestamp = r.timestamp, r.timestamp+chunkInterval; (len(r.chunks)-r.sessionIndex)%keyframeChunkCount == 0 {
+		if chunk.Timestamp, r.timestamp = r.timestamp, r.timestamp+chunkInterval+r.clockError; (len(r.chunks)-r.sessionIndex)%keyframeChunkCount == 0 {
 			chunk.Flags = protocol.FlagKeyframe
 		}
 	}
@@ -95,8 +99,18 @@ func (r *recorder) recordFor(duration time.Duration, speed float64) {
 	for index := range duration / chunkInterval {
 		r.recordUntil(r.getTime())
 		r.sendChunks(int(speed*float64(index+1)) - int(speed*float64(index)))
-		r.RunFor(chunkInterval)
+		if r.RunFor(chunkInterval); r.sendsReports && speed > 0 && index*chunkInterval%protocol.ReportInterval == 0 {
+			r.sendReport()
+		}
 	}
+}
+
+func (r *recorder) sendReport() {
+	report, current := &protocol.Report{AckedOffset: r.publisher.acked}, r.publisher.connection
+	if index := int(report.AckedOffset / chunkBytes); index < len(r.chunks) {
+		report.BacklogMilliseconds = uint64(r.getTime().Sub(r.chunks[index].recordedAt).Milliseconds())
+	}
+	current.node.Run(func() { current.owner.ApplyReport(report) })
 }
 
 func (r *recorder) findStart(at time.Time) read.Position {
@@ -113,8 +127,12 @@ func (r *recorder) findEnd(at time.Time, roundsUp bool) read.Position {
 	return position
 }
 
-func (r *recorder) findLatestKeyframe() int {
-	position, err := awaitResult(r.cluster, "d/1", func(e *engine.Engine, done func(read.Position, error)) { e.Egress.FindLatestKeyframe(streamName, done) })
+func (r *recorder) findLatestKeyframe() int { return r.findKeyframe(read.NoEnd) }
+
+func (r *recorder) findKeyframe(offset protocol.Offset) int {
+	position, err := awaitResult(r.cluster, "d/1", func(e *engine.Engine, done func(read.Position, error)) {
+		e.Egress.FindKeyframe(streamName, offset, done)
+	})
 	require.NoError(r.t, err)
 	return int(position.Offset / chunkBytes)
 }
@@ -150,6 +168,9 @@ func TestLookupsRoundToKeyframesAndSkipGaps(t *testing.T) {
 	r.publisher.stopGenerating()
 
 	require.Equal(t, 65, r.findLatestKeyframe())
+	for offset, expected := range map[protocol.Offset]int{0: 0, 20*chunkBytes - 1: 0, 20 * chunkBytes: 20, 45*chunkBytes - 1: 40, 45 * chunkBytes: 45, 75 * chunkBytes: 65} {
+		require.Equal(t, expected, r.findKeyframe(offset), "offset=%d", offset)
+	}
 	getTime := func(index int) time.Time { return r.chunks[index].recordedAt.Add(chunkInterval / 2) }
 	for at, expected := range map[time.Time][3]protocol.Offset{
 		time.Unix(0, 0): {0, 0, 0}, getTime(0): {0, 1, 20}, getTime(39): {20, 40, 40}, getTime(44): {40, 45, 45}, inGap: {45, 45, 45}, getTime(50): {45, 51, 65},
@@ -223,6 +244,64 @@ func TestSlowUplinkKeepsItsTimesAndAPauseIsCorrected(t *testing.T) {
 	r.addChunk(r.getTime()) // Its timestamp does not show the pause.
 	r.recordFor(110*time.Second, 1)
 	r.requireTimes(len(r.chunks)-150, 1)
+}
+
+func TestDatesFollowACameraWhoseClockIsOff(t *testing.T) {
+	for _, test := range []struct {
+		percent         time.Duration
+		sendsReports    bool
+		toleranceChunks float64
+	}{{-2, true, 25}, {-16, true, 40}, {2, true, 10}, {15, true, 15}, {-2, false, 40}, {2, false, 20}} {
+		t.Run(fmt.Sprintf("%+v", test), func(t *testing.T) {
+			r := startRecorder(startCluster(t, 1))
+			r.clockError, r.sendsReports = chunkInterval*test.percent/100, test.sendsReports
+			r.recordFor(7*time.Minute, 1)
+			r.requireTimes(0, test.toleranceChunks)
+		})
+	}
+}
+
+func TestReportedBacklogKeepsItsTimes(t *testing.T) {
+	r := startRecorder(startCluster(t, 1))
+	r.sendsReports = true
+	for _, speed := range []float64{1, 0.97, 0.5, 1, 1.03, 1.5, 1} {
+		r.recordFor(100*time.Second, speed)
+	}
+	r.requireTimes(0, 1)
+}
+
+func TestSleepShiftsNoDate(t *testing.T) {
+	r := startRecorder(startCluster(t, 1))
+	r.sendsReports = true
+	r.recordFor(10*time.Second, 1)
+	r.RunFor(20 * time.Second)
+	r.addChunk(r.getTime())
+	r.recordFor(8*time.Second, 1)
+	r.requireTimes(0, 2)
+
+	r.recordFor(30*time.Second, 0)
+	r.RunFor(time.Hour)
+	r.addChunk(r.getTime())
+	distance := r.chunks[len(r.chunks)-1].Offset - r.publisher.acked
+	r.recordFor(30*time.Second, 0)
+	r.connectTo("b/1", protocol.WriteTime{Distance: distance, AgeMilliseconds: 30_000, FollowsPause: true})
+	r.requireTimes(0, 2)
+}
+
+func TestSessionStartsAfterTheDatesOfThePreviousOne(t *testing.T) {
+	r := startRecorder(startCluster(t, 1))
+	r.sendsReports = true
+	r.recordUntil(r.getTime().Add(1800 * time.Millisecond))
+	r.sendChunks(len(r.chunks))
+	r.publisher.endStream()
+	r.beginSession()
+	r.connectTo("b/1")
+	r.recordFor(2*time.Second, 1)
+	for index, chunk := range r.chunks[:r.sessionIndex] {
+		require.InDelta(t, index, int(r.findEnd(chunk.recordedAt, false).Offset/chunkBytes), 1)
+	}
+	r.recordFor(time.Minute, 10)
+	r.requireTimes(len(r.chunks)-300, 8)
 }
 
 func TestUploadFasterThanRealTimeHidesNoLaterSession(t *testing.T) {

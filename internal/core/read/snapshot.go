@@ -31,6 +31,8 @@ func (s Snapshot) GetState() protocol.StreamState {
 	switch {
 	case s.Record.HasEnded():
 		return protocol.StreamEnded
+	case s.Record.Open != nil && s.Record.IsIdleAt(s.CommittedOffset):
+		return protocol.StreamIdle
 	case s.Record.Open != nil:
 		return protocol.StreamLive
 	default:

@@ -3,6 +3,7 @@ package read
 import (
 	"time"
 
+	"github.com/covey-live/baton/internal/core/cluster/topology"
 	"github.com/covey-live/baton/internal/core/env"
 	"github.com/covey-live/baton/internal/core/ingest"
 	"github.com/covey-live/baton/internal/core/lease"
@@ -39,9 +40,12 @@ type stream struct {
 	// windows holds the read-ahead of each reader, in bytes, by the offset of its next read.
 	windows map[protocol.Offset]decayingSum
 
+	// betterRelays holds the nodes of this site that outscore this one, best first, once hasRelayScores is set.
+	betterRelays   []topology.NodeID
+	hasRelayScores bool
 	// follower is not nil while this node receives live chunks.
 	follower    *follower
-	subscribers []subscriber
+	subscribers []*subscriber
 }
 
 func newStream(service *Service, name string) *stream {

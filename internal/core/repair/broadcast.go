@@ -9,15 +9,15 @@ import (
 	"github.com/covey-live/baton/protocol"
 )
 
-// disconnection identifies a period without a publisher. Unlike a revision, it outlasts a trim.
+// disconnection identifies a period without a publisher, or without its media. Unlike a revision, it outlasts a trim.
 type disconnection struct {
 	publisherEpoch protocol.Epoch
 	end            protocol.Offset
 }
 
-// isAwaitingReconnect reports a stream that ends unless a publisher connects in time.
+// isAwaitingReconnect reports a stream that ends unless a publisher connects, or an idle one sends, in time.
 func isAwaitingReconnect(latest record.Record) bool {
-	return latest.Exists() && latest.Open == nil && !latest.HasEnded()
+	return latest.Exists() && (latest.Open == nil || latest.HasIdleBroadcast()) && !latest.HasEnded()
 }
 
 // needsStartTime reports a broadcast that only its first descriptor register can date.
@@ -28,7 +28,11 @@ func needsStartTime(latest record.Record) bool {
 // trackReconnectWindow returns the time until the stream of latest ends. It counts on the local
 // monotonic clock, so a wrong calendar time never ends a stream early.
 func (s *Service) trackReconnectWindow(task *streamTask, latest record.Record) time.Duration {
-	if current := (disconnection{latest.GetHistory().PublisherEpoch, latest.SealedEnd}); task.disconnection != current {
+	current := disconnection{latest.GetHistory().PublisherEpoch, latest.SealedEnd}
+	if latest.HasIdleBroadcast() { // It outlasts the reconnects of an agent without an encoder.
+		current = disconnection{end: *latest.IdleOffset}
+	}
+	if task.disconnection != current {
 		task.disconnection, task.disconnectedAt = current, s.env.Now()
 	}
 	window := min(cmp.Or(latest.Attributes.ReconnectWindow, never), s.options.BroadcastTimeout)

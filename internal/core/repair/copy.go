@@ -18,9 +18,8 @@ const stripeBytes = 8 * batchBytes
 // segmentCopy completes the local copy of a sealed segment.
 type segmentCopy struct {
 	*Service
-	key      record.SegmentKey
-	sealed   record.Descriptor
-	priority int
+	key    record.SegmentKey
+	sealed record.Descriptor
 	// sources has a descriptor for each replica or archive to read. Fetching from one at a time avoids
 	// hedged requests, which would double the traffic of a saturated link.
 	sources []record.Descriptor
@@ -43,8 +42,8 @@ type stripe struct {
 }
 
 // copySegment verifies the local prefix of a segment and fetches the rest, all stripes at once.
-func (s *Service) copySegment(key record.SegmentKey, sealed record.Descriptor, priority int, done func(error)) {
-	c := &segmentCopy{Service: s, key: key, sealed: sealed, priority: priority, sources: s.listSources(sealed), batchCount: 1, done: done}
+func (s *Service) copySegment(key record.SegmentKey, sealed record.Descriptor, done func(error)) {
+	c := &segmentCopy{Service: s, key: key, sealed: sealed, sources: s.listSources(sealed), batchCount: 1, done: done}
 	s.node.Chunks.FindEnd(key, sealed.Start, true, func(from protocol.Offset, err error) {
 		if errors.Is(err, env.ErrQueueFull) {
 			c.err = err
@@ -81,7 +80,7 @@ func (c *stripe) requestBatch() {
 		c.err = env.ErrDiskFull // The reserve is for open segments.
 	default:
 		c.batchCount++
-		c.throttle.acquireSlot(c.priority, int(min(c.end-c.cursor, batchBytes)), c.fetchBatch)
+		c.throttle.acquireSlot(c.key, c.copies.getPriority(c.key), int(min(c.end-c.cursor, batchBytes)), c.fetchBatch)
 	}
 }
 
@@ -134,7 +133,7 @@ func (c *stripe) fetchBatch(release releaseSlot) {
 		})
 	}
 	c.addFetchCount(source, 1)
-	c.node.Egress.FetchChunks(read.SegmentRange{Stream: c.key.Stream, Segment: source, From: c.cursor, End: c.end}, getFetchPurpose(c.priority), handlePiece, func(err error) {
+	c.node.Egress.FetchChunks(read.SegmentRange{Stream: c.key.Stream, Segment: source, From: c.cursor, End: c.end}, getFetchPurpose(c.copies.getPriority(c.key)), handlePiece, func(err error) {
 		c.addFetchCount(source, -1)
 		if err != nil {
 			skipSource()
@@ -159,7 +158,7 @@ func (c *stripe) appendPiece(chunks []protocol.Chunk, done func(error)) {
 	c.node.Chunks.Append(c.key, chunks, func(err error) {
 		if err == nil {
 			c.env.Metrics.Add(repairedBytesCounter, byteCount)
-			c.node.Flow.CompleteAppend(c.env.Self, started)
+			c.node.Flow.CompleteAppend(started)
 		} else {
 			c.node.Flow.CancelAppend(started)
 		}

@@ -115,7 +115,7 @@ func (s *Service) swapDescriptor(stream string, current, next record.Descriptor,
 			return
 		}
 		s.proposeDescriptor(stream, current, next, func(swapErr error) {
-			if maxAge := s.options.Retention.MaxAge; maxAge > 0 && err == nil {
+			if maxAge := s.getPolicy().Retention.MaxAge; maxAge > 0 && err == nil {
 				s.scheduleExpiry(stream, maxAge)
 			}
 			done(cmp.Or(swapErr, err))

@@ -33,7 +33,7 @@ type streamReport struct {
 	// IsDegraded reports a segment that was sealed with too few replicas, or with a faulty one. The
 	// backlog is incomplete until its inspection.
 	IsDegraded bool `cbor:"5,keyasint,omitempty"`
-	// IsUrgent reports a segment whose replicas are all in one region.
+	// IsUrgent reports a segment that has one copy, or all its copies in one region.
 	IsUrgent bool `cbor:"6,keyasint,omitempty"`
 
 	// isBackground is set if only scans asked for the inspection.

@@ -22,7 +22,7 @@ func (s *Service) countRequiredCopies(sealed record.Descriptor) int {
 	switch {
 	case !sealed.Archived:
 		return record.ReplicaCount
-	case s.options.ArchiveSurvivesSiteLoss || isOnlyInArchive(sealed):
+	case s.getPolicy().ArchiveSurvivesSiteLoss || isOnlyInArchive(sealed):
 		return 0
 	default:
 		return record.WriteQuorum
@@ -42,6 +42,9 @@ func (s *Service) planStep(audited auditedSegment) (step *repairStep, isSatisfie
 	}
 	retained := filterReplicas(audited.Replicas, func(node topology.NodeID) bool { return s.canRetainCopy(node, audited.getState(node)) })
 	complete, damaged := audited.selectReplicas(retained, copyComplete), audited.selectReplicas(retained, copyDamaged)
+	if !audited.Archived && audited.countCompleteCopies() == 1 && len(retained) >= requiredCount { // A last copy does not wait for UnreachableTimeout.
+		retained = filterReplicas(retained, func(node topology.NodeID) bool { return s.conditions[node].presence != nodeAbsent })
+	}
 	switch {
 	case len(complete) >= requiredCount && len(audited.Replicas) > requiredCount:
 		distinct, duplicates := s.partitionByRegion(complete)

@@ -145,7 +145,7 @@ func (s *Service) scrubChosenRange(key record.SegmentKey, from protocol.Offset, 
 			if intactEnd < current.End {
 				s.env.Metrics.Add(scrubErrorsCounter, 1)
 				s.markDamaged(key)
-				s.reportDamage(key.Stream, intactEnd)
+				s.reportDamage(key.Stream, *current)
 			}
 			done()
 		})

@@ -2,13 +2,29 @@ package repair
 
 import (
 	"cmp"
+	"errors"
 	"slices"
 	"time"
 
 	"github.com/covey-live/baton/internal/core/cluster/clock"
+	"github.com/covey-live/baton/internal/core/cluster/settings"
 	"github.com/covey-live/baton/internal/core/lease/record"
 	"github.com/covey-live/baton/protocol"
 )
+
+var errArchiveNotAgreed = errors.New("the archive settings of other nodes differ or are unknown")
+
+func (s *Service) getPolicy() settings.DeletionPolicy { return s.node.Settings.GetAgreedPolicy() }
+
+// handlePolicyChange finds the expiries and uploads that the previous policy did not have.
+func (s *Service) handlePolicyChange() {
+	if s.getPolicy() == (settings.DeletionPolicy{}) {
+		return
+	}
+	for shardIndex := range s.shards {
+		s.shards[shardIndex].dueAt = s.env.Now()
+	}
+}
 
 // enforceRetention trims the expired segments, and then frees whatever is trimmed or deleted.
 func (i *inspection) enforceRetention(done func(error)) {
@@ -32,7 +48,7 @@ func (i *inspection) enforceRetention(done func(error)) {
 
 // readRetentionTime passes a lower bound of the calendar time to done, or the zero time if no segment expires by age.
 func (s *Service) readRetentionTime(done func(time.Time, error)) {
-	if s.options.Retention.MaxAge == 0 {
+	if s.getPolicy().Retention.MaxAge == 0 {
 		done(time.Time{}, nil)
 		return
 	}
@@ -44,7 +60,7 @@ func (s *Service) readRetentionTime(done func(time.Time, error)) {
 // findRetentionStart returns the end of the expired segments that follow start, and schedules an
 // inspection for the next expiry.
 func (i *inspection) findRetentionStart(start protocol.Offset, done func(protocol.Offset, error)) {
-	if !i.options.Retention.CanExpire(start, i.latest.SealedEnd) {
+	if !i.getPolicy().Retention.CanExpire(start, i.latest.SealedEnd) {
 		done(start, nil)
 		return
 	}
@@ -61,13 +77,13 @@ func (i *inspection) skipExpiredPage(start protocol.Offset, now time.Time, done 
 			return
 		}
 		for _, sealed := range page {
-			remaining, expires := i.options.Retention.GetTimeToLive(sealed, i.latest.SealedEnd, now)
+			remaining, expires := i.getPolicy().Retention.GetTimeToLive(sealed, i.latest.SealedEnd, now)
 			if expires && remaining == 0 {
 				start = sealed.End
 				continue
 			}
 			if expires {
-				i.scheduleExpiry(i.stream, max(remaining, i.options.AuditDelay/shortDelayDivisor))
+				i.scheduleExpiry(i.stream, max(remaining, i.getShortDelay()))
 			}
 			done(start, nil)
 			return
@@ -123,6 +139,10 @@ func selectSegmentsBelow(page []record.Descriptor, end protocol.Offset) []record
 func (s *Service) deleteObject(stream string, trimmed record.Descriptor, done func(error)) {
 	if s.node.Archive == nil {
 		done(nil)
+		return
+	}
+	if !s.getPolicy().HasArchive { // This node's prefix may be that of another cluster.
+		done(errArchiveNotAgreed)
 		return
 	}
 	s.node.Archive.Delete(stream, trimmed, func(err error) {

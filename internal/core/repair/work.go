@@ -31,6 +31,8 @@ type segmentWork struct {
 	// step is the repair that is possible now, or nil.
 	step                                          *repairStep
 	needsRepair, needsArchival, needsConfirmation bool
+	// isUrgent is set if step restores a segment that would not survive the loss of one region.
+	isUrgent bool
 }
 
 func (w segmentWork) isEmpty() bool {
@@ -41,7 +43,9 @@ func (w segmentWork) isEmpty() bool {
 type findings struct {
 	backlog    Backlog
 	needsRetry bool
-	rejected   rejectedJobs
+	// isUrgent shortens the delay of the retry, in case the job of an urgent repair fails.
+	isUrgent bool
+	rejected rejectedJobs
 }
 
 // rejectedJobs counts the jobs that found their queue full, and names the queue of the most urgent.
@@ -59,6 +63,7 @@ func (s *Service) planWork(audited auditedSegment) (work segmentWork) {
 	}
 	work.step, work.needsRepair = step, !isSatisfied
 	completeCount, requiredCount := audited.countCompleteCopies(), s.countRequiredCopies(audited.Descriptor)
+	work.isUrgent = step != nil && !audited.Archived && completeCount > 0 && s.getPriority(audited) <= priorityOneRegion
 	if !isSatisfied && requiredCount > 0 && (s.getPriority(audited) <= priorityOneRegion || completeCount < requiredCount && (step == nil || !s.isRoutineRepair(audited))) {
 		work.backlog.UnderReplicatedSegments = 1
 	}
@@ -75,6 +80,7 @@ func (s *Service) planWork(audited auditedSegment) (work segmentWork) {
 // queueWork queues the jobs of work and adds it to found. Each job passes its result to onResult.
 func (s *Service) queueWork(audited auditedSegment, work segmentWork, found *findings, onResult func(jobKind, error)) {
 	found.backlog.addMultiple(work.backlog, 1)
+	found.isUrgent = found.isUrgent || work.isUrgent
 	found.needsRetry = found.needsRetry || work.needsRepair || work.needsArchival
 	priority, shard := s.getPriority(audited), s.getShard(audited.stream)
 	queueJob := func(kind jobKind, queue *workQueue[record.SegmentKey], weight int, run segmentJob) {
@@ -88,6 +94,10 @@ func (s *Service) queueWork(audited auditedSegment, work segmentWork, found *fin
 					s.env.Logger.Debug("segment job failed", "segment", audited.getKey(), "error", err)
 				}
 				onResult(kind, err)
+				if task, found := s.tasks.Get(audited.stream); found && kind == repairJob && err == nil { // It counts the jobs of scans too.
+					task.repairCount++
+					s.advanceRepairedTask(task)
+				}
 				release()
 			})
 		})
@@ -109,7 +119,7 @@ func (s *Service) queueWork(audited auditedSegment, work segmentWork, found *fin
 		}
 		queueJob(repairJob, &s.repairs, max(getCopyWeight(audited.Descriptor), minWeight), run)
 	}
-	if work.needsArchival {
+	if work.needsArchival && s.getPolicy().HasArchive {
 		queueJob(archivalJob, &s.archivals, 1, s.withChosenState(s.archiveSegment))
 	}
 	// A second swap would defeat that of a repair, unless the repair keeps failing and delays retention.
@@ -151,6 +161,10 @@ func (s *Service) isRoutineRepair(audited auditedSegment) bool {
 
 func (s *Service) isRecent(sealed record.Descriptor) bool {
 	return s.env.WallTime().Sub(time.UnixMilli(sealed.SealedAt)).Abs() < routineRepairFactor*s.options.AuditDelay
+}
+
+func (s *Service) isUnreachable(replica record.Replica) bool {
+	return !s.node.Peers.GetStatus(replica.Node).IsReachable
 }
 
 // isInterrupted reports that the boot that replica names is not reachable.

@@ -1,6 +1,8 @@
 package segment
 
 import (
+	"time"
+
 	"github.com/covey-live/baton/internal/core/env"
 	"github.com/covey-live/baton/internal/core/lease/record"
 	"github.com/covey-live/baton/protocol"
@@ -23,10 +25,10 @@ func (r *Replica) handleFence(_ env.Sender, request *Fence, respond func(*FenceR
 	case !found:
 		respond(&FenceReply{End: request.Start, IsAuthoritative: true})
 	case segment.pendingWriteCount > 0: // S3: sync what was taken
-		segment.afterWrites = append(segment.afterWrites, func() { respond(segment.buildFenceReply()) })
+		segment.afterWrites = append(segment.afterWrites, func() { respond(segment.buildFenceReply(r.env.Now())) })
 		r.chunks.StartSync()
 	default:
-		respond(segment.buildFenceReply())
+		respond(segment.buildFenceReply(r.env.Now()))
 	}
 }
 
@@ -46,17 +48,22 @@ func (r *Replica) raiseFence(key record.SegmentKey) {
 	}
 	r.fences.setFence(key.Stream, fence) // Even an unchanged fence moves to the current generation.
 	if segment, found := r.segments.Get(key); found && !segment.isFenced {
-		segment.isFenced, segment.renewedAt = true, r.env.Now()
+		segment.isFenced, segment.renewedAt = true, r.env.GetRunningTime()
 		if segment.writer != r.env.Self {
 			r.publishClose(key)
 		}
 	}
 }
 
-func (s *replicaSegment) buildFenceReply() *FenceReply {
-	reply := &FenceReply{End: s.synced, Watermark: s.watermark, IsAuthoritative: true, Flags: s.syncedFlags}
+func (s *replicaSegment) buildFenceReply(now time.Duration) *FenceReply {
+	reply := &FenceReply{End: s.synced, Watermark: s.watermark, IsAuthoritative: true, Flags: s.syncedFlags, WriterSilence: max(now-s.appendedAt, 1)}
 	if s.synced <= s.watermark+maxInlineTailBytes {
 		reply.Uncommitted = selectChunks(s.shareUncommitted(), s.watermark, s.synced)
+		return reply
+	}
+	chunks := selectChunks(s.uncommitted, s.watermark, s.synced)
+	for _, chunk := range chunks[:min(len(chunks), maxInlineTailBytes/protocol.ChunkHeaderBytes)] {
+		reply.UncommittedHeaders = append(reply.UncommittedHeaders, chunk.ChunkHeader)
 	}
 	return reply
 }
@@ -88,6 +95,7 @@ func (r *Replica) countStoredFlags(key record.SegmentKey, from protocol.Offset, 
 		}
 		for _, header := range headers {
 			reply.Flags.Include(header.Flags)
+			reply.LastTimestamp = header.Timestamp
 		}
 		r.countStoredFlags(key, headers[len(headers)-1].End(), reply, respond)
 	})

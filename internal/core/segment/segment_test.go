@@ -120,6 +120,31 @@ func requireBlockedRecovery(t *testing.T, s *testSegment, excluded ...topology.N
 	require.Nil(t, recovered)
 }
 
+func TestTailIsDroppedOnlyIfAllRepliesAreAuthoritative(t *testing.T) {
+	recoverWithAllReplies := func(s *testSegment) (result Recovered) {
+		var recovery *Recovery
+		node := s.GetNode("d/1")
+		node.Run(func() { recovery = StartRecovery(node.Env, testStream, s.descriptor) })
+		s.RunFor(100 * time.Millisecond)
+		require.Empty(t, recovery.ListAwaitedNodes())
+		recovery.CanResend = true
+		node.Run(func() { recovery.Await(func(recovered Recovered, _ error) { result = recovered }) })
+		s.RunFor(time.Millisecond)
+		return result
+	}
+	s := openTestSegment()
+	s.writeKeyframe(100, "b/1", "c/1")
+	require.Equal(t, Recovered{AwaitsResend: true}, recoverWithAllReplies(s))
+
+	s = openTestSegment() // It sends no watermark.
+	s.writeKeyframe(100, "c/1")
+	wiped := s.GetNode("b/1")
+	wiped.Crash()
+	wiped.Disk.Wipe()
+	wiped.Start()
+	require.EqualValues(t, 100, recoverWithAllReplies(s).End)
+}
+
 func TestCommitNeedsChosenRecord(t *testing.T) {
 	s := openTestSegment()
 	s.writeKeyframe(100)

@@ -2,6 +2,7 @@ package segment
 
 import (
 	"errors"
+	"slices"
 	"time"
 
 	"github.com/covey-live/baton/internal/core/env"
@@ -33,8 +34,11 @@ func (r *Recovery) ReadTail(from protocol.Offset, done func([]protocol.Chunk, er
 		request.RecoveryID = r.id
 		r.scheduleRenewal()
 	}
-	sentAt := r.env.Now()
+	sentAt, readCount := r.env.Now(), r.rebuiltPageCount
 	env.Call(r.env.Router, r.segment.Replicas[r.longestIndex].Node, request, r.pageTimeout, func(_ env.Sender, reply *ReadTailReply, err error) {
+		if readCount != r.rebuiltPageCount {
+			return
+		}
 		if err != nil {
 			reply = &ReadTailReply{}
 		}
@@ -55,6 +59,30 @@ func (r *Recovery) ReadTail(from protocol.Offset, done func([]protocol.Chunk, er
 			done(reply.Chunks, nil)
 		}
 	})
+}
+
+// RebuildTail returns the next chunks of the tail, as far as resent has their payloads, with the headers that the
+// longest replica stored. resent must come from the session that wrote them. A result cancels ReadTail.
+func (r *Recovery) RebuildTail(from protocol.Offset, resent []protocol.Chunk) (page []protocol.Chunk) {
+	if r.result == nil {
+		return nil
+	}
+	for _, header := range r.replies[r.longestIndex].UncommittedHeaders {
+		if header.Offset != from {
+			continue
+		}
+		index := slices.IndexFunc(resent, func(chunk protocol.Chunk) bool {
+			return chunk.Offset == header.Offset && chunk.Length == header.Length && chunk.CRC == header.CRC // S4: the same payload
+		})
+		if index >= 0 {
+			page, from = append(page, protocol.Chunk{ChunkHeader: header, Payload: resent[index].Payload}), header.End()
+		}
+	}
+	if len(page) > 0 {
+		r.rebuiltPageCount, r.isTailBusy = r.rebuiltPageCount+1, false
+		r.resendTimer.Stop()
+	}
+	return page
 }
 
 // IsTailBusy reports whether ReadTail waits for other recoveries.

@@ -8,9 +8,9 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/covey-live/baton/internal/budget"
 	"github.com/covey-live/baton/internal/core/lease/record"
 	"github.com/covey-live/baton/internal/core/read"
-	"github.com/covey-live/baton/internal/node/budget"
 	"github.com/covey-live/baton/protocol"
 )
 

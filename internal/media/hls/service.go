@@ -1,7 +1,7 @@
 // Package hls presents the committed log of an MPEG-TS stream as HTTP Live Streaming (RFC 8216).
 //
 // Invariants:
-//   - A playlist is a function of the committed log, so all nodes serve the same one.
+//   - A playlist is a function of the committed log and the time, so all nodes serve the same one.
 //   - A media segment starts at a keyframe or split chunk, and ends at the next flagged chunk or at
 //     the end of an ended stream. Once listed, its bounds, duration and frames never change.
 //   - Its media and discontinuity sequence numbers count flagged chunks from offset 0, so neither
@@ -20,9 +20,10 @@ import (
 
 	"golang.org/x/sync/singleflight"
 
+	"github.com/covey-live/baton/internal/budget"
 	"github.com/covey-live/baton/internal/core/lease/record"
 	"github.com/covey-live/baton/internal/core/read"
-	"github.com/covey-live/baton/internal/node/budget"
+	"github.com/covey-live/baton/internal/media/mpegts"
 	"github.com/covey-live/baton/protocol"
 )
 
@@ -64,6 +65,7 @@ type Service struct {
 	snapshots       *cache[string, recentSnapshot]
 	discontinuities *cache[discontinuityKey, protocol.Offset]
 	summaries       *cache[byteRange, *frameSummary]
+	groups          *cache[groupKey, []mpegts.Picture]
 	contents        *cache[byteRange, *Content]
 	contentMemory   *budget.Budget
 }
@@ -81,6 +83,7 @@ func NewService(log Log) *Service {
 		snapshots:       newCache[string, recentSnapshot](smallCacheBytes),
 		discontinuities: newCache[discontinuityKey, protocol.Offset](smallCacheBytes),
 		summaries:       newCache[byteRange, *frameSummary](smallCacheBytes),
+		groups:          newCache[groupKey, []mpegts.Picture](maxGroupCacheBytes),
 		contents:        newCache[byteRange, *Content](smallCacheBytes),
 		contentMemory:   budget.New("media segments", maxLoadedBytes),
 	}
@@ -114,7 +117,7 @@ type build struct {
 //
 // It waits for the first segment of a live stream, which sets the target duration. If there is
 // none, the error names the cause.
-func (s *Service) BuildPlaylist(ctx context.Context, selection Selection, formatURL func(Segment) string) (*Playlist, error) {
+func (s *Service) BuildPlaylist(ctx context.Context, selection Selection, formatURL URLFormatter) (*Playlist, error) {
 	ctx, cancel := context.WithTimeout(ctx, buildTimeout)
 	defer cancel()
 	for earlierCount, deadline := s.buildCount.Load(), time.Now().Add(firstSegmentTimeout); ctx.Err() == nil; {
@@ -130,7 +133,7 @@ func (s *Service) BuildPlaylist(ctx context.Context, selection Selection, format
 	return nil, ctx.Err()
 }
 
-func (s *Service) buildPlaylist(ctx context.Context, selection Selection, formatURL func(Segment) string) (build, error) {
+func (s *Service) buildPlaylist(ctx context.Context, selection Selection, formatURL URLFormatter) (build, error) {
 	number := s.buildCount.Add(1)
 	snapshot, err := s.resolveSnapshot(ctx, selection.Stream)
 	for err == nil {
@@ -147,7 +150,7 @@ func (s *Service) buildPlaylist(ctx context.Context, selection Selection, format
 	return build{number: number}, err
 }
 
-func (s *Service) buildFromSnapshot(ctx context.Context, snapshot read.Snapshot, selection Selection, formatURL func(Segment) string) (result build, err error) {
+func (s *Service) buildFromSnapshot(ctx context.Context, snapshot read.Snapshot, selection Selection, formatURL URLFormatter) (result build, err error) {
 	source := newPlaylistSource(snapshot, selection)
 	if source.end <= snapshot.Record.StartOffset {
 		return result, source.newTrimmedError()
@@ -172,7 +175,7 @@ func (s *Service) buildFromSnapshot(ctx context.Context, snapshot read.Snapshot,
 	return result, nil
 }
 
-func (s *Service) addLiveSegments(ctx context.Context, playlist *Playlist, source *playlistSource, formatURL func(Segment) string) (err error) {
+func (s *Service) addLiveSegments(ctx context.Context, playlist *Playlist, source *playlistSource, formatURL URLFormatter) (err error) {
 	for err == nil {
 		segments := slices.Collect(source.listSegments())
 		if window := findLiveWindow(segments); window.isComplete || source.hasAllSegments() || len(source.parts) >= maxLiveLogSegments {
@@ -186,7 +189,7 @@ func (s *Service) addLiveSegments(ctx context.Context, playlist *Playlist, sourc
 	return err
 }
 
-func (s *Service) addReplaySegments(ctx context.Context, playlist *Playlist, source *playlistSource, formatURL func(Segment) string) error {
+func (s *Service) addReplaySegments(ctx context.Context, playlist *Playlist, source *playlistSource, formatURL URLFormatter) error {
 	releaseBuild, err := s.replayBuilds.AcquireSlot(ctx)
 	if err != nil {
 		return err

@@ -53,7 +53,7 @@ func (s *playlistSource) listSegments() iter.Seq[Segment] {
 // explainEmptyPlaylist returns the reason why parts have no selected segment.
 func (s *playlistSource) explainEmptyPlaylist() (isStarting bool, err error) {
 	stream, end := s.snapshot.Stream, min(s.end, s.snapshot.CommittedOffset)
-	code, isLive := protocol.CodeUnavailable, s.snapshot.GetState() == protocol.StreamLive
+	code, isLive := protocol.CodeUnavailable, s.snapshot.Record.Open != nil
 	if s.isEnded() {
 		code, isLive = protocol.CodeBadRequest, false
 	}

@@ -17,6 +17,7 @@ import (
 	"github.com/covey-live/baton/internal/media"
 	"github.com/covey-live/baton/internal/media/mediatest"
 	"github.com/covey-live/baton/internal/testkit/testenv"
+	"github.com/covey-live/baton/protocol"
 )
 
 // slowHandler opens a sink after takeoverDuration.
@@ -101,10 +102,19 @@ func TestMessageNumberZeroIsDataUnlessTheCallerUsesErrorCorrection(t *testing.T)
 		request := packet.CIFHandshake{SRTHS: &packet.CIFHandshakeExtension{}, HasFilter: hasFilter, InitialPacketSequenceNumber: getSequence(data)}
 		c := newConnection(handshake{caller: caller{conn: &net.UDPConn{}}, request: request}, "")
 		deliveries := c.acceptCaller()
-		c.inbox <- datagram{data, time.Now()}
+		c.inbox <- datagram{Packet: data, receivedAt: time.Now()}
 		require.NoError(t, c.handleTick(t.Context(), time.Now()))
 		require.Len(t, deliveries, expectedCount)
 	}
+}
+
+// The code becomes the end_reason of the connection, where unavailable would indicate a fault of the node.
+func TestSilentCallerTimesOut(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newConnection(handshake{caller: caller{conn: &net.UDPConn{}}, request: packet.CIFHandshake{SRTHS: &packet.CIFHandshakeExtension{}}}, "")
+		c.acceptCaller()
+		require.Equal(t, protocol.CodeTimeout, protocol.GetCode(c.receivePackets(t.Context())))
+	})
 }
 
 func TestDataThatTheShutdownPacketOvertakesIsDelivered(t *testing.T) {
@@ -114,8 +124,8 @@ func TestDataThatTheShutdownPacketOvertakesIsDelivered(t *testing.T) {
 		request := packet.CIFHandshake{SRTHS: &packet.CIFHandshakeExtension{}, InitialPacketSequenceNumber: getSequence(data)}
 		c := newConnection(handshake{caller: caller{conn: &net.UDPConn{}}, request: request}, "")
 		deliveries := c.acceptCaller()
-		time.AfterFunc(tickInterval-time.Millisecond, func() { c.inbox <- datagram{shutdown, time.Now()} })
-		time.AfterFunc(tickInterval+time.Millisecond, func() { c.inbox <- datagram{data, time.Now()} })
+		time.AfterFunc(tickInterval-time.Millisecond, func() { c.inbox <- datagram{Packet: shutdown, receivedAt: time.Now()} })
+		time.AfterFunc(tickInterval+time.Millisecond, func() { c.inbox <- datagram{Packet: data, receivedAt: time.Now()} })
 		require.NoError(t, c.receivePackets(t.Context()))
 		require.Len(t, deliveries, 1)
 	})

@@ -2,6 +2,7 @@ package srt
 
 import (
 	"context"
+	"net/netip"
 	"sync/atomic"
 	"time"
 
@@ -26,12 +27,13 @@ const (
 	ackHistoryLength = 128
 )
 
-var errPeerTimeout = protocol.Errorf(protocol.CodeUnavailable, "the SRT caller sent nothing for %v, not even a shutdown packet", peerTimeout)
+var errPeerTimeout = protocol.Errorf(protocol.CodeTimeout, "the SRT caller sent nothing for %v, not even a shutdown packet", peerTimeout)
 
 // datagram is a packet that the listener has received for a connection.
 type datagram struct {
 	packet.Packet
 	receivedAt time.Time
+	source     netip.AddrPort
 }
 
 // connection is the receiving side of SRT's live mode. One goroutine runs it.
@@ -50,6 +52,7 @@ type connection struct {
 	// recoveryTime is the clock of buffer. It advances only in ticks with a packet from the caller,
 	// because nothing can be retransmitted during an outage, or a stall of either side.
 	recoveryTime time.Time
+	rebinding    rebinding
 
 	lastPacketTime, lastDataTime time.Time
 	hasCallerClosed              atomic.Bool
@@ -92,12 +95,20 @@ func (c *connection) receivePackets(ctx context.Context) (err error) {
 }
 
 func (c *connection) handleTick(ctx context.Context, now time.Time) error {
-	if len(c.inbox) > 0 {
-		c.recoveryTime = c.recoveryTime.Add(tickInterval)
-	}
+	hasAdvanced := false
 	for range len(c.inbox) {
-		c.handleDatagram(<-c.inbox)
+		received := <-c.inbox
+		if received.source != c.address {
+			c.holdForeignPacket(received)
+			continue
+		}
+		if !hasAdvanced {
+			c.recoveryTime, hasAdvanced = c.recoveryTime.Add(tickInterval), true
+		}
+		c.rebinding = rebinding{}
+		c.handleDatagram(received)
 	}
+	c.completeRebinding(now)
 	c.buffer.deliverPackets(c.recoveryTime)
 	switch memoryErr := c.chargeMemory(); {
 	case c.hasCallerClosed.Load():

@@ -46,14 +46,14 @@ func (l *listener) handleHandshake(ctx context.Context, handler media.Handler, r
 		return
 	}
 	h := handshake{caller: l.socket.newCaller(source, request.SRTSocketId), request: request, localSocketID: l.deriveID(source, request.SRTSocketId)}
-	key, cookie := connectionKey{source, h.localSocketID}, l.deriveID(source, 0)
+	key, cookie := connectionKey{source.Addr(), h.localSocketID}, l.deriveID(source, 0)
 	switch {
 	case request.HandshakeType == packet.HSTYPE_INDUCTION:
 		reply := h.newReply(packet.HSTYPE_INDUCTION)
 		reply.ExtensionField, reply.SynCookie = inductionMagic, cookie
 		h.sendReply(reply)
 	case request.HandshakeType != packet.HSTYPE_CONCLUSION || request.SynCookie != cookie:
-	case l.forwardPacket(key, received):
+	case l.forwardPacket(key, received, source):
 	case !l.startConnection(ctx, handler, key, newConnection(h, l.passphrase)):
 		h.sendRejection(gosrt.REJX_DOWN)
 	}

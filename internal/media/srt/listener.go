@@ -40,8 +40,9 @@ type listener struct {
 	pendingCount int
 }
 
+// connectionKey has no port, because a NAT may change that.
 type connectionKey struct {
-	source   netip.AddrPort
+	host     netip.Addr
 	socketID uint32
 }
 
@@ -82,18 +83,18 @@ func (l *listener) dispatchDatagrams(ctx context.Context, handler media.Handler)
 		case received.Header().IsControlPacket && received.Header().ControlType == packet.CTRLTYPE_HANDSHAKE:
 			l.handleHandshake(ctx, handler, received, source)
 		default:
-			l.forwardPacket(connectionKey{source, received.Header().DestinationSocketId}, received)
+			l.forwardPacket(connectionKey{source.Addr(), received.Header().DestinationSocketId}, received, source)
 		}
 	}
 }
 
 // forwardPacket reports whether the connection exists. A packet that does not fit is retransmitted.
-func (l *listener) forwardPacket(key connectionKey, received packet.Packet) bool {
+func (l *listener) forwardPacket(key connectionKey, received packet.Packet, source netip.AddrPort) bool {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	inbox, found := l.inboxes[key]
 	select {
-	case inbox <- datagram{received, time.Now()}:
+	case inbox <- datagram{received, time.Now(), source}:
 	default:
 	}
 	return found

@@ -123,7 +123,7 @@ func FuzzHandleDatagram(f *testing.F) {
 		c := newConnection(handshake{caller: caller{conn: &net.UDPConn{}}, request: request}, "0123456789")
 		c.keys, _ = crypto.New(16)
 		deliveries := c.acceptCaller()
-		c.inbox <- datagram{received, time.Now()}
+		c.inbox <- datagram{Packet: received, receivedAt: time.Now()}
 		require.NoError(t, c.handleTick(t.Context(), time.Now()))
 		require.LessOrEqual(t, len(deliveries), 1)
 	})

@@ -6,7 +6,7 @@ import (
 	"net/http"
 
 	"github.com/covey-live/baton/internal/auth"
-	"github.com/covey-live/baton/internal/node/budget"
+	"github.com/covey-live/baton/internal/budget"
 	"github.com/covey-live/baton/internal/node/connlimit"
 )
 
@@ -29,10 +29,14 @@ func attachConnection(ctx context.Context, conn net.Conn) context.Context {
 // for action. It fails at the node's connection limit.
 func activateConnection(r *http.Request, action auth.Action) error {
 	conn, _ := r.Context().Value(connectionKey{}).(net.Conn)
-	if action == auth.ActionRead {
+	switch action {
+	case auth.ActionRead, auth.ActionReadRange:
 		return connlimit.Activate(conn, connlimit.PriorityLow)
+	case auth.ActionPublish:
+		return connlimit.Activate(conn, connlimit.PriorityHigh)
+	default:
+		return connlimit.Activate(conn, connlimit.PriorityAdministration)
 	}
-	return connlimit.Activate(conn, connlimit.PriorityHigh)
 }
 
 func handleConnectionState(conn net.Conn, state http.ConnState) {

@@ -2,6 +2,7 @@ package api
 
 import (
 	"cmp"
+	"context"
 	"fmt"
 	"math"
 	"net/http"
@@ -11,7 +12,7 @@ import (
 	"github.com/covey-live/baton/internal/auth"
 	"github.com/covey-live/baton/internal/core/broadcast"
 	"github.com/covey-live/baton/internal/core/lease/localindex"
-	"github.com/covey-live/baton/internal/media/hls"
+	"github.com/covey-live/baton/internal/core/lease/record"
 	"github.com/covey-live/baton/internal/node/host"
 	"github.com/covey-live/baton/protocol"
 )
@@ -20,6 +21,9 @@ const cursorFormat = "%x-%x"
 
 func (s *Server) handleListBroadcasts(w http.ResponseWriter, r *http.Request) {
 	query, err := parseBroadcastQuery(r)
+	if err == nil {
+		query.Search, err = parseNameParameter(r, "search")
+	}
 	if err == nil {
 		query.Stream, query.Patterns, err = s.authorizeListing(r)
 	}
@@ -91,25 +95,23 @@ func parseTimeParameter(r *http.Request, name string) (time.Time, error) {
 	if err != nil && text != "" {
 		return value, protocol.Errorf(protocol.CodeBadRequest, "parameter %s=%.40q is not an RFC 3339 time such as 2027-01-08T14:00:00Z", name, text)
 	}
-	return value, nil
+	if text == "" {
+		return time.Time{}, nil
+	}
+	return protocol.MarkTimeAsSet(value), nil
 }
 
-// selectBroadcast narrows selection to the broadcast in the query parameter "broadcast", if any.
-func (s *Server) selectBroadcast(r *http.Request, selection *hls.Selection) error {
-	if !r.URL.Query().Has("broadcast") {
-		return nil
-	}
-	id := r.URL.Query().Get("broadcast")
-	stream, start, err := protocol.ParseBroadcastID(id)
+// findBroadcast returns the retained broadcast of stream that has the given ID.
+func (s *Server) findBroadcast(ctx context.Context, stream, id string) (record.Broadcast, error) {
+	namedStream, start, err := protocol.ParseBroadcastID(id)
 	var found []broadcast.Listed
-	if err == nil && stream == selection.Stream {
-		found, err = host.Await(r.Context(), s.Loop, func(done func([]broadcast.Listed, error)) {
-			s.Engine.Broadcasts.FindBroadcasts(selection.Stream, []protocol.Offset{start}, done)
+	if err == nil && namedStream == stream {
+		found, err = host.Await(ctx, s.Loop, func(done func([]broadcast.Listed, error)) {
+			s.Engine.Broadcasts.FindBroadcasts(stream, []protocol.Offset{start}, done)
 		})
 	}
 	if err != nil || len(found) == 0 {
-		return cmp.Or[error](err, protocol.Errorf(protocol.CodeNotFound, "stream %q retains no broadcast %q", selection.Stream, id))
+		return record.Broadcast{}, cmp.Or[error](err, protocol.Errorf(protocol.CodeNotFound, "stream %q retains no broadcast %q", stream, id))
 	}
-	selection.LimitToBroadcast(found[0].Broadcast)
-	return nil
+	return found[0].Broadcast, nil
 }

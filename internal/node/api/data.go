@@ -20,7 +20,7 @@ type dataFormat struct {
 	// prepareReply, if not nil, runs before the status of a reply without follow is sent.
 	prepareReply func(context.Context, *http.Request, *logreader.Cursor) error
 	setHeader    func(http.Header, *logreader.Cursor)
-	sendBody     func(context.Context, *bodyWriter, *logreader.Cursor) error
+	sendBody     func(context.Context, *bodyWriter, dataSource) error
 }
 
 var dataFormats = map[string]dataFormat{
@@ -29,8 +29,11 @@ var dataFormats = map[string]dataFormat{
 }
 
 func (s *Server) handleStreamData(w http.ResponseWriter, r *http.Request) {
-	stream, claims, authorizeError := s.authorizeStream(r, auth.ActionRead)
+	stream, claims, authorizeError := s.authorizeStream(r, auth.ActionReadRange)
 	requested, rangeError := parseDataRange(r)
+	if !r.URL.Query().Has("offset") {
+		requested.offset = getFirstOffset(claims.Range)
+	}
 	follow := requested.follow
 	format, formatError := parseDataFormat(r, follow)
 	if err := cmp.Or(authorizeError, rangeError, formatError); err != nil {
@@ -39,12 +42,13 @@ func (s *Server) handleStreamData(w http.ResponseWriter, r *http.Request) {
 	}
 	ctx, release := s.Keyring.BindContext(r.Context(), claims)
 	defer release()
-	cursor, err := s.openDataRange(ctx, stream, requested)
+	source, err := s.openDataRange(ctx, stream, requested, claims.Range)
 	if err != nil {
 		writeError(w, err)
 		return
 	}
-	defer cursor.Close()
+	defer source.Close()
+	cursor := source.Cursor
 	if format.prepareReply != nil && !follow {
 		if err := format.prepareReply(ctx, r, cursor); err != nil {
 			writeError(w, err)
@@ -53,12 +57,14 @@ func (s *Server) handleStreamData(w http.ResponseWriter, r *http.Request) {
 	}
 	w.Header().Set("Cache-Control", "no-store")
 	w.Header().Set(protocol.StartOffsetHeader, strconv.FormatUint(uint64(cursor.GetOffset()), 10))
-	format.setHeader(w.Header(), cursor)
+	if format.setHeader(w.Header(), cursor); source.incompleteError != nil {
+		w.Header().Set(protocol.IncompleteHeader, "true")
+	}
 	sendStreamingBody(w, r, func(body *bodyWriter) error {
 		if follow && r.Header.Get(protocol.AdviceHeader) == "true" {
-			defer s.Publisher.AdviseReader(body.pendingAdvice.Store)()
+			defer s.Publisher.AdviseReader(stream, body.pendingAdvice.Store)()
 		}
-		return format.sendBody(ctx, body, cursor)
+		return format.sendBody(ctx, body, source)
 	})
 }
 
@@ -94,7 +100,7 @@ func setPayloadHeader(header http.Header, cursor *logreader.Cursor) {
 }
 
 // sendPayloads sends the bytes from the cursor's offset to its end.
-func sendPayloads(ctx context.Context, body *bodyWriter, cursor *logreader.Cursor) error {
+func sendPayloads(ctx context.Context, body *bodyWriter, cursor dataSource) error {
 	for body.flush() == nil {
 		offset := cursor.GetOffset()
 		chunks, err := cursor.ReadChunks(ctx, nil)
@@ -116,7 +122,7 @@ func setFramesHeader(header http.Header, _ *logreader.Cursor) {
 }
 
 // sendFrames sends the body that protocol.ChunksContentType describes.
-func sendFrames(ctx context.Context, body *bodyWriter, cursor *logreader.Cursor) error {
+func sendFrames(ctx context.Context, body *bodyWriter, cursor dataSource) error {
 	heartbeatTimer := time.NewTimer(protocol.NodeHeartbeatInterval)
 	defer heartbeatTimer.Stop()
 	var prefix []byte
@@ -128,6 +134,9 @@ func sendFrames(ctx context.Context, body *bodyWriter, cursor *logreader.Cursor)
 			interval = 3 * protocol.OwnerHeartbeatInterval / 2
 		}
 		switch {
+		case errors.Is(err, io.EOF) && cursor.incompleteError != nil:
+			body.write(protocol.AppendDelimitedFrame(nil, protocol.NewRefuse(cursor.incompleteError)))
+			return body.err
 		case errors.Is(err, io.EOF):
 			body.write(protocol.AppendDelimitedFrame(nil, &protocol.Ended{EndOffset: cursor.GetOffset()}))
 			return body.err

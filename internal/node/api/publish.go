@@ -63,19 +63,37 @@ func (s *Server) handlePublish(w http.ResponseWriter, r *http.Request) {
 		return // Accept has replied.
 	}
 	socket.SetReadLimit(-1) // protocol.ReadFrame has a limit for each frame type.
-	sender := &frameSender{server: s, stream: stream, socket: socket, conn: &hijacker.conn, isV2: socket.Subprotocol() == protocol.SubprotocolV2}
-	receiver := frameReceiver{server: s, stream: stream, socket: socket, conn: hijacker.conn.Conn, sender: sender, isV2: sender.isV2}
-	receiver.address = s.ForwardedForSources.GetClientAddress(r)
+	s.serveEncoder(r.Context(), encoderRequest{
+		stream: stream, claims: claims, firstFrame: firstFrame, refusal: refusal, address: s.ForwardedForSources.GetClientAddress(r),
+		socket: &webSocket{conn: socket}, conn: &hijacker.conn, isV2: socket.Subprotocol() == protocol.SubprotocolV2,
+	})
+}
+
+// encoderRequest is an open connection of either transport.
+type encoderRequest struct {
+	stream string
+	claims auth.Claims
+	// firstFrame may be nil. refusal, if set, is all that the encoder is told.
+	firstFrame protocol.Frame
+	refusal    error
+	address    netip.Addr
+	socket     frameSocket
+	conn       *encoderConn
+	isV2       bool
+}
+
+func (s *Server) serveEncoder(ctx context.Context, request encoderRequest) {
+	sender := &frameSender{server: s, stream: request.stream, socket: request.socket, conn: request.conn}
+	receiver := frameReceiver{server: s, stream: request.stream, socket: request.socket, conn: request.conn.Conn, sender: sender, isV2: request.isV2, address: request.address}
 	receiver.connection = s.Publisher.Open(sender.observeConnection)
+	refusal := request.refusal
 	if refusal == nil {
-		refusal = receiver.receiveFrames(r.Context(), claims, firstFrame)
+		refusal = receiver.receiveFrames(ctx, request.claims, request.firstFrame)
 	}
 	if closed := receiver.closeSocket(refusal); closed != nil {
 		<-closed.Done()
 	}
-	// The closing handshake consumes pending input, which would otherwise cause a TCP reset that
-	// can overtake the last frame.
-	_ = socket.Close(websocket.StatusNormalClosure, "")
+	request.socket.close()
 	if receiver.removeAttempt != nil { // The attempt continues on the sockets that have joined it.
 		<-receiver.connection.Done()
 		receiver.removeAttempt()
@@ -96,9 +114,10 @@ func offersSubprotocol(r *http.Request) bool {
 type frameReceiver struct {
 	server     *Server
 	stream     string
-	socket     *websocket.Conn
+	socket     frameSocket
 	conn       net.Conn
 	connection *publish.Connection
+	admitted   *publish.Socket
 	isV2       bool
 	sender     *frameSender
 	// member is set by a Hello or Join of version 2. removeAttempt is set by that Hello.
@@ -124,6 +143,10 @@ type frameReceiver struct {
 
 // receiveFrames returns the reason to close the connection.
 func (r *frameReceiver) receiveFrames(ctx context.Context, claims auth.Claims, firstFrame protocol.Frame) error {
+	r.admitted = r.server.Publisher.AdmitSocket(publish.SocketRequest{
+		Stream: r.stream, KeyGeneration: claims.KeyGeneration, Conn: r.conn, Close: func(cause error) { r.closeSocket(cause) },
+	})
+	defer r.admitted.Release()
 	r.helloTimer = time.AfterFunc(helloTimeout, func() { r.connection.Close(errHelloTimeout) })
 	defer r.helloTimer.Stop()
 	r.bindClaims(ctx, claims)
@@ -177,15 +200,8 @@ func (r *frameReceiver) bindClaims(ctx context.Context, claims auth.Claims) {
 }
 
 func (r *frameReceiver) receiveFrame(ctx context.Context) error {
-	messageType, message, err := r.socket.Reader(context.Background()) // encoderConn has the deadlines.
-	if err != nil {
-		return err
-	}
-	if messageType != websocket.MessageBinary {
-		return protocol.Errorf(protocol.CodeMalformedFrame, "received a text message, expected a binary one")
-	}
 	r.buffer = nil
-	frame, err := protocol.ReadAdmittedFrame(message, r.admitChunk)
+	frame, err := r.socket.readFrame(r.admitChunk)
 	defer func() { r.buffer.Release() }()
 	if err != nil {
 		return err
@@ -243,7 +259,7 @@ func parsePipelinedFrame(r *http.Request) (protocol.Frame, error) {
 // checkHello verifies the resume token, if there is one.
 func (s *Server) checkHello(ctx context.Context, stream string, hello *protocol.Hello) (*ingest.Hello, error) {
 	if hello.ResumeToken == "" {
-		return &ingest.Hello{Stream: stream, IsOptimistic: hello.IsOptimistic}, nil
+		return &ingest.Hello{Stream: stream, IsOptimistic: hello.IsOptimistic, AcceptsRedirect: hello.AcceptsRedirect}, nil
 	}
 	state, err := s.resolveResumeToken(ctx, stream, hello.ResumeToken)
 	if err != nil {
@@ -267,21 +283,22 @@ func (r *frameReceiver) handleHello(ctx context.Context, hello *protocol.Hello) 
 }
 
 func (r *frameReceiver) applyHello(ctx context.Context, hello *ingest.Hello) error {
-	hello.Attributes.KeyGeneration, hello.Protocol, hello.Address = r.keyGeneration, "websocket", r.address.AsSlice()
+	hello.Attributes.KeyGeneration, hello.Protocol, hello.Address = r.keyGeneration, r.socket.getProtocol(), r.address.AsSlice()
 	if hello.State.Session == 0 {
 		r.hasSession = true
 		_, _, err := r.connection.CreateSession(ctx, *hello)
 		return err
 	}
-	r.markStarted()
+	r.markStarted(r.connection)
 	if r.isV2 {
 		return r.startAttempt(hello)
 	}
 	return r.connection.Start(*hello)
 }
 
-// markStarted records that the connection belongs to an attempt.
-func (r *frameReceiver) markStarted() {
+// markStarted records that the socket belongs to the attempt on connection.
+func (r *frameReceiver) markStarted(connection *publish.Connection) {
+	r.admitted.SetConnection(connection)
 	r.helloTimer.Stop()
 	r.connection.StopWatching()
 	r.isStarted = true
@@ -292,7 +309,7 @@ func (r *frameReceiver) admitChunk(header protocol.ChunkHeader) (err error) {
 		return protocol.Errorf(protocol.CodeBadRequest, "the chunk at offset=%d is not between a Hello with a resume token and End", header.Offset)
 	}
 	if r.member != nil {
-		r.buffer, err = r.member.attempt.reserveBuffer(header)
+		r.buffer, err = r.member.reserveBuffer(header)
 	} else {
 		r.buffer, err = r.connection.ReserveBuffer(int(header.Length))
 	}

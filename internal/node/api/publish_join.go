@@ -115,7 +115,7 @@ func (r *frameReceiver) handleJoin(ctx context.Context, join *protocol.Join) err
 	if joined == nil {
 		return errAttemptClosed
 	}
-	r.markStarted()
+	r.markStarted(joined.connection)
 	if r.member, err = joined.addMember(join.Connection, r.sender); err == nil {
 		r.connection.Close(nil) // It has only sent the heartbeats of the idle socket.
 	}

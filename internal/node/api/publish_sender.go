@@ -1,13 +1,13 @@
 package api
 
 import (
-	"context"
+	"errors"
 	"sync"
 	"sync/atomic"
 	"time"
 
-	"github.com/coder/websocket"
-
+	"github.com/covey-live/baton/internal/core/flow"
+	"github.com/covey-live/baton/internal/core/ingest"
 	"github.com/covey-live/baton/internal/node/publish"
 	"github.com/covey-live/baton/protocol"
 )
@@ -25,9 +25,8 @@ const minHeartbeatInterval = protocol.OwnerHeartbeatInterval / 2
 type frameSender struct {
 	server *Server
 	stream string
-	socket *websocket.Conn
+	socket frameSocket
 	conn   *encoderConn
-	isV2   bool
 
 	// member is set once the socket belongs to a version 2 attempt.
 	member atomic.Pointer[member]
@@ -38,7 +37,8 @@ type frameSender struct {
 	sent          publish.Status
 	receiptSentAt time.Time
 	tokenSentAt   time.Time
-	buffer        []byte
+	// hasSent says that the current status has caused a frame.
+	hasSent bool
 }
 
 // observeConnection gets the statuses of the publish.Connection that was opened for this socket.
@@ -94,7 +94,7 @@ func (s *frameSender) sendChanges(status publish.Status, isInUse bool) {
 	}
 	hasReceipts := s.member.Load() != nil
 	previous := s.sent
-	s.sent, s.buffer = status, s.buffer[:0]
+	s.sent, s.hasSent = status, false
 	if status.IsResumed && !previous.IsResumed && !s.isJoin {
 		s.sendFrame(&protocol.Resume{
 			ResumeToken: s.createResumeToken(), Node: string(s.server.Publisher.GetNode().ID),
@@ -125,7 +125,7 @@ func (s *frameSender) sendChanges(status publish.Status, isInUse bool) {
 		s.sendFrame(s.createLastFrame())
 	case status.IsDraining && !previous.IsDraining:
 		s.sendFrame(&protocol.Drain{Alternatives: s.server.Publisher.ListAlternatives()})
-	case len(s.buffer) == 0 && !hasReceipts:
+	case !s.hasSent && !hasReceipts:
 		s.sendFrame(&protocol.Heartbeat{})
 	}
 }
@@ -147,12 +147,17 @@ func (s *Server) newRefuse(err error) *protocol.Refuse {
 	if refuse.Code == protocol.CodeOverloaded || refuse.Code == protocol.CodeDraining {
 		refuse.Alternatives = s.Publisher.ListAlternatives()
 	}
+	if refuse.Code == protocol.CodeOverloaded {
+		refuse.RetryAfterMilliseconds = uint32(flow.RetryDelay.Milliseconds())
+	}
+	if redirect, isRedirect := errors.AsType[*ingest.RedirectError](err); isRedirect {
+		refuse.Alternatives = []string{redirect.Target.ClientURL}
+	}
 	return refuse
 }
 
 func (s *frameSender) sendFrame(frame protocol.Frame) {
-	s.buffer = protocol.AppendFrame(s.buffer[:0], frame)
-	if s.socket.Write(context.Background(), websocket.MessageBinary, s.buffer) != nil {
+	if s.hasSent = true; s.socket.writeFrame(frame) != nil {
 		_ = s.conn.Close() // The receiver then fails and closes the connection.
 	}
 }

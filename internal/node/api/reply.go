@@ -11,10 +11,14 @@ import (
 
 func writeJSON(w http.ResponseWriter, value any) { writeJSONWithStatus(w, http.StatusOK, value) }
 
-func writeJSONWithStatus(w http.ResponseWriter, status int, value any) {
+func writeJSONHeader(w http.ResponseWriter, status int) {
 	w.Header().Set("Content-Type", "application/json")
 	w.Header().Set("Cache-Control", "no-store")
 	w.WriteHeader(status)
+}
+
+func writeJSONWithStatus(w http.ResponseWriter, status int, value any) {
+	writeJSONHeader(w, status)
 	_ = json.NewEncoder(w).Encode(value) // It fails only if the client is gone.
 }
 
@@ -46,7 +50,7 @@ func getHTTPStatus(code protocol.Code) int {
 		return http.StatusForbidden
 	case protocol.CodeNotFound:
 		return http.StatusNotFound
-	case protocol.CodeConflict, protocol.CodeSessionReplaced, protocol.CodeStaleAttempt, protocol.CodeStreamEnded:
+	case protocol.CodeConflict, protocol.CodeSessionReplaced, protocol.CodeStaleAttempt, protocol.CodeStreamEnded, protocol.CodeIncomplete:
 		return http.StatusConflict
 	case protocol.CodeOffsetTrimmed:
 		return http.StatusGone

@@ -21,10 +21,10 @@ import (
 
 	"github.com/covey-live/baton/internal/auth"
 	"github.com/covey-live/baton/internal/auth/revocation"
+	"github.com/covey-live/baton/internal/budget"
 	"github.com/covey-live/baton/internal/core/engine"
 	"github.com/covey-live/baton/internal/media/hls"
 	"github.com/covey-live/baton/internal/node/api/statuspage"
-	"github.com/covey-live/baton/internal/node/budget"
 	"github.com/covey-live/baton/internal/node/host"
 	"github.com/covey-live/baton/internal/node/logreader"
 	"github.com/covey-live/baton/internal/node/proxy"
@@ -81,7 +81,7 @@ func (s *Server) registerRoutes(mux *http.ServeMux) {
 	addRoute(mux, "GET "+EraseCheckPath, limitRequests(budget.New("erase checks", maxClusterQueries), s.handleEraseCheck), "targets")
 	addRoute(mux, "POST "+MembershipPath+"/{action}", s.handleMembershipChange)
 	addRoute(mux, "POST /v1/revocations", s.handleRevocation)
-	addRoute(mux, "GET /v1/broadcasts", limitRequests(budget.New("broadcast list requests", maxClusterQueries), s.handleListBroadcasts), "stream", "from", "to", "after", "limit")
+	addRoute(mux, "GET /v1/broadcasts", limitRequests(budget.New("broadcast list requests", maxClusterQueries), s.handleListBroadcasts), "stream", "search", "from", "to", "after", "limit")
 	addRoute(mux, "GET /v1/streams", limitRequests(budget.New("stream list requests", maxClusterQueries), s.handleListStreams), "after", "limit", "search")
 	addRoute(mux, "GET /v1/streams/{name}", limitRequests(streamQueries, s.handleStreamStatus), "before", "limit")
 	addRoute(mux, "GET /v1/streams/{name}/epoch", limitRequests(streamQueries, s.handleStreamEpoch))
@@ -89,8 +89,8 @@ func (s *Server) registerRoutes(mux *http.ServeMux) {
 	addRoute(mux, "POST /v1/streams/{name}/key", s.handleIssueKey)
 	addRoute(mux, "POST /v1/streams/{name}/key/reset", s.handleResetKey, "generation")
 	addRoute(mux, "POST /v1/streams/{name}/end", s.handleEndStream, "epoch")
-	addRoute(mux, "POST /v1/streams/{name}/read-token", s.handleReadToken)
-	addRoute(mux, "GET /v1/streams/{name}/data", s.handleStreamData, "offset", "follow", "format", "start", "start_time", "end_offset", "end_time")
+	addRoute(mux, "POST /v1/streams/{name}/read-token", s.handleReadToken, "ttl", "broadcast", "start_offset", "end_offset", "start_time", "end_time")
+	addRoute(mux, "GET /v1/streams/{name}/data", s.handleStreamData, "offset", "follow", "format", "start", "keyframe_before", "start_time", "end_offset", "end_time")
 	addRoute(mux, "GET /v1/streams/{name}/watch", s.handleReaderWatch, "node", "padding")
 	// This handler checks its parameters itself, to report an error in a frame.
 	mux.HandleFunc("GET /v1/streams/{name}/publish", s.handlePublish)

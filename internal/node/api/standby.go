@@ -1,16 +1,19 @@
 package api
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"errors"
 	"net/http"
-	"strings"
+	"sync"
 
 	"github.com/covey-live/baton/internal/auth"
 	"github.com/covey-live/baton/internal/core/cluster/topology"
 	"github.com/covey-live/baton/protocol"
 )
+
+var getWatchPadding = sync.OnceValue(func() []byte { return bytes.Repeat([]byte{' '}, protocol.MaxWatchPaddingBytes) })
 
 // handleWatch keeps a connection without a Hello open while its token or stream key is valid.
 func (r *frameReceiver) handleWatch(watch *protocol.Watch) error {
@@ -27,26 +30,35 @@ func (r *frameReceiver) handleWatch(watch *protocol.Watch) error {
 	return r.connection.Watch(*watch)
 }
 
-// handleReaderWatch replies once the node that serves a reader is silent, or after protocol.MaxWatchDuration.
+// handleReaderWatch replies once the node that serves a reader is silent or an outlier, or after protocol.MaxWatchDuration.
 func (s *Server) handleReaderWatch(w http.ResponseWriter, r *http.Request) {
-	_, _, authorizeError := s.authorizeStream(r, auth.ActionRead)
+	stream, _, authorizeError := s.authorizeStream(r, auth.ActionReadRange)
 	paddingBytes, paddingError := parseIntegerParameter(r, "padding", 0, 0, protocol.MaxWatchPaddingBytes)
 	if err := cmp.Or(authorizeError, paddingError); err != nil {
 		writeError(w, err)
 		return
 	}
 	if paddingBytes > 0 {
-		writeJSON(w, map[string]string{"padding": strings.Repeat(" ", int(paddingBytes))})
+		writePadding(w, int(paddingBytes))
 		return
 	}
 	ctx, cancel := context.WithTimeout(r.Context(), protocol.MaxWatchDuration)
 	defer cancel()
-	switch err := s.Publisher.WaitForSilence(ctx, topology.NodeID(r.URL.Query().Get("node"))); {
+	switch err := s.Publisher.WaitForFailure(ctx, topology.NodeID(r.URL.Query().Get("node"))); {
 	case err == nil:
+		s.Loop.Run(func() { s.Engine.Egress.PrepareRead(stream) })
 		writeJSON(w, protocol.Notice{Owner: protocol.OwnerSilent})
 	case errors.Is(err, context.DeadlineExceeded):
 		writeJSON(w, protocol.Notice{Owner: protocol.OwnerAlive})
 	default:
 		writeError(w, err)
+	}
+}
+
+// writePadding bypasses the JSON encoder, which would copy and scan byteCount bytes for each reader.
+func writePadding(w http.ResponseWriter, byteCount int) {
+	writeJSONHeader(w, http.StatusOK)
+	for _, part := range [][]byte{[]byte(`{"padding":"`), getWatchPadding()[:byteCount], []byte("\"}\n")} {
+		_, _ = w.Write(part) // It fails only if the client is gone.
 	}
 }

@@ -24,8 +24,8 @@ import (
 
 	"github.com/covey-live/baton/internal/core/env"
 	"github.com/covey-live/baton/internal/core/lease/record"
-	"github.com/covey-live/baton/internal/node/archive/localstore"
 	"github.com/covey-live/baton/internal/node/host"
+	"github.com/covey-live/baton/internal/testkit/localstore"
 	"github.com/covey-live/baton/internal/testkit/testenv"
 	"github.com/covey-live/baton/protocol"
 )
@@ -81,7 +81,7 @@ func TestUploadToARealStoreDownloadsNothing(t *testing.T) {
 
 // fakeS3 holds one object. Its fields select deviations from S3.
 type fakeS3 struct {
-	ignoresObjectMD5, ignoresPartMD5, checksOnlyProbes, deniesProbes, copiesETag, usesKMS, truncates bool
+	ignoresObjectMD5, ignoresPartMD5, checksOnlyProbes, deniesProbes, copiesETag, usesKMS, truncates, reportsMissingKey bool
 
 	corruptsInTransit bool
 	object            []byte
@@ -96,6 +96,8 @@ func (f *fakeS3) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		}
 	case r.Method == http.MethodPost:
 		_, _ = io.WriteString(w, "<InitiateMultipartUploadResult><UploadId>1</UploadId></InitiateMultipartUploadResult>")
+	case r.Method == http.MethodDelete && f.reportsMissingKey && !r.URL.Query().Has("uploadId"):
+		http.Error(w, "<Error><Code>NoSuchKey</Code></Error>", http.StatusNotFound)
 	case r.Method == http.MethodDelete:
 		w.WriteHeader(http.StatusNoContent)
 	case f.object == nil:

@@ -9,8 +9,8 @@ import (
 
 	"github.com/covey-live/baton/internal/core/lease/record"
 	"github.com/covey-live/baton/internal/node/archive"
-	"github.com/covey-live/baton/internal/node/archive/localstore"
 	"github.com/covey-live/baton/internal/node/host"
+	"github.com/covey-live/baton/internal/testkit/localstore"
 	"github.com/covey-live/baton/internal/testkit/testenv"
 )
 

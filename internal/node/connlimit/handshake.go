@@ -21,9 +21,8 @@ var errHandshakeAbandoned = errors.New("the client closed the connection before 
 // admitHandshake runs between the ClientHello and the key exchange. The connection keeps its slot
 // until its next read or write, which follows the signature, so a slow client holds none.
 func (c *connection) admitHandshake(ctx context.Context) error {
-	release, err := c.limiter.handshakes.AcquireSlot(ctx)
+	release, err := c.limiter.acquireHandshakeSlot(ctx)
 	if err != nil {
-		c.limiter.drops.WithLabelValues(reasonHandshakeTimeout).Inc()
 		return err
 	}
 	if HasPeerClosed(c) {
@@ -31,11 +30,17 @@ func (c *connection) admitHandshake(ctx context.Context) error {
 		c.limiter.drops.WithLabelValues(reasonHandshakeAbandoned).Inc()
 		return errHandshakeAbandoned
 	}
-	if cpuload.GetInstantUtilization() > saturatedUtilization {
-		release = extendHoldTime(release)
-	}
 	c.releaseHandshake.Store(&release)
 	return nil
+}
+
+func (l *Limiter) acquireHandshakeSlot(ctx context.Context) (release func(), err error) {
+	if release, err = l.handshakes.AcquireSlot(ctx); err != nil {
+		l.drops.WithLabelValues(reasonHandshakeTimeout).Inc()
+	} else if cpuload.GetInstantUtilization() > saturatedUtilization {
+		release = extendHoldTime(release)
+	}
+	return release, err
 }
 
 // extendHoldTime returns a function that calls release after a further multiple of the time until its own call.

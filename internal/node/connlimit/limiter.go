@@ -17,7 +17,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
-	"github.com/covey-live/baton/internal/node/budget"
+	"github.com/covey-live/baton/internal/budget"
 	"github.com/covey-live/baton/protocol"
 )
 
@@ -42,10 +42,12 @@ const (
 type Priority int
 
 const (
-	// PriorityLow is for readers. They leave a quarter of the limit to PriorityHigh.
+	// PriorityLow is for readers. They leave a quarter of the limit to the others.
 	PriorityLow Priority = iota
-	// PriorityHigh is for publishers and administrators.
+	// PriorityHigh is for publishers. They leave 1/64 of the limit, so that their keys can be reset.
 	PriorityHigh
+	// PriorityAdministration is for the actions admin and keys.
+	PriorityAdministration
 )
 
 // Limiter counts the connections of all listeners of a node. It is safe for concurrent use.
@@ -115,8 +117,12 @@ func (l *Limiter) addActive(priority Priority) error {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	limit := l.maxActiveCount
-	if priority == PriorityLow {
+	switch priority {
+	case PriorityLow:
 		limit -= limit / 4
+	case PriorityHigh:
+		limit -= limit / 64
+	case PriorityAdministration:
 	}
 	if l.activeCount >= limit {
 		l.drops.WithLabelValues(reasonMaxConnections).Inc()

@@ -26,8 +26,9 @@ type Cursor struct {
 	// endResults is not nil while a call of resolveEnd is pending.
 	endResults <-chan resolvedEnd
 	// limit ends the cursor without changing position, so that it still shares its batches.
-	limit     protocol.Offset
-	timeLimit *timeLimit
+	limit          protocol.Offset
+	timeLimit      *timeLimit
+	broadcastLimit *broadcastLimit
 	// onClose, if not nil, gets the offset of the next read.
 	onClose func(protocol.Offset)
 }

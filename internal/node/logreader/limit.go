@@ -15,9 +15,9 @@ import (
 // either that clock or the timestamps of its chunks are this near.
 const lookupMargin = 10 * time.Second
 
-// FindLatestKeyframe returns the position at which a decoder can join the stream.
-func (r *Reader) FindLatestKeyframe(ctx context.Context, stream string) (read.Position, error) {
-	return host.Await(ctx, r.loop, func(done func(read.Position, error)) { r.service.FindLatestKeyframe(stream, done) })
+// FindKeyframe returns the position from which a decoder can reach offset, or the live end for read.NoEnd.
+func (r *Reader) FindKeyframe(ctx context.Context, stream string, offset protocol.Offset) (read.Position, error) {
+	return host.Await(ctx, r.loop, func(done func(read.Position, error)) { r.service.FindKeyframe(stream, offset, done) })
 }
 
 // FindStartTime returns the position of a read that starts at a wall-clock time.
@@ -30,7 +30,7 @@ func (r *Reader) FindEndTime(ctx context.Context, stream string, at time.Time, r
 	return host.Await(ctx, r.loop, func(done func(read.Position, error)) { r.service.FindEndTime(stream, at, roundsUp, done) })
 }
 
-// LimitTime makes cursor, which has not been read, end before the first chunk that is not before at.
+// LimitTime makes cursor, which follows its stream and has not been read, end before the first chunk that is not before at.
 func (r *Reader) LimitTime(ctx context.Context, cursor *Cursor, at time.Time) error {
 	stream := cursor.position.stream
 	position, err := r.FindEndTime(ctx, stream, at, false)
@@ -81,11 +81,14 @@ type lookupResult struct {
 
 // LimitOffset makes the cursor end at end, or at once if it is past that. The last chunk may extend beyond end.
 func (c *Cursor) LimitOffset(end protocol.Offset) {
-	c.limit = max(end, c.position.from)
+	c.limit = min(c.limit, max(end, c.position.from))
 	if c.position.end != read.NoEnd && c.limit <= c.position.end {
 		c.position.end, c.resolveEnd = c.limit, nil
 	}
 }
+
+// GetLimit returns the lowest end that LimitOffset was given, or read.NoEnd.
+func (c *Cursor) GetLimit() protocol.Offset { return c.limit }
 
 func (c *Cursor) applyLookup(position read.Position) {
 	if c.timeLimit.checkedEnd, c.timeLimit.remaining = position.Offset, position.Remaining; !position.IsPending {
@@ -96,6 +99,9 @@ func (c *Cursor) applyLookup(position read.Position) {
 
 // applyLimits drops the unread chunks beyond the limits. It reports false if timeout fires first.
 func (c *Cursor) applyLimits(ctx context.Context, timeout <-chan time.Time) (isChecked bool, err error) {
+	if err := c.applyBroadcastLimit(ctx); err != nil {
+		return false, err
+	}
 	if l := c.timeLimit; l != nil && l.needsLookup(c.unread) {
 		if l.results == nil {
 			l.results = make(chan lookupResult, 1)

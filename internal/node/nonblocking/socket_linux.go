@@ -23,6 +23,15 @@ func Write(descriptor uintptr, data []byte) (int, error) {
 	return convertResult("write", byteCount, errno)
 }
 
+// PollEvents returns how many ready events of an epoll instance it has stored in events, which must not be empty.
+func PollEvents(descriptor int, events []unix.EpollEvent) int {
+	eventCount, _, errno := unix.RawSyscall6(unix.SYS_EPOLL_PWAIT, uintptr(descriptor), uintptr(unsafe.Pointer(&events[0])), uintptr(len(events)), 0, 0, 0)
+	if errno != 0 {
+		return 0
+	}
+	return int(eventCount)
+}
+
 func convertResult(operation string, byteCount uintptr, errno unix.Errno) (int, error) {
 	switch errno {
 	case 0:

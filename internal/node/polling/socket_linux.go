@@ -8,6 +8,8 @@ import (
 	"syscall"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/covey-live/baton/internal/node/nonblocking"
 )
 
 func duplicateSocket(socket *net.TCPConn) (rawSocket, error) {
@@ -67,8 +69,7 @@ func (s *socketSet) removeSocket(socket rawSocket) {
 func (s *socketSet) listReadable(waitsForInput bool) (sockets []rawSocket, err error) {
 	err = s.rawTrigger.Read(func(trigger uintptr) (isDone bool) {
 		if s.isArmed { // Taking the one-shot event disables the entry.
-			eventCount, _ := unix.EpollWait(int(trigger), s.events, 0)
-			s.isArmed = eventCount < 1
+			s.isArmed = nonblocking.PollEvents(int(trigger), s.events) == 0
 		}
 		for _, event := range s.pollEvents() {
 			sockets = append(sockets, rawSocket(event.Fd))
@@ -84,8 +85,8 @@ func (s *socketSet) listReadable(waitsForInput bool) (sockets []rawSocket, err e
 
 func (s *socketSet) pollEvents() []unix.EpollEvent {
 	for {
-		if eventCount, _ := unix.EpollWait(s.descriptor, s.events, 0); eventCount < len(s.events) {
-			return s.events[:max(0, eventCount)]
+		if eventCount := nonblocking.PollEvents(s.descriptor, s.events); eventCount < len(s.events) {
+			return s.events[:eventCount]
 		}
 		s.events = make([]unix.EpollEvent, 2*len(s.events))
 	}

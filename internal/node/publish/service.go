@@ -5,6 +5,7 @@
 // Invariants:
 //   - A connection's unacked bytes exceed its window by at most one chunk (window.go).
 //   - A chunk is allocated only within its session's allowance or the node's budget (buffer.go).
+//   - A stream has at most MaxStreamSockets sockets, whatever they do (socket.go).
 //   - No event waits for an encoder: observers run outside events (notifier.go).
 //   - Service.mutex guards the service and all its connections. An event may take it, so its
 //     holder never starts an event.
@@ -18,10 +19,10 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"github.com/covey-live/baton/internal/budget"
 	"github.com/covey-live/baton/internal/core/cluster/topology"
 	"github.com/covey-live/baton/internal/core/engine"
 	"github.com/covey-live/baton/internal/core/ingest"
-	"github.com/covey-live/baton/internal/node/budget"
 	"github.com/covey-live/baton/internal/node/host"
 	"github.com/covey-live/baton/protocol"
 )
@@ -50,6 +51,7 @@ type streamOwner interface {
 	Write(chunk protocol.Chunk)
 	End()
 	ApplyReport(report *protocol.Report)
+	ObserveAdvice(advice protocol.Advice)
 	DisconnectWithCause(cause error)
 }
 
@@ -73,6 +75,8 @@ type Service struct {
 	notifier     notifier
 	// unfilledBuffers holds the buffers whose bytes are still arriving.
 	unfilledBuffers map[*Buffer]struct{}
+	// sockets lists those of each stream, oldest first.
+	sockets map[string][]*Socket
 }
 
 // New returns a service without connections. The caller must call Close.
@@ -85,6 +89,7 @@ func New(config Config) *Service {
 		connections:     map[*Connection]struct{}{},
 		bufferBudget:    budget.New("frame buffers", maxBufferBytes),
 		unfilledBuffers: map[*Buffer]struct{}{},
+		sockets:         map[string][]*Socket{},
 	}
 }
 

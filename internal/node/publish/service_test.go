@@ -26,10 +26,11 @@ type fakeOwner struct {
 	isDisconnected bool
 }
 
-func (o *fakeOwner) Write(chunk protocol.Chunk) { o.written += protocol.Offset(chunk.Length) }
-func (o *fakeOwner) End()                       { (*encoder)(o.connection).Close(nil) }
-func (*fakeOwner) ApplyReport(*protocol.Report) {}
-func (o *fakeOwner) DisconnectWithCause(error)  { o.isDisconnected = true }
+func (o *fakeOwner) Write(chunk protocol.Chunk)  { o.written += protocol.Offset(chunk.Length) }
+func (o *fakeOwner) End()                        { (*encoder)(o.connection).Close(nil) }
+func (*fakeOwner) ObserveAdvice(protocol.Advice) {}
+func (*fakeOwner) ApplyReport(*protocol.Report)  {}
+func (o *fakeOwner) DisconnectWithCause(error)   { o.isDisconnected = true }
 
 func (o *fakeOwner) ackWritten() {
 	o.connection.service.loop.Run(func() { (*encoder)(o.connection).Ack(o.written) })

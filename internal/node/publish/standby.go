@@ -71,7 +71,9 @@ func (c *Connection) RequestAdvice() {
 	s.loop.Run(func() {
 		if publisher, isOpen := c.owner.(standby.Publisher); isOpen {
 			c.standby.session = s.engine.Standby.OpenSession(publisher, func(advice standby.Advice) {
-				c.updateStatus(func(status *Status) { status.Advice = s.encodeAdvice(advice) })
+				encoded := s.encodeAdvice(advice)
+				c.owner.ObserveAdvice(encoded) // The session closes before the owner is cleared.
+				c.updateStatus(func(status *Status) { status.Advice = encoded })
 			})
 		}
 	})
@@ -102,32 +104,28 @@ func (s *Service) encodeAdvice(advice standby.Advice) protocol.Advice {
 	}
 }
 
-// AdviseReader calls onAdvice, which must not block, with a reader's standby until stop is called.
-func (s *Service) AdviseReader(onAdvice func(*protocol.Advice)) (stop func()) {
+// AdviseReader calls onAdvice, which must not block, with the advice for a reader of stream until stop is called.
+func (s *Service) AdviseReader(stream string, onAdvice func(*protocol.Advice)) (stop func()) {
 	var state standbyState
 	s.loop.Run(func() {
-		state.session = s.engine.Standby.OpenSession(nil, func(advice standby.Advice) { onAdvice(new(s.encodeAdvice(advice))) })
+		state.session = s.engine.AdviseReader(stream, func(advice standby.Advice) { onAdvice(new(s.encodeAdvice(advice))) })
 	})
 	return func() { s.loop.Run(state.close) }
 }
 
-// WaitForSilence returns nil once the heartbeats of node have stopped.
-func (s *Service) WaitForSilence(ctx context.Context, node topology.NodeID) error {
+// WaitForFailure returns nil once the heartbeats of a reader's node have stopped, or it is a late outlier.
+func (s *Service) WaitForFailure(ctx context.Context, node topology.NodeID) error {
 	var state standbyState
 	defer s.loop.Run(state.close)
 	_, err := host.Await(ctx, s.loop, func(done func(struct{}, error)) {
-		checkState := func(owner protocol.OwnerState) {
-			if owner == protocol.OwnerSilent {
-				state.close()
-				done(struct{}{}, nil)
-			}
-		}
 		var err error
-		if state.watch, err = s.engine.Standby.WatchOwner(node, checkState); err != nil {
+		state.watch, err = s.engine.Standby.WatchReaderNode(node, func() {
+			state.close()
+			done(struct{}{}, nil)
+		})
+		if err != nil {
 			done(struct{}{}, err)
-			return
 		}
-		checkState(state.watch.GetState())
 	})
 	return err
 }

@@ -252,6 +252,7 @@ func TestIndexCorruptionAfterStartupCostsNoChunk(t *testing.T) {
 	files := newFaultFS()
 	store := openTestStore(t, files)
 	segments := appendInterleaved(store, 2, 10, 100)
+	require.NoError(t, store.chunks.index.insertPendingEntries())
 	corruptNewTable(t, files, store.chunks.index.database)
 	later := generateChunks(5, 0, 3, 100)
 	result := store.startAppend(newKey("later"), later)

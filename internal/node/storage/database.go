@@ -203,10 +203,15 @@ func (d *database) commitBatch(options *pebble.WriteOptions, fill func(writeBatc
 	if err := d.disk.getFailure(); err != nil {
 		return err
 	}
+	return d.disk.failOnError(d.applyBatch(options, fill))
+}
+
+// applyBatch is commitBatch without the checks for a failure of the disk.
+func (d *database) applyBatch(options *pebble.WriteOptions, fill func(writeBatch)) error {
 	batch := d.NewBatch()
 	defer batch.Close()
 	fill(writeBatch{batch})
-	return d.disk.failOnError(batch.Commit(options))
+	return batch.Commit(options)
 }
 
 type databaseLogger struct{ *database }

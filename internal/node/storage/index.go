@@ -52,6 +52,7 @@ type chunkIndex struct {
 	rebuild atomic.Pointer[indexRebuild]
 	// queryMutex is held shared by each query, and exclusively to replace the database.
 	queryMutex sync.RWMutex
+	pending    pendingEntries
 
 	// Owned by the reclaimer.
 	syncCount           uint64
@@ -137,6 +138,9 @@ type indexBatch struct {
 }
 
 func (x *chunkIndex) update(fill func(*indexBatch)) error {
+	if err := x.insertPendingEntries(); err != nil {
+		return err
+	}
 	return x.commitBatch(pebble.NoSync, func(batch writeBatch) { fill(&indexBatch{writeBatch: batch}) })
 }
 

@@ -3,6 +3,8 @@ package storage
 import (
 	"sync"
 	"time"
+
+	"github.com/covey-live/baton/internal/node/stack"
 )
 
 // taskGroup owns every goroutine of a store. Goroutines start on demand and end when they run out
@@ -15,11 +17,34 @@ type taskGroup struct {
 
 // start runs task in a new goroutine, unless the group is stopped.
 func (g *taskGroup) start(task func()) {
+	if g.tryAddTask() {
+		go g.runAddedTask(task)
+	}
+}
+
+// startAfter is like start, on the goroutine of a timer.
+func (g *taskGroup) startAfter(delay time.Duration, task func()) *time.Timer {
+	return time.AfterFunc(delay, func() {
+		if g.tryAddTask() {
+			g.runAddedTask(task)
+		}
+	})
+}
+
+func (g *taskGroup) tryAddTask() bool {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
-	if !g.isStopped() {
-		g.running.Go(task)
+	if g.isStopped() {
+		return false
 	}
+	g.running.Add(1)
+	return true
+}
+
+func (g *taskGroup) runAddedTask(task func()) {
+	defer g.running.Done()
+	stack.Grow()
+	task()
 }
 
 func (g *taskGroup) isStopped() bool {

@@ -135,7 +135,7 @@ func (w *chunkWriter) setDueTime(dueTime time.Time) {
 func (w *chunkWriter) scheduleBatch() {
 	now := time.Now()
 	if delay := max(w.dueTime.Sub(now), w.pacer.GetDelay(now)); delay > 0 {
-		w.dueTimer = time.AfterFunc(delay, func() { w.tasks.start(w.runBatch) })
+		w.dueTimer = w.tasks.startAfter(delay, w.runBatch)
 	} else {
 		w.tasks.start(w.runBatch)
 	}
@@ -273,13 +273,9 @@ func (w *chunkWriter) writeBatch(batch *chunkBatch) error {
 
 func (w *chunkWriter) indexBatch(batch *chunkBatch) error {
 	file, end := batch.file, batch.start.position+roundUpToBlock(batch.recordBytes)
-	return w.index.update(func(update *indexBatch) {
-		file.syncedLength.Store(end)
-		file.indexedBytes += uint64(batch.recordBytes)
-		batch.visitRecords(func(header recordHeader, _ []byte) { update.addEntry(header) })
-		update.setIndexedBytes(file.id, file.indexedBytes)
-		update.setCheckpoint(checkpoint{location{file.id, end}, file.indexedBytes})
-	})
+	file.syncedLength.Store(end)
+	file.indexedBytes += uint64(batch.recordBytes)
+	return w.index.addEntries(batch, checkpoint{location{file.id, end}, file.indexedBytes})
 }
 
 func (w *chunkWriter) completeBatch(batch *chunkBatch, err error) {

@@ -35,3 +35,9 @@ func TestSelectBBRReportsWhetherTheSocketUsesIt(t *testing.T) {
 	}))
 	require.Equal(t, selectErr == nil, selected == "bbr", "selected=%q, error=%v", selected, selectErr)
 }
+
+func TestOnlyBBRKeepsItsWindowWhileIdle(t *testing.T) {
+	idle := &unix.TCPInfo{Snd_mss: 1000, Snd_cwnd: 50, Snd_wnd: 1 << 20, Rto: 204_000, Last_data_sent: 2000}
+	require.Equal(t, 50_000, convertInfo(idle, true).FreeWindowBytes)
+	require.Equal(t, initialWindowPackets*1000, convertInfo(idle, false).FreeWindowBytes)
+}

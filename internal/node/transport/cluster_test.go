@@ -17,8 +17,8 @@ import (
 	"github.com/covey-live/baton/internal/auth"
 	"github.com/covey-live/baton/internal/core/cluster/topology"
 	"github.com/covey-live/baton/internal/core/env"
+	"github.com/covey-live/baton/internal/node/faults"
 	"github.com/covey-live/baton/internal/node/host"
-	"github.com/covey-live/baton/internal/testkit/faults"
 )
 
 const (

@@ -8,7 +8,7 @@ import (
 
 	"github.com/covey-live/baton/internal/core/cluster/topology"
 	"github.com/covey-live/baton/internal/core/env"
-	"github.com/covey-live/baton/internal/testkit/faults"
+	"github.com/covey-live/baton/internal/node/faults"
 )
 
 func (n *testNode) blockFrom(peers ...topology.NodeID) {

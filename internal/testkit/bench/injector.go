@@ -9,8 +9,8 @@ import (
 	"time"
 
 	"github.com/covey-live/baton/internal/core/cluster/topology"
+	"github.com/covey-live/baton/internal/node/faults"
 	"github.com/covey-live/baton/internal/testkit/bench/report"
-	"github.com/covey-live/baton/internal/testkit/faults"
 	"github.com/covey-live/baton/internal/testkit/localcluster"
 	"github.com/covey-live/baton/internal/testkit/workload"
 )

@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"context"
 	_ "embed"
+	"errors"
 	"fmt"
 	"io"
 	"slices"
@@ -36,11 +37,11 @@ func Run(ctx context.Context, output io.Writer) error {
 		return err
 	}
 	fmt.Fprintln(output, "A reporter in Amsterdam streams at 6 Mbps. A viewer in Istanbul reads the stream live.")
-	narrator := &narrator{output: output, pending: describeFaults(parsed.Faults)}
+	printer := &progressPrinter{output: output, pending: describeFaults(parsed.Faults)}
 	result, err := bench.RunLocal(ctx, bench.LocalOptions{Options: bench.Options{
 		WorkloadText:     workloadText,
 		OnStage:          func(description string) { fmt.Fprintf(output, "\n%s\n", description) },
-		OnProgress:       narrator.printProgress,
+		OnProgress:       printer.printProgress,
 		ProgressInterval: progressInterval,
 		ReportsResumes:   true,
 	}})
@@ -58,10 +59,10 @@ func Run(ctx context.Context, output io.Writer) error {
 func checkPromises(result *report.Report, faultCount int) error {
 	resumeMs, readLagMs := result.Resume.GetDistribution().Max, result.ReadLag.GetDistribution().Max
 	switch failure := result.GetFailure(); {
-	case failure != nil:
-		return failure
 	case result.HandoffCount < faultCount:
-		return fmt.Errorf("handoff_count is %d, expected at least %d", result.HandoffCount, faultCount)
+		return errors.Join(failure, fmt.Errorf("handoff_count is %d, expected at least %d", result.HandoffCount, faultCount))
+	case failure != nil: // The times of an invalid run are no evidence.
+		return failure
 	case resumeMs > promisedResumeMs:
 		return fmt.Errorf("a resume took %.0f ms, above the promised %d ms", resumeMs, promisedResumeMs)
 	case readLagMs > promisedReadLagMs:
@@ -104,24 +105,24 @@ func describeFaults(faults []workload.Fault) []event {
 	return events
 }
 
-// narrator prints faults and resumes in the order of their times.
-type narrator struct {
+// progressPrinter prints faults and resumes in the order of their times.
+type progressPrinter struct {
 	output        io.Writer
 	pending       []event
 	lastPrintTime time.Duration
 }
 
-func (n *narrator) printProgress(elapsed time.Duration, progress *load.Progress) {
+func (p *progressPrinter) printProgress(elapsed time.Duration, progress *load.Progress) {
 	for _, resume := range progress.Resumes {
-		n.pending = append(n.pending, event{resume.Time, fmt.Sprintf("OWNER   %s, epoch %d, from offset %s, after %v",
+		p.pending = append(p.pending, event{resume.Time, fmt.Sprintf("OWNER   %s, epoch %d, from offset %s, after %v",
 			resume.Node.Site, resume.Epoch, humanize.Comma(int64(resume.Offset)), resume.Delay.Round(time.Millisecond))})
 	}
-	if elapsed-n.lastPrintTime >= statusInterval {
-		n.pending = append(n.pending, event{elapsed, "        " + humanize.Bytes(progress.AckedBytes) + " acked"})
+	if elapsed-p.lastPrintTime >= statusInterval {
+		p.pending = append(p.pending, event{elapsed, "        " + humanize.Bytes(progress.AckedBytes) + " acked"})
 	}
-	slices.SortStableFunc(n.pending, func(a, b event) int { return cmp.Compare(a.time, b.time) })
-	for ; len(n.pending) > 0 && n.pending[0].time <= elapsed; n.pending = n.pending[1:] {
-		fmt.Fprintf(n.output, "%6.2f s  %s\n", n.pending[0].time.Seconds(), n.pending[0].description)
-		n.lastPrintTime = elapsed
+	slices.SortStableFunc(p.pending, func(a, b event) int { return cmp.Compare(a.time, b.time) })
+	for ; len(p.pending) > 0 && p.pending[0].time <= elapsed; p.pending = p.pending[1:] {
+		fmt.Fprintf(p.output, "%6.2f s  %s\n", p.pending[0].time.Seconds(), p.pending[0].description)
+		p.lastPrintTime = elapsed
 	}
 }

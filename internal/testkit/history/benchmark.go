@@ -10,7 +10,7 @@ import (
 	"time"
 
 	"github.com/covey-live/baton/client"
-	"github.com/covey-live/baton/internal/testkit/faults"
+	"github.com/covey-live/baton/internal/node/faults"
 	"github.com/covey-live/baton/internal/testkit/localcluster"
 	"github.com/covey-live/baton/protocol"
 )

@@ -13,6 +13,12 @@ import (
 type Host struct {
 	*packetnet.Host
 	Address string
+	// Name, if set, is the host in the node's client URL. The node then listens for clients on all its addresses.
+	Name string
+}
+
+func (h Host) formatClientAddress(ports PortBlock) string {
+	return Host{Address: cmp.Or(h.Name, h.Address)}.formatAddress(ports, clientPort)
 }
 
 func (h Host) formatAddress(ports PortBlock, portIndex int) string {
@@ -29,7 +35,11 @@ func (h Host) wrapCommand(arguments ...string) []string {
 // dialFromOwnHost connects to a node from that node's host, so no emulated link is in between.
 func (c *Cluster) dialFromOwnHost(ctx context.Context, network, address string) (net.Conn, error) {
 	for _, node := range c.Nodes {
-		if node.host.Host != nil && (address == node.host.formatAddress(node.ports, clientPort) || address == node.ports.getAddress(debugPort)) {
+		switch {
+		case node.host.Host == nil:
+		case address == node.host.formatClientAddress(node.ports):
+			return node.host.DialContext(ctx, network, node.host.formatAddress(node.ports, clientPort))
+		case address == node.ports.getAddress(debugPort):
 			return node.host.DialContext(ctx, network, address)
 		}
 	}

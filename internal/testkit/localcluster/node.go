@@ -19,7 +19,7 @@ import (
 	"github.com/covey-live/baton/internal/config"
 	"github.com/covey-live/baton/internal/config/provision"
 	"github.com/covey-live/baton/internal/core/cluster/topology"
-	"github.com/covey-live/baton/internal/testkit/faults"
+	"github.com/covey-live/baton/internal/node/faults"
 )
 
 const (
@@ -60,7 +60,7 @@ func newNode(cluster *Cluster, spec Spec, member topology.Node, ports PortBlock)
 	member.PeerAddress, member.ClientURL = host.formatAddress(ports, peerPort), "http://"+host.formatAddress(ports, clientPort)
 	rtmpScheme := "rtmp://"
 	if spec.ClientTLS {
-		member.ClientURL, rtmpScheme = "https://"+host.formatAddress(ports, clientPort), "rtmps://"
+		member.ClientURL, rtmpScheme = "https://"+host.formatClientAddress(ports), "rtmps://"
 	}
 	directory := provision.GetNodeDirectory(cluster.Directory, member.ID)
 	return &Node{
@@ -84,6 +84,9 @@ func (n *Node) writeConfiguration(spec Spec) error {
 	settings.MaxCPUCount = n.cluster.getCPUShare()
 	settings.Peer.Listen = n.PeerAddress
 	settings.Client.Listen, settings.Client.PlainHTTP = n.host.formatAddress(n.ports, clientPort), !spec.ClientTLS
+	if n.host.Name != "" {
+		settings.Client.Listen = fmt.Sprintf(":%d", n.ports.GetPort(clientPort))
+	}
 	settings.Debug = config.Debug{Listen: n.ports.getAddress(debugPort), ConditionsFile: conditionsFileName}
 	if address := n.host.formatAddress(n.ports, mediaPort); spec.DirectIngest && spec.ClientTLS {
 		settings.Direct = config.Direct{RTMPSListen: address, SRTListen: address}

@@ -24,6 +24,11 @@ const (
 	ipChecksumOffset  = ipOffset + 10
 	sourceOffset      = ipOffset + 12
 	destinationOffset = ipOffset + 16
+	protocolOffset    = ipOffset + 9
+	protocolUDP       = 17
+
+	// IPv6 has no segmentation offload here.
+	ipv6ProtocolOffset, ipv6SourceOffset, ipv6DestinationOffset = ipOffset + 6, ipOffset + 8, ipOffset + 24
 
 	// These are relative to the TCP header.
 	tcpSequenceOffset     = 4
@@ -32,11 +37,11 @@ const (
 	tcpFlagsFINAndPSH     = 0x09
 )
 
-func (f frame) getAddresses() (source, destination netip.Addr, isIPv4 bool) {
-	if f[ipOffset]>>4 != 4 {
-		return source, destination, false
+func (f frame) parseHeader() (source, destination netip.Addr, isUDP bool) {
+	if f[ipOffset]>>4 == 6 {
+		return netip.AddrFrom16([16]byte(f[ipv6SourceOffset:])), netip.AddrFrom16([16]byte(f[ipv6DestinationOffset:])), f[ipv6ProtocolOffset] == protocolUDP
 	}
-	return netip.AddrFrom4([4]byte(f[sourceOffset:])), netip.AddrFrom4([4]byte(f[destinationOffset:])), true
+	return netip.AddrFrom4([4]byte(f[sourceOffset:])), netip.AddrFrom4([4]byte(f[destinationOffset:])), f[protocolOffset] == protocolUDP
 }
 
 // getLayout returns the offset of the payload, and its size in each packet but the last.

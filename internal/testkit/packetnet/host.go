@@ -33,43 +33,58 @@ type HostConfig struct {
 }
 
 // Host is one network namespace.
-type Host struct{ namespace *os.File }
+type Host struct {
+	namespace         *os.File
+	congestionControl string
+	interfaceCount    int
+}
 
-// AddHost creates a host. Calls must not overlap.
+// AddHost creates a host. Calls of AddHost and AddInterfaces must not overlap. Where the addresses of
+// hosts overlap, the earlier host gets the packets.
 func (n *Network) AddHost(config HostConfig) (*Host, error) {
 	namespace, err := createNamespace()
 	if err != nil {
 		return nil, fmt.Errorf("create a network namespace, which needs Linux and root: %w", err)
 	}
 	n.files = append(n.files, namespace)
-	host, script := &Host{namespace}, "link set lo up\n"
-	congestionControl := config.CongestionControl
+	host := &Host{namespace: namespace, congestionControl: config.CongestionControl}
 	if config.LocksCongestionControl {
-		congestionControl = "lock " + congestionControl
+		host.congestionControl = "lock " + config.CongestionControl
 	}
-	for index, added := range config.Interfaces {
-		if err := runInNamespace(namespace, func() error { return n.addDevice(added) }); err != nil {
-			return nil, fmt.Errorf("create the TUN device %q: %w", added.Name, err)
+	return host, n.AddInterfaces(host, config.Interfaces...)
+}
+
+// AddInterfaces gives host further devices, whose default routes come after the earlier ones.
+func (n *Network) AddInterfaces(host *Host, interfaces ...Interface) error {
+	script := "link set lo up\n"
+	for _, added := range interfaces {
+		if err := runInNamespace(host.namespace, func() error { return n.addDevice(host, added) }); err != nil {
+			return fmt.Errorf("create the TUN device %q: %w", added.Name, err)
+		}
+		host.interfaceCount++
+		addressFlags := ""
+		if added.Addresses.Addr().Is6() {
+			addressFlags = "nodad" // Otherwise the address is not usable at once.
 		}
 		script += fmt.Sprintf(`link set %[1]s mtu %[2]d txqueuelen %[3]d up
-address add %[4]s dev %[1]s
+address add %[4]s dev %[1]s %[9]s
 route replace local %[5]s dev %[1]s
-route add default dev %[1]s metric %[6]d congctl %[7]s
-`, added.Name, MTU, deviceQueueLength, added.Addresses.Addr(), added.Addresses.Masked(), index, congestionControl)
+route add %[6]s dev %[1]s metric %[7]d congctl %[8]s
+`, added.Name, MTU, deviceQueueLength, added.Addresses.Addr(), added.Addresses.Masked(), netip.PrefixFrom(added.Addresses.Addr(), 0).Masked(), host.interfaceCount, host.congestionControl, addressFlags)
 	}
 	arguments := host.WrapCommand("ip", "-batch", "-")
 	command := exec.Command(arguments[0], arguments[1:]...)
 	command.Stdin = strings.NewReader(script)
 	if output, err := command.CombinedOutput(); err != nil {
-		return nil, fmt.Errorf("configure a host with congestion control %q: %w: %s", config.CongestionControl, err, output)
+		return fmt.Errorf("configure a host with congestion control %q: %w: %s", host.congestionControl, err, output)
 	}
-	return host, nil
+	return nil
 }
 
-func (n *Network) addDevice(added Interface) error {
-	created := device{addresses: added.Addresses}
+func (n *Network) addDevice(host *Host, added Interface) error {
+	created := device{host: host, addresses: added.Addresses}
 	for range max(1, added.QueueCount) {
-		queue, err := openDeviceQueue(added.Name)
+		queue, err := openDeviceQueue(added.Name, added.QueueCount > 1)
 		if err != nil {
 			return err
 		}

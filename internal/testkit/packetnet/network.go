@@ -1,4 +1,4 @@
-// Package packetnet connects Linux network namespaces through TUN devices, and forwards their IPv4
+// Package packetnet connects Linux network namespaces through TUN devices, and forwards their IP
 // packets with delay, loss and bounded queues. The kernel's own TCP and UDP thus run over a
 // wide-area or cellular link. It needs CAP_SYS_ADMIN, CAP_NET_ADMIN, ip and nsenter.
 //
@@ -28,6 +28,14 @@ type Path struct {
 	LossRate float64
 	// Bottleneck may be nil.
 	Bottleneck *Bottleneck
+	// Jitter may be nil.
+	Jitter *Jitter
+	// MaxPacketBytes, if not 0, discards larger packets without an ICMP error.
+	MaxPacketBytes int
+	// UDP, if not nil, is the path of UDP packets.
+	UDP *Path
+	// Interceptor, if not nil, gets the packets in place of their destination, as a captive portal does.
+	Interceptor *Host
 }
 
 // Config holds the callbacks of a Network, which are called concurrently.
@@ -49,6 +57,7 @@ type Network struct {
 }
 
 type device struct {
+	host      *Host
 	addresses netip.Prefix
 	queues    []*os.File
 }
@@ -66,12 +75,12 @@ func (n *Network) Close() {
 }
 
 // findQueue returns the queue that receives the packets of a flow, or nil for an unknown destination.
-func (n *Network) findQueue(source, destination netip.Addr) *os.File {
+func (n *Network) findQueue(source, destination netip.Addr, interceptor *Host) *os.File {
 	n.mutex.RLock()
 	defer n.mutex.RUnlock()
 	for _, device := range n.devices {
-		if device.addresses.Contains(destination) {
-			return device.queues[int(source.As4()[3]+destination.As4()[3])%len(device.queues)]
+		if device.addresses.Contains(destination) && (interceptor == nil || device.host == interceptor) {
+			return device.queues[int(source.As16()[15]+destination.As16()[15])%len(device.queues)]
 		}
 	}
 	return nil
@@ -87,12 +96,23 @@ func (n *Network) forwardPackets(input *os.File) {
 			return
 		}
 		packet := frame(buffer[:size])
-		source, destination, isIPv4 := packet.getAddresses()
-		if output := n.findQueue(source, destination); isIPv4 && output != nil {
-			n.config.FindPath(source, destination).transmitFrame(packet, time.Now(), func(part frame, arrivalTime time.Time) {
-				line.addPacket(delivery{frame: part, output: output, arrivalTime: arrivalTime})
-			})
+		source, destination, isUDP := packet.parseHeader()
+		output := n.findQueue(source, destination, nil)
+		if output == nil {
+			continue
 		}
+		path := n.config.FindPath(source, destination)
+		if isUDP && path.UDP != nil {
+			path = *path.UDP
+		}
+		if path.Interceptor != nil {
+			if output = n.findQueue(source, destination, path.Interceptor); output == nil {
+				continue
+			}
+		}
+		path.transmitFrame(packet, time.Now(), func(part frame, arrivalTime time.Time) {
+			line.addPacket(delivery{frame: part, output: output, arrivalTime: arrivalTime})
+		})
 	}
 }
 

@@ -19,6 +19,35 @@ type Bottleneck struct {
 	idleTime time.Time
 }
 
+// SetRate changes BitsPerSecond for the packets that arrive from now on.
+func (b *Bottleneck) SetRate(bitsPerSecond float64) {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	b.BitsPerSecond = bitsPerSecond
+}
+
+// Jitter adds a random delay of up to MaxDelay to each packet.
+type Jitter struct {
+	MaxDelay time.Duration
+	// Reorders lets packets overtake each other, which a cellular link does not.
+	Reorders bool
+
+	mutex    sync.Mutex
+	lastTime time.Time
+}
+
+func (j *Jitter) delayPacket(at time.Time) time.Time {
+	if j == nil {
+		return at
+	}
+	j.mutex.Lock()
+	defer j.mutex.Unlock()
+	if at = at.Add(rand.N(j.MaxDelay)); j.Reorders || at.After(j.lastTime) {
+		j.lastTime = at
+	}
+	return j.lastTime
+}
+
 // enqueuePacket returns when the packet has left the link, unless the queue is full.
 func (b *Bottleneck) enqueuePacket(byteCount int, now time.Time) (departureTime time.Time, isAccepted bool) {
 	if b == nil {
@@ -41,13 +70,13 @@ func (p Path) transmitFrame(sent frame, now time.Time, deliver func(part frame, 
 	startIndex, packetCount := 0, sent.countPackets()
 	deliverPart := func(endIndex int) {
 		if endIndex > startIndex {
-			deliver(sent.copyPackets(startIndex, endIndex), lastDeparture.Add(p.Delay))
+			deliver(sent.copyPackets(startIndex, endIndex), p.Jitter.delayPacket(lastDeparture.Add(p.Delay)))
 		}
 		startIndex = endIndex
 	}
 	for index := range packetCount {
 		departure, isAccepted := p.Bottleneck.enqueuePacket(sent.getPacketSize(index), now)
-		if !isAccepted || rand.Float64() < p.LossRate {
+		if !isAccepted || rand.Float64() < p.LossRate || p.MaxPacketBytes > 0 && sent.getPacketSize(index) > p.MaxPacketBytes {
 			deliverPart(index)
 			startIndex++
 			continue

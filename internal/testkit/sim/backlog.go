@@ -1,7 +1,6 @@
 package sim
 
 import (
-	"fmt"
 	"math/rand/v2"
 	"slices"
 	"sync"
@@ -17,6 +16,8 @@ const (
 	maxBacklogBytes = 124 << 20
 	// backlogWindowBytes is the window of package publish, which one chunk may exceed.
 	backlogWindowBytes = 2 << 20
+	// largeTailInterval selects the seeds whose encoders move with a large chunk in flight.
+	largeTailInterval = 16
 	// backlogTimeout limits the time for which a backlog prolongs the fault phase.
 	backlogTimeout = 30 * time.Second
 	// minRecoveryBytesPerSecond extends each wait of a run that had a backlog. It is an eighth of the
@@ -48,16 +49,35 @@ func (p *publisher) produceBacklog() {
 	}
 }
 
-// checkBacklogAcked returns an error while a large chunk is unacked. Promise 5 excludes the copy of such a tail.
-func (w *streamWorkload) checkBacklogAcked() error {
-	for _, p := range w.listPublishers() {
-		for _, chunk := range p.listChunks(p.acked, p.produced) {
-			if len(chunk.Payload) >= protocol.MaxPayloadBytes/4 {
-				return fmt.Errorf("the backlog has no ack above offset %d", p.acked)
-			}
+// sendLargeChunks gives each publisher a chunk of 1 to 4 MiB that is in flight when it moves.
+func (s *simulation) sendLargeChunks() {
+	for _, stream := range s.streams {
+		for _, p := range stream.listPublishers() {
+			p.backlogBytes = 1
+			p.produceBacklog()
+			p.connection.flush()
 		}
 	}
-	return nil
+	s.RunFor(s.DrawDuration(2 * s.scenario.maxLinkLatency))
+}
+
+// computeTailCopyTime returns the time that the scenario's lowest capacity needs for the unacked bytes of
+// all publishers. Promise 5 excludes that time, which is 0 without a limit.
+func (s *simulation) computeTailCopyTime() time.Duration {
+	// transferCount covers the encoder's own copies, the read of the tail, and its new copies.
+	const transferCount = 2 * record.ReplicaCount
+	limits := s.scenario.capacity
+	rates := slices.DeleteFunc([]int{limits.node, limits.link, limits.disk}, func(rate int) bool { return rate == 0 })
+	if len(rates) == 0 {
+		return 0
+	}
+	var byteCount protocol.Offset
+	for _, stream := range s.streams {
+		for _, p := range stream.listPublishers() {
+			byteCount += p.produced - p.acked
+		}
+	}
+	return time.Duration(transferCount*byteCount) * time.Second / time.Duration(slices.Min(rates))
 }
 
 // runBacklog has an encoder send a backlog, often to a segment with two replicas. Its replicas then

@@ -72,6 +72,54 @@ func TestEventsFollowABroadcastAcrossDeadOwners(t *testing.T) {
 	`)
 }
 
+func TestSilentEncoderInterruptsItsBroadcastAndItsNextChunkResumesIt(t *testing.T) {
+	runEventScript(t, `
+		connect b => resumed=0
+		append b => acked=100
+		run 2s
+		append b => acked=200
+		run 5s
+		events => [started@0]
+		events within=2s => [started@0 interrupted@200]
+		append b => acked=300
+		events within=400ms => [started@0 interrupted@200 resumed@200]
+		run 8s
+		finish b => ended
+		events within=400ms => [started@0 interrupted@200 resumed@200 interrupted@300 ended@300]
+	`)
+}
+
+func TestBroadcastOfAnAgentWithoutAnEncoderTimesOutDespiteReconnects(t *testing.T) {
+	runEventScript(t, `
+		connect b => resumed=0
+		append b => acked=100
+		run 30s
+		connect c => resumed=100
+		run 30s
+		events => [started@0 interrupted@100]
+		events within=15s => [started@0 interrupted@100 ended@100]
+		connect c => resumed=100
+		run 3m
+		append c => acked=200
+		events within=400ms => [started@0 interrupted@100 ended@100 started@100]
+	`)
+}
+
+func TestChunkDuringTheProposalOfAnInterruptionWaitsForTheNextEpoch(t *testing.T) {
+	for delay := 5800 * time.Millisecond; delay < 6400*time.Millisecond; delay += 10 * time.Millisecond {
+		t.Run(delay.String(), func(t *testing.T) {
+			runEventScript(t, fmt.Sprintf(`
+				connect b => resumed=0
+				append b => acked=100
+				run %v
+				append b => acked=200
+				finish b => ended
+				run 1s
+				broadcasts c => [0-200]`, delay))
+		})
+	}
+}
+
 func TestSuccessorReportsTheStartThatTheOwnerDidNotRecord(t *testing.T) {
 	runEventScript(t, `
 		connect b => resumed=0
@@ -95,7 +143,7 @@ func TestZombieSendsNoFalseEvent(t *testing.T) {
 		run 5s
 		heal
 		run 10s
-		events => [started@0 interrupted@100 resumed@100]
+		events => [started@0 interrupted@100 resumed@100 interrupted@200]
 	`)
 }
 
@@ -114,7 +162,7 @@ func TestEndThatIsNeverChosenIsNeitherSentNorListed(t *testing.T) {
 		connect c => resumed=100
 		restart a
 		run 10s
-		events => [started@0 interrupted@100 resumed@100]
+		events => [started@0 interrupted@100 resumed@100 interrupted@100]
 		broadcasts a => [0-0]
 	`)
 }
@@ -162,7 +210,7 @@ func TestReceiverThatIsDownForAnHourGetsEveryEvent(t *testing.T) {
 		delete c
 		counter baton_events_logged_total => positive
 		start-receiver
-		event-count within=40s => 61
+		event-count within=40s => 90
 		broadcasts a => []
 	`)
 }
@@ -204,7 +252,7 @@ func TestAnotherNodeDeliversIfTheCoordinatorHasNoRoute(t *testing.T) {
 		block-receiver a
 		connect b => resumed=0
 		append b => acked=100
-		events within=20s => [started@0]
+		events within=20s => [started@0 interrupted@100]
 	`)
 }
 
@@ -229,7 +277,7 @@ func TestOneWrongClockMisdatesNoBroadcast(t *testing.T) {
 		run 30s
 		jump-clock b by=10h
 		finish b => ended
-		events within=1s => [started@0 ended@100]
+		events within=1s => [started@0 interrupted@100 ended@100]
 		event-times
 	`)
 }
@@ -244,7 +292,7 @@ func TestSpoolDeliversAfterTheBroadcastTimedOut(t *testing.T) {
 		run 29s
 		events => [started@0 interrupted@100]
 		events within=3s => [started@0 interrupted@100 ended@100]
-		follow d offset=100 => ended
+		follow d offset=100 => incomplete
 		connect c => resumed=100
 		append c => acked=200
 		finish c => ended

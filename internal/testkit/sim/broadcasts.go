@@ -87,9 +87,7 @@ func (c *Cluster) listBroadcasts(node *world.Node, stream *oracle.Stream, query 
 // auditBroadcasts follows the end of all publishers.
 func (s *simulation) auditBroadcasts() {
 	if s.config.HasReceiver {
-		for _, stream := range s.streams {
-			s.awaitEvents(stream)
-		}
+		s.awaitEvents()
 	}
 	node, result := s.drawClientNode(), errNoReply
 	s.listRandomPages(node, func(err error) { result = err })
@@ -98,16 +96,21 @@ func (s *simulation) auditBroadcasts() {
 	}
 }
 
-// awaitEvents applies the timeout to each event, since a stream's events are delivered one at a time.
-func (s *simulation) awaitEvents(stream *streamWorkload) {
-	for stream.CheckEventsComplete() != nil {
-		eventCount := len(stream.ListEvents())
-		s.waitUntil(s.recoveryTimeout, func() error {
-			if len(stream.ListEvents()) > eventCount {
-				return nil
+// awaitEvents has one timeout for all events. A stream's are sent one at a time, so each that arrives
+// extends it by the longest latency of the receiver.
+func (s *simulation) awaitEvents() {
+	deadline, initialCounts := s.Now()+s.recoveryTimeout, map[*streamWorkload]int{}
+	for _, stream := range s.streams {
+		initialCounts[stream] = len(stream.ListEvents())
+	}
+	for _, stream := range s.streams {
+		for stream.CheckEventsComplete() != nil {
+			if s.Now() >= deadline+time.Duration(len(stream.ListEvents())-initialCounts[stream])*maxWebhookLatency {
+				oracle.Failf(oracle.Progress, "stream %q after %v without faults: %v", stream.Name, s.Now()-deadline+s.recoveryTimeout, stream.CheckEventsComplete())
 			}
-			return stream.CheckEventsComplete()
-		})
+			s.RunFor(pollInterval)
+			s.checkReadLag()
+		}
 	}
 }
 

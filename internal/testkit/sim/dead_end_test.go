@@ -1,6 +1,13 @@
 package sim_test
 
-import "testing"
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/covey-live/baton/internal/testkit/sim"
+)
 
 func TestOwnerWhoseSealIsRejectedClosesItsConnection(t *testing.T) {
 	runScript(t, 5, `
@@ -24,7 +31,7 @@ func TestOwnerWhoseRollIsRejectedClosesItsConnection(t *testing.T) {
 		heal
 		fill-disk b c
 		append a => lease_lost
-		connect a => resumed=100
+		connect a => acked=100
 	`)
 }
 
@@ -42,7 +49,10 @@ func TestReaderFinishesTheTakeoverOfACrashedProposer(t *testing.T) {
 }
 
 func TestReaderDoesNotDisturbALiveOwnerAfterACrashedProposer(t *testing.T) {
-	runScript(t, 5, `
+	t.Parallel()
+	config := newClusterConfig(t, 5)
+	config.Options.Ingest.MediaTimeout = time.Minute // The owner's own next version would meet the proposer's promises.
+	require.NoError(t, sim.RunScript(config, `
 		connect a => resumed=0
 		append a => acked=100
 		drop Fence
@@ -52,7 +62,7 @@ func TestReaderDoesNotDisturbALiveOwnerAfterACrashedProposer(t *testing.T) {
 		read e => [0, 100)
 		follow e offset=100 wait=10s => pending
 		append a => acked=200
-	`)
+	`))
 }
 
 func TestReaderSealsASegmentWithoutALiveOwner(t *testing.T) {

@@ -96,10 +96,13 @@ func TestDeletionKeepsTheFence(t *testing.T) {
 		connect a => resumed=100
 		drop Fence ReleaseFenced to=a
 		hold Append from=a
+		append a wait=10ms => pending
 		delete d
+		pause a # An idle owner would learn of the deletion by proposing a version.
 		run 60s
 		release Append
-		append a => lease_lost
+		resume a
+		await a => lease_lost
 		read a => not_found
 		connect b encoder=second => resumed=100
 	`)

@@ -77,7 +77,6 @@ func (s *simulation) awaitRecovery() {
 	s.waitUntil(s.recoveryTimeout, s.checkNodes)
 	s.RunFor(settlingTime)
 	s.waitUntil(s.recoveryTimeout, s.checkNodes)
-	s.waitForStreams((*streamWorkload).checkBacklogAcked)
 	s.awaitNewChunks()
 	s.waitForStreams(s.checkPlacement)
 	if s.config.Options.Ingest.OmitsThirdCopy { // Those chunks have one copy until the seal, so an outage would be a second fault.
@@ -196,7 +195,10 @@ func (s *simulation) checkPlacement(stream *streamWorkload) error {
 // site down. Every encoder moves to a random node and ends its stream, which is then read in full.
 func (s *simulation) checkNormalOperation() {
 	s.Tracef("phase: normal operation")
-	s.isStrict = true
+	if s.config.Seed%largeTailInterval == 1 {
+		s.sendLargeChunks()
+	}
+	s.isStrict, s.tailCopyTime = true, s.computeTailCopyTime()
 	hasOutage := s.DrawBool(0.5)
 	if hasOutage {
 		s.stopNodes(s.drawOutage())

@@ -47,7 +47,7 @@ func (p *publisher) handleTick() {
 		p.reconnect()
 	case s.config.HasLinkEvents && p.connection.isBroken():
 		p.abandonConnection("the connection was reset")
-	case s.Now()-p.progressAt > maxResumeTime:
+	case s.Now()-p.progressAt > maxResumeTime+s.tailCopyTime:
 		p.abandonConnection("no reply before the timeout")
 	default:
 		p.connection.flush()

@@ -23,7 +23,7 @@ type reader struct {
 	stream     *oracle.Stream
 	node       *world.Node
 	offset     protocol.Offset
-	// isAtEnd reports that the last reply was the end of an ended stream.
+	// isAtEnd reports that the last reply was the end of a stream that is ended or has timed out.
 	isAtEnd   bool
 	isStopped bool
 }
@@ -51,7 +51,7 @@ func (r *reader) sendRequest() {
 
 func (r *reader) handleReply(chunks []protocol.Chunk, err error) {
 	s := r.simulation
-	if r.isAtEnd = errors.Is(err, io.EOF); len(chunks) > 0 {
+	if r.isAtEnd = errors.Is(err, io.EOF) || protocol.GetCode(err) == protocol.CodeIncomplete; len(chunks) > 0 {
 		r.offset = chunks[len(chunks)-1].End()
 	}
 	if code := protocol.GetCode(err); code == protocol.CodeOffsetTrimmed || code == protocol.CodeNotFound {

@@ -126,6 +126,9 @@ func (s scenario) buildClusterConfig(seed uint64, random *rand.Rand) ClusterConf
 		options.Ingest.MaxSegmentBytes = int64(s.segmentChunkCount * s.maxChunkBytes / 2)
 	}
 	options.Ingest.MaxSegmentAge = s.maxSegmentAge
+	if seed%8 == 3 && s.repair.BroadcastTimeout > 2*s.chunkInterval+time.Second { // A quarter of the gaps between chunks then make the stream idle.
+		options.Ingest.MediaTimeout = 3 * s.chunkInterval / 2
+	}
 	options.Repair = s.repair
 	if s.hasArchive && s.repair.ArchiveSurvivesSiteLoss && seed%2 == 0 {
 		options.Ingest.OmitsThirdCopy, options.Repair.OmitsThirdCopy = true, true

@@ -38,6 +38,7 @@ var scriptCommands = map[string]func(*scriptStep) string{
 
 	"issue-key": (*scriptStep).requestKey,
 	"reset-key": (*scriptStep).requestKeyReset,
+	"raise-key": (*scriptStep).raiseKeyGeneration,
 
 	"await-request": (*scriptStep).awaitRequest,
 
@@ -63,6 +64,7 @@ var scriptCommands = map[string]func(*scriptStep) string{
 	"run":     withoutResult(func(s *scriptStep) { s.RunFor(must(time.ParseDuration(s.arguments[0]))) }),
 
 	"connections": (*scriptStep).describeConnections,
+	"advise-move": withoutResult((*scriptStep).adviseMove),
 
 	"crash":     forEachNode(func(_ *scriptStep, node *world.Node) { node.Crash() }),
 	"restart":   forEachNode(func(_ *scriptStep, node *world.Node) { node.Restart() }),

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"strconv"
+	"time"
 
 	"github.com/covey-live/baton/internal/core/read"
 	"github.com/covey-live/baton/protocol"
@@ -26,6 +27,7 @@ func (s *scriptStep) connectEncoder() string {
 func (s *scriptStep) appendChunk() string {
 	c := s.getConnection()
 	c.encoder.produceChunk(must(strconv.Atoi(s.takeOption("bytes", "100"))))
+	c.encoder.chunks[len(c.encoder.chunks)-1].Timestamp = must(time.ParseDuration(s.takeOption("timestamp", "0s")))
 	if must(strconv.ParseBool(s.takeOption("skip", "false"))) {
 		c.sent, c.hasGap = c.encoder.produced, true
 		return resultOK

@@ -33,6 +33,8 @@ type simulation struct {
 	pendingCommandCount int
 	// isStrict is set while the time limits of promises 4 and 5 apply.
 	isStrict bool
+	// tailCopyTime extends the limit of promise 5 in that phase.
+	tailCopyTime time.Duration
 	// recoveryTimeout limits each wait for progress once the faults have ended.
 	recoveryTimeout time.Duration
 	largeChunkCount int

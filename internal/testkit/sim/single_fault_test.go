@@ -9,7 +9,7 @@ import (
 )
 
 func TestStreamsStayLiveDuringASingleFault(t *testing.T) {
-	const maxDelay = 1200 * time.Millisecond
+	const maxDelay, maxAddedReadDelay = 1200 * time.Millisecond, 200 * time.Millisecond
 	for _, fault := range singleFaults {
 		t.Run(fault.name, func(t *testing.T) {
 			t.Parallel()
@@ -22,6 +22,9 @@ func TestStreamsStayLiveDuringASingleFault(t *testing.T) {
 				}), "seed %d", seed)
 			}
 			t.Logf("ack_delays=%v, read_delays=%v", ackDelays, readDelays)
+			for index, ackDelay := range ackDelays {
+				require.Less(t, readDelays[index], ackDelay+maxAddedReadDelay, "seed %d", index)
+			}
 			if fault.name != "partition from clients" { // The standby still reaches the owner.
 				require.Less(t, slices.Max(ackDelays), maxDelay)
 			}
@@ -59,9 +62,22 @@ func TestOwnerThatLosesBothOtherReplicasKeepsItsClient(t *testing.T) {
 	client := run.clients[0]
 	for _, replica := range client.stream.GetRecord().Open.Replicas[1:] {
 		run.Network.Block(client.home.ID, replica.Node)
+		run.isCutFromClients[run.GetNode(replica.Node)] = true
 	}
 	run.RunFor(singleFaultDuration)
 	require.Zero(t, client.moveCount)
+}
+
+// The standby is one of those replicas, so it can take over before the owner has rolled.
+func TestOwnerThatCannotReachItsReplicasCostsOneMoveAtMost(t *testing.T) {
+	run := newSingleFaultRun(1, nil)
+	client := run.clients[0]
+	for _, replica := range client.stream.GetRecord().Open.Replicas[1:] {
+		run.Network.Block(client.home.ID, replica.Node)
+	}
+	run.RunFor(singleFaultDuration)
+	require.LessOrEqual(t, client.moveCount, 1)
+	require.Less(t, run.maxAckDelay, 1200*time.Millisecond)
 }
 
 func TestClientReturnsOnceItsHomeHasBeenHealthy(t *testing.T) {

@@ -15,7 +15,8 @@ type PathCount struct {
 
 // SoakResult summarizes the runs of a range of seeds.
 type SoakResult struct {
-	PassedCount, FailedCount int
+	PassedCount int
+	FailedSeeds []uint64
 	// Paths covers the seeds that passed.
 	Paths map[string]PathCount
 }
@@ -34,7 +35,7 @@ func Soak(ctx context.Context, firstSeed, seedCount uint64, onResult func(error)
 			for number := startedCount.Add(1); number <= seedCount && ctx.Err() == nil; number = startedCount.Add(1) {
 				counters, err := Run(firstSeed+number-1, nil)
 				mutex.Lock()
-				result.addRun(counters, err)
+				result.addRun(firstSeed+number-1, counters, err)
 				onResult(err)
 				mutex.Unlock()
 			}
@@ -44,9 +45,9 @@ func Soak(ctx context.Context, firstSeed, seedCount uint64, onResult func(error)
 	return result
 }
 
-func (r *SoakResult) addRun(counters map[string]int, err error) {
+func (r *SoakResult) addRun(seed uint64, counters map[string]int, err error) {
 	if err != nil {
-		r.FailedCount++
+		r.FailedSeeds = append(r.FailedSeeds, seed)
 		return
 	}
 	r.PassedCount++

@@ -1,6 +1,8 @@
 package sim
 
 import (
+	"fmt"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -28,30 +30,52 @@ func (s *scriptState) continueScript(lines string) {
 	}
 }
 
-func TestRacingSessionsNeverGetNoQuorum(t *testing.T) {
-	outcomeCounts := map[protocol.Code]int{}
-	var slowest time.Duration
-	for seed := range uint64(200) {
-		state := startScript(seed, 3, "connect a => resumed=0\nappend a => acked=100\ncrash a")
-		state.Network.Latency = 60 * time.Millisecond
-		state.continueScript("run 1s\nconnect b encoder=second wait=0 => pending")
-		startedAt := state.Now()
-		state.RunFor(state.DrawDuration(150 * time.Millisecond))
-		state.continueScript("connect c encoder=third wait=0 => pending")
-		first, second := state.connections["b"], state.connections["c"]
-		state.RunUntil(5*time.Second, func() bool { return first.isResumed || second.isResumed })
-		slowest = max(slowest, state.Now()-startedAt)
-		for _, c := range []*connection{first, second} {
-			require.True(t, state.RunUntil(5*time.Second, func() bool { return c.isResumed || c.err != nil }), "seed %d", seed)
-			if !c.isResumed {
-				outcomeCounts[protocol.GetCode(c.err)]++
+func TestRacingSessionsResumeOrAreReplaced(t *testing.T) {
+	const deadOwner = "connect a => resumed=0\nappend a => acked=100\ncrash a"
+	for name, test := range map[string]struct {
+		siteCount, racerCount int
+		setup                 string
+		latency               time.Duration
+	}{
+		"two after a dead owner":         {3, 2, deadOwner, 60 * time.Millisecond},
+		"five after a dead owner":        {5, 5, deadOwner, 60 * time.Millisecond},
+		"three for a new stream, nearby": {3, 3, "", 15 * time.Millisecond},
+		"five for a new stream":          {3, 5, "", 60 * time.Millisecond},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			var slowest time.Duration
+			for seed := range uint64(200) {
+				state := startScript(seed, test.siteCount, test.setup)
+				state.Network.Latency = test.latency
+				state.continueScript("run 1s")
+				slowest = max(slowest, runRace(t, state, test.racerCount))
 			}
-		}
+			t.Logf("slowest_resume=%v", slowest)
+		})
 	}
-	t.Logf("refusals=%v, slowest_resume=%v", outcomeCounts, slowest)
-	delete(outcomeCounts, protocol.CodeSessionReplaced)
-	require.Empty(t, outcomeCounts)
-	require.Less(t, slowest, 5*time.Second, "a race had no winner")
+}
+
+// runRace starts new sessions on all nodes but the first, up to 1.25 round trips apart. It returns the time to the first Resume.
+func runRace(t *testing.T, state *scriptState, racerCount int) (resumeTime time.Duration) {
+	startedAt := state.Now()
+	var racers []*connection
+	for index := range racerCount {
+		if index > 0 {
+			state.RunFor(state.DrawDuration(state.Network.Latency * 5 / 2))
+		}
+		name := fmt.Sprint("racer", index)
+		state.continueScript(fmt.Sprintf("connect %c as=%s encoder=%[2]s wait=0 => pending", 'b'+index%(len(state.Nodes)-1), name))
+		racers = append(racers, state.connections[name])
+	}
+	hasWinner := func() bool { return slices.ContainsFunc(racers, func(c *connection) bool { return c.isResumed }) }
+	require.True(t, state.RunUntil(startedAt+5*time.Second-state.Now(), hasWinner), "seed %d has no winner", state.config.Seed)
+	resumeTime = state.Now() - startedAt
+	for _, c := range racers {
+		require.True(t, state.RunUntil(5*time.Second, func() bool { return c.isResumed || c.err != nil }), "seed %d", state.config.Seed)
+		require.True(t, c.isResumed || protocol.GetCode(c.err) == protocol.CodeSessionReplaced, "seed %d: %v", state.config.Seed, c.err)
+	}
+	return resumeTime
 }
 
 func TestTokenlessHelloStoresNothing(t *testing.T) {

@@ -37,15 +37,17 @@ func TestOptimisticSessionFromALaggingAcceptorDisturbsNoOwner(t *testing.T) {
 	`)
 }
 
-func TestTailCopyDoesNotDependOnOnePeer(t *testing.T) {
-	runScript(t, 3, `
-		connect a => resumed=0
-		drop Append to=c
-		append a => acked=100
-		record within=4s => sealed=100 owner=a replicas=[a b] # c is suspect.
-		heal
-		drop Append to=b
-		append a wait=50ms => pending
-		connect a wait=300ms => resumed=200
-	`)
+// The same session resends the chunk, and only a new one needs a copy of the tail.
+func TestTailDoesNotDependOnOnePeer(t *testing.T) {
+	for _, takeover := range []string{"connect a wait=300ms => acked=200", "connect a encoder=second wait=300ms => resumed=200"} {
+		runScript(t, 3, `
+			connect a => resumed=0
+			drop Append to=c
+			append a => acked=100
+			record within=4s => sealed=100 owner=a replicas=[a b] # c is suspect.
+			heal
+			drop Append to=b
+			append a wait=50ms => pending
+		`+takeover)
+	}
 }

@@ -56,6 +56,9 @@ func RunMain(m *testing.M) {
 }
 
 var buildOnce = sync.OnceValues(func() (string, error) {
+	if built := os.Getenv("BATON_TEST_EXECUTABLE"); built != "" {
+		return built, nil
+	}
 	executable := filepath.Join(buildDirectory, "baton")
 	output, err := exec.Command("go", "build", "-buildvcs=false", "-o", executable, commandPackage).CombinedOutput()
 	if err != nil {
@@ -77,6 +80,7 @@ func statSourceFiles() error {
 }
 
 // BuildBaton builds cmd/baton once per test process and returns the path of the executable.
+// BATON_TEST_EXECUTABLE replaces that with an existing one, such as an earlier release.
 func BuildBaton(t testing.TB) string {
 	t.Helper()
 	if buildDirectory == "" {

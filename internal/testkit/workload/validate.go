@@ -54,6 +54,7 @@ func (w *Workload) Validate() error {
 		v.checkSelector(fmt.Sprintf("rtt_ms[%d][0]", index), entry.From)
 		v.checkSelector(fmt.Sprintf("rtt_ms[%d][1]", index), entry.To)
 	}
+	v.checkTransport("transport", w.Transport)
 	streamCount, readerCount := 0, 0
 	for index, group := range w.Broadcasters {
 		v.checkBroadcasters(fmt.Sprintf("broadcasters[%d]", index), group)
@@ -114,7 +115,14 @@ func (v *validator) checkBroadcasters(field string, group BroadcasterGroup) {
 		"%s.drop_interval_s is %g, expected 0 or at least %g", field, group.DropInterval.Seconds(), minDropInterval.Seconds())
 	checkEnum(v, field+".drop_mode", group.DropMode, DropReset, DropBlackhole, DropDelay, DropNewAddress)
 	v.check(!v.hasPackets || group.DropMode != DropDelay, "%s.drop_mode delay is not available in a run on packets", field)
+	v.checkTransport(field+".transport", group.Transport)
 	checkEnum(v, field+".reconnect_to", group.ReconnectTo, ReconnectNearest, ReconnectSameNode, ReconnectOtherSite, ReconnectOtherRegion, ReconnectAny)
+}
+
+func (v *validator) checkTransport(field string, transport Transport) {
+	if transport != "" {
+		checkEnum(v, field, transport, TransportAuto, TransportQUIC, TransportTCP)
+	}
 }
 
 func (v *validator) checkReaders(field string, group ReaderGroup, streamCount int) {

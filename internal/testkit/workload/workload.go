@@ -9,6 +9,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"go.yaml.in/yaml/v3"
@@ -38,6 +39,31 @@ type Workload struct {
 	// Archive makes the nodes upload sealed segments to an S3 server that the run starts.
 	Archive bool    `yaml:"archive"`
 	Packets Packets `yaml:"packets"`
+	// Transport is the default of the broadcaster groups.
+	Transport Transport `yaml:"transport"`
+}
+
+// Transport is that of client.Config. The default is TransportAuto on packets, and otherwise TransportTCP.
+type Transport string
+
+// The values of transport.
+const (
+	TransportAuto Transport = "auto"
+	TransportQUIC Transport = "quic"
+	TransportTCP  Transport = "tcp"
+)
+
+// GetTransport returns the transport of a group.
+func (w *Workload) GetTransport(group BroadcasterGroup) Transport {
+	if w.Packets.IsEnabled {
+		return cmp.Or(group.Transport, w.Transport, TransportAuto)
+	}
+	return cmp.Or(group.Transport, w.Transport, TransportTCP)
+}
+
+// NeedsClientTLS reports whether some broadcaster may use QUIC.
+func (w *Workload) NeedsClientTLS() bool {
+	return slices.ContainsFunc(w.Broadcasters, func(group BroadcasterGroup) bool { return w.GetTransport(group) != TransportTCP })
 }
 
 // GetDrainEnd returns the time at which unfinished clients are stopped.
@@ -105,6 +131,7 @@ type BroadcasterGroup struct {
 	DropDuration   Range           `yaml:"drop_duration_s"`
 	DropMode       DropMode        `yaml:"drop_mode"`
 	ReconnectTo    ReconnectPolicy `yaml:"reconnect_to"`
+	Transport      Transport       `yaml:"transport"`
 }
 
 // GetProfile returns the profile of the group's encoders.

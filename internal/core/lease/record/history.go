@@ -48,6 +48,17 @@ type History struct {
 // HasEnded reports whether readers are at the end of the stream once they reach SealedEnd.
 func (r Record) HasEnded() bool { return r.Ended || r.IsTimedOut }
 
+// IsIdleAt reports whether the session has stopped sending, if the log reaches end.
+func (r Record) IsIdleAt(end protocol.Offset) bool {
+	return r.IdleOffset != nil && *r.IdleOffset >= end
+}
+
+// HasIdleBroadcast reports whether a broadcast is interrupted because its publisher has stopped sending.
+func (r Record) HasIdleBroadcast() bool {
+	_, isOpen := r.GetHistory().GetOpenBroadcast()
+	return isOpen && r.IdleOffset != nil
+}
+
 // GetHistory returns History. A record that a node without broadcasts proposed does not show earlier
 // ends, so its log is one broadcast, dated by the first seal that it lists.
 func (r Record) GetHistory() History {
@@ -106,18 +117,20 @@ func (r *Record) UpdateHistory(end protocol.Offset, now int64, keepsEvents bool)
 	h := r.GetHistory()
 	h.Broadcasts, h.Events = slices.Clone(h.Broadcasts), slices.Clip(h.Events)
 	previousEventCount, hasNewPublisher := len(h.Events), r.Open != nil && r.Open.ID.Epoch > h.PublisherEpoch
-	now = max(now, 1)
+	if now = max(now, 1); !r.IsIdleAt(end) {
+		r.IdleOffset = nil
+	}
 	if h.OmitsBytes(end) { // B1: only a committed byte starts a broadcast.
 		h.startOrResume(h.Offset, now)
 	}
 	if _, isOpen := h.GetOpenBroadcast(); isOpen && r.HasEnded() {
 		h.endBroadcast(r.Revision.Epoch, end, now)
-	} else if h.IsLive && (r.Open == nil || hasNewPublisher) {
+	} else if h.IsLive && (r.Open == nil || hasNewPublisher || r.IdleOffset != nil) {
 		h.addEvent(NewEventPosition(h.PublisherEpoch, EventInterrupted), end, now)
 	}
 	if hasNewPublisher {
 		h.PublisherEpoch, h.Offset = r.Open.ID.Epoch, end
-		if _, isOpen := h.GetOpenBroadcast(); isOpen && end > r.SessionStart {
+		if _, isOpen := h.GetOpenBroadcast(); isOpen && end > r.SessionStart && r.IdleOffset == nil { // B5
 			h.startOrResume(end, now)
 		}
 	}

@@ -71,6 +71,8 @@ type Record struct {
 	SealedFlags FlagCounts `cbor:"14,keyasint,omitempty"`
 	// Anchors date the bytes from SealedEnd on. The first may lie below it.
 	Anchors []Anchor `cbor:"30,keyasint,omitempty"`
+	// MediaEndTime is when the last chunk that an owner has recorded ends, in Unix milliseconds, or 0.
+	MediaEndTime int64 `cbor:"41,keyasint,omitempty"`
 	// Connections lists the latest ones, ascending.
 	Connections []Connection `cbor:"31,keyasint,omitempty"`
 	// SessionEpoch is the first epoch of the latest session. It stays when Session is cleared.
@@ -80,6 +82,18 @@ type Record struct {
 	// IsTimedOut ends the stream for readers, but lets Session resume. A node that does not know the
 	// field sees a disconnected stream.
 	IsTimedOut bool `cbor:"21,keyasint,omitempty"`
+	// IdleOffset is the end of the log if Session has stopped sending there. It outlasts a reconnect.
+	IdleOffset *protocol.Offset `cbor:"40,keyasint,omitempty"`
+	// MinKeyGeneration is the generation after the latest reset or deletion. Use GetMinKeyGeneration.
+	MinKeyGeneration uint64 `cbor:"50,keyasint,omitempty"`
+	// DeletionEpoch is the epoch of the latest deletion that did not repeat another.
+	DeletionEpoch protocol.Epoch `cbor:"51,keyasint,omitempty"`
+}
+
+// GetMinKeyGeneration returns the generation below which this record refuses stream keys. A node of an
+// earlier release drops MinKeyGeneration, so the key's own register remains the lasting revocation.
+func (r Record) GetMinKeyGeneration() uint64 {
+	return max(r.MinKeyGeneration, r.Attributes.KeyGeneration)
 }
 
 // Exists reports whether the stream ever had an owner.

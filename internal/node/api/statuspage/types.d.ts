@@ -1,7 +1,7 @@
 // The fields of protocol/status.go that the page uses.
 
 export interface StreamStatus {
-  state: "live" | "disconnected" | "ended";
+  state: "live" | "idle" | "disconnected" | "ended";
   epoch: number;
   owner: string;
   start_offset: number;
@@ -17,9 +17,9 @@ export interface PublisherHealth {
   bits_per_second: number;
   address?: string;
   report_age_ms?: number;
+  backlog_ms?: number;
   uplink?: {
-    backlog_ms: number;
-    paths: { interface: string; connections: number; round_trip_ms: number; bits_per_second: number }[] | null;
+    paths: { interface: string; transport?: string; connections: number; round_trip_ms: number; bits_per_second: number }[] | null;
   };
 }
 
@@ -44,6 +44,15 @@ export interface StreamList {
   streams: { name: string; owner: string }[];
   next_after?: string;
   unreachable_nodes?: string[];
+}
+
+export interface Broadcast {
+  id: string;
+  stream: string;
+  started_at: string;
+  ended_at: string | null;
+  start_offset: number;
+  end_offset: number | null;
 }
 
 export interface ClusterStatus {

@@ -57,6 +57,9 @@ func (c *connection) Close() error {
 	return nil
 }
 
+// NetConn returns the real socket, whose packet size and slow start the emulation leaves as they are.
+func (c *connection) NetConn() net.Conn { return c.Conn }
+
 func (c *connection) SetDeadline(deadline time.Time) error {
 	return errors.Join(c.SetReadDeadline(deadline), c.SetWriteDeadline(deadline))
 }

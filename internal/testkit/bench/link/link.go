@@ -1,10 +1,10 @@
 // Package link emulates a client's network in process: round trip, bandwidth, drops and
-// partitions, on top of real TCP connections.
+// partitions, on top of real TCP connections and UDP sockets.
 //
 // Invariants:
 //   - No byte arrives earlier than the model allows. Lateness is reported through RecordLag.
 //   - The end of a connection travels like its bytes: behind them, delayed and blocked with them.
-//   - A connection that was open at the start of a drop never delivers a byte to the client again.
+//   - A TCP connection that was open at the start of a drop never delivers a byte to the client again.
 package link
 
 import (
@@ -52,6 +52,7 @@ type Route struct {
 type Link struct {
 	config           Config
 	uplink, downlink shaper
+	datagrams        datagramQueue
 	group            *Group
 }
 

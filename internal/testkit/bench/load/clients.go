@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"math"
+	"net"
 	"time"
 
 	"github.com/covey-live/baton/client"
@@ -31,8 +32,11 @@ func (g *generator) runBroadcaster(ctx context.Context, s *stream) error {
 	})
 	for index := range s.Group.ListInterfaces() {
 		dial := g.newDialer(s.Client, s.Group.ClientGroup, index, link.Config{Drops: s.Drops, DropMode: s.Group.DropMode, RecordLag: recordLag})
-		config.Interfaces = append(config.Interfaces, client.Interface{Name: fmt.Sprintf("link%d", index), Dial: g.forceHandoffs(s, dial)})
+		dial = g.forceHandoffs(s, dial)
+		dialUDP := func(ctx context.Context, address string) (net.Conn, error) { return dial(ctx, "udp", address) }
+		config.Interfaces = append(config.Interfaces, client.Interface{Name: fmt.Sprintf("link%d", index), Dial: dial, DialUDP: dialUDP})
 	}
+	config.Transport = client.Transport(g.plan.GetTransport(*s.Group))
 	publisher, err := client.NewPublisher(config, s.name, g.newPublisherOptions(s))
 	if err != nil {
 		return err

@@ -33,14 +33,14 @@ func (g *generator) newClientConfig(resolve func() []*server) client.Config {
 func (g *generator) newDialer(planned workload.Client, group workload.ClientGroup, interfaceIndex int, config link.Config) func(context.Context, string, string) (net.Conn, error) {
 	if g.plan.Packets.IsEnabled {
 		source := link.Source{ClientIndex: planned.Index, InterfaceIndex: interfaceIndex, Drops: config.Drops, DropMode: config.DropMode}
-		return func(ctx context.Context, _, address string) (net.Conn, error) {
-			return source.Dial(ctx, g.clock, address)
+		return func(ctx context.Context, network, address string) (net.Conn, error) {
+			return source.Dial(ctx, g.clock, network, address)
 		}
 	}
 	config.Clock, config.BitsPerSecond = g.clock, group.BandwidthKbps*1000
 	config.DialSocket = (&net.Dialer{KeepAlive: -1}).DialContext
 	accessLink := g.links.NewLink(config)
-	return func(ctx context.Context, _, address string) (net.Conn, error) {
+	return func(ctx context.Context, network, address string) (net.Conn, error) {
 		server := g.directory.byAddress[address]
 		if server == nil {
 			return nil, fmt.Errorf("address %s belongs to no node of the workload", address)
@@ -51,6 +51,9 @@ func (g *generator) newDialer(planned workload.Client, group workload.ClientGrou
 			route.Refusals = nil
 		} else {
 			route.RoundTrip += server.roundTripsBySite[planned.Home.Name]
+		}
+		if network == "udp" {
+			return accessLink.DialUDP(ctx, route)
 		}
 		return accessLink.Dial(ctx, route)
 	}

@@ -1,6 +1,6 @@
 package mutation
 
-// broadcastMutants cover B1 to B4.
+// broadcastMutants cover B1 to B5.
 var broadcastMutants = []Mutant{
 	{
 		Name: "B1 only a chosen record has events", File: "core/ingest/proposal.go", Test: "testkit/sim.TestZombieSendsNoFalseEvent", SeedCount: 100,
@@ -43,9 +43,24 @@ var broadcastMutants = []Mutant{
 		Replacement: "if false { // B3",
 	},
 	{
+		Name: "B3 the next event follows at once", File: "core/broadcast/delivery.go", Test: "testkit/sim.TestHistoryOfAFlappingPublisherStaysBounded", SeedCount: 10,
+		Original:    "d.setFailureCount(0)\n\t\td.runNextStep()",
+		Replacement: "d.setFailureCount(0)\n\t\td.waitFor(30 * time.Second)",
+	},
+	{
 		Name: "B3 an acceptor reports until the trim", File: "core/broadcast/report.go", Test: "testkit/sim.TestAcceptorsReportAnEventWhoseNoticeWasLost",
 		Original:    "if uint64(pending.Position) <= delivered {",
 		Replacement: "if true {",
+	},
+	{
+		Name: "B5 an interrupted epoch takes no chunk", File: "core/ingest/idle.go", Test: "testkit/sim.TestSilentEncoderInterruptsItsBroadcastAndItsNextChunkResumesIt",
+		Original:    "record.EventInterrupted) { // B5",
+		Replacement: "record.EventInterrupted) || true { // B5",
+	},
+	{
+		Name: "B5 an idle reconnect resumes nothing", File: "core/lease/record/history.go", Test: "testkit/sim.TestBroadcastOfAnAgentWithoutAnEncoderTimesOutDespiteReconnects",
+		Original:    " && r.IdleOffset == nil { // B5",
+		Replacement: " { // B5",
 	},
 	{
 		Name: "B4 a listing awaits a proposed change", File: "core/broadcast/lookup.go", Test: "testkit/sim.TestListingIncludesAStartThatItsOwnerDoesNotKnowToBeChosen",

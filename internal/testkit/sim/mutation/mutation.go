@@ -49,19 +49,19 @@ func ListMutants() []Mutant {
 
 // CheckPasses returns an error unless the test exists and passes on the unchanged code.
 func (t Test) CheckPasses(ctx context.Context) error {
-	if verdict, output := t.run(ctx); verdict != "PASS" {
+	if outcome, output := t.run(ctx); outcome != "PASS" {
 		return fmt.Errorf("%s does not pass without a mutant:\n%s", t, output)
 	}
 	return nil
 }
 
 // run returns "PASS" or "FAIL", or "" if the test did not run, as after a compile error.
-func (t Test) run(ctx context.Context, buildFlags ...string) (verdict, output string) {
+func (t Test) run(ctx context.Context, buildFlags ...string) (outcome, output string) {
 	directory, function, _ := strings.Cut(string(t), ".")
 	output, _ = runGo(ctx, append([]string{"test", "./internal/" + directory, "-vet=off", "-v", "-timeout=2m", "-run=^" + function + "$"}, buildFlags...)...)
-	for _, verdict := range []string{"PASS", "FAIL"} {
-		if strings.Contains(output, fmt.Sprintf("--- %s: %s ", verdict, function)) {
-			return verdict, output
+	for _, outcome := range []string{"PASS", "FAIL"} {
+		if strings.Contains(output, fmt.Sprintf("--- %s: %s ", outcome, function)) {
+			return outcome, output
 		}
 	}
 	return "", output
@@ -70,7 +70,7 @@ func (t Test) run(ctx context.Context, buildFlags ...string) (verdict, output st
 // RunTest returns nil if the mutant compiles and its test fails.
 func (m Mutant) RunTest(ctx context.Context) error {
 	return m.runWithOverlay(func(overlayFlag string) error {
-		switch verdict, output := m.Test.run(ctx, overlayFlag); verdict {
+		switch outcome, output := m.Test.run(ctx, overlayFlag); outcome {
 		case "FAIL":
 			return nil
 		case "PASS":

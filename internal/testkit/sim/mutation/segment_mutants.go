@@ -114,6 +114,21 @@ var segmentMutants = []Mutant{
 		Replacement: "case c.written == t.recovered.End:",
 	},
 	{
+		Name: "S4 the same payload", File: "core/segment/tail_read.go", Test: "core/segment.TestRebuiltTailHasOnlyTheStoredPayloads",
+		Original:    " && chunk.CRC == header.CRC",
+		Replacement: "",
+	},
+	{
+		Name: "S4 only all replicas rule out a tail", File: "core/segment/recovery.go", Test: "testkit/sim.TestTailIsDurableBeforeItsRecordIsProposed",
+		Original:    "r.CanResend && authoritativeCount == len(r.replies)",
+		Replacement: "r.CanResend",
+	},
+	{
+		Name: "S4 only authoritative replies rule out a tail", File: "core/segment/recovery.go", Test: "core/segment.TestTailIsDroppedOnlyIfAllRepliesAreAuthoritative",
+		Original:    "r.CanResend && authoritativeCount == len(r.replies)",
+		Replacement: "r.CanResend && replyCount == len(r.replies)",
+	},
+	{
 		Name: "S4 pace the tail", File: "core/segment/writer_send.go", Test: "testkit/sim.TestLargeTailIsPaced",
 		Original:    "min(w.getFeedEnd(replica), replica.synced+replicaWindowBytes) {\n\t\tswitch {\n\t\tcase !replica.link.HasRoom(replica.getSendPriority()):",
 		Replacement: "w.getFeedEnd(replica) {\nswitch {\ncase false:",
@@ -200,6 +215,16 @@ var segmentMutants = []Mutant{
 		Name: "S7 several sites support the start of the age", File: "core/repair/retention/retention.go", Test: "core/repair.TestDescriptorWithOnlyASealTimeIsRetainedAfterThatClockIsCorrected",
 		Original:    "time.UnixMilli(sealed.ConfirmedAt)",
 		Replacement: "time.UnixMilli(sealed.SealedAt)",
+	},
+	{
+		Name: "S7 no node would keep it", File: "core/cluster/settings/deletion.go", Test: "core/repair.TestSettingsOfOneNodeDeleteNothingThatTheOthersKeep",
+		Original:    "agreed.intersect(s.getPolicy(known.reply))",
+		Replacement: "agreed.intersect(agreed)",
+	},
+	{
+		Name: "S7 a majority of the sites has confirmed the policy", File: "core/cluster/settings/deletion.go", Test: "core/repair.TestNodeThatLacksTheSettingsOfOthersDeletesNothing",
+		Original:    "len(confirmedSites) <= len(sites)/2",
+		Replacement: "len(confirmedSites) > len(sites)",
 	},
 	{
 		Name: "S7 delete only a trimmed object", File: "core/repair/objects.go", Test: "core/repair.TestSweepDeletesObjectsUploadedAfterThePurge",

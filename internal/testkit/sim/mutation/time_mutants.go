@@ -23,7 +23,7 @@ var timeMutants = []Mutant{
 	},
 	{
 		Name: "T1 a lost later anchor", File: "core/ingest/anchors.go", Test: "core/read.TestOwnerThatDiesAtADiscontinuityShiftsNoTime",
-		Original:    "earliest-maxLagMilliseconds { // T1",
+		Original:    "earliest-maxLag { // T1",
 		Replacement: "0*earliest { // T1",
 	},
 	{
@@ -32,13 +32,23 @@ var timeMutants = []Mutant{
 		Replacement: "fallback) // T1",
 	},
 	{
-		Name: "T2 only a constant lag", File: "core/ingest/anchors.go", Test: "core/read.TestSlowUplinkKeepsItsTimesAndAPauseIsCorrected",
-		Original:    "isNear(t.minLag, t.previousMinLag, maxLagChange) { // T2",
-		Replacement: "true { // T2",
+		Name: "T1 timelines do not overlap", File: "core/ingest/anchors.go", Test: "core/read.TestSessionStartsAfterTheDatesOfThePreviousOne",
+		Original:    "earlier <= start+maxLag { // T1",
+		Replacement: "earlier <= start { // T1",
 	},
 	{
-		Name: "T2 correct a drift", File: "core/ingest/anchors.go", Test: "core/read.TestSlowUplinkKeepsItsTimesAndAPauseIsCorrected",
-		Original:    "isNear(t.minLag, t.previousMinLag, maxLagChange) { // T2",
+		Name: "T2 no backlog that grows", File: "core/ingest/drift.go", Test: "core/read.TestSlowUplinkKeepsItsTimesAndAPauseIsCorrected",
+		Original:    " && rise <= d.rule.maxRise: // T2",
+		Replacement: ": // T2",
+	},
+	{
+		Name: "T2 correct a drift", File: "core/ingest/drift.go", Test: "core/read.TestDatesFollowACameraWhoseClockIsOff",
+		Original:    "rise <= d.rule.maxRise: // T2",
+		Replacement: "rise <= 0: // T2",
+	},
+	{
+		Name: "T2 a pause is corrected from its end", File: "core/ingest/drift.go", Test: "core/read.TestSleepShiftsNoDate",
+		Original:    "h.jump.Time != 0 { // T2",
 		Replacement: "false { // T2",
 	},
 }

@@ -71,6 +71,8 @@ func isCause(proposed *record.Record, event protocol.Event) bool {
 		return proposed.Open != nil && proposed.Open.ID.Epoch == data.Epoch
 	case event.Type == protocol.EventBroadcastEnded:
 		return proposed.HasEnded() && proposed.Revision.Epoch == data.Epoch && proposed.SealedEnd == data.Offset
+	case proposed.Revision.Epoch == data.Epoch && proposed.IdleOffset != nil:
+		return *proposed.IdleOffset == data.Offset
 	default:
 		return proposed.Revision.Epoch >= data.Epoch && (proposed.Open == nil || proposed.Open.ID.Epoch > data.Epoch)
 	}

@@ -22,7 +22,7 @@ import (
 	"github.com/covey-live/baton/internal/core/env"
 	"github.com/covey-live/baton/internal/core/lease"
 	"github.com/covey-live/baton/internal/core/lease/record"
-	"github.com/covey-live/baton/internal/node/archive/fakearchive"
+	"github.com/covey-live/baton/internal/testkit/fakearchive"
 	"github.com/covey-live/baton/internal/testkit/sim/world"
 )
 

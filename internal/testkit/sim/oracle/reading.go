@@ -53,7 +53,11 @@ func (r Read) CheckError(err error) {
 	var hasCause bool
 	switch code := protocol.GetCode(err); {
 	case errors.Is(err, io.EOF):
-		hasCause = r.from >= r.acked && s.hasChosenRecord(func(chosen *record.Record) bool { return chosen.HasEnded() && chosen.SealedEnd == r.from })
+		hasCause = r.from >= r.acked && s.hasChosenRecord(func(chosen *record.Record) bool { return chosen.Ended && chosen.SealedEnd == r.from })
+	case code == protocol.CodeIncomplete:
+		hasCause = r.from >= r.acked && s.hasChosenRecord(func(chosen *record.Record) bool {
+			return chosen.IsTimedOut && !chosen.Ended && chosen.SealedEnd == r.from
+		})
 	case code == protocol.CodeNotFound:
 		hasCause = r.acked == 0 || s.hasChosenRecord(func(chosen *record.Record) bool { return chosen.Deleted && chosen.SealedEnd >= r.acked })
 	case code == protocol.CodeOffsetTrimmed:

@@ -10,12 +10,12 @@ export function renderHealth(stream) {
 }
 
 /** @param {PublisherHealth} publisher */
-function describePublisher({ bits_per_second, address, uplink, report_age_ms = 0 }) {
+function describePublisher({ bits_per_second, address, uplink, report_age_ms = 0, backlog_ms = 0 }) {
   const summary = [formatBitrate(bits_per_second)];
   if (address) summary.push(`from ${address}`);
-  if (uplink) summary.push(`backlog ${formatSeconds(uplink.backlog_ms)}, reported ${formatSeconds(report_age_ms)} ago`);
+  if (uplink) summary.push(`backlog ${formatSeconds(backlog_ms)}, last report from ${formatSeconds(report_age_ms)} ago`);
   const paths = (uplink?.paths ?? []).map(
-    (path) => `Path ${path.interface || "default"}: ${formatBitrate(path.bits_per_second)} · round trip ${path.round_trip_ms}\u00a0ms · connections: ${path.connections}`,
+    (path) => `Path ${path.interface || "default"}: ${formatBitrate(path.bits_per_second)} · round trip ${path.round_trip_ms}\u00a0ms · ${path.transport ? `${path.transport} ` : ""}connections: ${path.connections}`,
   );
   return [summary.join(" · "), ...paths];
 }

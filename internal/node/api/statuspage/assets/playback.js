@@ -1,8 +1,11 @@
 import { RequestError, sendRequest, sleep } from "./api.js";
-import { setChildren } from "./dom.js";
+import { createElement, setChildren } from "./dom.js";
 
 const retryMilliseconds = 2000;
 const progressIntervalMilliseconds = 1000;
+/** Chromium fails on a live playlist with fewer segments. */
+const minLiveSegmentCount = 3;
+const decoderCheckTimeoutMilliseconds = 10000;
 
 /**
  * Plays a playlist with the browser's own HLS support, and retries after a failure, until signal
@@ -39,9 +42,16 @@ export async function runPlayback(video, url, isReplay, signal) {
   showMessage("Waiting for video.");
   while (!signal.aborted) {
     try {
-      await checkSource();
+      const playlist = await checkSource();
+      if (!playlist.includes("#EXT-X-ENDLIST") && parseSegments(playlist).length < minLiveSegmentCount) {
+        showMessage(`Waiting for video. A live stream starts once it has ${minLiveSegmentCount} segments.`);
+        await sleep(progressIntervalMilliseconds);
+        continue;
+      }
       // A single failure may be an outage that ended before the check.
+      if (failureCount > 1 && !isReplay && !(await isDecodingImpossible(url, playlist, signal))) failureCount = 0;
       if (failureCount > 1) {
+        await checkSource();
         showMessage(`The node serves the video, but this browser cannot play it (${video.error?.message || "no reason given"}). Open a playlist in a player such as VLC.`);
         await sleep(retryMilliseconds * failureCount);
       }
@@ -49,9 +59,12 @@ export async function runPlayback(video, url, isReplay, signal) {
       if (isReplay) position = video.currentTime || position;
       video.src = url;
       if (position > 0) video.currentTime = position;
+      // Chromium fails on a live playlist whose segments it loads while paused, as it does for autoplay.
+      video.play().catch(() => {}); // waitForFailure handles an error, and the controls a refusal to start.
       await waitForFailure(video, checkSource, signal);
       const hasPlayed = video.played.length > 0 && video.played.end(0) > video.played.start(0) + 1;
-      failureCount = (hasPlayed ? 0 : failureCount) + (video.error ? 1 : 0);
+      failureCount = (hasPlayed ? 0 : failureCount) + (video.error || !isReplay ? 1 : 0); // A live stream in an unsupported format stalls without an error.
+      if (failureCount < 2) showMessage("Waiting for video.");
     } catch (error) {
       if (!(error instanceof RequestError)) throw error;
       failureCount = 0;
@@ -59,6 +72,34 @@ export async function runPlayback(video, url, isReplay, signal) {
       await sleep(retryMilliseconds);
     }
   }
+}
+
+/** @param {string} playlist */
+function parseSegments(playlist) {
+  return [...playlist.matchAll(/^#EXTINF:([\d.]+).*\n(?:#.*\n)*(.+)/gm)];
+}
+
+/**
+ * Reports whether the last segments of a live playlist also fail as an ended one. A live stream also
+ * stalls on a slow link, so only that shows an unsupported format.
+ * @param {string} url
+ * @param {string} playlist
+ * @param {AbortSignal} signal
+ */
+async function isDecodingImpossible(url, playlist, signal) {
+  const offsets = parseSegments(playlist).slice(-minLiveSegmentCount).flatMap(([, , path]) => path.split(".")[0].split("-"));
+  const endedURL = new URL(url, location.href);
+  endedURL.searchParams.set("start_offset", offsets[0]);
+  endedURL.searchParams.set("end_offset", offsets[offsets.length - 1]);
+  const video = createElement("video", { muted: true, preload: "auto", src: endedURL.href });
+  const finished = new Promise((resolve) => {
+    for (const type of ["loadeddata", "error"]) video.addEventListener(type, resolve, { signal });
+  });
+  await Promise.race([finished, sleep(decoderCheckTimeoutMilliseconds)]);
+  const hasFailed = video.error !== null;
+  video.removeAttribute("src");
+  video.load();
+  return hasFailed;
 }
 
 /**
@@ -69,7 +110,7 @@ export async function runPlayback(video, url, isReplay, signal) {
  */
 async function checkPlaylist(url, position, signal) {
   const playlist = await sendRequest(url, { signal }, (response) => response.text());
-  const segments = [...playlist.matchAll(/^#EXTINF:([\d.]+).*\n(?:#.*\n)*(.+)/gm)];
+  const segments = parseSegments(playlist);
   let endTime = 0;
   const index = segments.findIndex(([, duration]) => (endTime += Number(duration)) > position);
   for (const [, , path] of index < 0 ? segments.slice(-2) : segments.slice(index, index + 2)) {

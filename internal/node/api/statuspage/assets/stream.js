@@ -1,10 +1,11 @@
-import { fetchJSON } from "./api.js";
+import { fetchJSON, RequestError } from "./api.js";
+import { listBroadcasts, searchRecordings } from "./broadcasts.js";
 import { createElement, getElement, setChildren } from "./dom.js";
 import { renderHealth } from "./health.js";
 import { Player } from "./player.js";
 import { runPoll } from "./poll.js";
 
-/** @import { SegmentStatus, StreamStatus } from "../types.d.ts" */
+/** @import { Broadcast, SegmentStatus, StreamStatus } from "../types.d.ts" */
 
 /** Epochs are blue to purple, because green, yellow and red mean health. */
 const [minHueDegrees, hueRangeDegrees, hueStepDegrees] = [220, 130, 50];
@@ -22,18 +23,23 @@ export function showStream(name, token, signal) {
   /** @type {Player | undefined} */
   let player;
   signal.addEventListener("abort", () => player?.stopPlayback());
+  const fetchBroadcasts = newBroadcastCache(name, token, signal);
+  const explainMissingStream = newNameSuggester(name, token, signal);
   runPoll(signal, {
     sectionId: "stream",
     intervalMilliseconds: 1000,
     async fetchReply() {
       player ??= new Player(path, (await fetchJSON(`${path}/read-token`, token, signal, "POST")).token);
-      return fetchJSON(path, token, signal);
+      /** @type {StreamStatus} */
+      const stream = await fetchJSON(path, token, signal).catch(explainMissingStream);
+      return { stream, broadcasts: await fetchBroadcasts(stream) };
     },
-    renderReply(/** @type {StreamStatus} */ stream) {
+    renderReply({ stream, broadcasts }) {
+      setChildren("similar-streams");
       details.hidden = false;
       renderStream(stream);
       renderHealth(stream);
-      player?.followStatus(stream);
+      player?.followStatus(stream, broadcasts);
     },
     forbiddenMessage: `To see this stream, enter a token from “baton token --stream ${name} --action read”.`,
     clearSection() {
@@ -45,6 +51,48 @@ export function showStream(name, token, signal) {
       if (error?.isTokenError) player?.stopPlayback();
     },
   });
+}
+
+/**
+ * Returns a function that lists the broadcasts of a stream again if its status shows that they may have changed.
+ * After a failure it returns the previous list, since a live stream plays without one.
+ * @param {string} name
+ * @param {string} token
+ * @param {AbortSignal} signal
+ */
+function newBroadcastCache(name, token, signal) {
+  /** @type {Broadcast[]} */
+  let broadcasts = [];
+  let listedVersion = "";
+  return async (/** @type {StreamStatus} */ stream) => {
+    const hasUnlistedBytes = stream.committed_offset > (broadcasts.length === 0 ? stream.start_offset : (broadcasts.at(-1)?.end_offset ?? Infinity));
+    const version = [stream.state, stream.start_offset, stream.session_start_offset].join();
+    if (version !== listedVersion || hasUnlistedBytes) {
+      const result = await listBroadcasts({ stream: name, limit: "1000" }, token, signal).catch(() => undefined);
+      if (result) [broadcasts, listedVersion] = [result.broadcasts, version];
+    }
+    return broadcasts;
+  };
+}
+
+/**
+ * Returns a function that rethrows the error of a status request. If the name is a part of others, or has
+ * another letter case, it links to those streams.
+ * @param {string} name
+ * @param {string} token
+ * @param {AbortSignal} signal
+ */
+function newNameSuggester(name, token, signal) {
+  /** @type {HTMLElement[] | undefined} */
+  let items;
+  setChildren("similar-streams");
+  return async (/** @type {RequestError} */ error) => {
+    if (error.code !== "not_found") throw error;
+    items ??= (await searchRecordings(name, token, signal)).items;
+    if (signal.aborted || items.length === 0) throw error;
+    setChildren("similar-streams", ...items.map((item) => item.cloneNode(true)));
+    throw new RequestError(error.code, `No stream has exactly the name “${name}”. These match:`);
+  };
 }
 
 /** @param {StreamStatus} stream */

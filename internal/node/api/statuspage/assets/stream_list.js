@@ -1,5 +1,6 @@
 import { fetchJSON } from "./api.js";
-import { createElement, getElement, setChildren } from "./dom.js";
+import { renderStreamItem, searchRecordings } from "./broadcasts.js";
+import { getElement, setChildren } from "./dom.js";
 import { runPoll } from "./poll.js";
 
 /** @import { StreamList } from "../types.d.ts" */
@@ -16,6 +17,7 @@ export function showStreamList(token, signal) {
   const searchInput = getElement("stream-name", HTMLInputElement);
   const [previousButton, nextButton] = ["previous-page", "next-page"].map((id) => getElement(id, HTMLButtonElement));
   let currentPage = new AbortController();
+  let currentSearch = new AbortController();
   let searchTimer = 0;
 
   /** @param {string[]} cursors The "after" parameter of each page from the second to this one. */
@@ -50,11 +52,39 @@ export function showStreamList(token, signal) {
     });
   }
 
+  function applySearch() {
+    currentSearch.abort();
+    currentSearch = new AbortController();
+    showPage([]);
+    showRecordings(searchInput.value.trim(), token, AbortSignal.any([signal, currentSearch.signal]));
+  }
+
   searchInput.oninput = () => {
     clearTimeout(searchTimer);
-    searchTimer = window.setTimeout(() => signal.aborted || showPage([]), searchDebounceMilliseconds);
+    searchTimer = window.setTimeout(() => signal.aborted || applySearch(), searchDebounceMilliseconds);
   };
-  showPage([]);
+  applySearch();
+}
+
+/**
+ * Lists the streams that match search and have a recording, live or not.
+ * @param {string} search
+ * @param {string} token
+ * @param {AbortSignal} signal
+ */
+async function showRecordings(search, token, signal) {
+  getElement("recordings", HTMLElement).hidden = !search;
+  setChildren("recorded-streams");
+  setChildren("recordings-summary", "Searching.");
+  if (!search) return;
+  const result = await searchRecordings(search, token, signal).catch((/** @type {Error} */ error) => error);
+  if (signal.aborted) return;
+  if (result instanceof Error) {
+    setChildren("recordings-summary", `The search failed. ${result.message}`);
+    return;
+  }
+  setChildren("recorded-streams", ...result.items);
+  setChildren("recordings-summary", !result.isComplete ? "There may be more. Enter more of the name." : result.items.length === 0 ? `Found no recording with “${search}” in its name.` : "");
 }
 
 /**
@@ -62,10 +92,7 @@ export function showStreamList(token, signal) {
  * @param {string} scope Qualifies the message of an empty list.
  */
 function renderStreams(list, scope) {
-  const items = list.streams.map((stream) => {
-    const link = createElement("a", { href: `#${new URLSearchParams({ stream: stream.name })}` }, stream.name);
-    return createElement("li", {}, link, createElement("span", { className: "detail" }, stream.owner));
-  });
+  const items = list.streams.map((stream) => renderStreamItem(stream.name, stream.owner));
   setChildren("streams", ...items);
   const missing = list.unreachable_nodes ?? [];
   const notes = [

@@ -1,0 +1,126 @@
+// Package direct publishes the RTMP and SRT connections of a node, for encoders without an agent.
+// It plays the client's part of the ingest protocol on their behalf.
+//
+// Invariants:
+//   - Each connection is one session, which never ends the stream.
+//   - A chunk is kept until it is committed, and resent if the node regains a lost lease.
+//   - A connection is refused in favor of another only while the other is sending.
+//   - A connection that may be dead or outdated evicts no publisher that is sending.
+package direct
+
+import (
+	"context"
+	"log/slog"
+	"strings"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"github.com/covey-live/baton/internal/auth"
+	"github.com/covey-live/baton/internal/media"
+	"github.com/covey-live/baton/internal/node/connlimit"
+	"github.com/covey-live/baton/internal/node/host"
+	"github.com/covey-live/baton/internal/node/publish"
+	"github.com/covey-live/baton/protocol"
+)
+
+// reconnectWindow is how long a stream stays open without a connection.
+const reconnectWindow = 120 * time.Second
+
+// These errors omit the name, because a mistyped URL can put the token in it.
+var (
+	errNoToken    = protocol.Errorf(protocol.CodeInvalidToken, "the request has no token, expected live/NAME?token=TOKEN")
+	errStreamName = protocol.Errorf(protocol.CodeBadStreamName, "expected live/NAME?token=TOKEN, where NAME matches [A-Za-z0-9][A-Za-z0-9._-]{0,127}")
+)
+
+// Config holds the dependencies of a handler.
+type Config struct {
+	Publisher  *publish.Service
+	Loop       *host.Loop
+	Monitor    *InputMonitor
+	Keyring    *auth.Keyring
+	Logger     *slog.Logger
+	Registerer prometheus.Registerer
+}
+
+type handler struct {
+	Config
+	closes           *prometheus.CounterVec
+	lostPackets      prometheus.Counter
+	pendingTakeovers prometheus.Gauge
+	largeInputs      largeInputList
+}
+
+// NewHandler returns the handler for a node's listeners.
+func NewHandler(config Config) media.Handler {
+	factory := promauto.With(config.Registerer)
+	return &handler{
+		Config:           config,
+		closes:           factory.NewCounterVec(prometheus.CounterOpts{Name: "baton_direct_closed_connections_total", Help: "Closed RTMP and SRT connections, by error code or ok."}, []string{"protocol", "code"}),
+		lostPackets:      factory.NewCounter(prometheus.CounterOpts{Name: "baton_direct_lost_packets_total", Help: "SRT packets that did not arrive within the latency."}),
+		pendingTakeovers: factory.NewGauge(prometheus.GaugeOpts{Name: "baton_direct_pending_takeovers", Help: "RTMP and SRT connections that wait to become the publisher of their stream."}),
+	}
+}
+
+func (h *handler) OpenSink(ctx context.Context, request media.Request) (media.Sink, error) {
+	claims, err := h.authorizeRequest(request)
+	if err != nil {
+		return nil, err
+	}
+	if err := connlimit.Activate(request.Conn, connlimit.PriorityHigh); err != nil {
+		return nil, err
+	}
+	request.Stream = strings.Clone(request.Stream) // The original shares its memory with the token.
+	socket := h.Publisher.AdmitSocket(publish.SocketRequest{Stream: request.Stream, KeyGeneration: claims.KeyGeneration, Conn: request.Conn, Close: request.Disconnect})
+	s, err := h.takeOverStream(ctx, request, socket, claims.KeyGeneration)
+	if err != nil {
+		socket.Release()
+		return nil, err
+	}
+	tokenContext, release := h.Keyring.BindContext(context.Background(), claims)
+	stop := context.AfterFunc(tokenContext, func() { request.Disconnect(context.Cause(tokenContext)) })
+	s.unbindToken = func() {
+		stop()
+		release()
+	}
+	h.newLogger(request).Info("direct encoder connected", "offset", s.written)
+	return s, nil
+}
+
+func (h *handler) authorizeRequest(request media.Request) (auth.Claims, error) {
+	switch {
+	case request.Token == "":
+		return auth.Claims{}, errNoToken
+	case protocol.ValidateStreamName(request.Stream) != nil:
+		return auth.Claims{}, errStreamName
+	default:
+		return h.Keyring.AuthorizePublisher(request.Token, request.Stream)
+	}
+}
+
+func (h *handler) ReportLoss(_ media.Request, packetCount int) {
+	h.lostPackets.Add(float64(packetCount))
+}
+
+func (h *handler) ReportWarning(request media.Request, text string) {
+	h.newLogger(request).Warn("direct encoder warning", "warning", text)
+}
+
+func (h *handler) ReportClose(request media.Request, err error) {
+	if err == nil {
+		h.closes.WithLabelValues(request.Protocol, "ok").Inc()
+		h.newLogger(request).Info("direct encoder disconnected")
+		return
+	}
+	h.closes.WithLabelValues(request.Protocol, string(protocol.GetCode(err))).Inc()
+	h.newLogger(request).Warn("direct encoder failed", "error", err)
+}
+
+func (h *handler) newLogger(request media.Request) *slog.Logger {
+	logger := h.Logger.With("protocol", request.Protocol, "remote_address", request.RemoteAddress.String())
+	if protocol.ValidateStreamName(request.Stream) != nil {
+		return logger
+	}
+	return logger.With("stream", request.Stream)
+}
