@@ -96,6 +96,13 @@ func (x *indexer) scanSegment(ctx context.Context, source read.SegmentRange, key
 	return prefix, nil
 }
 
+// getCachedIndex returns the index of the sealed log segment that ends at end. It ignores the prefix
+// of a scan that is running or has failed, which only scanSegment may use.
+func (x *indexer) getCachedIndex(stream string, end protocol.Offset) (cached index, isComplete bool) {
+	cached, found := x.cache.getValue(indexKey{stream: stream, end: end})
+	return cached, found && cached.getEnd() == end
+}
+
 // findDescriptor returns the retained sealed log segment that holds offset.
 func (x *indexer) findDescriptor(ctx context.Context, snapshot read.Snapshot, offset protocol.Offset) (record.Descriptor, error) {
 	segments, err := x.log.ListSealedSegments(ctx, snapshot, offset+1, 1)
@@ -110,7 +117,7 @@ func (x *indexer) findIndex(ctx context.Context, snapshot read.Snapshot, offset 
 	if offset >= snapshot.Record.SealedEnd {
 		return x.indexOpenSegment(ctx, snapshot)
 	}
-	if cached, found := x.cache.getValue(indexKey{stream: snapshot.Stream, end: offset + 1}); found {
+	if cached, found := x.getCachedIndex(snapshot.Stream, offset+1); found {
 		return cached, nil
 	}
 	segment, err := x.findDescriptor(ctx, snapshot, offset)
@@ -143,7 +150,7 @@ func (x *indexer) extendBackward(ctx context.Context, snapshot read.Snapshot, su
 	group.Go(func() error {
 		var listed []record.Descriptor
 		for end := suffix[0].start; end > start && len(suffix)+len(added) < maxCount; {
-			part, isCached := x.cache.getValue(indexKey{stream: snapshot.Stream, end: end})
+			part, isCached := x.getCachedIndex(snapshot.Stream, end)
 			var err error
 			if !isCached && len(listed) == 0 {
 				if listed, err = x.listDescriptors(ctx, snapshot, end, maxCount-len(suffix)-len(added)); err != nil {
