@@ -35,6 +35,9 @@ func CheckConfiguration(path string) (config.Node, error) {
 			return settings, fmt.Errorf("archive: %w", err)
 		}
 	}
+	if _, err := checkClusterIdentity(settings); err != nil {
+		return settings, err
+	}
 	return settings, checkDataDirectory(settings.DataDirectory, loaded.nodeID, topology.NewMap(layout.ListNodes(), topology.DefaultShardCount))
 }
 

@@ -2,7 +2,7 @@
 // nodes/SITE/ID everything that one machine needs.
 //
 // Invariants:
-//   - An existing CA, signing key file, initial map or edited configuration is never replaced.
+//   - An existing CA, signing key file, initial map, cluster ID or edited configuration is never replaced.
 //   - If the configuration of any node is invalid, nothing is written.
 //   - The CA's private key is in no node's directory.
 package provision
@@ -36,18 +36,18 @@ func WriteCluster(directory string, layout *config.Topology) error {
 	}
 	if initialMapPath := filepath.Join(directory, config.InitialMapFileName); isMissing(initialMapPath) {
 		// The map is written last, so a secret that is missing later is an error and not replaced.
-		if err := CreateSecrets(directory); err != nil {
+		if err := errors.Join(CreateSecrets(directory), writeClusterID(directory, generateClusterID())); err != nil {
 			return err
 		}
 		if err := WriteYAML(initialMapPath, config.NewTopology(layout.ListNodes())); err != nil {
 			return err
 		}
 	}
-	if err := createWebhookSecret(directory); err != nil {
+	if err := errors.Join(createWebhookSecret(directory), deriveMissingClusterID(directory)); err != nil {
 		return err
 	}
 	files := map[string][]byte{}
-	for _, name := range []string{config.CAFileName, caKeyFileName, config.SigningKeysFileName, config.WebhookSecretsFileName, config.InitialMapFileName} {
+	for _, name := range []string{config.CAFileName, caKeyFileName, config.SigningKeysFileName, config.WebhookSecretsFileName, config.InitialMapFileName, config.ClusterIDFileName} {
 		if files[name], err = config.ReadTextFile(filepath.Join(directory, name)); err != nil {
 			return err
 		}
@@ -89,7 +89,7 @@ func writeNode(nodeDirectory string, node topology.Node, configuration Configura
 		return err
 	}
 	files := map[string][]byte{config.CertificateFileName: pair.Certificate, config.KeyFileName: pair.Key}
-	for _, name := range []string{config.CAFileName, config.SigningKeysFileName, config.WebhookSecretsFileName, config.InitialMapFileName} {
+	for _, name := range []string{config.CAFileName, config.SigningKeysFileName, config.WebhookSecretsFileName, config.InitialMapFileName, config.ClusterIDFileName} {
 		files[name] = clusterFiles[name]
 	}
 	if configuration.Edited == nil {

@@ -24,6 +24,12 @@ type storedMap struct {
 	DeclaredLost []topology.NodeID `cbor:"3,keyasint,omitempty"`
 }
 
+// ReadStoredMap returns the latest chosen map in store, or nil if it has none.
+func ReadStoredMap(store env.RegisterReader) (*topology.Map, error) {
+	data, err := store.Get(mapKey)
+	return decodeValue[storedMap](data).Chosen, err
+}
+
 // loadMap starts from the later of the configured map and the stored one.
 func (s *Service) loadMap() error {
 	if err := s.table.verifyStore(); err != nil {

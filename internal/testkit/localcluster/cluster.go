@@ -230,7 +230,27 @@ func (c *Cluster) writeClusterFiles(isNew bool) error {
 	if err := provision.WriteYAML(filepath.Join(c.Directory, config.InitialMapFileName), initial); err != nil {
 		return err
 	}
-	return provision.WriteCluster(c.Directory, all)
+	clusterID, err := config.ReadClusterID(c.Directory)
+	if err := cmp.Or(err, provision.WriteCluster(c.Directory, all)); err != nil || clusterID != "" {
+		return err
+	}
+	return c.markDataDirectories()
+}
+
+// markDataDirectories adopts the disks of an earlier release, whose nodes may all have had other ports.
+func (c *Cluster) markDataDirectories() error {
+	clusterID, err := config.ReadClusterID(c.Directory)
+	for _, node := range c.Nodes {
+		if node.hasDataDirectory() {
+			err = cmp.Or(err, provision.WriteFile(filepath.Join(node.DataDirectory, config.ClusterMarkerPrefix+clusterID), nil))
+		}
+	}
+	return err
+}
+
+func (n *Node) hasDataDirectory() bool {
+	_, err := os.Stat(n.DataDirectory)
+	return err == nil
 }
 
 func (c *Cluster) listInitialNodes() []*Node {

@@ -1,0 +1,61 @@
+//go:build unix
+
+package e2e
+
+import (
+	"os"
+	"path/filepath"
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/covey-live/baton/internal/config"
+	"github.com/covey-live/baton/internal/node/storage"
+)
+
+func TestNodeRefusesTheDataDirectoryOfAnotherCluster(t *testing.T) {
+	t.Parallel()
+	node, foreign := startCluster(t, withSites("abc", "")).Nodes[0], startCluster(t, withSites("abc", "")).Nodes[0]
+	require.NoError(t, node.Kill())
+	require.NoError(t, foreign.Kill())
+	require.NoError(t, os.RemoveAll(node.DataDirectory))
+	require.NoError(t, os.Rename(foreign.DataDirectory, node.DataDirectory))
+	startBaton(t, node.Command[1:]...).requireFailure("belongs to another cluster: it has cluster_id=")
+	startBaton(t, "config", "check", "--config", filepath.Join(node.Directory, config.NodeFileName)).requireFailure("belongs to another cluster")
+
+	markers, err := filepath.Glob(filepath.Join(node.DataDirectory, config.ClusterMarkerPrefix+"*"))
+	require.NoError(t, err)
+	require.NoError(t, os.Remove(markers[0])) // Earlier releases write none.
+	startBaton(t, node.Command[1:]...).requireFailure("belongs to another cluster: its map")
+}
+
+func TestNodeStartsWithACorruptRegisterTable(t *testing.T) {
+	t.Parallel()
+	const positionCount = 8
+	c := startCluster(t, withSites("abc", ""))
+	node, intactDirectory := c.Nodes[0], t.TempDir()
+	require.NoError(t, node.Kill())
+	store, err := storage.Open(storage.Config{Directory: node.DataDirectory, Run: func(event func()) { event() }}) // It moves the log to a table.
+	require.NoError(t, err)
+	require.NoError(t, store.Close())
+	require.NoError(t, os.CopyFS(intactDirectory, os.DirFS(filepath.Join(node.DataDirectory, "registers"))))
+	tables, err := filepath.Glob(filepath.Join(intactDirectory, "*.sst"))
+	require.NoError(t, err)
+	table := slices.Max(tables)
+	for index := range positionCount {
+		directory, data := filepath.Join(node.DataDirectory, "registers"), readFile(t, table)
+		data[len(data)*index/positionCount] ^= 1
+		require.NoError(t, os.RemoveAll(directory))
+		require.NoError(t, os.RemoveAll(directory+".corrupt"))
+		require.NoError(t, os.CopyFS(directory, os.DirFS(intactDirectory)))
+		require.NoError(t, os.WriteFile(filepath.Join(directory, filepath.Base(table)), data, 0o600))
+		require.NoError(t, node.Start())
+		waitUntil(t, "the node serves requests", func() bool {
+			require.Zero(t, node.CountUnexpectedExits(), "position %d of %d", index, positionCount)
+			_, err := node.ReadMetrics(t.Context())
+			return err == nil
+		})
+		require.NoError(t, node.Kill())
+	}
+}

@@ -1,0 +1,79 @@
+package node
+
+import (
+	"os"
+	"path/filepath"
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/covey-live/baton/internal/config"
+	"github.com/covey-live/baton/internal/config/provision"
+	"github.com/covey-live/baton/internal/core/cluster/topology"
+)
+
+var testLayout = &config.Topology{Nodes: []config.TopologyNode{{Name: "a/1", Host: "192.0.2.1"}, {Name: "b/1", Host: "192.0.2.2"}, {Name: "c/1", Host: "192.0.2.3"}}}
+
+// provisionCluster returns a new cluster directory, and settings that use its files and dataDirectory.
+func provisionCluster(t *testing.T, dataDirectory string) (string, config.Node) {
+	directory := t.TempDir()
+	require.NoError(t, provision.WriteCluster(directory, testLayout))
+	settings := config.Node{DataDirectory: dataDirectory, InitialMapFile: filepath.Join(directory, config.InitialMapFileName)}
+	settings.Peer.CAFile = filepath.Join(directory, config.CAFileName)
+	return directory, settings
+}
+
+func markDataDirectory(settings config.Node) error {
+	return (&node{settings: settings}).refreshClusterMarkers()
+}
+
+func readTestFile(t *testing.T, path string) []byte {
+	data, err := os.ReadFile(path)
+	require.NoError(t, err)
+	return data
+}
+
+func TestClustersWithOneCAHaveDistinctIDs(t *testing.T) {
+	_, own := provisionCluster(t, t.TempDir())
+	_, other := provisionCluster(t, own.DataDirectory)
+	other.Peer.CAFile = own.Peer.CAFile
+	require.NoError(t, markDataDirectory(own))
+	require.ErrorContains(t, markDataDirectory(other), "belongs to another cluster")
+	require.NoError(t, markDataDirectory(own))
+}
+
+func TestClusterWithoutAnIDFileIsIdentifiedAcrossCARotations(t *testing.T) {
+	for name, runsInit := range map[string]bool{"init adds the ID": true, "the ID stays absent": false} {
+		t.Run(name, func(t *testing.T) {
+			directory, own := provisionCluster(t, t.TempDir())
+			otherDirectory, other := provisionCluster(t, own.DataDirectory)
+			for _, path := range []string{directory, otherDirectory} {
+				require.NoError(t, os.Remove(filepath.Join(path, config.ClusterIDFileName)))
+			}
+			require.NoError(t, markDataDirectory(own))
+			require.ErrorContains(t, markDataDirectory(other), "belongs to another cluster")
+			if runsInit {
+				require.NoError(t, provision.WriteCluster(directory, testLayout))
+			}
+			oldCA, newCA := readTestFile(t, own.Peer.CAFile), readTestFile(t, other.Peer.CAFile)
+			for _, authorities := range [][]byte{slices.Concat(oldCA, newCA), slices.Concat(newCA, oldCA), newCA} {
+				require.NoError(t, os.WriteFile(own.Peer.CAFile, authorities, 0o600))
+				require.NoError(t, markDataDirectory(own))
+			}
+		})
+	}
+}
+
+func TestUnmarkedDataDirectoryIsIdentifiedByItsMap(t *testing.T) {
+	_, settings := provisionCluster(t, t.TempDir())
+	identity, err := checkClusterIdentity(settings)
+	require.NoError(t, err)
+	initial := topology.NewMap(testLayout.ListNodes(), 1)
+	changeAddresses := func(ids ...topology.NodeID) *topology.Map {
+		return initial.WithEditedNodes(ids, func(node *topology.Node) { node.PeerAddress += "0" })
+	}
+	require.NoError(t, identity.checkStoredMap(nil, initial))
+	require.NoError(t, identity.checkStoredMap(changeAddresses("a/1", "b/1"), initial))
+	require.ErrorContains(t, identity.checkStoredMap(changeAddresses("a/1", "b/1", "c/1"), initial), "belongs to another cluster")
+}
