@@ -54,7 +54,18 @@ type ChunkStore interface {
 	Delete(key record.SegmentKey, done func(error))
 	// GetHealth returns the current state of the disk.
 	GetHealth() DiskHealth
+	// GetSpareBytes returns the free space that additional copies may use. It is negative well before the disk is full.
+	GetSpareBytes() int64
+	// GetPosition returns the end of the appends that have completed.
+	GetPosition() ChunkPosition
+	// WatchDamage registers the only observer of the chunks that the store finds corrupt or missing. key
+	// is nil if their segments are unknown; FindEnd then excludes those chunks. Before it returns, it reports what
+	// start-up found, and any loss below previous, which is a position of an earlier boot.
+	WatchDamage(previous ChunkPosition, observer func(key *record.SegmentKey))
 }
+
+// ChunkPosition orders the appends to a ChunkStore, across boots.
+type ChunkPosition uint64
 
 // SegmentStart is one lookup of ChunkStore.FindEnds.
 type SegmentStart struct {
@@ -65,6 +76,8 @@ type SegmentStart struct {
 // DiskHealth says whether a disk should receive new segments.
 type DiskHealth struct {
 	Failed bool
+	// IsStalled is set, together with Failed, while a read, write or sync does not return.
+	IsStalled bool
 	// Full is set while free space is below the reserve, before appends start to fail.
 	Full bool
 	// SyncLatency is the typical recent time from Append to its completion, or the age of the

@@ -81,13 +81,23 @@ func (f *activeFile) allocateBytes(byteCount int64) error {
 
 func (f *activeFile) writeAndSync(data []byte, position int64) error {
 	return f.useHandle(func(handle writableFile) error {
-		count, err := handle.WriteAt(data, position)
-		f.directory.writtenBytes.Add(float64(count))
+		err := f.writeAt(handle, data, position)
+		// The kernel has dropped nothing, unlike after a failed sync, and the blocks are not synced yet.
+		for isOutOfResources(err) && f.directory.tasks.sleep(resourcePollInterval) {
+			err = f.writeAt(handle, data, position)
+		}
 		if err != nil {
 			return f.directory.failOnError(err)
 		}
 		return f.directory.runAppendSync(len(data), handle.SyncData)
 	})
+}
+
+func (f *activeFile) writeAt(handle writableFile, data []byte, position int64) error {
+	defer f.directory.stalls.finishCall(f.directory.stalls.startCall())
+	count, err := handle.WriteAt(data, position)
+	f.directory.writtenBytes.Add(float64(count))
+	return err
 }
 
 // Close frees the unused preallocation. No write may be in progress.

@@ -8,6 +8,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"syscall"
 
 	lru "github.com/hashicorp/golang-lru/v2"
 )
@@ -18,8 +19,6 @@ const (
 	chunkDirectoryFormat = "chunks-v%d-%x"
 	chunkFileSuffix      = ".chunks"
 	temporaryFileName    = "compaction.tmp"
-	// maxCorruptRecords bounds corruptRecords to about 10 MB. A read finds an evicted one again.
-	maxCorruptRecords = 1 << 16
 )
 
 // chunkDirectory is the set of chunk files.
@@ -27,8 +26,7 @@ type chunkDirectory struct {
 	*disk
 	path   string
 	marker recordMarker
-	// corruptRecords holds the records that this boot found corrupt.
-	corruptRecords *lru.Cache[location, struct{}]
+	knownDamage
 }
 
 func openChunkDirectory(disk *disk) (*chunkDirectory, error) {
@@ -40,7 +38,8 @@ func openChunkDirectory(disk *disk) (*chunkDirectory, error) {
 	if err != nil {
 		return nil, err
 	}
-	d := &chunkDirectory{disk, disk.getPath(fmt.Sprintf(chunkDirectoryFormat, formatVersion, marker)), marker, corruptRecords}
+	d := &chunkDirectory{disk, disk.getPath(fmt.Sprintf(chunkDirectoryFormat, formatVersion, marker)), marker, knownDamage{corruptRecords: corruptRecords}}
+	d.clearDamagedFiles()
 	if err := disk.files.MkdirAll(d.path, 0o700); err != nil {
 		return nil, err
 	}
@@ -106,21 +105,31 @@ func (d *chunkDirectory) removeFile(id fileID) error {
 	return d.classifyError(ignoreError(err, fs.ErrNotExist))
 }
 
+// modifyChunkFile is modifyFile for a file that has records. One that cannot be opened for reading
+// either is damaged, which does not fail the disk.
+func (d *chunkDirectory) modifyChunkFile(id fileID, modify func(writableFile) error) error {
+	return d.modifyFile(d.getFilePath(id), func(err error) error {
+		file, readErr := d.files.Open(d.getFilePath(id))
+		if readErr == nil {
+			_ = file.Close()
+		} else if !isEnvironmentError(err) {
+			return d.checkOpenError(id, readErr)
+		}
+		if errors.Is(err, syscall.EISDIR) {
+			return d.checkOpenError(id, err)
+		}
+		return d.classifyError(err)
+	}, modify)
+}
+
 // modifyFile calls modify with the file at path, opened for buffered writes.
-func (d *chunkDirectory) modifyFile(path string, modify func(writableFile) error) error {
+func (d *chunkDirectory) modifyFile(path string, convertOpenError func(error) error, modify func(writableFile) error) error {
 	if err := d.getFailure(); err != nil {
 		return err
 	}
 	file, err := d.files.OpenWritable(path, false)
 	if err != nil {
-		return d.classifyError(err)
+		return convertOpenError(err)
 	}
 	return errors.Join(modify(file), d.classifyError(file.Close()))
-}
-
-func (d *chunkDirectory) reportCorruption(source location, cause string) {
-	if isKnown, _ := d.corruptRecords.ContainsOrAdd(source, struct{}{}); !isKnown {
-		d.corruptionCount.Inc()
-		d.Logger.Error("chunk file is corrupt", "path", d.getFilePath(source.file), "position", source.position, "cause", cause)
-	}
 }

@@ -39,7 +39,7 @@ func openChunkStore(disk *disk) (*chunkStore, error) {
 	}
 	writer := newChunkWriter(directory, index, nextFile)
 	reclaimer := newReclaimer(writer)
-	index.onCorruption = reclaimer.requestRebuild
+	index.onCorruption, directory.onDamagedFile = reclaimer.requestRebuild, writer.closeFileIfActive
 	newPool := func(maxWorkers int) *workerPool {
 		return &workerPool{tasks: disk.tasks, maxWorkers: maxWorkers, maxJobs: maxQueuedRequests}
 	}
@@ -110,7 +110,17 @@ func (s *chunkStore) Delete(key record.SegmentKey, done func(error)) {
 }
 
 func (s *chunkStore) GetHealth() env.DiskHealth {
-	return env.DiskHealth{Failed: s.index.checkComplete() != nil, Full: s.isFull.Load(), SyncLatency: s.writer.getSyncLatency()}
+	isStalled := s.stalls.isStalled.Load()
+	return env.DiskHealth{
+		Failed: isStalled || s.index.checkComplete() != nil, IsStalled: isStalled,
+		Full: s.isFull.Load(), SyncLatency: s.writer.getSyncLatency(),
+	}
+}
+
+func (s *chunkStore) GetSpareBytes() int64 { return s.spareBytes.Load() }
+
+func (s *chunkStore) GetPosition() env.ChunkPosition {
+	return env.ChunkPosition(s.writer.position.Load())
 }
 
 func submitQuery[T any](index *chunkIndex, pool *workerPool, done func(T, error), query func() (T, error)) {

@@ -50,6 +50,10 @@ func (r *reclaimer) reclaimFiles() error {
 		// A compaction that lacks space must not keep later files from being removed.
 		if err := r.examineCandidate(file); errors.Is(err, env.ErrDiskFull) {
 			r.hasDeferredWork.Store(true)
+		} else if errors.Is(err, errUnreadableFile) { // It can be neither compacted nor removed.
+			if err := r.index.removeFileKeys(file, candidatePrefix); err != nil {
+				return err
+			}
 		} else if err != nil {
 			return err
 		}
@@ -69,11 +73,11 @@ func (r *reclaimer) reclaimFile(file fileID, wasPostponed bool) error {
 	isActive := uint64(file) >= r.writer.activeFileID.Load() // if not, liveBytes is final
 	liveBytes, indexErr := r.index.countLiveBytes(file)
 	allocatedBytes, statErr := r.files.GetAllocatedBytes(r.getFilePath(file))
-	if err := cmp.Or(r.getFailure(), indexErr, ignoreError(statErr, fs.ErrNotExist)); err != nil {
+	if err := cmp.Or(r.getFailure(), indexErr, r.checkOpenError(file, ignoreError(statErr, fs.ErrNotExist))); err != nil {
 		return err
 	}
 	switch {
-	case liveBytes > 0 && allocatedBytes-liveBytes < max(liveBytes, minCompactionGainBytes):
+	case liveBytes > 0 && (allocatedBytes-liveBytes < max(liveBytes, minCompactionGainBytes) || r.isFileDamaged(file)):
 		return r.index.removeFileKeys(file, candidatePrefix)
 	case liveBytes > 0 && !wasPostponed:
 		r.postponeCompaction(file, allocatedBytes-liveBytes)
@@ -160,7 +164,7 @@ func (r *reclaimer) compactFile(input fileID, liveBytes int64) error {
 	}
 	if copiedBytes != liveBytes {
 		// A live record has a damaged header. The file stays until that segment is deleted.
-		return r.index.removeFileKeys(input, candidatePrefix)
+		return cmp.Or(r.reportMissingRecords(input, relocations), r.index.removeFileKeys(input, candidatePrefix))
 	}
 	if err := cmp.Or(r.files.Rename(r.getTemporaryPath(), r.getFilePath(output)), r.syncDirectory(r.path)); err != nil {
 		return r.classifyError(err)
@@ -178,7 +182,7 @@ func (r *reclaimer) compactFile(input fileID, liveBytes int64) error {
 // copyLiveRecords copies the records of input that have an index entry to the temporary file, and
 // syncs it. A corrupt payload keeps its CRC, and so stays detectable.
 func (r *reclaimer) copyLiveRecords(input, output fileID) (relocations []relocation, copiedBytes int64, err error) {
-	err = r.modifyFile(r.getTemporaryPath(), func(file writableFile) error {
+	err = r.modifyFile(r.getTemporaryPath(), r.classifyError, func(file writableFile) error {
 		writer := bufio.NewWriterSize(io.NewOffsetWriter(syncingWriter{r.disk, file}, 0), compactionWriteBytes)
 		_, err := r.scanFile(location{file: input}, func(scanned scannedRecord) error {
 			if r.tasks.isStopped() {
@@ -187,6 +191,9 @@ func (r *reclaimer) copyLiveRecords(input, output fileID) (relocations []relocat
 			header := scanned.recordHeader
 			if isLive, err := r.index.hasEntry(header); !isLive {
 				return err
+			}
+			if scanned.decodePayload(scanned.data) == nil {
+				r.reportCorruption(header.location, new(header.key), "payload fails its checksum")
 			}
 			relocations = append(relocations, relocation{header, copiedBytes})
 			header.location = location{output, copiedBytes}

@@ -62,6 +62,14 @@ func (f failStopFS) openForWrite(open func() (vfs.File, error)) (vfs.File, error
 	return failStopFile{file, f}, err
 }
 
+func (f failStopFS) Open(path string, options ...vfs.OpenOption) (vfs.File, error) {
+	file, err := f.FS.Open(path, options...)
+	if err != nil {
+		return nil, err
+	}
+	return monitoredFile{file, &f.disk.stalls}, nil
+}
+
 func (f failStopFS) OpenDir(path string) (vfs.File, error) {
 	directory, err := f.FS.OpenDir(path)
 	if err != nil {
@@ -88,6 +96,7 @@ type failStopFile struct {
 func (f failStopFile) Write(data []byte) (int, error) {
 	remaining := data
 	f.files.runModification(func() error {
+		defer f.files.disk.stalls.finishCall(f.files.disk.stalls.startCall())
 		count, err := f.File.Write(remaining)
 		f.files.disk.writtenBytes.Add(float64(count))
 		f.files.disk.databaseBytes.Add(float64(count))

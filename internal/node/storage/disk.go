@@ -21,6 +21,10 @@ const (
 	// fullReserveFactor sets DiskHealth.Full at this multiple of the reserve, which leaves owners
 	// 5 s at 150 MB/s to move their segments.
 	fullReserveFactor = 4
+	// spareDivisor keeps a tenth of the filesystem above that threshold from additional copies, up to
+	// maxSpareBytes, so that the repair of a lost site leaves space for live streams.
+	maxSpareBytes     = 32 << 30
+	spareDivisor      = 10
 	spacePollInterval = time.Second
 )
 
@@ -36,20 +40,23 @@ type disk struct {
 	isFull  atomic.Bool
 	isOpen  atomic.Bool // set once Open has succeeded
 	// headroomBytes is the free space above the threshold of isFull.
-	headroomBytes atomic.Int64
+	headroomBytes, spareBytes atomic.Int64
+	stalls                    stallDetector
+	// hasFailedStore is set after a failure, and if the register store is corrupt.
+	hasFailedStore atomic.Bool
 
 	// compactedBytes and databaseBytes are parts of writtenBytes.
 	compactedBytes, databaseBytes prometheus.Counter
 	writtenBytes, corruptionCount prometheus.Counter
-	availableBytes, failedGauge   prometheus.Gauge
+	availableBytes                prometheus.Gauge
 	syncSeconds                   prometheus.Histogram
 }
 
 func newDisk(config Config, files fileSystem, limits limits) *disk {
 	tasks := &taskGroup{stopped: make(chan struct{})}
 	metrics := promauto.With(config.Registerer)
-	return &disk{
-		Config: config, files: files, limits: limits, tasks: tasks,
+	d := &disk{
+		Config: config, files: files, limits: limits, tasks: tasks, stalls: stallDetector{pendingCounts: map[int]int{}},
 		// A refusal does no I/O, so this queue drains as fast as events can fill it.
 		refusals:        workerPool{tasks: tasks, maxWorkers: 1, maxJobs: math.MaxInt},
 		writtenBytes:    metrics.NewCounter(prometheus.CounterOpts{Name: "baton_disk_written_bytes_total", Help: "Bytes written to chunk files, the index and the registers."}),
@@ -57,9 +64,15 @@ func newDisk(config Config, files fileSystem, limits limits) *disk {
 		databaseBytes:   metrics.NewCounter(prometheus.CounterOpts{Name: "baton_disk_database_written_bytes_total", Help: "Bytes written to the index and the registers."}),
 		corruptionCount: metrics.NewCounter(prometheus.CounterOpts{Name: "baton_disk_corruptions_total", Help: "Chunk records and databases found corrupt."}),
 		availableBytes:  metrics.NewGauge(prometheus.GaugeOpts{Name: "baton_disk_available_bytes", Help: "Free space of the filesystem of the data directory."}),
-		failedGauge:     metrics.NewGauge(prometheus.GaugeOpts{Name: "baton_disk_failed", Help: "1 if a write or sync failed, or the register store is corrupt, until the node restarts."}),
 		syncSeconds:     metrics.NewHistogram(prometheus.HistogramOpts{Name: "baton_disk_sync_seconds", Help: "Duration of syncs.", Buckets: prometheus.ExponentialBuckets(0.001, 4, 7)}),
 	}
+	metrics.NewGaugeFunc(prometheus.GaugeOpts{Name: "baton_disk_failed", Help: "1 while the disk is stalled. After a failed write or sync, or with a corrupt register store, 1 until the node restarts."}, func() float64 {
+		if d.hasFailedStore.Load() || d.stalls.isStalled.Load() {
+			return 1
+		}
+		return 0
+	})
+	return d
 }
 
 func (d *disk) lockDirectory() (io.Closer, error) {
@@ -111,6 +124,7 @@ func (d *disk) runAppendSync(appendedBytes int, sync func() error) error {
 	if d.GetSyncDelay != nil {
 		d.tasks.sleep(d.GetSyncDelay(appendedBytes))
 	}
+	defer d.stalls.finishCall(d.stalls.startCall())
 	return d.failOnError(sync())
 }
 
@@ -119,7 +133,7 @@ func (d *disk) failOnError(cause error) error {
 	if cause != nil {
 		failure := fmt.Errorf("%w: %w", env.ErrDiskFailed, cause)
 		if d.failure.CompareAndSwap(nil, &failure) {
-			d.failedGauge.Set(1)
+			d.hasFailedStore.Store(true)
 			d.Logger.Error("disk failed; all writes are refused until the node restarts", "directory", d.Directory, "error", cause.Error())
 		}
 	}
@@ -143,6 +157,7 @@ func (d *disk) checkSpace(neededBytes int64) error {
 	d.availableBytes.Set(float64(usage.AvailBytes))
 	headroomBytes := int64(usage.AvailBytes) - int64(fullReserveFactor*reserveBytes)
 	d.headroomBytes.Store(headroomBytes)
+	d.spareBytes.Store(headroomBytes - int64(min(usage.TotalBytes/spareDivisor, maxSpareBytes)))
 	isFull := headroomBytes < 0
 	if d.isFull.Swap(isFull) != isFull {
 		d.Logger.Warn("free disk space crossed the threshold", "is_full", isFull, "available_bytes", usage.AvailBytes)
@@ -153,7 +168,7 @@ func (d *disk) checkSpace(neededBytes int64) error {
 	return nil
 }
 
-// startSpaceMonitor keeps isFull current, and calls onSpace after each poll that finds free space.
+// startSpaceMonitor keeps isFull and the stall detector current, and calls onSpace after each poll that finds free space.
 func (d *disk) startSpaceMonitor(onSpace func()) {
 	pollSpace := func() {
 		if d.checkSpace(0) == nil {
@@ -164,6 +179,7 @@ func (d *disk) startSpaceMonitor(onSpace func()) {
 	pollSpace()
 	d.tasks.start(func() {
 		for d.tasks.sleep(spacePollInterval) {
+			d.checkStall()
 			pollSpace()
 		}
 	})

@@ -30,6 +30,10 @@ func (f osFile) SyncData() error {
 	return f.runSyscall("fdatasync", unix.Fdatasync)
 }
 
+func (f osFile) DropCachedPages() error {
+	return f.runSyscall("fadvise", func(descriptor int) error { return unix.Fadvise(descriptor, 0, 0, unix.FADV_DONTNEED) })
+}
+
 func (f osFile) Allocate(position, length int64) error {
 	return f.runSyscall("fallocate", func(descriptor int) error { return unix.Fallocate(descriptor, 0, position, length) })
 }

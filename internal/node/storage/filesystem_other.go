@@ -21,6 +21,7 @@ func (osFileSystem) GetAllocatedBytes(path string) (int64, error) {
 }
 
 func (f osFile) SyncData() error          { return f.Sync() }
+func (osFile) DropCachedPages() error     { return nil }
 func (osFile) Allocate(_, _ int64) error  { return errors.ErrUnsupported }
 func (osFile) PunchHole(_, _ int64) error { return errors.ErrUnsupported }
 

@@ -105,6 +105,9 @@ func (f *faultFS) Remove(path string) error {
 
 // GetAllocatedBytes counts the blocks that are not all zeros.
 func (f *faultFS) GetAllocatedBytes(path string) (total int64, err error) {
+	if err := f.runHook("open", path); err != nil {
+		return 0, err
+	}
 	data, err := f.readFile(path)
 	for block := range slices.Chunk(data, blockBytes) {
 		if !isZero(block) {
@@ -193,6 +196,7 @@ func (f faultFile) PunchHole(position, length int64) error {
 	return err
 }
 
+func (f faultFile) DropCachedPages() error    { return nil }
 func (f faultFile) SyncData() error           { return f.Sync() }
 func (f faultFile) Allocate(_, _ int64) error { return f.files.runHook("allocate", f.path) }
 

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"strings"
 
+	"github.com/covey-live/baton/internal/core/env"
 	"github.com/covey-live/baton/internal/core/lease/record"
 	"github.com/covey-live/baton/protocol"
 )
@@ -57,6 +58,11 @@ type location struct {
 
 func (l location) isBefore(other location) bool {
 	return l.file < other.file || l.file == other.file && l.position < other.position
+}
+
+// getChunkPosition keeps the order of the locations that the writer assigns.
+func (l location) getChunkPosition() env.ChunkPosition {
+	return env.ChunkPosition(uint64(l.file>>generationBits)<<32 | uint64(l.position))
 }
 
 // computeCheck returns a hash that detects a record in a misdirected or stale block.

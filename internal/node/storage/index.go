@@ -24,7 +24,8 @@ const (
 	// stream, 0, segment ID, offset, location -> chunk header without its offset. Of several
 	// entries at one offset, the one with the highest location is current.
 	entryPrefix = 'e'
-	// file -> total size of the records that were indexed in the file.
+	// file -> total size of the records that were indexed in the file, and the end of the last.
+	// Earlier releases neither write nor read that end.
 	indexedBytesPrefix = 'i'
 	// file -> total size of the records whose entries were removed.
 	removedBytesPrefix = 'r'
@@ -34,6 +35,8 @@ const (
 	checkpointPrefix = 'p'
 	// -> the number of calls of syncRemovals.
 	syncCountPrefix = 's'
+	// position of the first append of a boot -> position up to which its start-up found all earlier records.
+	recoveredEndPrefix = 'b'
 )
 
 const (
@@ -155,8 +158,21 @@ func (b *indexBatch) setCheckpoint(next checkpoint) {
 	b.setValue([]byte{checkpointPrefix}, binary.AppendUvarint(appendLocation(nil, next.location), next.indexedBytes))
 }
 
-func (b *indexBatch) setIndexedBytes(file fileID, byteCount uint64) {
-	b.setValue(encodeFileKey(indexedBytesPrefix, file), encodeNumber(byteCount))
+func (b *indexBatch) setIndexedBytes(end location, byteCount uint64) {
+	b.setValue(encodeFileKey(indexedBytesPrefix, end.file), binary.AppendUvarint(encodeNumber(byteCount), uint64(end.position)))
+}
+
+// listIndexedEnds returns the minimum length of each file.
+func (x *chunkIndex) listIndexedEnds() (ends []location, err error) {
+	err = x.iterateRange([]byte{indexedBytesPrefix}, []byte{indexedBytesPrefix + 1}, func(iterator *pebble.Iterator) error {
+		for isValid := iterator.First(); isValid; isValid = iterator.Next() {
+			byteCount, size := binary.Uvarint(iterator.Value())
+			end, _ := binary.Uvarint(iterator.Value()[max(size, 0):])
+			ends = append(ends, location{fileID(binary.BigEndian.Uint64(iterator.Key()[1:])), int64(max(byteCount, end))})
+		}
+		return nil
+	})
+	return ends, err
 }
 
 func (b *indexBatch) addCandidate(file fileID) {
@@ -328,7 +344,7 @@ func (x *chunkIndex) moveEntries(relocations []relocation, input, output fileID)
 			movedBytes += uint64(moved.header.countRecordBytes())
 		}
 		batch.setValue(encodeFileKey(removedBytesPrefix, input), encodeNumber(removedBytes+movedBytes))
-		batch.setIndexedBytes(output, indexedBytes+movedBytes)
+		batch.setIndexedBytes(location{file: output}, indexedBytes+movedBytes)
 	})
 }
 

@@ -28,7 +28,7 @@ func (s *chunkStore) findRecords(key record.SegmentKey, from, end protocol.Offse
 	var headers []recordHeader
 	cause := env.ErrNotStored
 	err := s.index.visitContiguous(key, from, func(header recordHeader) bool {
-		if s.corruptRecords.Contains(header.location) {
+		if s.isKnownCorrupt(header) {
 			cause = env.ErrCorrupt
 			return false
 		}
@@ -91,7 +91,7 @@ func (s *chunkStore) readChunks(key record.SegmentKey, from, end protocol.Offset
 func (s *chunkStore) findIndexedEnd(key record.SegmentKey, start protocol.Offset) (protocol.Offset, error) {
 	end := start
 	err := s.index.visitContiguous(key, start, func(header recordHeader) bool {
-		if header.Offset != end || s.corruptRecords.Contains(header.location) {
+		if header.Offset != end || s.isKnownCorrupt(header) {
 			return false
 		}
 		end = header.End()
@@ -161,7 +161,13 @@ func (r *recordReader) readPayload(header recordHeader, buffer []byte) ([]byte, 
 		return nil, cmp.Or(err, errStaleEntry)
 	}
 	err = newReadError(header.key, header.Offset, errors.Join(env.ErrCorrupt, err))
-	r.store.reportCorruption(header.location, err.Error())
+	if r.file == nil {
+		r.store.reportDamagedFile(location{file: header.location.file}, err.Error())
+	} else if info, statErr := r.file.Stat(); statErr == nil && info.Size() < header.getEndPosition() {
+		r.store.reportDamagedFile(location{header.location.file, info.Size()}, err.Error())
+	} else {
+		r.store.reportCorruption(header.location, &header.key, err.Error())
+	}
 	return nil, err
 }
 
@@ -173,7 +179,7 @@ func (r *recordReader) readAt(buffer []byte, source location) error {
 		if err != nil {
 			return err
 		}
-		r.file, r.fileID = file, source.file
+		r.file, r.fileID = monitoredFile{file, &r.store.stalls}, source.file
 		r.prefetchRecords()
 	}
 	_, err := r.file.ReadAt(buffer, source.position)

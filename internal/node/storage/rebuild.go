@@ -77,12 +77,13 @@ func (r *reclaimer) rebuildIndexIfRequested() error {
 	}
 	clear(r.postponed) // The new index has no candidates.
 	r.postponedBytes = 0
+	r.clearDamagedFiles() // The scan finds what is still readable.
 	files, err := r.listFiles(0)
 	if err != nil {
 		return err
 	}
 	oldFileCount, _ := slices.BinarySearch(files, firstNewFile)
-	if err := indexFiles(r.chunkDirectory, r.index, files[:oldFileCount], checkpoint{}); err != nil {
+	if _, err := indexFiles(r.chunkDirectory, r.index, files[:oldFileCount], checkpoint{}); err != nil {
 		return err
 	}
 	r.index.hasUnsyncedRemovals = true
@@ -93,6 +94,7 @@ func (r *reclaimer) rebuildIndexIfRequested() error {
 		return err
 	}
 	close(r.index.rebuild.Swap(nil).completed)
+	r.notifyDamage(nil) // The new index lacks the records that are lost.
 	r.Logger.Info("rebuilt the index", "file_count", oldFileCount)
 	return nil
 }

@@ -189,7 +189,7 @@ func (r *reclaimer) punchHoles(id fileID, extents []extent) error {
 	if liveBytes, err := r.index.countLiveBytes(id); err != nil || liveBytes == 0 {
 		return err
 	}
-	return r.modifyFile(r.getFilePath(id), func(file writableFile) error {
+	return r.modifyChunkFile(id, func(file writableFile) error {
 		sliceStart := time.Now()
 		for _, hole := range findWholeBlocks(extents) {
 			if err := file.PunchHole(hole.start, hole.end-hole.start); err != nil {

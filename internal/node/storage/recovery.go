@@ -1,6 +1,15 @@
 package storage
 
-import "io/fs"
+import (
+	"encoding/binary"
+	"errors"
+	"io/fs"
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/covey-live/baton/internal/core/env"
+)
 
 // indexPageEntries bounds the entries in one index update of a bulk operation, so that an append
 // waits about a millisecond at most for its turn.
@@ -12,40 +21,78 @@ const maxStartupRebuildFiles = 4
 
 // recoverIndex indexes the records from start on, and returns the ID of the next file to write.
 func recoverIndex(directory *chunkDirectory, index *chunkIndex, start checkpoint) (fileID, error) {
-	files, err := directory.listFiles(start.file)
-	if err != nil || len(files) == 0 {
-		return start.file.getSuccessor(), err
+	// The reclaimer rebuilds an index that is found corrupt here.
+	if err := ignoreError(checkFileLengths(directory, index), errCorruptDatabase); err != nil {
+		return 0, err
 	}
-	nextFile := files[len(files)-1].getSuccessor()
+	files, err := directory.listFiles(start.file)
+	if err != nil {
+		return 0, err
+	}
+	nextFile := slices.Max(append(files, start.file)).getSuccessor()
 	if start.file == 0 && len(files) > maxStartupRebuildFiles {
 		index.markIncomplete()
 		return nextFile, index.writeMarker()
 	}
-	if err := indexFiles(directory, index, files, start); err != nil {
+	recoveredEnd, err := indexFiles(directory, index, slices.DeleteFunc(files, directory.isFileDamaged), start)
+	if err != nil {
 		return 0, err
 	}
-	if err := index.update(func(batch *indexBatch) { batch.setCheckpoint(newCheckpoint(nextFile)) }); err != nil {
+	err = index.update(func(batch *indexBatch) {
+		batch.setCheckpoint(newCheckpoint(nextFile))
+		batch.setValue(encodeBootKey(location{file: nextFile}.getChunkPosition()), encodeNumber(uint64(recoveredEnd.getChunkPosition())))
+	})
+	if err != nil {
 		return 0, err
 	}
-	return nextFile, index.startFlush()
+	return nextFile, directory.failOnError(index.Flush())
+}
+
+func encodeBootKey(firstPosition env.ChunkPosition) []byte {
+	return binary.BigEndian.AppendUint64([]byte{recoveredEndPrefix}, uint64(firstPosition))
+}
+
+// hasRecovered reports whether the start-up that followed the boot of position found all records below it.
+// The index does not show the loss of records that it never had, which a crash leaves above its checkpoint.
+func (x *chunkIndex) hasRecovered(position env.ChunkPosition) bool {
+	if !x.queryMutex.TryRLock() { // A rebuild reports a loss when it ends.
+		return false
+	}
+	defer x.queryMutex.RUnlock()
+	var recoveredEnd uint64
+	err := x.iterateRange(encodeBootKey(position+1), []byte{recoveredEndPrefix + 1}, func(iterator *pebble.Iterator) error {
+		if iterator.First() {
+			recoveredEnd, _ = binary.Uvarint(iterator.Value())
+		}
+		return nil
+	})
+	return err == nil && position != 0 && uint64(position) <= recoveredEnd
 }
 
 // indexFiles indexes the records of files that are not before start. It may be repeated after a crash.
-func indexFiles(directory *chunkDirectory, index *chunkIndex, files []fileID, start checkpoint) error {
+// No record is missing or corrupt between start and recoveredEnd. That is in the file of start, since
+// nothing shows whether a file ends where it did.
+func indexFiles(directory *chunkDirectory, index *chunkIndex, files []fileID, start checkpoint) (recoveredEnd location, err error) {
+	recoveredEnd = start.location
 	for fileIndex, file := range files {
 		if directory.tasks.isStopped() {
-			return fs.ErrClosed
+			return recoveredEnd, fs.ErrClosed
 		}
 		directory.Logger.Info("indexing chunk file", "path", directory.getFilePath(file), "remaining_file_count", len(files)-fileIndex-1)
 		recovery := fileRecovery{directory: directory, index: index, progress: newCheckpoint(file)}
 		if file == start.file {
-			recovery.progress = start
+			recovery.progress, recovery.contiguousEnd, recovery.indexedEnd = start, start.position, start.position
 		}
-		if err := directory.modifyFile(directory.getFilePath(file), recovery.recoverFile); err != nil {
-			return err
+		if err := directory.modifyChunkFile(file, recovery.recoverFile); errors.Is(err, errUnreadableFile) {
+			continue
+		} else if err != nil {
+			return recoveredEnd, err
+		}
+		if file == start.file {
+			recoveredEnd.position = recovery.contiguousEnd
 		}
 	}
-	return nil
+	return recoveredEnd, nil
 }
 
 // fileRecovery indexes the rest of one chunk file, which is never appended to again.
@@ -54,6 +101,10 @@ type fileRecovery struct {
 	index     *chunkIndex
 	progress  checkpoint
 	page      []recordHeader
+	// contiguousEnd is the end of the intact records that only padding separates.
+	contiguousEnd int64
+	// indexedEnd is the end of the last record that has an entry.
+	indexedEnd int64
 
 	// Whether damage is corruption or a torn write depends on the final syncedLength.
 	syncedLength           int64
@@ -66,19 +117,23 @@ func (r *fileRecovery) recoverFile(file writableFile) error {
 	if err := r.directory.runSync(file.SyncData); err != nil {
 		return err
 	}
+	// After a failed sync, Linux keeps the unwritten pages as clean ones, and this sync succeeds.
+	if err := file.DropCachedPages(); err != nil {
+		return err
+	}
 	hasUnreadableBlock, err := r.directory.scanFile(r.progress.location, r.visitRecord)
 	if err != nil {
 		return err
 	}
 	r.classifyDamage()
 	if hasUnreadableBlock {
-		r.directory.reportCorruption(r.progress.location, "file has unreadable blocks")
+		r.directory.reportCorruption(r.progress.location, nil, "file has unreadable blocks")
 	} else if err := file.Truncate(roundUpToBlock(r.progress.position)); err != nil { // frees the preallocation
 		return err
 	}
 	return r.index.update(func(batch *indexBatch) {
 		r.writePage(batch)
-		batch.setIndexedBytes(r.progress.file, r.progress.indexedBytes)
+		batch.setIndexedBytes(location{r.progress.file, r.indexedEnd}, r.progress.indexedBytes)
 		if r.progress.indexedBytes == 0 {
 			batch.addCandidate(r.progress.file)
 		}
@@ -93,6 +148,9 @@ func (r *fileRecovery) visitRecord(scanned scannedRecord) error {
 	r.progress.position = scanned.getEndPosition()
 	if scanned.decodePayload(scanned.data) != nil {
 		r.addEntry(scanned.recordHeader)
+		if start := scanned.location.position; !scanned.followsDamage && (start == r.contiguousEnd || start == roundUpToBlock(r.contiguousEnd)) {
+			r.contiguousEnd = scanned.getEndPosition()
+		}
 	} else if !scanned.hasHole() {
 		r.damagedPayloads = append(r.damagedPayloads, scanned.recordHeader)
 	}
@@ -108,20 +166,20 @@ func (r *fileRecovery) classifyDamage() {
 	for _, header := range r.damagedPayloads {
 		if header.location.position < r.syncedLength {
 			r.addEntry(header)
-			r.directory.reportCorruption(header.location, "payload fails its checksum")
+			r.directory.reportCorruption(header.location, &header.key, "payload fails its checksum")
 		} else {
 			r.directory.Logger.Warn("dropping a torn chunk record", "segment", header.key, "offset", header.Offset)
 		}
 	}
 	for _, position := range r.damagedHeaderPositions {
 		if position < r.syncedLength {
-			r.directory.reportCorruption(location{r.progress.file, position}, "record header fails its checksum")
+			r.directory.reportCorruption(location{r.progress.file, position}, nil, "record header fails its checksum")
 		}
 	}
 }
 
 func (r *fileRecovery) addEntry(header recordHeader) {
-	r.page = append(r.page, header)
+	r.page, r.indexedEnd = append(r.page, header), max(r.indexedEnd, header.getEndPosition())
 	r.progress.indexedBytes += uint64(header.countRecordBytes())
 }
 

@@ -56,7 +56,7 @@ func openRegisterStore(disk *disk) (*registerStore, error) {
 	options.Levels[0].FilterPolicy = bloom.FilterPolicy(10)
 	database := &database{disk: disk, path: disk.getPath("registers"), options: options}
 	database.onCorruption = sync.OnceFunc(func() {
-		disk.failedGauge.Set(1)
+		disk.hasFailedStore.Store(true)
 		disk.Logger.Error("the register store is corrupt; restart the node to restore it from its peers")
 		disk.tasks.start(func() { failStopFS{disk.files, disk}.runModification(database.writeMarker) })
 	})

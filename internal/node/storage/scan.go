@@ -30,6 +30,12 @@ func (r scannedRecord) hasHole() bool {
 	return false
 }
 
+// endsInHole reports a deleted record whose part of its last block is all zeros.
+func (r scannedRecord) endsInHole() bool {
+	start := roundDownToBlock(r.location.position+int64(len(r.data))-1) - r.location.position
+	return start > 0 && isZero(r.data[start:]) && r.decodePayload(r.data) == nil
+}
+
 var zeroBlock [blockBytes]byte
 
 func isZero(data []byte) bool { return bytes.Count(data, zeroBlock[:1]) == len(data) }
@@ -82,12 +88,12 @@ func (w *fileWindow) readRange(target []byte, position int64) error {
 func (d *chunkDirectory) scanFile(start location, visit func(scannedRecord) error) (hasUnreadableBlock bool, err error) {
 	file, err := d.files.Open(d.getFilePath(start.file))
 	if err != nil {
-		return false, err
+		return false, d.checkOpenError(start.file, err)
 	}
 	defer file.Close()
 	info, err := file.Stat()
 	if err != nil {
-		return false, err
+		return false, d.checkOpenError(start.file, err)
 	}
 	window := fileWindow{file: file, fileBytes: info.Size(), position: start.position}
 	window.buffer = make([]byte, min(scanWindowBytes, max(0, info.Size()-start.position)))
@@ -111,9 +117,11 @@ func (m recordMarker) scanRecords(file fileID, window *fileWindow, visit func(sc
 			continue
 		}
 		consumedBytes = min(int(header.countRecordBytes()), len(window.data))
-		if err := visit(scannedRecord{header, syncedLength, window.data[:consumedBytes], skippedData && !skippedHole}); err != nil {
+		scanned := scannedRecord{header, syncedLength, window.data[:consumedBytes], skippedData && !skippedHole}
+		if err := visit(scanned); err != nil {
 			return err
 		}
-		skippedData, skippedHole = false, false
+		// A hole that starts in a deleted record may cover the header of the next one.
+		skippedData, skippedHole = false, scanned.endsInHole()
 	}
 }

@@ -68,6 +68,8 @@ type chunkWriter struct {
 	lastCompleted chan struct{}
 	// activeFileID names the file that is or will be written. All lower ones are closed.
 	activeFileID atomic.Uint64
+	// position is the env.ChunkPosition of the end of the last indexed record.
+	position atomic.Uint64
 
 	mutex        sync.Mutex // never held during I/O
 	queue        []writeRequest
@@ -90,6 +92,7 @@ func newChunkWriter(directory *chunkDirectory, index *chunkIndex, nextFile fileI
 	w.pacer = pacing.NewMediaPacer(directory.CommitInterval)
 	close(w.lastCompleted)
 	w.activeFileID.Store(uint64(nextFile))
+	w.position.Store(uint64(location{file: nextFile}.getChunkPosition()))
 	return w
 }
 
@@ -250,6 +253,13 @@ func (w *chunkWriter) closeFile() {
 	w.activeFileID.Store(uint64(file.id.getSuccessor()))
 }
 
+// closeFileIfActive keeps later appends out of a damaged file.
+func (w *chunkWriter) closeFileIfActive(file fileID) {
+	if uint64(file) == w.activeFileID.Load() {
+		w.submitRequest(writeRequest{onFileClosed: func() {}})
+	}
+}
+
 func (b *chunkBatch) visitRecords(visit func(header recordHeader, payload []byte)) {
 	next := b.start
 	for index := range b.requests {
@@ -277,7 +287,9 @@ func (w *chunkWriter) indexBatch(batch *chunkBatch) error {
 		file.syncedLength.Store(end)
 		file.indexedBytes += uint64(batch.recordBytes)
 		batch.visitRecords(func(header recordHeader, _ []byte) { update.addEntry(header) })
-		update.setIndexedBytes(file.id, file.indexedBytes)
+		recordEnd := location{file.id, batch.start.position + batch.recordBytes}
+		w.position.Store(uint64(recordEnd.getChunkPosition()))
+		update.setIndexedBytes(recordEnd, file.indexedBytes)
 		update.setCheckpoint(checkpoint{location{file.id, end}, file.indexedBytes})
 	})
 }

@@ -26,6 +26,8 @@ type StorageState struct {
 	ResetCount uint64 `cbor:"3,keyasint,omitempty"`
 	// IsCatchingUp is set while the node does not vote in all its groups.
 	IsCatchingUp bool `cbor:"4,keyasint,omitempty"`
+	// LacksSpareSpace is set while the node keeps its free space for live streams and last copies.
+	LacksSpareSpace bool `cbor:"10,keyasint,omitempty"`
 }
 
 type storageHistory struct {

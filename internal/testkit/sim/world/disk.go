@@ -3,6 +3,7 @@ package world
 import (
 	"fmt"
 	"maps"
+	"math"
 	"slices"
 	"time"
 
@@ -28,6 +29,10 @@ type Disk struct {
 	MaxJitter time.Duration
 	// IsFull makes chunk appends fail with env.ErrDiskFull. Registers use the reserve.
 	IsFull bool
+	// SpareBytes is the result of GetSpareBytes. Appends do not lower it.
+	SpareBytes int64
+	// DamagedAtStart lists the segments that the next start finds corrupt.
+	DamagedAtStart []record.SegmentKey
 	// WriteBandwidth and ReadBandwidth apply to chunks, in addition to the latencies.
 	WriteBandwidth, ReadBandwidth Bandwidth
 
@@ -56,6 +61,8 @@ type Disk struct {
 	hasFailed bool
 	// lastSequence is that of the latest stored chunk.
 	lastSequence uint32
+	// discardedSequences are those of the chunks that DiscardChunks removed since the last start.
+	discardedSequences []uint32
 	// deletedChunks have no index entry, but may still be in a chunk file.
 	deletedChunks []deletedChunk
 }
@@ -80,6 +87,7 @@ func newDisk(node *Node) *Disk {
 		RegisterReadLatency: DefaultReadLatency,
 		AppendQueueBytes:    env.AppendQueueBytes,
 		RegisterQueueBytes:  env.RegisterQueueBytes,
+		SpareBytes:          math.MaxInt64,
 		node:                node,
 		image:               DiskImage{}.clone(),
 	}
@@ -138,6 +146,14 @@ func (d *Disk) deleteChunks(key record.SegmentKey, lastSequence uint32) {
 	if len(d.image.segments[key]) == 0 {
 		delete(d.image.segments, key)
 	}
+}
+
+// DiscardChunks removes a segment, like the loss of a chunk file. The node must be stopped.
+func (d *Disk) DiscardChunks(key record.SegmentKey) {
+	for _, stored := range d.image.segments[key] {
+		d.discardedSequences = append(d.discardedSequences, stored.sequence)
+	}
+	delete(d.image.segments, key)
 }
 
 // RestoreDeletedChunks restores a random subset of the deleted chunks, as an index rebuild does.

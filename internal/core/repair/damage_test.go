@@ -1,0 +1,39 @@
+package repair_test
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/covey-live/baton/internal/core/lease/record"
+	"github.com/covey-live/baton/internal/core/repair"
+	"github.com/covey-live/baton/internal/testkit/sim/world"
+)
+
+func TestDamageThatAStartFindsIsCountedAndRepaired(t *testing.T) {
+	for name, damage := range map[string]func(*world.Disk, record.Descriptor){
+		"lost file": func(disk *world.Disk, sealed record.Descriptor) { disk.DiscardChunks(getKey(sealed)) },
+		"corrupt chunk": func(disk *world.Disk, sealed record.Descriptor) {
+			disk.CorruptChunk(getKey(sealed), sealed.Start)
+			disk.DamagedAtStart = []record.SegmentKey{getKey(sealed)}
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := newAuditedCluster(t, 2, withOptions(func(options *repair.Options) { options.ScrubBytesPerSecond = 0 }))
+			sealed := c.listDescriptors()[1]
+			c.blockRepair()
+			c.Nodes[1].KillProcess()
+			damage(c.Nodes[1].Disk, sealed)
+			c.Nodes[1].Start()
+			c.requireNonzeroCount()
+			c.Nodes[1].Restart()
+			c.requireNonzeroCount()
+			c.Nodes[2].Crash()
+			c.requireEraseRefused(c.Nodes[2], "")
+			c.Nodes[2].Start()
+			c.Network.Filter = nil
+			c.waitForCount(0)
+			require.True(t, c.hasCopies(3))
+		})
+	}
+}

@@ -1,0 +1,175 @@
+package storage
+
+import (
+	"errors"
+	"fmt"
+	"maps"
+	"sync"
+	"sync/atomic"
+
+	"github.com/cockroachdb/pebble/v2"
+	lru "github.com/hashicorp/golang-lru/v2"
+
+	"github.com/covey-live/baton/internal/core/env"
+	"github.com/covey-live/baton/internal/core/lease/record"
+)
+
+// maxCorruptRecords bounds corruptRecords to about 10 MB. A read finds an evicted one again.
+const maxCorruptRecords = 1 << 16
+
+var errUnreadableFile = fmt.Errorf("chunk file cannot be opened: %w", env.ErrCorrupt)
+
+// knownDamage is what this boot has found corrupt or missing. It is not stored, because a read error may pass.
+type knownDamage struct {
+	corruptRecords *lru.Cache[location, struct{}]
+	// readableLengths has the files that are missing, unreadable or truncated. It is replaced under lengthMutex.
+	readableLengths atomic.Pointer[map[fileID]int64]
+	lengthMutex     sync.Mutex
+	// onDamagedFile is called, without blocking, for each file that is added after start-up.
+	onDamagedFile func(fileID)
+
+	// Owned by start-up, and then by events. unreported waits for damageObserver.
+	damageObserver func(*record.SegmentKey)
+	unreported     []*record.SegmentKey
+}
+
+func (s *chunkStore) WatchDamage(previous env.ChunkPosition, observer func(*record.SegmentKey)) {
+	s.damageObserver = observer
+	if !s.index.hasRecovered(previous) {
+		observer(nil)
+	}
+	for _, key := range s.unreported {
+		observer(key)
+	}
+	s.unreported = nil
+}
+
+// notifyDamage must not be called in an event. key is nil if the segments are unknown.
+func (d *chunkDirectory) notifyDamage(key *record.SegmentKey) {
+	notify := func() {
+		switch {
+		case d.damageObserver != nil:
+			d.damageObserver(key)
+		case len(d.unreported) < maxCorruptRecords:
+			d.unreported = append(d.unreported, key)
+		default:
+			d.unreported[0] = nil
+		}
+	}
+	if d.isOpen.Load() {
+		d.Run(notify)
+	} else {
+		notify()
+	}
+}
+
+// reportCorruption records a corrupt record. key is nil if its header is unreadable.
+func (d *chunkDirectory) reportCorruption(source location, key *record.SegmentKey, cause string) {
+	if isKnown, _ := d.corruptRecords.ContainsOrAdd(source, struct{}{}); !isKnown {
+		d.logCorruption(source, cause)
+		d.notifyDamage(key)
+	}
+}
+
+func (d *chunkDirectory) logCorruption(source location, cause string) {
+	d.corruptionCount.Inc()
+	d.Logger.Error("chunk file is corrupt", "path", d.getFilePath(source.file), "position", source.position, "cause", cause)
+}
+
+// reportDamagedFile records that the file of end is unreadable from that position on.
+func (d *chunkDirectory) reportDamagedFile(end location, cause string) {
+	if !d.lowerReadableLength(end) {
+		return
+	}
+	d.logCorruption(end, cause)
+	if d.isOpen.Load() {
+		d.onDamagedFile(end.file)
+	}
+	d.notifyDamage(nil)
+}
+
+func (d *knownDamage) lowerReadableLength(end location) (isLowered bool) {
+	d.lengthMutex.Lock()
+	defer d.lengthMutex.Unlock()
+	lengths := maps.Clone(*d.readableLengths.Load())
+	if length, found := lengths[end.file]; found && length <= end.position {
+		return false
+	}
+	lengths[end.file] = end.position
+	d.readableLengths.Store(&lengths)
+	return true
+}
+
+func (d *knownDamage) clearDamagedFiles() {
+	d.lengthMutex.Lock()
+	defer d.lengthMutex.Unlock()
+	d.readableLengths.Store(&map[fileID]int64{})
+}
+
+func (d *knownDamage) isFileDamaged(file fileID) bool {
+	_, found := (*d.readableLengths.Load())[file]
+	return found
+}
+
+func (d *knownDamage) isKnownCorrupt(header recordHeader) bool {
+	length, found := (*d.readableLengths.Load())[header.location.file]
+	return found && header.getEndPosition() > length || d.corruptRecords.Contains(header.location)
+}
+
+// checkOpenError converts the error of opening or examining a file that has records. Damage costs only that file.
+func (d *chunkDirectory) checkOpenError(file fileID, err error) error {
+	if err == nil || isEnvironmentError(err) {
+		return markRefusal(err)
+	}
+	d.reportDamagedFile(location{file: file}, err.Error())
+	return errors.Join(errUnreadableFile, err)
+}
+
+// checkFileLengths finds the files with live records that are missing, or shorter than the index says.
+func checkFileLengths(directory *chunkDirectory, index *chunkIndex) error {
+	ends, err := index.listIndexedEnds()
+	if err != nil {
+		return err
+	}
+	for _, end := range ends {
+		info, statErr := directory.files.Stat(directory.getFilePath(end.file))
+		if statErr == nil && info.Size() >= end.position {
+			continue
+		}
+		switch liveBytes, err := index.countLiveBytes(end.file); {
+		case err != nil:
+			return err
+		case liveBytes == 0:
+		case statErr == nil:
+			directory.reportDamagedFile(location{end.file, info.Size()}, fmt.Sprintf("file is truncated: expected at least %d bytes", end.position))
+		case !errors.Is(directory.checkOpenError(end.file, statErr), errUnreadableFile):
+			return statErr
+		}
+	}
+	return nil
+}
+
+// reportMissingRecords reports the entries in file that a scan of it did not find. It reads the whole index.
+func (r *reclaimer) reportMissingRecords(file fileID, found []relocation) error {
+	positions := map[int64]bool{}
+	for _, scanned := range found {
+		positions[scanned.header.location.position] = true
+	}
+	for after := (record.SegmentKey{}); !r.tasks.isStopped(); {
+		keys, err := r.index.listSegments(after, 1)
+		if err != nil || len(keys) == 0 {
+			return err
+		}
+		after = keys[0]
+		err = r.index.visitEntries(after, (*pebble.Iterator).First, func(header recordHeader) bool {
+			if header.location.file == file && !positions[header.location.position] {
+				r.reportCorruption(header.location, &header.key, "record header fails its checksum")
+			}
+			return true
+		})
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}

@@ -1,0 +1,266 @@
+package storage
+
+import (
+	"bytes"
+	"errors"
+	"sync"
+	"sync/atomic"
+	"syscall"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
+
+	"github.com/covey-live/baton/internal/core/env"
+	"github.com/covey-live/baton/internal/core/lease/record"
+	"github.com/covey-live/baton/protocol"
+)
+
+const unknownSegments = "unknown segments"
+
+// watchDamage returns a function that lists the streams reported so far.
+func (s *testStore) watchDamage(previous env.ChunkPosition) (listReports func() []string) {
+	var reports []string
+	s.loop.Run(func() {
+		s.Chunks().WatchDamage(previous, func(key *record.SegmentKey) {
+			if key == nil {
+				key = &record.SegmentKey{Stream: unknownSegments}
+			}
+			reports = append(reports, key.Stream)
+		})
+	})
+	return func() (copied []string) {
+		s.loop.Run(func() { copied = append(copied, reports...) })
+		return copied
+	}
+}
+
+func overwriteFile(t *testing.T, files *faultFS, path string, edit func([]byte) []byte) {
+	data, err := files.readFile(path)
+	require.NoError(t, err)
+	file, err := files.MemFS.Create(path, vfs.WriteCategoryUnspecified)
+	require.NoError(t, err)
+	_, err = file.Write(edit(data))
+	require.NoError(t, err)
+	require.NoError(t, file.Close())
+}
+
+func TestStartReportsEveryLossBelowThePreviousPosition(t *testing.T) {
+	chunks := generateChunks(1, 0, 4, 9000)
+	removeFile := func(t *testing.T, files *faultFS, path string) { require.NoError(t, files.Remove(path)) }
+	truncateFile := func(t *testing.T, files *faultFS, path string) {
+		overwriteFile(t, files, path, func(data []byte) []byte { return data[:bytes.Index(data, chunks[3].Payload)+8000] })
+	}
+	for name, test := range map[string]struct {
+		isCrash bool
+		damage  func(*testing.T, *faultFS, string)
+	}{
+		"intact after a crash":    {true, nil},
+		"intact after a stop":     {false, nil},
+		"removed after a crash":   {true, removeFile},
+		"removed after a stop":    {false, removeFile},
+		"truncated after a crash": {true, truncateFile},
+		"truncated after a stop":  {false, truncateFile},
+		"last record corrupt":     {true, func(t *testing.T, files *faultFS, _ string) { flipPayloadBit(t, files, chunks[3]) }},
+		"zeroed block": {true, func(t *testing.T, files *faultFS, path string) {
+			overwriteFile(t, files, path, func(data []byte) []byte {
+				clear(data[blockBytes : 2*blockBytes])
+				return data
+			})
+		}},
+	} {
+		for _, unwatchedStartCount := range []int{0, 1} {
+			t.Run(name, func(t *testing.T) {
+				files := newFaultFS()
+				require.NoError(t, openTestStore(t, files).Close())
+				store := openTestStore(t, files)
+				for index := range chunks {
+					require.NoError(t, <-store.startAppend(newKey("a"), chunks[index:index+1]))
+				}
+				position := store.Chunks().GetPosition()
+				if !test.isCrash {
+					require.NoError(t, store.Close())
+				}
+				if files = files.cloneAfterCrash(0, 100); test.damage != nil {
+					test.damage(t, files, findFiles(t, files, "/data", chunkFileSuffix)[0])
+				}
+				for range unwatchedStartCount { // The node exits before it has started its engine.
+					require.NoError(t, openTestStore(t, files).Close())
+				}
+				store = openTestStore(t, files)
+				reports, end := store.watchDamage(position)(), store.findEnd(newKey("a"), 0, false)
+				if test.damage == nil {
+					require.Empty(t, reports)
+					require.Equal(t, chunks[3].End(), end)
+				} else {
+					require.Contains(t, reports, unknownSegments)
+					require.Less(t, end, chunks[3].End())
+				}
+			})
+		}
+	}
+}
+
+func TestStartNamesTheSegmentOfACorruptChunk(t *testing.T) {
+	files, chunks := newFaultFS(), generateChunks(1, 0, 1, 100)
+	store := openTestStore(t, files)
+	require.NoError(t, <-store.startAppend(newKey("a"), chunks))
+	require.NoError(t, <-store.startAppend(newKey("b"), generateChunks(2, 0, 1, 100)))
+	files = files.cloneAfterCrash(0, 100)
+	flipPayloadBit(t, files, chunks[0])
+	require.Contains(t, openTestStore(t, files).watchDamage(store.Chunks().GetPosition())(), "a")
+}
+
+func TestReadOfARemovedFileExcludesAllItsChunks(t *testing.T) {
+	files, chunks := newFaultFS(), generateChunks(1, 0, 1, 100)
+	store := openTestStore(t, files)
+	require.NoError(t, <-store.startAppend(newKey("a"), chunks))
+	require.NoError(t, <-store.startAppend(newKey("b"), chunks))
+	listReports := store.watchDamage(0)
+	reportCount := len(listReports())
+	require.NoError(t, files.Remove(findFiles(t, files, "/data", chunkFileSuffix)[0]))
+	require.Zero(t, store.findEnd(newKey("a"), 0, true))
+	require.Equal(t, []string{unknownSegments}, listReports()[reportCount:])
+	require.Zero(t, store.findEnd(newKey("b"), 0, false))
+	require.NoError(t, <-store.startAppend(newKey("b"), chunks))
+	store.requireChunks(newKey("b"), chunks)
+}
+
+func TestCompactionReportsCorruptRecords(t *testing.T) {
+	for name, distance := range map[string]int{"payload": 0, "header": 10} {
+		t.Run(name, func(t *testing.T) {
+			files, chunks := newFaultFS(), generateChunks(1, 0, 1, 100)
+			store := openTestStore(t, files)
+			require.NoError(t, <-store.startAppend(newKey("a"), chunks))
+			for index := range 40 { // Each record is alone in its block, which no hole can free.
+				require.NoError(t, <-store.startAppend(newKey("deleted"), generateChunks(2, chunks[0].End()*protocol.Offset(index), 1, 100)))
+			}
+			listReports, path := store.watchDamage(0), findFiles(t, files, "/data", chunkFileSuffix)[0]
+			files.flipBit(t, path, 8*(countHeaderBytes(newKey("a"))-distance))
+			require.NoError(t, <-store.startDelete(newKey("deleted")))
+			require.Contains(t, listReports(), "a")
+		})
+	}
+}
+
+func TestIndexRebuildTakesNoDeletedRecordForCorruption(t *testing.T) {
+	files := newFaultFS()
+	store, streams := openTestStore(t, files), []string{"a", "b", "c", "d", "e"}
+	for round := range 20 {
+		var results []<-chan error
+		store.loop.Run(func() { // One event gives one batch.
+			for index, stream := range streams {
+				result := make(chan error, 1)
+				store.Chunks().Append(newKey(stream), generateChunks(index, protocol.Offset(3000*round), 1, 3000), func(err error) { result <- err })
+				results = append(results, result)
+			}
+		})
+		for _, result := range results {
+			require.NoError(t, <-result)
+		}
+	}
+	first, second := store.startDelete(newKey("b")), store.startDelete(newKey("c"))
+	require.NoError(t, errors.Join(<-first, <-second))
+	require.NoError(t, store.Close())
+	require.NoError(t, files.RemoveAll("/data/index"))
+	require.Zero(t, openTestStore(t, files).readMetric("baton_disk_corruptions_total"))
+}
+
+func TestUnreadableFileCostsOnlyItsChunks(t *testing.T) {
+	files, chunks := newFaultFS(), generateChunks(1, 0, 1, int(testLimits.fileBytes)/2)
+	store := openTestStore(t, files)
+	for _, stream := range []string{"a", "b", "c", "d", "e"} {
+		require.NoError(t, <-store.startAppend(newKey(stream), chunks))
+	}
+	paths := findFiles(t, files, "/data", chunkFileSuffix)
+	files.setHook(func(_, path string) error {
+		if path == paths[0] {
+			return syscall.EBADMSG
+		}
+		return nil
+	})
+	for _, stream := range []string{"a", "c", "d"} {
+		require.NoError(t, <-store.startDelete(newKey(stream)))
+	}
+	require.False(t, store.Chunks().GetHealth().Failed)
+	require.NotContains(t, findFiles(t, files, "/data", chunkFileSuffix), paths[1])
+	require.Zero(t, store.findEnd(newKey("b"), 0, false))
+
+	require.NoError(t, store.Close())
+	require.NoError(t, files.RemoveAll("/data/index"))
+	openTestStore(t, files).requireChunks(newKey("e"), chunks)
+}
+
+// unwrittenPagesFS keeps the data of a failed sync readable until its pages are dropped, as Linux does.
+type unwrittenPagesFS struct{ *faultFS }
+
+type unwrittenPagesFile struct{ writableFile }
+
+func (f unwrittenPagesFS) OpenWritable(path string, isDirect bool) (writableFile, error) {
+	file, err := f.faultFS.OpenWritable(path, isDirect)
+	return unwrittenPagesFile{file}, err
+}
+
+func (f unwrittenPagesFile) DropCachedPages() error { return f.Truncate(blockBytes) }
+
+func TestStartIndexesNoRecordWhoseSyncFailed(t *testing.T) {
+	files, chunks := newFaultFS(), generateChunks(1, 0, 2, 100)
+	store := openTestStore(t, files)
+	require.NoError(t, <-store.startAppend(newKey("a"), chunks[:1]))
+	files.injectFault("sync", chunkFileSuffix, func() error { return syscall.EIO })
+	require.ErrorIs(t, <-store.startAppend(newKey("a"), chunks[1:]), env.ErrDiskFailed)
+	require.Equal(t, chunks[0].End(), openTestStore(t, unwrittenPagesFS{files.cloneAfterCrash(0, 100)}).findEnd(newKey("a"), 0, true))
+}
+
+func TestWriteIsRepeatedAfterALackOfMemory(t *testing.T) {
+	files, chunks := newFaultFS(), generateChunks(1, 0, 1, 100)
+	store := openTestStore(t, files)
+	var hasFailed atomic.Bool
+	files.injectFault("write", chunkFileSuffix, func() error {
+		if hasFailed.Swap(true) {
+			return nil
+		}
+		return syscall.ENOMEM
+	})
+	require.NoError(t, <-store.startAppend(newKey("a"), chunks))
+	require.False(t, store.Chunks().GetHealth().Failed)
+	store.requireChunks(newKey("a"), chunks)
+}
+
+func TestDiskIsFailedWhileACallDoesNotReturn(t *testing.T) {
+	for _, operation := range []string{"write", "sync", "read"} {
+		synctest.Test(t, func(t *testing.T) {
+			files, chunks, released := newFaultFS(), generateChunks(1, 0, 1, 100), make(chan struct{})
+			store := openTestStore(t, files)
+			files.injectFault(operation, chunkFileSuffix, func() error {
+				<-released
+				return nil
+			})
+			var requests sync.WaitGroup
+			requests.Go(func() {
+				<-store.startAppend(newKey("a"), chunks)
+				_, _ = store.readFrom(newKey("a"), 0)
+			})
+			time.Sleep(10 * time.Second)
+			earlyHealth := store.Chunks().GetHealth()
+			time.Sleep(10 * time.Second)
+			health := store.Chunks().GetHealth()
+			close(released)
+			requests.Wait()
+			require.False(t, earlyHealth.Failed, operation)
+			require.True(t, health.Failed && health.IsStalled, operation)
+			time.Sleep(2 * spacePollInterval)
+			require.False(t, store.Chunks().GetHealth().Failed, operation)
+		})
+	}
+}
+
+func TestSpareBytesEndBeforeTheDiskIsFull(t *testing.T) {
+	files := newFaultFS()
+	files.setAvailableBytes(testDiskBytes / 12)
+	store := openTestStore(t, files)
+	require.Negative(t, store.Chunks().GetSpareBytes())
+	require.False(t, store.Chunks().GetHealth().Full)
+}
