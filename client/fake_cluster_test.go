@@ -66,15 +66,17 @@ type fakeNode struct {
 
 func runWithFakeCluster(t *testing.T, nodeCount int, test func(t *testing.T, cluster *fakeCluster)) {
 	t.Parallel()
-	synctest.Test(t, func(t *testing.T) {
-		cluster := &fakeCluster{t: t}
-		for index := range nodeCount {
-			node := &fakeNode{cluster: cluster, name: strconv.Itoa(index), region: strconv.Itoa(index / 24), roundTrip: fakeRoundTrip}
-			cluster.nodes = append(cluster.nodes, node)
-			t.Cleanup(node.resetConnections)
-		}
-		test(t, cluster)
-	})
+	synctest.Test(t, func(t *testing.T) { test(t, newFakeCluster(t, nodeCount)) })
+}
+
+func newFakeCluster(t *testing.T, nodeCount int) *fakeCluster {
+	cluster := &fakeCluster{t: t}
+	for index := range nodeCount {
+		node := &fakeNode{cluster: cluster, name: strconv.Itoa(index), region: strconv.Itoa(index / 24), roundTrip: fakeRoundTrip}
+		cluster.nodes = append(cluster.nodes, node)
+		t.Cleanup(node.resetConnections)
+	}
+	return cluster
 }
 
 func (c *fakeCluster) runLocked(action func()) {
@@ -167,7 +169,7 @@ func (c *fakeCluster) dialNode(ctx context.Context, _, address string) (net.Conn
 		return nil, ctx.Err()
 	case <-answered:
 	}
-	if mode == modeRefusing {
+	if mode == modeRefusing || node.getMode() == modeRefusing { // It would drop the Hello, and keep the connection.
 		return nil, syscall.ECONNREFUSED
 	}
 	clientEnd, serverEnd := net.Pipe()

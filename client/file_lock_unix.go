@@ -27,3 +27,15 @@ func isFileLocked(err error) bool { return errors.Is(err, syscall.EBUSY) }
 func closeLockedFile(file *os.File) error {
 	return errors.Join(syscall.Flock(int(file.Fd()), syscall.LOCK_UN), file.Close())
 }
+
+// createUnnamedFile returns a new file that is deleted when it is closed or the process ends.
+func createUnnamedFile(path string) (*os.File, error) {
+	file, err := os.OpenFile(path, os.O_RDWR|os.O_CREATE|os.O_EXCL, 0o600)
+	if err != nil {
+		return nil, err
+	}
+	if err := os.Remove(path); err != nil {
+		return nil, errors.Join(err, file.Close())
+	}
+	return file, nil
+}

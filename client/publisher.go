@@ -15,7 +15,8 @@ import (
 )
 
 const (
-	// DefaultMaxBufferBytes holds 89 s of a 6 Mbps stream.
+	// DefaultMaxBufferBytes holds 89 s of a 6 Mbps stream. It also limits the memory of a Publisher
+	// whose directory cannot be written.
 	DefaultMaxBufferBytes = 64 << 20
 	// DefaultMaxSpoolBytes holds 95 minutes of a 6 Mbps stream.
 	DefaultMaxSpoolBytes = 4 << 30
@@ -33,12 +34,17 @@ var errEnded = fmt.Errorf("the stream is ended: %w", ErrClosed)
 // PublisherOptions configures a Publisher. The zero value is a good default.
 type PublisherOptions struct {
 	// MaxBufferBytes is the amount of unacked payload at which writes block. 0 means
-	// DefaultMaxBufferBytes, or DefaultMaxSpoolBytes with a SpoolDirectory.
+	// DefaultMaxBufferBytes, or DefaultMaxSpoolBytes with either directory.
 	MaxBufferBytes int64
 	// SpoolDirectory, if set, holds the session and its unacked chunks instead of memory. A later
 	// Publisher with the same directory resumes that session. If the session was ended or replaced
 	// and had no unacked bytes, it starts a new one. Otherwise see Publisher.Close.
+	// While the directory cannot be written, chunks stay in memory: see PublisherStatus.DiskError.
 	SpoolDirectory string
+	// OverflowDirectory, if set, holds the oldest chunks of a backlog above 32 MiB. Nothing there is
+	// synced or outlives the Publisher, and any number may share it. It excludes SpoolDirectory.
+	// If it cannot be written at the start, a MaxBufferBytes that is not 0 applies to memory.
+	OverflowDirectory string
 	// Timeout, if not 0, stops the Publisher after this long without progress. Its error then
 	// has the code of the last failure.
 	Timeout time.Duration
@@ -92,6 +98,12 @@ type PublisherStatus struct {
 	Paths []PathStatus
 	// LastError is the latest failure since the last progress, or nil.
 	LastError error
+	// DiskError is set while the spool or overflow directory cannot be written. The Publisher then
+	// keeps up to DefaultMaxBufferBytes in memory, and tries the directory again every second.
+	DiskError error
+	// HasSpoolGap reports that the previous Publisher of the spool directory stopped with a DiskError,
+	// so what it held in memory is lost. This one delivers the spool, and then starts a new session.
+	HasSpoolGap bool
 }
 
 // writeMark says that the bytes below end, back to the previous mark, were written at writtenAt.
@@ -108,9 +120,14 @@ type Publisher struct {
 	options   PublisherOptions
 	connector *connector // Belongs to maintainConnection.
 	store     chunkStore
-	// spool is the store if that is on disk. Otherwise it and syncRequests are nil.
+	// At most one of spool and overflow is set. It is the disk of store, and diskRequests wakes its worker.
 	spool        *spool
-	syncRequests chan struct{}
+	overflow     *overflow
+	diskRequests chan struct{}
+	// maxMemoryBytes blocks writes while that disk is slow or failing.
+	maxMemoryBytes int64
+	// spoolSlot is a mutex that orders the appends to spool.
+	spoolSlot chan struct{}
 
 	// ctx ends when the Publisher stops. Its cause is the error of all later calls.
 	ctx        context.Context
@@ -130,8 +147,8 @@ type Publisher struct {
 	discontinuities []position
 	isEnding        bool
 	status          PublisherStatus
-	// sendablePosition is the end of the chunks that are as durable as the store.
-	sendablePosition position
+	// sendablePosition is the end of the chunks that may be sent, and syncedPosition of those that the spool has synced.
+	sendablePosition, syncedPosition position
 	// recoveredPosition is the end of the chunks that earlier processes left in the spool.
 	recoveredPosition position
 	// isSpooledSessionIdle is set until the first Resume, if the spool had no unacked chunk.
@@ -140,7 +157,7 @@ type Publisher struct {
 	wasSessionRefused bool
 	// stalledSince is zero while the Publisher is connected and waits for nothing.
 	stalledSince time.Time
-	// progressed is closed at the next ack or sync. It is nil while nobody waits.
+	// progressed is closed at the next ack, sync or overflow. It is nil while nobody waits.
 	progressed chan struct{}
 	current    *attempt
 }
@@ -173,7 +190,10 @@ func newPublisher(config Config, stream string, options PublisherOptions, files 
 	})
 	p.workers.Go(func() { p.stop(p.maintainConnection()) })
 	if p.spool != nil {
-		p.workers.Go(func() { p.stop(p.syncSpool()) })
+		p.workers.Go(func() { p.stop(p.maintainSpool()) })
+	}
+	if p.overflow != nil {
+		p.workers.Go(p.maintainOverflow)
 	}
 	if options.Timeout > 0 {
 		p.workers.Go(p.enforceTimeout)
@@ -195,8 +215,9 @@ func (p *Publisher) Write(data []byte) (int, error) {
 }
 
 // WriteChunk appends one chunk of 1 to protocol.MaxPayloadBytes bytes, and returns before it is
-// acked. It blocks while the buffer is full. The caller must not modify payload afterwards.
-// In a spool directory the chunk then survives a crash of the process; see Sync for a power loss.
+// acked. It blocks while the buffer is full, and only a blocked call observes ctx. The caller must not
+// modify payload afterwards. In a spool directory without a DiskError, the chunk then survives a crash
+// of the process; see Sync for a power loss.
 func (p *Publisher) WriteChunk(ctx context.Context, payload []byte, timestamp time.Duration, flags protocol.ChunkFlags) error {
 	if len(payload) == 0 || len(payload) > protocol.MaxPayloadBytes {
 		return fmt.Errorf("payload has %d bytes, expected 1 to %d", len(payload), protocol.MaxPayloadBytes)
@@ -213,10 +234,10 @@ func (p *Publisher) WriteChunk(ctx context.Context, payload []byte, timestamp ti
 		return err
 	}
 	chunk := protocol.NewChunk(p.writtenPosition, payload)
-	chunk.Timestamp, chunk.Flags = timestamp, flags
-	if err := p.store.appendChunk(chunk); err != nil {
-		return err
+	if chunk.Timestamp, chunk.Flags = timestamp, flags; p.spool != nil && p.spool.hasGap && chunk.Offset == p.recoveredPosition {
+		chunk.Flags |= protocol.FlagDiscontinuity
 	}
+	p.storeChunk(chunk)
 	p.maxChunkBytes.Store(max(p.maxChunkBytes.Load(), chunk.Length))
 	p.recordWrite(chunk.ChunkHeader)
 	return nil
@@ -271,10 +292,7 @@ func (p *Publisher) GetStatus() PublisherStatus {
 	defer p.mutex.Unlock()
 	status := p.status
 	status.AckedOffset, status.UnackedBytes, status.IsBufferFull = p.session.AckedOffset, p.countUnackedBytes(), p.isBufferFull()
-	if len(p.writeMarks) > 0 {
-		status.UnackedDuration = time.Since(p.writeMarks[0].writtenAt)
-	}
-	status.Paths = p.listPaths()
+	status.UnackedDuration, status.Paths = p.getUnackedDuration(), p.listPaths()
 	for _, path := range status.Paths {
 		status.UplinkBitsPerSecond += path.BitsPerSecond
 	}
@@ -290,6 +308,11 @@ func (p *Publisher) acquireWriteSlot(ctx context.Context) error {
 	select {
 	case p.writeSlot <- struct{}{}:
 		return nil
+	default:
+	}
+	select {
+	case p.writeSlot <- struct{}{}:
+		return nil
 	case <-ctx.Done():
 		return context.Cause(ctx)
 	case <-p.Done():
@@ -299,7 +322,7 @@ func (p *Publisher) acquireWriteSlot(ctx context.Context) error {
 
 func (p *Publisher) releaseWriteSlot() { <-p.writeSlot }
 
-// waitUntil evaluates isSatisfied under the mutex after each ack or sync. It calls onBlock, if not nil,
+// waitUntil evaluates isSatisfied under the mutex after each ack, sync or overflow. It calls onBlock, if not nil,
 // before it first blocks.
 func (p *Publisher) waitUntil(ctx context.Context, isSatisfied func() bool, onBlock func()) error {
 	for {
@@ -333,15 +356,17 @@ func (p *Publisher) waitUntil(ctx context.Context, isSatisfied func() bool, onBl
 func (p *Publisher) recordWrite(header protocol.ChunkHeader) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	end := header.End()
+	end, now := header.End(), time.Now()
 	if p.writtenPosition = end; header.Flags&protocol.FlagDiscontinuity != 0 {
 		p.recordDiscontinuity(header.Offset)
 	}
-	p.requestSync()
-	if last := len(p.writeMarks) - 1; last >= 0 && time.Since(p.writeMarks[last].writtenAt) < writeMarkInterval {
+	if p.updateSendablePosition(); p.spool != nil || p.overflow != nil && p.store.countMemoryBytes() > overflowThresholdBytes {
+		sendWakeup(p.diskRequests)
+	}
+	if last := len(p.writeMarks) - 1; last >= 0 && now.Sub(p.writeMarks[last].writtenAt) < writeMarkInterval {
 		p.writeMarks[last].end = end
 	} else {
-		p.writeMarks = append(p.writeMarks, writeMark{end, time.Now()})
+		p.writeMarks = append(p.writeMarks, writeMark{end, now})
 	}
 	p.announceWork()
 }
@@ -371,13 +396,22 @@ func (p *Publisher) countUnackedBytes() int64 {
 	return int64(p.writtenPosition - p.session.AckedPosition)
 }
 
+func (p *Publisher) getUnackedDuration() time.Duration {
+	if len(p.writeMarks) == 0 {
+		return 0
+	}
+	return time.Since(p.writeMarks[0].writtenAt)
+}
+
 // isSessionUnused reports that no unacked chunk was sent in this session. None is until a Resume.
 func (p *Publisher) isSessionUnused() bool { return !p.session.HasResumed || p.isSpooledSessionIdle }
 
 // hasConnected reports whether this Publisher, as opposed to its session, has received a Resume.
 func (p *Publisher) hasConnected() bool { return p.status.LastResume != ResumeEvent{} }
 
-func (p *Publisher) isBufferFull() bool { return p.countUnackedBytes() >= p.options.MaxBufferBytes }
+func (p *Publisher) isBufferFull() bool {
+	return p.countUnackedBytes() >= p.options.MaxBufferBytes || p.store.disk != nil && p.store.countMemoryBytes() >= p.maxMemoryBytes
+}
 
 func (p *Publisher) announceWork() {
 	p.updateStall()
@@ -425,13 +459,4 @@ func (p *Publisher) wakeWaiters() {
 		close(p.progressed)
 		p.progressed = nil
 	}
-}
-
-// saveSession stops the Publisher on failure: nothing that depends on the state may be sent.
-func (p *Publisher) saveSession() error {
-	err := p.store.saveSession(p.session)
-	if err != nil {
-		p.stop(err)
-	}
-	return err
 }

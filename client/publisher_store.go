@@ -2,7 +2,6 @@ package client
 
 import (
 	"cmp"
-	"context"
 	"errors"
 	"fmt"
 	"time"
@@ -10,102 +9,106 @@ import (
 	"github.com/covey-live/baton/protocol"
 )
 
-// Sync waits until every byte written before the call is synced to the spool directory, where it
-// survives a power loss. Syncs run continuously without it. With no spool it returns at once.
-func (p *Publisher) Sync(ctx context.Context) error {
-	p.mutex.Lock()
-	target := p.writtenPosition
-	p.mutex.Unlock()
-	return p.waitUntil(ctx, func() bool { return p.sendablePosition >= target }, nil)
-}
+// diskRetryInterval paces the attempts to write a directory that has failed.
+const diskRetryInterval = time.Second
 
 func (p *Publisher) openStore(files fileSystem) error {
-	if p.options.SpoolDirectory == "" {
-		p.store, p.options.MaxBufferBytes = &memoryStore{}, cmp.Or(p.options.MaxBufferBytes, DefaultMaxBufferBytes)
-		return nil
+	options, defaultBytes := &p.options, int64(DefaultMaxSpoolBytes)
+	p.diskRequests, p.maxMemoryBytes = make(chan struct{}, 1), DefaultMaxBufferBytes
+	switch {
+	case options.SpoolDirectory != "" && options.OverflowDirectory != "":
+		return errors.New("a publisher has either a spool directory or an overflow directory")
+	case options.SpoolDirectory != "":
+		if err := p.openSpool(files); err != nil {
+			return fmt.Errorf("open spool directory %q: %w", options.SpoolDirectory, err)
+		}
+	case options.OverflowDirectory != "":
+		p.overflow = &overflow{files: files, directory: options.OverflowDirectory}
+		p.store.disk, p.status.DiskError = p.overflow, p.overflow.checkDirectory()
+		if p.status.DiskError != nil { // A host with a read-only filesystem has only memory for an explicit size.
+			p.maxMemoryBytes = max(p.maxMemoryBytes, options.MaxBufferBytes)
+		}
+	default:
+		defaultBytes = DefaultMaxBufferBytes
 	}
-	spool, err := openSpool(files, p.options.SpoolDirectory, p.stream)
-	if err == nil && spool.metadataError != nil {
-		err = errors.Join(spool.metadataError, abandonSpool(spool))
-	}
-	if err != nil {
-		return fmt.Errorf("open spool directory %q: %w", p.options.SpoolDirectory, err)
-	}
-	p.store, p.options.MaxBufferBytes = spool, cmp.Or(p.options.MaxBufferBytes, DefaultMaxSpoolBytes)
-	p.spool, p.syncRequests, p.session = spool, make(chan struct{}, 1), spool.session
-	p.writtenPosition, p.sendablePosition, p.recoveredPosition = spool.end, spool.end, spool.end
-	if p.countUnackedBytes() > 0 {
-		p.writeMarks = []writeMark{{p.writtenPosition, time.Now()}}
-	}
-	p.isSpooledSessionIdle = p.countUnackedBytes() == 0
+	options.MaxBufferBytes = cmp.Or(options.MaxBufferBytes, defaultBytes)
 	return nil
 }
 
-// requestSync makes the written chunks sendable, at once if there is no spool. It requires the mutex.
-func (p *Publisher) requestSync() {
-	if p.spool == nil {
-		p.sendablePosition = p.writtenPosition
-		return
+// storeChunk requires writeSlot.
+func (p *Publisher) storeChunk(chunk protocol.Chunk) {
+	p.store.appendChunk(chunk)
+	p.mutex.Lock()
+	isSpooling := p.isSpooling()
+	p.mutex.Unlock()
+	if isSpooling {
+		_ = p.writeToSpool() // maintainSpool gets the same error.
 	}
+}
+
+// waitForDiskRequest returns an error once the Publisher has stopped.
+func (p *Publisher) waitForDiskRequest() error {
 	select {
-	case p.syncRequests <- struct{}{}:
-	default:
-	}
-}
-
-// syncSpool is the group commit: each sync covers the chunks written during the previous one.
-func (p *Publisher) syncSpool() error {
-	for {
-		select {
-		case <-p.syncRequests:
-		case <-p.Done():
-			return p.Err()
-		}
-		synced, err := p.spool.syncChunks()
-		if err != nil {
-			return err
-		}
-		p.mutex.Lock()
-		p.sendablePosition = synced
-		p.announceWork()
-		p.wakeWaiters()
-		p.mutex.Unlock()
-	}
-}
-
-// checkRecoveredEnd detects a spool that lost chunks which the node has, as one restored from a
-// backup did. Later writes would take their offsets, and be skipped. It requires the mutex.
-func (p *Publisher) checkRecoveredEnd(committed protocol.Offset) error {
-	if !p.session.HasResumed || p.hasConnected() {
-		return nil
-	}
-	if end := p.session.AckedOffset + (p.recoveredPosition - p.session.AckedPosition); committed > end {
-		p.stop(fmt.Errorf("%w: it ended at offset %d, below committed_offset=%d", ErrSpoolDamaged, end, committed))
+	case <-p.diskRequests:
+	case <-p.Done():
 	}
 	return p.Err()
 }
 
-// finalizeStore keeps the session only if it can resume. The workers and writes must have stopped.
-func (p *Publisher) finalizeStore() error {
-	switch {
-	case p.spool == nil && p.countUnackedBytes() == 0:
-		return nil
-	case p.spool == nil:
-		return fmt.Errorf("%w: discarded %d bytes after acked_offset=%d", ErrUnackedBytes, p.countUnackedBytes(), p.session.AckedOffset)
-	case p.isEnded():
-		return p.spool.close(true)
-	case isSessionRefused(p.Err()) || errors.Is(p.Err(), ErrSpoolDamaged):
-		return abandonSpool(p.spool)
-	default:
-		return errors.Join(p.spool.saveSession(p.session), p.spool.close(false))
+// maintainOverflow moves the oldest chunks to disk. The newest, which a live stream sends, never wait for it.
+func (p *Publisher) maintainOverflow() {
+	for p.waitForDiskRequest() == nil {
+		for p.store.countMemoryBytes() > overflowThresholdBytes && p.Err() == nil {
+			oldest, found := p.store.findInMemory(0)
+			if !found {
+				break
+			}
+			err := p.overflow.appendChunk(oldest)
+			if err == nil {
+				p.store.dropFromMemory(oldest.End())
+			}
+			p.mutex.Lock()
+			p.status.DiskError = err
+			p.wakeWaiters()
+			p.mutex.Unlock()
+			if err != nil {
+				_ = sleepFor(p.ctx, diskRetryInterval) // The loop checks the same error.
+			}
+		}
 	}
 }
 
-// abandonSpool returns an error that describes the export, unless every byte was acked.
-func abandonSpool(spool *spool) error {
-	export, err := spool.exportAndClose()
-	if export.Bytes+export.LostBytes > 0 {
-		err = errors.Join(fmt.Errorf("%w: %v", ErrUnackedBytes, export), err)
+// finalizeStore keeps the session only if it can resume. The workers and writes must have stopped.
+func (p *Publisher) finalizeStore() error {
+	if p.spool != nil {
+		return p.finalizeSpool()
 	}
-	return err
+	if p.overflow != nil {
+		p.overflow.closeFiles()
+	}
+	return p.describeDiscardedBytes(p.countUnackedBytes())
+}
+
+// describeDiscardedBytes returns the error for the last byteCount bytes written, or nil if that is 0.
+func (p *Publisher) describeDiscardedBytes(byteCount int64) error {
+	if byteCount == 0 {
+		return nil
+	}
+	return fmt.Errorf("%w: discarded %d bytes after acked_offset=%d", ErrUnackedBytes, byteCount, p.session.AckedOffset)
+}
+
+// The remaining methods require the mutex.
+
+func (p *Publisher) isSpooling() bool { return p.spool != nil && p.status.DiskError == nil }
+
+func (p *Publisher) updateSendablePosition() {
+	p.sendablePosition = min(p.writtenPosition, cmp.Or(p.session.EndPosition, p.writtenPosition))
+	if p.isSpooling() {
+		p.sendablePosition = min(p.sendablePosition, p.syncedPosition)
+	}
+}
+
+func (p *Publisher) resetSession() {
+	p.session.reset()
+	p.updateSendablePosition()
 }

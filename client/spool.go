@@ -13,30 +13,33 @@ import (
 	"github.com/covey-live/baton/protocol"
 )
 
-// Version 2 of a spool directory holds:
+// A spool directory holds:
 //
 //	lock                  locked by the process that uses the directory
-//	session.json          a spoolManifest, replaced atomically
+//	session.json          a spoolManifest, overwritten in place so that a full disk can take it
+//	session.backup        a copy that is written first, and read if session.json is torn or corrupt
 //	watermark             the synced position and its CRC-32C, both big-endian; absent in version 1
 //	POSITION.chunks       spoolRecords, the first of which starts at the 20-digit POSITION
 //	unacked-*, damaged-*  the files of a SpoolExport; only the user deletes them
 //
 // Invariants:
-//   - A record is synced before it is sent, and a file before the next one is created.
+//   - A chunk is synced before it is sent, unless the manifest has HasUnspooledChunks or is missing.
+//   - A file is synced up to the start of the next one before that is created. After a failure it may
+//     have further records, which the next file repeats.
 //   - The watermark, the file names and the records each give a lower bound of the synced position.
 //     An invalid or missing record below the highest bound is damage. Any other is a torn write.
 //   - A file is deleted only after the manifest shows that all of it is acked or exported.
 const (
-	spoolVersion      = 2
 	lockFileName      = "lock"
 	manifestFileName  = "session.json"
+	backupFileName    = "session.backup"
 	watermarkFileName = "watermark"
 	chunkFileFormat   = "%020d.chunks"
 	// chunkFileBytes is the size at which the next file starts: 5.6 s of a 6 Mbps stream.
 	chunkFileBytes = 4 << 20
 )
 
-// spool is the chunkStore on disk. Its memory is 8 bytes per file.
+// spool is the diskQueue that outlives its process. Its memory is 8 bytes per file.
 type spool struct {
 	files                   fileSystem
 	directory, stream       string
@@ -44,12 +47,14 @@ type spool struct {
 	// metadataError, if set, allows only exportAndClose.
 	metadataError error
 
-	// These belong to appendChunk. A failed write is never retried.
+	// hasGap reports that the previous process stopped with HasUnspooledChunks.
+	hasGap bool
+
+	// writeFileBytes belongs to appendChunk.
 	writeFileBytes int64
-	writeError     error
 
 	// syncSlot is a mutex that is held during a sync, and while appendChunk replaces writeFile.
-	// A failed sync is never retried, because the kernel may have dropped the pages.
+	// A failed sync is never repeated on its file, because the kernel may have dropped the pages.
 	syncSlot  chan struct{}
 	writeFile *os.File
 	syncError error
@@ -58,6 +63,10 @@ type spool struct {
 	session     sessionState
 	synced, end position
 	fileStarts  []position
+	// writeError is that of an append or of the manifest. Like syncError, it lasts until discardUnsynced.
+	writeError error
+	// hasManifest is set while the directory has the manifest that this process wrote.
+	hasManifest bool
 	// The record at byte readIndex of readFile starts at readPosition.
 	readFile                    *os.File
 	readIndex                   int64
@@ -65,26 +74,47 @@ type spool struct {
 }
 
 func (s *spool) appendChunk(chunk protocol.Chunk) error {
-	if s.writeError == nil {
-		if err := s.writeRecord(chunk); err != nil {
-			s.writeError = fmt.Errorf("append to spool directory %q: %w", s.directory, err)
-		}
+	if err := s.getWriteError(); err != nil {
+		return err
+	}
+	err := s.writeRecord(chunk)
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if err != nil {
+		s.writeError = fmt.Errorf("append to spool directory %q: %w", s.directory, err)
 	}
 	return s.writeError
 }
 
+func (s *spool) getWriteError() error {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.writeError
+}
+
+// discardUnsynced clears the errors. The next chunk starts a file at the synced position, or later.
+// It must not run concurrently with appendChunk.
+func (s *spool) discardUnsynced() {
+	s.syncSlot <- struct{}{}
+	defer func() { <-s.syncSlot }()
+	_ = s.writeFile.Close() // What is not synced is written again.
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.writeFile, s.end, s.writeError, s.syncError = nil, s.synced, nil, nil
+}
+
 func (s *spool) writeRecord(chunk protocol.Chunk) error {
-	if s.writeFile == nil || s.writeFileBytes >= chunkFileBytes {
-		if err := s.startFile(); err != nil {
+	if _, end := s.getPositions(); s.writeFile == nil || s.writeFileBytes >= chunkFileBytes || chunk.Offset != end {
+		if err := s.startFile(chunk.Offset); err != nil {
 			return err
 		}
 	}
 	synced, _ := s.getPositions()
-	count, err := s.writeFile.WriteAt(encodeRecord(spoolRecord{chunk, chunk.Offset - synced}), s.writeFileBytes)
-	if err != nil {
+	encoded := encodeRecord(spoolRecord{chunk, chunk.Offset - synced})
+	if err := s.files.write(s.writeFile, encoded, s.writeFileBytes); err != nil {
 		return err
 	}
-	s.writeFileBytes += int64(count)
+	s.writeFileBytes += int64(len(encoded))
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.end = chunk.End()
@@ -122,7 +152,7 @@ func (s *spool) syncChunks() (position, error) {
 
 // startFile first deletes the acked files, so the directory exceeds the unacked bytes of that
 // moment by at most two files.
-func (s *spool) startFile() (err error) {
+func (s *spool) startFile(start position) (err error) {
 	if _, err := s.syncChunks(); err != nil {
 		return err
 	}
@@ -131,27 +161,31 @@ func (s *spool) startFile() (err error) {
 	_ = s.writeFile.Close() // It is synced, or nil.
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
+	s.synced, s.end = start, start
 	// A locked file does not delay the broadcast: the next call deletes it.
 	if err := s.deleteAckedFiles(); err != nil && !isFileLocked(err) {
 		return err
 	}
-	if s.writeFile, err = s.files.openFile(s.getFilePath(s.end), os.O_WRONLY|os.O_CREATE|os.O_EXCL); err != nil {
+	// A file with this name has no synced record.
+	if s.writeFile, err = s.files.openFile(s.getFilePath(start), os.O_WRONLY|os.O_CREATE|os.O_TRUNC); err != nil {
 		return err
 	}
-	s.fileStarts, s.writeFileBytes = append(s.fileStarts, s.end), 0
+	if s.writeFileBytes = 0; !slices.Contains(s.fileStarts, start) {
+		s.fileStarts = append(s.fileStarts, start)
+	}
 	return s.files.syncDirectory(s.directory)
 }
 
 // deleteAckedFiles requires the mutex.
 func (s *spool) deleteAckedFiles() error {
 	ackedCount := max(s.findFile(s.session.AckedPosition), 0)
-	if s.session.AckedPosition == s.end {
+	if s.session.AckedPosition >= s.end {
 		ackedCount = len(s.fileStarts)
 	}
 	if ackedCount == 0 {
 		return nil
 	}
-	if err := s.writeManifest(); err != nil {
+	if err := s.updateManifest(); err != nil {
 		return err
 	}
 	if s.readFileStart <= s.fileStarts[ackedCount-1] { // Windows cannot delete an open file.
@@ -233,7 +267,7 @@ func (s *spool) saveSession(session sessionState) error {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.session = session
-	return retryWhileLocked(s.writeManifest)
+	return retryWhileLocked(s.updateManifest)
 }
 
 // close deletes the session if isFinished is set, which requires that every chunk is released.
@@ -246,7 +280,7 @@ func (s *spool) close(isFinished bool) error {
 	return err
 }
 
-// deleteSession leaves a valid spool after each step. It is idempotent.
+// deleteSession needs no free space, and is idempotent.
 func (s *spool) deleteSession() error {
 	_ = s.writeFile.Close() // Its content is released.
 	s.closeReadFile()
@@ -254,15 +288,14 @@ func (s *spool) deleteSession() error {
 		return err
 	}
 	if s.watermarkFile != nil {
-		if err := errors.Join(s.writeWatermark(0), s.files.sync(s.watermarkFile), s.watermarkFile.Close()); err != nil {
-			return err
-		}
+		// A full disk may refuse this. It only keeps a crash before the last removal from looking like damage.
+		_ = errors.Join(s.writeWatermark(0), s.files.sync(s.watermarkFile), s.watermarkFile.Close())
 		s.watermarkFile = nil
 	}
-	if err := cmp.Or(s.files.removeIfPresent(s.getPath(manifestFileName)), s.files.syncDirectory(s.directory)); err != nil {
+	if err := s.removeManifest(); err != nil {
 		return err
 	}
-	return s.files.removeIfPresent(s.getPath(watermarkFileName))
+	return cmp.Or(s.files.removeIfPresent(s.getPath(backupFileName)), s.files.removeIfPresent(s.getPath(watermarkFileName)))
 }
 
 func (s *spool) closeFiles() {

@@ -1,6 +1,8 @@
 package client
 
 import (
+	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"os"
@@ -14,7 +16,7 @@ import (
 	"github.com/covey-live/baton/protocol"
 )
 
-var unsyncedFileSystem = fileSystem{os.OpenFile, os.Rename, os.Remove, func(*os.File) error { return nil }}
+var unsyncedFileSystem = fileSystem{os.OpenFile, os.Rename, os.Remove, func(*os.File) error { return nil }, writeAtIndex}
 
 func (c *fakeCluster) openSpoolPublisher(files fileSystem, directory string) *Publisher {
 	publisher, err := newPublisher(c.getConfig(), "news", PublisherOptions{SpoolDirectory: directory}, files)
@@ -145,7 +147,12 @@ func TestDamagedSpoolMetadataLosesNoByte(t *testing.T) {
 		for name, expected := range map[string]map[int]string{manifestFileName: {0: "abc"}, watermarkFileName: {1: "bc"}} {
 			for index, isPresent := 0, true; isPresent; index++ {
 				directory := cluster.createBacklog("b", "c")
-				if isPresent = flipBit(t, filepath.Join(directory, name), index); !isPresent {
+				require.NoError(t, os.Remove(filepath.Join(directory, backupFileName)))
+				path := filepath.Join(directory, name)
+				if content, err := os.ReadFile(path); name == manifestFileName {
+					require.NoError(t, cmp.Or(err, os.WriteFile(path, bytes.TrimSpace(content), 0o600)))
+				}
+				if isPresent = flipBit(t, path, index); !isPresent {
 					require.NoError(t, os.Remove(filepath.Join(directory, name)))
 				}
 				err := cluster.publishWithSpool(directory, "")
@@ -158,6 +165,17 @@ func TestDamagedSpoolMetadataLosesNoByte(t *testing.T) {
 				require.NoError(t, cluster.publishWithSpool(directory, "d"))
 				require.Equal(t, "ad", cluster.readLog())
 			}
+		}
+	})
+}
+
+func TestTornManifestIsReadFromItsBackup(t *testing.T) {
+	runWithFakeCluster(t, 1, func(t *testing.T, cluster *fakeCluster) {
+		for _, name := range []string{manifestFileName, backupFileName} {
+			directory := cluster.createBacklog("b")
+			require.NoError(t, os.Truncate(filepath.Join(directory, name), 30))
+			require.NoError(t, cluster.publishWithSpool(directory, "c"))
+			require.Equal(t, "abc", cluster.readLog())
 		}
 	})
 }

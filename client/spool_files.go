@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"errors"
 	"io"
 	"os"
@@ -20,9 +21,15 @@ type fileSystem struct {
 	rename func(oldPath, newPath string) error
 	remove func(path string) error
 	sync   func(file *os.File) error
+	write  func(file *os.File, data []byte, index int64) error
 }
 
-var osFileSystem = fileSystem{os.OpenFile, os.Rename, os.Remove, (*os.File).Sync}
+var osFileSystem = fileSystem{os.OpenFile, os.Rename, os.Remove, (*os.File).Sync, writeAtIndex}
+
+func writeAtIndex(file *os.File, data []byte, index int64) error {
+	_, err := file.WriteAt(data, index)
+	return err
+}
 
 // retryWhileLocked repeats operation for up to fileLockTimeout while another program locks its file.
 func retryWhileLocked(operation func() error) error {
@@ -49,6 +56,15 @@ func (f fileSystem) readFile(path string) ([]byte, error) {
 	}
 	defer file.Close()
 	return io.ReadAll(file)
+}
+
+// overwriteFile reuses the blocks of the file, if it exists, and syncs it. It makes one attempt.
+func (f fileSystem) overwriteFile(path string, content []byte) error {
+	file, err := f.open(path, os.O_WRONLY|os.O_CREATE, 0o600)
+	if err != nil {
+		return err
+	}
+	return cmp.Or(f.write(file, content, 0), file.Truncate(int64(len(content))), f.sync(file), file.Close())
 }
 
 func (f fileSystem) renameFile(oldPath, newPath string) error {

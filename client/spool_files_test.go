@@ -49,12 +49,18 @@ func TestSpoolCarries60FPSAndAudioAt20MillisecondsPerSync(t *testing.T) {
 func TestNeitherChunkNorEndIsSentBeforeTheSync(t *testing.T) {
 	runWithFakeCluster(t, 1, func(t *testing.T, cluster *fakeCluster) {
 		var syncCount atomic.Int32
-		publisher := cluster.openSpoolPublisher(newFileSystemWithChunkSync(func() error {
-			if time.Sleep(time.Second); syncCount.Add(1) == 2 {
+		files := unsyncedFileSystem
+		files.sync = func(file *os.File) error { // From the second sync of chunks, the disk cannot even record a bypass.
+			if filepath.Ext(file.Name()) == ".chunks" {
+				time.Sleep(time.Second)
+				syncCount.Add(1)
+			}
+			if syncCount.Load() >= 2 {
 				return syscall.EIO
 			}
 			return nil
-		}), t.TempDir())
+		}
+		publisher := cluster.openSpoolPublisher(files, t.TempDir())
 		writeText(t, publisher, "a")
 		require.NoError(t, publisher.Sync(t.Context()))
 		require.EqualValues(t, 1, syncCount.Load())

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"encoding/binary"
 	"encoding/json"
 	"errors"
@@ -11,6 +12,14 @@ import (
 	"github.com/covey-live/baton/protocol"
 )
 
+const (
+	// A manifest has gapVersion only while it has a field of that version, which no earlier release may ignore.
+	spoolVersion, gapVersion = 2, 3
+	// manifestBytes is one block of most filesystems, and several times a usual manifest.
+	manifestBytes = 4096
+)
+
+// spoolManifest is stored as JSON, padded with spaces to at least manifestBytes.
 type spoolManifest struct {
 	Version int    `json:"version"`
 	Stream  string `json:"stream"`
@@ -19,47 +28,94 @@ type spoolManifest struct {
 	CRC uint32 `json:"crc"`
 }
 
-func (m spoolManifest) computeCRC() uint32 {
-	return protocol.ComputeCRC(fmt.Appendln(nil, spoolVersion, m.Stream, m.ResumeToken, m.Attempt, m.HasResumed, uint64(m.AckedOffset), uint64(m.AckedPosition)))
+func (m spoolManifest) chooseVersion() int {
+	if m.HasUnspooledChunks || m.EndPosition != 0 {
+		return gapVersion
+	}
+	return spoolVersion
 }
 
-// readManifest returns an error that wraps ErrSpoolDamaged if the file is missing or corrupt.
-func (s *spool) readManifest() (manifest spoolManifest, err error) {
-	content, err := s.readRequiredFile(s.getPath(manifestFileName))
+func (m spoolManifest) computeCRC() uint32 {
+	fields := []any{m.chooseVersion(), m.Stream, m.ResumeToken, m.Attempt, m.HasResumed, uint64(m.AckedOffset), uint64(m.AckedPosition)}
+	if m.chooseVersion() == gapVersion {
+		fields = append(fields, m.HasUnspooledChunks, uint64(m.EndPosition))
+	}
+	return protocol.ComputeCRC(fmt.Appendln(nil, fields...))
+}
+
+// readManifest returns an error that wraps ErrSpoolDamaged if the file is missing, or corrupt like its backup.
+func (s *spool) readManifest() (spoolManifest, error) {
+	manifest, err := s.readManifestFile(manifestFileName)
+	if errors.Is(err, ErrSpoolDamaged) && !errors.Is(err, os.ErrNotExist) {
+		if backup, err := s.readManifestFile(backupFileName); err == nil {
+			return backup, nil
+		}
+	}
+	return manifest, err
+}
+
+func (s *spool) readManifestFile(name string) (manifest spoolManifest, err error) {
+	content, err := s.readRequiredFile(s.getPath(name))
 	if err != nil {
 		return manifest, err
 	}
 	switch err := json.Unmarshal(content, &manifest); {
 	case err != nil:
-		return manifest, fmt.Errorf("%w: decode %s: %w", ErrSpoolDamaged, manifestFileName, err)
+		return manifest, fmt.Errorf("%w: decode %s: %w", ErrSpoolDamaged, name, err)
 	case manifest.CRC == manifest.computeCRC():
-		manifest.Version = spoolVersion
+		manifest.Version = manifest.chooseVersion()
 		return manifest, nil
 	case manifest.Version == 1:
 		return manifest, nil
-	case manifest.Version > spoolVersion:
-		return manifest, fmt.Errorf("%s has version %d, expected 1 to %d", manifestFileName, manifest.Version, spoolVersion)
+	case manifest.Version > gapVersion:
+		return manifest, fmt.Errorf("%s has version %d, expected 1 to %d", name, manifest.Version, gapVersion)
 	default:
-		return manifest, fmt.Errorf("%w: %s does not match its CRC", ErrSpoolDamaged, manifestFileName)
+		return manifest, fmt.Errorf("%w: %s does not match its CRC", ErrSpoolDamaged, name)
 	}
 }
 
-// writeManifest requires the mutex.
+// updateManifest succeeds if no later process can resume from an older state. If it cannot write the
+// manifest, as on a full copy-on-write filesystem, it removes it and sets writeError. It requires the mutex.
+func (s *spool) updateManifest() error {
+	err := s.writeManifest()
+	if err == nil || isFileLocked(err) {
+		return err
+	}
+	s.writeError = fmt.Errorf("save the session in spool directory %q: %w", s.directory, err)
+	if err := s.removeManifest(); err != nil {
+		return errors.Join(s.writeError, err)
+	}
+	return nil
+}
+
+func (s *spool) removeManifest() error {
+	s.hasManifest = false
+	return cmp.Or(s.files.removeIfPresent(s.getPath(manifestFileName)), s.files.syncDirectory(s.directory))
+}
+
 func (s *spool) writeManifest() error {
-	path := s.getPath(manifestFileName)
-	file, err := s.files.open(path+".tmp", os.O_WRONLY|os.O_CREATE|os.O_TRUNC, 0o600)
+	manifest := spoolManifest{Stream: s.stream, sessionState: s.session}
+	manifest.Version, manifest.CRC = manifest.chooseVersion(), manifest.computeCRC()
+	content, err := json.Marshal(manifest)
+	if err == nil && !s.hasManifest { // A manifest above version 1 implies a watermark.
+		err = errors.Join(s.writeWatermark(s.synced), s.files.sync(s.watermarkFile), s.files.syncDirectory(s.directory))
+	}
 	if err != nil {
 		return err
 	}
-	manifest := spoolManifest{Version: spoolVersion, Stream: s.stream, sessionState: s.session}
-	manifest.CRC = manifest.computeCRC()
-	if err := errors.Join(json.NewEncoder(file).Encode(manifest), s.files.sync(file), file.Close()); err != nil {
+	content = fmt.Appendf(content, "%*s", max(manifestBytes-len(content), 0), "\n")
+	if err := s.files.overwriteFile(s.getPath(backupFileName), content); isFileLocked(err) {
 		return err
+	} else if err != nil { // A full disk may lack room for a new backup, and an old one must not be read.
+		if err := cmp.Or(s.files.removeIfPresent(s.getPath(backupFileName)), s.files.syncDirectory(s.directory)); err != nil {
+			return err
+		}
 	}
-	if err := s.files.rename(file.Name(), path); err != nil {
-		return err
+	if err = s.files.overwriteFile(s.getPath(manifestFileName), content); err == nil && !s.hasManifest {
+		err = s.files.syncDirectory(s.directory)
+		s.hasManifest = err == nil
 	}
-	return s.files.syncDirectory(s.directory)
+	return err
 }
 
 func encodeWatermark(synced position) []byte {
@@ -82,8 +138,7 @@ func (s *spool) readWatermark() (position, error) {
 
 // writeWatermark overwrites part of one sector. It needs no sync: an older value is still a lower bound.
 func (s *spool) writeWatermark(synced position) error {
-	_, err := s.watermarkFile.WriteAt(encodeWatermark(synced), 0)
-	return err
+	return s.files.write(s.watermarkFile, encodeWatermark(synced), 0)
 }
 
 func (s *spool) readRequiredFile(path string) ([]byte, error) {

@@ -44,11 +44,20 @@ func (s *spool) recoverState() (err error) {
 	if s.watermarkFile, err = s.files.openFile(s.getPath(watermarkFileName), os.O_WRONLY|os.O_CREATE); err != nil || s.metadataError != nil {
 		return err
 	}
-	// A manifest of version 2 implies a watermark.
-	if err := errors.Join(s.writeWatermark(s.synced), s.files.sync(s.watermarkFile), s.files.syncDirectory(s.directory)); err != nil {
-		return err
-	}
+	s.hasGap = s.session.HasUnspooledChunks
+	s.closeSessionAtGap()
 	return s.saveSession(s.session)
+}
+
+// closeSessionAtGap keeps later chunks out of a session that may have sent others at their offsets.
+func (s *spool) closeSessionAtGap() {
+	session := &s.session
+	if session.HasUnspooledChunks = false; !session.HasResumed || !s.hasGap && session.EndPosition == 0 {
+		return
+	}
+	if session.EndPosition = cmp.Or(session.EndPosition, s.end); session.AckedPosition == session.EndPosition {
+		session.reset()
+	}
 }
 
 func listChunkFiles(directory string) (starts []position, err error) {

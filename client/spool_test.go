@@ -117,6 +117,23 @@ func TestUnackedSpoolOfAReplacedSessionIsExported(t *testing.T) {
 	})
 }
 
+// Commit 39bfb1f wrote the directory with createBacklog("b", "c").
+func TestSpoolOfTheSecondReleaseResumesOnAFullDisk(t *testing.T) {
+	runWithFakeCluster(t, 1, func(t *testing.T, cluster *fakeCluster) {
+		cluster.chunks, cluster.session, cluster.lastSession, cluster.attempt = []protocol.Chunk{protocol.NewChunk(0, []byte("a"))}, 1, 1, 1
+		directory := t.TempDir()
+		require.NoError(t, os.CopyFS(directory, os.DirFS("testdata/spool-39bfb1f")))
+		files, isFailing := newFailingFileSystem(faultFull)
+		isFailing.Store(true)
+		publisher := cluster.openSpoolPublisher(files, directory)
+		writeText(t, publisher, "d")
+		require.NoError(t, publisher.End(t.Context()))
+		require.NoError(t, publisher.Close())
+		require.Equal(t, "abcd", cluster.readLog())
+		require.Equal(t, 1, cluster.lastSession)
+	})
+}
+
 // createSpool returns a spool directory whose only chunk file has the given content.
 func createSpool(t testing.TB, content []byte) string {
 	directory := t.TempDir()
@@ -174,9 +191,9 @@ func TestSpoolRefusesAnotherStreamVersionOrProcess(t *testing.T) {
 	require.ErrorContains(t, err, "only one publisher")
 	require.NoError(t, spool.close(false))
 
-	require.NoError(t, os.WriteFile(filepath.Join(directory, manifestFileName), []byte(`{"version": 3}`), 0o600))
+	require.NoError(t, os.WriteFile(filepath.Join(directory, manifestFileName), []byte(`{"version": 4}`), 0o600))
 	_, err = openSpool(osFileSystem, directory, "news")
-	require.ErrorContains(t, err, "version 3")
+	require.ErrorContains(t, err, "version 4")
 }
 
 func FuzzSpoolRecovery(f *testing.F) {

@@ -1,9 +1,8 @@
 package client
 
 import (
-	"cmp"
 	"fmt"
-	"slices"
+	"sort"
 	"sync"
 
 	"github.com/covey-live/baton/protocol"
@@ -21,10 +20,17 @@ type sessionState struct {
 	HasResumed    bool            `json:"has_resumed"`
 	AckedOffset   protocol.Offset `json:"acked_offset"`
 	AckedPosition position        `json:"acked_position"`
+	// HasUnspooledChunks is set while chunks that the spool lacks may be sent.
+	HasUnspooledChunks bool `json:"has_unspooled_chunks,omitempty"`
+	// EndPosition, if not 0, ends the session once it is acked. Later chunks belong to the next one: a
+	// process that stopped with HasUnspooledChunks may have sent other bytes at their offsets.
+	EndPosition position `json:"end_position,omitempty"`
 }
 
 // reset makes the next Hello request a new session, which starts with the unacked chunks.
-func (s *sessionState) reset() { *s = sessionState{Attempt: s.Attempt, AckedPosition: s.AckedPosition} }
+func (s *sessionState) reset() {
+	*s = sessionState{Attempt: s.Attempt, AckedPosition: s.AckedPosition, HasUnspooledChunks: s.HasUnspooledChunks}
+}
 
 // isSessionRefused reports whether err means that the session can never resume.
 func isSessionRefused(err error) bool {
@@ -32,49 +38,78 @@ func isSessionRefused(err error) bool {
 	return code == protocol.CodeSessionReplaced || code == protocol.CodeStreamEnded
 }
 
-// chunkStore holds the unacked chunks, whose Offset fields are positions. One appendChunk call
-// may run concurrently with one call of the other methods.
-type chunkStore interface {
+// diskQueue holds chunks on disk. One appendChunk call may run concurrently with one call of the other methods.
+type diskQueue interface {
+	// appendChunk takes the chunk after the previous one, or a later one if all before it are released.
 	appendChunk(chunk protocol.Chunk) error
-	// saveSession returns once session is as durable as the store.
-	saveSession(session sessionState) error
 	readChunk(start position) (protocol.Chunk, error)
-	// releaseChunks allows the store to drop the chunks below session.AckedPosition.
+	// releaseChunks allows the queue to drop the chunks below session.AckedPosition.
 	releaseChunks(session sessionState)
 }
 
-type memoryStore struct {
-	mutex  sync.Mutex
+// chunkStore holds the unacked chunks, whose Offset fields are positions. Each enters memory, and
+// leaves it once it is acked or disk has it. It is safe for concurrent use.
+type chunkStore struct {
+	// disk may be nil.
+	disk diskQueue
+
+	mutex sync.Mutex
+	// chunks are contiguous, and end with the last one written.
 	chunks []protocol.Chunk
 }
 
-func (s *memoryStore) appendChunk(chunk protocol.Chunk) error {
+func (s *chunkStore) appendChunk(chunk protocol.Chunk) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.chunks = append(s.chunks, chunk)
-	return nil
 }
 
-func (s *memoryStore) readChunk(start position) (protocol.Chunk, error) {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	index, found := s.findChunk(start)
-	if !found {
+func (s *chunkStore) readChunk(start position) (protocol.Chunk, error) {
+	switch chunk, found := s.findInMemory(start); {
+	case found && chunk.Offset == start:
+		return chunk, nil
+	case s.disk != nil:
+		return s.disk.readChunk(start)
+	default:
 		return protocol.Chunk{}, fmt.Errorf("no buffered chunk starts at position %d", start)
 	}
-	return s.chunks[index], nil
 }
 
-func (s *memoryStore) releaseChunks(session sessionState) {
+// findInMemory returns the first chunk in memory that starts at or after start.
+func (s *chunkStore) findInMemory(start position) (chunk protocol.Chunk, found bool) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	index, _ := s.findChunk(session.AckedPosition)
-	clear(s.chunks[:index])
-	s.chunks = s.chunks[index:]
+	if index := s.countChunksBelow(start); index < len(s.chunks) {
+		return s.chunks[index], true
+	}
+	return protocol.Chunk{}, false
 }
 
-func (s *memoryStore) findChunk(start position) (index int, found bool) {
-	return slices.BinarySearchFunc(s.chunks, start, func(chunk protocol.Chunk, start position) int { return cmp.Compare(chunk.Offset, start) })
+func (s *chunkStore) countMemoryBytes() int64 {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if len(s.chunks) == 0 {
+		return 0
+	}
+	return int64(s.chunks[len(s.chunks)-1].End() - s.chunks[0].Offset)
 }
 
-func (s *memoryStore) saveSession(sessionState) error { return nil }
+// releaseChunks tells disk first, so that it knows of the ack before its next chunk skips any.
+func (s *chunkStore) releaseChunks(session sessionState) {
+	if s.disk != nil {
+		s.disk.releaseChunks(session)
+	}
+	s.dropFromMemory(session.AckedPosition)
+}
+
+func (s *chunkStore) dropFromMemory(end position) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	count := s.countChunksBelow(end)
+	clear(s.chunks[:count])
+	s.chunks = s.chunks[count:]
+}
+
+func (s *chunkStore) countChunksBelow(end position) int {
+	return sort.Search(len(s.chunks), func(index int) bool { return s.chunks[index].Offset >= end })
+}

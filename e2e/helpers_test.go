@@ -75,6 +75,7 @@ func (c testCluster) startClient(servers []*localcluster.Node, arguments ...stri
 	command.Env = append(os.Environ(),
 		"BATON_SERVER="+strings.Join(localcluster.ListURLs(servers...), ","),
 		"BATON_TOKEN="+c.Token,
+		"XDG_STATE_HOME="+c.Directory,
 		"BATON_CA_FILE="+filepath.Join(c.Directory, config.CAFileName))
 	return startProcess(c.t, command)
 }

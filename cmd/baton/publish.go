@@ -4,15 +4,16 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"math"
 	"math/rand/v2"
+	"os"
 	"time"
 
 	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
 
 	"github.com/covey-live/baton/client"
-	"github.com/covey-live/baton/internal/media"
 	"github.com/covey-live/baton/internal/media/agent"
 	"github.com/covey-live/baton/internal/testkit/synthetic"
 )
@@ -43,7 +44,11 @@ and ends the stream. Only then does it exit with status 0.
 An interrupt is the end of an input that has no end of its own. If standard input does not end
 within 2 s of it, what was read is committed and the stream stays open. If an encoder is still
 connected after 2 s, the stream is ended after what was read. The exit status is 1 in both
-cases. A second interrupt exits at once.`,
+cases. A second interrupt exits at once.
+
+Unless the input is a file, a backlog that outgrows memory goes to the user's state directory. If
+the buffer is full even so, the input is paused. Once an encoder of --listen is 10 s behind, the
+command discards input, says how much, and exits with status 1.`,
 		Example: `  ffmpeg -re -i input.mp4 -c copy -f mpegts - | baton publish news
   baton publish news --listen rtmp://127.0.0.1:1935
   baton publish news --listen srt://127.0.0.1:9000 --interface wwan0 --interface wwan1
@@ -60,7 +65,7 @@ cases. A second interrupt exits at once.`,
 	command.MarkFlagsMutuallyExclusive("synthetic", "listen")
 	command.Flags().StringArrayVar(&flags.interfaceNames, "interface", nil, "send through the network interface with this `name`; repeat the flag to bond several (default: the system's route)")
 	command.Flags().StringVar(&flags.options.SpoolDirectory, "spool-directory", "", "keep unacked bytes and the session in this `directory`, to resume after a crash")
-	command.Flags().StringVar(&flags.bufferSize, "buffer-size", "", "stop reading the input at this `size` of unacked bytes (default 64MiB, or 4GiB with a spool directory)")
+	command.Flags().StringVar(&flags.bufferSize, "buffer-size", "", "hold at most this `size` of unacked bytes (default 4GiB, or 64MiB for a file without --spool-directory)")
 	command.Flags().DurationVar(&flags.options.Timeout, "timeout", 0, "give up after this `duration` without progress (default never)")
 	return command
 }
@@ -73,7 +78,7 @@ func runPublish(command *cobra.Command, stream string, flags *publishFlags) erro
 	for _, name := range flags.interfaceNames {
 		config.Interfaces = append(config.Interfaces, client.Interface{Name: name})
 	}
-	options, err := flags.getOptions()
+	options, err := flags.getOptions(command.InOrStdin())
 	if err != nil {
 		return err
 	}
@@ -100,8 +105,21 @@ func runPublish(command *cobra.Command, stream string, flags *publishFlags) erro
 	return nil
 }
 
-func (f *publishFlags) getOptions() (client.PublisherOptions, error) {
-	options := f.options
+func isRegularFile(input io.Reader) bool {
+	file, isFile := input.(*os.File)
+	if !isFile {
+		return false
+	}
+	info, err := file.Stat()
+	return err == nil && info.Mode().IsRegular()
+}
+
+func (f *publishFlags) getOptions(input io.Reader) (client.PublisherOptions, error) {
+	// Any input but a file may be live, and then loses what it cannot write.
+	options, readsFile := f.options, f.listenURL == "" && f.syntheticBitrate == "" && isRegularFile(input)
+	if !readsFile && options.SpoolDirectory == "" {
+		options.OverflowDirectory = findStateDirectory()
+	}
 	if f.bufferSize != "" {
 		size, err := humanize.ParseBytes(f.bufferSize)
 		if err != nil || int64(size) <= 0 {
@@ -138,18 +156,11 @@ func publishAndEnd(ctx context.Context, source publishSource, publisher *client.
 	switch {
 	case publisher.Err() != nil:
 		return publisher.Err()
+	case errors.Is(err, agent.ErrEncoderConnected) || errors.Is(err, agent.ErrInputDiscarded):
+		return errors.Join(err, publisher.End(context.Background()))
 	case err == nil || errors.Is(err, context.Cause(ctx)) || errors.Is(err, context.Canceled):
 		return publisher.End(context.Background())
-	case errors.Is(err, agent.ErrEncoderConnected):
-		return errors.Join(err, publisher.End(context.Background()))
 	default:
 		return errors.Join(err, publisher.Flush(context.Background()))
-	}
-}
-
-// newChunkWriter ignores an interrupt, so that everything read before it is sent.
-func newChunkWriter(publisher *client.Publisher) func(media.Chunk) error {
-	return func(chunk media.Chunk) error {
-		return publisher.WriteChunk(context.Background(), chunk.Payload, chunk.Timestamp, chunk.Flags)
 	}
 }

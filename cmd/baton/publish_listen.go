@@ -8,6 +8,7 @@ import (
 
 	"github.com/covey-live/baton/client"
 	"github.com/covey-live/baton/internal/config"
+	"github.com/covey-live/baton/internal/media"
 	"github.com/covey-live/baton/internal/media/agent"
 )
 
@@ -30,6 +31,8 @@ func newListenSource(listenURL string, output io.Writer) (publishSource, error) 
 		report("warning: any host that reaches this address can publish without a token")
 	}
 	return func(ctx context.Context, publisher *client.Publisher) error {
-		return agent.Serve(ctx, listener, newChunkWriter(publisher), report)
+		return agent.Serve(ctx, listener, func(ctx context.Context, chunk media.Chunk) error {
+			return publisher.WriteChunk(ctx, chunk.Payload, chunk.Timestamp, chunk.Flags)
+		}, report)
 	}, nil
 }

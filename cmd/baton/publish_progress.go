@@ -2,8 +2,11 @@ package main
 
 import (
 	"cmp"
+	"crypto/tls"
+	"errors"
 	"fmt"
 	"io"
+	"net"
 	"os"
 	"strings"
 	"time"
@@ -72,14 +75,34 @@ func printPublishEvents(output io.Writer, previous, status client.PublisherStatu
 	if resume := status.LastResume; resume != previous.LastResume {
 		fmt.Fprintf(output, "publishing to %s (%s) at epoch %d from offset %d\n", resume.Node, resume.Endpoint.URL, resume.Epoch, resume.Offset)
 	}
-	if status.LastError != nil && protocol.GetCode(status.LastError) != protocol.GetCode(previous.LastError) {
+	if status.LastError != nil && classifyError(status.LastError) != classifyError(previous.LastError) {
 		fmt.Fprintf(output, "disconnected: %v\n", status.LastError)
 	}
 	for index, path := range status.Paths {
 		printPathEvent(output, previous.Paths[index], path)
 	}
 	if isInputStalled(status) && !isInputStalled(previous) {
-		fmt.Fprintf(output, "buffer full at %s unacked: the input is paused until acks arrive; nothing is dropped\n", humanize.Bytes(uint64(status.UnackedBytes)))
+		fmt.Fprintf(output, "buffer full at %s unacked: the input is paused until acks arrive, so a live encoder may drop frames; --buffer-size raises the limit\n", humanize.Bytes(uint64(status.UnackedBytes)))
+	}
+	printDiskEvents(output, previous, status)
+}
+
+// classifyError is equal for errors that a user would fix in the same way.
+func classifyError(err error) string {
+	_, isUntrusted := errors.AsType[*tls.CertificateVerificationError](err)
+	_, isUnresolved := errors.AsType[*net.DNSError](err)
+	return fmt.Sprint(protocol.GetCode(err), isUntrusted, isUnresolved)
+}
+
+func printDiskEvents(output io.Writer, previous, status client.PublisherStatus) {
+	if status.HasSpoolGap && !previous.HasSpoolGap {
+		fmt.Fprintln(output, "warning: the previous run stopped while it could not write the spool, and lost what it held in memory; the new input follows the spool in a new session")
+	}
+	switch {
+	case status.DiskError != nil && previous.DiskError == nil:
+		fmt.Fprintf(output, "warning: continuing from memory, which holds less and is lost in a crash: %v\n", status.DiskError)
+	case status.DiskError == nil && previous.DiskError != nil:
+		fmt.Fprintln(output, "the disk takes unacked bytes again")
 	}
 }
 

@@ -66,8 +66,8 @@ func Listen(rawURL string) (media.Listener, error) {
 
 // handler admits every encoder, whatever its path and token. It is also the sink of the current one.
 type handler struct {
-	write             func(media.Chunk) error
-	report            func(format string, arguments ...any)
+	// discarder belongs to the current connection.
+	discarder
 	lossReports       rate.Sometimes
 	hasTruncatedInput atomic.Bool
 
@@ -80,12 +80,13 @@ type handler struct {
 }
 
 // Serve runs listener until ctx ends. It passes chunks to write, and lines for the user to report.
-func Serve(ctx context.Context, listener media.Listener, write func(media.Chunk) error, report func(format string, arguments ...any)) error {
-	h := &handler{write: write, report: report, lossReports: rate.Sometimes{Interval: time.Second}}
-	if err := listener.Serve(ctx, h); err != nil || !h.hasTruncatedInput.Load() {
-		return err
+func Serve(ctx context.Context, listener media.Listener, write WriteFunc, report func(format string, arguments ...any)) error {
+	h := &handler{discarder: discarder{write: write, report: report}, lossReports: rate.Sometimes{Interval: time.Second}}
+	err := listener.Serve(ctx, h)
+	if err == nil && h.hasTruncatedInput.Load() {
+		err = ErrEncoderConnected
 	}
-	return ErrEncoderConnected
+	return errors.Join(err, h.describeLoss())
 }
 
 // OpenSink counts time in polls, so that a stall of this process is not taken for silence.
@@ -129,7 +130,7 @@ func (h *handler) replaceSilentEncoder(maxSilence time.Duration) time.Duration {
 func (h *handler) WriteChunk(chunk media.Chunk) error {
 	h.setWriting(true)
 	defer h.setWriting(false)
-	return h.write(chunk)
+	return h.writeChunk(chunk)
 }
 
 func (h *handler) setWriting(isWriting bool) {

@@ -1,0 +1,186 @@
+package client
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/covey-live/baton/protocol"
+)
+
+// Sync waits until every byte written before the call is acked, or synced to the spool directory, where
+// it survives a power loss. Syncs run continuously without it. With no spool it returns at once.
+func (p *Publisher) Sync(ctx context.Context) error {
+	p.mutex.Lock()
+	target := p.writtenPosition
+	p.mutex.Unlock()
+	return p.waitUntil(ctx, func() bool { return p.spool == nil || max(p.syncedPosition, p.session.AckedPosition) >= target }, nil)
+}
+
+func (p *Publisher) openSpool(files fileSystem) error {
+	spool, err := openSpool(files, p.options.SpoolDirectory, p.stream)
+	if err == nil && spool.metadataError != nil {
+		err = errors.Join(spool.metadataError, abandonSpool(spool))
+	}
+	if err != nil {
+		return err
+	}
+	p.store.disk, p.spool, p.spoolSlot, p.session = spool, spool, make(chan struct{}, 1), spool.session
+	p.writtenPosition, p.syncedPosition, p.recoveredPosition = spool.end, spool.end, spool.end
+	if p.updateSendablePosition(); p.countUnackedBytes() > 0 {
+		p.writeMarks = []writeMark{{p.writtenPosition, time.Now()}}
+	}
+	p.isSpooledSessionIdle, p.status.HasSpoolGap = p.countUnackedBytes() == 0, spool.hasGap
+	return nil
+}
+
+// writeToSpool appends the unacked chunks that the spool lacks.
+func (p *Publisher) writeToSpool() error {
+	p.spoolSlot <- struct{}{}
+	defer func() { <-p.spoolSlot }()
+	for {
+		_, end := p.spool.getPositions()
+		chunk, found := p.store.findInMemory(end)
+		if !found {
+			return p.spool.getWriteError()
+		}
+		if err := p.spool.appendChunk(chunk); err != nil {
+			return err
+		}
+	}
+}
+
+// maintainSpool is the group commit: each sync covers the chunks written during the previous one.
+func (p *Publisher) maintainSpool() error {
+	for p.waitForDiskRequest() == nil {
+		for cause := p.syncSpool(); cause != nil; cause = p.restoreSpool() {
+			if err := p.bypassSpool(cause); err != nil {
+				return err
+			}
+			// Only a chunk to write can show that the disk works again.
+			for err := sleepFor(p.ctx, diskRetryInterval); err != nil || p.store.countMemoryBytes() == 0; err = p.waitForDiskRequest() {
+				if err != nil {
+					return err
+				}
+			}
+		}
+	}
+	return p.Err()
+}
+
+// syncSpool also syncs the chunks that precede a failed write.
+func (p *Publisher) syncSpool() error {
+	writeError := p.writeToSpool()
+	synced, syncError := p.spool.syncChunks()
+	p.store.dropFromMemory(synced)
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.syncedPosition = synced
+	p.updateSendablePosition()
+	p.announceWork()
+	p.wakeWaiters()
+	return cmp.Or(writeError, syncError)
+}
+
+// bypassSpool lets chunks be sent from memory, once the manifest says so.
+func (p *Publisher) bypassSpool(cause error) error {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if !p.session.HasUnspooledChunks {
+		p.session.HasUnspooledChunks = true
+		if err := p.saveSession(); err != nil {
+			return err
+		}
+	}
+	p.status.DiskError = cause
+	p.updateSendablePosition()
+	p.announceWork()
+	return nil
+}
+
+// restoreSpool ends the bypass if the spool takes every chunk in memory.
+func (p *Publisher) restoreSpool() error {
+	p.spoolSlot <- struct{}{}
+	p.spool.discardUnsynced()
+	<-p.spoolSlot
+	if err := p.syncSpool(); err != nil {
+		return err
+	}
+	p.mutex.Lock()
+	p.status.DiskError = nil
+	p.mutex.Unlock()
+	if err := p.syncSpool(); err != nil { // It covers the chunks that bypassed the first.
+		return err
+	}
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.session.HasUnspooledChunks = false
+	return cmp.Or(p.saveSession(), p.spool.getWriteError())
+}
+
+// finalizeSpool requires that the workers and writes have stopped.
+func (p *Publisher) finalizeSpool() error {
+	if p.isEnded() {
+		return p.spool.close(true)
+	}
+	err := p.syncSpool()
+	if err != nil {
+		err = p.restoreSpool()
+	}
+	discardError := p.describeDiscardedBytes(p.store.countMemoryBytes())
+	if isSessionRefused(p.Err()) || errors.Is(p.Err(), ErrSpoolDamaged) {
+		return errors.Join(discardError, abandonSpool(p.spool))
+	}
+	if discardError == nil {
+		err = nil
+	}
+	session := p.session
+	session.HasUnspooledChunks = discardError != nil
+	p.spool.discardUnsynced()
+	return errors.Join(discardError, err, p.spool.saveSession(session), p.spool.getWriteError(), p.spool.close(false))
+}
+
+// abandonSpool returns an error that describes the export, unless every byte was acked.
+func abandonSpool(spool *spool) error {
+	export, err := spool.exportAndClose()
+	if export.Bytes+export.LostBytes > 0 {
+		err = errors.Join(fmt.Errorf("%w: %v", ErrUnackedBytes, export), err)
+	}
+	return err
+}
+
+// The remaining methods require the mutex.
+
+// saveSession stops the Publisher on failure: nothing that depends on the state may be sent.
+func (p *Publisher) saveSession() error {
+	if p.spool == nil {
+		return nil
+	}
+	err := p.spool.saveSession(p.session)
+	if err != nil {
+		p.stop(err)
+	}
+	return err
+}
+
+// limitToSession omits the committed bytes that an earlier process sent after the end of the spool.
+func (p *Publisher) limitToSession(committed protocol.Offset) protocol.Offset {
+	if p.session.EndPosition == 0 {
+		return committed
+	}
+	return min(committed, p.session.AckedOffset+(p.session.EndPosition-p.session.AckedPosition))
+}
+
+// checkRecoveredEnd detects a spool that lost chunks which the node has, as one restored from a
+// backup did. Later writes would take their offsets, and be skipped.
+func (p *Publisher) checkRecoveredEnd(committed protocol.Offset) error {
+	if !p.session.HasResumed || p.hasConnected() {
+		return nil
+	}
+	if end := p.session.AckedOffset + (p.recoveredPosition - p.session.AckedPosition); p.limitToSession(committed) > end {
+		p.stop(fmt.Errorf("%w: it ended at offset %d, below committed_offset=%d", ErrSpoolDamaged, end, committed))
+	}
+	return p.Err()
+}

@@ -1,0 +1,89 @@
+package agent
+
+import (
+	"context"
+	"fmt"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/covey-live/baton/internal/media"
+	"github.com/covey-live/baton/protocol"
+)
+
+const frameInterval = 100 * time.Millisecond
+
+// runDiscarder offers 30 s of 1 kB frames with a keyframe every 2 s, at most one per sendInterval.
+// getWait returns how long the buffer stays full after elapsed.
+func runDiscarder(t *testing.T, sendInterval time.Duration, getWait func(elapsed time.Duration) time.Duration) (written []media.Chunk, lines []string, err error) {
+	synctest.Test(t, func(t *testing.T) {
+		startedAt := time.Now()
+		d := discarder{report: func(format string, arguments ...any) { lines = append(lines, fmt.Sprintf(format, arguments...)) }}
+		d.write = func(ctx context.Context, chunk media.Chunk) error {
+			if wait := getWait(time.Since(startedAt)); wait > 0 {
+				select {
+				case <-time.After(wait):
+				case <-ctx.Done():
+					return context.Cause(ctx)
+				}
+			}
+			written = append(written, chunk)
+			return nil
+		}
+		for index := range time.Duration(300) {
+			time.Sleep(time.Until(startedAt.Add(index * sendInterval)))
+			require.LessOrEqual(t, time.Since(startedAt)-index*frameInterval, maxInputDelay, "a live encoder would drop frames")
+			chunk := media.Chunk{Payload: make([]byte, 1000), Timestamp: index * frameInterval}
+			if index%20 == 0 {
+				chunk.Flags = protocol.FlagKeyframe
+			}
+			require.NoError(t, d.writeChunk(chunk))
+		}
+		err = d.describeLoss()
+	})
+	return written, lines, err
+}
+
+func TestFullBufferDiscardsUpToAKeyframeAndSaysHowMuch(t *testing.T) {
+	written, lines, err := runDiscarder(t, frameInterval, func(elapsed time.Duration) time.Duration {
+		if elapsed < 5*time.Second {
+			return 0
+		}
+		return 19*time.Second - elapsed
+	})
+	require.Len(t, written, 150)
+	require.Equal(t, 20*time.Second, written[50].Timestamp)
+	require.Equal(t, protocol.FlagKeyframe|protocol.FlagDiscontinuity, written[50].Flags)
+	require.Len(t, lines, 3)
+	require.Contains(t, lines[2], "after 15.0 s (150 kB) of input was discarded")
+	require.EqualError(t, err, "discarded 15.0 s (150 kB) of input: the buffer was full")
+}
+
+func TestUplinkBelowTheBitrateHasEveryLostFrameCounted(t *testing.T) {
+	written, _, err := runDiscarder(t, frameInterval, func(time.Duration) time.Duration { return 2 * frameInterval })
+	require.Less(t, len(written), 300)
+	require.ErrorContains(t, err, fmt.Sprintf("(%d kB)", 300-len(written)))
+}
+
+func TestInputFasterThanRealTimeWaitsForTheUplink(t *testing.T) {
+	written, _, err := runDiscarder(t, 0, func(time.Duration) time.Duration { return frameInterval / 2 })
+	require.NoError(t, err)
+	require.Len(t, written, 300)
+}
+
+func TestFramesThatADelayedEncoderDropsAreCounted(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		waits := []time.Duration{0, 0, 5 * time.Second, 0}
+		d := discarder{report: t.Logf, write: func(context.Context, media.Chunk) error {
+			time.Sleep(waits[0])
+			waits = waits[1:]
+			return nil
+		}}
+		for _, seconds := range []time.Duration{0, 60, 60, 64} { // The first gap is not caused by the buffer.
+			require.NoError(t, d.writeChunk(media.Chunk{Payload: []byte("a"), Timestamp: seconds * time.Second, Flags: protocol.FlagDiscontinuity}))
+		}
+		require.EqualError(t, d.describeLoss(), "the encoder dropped 4.0 s of input: the buffer was full")
+	})
+}
