@@ -125,7 +125,7 @@ func (a *attempt) joinLink(m *member, link *link) error {
 	p := a.publisher
 	defer link.closeOnTimeout(m.ctx, joinHandshakeTimeout+2*link.roundTrip)()
 	if link.server.Scheme == "https" {
-		if err := link.startTLS(m.ctx, p.config.TLS); err != nil {
+		if err := link.startTLS(m.ctx, p.config); err != nil {
 			return err
 		}
 	}

@@ -27,6 +27,7 @@ const (
 // Client makes requests to a cluster. It keeps its connections and DNS answers between calls, and
 // is safe for concurrent use.
 type Client struct {
+	// config has no defaults set, so each connector creates a resolver of its own.
 	config Config
 
 	mutex    sync.Mutex
@@ -46,7 +47,7 @@ func New(config Config) (*Client, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &Client{config: connector.config, idle: []*caller{{connector: connector}}}, nil
+	return &Client{config: config, idle: []*caller{{connector: connector}}}, nil
 }
 
 // Close closes the idle connections, and makes later calls fail with ErrClosed. It does not affect

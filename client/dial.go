@@ -48,7 +48,7 @@ func dialSocket(ctx context.Context, config Config, endpoint Endpoint, token str
 	}
 	defer link.closeOnCancel(ctx)()
 	if link.server.Scheme == "https" {
-		err = link.startTLS(ctx, config.TLS)
+		err = link.startTLS(ctx, config)
 	}
 	if err == nil {
 		err = upgradeLink(ctx, link, stream, first)

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -41,10 +42,18 @@ type PublisherOptions struct {
 	// and had no unacked bytes, it starts a new one. Otherwise see Publisher.Close.
 	// While the directory cannot be written, chunks stay in memory: see PublisherStatus.DiskError.
 	SpoolDirectory string
+	// Input, if set, is the file that the caller writes to the Publisher, from its first byte on. If the
+	// session of the SpoolDirectory already has a prefix of it, those bytes are skipped when they are
+	// written again. NewPublisher then reads the whole file once, to identify it.
+	Input *io.SectionReader
 	// OverflowDirectory, if set, holds the oldest chunks of a backlog above 32 MiB. Nothing there is
 	// synced or outlives the Publisher, and any number may share it. It excludes SpoolDirectory.
 	// If it cannot be written at the start, a MaxBufferBytes that is not 0 applies to memory.
 	OverflowDirectory string
+	// IsLive says that the input cannot be read again. The Publisher then retries until Timeout what it
+	// otherwise takes for a wrong configuration before its first connection: an untrusted certificate,
+	// the absence of all Config.Interfaces, and the refusal of a token from Config.GetToken.
+	IsLive bool
 	// Timeout, if not 0, stops the Publisher after this long without progress. Its error then
 	// has the code of the last failure.
 	Timeout time.Duration
@@ -104,6 +113,9 @@ type PublisherStatus struct {
 	// HasSpoolGap reports that the previous Publisher of the spool directory stopped with a DiskError,
 	// so what it held in memory is lost. This one delivers the spool, and then starts a new session.
 	HasSpoolGap bool
+	// RecoveredBytes counts the bytes, acked or not, that earlier Publishers wrote to the spool directory
+	// without ending the stream. RepeatedBytes of them are a prefix of PublisherOptions.Input.
+	RecoveredBytes, RepeatedBytes int64
 }
 
 // writeMark says that the bytes below end, back to the previous mark, were written at writtenAt.
@@ -127,7 +139,9 @@ type Publisher struct {
 	// maxMemoryBytes blocks writes while that disk is slow or failing.
 	maxMemoryBytes int64
 	// spoolSlot is a mutex that orders the appends to spool.
-	spoolSlot chan struct{}
+	spoolSlot  chan struct{}
+	ackWakeups chan struct{}
+	input      inputRecord
 
 	// ctx ends when the Publisher stops. Its cause is the error of all later calls.
 	ctx        context.Context
@@ -139,6 +153,8 @@ type Publisher struct {
 	writeSlot chan struct{}
 	// maxChunkBytes is the largest payload so far. It changes only under writeSlot.
 	maxChunkBytes atomic.Uint32
+	// remainingRepeatedBytes are still to be skipped. writeSlot guards it.
+	remainingRepeatedBytes int64
 
 	mutex           sync.Mutex
 	session         sessionState
@@ -179,6 +195,7 @@ func newPublisher(config Config, stream string, options PublisherOptions, files 
 	if err != nil {
 		return nil, err
 	}
+	connector.isLive = options.IsLive
 	p := &Publisher{stream: stream, config: connector.config, options: options, connector: connector, writeSlot: make(chan struct{}, 1), stalledSince: time.Now()}
 	if err := p.openStore(files); err != nil {
 		return nil, err
@@ -191,6 +208,7 @@ func newPublisher(config Config, stream string, options PublisherOptions, files 
 	p.workers.Go(func() { p.stop(p.maintainConnection()) })
 	if p.spool != nil {
 		p.workers.Go(func() { p.stop(p.maintainSpool()) })
+		p.workers.Go(p.persistAcks)
 	}
 	if p.overflow != nil {
 		p.workers.Go(p.maintainOverflow)
@@ -233,9 +251,20 @@ func (p *Publisher) WriteChunk(ctx context.Context, payload []byte, timestamp ti
 	if err := p.waitUntil(ctx, func() bool { return !p.isBufferFull() }, p.options.OnBufferFull); err != nil {
 		return err
 	}
-	chunk := protocol.NewChunk(p.writtenPosition, payload)
-	if chunk.Timestamp, chunk.Flags = timestamp, flags; p.spool != nil && p.spool.hasGap && chunk.Offset == p.recoveredPosition {
-		chunk.Flags |= protocol.FlagDiscontinuity
+	chunk := protocol.NewChunk(p.writtenPosition, p.skipRepeatedBytes(payload))
+	if chunk.Length == 0 {
+		return nil
+	}
+	if chunk.Timestamp = timestamp; len(chunk.Payload) == len(payload) { // The flags describe the first byte.
+		chunk.Flags = flags
+	}
+	if p.spool != nil && chunk.Offset == p.recoveredPosition {
+		if err := p.recordInput(); err != nil {
+			return err
+		}
+		if p.spool.hasGap && p.status.RepeatedBytes == 0 {
+			chunk.Flags |= protocol.FlagDiscontinuity
+		}
 	}
 	p.storeChunk(chunk)
 	p.maxChunkBytes.Store(max(p.maxChunkBytes.Load(), chunk.Length))
@@ -446,6 +475,7 @@ func (p *Publisher) applyAck(committed protocol.Offset) {
 	p.session.AckedPosition += ackedBytes
 	p.status.AckedBytes += int64(ackedBytes)
 	p.store.releaseChunks(p.session)
+	sendWakeup(p.ackWakeups)
 	for len(p.writeMarks) > 0 && p.writeMarks[0].end <= p.session.AckedPosition {
 		p.writeMarks = p.writeMarks[1:]
 	}

@@ -10,6 +10,9 @@ import (
 	"github.com/covey-live/baton/protocol"
 )
 
+// ackSyncInterval is the age of the acks that a power loss can erase. A crash of the process erases none that is written.
+const ackSyncInterval = time.Second
+
 // Sync waits until every byte written before the call is acked, or synced to the spool directory, where
 // it survives a power loss. Syncs run continuously without it. With no spool it returns at once.
 func (p *Publisher) Sync(ctx context.Context) error {
@@ -33,7 +36,29 @@ func (p *Publisher) openSpool(files fileSystem) error {
 		p.writeMarks = []writeMark{{p.writtenPosition, time.Now()}}
 	}
 	p.isSpooledSessionIdle, p.status.HasSpoolGap = p.countUnackedBytes() == 0, spool.hasGap
+	p.ackWakeups, p.status.RecoveredBytes = make(chan struct{}, 1), int64(spool.end)
+	if err := p.identifyInput(); err != nil {
+		spool.closeFiles()
+		return err
+	}
 	return nil
+}
+
+// persistAcks lets the next Publisher tell acked chunks from unacked ones. After an error it takes
+// more of them for unacked, which loses nothing.
+func (p *Publisher) persistAcks() {
+	for syncDue := (<-chan time.Time)(nil); ; {
+		select {
+		case <-p.ackWakeups:
+			if p.spool.writeAckedFile() == nil && syncDue == nil {
+				syncDue = time.After(ackSyncInterval)
+			}
+		case <-syncDue:
+			_, syncDue = p.spool.files.sync(p.spool.ackedFile), nil
+		case <-p.Done():
+			return
+		}
+	}
 }
 
 // writeToSpool appends the unacked chunks that the spool lacks.

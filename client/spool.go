@@ -9,6 +9,7 @@ import (
 	"path/filepath"
 	"slices"
 	"sync"
+	"syscall"
 
 	"github.com/covey-live/baton/protocol"
 )
@@ -19,6 +20,7 @@ import (
 //	session.json          a spoolManifest, overwritten in place so that a full disk can take it
 //	session.backup        a copy that is written first, and read if session.json is torn or corrupt
 //	watermark             the synced position and its CRC-32C, both big-endian; absent in version 1
+//	acked                 the acks since the manifest was written; optional
 //	POSITION.chunks       spoolRecords, the first of which starts at the 20-digit POSITION
 //	unacked-*, damaged-*  the files of a SpoolExport; only the user deletes them
 //
@@ -34,6 +36,7 @@ const (
 	manifestFileName  = "session.json"
 	backupFileName    = "session.backup"
 	watermarkFileName = "watermark"
+	ackedFileName     = "acked"
 	chunkFileFormat   = "%020d.chunks"
 	// chunkFileBytes is the size at which the next file starts: 5.6 s of a 6 Mbps stream.
 	chunkFileBytes = 4 << 20
@@ -44,6 +47,8 @@ type spool struct {
 	files                   fileSystem
 	directory, stream       string
 	lockFile, watermarkFile *os.File
+	// ackedFile belongs to writeAckedFile.
+	ackedFile *os.File
 	// metadataError, if set, allows only exportAndClose.
 	metadataError error
 
@@ -67,6 +72,7 @@ type spool struct {
 	writeError error
 	// hasManifest is set while the directory has the manifest that this process wrote.
 	hasManifest bool
+	manifestCRC uint32
 	// The record at byte readIndex of readFile starts at readPosition.
 	readFile                    *os.File
 	readIndex                   int64
@@ -138,7 +144,7 @@ func (s *spool) syncChunks() (position, error) {
 	}
 	err := s.files.sync(s.writeFile)
 	if err == nil {
-		err = s.writeWatermark(end)
+		err = s.saveWatermark(end)
 	}
 	if err != nil {
 		s.syncError = fmt.Errorf("sync spool directory %q: %w", s.directory, err)
@@ -215,12 +221,12 @@ func (s *spool) readChunk(start position) (protocol.Chunk, error) {
 	}
 	if fileStart := s.fileStarts[index]; s.readFile == nil || s.readFileStart != fileStart || s.readPosition != start {
 		if err := s.seekRecord(fileStart, start); err != nil {
-			return protocol.Chunk{}, err
+			return protocol.Chunk{}, markDamage(err)
 		}
 	}
 	record, err := readRecord(io.NewSectionReader(s.readFile, s.readIndex, recordHeaderBytes+protocol.MaxPayloadBytes), start)
 	if isError[*os.PathError](err) {
-		return protocol.Chunk{}, err
+		return protocol.Chunk{}, markDamage(err)
 	} else if err != nil {
 		return protocol.Chunk{}, s.newDamageError(start)
 	}
@@ -244,6 +250,14 @@ func (s *spool) seekRecord(fileStart, start position) (err error) {
 			s.readIndex = index
 			return nil
 		}
+	}
+	return err
+}
+
+// markDamage wraps ErrSpoolDamaged around the error of a medium that cannot be read.
+func markDamage(err error) error {
+	if failed, isFound := errors.AsType[*os.PathError](err); errors.Is(err, syscall.EIO) || isFound && failed.Op == "read" && !isFileLocked(err) {
+		return fmt.Errorf("%w: %w", ErrSpoolDamaged, err)
 	}
 	return err
 }
@@ -289,17 +303,18 @@ func (s *spool) deleteSession() error {
 	}
 	if s.watermarkFile != nil {
 		// A full disk may refuse this. It only keeps a crash before the last removal from looking like damage.
-		_ = errors.Join(s.writeWatermark(0), s.files.sync(s.watermarkFile), s.watermarkFile.Close())
+		_ = errors.Join(s.saveWatermark(0), s.watermarkFile.Close())
 		s.watermarkFile = nil
 	}
-	if err := s.removeManifest(); err != nil {
+	_ = s.ackedFile.Close() // Windows cannot delete an open file.
+	if err := cmp.Or(s.files.removeIfPresent(s.getPath(ackedFileName)), s.removeManifest()); err != nil {
 		return err
 	}
 	return cmp.Or(s.files.removeIfPresent(s.getPath(backupFileName)), s.files.removeIfPresent(s.getPath(watermarkFileName)))
 }
 
 func (s *spool) closeFiles() {
-	for _, file := range []*os.File{s.writeFile, s.readFile, s.watermarkFile} {
+	for _, file := range []*os.File{s.writeFile, s.readFile, s.watermarkFile, s.ackedFile} {
 		_ = file.Close() // It may be nil or closed. Only a sync reports durability.
 	}
 	_ = closeLockedFile(s.lockFile) // The lock ends with the process at the latest.

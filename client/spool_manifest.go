@@ -13,8 +13,8 @@ import (
 )
 
 const (
-	// A manifest has gapVersion only while it has a field of that version, which no earlier release may ignore.
-	spoolVersion, gapVersion = 2, 3
+	// A manifest has extendedVersion only while it has a field of that version, which no earlier release may ignore.
+	spoolVersion, extendedVersion = 2, 3
 	// manifestBytes is one block of most filesystems, and several times a usual manifest.
 	manifestBytes = 4096
 )
@@ -29,16 +29,16 @@ type spoolManifest struct {
 }
 
 func (m spoolManifest) chooseVersion() int {
-	if m.HasUnspooledChunks || m.EndPosition != 0 {
-		return gapVersion
+	if m.HasUnspooledChunks || m.EndPosition != 0 || m.Input != (inputRecord{}) {
+		return extendedVersion
 	}
 	return spoolVersion
 }
 
 func (m spoolManifest) computeCRC() uint32 {
 	fields := []any{m.chooseVersion(), m.Stream, m.ResumeToken, m.Attempt, m.HasResumed, uint64(m.AckedOffset), uint64(m.AckedPosition)}
-	if m.chooseVersion() == gapVersion {
-		fields = append(fields, m.HasUnspooledChunks, uint64(m.EndPosition))
+	if m.chooseVersion() == extendedVersion {
+		fields = append(fields, m.HasUnspooledChunks, uint64(m.EndPosition), uint64(m.Input.Start), m.Input.ByteCount, m.Input.SHA256, m.Input.HasGap)
 	}
 	return protocol.ComputeCRC(fmt.Appendln(nil, fields...))
 }
@@ -67,8 +67,8 @@ func (s *spool) readManifestFile(name string) (manifest spoolManifest, err error
 		return manifest, nil
 	case manifest.Version == 1:
 		return manifest, nil
-	case manifest.Version > gapVersion:
-		return manifest, fmt.Errorf("%s has version %d, expected 1 to %d", name, manifest.Version, gapVersion)
+	case manifest.Version > extendedVersion:
+		return manifest, fmt.Errorf("%s has version %d, expected 1 to %d", name, manifest.Version, extendedVersion)
 	default:
 		return manifest, fmt.Errorf("%w: %s does not match its CRC", ErrSpoolDamaged, name)
 	}
@@ -96,9 +96,10 @@ func (s *spool) removeManifest() error {
 func (s *spool) writeManifest() error {
 	manifest := spoolManifest{Stream: s.stream, sessionState: s.session}
 	manifest.Version, manifest.CRC = manifest.chooseVersion(), manifest.computeCRC()
+	s.manifestCRC = manifest.CRC
 	content, err := json.Marshal(manifest)
 	if err == nil && !s.hasManifest { // A manifest above version 1 implies a watermark.
-		err = errors.Join(s.writeWatermark(s.synced), s.files.sync(s.watermarkFile), s.files.syncDirectory(s.directory))
+		err = errors.Join(s.saveWatermark(s.synced), s.files.syncDirectory(s.directory))
 	}
 	if err != nil {
 		return err
@@ -136,9 +137,9 @@ func (s *spool) readWatermark() (position, error) {
 	return synced, nil
 }
 
-// writeWatermark overwrites part of one sector. It needs no sync: an older value is still a lower bound.
-func (s *spool) writeWatermark(synced position) error {
-	return s.files.write(s.watermarkFile, encodeWatermark(synced), 0)
+// saveWatermark overwrites part of one sector, and syncs it. The chunks below synced must be synced.
+func (s *spool) saveWatermark(synced position) error {
+	return cmp.Or(s.files.write(s.watermarkFile, encodeWatermark(synced), 0), s.files.sync(s.watermarkFile))
 }
 
 func (s *spool) readRequiredFile(path string) ([]byte, error) {
@@ -146,5 +147,5 @@ func (s *spool) readRequiredFile(path string) ([]byte, error) {
 	if errors.Is(err, os.ErrNotExist) {
 		err = fmt.Errorf("%w: %w", ErrSpoolDamaged, err)
 	}
-	return content, err
+	return content, markDamage(err)
 }

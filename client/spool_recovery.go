@@ -55,6 +55,7 @@ func (s *spool) closeSessionAtGap() {
 	if session.HasUnspooledChunks = false; !session.HasResumed || !s.hasGap && session.EndPosition == 0 {
 		return
 	}
+	session.Input.HasGap = session.Input.HasGap || s.hasGap && session.Input != (inputRecord{})
 	if session.EndPosition = cmp.Or(session.EndPosition, s.end); session.AckedPosition == session.EndPosition {
 		session.reset()
 	}
@@ -84,7 +85,8 @@ func (s *spool) loadMetadata() error {
 	case s.stream != "" && manifest.Stream != "" && manifest.Stream != s.stream:
 		return fmt.Errorf("it holds a session of stream %q, not %q", manifest.Stream, s.stream)
 	}
-	s.stream, s.session, s.end = cmp.Or(s.stream, manifest.Stream), manifest.sessionState, max(watermark, manifest.AckedPosition)
+	s.stream, s.session = cmp.Or(s.stream, manifest.Stream), s.applyAckedFile(manifest)
+	s.end = max(watermark, s.session.AckedPosition)
 	if manifest.Version == 1 {
 		return nil
 	}
@@ -96,7 +98,8 @@ func (s *spool) loadMetadata() error {
 func (s *spool) recoverLastFile() error {
 	start := s.fileStarts[len(s.fileStarts)-1]
 	content, err := s.files.readFile(s.getFilePath(start))
-	if err != nil {
+	isUnreadable := errors.Is(markDamage(err), ErrSpoolDamaged)
+	if err != nil && !isUnreadable {
 		return err
 	}
 	s.end = max(s.end, start)
@@ -109,6 +112,9 @@ func (s *spool) recoverLastFile() error {
 			break
 		}
 		validEnd, s.end, s.writeFileBytes = record.End(), max(s.end, record.End()), index+record.getSize()
+	}
+	if isUnreadable { // No record proves where the file ends, so it has at least one more byte.
+		s.end = max(s.end, validEnd+1)
 	}
 	if validEnd < s.end {
 		return nil

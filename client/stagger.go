@@ -176,7 +176,7 @@ func (d *staggeredDial) startHandshake(ctx context.Context, result dialResult) {
 		stopClosing := link.closeOnCancel(ctx)
 		result.isHandshake, result.err = true, sleepFor(ctx, delay)
 		if result.err == nil && link.server.Scheme == "https" {
-			result.err = link.startTLS(ctx, d.connector.config.TLS)
+			result.err = link.startTLS(ctx, d.connector.config)
 		}
 		if result.err == nil {
 			result.err = d.handshake(ctx, link, isExclusive)

@@ -24,12 +24,13 @@ type sessionState struct {
 	HasUnspooledChunks bool `json:"has_unspooled_chunks,omitempty"`
 	// EndPosition, if not 0, ends the session once it is acked. Later chunks belong to the next one: a
 	// process that stopped with HasUnspooledChunks may have sent other bytes at their offsets.
-	EndPosition position `json:"end_position,omitempty"`
+	EndPosition position    `json:"end_position,omitempty"`
+	Input       inputRecord `json:"input,omitzero"`
 }
 
 // reset makes the next Hello request a new session, which starts with the unacked chunks.
 func (s *sessionState) reset() {
-	*s = sessionState{Attempt: s.Attempt, AckedPosition: s.AckedPosition, HasUnspooledChunks: s.HasUnspooledChunks}
+	*s = sessionState{Attempt: s.Attempt, AckedPosition: s.AckedPosition, HasUnspooledChunks: s.HasUnspooledChunks, Input: s.Input}
 }
 
 // isSessionRefused reports whether err means that the session can never resume.

@@ -8,6 +8,8 @@ import (
 
 	"github.com/covey-live/baton/client"
 	"github.com/covey-live/baton/internal/media"
+	"github.com/covey-live/baton/internal/media/mpegts"
+	"github.com/covey-live/baton/protocol"
 )
 
 // WriterOptions are the optional settings of a Writer.
@@ -23,13 +25,27 @@ type WriterOptions struct {
 type Writer struct{ chunker *media.Chunker }
 
 // NewWriter returns a Writer that appends to publisher. Close it before you end the stream.
+// MPEG-TS starts with a discontinuity, because the session may have other timestamps before it.
 func NewWriter(publisher *client.Publisher, options WriterOptions) *Writer {
 	if options.OnWarning == nil {
 		options.OnWarning = func(text string) { slog.Warn(text) }
 	}
+	isFirst := true
 	return &Writer{media.NewChunker(func(chunk media.Chunk) error {
+		if isFirst && hasPacket(chunk.Payload) {
+			chunk.Flags |= protocol.FlagDiscontinuity
+		}
+		isFirst = false
 		return publisher.WriteChunk(context.Background(), chunk.Payload, chunk.Timestamp, chunk.Flags)
 	}, options.OnWarning)}
+}
+
+func hasPacket(payload []byte) (isFound bool) {
+	var framer mpegts.Framer
+	visit := func(_ []byte, kind mpegts.SpanKind) { isFound = isFound || kind == mpegts.SpanPacket }
+	framer.Scan(payload, visit)
+	framer.Flush(visit)
+	return isFound
 }
 
 // Write implements io.Writer. It blocks while the publisher's buffer is full. Bytes whose flags

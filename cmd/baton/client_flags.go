@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"os"
 	"strings"
+	"sync/atomic"
 
 	"github.com/spf13/cobra"
 
@@ -25,7 +26,7 @@ func (f *clientFlags) registerFlags(command *cobra.Command) {
 	flags.StringVar(&f.servers, "server", "", "comma-separated node `URLs`, tried in order (default $BATON_SERVER)")
 	flags.StringVar(&f.token, "token", "", "access `token` (default $BATON_TOKEN)")
 	flags.StringVar(&f.tokenFile, "token-file", "", "`file` with the access token; replace it to refresh the token (default $BATON_TOKEN_FILE)")
-	flags.StringVar(&f.caFile, "ca-file", "", "PEM `file` with the certificates to trust instead of the system's (default $BATON_CA_FILE)")
+	flags.StringVar(&f.caFile, "ca-file", "", "PEM `file` with the certificates to trust instead of the system's; each connection reads it (default $BATON_CA_FILE)")
 	command.MarkFlagsMutuallyExclusive("token", "token-file")
 }
 
@@ -38,6 +39,7 @@ func (f *clientFlags) getConfig() (config client.Config, err error) {
 		if config.TLS, err = loadTrustedCertificates(caFile); err != nil {
 			return config, err
 		}
+		config.GetTLS = newCertificateReloader(caFile, config.TLS)
 	}
 	if tokenFile := cmp.Or(f.tokenFile, os.Getenv("BATON_TOKEN_FILE")); tokenFile != "" && f.token == "" {
 		config.GetToken = func(context.Context) (string, error) { return readTrimmedFile(tokenFile) }
@@ -48,6 +50,18 @@ func (f *clientFlags) getConfig() (config client.Config, err error) {
 		return config, errors.New("no access token: set --token, --token-file or BATON_TOKEN")
 	}
 	return config, nil
+}
+
+// newCertificateReloader returns a function that reads path, or returns the last valid content while it is being replaced.
+func newCertificateReloader(path string, initial *tls.Config) func() *tls.Config {
+	var latest atomic.Pointer[tls.Config]
+	latest.Store(initial)
+	return func() *tls.Config {
+		if loaded, err := loadTrustedCertificates(path); err == nil {
+			latest.Store(loaded)
+		}
+		return latest.Load()
+	}
 }
 
 func loadTrustedCertificates(path string) (*tls.Config, error) {

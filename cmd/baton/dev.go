@@ -37,6 +37,7 @@ Both files also have the secret that signs the events for --webhook-url.`,
   baton read greeting`,
 		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
+			surviveClosedPipes()
 			spec, err := loadDevSpec(directory, workloadFile)
 			if err := errors.Join(err, settings.Webhook.Validate(), settings.Broadcasts.Validate()); err != nil {
 				return err

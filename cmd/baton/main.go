@@ -18,3 +18,7 @@ func main() {
 		os.Exit(1)
 	}
 }
+
+// surviveClosedPipes makes a write to a closed standard output or error fail instead of ending the
+// process. The interrupt that starts a graceful stop also ends a tee. Child processes are not affected.
+func surviveClosedPipes() { signal.Notify(make(chan os.Signal, 1), syscall.SIGPIPE) }

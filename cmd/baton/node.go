@@ -25,6 +25,7 @@ that is invalid or needs a restart.`,
 		Example: "  baton node --config cluster/nodes/ams/1/baton.yaml",
 		Args:    cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
+			surviveClosedPipes()
 			reloads := make(chan os.Signal, 1)
 			signal.Notify(reloads, syscall.SIGHUP)
 			settings, err := config.LoadNode(configFile)

@@ -7,7 +7,6 @@ import (
 	"io"
 	"math"
 	"math/rand/v2"
-	"os"
 	"time"
 
 	"github.com/dustin/go-humanize"
@@ -46,6 +45,9 @@ within 2 s of it, what was read is committed and the stream stays open. If an en
 connected after 2 s, the stream is ended after what was read. The exit status is 1 in both
 cases. A second interrupt exits at once.
 
+A run with the spool directory of an unfinished one continues its session. If the input is the
+same file, it skips the bytes that the session has. Any other input is appended after them.
+
 Unless the input is a file, a backlog that outgrows memory goes to the user's state directory. If
 the buffer is full even so, the input is paused. Once an encoder of --listen is 10 s behind, the
 command discards input, says how much, and exits with status 1.`,
@@ -71,6 +73,7 @@ command discards input, says how much, and exits with status 1.`,
 }
 
 func runPublish(command *cobra.Command, stream string, flags *publishFlags) error {
+	surviveClosedPipes()
 	config, err := flags.getConfig()
 	if err != nil {
 		return err
@@ -90,6 +93,7 @@ func runPublish(command *cobra.Command, stream string, flags *publishFlags) erro
 	if err != nil {
 		return err
 	}
+	reportRecovery(command.ErrOrStderr(), publisher.GetStatus())
 	reported := make(chan struct{})
 	go func() {
 		defer close(reported)
@@ -105,19 +109,13 @@ func runPublish(command *cobra.Command, stream string, flags *publishFlags) erro
 	return nil
 }
 
-func isRegularFile(input io.Reader) bool {
-	file, isFile := input.(*os.File)
-	if !isFile {
-		return false
-	}
-	info, err := file.Stat()
-	return err == nil && info.Mode().IsRegular()
-}
-
 func (f *publishFlags) getOptions(input io.Reader) (client.PublisherOptions, error) {
+	options := f.options
+	if f.listenURL == "" && f.syntheticBitrate == "" {
+		options.Input = findInputFile(input)
+	}
 	// Any input but a file may be live, and then loses what it cannot write.
-	options, readsFile := f.options, f.listenURL == "" && f.syntheticBitrate == "" && isRegularFile(input)
-	if !readsFile && options.SpoolDirectory == "" {
+	if options.IsLive = options.Input == nil; options.IsLive && options.SpoolDirectory == "" {
 		options.OverflowDirectory = findStateDirectory()
 	}
 	if f.bufferSize != "" {

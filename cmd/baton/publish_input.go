@@ -6,6 +6,8 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"os"
+	"sync/atomic"
 	"time"
 
 	"github.com/covey-live/baton/client"
@@ -17,7 +19,29 @@ const (
 	inputBufferBytes = 256 << 10
 	// inputEndTimeout lets an encoder that got the same interrupt write its last frames.
 	inputEndTimeout = 2 * time.Second
+	// maxDrainBytes after inputEndTimeout end an input that never makes the reader wait. They exceed the
+	// largest pipe buffer plus the frames that an encoder holds.
+	maxDrainBytes = 16 << 20
 )
+
+var errInputInterrupted = errors.New("interrupted before the end of the input")
+
+// findInputFile returns the unread part of input, or nil unless that is a regular file.
+func findInputFile(input io.Reader) *io.SectionReader {
+	file, isFile := input.(*os.File)
+	if !isFile {
+		return nil
+	}
+	info, err := file.Stat()
+	if err != nil || !info.Mode().IsRegular() {
+		return nil
+	}
+	start, err := file.Seek(0, io.SeekCurrent)
+	if err != nil {
+		return nil
+	}
+	return io.NewSectionReader(file, start, max(info.Size()-start, 0))
+}
 
 // newInputSource sends input unchanged, with keyframe marks where it is MPEG-TS.
 func newInputSource(input io.Reader, diagnostics io.Writer) publishSource {
@@ -27,36 +51,46 @@ func newInputSource(input io.Reader, diagnostics io.Writer) publishSource {
 	}
 }
 
-// copyInput is io.Copy that returns after ctx ends. No portable call interrupts a read of standard
-// input, so a pending one is left to the exit of the process.
+// copyInput is io.Copy that returns after ctx ends. From then on only the waits for input count toward
+// inputEndTimeout, so a full buffer does not cut off an input that has ended. No portable call interrupts
+// a read of standard input, so a pending one is left to the exit of the process.
 func copyInput(ctx context.Context, output io.Writer, input io.Reader) error {
 	type readResult struct {
 		count int
 		err   error
 	}
-	stopped := make(chan struct{})
-	defer context.AfterFunc(ctx, func() {
-		if !errors.Is(context.Cause(ctx), errPublisherStopped) {
-			time.Sleep(inputEndTimeout)
-		}
-		close(stopped)
-	})()
 	buffer, results := make([]byte, inputBufferBytes), make(chan readResult, 1)
-	for {
+	var isDraining atomic.Bool
+	defer context.AfterFunc(ctx, func() { time.AfterFunc(inputEndTimeout, func() { isDraining.Store(true) }) })()
+	for remainingWait, drainedBytes := inputEndTimeout, 0; drainedBytes < maxDrainBytes; {
 		go func() {
 			count, err := input.Read(buffer)
 			results <- readResult{count, err}
 		}()
+		var result readResult
 		select {
-		case <-stopped:
-			return errors.New("interrupted before the end of the input")
-		case result := <-results:
-			if _, err := output.Write(buffer[:result.count]); err != nil || errors.Is(result.err, io.EOF) {
-				return err
+		case result = <-results:
+		case <-ctx.Done():
+			if errors.Is(context.Cause(ctx), errPublisherStopped) {
+				return errPublisherStopped
 			}
-			if result.err != nil {
-				return result.err
+			startedAt := time.Now()
+			select {
+			case result = <-results:
+			case <-time.After(remainingWait):
+				return errInputInterrupted
 			}
+			remainingWait -= time.Since(startedAt)
+		}
+		if _, err := output.Write(buffer[:result.count]); err != nil || errors.Is(result.err, io.EOF) {
+			return err
+		}
+		if result.err != nil {
+			return result.err
+		}
+		if isDraining.Load() {
+			drainedBytes += result.count
 		}
 	}
+	return errInputInterrupted
 }

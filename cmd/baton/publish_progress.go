@@ -56,6 +56,16 @@ func reportPublishProgress(output io.Writer, publisher *client.Publisher) {
 	}
 }
 
+// reportRecovery says how the input relates to what earlier runs wrote to the spool directory.
+func reportRecovery(output io.Writer, status client.PublisherStatus) {
+	switch {
+	case status.RepeatedBytes > 0:
+		fmt.Fprintf(output, "skipping the first %d bytes of the input, which the spool's session already has\n", status.RepeatedBytes)
+	case status.RecoveredBytes > 0:
+		fmt.Fprintf(output, "warning: the whole input is appended after %d bytes that earlier runs wrote to the spool; any part that repeats them is stored twice\n", status.RecoveredBytes)
+	}
+}
+
 // countWrappedRows returns the number of terminal rows that line takes after its first.
 func countWrappedRows(output io.Writer, line string) int {
 	if file, isFile := output.(*os.File); isFile {

@@ -56,8 +56,8 @@ func TestFullBufferDiscardsUpToAKeyframeAndSaysHowMuch(t *testing.T) {
 	require.Len(t, written, 150)
 	require.Equal(t, 20*time.Second, written[50].Timestamp)
 	require.Equal(t, protocol.FlagKeyframe|protocol.FlagDiscontinuity, written[50].Flags)
-	require.Len(t, lines, 3)
-	require.Contains(t, lines[2], "after 15.0 s (150 kB) of input was discarded")
+	require.Len(t, lines, 2)
+	require.Contains(t, lines[1], "after 15.0 s (150 kB) of input was discarded")
 	require.EqualError(t, err, "discarded 15.0 s (150 kB) of input: the buffer was full")
 }
 

@@ -1,0 +1,33 @@
+package client
+
+import (
+	"context"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/covey-live/baton/protocol"
+)
+
+func TestPublisherWaitsForAValidTokenBeforeItsFirstConnection(t *testing.T) {
+	for code, isLive := range map[protocol.Code]bool{protocol.CodeTokenExpired: false, protocol.CodeInvalidToken: true, protocol.CodeTokenRevoked: true} {
+		t.Run(string(code), func(t *testing.T) {
+			runWithFakeCluster(t, 1, func(t *testing.T, cluster *fakeCluster) {
+				cluster.nodes[0].refusal = createRefusal(code)
+				config := cluster.getConfig()
+				config.GetToken = func(context.Context) (string, error) { return "token", nil }
+				time.AfterFunc(10*time.Second, func() { cluster.runLocked(func() { cluster.nodes[0].refusal = nil }) })
+				require.Greater(t, commitText(t, startPublisher(t, config, PublisherOptions{IsLive: isLive}), "a"), 10*time.Second)
+			})
+		})
+	}
+}
+
+// A resolver gives each answer to one waiter, so two connectors must not share one.
+func TestClientSharesNoResolver(t *testing.T) {
+	c, err := New(Config{Servers: []string{"http://server0.invalid"}})
+	require.NoError(t, err)
+	defer c.Close()
+	require.Nil(t, c.config.Resolve)
+}
