@@ -75,8 +75,9 @@ type Witness struct {
 	// ringIndexes has the indexes of the boots in the ring, oldest first. It is empty once this boot
 	// has had more open segments than there are slots.
 	ringIndexes []int
-	slots       map[segmentHash]Slot
-	freeSlots   []Slot
+	// slots has several for one hash if a cluster that was rebuilt on empty disks repeats a segment key.
+	slots     map[segmentHash][]Slot
+	freeSlots []Slot
 }
 
 // Open adds boot to memory. If memory is nil, the witness knows no earlier boot and reaches no later one.
@@ -84,7 +85,7 @@ func Open(memory Memory, boot topology.BootID) *Witness {
 	if memory == nil {
 		memory = make(Words, CountWords(0))
 	}
-	w := &Witness{memory: memory, boot: uint64(boot), slots: map[segmentHash]Slot{}}
+	w := &Witness{memory: memory, boot: uint64(boot), slots: map[segmentHash][]Slot{}}
 	bootCount := memory.Load(bootCountIndex)
 	memory.Store(firstBootIndex+int(bootCount%maxBootCount), w.boot)
 	memory.Store(bootCountIndex, bootCount+1)
@@ -106,7 +107,8 @@ func (w *Witness) loadSlots() {
 	w.freeSlots = nil
 	for index := w.memory.Len() - slotWordCount; index >= firstSlotIndex; index -= slotWordCount {
 		if w.memory.Load(index+slotEndOffset) != 0 && isInRing[w.memory.Load(index)] {
-			w.slots[segmentHash{w.memory.Load(index + slotHashOffset), w.memory.Load(index + slotHashOffset + 1)}] = Slot(index)
+			hash := segmentHash{w.memory.Load(index + slotHashOffset), w.memory.Load(index + slotHashOffset + 1)}
+			w.slots[hash] = append(w.slots[hash], Slot(index))
 		} else {
 			w.freeSlot(Slot(index))
 		}
@@ -154,7 +156,7 @@ func (w *Witness) allocateSlot(key record.SegmentKey) Slot {
 		return 0
 	}
 	slot, hash := w.freeSlots[len(w.freeSlots)-1], hashSegment(key)
-	w.freeSlots, w.slots[hash] = w.freeSlots[:len(w.freeSlots)-1], slot
+	w.freeSlots, w.slots[hash] = w.freeSlots[:len(w.freeSlots)-1], append(w.slots[hash], slot)
 	w.memory.Store(int(slot), w.boot)
 	w.memory.Store(int(slot)+slotHashOffset, hash[0])
 	w.memory.Store(int(slot)+slotHashOffset+1, hash[1])
@@ -164,10 +166,10 @@ func (w *Witness) allocateSlot(key record.SegmentKey) Slot {
 // ReleaseSegment forgets a segment that a chosen record has closed. Its Slot becomes invalid.
 func (w *Witness) ReleaseSegment(key record.SegmentKey) {
 	hash := hashSegment(key)
-	if slot, found := w.slots[hash]; found {
-		delete(w.slots, hash)
+	for _, slot := range w.slots[hash] {
 		w.freeSlot(slot)
 	}
+	delete(w.slots, hash)
 }
 
 // GetAcknowledgedEnd returns the highest end that an earlier boot acknowledged for a segment, which
@@ -176,10 +178,16 @@ func (w *Witness) ReleaseSegment(key record.SegmentKey) {
 func (w *Witness) GetAcknowledgedEnd(key record.SegmentKey, scope topology.BootID) (end protocol.Offset, isKnown bool) {
 	for _, index := range w.ringIndexes {
 		boot := w.memory.Load(index)
-		isKnown = isKnown || boot != w.boot && uint64(scope)-boot < maxFenceGenerations // W2: the witness covers the named boot.
+		isKnown = isKnown || boot != w.boot && isScopeOfBoot(scope, boot) // W2: the witness covers the named boot.
 	}
-	if slot, found := w.slots[hashSegment(key)]; found {
-		end = protocol.Offset(w.memory.Load(int(slot) + slotEndOffset))
+	for _, slot := range w.slots[hashSegment(key)] {
+		if isScopeOfBoot(scope, w.memory.Load(int(slot))) {
+			end = max(end, protocol.Offset(w.memory.Load(int(slot)+slotEndOffset)))
+		}
 	}
 	return end, isKnown
+}
+
+func isScopeOfBoot(scope topology.BootID, boot uint64) bool {
+	return uint64(scope)-boot < maxFenceGenerations
 }

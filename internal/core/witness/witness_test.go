@@ -46,19 +46,19 @@ func TestKillAfterAnyStoreNeverUnderstatesAnAcknowledgedEnd(t *testing.T) {
 			counts[isKnown]++
 		}
 	}
-	for bootIndex := range 3 * maxBootCount {
+	for range 3 * maxBootCount {
 		boot := topology.BootID(random.Uint64())
 		current := Open(memory, boot)
 		for step := range random.IntN(30) {
 			if len(segments) == 0 || random.IntN(3) == 0 {
-				segments = append(segments, &testSegment{key: newKey(100*bootIndex + step), boot: boot})
+				segments = append(segments, &testSegment{key: newKey(step), boot: boot}) // Boots repeat the keys.
 			}
 			index := random.IntN(len(segments))
 			if segment := segments[index]; segment.boot == boot && random.IntN(5) > 0 {
 				segment.slot = current.RecordEnd(segment.slot, segment.key, segment.end+100)
 				segment.end += 100
 			} else {
-				segments = slices.Delete(segments, index, index+1)
+				segments = slices.DeleteFunc(segments, func(other *testSegment) bool { return other.key == segment.key })
 				current.ReleaseSegment(segment.key)
 			}
 		}
@@ -75,5 +75,23 @@ func TestWitnessCoversTheLatestBootsAndTheirFenceGenerations(t *testing.T) {
 		end, isKnown := Open(memory, (index+2)*firstBoot).GetAcknowledgedEnd(newKey(1), firstBoot+5)
 		require.Equal(t, index+1 < maxBootCount, isKnown)
 		require.Equal(t, isKnown, end == 100)
+	}
+}
+
+// A cluster that is rebuilt on empty disks keeps its witness files, and repeats keys such as news@1.1.
+func TestRepeatedKeyHasTheEndOfTheNamedBoot(t *testing.T) {
+	const firstBoot, secondBoot, currentBoot topology.BootID = 1 << 40, 2 << 40, 3 << 40
+	for _, ends := range [][2]protocol.Offset{{100, 5000}, {5000, 100}} {
+		memory := make(Words, CountWords(2))
+		Open(memory, firstBoot).RecordEnd(0, newKey(1), ends[0])
+		Open(memory, secondBoot).RecordEnd(0, newKey(1), ends[1])
+		current := Open(memory, currentBoot)
+		for index, boot := range []topology.BootID{firstBoot, secondBoot} {
+			end, isKnown := current.GetAcknowledgedEnd(newKey(1), boot)
+			require.True(t, isKnown)
+			require.Equal(t, ends[index], end)
+		}
+		current.ReleaseSegment(newKey(1))
+		require.Len(t, current.freeSlots, 2)
 	}
 }

@@ -20,6 +20,7 @@ const maxSegmentCount = 1 << 15
 // File is a witness.Memory that one process has locked.
 type File struct {
 	words   []atomic.Uint64
+	file    *os.File
 	release func() error
 }
 

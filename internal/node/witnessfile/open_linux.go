@@ -29,6 +29,7 @@ func Open(path, identity string) (*File, error) {
 	}
 	return &File{
 		words:   unsafe.Slice((*atomic.Uint64)(unsafe.Pointer(&data[sha256.Size])), witness.CountWords(maxSegmentCount)),
+		file:    file,
 		release: func() error { return errors.Join(unix.Munmap(data), file.Close()) },
 	}, nil
 }

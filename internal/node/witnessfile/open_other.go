@@ -4,5 +4,10 @@ package witnessfile
 
 import "errors"
 
+var errRequiresLinux = errors.New("a restart witness requires Linux")
+
 // Open always fails.
-func Open(_, _ string) (*File, error) { return nil, errors.New("a restart witness requires Linux") }
+func Open(_, _ string) (*File, error) { return nil, errRequiresLinux }
+
+// CheckPersistence always fails.
+func (*File) CheckPersistence() error { return errRequiresLinux }

@@ -1,0 +1,53 @@
+package e2e
+
+import (
+	"fmt"
+	"os"
+	"os/exec"
+	"syscall"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/covey-live/baton/internal/testkit/localcluster"
+	"github.com/covey-live/baton/internal/testkit/testenv"
+)
+
+func TestWitnessIsReportedOnlyIfItOutlivesTheContainer(t *testing.T) {
+	t.Parallel()
+	testenv.RequireNetworkNamespaces(t)
+	hostDirectory, err := os.MkdirTemp("/dev/shm", "baton-test-")
+	require.NoError(t, err)
+	t.Cleanup(func() { os.RemoveAll(hostDirectory) })
+	const mountPrivateShm, useOwnPIDs = "mount -t tmpfs shm /dev/shm", "--pid --kill-child --mount-proc"
+	mountPoint, cluster := t.TempDir(), startCluster(t, useThreeNearSites)
+	node := cluster.Nodes[0]
+	require.NoError(t, node.Kill())
+	for name, test := range map[string]struct {
+		unshareFlags, setup string
+		isPersistent        bool
+	}{
+		"private /dev/shm":                       {useOwnPIDs, mountPrivateShm, false},
+		"private /dev/shm and PID 1 of the host": {"", mountPrivateShm, false},
+		"private runtime directory":              {useOwnPIDs, fmt.Sprintf("mount -t tmpfs run %s && export RUNTIME_DIRECTORY=%[1]s", mountPoint), false},
+		"directory of the host":                  {useOwnPIDs, fmt.Sprintf("mount --bind %s %s && %s && export RUNTIME_DIRECTORY=%[2]s", hostDirectory, mountPoint, mountPrivateShm), true},
+	} {
+		script := fmt.Sprintf(`exec unshare --mount %s sh -c '%s && exec "$@"' sh "$@"`, test.unshareFlags, test.setup)
+		runContainer(cluster, node, script)
+		metrics := runContainer(cluster, node, script)
+		require.Equal(t, test.isPersistent, metrics["baton_lease_verified_restarts_total"] > 0, name)
+		require.Equal(t, test.isPersistent, metrics["baton_restart_witness"] == 1, name)
+	}
+}
+
+// runContainer starts node through a shell script, and kills it once it is ready. It returns its last metrics.
+func runContainer(c testCluster, node *localcluster.Node, script string) (metrics map[string]float64) {
+	container := startProcess(c.t, exec.Command("sh", append([]string{"-c", script, "sh"}, node.Command...)...))
+	waitUntil(c.t, "the node is ready", func() bool {
+		metrics, _ = node.ReadMetrics(c.t.Context())
+		return metrics["baton_ready"] == 1
+	})
+	container.sendSignal(syscall.SIGKILL)
+	container.waitForExit()
+	return metrics
+}

@@ -1,0 +1,55 @@
+package witnessfile
+
+import (
+	"fmt"
+	"os"
+	"slices"
+	"strconv"
+
+	"github.com/prometheus/procfs"
+)
+
+// hostPIDNamespace has the fixed inode number that the kernel gives its initial PID namespace.
+const hostPIDNamespace = "pid:[4026531836]"
+
+// CheckPersistence returns an error unless the filesystem of f exists outside this process's mount
+// namespace. A container runtime mounts a new tmpfs at each start, and always mounts all of it.
+func (f *File) CheckPersistence() error {
+	mount, err := f.findMount()
+	if err != nil {
+		return fmt.Errorf("find the mount of %s: %w", f.file.Name(), err)
+	}
+	if isBindMount := mount.Root != "/"; isBindMount || isMountedOnHost(mount) {
+		return nil
+	}
+	return fmt.Errorf("the tmpfs at %s is not known to be the host's: mount a directory below the host's /run, and set RUNTIME_DIRECTORY to it", mount.MountPoint)
+}
+
+func (f *File) findMount() (*procfs.MountInfo, error) {
+	self, err := procfs.Self()
+	if err != nil {
+		return nil, err
+	}
+	descriptor, err := self.FDInfo(strconv.Itoa(int(f.file.Fd())))
+	if err != nil {
+		return nil, err
+	}
+	mounts, err := self.MountInfo()
+	if err != nil {
+		return nil, err
+	}
+	index := slices.IndexFunc(mounts, func(mount *procfs.MountInfo) bool { return strconv.Itoa(mount.MountID) == descriptor.MntID })
+	if index < 0 {
+		return nil, fmt.Errorf("mountinfo has no mount_id=%s", descriptor.MntID)
+	}
+	return mounts[index], nil
+}
+
+// isMountedOnHost reports whether the host's init process has the same filesystem at the same path.
+func isMountedOnHost(mount *procfs.MountInfo) bool {
+	namespace, _ := os.Readlink("/proc/self/ns/pid")
+	initMounts, _ := procfs.GetProcMounts(1)
+	return namespace == hostPIDNamespace && slices.ContainsFunc(initMounts, func(other *procfs.MountInfo) bool {
+		return other.MajorMinorVer == mount.MajorMinorVer && other.MountPoint == mount.MountPoint
+	})
+}
