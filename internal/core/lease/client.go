@@ -18,11 +18,21 @@ type Claim struct {
 	// MaxSessionEpoch, if not 0, is refused by a record whose latest session began at a higher
 	// epoch. An end or a deletion sets it.
 	MaxSessionEpoch protocol.Epoch `cbor:"5,keyasint,omitempty"`
+	// KeyGeneration, if not 0, is also refused by a record that has revoked that stream key. A session
+	// with a key sets it, and so does the reset of that key.
+	KeyGeneration uint64 `cbor:"20,keyasint,omitempty"`
+}
+
+// HasRevokedKey reports whether stored refuses KeyGeneration.
+func (c Claim) HasRevokedKey(stored record.Record) bool {
+	return c.KeyGeneration != 0 && c.KeyGeneration < stored.GetMinKeyGeneration()
 }
 
 // IsRefusedBy reports whether stored makes the claim obsolete (L4).
 func (c Claim) IsRefusedBy(stored record.Record) bool {
 	switch {
+	case c.HasRevokedKey(stored): // K4: refuse a revoked key
+		return true
 	case c.Observed != nil:
 		return stored.Revision.IsAfter(*c.Observed)
 	case c.MaxSessionEpoch != 0:

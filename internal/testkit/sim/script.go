@@ -38,6 +38,7 @@ var scriptCommands = map[string]func(*scriptStep) string{
 
 	"issue-key": (*scriptStep).requestKey,
 	"reset-key": (*scriptStep).requestKeyReset,
+	"raise-key": (*scriptStep).raiseKeyGeneration,
 
 	"await-request": (*scriptStep).awaitRequest,
 

@@ -43,6 +43,15 @@ func (s *scriptStep) requestKeyReset() string {
 	return s.awaitKey(func(done func(uint64, error)) { s.resetKey(s.getFirstNode(), s.stream, s.takeKeyGeneration(), done) })
 }
 
+// raiseKeyGeneration revokes keys in their register alone, as after a node of an earlier release has rewritten the record.
+func (s *scriptStep) raiseKeyGeneration() string {
+	s.stream.ObserveKeyReset()
+	generation := s.takeKeyGeneration()
+	return s.awaitKey(func(done func(uint64, error)) {
+		s.runOnEngine(s.getFirstNode(), func(e *engine.Engine) { e.Lease.RaiseKeyGeneration(s.stream.Name, generation, done) })
+	})
+}
+
 func (s *scriptStep) awaitKey(start func(done func(uint64, error))) string {
 	return s.awaitResult(func(done func(string)) {
 		start(func(generation uint64, err error) { done(formatResult(fmt.Sprintf("key=%d", generation), err)) })

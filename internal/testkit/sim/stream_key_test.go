@@ -30,7 +30,7 @@ func TestKeyResetFencesAPausedOwner(t *testing.T) {
 		append a wait=100ms => pending
 		reset-key d => key=2
 		resume a
-		await a => lease_lost
+		await a => token_revoked
 		connect a key=1 => token_revoked
 		connect b key=1 encoder=second => token_revoked
 		connect b key=2 encoder=second => resumed=100
@@ -41,9 +41,16 @@ func TestKeyResetFencesAPausedOwner(t *testing.T) {
 
 func TestRevokedKeyDoesNotDisturbThePublisher(t *testing.T) {
 	runScript(t, 3, `
+		raise-key a key=2 => key=2
+		connect a => resumed=0
+		connect b key=1 encoder=second => token_revoked
+		append a => acked=100
+		finish a => ended
+	`)
+	runScript(t, 3, `
 		reset-key a => key=2
 		connect a key=2 => resumed=0
-		connect b key=1 encoder=second => token_revoked
+		connect b key=1 => token_revoked # It has the publisher's resume token.
 		append a => acked=100
 		finish a => ended
 	`)
@@ -51,7 +58,7 @@ func TestRevokedKeyDoesNotDisturbThePublisher(t *testing.T) {
 
 func TestSessionCannotSwitchToARevokedKey(t *testing.T) {
 	runScript(t, 3, `
-		reset-key a => key=2
+		raise-key a key=2 => key=2
 		connect a => resumed=0
 		connect b key=1 => token_revoked
 		connect b key=2 => resumed=0
@@ -60,7 +67,7 @@ func TestSessionCannotSwitchToARevokedKey(t *testing.T) {
 
 func TestTakeoverWaitsForTheKeyCheck(t *testing.T) {
 	runScript(t, 3, `
-		reset-key a => key=2
+		raise-key a key=2 => key=2
 		connect a => resumed=0
 		hold readRequest from=b
 		connect b key=1 wait=300ms => pending
@@ -98,8 +105,34 @@ func TestRepeatedKeyResetKeepsTheNewSession(t *testing.T) {
 		reset-key b key=1 => key=2
 		connect b key=2 encoder=second => resumed=100
 		reset-key c key=1 => key=2
-		connect b key=2 encoder=second => resumed=100
 		append b => acked=200
+		finish b => ended
+	`)
+}
+
+func TestDelayedKeyResetKeepsTheNewSession(t *testing.T) {
+	runScript(t, 3, streamWithKey+`
+		raise-key b key=2 => key=2
+		hold prepareRequest from=c
+		reset-key c key=1 wait=200ms => pending
+		reset-key b key=1 => key=2
+		connect b key=2 encoder=second => resumed=100
+		heal
+		await-request => key=2
+		append b => acked=200
+		finish b => ended
+	`)
+}
+
+func TestKeyResetIsReportedToTheConnectedPublisher(t *testing.T) {
+	runScript(t, 3, streamWithKey+`
+		reset-key b => key=2
+		append a => token_revoked
+	`)
+	runScript(t, 3, streamWithKey+`
+		drop readRequest from=a
+		reset-key b => key=2
+		append a wait=400ms => lease_lost # An encoder that may be able to resume waits for no quorum.
 	`)
 }
 
@@ -117,5 +150,55 @@ func TestDeletionRevokesTheKey(t *testing.T) {
 		issue-key a => key=1
 		delete b
 		connect c key=1 => token_revoked
+	`)
+}
+
+func TestFirstDeletionRevokesTheKeyAfterAnotherEpoch(t *testing.T) {
+	runScript(t, 3, `
+		issue-key a => key=1 # The stream has a deleted record with epoch=1.
+		end b                # Any takeover without an encoder raises that epoch, and revokes nothing.
+		delete b epoch=1
+		connect c key=1 => token_revoked
+	`)
+}
+
+func TestDelayedDeletionSparesALaterBroadcastAndItsKey(t *testing.T) {
+	const laterBroadcast = `
+		connect a => resumed=0
+		issue-key b => key=1
+		delete b epoch=1
+		issue-key b => key=2
+	`
+	runScript(t, 3, laterBroadcast+`
+		drop acceptRequest to=c
+		connect a key=2 encoder=second => resumed=0
+		append a => acked=100
+		heal
+		pause b # Only a has the record of the later broadcast, so a read does not confirm it (L3).
+		delete c epoch=1 => conflict
+		resume b
+		issue-key b => key=2
+		append a => acked=200
+		connect a key=2 encoder=third => resumed=200
+	`)
+	runScript(t, 3, `
+		issue-key b => key=1
+		hold prepareRequest from=c
+		delete c epoch=1 wait=200ms => pending # It has read the record and the key.
+		connect a key=1 => resumed=0
+		heal
+		await-request => conflict
+		issue-key b => key=1
+		append a => acked=100
+	`)
+}
+
+func TestInterruptedDeletionRevokesTheKey(t *testing.T) {
+	runScript(t, 3, streamWithKey+`
+		delete b wait=55ms => pending # Three round trips reach the record, and not the key's register.
+		crash b
+		connect c key=1 encoder=second => token_revoked
+		issue-key c => key=2
+		connect c key=2 encoder=second => resumed=100
 	`)
 }

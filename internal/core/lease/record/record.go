@@ -80,6 +80,16 @@ type Record struct {
 	// IsTimedOut ends the stream for readers, but lets Session resume. A node that does not know the
 	// field sees a disconnected stream.
 	IsTimedOut bool `cbor:"21,keyasint,omitempty"`
+	// MinKeyGeneration is the generation after the latest reset or deletion. Use GetMinKeyGeneration.
+	MinKeyGeneration uint64 `cbor:"50,keyasint,omitempty"`
+	// DeletionEpoch is the epoch of the latest deletion that did not repeat another.
+	DeletionEpoch protocol.Epoch `cbor:"51,keyasint,omitempty"`
+}
+
+// GetMinKeyGeneration returns the generation below which this record refuses stream keys. A node of an
+// earlier release drops MinKeyGeneration, so the key's own register remains the lasting revocation.
+func (r Record) GetMinKeyGeneration() uint64 {
+	return max(r.MinKeyGeneration, r.Attributes.KeyGeneration)
 }
 
 // Exists reports whether the stream ever had an owner.

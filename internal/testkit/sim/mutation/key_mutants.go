@@ -17,23 +17,43 @@ var keyMutants = []Mutant{
 		Replacement: "false: // K1",
 	},
 	{
-		Name: "K2 end the session", File: "core/ingest/stream_key.go", Test: "testkit/sim.TestKeyResetFencesAPausedOwner",
-		Original:    "next.Attributes.KeyGeneration < minGeneration { // K2",
-		Replacement: "false { // K2",
+		Name: "K1 an unchecked key fences nothing", File: "core/ingest/owner.go", Test: "testkit/sim.TestRevokedKeyDoesNotDisturbThePublisher",
+		Original:    "o.takeover.isCheckingKey { // K1",
+		Replacement: "false { // K1",
 	},
 	{
-		Name: "K2 keep a session with the new key", File: "core/ingest/stream_key.go", Test: "testkit/sim.TestRepeatedKeyResetKeepsTheNewSession",
-		Original:    "next.Attributes.KeyGeneration < minGeneration { // K2",
-		Replacement: "true { // K2",
+		Name: "K2 end the session", File: "core/ingest/stream_key.go", Test: "testkit/sim.TestRecordListsWhyConnectionsEnded",
+		Original:    "next.Attributes.KeyGeneration < minGeneration { //",
+		Replacement: "false { //",
+	},
+	{
+		Name: "K2 a repeated reset", File: "core/ingest/stream_key.go", Test: "testkit/sim.TestRepeatedKeyResetKeepsTheNewSession",
+		Original:    "lease.Claim{KeyGeneration: minGeneration - 1} // K2",
+		Replacement: "lease.Claim{} // K2",
 	},
 	{
 		Name: "K3 revoke the key", File: "core/ingest/stream_key.go", Test: "testkit/sim.TestDeletionRevokesTheKey",
-		Original:    "(stream, generation+1, func",
-		Replacement: "(stream, generation, func",
+		Original:    "next.GetMinKeyGeneration(), generation+1)",
+		Replacement: "next.GetMinKeyGeneration(), generation)",
 	},
 	{
 		Name: "K3 a repeated request", File: "core/ingest/stream_key.go", Test: "testkit/sim.TestDeletionRevokesTheKey",
-		Original:    "isRepeated { // K3",
-		Replacement: "isRepeated && false { // K3",
+		Original:    "!isRepeated { // K3",
+		Replacement: "!isRepeated || true { // K3",
+	},
+	{
+		Name: "K3 finish an interrupted deletion", File: "core/ingest/stream_key.go", Test: "testkit/sim.TestInterruptedDeletionRevokesTheKey",
+		Original:    "snapshot.Record.GetMinKeyGeneration(): // K3",
+		Replacement: "snapshot.Record.GetMinKeyGeneration() && false: // K3",
+	},
+	{
+		Name: "K4 refuse a revoked key", File: "core/lease/client.go", Test: "testkit/sim.TestInterruptedDeletionRevokesTheKey",
+		Original:    "c.HasRevokedKey(stored): // K4",
+		Replacement: "false: // K4",
+	},
+	{
+		Name: "L4 an obsolete request fences nothing", File: "core/ingest/seal.go", Test: "testkit/sim.TestDelayedDeletionSparesALaterBroadcastAndItsKey",
+		Original:    "claim.IsRefusedBy(snapshot.Record) { // L4",
+		Replacement: "false { // L4",
 	},
 }

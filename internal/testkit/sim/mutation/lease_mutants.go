@@ -109,7 +109,7 @@ var leaseMutants = []Mutant{
 	},
 	{
 		Name: "L4 only a chosen record refuses for good", File: "core/ingest/takeover.go", Test: "testkit/sim.TestRefusalOfASessionIsFinal",
-		Original:    "!vote.IsFinal &&",
+		Original:    "!isChosen &&",
 		Replacement: "false &&",
 		SeedCount:   1000,
 	},
