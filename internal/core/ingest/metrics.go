@@ -5,7 +5,7 @@ import "github.com/covey-live/baton/internal/core/env"
 var (
 	takeovers        = env.Metric{Name: "baton_takeovers_total", Help: "Takeovers completed for an encoder."}
 	refusals         = env.Metric{Name: "baton_no_quorum_refusals_total", Help: "Encoder connections refused or closed for lack of quorum."}
-	dataLossRefusals = env.Metric{Name: "baton_data_loss_refusals_total", Help: "Encoders whose acked offset was beyond the recovered log."}
+	dataLossRefusals = env.Metric{Name: "baton_data_loss_refusals_total", Help: "Encoders refused, and segments sealed, because committed bytes were missing."}
 	takeoverRetries  = env.Metric{Name: "baton_takeover_retries_total", Help: "Takeovers repeated with a higher epoch."}
 	tailCopies       = env.Metric{Name: "baton_tail_copies_total", Help: "Takeovers that copied a tail to the new segment."}
 	expiries         = env.Metric{Name: "baton_lease_expiries_total", Help: "Takeovers completed because a stream had no live owner."}

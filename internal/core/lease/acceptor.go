@@ -114,12 +114,14 @@ func (s *Service) handlePrepare(from env.Sender, request *prepareRequest) {
 		s.env.Metrics.Add(refusalsMetric, 1)
 	case request.Register.isDescriptor() && len(current.Value) == 0:
 		// A descriptor register never exists without a value, so a range read can count registers.
+	case s.yieldsToPrecedence(request, current): // L7: decline a reconnect.
 	case request.Epoch > current.Promised: // L1: only an epoch above the promise.
 		vote.next.Promised, vote.next.PromisedTo = request.Epoch, request.RoundID
 		vote.reply.IsGranted = true
 	case request.Epoch == current.Promised && request.RoundID == current.PromisedTo:
 		vote.reply.IsGranted = true // A retransmission repeats the same promise.
 	}
+	s.renewPrecedence(request, vote.next)
 	vote.reply.State = vote.next
 	s.finishVote(vote)
 }

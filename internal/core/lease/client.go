@@ -21,11 +21,20 @@ type Claim struct {
 	// KeyGeneration, if not 0, is also refused by a record that has revoked that stream key. A session
 	// with a key sets it, and so does the reset of that key.
 	KeyGeneration uint64 `cbor:"20,keyasint,omitempty"`
+	// RequiresEmptySession, with MaxSessionEpoch, is also refused once the session of that epoch has a broadcast.
+	RequiresEmptySession bool `cbor:"21,keyasint,omitempty"`
+	// HasPrecedence marks a claim that displaces the publisher, whose reconnect must not preempt it (L7).
+	HasPrecedence bool `cbor:"22,keyasint,omitempty"`
 }
 
 // HasRevokedKey reports whether stored refuses KeyGeneration.
 func (c Claim) HasRevokedKey(stored record.Record) bool {
 	return c.KeyGeneration != 0 && c.KeyGeneration < stored.GetMinKeyGeneration()
+}
+
+// MissesFirstByte reports whether RequiresEmptySession is violated, if the log of stored reaches end.
+func (c Claim) MissesFirstByte(stored record.Record, end protocol.Offset) bool {
+	return c.RequiresEmptySession && stored.SessionEpoch == c.MaxSessionEpoch && !stored.HasEmptySessionAt(end)
 }
 
 // IsRefusedBy reports whether stored makes the claim obsolete (L4).
@@ -36,7 +45,7 @@ func (c Claim) IsRefusedBy(stored record.Record) bool {
 	case c.Observed != nil:
 		return stored.Revision.IsAfter(*c.Observed)
 	case c.MaxSessionEpoch != 0:
-		return stored.SessionEpoch > c.MaxSessionEpoch
+		return stored.SessionEpoch > c.MaxSessionEpoch || c.MissesFirstByte(stored, stored.GetHistory().Offset)
 	case c.Session == 0:
 		return false
 	case c.Session == stored.Session:

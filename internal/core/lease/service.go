@@ -49,6 +49,7 @@ type Service struct {
 	shards         []localShard
 	subscriptions  map[registerID][]subscription
 	localObservers []func(StoredRegister)
+	precedences    map[registerID]precedence
 
 	// transfers has at most three running entries per shard.
 	transfers []*transfer
@@ -86,6 +87,7 @@ func NewService(environment *env.Env, store env.RegisterStore) (*Service, error)
 		updates:       map[registerID][]*registerUpdate{},
 		shards:        make([]localShard, environment.Topology.Map().ShardCount),
 		subscriptions: map[registerID][]subscription{},
+		precedences:   map[registerID]precedence{},
 	}
 	s.recordDecoder = &s.table.recordDecoder
 	for _, counter := range counters {

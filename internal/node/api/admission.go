@@ -4,6 +4,7 @@ import (
 	"context"
 	"net"
 	"net/http"
+	"time"
 
 	"github.com/covey-live/baton/internal/auth"
 	"github.com/covey-live/baton/internal/node/budget"
@@ -22,7 +23,7 @@ const (
 type connectionKey struct{}
 
 func attachConnection(ctx context.Context, conn net.Conn) context.Context {
-	return context.WithValue(ctx, connectionKey{}, conn)
+	return context.WithValue(context.WithValue(ctx, connectionKey{}, conn), acceptTimeKey{}, time.Now())
 }
 
 // activateConnection exempts the connection from eviction until the end of r, which is authorized

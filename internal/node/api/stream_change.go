@@ -5,13 +5,16 @@ import (
 	"context"
 	"math"
 	"net/http"
+	"time"
 
 	"github.com/covey-live/baton/internal/auth"
+	"github.com/covey-live/baton/internal/core/ingest"
+	"github.com/covey-live/baton/internal/core/lease/record"
 	"github.com/covey-live/baton/internal/node/host"
 	"github.com/covey-live/baton/protocol"
 )
 
-// streamChange ends or deletes stream, unless a session began after epoch.
+// streamChange ends or deletes stream, unless a session or broadcast began after epoch.
 type streamChange func(stream string, epoch protocol.Epoch, done func(error))
 
 func (s *Server) handleStreamEpoch(w http.ResponseWriter, r *http.Request) {
@@ -20,12 +23,27 @@ func (s *Server) handleStreamEpoch(w http.ResponseWriter, r *http.Request) {
 		writeError(w, err)
 		return
 	}
-	epoch, err := s.readEpoch(r.Context(), stream)
+	epoch, err := host.Await(r.Context(), s.Loop, func(done func(protocol.Epoch, error)) { s.Engine.ReadConditionEpoch(stream, done) })
 	writeResult(w, protocol.StreamEpoch{Epoch: epoch}, err)
 }
 
 func (s *Server) readEpoch(ctx context.Context, stream string) (protocol.Epoch, error) {
-	return host.Await(ctx, s.Loop, func(done func(protocol.Epoch, error)) { s.Engine.Ingest.ReadEpoch(stream, done) })
+	highest, err := host.Await(ctx, s.Loop, func(done func(record.Record, error)) { s.Engine.Ingest.ReadHighestRecord(stream, done) })
+	return highest.Revision.Epoch, err
+}
+
+// getRequestEpoch returns the condition of r. Without the parameter, that is the epoch at the arrival of r.
+func (s *Server) getRequestEpoch(r *http.Request, stream string) (protocol.Epoch, error) {
+	if r.URL.Query().Has("epoch") {
+		epoch, err := parseIntegerParameter(r, "epoch", 0, 0, math.MaxInt64)
+		return cmp.Or(protocol.Epoch(epoch), ingest.ZeroEpoch), err
+	}
+	receivedAt := time.Now()
+	epoch, err := s.readEpoch(r.Context(), stream)
+	if err != nil {
+		return 0, err
+	}
+	return epoch, s.checkRequestIsCurrent(r, receivedAt, "epoch")
 }
 
 func (s *Server) handleEndStream(w http.ResponseWriter, r *http.Request) {
@@ -38,13 +56,11 @@ func (s *Server) handleDeleteStream(w http.ResponseWriter, r *http.Request) {
 
 // changeStream returns once the record that change proposes is chosen.
 func (s *Server) changeStream(r *http.Request, action auth.Action, change streamChange) error {
-	stream, _, authorizeError := s.authorizeStream(r, action)
-	parameter, parameterError := parseIntegerParameter(r, "epoch", 0, 1, math.MaxInt64)
-	epoch, err := protocol.Epoch(parameter), cmp.Or(authorizeError, parameterError)
-	if err == nil && epoch == 0 {
-		// The read fails if the client has closed its connection, as while this node was paused.
-		epoch, err = s.readEpoch(r.Context(), stream)
+	stream, _, err := s.authorizeStream(r, action)
+	if err != nil {
+		return err
 	}
+	epoch, err := s.getRequestEpoch(r, stream)
 	if err != nil {
 		return err
 	}

@@ -1,10 +1,10 @@
 package api
 
 import (
-	"cmp"
 	"context"
 	"math"
 	"net/http"
+	"time"
 
 	"github.com/covey-live/baton/internal/auth"
 	"github.com/covey-live/baton/internal/node/host"
@@ -17,14 +17,35 @@ func (s *Server) handleIssueKey(w http.ResponseWriter, r *http.Request) {
 		writeError(w, err)
 		return
 	}
-	generation, err := host.Await(r.Context(), s.Loop, func(done func(uint64, error)) { s.Engine.Ingest.IssueKey(stream, done) })
+	generation, err := s.issueKey(r.Context(), stream)
 	writeResult(w, s.newStreamKey(stream, generation), err)
 }
 
+func (s *Server) issueKey(ctx context.Context, stream string) (generation uint64, err error) {
+	return host.Await(ctx, s.Loop, func(done func(uint64, error)) { s.Engine.Ingest.IssueKey(stream, done) })
+}
+
+// getRequestGeneration returns the generation that r revokes. Without the parameter, that is the one at the arrival of r.
+func (s *Server) getRequestGeneration(r *http.Request, stream string) (uint64, error) {
+	if r.URL.Query().Has("generation") {
+		return parseIntegerParameter(r, "generation", 0, 1, math.MaxInt64)
+	}
+	receivedAt := time.Now()
+	generation, err := s.issueKey(r.Context(), stream)
+	if err != nil {
+		return 0, err
+	}
+	return generation, s.checkRequestIsCurrent(r, receivedAt, "generation")
+}
+
 func (s *Server) handleResetKey(w http.ResponseWriter, r *http.Request) {
-	stream, _, authorizeError := s.authorizeStream(r, auth.ActionKeys)
-	revoked, parameterError := parseIntegerParameter(r, "generation", 0, 1, math.MaxInt64)
-	if err := cmp.Or(authorizeError, parameterError); err != nil {
+	stream, _, err := s.authorizeStream(r, auth.ActionKeys)
+	if err != nil {
+		writeError(w, err)
+		return
+	}
+	revoked, err := s.getRequestGeneration(r, stream)
+	if err != nil {
 		writeError(w, err)
 		return
 	}

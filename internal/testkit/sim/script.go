@@ -32,6 +32,7 @@ var scriptCommands = map[string]func(*scriptStep) string{
 	"unstall":    withoutResult(func(s *scriptStep) { s.getConnection().resumeUplink() }),
 	"read":       (*scriptStep).readAllChunks,
 	"follow":     (*scriptStep).followStream,
+	"epoch":      (*scriptStep).requestEpoch,
 	"end":        (*scriptStep).requestEnd,
 	"delete":     (*scriptStep).requestDelete,
 	"trim":       (*scriptStep).requestTrim,
@@ -101,6 +102,8 @@ type scriptState struct {
 	packetRules []*packetRule
 	// requestResult is that of the latest command that called awaitResult.
 	requestResult *string
+	// conditionEpoch is the result of the latest command "epoch".
+	conditionEpoch protocol.Epoch
 }
 
 // scriptStep is one parsed command.

@@ -1,11 +1,14 @@
 package sim
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
 	"strconv"
 
+	"github.com/covey-live/baton/internal/core/engine"
+	"github.com/covey-live/baton/internal/core/ingest"
 	"github.com/covey-live/baton/internal/core/read"
 	"github.com/covey-live/baton/protocol"
 )
@@ -98,7 +101,22 @@ func (s *scriptStep) followStream() string {
 }
 
 func (s *scriptStep) takeEpoch() protocol.Epoch {
+	if s.options["epoch"] == "read" {
+		s.options["epoch"] = fmt.Sprint(cmp.Or(s.conditionEpoch, ingest.ZeroEpoch))
+	}
 	return protocol.Epoch(must(strconv.ParseUint(s.takeOption("epoch", "0"), 10, 64)))
+}
+
+// requestEpoch keeps its result for the option epoch=read.
+func (s *scriptStep) requestEpoch() string {
+	return s.awaitError(func(done func(error)) {
+		s.runOnEngine(s.getFirstNode(), func(e *engine.Engine) {
+			e.ReadConditionEpoch(s.stream.Name, func(epoch protocol.Epoch, err error) {
+				s.conditionEpoch = epoch
+				done(err)
+			})
+		})
+	})
 }
 
 func (s *scriptStep) requestEnd() string {

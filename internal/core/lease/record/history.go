@@ -109,6 +109,7 @@ func (r *Record) UpdateHistory(end protocol.Offset, now int64, keepsEvents bool)
 	now = max(now, 1)
 	if h.OmitsBytes(end) { // B1: only a committed byte starts a broadcast.
 		h.startOrResume(h.Offset, now)
+		r.AwaitsFirstByte = false
 	}
 	if _, isOpen := h.GetOpenBroadcast(); isOpen && r.HasEnded() {
 		h.endBroadcast(r.Revision.Epoch, end, now)

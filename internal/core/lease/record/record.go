@@ -73,7 +73,8 @@ type Record struct {
 	Anchors []Anchor `cbor:"30,keyasint,omitempty"`
 	// Connections lists the latest ones, ascending.
 	Connections []Connection `cbor:"31,keyasint,omitempty"`
-	// SessionEpoch is the first epoch of the latest session. It stays when Session is cleared.
+	// SessionEpoch is the epoch in which the latest session began, or resumed after a timeout. It stays
+	// when Session is cleared.
 	SessionEpoch protocol.Epoch `cbor:"15,keyasint,omitempty"`
 	// History is nil in the record of a node without broadcasts. Use GetHistory.
 	History *History `cbor:"20,keyasint,omitempty"`
@@ -84,6 +85,24 @@ type Record struct {
 	MinKeyGeneration uint64 `cbor:"50,keyasint,omitempty"`
 	// DeletionEpoch is the epoch of the latest deletion that did not repeat another.
 	DeletionEpoch protocol.Epoch `cbor:"51,keyasint,omitempty"`
+	// AwaitsFirstByte is set if no broadcast has been open since SessionEpoch, as far as History shows.
+	AwaitsFirstByte bool `cbor:"52,keyasint,omitempty"`
+	// HasDataLoss is set if no replica had some committed bytes of Session when their segment was sealed.
+	HasDataLoss bool `cbor:"53,keyasint,omitempty"`
+}
+
+// HasEmptySessionAt reports whether no broadcast has been open since SessionEpoch, if the log reaches end.
+func (r Record) HasEmptySessionAt(end protocol.Offset) bool {
+	return r.AwaitsFirstByte && !r.GetHistory().OmitsBytes(end)
+}
+
+// GetConditionEpoch returns the epoch that names this state in an end or deletion, if the log reaches
+// end. A session's first byte takes no epoch, so the epoch below SessionEpoch stands for the time before it.
+func (r Record) GetConditionEpoch(end protocol.Offset) protocol.Epoch {
+	if r.HasEmptySessionAt(end) && !r.HasEnded() {
+		return r.SessionEpoch - 1
+	}
+	return r.Revision.Epoch
 }
 
 // GetMinKeyGeneration returns the generation below which this record refuses stream keys. A node of an

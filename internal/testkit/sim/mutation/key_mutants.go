@@ -28,7 +28,7 @@ var keyMutants = []Mutant{
 	},
 	{
 		Name: "K2 a repeated reset", File: "core/ingest/stream_key.go", Test: "testkit/sim.TestRepeatedKeyResetKeepsTheNewSession",
-		Original:    "lease.Claim{KeyGeneration: minGeneration - 1} // K2",
+		Original:    "lease.Claim{KeyGeneration: minGeneration - 1, HasPrecedence: true} // K2",
 		Replacement: "lease.Claim{} // K2",
 	},
 	{

@@ -119,6 +119,26 @@ var leaseMutants = []Mutant{
 		Replacement: "claim",
 	},
 	{
+		Name: "L4 a later broadcast", File: "core/ingest/owner.go", Test: "testkit/sim.TestRequestSparesTheBroadcastAfterATimeout",
+		Original:    "next.IsTimedOut && next.Open != nil { // L4",
+		Replacement: "false { // L4",
+	},
+	{
+		Name: "L4 a first byte that no record shows", File: "core/ingest/takeover.go", Test: "testkit/sim.TestRequestSparesAFirstByteThatNoRecordShows",
+		Original:    "t.claim.MissesFirstByte(t.base, recovered.End)",
+		Replacement: "false",
+	},
+	{
+		Name: "L7 decline a reconnect", File: "core/lease/acceptor.go", Test: "testkit/sim.TestDistantRequestDisplacesAReconnectingPublisher",
+		Original:    "s.yieldsToPrecedence(request, current)",
+		Replacement: "false",
+	},
+	{
+		Name: "L7 renew the precedence", File: "core/ingest/takeover.go", Test: "testkit/sim.TestDistantRequestDisplacesAReconnectingPublisher",
+		Original:    "t.schedulePrecedenceRenewal()",
+		Replacement: "",
+	},
+	{
 		Name: "L4 raise the token's epoch", File: "core/ingest/takeover.go", Test: "testkit/sim.TestSessionOvertakesTheUnchosenRecordOfAnother",
 		Original:    "if t.base.Session == t.claim.Session {",
 		Replacement: "if false {",
