@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -37,8 +38,9 @@ type ReaderOptions struct {
 	// Offset is the first byte to read.
 	Offset protocol.Offset
 	Range  ReadRange
-	// Follow waits for the stream to exist, and for new bytes until it is ended. Otherwise the
-	// Reader stops at the committed offset.
+	// Follow waits for the stream to exist, and for new bytes until the broadcast that is the latest
+	// at the first connection ends. If that times out, the error after its last byte has
+	// protocol.CodeIncomplete. Without Follow, the Reader stops at the committed offset.
 	Follow bool
 	// Timeout, if not 0, fails a read after this long without progress. Following an idle stream
 	// on a working connection counts as progress. The error has the code of the last failure.
@@ -77,6 +79,8 @@ type Reader struct {
 	hasStarted bool
 	hasChunk   bool
 	isComplete bool
+	// broadcastOffset is the first protocol.BroadcastOffsetHeader that a node sent.
+	broadcastOffset string
 	// rejectedCount counts the invalid frames since the last valid chunk.
 	rejectedCount int
 }
@@ -273,6 +277,9 @@ func (r *Reader) openBody(ctx context.Context) (err error) {
 		return err
 	}
 	request.Header.Set(protocol.AdviceHeader, "true")
+	if r.broadcastOffset != "" {
+		request.Header.Set(protocol.BroadcastOffsetHeader, r.broadcastOffset)
+	}
 	response, err := r.link.RoundTrip(request) //nolint:bodyclose // Closing the link releases it.
 	if err != nil {
 		return err
@@ -283,6 +290,7 @@ func (r *Reader) openBody(ctx context.Context) (err error) {
 	if err := r.applyStartOffset(response.Header); err != nil {
 		return err
 	}
+	r.broadcastOffset = cmp.Or(r.broadcastOffset, response.Header.Get(protocol.BroadcastOffsetHeader))
 	r.body, r.openedAt = response.Body, time.Now()
 	r.startSupervisor()
 	if r.options.OnConnect != nil {

@@ -13,6 +13,9 @@ import (
 
 // ReadRange selects a part of a stream. At most one of ReaderOptions.Offset, StartsAtLatestKeyframe
 // and StartTime may be set, and at most one of EndOffset and EndTime.
+//
+// A Reader waits for an EndTime that has passed, since the publisher may have a backlog. Without Follow,
+// any other end that an open stream has not reached gives protocol.CodeIncomplete after the last byte.
 type ReadRange struct {
 	// StartsAtLatestKeyframe joins a live stream where a decoder can start.
 	StartsAtLatestKeyframe bool

@@ -95,7 +95,12 @@ func TestEventsWaitForTheReceiverAndASpoolOutlastsTheTimeout(t *testing.T) {
 		}
 	})
 	spoolDirectory := c.createSpool("news", "unsent")
-	require.Equal(t, "acked ", string(c.startClient(c.Nodes, "read", "news", "--follow").requireSuccess()))
+	follower := c.startClient(c.Nodes, "read", "news", "--follow")
+	follower.requireFailure(`incomplete: the broadcast of stream "news" timed out at offset 6`)
+	require.Equal(t, "acked ", string(follower.stdout.getBytes()))
+	code, _ := c.sendRequest(c.Nodes[1], http.MethodGet, "/v1/streams/news/data?offset=6&follow=true")
+	require.Equal(t, http.StatusConflict, code)
+	c.startClient(c.Nodes, "read", "news", "--end-time", "0s").requireFailure("incomplete")
 	for _, node := range c.Nodes {
 		require.NoError(t, node.Kill())
 		c.startNode(node)
@@ -138,6 +143,7 @@ func TestBroadcastsAreFilteredAndPaged(t *testing.T) {
 		"after=" + page.NextAfter: all[3:],
 		"stream=news-1":           {all[0], all[2]},
 		"stream=unknown":          nil,
+		"to=0001-01-01T00:00:00Z": nil,
 		"from=" + formatTime(*page.Broadcasts[1].EndedAt): all[1:],
 		"to=" + formatTime(page.Broadcasts[1].StartedAt):  all[:1],
 	} {

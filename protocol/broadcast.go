@@ -67,3 +67,11 @@ type EventData struct {
 	Epoch     Epoch  `json:"epoch"`
 	Offset    Offset `json:"offset"`
 }
+
+// MarkTimeAsSet moves a time that a user gave past the zero time.Time, 0001-01-01, which means no limit.
+func MarkTimeAsSet(value time.Time) time.Time {
+	if earliest := (time.Time{}).Add(time.Nanosecond); value.Before(earliest) {
+		return earliest
+	}
+	return value
+}

@@ -16,6 +16,13 @@ const ChunksContentType = "application/vnd.baton.chunks.v1"
 // StartOffsetHeader is the header of a read's reply that gives the offset of its first byte.
 const StartOffsetHeader = "Baton-Start-Offset"
 
+// BroadcastOffsetHeader gives an offset in the broadcast that a read follows. A client copies it from the
+// reply to each later request, so that the read ends with that broadcast even if the next one has begun.
+const BroadcastOffsetHeader = "Baton-Broadcast-Offset"
+
+// IncompleteHeader is "true" in a reply that ends before the requested range does, if more may arrive.
+const IncompleteHeader = "Baton-Incomplete"
+
 const delimiterBytes = 4
 
 var errTruncatedBody = fmt.Errorf("body ends before its last frame: %w", io.ErrUnexpectedEOF)

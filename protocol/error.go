@@ -29,6 +29,7 @@ const (
 	CodeDataLoss        Code = "data_loss"
 	CodeNotFound        Code = "not_found"
 	CodeConflict        Code = "conflict"
+	CodeIncomplete      Code = "incomplete"
 	CodeOffsetTrimmed   Code = "offset_trimmed"
 	CodeOffsetGap       Code = "offset_gap"
 	CodeOffsetOverlap   Code = "offset_overlap"

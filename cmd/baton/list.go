@@ -61,6 +61,7 @@ func newTimeParser(target *time.Time) func(string) error {
 		}
 		for _, layout := range []string{time.RFC3339, time.DateOnly} {
 			if *target, err = time.ParseInLocation(layout, text, time.Local); err == nil {
+				*target = protocol.MarkTimeAsSet(*target)
 				return nil
 			}
 		}

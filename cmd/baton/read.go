@@ -45,7 +45,7 @@ func newReadCommand() *cobra.Command {
 	command.Flags().Func("start-time", "start at the keyframe for this `time`, and print its offset to standard error", newTimeParser(&options.Range.StartTime))
 	command.Flags().Uint64Var((*uint64)(&options.Range.EndOffset), "end-offset", 0, "first byte to omit")
 	command.Flags().Func("end-time", "stop at this `time`", newTimeParser(&options.Range.EndTime))
-	command.Flags().BoolVar(&options.Follow, "follow", false, "wait for the stream to start, and for new bytes until it is ended")
+	command.Flags().BoolVar(&options.Follow, "follow", false, "wait for the stream to start, and for new bytes until its broadcast ends")
 	command.Flags().DurationVar(&options.Timeout, "timeout", 0, "give up after this `duration` without progress (default never)")
 	return command
 }

@@ -215,6 +215,8 @@ type reader struct {
 	receiveTimes map[protocol.Offset]time.Duration
 	err          error
 	isPrefix     bool
+	// broadcastOffset is that of a following reader.
+	broadcastOffset protocol.Offset
 }
 
 func (c *cluster) startReader(node topology.NodeID, from protocol.Offset, follow bool) *reader {
@@ -222,7 +224,7 @@ func (c *cluster) startReader(node topology.NodeID, from protocol.Offset, follow
 	service := c.engines[node].Egress
 	c.GetNode(node).Run(func() {
 		service.OpenRead(streamName, from, follow, func(extent read.Extent, err error) {
-			r.err, r.isPrefix = err, extent.IsPrefix
+			r.err, r.isPrefix, r.broadcastOffset = err, extent.IsPrefix, extent.BroadcastOffset
 			c.continueReading(service, r, extent.End)
 		})
 	})
@@ -240,7 +242,7 @@ func (c *cluster) continueReading(service *read.Service, r *reader, end protocol
 		})
 		return
 	}
-	service.Read(streamName, r.offset, end, func(chunks []protocol.Chunk, err error) {
+	handleChunks := func(chunks []protocol.Chunk, err error) {
 		for _, chunk := range chunks {
 			require.Equal(c.t, newChunk(r.offset-r.offset%chunkBytes).Payload, chunk.Payload)
 			r.receiveTimes[chunk.Offset], r.offset = c.Now(), chunk.End()
@@ -249,7 +251,12 @@ func (c *cluster) continueReading(service *read.Service, r *reader, end protocol
 			r.err = err
 		}
 		c.continueReading(service, r, end)
-	})
+	}
+	if end == read.NoEnd {
+		service.FollowBroadcast(streamName, r.offset, r.broadcastOffset, handleChunks)
+	} else {
+		service.Read(streamName, r.offset, end, handleChunks)
+	}
 }
 
 // readToEnd reads without follow.

@@ -57,6 +57,7 @@ func (s *Service) handlePush(from env.Sender, message *push) {
 		s.pushedChunks.insertChunks(st.name, message.chunks, now)
 		if st.isOpenSegment(message.key.ID) { // Chunks of a later segment must not hide a missed record.
 			f.confirmedAt, f.receivingUntil = now, now+stallTimeout
+			st.recordExpiresAt = now + maxRecordAge
 		}
 	}
 	f.upstream.handlePush(from.Node, message)

@@ -21,6 +21,10 @@ type Extent struct {
 	// IsPrefix reports that End covers only sealed segments, because the committed offset
 	// is not yet known. The read is incomplete until ResolveEnd has returned its true end.
 	IsPrefix bool
+	// IsEnded reports that the session is over, so that no backlog can follow End.
+	IsEnded bool
+	// BroadcastOffset is the one to pass to FollowBroadcast, if End is NoEnd.
+	BroadcastOffset protocol.Offset
 }
 
 // OpenRead checks that a read can start at from. The extent ends at NoEnd with follow, and otherwise,
@@ -28,11 +32,16 @@ type Extent struct {
 func (s *Service) OpenRead(name string, from protocol.Offset, follow bool, done func(Extent, error)) {
 	runRequest(s, name, done, func(st *stream, done func(Extent, error)) {
 		if follow {
-			st.openFollowingRead(from, done)
+			st.openFollowingRead(from, LatestBroadcast, done)
 		} else {
 			st.openFiniteRead(from, done)
 		}
 	})
+}
+
+// OpenBroadcastRead is OpenRead with follow, for the broadcast that holds broadcastOffset.
+func (s *Service) OpenBroadcastRead(name string, from, broadcastOffset protocol.Offset, done func(Extent, error)) {
+	runRequest(s, name, done, func(st *stream, done func(Extent, error)) { st.openFollowingRead(from, broadcastOffset, done) })
 }
 
 func (st *stream) openFiniteRead(from protocol.Offset, done func(Extent, error)) {
@@ -50,18 +59,20 @@ func (st *stream) openFiniteRead(from protocol.Offset, done func(Extent, error))
 			}
 		})
 	})
-	st.resolveEnd(from, func(end protocol.Offset, err error) {
+	st.resolveEnd(from, func(snapshot Snapshot, err error) {
 		prefixTimer.Stop()
-		complete(Extent{End: end}, err)
+		complete(Extent{End: snapshot.CommittedOffset, IsEnded: snapshot.Record.Ended}, err)
 	})
 }
 
 // ResolveEnd returns the end of a read without follow that has reached from.
 func (s *Service) ResolveEnd(name string, from protocol.Offset, done func(protocol.Offset, error)) {
-	runRequest(s, name, done, func(st *stream, done func(protocol.Offset, error)) { st.resolveEnd(from, done) })
+	runRequest(s, name, done, func(st *stream, done func(protocol.Offset, error)) {
+		st.resolveEnd(from, func(snapshot Snapshot, err error) { done(snapshot.CommittedOffset, err) })
+	})
 }
 
-func (st *stream) resolveEnd(from protocol.Offset, done func(protocol.Offset, error)) {
+func (st *stream) resolveEnd(from protocol.Offset, done func(Snapshot, error)) {
 	st.snapshotQueries.requestResult(func(snapshot Snapshot, err error) {
 		if err == nil {
 			err = checkOffset(st.name, snapshot.Record, from)
@@ -69,13 +80,14 @@ func (st *stream) resolveEnd(from protocol.Offset, done func(protocol.Offset, er
 		if err == nil && from > snapshot.CommittedOffset {
 			err = newBadOffsetError(st.name, from, snapshot.CommittedOffset)
 		}
-		done(snapshot.CommittedOffset, err)
+		done(snapshot, err)
 	})
 }
 
-func (st *stream) openFollowingRead(from protocol.Offset, done func(Extent, error)) {
-	if st.isReceiving() && checkOffset(st.name, st.record, from) == nil {
-		done(Extent{End: NoEnd}, nil)
+// openFollowingRead needs a new record for LatestBroadcast: the node may not have seen that one begin.
+func (st *stream) openFollowingRead(from, broadcastOffset protocol.Offset, done func(Extent, error)) {
+	if broadcastOffset != LatestBroadcast && st.isReceiving() && checkFollowedOffset(st.name, st.record, from) == nil {
+		done(Extent{End: NoEnd, BroadcastOffset: broadcastOffset}, nil)
 		return
 	}
 	isDone, cancelWatch := false, func() {}
@@ -83,20 +95,23 @@ func (st *stream) openFollowingRead(from protocol.Offset, done func(Extent, erro
 		if !isDone {
 			isDone = true
 			st.env.Post(cancelWatch)
-			done(Extent{End: NoEnd}, err)
+			if broadcastOffset == LatestBroadcast {
+				broadcastOffset = st.record.GetBroadcastStart()
+			}
+			done(Extent{End: NoEnd, BroadcastOffset: broadcastOffset}, err)
 		}
 	}
 	// During a handoff the query may wait for the failed owner, while the next one's record is chosen.
 	watchTimer := st.env.AfterFunc(openWatchDelay, func() {
 		cancelWatch = st.service.dependencies.Lease.Watch(st.name, func(chosen record.Record) {
-			if latest, _ := st.handleResolvedRecord(chosen, nil); checkOffset(st.name, latest, from) == nil {
+			if latest, _ := st.handleResolvedRecord(chosen, nil); checkFollowedOffset(st.name, latest, from) == nil {
 				complete(nil)
 			}
 		})
 	})
 	st.recordQueries.requestResult(func(chosen record.Record, err error) {
 		if watchTimer.Stop(); err == nil {
-			err = checkOffset(st.name, chosen, from)
+			err = checkFollowedOffset(st.name, chosen, from)
 		}
 		complete(err)
 	})

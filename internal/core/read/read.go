@@ -19,15 +19,19 @@ const (
 )
 
 // Read returns contiguous committed chunks below end, starting with the one that contains from.
-// The caller must not modify the slice. The error is io.EOF at end, or at the end of an ended
-// stream. With NoEnd, Read returns no chunks and no error if none is committed within PollTimeout.
+// The caller must not modify the slice. The error is io.EOF at end. With NoEnd, Read is
+// FollowBroadcast for LatestBroadcast.
 //
 // Between calls a reader has only a read-ahead window, which expires. cancel drops the fetch that
 // the read waits for; done is still called.
 func (s *Service) Read(name string, from, end protocol.Offset, done func([]protocol.Chunk, error)) (cancel func()) {
-	r := &read{from: from, end: end, pollDeadline: s.env.Now() + PollTimeout}
+	return s.startRead(name, &read{from: from, end: end, broadcastOffset: LatestBroadcast}, done)
+}
+
+func (s *Service) startRead(name string, r *read, done func([]protocol.Chunk, error)) (cancel func()) {
+	r.pollDeadline = s.env.Now() + PollTimeout
 	runRequest(s, name, done, func(st *stream, done func([]protocol.Chunk, error)) {
-		if end == NoEnd && st.follower != nil {
+		if r.end == NoEnd && st.follower != nil {
 			st.follower.neededAt = s.env.Now()
 		}
 		r.stream, r.done = st, done
@@ -43,6 +47,8 @@ type read struct {
 	pollDeadline time.Duration
 	done         func([]protocol.Chunk, error)
 	wait         fetchWait
+	// broadcastOffset lies in the broadcast that a read with NoEnd follows.
+	broadcastOffset protocol.Offset
 
 	// hasResolvedRecord reports that the stream's record was resolved after the call.
 	hasResolvedRecord bool
@@ -56,11 +62,15 @@ func (r *read) advance() {
 		r.done(nil, io.EOF)
 		return
 	}
-	finalError := checkOffset(st.name, st.record, r.from)
-	if finalError == nil && st.record.HasEnded() && r.from == st.record.SealedEnd {
+	if r.followsEarlierBroadcast() && !st.record.Deleted {
+		r.limitToBroadcast()
+		return
+	}
+	finalError := checkFollowedOffset(st.name, st.record, r.from)
+	if finalError == nil && st.record.Ended && r.from == st.record.SealedEnd {
 		finalError = io.EOF
 	}
-	isRecordRecent := st.follower != nil || st.env.Now() < st.recordExpiresAt
+	isRecordRecent := st.env.Now() < st.recordExpiresAt
 	switch {
 	case !r.hasResolvedRecord && (finalError != nil || !isRecordRecent):
 		r.resolveRecord()
@@ -74,8 +84,8 @@ func (r *read) advance() {
 
 func (r *read) findChunks() {
 	st := r.stream
-	switch chunks := st.findCachedChunks(r.from, r.end); {
-	case len(chunks) > 0:
+	switch chunks := st.findCachedChunks(r.from, r.getCoveredEnd()); {
+	case len(chunks) > 0 && r.from < r.getCoveredEnd():
 		r.returnChunks(chunks)
 	case r.from < st.watermark:
 		if r.end == NoEnd && st.record.Open != nil && st.watermark-r.from <= maxUrgentBytes {
@@ -90,6 +100,14 @@ func (r *read) findChunks() {
 		st.startFollowing(r.from)
 		st.follower.waitingReads = append(st.follower.waitingReads, r)
 	}
+}
+
+// getCoveredEnd limits a following read to the watermark: a later chunk may belong to the next broadcast.
+func (r *read) getCoveredEnd() protocol.Offset {
+	if r.end == NoEnd {
+		return r.stream.watermark
+	}
+	return r.end
 }
 
 func (r *read) advanceUnlessFailed(err error) {
@@ -153,8 +171,8 @@ func (r *read) startFetch(source SegmentRange) {
 
 func (r *read) handleFetch(chunks []protocol.Chunk, err error, mayRetry bool) {
 	switch {
-	case len(chunks) > 0:
-		r.returnChunks(sliceChunks(chunks, r.from, r.end))
+	case len(chunks) > 0 && r.from < r.getCoveredEnd() && !r.followsEarlierBroadcast():
+		r.returnChunks(sliceChunks(chunks, r.from, r.getCoveredEnd()))
 	case err == nil:
 		r.advance()
 	case r.hasRetriedFetch || r.wait.isCanceled || !mayRetry:

@@ -19,10 +19,16 @@ const (
 // Position is the result of a lookup by time.
 type Position struct {
 	Offset protocol.Offset
-	// IsPending reports that the stream is open and has not reached the time. Offset is then the committed one.
+	// IsPending reports that the stream has not reached the time, and that its session can continue.
+	// Offset is then the committed one.
 	IsPending bool
+	// IsOverdue is set with IsPending if no media is expected soon: the last broadcast has timed out,
+	// or, for an end time, it has ended and the next session has sent nothing.
+	IsOverdue bool
 	// Remaining is set for a pending end time, and counts from the last chunk, or from now if there is none.
 	Remaining time.Duration
+	// BroadcastOffset is set by FindLatestKeyframe, to the start of the latest broadcast.
+	BroadcastOffset protocol.Offset
 }
 
 // GetTime returns the time that a chunk arriving now would get.
@@ -33,11 +39,14 @@ func (s *Service) GetTime() time.Time { return s.dependencies.GetTime() }
 func (s *Service) FindLatestKeyframe(name string, done func(Position, error)) {
 	startSearch(s, name, done, func(s *search) {
 		committed := s.snapshot.CommittedOffset
+		complete := func(offset protocol.Offset) {
+			done(Position{Offset: offset, BroadcastOffset: s.snapshot.Record.GetBroadcastStart()}, nil)
+		}
 		if s.snapshot.GetState() != protocol.StreamEnded && s.snapshot.Record.SessionStart == committed {
-			done(Position{Offset: committed}, nil)
+			complete(committed)
 			return
 		}
-		s.findKeyframeBelow(committed, committed, func(offset protocol.Offset) { done(Position{Offset: offset}, nil) })
+		s.findKeyframeBelow(committed, committed, complete)
 	})
 }
 
@@ -69,6 +78,7 @@ func (s *Service) FindStartTime(name string, at time.Time, done func(Position, e
 // such chunk that has a flag, and so ends an HLS segment.
 func (s *Service) FindEndTime(name string, at time.Time, roundsUp bool, done func(Position, error)) {
 	startSearch(s, name, done, func(s *search) {
+		done := func(position Position, err error) { done(s.applyLastEnd(position, at), err) }
 		s.findChunkBefore(at.UnixMilli(), func(chunk timedChunk) {
 			position := s.getPositionAfter(chunk)
 			if position.IsPending {
@@ -83,6 +93,23 @@ func (s *Service) FindEndTime(name string, at time.Time, roundsUp bool, done fun
 	})
 }
 
+// applyLastEnd keeps a session that has sent nothing from reopening the end time at of the last broadcast.
+func (s *search) applyLastEnd(position Position, at time.Time) Position {
+	chosen := s.snapshot.Record
+	recent := chosen.GetHistory().Broadcasts
+	if !position.IsPending || len(recent) == 0 || chosen.SessionStart != position.Offset {
+		return position
+	}
+	switch last := recent[len(recent)-1]; {
+	case last.End != position.Offset:
+	case at.UnixMilli() <= last.EndedAt:
+		return Position{Offset: position.Offset}
+	default:
+		position.IsOverdue = true
+	}
+	return position
+}
+
 // timedChunk is a header with its time in Unix milliseconds. The zero value is no chunk.
 type timedChunk struct {
 	protocol.ChunkHeader
@@ -94,7 +121,8 @@ func (s *search) getPositionAfter(chunk timedChunk) Position {
 }
 
 func (s *search) getPosition(offset protocol.Offset) Position {
-	return Position{Offset: offset, IsPending: offset == s.snapshot.CommittedOffset && s.snapshot.GetState() != protocol.StreamEnded}
+	isPending := offset == s.snapshot.CommittedOffset && !s.snapshot.Record.Ended
+	return Position{Offset: offset, IsPending: isPending, IsOverdue: isPending && s.snapshot.Record.IsTimedOut}
 }
 
 // findChunkBefore returns the last chunk whose time is before limit. It finds the anchor first: the times

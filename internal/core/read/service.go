@@ -5,7 +5,9 @@
 //   - A chunk is read from a segment only below that segment's own watermark, or below its sealed
 //     end in a chosen record (S6). A committed chunk never changes, so any node may cache or relay it.
 //   - A final answer (end of stream, not found, trimmed, bad offset) rests on a record that was
-//     resolved after the request began.
+//     resolved after the request began, or on the end of a broadcast, which never changes.
+//   - A following read returns only chunks that its node's record covers, and so never passes the end
+//     of its broadcast.
 //
 // Live chunks are pushed from a replica to one relay per site, and from there to the site's other
 // nodes. Pushes only save time: whatever they miss is fetched from the replicas.
@@ -42,6 +44,7 @@ type Lease interface {
 	Watch(stream string, observer func(record.Record)) (cancel func())
 	ListDescriptors(stream string, from protocol.Offset, maxCount int, done func([]record.Descriptor, error))
 	ListDescriptorsBefore(stream string, end protocol.Offset, maxCount int, done func([]record.Descriptor, error))
+	FindLoggedBroadcast(stream string, offset protocol.Offset, done func(record.Broadcast, error))
 }
 
 // Peers is the part of peers.Monitor that reads use.

@@ -22,7 +22,8 @@ type stream struct {
 	pendingCount int
 
 	// record is the highest chosen record that this node has seen.
-	record          record.Record
+	record record.Record
+	// recordExpiresAt is maxRecordAge after the last query, or the last chunk that record.Open committed.
 	recordExpiresAt time.Duration
 	// watermark is committed within record.Open, or equals record.SealedEnd. It can decrease when a
 	// takeover moves the tail of a segment to the next one.
@@ -30,6 +31,8 @@ type stream struct {
 	// descriptors holds, ascending, at most two pages of the descriptor registers that were listed last.
 	descriptors              []record.Descriptor
 	isPrefetchingDescriptors bool
+	// loggedBroadcasts holds the broadcasts that reads have needed from the broadcast log.
+	loggedBroadcasts []record.Broadcast
 
 	recordQueries   coalescer[record.Record]
 	snapshotQueries coalescer[Snapshot]
@@ -66,7 +69,7 @@ func (st *stream) queryRecord(done func(record.Record, error)) {
 
 // refreshRecord reads the record again before it expires, so that a running read need not wait for it.
 func (st *stream) refreshRecord() {
-	if st.follower == nil && !st.recordQueries.isRunning && st.env.Now() >= st.recordExpiresAt-maxRecordAge/2 {
+	if !st.recordQueries.isRunning && st.env.Now() >= st.recordExpiresAt-maxRecordAge/2 {
 		st.recordQueries.requestResult(func(record.Record, error) {}) // A read repeats a failed query.
 	}
 }

@@ -86,12 +86,15 @@ func parseBroadcastQuery(r *http.Request) (query broadcast.Query, err error) {
 // parseTimeParameter returns the query parameter name, or the zero time if it is absent or empty.
 func parseTimeParameter(r *http.Request, name string) (time.Time, error) {
 	text := r.URL.Query().Get(name)
+	if text == "" {
+		return time.Time{}, nil
+	}
 	// An unescaped "+" in a query is decoded as a space.
 	value, err := time.Parse(time.RFC3339, strings.ReplaceAll(text, " ", "+"))
-	if err != nil && text != "" {
+	if err != nil {
 		return value, protocol.Errorf(protocol.CodeBadRequest, "parameter %s=%.40q is not an RFC 3339 time such as 2027-01-08T14:00:00Z", name, text)
 	}
-	return value, nil
+	return protocol.MarkTimeAsSet(value), nil
 }
 
 // selectBroadcast narrows selection to the broadcast in the query parameter "broadcast", if any.

@@ -20,7 +20,7 @@ type dataFormat struct {
 	// prepareReply, if not nil, runs before the status of a reply without follow is sent.
 	prepareReply func(context.Context, *http.Request, *logreader.Cursor) error
 	setHeader    func(http.Header, *logreader.Cursor)
-	sendBody     func(context.Context, *bodyWriter, *logreader.Cursor) error
+	sendBody     func(context.Context, *bodyWriter, dataSource) error
 }
 
 var dataFormats = map[string]dataFormat{
@@ -39,27 +39,36 @@ func (s *Server) handleStreamData(w http.ResponseWriter, r *http.Request) {
 	}
 	ctx, release := s.Keyring.BindContext(r.Context(), claims)
 	defer release()
-	cursor, err := s.openDataRange(ctx, stream, requested)
+	source, err := s.openDataRange(ctx, stream, requested, func(cursor *logreader.Cursor) error {
+		if format.prepareReply == nil || follow {
+			return nil
+		}
+		return format.prepareReply(ctx, r, cursor)
+	})
 	if err != nil {
 		writeError(w, err)
 		return
 	}
-	defer cursor.Close()
-	if format.prepareReply != nil && !follow {
-		if err := format.prepareReply(ctx, r, cursor); err != nil {
-			writeError(w, err)
-			return
-		}
-	}
-	w.Header().Set("Cache-Control", "no-store")
-	w.Header().Set(protocol.StartOffsetHeader, strconv.FormatUint(uint64(cursor.GetOffset()), 10))
-	format.setHeader(w.Header(), cursor)
+	defer source.Close()
+	setSourceHeaders(w.Header(), source, follow)
+	format.setHeader(w.Header(), source.Cursor)
 	sendStreamingBody(w, r, func(body *bodyWriter) error {
 		if follow && r.Header.Get(protocol.AdviceHeader) == "true" {
 			defer s.Publisher.AdviseReader(body.pendingAdvice.Store)()
 		}
-		return format.sendBody(ctx, body, cursor)
+		return format.sendBody(ctx, body, source)
 	})
+}
+
+func setSourceHeaders(header http.Header, source dataSource, follow bool) {
+	header.Set("Cache-Control", "no-store")
+	header.Set(protocol.StartOffsetHeader, strconv.FormatUint(uint64(source.GetOffset()), 10))
+	if follow {
+		header.Set(protocol.BroadcastOffsetHeader, strconv.FormatUint(uint64(source.GetBroadcastOffset()), 10))
+	}
+	if source.isMarkedIncomplete() {
+		header.Set(protocol.IncompleteHeader, "true")
+	}
 }
 
 func parseDataFormat(r *http.Request, follow bool) (dataFormat, error) {
@@ -93,15 +102,19 @@ func setPayloadHeader(header http.Header, cursor *logreader.Cursor) {
 	}
 }
 
-// sendPayloads sends the bytes from the cursor's offset to its end.
-func sendPayloads(ctx context.Context, body *bodyWriter, cursor *logreader.Cursor) error {
+// sendPayloads sends the bytes from the cursor's offset to its end. It fails an incomplete reply that
+// has no header to say so.
+func sendPayloads(ctx context.Context, body *bodyWriter, cursor dataSource) error {
+	isMarked := cursor.isMarkedIncomplete()
 	for body.flush() == nil {
 		offset := cursor.GetOffset()
 		chunks, err := cursor.ReadChunks(ctx, nil)
-		if errors.Is(err, io.EOF) {
+		switch {
+		case errors.Is(err, io.EOF) && isMarked:
 			return nil
-		}
-		if err != nil {
+		case errors.Is(err, io.EOF):
+			return cursor.checkEnd(offset)
+		case err != nil:
 			return err
 		}
 		for _, chunk := range chunks {
@@ -116,7 +129,7 @@ func setFramesHeader(header http.Header, _ *logreader.Cursor) {
 }
 
 // sendFrames sends the body that protocol.ChunksContentType describes.
-func sendFrames(ctx context.Context, body *bodyWriter, cursor *logreader.Cursor) error {
+func sendFrames(ctx context.Context, body *bodyWriter, cursor dataSource) error {
 	heartbeatTimer := time.NewTimer(protocol.NodeHeartbeatInterval)
 	defer heartbeatTimer.Stop()
 	var prefix []byte
@@ -126,6 +139,9 @@ func sendFrames(ctx context.Context, body *bodyWriter, cursor *logreader.Cursor)
 		if advice := body.pendingAdvice.Swap(nil); advice != nil {
 			body.write(protocol.AppendDelimitedFrame(nil, advice))
 			interval = 3 * protocol.OwnerHeartbeatInterval / 2
+		}
+		if errors.Is(err, io.EOF) {
+			err = cmp.Or(cursor.checkEnd(cursor.GetOffset()), err)
 		}
 		switch {
 		case errors.Is(err, io.EOF):

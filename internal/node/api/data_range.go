@@ -5,18 +5,18 @@ import (
 	"context"
 	"net/http"
 	"slices"
+	"strconv"
 	"time"
 
 	"github.com/covey-live/baton/internal/core/read"
 	"github.com/covey-live/baton/internal/media/hls"
-	"github.com/covey-live/baton/internal/node/logreader"
 	"github.com/covey-live/baton/protocol"
 )
 
 const (
-	// startTimeTimeout covers the latency of a live stream, so that a read can start at the present.
-	startTimeTimeout      = 3 * time.Second
-	startTimePollInterval = 250 * time.Millisecond
+	// pendingTimeTimeout covers the latency of a live stream, so that a read can start or end at the present.
+	pendingTimeTimeout      = 3 * time.Second
+	pendingTimePollInterval = 250 * time.Millisecond
 )
 
 // timeRange holds the parameters start_time and end_time. An absent one is the zero value.
@@ -43,8 +43,8 @@ func checkExclusive(r *http.Request, names ...string) error {
 // dataRange is the part of a stream that a read asks for.
 type dataRange struct {
 	timeRange
-	offset, endOffset        protocol.Offset
-	startsAtKeyframe, follow bool
+	offset, endOffset, broadcastOffset protocol.Offset
+	startsAtKeyframe, follow           bool
 }
 
 func parseDataRange(r *http.Request) (dataRange, error) {
@@ -52,7 +52,8 @@ func parseDataRange(r *http.Request) (dataRange, error) {
 	offset, offsetError := parseOffsetParameter(r, "offset", 0)
 	endOffset, endError := parseOffsetParameter(r, "end_offset", read.NoEnd)
 	follow, followError := parseBooleanParameter(r, "follow")
-	query, err := r.URL.Query(), cmp.Or(timeError, offsetError, endError, followError)
+	broadcastOffset, broadcastError := parseBroadcastOffset(r)
+	query, err := r.URL.Query(), cmp.Or(timeError, offsetError, endError, followError, broadcastError)
 	switch {
 	case err != nil:
 	case query.Has("start") && query.Get("start") != "keyframe":
@@ -60,59 +61,69 @@ func parseDataRange(r *http.Request) (dataRange, error) {
 	case endOffset < offset:
 		err = protocol.Errorf(protocol.CodeBadRequest, "end_offset=%d is below offset=%d", endOffset, offset)
 	}
-	return dataRange{times, offset, endOffset, query.Has("start"), follow}, err
+	return dataRange{times, offset, endOffset, broadcastOffset, query.Has("start"), follow}, err
 }
 
-func (s *Server) openDataRange(ctx context.Context, stream string, requested dataRange) (cursor *logreader.Cursor, err error) {
-	start := read.Position{Offset: requested.offset}
-	if requested.startsAtKeyframe {
-		start, err = s.Reader.FindLatestKeyframe(ctx, stream)
-	} else if !requested.startTime.IsZero() {
-		start, err = s.findStartTime(ctx, stream, requested.startTime, requested.follow)
+// parseBroadcastOffset returns read.LatestBroadcast for a request that continues no earlier one.
+func parseBroadcastOffset(r *http.Request) (protocol.Offset, error) {
+	text := r.Header.Get(protocol.BroadcastOffsetHeader)
+	if text == "" {
+		return read.LatestBroadcast, nil
 	}
-	if err == nil {
-		cursor, err = s.Reader.OpenRead(ctx, stream, start.Offset, requested.follow)
-	}
+	offset, err := strconv.ParseUint(text, 10, 63)
 	if err != nil {
-		return nil, err
+		return 0, protocol.Errorf(protocol.CodeBadRequest, "header %s=%.40q is not an offset", protocol.BroadcastOffsetHeader, text)
 	}
-	if cursor.LimitOffset(requested.endOffset); !requested.endTime.IsZero() {
-		if err := s.Reader.LimitTime(ctx, cursor, requested.endTime); err != nil {
-			cursor.Close()
-			return nil, err
-		}
-	}
-	return cursor, nil
+	return protocol.Offset(offset), nil
 }
 
 // findStartTime returns no pending position with mustBeReached, since earlier media may still follow that.
 func (s *Server) findStartTime(ctx context.Context, stream string, at time.Time, mustBeReached bool) (read.Position, error) {
-	for deadline := time.Now().Add(startTimeTimeout); time.Now().Before(deadline); time.Sleep(startTimePollInterval) {
-		if position, err := s.Reader.FindStartTime(ctx, stream, at); err != nil || !position.IsPending || !mustBeReached {
+	position, err := waitForTime(stream, "start_time", at, mustBeReached, func() (read.Position, error) { return s.Reader.FindStartTime(ctx, stream, at) })
+	if err == nil && mustBeReached && position.IsOverdue {
+		err = read.NewTimedOutError(stream, position.Offset)
+	}
+	return position, err
+}
+
+// findEndTime returns a pending position only if the media up to at cannot be expected soon.
+func (s *Server) findEndTime(ctx context.Context, stream string, at time.Time) (read.Position, error) {
+	isDue := time.Until(at) < pendingTimeTimeout/2
+	return waitForTime(stream, "end_time", at, isDue, func() (read.Position, error) { return s.Reader.FindEndTime(ctx, stream, at, false) })
+}
+
+// waitForTime returns the result of findPosition. With mustBeReached, it repeats that while the position
+// is pending and not overdue, and fails after pendingTimeTimeout.
+func waitForTime(stream, parameter string, at time.Time, mustBeReached bool, findPosition func() (read.Position, error)) (read.Position, error) {
+	for deadline := time.Now().Add(pendingTimeTimeout); time.Now().Before(deadline); time.Sleep(pendingTimePollInterval) {
+		if position, err := findPosition(); err != nil || !mustBeReached || !position.IsPending || position.IsOverdue {
 			return position, err
 		}
 	}
-	return read.Position{}, protocol.Errorf(protocol.CodeUnavailable, "stream %q has not reached start_time=%s", stream, at.Format(time.RFC3339Nano))
+	return read.Position{}, protocol.Errorf(protocol.CodeUnavailable, "stream %q has not reached %s=%s; its publisher may have a backlog", stream, parameter, at.Format(time.RFC3339Nano))
 }
 
-// applyTimeRange narrows selection to the HLS segments that overlap the request's time range.
-func (s *Server) applyTimeRange(r *http.Request, selection *hls.Selection) error {
-	if query := r.URL.Query(); !query.Has("start_time") && !query.Has("end_time") {
+// applyStartTime narrows selection to the HLS segments that end after at.
+func (s *Server) applyStartTime(ctx context.Context, selection *hls.Selection, at time.Time) error {
+	if at.IsZero() {
 		return nil
 	}
-	start, end := read.Position{}, read.Position{IsPending: true}
-	times, err := parseTimeRange(r)
-	if err == nil && !times.startTime.IsZero() {
-		start, err = s.findStartTime(r.Context(), selection.Stream, times.startTime, true)
+	start, err := s.findStartTime(ctx, selection.Stream, at, true)
+	selection.Start = max(selection.Start, start.Offset)
+	return err
+}
+
+// applyEndTime narrows selection to the HLS segments that start before at, unless the stream has not reached that.
+func (s *Server) applyEndTime(ctx context.Context, selection *hls.Selection, at time.Time) (isPending bool, err error) {
+	if at.IsZero() {
+		return false, nil
 	}
-	if err == nil && !times.endTime.IsZero() {
-		end, err = s.Reader.FindEndTime(r.Context(), selection.Stream, times.endTime, true)
-	}
-	if selection.Start = max(selection.Start, start.Offset); err != nil || end.IsPending {
-		return err
+	end, err := s.Reader.FindEndTime(ctx, selection.Stream, at, true)
+	if err != nil || end.IsPending {
+		return end.IsPending, err
 	}
 	if selection.End = min(cmp.Or(selection.End, read.NoEnd), end.Offset); selection.End <= selection.Start {
-		return protocol.Errorf(protocol.CodeBadRequest, "stream %q retains no media between start_time and end_time", selection.Stream)
+		return false, protocol.Errorf(protocol.CodeBadRequest, "stream %q retains no media between start_time and end_time", selection.Stream)
 	}
-	return nil
+	return false, nil
 }

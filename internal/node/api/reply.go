@@ -46,7 +46,7 @@ func getHTTPStatus(code protocol.Code) int {
 		return http.StatusForbidden
 	case protocol.CodeNotFound:
 		return http.StatusNotFound
-	case protocol.CodeConflict, protocol.CodeSessionReplaced, protocol.CodeStaleAttempt, protocol.CodeStreamEnded:
+	case protocol.CodeConflict, protocol.CodeIncomplete, protocol.CodeSessionReplaced, protocol.CodeStaleAttempt, protocol.CodeStreamEnded:
 		return http.StatusConflict
 	case protocol.CodeOffsetTrimmed:
 		return http.StatusGone

@@ -179,7 +179,7 @@ func allowAnyOrigin(next http.Handler) http.Handler {
 			return
 		}
 		header.Set("Access-Control-Allow-Methods", strings.Join(routeMethods, ", "))
-		header.Set("Access-Control-Allow-Headers", "Authorization, Content-Type, Range")
+		header.Set("Access-Control-Allow-Headers", "Authorization, Content-Type, Range, "+protocol.BroadcastOffsetHeader)
 		header.Set("Access-Control-Max-Age", "86400")
 		w.WriteHeader(http.StatusNoContent)
 	})

@@ -17,10 +17,10 @@ const (
 	maxBatchAge = 5 * time.Second
 )
 
-// batchKey holds the arguments of one read.Service.Read.
+// batchKey holds the arguments of one read.Service.Read, or of FollowBroadcast if end is read.NoEnd.
 type batchKey struct {
-	stream    string
-	from, end protocol.Offset
+	stream                     string
+	from, end, broadcastOffset protocol.Offset
 }
 
 type readResult struct {

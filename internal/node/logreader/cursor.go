@@ -25,6 +25,7 @@ type Cursor struct {
 	resolveEnd func() <-chan resolvedEnd
 	// endResults is not nil while a call of resolveEnd is pending.
 	endResults <-chan resolvedEnd
+	isEnded    bool
 	// limit ends the cursor without changing position, so that it still shares its batches.
 	limit     protocol.Offset
 	timeLimit *timeLimit
@@ -52,6 +53,12 @@ func (c *Cursor) GetEnd() protocol.Offset {
 	}
 	return c.position.end
 }
+
+// GetBroadcastOffset returns an offset in the broadcast that the cursor follows.
+func (c *Cursor) GetBroadcastOffset() protocol.Offset { return c.position.broadcastOffset }
+
+// IsStreamEnded reports that the session was over when the cursor, which does not follow, was opened.
+func (c *Cursor) IsStreamEnded() bool { return c.isEnded }
 
 // ReadChunks returns the next chunks, starting with the one that contains GetOffset, or io.EOF.
 // The caller must not modify them. If timeout, which may be nil, fires first, ReadChunks returns no

@@ -30,7 +30,7 @@ func (r *Reader) FindEndTime(ctx context.Context, stream string, at time.Time, r
 	return host.Await(ctx, r.loop, func(done func(read.Position, error)) { r.service.FindEndTime(stream, at, roundsUp, done) })
 }
 
-// LimitTime makes cursor, which has not been read, end before the first chunk that is not before at.
+// LimitTime makes cursor, which follows its stream and has not been read, end before the first chunk that is not before at.
 func (r *Reader) LimitTime(ctx context.Context, cursor *Cursor, at time.Time) error {
 	stream := cursor.position.stream
 	position, err := r.FindEndTime(ctx, stream, at, false)
@@ -81,7 +81,7 @@ type lookupResult struct {
 
 // LimitOffset makes the cursor end at end, or at once if it is past that. The last chunk may extend beyond end.
 func (c *Cursor) LimitOffset(end protocol.Offset) {
-	c.limit = max(end, c.position.from)
+	c.limit = min(c.limit, max(end, c.position.from))
 	if c.position.end != read.NoEnd && c.limit <= c.position.end {
 		c.position.end, c.resolveEnd = c.limit, nil
 	}

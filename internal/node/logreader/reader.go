@@ -36,25 +36,42 @@ func New(loop *host.Loop, service *read.Service) *Reader {
 
 func (r *Reader) startRead(key batchKey, done func(readResult)) (cancel func()) {
 	var cancelRead func()
+	complete := func(chunks []protocol.Chunk, err error) {
+		done(readResult{chunks, r.service.HasBacklog(key.stream, key.from), err})
+	}
 	r.loop.Run(func() {
-		cancelRead = r.service.Read(key.stream, key.from, key.end, func(chunks []protocol.Chunk, err error) {
-			done(readResult{chunks, r.service.HasBacklog(key.stream, key.from), err})
-		})
+		if key.end == read.NoEnd {
+			cancelRead = r.service.FollowBroadcast(key.stream, key.from, key.broadcastOffset, complete)
+		} else {
+			cancelRead = r.service.Read(key.stream, key.from, key.end, complete)
+		}
 	})
 	return func() { r.loop.Run(cancelRead) }
 }
 
-// OpenRead returns a cursor at from. Without follow, it ends after everything acked before the call.
+// OpenRead returns a cursor at from, which ends after everything acked before the call.
 // If the open segment is blocked, it returns the sealed segments and then an error.
-func (r *Reader) OpenRead(ctx context.Context, stream string, from protocol.Offset, follow bool) (*Cursor, error) {
-	extent, err := host.Await(ctx, r.loop, func(done func(read.Extent, error)) { r.service.OpenRead(stream, from, follow, done) })
+func (r *Reader) OpenRead(ctx context.Context, stream string, from protocol.Offset) (*Cursor, error) {
+	extent, err := host.Await(ctx, r.loop, func(done func(read.Extent, error)) { r.service.OpenRead(stream, from, false, done) })
 	if err != nil {
 		return nil, err
 	}
 	cursor := r.OpenRange(stream, from, extent.End)
-	if extent.IsPrefix {
+	if cursor.isEnded = extent.IsEnded; extent.IsPrefix {
 		cursor.resolveEnd = func() <-chan resolvedEnd { return r.resolveEnd(stream, cursor.GetOffset()) }
 	}
+	return cursor, nil
+}
+
+// OpenBroadcastRead returns a cursor at from, which follows the stream to the end of the broadcast that
+// holds broadcastOffset. That may be read.LatestBroadcast.
+func (r *Reader) OpenBroadcastRead(ctx context.Context, stream string, from, broadcastOffset protocol.Offset) (*Cursor, error) {
+	extent, err := host.Await(ctx, r.loop, func(done func(read.Extent, error)) { r.service.OpenBroadcastRead(stream, from, broadcastOffset, done) })
+	if err != nil {
+		return nil, err
+	}
+	cursor := r.OpenRange(stream, from, read.NoEnd)
+	cursor.position.broadcastOffset = extent.BroadcastOffset
 	return cursor, nil
 }
 

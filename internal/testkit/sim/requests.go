@@ -1,6 +1,8 @@
 package sim
 
 import (
+	"io"
+
 	"github.com/covey-live/baton/internal/core/engine"
 	"github.com/covey-live/baton/internal/core/read"
 	"github.com/covey-live/baton/internal/testkit/sim/oracle"
@@ -17,6 +19,9 @@ func (c *Cluster) readChunks(node *world.Node, stream *oracle.Stream, from, end 
 		e.Egress.Read(stream.Name, from, end, func(chunks []protocol.Chunk, err error) {
 			if c.config.Trace != nil {
 				c.Tracef("%s reader: stream %s from=%d bytes=%d error=%v", node.ID, stream.Name, from, protocol.CountPayloadBytes(chunks), err)
+			}
+			if protocol.GetCode(err) == protocol.CodeIncomplete {
+				err = io.EOF // The oracle checks a timeout as it checks any other end.
 			}
 			if read.CheckChunks(chunks); err != nil {
 				read.CheckError(err)

@@ -14,6 +14,8 @@ type Broadcast struct {
 	End       protocol.Offset `cbor:"2,keyasint,omitempty"`
 	StartedAt int64           `cbor:"3,keyasint,omitempty"`
 	EndedAt   int64           `cbor:"4,keyasint,omitempty"`
+	// IsTimedOut reports that its session could still continue when it ended. Earlier releases drop it.
+	IsTimedOut bool `cbor:"5,keyasint,omitempty"`
 }
 
 // HasEnded reports whether End is final.
@@ -113,6 +115,7 @@ func (r *Record) UpdateHistory(end protocol.Offset, now int64, keepsEvents bool)
 	}
 	if _, isOpen := h.GetOpenBroadcast(); isOpen && r.HasEnded() {
 		h.endBroadcast(r.Revision.Epoch, end, now)
+		h.Broadcasts[len(h.Broadcasts)-1].IsTimedOut = !r.Ended
 	} else if h.IsLive && (r.Open == nil || hasNewPublisher) {
 		h.addEvent(NewEventPosition(h.PublisherEpoch, EventInterrupted), end, now)
 	}

@@ -1,0 +1,71 @@
+package read
+
+import (
+	"slices"
+
+	"github.com/covey-live/baton/internal/core/lease/record"
+	"github.com/covey-live/baton/protocol"
+)
+
+// LatestBroadcast is the broadcast offset of whichever broadcast is the latest.
+const LatestBroadcast = NoEnd
+
+// FollowBroadcast is Read up to the end of the broadcast that holds broadcastOffset. At that end the
+// error is io.EOF, or has protocol.CodeIncomplete if the broadcast has timed out. If no chunk is
+// committed within PollTimeout, it returns no chunks and no error.
+func (s *Service) FollowBroadcast(name string, from, broadcastOffset protocol.Offset, done func([]protocol.Chunk, error)) (cancel func()) {
+	return s.startRead(name, &read{from: from, end: NoEnd, broadcastOffset: broadcastOffset}, done)
+}
+
+// followsEarlierBroadcast reports that the record has replaced the broadcast that the read follows.
+func (r *read) followsEarlierBroadcast() bool {
+	return r.end == NoEnd && r.broadcastOffset < r.stream.record.GetBroadcastStart()
+}
+
+// limitToBroadcast makes a read for which followsEarlierBroadcast holds a finite one.
+func (r *read) limitToBroadcast() {
+	st := r.stream
+	holdsOffset := func(listed record.Broadcast) bool {
+		return listed.Start <= r.broadcastOffset && r.broadcastOffset < listed.End
+	}
+	known := slices.Concat(st.record.GetHistory().Broadcasts, st.loggedBroadcasts)
+	if index := slices.IndexFunc(known, holdsOffset); index >= 0 {
+		r.applyBroadcastEnd(known[index])
+		return
+	}
+	st.service.dependencies.Lease.FindLoggedBroadcast(st.name, r.broadcastOffset, func(logged record.Broadcast, err error) {
+		if err == nil && !holdsOffset(logged) {
+			err = protocol.Errorf(protocol.CodeOffsetTrimmed, "the broadcast at offset %d of stream %q has ended, and is no longer retained", r.broadcastOffset, st.name)
+		}
+		if err == nil && !slices.Contains(st.loggedBroadcasts, logged) {
+			st.loggedBroadcasts = append(st.loggedBroadcasts, logged)
+		}
+		r.advanceUnlessFailed(err)
+	})
+}
+
+func (r *read) applyBroadcastEnd(followed record.Broadcast) {
+	switch name := r.stream.name; {
+	case r.from > followed.End:
+		r.done(nil, protocol.Errorf(protocol.CodeBadOffset, "offset %d is past the end of the followed broadcast of stream %q: end_offset=%d", r.from, name, followed.End))
+	case r.from == followed.End && followed.IsTimedOut:
+		r.done(nil, NewTimedOutError(name, r.from))
+	default:
+		r.end = followed.End
+		r.advance()
+	}
+}
+
+// checkFollowedOffset is checkOffset for a read that needs a byte at from.
+func checkFollowedOffset(name string, chosen record.Record, from protocol.Offset) error {
+	err := checkOffset(name, chosen, from)
+	if err == nil && chosen.IsTimedOut && !chosen.Ended && from == chosen.SealedEnd {
+		return NewTimedOutError(name, from)
+	}
+	return err
+}
+
+// NewTimedOutError says that a broadcast has ended at end, although its publisher may hold further bytes.
+func NewTimedOutError(name string, end protocol.Offset) error {
+	return protocol.Errorf(protocol.CodeIncomplete, "the broadcast of stream %q timed out at offset %d; its session may continue there, as the next broadcast", name, end)
+}

@@ -1,0 +1,136 @@
+package read_test
+
+import (
+	"io"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/covey-live/baton/internal/core/cluster/topology"
+	"github.com/covey-live/baton/internal/core/engine"
+	"github.com/covey-live/baton/internal/core/read"
+	"github.com/covey-live/baton/internal/testkit/sim/world"
+	"github.com/covey-live/baton/protocol"
+)
+
+// resumeReader continues to follow the broadcast at broadcastOffset, as a client does after a reconnect.
+func (c *cluster) resumeReader(node topology.NodeID, from, broadcastOffset protocol.Offset) *reader {
+	r := &reader{offset: from, broadcastOffset: broadcastOffset, receiveTimes: map[protocol.Offset]time.Duration{}}
+	c.GetNode(node).Run(func() { c.continueReading(c.engines[node].Egress, r, read.NoEnd) })
+	c.waitUntilStopped(r)
+	return r
+}
+
+func (c *cluster) resolveSnapshot(node topology.NodeID) read.Snapshot {
+	snapshot, err := awaitResult(c, node, func(e *engine.Engine, done func(read.Snapshot, error)) { e.Egress.ResolveSnapshot(streamName, done) })
+	require.NoError(c.t, err)
+	return snapshot
+}
+
+// startNextBroadcast starts a session whose offsets continue those of previous.
+func (c *cluster) startNextBroadcast(previous *publisher) *publisher {
+	previous.isGenerating = false
+	next := c.startPublisher("a/1", streamName)
+	end := next.acked
+	require.True(c.t, c.RunUntil(2*time.Second, func() bool { return next.acked > end }))
+	return next
+}
+
+func TestFollowerStopsAtAnEndThatItsNodeMissed(t *testing.T) {
+	c := startCluster(t, 2)
+	p := c.startPublisher("a/1", streamName)
+	r := c.startFollowers(p, "e/2")[0]
+	c.GetNode("e/2").Pause()
+	c.RunFor(300 * time.Millisecond)
+	p.endStream()
+	c.startNextBroadcast(p)
+	c.GetNode("e/2").Resume()
+	c.waitUntilStopped(r)
+	require.ErrorIs(t, r.err, io.EOF)
+	require.Equal(t, p.acked, r.offset)
+}
+
+func TestFollowerThatIsBehindStopsAtTheEndOfItsBroadcast(t *testing.T) {
+	c := startCluster(t, 1)
+	p := c.startPublisher("a/1", streamName)
+	c.RunFor(time.Second)
+	p.endStream()
+	c.startNextBroadcast(p)
+	for _, delay := range []time.Duration{0, 30 * time.Second} {
+		c.RunFor(delay)
+		r := c.resumeReader("e/1", 0, 0)
+		require.ErrorIs(t, r.err, io.EOF)
+		require.Equal(t, p.acked, r.offset)
+		require.Equal(t, protocol.CodeBadOffset, protocol.GetCode(c.resumeReader("e/1", p.acked+1, 0).err))
+	}
+}
+
+func TestFollowerFindsItsEndInTheBroadcastLog(t *testing.T) {
+	c := startCluster(t, 1)
+	first := c.startPublisher("a/1", streamName)
+	c.RunFor(time.Second)
+	for p := first; c.resolveSnapshot("a/1").Record.GetBroadcastStart() == 0 || c.resolveSnapshot("a/1").Record.GetHistory().Broadcasts[0].Start == 0; {
+		p.endStream()
+		p = c.startNextBroadcast(p)
+		c.RunFor(15 * time.Second)
+	}
+	r := c.resumeReader("e/1", 0, 0)
+	require.ErrorIs(t, r.err, io.EOF)
+	require.Equal(t, first.acked, r.offset)
+}
+
+func TestFollowerOfATimedOutBroadcastGetsAnError(t *testing.T) {
+	c := startClusterWithOptions(t, 1, func(*world.Node) engine.Options {
+		options := engine.DefaultOptions()
+		options.Repair.BroadcastTimeout = 3 * time.Second
+		return options
+	})
+	p := c.startPublisher("a/1", streamName)
+	r := c.startFollowers(p, "e/1")[0]
+	p.stopGenerating()
+	end := p.acked
+	c.GetNode("a/1").Crash()
+	require.True(t, c.RunUntil(2*time.Minute, func() bool { return r.err != nil }))
+	require.Equal(t, protocol.CodeIncomplete, protocol.GetCode(r.err))
+
+	p.connectTo("b/1")
+	p.isGenerating = true
+	c.RunFor(time.Second)
+	r = c.resumeReader("e/1", 0, 0)
+	require.Equal(t, protocol.CodeIncomplete, protocol.GetCode(r.err))
+	require.Equal(t, end, r.offset)
+}
+
+func TestSessionWithoutMediaDoesNotReopenTheLastBroadcast(t *testing.T) {
+	c := startCluster(t, 1)
+	p := c.startPublisher("a/1", streamName)
+	c.RunFor(time.Second)
+	p.endStream()
+	endedAt := time.UnixMilli(c.resolveSnapshot("a/1").Record.GetHistory().Broadcasts[0].EndedAt)
+	idle := &recorder{cluster: c}
+	idle.connectTo("b/1")
+	for at, isPending := range map[time.Time]bool{endedAt: false, endedAt.Add(time.Second): true} {
+		position, err := awaitResult(c, "e/1", func(e *engine.Engine, done func(read.Position, error)) {
+			e.Egress.FindEndTime(streamName, at, false, done)
+		})
+		require.NoError(t, err)
+		require.Equal(t, []any{p.acked, isPending, isPending}, []any{position.Offset, position.IsPending, position.IsOverdue})
+	}
+}
+
+func TestIsolatedNodeStopsServingItsCopy(t *testing.T) {
+	c := startCluster(t, 1)
+	p := c.startPublisher("a/1", streamName)
+	node := c.resolveSnapshot("a/1").Record.Open.Replicas[1].Node
+	c.startFollowers(p, node)
+	c.Network.Isolate(node)
+	var err error
+	for isolatedAt := c.Now(); err == nil; c.RunFor(200 * time.Millisecond) {
+		require.Less(t, c.Now()-isolatedAt, 6*time.Second)
+		_, err = awaitResult(c, node, func(e *engine.Engine, done func([]protocol.Chunk, error)) {
+			e.Egress.FollowBroadcast(streamName, 0, 0, done)
+		})
+	}
+	require.Equal(t, protocol.CodeNoQuorum, protocol.GetCode(err))
+}

@@ -1,0 +1,124 @@
+package api
+
+import (
+	"context"
+	"time"
+
+	"github.com/covey-live/baton/internal/core/read"
+	"github.com/covey-live/baton/internal/node/logreader"
+	"github.com/covey-live/baton/protocol"
+)
+
+// maxStartLookups bounds the repetitions of a lookup whose result retention has removed.
+const maxStartLookups = 3
+
+// dataSource is an open dataRange.
+type dataSource struct {
+	*logreader.Cursor
+	stream string
+	// requiredEnd is the offset that a complete reply reaches. It is 0 if every reply is complete,
+	// and read.NoEnd if none is.
+	requiredEnd protocol.Offset
+}
+
+// checkEnd returns an error if a reply that ends at end lacks bytes that may still arrive.
+func (d dataSource) checkEnd(end protocol.Offset) error {
+	if end < d.requiredEnd {
+		return protocol.Errorf(protocol.CodeIncomplete, "stream %q has not reached the end of the requested range, and its publisher has not ended it", d.stream)
+	}
+	return nil
+}
+
+// isMarkedIncomplete reports whether the header of the reply can already say that checkEnd will fail.
+func (d dataSource) isMarkedIncomplete() bool { return d.checkEnd(d.GetEnd()) != nil }
+
+// openDataRange returns a source that the caller must close. prepare runs before the status of the reply is chosen.
+func (s *Server) openDataRange(ctx context.Context, stream string, requested dataRange, prepare func(*logreader.Cursor) error) (dataSource, error) {
+	for range maxStartLookups {
+		source, err := s.attemptOpen(ctx, stream, requested)
+		if err == nil {
+			err = prepare(source.Cursor)
+		}
+		if err == nil && requested.needsStartLookup() {
+			err = detectTrim(ctx, source.Cursor)
+		}
+		if err != nil && source.Cursor != nil {
+			source.Close()
+		}
+		if !requested.needsStartLookup() || protocol.GetCode(err) != protocol.CodeOffsetTrimmed {
+			return source, err
+		}
+	}
+	return dataSource{}, protocol.Errorf(protocol.CodeUnavailable, "retention trimmed stream %q during each of %d lookups of the start", stream, maxStartLookups)
+}
+
+// detectTrim waits briefly for the first chunk. The reply's body repeats any other failure.
+func detectTrim(ctx context.Context, cursor *logreader.Cursor) error {
+	if err := cursor.WaitForChunks(ctx, time.After(protocol.NodeHeartbeatInterval)); protocol.GetCode(err) == protocol.CodeOffsetTrimmed {
+		return err
+	}
+	return nil
+}
+
+func (r dataRange) needsStartLookup() bool { return r.startsAtKeyframe || !r.startTime.IsZero() }
+
+// attemptOpen may return a cursor together with an error.
+func (s *Server) attemptOpen(ctx context.Context, stream string, requested dataRange) (source dataSource, err error) {
+	source.stream = stream
+	if requested.follow {
+		source.Cursor, err = s.openFollowingCursor(ctx, stream, requested)
+		return source, err
+	}
+	// Each lookup holds only for the bytes that were committed then, and the cursor may end later.
+	end := read.Position{Offset: requested.endOffset}
+	if !requested.endTime.IsZero() {
+		if end, err = s.findEndTime(ctx, stream, requested.endTime); err != nil {
+			return source, err
+		}
+	}
+	start, err := s.findStart(ctx, stream, requested)
+	if err == nil {
+		source.Cursor, err = s.Reader.OpenRead(ctx, stream, start.Offset)
+	}
+	if err != nil {
+		return source, err
+	}
+	if source.LimitOffset(end.Offset); start.IsPending {
+		source.LimitOffset(start.Offset)
+	}
+	if end.IsPending {
+		source.requiredEnd = read.NoEnd
+	} else if requested.endOffset != read.NoEnd && (start.IsPending || !source.IsStreamEnded()) {
+		source.requiredEnd = requested.endOffset
+	}
+	return source, nil
+}
+
+func (s *Server) openFollowingCursor(ctx context.Context, stream string, requested dataRange) (*logreader.Cursor, error) {
+	start, err := s.findStart(ctx, stream, requested)
+	if err != nil {
+		return nil, err
+	}
+	if requested.startsAtKeyframe {
+		requested.broadcastOffset = min(requested.broadcastOffset, start.BroadcastOffset)
+	}
+	cursor, err := s.Reader.OpenBroadcastRead(ctx, stream, start.Offset, requested.broadcastOffset)
+	if err != nil {
+		return nil, err
+	}
+	if cursor.LimitOffset(requested.endOffset); !requested.endTime.IsZero() {
+		err = s.Reader.LimitTime(ctx, cursor, requested.endTime)
+	}
+	return cursor, err
+}
+
+func (s *Server) findStart(ctx context.Context, stream string, requested dataRange) (read.Position, error) {
+	switch {
+	case requested.startsAtKeyframe:
+		return s.Reader.FindLatestKeyframe(ctx, stream)
+	case !requested.startTime.IsZero():
+		return s.findStartTime(ctx, stream, requested.startTime, requested.follow)
+	default:
+		return read.Position{Offset: requested.offset}, nil
+	}
+}
