@@ -16,6 +16,8 @@ type member struct {
 	*uplink.Connection
 	ctx    context.Context
 	cancel context.CancelFunc
+	// endpoint is set if the attempt has dialed the connection.
+	endpoint Endpoint
 	// isOpen is set once the connection's Hello or Join is sent or queued, and isAccepted once the
 	// node has answered that. Only then does a Refuse concern the whole attempt.
 	isOpen, isAccepted bool
@@ -67,16 +69,12 @@ func (a *attempt) handleMemberFailure(m *member, err error) {
 	if a.members[m.Connection] == nil {
 		return
 	}
-	switch reported := findNodeError(err); {
-	case reported == nil:
-	case m.isAccepted || reported.Code == protocol.CodeLeaseLost && a.isResumed && a.scheduler.IsSilent(a.getElapsed()):
+	if reported := findNodeError(err); reported != nil && (m.isAccepted || reported.Code == protocol.CodeLeaseLost && a.isResumed && a.scheduler.IsSilent(a.getElapsed())) {
 		a.fail(err)
-	case (reported.Code == protocol.CodeUnavailable || reported.Code == protocol.CodeBadRequest) && a.ownEndpoint != Endpoint{}:
-		a.joinEndpoint = a.ownEndpoint // A load balancer has chosen another node, possibly of version 1.
 	}
 	a.scheduler.RemoveConnection(a.getElapsed(), m.Connection)
 	if !m.isAccepted {
-		a.pathErrors[m.GetPathIndex()], a.dialFailedAt = err, time.Now()
+		a.recordFailedJoin(m, err)
 	}
 	a.removeMember(m, err)
 	a.wakeSender()
@@ -89,7 +87,8 @@ func (a *attempt) createJoin(m *member) *protocol.Join {
 
 // startDial requires the mutex.
 func (a *attempt) startDial(m *member) {
-	endpoint, token, dialTimeout := a.joinEndpoint, a.token, m.GetDialTimeout()
+	m.endpoint = a.routes[m.GetPathIndex()].endpoint
+	endpoint, token, dialTimeout := m.endpoint, a.token, m.GetDialTimeout()
 	a.workers.Go(func() {
 		link, err := a.dialMember(m, endpoint, token, dialTimeout)
 		if err != nil {
@@ -98,6 +97,7 @@ func (a *attempt) startDial(m *member) {
 		}
 		a.publisher.mutex.Lock()
 		defer a.publisher.mutex.Unlock()
+		a.routes[m.GetPathIndex()] = joinRoute{endpoint: endpoint, hasWorked: true}
 		a.openMember(m, link)
 	})
 }

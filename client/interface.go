@@ -2,12 +2,9 @@ package client
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"net"
 	"slices"
-	"strings"
-	"syscall"
 	"time"
 
 	"github.com/covey-live/baton/internal/core/uplink"
@@ -35,7 +32,6 @@ type PathStatus struct {
 	LastError error
 }
 
-// validateInterfaces accepts a missing interface beside a present one, as a modem may be attached later.
 func validateInterfaces(interfaces []Interface) error {
 	if len(interfaces) > uplink.MaxPathCount {
 		return fmt.Errorf("%d interfaces are configured, expected at most %d", len(interfaces), uplink.MaxPathCount)
@@ -45,6 +41,15 @@ func validateInterfaces(interfaces []Interface) error {
 		if configured.Name == "" || slices.Contains(names, configured.Name) {
 			return fmt.Errorf("interface name %q is empty or repeated", configured.Name)
 		}
+		names = append(names, configured.Name)
+	}
+	return nil
+}
+
+// requirePresentInterface accepts a missing interface beside a present one, as a modem may be attached later.
+func requirePresentInterface(interfaces []Interface) error {
+	var names []string
+	for _, configured := range interfaces {
 		names = append(names, configured.Name)
 	}
 	if len(names) == 0 || slices.ContainsFunc(interfaces, func(configured Interface) bool { return configured.Dial != nil }) {
@@ -64,28 +69,6 @@ func validateInterfaces(interfaces []Interface) error {
 	return fmt.Errorf("none of the network interfaces %q exists; this host has %q", names, presentNames)
 }
 
-func (i Interface) dialTCP(ctx context.Context, address string) (conn net.Conn, err error) {
-	if i.Dial != nil {
-		conn, err = i.Dial(ctx, "tcp", address)
-	} else {
-		conn, err = (&net.Dialer{KeepAlive: -1, Control: i.bindSocket}).DialContext(ctx, "tcp", address)
-	}
-	if err != nil {
-		return nil, fmt.Errorf("interface %q: %w", i.Name, err)
-	}
-	return conn, nil
-}
-
-// bindSocket looks the interface up each time, because a modem that reconnects gets a new index.
-func (i Interface) bindSocket(network, _ string, socket syscall.RawConn) error {
-	device, err := net.InterfaceByName(i.Name)
-	if err != nil {
-		return err
-	}
-	controlError := socket.Control(func(descriptor uintptr) { err = bindToDevice(descriptor, device, strings.HasSuffix(network, "6")) })
-	return errors.Join(controlError, err)
-}
-
 // listPaths requires the mutex.
 func (p *Publisher) listPaths() []PathStatus {
 	paths := make([]PathStatus, max(1, len(p.config.Interfaces)))
@@ -98,7 +81,7 @@ func (p *Publisher) listPaths() []PathStatus {
 			status := a.scheduler.GetPathStatus(a.getElapsed(), index)
 			path.ConnectionCount, path.RoundTrip, path.BitsPerSecond = status.ConnectionCount, status.RoundTrip, status.BitsPerSecond
 			if path.ConnectionCount == 0 {
-				path.LastError = a.pathErrors[index]
+				path.LastError = a.routes[index].lastError
 			}
 		}
 	}

@@ -191,11 +191,10 @@ func newPublisher(config Config, stream string, options PublisherOptions, files 
 	if options.MaxBufferBytes < 0 || options.Timeout < 0 {
 		return nil, fmt.Errorf("buffer size %d and timeout %v must not be negative", options.MaxBufferBytes, options.Timeout)
 	}
-	connector, err := newConnector(config)
+	connector, err := newConnectorForInput(config, options.IsLive)
 	if err != nil {
 		return nil, err
 	}
-	connector.isLive = options.IsLive
 	p := &Publisher{stream: stream, config: connector.config, options: options, connector: connector, writeSlot: make(chan struct{}, 1), stalledSince: time.Now()}
 	if err := p.openStore(files); err != nil {
 		return nil, err

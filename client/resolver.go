@@ -17,20 +17,33 @@ const (
 
 type lookupFunc func(ctx context.Context, host string) (addresses []string, err error)
 
+// listLookups returns the system's resolver, and one through each bound interface. A path that is down or
+// behind a captive portal then costs the others no address.
+func listLookups(paths []*networkPath) []lookupFunc {
+	lookups := []lookupFunc{net.DefaultResolver.LookupHost}
+	for _, path := range paths {
+		if path.isBound() {
+			lookups = append(lookups, path.newResolver().LookupHost)
+		}
+	}
+	return lookups
+}
+
 // dnsResolver expands server URLs to one endpoint per address. A failed or slow lookup yields the
 // previous answer, so a DNS outage does not prevent a reconnect. It is not safe for concurrent use.
 type dnsResolver struct {
-	lookupHost lookupFunc
-	servers    []*resolvedServer
+	// servers has an entry for each URL and lookupFunc.
+	servers []*resolvedServer
 	// results has room for one result per server, so a lookup ends without a receiver.
 	results chan lookupResult
 }
 
 type resolvedServer struct {
-	url       string
-	endpoints []Endpoint
-	lastError error
-	isPending bool
+	url        string
+	lookupHost lookupFunc
+	endpoints  []Endpoint
+	lastError  error
+	isPending  bool
 	// isSlow is set once a lookup exceeds maxLookupWait, until another is faster. Meanwhile
 	// lookups are awaited only if no server has an address.
 	isSlow bool
@@ -43,10 +56,12 @@ type lookupResult struct {
 	duration  time.Duration
 }
 
-func newDNSResolver(serverURLs []string, lookupHost lookupFunc) *dnsResolver {
-	r := &dnsResolver{lookupHost: lookupHost, results: make(chan lookupResult, len(serverURLs))}
+func newDNSResolver(serverURLs []string, lookups ...lookupFunc) *dnsResolver {
+	r := &dnsResolver{results: make(chan lookupResult, len(serverURLs)*len(lookups))}
 	for _, serverURL := range serverURLs {
-		r.servers = append(r.servers, &resolvedServer{url: serverURL})
+		for _, lookupHost := range lookups {
+			r.servers = append(r.servers, &resolvedServer{url: serverURL, lookupHost: lookupHost})
+		}
 	}
 	return r
 }
@@ -84,20 +99,20 @@ func (r *dnsResolver) startLookups(ctx context.Context) {
 		server.isPending = true
 		go func() {
 			startedAt := time.Now()
-			endpoints, err := r.lookupEndpoints(ctx, server.url)
+			endpoints, err := lookupEndpoints(ctx, server.lookupHost, server.url)
 			r.results <- lookupResult{server, endpoints, err, time.Since(startedAt)}
 		}()
 	}
 }
 
-func (r *dnsResolver) lookupEndpoints(ctx context.Context, serverURL string) (endpoints []Endpoint, err error) {
+func lookupEndpoints(ctx context.Context, lookupHost lookupFunc, serverURL string) (endpoints []Endpoint, err error) {
 	server, err := parseServerURL(serverURL)
 	if err != nil {
 		return nil, err
 	}
 	ctx, cancel := context.WithTimeout(ctx, lookupTimeout)
 	defer cancel()
-	hosts, err := r.lookupHost(ctx, server.Hostname())
+	hosts, err := lookupHost(ctx, server.Hostname())
 	for _, host := range hosts {
 		endpoints = append(endpoints, Endpoint{URL: serverURL, Address: net.JoinHostPort(host, getPort(server))})
 	}
@@ -114,7 +129,12 @@ func (r lookupResult) apply() {
 // listEndpoints returns the lookup errors only if no server has an address.
 func (r *dnsResolver) listEndpoints() (endpoints []Endpoint, err error) {
 	for _, server := range r.servers {
-		endpoints, err = append(endpoints, server.endpoints...), errors.Join(err, server.lastError)
+		for _, endpoint := range server.endpoints {
+			if !slices.Contains(endpoints, endpoint) {
+				endpoints = append(endpoints, endpoint)
+			}
+		}
+		err = errors.Join(err, server.lastError)
 	}
 	if len(endpoints) > 0 {
 		return endpoints, nil

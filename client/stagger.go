@@ -11,7 +11,7 @@ import (
 )
 
 const (
-	// roundTimeout covers TCP, TLS and the upgrade at a round trip of 1.5 s.
+	// roundTimeout covers TCP, TLS and the upgrade at a round trip of 1.5 s. A slower TCP handshake extends it.
 	roundTimeout = 5 * time.Second
 	// staggerMargin, plus the round trips that a dial or handshake needs, is the wait before the next dial.
 	staggerMargin = 100 * time.Millisecond
@@ -50,15 +50,20 @@ type staggeredDial struct {
 	// handshakeDeadline is when the latest handshake counts as stalled.
 	handshakeDeadline time.Time
 	timer             *time.Timer
-	results           chan dialResult
-	workers           sync.WaitGroup
-	avoidedLink       *link
+	// expiry ends the round at expiresAt, or later if the first node to connect needs that.
+	expiry      *time.Timer
+	expiresAt   time.Time
+	results     chan dialResult
+	workers     sync.WaitGroup
+	avoidedLink *link
 	// dialError and handshakeError are the first of their kind.
 	dialError, handshakeError error
 }
 
 func (d *staggeredDial) run(parent context.Context) (winner *link, err error) {
-	ctx, cancel := context.WithTimeout(parent, roundTimeout)
+	ctx, cancel := context.WithCancel(parent)
+	d.expiresAt, d.expiry = time.Now().Add(roundTimeout), time.AfterFunc(roundTimeout, cancel)
+	defer d.expiry.Stop()
 	stagger, startedAt := staggerMargin+d.connector.roundTrip, time.Now()
 	redials := time.NewTicker(max(staggerMargin, d.connector.roundTrip*5/4))
 	defer redials.Stop()
@@ -102,9 +107,8 @@ func (d *staggeredDial) handleResult(ctx context.Context, result dialResult) boo
 	}
 	switch {
 	case result.err != nil && result.isHandshake:
-		d.handshakeError = cmp.Or(d.handshakeError, result.link.explainError(result.err))
+		d.handshakeError = cmp.Or(d.handshakeError, result.err)
 		d.connector.recordAlternatives(result.link, result.link.alternatives)
-		result.link.close()
 		d.dialNext(ctx, 0)
 	case result.err != nil:
 		if isRepeat := d.dialError != nil && result.index == 0; !isRepeat || d.pendingCount == 0 {
@@ -167,22 +171,17 @@ func (d *staggeredDial) startHandshake(ctx context.Context, result dialResult) {
 		d.startDial(ctx, 0)
 	}
 	isExclusive := d.handshakeCount == 0 && d.avoidedRegion == "" && delay == 0
+	if deadline := time.Now().Add(link.getHandshakeTimeout()); len(d.hasConnected) == 0 && deadline.After(d.expiresAt) {
+		d.expiry.Reset(time.Until(deadline))
+	}
 	d.hasConnected[result.index] = true
 	d.handshakeCount++
 	// Overloaded nodes are slow too, so each further handshake waits longer.
 	d.handshakeDeadline = time.Now().Add(delay + 2*(link.roundTrip%time.Second) + time.Duration(d.handshakeCount)*staggerMargin)
 	d.timer.Reset(time.Until(d.handshakeDeadline))
 	d.startWorker(ctx, func() dialResult {
-		stopClosing := link.closeOnCancel(ctx)
-		result.isHandshake, result.err = true, sleepFor(ctx, delay)
-		if result.err == nil && link.server.Scheme == "https" {
-			result.err = link.startTLS(ctx, d.connector.config)
-		}
-		if result.err == nil {
-			result.err = d.handshake(ctx, link, isExclusive)
-		}
-		if !stopClosing() {
-			result.err = context.Cause(ctx)
+		if result.isHandshake, result.err = true, sleepFor(ctx, delay); result.err == nil {
+			result.link, result.err = completeHandshake(ctx, d.connector.config, link, d.handshake, isExclusive)
 		}
 		return result
 	})

@@ -1,0 +1,36 @@
+package client
+
+import (
+	"cmp"
+	"time"
+
+	"github.com/covey-live/baton/protocol"
+)
+
+// joinRoute is how one path reaches the node of an attempt.
+type joinRoute struct {
+	endpoint Endpoint
+	// hasWorked says that endpoint has served this path. lastError is the cause of its last failed dial.
+	hasWorked bool
+	lastError error
+}
+
+// recordFailedJoin moves a path to the node's own name if a load balancer has chosen another node, possibly of
+// version 1. After a failure of the network, the path alternates between that name and the address of the Hello,
+// whose IP version it may lack. In an outage of all paths, it keeps an endpoint that has worked. It requires the
+// publisher's mutex.
+func (a *attempt) recordFailedJoin(m *member, err error) {
+	route, reported := &a.routes[m.GetPathIndex()], findNodeError(err)
+	route.lastError, a.dialFailedAt = err, time.Now()
+	switch {
+	case reported != nil:
+		if reported.Code == protocol.CodeUnavailable || reported.Code == protocol.CodeBadRequest {
+			route.endpoint = cmp.Or(a.ownEndpoint, route.endpoint)
+		}
+	case m.endpoint != route.endpoint, route.hasWorked && a.scheduler.IsSilent(a.getElapsed()):
+	case route.endpoint == a.link.endpoint:
+		route.endpoint, route.hasWorked = cmp.Or(a.ownEndpoint, Endpoint{URL: a.link.endpoint.URL}), false
+	default:
+		route.endpoint, route.hasWorked = a.link.endpoint, false
+	}
+}

@@ -1,0 +1,102 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net"
+	"net/netip"
+	"strings"
+	"sync/atomic"
+	"syscall"
+	"time"
+)
+
+const (
+	// smallSegmentBytes fits the least MTU of IPv6, 1,280 bytes.
+	smallSegmentBytes = 1220
+	// smallSegmentDuration is how long the new connections of a path have small segments.
+	smallSegmentDuration = 10 * time.Minute
+	// systemLookupHeadStart precedes a dial with the answer that an interface gets by itself.
+	systemLookupHeadStart = 200 * time.Millisecond
+)
+
+var errLocalNameServer = errors.New("the name server is on this host")
+
+// networkPath is one Interface, or the system's route. It is safe for concurrent use.
+type networkPath struct {
+	Interface
+	smallSegmentsUntil atomic.Pointer[time.Time]
+}
+
+func newPaths(config Config) (paths []*networkPath) {
+	for _, configured := range config.Interfaces {
+		paths = append(paths, &networkPath{Interface: configured})
+	}
+	if len(paths) == 0 {
+		paths = append(paths, &networkPath{Interface: Interface{Dial: config.Dial}})
+	}
+	return paths
+}
+
+// isBound reports whether the path opens its own sockets on the device Name.
+func (p *networkPath) isBound() bool { return p.Name != "" && p.Dial == nil }
+
+func (p *networkPath) describeError(err error) error {
+	if err == nil || p.Name == "" {
+		return err
+	}
+	return fmt.Errorf("interface %q: %w", p.Name, err)
+}
+
+// dialTCP resolves a host name both by the system and through the interface. The system asks over one
+// link, which may be down or behind a captive portal, but its name servers may be reachable only there.
+func (p *networkPath) dialTCP(ctx context.Context, address string) (net.Conn, error) {
+	if p.Dial != nil {
+		return p.Dial(ctx, "tcp", address)
+	}
+	newDial := func(resolver *net.Resolver) dialFunc[net.Conn] {
+		return func(ctx context.Context) (net.Conn, error) {
+			return (&net.Dialer{KeepAlive: -1, Control: p.configureSocket, Resolver: resolver}).DialContext(ctx, "tcp", address)
+		}
+	}
+	if _, err := netip.ParseAddrPort(address); err == nil || !p.isBound() {
+		return newDial(nil)(ctx)
+	}
+	return raceWithHeadStart(ctx, func(conn net.Conn) { _ = conn.Close() }, newDial(nil), systemLookupHeadStart, newDial(p.newResolver()))
+}
+
+// newResolver asks the system's name servers through the interface. It requires isBound.
+func (p *networkPath) newResolver() *net.Resolver {
+	return &net.Resolver{PreferGo: true, Dial: func(ctx context.Context, network, address string) (net.Conn, error) {
+		if server, err := netip.ParseAddrPort(address); err == nil && server.Addr().IsLoopback() {
+			return nil, errLocalNameServer
+		}
+		return (&net.Dialer{Control: p.configureSocket}).DialContext(ctx, network, address)
+	}}
+}
+
+// configureSocket looks the interface up each time, because a modem that reconnects gets a new index.
+func (p *networkPath) configureSocket(network, _ string, socket syscall.RawConn) (err error) {
+	var device *net.Interface
+	if p.isBound() {
+		if device, err = net.InterfaceByName(p.Name); err != nil {
+			return err
+		}
+	}
+	controlError := socket.Control(func(descriptor uintptr) {
+		if until := p.smallSegmentsUntil.Load(); until != nil && time.Now().Before(*until) && strings.HasPrefix(network, "tcp") {
+			limitSegmentSize(descriptor, smallSegmentBytes)
+		}
+		if device != nil {
+			err = bindToDevice(descriptor, device, strings.HasSuffix(network, "6"))
+		}
+	})
+	return errors.Join(controlError, err)
+}
+
+// recordStall follows a TLS handshake without an answer. That has a connection's first large packets,
+// which some carriers discard without an ICMP error.
+func (p *networkPath) recordStall() {
+	p.smallSegmentsUntil.Store(new(time.Now().Add(smallSegmentDuration)))
+}

@@ -1,0 +1,10 @@
+//go:build unix
+
+package client
+
+import "golang.org/x/sys/unix"
+
+// limitSegmentSize applies to both directions.
+func limitSegmentSize(descriptor uintptr, segmentBytes int) {
+	_ = unix.SetsockoptInt(int(descriptor), unix.IPPROTO_TCP, unix.TCP_MAXSEG, segmentBytes) // Not every system allows it before connect.
+}
