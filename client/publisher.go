@@ -118,7 +118,7 @@ type PublisherStatus struct {
 	RecoveredBytes, RepeatedBytes int64
 }
 
-// writeMark says that the bytes below end, back to the previous mark, were written at writtenAt.
+// writeMark says that the bytes below end, back to the previous mark, were written at writtenAt, by readClock.
 type writeMark struct {
 	end       position
 	writtenAt time.Time
@@ -160,7 +160,7 @@ type Publisher struct {
 	session         sessionState
 	writtenPosition position
 	writeMarks      []writeMark
-	discontinuities []position
+	timeline        timeline
 	isEnding        bool
 	status          PublisherStatus
 	// sendablePosition is the end of the chunks that may be sent, and syncedPosition of those that the spool has synced.
@@ -384,10 +384,9 @@ func (p *Publisher) waitUntil(ctx context.Context, isSatisfied func() bool, onBl
 func (p *Publisher) recordWrite(header protocol.ChunkHeader) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	end, now := header.End(), time.Now()
-	if p.writtenPosition = end; header.Flags&protocol.FlagDiscontinuity != 0 {
-		p.recordDiscontinuity(header.Offset)
-	}
+	end, now := header.End(), readClock()
+	p.writtenPosition = end
+	p.timeline.addChunk(header, now, p.session.AckedPosition)
 	if p.updateSendablePosition(); p.spool != nil || p.overflow != nil && p.store.countMemoryBytes() > overflowThresholdBytes {
 		sendWakeup(p.diskRequests)
 	}
@@ -428,7 +427,7 @@ func (p *Publisher) getUnackedDuration() time.Duration {
 	if len(p.writeMarks) == 0 {
 		return 0
 	}
-	return time.Since(p.writeMarks[0].writtenAt)
+	return measureAge(p.writeMarks[0].writtenAt)
 }
 
 // isSessionUnused reports that no unacked chunk was sent in this session. None is until a Resume.

@@ -60,16 +60,20 @@ type Reader struct {
 	options ReaderOptions
 	// ctx ends at Close.
 	ctx  context.Context
-	stop context.CancelFunc
+	stop context.CancelCauseFunc
 	// unread is the rest of the last chunk that Read took.
 	unread        []byte
 	maxChunkBytes atomic.Int64
+	// pending gets the result of a receive that has outlasted its ReadChunk call, or is nil.
+	pending chan receiveResult
 
-	mutex     sync.Mutex // Held during ReadChunk.
+	mutex     sync.Mutex // Held during a receive.
 	connector *connector
 	link      *link
 	body      io.Reader
 	openedAt  time.Time
+	// hasHeartbeat refers to body.
+	hasHeartbeat bool
 	// supervisor and stopSupervisor are set with body. successor is a link that the last supervisor opened.
 	supervisor     *supervisor
 	stopSupervisor func(cause error)
@@ -85,6 +89,11 @@ type Reader struct {
 	rejectedCount int
 }
 
+type receiveResult struct {
+	chunk protocol.Chunk
+	err   error
+}
+
 // NewReader returns a Reader, which connects at its first read. The caller must call Close.
 func NewReader(config Config, stream string, options ReaderOptions) (*Reader, error) {
 	if err := errors.Join(protocol.ValidateStreamName(stream), options.Range.validate(options.Offset)); err != nil {
@@ -95,7 +104,7 @@ func NewReader(config Config, stream string, options ReaderOptions) (*Reader, er
 		return nil, err
 	}
 	r := &Reader{stream: stream, options: options, connector: connector, offset: options.Offset}
-	r.ctx, r.stop = context.WithCancel(context.Background())
+	r.ctx, r.stop = context.WithCancelCause(context.Background())
 	return r, nil
 }
 
@@ -115,24 +124,47 @@ func (r *Reader) Read(buffer []byte) (int, error) {
 
 // ReadChunk returns the next whole chunk, or io.EOF after the last. The first chunk contains
 // ReaderOptions.Offset, and may start before it. After an error it may be called again.
+// If ctx ends first, the Reader keeps connecting and receiving that chunk for the next call, so a
+// caller may poll with any deadline. The callbacks may then run between calls.
 func (r *Reader) ReadChunk(ctx context.Context) (protocol.Chunk, error) {
+	if r.ctx.Err() != nil {
+		return protocol.Chunk{}, ErrClosed
+	}
+	if r.pending == nil {
+		if ctx.Done() == nil {
+			return r.receiveNext()
+		}
+		pending := make(chan receiveResult, 1)
+		r.pending = pending
+		go func() {
+			chunk, err := r.receiveNext()
+			pending <- receiveResult{chunk, err}
+		}()
+	}
+	select {
+	case result := <-r.pending:
+		r.pending = nil
+		return result.chunk, result.err
+	case <-ctx.Done():
+		return protocol.Chunk{}, context.Cause(ctx)
+	}
+}
+
+func (r *Reader) receiveNext() (protocol.Chunk, error) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	if r.ctx.Err() != nil {
 		return protocol.Chunk{}, ErrClosed
 	}
-	ctx, cancel := context.WithCancelCause(ctx)
-	defer cancel(nil)
-	defer context.AfterFunc(r.ctx, func() { cancel(ErrClosed) })()
 	if end := r.options.Range.EndOffset; r.isComplete || r.hasStarted && end != 0 && r.offset >= end {
 		return protocol.Chunk{}, io.EOF
 	}
-	return r.receiveWithRetries(ctx)
+	return r.receiveWithRetries(r.ctx)
 }
 
 // Close releases the connection, and makes a pending read return ErrClosed.
 func (r *Reader) Close() error {
-	r.stop()
+	r.stop(ErrClosed)
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	r.closeLink(ErrClosed)
@@ -151,7 +183,7 @@ func (r *Reader) receiveWithRetries(ctx context.Context) (protocol.Chunk, error)
 		if r.link != nil {
 			err = r.link.explainError(err)
 		}
-		if r.options.Follow && r.body != nil && (findNodeError(err) == nil || time.Since(r.openedAt) > provenLinkAge) {
+		if r.options.Follow && r.body != nil && r.wasIdle(err) {
 			stalledSince = time.Now()
 		}
 		failed := r.link
@@ -171,6 +203,17 @@ func (r *Reader) receiveWithRetries(ctx context.Context) (protocol.Chunk, error)
 			return protocol.Chunk{}, lastError
 		}
 	}
+}
+
+// wasIdle reports whether the body that err has ended was only waiting for the stream. A node that
+// cannot read sends heartbeats too, and then an error.
+func (r *Reader) wasIdle(err error) bool {
+	reported := findNodeError(err)
+	if reported == nil || time.Since(r.openedAt) > provenLinkAge {
+		return true
+	}
+	code := reported.Code
+	return r.hasHeartbeat && (code == protocol.CodeDraining || code == protocol.CodeOverloaded || isTokenCode(code))
 }
 
 func (r *Reader) shouldRetry(err error) bool {
@@ -199,6 +242,8 @@ func (r *Reader) attemptRead(ctx context.Context, stalledSince time.Time) (proto
 	}
 	if !r.options.Follow {
 		ctx = timedCtx
+	} else if r.options.Timeout > 0 {
+		defer r.link.transport.closeOnSilence(r.options.Timeout+protocol.NodeHeartbeatInterval, errReadTimeout)()
 	}
 	defer r.link.closeOnCancel(ctx)()
 	return r.receiveChunk()
@@ -219,6 +264,7 @@ func (r *Reader) receiveChunk() (protocol.Chunk, error) {
 		switch frame := frame.(type) {
 		case *protocol.Heartbeat:
 			r.connector.recordSuccess()
+			r.hasHeartbeat = true
 		case *protocol.Advice:
 			r.supervisor.handleFrame(frame)
 		case *protocol.Chunk:
@@ -291,7 +337,7 @@ func (r *Reader) openBody(ctx context.Context) (err error) {
 		return err
 	}
 	r.broadcastOffset = cmp.Or(r.broadcastOffset, response.Header.Get(protocol.BroadcastOffsetHeader))
-	r.body, r.openedAt = response.Body, time.Now()
+	r.body, r.openedAt, r.hasHeartbeat = response.Body, time.Now(), false
 	r.startSupervisor()
 	if r.options.OnConnect != nil {
 		r.options.OnConnect(r.link.endpoint)

@@ -46,6 +46,8 @@ type WriteTime struct {
 	// Distance is the chunk's offset minus the acked offset, or minus the start of a new session.
 	Distance        Offset `json:"distance"`
 	AgeMilliseconds uint64 `json:"age_ms"`
+	// FollowsPause says that more time has passed before the chunk than its timestamp shows.
+	FollowsPause bool `json:"pause,omitempty"`
 }
 
 // ValidateWriteTimes returns an *Error if times exceeds a limit.

@@ -5,12 +5,17 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"sync/atomic"
+	"time"
 
 	"github.com/spf13/cobra"
 
 	"github.com/covey-live/baton/client"
 	"github.com/covey-live/baton/protocol"
 )
+
+// outputEndTimeout lets the last write finish after an interrupt, so that the reported offset is exact.
+const outputEndTimeout = time.Second
 
 func newReadCommand() *cobra.Command {
 	var flags clientFlags
@@ -57,14 +62,39 @@ func copyStream(ctx context.Context, output io.Writer, config client.Config, str
 	}
 	defer reader.Close()
 	defer context.AfterFunc(ctx, func() { reader.Close() })()
-	count, err := io.Copy(output, reader)
+	count, err := copyOutput(ctx, output, reader)
 	if err == nil {
 		return nil
 	}
+	reader.Close() // It orders OnStart before the use of options.Offset.
 	if ctx.Err() != nil {
 		err = context.Cause(ctx)
 	}
 	return fmt.Errorf("read stream %q at offset %d: %w", stream, uint64(options.Offset)+uint64(count), err)
+}
+
+// copyOutput is io.Copy for an input that fails once ctx has ended. No portable call interrupts a write to
+// standard output, so one that is still blocked after outputEndTimeout is left to the exit of the process.
+func copyOutput(ctx context.Context, output io.Writer, input io.Reader) (int64, error) {
+	counter, copied := &countingWriter{output: output}, make(chan error, 1)
+	go func() {
+		_, err := io.Copy(counter, input)
+		copied <- err
+	}()
+	defer context.AfterFunc(ctx, func() { time.AfterFunc(outputEndTimeout, func() { copied <- context.Cause(ctx) }) })()
+	err := <-copied
+	return counter.byteCount.Load(), err
+}
+
+type countingWriter struct {
+	output    io.Writer
+	byteCount atomic.Int64
+}
+
+func (w *countingWriter) Write(data []byte) (int, error) {
+	count, err := w.output.Write(data)
+	w.byteCount.Add(int64(count))
+	return count, err
 }
 
 // newRetryReporter returns a function that says why a read waits, once for each change of cause.

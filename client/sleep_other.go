@@ -1,0 +1,8 @@
+//go:build !linux && !darwin
+
+package client
+
+import "time"
+
+// measureSleep is 0 on Windows, whose monotonic clock includes sleep, and where it is unknown.
+func measureSleep() time.Duration { return 0 }

@@ -1,0 +1,18 @@
+//go:build linux || darwin
+
+package client
+
+import (
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+// measureSleep returns for how long the machine has slept since it booted, or 0 if that is unknown.
+func measureSleep() time.Duration {
+	var total, awake unix.Timespec
+	if unix.ClockGettime(clockWithSleep, &total) != nil || unix.ClockGettime(clockWithoutSleep, &awake) != nil {
+		return 0
+	}
+	return time.Duration(total.Nano() - awake.Nano())
+}

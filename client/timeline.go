@@ -1,0 +1,61 @@
+package client
+
+import (
+	"slices"
+	"time"
+
+	"github.com/covey-live/baton/protocol"
+)
+
+const (
+	// minHiddenPause is the loss of media time against the clock that the node should correct.
+	minHiddenPause = 2 * time.Second
+	// An input that gains catchUpTolerance afterwards was only delayed. A pause is listed once it has had that long to do so.
+	catchUpTolerance = time.Second
+)
+
+// timeline finds the chunks that their timestamps cannot date. The node sees only arrivals, which a
+// backlog delays, so it needs the write times of those.
+type timeline struct {
+	// origin is the clock reading for timestamp 0, as of the last mark or a later, earlier write.
+	origin time.Time
+	// marks is ascending, and may begin with acked ones.
+	marks []timeMark
+}
+
+// timeMark is a discontinuity, or the end of a pause that the timestamps omit, as after a sleep of the machine.
+type timeMark struct {
+	start position
+	// originBeforePause is the zero value for a discontinuity.
+	originBeforePause time.Time
+}
+
+func (m timeMark) isPause() bool { return !m.originBeforePause.IsZero() }
+
+func (t *timeline) addChunk(header protocol.ChunkHeader, writtenAt time.Time, acked position) {
+	origin := writtenAt.Add(-header.Timestamp)
+	for len(t.marks) > 0 && t.marks[0].start < acked {
+		t.marks = t.marks[1:]
+	}
+	if header.Flags&protocol.FlagDiscontinuity != 0 {
+		t.origin, t.marks = origin, append(t.marks, timeMark{start: header.Offset})
+		return
+	}
+	for last := len(t.marks) - 1; last >= 0 && t.marks[last].isPause() && t.origin.Sub(origin) > catchUpTolerance; last-- {
+		t.origin, t.marks = t.marks[last].originBeforePause, slices.Delete(t.marks, last, last+1)
+	}
+	switch lag := origin.Sub(t.origin); {
+	case t.origin.IsZero() || lag < -catchUpTolerance || header.Timestamp == 0:
+		t.origin = origin
+	case lag > minHiddenPause:
+		t.origin, t.marks = origin, append(t.marks, timeMark{header.Offset, t.origin})
+	}
+}
+
+// readClock is a monotonic clock that, unlike that of time.Now, continues while the machine sleeps.
+func readClock() time.Time {
+	return time.Now().Add(measureSleep().Round(writeMarkInterval)) // Rounding removes the jitter of two readings.
+}
+
+// measureAge takes a result of readClock.
+func measureAge(since time.Time) time.Duration { return readClock().Sub(since) }

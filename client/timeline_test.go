@@ -1,0 +1,33 @@
+package client
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/covey-live/baton/protocol"
+)
+
+func TestBacklogListsAPauseButNoDelayThatTheInputMakesUp(t *testing.T) {
+	runWithFakeCluster(t, 1, func(t *testing.T, cluster *fakeCluster) {
+		cluster.setMode(1, modeRefusing)
+		publisher, timestamp := cluster.startPublisher(PublisherOptions{}), time.Second
+		writeFrames := func(count int, interval time.Duration) {
+			for range count {
+				timestamp += 100 * time.Millisecond
+				require.NoError(t, publisher.WriteChunk(t.Context(), []byte("a"), timestamp, 0))
+				time.Sleep(interval)
+			}
+		}
+		writeFrames(10, 100*time.Millisecond)
+		time.Sleep(5 * time.Second)
+		writeFrames(50, 0)
+		writeFrames(10, 100*time.Millisecond)
+		time.Sleep(time.Minute)
+		writeFrames(30, 100*time.Millisecond)
+		publisher.mutex.Lock()
+		defer publisher.mutex.Unlock()
+		require.Equal(t, []protocol.WriteTime{{AgeMilliseconds: 70_000}, {Distance: 70, AgeMilliseconds: 3000, FollowsPause: true}}, publisher.listWriteTimes())
+	})
+}
