@@ -2,8 +2,10 @@ package transport
 
 import (
 	"bytes"
+	"context"
 	"fmt"
 	"math/rand/v2"
+	"net"
 	"sync"
 	"testing"
 	"time"
@@ -138,8 +140,23 @@ func exchangeOnEveryLane(first, second *testNode) {
 func TestBrokenConnectionIsRedialed(t *testing.T) {
 	t.Parallel()
 	first, second := newPair(t)
+	// A link that is replaced before its failure is reported causes only OnConnect, so the redials wait.
+	var dialLock sync.RWMutex
+	for _, node := range []*testNode{first, second} {
+		node.dialTCP = func(ctx context.Context, address string) (net.Conn, error) {
+			dialLock.RLock()
+			defer dialLock.RUnlock()
+			return dialTCP(ctx, address)
+		}
+	}
 	startWithOneDialer(first, second)
 	exchangeOnEveryLane(first, second)
+	for _, pair := range [][2]*testNode{{first, second}, {second, first}} {
+		require.Equal(t, pair[1].config.Self, receiveValue(t, pair[0].connects))
+	}
+	dialLock.Lock()
+	allowDials := sync.OnceFunc(dialLock.Unlock)
+	defer allowDials()
 	for lane := range env.LaneCount {
 		first.waitForQueue(second, lane, func(queue *sendQueue) bool {
 			for _, connection := range queue.link.connections {
@@ -150,6 +167,7 @@ func TestBrokenConnectionIsRedialed(t *testing.T) {
 	}
 	require.Equal(t, second.entry.ID, receiveValue(t, first.disconnects))
 	require.Equal(t, first.entry.ID, receiveValue(t, second.disconnects))
+	allowDials()
 	exchangeOnEveryLane(second, first)
 }
 
