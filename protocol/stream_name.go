@@ -23,6 +23,9 @@ func MatchStream(patterns []string, stream string) bool {
 // ValidateStreamName returns an error with CodeBadStreamName unless name is a valid stream name.
 func ValidateStreamName(name string) error {
 	if !streamNamePattern.MatchString(name) {
+		if path, _, hasQuery := strings.Cut(name, "?"); hasQuery { // A pasted URL has its token there.
+			name = path + "?..."
+		}
 		return Errorf(CodeBadStreamName, "stream name %.140q does not match %s", name, streamNameSyntax)
 	}
 	return nil

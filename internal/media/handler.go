@@ -66,6 +66,12 @@ type Sink interface {
 	Close(cause error) error
 }
 
+// KeyDerivationLimiter is a Handler that decides whether a caller may cause an SRT key derivation.
+type KeyDerivationLimiter interface {
+	// AdmitKeyDerivation checks the request's credential, and waits for CPU time.
+	AdmitKeyDerivation(ctx context.Context, request Request) (release func(), err error)
+}
+
 // Handler decides where connections publish. It is safe for concurrent use.
 type Handler interface {
 	// OpenSink makes the connection the publisher of its stream, or refuses it.

@@ -10,23 +10,33 @@ package direct
 
 import (
 	"context"
+	"errors"
 	"log/slog"
+	"strconv"
 	"strings"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
+	"golang.org/x/time/rate"
 
 	"github.com/covey-live/baton/internal/auth"
 	"github.com/covey-live/baton/internal/media"
+	"github.com/covey-live/baton/internal/node/budget"
 	"github.com/covey-live/baton/internal/node/connlimit"
 	"github.com/covey-live/baton/internal/node/host"
 	"github.com/covey-live/baton/internal/node/publish"
 	"github.com/covey-live/baton/protocol"
 )
 
-// reconnectWindow is how long a stream stays open without a connection.
-const reconnectWindow = 120 * time.Second
+const (
+	// reconnectWindow is how long a stream stays open without a connection.
+	reconnectWindow = 120 * time.Second
+	// keyDerivationCPUShare applies to SRT's PBKDF2, which takes about 1 ms per caller.
+	keyDerivationCPUShare = 0.25
+	// Anyone can cause a failure without a credential, so only this many are logged.
+	anonymousFailuresPerSecond, anonymousFailureBurst = 10, 100
+)
 
 // These errors omit the name, because a mistyped URL can put the token in it.
 var (
@@ -46,20 +56,24 @@ type Config struct {
 
 type handler struct {
 	Config
-	closes           *prometheus.CounterVec
-	lostPackets      prometheus.Counter
-	pendingTakeovers prometheus.Gauge
-	largeInputs      largeInputList
+	closes            *prometheus.CounterVec
+	lostPackets       prometheus.Counter
+	pendingTakeovers  prometheus.Gauge
+	largeInputs       largeInputList
+	keyDerivations    *budget.Budget
+	anonymousFailures *rate.Limiter
 }
 
 // NewHandler returns the handler for a node's listeners.
 func NewHandler(config Config) media.Handler {
 	factory := promauto.With(config.Registerer)
 	return &handler{
-		Config:           config,
-		closes:           factory.NewCounterVec(prometheus.CounterOpts{Name: "baton_direct_closed_connections_total", Help: "Closed RTMP and SRT connections, by error code or ok."}, []string{"protocol", "code"}),
-		lostPackets:      factory.NewCounter(prometheus.CounterOpts{Name: "baton_direct_lost_packets_total", Help: "SRT packets that did not arrive within the latency."}),
-		pendingTakeovers: factory.NewGauge(prometheus.GaugeOpts{Name: "baton_direct_pending_takeovers", Help: "RTMP and SRT connections that wait to become the publisher of their stream."}),
+		Config:            config,
+		keyDerivations:    budget.NewCPUShare("SRT key derivations", keyDerivationCPUShare),
+		anonymousFailures: rate.NewLimiter(anonymousFailuresPerSecond, anonymousFailureBurst),
+		closes:            factory.NewCounterVec(prometheus.CounterOpts{Name: "baton_direct_closed_connections_total", Help: "Closed RTMP and SRT connections, by error code or ok."}, []string{"protocol", "code"}),
+		lostPackets:       factory.NewCounter(prometheus.CounterOpts{Name: "baton_direct_lost_packets_total", Help: "SRT packets that did not arrive within the latency."}),
+		pendingTakeovers:  factory.NewGauge(prometheus.GaugeOpts{Name: "baton_direct_pending_takeovers", Help: "RTMP and SRT connections that wait to become the publisher of their stream."}),
 	}
 }
 
@@ -92,9 +106,20 @@ func (h *handler) authorizeRequest(request media.Request) (auth.Claims, error) {
 		return auth.Claims{}, errNoToken
 	case protocol.ValidateStreamName(request.Stream) != nil:
 		return auth.Claims{}, errStreamName
-	default:
-		return h.Keyring.AuthorizePublisher(request.Token, request.Stream)
 	}
+	claims, err := h.Keyring.AuthorizePublisher(request.Token, request.Stream)
+	if refusal, found := errors.AsType[*protocol.Error](err); found {
+		err = protocol.Errorf(refusal.Code, "%s", strings.ReplaceAll(refusal.Message, strconv.Quote(request.Stream), "NAME"))
+	}
+	return claims, err
+}
+
+// AdmitKeyDerivation implements media.KeyDerivationLimiter.
+func (h *handler) AdmitKeyDerivation(ctx context.Context, request media.Request) (release func(), err error) {
+	if _, err := h.authorizeRequest(request); err != nil {
+		return nil, err
+	}
+	return h.keyDerivations.AcquireSlot(ctx)
 }
 
 func (h *handler) ReportLoss(_ media.Request, packetCount int) {
@@ -112,12 +137,22 @@ func (h *handler) ReportClose(request media.Request, err error) {
 		return
 	}
 	h.closes.WithLabelValues(request.Protocol, string(protocol.GetCode(err))).Inc()
-	h.newLogger(request).Warn("direct encoder failed", "error", err)
+	if h.hasCredential(request) || h.anonymousFailures.Allow() {
+		h.newLogger(request).Warn("direct encoder failed", "error", err)
+	}
+}
+
+// hasCredential reports whether the request has a token that is or was valid. Otherwise the
+// encoder may have sent its credential in place of the stream name.
+func (h *handler) hasCredential(request media.Request) bool {
+	_, err := h.authorizeRequest(request)
+	code := protocol.GetCode(err)
+	return err == nil || code == protocol.CodeTokenExpired || code == protocol.CodeTokenRevoked
 }
 
 func (h *handler) newLogger(request media.Request) *slog.Logger {
 	logger := h.Logger.With("protocol", request.Protocol, "remote_address", request.RemoteAddress.String())
-	if protocol.ValidateStreamName(request.Stream) != nil {
+	if !h.hasCredential(request) {
 		return logger
 	}
 	return logger.With("stream", request.Stream)

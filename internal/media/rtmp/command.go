@@ -12,8 +12,12 @@ import (
 	"github.com/covey-live/baton/protocol"
 )
 
-// maxCommandBytes bounds the recursion of the AMF0 decoder.
-const maxCommandBytes = 16 << 10
+const (
+	maxCommandBytes = 16 << 10
+	// maxContainerMarkers bounds the recursion of the AMF0 decoder, which has no limit of its own.
+	// An encoder's command has about 20 such bytes, most of them in the lengths of strings.
+	maxContainerMarkers = 128
+)
 
 // command is an AMF0 command.
 type command struct {
@@ -43,9 +47,24 @@ func decodeCommand(body []byte) (decoded command, err error) {
 	if decoded.name != "connect" && decoded.name != "publish" {
 		return decoded, nil
 	}
+	if count := countContainerMarkers(body[headerBytes:]); count > maxContainerMarkers {
+		return command{}, protocol.Errorf(protocol.CodeFrameTooLarge, "the RTMP command %s has %d AMF0 object or array markers, above the limit of %d", decoded.name, count, maxContainerMarkers)
+	}
 	arguments, err := amf0.Unmarshal(body[headerBytes:])
 	copy(decoded.arguments[:], arguments)
 	return decoded, err
+}
+
+// countContainerMarkers returns an upper bound of the nesting depth of encoded.
+func countContainerMarkers(encoded []byte) int {
+	const object, ecmaArray, strictArray = 0x03, 0x08, 0x0a
+	return bytes.Count(encoded, []byte{object}) + bytes.Count(encoded, []byte{ecmaArray}) + bytes.Count(encoded, []byte{strictArray})
+}
+
+// copyTarget returns a command with only the properties that parseTarget reads. A decoded value
+// can be 16 times as large as its encoding.
+func (c command) copyTarget() command {
+	return command{arguments: [2]any{amf0.Object{{Key: "app", Value: c.getProperty("app")}, {Key: "tcUrl", Value: c.getProperty("tcUrl")}}}}
 }
 
 // getProperty returns a string of the command object, which may be an object or an ECMA array.

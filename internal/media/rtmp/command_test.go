@@ -1,6 +1,9 @@
 package rtmp
 
 import (
+	"bytes"
+	"errors"
+	"io"
 	"net"
 	"slices"
 	"testing"
@@ -73,4 +76,36 @@ func TestEncoderThatWaitsForEveryReplyCanPublishPauseAndResume(t *testing.T) {
 	require.NoError(t, conn.Close())
 	require.NoError(t, <-recorder.Closed)
 	require.Equal(t, time.Second, recorder.Chunks[len(recorder.Chunks)-1].Timestamp-recorder.Chunks[0].Timestamp)
+}
+
+// GStreamer's rtmp2sink answers SetPeerBandwidth with a SetWindowAckSize of that value.
+func TestEncoderThatAdoptsThePeerBandwidthGetsNoAcknowledgement(t *testing.T) {
+	address, recorder := startRecorder(t)
+	conn, err := net.Dial("tcp", address)
+	require.NoError(t, err)
+	defer conn.Close()
+	_, err = conn.Write(slices.Concat(clientHandshake, encodePublishCommands(t)))
+	require.NoError(t, err)
+	replies := newChunkReader(conn)
+	_, err = replies.input.Discard(len(clientHandshake))
+	require.NoError(t, err)
+	for {
+		reply, err := replies.readMessage()
+		if errors.Is(err, io.EOF) {
+			break
+		}
+		require.NoError(t, err)
+		require.NotEqual(t, message.TypeAcknowledge, message.Type(reply.Type))
+		if message.Type(reply.Type) == message.TypeSetPeerBandwidth {
+			input := slices.Concat(encodeMessage(t, message.TypeSetWindowAckSize, 0, reply.Body[:4]), encodeMessage(t, message.TypeVideo, 0, h264Configuration))
+			for index := range 100 {
+				input = append(input, encodeMessage(t, message.TypeVideo, time.Duration(index)*time.Second/25, slices.Concat(h264Keyframe, []byte{0, 1, 0, 0}, bytes.Repeat([]byte{0x65}, 1<<16)))...)
+			}
+			_, err = conn.Write(input)
+			require.NoError(t, err)
+			require.NoError(t, conn.(*net.TCPConn).CloseWrite())
+		}
+	}
+	require.NoError(t, <-recorder.Closed)
+	require.NotEmpty(t, recorder.Chunks)
 }

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"io"
+	"math"
 	"net"
 
 	"github.com/bluenviron/gortmplib/pkg/amf0"
@@ -23,6 +24,9 @@ const (
 	commandChunkStreamID       = 3
 	statusChunkStreamID        = 5
 	publishStreamID            = 1
+	// peerBandwidthBytes is the largest value, because GStreamer asks for an acknowledgement of each
+	// such amount. One that reaches a closed socket resets it, which discards the encoder's unsent media.
+	peerBandwidthBytes = math.MaxInt32
 )
 
 // connection is the server side of the RTMP dialog with one publisher.
@@ -136,10 +140,10 @@ func (c *connection) answerCommand(received command) {
 func (c *connection) acceptConnect(connect command) {
 	// multitrackCapability and modifierCapability are bits of Enhanced RTMP's capsEx.
 	const multitrackCapability, modifierCapability = 2, 4
-	c.connect = connect
+	c.connect = connect.copyTarget()
 	c.sendMessages(
 		&message.SetWindowAckSize{Value: acknowledgementWindowBytes},
-		&message.SetPeerBandwidth{Value: acknowledgementWindowBytes, Type: dynamicBandwidthLimit},
+		&message.SetPeerBandwidth{Value: peerBandwidthBytes, Type: dynamicBandwidthLimit},
 		&message.SetChunkSize{Value: outputChunkBytes})
 	c.sendResult(connect,
 		amf0.Object{{Key: "fmsVer", Value: "FMS/3,0,1,123"}, {Key: "capabilities", Value: 31.0}, {Key: "capsEx", Value: float64(multitrackCapability | modifierCapability)}},

@@ -6,6 +6,7 @@ import (
 	"io"
 	"net"
 	"slices"
+	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -81,16 +82,17 @@ func TestBadInputGetsASpecificError(t *testing.T) {
 		return slices.Concat(commands, encodeMessage(t, messageType, 0, []byte(body)))
 	}
 	for expected, input := range map[string][]byte{
-		"no RTMP publish command arrived":  nil,
-		"sent no media":                    commands,
-		"invalid RTMP command":             encodeMessage(t, message.TypeCommandAMF0, 0, []byte("\x02\x00\x07connect\x00\x3f\xf0\x00\x00\x00\x00\x00\x00\x03")),
-		"before the publish command":       encodeMessage(t, message.TypeVideo, 0, make([]byte, 4*maxSetupBytes)),
-		"of incomplete messages":           slices.Concat(commands, encodeIncompleteMessages(t)),
-		"an RTMP command has 400000 bytes": encodePublish(message.TypeCommandAMF0, string(bytes.Repeat([]byte("\x03\x00\x01a"), 100000))),
-		"chunk size is 0":                  encodePublish(message.TypeSetChunkSize, "\x00\x00\x00\x00"),
-		"has 11534336 bytes":               slices.Concat(commands, []byte("\x04\x00\x00\x00\xb0\x00\x00\x09\x00\x00\x00\x00")),
-		"names another stream":             slices.Concat(commands, encodeCommand(t, "publish", 4.0, nil, "other")),
-		"unsupported codec AV1":            encodePublish(message.TypeVideo, "\x90av01\x81"),
+		"no RTMP publish command arrived":   nil,
+		"sent no media":                     commands,
+		"invalid RTMP command":              encodeMessage(t, message.TypeCommandAMF0, 0, []byte("\x02\x00\x07connect\x00\x3f\xf0\x00\x00\x00\x00\x00\x00\x03")),
+		"before the publish command":        encodeMessage(t, message.TypeVideo, 0, make([]byte, 4*maxSetupBytes)),
+		"of incomplete messages":            slices.Concat(commands, encodeIncompleteMessages(t)),
+		"an RTMP command has 400000 bytes":  encodePublish(message.TypeCommandAMF0, string(bytes.Repeat([]byte("\x03\x00\x01a"), 100000))),
+		"3200 AMF0 object or array markers": encodeMessage(t, message.TypeCommandAMF0, 0, []byte("\x02\x00\x07connect\x00\x3f\xf0\x00\x00\x00\x00\x00\x00"+strings.Repeat("\x0a\x00\x00\x00\x01", 3200)+"\x05")),
+		"chunk size is 0":                   encodePublish(message.TypeSetChunkSize, "\x00\x00\x00\x00"),
+		"has 11534336 bytes":                slices.Concat(commands, []byte("\x04\x00\x00\x00\xb0\x00\x00\x09\x00\x00\x00\x00")),
+		"names another stream":              slices.Concat(commands, encodeCommand(t, "publish", 4.0, nil, "other")),
+		"unsupported codec AV1":             encodePublish(message.TypeVideo, "\x90av01\x81"),
 	} {
 		recorder, err := serveInput(t, input, true)
 		require.ErrorContains(t, err, expected)

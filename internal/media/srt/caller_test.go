@@ -2,6 +2,7 @@ package srt
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"net"
 	"os/exec"
@@ -127,4 +128,26 @@ func TestFileModeIsRefusedWithAnErrorThatNamesIt(t *testing.T) {
 	arguments := strings.Fields("-nostdin -f lavfi -i sine -t 1 -f mpegts srt://" + address.String() + "?transtype=file&connect_timeout=30000")
 	require.Error(t, exec.CommandContext(t.Context(), testenv.RequireProgram(t, "ffmpeg"), arguments...).Run())
 	require.ErrorContains(t, <-recorder.Closed, "SRT file mode is not supported")
+}
+
+// refusingHandler admits no key derivation.
+type refusingHandler struct{ *mediatest.Recorder }
+
+var errNotAdmitted = errors.New("the key derivation is not admitted")
+
+func (refusingHandler) AdmitKeyDerivation(context.Context, media.Request) (func(), error) {
+	return nil, errNotAdmitted
+}
+
+func TestHandlerAdmitsACallerBeforeItsPassphraseIsChecked(t *testing.T) {
+	t.Parallel()
+	listener, err := Listen("127.0.0.1:0", "the right passphrase")
+	require.NoError(t, err)
+	handler := refusingHandler{&mediatest.Recorder{Closed: make(chan error, 1)}}
+	mediatest.ServeListener(t, listener, handler)
+	config := gosrt.DefaultConfig()
+	config.Passphrase, config.ConnectionTimeout = "a wrong passphrase", time.Minute
+	_, err = gosrt.Dial("srt", listener.Addr().String(), config)
+	require.Error(t, err)
+	require.ErrorIs(t, <-handler.Closed, errNotAdmitted)
 }

@@ -66,7 +66,7 @@ func newConnection(h handshake, passphrase string) *connection {
 
 // acceptCaller returns the packets that receivePackets will deliver.
 func (c *connection) acceptCaller() <-chan delivery {
-	c.buffer = reorderBuffer{next: c.request.InitialPacketSequenceNumber, deliveries: make(chan delivery, maxBufferedPackets)}
+	c.buffer = reorderBuffer{next: c.request.InitialPacketSequenceNumber, acknowledged: c.request.InitialPacketSequenceNumber, deliveries: make(chan delivery, maxBufferedPackets)}
 	c.lastPacketTime, c.lastDataTime, c.recoveryTime = time.Now(), time.Now(), time.Now()
 	c.inbox = make(chan datagram, maxInboxPackets)
 	c.onAccept()
@@ -159,7 +159,7 @@ func (c *connection) sendAck(now time.Time) {
 	c.ackNumber++
 	c.ackTimes[c.ackNumber%ackHistoryLength] = now
 	c.sendControl(packet.PacketHeader{ControlType: packet.CTRLTYPE_ACK, TypeSpecific: c.ackNumber}, &packet.CIFACK{
-		LastACKPacketSequenceNumber: c.buffer.next,
+		LastACKPacketSequenceNumber: c.buffer.advanceAck(),
 		RTT:                         uint32(c.roundTrip.Microseconds()),
 		RTTVar:                      uint32(c.roundTripVariance.Microseconds()),
 		AvailableBufferSize:         uint32(c.buffer.getFlowWindow()),

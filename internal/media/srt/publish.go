@@ -36,7 +36,7 @@ func serveConnection(listenerContext context.Context, c *connection, handler med
 	request.Stream, request.Token, err = parseStreamID(c.request.StreamId)
 	modeReason, modeErr := c.checkMode()
 	if err = cmp.Or(modeErr, err); err == nil {
-		c.keys, err = c.unwrapKeys(c.passphrase)
+		err = c.deriveKeys(ctx, handler, request)
 	}
 	if err == nil {
 		sink, err = attempts.openSink(ctx, c, handler, request)
@@ -51,6 +51,18 @@ func serveConnection(listenerContext context.Context, c *connection, handler med
 		err = cmp.Or(err, sink.Close(err))
 	}
 	handler.ReportClose(request, err)
+}
+
+func (c *connection) deriveKeys(ctx context.Context, handler media.Handler, request media.Request) (err error) {
+	if limiter, isLimiter := handler.(media.KeyDerivationLimiter); isLimiter && c.passphrase != "" {
+		release, err := limiter.AdmitKeyDerivation(ctx, request)
+		if err != nil {
+			return err
+		}
+		defer release()
+	}
+	c.keys, err = c.unwrapKeys(c.passphrase)
+	return err
 }
 
 func publishStream(ctx context.Context, c *connection, handler media.Handler, request media.Request, sink media.Sink) error {

@@ -16,6 +16,9 @@ const (
 	// until the caller sends again. libsrt 1.5.1 wakes its sender only when the acknowledged sequence
 	// number rises, and does so before it applies the new window.
 	minFlowWindow = 16
+	// ackLagPackets is how many further acknowledgements rise after a caller's last packet. A caller that has
+	// exhausted any window loses the wake-up of the first one, and a datagram can be lost too.
+	ackLagPackets = 3
 )
 
 // delivery is a data packet in sequence order.
@@ -38,6 +41,8 @@ type heldPacket struct {
 type reorderBuffer struct {
 	// next is the first sequence number that is neither delivered nor lost.
 	next circular.Number
+	// acknowledged is the latest result of advanceAck. It is at most next.
+	acknowledged circular.Number
 	// held is ascending from next. Together with deliveries it has at most maxBufferedPackets.
 	held       []heldPacket
 	deliveries chan delivery
@@ -55,6 +60,14 @@ func (b *reorderBuffer) getFlowWindow() int {
 		return max(minBufferedPackets-len(b.deliveries), minFlowWindow)
 	}
 	return maxBufferedPackets - len(b.deliveries)
+}
+
+// advanceAck returns the sequence number for an acknowledgement. It rises until it has reached next.
+func (b *reorderBuffer) advanceAck() circular.Number {
+	if lag := b.next.Distance(b.acknowledged); lag > 0 {
+		b.acknowledged = b.next.Sub(min(lag-1, ackLagPackets))
+	}
+	return b.acknowledged
 }
 
 // addPacket ignores a duplicate, a packet that is already lost, and one that does not fit.

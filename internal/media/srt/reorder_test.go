@@ -2,6 +2,7 @@ package srt
 
 import (
 	"math/rand/v2"
+	"net"
 	"testing"
 	"time"
 
@@ -72,4 +73,32 @@ func TestFullBufferAcknowledgesOnlyWhatItHolds(t *testing.T) {
 	}
 	buffer.closeDeliveries()
 	require.Equal(t, getTestSequence(maxBufferedPackets), buffer.next)
+}
+
+func TestAcknowledgementsKeepRisingAfterACallerHasExhaustedItsWindow(t *testing.T) {
+	socket, err := net.ListenUDP("udp", &net.UDPAddr{IP: net.IPv4(127, 0, 0, 1)})
+	require.NoError(t, err)
+	defer socket.Close()
+	request := packet.CIFHandshake{SRTHS: &packet.CIFHandshakeExtension{}, InitialPacketSequenceNumber: getTestSequence(0)}
+	c := newConnection(handshake{caller: caller{conn: socket, address: socket.LocalAddr().(*net.UDPAddr).AddrPort()}, request: request}, "")
+	deliveries := c.acceptCaller()
+	const packetCount = 100
+	for index := range packetCount {
+		addTestPackets(&c.buffer, 1, index)
+	}
+	var acknowledged []circular.Number
+	for len(acknowledged) < 5 {
+		require.NoError(t, c.handleTick(t.Context(), time.Now()))
+		encoded := make([]byte, 1500)
+		byteCount, err := socket.Read(encoded)
+		require.NoError(t, err)
+		received, err := packet.NewPacketFromData(socket.LocalAddr(), encoded[:byteCount])
+		require.NoError(t, err)
+		if ack := new(packet.CIFACK); received.Header().ControlType == packet.CTRLTYPE_ACK {
+			require.NoError(t, received.UnmarshalCIF(ack))
+			acknowledged = append(acknowledged, ack.LastACKPacketSequenceNumber)
+		}
+	}
+	require.Len(t, deliveries, packetCount)
+	require.Equal(t, []circular.Number{getTestSequence(97), getTestSequence(98), getTestSequence(99), getTestSequence(100), getTestSequence(100)}, acknowledged)
 }
