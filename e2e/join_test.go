@@ -2,6 +2,7 @@ package e2e
 
 import (
 	"context"
+	"fmt"
 	"math/rand/v2"
 	"net"
 	"slices"
@@ -61,6 +62,25 @@ func TestJoins(t *testing.T) {
 		first.sendFrame(createPiece(head, 0))
 		require.Equal(t, tail.End(), receiveFrame[*protocol.Ended](joined).EndOffset)
 		requireEqualBytes(t, data, cluster.readStream(cluster.Nodes, "order"))
+	})
+
+	t.Run("EndAt before the end of a buffered chunk is refused", func(t *testing.T) {
+		for index, end := range []protocol.Offset{head.End(), tail.End() - 1} {
+			encoder, _ := startVersion2Session(t, cluster, fmt.Sprint("inside-", index))
+			for _, frame := range []protocol.Frame{&tail, &protocol.EndAt{EndOffset: end}, &head} {
+				encoder.sendFrame(frame)
+			}
+			encoder.requireRefusal(protocol.CodeBadRequest)
+		}
+	})
+
+	t.Run("End after missing bytes is refused", func(t *testing.T) {
+		for index, frame := range []protocol.Frame{&tail, createPiece(head, 0)} {
+			encoder, _ := startVersion2Session(t, cluster, fmt.Sprint("gap-", index))
+			encoder.sendFrame(frame)
+			encoder.sendFrame(&protocol.End{})
+			encoder.requireRefusal(protocol.CodeOffsetGap)
+		}
 	})
 
 	t.Run("the attempt outlives a connection that ends within a frame", func(t *testing.T) {

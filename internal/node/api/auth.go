@@ -23,6 +23,10 @@ func (s *Server) authorizeRequest(r *http.Request, stream string, action auth.Ac
 	if err != nil {
 		return claims, err
 	}
+	// An administrator's status request must not wait behind viewers. Its read of one stream is a viewer's.
+	if stream == auth.AllStreams && claims.Allows(stream, auth.ActionAdmin) {
+		action = auth.ActionAdmin
+	}
 	return claims, activateConnection(r, action)
 }
 
@@ -38,7 +42,7 @@ func (s *Server) authorizeStream(r *http.Request, action auth.Action) (stream st
 
 // authorizeAnyAction is like authorizeStream, but any action on the stream suffices.
 func (s *Server) authorizeAnyAction(r *http.Request) (stream string, err error) {
-	for _, action := range []auth.Action{auth.ActionAdmin, auth.ActionPublish, auth.ActionRead} {
+	for _, action := range []auth.Action{auth.ActionAdmin, auth.ActionKeys, auth.ActionPublish, auth.ActionRead} {
 		if stream, _, err = s.authorizeStream(r, action); protocol.GetCode(err) != protocol.CodeForbidden {
 			break
 		}

@@ -98,6 +98,7 @@ type frameReceiver struct {
 	stream     string
 	socket     *websocket.Conn
 	conn       net.Conn
+	admitted   *publish.Socket
 	connection *publish.Connection
 	isV2       bool
 	sender     *frameSender
@@ -107,9 +108,11 @@ type frameReceiver struct {
 
 	// keyGeneration is that of the current credential.
 	keyGeneration uint64
-	keyMonitor    keyMonitor
-	address       netip.Addr
-	reportedAt    time.Time
+	// tokenContext ends when the current credential expires or is revoked.
+	tokenContext context.Context
+	keyMonitor   keyMonitor
+	address      netip.Addr
+	reportedAt   time.Time
 
 	// buffer belongs to the chunk that receiveFrame is processing.
 	buffer          *publish.Buffer
@@ -124,6 +127,10 @@ type frameReceiver struct {
 
 // receiveFrames returns the reason to close the connection.
 func (r *frameReceiver) receiveFrames(ctx context.Context, claims auth.Claims, firstFrame protocol.Frame) error {
+	r.admitted = r.server.Publisher.AdmitSocket(publish.SocketRequest{
+		Stream: r.stream, KeyGeneration: claims.KeyGeneration, Conn: r.conn, Close: func(cause error) { r.closeSocket(cause) },
+	})
+	defer r.admitted.Release()
 	r.helloTimer = time.AfterFunc(helloTimeout, func() { r.connection.Close(errHelloTimeout) })
 	defer r.helloTimer.Stop()
 	r.bindClaims(ctx, claims)
@@ -169,6 +176,7 @@ func (r *frameReceiver) closeSocket(cause error) *publish.Connection {
 func (r *frameReceiver) bindClaims(ctx context.Context, claims auth.Claims) {
 	r.keyGeneration = claims.KeyGeneration
 	ctx, release := r.server.Keyring.BindContext(ctx, claims)
+	r.tokenContext = ctx
 	stop := context.AfterFunc(ctx, func() { r.closeSocket(context.Cause(ctx)) })
 	r.unbindClaims = func() {
 		stop()
@@ -193,7 +201,25 @@ func (r *frameReceiver) receiveFrame(ctx context.Context) error {
 	return r.handleFrame(ctx, frame)
 }
 
+// admitFrame fails once the socket has been refused, because an encoder can ignore its Refuse.
+func (r *frameReceiver) admitFrame(frame protocol.Frame) error {
+	// Connection.Write charges a new chunk, but an attempt discards a repeated one before that.
+	if _, isChunk := frame.(*protocol.Chunk); !isChunk || r.member != nil {
+		if err := r.admitted.ThrottleFrame(); err != nil {
+			return err
+		}
+	}
+	connection := r.connection
+	if r.member != nil {
+		connection = r.member.attempt.connection
+	}
+	return cmp.Or(context.Cause(r.tokenContext), connection.CheckOpen())
+}
+
 func (r *frameReceiver) handleFrame(ctx context.Context, frame protocol.Frame) error {
+	if err := r.admitFrame(frame); err != nil {
+		return err
+	}
 	switch frame := frame.(type) {
 	case *protocol.Chunk:
 		return r.handleChunk(frame)
@@ -274,6 +300,7 @@ func (r *frameReceiver) applyHello(ctx context.Context, hello *ingest.Hello) err
 		return err
 	}
 	r.markStarted()
+	r.admitted.SetConnection(r.connection)
 	if r.isV2 {
 		return r.startAttempt(hello)
 	}
@@ -292,7 +319,7 @@ func (r *frameReceiver) admitChunk(header protocol.ChunkHeader) (err error) {
 		return protocol.Errorf(protocol.CodeBadRequest, "the chunk at offset=%d is not between a Hello with a resume token and End", header.Offset)
 	}
 	if r.member != nil {
-		r.buffer, err = r.member.attempt.reserveBuffer(header)
+		r.buffer, err = r.member.reserveBuffer(header)
 	} else {
 		r.buffer, err = r.connection.ReserveBuffer(int(header.Length))
 	}

@@ -42,12 +42,16 @@ type attempt struct {
 	latest *member
 }
 
-// member is one socket of an attempt, whose mutex guards progress and activeAt.
+// member is one socket of an attempt, whose mutex guards the fields from progress on.
 type member struct {
 	attempt  *attempt
 	sender   *frameSender
 	progress protocol.ConnectionProgress
 	activeAt time.Time
+	// readingBytes is the length of the whole chunk that the socket is reading, or 0.
+	readingBytes int
+	// isReadingNext is set on at most one member, whose chunk must not wait for later ones.
+	isReadingNext bool
 }
 
 func newAttempt(connection *publish.Connection, ackedOffset protocol.Offset) *attempt {
@@ -143,14 +147,24 @@ func (a *attempt) fillReceipt(receipt *protocol.Receipt) {
 	}
 }
 
-// reserveBuffer precedes the reading of a whole chunk.
-func (a *attempt) reserveBuffer(header protocol.ChunkHeader) (buffer *publish.Buffer, err error) {
+// reserveBuffer precedes the reading of a whole chunk. The chunks that other sockets are reading
+// count against the session's allowance, like those in the assembler.
+func (m *member) reserveBuffer(header protocol.ChunkHeader) (buffer *publish.Buffer, err error) {
+	a := m.attempt
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
 	_, heldBytes, err := a.checkChunk(header)
-	if err == nil {
-		a.runUnlocked(func() { buffer, err = a.connection.ReserveFurtherBuffer(int(header.Length), heldBytes) })
+	if err != nil {
+		return nil, err
 	}
+	m.isReadingNext = header.Offset == a.assembler.GetNextOffset() && !slices.ContainsFunc(a.members, func(other *member) bool { return other.isReadingNext })
+	if !m.isReadingNext {
+		for _, other := range a.members {
+			heldBytes += other.readingBytes
+		}
+	}
+	m.readingBytes = int(header.Length)
+	a.runUnlocked(func() { buffer, err = a.connection.ReserveFurtherBuffer(int(header.Length), heldBytes) })
 	return buffer, err
 }
 
@@ -160,6 +174,11 @@ func (m *member) addChunk(chunk protocol.Chunk, buffer *publish.Buffer) error {
 	a := m.attempt
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
+	m.readingBytes, m.isReadingNext = 0, false
+	if err := a.checkEnd(chunk.ChunkHeader); err != nil { // EndAt may have arrived during the read.
+		buffer.Release()
+		return err
+	}
 	if err := a.assembler.AddChunk(chunk, buffer); err != nil {
 		return err
 	}
@@ -183,6 +202,11 @@ func (m *member) addPiece(piece *protocol.Piece) error {
 	if isNew {
 		a.runUnlocked(func() { buffer, err = a.connection.ReserveFurtherBuffer(int(piece.Length), heldBytes) })
 	}
+	if isNew && err == nil {
+		if err = a.checkEnd(piece.ChunkHeader); err != nil { // EndAt may have arrived during the wait.
+			buffer.Release()
+		}
+	}
 	if err == nil {
 		err = a.assembler.AddPiece(piece, buffer)
 	}
@@ -196,8 +220,8 @@ func (m *member) addPiece(piece *protocol.Piece) error {
 func (a *attempt) setEndOffset(offset protocol.Offset) error {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
-	if next := a.assembler.GetNextOffset(); offset < next || a.endOffset != math.MaxUint64 && offset != a.endOffset {
-		return protocol.Errorf(protocol.CodeBadRequest, "end_offset=%d is below assembled_offset=%d or differs from an earlier EndAt", offset, next)
+	if received := a.assembler.GetEndOffset(); offset < received || a.endOffset != math.MaxUint64 && offset != a.endOffset {
+		return protocol.Errorf(protocol.CodeBadRequest, "end_offset=%d is below the end of a received chunk, offset=%d, or differs from an earlier EndAt", offset, received)
 	}
 	a.endOffset = offset
 	a.startAppending()
@@ -211,7 +235,11 @@ func (a *attempt) endAfterLastChunk() error {
 	if a.hasJoins {
 		return protocol.Errorf(protocol.CodeBadRequest, "an attempt with a Join ends with EndAt, not End")
 	}
-	a.endOffset = a.assembler.GetEndOffset()
+	filled, end := a.assembler.GetFilledOffset(), a.assembler.GetEndOffset()
+	if filled < end && a.status.IsResumed { // Until then, the missing bytes may turn out to be committed.
+		return protocol.Errorf(protocol.CodeOffsetGap, "End follows a chunk that ends at offset=%d, but bytes from offset=%d are missing", end, filled)
+	}
+	a.endOffset = end
 	a.startAppending()
 	return nil
 }
@@ -223,9 +251,16 @@ func (m *member) countFrame() {
 	m.activeAt, m.attempt.latest = time.Now(), m
 }
 
-func (a *attempt) checkChunk(header protocol.ChunkHeader) (isNew bool, heldBytes int, err error) {
+func (a *attempt) checkEnd(header protocol.ChunkHeader) error {
 	if header.End() > a.endOffset {
-		return false, 0, protocol.Errorf(protocol.CodeBadRequest, "the chunk at offset=%d ends after end_offset=%d", header.Offset, a.endOffset)
+		return protocol.Errorf(protocol.CodeBadRequest, "the chunk at offset=%d ends after end_offset=%d", header.Offset, a.endOffset)
+	}
+	return nil
+}
+
+func (a *attempt) checkChunk(header protocol.ChunkHeader) (isNew bool, heldBytes int, err error) {
+	if err := a.checkEnd(header); err != nil {
+		return false, 0, err
 	}
 	return a.assembler.CheckChunk(header)
 }

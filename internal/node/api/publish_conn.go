@@ -30,7 +30,12 @@ type encoderHijacker struct {
 
 func (h *encoderHijacker) Hijack() (_ net.Conn, buffers *bufio.ReadWriter, err error) {
 	h.conn.Conn, buffers, err = http.NewResponseController(h.ResponseWriter).Hijack()
-	return &h.conn, buffers, err
+	if err != nil {
+		return nil, nil, err
+	}
+	// The library redirects only the reader to the returned connection. Hijack has flushed the writer.
+	buffers.Writer.Reset(&h.conn)
+	return &h.conn, buffers, nil
 }
 
 // encoderConn applies encoderTimeout to each read and write rather than to a frame, so neither a
@@ -74,6 +79,8 @@ func (c *encoderConn) interrupt() { c.setFinalDeadline(0) }
 func (c *encoderConn) setFinalDeadline(timeout time.Duration) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	c.isClosing = true
-	_ = c.SetDeadline(time.Now().Add(timeout))
+	if deadline := time.Now().Add(timeout); !c.isClosing || deadline.Before(c.readDeadline) {
+		c.isClosing, c.readDeadline = true, deadline
+		_ = c.SetDeadline(deadline)
+	}
 }

@@ -116,9 +116,12 @@ func (r *frameReceiver) handleJoin(ctx context.Context, join *protocol.Join) err
 		return errAttemptClosed
 	}
 	r.markStarted()
-	if r.member, err = joined.addMember(join.Connection, r.sender); err == nil {
-		r.connection.Close(nil) // It has only sent the heartbeats of the idle socket.
+	if r.member, err = joined.addMember(join.Connection, r.sender); err != nil {
+		return err
 	}
+	r.admitted.SetConnection(joined.connection)
+	err = r.connection.CheckOpen() // A close during the Join has not reached the attempt.
+	r.connection.Close(nil)        // It has only sent the heartbeats of the idle socket.
 	return err
 }
 

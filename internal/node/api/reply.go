@@ -12,10 +12,14 @@ import (
 func writeJSON(w http.ResponseWriter, value any) { writeJSONWithStatus(w, http.StatusOK, value) }
 
 func writeJSONWithStatus(w http.ResponseWriter, status int, value any) {
+	writeJSONHeader(w, status)
+	_ = json.NewEncoder(w).Encode(value) // It fails only if the client is gone.
+}
+
+func writeJSONHeader(w http.ResponseWriter, status int) {
 	w.Header().Set("Content-Type", "application/json")
 	w.Header().Set("Cache-Control", "no-store")
 	w.WriteHeader(status)
-	_ = json.NewEncoder(w).Encode(value) // It fails only if the client is gone.
 }
 
 // writeError replies with the *protocol.Error that err wraps, or else with a timeout or an

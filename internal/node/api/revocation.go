@@ -43,7 +43,7 @@ func (s *Server) parseRevocation(w http.ResponseWriter, r *http.Request) (revoca
 		return revocation.Token{}, err
 	}
 	if body.Token != "" {
-		claims, err := s.Keyring.ParseToken(body.Token)
+		claims, err := s.Keyring.ParseUnexpiredToken(body.Token)
 		if err != nil {
 			return revocation.Token{}, protocol.Errorf(protocol.CodeBadRequest, "the token to revoke is not valid: %v", err)
 		}

@@ -41,6 +41,8 @@ const (
 	keepAliveTimeout = 75 * time.Second
 	// maxHeaderBytes holds a token of auth.MaxTokenBytes and a browser's headers.
 	maxHeaderBytes = 16 << 10
+	// maxHeaderCount bounds the memory of a request that lasts, at about 100 bytes per header.
+	maxHeaderCount = 128
 )
 
 var routeMethods = []string{http.MethodGet, http.MethodHead, http.MethodPost, http.MethodPut, http.MethodDelete}
@@ -148,7 +150,7 @@ func (s *Server) NewHandler() http.Handler {
 
 func (s *Server) wrapRoutes(mux *http.ServeMux) http.Handler {
 	mux.HandleFunc("/", func(w http.ResponseWriter, r *http.Request) { handleUnknownRoute(mux, w, r) })
-	return s.logPanics(allowAnyOrigin(rejectMalformedQuery(mux)))
+	return s.logPanics(allowAnyOrigin(limitHeaderCount(rejectMalformedQuery(mux))))
 }
 
 // logPanics reports a handler's panic as an error, because ErrorLog has the debug level.
@@ -182,6 +184,20 @@ func allowAnyOrigin(next http.Handler) http.Handler {
 		header.Set("Access-Control-Allow-Headers", "Authorization, Content-Type, Range, "+protocol.BroadcastOffsetHeader)
 		header.Set("Access-Control-Max-Age", "86400")
 		w.WriteHeader(http.StatusNoContent)
+	})
+}
+
+func limitHeaderCount(next http.Handler) http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		headerCount := 0
+		for _, values := range r.Header {
+			headerCount += len(values)
+		}
+		if headerCount > maxHeaderCount {
+			writeJSONWithStatus(w, http.StatusRequestHeaderFieldsTooLarge, protocol.Errorf(protocol.CodeBadRequest, "the request has %d headers, above the limit of %d", headerCount, maxHeaderCount))
+			return
+		}
+		next.ServeHTTP(w, r)
 	})
 }
 

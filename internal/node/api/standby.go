@@ -1,16 +1,19 @@
 package api
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"errors"
 	"net/http"
-	"strings"
+	"sync"
 
 	"github.com/covey-live/baton/internal/auth"
 	"github.com/covey-live/baton/internal/core/cluster/topology"
 	"github.com/covey-live/baton/protocol"
 )
+
+var getWatchPadding = sync.OnceValue(func() []byte { return bytes.Repeat([]byte{' '}, protocol.MaxWatchPaddingBytes) })
 
 // handleWatch keeps a connection without a Hello open while its token or stream key is valid.
 func (r *frameReceiver) handleWatch(watch *protocol.Watch) error {
@@ -36,7 +39,7 @@ func (s *Server) handleReaderWatch(w http.ResponseWriter, r *http.Request) {
 		return
 	}
 	if paddingBytes > 0 {
-		writeJSON(w, map[string]string{"padding": strings.Repeat(" ", int(paddingBytes))})
+		writePadding(w, int(paddingBytes))
 		return
 	}
 	ctx, cancel := context.WithTimeout(r.Context(), protocol.MaxWatchDuration)
@@ -48,5 +51,13 @@ func (s *Server) handleReaderWatch(w http.ResponseWriter, r *http.Request) {
 		writeJSON(w, protocol.Notice{Owner: protocol.OwnerAlive})
 	default:
 		writeError(w, err)
+	}
+}
+
+// writePadding bypasses the JSON encoder, which would hold a copy of byteCount bytes for each reader.
+func writePadding(w http.ResponseWriter, byteCount int) {
+	writeJSONHeader(w, http.StatusOK)
+	for _, part := range [][]byte{[]byte(`{"padding":"`), getWatchPadding()[:byteCount], []byte("\"}\n")} {
+		_, _ = w.Write(part) // It fails only if the client is gone.
 	}
 }

@@ -31,7 +31,7 @@ func (l listener) Accept() (net.Conn, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &connection{Conn: accepted, limiter: l.limiter, untrack: l.limiter.TrackIdle(accepted)}, nil
+	return &connection{Conn: accepted, limiter: l.limiter, untrack: l.limiter.TrackIdle(accepted), input: idleInput{conn: accepted}}, nil
 }
 
 type connectionState int
@@ -47,6 +47,8 @@ type connection struct {
 	limiter *Limiter
 	// releaseHandshake is set while the connection holds a slot of limiter.handshakes.
 	releaseHandshake atomic.Pointer[func()]
+
+	input idleInput
 
 	mutex sync.Mutex
 	state connectionState
@@ -69,7 +71,7 @@ func Activate(conn net.Conn, priority Priority) error {
 	if err := c.limiter.addActive(priority); err != nil {
 		return err
 	}
-	c.untrack()
+	c.leaveState()
 	c.state, c.untrack = stateActive, c.limiter.removeActive
 	return nil
 }
@@ -83,9 +85,15 @@ func Deactivate(conn net.Conn) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if c.state != stateClosed {
-		c.untrack()
+		c.leaveState()
 		c.state, c.untrack = stateIdle, c.limiter.TrackIdle(c.Conn)
 	}
+}
+
+// leaveState removes the connection from the limiter's counts. It requires the mutex.
+func (c *connection) leaveState() {
+	c.untrack()
+	c.limiter.idleInputs.removeInput(&c.input)
 }
 
 func (c *connection) Close() error {
@@ -93,7 +101,7 @@ func (c *connection) Close() error {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if c.state != stateClosed {
-		c.untrack()
+		c.leaveState()
 		c.state = stateClosed
 	}
 	return c.Conn.Close()

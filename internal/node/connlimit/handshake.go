@@ -21,6 +21,7 @@ var errHandshakeAbandoned = errors.New("the client closed the connection before 
 // admitHandshake runs between the ClientHello and the key exchange. The connection keeps its slot
 // until its next read or write, which follows the signature, so a slow client holds none.
 func (c *connection) admitHandshake(ctx context.Context) error {
+	c.limiter.idleInputs.removeInput(&c.input) // The ClientHellos of a storm wait here, and are not request headers.
 	release, err := c.limiter.handshakes.AcquireSlot(ctx)
 	if err != nil {
 		c.limiter.drops.WithLabelValues(reasonHandshakeTimeout).Inc()
@@ -53,7 +54,9 @@ func (c *connection) endHandshakeWork() {
 
 func (c *connection) Read(buffer []byte) (int, error) {
 	c.endHandshakeWork()
-	return c.Conn.Read(buffer)
+	byteCount, err := c.Conn.Read(buffer)
+	c.chargeInput(byteCount)
+	return byteCount, err
 }
 
 func (c *connection) Write(data []byte) (int, error) {

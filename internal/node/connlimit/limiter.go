@@ -54,6 +54,8 @@ type Limiter struct {
 	handshakes                   *budget.Budget
 	drops                        *prometheus.CounterVec
 
+	idleInputs idleInputList
+
 	mutex       sync.Mutex
 	activeCount int
 	// idle holds an io.Closer for each idle connection, oldest first.

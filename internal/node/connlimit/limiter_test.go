@@ -107,3 +107,24 @@ func TestStalledClientHoldsNoHandshakeSlot(t *testing.T) {
 		require.EqualValues(t, recordTypeHandshake, recordType[0])
 	}
 }
+
+func TestIdleConnectionWithTheOldestInputIsEvicted(t *testing.T) {
+	listener := openListener(t, New(100, 100_000, nil), nil)
+	sendRequest := func() net.Conn {
+		client, server := openConnection(t, listener)
+		request := make([]byte, maxChargedBytes)
+		_, err := client.Write(request)
+		require.NoError(t, err)
+		_, err = io.ReadFull(server, request)
+		require.NoError(t, err)
+		return server
+	}
+	_, silent := openConnection(t, listener)
+	active, answered, oldest, second := sendRequest(), sendRequest(), sendRequest(), sendRequest()
+	require.NoError(t, Activate(active, PriorityLow))
+	Deactivate(answered)
+	for range maxIdleInputBytes/maxChargedBytes - 1 {
+		sendRequest()
+	}
+	require.Equal(t, []bool{true, true, true, false, true}, []bool{isOpen(silent), isOpen(active), isOpen(answered), isOpen(oldest), isOpen(second)})
+}

@@ -20,7 +20,7 @@ const (
 	minThrottleDelay = 10 * time.Millisecond
 )
 
-var errRateLimit = protocol.Errorf(protocol.CodeOverloaded, "the stream was delayed for %v by its limit of %d bytes or %d chunks per second",
+var errRateLimit = protocol.Errorf(protocol.CodeOverloaded, "the stream was delayed for %v by its limit of %d bytes or %d frames per second",
 	maxThrottleDuration, maxStreamBytesPerSecond, maxStreamChunksPerSecond)
 
 // rateLimiter limits the chunks of one connection, with a burst of one second.

@@ -66,6 +66,7 @@ type Service struct {
 
 	mutex        sync.Mutex
 	connections  map[*Connection]struct{}
+	sockets      map[string]*streamSockets
 	now          tick
 	isTicking    bool
 	isDraining   bool
@@ -83,6 +84,7 @@ func New(config Config) *Service {
 			return config.Engine.Ingest.Connect(hello, encoder)
 		},
 		connections:     map[*Connection]struct{}{},
+		sockets:         map[string]*streamSockets{},
 		bufferBudget:    budget.New("frame buffers", maxBufferBytes),
 		unfilledBuffers: map[*Buffer]struct{}{},
 	}

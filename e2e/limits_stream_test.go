@@ -1,0 +1,64 @@
+package e2e
+
+import (
+	"net/http"
+	"strconv"
+	"testing"
+	"time"
+
+	"github.com/coder/websocket"
+	"github.com/stretchr/testify/require"
+
+	"github.com/covey-live/baton/internal/config"
+	"github.com/covey-live/baton/internal/testkit/localcluster"
+	"github.com/covey-live/baton/protocol"
+)
+
+// repeatFrame sends frame every second until the connection or the test ends.
+func (e rawEncoder) repeatFrame(frame protocol.Frame) {
+	go func() {
+		for e.socket.Write(e.ctx, websocket.MessageBinary, protocol.AppendFrame(nil, frame)) == nil {
+			time.Sleep(time.Second)
+		}
+	}()
+}
+
+func TestStandbyConnectionsCannotFillANode(t *testing.T) {
+	t.Parallel()
+	const maxConnections = 192
+	cluster := startCluster(t, func(spec *localcluster.Spec) {
+		spec.Configure = func(settings *config.Node) { settings.MaxConnections = maxConnections }
+	})
+	openStandbys := func(stream, key string) {
+		for range maxConnections {
+			dialWithSubprotocol(t, cluster, stream, key, protocol.SubprotocolV2).repeatFrame(&protocol.Watch{})
+		}
+	}
+	key := cluster.runKeyCommand("get", "news")
+	publisher := dialRawEncoder(t, cluster, "news", key)
+	publisher.commitPrefix()
+	publisher.repeatFrame(&protocol.Heartbeat{})
+	openStandbys("news", key)
+	dialRawEncoder(t, cluster, "sports", cluster.Token).commitPrefix()
+	publisher.sendMessage(encodeChunkFrame(3, "def"))
+	require.EqualValues(t, 6, receiveFrame[*protocol.Ack](publisher).CommittedOffset)
+
+	openStandbys("weather", cluster.runKeyCommand("get", "weather"))
+	status, body := cluster.sendRequest(cluster.Nodes[0], http.MethodPost, "/v1/streams/weather/key/reset")
+	require.Equal(t, http.StatusOK, status, "two keys have filled the node: %s", body)
+}
+
+func TestViewersCannotBlockAnAdministratorsStatusRequest(t *testing.T) {
+	t.Parallel()
+	const maxConnections = 8
+	cluster := startCluster(t, useThreeNearSites, func(spec *localcluster.Spec) {
+		spec.Configure = func(settings *config.Node) { settings.MaxConnections = maxConnections }
+	})
+	for index := range maxConnections * 3 / 4 {
+		dialWithSubprotocol(t, cluster, "stream-"+strconv.Itoa(index), cluster.Token, protocol.SubprotocolV2).repeatFrame(&protocol.Watch{})
+	}
+	status, body := cluster.sendRequest(cluster.Nodes[0], http.MethodGet, "/v1/streams/stream-0")
+	require.Equal(t, http.StatusServiceUnavailable, status, "the limit for readers is not reached: %s", body)
+	status, body = cluster.sendRequest(cluster.Nodes[0], http.MethodGet, "/v1/cluster")
+	require.Equal(t, http.StatusOK, status, "%s", body)
+}

@@ -1,0 +1,34 @@
+package api
+
+import (
+	"net/http"
+	"net/http/httptest"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/golang-jwt/jwt/v5"
+	"github.com/stretchr/testify/require"
+
+	"github.com/covey-live/baton/internal/auth"
+)
+
+func TestTokenThatIsNotValidYetCanBeRevoked(t *testing.T) {
+	keys := auth.GenerateKeys()
+	server := &Server{Keyring: auth.NewKeyring(keys)}
+	adminToken, err := server.Keyring.IssueToken([]string{auth.AllStreams}, []auth.Action{auth.ActionAdmin}, time.Now().Add(time.Hour))
+	require.NoError(t, err)
+	unsigned := jwt.NewWithClaims(jwt.SigningMethodHS256, jwt.MapClaims{
+		"jti": "scheduled", "nbf": time.Now().Add(time.Hour).Unix(), "exp": time.Now().Add(2 * time.Hour).Unix(), "streams": []string{"news"}, "actions": []string{"publish"},
+	})
+	unsigned.Header["kid"] = keys.Active
+	token, err := unsigned.SignedString([]byte(keys.Secrets[keys.Active]))
+	require.NoError(t, err)
+	_, err = server.Keyring.Authorize(token, "news", auth.ActionPublish)
+	require.ErrorContains(t, err, "not valid yet")
+
+	request := httptest.NewRequest(http.MethodPost, "/v1/revocations?token="+adminToken, strings.NewReader(`{"token":"`+token+`"}`))
+	revoked, err := server.parseRevocation(httptest.NewRecorder(), request)
+	require.NoError(t, err)
+	require.Equal(t, "scheduled", revoked.ID)
+}
