@@ -22,30 +22,47 @@ func (r *read) followsEarlierBroadcast() bool {
 	return r.end == NoEnd && r.broadcastOffset < r.stream.record.GetBroadcastStart()
 }
 
-// limitToBroadcast makes a read for which followsEarlierBroadcast holds a finite one.
-func (r *read) limitToBroadcast() {
-	st := r.stream
-	holdsOffset := func(listed record.Broadcast) bool {
-		return listed.Start <= r.broadcastOffset && r.broadcastOffset < listed.End
+// FindBroadcast returns the broadcast of snapshot that holds offset. Its times may be missing. The error has
+// protocol.CodeOffsetTrimmed if that is no longer retained.
+func (s *Service) FindBroadcast(snapshot Snapshot, offset protocol.Offset, done func(record.Broadcast, error)) {
+	runRequest(s, snapshot.Stream, done, func(st *stream, done func(record.Broadcast, error)) {
+		latest := record.Broadcast{Start: snapshot.Record.GetBroadcastStart()}
+		if snapshot.Record.HasEnded() {
+			latest.End = snapshot.Record.SealedEnd
+		}
+		if offset >= latest.Start {
+			done(latest, nil)
+		} else {
+			st.findEarlierBroadcast(snapshot.Record, offset, done)
+		}
+	})
+}
+
+// findEarlierBroadcast requires offset to be below the latest broadcast of chosen. It may call done at once.
+func (st *stream) findEarlierBroadcast(chosen record.Record, offset protocol.Offset, done func(record.Broadcast, error)) {
+	holdsOffset := func(listed record.Broadcast) bool { return listed.Start <= offset && offset < listed.End }
+	for _, known := range [][]record.Broadcast{chosen.GetHistory().Broadcasts, st.loggedBroadcasts} {
+		if index := slices.IndexFunc(known, holdsOffset); index >= 0 {
+			done(known[index], nil)
+			return
+		}
 	}
-	known := slices.Concat(st.record.GetHistory().Broadcasts, st.loggedBroadcasts)
-	if index := slices.IndexFunc(known, holdsOffset); index >= 0 {
-		r.applyBroadcastEnd(known[index])
-		return
-	}
-	st.service.dependencies.Lease.FindLoggedBroadcast(st.name, r.broadcastOffset, func(logged record.Broadcast, err error) {
+	st.service.dependencies.Lease.FindLoggedBroadcast(st.name, offset, func(logged record.Broadcast, err error) {
 		if err == nil && !holdsOffset(logged) {
-			err = protocol.Errorf(protocol.CodeOffsetTrimmed, "the broadcast at offset %d of stream %q has ended, and is no longer retained", r.broadcastOffset, st.name)
+			err = protocol.Errorf(protocol.CodeOffsetTrimmed, "the broadcast at offset %d of stream %q has ended, and is no longer retained", offset, st.name)
 		}
 		if err == nil && !slices.Contains(st.loggedBroadcasts, logged) {
 			st.loggedBroadcasts = append(st.loggedBroadcasts, logged)
 		}
-		r.advanceUnlessFailed(err)
+		done(logged, err)
 	})
 }
 
-func (r *read) applyBroadcastEnd(followed record.Broadcast) {
+// applyBroadcastEnd makes a read for which followsEarlierBroadcast holds a finite one.
+func (r *read) applyBroadcastEnd(followed record.Broadcast, err error) {
 	switch name := r.stream.name; {
+	case err != nil:
+		r.done(nil, err)
 	case r.from > followed.End:
 		r.done(nil, protocol.Errorf(protocol.CodeBadOffset, "offset %d is past the end of the followed broadcast of stream %q: end_offset=%d", r.from, name, followed.End))
 	case r.from == followed.End && followed.IsTimedOut:

@@ -87,3 +87,9 @@ func SelectMarks(headers []protocol.ChunkHeader) []protocol.ChunkHeader {
 	}
 	return marks
 }
+
+// ExtendMarks returns a new slice with the marks of two adjacent ranges, as if one scan had covered both.
+func ExtendMarks(earlier, later []protocol.ChunkHeader) []protocol.ChunkHeader {
+	finalCount := max(len(earlier)-trailingMarkCount, 0)
+	return slices.Concat(earlier[:finalCount], SelectMarks(slices.Concat(earlier[finalCount:], later)))
+}

@@ -63,7 +63,7 @@ func (r *read) advance() {
 		return
 	}
 	if r.followsEarlierBroadcast() && !st.record.Deleted {
-		r.limitToBroadcast()
+		st.findEarlierBroadcast(st.record, r.broadcastOffset, r.applyBroadcastEnd)
 		return
 	}
 	finalError := checkFollowedOffset(st.name, st.record, r.from)

@@ -25,7 +25,8 @@ const (
 // parameter sets, and end with a whole frame. Most segments need no change. It is immutable.
 type Content struct {
 	ByteCount int
-	// IsProvisional reports that the segment would get filler if the broadcast gained a track.
+	// IsProvisional reports that the bytes can change: the broadcast may gain a track, or retention may
+	// remove the earlier segment from which this one has something.
 	IsProvisional bool
 
 	segment byteRange
@@ -57,7 +58,7 @@ func (s *Service) PrepareSegment(ctx context.Context, stream string, start, end 
 			return cached, err
 		}
 	}
-	return shareCall(ctx, s, segment, func(ctx context.Context) (*Content, error) {
+	return shareCall(ctx, &s.calls, segment, func(ctx context.Context) (*Content, error) {
 		release, err := s.contentMemory.AcquireUnits(ctx, int(min(end-start, maxLoadedSegmentBytes)), 0)
 		if err != nil {
 			return nil, err
@@ -128,7 +129,7 @@ func (c *Content) planTables(l *lookup, source chunkSource, next protocol.Chunk)
 	if c.program == nil {
 		tables, _ = summarizeTables(newChunkSource(next)) // Only reading the log fails.
 		if c.program = tables.program; c.program == nil {
-			c.program = l.findProgram(c.segment.start)
+			c.program, c.IsProvisional = l.findProgram(c.segment.start), true
 		}
 		c.prependsTables = c.program != nil
 	}
@@ -142,13 +143,13 @@ func (c *Content) planVideo(l *lookup, own *frameSummary, first, next protocol.C
 	codec := own.video.Codec
 	c.videoPID, c.firstFrame = own.video.PID, own.firstFrame
 	// No frame before the first keyframe of a timeline can be decoded. Audio starts a segment only there.
-	isFirstKeyframe := isDiscontinuity(first.ChunkHeader) || (own.startsWithAudio && !c.isSplit)
+	isFirstKeyframe := !c.isSplit && (isDiscontinuity(first.ChunkHeader) || own.startsWithAudio)
 	if c.skipsVideo = isFirstKeyframe && own.firstKeyframe.lastNumber != 0; c.skipsVideo {
 		c.firstFrame = own.firstKeyframe
 	}
 	var sets mpegts.ParameterSets
 	if c.firstFrame.IsKeyframe && !c.firstFrame.ParameterSets.IsComplete(codec) {
-		sets = l.findParameterSets(c.segment.start, codec).Merge(c.firstFrame.ParameterSets)
+		sets, c.IsProvisional = l.findParameterSets(c.segment.start, codec).Merge(c.firstFrame.ParameterSets), true
 		if c.skipsVideo && !sets.IsComplete(codec) && own.firstCompleteKeyframe.lastNumber != 0 {
 			c.firstFrame, sets = own.firstCompleteKeyframe, nil
 		}

@@ -16,6 +16,9 @@ const (
 	minStartGapTicks, maxStartGapTicks = mpegts.ClockRate / 4, 12 * mpegts.ClockRate
 	// A filler picture must have the bytes that mpegts.EncodePES needs, and is cached with its segment.
 	minPictureBytes, maxPictureBytes = 16, 1 << 20
+	// fillerCompression shortens filler that must precede a delayed track. The shortest segment then has
+	// the two audio frames that silence needs.
+	fillerCompression = 16
 )
 
 // measureStartGap returns the ticks from startTicks to endTicks if they need filling, and otherwise 0.
@@ -30,7 +33,11 @@ func measureStartGap(startTicks, endTicks int64) int64 {
 // with the audio. A browser does not start to play at a time that has no video.
 func (c *Content) measureAudioLead(l *lookup, own *frameSummary) int64 {
 	lead := measureStartGap(own.audio.startTicks, c.firstFrame.DecodeTicks)
-	if lead == 0 || !c.skipsVideo || own.audio.pesCount == 0 || !own.video.Codec.HasNALUnits() || l.summarizePreviousSegment(c.segment.start).video.pesCount > 0 {
+	if lead == 0 || !c.skipsVideo || own.audio.pesCount == 0 || !own.video.Codec.HasNALUnits() {
+		return 0
+	}
+	if l.summarizePreviousSegment(c.segment.start).video.pesCount > 0 {
+		c.IsProvisional = true
 		return 0
 	}
 	return lead
@@ -39,6 +46,7 @@ func (c *Content) measureAudioLead(l *lookup, own *frameSummary) int64 {
 // fillAudioStart continues the silence of the previous segment up to the first audio frame.
 func (c *Content) fillAudioStart(l *lookup, own *frameSummary) {
 	if gap := measureStartGap(own.video.startTicks, own.audio.startTicks); gap > 0 && l.summarizePreviousSegment(c.segment.start).lacksAudio() {
+		c.IsProvisional = true
 		c.setFiller(own.audio.Track, mpegts.AAC, own.audioFormat.EncodeSilence(own.audio.PID, own.video.startTicks, own.video.startTicks+gap))
 	}
 }
@@ -47,7 +55,7 @@ func (s *frameSummary) lacksAudio() bool {
 	return s.video.pesCount > 0 && s.audio.pesCount == 0 && (s.audio.PID == 0 || s.video.duration >= minAudioGapTicks)
 }
 
-// fillMissingTrack gives a segment the track that it lacks and other segments have. A browser
+// fillMissingTrack gives a segment the track that it lacks and other segments of its broadcast have. A browser
 // creates its decoders for the first segment that it loads: it fails on a further track, and waits
 // forever for a missing one. duration is the listed one, or 0 if that is unknown.
 func (c *Content) fillMissingTrack(l *lookup, own *frameSummary, duration time.Duration) {
@@ -67,39 +75,90 @@ func (c *Content) fillMissingTrack(l *lookup, own *frameSummary, duration time.D
 	}
 	endTicks = min(endTicks, startTicks+int64(maxSegmentDuration/time.Second)*mpegts.ClockRate)
 
-	// Package media ends a timeline after the segment in which a track starts.
-	timeline := l.findTimeline(c.segment.start)
-	start, end := l.findTimelineStart(timeline), l.findTimelineStart(timeline+1)
-	lastStart := l.findSegmentBefore(end)
-	if reference := l.summarizeSegment(lastStart); present.Codec.IsVideo {
-		for _, findReference := range []func() *frameSummary{
-			func() *frameSummary { return l.summarizeSegment(start) },
-			func() *frameSummary { return l.summarizeSegment(end) },
-			func() *frameSummary { return l.summarizeSegment(l.findSegmentBefore(start)) },
-		} {
-			if reference.audio.pesCount == 0 {
-				reference = findReference()
-			}
-		}
-		if reference.audio.pesCount > 0 {
-			if previous := l.summarizePreviousSegment(c.segment.start).audio; previous.pesCount > 0 {
-				startTicks -= measureStartGap(previous.getEndTicks(), startTicks)
-			}
-		}
-		track := c.selectFillerTrack(own.audio.Track, reference.audio.Track)
-		c.setFiller(track, mpegts.AAC, reference.audioFormat.EncodeSilence(track.PID, startTicks, endTicks))
-	} else if reference.firstCompleteKeyframe.lastNumber != 0 && reference.video.Codec.HasNALUnits() && !c.isSplit {
-		// A picture would corrupt the frames after a split, which refer to earlier ones.
-		track := c.selectFillerTrack(own.video.Track, reference.video.Track)
-		var picture []byte
-		if picture, l.err = reference.extractKeyframe(l.readSegment(lastStart), maxPictureBytes); len(picture) >= minPictureBytes {
-			// A player takes the duration of the last frame from the one before it.
-			c.setFiller(track, reference.video.Codec, append(mpegts.EncodePES(track, startTicks, picture), mpegts.EncodePES(track, (startTicks+endTicks)/2, picture)...))
+	var found reference
+	if present.Codec.IsVideo {
+		found = c.fillAudio(l, own, startTicks, endTicks)
+	} else if !c.isSplit { // A picture would corrupt the frames after a split, which refer to earlier ones.
+		found = c.fillVideo(l, own, startTicks, endTicks)
+	}
+	if found.mayChange {
+		c.IsProvisional, c.expiresAt = true, time.Now().Add(maxSnapshotAge)
+	}
+	c.IsProvisional = c.IsProvisional || c.filler != nil && found.start < c.segment.start
+}
+
+func (c *Content) fillAudio(l *lookup, own *frameSummary, startTicks, endTicks int64) reference {
+	found := l.findReference(c.segment.start, true, func(candidate *frameSummary) bool { return candidate.audio.pesCount > 0 })
+	if found.audio.pesCount == 0 {
+		return found
+	}
+	limitTicks := c.newFillerLimit(l, found, false, endTicks)
+	fillStart, fillEnd := limitTicks(startTicks), limitTicks(endTicks)
+	if previous := c.findPreviousAudio(l, found, startTicks); previous.pesCount > 0 {
+		// The stored audio may end before the video of its segment, or after it.
+		lead := mpegts.WrapTicks(previous.getEndTicks() - fillStart)
+		if c.IsProvisional = true; lead > 0 && lead <= maxStartGapTicks {
+			fillStart += lead
+		} else {
+			fillStart -= measureStartGap(previous.getEndTicks(), fillStart)
 		}
 	}
-	if c.filler == nil && end == l.snapshot.CommittedOffset {
-		c.IsProvisional, c.expiresAt = !l.snapshot.Record.HasEnded(), time.Now().Add(maxSnapshotAge)
+	if fillStart < fillEnd {
+		track := c.selectFillerTrack(own.audio.Track, found.audio.Track)
+		c.setFiller(track, mpegts.AAC, found.audioFormat.EncodeSilence(track.PID, fillStart, fillEnd))
 	}
+	return found
+}
+
+// findPreviousAudio returns the last audio of the timeline, if it is stored at most maxStartGapTicks before startTicks.
+func (c *Content) findPreviousAudio(l *lookup, found reference, startTicks int64) trackSummary {
+	for start := c.segment.start; found.isSameTimeline; start = l.findSegmentBefore(start) {
+		previous := l.summarizePreviousSegment(start)
+		if age := mpegts.WrapTicks(startTicks - previous.video.startTicks); previous.audio.pesCount > 0 || previous.video.pesCount == 0 || age <= 0 || age > maxStartGapTicks {
+			return previous.audio
+		}
+	}
+	return trackSummary{}
+}
+
+func (c *Content) fillVideo(l *lookup, own *frameSummary, startTicks, endTicks int64) reference {
+	found := l.findReference(c.segment.start, false, func(candidate *frameSummary) bool {
+		return candidate.firstCompleteKeyframe.lastNumber != 0 && candidate.video.Codec.HasNALUnits()
+	})
+	if found.video.pesCount == 0 || l.err != nil {
+		return found
+	}
+	var picture []byte
+	if picture, l.err = found.extractKeyframe(l.readSegment(found.start), maxPictureBytes); len(picture) >= minPictureBytes {
+		track, limitTicks := c.selectFillerTrack(own.video.Track, found.video.Track), c.newFillerLimit(l, found, true, endTicks)
+		// A player takes the duration of the last frame from the one before it.
+		c.setFiller(track, found.video.Codec, append(mpegts.EncodePES(track, limitTicks(startTicks), picture), mpegts.EncodePES(track, limitTicks((startTicks+endTicks)/2), picture)...))
+	}
+	return found
+}
+
+// newFillerLimit returns a function that keeps the times of filler ascending, and before the next stored
+// frame of its track. An encoder may send that frame seconds after the other track of the same time.
+func (c *Content) newFillerLimit(l *lookup, found reference, isVideo bool, endTicks int64) func(ticks int64) int64 {
+	end := l.findTimelineStart(l.findTimeline(c.segment.start) + 1)
+	for start := c.segment.end; found.isSameTimeline && start < end; start = l.findSegmentAfter(start+1, end) {
+		later := l.summarizeSegment(start)
+		missing, present := later.audio, later.video
+		if isVideo {
+			missing, present = present, missing
+		}
+		segmentTicks := endTicks
+		if present.pesCount > 0 {
+			segmentTicks += max(mpegts.WrapTicks(present.startTicks-endTicks), 0)
+		}
+		if frameTicks := endTicks + mpegts.WrapTicks(missing.startTicks-endTicks); missing.pesCount > 0 && frameTicks > endTicks-maxStartGapTicks {
+			return func(ticks int64) int64 { return min(ticks, frameTicks-1-(segmentTicks-ticks)/fillerCompression) }
+		}
+		if missing.pesCount > 0 || present.pesCount == 0 || segmentTicks-endTicks > maxStartGapTicks {
+			break
+		}
+	}
+	return func(ticks int64) int64 { return ticks }
 }
 
 // selectFillerTrack returns declared if the program has that track, and otherwise reference on a free PID.

@@ -5,8 +5,10 @@ import (
 	"context"
 	"slices"
 	"sort"
+	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/singleflight"
 
 	"github.com/covey-live/baton/internal/core/lease/record"
 	"github.com/covey-live/baton/internal/core/read"
@@ -55,10 +57,11 @@ type indexer struct {
 	log   Log
 	cache *cache[indexKey, index]
 	scans *budget.Budget
+	calls singleflight.Group
 }
 
 func newIndexer(log Log) *indexer {
-	return &indexer{log, newCache[indexKey, index](maxIndexCacheBytes), budget.New("scans of chunk headers", maxScanUnits)}
+	return &indexer{log: log, cache: newCache[indexKey, index](maxIndexCacheBytes), scans: budget.New("scans of chunk headers", maxScanUnits)}
 }
 
 // indexOpenSegment returns the index from the sealed end of snapshot to its committed offset.
@@ -80,20 +83,36 @@ func (x *indexer) indexSealedSegment(ctx context.Context, stream string, segment
 	return x.scanSegment(ctx, read.SegmentRange{Stream: stream, Segment: segment, End: segment.End}, indexKey{stream: stream, end: segment.End})
 }
 
-// scanSegment extends the cached index of the start of source.Segment to source.End.
-func (x *indexer) scanSegment(ctx context.Context, source read.SegmentRange, key indexKey) (index, error) {
-	prefix, _ := x.cache.getValue(key)
-	prefix.start, prefix.flagsBefore, prefix.timeline = source.Segment.Start, source.Segment.FlagsBefore, source.Segment.GetTimeline()
-	for prefix.getEnd() < source.End {
-		source.From = prefix.getEnd()
-		marks, err := x.log.FetchMarks(ctx, source)
-		if err = cmp.Or(err, checkMarkCount(source.Stream, uint64(len(prefix.marks)))); err != nil {
-			return index{}, err
+// scanKey identifies the scan of the page that starts at from.
+type scanKey struct {
+	indexKey
+	from protocol.Offset
+}
+
+// scanSegment extends the cached index of the start of source.Segment to source.End. Concurrent callers
+// share each page, and thus one copy of the marks.
+func (x *indexer) scanSegment(ctx context.Context, source read.SegmentRange, key indexKey) (result index, err error) {
+	for result.start = source.Segment.Start; err == nil && result.getEnd() < source.End; {
+		if cached, found := x.cache.getValue(key); found && cached.getEnd() > result.getEnd() {
+			result = cached
+			continue
 		}
-		prefix.marks = read.SelectMarks(slices.Concat(prefix.marks, marks))
-		x.cache.putValue(key, prefix, cap(prefix.marks)*protocol.ChunkHeaderBytes)
+		prefix := result
+		result, err = shareCall(ctx, &x.calls, scanKey{key, prefix.getEnd()}, func(ctx context.Context) (index, error) { return x.scanPage(ctx, source, key, prefix) })
 	}
-	return prefix, nil
+	result.flagsBefore, result.timeline = source.Segment.FlagsBefore, source.Segment.GetTimeline()
+	return result, err
+}
+
+func (x *indexer) scanPage(ctx context.Context, source read.SegmentRange, key indexKey, prefix index) (index, error) {
+	source.From = prefix.getEnd()
+	marks, err := x.log.FetchMarks(ctx, source)
+	if err = cmp.Or(err, checkMarkCount(source.Stream, uint64(len(prefix.marks)))); err != nil {
+		return index{}, err
+	}
+	extended := index{source.Segment.Start, source.Segment.FlagsBefore, source.Segment.GetTimeline(), read.ExtendMarks(prefix.marks, marks)}
+	x.cache.putValue(key, extended, cap(extended.marks)*protocol.ChunkHeaderBytes)
+	return extended, nil
 }
 
 // getCachedIndex returns the index of the sealed log segment that ends at end. It ignores the prefix
@@ -144,12 +163,14 @@ func (x *indexer) listDescriptors(ctx context.Context, snapshot read.Snapshot, e
 
 // extendBackward adds to suffix the log segments before it, until it has maxCount or reaches start.
 // It lists further log segments while it scans. Scans for a lower maxCount have priority.
+// With an error, it returns the log segments after the last one that failed.
 func (x *indexer) extendBackward(ctx context.Context, snapshot read.Snapshot, suffix []index, start protocol.Offset, maxCount int) ([]index, error) {
 	var added []*index
-	group, ctx := errgroup.WithContext(ctx)
+	var group errgroup.Group
+	var hasFailed atomic.Bool
 	group.Go(func() error {
 		var listed []record.Descriptor
-		for end := suffix[0].start; end > start && len(suffix)+len(added) < maxCount; {
+		for end := suffix[0].start; end > start && len(suffix)+len(added) < maxCount && !hasFailed.Load(); {
 			part, isCached := x.getCachedIndex(snapshot.Stream, end)
 			var err error
 			if !isCached && len(listed) == 0 {
@@ -174,20 +195,28 @@ func (x *indexer) extendBackward(ctx context.Context, snapshot read.Snapshot, su
 			}
 			group.Go(func() (err error) {
 				defer release()
-				part, err = x.indexSealedSegment(ctx, snapshot.Stream, segment)
+				if part, err = x.indexSealedSegment(ctx, snapshot.Stream, segment); err != nil {
+					hasFailed.Store(true)
+				}
 				return err
 			})
 		}
 		return nil
 	})
-	if err := group.Wait(); err != nil {
-		return nil, err
+	err := group.Wait()
+	end := suffix[0].start
+	for count, part := range added {
+		if len(part.marks) == 0 || part.getEnd() != end {
+			added = added[:count]
+			break
+		}
+		end = part.start
 	}
 	extended := make([]index, 0, len(added)+len(suffix))
 	for _, part := range slices.Backward(added) {
 		extended = append(extended, *part)
 	}
-	return append(extended, suffix...), nil
+	return append(extended, suffix...), err
 }
 
 func checkMarkCount(stream string, count uint64) error {

@@ -2,10 +2,15 @@ package hls
 
 import (
 	"context"
+	"regexp"
+	"runtime"
 	"strings"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
+	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/covey-live/baton/internal/core/read"
@@ -43,4 +48,61 @@ func TestPartialScanIsNotServedAsAnIndex(t *testing.T) {
 			require.Equal(t, expected, text, "selection=%+v page_count=%d", selection, pageCount)
 		}
 	}
+}
+
+// blockingLog answers no snapshot request.
+type blockingLog struct{ *memoryLog }
+
+func (blockingLog) ResolveSnapshot(ctx context.Context, _ string) (read.Snapshot, error) {
+	<-ctx.Done()
+	return read.Snapshot{}, context.Cause(ctx)
+}
+
+func TestCanceledRequestHasTheCauseOfItsContext(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		ctx, cancel := context.WithCancelCause(t.Context())
+		time.AfterFunc(time.Second, func() { cancel(protocol.Errorf(protocol.CodeDraining, "the node is stopping")) })
+		service := NewService(blockingLog{new(memoryLog).apply("D.K")})
+		go func() {
+			_, err := service.PrepareSegment(ctx, "news", 0, 2*packetBytes)
+			assert.Equal(t, protocol.CodeDraining, protocol.GetCode(err))
+		}()
+		_, err := service.BuildPlaylist(ctx, Selection{Stream: "news"}, nil)
+		require.Equal(t, protocol.CodeDraining, protocol.GetCode(err))
+		time.Sleep(buildTimeout)
+	})
+}
+
+func TestLivePlaylistDoesNotCollectEverySegment(t *testing.T) {
+	const markCount = 200_000
+	log := new(memoryLog)
+	for range markCount {
+		log.appendChunk(protocol.FlagKeyframe, []byte{0})
+	}
+	service := NewService(log)
+	_, err := requestPlaylist(t, service, Selection{Kind: Live}, 1)
+	require.NoError(t, err)
+	var before, after runtime.MemStats
+	runtime.ReadMemStats(&before)
+	text, err := requestPlaylist(t, service, Selection{Kind: Live}, 1)
+	runtime.ReadMemStats(&after)
+	require.NoError(t, err)
+	require.Contains(t, text, "199998-199999")
+	require.Less(t, after.TotalAlloc-before.TotalAlloc, uint64(40*markCount))
+}
+
+func TestBroadcastThatContinuesAGroupOfPicturesStartsAtItsKeyframe(t *testing.T) {
+	log := new(memoryLog).apply("D.K.E")
+	start := log.getEnd()
+	log.appendChunk(protocol.FlagSplit, make([]byte, packetBytes))
+	listFrom := func(start protocol.Offset) []string {
+		text, err := requestPlaylist(t, NewService(log), Selection{Kind: Replay, Start: start}, packetBytes)
+		require.NoError(t, err)
+		return regexp.MustCompile(`\d+-\d+`).FindAllString(text, -1)
+	}
+	log.apply(".E")
+	require.Equal(t, []string{"4-6"}, listFrom(start))
+	log.apply("D.E")
+	require.Equal(t, []string{"0-2", "2-4", "4-6", "6-8"}, listFrom(0))
+	require.Equal(t, []string{"6-8"}, listFrom(start))
 }

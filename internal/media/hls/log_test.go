@@ -28,6 +28,8 @@ type memoryLog struct {
 	chunks       []protocol.Chunk
 	timestamp    time.Duration
 	requestCount atomic.Int64
+	// broadcastEnds are the ends after which the stream has continued.
+	broadcastEnds []protocol.Offset
 }
 
 // apply changes the log, one step for each character of script. A frame has packetBytes.
@@ -61,7 +63,7 @@ func (l *memoryLog) appendChunk(flags protocol.ChunkFlags, payload []byte) {
 		l.record.Open = &record.Descriptor{ID: l.record.Revision, Start: l.record.SealedEnd, FlagsBefore: l.record.SealedFlags}
 	}
 	if l.record.Ended {
-		l.record.Ended, flags = false, flags|protocol.FlagDiscontinuity
+		l.record.Ended, l.broadcastEnds, flags = false, append(l.broadcastEnds, l.getEnd()), flags|protocol.FlagDiscontinuity
 	}
 	if flags&protocol.FlagDiscontinuity != 0 {
 		l.timestamp = 0
@@ -107,6 +109,20 @@ func (l *memoryLog) ListSealedSegments(_ context.Context, _ read.Snapshot, befor
 		return sealed.Start >= before || sealed.End <= l.record.StartOffset
 	})
 	return segments[max(0, len(segments)-maxCount):], nil
+}
+
+func (l *memoryLog) FindBroadcast(_ context.Context, _ read.Snapshot, offset protocol.Offset) (found record.Broadcast, err error) {
+	for _, end := range l.broadcastEnds {
+		if offset < end {
+			found.End = end
+			return found, nil
+		}
+		found.Start = end
+	}
+	if l.record.Ended {
+		found.End = l.getEnd()
+	}
+	return found, nil
 }
 
 func (l *memoryLog) FetchMarks(_ context.Context, source read.SegmentRange) ([]protocol.ChunkHeader, error) {

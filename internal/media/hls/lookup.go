@@ -16,7 +16,8 @@ const (
 	maxSnapshotAge = 2 * time.Second
 	// maxReferenceBytes limits what a lookup reads of another segment. It holds 40 s at 6 Mbps.
 	maxReferenceBytes = 32 << 20
-	// maxInheritedTimelines limits the search for tables and parameter sets that were sent only once.
+	// maxInheritedTimelines limits the search for tables and parameter sets that were sent only once,
+	// and for a missing track.
 	maxInheritedTimelines = 64
 )
 
@@ -142,6 +143,20 @@ func (l *lookup) findSegmentBefore(end protocol.Offset) protocol.Offset {
 	return l.snapshot.CommittedOffset
 }
 
+// findSegmentAfter returns the start of the first segment in [start, end), or else end.
+func (l *lookup) findSegmentAfter(start, end protocol.Offset) protocol.Offset {
+	for partStart := start; partStart < end && l.isReadable(partStart) && partStart-start < maxReferenceBytes; {
+		part := l.findIndex(partStart)
+		for _, mark := range part.marks {
+			if mark.Offset >= start && startsSegment(mark) {
+				return min(mark.Offset, end)
+			}
+		}
+		partStart = part.getEnd()
+	}
+	return end
+}
+
 func (l *lookup) getReferenceRange(offset protocol.Offset) byteRange {
 	return byteRange{l.snapshot.Stream, offset, min(offset+maxReferenceBytes, l.snapshot.CommittedOffset)}
 }
@@ -184,7 +199,7 @@ func (l *lookup) summarizeSegment(offset protocol.Offset) *frameSummary {
 
 // summarizePreviousSegment describes the segment before offset, if its timeline has one.
 func (l *lookup) summarizePreviousSegment(offset protocol.Offset) *frameSummary {
-	if start := l.findSegmentBefore(offset); start >= l.findTimelineStart(l.findTimeline(offset)) {
+	if start := l.findSegmentBefore(offset); start < offset && l.findTimeline(start) == l.findTimeline(offset) {
 		return l.summarizeSegment(start)
 	}
 	return &frameSummary{}

@@ -21,6 +21,8 @@ type Segment struct {
 	// Time is the wall-clock time of the first chunk in Unix milliseconds, or 0 if it is unknown.
 	Time int64
 	Sequence
+	// continuesPictures reports a discontinuity without a keyframe.
+	continuesPictures bool
 }
 
 // Sequence holds the numbers of a media segment.
@@ -52,7 +54,7 @@ func splitSegments(parts []index, isLastSegmentComplete bool) iter.Seq[Segment] 
 		var startTime int64
 		completeSegment := func(end protocol.Offset, endTimestamp time.Duration) bool {
 			duration := min(max(endTimestamp-first.Timestamp, minSegmentDuration), maxSegmentDuration)
-			return first.Length == 0 || yield(Segment{first.Offset, end, duration, startTime, sequence})
+			return first.Length == 0 || yield(Segment{first.Offset, end, duration, startTime, sequence, isDiscontinuity(first) && first.Flags&protocol.FlagKeyframe == 0})
 		}
 		flags := parts[0].flagsBefore
 		for _, part := range parts {

@@ -38,6 +38,8 @@ const (
 	// maxReplayBuilds bounds the indexes that builds hold. replayCPUFraction is their share of the CPUs.
 	maxReplayBuilds   = 32
 	replayCPUFraction = 0.25
+	// maxUnbudgetedMarks take about a millisecond. A live playlist with more counts as a replay for the CPUs.
+	maxUnbudgetedMarks = 1 << 14
 )
 
 var errTooManyReplays = protocol.Errorf(protocol.CodeOverloaded, "the node is sending %d bytes of replay playlists, which is its limit", maxTextBytes)
@@ -46,6 +48,7 @@ var errTooManyReplays = protocol.Errorf(protocol.CodeOverloaded, "the node is se
 type Log interface {
 	ResolveSnapshot(ctx context.Context, stream string) (read.Snapshot, error)
 	ListSealedSegments(ctx context.Context, snapshot read.Snapshot, before protocol.Offset, maxCount int) ([]record.Descriptor, error)
+	FindBroadcast(ctx context.Context, snapshot read.Snapshot, offset protocol.Offset) (record.Broadcast, error)
 	FetchMarks(ctx context.Context, source read.SegmentRange) ([]protocol.ChunkHeader, error)
 	ReadRange(ctx context.Context, stream string, from, end protocol.Offset) iter.Seq2[protocol.Chunk, error]
 }
@@ -87,8 +90,8 @@ func NewService(log Log) *Service {
 }
 
 // shareCall runs call once for all concurrent callers with key. It outlives a cancellation of ctx.
-func shareCall[K any, V any](ctx context.Context, s *Service, key K, call func(context.Context) (V, error)) (value V, err error) {
-	results := s.calls.DoChan(fmt.Sprintf("%#v", key), func() (any, error) {
+func shareCall[K any, V any](ctx context.Context, calls *singleflight.Group, key K, call func(context.Context) (V, error)) (value V, err error) {
+	results := calls.DoChan(fmt.Sprintf("%#v", key), func() (any, error) {
 		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), buildTimeout)
 		defer cancel()
 		return call(ctx)
@@ -97,7 +100,7 @@ func shareCall[K any, V any](ctx context.Context, s *Service, key K, call func(c
 	case result := <-results:
 		return result.Val.(V), result.Err
 	case <-ctx.Done():
-		return value, ctx.Err()
+		return value, context.Cause(ctx)
 	}
 }
 
@@ -118,7 +121,7 @@ func (s *Service) BuildPlaylist(ctx context.Context, selection Selection, format
 	ctx, cancel := context.WithTimeout(ctx, buildTimeout)
 	defer cancel()
 	for earlierCount, deadline := s.buildCount.Load(), time.Now().Add(firstSegmentTimeout); ctx.Err() == nil; {
-		result, err := shareCall(ctx, s, selection, func(ctx context.Context) (build, error) { return s.buildPlaylist(ctx, selection, formatURL) })
+		result, err := shareCall(ctx, &s.calls, selection, func(ctx context.Context) (build, error) { return s.buildPlaylist(ctx, selection, formatURL) })
 		switch {
 		case result.number <= earlierCount:
 		case result.isStarting && time.Now().Before(deadline):
@@ -127,7 +130,7 @@ func (s *Service) BuildPlaylist(ctx context.Context, selection Selection, format
 			return result.playlist, err
 		}
 	}
-	return nil, ctx.Err()
+	return nil, context.Cause(ctx)
 }
 
 func (s *Service) buildPlaylist(ctx context.Context, selection Selection, formatURL func(Segment) string) (build, error) {
@@ -172,18 +175,44 @@ func (s *Service) buildFromSnapshot(ctx context.Context, snapshot read.Snapshot,
 	return result, nil
 }
 
-func (s *Service) addLiveSegments(ctx context.Context, playlist *Playlist, source *playlistSource, formatURL func(Segment) string) (err error) {
-	for err == nil {
-		segments := slices.Collect(source.listSegments())
-		if window := findLiveWindow(segments); window.isComplete || source.hasAllSegments() || len(source.parts) >= maxLiveLogSegments {
+func (s *Service) addLiveSegments(ctx context.Context, playlist *Playlist, source *playlistSource, formatURL func(Segment) string) error {
+	for extendErr := error(nil); ; {
+		segments, err := s.listLastSegments(ctx, source)
+		if err != nil {
+			return err
+		}
+		window := findLiveWindow(segments)
+		// Earlier segments only raise the target duration, which is not worth a failure while they are unreadable.
+		isSufficient := window.startIndex > 0 && protocol.GetCode(extendErr) == protocol.CodeUnavailable
+		if window.isComplete || isSufficient || source.hasAllSegments() || len(source.parts) >= maxLiveLogSegments {
 			playlist.longestDuration = window.longestDuration
 			s.addSegments(playlist, source.snapshot.Stream, slices.Values(segments[window.startIndex:]), formatURL)
 			return nil
 		}
+		if extendErr != nil {
+			return extendErr
+		}
 		// Geometric growth keeps both the round trips and the unneeded scans low.
-		source.parts, err = s.indexer.extendBackward(ctx, source.snapshot, source.parts, source.start, min(4*len(source.parts), maxLiveLogSegments))
+		source.parts, extendErr = s.indexer.extendBackward(ctx, source.snapshot, source.parts, source.start, min(4*len(source.parts), maxLiveLogSegments))
 	}
-	return err
+}
+
+// listLastSegments returns the segments of source that can affect its live window.
+func (s *Service) listLastSegments(ctx context.Context, source *playlistSource) (segments []Segment, err error) {
+	if source.countMarks() > maxUnbudgetedMarks {
+		release, err := s.replayCPU.AcquireSlot(ctx)
+		if err != nil {
+			return nil, err
+		}
+		defer release()
+	}
+	for segment := range source.listSegments() {
+		if len(segments) == 2*maxWindowInputSegments {
+			segments = slices.Delete(segments, 0, maxWindowInputSegments)
+		}
+		segments = append(segments, segment)
+	}
+	return segments, nil
 }
 
 func (s *Service) addReplaySegments(ctx context.Context, playlist *Playlist, source *playlistSource, formatURL func(Segment) string) error {

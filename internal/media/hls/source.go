@@ -40,12 +40,32 @@ func (s *playlistSource) hasAllSegments() bool {
 	return s.parts[0].start <= s.start || newSequence(s.parts[0].flagsBefore).Media == 0
 }
 
+func (s *playlistSource) countMarks() (count int) {
+	for _, part := range s.parts {
+		count += len(part.marks)
+	}
+	return count
+}
+
+// listSegments omits a first segment that continues a group of pictures of the previous broadcast,
+// because no player can start there, unless it is the only one of an ended playlist.
 func (s *playlistSource) listSegments() iter.Seq[Segment] {
 	return func(yield func(Segment) bool) {
+		var omitted []Segment
 		for segment := range splitSegments(s.parts, s.isLastSegmentComplete()) {
-			if segment.End > s.end || (segment.Start >= s.start && !yield(segment)) {
-				return
+			if segment.End > s.end {
+				break
 			}
+			if segment.Start == s.start && segment.continuesPictures {
+				omitted = []Segment{segment}
+			} else if segment.Start >= s.start {
+				if omitted = nil; !yield(segment) {
+					return
+				}
+			}
+		}
+		if omitted != nil && s.isEnded() {
+			yield(omitted[0])
 		}
 	}
 }

@@ -17,6 +17,8 @@ const (
 	minWindowSegments = 4
 	// maxSuffixSegments holds a window even if every frame at 60 Hz is a keyframe.
 	maxSuffixSegments = 2000
+	// maxWindowInputSegments holds a window and the lookback of its first segment.
+	maxWindowInputSegments = 2 * maxSuffixSegments
 	// targetLookback is how long a segment counts for the target duration of a live playlist. The
 	// target is thus constant under scene cuts, and one pause does not delay viewers for good.
 	targetLookback = 5 * time.Minute

@@ -122,6 +122,11 @@ func (r *Reader) ListSealedSegments(ctx context.Context, snapshot read.Snapshot,
 	})
 }
 
+// FindBroadcast returns the broadcast of snapshot that holds offset. Its End is 0 while it is open.
+func (r *Reader) FindBroadcast(ctx context.Context, snapshot read.Snapshot, offset protocol.Offset) (record.Broadcast, error) {
+	return host.Await(ctx, r.loop, func(done func(record.Broadcast, error)) { r.service.FindBroadcast(snapshot, offset, done) })
+}
+
 // FetchMarks returns the chunk headers that index a prefix of source.
 func (r *Reader) FetchMarks(ctx context.Context, source read.SegmentRange) ([]protocol.ChunkHeader, error) {
 	return host.Await(ctx, r.loop, func(done func([]protocol.ChunkHeader, error)) { r.service.FetchMarks(source, done) })
