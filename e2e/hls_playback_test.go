@@ -61,6 +61,7 @@ func TestBrowserPlaysEverySampleFromItsStartAndItsLastSegment(t *testing.T) {
 			playbacks = append(playbacks, playback{path, delay, 4, 0.5, sample.Seconds - 1})
 		}
 	}
+	playbacks = append(playbacks, playback{"video-pauses-in-gop/hls/replay.m3u8", 0, 4, 10, 11}) // It joins during the pause.
 	require.NoError(t, publishers.Wait())
 	cluster.requirePlaybacks(playbacks)
 }

@@ -27,6 +27,8 @@ const (
 	maxJitterTicks = mpegts.ClockRate / 10
 	// minPauseTicks of audio without a video frame make the audio frames start chunks.
 	minPauseTicks = mpegts.ClockRate
+	// After minSplitPauseTicks they also split segments, so that playlists grow while a screen is idle.
+	minSplitPauseTicks = 2 * mpegts.ClockRate
 )
 
 // timeline is the frames from one FlagDiscontinuity to the next.
@@ -45,7 +47,8 @@ type timeline struct {
 	segmentTicks int64
 	// hasKeyframe is set from the first video keyframe. Until then, audio frames start the segments.
 	hasKeyframe bool
-	isSplit     bool
+	// isSplit is set if the segment has no keyframe at its start, and isAfterPause if a pause of the video is the cause.
+	isSplit, isAfterPause bool
 
 	initialSets mpegts.ParameterSets
 	audioFormat mpegts.AudioFormat
@@ -99,7 +102,7 @@ func (m *marker) setAudioFormat(format mpegts.AudioFormat, canStartChunk bool) p
 	case previous == (mpegts.AudioFormat{}) || previous == m.audioFormat:
 	case canStartChunk && m.hasKeyframe && !previous.HasSameRate(format):
 		m.warnings.reportOnce("the AAC sample rate or profile changes between keyframes; HLS viewers cannot join until the next keyframe")
-		m.segmentCount, m.segmentTicks, m.isSplit, m.initialSets = m.segmentCount+1, m.ticks, true, m.sets
+		m.segmentCount, m.segmentTicks, m.isSplit, m.isAfterPause, m.initialSets = m.segmentCount+1, m.ticks, true, false, m.sets
 		return protocol.FlagDiscontinuity | protocol.FlagSplit
 	default:
 		m.endTimeline()
@@ -144,7 +147,7 @@ func (m *marker) addMainFrame(frame mpegts.Frame) (flags protocol.ChunkFlags) {
 	isJump := m.advanceMainTrack(frame.DecodeTicks)
 	switch {
 	case !frame.IsKeyframe:
-		return m.continueSegment()
+		return m.continueSegment(false)
 	case codec.IsVideo && !m.hasKeyframe && m.segmentCount > 0:
 		// The segment that audio started gets the keyframe, so that a player finds both tracks in it.
 		m.hasKeyframe, m.initialSets = true, m.sets
@@ -180,7 +183,7 @@ func (m *marker) addAudioFrame(decodeTicks int64) (flags protocol.ChunkFlags, st
 		return 0, false
 	}
 	m.ticks = ticks
-	switch flags = m.continueSegment(); {
+	switch flags = m.continueSegment(m.hasKeyframe && ticks-m.pauseTicks >= minSplitPauseTicks); {
 	case m.hasKeyframe || flags != 0:
 		return flags, true
 	case m.segmentCount == 1 || slices.Contains(m.startedPIDs, m.mainTrack.PID):
@@ -201,7 +204,7 @@ func (m *marker) startSegment(minDuration time.Duration) protocol.ChunkFlags {
 }
 
 // continueSegment returns the flags of a frame at which no decoder can start.
-func (m *marker) continueSegment() protocol.ChunkFlags {
+func (m *marker) continueSegment(isVideoPaused bool) protocol.ChunkFlags {
 	if m.segmentCount == 0 && m.segmentTicks == 0 {
 		m.segmentTicks = m.ticks
 	}
@@ -209,9 +212,9 @@ func (m *marker) continueSegment() protocol.ChunkFlags {
 	if duration >= maxUsualKeyframeInterval && m.hasTables {
 		m.warnings.reportOnce("the video has had no keyframe or recovery point for %v; HLS viewers can join only at one, so set the encoder's keyframe interval to 2 s", maxUsualKeyframeInterval)
 	}
-	if m.segmentCount == 0 || duration < splitInterval || (duration < maxSegmentDuration && !m.isSplit) {
+	if m.segmentCount == 0 || duration < splitInterval || (duration < maxSegmentDuration && !isVideoPaused && (!m.isSplit || m.isAfterPause)) {
 		return 0
 	}
-	m.segmentCount, m.segmentTicks, m.isSplit = m.segmentCount+1, m.ticks, true
+	m.segmentCount, m.segmentTicks, m.isSplit, m.isAfterPause = m.segmentCount+1, m.ticks, true, isVideoPaused
 	return protocol.FlagSplit
 }

@@ -38,7 +38,8 @@ type Content struct {
 	prependsTables bool
 	// The tables among the first supersededCount packets are omitted.
 	supersededCount int
-	filler          []byte
+	// filler precedes the stored packets, and trailer follows them.
+	filler, trailer []byte
 
 	videoPID uint16
 	// The video before firstFrame is omitted if skipsVideo is set. header, if not nil, replaces its header.
@@ -75,7 +76,7 @@ func (s *Service) PrepareSegment(ctx context.Context, stream string, start, end 
 		if err != nil {
 			return nil, err
 		}
-		s.contents.putValue(segment, content, len(content.filler)+len(content.header)+len(content.lastFrameEnd)+content.firstFrame.CountBytes())
+		s.contents.putValue(segment, content, len(content.filler)+len(content.trailer)+len(content.header)+len(content.lastFrameEnd)+content.firstFrame.CountBytes())
 		return content, nil
 	})
 }
@@ -113,7 +114,9 @@ func (c *Content) planChanges(l *lookup, source chunkSource, first protocol.Chun
 	if next.Length > 0 {
 		duration = next.Timestamp - first.Timestamp
 	}
-	c.fillMissingTrack(l, own, duration)
+	if !c.fillVideoPause(l, own, first, next) {
+		c.fillMissingTrack(l, own, duration)
+	}
 	return l.err
 }
 
@@ -193,7 +196,7 @@ func (c *Content) writePackets(source chunkSource, write func([]byte) error) (wr
 	if err = cmp.Or(err, writeErr); err != nil {
 		return err
 	}
-	return write(append(output, c.lastFrameEnd...))
+	return write(append(append(output, c.lastFrameEnd...), c.trailer...))
 }
 
 func (c *Content) appendPacket(output []byte, clock *mpegts.Clock, number int, packet mpegts.Packet) []byte {

@@ -131,16 +131,21 @@ func (l *lookup) findTimelineStart(number uint64) protocol.Offset {
 
 // findSegmentBefore returns the start of the last segment that starts below end, or else the committed offset.
 func (l *lookup) findSegmentBefore(end protocol.Offset) protocol.Offset {
+	return l.findMarkBefore(end).Offset
+}
+
+// findMarkBefore returns the header at findSegmentBefore, which has only its offset if there is no such segment.
+func (l *lookup) findMarkBefore(end protocol.Offset) protocol.ChunkHeader {
 	for partEnd := end; l.isReadable(partEnd-1) && end-partEnd < maxReferenceBytes; {
 		part := l.findIndex(partEnd - 1)
 		for _, mark := range slices.Backward(part.marks) {
 			if mark.Offset < end && startsSegment(mark) {
-				return mark.Offset
+				return mark
 			}
 		}
 		partEnd = part.start
 	}
-	return l.snapshot.CommittedOffset
+	return protocol.ChunkHeader{Offset: l.snapshot.CommittedOffset}
 }
 
 // findSegmentAfter returns the start of the first segment in [start, end), or else end.

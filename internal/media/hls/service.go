@@ -22,6 +22,7 @@ import (
 
 	"github.com/covey-live/baton/internal/core/lease/record"
 	"github.com/covey-live/baton/internal/core/read"
+	"github.com/covey-live/baton/internal/media/mpegts"
 	"github.com/covey-live/baton/internal/node/budget"
 	"github.com/covey-live/baton/protocol"
 )
@@ -67,6 +68,7 @@ type Service struct {
 	snapshots       *cache[string, recentSnapshot]
 	discontinuities *cache[discontinuityKey, protocol.Offset]
 	summaries       *cache[byteRange, *frameSummary]
+	groups          *cache[groupKey, []mpegts.Picture]
 	contents        *cache[byteRange, *Content]
 	contentMemory   *budget.Budget
 }
@@ -84,6 +86,7 @@ func NewService(log Log) *Service {
 		snapshots:       newCache[string, recentSnapshot](smallCacheBytes),
 		discontinuities: newCache[discontinuityKey, protocol.Offset](smallCacheBytes),
 		summaries:       newCache[byteRange, *frameSummary](smallCacheBytes),
+		groups:          newCache[groupKey, []mpegts.Picture](maxGroupCacheBytes),
 		contents:        newCache[byteRange, *Content](smallCacheBytes),
 		contentMemory:   budget.New("media segments", maxLoadedBytes),
 	}
