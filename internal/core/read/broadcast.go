@@ -73,10 +73,20 @@ func (r *read) applyBroadcastEnd(followed record.Broadcast, err error) {
 	}
 }
 
+// hasFinalEnd reports that no backlog can extend the broadcast at broadcastOffset past chosen.SealedEnd.
+// The timeout of a later session without bytes does not reopen it.
+func hasFinalEnd(chosen record.Record, broadcastOffset protocol.Offset) bool {
+	recent := chosen.GetHistory().Broadcasts
+	if chosen.Ended || !chosen.IsTimedOut || len(recent) == 0 || chosen.SessionStart != chosen.SealedEnd {
+		return chosen.Ended
+	}
+	return broadcastOffset != chosen.SealedEnd && !recent[len(recent)-1].IsTimedOut
+}
+
 // checkFollowedOffset is checkOffset for a read that needs a byte at from.
-func checkFollowedOffset(name string, chosen record.Record, from protocol.Offset) error {
+func checkFollowedOffset(name string, chosen record.Record, from, broadcastOffset protocol.Offset) error {
 	err := checkOffset(name, chosen, from)
-	if err == nil && chosen.IsTimedOut && !chosen.Ended && from == chosen.SealedEnd {
+	if err == nil && chosen.IsTimedOut && from == chosen.SealedEnd && !hasFinalEnd(chosen, broadcastOffset) {
 		return NewTimedOutError(name, from)
 	}
 	return err

@@ -80,12 +80,27 @@ func TestFollowerFindsItsEndInTheBroadcastLog(t *testing.T) {
 	require.Equal(t, first.acked, r.offset)
 }
 
+func getShortTimeoutOptions(*world.Node) engine.Options {
+	options := engine.DefaultOptions()
+	options.Repair.BroadcastTimeout = 3 * time.Second
+	return options
+}
+
+func TestTimeoutOfAnEmptySessionLeavesTheLastBroadcastComplete(t *testing.T) {
+	c := startClusterWithOptions(t, 1, getShortTimeoutOptions)
+	p := c.startPublisher("a/1", streamName)
+	c.RunFor(time.Second)
+	p.endStream()
+	(&recorder{cluster: c}).connectTo("b/1")
+	c.GetNode("b/1").Crash()
+	require.Equal(t, protocol.CodeIncomplete, protocol.GetCode(c.resumeReader("e/1", p.acked, p.acked).err))
+	for _, broadcastOffset := range []protocol.Offset{0, read.LatestBroadcast} {
+		require.ErrorIs(t, c.resumeReader("e/1", 0, broadcastOffset).err, io.EOF)
+	}
+}
+
 func TestFollowerOfATimedOutBroadcastGetsAnError(t *testing.T) {
-	c := startClusterWithOptions(t, 1, func(*world.Node) engine.Options {
-		options := engine.DefaultOptions()
-		options.Repair.BroadcastTimeout = 3 * time.Second
-		return options
-	})
+	c := startClusterWithOptions(t, 1, getShortTimeoutOptions)
 	p := c.startPublisher("a/1", streamName)
 	r := c.startFollowers(p, "e/1")[0]
 	p.stopGenerating()

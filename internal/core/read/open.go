@@ -86,7 +86,7 @@ func (st *stream) resolveEnd(from protocol.Offset, done func(Snapshot, error)) {
 
 // openFollowingRead needs a new record for LatestBroadcast: the node may not have seen that one begin.
 func (st *stream) openFollowingRead(from, broadcastOffset protocol.Offset, done func(Extent, error)) {
-	if broadcastOffset != LatestBroadcast && st.isReceiving() && checkFollowedOffset(st.name, st.record, from) == nil {
+	if broadcastOffset != LatestBroadcast && st.isReceiving() && checkFollowedOffset(st.name, st.record, from, broadcastOffset) == nil {
 		done(Extent{End: NoEnd, BroadcastOffset: broadcastOffset}, nil)
 		return
 	}
@@ -104,14 +104,14 @@ func (st *stream) openFollowingRead(from, broadcastOffset protocol.Offset, done 
 	// During a handoff the query may wait for the failed owner, while the next one's record is chosen.
 	watchTimer := st.env.AfterFunc(openWatchDelay, func() {
 		cancelWatch = st.service.dependencies.Lease.Watch(st.name, func(chosen record.Record) {
-			if latest, _ := st.handleResolvedRecord(chosen, nil); checkFollowedOffset(st.name, latest, from) == nil {
+			if latest, _ := st.handleResolvedRecord(chosen, nil); checkFollowedOffset(st.name, latest, from, broadcastOffset) == nil {
 				complete(nil)
 			}
 		})
 	})
 	st.recordQueries.requestResult(func(chosen record.Record, err error) {
 		if watchTimer.Stop(); err == nil {
-			err = checkFollowedOffset(st.name, chosen, from)
+			err = checkFollowedOffset(st.name, chosen, from, broadcastOffset)
 		}
 		complete(err)
 	})

@@ -66,8 +66,8 @@ func (r *read) advance() {
 		st.findEarlierBroadcast(st.record, r.broadcastOffset, r.applyBroadcastEnd)
 		return
 	}
-	finalError := checkFollowedOffset(st.name, st.record, r.from)
-	if finalError == nil && st.record.Ended && r.from == st.record.SealedEnd {
+	finalError := checkFollowedOffset(st.name, st.record, r.from, r.broadcastOffset)
+	if finalError == nil && r.from == st.record.SealedEnd && hasFinalEnd(st.record, r.broadcastOffset) {
 		finalError = io.EOF
 	}
 	isRecordRecent := st.env.Now() < st.recordExpiresAt
