@@ -168,6 +168,8 @@ func TestReadTokenAllowsOneStreamUntilItsParentIsRevoked(t *testing.T) {
 	expected.Streams, expected.Actions = []string{"news"}, []auth.Action{auth.ActionRead}
 	claims, err := cluster.Keyring.ParseToken(reply.Token)
 	require.NoError(t, err)
+	require.NotEqual(t, expected.ID, claims.ID)
+	expected.ID, expected.ParentIDs = claims.ID, []string{expected.ID}
 	require.Equal(t, expected, claims)
 
 	viewer := client.Config{Servers: localcluster.ListURLs(cluster.Nodes[0]), Token: reply.Token}

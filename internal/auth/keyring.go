@@ -143,6 +143,11 @@ func (r Revocations) checkToken(claims Claims) error {
 	if _, isRevoked := r[claims.ID]; isRevoked {
 		return protocol.Errorf(protocol.CodeTokenRevoked, "the access token with ID %q is revoked", claims.ID)
 	}
+	for _, parentID := range claims.ParentIDs {
+		if _, isRevoked := r[parentID]; isRevoked {
+			return protocol.Errorf(protocol.CodeTokenRevoked, "the access token was derived from the revoked token with ID %q", parentID)
+		}
+	}
 	return nil
 }
 

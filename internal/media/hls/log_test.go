@@ -111,6 +111,8 @@ func (l *memoryLog) ListSealedSegments(_ context.Context, _ read.Snapshot, befor
 	return segments[max(0, len(segments)-maxCount):], nil
 }
 
+func (*memoryLog) GetTime() time.Time { return time.Now() }
+
 func (l *memoryLog) FindBroadcast(_ context.Context, _ read.Snapshot, offset protocol.Offset) (found record.Broadcast, err error) {
 	for _, end := range l.broadcastEnds {
 		if offset < end {

@@ -55,29 +55,35 @@ type pageKey struct {
 	discontinuity uint64
 	// These change if a segment without an anchor is sealed.
 	firstTime, lastTime int64
-	kind                Kind
+	// expirySum changes when any URL is renewed.
+	expirySum int64
+	kind      Kind
 }
 
 // addSegments sets the fields of playlist that depend on its segments.
-func (s *Service) addSegments(playlist *Playlist, stream string, segments iter.Seq[Segment], formatURL func(Segment) string) {
+func (s *Service) addSegments(playlist *Playlist, stream string, segments iter.Seq[Segment], formatExpiringURL URLFormatter) {
 	var page []Segment
 	var discontinuity uint64
+	var expirySum int64
+	expiry := newExpiryPolicy(s.log.GetTime(), playlist.kind, segments)
+	formatURL := func(segment Segment) string { return formatExpiringURL(segment, expiry.getExpiry(segment)) }
 	addPage := func() {
 		last := page[len(page)-1]
-		key, isFull := pageKey{stream, formatURL(last), discontinuity, page[0].Time, last.Time, playlist.kind}, len(page) == pageSegmentCount
+		key, isFull := pageKey{stream, formatURL(last), discontinuity, page[0].Time, last.Time, expirySum, playlist.kind}, len(page) == pageSegmentCount
 		text, found := s.pages.getValue(key)
 		if !found || !isFull {
 			if text = encodeSegments(page, playlist.kind, discontinuity, formatURL); isFull {
 				s.pages.putValue(key, text, cap(text))
 			}
 		}
-		playlist.pages, discontinuity, page = append(playlist.pages, text), last.Discontinuity, page[:0]
+		playlist.pages, discontinuity, page, expirySum = append(playlist.pages, text), last.Discontinuity, page[:0], 0
 	}
 	for segment := range segments {
 		if page == nil {
 			playlist.first, discontinuity = segment.Sequence, segment.Discontinuity
 		}
 		playlist.longestDuration = max(playlist.longestDuration, segment.Duration)
+		expirySum += expiry.getExpiry(segment).Unix()
 		if page = append(page, segment); (segment.Media+1)%pageSegmentCount == 0 {
 			addPage()
 		}

@@ -1,7 +1,7 @@
 // Package hls presents the committed log of an MPEG-TS stream as HTTP Live Streaming (RFC 8216).
 //
 // Invariants:
-//   - A playlist is a function of the committed log, so all nodes serve the same one.
+//   - A playlist is a function of the committed log and the time, so all nodes serve the same one.
 //   - A media segment starts at a keyframe or split chunk, and ends at the next flagged chunk or at
 //     the end of an ended stream. Once listed, its bounds, duration and frames never change.
 //   - Its media and discontinuity sequence numbers count flagged chunks from offset 0, so neither
@@ -47,6 +47,7 @@ var errTooManyReplays = protocol.Errorf(protocol.CodeOverloaded, "the node is se
 
 // Log is the part of logreader.Reader that HLS uses.
 type Log interface {
+	GetTime() time.Time
 	ResolveSnapshot(ctx context.Context, stream string) (read.Snapshot, error)
 	ListSealedSegments(ctx context.Context, snapshot read.Snapshot, before protocol.Offset, maxCount int) ([]record.Descriptor, error)
 	FindBroadcast(ctx context.Context, snapshot read.Snapshot, offset protocol.Offset) (record.Broadcast, error)
@@ -120,7 +121,7 @@ type build struct {
 //
 // It waits for the first segment of a live stream, which sets the target duration. If there is
 // none, the error names the cause.
-func (s *Service) BuildPlaylist(ctx context.Context, selection Selection, formatURL func(Segment) string) (*Playlist, error) {
+func (s *Service) BuildPlaylist(ctx context.Context, selection Selection, formatURL URLFormatter) (*Playlist, error) {
 	ctx, cancel := context.WithTimeout(ctx, buildTimeout)
 	defer cancel()
 	for earlierCount, deadline := s.buildCount.Load(), time.Now().Add(firstSegmentTimeout); ctx.Err() == nil; {
@@ -136,7 +137,7 @@ func (s *Service) BuildPlaylist(ctx context.Context, selection Selection, format
 	return nil, context.Cause(ctx)
 }
 
-func (s *Service) buildPlaylist(ctx context.Context, selection Selection, formatURL func(Segment) string) (build, error) {
+func (s *Service) buildPlaylist(ctx context.Context, selection Selection, formatURL URLFormatter) (build, error) {
 	number := s.buildCount.Add(1)
 	snapshot, err := s.resolveSnapshot(ctx, selection.Stream)
 	for err == nil {
@@ -153,7 +154,7 @@ func (s *Service) buildPlaylist(ctx context.Context, selection Selection, format
 	return build{number: number}, err
 }
 
-func (s *Service) buildFromSnapshot(ctx context.Context, snapshot read.Snapshot, selection Selection, formatURL func(Segment) string) (result build, err error) {
+func (s *Service) buildFromSnapshot(ctx context.Context, snapshot read.Snapshot, selection Selection, formatURL URLFormatter) (result build, err error) {
 	source := newPlaylistSource(snapshot, selection)
 	if source.end <= snapshot.Record.StartOffset {
 		return result, source.newTrimmedError()
@@ -178,7 +179,7 @@ func (s *Service) buildFromSnapshot(ctx context.Context, snapshot read.Snapshot,
 	return result, nil
 }
 
-func (s *Service) addLiveSegments(ctx context.Context, playlist *Playlist, source *playlistSource, formatURL func(Segment) string) error {
+func (s *Service) addLiveSegments(ctx context.Context, playlist *Playlist, source *playlistSource, formatURL URLFormatter) error {
 	for extendErr := error(nil); ; {
 		segments, err := s.listLastSegments(ctx, source)
 		if err != nil {
@@ -218,7 +219,7 @@ func (s *Service) listLastSegments(ctx context.Context, source *playlistSource) 
 	return segments, nil
 }
 
-func (s *Service) addReplaySegments(ctx context.Context, playlist *Playlist, source *playlistSource, formatURL func(Segment) string) error {
+func (s *Service) addReplaySegments(ctx context.Context, playlist *Playlist, source *playlistSource, formatURL URLFormatter) error {
 	releaseBuild, err := s.replayBuilds.AcquireSlot(ctx)
 	if err != nil {
 		return err

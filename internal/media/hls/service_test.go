@@ -20,7 +20,7 @@ import (
 // requestPlaylist names each segment by its offsets, divided by unitBytes.
 func requestPlaylist(t *testing.T, service *Service, selection Selection, unitBytes protocol.Offset) (string, error) {
 	selection.Stream = "news"
-	playlist, err := service.BuildPlaylist(t.Context(), selection, func(segment Segment) string {
+	playlist, err := service.BuildPlaylist(t.Context(), selection, func(segment Segment, _ time.Time) string {
 		return fmt.Sprintf("%d-%d", segment.Start/unitBytes, segment.End/unitBytes)
 	})
 	if err != nil {
@@ -266,7 +266,7 @@ func TestReplayOfManyReconnectsIsScannedAndEncodedOnce(t *testing.T) {
 	log := new(memoryLog).apply(strings.Repeat("D.K.|", reconnectCount))
 	service, urlCount, key := NewService(log), 0, "old"
 	requestText := func() string {
-		playlist, err := service.BuildPlaylist(t.Context(), Selection{Stream: "news", Kind: Replay}, func(segment Segment) string {
+		playlist, err := service.BuildPlaylist(t.Context(), Selection{Stream: "news", Kind: Replay}, func(segment Segment, _ time.Time) string {
 			urlCount++
 			return fmt.Sprint(segment.Start, key)
 		})

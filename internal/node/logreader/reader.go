@@ -12,6 +12,7 @@ import (
 	"errors"
 	"io"
 	"iter"
+	"time"
 
 	"github.com/covey-live/baton/internal/core/lease/record"
 	"github.com/covey-live/baton/internal/core/read"
@@ -108,6 +109,13 @@ func (r *Reader) ReadRange(ctx context.Context, stream string, from, end protoco
 			yield(protocol.Chunk{}, err)
 		}
 	}
+}
+
+// GetTime returns the time of the cluster, which corrects a wrong clock of this node.
+func (r *Reader) GetTime() time.Time {
+	now := time.Now() // A stopped loop runs nothing.
+	r.loop.Run(func() { now = r.service.GetTime() })
+	return now
 }
 
 // ResolveSnapshot returns a state of the stream that includes everything acked before the call.
