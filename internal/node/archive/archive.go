@@ -30,6 +30,8 @@ const (
 	requestTimeout = 10 * time.Second
 	// maxConcurrentRequests bounds the connections for reads, and those for writes. Callers bound the waiting requests.
 	maxConcurrentRequests = 32
+	// closeTimeout lets a responsive store abort a multipart upload. The S3 client would wait a minute for that.
+	closeTimeout = 2 * time.Second
 	// cachedBlockCount bounds the cache of index blocks at 20 MB.
 	cachedBlockCount = 512
 )
@@ -68,10 +70,19 @@ func New(store ObjectStore, loop *host.Loop, chunks env.ChunkStore) *Archive {
 	return a
 }
 
-// Close cancels and awaits all requests. The loop must be stopped first.
+// Close cancels all requests, and awaits them for up to closeTimeout. The loop must be stopped first,
+// so a request that outlasts Close can reach neither the chunk store nor its caller.
 func (a *Archive) Close() {
 	a.cancel()
-	a.requests.Wait()
+	finished := make(chan struct{})
+	go func() {
+		a.requests.Wait()
+		close(finished)
+	}()
+	select {
+	case <-finished:
+	case <-time.After(closeTimeout):
+	}
 }
 
 // Delete implements repair.Archive.

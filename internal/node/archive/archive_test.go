@@ -9,6 +9,8 @@ import (
 	"path/filepath"
 	"slices"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -151,6 +153,37 @@ func TestCredentialsFile(t *testing.T) {
 			require.NotContains(t, err.Error(), "hunter2")
 		}
 	}
+}
+
+func TestSecretKeepsItsCommentCharacters(t *testing.T) {
+	for written, expected := range map[string]string{"Xk29#dLq;77mPw": "Xk29#dLq;77mPw", "secret # rotated in May": "secret", `secret\`: `secret\`} {
+		path := filepath.Join(t.TempDir(), "credentials")
+		require.NoError(t, os.WriteFile(path, []byte("[default]\naws_secret_access_key = "+written+"\naws_access_key_id = id\n"), 0o600))
+		keys, err := loadCredentials(path)
+		require.NoError(t, err)
+		value, err := keys.GetWithContext(nil)
+		require.NoError(t, err)
+		require.Equal(t, expected, value.SecretAccessKey)
+	}
+}
+
+// silentStore ignores a cancellation for a minute, as the S3 client does when it aborts an upload.
+type silentStore struct{ ObjectStore }
+
+func (silentStore) DeleteObject(context.Context, string) error {
+	time.Sleep(time.Minute)
+	return context.DeadlineExceeded
+}
+
+func TestCloseDoesNotAwaitASilentStore(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		archive, start := New(silentStore{}, host.NewLoop(), nil), time.Now()
+		archive.Delete("news", record.Descriptor{}, func(error) {})
+		synctest.Wait()
+		archive.Close()
+		require.Equal(t, closeTimeout, time.Since(start))
+		archive.requests.Wait()
+	})
 }
 
 // FuzzLookUpHeaders skips the checksums, so that mutations reach the decoders.

@@ -59,7 +59,11 @@ func (s *s3Store) OpenRange(ctx context.Context, name string, position, length i
 }
 
 func (s *s3Store) DeleteObject(ctx context.Context, name string) error {
-	return s.client.RemoveObject(ctx, s.bucket, s.getKey(name), minio.RemoveObjectOptions{})
+	err := s.client.RemoveObject(ctx, s.bucket, s.getKey(name), minio.RemoveObjectOptions{})
+	if minio.ToErrorResponse(err).Code == minio.NoSuchKey { // Some stores answer 404 where S3 answers 204.
+		return nil
+	}
+	return err
 }
 
 func (s *s3Store) ListObjects(ctx context.Context, after string, visit func(name string) bool) error {

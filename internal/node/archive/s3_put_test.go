@@ -84,6 +84,7 @@ type fakeS3 struct {
 	ignoresObjectMD5, ignoresPartMD5, checksOnlyProbes, deniesProbes, copiesETag, usesKMS, truncates bool
 
 	corruptsInTransit bool
+	deletionErrorCode string
 	object            []byte
 	etag              string
 }
@@ -96,6 +97,8 @@ func (f *fakeS3) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		}
 	case r.Method == http.MethodPost:
 		_, _ = io.WriteString(w, "<InitiateMultipartUploadResult><UploadId>1</UploadId></InitiateMultipartUploadResult>")
+	case r.Method == http.MethodDelete && f.deletionErrorCode != "":
+		http.Error(w, "<Error><Code>"+f.deletionErrorCode+"</Code></Error>", http.StatusNotFound)
 	case r.Method == http.MethodDelete:
 		w.WriteHeader(http.StatusNoContent)
 	case f.object == nil:
@@ -191,4 +194,10 @@ func TestCredentialsFileThatBecomesMalformedLeaksNoSecret(t *testing.T) {
 	}
 	require.NoError(t, os.WriteFile(path, []byte(valid), 0o600))
 	require.NoError(t, store.DeleteObject(t.Context(), "name"))
+}
+
+func TestDeletionSucceedsIfOnlyTheObjectIsMissing(t *testing.T) {
+	keys := credentials.NewStaticV4("id", "secret", "")
+	require.NoError(t, openFakeS3(t, fakeS3{deletionErrorCode: minio.NoSuchKey}, keys).DeleteObject(t.Context(), "news/0"))
+	require.Error(t, openFakeS3(t, fakeS3{deletionErrorCode: minio.NoSuchBucket}, keys).DeleteObject(t.Context(), "news/0"))
 }
