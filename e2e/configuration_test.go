@@ -47,9 +47,12 @@ func TestInitBuildsEveryFileFromTheSharedOne(t *testing.T) {
 
 	writeFile("baton.yaml", "retention:\n  max_age: 720h")
 	writeFile("nodes/mil/1/baton.yaml", "data_directory: /var/lib/baton")
+	startCommand("config", "check").requireFailure("\n  mil/1: retention.max_age=0s\n")
+	startCommand("init").requireFailure("\n  mil/1: retention.max_age=0s\n")
+	writeFile("nodes/mil/1/baton.yaml", "{data_directory: /var/lib/baton, max_streams: 7, retention: {max_age: 720h}}")
 	command := startCommand("init")
 	command.requireSuccess()
-	require.Contains(t, string(command.stderr.getBytes()), "\n  mil/1: retention.max_age=0s\n")
+	require.Contains(t, string(command.stderr.getBytes()), "\n  mil/1: max_streams=7\n")
 	require.Contains(t, string(readFile(t, filepath.Join(directory, "nodes/ams/2/baton.yaml"))), "max_age: 720h")
 }
 

@@ -34,8 +34,9 @@ func newConfigCheckCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "check [--config FILE | --topology FILE --directory DIR]",
 		Short: "Check the configuration of one node, or of a cluster directory",
-		Long: `With --topology, check what 'baton init' would give each node. Otherwise check one node's file,
-and the certificates, keys, initial map and archive credentials that it names.
+		Long: `With --topology, check what 'baton init' would give each node, and that all nodes have the same
+retention, archive, broadcasts and webhook.url settings. Otherwise check one node's file, and the
+certificates, keys, initial map and archive credentials that it names.
 
 It prints the settings that are not defaults, changes nothing, and contacts no node or archive.`,
 		Example: `  baton config check --topology topology.yaml --directory cluster
@@ -66,7 +67,7 @@ func checkClusterDirectory(command *cobra.Command, topologyFile, directory strin
 	if _, err := os.Stat(directory); err != nil {
 		return fmt.Errorf("--directory: %w", err)
 	}
-	_, configurations, err := loadCluster(topologyFile, directory)
+	_, configurations, err := loadUniformCluster(topologyFile, directory)
 	if err != nil {
 		return err
 	}
@@ -86,6 +87,29 @@ func loadCluster(topologyFile, directory string) (*config.Topology, []provision.
 	}
 	configurations, err := provision.LoadConfigurations(directory, layout)
 	return layout, configurations, cmp.Or(err, provision.CheckOverrideNames(directory, layout))
+}
+
+// loadUniformCluster is loadCluster followed by checkClusterSettings.
+func loadUniformCluster(topologyFile, directory string) (*config.Topology, []provision.Configuration, error) {
+	layout, configurations, err := loadCluster(topologyFile, directory)
+	return layout, configurations, cmp.Or(err, checkClusterSettings(directory, configurations))
+}
+
+// checkClusterSettings refuses nodes that differ in a setting that must be the same on all.
+func checkClusterSettings(directory string, configurations []provision.Configuration) error {
+	var keys []string
+	for _, c := range configurations {
+		keys = append(keys, c.GetEffective().GetClusterSettings().ListDifferentKeys(configurations[0].GetEffective().GetClusterSettings())...)
+	}
+	if len(keys) == 0 {
+		return nil
+	}
+	slices.Sort(keys)
+	keys = slices.Compact(keys)
+	lines := groupNodes(configurations, func(c provision.Configuration) string { return c.GetEffective().GetClusterSettings().FormatKeys(keys) })
+	return fmt.Errorf("every node needs the same retention, archive, broadcasts and webhook.url settings, but these differ:\n  %s\n"+
+		"Set them in %s, and remove them from overrides/. A file in nodes/ that you edited does not follow it: edit or delete that file too",
+		strings.Join(lines, "\n  "), filepath.Join(directory, config.NodeFileName))
 }
 
 func describeSettings(configuration config.Node) string {

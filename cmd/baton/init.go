@@ -35,7 +35,7 @@ certificate. It never replaces the CA, the signing keys, the initial map or a fi
 		Example: "  baton init --topology topology.yaml --directory cluster",
 		Args:    cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
-			layout, configurations, err := loadCluster(topologyFile, directory)
+			layout, configurations, err := loadUniformCluster(topologyFile, directory)
 			if err != nil {
 				return err
 			}

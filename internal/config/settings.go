@@ -13,6 +13,9 @@ import (
 	"go.yaml.in/yaml/v3"
 )
 
+// checksumPrefix starts the value that stands for webhook.url in GetClusterSettings.
+const checksumPrefix = `"checksum `
+
 // Settings maps keys such as "retention.max_age" to their values as YAML scalars.
 type Settings map[string]string
 
@@ -45,7 +48,7 @@ func (n Node) GetClusterSettings() Settings {
 		return section != "retention" && section != "broadcasts" && (section != "archive" || name == "credentials_file" || name == "region")
 	})
 	if settings["webhook.url"] = `""`; n.Webhook.URL != "" {
-		settings["webhook.url"] = fmt.Sprintf(`"checksum %08x"`, crc32.ChecksumIEEE([]byte(n.Webhook.URL)))
+		settings["webhook.url"] = fmt.Sprintf(`%s%08x"`, checksumPrefix, crc32.ChecksumIEEE([]byte(n.Webhook.URL)))
 	}
 	return settings
 }
@@ -60,7 +63,7 @@ func (s Settings) FormatKeys(keys []string) string {
 	var entries []string
 	for _, key := range keys {
 		value := s[key]
-		if key == "direct.srt_passphrase" || key == "webhook.url" {
+		if isSecret := key == "direct.srt_passphrase" || key == "webhook.url" && !strings.HasPrefix(value, checksumPrefix); isSecret && value != `""` {
 			value = "(secret)"
 		}
 		entries = append(entries, key+"="+value)

@@ -85,10 +85,11 @@ func New(env *env.Env, chunks env.ChunkStore, registers env.RegisterStore, optio
 	e.Peers.GetFenceGeneration = e.Replica.GetFenceGeneration
 	e.Replica.HasReaders = e.Egress.HasLiveReaders
 	e.Membership = membership.NewService(env, leases, e.Peers, e.Ingest)
-	e.Settings = settings.NewService(env, e.Peers, options.ClusterSettings)
+	e.Settings = settings.NewService(env, e.Peers, options.ClusterSettings, options.Repair.GetDeletionPolicy(options.Archive != nil))
 	e.Repair = repair.NewService(env, repair.Dependencies{
 		Chunks:    chunks,
 		Registers: registers,
+		Settings:  e.Settings,
 		Clock:     e.Clock,
 		Lease:     leases,
 		Peers:     e.Peers,

@@ -35,6 +35,11 @@ func (s *Service) TrimDescriptors(stream string, start protocol.Offset, done fun
 	s.startMerge(last.withPosition(trimPosition), last.Position, nil, done)
 }
 
+// GetLocalTrimOffset returns the highest start of TrimDescriptors that this node has stored. It is a hint.
+func (s *Service) GetLocalTrimOffset(stream string) protocol.Offset {
+	return protocol.Offset(s.getLocalRegister(newDescriptorID(stream, 0).withPosition(trimPosition)).Revision.Version)
+}
+
 // ListDescriptors implements Client.
 func (s *Service) ListDescriptors(stream string, from protocol.Offset, maxCount int, done func([]record.Descriptor, error)) {
 	s.readDescriptorPage(&descriptorListing{stream: stream, cursor: from, maxCount: max(maxCount, 0), done: done})

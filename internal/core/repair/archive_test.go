@@ -1,13 +1,17 @@
 package repair_test
 
 import (
+	"fmt"
 	"maps"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/covey-live/baton/internal/core/engine"
 	"github.com/covey-live/baton/internal/core/lease/record"
+	"github.com/covey-live/baton/internal/node/archive/fakearchive"
+	"github.com/covey-live/baton/internal/testkit/sim/world"
 )
 
 func TestCopiesStayUntilTheArchiveHasThem(t *testing.T) {
@@ -70,4 +74,67 @@ func TestSweepDeletesObjectsUploadedAfterThePurge(t *testing.T) {
 	}
 	c.waitUntil(func() bool { return c.store.Objects.Len() <= 1 })
 	require.Contains(t, maps.Collect(c.store.Objects.All()), unknownKey)
+}
+
+// moveArchive restarts one node at a time with another store, or with none.
+func (c *testCluster) moveArchive(store *fakearchive.Store, survivesSiteLoss bool) {
+	c.store, c.options.Repair.ArchiveLocation, c.options.Repair.ArchiveSurvivesSiteLoss = store, "other store", survivesSiteLoss
+	for _, node := range c.Nodes {
+		node.Restart()
+		c.RunFor(time.Minute)
+	}
+}
+
+func TestSegmentsOfAnotherStoreAreUploadedBeforeTheirCopiesAreDropped(t *testing.T) {
+	for _, isEarlierRelease := range []bool{false, true} {
+		t.Run(fmt.Sprintf("is_earlier_release=%t", isEarlierRelease), func(t *testing.T) {
+			c := newAuditedCluster(t, 3, withArchive(false))
+			for _, archived := range c.listDescriptors() {
+				if require.True(t, archived.Archived); isEarlierRelease {
+					archived.ArchiveID, archived.Version = 0, archived.Version+1
+					c.runOperation(func(e *engine.Engine, done func(error)) { e.Lease.SwapDescriptor(stream, archived, done) })
+				}
+			}
+			c.moveArchive(&fakearchive.Store{IsUnavailable: true}, true)
+			require.GreaterOrEqual(t, c.countStoredCopies(), 2*3)
+			require.EqualValues(t, 3, c.sumGauge("baton_archive_backlog_segments"))
+			c.store.IsUnavailable = false
+			c.waitForStoredCopies(0)
+			c.requireReadable(0)
+		})
+	}
+}
+
+func TestRemovingTheArchiveRestoresThreeCopies(t *testing.T) {
+	c := newAuditedCluster(t, 3, withArchive(false))
+	require.True(t, c.hasCopies(2))
+	c.moveArchive(nil, false)
+	c.waitForCopies(3)
+}
+
+func TestSegmentThatOnlyAnotherStoreHasStaysInTheBacklog(t *testing.T) {
+	c := newAuditedCluster(t, 1, withArchive(true))
+	previous := c.store
+	c.moveArchive(&fakearchive.Store{}, true)
+	require.EqualValues(t, 1, c.sumGauge("baton_archive_backlog_segments"))
+	for key, chunks := range previous.Objects.All() {
+		c.store.Objects.Set(key, chunks)
+	}
+	c.requireReadable(0)
+	c.waitForGauge("baton_archive_backlog_segments", 0)
+}
+
+func TestDroppedCopyIsListedAgainIfTheOthersAreDamaged(t *testing.T) {
+	c := newCluster(t, withArchive(false))
+	c.filterPackets(world.Hold, func(packet world.Packet) bool { return hasType(packet, "*repair.obsoleteCopy") })
+	c.publishSegments(1)
+	c.waitUntil(func() bool { return len(c.Network.Held) > 0 })
+	reduced := c.listDescriptors()[0]
+	require.Len(t, reduced.Replicas, 2)
+	require.True(t, c.GetNode(reduced.Replicas[0].Node).Disk.CorruptChunk(getKey(reduced), 0))
+	wipeNode(c.GetNode(reduced.Replicas[1].Node))
+	c.store.IsUnavailable, c.Network.Filter = true, nil
+	c.Network.Release(nil)
+	c.waitForCopies(2)
+	c.requireReadable(0)
 }

@@ -16,6 +16,8 @@ const (
 	auditBatchDelay = 50 * time.Millisecond
 	// maxConcurrentLookups is the number of cores that a node spends on audits.
 	maxConcurrentLookups = 4
+	// auditTimeout limits the repetitions of a request that a node does not start. Its copies are then unknown.
+	auditTimeout = 30 * time.Second
 )
 
 // copyState is the result of auditing one copy, in rising order of usefulness.
@@ -116,17 +118,17 @@ func (s *Service) sendAudits(node topology.NodeID) {
 	batch := s.audits[node]
 	delete(s.audits, node)
 	batch.timer.Stop()
-	s.requestAudits(node, batch.copies, batch.callbacks)
+	s.requestAudits(node, batch.copies, batch.callbacks, s.env.Now()+auditTimeout)
 }
 
-// requestAudits repeats the request for as long as the node replies that it has not started it.
-func (s *Service) requestAudits(node topology.NodeID, copies []auditedCopy, callbacks []func(copyState)) {
+// requestAudits repeats the request until deadline while the node replies that it has not started it.
+func (s *Service) requestAudits(node topology.NodeID, copies []auditedCopy, callbacks []func(copyState), deadline time.Duration) {
 	env.Call(s.env.Router, node, &auditRequest{copies}, callTimeout, func(from env.Sender, reply *auditReply, err error) {
-		if err == nil && len(reply.States) == 0 {
-			s.requestAudits(node, copies, callbacks)
+		if err == nil && len(reply.States) == 0 && s.env.Now() < deadline {
+			s.requestAudits(node, copies, callbacks, deadline)
 			return
 		}
-		if err == nil {
+		if err == nil && len(reply.States) > 0 {
 			s.node.Peers.RecordStorageState(from, reply.Storage)
 		}
 		for index, done := range callbacks {
@@ -141,6 +143,10 @@ func (s *Service) requestAudits(node topology.NodeID, copies []auditedCopy, call
 
 // serveAudit drops a request that has waited for pollInterval, since every coordinator may ask at once.
 func (s *Service) serveAudit(_ env.Sender, request *auditRequest, respond func(*auditReply)) {
+	if s.node.Chunks.GetHealth().IsStalled {
+		respond(&auditReply{slices.Repeat([]copyState{copyDamaged}, len(request.Copies)), s.inventory.advertised})
+		return
+	}
 	isDropped := false
 	timer := s.env.AfterFunc(pollInterval, func() {
 		isDropped = true

@@ -59,7 +59,9 @@ func (c *testCluster) requireEraseRefused(node *world.Node, expectedReason strin
 }
 
 func (c *testCluster) blockRepair() {
-	c.filterPackets(world.Drop, func(packet world.Packet) bool { return hasType(packet, "*read.fetchReply") })
+	c.filterPackets(world.Drop, func(packet world.Packet) bool {
+		return hasType(packet, "*read.fetchReply") || hasType(packet, "*read.fetchPiece")
+	})
 }
 
 // newAuditedCluster returns a cluster whose first three nodes hold segmentCount audited segments.

@@ -32,6 +32,8 @@ type testCluster struct {
 	*world.World
 	t       *testing.T
 	options engine.Options
+	// overrides change the options of single nodes at their next start.
+	overrides map[topology.NodeID]func(*engine.Options)
 	// store is nil in a cluster without an archive.
 	store     *fakearchive.Store
 	engines   map[*world.Node]*engine.Engine
@@ -89,6 +91,9 @@ func newClusterWithMap(t *testing.T, clusterMap *topology.Map, edits ...func(*te
 		options := c.options
 		if c.store != nil {
 			options.Archive = c.store.NewArchive(node.Env, node.Chunks)
+		}
+		if override := c.overrides[node.ID]; override != nil {
+			override(&options)
 		}
 		started, err := engine.New(node.Env, faultyStore{node.Chunks, c, node}, node.Registers, options)
 		require.NoError(t, err)

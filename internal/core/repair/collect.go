@@ -2,9 +2,12 @@ package repair
 
 import (
 	"errors"
+	"fmt"
+	"slices"
 
 	"github.com/covey-live/baton/internal/core/env"
 	"github.com/covey-live/baton/internal/core/lease/record"
+	"github.com/covey-live/baton/protocol"
 )
 
 const (
@@ -93,8 +96,54 @@ func (s *Service) proveObsolete(key record.SegmentKey, done func(isObsolete bool
 		case hasReplica(current.Replicas, s.env.Self):
 			done(false, nil)
 		default:
-			s.supersedeCopy(key.Stream, *current, func(err error) { done(err == nil, err) })
+			s.checkListedCopies(key.Stream, *current, continueWith(func(err error) { done(false, err) }, func() {
+				s.supersedeCopy(key.Stream, *current, func(err error) {
+					if protocol.GetCode(err) == protocol.CodeConflict { // The coordinator chose a version during the audit.
+						s.proveObsolete(key, done)
+					} else {
+						done(err == nil, err)
+					}
+				})
+			}))
 		}
+	})
+}
+
+// checkListedCopies fails unless two of the replicas that replace this node's copy are complete now. If
+// there are only two, it has them read their copies, and lists this one again if that shows damage.
+func (s *Service) checkListedCopies(stream string, current record.Descriptor, done func(error)) {
+	s.auditSegment(stream, current, func(audited auditedSegment) {
+		isMinimal := len(current.Replicas) <= record.WriteQuorum
+		switch completeCount := audited.countCompleteCopies(); {
+		case completeCount < record.WriteQuorum:
+			err := fmt.Errorf("%d listed copies are complete, expected %d", completeCount, record.WriteQuorum)
+			if isMinimal && slices.Contains(audited.states, copyDamaged) {
+				s.restoreOwnReplica(audited, func(restoreErr error) { done(errors.Join(err, restoreErr)) })
+			} else {
+				done(err)
+			}
+		case isMinimal:
+			s.verifyCopies(audited, current.Replicas, done)
+		default:
+			done(nil)
+		}
+	})
+}
+
+// restoreOwnReplica verifies this node's copy, and adds it to the replicas of a chosen descriptor.
+func (s *Service) restoreOwnReplica(audited auditedSegment, done func(error)) {
+	if slices.ContainsFunc(audited.Replicas, func(replica record.Replica) bool { return s.getNode(replica.Node).Site == s.getNode(s.env.Self).Site }) {
+		done(nil)
+		return
+	}
+	s.node.Chunks.FindEnd(audited.getKey(), audited.Start, true, func(end protocol.Offset, err error) {
+		if err != nil || end < audited.End {
+			done(err)
+			return
+		}
+		next := audited.Descriptor
+		next.Replicas, next.IsAudited = append(slices.Clip(next.Replicas), record.Replica{Node: s.env.Self, Boot: s.env.Boot}), false
+		s.swapDescriptor(audited.stream, audited.Descriptor, next, done)
 	})
 }
 

@@ -15,12 +15,13 @@ import (
 // stripeBytes is the part of a segment that is fetched one batch at a time: 8 round trips.
 const stripeBytes = 8 * batchBytes
 
+var errNoSpareSpace = errors.New("the free space is kept for live streams and last copies")
+
 // segmentCopy completes the local copy of a sealed segment.
 type segmentCopy struct {
 	*Service
-	key      record.SegmentKey
-	sealed   record.Descriptor
-	priority int
+	key    record.SegmentKey
+	sealed record.Descriptor
 	// sources has a descriptor for each replica or archive to read. Fetching from one at a time avoids
 	// hedged requests, which would double the traffic of a saturated link.
 	sources []record.Descriptor
@@ -43,8 +44,8 @@ type stripe struct {
 }
 
 // copySegment verifies the local prefix of a segment and fetches the rest, all stripes at once.
-func (s *Service) copySegment(key record.SegmentKey, sealed record.Descriptor, priority int, done func(error)) {
-	c := &segmentCopy{Service: s, key: key, sealed: sealed, priority: priority, sources: s.listSources(sealed), batchCount: 1, done: done}
+func (s *Service) copySegment(key record.SegmentKey, sealed record.Descriptor, done func(error)) {
+	c := &segmentCopy{Service: s, key: key, sealed: sealed, sources: s.listSources(sealed), batchCount: 1, done: done}
 	s.node.Chunks.FindEnd(key, sealed.Start, true, func(from protocol.Offset, err error) {
 		if errors.Is(err, env.ErrQueueFull) {
 			c.err = err
@@ -81,7 +82,7 @@ func (c *stripe) requestBatch() {
 		c.err = env.ErrDiskFull // The reserve is for open segments.
 	default:
 		c.batchCount++
-		c.throttle.acquireSlot(c.priority, int(min(c.end-c.cursor, batchBytes)), c.fetchBatch)
+		c.throttle.acquireSlot(c.key, c.copies.getPriority(c.key), int(min(c.end-c.cursor, batchBytes)), c.fetchBatch)
 	}
 }
 
@@ -98,6 +99,12 @@ func (c *stripe) addFetchCount(source record.Descriptor, delta int) {
 	for _, replica := range source.Replicas {
 		c.throttle.fetchCounts[replica.Node] += delta
 	}
+}
+
+// lacksSpareSpace stops a new replica of a segment that already survives the loss of a region.
+func (c *segmentCopy) lacksSpareSpace() bool {
+	isOptional := !hasReplica(c.sealed.Replicas, c.env.Self) && c.copies.getPriority(c.key) > priorityOneRegion
+	return isOptional && c.node.Chunks.GetSpareBytes() < int64(c.throttle.inFlightBytes)
 }
 
 func (c *stripe) fetchBatch(release releaseSlot) {
@@ -118,6 +125,12 @@ func (c *stripe) fetchBatch(release releaseSlot) {
 			return
 		}
 	}
+	if c.lacksSpareSpace() {
+		c.err = cmp.Or(c.err, errNoSpareSpace)
+		release(false)
+		c.completeBatch()
+		return
+	}
 	pendingCount := 1 // The fetch, and each append.
 	completeStep := func(err error) {
 		c.err = cmp.Or(c.err, err)
@@ -134,7 +147,7 @@ func (c *stripe) fetchBatch(release releaseSlot) {
 		})
 	}
 	c.addFetchCount(source, 1)
-	c.node.Egress.FetchChunks(read.SegmentRange{Stream: c.key.Stream, Segment: source, From: c.cursor, End: c.end}, getFetchPurpose(c.priority), handlePiece, func(err error) {
+	c.node.Egress.FetchChunks(read.SegmentRange{Stream: c.key.Stream, Segment: source, From: c.cursor, End: c.end}, getFetchPurpose(c.copies.getPriority(c.key)), handlePiece, func(err error) {
 		c.addFetchCount(source, -1)
 		if err != nil {
 			skipSource()
@@ -154,6 +167,17 @@ func (c *stripe) appendPiece(chunks []protocol.Chunk, done func(error)) {
 		done(nil)
 		return
 	}
+	// An earlier attempt may have stored them beyond a gap, and a replaced chunk keeps its space.
+	c.node.Chunks.Read(c.key, chunks[0].Offset, next, int(next-chunks[0].Offset), func(stored []protocol.Chunk, _ error) {
+		if len(stored) >= len(chunks) {
+			done(nil)
+			return
+		}
+		c.appendChunks(chunks[len(stored):], done)
+	})
+}
+
+func (c *stripe) appendChunks(chunks []protocol.Chunk, done func(error)) {
 	byteCount := protocol.CountPayloadBytes(chunks)
 	started := c.node.Flow.StartAppend(byteCount, 0)
 	c.node.Chunks.Append(c.key, chunks, func(err error) {

@@ -22,7 +22,7 @@ func (s *Service) handleDamage(key *record.SegmentKey) {
 // handleFailedRead reports a copy. One that is merely short needs no mark, since the index shows that.
 func (s *Service) handleFailedRead(stream string, segment record.Descriptor) {
 	key := record.SegmentKey{Stream: stream, ID: segment.ID}
-	s.reportDamage(stream, segment.Start)
+	s.reportDamage(stream, segment)
 	if s.isDamaged(key) {
 		return
 	}
@@ -81,7 +81,7 @@ func (s *Service) reportDamagedCopy(key record.SegmentKey) {
 			case err != nil:
 				s.inventory.hasUnreportedDamage = true
 			case current != nil && hasReplica(current.Replicas, s.env.Self):
-				s.reportDamage(key.Stream, current.Start)
+				s.reportDamage(key.Stream, *current)
 			default:
 				s.clearDamage(key)
 			}

@@ -232,3 +232,53 @@ func TestRetentionByAgeSurvivesRestarts(t *testing.T) {
 	require.Equal(t, 1, c.store.Objects.Len())
 	c.waitUntil(func() bool { return c.store.Objects.Len() == 0 && len(c.listDescriptors()) == 0 })
 }
+
+func TestReusedNameFreesOnlyTheDeletedBytes(t *testing.T) {
+	for _, isSealed := range []bool{false, true} {
+		t.Run(fmt.Sprintf("is_sealed=%t", isSealed), func(t *testing.T) {
+			c := newCluster(t)
+			c.openSegment(record.SessionAttributes{})
+			c.deleteStream()
+			if disconnect := c.openSegment(record.SessionAttributes{}); isSealed {
+				disconnect()
+			}
+			c.RunFor(time.Minute)
+			require.Equal(t, 3, c.countStoredCopies())
+			c.requireReadable(segmentBytes)
+		})
+	}
+}
+
+func TestDeletionOutlastsARestartOfItsCoordinator(t *testing.T) {
+	c := newCluster(t)
+	c.openSegment(record.SessionAttributes{})
+	c.RunFor(time.Minute)
+	c.filterPackets(world.Drop, func(packet world.Packet) bool { return hasType(packet, "*repair.deletedStream") })
+	c.deleteStream()
+	c.RunFor(9 * time.Second)
+	c.findCoordinator().Restart()
+	c.Network.Filter = nil
+	c.RunFor(70 * time.Second)
+	require.Zero(t, c.countStoredCopies())
+}
+
+func TestNodeThatMissedADeletionFreesItsCopiesWithoutARestart(t *testing.T) {
+	for _, isPaused := range []bool{false, true} {
+		t.Run(fmt.Sprintf("is_paused=%t", isPaused), func(t *testing.T) {
+			c := newAuditedCluster(t, 2)
+			absent := c.findReplicaToFail()
+			if c.Network.Isolate(absent.ID); isPaused {
+				absent.Pause()
+			}
+			c.RunFor(2 * time.Second)
+			c.deleteStream()
+			c.RunFor(time.Minute)
+			require.Equal(t, 2, c.countStoredCopies())
+			if c.Network.Heal(); isPaused {
+				absent.Resume()
+			}
+			c.RunFor(70 * time.Second)
+			require.Zero(t, c.countStoredCopies())
+		})
+	}
+}

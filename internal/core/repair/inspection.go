@@ -23,15 +23,15 @@ type inspection struct {
 	// cursor is the end of the audited segments, and unfinishedFrom the start of the first that needs work.
 	cursor, unfinishedFrom protocol.Offset
 	findings
-	// isDegraded is taken from the task, and returned to it unless the audit completes.
-	isDegraded bool
-	release    func()
+	// isDegraded and wasUrgent are taken from the task, and returned to it unless the audit completes.
+	isDegraded, wasUrgent bool
+	release               func()
 }
 
 func (s *Service) newInspection(task *streamTask, release func()) *inspection {
 	s.env.Metrics.Add(inspectionsCounter, 1)
 	i := &inspection{Service: s, task: task, stream: task.Stream, cursor: task.From, unfinishedFrom: noOffset, release: release}
-	i.isDegraded = task.IsDegraded
+	i.isDegraded, i.wasUrgent = task.IsDegraded, task.IsUrgent
 	task.From, task.repairCount, task.IsDegraded, task.IsUrgent = noOffset, 0, false, false
 	return i
 }
@@ -46,7 +46,9 @@ func (s *Service) inspectByQuorum(task *streamTask, release func()) {
 			return
 		}
 		i.latest = chosen
-		i.broadcastDeletion()
+		if chosen.Deleted {
+			i.broadcastDeletion()
+		}
 		// The lease may not have expired yet, or too few replicas may have answered the probes.
 		i.needsRetry = s.mayBeAbandoned(chosen.Open)
 		i.moveDescriptors(continueWith(i.finish, i.runSteps))
@@ -101,6 +103,9 @@ func (i *inspection) auditSegments(done func(error)) {
 				if !work.isEmpty() {
 					i.unfinishedFrom = min(i.unfinishedFrom, audited.Start)
 				}
+				if work.isDeferred {
+					i.scheduleInspection(i.task, routineRepairFactor*i.options.AuditDelay-i.getSealAge(audited.Descriptor))
+				}
 				i.queueWork(audited, work, &i.findings, func(kind jobKind, err error) { i.handleJobResult(audited, kind, err) })
 				done(nil)
 			})
@@ -116,9 +121,6 @@ func (s *Service) handleJobResult(audited auditedSegment, kind jobKind, err erro
 	if isConfirmation := kind == confirmationJob; isConfirmation == (err != nil) {
 		s.requestInspection(streamReport{Stream: audited.stream, From: audited.Start, NeedsQuorum: true})
 	}
-	if kind == repairJob && err == nil {
-		s.countRepair(audited.stream)
-	}
 }
 
 func (i *inspection) finish(err error) {
@@ -128,7 +130,8 @@ func (i *inspection) finish(err error) {
 		i.uninspectedCount--
 	}
 	i.mergeReport(task, streamReport{
-		From: min(i.unfinishedFrom, i.cursor), NeedsQuorum: err != nil && !errors.Is(err, errNotMoved), IsDegraded: i.isDegraded && !isCounted, isBackground: true,
+		From: min(i.unfinishedFrom, i.cursor), NeedsQuorum: err != nil && !errors.Is(err, errNotMoved), isBackground: true,
+		IsDegraded: i.isDegraded && !isCounted, IsUrgent: i.isUrgent || i.wasUrgent && !isCounted,
 	})
 	task.isInspecting = false
 	if i.latest.Exists() || err == nil {
@@ -142,6 +145,7 @@ func (i *inspection) finish(err error) {
 		shard.taskBacklog.addMultiple(task.backlog, -1)
 		shard.taskBacklog.addMultiple(i.backlog, 1)
 		task.backlog = i.backlog
+		i.advanceRepairedTask(task)
 	}
 	if err != nil {
 		i.env.Logger.Debug("inspection failed", "stream", i.stream, "error", err)

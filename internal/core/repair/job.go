@@ -19,10 +19,7 @@ const (
 	maxConcurrentConfirmations = 64
 )
 
-var (
-	errTrimmed        = errors.New("segment is trimmed")
-	errNoCompleteCopy = errors.New("no reachable replica has a complete copy")
-)
+var errTrimmed = errors.New("segment is trimmed")
 
 // segmentJob calls done once, in a later event.
 type segmentJob = func(audited auditedSegment, done func(error))
@@ -70,6 +67,19 @@ func (s *Service) completeCopies(audited auditedSegment, targets []record.Replic
 	runConcurrently(targets, func(target record.Replica, done func(error)) { s.requestTransfer(target.Node, request, done) }, done)
 }
 
+// verifyCopies is completeCopies followed by an audit, since one copy may fail while another is being read.
+func (s *Service) verifyCopies(audited auditedSegment, targets []record.Replica, done func(error)) {
+	s.completeCopies(audited, targets, continueWith(done, func() {
+		s.auditSegment(audited.stream, audited.Descriptor, func(current auditedSegment) {
+			if complete := current.selectReplicas(targets, copyComplete); len(complete) < len(targets) {
+				done(fmt.Errorf("%d verified copies are still complete, expected %d", len(complete), len(targets)))
+				return
+			}
+			done(nil)
+		})
+	}))
+}
+
 // repairSegment takes steps until the replica set of a chosen descriptor needs no further change.
 func (s *Service) repairSegment(audited auditedSegment, done func(error)) {
 	step, _ := s.planStep(audited)
@@ -77,7 +87,11 @@ func (s *Service) repairSegment(audited auditedSegment, done func(error)) {
 		s.confirmSegment(audited, done)
 		return
 	}
-	s.completeCopies(audited, step.targets, continueWith(done, func() {
+	completeCopies := s.completeCopies
+	if len(step.replicas) < len(audited.Replicas) {
+		completeCopies = s.verifyCopies
+	}
+	completeCopies(audited, step.targets, continueWith(done, func() {
 		if slices.Equal(step.replicas, audited.Replicas) {
 			done(nil)
 			return
@@ -115,7 +129,7 @@ func (s *Service) swapDescriptor(stream string, current, next record.Descriptor,
 			return
 		}
 		s.proposeDescriptor(stream, current, next, func(swapErr error) {
-			if maxAge := s.options.Retention.MaxAge; maxAge > 0 && err == nil {
+			if maxAge := s.getPolicy().Retention.MaxAge; maxAge > 0 && err == nil {
 				s.scheduleExpiry(stream, maxAge)
 			}
 			done(cmp.Or(swapErr, err))
@@ -144,34 +158,4 @@ func (s *Service) notifyDroppedReplicas(stream string, previous record.Descripto
 			s.env.Router.Send(replica.Node, &obsoleteCopy{record.SegmentKey{Stream: stream, ID: previous.ID}})
 		}
 	}
-}
-
-// archiveSegment has a replica upload the segment, and records that in the descriptor. The replica
-// is random, so that one without access to the store does not block the retries.
-func (s *Service) archiveSegment(audited auditedSegment, done func(error)) {
-	switch complete := audited.selectReplicas(audited.Replicas, copyComplete); {
-	case audited.Archived:
-		done(nil)
-	case len(complete) == 0:
-		done(errNoCompleteCopy)
-	default:
-		request := &transferRequest{Stream: audited.stream, Segment: audited.Descriptor, Priority: len(complete), IsUpload: true}
-		uploader := complete[s.env.Random.IntN(len(complete))].Node
-		s.requestTransfer(uploader, request, continueWith(done, func() { s.markArchived(audited.stream, audited.Descriptor, done) }))
-	}
-}
-
-func (s *Service) markArchived(stream string, uploaded record.Descriptor, done func(error)) {
-	s.readDescriptor(stream, uploaded, func(current record.Descriptor, err error) {
-		if err != nil || current.Archived {
-			done(err)
-			return
-		}
-		next := current
-		next.Archived = true
-		if s.countRequiredCopies(next) == 0 {
-			next.Replicas, next.IsAudited = nil, true
-		}
-		s.swapDescriptor(stream, current, next, done)
-	})
 }

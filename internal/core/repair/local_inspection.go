@@ -44,14 +44,15 @@ func (i *inspection) auditLocalRegisters() {
 	})
 }
 
-// listLocalDescriptors stops at a missing register. The owner gets one more inspection to create it.
+// listLocalDescriptors stops at a missing register. The owner gets one more inspection to create it,
+// unless the stream is at risk.
 func (i *inspection) listLocalDescriptors(stream string, from protocol.Offset, maxCount int, done func([]record.Descriptor, error)) {
 	i.node.Lease.PrefetchStream(stream, from, maxCount, func() {
 		page := i.node.Lease.ListLocalDescriptors(stream, from, maxCount)
 		switch page = page[:countContiguous(page, from)]; {
 		case len(page) > 0:
 			done(page, nil)
-		case i.task.gapOffset != from && slices.ContainsFunc(i.latest.Sealed, func(sealed record.Descriptor) bool { return sealed.Start == from }):
+		case !i.wasUrgent && !i.isDegraded && i.task.gapOffset != from && slices.ContainsFunc(i.latest.Sealed, func(sealed record.Descriptor) bool { return sealed.Start == from }):
 			i.task.gapOffset = from
 			done(nil, errNotMoved)
 		default:

@@ -33,7 +33,7 @@ type streamReport struct {
 	// IsDegraded reports a segment that was sealed with too few replicas, or with a faulty one. The
 	// backlog is incomplete until its inspection.
 	IsDegraded bool `cbor:"5,keyasint,omitempty"`
-	// IsUrgent reports a segment whose replicas are all in one region.
+	// IsUrgent reports a segment that has one copy, or all its copies in one region.
 	IsUrgent bool `cbor:"6,keyasint,omitempty"`
 
 	// isBackground is set if only scans asked for the inspection.
@@ -79,6 +79,8 @@ type transferRequest struct {
 	Segment  record.Descriptor `cbor:"2,keyasint"`
 	Priority int               `cbor:"3,keyasint,omitempty"`
 	IsUpload bool              `cbor:"4,keyasint,omitempty"`
+	// ArchiveID is the store that an upload must go to. Earlier releases send none.
+	ArchiveID uint64 `cbor:"5,keyasint,omitempty"`
 }
 
 type transferStatus uint8

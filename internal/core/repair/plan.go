@@ -18,17 +18,6 @@ type repairStep struct {
 	replicas []record.Replica
 }
 
-func (s *Service) countRequiredCopies(sealed record.Descriptor) int {
-	switch {
-	case !sealed.Archived:
-		return record.ReplicaCount
-	case s.options.ArchiveSurvivesSiteLoss || isOnlyInArchive(sealed):
-		return 0
-	default:
-		return record.WriteQuorum
-	}
-}
-
 // isOnlyInArchive reports a final state: no later version has replicas.
 func isOnlyInArchive(sealed record.Descriptor) bool {
 	return sealed.Archived && len(sealed.Replicas) == 0
@@ -42,6 +31,9 @@ func (s *Service) planStep(audited auditedSegment) (step *repairStep, isSatisfie
 	}
 	retained := filterReplicas(audited.Replicas, func(node topology.NodeID) bool { return s.canRetainCopy(node, audited.getState(node)) })
 	complete, damaged := audited.selectReplicas(retained, copyComplete), audited.selectReplicas(retained, copyDamaged)
+	if !s.mayBeInOwnArchive(audited.Descriptor) && audited.countCompleteCopies() == 1 && len(retained) >= requiredCount { // A last copy does not wait for UnreachableTimeout.
+		retained = filterReplicas(retained, func(node topology.NodeID) bool { return s.conditions[node].presence != nodeAbsent })
+	}
 	switch {
 	case len(complete) >= requiredCount && len(audited.Replicas) > requiredCount:
 		distinct, duplicates := s.partitionByRegion(complete)
@@ -112,9 +104,13 @@ func (s *Service) newExchange(audited auditedSegment, replaced, target topology.
 // a fast disk. Rendezvous hashing spreads the load, and makes a retry continue the same copy.
 func (s *Service) chooseTarget(audited auditedSegment, retained []record.Replica) (target topology.Node, found bool) {
 	var bestScore []byte
+	needsSpareSpace := s.getPriority(audited) > priorityOneRegion
 	for _, node := range s.env.Topology.Map().Nodes {
 		status := s.node.Peers.GetStatus(node.ID)
 		isUsable := node.State == topology.NodeActive && status.IsReachable && status.AcceptsSegments && !status.IsDraining
+		if storage, _ := s.node.Peers.GetStorageState(node.ID); storage.LacksSpareSpace && needsSpareSpace {
+			continue
+		}
 		isInSite := func(replica record.Replica) bool { return s.getNode(replica.Node).Site == node.Site }
 		if !isUsable || hasReplica(audited.Replicas, node.ID) || slices.ContainsFunc(retained, isInSite) {
 			continue

@@ -6,14 +6,19 @@ import "cmp"
 const maxWaitingJobs = 1 << 14
 
 // workQueue runs a bounded number of jobs at once, by priority and then in order, and one per key.
+// A job of priority 0 waits only for the slots of other such jobs, since the rest may be slow.
 type workQueue[K comparable] struct {
-	freeSlots int
-	// priorities has the key of each waiting job, and that of each running job with runningPriority.
-	priorities map[K]int
-	waiting    [lowestPriority + 1][]job[K]
+	// freeSlots is what all running jobs leave, and freeFirstSlots what those that started with priority 0 leave.
+	freeSlots, freeFirstSlots int
+	jobs                      map[K]jobState
+	waiting                   [lowestPriority + 1][]job[K]
 }
 
-const runningPriority = -1
+type jobState struct {
+	// priority is the most urgent one with which the job was added, even after its start.
+	priority  int
+	isRunning bool
+}
 
 type job[K comparable] struct {
 	key K
@@ -24,7 +29,7 @@ type job[K comparable] struct {
 }
 
 func newWorkQueue[K comparable](slotCount int) workQueue[K] {
-	return workQueue[K]{freeSlots: slotCount, priorities: map[K]int{}}
+	return workQueue[K]{freeSlots: slotCount, freeFirstSlots: slotCount, jobs: map[K]jobState{}}
 }
 
 // addJob queues run, unless key has a job that is running or at least as urgent.
@@ -35,13 +40,14 @@ func (q *workQueue[K]) addJob(key K, priority int, run func(release func())) boo
 
 func (q *workQueue[K]) addWeightedJob(key K, priority, weight int, run func(release func())) bool {
 	priority = clampPriority(priority)
-	if existing, found := q.priorities[key]; found && existing <= priority {
+	if existing, found := q.jobs[key]; found && (existing.isRunning || existing.priority <= priority) {
+		q.jobs[key] = jobState{min(existing.priority, priority), existing.isRunning}
 		return true
 	}
 	if len(q.waiting[priority]) == maxWaitingJobs {
 		return false
 	}
-	q.priorities[key] = priority
+	q.jobs[key] = jobState{priority: priority}
 	q.waiting[priority] = append(q.waiting[priority], job[K]{key, weight, run})
 	q.startJobs()
 	return true
@@ -50,8 +56,16 @@ func (q *workQueue[K]) addWeightedJob(key K, priority, weight int, run func(rele
 func clampPriority(priority int) int { return min(max(priority, 0), lowestPriority) }
 
 func (q *workQueue[K]) hasJob(key K) bool {
-	_, found := q.priorities[key]
+	_, found := q.jobs[key]
 	return found
+}
+
+// getPriority returns the priority of the job of key, or lowestPriority if there is none.
+func (q *workQueue[K]) getPriority(key K) int {
+	if state, found := q.jobs[key]; found {
+		return state.priority
+	}
+	return lowestPriority
 }
 
 func (q *workQueue[K]) isHalfEmpty(priority int) bool {
@@ -60,21 +74,27 @@ func (q *workQueue[K]) isHalfEmpty(priority int) bool {
 
 func (q *workQueue[K]) startJobs() {
 	for priority := range q.waiting {
-		for q.freeSlots > 0 && len(q.waiting[priority]) > 0 {
+		for (q.freeSlots > 0 || priority == 0 && q.freeFirstSlots > 0) && len(q.waiting[priority]) > 0 {
 			next := q.waiting[priority][0]
 			q.waiting[priority][0] = job[K]{}
 			q.waiting[priority] = q.waiting[priority][1:]
-			if current, found := q.priorities[next.key]; !found || current != priority {
+			if q.jobs[next.key] != (jobState{priority: priority}) || !q.hasJob(next.key) {
 				continue // A more urgent job replaced it.
 			}
-			q.freeSlots -= next.weight
-			q.priorities[next.key] = runningPriority
+			q.addFreeSlots(priority, -next.weight)
+			q.jobs[next.key] = jobState{priority, true}
 			next.run(func() {
-				q.freeSlots += next.weight
-				delete(q.priorities, next.key)
+				q.addFreeSlots(priority, next.weight)
+				delete(q.jobs, next.key)
 				q.startJobs()
 			})
 		}
+	}
+}
+
+func (q *workQueue[K]) addFreeSlots(priority, slotCount int) {
+	if q.freeSlots += slotCount; priority == 0 {
+		q.freeFirstSlots += slotCount
 	}
 }
 

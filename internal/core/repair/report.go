@@ -8,7 +8,6 @@ import (
 	"github.com/covey-live/baton/internal/core/env"
 	"github.com/covey-live/baton/internal/core/lease"
 	"github.com/covey-live/baton/internal/core/lease/record"
-	"github.com/covey-live/baton/protocol"
 )
 
 // maxReportsPerTick is several times what a coordinator inspects in that time. Further reports wait.
@@ -47,16 +46,14 @@ func (s *Service) newRecordReport(stream string, latest record.Record) streamRep
 			report.IsDegraded, report.IsUrgent = true, report.IsUrgent || isUrgent
 		}
 	}
-	report.NeedsQuorum = report.NeedsQuorum || report.IsUrgent || latest.Deleted || needsStartTime(latest) || s.hasTrimmedDescriptor(stream, latest)
+	report.NeedsQuorum = report.NeedsQuorum || report.IsUrgent || latest.Deleted || needsStartTime(latest) || s.needsPurge(stream, latest)
 	return report
 }
 
-func (s *Service) hasTrimmedDescriptor(stream string, latest record.Record) bool {
-	return latest.StartOffset > 0 && len(selectSegmentsBelow(s.node.Lease.ListLocalDescriptors(stream, 0, 1), latest.StartOffset)) > 0
-}
-
-func (s *Service) reportDamage(stream string, offset protocol.Offset) {
-	s.reportStream(streamReport{Stream: stream, From: offset, NeedsQuorum: true})
+// reportDamage is urgent if a sealed segment lacks another copy besides this node's.
+func (s *Service) reportDamage(stream string, damaged record.Descriptor) {
+	isUrgent := damaged.End != 0 && !s.mayBeInOwnArchive(damaged) && (len(damaged.Replicas) < record.ReplicaCount || slices.ContainsFunc(damaged.Replicas, s.isUnreachable))
+	s.reportStream(streamReport{Stream: stream, From: damaged.Start, NeedsQuorum: true, IsUrgent: isUrgent})
 }
 
 func (s *Service) reportStream(report streamReport) {
@@ -66,6 +63,9 @@ func (s *Service) reportStream(report streamReport) {
 	}
 	// The reports of all acceptors arrive before the coordinator's own is due, and merge with it.
 	delay := s.getAuditDelay(report)
+	if report.IsDegraded { // A later report would make the count incomplete again.
+		delay = s.getShortDelay()
+	}
 	next := pendingReport{report, roundUp(s.env.Now()+delay/3, delay/2)}
 	if pending, found := s.reports.Get(report.Stream); found {
 		next.merge(pending.streamReport)

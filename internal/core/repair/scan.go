@@ -125,7 +125,7 @@ func (scan *shardScan) scanStream(stream string, registers []lease.StoredRegiste
 				scan.delegateStream(streamReport{Stream: stream, From: sealed.Start, NeedsQuorum: true})
 			}
 			if sealed.Start <= latest.StartOffset {
-				if remaining, expires := scan.options.Retention.GetTimeToLive(*sealed, latest.SealedEnd, scan.now); expires {
+				if remaining, expires := scan.getPolicy().Retention.GetTimeToLive(*sealed, latest.SealedEnd, scan.now); expires {
 					scan.scheduleExpiry(stream, remaining)
 				}
 			}
@@ -144,7 +144,7 @@ func (scan *shardScan) scanRecord(stored lease.StoredRegister, registers []lease
 			scan.scanSegment(stream, sealed, false)
 		}
 	}
-	needsQuorum := stored.IsUnconfirmed() || needsStartTime(latest) || scan.mayBeAbandoned(latest.Open)
+	needsQuorum := stored.IsUnconfirmed() || needsStartTime(latest) || scan.mayBeAbandoned(latest.Open) || scan.needsPurge(stream, latest)
 	if !needsQuorum && latest.Open == nil && !isAwaitingReconnect(latest) {
 		return
 	}
@@ -199,7 +199,10 @@ func (scan *shardScan) countSegment(audited auditedSegment, needsTask bool) {
 		// A busy shard always has recent segments, so their work must not call for another scan.
 		scan.backlog.UnderReplicatedSegments += work.backlog.UnderReplicatedSegments
 		scan.needsRetry = scan.needsRetry || isCounted
-		scan.delegateStream(streamReport{Stream: audited.stream, From: audited.Start, NeedsQuorum: isCounted || isLeaving, isInScanResult: isCounted})
+		scan.delegateStream(streamReport{Stream: audited.stream, From: audited.Start, NeedsQuorum: isCounted || isLeaving, IsUrgent: work.isUrgent, isInScanResult: isCounted})
+		if _, found := scan.tasks.Get(audited.stream); found && isCounted && work.step != nil {
+			scan.advanceInspection(streamReport{Stream: audited.stream, From: audited.Start, isBackground: true})
+		}
 	default:
 		scan.needsRetry = true
 		shard := scan.shard

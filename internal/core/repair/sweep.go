@@ -1,12 +1,10 @@
 package repair
 
 import (
-	"errors"
 	"time"
 
 	"github.com/covey-live/baton/internal/core/env"
 	"github.com/covey-live/baton/internal/core/lease/record"
-	"github.com/covey-live/baton/protocol"
 )
 
 const (
@@ -18,8 +16,6 @@ const (
 	keyPageSize      = 1024
 	// checkpointVisitCount is the most visits that a restart repeats.
 	checkpointVisitCount = 64
-	// scrubBatchBytes delays another request to the disk by a few milliseconds at most.
-	scrubBatchBytes = 1 << 20
 )
 
 // segmentVisitor processes one local copy, which completes the fraction progress of its pass.
@@ -27,7 +23,7 @@ const (
 type segmentVisitor func(key record.SegmentKey, listed auditedCopy, progress float64, done func())
 
 func (s *Service) startSweeps() {
-	s.startSweep("sweep.v1", s.options.SweepInterval, func(key record.SegmentKey, listed auditedCopy, _ float64, done func()) {
+	s.collectionSweep = s.startSweep("sweep.v1", s.options.SweepInterval, func(key record.SegmentKey, listed auditedCopy, _ float64, done func()) {
 		if listed.End == 0 {
 			s.queueCollection(key, maxRetryShift)
 		}
@@ -35,6 +31,7 @@ func (s *Service) startSweeps() {
 	})
 	if s.options.ScrubBytesPerSecond > 0 {
 		s.startSweep("scrub.v1", s.options.ScrubInterval, s.scrubSegment)
+		s.scrubOpenCopies(nil)
 	}
 	if s.node.Archive != nil {
 		s.env.AfterFunc(s.env.AddJitter(sweepDelayFactor*s.options.AuditDelay), func() { s.sweepArchive("") })
@@ -57,13 +54,32 @@ type sweep struct {
 	storeKey string
 	interval time.Duration
 	visit    segmentVisitor
-	// isResumed is set during a pass that an earlier boot began. A complete one follows at once.
-	isResumed bool
+	// needsAnotherPass is set during a pass that an earlier boot began, or that precedes a request.
+	needsAnotherPass bool
+	// pauseTimer is nil except between two passes.
+	pauseTimer env.Timer
 }
 
-func (s *Service) startSweep(storeKey string, interval time.Duration, visit segmentVisitor) {
+func (s *Service) startSweep(storeKey string, interval time.Duration, visit segmentVisitor) *sweep {
 	checkpoint := loadLocalValue[sweepCheckpoint](s.node.Registers, storeKey)
-	(&sweep{s, checkpoint, storeKey, interval, visit, checkpoint.VisitedCount > 0}).listPage(sweepDelayFactor * s.options.AuditDelay)
+	started := &sweep{s, checkpoint, storeKey, interval, visit, checkpoint.VisitedCount > 0, nil}
+	started.startPass()
+	return started
+}
+
+func (w *sweep) startPass() {
+	w.pauseTimer = nil
+	w.listPage(sweepDelayFactor * w.options.AuditDelay)
+}
+
+// requestPass ensures that a complete pass starts without the pause.
+func (w *sweep) requestPass() {
+	if w.pauseTimer == nil {
+		w.needsAnotherPass = true
+		return
+	}
+	w.pauseTimer.Stop()
+	w.startPass()
 }
 
 // listPage lists the next keys, and visits them after one to two times delay.
@@ -112,63 +128,9 @@ func (w *sweep) finishPass() {
 	if w.sweepCheckpoint = (sweepCheckpoint{PreviousCount: w.VisitedCount}); w.PreviousCount >= checkpointVisitCount {
 		saveLocalValue(w.node.Registers, w.storeKey, w.sweepCheckpoint, func() {})
 	}
-	startDelay := sweepDelayFactor * w.options.AuditDelay
-	pause := max(0, w.interval-2*startDelay)
-	if w.isResumed {
-		w.isResumed, pause = false, 0
+	pause := max(0, w.interval-2*sweepDelayFactor*w.options.AuditDelay)
+	if w.needsAnotherPass {
+		w.needsAnotherPass, pause = false, 0
 	}
-	w.env.AfterFunc(pause, func() { w.listPage(startDelay) })
-}
-
-// scrubSegment reads a quorum only if the copy is not known to be listed, or fails a read: by then it may be obsolete.
-func (s *Service) scrubSegment(key record.SegmentKey, listed auditedCopy, progress float64, done func()) {
-	finish := func() {
-		s.env.Metrics.Set(scrubProgressGauge, progress)
-		done()
-	}
-	s.scrubRange(key, listed.Start, listed.End, func(intactEnd protocol.Offset) {
-		if listed.End != 0 && intactEnd >= listed.End {
-			finish()
-			return
-		}
-		s.scrubChosenRange(key, intactEnd, finish)
-	})
-}
-
-func (s *Service) scrubChosenRange(key record.SegmentKey, from protocol.Offset, done func()) {
-	s.locateSegment(key, func(current *record.Descriptor, err error) {
-		if err != nil || current == nil || !hasReplica(current.Replicas, s.env.Self) {
-			done()
-			return
-		}
-		s.scrubRange(key, max(from, current.Start), current.End, func(intactEnd protocol.Offset) {
-			if intactEnd < current.End {
-				s.env.Metrics.Add(scrubErrorsCounter, 1)
-				s.markDamaged(key)
-				s.reportDamage(key.Stream, intactEnd)
-			}
-			done()
-		})
-	})
-}
-
-// scrubRange reads [from, end) of a copy, and passes the end of its readable prefix to done.
-func (s *Service) scrubRange(key record.SegmentKey, from, end protocol.Offset, done func(intactEnd protocol.Offset)) {
-	if from >= end {
-		done(from)
-		return
-	}
-	s.node.Chunks.Read(key, from, end, scrubBatchBytes, func(chunks []protocol.Chunk, err error) {
-		if errors.Is(err, env.ErrQueueFull) {
-			s.env.AfterFunc(s.options.AuditDelay, func() { s.scrubRange(key, from, end, done) })
-			return
-		}
-		if err != nil {
-			done(from)
-			return
-		}
-		byteCount := protocol.CountPayloadBytes(chunks)
-		s.env.Metrics.Add(scrubbedBytesCounter, byteCount)
-		s.env.AfterFunc(computeTransferTime(byteCount, s.options.ScrubBytesPerSecond), func() { s.scrubRange(key, chunks[len(chunks)-1].End(), end, done) })
-	})
+	w.pauseTimer = w.env.AfterFunc(pause, w.startPass)
 }

@@ -87,3 +87,21 @@ func TestOwnerReturnsToTwoCopiesOnceItsOwnDiskRecovers(t *testing.T) {
 	}
 	require.Equal(t, 2*10+1, storedCount)
 }
+
+func TestCorruptionOfAnOpenSegmentIsRepairedWithoutAReader(t *testing.T) {
+	c, _ := newTwoCopyCluster(t)
+	c.store.IsUnavailable = true
+	require.True(t, c.Nodes[0].Disk.CorruptChunk(getKey(*c.readRecord().Open), 2*segmentBytes))
+	c.RunFor(40 * time.Second)
+	wipeNode(c.Nodes[1])
+	c.RunFor(5 * time.Second)
+	c.requireReadable(0)
+}
+
+func TestOmittedThirdCopyIsAddedTwoMinutesAfterTheSeal(t *testing.T) {
+	c, disconnect := newTwoCopyCluster(t)
+	c.store.IsUnavailable = true
+	disconnect()
+	c.RunFor(2*time.Minute + 3*time.Second)
+	require.True(t, c.hasCopies(3))
+}

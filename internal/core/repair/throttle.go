@@ -7,6 +7,7 @@ import (
 	"github.com/covey-live/baton/internal/core/cluster/topology"
 	"github.com/covey-live/baton/internal/core/env"
 	"github.com/covey-live/baton/internal/core/flow"
+	"github.com/covey-live/baton/internal/core/lease/record"
 	"github.com/covey-live/baton/internal/core/read"
 )
 
@@ -36,6 +37,7 @@ type throttle struct {
 }
 
 type waitingBatch struct {
+	key       record.SegmentKey
 	byteCount int
 	start     func(releaseSlot)
 }
@@ -51,9 +53,22 @@ func getFetchPurpose(priority int) read.Purpose {
 }
 
 // acquireSlot starts batches by priority, and then in order.
-func (t *throttle) acquireSlot(priority, byteCount int, start func(releaseSlot)) {
-	t.waiting[priority] = append(t.waiting[priority], waitingBatch{byteCount, start})
+func (t *throttle) acquireSlot(key record.SegmentKey, priority, byteCount int, start func(releaseSlot)) {
+	t.waiting[priority] = append(t.waiting[priority], waitingBatch{key, byteCount, start})
 	t.startBatches()
+}
+
+// raisePriority moves the waiting batches of one copy.
+func (t *throttle) raisePriority(key record.SegmentKey, priority int) {
+	for lower := priority + 1; lower <= lowestPriority; lower++ {
+		t.waiting[lower] = slices.DeleteFunc(t.waiting[lower], func(batch waitingBatch) bool {
+			if batch.key == key {
+				t.waiting[priority] = append(t.waiting[priority], batch)
+			}
+			return batch.key == key
+		})
+	}
+	t.env.Post(t.startBatches)
 }
 
 func (t *throttle) startBatches() {

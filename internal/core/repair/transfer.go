@@ -1,6 +1,7 @@
 package repair
 
 import (
+	"cmp"
 	"fmt"
 	"time"
 
@@ -28,14 +29,18 @@ func getCopyWeight(sealed record.Descriptor) int {
 	return max((length/stripeBytes*batchBytes+min(length%stripeBytes, batchBytes))/minBatchCost, minCopyWeight)
 }
 
-// requestTransfer repeats request until node reports its result.
+// requestTransfer repeats request until node reports its result, each time with the priority that its job has reached.
 func (s *Service) requestTransfer(node topology.NodeID, request *transferRequest, done func(error)) {
 	env.Call(s.env.Router, node, request, callTimeout, func(_ env.Sender, reply *transferReply, err error) {
 		switch {
 		case err != nil:
 			done(fmt.Errorf("transfer on node %s: %w", node, err))
 		case reply.Status == transferPending:
-			s.requestTransfer(node, request, done)
+			repeated := *request
+			if !request.IsUpload {
+				repeated.Priority = min(request.Priority, s.repairs.getPriority(record.SegmentKey{Stream: request.Stream, ID: request.Segment.ID}))
+			}
+			s.requestTransfer(node, &repeated, done)
 		case reply.Status == transferVerified:
 			done(nil)
 		default:
@@ -48,13 +53,18 @@ func (s *Service) serveTransfer(_ env.Sender, request *transferRequest, respond 
 	key := record.SegmentKey{Stream: request.Stream, ID: request.Segment.ID}
 	priority := clampPriority(request.Priority)
 	switch {
-	case request.IsUpload && s.node.Archive != nil:
+	case s.node.Chunks.GetHealth().IsStalled:
+		respond(&transferReply{transferFailed})
+	case request.IsUpload && s.getPolicy().HasArchive && cmp.Or(request.ArchiveID, s.archiveID) == s.archiveID:
 		s.uploads.joinTransfer(key, priority, 1, respond, func(done func(error)) { s.uploadSegment(request.Stream, request.Segment, done) })
 	case !request.IsUpload && priority > priorityOneRegion && s.node.Replica.GetRenewalAge(key) < pollInterval && !s.copies.hasJob(key):
 		// The segment's writer still feeds this trailing copy.
 		s.env.AfterFunc(pollInterval, func() { respond(&transferReply{transferPending}) })
 	case !request.IsUpload && !s.collecting[key]:
-		s.copies.joinTransfer(key, priority, getCopyWeight(request.Segment), respond, func(done func(error)) { s.copySegment(key, request.Segment, priority, done) })
+		if s.copies.hasJob(key) && priority < s.copies.getPriority(key) {
+			s.throttle.raisePriority(key, priority)
+		}
+		s.copies.joinTransfer(key, priority, getCopyWeight(request.Segment), respond, func(done func(error)) { s.copySegment(key, request.Segment, done) })
 	default:
 		respond(&transferReply{transferFailed})
 	}

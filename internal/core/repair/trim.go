@@ -32,7 +32,7 @@ func (i *inspection) enforceRetention(done func(error)) {
 
 // readRetentionTime passes a lower bound of the calendar time to done, or the zero time if no segment expires by age.
 func (s *Service) readRetentionTime(done func(time.Time, error)) {
-	if s.options.Retention.MaxAge == 0 {
+	if s.getPolicy().Retention.MaxAge == 0 {
 		done(time.Time{}, nil)
 		return
 	}
@@ -44,7 +44,7 @@ func (s *Service) readRetentionTime(done func(time.Time, error)) {
 // findRetentionStart returns the end of the expired segments that follow start, and schedules an
 // inspection for the next expiry.
 func (i *inspection) findRetentionStart(start protocol.Offset, done func(protocol.Offset, error)) {
-	if !i.options.Retention.CanExpire(start, i.latest.SealedEnd) {
+	if !i.getPolicy().Retention.CanExpire(start, i.latest.SealedEnd) {
 		done(start, nil)
 		return
 	}
@@ -61,13 +61,13 @@ func (i *inspection) skipExpiredPage(start protocol.Offset, now time.Time, done 
 			return
 		}
 		for _, sealed := range page {
-			remaining, expires := i.options.Retention.GetTimeToLive(sealed, i.latest.SealedEnd, now)
+			remaining, expires := i.getPolicy().Retention.GetTimeToLive(sealed, i.latest.SealedEnd, now)
 			if expires && remaining == 0 {
 				start = sealed.End
 				continue
 			}
 			if expires {
-				i.scheduleExpiry(i.stream, max(remaining, i.options.AuditDelay/shortDelayDivisor))
+				i.scheduleExpiry(i.stream, max(remaining, i.getShortDelay()))
 			}
 			done(start, nil)
 			return
@@ -78,21 +78,27 @@ func (i *inspection) skipExpiredPage(start protocol.Offset, now time.Time, done 
 
 // purgeSegments frees the copies, objects and registers of the trimmed segments in [from, end).
 // A register outlives its object, so that a failed deletion is repeated. After such a failure, which
-// is purgeErr, only local copies are freed.
+// is purgeErr, only local copies are freed. Trimming the registers up to end records that the purge is complete.
 func (i *inspection) purgeSegments(from, end protocol.Offset, purgeErr error, done func(error)) {
 	if from >= end {
 		done(purgeErr)
 		return
 	}
 	i.node.Lease.ListDescriptors(i.stream, from, descriptorPageSize, func(page []record.Descriptor, err error) {
-		if page = selectSegmentsBelow(page, end); err != nil || len(page) == 0 {
+		page = selectSegmentsBelow(page, end)
+		purgedEnd := max(from, i.node.Lease.GetLocalTrimOffset(i.stream))
+		if err != nil || len(page) == 0 && purgedEnd >= end {
 			done(cmp.Or(purgeErr, err))
 			return
 		}
+		if len(page) == 0 || countContiguous(page, purgedEnd) < len(page) { // A deletion preceded the move of a descriptor.
+			i.broadcastDeletion()
+		}
+		pageEnd := end
 		for _, trimmed := range page {
 			i.notifyDroppedReplicas(i.stream, trimmed, nil)
+			pageEnd = trimmed.End
 		}
-		pageEnd := page[len(page)-1].End
 		purgeRest := func(err error) { i.purgeSegments(pageEnd, end, err, done) }
 		if purgeErr != nil {
 			purgeRest(purgeErr)
@@ -103,8 +109,13 @@ func (i *inspection) purgeSegments(from, end protocol.Offset, purgeErr error, do
 	})
 }
 
+// needsPurge reports trimmed bytes whose purge this node has not seen complete.
+func (s *Service) needsPurge(stream string, latest record.Record) bool {
+	return latest.StartOffset > 0 && s.node.Lease.GetLocalTrimOffset(stream) < latest.StartOffset
+}
+
 func (i *inspection) broadcastDeletion() {
-	if !i.latest.Deleted || i.task.broadcastRevision == i.latest.Revision {
+	if i.task.broadcastRevision == i.latest.Revision {
 		return
 	}
 	i.task.broadcastRevision = i.latest.Revision
@@ -123,6 +134,10 @@ func selectSegmentsBelow(page []record.Descriptor, end protocol.Offset) []record
 func (s *Service) deleteObject(stream string, trimmed record.Descriptor, done func(error)) {
 	if s.node.Archive == nil {
 		done(nil)
+		return
+	}
+	if !s.getPolicy().HasArchive { // This node's prefix may be that of another cluster.
+		done(errArchiveNotAgreed)
 		return
 	}
 	s.node.Archive.Delete(stream, trimmed, func(err error) {

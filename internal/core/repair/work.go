@@ -31,6 +31,10 @@ type segmentWork struct {
 	// step is the repair that is possible now, or nil.
 	step                                          *repairStep
 	needsRepair, needsArchival, needsConfirmation bool
+	// isUrgent is set if step restores a segment that would not survive the loss of one region.
+	isUrgent bool
+	// isDeferred is set if a missing copy is not repaired or not counted only because the seal is recent.
+	isDeferred bool
 }
 
 func (w segmentWork) isEmpty() bool {
@@ -41,7 +45,9 @@ func (w segmentWork) isEmpty() bool {
 type findings struct {
 	backlog    Backlog
 	needsRetry bool
-	rejected   rejectedJobs
+	// isUrgent shortens the delay of the retry, in case the job of an urgent repair fails.
+	isUrgent bool
+	rejected rejectedJobs
 }
 
 // rejectedJobs counts the jobs that found their queue full, and names the queue of the most urgent.
@@ -54,15 +60,17 @@ type rejectedJobs struct {
 
 func (s *Service) planWork(audited auditedSegment) (work segmentWork) {
 	step, isSatisfied := s.planStep(audited)
+	work.isDeferred = !isSatisfied && s.isRecent(audited.Descriptor)
 	if s.options.OmitsThirdCopy && !audited.Archived && s.isRecent(audited.Descriptor) && s.getPriority(audited) >= priorityMissingCopy {
 		step, isSatisfied = nil, true
 	}
 	work.step, work.needsRepair = step, !isSatisfied
 	completeCount, requiredCount := audited.countCompleteCopies(), s.countRequiredCopies(audited.Descriptor)
+	work.isUrgent = step != nil && !s.mayBeInOwnArchive(audited.Descriptor) && completeCount > 0 && s.getPriority(audited) <= priorityOneRegion
 	if !isSatisfied && requiredCount > 0 && (s.getPriority(audited) <= priorityOneRegion || completeCount < requiredCount && (step == nil || !s.isRoutineRepair(audited))) {
-		work.backlog.UnderReplicatedSegments = 1
+		work.backlog.UnderReplicatedSegments, work.isDeferred = 1, false
 	}
-	if work.needsArchival = s.node.Archive != nil && !audited.Archived; work.needsArchival {
+	if work.needsArchival = s.needsArchival(audited.Descriptor); work.needsArchival {
 		work.backlog.UnarchivedSegments, work.backlog.UnarchivedBytes = 1, int64(audited.End-audited.Start)
 	}
 	work.needsConfirmation = audited.ConfirmedAt == 0 || !audited.IsAudited && completeCount == len(audited.Replicas)
@@ -75,6 +83,7 @@ func (s *Service) planWork(audited auditedSegment) (work segmentWork) {
 // queueWork queues the jobs of work and adds it to found. Each job passes its result to onResult.
 func (s *Service) queueWork(audited auditedSegment, work segmentWork, found *findings, onResult func(jobKind, error)) {
 	found.backlog.addMultiple(work.backlog, 1)
+	found.isUrgent = found.isUrgent || work.isUrgent
 	found.needsRetry = found.needsRetry || work.needsRepair || work.needsArchival
 	priority, shard := s.getPriority(audited), s.getShard(audited.stream)
 	queueJob := func(kind jobKind, queue *workQueue[record.SegmentKey], weight int, run segmentJob) {
@@ -88,6 +97,10 @@ func (s *Service) queueWork(audited auditedSegment, work segmentWork, found *fin
 					s.env.Logger.Debug("segment job failed", "segment", audited.getKey(), "error", err)
 				}
 				onResult(kind, err)
+				if task, found := s.tasks.Get(audited.stream); found && kind == repairJob && err == nil { // It counts the jobs of scans too.
+					task.repairCount++
+					s.advanceRepairedTask(task)
+				}
 				release()
 			})
 		})
@@ -109,7 +122,7 @@ func (s *Service) queueWork(audited auditedSegment, work segmentWork, found *fin
 		}
 		queueJob(repairJob, &s.repairs, max(getCopyWeight(audited.Descriptor), minWeight), run)
 	}
-	if work.needsArchival {
+	if work.needsArchival && s.getPolicy().HasArchive {
 		queueJob(archivalJob, &s.archivals, 1, s.withChosenState(s.archiveSegment))
 	}
 	// A second swap would defeat that of a repair, unless the repair keeps failing and delays retention.
@@ -124,6 +137,8 @@ func (s *Service) queueWork(audited auditedSegment, work segmentWork, found *fin
 
 func (s *Service) getPriority(audited auditedSegment) int {
 	switch complete := audited.selectReplicas(audited.Replicas, copyComplete); {
+	case isOnlyInArchive(audited.Descriptor):
+		return lowestPriority
 	case len(complete) <= 1:
 		return priorityOneCopy
 	case s.lacksRegionSpread(complete):
@@ -150,7 +165,15 @@ func (s *Service) isRoutineRepair(audited auditedSegment) bool {
 }
 
 func (s *Service) isRecent(sealed record.Descriptor) bool {
-	return s.env.WallTime().Sub(time.UnixMilli(sealed.SealedAt)).Abs() < routineRepairFactor*s.options.AuditDelay
+	return s.getSealAge(sealed).Abs() < routineRepairFactor*s.options.AuditDelay
+}
+
+func (s *Service) getSealAge(sealed record.Descriptor) time.Duration {
+	return s.env.WallTime().Sub(time.UnixMilli(sealed.SealedAt))
+}
+
+func (s *Service) isUnreachable(replica record.Replica) bool {
+	return !s.node.Peers.GetStatus(replica.Node).IsReachable
 }
 
 // isInterrupted reports that the boot that replica names is not reachable.

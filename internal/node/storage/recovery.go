@@ -66,7 +66,7 @@ func (x *chunkIndex) hasRecovered(position env.ChunkPosition) bool {
 		}
 		return nil
 	})
-	return err == nil && position != 0 && uint64(position) <= recoveredEnd
+	return err == nil && uint64(position) <= recoveredEnd
 }
 
 // indexFiles indexes the records of files that are not before start. It may be repeated after a crash.

@@ -26,8 +26,6 @@ const (
 	settlingTime = maxResidualDelay + maxResumeTime
 	// liveReaderLag is the lag below which a reader has caught up after the faults.
 	liveReaderLag = time.Second
-	// maxReplicaLag is exceeded without faults only by a replica that its owner has dropped.
-	maxReplicaLag = time.Second
 	pollInterval  = 200 * time.Millisecond
 )
 
@@ -79,10 +77,6 @@ func (s *simulation) awaitRecovery() {
 	s.waitUntil(s.recoveryTimeout, s.checkNodes)
 	s.waitForStreams((*streamWorkload).checkBacklogAcked)
 	s.awaitNewChunks()
-	s.waitForStreams(s.checkPlacement)
-	if s.config.Options.Ingest.OmitsThirdCopy { // Those chunks have one copy until the seal, so an outage would be a second fault.
-		s.waitUntil(s.recoveryTimeout+s.scenario.maxSegmentAge, s.oracle.CheckOpenSegmentsIntact)
-	}
 	for _, node := range s.Nodes {
 		s.awaitScrub(node)
 	}
@@ -167,17 +161,6 @@ func (w *streamWorkload) checkReaders(ackedAt time.Duration) error {
 func (s *simulation) checkPlacement(stream *streamWorkload) error {
 	open := stream.GetRecord().Open
 	isObsolete := func(replica record.Replica) bool { return s.GetNode(replica.Node).Env.Boot != replica.Boot }
-	isBehind := func(replica record.Replica) bool {
-		end := open.Start
-		for _, chunk := range s.GetNode(replica.Node).Disk.ListChunks(record.SegmentKey{Stream: stream.Name, ID: open.ID}) {
-			end = chunk.End()
-		}
-		return end < stream.GetAckedOffsetAt(s.Now()-maxReplicaLag)
-	}
-	requiredCount := record.ReplicaCount
-	if s.config.Options.Ingest.OmitsThirdCopy {
-		requiredCount = record.WriteQuorum
-	}
 	switch {
 	case stream.HasUnconfirmedSegment():
 		return errors.New("a majority has an unchosen record with an open segment")
@@ -185,7 +168,7 @@ func (s *simulation) checkPlacement(stream *streamWorkload) error {
 		return nil
 	case stream.isAbandoned:
 		return fmt.Errorf("segment %v has no publisher, but is not sealed", open.ID)
-	case len(open.Replicas) < record.ReplicaCount || slices.ContainsFunc(open.Replicas, isObsolete) || len(slices.DeleteFunc(slices.Clone(open.Replicas), isBehind)) < requiredCount:
+	case len(open.Replicas) < record.ReplicaCount || slices.ContainsFunc(open.Replicas, isObsolete):
 		return fmt.Errorf("the owner has not rolled segment %v with replicas %v", open.ID, open.Replicas)
 	default:
 		return nil

@@ -75,14 +75,13 @@ func TestCopyThatIsCorruptedAfterItsVerificationIsRestored(t *testing.T) {
 		held within=2m => true
 		run 100ms
 		corrupt b offset=0
-		forget-loss => false
+		forget-loss => true
 		stored => 3
 		release transferReply
+		counter baton_repaired_bytes_total within=5s => positive
 		stored within=2m => 2
-		copies => 1
+		copies => 3
 		read b => [0, 100)
-		copies within=2m => 3
-		forget-loss => true
 	`))
 }
 

@@ -33,6 +33,14 @@ func TestFixedSeedsKeepThePromises(t *testing.T) {
 	}
 }
 
+// These seeds corrupted a two-copy open segment before an outage, and a copy just after its verification.
+func TestSeedsThatLostACorruptedChunkKeepThePromises(t *testing.T) {
+	for _, seed := range []uint64{154676299372, 450934599074} {
+		_, err := sim.Run(seed, nil)
+		require.NoError(t, err)
+	}
+}
+
 func TestRunIsAFunctionOfItsSeed(t *testing.T) {
 	for seed := range uint64(12) {
 		var digests [2][]byte

@@ -13,9 +13,21 @@ import (
 // Policy expires a segment as soon as either limit does. A limit of 0 is disabled.
 type Policy struct {
 	// MaxAge counts from record.Descriptor.ConfirmedAt, so every byte is retained at least this long.
-	MaxAge time.Duration
+	MaxAge time.Duration `cbor:"1,keyasint,omitempty"`
 	// MaxStreamBytes expires a segment once this many sealed bytes of its stream follow it.
-	MaxStreamBytes int64
+	MaxStreamBytes int64 `cbor:"2,keyasint,omitempty"`
+}
+
+// Intersect returns a policy that expires a segment only if both p and other do.
+func (p Policy) Intersect(other Policy) Policy {
+	return Policy{selectWeakerLimit(p.MaxAge, other.MaxAge), selectWeakerLimit(p.MaxStreamBytes, other.MaxStreamBytes)}
+}
+
+func selectWeakerLimit[T ~int64](a, b T) T {
+	if a <= 0 || b <= 0 {
+		return 0
+	}
+	return max(a, b)
 }
 
 // CanExpire reports whether any segment in [start, sealedEnd) can expire unless the stream grows.

@@ -1,7 +1,6 @@
 package oracle
 
 import (
-	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -23,7 +22,6 @@ func (o *Oracle) InjectDataLoss(node *world.Node, destroy func()) {
 	for key, copies := range before {
 		for _, stored := range copies {
 			if _, isIntact := node.Disk.FindChunk(key, stored.Offset); !isIntact {
-				stored.hadSurplusReplica = o.GetStream(key.Stream).hasSurplusReplica(key.ID, stored)
 				o.destroyedCopies[key] = append(o.destroyedCopies[key], stored)
 			}
 		}
@@ -33,13 +31,9 @@ func (o *Oracle) InjectDataLoss(node *world.Node, destroy func()) {
 // ForgetDataLoss stops excusing destroyed copies if no log depends on one any more, and reports
 // whether it did. Another site may then lose data.
 func (o *Oracle) ForgetDataLoss() bool {
-	if o.CheckOpenSegmentsIntact() != nil { // An ack of the destroyed copy may still be in flight to the writer.
-		return false
-	}
-	for key, copies := range o.destroyedCopies {
-		s := o.GetStream(key.Stream)
-		// So may its verification, to a repair that then drops the surplus replica of an archived segment.
-		if slices.ContainsFunc(copies, func(stored chunkCopy) bool { return stored.hadSurplusReplica && s.hasSurplusReplica(key.ID, stored) }) {
+	for key := range o.destroyedCopies {
+		// An ack of the destroyed copy may still be in flight to the writer of an open segment.
+		if !o.GetStream(key.Stream).GetRecord().HasClosedSegment(key.ID) {
 			return false
 		}
 	}
@@ -50,29 +44,9 @@ func (o *Oracle) ForgetDataLoss() bool {
 	return true
 }
 
-// CheckOpenSegmentsIntact returns an error if a fault has destroyed chunks of a segment that is not closed.
-func (o *Oracle) CheckOpenSegmentsIntact() error {
-	for key := range o.destroyedCopies {
-		if !o.GetStream(key.Stream).GetRecord().HasClosedSegment(key.ID) {
-			return errors.New("a segment that has lost chunks is still open")
-		}
-	}
-	return nil
-}
-
 // hasUncertainRegister reports that the log may still depend on copies that no candidate lists.
 func (s *Stream) hasUncertainRegister() bool {
 	return s.records.isUncertain() || slices.ContainsFunc(s.descriptors, (*descriptorRegister).isUncertain)
-}
-
-// hasSurplusReplica reports whether segment id lists stored, is archived, and has yet to be reduced
-// to two replicas.
-func (s *Stream) hasSurplusReplica(id record.Revision, stored chunkCopy) bool {
-	return stored.End() > s.GetRecord().StartOffset && slices.ContainsFunc(s.listSegmentVersions(s.GetRecord(), stored.Offset), func(segment *record.Descriptor) bool {
-		return segment.ID == id && len(segment.Replicas) > durableSiteCount &&
-			s.oracle.countRequiredSites(segment, record.ReplicaCount) == durableSiteCount &&
-			slices.ContainsFunc(segment.Replicas, func(replica record.Replica) bool { return replica.Node == stored.node.ID })
-	})
 }
 
 // CheckReplication returns an error unless every retained sealed segment has complete, intact

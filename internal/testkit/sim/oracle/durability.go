@@ -16,8 +16,6 @@ type chunkCopy struct {
 	protocol.Chunk
 	node        *world.Node
 	isDestroyed bool
-	// hadSurplusReplica is the result of hasSurplusReplica when a fault destroyed the copy.
-	hadSurplusReplica bool
 }
 
 func (s *Stream) checkCandidates() { s.checkRange(0, s.committedEnd) }
@@ -77,7 +75,7 @@ func (s *Stream) listSegmentVersions(candidate *record.Record, offset protocol.O
 func (s *Stream) checkCopies(candidate *record.Record, segment *record.Descriptor, chunk protocol.Chunk) {
 	var buffer [record.ReplicaCount]string
 	sites, hasIntactCopy := buffer[:0], false
-	for _, replica := range segment.Replicas {
+	for _, replica := range s.listHolders(segment) {
 		stored, found := s.findCopy(segment, replica, chunk.Offset)
 		if !found {
 			continue
@@ -96,6 +94,20 @@ func (s *Stream) checkCopies(candidate *record.Record, segment *record.Descripto
 		s.failf(Durability, "the committed chunk at offset %d was synced in sites %v (has_intact_copy=%t) of segment %v of record %v",
 			chunk.Offset, slices.Clone(sites), hasIntactCopy, segmentSummary{segment}, recordSummary{candidate})
 	}
+}
+
+// listHolders returns the replicas of segment. For one that is archived and reduced to two, it adds those of
+// earlier versions: such a node must keep its copy, and list it again, unless it has verified both others.
+func (s *Stream) listHolders(segment *record.Descriptor) []record.Replica {
+	holders := segment.Replicas
+	if segment.Archived && len(holders) == durableSiteCount {
+		for _, version := range s.descriptors[s.findDescriptorIndex(segment.Start)].proposals {
+			if version.value.Version < segment.Version {
+				holders = slices.Concat(holders, version.value.Replicas)
+			}
+		}
+	}
+	return holders
 }
 
 // findCopy returns the replica's chunk that contains offset, even if a fault has destroyed it.

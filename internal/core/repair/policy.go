@@ -1,0 +1,86 @@
+package repair
+
+import (
+	"crypto/sha256"
+	"encoding/binary"
+	"errors"
+
+	"github.com/covey-live/baton/internal/core/cluster/settings"
+	"github.com/covey-live/baton/internal/core/lease/record"
+)
+
+// unanimousArchiveKey holds Service.unanimousArchiveID, so that a restart during an outage keeps it.
+const unanimousArchiveKey = "unanimous-archive.v1"
+
+var errArchiveNotAgreed = errors.New("the archive settings of other nodes differ or are unknown")
+
+func (s *Service) loadPolicy() {
+	if s.node.Archive != nil {
+		digest := sha256.Sum256([]byte(s.options.ArchiveLocation))
+		s.archiveID = max(binary.BigEndian.Uint64(digest[:]), 1)
+	}
+	s.unanimousArchiveID = loadLocalValue[uint64](s.node.Registers, unanimousArchiveKey)
+	s.node.Settings.OnPolicyChange(s.handlePolicyChange)
+}
+
+// getPolicy keeps local copies while any node, even a stopped one, may be unable to read the archive.
+func (s *Service) getPolicy() settings.DeletionPolicy {
+	policy := s.node.Settings.GetAgreedPolicy()
+	policy.ArchiveSurvivesSiteLoss = policy.ArchiveSurvivesSiteLoss && s.unanimousArchiveID == s.archiveID
+	return policy
+}
+
+func (s *Service) refreshUnanimousArchive() {
+	known, isComplete := s.node.Settings.GetKnownPolicy()
+	var next uint64
+	if known.ArchiveSurvivesSiteLoss && (isComplete || s.unanimousArchiveID == s.archiveID) {
+		next = s.archiveID
+	}
+	if next != s.unanimousArchiveID {
+		s.unanimousArchiveID = next
+		saveLocalValue(s.node.Registers, unanimousArchiveKey, next, func() {})
+		s.handlePolicyChange()
+	}
+}
+
+// handlePolicyChange finds the expiries and uploads that the previous policy did not have.
+func (s *Service) handlePolicyChange() {
+	if s.getPolicy() == (settings.DeletionPolicy{}) {
+		return
+	}
+	for shardIndex := range s.shards {
+		s.shards[shardIndex].dueAt = s.env.Now()
+	}
+}
+
+// isInOwnArchive reports that the object of a segment was verified in this node's archive.
+func (s *Service) isInOwnArchive(sealed record.Descriptor) bool {
+	return sealed.Archived && s.node.Archive != nil && sealed.ArchiveID == s.archiveID
+}
+
+// mayBeInOwnArchive includes the segments that an earlier release archived, which name no store.
+func (s *Service) mayBeInOwnArchive(sealed record.Descriptor) bool {
+	return sealed.Archived && s.node.Archive != nil && (sealed.ArchiveID == 0 || sealed.ArchiveID == s.archiveID)
+}
+
+// needsArchival includes an archived segment whose last replicas may go, since that takes a new verification.
+func (s *Service) needsArchival(sealed record.Descriptor) bool {
+	if isOnlyInArchive(sealed) {
+		return s.node.Archive != nil && !s.mayBeInOwnArchive(sealed)
+	}
+	return s.node.Archive != nil && (!s.isInOwnArchive(sealed) || s.getPolicy().ArchiveSurvivesSiteLoss)
+}
+
+// countRequiredCopies returns 0 only once markArchived has dropped all replicas.
+func (s *Service) countRequiredCopies(sealed record.Descriptor) int {
+	switch {
+	case isOnlyInArchive(sealed):
+		return 0
+	case !s.mayBeInOwnArchive(sealed):
+		return record.ReplicaCount
+	case s.isInOwnArchive(sealed) && s.getPolicy().HasArchive && !s.needsArchival(sealed):
+		return record.WriteQuorum
+	default:
+		return max(record.WriteQuorum, len(sealed.Replicas))
+	}
+}
