@@ -86,6 +86,12 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: The node would not start again with its current files. Run `baton config check` on it.
+      - alert: BatonDeletionRestricted
+        expr: baton_deletion_restricted == 1
+        for: 30m
+        labels: {severity: warning}
+        annotations:
+          summary: Retention or archiving is held back, because other nodes have different settings. baton status names them.
       - alert: BatonUnderReplicated
         expr: baton_under_replicated_segments != 0 # It is NaN while the count is unknown.
         for: 30m

@@ -130,6 +130,14 @@ tests:
         exp_samples: *faulty
   - interval: 1m
     input_series:
+      - {series: 'baton_deletion_restricted{job="baton", instance="faulty"}', values: 1x60}
+      - {series: 'baton_deletion_restricted{job="baton", instance="healthy"}', values: 0x20 1x25 0x15}
+    promql_expr_test:
+      - expr: count by (instance) (ALERTS{alertname="BatonDeletionRestricted", alertstate="firing"})
+        eval_time: 40m
+        exp_samples: *faulty
+  - interval: 1m
+    input_series:
       - {series: 'baton_under_replicated_segments{job="baton", instance="faulty"}', values: 1x20 NaN NaN 1x40}
       - {series: 'baton_under_replicated_segments{job="baton", instance="healthy"}', values: 500x10 0x50}
     promql_expr_test:

@@ -42,6 +42,8 @@ type testCluster struct {
 	owner *ingest.Owner
 	// unreadableNode fails every read of a payload until it stores chunks again. It may be nil.
 	unreadableNode *world.Node
+	// stalledNode reports a stalled disk. It may be nil.
+	stalledNode *world.Node
 }
 
 var errUnreadable = errors.New("structure needs cleaning")
@@ -51,6 +53,13 @@ type faultyStore struct {
 	env.ChunkStore
 	cluster *testCluster
 	node    *world.Node
+}
+
+func (s faultyStore) GetHealth() env.DiskHealth {
+	if s.cluster.stalledNode == s.node {
+		return env.DiskHealth{Failed: true, IsStalled: true}
+	}
+	return s.ChunkStore.GetHealth()
 }
 
 func (s faultyStore) Read(key record.SegmentKey, from, end protocol.Offset, maxBytes int, done func([]protocol.Chunk, error)) {

@@ -1,7 +1,9 @@
 package repair_test
 
 import (
+	"fmt"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -34,6 +36,22 @@ func TestDamageThatAStartFindsIsCountedAndRepaired(t *testing.T) {
 			c.Network.Filter = nil
 			c.waitForCount(0)
 			require.True(t, c.hasCopies(3))
+		})
+	}
+}
+
+func TestCopiesOnAStalledDiskAreReplaced(t *testing.T) {
+	for index := 1; index < 3; index++ {
+		t.Run(fmt.Sprintf("node_index=%d", index), func(t *testing.T) {
+			c := newAuditedCluster(t, 1)
+			c.stalledNode = c.Nodes[index]
+			disk := c.stalledNode.Disk
+			disk.ReadLatency, disk.ChunkSyncLatency, disk.RegisterSyncLatency = time.Hour, time.Hour, time.Hour
+			c.RunFor(time.Minute)
+			require.True(t, c.hasCopies(3))
+			for _, replica := range c.listDescriptors()[0].Replicas {
+				require.NotEqual(t, c.stalledNode.ID, replica.Node)
+			}
 		})
 	}
 }

@@ -1,0 +1,13 @@
+# K117: one unreadable chunk file failed the disk
+
+Found by an independent tester (a model).
+
+**Symptom.** An inode that failed its checksum set `baton_disk_failed`, stopped all reclamation, and could prevent a start.
+
+**Cause.** An error from opening an old file was classified like a failed write, and reclamation stopped at its first error.
+
+**Fix.** Such an error marks that file as damaged and requests an audit. Reclamation and recovery skip the file.
+
+**Tests.** `storage.TestUnreadableFileCostsOnlyItsChunks`.
+
+**Cost.** The file keeps its space until the filesystem is repaired.
