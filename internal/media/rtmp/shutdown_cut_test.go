@@ -1,0 +1,61 @@
+package rtmp
+
+import (
+	"context"
+	"io"
+	"net"
+	"slices"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/bluenviron/gortmplib/pkg/message"
+	"github.com/stretchr/testify/require"
+
+	"github.com/covey-live/baton/internal/media"
+	"github.com/covey-live/baton/internal/media/mediatest"
+	"github.com/covey-live/baton/internal/testkit/knownissue"
+)
+
+// sendAfterShutdown sends frameCount frames in real time to a listener that has stopped.
+func sendAfterShutdown(t *testing.T, frameCount int) (deliveredCount, storedCount int, err error) {
+	const frameInterval = 40 * time.Millisecond
+	synctest.Test(t, func(t *testing.T) {
+		recorder, done := &mediatest.Recorder{Closed: make(chan error, 1)}, make(chan struct{})
+		client, server := net.Pipe()
+		go func() { _, _ = io.Copy(io.Discard, client) }()
+		go func() {
+			defer close(done)
+			defer client.Close()
+			_, _ = client.Write(slices.Concat(clientHandshake, encodePublishCommands(t), encodeMessage(t, message.TypeVideo, 0, h264Configuration)))
+			for ; deliveredCount < frameCount; deliveredCount++ {
+				time.Sleep(frameInterval)
+				if len(recorder.Closed) > 0 {
+					return
+				}
+				if _, err := client.Write(encodeMessage(t, message.TypeVideo, time.Duration(deliveredCount)*frameInterval, h264Keyframe)); err != nil {
+					return
+				}
+			}
+		}()
+		ctx, cancel := context.WithCancel(t.Context())
+		cancel()
+		listener{}.serveConnection(ctx, server, recorder)
+		<-done
+		storedCount, err = len(recorder.Chunks), <-recorder.Closed
+	})
+	return deliveredCount, storedCount, err
+}
+
+func TestShutdownKeepsEveryFrameThatAConnectedEncoderDelivered(t *testing.T) {
+	deliveredCount, storedCount, err := sendAfterShutdown(t, 100_000)
+	require.ErrorIs(t, err, media.ErrShutdown)
+	require.GreaterOrEqual(t, deliveredCount, 50)
+	require.Equal(t, deliveredCount, storedCount)
+}
+
+func TestKnownIssueEncoderThatStopsAfterTheAgentLosesItsEnd(t *testing.T) {
+	knownissue.ExpectFailure(t, "K11", "frames of an encoder that stops 5 s later")
+	_, storedCount, _ := sendAfterShutdown(t, 125)
+	require.Equal(t, 125, storedCount, "frames of an encoder that stops 5 s later")
+}

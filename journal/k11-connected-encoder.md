@@ -1,0 +1,19 @@
+# K11: an encoder that outlasts an interrupt is cut (open)
+
+**Found by:** the developers (models), as a documented limit.
+
+**Symptom:** An encoder that is still connected 2 s after Ctrl-C in the agent is disconnected, and the rest of its
+output is not in the stream. The agent says so, and exits with status 1.
+
+**Cause:** The interrupt must end the agent, and nothing in RTMP or SRT tells an encoder that is about to stop from one
+that never will.
+
+**What is lost:** Only what the encoder had not delivered. Both listeners pass on every complete message that has
+arrived, and the agent commits it.
+
+**Options:** Waiting for the encoder breaks the documented exit: a script that stops the agent first would hang, and a
+service manager would kill it, which loses the backlog and leaves the stream open. A second interrupt is documented to
+exit at once, so it cannot serve as the cut. A longer timeout only moves the cut.
+
+**Tests:** `TestShutdownKeepsEveryFrameThatAConnectedEncoderDelivered`,
+`TestKnownIssueEncoderThatStopsAfterTheAgentLosesItsEnd`.
