@@ -58,6 +58,8 @@ func TestCopiesThatTrailPastARollDoNotDelayAcks(t *testing.T) {
 	c.Nodes[0].SendBandwidth.BytesPerSecond = 60 * streamRate
 	p99, _ := c.measureAcks(6 * time.Minute)
 	require.Greater(t, c.Nodes[0].GetGauge("baton_trailing_bytes"), float64(40*streamRate*60), "over a minute of each stream")
+	require.Less(t, p99, 600*time.Millisecond)
+	p99, _ = c.measureAcks(5 * time.Minute) // The next roll leaves the unsent copies to repair.
 	require.Positive(t, c.GetCounter(repairedBytesCounter))
 	require.Less(t, p99, 600*time.Millisecond)
 	require.Less(t, c.streams.getMaxAckDelay(), 2*time.Second)

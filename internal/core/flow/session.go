@@ -37,6 +37,8 @@ type Session struct {
 
 	// bitrate and reportedBitrate are in bytes per second. The latter is 0 while the session is new.
 	bitrate, reportedBitrate float64
+	// previousRate is the last measurement, and steadyBitrate the highest on which two successive ones agreed.
+	previousRate, steadyBitrate float64
 	// creditBytes is a token bucket.
 	creditBytes float64
 	// These cover the current measurement.
@@ -52,6 +54,7 @@ func (c *Controller) OpenSession(bytesPerSecond int64, canResend bool, observer 
 	c.sessionCount++
 	c.lastOrder++
 	s := &Session{Waiter: Waiter{order: c.lastOrder}, controller: c, observer: observer, bitrate: float64(cmp.Or(bytesPerSecond, AssumedBitrate))}
+	s.previousRate, s.steadyBitrate = float64(bytesPerSecond), float64(bytesPerSecond)
 	if s.creditBytes = s.bitrate * burstDuration.Seconds(); bytesPerSecond == 0 && canResend {
 		c.newSessions = append(c.newSessions, s)
 	} else {
@@ -113,18 +116,30 @@ func (s *Session) RecordTick() {
 
 func (s *Session) isNew() bool { return s.reportedBitrate == 0 }
 
-// updateBitrate changes the bitrate by a factor of 2 at most, so that a short backlog or pause
-// distorts it little. A session that often waited shows only the rate that it was allowed.
+// updateBitrate changes the bitrate by a factor of 2 at most, so that a short backlog or pause distorts it
+// little, and an outage no further. A session that often waited shows only the rate that it was allowed. It
+// returns to steadyBitrate, because no measurement could correct a share that is too low.
 func (s *Session) updateBitrate() {
-	if 4*s.waitTickCount < bitrateTicks {
-		measured := float64(s.sentBytes) / (bitrateTicks * TickInterval).Seconds()
-		if !s.isNew() {
-			measured = max(measured, s.bitrate/2)
-		}
-		s.bitrate = max(minBitrate, min(measured, 2*s.bitrate))
+	if 4*s.waitTickCount >= bitrateTicks {
+		s.bitrate = max(s.bitrate, s.steadyBitrate)
+	} else if s.sentBytes > 0 || s.previousRate == 0 {
+		s.recordRate(float64(s.sentBytes) / (bitrateTicks * TickInterval).Seconds())
 	}
-	if s.missedTicks < 2 && max(s.bitrate, s.reportedBitrate) > catchUpRatio*min(s.bitrate, s.reportedBitrate) {
+	if s.missedTicks < 2 && !isSimilarRate(s.bitrate, s.reportedBitrate) {
 		s.reportedBitrate = s.bitrate
 		s.observer.HandleBitrate(int64(s.bitrate))
 	}
 }
+
+func (s *Session) recordRate(measured float64) {
+	if isSimilarRate(measured, s.previousRate) {
+		s.steadyBitrate = max(s.steadyBitrate, min(measured, s.previousRate))
+	}
+	bitrate := measured
+	if !s.isNew() { // An outage may have begun in this period, and the next node knows only the reported bitrate.
+		bitrate = max(measured, s.bitrate/2, min(s.previousRate, s.bitrate, s.steadyBitrate))
+	}
+	s.previousRate, s.bitrate = measured, max(minBitrate, min(bitrate, 2*s.bitrate))
+}
+
+func isSimilarRate(a, b float64) bool { return max(a, b) <= catchUpRatio*min(a, b) }

@@ -1,0 +1,52 @@
+package flow_test
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+// The disks carry the commit copies of all streams, but not all third copies.
+func TestStreamKeepsItsShareAfterAnOutageOfItsUplink(t *testing.T) {
+	for _, outage := range []time.Duration{time.Second, 8 * time.Second} {
+		t.Run(fmt.Sprint(outage), func(t *testing.T) {
+			t.Parallel()
+			c := startRegions(t, 1, 1)
+			interrupted := c.establishStreams(c.Nodes[0], 40)[0]
+			for _, node := range c.Nodes[1:] {
+				c.offerStreams(node, 10, 400*time.Millisecond, 0)
+			}
+			c.RunFor(8 * time.Second)
+			for _, node := range c.Nodes[1:] {
+				node.Disk.WriteBandwidth.BytesPerSecond = 30 * streamRate
+			}
+			c.RunFor(15 * time.Second)
+			interrupted.isResumed = false // The encoder's link is silent, and its connection survives.
+			c.RunFor(outage)
+			interrupted.isResumed = true
+			c.RunFor(88 * time.Second)
+			require.Less(t, c.streams[1:].getMaxBacklog(), 2*time.Second)
+			require.Less(t, streamGroup{interrupted}.getMaxBacklog(), outage+time.Second, "bytes_per_second=%d", interrupted.owner.GetBitrate())
+		})
+	}
+}
+
+// The owner's uplink carries the commit copies of its 40 streams with 25% to spare. No encoder pauses.
+func TestNoStreamFallsBehindWhileCommitCopiesFit(t *testing.T) {
+	t.Parallel()
+	c := startRegions(t, 1, 1)
+	c.establishStreams(c.Nodes[0], 40)
+	c.Nodes[0].SendBandwidth.BytesPerSecond = 50 * streamRate
+	c.RunFor(2 * time.Minute)
+	var states []string
+	for _, s := range c.streams {
+		if backlog := (streamGroup{s}).getMaxBacklog(); backlog > 3*time.Second {
+			states = append(states, fmt.Sprintf("%v at %d B/s", backlog.Round(time.Second), s.owner.GetBitrate()))
+		}
+	}
+	slices.Sort(states)
+	require.Empty(t, states, "roll_count=%d", c.GetCounter("baton_segment_rolls_total"))
+}
