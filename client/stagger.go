@@ -29,6 +29,8 @@ type dialResult struct {
 	link        *link
 	err         error
 	isHandshake bool
+	// isHandled is set only for a dial of a fan-out.
+	isHandled chan struct{}
 }
 
 // staggeredDial returns the first node that completes a handshake. A failure starts the next listed
@@ -38,6 +40,7 @@ type staggeredDial struct {
 	connector *connector
 	endpoints []Endpoint
 	handshake handshakeFunc
+	fanOut    fanOut
 	// A node of avoidedRegion wins only if no other does within outageDuration.
 	avoidedRegion string
 	// unconnectedSince is the start of this round, or of earlier ones that connected to no node.
@@ -78,7 +81,7 @@ func (d *staggeredDial) run(parent context.Context) (winner *link, err error) {
 	for index := range d.endpoints {
 		d.undialed = append(d.undialed, index)
 	}
-	for d.dialNext(ctx, 0); d.pendingCount > 0 && ctx.Err() == nil && (d.avoidedLink == nil || time.Since(startedAt) < outageDuration); {
+	for d.startFirstDials(ctx); d.pendingCount > 0 && ctx.Err() == nil && (d.avoidedLink == nil || time.Since(startedAt) < outageDuration); {
 		select {
 		case result := <-d.results:
 			if d.handleResult(ctx, result) {
@@ -106,6 +109,7 @@ func (d *staggeredDial) handleResult(ctx context.Context, result dialResult) boo
 		d.handshakeCount--
 	}
 	switch {
+	case !result.isHandshake && result.isHandled != nil && d.discardFanOutResult(result):
 	case result.err != nil && result.isHandshake:
 		d.handshakeError = cmp.Or(d.handshakeError, result.err)
 		d.connector.recordAlternatives(result.link, result.link.alternatives)
@@ -146,11 +150,16 @@ func (d *staggeredDial) skipAhead(ctx context.Context) {
 // dialNext dials the first undialed endpoint from minIndex on, or else the last one.
 func (d *staggeredDial) dialNext(ctx context.Context, minIndex int) {
 	if len(d.undialed) > 0 {
-		position, _ := slices.BinarySearch(d.undialed, minIndex)
-		position = min(position, len(d.undialed)-1)
-		d.startDial(ctx, d.undialed[position])
-		d.undialed = slices.Delete(d.undialed, position, position+1)
+		d.startDial(ctx, d.takeUndialed(minIndex))
 	}
+}
+
+func (d *staggeredDial) takeUndialed(minIndex int) int {
+	position, _ := slices.BinarySearch(d.undialed, minIndex)
+	position = min(position, len(d.undialed)-1)
+	index := d.undialed[position]
+	d.undialed = slices.Delete(d.undialed, position, position+1)
+	return index
 }
 
 func (d *staggeredDial) startDial(ctx context.Context, index int) {
@@ -162,7 +171,7 @@ func (d *staggeredDial) startDial(ctx context.Context, index int) {
 
 func (d *staggeredDial) startHandshake(ctx context.Context, result dialResult) {
 	link, delay := result.link, time.Duration(0)
-	if result.index > 0 && d.handshakeCount > 0 {
+	if isCompeting := d.fanOut == fanOutHandshakes && result.isHandled != nil; result.index > 0 && d.handshakeCount > 0 && !isCompeting {
 		delay = max(0, time.Until(d.handshakeDeadline))
 	}
 	if result.index > 0 && !d.hasConnected[0] && time.Since(d.unconnectedSince) >= outageDuration {

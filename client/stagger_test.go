@@ -11,21 +11,19 @@ import (
 )
 
 func TestReconnectPassesAFailedRegion(t *testing.T) {
-	const (
-		stagger = staggerMargin + fakeRoundTrip
-		// Without a standby, a client dials after 1 s, and then gives its node a grace period.
-		silenceDelay = time.Second + 200*time.Millisecond + 3*fakeRoundTrip
-	)
+	const failureTimeout, staggerOfIndex6, staggerOfIndex24 = time.Second, 25 * time.Millisecond, 49 * time.Millisecond
 	for name, test := range map[string]struct {
 		mode        nodeMode
 		failedCount int
+		expected    string
 		maxDelay    time.Duration
 	}{
-		"refused 1":  {modeRefusing, 1, 3 * fakeRoundTrip},
-		"refused 24": {modeRefusing, 24, 4*stagger + 2*fakeRoundTrip},
-		"dropped 24": {modeDropping, 24, silenceDelay + 4*stagger + 2*fakeRoundTrip},
-		"paused 1":   {modePaused, 1, silenceDelay + stagger + 4*fakeRoundTrip},
-		"paused 24":  {modePaused, 24, silenceDelay + 10*staggerMargin + 14*fakeRoundTrip},
+		"refused 1":  {modeRefusing, 1, "1", 3 * fakeRoundTrip},
+		"refused 6":  {modeRefusing, 6, "6", staggerOfIndex6 + 2*fakeRoundTrip},
+		"refused 24": {modeRefusing, 24, "24", staggerOfIndex24 + 2*fakeRoundTrip},
+		"dropped 24": {modeDropping, 24, "24", failureTimeout + staggerOfIndex24 + 150*time.Millisecond + 2*fakeRoundTrip},
+		"paused 1":   {modePaused, 1, "1", failureTimeout + 100*time.Millisecond + 3*fakeRoundTrip},
+		"paused 24":  {modePaused, 24, "24", failureTimeout + staggerOfIndex24 + 100*time.Millisecond + 3*fakeRoundTrip},
 	} {
 		t.Run(name, func(t *testing.T) {
 			runWithFakeCluster(t, 120, func(t *testing.T, cluster *fakeCluster) {
@@ -33,9 +31,10 @@ func TestReconnectPassesAFailedRegion(t *testing.T) {
 				commitText(t, publisher, "a")
 				cluster.setMode(test.failedCount, test.mode)
 				require.LessOrEqual(t, commitText(t, publisher, "b"), test.maxDelay)
+				require.Equal(t, test.expected, publisher.GetStatus().LastResume.Node)
 				require.Equal(t, "ab", cluster.readLog())
 				dialCount, helloCount := cluster.countRequests(1)
-				require.LessOrEqual(t, dialCount, test.failedCount+8)
+				require.LessOrEqual(t, dialCount, 16)
 				require.Equal(t, 1, helloCount)
 			})
 		})

@@ -26,6 +26,8 @@ func adviseStall(c *testClient) {
 
 func setRejoin(rejoin Rejoin) func(*testClient) { return func(c *testClient) { c.SetRejoin(rejoin) } }
 
+func setSlowness(c *testClient) { c.SetSlowness(time.Second) }
+
 func sendNotice(owner protocol.OwnerState, sequence uint32) func(*testClient) {
 	return func(c *testClient) { c.HandleNotice(c.now, protocol.Notice{Owner: owner, Sequence: sequence}) }
 }
@@ -60,7 +62,9 @@ func TestDetectorActions(t *testing.T) {
 		"sparse heartbeats": {events{
 			50: func(c *testClient) { c.HandleAdvice(protocol.Advice{Standby: "b", IsSparse: true}) }, 100: sendNotice(protocol.OwnerSilent, 0),
 		}, 5000, actions{420: MoveToStandby}},
-		"owner cannot commit": {events{100: adviseStall}, 5000, actions{100: MoveToStandby}},
+		"slow owner":                 {events{50: setSlowness}, 3000, actions{1300: Probe, 2000: StartDialing}},
+		"slow owner that has failed": {events{50: setSlowness, 250: sendNotice(protocol.OwnerSilent, 0)}, 5000, actions{250: MoveToStandby}},
+		"owner cannot commit":        {events{100: adviseStall}, 5000, actions{100: MoveToStandby}},
 		"owner cannot commit after a new address": {
 			events{600: adviseStall, 800: sendNotice(protocol.OwnerSilent, 1)}, 5000, actions{300: Probe, 600: ReconnectStandby, 800: MoveToStandby},
 		},

@@ -1,0 +1,19 @@
+# K48 and K54: without a standby, a client passed a failed region slowly
+
+**Found by:** a review of the project (by a model).
+
+**Symptom:** It needed 2.3 to 3.6 s, against 1.3 s at 42c205a. `TestReconnectPassesAFailedRegion` had been given those
+limits.
+
+**Cause:** The standby replaced the race of dials, also for clients that have none. Those dialed one address per
+stagger, starting after 1 s of silence, and only then gave the owner its grace period.
+
+**Fix:** Such a client dials after 700 ms, and starts with a fan-out. After a broken connection it sends up to 14 SYNs,
+and only the first listed node that accepts gets a handshake. After a silence the next node, site and region compete,
+because a paused node accepts too.
+
+**Other options:** A fan-out for every client, or 14 handshakes, would add to a storm.
+
+**Tests:** `TestReconnectPassesAFailedRegion`, with the limits, winners and dial count that it had before e8e6d01.
+
+**Cost:** Up to 13 further SYNs or 3 further TLS handshakes, only for a client to which no node has named a standby.
