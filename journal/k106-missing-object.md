@@ -11,3 +11,6 @@ Found by an independent tester (a model).
 **Tests.** `archive.TestDeletionSucceedsIfOnlyTheObjectIsMissing`.
 
 **Cost.** None.
+
+While deletions in the store failed, each retry also repeated the hints for all unpurged segments, which would fill the replicas'
+queues. It now repeats only the first page (`TestDeletionDuringAnArchiveOutage`).

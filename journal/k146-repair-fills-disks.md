@@ -11,6 +11,9 @@ even after its return.
 space](../docs/storage.md#faults) above that threshold. It advertises that, so coordinators choose another target. Last copies may
 still use the space.
 
+The first version kept a tenth of the filesystem, up to 32 GiB. That would have stopped the repair of a small cluster on a large
+shared disk, so the margin now follows the size of the chunk files.
+
 **Tests.** `TestOnlyLastCopiesAreRepairedIntoTheSpaceOfLiveStreams`, `storage.TestSpareBytesEndBeforeTheDiskIsFull`.
 
 **Cost.** On nearly full disks, segments keep two copies, and are counted.

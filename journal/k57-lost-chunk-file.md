@@ -12,6 +12,9 @@ visits only indexed segments.
 or if a file is missing or shorter than the index says. A read that finds a file gone excludes all its chunks. Auditing after
 every start would be simpler, but costs a lookup per copy at each rolling restart.
 
+A file can also vanish under a running node, whose audits read only the index. So it repeats the check of the lengths every second,
+within 1% of the time (`storage.TestFileThatIsLostWithoutAReadIsReported`).
+
 **Tests.** `storage.TestStartReportsEveryLossBelowThePreviousPosition`, `storage.TestReadOfARemovedFileExcludesAllItsChunks`,
 `repair.TestDamageThatAStartFindsIsCountedAndRepaired`.
 

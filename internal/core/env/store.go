@@ -48,8 +48,11 @@ type ChunkStore interface {
 	FindEnd(key record.SegmentKey, start protocol.Offset, verify bool, done func(protocol.Offset, error))
 	// FindEnds is FindEnd without verify for many segments. No other request waits behind it.
 	FindEnds(starts []SegmentStart, done func([]protocol.Offset, error))
-	// ListSegments returns, in order, at most maxCount keys above after that have stored chunks.
+	// ListSegments returns, in order, at most maxCount keys above after that have stored chunks. It may
+	// be slow after many deletions, and no other kind of request waits behind it.
 	ListSegments(after record.SegmentKey, maxCount int, done func([]record.SegmentKey, error))
+	// ListStreamSegments is ListSegments for after.Stream. Deletions of other streams do not slow it.
+	ListStreamSegments(after record.SegmentKey, maxCount int, done func([]record.SegmentKey, error))
 	// Delete removes the chunks of every earlier Append to the segment, and frees their space.
 	Delete(key record.SegmentKey, done func(error))
 	// GetHealth returns the current state of the disk.

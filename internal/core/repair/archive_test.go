@@ -51,6 +51,15 @@ func TestDeletionDuringAnArchiveOutage(t *testing.T) {
 	c.deleteStream()
 	c.waitForStoredCopies(0)
 	require.Equal(t, 70, c.store.Objects.Len())
+	hintedCopies := map[string]bool{}
+	c.filterPackets(world.Deliver, func(packet world.Packet) bool {
+		if hasType(packet, "*repair.obsoleteCopy") {
+			hintedCopies[fmt.Sprint(packet.Message)] = true
+		}
+		return true
+	})
+	c.RunFor(10 * time.Minute)
+	require.Len(t, hintedCopies, 64, "a retry repeats only the first page")
 	c.store.IsUnavailable = false
 	c.waitUntil(func() bool { return c.store.Objects.Len() == 0 && len(c.listDescriptors()) == 0 })
 }

@@ -38,8 +38,9 @@ type testCluster struct {
 	store     *fakearchive.Store
 	engines   map[*world.Node]*engine.Engine
 	published []byte
-	// owner is that of the latest openSegment.
-	owner *ingest.Owner
+	// owner and encoder are those of the latest openSegment.
+	owner   *ingest.Owner
+	encoder *testEncoder
 	// unreadableNode fails every read of a payload until it stores chunks again. It may be nil.
 	unreadableNode *world.Node
 	// stalledNode reports a stalled disk. It may be nil.
@@ -151,12 +152,15 @@ func (c *testCluster) runOperation(start func(*engine.Engine, func(error))) {
 type testEncoder struct {
 	isResumed bool
 	acked     protocol.Offset
+	state     ingest.ResumeState
 }
 
-func (e *testEncoder) Resume(ingest.ResumeState, protocol.Offset) { e.isResumed = true }
-func (e *testEncoder) Ack(committed protocol.Offset)              { e.acked = committed }
-func (*testEncoder) UpdateState(ingest.ResumeState)               {}
-func (*testEncoder) Close(error)                                  {}
+func (e *testEncoder) Resume(state ingest.ResumeState, _ protocol.Offset) {
+	e.isResumed, e.state = true, state
+}
+func (e *testEncoder) Ack(committed protocol.Offset) { e.acked = committed }
+func (*testEncoder) UpdateState(ingest.ResumeState)  {}
+func (*testEncoder) Close(error)                     {}
 
 // openSegment commits segmentBytes in a new session, and leaves its segment open.
 func (c *testCluster) openSegment(attributes record.SessionAttributes) (disconnect func()) {
@@ -169,7 +173,7 @@ func (c *testCluster) openSegment(attributes record.SessionAttributes) (disconne
 	node.Run(func() {
 		owner = c.engines[node].Ingest.Connect(ingest.Hello{Stream: stream, State: state, Attempt: 1, Attributes: attributes}, encoder)
 	})
-	c.owner = owner
+	c.owner, c.encoder = owner, encoder
 	c.waitUntil(func() bool { return encoder.isResumed })
 	for range segmentBytes / chunkBytes {
 		chunk := protocol.NewChunk(protocol.Offset(len(c.published)), fmt.Appendf(nil, "%*d", chunkBytes, len(c.published)))

@@ -29,8 +29,8 @@ func (s *Service) handleDeletedStream(_ env.Sender, message *deletedStream) {
 
 // collectStream checks the copies of a stream that follow after. The next sweep covers a store error.
 func (s *Service) collectStream(after record.SegmentKey) {
-	s.node.Chunks.ListSegments(after, 1, func(keys []record.SegmentKey, _ error) {
-		if len(keys) > 0 && keys[0].Stream == after.Stream {
+	s.node.Chunks.ListStreamSegments(after, 1, func(keys []record.SegmentKey, _ error) {
+		if len(keys) > 0 {
 			s.queueCollection(keys[0], 0)
 			s.collectStream(keys[0])
 		}

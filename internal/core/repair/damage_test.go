@@ -55,3 +55,16 @@ func TestCopiesOnAStalledDiskAreReplaced(t *testing.T) {
 		})
 	}
 }
+
+func TestCopyThatLaggedAtTheSealIsNoScrubError(t *testing.T) {
+	c := newCluster(t, withOptions(func(options *repair.Options) { options.ScrubInterval = time.Minute }))
+	c.filterPackets(world.Drop, func(packet world.Packet) bool {
+		return packet.To == c.Nodes[2].ID && (hasType(packet, "*segment.Append") && len(c.published) > segmentBytes || hasType(packet, "*repair.transferRequest"))
+	})
+	disconnect := c.openSegment(record.SessionAttributes{})
+	c.appendChunk()
+	disconnect()
+	c.RunFor(5 * time.Minute)
+	require.Equal(t, 1, c.countUnderReplicated())
+	require.Zero(t, c.GetCounter("baton_scrub_errors_total"))
+}

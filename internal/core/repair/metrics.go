@@ -25,7 +25,7 @@ var (
 	archivedBytesCounter    = &env.Metric{Name: "baton_archived_bytes_total", Help: "Payload bytes that this node verified in the archive."}
 	archiveFailuresCounter  = &env.Metric{Name: "baton_archive_failures_total", Help: "Uploads, listings and deletions of archive objects that failed."}
 	scrubbedBytesCounter    = &env.Metric{Name: "baton_scrubbed_bytes_total", Help: "Payload bytes that the scrubber verified."}
-	scrubErrorsCounter      = &env.Metric{Name: "baton_scrub_errors_total", Help: "Copies that the scrubber found corrupt or incomplete."}
+	scrubErrorsCounter      = &env.Metric{Name: "baton_scrub_errors_total", Help: "Copies that the scrubber found corrupt or unreadable."}
 )
 
 func (s *Service) exportMetrics() {

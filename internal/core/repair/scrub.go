@@ -25,7 +25,7 @@ func (s *Service) scrubOpenCopies(copies []segment.OpenCopy) {
 		return
 	}
 	open := copies[0]
-	s.scrubRange(open.Key, open.Start, open.End, func(intactEnd protocol.Offset) {
+	s.scrubRange(open.Key, open.Start, open.End, func(intactEnd protocol.Offset, _ error) {
 		if intactEnd < open.End && !isClosed(open) {
 			s.env.Metrics.Add(scrubErrorsCounter, 1)
 			s.markDamaged(open.Key)
@@ -41,7 +41,7 @@ func (s *Service) scrubSegment(key record.SegmentKey, listed auditedCopy, progre
 		s.env.Metrics.Set(scrubProgressGauge, progress)
 		done()
 	}
-	s.scrubRange(key, listed.Start, listed.End, func(intactEnd protocol.Offset) {
+	s.scrubRange(key, listed.Start, listed.End, func(intactEnd protocol.Offset, _ error) {
 		if listed.End != 0 && intactEnd >= listed.End {
 			finish()
 			return
@@ -56,10 +56,12 @@ func (s *Service) scrubChosenRange(key record.SegmentKey, from protocol.Offset, 
 			done()
 			return
 		}
-		s.scrubRange(key, max(from, current.Start), current.End, func(intactEnd protocol.Offset) {
-			if intactEnd < current.End {
+		s.scrubRange(key, max(from, current.Start), current.End, func(_ protocol.Offset, err error) {
+			if err != nil && !errors.Is(err, env.ErrNotStored) { // A short copy may have lagged or just been trimmed, and an audit shows it.
 				s.env.Metrics.Add(scrubErrorsCounter, 1)
 				s.markDamaged(key)
+			}
+			if err != nil {
 				s.reportDamage(key.Stream, *current)
 			}
 			done()
@@ -68,9 +70,9 @@ func (s *Service) scrubChosenRange(key record.SegmentKey, from protocol.Offset, 
 }
 
 // scrubRange reads [from, end) of a copy, and passes the end of its readable prefix to done.
-func (s *Service) scrubRange(key record.SegmentKey, from, end protocol.Offset, done func(intactEnd protocol.Offset)) {
+func (s *Service) scrubRange(key record.SegmentKey, from, end protocol.Offset, done func(intactEnd protocol.Offset, err error)) {
 	if from >= end {
-		done(from)
+		done(from, nil)
 		return
 	}
 	s.node.Chunks.Read(key, from, end, scrubBatchBytes, func(chunks []protocol.Chunk, err error) {
@@ -79,7 +81,7 @@ func (s *Service) scrubRange(key record.SegmentKey, from, end protocol.Offset, d
 			return
 		}
 		if err != nil {
-			done(from)
+			done(from, err)
 			return
 		}
 		byteCount := protocol.CountPayloadBytes(chunks)

@@ -80,6 +80,9 @@ func (i *inspection) skipExpiredPage(start protocol.Offset, now time.Time, done 
 // A register outlives its object, so that a failed deletion is repeated. After such a failure, which
 // is purgeErr, only local copies are freed. Trimming the registers up to end records that the purge is complete.
 func (i *inspection) purgeSegments(from, end protocol.Offset, purgeErr error, done func(error)) {
+	if purgeErr != nil { // Hints for all segments, repeated throughout an outage, would fill the queues of their replicas.
+		from = max(from, i.task.notifiedEnd)
+	}
 	if from >= end {
 		done(purgeErr)
 		return
@@ -99,6 +102,7 @@ func (i *inspection) purgeSegments(from, end protocol.Offset, purgeErr error, do
 			i.notifyDroppedReplicas(i.stream, trimmed, nil)
 			pageEnd = trimmed.End
 		}
+		i.task.notifiedEnd = max(i.task.notifiedEnd, pageEnd)
 		purgeRest := func(err error) { i.purgeSegments(pageEnd, end, err, done) }
 		if purgeErr != nil {
 			purgeRest(purgeErr)

@@ -18,10 +18,10 @@ const maxQueuedRequests = 1 << 16
 // none waits behind a slower kind.
 type chunkStore struct {
 	*chunkDirectory
-	index                                 *chunkIndex
-	writer                                *chunkWriter
-	reclaimer                             *reclaimer
-	lookups, reads, verifications, audits *workerPool
+	index                                           *chunkIndex
+	writer                                          *chunkWriter
+	reclaimer                                       *reclaimer
+	lookups, reads, verifications, audits, listings *workerPool
 }
 
 func openChunkStore(disk *disk) (*chunkStore, error) {
@@ -45,7 +45,7 @@ func openChunkStore(disk *disk) (*chunkStore, error) {
 	}
 	return &chunkStore{
 		chunkDirectory: directory, index: index, writer: writer, reclaimer: reclaimer,
-		lookups: newPool(4), reads: newPool(16), verifications: newPool(4), audits: newPool(4),
+		lookups: newPool(4), reads: newPool(16), verifications: newPool(4), audits: newPool(4), listings: newPool(2),
 	}, nil
 }
 
@@ -102,7 +102,13 @@ func (s *chunkStore) FindEnds(starts []env.SegmentStart, done func([]protocol.Of
 }
 
 func (s *chunkStore) ListSegments(after record.SegmentKey, maxCount int, done func([]record.SegmentKey, error)) {
-	submitQuery(s.index, s.lookups, done, func() ([]record.SegmentKey, error) { return s.index.listSegments(after, maxCount) })
+	submitQuery(s.index, s.listings, done, func() ([]record.SegmentKey, error) { return s.index.listSegments(after, maxCount) })
+}
+
+func (s *chunkStore) ListStreamSegments(after record.SegmentKey, maxCount int, done func([]record.SegmentKey, error)) {
+	submitQuery(s.index, s.listings, done, func() ([]record.SegmentKey, error) {
+		return s.index.listSegmentsBelow(encodeStreamEnd(after.Stream), after, maxCount)
+	})
 }
 
 func (s *chunkStore) Delete(key record.SegmentKey, done func(error)) {

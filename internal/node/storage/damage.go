@@ -1,11 +1,13 @@
 package storage
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"maps"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 	lru "github.com/hashicorp/golang-lru/v2"
@@ -16,6 +18,9 @@ import (
 
 // maxCorruptRecords bounds corruptRecords to about 10 MB. A read finds an evicted one again.
 const maxCorruptRecords = 1 << 16
+
+// fileCheckInterval is the minimum pause between two checks of the lengths of all chunk files.
+const fileCheckInterval = time.Second
 
 var errUnreadableFile = fmt.Errorf("chunk file cannot be opened: %w", env.ErrCorrupt)
 
@@ -42,6 +47,7 @@ func (s *chunkStore) WatchDamage(previous env.ChunkPosition, observer func(*reco
 		observer(key)
 	}
 	s.unreported = nil
+	s.tasks.start(func() { monitorFileLengths(s.chunkDirectory, s.index) })
 }
 
 // notifyDamage must not be called in an event. key is nil if the segments are unknown.
@@ -131,22 +137,39 @@ func checkFileLengths(directory *chunkDirectory, index *chunkIndex) error {
 	if err != nil {
 		return err
 	}
+	var totalBytes int64
 	for _, end := range ends {
+		totalBytes += end.position
 		info, statErr := directory.files.Stat(directory.getFilePath(end.file))
 		if statErr == nil && info.Size() >= end.position {
 			continue
 		}
-		switch liveBytes, err := index.countLiveBytes(end.file); {
+		liveBytes, countErr := index.countLiveBytes(end.file)
+		isIndexed, err := index.hasFile(end.file) // The reclaimer may have removed its keys during the count.
+		switch err = cmp.Or(countErr, err); {
 		case err != nil:
 			return err
-		case liveBytes == 0:
+		case liveBytes == 0 || !isIndexed:
 		case statErr == nil:
 			directory.reportDamagedFile(location{end.file, info.Size()}, fmt.Sprintf("file is truncated: expected at least %d bytes", end.position))
 		case !errors.Is(directory.checkOpenError(end.file, statErr), errUnreadableFile):
 			return statErr
 		}
 	}
+	directory.chunkFileBytes.Store(totalBytes)
 	return nil
+}
+
+// monitorFileLengths finds a file that is removed or truncated while no one reads it. An audit would
+// report its copies complete.
+func monitorFileLengths(directory *chunkDirectory, index *chunkIndex) {
+	const pauseFactor = 100 // It limits the checks to 1% of the time.
+	for pause := fileCheckInterval; directory.tasks.sleep(pause); {
+		if start := time.Now(); directory.isOpen.Load() && index.checkComplete() == nil {
+			_, _ = runQuery(index, func() (any, error) { return nil, checkFileLengths(directory, index) })
+			pause = max(fileCheckInterval, min(pauseFactor*time.Since(start), time.Minute))
+		}
+	}
 }
 
 // reportMissingRecords reports the entries in file that a scan of it did not find. It reads the whole index.

@@ -114,18 +114,20 @@ func TestStartNamesTheSegmentOfACorruptChunk(t *testing.T) {
 }
 
 func TestReadOfARemovedFileExcludesAllItsChunks(t *testing.T) {
-	files, chunks := newFaultFS(), generateChunks(1, 0, 1, 100)
-	store := openTestStore(t, files)
-	require.NoError(t, <-store.startAppend(newKey("a"), chunks))
-	require.NoError(t, <-store.startAppend(newKey("b"), chunks))
-	listReports := store.watchDamage(0)
-	reportCount := len(listReports())
-	require.NoError(t, files.Remove(findFiles(t, files, "/data", chunkFileSuffix)[0]))
-	require.Zero(t, store.findEnd(newKey("a"), 0, true))
-	require.Equal(t, []string{unknownSegments}, listReports()[reportCount:])
-	require.Zero(t, store.findEnd(newKey("b"), 0, false))
-	require.NoError(t, <-store.startAppend(newKey("b"), chunks))
-	store.requireChunks(newKey("b"), chunks)
+	synctest.Test(t, func(t *testing.T) {
+		files, chunks := newFaultFS(), generateChunks(1, 0, 1, 100)
+		store := openTestStore(t, files)
+		require.NoError(t, <-store.startAppend(newKey("a"), chunks))
+		require.NoError(t, <-store.startAppend(newKey("b"), chunks))
+		listReports := store.watchDamage(0)
+		reportCount := len(listReports())
+		require.NoError(t, files.Remove(findFiles(t, files, "/data", chunkFileSuffix)[0]))
+		require.Zero(t, store.findEnd(newKey("a"), 0, true))
+		require.Equal(t, []string{unknownSegments}, listReports()[reportCount:])
+		require.Zero(t, store.findEnd(newKey("b"), 0, false))
+		require.NoError(t, <-store.startAppend(newKey("b"), chunks))
+		store.requireChunks(newKey("b"), chunks)
+	})
 }
 
 func TestCompactionReportsCorruptRecords(t *testing.T) {
@@ -259,8 +261,21 @@ func TestDiskIsFailedWhileACallDoesNotReturn(t *testing.T) {
 
 func TestSpareBytesEndBeforeTheDiskIsFull(t *testing.T) {
 	files := newFaultFS()
-	files.setAvailableBytes(testDiskBytes / 12)
+	files.setAvailableBytes(fullReserveFactor*maxReserveBytes + minKeptBytes/2)
 	store := openTestStore(t, files)
 	require.Negative(t, store.Chunks().GetSpareBytes())
 	require.False(t, store.Chunks().GetHealth().Full)
+}
+
+func TestFileThatIsLostWithoutAReadIsReported(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		files := newFaultFS()
+		store := openConfiguredStore(t, files, Config{}, defaultLimits)
+		require.NoError(t, <-store.startAppend(newKey("a"), generateChunks(1, 0, 1, 100)))
+		listReports := store.watchDamage(0)
+		require.NoError(t, files.Remove(findFiles(t, files, "/data", chunkFileSuffix)[0]))
+		time.Sleep(2 * fileCheckInterval)
+		require.Equal(t, []string{unknownSegments}, listReports())
+		require.Zero(t, store.findEnd(newKey("a"), 0, false))
+	})
 }

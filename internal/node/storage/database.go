@@ -9,6 +9,7 @@ import (
 	"math"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -25,6 +26,8 @@ const (
 	baseLevelBytes = 4 << 20
 	// flushesPerMerge flushes share one such merge. A lookup reads one more table for each.
 	flushesPerMerge = 6
+	// compactionRetryDelay follows a compaction that ran out of space. Each attempt briefly takes all of it.
+	compactionRetryDelay = 30 * time.Second
 )
 
 var errCorruptDatabase = fmt.Errorf("database: %w", env.ErrCorrupt)
@@ -79,13 +82,15 @@ func (d *database) openFiles() (err error) {
 	options.L0StopWritesThreshold = math.MaxInt32 // a compaction backlog never stalls a commit
 	options.DisableTableStats = true              // they open every table at start-up
 	options.Logger = databaseLogger{d}
+	scheduler := &compactionScheduler{database: d}
 	options.EventListener = &pebble.EventListener{
+		CompactionEnd:   func(info pebble.CompactionInfo) { scheduler.recordResult(info.Err) },
 		BackgroundError: func(err error) { _ = d.checkReadError(err) },
 		DataCorruption:  func(info pebble.DataCorruptionInfo) { _ = d.checkReadError(info.Details) },
 	}
 	options.Experimental.FileCacheShards = 1 // each shard has a goroutine
 	options.Experimental.ReadSamplingMultiplier = -1
-	options.Experimental.CompactionScheduler = &compactionScheduler{database: d}
+	options.Experimental.CompactionScheduler = scheduler
 	d.DB, err = pebble.Open(d.path, options)
 	return cmp.Or(d.disk.getFailure(), err)
 }
@@ -234,6 +239,14 @@ type compactionScheduler struct {
 
 	mutex                 sync.Mutex
 	isRunning, hasRefused bool
+
+	lacksSpace atomic.Bool
+}
+
+func (s *compactionScheduler) recordResult(err error) {
+	if isOutOfSpace(err) {
+		s.lacksSpace.Store(true)
+	}
 }
 
 func (s *compactionScheduler) Register(_ int, compactor pebble.DBForCompaction) {
@@ -260,6 +273,14 @@ func (s *compactionScheduler) TrySchedule() (bool, pebble.CompactionGrantHandle)
 // Done starts the next compaction. After a refusal, Pebble does not call TrySchedule again until
 // Schedule has returned false.
 func (s *compactionScheduler) Done() {
+	if tasks := s.database.disk.tasks; s.lacksSpace.Swap(false) {
+		tasks.start(func() {
+			if tasks.sleep(compactionRetryDelay) {
+				s.Done()
+			}
+		})
+		return
+	}
 	for !s.startNextCompaction() {
 		if s.releaseUnlessRefused() {
 			return

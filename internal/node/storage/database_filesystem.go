@@ -12,6 +12,9 @@ import (
 // resourcePollInterval spaces the attempts of an operation that lacks space or resources.
 const resourcePollInterval = 100 * time.Millisecond
 
+// compactionCategory is what Pebble passes to Create for the output of a compaction.
+const compactionCategory vfs.DiskWriteCategory = "pebble-compaction"
+
 // failStopFS is the filesystem that Pebble sees. Pebble panics when a write to its log or manifest
 // fails, and retries a failed flush forever; S7 allows neither. So the first failure is recorded in
 // the disk and hidden from Pebble, and every later modification is discarded. The directory stays
@@ -41,6 +44,7 @@ func (f failStopFS) Create(path string, category vfs.DiskWriteCategory) (vfs.Fil
 		// A power loss could keep the marker alone, which would look like corruption.
 		f.runModification(func() error { return f.disk.syncDirectory(f.PathDir(path)) })
 	}
+	file.isCompactionOutput = category == compactionCategory
 	return file, err
 }
 
@@ -49,7 +53,7 @@ func (f failStopFS) ReuseForWrite(oldPath, newPath string, category vfs.DiskWrit
 	return f.openForWrite(func() (vfs.File, error) { return f.OpenReadWrite(newPath, category) })
 }
 
-func (f failStopFS) openForWrite(open func() (vfs.File, error)) (vfs.File, error) {
+func (f failStopFS) openForWrite(open func() (vfs.File, error)) (failStopFile, error) {
 	var file vfs.File
 	err := fs.ErrClosed
 	f.runModification(func() error {
@@ -59,7 +63,7 @@ func (f failStopFS) openForWrite(open func() (vfs.File, error)) (vfs.File, error
 	if err != nil {
 		file, err = vfs.NewMem().Create("discarded", vfs.WriteCategoryUnspecified)
 	}
-	return failStopFile{file, f}, err
+	return failStopFile{File: file, files: f}, err
 }
 
 func (f failStopFS) Open(path string, options ...vfs.OpenOption) (vfs.File, error) {
@@ -75,7 +79,7 @@ func (f failStopFS) OpenDir(path string) (vfs.File, error) {
 	if err != nil {
 		return nil, err
 	}
-	return failStopFile{directory, f}, nil
+	return failStopFile{File: directory, files: f}, nil
 }
 
 func (f failStopFS) Rename(oldPath, newPath string) error {
@@ -91,9 +95,12 @@ func (f failStopFS) Remove(path string) error {
 type failStopFile struct {
 	vfs.File
 	files failStopFS
+	// isCompactionOutput makes a write fail for lack of space. Pebble then removes the compaction's outputs,
+	// whereas a wait would hold the space that flushes, and thus deletions, need.
+	isCompactionOutput bool
 }
 
-func (f failStopFile) Write(data []byte) (int, error) {
+func (f failStopFile) Write(data []byte) (_ int, spaceErr error) {
 	remaining := data
 	f.files.runModification(func() error {
 		defer f.files.disk.stalls.finishCall(f.files.disk.stalls.startCall())
@@ -101,8 +108,15 @@ func (f failStopFile) Write(data []byte) (int, error) {
 		f.files.disk.writtenBytes.Add(float64(count))
 		f.files.disk.databaseBytes.Add(float64(count))
 		remaining = remaining[count:]
+		if f.isCompactionOutput && isOutOfSpace(err) {
+			spaceErr = err
+			return nil
+		}
 		return err
 	})
+	if spaceErr != nil {
+		return len(data) - len(remaining), spaceErr
+	}
 	return len(data), nil
 }
 

@@ -21,11 +21,11 @@ const (
 	// fullReserveFactor sets DiskHealth.Full at this multiple of the reserve, which leaves owners
 	// 5 s at 150 MB/s to move their segments.
 	fullReserveFactor = 4
-	// spareDivisor keeps a tenth of the filesystem above that threshold from additional copies, up to
-	// maxSpareBytes, so that the repair of a lost site leaves space for live streams.
-	maxSpareBytes     = 32 << 30
-	spareDivisor      = 10
-	spacePollInterval = time.Second
+	// Above that threshold, additional copies leave live streams an eighth of the size of the chunk files,
+	// within minKeptBytes and maxKeptBytes, and at most a tenth of the filesystem.
+	keptChunkDivisor, keptFilesystemDivisor = 8, 10
+	minKeptBytes, maxKeptBytes              = 1 << 30, 32 << 30
+	spacePollInterval                       = time.Second
 )
 
 // disk holds what both stores share: the filesystem, its free space and its failure state.
@@ -41,7 +41,9 @@ type disk struct {
 	isOpen  atomic.Bool // set once Open has succeeded
 	// headroomBytes is the free space above the threshold of isFull.
 	headroomBytes, spareBytes atomic.Int64
-	stalls                    stallDetector
+	// chunkFileBytes is the indexed length of all chunk files at their last check.
+	chunkFileBytes atomic.Int64
+	stalls         stallDetector
 	// hasFailedStore is set after a failure, and if the register store is corrupt.
 	hasFailedStore atomic.Bool
 
@@ -157,7 +159,7 @@ func (d *disk) checkSpace(neededBytes int64) error {
 	d.availableBytes.Set(float64(usage.AvailBytes))
 	headroomBytes := int64(usage.AvailBytes) - int64(fullReserveFactor*reserveBytes)
 	d.headroomBytes.Store(headroomBytes)
-	d.spareBytes.Store(headroomBytes - int64(min(usage.TotalBytes/spareDivisor, maxSpareBytes)))
+	d.spareBytes.Store(headroomBytes - min(max(d.chunkFileBytes.Load()/keptChunkDivisor, minKeptBytes), maxKeptBytes, int64(usage.TotalBytes/keptFilesystemDivisor)))
 	isFull := headroomBytes < 0
 	if d.isFull.Swap(isFull) != isFull {
 		d.Logger.Warn("free disk space crossed the threshold", "is_full", isFull, "available_bytes", usage.AvailBytes)
@@ -168,13 +170,9 @@ func (d *disk) checkSpace(neededBytes int64) error {
 	return nil
 }
 
-// startSpaceMonitor keeps isFull and the stall detector current, and calls onSpace after each poll that finds free space.
-func (d *disk) startSpaceMonitor(onSpace func()) {
-	pollSpace := func() {
-		if d.checkSpace(0) == nil {
-			onSpace()
-		}
-	}
+// startSpaceMonitor keeps isFull and the stall detector current, and calls onPoll after each poll.
+func (d *disk) startSpaceMonitor(onPoll func(hasSpace bool)) {
+	pollSpace := func() { onPoll(d.checkSpace(0) == nil) }
 	d.isOpen.Store(true)
 	pollSpace()
 	d.tasks.start(func() {

@@ -200,6 +200,9 @@ func appendOffsetKey(buffer []byte, key record.SegmentKey, offset protocol.Offse
 // encodeSegmentEnd returns a key that follows all entries of key: no chunk starts at the last offset.
 func encodeSegmentEnd(key record.SegmentKey) []byte { return appendOffsetKey(nil, key, math.MaxUint64) }
 
+// encodeStreamEnd returns a key between the entries of stream and those of the next one.
+func encodeStreamEnd(stream string) []byte { return append(append([]byte{entryPrefix}, stream...), 1) }
+
 func appendEntryKey(buffer []byte, header recordHeader) []byte {
 	return appendLocation(appendOffsetKey(buffer, header.key, header.Offset), header.location)
 }
@@ -271,8 +274,12 @@ func (x *chunkIndex) hasFile(file fileID) (bool, error) {
 	return value != nil, err
 }
 
-func (x *chunkIndex) listSegments(after record.SegmentKey, maxCount int) (keys []record.SegmentKey, err error) {
-	err = x.iterateRange([]byte{entryPrefix}, []byte{entryPrefix + 1}, func(iterator *pebble.Iterator) (err error) {
+func (x *chunkIndex) listSegments(after record.SegmentKey, maxCount int) ([]record.SegmentKey, error) {
+	return x.listSegmentsBelow([]byte{entryPrefix + 1}, after, maxCount)
+}
+
+func (x *chunkIndex) listSegmentsBelow(endKey []byte, after record.SegmentKey, maxCount int) (keys []record.SegmentKey, err error) {
+	err = x.iterateRange([]byte{entryPrefix}, endKey, func(iterator *pebble.Iterator) (err error) {
 		for len(keys) < maxCount && iterator.SeekGE(encodeSegmentEnd(after)) {
 			if after, err = decodeEntrySegment(iterator.Key()); err != nil {
 				return err

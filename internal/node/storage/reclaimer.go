@@ -80,8 +80,9 @@ func (r *reclaimer) submitDeletion(key record.SegmentKey, done func(error)) {
 // scheduleRound ensures that a round starts after this call.
 func (r *reclaimer) scheduleRound() { r.rounds.submit(r.runRound) }
 
-func (r *reclaimer) resumeDeferredWork() {
-	if r.getFailure() == nil && r.hasDeferredWork.Swap(false) {
+// resumeDeferredWork lets only an index rebuild use the reserve, since every deletion waits for it.
+func (r *reclaimer) resumeDeferredWork(hasSpace bool) {
+	if (hasSpace || r.index.rebuild.Load() != nil) && r.getFailure() == nil && r.hasDeferredWork.Swap(false) {
 		r.scheduleRound()
 	}
 }

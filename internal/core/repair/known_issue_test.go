@@ -1,0 +1,42 @@
+package repair_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/covey-live/baton/internal/core/engine"
+	"github.com/covey-live/baton/internal/core/ingest"
+	"github.com/covey-live/baton/internal/core/lease/record"
+	"github.com/covey-live/baton/internal/core/read"
+	"github.com/covey-live/baton/internal/testkit/knownissue"
+	"github.com/covey-live/baton/internal/testkit/sim/world"
+	"github.com/covey-live/baton/protocol"
+)
+
+func TestKnownIssueStreamWithATailIsReadableWhileEveryDiskIsFull(t *testing.T) {
+	knownissue.ExpectFailure(t, "K21", "acked bytes are unreadable")
+	c := newCluster(t)
+	c.fillDisksDuringAppend()
+	c.published = c.published[:segmentBytes]
+	_, err := c.readStream(0)
+	require.NoError(t, err, "acked bytes are unreadable")
+}
+
+func TestKnownIssueLiveListHasAStreamThroughoutItsHandoff(t *testing.T) {
+	knownissue.ExpectFailure(t, "K42", "the list omits the stream")
+	c := newCluster(t)
+	c.openSegment(record.SessionAttributes{})
+	c.filterPackets(world.Hold, func(packet world.Packet) bool { return hasType(packet, "*lease.acceptRequest") })
+	c.Nodes[1].Run(func() {
+		c.engines[c.Nodes[1]].Ingest.Connect(ingest.Hello{Stream: stream, State: c.encoder.state, Attempt: 2}, &testEncoder{})
+	})
+	c.waitUntil(func() bool { return len(c.Network.Held) > 0 })
+	c.Nodes[0].Run(func() { c.owner.Write(protocol.NewChunk(segmentBytes, []byte("late"))) })
+	c.RunFor(300 * time.Millisecond) // The old owner learns of the fence.
+	list, _ := awaitResult(c, func(e *engine.Engine, done func(protocol.StreamList, error)) {
+		e.Egress.ListLiveStreams(read.ListQuery{MaxCount: 1}, func(list protocol.StreamList) { done(list, nil) })
+	})
+	require.NotEmpty(t, list.Streams, "the list omits the stream")
+}

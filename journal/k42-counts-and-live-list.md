@@ -1,0 +1,21 @@
+# K42: damage counters, the count and the live list
+
+Found by a review of the project (by a model).
+
+**Symptom.** Damage counters rose without corruption. The under-replicated count omits a third copy that lagged at its seal for 2
+minutes. The live list can omit a stream during a handoff.
+
+**Cause.** The scrubber and reads counted a copy that was only short, or already deleted as archived or trimmed. The list asks
+each node what it owns, and no node owns a stream between the fence and the next record.
+
+**Fix.** Both counters ignore a copy that is merely absent. Its coordinator is still told, and counts it if a descriptor expects
+it.
+
+**Tests.** `TestCopyThatLaggedAtTheSealIsNoScrubError`, `TestReadOfAnArchivedSegmentCountsNoDamage`.
+
+**Cost.** None.
+
+**Remaining.** The other two parts are open. Counting lagging copies was the first design, and kept the count above 0 in a healthy
+cluster ([repair.md](repair.md)). A copy that a fault left short counts at once, and `can-erase` sees all. For the list, neither
+option was built: keeping fenced owners would list ended and deleted streams, and adding takeovers would list refused ones.
+`TestKnownIssueLiveListHasAStreamThroughoutItsHandoff` shows it.
