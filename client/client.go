@@ -126,7 +126,7 @@ func (c *Client) Call(ctx context.Context, method, path string, request, respons
 			err = protocol.MarkOutcomeUnknown(err)
 		}
 	}()
-	connector.failureCount, connector.refusalCount = 0, 0 // An earlier call's failures cause no backoff.
+	connector.failureCount, connector.refusalCount, connector.hasExpiredToken = 0, 0, false // An earlier call's failures cause no backoff.
 	for attempt := 1; ; attempt++ {
 		link, err := caller.takeLink(ctx)
 		if err != nil {

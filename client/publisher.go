@@ -301,7 +301,8 @@ func (p *Publisher) End(ctx context.Context) error {
 // and returns ErrUnackedBytes, so call End or Flush first.
 //
 // After session_replaced, stream_ended or ErrSpoolDamaged the session cannot resume. Close then does
-// what ExportSpool does, and names the files in an error that wraps ErrUnackedBytes.
+// what ExportSpool does, and names the files in an error that wraps ErrUnackedBytes. After data_loss,
+// stale_attempt or bad_offset it returns ErrUnackedBytes too, and leaves the spool for ExportSpool.
 func (p *Publisher) Close() error {
 	p.stop(ErrClosed)
 	p.workers.Wait()

@@ -161,6 +161,9 @@ func (p *Publisher) finalizeSpool() error {
 	if discardError == nil {
 		err = nil
 	}
+	if code := protocol.GetCode(p.Err()); p.countUnackedBytes() > 0 && (code == protocol.CodeDataLoss || code == protocol.CodeStaleAttempt || code == protocol.CodeBadOffset) {
+		err = errors.Join(err, fmt.Errorf("%w: the session cannot resume after %s; export its %d bytes with `baton spool export %s`", ErrUnackedBytes, code, p.countUnackedBytes(), p.options.SpoolDirectory))
+	}
 	session := p.session
 	session.HasUnspooledChunks = discardError != nil
 	p.spool.discardUnsynced()
