@@ -88,8 +88,15 @@ func TestReadSpansDescriptorPages(t *testing.T) {
 	for _, from := range []protocol.Offset{0, 1, segments[70].Start, segments[139].End - 1, segments[139].End} {
 		requireReadEnd(t, segments[139].End, c.readToEnd("c/1", from))
 	}
-	require.Equal(t, segments[130:], c.listSealedSegments(read.NoEnd, 10))
-	require.Equal(t, segments[120:130], c.listSealedSegments(segments[130].Start, 10))
+	clearRepairState := func(page []record.Descriptor) []record.Descriptor { // Repair may change it between two listings.
+		for index := range page {
+			page[index].Version, page[index].ConfirmedAt, page[index].IsAudited = 0, 0, false
+		}
+		return page
+	}
+	clearRepairState(segments)
+	require.Equal(t, segments[130:], clearRepairState(c.listSealedSegments(read.NoEnd, 10)))
+	require.Equal(t, segments[120:130], clearRepairState(c.listSealedSegments(segments[130].Start, 10)))
 }
 
 func TestSerialReadOfSmallSegmentsOverlapsItsRoundTrips(t *testing.T) {
