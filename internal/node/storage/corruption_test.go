@@ -247,6 +247,22 @@ func TestRegisterCorruptionAfterStartup(t *testing.T) {
 	requireCorruptRegisters(store, files)
 }
 
+func TestScrubFindsCorruptionInACachedRegisterTable(t *testing.T) {
+	t.Parallel()
+	files := newFaultFS()
+	store := openTestStore(t, files)
+	database := store.registers.database
+	require.NoError(t, <-store.startWrite(env.KeyValue{Key: "1", Value: []byte("in a table")}))
+	require.NoError(t, database.Flush())
+	database.scrubTables()
+	_, err := store.Registers().Get("1")
+	require.NoError(t, err)
+	corruptNewTable(t, files, database)
+	database.scrubTables()
+	require.ErrorIs(t, database.getError(), env.ErrCorrupt)
+	requireCorruptRegisters(store, files)
+}
+
 func TestIndexCorruptionAfterStartupCostsNoChunk(t *testing.T) {
 	t.Parallel()
 	files := newFaultFS()

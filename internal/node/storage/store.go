@@ -37,6 +37,9 @@ type Config struct {
 	// It is off because it halves the peak throughput (journal/buffered-or-direct-io.md). Turn it on
 	// for a filesystem without O_DIRECT.
 	BufferedIO bool
+	// RegisterScrubInterval, if not 0, is the pause between two verifications of all register tables.
+	RegisterScrubInterval time.Duration
+
 	Logger     *slog.Logger
 	Registerer prometheus.Registerer
 }
@@ -99,6 +102,7 @@ func openStore(config Config, files fileSystem, limits limits) (*Store, error) {
 	if err != nil {
 		return nil, errors.Join(err, closeStores(disk, chunks, lock))
 	}
+	registers.startScrubber()
 	disk.startSpaceMonitor(chunks.reclaimer.resumeDeferredWork)
 	return &Store{chunks, registers, sync.OnceValue(func() error { return closeStores(disk, chunks, registers, lock) })}, nil
 }
