@@ -3,6 +3,7 @@
 package e2e
 
 import (
+	"net/http"
 	"os"
 	"path/filepath"
 	"slices"
@@ -58,4 +59,31 @@ func TestNodeStartsWithACorruptRegisterTable(t *testing.T) {
 		})
 		require.NoError(t, node.Kill())
 	}
+}
+
+func TestErasedNodesFormAClusterOnlyWithBootstrapFiles(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, withSites("abc", ""))
+	restartAll := func(editDisk func(directory string) error) {
+		for _, node := range c.Nodes {
+			require.NoError(t, node.Kill())
+		}
+		for _, node := range c.Nodes {
+			require.NoError(t, editDisk(node.DataDirectory))
+			require.NoError(t, node.Start())
+		}
+	}
+	restartAll(os.RemoveAll)
+	waitUntil(t, "the node reports lost shards", func() bool {
+		metrics, _ := c.Nodes[0].ReadMetrics(t.Context())
+		return metrics["baton_lease_lost_shards"] > 0
+	})
+	_, body := c.sendRequest(c.Nodes[0], http.MethodGet, "/readyz")
+	require.Contains(t, string(body), "records may be lost")
+
+	restartAll(func(directory string) error {
+		return os.WriteFile(filepath.Join(directory, config.BootstrapFileName), nil, 0o600)
+	})
+	c.waitUntilReady(c.Nodes[0])
+	require.NoFileExists(t, filepath.Join(c.Nodes[0].DataDirectory, config.BootstrapFileName))
 }

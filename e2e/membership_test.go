@@ -135,6 +135,8 @@ func TestLostSiteIsDeclaredWithoutQuorumAndReplaced(t *testing.T) {
 	require.NoError(t, c.Nodes[0].RemoveWitness())
 	require.NoError(t, c.Nodes[0].Start())
 	c.startAddition(survivors, "d").requireFailure("no_quorum")
+	statusCode, body := c.sendRequest(c.Nodes[1], http.MethodGet, "/readyz")
+	require.Equal(t, http.StatusServiceUnavailable, statusCode, "%s", body)
 
 	c.startClient(survivors, "cluster", "declare-lost", "c", "--no-wait").requireSuccess()
 	c.publishBytes(survivors, "news", data)

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"errors"
 	"fmt"
 	"io"
 	"net/http"
@@ -143,7 +144,7 @@ func runAdd(change *clusterChange, directory string, added *config.Topology) err
 	if err := change.postAction("add"); err != nil {
 		return err
 	}
-	if err := provision.WriteCluster(directory, added); err != nil {
+	if err := errors.Join(provision.RemoveBootstrapFiles(directory), provision.WriteCluster(directory, added)); err != nil {
 		return err
 	}
 	for _, node := range added.ListNodes() {

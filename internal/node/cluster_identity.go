@@ -6,6 +6,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/covey-live/baton/internal/config"
 	"github.com/covey-live/baton/internal/core/cluster/topology"
@@ -19,6 +20,8 @@ type clusterIdentity struct {
 	configuredIDs []string
 	// isMarked is false for a directory that is empty, or that only earlier releases have used.
 	isMarked bool
+	// isUnused is set if no node has started on the directory.
+	isUnused bool
 }
 
 // checkClusterIdentity refuses a data directory that is marked for another cluster. It writes nothing.
@@ -32,28 +35,42 @@ func checkClusterIdentity(settings config.Node) (clusterIdentity, error) {
 	if err != nil {
 		return identity, err
 	}
-	if identity.configuredIDs = derivedIDs; clusterID != "" {
-		identity.configuredIDs = []string{clusterID}
+	if identity.configuredIDs = derivedIDs; clusterID.Value != "" {
+		identity.configuredIDs = []string{clusterID.Value}
 	}
-	storedIDs, err := listClusterMarkers(settings.DataDirectory)
-	isOwnID := func(id string) bool { return id == clusterID || slices.Contains(derivedIDs, id) }
-	if identity.isMarked = len(storedIDs) > 0; identity.isMarked && !slices.ContainsFunc(storedIDs, isOwnID) {
-		return identity, identity.newMismatchError(fmt.Sprintf("it has cluster_id=%s, expected %s", storedIDs[0], identity.configuredIDs[0]))
+	storedIDs, startedAt, err := inspectDataDirectory(settings.DataDirectory)
+	identity.isMarked, identity.isUnused = len(storedIDs) > 0, startedAt.IsZero()
+	isDerived := clusterID.GeneratedAt.IsZero()
+	isOwnID := func(id string) bool { return id == clusterID.Value || isDerived && slices.Contains(derivedIDs, id) }
+	// An earlier release that runs with this cluster's files leaves the bootstrap file, and marks nothing.
+	mayLackMarker := isDerived || identity.isUnused || hasBootstrapFile(settings) && startedAt.After(clusterID.GeneratedAt)
+	switch {
+	case identity.isMarked && !slices.ContainsFunc(storedIDs, isOwnID):
+		err = identity.newMismatchError(fmt.Sprintf("it has cluster_id=%s, expected %s", storedIDs[0], identity.configuredIDs[0]))
+	case !identity.isMarked && !mayLackMarker:
+		err = identity.newMismatchError("it has no cluster_id, expected " + clusterID.Value)
 	}
 	return identity, err
 }
 
-func listClusterMarkers(directory string) (clusterIDs []string, err error) {
+// inspectDataDirectory returns the IDs of the markers in directory, and the time of its last start, if any.
+func inspectDataDirectory(directory string) (clusterIDs []string, startedAt time.Time, err error) {
 	entries, err := os.ReadDir(directory)
 	if err != nil && !os.IsNotExist(err) {
-		return nil, fmt.Errorf("read data_directory: %w", err)
+		return nil, startedAt, fmt.Errorf("read data_directory: %w", err)
 	}
 	for _, entry := range entries {
 		if id, hasPrefix := strings.CutPrefix(entry.Name(), config.ClusterMarkerPrefix); hasPrefix && config.IsClusterID(id) {
 			clusterIDs = append(clusterIDs, id)
+		} else if strings.HasPrefix(entry.Name(), identityFilePrefix) {
+			info, err := entry.Info()
+			if err != nil {
+				return nil, startedAt, err
+			}
+			startedAt = info.ModTime()
 		}
 	}
-	return clusterIDs, nil
+	return clusterIDs, startedAt, nil
 }
 
 // checkStoredMap identifies an unmarked directory by the addresses in its map, which may be nil.
@@ -79,6 +96,9 @@ func (c clusterIdentity) getMarkerPath(clusterID string) string {
 
 // writeMarkers keeps earlier markers, so a directory follows a rotation of the CA.
 func (c clusterIdentity) writeMarkers() error {
+	if err := os.MkdirAll(c.directory, 0o700); err != nil {
+		return fmt.Errorf("create data_directory: %w", err)
+	}
 	for _, clusterID := range c.configuredIDs {
 		if err := os.WriteFile(c.getMarkerPath(clusterID), nil, 0o600); err != nil {
 			return fmt.Errorf("mark data_directory: %w", err)

@@ -5,6 +5,7 @@ import (
 	"path/filepath"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -50,6 +51,7 @@ func TestClusterWithoutAnIDFileIsIdentifiedAcrossCARotations(t *testing.T) {
 			otherDirectory, other := provisionCluster(t, own.DataDirectory)
 			for _, path := range []string{directory, otherDirectory} {
 				require.NoError(t, os.Remove(filepath.Join(path, config.ClusterIDFileName)))
+				require.NoError(t, os.RemoveAll(filepath.Join(path, "nodes")))
 			}
 			require.NoError(t, markDataDirectory(own))
 			require.ErrorContains(t, markDataDirectory(other), "belongs to another cluster")
@@ -76,4 +78,24 @@ func TestUnmarkedDataDirectoryIsIdentifiedByItsMap(t *testing.T) {
 	require.NoError(t, identity.checkStoredMap(nil, initial))
 	require.NoError(t, identity.checkStoredMap(changeAddresses("a/1", "b/1"), initial))
 	require.ErrorContains(t, identity.checkStoredMap(changeAddresses("a/1", "b/1", "c/1"), initial), "belongs to another cluster")
+}
+
+func TestReinstalledClusterRefusesTheEarlierDataDirectory(t *testing.T) {
+	directory, settings := provisionCluster(t, t.TempDir())
+	identityPath := filepath.Join(settings.DataDirectory, identityFilePrefix+"0")
+	checkAfterStartAt := func(offset time.Duration) error {
+		require.NoError(t, os.WriteFile(identityPath, nil, 0o600))
+		require.NoError(t, os.Chtimes(identityPath, time.Time{}, time.Now().Add(offset)))
+		_, err := checkClusterIdentity(settings)
+		return err
+	}
+	require.ErrorContains(t, checkAfterStartAt(time.Hour), "it has no cluster_id")
+	require.NoError(t, os.WriteFile(filepath.Join(directory, config.BootstrapFileName), nil, 0o600))
+	require.ErrorContains(t, checkAfterStartAt(-time.Hour), "it has no cluster_id")
+	require.NoError(t, checkAfterStartAt(time.Hour), "an earlier release ran with this cluster's files")
+
+	derivedIDs, err := config.DeriveClusterIDs(settings.Peer.CAFile)
+	require.NoError(t, err)
+	require.NoError(t, clusterIdentity{directory: settings.DataDirectory, configuredIDs: derivedIDs}.writeMarkers())
+	require.ErrorContains(t, checkAfterStartAt(time.Hour), "it has cluster_id="+derivedIDs[0])
 }

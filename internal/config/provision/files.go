@@ -41,3 +41,12 @@ func isMissing(path string) bool {
 	_, err := os.Stat(path)
 	return errors.Is(err, fs.ErrNotExist)
 }
+
+// listNodeFiles returns the paths of the files with the given name in the directories of all nodes.
+func listNodeFiles(directory, name string) []string {
+	paths, _ := fs.Glob(os.DirFS(directory), "nodes/*/*/"+name) // It fails only for a malformed pattern.
+	for index, path := range paths {
+		paths[index] = filepath.Join(directory, path)
+	}
+	return paths
+}

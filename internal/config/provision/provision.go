@@ -3,6 +3,7 @@
 //
 // Invariants:
 //   - An existing CA, signing key file, initial map, cluster ID or edited configuration is never replaced.
+//   - Bootstrap files are written only with a new initial map.
 //   - If the configuration of any node is invalid, nothing is written.
 //   - The CA's private key is in no node's directory.
 package provision
@@ -36,14 +37,14 @@ func WriteCluster(directory string, layout *config.Topology) error {
 	}
 	if initialMapPath := filepath.Join(directory, config.InitialMapFileName); isMissing(initialMapPath) {
 		// The map is written last, so a secret that is missing later is an error and not replaced.
-		if err := errors.Join(CreateSecrets(directory), writeClusterID(directory, generateClusterID())); err != nil {
+		if err := errors.Join(CreateSecrets(directory), createClusterID(directory, generateClusterID), WriteBootstrapFiles(directory, layout)); err != nil {
 			return err
 		}
 		if err := WriteYAML(initialMapPath, config.NewTopology(layout.ListNodes())); err != nil {
 			return err
 		}
 	}
-	if err := errors.Join(createWebhookSecret(directory), deriveMissingClusterID(directory)); err != nil {
+	if err := errors.Join(createWebhookSecret(directory), createClusterID(directory, deriveClusterID)); err != nil {
 		return err
 	}
 	files := map[string][]byte{}

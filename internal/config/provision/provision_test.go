@@ -76,3 +76,21 @@ func TestMissingSecretIsNotRegenerated(t *testing.T) {
 		require.ErrorContains(t, WriteCluster(".", layout), name)
 	}
 }
+
+func TestClusterIDIsNeverReplaced(t *testing.T) {
+	for _, name := range []string{config.ClusterIDFileName, config.InitialMapFileName} {
+		layout := createCluster(t)
+		expected := readFile(t, config.ClusterIDFileName)
+		require.NoError(t, os.Remove(name))
+		require.NoError(t, WriteCluster(".", layout))
+		require.Equal(t, expected, readFile(t, "nodes/ams/1/"+config.ClusterIDFileName), name)
+	}
+}
+
+func TestOnlyANewClusterGetsBootstrapFiles(t *testing.T) {
+	layout := createCluster(t)
+	require.Len(t, listNodeFiles(".", config.BootstrapFileName), 3)
+	require.NoError(t, RemoveBootstrapFiles("."))
+	require.NoError(t, WriteCluster(".", layout))
+	require.Empty(t, listNodeFiles(".", config.BootstrapFileName))
+}

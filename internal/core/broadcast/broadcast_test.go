@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/fxamacker/cbor/v2"
 	"github.com/stretchr/testify/require"
 
 	"github.com/covey-live/baton/internal/core/broadcast"
@@ -106,9 +107,13 @@ func TestStreamWithoutAHistoryIsIndexedAndDatedByItsFirstSegment(t *testing.T) {
 		lease.StoredRegister{Stream: "news", Accepted: record.Revision{Version: 1}, Descriptor: &first},
 		lease.StoredRegister{Stream: "news", Promised: 1, Accepted: stored.Revision, Record: &stored})
 	for _, node := range c.Nodes {
-		for _, entry := range append(c.listKeys(node, "b1"), c.listKeys(node, "index/")...) {
+		for _, entry := range c.listKeys(node, "b1") {
 			node.Run(func() { node.Registers.Write([]env.KeyValue{{Key: entry.Key}}, func(error) {}) })
 		}
+		// The first release keeps unknown keys, and stores the map with the fields that it knows.
+		storedMap, err := cbor.Marshal(map[int]any{1: 1, 2: node.InitialMap})
+		require.NoError(t, err)
+		node.Run(func() { node.Registers.Write([]env.KeyValue{{Key: "map", Value: storedMap}}, func(error) {}) })
 		c.RunFor(time.Second)
 		node.Restart()
 	}

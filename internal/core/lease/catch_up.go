@@ -21,6 +21,9 @@ func (s *Service) startCatchUp(self *member) {
 	learning.onReport = func(peer *source, received *report, boot topology.BootID, _ int) {
 		peer.setReport(received, boot)
 		highest = max(highest, received.Incarnations[self.selfIndex]) // L5: learn the highest incarnation.
+		if highest > 0 && self.Incarnations[self.selfIndex] == 0 {
+			s.revokeBootstrap()
+		}
 	}
 	learning.advance = func() {
 		canResume := self.BaseBoot == s.table.version.BaseBoot && // W3: caught up, and verified at every start since.
@@ -41,10 +44,14 @@ func (s *Service) hasEnoughPeers(catchUp *transfer, isCounted func(*source) bool
 	withHistoryCount := catchUp.countSources(func(peer *source) bool {
 		return isCounted(peer) && peer.report.HasHistory // L5: not one that started empty.
 	})
-	// A lost node counts as an empty reply.
-	repliedCount := catchUp.countSources(func(peer *source) bool { return isCounted(peer) || s.isLost(peer.node) })
 	return withHistoryCount >= catchUp.CountMajority() || // L5: a majority of the group made of other members.
-		repliedCount == len(catchUp.sources) // L5: failing that, all other members.
+		s.hasAllPeers(catchUp, isCounted) && s.hasIntactMajority(catchUp, isCounted) // L5: failing that, all other members.
+}
+
+// hasAllPeers counts a lost node as an empty reply.
+func (s *Service) hasAllPeers(catchUp *transfer, isCounted func(*source) bool) bool {
+	repliedCount := catchUp.countSources(func(peer *source) bool { return isCounted(peer) || s.isLost(peer.node) })
+	return repliedCount == len(catchUp.sources)
 }
 
 func (s *Service) startRegistration(self *member, incarnation uint64) {
@@ -77,7 +84,7 @@ func (s *Service) handleRegistrationReport(peer *source, received *report, boot 
 		return
 	}
 	isConfirmed := peer.isConfirmed || requestVersion == peer.transfer.version
-	if received.HasHistory && !peer.report.HasHistory {
+	if received.HasHistory && !peer.report.HasHistory || received.isIntact() != peer.report.isIntact() {
 		peer.setReport(received, boot)
 	}
 	peer.isConfirmed = isConfirmed
@@ -116,6 +123,10 @@ func (s *Service) finishCatchUp(self *member) {
 func (s *Service) markCaughtUp(self *member) {
 	self.isCaughtUp, self.HasHistory, self.BaseBoot, self.catchUp = true, true, s.table.version.BaseBoot, nil
 	s.saveMember(self)
+	if s.local.FirstGeneration == 0 {
+		s.local.FirstGeneration = s.chosenMap.Version + 1
+		s.saveMap()
+	}
 }
 
 func (s *Service) restartCatchUp(self *member) {

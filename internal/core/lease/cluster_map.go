@@ -22,6 +22,20 @@ type storedMap struct {
 	Format       int               `cbor:"1,keyasint"`
 	Chosen       *topology.Map     `cbor:"2,keyasint"`
 	DeclaredLost []topology.NodeID `cbor:"3,keyasint,omitempty"`
+	localState
+}
+
+// localState is stored with the map, which every release rewrites at its start. An earlier release
+// thus resets it, and no field outlasts writes that did not maintain it.
+type localState struct {
+	// FirstGeneration, if not 0, is the lowest generation of the groups that are younger than this
+	// store, in which it therefore lacks no vote.
+	FirstGeneration uint64 `cbor:"4,keyasint,omitempty"`
+	// HasLostDisk is set from the evidence that an empty store had a predecessor until MarkRestored.
+	HasLostDisk bool `cbor:"5,keyasint,omitempty"`
+	// IsIndexed is set once every register has its entries of package localindex.
+	IsIndexed     bool          `cbor:"6,keyasint,omitempty"`
+	PendingLosses []PendingLoss `cbor:"7,keyasint,omitempty"`
 }
 
 // ReadStoredMap returns the latest chosen map in store, or nil if it has none.
@@ -43,7 +57,7 @@ func (s *Service) loadMap() error {
 	stored := decodeValue[storedMap](data)
 	switch {
 	case stored.Format == 0:
-		stored.Chosen = configured
+		stored.Chosen, s.mayBeFirstBoot = configured, true
 	case stored.Format != storeFormat:
 		return fmt.Errorf("register store has format=%d, expected %d", stored.Format, storeFormat)
 	case configured.ShardCount != stored.Chosen.ShardCount,
@@ -51,6 +65,9 @@ func (s *Service) loadMap() error {
 		return fmt.Errorf("configured cluster map with version=%d assigns shards differently from the stored one; change nodes with `baton cluster`", configured.Version)
 	case configured.Version >= stored.Chosen.Version:
 		stored.Chosen = configured
+	}
+	if s.local = stored.localState; s.env.CanBootstrap {
+		s.isBootstrapping, s.local.FirstGeneration = s.mayBeFirstBoot, 1
 	}
 	s.installMap(stored.Chosen, stored.DeclaredLost)
 	s.isLoaded = true
@@ -64,7 +81,7 @@ func (s *Service) PublishMap(chosen *topology.Map) {
 	}
 }
 
-// DeclareLost marks nodes as lost on this node, and tells all others. It needs no quorum: the
+// DeclareLost marks nodes as lost on this node, and tells all others. It needs no vote: the
 // declarations are a grow-only set that spreads with the map and applies on top of every version.
 func (s *Service) DeclareLost(nodes []topology.NodeID) {
 	s.mergeMap(s.chosenMap, nodes)
@@ -86,11 +103,15 @@ func (s *Service) mergeMap(chosen *topology.Map, declaredLost []topology.NodeID)
 	return true
 }
 
-// installMap does not wait for the sync, because every later report and vote does.
+// saveMap does not wait for the sync, because every later report and vote does.
+func (s *Service) saveMap() {
+	stored := storedMap{Format: storeFormat, Chosen: s.chosenMap, DeclaredLost: s.declaredLost, localState: s.local}
+	s.table.write([]env.KeyValue{{Key: mapKey, Value: encodeValue(stored)}}, func() {})
+}
+
 func (s *Service) installMap(chosen *topology.Map, declaredLost []topology.NodeID) {
 	s.chosenMap, s.declaredLost = chosen, declaredLost
-	stored := storedMap{Format: storeFormat, Chosen: chosen, DeclaredLost: declaredLost}
-	s.table.write([]env.KeyValue{{Key: mapKey, Value: encodeValue(stored)}}, func() {})
+	s.saveMap()
 	effective := chosen
 	if len(declaredLost) > 0 {
 		effective = chosen.WithNodeState(declaredLost, topology.NodeLost)
@@ -133,17 +154,21 @@ func (s *Service) broadcastNotice(notice *mapNotice) {
 
 // handleMapNotice merges the peer's knowledge, and answers if the two nodes still differ.
 func (s *Service) handleMapNotice(from env.Sender, notice *mapNotice) {
-	chosen, declaredLost := s.chosenMap, notice.DeclaredLost
-	if notice.Chosen != nil && notice.Version > chosen.Version {
-		chosen = decodeValue[*topology.Map](notice.Chosen)
+	if notice.Chosen != nil && notice.Version > s.chosenMap.Version {
+		s.mergeMap(decodeValue[*topology.Map](notice.Chosen), nil)
 	}
-	if s.isLost(from.Node) {
-		declaredLost = nil
-	}
-	s.mergeMap(chosen, declaredLost)
+	s.MergeDeclarations(from.Node, notice.Version, notice.DeclaredLost)
 	isUnknownToPeer := func(node topology.NodeID) bool { return !slices.Contains(notice.DeclaredLost, node) }
 	if notice.Version != s.chosenMap.Version || slices.ContainsFunc(s.declaredLost, isUnknownToPeer) && !s.isLost(s.env.Self) {
 		s.env.Router.Send(from.Node, s.newMapNotice(notice.Version < s.chosenMap.Version))
+	}
+}
+
+// MergeDeclarations applies the lost nodes that sender has reported with its map version, if both nodes
+// are members of that map. A removed node never gets the map that removes it, and so looks active to a new node.
+func (s *Service) MergeDeclarations(sender topology.NodeID, version uint64, declaredLost []topology.NodeID) {
+	if _, isMember := s.chosenMap.FindNode(s.env.Self); isMember && version == s.chosenMap.Version && !s.isLost(sender) {
+		s.mergeMap(s.chosenMap, declaredLost)
 	}
 }
 

@@ -8,17 +8,34 @@ import (
 
 // acquireHandover gets the handover marker for a caught-up member that lacks it.
 func (s *Service) acquireHandover(self *member) {
-	if self.HasHandover {
+	if self.inheritance.cancel(); self.HasHandover {
 		return
 	}
 	if move := s.chosenMap.Shards[self.shardIndex].Move; move != nil && !self.isRetired && !s.hasLostMajority(move.From) {
 		s.startHandover(self, group{move.From, self.shardIndex})
 		return
 	}
-	// The move has finished, so a majority of the group has the marker, and L5 inherits it. An old
+	// The move has finished, so a majority of the group has the marker. An old
 	// group loses its majority only after that, but possibly before any survivor can confirm the map
 	// that says so: confirming it may need this member's vote.
-	s.startCatchUp(self)
+	s.startInheritance(self)
+}
+
+// startInheritance merges one member that has the marker, and therefore the state of the old group.
+func (s *Service) startInheritance(self *member) {
+	inheritance := s.startTransfer(self.group, false)
+	self.inheritance = inheritance
+	inheritance.onReport = func(peer *source, received *report, boot topology.BootID, _ int) {
+		if peer.lacksReport() && received.HasHandover { // Shard move: inherit only from a member with the marker.
+			peer.setReport(received, boot)
+		}
+	}
+	inheritance.advance = func() {
+		if inheritance.countMerged() > 0 {
+			inheritance.isDone, self.HasHandover = true, true
+			s.saveMember(self)
+		}
+	}
 }
 
 func (s *Service) hasLostMajority(acceptors topology.Group) bool {

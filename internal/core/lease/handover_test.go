@@ -102,6 +102,23 @@ func TestMoveDoesNotWaitForDeadNewMember(t *testing.T) {
 	require.Empty(t, c.listTreeEntries(nodeA))
 }
 
+func TestMarkerIsInheritedOnlyFromAMemberThatHasIt(t *testing.T) {
+	c := newMovingCluster(t)
+	c.runAccept(proposerP, newRecord(1, 1))
+	c.applyMap(c.moving, nodeA, nodeB, nodeX)
+	for _, id := range []topology.NodeID{nodeA, nodeB, nodeX} {
+		c.GetNode(id).Pause()
+	}
+	finished := *c.moving
+	finished.Version, finished.Shards = 3, []topology.Shard{{Group: c.moving.Shards[0].Group}}
+	c.applyMap(c.moving, nodeY, nodeZ)
+	c.applyMap(&finished, nodeY, nodeZ)
+	require.False(t, c.services[nodeZ].canVote(0))
+	c.GetNode(nodeX).Resume()
+	c.waitUntil(func() bool { return c.services[nodeZ].canVote(0) })
+	require.Equal(t, newRecord(1, 1), c.services[nodeZ].GetLocalRecord(testStream))
+}
+
 func TestRestartedNewMemberCatchesUp(t *testing.T) {
 	c := newMovingCluster(t)
 	c.applyMap(c.moving, nodeA, nodeB, nodeX, nodeY, nodeZ, proposerP, proposerQ)

@@ -9,8 +9,6 @@ import (
 )
 
 const (
-	// indexVersionKey is present once every register has its entries of package localindex.
-	indexVersionKey = "index/1"
 	// A page of the backfill takes about 2 ms of the event loop.
 	backfillPageSize  = 512
 	backfillPageDelay = 5 * time.Millisecond
@@ -38,7 +36,7 @@ func (d *recordDecoder) indexChange(batch *localindex.Batch, change registerChan
 }
 
 // IsIndexed reports whether the local indexes cover all of this node's registers.
-func (s *Service) IsIndexed() bool { return s.isIndexed }
+func (s *Service) IsIndexed() bool { return s.local.IsIndexed }
 
 // ScanLocalKeys passes the first maxCount entries with from <= key < end to done.
 func (s *Service) ScanLocalKeys(from, end string, maxCount int, done func([]env.KeyValue, error)) {
@@ -54,13 +52,9 @@ func (s *Service) DeletePendingEvent(pending localindex.PendingEvent) {
 
 // startBackfill indexes the registers that a node without indexes has written.
 func (s *Service) startBackfill() {
-	s.ScanLocalKeys(indexVersionKey, indexVersionKey+"\x00", 1, func(entries []env.KeyValue, err error) {
-		if s.isIndexed = len(entries) > 0; err != nil {
-			s.table.scheduleRetry(s.startBackfill)
-		} else if !s.isIndexed {
-			s.backfillPage(string(rune(levelRegister)))
-		}
-	})
+	if !s.local.IsIndexed {
+		s.backfillPage(string(rune(levelRegister)))
+	}
 }
 
 func (s *Service) backfillPage(from string) {
@@ -73,7 +67,10 @@ func (s *Service) backfillPage(from string) {
 		case err != nil:
 			s.table.scheduleRetry(func() { s.backfillPage(from) })
 		case len(entries) < backfillPageSize:
-			s.table.write(append(batch, env.KeyValue{Key: indexVersionKey, Value: []byte{1}}), func() { s.isIndexed = true })
+			s.table.write(batch, func() {
+				s.local.IsIndexed = true
+				s.saveMap()
+			})
 		default:
 			s.table.write(batch, func() {
 				s.env.AfterFunc(backfillPageDelay, func() { s.backfillPage(entries[len(entries)-1].Key + "\x00") })

@@ -53,6 +53,8 @@ type member struct {
 	isRetired bool
 	// catchUp is the transfer that runs while isCaughtUp is false.
 	catchUp *transfer
+	// inheritance copies the handover marker from another member.
+	inheritance *transfer
 }
 
 func (m *member) canVote() bool {
@@ -68,6 +70,8 @@ type localShard struct {
 	handover *transfer
 	// prefetch copies the shard before this node joins its group.
 	prefetch *transfer
+	// merge fetches the values that current has missed.
+	merge *transfer
 }
 
 func (l *localShard) listMembers() [2]*member { return [2]*member{l.current, l.previous} }
@@ -97,11 +101,13 @@ func (s *Service) updateMembers(shardIndex int, assigned topology.Shard) {
 	for _, old := range shard.listMembers() {
 		if old != nil && old != next.current && old != next.previous {
 			old.catchUp.cancel()
+			old.inheritance.cancel()
 			s.table.write([]env.KeyValue{{Key: old.getID().formatKey()}}, func() {})
 		}
 	}
 	shard.handover.cancel()
 	shard.prefetch.cancel()
+	shard.merge.cancel()
 	*shard = next
 	for _, self := range shard.listMembers() {
 		if self != nil && self.isCaughtUp {
@@ -123,6 +129,10 @@ func (s *Service) openMember(target group, move *topology.Move) *member {
 		return existing
 	}
 	opened := &member{group: target, selfIndex: selfIndex, storedMember: s.loadMemberState(target.getID())}
+	if opened.storedMember == (storedMember{}) && s.hasVerifiedDiskSince(opened, move) {
+		opened.BaseBoot = s.table.version.BaseBoot
+		s.saveMember(opened)
+	}
 	opened.HasHandover = opened.HasHandover || target.Generation == 1
 	if move != nil && move.Boots[selfIndex] == s.env.Boot {
 		s.markCaughtUp(opened)
@@ -131,6 +141,20 @@ func (s *Service) openMember(target group, move *topology.Move) *member {
 	}
 	return opened
 }
+
+// hasVerifiedDiskSince reports whether this node's disk has been verified at every start since before
+// it could vote in the group of opened, so that W3 applies there. This boot's catch-up in an earlier group
+// of the shard shows that: had a majority of that group retired, one of them would have sent the later map.
+func (s *Service) hasVerifiedDiskSince(opened *member, move *topology.Move) bool {
+	if move != nil && opened.selfIndex < len(move.BaseBoots) && move.BaseBoots[opened.selfIndex] != 0 {
+		return move.BaseBoots[opened.selfIndex] == s.GetBaseBoot() // W3: verified since the move was planned.
+	}
+	earlier := s.shards[opened.shardIndex].current
+	return earlier != nil && earlier.isCaughtUp // W3: caught up in an earlier group.
+}
+
+// GetBaseBoot returns the latest boot of this node that could not verify its disk.
+func (s *Service) GetBaseBoot() topology.BootID { return topology.BootID(s.table.version.BaseBoot) }
 
 // loadMemberState reads only at start-up, which an error fails. A map is stored before the state of
 // its groups, so a group that a later map adds has none.

@@ -102,6 +102,8 @@ type report struct {
 	IsCaughtUp bool   `cbor:"4,keyasint,omitempty"`
 	IsRetired  bool   `cbor:"5,keyasint,omitempty"`
 	Digest     uint64 `cbor:"6,keyasint,omitempty"`
+	// IsOlderThanGroup says that the member's store has lost no vote, even without HasHistory.
+	IsOlderThanGroup bool `cbor:"7,keyasint,omitempty"`
 }
 
 // pageRequest asks for the store entries in Ranges, in that order, up to the limits of a page.

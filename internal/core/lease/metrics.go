@@ -23,5 +23,6 @@ var (
 		verifiedRestartsMetric, blockingReadsMetric,
 	}
 
+	lostShardsMetric = &env.Metric{Name: "baton_lease_lost_shards", Help: "Shards in which this node does not vote because no majority of the acceptors still has its registers."}
 	mapVersionMetric = &env.Metric{Name: "baton_cluster_map_version", Help: "Version of this node's cluster map."}
 )

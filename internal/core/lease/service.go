@@ -8,6 +8,7 @@
 //     vote that is not synced (L2).
 //   - An acceptor votes in a group only after this boot has caught up (L5, W3), with the state of the
 //     previous group, and until it learns of the next group.
+//   - A catch-up ends only if a majority of the group, this node included, is intact.
 //   - A quorum lies within one group, and has no reply from a superseded incarnation (L6).
 //   - A node's map version and its set of lost nodes never decrease within a boot.
 package lease
@@ -27,7 +28,11 @@ type Service struct {
 	env   *env.Env
 	table *table
 	*recordDecoder
-	isIndexed bool
+	local localState
+	// mayBeFirstBoot is set from a start on an empty store until ReportEarlierBoot.
+	mayBeFirstBoot bool
+	// isBootstrapping is set while local.FirstGeneration rests on a start with an empty store and env.Env.CanBootstrap.
+	isBootstrapping bool
 
 	// isLoaded is set once the stored map is installed.
 	isLoaded bool
@@ -57,6 +62,11 @@ type Service struct {
 	bulkCopies          map[int]*fetch
 	isTransferScheduled bool
 	transferTimer       env.Timer
+
+	// nextMergeAt is when this node next fetches the values that it has missed.
+	nextMergeAt time.Duration
+	// reportedLostShardCount is the Status.LostShardCount that was last logged.
+	reportedLostShardCount int
 }
 
 var _ Client = (*Service)(nil)
@@ -68,6 +78,9 @@ type Status struct {
 	IsCaughtUp bool
 	// AwaitedNodes lists, sorted, the nodes whose replies a catch-up or a shard move lacks.
 	AwaitedNodes []topology.NodeID
+	// LostShardCount counts the shards in which this node cannot catch up, because all other acceptors
+	// have replied or are lost, and no majority of the group still has its registers.
+	LostShardCount int
 	// StoreError is the failure after which this node stopped voting, or nil.
 	StoreError error
 }
@@ -108,9 +121,13 @@ func NewService(environment *env.Env, store env.RegisterStore) (*Service, error)
 		return nil, fmt.Errorf("load lease state: %w", err)
 	}
 	s.startBackfill()
+	s.nextMergeAt = environment.Now() + mergeInterval
 	environment.RunPeriodically(gossipInterval, func() {
 		s.gossipMap()
 		s.expireSubscriptions()
+		s.checkStore()
+		s.mergeMissedValues()
+		s.reportLostShards()
 	})
 	return s, nil
 }
@@ -128,9 +145,10 @@ func (s *Service) GetStatus() Status {
 	}
 	_, isInMap := s.chosenMap.FindNode(s.env.Self)
 	return Status{
-		IsCaughtUp:   !slices.ContainsFunc(s.shards, isCatchingUp) && isInMap && !s.isLost(s.env.Self) && s.table.err == nil,
-		AwaitedNodes: slices.Sorted(maps.Keys(s.groupSources(isAwaited))),
-		StoreError:   s.table.err,
+		IsCaughtUp:     !slices.ContainsFunc(s.shards, isCatchingUp) && isInMap && !s.isLost(s.env.Self) && s.table.err == nil,
+		AwaitedNodes:   slices.Sorted(maps.Keys(s.groupSources(isAwaited))),
+		LostShardCount: s.countLostShards(),
+		StoreError:     s.table.err,
 	}
 }
 
@@ -138,6 +156,7 @@ func (s *Service) GetStatus() Status {
 func (s *Service) HandleConnect(node topology.NodeID) {
 	s.env.Router.Send(node, s.newMapNotice(false))
 	s.retransmitTo(node)
+	s.nextMergeAt = min(s.nextMergeAt, s.env.Now()+gossipInterval)
 	for _, peer := range s.groupSources(func(peer *source) bool { return peer.node == node })[node] {
 		peer.nextQueryAt = 0
 	}

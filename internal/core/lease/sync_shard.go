@@ -10,6 +10,10 @@ import (
 // compares digests and transfers only the differences. Once done runs, each local register is at
 // least the value that was chosen before the call. Without a majority it runs until cancel is called.
 func (s *Service) SyncShard(shardIndex int, done func()) (cancel func()) {
+	return s.startValueMerge(shardIndex, done).cancel
+}
+
+func (s *Service) startValueMerge(shardIndex int, done func()) *transfer {
 	current := s.getGroup(shardIndex)
 	merge := s.startTransfer(current, true)
 	merge.skipsPromises = true
@@ -23,7 +27,7 @@ func (s *Service) SyncShard(shardIndex int, done func()) (cancel func()) {
 			s.env.Post(done)
 		}
 	}
-	return merge.cancel
+	return merge
 }
 
 // withoutOptionalPromises returns page without the promises that no target of f needs. The promise of

@@ -187,7 +187,9 @@ func (s *Service) handleReportRequest(from env.Sender, request *reportRequest, r
 			registrations = append(registrations, self.encodeEntry())
 		}
 		if digest, err := s.table.getShardDigest(self.shardIndex); err == nil {
-			reply.Reports[index] = &report{memberState: self.memberState, IsCaughtUp: self.isCaughtUp, IsRetired: self.isRetired, Digest: digest}
+			reply.Reports[index] = &report{
+				memberState: self.memberState, IsCaughtUp: self.isCaughtUp, IsRetired: self.isRetired, Digest: digest, IsOlderThanGroup: s.isOlderThanGroup(self),
+			}
 		}
 	}
 	s.table.write(registrations, func() { respond(reply) }) // L5: each peer syncs the registration, then replies.

@@ -2,8 +2,10 @@ package api
 
 import (
 	"net/http"
+	"slices"
 
 	"github.com/covey-live/baton/internal/core/cluster/topology"
+	"github.com/covey-live/baton/internal/core/lease"
 	"github.com/covey-live/baton/protocol"
 )
 
@@ -35,6 +37,8 @@ func (s *Server) findReadinessError() error {
 		return protocol.Errorf(protocol.CodeUnavailable, "node %s was removed from the cluster", self)
 	case status.StoreError != nil:
 		return protocol.Errorf(protocol.CodeUnavailable, "the disk of node %s failed", self)
+	case status.LostShardCount > 0:
+		return protocol.Errorf(protocol.CodeUnavailable, "node %s %s", self, lease.DescribeLostShards(status.LostShardCount))
 	case !status.IsCaughtUp:
 		return protocol.Errorf(protocol.CodeUnavailable, "node %s is catching up, and awaits %v", self, status.AwaitedNodes)
 	case !s.canReachQuorum():
@@ -50,9 +54,15 @@ func (s *Server) findReadinessError() error {
 func (s *Server) canReachQuorum() bool {
 	shards, reachableCount := s.Engine.Env.Topology.Map().Shards, 0
 	for _, shard := range shards {
-		if s.Engine.Peers.IsMajorityReachable(shard.Group.Members) {
+		if len(slices.DeleteFunc(slices.Clone(shard.Group.Members), s.cannotVote)) >= shard.Group.CountMajority() {
 			reachableCount++
 		}
 	}
 	return 2*reachableCount > len(shards)
+}
+
+func (s *Server) cannotVote(node topology.NodeID) bool {
+	storage, _ := s.Engine.Peers.GetStorageState(node)
+	// This node's own entry lags behind the status that the caller has checked.
+	return !s.Engine.Peers.GetStatus(node).IsReachable || storage.IsCatchingUp && node != s.Engine.Env.Self
 }

@@ -226,12 +226,17 @@ func (c *Cluster) writeClusterFiles(isNew bool) error {
 			return err
 		}
 	}
+	if !slices.ContainsFunc(c.Nodes, (*Node).hasDataDirectory) {
+		if err := provision.WriteBootstrapFiles(c.Directory, initial); err != nil {
+			return err
+		}
+	}
 	// The initial map of an earlier run is replaced, because a port may have changed.
 	if err := provision.WriteYAML(filepath.Join(c.Directory, config.InitialMapFileName), initial); err != nil {
 		return err
 	}
 	clusterID, err := config.ReadClusterID(c.Directory)
-	if err := cmp.Or(err, provision.WriteCluster(c.Directory, all)); err != nil || clusterID != "" {
+	if err := cmp.Or(err, provision.WriteCluster(c.Directory, all)); err != nil || clusterID.Value != "" {
 		return err
 	}
 	return c.markDataDirectories()
@@ -242,7 +247,7 @@ func (c *Cluster) markDataDirectories() error {
 	clusterID, err := config.ReadClusterID(c.Directory)
 	for _, node := range c.Nodes {
 		if node.hasDataDirectory() {
-			err = cmp.Or(err, provision.WriteFile(filepath.Join(node.DataDirectory, config.ClusterMarkerPrefix+clusterID), nil))
+			err = cmp.Or(err, provision.WriteFile(filepath.Join(node.DataDirectory, config.ClusterMarkerPrefix+clusterID.Value), nil))
 		}
 	}
 	return err

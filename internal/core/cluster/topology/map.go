@@ -53,6 +53,11 @@ type Node struct {
 	// IsLeaving marks a draining node that is removed once no segment lists it. Acceptors decline
 	// any record that opens a segment on it.
 	IsLeaving bool `cbor:"7,keyasint,omitempty"`
+	// IsRepaired marks a lost node after whose loss every shard and segment has had all its copies again.
+	// Earlier releases drop this field and the next.
+	IsRepaired bool `cbor:"8,keyasint,omitempty"`
+	// IsReplacement marks a node that was added to a site after the loss of that whole site.
+	IsReplacement bool `cbor:"9,keyasint,omitempty"`
 }
 
 // Map is one immutable version of the cluster's membership.

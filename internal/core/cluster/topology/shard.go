@@ -46,6 +46,9 @@ type Move struct {
 	// Boots has, for each member of the new group, a boot that started before the group existed,
 	// or 0. That boot cannot have forgotten a vote in the group, so it skips catch-up.
 	Boots []BootID `cbor:"2,keyasint"`
+	// BaseBoots is empty, or has for each of Boots the latest boot that could not verify its disk, or 0.
+	// A later boot with the same one has not forgotten a vote either.
+	BaseBoots []BootID `cbor:"3,keyasint,omitempty"`
 }
 
 // GetShardIndex returns the shard of a stream. The hash function is part of the disk format.

@@ -209,9 +209,19 @@ var leaseMutants = []Mutant{
 		Replacement: "return true",
 	},
 	{
-		Name: "L5 merge the handover marker", File: "core/lease/catch_up.go", Test: "core/lease.TestMoveDoesNotWaitForDeadNewMember",
-		Original:    "self.HasHandover || peer.report.HasHandover",
-		Replacement: "self.HasHandover || false",
+		Name: "L5 a majority is intact", File: "core/lease/data_loss.go", Test: "core/lease.TestGroupWithoutAnIntactMajorityDoesNotAnswer",
+		Original:    "intactCount >= catchUp.CountMajority()",
+		Replacement: "intactCount >= 1",
+	},
+	{
+		Name: "Move inherit the state with the marker", File: "core/lease/handover.go", Test: "core/lease.TestMarkerIsInheritedOnlyFromAMemberThatHasIt",
+		Original:    "peer.lacksReport() && received.HasHandover",
+		Replacement: "peer.lacksReport()",
+	},
+	{
+		Name: "Move skip L5 only after a catch-up in the earlier group", File: "core/lease/member.go", Test: "core/cluster/membership.TestMemberThatMissedAMoveReplacesAFailedSite",
+		Original:    "earlier != nil && earlier.isCaughtUp",
+		Replacement: "earlier != nil",
 	},
 	{
 		Name: "L5 catch up again when superseded", File: "core/lease/catch_up.go", Test: "core/lease.TestSupersededAcceptorCatchesUpAgain",

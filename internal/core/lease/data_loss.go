@@ -1,0 +1,116 @@
+package lease
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/covey-live/baton/internal/core/cluster/topology"
+)
+
+// A member is intact unless its store is younger than its group and has not caught up there. Without
+// an intact majority a chosen value may be on no member, so the group must not answer that a register
+// is absent. That includes erased nodes that know only the initial map.
+
+// isOlderThanGroup is also true during a move, when the old group still has the shard's state.
+func (s *Service) isOlderThanGroup(self *member) bool {
+	return s.local.FirstGeneration != 0 && s.local.FirstGeneration <= self.Generation ||
+		!self.isRetired && s.chosenMap.Shards[self.shardIndex].Move != nil
+}
+
+func (r *report) isIntact() bool { return r.HasHistory || r.IsOlderThanGroup }
+
+// hasIntactMajority considers this node, and the sources for which isCounted holds.
+func (s *Service) hasIntactMajority(catchUp *transfer, isCounted func(*source) bool) bool {
+	intactCount := catchUp.countSources(func(peer *source) bool { return isCounted(peer) && peer.report.isIntact() })
+	if self := s.findMember(catchUp.getID()); self.HasHistory || s.isOlderThanGroup(self) {
+		intactCount++
+	}
+	return intactCount >= catchUp.CountMajority()
+}
+
+func (s *Service) countLostShards() (count int) {
+	for _, shard := range s.shards {
+		for _, self := range shard.listMembers() {
+			if self != nil && !self.isCaughtUp && s.hasAllPeers(self.catchUp, (*source).hasReport) && !s.hasEnoughPeers(self.catchUp, (*source).hasReport) {
+				count++
+				break
+			}
+		}
+	}
+	return count
+}
+
+// DescribeLostShards explains a Status.LostShardCount, as a predicate of the node's name.
+func DescribeLostShards(count int) string {
+	return fmt.Sprintf("does not vote in %d shards, whose records may be lost: most of their acceptors are lost or started on an empty disk "+
+		`without a bootstrap file; see "Lost records" in docs/operations.md`, count)
+}
+
+func (s *Service) reportLostShards() {
+	count := s.countLostShards()
+	if count > 0 && count != s.reportedLostShardCount {
+		s.env.Logger.Error("this node " + DescribeLostShards(count))
+	}
+	s.reportedLostShardCount = count
+	s.env.Metrics.Set(lostShardsMetric, float64(count))
+}
+
+// AcceptDataLoss makes this node count as intact in all its groups, whatever it has lost.
+func (s *Service) AcceptDataLoss() {
+	s.isBootstrapping, s.local.FirstGeneration = false, 1
+	s.saveMap()
+}
+
+// ReportEarlierBoot says that a peer knows of an earlier boot of this node. If this one started empty,
+// the disk was lost, whatever env.Env.CanBootstrap says.
+func (s *Service) ReportEarlierBoot() {
+	if s.mayBeFirstBoot {
+		s.mayBeFirstBoot, s.local.HasLostDisk = false, true
+		s.saveMap()
+	}
+}
+
+// revokeBootstrap follows the evidence that this node has registered an incarnation on another disk, as
+// when a replacement machine is installed with a stale bootstrap file.
+func (s *Service) revokeBootstrap() {
+	if s.ReportEarlierBoot(); s.isBootstrapping {
+		s.isBootstrapping, s.local.FirstGeneration = false, 0
+		s.saveMap()
+	}
+}
+
+// MayLackData reports whether this node's disk may be a replacement that is not restored yet.
+func (s *Service) MayLackData() bool {
+	return s.local.HasLostDisk || slices.ContainsFunc(s.shards, func(shard localShard) bool {
+		self := shard.current
+		if self == nil || self.HasHistory {
+			return false
+		}
+		isUnverified := s.isBootstrapping && self.catchUp.incarnation == 0 && self.catchUp.countSources((*source).hasReport) == 0
+		return isUnverified || !s.isOlderThanGroup(self)
+	})
+}
+
+// MarkRestored says that this node has all its copies of segments.
+func (s *Service) MarkRestored() {
+	if s.local.HasLostDisk && s.GetStatus().IsCaughtUp {
+		s.local.HasLostDisk = false
+		s.saveMap()
+	}
+}
+
+// PendingLoss is a declaration of lost nodes that its coordinator is checking, and may have applied.
+type PendingLoss struct {
+	ID          uint64            `cbor:"1,keyasint"`
+	Coordinator topology.NodeID   `cbor:"2,keyasint"`
+	Nodes       []topology.NodeID `cbor:"3,keyasint"`
+}
+
+// ListPendingLosses returns the argument of the last SetPendingLosses. The caller must not modify it.
+func (s *Service) ListPendingLosses() []PendingLoss { return s.local.PendingLosses }
+
+// SetPendingLosses stores losses, after the declarations that this node has merged so far.
+func (s *Service) SetPendingLosses(losses []PendingLoss) {
+	s.local.PendingLosses = losses
+	s.saveMap()
+}
