@@ -3,6 +3,7 @@ package sim
 import (
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/covey-live/baton/internal/core/cluster/membership"
@@ -63,10 +64,16 @@ func (f *injector) loseNodes(preferred *world.Node) {
 		f.loseNode(node)
 		f.retireNode(node)
 		f.scheduleReversal(func() {
+			acceptsDataLoss := false
 			f.repeatCommand(
 				func(current *topology.Map) bool { return current.IsLost(node.ID) },
 				func(service *membership.Service) {
-					service.DeclareLost([]topology.NodeID{node.ID}, false, f.traceResult)
+					service.DeclareLost([]topology.NodeID{node.ID}, acceptsDataLoss, func(err error) {
+						f.traceResult(err)
+						// The node will not return, so the operator overrides a refusal that outlasts the
+						// faults. The oracle still allows no loss.
+						acceptsDataLoss = acceptsDataLoss || f.isStopped && err != nil && strings.Contains(err.Error(), "--accept-data-loss")
+					})
 				})
 		})
 	}

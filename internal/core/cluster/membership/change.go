@@ -1,10 +1,7 @@
 package membership
 
 import (
-	"maps"
 	"slices"
-
-	"github.com/fxamacker/cbor/v2"
 
 	"github.com/covey-live/baton/internal/core/cluster/topology"
 	"github.com/covey-live/baton/protocol"
@@ -98,69 +95,4 @@ func (s *Service) editMap(remainingAttempts int, done func(error), edit func(*to
 			}
 		})
 	})
-}
-
-// DeclareLost declares that nodes and their data are permanently gone. It needs no quorum. Unless
-// acceptsDataLoss is set, it refuses a loss in more than one site, which the promises do not cover.
-func (s *Service) DeclareLost(nodes []topology.NodeID, acceptsDataLoss bool, done func(error)) {
-	if err := s.checkLoss(nodes, acceptsDataLoss); err != nil {
-		s.env.Post(func() { done(err) })
-		return
-	}
-	s.lease.DeclareLost(nodes)
-	s.lease.WaitUntilSynced(func() { done(nil) })
-}
-
-func (s *Service) checkLoss(nodes []topology.NodeID, acceptsDataLoss bool) error {
-	if err := s.lease.GetStatus().StoreError; err != nil {
-		return protocol.Errorf(protocol.CodeUnavailable, "node %s cannot store the declaration: %v", s.env.Self, err)
-	}
-	current := s.env.Topology.Map()
-	if nodes = slices.DeleteFunc(slices.Clone(nodes), current.IsLost); len(nodes) == 0 {
-		return nil
-	}
-	for _, id := range nodes {
-		if s.peers.GetStatus(id).IsReachable {
-			return protocol.Errorf(protocol.CodeConflict, "node %s is running: remove it, or stop it before declaring it lost", id)
-		}
-	}
-	next := current.WithNodeState(nodes, topology.NodeLost)
-	unreplaced, accepted := slices.Clone(nodes), s.getAcceptedMap()
-	for shardIndex, shard := range next.Shards {
-		if accepted.Shards[shardIndex].Move == nil {
-			shard.Move = nil
-		}
-		for _, group := range shard.ListGroups() {
-			lost := slices.DeleteFunc(slices.Clone(group.Members), func(id topology.NodeID) bool { return !next.IsLost(id) })
-			if len(group.Members)-len(lost) < group.CountMajority() {
-				return protocol.Errorf(protocol.CodeConflict, "without %v, shard %d would never have a majority of its acceptors %v again", lost, shardIndex, group.Members)
-			}
-			unreplaced = append(unreplaced, lost...)
-		}
-	}
-	if sites := listSites(next, unreplaced); len(sites) > 1 && !acceptsDataLoss {
-		return protocol.Errorf(protocol.CodeConflict, "the lost nodes would span the sites %q, but acked data is only promised to survive the loss of one; to proceed, set --accept-data-loss", sites)
-	}
-	return nil
-}
-
-// getAcceptedMap returns the later of this node's map and the one in its own register. The latter
-// may not be chosen, but it shows which moves are complete: their end is proposed only once a
-// majority of the new group votes. Confirming it could need the node that is being declared lost.
-func (s *Service) getAcceptedMap() *topology.Map {
-	var accepted topology.Map
-	current, value := s.env.Topology.Map(), s.lease.GetLocalValue(mapValueName)
-	if value.Version < current.Version || cbor.Unmarshal(value.Data, &accepted) != nil {
-		return current
-	}
-	return &accepted
-}
-
-func listSites(clusterMap *topology.Map, nodes []topology.NodeID) []string {
-	sites := map[string]bool{}
-	for _, id := range nodes {
-		node, _ := clusterMap.FindNode(id)
-		sites[node.Site] = true
-	}
-	return slices.Sorted(maps.Keys(sites))
 }

@@ -16,6 +16,7 @@ import (
 	"github.com/covey-live/baton/internal/core/ingest"
 	"github.com/covey-live/baton/internal/core/lease"
 	"github.com/covey-live/baton/internal/core/lease/record"
+	"github.com/covey-live/baton/internal/core/repair"
 	"github.com/covey-live/baton/internal/core/segment"
 	"github.com/covey-live/baton/internal/testkit/sim/world"
 	"github.com/covey-live/baton/protocol"
@@ -33,6 +34,8 @@ type testCluster struct {
 	*world.World
 	t     *testing.T
 	nodes map[topology.NodeID]testNode
+	// backlog is what repair would count.
+	backlog repair.Backlog
 }
 
 func newCluster(t *testing.T, seed uint64, siteCount int) *testCluster {
@@ -46,6 +49,7 @@ func newCluster(t *testing.T, seed uint64, siteCount int) *testCluster {
 		records := ingest.NewService(node.Env, leases, monitor, controller, replica, ingest.DefaultOptions())
 		records.Histories = broadcast.NewService(node.Env, broadcast.Dependencies{Lease: leases, Time: clock.NewEstimator(clock.NewService(node.Env, monitor))})
 		c.nodes[node.ID] = testNode{Service: membership.NewService(node.Env, leases, monitor, records), lease: leases}
+		c.nodes[node.ID].CountBacklog = func(done func(repair.Backlog, bool)) { done(c.backlog, true) }
 	}})
 	c.RunFor(time.Second)
 	return c

@@ -123,10 +123,11 @@ func TestUnsafeChangesAreRefused(t *testing.T) {
 	}
 	c.RunFor(20 * time.Second)
 	require.ErrorContains(t, c.declareLost("a/1", "cde", true), "never have a majority")
+	require.ErrorContains(t, c.declareLost("a/1", "e", true), "reply from a majority")
+	c.startNodes("c")
 	require.NoError(t, c.declareLost("a/1", "e", false))
 	require.ErrorContains(t, c.declareLost("a/1", "d", false), "--accept-data-loss")
 	require.NoError(t, c.declareLost("a/1", "d", true))
-	c.startNodes("c")
 	c.waitUntilBalanced("a/1")
 	require.ErrorContains(t, c.addNodes("a/1", []topology.Node{c.GetNode("e/1").Node}), "new name")
 	require.ErrorContains(t, c.changeNodes("a/1", testNode.UndrainNodes, "e"), "new name")
@@ -144,7 +145,7 @@ func TestDeclaringLostUnblocksEveryGroup(t *testing.T) {
 	replacement := c.createNodes("d")
 	require.Equal(t, protocol.CodeNoQuorum, protocol.GetCode(c.addNodes("a/1", replacement)))
 
-	c.Network.Isolate("a/1")
+	c.GetNode("a/1").Env.Topology.OnChange(func(*topology.Map) { c.Network.Isolate("a/1") })
 	require.NoError(t, c.declareLost("a/1", "c", false))
 	c.GetNode("a/1").Restart()
 	c.Network.Heal()
@@ -267,7 +268,8 @@ func TestSecondLossIsAcceptedAfterAnUnpublishedEndOfAllMoves(t *testing.T) {
 	c.RunFor(20 * time.Second)
 	require.True(t, c.getMap(survivors[1]).IsMoving())
 
-	require.NoError(t, c.declareLost(survivors[1], proposer.Site, false))
+	require.ErrorContains(t, c.declareLost(survivors[1], proposer.Site, false), "not repaired")
+	require.NoError(t, c.declareLost(survivors[1], proposer.Site, true))
 	c.waitUntil(func() bool { return c.getMap(survivors[0]).Version >= version })
 }
 
@@ -287,7 +289,7 @@ func TestNewMemberVotesAfterTheOldGroupHasLostItsMajority(t *testing.T) {
 	require.Empty(t, c.nodes["d/1"].lease.ListLocalShards())
 
 	survivor := slices.DeleteFunc(listIDs("bc"), func(id topology.NodeID) bool { return id == proposer.ID })[0]
-	require.NoError(t, c.declareLost(survivor, proposer.Site, false))
+	require.NoError(t, c.declareLost(survivor, proposer.Site, true))
 	c.waitUntil(func() bool { return c.getMap("d/1").Version >= version })
 	require.Len(t, c.nodes["d/1"].lease.ListLocalShards(), testShardCount)
 }

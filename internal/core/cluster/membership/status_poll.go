@@ -7,6 +7,7 @@ import (
 
 	"github.com/covey-live/baton/internal/core/cluster/topology"
 	"github.com/covey-live/baton/internal/core/env"
+	"github.com/covey-live/baton/internal/core/lease"
 )
 
 // statusTimeout covers the longest round trip and a slow sync. A dead node delays each status poll by it.
@@ -18,6 +19,10 @@ type statusRequest struct {
 	PrefetchShards []int `cbor:"2,keyasint,omitempty"`
 	// CountsSegments asks the receiver to keep its segment counts current.
 	CountsSegments bool `cbor:"3,keyasint,omitempty"`
+	// Loss asks for only a lossReport, under any map version. The receiver stores it, unless it has no nodes.
+	Loss *lease.PendingLoss `cbor:"4,keyasint,omitempty"`
+	// AcceptsDataLoss, with Loss, lets the receiver vote whatever it has lost.
+	AcceptsDataLoss bool `cbor:"5,keyasint,omitempty"`
 }
 
 // statusReply is sent only by a node that has the request's map version and a working store.
@@ -26,6 +31,10 @@ type statusReply struct {
 	PrefetchedShards []int `cbor:"2,keyasint,omitempty"`
 	// SegmentCounts is the result of the receiver's reference scan under that map, or nil if it has none.
 	SegmentCounts map[topology.NodeID]int `cbor:"3,keyasint"`
+	// BaseBoot is for topology.Move.BaseBoots. It is 0 from an earlier release.
+	BaseBoot topology.BootID `cbor:"4,keyasint,omitempty"`
+	// Loss answers statusRequest.Loss. An earlier release sends the other fields instead.
+	Loss *lossReport `cbor:"5,keyasint,omitempty"`
 }
 
 func (*statusRequest) Route() env.Route { return env.Route{Kind: 150} }
@@ -41,11 +50,16 @@ type statusPoll struct {
 }
 
 func (s *Service) serveStatus(_ env.Sender, request *statusRequest, respond func(*statusReply)) {
+	if request.Loss != nil {
+		reply := &statusReply{Loss: s.buildLossReport(request)}
+		s.lease.WaitUntilSynced(func() { respond(reply) })
+		return
+	}
 	clusterMap := s.env.Topology.Map()
 	if request.MapVersion != clusterMap.Version {
 		return
 	}
-	reply := &statusReply{VotingShards: s.lease.ListLocalShards()}
+	reply := &statusReply{VotingShards: s.lease.ListLocalShards(), BaseBoot: s.lease.GetBaseBoot()}
 	for _, shardIndex := range request.PrefetchShards {
 		if shardIndex >= 0 && shardIndex < clusterMap.ShardCount && s.lease.PrefetchShard(shardIndex) {
 			reply.PrefetchedShards = append(reply.PrefetchedShards, shardIndex)
@@ -84,22 +98,35 @@ func (s *Service) listPrefetchShards(clusterMap *topology.Map) map[topology.Node
 }
 
 func (s *Service) pollStatus(countsSegments bool, done func(*statusPoll)) {
+	prefetchShards := s.listPrefetchShards(s.env.Topology.Map())
+	s.pollNodes(slices.Sorted(maps.Keys(prefetchShards)), func(node topology.NodeID) (statusRequest, time.Duration) {
+		return statusRequest{PrefetchShards: prefetchShards[node], CountsSegments: countsSegments}, statusTimeout
+	}, done)
+}
+
+func (s *Service) pollNodes(nodes []topology.NodeID, buildRequest func(topology.NodeID) (request statusRequest, timeout time.Duration), done func(*statusPoll)) {
 	result := &statusPoll{clusterMap: s.env.Topology.Map(), replies: map[topology.NodeID]*statusReply{}, boots: map[topology.NodeID]topology.BootID{}}
-	prefetchShards := s.listPrefetchShards(result.clusterMap)
-	for _, node := range slices.Sorted(maps.Keys(prefetchShards)) {
-		request := &statusRequest{MapVersion: result.clusterMap.Version, PrefetchShards: prefetchShards[node], CountsSegments: countsSegments}
-		env.Call(s.env.Router, node, request, statusTimeout, func(from env.Sender, reply *statusReply, err error) {
+	for _, node := range nodes {
+		request, timeout := buildRequest(node)
+		request.MapVersion = result.clusterMap.Version
+		env.Call(s.env.Router, node, &request, timeout, func(from env.Sender, reply *statusReply, err error) {
 			if err != nil {
 				result.unresponsiveNodes = append(result.unresponsiveNodes, node)
 				s.lease.ExchangeMaps(node)
 			} else {
 				result.replies[node], result.boots[node] = reply, from.Boot
 			}
-			if len(result.replies)+len(result.unresponsiveNodes) == len(prefetchShards) {
+			if len(result.replies)+len(result.unresponsiveNodes) == len(nodes) {
 				done(result)
 			}
 		})
 	}
+}
+
+func (p *statusPoll) hasReply(node topology.NodeID) bool { return p.replies[node] != nil }
+
+func (p *statusPoll) hasMajority(group topology.Group) bool {
+	return len(filterNodes(group.Members, p.hasReply)) >= group.CountMajority()
 }
 
 // countReplies returns how many of nodes replied, and how many of those replies match.

@@ -1,0 +1,51 @@
+package membership_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/covey-live/baton/internal/core/cluster/topology"
+)
+
+func (c *testCluster) waitUntilVotingInAllShards(id topology.NodeID) {
+	c.t.Helper()
+	c.waitUntil(func() bool {
+		return len(c.nodes[id].lease.ListLocalShards()) == testShardCount && c.getMap(id).Shards[0].Group.Generation > 1
+	})
+}
+
+func TestProcessRestartJustBeforeAMoveAwaitsNoDeadSite(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 1, 5)
+	c.crashNodes("c")
+	require.NoError(t, c.changeNodes("a/1", testNode.DrainNodes, "de"))
+	c.waitUntil(func() bool { return c.nodes["d/1"].lease.GetLocalValue("map").Version == 2 })
+	require.False(t, c.getMap("b/1").IsMoving())
+	c.GetNode("b/1").KillProcess()
+	c.startNodes("b")
+	c.waitUntilVotingInAllShards("b/1")
+}
+
+func TestMemberThatMissedAMoveReplacesAFailedSite(t *testing.T) {
+	t.Parallel()
+	for _, isRebooted := range []bool{false, true} {
+		c := newCluster(t, 1, 5)
+		load := c.startTakeovers(16, 100*time.Millisecond)
+		c.Network.Isolate("c/1")
+		require.NoError(t, c.changeNodes("a/1", testNode.DrainNodes, "de"))
+		c.waitUntilBalanced("a/1")
+		c.crashNodes("a")
+		if isRebooted {
+			c.GetNode("c/1").Restart()
+			c.Network.Heal()
+			c.RunFor(20 * time.Second)
+			require.Empty(t, c.nodes["c/1"].lease.ListLocalShards(), "its disk may be rolled back")
+			c.startNodes("a")
+		}
+		c.Network.Heal()
+		c.waitUntilVotingInAllShards("c/1")
+		load.checkHistory()
+	}
+}
