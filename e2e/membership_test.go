@@ -135,8 +135,10 @@ func TestLostSiteIsDeclaredWithoutQuorumAndReplaced(t *testing.T) {
 	require.NoError(t, c.Nodes[0].RemoveWitness())
 	require.NoError(t, c.Nodes[0].Start())
 	c.startAddition(survivors, "d").requireFailure("no_quorum")
-	statusCode, body := c.sendRequest(c.Nodes[1], http.MethodGet, "/readyz")
-	require.Equal(t, http.StatusServiceUnavailable, statusCode, "%s", body)
+	waitUntil(t, "b/1 reaches a/1 and is not ready", func() bool {
+		metrics, _ := c.Nodes[1].ReadMetrics(t.Context())
+		return metrics["baton_unreachable_peers"] == 1 && metrics["baton_ready"] == 0
+	})
 
 	c.startClient(survivors, "cluster", "declare-lost", "c", "--no-wait").requireSuccess()
 	c.publishBytes(survivors, "news", data)
@@ -145,6 +147,52 @@ func TestLostSiteIsDeclaredWithoutQuorumAndReplaced(t *testing.T) {
 	require.NoError(t, c.Nodes[3].Start())
 	c.startAddition(survivors, "d").requireSuccess()
 	requireEqualBytes(t, slices.Concat(data, data), c.readStream(c.Nodes[3:], "news"))
+}
+
+func (p *process) waitUntilRecorded(t *testing.T) {
+	waitUntil(t, "the change is recorded", func() bool { return strings.Contains(string(p.stdout.getBytes()), "is recorded") })
+}
+
+func TestDeclarationOfASiteExcludesItsReplacement(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, withSites("abc", "d"), func(spec *localcluster.Spec) { spec.Sites[3].NodeCount = 2 })
+	servers, lost, replacement := c.Nodes[:3], c.Nodes[3], c.Nodes[4]
+	require.NoError(t, lost.Start())
+	c.startAddition(servers, "d/1").requireSuccess()
+	c.publishBytes(c.Nodes[3:4], "news", []byte("data"))
+	require.NoError(t, lost.Kill())
+	waitUntil(t, "no node reaches d/1", func() bool { return c.sumMetric(servers, "baton_unreachable_peers") == 3 })
+	declaration := c.startClient(servers, "cluster", "declare-lost", "d")
+	declaration.waitUntilRecorded(t)
+
+	c.startAddition(servers, "d/2", "--no-wait").requireSuccess()
+	require.Contains(t, string(c.startClient(servers, "cluster", "declare-lost", "d", "--no-wait").requireSuccess()), "d/2 was added after")
+	c.startNode(replacement)
+	declaration.requireSuccess()
+	require.Regexp(t, `d/2 +active`, string(c.startClient(servers, "cluster", "status").requireSuccess()))
+}
+
+func TestSiteWithARemovedNodeIsUndrained(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, withSites("abcd", ""), func(spec *localcluster.Spec) { spec.Sites[3].NodeCount = 2 })
+	servers := c.Nodes[:3]
+	c.startClient(servers, "cluster", "remove", "d/1").requireSuccess()
+	c.startClient(servers, "cluster", "drain", "d").requireSuccess()
+	c.startClient(servers, "cluster", "undrain", "d", "d/1").requireFailure("new name")
+	c.startClient(servers, "cluster", "undrain", "d").requireSuccess()
+	c.waitUntilReady(c.Nodes[4])
+}
+
+func TestDrainFailsAfterAnUndrain(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, withSites("abc", "d"))
+	servers := c.Nodes[:2]
+	c.startAddition(servers, "d", "--no-wait").requireSuccess()
+	drain := c.startClient(servers, "cluster", "drain", "c")
+	drain.waitUntilRecorded(t)
+	c.startClient(servers, "cluster", "undrain", "c", "--no-wait").requireSuccess()
+	drain.requireFailure("active again")
+	c.startNode(c.Nodes[3])
 }
 
 func TestNodeIsRemovedThroughItself(t *testing.T) {

@@ -93,9 +93,14 @@ func newDeclareLostCommand(flags *clientFlags) *cobra.Command {
 		if err := change.postAction("declare-lost"); err != nil {
 			return err
 		}
+		for _, node := range change.recorded.Nodes {
+			if change.isTarget(node) && node.State == topology.NodeActive.String() {
+				change.printLine(fmt.Sprintf("Node %s was added after the loss of its site, and stays active unless you name it.", node.Name))
+			}
+		}
 		return change.waitUntil(changeProgress.isEmptied, "Other nodes hold all shards and segments.")
 	})
-	command.Flags().BoolVar(&acceptsDataLoss, "accept-data-loss", false, "allow lost nodes in more than one site, which may lose acked data")
+	command.Flags().BoolVar(&acceptsDataLoss, "accept-data-loss", false, "proceed although data may be missing in a second site, which may lose acked data")
 	return command
 }
 

@@ -39,6 +39,10 @@ certificate. It never replaces the CA, the signing keys, the initial map or a fi
 			if err != nil {
 				return err
 			}
+			added, omitted, err := provision.CompareInitialMap(directory, layout)
+			if err != nil {
+				return err
+			}
 			if err := errors.Join(provision.WriteCluster(directory, layout), provision.CreateSharedFile(directory)); err != nil {
 				return err
 			}
@@ -47,6 +51,12 @@ certificate. It never replaces the CA, the signing keys, the initial map or a fi
 				fmt.Fprintf(output, "%s  region=%s  peer=%s  client=%s\n", provision.GetNodeDirectory(directory, node.ID), node.Region, node.PeerAddress, node.ClientURL)
 			}
 			fmt.Fprintln(output, "Copy each directory to /etc/baton on its machine, and run 'baton node' there.")
+			if len(added) > 0 {
+				command.PrintErrf("warning: %v are not in the initial map, and join only through 'baton cluster add'\n", added)
+			}
+			if len(omitted) > 0 {
+				fmt.Fprintf(output, "The initial map also has %v, which leave only through 'baton cluster remove' or 'declare-lost'.\n", omitted)
+			}
 			reportEditedFiles(command, directory, configurations)
 			return nil
 		},

@@ -53,6 +53,9 @@ func CreateSharedFile(directory string) error {
 
 // LoadConfigurations returns the validated configuration of each node. It writes nothing.
 func LoadConfigurations(directory string, layout *config.Topology) (configurations []Configuration, err error) {
+	if _, _, err := CompareInitialMap(directory, layout); err != nil {
+		return nil, err
+	}
 	for _, node := range layout.ListNodes() {
 		generated, generatedErr := generateConfiguration(directory, node)
 		edited, editedErr := loadEditedFile(filepath.Join(GetNodeDirectory(directory, node.ID), config.NodeFileName))

@@ -2,6 +2,7 @@ package provision
 
 import (
 	"crypto/x509"
+	"fmt"
 	"os"
 	"path/filepath"
 	"testing"
@@ -93,4 +94,18 @@ func TestOnlyANewClusterGetsBootstrapFiles(t *testing.T) {
 	require.NoError(t, RemoveBootstrapFiles("."))
 	require.NoError(t, WriteCluster(".", layout))
 	require.Empty(t, listNodeFiles(".", config.BootstrapFileName))
+}
+
+func TestTopologyCannotChangeANodeOfTheInitialMap(t *testing.T) {
+	layout := createCluster(t)
+	layout.Nodes[2].Name = "lis/1"
+	added, omitted, err := CompareInitialMap(".", layout)
+	require.NoError(t, err)
+	require.Equal(t, "[lis/1] [sto/1]", fmt.Sprint(added, omitted))
+
+	layout.Nodes[1].Region = "south"
+	require.ErrorContains(t, WriteCluster(".", layout), `node mil/1 has region="mil"`)
+	require.NoError(t, os.Remove(config.InitialMapFileName))
+	require.NoError(t, WriteCluster(".", layout))
+	require.Contains(t, string(readFile(t, "nodes/ams/1/initial-map.yaml")), "south")
 }

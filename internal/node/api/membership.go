@@ -3,6 +3,7 @@ package api
 import (
 	"context"
 	"net/http"
+	"slices"
 	"strings"
 	"time"
 
@@ -30,8 +31,13 @@ type MembershipChange struct {
 	Nodes []NewNode `json:"nodes,omitempty"`
 	// Targets names the nodes or sites of every other action.
 	Targets []string `json:"targets,omitempty"`
-	// AcceptDataLoss lets "declare-lost" cover more than one site.
+	// AcceptDataLoss lets "declare-lost" proceed although data may be missing in a second site.
 	AcceptDataLoss bool `json:"accept_data_loss,omitempty"`
+}
+
+// namesNode reports whether Targets has id itself, and not only its site.
+func (c MembershipChange) namesNode(id topology.NodeID) bool {
+	return slices.Contains(c.Targets, string(id))
 }
 
 // EraseCheck says whether the disks of some nodes may be erased now.
@@ -93,12 +99,21 @@ func (s *Server) startChange(action string, change MembershipChange, done func(e
 	case "drain":
 		start = service.DrainNodes
 	case "undrain":
-		start = service.UndrainNodes
+		start = func(nodes []topology.NodeID, done func(error)) {
+			isSkipped := func(id topology.NodeID) bool { return !change.namesNode(id) && s.Engine.Env.Topology.Map().IsLost(id) }
+			if members := slices.DeleteFunc(slices.Clone(nodes), isSkipped); len(members) > 0 {
+				nodes = members
+			}
+			service.UndrainNodes(nodes, done)
+		}
 	case "remove":
 		start = service.RemoveNodes
 	case "declare-lost":
 		start = func(nodes []topology.NodeID, done func(error)) {
-			service.DeclareLost(nodes, change.AcceptDataLoss, done)
+			service.ListReplacements(slices.DeleteFunc(slices.Clone(nodes), change.namesNode), func(replacements []topology.NodeID) {
+				isReplacement := func(id topology.NodeID) bool { return slices.Contains(replacements, id) }
+				service.DeclareLost(slices.DeleteFunc(nodes, isReplacement), change.AcceptDataLoss, done)
+			})
 		}
 	default:
 		done(protocol.Errorf(protocol.CodeNotFound, "action %.40q is not add, drain, undrain, remove or declare-lost", action))

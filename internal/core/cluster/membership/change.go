@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/covey-live/baton/internal/core/cluster/topology"
+	"github.com/covey-live/baton/internal/core/lease/record"
 	"github.com/covey-live/baton/protocol"
 )
 
@@ -15,12 +16,16 @@ func (s *Service) AddNodes(nodes []topology.Node, done func(error)) {
 		var added []topology.Node
 		for _, node := range nodes {
 			existing, found := current.FindNode(node.ID)
-			existing.State, existing.IsLeaving = node.State, node.IsLeaving
+			isDraining := existing.State == topology.NodeDraining
+			existing.State, existing.IsLeaving, existing.IsReplacement = node.State, node.IsLeaving, node.IsReplacement
 			switch {
 			case !found:
+				node.IsReplacement = isReplacingSite(current, node.Site)
 				added = append(added, node)
 			case current.IsLost(node.ID):
 				return nil, newDepartedError(node.ID)
+			case isDraining:
+				return nil, protocol.Errorf(protocol.CodeConflict, "node %s is a member that is draining: undrain it instead", node.ID)
 			case existing != node:
 				return nil, protocol.Errorf(protocol.CodeConflict, "node %s is already a member with region=%q, peer_address=%q, client_url=%q",
 					node.ID, existing.Region, existing.PeerAddress, existing.ClientURL)
@@ -37,8 +42,22 @@ func (s *Service) DrainNodes(nodes []topology.NodeID, done func(error)) {
 		if siteCount := next.CountActiveSites(); siteCount < topology.MinSiteCount {
 			return nil, protocol.Errorf(protocol.CodeConflict, "draining %v would leave %d active sites, but surviving the loss of a site needs %d", nodes, siteCount, topology.MinSiteCount)
 		}
+		if sites := s.listWritableSites(next); len(sites) < record.WriteQuorum && len(sites) < len(s.listWritableSites(current)) {
+			return nil, protocol.Errorf(protocol.CodeConflict, "draining %v would leave only the sites %q running with a usable disk, but streams need %d", nodes, sites, record.WriteQuorum)
+		}
 		return next, nil
 	})
+}
+
+// listWritableSites returns the sites that can take a new segment under clusterMap.
+func (s *Service) listWritableSites(clusterMap *topology.Map) []string {
+	var writable []topology.NodeID
+	for _, node := range clusterMap.Nodes {
+		if status := s.peers.GetStatus(node.ID); node.State == topology.NodeActive && status.IsReachable && status.AcceptsSegments && !status.IsDraining {
+			writable = append(writable, node.ID)
+		}
+	}
+	return listSites(clusterMap, writable)
 }
 
 // UndrainNodes makes draining nodes active again, and cancels their removal.

@@ -39,8 +39,12 @@ type testCluster struct {
 }
 
 func newCluster(t *testing.T, seed uint64, siteCount int) *testCluster {
+	return newClusterWithMap(t, seed, world.NewMap(siteCount, 1, testShardCount))
+}
+
+func newClusterWithMap(t *testing.T, seed uint64, initialMap *topology.Map) *testCluster {
 	c := &testCluster{t: t, nodes: map[topology.NodeID]testNode{}}
-	c.World = world.New(world.Config{Seed: seed, Map: world.NewMap(siteCount, 1, testShardCount), EncodeMessages: true, OnStart: func(node *world.Node) {
+	c.World = world.New(world.Config{Seed: seed, Map: initialMap, EncodeMessages: true, OnStart: func(node *world.Node) {
 		leases, err := lease.NewService(node.Env, node.Registers)
 		require.NoError(t, err)
 		controller := flow.NewController(node.Env, node.Registers, flow.Options{})

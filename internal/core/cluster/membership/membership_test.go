@@ -1,6 +1,7 @@
 package membership_test
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -67,8 +68,16 @@ func TestOldGroupKeepsItsStateUntilTheHandover(t *testing.T) {
 	t.Parallel()
 	c := newCluster(t, 1, 3)
 	require.NoError(t, c.addNodes("a/1", c.createNodes("defghijklmnopq")))
-	require.NoError(t, c.changeNodes("a/1", testNode.DrainNodes, "abc"))
+	c.Network.Filter = func(packet world.Packet) world.Action { // No move starts before the drain.
+		if fmt.Sprintf("%T", packet.Message) == "*membership.statusRequest" {
+			return world.Drop
+		}
+		return world.Deliver
+	}
 	c.startNodes("defghijklmnopq")
+	c.RunFor(2 * time.Second)
+	require.NoError(t, c.changeNodes("a/1", testNode.DrainNodes, "abc"))
+	c.Network.Filter = nil
 	var moving *topology.Map
 	c.waitUntil(func() bool {
 		return slices.ContainsFunc(listIDs("abc"), func(id topology.NodeID) bool { moving = c.getMap(id); return moving.IsMoving() })
@@ -230,6 +239,7 @@ func TestUndrainRestoresTheOriginalGroups(t *testing.T) {
 	c := newCluster(t, 1, 5)
 	require.NoError(t, c.changeNodes("a/1", testNode.DrainNodes, "e"))
 	c.waitUntil(func() bool { return c.getMap("a/1").IsMoving() })
+	require.ErrorContains(t, c.addNodes("a/1", []topology.Node{c.GetNode("e/1").Node}), "undrain it")
 	require.NoError(t, c.changeNodes("a/1", testNode.UndrainNodes, "e"))
 	c.waitUntilBalanced("a/1")
 	require.Len(t, c.nodes["e/1"].lease.ListLocalShards(), testShardCount)

@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/covey-live/baton/internal/core/cluster/topology"
+	"github.com/covey-live/baton/internal/testkit/sim/world"
 )
 
 func (c *testCluster) waitUntilVotingInAllShards(id topology.NodeID) {
@@ -48,4 +49,28 @@ func TestMemberThatMissedAMoveReplacesAFailedSite(t *testing.T) {
 		c.waitUntilVotingInAllShards("c/1")
 		load.checkHistory()
 	}
+}
+
+func TestShardsSurviveTheLossOfADominantRegion(t *testing.T) {
+	t.Parallel()
+	nodes := world.NewMap(5, 1, 1).Nodes
+	for index, region := range "wwwsn" {
+		nodes[index].Region = string(region)
+	}
+	c := newClusterWithMap(t, 1, topology.NewMap(nodes, testShardCount))
+	load := c.startTakeovers(16, 100*time.Millisecond)
+	c.waitUntilBalanced("d/1")
+	c.crashNodes("abc")
+	load.checkHistory()
+	require.NoError(t, c.declareLost("d/1", "abc", true))
+}
+
+func TestDrainNeedsTwoOtherRunningSites(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 1, 3)
+	require.NoError(t, c.addNodes("a/1", c.createNodes("de")))
+	require.ErrorContains(t, c.changeNodes("a/1", testNode.DrainNodes, "ab"), `only the sites ["c"]`)
+	c.startNodes("de")
+	c.waitUntilBalanced("a/1")
+	require.NoError(t, c.changeNodes("a/1", testNode.DrainNodes, "ab"))
 }

@@ -73,7 +73,8 @@ type Map struct {
 // NewMap returns version 1 of the map of nodes.
 func NewMap(nodes []Node, shardCount int) *Map {
 	initial := &Map{Version: 1, ShardCount: shardCount, Nodes: sortNodes(nodes)}
-	for _, members := range initial.PlanGroups() {
+	// Every release must compute the same version 1, so this ignores HasDominantRegion.
+	for _, members := range initial.planGroupsOfSize(MaxGroupSize) {
 		initial.Shards = append(initial.Shards, Shard{Group: Group{Generation: 1, Members: members}})
 	}
 	return initial

@@ -77,6 +77,20 @@ func (m *Map) CountActiveSites() int {
 	return len(sites)
 }
 
+// HasDominantRegion reports whether one region would hold a majority of every group of MaxGroupSize, but
+// of no group of MinSiteCount: there are three regions, of which two have a single active site.
+func (m *Map) HasDominantRegion() bool {
+	isCounted, siteCounts, largestCount := map[string]bool{}, map[string]int{}, 0
+	for _, node := range m.Nodes {
+		if node.State == NodeActive && !isCounted[node.Site] {
+			isCounted[node.Site] = true
+			siteCounts[node.Region]++
+			largestCount = max(largestCount, siteCounts[node.Region])
+		}
+	}
+	return len(siteCounts) >= MinSiteCount && len(isCounted) >= MaxGroupSize && len(isCounted)-largestCount <= MaxGroupSize/2
+}
+
 // candidate is an active node with its rendezvous score for one shard.
 type candidate struct {
 	node  *Node
@@ -86,7 +100,13 @@ type candidate struct {
 // PlanGroups returns, for each shard, the sorted members that rendezvous hashing over the active
 // nodes assigns to it. It sorts the nodes once per shard, so callers keep the result.
 func (m *Map) PlanGroups() [][]NodeID {
-	groupSize := MaxGroupSize
+	if m.HasDominantRegion() {
+		return m.planGroupsOfSize(MinSiteCount)
+	}
+	return m.planGroupsOfSize(MaxGroupSize)
+}
+
+func (m *Map) planGroupsOfSize(groupSize int) [][]NodeID {
 	if siteCount := m.CountActiveSites(); siteCount < MaxGroupSize {
 		groupSize = min(siteCount, MinSiteCount)
 	}

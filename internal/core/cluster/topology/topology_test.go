@@ -94,3 +94,15 @@ func TestSelectNodesMatchesNamesAndSites(t *testing.T) {
 	_, err = SelectNodes(nodes, []string{"site0", "region0"})
 	require.ErrorContains(t, err, `"region0"`)
 }
+
+func TestNoRegionAmongThreeHoldsAMajority(t *testing.T) {
+	for regions, expectedSize := range map[string]int{"wwwsn": 3, "wwwwwwsn": 3, "wwwssn": 5, "wwwsne": 5, "wwwws": 5} {
+		nodes := newNodes(1, len(regions), 2)
+		for index := range nodes {
+			nodes[index].Region = string(regions[index/2])
+		}
+		clusterMap := NewMap(nodes, 1)
+		require.Len(t, clusterMap.PlanGroups()[0], expectedSize, regions)
+		require.Len(t, clusterMap.Shards[0].Group.Members, MaxGroupSize, "version 1 is that of every release")
+	}
+}
