@@ -33,6 +33,12 @@ func (s Settings) addFields(prefix string, section reflect.Value) {
 			s.addFields(key+".", value)
 		case reflect.String:
 			s[key] = strconv.Quote(value.String())
+		case reflect.Slice:
+			var elements []string
+			for _, element := range value.Seq2() {
+				elements = append(elements, strconv.Quote(fmt.Sprint(element)))
+			}
+			s[key] = "[" + strings.Join(elements, ", ") + "]"
 		default:
 			s[key] = fmt.Sprint(value.Interface())
 		}

@@ -61,3 +61,12 @@ func TestEmptySharedFileIsRefused(t *testing.T) {
 	require.NoError(t, WriteFile("baton.yaml", nil))
 	require.ErrorContains(t, WriteCluster(".", layout), "baton.yaml is empty")
 }
+
+func TestGeneratedFileKeepsLists(t *testing.T) {
+	layout := createCluster(t)
+	require.NoError(t, WriteFile("baton.yaml", []byte(`load_balancers: {forwarded_for: [10.0.1.5, 10.0.1.6], proxy_protocol: ["::1"]}`)))
+	require.NoError(t, WriteCluster(".", layout))
+	settings, err := config.LoadNode("nodes/ams/1/baton.yaml")
+	require.NoError(t, err)
+	require.Equal(t, config.LoadBalancers{ForwardedFor: []string{"10.0.1.5", "10.0.1.6"}, ProxyProtocol: []string{"::1"}}, settings.LoadBalancers)
+}
