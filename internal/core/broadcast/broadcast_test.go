@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/covey-live/baton/internal/core/broadcast"
+	"github.com/covey-live/baton/internal/core/cluster/topology"
 	"github.com/covey-live/baton/internal/core/engine"
 	"github.com/covey-live/baton/internal/core/env"
 	"github.com/covey-live/baton/internal/core/lease"
@@ -159,4 +160,14 @@ func TestEventsOfAStormDelayNoAck(t *testing.T) {
 	expected := measureAckDelay(false, 0)
 	require.InDelta(t, expected, measureAckDelay(true, 0), float64(time.Millisecond))
 	require.InDelta(t, expected, measureAckDelay(true, 15*time.Second), float64(time.Millisecond))
+}
+
+func TestListingSucceedsThroughoutAMembershipChange(t *testing.T) {
+	c := newCluster(t, 4, false)
+	c.importBroadcast("news", 1000, 2000)
+	c.runOperation(func(e *engine.Engine, done func(error)) { e.Membership.DrainNodes([]topology.NodeID{"d/1"}, done) })
+	for c.Nodes[0].Env.Topology.Map().Version < 4 { // The drain, and the start and end of the moves.
+		require.Less(t, c.Now(), time.Minute)
+		require.Len(t, c.listAllPages(broadcast.Query{}), 1)
+	}
 }

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"maps"
 	"slices"
+	"time"
 
 	"github.com/covey-live/baton/internal/core/cluster/topology"
 	"github.com/covey-live/baton/internal/core/env"
@@ -13,6 +14,8 @@ import (
 
 const (
 	searchTimeout = 2 * callTimeout
+	// searchRetryDelay lets a map spread, or a handover finish.
+	searchRetryDelay = 200 * time.Millisecond
 	// maxSearchCount limits the searches that fill one page.
 	maxSearchCount = 8
 	// minSearchEntries leaves room for an acceptor that has more than its share of a page.
@@ -49,7 +52,7 @@ func (s *Service) ListBroadcasts(query Query, done func(Page, error)) {
 }
 
 func (s *Service) fillPage(query Query, listed []Listed, remainingSearches int, done func(Page, error)) {
-	s.findCandidates(query, func(found candidates, err error) {
+	s.findCandidates(query, s.env.Now()+2*searchTimeout, func(found candidates, err error) {
 		if err != nil {
 			done(Page{}, err)
 			return
@@ -70,8 +73,9 @@ func (s *Service) fillPage(query Query, listed []Listed, remainingSearches int, 
 	})
 }
 
-// findCandidates waits for no node beyond the first majority of each shard.
-func (s *Service) findCandidates(query Query, done func(candidates, error)) {
+// findCandidates waits for no node beyond the first majority of each shard. Until retryUntil, it repeats
+// a search that failed while the map was changing.
+func (s *Service) findCandidates(query Query, retryUntil time.Duration, done func(candidates, error)) {
 	clusterMap, found := s.env.Topology.Map(), candidates{Through: endPosition}
 	// missingVotes has, by shard, the replies that its majority lacks.
 	missingVotes, shardCounts := map[int]int{}, map[topology.NodeID]int{}
@@ -84,6 +88,7 @@ func (s *Service) findCandidates(query Query, done func(candidates, error)) {
 		}
 	}
 	pendingCount, totalShardCount := len(shardCounts), len(missingVotes)
+	isMapChanging := clusterMap.IsMoving()
 	handleReply := func(_ env.Sender, reply *searchReply, err error) {
 		if pendingCount--; len(missingVotes) == 0 {
 			return
@@ -96,9 +101,14 @@ func (s *Service) findCandidates(query Query, done func(candidates, error)) {
 				}
 			}
 		}
-		if len(missingVotes) == 0 {
+		isMapChanging = isMapChanging || err == nil && reply.MapVersion != clusterMap.Version
+		switch {
+		case len(missingVotes) == 0:
 			done(found, nil)
-		} else if pendingCount == 0 {
+		case pendingCount > 0:
+		case (isMapChanging || clusterMap != s.env.Topology.Map()) && s.env.Now() < retryUntil:
+			s.env.AfterFunc(searchRetryDelay, func() { s.findCandidates(query, retryUntil, done) })
+		default:
 			done(candidates{}, protocol.Errorf(protocol.CodeNoQuorum, "in %d of %d shards, no majority of the acceptors searched its index of broadcasts", len(missingVotes), totalShardCount))
 		}
 	}
