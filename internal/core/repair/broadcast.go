@@ -20,9 +20,9 @@ func isAwaitingReconnect(latest record.Record) bool {
 	return latest.Exists() && latest.Open == nil && !latest.HasEnded()
 }
 
-// needsStartTime reports a broadcast that only its first descriptor register can date.
+// needsStartTime reports a stream without a publisher whose record may misstate the start of its latest broadcast.
 func needsStartTime(latest record.Record) bool {
-	return latest.HasEnded() && latest.GetHistory().IsStartUnknown
+	return latest.Open == nil && latest.HasIncompleteHistory() && (latest.GetHistory().IsStartUnknown || latest.SessionStart > 0)
 }
 
 // trackReconnectWindow returns the time until the stream of latest ends. It counts on the local
@@ -65,16 +65,13 @@ func (i *inspection) setBroadcastStartTime(done func(error)) {
 		done(nil)
 		return
 	}
-	i.listDescriptors(i.stream, i.latest.StartOffset, 1, func(page []record.Descriptor, err error) {
-		continueWith(done, func() {
-			i.node.Ingest.SetFirstSealTime(i.stream, i.latest.Revision, append(page, record.Descriptor{})[0].SealedAt, done)
-		})(err)
-	})
+	i.node.Ingest.CompleteHistory(i.stream, i.latest.Revision, done)
 }
 
-// trimBroadcasts deletes the broadcasts that end by start. A stream's latest one is never in the log.
+// trimBroadcasts deletes the broadcasts that end by start. The log is empty until the first one has ended.
 func (i *inspection) trimBroadcasts(start protocol.Offset, done func(error)) {
-	if start == 0 || i.latest.GetHistory().BroadcastCount < 2 {
+	_, isOpen := i.latest.GetHistory().GetOpenBroadcast()
+	if history := i.latest.History; start == 0 || isOpen && history != nil && history.BroadcastCount < 2 {
 		done(nil)
 		return
 	}

@@ -30,7 +30,7 @@ type History struct {
 	// Broadcasts lists the latest retained ones, contiguous and ascending. Earlier ones are in the
 	// broadcast log. Only the last one can change.
 	Broadcasts []Broadcast `cbor:"1,keyasint,omitempty"`
-	// BroadcastCount includes the trimmed ones.
+	// BroadcastCount includes the trimmed ones. After RestoreHistory it only shows whether there were several.
 	BroadcastCount uint64 `cbor:"2,keyasint,omitempty"`
 	// PublisherEpoch is the latest epoch that opened a segment for an encoder.
 	PublisherEpoch protocol.Epoch `cbor:"3,keyasint,omitempty"`
@@ -185,13 +185,32 @@ func (r *Record) DropMovedHistory(moved HistoryProgress) {
 	r.History = &h
 }
 
-// SetFirstSealTime dates a broadcast with IsStartUnknown. sealedAt is 0 if no segment is retained.
-func (r *Record) SetFirstSealTime(sealedAt int64) {
+// HasIncompleteHistory reports that only the broadcast log and the descriptor registers show where and
+// when the latest broadcast started (B5).
+func (r Record) HasIncompleteHistory() bool {
+	return r.StartOffset < r.SealedEnd && (r.History == nil || r.History.IsStartUnknown && len(r.History.Broadcasts) > 0)
+}
+
+// RestoreHistory completes a record with HasIncompleteHistory. logged is the last broadcast that the
+// record has dropped, or the zero value. sealedAt is that of the first retained segment after it, or 0.
+func (r *Record) RestoreHistory(logged Broadcast, sealedAt int64) {
 	h := r.GetHistory()
-	if h.IsStartUnknown && len(h.Broadcasts) > 0 {
-		first := h.Broadcasts[0]
-		first.StartedAt = min(first.StartedAt, cmp.Or(sealedAt, first.StartedAt))
-		h.Broadcasts = []Broadcast{first}
+	latest := h.Broadcasts[0]
+	if sealedAt = cmp.Or(sealedAt, latest.StartedAt); logged.HasEnded() {
+		latest.Start, latest.StartedAt = logged.End, max(sealedAt, logged.EndedAt)
+	} else {
+		latest.StartedAt = min(latest.StartedAt, sealedAt)
+	}
+	if latest.HasEnded() {
+		latest.EndedAt = max(latest.EndedAt, latest.StartedAt)
+	}
+	switch {
+	case !logged.HasEnded():
+		h.Broadcasts = []Broadcast{latest}
+	case logged.End == r.SealedEnd:
+		h.Broadcasts, h.BroadcastCount, h.IsLive = []Broadcast{logged}, 2, false
+	default:
+		h.Broadcasts, h.BroadcastCount = []Broadcast{logged, latest}, 2
 	}
 	h.IsStartUnknown = false
 	r.History = &h

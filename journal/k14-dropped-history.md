@@ -1,0 +1,20 @@
+# K14: a first-release node drops a stream's broadcasts
+
+**Found by** the developers, as a documented limit; an independent tester (a model) wrote the script. After one broadcast on a
+node that was not upgraded, the earlier ones were merged or missing for good.
+
+**Cause.** 42c205a does not know `Record.History`, and drops it. The latest broadcast was only there, and the next takeover
+took the whole log for one broadcast.
+
+| Option | Result |
+|---|---|
+| Upgraded acceptors refuse such a record | The old node can serve nobody, and an old majority accepts it anyway. Not built. |
+| Acceptors keep the history that they replace | It may never have been chosen (B1). Not built. |
+| Copy each broadcast to the broadcast log when it ends, and restore from there (B5) | Chosen. It needs no new format, and also covers a rollback. |
+
+**Test.** `TestBroadcastsOutliveARecordWithoutAHistory`. **Cost.** One register write per ended broadcast, and up to two round trips in the first
+takeover of a first-release record.
+
+**Not fixed.** Ends that only the old node saw were never recorded, and a broadcast that is open when it reaches that node is dated by its first seal. Undelivered
+events are still dropped if `webhook.url` is set before the upgrade is complete: logging each at once would double the register writes of a storm.
+The `stream_ended` that is not final is sent by the old binary from its own reading of the replies.
