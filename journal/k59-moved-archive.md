@@ -12,6 +12,8 @@ archived. The last replicas are dropped only in the swap that follows a verifica
 archived have no ID: they stay readable, and those with replicas are verified again. A marker object in the bucket would survive a
 change of endpoint, but a partial copy of the bucket would have it too.
 
+Testers then found two faults in this: [K245](k245-unnamed-store.md) and [K246](k246-site-endpoints.md).
+
 **Tests.** `TestSegmentsOfAnotherStoreAreUploadedBeforeTheirCopiesAreDropped`, `TestRemovingTheArchiveRestoresThreeCopies`,
 `TestSegmentThatOnlyAnotherStoreHasStaysInTheBacklog`, and two mutants.
 

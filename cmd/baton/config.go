@@ -101,6 +101,7 @@ func checkClusterSettings(directory string, configurations []provision.Configura
 	for _, c := range configurations {
 		keys = append(keys, c.GetEffective().GetClusterSettings().ListDifferentKeys(configurations[0].GetEffective().GetClusterSettings())...)
 	}
+	keys = slices.DeleteFunc(keys, func(key string) bool { return key == "archive.endpoint" }) // Sites may reach one store at different addresses.
 	if len(keys) == 0 {
 		return nil
 	}

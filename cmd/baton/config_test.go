@@ -20,4 +20,6 @@ func TestClusterWithDifferentDeletionSettingsIsRefused(t *testing.T) {
 	require.NoError(t, loadWithOverride("max_streams: 5"))
 	require.ErrorContains(t, loadWithOverride("retention: {max_age: 10s}"), "retention.max_age=10s")
 	require.ErrorContains(t, loadWithOverride("archive: {endpoint: 'https://s3.example', bucket: video}"), `archive.bucket="video"`)
+	require.NoError(t, provision.WriteFile("baton.yaml", []byte("archive: {endpoint: 'https://s3.example', bucket: video}")))
+	require.NoError(t, loadWithOverride("archive: {endpoint: 'https://private.example'}"))
 }

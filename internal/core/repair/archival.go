@@ -2,39 +2,82 @@ package repair
 
 import (
 	"errors"
+	"fmt"
+	"slices"
+	"time"
 
+	"github.com/covey-live/baton/internal/core/cluster/topology"
+	"github.com/covey-live/baton/internal/core/env"
 	"github.com/covey-live/baton/internal/core/lease/record"
 	"github.com/covey-live/baton/internal/core/read"
 	"github.com/covey-live/baton/protocol"
 )
+
+// objectTimeout covers the timeout of a request to the store, and a round trip.
+const objectTimeout = 12 * time.Second
+
+// ErrColdObject is the error of Archive.Read for an object that exists, but needs a restore.
+var ErrColdObject = errors.New("object is in cold storage")
 
 var errNoCompleteCopy = errors.New("no reachable replica has a complete copy")
 
 // archiveSegment has a replica upload the segment, and records that in the descriptor. The replica
 // is random, so that one without access to the store does not block the retries.
 func (s *Service) archiveSegment(audited auditedSegment, done func(error)) {
-	markArchived := continueWith(done, func() { s.markArchived(audited.stream, audited.Descriptor, done) })
+	finish := func(verifiedID uint64) {
+		s.findObject(audited, verifiedID, continueWith(done, func() { s.markArchived(audited.stream, audited.Descriptor, done) }))
+	}
 	switch complete := audited.selectReplicas(audited.Replicas, copyComplete); {
 	case !s.needsArchival(audited.Descriptor):
 		done(nil)
-	case isOnlyInArchive(audited.Descriptor):
-		s.findMovedObject(audited.stream, audited.Descriptor, markArchived)
+	case isOnlyInArchive(audited.Descriptor): // An earlier release archived it, or an operator copies it from another store.
+		finish(0)
 	case len(complete) == 0:
 		done(errNoCompleteCopy)
 	default:
-		request := &transferRequest{Stream: audited.stream, Segment: audited.Descriptor, Priority: len(complete), IsUpload: true, ArchiveID: s.archiveID}
-		s.requestTransfer(complete[s.env.Random.IntN(len(complete))].Node, request, markArchived)
+		uploader := complete[s.env.Random.IntN(len(complete))].Node
+		request := &transferRequest{Stream: audited.stream, Segment: audited.Descriptor, Priority: len(complete), IsUpload: true, ArchiveID: s.archiveIDs[uploader]}
+		s.requestTransfer(uploader, request, continueWith(done, func() { finish(request.ArchiveID) }))
 	}
 }
 
-// findMovedObject reads the end of an object that only an operator can have copied from another store.
-func (s *Service) findMovedObject(stream string, sealed record.Descriptor, done func(error)) {
-	s.node.Archive.Read(read.SegmentRange{Stream: stream, Segment: sealed, From: sealed.End - 1, End: sealed.End}, 1, func(_ []protocol.Chunk, err error) {
-		if err != nil {
-			s.env.Metrics.Add(archiveFailuresCounter, 1)
-			s.env.Logger.Warn("a segment without local copies was archived in another store, and this one does not return it", "stream", stream, "error", err)
+// findObject fails unless each endpoint of a reachable node, other than that of verifiedID, has the object
+// of a segment. Only that tells another address of the store from another store.
+func (s *Service) findObject(audited auditedSegment, verifiedID uint64, done func(error)) {
+	s.refreshArchiveIDs()
+	runConcurrently(s.usedArchiveIDs, func(archiveID uint64, done func(error)) {
+		nodes := slices.DeleteFunc(s.listReachableNodes(), func(node topology.NodeID) bool { return s.archiveIDs[node] != archiveID })
+		if archiveID == s.archiveID {
+			nodes = []topology.NodeID{s.env.Self}
 		}
-		done(err)
+		if archiveID == verifiedID || len(nodes) == 0 {
+			done(nil)
+			return
+		}
+		node := nodes[s.env.Random.IntN(len(nodes))]
+		env.Call(s.env.Router, node, &objectRequest{audited.stream, audited.Descriptor, archiveID}, objectTimeout, func(_ env.Sender, reply *objectReply, err error) {
+			if err == nil && !reply.IsFound {
+				err = fmt.Errorf("the archive of node %s does not return the object", node)
+			}
+			done(err)
+		})
+	}, done)
+}
+
+// serveObjectLookup reads the last chunk of the object.
+func (s *Service) serveObjectLookup(_ env.Sender, request *objectRequest, respond func(*objectReply)) {
+	if s.node.Archive == nil || request.ArchiveID != s.archiveID {
+		respond(&objectReply{})
+		return
+	}
+	sealed := request.Segment
+	s.node.Archive.Read(read.SegmentRange{Stream: request.Stream, Segment: sealed, From: sealed.End - 1, End: sealed.End}, 1, func(_ []protocol.Chunk, err error) {
+		isFound := err == nil || errors.Is(err, ErrColdObject)
+		if !isFound {
+			s.env.Metrics.Add(archiveFailuresCounter, 1)
+			s.env.Logger.Warn("the archive does not return a segment, which may be in another store", "stream", request.Stream, "error", err)
+		}
+		respond(&objectReply{isFound})
 	})
 }
 

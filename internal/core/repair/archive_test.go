@@ -94,15 +94,21 @@ func (c *testCluster) moveArchive(store *fakearchive.Store, survivesSiteLoss boo
 	}
 }
 
+// removeArchiveIDs leaves the descriptors as an earlier release writes them.
+func (c *testCluster) removeArchiveIDs() {
+	for _, archived := range c.listDescriptors() {
+		require.True(c.t, archived.Archived)
+		archived.ArchiveID, archived.Version = 0, archived.Version+1
+		c.runOperation(func(e *engine.Engine, done func(error)) { e.Lease.SwapDescriptor(stream, archived, done) })
+	}
+}
+
 func TestSegmentsOfAnotherStoreAreUploadedBeforeTheirCopiesAreDropped(t *testing.T) {
 	for _, isEarlierRelease := range []bool{false, true} {
 		t.Run(fmt.Sprintf("is_earlier_release=%t", isEarlierRelease), func(t *testing.T) {
 			c := newAuditedCluster(t, 3, withArchive(false))
-			for _, archived := range c.listDescriptors() {
-				if require.True(t, archived.Archived); isEarlierRelease {
-					archived.ArchiveID, archived.Version = 0, archived.Version+1
-					c.runOperation(func(e *engine.Engine, done func(error)) { e.Lease.SwapDescriptor(stream, archived, done) })
-				}
+			if isEarlierRelease {
+				c.removeArchiveIDs()
 			}
 			c.moveArchive(&fakearchive.Store{IsUnavailable: true}, true)
 			require.GreaterOrEqual(t, c.countStoredCopies(), 2*3)
@@ -122,15 +128,22 @@ func TestRemovingTheArchiveRestoresThreeCopies(t *testing.T) {
 }
 
 func TestSegmentThatOnlyAnotherStoreHasStaysInTheBacklog(t *testing.T) {
-	c := newAuditedCluster(t, 1, withArchive(true))
-	previous := c.store
-	c.moveArchive(&fakearchive.Store{}, true)
-	require.EqualValues(t, 1, c.sumGauge("baton_archive_backlog_segments"))
-	for key, chunks := range previous.Objects.All() {
-		c.store.Objects.Set(key, chunks)
+	for _, isEarlierRelease := range []bool{false, true} {
+		t.Run(fmt.Sprintf("is_earlier_release=%t", isEarlierRelease), func(t *testing.T) {
+			c := newAuditedCluster(t, 1, withArchive(true))
+			if isEarlierRelease {
+				c.removeArchiveIDs()
+			}
+			previous := c.store
+			c.moveArchive(&fakearchive.Store{}, true)
+			require.EqualValues(t, 1, c.sumGauge("baton_archive_backlog_segments"))
+			for key, chunks := range previous.Objects.All() {
+				c.store.Objects.Set(key, chunks)
+			}
+			c.requireReadable(0)
+			c.waitForGauge("baton_archive_backlog_segments", 0)
+		})
 	}
-	c.requireReadable(0)
-	c.waitForGauge("baton_archive_backlog_segments", 0)
 }
 
 func TestDroppedCopyIsListedAgainIfTheOthersAreDamaged(t *testing.T) {
@@ -146,4 +159,32 @@ func TestDroppedCopyIsListedAgainIfTheOthersAreDamaged(t *testing.T) {
 	c.Network.Release(nil)
 	c.waitForCopies(2)
 	c.requireReadable(0)
+}
+
+func TestNodesMayReachOneStoreAtDifferentEndpoints(t *testing.T) {
+	c := newCluster(t, withArchive(true))
+	private := c.findCoordinator()
+	c.overrideNode(private, func(options *engine.Options) { options.Repair.ArchiveEndpoint = "private" })
+	c.publishSegments(3)
+	c.waitForStoredCopies(0)
+	archived := c.listDescriptors()
+	private.Crash()
+	c.RunFor(time.Minute)
+	c.publishSegments(1)
+	c.waitForStoredCopies(0)
+	require.Equal(t, archived, c.listDescriptors()[:3])
+	c.deleteStream()
+	c.waitUntil(func() bool { return c.store.Objects.Len() == 0 })
+}
+
+func TestCopiesStayUntilEveryEndpointHasTheObject(t *testing.T) {
+	c := newCluster(t, withArchive(true))
+	moved := c.Nodes[4]
+	c.overrideNode(moved, func(options *engine.Options) {
+		options.Repair.ArchiveEndpoint, options.Archive = "other store", (&fakearchive.Store{}).NewArchive(moved.Env, moved.Chunks)
+	})
+	c.publishSegments(1)
+	c.RunFor(10 * time.Minute)
+	require.True(t, c.hasCopies(3))
+	require.EqualValues(t, 1, c.sumGauge("baton_archive_backlog_segments"))
 }

@@ -95,6 +95,18 @@ type transferReply struct {
 	Status transferStatus `cbor:"1,keyasint,omitempty"`
 }
 
+// objectRequest asks whether the receiver's archive, which must be ArchiveID, has the object of a segment.
+// Earlier releases ignore it.
+type objectRequest struct {
+	Stream    string            `cbor:"1,keyasint"`
+	Segment   record.Descriptor `cbor:"2,keyasint"`
+	ArchiveID uint64            `cbor:"3,keyasint"`
+}
+
+type objectReply struct {
+	IsFound bool `cbor:"1,keyasint,omitempty"`
+}
+
 // obsoleteCopy is a hint that the receiver's copy can be deleted. The receiver finds its own evidence.
 type obsoleteCopy struct {
 	Key record.SegmentKey `cbor:"1,keyasint"`
@@ -163,3 +175,5 @@ func (*backlogReply) Route() env.Route    { return newRoute(128) }
 func (*deletedStream) Route() env.Route   { return newRoute(129) }
 func (*locateRequest) Route() env.Route   { return newRoute(130) }
 func (*locateReply) Route() env.Route     { return newRoute(131) }
+func (*objectRequest) Route() env.Route   { return newRoute(132) }
+func (*objectReply) Route() env.Route     { return newRoute(133) }

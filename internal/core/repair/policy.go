@@ -4,8 +4,11 @@ import (
 	"crypto/sha256"
 	"encoding/binary"
 	"errors"
+	"maps"
+	"slices"
 
 	"github.com/covey-live/baton/internal/core/cluster/settings"
+	"github.com/covey-live/baton/internal/core/cluster/topology"
 	"github.com/covey-live/baton/internal/core/lease/record"
 )
 
@@ -16,11 +19,32 @@ var errArchiveNotAgreed = errors.New("the archive settings of other nodes differ
 
 func (s *Service) loadPolicy() {
 	if s.node.Archive != nil {
-		digest := sha256.Sum256([]byte(s.options.ArchiveLocation))
-		s.archiveID = max(binary.BigEndian.Uint64(digest[:]), 1)
+		s.archiveID = s.computeArchiveID(s.options.ArchiveEndpoint)
 	}
+	s.refreshArchiveIDs()
 	s.unanimousArchiveID = loadLocalValue[uint64](s.node.Registers, unanimousArchiveKey)
 	s.node.Settings.OnPolicyChange(s.handlePolicyChange)
+}
+
+func (s *Service) computeArchiveID(endpoint string) uint64 {
+	digest := sha256.Sum256([]byte(endpoint + s.options.ArchiveLocation))
+	return max(binary.BigEndian.Uint64(digest[:]), 1)
+}
+
+func (s *Service) refreshArchiveIDs() {
+	if s.node.Archive == nil {
+		return
+	}
+	previous := s.usedArchiveIDs
+	s.archiveIDs = map[topology.NodeID]uint64{s.env.Self: s.archiveID}
+	for _, node := range s.env.Topology.Map().Nodes {
+		if endpoint, found := s.node.Settings.FindArchiveEndpoint(node.ID); found {
+			s.archiveIDs[node.ID] = s.computeArchiveID(endpoint)
+		}
+	}
+	if s.usedArchiveIDs = slices.Compact(slices.Sorted(maps.Values(s.archiveIDs))); !slices.Equal(s.usedArchiveIDs, previous) {
+		s.handlePolicyChange()
+	}
 }
 
 // getPolicy keeps local copies while any node, even a stopped one, may be unable to read the archive.
@@ -53,22 +77,20 @@ func (s *Service) handlePolicyChange() {
 	}
 }
 
-// isInOwnArchive reports that the object of a segment was verified in this node's archive.
+// isInOwnArchive reports that the object of a segment was verified in this node's archive, through an endpoint
+// that a node still uses.
 func (s *Service) isInOwnArchive(sealed record.Descriptor) bool {
-	return sealed.Archived && s.node.Archive != nil && sealed.ArchiveID == s.archiveID
+	return sealed.Archived && slices.Contains(s.usedArchiveIDs, sealed.ArchiveID)
 }
 
 // mayBeInOwnArchive includes the segments that an earlier release archived, which name no store.
 func (s *Service) mayBeInOwnArchive(sealed record.Descriptor) bool {
-	return sealed.Archived && s.node.Archive != nil && (sealed.ArchiveID == 0 || sealed.ArchiveID == s.archiveID)
+	return sealed.Archived && s.node.Archive != nil && (sealed.ArchiveID == 0 || s.isInOwnArchive(sealed))
 }
 
 // needsArchival includes an archived segment whose last replicas may go, since that takes a new verification.
 func (s *Service) needsArchival(sealed record.Descriptor) bool {
-	if isOnlyInArchive(sealed) {
-		return s.node.Archive != nil && !s.mayBeInOwnArchive(sealed)
-	}
-	return s.node.Archive != nil && (!s.isInOwnArchive(sealed) || s.getPolicy().ArchiveSurvivesSiteLoss)
+	return s.node.Archive != nil && (!s.isInOwnArchive(sealed) || s.getPolicy().ArchiveSurvivesSiteLoss && !isOnlyInArchive(sealed))
 }
 
 // countRequiredCopies returns 0 only once markArchived has dropped all replicas.

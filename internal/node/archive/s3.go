@@ -2,6 +2,7 @@ package archive
 
 import (
 	"context"
+	"fmt"
 	"io"
 	"net/url"
 	"path"
@@ -9,6 +10,8 @@ import (
 	"sync/atomic"
 
 	"github.com/minio/minio-go/v7"
+
+	"github.com/covey-live/baton/internal/core/repair"
 )
 
 // listPageSize is small because the caller usually needs only the first name.
@@ -55,6 +58,9 @@ func (s *s3Store) OpenRange(ctx context.Context, name string, position, length i
 		return nil, err
 	}
 	body, _, _, err := s.client.GetObject(ctx, s.bucket, s.getKey(name), options)
+	if minio.ToErrorResponse(err).Code == "InvalidObjectState" {
+		return nil, fmt.Errorf("%w: %w", repair.ErrColdObject, err)
+	}
 	return body, err
 }
 

@@ -24,6 +24,8 @@ import (
 
 	"github.com/covey-live/baton/internal/core/env"
 	"github.com/covey-live/baton/internal/core/lease/record"
+	"github.com/covey-live/baton/internal/core/read"
+	"github.com/covey-live/baton/internal/core/repair"
 	"github.com/covey-live/baton/internal/node/archive/localstore"
 	"github.com/covey-live/baton/internal/node/host"
 	"github.com/covey-live/baton/internal/testkit/testenv"
@@ -84,7 +86,7 @@ type fakeS3 struct {
 	ignoresObjectMD5, ignoresPartMD5, checksOnlyProbes, deniesProbes, copiesETag, usesKMS, truncates bool
 
 	corruptsInTransit bool
-	deletionErrorCode string
+	objectErrorCode   string
 	object            []byte
 	etag              string
 }
@@ -97,8 +99,8 @@ func (f *fakeS3) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		}
 	case r.Method == http.MethodPost:
 		_, _ = io.WriteString(w, "<InitiateMultipartUploadResult><UploadId>1</UploadId></InitiateMultipartUploadResult>")
-	case r.Method == http.MethodDelete && f.deletionErrorCode != "":
-		http.Error(w, "<Error><Code>"+f.deletionErrorCode+"</Code></Error>", http.StatusNotFound)
+	case f.objectErrorCode != "":
+		http.Error(w, "<Error><Code>"+f.objectErrorCode+"</Code></Error>", http.StatusNotFound)
 	case r.Method == http.MethodDelete:
 		w.WriteHeader(http.StatusNoContent)
 	case f.object == nil:
@@ -198,6 +200,19 @@ func TestCredentialsFileThatBecomesMalformedLeaksNoSecret(t *testing.T) {
 
 func TestDeletionSucceedsIfOnlyTheObjectIsMissing(t *testing.T) {
 	keys := credentials.NewStaticV4("id", "secret", "")
-	require.NoError(t, openFakeS3(t, fakeS3{deletionErrorCode: minio.NoSuchKey}, keys).DeleteObject(t.Context(), "news/0"))
-	require.Error(t, openFakeS3(t, fakeS3{deletionErrorCode: minio.NoSuchBucket}, keys).DeleteObject(t.Context(), "news/0"))
+	require.NoError(t, openFakeS3(t, fakeS3{objectErrorCode: minio.NoSuchKey}, keys).DeleteObject(t.Context(), "news/0"))
+	require.Error(t, openFakeS3(t, fakeS3{objectErrorCode: minio.NoSuchBucket}, keys).DeleteObject(t.Context(), "news/0"))
+}
+
+func TestReadTellsAColdObjectFromAMissingOne(t *testing.T) {
+	for code, isCold := range map[string]bool{"InvalidObjectState": true, minio.NoSuchKey: false} {
+		loop := host.NewLoop()
+		archive := New(openFakeS3(t, fakeS3{objectErrorCode: code}, credentials.NewStaticV4("id", "secret", "")), loop, nil)
+		_, err := host.Await(t.Context(), loop, func(done func([]protocol.Chunk, error)) {
+			archive.Read(read.SegmentRange{Stream: "news", Segment: record.Descriptor{End: 1}, End: 1}, 1, done)
+		})
+		archive.Close()
+		require.Error(t, err)
+		require.Equal(t, isCold, errors.Is(err, repair.ErrColdObject), code)
+	}
 }

@@ -9,18 +9,23 @@ var repairMutants = []Mutant{
 	},
 	{
 		Name: "S7 an archived segment names its store", File: "core/repair/policy.go", Test: "core/repair.TestSegmentThatOnlyAnotherStoreHasStaysInTheBacklog",
-		Original:    "(sealed.ArchiveID == 0 || sealed.ArchiveID == s.archiveID)",
+		Original:    "slices.Contains(s.usedArchiveIDs, sealed.ArchiveID)",
 		Replacement: "true",
 	},
 	{
 		Name: "S7 drop the last replicas only after a verification", File: "core/repair/archival.go", Test: "core/repair.TestSegmentsOfAnotherStoreAreUploadedBeforeTheirCopiesAreDropped",
 		Original:    "case len(complete) == 0:",
-		Replacement: "case audited.Archived:\nmarkArchived(nil)\ncase len(complete) == 0:",
+		Replacement: "case audited.Archived:\nfinish(s.archiveID)\ncase len(complete) == 0:",
 	},
 	{
 		Name: "S7 delete a superseded copy only beside two others", File: "core/repair/collect.go", Test: "core/repair.TestDroppedCopyIsListedAgainIfTheOthersAreDamaged",
 		Original:    "case completeCount < record.WriteQuorum:",
 		Replacement: "case true:\ndone(nil)\ncase false:",
+	},
+	{
+		Name: "S7 every endpoint has the object", File: "core/repair/archival.go", Test: "core/repair.TestCopiesStayUntilEveryEndpointHasTheObject",
+		Original:    "err == nil && !reply.IsFound",
+		Replacement: "false",
 	},
 	{
 		Name: "S7 scrub open segments", File: "core/repair/sweep.go", Test: "core/repair.TestCorruptionOfAnOpenSegmentIsRepairedWithoutAReader",
