@@ -107,7 +107,7 @@ func (s *Service) FetchChunks(source SegmentRange, purpose Purpose, onPiece func
 		}
 		done(err)
 	}
-	runFetch(s, source, s.listFetchAttempts(source.limitLength(maxFetchBytes), streamedFetch, purpose), handlePiece)
+	runFetch(s, source, s.listFetchAttempts(source.limitLength(maxFetchBytes), streamedFetch, purpose, func(topology.NodeID) bool { return false }), handlePiece)
 }
 
 func runFetch[T any](s *Service, source SegmentRange, attempts []attempt[T], done func(T, error)) runningAttempt {
@@ -124,15 +124,19 @@ func runFetch[T any](s *Service, source SegmentRange, attempts []attempt[T], don
 	})
 }
 
-func (s *Service) listFetchAttempts(source SegmentRange, mode fetchMode, purpose Purpose) []fetchAttempt {
+func (s *Service) listFetchAttempts(source SegmentRange, mode fetchMode, purpose Purpose, isLagging func(topology.NodeID) bool) []fetchAttempt {
 	nodes := s.sortReplicas(source.Segment)
 	// A gap in the live chunks often means that the writer has failed, which heartbeats show later.
 	if mode == urgentFetch && len(nodes) > 1 && nodes[0] == source.Segment.Replicas[0].Node && !s.isNearby(nodes[0]) {
 		nodes[0], nodes[1] = nodes[1], nodes[0]
 	}
 	var attempts []fetchAttempt
-	for _, node := range nodes {
-		attempts = append(attempts, s.newFetchAttempt(node, fetchRequest{Source: source, Purpose: purpose}, mode))
+	for _, isDeferred := range []bool{false, true} {
+		for _, node := range nodes {
+			if isDeferred == (isLagging(node) && !s.isNearby(node)) {
+				attempts = append(attempts, s.newFetchAttempt(node, fetchRequest{Source: source, Purpose: purpose}, mode))
+			}
+		}
 	}
 	if archive := s.dependencies.Archive; archive != nil && source.Segment.Archived {
 		attempts = append(attempts, fetchAttempt{"archive", fetchTimeout, func(done func(piece, error)) runningAttempt {

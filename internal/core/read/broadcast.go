@@ -14,7 +14,7 @@ const LatestBroadcast = NoEnd
 // error is io.EOF, or has protocol.CodeIncomplete if the broadcast has timed out. If no chunk is
 // committed within PollTimeout, it returns no chunks and no error.
 func (s *Service) FollowBroadcast(name string, from, broadcastOffset protocol.Offset, done func([]protocol.Chunk, error)) (cancel func()) {
-	return s.startRead(name, &read{from: from, end: NoEnd, broadcastOffset: broadcastOffset}, done)
+	return s.ReadBatch(name, from, NoEnd, broadcastOffset, 0, done)
 }
 
 // followsEarlierBroadcast reports that the record has replaced the broadcast that the read follows.

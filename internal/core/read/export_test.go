@@ -8,6 +8,6 @@ type Usage struct {
 func (s *Service) GetUsage() Usage {
 	return Usage{
 		len(s.streams), s.pendingCount, len(s.downloads), len(s.transfers), len(s.pieceSenders), len(s.diskQueue.byPosition),
-		s.bulkFetches.runningBytes + s.urgentFetches.runningBytes, s.readAheadBytes, s.fetchedChunks.countBytes(),
+		s.bulkFetches.runningBytes + s.archiveFetches.runningBytes + s.urgentFetches.runningBytes, s.readAheadBytes, s.fetchedChunks.countBytes(),
 	}
 }

@@ -56,7 +56,7 @@ func (w *fetchWait) loadChunks(st *stream, source SegmentRange, mayUseRelay bool
 	}
 	if w.fetch, w.done = st.findFetch(source.From), done; w.fetch == nil {
 		if !st.isUrgent(source) {
-			source = source.shortenFetch(st.service.bulkFetches.getFetchBytes(st.env.Now()))
+			source = source.shortenFetch(st.service.getLimiter(source, false).getFetchBytes(st.env.Now()))
 		}
 		w.fetch = st.addFetch(source, w.isReadAhead, mayUseRelay)
 	}
@@ -116,7 +116,7 @@ func (st *stream) addFetch(source SegmentRange, isReadAhead, mayUseRelay bool) *
 	}
 	f.chargedBytes = max(int(f.source.End-f.source.From), st.chunkBytes, minFetchBytes)
 	st.fetches = append(st.fetches, f)
-	st.service.getLimiter(f.mode == urgentFetch).addFetch(f)
+	st.service.getLimiter(f.source, f.mode == urgentFetch).addFetch(f)
 	return f
 }
 
@@ -124,16 +124,22 @@ func (st *stream) isUrgent(source SegmentRange) bool {
 	return st.follower != nil && max(st.watermark, source.End)-source.From <= maxUrgentBytes
 }
 
-func (s *Service) getLimiter(isUrgent bool) *limiter {
-	if isUrgent {
+func (s *Service) getLimiter(source SegmentRange, isUrgent bool) *limiter {
+	switch {
+	case len(source.Segment.Replicas) == 0:
+		return &s.archiveFetches
+	case isUrgent:
 		return &s.urgentFetches
+	default:
+		return &s.bulkFetches
 	}
-	return &s.bulkFetches
 }
 
 func (f *fetch) start() {
 	st, s, mode := f.stream, f.stream.service, f.mode
-	listAttempts := func(source SegmentRange) []fetchAttempt { return s.listFetchAttempts(source, mode, purposeRead) }
+	listAttempts := func(source SegmentRange) []fetchAttempt {
+		return s.listFetchAttempts(source, mode, purposeRead, st.isLagging)
+	}
 	attempts := listAttempts(f.source)
 	if f.mayUseRelay {
 		attempts = st.prependRelayAttempt(attempts, f.source, mode)
@@ -162,7 +168,9 @@ func (st *stream) deliverChunks(chunks []protocol.Chunk, fetches []*fetch) {
 	start, end := chunks[0].Offset, getEnd(chunks)
 	st.chunkBytes = int(end-start) / len(chunks)
 	st.service.fetchedChunks.insertChunks(st.name, chunks, st.env.Now())
-	st.service.bulkFetches.fetchedBytes.add(int(end-start), st.env.Now(), readAheadPeriod)
+	for _, fetches := range []*limiter{&st.service.bulkFetches, &st.service.archiveFetches} {
+		fetches.fetchedBytes.add(int(end-start), st.env.Now(), readAheadPeriod)
+	}
 	advanceFetches(chunks, fetches)
 }
 
@@ -204,5 +212,5 @@ func (f *fetch) stop() {
 	if f.running != nil {
 		f.running.cancel()
 	}
-	st.service.getLimiter(f.mode == urgentFetch).removeFetch(f)
+	st.service.getLimiter(f.source, f.mode == urgentFetch).removeFetch(f)
 }

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/covey-live/baton/internal/core/cluster/topology"
 	"github.com/covey-live/baton/internal/core/env"
 	"github.com/covey-live/baton/protocol"
 )
@@ -39,7 +40,7 @@ type follower struct {
 func (st *stream) startFollowing(from protocol.Offset) {
 	now := st.env.Now()
 	if st.follower == nil {
-		st.follower = &follower{stream: st, upstream: upstream{stream: st, nextOffset: from}, confirmedAt: now}
+		st.follower = &follower{stream: st, upstream: upstream{stream: st, nextOffset: from, lag: lagCheck{queriedAt: now, laggingUntil: map[topology.NodeID]time.Duration{}}}, confirmedAt: now}
 		st.follower.cancelWatch = st.service.dependencies.Lease.Watch(st.name, st.applyRecord)
 		st.follower.upstream.handleSegmentChange()
 	}

@@ -6,7 +6,7 @@ import (
 )
 
 const (
-	// maxRunningBytes bounds the replies in flight to a node, for urgent and for bulk fetches each.
+	// maxRunningBytes bounds the replies in flight to a node, for each kind of fetch.
 	// Further fetches queue.
 	maxRunningBytes = 128 << 20
 	// minFetchBytes is what a reader may fetch while others fill the window.

@@ -25,11 +25,13 @@ const (
 // Between calls a reader has only a read-ahead window, which expires. cancel drops the fetch that
 // the read waits for; done is still called.
 func (s *Service) Read(name string, from, end protocol.Offset, done func([]protocol.Chunk, error)) (cancel func()) {
-	return s.startRead(name, &read{from: from, end: end, broadcastOffset: LatestBroadcast}, done)
+	return s.ReadBatch(name, from, end, LatestBroadcast, 0, done)
 }
 
-func (s *Service) startRead(name string, r *read, done func([]protocol.Chunk, error)) (cancel func()) {
-	r.pollDeadline = s.env.Now() + PollTimeout
+// ReadBatch is FollowBroadcast if end is NoEnd, and otherwise Read. Unless maxBytes is 0, it returns
+// only the chunks that start within that many bytes of from.
+func (s *Service) ReadBatch(name string, from, end, broadcastOffset protocol.Offset, maxBytes int, done func([]protocol.Chunk, error)) (cancel func()) {
+	r := &read{from: from, end: end, broadcastOffset: broadcastOffset, maxBytes: maxBytes, pollDeadline: s.env.Now() + PollTimeout}
 	runRequest(s, name, done, func(st *stream, done func([]protocol.Chunk, error)) {
 		if r.end == NoEnd && st.follower != nil {
 			st.follower.neededAt = s.env.Now()
@@ -49,6 +51,7 @@ type read struct {
 	wait         fetchWait
 	// broadcastOffset lies in the broadcast that a read with NoEnd follows.
 	broadcastOffset protocol.Offset
+	maxBytes        int
 
 	// hasResolvedRecord reports that the stream's record was resolved after the call.
 	hasResolvedRecord bool
@@ -184,6 +187,9 @@ func (r *read) handleFetch(chunks []protocol.Chunk, err error, mayRetry bool) {
 }
 
 func (r *read) returnChunks(chunks []protocol.Chunk) {
+	if r.maxBytes > 0 {
+		chunks = sliceChunks(chunks, r.from, r.from+protocol.Offset(r.maxBytes))
+	}
 	st, next := r.stream, getEnd(chunks)
 	st.service.fetchedChunks.markRead(st.name, chunks, st.env.Now())
 	st.readAhead(next, r.end, st.moveWindow(r.from, next, r.end))

@@ -106,7 +106,7 @@ func (st *stream) readAhead(from, end protocol.Offset, windowBytes int) {
 	windowEnd, s := min(end, from+protocol.Offset(windowBytes)), st.service
 	st.prefetchDescriptors(from)
 	for range maxReadAheadRanges {
-		if from = s.fetchedChunks.findGap(st.name, from, windowEnd); from >= windowEnd || s.bulkFetches.isWindowFull(s.env.Now()) {
+		if from = s.fetchedChunks.findGap(st.name, from, windowEnd); from >= windowEnd {
 			return
 		}
 		if index := slices.IndexFunc(st.fetches, func(f *fetch) bool { return f.next <= from && from < f.source.End }); index >= 0 {
@@ -115,7 +115,7 @@ func (st *stream) readAhead(from, end protocol.Offset, windowBytes int) {
 		}
 		source, found := st.findRange(from, end)
 		// Waiting until the whole range is in the window avoids a short fetch after each read.
-		if source = source.shortenFetch(min(maxFetchBytes, max(windowBytes/2, minFetchBytes))); !found || source.End > windowEnd {
+		if source = source.shortenFetch(min(maxFetchBytes, max(windowBytes/2, minFetchBytes))); !found || source.End > windowEnd || s.getLimiter(source, false).isWindowFull(s.env.Now()) {
 			return
 		}
 		from = st.addFetch(source, true, true).source.End

@@ -15,9 +15,8 @@ type search struct {
 	*Service
 	snapshot Snapshot
 	fail     func(error)
-	// listed holds the descriptors, and marks the marks by segment start, that earlier steps have read.
+	// listed holds the descriptors that earlier steps have read.
 	listed []record.Descriptor
-	marks  map[protocol.Offset][]protocol.ChunkHeader
 }
 
 func startSearch[T any](s *Service, name string, done func(T, error), run func(*search)) {
@@ -27,7 +26,7 @@ func startSearch[T any](s *Service, name string, done func(T, error), run func(*
 			fail(err)
 			return
 		}
-		run(&search{Service: s, snapshot: snapshot, fail: fail, marks: map[protocol.Offset][]protocol.ChunkHeader{}})
+		run(&search{Service: s, snapshot: snapshot, fail: fail})
 	})
 }
 
@@ -92,19 +91,21 @@ func (s *search) findLastSegment(start, end protocol.Offset, predicate segmentPr
 	probe(end - 1)
 }
 
-// scanMarks returns the marks of a result of findSegment. At most maxScannedHeaders chunks lie between two.
+// scanMarks returns the marks of a result of findSegment, which the caller must not modify. At most
+// maxScannedHeaders chunks lie between two, or after the last.
 func (s *search) scanMarks(source SegmentRange, done func([]protocol.ChunkHeader)) {
-	marks, rest := s.marks[source.From], source
-	if len(marks) > 0 {
-		rest.From = marks[len(marks)-1].End()
-	}
-	if rest.From >= rest.End {
-		done(marks)
-		return
-	}
-	s.readHeaders(marksRequest{Source: rest}, func(page []protocol.ChunkHeader) {
-		s.marks[source.From] = append(marks, page...)
-		s.scanMarks(source, done)
+	runRequest(s.Service, source.Stream, s.newHeaderCallback(done), func(st *stream, done func([]protocol.ChunkHeader, error)) {
+		st.openMarkScan(source).addWaiter(markWaiter{source, done})
+	})
+}
+
+// scanMarksToEnd is like scanMarks, but includes the last chunk of source.
+func (s *search) scanMarksToEnd(source SegmentRange, done func([]protocol.ChunkHeader)) {
+	s.scanMarks(source, func(marks []protocol.ChunkHeader) {
+		if len(marks) > 0 {
+			source.From = marks[len(marks)-1].End()
+		}
+		s.readHeaders(marksRequest{Source: source}, func(last []protocol.ChunkHeader) { done(append(marks, last...)) })
 	})
 }
 
@@ -113,13 +114,17 @@ func (s *search) readHeaders(request marksRequest, done func([]protocol.ChunkHea
 		done(nil)
 		return
 	}
-	s.fetchHeaders(request, func(headers []protocol.ChunkHeader, err error) {
+	s.fetchHeaders(request, s.newHeaderCallback(done))
+}
+
+func (s *search) newHeaderCallback(done func([]protocol.ChunkHeader)) func([]protocol.ChunkHeader, error) {
+	return func(headers []protocol.ChunkHeader, err error) {
 		if err != nil {
 			s.fail(err)
 			return
 		}
 		done(headers)
-	})
+	}
 }
 
 // findLastIndex returns -1 if no element matches.

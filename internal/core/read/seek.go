@@ -197,7 +197,7 @@ func (s *search) scanSegment(source SegmentRange, limit int64, done func(timedCh
 		}
 		return timedChunk{ChunkHeader: protocol.ChunkHeader{Offset: source.From}}, 0
 	}
-	s.scanMarks(source, func(marks []protocol.ChunkHeader) {
+	s.scanMarksToEnd(source, func(marks []protocol.ChunkHeader) {
 		mark, nextIndex := selectChunk(marks)
 		between := source
 		if between.From = mark.End(); nextIndex < len(marks) {

@@ -57,7 +57,7 @@ func (st *stream) canRelay(source SegmentRange) bool {
 	if st.isUrgent(source) {
 		return st.service.urgentFetches.canStart()
 	}
-	fetches := &st.service.bulkFetches
+	fetches := st.service.getLimiter(source, false)
 	return fetches.canStart() && (!fetches.isWindowFull(st.env.Now()) || st.findFetch(source.From) != nil)
 }
 

@@ -99,7 +99,8 @@ type Service struct {
 
 	// Separate caches keep a historical scan from evicting live chunks.
 	pushedChunks, fetchedChunks *chunkCache
-	urgentFetches, bulkFetches  limiter
+	// Separate limiters keep a slow archive from delaying the segments that have replicas.
+	urgentFetches, bulkFetches, archiveFetches limiter
 	// readAheadBytes and readAheadCount cover the windows of all streams.
 	readAheadBytes, readAheadCount int
 

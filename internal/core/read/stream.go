@@ -37,6 +37,7 @@ type stream struct {
 	recordQueries   coalescer[record.Record]
 	snapshotQueries coalescer[Snapshot]
 	fetches         []*fetch
+	markScans       []*markScan
 	// chunkBytes is the mean length of the chunks that were fetched last.
 	chunkBytes int
 	// windows holds the read-ahead of each reader, in bytes, by the offset of its next read.

@@ -39,6 +39,7 @@ type upstream struct {
 	excludedUntil      map[topology.NodeID]time.Duration
 	// answerTimer runs from a subscription to a relay until its first push.
 	answerTimer env.Timer
+	lag         lagCheck
 }
 
 type upstreamSource struct {
@@ -49,6 +50,7 @@ type upstreamSource struct {
 func (u *upstream) handleSegmentChange() {
 	u.stopAnswerTimer()
 	u.excludedUntil = map[topology.NodeID]time.Duration{}
+	u.lag.pushedWatermark, u.lag.expectedWatermark = 0, 0
 	if u.stream.record.Open != nil {
 		u.startSubscription(u.chooseSource())
 	}
@@ -60,6 +62,9 @@ func (u *upstream) handlePush(from topology.NodeID, message *push) {
 		u.heardAt = u.stream.env.Now()
 		u.stopAnswerTimer()
 	}
+	if u.stream.isOpenSegment(message.key.ID) {
+		u.lag.pushedWatermark = max(u.lag.pushedWatermark, message.watermark)
+	}
 	if len(message.chunks) > 0 {
 		u.nextOffset = getEnd(message.chunks)
 	}
@@ -69,6 +74,7 @@ func (u *upstream) handleTick(now time.Duration) {
 	if u.stream.record.Open == nil {
 		return
 	}
+	u.checkLag(now)
 	timeout := replicaTimeout
 	if u.source.isRelay {
 		timeout = relayTimeout
@@ -99,6 +105,9 @@ func (u *upstream) chooseSource() upstreamSource {
 	usable := slices.DeleteFunc(append(service.sortReplicas(*u.stream.record.Open), owner), func(node topology.NodeID) bool {
 		return !u.stream.isResponsive(node)
 	})
+	if current := slices.DeleteFunc(slices.Clone(usable), u.stream.isLagging); len(current) > 0 {
+		usable = current
+	}
 	if index := slices.IndexFunc(usable, service.isNearby); index >= 0 {
 		return upstreamSource{node: usable[index]}
 	}
@@ -121,7 +130,7 @@ func (u *upstream) startSubscription(source upstreamSource) {
 	if source.node != u.source.node {
 		u.cancelSubscription()
 	}
-	u.source, u.heardAt = source, u.stream.env.Now()
+	u.source, u.heardAt, u.lag.expectedWatermark = source, u.stream.env.Now(), 0
 	u.renewSubscription()
 	u.stopAnswerTimer()
 	if source.isRelay {

@@ -1,16 +1,20 @@
 package api
 
 import (
+	"net"
 	"net/http"
 	"slices"
 	"sync/atomic"
 	"time"
 
+	"github.com/covey-live/baton/internal/node/connlimit"
+	"github.com/covey-live/baton/internal/node/tcpsocket"
 	"github.com/covey-live/baton/protocol"
 )
 
-// maxWriteBytes per replyTimeout sets the slowest client that stays connected: 70 kbit/s.
-const maxWriteBytes = 256 << 10
+// A write waits for the client to accept maxWriteBytes, maxUnsentBytes and one socket buffer of 64 KiB at most.
+// Their sum per replyTimeout is the rate at which every client stays connected: 70 kbit/s.
+const maxWriteBytes, maxUnsentBytes = 128 << 10, 64 << 10
 
 // bodyWriter writes a reply of any duration. Its first error is sticky.
 type bodyWriter struct {
@@ -26,6 +30,10 @@ type bodyWriter struct {
 func sendStreamingBody(w http.ResponseWriter, r *http.Request, send func(*bodyWriter) error) {
 	if r.Method == http.MethodHead {
 		return
+	}
+	conn, _ := r.Context().Value(connectionKey{}).(net.Conn)
+	if socket, err := connlimit.FindSocket(conn); err == nil {
+		_ = tcpsocket.LimitUnsentBytes(socket, maxUnsentBytes) // Only Linux has the option.
 	}
 	body := &bodyWriter{writer: w, controller: http.NewResponseController(w)}
 	if send(body) != nil {

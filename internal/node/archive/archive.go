@@ -26,7 +26,7 @@ import (
 )
 
 const (
-	// requestTimeout limits a read, a listing or a deletion, including its wait for a slot.
+	// requestTimeout limits a listing or a deletion with its wait for a slot, and a read without it.
 	requestTimeout = 10 * time.Second
 	// maxConcurrentRequests bounds the connections for reads, and those for writes. Callers bound the waiting requests.
 	maxConcurrentRequests = 32
@@ -55,16 +55,18 @@ type Archive struct {
 	chunks env.ChunkStore
 	blocks *lru.Cache[blockKey, []byte]
 
-	readSlots, writeSlots *semaphore.Weighted
-	ctx                   context.Context
-	cancel                context.CancelFunc
-	requests              sync.WaitGroup
+	progress                         readProgress
+	readSlots, scanSlots, writeSlots *semaphore.Weighted
+	ctx                              context.Context
+	cancel                           context.CancelFunc
+	requests                         sync.WaitGroup
 }
 
 // New returns an archive that uploads from chunks, and completes its requests as events of loop.
 func New(store ObjectStore, loop *host.Loop, chunks env.ChunkStore) *Archive {
 	a := &Archive{store: store, loop: loop, chunks: chunks}
 	a.readSlots, a.writeSlots = semaphore.NewWeighted(maxConcurrentRequests), semaphore.NewWeighted(maxConcurrentRequests)
+	a.scanSlots = semaphore.NewWeighted(maxConcurrentScans)
 	a.blocks, _ = lru.New[blockKey, []byte](cachedBlockCount) // It fails only for a size below 1.
 	a.ctx, a.cancel = context.WithCancel(context.Background())
 	return a
@@ -121,7 +123,7 @@ func formatObjectName(stream string, sealed record.Descriptor) string {
 	return fmt.Sprintf("%s/%020d-%020d-%s.segment", stream, sealed.Start, sealed.End, sealed.ID)
 }
 
-func (a *Archive) startRequest(slots *semaphore.Weighted, name string, timeout time.Duration, request func(context.Context) error, done func(error)) (cancel func()) {
+func (a *Archive) startRequest(slots *semaphore.Weighted, name string, timeout time.Duration, request func(context.Context) error, done func(error)) {
 	ctx, cancel := context.WithTimeout(a.ctx, timeout)
 	a.requests.Go(func() {
 		defer cancel()
@@ -135,5 +137,4 @@ func (a *Archive) startRequest(slots *semaphore.Weighted, name string, timeout t
 		}
 		a.loop.Run(func() { done(err) })
 	})
-	return cancel
 }

@@ -20,7 +20,7 @@ type blockKey struct {
 func (a *Archive) Read(source read.SegmentRange, maxBytes int, done func([]protocol.Chunk, error)) (cancel func()) {
 	name := formatObjectName(source.Stream, source.Segment)
 	var chunks []protocol.Chunk
-	return a.startRequest(a.readSlots, name, requestTimeout, func(ctx context.Context) (err error) {
+	return a.startRead(name, false, func(ctx context.Context) (err error) {
 		chunks, err = a.readChunks(ctx, name, source, maxBytes)
 		return err
 	}, func(err error) { done(chunks, err) })
@@ -30,7 +30,7 @@ func (a *Archive) Read(source read.SegmentRange, maxBytes int, done func([]proto
 func (a *Archive) ReadHeaders(source read.SegmentRange, maxCount int, done func([]protocol.ChunkHeader, error)) {
 	name := formatObjectName(source.Stream, source.Segment)
 	var headers []protocol.ChunkHeader
-	a.startRequest(a.readSlots, name, requestTimeout, func(ctx context.Context) (err error) {
+	a.startRead(name, maxCount > 1, func(ctx context.Context) (err error) {
 		_, headers, err = a.readHeaders(ctx, name, source)
 		return err
 	}, func(err error) { done(headers[:min(len(headers), maxCount)], err) })
@@ -87,6 +87,6 @@ func (a *Archive) readRange(ctx context.Context, name string, part byteRange) ([
 	}
 	defer body.Close()
 	data := make([]byte, part.length)
-	_, err = io.ReadFull(body, data)
+	_, err = io.ReadFull(io.TeeReader(body, &a.progress), data)
 	return data, err
 }

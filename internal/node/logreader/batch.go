@@ -1,6 +1,7 @@
 package logreader
 
 import (
+	"slices"
 	"sync"
 	"time"
 
@@ -10,9 +11,15 @@ import (
 const (
 	// maxLiveBatchBytes is the size above which a batch at the live end of a stream counts as bulk.
 	maxLiveBatchBytes = 1<<20 - 1
-	// maxBulkBytes bounds the bulk batches that cursors hold: it admits 128 or more slow clients at
-	// distinct offsets. A further one fails with protocol.CodeOverloaded. Live readers are unaffected.
+	// maxBulkBytes bounds the bulk batches that cursors hold. Live readers are unaffected.
 	maxBulkBytes = 128 << 20
+	// Once half of it is in use, a batch has the free part divided by shortBatchDivisor, or one chunk.
+	// At 25 KB per chunk, that serves 2,000 to 5,000 slow clients at distinct offsets.
+	shortBatchDivisor = 1024
+	// A batch above the free part divided by admissionDivisor is dropped, and read again after
+	// admissionRetryDelay. Large chunks thus leave room for small ones.
+	admissionDivisor    = 8
+	admissionRetryDelay = 250 * time.Millisecond
 	// maxBatchAge limits the sharing of a batch, because only a new read detects a trim or a deletion.
 	maxBatchAge = 5 * time.Second
 )
@@ -30,8 +37,8 @@ type readResult struct {
 	err        error
 }
 
-// batchSource calls read.Service.Read from outside the event loop.
-type batchSource func(key batchKey, done func(readResult)) (cancel func())
+// batchSource calls read.Service.ReadBatch from outside the event loop.
+type batchSource func(key batchKey, maxBytes int, done func(readResult)) (cancel func())
 
 // batch is the result of one read, shared by the cursors at its position.
 type batch struct {
@@ -39,6 +46,8 @@ type batch struct {
 	// sequence orders the batches of a table by the start of their reads.
 	sequence  uint64
 	startedAt time.Time
+	// maxBytes is 0 unless memory was short at the start.
+	maxBytes int
 	// completed wakes one cursor, which then closes ready. Waking the others, possibly thousands,
 	// thus happens outside the event loop.
 	completed, ready chan struct{}
@@ -81,13 +90,15 @@ func (t *batchTable) acquireBatch(key batchKey) *batch {
 	if found = found && time.Since(b.startedAt) < maxBatchAge; !found {
 		t.lastSequence++
 		b = &batch{key: key, sequence: t.lastSequence, startedAt: time.Now(), completed: make(chan struct{}, 1), ready: make(chan struct{})}
-		t.held[key] = b
+		if t.held[key] = b; t.bulkBytes > maxBulkBytes/2 {
+			b.maxBytes = 1 + (maxBulkBytes-t.bulkBytes)/shortBatchDivisor
+		}
 	}
 	b.referenceCount++
 	t.mutex.Unlock()
 
 	if !found {
-		b.cancelRead = t.startRead(key, func(result readResult) {
+		b.cancelRead = t.startRead(key, b.maxBytes, func(result readResult) {
 			b.readResult = result
 			b.completed <- struct{}{}
 		})
@@ -97,21 +108,44 @@ func (t *batchTable) acquireBatch(key batchKey) *batch {
 
 // publishBatch is called by the cursor that receives from b.completed.
 func (t *batchTable) publishBatch(b *batch) {
-	defer close(b.ready)
+	size := protocol.CountPayloadBytes(b.chunks)
+	isBulk := size > maxLiveBatchBytes || b.hasBacklog
+	if isBulk && b.maxBytes > 0 {
+		b.chunks = copyChunks(b.chunks)
+	}
+	if t.admitBatch(b, size, isBulk) {
+		close(b.ready)
+		return
+	}
+	b.chunks = nil
+	time.AfterFunc(admissionRetryDelay, func() { close(b.ready) })
+}
+
+func (t *batchTable) admitBatch(b *batch, size int, isBulk bool) (isAdmitted bool) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	b.isPublished = true
-	switch size := protocol.CountPayloadBytes(b.chunks); {
+	switch {
 	case size == 0:
 		t.removeHeldBatch(b)
-	case size <= maxLiveBatchBytes && !b.hasBacklog:
-	case t.bulkBytes+size <= maxBulkBytes:
+	case !isBulk:
+	case size <= (maxBulkBytes-t.bulkBytes)/admissionDivisor:
 		b.bulkBytes = size
 		t.bulkBytes += size
 	default:
 		t.removeHeldBatch(b)
-		b.chunks, b.err = nil, protocol.Errorf(protocol.CodeOverloaded, "slow readers hold %d bytes, at the limit of %d", t.bulkBytes, maxBulkBytes)
+		return false
 	}
+	return true
+}
+
+// copyChunks detaches chunks from the larger buffers that they were read into.
+func copyChunks(chunks []protocol.Chunk) []protocol.Chunk {
+	chunks = slices.Clone(chunks)
+	for index := range chunks {
+		chunks[index].Payload = slices.Clone(chunks[index].Payload)
+	}
+	return chunks
 }
 
 // releaseBatch cancels a pending read that no other cursor waits for.

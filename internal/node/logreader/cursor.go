@@ -96,6 +96,7 @@ func (c *Cursor) WaitForChunks(ctx context.Context, timeout <-chan time.Time) er
 		select {
 		case <-c.current.completed:
 			c.batches.publishBatch(c.current)
+			continue
 		case <-c.current.ready:
 		case <-timeout:
 			return nil

@@ -1,6 +1,7 @@
 package logreader
 
 import (
+	"cmp"
 	"context"
 	"io"
 	"testing"
@@ -18,7 +19,7 @@ type readCallback = func([]protocol.Chunk, error)
 
 // newTestTable returns a table whose reads ignore cancellation.
 func newTestTable(startRead func(batchKey, readCallback)) *batchTable {
-	return newBatchTable(func(key batchKey, done func(readResult)) func() {
+	return newBatchTable(func(key batchKey, _ int, done func(readResult)) func() {
 		startRead(key, func(chunks []protocol.Chunk, err error) { done(readResult{chunks: chunks, err: err}) })
 		return func() {}
 	})
@@ -101,29 +102,49 @@ func TestCursorIgnoresAnEndThatPredatesIt(t *testing.T) {
 }
 
 func TestSlowReadersHoldBoundedMemory(t *testing.T) {
-	const liveOffset = 1 << 40
-	payload := make([]byte, 2*maxLiveBatchBytes)
-	table := newTestTable(func(key batchKey, done readCallback) {
-		if key.from == liveOffset {
-			done([]protocol.Chunk{protocol.NewChunk(key.from, payload[:1])}, nil)
-		} else {
-			done([]protocol.Chunk{protocol.NewChunk(key.from, payload)}, nil)
+	synctest.Test(t, func(t *testing.T) {
+		const liveOffset = 1 << 40
+		payload := make([]byte, 2*maxLiveBatchBytes)
+		table := newTestTable(func(key batchKey, done readCallback) {
+			if key.from == liveOffset {
+				done([]protocol.Chunk{protocol.NewChunk(key.from, payload[:1])}, nil)
+			} else {
+				done([]protocol.Chunk{protocol.NewChunk(key.from, payload)}, nil)
+			}
+		})
+		readChunks := func(cursor *Cursor) []protocol.Chunk {
+			chunks, err := cursor.ReadChunks(t.Context(), time.After(time.Second))
+			require.NoError(t, err)
+			return chunks
+		}
+		slow := []*Cursor{openCursor(table, 0)}
+		for len(readChunks(slow[len(slow)-1])) > 0 {
+			require.LessOrEqual(t, len(slow)*len(payload), maxBulkBytes)
+			slow = append(slow, openCursor(table, protocol.Offset(len(slow)*len(payload))))
+		}
+		require.NotEmpty(t, readChunks(openCursor(table, liveOffset)))
+		slow[0].Close()
+		require.NotEmpty(t, readChunks(slow[len(slow)-1]))
+	})
+}
+
+func TestStalledReadersDelayNoOther(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		frame := protocol.NewChunk(0, make([]byte, 25_000))
+		table := newBatchTable(func(key batchKey, maxBytes int, done func(readResult)) func() {
+			result := readResult{hasBacklog: true}
+			for frame.Offset = key.from; int(frame.Offset-key.from) < cmp.Or(maxBytes, maxLiveBatchBytes); frame.Offset = frame.End() {
+				result.chunks = append(result.chunks, frame)
+			}
+			done(result)
+			return func() {}
+		})
+		for index := range protocol.Offset(1500) {
+			chunks, err := openCursor(table, index<<30).ReadChunks(t.Context(), time.After(time.Millisecond))
+			require.NoError(t, err)
+			require.NotEmpty(t, chunks, "reader %d", index)
 		}
 	})
-	readAt := func(from protocol.Offset, expected protocol.Code) *Cursor {
-		cursor := openCursor(table, from)
-		_, err := cursor.ReadChunks(t.Context(), nil)
-		require.Equal(t, expected, protocol.GetCode(err))
-		return cursor
-	}
-	var slow *Cursor
-	for index := range maxBulkBytes / len(payload) {
-		slow = readAt(protocol.Offset(index*len(payload)), "")
-	}
-	readAt(maxBulkBytes, protocol.CodeOverloaded)
-	readAt(liveOffset, "")
-	slow.Close()
-	readAt(maxBulkBytes, "")
 }
 
 func TestOldBatchDoesNotHideADeletion(t *testing.T) {
@@ -150,7 +171,7 @@ func TestOldBatchDoesNotHideADeletion(t *testing.T) {
 
 func TestClosingTheLastCursorCancelsItsRead(t *testing.T) {
 	cancelCount := 0
-	table := newBatchTable(func(batchKey, func(readResult)) func() { return func() { cancelCount++ } })
+	table := newBatchTable(func(batchKey, int, func(readResult)) func() { return func() { cancelCount++ } })
 	cursors := []*Cursor{openCursor(table, 0), openCursor(table, 0)}
 	for _, cursor := range cursors {
 		require.NoError(t, cursor.WaitForChunks(t.Context(), time.After(0)))

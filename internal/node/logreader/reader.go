@@ -35,17 +35,13 @@ func New(loop *host.Loop, service *read.Service) *Reader {
 	return r
 }
 
-func (r *Reader) startRead(key batchKey, done func(readResult)) (cancel func()) {
+func (r *Reader) startRead(key batchKey, maxBytes int, done func(readResult)) (cancel func()) {
 	var cancelRead func()
 	complete := func(chunks []protocol.Chunk, err error) {
 		done(readResult{chunks, r.service.HasBacklog(key.stream, key.from), err})
 	}
 	r.loop.Run(func() {
-		if key.end == read.NoEnd {
-			cancelRead = r.service.FollowBroadcast(key.stream, key.from, key.broadcastOffset, complete)
-		} else {
-			cancelRead = r.service.Read(key.stream, key.from, key.end, complete)
-		}
+		cancelRead = r.service.ReadBatch(key.stream, key.from, key.end, key.broadcastOffset, maxBytes, complete)
 	})
 	return func() { r.loop.Run(cancelRead) }
 }

@@ -31,6 +31,12 @@ func ShortenRetransmissionTimeout(socket syscall.RawConn, margin time.Duration) 
 	return cmp.Or(setOption(socket, unix.TCP_THIN_LINEAR_TIMEOUTS, 1), setOption(socket, optionMinRetransmissionTimeout, int(margin.Microseconds())))
 }
 
+// LimitUnsentBytes makes writes block above maxBytes of unsent data, and continue below half of that.
+// Otherwise they continue only once a third of the send buffer, which grows to megabytes, is free.
+func LimitUnsentBytes(socket syscall.RawConn, maxBytes int) error {
+	return setOption(socket, unix.TCP_NOTSENT_LOWAT, maxBytes)
+}
+
 // GetSendState makes one system call.
 func GetSendState(socket syscall.RawConn) (state SendState, err error) {
 	err = runSystemCall(socket, "getsockopt TCP_INFO", func(descriptor int) error {

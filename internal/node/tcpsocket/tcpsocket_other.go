@@ -17,5 +17,8 @@ func SetUserTimeout(syscall.RawConn, time.Duration) error { return errors.ErrUns
 // ShortenRetransmissionTimeout always fails.
 func ShortenRetransmissionTimeout(syscall.RawConn, time.Duration) error { return errors.ErrUnsupported }
 
+// LimitUnsentBytes always fails.
+func LimitUnsentBytes(syscall.RawConn, int) error { return errors.ErrUnsupported }
+
 // GetSendState always fails.
 func GetSendState(syscall.RawConn) (SendState, error) { return SendState{}, errors.ErrUnsupported }

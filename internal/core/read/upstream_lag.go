@@ -1,0 +1,65 @@
+package read
+
+import (
+	"slices"
+	"time"
+
+	"github.com/covey-live/baton/internal/core/cluster/topology"
+	"github.com/covey-live/baton/internal/core/lease/record"
+	"github.com/covey-live/baton/protocol"
+)
+
+// A source is replaced if it takes maxSourceLag to push a watermark that another replica has reported.
+// With lagQueryInterval, a tick and a new subscription, that stays within the 3 s that readers are promised.
+const lagQueryInterval, maxSourceLag = time.Second, 800 * time.Millisecond
+
+// lagCheck finds a source that is slow but not silent, such as one behind a congested link.
+type lagCheck struct {
+	// Both watermarks belong to the open segment.
+	pushedWatermark, expectedWatermark protocol.Offset
+	queriedAt, deadline                time.Duration
+	// laggingUntil outlasts late pushes and segments, unlike upstream.excludedUntil.
+	laggingUntil map[topology.NodeID]time.Duration
+}
+
+func (st *stream) isLagging(node topology.NodeID) bool {
+	return st.follower != nil && st.env.Now() < st.follower.upstream.lag.laggingUntil[node]
+}
+
+// checkLag leaves the source of a relay to that relay. It keeps the last source that is not known to
+// lag, because this node's own link may be the cause, and each change repeats the chunks in flight.
+func (u *upstream) checkLag(now time.Duration) {
+	st, lag := u.stream, &u.lag
+	isBehind := lag.pushedWatermark < lag.expectedWatermark
+	isDue := isBehind && now >= lag.deadline || !isBehind && now-lag.queriedAt >= lagQueryInterval
+	if !isDue || u.source.isRelay || st.record.Owner == st.env.Self {
+		return
+	}
+	suspects := []topology.NodeID{u.source.node}
+	if st.service.isNearby(u.source.node) { // Its appends use the link that the owner's pushes would.
+		suspects = append(suspects, st.record.Owner)
+	}
+	others := slices.DeleteFunc(st.service.sortReplicas(*st.record.Open), func(node topology.NodeID) bool {
+		return slices.Contains(suspects, node) || !st.isResponsive(node) || st.isLagging(node)
+	})
+	switch {
+	case len(others) == 0:
+	case isBehind:
+		for _, node := range suspects {
+			lag.laggingUntil[node] = now + exclusionDuration
+		}
+	default:
+		u.queryWatermark(others[0])
+	}
+}
+
+func (u *upstream) queryWatermark(replica topology.NodeID) {
+	st := u.stream
+	u.lag.queriedAt = st.env.Now()
+	request := &committedOffsetRequest{Key: record.SegmentKey{Stream: st.name, ID: st.record.Open.ID}, Owner: replica}
+	st.service.callCommittedOffset(replica, request, func(reply *committedOffsetReply, err error) {
+		if err == nil && reply.IsOwned && st.isOpenSegment(request.Key.ID) {
+			u.lag.expectedWatermark, u.lag.deadline = reply.Committed, st.env.Now()+maxSourceLag
+		}
+	})
+}
