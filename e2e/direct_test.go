@@ -7,6 +7,7 @@ import (
 	"net"
 	"os"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strings"
 	"sync/atomic"
@@ -143,7 +144,12 @@ func checkDirectAccess(cluster testCluster, scheme, stream, clip string) {
 		if require.NotZero(t, encoder.waitForExit()); scheme == "rtmp" {
 			encoder.requireEncoderFailure(string(code))
 		}
-		cluster.waitForLog(node, fmt.Sprintf(`"stream":%q,"error":"%s`, stream, code))
+		name := fmt.Sprintf(`"stream":%q,`, stream)
+		if code == protocol.CodeInvalidToken || code == protocol.CodeForbidden {
+			name = "" // Without a credential for it, the name may be one.
+		}
+		line := regexp.MustCompile(fmt.Sprintf(`"protocol":%q,"remote_address":"[^"]+",%s"error":"%s`, scheme, name, code))
+		waitUntil(t, "the log matches "+line.String(), func() bool { return line.Match(readFile(t, node.LogFile)) })
 	}
 	for code, token := range map[protocol.Code]string{
 		protocol.CodeInvalidToken: "",

@@ -29,23 +29,19 @@ func TestStandbyConnectionsCannotFillANode(t *testing.T) {
 	cluster := startCluster(t, func(spec *localcluster.Spec) {
 		spec.Configure = func(settings *config.Node) { settings.MaxConnections = maxConnections }
 	})
-	openStandbys := func(stream, key string) {
-		for range maxConnections {
-			dialWithSubprotocol(t, cluster, stream, key, protocol.SubprotocolV2).repeatFrame(&protocol.Watch{})
-		}
-	}
 	key := cluster.runKeyCommand("get", "news")
 	publisher := dialRawEncoder(t, cluster, "news", key)
 	publisher.commitPrefix()
 	publisher.repeatFrame(&protocol.Heartbeat{})
-	openStandbys("news", key)
+	for range maxConnections {
+		dialWithSubprotocol(t, cluster, "news", key, protocol.SubprotocolV2).repeatFrame(&protocol.Watch{})
+	}
 	dialRawEncoder(t, cluster, "sports", cluster.Token).commitPrefix()
 	publisher.sendMessage(encodeChunkFrame(3, "def"))
 	require.EqualValues(t, 6, receiveFrame[*protocol.Ack](publisher).CommittedOffset)
 
-	openStandbys("weather", cluster.runKeyCommand("get", "weather"))
-	status, body := cluster.sendRequest(cluster.Nodes[0], http.MethodPost, "/v1/streams/weather/key/reset")
-	require.Equal(t, http.StatusOK, status, "two keys have filled the node: %s", body)
+	status, body := cluster.sendRequest(cluster.Nodes[0], http.MethodPost, "/v1/streams/news/key/reset")
+	require.Equal(t, http.StatusOK, status, "the key has filled the node: %s", body)
 }
 
 func TestViewersCannotBlockAnAdministratorsStatusRequest(t *testing.T) {

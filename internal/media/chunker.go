@@ -45,6 +45,9 @@ func NewStrictChunker(write func(Chunk) error, warn func(text string)) *Chunker 
 	return c
 }
 
+// MarkContinuation precedes the first Write if the input may continue that of an earlier Chunker.
+func (c *Chunker) MarkContinuation() { c.splitter.hasEarlierInput = true }
+
 // Write implements io.Writer. The last frame stays open until the next one, Flush or holdTimeout.
 func (c *Chunker) Write(data []byte) (int, error) {
 	return len(data), c.runStep(func() { c.splitter.addInput(data) })

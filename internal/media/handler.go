@@ -31,8 +31,14 @@ var (
 	// ErrIdle reports IdleTimeout.
 	ErrIdle = protocol.Errorf(protocol.CodeTimeout, "the encoder sent no media for %v", IdleTimeout)
 	// ErrShutdown disconnects an encoder that is still connected shutdownTimeout after its listener stopped.
-	ErrShutdown = protocol.Errorf(protocol.CodeDraining, "the listener is shutting down")
+	ErrShutdown error = GracefulError{protocol.Errorf(protocol.CodeDraining, "the listener is shutting down")}
 )
+
+// GracefulError is a cause for Request.Disconnect after which the input in the socket still reaches the sink.
+type GracefulError struct{ Cause error }
+
+func (e GracefulError) Error() string { return e.Cause.Error() }
+func (e GracefulError) Unwrap() error { return e.Cause }
 
 // Chunk is a chunk that has no offset yet. Payload is immutable.
 type Chunk struct {
@@ -64,6 +70,12 @@ type Sink interface {
 	WriteChunk(chunk Chunk) error
 	// Close is the last call. cause is nil after a clean close. It returns an error if a written chunk may be lost.
 	Close(cause error) error
+}
+
+// ContinuingSink is a Sink that knows what precedes its connection.
+type ContinuingSink interface {
+	// HasEarlierInput reports whether the connection appends to the bytes of an unfinished broadcast.
+	HasEarlierInput() bool
 }
 
 // KeyDerivationLimiter is a Handler that decides whether a caller may cause an SRT key derivation.

@@ -25,7 +25,9 @@ type splitter struct {
 	write    func(Chunk) error
 	warnings warnings
 	isStrict bool
-	err      error
+	// hasEarlierInput is set if the broadcast may have parameter sets that this input lacks.
+	hasEarlierInput bool
+	err             error
 
 	// buffer holds the bytes of the next chunk, which gets timestamp and flags.
 	buffer    []byte
@@ -167,6 +169,8 @@ func (s *splitter) repeatParameterSets(frame mpegts.Frame) mpegts.Frame {
 	}
 	sets := s.marker.sets.Merge(frame.ParameterSets)
 	switch {
+	case !sets.IsComplete(track.Codec) && s.hasEarlierInput:
+		s.warnings.reportOnce("the %s keyframes have no parameter sets (SPS and PPS); HLS adds those of an earlier connection while they are retained", track.Codec.Name)
 	case !sets.IsComplete(track.Codec):
 		s.warnings.reportOnce("an %s keyframe precedes the parameter sets (SPS and PPS) that decode it; HLS starts at the first keyframe that has them", track.Codec.Name)
 		frame.IsKeyframe = s.marker.hasKeyframe // A later one must still end the segment of the previous codec.

@@ -23,8 +23,6 @@ const (
 	// An encoder that drops frames resumes at a keyframe. A step of all tracks to a keyframe is therefore
 	// a gap if it exceeds the previous step by minGapTicks. A step to another frame is a variable frame rate.
 	minGapTicks = mpegts.ClockRate
-	// maxJitterTicks is the longest step back to a keyframe that is not a restart.
-	maxJitterTicks = mpegts.ClockRate / 10
 	// minPauseTicks of audio without a video frame make the audio frames start chunks.
 	minPauseTicks = mpegts.ClockRate
 	// After minSplitPauseTicks they also split segments, so that playlists grow while a screen is idle.
@@ -42,6 +40,8 @@ type timeline struct {
 	pauseTicks    int64
 	hasPauseTicks bool
 	startedPIDs   []uint16
+	// audioShift is what the clock added to the first audio frame.
+	audioShift int64
 
 	segmentCount int
 	segmentTicks int64
@@ -132,7 +132,7 @@ func (m *marker) advanceMainTrack(decodeTicks int64) (isJump bool) {
 	if isFirst {
 		step = mpegts.MaxPauseTicks
 	}
-	isJump = shift != 0 || step < -maxJitterTicks || (!isFirst && ticks-latestTicks > max(m.mainStep, 0)+minGapTicks)
+	isJump = shift != 0 || step < -mpegts.MaxJitterTicks || (!isFirst && ticks-latestTicks > max(m.mainStep, 0)+minGapTicks)
 	m.ticks, m.mainTicks, m.mainStep, m.hasPauseTicks = ticks, ticks, step, false
 	return isJump
 }
@@ -175,7 +175,12 @@ func (m *marker) addMainFrame(frame mpegts.Frame) (flags protocol.ChunkFlags) {
 // addAudioFrame takes a frame of the audio track of a program with video. It starts a chunk only
 // before the first keyframe and while the video pauses.
 func (m *marker) addAudioFrame(decodeTicks int64) (flags protocol.ChunkFlags, startsChunk bool) {
-	ticks, _, _ := m.advanceClock(m.audioTrack.PID, decodeTicks)
+	ticks, shift, isFirst := m.advanceClock(m.audioTrack.PID, decodeTicks)
+	if isFirst {
+		m.audioShift = shift
+	} else if shift != m.audioShift {
+		m.endTimeline() // HLS removes a jump only within its segment.
+	}
 	if !m.hasPauseTicks {
 		m.pauseTicks, m.hasPauseTicks = ticks, true
 	}

@@ -133,6 +133,9 @@ func (h *handler) WriteChunk(chunk media.Chunk) error {
 	return h.writeChunk(chunk)
 }
 
+// HasEarlierInput implements media.ContinuingSink.
+func (h *handler) HasEarlierInput() bool { return h.hasKeyframes }
+
 func (h *handler) setWriting(isWriting bool) {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()

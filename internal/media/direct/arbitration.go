@@ -22,6 +22,8 @@ var (
 	handoverLimits = watchLimits{silence: 500 * time.Millisecond, total: 750 * time.Millisecond}
 	// protectedLimits is longer, so that neither a short stall nor a closing connection is misjudged.
 	protectedLimits = watchLimits{silence: 1200 * time.Millisecond, total: 2 * time.Second}
+	// endLimits can wait for a node, because no encoder loses video meanwhile.
+	endLimits = watchLimits{total: minInputWait, awaitsSilentNode: true}
 )
 
 // evictionHistory is the annotation of a direct session: a version byte, count, and the wall time

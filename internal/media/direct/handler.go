@@ -9,6 +9,7 @@
 package direct
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"log/slog"
@@ -18,6 +19,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
+	"golang.org/x/sync/semaphore"
 	"golang.org/x/time/rate"
 
 	"github.com/covey-live/baton/internal/auth"
@@ -60,6 +62,7 @@ type handler struct {
 	lostPackets       prometheus.Counter
 	pendingTakeovers  prometheus.Gauge
 	largeInputs       largeInputList
+	detachedMemory    *semaphore.Weighted
 	keyDerivations    *budget.Budget
 	anonymousFailures *rate.Limiter
 }
@@ -69,6 +72,7 @@ func NewHandler(config Config) media.Handler {
 	factory := promauto.With(config.Registerer)
 	return &handler{
 		Config:            config,
+		detachedMemory:    semaphore.NewWeighted(maxDetachedBytes),
 		keyDerivations:    budget.NewCPUShare("SRT key derivations", keyDerivationCPUShare),
 		anonymousFailures: rate.NewLimiter(anonymousFailuresPerSecond, anonymousFailureBurst),
 		closes:            factory.NewCounterVec(prometheus.CounterOpts{Name: "baton_direct_closed_connections_total", Help: "Closed RTMP and SRT connections, by error code or ok."}, []string{"protocol", "code"}),
@@ -86,17 +90,21 @@ func (h *handler) OpenSink(ctx context.Context, request media.Request) (media.Si
 		return nil, err
 	}
 	request.Stream = strings.Clone(request.Stream) // The original shares its memory with the token.
-	s, err := h.takeOverStream(ctx, request, claims.KeyGeneration)
-	if err != nil {
-		return nil, err
-	}
 	tokenContext, release := h.Keyring.BindContext(context.Background(), claims)
 	stop := context.AfterFunc(tokenContext, func() { request.Disconnect(context.Cause(tokenContext)) })
-	s.unbindToken = func() {
+	stopDrain := h.Publisher.AfterDrain(func(cause error) { request.Disconnect(media.GracefulError{Cause: cause}) })
+	unbind := func() {
+		stopDrain()
 		stop()
 		release()
 	}
-	h.newLogger(request).Info("direct encoder connected", "offset", s.written)
+	s, err := h.takeOverStream(ctx, request, claims.KeyGeneration)
+	if err != nil {
+		unbind()
+		return nil, cmp.Or(context.Cause(ctx), err)
+	}
+	s.unbind = unbind
+	s.logger.Info("direct encoder connected", "offset", s.written)
 	return s, nil
 }
 

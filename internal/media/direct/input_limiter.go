@@ -5,18 +5,12 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"github.com/covey-live/baton/internal/media"
 	"github.com/covey-live/baton/internal/node/publish"
-	"github.com/covey-live/baton/protocol"
 )
 
-const (
-	// interleavedBytes may exceed a reservation, so that audio inside a video frame does not wait again.
-	interleavedBytes = 64 << 10
-	// maxLargeInputBytes is three times the node's frame buffers.
-	maxLargeInputBytes = 192 << 20
-)
-
-var errLargeInputLimit = protocol.Errorf(protocol.CodeOverloaded, "the node holds %d bytes of large incomplete RTMP messages, which is its limit, and this one is the oldest", maxLargeInputBytes)
+// interleavedBytes may exceed a reservation, so that audio inside a video frame does not wait again.
+const interleavedBytes = 64 << 10
 
 // largeInputList holds the inputs that exceed their session's allowance, oldest first. It bounds
 // their memory, because a frame is still read after its buffer was preempted.
@@ -31,13 +25,13 @@ type largeInput struct {
 	disconnect func(error)
 }
 
-// addInput disconnects the oldest senders until the list is within maxLargeInputBytes.
+// addInput disconnects the oldest senders until the list is within media.MaxLargeInputBytes.
 func (l *largeInputList) addInput(added *largeInput) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	l.inputs, l.byteCount = append(l.inputs, added), l.byteCount+added.byteCount
-	for l.byteCount > maxLargeInputBytes {
-		l.inputs[0].disconnect(errLargeInputLimit)
+	for l.byteCount > media.MaxLargeInputBytes {
+		l.inputs[0].disconnect(media.ErrInputLimit)
 		l.deleteIndex(0)
 	}
 }
@@ -65,7 +59,9 @@ type inputLimiter struct {
 	largeInputs       *largeInputList
 	// largeInput is nil while reservedBytes is within the session's allowance.
 	largeInput *largeInput
-	disconnect func(error)
+	// queuedInput is nil while the queue has at most interleavedBytes.
+	queuedInput *largeInput
+	disconnect  func(error)
 }
 
 func (l *inputLimiter) ReserveInput(byteCount int) {
@@ -89,4 +85,14 @@ func (l *inputLimiter) ReleaseInput() {
 		l.largeInputs.removeInput(l.largeInput)
 	}
 	l.buffer, l.largeInput, l.reservedBytes = nil, nil, 0
+}
+
+func (l *inputLimiter) SetQueuedBytes(byteCount int) {
+	if l.queuedInput != nil {
+		l.largeInputs.removeInput(l.queuedInput)
+	}
+	if l.queuedInput = nil; byteCount > interleavedBytes {
+		l.queuedInput = &largeInput{byteCount, l.disconnect}
+		l.largeInputs.addInput(l.queuedInput)
+	}
 }

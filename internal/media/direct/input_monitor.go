@@ -31,6 +31,9 @@ type inputProbeReply struct {
 	InputWait time.Duration `cbor:"2,keyasint,omitempty"`
 	// Received is the end of the chunks read from the encoder, and 0 during the first takeover.
 	Received protocol.Offset `cbor:"3,keyasint,omitempty"`
+	// MediaTime is the duration of those chunks. Backlog estimates how much more the encoder has produced.
+	MediaTime time.Duration `cbor:"4,keyasint,omitempty"`
+	Backlog   time.Duration `cbor:"5,keyasint,omitempty"`
 }
 
 func (*inputProbe) Route() env.Route      { return env.Route{Kind: 84, Lane: env.LaneControl} }
@@ -50,10 +53,13 @@ func NewInputMonitor(engine *engine.Engine) *InputMonitor {
 	m := &InputMonitor{env: engine.Env, peers: engine.Peers, sessions: map[record.SessionID]func() inputProbeReply{}}
 	env.Serve(m.env.Router, m.handleProbe)
 	engine.Ingest.SetEndBarrier(func(latest record.Record, done func()) {
-		m.watchPublisher(latest, watchLimits{}, func(publisherState) { done() })
+		m.watchPublisher(latest, endLimits, func(publisherState) { done() })
 	})
 	return m
 }
+
+// CountSessions returns how many sessions of this node are connected or have input to commit.
+func (m *InputMonitor) CountSessions() int { return len(m.sessions) }
 
 func (m *InputMonitor) handleProbe(_ env.Sender, request *inputProbe, respond func(*inputProbeReply)) {
 	var reply inputProbeReply
@@ -65,7 +71,7 @@ func (m *InputMonitor) handleProbe(_ env.Sender, request *inputProbe, respond fu
 
 // watchPublisher reports the state of the session of latest, once its connection has no backlog.
 func (m *InputMonitor) watchPublisher(latest record.Record, limits watchLimits, done func(publisherState)) {
-	node := m.findDirectNode(latest)
+	node := m.findDirectNode(latest, limits.awaitsSilentNode)
 	if node == "" {
 		done(publisherNotDirect)
 		return
@@ -74,13 +80,16 @@ func (m *InputMonitor) watchPublisher(latest record.Record, limits watchLimits, 
 	var sendProbe func(timeout time.Duration)
 	sendProbe = func(timeout time.Duration) {
 		env.Call(m.env.Router, node, &inputProbe{Session: latest.Session}, timeout, func(_ env.Sender, reply *inputProbeReply, err error) {
-			if err != nil {
-				done(publisherSilent)
-			} else if state, isDecided := watch.addReply(*reply); isDecided {
+			state, isDecided := publisherSilent, !limits.awaitsSilentNode || m.env.Topology.Map().IsLost(node)
+			if err == nil {
+				state, isDecided = watch.addReply(*reply)
+			}
+			switch {
+			case isDecided:
 				done(state)
-			} else if m.env.Now() >= deadline {
+			case m.env.Now() >= deadline:
 				done(publisherSending)
-			} else {
+			default:
 				m.env.AfterFunc(probeInterval, func() { sendProbe(probeTimeout) })
 			}
 		})
@@ -93,13 +102,13 @@ func (m *InputMonitor) watchPublisher(latest record.Record, limits watchLimits, 
 }
 
 // findDirectNode returns the node that may hold input of the direct session of latest, or "".
-func (m *InputMonitor) findDirectNode(latest record.Record) topology.NodeID {
+func (m *InputMonitor) findDirectNode(latest record.Record, includesUnreachable bool) topology.NodeID {
 	switch {
 	case latest.Attributes.ReconnectWindow == 0 || latest.Ended:
 	case latest.Open != nil:
 		return latest.Open.Owner
 	case latest.Revision.Version == 1 && len(latest.Sealed) > 0: // A takeover sealed it, not the session.
-		if node := latest.Sealed[len(latest.Sealed)-1].Owner; m.peers.GetStatus(node).IsReachable {
+		if node := latest.Sealed[len(latest.Sealed)-1].Owner; includesUnreachable || m.peers.GetStatus(node).IsReachable {
 			return node
 		}
 	}

@@ -39,6 +39,8 @@ type watchLimits struct {
 	silence time.Duration
 	// total is the wait after which further input shows that it is still sending.
 	total time.Duration
+	// awaitsSilentNode continues the watch while the publisher's node does not answer.
+	awaitsSilentNode bool
 }
 
 // inputWatch derives a publisherState from probe replies. Its only clock is the time for which the
@@ -49,11 +51,16 @@ type inputWatch struct {
 	firstOffset                         protocol.Offset
 	totalWait, consecutiveWait, silence time.Duration
 	hasSent                             bool
+	// backlogEnd is the media time that the encoder had reached when the watch began.
+	backlogEnd time.Duration
 }
 
 func (w *inputWatch) addReply(reply inputProbeReply) (state publisherState, isDecided bool) {
 	if !reply.HasSession {
 		return publisherClosed, true
+	}
+	if w.previous == nil {
+		w.backlogEnd = reply.MediaTime + reply.Backlog
 	}
 	previous := cmp.Or(w.previous, &reply)
 	w.previous, w.firstOffset = &reply, cmp.Or(w.firstOffset, reply.Received)
@@ -62,10 +69,15 @@ func (w *inputWatch) addReply(reply inputProbeReply) (state publisherState, isDe
 	if hasNewInput {
 		w.hasSent, w.silence = true, 0
 	}
+	// An encoder that has closed behind a slow link still delivers its backlog, so only later input counts.
+	hasBacklog := reply.MediaTime < w.backlogEnd
+	if hasBacklog {
+		w.totalWait = 0
+	}
 	switch {
 	case reply.Received > w.firstOffset+maxBacklogBytes:
 		return publisherSending, true
-	case w.consecutiveWait < minInputWait:
+	case w.consecutiveWait < minInputWait, hasBacklog && w.silence < protectedLimits.silence && w.hasSent:
 		return publisherSending, false
 	case hasNewInput:
 		return publisherSending, w.totalWait >= w.limits.total

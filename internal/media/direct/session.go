@@ -3,6 +3,7 @@ package direct
 import (
 	"cmp"
 	"fmt"
+	"log/slog"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -15,36 +16,50 @@ import (
 
 const (
 	// resumeTimeout is how long a session tries to regain its lease. Then it disconnects the
-	// encoder, which may reach a better node, and its uncommitted bytes are lost.
+	// encoder, which may reach a better node, and keeps trying for reconnectWindow.
 	resumeTimeout       = 10 * time.Second
 	resumeRetryInterval = 100 * time.Millisecond
 	commitPollInterval  = 10 * time.Millisecond
+	// maxDetachedBytes bounds what the detached sessions of a node read from their sockets.
+	maxDetachedBytes = 256 << 20
 )
 
 // session is the media.Sink of one encoder connection.
 type session struct {
 	inputLimiter
-	publisher *publish.Service
+	handler *handler
+	logger  *slog.Logger
 	// hello is the last one sent, with AckedOffset kept current.
 	hello      ingest.Hello
 	connection *publish.Connection
 	// unacked ends at written. The window of the connection bounds it.
-	unacked []protocol.Chunk
-	written protocol.Offset
-	// received is a copy of written for probes, which run on other goroutines.
-	received    atomic.Uint64
-	err         error
-	unbindToken func()
+	unacked  []protocol.Chunk
+	written  protocol.Offset
+	progress inputProgress
+	// isProbed is set when a node that has a quorum waits for the session.
+	isProbed        atomic.Bool
+	hasEarlierInput bool
+	// detachCause is set once resumeTimeout has passed. detachedBytes were written after that.
+	detachCause   error
+	detachedBytes int64
+	err           error
+	// unbind stops a revocation or a drain from disconnecting the encoder.
+	unbind func()
 	// unregister stops answering probes for the session.
 	unregister func()
 }
 
 func (h *handler) startSession(hello ingest.Hello, request media.Request) (*session, error) {
-	s := &session{publisher: h.Publisher, hello: hello}
+	s := &session{handler: h, logger: h.newLogger(request), hello: hello}
 	s.largeInputs, s.disconnect = &h.largeInputs, request.Disconnect
 	h.Loop.Run(func() {
 		h.Monitor.sessions[hello.State.Session] = func() inputProbeReply {
-			return inputProbeReply{HasSession: true, InputWait: request.InputWait.GetElapsed(), Received: protocol.Offset(s.received.Load())}
+			s.isProbed.Store(true)
+			reply := s.progress.buildReply()
+			if reply.InputWait = request.InputWait.GetElapsed(); request.Conn == nil {
+				reply.Backlog = 0 // An SRT caller sends nothing after its close.
+			}
+			return reply
 		}
 	})
 	s.unregister = func() { h.Loop.Run(func() { delete(h.Monitor.sessions, hello.State.Session) }) }
@@ -53,25 +68,41 @@ func (h *handler) startSession(hello ingest.Hello, request media.Request) (*sess
 		s.unregister()
 	}
 	s.written = s.hello.AckedOffset
-	s.received.Store(uint64(s.written))
+	s.progress.addChunk(protocol.ChunkHeader{Offset: s.written})
 	return s, err
 }
+
+// HasEarlierInput implements media.ContinuingSink.
+func (s *session) HasEarlierInput() bool { return s.hasEarlierInput }
 
 func (s *session) WriteChunk(input media.Chunk) error {
 	chunk := protocol.NewChunk(s.written, input.Payload)
 	chunk.Timestamp, chunk.Flags = input.Timestamp, input.Flags
 	s.unacked, s.written = append(s.unacked, chunk), chunk.End()
-	s.received.Store(uint64(s.written))
-	_ = s.connection.Write(chunk) // releaseCommitted returns the same error.
-	return s.maintainLease()
+	s.progress.addChunk(chunk.ChunkHeader)
+	if s.detachCause == nil {
+		_ = s.connection.Write(chunk) // releaseCommitted returns the same error.
+		return s.maintainLease()
+	}
+	if !s.handler.detachedMemory.TryAcquire(int64(chunk.Length)) {
+		return s.detachCause
+	}
+	s.detachedBytes += int64(chunk.Length)
+	return nil
 }
 
-// Close waits until every chunk is committed.
+// Close waits until every chunk is committed. A detached session continues in the background.
 func (s *session) Close(cause error) error {
-	s.unbindToken()
+	s.unbind()
 	s.ReleaseInput()
-	for len(s.unacked) > 0 && s.maintainLease() == nil {
+	s.SetQueuedBytes(0)
+	for len(s.unacked) > 0 && s.detachCause == nil && s.maintainLease() == nil {
 		time.Sleep(commitPollInterval)
+	}
+	if s.detachCause != nil {
+		err := s.addUnackedBytes(s.detachCause)
+		go s.commitDetachedInput(cause)
+		return err
 	}
 	s.connection.Close(cause)
 	s.unregister()
@@ -88,10 +119,38 @@ func (s *session) maintainLease() error {
 		time.Sleep(resumeRetryInterval)
 		err = s.acquireLease()
 	}
-	if err != nil {
-		s.err = fmt.Errorf("%w (unacked_bytes=%d)", err, protocol.CountPayloadBytes(s.unacked))
+	if canResume(err) {
+		s.detachCause = err
+		s.disconnect(media.GracefulError{Cause: err})
+	} else if err != nil {
+		s.err = s.addUnackedBytes(err)
 	}
 	return s.err
+}
+
+// commitDetachedInput gives up if an attempt fails while a takeover or an end waits for it.
+func (s *session) commitDetachedInput(cause error) {
+	err, isAwaited := s.detachCause, false
+	s.isProbed.Store(false)
+	for deadline := time.Now().Add(reconnectWindow); len(s.unacked) > 0 && canResume(err) && !isAwaited && time.Now().Before(deadline); {
+		time.Sleep(resumeRetryInterval)
+		isAwaited = s.isProbed.Load()
+		for err = s.acquireLease(); err == nil && len(s.unacked) > 0; err = s.releaseCommitted() {
+			time.Sleep(commitPollInterval)
+		}
+	}
+	if len(s.unacked) > 0 {
+		s.logger.Warn("input of a disconnected direct encoder is lost", "error", s.addUnackedBytes(err))
+	} else {
+		s.logger.Info("input of a disconnected direct encoder is committed", "offset", s.written)
+	}
+	s.connection.Close(cause)
+	s.unregister()
+	s.handler.detachedMemory.Release(s.detachedBytes)
+}
+
+func (s *session) addUnackedBytes(err error) error {
+	return fmt.Errorf("%w (unacked_bytes=%d)", err, protocol.CountPayloadBytes(s.unacked))
 }
 
 func canResume(err error) bool {
@@ -101,7 +160,7 @@ func canResume(err error) bool {
 
 // acquireLease takes over the stream on a new connection, and resends the uncommitted chunks.
 func (s *session) acquireLease() error {
-	s.connection = s.publisher.Open(nil)
+	s.connection = s.handler.Publisher.Open(nil)
 	s.currentConnection.Store(s.connection)
 	s.hello.Attempt++
 	if err := s.connection.Start(s.hello); err != nil {

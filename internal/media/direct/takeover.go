@@ -66,7 +66,9 @@ func (t *takeover) runAttempt(ctx context.Context) (*session, error) {
 	}
 	attributes := record.SessionAttributes{ReconnectWindow: reconnectWindow, Annotation: encodeHistory(history), KeyGeneration: t.keyGeneration}
 	address := proxy.ParseHost(t.request.RemoteAddress.String()).AsSlice()
-	return t.startSession(ingest.Hello{Stream: t.request.Stream, Protocol: t.request.Protocol, Address: address, State: state, Attributes: attributes}, t.request)
+	s, err := t.startSession(ingest.Hello{Stream: t.request.Stream, Protocol: t.request.Protocol, Address: address, State: state, Attributes: attributes}, t.request)
+	s.hasEarlierInput = !t.firstRecord.Ended && s.written > t.firstRecord.StartOffset
+	return s, err
 }
 
 // createArbitratedSession returns once the current session of the stream, if any, may be fenced.

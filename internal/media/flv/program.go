@@ -19,6 +19,8 @@ const (
 	videoStreamID, audioStreamID, privateStreamID = 0xe0, 0xc0, 0xbd
 	// decodeDelay is the lead of decode times over the program clock. It covers the skew between tracks.
 	decodeDelay = 700 * time.Millisecond
+	// maxRetainedBytes bounds the buffer that a connection keeps between frames.
+	maxRetainedBytes = 256 << 10
 )
 
 // streamFormat is the entry of a track in the PMT.
@@ -111,6 +113,9 @@ func (w *programWriter) writeFrame(key trackKey, frame accessUnit, times frameTi
 		return err
 	}
 	_, err := w.packets.WriteTo(w.output)
+	if w.packets.Cap() > maxRetainedBytes {
+		w.packets = bytes.Buffer{}
+	}
 	return err
 }
 

@@ -77,6 +77,9 @@ func (r *Remuxer) WriteTag(tag Tag) error {
 	return r.err
 }
 
+// CountQueuedBytes returns the size of the frames that wait for a track or a sequence header.
+func (r *Remuxer) CountQueuedBytes() int { return r.queue.byteCount }
+
 // Close writes the queued frames.
 func (r *Remuxer) Close() error {
 	if r.err == nil || r.hasStarted() {

@@ -46,6 +46,10 @@ func (s *nalSyntax) isFirstSlice(slice []byte) bool {
 	return len(slice) <= s.headerBytes || slice[s.headerBytes]&0x80 != 0
 }
 
+func (s *nalSyntax) isIntraSlice(slice []byte) bool {
+	return len(slice) > s.headerBytes && mpegts.IsIntraSlice(s.codec, slice[s.headerBytes:])
+}
+
 // nalConverter converts H.264 or H.265 to Annex B frames at whose keyframes a decoder can start.
 type nalConverter struct {
 	*nalSyntax
@@ -130,7 +134,7 @@ func (c *nalConverter) convertFrame(frame packet) (converted accessUnit, err err
 	converted.isContinuation = sliceIndex < 0 || (c.hasFrame && frame.milliseconds == c.frameMilliseconds && !c.isFirstSlice(units[sliceIndex]))
 	if !converted.isContinuation {
 		c.hasFrame, c.frameMilliseconds = true, frame.milliseconds
-		converted.isRandomAccess = frame.hasKeyframeFlag || slices.ContainsFunc(units[:sliceIndex+1], c.isRandomAccessUnit)
+		converted.isRandomAccess = frame.hasKeyframeFlag && c.isIntraSlice(units[sliceIndex]) || slices.ContainsFunc(units[:sliceIndex+1], c.isRandomAccessUnit)
 		units = c.addFrameHeaders(units, converted.isRandomAccess)
 	}
 	converted.data = encodeAnnexB(units)

@@ -48,6 +48,8 @@ type Content struct {
 	header     []byte
 	// lastFrameEnd is the part of the last frame that is stored in the next segment.
 	lastFrameEnd []byte
+	// outlierShifts is for a timestampCorrector.
+	outlierShifts map[int]int64
 }
 
 // PrepareSegment returns the content of the listed segment [start, end).
@@ -71,7 +73,9 @@ func (s *Service) PrepareSegment(ctx context.Context, stream string, start, end 
 			err = content.planChanges(s.newLookup(ctx, segment), source, first)
 		}
 		if err == nil {
-			err = content.writePackets(source, func(data []byte) error { content.ByteCount += len(data); return nil })
+			timestamps := newTimestampCorrector(nil)
+			err = content.writePackets(source, timestamps, func(data []byte) error { content.ByteCount += len(data); return nil })
+			content.outlierShifts = timestamps.foundShifts
 		}
 		if err != nil {
 			return nil, err
@@ -83,7 +87,7 @@ func (s *Service) PrepareSegment(ctx context.Context, stream string, start, end 
 
 // WriteSegment passes the content.ByteCount bytes to write, which must not retain them.
 func (s *Service) WriteSegment(ctx context.Context, content *Content, write func([]byte) error) error {
-	return content.writePackets(s.log.ReadRange(ctx, content.segment.stream, content.segment.start, content.segment.end), write)
+	return content.writePackets(s.log.ReadRange(ctx, content.segment.stream, content.segment.start, content.segment.end), newTimestampCorrector(content.outlierShifts), write)
 }
 
 func (s *Service) loadSegment(ctx context.Context, segment byteRange) (source chunkSource, first protocol.Chunk, err error) {
@@ -175,14 +179,13 @@ func (c *Content) hasTrack(pid uint16) bool {
 	return c.program != nil && slices.ContainsFunc(c.program.Tracks, func(track mpegts.Track) bool { return track.PID == pid })
 }
 
-func (c *Content) writePackets(source chunkSource, write func([]byte) error) (writeErr error) {
+func (c *Content) writePackets(source chunkSource, timestamps *timestampCorrector, write func([]byte) error) (writeErr error) {
 	output := make([]byte, 0, outputBufferBytes)
 	if c.prependsTables {
 		output = append(append(output, c.program.EncodeTables()...), c.filler...)
 	}
-	var clock mpegts.Clock
 	if c.firstFrame.lastNumber != 0 {
-		clock.Advance(c.videoPID, c.firstFrame.DecodeTicks)
+		timestamps.clock.Advance(c.videoPID, c.firstFrame.DecodeTicks)
 	}
 	untilWriteFails := func(yield func(protocol.Chunk, error) bool) {
 		source(func(chunk protocol.Chunk, err error) bool { return yield(chunk, cmp.Or(err, writeErr)) })
@@ -191,7 +194,7 @@ func (c *Content) writePackets(source chunkSource, write func([]byte) error) (wr
 		if len(output)+len(packet) > outputBufferBytes && writeErr == nil {
 			output, writeErr = output[:0], write(output)
 		}
-		output = c.appendPacket(output, &clock, number, packet)
+		output = c.appendPacket(output, timestamps, number, packet)
 	})
 	if err = cmp.Or(err, writeErr); err != nil {
 		return err
@@ -199,7 +202,7 @@ func (c *Content) writePackets(source chunkSource, write func([]byte) error) (wr
 	return write(append(append(output, c.lastFrameEnd...), c.trailer...))
 }
 
-func (c *Content) appendPacket(output []byte, clock *mpegts.Clock, number int, packet mpegts.Packet) []byte {
+func (c *Content) appendPacket(output []byte, timestamps *timestampCorrector, number int, packet mpegts.Packet) []byte {
 	pid := packet.GetPID()
 	if number <= c.supersededCount && (pid == mpegts.PATPID || pid == c.program.PMTPID) {
 		return output
@@ -215,11 +218,7 @@ func (c *Content) appendPacket(output []byte, clock *mpegts.Clock, number int, p
 	output = append(output, packet...)
 	if packet.IsUnitStart() && c.hasTrack(pid) {
 		header, _ := mpegts.Packet(output[len(output)-len(packet):]).SplitPES()
-		if ticks, found := header.GetDecodeTicks(); found {
-			if _, shift := clock.Advance(pid, ticks); shift != 0 {
-				header.ShiftTimestamps(shift)
-			}
-		}
+		timestamps.correctHeader(number, pid, header)
 		if header != nil && pid == c.videoPID && c.lastFrameEnd != nil {
 			header.ClearLength()
 		}

@@ -131,6 +131,8 @@ var Samples = map[string]Sample{
 	"timestamp-wrap":    newSample(bothOptions+"-output_ts_offset 95439", nil),
 	"early-frames":      newSample(bothOptions+"-bf 0", shiftTimestamps(-3690, func(u unit) bool { return u.pid == videoPID && int(u.seconds*25+0.5)%50 == 10 })),
 	"jump-ahead-in-gop": newSample(bothOptions, shiftTimestamps(3600*mpegts.ClockRate, func(u unit) bool { return u.seconds >= 3 })),
+	"step-back-in-gop":  newSample(bothOptions+"-bf 0", shiftTimestamps(-mpegts.ClockRate*8/10, func(u unit) bool { return u.seconds >= 3 })),
+	"one-frame-ahead":   newSample(bothOptions+"-bf 0", shiftTimestamps(5*mpegts.ClockRate, func(u unit) bool { return u.pid == videoPID && int(u.seconds*25+0.5) == 70 })),
 	"jump-back-in-gop":  newSample(bothOptions, shiftTimestamps(-3*mpegts.ClockRate, func(u unit) bool { return u.seconds >= 3 })),
 
 	"video-pauses":             newSample(bothOptions+"-t 18", deleteInterval(videoPID, 4, 16)).withSegments(6, 18).withFiller("video"),

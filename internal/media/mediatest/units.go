@@ -117,3 +117,8 @@ func deleteRepeatedParameterSets(codec mpegts.Codec) edit {
 		})(units)
 	}
 }
+
+// ShiftAudio moves the audio of data by ticks, from startSeconds on.
+func ShiftAudio(data []byte, startSeconds float64, ticks int64) []byte {
+	return encodeUnits(shiftTimestamps(ticks, func(u unit) bool { return u.pid == audioPID && u.seconds >= startSeconds })(parseUnits(data)))
+}

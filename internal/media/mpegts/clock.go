@@ -10,7 +10,9 @@ const (
 	maxStepTicks = 10 * ClockRate
 	// MaxPauseTicks replaces maxStepTicks for a single track, such as the video of an idle screen.
 	MaxPauseTicks = 60 * ClockRate
-	// maxReorderTicks is the longest step back that is not a jump. It covers jitter, and B-frames that have no DTS.
+	// MaxJitterTicks is the longest step back that needs no explanation.
+	MaxJitterTicks = ClockRate / 10
+	// maxReorderTicks is the most by which B-frames that have no DTS may precede a track's first frame.
 	maxReorderTicks = ClockRate
 )
 
@@ -23,6 +25,13 @@ type trackClock struct {
 	// ticks is the latest time on the timeline, and step its distance from the one before.
 	ticks, step int64
 	shift       int64
+	// peak is the highest time so far. A time below floor, which follows the peak before that, is a jump.
+	// One between them is a B-frame that has no DTS, or shows that the peak was an outlier.
+	peak, floor int64
+}
+
+func newTrackClock(pid uint16, ticks, shift int64) trackClock {
+	return trackClock{pid: pid, ticks: ticks, shift: shift, peak: ticks, floor: ticks - maxReorderTicks}
 }
 
 // GetLatestTicks returns the time of the track that is furthest ahead.
@@ -38,20 +47,21 @@ func (c *Clock) GetLatestTicks() (latest int64) {
 // Advance returns the time on the timeline of a track's next decode time, and the shift that it includes.
 func (c *Clock) Advance(pid uint16, decodeTicks int64) (ticks, shift int64) {
 	if len(c.tracks) == 0 {
-		c.tracks = []trackClock{{pid: pid, ticks: decodeTicks}}
+		c.tracks = []trackClock{newTrackClock(pid, decodeTicks, 0)}
 		return decodeTicks, 0
 	}
 	index := slices.IndexFunc(c.tracks, func(track trackClock) bool { return track.pid == pid })
 	if index < 0 {
 		latest := c.GetLatestTicks()
 		ticks = c.findTime(decodeTicks, latest-maxStepTicks, latest, false)
-		c.tracks = append(c.tracks, trackClock{pid: pid, ticks: ticks, shift: WrapTicks(ticks - decodeTicks)})
+		c.tracks = append(c.tracks, newTrackClock(pid, ticks, WrapTicks(ticks-decodeTicks)))
 		return ticks, WrapTicks(ticks - decodeTicks)
 	}
 	track := &c.tracks[index]
-	// The lower bound ignores the last step, which may have led to an outlier.
-	step := max(track.step, 0)
-	ticks = c.findTime(decodeTicks, track.ticks-step-maxReorderTicks, track.ticks+min(step, maxReorderTicks), len(c.tracks) == 1)
+	ticks = c.findTime(decodeTicks, track.floor, track.ticks+min(max(track.step, 0), maxReorderTicks), len(c.tracks) == 1)
+	if track.floor = max(track.floor, min(ticks, track.ticks)-maxReorderTicks); ticks > track.peak {
+		track.floor, track.peak = track.peak-MaxJitterTicks, ticks
+	}
 	track.ticks, track.step, track.shift = ticks, ticks-track.ticks, WrapTicks(ticks-decodeTicks)
 	return ticks, track.shift
 }

@@ -147,7 +147,7 @@ func (s *FrameScanner) scanUnits(codec Codec) bool {
 		}
 		if s.unitIndex = unitIndex; isSlice {
 			s.frame.IsIDR = kind == NALKeyframeSlice
-			s.frame.IsKeyframe = s.frame.IsKeyframe || s.frame.IsIDR || s.isUnsignaledRecoveryPoint(codec == H264 && isIntraSlice(body))
+			s.frame.IsKeyframe = s.frame.IsKeyframe || s.frame.IsIDR || s.isUnsignaledRecoveryPoint(codec == H264 && IsIntraSlice(codec, body))
 			return true
 		}
 	}

@@ -70,10 +70,14 @@ func getNALHeaderBytes(codec Codec) int {
 	return 2
 }
 
-// isIntraSlice reads slice_type from the start of an H.264 slice header.
-func isIntraSlice(header []byte) bool {
+// IsIntraSlice reads slice_type from the header of the first slice of a picture that is not IDR or IRAP.
+// For H.265 it assumes no extra slice header bits, which only multi-layer streams use.
+func IsIntraSlice(codec Codec, header []byte) bool {
 	const intraType, typeCount = 2, 5
 	position := 0
+	if codec == H265 {
+		position = 1 // This skips first_slice_segment_in_pic_flag.
+	}
 	_, _ = bits.ReadGolombUnsigned(header, &position) // The next read fails too.
 	sliceType, err := bits.ReadGolombUnsigned(header, &position)
 	return err == nil && sliceType%typeCount == intraType

@@ -44,6 +44,9 @@ func (h PESHeader) getTimestampFields() []byte {
 	return fields[:size]
 }
 
+// HasDecodeTime reports whether h has a DTS.
+func (h PESHeader) HasDecodeTime() bool { return len(h.getTimestampFields()) > timestampBytes }
+
 // GetDecodeTicks returns the DTS, or else the PTS. h may be nil.
 func (h PESHeader) GetDecodeTicks() (ticks int64, found bool) {
 	fields := h.getTimestampFields()

@@ -48,6 +48,8 @@ type chunkReader struct {
 	streams         map[uint32]*chunkStream
 	incompleteBytes int
 	limiter         media.InputLimiter
+	// onMedia follows each read of a part of a media message.
+	onMedia func()
 	// omitsExtendedTimestamp is set for an encoder that, like OBS before 2024, does not repeat the extended
 	// timestamp in chunks of format 3. This first shows after 4.66 hours.
 	omitsExtendedTimestamp bool
@@ -55,7 +57,7 @@ type chunkReader struct {
 }
 
 func newChunkReader(input io.Reader) *chunkReader {
-	return &chunkReader{input: bufio.NewReaderSize(input, readBufferBytes), chunkBytes: initialChunkBytes, limiter: media.NoInputLimit{}, streams: map[uint32]*chunkStream{}}
+	return &chunkReader{input: bufio.NewReaderSize(input, readBufferBytes), chunkBytes: initialChunkBytes, limiter: media.NoInputLimit{}, onMedia: func() {}, streams: map[uint32]*chunkStream{}}
 }
 
 // readMessage returns io.EOF only if no message is incomplete.
@@ -175,9 +177,12 @@ func (r *chunkReader) readPayload(stream *chunkStream) error {
 		if len(body) == cap(body) {
 			body = slices.Grow(body, min(stream.messageBytes-len(body), len(body)+r.input.Buffered()+initialChunkBytes))
 		}
-		count, err := io.ReadFull(r.input, body[len(body):min(end, cap(body))])
+		count, err := io.ReadAtLeast(r.input, body[len(body):min(end, cap(body))], 1)
 		if err != nil {
 			return err
+		}
+		if kind := stream.current.Type; kind == flv.TypeVideo || kind == flv.TypeAudio || kind == flv.TypeAggregate {
+			r.onMedia()
 		}
 		body = body[:len(body)+count]
 	}

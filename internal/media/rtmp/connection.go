@@ -45,7 +45,9 @@ type connection struct {
 
 func newConnection(socket *socket) *connection {
 	counter := bytecounter.NewReadWriter(socket)
-	return &connection{socket: socket, counter: counter, reader: newChunkReader(counter)}
+	reader := newChunkReader(counter)
+	reader.onMedia = socket.resetIdleDuration
+	return &connection{socket: socket, counter: counter, reader: reader}
 }
 
 // readPublishRequest runs the dialog up to the publish command, which it leaves unanswered.
@@ -91,6 +93,7 @@ func (c *connection) receiveMedia(output *flv.Remuxer) (err error) {
 		default:
 			isPublishing = isPublishing || tag.Type == flv.TypeVideo || tag.Type == flv.TypeAudio
 			err = output.WriteTag(tag)
+			c.reader.limiter.SetQueuedBytes(output.CountQueuedBytes())
 		}
 	}
 	return err

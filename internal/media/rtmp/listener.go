@@ -82,6 +82,10 @@ func publishStream(ctx context.Context, c *connection, handler media.Handler, re
 	warn := func(text string) { handler.ReportWarning(request, text) }
 	chunker := media.NewStrictChunker(sink.WriteChunk, warn)
 	remuxer := flv.NewRemuxer(chunker, warn)
-	err = cmp.Or(c.receiveMedia(remuxer), remuxer.Close(), chunker.Close())
+	// A connection that is closed for its memory must not hold its queue until that is committed.
+	if err = c.receiveMedia(remuxer); !errors.Is(err, media.ErrInputLimit) {
+		err = cmp.Or(err, remuxer.Close())
+	}
+	err = cmp.Or(err, chunker.Close())
 	return cmp.Or(err, sink.Close(err))
 }

@@ -21,7 +21,7 @@ const (
 	lingerTimeout = 2 * time.Second
 	// recheckTimeout follows media.IdleTimeout, which also expires if this process was paused.
 	recheckTimeout = 100 * time.Millisecond
-	// After media.ErrShutdown, reads continue until they have waited drainTimeout in total or returned
+	// After a media.GracefulError, reads continue until they have waited drainTimeout in total or returned
 	// maxDrainBytes, which exceeds Linux's largest default send and receive buffers together.
 	drainTimeout  = 500 * time.Millisecond
 	maxDrainBytes = 40 << 20
@@ -43,6 +43,8 @@ type socket struct {
 	drainDuration  time.Duration
 	drainedBytes   int
 	inputWait      media.Stopwatch
+	// idleDuration is the time that reads have taken since the last byte of a media message.
+	idleDuration time.Duration
 }
 
 func newSocket(ctx context.Context, conn net.Conn) *socket {
@@ -56,12 +58,19 @@ func (s *socket) Read(buffer []byte) (int, error) {
 	if !s.setupDeadline.IsZero() {
 		return s.readDuringSetup(buffer)
 	}
-	count, err := s.readUntil(buffer, time.Now().Add(media.IdleTimeout), media.ErrIdle)
-	if count == 0 && errors.Is(err, media.ErrIdle) {
-		return s.readUntil(buffer, time.Now().Add(recheckTimeout), media.ErrIdle)
+	// A read counts for at most its timeout, so a pause of this process leaves recheckTimeout.
+	for _, limit := range []time.Duration{media.IdleTimeout, media.IdleTimeout + recheckTimeout} {
+		if timeout, startTime := limit-s.idleDuration, time.Now(); timeout > 0 {
+			count, err := s.readUntil(buffer, startTime.Add(timeout), media.ErrIdle)
+			if s.idleDuration += min(time.Since(startTime), timeout); count > 0 || !errors.Is(err, media.ErrIdle) {
+				return count, err
+			}
+		}
 	}
-	return count, err
+	return 0, media.ErrIdle
 }
+
+func (s *socket) resetIdleDuration() { s.idleDuration = 0 }
 
 func (s *socket) readDuringSetup(buffer []byte) (int, error) {
 	if s.setupBytes >= maxSetupBytes {
@@ -79,10 +88,10 @@ func (s *socket) readUntil(buffer []byte, deadline time.Time, timeoutErr error) 
 		count, err = s.conn.Read(buffer)
 		s.inputWait.SetRunning(false)
 	}
-	switch isShutdown := errors.Is(context.Cause(s.ctx), media.ErrShutdown); {
-	case isShutdown && count > 0:
+	switch _, isGraceful := errors.AsType[media.GracefulError](context.Cause(s.ctx)); {
+	case isGraceful && count > 0:
 		return count, nil
-	case isShutdown:
+	case isGraceful:
 		return s.drainInput(buffer)
 	case s.ctx.Err() != nil:
 		return count, context.Cause(s.ctx)
@@ -93,7 +102,7 @@ func (s *socket) readUntil(buffer []byte, deadline time.Time, timeoutErr error) 
 	}
 }
 
-// drainInput reads the bytes that backpressure has left in the socket at a shutdown.
+// drainInput reads the bytes that backpressure has left in the socket.
 func (s *socket) drainInput(buffer []byte) (int, error) {
 	for s.drainDuration < drainTimeout && s.drainedBytes < maxDrainBytes {
 		startTime := time.Now()
@@ -105,7 +114,7 @@ func (s *socket) drainInput(buffer []byte) (int, error) {
 			return count, err
 		}
 	}
-	return 0, media.ErrShutdown
+	return 0, context.Cause(s.ctx)
 }
 
 // Write never fails, because an encoder that has closed its socket may have left media to read.

@@ -67,6 +67,9 @@ func (c *connection) deriveKeys(ctx context.Context, handler media.Handler, requ
 
 func publishStream(ctx context.Context, c *connection, handler media.Handler, request media.Request, sink media.Sink) error {
 	deliveries, chunker := c.acceptCaller(), media.NewStrictChunker(sink.WriteChunk, func(text string) { handler.ReportWarning(request, text) })
+	if continuing, isKnown := sink.(media.ContinuingSink); isKnown && continuing.HasEarlierInput() {
+		chunker.MarkContinuation()
+	}
 	var receiver errgroup.Group
 	receiver.Go(func() error { return c.receivePackets(ctx) })
 	err := c.writePackets(deliveries, chunker, handler, request)

@@ -35,7 +35,7 @@ const (
 // tick counts tickIntervals. It stands still while the node has no connection or is paused.
 type tick int64
 
-var errDraining = protocol.Errorf(protocol.CodeDraining, "the node is shutting down")
+var errDraining = protocol.Errorf(protocol.CodeDraining, "the node is draining")
 
 // Config holds the dependencies of a Service.
 type Config struct {
@@ -64,12 +64,15 @@ type Service struct {
 	workers      sync.WaitGroup
 	bufferBudget *budget.Budget
 
-	mutex        sync.Mutex
-	connections  map[*Connection]struct{}
-	sockets      map[string]*streamSockets
-	now          tick
-	isTicking    bool
-	isDraining   bool
+	mutex       sync.Mutex
+	connections map[*Connection]struct{}
+	sockets     map[string]*streamSockets
+	now         tick
+	isTicking   bool
+	isClosed    bool
+	// drainContext ends at Drain, and CancelDrain replaces it.
+	drainContext context.Context
+	startDrain   context.CancelCauseFunc
 	unackedBytes int
 	notifier     notifier
 	// unfilledBuffers holds the buffers whose bytes are still arriving.
@@ -78,7 +81,7 @@ type Service struct {
 
 // New returns a service without connections. The caller must call Close.
 func New(config Config) *Service {
-	return &Service{
+	s := &Service{
 		loop: config.Loop, engine: config.Engine, metrics: newMetrics(config.Registerer),
 		connectOwner: func(hello ingest.Hello, encoder ingest.Encoder) streamOwner {
 			return config.Engine.Ingest.Connect(hello, encoder)
@@ -88,6 +91,8 @@ func New(config Config) *Service {
 		bufferBudget:    budget.New("frame buffers", maxBufferBytes),
 		unfilledBuffers: map[*Buffer]struct{}{},
 	}
+	s.drainContext, s.startDrain = context.WithCancelCause(context.Background())
+	return s
 }
 
 // Open returns a connection that owns no stream yet. The caller must call its Close.
@@ -111,16 +116,13 @@ func (s *Service) Open(observe func(Status)) *Connection {
 }
 
 // Drain refuses every later session and asks the connected encoders to move. It closes the
-// connections that remain when ctx ends. One without an observer cannot be asked, and is closed
-// at once.
+// connections that remain when ctx ends. One without an observer has an encoder that cannot resend:
+// it stays open, and its session can resume, so that it commits what it has received. See AfterDrain.
 func (s *Service) Drain(ctx context.Context) {
-	connections := s.startDraining()
-	for _, c := range connections {
+	for _, c := range s.startDraining() {
 		if c.observe == nil {
-			c.Close(errDraining)
+			continue
 		}
-	}
-	for _, c := range connections {
 		select {
 		case <-c.done:
 		case <-ctx.Done():
@@ -129,8 +131,27 @@ func (s *Service) Drain(ctx context.Context) {
 	}
 }
 
+// CancelDrain admits sessions again.
+func (s *Service) CancelDrain() {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.drainContext.Err() != nil && !s.isClosed {
+		s.drainContext, s.startDrain = context.WithCancelCause(context.Background())
+	}
+}
+
+// AfterDrain calls disconnect on its own goroutine once a drain has started, unless stop was called.
+func (s *Service) AfterDrain(disconnect func(cause error)) (stop func() bool) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return context.AfterFunc(s.drainContext, func() { disconnect(errDraining) })
+}
+
 // Close closes every connection, and waits for the last observer calls.
 func (s *Service) Close() {
+	s.mutex.Lock()
+	s.isClosed = true
+	s.mutex.Unlock()
 	for _, c := range s.startDraining() {
 		c.Close(errDraining)
 	}
@@ -140,7 +161,7 @@ func (s *Service) Close() {
 func (s *Service) startDraining() (connections []*Connection) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	s.isDraining = true
+	s.startDrain(errDraining)
 	for c := range s.connections {
 		c.status.IsDraining = true
 		s.scheduleNotification(c)
@@ -177,11 +198,11 @@ func (s *Service) handleTick() bool {
 }
 
 // checkAdmission applies the limits that the state machines do not know.
-func (s *Service) checkAdmission(isResuming bool) error {
+func (s *Service) checkAdmission(isResuming, cannotResend bool) error {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	switch {
-	case s.isDraining:
+	case s.isClosed, s.drainContext.Err() != nil && (!isResuming || !cannotResend):
 		return errDraining
 	case !isResuming && s.unackedBytes >= maxNodeBytes:
 		return protocol.Errorf(protocol.CodeOverloaded, "the node holds %d unacked bytes, and its limit is %d", s.unackedBytes, maxNodeBytes)

@@ -144,8 +144,12 @@ func TestDrainWaitsForEncodersAndClosesTheRest(t *testing.T) {
 		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
 		defer cancel()
 		go service.Drain(ctx)
-		require.ErrorIs(t, unobserved.connection.Wait(), errDraining)
-		requireRefusal(t, service, resumingHello, protocol.CodeDraining)
+		causes := make(chan error)
+		service.AfterDrain(func(cause error) { causes <- cause })
+		require.ErrorIs(t, <-causes, errDraining)
+		requireRefusal(t, service, newHello, protocol.CodeDraining)
+		require.ErrorIs(t, service.Open(func(Status) {}).Start(resumingHello), errDraining)
+		startStream(t, service, resumingHello, nil)
 
 		require.NoError(t, moving.connection.Write(protocol.NewChunk(0, []byte("abc"))))
 		moving.ackWritten()
@@ -155,5 +159,12 @@ func TestDrainWaitsForEncodersAndClosesTheRest(t *testing.T) {
 
 		require.ErrorIs(t, remaining.connection.Wait(), errDraining)
 		require.Error(t, ctx.Err())
+		require.NoError(t, unobserved.connection.CheckOpen())
+
+		service.CancelDrain()
+		startStream(t, service, newHello, nil)
+		service.Close()
+		require.ErrorIs(t, unobserved.connection.Wait(), errDraining)
+		requireRefusal(t, service, resumingHello, protocol.CodeDraining)
 	})
 }

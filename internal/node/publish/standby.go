@@ -24,7 +24,7 @@ func (c *Connection) Watch(request protocol.Watch) (err error) {
 	s := c.service
 	s.mutex.Lock()
 	c.isIdle = true
-	isDraining := s.isDraining
+	isDraining := s.drainContext.Err() != nil
 	s.mutex.Unlock()
 	if isDraining {
 		return errDraining

@@ -1,0 +1,99 @@
+package e2e
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/covey-live/baton/internal/config"
+	"github.com/covey-live/baton/internal/testkit/knownissue"
+	"github.com/covey-live/baton/internal/testkit/localcluster"
+	"github.com/covey-live/baton/protocol"
+)
+
+// publishAcrossFault sends a clip to node over RTMP. Its second half, and the clean close, follow startFault.
+func (c testCluster) publishAcrossFault(node *localcluster.Node, startFault func()) (clip string) {
+	clip = encodeClip(c.t, 20, h264Options+aacOptions+"-vf scale=32:32 -b:a 8k")
+	data, command := readFile(c.t, clip), newFFmpegCommand("", "pipe:0", formatDirectURL(node, "rtmp", "news", c.Token))
+	encoder := startProcess(c.t, command)
+	_, err := encoder.stdin.Write(data[:len(data)/2])
+	require.NoError(c.t, err)
+	c.waitForCommit(node, "news", 1)
+	startFault()
+	_, err = encoder.stdin.Write(data[len(data)/2:])
+	require.NoError(c.t, err)
+	require.NoError(c.t, encoder.stdin.Close())
+	encoder.requireSuccess()
+	return clip
+}
+
+func TestStoppingNodeCommitsTheDirectInputThatItHasReceived(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t, enableDirectIngest, func(spec *localcluster.Spec) {
+		spec.Configure = func(settings *config.Node) { settings.DrainTimeout = waitTimeout }
+	})
+	owner := cluster.Nodes[0]
+	clip := cluster.publishAcrossFault(owner, cluster.isolateEveryNode)
+	var termination errgroup.Group
+	termination.Go(owner.Terminate)
+	cluster.waitForLog(owner, "drain started")
+	cluster.isolateNodes()
+	cluster.waitForLog(owner, "drain has no publisher left")
+	require.NoError(t, termination.Wait())
+	cluster.startNode(owner)
+	cluster.startClient(cluster.Nodes, "end", "news").requireSuccess()
+	cluster.requireEqualFrames("news", clip)
+}
+
+func TestDirectInputOutlastsALongLossOfTheQuorum(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t, enableDirectIngest)
+	clip := cluster.publishAcrossFault(cluster.Nodes[0], cluster.isolateEveryNode)
+	cluster.waitForLog(cluster.Nodes[0], "direct encoder failed")
+	cluster.isolateNodes()
+	cluster.waitForLog(cluster.Nodes[0], "input of a disconnected direct encoder is committed")
+	cluster.startClient(cluster.Nodes, "end", "news").requireSuccess()
+	cluster.requireEqualFrames("news", clip)
+}
+
+func TestEndWaitsForTheDirectInputOfAPausedNode(t *testing.T) {
+	t.Parallel()
+	const pauseDuration = 5 * time.Second // It exceeds the timeout of a probe.
+	cluster := startCluster(t, enableDirectIngest)
+	clip := cluster.publishAcrossFault(cluster.Nodes[0], func() { require.NoError(t, cluster.Nodes[0].Pause()) })
+	end := cluster.startClient(cluster.Nodes[1:], "end", "news")
+	time.Sleep(pauseDuration)
+	require.NoError(t, cluster.Nodes[0].Resume())
+	end.requireSuccess()
+	cluster.requireEqualFrames("news", clip)
+}
+
+func TestDrainedMemberSendsItsPublishersAway(t *testing.T) {
+	t.Parallel()
+	cluster, clip := startCluster(t, enableDirectIngest), encodeClip(t, 4, h264Options+aacOptions)
+	node := cluster.Nodes[0]
+	encoder, publisher := cluster.startDirectEncoder(node, "rtmp", "news", cluster.Token, clip), dialRawEncoder(t, cluster, "sports", cluster.Token)
+	publisher.commitPrefix()
+	publisher.repeatFrame(&protocol.Heartbeat{})
+	cluster.startClient(cluster.Nodes[1:], "cluster", "drain", string(node.ID), "--no-wait").requireSuccess()
+	receiveFrame[*protocol.Drain](publisher)
+	encoder.waitForExit()
+	cluster.waitForLog(node, `"error":"draining`)
+
+	cluster.startClient(cluster.Nodes[1:], "cluster", "undrain", string(node.ID), "--no-wait").requireSuccess()
+	waitUntil(t, "the node admits an encoder", func() bool {
+		return startProcess(t, newFFmpegCommand("", clip, formatDirectURL(node, "rtmp", "weather", cluster.Token))).waitForExit() == 0
+	})
+}
+
+func TestKnownIssueTakeoverFencesTheDirectInputOfAPausedNode(t *testing.T) {
+	knownissue.ReportOutcome(t, "K8")
+	cluster, nextClip := startCluster(t, enableDirectIngest), encodeClip(t, 1, h264Options+aacOptions)
+	clip := cluster.publishAcrossFault(cluster.Nodes[0], func() { require.NoError(t, cluster.Nodes[0].Pause()) })
+	startFFmpeg(t, nextClip, formatDirectURL(cluster.Nodes[1], "rtmp", "news", cluster.Token)).requireSuccess()
+	require.NoError(t, cluster.Nodes[0].Resume())
+	cluster.startClient(cluster.Nodes[1:], "end", "news").requireSuccess()
+	cluster.requireEqualFrames("news", clip, nextClip)
+}

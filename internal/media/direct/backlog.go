@@ -1,0 +1,39 @@
+package direct
+
+import (
+	"sync"
+	"time"
+
+	"github.com/covey-live/baton/protocol"
+)
+
+// maxClockErrorPercent is by how much an encoder's clock may be slow without building a backlog.
+const maxClockErrorPercent = 1
+
+// inputProgress follows the chunks of a session for probes, which run on other goroutines.
+type inputProgress struct {
+	mutex    sync.Mutex
+	received protocol.Offset
+	// backlog rises with the wall time, and falls with the media time of the input.
+	mediaTime, backlog time.Duration
+	timestamp          time.Duration
+	receivedAt         time.Time
+}
+
+func (p *inputProgress) addChunk(chunk protocol.ChunkHeader) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	now := time.Now()
+	if !p.receivedAt.IsZero() && chunk.Flags&protocol.FlagDiscontinuity == 0 {
+		step := chunk.Timestamp - p.timestamp
+		p.mediaTime += step
+		p.backlog = max(0, p.backlog+now.Sub(p.receivedAt)*(100-maxClockErrorPercent)/100-max(step, 0))
+	}
+	p.received, p.timestamp, p.receivedAt = chunk.End(), chunk.Timestamp, now
+}
+
+func (p *inputProgress) buildReply() inputProbeReply {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return inputProbeReply{HasSession: true, Received: p.received, MediaTime: p.mediaTime, Backlog: p.backlog}
+}
