@@ -25,8 +25,10 @@ type testCluster struct {
 	engines map[*world.Node]*engine.Engine
 	// The receiver answers each request after receiverLatency.
 	receiverLatency time.Duration
-	requestCount    int
-	eventIDs        map[string]bool
+	// answerEvent, if not nil, replaces that.
+	answerEvent  func(event protocol.Event) (latency time.Duration, err error)
+	requestCount int
+	eventIDs     map[string]bool
 }
 
 type testReceiver struct {
@@ -37,7 +39,11 @@ type testReceiver struct {
 func (r testReceiver) SendEvent(event protocol.Event, done func(error)) {
 	r.eventIDs[event.ID] = true
 	r.requestCount++
-	r.env.AfterFunc(r.receiverLatency, func() { done(nil) })
+	latency, err := r.receiverLatency, error(nil)
+	if r.answerEvent != nil {
+		latency, err = r.answerEvent(event)
+	}
+	r.env.AfterFunc(latency, func() { done(err) })
 }
 
 func newCluster(t *testing.T, siteCount int, hasReceiver bool) *testCluster {

@@ -1,6 +1,7 @@
 package broadcast
 
 import (
+	"errors"
 	"slices"
 	"time"
 
@@ -14,12 +15,16 @@ import (
 const (
 	// maxDeliveries bounds their memory to about 20 MB. Acceptors report the other streams again.
 	maxDeliveries = 1 << 14
-	// MaxActiveDeliveries limits a node's requests to the receiver. It allows 640 per second at 100 ms each.
+	// MaxActiveDeliveries is the number of a node's slots for requests. It allows 640 per second at 100 ms each.
 	MaxActiveDeliveries = 64
-	logPageSize         = 16
+	// maxActiveRetries leaves slots for other streams while the receiver hangs for some.
+	maxActiveRetries = MaxActiveDeliveries / 2
+	logPageSize      = 16
 	// The delay of a retry doubles from minRetryDelay to 16 times that, and jitter doubles it at most.
 	minRetryDelay = time.Second
 	maxRetryShift = 4
+	// maxRequestedDelay bounds a RetryAfterError.
+	maxRequestedDelay = time.Hour
 	// After every delegationInterval failures another acceptor tries, since only this node's route to
 	// the receiver may be down.
 	delegationInterval = 4
@@ -49,6 +54,7 @@ type delivery struct {
 	timer        env.Timer
 	trimAt       time.Duration
 	failureCount int
+	hasRetrySlot bool
 }
 
 // openDelivery returns nil at maxDeliveries. A new delivery starts after noticeDelay.
@@ -86,14 +92,35 @@ func (d *delivery) applyNotice(notice *eventNotice) {
 
 func (d *delivery) markReady() {
 	d.timer.Stop()
-	d.timer, d.ready = nil, append(d.ready, d)
+	d.timer = nil
+	queue := &d.ready[min(d.failureCount, maxRetryShift)]
+	*queue = append(*queue, d)
 	d.startDeliveries()
 }
 
+// takeReadyDelivery returns nil if none may start. It takes the oldest and the newest in turn, so that
+// a burst of streams for which the receiver hangs neither holds back all later ones nor is starved.
+func (s *Service) takeReadyDelivery() *delivery {
+	failureCount := slices.IndexFunc(s.ready[:], func(queue []*delivery) bool { return len(queue) > 0 })
+	if failureCount < 0 || s.activeCount >= MaxActiveDeliveries || failureCount > 0 && s.activeRetryCount >= maxActiveRetries {
+		return nil
+	}
+	queue := s.ready[failureCount]
+	index, rest := 0, queue[1:]
+	if s.takesNewest = !s.takesNewest; s.takesNewest {
+		index, rest = len(queue)-1, queue[:len(queue)-1]
+	}
+	d := queue[index]
+	queue[index], s.ready[failureCount] = nil, rest
+	return d
+}
+
 func (s *Service) startDeliveries() {
-	for ; s.activeCount < MaxActiveDeliveries && len(s.ready) > 0; s.activeCount++ {
-		d := s.ready[0]
-		s.ready[0], s.ready = nil, s.ready[1:]
+	for d := s.takeReadyDelivery(); d != nil; d = s.takeReadyDelivery() {
+		s.activeCount++
+		if d.hasRetrySlot = d.failureCount > 0; d.hasRetrySlot {
+			s.activeRetryCount++
+		}
 		lease.EventLog.ReadLocalTrim(s.node.Lease, d.stream, func(position uint64) {
 			d.delivered = max(d.delivered, record.EventPosition(position))
 			if d.delivered == 0 && !slices.Contains(s.node.Lease.GetAcceptors(d.stream), s.env.Self) {
@@ -144,7 +171,7 @@ func (d *delivery) sendEvent(event record.Event) {
 	}
 	d.node.Receiver.SendEvent(NewEvent(d.stream, event), func(err error) {
 		if err != nil { // B3: only a confirmed event is delivered.
-			d.handleSendFailure(event)
+			d.handleSendFailure(event, err)
 			return
 		}
 		d.env.Metrics.Add(deliveredCounter, 1)
@@ -154,17 +181,17 @@ func (d *delivery) sendEvent(event record.Event) {
 	})
 }
 
-func (d *delivery) handleSendFailure(event record.Event) {
+func (d *delivery) handleSendFailure(event record.Event, cause error) {
 	d.env.Metrics.Add(failuresCounter, 1)
 	if d.node.Time.GetTime().Sub(time.UnixMilli(event.At)) < maxEventAge {
-		d.scheduleRetry()
+		d.scheduleRetry(cause)
 		return
 	}
 	d.node.Clock.ReadBounds(func(bounds clock.Bounds, _ error) {
 		if d.expiredBefore = bounds.Earliest.Add(-maxEventAge).UnixMilli(); event.At < d.expiredBefore {
 			d.runNextStep()
 		} else {
-			d.scheduleRetry()
+			d.scheduleRetry(cause)
 		}
 	})
 }
@@ -173,7 +200,7 @@ func (d *delivery) readLog() {
 	movedThrough := d.chosen.MovedThrough
 	lease.EventLog.List(d.node.Lease, d.stream, uint64(d.delivered), logPageSize, func(page lease.LogPage[record.Event], err error) {
 		if d.logged = nil; err != nil {
-			d.scheduleRetry()
+			d.scheduleRetry(err)
 			return
 		}
 		for _, entry := range page.Entries {
@@ -223,7 +250,7 @@ func (d *delivery) trimLog(done func()) {
 }
 
 // scheduleRetry leaves the retries to the coordinator.
-func (d *delivery) scheduleRetry() {
+func (d *delivery) scheduleRetry(cause error) {
 	if d.trimmed < d.delivered {
 		d.trimLog(func() {})
 	}
@@ -234,7 +261,10 @@ func (d *delivery) scheduleRetry() {
 		return
 	}
 	delay := d.env.AddJitter(minRetryDelay << min(d.failureCount, maxRetryShift))
-	if d.setFailureCount(d.failureCount + 1); d.failureCount%delegationInterval == 0 {
+	d.setFailureCount(d.failureCount + 1)
+	if requested, found := errors.AsType[*RetryAfterError](cause); found {
+		delay = max(delay, min(requested.Delay, maxRequestedDelay)+d.env.AddJitter(minRetryDelay/2))
+	} else if d.failureCount%delegationInterval == 0 {
 		acceptors := d.node.Lease.GetAcceptors(d.stream)
 		other := acceptors[(slices.Index(acceptors, d.env.Self)+1+d.env.Random.IntN(len(acceptors)-1))%len(acceptors)]
 		pending := localindex.PendingEvent{Stream: d.stream, Position: d.chosen.Final, Revision: d.chosen.Revision}
@@ -256,7 +286,9 @@ func (d *delivery) waitFor(delay time.Duration) {
 	d.releaseSlot()
 }
 
-func (s *Service) releaseSlot() {
-	s.activeCount--
-	s.startDeliveries()
+func (d *delivery) releaseSlot() {
+	if d.activeCount--; d.hasRetrySlot {
+		d.activeRetryCount--
+	}
+	d.startDeliveries()
 }

@@ -27,6 +27,8 @@ import (
 
 const (
 	requestTimeout = 15 * time.Second
+	// pingTimeout, twice, closes a silent HTTP/2 connection. The timeout of a request leaves it open.
+	pingTimeout = 5 * time.Second
 	// maxReplyBytes of a reply are read, so that its connection can be reused.
 	maxReplyBytes   = 64 << 10
 	warningInterval = 10 * time.Second
@@ -58,6 +60,7 @@ type Sender struct {
 func NewSender(config Config) *Sender {
 	transport := http.DefaultTransport.(*http.Transport).Clone()
 	transport.MaxIdleConnsPerHost, transport.MaxResponseHeaderBytes = broadcast.MaxActiveDeliveries, maxReplyBytes
+	transport.HTTP2 = &http.HTTP2Config{SendPingTimeout: pingTimeout, PingTimeout: pingTimeout}
 	s := &Sender{config: config, warnings: rate.Sometimes{Interval: warningInterval}, client: &http.Client{
 		Transport: transport, Timeout: requestTimeout,
 		CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },
@@ -98,15 +101,39 @@ func (s *Sender) postEvent(event protocol.Event, sentAt time.Time) error {
 	// This sends no header. It lets the transport repeat a request whose idle connection the receiver had closed.
 	request.Header["Idempotency-Key"] = nil
 	reply, err := s.client.Do(request)
+	if errors.Is(err, context.DeadlineExceeded) {
+		s.client.CloseIdleConnections() // What silenced this HTTP/1.1 connection has probably silenced those too.
+	}
 	if err != nil {
 		return err
 	}
 	defer reply.Body.Close()
 	_, _ = io.CopyN(io.Discard, reply.Body, maxReplyBytes) // The status alone decides.
-	if reply.StatusCode/100 != 2 {
-		return fmt.Errorf("the receiver replied with status %d, expected 200 to 299", reply.StatusCode)
+	if reply.StatusCode/100 == 2 {
+		return nil
 	}
-	return nil
+	err = fmt.Errorf("the receiver replied with status %d, expected 200 to 299", reply.StatusCode)
+	if delay := parseRetryAfter(reply.Header, sentAt); delay > 0 {
+		return &broadcast.RetryAfterError{Cause: err, Delay: delay}
+	}
+	return err
+}
+
+// parseRetryAfter returns at most 0 without a valid Retry-After. A date is relative to the receiver's
+// own clock if the reply has a Date, and otherwise to now.
+func parseRetryAfter(header http.Header, now time.Time) time.Duration {
+	value := header.Get("Retry-After")
+	if seconds, err := strconv.ParseUint(value, 10, 32); err == nil || errors.Is(err, strconv.ErrRange) {
+		return time.Duration(seconds) * time.Second
+	}
+	retryAt, err := http.ParseTime(value)
+	if err != nil {
+		return 0
+	}
+	if repliedAt, err := http.ParseTime(header.Get("Date")); err == nil {
+		now = repliedAt
+	}
+	return retryAt.Sub(now)
 }
 
 // Close cancels the requests and waits for them. The event loop must have stopped.

@@ -2,8 +2,10 @@ package webhook_test
 
 import (
 	"bytes"
+	"errors"
 	"io"
 	"log/slog"
+	"math"
 	"net/http"
 	"net/http/httptest"
 	"strings"
@@ -14,6 +16,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/covey-live/baton/internal/core/broadcast"
 	"github.com/covey-live/baton/internal/node/webhook"
 	"github.com/covey-live/baton/protocol"
 )
@@ -66,6 +69,25 @@ func TestOnlyASuccessStatusConfirmsAnEvent(t *testing.T) {
 		require.ErrorContains(t, err, expected)
 		require.Contains(t, logText, expected)
 		require.NotContains(t, logText, "private")
+	}
+}
+
+func TestRetryAfterIsReported(t *testing.T) {
+	for value, expected := range map[string]time.Duration{
+		"120": 2 * time.Minute, "Sun, 06 Nov 1994 08:50:00 GMT": time.Minute, "99999999999999999999": math.MaxUint32 * time.Second,
+		"": 0, "0": 0, "-5": 0, "soon": 0, "Sun, 06 Nov 1994 08:48:00 GMT": 0,
+	} {
+		_, err := sendEvent(t, webhook.GenerateSecret(), func(w http.ResponseWriter, _ *http.Request) {
+			w.Header().Set("Date", "Sun, 06 Nov 1994 08:49:00 GMT")
+			w.Header().Set("Retry-After", value)
+			w.WriteHeader(http.StatusTooManyRequests)
+		})
+		require.ErrorContains(t, err, "status 429")
+		var delay time.Duration
+		if requested, found := errors.AsType[*broadcast.RetryAfterError](err); found {
+			delay = requested.Delay
+		}
+		require.Equal(t, expected, delay, "Retry-After: %s", value)
 	}
 }
 
