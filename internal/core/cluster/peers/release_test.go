@@ -6,12 +6,10 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-func TestOnlyAReachableNodeOfAnEarlierReleaseIsAnOlderPeer(t *testing.T) {
-	newPeer := func(release uint8, isReachable bool) *peer {
-		return &peer{status: Status{IsReachable: isReachable, release: release}}
-	}
-	monitor := &Monitor{peers: []*peer{newPeer(currentRelease, true), newPeer(currentRelease+1, true), newPeer(0, false)}}
+func TestNodeOfAnEarlierReleaseIsAnOlderPeerEvenIfUnreachable(t *testing.T) {
+	unheard := new(peer)
+	monitor := &Monitor{peers: []*peer{{status: Status{Boot: 1, release: currentRelease}}, {status: Status{Boot: 1, release: currentRelease + 1}}, unheard}}
 	require.False(t, monitor.HasOlderPeer())
-	monitor.peers = append(monitor.peers, newPeer(0, true))
+	unheard.status.Boot = 1
 	require.True(t, monitor.HasOlderPeer())
 }
