@@ -76,7 +76,9 @@ func (s *Service) reportDamage(source SegmentRange, err error) {
 	if err == nil || isLagging || errors.Is(err, env.ErrQueueFull) {
 		return
 	}
-	s.env.Metrics.Add(damagedCopiesCounter, 1)
+	if !errors.Is(err, env.ErrNotStored) { // The copy may have lagged at the seal, or been archived or trimmed since.
+		s.env.Metrics.Add(damagedCopiesCounter, 1)
+	}
 	for _, observer := range s.damageObservers {
 		observer(source.Stream, source.Segment)
 	}

@@ -188,3 +188,13 @@ func TestCopiesStayUntilEveryEndpointHasTheObject(t *testing.T) {
 	require.True(t, c.hasCopies(3))
 	require.EqualValues(t, 1, c.sumGauge("baton_archive_backlog_segments"))
 }
+
+func TestReadOfAnArchivedSegmentCountsNoDamage(t *testing.T) {
+	const counter = "baton_read_damaged_copies_total"
+	c := newAuditedCluster(t, 1, withArchive(true))
+	c.requireReadable(0)
+	require.Zero(t, c.GetCounter(counter))
+	require.True(t, c.Nodes[0].Disk.CorruptChunk(getKey(c.publishSegments(1)), segmentBytes))
+	c.requireReadable(0)
+	require.Positive(t, c.GetCounter(counter))
+}
