@@ -14,6 +14,7 @@ import (
 
 	"github.com/covey-live/baton/client"
 	"github.com/covey-live/baton/internal/auth"
+	"github.com/covey-live/baton/internal/testkit/knownissue"
 	"github.com/covey-live/baton/internal/testkit/localcluster"
 	"github.com/covey-live/baton/protocol"
 )
@@ -127,6 +128,15 @@ func TestBrowserStatusPagePlayerNamesTheCauseOfAnError(t *testing.T) {
 	cluster.publishBytes(cluster.Nodes, "mpeg2", readFile(t, encodeClip(t, 10, "-map 0 -c:v mpeg2video")))
 	cluster.publishBytes(cluster.Nodes, "h264", readFile(t, encodeClip(t, 10, h264Options+aacOptions)))
 	cluster.runStatusScenario("explainPlayerErrors", nil)
+}
+
+func TestKnownIssueStatusPageReplaysTheOldestBroadcast(t *testing.T) {
+	knownissue.ReportOutcome(t, "K39")
+	cluster := startCluster(t)
+	for _, size := range []string{"160x90", "320x180"} {
+		require.NoError(t, cluster.publishFrames(t.Context(), cluster.Nodes, "news", encodeFrameChunks(t, "-t 30 -s "+size), time.Hour))
+	}
+	cluster.runStatusScenario("replayReusedName", nil)
 }
 
 func TestBrowserStatusPageSearchesAndPagesTheList(t *testing.T) {

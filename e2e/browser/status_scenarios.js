@@ -165,6 +165,8 @@ const scenarios = {
   },
 
   async explainPlayerErrors(page) {
+    await submitText(page, "Stream name", "TEX");
+    await waitForText(page, "#stream-error", /no stream has exactly the name “TEX”.*letter case/);
     await submitText(page, "Stream name", "text");
     await waitForText(page, "#player-message", /has no keyframe.*HLS needs MPEG-TS/);
     await submitText(page, "Stream name", "mpeg2");
@@ -176,6 +178,13 @@ const scenarios = {
     await page.unrouteAll();
     await waitForReplayFromStart(page);
     assert.equal(await page.locator("#player-message").textContent(), "");
+  },
+
+  // The two broadcasts of the stream have the widths 160 and 320.
+  async replayReusedName(page) {
+    await submitText(page, "Stream name", "news");
+    const width = await page.waitForFunction(() => document.getElementsByTagName("video")[0].videoWidth);
+    assert.equal(await width.jsonValue(), 320, "the page replays an earlier broadcast");
   },
 
   async searchAndPageList(page) {

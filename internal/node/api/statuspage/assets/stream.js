@@ -1,4 +1,4 @@
-import { fetchJSON } from "./api.js";
+import { fetchJSON, RequestError } from "./api.js";
 import { createElement, getElement, setChildren } from "./dom.js";
 import { renderHealth } from "./health.js";
 import { Player } from "./player.js";
@@ -27,7 +27,10 @@ export function showStream(name, token, signal) {
     intervalMilliseconds: 1000,
     async fetchReply() {
       player ??= new Player(path, (await fetchJSON(`${path}/read-token`, token, signal, "POST")).token);
-      return fetchJSON(path, token, signal);
+      return fetchJSON(path, token, signal).catch((/** @type {RequestError} */ error) => {
+        if (error.code !== "not_found") throw error;
+        throw new RequestError(error.code, `not_found: no stream has exactly the name “${name}”. Only live streams are searched, so enter the whole name of any other, in its letter case.`);
+      });
     },
     renderReply(/** @type {StreamStatus} */ stream) {
       details.hidden = false;
