@@ -98,8 +98,10 @@ func TestEventsWaitForTheReceiverAndASpoolOutlastsTheTimeout(t *testing.T) {
 	follower := c.startClient(c.Nodes, "read", "news", "--follow")
 	follower.requireFailure(`incomplete: the broadcast of stream "news" timed out at offset 6`)
 	require.Equal(t, "acked ", string(follower.stdout.getBytes()))
-	code, _ := c.sendRequest(c.Nodes[1], http.MethodGet, "/v1/streams/news/data?offset=6&follow=true")
+	code, body := c.sendRequest(c.Nodes[1], http.MethodGet, "/v1/streams/news/data?offset=6&follow=true")
 	require.Equal(t, http.StatusConflict, code)
+	require.Contains(t, string(body), `"conflict"`)
+	c.startClient(c.Nodes, "read", "news", "--follow", "--offset", "6").requireFailure("incomplete")
 	c.startClient(c.Nodes, "read", "news", "--end-time", "0s").requireFailure("incomplete")
 	for _, node := range c.Nodes {
 		require.NoError(t, node.Kill())

@@ -10,6 +10,9 @@ offset, an error in place of the body would break paging, so the committed part 
 ends with the error `incomplete`. A follower of a timed-out broadcast gets that error after its last byte: waiting for a session that
 may never return would hold every transcoder for ever. The history marks such a broadcast, so a follower that is behind gets the same answer.
 
+A follower that opened at that end first got HTTP 409 with the new code, which a checker written from the earlier documents refused.
+As `chunks` it now gets the error in a frame, and as `raw` the existing code `conflict`.
+
 **Tests.** `TestRangeThatIsNotReachedWaitsOrSaysSo`, `TestFollowerOfATimedOutBroadcastGetsAnError`,
 `TestSessionWithoutMediaDoesNotReopenTheLastBroadcast`.
 

@@ -20,6 +20,7 @@ func TestVideoPauseDecodesWithoutErrorsFromEverySegment(t *testing.T) {
 			input := mediatest.Samples[name].Encode(t)
 			log, _, err := publishInput(t, input, false)
 			require.NoError(t, err)
+			requireAscendingDecodeTimes(t, log)
 			_, files := downloadReplay(t, log)
 			expected := hashFrames(t, input)["video"]
 			for index := range files {

@@ -17,8 +17,8 @@ import (
 
 // dataFormat is one value of the "format" parameter.
 type dataFormat struct {
-	// prepareReply, if not nil, runs before the status of a reply without follow is sent.
-	prepareReply func(context.Context, *http.Request, *logreader.Cursor) error
+	// prepareReply, if not nil, runs before the status of a reply is sent.
+	prepareReply func(ctx context.Context, r *http.Request, cursor *logreader.Cursor, follow bool) error
 	setHeader    func(http.Header, *logreader.Cursor)
 	sendBody     func(context.Context, *bodyWriter, dataSource) error
 }
@@ -40,10 +40,10 @@ func (s *Server) handleStreamData(w http.ResponseWriter, r *http.Request) {
 	ctx, release := s.Keyring.BindContext(r.Context(), claims)
 	defer release()
 	source, err := s.openDataRange(ctx, stream, requested, func(cursor *logreader.Cursor) error {
-		if format.prepareReply == nil || follow {
+		if format.prepareReply == nil {
 			return nil
 		}
-		return format.prepareReply(ctx, r, cursor)
+		return format.prepareReply(ctx, r, cursor, follow)
 	})
 	if err != nil {
 		writeError(w, err)
@@ -85,7 +85,13 @@ func parseDataFormat(r *http.Request, follow bool) (dataFormat, error) {
 
 // preparePayloads waits for the first chunk, because a raw body cannot name the cause of a failure.
 // HEAD has only Content-Length to report, and HTTP/1.0 needs it to mark a truncated reply.
-func preparePayloads(ctx context.Context, r *http.Request, cursor *logreader.Cursor) error {
+func preparePayloads(ctx context.Context, r *http.Request, cursor *logreader.Cursor, follow bool) error {
+	if cursor.StartsAtTimeout() { // A truncated body would make the client repeat this request.
+		return protocol.Errorf(protocol.CodeConflict, "%v", read.NewTimedOutError(r.PathValue("name"), cursor.GetOffset()))
+	}
+	if follow {
+		return nil
+	}
 	if r.Method == http.MethodHead || !r.ProtoAtLeast(1, 1) {
 		return cursor.WaitForEnd(ctx, nil)
 	}

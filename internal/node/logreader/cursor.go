@@ -24,8 +24,8 @@ type Cursor struct {
 	// resolveEnd is not nil while position.end is only the end of a prefix.
 	resolveEnd func() <-chan resolvedEnd
 	// endResults is not nil while a call of resolveEnd is pending.
-	endResults <-chan resolvedEnd
-	isEnded    bool
+	endResults               <-chan resolvedEnd
+	isEnded, startsAtTimeout bool
 	// limit ends the cursor without changing position, so that it still shares its batches.
 	limit     protocol.Offset
 	timeLimit *timeLimit
@@ -59,6 +59,9 @@ func (c *Cursor) GetBroadcastOffset() protocol.Offset { return c.position.broadc
 
 // IsStreamEnded reports that the session was over when the cursor, which does not follow, was opened.
 func (c *Cursor) IsStreamEnded() bool { return c.isEnded }
+
+// StartsAtTimeout reports that the cursor was opened at the end of a followed broadcast that had timed out.
+func (c *Cursor) StartsAtTimeout() bool { return c.startsAtTimeout }
 
 // ReadChunks returns the next chunks, starting with the one that contains GetOffset, or io.EOF.
 // The caller must not modify them. If timeout, which may be nil, fires first, ReadChunks returns no

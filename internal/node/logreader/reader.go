@@ -64,11 +64,11 @@ func (r *Reader) OpenRead(ctx context.Context, stream string, from protocol.Offs
 // holds broadcastOffset. That may be read.LatestBroadcast.
 func (r *Reader) OpenBroadcastRead(ctx context.Context, stream string, from, broadcastOffset protocol.Offset) (*Cursor, error) {
 	extent, err := host.Await(ctx, r.loop, func(done func(read.Extent, error)) { r.service.OpenBroadcastRead(stream, from, broadcastOffset, done) })
-	if err != nil {
+	if err != nil && protocol.GetCode(err) != protocol.CodeIncomplete {
 		return nil, err
 	}
 	cursor := r.OpenRange(stream, from, read.NoEnd)
-	cursor.position.broadcastOffset = extent.BroadcastOffset
+	cursor.position.broadcastOffset, cursor.startsAtTimeout = extent.BroadcastOffset, err != nil
 	return cursor, nil
 }
 
