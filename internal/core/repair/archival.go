@@ -25,7 +25,9 @@ var errNoCompleteCopy = errors.New("no reachable replica has a complete copy")
 // is random, so that one without access to the store does not block the retries.
 func (s *Service) archiveSegment(audited auditedSegment, done func(error)) {
 	finish := func(verifiedID uint64) {
-		s.findObject(audited, verifiedID, continueWith(done, func() { s.markArchived(audited.stream, audited.Descriptor, done) }))
+		s.findObject(audited, verifiedID, func(archiveIDs []uint64, err error) {
+			continueWith(done, func() { s.markArchived(audited.stream, audited.Descriptor, archiveIDs, done) })(err)
+		})
 	}
 	switch complete := audited.selectReplicas(audited.Replicas, copyComplete); {
 	case !s.needsArchival(audited.Descriptor):
@@ -43,14 +45,15 @@ func (s *Service) archiveSegment(audited auditedSegment, done func(error)) {
 
 // findObject fails unless each endpoint of a reachable node, other than that of verifiedID, has the object
 // of a segment. Only that tells another address of the store from another store.
-func (s *Service) findObject(audited auditedSegment, verifiedID uint64, done func(error)) {
+func (s *Service) findObject(audited auditedSegment, verifiedID uint64, done func(archiveIDs []uint64, err error)) {
 	s.refreshArchiveIDs()
-	runConcurrently(s.usedArchiveIDs, func(archiveID uint64, done func(error)) {
+	archiveIDs := s.usedArchiveIDs
+	runConcurrently(archiveIDs, func(archiveID uint64, done func(error)) {
 		nodes := slices.DeleteFunc(s.listReachableNodes(), func(node topology.NodeID) bool { return s.archiveIDs[node] != archiveID })
 		if archiveID == s.archiveID {
 			nodes = []topology.NodeID{s.env.Self}
 		}
-		if archiveID == verifiedID || len(nodes) == 0 {
+		if archiveID == verifiedID {
 			done(nil)
 			return
 		}
@@ -61,7 +64,7 @@ func (s *Service) findObject(audited auditedSegment, verifiedID uint64, done fun
 			}
 			done(err)
 		})
-	}, done)
+	}, func(err error) { done(archiveIDs, err) })
 }
 
 // serveObjectLookup reads the last chunk of the object.
@@ -82,7 +85,7 @@ func (s *Service) serveObjectLookup(_ env.Sender, request *objectRequest, respon
 }
 
 // markArchived follows a verification of the object, and is the only step that drops the last replicas.
-func (s *Service) markArchived(stream string, uploaded record.Descriptor, done func(error)) {
+func (s *Service) markArchived(stream string, uploaded record.Descriptor, archiveIDs []uint64, done func(error)) {
 	s.readDescriptor(stream, uploaded, func(current record.Descriptor, err error) {
 		if err == nil && !s.getPolicy().HasArchive {
 			err = errArchiveNotAgreed
@@ -92,7 +95,7 @@ func (s *Service) markArchived(stream string, uploaded record.Descriptor, done f
 			return
 		}
 		next := current
-		next.Archived, next.ArchiveID = true, s.archiveID
+		next.Archived, next.ArchiveIDs = true, archiveIDs
 		if s.getPolicy().ArchiveSurvivesSiteLoss {
 			next.Replicas, next.IsAudited = nil, true
 		}

@@ -98,7 +98,7 @@ func (c *testCluster) moveArchive(store *fakearchive.Store, survivesSiteLoss boo
 func (c *testCluster) removeArchiveIDs() {
 	for _, archived := range c.listDescriptors() {
 		require.True(c.t, archived.Archived)
-		archived.ArchiveID, archived.Version = 0, archived.Version+1
+		archived.ArchiveIDs, archived.Version = nil, archived.Version+1
 		c.runOperation(func(e *engine.Engine, done func(error)) { e.Lease.SwapDescriptor(stream, archived, done) })
 	}
 }
@@ -197,4 +197,17 @@ func TestReadOfAnArchivedSegmentCountsNoDamage(t *testing.T) {
 	require.True(t, c.Nodes[0].Disk.CorruptChunk(getKey(c.publishSegments(1)), segmentBytes))
 	c.requireReadable(0)
 	require.Positive(t, c.GetCounter(counter))
+}
+
+func TestBacklogShowsANewEndpointThroughoutItsRollout(t *testing.T) {
+	c := newAuditedCluster(t, 1, withArchive(true))
+	c.store, c.options.Repair.ArchiveEndpoint = &fakearchive.Store{}, "other store"
+	for _, node := range c.Nodes[1:] {
+		node.Restart()
+		c.RunFor(time.Minute)
+		require.EqualValues(t, 1, c.sumGauge("baton_archive_backlog_segments"))
+	}
+	c.Nodes[0].Crash()
+	c.RunFor(time.Minute)
+	require.EqualValues(t, 1, c.sumGauge("baton_archive_backlog_segments"))
 }

@@ -77,15 +77,15 @@ func (s *Service) handlePolicyChange() {
 	}
 }
 
-// isInOwnArchive reports that the object of a segment was verified in this node's archive, through an endpoint
-// that a node still uses.
+// isInOwnArchive reports that the object of a segment was found through the endpoint of every reachable node.
 func (s *Service) isInOwnArchive(sealed record.Descriptor) bool {
-	return sealed.Archived && slices.Contains(s.usedArchiveIDs, sealed.ArchiveID)
+	isUnchecked := func(archiveID uint64) bool { return !slices.Contains(sealed.ArchiveIDs, archiveID) }
+	return sealed.Archived && s.node.Archive != nil && !slices.ContainsFunc(s.usedArchiveIDs, isUnchecked)
 }
 
-// mayBeInOwnArchive includes the segments that an earlier release archived, which name no store.
+// mayBeInOwnArchive needs only this node's endpoint, or a segment of an earlier release, which names no store.
 func (s *Service) mayBeInOwnArchive(sealed record.Descriptor) bool {
-	return sealed.Archived && s.node.Archive != nil && (sealed.ArchiveID == 0 || s.isInOwnArchive(sealed))
+	return sealed.Archived && s.node.Archive != nil && (len(sealed.ArchiveIDs) == 0 || slices.Contains(sealed.ArchiveIDs, s.archiveID))
 }
 
 // needsArchival includes an archived segment whose last replicas may go, since that takes a new verification.

@@ -65,8 +65,9 @@ type Descriptor struct {
 	ConfirmedAt int64 `cbor:"20,keyasint,omitempty"`
 	// IsAudited is set once each of Replicas has reported a complete copy. It is false in version 0.
 	IsAudited bool `cbor:"21,keyasint,omitempty"`
-	// ArchiveID identifies the store that Archived refers to. It is 0 if an earlier release wrote this version.
-	ArchiveID uint64 `cbor:"22,keyasint,omitempty"`
+	// ArchiveIDs identify the endpoints, with bucket and prefix, at which the object of an archived segment
+	// was found. It is empty if an earlier release wrote this version.
+	ArchiveIDs []uint64 `cbor:"22,keyasint,omitempty"`
 	// Anchors date the chunks of a sealed segment. The first may lie below Start.
 	Anchors []Anchor `cbor:"30,keyasint,omitempty"`
 }

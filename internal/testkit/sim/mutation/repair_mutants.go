@@ -9,8 +9,8 @@ var repairMutants = []Mutant{
 	},
 	{
 		Name: "S7 an archived segment names its store", File: "core/repair/policy.go", Test: "core/repair.TestSegmentThatOnlyAnotherStoreHasStaysInTheBacklog",
-		Original:    "slices.Contains(s.usedArchiveIDs, sealed.ArchiveID)",
-		Replacement: "true",
+		Original:    "!slices.Contains(sealed.ArchiveIDs, archiveID)",
+		Replacement: "false",
 	},
 	{
 		Name: "S7 drop the last replicas only after a verification", File: "core/repair/archival.go", Test: "core/repair.TestSegmentsOfAnotherStoreAreUploadedBeforeTheirCopiesAreDropped",
