@@ -9,6 +9,9 @@ ones. They became ready, answered 404 for existing streams, accepted a revoked t
 than the group. For a new cluster that statement is the file `bootstrap`, which the first `baton init` writes and the first start
 deletes. A node ignores a stale copy once a peer shows that it had another disk, and `baton cluster add` deletes the remaining copies.
 
+One simulator seed in 15,000 showed a false report: a new node stopped between its prefetch and its first group, and a second member
+then lost its disk. A prefetch now also dates the store (`TestNewMemberThatStoppedAfterItsPrefetchIsIntact`).
+
 Rejected: a `bootstrap` command, which would break the documented first start; and deleting a removed node's credentials, which
 does not cover drained nodes.
 

@@ -123,10 +123,7 @@ func (s *Service) finishCatchUp(self *member) {
 func (s *Service) markCaughtUp(self *member) {
 	self.isCaughtUp, self.HasHistory, self.BaseBoot, self.catchUp = true, true, s.table.version.BaseBoot, nil
 	s.saveMember(self)
-	if s.local.FirstGeneration == 0 {
-		s.local.FirstGeneration = s.chosenMap.Version + 1
-		s.saveMap()
-	}
+	s.recordStoreAge()
 }
 
 func (s *Service) restartCatchUp(self *member) {

@@ -17,6 +17,14 @@ func (s *Service) isOlderThanGroup(self *member) bool {
 		!self.isRetired && s.chosenMap.Shards[self.shardIndex].Move != nil
 }
 
+// recordStoreAge follows an exchange with the majority of a group, which would have sent a later map.
+func (s *Service) recordStoreAge() {
+	if s.local.FirstGeneration == 0 {
+		s.local.FirstGeneration = s.chosenMap.Version + 1
+		s.saveMap()
+	}
+}
+
 func (r *report) isIntact() bool { return r.HasHistory || r.IsOlderThanGroup }
 
 // hasIntactMajority considers this node, and the sources for which isCounted holds.

@@ -81,7 +81,12 @@ func (s *Service) PrefetchShard(shardIndex int) (isComplete bool) {
 	shard := &s.shards[shardIndex]
 	if shard.prefetch == nil {
 		prefetch := s.startTransfer(s.getGroup(shardIndex), true)
-		prefetch.advance = func() { prefetch.isDone = prefetch.countMerged() >= prefetch.CountMajority() }
+		prefetch.advance = func() {
+			prefetch.isDone = prefetch.countMerged() >= prefetch.CountMajority()
+			if prefetch.isDone && prefetch.countSources(func(peer *source) bool { return peer.isMerged && peer.report.isIntact() }) > 0 {
+				s.recordStoreAge()
+			}
+		}
 		shard.prefetch = prefetch
 	}
 	return shard.prefetch.isDone && s.table.err == nil

@@ -119,6 +119,21 @@ func TestMarkerIsInheritedOnlyFromAMemberThatHasIt(t *testing.T) {
 	require.Equal(t, newRecord(1, 1), c.services[nodeZ].GetLocalRecord(testStream))
 }
 
+func TestNewMemberThatStoppedAfterItsPrefetchIsIntact(t *testing.T) {
+	c := newMovingCluster(t)
+	c.runAccept(proposerP, newRecord(1, 1))
+	c.GetNode(nodeZ).Run(func() { c.services[nodeZ].PrefetchShard(0) })
+	c.RunFor(time.Second)
+	c.GetNode(nodeZ).Crash()
+	c.applyMap(c.moving, nodeA, nodeB, nodeX, nodeY)
+	finished := *c.moving
+	finished.Version, finished.Shards = 3, []topology.Shard{{Group: c.moving.Shards[0].Group}}
+	c.restartEmpty(nodeY)
+	c.GetNode(nodeZ).Start()
+	c.applyMap(&finished, nodeX, nodeY, nodeZ, proposerQ)
+	require.Equal(t, newRecord(1, 1), c.runRead(proposerQ).Record)
+}
+
 func TestRestartedNewMemberCatchesUp(t *testing.T) {
 	c := newMovingCluster(t)
 	c.applyMap(c.moving, nodeA, nodeB, nodeX, nodeY, nodeZ, proposerP, proposerQ)
