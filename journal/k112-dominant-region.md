@@ -8,5 +8,8 @@
 release computes it, and the reconciler moves the shards, in existing clusters too. It waits while an acceptor of the map runs an
 earlier release, which would move them back. Refusing the layout was rejected: a removal or a loss can lead to it.
 
-**Tests.** `TestShardsSurviveTheLossOfADominantRegion`, `TestNoRegionAmongThreeHoldsAMajority`.
+A tester (a model) then found K249: during an upgrade, `add` waited for moves that were being held back. Until the upgrade ends, the
+plan is now that of the earlier release.
+
+**Tests.** `TestGroupsShrinkOnlyAfterAnUpgrade`, `TestShardsSurviveTheLossOfADominantRegion`, `TestNoRegionAmongThreeHoldsAMajority`.
 **Cost:** such a cluster no longer tolerates two failed sites in different regions, and a reboot may await a dead site.

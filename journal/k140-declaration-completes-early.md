@@ -9,3 +9,6 @@ segments at two copies.
 (k144-second-declaration.md). The node does this, so earlier clients get it too.
 
 **Test.** `TestLossIsIncompleteUntilItsSegmentsAreRepaired`. **Cost:** the command also waits for unrelated repairs.
+
+A tester (a model) found a further cost, K248: a node of the first release cannot give a complete count, so the command waits until
+the upgrade ends. Its progress line now says so. Falling back to the references was rejected, because that is this bug.

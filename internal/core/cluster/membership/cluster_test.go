@@ -35,8 +35,16 @@ type testCluster struct {
 	t     *testing.T
 	nodes map[topology.NodeID]testNode
 	// backlog is what repair would count.
-	backlog repair.Backlog
+	backlog      repair.Backlog
+	hasOlderPeer bool
 }
+
+type testMonitor struct {
+	*peers.Monitor
+	cluster *testCluster
+}
+
+func (m testMonitor) HasOlderPeer() bool { return m.cluster.hasOlderPeer }
 
 func newCluster(t *testing.T, seed uint64, siteCount int) *testCluster {
 	return newClusterWithMap(t, seed, world.NewMap(siteCount, 1, testShardCount))
@@ -52,7 +60,7 @@ func newClusterWithMap(t *testing.T, seed uint64, initialMap *topology.Map) *tes
 		monitor := peers.NewMonitor(node.Env, node.Chunks, controller, replica.CountOpenSegments)
 		records := ingest.NewService(node.Env, leases, monitor, controller, replica, ingest.DefaultOptions())
 		records.Histories = broadcast.NewService(node.Env, broadcast.Dependencies{Lease: leases, Time: clock.NewEstimator(clock.NewService(node.Env, monitor))})
-		c.nodes[node.ID] = testNode{Service: membership.NewService(node.Env, leases, monitor, records), lease: leases}
+		c.nodes[node.ID] = testNode{Service: membership.NewService(node.Env, leases, testMonitor{monitor, c}, records), lease: leases}
 		c.nodes[node.ID].CountBacklog = func(done func(repair.Backlog, bool)) { done(c.backlog, true) }
 	}})
 	c.RunFor(time.Second)

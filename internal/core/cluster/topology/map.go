@@ -74,7 +74,7 @@ type Map struct {
 func NewMap(nodes []Node, shardCount int) *Map {
 	initial := &Map{Version: 1, ShardCount: shardCount, Nodes: sortNodes(nodes)}
 	// Every release must compute the same version 1, so this ignores HasDominantRegion.
-	for _, members := range initial.planGroupsOfSize(MaxGroupSize) {
+	for _, members := range initial.PlanLargestGroups() {
 		initial.Shards = append(initial.Shards, Shard{Group: Group{Generation: 1, Members: members}})
 	}
 	return initial

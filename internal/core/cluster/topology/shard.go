@@ -103,8 +103,11 @@ func (m *Map) PlanGroups() [][]NodeID {
 	if m.HasDominantRegion() {
 		return m.planGroupsOfSize(MinSiteCount)
 	}
-	return m.planGroupsOfSize(MaxGroupSize)
+	return m.PlanLargestGroups()
 }
+
+// PlanLargestGroups is PlanGroups as earlier releases compute it, whatever HasDominantRegion reports.
+func (m *Map) PlanLargestGroups() [][]NodeID { return m.planGroupsOfSize(MaxGroupSize) }
 
 func (m *Map) planGroupsOfSize(groupSize int) [][]NodeID {
 	if siteCount := m.CountActiveSites(); siteCount < MaxGroupSize {
