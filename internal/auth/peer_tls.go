@@ -6,12 +6,15 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 )
 
 // PeerCredentials is what a node presents to its peers, and the authorities that it trusts.
 type PeerCredentials struct {
 	Certificate tls.Certificate
 	Authorities *x509.CertPool
+	// ExpiresAt is when the certificate stops verifying, because it or an issuer expires.
+	ExpiresAt time.Time
 }
 
 // ParsePeerCredentials parses pair, and checks it against the PEM certificates in authorities.
@@ -28,7 +31,8 @@ func ParsePeerCredentials(authorities []byte, pair KeyPair) (*PeerCredentials, e
 	if err != nil {
 		return nil, err
 	}
-	return credentials, credentials.verifyChain(chain)
+	credentials.ExpiresAt, err = credentials.verifyChain(chain)
+	return credentials, err
 }
 
 // NewPeerTLSConfig returns the mutual TLS configuration for both ends of a peer connection. Each
@@ -48,18 +52,25 @@ func NewPeerTLSConfig(getCredentials func() *PeerCredentials) *tls.Config {
 		InsecureSkipVerify: true,
 		ClientAuth:         tls.RequireAnyClientCert,
 		VerifyConnection: func(state tls.ConnectionState) error {
-			return getCredentials().verifyChain(state.PeerCertificates)
+			_, err := getCredentials().verifyChain(state.PeerCertificates)
+			return err
 		},
 	}
 }
 
-func (c *PeerCredentials) verifyChain(chain []*x509.Certificate) error {
+func (c *PeerCredentials) verifyChain(chain []*x509.Certificate) (expiresAt time.Time, err error) {
 	options := x509.VerifyOptions{Roots: c.Authorities, Intermediates: x509.NewCertPool(), KeyUsages: []x509.ExtKeyUsage{x509.ExtKeyUsageClientAuth}}
 	for _, intermediate := range chain[1:] {
 		options.Intermediates.AddCert(intermediate)
 	}
-	if _, err := chain[0].Verify(options); err != nil {
-		return fmt.Errorf("verify the certificate of %q: %w", chain[0].Subject.CommonName, err)
+	verifiedChains, err := chain[0].Verify(options)
+	if err != nil {
+		return expiresAt, fmt.Errorf("verify the certificate of %q: %w", chain[0].Subject.CommonName, err)
 	}
-	return nil
+	for _, verified := range verifiedChains {
+		if first := slices.MinFunc(verified, func(a, b *x509.Certificate) int { return a.NotAfter.Compare(b.NotAfter) }); first.NotAfter.After(expiresAt) {
+			expiresAt = first.NotAfter
+		}
+	}
+	return expiresAt, nil
 }
