@@ -17,3 +17,8 @@ because a paused node accepts too.
 **Tests:** `TestReconnectPassesAFailedRegion`, with the limits, winners and dial count that it had before e8e6d01.
 
 **Cost:** Up to 13 further SYNs or 3 further TLS handshakes, only for a client to which no node has named a standby.
+
+**Still open:** the ack delay in `cellular-churn.yaml`. With 30% of its streams, the median of the `reset` streams' worst
+delays was 402 ms at 42c205a, 967 at 39bfb1f, and 880 to 942 now. Without the burst of connections it was 892, and without
+any second connection 407. So striping a backlog is the cause; those links have no slow start for it to shorten. It stays,
+because lossy links need it. Every resume took under 1 s.

@@ -50,3 +50,28 @@ func TestNoStreamFallsBehindWhileCommitCopiesFit(t *testing.T) {
 	slices.Sort(states)
 	require.Empty(t, states, "roll_count=%d", c.GetCounter("baton_segment_rolls_total"))
 }
+
+// Three copies of every stream fill 88% of the links, which are nearly closed for 5 s.
+func TestBacklogShrinksAfterACutOfAllLinks(t *testing.T) {
+	t.Parallel()
+	const seedCount = 5
+	var totalBacklog time.Duration
+	for seed := range uint64(seedCount) {
+		c := startCluster(t, seed, regionCount, 1, 1, func(a, b byte) time.Duration { return regionRoundTripsMs[a][b] * time.Millisecond })
+		runWithBandwidth := func(duration time.Duration, bytesPerSecond int) {
+			for _, node := range c.Nodes {
+				node.ReceiveBandwidth.BytesPerSecond = bytesPerSecond
+			}
+			c.RunFor(duration)
+		}
+		for _, node := range c.Nodes {
+			c.offerStreams(node, 2, 3*time.Second, 0)
+		}
+		runWithBandwidth(15*time.Second, 5_000_000)
+		runWithBandwidth(5*time.Second, 250_000)
+		runWithBandwidth(90*time.Second, 3_400_000)
+		require.NotEmpty(t, c.streams.listOpen())
+		totalBacklog += c.streams.listOpen().getMaxBacklog()
+	}
+	require.Less(t, totalBacklog/seedCount, 5*time.Second)
+}
