@@ -17,3 +17,6 @@ exit at once, so it cannot serve as the cut. A longer timeout only moves the cut
 
 **Tests:** `TestShutdownKeepsEveryFrameThatAConnectedEncoderDelivered`,
 `TestKnownIssueEncoderThatStopsAfterTheAgentLosesItsEnd`.
+
+The first test also caught a regression. Once `ErrShutdown` became a `GracefulError`, the RTMP reader unwrapped it, and
+the agent exited with status 0 after a cut. The reader now keeps that type.

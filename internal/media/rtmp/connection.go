@@ -12,6 +12,7 @@ import (
 	"github.com/bluenviron/gortmplib/pkg/handshake"
 	"github.com/bluenviron/gortmplib/pkg/message"
 
+	"github.com/covey-live/baton/internal/media"
 	"github.com/covey-live/baton/internal/media/flv"
 	"github.com/covey-live/baton/protocol"
 )
@@ -171,6 +172,9 @@ func (c *connection) acceptRepeatedPublish(publish command) error {
 
 // describeReadError tells a broken connection from invalid input.
 func describeReadError(part string, err error) error {
+	if graceful, found := errors.AsType[media.GracefulError](err); found {
+		return graceful
+	}
 	if described, found := errors.AsType[*protocol.Error](err); found {
 		return described
 	}
