@@ -13,17 +13,20 @@ import (
 	"github.com/covey-live/baton/protocol"
 )
 
-// publishAcrossFault sends a clip to node over RTMP. Its second half, and the clean close, follow startFault.
-func (c testCluster) publishAcrossFault(node *localcluster.Node, startFault func()) (clip string) {
+// publishAcrossFault sends a clip to node over RTMP. A part of its second half follows each of faultSteps.
+func (c testCluster) publishAcrossFault(node *localcluster.Node, faultSteps ...func()) (clip string) {
 	clip = encodeClip(c.t, 20, h264Options+aacOptions+"-vf scale=32:32 -b:a 8k")
 	data, command := readFile(c.t, clip), newFFmpegCommand("", "pipe:0", formatDirectURL(node, "rtmp", "news", c.Token))
 	encoder := startProcess(c.t, command)
 	_, err := encoder.stdin.Write(data[:len(data)/2])
 	require.NoError(c.t, err)
 	c.waitForCommit(node, "news", 1)
-	startFault()
-	_, err = encoder.stdin.Write(data[len(data)/2:])
-	require.NoError(c.t, err)
+	rest := data[len(data)/2:]
+	for index, runStep := range faultSteps {
+		runStep()
+		_, err = encoder.stdin.Write(rest[index*len(rest)/len(faultSteps) : (index+1)*len(rest)/len(faultSteps)])
+		require.NoError(c.t, err)
+	}
 	require.NoError(c.t, encoder.stdin.Close())
 	encoder.requireSuccess()
 	return clip
@@ -35,15 +38,22 @@ func TestStoppingNodeCommitsTheDirectInputThatItHasReceived(t *testing.T) {
 		spec.Configure = func(settings *config.Node) { settings.DrainTimeout = waitTimeout }
 	})
 	owner := cluster.Nodes[0]
-	clip := cluster.publishAcrossFault(owner, cluster.isolateEveryNode)
+	clip := cluster.publishAcrossFault(owner, func() {
+		for _, peer := range cluster.Nodes[1:] {
+			require.NoError(t, peer.Kill())
+		}
+	}, func() {
+		waitUntil(t, "the session has lost its lease", func() bool { return cluster.sumMetric(cluster.Nodes[:1], "baton_publish_refusals_total") > 0 })
+	})
 	var termination errgroup.Group
 	termination.Go(owner.Terminate)
 	cluster.waitForLog(owner, "drain started")
-	cluster.isolateNodes()
+	for _, peer := range cluster.Nodes[1:] {
+		require.NoError(t, peer.Start())
+	}
 	cluster.waitForLog(owner, "drain has no publisher left")
 	require.NoError(t, termination.Wait())
-	cluster.startNode(owner)
-	cluster.startClient(cluster.Nodes, "end", "news").requireSuccess()
+	cluster.startClient(cluster.Nodes[1:], "end", "news").requireSuccess()
 	cluster.requireEqualFrames("news", clip)
 }
 
