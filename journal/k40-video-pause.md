@@ -4,7 +4,7 @@
 
 **Cause.** Only a keyframe, or 60 s without one, ended a segment.
 
-**Fix.** After 2 s without video, audio splits segments every 4 s.
+**Fix.** After 2 s without video, audio splits segments every 4 s, [if the last group of pictures can be repeated](k222-pause-without-video.md).
 
 | Video in those segments | Outcome |
 |---|---|

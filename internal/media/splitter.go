@@ -115,6 +115,7 @@ func (s *splitter) scanPacket(packet mpegts.Packet, prefixBytes int) {
 		s.scanAudioStart(packet, prefixBytes)
 	}
 	if pid == s.marker.mainTrack.PID {
+		s.marker.group.byteCount += len(packet)
 		startsHeader, completesHeader := s.frameScanner.AddPacket(s.marker.mainTrack.Codec, packet)
 		if startsHeader {
 			s.headerBytes = prefixBytes

@@ -27,6 +27,8 @@ const (
 	minPauseTicks = mpegts.ClockRate
 	// After minSplitPauseTicks they also split segments, so that playlists grow while a screen is idle.
 	minSplitPauseTicks = 2 * mpegts.ClockRate
+	// pauseFillerTicks covers the pictures that HLS puts at the start of such a segment.
+	pauseFillerTicks = mpegts.ClockRate / 40
 )
 
 // timeline is the frames from one FlagDiscontinuity to the next.
@@ -49,12 +51,30 @@ type timeline struct {
 	hasKeyframe bool
 	// isSplit is set if the segment has no keyframe at its start, and isAfterPause if a pause of the video is the cause.
 	isSplit, isAfterPause bool
+	group                 pictureGroup
 
 	initialSets mpegts.ParameterSets
 	audioFormat mpegts.AudioFormat
 	// isEnding makes the next keyframe a discontinuity. An earlier frame cannot be one, because it
 	// would have to start an HLS segment.
 	isEnding bool
+}
+
+// pictureGroup describes the video since the last FlagKeyframe.
+type pictureGroup struct {
+	byteCount, pictureCount int
+	startsWithIDR           bool
+}
+
+func (g *pictureGroup) addPicture(isIDR bool) {
+	if g.pictureCount++; g.pictureCount == 1 {
+		g.startsWithIDR = isIDR
+	}
+}
+
+// isRepeatable reports that HLS can give video to the segments of a pause.
+func (g *pictureGroup) isRepeatable() bool {
+	return g.startsWithIDR && g.byteCount <= mpegts.MaxRepeatedBytes && g.pictureCount <= mpegts.MaxRepeatedPictures
 }
 
 // marker chooses the timestamps and flags of frames.
@@ -144,7 +164,14 @@ func (m *marker) addMainFrame(frame mpegts.Frame) (flags protocol.ChunkFlags) {
 		m.endTimeline()
 	}
 	m.sets = m.sets.Merge(frame.ParameterSets)
+	defer m.group.addPicture(frame.IsIDR)
+	previousTicks := m.ticks
 	isJump := m.advanceMainTrack(frame.DecodeTicks)
+	// An encoder may hold frames until the end of a pause. They precede the current segment, and start none.
+	isHeld := m.isAfterPause && m.ticks < m.segmentTicks+pauseFillerTicks
+	if isHeld {
+		m.ticks = previousTicks
+	}
 	switch {
 	case !frame.IsKeyframe:
 		return m.continueSegment(false)
@@ -168,6 +195,8 @@ func (m *marker) addMainFrame(frame mpegts.Frame) (flags protocol.ChunkFlags) {
 		}
 		m.timeline = timeline{hasKeyframe: codec.IsVideo, initialSets: m.sets}
 		m.advanceMainTrack(startTicks)
+	} else if isHeld {
+		return 0
 	}
 	return flags | m.startSegment(MinMarkInterval)
 }
@@ -188,7 +217,8 @@ func (m *marker) addAudioFrame(decodeTicks int64) (flags protocol.ChunkFlags, st
 		return 0, false
 	}
 	m.ticks = ticks
-	switch flags = m.continueSegment(m.hasKeyframe && ticks-m.pauseTicks >= minSplitPauseTicks); {
+	isVideoPaused := m.hasKeyframe && ticks-m.pauseTicks >= minSplitPauseTicks && ticks-m.mainTicks >= minPauseTicks
+	switch flags = m.continueSegment(isVideoPaused && m.group.isRepeatable()); {
 	case m.hasKeyframe || flags != 0:
 		return flags, true
 	case m.segmentCount == 1 || slices.Contains(m.startedPIDs, m.mainTrack.PID):
@@ -204,7 +234,7 @@ func (m *marker) startSegment(minDuration time.Duration) protocol.ChunkFlags {
 	if m.segmentCount > 0 && !m.isSplit && (!m.hasTables || m.getSegmentDuration() < minDuration) {
 		return 0
 	}
-	m.segmentCount, m.segmentTicks, m.isSplit = m.segmentCount+1, m.ticks, false
+	m.segmentCount, m.segmentTicks, m.isSplit, m.isAfterPause, m.group = m.segmentCount+1, m.ticks, false, false, pictureGroup{}
 	return protocol.FlagKeyframe
 }
 

@@ -48,6 +48,8 @@ type Content struct {
 	header     []byte
 	// lastFrameEnd is the part of the last frame that is stored in the next segment.
 	lastFrameEnd []byte
+	// heldShifts delays video timestamps, by their stored value.
+	heldShifts map[int64]int64
 	// outlierShifts is for a timestampCorrector.
 	outlierShifts map[int]int64
 }
@@ -118,8 +120,11 @@ func (c *Content) planChanges(l *lookup, source chunkSource, first protocol.Chun
 	if next.Length > 0 {
 		duration = next.Timestamp - first.Timestamp
 	}
-	if !c.fillVideoPause(l, own, first, next) {
+	if !c.fillVideoPause(l, source, own, first, next) {
 		c.fillMissingTrack(l, own, duration)
+	} else if c.header != nil {
+		header, _ := mpegts.Packet(c.header[:mpegts.PacketBytes]).SplitPES()
+		header.ApplyShifts(c.heldShifts)
 	}
 	return l.err
 }
@@ -185,7 +190,7 @@ func (c *Content) writePackets(source chunkSource, timestamps *timestampCorrecto
 		output = append(append(output, c.program.EncodeTables()...), c.filler...)
 	}
 	if c.firstFrame.lastNumber != 0 {
-		timestamps.clock.Advance(c.videoPID, c.firstFrame.DecodeTicks)
+		timestamps.clock.Advance(c.videoPID, c.firstFrame.DecodeTicks+c.heldShifts[c.firstFrame.DecodeTicks])
 	}
 	untilWriteFails := func(yield func(protocol.Chunk, error) bool) {
 		source(func(chunk protocol.Chunk, err error) bool { return yield(chunk, cmp.Or(err, writeErr)) })
@@ -218,6 +223,9 @@ func (c *Content) appendPacket(output []byte, timestamps *timestampCorrector, nu
 	output = append(output, packet...)
 	if packet.IsUnitStart() && c.hasTrack(pid) {
 		header, _ := mpegts.Packet(output[len(output)-len(packet):]).SplitPES()
+		if pid == c.videoPID {
+			header.ApplyShifts(c.heldShifts)
+		}
 		timestamps.correctHeader(number, pid, header)
 		if header != nil && pid == c.videoPID && c.lastFrameEnd != nil {
 			header.ClearLength()

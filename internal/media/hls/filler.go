@@ -88,7 +88,7 @@ func (c *Content) fillMissingTrack(l *lookup, own *frameSummary, duration time.D
 }
 
 func (c *Content) fillAudio(l *lookup, own *frameSummary, startTicks, endTicks int64) reference {
-	found := l.findReference(c.segment.start, true, func(candidate *frameSummary) bool { return candidate.audio.pesCount > 0 })
+	found := l.findReference(c.segment.start, false)
 	if found.audio.pesCount == 0 {
 		return found
 	}
@@ -122,9 +122,7 @@ func (c *Content) findPreviousAudio(l *lookup, found reference, startTicks int64
 }
 
 func (c *Content) fillVideo(l *lookup, own *frameSummary, startTicks, endTicks int64) reference {
-	found := l.findReference(c.segment.start, false, func(candidate *frameSummary) bool {
-		return candidate.firstCompleteKeyframe.lastNumber != 0 && candidate.video.Codec.HasNALUnits()
-	})
+	found := l.findReference(c.segment.start, true)
 	if found.video.pesCount == 0 || l.err != nil {
 		return found
 	}

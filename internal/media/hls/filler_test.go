@@ -8,9 +8,12 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/covey-live/baton/internal/core/lease/record"
 	"github.com/covey-live/baton/internal/core/read"
 	"github.com/covey-live/baton/internal/media"
 	"github.com/covey-live/baton/internal/media/mediatest"
@@ -189,4 +192,27 @@ func TestLiveHLSNeedsOnlyTheBytesOfItsWindow(t *testing.T) {
 	file, err := downloadSegment(t, outageLog{log, log.sealed[0].End}, segments[last])
 	require.NoError(t, err)
 	require.Equal(t, files[last], file)
+}
+
+// distantLog takes one second for each listing.
+type distantLog struct{ *memoryLog }
+
+func (l distantLog) ListSealedSegments(ctx context.Context, snapshot read.Snapshot, before protocol.Offset, maxCount int) ([]record.Descriptor, error) {
+	time.Sleep(time.Second)
+	return l.memoryLog.ListSealedSegments(ctx, snapshot, before, maxCount)
+}
+
+func TestSearchForAnAbsentTrackTakesNoRoundTripPerConnection(t *testing.T) {
+	const connectionCount = 40
+	log := publishConnections(t, new(memoryLog), slices.Repeat([]string{"video-only"}, connectionCount)...)
+	segments, _ := downloadReplay(t, log)
+	synctest.Test(t, func(t *testing.T) {
+		service := NewService(distantLog{log})
+		for index, maxRoundTrips := range []time.Duration{connectionCount, connectionCount / 4} {
+			segment, startedAt := segments[len(segments)-2+index], time.Now()
+			_, err := service.PrepareSegment(t.Context(), "news", segment.Start, segment.End)
+			require.NoError(t, err)
+			require.Less(t, time.Since(startedAt), maxRoundTrips*time.Second)
+		}
+	})
 }

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/covey-live/baton/internal/core/lease/record"
 	"github.com/covey-live/baton/internal/core/read"
 	"github.com/covey-live/baton/internal/media/mpegts"
 	"github.com/covey-live/baton/protocol"
@@ -49,6 +50,8 @@ type lookup struct {
 	ctx      context.Context
 	snapshot read.Snapshot
 	err      error
+	// lastDescriptors is nil until findTimelineStart has listed the last page.
+	lastDescriptors []record.Descriptor
 }
 
 // newLookup returns a lookup that sees the chunk after segment, unless that is a discontinuity.
@@ -66,10 +69,25 @@ func (l *lookup) isReadable(offset protocol.Offset) bool {
 }
 
 func (l *lookup) findIndex(offset protocol.Offset) (found index) {
-	if l.isReadable(offset) {
+	switch position := slices.IndexFunc(l.lastDescriptors, func(sealed record.Descriptor) bool { return sealed.Start <= offset && offset < sealed.End }); {
+	case !l.isReadable(offset):
+	case position >= 0:
+		found, l.err = l.indexer.indexSealedSegment(l.ctx, l.snapshot.Stream, l.lastDescriptors[position])
+	default:
 		found, l.err = l.indexer.findIndex(l.ctx, l.snapshot, offset)
 	}
 	return found
+}
+
+func (l *lookup) listDescriptors(end protocol.Offset) (page []record.Descriptor, err error) {
+	isLast := end == l.snapshot.Record.SealedEnd
+	if isLast && l.lastDescriptors != nil {
+		return l.lastDescriptors, nil
+	}
+	if page, err = l.indexer.listDescriptors(l.ctx, l.snapshot, end, descriptorPageSize); isLast {
+		l.lastDescriptors = page
+	}
+	return page, err
 }
 
 // readContinuation returns the chunk at offset, unless it is a discontinuity.
@@ -107,7 +125,7 @@ func (l *lookup) findTimelineStart(number uint64) protocol.Offset {
 	}
 	start, count := record.SealedEnd, record.SealedFlags.Discontinuities
 	for l.err == nil && count >= number && start > record.StartOffset {
-		segments, err := l.indexer.listDescriptors(l.ctx, l.snapshot, start, descriptorPageSize)
+		segments, err := l.listDescriptors(start)
 		for _, segment := range slices.Backward(segments) {
 			if count >= number {
 				start, count = segment.Start, segment.FlagsBefore.Discontinuities

@@ -1,6 +1,8 @@
 package hls
 
 import (
+	"cmp"
+	"math"
 	"slices"
 
 	"github.com/covey-live/baton/internal/media/mpegts"
@@ -10,8 +12,8 @@ import (
 const (
 	// minVideoPauseTicks without a frame at the end of a segment is a pause.
 	minVideoPauseTicks = mpegts.ClockRate / 2
-	// maxGroupBytes holds 5 s at 6 Mbps, and maxGroupPictures 10 s at 60 Hz. A larger group is not repeated.
-	maxGroupBytes, maxGroupPictures = 4 << 20, 600
+	// These exceed the limits by which package media splits, since it counts less exactly.
+	maxGroupBytes, maxGroupPictures = mpegts.MaxRepeatedBytes * 5 / 4, 2 * mpegts.MaxRepeatedPictures
 	// maxPauseBytes limits what a node without a cached group reads: an hour of audio at 128 kbps.
 	maxPauseBytes = 64 << 20
 	// maxGroupCacheBytes counts the shared pictures of consecutive segments once for each.
@@ -28,7 +30,7 @@ type groupKey struct {
 // that joins fails when the video returns. The filler repeats, within milliseconds, every picture since
 // the keyframe: that shows the last one, and leaves the decoder ready for the next real frame. A segment
 // also ends with it, because a player takes the duration of its last frame from the one before.
-func (c *Content) fillVideoPause(l *lookup, own *frameSummary, first, next protocol.Chunk) (fillsStart bool) {
+func (c *Content) fillVideoPause(l *lookup, source chunkSource, own *frameSummary, first, next protocol.Chunk) (fillsStart bool) {
 	if !own.video.Codec.HasNALUnits() || own.audio.pesCount == 0 {
 		return false
 	}
@@ -36,6 +38,12 @@ func (c *Content) fillVideoPause(l *lookup, own *frameSummary, first, next proto
 	startsInPause, lastTicks, endTicks := isPauseSplit(first, own), own.audio.startTicks, own.audio.getEndTicks()
 	if own.video.pesCount > 0 {
 		lastTicks = own.video.startTicks + own.video.duration
+	}
+	if startsInPause {
+		pictures := l.findGroup(c.segment.start, c.program)
+		if c.setFiller(own.video.Track, own.video.Codec, mpegts.EncodeBurst(own.video.PID, own.audio.startTicks, pictures)); c.filler != nil && l.err == nil {
+			lastTicks, l.err = c.delayHeldFrames(source, own.audio.startTicks+mpegts.CountBurstTicks(pictures))
+		}
 	}
 	if following.startsWithAudio {
 		endTicks = following.audio.startTicks
@@ -46,15 +54,32 @@ func (c *Content) fillVideoPause(l *lookup, own *frameSummary, first, next proto
 		pictures := l.findGroup(c.segment.end, c.program)
 		c.trailer = mpegts.EncodeBurst(own.video.PID, endTicks-mpegts.CountBurstTicks(pictures), pictures)
 	}
-	if startsInPause {
-		pictures, startTicks := l.findGroup(c.segment.start, c.program), own.audio.startTicks
-		if own.video.pesCount > 0 { // A muxer may put audio ahead of earlier video.
-			startTicks += min(mpegts.WrapTicks(own.video.startTicks-startTicks)-mpegts.CountBurstTicks(pictures), 0)
-		}
-		c.setFiller(own.video.Track, own.video.Codec, mpegts.EncodeBurst(own.video.PID, startTicks, pictures))
-	}
 	c.IsProvisional = c.IsProvisional || c.isSplit && (c.filler != nil || c.trailer != nil)
 	return c.filler != nil
+}
+
+// delayHeldFrames moves the frames that an encoder has held during the pause behind minTicks, in their
+// order. It returns the time of the last frame.
+func (c *Content) delayHeldFrames(source chunkSource, minTicks int64) (lastTicks int64, err error) {
+	var timestamps []int64
+	peak, hasRestarted := int64(math.MinInt64), false
+	err = scanPackets(source, func(_ int, packet mpegts.Packet) {
+		header, _ := packet.SplitPES()
+		if ticks, found := header.GetDecodeTicks(); found && packet.GetPID() == c.videoPID {
+			ticks = mpegts.WrapTicks(ticks - minTicks)
+			if hasRestarted = hasRestarted || ticks+mpegts.ClockRate < peak; !hasRestarted {
+				timestamps, peak = append(timestamps, header.ListTimestamps()...), max(peak, ticks)
+			}
+		}
+	})
+	slices.SortFunc(timestamps, func(a, b int64) int { return cmp.Compare(mpegts.WrapTicks(a-minTicks), mpegts.WrapTicks(b-minTicks)) })
+	c.heldShifts = map[int64]int64{}
+	for rank, ticks := range slices.Compact(timestamps) {
+		if shift := mpegts.WrapTicks(minTicks + int64(rank) - ticks); shift > 0 && rank < maxGroupPictures {
+			c.heldShifts[ticks] = shift
+		}
+	}
+	return minTicks + max(peak, 0), err
 }
 
 // isPauseSplit reports whether a segment that starts with first, and has frames, was started by audio during a pause.

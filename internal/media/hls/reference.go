@@ -2,10 +2,22 @@ package hls
 
 import (
 	"cmp"
+	"slices"
+	"sync"
 
 	"github.com/covey-live/baton/internal/core/lease/record"
+	"github.com/covey-live/baton/internal/media/mpegts"
 	"github.com/covey-live/baton/protocol"
 )
+
+// maxConcurrentTimelines limits a search without cached results to the round trips of two timelines in each direction.
+const maxConcurrentTimelines = maxInheritedTimelines / 2
+
+// trackKey identifies the video or the audio of a timeline.
+type trackKey struct {
+	discontinuityKey
+	isVideo bool
+}
 
 // reference is a segment with the track that another one lacks. Its summary is empty if there is none.
 type reference struct {
@@ -20,16 +32,16 @@ type reference struct {
 // media ends a timeline after the segment in which a track starts.
 type referenceSearch struct {
 	*lookup
-	isReference func(*frameSummary) bool
-	broadcast   record.Broadcast
-	result      reference
+	isVideo   bool
+	broadcast record.Broadcast
+	result    reference
 }
 
 // findReference searches the timeline at offset, and then up to maxInheritedTimelines later and as many
-// earlier ones. It never uses a later broadcast, which would change a segment that is final. With
-// usesPreviousBroadcast it ends with the last segment of that.
-func (l *lookup) findReference(offset protocol.Offset, usesPreviousBroadcast bool, isReference func(*frameSummary) bool) reference {
-	s := &referenceSearch{lookup: l, isReference: isReference, broadcast: l.findBroadcast(offset), result: reference{frameSummary: &frameSummary{}}}
+// earlier ones. It never uses a later broadcast, which would change a segment that is final. For
+// audio it ends with the last segment of the previous one.
+func (l *lookup) findReference(offset protocol.Offset, isVideo bool) reference {
+	s := &referenceSearch{lookup: l, isVideo: isVideo, broadcast: l.findBroadcast(offset), result: reference{frameSummary: &frameSummary{}}}
 	own, isOpen := l.findTimeline(offset), s.broadcast.End == 0
 	ownEnd := l.findTimelineStart(own + 1)
 	if s.visitSegment(l.findSegmentBefore(ownEnd), offset, ownEnd) || s.searchOptionally(func() bool { return s.visitTimeline(own) }) {
@@ -38,14 +50,12 @@ func (l *lookup) findReference(offset protocol.Offset, usesPreviousBroadcast boo
 		return s.result
 	}
 	end := cmp.Or(s.broadcast.End, l.snapshot.CommittedOffset)
-	for number := own + 1; number-own <= maxInheritedTimelines && l.findTimelineStart(number) < end; number++ {
-		if s.visitTimeline(number) {
-			s.result.mayChange = s.result.mayChange || isOpen && l.findTimelineStart(number+1) == end
-			return s.result
-		}
+	if ownEnd < end && (s.visitTimeline(own+1) || s.visitTimelines(own+1, l.findTimeline(end-1))) {
+		s.result.mayChange = s.result.mayChange || isOpen && l.findTimelineStart(l.findTimeline(s.result.start)+1) == end
+		return s.result
 	}
 	s.result.mayChange = s.result.mayChange || isOpen
-	s.searchOptionally(func() bool { return s.visitEarlierTimelines(own, usesPreviousBroadcast) })
+	s.searchOptionally(func() bool { return s.visitEarlierTimelines(own) })
 	return s.result
 }
 
@@ -70,19 +80,64 @@ func (s *referenceSearch) searchOptionally(search func() bool) (isFound bool) {
 	return isFound
 }
 
-func (s *referenceSearch) visitEarlierTimelines(own uint64, usesPreviousBroadcast bool) (isFound bool) {
+func (s *referenceSearch) visitEarlierTimelines(own uint64) (isFound bool) {
 	start := max(s.broadcast.Start, s.snapshot.Record.StartOffset)
-	for number := own; number > 1 && own-number < maxInheritedTimelines && s.err == nil && s.findTimelineStart(number) > start; number-- {
-		if s.visitTimeline(number - 1) {
-			return true
+	if own > 1 && s.findTimelineStart(own) > start && (s.visitTimeline(own-1) || s.visitTimelines(own-1, s.findTimeline(start))) {
+		return true
+	}
+	return !s.isVideo && s.visitSegment(s.findSegmentBefore(start), 0, start)
+}
+
+// visitTimelines visits those after visited up to last, in either direction, and takes the nearest result.
+func (s *referenceSearch) visitTimelines(visited, last uint64) (isFound bool) {
+	var numbers []uint64
+	for number := visited; s.err == nil && number != last && len(numbers)+1 < maxInheritedTimelines; numbers = append(numbers, number) {
+		if number < last {
+			number++
+		} else {
+			number--
 		}
 	}
-	return usesPreviousBroadcast && s.visitSegment(s.findSegmentBefore(start), 0, start)
+	for batch := range slices.Chunk(numbers, maxConcurrentTimelines) {
+		var visits sync.WaitGroup
+		searches := make([]referenceSearch, len(batch))
+		for index, number := range batch {
+			searches[index] = *s
+			searches[index].lookup = new(*s.lookup)
+			visits.Go(func() { searches[index].visitTimeline(number) })
+		}
+		visits.Wait()
+		for _, search := range searches {
+			if s.result, s.err = search.result, search.err; s.err != nil || s.isReference(s.result.frameSummary) {
+				return s.err == nil
+			}
+		}
+	}
+	return false
 }
 
 func (s *referenceSearch) visitTimeline(number uint64) (isFound bool) {
+	key := trackKey{discontinuityKey{s.snapshot.Stream, number}, s.isVideo}
+	if _, isAbsent := s.absentTracks.getValue(key); isAbsent {
+		return false
+	}
 	start, end := s.findTimelineStart(number), s.findTimelineStart(number+1)
-	return s.visitSegment(s.findSegmentAfter(start, end), start, end) || s.visitSegment(s.findSegmentBefore(end), start, end)
+	lastStart := s.findSegmentBefore(end)
+	// Tables that drop a track end its timeline, so those at the start of the last segment have every track.
+	if program := s.summarizeSegment(lastStart).program; program == nil || mpegts.FindTrack(program.Tracks, s.isVideo).PID != 0 {
+		isFound = s.visitSegment(s.findSegmentAfter(start, end), start, end) || s.visitSegment(lastStart, start, end)
+	}
+	if !isFound && s.err == nil && end < s.snapshot.CommittedOffset {
+		s.absentTracks.putValue(key, struct{}{}, 0)
+	}
+	return isFound
+}
+
+func (s *referenceSearch) isReference(candidate *frameSummary) bool {
+	if s.isVideo {
+		return candidate.firstCompleteKeyframe.lastNumber != 0 && candidate.video.Codec.HasNALUnits()
+	}
+	return candidate.audio.pesCount > 0
 }
 
 // visitSegment ignores a segment whose offset is outside [start, end).

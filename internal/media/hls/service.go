@@ -70,6 +70,7 @@ type Service struct {
 	discontinuities *cache[discontinuityKey, protocol.Offset]
 	summaries       *cache[byteRange, *frameSummary]
 	groups          *cache[groupKey, []mpegts.Picture]
+	absentTracks    *cache[trackKey, struct{}]
 	contents        *cache[byteRange, *Content]
 	contentMemory   *budget.Budget
 }
@@ -88,6 +89,7 @@ func NewService(log Log) *Service {
 		discontinuities: newCache[discontinuityKey, protocol.Offset](smallCacheBytes),
 		summaries:       newCache[byteRange, *frameSummary](smallCacheBytes),
 		groups:          newCache[groupKey, []mpegts.Picture](maxGroupCacheBytes),
+		absentTracks:    newCache[trackKey, struct{}](smallCacheBytes),
 		contents:        newCache[byteRange, *Content](smallCacheBytes),
 		contentMemory:   budget.New("media segments", maxLoadedBytes),
 	}

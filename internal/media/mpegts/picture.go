@@ -11,6 +11,9 @@ import (
 // lastPictureDelayTicks, 2 ms, keeps a renderer from dropping the last picture of a burst as a duplicate.
 const lastPictureDelayTicks = ClockRate / 500
 
+// A group of pictures is repeated during a pause if it has at most 5 s at 6 Mbps, and 10 s at 60 Hz.
+const MaxRepeatedBytes, MaxRepeatedPictures = 4 << 20, 600
+
 // Picture is the data of one video PES packet with a timestamp, and of those that continue it.
 type Picture struct {
 	presentationTicks int64
@@ -77,4 +80,21 @@ func EncodeBurst(pid uint16, startTicks int64, pictures []Picture) (packets []by
 		packets = append(packets, run.encodeUntil(0)...)
 	}
 	return packets
+}
+
+// ListTimestamps returns the PTS and the DTS that h has.
+func (h PESHeader) ListTimestamps() (timestamps []int64) {
+	for field := range slices.Chunk(h.getTimestampFields(), timestampBytes) {
+		timestamps = append(timestamps, decodeTimestamp(field))
+	}
+	return timestamps
+}
+
+// ApplyShifts adds to the PTS and the DTS the shift of their value, if there is one.
+func (h PESHeader) ApplyShifts(shiftsByTicks map[int64]int64) {
+	for field := range slices.Chunk(h.getTimestampFields(), timestampBytes) {
+		if ticks := decodeTimestamp(field); shiftsByTicks[ticks] != 0 {
+			putTimestamp(field, ticks+shiftsByTicks[ticks])
+		}
+	}
 }
