@@ -17,6 +17,19 @@ func (s *Service) FollowBroadcast(name string, from, broadcastOffset protocol.Of
 	return s.ReadBatch(name, from, NoEnd, broadcastOffset, 0, done)
 }
 
+// findLatestBroadcastOffset returns an offset in the latest broadcast. A record of the first release does not
+// show the start of that, but the start of a session in it.
+func findLatestBroadcastOffset(chosen record.Record) protocol.Offset {
+	switch {
+	case !chosen.HasIncompleteHistory():
+		return chosen.GetBroadcastStart()
+	case chosen.HasEnded():
+		return chosen.SealedEnd - 1
+	default:
+		return chosen.GetDiscontinuityOffset()
+	}
+}
+
 // followsEarlierBroadcast reports that the record has replaced the broadcast that the read follows.
 func (r *read) followsEarlierBroadcast() bool {
 	return r.end == NoEnd && r.broadcastOffset < r.stream.record.GetBroadcastStart()

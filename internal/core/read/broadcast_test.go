@@ -9,6 +9,8 @@ import (
 
 	"github.com/covey-live/baton/internal/core/cluster/topology"
 	"github.com/covey-live/baton/internal/core/engine"
+	"github.com/covey-live/baton/internal/core/lease"
+	"github.com/covey-live/baton/internal/core/lease/record"
 	"github.com/covey-live/baton/internal/core/read"
 	"github.com/covey-live/baton/internal/testkit/sim/world"
 	"github.com/covey-live/baton/protocol"
@@ -148,4 +150,31 @@ func TestIsolatedNodeStopsServingItsCopy(t *testing.T) {
 		})
 	}
 	require.Equal(t, protocol.CodeNoQuorum, protocol.GetCode(err))
+}
+
+func TestFollowerOfAFirstReleaseRecordIsBoundToItsLastBroadcast(t *testing.T) {
+	for _, hasEnded := range []bool{false, true} {
+		c := startSeededCluster(t, 1, 1, getDefaultOptions)
+		first := c.startPublisher("a/1", streamName)
+		c.RunFor(time.Second)
+		first.endStream()
+		second := c.startNextBroadcast(first)
+		second.endStream()
+		legacy := c.resolveSnapshot("a/1").Record
+		restored := legacy
+		legacy.History, legacy.Ended = nil, hasEnded
+		var r *reader
+		for index, next := range []record.Record{legacy, restored} {
+			next.Revision = record.Revision{Epoch: next.Revision.Epoch + 100*protocol.Epoch(index+1), Version: 1}
+			vote, _ := awaitResult(c, "a/1", func(e *engine.Engine, done func(lease.Vote, error)) {
+				e.Lease.Accept(streamName, next, func(vote lease.Vote) { done(vote, nil) })
+			})
+			require.Equal(t, lease.Granted, vote.Outcome)
+			if r == nil {
+				r = c.startReader("e/1", first.acked, true)
+				require.True(t, c.RunUntil(5*time.Second, func() bool { return r.offset == second.acked }))
+			}
+		}
+		require.ErrorIs(t, c.resumeReader("d/1", r.offset, r.broadcastOffset).err, io.EOF, "has_ended=%t", hasEnded)
+	}
 }

@@ -96,7 +96,7 @@ func (st *stream) openFollowingRead(from, broadcastOffset protocol.Offset, done 
 			isDone = true
 			st.env.Post(cancelWatch)
 			if broadcastOffset == LatestBroadcast {
-				broadcastOffset = st.record.GetBroadcastStart()
+				broadcastOffset = findLatestBroadcastOffset(st.record)
 			}
 			done(Extent{End: NoEnd, BroadcastOffset: broadcastOffset}, err)
 		}

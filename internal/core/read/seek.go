@@ -27,7 +27,7 @@ type Position struct {
 	IsOverdue bool
 	// Remaining is set for a pending end time, and counts from the last chunk, or from now if there is none.
 	Remaining time.Duration
-	// BroadcastOffset is set by FindLatestKeyframe, to the start of the latest broadcast.
+	// BroadcastOffset is set by FindLatestKeyframe, to an offset in the latest broadcast.
 	BroadcastOffset protocol.Offset
 }
 
@@ -40,7 +40,7 @@ func (s *Service) FindLatestKeyframe(name string, done func(Position, error)) {
 	startSearch(s, name, done, func(s *search) {
 		committed := s.snapshot.CommittedOffset
 		complete := func(offset protocol.Offset) {
-			done(Position{Offset: offset, BroadcastOffset: s.snapshot.Record.GetBroadcastStart()}, nil)
+			done(Position{Offset: offset, BroadcastOffset: findLatestBroadcastOffset(s.snapshot.Record)}, nil)
 		}
 		if s.snapshot.GetState() != protocol.StreamEnded && s.snapshot.Record.SessionStart == committed {
 			complete(committed)
