@@ -17,6 +17,6 @@ An open GOP of H.265 starts at a CRA picture, whose unchanged repetition did not
 Only ffmpeg has decoded the result.
 
 It costs two groups of pictures for each 4 s, at most the bitrate of a moving picture with a 2 s keyframe interval. A display may show an
-earlier frame for one refresh at a segment boundary; that was not measured.
+earlier frame for one refresh at a segment boundary: a tester counted 3 to 20 per stream with `ffmpeg -fps_mode cfr`.
 
 **Tests.** `TestVideoPauseDecodesWithoutErrorsFromEverySegment`, and the segment counts of the samples `video-pauses*`.
