@@ -1,29 +1,35 @@
 package e2e
 
 import (
+	"fmt"
+	"strings"
 	"testing"
 	"time"
 
+	"github.com/prometheus/procfs"
 	"github.com/stretchr/testify/require"
 
+	"github.com/covey-live/baton/internal/media"
 	"github.com/covey-live/baton/internal/testkit/faults"
 	"github.com/covey-live/baton/protocol"
 )
 
 func TestInputBeforeACleanCloseIsCommittedBeforeAFence(t *testing.T) {
 	t.Parallel()
-	for scheme, variant := range map[string]struct {
-		clipOptions, inputOptions, urlOptions string
-		syncDelay                             time.Duration
-		secondCount                           int
+	for name, variant := range map[string]struct {
+		scheme, clipOptions, inputOptions, urlOptions string
+		syncDelay                                     time.Duration
+		secondCount                                   int
 	}{
-		// When ffmpeg exits, most of the clip is in the socket buffers, or within the SRT latency.
+		// When ffmpeg exits, most of the clip is in the socket buffers, in the SRT receive buffer, or within the SRT latency.
 		// The sync delay stays well below lease.RoundTimeout, so that takeovers succeed.
 		// The 20,000 small frames fit in the socket buffers, but fill the commit window seven times.
-		"rtmp": {secondCount: 40, clipOptions: "-vf scale=32:32,fps=500 -g 500", syncDelay: 300 * time.Millisecond},
-		"srt":  {secondCount: 8, inputOptions: "-re", urlOptions: "&latency=5000000"},
+		"rtmp": {scheme: "rtmp", secondCount: 40, clipOptions: "-vf scale=32:32,fps=500 -g 500", syncDelay: 300 * time.Millisecond},
+		// ffmpeg discards what it has not sent within its linger time, which a busy machine must not exceed.
+		"srt backlog": {scheme: "srt", secondCount: 20, clipOptions: "-vf scale=32:32,fps=500 -g 500", syncDelay: 300 * time.Millisecond, urlOptions: "&latency=5000000&linger=60"},
+		"srt latency": {scheme: "srt", secondCount: 8, inputOptions: "-re", urlOptions: "&latency=5000000"},
 	} {
-		t.Run(scheme, func(t *testing.T) {
+		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			cluster := startCluster(t, enableDirectIngest)
 			firstClip, nextClip := encodeClip(t, variant.secondCount, h264Options+aacOptions+variant.clipOptions), encodeClip(t, 1, h264Options+aacOptions)
@@ -32,8 +38,14 @@ func TestInputBeforeACleanCloseIsCommittedBeforeAFence(t *testing.T) {
 			}
 			for stream, clips := range map[string][]string{"end": {firstClip}, "reconnect": {firstClip, nextClip}} {
 				cluster.runSubtest(stream, func(t *testing.T, cluster testCluster) {
-					url := formatDirectURL(cluster.Nodes[0], scheme, stream, cluster.Token) + variant.urlOptions
-					startProcess(t, newFFmpegCommand(variant.inputOptions, clips[0], url)).requireSuccess()
+					url := formatDirectURL(cluster.Nodes[0], variant.scheme, stream, cluster.Token) + variant.urlOptions
+					encoder := startProcess(t, newFFmpegCommand(variant.inputOptions, clips[0], url))
+					select {
+					case <-encoder.exited:
+					case <-time.After(media.IdleTimeout): // After a loss of its last packets, ffmpeg lingers for longer.
+						skipAfterDatagramLoss(t, cluster.Nodes[0].SRTURL)
+					}
+					encoder.requireSuccess()
 					for _, clip := range clips[1:] {
 						startProcess(t, newFFmpegCommand("", clip, formatDirectURL(cluster.Nodes[1], "rtmp", stream, cluster.Token))).requireSuccess()
 					}
@@ -42,6 +54,22 @@ func TestInputBeforeACleanCloseIsCommittedBeforeAFence(t *testing.T) {
 				})
 			}
 		})
+	}
+}
+
+// skipAfterDatagramLoss skips the test if the kernel's buffer of the socket at srtURL has overflowed, as
+// it does in a burst while the node waits for a CPU. SRT cannot recover the last packets of a connection.
+func skipAfterDatagramLoss(t *testing.T, srtURL string) {
+	proc, err := procfs.NewDefaultFS()
+	if err != nil { // Only Linux has /proc.
+		return
+	}
+	sockets, err := proc.NetUDP()
+	require.NoError(t, err)
+	for _, socket := range sockets {
+		if strings.HasSuffix(srtURL, fmt.Sprint(":", socket.LocalPort)) && *socket.Drops > 0 {
+			t.Skipf("the kernel dropped %d datagrams for %s", *socket.Drops, srtURL)
+		}
 	}
 }
 

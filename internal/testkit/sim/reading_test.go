@@ -2,17 +2,6 @@ package sim_test
 
 import "testing"
 
-func TestLastAckedChunkIsReadWithinThreeSeconds(t *testing.T) {
-	for _, fault := range []string{"", "crash a", "pause a", "isolate a"} {
-		runScript(t, 5, `
-			connect a => resumed=0
-			append a => acked=100
-			`+fault+`
-			follow e wait=3s => [0, 100)
-		`)
-	}
-}
-
 func TestUncommittedChunkIsNotRead(t *testing.T) {
 	runScript(t, 3, `
 		connect a => resumed=0

@@ -39,10 +39,11 @@ func TestRacingSessionsNeverGetNoQuorum(t *testing.T) {
 		state.RunFor(state.DrawDuration(150 * time.Millisecond))
 		state.continueScript("connect c encoder=third wait=0 => pending")
 		first, second := state.connections["b"], state.connections["c"]
-		state.RunUntil(5*time.Second, func() bool { return first.isResumed || second.isResumed })
+		deadline := startedAt + maxResumeTime
+		require.True(t, state.RunUntil(deadline-state.Now(), func() bool { return first.isResumed || second.isResumed }), "seed %d has no winner", seed)
 		slowest = max(slowest, state.Now()-startedAt)
 		for _, c := range []*connection{first, second} {
-			require.True(t, state.RunUntil(5*time.Second, func() bool { return c.isResumed || c.err != nil }), "seed %d", seed)
+			require.True(t, state.RunUntil(deadline-state.Now(), func() bool { return c.isResumed || c.err != nil }), "seed %d", seed)
 			if !c.isResumed {
 				outcomeCounts[protocol.GetCode(c.err)]++
 			}
@@ -51,7 +52,6 @@ func TestRacingSessionsNeverGetNoQuorum(t *testing.T) {
 	t.Logf("refusals=%v, slowest_resume=%v", outcomeCounts, slowest)
 	delete(outcomeCounts, protocol.CodeSessionReplaced)
 	require.Empty(t, outcomeCounts)
-	require.Less(t, slowest, 5*time.Second, "a race had no winner")
 }
 
 func TestTokenlessHelloStoresNothing(t *testing.T) {
