@@ -26,6 +26,10 @@ broadcasters:
 readers: [{count: 12, zipf_exponent: 0}, {count: 3, start_position: beginning}]
 `
 
+// overloadErrorPattern matches the first line of the error of a run whose harness was short of CPU.
+// Every other failure has a line of its own.
+const overloadErrorPattern = `(^|\n)baton: the run is invalid: harness_lag_ms\.p99 is [0-9.]+, above 50: the machine is overloaded\n`
+
 // benchReport is report.json as a script sees it.
 type benchReport map[string]any
 
@@ -61,7 +65,8 @@ func requirePromises(t *testing.T, arguments ...string) (report benchReport) {
 	require.Zero(t, report["unfinished_client_count"])
 	require.Equal(t, report["generated_bytes"], report["acked_bytes"])
 	if report.getNumber("harness_lag_ms", "p99") > 50 {
-		require.Len(t, report["invalid_reasons"], 1)
+		require.Equal(t, 1, bench.waitForExit())
+		require.Regexp(t, overloadErrorPattern+"$", string(bench.stderr.getBytes()))
 	} else {
 		bench.requireSuccess()
 	}

@@ -1,18 +1,23 @@
 package e2e
 
 import (
-	"os/exec"
 	"testing"
 
 	"github.com/stretchr/testify/require"
-
-	"github.com/covey-live/baton/internal/testkit/testenv"
 )
 
 // The demo's faults name fixed sites, so they miss the owner if the client's choice of node changes.
-// The exit status is not checked, because it also depends on time limits that a busy machine exceeds.
+// It has time limits, so this test is not parallel. Only a run that has measured an overloaded machine
+// may fail, and only by those limits.
 func TestDemoFaultsHitTheOwner(t *testing.T) {
-	t.Parallel()
-	output, err := exec.CommandContext(t.Context(), testenv.BuildBaton(t), "demo").CombinedOutput()
-	require.Regexp(t, `(?s)link drops.*OWNER +Milan.*Milan is killed.*OWNER +Amsterdam.*Amsterdam is paused.*OWNER`, string(output), "error: %v", err)
+	demo := startBaton(t, "demo")
+	<-demo.exited // Every stage of a run has its own timeout.
+	output, errorOutput := string(demo.stdout.getBytes()), string(demo.stderr.getBytes())
+	t.Log("\n" + output + errorOutput)
+	require.Regexp(t, `(?s)link drops.*OWNER +Milan.*Milan is killed.*OWNER +Amsterdam.*Amsterdam is paused.*OWNER`, output)
+	if demo.waitForExit() == 1 {
+		require.Regexp(t, overloadErrorPattern+`(.* ms, above the promised \d+ ms\n)*$`, errorOutput)
+		return
+	}
+	require.Contains(t, string(demo.requireSuccess()), "Every promise held")
 }

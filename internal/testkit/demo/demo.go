@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"context"
 	_ "embed"
+	"errors"
 	"fmt"
 	"io"
 	"slices"
@@ -55,20 +56,19 @@ func Run(ctx context.Context, output io.Writer) error {
 	return nil
 }
 
+// checkPromises returns every failure, so that an overloaded machine hides no other.
 func checkPromises(result *report.Report, faultCount int) error {
-	resumeMs, readLagMs := result.Resume.GetDistribution().Max, result.ReadLag.GetDistribution().Max
-	switch failure := result.GetFailure(); {
-	case failure != nil:
-		return failure
-	case result.HandoffCount < faultCount:
-		return fmt.Errorf("handoff_count is %d, expected at least %d", result.HandoffCount, faultCount)
-	case resumeMs > promisedResumeMs:
-		return fmt.Errorf("a resume took %.0f ms, above the promised %d ms", resumeMs, promisedResumeMs)
-	case readLagMs > promisedReadLagMs:
-		return fmt.Errorf("the read lag reached %.0f ms, above the promised %d ms", readLagMs, promisedReadLagMs)
-	default:
-		return nil
+	failures := []error{result.GetFailure()}
+	if result.HandoffCount < faultCount {
+		failures = append(failures, fmt.Errorf("handoff_count is %d, expected at least %d", result.HandoffCount, faultCount))
 	}
+	if resumeMs := result.Resume.GetDistribution().Max; resumeMs > promisedResumeMs {
+		failures = append(failures, fmt.Errorf("a resume took %.0f ms, above the promised %d ms", resumeMs, promisedResumeMs))
+	}
+	if readLagMs := result.ReadLag.GetDistribution().Max; readLagMs > promisedReadLagMs {
+		failures = append(failures, fmt.Errorf("the read lag reached %.0f ms, above the promised %d ms", readLagMs, promisedReadLagMs))
+	}
+	return errors.Join(failures...)
 }
 
 func printResult(output io.Writer, result *report.Report) {

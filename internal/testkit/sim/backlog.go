@@ -1,7 +1,6 @@
 package sim
 
 import (
-	"fmt"
 	"math/rand/v2"
 	"slices"
 	"sync"
@@ -46,18 +45,6 @@ func (p *publisher) produceBacklog() {
 		s.largeChunkCount++
 		s.recoveryTimeout += time.Duration(len(chunk.Payload)) * time.Second / minRecoveryBytesPerSecond
 	}
-}
-
-// checkBacklogAcked returns an error while a large chunk is unacked. Promise 5 excludes the copy of such a tail.
-func (w *streamWorkload) checkBacklogAcked() error {
-	for _, p := range w.listPublishers() {
-		for _, chunk := range p.listChunks(p.acked, p.produced) {
-			if len(chunk.Payload) >= protocol.MaxPayloadBytes/4 {
-				return fmt.Errorf("the backlog has no ack above offset %d", p.acked)
-			}
-		}
-	}
-	return nil
 }
 
 // runBacklog has an encoder send a backlog, often to a segment with two replicas. Its replicas then

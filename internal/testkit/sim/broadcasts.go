@@ -39,13 +39,18 @@ type webhookClient struct {
 func (c webhookClient) SendEvent(event protocol.Event, done func(error)) {
 	stream, err := c.oracle.GetStream(event.Data.Stream), errWebhookFailed
 	stream.CheckEvent(event)
+	eventCount := len(stream.ListEvents())
 	if !c.DrawBool(c.webhooks.requestLossProbability) && !slices.Contains(c.webhooks.blockedNodes, c.GetNode(c.env.Self)) {
 		if stream.ObserveReceipt(event); !c.DrawBool(c.webhooks.replyLossProbability) {
 			err = nil
 		}
 	}
 	c.Tracef("%s webhook: %s %+v error=%v", c.env.Self, event.Type, event.Data, err)
-	c.env.AfterFunc(c.DrawDuration(maxWebhookLatency), func() { done(err) })
+	latency := c.DrawDuration(maxWebhookLatency)
+	if len(stream.ListEvents()) > eventCount {
+		c.receiverTimes[stream] += latency
+	}
+	c.env.AfterFunc(latency, func() { done(err) })
 }
 
 func (f *injector) failReceiver(*world.Node) {
@@ -87,9 +92,7 @@ func (c *Cluster) listBroadcasts(node *world.Node, stream *oracle.Stream, query 
 // auditBroadcasts follows the end of all publishers.
 func (s *simulation) auditBroadcasts() {
 	if s.config.HasReceiver {
-		for _, stream := range s.streams {
-			s.awaitEvents(stream)
-		}
+		s.awaitEvents()
 	}
 	node, result := s.drawClientNode(), errNoReply
 	s.listRandomPages(node, func(err error) { result = err })
@@ -98,16 +101,20 @@ func (s *simulation) auditBroadcasts() {
 	}
 }
 
-// awaitEvents applies the timeout to each event, since a stream's events are delivered one at a time.
-func (s *simulation) awaitEvents(stream *streamWorkload) {
-	for stream.CheckEventsComplete() != nil {
-		eventCount := len(stream.ListEvents())
-		s.waitUntil(s.recoveryTimeout, func() error {
-			if len(stream.ListEvents()) > eventCount {
-				return nil
+// awaitEvents applies one timeout to all events. A stream's events are delivered one at a time, so it
+// excludes the receiver's time to answer the first delivery of each.
+func (s *simulation) awaitEvents() {
+	deadline := s.Now() + s.recoveryTimeout
+	clear(s.receiverTimes)
+	for slices.ContainsFunc(s.streams, func(stream *streamWorkload) bool { return stream.CheckEventsComplete() != nil }) {
+		s.RunFor(pollInterval)
+		s.checkReadLag()
+		for _, stream := range s.streams {
+			err := stream.CheckEventsComplete()
+			if err != nil && s.Now() >= deadline+s.receiverTimes[stream.Stream] {
+				oracle.Failf(oracle.Progress, "after %v without faults, plus %v in the receiver: stream %q: %v", s.recoveryTimeout, s.receiverTimes[stream.Stream], stream.Name, err)
 			}
-			return stream.CheckEventsComplete()
-		})
+		}
 	}
 }
 

@@ -1,6 +1,12 @@
 package sim
 
-import "github.com/covey-live/baton/internal/testkit/sim/world"
+import (
+	"time"
+
+	"github.com/covey-live/baton/internal/core/lease/record"
+	"github.com/covey-live/baton/internal/testkit/sim/world"
+	"github.com/covey-live/baton/protocol"
+)
 
 // megabit is 1 Mbit/s in bytes per second.
 const megabit = 125_000
@@ -17,6 +23,17 @@ func (s *simulation) drawBandwidths(node *world.Node) {
 	for _, peer := range s.Nodes {
 		s.Network.SetBandwidth(node.ID, peer.ID, draw(lowest.link))
 	}
+}
+
+// computeCopyTime returns the time in which the scenario's slowest link carries tailBytes once per
+// replica: to the new owner, and from there to the others. It is 0 if no link is limited.
+func (s *simulation) computeCopyTime(tailBytes protocol.Offset) (copyTime time.Duration) {
+	for _, bytesPerSecond := range []int{s.scenario.capacity.node, s.scenario.capacity.link} {
+		if bytesPerSecond > 0 {
+			copyTime = max(copyTime, record.ReplicaCount*time.Duration(tailBytes)*time.Second/time.Duration(bytesPerSecond))
+		}
+	}
+	return copyTime
 }
 
 // throttleNode leaves one direction of a node about the bandwidth that its streams need, or less.

@@ -43,11 +43,13 @@ type Cluster struct {
 	// destroyedNodes never start again.
 	destroyedNodes []*world.Node
 	webhooks       webhookFaults
+	// receiverTimes sums the receiver's latency over the first delivery of each event.
+	receiverTimes map[*oracle.Stream]time.Duration
 }
 
 // NewCluster returns a cluster whose nodes have just started on empty disks.
 func NewCluster(config ClusterConfig) *Cluster {
-	c := &Cluster{config: config, engines: map[*world.Node]*engine.Engine{}}
+	c := &Cluster{config: config, engines: map[*world.Node]*engine.Engine{}, receiverTimes: map[*oracle.Stream]time.Duration{}}
 	c.World = world.NewStopped(world.Config{
 		Seed: config.Seed, Map: config.Map, OnStart: c.startEngine, EncodeMessages: config.EncodeMessages, Trace: config.Trace,
 	})

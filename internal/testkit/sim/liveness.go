@@ -27,6 +27,8 @@ const (
 	// liveReaderLag is the lag below which a reader has caught up after the faults.
 	liveReaderLag = time.Second
 	pollInterval  = 200 * time.Millisecond
+	// visitInterval is the documented rate of a sweep and of a scrub pass: ten copies per second.
+	visitInterval = 100 * time.Millisecond
 )
 
 var errNoReply = errors.New("a request has no reply")
@@ -75,7 +77,6 @@ func (s *simulation) awaitRecovery() {
 	s.waitUntil(s.recoveryTimeout, s.checkNodes)
 	s.RunFor(settlingTime)
 	s.waitUntil(s.recoveryTimeout, s.checkNodes)
-	s.waitForStreams((*streamWorkload).checkBacklogAcked)
 	s.awaitNewChunks()
 	for _, node := range s.Nodes {
 		s.awaitScrub(node)
@@ -85,24 +86,20 @@ func (s *simulation) awaitRecovery() {
 	})
 }
 
-// awaitScrub gives the scrubber one complete pass to find silent corruption. The duration of a pass
-// grows with the segment count, so the timeout applies to each step of it.
+// awaitScrub gives the scrubber the rest of its pass, and one complete pass, to find silent corruption.
+// Each is limited to recoveryTimeout, plus visitInterval for each copy that the node has at its start.
 func (s *simulation) awaitScrub(node *world.Node) {
 	const progressGauge = "baton_scrub_progress_ratio"
-	needsScrub := func() bool {
-		return node.Disk.HasUndetectedCorruption() && s.oracle.CheckReplication(record.ReplicaCount) != nil
-	}
-	for startedPassCount := 0; startedPassCount < 2 && needsScrub(); {
+	for range 2 {
 		progress := node.GetGauge(progressGauge)
-		s.waitUntil(s.recoveryTimeout, func() error {
-			if node.GetGauge(progressGauge) == progress && needsScrub() {
-				return fmt.Errorf("node %s has a corrupt chunk, and its scrubber stays at progress %.2f", node.ID, progress)
+		s.waitUntil(s.recoveryTimeout+time.Duration(len(node.Disk.ListSegments()))*visitInterval, func() error {
+			previous := progress
+			progress = node.GetGauge(progressGauge)
+			if progress >= previous && node.Disk.HasUndetectedCorruption() && s.oracle.CheckReplication(record.ReplicaCount) != nil {
+				return fmt.Errorf("node %s has a corrupt chunk, and its scrubber is at progress %.2f", node.ID, progress)
 			}
 			return nil
 		})
-		if node.GetGauge(progressGauge) < progress {
-			startedPassCount++
-		}
 	}
 }
 
@@ -162,8 +159,6 @@ func (s *simulation) checkPlacement(stream *streamWorkload) error {
 	open := stream.GetRecord().Open
 	isObsolete := func(replica record.Replica) bool { return s.GetNode(replica.Node).Env.Boot != replica.Boot }
 	switch {
-	case stream.HasUnconfirmedSegment():
-		return errors.New("a majority has an unchosen record with an open segment")
 	case open == nil:
 		return nil
 	case stream.isAbandoned:
@@ -191,6 +186,7 @@ func (s *simulation) checkNormalOperation() {
 			if p.connection != nil {
 				p.connection.isAbandoned = true
 			}
+			p.tailEnd, p.tailCopyTime = p.produced, s.computeCopyTime(p.produced-p.acked)
 			p.reconnect()
 		}
 	}
@@ -260,7 +256,7 @@ func (s *simulation) awaitCleanup() {
 // computeSweepTimeout bounds the time until a sweep visits every copy, which is how an abandoned
 // segment is found: the rest of the current pass, the delays between passes, and one complete pass.
 func (s *simulation) computeSweepTimeout() time.Duration {
-	const visitInterval, maxStartDelayFactor = 100 * time.Millisecond, 6
+	const maxStartDelayFactor = 6
 	maxCopyCount := 0
 	for _, node := range s.Nodes {
 		maxCopyCount = max(maxCopyCount, len(node.Disk.ListSegments()))

@@ -21,6 +21,9 @@ type publisher struct {
 	isStopped  bool
 	// backlogBytes remain to be produced as large chunks.
 	backlogBytes int
+	// tailCopyTime extends the timeout until tailEnd is acked. Promise 5 excludes that time.
+	tailEnd      protocol.Offset
+	tailCopyTime time.Duration
 }
 
 func (s *simulation) startPublisher(stream *streamWorkload) {
@@ -47,12 +50,19 @@ func (p *publisher) handleTick() {
 		p.reconnect()
 	case s.config.HasLinkEvents && p.connection.isBroken():
 		p.abandonConnection("the connection was reset")
-	case s.Now()-p.progressAt > maxResumeTime:
+	case s.Now()-p.progressAt > p.getTimeout():
 		p.abandonConnection("no reply before the timeout")
 	default:
 		p.connection.flush()
 	}
 	s.AfterFunc(s.DrawDuration(2*s.scenario.chunkInterval), p.handleTick)
+}
+
+func (p *publisher) getTimeout() time.Duration {
+	if p.acked < p.tailEnd {
+		return maxResumeTime + p.tailCopyTime
+	}
+	return maxResumeTime
 }
 
 // reconnect opens a connection to a random node. The caller disposes of the previous one.

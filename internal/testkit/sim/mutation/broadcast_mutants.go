@@ -33,6 +33,11 @@ var broadcastMutants = []Mutant{
 		Replacement: "true})",
 	},
 	{
+		Name: "B3 the next event follows at once", File: "core/broadcast/delivery.go", Test: "testkit/sim.TestFixedSeedsKeepThePromises",
+		Original:    "d.setFailureCount(0)\n\t\td.runNextStep()",
+		Replacement: "d.setFailureCount(0)\n\t\td.env.AfterFunc(2*time.Second, d.runNextStep)",
+	},
+	{
 		Name: "B3 only a confirmed event is delivered", File: "core/broadcast/delivery.go", Test: "testkit/sim.TestEventsOutliveEveryNodeThatRecordedThem", SeedCount: 200,
 		Original:    "if err != nil { // B3",
 		Replacement: "if false { // B3",

@@ -22,6 +22,11 @@ var keyMutants = []Mutant{
 		Replacement: "false { // K1",
 	},
 	{
+		Name: "K2 fence the publisher", File: "core/ingest/stream_key.go", Test: "testkit/sim.TestRecordListsWhyConnectionsEnded",
+		Original:    "s.endSessionBelow(stream, generation, complete)",
+		Replacement: "complete(nil)",
+	},
+	{
 		Name: "K2 end the session", File: "core/ingest/stream_key.go", Test: "testkit/sim.TestRecordListsWhyConnectionsEnded",
 		Original:    "next.Attributes.KeyGeneration < minGeneration { //",
 		Replacement: "false { //",

@@ -55,14 +55,6 @@ func (s *Stream) GetRecord() *record.Record {
 	return s.records.latestChosen.value
 }
 
-// HasUnconfirmedSegment reports an unchosen record with an open segment that catch-up has copied to a
-// majority. Every later takeover must recover that segment.
-func (s *Stream) HasUnconfirmedSegment() bool {
-	return slices.ContainsFunc(s.records.listCandidates(), func(candidate *proposal[*record.Record]) bool {
-		return !candidate.isChosen && candidate.value.Open != nil && isMajority(candidate.holders, s.oracle.GetLatestMap().GetAcceptors(s.Name))
-	})
-}
-
 func (s *Stream) failf(property Property, format string, arguments ...any) {
 	Failf(property, "stream %q: %s", s.Name, fmt.Sprintf(format, arguments...))
 }

@@ -1,0 +1,36 @@
+package sim_test
+
+import (
+	"testing"
+
+	"github.com/covey-live/baton/internal/testkit/knownissue"
+)
+
+// unchosenSegment has catch-up copy an unchosen record, whose open segment has only rebooted replicas.
+const unchosenSegment = `
+	connect a => resumed=0
+	append a => acked=100
+	disconnect a
+	run 2s
+	drop acceptRequest to=c,d,e
+	connect a wait=100ms => pending
+	restart a b c d e
+	heal
+`
+
+func TestUnchosenSegmentIsSealedAfterARebootOfItsReplicas(t *testing.T) {
+	runScript(t, 5, unchosenSegment+`
+		run 40s
+		crash a
+		connect d => resumed=100
+	`)
+}
+
+func TestKnownIssueUnchosenSegmentSurvivesAnOutageAfterAReboot(t *testing.T) {
+	knownissue.ExpectFailure(t, "K20", `the result is "no_quorum"`)
+	runScript(t, 5, unchosenSegment+`
+		run 5s
+		crash a
+		connect d => resumed=100
+	`)
+}
