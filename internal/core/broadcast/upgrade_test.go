@@ -10,6 +10,8 @@ import (
 	"github.com/covey-live/baton/internal/core/engine"
 	"github.com/covey-live/baton/internal/core/lease"
 	"github.com/covey-live/baton/internal/core/lease/record"
+	"github.com/covey-live/baton/internal/core/segment"
+	"github.com/covey-live/baton/internal/testkit/sim/world"
 	"github.com/covey-live/baton/protocol"
 )
 
@@ -74,4 +76,25 @@ func TestTakeoverDatesAnOpenBroadcastWithoutAHistory(t *testing.T) {
 	listed := c.listAllPages(broadcast.Query{To: 2000})
 	require.Len(t, listed, 1)
 	require.EqualValues(t, 1000, listed[0].StartedAt)
+}
+
+func TestEpochCoversADirectEncoderWhoseInputIsNotCommitted(t *testing.T) {
+	c := newCluster(t, 3, false)
+	encoder := c.newEncoder("news")
+	encoder.hello.CannotResend = true
+	c.Network.Filter = func(packet world.Packet) world.Action {
+		if _, isAppend := packet.Message.(*segment.Append); isAppend {
+			return world.Hold
+		}
+		return world.Deliver
+	}
+	encoder.connect(c.Nodes[0])
+	c.waitUntil(func() bool { return encoder.hello.State.Attempt == 1 })
+	c.runOperation(func(e *engine.Engine, done func(error)) {
+		e.ReadConditionEpoch("news", func(epoch protocol.Epoch, err error) {
+			require.Equal(t, encoder.hello.State.Epoch, epoch)
+			done(err)
+		})
+	})
+	require.Zero(t, encoder.ackedAt)
 }

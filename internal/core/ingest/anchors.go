@@ -1,6 +1,8 @@
 package ingest
 
 import (
+	"cmp"
+	"slices"
 	"time"
 
 	"github.com/covey-live/baton/internal/core/lease/record"
@@ -10,14 +12,19 @@ import (
 const (
 	// maxTimestampStep is the largest step that media takes without a discontinuity flag.
 	maxTimestampStep = time.Minute
+	// maxChunkDuration keeps a pause from counting as the duration of the chunk after it.
+	maxChunkDuration = 100 * time.Millisecond
 	// minPauseMilliseconds separates two bursts of a publisher without timestamps.
 	minPauseMilliseconds = 1000
-	// The lag of a chunk is its arrival time minus its time. That of a backlog rises or falls. If the least
-	// lag of two windows in a row is the same and beyond maxLagMilliseconds, the media clock has drifted.
-	lagWindowMilliseconds = 30_000
-	maxLagMilliseconds    = 2000
-	maxLagChange          = maxLagMilliseconds / 4
+	// minAnchorSpanMilliseconds limits the rolls of a publisher whose every chunk is a discontinuity.
+	minAnchorSpanMilliseconds = 30_000
 )
+
+// writeTime is a protocol.WriteTime with its offset and its time.
+type writeTime struct {
+	record.Anchor
+	followsPause bool
+}
 
 // anchorTracker chooses the anchors of one connection. Its times are Unix milliseconds.
 type anchorTracker struct {
@@ -29,31 +36,62 @@ type anchorTracker struct {
 	hasTimestamps bool
 	// previous is the last chunk, with its arrival time.
 	previous record.Anchor
-	// writeTimes are the latest from the encoder. None counts below minTime, the last change before the session.
-	writeTimes []record.Anchor
+	// writeTimes are the latest from the encoder. None counts below minTime, the end of the previous session.
+	writeTimes []writeTime
 	minTime    int64
+	// lastAnchorTime and mediaEndTime are those of the earlier chunks, of any session.
+	lastAnchorTime, mediaEndTime int64
 
-	windowStart, minLag, previousMinLag int64
+	drift driftDetector
 }
 
 // startAnchors continues the timeline of next, whose log ends at end, unless its session has no bytes.
 func (o *Owner) startAnchors(next *record.Record, end protocol.Offset) {
-	t, now := anchorTracker{}, o.service.getUnixMilliseconds()
+	t, now := anchorTracker{mediaEndTime: next.MediaEndTime, drift: newDriftDetector(o.hello.CannotResend)}, o.service.getUnixMilliseconds()
+	var last record.Anchor
+	if count := len(next.Anchors); count > 0 {
+		last = next.Anchors[count-1]
+	}
+	t.lastAnchorTime = last.Time
 	if end == next.SessionStart { // T1: a new session inherits no anchor
-		if t.minTime = min(next.ProposedAt, now); end == next.SealedEnd {
+		if t.minTime = min(findPreviousMediaEnd(*next, last, end), now); end == next.SealedEnd {
 			next.Anchors = nil
 		}
-	} else if count := len(next.Anchors); count > 0 { // T1: a reconnect keeps the anchor
-		t.current = next.Anchors[count-1]
+	} else if last.Offset >= next.SessionStart { // T1: a reconnect keeps the anchor of its own session
+		t.current = last
 	}
 	t.setWriteTimes(max(o.hello.AckedOffset, next.SessionStart), o.hello.WriteTimes, now-(o.service.env.Now()-o.helloAt).Milliseconds())
 	o.anchors = t
 }
 
+// findPreviousMediaEnd returns the time at which the log of next, which has the anchor last, reached end.
+// A timeout, a trim or an end does not raise it.
+func findPreviousMediaEnd(next record.Record, last record.Anchor, end protocol.Offset) int64 {
+	if end == next.StartOffset {
+		return 0
+	}
+	latest := min(cmp.Or(next.MediaEndTime, next.ProposedAt), next.ProposedAt)
+	if count := len(next.Sealed); count > 0 && end == next.SealedEnd {
+		sealed := next.Sealed[count-1]
+		if latest = min(latest, sealed.SealedAt); len(sealed.Anchors) > 0 {
+			last = sealed.Anchors[len(sealed.Anchors)-1]
+		}
+	}
+	return max(latest, last.Time)
+}
+
+// observeChunk dates a chunk. The replicas get a new anchor ahead of its chunk, because a record has it only a round trip after the commit.
+func (o *Owner) observeChunk(header protocol.ChunkHeader) {
+	previous := o.anchors.current
+	if o.anchors.observeChunk(header, header.Offset == o.sessionStart, o.service.getUnixMilliseconds()); o.anchors.current != previous {
+		o.writer.SendAnchors([]record.Anchor{o.anchors.current}) // T3: the replicas get each anchor
+	}
+}
+
 func (t *anchorTracker) setWriteTimes(base protocol.Offset, times []protocol.WriteTime, receivedAt int64) {
 	t.writeTimes = t.writeTimes[:0]
 	for _, written := range times {
-		t.writeTimes = append(t.writeTimes, record.Anchor{Offset: base + written.Distance, Time: receivedAt - int64(written.AgeMilliseconds)})
+		t.writeTimes = append(t.writeTimes, writeTime{record.Anchor{Offset: base + written.Distance, Time: receivedAt - int64(written.AgeMilliseconds)}, written.FollowsPause})
 	}
 }
 
@@ -67,7 +105,20 @@ func (t *anchorTracker) anchorAtWriteTime(arrival record.Anchor, fallback int64)
 		}
 	}
 	arrival.Time = min(arrival.Time, max(fallback, t.minTime, t.current.Time)) // T1: anchors ascend
+	start := arrival.Time
+	for _, earlier := range []int64{t.lastAnchorTime, t.mediaEndTime} {
+		if earlier <= start+maxLag { // T1: timelines do not overlap
+			arrival.Time = max(arrival.Time, earlier)
+		}
+	}
 	t.addAnchor(arrival)
+}
+
+// followsPause reports whether the encoder dates arrival well after its timestamp does.
+func (t *anchorTracker) followsPause(arrival record.Anchor) bool {
+	return slices.ContainsFunc(t.writeTimes, func(written writeTime) bool {
+		return written.followsPause && written.Offset == arrival.Offset && written.Time > t.current.ConvertTimestamp(arrival.Timestamp)+maxLag/2
+	})
 }
 
 // discardOutdatedAnchor detects a discontinuity whose owner was lost before it recorded the anchor: the
@@ -79,7 +130,7 @@ func (t *anchorTracker) discardOutdatedAnchor(first protocol.ChunkHeader) {
 			earliest = max(earliest, written.Time)
 		}
 	}
-	if t.current.ConvertTimestamp(first.Timestamp) < earliest-maxLagMilliseconds { // T1: a lost later anchor
+	if t.current.ConvertTimestamp(first.Timestamp) < earliest-maxLag { // T1: a lost later anchor
 		t.minTime, t.current = max(t.minTime, t.current.Time), record.Anchor{}
 	}
 }
@@ -93,17 +144,25 @@ func (t *anchorTracker) observeChunk(header protocol.ChunkHeader, isFirst bool, 
 	}
 	switch {
 	case t.current.Time == 0, header.Flags&protocol.FlagDiscontinuity != 0, previous.Time == 0 && !t.hasTimestamps,
-		previous.Time != 0 && (header.Timestamp-previous.Timestamp).Abs() > maxTimestampStep:
+		previous.Time != 0 && (header.Timestamp-previous.Timestamp).Abs() > maxTimestampStep, t.followsPause(arrival):
 		t.anchorAtWriteTime(arrival, now)
 	case isFirst:
 		t.anchorAtWriteTime(arrival, t.current.ConvertTimestamp(header.Timestamp))
 	case t.hasTimestamps:
-		t.correctDrift(arrival)
+		if corrected, found := t.drift.observeChunk(t.current, arrival); found {
+			t.appendAnchor(corrected)
+		}
 	case now-previous.Time >= minPauseMilliseconds:
 		t.endBurst()
 		t.addAnchor(arrival)
 	}
-	t.previous = arrival
+	if t.previous = arrival; t.hasTimestamps {
+		duration := min(max(header.Timestamp-previous.Timestamp, 0), maxChunkDuration) // It is taken to be that of the previous chunk.
+		if previous.Time == 0 {
+			duration = 0
+		}
+		t.mediaEndTime = t.current.ConvertTimestamp(header.Timestamp + duration)
+	}
 }
 
 // endBurst anchors the last chunk of a publisher without timestamps.
@@ -113,24 +172,19 @@ func (t *anchorTracker) endBurst() {
 	}
 }
 
-func (t *anchorTracker) correctDrift(arrival record.Anchor) {
-	lag := arrival.Time - t.current.ConvertTimestamp(arrival.Timestamp)
-	if arrival.Time-t.windowStart < lagWindowMilliseconds {
-		t.minLag = min(t.minLag, lag)
-		return
-	}
-	isNear := func(a, b, tolerance int64) bool { return max(a-b, b-a) <= tolerance }
-	if !isNear(t.minLag, 0, maxLagMilliseconds) && isNear(t.minLag, t.previousMinLag, maxLagChange) { // T2: only a constant lag
-		arrival.Time -= max(lag-t.minLag, 0)
-		t.addAnchor(arrival)
-		return
-	}
-	t.windowStart, t.previousMinLag, t.minLag = arrival.Time, t.minLag, lag
+// addAnchor starts a timeline.
+func (t *anchorTracker) addAnchor(anchor record.Anchor) {
+	t.drift.lags = lagHistory{}
+	t.appendAnchor(anchor)
 }
 
-func (t *anchorTracker) addAnchor(anchor record.Anchor) {
-	t.current, t.pending = anchor, record.AppendAnchor(t.pending, anchor)
-	t.windowStart, t.minLag, t.previousMinLag = 0, 0, 0
+func (t *anchorTracker) appendAnchor(anchor record.Anchor) {
+	t.current, t.lastAnchorTime, t.pending = anchor, anchor.Time, record.AppendAnchor(t.pending, anchor)
+}
+
+// needsSegment reports that the open segment, whose anchors are chosen, is about to have no room for another.
+func (t *anchorTracker) needsSegment(chosen []record.Anchor) bool {
+	return t.hasTimestamps && len(chosen) >= record.MaxAnchorCount-1 && t.previous.Time-chosen[1].Time >= minAnchorSpanMilliseconds
 }
 
 // needsVersion reports an anchor that readers should not wait for until the segment is sealed.
@@ -141,6 +195,7 @@ func (t *anchorTracker) needsVersion(chosen []record.Anchor, committed protocol.
 // moveAnchors adds the anchors of committed chunks to next. Any other offset may get another session's bytes.
 func (t *anchorTracker) moveAnchors(next *record.Record, committed protocol.Offset) {
 	t.endBurst()
+	next.MediaEndTime = t.mediaEndTime
 	for len(t.pending) > 0 && t.pending[0].Offset < committed {
 		next.Anchors, t.pending = record.AppendAnchor(next.Anchors, t.pending[0]), t.pending[1:]
 	}

@@ -54,7 +54,7 @@ func (o *Owner) HandleTick() {
 		o.close(err)
 		return
 	}
-	o.isRollDue = !o.isProposing && o.shouldRoll() && o.service.checkQuorum(o.hello.Stream) == nil
+	o.isRollDue = !o.isProposing && (o.shouldRoll() || o.anchors.needsSegment(o.chosen.Anchors)) && o.service.checkQuorum(o.hello.Stream) == nil
 	o.proposeNextVersion()
 }
 
@@ -149,6 +149,7 @@ func (o *Owner) rollSegment() {
 	uncommitted := o.sealSegment(&next)
 	next.OpenSegment(replicas)
 	o.writer = s.writers.OpenWriter(o.hello.Stream, *next.Open, o)
+	o.writer.SendAnchors(o.anchors.pending)
 	for _, chunk := range uncommitted {
 		o.writer.Write(chunk)
 	}

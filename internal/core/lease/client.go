@@ -25,6 +25,9 @@ type Claim struct {
 	RequiresEmptySession bool `cbor:"21,keyasint,omitempty"`
 	// HasPrecedence marks a claim that displaces the publisher, whose reconnect must not preempt it (L7).
 	HasPrecedence bool `cbor:"22,keyasint,omitempty"`
+	// IsTentative, with HasPrecedence, makes nobody yield yet. A new session fences nothing before it has
+	// a majority, and would otherwise keep its precedence at a minority after a refusal.
+	IsTentative bool `cbor:"23,keyasint,omitempty"`
 }
 
 // HasRevokedKey reports whether stored refuses KeyGeneration.

@@ -8,7 +8,7 @@ import (
 
 const (
 	// PrecedenceRenewalInterval is how often a proposer repeats a Prepare to keep its precedence (L7).
-	PrecedenceRenewalInterval = 250 * time.Millisecond
+	PrecedenceRenewalInterval = 200 * time.Millisecond
 	// precedenceLifetime allows for one lost renewal. It is also the delay that a dead proposer causes.
 	precedenceLifetime = 2*PrecedenceRenewalInterval + 100*time.Millisecond
 )
@@ -28,7 +28,7 @@ func (s *Service) yieldsToPrecedence(request *prepareRequest, current register) 
 
 // renewPrecedence follows each Prepare. next is the resulting state.
 func (s *Service) renewPrecedence(request *prepareRequest, next register) {
-	if !request.Claim.HasPrecedence || request.Epoch != next.Promised {
+	if !request.Claim.HasPrecedence || request.Claim.IsTentative || request.Epoch != next.Promised {
 		return
 	}
 	id, renewed := request.Register, precedence{request.Epoch, s.env.Now() + precedenceLifetime}

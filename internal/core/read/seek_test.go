@@ -33,6 +33,10 @@ type recorder struct {
 	timestamp    time.Duration
 	// isRaw omits flags and timestamps.
 	isRaw bool
+	// clockError is the media time that each chunk has too much.
+	clockError time.Duration
+	// sendsReports makes recordFor report the backlog every second.
+	sendsReports bool
 }
 
 func (r *recorder) getTime() time.Time { return r.GetNode("e/1").Env.WallTime() }
@@ -83,7 +87,7 @@ func (r *recorder) recordUntil(end time.Time) {
 func (r *recorder) addChunk(recordedAt time.Time) {
 	chunk := newChunk(protocol.Offset(len(r.chunks) * chunkBytes))
 	if !r.isRaw {
-		if chunk.Timestamp, r.timestamp = r.timestamp, r.timestamp+chunkInterval; (len(r.chunks)-r.sessionIndex)%keyframeChunkCount == 0 {
+		if chunk.Timestamp, r.timestamp = r.timestamp, r.timestamp+chunkInterval+r.clockError; (len(r.chunks)-r.sessionIndex)%keyframeChunkCount == 0 {
 			chunk.Flags = protocol.FlagKeyframe
 		}
 	}
@@ -95,8 +99,18 @@ func (r *recorder) recordFor(duration time.Duration, speed float64) {
 	for index := range duration / chunkInterval {
 		r.recordUntil(r.getTime())
 		r.sendChunks(int(speed*float64(index+1)) - int(speed*float64(index)))
-		r.RunFor(chunkInterval)
+		if r.RunFor(chunkInterval); r.sendsReports && speed > 0 && index*chunkInterval%protocol.ReportInterval == 0 {
+			r.sendReport()
+		}
 	}
+}
+
+func (r *recorder) sendReport() {
+	report, current := &protocol.Report{AckedOffset: r.publisher.acked}, r.publisher.connection
+	if index := int(report.AckedOffset / chunkBytes); index < len(r.chunks) {
+		report.BacklogMilliseconds = uint64(r.getTime().Sub(r.chunks[index].recordedAt).Milliseconds())
+	}
+	current.node.Run(func() { current.owner.ApplyReport(report) })
 }
 
 func (r *recorder) findStart(at time.Time) read.Position {
@@ -191,6 +205,7 @@ func TestEncoderDatesASessionThatBeganOffline(t *testing.T) {
 
 func TestOwnerThatDiesBeforeItsFirstAnchorShiftsNoTime(t *testing.T) {
 	r := startRecorder(startCluster(t, 1))
+	r.Network.Filter = dropAnchorNotice
 	r.recordFor(chunkInterval, 1) // The replicas have the first chunk, and the owner has not committed it.
 	r.GetNode("a/1").Crash()
 	r.recordFor(20*time.Second, 0)
@@ -201,6 +216,7 @@ func TestOwnerThatDiesBeforeItsFirstAnchorShiftsNoTime(t *testing.T) {
 
 func TestOwnerThatDiesAtADiscontinuityShiftsNoTime(t *testing.T) {
 	r := startRecorder(startCluster(t, 1))
+	r.Network.Filter = dropAnchorNotice
 	r.recordFor(10*time.Second, 1)
 	r.timestamp = time.Second
 	r.addChunk(r.getTime())

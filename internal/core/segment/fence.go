@@ -23,10 +23,10 @@ func (r *Replica) handleFence(_ env.Sender, request *Fence, respond func(*FenceR
 	case !found:
 		respond(&FenceReply{End: request.Start, IsAuthoritative: true})
 	case segment.pendingWriteCount > 0: // S3: sync what was taken
-		segment.afterWrites = append(segment.afterWrites, func() { respond(segment.buildFenceReply()) })
+		segment.afterWrites = append(segment.afterWrites, func() { respond(segment.buildFenceReply(r.anchors[request.Key])) })
 		r.chunks.StartSync()
 	default:
-		respond(segment.buildFenceReply())
+		respond(segment.buildFenceReply(r.anchors[request.Key]))
 	}
 }
 
@@ -53,8 +53,8 @@ func (r *Replica) raiseFence(key record.SegmentKey) {
 	}
 }
 
-func (s *replicaSegment) buildFenceReply() *FenceReply {
-	reply := &FenceReply{End: s.synced, Watermark: s.watermark, IsAuthoritative: true, Flags: s.syncedFlags}
+func (s *replicaSegment) buildFenceReply(anchors []record.Anchor) *FenceReply {
+	reply := &FenceReply{End: s.synced, Watermark: s.watermark, IsAuthoritative: true, Flags: s.syncedFlags, Anchors: anchors}
 	if s.synced <= s.watermark+maxInlineTailBytes {
 		reply.Uncommitted = selectChunks(s.shareUncommitted(), s.watermark, s.synced)
 	}

@@ -44,3 +44,17 @@ func TestReconnectOutlastsThePrecedenceOfADeadProposer(t *testing.T) {
 		connect b wait=300ms => pending
 		await b wait=700ms => resumed=100`)
 }
+
+func TestSessionWithoutAMajorityHasNoPrecedence(t *testing.T) {
+	startScript(1, 3, `
+		connect a => resumed=0
+		append a => acked=100
+		run 1s
+		crash c
+		drop prepareRequest from=b to=a
+		connect b encoder=second wait=100ms => pending
+		disconnect b
+		run 20ms
+		heal
+		connect a wait=400ms => resumed=100`)
+}

@@ -28,12 +28,16 @@ type Bounds struct {
 	Earliest time.Time
 	// Latest is not before the true time of the call. Record it as the time of an earlier event.
 	Latest time.Time
+	// estimate is the median of the replies that had one, or the zero value.
+	estimate time.Time
 }
 
 type timeRequest struct{}
 
 type timeReply struct {
 	UnixMicroseconds int64 `cbor:"1,keyasint"`
+	// EstimateMicroseconds is Estimator.GetTime, or 0 if no other clock has confirmed that.
+	EstimateMicroseconds int64 `cbor:"2,keyasint,omitempty"`
 }
 
 func (*timeRequest) Route() env.Route { return env.Route{Kind: 168} }
@@ -46,14 +50,21 @@ type Service struct {
 	// waiting holds the callers of the next round. The running one may have readings that precede them.
 	waiting   []func(Bounds, error)
 	isReading bool
+	// estimator is nil until NewEstimator.
+	estimator *Estimator
 }
 
 // NewService registers the message handler.
 func NewService(environment *env.Env, monitor *peers.Monitor) *Service {
+	s := &Service{env: environment, peers: monitor}
 	env.Serve(environment.Router, func(_ env.Sender, _ *timeRequest, respond func(*timeReply)) {
-		respond(&timeReply{environment.WallTime().UnixMicro()})
+		reply := &timeReply{UnixMicroseconds: environment.WallTime().UnixMicro()}
+		if s.estimator != nil && !s.estimator.reference.IsZero() {
+			reply.EstimateMicroseconds = s.estimator.GetTime().UnixMicro()
+		}
+		respond(reply)
 	})
-	return &Service{env: environment, peers: monitor}
+	return s
 }
 
 // ReadBounds reads one clock in each of several sites, and passes their lower and upper median to
@@ -69,22 +80,28 @@ func (s *Service) ReadBounds(done func(Bounds, error)) {
 func (s *Service) startRound() {
 	callers, nodes := s.waiting, s.selectNodes()
 	s.waiting = nil
-	var readings []int64
+	var readings, estimates []int64
 	pendingCount := len(nodes)
 	for _, node := range nodes {
 		env.Call(s.env.Router, node, &timeRequest{}, readTimeout, func(_ env.Sender, reply *timeReply, err error) {
 			if err == nil {
 				readings = append(readings, reply.UnixMicroseconds)
 			}
+			if err == nil && reply.EstimateMicroseconds != 0 {
+				estimates = append(estimates, reply.EstimateMicroseconds)
+			}
 			if pendingCount--; pendingCount == 0 {
-				s.finishRound(callers, readings)
+				s.finishRound(callers, readings, estimates)
 			}
 		})
 	}
 }
 
-func (s *Service) finishRound(callers []func(Bounds, error), readings []int64) {
+func (s *Service) finishRound(callers []func(Bounds, error), readings, estimates []int64) {
 	bounds, err := computeBounds(readings)
+	if slices.Sort(estimates); len(estimates) > 0 {
+		bounds.estimate = time.UnixMicro(estimates[len(estimates)/2])
+	}
 	for _, done := range callers {
 		done(bounds, err)
 	}

@@ -1,6 +1,12 @@
 package clock
 
-import "time"
+import (
+	"time"
+
+	"github.com/covey-live/baton/internal/core/cluster/peers"
+	"github.com/covey-live/baton/internal/core/cluster/topology"
+	"github.com/covey-live/baton/internal/core/env"
+)
 
 const (
 	// estimateInterval bounds how long a jump of the monotonic clock affects an estimate.
@@ -12,34 +18,70 @@ const (
 // Estimator dates events without a round trip. It extrapolates Bounds, so no deletion may depend on it.
 type Estimator struct {
 	service *Service
-	// bounds is the zero value until the first round, which ended at readAt, succeeds.
-	bounds Bounds
-	readAt time.Duration
+	// reference is the time at readAt. It is the zero value until another clock has confirmed one.
+	reference time.Time
+	readAt    time.Duration
 }
 
-// NewEstimator starts reading the clocks periodically.
+// NewEstimator starts reading the clocks periodically. Until it has a reference, it also asks each
+// peer that becomes reachable, which takes fewer round trips than any takeover.
 func NewEstimator(service *Service) *Estimator {
 	e := &Estimator{service: service}
+	service.estimator = e
+	reachable := map[topology.NodeID]bool{}
+	service.peers.OnChange(func(node topology.NodeID, status peers.Status) {
+		if !e.reference.IsZero() || reachable[node] == status.IsReachable {
+			return
+		}
+		if reachable[node] = status.IsReachable; status.IsReachable {
+			e.requestEstimate(node)
+		}
+	})
 	e.refreshBounds()
 	return e
 }
 
+func (e *Estimator) requestEstimate(node topology.NodeID) {
+	environment := e.service.env
+	startedAt := environment.Now()
+	env.Call(environment.Router, node, &timeRequest{}, readTimeout, func(_ env.Sender, reply *timeReply, err error) {
+		if err == nil && reply.EstimateMicroseconds != 0 && e.reference.IsZero() && environment.Now()-startedAt <= readTimeout {
+			e.reference, e.readAt = time.UnixMicro(reply.EstimateMicroseconds), environment.Now()
+		}
+	})
+}
+
 func (e *Estimator) refreshBounds() {
-	startedAt := e.service.env.Now()
-	e.service.ReadBounds(func(bounds Bounds, err error) {
+	e.readReference(func(hasAgreement bool) {
 		delay := readTimeout / 2
-		isFresh := e.service.env.Now()-startedAt <= maxSkew // A pause of this process ages the readings.
-		if err == nil && isFresh && bounds.Latest.Sub(bounds.Earliest) <= maxSkew {
-			e.bounds, e.readAt, delay = bounds, e.service.env.Now(), estimateInterval
+		if hasAgreement {
+			delay = estimateInterval
 		}
 		e.service.env.AfterFunc(delay, e.refreshBounds)
 	})
 }
 
+// readReference takes the time on which most clocks agree. Two that differ do not show which is wrong,
+// so a node without a reference then takes the one that the other confirmed earlier.
+func (e *Estimator) readReference(done func(hasAgreement bool)) {
+	startedAt := e.service.env.Now()
+	e.service.ReadBounds(func(bounds Bounds, err error) {
+		now := e.service.env.Now()
+		isValid := err == nil && now-startedAt <= maxSkew // A pause of this process ages the readings.
+		hasAgreement := isValid && bounds.Latest.Sub(bounds.Earliest) <= maxSkew
+		if hasAgreement {
+			e.reference, e.readAt = bounds.Latest, now
+		} else if isValid && e.reference.IsZero() {
+			e.reference, e.readAt = bounds.estimate, now
+		}
+		done(hasAgreement)
+	})
+}
+
 // GetTime returns this node's wall clock, unless the clocks of other sites contradict it.
 func (e *Estimator) GetTime() time.Time {
-	local, estimate := e.service.env.WallTime(), e.bounds.Latest.Add(e.service.env.Now()-e.readAt)
-	if e.bounds.Latest.IsZero() || local.Sub(estimate).Abs() <= maxSkew {
+	local, estimate := e.service.env.WallTime(), e.reference.Add(e.service.env.Now()-e.readAt)
+	if e.reference.IsZero() || local.Sub(estimate).Abs() <= maxSkew {
 		return local
 	}
 	return estimate

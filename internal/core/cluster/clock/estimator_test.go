@@ -27,3 +27,20 @@ func TestPauseDuringARoundDoesNotShiftTheEstimate(t *testing.T) {
 		require.WithinDuration(t, w.WallTime(), estimator.GetTime(), time.Second, "pause after %v", delay)
 	}
 }
+
+func TestNodeThatStartsWithAWrongClockTakesTheTimeOfItsPeers(t *testing.T) {
+	for _, runningSiteCount := range []int{5, 2} {
+		engines := map[*world.Node]*engine.Engine{}
+		w := startFiveSites(t, engines)
+		w.RunFor(3 * time.Second)
+		for _, stopped := range w.Nodes[2*runningSiteCount:] {
+			stopped.Crash()
+		}
+		node := w.Nodes[0]
+		node.JumpWallClock(30 * time.Minute)
+		node.Restart()
+		w.RunFor(400 * time.Millisecond)
+		require.Greater(t, node.Env.WallTime().Sub(w.WallTime()), 29*time.Minute)
+		require.WithinDuration(t, w.WallTime(), engines[node].Time.GetTime(), time.Second, "%d sites", runningSiteCount)
+	}
+}

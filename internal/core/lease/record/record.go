@@ -71,6 +71,8 @@ type Record struct {
 	SealedFlags FlagCounts `cbor:"14,keyasint,omitempty"`
 	// Anchors date the bytes from SealedEnd on. The first may lie below it.
 	Anchors []Anchor `cbor:"30,keyasint,omitempty"`
+	// MediaEndTime is when the last chunk that an owner has recorded ends, in Unix milliseconds, or 0.
+	MediaEndTime int64 `cbor:"41,keyasint,omitempty"`
 	// Connections lists the latest ones, ascending.
 	Connections []Connection `cbor:"31,keyasint,omitempty"`
 	// SessionEpoch is the epoch in which the latest session began, or resumed after a timeout. It stays
@@ -128,6 +130,9 @@ func (r *Record) SealOpenSegment(end protocol.Offset, flags FlagCounts, now time
 	if end > sealed.Start {
 		sealed.End, sealed.SealedAt = end, now.UnixMilli()
 		sealed.Anchors, r.Anchors = splitAnchors(r.Anchors, end)
+		if end >= r.SessionStart { // T1: no anchor dates a later session
+			r.Anchors = r.Anchors[CountAnchorsBelow(r.Anchors, r.SessionStart):]
+		}
 		r.Sealed = append(slices.Clip(r.Sealed), sealed)
 		r.SealedEnd, r.SealedFlags = end, r.SealedFlags.Add(flags)
 	}

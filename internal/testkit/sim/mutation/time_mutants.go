@@ -3,8 +3,8 @@ package mutation
 var timeMutants = []Mutant{
 	{
 		Name: "T1 a reconnect keeps the anchor", File: "core/ingest/anchors.go", Test: "core/read.TestTimesSurviveRandomReconnectsAndBacklogs",
-		Original:    "count > 0 { // T1",
-		Replacement: "count < 0 { // T1",
+		Original:    "last.Offset >= next.SessionStart { // T1",
+		Replacement: "false { // T1",
 	},
 	{
 		Name: "T1 a new session inherits no anchor", File: "core/ingest/anchors.go", Test: "core/read.TestLookupsRoundToKeyframesAndSkipGaps",
@@ -23,7 +23,7 @@ var timeMutants = []Mutant{
 	},
 	{
 		Name: "T1 a lost later anchor", File: "core/ingest/anchors.go", Test: "core/read.TestOwnerThatDiesAtADiscontinuityShiftsNoTime",
-		Original:    "earliest-maxLagMilliseconds { // T1",
+		Original:    "earliest-maxLag { // T1",
 		Replacement: "0*earliest { // T1",
 	},
 	{
@@ -32,13 +32,28 @@ var timeMutants = []Mutant{
 		Replacement: "fallback) // T1",
 	},
 	{
-		Name: "T2 only a constant lag", File: "core/ingest/anchors.go", Test: "core/read.TestSlowUplinkKeepsItsTimesAndAPauseIsCorrected",
-		Original:    "isNear(t.minLag, t.previousMinLag, maxLagChange) { // T2",
-		Replacement: "true { // T2",
+		Name: "T1 timelines do not overlap", File: "core/ingest/anchors.go", Test: "core/read.TestSessionStartsAfterTheDatesOfThePreviousOne",
+		Original:    "earlier <= start+maxLag { // T1",
+		Replacement: "earlier <= start { // T1",
 	},
 	{
-		Name: "T2 correct a drift", File: "core/ingest/anchors.go", Test: "core/read.TestSlowUplinkKeepsItsTimesAndAPauseIsCorrected",
-		Original:    "isNear(t.minLag, t.previousMinLag, maxLagChange) { // T2",
+		Name: "T2 no backlog that grows", File: "core/ingest/drift.go", Test: "core/read.TestSlowUplinkKeepsItsTimesAndAPauseIsCorrected",
+		Original:    " && rise <= d.rule.maxRise: // T2",
+		Replacement: ": // T2",
+	},
+	{
+		Name: "T2 correct a drift", File: "core/ingest/drift.go", Test: "core/read.TestDatesFollowACameraWhoseClockIsOff",
+		Original:    "rise <= d.rule.maxRise: // T2",
+		Replacement: "rise <= 0: // T2",
+	},
+	{
+		Name: "T2 a pause is corrected from its end", File: "core/ingest/drift.go", Test: "core/read.TestSleepShiftsNoDate",
+		Original:    "h.jump.Time != 0 { // T2",
 		Replacement: "false { // T2",
+	},
+	{
+		Name: "T3 the replicas get each anchor", File: "core/ingest/anchors.go", Test: "core/read.TestChunkOfALostOwnerKeepsItsTime",
+		Original:    "[]record.Anchor{o.anchors.current}) // T3",
+		Replacement: "nil) // T3",
 	},
 }

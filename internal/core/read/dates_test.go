@@ -1,0 +1,133 @@
+package read_test
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/covey-live/baton/internal/core/engine"
+	"github.com/covey-live/baton/internal/core/segment"
+	"github.com/covey-live/baton/internal/testkit/sim/world"
+	"github.com/covey-live/baton/protocol"
+)
+
+func TestDatesFollowACameraWhoseClockIsOff(t *testing.T) {
+	for _, test := range []struct {
+		percent         time.Duration
+		sendsReports    bool
+		toleranceChunks float64
+	}{{-2, true, 25}, {-16, true, 40}, {2, true, 10}, {15, true, 15}, {-2, false, 40}, {2, false, 20}} {
+		t.Run(fmt.Sprintf("%+v", test), func(t *testing.T) {
+			r := startRecorder(startCluster(t, 1))
+			r.clockError, r.sendsReports = chunkInterval*test.percent/100, test.sendsReports
+			r.recordFor(7*time.Minute, 1)
+			r.requireTimes(0, test.toleranceChunks)
+		})
+	}
+}
+
+func TestReportedBacklogKeepsItsTimes(t *testing.T) {
+	r := startRecorder(startCluster(t, 1))
+	r.sendsReports = true
+	for _, speed := range []float64{1, 0.97, 0.5, 1, 1.03, 1.5, 1} {
+		r.recordFor(100*time.Second, speed)
+	}
+	r.requireTimes(0, 1)
+}
+
+func TestSleepShiftsNoDate(t *testing.T) {
+	r := startRecorder(startCluster(t, 1))
+	r.sendsReports = true
+	r.recordFor(10*time.Second, 1)
+	r.RunFor(20 * time.Second)
+	r.addChunk(r.getTime())
+	r.recordFor(8*time.Second, 1)
+	r.requireTimes(0, 2)
+
+	r.recordFor(30*time.Second, 0)
+	r.RunFor(time.Hour)
+	r.addChunk(r.getTime())
+	distance := r.chunks[len(r.chunks)-1].Offset - r.publisher.acked
+	r.recordFor(30*time.Second, 0)
+	r.connectTo("b/1", protocol.WriteTime{Distance: distance, AgeMilliseconds: 30_000, FollowsPause: true})
+	r.requireTimes(0, 2)
+}
+
+func TestSessionStartsAfterTheDatesOfThePreviousOne(t *testing.T) {
+	r := startRecorder(startCluster(t, 1))
+	r.sendsReports = true
+	r.recordUntil(r.getTime().Add(1800 * time.Millisecond))
+	r.sendChunks(len(r.chunks))
+	r.publisher.endStream()
+	r.beginSession()
+	r.connectTo("b/1")
+	r.recordFor(2*time.Second, 1)
+	for index, chunk := range r.chunks[:r.sessionIndex] {
+		require.InDelta(t, index, int(r.findEnd(chunk.recordedAt, false).Offset/chunkBytes), 1)
+	}
+	r.recordFor(time.Minute, 10)
+	r.requireTimes(len(r.chunks)-300, 8)
+}
+
+func TestEndOfThePreviousBroadcastDoesNotDateAnOfflineStart(t *testing.T) {
+	r := startRecorder(startCluster(t, 1))
+	r.recordFor(3*time.Second, 1)
+	r.publisher.stopGenerating()
+	r.beginSession()
+	r.recordFor(30*time.Second, 0)
+	_, err := awaitResult(r.cluster, "c/1", func(e *engine.Engine, done func(bool, error)) {
+		e.Ingest.EndStream(streamName, 0, func(err error) { done(true, err) })
+	})
+	require.NoError(t, err)
+	r.recordFor(10*time.Second, 0)
+	r.connectTo("b/1", protocol.WriteTime{AgeMilliseconds: uint64(r.getTime().Sub(r.chunks[r.sessionIndex].recordedAt).Milliseconds())})
+	r.requireTimes(0, 2)
+}
+
+func TestChunkOfALostOwnerKeepsItsTime(t *testing.T) {
+	r := startRecorder(startCluster(t, 1))
+	r.addChunk(r.getTime())
+	r.sendChunks(1)
+	r.RunFor(15 * time.Millisecond)
+	r.GetNode("a/1").Crash()
+	r.recordFor(20*time.Second, 0)
+	r.connectTo("b/1")
+	require.EqualValues(t, chunkBytes, r.publisher.acked, "the successor recovers the first chunk")
+	r.requireTimes(0, 1)
+}
+
+func TestSessionWhoseAnchorIsLostIsNotDatedByItsPredecessor(t *testing.T) {
+	r := startRecorder(startCluster(t, 1))
+	r.recordFor(3*time.Second, 1)
+	r.RunFor(time.Second)
+	r.Network.Filter = func(packet world.Packet) world.Action {
+		if _, isAppend := packet.Message.(*segment.Append); isAppend && packet.From.Node == "a/1" && packet.To != "a/1" {
+			return world.Drop
+		}
+		return dropAnchorNotice(packet)
+	}
+	r.addChunk(r.getTime()) // The next session inherits it as a tail.
+	r.sendChunks(1)
+	r.beginSession()
+	r.timestamp = 20 * time.Hour
+	r.connectTo("b/1")
+	require.EqualValues(t, r.sessionIndex*chunkBytes, r.publisher.acked)
+	r.addChunk(r.getTime())
+	r.sendChunks(1)
+	r.RunFor(15 * time.Millisecond)
+	r.GetNode("b/1").Crash()
+	for range 2 {
+		r.connectTo("c/1")
+		r.recordFor(4*time.Second, 10)
+	}
+	r.requireTimes(r.sessionIndex+20, 10)
+}
+
+func dropAnchorNotice(packet world.Packet) world.Action {
+	if _, isNotice := packet.Message.(*segment.AnchorNotice); isNotice {
+		return world.Drop
+	}
+	return world.Deliver
+}
