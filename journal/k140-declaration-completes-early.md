@@ -10,5 +10,4 @@ segments at two copies.
 
 **Test.** `TestLossIsIncompleteUntilItsSegmentsAreRepaired`. **Cost:** the command also waits for unrelated repairs.
 
-A tester (a model) found a further cost, K248: a node of the first release cannot give a complete count, so the command waits until
-the upgrade ends. Its progress line now says so. Falling back to the references was rejected, because that is this bug.
+It caused k248-declaration-during-upgrade.md.

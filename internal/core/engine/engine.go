@@ -99,7 +99,7 @@ func New(env *env.Env, chunks env.ChunkStore, registers env.RegisterStore, optio
 		Egress:    e.Egress,
 		Archive:   options.Archive,
 	}, options.Repair)
-	e.Membership.CountBacklog = e.Repair.CountBacklog
+	e.Membership.CountBacklog = e.Repair.CountScannedBacklog
 	e.Time = clock.NewEstimator(e.Clock)
 	e.Broadcasts = broadcast.NewService(env, broadcast.Dependencies{
 		Lease:           leases,

@@ -58,6 +58,10 @@ func (s *Service) startRegistration(self *member, incarnation uint64) {
 	registration := s.startTransfer(self.group, false)
 	self.catchUp, self.Incarnations[self.selfIndex] = registration, incarnation
 	registration.incarnation, self.BaseBoot = incarnation, 0
+	if s.local.IsUnregistered {
+		s.local.IsUnregistered = false
+		s.saveMap()
+	}
 	registration.needsReport = func(peer *source) bool {
 		return peer.lacksReport() || !peer.report.HasHistory || !peer.isConfirmed
 	}

@@ -31,11 +31,14 @@ type localState struct {
 	// FirstGeneration, if not 0, is the lowest generation of the groups that are younger than this
 	// store, in which it therefore lacks no vote.
 	FirstGeneration uint64 `cbor:"4,keyasint,omitempty"`
-	// HasLostDisk is set from the evidence that an empty store had a predecessor until MarkRestored.
+	// HasLostDisk is set from the evidence that the disk was replaced, rolled back or damaged until MarkRestored.
 	HasLostDisk bool `cbor:"5,keyasint,omitempty"`
 	// IsIndexed is set once every register has its entries of package localindex.
 	IsIndexed     bool          `cbor:"6,keyasint,omitempty"`
 	PendingLosses []PendingLoss `cbor:"7,keyasint,omitempty"`
+	// IsUnregistered is set from a start on an empty store until its first registration or revokeBootstrap.
+	// An incarnation that a peer knows meanwhile is that of another disk.
+	IsUnregistered bool `cbor:"8,keyasint,omitempty"`
 }
 
 // ReadStoredMap returns the latest chosen map in store, or nil if it has none.
@@ -57,7 +60,7 @@ func (s *Service) loadMap() error {
 	stored := decodeValue[storedMap](data)
 	switch {
 	case stored.Format == 0:
-		stored.Chosen, s.mayBeFirstBoot = configured, true
+		stored.Chosen, stored.IsUnregistered, s.mayBeFirstBoot = configured, true, true
 	case stored.Format != storeFormat:
 		return fmt.Errorf("register store has format=%d, expected %d", stored.Format, storeFormat)
 	case configured.ShardCount != stored.Chosen.ShardCount,
@@ -67,8 +70,9 @@ func (s *Service) loadMap() error {
 		stored.Chosen = configured
 	}
 	if s.local = stored.localState; s.env.CanBootstrap {
-		s.isBootstrapping, s.local.FirstGeneration = s.mayBeFirstBoot, 1
+		s.local.FirstGeneration = 1
 	}
+	s.isBootstrapping = s.local.IsUnregistered && s.local.FirstGeneration == 1
 	s.installMap(stored.Chosen, stored.DeclaredLost)
 	s.isLoaded = true
 	return s.table.err

@@ -65,7 +65,7 @@ func (s *Service) reportLostShards() {
 
 // AcceptDataLoss makes this node count as intact in all its groups, whatever it has lost.
 func (s *Service) AcceptDataLoss() {
-	s.isBootstrapping, s.local.FirstGeneration = false, 1
+	s.isBootstrapping, s.local.IsUnregistered, s.local.FirstGeneration = false, false, 1
 	s.saveMap()
 }
 
@@ -73,7 +73,15 @@ func (s *Service) AcceptDataLoss() {
 // the disk was lost, whatever env.Env.CanBootstrap says.
 func (s *Service) ReportEarlierBoot() {
 	if s.mayBeFirstBoot {
-		s.mayBeFirstBoot, s.local.HasLostDisk = false, true
+		s.mayBeFirstBoot = false
+		s.ReportDataLoss()
+	}
+}
+
+// ReportDataLoss makes MayLackData true until MarkRestored, in later boots too.
+func (s *Service) ReportDataLoss() {
+	if !s.local.HasLostDisk {
+		s.local.HasLostDisk = true
 		s.saveMap()
 	}
 }
@@ -81,10 +89,14 @@ func (s *Service) ReportEarlierBoot() {
 // revokeBootstrap follows the evidence that this node has registered an incarnation on another disk, as
 // when a replacement machine is installed with a stale bootstrap file.
 func (s *Service) revokeBootstrap() {
-	if s.ReportEarlierBoot(); s.isBootstrapping {
-		s.isBootstrapping, s.local.FirstGeneration = false, 0
-		s.saveMap()
+	if !s.mayBeFirstBoot && !s.local.IsUnregistered && !s.isBootstrapping {
+		return // An earlier boot on this disk may have registered it.
 	}
+	if s.isBootstrapping {
+		s.local.FirstGeneration = 0
+	}
+	s.mayBeFirstBoot, s.isBootstrapping, s.local.IsUnregistered, s.local.HasLostDisk = false, false, false, true
+	s.saveMap()
 }
 
 // MayLackData reports whether this node's disk may be a replacement that is not restored yet.

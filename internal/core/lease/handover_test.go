@@ -153,3 +153,18 @@ func TestEditedInitialMapIsRefused(t *testing.T) {
 	w.Nodes[0].Restart()
 	require.ErrorContains(t, err, "assigns shards differently")
 }
+
+func TestNewMemberWithAnotherBaseBootCatchesUp(t *testing.T) {
+	c := newMovingCluster(t)
+	shard := c.moving.Shards[0]
+	for _, id := range shard.Group.Members {
+		shard.Move.BaseBoots = append(shard.Move.BaseBoots, c.services[id].GetBaseBoot())
+	}
+	c.applyMap(c.moving, nodeA, nodeB, nodeX, nodeY, nodeZ, proposerP, proposerQ)
+	c.restrictLinks(proposerP, nodeX, nodeY)
+	require.Equal(t, Granted, c.runPrepare(proposerP, 1).Outcome)
+	c.restartEmpty(nodeX)
+	c.applyMap(c.moving, nodeX)
+	c.restrictLinks(proposerQ, nodeX, nodeZ)
+	require.Equal(t, Preempted, c.runPrepare(proposerQ, 1).Outcome)
+}

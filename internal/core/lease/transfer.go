@@ -155,6 +155,15 @@ func (s *Service) requestReports(node topology.NodeID, batch []*source) {
 		request.Queries = append(request.Queries, reportQuery{Group: peer.transfer.getID(), Incarnation: peer.transfer.incarnation})
 		versions = append(versions, peer.transfer.version)
 	}
+	if !slices.ContainsFunc(request.Queries, func(query reportQuery) bool { return query.Incarnation != 0 }) {
+		s.sendReportRequest(node, request, batch, versions)
+		return
+	}
+	// With localState.IsUnregistered still stored, the next boot would attribute this registration to another disk.
+	s.table.write(nil, func() { s.sendReportRequest(node, request, batch, versions) })
+}
+
+func (s *Service) sendReportRequest(node topology.NodeID, request *reportRequest, batch []*source, versions []int) {
 	// L5: only replies to this boot's requests count, which Call guarantees.
 	env.Call(s.env.Router, node, request, reportTimeout, func(from env.Sender, reply *reportReply, err error) {
 		if err != nil || len(reply.Reports) != len(batch) || !s.checkMapVersion(node, reply.MapVersion) {

@@ -1,9 +1,20 @@
 package peers
 
-import "slices"
+import (
+	"slices"
+
+	"github.com/covey-live/baton/internal/core/cluster/topology"
+)
 
 // currentRelease counts the releases, so that a node can tell when a rolling upgrade has finished.
 const currentRelease = 3
+
+// MayRunFirstRelease reports whether the heartbeats of node have neither a release nor a StorageState.
+// That also holds for the second release shortly after its start.
+func (m *Monitor) MayRunFirstRelease(node topology.NodeID) bool {
+	known, found := m.byID[node]
+	return found && known != m.self && known.status.Boot != 0 && known.status.release == 0 && known.storage.current == StorageState{}
+}
 
 // HasOlderPeer reports whether any node ran an earlier release when it was last heard.
 func (m *Monitor) HasOlderPeer() bool {

@@ -60,6 +60,9 @@ type Node struct {
 	IsReplacement bool `cbor:"9,keyasint,omitempty"`
 }
 
+// IsUnrepaired reports whether n is lost, and not marked with IsRepaired.
+func (n Node) IsUnrepaired() bool { return n.State == NodeLost && !n.IsRepaired }
+
 // Map is one immutable version of the cluster's membership.
 type Map struct {
 	Version    uint64 `cbor:"1,keyasint"`

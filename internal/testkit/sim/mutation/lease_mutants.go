@@ -224,6 +224,11 @@ var leaseMutants = []Mutant{
 		Replacement: "earlier != nil",
 	},
 	{
+		Name: "Move skip L5 only with the planned base boot", File: "core/lease/member.go", Test: "core/lease.TestNewMemberWithAnotherBaseBootCatchesUp",
+		Original:    "== s.GetBaseBoot()",
+		Replacement: "!= 0",
+	},
+	{
 		Name: "L5 catch up again when superseded", File: "core/lease/catch_up.go", Test: "core/lease.TestSupersededAcceptorCatchesUpAgain",
 		Original:    "notice.Incarnation > self.Incarnations[self.selfIndex]",
 		Replacement: "false",

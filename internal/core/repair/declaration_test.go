@@ -1,0 +1,85 @@
+package repair_test
+
+import (
+	"reflect"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/covey-live/baton/internal/core/cluster/topology"
+	"github.com/covey-live/baton/internal/core/engine"
+	"github.com/covey-live/baton/internal/core/repair"
+	"github.com/covey-live/baton/internal/testkit/sim/world"
+)
+
+func (c *testCluster) attemptDeclaration(node *world.Node) error {
+	_, err := awaitResult(c, func(e *engine.Engine, done func(bool, error)) {
+		e.Membership.DeclareLost([]topology.NodeID{node.ID}, false, func(err error) { done(true, err) })
+	})
+	return err
+}
+
+func TestDeclarationAfterTwoRebootsNeedsTheFlagOnlyForARolledBackDisk(t *testing.T) {
+	for name, isRolledBack := range map[string]bool{"intact": false, "rolled back": true} {
+		t.Run(name, func(t *testing.T) {
+			c := newClusterWithMap(t, world.NewMap(3, 1, 2))
+			lost, rebooted := c.Nodes[0], c.Nodes[1]
+			snapshot := rebooted.Disk.TakeSnapshot()
+			c.publishSegments(2)
+			c.RunFor(3 * time.Minute)
+			lost.Crash()
+			if rebooted.Crash(); isRolledBack {
+				rebooted.Disk.RestoreSnapshot(snapshot)
+			}
+			for range 2 {
+				rebooted.Restart()
+				c.RunFor(30 * time.Second)
+			}
+			if isRolledBack {
+				require.ErrorContains(t, c.attemptDeclaration(lost), "[b/1] may have lost data")
+			} else {
+				require.NoError(t, c.attemptDeclaration(lost))
+			}
+		})
+	}
+}
+
+// removeLaterFields clears the fields of heartbeats and repair replies that the first release lacks.
+func removeLaterFields(packet world.Packet) {
+	switch {
+	case hasType(packet, "*peers.ping"), hasType(packet, "*peers.pong"):
+		advertisement := reflect.ValueOf(packet.Message).Elem().FieldByName("Advertisement")
+		advertisement.FieldByName("Release").SetZero()
+		advertisement.FieldByName("Storage").SetZero()
+	case hasType(packet, "*repair.auditReply"):
+		reflect.ValueOf(packet.Message).Elem().FieldByName("Storage").SetZero()
+	case hasType(packet, "*repair.backlogReply"):
+		reflect.ValueOf(packet.Message).Elem().SetZero()
+	}
+}
+
+func TestLossIsMarkedRepairedDuringAnUpgradeFromTheFirstRelease(t *testing.T) {
+	c := newClusterWithMap(t, world.NewMap(4, 1, 8))
+	c.publishSegments(2)
+	c.RunFor(3 * time.Minute)
+	lost, older, blocksRepair := c.Nodes[0], c.Nodes[2], true
+	c.filterPackets(world.Drop, func(packet world.Packet) bool {
+		if packet.From.Node == older.ID {
+			removeLaterFields(packet)
+		}
+		return blocksRepair && (hasType(packet, "*read.fetchReply") || hasType(packet, "*read.fetchPiece"))
+	})
+	older.Restart()
+	c.engines[older].Membership.CountBacklog = func(done func(repair.Backlog, bool)) { done(repair.Backlog{}, false) }
+	c.RunFor(time.Minute)
+	lost.Crash()
+	c.RunFor(time.Minute)
+	require.NoError(t, c.attemptDeclaration(lost))
+	isRepaired := func() bool { return c.Nodes[1].Env.Topology.Map().Nodes[0].IsRepaired }
+	c.RunFor(3 * time.Minute)
+	require.False(t, isRepaired())
+	blocksRepair = false
+	c.waitUntil(isRepaired)
+	require.True(t, c.hasCopies(3))
+}
