@@ -21,3 +21,13 @@ func TestKnownIssueRestartNeedsNoQuorumOfTheRevocationList(t *testing.T) {
 	node.Start()
 	require.True(t, c.RunUntil(time.Minute, func() bool { return !c.verifiers[node].isStale }), "the node serves no stream")
 }
+
+func TestKnownIssuePartitionedNodeStopsHonoringARevokedToken(t *testing.T) {
+	knownissue.ExpectFailure(t, "K31", "the node still accepts the token")
+	c := newTestCluster(t)
+	majority, others := c.splitNodes()
+	c.blockLinks(majority, others)
+	require.NoError(t, c.startRevocation(majority[0], "a")())
+	refusesToken := func() bool { return c.verifiers[others[0]].isStale || c.countEntries(others[0]) > 0 }
+	require.True(t, c.RunUntil(2*pollInterval, refusesToken), "the node still accepts the token")
+}

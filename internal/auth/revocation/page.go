@@ -62,12 +62,17 @@ func decodePage(value lease.ClusterValue) (page, error) {
 }
 
 func (p page) encodeSuccessor() (lease.ClusterValue, error) {
+	p.version++
+	return p.encodeValue()
+}
+
+func (p page) encodeValue() (lease.ClusterValue, error) {
 	merged := maps.Clone(p.entries)
 	for name, version := range p.references {
 		merged[name] = referenceBase + int64(version)
 	}
 	data, err := cbor.Marshal(merged)
-	return lease.ClusterValue{Version: p.version + 1, Data: data}, err
+	return lease.ClusterValue{Version: p.version, Data: data}, err
 }
 
 // hasRoom reports whether an entry fits once those that expired before cutoff are pruned.

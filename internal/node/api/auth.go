@@ -6,6 +6,7 @@ import (
 	"strings"
 
 	"github.com/covey-live/baton/internal/auth"
+	"github.com/covey-live/baton/internal/node/host"
 	"github.com/covey-live/baton/protocol"
 )
 
@@ -61,4 +62,17 @@ func (s *Server) authorizeCluster(r *http.Request, action auth.Action) error {
 func (s *Server) authorizeAllStreams(r *http.Request, action auth.Action) error {
 	freshnessErr := s.Keyring.CheckFreshness() // It comes first, as in Keyring.Authorize.
 	return cmp.Or(s.authorizeCluster(r, action), freshnessErr)
+}
+
+// authorizeMembershipChange cannot wait for the revocation list's quorum, which the change may restore.
+// While the revocations may be incomplete, it checks the token against the copies of the other nodes.
+func (s *Server) authorizeMembershipChange(r *http.Request) error {
+	freshnessErr := s.Keyring.CheckFreshness()
+	if err := s.authorizeCluster(r, auth.ActionAdmin); err != nil || freshnessErr == nil {
+		return err
+	}
+	_, copyErr := host.Await(r.Context(), s.Loop, func(done func(struct{}, error)) {
+		s.Revocations.CollectCopies(s.Engine.Membership.ListVoters(), func(err error) { done(struct{}{}, err) })
+	})
+	return cmp.Or(s.authorizeCluster(r, auth.ActionAdmin), copyErr)
 }

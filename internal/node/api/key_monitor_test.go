@@ -37,3 +37,16 @@ func TestKeyMonitorReportsOnlyTheRevocationOfTheCurrentKey(t *testing.T) {
 		require.Len(t, checks, 5)
 	})
 }
+
+func TestKeyMonitorRepeatsAFailedCheckEarly(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var monitor keyMonitor
+		revocation := protocol.Errorf(protocol.CodeTokenRevoked, "the key was reset")
+		require.NoError(t, monitor.pollKey(1, func(done func(error)) { done(protocol.Errorf(protocol.CodeNoQuorum, "no acceptor replied")) }))
+		reportRevocation := func(done func(error)) { done(revocation) }
+		require.NoError(t, monitor.pollKey(1, reportRevocation))
+		time.Sleep(keyRetryInterval)
+		require.NoError(t, monitor.pollKey(1, reportRevocation))
+		require.ErrorIs(t, monitor.pollKey(1, reportRevocation), revocation)
+	})
+}

@@ -65,7 +65,7 @@ func (s *Server) handleMembershipProgress(w http.ResponseWriter, r *http.Request
 }
 
 func (s *Server) handleMembershipChange(w http.ResponseWriter, r *http.Request) {
-	if err := s.authorizeCluster(r, auth.ActionAdmin); err != nil {
+	if err := s.authorizeMembershipChange(r); err != nil {
 		writeError(w, err)
 		return
 	}
