@@ -6,6 +6,7 @@ import (
 	"crypto/sha256"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/covey-live/baton/protocol"
 )
@@ -15,6 +16,9 @@ const SignatureBytes = 16
 
 // Keyring holds the signing keys and revocations of a cluster. It is safe for concurrent use.
 type Keyring struct {
+	// GetTime decides when tokens are valid. It may be replaced before the first verification.
+	GetTime func() time.Time
+
 	keys    atomic.Pointer[Keys]
 	isStale atomic.Bool
 
@@ -28,7 +32,7 @@ type Revocations map[string]int64
 
 // NewKeyring returns a keyring that owns keys, which must be valid.
 func NewKeyring(keys Keys) *Keyring {
-	keyring := &Keyring{revocationPages: map[string]Revocations{}, bindings: map[*Claims]context.CancelCauseFunc{}}
+	keyring := &Keyring{GetTime: time.Now, revocationPages: map[string]Revocations{}, bindings: map[*Claims]context.CancelCauseFunc{}}
 	keyring.keys.Store(&keys)
 	return keyring
 }
@@ -71,7 +75,7 @@ func (k *Keyring) CheckFreshness() error {
 func (k *Keyring) BindContext(parent context.Context, claims Claims) (ctx context.Context, release context.CancelFunc) {
 	stopTimer := func() {}
 	if claims.KeyGeneration == 0 {
-		parent, stopTimer = context.WithDeadlineCause(parent, claims.ExpiresAt, newExpiryError(claims.ExpiresAt))
+		parent, stopTimer = context.WithTimeoutCause(parent, claims.ExpiresAt.Sub(k.GetTime()), newExpiryError(claims.ExpiresAt))
 	}
 	ctx, cancel := context.WithCancelCause(parent)
 	k.mutex.Lock()

@@ -88,7 +88,7 @@ func (s *Server) findStartTime(ctx context.Context, stream string, at time.Time,
 
 // findEndTime returns a pending position only if the media up to at cannot be expected soon.
 func (s *Server) findEndTime(ctx context.Context, stream string, at time.Time) (read.Position, error) {
-	isDue := time.Until(at) < pendingTimeTimeout/2
+	isDue := at.Sub(s.Reader.GetTime()) < pendingTimeTimeout/2
 	return waitForTime(stream, "end_time", at, isDue, func() (read.Position, error) { return s.Reader.FindEndTime(ctx, stream, at, false) })
 }
 

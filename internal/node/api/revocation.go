@@ -49,7 +49,7 @@ func (s *Server) parseRevocation(w http.ResponseWriter, r *http.Request) (revoca
 		}
 		return revocation.Token{ID: claims.ID, ExpiresAt: claims.ExpiresAt.UTC(), KeyID: claims.KeyID}, nil
 	}
-	if body.ID == "" || len(body.ID) > auth.MaxTokenIDBytes || !body.ExpiresAt.After(time.Now()) {
+	if body.ID == "" || len(body.ID) > auth.MaxTokenIDBytes || !body.ExpiresAt.After(s.Keyring.GetTime()) {
 		return revocation.Token{}, protocol.Errorf(protocol.CodeBadRequest, "expected a token, or an id of 1 to %d bytes with a future expires_at", auth.MaxTokenIDBytes)
 	}
 	return revocation.Token{ID: body.ID, ExpiresAt: body.ExpiresAt, KeyID: s.Keyring.GetActiveKeyID()}, nil
