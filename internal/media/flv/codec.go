@@ -27,6 +27,12 @@ type configurableConverter interface {
 	inferConfiguration(frames []packet) string
 }
 
+// layoutConverter is the converter of a codec with needsChannelLayout.
+type layoutConverter interface {
+	// setChannelLayout applies a MultichannelConfig.
+	setChannelLayout(config []byte) error
+}
+
 // accessUnit is a frame in the framing of MPEG-TS.
 type accessUnit struct {
 	data           []byte
@@ -41,6 +47,8 @@ type codec struct {
 	newConverter func() converter
 	// hasLegacyPacketType and hasCompositionOffset describe its legacy and its enhanced tags.
 	hasLegacyPacketType, hasCompositionOffset bool
+	// needsChannelLayout is set if neither the frames nor an empty sequence header give the channels.
+	needsChannelLayout bool
 }
 
 var (
@@ -63,7 +71,7 @@ var (
 		"avc1": h264Codec, "hvc1": h265Codec, "av01": {name: "AV1"}, "vp08": {name: "VP8"}, "vp09": {name: "VP9"},
 		"vvc1": {name: "H.266", newConverter: newH266Converter, hasCompositionOffset: true},
 		"mp4a": aacCodec, ".mp3": mp3Codec, "fLaC": {name: "FLAC"},
-		"Opus": {name: "Opus", newConverter: newOpusConverter},
+		"Opus": {name: "Opus", newConverter: newOpusConverter, needsChannelLayout: true},
 		"ac-3": newCopiedCodec("AC-3", streamFormat{streamType: astits.StreamTypeAC3Audio, registration: "AC-3"}),
 		"ec-3": newCopiedCodec("E-AC-3", streamFormat{streamType: astits.StreamTypeEAC3Audio, registration: "EAC3"}),
 	}

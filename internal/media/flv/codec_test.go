@@ -1,6 +1,7 @@
 package flv
 
 import (
+	"bytes"
 	"os/exec"
 	"path/filepath"
 	"slices"
@@ -194,4 +195,19 @@ func TestTrackLimit(t *testing.T) {
 	}
 	require.Equal(t, []int{2 * maxTracksPerKind}, listTrackCounts(t, remuxTags(t, slices.Concat(headers, frames))))
 	requireRefusal(t, append(headers, Tag{TypeAudio, 0, []byte("\x95\x00Opus\x08")}), "at most 8 of video and 8 of audio")
+}
+
+func TestMultichannelConfigDescribesOpusWithoutASequenceHeader(t *testing.T) {
+	const surround, custom = "\x94Opus\x01\x06\x00\x00\x00\x3f", "\x94Opus\x02\x03\x02\x01\x00"
+	const monoHeader, frame = "\x90OpusOpusHead\x01\x01\x00\x00\x00\x00\x00\x00\x00\x00\x00", "\x91Opus\xfc\xff\xfe"
+	for expected, bodies := range map[byte][]string{6: {"\x90Opus", surround, frame}, 2: {"\x90Opus", frame}, 1: {custom, monoHeader, surround, frame}} {
+		var output bytes.Buffer
+		remuxer := NewRemuxer(&output, func(text string) { t.Error(text) })
+		for _, body := range bodies {
+			require.NoError(t, remuxer.WriteTag(Tag{Type: TypeAudio, Body: []byte(body)}))
+		}
+		require.NoError(t, remuxer.Close())
+		require.Contains(t, output.String(), "Opus\x7f\x02\x80"+string(expected))
+	}
+	requireRefusal(t, []Tag{{TypeAudio, 0, []byte(custom)}, {TypeAudio, 0, []byte(frame)}}, "order=2, channel_count=3")
 }

@@ -24,7 +24,12 @@ var opusMappingsByChannelCount = map[byte]string{
 }
 
 // opusConverter prefixes each Opus packet with a control header.
-type opusConverter struct{ channelCount byte }
+type opusConverter struct {
+	channelCount byte
+	// Without a sequence header, a MultichannelConfig sets channelCount, or else layoutError.
+	hasHeader   bool
+	layoutError error
+}
 
 // newOpusConverter assumes stereo, since mono and stereo need no sequence header.
 func newOpusConverter() converter { return &opusConverter{channelCount: 2} }
@@ -41,11 +46,30 @@ func (c *opusConverter) setConfiguration(record []byte) error {
 		return protocol.Errorf(protocol.CodeBadRequest, "unsupported Opus channel mapping (family=%d, channel_count=%d), expected mono, stereo or the default surround mapping of libopus",
 			header.ChannelMappingFamily, header.ChannelCount)
 	}
-	c.channelCount = header.ChannelCount
+	c.channelCount, c.hasHeader, c.layoutError = header.ChannelCount, true, nil
 	return nil
 }
 
-func (*opusConverter) convertFrame(frame packet) (accessUnit, error) {
+// setChannelLayout refuses a layout only at the next frame, because a sequence header may still follow.
+func (c *opusConverter) setChannelLayout(config []byte) error {
+	const customOrder = 2
+	if len(config) < 2 {
+		return fmt.Errorf("ignored a MultichannelConfig of %d bytes, expected at least 2", len(config))
+	}
+	switch order, channelCount := config[0], config[1]; {
+	case c.hasHeader:
+	case opusMappingsByChannelCount[channelCount] == "" || order >= customOrder && channelCount > 2:
+		c.layoutError = protocol.Errorf(protocol.CodeBadRequest, "unsupported Opus channel layout (order=%d, channel_count=%d), expected 1 to 8 channels in their native order", order, channelCount)
+	default:
+		c.channelCount, c.layoutError = channelCount, nil
+	}
+	return nil
+}
+
+func (c *opusConverter) convertFrame(frame packet) (accessUnit, error) {
+	if c.layoutError != nil {
+		return accessUnit{}, c.layoutError
+	}
 	unit := substructs.OpusAccessUnit{ControlHeader: substructs.OpusControlHeader{PayloadSize: len(frame.data)}, Packet: frame.data}
 	data := make([]byte, unit.MarshalSize())
 	_, err := unit.MarshalTo(data)

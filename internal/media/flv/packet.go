@@ -11,7 +11,7 @@ const (
 	packetFrame              = 1
 	packetSequenceEnd        = 2
 	packetFrameWithoutOffset = 3
-	// packetMetadata holds a channel order or color information, which the bitstream also has.
+	// packetMetadata holds color information, which the bitstream also has, or a MultichannelConfig.
 	packetMetadata        = 4
 	packetAudioMultitrack = 5
 	packetVideoMultitrack = 6

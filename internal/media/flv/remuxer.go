@@ -142,13 +142,13 @@ func (r *Remuxer) addPacket(added packet) error {
 		added.packetType = packetFrame
 	}
 	switch isEmpty := len(added.data) == 0; {
-	case added.packetType == packetSequenceEnd || added.packetType == packetMetadata:
+	case added.packetType == packetSequenceEnd || added.packetType == packetMetadata && (added.isVideo || !added.codec.needsChannelLayout):
 		return nil
 	case isEmpty && (added.packetType != packetConfiguration || added.codec.newConverter == nil):
 		return nil // ffmpeg announces a track with an empty sequence header.
 	case added.codec.newConverter == nil:
 		return protocol.Errorf(protocol.CodeBadRequest, "unsupported codec %s, expected %s", added.codec.name, carriedCodecs)
-	case added.packetType != packetConfiguration && added.packetType != packetFrame:
+	case added.packetType != packetConfiguration && added.packetType != packetFrame && added.packetType != packetMetadata:
 		r.reportWarning("%s: dropped a message of the unknown packet type %d", added.codec.name, added.packetType)
 		return nil
 	}
@@ -252,6 +252,8 @@ func (r *Remuxer) writePacket(written queuedPacket) error {
 	switch {
 	case written.packetType == packetFrame:
 		frame, err = written.converter.convertFrame(written.packet)
+	case written.packetType == packetMetadata:
+		err = written.converter.(layoutConverter).setChannelLayout(written.data)
 	case len(written.data) > maxConfigurationBytes:
 		err = fmt.Errorf("ignored a sequence header of %d bytes, above the limit of %d", len(written.data), maxConfigurationBytes)
 	case len(written.data) > 0:

@@ -39,7 +39,8 @@ const (
 // ObjectStore is a bucket. Its methods are safe for concurrent use.
 type ObjectStore interface {
 	// PutObject creates or replaces an object atomically. isVerified reports that the store is known
-	// to have compared every byte with a checksum that this node computed.
+	// to have compared every byte with a checksum that this node computed. If content is an io.Seeker,
+	// it may be read again from its start.
 	PutObject(ctx context.Context, name string, content io.Reader, size int64) (isVerified bool, err error)
 	OpenRange(ctx context.Context, name string, position, length int64) (io.ReadCloser, error)
 	// DeleteObject succeeds if the object does not exist.

@@ -2,6 +2,9 @@ package archive
 
 import (
 	"context"
+	"crypto/md5"
+	"encoding/base64"
+	"encoding/hex"
 	"errors"
 	"fmt"
 	"io"
@@ -9,6 +12,7 @@ import (
 	"time"
 
 	"github.com/minio/minio-go/v7"
+	"github.com/minio/minio-go/v7/pkg/s3utils"
 
 	"github.com/covey-live/baton/internal/core/env"
 )
@@ -30,9 +34,13 @@ type probeResult struct {
 
 // PutObject sends Content-MD5 with the object or each of its parts, which Object Lock also requires.
 func (s *s3Store) PutObject(ctx context.Context, name string, content io.Reader, size int64) (isVerified bool, err error) {
-	digest := newETagDigest()
-	options := minio.PutObjectOptions{SendContentMd5: true, PartSize: partBytes}
-	if _, err := s.client.Client.PutObject(ctx, s.bucket, s.getKey(name), io.TeeReader(content, digest), size, options); err != nil {
+	var expectedETag string
+	if seeker, canSeek := content.(io.ReadSeeker); canSeek && s3utils.IsGoogleEndpoint(*s.client.EndpointURL()) {
+		expectedETag, err = s.putWholeObject(ctx, name, seeker, size)
+	} else {
+		expectedETag, err = s.putParts(ctx, name, content, size)
+	}
+	if err != nil {
 		return false, err
 	}
 	stored, err := s.client.StatObject(ctx, s.bucket, s.getKey(name), minio.StatObjectOptions{})
@@ -43,8 +51,30 @@ func (s *s3Store) PutObject(ctx context.Context, name string, content io.Reader,
 		return false, fmt.Errorf("the store has %d bytes, expected %d: %w", stored.Size, size, env.ErrCorrupt)
 	}
 	// The ETag of an object that is encrypted with a KMS key is not a digest of its content.
-	isETagValid := strings.EqualFold(stored.ETag, digest.formatETag()) || strings.HasPrefix(stored.Metadata.Get("X-Amz-Server-Side-Encryption"), "aws:kms")
+	isETagValid := strings.EqualFold(stored.ETag, expectedETag) || strings.HasPrefix(stored.Metadata.Get("X-Amz-Server-Side-Encryption"), "aws:kms")
 	return isETagValid && s.enforcesChecksums(ctx), nil
+}
+
+// putParts holds one part in memory.
+func (s *s3Store) putParts(ctx context.Context, name string, content io.Reader, size int64) (expectedETag string, err error) {
+	digest := newETagDigest()
+	options := minio.PutObjectOptions{SendContentMd5: true, PartSize: partBytes}
+	_, err = s.client.Client.PutObject(ctx, s.bucket, s.getKey(name), io.TeeReader(content, digest), size, options)
+	return digest.formatETag(), err
+}
+
+// putWholeObject reads content twice, and sends one request. Google Cloud Storage gives a multipart
+// object no MD5, and for that endpoint the client would otherwise buffer the whole object.
+func (s *s3Store) putWholeObject(ctx context.Context, name string, content io.ReadSeeker, size int64) (expectedETag string, err error) {
+	digest := md5.New()
+	if _, err := io.Copy(digest, content); err != nil {
+		return "", err
+	}
+	if _, err := content.Seek(0, io.SeekStart); err != nil {
+		return "", err
+	}
+	_, err = s.client.PutObject(ctx, s.bucket, s.getKey(name), content, size, base64.StdEncoding.EncodeToString(digest.Sum(nil)), "", minio.PutObjectOptions{})
+	return hex.EncodeToString(digest.Sum(nil)), err
 }
 
 // enforcesChecksums reports whether the store rejects a wrong checksum. An accepted upload does not

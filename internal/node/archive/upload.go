@@ -3,6 +3,7 @@ package archive
 import (
 	"bytes"
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"net"
@@ -27,7 +28,7 @@ func (a *Archive) Upload(stream string, sealed record.Descriptor, done func(erro
 	payloadBytes := int64(sealed.End - sealed.Start)
 	timeout := requestTimeout + time.Duration(payloadBytes/minUploadBytesPerSecond)*time.Second
 	a.startRequest(a.writeSlots, name, timeout, func(ctx context.Context) error {
-		local := &localCopy{ctx: ctx, archive: a, key: key, cursor: sealed.Start, end: sealed.End}
+		local := &localCopy{ctx: ctx, archive: a, key: key, start: sealed.Start, end: sealed.End}
 		headers, err := local.readHeaders()
 		if err != nil {
 			return err
@@ -37,7 +38,9 @@ func (a *Archive) Upload(stream string, sealed record.Descriptor, done func(erro
 		if a.verifyObject(ctx, name, index, headers) == nil {
 			return nil
 		}
-		isVerified, err := a.store.PutObject(ctx, name, io.MultiReader(bytes.NewReader(index), local), int64(len(index))+payloadBytes)
+		local.index = index
+		local.rewind()
+		isVerified, err := a.store.PutObject(ctx, name, local, int64(len(index))+payloadBytes)
 		if err != nil || isVerified {
 			return err
 		}
@@ -70,18 +73,19 @@ func (a *Archive) verifyObject(ctx context.Context, name string, index []byte, h
 	return nil
 }
 
-// localCopy reads [cursor, end) of this node's copy of a segment from outside an event.
+// localCopy reads index and then [start, end) of this node's copy of a segment, from outside an event.
 type localCopy struct {
-	ctx         context.Context
-	archive     *Archive
-	key         record.SegmentKey
-	cursor, end protocol.Offset
-	// unread holds the payloads below cursor that Read has not returned.
+	ctx                context.Context
+	archive            *Archive
+	key                record.SegmentKey
+	index              []byte
+	start, cursor, end protocol.Offset
+	// unread holds the index and the payloads below cursor that Read has not returned.
 	unread net.Buffers
 }
 
 func (c *localCopy) readHeaders() (headers []protocol.ChunkHeader, err error) {
-	for from := c.cursor; from < c.end; from = headers[len(headers)-1].End() {
+	for from := c.start; from < c.end; from = headers[len(headers)-1].End() {
 		page, err := host.Await(c.ctx, c.archive.loop, func(done func([]protocol.ChunkHeader, error)) {
 			c.archive.chunks.ReadHeaders(c.key, from, c.end, headersPerPage, done)
 		})
@@ -91,6 +95,17 @@ func (c *localCopy) readHeaders() (headers []protocol.ChunkHeader, err error) {
 		headers = append(headers, page...)
 	}
 	return headers, nil
+}
+
+func (c *localCopy) rewind() { c.cursor, c.unread = c.start, net.Buffers{c.index} }
+
+// Seek only rewinds.
+func (c *localCopy) Seek(position int64, whence int) (int64, error) {
+	if position != 0 || whence != io.SeekStart {
+		return 0, fmt.Errorf("seek to position=%d with whence=%d: %w", position, whence, errors.ErrUnsupported)
+	}
+	c.rewind()
+	return 0, nil
 }
 
 func (c *localCopy) Read(buffer []byte) (int, error) {

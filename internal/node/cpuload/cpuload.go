@@ -33,20 +33,23 @@ type sample struct {
 	hostUtilization, processUtilization float64
 	// instantUtilization is processUtilization without smoothing.
 	instantUtilization float64
+	// quota is the number of CPUs that the process's cgroup allows, or infinity.
+	quota float64
 }
 
 // EnableSampling takes the first sample.
 func EnableSampling() {
 	if times, err := readCPUTimes(); err == nil {
-		latest.Store(&sample{cpuTimes: times, takenAt: time.Now()})
+		latest.Store(&sample{cpuTimes: times, takenAt: time.Now(), quota: readOwnQuota()})
 	}
 }
 
-// GetHostUtilization returns the busy fraction of the CPUs on which the process may run. It never blocks.
+// GetHostUtilization returns the busy fraction of the CPUs on which the process may run, or the used
+// fraction of its quota if that is higher. It never blocks.
 func GetHostUtilization(now time.Time) float64 { return getSample(now).hostUtilization }
 
 // GetProcessUtilization returns the fraction that the process uses of the CPU time that it could get,
-// within GOMAXPROCS, which follows a container's quota. It never blocks.
+// within GOMAXPROCS and its quota. It never blocks.
 func GetProcessUtilization() float64 { return getSample(time.Now()).processUtilization }
 
 // GetInstantUtilization is like GetProcessUtilization, but covers only the last sample.
@@ -68,13 +71,16 @@ func getSample(now time.Time) sample {
 	return *previous
 }
 
+// computeNext applies the quota itself, because the runtime rounds it up to at least two threads.
 func (s *sample) computeNext(times cpuTimes, now time.Time, cpuLimit int) *sample {
-	next := &sample{cpuTimes: times, takenAt: now}
+	next := &sample{cpuTimes: times, takenAt: now, quota: s.quota}
 	busySeconds, idleSeconds, processSeconds := times.busySeconds-s.busySeconds, max(0, times.idleSeconds-s.idleSeconds), times.processSeconds-s.processSeconds
-	if busySeconds > 0 {
-		next.hostUtilization = busySeconds / (busySeconds + idleSeconds)
+	elapsedSeconds := now.Sub(s.takenAt).Seconds()
+	if next.hostUtilization = processSeconds / elapsedSeconds / s.quota; busySeconds > 0 {
+		next.hostUtilization = max(next.hostUtilization, busySeconds/(busySeconds+idleSeconds))
 	}
-	limitSeconds := float64(cpuLimit) * now.Sub(s.takenAt).Seconds()
+	next.hostUtilization = min(1, next.hostUtilization) // A sample can span part of a further quota period.
+	limitSeconds := min(float64(cpuLimit), s.quota) * elapsedSeconds
 	availableSeconds := min(limitSeconds, max(processSeconds+idleSeconds, guaranteedShare*limitSeconds))
 	next.instantUtilization = processSeconds / availableSeconds
 	next.processUtilization = s.processUtilization + processGain*(next.instantUtilization-s.processUtilization)
@@ -91,10 +97,19 @@ func readCPUTimes() (times cpuTimes, err error) {
 	status, statusErr := process.NewStatus()
 	processStat, processErr := process.Stat()
 	for _, index := range status.CpusAllowedList {
-		cpu := hostStat.CPU[int64(index)]
-		times.busySeconds += cpu.User + cpu.System + cpu.IRQ + cpu.SoftIRQ + cpu.Steal
-		times.idleSeconds += cpu.Idle + cpu.Iowait + cpu.Nice
+		times.addCPU(hostStat.CPU[int64(index)], processStat.Nice > 0)
 	}
 	times.processSeconds = processStat.CPUTime()
 	return times, errors.Join(hostErr, statusErr, processErr)
+}
+
+// addCPU counts the time of nice processes as idle, unless this process is one of them.
+func (t *cpuTimes) addCPU(cpu procfs.CPUStat, isNice bool) {
+	t.busySeconds += cpu.User + cpu.System + cpu.IRQ + cpu.SoftIRQ + cpu.Steal
+	t.idleSeconds += cpu.Idle + cpu.Iowait
+	if isNice {
+		t.busySeconds += cpu.Nice
+	} else {
+		t.idleSeconds += cpu.Nice
+	}
 }

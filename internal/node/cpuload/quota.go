@@ -1,0 +1,46 @@
+package cpuload
+
+import (
+	"fmt"
+	"io/fs"
+	"math"
+	"os"
+	"path"
+	"slices"
+
+	"github.com/prometheus/procfs"
+)
+
+func readOwnQuota() float64 {
+	var groups []procfs.Cgroup
+	if process, err := procfs.Self(); err == nil {
+		groups, _ = process.Cgroups() // A kernel without cgroups has no quota.
+	}
+	return readQuota(os.DirFS("/sys/fs/cgroup"), groups)
+}
+
+// readQuota returns the least CPU quota of groups and their ancestors, in cgroup v1 or v2, or infinity.
+// A container may see only the last ancestor.
+func readQuota(root fs.FS, groups []procfs.Cgroup) float64 {
+	readFile := func(elements ...string) string {
+		content, _ := fs.ReadFile(root, path.Join(append([]string{"."}, elements...)...))
+		return string(content)
+	}
+	quota := math.Inf(1)
+	for _, group := range groups {
+		if group.HierarchyID != 0 && !slices.Contains(group.Controllers, "cpu") {
+			continue
+		}
+		for directory, isDone := path.Join("/", group.Path), false; !isDone; directory, isDone = path.Dir(directory), directory == "/" {
+			text := readFile(directory, "cpu.max")
+			if group.HierarchyID != 0 {
+				text = readFile("cpu", directory, "cpu.cfs_quota_us") + readFile("cpu", directory, "cpu.cfs_period_us")
+			}
+			var limit, period float64
+			if _, err := fmt.Sscan(text, &limit, &period); err == nil && limit > 0 && period > 0 {
+				quota = min(quota, limit/period)
+			}
+		}
+	}
+	return quota
+}
