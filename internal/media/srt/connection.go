@@ -24,6 +24,12 @@ const (
 	initialRoundTrip = 100 * time.Millisecond
 	// ackHistoryLength ticks are the longest round trip that can be measured.
 	ackHistoryLength = 128
+	// libsrt resends everything unacknowledged after a round trip plus four variances without an
+	// acknowledgement. minReportedVariance extends that to more than eight ticks.
+	minReportedVariance = 2 * tickInterval
+	// An unchanged acknowledgement is sent in the first ackRepeatTicks of every ackCycleTicks. The
+	// pause lets that timer expire, which recovers packets that no later one follows.
+	ackRepeatTicks, ackCycleTicks = 5, 60
 )
 
 var errPeerTimeout = protocol.Errorf(protocol.CodeUnavailable, "the SRT caller sent nothing for %v, not even a shutdown packet", peerTimeout)
@@ -58,6 +64,9 @@ type connection struct {
 	ackNumber                    uint32
 	ackTimes                     [ackHistoryLength]time.Time
 	roundTrip, roundTripVariance time.Duration
+	// unchangedTickCount is the number of ticks since lastAck's sequence number or window changed.
+	lastAck            packet.CIFACK
+	unchangedTickCount int
 }
 
 func newConnection(h handshake, passphrase string) *connection {
@@ -112,13 +121,22 @@ func (c *connection) handleTick(ctx context.Context, now time.Time) error {
 		return media.ErrIdle
 	}
 	c.sendAck(now)
-	if gaps := c.buffer.reportGaps(c.recoveryTime, (c.roundTrip+4*c.roundTripVariance)/2); len(gaps) > 0 {
+	if gaps := c.buffer.reportGaps(c.recoveryTime, c.getReportInterval()); len(gaps) > 0 {
 		c.sendControl(packet.PacketHeader{ControlType: packet.CTRLTYPE_NAK}, &packet.CIFNAK{LostPacketSequenceNumber: gaps})
 	}
 	return context.Cause(ctx)
 }
 
-// handleDatagram ignores keepalives, and requests to drop packets, whose deadline is about to pass.
+// getReportInterval allows for libsrt, which without PERIODICNAK answers every report of a gap.
+func (c *connection) getReportInterval() time.Duration {
+	interval := (c.roundTrip + 4*c.roundTripVariance) / 2
+	if c.mayDropPackets() {
+		return interval
+	}
+	return max(interval, c.roundTrip)
+}
+
+// handleDatagram ignores keepalives, and requests to drop packets: only its deadline ends a gap.
 func (c *connection) handleDatagram(received datagram) {
 	c.lastPacketTime = received.receivedAt
 	switch header := received.Header(); {
@@ -144,7 +162,7 @@ func (c *connection) handleData(received datagram) {
 		return
 	}
 	c.lastDataTime = received.receivedAt
-	c.buffer.addPacket(received.Packet, c.recoveryTime.Add(c.getLatency()))
+	c.buffer.addPacket(received.Packet, c.recoveryTime.Add(c.getRecoveryTimeout()))
 }
 
 func (c *connection) handleKeyRefresh(request packet.Packet) {
@@ -154,16 +172,25 @@ func (c *connection) handleKeyRefresh(request packet.Packet) {
 	}
 }
 
-// sendAck also serves as the keepalive.
+// sendAck sends a keepalive instead while nothing changes and no gap is known.
 func (c *connection) sendAck(now time.Time) {
-	c.ackNumber++
-	c.ackTimes[c.ackNumber%ackHistoryLength] = now
-	c.sendControl(packet.PacketHeader{ControlType: packet.CTRLTYPE_ACK, TypeSpecific: c.ackNumber}, &packet.CIFACK{
+	ack := packet.CIFACK{
 		LastACKPacketSequenceNumber: c.buffer.advanceAck(),
 		RTT:                         uint32(c.roundTrip.Microseconds()),
-		RTTVar:                      uint32(c.roundTripVariance.Microseconds()),
+		RTTVar:                      uint32(max(c.roundTripVariance, minReportedVariance).Microseconds()),
 		AvailableBufferSize:         uint32(c.buffer.getFlowWindow()),
-	})
+	}
+	c.unchangedTickCount++
+	if len(c.buffer.held) > 0 || ack.LastACKPacketSequenceNumber != c.lastAck.LastACKPacketSequenceNumber || ack.AvailableBufferSize != c.lastAck.AvailableBufferSize {
+		c.unchangedTickCount = 0
+	}
+	if c.lastAck = ack; c.unchangedTickCount%ackCycleTicks >= ackRepeatTicks && !c.mayDropPackets() {
+		c.sendControl(packet.PacketHeader{ControlType: packet.CTRLTYPE_KEEPALIVE}, &packet.CIFShutdown{}) // Both have only padding.
+		return
+	}
+	c.ackNumber++
+	c.ackTimes[c.ackNumber%ackHistoryLength] = now
+	c.sendControl(packet.PacketHeader{ControlType: packet.CTRLTYPE_ACK, TypeSpecific: c.ackNumber}, &ack)
 }
 
 func (c *connection) handleAckReply(ackNumber uint32, receivedAt time.Time) {

@@ -24,8 +24,11 @@ const (
 	inductionMagic = 0x4a17
 	// maxSocketID is below the bit that marks a group of sockets.
 	maxSocketID = 1<<30 - 1
-	// minLatency is the least time for which libsrt keeps a packet. A caller may ask for more.
+	// minLatency is the least time for which a caller keeps a packet. It may ask for more.
 	minLatency = time.Second
+	// minRecoveryTimeout applies to a caller that was told to keep every packet, and bounds the delay if it
+	// does not. The send buffer of libsrt holds 14 s of a 6 Mbps stream.
+	minRecoveryTimeout = 10 * time.Second
 )
 
 var errPassphrase = protocol.Errorf(protocol.CodeForbidden, "the SRT passphrases of the encoder and the listener differ, or only one has a passphrase")
@@ -91,6 +94,17 @@ func (h *handshake) getLatency() time.Duration {
 	return max(minLatency, time.Duration(h.request.SRTHS.SendTSBPDDelay)*time.Millisecond)
 }
 
+// mayDropPackets recognizes gosrt, which requires TLPKTDROP and PERIODICNAK, and always reports one version.
+func (h *handshake) mayDropPackets() bool { return h.request.SRTHS.SRTVersion == gosrt.SRT_VERSION }
+
+// getRecoveryTimeout returns how long later packets wait for a missing one.
+func (h *handshake) getRecoveryTimeout() time.Duration {
+	if h.mayDropPackets() {
+		return h.getLatency()
+	}
+	return max(h.getLatency(), minRecoveryTimeout)
+}
+
 // unwrapKeys returns nil keys if neither side has a passphrase.
 func (h *handshake) unwrapKeys(passphrase string) (crypto.Crypto, error) {
 	material := h.request.SRTKM
@@ -112,11 +126,11 @@ func (h *handshake) sendAcceptance() {
 	reply.SRTSocketId = h.localSocketID
 	reply.HasKM, reply.SRTKM = h.request.SRTKM != nil, h.request.SRTKM
 	// With TLPKTDROP a caller discards packets older than the latency, even unsent ones, so a stall or
-	// backpressure loses video. Only gosrt requires the flag, and it always reports one version.
-	mayDropPackets := h.request.SRTHS.SRTVersion == gosrt.SRT_VERSION
+	// backpressure loses video. With PERIODICNAK it resends only reported gaps, and so never its last packets.
+	mayDropPackets := h.mayDropPackets()
 	reply.HasHS, reply.SRTHS = true, &packet.CIFHandshakeExtension{
 		SRTVersion:     gosrt.SRT_VERSION,
-		SRTFlags:       packet.CIFHandshakeExtensionFlags{TSBPDSND: true, TSBPDRCV: true, CRYPT: true, TLPKTDROP: mayDropPackets, PERIODICNAK: true, REXMITFLG: true},
+		SRTFlags:       packet.CIFHandshakeExtensionFlags{TSBPDSND: true, TSBPDRCV: true, CRYPT: true, TLPKTDROP: mayDropPackets, PERIODICNAK: mayDropPackets, REXMITFLG: true},
 		RecvTSBPDDelay: uint16(h.getLatency().Milliseconds()),
 		SendTSBPDDelay: h.request.SRTHS.RecvTSBPDDelay,
 	}

@@ -1,0 +1,80 @@
+package srt
+
+import (
+	"bytes"
+	"encoding/binary"
+	"os/exec"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/covey-live/baton/internal/media/mediatest"
+	"github.com/covey-live/baton/internal/testkit/knownissue"
+	"github.com/covey-live/baton/internal/testkit/testenv"
+)
+
+// parseDataHeader returns 0 for a control packet. The first message has the number 1.
+func parseDataHeader(datagram []byte) (messageNumber int, isRetransmitted bool) {
+	const retransmittedBit = 1 << 26
+	if datagram[0]&0x80 != 0 {
+		return 0, false
+	}
+	field := binary.BigEndian.Uint32(datagram[4:])
+	return int(field % retransmittedBit), field&retransmittedBit != 0
+}
+
+func TestLibsrtResendsItsLastPackets(t *testing.T) {
+	t.Parallel()
+	address, recorder := startListener(t, "")
+	input := mediatest.MuxFrames(t, mediatest.GenerateFrames(0, 60, 25))
+	var droppedCount atomic.Int32
+	relay := startRelay(t, address, func(datagram []byte) (time.Duration, bool) {
+		messageNumber, isRetransmitted := parseDataHeader(datagram)
+		return 0, messageNumber > len(input)/testPayloadBytes-5 && !isRetransmitted && droppedCount.Add(1) > 0
+	})
+	requireLibsrtDelivery(t, relay, recorder, "", input, time.Millisecond)
+	require.Positive(t, droppedCount.Load())
+}
+
+func TestLibsrtDeliversAPacketThatMissesTheLatency(t *testing.T) {
+	t.Parallel()
+	address, recorder := startListener(t, "")
+	input := mediatest.MuxFrames(t, mediatest.GenerateFrames(0, 60, 25))
+	var droppedCount atomic.Int32
+	getFirstDropTime := sync.OnceValue(time.Now)
+	relay := startRelay(t, address, func(datagram []byte) (time.Duration, bool) {
+		messageNumber, _ := parseDataHeader(datagram)
+		return 0, messageNumber == 10 && time.Since(getFirstDropTime()) < 2*minLatency && droppedCount.Add(1) > 0
+	})
+	requireLibsrtDelivery(t, relay, recorder, "", input, time.Millisecond)
+	require.Positive(t, droppedCount.Load())
+}
+
+func TestKnownIssueCallerWithoutLingerDeliversItsLastPackets(t *testing.T) {
+	knownissue.ExpectFailure(t, "K9", "the last packets are missing")
+	address, recorder := startListener(t, "")
+	input := mediatest.MuxFrames(t, mediatest.GenerateFrames(0, 60, 25))
+	relay := startRelay(t, address, func(datagram []byte) (time.Duration, bool) {
+		messageNumber, _ := parseDataHeader(datagram)
+		return 0, messageNumber > len(input)/testPayloadBytes-5
+	})
+	arguments := strings.Fields("-f data -raw_packet_size 1316 -i - -map 0 -c copy -f data srt://" + relay.String() + "?connect_timeout=30000")
+	encoder := exec.CommandContext(t.Context(), testenv.RequireProgram(t, "ffmpeg"), arguments...)
+	encoder.Stdin = bytes.NewReader(input)
+	require.NoError(t, encoder.Run())
+	<-recorder.Closed
+	require.True(t, bytes.Equal(input, mediatest.JoinPayloads(recorder.Chunks)), "the last packets are missing")
+}
+
+func TestKnownIssueSlowTakeoverFitsTheDefaultConnectTimeout(t *testing.T) {
+	knownissue.ExpectFailure(t, "K50", "the caller did not connect")
+	listener, err := Listen("127.0.0.1:0", "")
+	require.NoError(t, err)
+	mediatest.ServeListener(t, listener, slowHandler{&mediatest.Recorder{Closed: make(chan error, 1)}, 20 * time.Second})
+	arguments := strings.Fields("-nostdin -f lavfi -i sine -t 1 -f mpegts srt://" + listener.Addr().String())
+	require.NoError(t, exec.CommandContext(t.Context(), testenv.RequireProgram(t, "ffmpeg"), arguments...).Run(), "the caller did not connect")
+}
