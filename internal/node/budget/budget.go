@@ -67,9 +67,14 @@ func NewCPUShare(work string, fraction float64) *Budget {
 
 // AcquireSlot acquires one unit. It fails with protocol.CodeOverloaded after QueueTimeout.
 func (b *Budget) AcquireSlot(ctx context.Context) (release func(), err error) {
+	return b.AcquireRankedSlot(ctx, 0)
+}
+
+// AcquireRankedSlot is AcquireSlot with a rank.
+func (b *Budget) AcquireRankedSlot(ctx context.Context, rank float64) (release func(), err error) {
 	ctx, cancel := context.WithTimeoutCause(ctx, QueueTimeout, b.timeoutErr)
 	defer cancel()
-	return b.AcquireUnits(ctx, 1, 0)
+	return b.AcquireUnits(ctx, 1, rank)
 }
 
 // AcquireUnits waits for units, which must not exceed the capacity, or returns the cause of ctx.

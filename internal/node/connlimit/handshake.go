@@ -22,7 +22,9 @@ var errHandshakeAbandoned = errors.New("the client closed the connection before 
 // until its next read or write, which follows the signature, so a slow client holds none.
 func (c *connection) admitHandshake(ctx context.Context) error {
 	c.limiter.idleInputs.removeInput(&c.input) // The ClientHellos of a storm wait here, and are not request headers.
-	release, err := c.limiter.handshakes.AcquireSlot(ctx)
+	rank, removeRank := c.limiter.handshakeRanks.addHandshake(getSource(c.RemoteAddr()))
+	release, err := c.limiter.handshakes.AcquireRankedSlot(ctx, rank)
+	removeRank(err == nil)
 	if err != nil {
 		c.limiter.drops.WithLabelValues(reasonHandshakeTimeout).Inc()
 		return err

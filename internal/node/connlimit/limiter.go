@@ -12,6 +12,7 @@ package connlimit
 import (
 	"container/list"
 	"io"
+	"net/netip"
 	"sync"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -54,7 +55,8 @@ type Limiter struct {
 	handshakes                   *budget.Budget
 	drops                        *prometheus.CounterVec
 
-	idleInputs idleInputList
+	idleInputs     idleInputList
+	handshakeRanks sourceRanks
 
 	mutex       sync.Mutex
 	activeCount int
@@ -70,6 +72,7 @@ func New(maxConnections, descriptorLimit int, registerer prometheus.Registerer) 
 		maxActiveCount: min(maxConnections, descriptorLimit/2),
 		maxIdleCount:   min(maxIdleConnections, descriptorLimit/4),
 		handshakes:     budget.NewCPUShare("TLS handshakes", handshakeCPUShare),
+		handshakeRanks: sourceRanks{sources: map[netip.Prefix]*queuedSource{}},
 		drops: factory.NewCounterVec(prometheus.CounterOpts{
 			Name: "baton_connections_dropped_total", Help: "Inbound connections that a limit closed or refused, by reason.",
 		}, []string{"reason"}),
