@@ -15,7 +15,7 @@ var ErrClosed = errors.New("the client is closed")
 var ErrUnackedBytes = errors.New("not every byte was acked")
 
 // ErrSpoolDamaged means that a file of a spool directory is corrupt, truncated or missing. A
-// Publisher stops with it once every chunk before the damage is acked.
+// Publisher stops with it once every chunk before the damage is acked, unless the cluster has the damaged chunks.
 var ErrSpoolDamaged = errors.New("the spool is damaged")
 
 func isError[T error](err error) bool {

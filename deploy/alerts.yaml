@@ -18,7 +18,7 @@ groups:
         expr: increase(baton_data_loss_refusals_total[15m]) > 0
         labels: {severity: critical}
         annotations:
-          summary: A takeover found fewer bytes than were acked. Disks were lost in more than one site.
+          summary: A takeover found fewer bytes than were acked. Disks were lost in more than one site, or a client sent a wrong acked_offset.
       - alert: BatonNoQuorumRefusals
         expr: rate(baton_no_quorum_refusals_total[2m]) > 0
         for: 3m
@@ -59,7 +59,7 @@ groups:
         expr: baton_disk_failed == 1
         labels: {severity: critical}
         annotations:
-          summary: A write or sync failed. Replace the disk.
+          summary: The disk failed or is stalled, or its registers are corrupt. The node's log says which, and docs/storage.md has the action.
       - alert: BatonDiskCorruption
         expr: increase(baton_disk_corruptions_total[1h]) > 0
         labels: {severity: warning}

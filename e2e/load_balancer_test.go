@@ -31,7 +31,7 @@ func (c testCluster) startLoadBalancer(logDirectory string) *localcluster.Node {
 		"sto1.example.com:7443", strings.TrimPrefix(c.Nodes[2].URL, "https://"),
 		"listen 443", "listen "+address,
 		"/etc/nginx/ingest.", c.Nodes[0].Directory+"/node.",
-		"/etc/nginx/baton-ca.crt", filepath.Join(c.Directory, config.CAFileName),
+		"/etc/nginx/baton-authorities.crt", filepath.Join(c.Directory, config.CAFileName),
 		"/var/log/nginx", logDirectory,
 	).Replace(string(readFile(c.t, "../deploy/nginx.conf")))
 	text = `daemon off; master_process off; pid nginx.pid; events {} http {
