@@ -36,5 +36,5 @@ func TestRestartedNodeRefusesARevokedAdminTokenWithoutTheListsQuorum(t *testing.
 		_, err := others[0].ReadMetrics(t.Context())
 		return err == nil
 	})
-	cluster.startClient(others[:1], "cluster", "drain", string(others[1].ID), "--token", token).requireFailure("token_revoked")
+	cluster.startClient(others[:1], "cluster", "drain", string(others[1].ID), "--no-wait", "--token", token).requireFailure("token_revoked")
 }
