@@ -102,7 +102,8 @@ func (f *activeFile) writeAt(handle writableFile, data []byte, position int64) e
 
 // Close frees the unused preallocation. No write may be in progress.
 func (f *activeFile) Close() (err error) {
-	if f.directory.getFailure() == nil {
+	// Truncate would extend a file that has lost its end, and so hide that from the next start.
+	if f.directory.getFailure() == nil && !f.directory.isFileDamaged(f.id) {
 		err = f.useHandle(func(handle writableFile) error { return handle.Truncate(f.length) })
 	}
 	return errors.Join(err, f.closeHandles())

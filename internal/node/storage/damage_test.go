@@ -3,6 +3,7 @@ package storage
 import (
 	"bytes"
 	"errors"
+	"os"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -278,4 +279,14 @@ func TestFileThatIsLostWithoutAReadIsReported(t *testing.T) {
 		require.Equal(t, []string{unknownSegments}, listReports())
 		require.Zero(t, store.findEnd(newKey("a"), 0, false))
 	})
+}
+
+func TestTruncationOfTheActiveFileIsStillKnownAfterARestart(t *testing.T) {
+	config, chunks := Config{Directory: t.TempDir(), BufferedIO: true}, generateChunks(1, 0, 1, 100)
+	store := openConfiguredStore(t, realFiles, config, defaultLimits)
+	require.NoError(t, <-store.startAppend(newKey("a"), chunks))
+	require.NoError(t, os.Truncate(store.chunks.getFilePath(fileID(store.chunks.writer.activeFileID.Load())), 0))
+	require.Zero(t, store.findEnd(newKey("a"), 0, true))
+	require.NoError(t, store.Close())
+	require.Zero(t, openConfiguredStore(t, realFiles, config, defaultLimits).findEnd(newKey("a"), 0, false))
 }
