@@ -21,12 +21,28 @@ var ErrColdObject = errors.New("object is in cold storage")
 
 var errNoCompleteCopy = errors.New("no reachable replica has a complete copy")
 
-// archiveSegment has a replica upload the segment, and records that in the descriptor. The replica
-// is random, so that one without access to the store does not block the retries.
+// archiveSegment only looks up the object of an earlier release if its replicas stay. An upload would read
+// all of it back, and replace one in cold storage.
 func (s *Service) archiveSegment(audited auditedSegment, done func(error)) {
+	if !audited.Archived || len(audited.ArchiveIDs) > 0 || isOnlyInArchive(audited.Descriptor) || s.getPolicy().ArchiveSurvivesSiteLoss {
+		s.ensureVerifiedObject(audited, done)
+		return
+	}
+	s.findObject(audited, 0, func(archiveIDs []uint64, err error) {
+		if err != nil {
+			s.ensureVerifiedObject(audited, done)
+			return
+		}
+		s.markArchived(audited.stream, audited.Descriptor, archiveIDs, false, done)
+	})
+}
+
+// ensureVerifiedObject has a replica upload the segment, and records that in the descriptor. The replica
+// is random, so that one without access to the store does not block the retries.
+func (s *Service) ensureVerifiedObject(audited auditedSegment, done func(error)) {
 	finish := func(verifiedID uint64) {
 		s.findObject(audited, verifiedID, func(archiveIDs []uint64, err error) {
-			continueWith(done, func() { s.markArchived(audited.stream, audited.Descriptor, archiveIDs, done) })(err)
+			continueWith(done, func() { s.markArchived(audited.stream, audited.Descriptor, archiveIDs, true, done) })(err)
 		})
 	}
 	switch complete := audited.selectReplicas(audited.Replicas, copyComplete); {
@@ -39,6 +55,9 @@ func (s *Service) archiveSegment(audited auditedSegment, done func(error)) {
 	default:
 		uploader := complete[s.env.Random.IntN(len(complete))].Node
 		request := &transferRequest{Stream: audited.stream, Segment: audited.Descriptor, Priority: len(complete), IsUpload: true, ArchiveID: s.archiveIDs[uploader]}
+		if audited.Archived {
+			request.Priority = lowestPriority
+		}
 		s.requestTransfer(uploader, request, continueWith(done, func() { finish(request.ArchiveID) }))
 	}
 }
@@ -84,8 +103,8 @@ func (s *Service) serveObjectLookup(_ env.Sender, request *objectRequest, respon
 	})
 }
 
-// markArchived follows a verification of the object, and is the only step that drops the last replicas.
-func (s *Service) markArchived(stream string, uploaded record.Descriptor, archiveIDs []uint64, done func(error)) {
+// markArchived is the only step that drops the last replicas, for which the object must be verified.
+func (s *Service) markArchived(stream string, uploaded record.Descriptor, archiveIDs []uint64, isVerified bool, done func(error)) {
 	s.readDescriptor(stream, uploaded, func(current record.Descriptor, err error) {
 		if err == nil && !s.getPolicy().HasArchive {
 			err = errArchiveNotAgreed
@@ -96,7 +115,7 @@ func (s *Service) markArchived(stream string, uploaded record.Descriptor, archiv
 		}
 		next := current
 		next.Archived, next.ArchiveIDs = true, archiveIDs
-		if s.getPolicy().ArchiveSurvivesSiteLoss {
+		if isVerified && s.getPolicy().ArchiveSurvivesSiteLoss {
 			next.Replicas, next.IsAudited = nil, true
 		}
 		s.swapDescriptor(stream, current, next, done)

@@ -8,10 +8,15 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/covey-live/baton/internal/core/cluster/topology"
 	"github.com/covey-live/baton/internal/core/engine"
+	"github.com/covey-live/baton/internal/core/env"
 	"github.com/covey-live/baton/internal/core/lease/record"
+	"github.com/covey-live/baton/internal/core/read"
+	"github.com/covey-live/baton/internal/core/repair"
 	"github.com/covey-live/baton/internal/node/archive/fakearchive"
 	"github.com/covey-live/baton/internal/testkit/sim/world"
+	"github.com/covey-live/baton/protocol"
 )
 
 func TestCopiesStayUntilTheArchiveHasThem(t *testing.T) {
@@ -210,4 +215,44 @@ func TestBacklogShowsANewEndpointThroughoutItsRollout(t *testing.T) {
 	c.Nodes[0].Crash()
 	c.RunFor(time.Minute)
 	require.EqualValues(t, 1, c.sumGauge("baton_archive_backlog_segments"))
+}
+
+// slowArchive delays each read by 5 s.
+type slowArchive struct {
+	repair.Archive
+	env *env.Env
+}
+
+func (a slowArchive) Read(source read.SegmentRange, maxBytes int, done func([]protocol.Chunk, error)) (cancel func()) {
+	a.env.AfterFunc(5*time.Second, func() { a.Archive.Read(source, maxBytes, done) })
+	return func() {}
+}
+
+func TestUploadDoesNotWaitForTheChecksOfArchivedSegments(t *testing.T) {
+	const archivedCount = 400
+	c := newAuditedCluster(t, archivedCount, withArchive(true), withOptions(func(options *repair.Options) { options.AuditDelay = time.Second }))
+	c.options.Repair.ArchiveEndpoint = "another address"
+	for _, node := range c.Nodes {
+		c.overrides = map[topology.NodeID]func(*engine.Options){node.ID: func(options *engine.Options) { options.Archive = slowArchive{options.Archive, node.Env} }}
+		node.Restart()
+	}
+	c.RunFor(10 * time.Second)
+	c.publishSegments(1)
+	c.RunFor(20 * time.Second)
+	require.Equal(t, archivedCount+1, c.store.Objects.Len())
+	require.Positive(t, c.sumGauge("baton_archive_backlog_segments"))
+	c.waitForGauge("baton_archive_backlog_segments", 0)
+}
+
+func TestObjectOfAnEarlierReleaseIsUploadedAgainOnlyIfItIsMissing(t *testing.T) {
+	c := newAuditedCluster(t, 3, withArchive(false))
+	uploadedBytes := c.GetCounter("baton_archived_bytes_total")
+	c.store.Objects.Delete(getKey(c.listDescriptors()[0]))
+	c.removeArchiveIDs()
+	c.findCoordinator().Restart()
+	c.RunFor(3 * time.Minute)
+	require.Zero(t, c.sumGauge("baton_archive_backlog_segments"))
+	require.Equal(t, 3, c.store.Objects.Len())
+	require.Equal(t, uploadedBytes+segmentBytes, c.GetCounter("baton_archived_bytes_total"))
+	require.True(t, c.hasCopies(2))
 }

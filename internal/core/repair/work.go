@@ -123,7 +123,11 @@ func (s *Service) queueWork(audited auditedSegment, work segmentWork, found *fin
 		queueJob(repairJob, &s.repairs, max(getCopyWeight(audited.Descriptor), minWeight), run)
 	}
 	if work.needsArchival && s.getPolicy().HasArchive {
-		queueJob(archivalJob, &s.archivals, 1, s.withChosenState(s.archiveSegment))
+		queue := &s.archivals
+		if audited.Archived {
+			queue = &s.objectChecks
+		}
+		queueJob(archivalJob, queue, 1, s.withChosenState(s.archiveSegment))
 	}
 	// A second swap would defeat that of a repair, unless the repair keeps failing and delays retention.
 	if changesReplicas := work.step != nil && !slices.Equal(work.step.replicas, audited.Replicas); work.needsConfirmation && (!changesReplicas || audited.ConfirmedAt == 0 && !s.isRecent(audited.Descriptor)) {
