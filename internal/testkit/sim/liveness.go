@@ -26,6 +26,8 @@ const (
 	settlingTime = maxResidualDelay + maxResumeTime
 	// liveReaderLag is the lag below which a reader has caught up after the faults.
 	liveReaderLag = time.Second
+	// maxReplicaLag is exceeded without faults only by a replica that its owner has dropped.
+	maxReplicaLag = time.Second
 	pollInterval  = 200 * time.Millisecond
 	// visitInterval is the documented rate of a sweep and of a scrub pass: ten copies per second.
 	visitInterval = 100 * time.Millisecond
@@ -170,6 +172,26 @@ func (s *simulation) checkPlacement(stream *streamWorkload) error {
 	}
 }
 
+// checkReplicaLag returns an error if the stream's open segment has too few replicas within maxReplicaLag.
+func (s *simulation) checkReplicaLag(stream *streamWorkload) error {
+	open := stream.GetRecord().Open
+	isBehind := func(replica record.Replica) bool {
+		end := open.Start
+		for _, chunk := range s.GetNode(replica.Node).Disk.ListChunks(record.SegmentKey{Stream: stream.Name, ID: open.ID}) {
+			end = chunk.End()
+		}
+		return end < stream.GetAckedOffsetAt(s.Now()-maxReplicaLag)
+	}
+	requiredCount := record.ReplicaCount
+	if s.config.Options.Ingest.OmitsThirdCopy {
+		requiredCount = record.WriteQuorum
+	}
+	if open != nil && len(slices.DeleteFunc(slices.Clone(open.Replicas), isBehind)) < requiredCount {
+		return fmt.Errorf("segment %v has fewer than %d replicas within %v of its acks", open.ID, requiredCount, maxReplicaLag)
+	}
+	return nil
+}
+
 // checkNormalOperation applies the time limits of promises 4 and 5, in half of the runs with one
 // site down. Every encoder moves to a random node and ends its stream, which is then read in full.
 func (s *simulation) checkNormalOperation() {
@@ -179,6 +201,8 @@ func (s *simulation) checkNormalOperation() {
 	if hasOutage {
 		s.stopNodes(s.drawOutage())
 		s.restartSurvivingProcess()
+	} else { // An outage must also meet trailing replicas, so it does not wait for them.
+		s.waitForStreams(s.checkReplicaLag)
 	}
 	for _, stream := range s.streams {
 		s.startReader(stream)
