@@ -26,9 +26,14 @@ func hashInput(input *io.SectionReader, byteCount int64) (string, error) {
 	return hex.EncodeToString(hash.Sum(nil)), nil
 }
 
+func newInputRecord(input *io.SectionReader, start position) (inputRecord, error) {
+	hash, err := hashInput(input, input.Size())
+	return inputRecord{Start: start, ByteCount: input.Size(), SHA256: hash}, err
+}
+
 // identifyInput finds how much of options.Input the spool's session already has. An input that has
 // grown is still the same one.
-func (p *Publisher) identifyInput() error {
+func (p *Publisher) identifyInput() (err error) {
 	input, previous := p.options.Input, p.session.Input
 	if input == nil || input.Size() == 0 {
 		return nil
@@ -44,11 +49,13 @@ func (p *Publisher) identifyInput() error {
 			p.input, p.status.RepeatedBytes = previous, int64(p.recoveredPosition-previous.Start)
 			// A new session would hold only the rest of the input.
 			p.remainingRepeatedBytes, p.isSpooledSessionIdle = p.status.RepeatedBytes, p.isSpooledSessionIdle && p.status.RepeatedBytes == 0
-			return nil
+			if input.Size() > previous.ByteCount {
+				p.input, err = newInputRecord(input, previous.Start)
+			}
+			return err
 		}
 	}
-	hash, err := hashInput(input, input.Size())
-	p.input = inputRecord{Start: p.recoveredPosition, ByteCount: input.Size(), SHA256: hash}
+	p.input, err = newInputRecord(input, p.recoveredPosition)
 	return err
 }
 

@@ -310,7 +310,8 @@ func (s *spool) deleteSession() error {
 	if err := cmp.Or(s.files.removeIfPresent(s.getPath(ackedFileName)), s.removeManifest()); err != nil {
 		return err
 	}
-	return cmp.Or(s.files.removeIfPresent(s.getPath(backupFileName)), s.files.removeIfPresent(s.getPath(watermarkFileName)))
+	// The backup is last, and no sync follows it: see loadUnclearedSession.
+	return cmp.Or(s.files.removeIfPresent(s.getPath(watermarkFileName)), s.files.removeIfPresent(s.getPath(backupFileName)))
 }
 
 func (s *spool) closeFiles() {

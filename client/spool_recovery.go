@@ -79,6 +79,7 @@ func (s *spool) loadMetadata() error {
 	manifest, err := s.readManifest()
 	switch {
 	case errors.Is(err, os.ErrNotExist) && len(s.fileStarts) == 0 && watermark == 0:
+		s.loadUnclearedSession()
 		return s.files.syncDirectory(filepath.Dir(filepath.Clean(s.directory)))
 	case err != nil:
 		return err
@@ -91,6 +92,18 @@ func (s *spool) loadMetadata() error {
 		return nil
 	}
 	return watermarkError
+}
+
+// loadUnclearedSession restores the session of a process that had delivered its whole input file, and then
+// crashed in deleteSession. Its caller saw no success, and may repeat that file.
+func (s *spool) loadUnclearedSession() {
+	backup, err := s.readManifestFile(backupFileName)
+	if err != nil || backup.Stream != s.stream || backup.HasUnspooledChunks {
+		return
+	}
+	if input := backup.Input; input.ByteCount > 0 && backup.AckedPosition >= input.Start+position(input.ByteCount) {
+		s.session, s.end = backup.sessionState, backup.AckedPosition
+	}
 }
 
 // recoverLastFile removes a torn tail, and syncs the rest, which a killed process may not have. It

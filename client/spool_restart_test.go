@@ -187,3 +187,44 @@ func TestDiskThatRecordsNoBypassStopsThePublisher(t *testing.T) {
 		require.ErrorContains(t, publisher.Close(), "discarded 1 bytes")
 	})
 }
+
+func TestCrashWhileTheSpoolIsClearedRepeatsNoFile(t *testing.T) {
+	for _, test := range []struct{ nextContent, expected string }{{"abcdef", "abcdef"}, {"XYZ", "abcdefXYZ"}} {
+		for _, name := range []string{ackedFileName, manifestFileName, watermarkFileName, backupFileName} {
+			t.Run(name+" "+test.nextContent, func(t *testing.T) {
+				runWithFakeCluster(t, 1, func(t *testing.T, cluster *fakeCluster) {
+					files, crashedDirectory := unsyncedFileSystem, t.TempDir()
+					files.remove = func(path string) error {
+						if filepath.Base(path) == name {
+							require.NoError(t, os.CopyFS(crashedDirectory, os.DirFS(filepath.Dir(path))))
+						}
+						return os.Remove(path)
+					}
+					publisher, err := cluster.openFilePublisher(files, t.TempDir(), "abcdef")
+					require.NoError(t, err)
+					writeText(t, publisher, "abcdef")
+					require.NoError(t, errors.Join(publisher.End(t.Context()), publisher.Close()))
+					require.NoError(t, cluster.publishFile(crashedDirectory, test.nextContent))
+					require.Equal(t, test.expected, cluster.readLog(), "crash before the removal of %s", name)
+
+					require.NoError(t, cluster.publishFile(crashedDirectory, test.nextContent))
+					require.Equal(t, test.expected+test.nextContent, cluster.readLog(), "a finished run leaves no record")
+				})
+			})
+		}
+	}
+}
+
+func TestGrownFileIsIdentifiedByAllItsBytes(t *testing.T) {
+	for content, expected := range map[string]string{"abcdefgh": "abcdefgh", "abcdefXY": "abcdefgabcdefXY"} {
+		t.Run(content, func(t *testing.T) {
+			runWithFakeCluster(t, 1, func(t *testing.T, cluster *fakeCluster) {
+				publisher, err := cluster.openFilePublisher(unsyncedFileSystem, cluster.interruptFile(unsyncedFileSystem, func() {}), "abcdefgh")
+				require.NoError(t, err)
+				commitText(t, publisher, "abcdefg")
+				require.NoError(t, cluster.publishFile(crashPublisher(t, publisher), content))
+				require.Equal(t, expected, cluster.readLog())
+			})
+		})
+	}
+}
