@@ -41,7 +41,7 @@ func TestAgentWithAFullBufferSaysHowMuchItDiscards(t *testing.T) {
 	agent := cluster.startClient(cluster.Nodes, "publish", "news", "--listen", "rtmp://127.0.0.1:0", "--buffer-size", "1MB")
 	waitForDiagnostic(agent, "listening")
 	clip := encodeClip(t, 30, h264Options+constantBitrateOptions+"-preset ultrafast")
-	startProcess(t, newFFmpegCommand("", clip, parseAgentURL("rtmp", agent.stderr.getBytes()))).requireSuccess()
+	startProcess(t, newFFmpegCommand("-re", clip, parseAgentURL("rtmp", agent.stderr.getBytes()))).requireSuccess()
 	waitForDiagnostic(agent, "disconnected\n")
 	cluster.isolateNodes()
 	agent.sendSignal(os.Interrupt)

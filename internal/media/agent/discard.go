@@ -19,6 +19,8 @@ const (
 	discardReportInterval = 10 * time.Second
 	// minSkipDuration is the least timestamp gap that the chunker marks as a discontinuity.
 	minSkipDuration = time.Second
+	// maxLiveSpeed, in media time per real time, exceeds the clock error of any live source.
+	maxLiveSpeed = 1.1
 )
 
 // ErrInputDiscarded reports that Serve or the encoder discarded input because the buffer was full.
@@ -28,7 +30,7 @@ var ErrInputDiscarded = errors.New("the buffer was full")
 type WriteFunc func(ctx context.Context, chunk media.Chunk) error
 
 // discarder keeps the input flowing at real time. What the buffer does not take by then is discarded
-// up to the next keyframe, which becomes a discontinuity.
+// up to the next keyframe, which becomes a discontinuity. An unpaced input is only paused.
 type discarder struct {
 	write  WriteFunc
 	report func(format string, arguments ...any)
@@ -42,6 +44,20 @@ type discarder struct {
 	reportedAt time.Time
 	// skippedDuration is the media time that the encoder omitted while it was delayed.
 	skippedDuration time.Duration
+	pacing          pacing
+}
+
+// pacing compares the media time of one connection with real time.
+type pacing struct {
+	connectedAt   time.Time
+	mediaDuration time.Duration
+	// isUnpaced is set once the input has been maxInputDelay ahead of any live source, as a file is.
+	isUnpaced bool
+}
+
+func (p *pacing) addMediaTime(step time.Duration) {
+	p.mediaDuration += step
+	p.isUnpaced = p.isUnpaced || (p.mediaDuration-maxInputDelay).Seconds() > maxLiveSpeed*time.Since(p.connectedAt).Seconds()
 }
 
 type mediaAmount struct {
@@ -64,6 +80,7 @@ func (d *discarder) writeChunk(chunk media.Chunk) error {
 		step = 0
 	}
 	d.timestamp, d.delay, d.hasKeyframes = chunk.Timestamp, max(d.delay-step, 0), d.hasKeyframes || startsSegment
+	d.pacing.addMediaTime(step)
 	isInGap, err := d.gap.byteCount > 0, ErrInputDiscarded
 	if !isInGap {
 		err = d.writeWithin(maxInputDelay-d.delay, chunk)
@@ -92,6 +109,9 @@ func (d *discarder) recordEncoderSkip(duration time.Duration) {
 func (d *discarder) writeWithin(timeout time.Duration, chunk media.Chunk) error {
 	ctx, cancel := context.WithTimeoutCause(context.Background(), timeout, ErrInputDiscarded)
 	defer cancel()
+	if d.pacing.isUnpaced {
+		ctx = context.WithoutCancel(ctx)
+	}
 	defer func(startedAt time.Time) { d.delay = min(d.delay+time.Since(startedAt), maxInputDelay) }(time.Now())
 	return d.write(ctx, chunk)
 }

@@ -87,3 +87,31 @@ func TestFramesThatADelayedEncoderDropsAreCounted(t *testing.T) {
 		require.EqualError(t, d.describeLoss(), "the encoder dropped 4.0 s of input: the buffer was full")
 	})
 }
+
+func TestUnpacedEncoderIsPausedForAWholeOutage(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		h := &handler{discarder: discarder{report: t.Logf, write: func(ctx context.Context, chunk media.Chunk) error {
+			if chunk.Timestamp != 10*time.Minute {
+				return nil
+			}
+			select {
+			case <-time.After(time.Hour):
+				return nil
+			case <-ctx.Done():
+				return context.Cause(ctx)
+			}
+		}}}
+		sendFrames := func(sendInterval time.Duration) error {
+			sink, err := h.OpenSink(t.Context(), media.Request{Disconnect: func(error) {}})
+			require.NoError(t, err)
+			for timestamp := time.Duration(0); timestamp < 11*time.Minute; timestamp += frameInterval {
+				time.Sleep(sendInterval)
+				require.NoError(t, sink.WriteChunk(media.Chunk{Payload: []byte("a"), Timestamp: timestamp, Flags: protocol.FlagKeyframe}))
+			}
+			require.NoError(t, sink.Close(nil))
+			return h.describeLoss()
+		}
+		require.NoError(t, sendFrames(frameInterval/5))
+		require.ErrorIs(t, sendFrames(frameInterval*98/100), ErrInputDiscarded, "the next encoder is live, with a fast clock")
+	})
+}
