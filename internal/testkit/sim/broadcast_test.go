@@ -183,7 +183,7 @@ func TestHistoryOfAFlappingPublisherStaysBounded(t *testing.T) {
 func TestEventsThatReachNoMajorityStayInTheRecord(t *testing.T) {
 	runEventScript(t, `
 		stop-receiver
-		drop mergeRequest`+repeatSteps(16, func(index int) string {
+		drop mergeRequest pageRequest`+repeatSteps(16, func(index int) string {
 		return fmt.Sprintf("connect b => resumed=%d\nappend b => acked=%d\nrun 20s\ndisconnect b\nrun 1s", 100*index, 100*index+100)
 	})+`
 		wipe b
