@@ -7,3 +7,6 @@
 **Fix.** A new session's precedence begins once it has a majority. That is a round trip later, so it now lasts 0.5 s, not 0.6 s.
 
 **Test.** `TestSessionWithoutAMajorityHasNoPrecedence`. **Cost.** One more `Prepare`, which nothing waits for, when a session replaces a connected one.
+
+**Still open.** The script still finds a few `unavailable` replies in 5,000. From the code, not traced: a refusal needs a chosen record, and the replicas of an abandoned proposal's segment
+report it live for 1.4 s of the takeover's 1.5 s. Its proposer could tell the probe that it has closed that segment. There was no time to try that.

@@ -96,6 +96,8 @@ type probeRound struct {
 	pendingCount, authoritativeCount       int
 	awaited                                []topology.NodeID
 	isLive, isCopyingTail, hasUnknownReply bool
+	// awaitedOwner is empty once the owner has answered or is overdue. Its renewals may be queued behind a large chunk.
+	awaitedOwner topology.NodeID
 }
 
 func (s *Service) probeOwner(stream string, latest record.Record, needsOwner bool, done func(probeResult)) {
@@ -110,6 +112,13 @@ func (s *Service) probeOwner(stream string, latest record.Record, needsOwner boo
 		targets = append(targets, latest.Owner)
 	}
 	round.pendingCount = len(targets)
+	if s.peers.GetStatus(latest.Owner).IsReachable {
+		round.awaitedOwner = latest.Owner
+		s.env.AfterFunc(forwardedProbeTimeout, func() {
+			round.awaitedOwner = ""
+			round.evaluateReplies(nil)
+		})
+	}
 	for _, target := range targets {
 		request := &probe{Key: record.SegmentKey{Stream: stream, ID: latest.Open.ID}, Start: latest.Open.Start}
 		if needsOwner {
@@ -131,10 +140,17 @@ func (p *probeRound) handleReply(from env.Sender, reply *probeReply, err error) 
 	} else {
 		p.countReply(from, reply)
 	}
+	if err == nil && from.Node == p.awaitedOwner || p.pendingCount == 0 {
+		p.awaitedOwner = ""
+	}
+	p.evaluateReplies(reply.Chosen)
+}
+
+func (p *probeRound) evaluateReplies(chosen *record.Record) {
 	replicaCount := len(p.open.Replicas)
-	isAbandoned := !p.isLive && (!p.hasUnknownReply || p.pendingCount == 0) &&
+	isAbandoned := p.awaitedOwner == "" && !p.isLive && (!p.hasUnknownReply || p.pendingCount == 0) &&
 		segment.HasRecoveryQuorum(replicaCount, replicaCount-len(p.awaited), p.authoritativeCount)
-	isDecided := isAbandoned || reply.Chosen != nil || p.isLive && !p.needsOwner || p.pendingCount == 0
+	isDecided := isAbandoned || chosen != nil || p.isLive && !p.needsOwner || p.pendingCount == 0
 	if !isDecided || p.done == nil {
 		return
 	}
@@ -144,7 +160,7 @@ func (p *probeRound) handleReply(from env.Sender, reply *probeReply, err error) 
 	}
 	done := p.done
 	p.done = nil
-	done(probeResult{chosen: reply.Chosen, isAbandoned: isAbandoned, isCopyingTail: p.isCopyingTail, isBlocked: isBlocked})
+	done(probeResult{chosen: chosen, isAbandoned: isAbandoned, isCopyingTail: p.isCopyingTail, isBlocked: isBlocked})
 }
 
 func (p *probeRound) countReply(from env.Sender, reply *probeReply) {

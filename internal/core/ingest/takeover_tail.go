@@ -70,6 +70,10 @@ func (t *takeover) onReadTail() {
 		case hasLeft():
 		case errors.Is(err, segment.ErrSuperseded):
 			t.retryAfterSupersededSegment()
+		case errors.Is(err, segment.ErrTailSlow):
+			t.discardTailCopy()
+			t.restartQuorumTimer()
+			t.enterState(stateRecoverLog)
 		case err != nil:
 			t.restartQuorumTimer()
 			t.retry(0, statePrepare)

@@ -51,11 +51,24 @@ func (o *Owner) HandleTick() {
 		o.stalledFor += segment.SweepInterval
 	}
 	if err := o.checkStall(); err != nil {
+		o.sealWithoutWriteQuorum()
 		o.close(err)
 		return
 	}
 	o.isRollDue = !o.isProposing && (o.shouldRoll() || o.anchors.needsSegment(o.chosen.Anchors)) && o.service.checkQuorum(o.hello.Stream) == nil
 	o.proposeNextVersion()
+}
+
+// sealWithoutWriteQuorum seals at the committed offset (S5) if only disk space is missing. No recovery
+// could copy a tail then, so the acked bytes of an open segment would be unreadable.
+func (o *Owner) sealWithoutWriteQuorum() {
+	if o.isProposing || o.service.peers.CanReachWriteQuorum() || o.service.checkLeaseQuorum(o.hello.Stream) != nil {
+		return
+	}
+	next := o.buildNextRecord()
+	o.sealSegment(&next)
+	next.EndConnection(protocol.CodeNoQuorum, o.service.getUnixMilliseconds())
+	o.proposeVersion(next)
 }
 
 func (o *Owner) checkStall() error {

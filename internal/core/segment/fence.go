@@ -61,35 +61,71 @@ func (s *replicaSegment) buildFenceReply(anchors []record.Anchor) *FenceReply {
 	return reply
 }
 
-// reportStoredPrefix answers a fence for a segment of an earlier boot. If the store cannot say
-// what it holds, there is no reply: unknown is never absent.
+// prefixScan is shared by all equal fences, because it reads the index entry of every chunk.
+type prefixScan struct {
+	// reply is nil while the scan runs.
+	reply   *FenceReply
+	waiters []func(*FenceReply)
+}
+
+// reportStoredPrefix answers a fence for a segment of an earlier boot, which takes no append. If the store
+// cannot say what it holds, there is no reply: unknown is never absent.
 func (r *Replica) reportStoredPrefix(request *Fence, respond func(*FenceReply)) {
-	r.chunks.FindEnd(request.Key, request.Start, request.Verify, func(end protocol.Offset, err error) {
+	if scan, found := r.prefixScans[*request]; found && scan.reply != nil {
+		respond(scan.reply)
+		return
+	} else if found {
+		scan.waiters = append(scan.waiters, respond)
+		return
+	}
+	key, scan := *request, &prefixScan{waiters: []func(*FenceReply){respond}}
+	r.prefixScans[key] = scan
+	startedAt := r.env.Now()
+	r.scanStoredPrefix(request, func(reply *FenceReply, err error) {
+		// The takeovers that asked for a slow scan may have timed out, so its result waits for their retries.
+		if duration := r.env.Now() - startedAt; err == nil && duration >= fenceResendInterval {
+			r.env.AfterFunc(duration+recoveryCallTimeout, func() { delete(r.prefixScans, key) })
+		} else {
+			delete(r.prefixScans, key)
+		}
 		if err != nil {
-			r.env.Logger.Warn("replica cannot answer a fence", "segment", request.Key, "error", err)
+			r.env.Logger.Warn("replica cannot answer a fence", "segment", key.Key, "error", err)
 			return
 		}
-		r.countStoredFlags(request.Key, request.Start, &FenceReply{End: end, IsAuthoritative: r.matchesWitness(request.Key, request.Boot, end)}, respond)
+		for _, waiter := range scan.waiters {
+			waiter(reply)
+		}
+		scan.reply, scan.waiters = reply, nil
 	})
 }
 
-func (r *Replica) countStoredFlags(key record.SegmentKey, from protocol.Offset, reply *FenceReply, respond func(*FenceReply)) {
+func (r *Replica) scanStoredPrefix(request *Fence, done func(*FenceReply, error)) {
+	r.chunks.FindEnd(request.Key, request.Start, request.Verify, func(end protocol.Offset, err error) {
+		if err != nil {
+			done(nil, err)
+			return
+		}
+		r.countStoredFlags(request.Key, request.Start, &FenceReply{End: end, IsAuthoritative: r.matchesWitness(request.Key, request.Boot, end)}, done)
+	})
+}
+
+func (r *Replica) countStoredFlags(key record.SegmentKey, from protocol.Offset, reply *FenceReply, done func(*FenceReply, error)) {
 	if from >= reply.End {
 		if !reply.IsAuthoritative {
 			r.env.Metrics.Add(&nonAuthoritativeReplies, 1)
 		}
-		respond(reply)
+		done(reply, nil)
 		return
 	}
 	r.chunks.ReadHeaders(key, from, reply.End, headerPageSize, func(headers []protocol.ChunkHeader, err error) {
 		if err != nil {
-			r.env.Logger.Warn("replica cannot answer a fence", "segment", key, "error", err)
+			done(nil, err)
 			return
 		}
 		for _, header := range headers {
 			reply.Flags.Include(header.Flags)
 		}
-		r.countStoredFlags(key, headers[len(headers)-1].End(), reply, respond)
+		r.countStoredFlags(key, headers[len(headers)-1].End(), reply, done)
 	})
 }
 

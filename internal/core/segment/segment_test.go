@@ -258,3 +258,20 @@ func TestReplicaPublishesOnlyCommittedChunks(t *testing.T) {
 	s.RunFor(time.Second)
 	require.Len(t, published, 1)
 }
+
+func TestConcurrentFencesShareOneScan(t *testing.T) {
+	s := openChosenSegment()
+	s.writeKeyframe(100)
+	node := s.GetNode("b/1")
+	node.Restart()
+	request := &Fence{Key: s.writer.key, Boot: s.descriptor.Replicas[1].GetFenceScope()}
+	var replies []*FenceReply
+	node.Run(func() {
+		for range 2 {
+			s.replicas[node.ID].reportStoredPrefix(request, func(reply *FenceReply) { replies = append(replies, reply) })
+		}
+	})
+	require.True(t, s.RunUntil(time.Second, func() bool { return len(replies) == 2 }))
+	require.Same(t, replies[0], replies[1])
+	require.EqualValues(t, 100, replies[0].End)
+}

@@ -18,6 +18,9 @@ const (
 // ErrTailUnreadable reports that the longest replica did not supply a page of its tail.
 var ErrTailUnreadable = errors.New("the longest replica did not supply its tail")
 
+// ErrTailSlow reports that the recovery now ignores the longest replica, so the next Await has another result.
+var ErrTailSlow = errors.New("the longest replica is slow, and the others are a recovery quorum")
+
 // ReadTail passes the next page of the tail, which starts at from, to done. It requires a result of
 // Await whose End is above from. It waits for as long as the replica serves other recoveries.
 //
@@ -33,9 +36,25 @@ func (r *Recovery) ReadTail(from protocol.Offset, done func([]protocol.Chunk, er
 		request.RecoveryID = r.id
 		r.scheduleRenewal()
 	}
-	sentAt := r.env.Now()
+	sentAt, awaitCount, isPending := r.env.Now(), r.awaitCount, true
+	var checkSource func()
+	checkSource = func() {
+		switch {
+		case !isPending || r.isStopped || r.result == nil || r.awaitCount != awaitCount:
+		case r.ignoreLongestReply():
+			isPending = false
+			done(nil, ErrTailSlow)
+		default:
+			r.sendMissingFences()
+			r.env.AfterFunc(fenceResendInterval, checkSource)
+		}
+	}
+	r.env.AfterFunc(fenceResendInterval, checkSource)
 	env.Call(r.env.Router, r.segment.Replicas[r.longestIndex].Node, request, r.pageTimeout, func(_ env.Sender, reply *ReadTailReply, err error) {
-		if err != nil {
+		if !isPending {
+			return
+		}
+		if isPending = false; err != nil {
 			reply = &ReadTailReply{}
 		}
 		switch r.isTailBusy = reply.IsBusy; {
@@ -55,6 +74,23 @@ func (r *Recovery) ReadTail(from protocol.Offset, done func([]protocol.Chunk, er
 			done(reply.Chunks, nil)
 		}
 	})
+}
+
+// ignoreLongestReply discards the result if the other replies are a recovery quorum (S4). They then cover
+// every offset that can be committed, as if the longest reply had been lost.
+func (r *Recovery) ignoreLongestReply() bool {
+	count := 0
+	for index, reply := range r.replies {
+		if index != r.longestIndex && reply != nil && reply.IsAuthoritative {
+			count++
+		}
+	}
+	if !HasRecoveryQuorum(len(r.replies), count, count) {
+		return false
+	}
+	r.replies[r.longestIndex] = &FenceReply{End: r.segment.Start, Anchors: r.replies[r.longestIndex].Anchors}
+	r.result, r.isTailBusy, r.pageTimeout = nil, false, recoveryCallTimeout
+	return true
 }
 
 // IsTailBusy reports whether ReadTail waits for other recoveries.

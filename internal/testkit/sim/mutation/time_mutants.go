@@ -7,7 +7,7 @@ var timeMutants = []Mutant{
 		Replacement: "false { // T1",
 	},
 	{
-		Name: "T1 a new session inherits no anchor", File: "core/ingest/anchors.go", Test: "core/read.TestLookupsRoundToKeyframesAndSkipGaps",
+		Name: "T1 a new session inherits no anchor", File: "core/ingest/anchors.go", Test: "core/read.TestEncoderDatesASessionThatBeganOffline",
 		Original:    "end == next.SessionStart { // T1",
 		Replacement: "false { // T1",
 	},

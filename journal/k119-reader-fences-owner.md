@@ -1,0 +1,9 @@
+# K119: a waiting reader fenced a live owner
+
+**Found by** an independent tester (a model): a chunk that took over 1.4 s to replicate caused `lease_lost` on all streams of its owner.
+
+**Cause.** Renewals queue behind the chunk, and two replicas' replies decided the probe before the owner's arrived.
+
+**Fix.** The probe waits up to 0.4 s for an owner that heartbeats show to be reachable. Renewals on the control lane would need a message that earlier releases lack.
+
+**Test.** `TestReaderAwaitsAnOwnerWhoseRenewalsAreQueued`. **Cost.** A reader can wait that much longer for the last chunk of an owner whose silence no heartbeat has shown yet.
