@@ -8,3 +8,6 @@ behind let an expired one delete a stream. [The client's part](k201-second-opini
 **Fix.** They use `clock.Estimator`, as chunk times do. An offset that is copied periodically would be wrong after each step of the clock.
 
 **Test.** `TestTokensExpireByTheKeyringsClock`. **Cost:** one or two events per request with a valid signature.
+
+The tester's script passes unchanged. Its control twice failed in its setup, because it read a node's memory map before the program
+was loaded. A copy that waits for that passes, with the same assertions.
