@@ -2,9 +2,11 @@ package e2e
 
 import (
 	"context"
+	"crypto/tls"
 	"errors"
 	"fmt"
 	"net"
+	"net/url"
 	"os"
 	"path/filepath"
 	"regexp"
@@ -251,4 +253,24 @@ func TestDirectRTMPSAndDrain(t *testing.T) {
 	encoder := cluster.startDirectEncoder(node, "rtmp", "news", cluster.Token, clip)
 	require.NoError(t, node.Terminate())
 	encoder.requireEncoderFailure("draining")
+}
+
+// librtmp with GnuTLS fails if a TLS 1.3 session ticket precedes the RTMP handshake.
+func TestRTMPSListenerSendsNoSessionTicket(t *testing.T) {
+	t.Parallel()
+	const rtmpVersion, handshakeBytes = 3, 1536
+	cluster := startCluster(t, enableDirectIngest, func(spec *localcluster.Spec) { spec.ClientTLS = true })
+	target, err := url.Parse(cluster.Nodes[0].RTMPURL)
+	require.NoError(t, err)
+	tlsConfig := cluster.TLS.Clone()
+	tlsConfig.ServerName, tlsConfig.ClientSessionCache = target.Hostname(), tls.NewLRUClientSessionCache(1)
+	conn, err := tls.Dial("tcp", target.Host, tlsConfig)
+	require.NoError(t, err)
+	defer conn.Close()
+	_, err = conn.Write(append([]byte{rtmpVersion}, make([]byte, handshakeBytes)...))
+	require.NoError(t, err)
+	_, err = conn.Read(make([]byte, 1))
+	require.NoError(t, err)
+	_, hasTicket := tlsConfig.ClientSessionCache.Get(tlsConfig.ServerName)
+	require.False(t, hasTicket)
 }

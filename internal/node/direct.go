@@ -2,6 +2,7 @@ package node
 
 import (
 	"context"
+	"crypto/tls"
 	"fmt"
 	"net"
 
@@ -40,7 +41,12 @@ func (n *node) startDirectIngest() error {
 }
 
 func (n *node) listenRTMP(address string, usesTLS bool) (media.Listener, error) {
+	var tlsConfig *tls.Config
+	if usesTLS {
+		tlsConfig = n.credentials.newClientTLSConfig()
+		tlsConfig.SessionTicketsDisabled = true // A TLS 1.3 ticket fails the RTMP handshake of librtmp with GnuTLS.
+	}
 	return rtmp.Listen(address, func(socket net.Listener) net.Listener {
-		return n.limitListener(n.proxyProtocolSources.WrapListener(socket), usesTLS)
+		return n.connections.WrapListener(n.proxyProtocolSources.WrapListener(socket), tlsConfig)
 	})
 }
