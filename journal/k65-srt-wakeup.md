@@ -8,5 +8,5 @@ acknowledgement's window. A caller that had exhausted its window lost that wake-
 
 **Fix.** An acknowledgement lags by up to three packets, and each further one rises by one until it has caught up.
 
-**Test.** `TestAcknowledgementsKeepRisingAfterACallerHasExhaustedItsWindow`. **Cost:** the last packets are acknowledged 30
+**Test.** `TestAcknowledgementsKeepRisingAfterACallerHasExhaustedItsWindow`. **Cost:** the last packets are acknowledged 150
 ms later.

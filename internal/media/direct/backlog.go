@@ -7,8 +7,12 @@ import (
 	"github.com/covey-live/baton/protocol"
 )
 
-// maxClockErrorPercent is by how much an encoder's clock may be slow without building a backlog.
-const maxClockErrorPercent = 1
+const (
+	// maxClockErrorPercent is by how much an encoder's clock may be slow without building a backlog.
+	maxClockErrorPercent = 1
+	// maxBacklogError is by how much a gap of dropped frames may exceed the estimated backlog.
+	maxBacklogError = time.Second
+)
 
 // inputProgress follows the chunks of a session for probes, which run on other goroutines.
 type inputProgress struct {
@@ -24,10 +28,12 @@ func (p *inputProgress) addChunk(chunk protocol.ChunkHeader) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	now := time.Now()
-	if !p.receivedAt.IsZero() && chunk.Flags&protocol.FlagDiscontinuity == 0 {
-		step := chunk.Timestamp - p.timestamp
-		p.mediaTime += step
-		p.backlog = max(0, p.backlog+now.Sub(p.receivedAt)*(100-maxClockErrorPercent)/100-max(step, 0))
+	if !p.receivedAt.IsZero() {
+		step, backlog := chunk.Timestamp-p.timestamp, p.backlog+now.Sub(p.receivedAt)*(100-maxClockErrorPercent)/100
+		hasDroppedFrames := step > 0 && step <= backlog+maxBacklogError
+		if chunk.Flags&protocol.FlagDiscontinuity == 0 || hasDroppedFrames {
+			p.mediaTime, p.backlog = p.mediaTime+step, max(0, backlog-max(step, 0))
+		}
 	}
 	p.received, p.timestamp, p.receivedAt = chunk.End(), chunk.Timestamp, now
 }
