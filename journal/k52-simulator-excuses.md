@@ -19,6 +19,8 @@
 | 2319fc6, with the old checks | 710000000000 | 8,000 | None |
 | 6fcd864 | 720000000000 | 12,000 | 720000003951 (K260) |
 | f29772f | 730000000000 | 25,000 | None |
+| 60b138f | 740000000000 | 20,000 | None |
+| d431f0b | 750000000000 | 20,000 | None |
 
 K260: a shard moved to a new node, which rebooted. One disk was then wiped, and the group took the shard for lost. With only
 08bd6cc added, the seed has the same wipe and passes.

@@ -5,6 +5,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -14,6 +15,10 @@ import (
 	"github.com/covey-live/baton/internal/testkit/testenv"
 	"github.com/covey-live/baton/promisecheck/cluster"
 )
+
+// maxMutantSeed limits the search for a violation. A seed does not fix the timing, so a run can miss
+// the interleaving in which a mutant differs.
+const maxMutantSeed = 4
 
 var runsMutants = flag.Bool("mutants", false, "run TestMutantsViolatePromises, which takes several minutes")
 
@@ -35,7 +40,7 @@ func TestMutantsViolatePromises(t *testing.T) {
 		"L4 refuse a stale attempt":              "highest_attempt_wins",
 		"S2 W replicas":                          "stale_owner_acks_nothing",
 		"S4 end is the highest length":           "chunk_never_changes",
-		"K2 end the session":                     "reset_stops_publisher",
+		"K2 fence the publisher":                 "reset_stops_publisher",
 		"B3 only a confirmed event is delivered": "event_sequence_has_no_gap",
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -48,10 +53,15 @@ func TestMutantsViolatePromises(t *testing.T) {
 			t.Parallel()
 			executable := filepath.Join(t.TempDir(), "baton")
 			require.NoError(t, mutants[index].BuildExecutable(t.Context(), executable))
-			directory, err := runAndCheck(options{executable: executable, seed: 1, duration: time.Minute, streamCount: 16, injectsFaults: true})
-			require.ErrorContains(t, err, expectedRule)
-			t.Log(err)
-			require.NoError(t, os.RemoveAll(directory))
+			for seed := uint64(1); seed <= maxMutantSeed; seed++ {
+				directory, err := runAndCheck(options{executable: executable, seed: seed, duration: time.Minute, streamCount: 16, injectsFaults: true})
+				t.Logf("seed %d: %v", seed, err)
+				require.NoError(t, os.RemoveAll(directory))
+				if err != nil && strings.Contains(err.Error(), expectedRule) {
+					return
+				}
+			}
+			t.Errorf("no run violated %s", expectedRule)
 		})
 	}
 }

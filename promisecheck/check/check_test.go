@@ -123,3 +123,37 @@ func TestRefusalIsFinalOnceItsNodeIsUpgraded(t *testing.T) {
 		require.Equal(t, expectedCount, min(1, len(CheckHistory(f.History, false).Violations["refusal_is_final"])))
 	}
 }
+
+func TestRulesHaveNoUndocumentedException(t *testing.T) {
+	for name, test := range map[string]struct {
+		expectedRule string
+		corrupt      func(*fixture)
+	}{
+		"the owner fails after the ack": {"read_within_3s", func(f *fixture) {
+			corruptions["read_within_3s"](f)
+			f.Faults = []history.Fault{{Interval: newInterval(5.2, 9), Nodes: []string{"ams/1"}, IsSiteOutage: true}}
+		}},
+		"sessions race": {"resume_within_2s", func(f *fixture) {
+			corruptions["resume_within_2s"](f)
+			f.stream.Sessions = append(f.stream.Sessions, newSession(3, 8, 0, 0, &history.Attempt{Number: 1, HelloAt: toTime(8.1), ClosedAt: toTime(8.2)}))
+		}},
+		"a retryable refusal is quick": {"resume_within_2s", func(f *fixture) { f.refused.Failure = history.Failure{Code: "unavailable", Retryable: true} }},
+		"a later attempt follows 2 s of silence": {"resume_within_2s", func(f *fixture) {
+			f.second.HelloAt, f.refused.HelloAt, f.refused.RefusedAt = toTime(8), toTime(10.2), toTime(10.3)
+		}},
+		"the first connection is short": {"clip_matches_times", func(f *fixture) {
+			corruptions["clip_matches_times"](f)
+			f.first.Acks = f.first.Acks[:2]
+		}},
+		"the ended session was empty": {"end_stops_publisher", func(f *fixture) {
+			f.end.Precondition, f.end.PreconditionRead, f.end.Interval = 2, newInterval(10.5, 10.6), newInterval(10.7, 10.9)
+		}},
+		"a range of an ended stream is incomplete": {"read_error_has_cause", func(f *fixture) {
+			f.clip.IsComplete, f.clip.Code, f.clip.Ranges = false, "incomplete", f.audit.Ranges[1:]
+		}},
+	} {
+		f := newFixture()
+		test.corrupt(f)
+		require.Contains(t, CheckHistory(f.History, true).Violations, test.expectedRule, name)
+	}
+}

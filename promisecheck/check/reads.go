@@ -93,9 +93,16 @@ func (s *stream) checkReadOutcome(r read) {
 		}
 	case r.Code != "":
 		hasCause := slices.Contains(retryableCodes, r.Code) || r.Code == "not_found" && s.mayBeAbsent(r.Interval) ||
-			r.Code == "offset_trimmed" && s.mayBeTrimmed(r.GetEndOffset(), r.End)
+			r.Code == "offset_trimmed" && s.mayBeTrimmed(r.GetEndOffset(), r.End) || r.Code == "incomplete" && s.mayBeIncomplete(r)
 		s.expect("read_error_has_cause", hasCause, "%v", r)
 	}
+}
+
+// mayBeIncomplete reports whether r has every acked byte, and a session that is not ended may add to its range.
+func (s *stream) mayBeIncomplete(r read) bool {
+	writer := s.findLatestWriter(r.Start)
+	mayContinue := writer == nil || !s.isKnownEnded(writer, r.Start) || s.mayBeReplaced(writer, r.End)
+	return r.EndTime != 0 && mayContinue && r.GetEndOffset() >= s.acked.getOffset(r.Start)
 }
 
 // mayEndAt reports whether the stream may have been ended at offset before a time.
@@ -114,15 +121,17 @@ func (s *stream) mayBeTrimmed(offset int64, at history.Time) bool {
 	return s.holdsForSuccessor(writer, at, s.mayBeDeleted)
 }
 
-// checkClip checks a read by time. A chunk's time is that of its creation, plus the delay with
-// which the session's first chunk arrived, which is at most that of its ack.
+// checkClip checks a read by time. A chunk's time is that of its creation, plus the delay of its session.
 func (s *stream) checkClip(r read) {
 	const rounding = 5 * time.Millisecond
 	writer := s.findLatestWriter(r.EndTime)
-	if writer == nil || !writer.hasStableTimes() || s.committed.getTime(writer.startOffset+1) > r.StartTime-rounding {
+	if writer == nil || len(writer.Chunks) == 0 || s.committed.getTime(writer.startOffset+1) == never {
 		return
 	}
-	maxDelay := s.committed.getTime(writer.startOffset+1) - writer.Chunks[0].CreatedAt + rounding
+	maxDelay := s.computeMaxDelay(writer) + rounding
+	if r.StartTime < writer.Chunks[0].CreatedAt+maxDelay { // The range may start in the previous session.
+		return
+	}
 	minEnd, maxEnd := writer.getProducedOffset(r.EndTime-maxDelay), writer.getProducedOffset(r.EndTime+rounding)
 	if lastWriter, _ := s.findWriter(maxEnd); lastWriter != writer || maxEnd >= s.committed.getOffset(never) || s.mayBeTrimmed(writer.startOffset, r.End) {
 		return
@@ -141,9 +150,15 @@ func (s *stream) checkClip(r read) {
 		"%v for times %v to %v, expected offset %d to %d and end_offset %d to %d", r, r.StartTime, r.EndTime, minStart, maxStart, minEnd, maxEnd)
 }
 
-// hasStableTimes is false in the documented exception: the owner was lost right after the first chunk.
-func (s *session) hasStableTimes() bool {
-	return slices.ContainsFunc(s.Attempts, func(a *history.Attempt) bool {
-		return a.ResumeOffset == s.startOffset && len(a.Acks) > 1 && a.Acks[len(a.Acks)-1].Offset > s.getProducedOffset(a.Acks[1].At+800*time.Millisecond)
-	})
+// computeMaxDelay bounds how much later than their creation the chunks of writer are dated. Its first chunk has
+// the time of its arrival, which precedes its ack, or that of the previous session's end, if that is up to 2 s later.
+func (s *stream) computeMaxDelay(writer *session) time.Duration {
+	const maxOverlap, maxChunkDuration = 2 * time.Second, 100 * time.Millisecond
+	start := s.committed.getTime(writer.startOffset + 1)
+	if previous, _ := s.findWriter(writer.startOffset - 1); previous != nil {
+		index := sort.Search(len(previous.Chunks), func(index int) bool { return previous.Chunks[index].Offset >= writer.startOffset })
+		previousEnd := previous.Chunks[max(index-1, 0)].CreatedAt + s.computeMaxDelay(previous) + maxChunkDuration
+		start = max(start, min(previousEnd, start+maxOverlap))
+	}
+	return start - writer.Chunks[0].CreatedAt
 }

@@ -64,7 +64,7 @@ func (s *stream) checkStatus(request *history.Request) {
 func (s *stream) isKnownEnded(writer *session, at history.Time) bool {
 	return slices.ContainsFunc(writer.Attempts, func(a *history.Attempt) bool { return a.EndedAt != 0 && a.EndedAt < at }) ||
 		slices.ContainsFunc(s.Requests, func(request *history.Request) bool {
-			return request.StatusCode == http.StatusNoContent && request.End < at && writer.firstEpoch <= request.Precondition
+			return request.StatusCode == http.StatusNoContent && request.End < at && writer.isCoveredBy(request)
 		})
 }
 
@@ -85,9 +85,15 @@ func (s *stream) checkSegments(request *history.Request) {
 	}
 }
 
+// isCoveredBy reports whether the session precedes the epoch of an end or deletion. Until its first
+// byte, that epoch is below the session's own.
+func (s *session) isCoveredBy(request *history.Request) bool {
+	return s.firstEpoch <= request.Precondition || s.firstResumeAt < request.PreconditionRead.Start
+}
+
 func (s *stream) checkEnd(request *history.Request) {
 	for _, writer := range s.writers {
-		if writer.firstEpoch <= request.Precondition {
+		if writer.isCoveredBy(request) {
 			s.expectStopped("end_stops_publisher", writer, request.End, request)
 		} else {
 			isNewSession := writer.firstHelloAt > request.PreconditionRead.End && writer.firstResumeAt < request.Start

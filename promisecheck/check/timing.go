@@ -35,18 +35,25 @@ func (s *stream) isNormalOperation(node string, interval history.Interval) bool 
 	return true
 }
 
-// checkResumeTimes checks promise 5.
+// checkResumeTimes checks promise 5: every Hello gets Resume or a final refusal, whose cause
+// checkRefusals checks. No answer is due once the encoder has closed the connection or sent a later attempt.
 func (s *stream) checkResumeTimes() {
 	for _, a := range s.attempts {
 		wait := history.Interval{Start: a.HelloAt, End: cmp.Or(a.ResumedAt, a.RefusedAt, a.ClosedAt)}
-		isSuperseded := slices.ContainsFunc(s.attempts, func(other attempt) bool {
-			return other.HelloAt < wait.End && (other.session == a.session && other.Number > a.Number || other.session != a.session && other.HelloAt > a.HelloAt-resumeLimit)
-		})
-		if isSuperseded || !s.isNormalOperation(a.Node, wait) {
+		hasFailed := a.ResumedAt == 0 && a.Retryable && a.RefusedAt > a.HelloAt // A standby may have been refused before its Hello.
+		if a.Code == "overloaded" && s.precedesUpgrade(a.Node, a.HelloAt) {     // The first release sent it during a site outage.
+			hasFailed = false
+		}
+		for _, other := range a.session.Attempts {
+			if other.Number > a.Number && other.HelloAt < wait.End {
+				wait.End, hasFailed = other.HelloAt, false
+			}
+		}
+		if wait.End < wait.Start || !s.isNormalOperation(a.Node, wait) {
 			continue
 		}
-		s.expect("resume_within_2s", wait.End-wait.Start <= resumeLimit && (a.ResumedAt != 0 || a.Code != "no_quorum"), "%v waited %v", a, wait.End-wait.Start)
-		if a.ResumedAt != 0 {
+		s.expect("resume_within_2s", wait.End-wait.Start <= resumeLimit && !hasFailed, "%v waited %v", a, wait.End-wait.Start)
+		if a.ResumedAt == wait.End {
 			s.report.Latencies["resume"] = append(s.report.Latencies["resume"], wait.End-wait.Start)
 		}
 	}
@@ -66,7 +73,7 @@ func (s *stream) checkLeaseLosses() {
 			return isLaterAttempt || other != a && other.HelloAt < a.ResumedAt && other.HelloAt > recent.Start
 		})
 		hasRequest := slices.ContainsFunc(s.Requests, func(request *history.Request) bool {
-			return request.Precondition != 0 && request.Start < a.ResumedAt && request.Overlaps(recent)
+			return request.PreconditionRead.End != 0 && request.Start < a.ResumedAt && request.Overlaps(recent)
 		})
 		s.expect("lease_loss_has_cause", hasHello || hasRequest || s.mayBeReplaced(a.session, a.RefusedAt) || s.mayBeEnded(a.session, a.RefusedAt), "%v", a)
 	}
@@ -85,19 +92,10 @@ func (s *stream) checkReadLag() {
 		}
 		for _, ack := range s.acked {
 			lag := max(0, min(received.getTime(ack.Offset), r.End)-ack.At)
-			if ack.At > r.Ranges[caughtUpIndex].At && ack.At < r.End && !s.mayLoseOwner(ack) && s.isNormalOperation(r.Node, history.Interval{Start: ack.At, End: ack.At + min(lag, readLagLimit)}) {
+			if ack.At > r.Ranges[caughtUpIndex].At && ack.At < r.End && s.isNormalOperation(r.Node, history.Interval{Start: ack.At, End: ack.At + min(lag, readLagLimit)}) {
 				s.expect("read_within_3s", lag <= readLagLimit, "%v lacked ack %+v for %v", read{r}, ack, lag)
 				s.report.Latencies["read_lag"] = append(s.report.Latencies["read_lag"], lag)
 			}
 		}
 	}
-}
-
-// mayLoseOwner reports the documented exception: the owner failed right after ack.
-func (s *stream) mayLoseOwner(ack history.Ack) bool {
-	return slices.ContainsFunc(s.record.Faults, func(fault history.Fault) bool {
-		return (fault.Start-ack.At).Abs() < time.Second && slices.ContainsFunc(s.resumes, func(a attempt) bool {
-			return slices.Contains(fault.Nodes, a.Node) && slices.Contains(a.Acks, ack)
-		})
-	})
 }
