@@ -1,15 +1,11 @@
 package e2e
 
 import (
-	"fmt"
-	"strings"
 	"testing"
 	"time"
 
-	"github.com/prometheus/procfs"
 	"github.com/stretchr/testify/require"
 
-	"github.com/covey-live/baton/internal/media"
 	"github.com/covey-live/baton/internal/testkit/faults"
 	"github.com/covey-live/baton/protocol"
 )
@@ -39,13 +35,7 @@ func TestInputBeforeACleanCloseIsCommittedBeforeAFence(t *testing.T) {
 			for stream, clips := range map[string][]string{"end": {firstClip}, "reconnect": {firstClip, nextClip}} {
 				cluster.runSubtest(stream, func(t *testing.T, cluster testCluster) {
 					url := formatDirectURL(cluster.Nodes[0], variant.scheme, stream, cluster.Token) + variant.urlOptions
-					encoder := startProcess(t, newFFmpegCommand(variant.inputOptions, clips[0], url))
-					select {
-					case <-encoder.exited:
-					case <-time.After(media.IdleTimeout): // After a loss of its last packets, ffmpeg lingers for longer.
-						skipAfterDatagramLoss(t, cluster.Nodes[0].SRTURL)
-					}
-					encoder.requireSuccess()
+					startProcess(t, newFFmpegCommand(variant.inputOptions, clips[0], url)).requireSuccess()
 					for _, clip := range clips[1:] {
 						startProcess(t, newFFmpegCommand("", clip, formatDirectURL(cluster.Nodes[1], "rtmp", stream, cluster.Token))).requireSuccess()
 					}
@@ -54,22 +44,6 @@ func TestInputBeforeACleanCloseIsCommittedBeforeAFence(t *testing.T) {
 				})
 			}
 		})
-	}
-}
-
-// skipAfterDatagramLoss skips the test if the kernel's buffer of the socket at srtURL has overflowed, as
-// it does in a burst while the node waits for a CPU. SRT cannot recover the last packets of a connection.
-func skipAfterDatagramLoss(t *testing.T, srtURL string) {
-	proc, err := procfs.NewDefaultFS()
-	if err != nil { // Only Linux has /proc.
-		return
-	}
-	sockets, err := proc.NetUDP()
-	require.NoError(t, err)
-	for _, socket := range sockets {
-		if strings.HasSuffix(srtURL, fmt.Sprint(":", socket.LocalPort)) && *socket.Drops > 0 {
-			t.Skipf("the kernel dropped %d datagrams for %s", *socket.Drops, srtURL)
-		}
 	}
 }
 

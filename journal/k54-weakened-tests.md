@@ -14,8 +14,8 @@
 As it first was, the case failed 1 of 8 runs, at a load average of 97: the last 11% of one clip was missing. ffmpeg had waited
 out its 5 s of `linger` and sent no shutdown packet, so that was no clean close, and the node logged a failure.
 
-The likely cause is an overflow of the node's socket buffer at the end of the burst, since SRT cannot detect the loss of its last
-packets ([encoders.md](../docs/encoders.md)). Pauses of the node caused overflows of that size, 1,184 datagrams, but none at the
-end, and so did not reproduce the failure. The other candidate is a sender that was short of CPU for 5 s.
+The likely cause is an overflow of the node's socket buffer at the end of the burst. Pauses of the node caused overflows of that
+size, 1,184 datagrams, but none at the end, and so did not reproduce the failure. Since 1584b1a the receiver recovers such packets.
+The other candidate is a sender that was short of CPU for 5 s, so the case now has a `linger` of 60 s.
 
-The case now has a `linger` of 60 s. It is skipped only if ffmpeg still waits after 30 s and the kernel has counted drops on that socket.
+The RTMP case failed 1 of 20 runs with the false conflict of K242, before its fix.
