@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/covey-live/baton/internal/media/mpegts"
+	"github.com/covey-live/baton/protocol"
 )
 
 const (
@@ -92,14 +93,15 @@ func (c *Content) fillAudio(l *lookup, own *frameSummary, startTicks, endTicks i
 	if found.audio.pesCount == 0 {
 		return found
 	}
-	limitTicks := c.newFillerLimit(l, found, false, endTicks)
+	previous := c.findPreviousAudio(l, found, startTicks)
+	limitTicks := c.newFillerLimit(l, found, false, previous.pesCount > 0, endTicks)
 	fillStart, fillEnd := limitTicks(startTicks), limitTicks(endTicks)
-	if previous := c.findPreviousAudio(l, found, startTicks); previous.pesCount > 0 {
+	if previous.pesCount > 0 {
 		// The stored audio may end before the video of its segment, or after it.
 		lead := mpegts.WrapTicks(previous.getEndTicks() - fillStart)
 		if c.IsProvisional = true; lead > 0 && lead <= maxStartGapTicks {
 			fillStart += lead
-		} else {
+		} else if !l.summarizePreviousSegment(c.segment.start).lacksAudio() { // Otherwise that one fills the gap.
 			fillStart -= measureStartGap(previous.getEndTicks(), fillStart)
 		}
 	}
@@ -128,7 +130,7 @@ func (c *Content) fillVideo(l *lookup, own *frameSummary, startTicks, endTicks i
 	}
 	var picture []byte
 	if picture, l.err = found.extractKeyframe(l.readSegment(found.start), maxPictureBytes); len(picture) >= minPictureBytes {
-		track, limitTicks := c.selectFillerTrack(own.video.Track, found.video.Track), c.newFillerLimit(l, found, true, endTicks)
+		track, limitTicks := c.selectFillerTrack(own.video.Track, found.video.Track), c.newFillerLimit(l, found, true, false, endTicks)
 		// A player takes the duration of the last frame from the one before it.
 		c.setFiller(track, found.video.Codec, append(mpegts.EncodePES(track, limitTicks(startTicks), picture), mpegts.EncodePES(track, limitTicks((startTicks+endTicks)/2), picture)...))
 	}
@@ -137,13 +139,19 @@ func (c *Content) fillVideo(l *lookup, own *frameSummary, startTicks, endTicks i
 
 // newFillerLimit returns a function that keeps the times of filler ascending, and before the next stored
 // frame of its track. An encoder may send that frame seconds after the other track of the same time.
-func (c *Content) newFillerLimit(l *lookup, found reference, isVideo bool, endTicks int64) func(ticks int64) int64 {
+// The last audio before a pause sets no limit: a muxer holds it until the pause ends, which would leave no silence.
+func (c *Content) newFillerLimit(l *lookup, found reference, isVideo, isAudioPause bool, endTicks int64) func(ticks int64) int64 {
 	end := l.findTimelineStart(l.findTimeline(c.segment.start) + 1)
 	for start := c.segment.end; found.isSameTimeline && start < end; start = l.findSegmentAfter(start+1, end) {
 		later := l.summarizeSegment(start)
 		missing, present := later.audio, later.video
-		if isVideo {
+		switch {
+		case isVideo:
 			missing, present = present, missing
+		case isAudioPause && l.isHeldAudio(missing, start, end):
+			missing = trackSummary{}
+		case isAudioPause:
+			missing.startTicks += missing.resumeDelay
 		}
 		segmentTicks := endTicks
 		if present.pesCount > 0 {
@@ -157,6 +165,19 @@ func (c *Content) newFillerLimit(l *lookup, found reference, isVideo bool, endTi
 		}
 	}
 	return func(ticks int64) int64 { return ticks }
+}
+
+// isHeldAudio reports whether audio, of the segment at start, is short and precedes a pause or timelineEnd.
+func (l *lookup) isHeldAudio(audio trackSummary, start, timelineEnd protocol.Offset) bool {
+	if audio.pesCount == 0 || audio.duration >= minAudioGapTicks {
+		return false
+	}
+	nextStart := l.findSegmentAfter(start+1, timelineEnd)
+	if nextStart == timelineEnd {
+		return true
+	}
+	next := l.summarizeSegment(nextStart).audio
+	return next.pesCount == 0 || audio.isEarlyResume(next.startTicks)
 }
 
 // selectFillerTrack returns declared if the program has that track, and otherwise reference on a free PID.

@@ -138,6 +138,47 @@ func TestFillerPrecedesADelayedTrack(t *testing.T) {
 	}
 }
 
+// pauseAudio removes the audio from startSeconds to endSeconds. With holdsLastPES, the PES packet before
+// the pause is stored at its end, as ffmpeg's muxer does.
+func pauseAudio(input []byte, startSeconds, endSeconds float64, holdsLastPES bool) (output []byte) {
+	var held []byte
+	seconds, pausedCount := 0.0, 0
+	for packet := range slices.Chunk(mpegts.Packet(input), packetBytes) {
+		header, _ := packet.SplitPES()
+		if ticks, found := header.GetDecodeTicks(); found && packet.GetPID() == audioPID {
+			if seconds = float64(ticks) / mpegts.ClockRate; seconds >= startSeconds {
+				pausedCount++
+			}
+		}
+		switch {
+		case packet.GetPID() != audioPID || seconds < startSeconds:
+			output = append(output, packet...)
+		case seconds >= endSeconds:
+			output, held = append(append(output, held...), packet...), nil
+		case holdsLastPES && pausedCount == 1:
+			held = append(held, packet...)
+		}
+	}
+	return append(output, held...)
+}
+
+func TestAudioThatIsHeldDuringAPauseLeavesItsSilence(t *testing.T) {
+	const segmentFrameCount = 2 * 48000 / 1024
+	for endSeconds := 6.0; endSeconds < 10; endSeconds += 0.3 {
+		log, _, err := publishInput(t, pauseAudio(mediatest.Samples["regular"].Encode(t), 2.5, endSeconds, true), true)
+		require.NoError(t, err)
+		_, files := downloadReplay(t, log)
+		require.Positive(t, summarizeFile(files[1]).audio.pesCount, "end_seconds=%.1f", endSeconds)
+		require.GreaterOrEqual(t, len(hashFrames(t, files[1])["audio"]), segmentFrameCount, "end_seconds=%.1f", endSeconds)
+	}
+}
+
+func TestSilenceOfConsecutiveSegmentsDoesNotOverlap(t *testing.T) {
+	log, _, err := publishInput(t, pauseAudio(mediatest.Samples["regular"].Encode(t), 2.5, 8.5, false), true)
+	require.NoError(t, err)
+	requireAscendingDecodeTimes(t, log)
+}
+
 func requireAscendingDecodeTimes(t *testing.T, log Log) {
 	segments, files := downloadReplay(t, log)
 	lastTicks := map[uint16]int64{}

@@ -102,11 +102,18 @@ type trackSummary struct {
 	// pesCount PES packets have timestamps. The last is duration after startTicks.
 	pesCount             int
 	startTicks, duration int64
+	// resumeDelay is the time from startTicks to the end of an audio pause that begins within minAudioGapTicks of it, or 0.
+	resumeDelay int64
+}
+
+// isEarlyResume reports whether a next PES packet at ticks would set resumeDelay.
+func (t trackSummary) isEarlyResume(ticks int64) bool {
+	return t.duration < minAudioGapTicks && mpegts.WrapTicks(ticks-t.startTicks)-t.duration >= minAudioGapTicks
 }
 
 // getEndTicks assumes that the last PES packet has the mean duration of the others.
 func (t trackSummary) getEndTicks() int64 {
-	return t.startTicks + t.duration + t.duration/int64(max(t.pesCount-1, 1))
+	return t.startTicks + t.duration + (t.duration-t.resumeDelay)/int64(max(t.pesCount-1, 1))
 }
 
 func summarizeFrames(source chunkSource, program *mpegts.Program) (*frameSummary, error) {
@@ -148,6 +155,8 @@ func (t *trackSummary) addPacket(clock *mpegts.Clock, packet mpegts.Packet) []by
 	}
 	if ticks, _ = clock.Advance(t.PID, ticks); t.pesCount == 0 {
 		t.startTicks = ticks
+	} else if !t.Codec.IsVideo && t.isEarlyResume(ticks) {
+		t.resumeDelay = ticks - t.startTicks
 	}
 	t.pesCount, t.duration = t.pesCount+1, max(t.duration, ticks-t.startTicks)
 	return data
