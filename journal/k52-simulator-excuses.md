@@ -21,6 +21,7 @@
 | f29772f | 730000000000 | 25,000 | None |
 | 60b138f | 740000000000 | 20,000 | None |
 | d431f0b | 750000000000 | 20,000 | None |
+| 0069e3a | 760000000000 | 20,000 | None |
 
 K260: a shard moved to a new node, which rebooted. One disk was then wiped, and the group took the shard for lost. With only
 08bd6cc added, the seed has the same wipe and passes.

@@ -14,10 +14,10 @@
 http-api.md does, and expects an end to stop an empty session, whose epoch is above that of the request.
 
 **Mutants.** "K2 end the session" survived, because the record now refuses a revoked key without that clause. "K2 fence the
-publisher" replaces it. A seed does not fix the timing, so each mutant gets up to four; in three runs of all six, at load averages
+publisher" replaces it. A seed does not fix the timing, so each mutant gets up to four; in four runs of all six, at load averages
 up to 120, the first always sufficed. CI runs them, which costs 4 to 9 minutes.
 
-**Results.** The short run of CI passed 29 of 29 times. Thirteen longer runs, with the time limits, violated no rule. Two of three
+**Results.** The short run of CI passed 35 of 35 times. Thirteen longer runs, with the time limits, violated no rule. Two of three
 upgrades from 42c205a showed K261, in which a follower gets `bad_offset`.
 
 **Still not checked.** CI's run has no time limits, since the stall detection is approximate and K45 or K47 can exceed them. The record has
