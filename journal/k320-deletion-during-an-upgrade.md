@@ -1,0 +1,17 @@
+# K320: during an upgrade a deletion left its key working, or revoked a later one
+
+**Found by** an independent tester (a model), as a regression of [K28](k28-key-revocation.md).
+
+**Symptom.** Beside nodes of the second release, a camera that reconnected to one of them kept publishing with the deleted key, in 3 of 6 trials.
+A deletion that such a node had served revoked a later key when it was repeated on an upgraded node.
+
+**Cause.** The deletion revoked the key in the record, and raised the key's register afterwards. The second release reads only the register, and
+takes any deleted record above the request's epoch for proof that the register is raised. It also sets no `DeletionEpoch`.
+
+**Fix.** While any peer runs an earlier release, a deletion raises the register first, and recognizes that release's deletions by their epoch.
+Ending such a session after the raise was rejected: the stream would exist again after the 204.
+
+**Tests.** `upgrade_deletion_test.go` in `internal/testkit/sim`.
+
+**Cost.** Two cases of K28 remain until the upgrade is complete, as on the earlier nodes themselves. A deletion that loses a race with a new broadcast
+revokes its key. The deletion of an empty stream spares the key if an end or a reset followed the read of its epoch.
