@@ -23,7 +23,7 @@ const (
 type connectionKey struct{}
 
 func attachConnection(ctx context.Context, conn net.Conn) context.Context {
-	return context.WithValue(context.WithValue(ctx, connectionKey{}, conn), acceptTimeKey{}, time.Now())
+	return context.WithValue(context.WithValue(ctx, connectionKey{}, conn), acceptTimeKey{}, new(time.Now()))
 }
 
 // activateConnection exempts the connection from eviction until the end of r, which is authorized
