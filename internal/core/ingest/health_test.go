@@ -37,3 +37,16 @@ func TestBacklogIncludesTheDelayOfItsReport(t *testing.T) {
 		require.NotNil(t, health.report, test.name)
 	}
 }
+
+// An encoder without write_times has no reason to send acked_offset.
+func TestReportWithoutAckedOffsetIsDatedByItsArrival(t *testing.T) {
+	var health ownerHealth
+	var committed protocol.Offset
+	for now := time.Second; now <= time.Minute; now += time.Second {
+		committed += 750_000
+		health.recordSample(rateSample{now, committed})
+	}
+	health.applyReport(&protocol.Report{Uplink: protocol.Uplink{BacklogBytes: 30_000, BacklogMilliseconds: 40}}, time.Minute)
+	require.EqualValues(t, 40, health.estimateBacklog(time.Minute, committed))
+	require.Zero(t, health.reportDelay)
+}
