@@ -70,11 +70,10 @@ func (t *takeover) onReadTail() {
 		case hasLeft():
 		case errors.Is(err, segment.ErrSuperseded):
 			t.retryAfterSupersededSegment()
-		case errors.Is(err, segment.ErrTailSlow):
-			t.discardTailCopy()
+		case errors.Is(err, segment.ErrTailSlow) && t.tailCopy == nil:
 			t.restartQuorumTimer()
 			t.enterState(stateRecoverLog)
-		case err != nil:
+		case err != nil: // A tailCopy has taken this epoch's segment ID, so any other segment needs a new epoch.
 			t.restartQuorumTimer()
 			t.retry(0, statePrepare)
 		case t.tailCopy != nil || t.openTailCopy():

@@ -107,3 +107,21 @@ func TestShortTailOnASlowLinkOutlivesRetries(t *testing.T) {
 	}
 	state.runLine("connect d => resumed=1000000")
 }
+
+// The replicas of the discarded copy would take the new session's chunks for duplicates of the tail.
+func TestDiscardedCopyOfASlowTailSharesNoSegmentID(t *testing.T) {
+	state := startScript(1, 3, "connect a => resumed=0\nappend a => acked=100\nrun 1s\ndrop Append from=a to=b,c")
+	for range 6 {
+		state.runLine("append a bytes=1000000 wait=300ms => pending")
+	}
+	state.continueScript("hold FenceReply from=c\nconnect b encoder=second wait=0 => pending")
+	require.True(t, state.RunUntil(time.Second, func() bool { return state.GetCounter("baton_tail_copies_total") == 1 }))
+	state.continueScript(`
+		drop ReadTailReply from=a
+		release FenceReply
+		await b => resumed=100
+		append b bytes=1000000 => acked=1000100
+		finish b => ended
+		read c => [0, 1000100)
+	`)
+}
