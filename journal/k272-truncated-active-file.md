@@ -11,7 +11,11 @@ next start found the expected length.
 
 **Test.** `storage.TestTruncationOfTheActiveFileIsStillKnownAfterARestart`.
 
-**Limit.** An append between a truncation and the next check of the lengths also extends the file. Like other zeroed blocks,
-that loss is found by a read or by the scrubber.
+**Second part.** An append or a close between a truncation and the next check of the lengths also extended the file. Each batch and
+each close now compares the file's size with its synced length first. A short file is closed as it is, and the batch goes to the next one
+(`storage.TestUnreportedTruncationOfTheActiveFileIsNotHidden`).
 
-**Cost.** None.
+**Limit.** A truncation between that comparison and the batch's write is still extended: `pwrite` has no condition on the size. Like other
+zeroed blocks, that loss is found by a read or by the scrubber.
+
+**Cost.** One `stat` per batch.

@@ -100,10 +100,18 @@ func (f *activeFile) writeAt(handle writableFile, data []byte, position int64) e
 	return err
 }
 
+// isTruncated reports whether the file has lost synced bytes. Extending it would hide that from checkFileLengths.
+func (f *activeFile) isTruncated() bool {
+	defer f.directory.stalls.finishCall(f.directory.stalls.startCall())
+	syncedLength := f.syncedLength.Load() // Before Stat, because a concurrent batch may raise it.
+	info, err := f.directory.files.Stat(f.directory.getFilePath(f.id))
+	return err == nil && info.Size() < syncedLength
+}
+
 // Close frees the unused preallocation. No write may be in progress.
 func (f *activeFile) Close() (err error) {
 	// Truncate would extend a file that has lost its end, and so hide that from the next start.
-	if f.directory.getFailure() == nil && !f.directory.isFileDamaged(f.id) {
+	if f.directory.getFailure() == nil && !f.directory.isFileDamaged(f.id) && !f.isTruncated() {
 		err = f.useHandle(func(handle writableFile) error { return handle.Truncate(f.length) })
 	}
 	return errors.Join(err, f.closeHandles())

@@ -290,3 +290,23 @@ func TestTruncationOfTheActiveFileIsStillKnownAfterARestart(t *testing.T) {
 	require.NoError(t, store.Close())
 	require.Zero(t, openConfiguredStore(t, realFiles, config, defaultLimits).findEnd(newKey("a"), 0, false))
 }
+
+func TestUnreportedTruncationOfTheActiveFileIsNotHidden(t *testing.T) {
+	for name, hasLaterAppend := range map[string]bool{"by an append": true, "by the close": false} {
+		t.Run(name, func(t *testing.T) {
+			config, chunks := Config{Directory: t.TempDir(), BufferedIO: true}, generateChunks(1, 0, 1, 100)
+			store := openConfiguredStore(t, realFiles, config, defaultLimits)
+			require.NoError(t, <-store.startAppend(newKey("a"), chunks))
+			require.NoError(t, os.Truncate(store.chunks.getFilePath(fileID(store.chunks.writer.activeFileID.Load())), 0))
+			if hasLaterAppend {
+				require.NoError(t, <-store.startAppend(newKey("b"), chunks))
+			}
+			require.NoError(t, store.Close())
+			store = openConfiguredStore(t, realFiles, config, defaultLimits)
+			require.Zero(t, store.findEnd(newKey("a"), 0, false))
+			if hasLaterAppend {
+				require.EqualValues(t, len(chunks[0].Payload), store.findEnd(newKey("b"), 0, true))
+			}
+		})
+	}
+}

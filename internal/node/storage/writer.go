@@ -195,7 +195,7 @@ func (w *chunkWriter) takeBatch() *chunkBatch {
 }
 
 func (w *chunkWriter) prepareBatch(batch *chunkBatch) (err error) {
-	if w.file != nil && w.file.length >= w.limits.fileBytes {
+	if w.file != nil && (w.file.length >= w.limits.fileBytes || w.file.isTruncated()) {
 		<-batch.predecessor
 		w.closeFile()
 	}
