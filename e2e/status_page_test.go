@@ -14,7 +14,6 @@ import (
 
 	"github.com/covey-live/baton/client"
 	"github.com/covey-live/baton/internal/auth"
-	"github.com/covey-live/baton/internal/testkit/knownissue"
 	"github.com/covey-live/baton/internal/testkit/localcluster"
 	"github.com/covey-live/baton/protocol"
 )
@@ -130,8 +129,8 @@ func TestBrowserStatusPagePlayerNamesTheCauseOfAnError(t *testing.T) {
 	cluster.runStatusScenario("explainPlayerErrors", nil)
 }
 
-func TestKnownIssueStatusPageReplaysTheOldestBroadcast(t *testing.T) {
-	knownissue.ReportOutcome(t, "K39")
+func TestBrowserStatusPageReplaysTheLatestBroadcast(t *testing.T) {
+	t.Parallel()
 	cluster := startCluster(t)
 	for _, size := range []string{"160x90", "320x180"} {
 		require.NoError(t, cluster.publishFrames(t.Context(), cluster.Nodes, "news", encodeFrameChunks(t, "-t 30 -s "+size), time.Hour))

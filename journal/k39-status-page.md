@@ -5,8 +5,11 @@
 **Fixed.** A partial name or another letter case of an ended stream "did not exist", because only live streams are searched. The page
 now says that no stream has exactly that name, and what it searches. `TestBrowserStatusPagePlayerNamesTheCauseOfAnError` checks it.
 
-**Open.** The page can blame the browser for a stream that then plays, and replays a reused name from its oldest broadcast
-(`TestKnownIssueStatusPageReplaysTheOldestBroadcast`). Chromium fails on a live playlist with fewer than three segments, and on some joins with `autoplay`.
+A reused name was replayed from its oldest broadcast, because the replay's URL had no start. The stream's status now has
+`broadcast_start_offset`, where the replay starts. `session_start_offset` was rejected, since a broadcast can have several sessions.
+`TestBrowserStatusPageReplaysTheLatestBroadcast` checks it. It costs one more field.
+
+**Open.** The page can blame the browser for a stream that then plays. Chromium fails on a live playlist with fewer than three segments, and on some joins with `autoplay`.
 
 **Attempt.** A player that waits for three segments, calls `play()` and selects a broadcast was built. With it,
 `TestBrowserShowsAHandoffOnTheStatusPage` failed once in CI with `DEMUXER_ERROR_COULD_NOT_PARSE`. 18 further runs on a loaded machine passed,

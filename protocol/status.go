@@ -23,6 +23,8 @@ type StreamStatus struct {
 	CommittedOffset Offset `json:"committed_offset"`
 	// SessionStartOffset is the offset at which the latest session began.
 	SessionStartOffset Offset `json:"session_start_offset"`
+	// BroadcastStartOffset is the offset at which the latest broadcast began.
+	BroadcastStartOffset Offset `json:"broadcast_start_offset"`
 	// Publisher is nil unless a publisher is connected and its node has answered.
 	Publisher *PublisherHealth `json:"publisher,omitempty"`
 	// Connections lists the latest ones, ascending.

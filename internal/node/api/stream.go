@@ -43,16 +43,26 @@ func (s *Server) resolveStreamStatus(ctx context.Context, stream string, before 
 	return status, nil
 }
 
+// findLatestBroadcastStart ignores a session that has no committed byte yet.
+func findLatestBroadcastStart(snapshot read.Snapshot) protocol.Offset {
+	start, broadcasts := snapshot.Record.GetBroadcastStart(), snapshot.Record.GetHistory().Broadcasts
+	if start >= snapshot.CommittedOffset && len(broadcasts) > 0 {
+		return broadcasts[len(broadcasts)-1].Start
+	}
+	return start
+}
+
 func newStreamStatus(snapshot read.Snapshot, page []record.Descriptor) protocol.StreamStatus {
 	status := protocol.StreamStatus{
-		Name:               snapshot.Stream,
-		State:              snapshot.GetState(),
-		Epoch:              snapshot.Record.Revision.Epoch,
-		Owner:              string(snapshot.Record.Owner),
-		StartOffset:        snapshot.Record.StartOffset,
-		CommittedOffset:    snapshot.CommittedOffset,
-		SessionStartOffset: snapshot.Record.SessionStart,
-		Segments:           make([]protocol.SegmentStatus, len(page)),
+		Name:                 snapshot.Stream,
+		State:                snapshot.GetState(),
+		Epoch:                snapshot.Record.Revision.Epoch,
+		Owner:                string(snapshot.Record.Owner),
+		StartOffset:          snapshot.Record.StartOffset,
+		CommittedOffset:      snapshot.CommittedOffset,
+		SessionStartOffset:   snapshot.Record.SessionStart,
+		BroadcastStartOffset: findLatestBroadcastStart(snapshot),
+		Segments:             make([]protocol.SegmentStatus, len(page)),
 	}
 	for index, segment := range page {
 		status.Segments[index] = newSegmentStatus(segment, snapshot.CommittedOffset)

@@ -6,6 +6,8 @@ export interface StreamStatus {
   owner: string;
   start_offset: number;
   session_start_offset: number;
+  /** Earlier releases omit it. */
+  broadcast_start_offset?: number;
   committed_offset: number;
   publisher?: PublisherHealth;
   connections?: ConnectionStatus[];

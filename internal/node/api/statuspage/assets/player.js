@@ -68,7 +68,10 @@ export class Player {
    * @param {StreamStatus} stream
    */
   #formatReplayURL(stream) {
-    return this.#formatURL("replay", stream.state === "ended" || stream.committed_offset < 2 ? {} : { end_offset: String(stream.committed_offset - 1) });
+    const startOffset = stream.broadcast_start_offset ?? 0;
+    const endOffset = stream.committed_offset - 1;
+    const range = { start_offset: String(startOffset) };
+    return this.#formatURL("replay", stream.state === "ended" || endOffset <= startOffset ? range : { ...range, end_offset: String(endOffset) });
   }
 
   /**
