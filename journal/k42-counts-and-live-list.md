@@ -16,6 +16,10 @@ it.
 **Cost.** None.
 
 **Remaining.** The other two parts are open. Counting lagging copies was the first design, and kept the count above 0 in a healthy
-cluster ([repair.md](repair.md)). A copy that a fault left short counts at once, and `can-erase` sees all. For the list, neither
-option was built: keeping fenced owners would list ended and deleted streams, and adding takeovers would list refused ones.
+cluster ([repair.md](repair.md)). A copy that a fault left short counts at once, and `can-erase` sees all.
+
+A node now also lists a stream that it takes over for an encoder, from the recovery of its open segment on, with the fenced owner
+and its epoch. That covers the tail copy and the proposal (`TestLiveListHasAStreamWhoseTakeoverIsNotChosenYet`). The first round
+trip of a takeover, and that of each retry, remain: its fence is sent with its Prepare, whose replies alone show whether the stream is
+live. Listing it before them would list refused takeovers, and keeping fenced owners would list ended and deleted streams.
 `TestKnownIssueLiveListHasAStreamThroughoutItsHandoff` shows it.

@@ -81,7 +81,7 @@ type Dependencies struct {
 	Archive Archive
 	// ResolveRecord returns the latest chosen record, or the zero value if there is none.
 	ResolveRecord func(stream string, done func(record.Record, error))
-	// ListOwnedStreams returns the streams that this node owns, sorted by name.
+	// ListOwnedStreams returns the streams that this node owns or is taking over, in any order. A name may repeat.
 	ListOwnedStreams func() []protocol.LiveStream
 }
 

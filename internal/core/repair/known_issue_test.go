@@ -26,9 +26,20 @@ func TestKnownIssueStreamWithATailIsReadableWhileEveryDiskIsFull(t *testing.T) {
 
 func TestKnownIssueLiveListHasAStreamThroughoutItsHandoff(t *testing.T) {
 	knownissue.ExpectFailure(t, "K42", "the list omits the stream")
+	require.NotEmpty(t, listDuringHandoff(t, "*lease.prepareRequest"), "the list omits the stream")
+}
+
+func TestLiveListHasAStreamWhoseTakeoverIsNotChosenYet(t *testing.T) {
+	streams := listDuringHandoff(t, "*lease.acceptRequest")
+	require.Len(t, streams, 1)
+	require.EqualValues(t, segmentBytes, streams[0].CommittedOffset)
+}
+
+// listDuringHandoff returns the live streams while a takeover waits for its messages of heldType.
+func listDuringHandoff(t *testing.T, heldType string) []protocol.LiveStream {
 	c := newCluster(t)
 	c.openSegment(record.SessionAttributes{})
-	c.filterPackets(world.Hold, func(packet world.Packet) bool { return hasType(packet, "*lease.acceptRequest") })
+	c.filterPackets(world.Hold, func(packet world.Packet) bool { return hasType(packet, heldType) })
 	c.Nodes[1].Run(func() {
 		c.engines[c.Nodes[1]].Ingest.Connect(ingest.Hello{Stream: stream, State: c.encoder.state, Attempt: 2}, &testEncoder{})
 	})
@@ -38,5 +49,5 @@ func TestKnownIssueLiveListHasAStreamThroughoutItsHandoff(t *testing.T) {
 	list, _ := awaitResult(c, func(e *engine.Engine, done func(protocol.StreamList, error)) {
 		e.Egress.ListLiveStreams(read.ListQuery{MaxCount: 1}, func(list protocol.StreamList) { done(list, nil) })
 	})
-	require.NotEmpty(t, list.Streams, "the list omits the stream")
+	return list.Streams
 }
