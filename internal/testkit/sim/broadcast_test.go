@@ -58,6 +58,7 @@ func TestEventsFollowABroadcastAcrossDeadOwners(t *testing.T) {
 		crash a # The owner and the coordinator.
 		connect d => resumed=100
 		events within=2s => [started@0 interrupted@100 resumed@100]
+		record within=3s => sealed=100 owner=d replicas=[b d e] # A segment on both a and d would be blocked (S3).
 		append d => acked=200
 		restart a
 		crash d
