@@ -34,3 +34,19 @@ func TestKnownIssueUnchosenSegmentSurvivesAnOutageAfterAReboot(t *testing.T) {
 		connect d => resumed=100
 	`)
 }
+
+func TestKnownIssueSuccessorDiesBeforeItReplacesARebootedReplica(t *testing.T) {
+	knownissue.ExpectFailure(t, "K20", `the result is "no_quorum"`)
+	runScript(t, 5, `
+		connect a => resumed=0
+		append a => acked=100
+		run 1s
+		crash a
+		connect d => resumed=100
+		append d => acked=200
+		restart a
+		crash d
+		run 10s
+		connect b wait=10s => resumed=200
+	`)
+}
