@@ -18,3 +18,5 @@ A pause below 0.6 s is not detected either.
 **Test.** `e2e.TestUnconditionalRequestThatWaitedInAPausedNodeIsRefused`.
 
 **Cost.** An unconditional request just after a stall gets 503, and a reset without `generation` takes one more read.
+
+**Test of the rest.** `e2e.TestKnownIssueDeleteThatAProxyDelaysErasesALaterBroadcast`.

@@ -18,3 +18,5 @@ takeover of a first-release record.
 **Not fixed.** Ends that only the old node saw were never recorded, and a broadcast that is open when it reaches that node is dated by its first seal. Undelivered
 events are still dropped if `webhook.url` is set before the upgrade is complete: logging each at once would double the register writes of a storm.
 The `stream_ended` that is not final is sent by the old binary from its own reading of the replies.
+
+**Test of the rest.** `TestKnownIssueFirstReleaseNodeDropsUndeliveredEvents` writes a record as the old node does. The `stream_ended` has none.

@@ -8,3 +8,5 @@
 | RTMP and SRT send the key in clear | Only someone who reads the path. The protocols carry it so, and an encoder offers nothing else. Both listeners are off by default; RTMPS and the agent encrypt it. |
 | The agent's listener takes no token | Only a host that reaches the address that its user chose. The manual uses loopback, and any other address gets a warning. SRT can require a passphrase. RTMP on an untrusted network does let anyone in, and a secret for it would be a new feature. |
 | A resume token with an unknown signature continues a session | No. The client needs a publish credential for that stream, with which it could replace the session anyway. Only the session ID and the attempt are used. The ID has 64 random bits, no status or event shows it, and the record refuses any but the current one. |
+
+**Test.** `e2e.TestKnownIssueAgentAdmitsAnRTMPEncoderWithoutAToken`, on loopback.

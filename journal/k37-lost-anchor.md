@@ -14,3 +14,5 @@
 
 **Not fixed.** A spool stores no write times, so a first chunk that an earlier process wrote gets its arrival time. An upload faster than real time has no true time to find.
 The promise check still skips sessions whose owner was lost that early, since its faults also restart replicas.
+
+**Tests of the rest.** `TestKnownIssueFirstChunkOfAResumedSpoolIsDatedByItsArrival`, `TestKnownIssueFastUploadIsDatedInTheFuture`.
