@@ -47,13 +47,7 @@ func writeWorkload(t *testing.T, text string) string {
 // the machine and affects no safety check.
 func requirePromises(t *testing.T, arguments ...string) (report benchReport) {
 	t.Helper()
-	path := filepath.Join(t.TempDir(), "report.json")
-	command := exec.Command(testenv.BuildBaton(t), append([]string{"bench"}, append(arguments, "--report", path)...)...)
-	command.Env = append(os.Environ(), "TMPDIR="+t.TempDir())
-	bench := startProcess(t, command)
-	<-bench.exited // Every stage of a run has its own timeout.
-	t.Log("\n" + string(bench.stdout.getBytes()))
-	require.NoError(t, json.Unmarshal(readFile(t, path), &report))
+	bench, report := runBenchProcess(t, arguments...)
 	for _, kind := range []string{"acked_loss", "offset_regression", "sequence_error", "stale_write", "uncommitted_read", "ack_without_quorum"} {
 		require.Zero(t, report.getNumber("violations", kind), kind)
 	}
@@ -71,6 +65,19 @@ func requirePromises(t *testing.T, arguments ...string) (report benchReport) {
 		bench.requireSuccess()
 	}
 	return report
+}
+
+// runBenchProcess returns the exited process of baton bench, and its report.
+func runBenchProcess(t *testing.T, arguments ...string) (bench *process, report benchReport) {
+	t.Helper()
+	path := filepath.Join(t.TempDir(), "report.json")
+	command := exec.Command(testenv.BuildBaton(t), append([]string{"bench"}, append(arguments, "--report", path)...)...)
+	command.Env = append(os.Environ(), "TMPDIR="+t.TempDir())
+	bench = startProcess(t, command)
+	<-bench.exited // Every stage of a run has its own timeout.
+	t.Log("\n" + string(bench.stdout.getBytes()))
+	require.NoError(t, json.Unmarshal(readFile(t, path), &report))
+	return bench, report
 }
 
 func TestPromisesHoldUnderScriptedFaults(t *testing.T) {

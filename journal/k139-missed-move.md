@@ -12,3 +12,5 @@ handover marker. Starting no move with a silent member was rejected, because no 
 its witness missed a boot that voted in the new group, nothing would show that, since the old group's incarnations are deleted.
 
 **Tests.** `TestMemberThatMissedAMoveReplacesAFailedSite`, `TestMarkerIsInheritedOnlyFromAMemberThatHasIt`. **Cost:** none.
+
+`TestKnownIssueMemberThatWasStoppedDuringAMoveAwaitsAFailedSite` shows what remains.

@@ -13,6 +13,8 @@
 A wrong count lets an operator erase a copy, whereas the wait stops no stream.
 
 With two of three sites running, SIGTERM also waits for all of `drain_timeout`, because open segments have no node to move to.
-That part was not attempted.
+A drain that ends once fewer than two other sites are usable was built, and rejected. It took 1 s, but the wait is also what keeps the other
+node's quorum. With an RTMP encoder on that node, and its SIGTERM 11 s after the first, 373 of 500 frames were stored, against all 500
+with the wait. Two variants, in which the encoder sent the rest at once just before that SIGTERM, lost nothing either way.
 
-**Test.** `TestKnownIssueRemovalFinishesWithADeadAcceptor`.
+**Tests.** `TestKnownIssueRemovalFinishesWithADeadAcceptor`, `TestKnownIssueDrainTimesOutWithTwoOfThreeSites`.

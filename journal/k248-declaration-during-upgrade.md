@@ -9,3 +9,5 @@ the first release. A scan still asks such a node for each of its copies. Countin
 
 **Test.** `TestLossIsMarkedRepairedDuringAnUpgradeFromTheFirstRelease`. **Cost:** the upgraded nodes scan more shards meanwhile.
 **Limit:** a shard without any upgraded acceptor still delays the exit, though not the repair. The progress line says so.
+
+`TestKnownIssueDeclarationAwaitsAShardWithoutAnUpgradedAcceptor` shows what remains.

@@ -18,3 +18,5 @@ both, but would skip a file that is published twice on purpose.
 **Test:** `TestCrashWhileTheSpoolIsClearedRepeatsNoFile`.
 
 **Cost:** A power loss just after a finished run can restore the backup. The next run then skips the same file, and says so.
+
+`TestKnownIssueCrashAfterTheSpoolIsClearedRepeatsTheFile` shows what remains.

@@ -13,3 +13,5 @@ only from the next run on.
 **Test:** `TestGrownFileIsIdentifiedByAllItsBytes`.
 
 **Cost:** A grown file is read once more.
+
+`TestKnownIssueBytesAppendedDuringARunAreSkippedUnverified` shows what remains.

@@ -9,7 +9,8 @@ A reused name was replayed from its oldest broadcast, because the replay's URL h
 `broadcast_start_offset`, where the replay starts. `session_start_offset` was rejected, since a broadcast can have several sessions.
 `TestBrowserStatusPageReplaysTheLatestBroadcast` checks it. It costs one more field.
 
-**Open.** The page can blame the browser for a stream that then plays. Chromium fails on a live playlist with fewer than three segments, and on some joins with `autoplay`.
+**Open.** The page can blame the browser for a stream that then plays
+(`TestKnownIssueStatusPageBlamesTheBrowserForANewStream`). Chromium fails on a live playlist with fewer than three segments, and on some joins with `autoplay`.
 
 **Attempt.** A player that waits for three segments, calls `play()` and selects a broadcast was built. With it,
 `TestBrowserShowsAHandoffOnTheStatusPage` failed once in CI with `DEMUXER_ERROR_COULD_NOT_PARSE`. 18 further runs on a loaded machine passed,

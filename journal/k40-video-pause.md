@@ -20,3 +20,4 @@ It costs two groups of pictures for each 4 s, at most the bitrate of a moving pi
 earlier frame for one refresh at a segment boundary: a tester counted 3 to 20 per stream with `ffmpeg -fps_mode cfr`.
 
 **Tests.** `TestVideoPauseDecodesWithoutErrorsFromEverySegment`, and the segment counts of the samples `video-pauses*`.
+`TestKnownIssueVideoPauseInAnOpenGOPStopsThePlaylist` shows what remains.

@@ -17,6 +17,7 @@ it.
 
 **Remaining.** The other two parts are open. Counting lagging copies was the first design, and kept the count above 0 in a healthy
 cluster ([repair.md](repair.md)). A copy that a fault left short counts at once, and `can-erase` sees all.
+`TestKnownIssueCountOmitsAThirdCopyThatLaggedAtTheSeal` shows the omission.
 
 A node now also lists a stream that it takes over for an encoder, from the recovery of its open segment on, with the fenced owner
 and its epoch. That covers the tail copy and the proposal (`TestLiveListHasAStreamWhoseTakeoverIsNotChosenYet`). The first round

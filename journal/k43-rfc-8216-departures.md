@@ -9,4 +9,4 @@
 | A trimmed segment has no grace period. | Unlist segments before their trim. | A node would need a second, announced start offset in the record, and a replay would no longer list all that is retained. |
 | The first `replay.m3u8` of a long recording times out. | Store the marks in descriptors, or wait longer. | The first does not help stored streams, and hls.js cancels after 20 s. A retry continues from the scanned part. |
 
-**Tests.** The `TestKnownIssue` tests of package hls show all but the third.
+**Tests.** The `TestKnownIssue` tests of package hls show all but the third, which is `TestKnownIssueTrimmedSegmentHasNoGracePeriod` in e2e.

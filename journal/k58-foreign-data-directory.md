@@ -21,3 +21,5 @@ disk that this release has never opened: those releases stored nothing else.
 
 **Tests.** `TestNodeRefusesTheDataDirectoryOfAnotherCluster`, `TestReinstalledClusterRefusesTheEarlierDataDirectory`,
 `TestClusterWithoutAnIDFileIsIdentifiedAcrossCARotations`, `TestClusterIDIsNeverReplaced`. **Cost:** one more file to keep.
+
+`TestKnownIssueUnmarkedDirectoryOfAClusterWithTheSameAddressesIsAccepted` shows what remains.

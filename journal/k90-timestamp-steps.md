@@ -13,3 +13,5 @@ timeline. One case remains: a step of only the audio at exactly a segment's firs
 **Test.** The samples `step-back-in-gop` and `one-frame-ahead` of `TestEverySampleIsServedFrameForFrame`, and
 `TestJumpOfOnlyTheAudioEndsTheTimeline`. **Cost:** stored segments with such steps are served with other timestamps than
 before.
+
+`TestKnownIssueJumpAtTheFirstAudioFrameOfASegmentIsTaggedLate` shows what remains.

@@ -181,6 +181,16 @@ const scenarios = {
   },
 
   // The two broadcasts of the stream have the widths 160 and 320.
+  async joinNewStream(page) {
+    await submitText(page, "Stream name", "news");
+    const outcome = await page.waitForFunction(() => {
+      if (document.getElementById("player-message")?.textContent?.includes("cannot play it")) return "blames the browser";
+      const { played } = document.getElementsByTagName("video")[0];
+      return played.length > 0 && played.end(0) > played.start(0) + 1 && "plays";
+    }, undefined, { timeout: 60000 });
+    assert.equal(await outcome.jsonValue(), "plays");
+  },
+
   async replayReusedName(page) {
     await submitText(page, "Stream name", "news");
     const width = await page.waitForFunction(() => document.getElementsByTagName("video")[0].videoWidth);

@@ -72,14 +72,19 @@ func TestFramesThatAreHeldDuringAPauseFollowItsFiller(t *testing.T) {
 
 func TestPauseInAGroupThatCannotBeRepeatedLeavesNoSegmentWithoutVideo(t *testing.T) {
 	for _, options := range []string{"-g 50 -bf 2 -x264-params open-gop=1", "-g 250 -b:v 20M -maxrate 20M -bufsize 2M -nal-hrd cbr"} {
-		input, err := exec.Command(testenv.RequireProgram(t, "ffmpeg"), strings.Fields("-v error -f lavfi -i testsrc2=s=160x90 -f lavfi -i sine -t 16 -threads 1 -c:a aac -c:v libx264 -preset veryfast "+
-			options+` -vf select=not(between(t\,3\,15)) -fps_mode passthrough -max_interleave_delta 0 -f mpegts -`)...).Output()
-		require.NoError(t, err)
-		log, _, err := publishInput(t, input, false)
-		require.NoError(t, err)
-		_, files := downloadReplay(t, log)
+		_, files := downloadReplay(t, publishVideoPause(t, options))
 		for index, file := range files {
 			require.Positive(t, summarizeFile(file).video.pesCount, "segment %d with %s", index, options)
 		}
 	}
+}
+
+// publishVideoPause stores 16 s of audio, and H.264 with the ffmpeg options that pauses from 3 to 15 s.
+func publishVideoPause(t *testing.T, options string) *memoryLog {
+	input, err := exec.Command(testenv.RequireProgram(t, "ffmpeg"), strings.Fields("-v error -f lavfi -i testsrc2=s=160x90 -f lavfi -i sine -t 16 -threads 1 -c:a aac -c:v libx264 -preset veryfast "+
+		options+` -vf select=not(between(t\,3\,15)) -fps_mode passthrough -max_interleave_delta 0 -f mpegts -`)...).Output()
+	require.NoError(t, err)
+	log, _, err := publishInput(t, input, false)
+	require.NoError(t, err)
+	return log
 }
