@@ -5,6 +5,8 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/covey-live/baton/internal/testkit/knownissue"
 )
 
 // The demo has time limits, so this test is not parallel. Only a run that has measured an overloaded machine
@@ -33,4 +35,11 @@ func TestDemoFaultsHitTheOwner(t *testing.T) {
 		require.NotRegexp(t, `(?s)OWNER +Milan.*Milan is killed.*OWNER +Amsterdam.*Amsterdam is paused`, output, "the publisher stayed on its paused owner")
 	}
 	t.Fatalf("a fault missed the owner in all %d runs", maxRunCount)
+}
+
+func TestKnownIssueDemoSucceedsInOneRun(t *testing.T) {
+	knownissue.ReportOutcome(t, "K262")
+	demo := startBaton(t, "demo")
+	<-demo.exited
+	demo.requireSuccess()
 }

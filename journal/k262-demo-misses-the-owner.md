@@ -7,4 +7,4 @@ Stockholm, not Amsterdam. The pause of Amsterdam caused no handoff, and the demo
 those differed in that run was not traced. The fix is a fault that targets the current owner; it was not built.
 
 **Test.** `TestDemoFaultsHitTheOwner` failed on such a run before too. It now checks that run for every other failure and starts
-another, up to four. The bug needs a busy machine, so it has no expected-failure test.
+another, up to four. `TestKnownIssueDemoSucceedsInOneRun` reports a single run, which fails only on a busy machine.
