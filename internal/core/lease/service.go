@@ -106,6 +106,7 @@ func NewService(environment *env.Env, store env.RegisterStore) (*Service, error)
 	for _, counter := range counters {
 		environment.Metrics.Add(counter, 0)
 	}
+	environment.Metrics.Set(lostShardsMetric, 0)
 	env.Handle(environment.Router, s.handlePrepare)
 	env.Handle(environment.Router, s.handleAccept)
 	env.Handle(environment.Router, s.handleMerge)
