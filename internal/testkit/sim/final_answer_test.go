@@ -44,3 +44,15 @@ func TestDeletionThatTookEffectIsNoConflict(t *testing.T) {
 		read a => [100, 100)
 	`)
 }
+
+func TestRepeatedEndThatLosesItsRepliesIsAConflict(t *testing.T) {
+	runScript(t, 3, sealedStream+`
+		end c epoch=1
+		end c epoch=1 wait=45ms => pending
+		drop roundReply to=c
+		run 50ms
+		connect a encoder=second => resumed=100
+		heal
+		await-request => conflict
+	`)
+}
