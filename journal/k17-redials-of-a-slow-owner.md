@@ -31,3 +31,6 @@ standby, which that release did not have; that was not traced. The full storm wa
 
 **Cost:** After slowness, a client notices a new address or an unconfirmed failure up to 1 s later. A stream below
 256 kbps notices a new address 400 ms later.
+
+**The full storm** later ran on 32 cores, six times per version, at 721b948 and 815ddcf. 39bfb1f collapsed in three runs (p99 of 27 to 31 s).
+With the fix, four runs had 0.7 to 1.0 s, one 4.1 s and one 17.6 s. The slow runs of both versions were those in which the host withheld most CPU time.

@@ -16,8 +16,6 @@ def write_tags(output):
         while offset < len(data):
             tag = data[offset:offset + 15 + int.from_bytes(data[offset + 1:offset + 4], "big")]
             offset, seconds = offset + len(tag), int.from_bytes(tag[4:7], "big") / 1000
-            if HAS_STALL and 4 <= seconds < 14:
-                continue
             due = seconds * (2 if IS_SLOW else 1)
             time.sleep(max(0, start_time + due - time.monotonic()))
             output.write(tag)
