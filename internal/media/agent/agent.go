@@ -99,7 +99,7 @@ func (h *handler) OpenSink(_ context.Context, request media.Request) (media.Sink
 		silence = h.replaceSilentEncoder(silence + pollInterval)
 		time.Sleep(pollInterval)
 	}
-	h.pacing = pacing{connectedAt: time.Now()}
+	h.pacing = pacing{connectedAt: time.Now(), followsUnpaced: h.pacing.mayBeUnpaced()}
 	h.report("encoder %s connected", request.RemoteAddress)
 	return h, nil
 }

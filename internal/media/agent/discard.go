@@ -53,11 +53,18 @@ type pacing struct {
 	mediaDuration time.Duration
 	// isUnpaced is set once the input has been maxInputDelay ahead of any live source, as a file is.
 	isUnpaced bool
+	// followsUnpaced is set after an unpaced connection, until this one has spent maxInputDelay outside
+	// writes. A file cannot get ahead in a buffer that the previous file has filled.
+	followsUnpaced bool
+	writeDuration  time.Duration
 }
+
+func (p *pacing) mayBeUnpaced() bool { return p.isUnpaced || p.followsUnpaced }
 
 func (p *pacing) addMediaTime(step time.Duration) {
 	p.mediaDuration += step
 	p.isUnpaced = p.isUnpaced || (p.mediaDuration-maxInputDelay).Seconds() > maxLiveSpeed*time.Since(p.connectedAt).Seconds()
+	p.followsUnpaced = p.followsUnpaced && time.Since(p.connectedAt)-p.writeDuration < maxInputDelay
 }
 
 type mediaAmount struct {
@@ -74,13 +81,14 @@ func (a mediaAmount) String() string {
 }
 
 func (d *discarder) writeChunk(chunk media.Chunk) error {
-	step, startsSegment := max(chunk.Timestamp-d.timestamp, 0), chunk.Flags&(protocol.FlagKeyframe|protocol.FlagSplit) != 0
+	step, startsSegment := chunk.Timestamp-d.timestamp, chunk.Flags&(protocol.FlagKeyframe|protocol.FlagSplit) != 0
 	if chunk.Flags&protocol.FlagDiscontinuity != 0 {
 		d.recordEncoderSkip(min(step, d.delay))
 		step = 0
 	}
+	d.pacing.addMediaTime(step) // A negative step cancels the jitter of an earlier one.
+	step = max(step, 0)
 	d.timestamp, d.delay, d.hasKeyframes = chunk.Timestamp, max(d.delay-step, 0), d.hasKeyframes || startsSegment
-	d.pacing.addMediaTime(step)
 	isInGap, err := d.gap.byteCount > 0, ErrInputDiscarded
 	if !isInGap {
 		err = d.writeWithin(maxInputDelay-d.delay, chunk)
@@ -109,10 +117,13 @@ func (d *discarder) recordEncoderSkip(duration time.Duration) {
 func (d *discarder) writeWithin(timeout time.Duration, chunk media.Chunk) error {
 	ctx, cancel := context.WithTimeoutCause(context.Background(), timeout, ErrInputDiscarded)
 	defer cancel()
-	if d.pacing.isUnpaced {
+	if d.pacing.mayBeUnpaced() {
 		ctx = context.WithoutCancel(ctx)
 	}
-	defer func(startedAt time.Time) { d.delay = min(d.delay+time.Since(startedAt), maxInputDelay) }(time.Now())
+	defer func(startedAt time.Time) {
+		elapsed := time.Since(startedAt)
+		d.delay, d.pacing.writeDuration = min(d.delay+elapsed, maxInputDelay), d.pacing.writeDuration+elapsed
+	}(time.Now())
 	return d.write(ctx, chunk)
 }
 

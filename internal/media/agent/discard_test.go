@@ -88,30 +88,57 @@ func TestFramesThatADelayedEncoderDropsAreCounted(t *testing.T) {
 	})
 }
 
+// newHandlerWithOutage returns a handler whose buffer is full for an hour at each chunk with timestamp.
+func newHandlerWithOutage(t *testing.T, timestamp time.Duration) *handler {
+	return &handler{discarder: discarder{report: t.Logf, write: func(ctx context.Context, chunk media.Chunk) error {
+		if chunk.Timestamp != timestamp {
+			return nil
+		}
+		select {
+		case <-time.After(time.Hour):
+			return nil
+		case <-ctx.Done():
+			return context.Cause(ctx)
+		}
+	}}}
+}
+
+// sendFrames sends the frames from start to end on one connection, and returns the loss of all connections.
+// It alternately adds jitter to a timestamp and subtracts it.
+func sendFrames(t *testing.T, h *handler, start, end, sendInterval, jitter time.Duration) error {
+	sink, err := h.OpenSink(t.Context(), media.Request{Disconnect: func(error) {}})
+	require.NoError(t, err)
+	flags := protocol.FlagKeyframe | protocol.FlagDiscontinuity
+	for timestamp := start; timestamp < end; timestamp, flags = timestamp+frameInterval, protocol.FlagKeyframe {
+		time.Sleep(sendInterval)
+		require.NoError(t, sink.WriteChunk(media.Chunk{Payload: []byte("a"), Timestamp: timestamp + jitter, Flags: flags}))
+		jitter = -jitter
+	}
+	require.NoError(t, sink.Close(nil))
+	return h.describeLoss()
+}
+
 func TestUnpacedEncoderIsPausedForAWholeOutage(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		h := &handler{discarder: discarder{report: t.Logf, write: func(ctx context.Context, chunk media.Chunk) error {
-			if chunk.Timestamp != 10*time.Minute {
-				return nil
-			}
-			select {
-			case <-time.After(time.Hour):
-				return nil
-			case <-ctx.Done():
-				return context.Cause(ctx)
-			}
-		}}}
-		sendFrames := func(sendInterval time.Duration) error {
-			sink, err := h.OpenSink(t.Context(), media.Request{Disconnect: func(error) {}})
-			require.NoError(t, err)
-			for timestamp := time.Duration(0); timestamp < 11*time.Minute; timestamp += frameInterval {
-				time.Sleep(sendInterval)
-				require.NoError(t, sink.WriteChunk(media.Chunk{Payload: []byte("a"), Timestamp: timestamp, Flags: protocol.FlagKeyframe}))
-			}
-			require.NoError(t, sink.Close(nil))
-			return h.describeLoss()
+		h := newHandlerWithOutage(t, 10*time.Minute)
+		require.NoError(t, sendFrames(t, h, 0, 11*time.Minute, frameInterval/5, 0))
+		require.ErrorIs(t, sendFrames(t, h, 0, 11*time.Minute, frameInterval*98/100, 0), ErrInputDiscarded, "the next encoder is live, with a fast clock")
+	})
+}
+
+func TestFilesThatFollowAnotherIntoAFullBufferArePaused(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		h := newHandlerWithOutage(t, time.Minute)
+		require.NoError(t, sendFrames(t, h, 0, time.Minute, time.Millisecond, 0))
+		for range 2 {
+			require.NoError(t, sendFrames(t, h, time.Minute, time.Minute+5*time.Second, time.Millisecond, 0))
 		}
-		require.NoError(t, sendFrames(frameInterval/5))
-		require.ErrorIs(t, sendFrames(frameInterval*98/100), ErrInputDiscarded, "the next encoder is live, with a fast clock")
+	})
+}
+
+func TestEncoderWithTimestampJitterIsLive(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		h := newHandlerWithOutage(t, time.Minute)
+		require.ErrorIs(t, sendFrames(t, h, 0, 2*time.Minute, frameInterval, frameInterval), ErrInputDiscarded)
 	})
 }
