@@ -4,7 +4,7 @@
 
 | Loss | Cause | Fix | Test |
 |---|---|---|---|
-| A packet that was not resent within the latency | The receiver gave up after 1 s, although it had told libsrt to keep every packet | It waits 10 s | `TestLibsrtDeliversAPacketThatMissesTheLatency` |
+| A packet that was not resent within the latency | The receiver gave up after 1 s, although it had told libsrt to keep every packet | It waits 10 s, [if few are missing](k330-srt-congestion-collapse.md) | `TestLibsrtDeliversAPacketThatMissesTheLatency` |
 | The last packets, with `linger` | No later packet shows that gap. libsrt's own timer is off if the receiver announces `PERIODICNAK`, and every acknowledgement restarts it. | The flag is clear, and an unchanged acknowledgement is mostly replaced by a keepalive | `TestLibsrtResendsItsLastPackets` |
 
 media-ingest.md was wrong that the last packets cannot be recovered. A loss report for a packet that may not exist was rejected, because

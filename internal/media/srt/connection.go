@@ -107,7 +107,8 @@ func (c *connection) handleTick(ctx context.Context, now time.Time) error {
 	for range len(c.inbox) {
 		c.handleDatagram(<-c.inbox)
 	}
-	c.buffer.deliverPackets(c.recoveryTime)
+	deadlineExtension := c.getRecoveryTimeout(c.buffer.countMissingPackets()) - c.getLatency()
+	c.buffer.deliverPackets(c.recoveryTime.Add(-deadlineExtension))
 	switch memoryErr := c.chargeMemory(); {
 	case c.hasCallerClosed.Load():
 		return nil
@@ -162,7 +163,7 @@ func (c *connection) handleData(received datagram) {
 		return
 	}
 	c.lastDataTime = received.receivedAt
-	c.buffer.addPacket(received.Packet, c.recoveryTime.Add(c.getRecoveryTimeout()))
+	c.buffer.addPacket(received.Packet, c.recoveryTime.Add(c.getLatency()))
 }
 
 func (c *connection) handleKeyRefresh(request packet.Packet) {

@@ -62,6 +62,14 @@ func (b *reorderBuffer) getFlowWindow() int {
 	return maxBufferedPackets - len(b.deliveries)
 }
 
+// countMissingPackets returns the total length of the gaps.
+func (b *reorderBuffer) countMissingPackets() int {
+	if len(b.held) == 0 {
+		return 0
+	}
+	return int(getSequence(b.held[len(b.held)-1].Packet).Distance(b.next)) + 1 - len(b.held)
+}
+
 // advanceAck returns the sequence number for an acknowledgement. It rises until it has reached next.
 func (b *reorderBuffer) advanceAck() circular.Number {
 	if lag := b.next.Distance(b.acknowledged); lag > 0 {
