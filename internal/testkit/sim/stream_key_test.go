@@ -202,3 +202,20 @@ func TestInterruptedDeletionRevokesTheKey(t *testing.T) {
 		connect c key=2 encoder=second => resumed=100
 	`)
 }
+
+func TestFencedOwnerWithAKeySendsNoResume(t *testing.T) {
+	runScript(t, 3, streamWithKey+`
+		run 1s
+		hold acceptRequest from=b
+		connect b key=1 as=first wait=100ms => pending
+		hold roundReply to=b
+		release acceptRequest
+		run 30ms
+		deliver roundReply
+		connect b key=1 as=second => resumed=100
+		await first wait=0 => pending
+		release roundReply # The first attempt learns that its record was chosen.
+		await first => lease_lost
+		append second => acked=200
+	`)
+}
