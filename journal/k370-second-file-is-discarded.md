@@ -13,3 +13,4 @@ was rejected, because one file would then undo K1's fix for every later live enc
 **Cost.** A live encoder that follows a file into a full buffer is paused, as in 39bfb1f.
 
 **Limit.** A file still counts as live if a live encoder, files of under 10 s, or an earlier run with the same spool filled the buffer.
+`TestKnownIssueFileThatStartsAtAFullBufferIsDiscarded` shows that.

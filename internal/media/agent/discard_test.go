@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/covey-live/baton/internal/media"
+	"github.com/covey-live/baton/internal/testkit/knownissue"
 	"github.com/covey-live/baton/protocol"
 )
 
@@ -140,5 +141,12 @@ func TestEncoderWithTimestampJitterIsLive(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		h := newHandlerWithOutage(t, time.Minute)
 		require.ErrorIs(t, sendFrames(t, h, 0, 2*time.Minute, frameInterval, frameInterval), ErrInputDiscarded)
+	})
+}
+
+func TestKnownIssueFileThatStartsAtAFullBufferIsDiscarded(t *testing.T) {
+	knownissue.ExpectFailure(t, "K370", "the buffer was full")
+	synctest.Test(t, func(t *testing.T) {
+		require.NoError(t, sendFrames(t, newHandlerWithOutage(t, time.Second), 0, time.Minute, time.Millisecond, 0))
 	})
 }
