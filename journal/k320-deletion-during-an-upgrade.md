@@ -15,3 +15,4 @@ Ending such a session after the raise was rejected: the stream would exist again
 
 **Cost.** Two cases of K28 remain until the upgrade is complete, as on the earlier nodes themselves. A deletion that loses a race with a new broadcast
 revokes its key. The deletion of an empty stream spares the key if an end or a reset followed the read of its epoch.
+`TestKnownIssueLateDeletionDuringAnUpgradeRevokesTheKey` shows the first.

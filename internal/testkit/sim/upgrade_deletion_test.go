@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/covey-live/baton/internal/core/engine"
+	"github.com/covey-live/baton/internal/testkit/knownissue"
 	"github.com/covey-live/baton/internal/testkit/sim/world"
 	"github.com/covey-live/baton/protocol"
 )
@@ -15,11 +16,12 @@ import (
 // startUpgradeScript returns a cluster in which every node takes its peers for nodes of an earlier release.
 func startUpgradeScript() *scriptState {
 	state := startScript(1, 3, "issue-key c => key=1")
+	scriptFilter := state.Network.Filter
 	state.Network.Filter = func(packet world.Packet) world.Action {
 		if advertisement := reflect.ValueOf(packet.Message).Elem().FieldByName("Advertisement"); advertisement.IsValid() {
 			advertisement.FieldByName("Release").SetZero()
 		}
-		return world.Deliver
+		return scriptFilter(packet)
 	}
 	state.RunFor(2 * time.Second)
 	return state
@@ -45,5 +47,22 @@ func TestDeletionThatRepeatsOneOfAnEarlierReleaseSparesALaterKey(t *testing.T) {
 		reset-key a => key=2
 		delete b epoch=1
 		connect c key=2 => resumed=0
+	`)
+}
+
+func TestKnownIssueLateDeletionDuringAnUpgradeRevokesTheKey(t *testing.T) {
+	knownissue.ExpectFailure(t, "K320", `the result is "key=2"`)
+	startUpgradeScript().continueScript(`
+		connect a key=1 => resumed=0
+		append a => acked=100
+		epoch b
+		hold prepareRequest from=b
+		delete b epoch=read wait=400ms => pending
+		connect c encoder=second => resumed=100
+		append c => acked=200
+		heal
+		run 3s
+		read c => [0, 200)
+		issue-key c => key=1
 	`)
 }
