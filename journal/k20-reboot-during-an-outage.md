@@ -13,3 +13,5 @@ not answered the fence. Nobody has shown that a safe fix is impossible.
 
 **Tests.** `TestKnownIssueUnchosenSegmentSurvivesAnOutageAfterAReboot`, `TestKnownIssueSuccessorDiesBeforeItReplacesARebootedReplica`.
 **Workaround.** Restore the site, or declare it lost.
+
+`e2e/knownissues/testdata/record/k20_reboot_with_one_site_down_blocks_streams.py` shows what remains.

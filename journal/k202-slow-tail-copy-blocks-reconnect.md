@@ -8,3 +8,5 @@ abandoned `Hello` or a status request. The reconnect on a healthy node then took
 **Not tried**, for lack of time: let an encoder's takeover copy a tail of a few pages concurrently, or preempt a copy that has no encoder.
 
 **Workaround.** Stop the slow node.
+
+`e2e/knownissues/testdata/handoff/k202_abandoned_tail_copy_blocks_reconnect.py` shows what remains.

@@ -10,3 +10,5 @@
 
 **Still open.** The script still finds a few `unavailable` replies in 5,000. From the code, not traced: a refusal needs a chosen record, and the replicas of an abandoned proposal's segment
 report it live for 1.4 s of the takeover's 1.5 s. Its proposer could tell the probe that it has closed that segment. There was no time to try that.
+
+`e2e/knownissues/testdata/handoff/k203_refused_session_keeps_precedence.py` shows what remains.

@@ -6,3 +6,5 @@ within a round trip of a broadcast's first ack still disconnects its publisher (
 **Cause.** The record does not show the first byte yet, so `sealStream` fences, and only the recovery finds the byte and refuses.
 
 **Not tried**, for lack of time: ask the owner for its committed offset before the fence, as `ReadConditionEpoch` does.
+
+`e2e/knownissues/testdata/handoff/k204_refused_end_fences_first_bytes.py` shows what remains.

@@ -14,3 +14,5 @@ an empty socket was rejected without a trial: packets in a network queue often e
 too low loses input. Undoing K73's fix would lose input as well.
 
 **Test.** `TestOnlyAGapThatTheDelayExplainsReducesTheBacklog`. **Cost:** none.
+
+`e2e/knownissues/testdata/clients/k290_takeover_waits_for_slow_encoder.py` shows what remains.

@@ -5,3 +5,5 @@ sites and an owner that dies right after an ack, 4 of 1,920 read lags exceeded 3
 
 **The cause was not traced, and no fix was tried**, for lack of time. Since 8ce1e6b a reader may wait up to 0.4 s longer for a
 silent owner. That may make this more frequent, and the numbers above predate it.
+
+`e2e/knownissues/testdata/record/k45_last_acked_chunk_is_read_late.py` shows what remains.
