@@ -11,21 +11,20 @@ import (
 
 	"github.com/covey-live/baton/internal/auth"
 	"github.com/covey-live/baton/internal/core/read"
-	"github.com/covey-live/baton/internal/node/logreader"
 	"github.com/covey-live/baton/protocol"
 )
 
 // dataFormat is one value of the "format" parameter.
 type dataFormat struct {
-	// prepareReply, if not nil, runs before the status of a reply is sent.
-	prepareReply func(ctx context.Context, r *http.Request, cursor *logreader.Cursor, follow bool) error
-	setHeader    func(http.Header, *logreader.Cursor)
+	// prepareReply runs before the status of a reply is sent.
+	prepareReply func(ctx context.Context, r *http.Request, source dataSource, follow bool) error
+	setHeader    func(http.Header, dataSource)
 	sendBody     func(context.Context, *bodyWriter, dataSource) error
 }
 
 var dataFormats = map[string]dataFormat{
 	"raw":    {preparePayloads, setPayloadHeader, sendPayloads},
-	"chunks": {nil, setFramesHeader, sendFrames},
+	"chunks": {prepareFrames, setFramesHeader, sendFrames},
 }
 
 func (s *Server) handleStreamData(w http.ResponseWriter, r *http.Request) {
@@ -39,19 +38,14 @@ func (s *Server) handleStreamData(w http.ResponseWriter, r *http.Request) {
 	}
 	ctx, release := s.Keyring.BindContext(r.Context(), claims)
 	defer release()
-	source, err := s.openDataRange(ctx, stream, requested, func(cursor *logreader.Cursor) error {
-		if format.prepareReply == nil {
-			return nil
-		}
-		return format.prepareReply(ctx, r, cursor, follow)
-	})
+	source, err := s.openDataRange(ctx, stream, requested, func(source dataSource) error { return format.prepareReply(ctx, r, source, follow) })
 	if err != nil {
 		writeError(w, err)
 		return
 	}
 	defer source.Close()
 	setSourceHeaders(w.Header(), source, follow)
-	format.setHeader(w.Header(), source.Cursor)
+	format.setHeader(w.Header(), source)
 	sendStreamingBody(w, r, func(body *bodyWriter) error {
 		if follow && r.Header.Get(protocol.AdviceHeader) == "true" {
 			defer s.Publisher.AdviseReader(body.pendingAdvice.Store)()
@@ -85,12 +79,15 @@ func parseDataFormat(r *http.Request, follow bool) (dataFormat, error) {
 
 // preparePayloads waits for the first chunk, because a raw body cannot name the cause of a failure.
 // HEAD has only Content-Length to report, and HTTP/1.0 needs it to mark a truncated reply.
-func preparePayloads(ctx context.Context, r *http.Request, cursor *logreader.Cursor, follow bool) error {
+func preparePayloads(ctx context.Context, r *http.Request, cursor dataSource, follow bool) error {
 	if cursor.StartsAtTimeout() { // A truncated body would make the client repeat this request.
 		return protocol.Errorf(protocol.CodeConflict, "%v", read.NewTimedOutError(r.PathValue("name"), cursor.GetOffset()))
 	}
 	if follow {
 		return nil
+	}
+	if cursor.backlogError != nil && !r.ProtoAtLeast(1, 1) {
+		return cursor.backlogError
 	}
 	if r.Method == http.MethodHead || !r.ProtoAtLeast(1, 1) {
 		return cursor.WaitForEnd(ctx, nil)
@@ -101,22 +98,22 @@ func preparePayloads(ctx context.Context, r *http.Request, cursor *logreader.Cur
 	return nil
 }
 
-func setPayloadHeader(header http.Header, cursor *logreader.Cursor) {
+func setPayloadHeader(header http.Header, cursor dataSource) {
 	header.Set("Content-Type", "application/octet-stream")
-	if cursor.GetEnd() != read.NoEnd {
+	if cursor.GetEnd() != read.NoEnd && cursor.backlogError == nil {
 		header.Set("Content-Length", strconv.FormatUint(uint64(cursor.GetEnd()-cursor.GetOffset()), 10))
 	}
 }
 
 // sendPayloads sends the bytes from the cursor's offset to its end. It fails an incomplete reply that
-// has no header to say so.
+// has no header to say so, or whose client has reason to expect the whole range.
 func sendPayloads(ctx context.Context, body *bodyWriter, cursor dataSource) error {
-	isMarked := cursor.isMarkedIncomplete()
+	mayEndEarly := cursor.isMarkedIncomplete() && cursor.backlogError == nil
 	for body.flush() == nil {
 		offset := cursor.GetOffset()
 		chunks, err := cursor.ReadChunks(ctx, nil)
 		switch {
-		case errors.Is(err, io.EOF) && isMarked:
+		case errors.Is(err, io.EOF) && mayEndEarly:
 			return nil
 		case errors.Is(err, io.EOF):
 			return cursor.checkEnd(offset)
@@ -130,7 +127,15 @@ func sendPayloads(ctx context.Context, body *bodyWriter, cursor dataSource) erro
 	return body.err
 }
 
-func setFramesHeader(header http.Header, _ *logreader.Cursor) {
+// prepareFrames gives a client that retries no start offset until that is final.
+func prepareFrames(_ context.Context, _ *http.Request, source dataSource, _ bool) error {
+	if source.isStartPending {
+		return source.backlogError
+	}
+	return nil
+}
+
+func setFramesHeader(header http.Header, _ dataSource) {
 	header.Set("Content-Type", protocol.ChunksContentType)
 }
 

@@ -79,28 +79,36 @@ func parseBroadcastOffset(r *http.Request) (protocol.Offset, error) {
 
 // findStartTime returns no pending position with mustBeReached, since earlier media may still follow that.
 func (s *Server) findStartTime(ctx context.Context, stream string, at time.Time, mustBeReached bool) (read.Position, error) {
-	position, err := waitForTime(stream, "start_time", at, mustBeReached, func() (read.Position, error) { return s.Reader.FindStartTime(ctx, stream, at) })
-	if err == nil && mustBeReached && position.IsOverdue {
+	position, err := waitForTime(mustBeReached, func() (read.Position, error) { return s.Reader.FindStartTime(ctx, stream, at) })
+	switch {
+	case err != nil || !mustBeReached:
+	case position.IsOverdue:
 		err = read.NewTimedOutError(stream, position.Offset)
+	case position.IsPending:
+		err = newBacklogError(stream, "start_time", at)
 	}
 	return position, err
 }
 
-// findEndTime returns a pending position only if the media up to at cannot be expected soon.
-func (s *Server) findEndTime(ctx context.Context, stream string, at time.Time) (read.Position, error) {
+// findEndTime sets awaitsBacklog if the media up to at is due, and has not arrived.
+func (s *Server) findEndTime(ctx context.Context, stream string, at time.Time) (end read.Position, awaitsBacklog bool, err error) {
 	isDue := at.Sub(s.Reader.GetTime()) < pendingTimeTimeout/2
-	return waitForTime(stream, "end_time", at, isDue, func() (read.Position, error) { return s.Reader.FindEndTime(ctx, stream, at, false) })
+	end, err = waitForTime(isDue, func() (read.Position, error) { return s.Reader.FindEndTime(ctx, stream, at, false) })
+	return end, isDue && end.IsPending && !end.IsOverdue, err
 }
 
-// waitForTime returns the result of findPosition. With mustBeReached, it repeats that while the position
-// is pending and not overdue, and fails after pendingTimeTimeout.
-func waitForTime(stream, parameter string, at time.Time, mustBeReached bool, findPosition func() (read.Position, error)) (read.Position, error) {
-	for deadline := time.Now().Add(pendingTimeTimeout); time.Now().Before(deadline); time.Sleep(pendingTimePollInterval) {
-		if position, err := findPosition(); err != nil || !mustBeReached || !position.IsPending || position.IsOverdue {
+// waitForTime returns the last result of findPosition. With shouldWait, it repeats that for up to
+// pendingTimeTimeout while the position is pending and not overdue.
+func waitForTime(shouldWait bool, findPosition func() (read.Position, error)) (read.Position, error) {
+	for deadline := time.Now().Add(pendingTimeTimeout); ; time.Sleep(pendingTimePollInterval) {
+		if position, err := findPosition(); err != nil || !shouldWait || !position.IsPending || position.IsOverdue || time.Now().After(deadline) {
 			return position, err
 		}
 	}
-	return read.Position{}, protocol.Errorf(protocol.CodeUnavailable, "stream %q has not reached %s=%s; its publisher may have a backlog", stream, parameter, at.Format(time.RFC3339Nano))
+}
+
+func newBacklogError(stream, parameter string, at time.Time) error {
+	return protocol.Errorf(protocol.CodeUnavailable, "stream %q has not reached %s=%s; its publisher may have a backlog", stream, parameter, at.Format(time.RFC3339Nano))
 }
 
 // applyStartTime narrows selection to the HLS segments that end after at.

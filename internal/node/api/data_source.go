@@ -19,25 +19,29 @@ type dataSource struct {
 	// requiredEnd is the offset that a complete reply reaches. It is 0 if every reply is complete,
 	// and read.NoEnd if none is.
 	requiredEnd protocol.Offset
+	// backlogError, if not nil, fails the reply after the committed part, so that the client continues from there.
+	backlogError error
+	// isStartPending reports that bytes before the requested start may still arrive at the cursor's offset.
+	isStartPending bool
 }
 
 // checkEnd returns an error if a reply that ends at end lacks bytes that may still arrive.
 func (d dataSource) checkEnd(end protocol.Offset) error {
-	if end < d.requiredEnd {
+	if d.backlogError == nil && end < d.requiredEnd {
 		return protocol.Errorf(protocol.CodeIncomplete, "stream %q has not reached the end of the requested range, and its publisher has not ended it", d.stream)
 	}
-	return nil
+	return d.backlogError
 }
 
 // isMarkedIncomplete reports whether the header of the reply can already say that checkEnd will fail.
 func (d dataSource) isMarkedIncomplete() bool { return d.checkEnd(d.GetEnd()) != nil }
 
 // openDataRange returns a source that the caller must close. prepare runs before the status of the reply is chosen.
-func (s *Server) openDataRange(ctx context.Context, stream string, requested dataRange, prepare func(*logreader.Cursor) error) (dataSource, error) {
+func (s *Server) openDataRange(ctx context.Context, stream string, requested dataRange, prepare func(dataSource) error) (dataSource, error) {
 	for range maxStartLookups {
 		source, err := s.attemptOpen(ctx, stream, requested)
 		if err == nil {
-			err = prepare(source.Cursor)
+			err = prepare(source)
 		}
 		if err == nil && requested.needsStartLookup() {
 			err = detectTrim(ctx, source.Cursor)
@@ -72,8 +76,12 @@ func (s *Server) attemptOpen(ctx context.Context, stream string, requested dataR
 	// Each lookup holds only for the bytes that were committed then, and the cursor may end later.
 	end := read.Position{Offset: requested.endOffset}
 	if !requested.endTime.IsZero() {
-		if end, err = s.findEndTime(ctx, stream, requested.endTime); err != nil {
+		var awaitsBacklog bool
+		if end, awaitsBacklog, err = s.findEndTime(ctx, stream, requested.endTime); err != nil {
 			return source, err
+		}
+		if awaitsBacklog {
+			source.backlogError = newBacklogError(stream, "end_time", requested.endTime)
 		}
 	}
 	start, err := s.findStart(ctx, stream, requested)
@@ -84,6 +92,7 @@ func (s *Server) attemptOpen(ctx context.Context, stream string, requested dataR
 		return source, err
 	}
 	if source.LimitOffset(end.Offset); start.IsPending {
+		source.isStartPending = true
 		source.LimitOffset(start.Offset)
 	}
 	if end.IsPending {
