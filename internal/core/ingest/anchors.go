@@ -106,7 +106,7 @@ func (t *anchorTracker) anchorAtWriteTime(arrival record.Anchor, fallback int64)
 	}
 	arrival.Time = min(arrival.Time, max(fallback, t.minTime, t.current.Time)) // T1: anchors ascend
 	start := arrival.Time
-	for _, earlier := range []int64{t.lastAnchorTime, t.mediaEndTime} {
+	for _, earlier := range []int64{t.lastAnchorTime, t.getMediaEndTime()} {
 		if earlier <= start+maxLag { // T1: timelines do not overlap
 			arrival.Time = max(arrival.Time, earlier)
 		}
@@ -165,6 +165,15 @@ func (t *anchorTracker) observeChunk(header protocol.ChunkHeader, isFirst bool, 
 	}
 }
 
+// getMediaEndTime returns the time before which no later timeline should start. If the backlog is unknown,
+// media that is ahead of its arrival may only have a late anchor, whose error must not spread.
+func (t *anchorTracker) getMediaEndTime() int64 {
+	if t.drift.isBacklogKnown || t.previous.Time == 0 { // T1: a late anchor delays no other
+		return t.mediaEndTime
+	}
+	return min(t.mediaEndTime, t.previous.Time)
+}
+
 // endBurst anchors the last chunk of a publisher without timestamps.
 func (t *anchorTracker) endBurst() {
 	if !t.hasTimestamps && t.previous.Offset > t.current.Offset {
@@ -195,7 +204,7 @@ func (t *anchorTracker) needsVersion(chosen []record.Anchor, committed protocol.
 // moveAnchors adds the anchors of committed chunks to next. Any other offset may get another session's bytes.
 func (t *anchorTracker) moveAnchors(next *record.Record, committed protocol.Offset) {
 	t.endBurst()
-	next.MediaEndTime = t.mediaEndTime
+	next.MediaEndTime = t.getMediaEndTime()
 	for len(t.pending) > 0 && t.pending[0].Offset < committed {
 		next.Anchors, t.pending = record.AppendAnchor(next.Anchors, t.pending[0]), t.pending[1:]
 	}

@@ -34,6 +34,8 @@ type driftDetector struct {
 	rule driftRule
 	// backlog is the part of the lag that the encoder has reported as such.
 	backlog int64
+	// isBacklogKnown is set for an encoder that keeps none, or that reports it.
+	isBacklogKnown bool
 
 	lags lagHistory
 }
@@ -52,12 +54,13 @@ type lagHistory struct {
 
 func newDriftDetector(isDirect bool) driftDetector {
 	if isDirect {
-		return driftDetector{rule: directRule}
+		return driftDetector{rule: directRule, isBacklogKnown: true}
 	}
 	return driftDetector{rule: backlogRule}
 }
 
 func (d *driftDetector) setBacklog(backlog int64) {
+	d.isBacklogKnown = true
 	if d.rule, d.backlog = backlogRule, backlog; backlog < maxPromptBacklog {
 		d.rule = promptRule
 	}

@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/covey-live/baton/internal/core/engine"
+	"github.com/covey-live/baton/internal/core/read"
 	"github.com/covey-live/baton/internal/core/segment"
 	"github.com/covey-live/baton/internal/testkit/sim/world"
 	"github.com/covey-live/baton/protocol"
@@ -60,6 +61,7 @@ func TestSessionStartsAfterTheDatesOfThePreviousOne(t *testing.T) {
 	r.sendsReports = true
 	r.recordUntil(r.getTime().Add(1800 * time.Millisecond))
 	r.sendChunks(len(r.chunks))
+	r.sendReport()
 	r.publisher.endStream()
 	r.beginSession()
 	r.connectTo("b/1")
@@ -69,6 +71,35 @@ func TestSessionStartsAfterTheDatesOfThePreviousOne(t *testing.T) {
 	}
 	r.recordFor(time.Minute, 10)
 	r.requireTimes(len(r.chunks)-300, 8)
+}
+
+func TestUnreportedBacklogDoesNotDelayTheNextSession(t *testing.T) {
+	r := startRecorder(startCluster(t, 1))
+	r.recordFor(1800*time.Millisecond, 0)
+	r.recordFor(3*time.Second, 10)
+	r.publisher.endStream()
+	r.beginSession()
+	r.connectTo("b/1")
+	r.recordFor(5*time.Second, 1)
+	r.requireTimes(r.sessionIndex+1, 1)
+}
+
+func TestChunkHasItsTimeBeforeItsAnchorIsRecorded(t *testing.T) {
+	r := startRecorder(startCluster(t, 1))
+	r.RunFor(time.Second)
+	r.Network.Filter = func(packet world.Packet) world.Action {
+		if fmt.Sprintf("%T", packet.Message) == "*lease.acceptRequest" {
+			return world.Drop
+		}
+		return world.Deliver
+	}
+	r.recordFor(300*time.Millisecond, 1)
+	snapshot, err := awaitResult(r.cluster, "d/1", func(e *engine.Engine, done func(read.Snapshot, error)) { e.Egress.ResolveSnapshot(streamName, done) })
+	require.NoError(t, err)
+	require.Positive(t, snapshot.CommittedOffset)
+	require.Empty(t, snapshot.Record.GetHistory().Broadcasts, "the version with the first anchor must not be chosen")
+	require.Len(t, snapshot.Record.Anchors, 1)
+	require.InDelta(t, r.chunks[0].recordedAt.UnixMilli(), snapshot.Record.Anchors[0].Time, 10)
 }
 
 func TestEndOfThePreviousBroadcastDoesNotDateAnOfflineStart(t *testing.T) {

@@ -103,6 +103,8 @@ type committedOffsetRequest struct {
 type committedOffsetReply struct {
 	Committed protocol.Offset `cbor:"1,keyasint,omitempty"`
 	IsOwned   bool            `cbor:"2,keyasint,omitempty"`
+	// Anchors are those that the owner has added to the segment. Earlier releases omit them.
+	Anchors []record.Anchor `cbor:"3,keyasint,omitempty"`
 }
 
 type listRequest ListQuery

@@ -37,6 +37,11 @@ var timeMutants = []Mutant{
 		Replacement: "earlier <= start { // T1",
 	},
 	{
+		Name: "T1 a late anchor delays no other", File: "core/ingest/anchors.go", Test: "core/read.TestUnreportedBacklogDoesNotDelayTheNextSession",
+		Original:    "t.previous.Time == 0 { // T1",
+		Replacement: "true { // T1",
+	},
+	{
 		Name: "T2 no backlog that grows", File: "core/ingest/drift.go", Test: "core/read.TestSlowUplinkKeepsItsTimesAndAPauseIsCorrected",
 		Original:    " && rise <= d.rule.maxRise: // T2",
 		Replacement: ": // T2",
@@ -55,5 +60,10 @@ var timeMutants = []Mutant{
 		Name: "T3 the replicas get each anchor", File: "core/ingest/anchors.go", Test: "core/read.TestChunkOfALostOwnerKeepsItsTime",
 		Original:    "[]record.Anchor{o.anchors.current}) // T3",
 		Replacement: "nil) // T3",
+	},
+	{
+		Name: "T3 readers get each anchor", File: "core/read/snapshot.go", Test: "core/read.TestChunkHasItsTimeBeforeItsAnchorIsRecorded",
+		Original:    "reply.Anchors, reply.Committed) // T3",
+		Replacement: "nil, reply.Committed) // T3",
 	},
 }
