@@ -30,6 +30,32 @@ func findLatestBroadcastOffset(chosen record.Record) protocol.Offset {
 	}
 }
 
+// lacksHistory reports that the record may hide an end which the broadcast log has.
+func (st *stream) lacksHistory() bool {
+	return st.record.History == nil && st.record.HasIncompleteHistory() && st.restoredRevision != st.record.Revision
+}
+
+// restoreHistory passes the stream's record to done, with the last end that a first-release node has dropped (B5).
+func (st *stream) restoreHistory(done func(record.Record, error)) {
+	base := st.record
+	if !st.lacksHistory() {
+		done(base, nil)
+		return
+	}
+	st.service.dependencies.Lease.FindLastLoggedBroadcast(st.name, base.StartOffset, base.SealedEnd, func(logged record.Broadcast, err error) {
+		if err != nil {
+			done(base, err)
+			return
+		}
+		if st.lacksHistory() && st.record.Revision == base.Revision {
+			if st.restoredRevision = base.Revision; logged.HasEnded() {
+				st.record.RestoreHistory(logged, 0)
+			}
+		}
+		st.restoreHistory(done)
+	})
+}
+
 // followsEarlierBroadcast reports that the record has replaced the broadcast that the read follows.
 func (r *read) followsEarlierBroadcast() bool {
 	return r.end == NoEnd && r.broadcastOffset < r.stream.record.GetBroadcastStart()

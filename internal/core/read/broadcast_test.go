@@ -166,10 +166,7 @@ func TestFollowerOfAFirstReleaseRecordIsBoundToItsLastBroadcast(t *testing.T) {
 		var r *reader
 		for index, next := range []record.Record{legacy, restored} {
 			next.Revision = record.Revision{Epoch: next.Revision.Epoch + 100*protocol.Epoch(index+1), Version: 1}
-			vote, _ := awaitResult(c, "a/1", func(e *engine.Engine, done func(lease.Vote, error)) {
-				e.Lease.Accept(streamName, next, func(vote lease.Vote) { done(vote, nil) })
-			})
-			require.Equal(t, lease.Granted, vote.Outcome)
+			c.chooseRecord(next)
 			if r == nil {
 				r = c.startReader("e/1", first.acked, true)
 				require.True(t, c.RunUntil(5*time.Second, func() bool { return r.offset == second.acked }))
@@ -177,4 +174,30 @@ func TestFollowerOfAFirstReleaseRecordIsBoundToItsLastBroadcast(t *testing.T) {
 		}
 		require.ErrorIs(t, c.resumeReader("d/1", r.offset, r.broadcastOffset).err, io.EOF, "has_ended=%t", hasEnded)
 	}
+}
+
+func (c *cluster) chooseRecord(next record.Record) {
+	vote, _ := awaitResult(c, "a/1", func(e *engine.Engine, done func(lease.Vote, error)) {
+		e.Lease.Accept(streamName, next, func(vote lease.Vote) { done(vote, nil) })
+	})
+	require.Equal(c.t, lease.Granted, vote.Outcome)
+}
+
+func TestFollowerStopsAtAnEndThatAFirstReleaseNodeDropped(t *testing.T) {
+	c := startSeededCluster(t, 1, 1, getDefaultOptions)
+	first := c.startPublisher("a/1", streamName)
+	c.RunFor(time.Second)
+	first.endStream()
+	second := c.startNextBroadcast(first)
+	second.stopGenerating()
+	second.connection.node.Run(second.connection.owner.Disconnect)
+	c.RunFor(time.Second)
+	legacy := c.resolveSnapshot("a/1").Record
+	legacy.History, legacy.Revision = nil, record.Revision{Epoch: legacy.Revision.Epoch + 100, Version: 1}
+	c.chooseRecord(legacy)
+
+	r := c.resumeReader("d/1", 0, 0)
+	require.ErrorIs(t, r.err, io.EOF)
+	require.Equal(t, first.acked, r.offset)
+	require.Equal(t, first.acked, c.resolveSnapshot("e/1").Record.GetBroadcastStart())
 }

@@ -65,6 +65,10 @@ func (r *read) advance() {
 		r.done(nil, io.EOF)
 		return
 	}
+	if r.needsHistory() {
+		r.resolveRecord()
+		return
+	}
 	if r.followsEarlierBroadcast() && !st.record.Deleted {
 		st.findEarlierBroadcast(st.record, r.broadcastOffset, r.applyBroadcastEnd)
 		return
@@ -84,6 +88,8 @@ func (r *read) advance() {
 		r.findChunks()
 	}
 }
+
+func (r *read) needsHistory() bool { return r.end == NoEnd && r.stream.lacksHistory() }
 
 func (r *read) findChunks() {
 	st := r.stream
@@ -174,7 +180,7 @@ func (r *read) startFetch(source SegmentRange) {
 
 func (r *read) handleFetch(chunks []protocol.Chunk, err error, mayRetry bool) {
 	switch {
-	case len(chunks) > 0 && r.from < r.getCoveredEnd() && !r.followsEarlierBroadcast():
+	case len(chunks) > 0 && r.from < r.getCoveredEnd() && !r.needsHistory() && !r.followsEarlierBroadcast():
 		r.returnChunks(sliceChunks(chunks, r.from, r.getCoveredEnd()))
 	case err == nil:
 		r.advance()

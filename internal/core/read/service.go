@@ -45,6 +45,7 @@ type Lease interface {
 	ListDescriptors(stream string, from protocol.Offset, maxCount int, done func([]record.Descriptor, error))
 	ListDescriptorsBefore(stream string, end protocol.Offset, maxCount int, done func([]record.Descriptor, error))
 	FindLoggedBroadcast(stream string, offset protocol.Offset, done func(record.Broadcast, error))
+	FindLastLoggedBroadcast(stream string, from, end protocol.Offset, done func(record.Broadcast, error))
 }
 
 // Peers is the part of peers.Monitor that reads use.

@@ -33,6 +33,8 @@ type stream struct {
 	isPrefetchingDescriptors bool
 	// loggedBroadcasts holds the broadcasts that reads have needed from the broadcast log.
 	loggedBroadcasts []record.Broadcast
+	// restoredRevision is that of the last record for which restoreHistory has read the broadcast log.
+	restoredRevision record.Revision
 
 	recordQueries   coalescer[record.Record]
 	snapshotQueries coalescer[Snapshot]
@@ -64,7 +66,7 @@ func (st *stream) queryRecord(done func(record.Record, error)) {
 			st.resolveRecord(done)
 			return
 		}
-		done(st.handleResolvedRecord(chosen, err))
+		st.completeQuery(chosen, err, done)
 	})
 }
 
@@ -78,8 +80,16 @@ func (st *stream) refreshRecord() {
 // resolveRecord is like queryRecord, but also seals an open segment that has no live owner.
 func (st *stream) resolveRecord(done func(record.Record, error)) {
 	st.service.dependencies.ResolveRecord(st.name, func(chosen record.Record, err error) {
-		done(st.handleResolvedRecord(chosen, err))
+		st.completeQuery(chosen, err, done)
 	})
+}
+
+func (st *stream) completeQuery(chosen record.Record, err error, done func(record.Record, error)) {
+	if latest, err := st.handleResolvedRecord(chosen, err); err != nil {
+		done(latest, err)
+	} else {
+		st.restoreHistory(done)
+	}
 }
 
 func (st *stream) handleResolvedRecord(chosen record.Record, err error) (record.Record, error) {
