@@ -1,6 +1,9 @@
 package broadcast_test
 
 import (
+	"errors"
+	"maps"
+	"reflect"
 	"testing"
 	"time"
 
@@ -97,4 +100,45 @@ func TestEpochCoversADirectEncoderWhoseInputIsNotCommitted(t *testing.T) {
 		})
 	})
 	require.Zero(t, encoder.ackedAt)
+}
+
+func TestUndeliveredEventsOutliveARecordWithoutAHistory(t *testing.T) {
+	for _, hasNextBroadcast := range []bool{false, true} {
+		c := newCluster(t, 3, true)
+		c.Network.Filter = func(packet world.Packet) world.Action {
+			if advertisement := reflect.ValueOf(packet.Message).Elem().FieldByName("Advertisement"); advertisement.IsValid() {
+				advertisement.FieldByName("Release").SetZero()
+				advertisement.FieldByName("Storage").SetZero()
+			}
+			return world.Deliver
+		}
+		c.restartAllNodes()
+		c.answerEvent = func(protocol.Event) (time.Duration, error) { return time.Millisecond, errors.New("status 503") }
+		c.publishBroadcast("news")
+		c.waitUntil(func() bool { return len(c.eventIDs) > 0 })
+		undeliveredIDs := maps.Clone(c.eventIDs)
+		if c.proposeWithoutHistory("news", 50); hasNextBroadcast {
+			c.publishBroadcast("news")
+		}
+		c.restartAllNodes()
+		c.RunFor(time.Minute)
+
+		var offsets []protocol.Offset
+		c.answerEvent = func(event protocol.Event) (time.Duration, error) {
+			delete(undeliveredIDs, event.ID)
+			offsets = append(offsets, event.Data.Offset)
+			return time.Millisecond, nil
+		}
+		c.RunFor(2 * time.Minute)
+		require.Empty(t, undeliveredIDs, "has_next_broadcast=%t", hasNextBroadcast)
+		require.Equal(t, []protocol.Offset{0, 100}, offsets[:2], "has_next_broadcast=%t", hasNextBroadcast)
+	}
+}
+
+func (c *testCluster) restartAllNodes() {
+	for _, node := range c.Nodes {
+		c.RunFor(5 * time.Second)
+		node.Restart()
+	}
+	c.RunFor(5 * time.Second)
 }

@@ -116,12 +116,13 @@ func (b *Batch) writeBroadcast(stream string, listed record.Broadcast, value []b
 // ReplaceRecord adds the changes from one record of a stream to another. Either may be the zero value.
 func (b *Batch) ReplaceRecord(stream string, stored, next record.Record) {
 	before, after := stored.GetHistory(), next.GetHistory()
+	dropsHistory := next.History == nil && stored.History != nil && next.Exists()
 	for _, listed := range before.Broadcasts {
 		// The entry of a broadcast that moved to the log stays, whether or not this node has that register.
 		isMoved := len(after.Broadcasts) > 0 && listed.EndsBy(after.Broadcasts[0].Start) && !listed.EndsBy(next.StartOffset)
 		// So do those that a node without broadcasts drops, and the merged one, which can have the key of the first (B5).
 		isRestored := stored.History == nil && after.BroadcastCount > 1
-		if (next.History == nil && stored.History != nil || isRestored) && listed.HasEnded() && !listed.EndsBy(next.StartOffset) && next.Exists() {
+		if (dropsHistory || isRestored) && listed.HasEnded() && !listed.EndsBy(next.StartOffset) {
 			continue
 		}
 		if !isMoved && !slices.Contains(after.Broadcasts, listed) {
@@ -133,7 +134,7 @@ func (b *Batch) ReplaceRecord(stream string, stored, next record.Record) {
 			b.PutBroadcast(stream, listed)
 		}
 	}
-	if previous, last := before.GetLastEventPosition(), after.GetLastEventPosition(); previous != last {
+	if previous, last := before.GetLastEventPosition(), after.GetLastEventPosition(); previous != last && !dropsHistory {
 		b.DeletePendingEvent(stream, previous)
 		b.putPendingEvent(PendingEvent{Stream: stream, Position: last, Revision: next.Revision})
 	}

@@ -60,6 +60,7 @@ func (r Record) GetHistory() History {
 	if r.Open != nil {
 		h.PublisherEpoch = r.Open.ID.Epoch
 	}
+	h.MovedThrough = max(NewEventPosition(h.PublisherEpoch, EventStarted), 1) - 1 // B5: the log has the dropped events.
 	if r.StartOffset == r.SealedEnd {
 		return h
 	}
