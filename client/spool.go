@@ -9,6 +9,7 @@ import (
 	"path/filepath"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"syscall"
 
 	"github.com/covey-live/baton/protocol"
@@ -21,6 +22,7 @@ import (
 //	session.backup        a copy that is written first, and read if session.json is torn or corrupt
 //	watermark             the synced position and its CRC-32C, both big-endian; absent in version 1
 //	acked                 the acks since the manifest was written; optional
+//	times                 a timesFile, which dates the unacked chunks; optional
 //	POSITION.chunks       spoolRecords, the first of which starts at the 20-digit POSITION
 //	unacked-*, damaged-*  the files of a SpoolExport; only the user deletes them
 //
@@ -37,6 +39,7 @@ const (
 	backupFileName    = "session.backup"
 	watermarkFileName = "watermark"
 	ackedFileName     = "acked"
+	timesFileName     = "times"
 	chunkFileFormat   = "%020d.chunks"
 	// chunkFileBytes is the size at which the next file starts: 5.6 s of a 6 Mbps stream.
 	chunkFileBytes = 4 << 20
@@ -55,8 +58,13 @@ type spool struct {
 	// hasGap reports that the previous process stopped with HasUnspooledChunks.
 	hasGap bool
 
-	// writeFileBytes belongs to appendChunk.
-	writeFileBytes int64
+	// recoveredMarks are those of earlier processes, and immutable.
+	recoveredMarks []timeMark
+
+	// writeFileBytes and timeline belong to appendChunk.
+	writeFileBytes   int64
+	timeline         timeline
+	hasUnsyncedTimes atomic.Bool
 
 	// syncSlot is a mutex that is held during a sync, and while appendChunk replaces writeFile.
 	// A failed sync is never repeated on its file, because the kernel may have dropped the pages.
@@ -115,6 +123,7 @@ func (s *spool) writeRecord(chunk protocol.Chunk) error {
 			return err
 		}
 	}
+	s.recordWriteTime(chunk.ChunkHeader)
 	synced, _ := s.getPositions()
 	encoded := encodeRecord(spoolRecord{chunk, chunk.Offset - synced})
 	if err := s.files.write(s.writeFile, encoded, s.writeFileBytes); err != nil {
@@ -141,6 +150,9 @@ func (s *spool) syncChunks() (position, error) {
 	synced, end := s.getPositions()
 	if s.syncError != nil || synced == end {
 		return synced, s.syncError
+	}
+	if s.hasUnsyncedTimes.Swap(false) {
+		s.accessTimesFile(s.files.sync)
 	}
 	err := s.files.sync(s.writeFile)
 	if err == nil {
@@ -307,7 +319,7 @@ func (s *spool) deleteSession() error {
 		s.watermarkFile = nil
 	}
 	_ = s.ackedFile.Close() // Windows cannot delete an open file.
-	if err := cmp.Or(s.files.removeIfPresent(s.getPath(ackedFileName)), s.removeManifest()); err != nil {
+	if err := cmp.Or(s.files.removeIfPresent(s.getPath(timesFileName)), s.files.removeIfPresent(s.getPath(ackedFileName)), s.removeManifest()); err != nil {
 		return err
 	}
 	// The backup is last, and no sync follows it: see loadUnclearedSession.

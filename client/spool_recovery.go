@@ -41,6 +41,7 @@ func (s *spool) recoverState() (err error) {
 		}
 	}
 	s.synced = s.end
+	s.loadWriteTimes()
 	if s.watermarkFile, err = s.files.openFile(s.getPath(watermarkFileName), os.O_WRONLY|os.O_CREATE); err != nil || s.metadataError != nil {
 		return err
 	}

@@ -26,11 +26,20 @@ type timeline struct {
 // timeMark is a discontinuity, or the end of a pause that the timestamps omit, as after a sleep of the machine.
 type timeMark struct {
 	start position
-	// originBeforePause is the zero value for a discontinuity.
+	// writtenAt is a result of readClock.
+	writtenAt    time.Time
+	followsPause bool
+	// originBeforePause is the zero value for a discontinuity, and for a mark of an earlier process.
 	originBeforePause time.Time
 }
 
-func (m timeMark) isPause() bool { return !m.originBeforePause.IsZero() }
+// getLastMark returns the zero value if there is none.
+func (t *timeline) getLastMark() (last timeMark) {
+	if len(t.marks) > 0 {
+		last = t.marks[len(t.marks)-1]
+	}
+	return last
+}
 
 func (t *timeline) addChunk(header protocol.ChunkHeader, writtenAt time.Time, acked position) {
 	origin := writtenAt.Add(-header.Timestamp)
@@ -38,17 +47,17 @@ func (t *timeline) addChunk(header protocol.ChunkHeader, writtenAt time.Time, ac
 		t.marks = t.marks[1:]
 	}
 	if header.Flags&protocol.FlagDiscontinuity != 0 {
-		t.origin, t.marks = origin, append(t.marks, timeMark{start: header.Offset})
+		t.origin, t.marks = origin, append(t.marks, timeMark{start: header.Offset, writtenAt: writtenAt})
 		return
 	}
-	for last := len(t.marks) - 1; last >= 0 && t.marks[last].isPause() && t.origin.Sub(origin) > catchUpTolerance; last-- {
+	for last := len(t.marks) - 1; last >= 0 && !t.marks[last].originBeforePause.IsZero() && t.origin.Sub(origin) > catchUpTolerance; last-- {
 		t.origin, t.marks = t.marks[last].originBeforePause, slices.Delete(t.marks, last, last+1)
 	}
 	switch lag := origin.Sub(t.origin); {
 	case t.origin.IsZero() || lag < -catchUpTolerance || header.Timestamp == 0:
 		t.origin = origin
 	case lag > minHiddenPause:
-		t.origin, t.marks = origin, append(t.marks, timeMark{header.Offset, t.origin})
+		t.origin, t.marks = origin, append(t.marks, timeMark{header.Offset, writtenAt, true, t.origin})
 	}
 }
 

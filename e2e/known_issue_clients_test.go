@@ -13,7 +13,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/covey-live/baton/client"
 	"github.com/covey-live/baton/internal/testkit/knownissue"
 )
 
@@ -50,26 +49,6 @@ func TestKnownIssueDeleteThatAProxyDelaysErasesALaterBroadcast(t *testing.T) {
 	require.NoError(t, <-result)
 	_, body := cluster.sendRequest(cluster.Nodes[1], http.MethodGet, "/v1/streams/news/data?offset=3")
 	require.Equal(t, "new", string(body), message)
-}
-
-func TestKnownIssueFirstChunkOfAResumedSpoolIsDatedByItsArrival(t *testing.T) {
-	const message, downtime = "the date of the first chunk is after its publisher closed", 4 * time.Second
-	knownissue.ExpectFailure(t, "K37", message)
-	cluster := startCluster(t)
-	options := client.PublisherOptions{SpoolDirectory: t.TempDir(), Timeout: waitTimeout}
-	offline := client.Config{Resolve: func(context.Context) ([]client.Endpoint, error) { return nil, nil }}
-	publisher, err := client.NewPublisher(offline, "news", options)
-	require.NoError(t, err)
-	stream := &timedStream{testCluster: cluster, name: "news", publisher: publisher}
-	stream.writeChunks(9)
-	require.NoError(t, publisher.Close())
-	closedAt := time.Now()
-	time.Sleep(downtime)
-
-	stream.publisher, err = client.NewPublisher(cluster.newClientConfig(), "news", options)
-	require.NoError(t, err)
-	defer stream.publisher.Close()
-	require.Less(t, stream.getStartTime().Sub(closedAt), downtime/2, message)
 }
 
 func TestKnownIssueAgentAdmitsAnRTMPEncoderWithoutAToken(t *testing.T) {

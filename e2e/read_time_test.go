@@ -3,6 +3,7 @@
 package e2e
 
 import (
+	"context"
 	"fmt"
 	"io"
 	"net/http"
@@ -169,4 +170,24 @@ func TestSessionThatBeganOfflineHasTheTimeOfItsRecording(t *testing.T) {
 	time.Sleep(6 * time.Second)
 	cluster.isolateNodes()
 	require.WithinDuration(t, writtenAt, stream.getStartTime(), 3*time.Second)
+}
+
+func TestFirstChunkOfAResumedSpoolKeepsItsWriteTime(t *testing.T) {
+	const message, downtime = "the date of the first chunk is after its publisher closed", 4 * time.Second
+	t.Parallel()
+	cluster := startCluster(t)
+	options := client.PublisherOptions{SpoolDirectory: t.TempDir(), Timeout: waitTimeout}
+	offline := client.Config{Resolve: func(context.Context) ([]client.Endpoint, error) { return nil, nil }}
+	publisher, err := client.NewPublisher(offline, "news", options)
+	require.NoError(t, err)
+	stream := &timedStream{testCluster: cluster, name: "news", publisher: publisher}
+	stream.writeChunks(9)
+	require.NoError(t, publisher.Close())
+	closedAt := time.Now()
+	time.Sleep(downtime)
+
+	stream.publisher, err = client.NewPublisher(cluster.newClientConfig(), "news", options)
+	require.NoError(t, err)
+	defer stream.publisher.Close()
+	require.Less(t, stream.getStartTime().Sub(closedAt), downtime/2, message)
 }
