@@ -79,7 +79,11 @@ func parseBroadcastOffset(r *http.Request) (protocol.Offset, error) {
 
 // findStartTime returns no pending position with mustBeReached, since earlier media may still follow that.
 func (s *Server) findStartTime(ctx context.Context, stream string, at time.Time, mustBeReached bool) (read.Position, error) {
-	position, err := waitForTime(mustBeReached, func() (read.Position, error) { return s.Reader.FindStartTime(ctx, stream, at) })
+	var timeout time.Duration
+	if mustBeReached {
+		timeout = pendingTimeTimeout
+	}
+	position, err := waitForTime(timeout, func() (read.Position, error) { return s.Reader.FindStartTime(ctx, stream, at) })
 	switch {
 	case err != nil || !mustBeReached:
 	case position.IsOverdue:
@@ -92,16 +96,21 @@ func (s *Server) findStartTime(ctx context.Context, stream string, at time.Time,
 
 // findEndTime sets awaitsBacklog if the media up to at is due, and has not arrived.
 func (s *Server) findEndTime(ctx context.Context, stream string, at time.Time) (end read.Position, awaitsBacklog bool, err error) {
-	isDue := at.Sub(s.Reader.GetTime()) < pendingTimeTimeout/2
-	end, err = waitForTime(isDue, func() (read.Position, error) { return s.Reader.FindEndTime(ctx, stream, at, false) })
+	var timeout time.Duration
+	age := s.Reader.GetTime().Sub(at)
+	isDue := age > -pendingTimeTimeout/2
+	if isDue {
+		timeout = pendingTimeTimeout - max(age, 0)
+	}
+	end, err = waitForTime(timeout, func() (read.Position, error) { return s.Reader.FindEndTime(ctx, stream, at, false) })
 	return end, isDue && end.IsPending && !end.IsOverdue, err
 }
 
-// waitForTime returns the last result of findPosition. With shouldWait, it repeats that for up to
-// pendingTimeTimeout while the position is pending and not overdue.
-func waitForTime(shouldWait bool, findPosition func() (read.Position, error)) (read.Position, error) {
-	for deadline := time.Now().Add(pendingTimeTimeout); ; time.Sleep(pendingTimePollInterval) {
-		if position, err := findPosition(); err != nil || !shouldWait || !position.IsPending || position.IsOverdue || time.Now().After(deadline) {
+// waitForTime returns the last result of findPosition. It repeats that for up to timeout
+// while the position is pending and not overdue.
+func waitForTime(timeout time.Duration, findPosition func() (read.Position, error)) (read.Position, error) {
+	for deadline := time.Now().Add(timeout); ; time.Sleep(pendingTimePollInterval) {
+		if position, err := findPosition(); err != nil || !position.IsPending || position.IsOverdue || !time.Now().Before(deadline) {
 			return position, err
 		}
 	}
