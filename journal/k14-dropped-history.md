@@ -15,8 +15,9 @@ took the whole log for one broadcast.
 **Test.** `TestBroadcastsOutliveARecordWithoutAHistory`. **Cost.** One register write per ended broadcast, and up to two round trips in the first
 takeover of a first-release record.
 
-**Not fixed.** Ends that only the old node saw were never recorded, and a broadcast that is open when it reaches that node is dated by its first seal. Undelivered
-events are still dropped if `webhook.url` is set before the upgrade is complete: logging each at once would double the register writes of a storm.
-The `stream_ended` that is not final is sent by the old binary from its own reading of the replies.
+**Events.** Logging each at once would double the register writes of a storm, so that happens only while a first-release node runs.
+A record without a history refers the delivery to the event log, and acceptors keep their entry for the pending event.
+`TestUndeliveredEventsOutliveARecordWithoutAHistory` shows it. An event is still lost if its proposer dies within two round trips and an old node takes over.
 
-**Test of the rest.** `TestKnownIssueFirstReleaseNodeDropsUndeliveredEvents` writes a record as the old node does. The `stream_ended` has none.
+**No fix is possible for the rest.** Ends that only the old node saw were never recorded, and a broadcast that is open when it reaches that node is dated by its first seal.
+The `stream_ended` that is not final is sent by the old binary from its own reading of the replies, which may all come from old nodes. It has no test.

@@ -11,6 +11,6 @@
 | Arrivals, less the reported backlog | Chosen. A publisher without a backlog gets windows of 3 s. |
 
 A pause is anchored at the chunk where the lag jumped, or where the client lists it. A new session starts at the previous one's end, but only if that is at most 2 s
-ahead: after an hour's upload, a live session would otherwise be an hour late.
+ahead: after an hour's upload, a live session would otherwise be an hour late. That caused [K461](k461-late-anchor-spreads.md).
 
 **Tests.** `dates_test.go` in `internal/core/read`. **Cost.** A fast clock needs many anchors, so a segment rolls when it has used its 16.

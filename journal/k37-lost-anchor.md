@@ -12,7 +12,18 @@
 
 **Test.** `TestChunkOfALostOwnerKeepsItsTime`. **Cost.** One small message per replica and anchor. None is sent during an upgrade.
 
-**Not fixed.** A spool stores no write times, so a first chunk that an earlier process wrote gets its arrival time. An upload faster than real time has no true time to find.
 The promise check still skips sessions whose owner was lost that early, since its faults also restart replicas.
 
-**Tests of the rest.** `TestKnownIssueFirstChunkOfAResumedSpoolIsDatedByItsArrival`, `TestKnownIssueFastUploadIsDatedInTheFuture`.
+**Resumed spools.** A spool stored no write times. The optional file `times` now has those of each process's first chunk, and of each discontinuity
+and pause. A field in the chunk records was rejected, because earlier releases could not read the spool. The times are from the calendar, the only clock that
+outlasts a reboot; one in the future or over 30 days old is ignored. The cost is one write and sync per such chunk.
+Tests: `TestSpoolKeepsWriteTimesAcrossRestarts`, `TestFirstChunkOfAResumedSpoolKeepsItsWriteTime`.
+
+**Fast uploads stay open.** No input says when a file was recorded, and each other choice breaks a promise of 39bfb1f, which documents the future dates.
+
+| Option | Result |
+|---|---|
+| Limit each date to its arrival | An hour of video shares a few seconds, so no clip by time works, and HLS dates overlap. |
+| Count back from the end of the upload | Listed dates change, and overlap the previous broadcast. A program that clips at `started_at` plus a media time gets nothing. |
+
+`TestKnownIssueFastUploadIsDatedInTheFuture` shows it.
