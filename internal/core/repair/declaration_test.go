@@ -45,6 +45,41 @@ func TestDeclarationAfterTwoRebootsNeedsTheFlagOnlyForARolledBackDisk(t *testing
 	}
 }
 
+func TestPeerThatMissedABootReportsOnlyARolledBackDisk(t *testing.T) {
+	for name, isRolledBack := range map[string]bool{"intact": false, "rolled back": true} {
+		t.Run(name, func(t *testing.T) {
+			c := newClusterWithMap(t, world.NewMap(5, 1, 2))
+			lost, rebooted, isolated := c.Nodes[0], c.Nodes[1], c.Nodes[4]
+			c.publishSegments(2)
+			c.RunFor(3 * time.Minute)
+			c.Network.Isolate(isolated.ID)
+			rebooted.Restart()
+			c.RunFor(3 * time.Minute)
+			snapshot := rebooted.Disk.TakeSnapshot()
+			rebooted.Restart()
+			c.RunFor(3 * time.Minute)
+			lost.Crash()
+			if rebooted.Crash(); isRolledBack {
+				rebooted.Disk.RestoreSnapshot(snapshot)
+			}
+			c.Network.Heal()
+			rebooted.Start()
+			c.Network.Filter = func(packet world.Packet) world.Action {
+				if hasType(packet, "*repair.backlogReply") { // The audit of a large disk takes hours.
+					return world.Drop
+				}
+				return world.Deliver
+			}
+			c.RunFor(30 * time.Second)
+			if isRolledBack {
+				require.ErrorContains(t, c.attemptDeclaration(lost), "[b/1] may have lost data")
+			} else {
+				require.NoError(t, c.attemptDeclaration(lost))
+			}
+		})
+	}
+}
+
 // removeLaterFields clears the fields of heartbeats and repair replies that the first release lacks.
 func removeLaterFields(packet world.Packet) {
 	switch {
