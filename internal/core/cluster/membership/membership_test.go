@@ -269,6 +269,19 @@ func (c *testCluster) replaceNodeWithoutPublishing() (proposer *world.Node, vers
 	return proposer, version
 }
 
+// declareSecondLoss overrides the refusal of a second unrepaired site. It requires that the flag has no other
+// effect: no node may lack data, so the declaration marks none as intact.
+func (c *testCluster) declareSecondLoss(via topology.NodeID, site string) {
+	require.ErrorContains(c.t, c.declareLost(via, site, false), "not repaired")
+	c.AfterEvent = func() {
+		for _, node := range c.Nodes {
+			require.False(c.t, node.IsRunning() && c.nodes[node.ID].lease.MayLackData(), "node %s may lack data", node.ID)
+		}
+	}
+	require.NoError(c.t, c.declareLost(via, site, true))
+	c.AfterEvent = nil
+}
+
 func TestSecondLossIsAcceptedAfterAnUnpublishedEndOfAllMoves(t *testing.T) {
 	t.Parallel()
 	c := newCluster(t, 1, 3)
@@ -278,8 +291,7 @@ func TestSecondLossIsAcceptedAfterAnUnpublishedEndOfAllMoves(t *testing.T) {
 	c.RunFor(20 * time.Second)
 	require.True(t, c.getMap(survivors[1]).IsMoving())
 
-	require.ErrorContains(t, c.declareLost(survivors[1], proposer.Site, false), "not repaired")
-	require.NoError(t, c.declareLost(survivors[1], proposer.Site, true))
+	c.declareSecondLoss(survivors[1], proposer.Site)
 	c.waitUntil(func() bool { return c.getMap(survivors[0]).Version >= version })
 }
 
@@ -299,7 +311,7 @@ func TestNewMemberVotesAfterTheOldGroupHasLostItsMajority(t *testing.T) {
 	require.Empty(t, c.nodes["d/1"].lease.ListLocalShards())
 
 	survivor := slices.DeleteFunc(listIDs("bc"), func(id topology.NodeID) bool { return id == proposer.ID })[0]
-	require.NoError(t, c.declareLost(survivor, proposer.Site, true))
+	c.declareSecondLoss(survivor, proposer.Site)
 	c.waitUntil(func() bool { return c.getMap("d/1").Version >= version })
 	require.Len(t, c.nodes["d/1"].lease.ListLocalShards(), testShardCount)
 }
