@@ -37,14 +37,18 @@ var listLargeChunks = sync.OnceValue(func() (chunks []protocol.Chunk) {
 
 // produceBacklog produces large chunks as fast as they are acked, like an encoder that empties its spool.
 func (p *publisher) produceBacklog() {
-	s, chunks := p.simulation, listLargeChunks()
 	for p.backlogBytes > 0 && p.hasResumed && !p.isEndRequested && p.produced-p.acked < backlogWindowBytes {
-		chunk := chunks[s.largeChunkCount%len(chunks)]
-		p.appendChunk(chunk)
-		p.backlogBytes -= len(chunk.Payload)
-		s.largeChunkCount++
-		s.recoveryTimeout += time.Duration(len(chunk.Payload)) * time.Second / minRecoveryBytesPerSecond
+		p.backlogBytes -= p.produceLargeChunk()
 	}
+}
+
+func (p *publisher) produceLargeChunk() (byteCount int) {
+	s, chunks := p.simulation, listLargeChunks()
+	chunk := chunks[s.largeChunkCount%len(chunks)]
+	p.appendChunk(chunk)
+	s.largeChunkCount++
+	s.recoveryTimeout += time.Duration(len(chunk.Payload)) * time.Second / minRecoveryBytesPerSecond
+	return len(chunk.Payload)
 }
 
 // runBacklog has an encoder send a backlog, often to a segment with two replicas. Its replicas then

@@ -8,8 +8,10 @@ import (
 
 func (f *injector) drawStream() *streamWorkload { return drawElement(f.Random, f.streams...) }
 
-func (f *injector) resetConnection(*world.Node) {
-	for _, p := range f.drawStream().listPublishers() {
+func (f *injector) resetConnection(*world.Node) { f.resetConnections(f.drawStream()) }
+
+func (f *injector) resetConnections(stream *streamWorkload) {
+	for _, p := range stream.listPublishers() {
 		if p.connection != nil {
 			p.connection.discardUplink()
 			p.connection.close()
@@ -61,9 +63,11 @@ func (f *injector) detachConnection(p *publisher, isStalled bool) {
 	}
 }
 
-func (f *injector) startSession(*world.Node) {
+func (f *injector) startSession(*world.Node) { f.addPublisher(f.drawStream()) }
+
+func (f *injector) addPublisher(stream *streamWorkload) {
 	const maxPublisherCount = 3
-	if stream := f.drawStream(); !stream.isAbandoned && len(stream.listPublishers()) < maxPublisherCount {
+	if !stream.isAbandoned && len(stream.listPublishers()) < maxPublisherCount {
 		f.startPublisher(stream)
 	}
 }

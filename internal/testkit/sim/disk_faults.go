@@ -26,6 +26,7 @@ func (f *injector) fillAllDisks(*world.Node) {
 
 func (f *injector) failDisk(node *world.Node) {
 	node.Disk.Fail()
+	f.damagedDisks[node] = true
 	f.scheduleRestart(node)
 }
 
@@ -74,6 +75,7 @@ func (f *injector) replaceDisk(node *world.Node, replace func()) {
 	if !f.isDestroyed(node) {
 		f.crashNodes(node)
 		f.oracle.InjectDataLoss(node, replace)
+		f.damagedDisks[node] = true
 	}
 }
 

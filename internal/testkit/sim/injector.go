@@ -67,6 +67,9 @@ var faultTypes = []faultType{
 	{"full_read", 3, (*injector).requestFullRead},
 }
 
+// slowTailFault is enabled by scenario.hasSlowTails.
+var slowTailFault = faultType{name: "slow_tail", inject: (*injector).delayTail}
+
 // injector disturbs a simulation during its fault phase.
 type injector struct {
 	*simulation
@@ -84,10 +87,14 @@ type injector struct {
 	stalls []*stall
 	// activeSplit is nil unless a round is being split.
 	activeSplit *splitRound
+	// activeSlowTail is nil unless a tail is being delayed.
+	activeSlowTail *slowTail
 
 	// lossySite is the site that may have unrepaired data loss, or "".
 	lossySite string
 	snapshots map[*world.Node]world.DiskImage
+	// damagedDisks has the nodes whose disks were replaced, failed, or rebuilt their index.
+	damagedDisks map[*world.Node]bool
 
 	// wrongClockNode is nil until a wall clock has jumped.
 	wrongClockNode *world.Node
@@ -112,8 +119,12 @@ var reliableProfile kindProfile
 // runFaultPhase injects random faults for the scenario's duration, and then ends all of them.
 func (s *simulation) runFaultPhase() {
 	f := &injector{simulation: s, profiles: map[env.Kind]*kindProfile{}, snapshots: map[*world.Node]world.DiskImage{}}
+	f.damagedDisks = map[*world.Node]bool{}
 	for len(f.enabled) == 0 {
 		f.enableFaultTypes()
+	}
+	if s.scenario.hasSlowTails {
+		f.enabled = append(f.enabled, slices.Repeat([]*faultType{&slowTailFault}, len(f.enabled))...)
 	}
 	s.Network.Filter, s.finalRetryProbability = f.filterPacket, 0.75
 	if s.scenario.hasBacklog {
@@ -165,6 +176,7 @@ func (f *injector) enableFaultTypes() {
 
 func (f *injector) injectFault(node *world.Node) {
 	if !f.isStopped && !f.isInLongOutage {
+		f.checkLossReports()
 		fault := drawElement(f.Random, f.enabled...)
 		f.Tracef("fault: %s at %s", fault.name, node.ID)
 		f.oracle.Counters["drawn_"+fault.name]++
@@ -236,6 +248,7 @@ func (f *injector) filterPacket(packet world.Packet) world.Action {
 	}
 	switch {
 	case f.activeSplit != nil && f.activeSplit.shouldHoldPacket(packet),
+		f.activeSlowTail != nil && f.activeSlowTail.shouldHoldPacket(packet),
 		slices.ContainsFunc(f.stalls, func(active *stall) bool { return active.matchPacket(packet) }):
 		return world.Hold
 	case f.DrawBool(profile.dropProbability):

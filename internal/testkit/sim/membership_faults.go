@@ -9,6 +9,7 @@ import (
 	"github.com/covey-live/baton/internal/core/cluster/membership"
 	"github.com/covey-live/baton/internal/core/cluster/topology"
 	"github.com/covey-live/baton/internal/core/engine"
+	"github.com/covey-live/baton/internal/testkit/sim/oracle"
 	"github.com/covey-live/baton/internal/testkit/sim/world"
 )
 
@@ -70,12 +71,33 @@ func (f *injector) loseNodes(preferred *world.Node) {
 				func(service *membership.Service) {
 					service.DeclareLost([]topology.NodeID{node.ID}, acceptsDataLoss, func(err error) {
 						f.traceResult(err)
-						// The node will not return, so the operator overrides a refusal that outlasts the
-						// faults. The oracle still allows no loss.
-						acceptsDataLoss = acceptsDataLoss || f.isStopped && err != nil && strings.Contains(err.Error(), "--accept-data-loss")
+						if f.isStopped && err != nil && strings.Contains(err.Error(), "--accept-data-loss") {
+							acceptsDataLoss = acceptsDataLoss || f.hasUnrestoredLoss(node.Site)
+						}
 					})
 				})
 		})
+	}
+}
+
+// hasUnrestoredLoss reports whether a fault has damaged or destroyed a disk outside excludedSite, and the
+// cluster has not yet confirmed its repair. Only then does the operator override the refusal of a
+// declaration; any other lasting refusal violates progress. The oracle allows no loss in either case.
+func (f *injector) hasUnrestoredLoss(excludedSite string) bool {
+	return slices.ContainsFunc(f.Nodes, func(node *world.Node) bool {
+		member, _ := f.oracle.GetLatestMap().FindNode(node.ID)
+		isUnrestored := node.IsRunning() && f.damagedDisks[node] && f.GetEngine(node).Lease.MayLackData()
+		return node.Site != excludedSite && (member.IsUnrepaired() || isUnrestored)
+	})
+}
+
+// checkLossReports fails if a node that has caught up reports missing data, although no fault has damaged its
+// disk. Such a report makes the cluster refuse the declaration of another site.
+func (f *injector) checkLossReports() {
+	for _, node := range f.selectNodes(f.isCaughtUp) {
+		if !f.damagedDisks[node] && f.GetEngine(node).Lease.MayLackData() {
+			oracle.Failf(oracle.Progress, "node %s reports that it may lack data, but its disk has lost nothing", node.ID)
+		}
 	}
 }
 
@@ -100,6 +122,7 @@ func (f *injector) sendCommand(command func(*membership.Service)) {
 // repeatCommand acts as an operator who repeats an idempotent command until every node shows its
 // effect, and no disk can lose that any more.
 func (f *injector) repeatCommand(hasEffect func(*topology.Map) bool, command func(*membership.Service)) {
+	f.checkLossReports()
 	lacksEffect := slices.ContainsFunc(f.Nodes, func(node *world.Node) bool { return node.IsRunning() && !hasEffect(node.Env.Topology.Map()) })
 	if lacksEffect {
 		f.sendCommand(command)

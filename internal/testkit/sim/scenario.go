@@ -48,6 +48,8 @@ type scenario struct {
 	// multiply the cost of a run.
 	hasBacklog         bool
 	longOutageDuration time.Duration
+	// hasSlowTails makes half of the faults slow tails, and lets a segment hold them.
+	hasSlowTails bool
 }
 
 func drawElement[T any](random *rand.Rand, elements ...T) T {
@@ -102,6 +104,11 @@ func drawScenario(random *rand.Rand) scenario {
 		drawn.streamCount, drawn.chunkInterval, drawn.segmentChunkCount, drawn.maxSegmentAge = 1, 400*time.Millisecond, 1000, time.Minute
 	case rank <= 8:
 		drawn.hasBacklog, drawn.maxSegmentAge = true, time.Minute
+	case rank <= 24:
+		// A slow tail needs a publisher that is connected, so other faults are sparse.
+		drawn.hasSlowTails, drawn.faultProbability, drawn.meanFaultInterval = true, 0.15, 300*time.Millisecond
+		drawn.unreliableKindProbability, drawn.maxFaultDuration = 0, min(drawn.maxFaultDuration, time.Second)
+		drawn.faultPhaseDuration = max(drawn.faultPhaseDuration, 2*slowTailDuration)
 	}
 	if drawn.hasBacklog || random.IntN(8) == 0 {
 		drawn.capacity = capacity{
@@ -122,7 +129,7 @@ func (s scenario) buildClusterConfig(seed uint64, random *rand.Rand) ClusterConf
 		}
 	}
 	options := engine.DefaultOptions()
-	if !s.hasBacklog {
+	if !s.hasLargeChunks() {
 		options.Ingest.MaxSegmentBytes = int64(s.segmentChunkCount * s.maxChunkBytes / 2)
 	}
 	options.Ingest.MaxSegmentAge = s.maxSegmentAge
@@ -136,12 +143,14 @@ func (s scenario) buildClusterConfig(seed uint64, random *rand.Rand) ClusterConf
 		Seed:           seed,
 		Map:            topology.NewMap(nodes, s.shardCount),
 		Options:        options,
-		EncodeMessages: random.IntN(16) == 0 && !s.hasBacklog, // Encoding copies the payloads.
+		EncodeMessages: random.IntN(16) == 0 && !s.hasLargeChunks(), // Encoding copies the payloads.
 		HasLinkEvents:  random.IntN(2) == 0,
 
 		WitnessSurvivalProbability: drawElement(random, 0, 0.7, 1),
 	}
 }
+
+func (s scenario) hasLargeChunks() bool { return s.hasBacklog || s.hasSlowTails }
 
 func (s scenario) describeNode(siteIndex, nodeNumber int) topology.Node {
 	node := world.DescribeNode(string(rune('a'+siteIndex)), nodeNumber)

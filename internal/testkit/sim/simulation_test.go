@@ -26,6 +26,7 @@ func TestFixedSeedsKeepThePromises(t *testing.T) {
 		"baton_lease_catch_up_repeats_total",
 		"baton_lease_handovers_total",
 		"baton_lease_verified_restarts_total",
+		"sim_delayed_tail_pages",
 		"sim_recovered_unchosen_records",
 		"sim_data_loss_in_another_site",
 	} {

@@ -21,6 +21,7 @@ func (f *injector) refuseRequests(node *world.Node) {
 func (f *injector) rebuildIndex(node *world.Node) {
 	node.Disk.IsRebuildingIndex = true
 	node.Disk.RestoreDeletedChunks()
+	f.damagedDisks[node] = true
 	f.scheduleReversal(func() { node.Disk.IsRebuildingIndex = false })
 }
 

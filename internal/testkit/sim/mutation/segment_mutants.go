@@ -127,6 +127,12 @@ var segmentMutants = []Mutant{
 		SeedCount: 5000,
 	},
 	{
+		Name: "S4 a discarded copy keeps its segment ID", File: "core/ingest/takeover_tail.go", Test: "testkit/sim.TestDiscardedCopyOfASlowTailSharesNoSegmentID",
+		Original:    "segment.ErrTailSlow) && t.tailCopy == nil:",
+		Replacement: "segment.ErrTailSlow):",
+		SeedCount:   1000,
+	},
+	{
 		Name: "S4 confirm a data loss", File: "core/ingest/takeover.go", Test: "testkit/sim.TestMovedTailIsNotReportedAsDataLoss",
 		Original:    "case snapshot.Promised > t.epoch:",
 		Replacement: "case false:",

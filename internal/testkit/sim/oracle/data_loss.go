@@ -40,6 +40,9 @@ func (o *Oracle) ForgetDataLoss() bool {
 	if slices.ContainsFunc(o.streams, (*Stream).hasUncertainRegister) || o.CheckReplication(durableSiteCount) != nil {
 		return false
 	}
+	for key, copies := range o.destroyedCopies {
+		o.forgottenCopies[key] = append(o.forgottenCopies[key], copies...)
+	}
 	clear(o.destroyedCopies)
 	return true
 }

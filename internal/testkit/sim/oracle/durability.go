@@ -75,7 +75,7 @@ func (s *Stream) listSegmentVersions(candidate *record.Record, offset protocol.O
 func (s *Stream) checkCopies(candidate *record.Record, segment *record.Descriptor, chunk protocol.Chunk) {
 	var buffer [record.ReplicaCount]string
 	sites, hasIntactCopy := buffer[:0], false
-	for _, replica := range s.listHolders(segment) {
+	for _, replica := range s.listHolders(segment, chunk.Offset) {
 		stored, found := s.findCopy(segment, replica, chunk.Offset)
 		if !found {
 			continue
@@ -96,11 +96,12 @@ func (s *Stream) checkCopies(candidate *record.Record, segment *record.Descripto
 	}
 }
 
-// listHolders returns the replicas of segment. For one that is archived and reduced to two, it adds those of
-// earlier versions: such a node must keep its copy, and list it again, unless it has verified both others.
-func (s *Stream) listHolders(segment *record.Descriptor) []record.Replica {
+// listHolders returns the replicas of segment. A fault may destroy one of the two copies of an archived segment
+// after its verification, and before the third is dropped. Only then do the replicas of earlier versions count:
+// such a node must keep its copy, and list it again.
+func (s *Stream) listHolders(segment *record.Descriptor, offset protocol.Offset) []record.Replica {
 	holders := segment.Replicas
-	if segment.Archived && len(holders) == durableSiteCount {
+	if segment.Archived && len(holders) == durableSiteCount && s.lacksOnlyForgottenCopies(segment, offset) {
 		for _, version := range s.descriptors[s.findDescriptorIndex(segment.Start)].proposals {
 			if version.value.Version < segment.Version {
 				holders = slices.Concat(holders, version.value.Replicas)
@@ -110,13 +111,31 @@ func (s *Stream) listHolders(segment *record.Descriptor) []record.Replica {
 	return holders
 }
 
+// lacksOnlyForgottenCopies reports whether a replica lacks offset, and each such replica lost it
+// to a fault before the last ForgetDataLoss.
+func (s *Stream) lacksOnlyForgottenCopies(segment *record.Descriptor, offset protocol.Offset) (lacksCopy bool) {
+	forgotten := s.oracle.forgottenCopies[record.SegmentKey{Stream: s.Name, ID: segment.ID}]
+	for _, replica := range segment.Replicas {
+		if _, found := s.findCopy(segment, replica, offset); !found {
+			if _, lacksCopy = findDestroyedCopy(forgotten, s.oracle.world.GetNode(replica.Node), offset); !lacksCopy {
+				return false
+			}
+		}
+	}
+	return lacksCopy
+}
+
 // findCopy returns the replica's chunk that contains offset, even if a fault has destroyed it.
 func (s *Stream) findCopy(segment *record.Descriptor, replica record.Replica, offset protocol.Offset) (chunkCopy, bool) {
 	key, node := record.SegmentKey{Stream: s.Name, ID: segment.ID}, s.oracle.world.GetNode(replica.Node)
 	if chunk, found := node.Disk.FindChunk(key, offset); found {
 		return chunkCopy{Chunk: chunk, node: node}, true
 	}
-	for _, destroyed := range s.oracle.destroyedCopies[key] {
+	return findDestroyedCopy(s.oracle.destroyedCopies[key], node, offset)
+}
+
+func findDestroyedCopy(copies []chunkCopy, node *world.Node, offset protocol.Offset) (chunkCopy, bool) {
+	for _, destroyed := range copies {
 		if destroyed.node == node && destroyed.Offset <= offset && offset < destroyed.End() {
 			return destroyed, true
 		}

@@ -9,7 +9,7 @@
 //   - It is synced, unchanged, on replicas of that log in two sites. A copy that an injected fault
 //     destroyed still counts, but never as the only one. An archive that survives the loss of a
 //     site replaces both.
-//   - An epoch has one proposer, and a ballot one value.
+//   - An epoch has one proposer, a ballot one value, and a segment ID one writer.
 package oracle
 
 import (
@@ -63,10 +63,12 @@ type Oracle struct {
 	streams []*Stream
 	// maps has every version of the cluster map that a node has used.
 	maps []*topology.Map
-	// destroyedCopies holds what injected faults have destroyed since the last ForgetDataLoss.
-	destroyedCopies map[record.SegmentKey][]chunkCopy
+	// destroyedCopies holds what injected faults have destroyed since the last ForgetDataLoss, and
+	// forgottenCopies what they destroyed before it.
+	destroyedCopies, forgottenCopies map[record.SegmentKey][]chunkCopy
 	// lastDecoded, by key, lets the acceptors of a round share one decoding.
-	lastDecoded map[string]decodedRegister
+	lastDecoded   map[string]decodedRegister
+	segmentWrites map[record.SegmentKey]segmentWrites
 
 	policy                Policy
 	objectCount           int
@@ -85,9 +87,11 @@ func New(observed *world.World, policy Policy) *Oracle {
 		world:           observed,
 		lastDecoded:     map[string]decodedRegister{},
 		destroyedCopies: map[record.SegmentKey][]chunkCopy{},
+		segmentWrites:   map[record.SegmentKey]segmentWrites{},
+		forgottenCopies: map[record.SegmentKey][]chunkCopy{},
 		policy:          policy,
 	}
-	observed.AfterEvent = o.observeArchive
+	observed.AfterEvent, observed.Network.OnSend = o.observeArchive, o.checkSegmentID
 	return o
 }
 
