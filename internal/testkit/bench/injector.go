@@ -30,11 +30,14 @@ type injector struct {
 }
 
 func newInjector(plan *workload.Plan, clock workload.Clock, monitor *monitor) *injector {
-	return &injector{plan: plan, clock: clock, monitor: monitor, conditionTimes: map[time.Duration]time.Duration{}}
+	return &injector{
+		plan: plan, clock: clock, monitor: monitor, conditionTimes: map[time.Duration]time.Duration{},
+		result: report.Measurements{FaultCounts: map[workload.FaultType]int{}},
+	}
 }
 
-// applyFaults returns after the last step, or when ctx ends.
-func (i *injector) applyFaults(ctx context.Context) {
+// applyFaults applies the faults of the plan, and those from unplanned, until ctx ends.
+func (i *injector) applyFaults(ctx context.Context, unplanned <-chan workload.Fault) {
 	conditionTimes := i.plan.NodeFaults.ListBoundaries(func(f workload.Fault) bool {
 		return f.Type == workload.FaultPartition || f.Type == workload.FaultSlowDisk || f.Type == workload.FaultSlowLink
 	})
@@ -44,7 +47,25 @@ func (i *injector) applyFaults(ctx context.Context) {
 		group.Go(func() { i.runSteps(ctx, controller.listStepTimes(), controller.applyStep) })
 		group.Go(func() { i.runSteps(ctx, conditionTimes, i.newConditionStep(node.process)) })
 	}
+	for ctx.Err() == nil {
+		select {
+		case fault := <-unplanned:
+			i.startUnplannedFault(ctx, &group, fault)
+		case <-ctx.Done():
+		}
+	}
 	group.Wait()
+}
+
+func (i *injector) startUnplannedFault(ctx context.Context, group *sync.WaitGroup, fault workload.Fault) {
+	interval := workload.Interval{Start: fault.At.Duration, End: fault.At.Duration + fault.Duration.Duration}
+	for _, node := range i.monitor.nodes {
+		if fault.Target.Matches(node.process.Node) {
+			i.result.FaultCounts[fault.Type]++
+			controller := newProcessController(node, workload.Schedule{node.process.ID: {{Fault: fault, Interval: interval}}})
+			group.Go(func() { i.runSteps(ctx, controller.listStepTimes(), controller.applyStep) })
+		}
+	}
 }
 
 // runSteps calls step at each of times. Once ctx ends, only overdue steps run.
@@ -111,7 +132,6 @@ func (i *injector) findIsolations() map[string]workload.Intervals {
 
 // getMeasurements counts the faults, after applyFaults has returned.
 func (i *injector) getMeasurements() *report.Measurements {
-	i.result.FaultCounts = map[workload.FaultType]int{}
 	lateCount := 0
 	countFault := func(faultType workload.FaultType, start time.Duration) {
 		if start <= i.plan.GetDrainEnd() {

@@ -30,6 +30,12 @@ const (
 //go:embed demo.yaml
 var workloadText []byte
 
+// ownerFaults follow the workload's faults. A client connects to its standby within 2 s, before the next one.
+var ownerFaults = []workload.Fault{
+	{Type: workload.FaultKill, At: workload.Seconds{Duration: 8 * time.Second}, Duration: workload.Seconds{Duration: workload.Forever}, Disk: workload.DiskSame},
+	{Type: workload.FaultPause, At: workload.Seconds{Duration: 12 * time.Second}, Duration: workload.Seconds{Duration: 20 * time.Second}},
+}
+
 // Run runs the demo. It returns nil only if every promise held.
 func Run(ctx context.Context, output io.Writer) error {
 	parsed, err := workload.Parse(workloadText)
@@ -37,8 +43,8 @@ func Run(ctx context.Context, output io.Writer) error {
 		return err
 	}
 	fmt.Fprintln(output, "A reporter in Amsterdam streams at 6 Mbps. A viewer in Istanbul reads the stream live.")
-	narrator := &narrator{output: output, pending: describeFaults(parsed.Faults)}
-	result, err := bench.RunLocal(ctx, bench.LocalOptions{Options: bench.Options{
+	narrator := newNarrator(output, parsed.Faults)
+	result, err := bench.RunLocal(ctx, bench.LocalOptions{UnplannedFaults: narrator.startedFaults, Options: bench.Options{
 		WorkloadText:     workloadText,
 		OnStage:          func(description string) { fmt.Fprintf(output, "\n%s\n", description) },
 		OnProgress:       narrator.printProgress,
@@ -48,7 +54,7 @@ func Run(ctx context.Context, output io.Writer) error {
 	if err != nil {
 		return err
 	}
-	if err := checkPromises(result, len(parsed.Faults)); err != nil {
+	if err := checkPromises(result, len(parsed.Faults)+len(ownerFaults)); err != nil {
 		result.PrintSummary(output)
 		return err
 	}
@@ -104,18 +110,42 @@ func describeFaults(faults []workload.Fault) []event {
 	return events
 }
 
-// narrator prints faults and resumes in the order of their times.
+// narrator prints faults and resumes in the order of their times, and starts ownerFaults.
 type narrator struct {
 	output        io.Writer
 	pending       []event
 	lastPrintTime time.Duration
+
+	remainingFaults []workload.Fault
+	startedFaults   chan workload.Fault
+	lastResume      load.Resume
+	// lastTarget is the site of the last of startedFaults.
+	lastTarget string
+}
+
+func newNarrator(output io.Writer, planned []workload.Fault) *narrator {
+	return &narrator{output: output, pending: describeFaults(planned), remainingFaults: ownerFaults, startedFaults: make(chan workload.Fault, len(ownerFaults))}
+}
+
+// startDueFault postpones a fault until the publisher has an owner that the previous one did not hit.
+func (n *narrator) startDueFault(elapsed time.Duration) {
+	if len(n.remainingFaults) == 0 || elapsed < n.remainingFaults[0].At.Duration || n.lastResume.Node.Site == n.lastTarget {
+		return
+	}
+	fault := n.remainingFaults[0]
+	n.remainingFaults, n.lastTarget = n.remainingFaults[1:], n.lastResume.Node.Site
+	fault.Target, fault.At.Duration = workload.Selector(n.lastTarget), max(elapsed, n.lastResume.Time)
+	n.pending = append(n.pending, describeFaults([]workload.Fault{fault})...)
+	n.startedFaults <- fault
 }
 
 func (n *narrator) printProgress(elapsed time.Duration, progress *load.Progress) {
 	for _, resume := range progress.Resumes {
 		n.pending = append(n.pending, event{resume.Time, fmt.Sprintf("OWNER   %s, epoch %d, from offset %s, after %v",
 			resume.Node.Site, resume.Epoch, humanize.Comma(int64(resume.Offset)), resume.Delay.Round(time.Millisecond))})
+		n.lastResume = resume
 	}
+	n.startDueFault(elapsed)
 	if elapsed-n.lastPrintTime >= statusInterval {
 		n.pending = append(n.pending, event{elapsed, "        " + humanize.Bytes(progress.AckedBytes) + " acked"})
 	}

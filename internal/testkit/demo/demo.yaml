@@ -1,5 +1,4 @@
-# Each fault must hit the current owner. Amsterdam and Milan are by far the nearest pair, so each is the
-# standby of the other. A client connects to its standby within 2 s, before the next fault.
+# demo.go adds the faults whose target is the current owner.
 duration_s: 35
 sites:
   - {name: Amsterdam, region: west}
@@ -20,5 +19,3 @@ broadcasters: [{site_weights: {Amsterdam: 1}, start_s: 0, reconnect_to: other_re
 readers: [{site_weights: {Istanbul: 1}, start_s: 0, start_position: beginning}]
 faults:
   - {at_s: 3, type: disconnect, target: Amsterdam, duration_s: 1}
-  - {at_s: 8, type: kill, target: Milan}
-  - {at_s: 12, type: pause, target: Amsterdam, duration_s: 20}
