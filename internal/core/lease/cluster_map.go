@@ -92,14 +92,30 @@ func (s *Service) DeclareLost(nodes []topology.NodeID) {
 	s.broadcastNotice(s.newMapNotice(false))
 }
 
+// StoreDeclaration calls DeclareLost and then done, once nodes are synced as lost; or never if the store fails.
+// Otherwise a peer could apply a declaration that this node, after a crash, reports as refused.
+func (s *Service) StoreDeclaration(nodes []topology.NodeID, done func()) {
+	s.storedLost = append(s.storedLost, nodes...)
+	s.saveMap()
+	s.WaitUntilSynced(func() {
+		s.DeclareLost(nodes)
+		done()
+	})
+}
+
+// mergeLostNodes returns the value of declaredLost for chosen that includes added.
+func (s *Service) mergeLostNodes(chosen *topology.Map, added []topology.NodeID) []topology.NodeID {
+	merged := slices.DeleteFunc(slices.Concat(s.declaredLost, added), chosen.IsLost)
+	slices.Sort(merged)
+	return slices.Compact(merged)
+}
+
 // mergeMap applies whatever is new in chosen and declaredLost, and reports whether anything was.
 func (s *Service) mergeMap(chosen *topology.Map, declaredLost []topology.NodeID) bool {
 	if chosen.Version <= s.chosenMap.Version {
 		chosen = s.chosenMap
 	}
-	declaredLost = slices.DeleteFunc(slices.Concat(s.declaredLost, declaredLost), chosen.IsLost)
-	slices.Sort(declaredLost)
-	if declaredLost = slices.Compact(declaredLost); chosen == s.chosenMap && slices.Equal(declaredLost, s.declaredLost) {
+	if declaredLost = s.mergeLostNodes(chosen, declaredLost); chosen == s.chosenMap && slices.Equal(declaredLost, s.declaredLost) {
 		return false
 	}
 	s.env.Logger.Info("cluster map changed", "version", chosen.Version, "declared_lost", declaredLost)
@@ -109,7 +125,7 @@ func (s *Service) mergeMap(chosen *topology.Map, declaredLost []topology.NodeID)
 
 // saveMap does not wait for the sync, because every later report and vote does.
 func (s *Service) saveMap() {
-	stored := storedMap{Format: storeFormat, Chosen: s.chosenMap, DeclaredLost: s.declaredLost, localState: s.local}
+	stored := storedMap{Format: storeFormat, Chosen: s.chosenMap, DeclaredLost: s.mergeLostNodes(s.chosenMap, s.storedLost), localState: s.local}
 	s.table.write([]env.KeyValue{{Key: mapKey, Value: encodeValue(stored)}}, func() {})
 }
 

@@ -40,6 +40,8 @@ type Service struct {
 	chosenMap *topology.Map
 	// declaredLost is sorted and immutable, and has only nodes that chosenMap does not show as lost.
 	declaredLost []topology.NodeID
+	// storedLost has the arguments of StoreDeclaration, which are written before they take effect.
+	storedLost   []topology.NodeID
 	lostNodes    map[topology.NodeID]bool
 	leavingNodes map[topology.NodeID]bool
 	nextNoticeAt map[topology.NodeID]time.Duration

@@ -59,6 +59,19 @@ func TestDeclarationThatOnlyItsCoordinatorAppliedStillCounts(t *testing.T) {
 	require.NoError(t, c.declareLost("b/1", "a", true))
 }
 
+func TestDeclarationThatHasSpreadSurvivesACrashOfItsCoordinator(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 1, 5)
+	c.backlog.UnderReplicatedSegments = 1
+	c.crashNodes("de")
+	coordinator := c.GetNode("a/1")
+	coordinator.Disk.RegisterSyncLatency = 100 * time.Millisecond
+	coordinator.Run(func() { c.nodes["a/1"].DeclareLost(listIDs("e"), false, func(error) {}) })
+	c.waitUntil(func() bool { return c.getMap("b/1").IsLost("e/1") })
+	coordinator.Restart()
+	require.True(t, c.getMap("a/1").IsLost("e/1"), "it would report a refusal, after which a conflicting declaration passes")
+}
+
 func TestNodeThatAnotherReachesIsNotDeclaredLost(t *testing.T) {
 	t.Parallel()
 	c := newCluster(t, 1, 3)
