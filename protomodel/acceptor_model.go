@@ -18,6 +18,7 @@ type acceptorConfig struct {
 	Snapshots, Reader, Move bool // Snapshots adds rollback to any earlier disk state
 	Directed                bool // restricts scheduling and restarts so that BFS reaches 8 restarts; see emitDirected
 	Witness, StaleWitness   bool // restarts of the process alone, and boots that ignore the witness; see acceptor_witness.go
+	Join                    bool // with Move and without Witness, one node is in both groups; see acceptor_join.go
 }
 
 type acceptorDisk struct {
@@ -120,6 +121,9 @@ func (config *acceptorConfig) CreateInitialState() (state acceptorState) {
 		member.witness = diskVersion{boot: 1, sequence: 1}
 		member.disk.version, member.disk.resumable = member.witness, true
 	}
+	if config.Join {
+		state.members[config.GroupSize].disk.resumable = true
+	}
 	return state
 }
 
@@ -161,6 +165,9 @@ func (config *acceptorConfig) EmitSuccessors(state *acceptorState, emit func(Ste
 		config.emitDirected(state, emit)
 		return
 	}
+	if config.Join {
+		config.emitJoin(state, emit)
+	}
 	for index := range config.getMemberCount() {
 		member := &state.members[index]
 		switch {
@@ -169,6 +176,7 @@ func (config *acceptorConfig) EmitSuccessors(state *acceptorState, emit func(Ste
 			config.emitCatchUp(state, index, emit)
 		case !member.disk.initialized:
 			config.emitHandover(state, index, emit)
+			config.emitInheritance(state, index, emit)
 		case !member.disk.retired:
 			config.emitVotes(state, index, emit)
 		}
@@ -180,7 +188,7 @@ func (config *acceptorConfig) EmitSuccessors(state *acceptorState, emit func(Ste
 			}
 		}
 		if state.restartCount < config.RestartCount {
-			config.emitRestart(state, index, emit)
+			config.emitNodeRestart(state, index, emit)
 		}
 	}
 }
@@ -357,7 +365,7 @@ func (config *acceptorConfig) emitRestart(state *acceptorState, index int, emit 
 	if member.quorum = (quorum{}); !config.Has(noL5) {
 		member.phase = learning
 	}
-	emit(Step{"restart member %d, intact disk", index, 0, 0}, next)
+	emit(Step{intactDiskFormat, index, 0, 0}, next)
 	otherLostCount, otherWiped := 0, false
 	for peer := range config.getMemberCount() {
 		if peer != index && hasBit(config.getGroupMask(index), peer) && state.members[peer].lost {

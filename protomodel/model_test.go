@@ -10,6 +10,7 @@ const (
 	lostChunk      = "acked or read chunk is not in the latest chosen log"
 	lostRecord     = "a chosen record was lost"
 	duplicateEpoch = "two winners of one epoch"
+	twoLosses      = "two conflicting declarations took effect"
 )
 
 // TestScenarios runs the searches that take seconds. run.sh has the others.
@@ -39,6 +40,21 @@ func TestScenarios(t *testing.T) {
 		{specification: "A-witness:noW1ReleaseEvidence", expectedViolation: lostChunk},
 		{specification: "A-witness:noW2Boots", expectedViolation: lostChunk},
 		{specification: "B3-witness-stale:noW3PeerCheck", prefixFile: "stale_witness_prefix.txt", expectedViolation: duplicateEpoch},
+
+		{specification: "A-slow-tail"},
+		{specification: "A-slow-tail:noS4IgnoreQuorum", expectedViolation: lostChunk},
+		{specification: "A-slow-tail:noS4NewEpoch", expectedViolation: segmentViolations[changedContent]},
+
+		{specification: "B3-join-deep", runCount: 10_000},
+		{specification: "B3-join-deep:noJoinBaseBoot", runCount: 10_000, expectedViolation: lostRecord},
+		{specification: "B3-join-deep:noJoinCatchUp", runCount: 10_000, expectedViolation: lostRecord},
+		{specification: "B3-join-deep:noInheritMarker", runCount: 10_000, expectedViolation: lostRecord},
+
+		{specification: "D"},
+		{specification: "D:noLossMajority", expectedViolation: twoLosses},
+		{specification: "D:noLossPending", expectedViolation: twoLosses},
+		{specification: "D:noLossSync", expectedViolation: twoLosses},
+		{specification: "D:expirePendingLoss", expectedViolation: twoLosses},
 
 		// A bare count of syncs accepts a boot on an empty disk that died before it caught up, an older
 		// snapshot with a higher count, and a disk with a corrupt chunk.

@@ -68,6 +68,14 @@ var (
 	noW1ReleaseEvidence = defineOption("noW1ReleaseEvidence")
 	noW2Boots           = defineOption("noW2Boots")
 	noW3PeerCheck       = defineOption("noW3PeerCheck")
+	noS4IgnoreQuorum    = defineOption("noS4IgnoreQuorum")
+	noS4NewEpoch        = defineOption("noS4NewEpoch")
+	noJoinBaseBoot      = defineOption("noJoinBaseBoot")
+	noJoinCatchUp       = defineOption("noJoinCatchUp")
+	noInheritMarker     = defineOption("noInheritMarker")
+	noLossMajority      = defineOption("noLossMajority")
+	noLossPending       = defineOption("noLossPending")
+	noLossSync          = defineOption("noLossSync")
 
 	// A bare count of syncs as the witness. Each option removes one thing that such a count lacks.
 	counterWithoutCatchUp = defineOption("counterWithoutCatchUp")
@@ -91,6 +99,7 @@ var (
 	tokenlessHello       = defineOption("tokenlessHello")
 	noAttemptInRecord    = defineOption("noAttemptInRecord")
 	singleRefusalIsFinal = defineOption("singleRefusalIsFinal")
+	expirePendingLoss    = defineOption("expirePendingLoss")
 
 	// Additional invariants, and one fault outside the fault model.
 	checkStaleFence   = defineOption("checkStaleFence")

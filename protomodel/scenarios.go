@@ -8,6 +8,7 @@ import (
 var segmentScenarios = map[string]segmentConfig{
 	"A-two-epochs":              {Epochs: []uint8{1, 2}, NodeCount: 3, ReplicaCount: 3, ChunkCount: 1, RestartCount: 1, RollCount: 1, Watermarks: true, Kinds: true, Deletion: true},
 	"A-two-chunks":              {Epochs: []uint8{1, 2}, NodeCount: 3, ReplicaCount: 3, ChunkCount: 2, RestartCount: 1, Watermarks: true},
+	"A-slow-tail":               {Epochs: []uint8{1, 2}, NodeCount: 3, ReplicaCount: 3, ChunkCount: 2, RestartCount: 1, SlowTails: true},
 	"A-buffered":                {Epochs: []uint8{1, 2}, NodeCount: 3, ReplicaCount: 3, ChunkCount: 1, RestartCount: 3, BufferedWrites: true},
 	"A-three-epochs":            {Epochs: []uint8{1, 2, 3}, NodeCount: 3, ReplicaCount: 3, ChunkCount: 1, RestartCount: 1},
 	"A-three-epochs-roll":       {Epochs: []uint8{1, 2, 3}, NodeCount: 3, ReplicaCount: 3, ChunkCount: 1, RollCount: 1},
@@ -30,6 +31,7 @@ var acceptorScenarios = map[string]acceptorConfig{
 	"B3-same-epoch":      {GroupSize: 3, Epochs: []uint8{1, 1}, RestartCount: 3},
 	"B3-incarnations":    {GroupSize: 3, RestartCount: 4},
 	"B3-move":            {GroupSize: 3, Epochs: []uint8{1, 2}, RestartCount: 1, Move: true},
+	"B3-join-deep":       {GroupSize: 3, Epochs: []uint8{1, 2, 3}, RestartCount: 5, Reader: true, Move: true, Join: true},
 	"B5":                 {GroupSize: 5, Epochs: []uint8{1, 2}, RestartCount: 1},
 	"B5-directed":        {GroupSize: 5, Directed: true},
 	"B5-same-epoch":      {GroupSize: 5, Epochs: []uint8{1, 1}, RestartCount: 8},
@@ -60,6 +62,9 @@ func runScenario(specification string, limits Limits) (Result, error) {
 	}
 	if name == "C" {
 		return runSearch(&sessionConfig{Options: options, HelloCount: 4, MaxEpoch: 4}, limits)
+	}
+	if name == "D" {
+		return runSearch(&declarationConfig{options}, limits)
 	}
 	return Result{}, fmt.Errorf("unknown scenario %q; see scenarios.go", name)
 }

@@ -27,6 +27,7 @@ type segmentConfig struct {
 	ChunkCount, RestartCount, RollCount         uint8
 	BufferedWrites, Deletion, Watermarks, Kinds bool // Kinds adds resume and expiry to new-session takeovers
 	Witness                                     bool // adds restarts of the process alone; see segment_witness.go
+	SlowTails                                   bool // lets a recovery ignore its longest reply; see segment_tail.go
 }
 
 type segment struct {
@@ -37,6 +38,7 @@ type segment struct {
 	acknowledged, watermark   [maxNodes]uint8
 	witnessed                 [maxNodes]uint8 // length in each node's witness
 	covered                   uint8           // restarted nodes whose witness covers the boot that the segment names
+	duplicates                uint8           // offsets at which a replica already had a chunk when the writer sent a new one
 }
 
 type record struct {
@@ -145,7 +147,7 @@ func (config *segmentConfig) sealOpenSegment(record *record, end uint8) {
 
 func (state *segmentState) observeChunk(id, offset uint8) {
 	content := state.segments[id].content[offset]
-	if state.observed[offset] != 0 && state.observed[offset] != content {
+	if state.observed[offset] != 0 && state.observed[offset] != content || hasBit(state.segments[id].duplicates, int(offset)) {
 		state.violation = changedContent
 	}
 	state.observed[offset] = content
@@ -171,8 +173,10 @@ func (config *segmentConfig) EmitSuccessors(state *segmentState, emit func(Step,
 			config.emitFence(state, index, emit)
 		case recovering:
 			config.emitFence(state, index, emit)
+			config.emitIgnoredReply(state, index, emit)
 			config.emitRecovery(state, index, emit)
 		default:
+			config.emitRecoveryInSameEpoch(state, index, emit)
 			config.emitOwnerSteps(state, index, emit)
 		}
 	}
@@ -319,7 +323,7 @@ func (config *segmentConfig) emitRecovery(state *segmentState, index int, emit f
 	}
 	created := segment{start: cut, written: end, committed: cut}
 	for offset := cut; offset < end; offset++ {
-		if !hasBit(old.stored[0]|old.stored[1]|old.stored[2]|old.stored[3], int(offset)) {
+		if !hasBit(old.getStoredOffsets(), int(offset)) {
 			return // no replica can supply the tail
 		}
 		if created.content[offset] = old.content[offset]; config.Has(noS4Labels) {
@@ -329,7 +333,7 @@ func (config *segmentConfig) emitRecovery(state *segmentState, index int, emit f
 	for created.replicas = range uint8(1) << config.NodeCount {
 		if countBits(created.replicas) == config.ReplicaCount {
 			next := *state
-			next.segments[2*index+1] = created
+			next.segments[2*index+1].openWriter(&created)
 			next.proposers[index] = takeover{phase: copying, kind: proposer.kind, session: proposer.session, base: proposer.base, cut: cut, end: end}
 			emit(Step{"p%d: recover, cut %d, end %d", index, int(cut), int(end)}, next)
 		}
@@ -371,6 +375,7 @@ func (config *segmentConfig) emitOwnerSteps(state *segmentState, index int, emit
 	if written := state.segments[current].written; current != 0 && written < config.ChunkCount && (proposer.phase == serving || proposer.kind == resume) {
 		next := *state
 		next.segments[current].content[written] = proposer.session<<4 | config.Epochs[index]
+		next.segments[current].duplicates |= state.segments[current].getStoredOffsets() & (1 << written)
 		next.segments[current].written++
 		emit(Step{"p%d: send chunk %d of segment %d", index, int(written), int(current)}, next)
 	}

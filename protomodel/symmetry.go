@@ -104,12 +104,12 @@ func (config *acceptorConfig) Canonicalize(state acceptorState) acceptorState {
 		}
 		extendKey(&keys[index], vectorSum, replyCount)
 	}
-	if config.Directed {
-		order.sortRange(&keys, 1, config.GroupSize)
-	} else {
-		order.sortRange(&keys, 0, config.GroupSize)
+	fixedCount := 0
+	if config.Directed || config.Join {
+		fixedCount = 1
 	}
-	order.sortRange(&keys, config.GroupSize, memberCount)
+	order.sortRange(&keys, fixedCount, config.GroupSize)
+	order.sortRange(&keys, config.GroupSize+fixedCount, memberCount)
 	for index := range memberCount {
 		member := &state.members[index]
 		*member = source[order[index]]

@@ -1,0 +1,14 @@
+# Protocol models of the later takeover and membership rules
+
+| Rule | Model | Mutants |
+|---|---|---|
+| [K109](k109-takeover-awaits-old-owner.md): ignore the longest reply | `A-slow-tail`, exhaustive | `noS4IgnoreQuorum` |
+| K323: a discarded copy needs a new epoch | The same | `noS4NewEpoch` |
+| [K137](k137-concurrent-declarations.md): pending declarations | `D`, exhaustive | `noLossMajority`, `noLossPending`, `noLossSync`, `expirePendingLoss` |
+| K138: join with the base boot that the move names | `B3-join-deep`, random | `noJoinBaseBoot` |
+| K139: join after a catch-up in the old group, and inherit the marker | The same | `noJoinCatchUp`, `noInheritMarker` |
+
+Model D showed [K491](k491-declaration-spreads-before-its-sync.md). It also showed that a coordinator's own reply need not be in its majority,
+so that clause has no mutant. Its disks stay intact, and no declaration names the other's coordinator.
+
+Precedence (L7; K101 and K108) has no model. It only makes an acceptor decline, and every model already lets any request stay undelivered.
