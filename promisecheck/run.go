@@ -1,8 +1,10 @@
 package main
 
 import (
+	"bytes"
 	"cmp"
 	"context"
+	"os/exec"
 	"sync"
 
 	"github.com/covey-live/baton/promisecheck/cluster"
@@ -26,6 +28,8 @@ func recordRun(o options, directory string) (*history.History, error) {
 	var extraSettings string
 	if isUpgrade {
 		clients.AgentExecutables = append(clients.AgentExecutables, o.oldExecutable)
+		output, _ := exec.Command(o.oldExecutable, "key").CombinedOutput()
+		record.StartsWithFirstRelease = bytes.Contains(output, []byte(`unknown command "key"`))
 	} else {
 		record.HasWebhook, extraSettings = true, load.WebhookSettings
 		defer clients.StartWebhook()()

@@ -24,14 +24,15 @@ func (s *stream) checkRefusals() {
 		}
 		s.expect("final_refusal_has_cause", s.hasCause(a), "%v", a)
 		// The first release could refuse on a record that was not chosen; see CHANGELOG.md.
-		if slices.Contains(finalCodes, a.Code) && !s.precedesUpgrade(a.Node, a.HelloAt) {
+		if slices.Contains(finalCodes, a.Code) && !s.runsFirstRelease(a.Node, a.HelloAt) {
 			s.expectStopped("refusal_is_final", a.session, a.RefusedAt, a)
 		}
 	}
 }
 
-func (s *stream) precedesUpgrade(node string, at history.Time) bool {
-	return slices.ContainsFunc(s.record.Faults, func(fault history.Fault) bool { return at < fault.UpgradedAt && slices.Contains(fault.Nodes, node) })
+func (s *stream) runsFirstRelease(node string, at history.Time) bool {
+	return s.record.StartsWithFirstRelease &&
+		slices.ContainsFunc(s.record.Faults, func(fault history.Fault) bool { return at < fault.UpgradedAt && slices.Contains(fault.Nodes, node) })
 }
 
 // hasCause is false for every code that reports an error of the client, which follows the protocol, and for data_loss.

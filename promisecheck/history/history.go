@@ -26,6 +26,8 @@ type History struct {
 	Faults  []Fault
 	// HasWebhook is false in an upgrade, since the first release records no broadcasts.
 	HasWebhook bool
+	// StartsWithFirstRelease is set in an upgrade from that release.
+	StartsWithFirstRelease bool
 	// Stalls are the intervals in which the recording process ran late.
 	Stalls       []Interval
 	EraseAnswers []EraseAnswer
