@@ -56,11 +56,21 @@ func TestCopiesThatTrailPastARollDoNotDelayAcks(t *testing.T) {
 	c := startRegions(t, 1, 1)
 	c.establishStreams(c.Nodes[0], 40)
 	c.Nodes[0].SendBandwidth.BytesPerSecond = 60 * streamRate
+	var idleRepairTime time.Duration
+	var pollRepair func()
+	pollRepair = func() {
+		if c.GetCounter("baton_unsent_copy_bytes_total") > 0 && c.GetCounter(repairedBytesCounter) == 0 {
+			idleRepairTime += time.Second
+		}
+		c.AfterFunc(time.Second, pollRepair)
+	}
+	pollRepair()
 	p99, _ := c.measureAcks(6 * time.Minute)
 	require.Greater(t, c.Nodes[0].GetGauge("baton_trailing_bytes"), float64(40*streamRate*60), "over a minute of each stream")
 	require.Less(t, p99, 600*time.Millisecond)
 	p99, _ = c.measureAcks(5 * time.Minute) // The next roll leaves the unsent copies to repair.
 	require.Positive(t, c.GetCounter(repairedBytesCounter))
+	require.Less(t, idleRepairTime, 20*time.Second, "from the first copy that is left to repair until its start")
 	require.Less(t, p99, 600*time.Millisecond)
 	require.Less(t, c.streams.getMaxAckDelay(), 2*time.Second)
 }
