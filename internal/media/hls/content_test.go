@@ -153,6 +153,10 @@ func TestEverySampleIsServedFrameForFrame(t *testing.T) {
 				for kind, hashes := range expected {
 					require.True(t, isSubsequence(hashes, actual[kind]) && (kind == filledTrack) == (len(actual[kind]) > len(hashes)), "%s has %d frames, expected %d", kind, len(actual[kind]), len(hashes))
 				}
+				require.Subset(t, expected["video"], actual["video"], "filler must repeat pictures of the input")
+				if filledTrack != "" && sample.FillerFrameCount > 0 {
+					require.Len(t, actual[filledTrack], len(expected[filledTrack])+sample.FillerFrameCount)
+				}
 				checked = append(checked, data)
 			}
 			for _, isStrict := range []bool{false, true} {

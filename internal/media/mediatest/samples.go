@@ -29,6 +29,8 @@ type Sample struct {
 	HasProgramConfig bool
 	// FilledTrack is "video" or "audio" if HLS adds frames to that track.
 	FilledTrack string
+	// FillerFrameCount is the number of those frames, if it is not 0.
+	FillerFrameCount int
 	// PlaysInBrowser is false for what Chromium cannot decode.
 	PlaysInBrowser bool
 	// HasRecoveryPoints is set if only the first segment starts at an IDR frame, which Chromium needs to join.
@@ -61,6 +63,12 @@ func (s Sample) withSegments(count int, seconds float64) Sample {
 func (s Sample) withWarning(text string) Sample { s.Warnings = append(s.Warnings, text); return s }
 
 func (s Sample) withFiller(track string) Sample { s.FilledTrack = track; return s }
+
+// withRepeatedGroups expects the 50 pictures before a pause to be repeated count times.
+func (s Sample) withRepeatedGroups(count int) Sample {
+	s.FillerFrameCount = 50 * count
+	return s.withFiller("video")
+}
 
 func (s Sample) withRecoveryPoints() Sample {
 	s.HasRecoveryPoints = true
@@ -135,14 +143,14 @@ var Samples = map[string]Sample{
 	"one-frame-ahead":   newSample(bothOptions+"-bf 0", shiftTimestamps(5*mpegts.ClockRate, func(u unit) bool { return u.pid == videoPID && int(u.seconds*25+0.5) == 70 })),
 	"jump-back-in-gop":  newSample(bothOptions, shiftTimestamps(-3*mpegts.ClockRate, func(u unit) bool { return u.seconds >= 3 })),
 
-	"video-pauses":             newSample(bothOptions+"-t 18", deleteInterval(videoPID, 4, 16)).withSegments(6, 18).withFiller("video"),
+	"video-pauses":             newSample(bothOptions+"-t 18", deleteInterval(videoPID, 4, 16)).withSegments(6, 18).withRepeatedGroups(7),
 	"video-pauses-in-gop":      newSample(bothOptions+"-t 22 -bf 0 -vf select=not(between(t\\,3\\,15)) -fps_mode passthrough", nil).withSegments(8, 22).withFiller("video"),
 	"video-pauses-in-b-frames": newSample(bothOptions+"-t 22 -vf select=not(between(t\\,3\\,15)) -fps_mode passthrough", nil).withSegments(8, 22).withFiller("video"),
 	"h265-pauses-after-idr":    newSample(h265Options+aacOptions+"-t 22 -vf select=not(between(t\\,1\\,15)) -fps_mode passthrough", nil).withSegments(7, 22).withFiller("video").withWarning("H.265").withoutBrowser(),
 	"h265-pauses-in-open-gop":  newSample(h265Options+aacOptions+"-t 22 -vf select=not(between(t\\,3\\,15)) -fps_mode passthrough", nil).withSegments(8, 22).withFiller("video").withWarning("H.265").withoutBrowser(),
 	"sets-once-and-pause":      newSample(bothOptions+"-t 22 -bf 0 -vf select=not(between(t\\,3\\,15)) -fps_mode passthrough", deleteRepeatedParameterSets(mpegts.H264)).withSegments(8, 22).withFiller("video").withWarning("do not repeat"),
 	"video-only-pauses":        newSample(h264Options+"-t 20 -vf select=not(between(t\\,5\\,17)) -fps_mode passthrough", nil).withSegments(4, 20).withWarning("no keyframe or recovery point for"),
-	"video-ends-early":         newSample(bothOptions, deleteInterval(videoPID, 4, 9)).withSegments(3, 8).withFiller("video"),
+	"video-ends-early":         newSample(bothOptions, deleteInterval(videoPID, 4, 9)).withSegments(3, 8).withRepeatedGroups(3),
 	"audio-pauses":             newSample(bothOptions, deleteInterval(audioPID, 1, 7)).withFiller("audio"),
 	"late-declared-audio":      newSample(bothOptions+"-ac 6", deleteInterval(audioPID, -1, 5)).withLateTrack("audio"),
 	"late-declared-video":      newSample(bothOptions, deleteInterval(videoPID, -1, 4)).withSegments(2, 8),
