@@ -176,12 +176,13 @@ func TestStreamWithoutKeyframesIsNotScanned(t *testing.T) {
 
 func TestPlaylistWithoutSegmentsIsAnErrorThatNamesTheCause(t *testing.T) {
 	for script, expected := range map[string]string{
-		"d...E":  `bad_request: stream "news" has no keyframe in offsets [0, 752)`,
-		"d...":   `unavailable: stream "news" has no keyframe`,
-		"D...|":  `unavailable: stream "news" has no complete HLS segment`,
-		"D...":   `unavailable: stream "news" has no complete HLS segment`,
-		"E":      `bad_request: stream "news" has no media`,
-		"D.K.ET": `offset_trimmed: retention has removed`,
+		"d...E":   `bad_request: stream "news" has no keyframe in offsets [0, 752)`,
+		"d...":    `unavailable: stream "news" has no keyframe`,
+		"D...|":   `unavailable: stream "news" has no complete HLS segment`,
+		"D...":    `unavailable: stream "news" has no complete HLS segment`,
+		"E":       `bad_request: stream "news" has no media`,
+		"D.|T..E": `offset_trimmed: retention has removed`,
+		"D.K.ET":  `offset_trimmed: retention has removed`,
 	} {
 		synctest.Test(t, func(t *testing.T) {
 			for _, kind := range []Kind{Live, Replay} {

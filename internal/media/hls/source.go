@@ -85,6 +85,8 @@ func (s *playlistSource) explainEmptyPlaylist() (isStarting bool, err error) {
 	switch {
 	case hasKeyframe:
 		return isLive, protocol.Errorf(code, "stream %q has no complete HLS segment in offsets [%d, %d): a segment ends at the next keyframe, or when the stream is ended", stream, s.start, end)
+	case s.isTrimmed && s.isEnded() && newSequence(s.parts[0].flagsBefore).Media > 0:
+		return false, s.newTrimmedError()
 	case end > s.start:
 		return false, protocol.Errorf(code, "stream %q has no keyframe in offsets [%d, %d): HLS needs MPEG-TS with video or audio, in chunks with keyframe flags and timestamps, as `baton publish`, direct ingest and package client/mpegts write them", stream, s.start, end)
 	case s.isTrimmed && !isLive:
