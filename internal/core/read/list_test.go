@@ -56,3 +56,22 @@ func TestListSearchesAndPagesFortyThousandStreams(t *testing.T) {
 		require.Equal(t, expectedCount, listedCount, "search=%q", search)
 	}
 }
+
+func TestListOmitsAStreamThatEndedWhileItsOwnerWasPaused(t *testing.T) {
+	c := startCluster(t, 1)
+	c.startPublisher("b/1", streamName).stopGenerating()
+	c.Network.Isolate("b/1")
+	c.GetNode("b/1").Pause()
+	_, err := awaitResult(c, "c/1", func(e *engine.Engine, done func(bool, error)) {
+		e.Ingest.EndStream(streamName, 0, func(err error) { done(true, err) })
+	})
+	require.NoError(t, err)
+	c.RunFor(20 * time.Second)
+	c.Network.Heal()
+	c.GetNode("b/1").Resume()
+	for range 10 {
+		require.Empty(t, c.listPage(read.ListQuery{MaxCount: 1}).Streams)
+		c.RunFor(200 * time.Millisecond)
+	}
+	require.Empty(t, c.listPage(read.ListQuery{MaxCount: 1}).UnreachableNodes)
+}

@@ -52,6 +52,7 @@ type Lease interface {
 type Peers interface {
 	GetStatus(node topology.NodeID) peers.Status
 	IsMajorityReachable(nodes []topology.NodeID) bool
+	WasRecentlyPaused() bool
 }
 
 // Replica is the part of segment.Replica that reads use.
