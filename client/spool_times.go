@@ -55,9 +55,6 @@ func (s *spool) recordWriteTime(header protocol.ChunkHeader) {
 	s.mutex.Lock()
 	acked := s.session.AckedPosition
 	s.mutex.Unlock()
-	if s.timeline.origin.IsZero() { // The first chunk of a process may start a session.
-		header.Flags |= protocol.FlagDiscontinuity
-	}
 	previous := s.timeline.getLastMark()
 	if s.timeline.addChunk(header, readClock(), acked); s.timeline.getLastMark() == previous {
 		return

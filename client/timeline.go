@@ -1,7 +1,6 @@
 package client
 
 import (
-	"slices"
 	"time"
 
 	"github.com/covey-live/baton/protocol"
@@ -18,18 +17,19 @@ const (
 // backlog delays, so it needs the write times of those.
 type timeline struct {
 	// origin is the clock reading for timestamp 0, as of the last mark or a later, earlier write.
-	origin time.Time
+	origin        time.Time
+	lastTimestamp time.Duration
 	// marks is ascending, and may begin with acked ones.
 	marks []timeMark
 }
 
-// timeMark is a discontinuity, or the end of a pause that the timestamps omit, as after a sleep of the machine.
+// timeMark is a first chunk, a first timestamp, a discontinuity, or the end of a pause that the timestamps omit, as after a sleep of the machine.
 type timeMark struct {
 	start position
 	// writtenAt is a result of readClock.
 	writtenAt    time.Time
 	followsPause bool
-	// originBeforePause is the zero value for a discontinuity, and for a mark of an earlier process.
+	// originBeforePause is set only for a pause of this process.
 	originBeforePause time.Time
 }
 
@@ -46,18 +46,23 @@ func (t *timeline) addChunk(header protocol.ChunkHeader, writtenAt time.Time, ac
 	for len(t.marks) > 0 && t.marks[0].start < acked {
 		t.marks = t.marks[1:]
 	}
-	if header.Flags&protocol.FlagDiscontinuity != 0 {
+	startsTimestamps := t.lastTimestamp == 0 && header.Timestamp != 0
+	if t.lastTimestamp = header.Timestamp; header.Flags&protocol.FlagDiscontinuity != 0 || t.origin.IsZero() {
 		t.origin, t.marks = origin, append(t.marks, timeMark{start: header.Offset, writtenAt: writtenAt})
 		return
 	}
 	for last := len(t.marks) - 1; last >= 0 && !t.marks[last].originBeforePause.IsZero() && t.origin.Sub(origin) > catchUpTolerance; last-- {
-		t.origin, t.marks = t.marks[last].originBeforePause, slices.Delete(t.marks, last, last+1)
+		t.origin, t.marks = t.marks[last].originBeforePause, t.marks[:last]
 	}
 	switch lag := origin.Sub(t.origin); {
-	case t.origin.IsZero() || lag < -catchUpTolerance || header.Timestamp == 0:
+	case lag < -catchUpTolerance || header.Timestamp == 0:
 		t.origin = origin
 	case lag > minHiddenPause:
 		t.origin, t.marks = origin, append(t.marks, timeMark{header.Offset, writtenAt, true, t.origin})
+		return
+	}
+	if startsTimestamps {
+		t.marks = append(t.marks, timeMark{start: header.Offset, writtenAt: writtenAt})
 	}
 }
 

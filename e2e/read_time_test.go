@@ -191,3 +191,30 @@ func TestFirstChunkOfAResumedSpoolKeepsItsWriteTime(t *testing.T) {
 	defer stream.publisher.Close()
 	require.Less(t, stream.getStartTime().Sub(closedAt), downtime/2, message)
 }
+
+func TestEachDiscontinuityOfABacklogKeepsItsWriteTime(t *testing.T) {
+	t.Parallel()
+	const chunkCount = 12
+	cluster := startCluster(t)
+	config, online := cluster.newClientConfig(), make(chan struct{})
+	config.Token, config.GetToken = "", func(ctx context.Context) (string, error) {
+		select {
+		case <-online:
+			return cluster.Token, nil
+		case <-ctx.Done():
+			return "", ctx.Err()
+		}
+	}
+	publisher, err := client.NewPublisher(config, "news", client.PublisherOptions{})
+	require.NoError(t, err)
+	defer publisher.Close()
+	for range chunkCount {
+		require.NoError(t, publisher.WriteChunk(t.Context(), []byte{0}, time.Second, protocol.FlagKeyframe|protocol.FlagDiscontinuity))
+	}
+	writtenAt := time.Now()
+	waitUntil(t, "the backlog is 8 s old", func() bool { return time.Since(writtenAt) > 8*time.Second })
+	close(online)
+	require.NoError(t, publisher.End(t.Context()))
+	_, body := cluster.sendRequest(cluster.Nodes[0], http.MethodGet, "/v1/streams/news/data?end_time="+formatTimeAfter(writtenAt, 7))
+	require.Len(t, body, chunkCount)
+}

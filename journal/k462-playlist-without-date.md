@@ -7,3 +7,5 @@
 **Fix.** The owner's reply with the committed offset also has its anchors. Waiting for the record would delay playlists by the same fault.
 
 **Test.** `TestChunkHasItsTimeBeforeItsAnchorIsRecorded`. **Cost.** About 30 bytes per anchor in that reply.
+
+This is also the cause of [K421](k421-clip-ends-at-discontinuity.md).

@@ -19,6 +19,8 @@ type Report struct {
 	// AckedOffset is the base of WriteTimes.
 	AckedOffset Offset      `json:"acked_offset"`
 	WriteTimes  []WriteTime `json:"write_times,omitempty"`
+	// ClockMilliseconds, unless it is 0, is a monotonic clock. It shows for how long the Report was in transit.
+	ClockMilliseconds uint64 `json:"clock_ms,omitempty"`
 }
 
 func (*Report) getType() frameType { return typeReport }

@@ -18,6 +18,8 @@ const (
 	minPauseMilliseconds = 1000
 	// minAnchorSpanMilliseconds limits the rolls of a publisher whose every chunk is a discontinuity.
 	minAnchorSpanMilliseconds = 30_000
+	// maxKnownWriteTimes bounds their memory to 8 KB.
+	maxKnownWriteTimes = 256
 )
 
 // writeTime is a protocol.WriteTime with its offset and its time.
@@ -34,15 +36,18 @@ type anchorTracker struct {
 	pending []record.Anchor
 	// hasTimestamps is set once a chunk has had one.
 	hasTimestamps bool
+	// awaitsFrame is set from a discontinuity without a timestamp or keyframe, such as early tables, to the first frame.
+	awaitsFrame bool
 	// previous is the last chunk, with its arrival time.
 	previous record.Anchor
-	// writeTimes are the latest from the encoder. None counts below minTime, the end of the previous session.
+	// writeTimes are from the encoder, and ascending. None counts below minTime, the end of the previous session.
 	writeTimes []writeTime
 	minTime    int64
 	// lastAnchorTime and mediaEndTime are those of the earlier chunks, of any session.
 	lastAnchorTime, mediaEndTime int64
 
 	drift driftDetector
+	clock encoderClock
 }
 
 // startAnchors continues the timeline of next, whose log ends at end, unless its session has no bytes.
@@ -60,7 +65,7 @@ func (o *Owner) startAnchors(next *record.Record, end protocol.Offset) {
 	} else if last.Offset >= next.SessionStart { // T1: a reconnect keeps the anchor of its own session
 		t.current = last
 	}
-	t.setWriteTimes(max(o.hello.AckedOffset, next.SessionStart), o.hello.WriteTimes, now-(o.service.env.Now()-o.helloAt).Milliseconds())
+	t.addWriteTimes(max(o.hello.AckedOffset, next.SessionStart), o.hello.WriteTimes, now-(o.service.env.Now()-o.helloAt).Milliseconds())
 	o.anchors = t
 }
 
@@ -88,11 +93,25 @@ func (o *Owner) observeChunk(header protocol.ChunkHeader) {
 	}
 }
 
-func (t *anchorTracker) setWriteTimes(base protocol.Offset, times []protocol.WriteTime, receivedAt int64) {
-	t.writeTimes = t.writeTimes[:0]
-	for _, written := range times {
-		t.writeTimes = append(t.writeTimes, writeTime{record.Anchor{Offset: base + written.Distance, Time: receivedAt - int64(written.AgeMilliseconds)}, written.FollowsPause})
+// addWriteTimes keeps the times of earlier lists, which another connection may have overtaken. A list with
+// room to spare withdraws the later pauses that it omits.
+func (t *anchorTracker) addWriteTimes(base protocol.Offset, times []protocol.WriteTime, receivedAt int64) {
+	start := base
+	if len(times) > 0 {
+		start += times[0].Distance
 	}
+	t.writeTimes = slices.DeleteFunc(t.writeTimes, func(known writeTime) bool {
+		return known.Offset < max(base, t.previous.Offset) || known.followsPause && known.Offset >= start && len(times) < protocol.MaxWriteTimes-1
+	})
+	for _, written := range times {
+		added := writeTime{record.Anchor{Offset: base + written.Distance, Time: receivedAt - int64(written.AgeMilliseconds)}, written.FollowsPause}
+		if index, found := slices.BinarySearchFunc(t.writeTimes, added, func(a, b writeTime) int { return cmp.Compare(a.Offset, b.Offset) }); found {
+			t.writeTimes[index] = added
+		} else {
+			t.writeTimes = slices.Insert(t.writeTimes, index, added)
+		}
+	}
+	t.writeTimes = t.writeTimes[:min(len(t.writeTimes), maxKnownWriteTimes)]
 }
 
 // anchorAtWriteTime anchors a chunk at the time that the encoder gave it, or else at fallback.
@@ -146,7 +165,7 @@ func (t *anchorTracker) observeChunk(header protocol.ChunkHeader, isFirst bool, 
 	case t.current.Time == 0, header.Flags&protocol.FlagDiscontinuity != 0, previous.Time == 0 && !t.hasTimestamps,
 		previous.Time != 0 && (header.Timestamp-previous.Timestamp).Abs() > maxTimestampStep, t.followsPause(arrival):
 		t.anchorAtWriteTime(arrival, now)
-	case isFirst:
+	case isFirst, t.awaitsFrame && header.Timestamp != 0:
 		t.anchorAtWriteTime(arrival, t.current.ConvertTimestamp(header.Timestamp))
 	case t.hasTimestamps:
 		if corrected, found := t.drift.observeChunk(t.current, arrival); found {
@@ -156,6 +175,7 @@ func (t *anchorTracker) observeChunk(header protocol.ChunkHeader, isFirst bool, 
 		t.endBurst()
 		t.addAnchor(arrival)
 	}
+	t.awaitsFrame = (t.awaitsFrame || header.Flags&protocol.FlagDiscontinuity != 0) && header.Timestamp == 0 && header.Flags&protocol.FlagKeyframe == 0
 	if t.previous = arrival; t.hasTimestamps {
 		duration := min(max(header.Timestamp-previous.Timestamp, 0), maxChunkDuration) // It is taken to be that of the previous chunk.
 		if previous.Time == 0 {

@@ -162,3 +162,44 @@ func dropAnchorNotice(packet world.Packet) world.Action {
 	}
 	return world.Deliver
 }
+
+func TestStartJustAfterABroadcastGivesTheNextMedia(t *testing.T) {
+	r := startRecorder(startCluster(t, 1))
+	r.recordFor(3*time.Second, 1)
+	r.publisher.endStream()
+	at, expected := r.chunks[len(r.chunks)-1].recordedAt.Add(6*chunkInterval), r.publisher.acked
+	require.Equal(t, expected, r.findStart(at).Offset)
+	r.RunFor(3 * time.Second)
+	r.beginSession()
+	r.connectTo("b/1")
+	require.Equal(t, expected, r.findStart(at).Offset)
+	r.recordFor(time.Second, 1)
+	require.Equal(t, expected, r.findStart(at).Offset)
+}
+
+func TestTablesBeforeTheFirstFrameDoNotDateIt(t *testing.T) {
+	r := startRecorder(startCluster(t, 1))
+	r.addChunk(r.getTime())
+	r.chunks[0].Flags, r.timestamp = protocol.FlagDiscontinuity, 30*time.Second
+	r.recordFor(5*time.Second, 1)
+	r.requireTimes(1, 1)
+}
+
+func TestBacklogOfManyDiscontinuitiesKeepsItsTimesInTransit(t *testing.T) {
+	r := startRecorder(startCluster(t, 1))
+	applyReport := func(sentAt time.Time, times ...protocol.WriteTime) {
+		current := r.publisher.connection
+		current.node.Run(func() {
+			current.owner.ApplyReport(&protocol.Report{WriteTimes: times, ClockMilliseconds: uint64(sentAt.UnixMilli())})
+		})
+	}
+	applyReport(r.getTime())
+	r.recordFor(2*time.Minute, 0)
+	for index := 0; index < len(r.chunks); index += 30 {
+		r.chunks[index].Flags |= protocol.FlagDiscontinuity
+		applyReport(r.chunks[index].recordedAt, protocol.WriteTime{Distance: r.chunks[index].Offset})
+	}
+	r.RunFor(10 * time.Second)
+	r.sendChunks(len(r.chunks))
+	r.requireTimes(0, 1)
+}

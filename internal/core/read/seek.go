@@ -10,7 +10,7 @@ import (
 )
 
 const (
-	// maxChunkMilliseconds is how long the last chunk before a discontinuity or the end is taken to last.
+	// maxChunkMilliseconds is the longest that a chunk is taken to last.
 	maxChunkMilliseconds = 1000
 	// maxKeyframeSegments bounds the search for the next keyframe, which covers that many reconnects.
 	maxKeyframeSegments = 8
@@ -56,9 +56,15 @@ func (s *Service) FindStartTime(name string, at time.Time, done func(Position, e
 	complete := func(offset protocol.Offset) { done(Position{Offset: offset}, nil) }
 	startSearch(s, name, done, func(s *search) {
 		s.findChunkBefore(at.UnixMilli()+1, func(chunk timedChunk) {
-			switch next := s.getPositionAfter(chunk); {
-			case chunk.Length > 0 && at.UnixMilli()-chunk.time <= maxChunkMilliseconds:
-				s.findKeyframeBelow(chunk.End(), max(chunk.Offset, s.snapshot.Record.StartOffset), complete)
+			next, elapsed := s.getPositionAfter(chunk), at.UnixMilli()-chunk.time
+			fallback, isRecent := next.Offset, chunk.Length > 0 && elapsed <= maxChunkMilliseconds
+			if isRecent {
+				fallback = max(chunk.Offset, s.snapshot.Record.StartOffset)
+			}
+			mayContinue := next.IsPending && !next.IsOverdue && next.Offset != s.snapshot.Record.GetDiscontinuityOffset()
+			switch {
+			case isRecent && (elapsed <= chunk.duration || mayContinue):
+				s.findKeyframeBelow(chunk.End(), fallback, complete)
 			case next.Offset == s.snapshot.CommittedOffset:
 				done(next, nil)
 			default:
@@ -66,7 +72,7 @@ func (s *Service) FindStartTime(name string, at time.Time, done func(Position, e
 					if mark.Offset == next.Offset && mark.Flags&protocol.FlagDiscontinuity != 0 || chunk.Length == 0 && mark.Flags&protocol.FlagKeyframe != 0 {
 						complete(mark.Offset)
 					} else {
-						s.findKeyframeBelow(next.Offset, next.Offset, complete)
+						s.findKeyframeBelow(next.Offset, fallback, complete)
 					}
 				})
 			}
@@ -114,6 +120,8 @@ func (s *search) applyLastEnd(position Position, at time.Time) Position {
 type timedChunk struct {
 	protocol.ChunkHeader
 	time int64
+	// duration is that of the previous chunk, as in a playlist, or else maxChunkMilliseconds.
+	duration int64
 }
 
 func (s *search) getPositionAfter(chunk timedChunk) Position {
@@ -193,7 +201,7 @@ func (s *search) scanSegment(source SegmentRange, limit int64, done func(timedCh
 	selectChunk := func(headers []protocol.ChunkHeader) (chunk timedChunk, nextIndex int) {
 		times := timeline.ComputeTimes(headers)
 		if index := findLastIndex(times, func(time int64) bool { return time < limit }); index >= 0 {
-			return timedChunk{headers[index], times[index]}, index + 1
+			return timedChunk{headers[index], times[index], estimateDuration(headers[max(index-1, 0)], headers[index])}, index + 1
 		}
 		return timedChunk{ChunkHeader: protocol.ChunkHeader{Offset: source.From}}, 0
 	}
@@ -208,6 +216,13 @@ func (s *search) scanSegment(source SegmentRange, limit int64, done func(timedCh
 			done(chunk)
 		})
 	})
+}
+
+func estimateDuration(previous, chunk protocol.ChunkHeader) int64 {
+	if step := chunk.Timestamp - previous.Timestamp; step > 0 && chunk.Flags&protocol.FlagDiscontinuity == 0 {
+		return step.Milliseconds()
+	}
+	return maxChunkMilliseconds
 }
 
 // findKeyframeBelow returns the last retained keyframe below end, or fallback if a discontinuity follows it.

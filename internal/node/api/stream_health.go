@@ -52,7 +52,7 @@ func (r *frameReceiver) handleReport(report *protocol.Report) error {
 	if err := report.Validate(); err != nil {
 		return err
 	}
-	if time.Since(r.reportedAt) >= protocol.ReportInterval/10 { // Further reports would only load the event loop.
+	if len(report.WriteTimes) > 0 || time.Since(r.reportedAt) >= protocol.ReportInterval/10 { // Further reports would only load the event loop.
 		r.reportedAt = time.Now()
 		r.member.attempt.connection.ApplyReport(report)
 	}
