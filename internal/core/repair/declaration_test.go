@@ -9,6 +9,7 @@ import (
 
 	"github.com/covey-live/baton/internal/core/cluster/topology"
 	"github.com/covey-live/baton/internal/core/engine"
+	"github.com/covey-live/baton/internal/core/lease/record"
 	"github.com/covey-live/baton/internal/core/repair"
 	"github.com/covey-live/baton/internal/testkit/sim/world"
 )
@@ -78,6 +79,54 @@ func TestPeerThatMissedABootReportsOnlyARolledBackDisk(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestErasedDiskIsNotRestoredWhileItLacksAnUnauditedSegment(t *testing.T) {
+	for name, isSealed := range map[string]bool{"sealed": true, "open": false} {
+		t.Run(name, func(t *testing.T) {
+			c := newClusterWithMap(t, world.NewMap(3, 1, 2))
+			erased, holder, absent := c.Nodes[0], c.Nodes[1], c.Nodes[2]
+			absent.Crash()
+			c.RunFor(5 * time.Second)
+			if sealSegment := c.openSegment(record.SessionAttributes{}); isSealed {
+				sealSegment()
+				c.waitUntil(func() bool { return c.readRecord().Open == nil })
+			}
+			c.filterPackets(world.Drop, func(packet world.Packet) bool {
+				return hasType(packet, "*read.fetchReply") || hasType(packet, "*read.fetchPiece") || hasType(packet, "*segment.Append")
+			})
+			wipeNode(erased)
+			absent.Start()
+			c.RunFor(time.Minute)
+			holder.Crash()
+			c.RunFor(5 * time.Second)
+			require.ErrorContains(t, c.attemptDeclaration(holder), "[a/1] may have lost data")
+
+			c.Network.Filter = nil
+			holder.Start()
+			c.waitUntil(func() bool { return !c.engines[erased].Lease.MayLackData() })
+		})
+	}
+}
+
+func TestErasedDiskIsNotRestoredWhileAnArchivedSegmentHasOneCopy(t *testing.T) {
+	c := newClusterWithMap(t, world.NewMap(3, 1, 2), withArchive(false))
+	c.filterPackets(world.Drop, func(packet world.Packet) bool {
+		return hasType(packet, "*segment.Append") && packet.To == "c/1"
+	})
+	c.publishSegments(1)
+	c.Nodes[2].Crash()
+	c.waitUntil(func() bool {
+		descriptors := c.listDescriptors()
+		return len(descriptors) > 0 && descriptors[0].Archived
+	})
+	require.False(t, c.listDescriptors()[0].IsAudited)
+	c.store.IsUnavailable = true
+	c.blockRepair()
+	wipeNode(c.Nodes[0])
+	c.Nodes[2].Start()
+	c.RunFor(time.Minute)
+	require.True(t, c.engines[c.Nodes[0]].Lease.MayLackData())
 }
 
 // removeLaterFields clears the fields of heartbeats and repair replies that the first release lacks.

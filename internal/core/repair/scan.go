@@ -181,12 +181,13 @@ func (scan *shardScan) scanSegment(stream string, sealed record.Descriptor, hasR
 }
 
 func (scan *shardScan) countSegment(audited auditedSegment, needsTask bool) {
-	isAtRisk := audited.countCompleteCopies() < scan.countRequiredCopies(audited.Descriptor)-1
+	missingCount := scan.countRequiredCopies(audited.Descriptor) - audited.countCompleteCopies()
+	isAtRisk, isCopyExpected := missingCount > 1, audited.IsAudited || audited.Archived && missingCount > 0
 	for _, replica := range audited.Replicas {
 		if isAtRisk {
 			scan.countOnNode(replica.Node, nodeBacklog{AtRiskSegments: 1, ExampleStream: audited.stream})
 		}
-		if audited.IsAudited && audited.getState(replica.Node) != copyComplete {
+		if isCopyExpected && audited.getState(replica.Node) != copyComplete {
 			scan.needsRetry = true
 			scan.countOnNode(replica.Node, nodeBacklog{MissingCopies: 1})
 		}
