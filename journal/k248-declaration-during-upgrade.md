@@ -11,3 +11,5 @@ the first release. A scan still asks such a node for each of its copies. Countin
 **Limit:** a shard without any upgraded acceptor still delays the exit, though not the repair. The progress line says so.
 
 `TestKnownIssueDeclarationAwaitsAShardWithoutAnUpgradedAcceptor` shows what remains.
+It has no safe fix in the existing scan, which reads the coordinator's own registers: only an acceptor has them, and the first release reports no count.
+Leaving that shard out would report success with two copies, as in K140. A scan of remote registers was not built.

@@ -97,6 +97,10 @@ func (st *stream) findEarlierBroadcast(chosen record.Record, offset protocol.Off
 	})
 }
 
+func (st *stream) isIncomplete(earlier record.Broadcast) bool {
+	return earlier.IsTimedOut && earlier.End != st.record.GetHistory().FinalizedEnd
+}
+
 // applyBroadcastEnd makes a read for which followsEarlierBroadcast holds a finite one.
 func (r *read) applyBroadcastEnd(followed record.Broadcast, err error) {
 	switch name := r.stream.name; {
@@ -104,7 +108,7 @@ func (r *read) applyBroadcastEnd(followed record.Broadcast, err error) {
 		r.done(nil, err)
 	case r.from > followed.End:
 		r.done(nil, protocol.Errorf(protocol.CodeBadOffset, "offset %d is past the end of the followed broadcast of stream %q: end_offset=%d", r.from, name, followed.End))
-	case r.from == followed.End && followed.IsTimedOut:
+	case r.from == followed.End && r.stream.isIncomplete(followed):
 		r.done(nil, NewTimedOutError(name, r.from))
 	default:
 		r.end = followed.End

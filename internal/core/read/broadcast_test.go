@@ -117,6 +117,25 @@ func TestFollowerOfATimedOutBroadcastGetsAnError(t *testing.T) {
 	r = c.resumeReader("e/1", 0, 0)
 	require.Equal(t, protocol.CodeIncomplete, protocol.GetCode(r.err))
 	require.Equal(t, end, r.offset)
+	_, err := awaitResult(c, "d/1", func(e *engine.Engine, done func(read.Extent, error)) {
+		e.Egress.OpenBroadcastRead(streamName, end, 0, done)
+	})
+	require.Equal(t, protocol.CodeIncomplete, protocol.GetCode(err), "a continuation must fail before its reply begins")
+}
+
+func TestEndAfterATimeoutStaysFinal(t *testing.T) {
+	c := startClusterWithOptions(t, 1, getShortTimeoutOptions)
+	p := c.startPublisher("a/1", streamName)
+	r := c.startFollowers(p, "e/1")[0]
+	p.stopGenerating()
+	c.GetNode("a/1").Restart()
+	require.True(t, c.RunUntil(2*time.Minute, func() bool { return r.err != nil }))
+	_, err := awaitResult(c, "c/1", func(e *engine.Engine, done func(bool, error)) {
+		e.Ingest.EndStream(streamName, 0, func(err error) { done(true, err) })
+	})
+	require.NoError(t, err)
+	c.startNextBroadcast(p)
+	require.ErrorIs(t, c.resumeReader("e/1", p.acked, 0).err, io.EOF)
 }
 
 func TestSessionWithoutMediaDoesNotReopenTheLastBroadcast(t *testing.T) {

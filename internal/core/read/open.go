@@ -41,7 +41,20 @@ func (s *Service) OpenRead(name string, from protocol.Offset, follow bool, done 
 
 // OpenBroadcastRead is OpenRead with follow, for the broadcast that holds broadcastOffset.
 func (s *Service) OpenBroadcastRead(name string, from, broadcastOffset protocol.Offset, done func(Extent, error)) {
-	runRequest(s, name, done, func(st *stream, done func(Extent, error)) { st.openFollowingRead(from, broadcastOffset, done) })
+	runRequest(s, name, done, func(st *stream, done func(Extent, error)) {
+		st.openFollowingRead(from, broadcastOffset, func(extent Extent, err error) {
+			if err != nil || extent.BroadcastOffset >= st.record.GetBroadcastStart() {
+				done(extent, err)
+				return
+			}
+			st.findEarlierBroadcast(st.record, extent.BroadcastOffset, func(followed record.Broadcast, err error) {
+				if err == nil && from == followed.End && st.isIncomplete(followed) {
+					err = NewTimedOutError(name, from)
+				}
+				done(extent, err)
+			})
+		})
+	})
 }
 
 func (st *stream) openFiniteRead(from protocol.Offset, done func(Extent, error)) {

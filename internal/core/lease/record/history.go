@@ -45,6 +45,8 @@ type History struct {
 	MovedThrough EventPosition `cbor:"8,keyasint,omitempty"`
 	// IsStartUnknown marks a first broadcast that began before any segment of a record without a history.
 	IsStartUnknown bool `cbor:"9,keyasint,omitempty"`
+	// FinalizedEnd is that of the latest broadcast whose stream was ended after its timeout. Its log entry cannot change.
+	FinalizedEnd protocol.Offset `cbor:"10,keyasint,omitempty"`
 }
 
 // HasEnded reports whether readers are at the end of the stream once they reach SealedEnd.
@@ -119,6 +121,9 @@ func (r *Record) UpdateHistory(end protocol.Offset, now int64, keepsEvents bool)
 		h.Broadcasts[len(h.Broadcasts)-1].IsTimedOut = !r.Ended
 	} else if h.IsLive && (r.Open == nil || hasNewPublisher) {
 		h.addEvent(NewEventPosition(h.PublisherEpoch, EventInterrupted), end, now)
+	}
+	if last := len(h.Broadcasts) - 1; r.Ended && last >= 0 && h.Broadcasts[last].IsTimedOut {
+		h.FinalizedEnd = h.Broadcasts[last].End
 	}
 	if hasNewPublisher {
 		h.PublisherEpoch, h.Offset = r.Open.ID.Epoch, end
