@@ -13,6 +13,9 @@ Ending such a session after the raise was rejected: the stream would exist again
 
 **Tests.** `upgrade_deletion_test.go` in `internal/testkit/sim`.
 
-**Cost.** Two cases of K28 remain until the upgrade is complete, as on the earlier nodes themselves. A deletion that loses a race with a new broadcast
-revokes its key. The deletion of an empty stream spares the key if an end or a reset followed the read of its epoch.
-`TestKnownIssueLateDeletionDuringAnUpgradeRevokesTheKey` shows the first.
+**Empty streams.** A deletion spared the key if an end or a reset followed the read of its epoch. An upgraded node now keeps the previous epoch
+in `DeletionEpoch` when it makes such a change. Those of an earlier node cannot be told from its deletions.
+
+**Open.** Until the upgrade is complete, a deletion that loses a race with a new broadcast revokes its key, as on the earlier nodes themselves.
+Those admit a key by its register alone, and no decision covers both the register and the record. One order revokes a key too many, and the other admits a deleted key.
+`TestKnownIssueLateDeletionDuringAnUpgradeRevokesTheKey` shows the safer order.

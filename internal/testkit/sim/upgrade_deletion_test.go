@@ -66,3 +66,12 @@ func TestKnownIssueLateDeletionDuringAnUpgradeRevokesTheKey(t *testing.T) {
 		issue-key c => key=1
 	`)
 }
+
+func TestDeletionOfAnEmptyStreamDuringAnUpgradeRevokesAResetKey(t *testing.T) {
+	startUpgradeScript().continueScript(`
+		epoch b
+		reset-key a => key=2
+		delete b epoch=read
+		issue-key c => key=3
+	`)
+}
