@@ -6,6 +6,7 @@ import (
 	"os"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -34,20 +35,35 @@ func TestDefaultAgentKeepsEveryFrameAcrossAKilledOwnerAndALongOutage(t *testing.
 	cluster.requireEqualFrames("news", first, second)
 }
 
-func TestAgentWithAFullBufferSaysHowMuchItDiscards(t *testing.T) {
-	t.Parallel()
-	cluster := startCluster(t)
-	cluster.isolateEveryNode()
-	agent := cluster.startClient(cluster.Nodes, "publish", "news", "--listen", "rtmp://127.0.0.1:0", "--buffer-size", "1MB")
+// publishIntoFullBuffer sends clip in real time to an agent whose buffer is full for 15 s, and interrupts the agent.
+func (c testCluster) publishIntoFullBuffer(clip string) (agent *process) {
+	const outageDuration = 15 * time.Second
+	c.isolateEveryNode()
+	agent = c.startClient(c.Nodes, "publish", "news", "--listen", "rtmp://127.0.0.1:0", "--buffer-size", "1MB")
 	waitForDiagnostic(agent, "listening")
-	clip := encodeClip(t, 30, h264Options+constantBitrateOptions+"-preset ultrafast")
-	startProcess(t, newFFmpegCommand("-re", clip, parseAgentURL("rtmp", agent.stderr.getBytes()))).requireSuccess()
+	encoder := startFFmpeg(c.t, clip, parseAgentURL("rtmp", agent.stderr.getBytes()))
+	waitForDiagnostic(agent, "buffer full")
+	time.Sleep(outageDuration)
+	c.isolateNodes()
+	encoder.requireSuccess()
 	waitForDiagnostic(agent, "disconnected\n")
-	cluster.isolateNodes()
 	agent.sendSignal(os.Interrupt)
-	agent.requireFailure("the buffer was full")
-	require.Regexp(t, `discarded 28\.\d s \(22 MB\) of input`, string(agent.stderr.getBytes()))
-	require.InDelta(t, 1_000_000, len(cluster.readStream(cluster.Nodes, "news")), 150_000)
+	return agent
+}
+
+func TestAgentWithAFullBufferKeepsEveryFrameOfAFile(t *testing.T) {
+	t.Parallel()
+	cluster, clip := startCluster(t), encodeClip(t, 20, h264Options+constantBitrateOptions+"-preset ultrafast")
+	cluster.publishIntoFullBuffer(clip).requireSuccess()
+	cluster.requireEqualFrames("news", clip)
+}
+
+func TestAgentWithAFullBufferSaysHowMuchTheEncoderDropped(t *testing.T) {
+	t.Parallel()
+	const dropOptions = "-vf select=not(between(n\\,75\\,149)) -fps_mode passthrough "
+	cluster, clip := startCluster(t), encodeClip(t, 8, h264Options+constantBitrateOptions+dropOptions+"-preset ultrafast")
+	cluster.publishIntoFullBuffer(clip).requireFailure("the encoder dropped 3.0 s of input because the buffer was full")
+	cluster.requireEqualFrames("news", clip)
 }
 
 func TestPipeIsNotPausedDuringALongOutage(t *testing.T) {

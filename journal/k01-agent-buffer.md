@@ -22,3 +22,5 @@ Discarding after 1 s counts every frame, but threw away 7 s that ffmpeg and GStr
 **Cost:** Up to 4 GiB in the state directory during an outage. An encoder that would have queued more than 10 s behind a
 full buffer now loses that input. Frames that an encoder drops in those 10 s without a gap in all tracks are warned of,
 but not counted.
+
+**Later:** The discarding lost parts of files, and was [removed](k370-second-file-is-discarded.md) with its test. The agent counts the encoder's drops instead.

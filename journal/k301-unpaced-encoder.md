@@ -17,3 +17,5 @@ ffmpeg as its live encoder, and so required this loss. It now passes `-re`, with
 
 **Cost:** A live relay that starts with a burst above 10 s is paused too, as in 39bfb1f. A file that is sent with `-re`
 cannot be told from a live source. Nor can one that never gets 10 s ahead, because `--buffer-size` holds less than that.
+
+**Later:** [K370](k370-second-file-is-discarded.md) removed the discarding, and replaced both tests.

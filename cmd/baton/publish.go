@@ -49,8 +49,8 @@ A run with the spool directory of an unfinished one continues its session. If th
 same file, it skips the bytes that the session has. Any other input is appended after them.
 
 Unless the input is a file, a backlog that outgrows memory goes to the user's state directory. If
-the buffer is full even so, the input is paused. Once an encoder of --listen is 10 s behind, the
-command discards input, says how much, and exits with status 1.`,
+the buffer is full even so, the input is paused. If an encoder of --listen then drops input, the
+command says how much, and exits with status 1.`,
 		Example: `  ffmpeg -re -i input.mp4 -c copy -f mpegts - | baton publish news
   baton publish news --listen rtmp://127.0.0.1:1935
   baton publish news --listen srt://127.0.0.1:9000 --interface wwan0 --interface wwan1
@@ -154,7 +154,7 @@ func publishAndEnd(ctx context.Context, source publishSource, publisher *client.
 	switch {
 	case publisher.Err() != nil:
 		return publisher.Err()
-	case errors.Is(err, agent.ErrEncoderConnected) || errors.Is(err, agent.ErrInputDiscarded):
+	case errors.Is(err, agent.ErrEncoderConnected) || errors.Is(err, agent.ErrInputLost):
 		return errors.Join(err, publisher.End(context.Background()))
 	case err == nil || errors.Is(err, context.Cause(ctx)) || errors.Is(err, context.Canceled):
 		return publisher.End(context.Background())

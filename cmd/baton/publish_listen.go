@@ -31,8 +31,8 @@ func newListenSource(listenURL string, output io.Writer) (publishSource, error) 
 		report("warning: any host that reaches this address can publish without a token")
 	}
 	return func(ctx context.Context, publisher *client.Publisher) error {
-		return agent.Serve(ctx, listener, func(ctx context.Context, chunk media.Chunk) error {
-			return publisher.WriteChunk(ctx, chunk.Payload, chunk.Timestamp, chunk.Flags)
+		return agent.Serve(ctx, listener, func(chunk media.Chunk) error {
+			return publisher.WriteChunk(context.Background(), chunk.Payload, chunk.Timestamp, chunk.Flags)
 		}, report)
 	}, nil
 }

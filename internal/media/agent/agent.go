@@ -39,6 +39,9 @@ var (
 // ErrEncoderConnected reports that Serve had to disconnect an encoder.
 var ErrEncoderConnected = errors.New("an encoder was still connected, so its last bytes may be missing; stop the encoder first")
 
+// ErrInputLost reports that an encoder did not deliver a part of its input.
+var ErrInputLost = errors.New("the stream is incomplete")
+
 // Listen opens rtmp://HOST:PORT or srt://HOST:PORT[?passphrase=SECRET]. A path is ignored.
 func Listen(rawURL string) (media.Listener, error) {
 	parsed, err := url.Parse(rawURL)
@@ -66,8 +69,9 @@ func Listen(rawURL string) (media.Listener, error) {
 
 // handler admits every encoder, whatever its path and token. It is also the sink of the current one.
 type handler struct {
-	// discarder belongs to the current connection.
-	discarder
+	// dropCounter and hasKeyframes belong to the current connection.
+	dropCounter
+	hasKeyframes      bool
 	lossReports       rate.Sometimes
 	hasTruncatedInput atomic.Bool
 
@@ -81,12 +85,12 @@ type handler struct {
 
 // Serve runs listener until ctx ends. It passes chunks to write, and lines for the user to report.
 func Serve(ctx context.Context, listener media.Listener, write WriteFunc, report func(format string, arguments ...any)) error {
-	h := &handler{discarder: discarder{write: write, report: report}, lossReports: rate.Sometimes{Interval: time.Second}}
+	h := &handler{dropCounter: dropCounter{write: write, report: report}, lossReports: rate.Sometimes{Interval: time.Second}}
 	err := listener.Serve(ctx, h)
 	if err == nil && h.hasTruncatedInput.Load() {
 		err = ErrEncoderConnected
 	}
-	return errors.Join(err, h.describeLoss())
+	return errors.Join(err, h.describeDrops())
 }
 
 // OpenSink counts time in polls, so that a stall of this process is not taken for silence.
@@ -99,7 +103,6 @@ func (h *handler) OpenSink(_ context.Context, request media.Request) (media.Sink
 		silence = h.replaceSilentEncoder(silence + pollInterval)
 		time.Sleep(pollInterval)
 	}
-	h.pacing = pacing{connectedAt: time.Now(), followsUnpaced: h.pacing.mayBeUnpaced()}
 	h.report("encoder %s connected", request.RemoteAddress)
 	return h, nil
 }
@@ -131,6 +134,7 @@ func (h *handler) replaceSilentEncoder(maxSilence time.Duration) time.Duration {
 func (h *handler) WriteChunk(chunk media.Chunk) error {
 	h.setWriting(true)
 	defer h.setWriting(false)
+	h.hasKeyframes = h.hasKeyframes || chunk.Flags&(protocol.FlagKeyframe|protocol.FlagSplit) != 0
 	return h.writeChunk(chunk)
 }
 
@@ -143,7 +147,8 @@ func (h *handler) setWriting(isWriting bool) {
 	h.isWriting, h.lastWriteTime = isWriting, time.Now()
 }
 
-func (h *handler) Close(error) error {
+func (h *handler) Close(cause error) error {
+	h.endConnection(cause != nil && !errors.Is(cause, media.ErrShutdown))
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
 	h.disconnect = nil
