@@ -5,6 +5,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/datarhei/gosrt/circular"
 	"github.com/datarhei/gosrt/crypto"
 	"github.com/datarhei/gosrt/packet"
 
@@ -53,6 +54,7 @@ type connection struct {
 	// keys is nil without encryption.
 	keys   crypto.Crypto
 	buffer reorderBuffer
+	losses lossReporter
 	// recoveryTime is the clock of buffer. It advances only in ticks with a packet from the caller,
 	// because nothing can be retransmitted during an outage, or a stall of either side.
 	recoveryTime time.Time
@@ -101,14 +103,14 @@ func (c *connection) receivePackets(ctx context.Context) (err error) {
 }
 
 func (c *connection) handleTick(ctx context.Context, now time.Time) error {
-	if len(c.inbox) > 0 {
+	receivedCount := len(c.inbox)
+	if receivedCount > 0 {
 		c.recoveryTime = c.recoveryTime.Add(tickInterval)
 	}
-	for range len(c.inbox) {
+	for range receivedCount {
 		c.handleDatagram(<-c.inbox)
 	}
-	deadlineExtension := c.getRecoveryTimeout(c.buffer.countMissingPackets()) - c.getLatency()
-	c.buffer.deliverPackets(c.recoveryTime.Add(-deadlineExtension))
+	c.buffer.deliverPackets(c.recoveryTime)
 	switch memoryErr := c.chargeMemory(); {
 	case c.hasCallerClosed.Load():
 		return nil
@@ -122,19 +124,18 @@ func (c *connection) handleTick(ctx context.Context, now time.Time) error {
 		return media.ErrIdle
 	}
 	c.sendAck(now)
-	if gaps := c.buffer.reportGaps(c.recoveryTime, c.getReportInterval()); len(gaps) > 0 {
+	if gaps := c.selectGaps(receivedCount); len(gaps) > 0 {
 		c.sendControl(packet.PacketHeader{ControlType: packet.CTRLTYPE_NAK}, &packet.CIFNAK{LostPacketSequenceNumber: gaps})
 	}
 	return context.Cause(ctx)
 }
 
-// getReportInterval allows for libsrt, which without PERIODICNAK answers every report of a gap.
-func (c *connection) getReportInterval() time.Duration {
-	interval := (c.roundTrip + 4*c.roundTripVariance) / 2
-	if c.mayDropPackets() {
-		return interval
+// selectGaps reports every gap to a caller that is about to discard its packets, or replies to no acknowledgement.
+func (c *connection) selectGaps(receivedCount int) []circular.Number {
+	if c.mayDropPackets() || !c.losses.hasAckReply() {
+		return c.buffer.reportGaps(c.recoveryTime, (c.roundTrip+4*c.roundTripVariance)/2)
 	}
-	return max(interval, c.roundTrip)
+	return c.losses.requestPackets(&c.buffer, c.ackNumber, receivedCount)
 }
 
 // handleDatagram ignores keepalives, and requests to drop packets: only its deadline ends a gap.
@@ -163,7 +164,7 @@ func (c *connection) handleData(received datagram) {
 		return
 	}
 	c.lastDataTime = received.receivedAt
-	c.buffer.addPacket(received.Packet, c.recoveryTime.Add(c.getLatency()))
+	c.buffer.addPacket(received.Packet, c.recoveryTime.Add(c.getRecoveryTimeout()))
 }
 
 func (c *connection) handleKeyRefresh(request packet.Packet) {
@@ -196,6 +197,7 @@ func (c *connection) sendAck(now time.Time) {
 
 func (c *connection) handleAckReply(ackNumber uint32, receivedAt time.Time) {
 	if age := c.ackNumber - ackNumber; age < min(c.ackNumber, ackHistoryLength) {
+		c.losses.handleAckReply(ackNumber)
 		sample := max(0, receivedAt.Sub(c.ackTimes[ackNumber%ackHistoryLength]))
 		c.roundTripVariance += ((c.roundTrip - sample).Abs() - c.roundTripVariance) / 4
 		c.roundTrip += (sample - c.roundTrip) / 8

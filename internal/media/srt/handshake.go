@@ -29,9 +29,6 @@ const (
 	// minRecoveryTimeout applies to a caller that was told to keep every packet, and bounds the delay if it
 	// does not. The send buffer of libsrt holds 14 s of a 6 Mbps stream.
 	minRecoveryTimeout = 10 * time.Second
-	// Above maxMissingPackets the timeout is the latency. libsrt has no congestion control, and resends
-	// every missing packet once per round trip, so a long wait for many keeps a link congested.
-	maxMissingPackets = 8
 )
 
 var errPassphrase = protocol.Errorf(protocol.CodeForbidden, "the SRT passphrases of the encoder and the listener differ, or only one has a passphrase")
@@ -101,8 +98,8 @@ func (h *handshake) getLatency() time.Duration {
 func (h *handshake) mayDropPackets() bool { return h.request.SRTHS.SRTVersion == gosrt.SRT_VERSION }
 
 // getRecoveryTimeout returns how long later packets wait for a missing one.
-func (h *handshake) getRecoveryTimeout(missingCount int) time.Duration {
-	if h.mayDropPackets() || missingCount > maxMissingPackets {
+func (h *handshake) getRecoveryTimeout() time.Duration {
+	if h.mayDropPackets() {
 		return h.getLatency()
 	}
 	return max(h.getLatency(), minRecoveryTimeout)

@@ -10,7 +10,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/datarhei/gosrt/packet"
 	"github.com/stretchr/testify/require"
 
 	"github.com/covey-live/baton/internal/media/mediatest"
@@ -53,25 +52,6 @@ func TestLibsrtDeliversAPacketThatMissesTheLatency(t *testing.T) {
 	})
 	requireLibsrtDelivery(t, relay, recorder, "", input, time.Millisecond)
 	require.Positive(t, droppedCount.Load())
-}
-
-func TestManyMissingPacketsTimeOutAfterTheLatency(t *testing.T) {
-	for missingCount, expectedTimeout := range map[int]time.Duration{maxMissingPackets: minRecoveryTimeout, maxMissingPackets + 1: minLatency} {
-		c := newTestConnection()
-		deliveries := c.acceptCaller()
-		receivePacket := func() {
-			data := packet.NewPacket(nil)
-			data.Header().PacketSequenceNumber = getTestSequence(missingCount)
-			c.inbox <- datagram{data, c.lastPacketTime}
-			require.NoError(t, c.handleTick(t.Context(), c.lastPacketTime))
-		}
-		for range expectedTimeout / tickInterval {
-			receivePacket()
-		}
-		require.Empty(t, deliveries, "missing_count=%d", missingCount)
-		receivePacket()
-		require.Len(t, deliveries, 1, "missing_count=%d", missingCount)
-	}
 }
 
 func TestKnownIssueCallerWithoutLingerDeliversItsLastPackets(t *testing.T) {

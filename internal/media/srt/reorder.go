@@ -19,6 +19,8 @@ const (
 	// ackLagPackets is how many further acknowledgements rise after a caller's last packet. A caller that has
 	// exhausted any window loses the wake-up of the first one, and a datagram can be lost too.
 	ackLagPackets = 3
+	// maxBoundCount is half of the sequence numbers that fit in one loss report.
+	maxBoundCount = packet.MAX_PAYLOAD_SIZE / 8
 )
 
 // delivery is a data packet in sequence order.
@@ -62,12 +64,12 @@ func (b *reorderBuffer) getFlowWindow() int {
 	return maxBufferedPackets - len(b.deliveries)
 }
 
-// countMissingPackets returns the total length of the gaps.
-func (b *reorderBuffer) countMissingPackets() int {
-	if len(b.held) == 0 {
-		return 0
+// getGap returns the missing packets directly before held[index]. end is exclusive.
+func (b *reorderBuffer) getGap(index int) (start, end circular.Number) {
+	if start = b.next; index > 0 {
+		start = getSequence(b.held[index-1].Packet).Inc()
 	}
-	return int(getSequence(b.held[len(b.held)-1].Packet).Distance(b.next)) + 1 - len(b.held)
+	return start, getSequence(b.held[index].Packet)
 }
 
 // advanceAck returns the sequence number for an acknowledgement. It rises until it has reached next.
@@ -129,15 +131,10 @@ func (b *reorderBuffer) deliverPacket(data packet.Packet) {
 // reportGaps returns the first and the last sequence number of each gap that it has not returned
 // within interval.
 func (b *reorderBuffer) reportGaps(now time.Time, interval time.Duration) (bounds []circular.Number) {
-	const maxBoundCount = packet.MAX_PAYLOAD_SIZE / 8 // Half of what fits in one packet.
-	expected := b.next
 	for index := 0; index < len(b.held) && len(bounds) < maxBoundCount; index++ {
-		held := &b.held[index]
-		sequence := getSequence(held.Packet)
-		if !sequence.Equals(expected) && now.Sub(held.reportedAt) >= interval {
-			bounds, held.reportedAt = append(bounds, expected, sequence.Dec()), now
+		if start, end := b.getGap(index); !start.Equals(end) && now.Sub(b.held[index].reportedAt) >= interval {
+			bounds, b.held[index].reportedAt = append(bounds, start, end.Dec()), now
 		}
-		expected = sequence.Inc()
 	}
 	return bounds
 }

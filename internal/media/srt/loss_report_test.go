@@ -1,0 +1,84 @@
+package srt
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/datarhei/gosrt/packet"
+	"github.com/stretchr/testify/require"
+)
+
+// modelCaller sends 6 packets per tick, and resends every reported one, over a link with a drop-tail queue.
+type modelCaller struct {
+	linkPacketsPerTick, maxQueuePackets int
+	// The link drops everything for outageTicks from tick 20 on. With discardsOutage those packets are never resent.
+	outageTicks    int
+	discardsOutage bool
+	// lossInterval, if not 0, drops the first transmission of each packet whose index it divides.
+	lossInterval int
+}
+
+// sendMinute returns how many packets the receiver gave up, and how many the link carried twice.
+func (m modelCaller) sendMinute(t *testing.T) (lostCount, duplicateCount int) {
+	const packetsPerTick, outageStartTick, packetCount = 6, 20, 7200
+	c, hasArrived := newTestConnection(), map[uint32]bool{}
+	deliveries := c.acceptCaller()
+	isInOutage := func(tick int) bool { return tick >= outageStartTick && tick < outageStartTick+m.outageTicks }
+	var queue []packet.Packet
+	for tick, endedCount := 0, 0; endedCount < packetCount; tick++ {
+		require.Less(t, tick, 2*packetCount/packetsPerTick)
+		sendPacket := func(header packet.PacketHeader) {
+			if len(queue) < m.maxQueuePackets && !isInOutage(tick) {
+				queue = append(queue, packet.NewPacket(nil))
+				*queue[len(queue)-1].Header() = header
+			}
+		}
+		receivedCount := 0
+		for dataCount := 0; receivedCount < len(queue) && dataCount < m.linkPacketsPerTick; receivedCount++ {
+			if header := queue[receivedCount].Header(); !header.IsControlPacket {
+				if dataCount++; hasArrived[header.PacketSequenceNumber.Val()] {
+					duplicateCount++
+				}
+				hasArrived[header.PacketSequenceNumber.Val()] = true
+			}
+			c.handleDatagram(datagram{queue[receivedCount], c.recoveryTime})
+		}
+		queue = slices.Delete(queue, 0, receivedCount)
+		for c.buffer.deliverPackets(c.recoveryTime); len(deliveries) > 0; {
+			next := <-deliveries
+			lostCount, endedCount = lostCount+next.lostCount, endedCount+next.lostCount+1
+		}
+		c.sendAck(c.recoveryTime)
+		sendPacket(packet.PacketHeader{IsControlPacket: true, ControlType: packet.CTRLTYPE_ACKACK, TypeSpecific: c.ackNumber})
+		for bounds := range slices.Chunk(c.selectGaps(receivedCount), 2) {
+			for sequence := bounds[0]; sequence.Lte(bounds[1]); sequence = sequence.Inc() {
+				if !m.discardsOutage || !isInOutage(int(sequence.Distance(getTestSequence(0)))/packetsPerTick) {
+					sendPacket(packet.PacketHeader{PacketSequenceNumber: sequence})
+				}
+			}
+		}
+		for index := tick * packetsPerTick; index < (tick+1)*packetsPerTick; index++ {
+			if m.lossInterval == 0 || index%m.lossInterval != 0 {
+				sendPacket(packet.PacketHeader{PacketSequenceNumber: getTestSequence(index)})
+			}
+		}
+		c.recoveryTime = c.recoveryTime.Add(tickInterval)
+	}
+	return lostCount, duplicateCount
+}
+
+func TestNearlyFullLinkRecoversAnOutageWithoutDuplicates(t *testing.T) {
+	for _, maxQueuePackets := range []int{40, 280} {
+		for _, outage := range []time.Duration{time.Second, 3 * time.Second} {
+			lostCount, duplicateCount := modelCaller{linkPacketsPerTick: 7, maxQueuePackets: maxQueuePackets, outageTicks: int(outage / tickInterval)}.sendMinute(t)
+			require.Zero(t, lostCount, "queue=%d outage=%v", maxQueuePackets, outage)
+			require.Zero(t, duplicateCount, "queue=%d outage=%v", maxQueuePackets, outage)
+		}
+	}
+}
+
+func TestDiscardedPacketsDoNotStarveLaterRequests(t *testing.T) {
+	lostCount, _ := modelCaller{linkPacketsPerTick: 100, maxQueuePackets: 100, outageTicks: 60, discardsOutage: true, lossInterval: 10}.sendMinute(t)
+	require.Equal(t, 360, lostCount)
+}
