@@ -30,14 +30,3 @@ func TestKnownIssueCrashAfterTheSpoolIsClearedRepeatsTheFile(t *testing.T) {
 		require.Equal(t, "abcdef", cluster.readLog())
 	})
 }
-
-func TestKnownIssueBytesAppendedDuringARunAreSkippedUnverified(t *testing.T) {
-	knownissue.ExpectFailure(t, "K302", `actual  : "abcdefgY"`)
-	runWithFakeCluster(t, 1, func(t *testing.T, cluster *fakeCluster) {
-		publisher, err := cluster.openFilePublisher(unsyncedFileSystem, t.TempDir(), "abcdef")
-		require.NoError(t, err)
-		commitText(t, publisher, "abcdefg")
-		require.NoError(t, cluster.publishFile(crashPublisher(t, publisher), "abcdefXY"))
-		require.Equal(t, "abcdefgabcdefXY", cluster.readLog())
-	})
-}

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"hash"
 	"io"
 	"slices"
 	"sync"
@@ -141,7 +142,9 @@ type Publisher struct {
 	// spoolSlot is a mutex that orders the appends to spool.
 	spoolSlot  chan struct{}
 	ackWakeups chan struct{}
-	input      inputRecord
+	// inputHash has the bytes of input. It is nil without a spool or options.Input. writeSlot guards both.
+	input     inputRecord
+	inputHash hash.Hash
 
 	// ctx ends when the Publisher stops. Its cause is the error of all later calls.
 	ctx        context.Context
@@ -257,11 +260,11 @@ func (p *Publisher) WriteChunk(ctx context.Context, payload []byte, timestamp ti
 	if chunk.Timestamp = timestamp; len(chunk.Payload) == len(payload) { // The flags describe the first byte.
 		chunk.Flags = flags
 	}
-	if p.spool != nil && chunk.Offset == p.recoveredPosition {
-		if err := p.recordInput(); err != nil {
+	if p.spool != nil {
+		if err := p.recordInput(chunk); err != nil {
 			return err
 		}
-		if p.spool.hasGap && p.status.RepeatedBytes == 0 {
+		if chunk.Offset == p.recoveredPosition && p.spool.hasGap && p.status.RepeatedBytes == 0 {
 			chunk.Flags |= protocol.FlagDiscontinuity
 		}
 	}

@@ -1,14 +1,17 @@
 package client
 
 import (
+	"bytes"
 	"crypto/sha256"
 	"encoding/hex"
 	"fmt"
 	"io"
+
+	"github.com/covey-live/baton/protocol"
 )
 
-// inputRecord says that the chunks of a spool from Start on are a prefix of a PublisherOptions.Input.
-// It is the zero value for any other input.
+// inputRecord says that the chunks of a spool from Start on are a prefix of the first ByteCount bytes of a
+// PublisherOptions.Input. It is the zero value for any other input.
 type inputRecord struct {
 	Start     position `json:"start"`
 	ByteCount int64    `json:"byte_count"`
@@ -17,46 +20,39 @@ type inputRecord struct {
 	HasGap bool `json:"has_gap,omitempty"`
 }
 
-// hashInput covers the first byteCount bytes of input, or all if it has fewer.
-func hashInput(input *io.SectionReader, byteCount int64) (string, error) {
-	hash := sha256.New()
-	if _, err := io.Copy(hash, io.NewSectionReader(input, 0, byteCount)); err != nil {
-		return "", fmt.Errorf("read the input: %w", err)
-	}
-	return hex.EncodeToString(hash.Sum(nil)), nil
-}
+// maxInputReadAheadBytes limits how much of a growing file one update of the manifest covers.
+const maxInputReadAheadBytes = 64 << 20
 
-func newInputRecord(input *io.SectionReader, start position) (inputRecord, error) {
-	hash, err := hashInput(input, input.Size())
-	return inputRecord{Start: start, ByteCount: input.Size(), SHA256: hash}, err
+// extendInput adds the bytes of source to the record of this Publisher's input.
+func (p *Publisher) extendInput(source io.Reader) error {
+	count, err := io.Copy(p.inputHash, source)
+	p.input.ByteCount, p.input.SHA256 = p.input.ByteCount+count, hex.EncodeToString(p.inputHash.Sum(nil))
+	if err != nil {
+		return fmt.Errorf("read the input: %w", err)
+	}
+	return nil
 }
 
 // identifyInput finds how much of options.Input the spool's session already has. An input that has
 // grown is still the same one.
-func (p *Publisher) identifyInput() (err error) {
-	input, previous := p.options.Input, p.session.Input
-	if input == nil || input.Size() == 0 {
+func (p *Publisher) identifyInput() error {
+	if p.options.Input == nil {
 		return nil
 	}
-	if previous != (inputRecord{}) {
-		switch hash, err := hashInput(input, previous.ByteCount); {
-		case err != nil:
-			return err
-		case hash == previous.SHA256 && previous.HasGap:
-			return fmt.Errorf("the stream may have any part of this input, because a publisher sent it while the spool could not be written; " +
-				"publish an empty input to deliver the spool, and then only the bytes that the stream lacks")
-		case hash == previous.SHA256:
-			p.input, p.status.RepeatedBytes = previous, int64(p.recoveredPosition-previous.Start)
-			// A new session would hold only the rest of the input.
-			p.remainingRepeatedBytes, p.isSpooledSessionIdle = p.status.RepeatedBytes, p.isSpooledSessionIdle && p.status.RepeatedBytes == 0
-			if input.Size() > previous.ByteCount {
-				p.input, err = newInputRecord(input, previous.Start)
-			}
-			return err
-		}
+	input, previous := io.NewSectionReader(p.options.Input, 0, p.options.Input.Size()), p.session.Input
+	p.input.Start, p.inputHash = p.recoveredPosition, sha256.New()
+	switch err := p.extendInput(io.LimitReader(input, previous.ByteCount)); {
+	case err != nil:
+		return err
+	case p.input.SHA256 == previous.SHA256 && previous.HasGap:
+		return fmt.Errorf("the stream may have any part of this input, because a publisher sent it while the spool could not be written; " +
+			"publish an empty input to deliver the spool, and then only the bytes that the stream lacks")
+	case p.input.SHA256 == previous.SHA256:
+		p.input.Start, p.status.RepeatedBytes = previous.Start, int64(p.recoveredPosition-previous.Start)
+		// A new session would hold only the rest of the input.
+		p.remainingRepeatedBytes, p.isSpooledSessionIdle = p.status.RepeatedBytes, p.isSpooledSessionIdle && p.status.RepeatedBytes == 0
 	}
-	p.input, err = newInputRecord(input, p.recoveredPosition)
-	return err
+	return p.extendInput(input)
 }
 
 // skipRepeatedBytes returns the part of payload that the session lacks. It requires writeSlot.
@@ -66,8 +62,17 @@ func (p *Publisher) skipRepeatedBytes(payload []byte) []byte {
 	return payload[count:]
 }
 
-// recordInput precedes the first chunk of this Publisher, so one that writes nothing keeps the record.
-func (p *Publisher) recordInput() error {
+// recordInput precedes each chunk, so a Publisher that writes nothing keeps the previous record. It extends
+// the record if the file has grown beyond it, and requires writeSlot.
+func (p *Publisher) recordInput(chunk protocol.Chunk) error {
+	inputEnd := int64(chunk.End() - p.input.Start)
+	if excessBytes := inputEnd - p.input.ByteCount; p.inputHash != nil && excessBytes > 0 {
+		file, start, _ := p.options.Input.Outer()
+		excess := bytes.NewReader(chunk.Payload[int64(chunk.Length)-excessBytes:])
+		if err := p.extendInput(io.MultiReader(excess, io.NewSectionReader(file, start+inputEnd, maxInputReadAheadBytes))); err != nil {
+			return err
+		}
+	}
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	if p.session.Input == p.input {

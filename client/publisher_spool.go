@@ -148,6 +148,10 @@ func (p *Publisher) restoreSpool() error {
 // finalizeSpool requires that the workers and writes have stopped.
 func (p *Publisher) finalizeSpool() error {
 	if p.isEnded() {
+		if session := p.session; session.HasUnspooledChunks {
+			session.HasUnspooledChunks = false
+			_ = p.spool.saveSession(session) // Only loadUnclearedSession needs it, and the disk may still fail.
+		}
 		return p.spool.close(true)
 	}
 	err := p.syncSpool()

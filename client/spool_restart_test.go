@@ -228,3 +228,43 @@ func TestGrownFileIsIdentifiedByAllItsBytes(t *testing.T) {
 		})
 	}
 }
+
+func TestBytesAppendedDuringARunAreVerified(t *testing.T) {
+	for _, initial := range []string{"", "abcde"} {
+		for content, expected := range map[string]string{"abcdefgh": "abcdefgh", "abcdefghi": "abcdefghi", "abcdefXY": "abcdefgabcdefXY", "abcde": "abcdefgabcde"} {
+			t.Run(initial+" "+content, func(t *testing.T) {
+				runWithFakeCluster(t, 1, func(t *testing.T, cluster *fakeCluster) {
+					options := PublisherOptions{SpoolDirectory: t.TempDir(), Input: io.NewSectionReader(strings.NewReader("--abcdefgh"), 2, int64(len(initial)))}
+					publisher, err := newPublisher(cluster.getConfig(), "news", options, unsyncedFileSystem)
+					require.NoError(t, err)
+					for _, text := range []string{"abcd", "ef", "g"} {
+						commitText(t, publisher, text)
+					}
+					require.NoError(t, cluster.publishFile(crashPublisher(t, publisher), content))
+					require.Equal(t, expected, cluster.readLog())
+				})
+			})
+		}
+	}
+}
+
+func TestCrashWhileABypassedSpoolIsClearedRepeatsNoFile(t *testing.T) {
+	runWithFakeCluster(t, 1, func(t *testing.T, cluster *fakeCluster) {
+		files, isFailing := newFailingFileSystem(faultFull)
+		crashedDirectory := t.TempDir()
+		files.remove = func(path string) error {
+			if filepath.Base(path) == backupFileName {
+				require.NoError(t, os.CopyFS(crashedDirectory, os.DirFS(filepath.Dir(path))))
+			}
+			return os.Remove(path)
+		}
+		publisher, err := cluster.openFilePublisher(files, t.TempDir(), "abcdef")
+		require.NoError(t, err)
+		commitText(t, publisher, "ab")
+		isFailing.Store(true)
+		commitText(t, publisher, "cdef")
+		require.NoError(t, errors.Join(publisher.End(t.Context()), publisher.Close()))
+		require.NoError(t, cluster.publishFile(crashedDirectory, "abcdef"))
+		require.Equal(t, "abcdef", cluster.readLog())
+	})
+}

@@ -11,11 +11,16 @@ that sync, which is slow on a busy disk, left a spool that looked unused.
 **Fix:** `session.backup` is removed last, with no sync after it. A spool that has only a backup of the same stream, whose
 input file is wholly acked, resumes that session.
 
-**What remains:** A kill between that last removal and the exit, with no disk wait in between, equals a finished run. So
-does one after the removal of `session.json` if the run ended while it bypassed the spool. A permanent record would close
-both, but would skip a file that is published twice on purpose.
+A run that ends while it bypasses the spool first clears that mark, so its backup counts too. The command prints `ended` before it
+clears the spool. A run that has not printed it can thus always be repeated.
 
-**Test:** `TestCrashWhileTheSpoolIsClearedRepeatsNoFile`.
+**No fix is possible** for a kill between the last removal and the exit, for a caller that looks only at the exit status. A process
+has a last write, and after it the disk and the cluster are in the state of a finished run. The next run must treat both alike.
+After a finished run it must append the file, as the manual says. A permanent record would instead skip or refuse a file that is
+published twice on purpose.
+
+**Tests:** `TestCrashWhileTheSpoolIsClearedRepeatsNoFile`, `TestCrashWhileABypassedSpoolIsClearedRepeatsNoFile`,
+`TestSpoolIsClearedOnlyAfterTheEndIsPrinted`.
 
 **Cost:** A power loss just after a finished run can restore the backup. The next run then skips the same file, and says so.
 

@@ -7,11 +7,10 @@ original prefix, skipped bytes that the session did not have, and succeeded.
 
 **Cause:** `identifyInput` kept the size and hash from the first run.
 
-**Fix:** A run with a grown file records its new size and hash. Bytes that are appended during a run are still covered
-only from the next run on.
+**Fix:** A run with a grown file records its new size and hash. If the file grows during a run, the record is extended to the
+file's current end before the first chunk beyond it is spooled. So every skipped byte is covered by the hash. A file that
+is empty at the start now gets a record too.
 
-**Test:** `TestGrownFileIsIdentifiedByAllItsBytes`.
+**Tests:** `TestGrownFileIsIdentifiedByAllItsBytes`, `TestBytesAppendedDuringARunAreVerified`.
 
-**Cost:** A grown file is read once more.
-
-`TestKnownIssueBytesAppendedDuringARunAreSkippedUnverified` shows what remains.
+**Cost:** Appended bytes are read twice, and each extension syncs the manifest.

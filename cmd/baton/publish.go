@@ -99,13 +99,17 @@ func runPublish(command *cobra.Command, stream string, flags *publishFlags) erro
 		defer close(reported)
 		reportPublishProgress(command.ErrOrStderr(), publisher)
 	}()
-	err = errors.Join(publishAndEnd(command.Context(), source, publisher), publisher.Close())
+	if err = publishAndEnd(command.Context(), source, publisher); err == nil {
+		// This line precedes the clearing of the spool, so a run that has not printed it can be repeated.
+		<-reported
+		status := publisher.GetStatus()
+		fmt.Fprintf(command.ErrOrStderr(), "ended %s at offset %d; %s acked\n", stream, status.AckedOffset, humanize.Bytes(uint64(status.AckedBytes)))
+	}
+	err = errors.Join(err, publisher.Close())
 	<-reported
-	status := publisher.GetStatus()
-	if err != nil {
+	if status := publisher.GetStatus(); err != nil {
 		return fmt.Errorf("publish stream %q (acked_offset=%d, unacked_bytes=%d): %w", stream, status.AckedOffset, status.UnackedBytes, err)
 	}
-	fmt.Fprintf(command.ErrOrStderr(), "ended %s at offset %d; %s acked\n", stream, status.AckedOffset, humanize.Bytes(uint64(status.AckedBytes)))
 	return nil
 }
 
