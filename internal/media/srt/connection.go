@@ -110,7 +110,7 @@ func (c *connection) handleTick(ctx context.Context, now time.Time) error {
 	for range receivedCount {
 		c.handleDatagram(<-c.inbox)
 	}
-	c.buffer.deliverPackets(c.recoveryTime)
+	c.deliverPackets()
 	switch memoryErr := c.chargeMemory(); {
 	case c.hasCallerClosed.Load():
 		return nil
@@ -128,6 +128,16 @@ func (c *connection) handleTick(ctx context.Context, now time.Time) error {
 		c.sendControl(packet.PacketHeader{ControlType: packet.CTRLTYPE_NAK}, &packet.CIFNAK{LostPacketSequenceNumber: gaps})
 	}
 	return context.Cause(ctx)
+}
+
+// deliverPackets ends, together with an expired gap, all that are older than the latency. A link below the
+// bitrate then loses one interval and recovers the next, instead of losing a part of every frame.
+func (c *connection) deliverPackets() {
+	now := c.recoveryTime
+	if c.buffer.hasExpiredGap(now) {
+		now = now.Add(c.getRecoveryTimeout() - c.getLatency())
+	}
+	c.buffer.deliverPackets(now)
 }
 
 // selectGaps reports every gap to a caller that is about to discard its packets, or replies to no acknowledgement.

@@ -19,14 +19,18 @@ type modelCaller struct {
 	lossInterval int
 }
 
-// sendMinute returns how many packets the receiver gave up, and how many the link carried twice.
-func (m modelCaller) sendMinute(t *testing.T) (lostCount, duplicateCount int) {
+type modelResult struct {
+	// duplicateCount packets crossed the link twice. A frame is the packets of one tick.
+	lostCount, duplicateCount, intactFrameCount int
+}
+
+func (m modelCaller) sendMinute(t *testing.T) (result modelResult) {
 	const packetsPerTick, outageStartTick, packetCount = 6, 20, 7200
 	c, hasArrived := newTestConnection(), map[uint32]bool{}
 	deliveries := c.acceptCaller()
 	isInOutage := func(tick int) bool { return tick >= outageStartTick && tick < outageStartTick+m.outageTicks }
 	var queue []packet.Packet
-	for tick, endedCount := 0, 0; endedCount < packetCount; tick++ {
+	for tick, endedCount, runLength := 0, 0, 0; endedCount < packetCount; tick++ {
 		require.Less(t, tick, 2*packetCount/packetsPerTick)
 		sendPacket := func(header packet.PacketHeader) {
 			if len(queue) < m.maxQueuePackets && !isInOutage(tick) {
@@ -38,16 +42,22 @@ func (m modelCaller) sendMinute(t *testing.T) (lostCount, duplicateCount int) {
 		for dataCount := 0; receivedCount < len(queue) && dataCount < m.linkPacketsPerTick; receivedCount++ {
 			if header := queue[receivedCount].Header(); !header.IsControlPacket {
 				if dataCount++; hasArrived[header.PacketSequenceNumber.Val()] {
-					duplicateCount++
+					result.duplicateCount++
 				}
 				hasArrived[header.PacketSequenceNumber.Val()] = true
 			}
 			c.handleDatagram(datagram{queue[receivedCount], c.recoveryTime})
 		}
 		queue = slices.Delete(queue, 0, receivedCount)
-		for c.buffer.deliverPackets(c.recoveryTime); len(deliveries) > 0; {
+		for c.deliverPackets(); len(deliveries) > 0; {
 			next := <-deliveries
-			lostCount, endedCount = lostCount+next.lostCount, endedCount+next.lostCount+1
+			result.lostCount, endedCount = result.lostCount+next.lostCount, endedCount+next.lostCount+1
+			if runLength++; next.lostCount > 0 {
+				runLength = 1
+			}
+			if endedCount%packetsPerTick == 0 && runLength >= packetsPerTick {
+				result.intactFrameCount++
+			}
 		}
 		c.sendAck(c.recoveryTime)
 		sendPacket(packet.PacketHeader{IsControlPacket: true, ControlType: packet.CTRLTYPE_ACKACK, TypeSpecific: c.ackNumber})
@@ -65,20 +75,25 @@ func (m modelCaller) sendMinute(t *testing.T) (lostCount, duplicateCount int) {
 		}
 		c.recoveryTime = c.recoveryTime.Add(tickInterval)
 	}
-	return lostCount, duplicateCount
+	return result
 }
 
 func TestNearlyFullLinkRecoversAnOutageWithoutDuplicates(t *testing.T) {
 	for _, maxQueuePackets := range []int{40, 280} {
 		for _, outage := range []time.Duration{time.Second, 3 * time.Second} {
-			lostCount, duplicateCount := modelCaller{linkPacketsPerTick: 7, maxQueuePackets: maxQueuePackets, outageTicks: int(outage / tickInterval)}.sendMinute(t)
-			require.Zero(t, lostCount, "queue=%d outage=%v", maxQueuePackets, outage)
-			require.Zero(t, duplicateCount, "queue=%d outage=%v", maxQueuePackets, outage)
+			result := modelCaller{linkPacketsPerTick: 7, maxQueuePackets: maxQueuePackets, outageTicks: int(outage / tickInterval)}.sendMinute(t)
+			require.Zero(t, result.lostCount, "queue=%d outage=%v", maxQueuePackets, outage)
+			require.Zero(t, result.duplicateCount, "queue=%d outage=%v", maxQueuePackets, outage)
 		}
 	}
 }
 
 func TestDiscardedPacketsDoNotStarveLaterRequests(t *testing.T) {
-	lostCount, _ := modelCaller{linkPacketsPerTick: 100, maxQueuePackets: 100, outageTicks: 60, discardsOutage: true, lossInterval: 10}.sendMinute(t)
-	require.Equal(t, 360, lostCount)
+	result := modelCaller{linkPacketsPerTick: 100, maxQueuePackets: 100, outageTicks: 60, discardsOutage: true, lossInterval: 10}.sendMinute(t)
+	require.Equal(t, 360, result.lostCount)
+}
+
+func TestLinkBelowTheBitrateKeepsMostOfTheFramesThatItCanCarry(t *testing.T) {
+	const maxFrameCount = 1200 * 4 / 6
+	require.Greater(t, modelCaller{linkPacketsPerTick: 4, maxQueuePackets: 40}.sendMinute(t).intactFrameCount, maxFrameCount*3/4)
 }

@@ -72,6 +72,10 @@ func (b *reorderBuffer) getGap(index int) (start, end circular.Number) {
 	return start, getSequence(b.held[index].Packet)
 }
 
+func (b *reorderBuffer) hasExpiredGap(now time.Time) bool {
+	return len(b.held) > 0 && !getSequence(b.held[0].Packet).Equals(b.next) && !b.held[0].deadline.After(now)
+}
+
 // advanceAck returns the sequence number for an acknowledgement. It rises until it has reached next.
 func (b *reorderBuffer) advanceAck() circular.Number {
 	if lag := b.next.Distance(b.acknowledged); lag > 0 {
