@@ -15,6 +15,7 @@ import (
 	"net"
 	"net/url"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"github.com/covey-live/baton/protocol"
@@ -62,6 +63,9 @@ type Request struct {
 	// InputWait runs while the connection waits for the encoder. It is stopped while the connection
 	// processes the input of an encoder that has closed.
 	InputWait *Stopwatch
+	// IsBetweenMessages is set while the connection waits, and has no part of a message. It is nil for SRT,
+	// and for RTMPS, whose records hide such a part.
+	IsBetweenMessages *atomic.Bool
 }
 
 // Sink takes the chunks of one connection. Calls never overlap.

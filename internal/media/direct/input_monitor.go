@@ -34,6 +34,8 @@ type inputProbeReply struct {
 	// MediaTime is the duration of those chunks. Backlog estimates how much more the encoder has produced.
 	MediaTime time.Duration `cbor:"4,keyasint,omitempty"`
 	Backlog   time.Duration `cbor:"5,keyasint,omitempty"`
+	// IsBetweenMessages is set if the connection is known to wait with no part of a message.
+	IsBetweenMessages bool `cbor:"6,keyasint,omitempty"`
 }
 
 func (*inputProbe) Route() env.Route      { return env.Route{Kind: 84, Lane: env.LaneControl} }

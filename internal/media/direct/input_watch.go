@@ -18,6 +18,9 @@ const (
 	// maxBacklogBytes exceeds Linux's largest default TCP buffers, so an encoder that delivers more
 	// is still sending.
 	maxBacklogBytes = 48 << 20
+	// minIdlePercent of the probes between two messages show an idle link. The packets of a backlog are
+	// full, and rarely end with a message.
+	minIdlePercent = 60
 )
 
 type publisherState int
@@ -41,6 +44,9 @@ type watchLimits struct {
 	total time.Duration
 	// awaitsSilentNode continues the watch while the publisher's node does not answer.
 	awaitsSilentNode bool
+	// requiresBusyLink takes a publisher that is behind real time for a slow encoder, unless its link is seen
+	// to be busy. That fails behind a proxy that queues whole messages, so only a caller that cannot wait sets it.
+	requiresBusyLink bool
 }
 
 // inputWatch derives a publisherState from probe replies. Its only clock is the time for which the
@@ -53,6 +59,8 @@ type inputWatch struct {
 	hasSent                             bool
 	// backlogEnd is the media time that the encoder had reached when the watch began.
 	backlogEnd time.Duration
+	// idleReplyCount of replyCount replies were between two messages.
+	replyCount, idleReplyCount int
 }
 
 func (w *inputWatch) addReply(reply inputProbeReply) (state publisherState, isDecided bool) {
@@ -70,7 +78,7 @@ func (w *inputWatch) addReply(reply inputProbeReply) (state publisherState, isDe
 		w.hasSent, w.silence = true, 0
 	}
 	// An encoder that has closed behind a slow link still delivers its backlog, so only later input counts.
-	hasBacklog := reply.MediaTime < w.backlogEnd
+	hasBacklog := w.detectBacklog(reply)
 	if hasBacklog {
 		w.totalWait = 0
 	}
@@ -86,6 +94,14 @@ func (w *inputWatch) addReply(reply inputProbeReply) (state publisherState, isDe
 	default:
 		return publisherSilent, w.silence >= w.limits.silence
 	}
+}
+
+func (w *inputWatch) detectBacklog(reply inputProbeReply) bool {
+	if w.replyCount++; reply.IsBetweenMessages {
+		w.idleReplyCount++
+	}
+	isLinkIdle := 100*w.idleReplyCount >= minIdlePercent*w.replyCount
+	return reply.MediaTime < w.backlogEnd && (!w.limits.requiresBusyLink || !isLinkIdle)
 }
 
 func (w *inputWatch) addWait(wait time.Duration) {

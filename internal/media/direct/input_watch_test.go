@@ -10,8 +10,8 @@ import (
 	"github.com/covey-live/baton/protocol"
 )
 
-// watchSlowEncoder starts a watch 6 s after an encoder, whose link carries two thirds of its bitrate.
-func watchSlowEncoder(limits watchLimits, inputDuration time.Duration) publisherState {
+// watchSlowEncoder starts a watch 6 s after an encoder that delivers two thirds of real time.
+func watchSlowEncoder(limits watchLimits, inputDuration time.Duration, isBetweenMessages bool) publisherState {
 	var progress inputProgress
 	watch := inputWatch{limits: limits}
 	for startTime := time.Now(); ; time.Sleep(probeInterval) {
@@ -19,7 +19,7 @@ func watchSlowEncoder(limits watchLimits, inputDuration time.Duration) publisher
 		progress.addChunk(protocol.ChunkHeader{Offset: protocol.Offset(elapsed.Milliseconds()), Length: 1, Timestamp: elapsed * 2 / 3})
 		reply := progress.buildReply()
 		reply.HasSession, reply.InputWait = reply.MediaTime < inputDuration, elapsed
-		if elapsed < 6*time.Second {
+		if reply.IsBetweenMessages = isBetweenMessages; elapsed < 6*time.Second {
 			continue
 		}
 		if state, isDecided := watch.addReply(reply); isDecided {
@@ -31,8 +31,21 @@ func watchSlowEncoder(limits watchLimits, inputDuration time.Duration) publisher
 func TestBacklogOfAClosedEncoderIsNotTakenForACompetitor(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		for _, limits := range []watchLimits{handoverLimits, protectedLimits, endLimits} {
-			require.Equal(t, publisherClosed, watchSlowEncoder(limits, 6*time.Second))
-			require.Equal(t, publisherSending, watchSlowEncoder(limits, 9*time.Second))
+			for _, isBetweenMessages := range []bool{false, true} {
+				require.Equal(t, publisherClosed, watchSlowEncoder(limits, 6*time.Second, isBetweenMessages))
+				require.Equal(t, publisherSending, watchSlowEncoder(limits, 9*time.Second, isBetweenMessages))
+			}
 		}
+	})
+}
+
+func TestSRTCallerWaitsForABusyLinkButNotForASlowEncoder(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		limits := handoverLimits
+		limits.requiresBusyLink = true
+		require.Equal(t, publisherClosed, watchSlowEncoder(limits, 6*time.Second, false))
+		startTime := time.Now()
+		require.Equal(t, publisherSending, watchSlowEncoder(limits, time.Hour, true))
+		require.Less(t, time.Since(startTime), 7*time.Second)
 	})
 }

@@ -81,8 +81,10 @@ func (t *takeover) createArbitratedSession(ctx context.Context) (state ingest.Re
 		t.firstRecord = &previous
 	}
 	rules := arbitration{stream: t.request.Stream, previous: previous, isStale: t.isStale(previous)}
+	limits := rules.getLimits()
+	limits.requiresBusyLink = t.request.Protocol == "srt" // libsrt gives up after 3 s.
 	publisher, err := host.Await(ctx, t.Loop, func(done func(publisherState, error)) {
-		t.Monitor.watchPublisher(previous, rules.getLimits(), func(publisher publisherState) { done(publisher, nil) })
+		t.Monitor.watchPublisher(previous, limits, func(publisher publisherState) { done(publisher, nil) })
 	})
 	if err == nil {
 		history, err = rules.decideTakeover(publisher)

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"slices"
+	"sync/atomic"
 
 	"github.com/bluenviron/gortmplib/pkg/message"
 
@@ -43,11 +44,12 @@ type chunkStream struct {
 
 // chunkReader assembles messages from RTMP chunks (RTMP 1.0, section 5.3).
 type chunkReader struct {
-	input           *bufio.Reader
-	chunkBytes      int
-	streams         map[uint32]*chunkStream
-	incompleteBytes int
-	limiter         media.InputLimiter
+	input             *bufio.Reader
+	chunkBytes        int
+	streams           map[uint32]*chunkStream
+	incompleteBytes   int
+	limiter           media.InputLimiter
+	isBetweenMessages atomic.Bool
 	// onMedia follows each read of a part of a media message.
 	onMedia func()
 	// omitsExtendedTimestamp is set for an encoder that, like OBS before 2024, does not repeat the extended
@@ -66,7 +68,10 @@ func (r *chunkReader) readMessage() (flv.Tag, error) {
 		r.limiter.ReleaseInput()
 	}
 	for {
-		if _, err := r.input.Peek(1); err != nil && (r.incompleteBytes == 0 || !errors.Is(err, io.EOF)) {
+		r.isBetweenMessages.Store(r.incompleteBytes == 0)
+		_, err := r.input.Peek(1)
+		r.isBetweenMessages.Store(false)
+		if err != nil && (r.incompleteBytes == 0 || !errors.Is(err, io.EOF)) {
 			return flv.Tag{}, err
 		}
 		switch stream, err := r.readChunk(); {

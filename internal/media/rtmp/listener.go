@@ -60,6 +60,8 @@ func (l listener) serveConnection(listenerContext context.Context, conn net.Conn
 	request := media.Request{Protocol: "rtmp", Conn: conn, RemoteAddress: conn.RemoteAddr(), Disconnect: disconnect, InputWait: &c.socket.inputWait}
 	if _, isTLS := conn.(*tls.Conn); isTLS {
 		request.Protocol = "rtmps"
+	} else {
+		request.IsBetweenMessages = &c.reader.isBetweenMessages
 	}
 	var err error
 	if request.Stream, request.Token, err = c.readPublishRequest(); err == nil {
