@@ -98,6 +98,15 @@ func TestDrainedMemberSendsItsPublishersAway(t *testing.T) {
 	})
 }
 
+func TestNodeLogsTheAmountOfDirectInputThatATakeoverFenced(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t, enableDirectIngest)
+	cluster.publishAcrossFault(cluster.Nodes[0], func() { require.NoError(t, cluster.Nodes[0].Pause()) })
+	cluster.publishBytes(cluster.Nodes[1:], "news", []byte("next"))
+	require.NoError(t, cluster.Nodes[0].Resume())
+	cluster.waitForLog(cluster.Nodes[0], "unacked_bytes=")
+}
+
 func TestKnownIssueTakeoverFencesTheDirectInputOfAPausedNode(t *testing.T) {
 	knownissue.ReportOutcome(t, "K8")
 	cluster, nextClip := startCluster(t, enableDirectIngest), encodeClip(t, 1, h264Options+aacOptions)

@@ -12,3 +12,6 @@ bytes would reorder the recording. The agent has neither problem, since it resen
 
 **Test.** `TestEndWaitsForTheDirectInputOfAPausedNode`; `TestKnownIssueTakeoverFencesTheDirectInputOfAPausedNode` shows the
 rest. **Cost:** ending a direct stream whose node has died takes 20 s.
+
+**Amounts.** The node logged only its uncommitted chunks, and not even those if the connection had another error. It now always logs them, and
+also the bytes that were still in its socket or SRT buffer. See `TestNodeLogsTheAmountOfDirectInputThatATakeoverFenced`.

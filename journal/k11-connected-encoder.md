@@ -20,3 +20,6 @@ exit at once, so it cannot serve as the cut. A longer timeout only moves the cut
 
 The first test also caught a regression. Once `ErrShutdown` became a `GracefulError`, the RTMP reader unwrapped it, and
 the agent exited with status 0 after a cut. The reader now keeps that type.
+
+**Amounts:** The error has the duration that the agent received from the encoder, and the bytes that it discarded: an incomplete
+message, and what arrived after the cut. See `TestErrorOfACutEncoderHasItsAmounts` and `TestIncompleteLastMessageIsReportedWithItsSize`.

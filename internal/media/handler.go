@@ -88,6 +88,19 @@ type KeyDerivationLimiter interface {
 	AdmitKeyDerivation(ctx context.Context, request Request) (release func(), err error)
 }
 
+// DiscardReporter is a Handler that reports the input which a failed connection received but did not write.
+type DiscardReporter interface {
+	// ReportDiscard may follow ReportClose.
+	ReportDiscard(request Request, byteCount int64)
+}
+
+// ReportDiscard passes a byteCount above 0 to a handler that is a DiscardReporter.
+func ReportDiscard(handler Handler, request Request, byteCount int64) {
+	if reporter, isReporter := handler.(DiscardReporter); isReporter && byteCount > 0 {
+		reporter.ReportDiscard(request, byteCount)
+	}
+}
+
 // Handler decides where connections publish. It is safe for concurrent use.
 type Handler interface {
 	// OpenSink makes the connection the publisher of its stream, or refuses it.

@@ -69,9 +69,11 @@ func Listen(rawURL string) (media.Listener, error) {
 
 // handler admits every encoder, whatever its path and token. It is also the sink of the current one.
 type handler struct {
-	// dropCounter and hasKeyframes belong to the current connection.
+	// dropCounter, hasKeyframes and receivedDuration belong to the current connection.
 	dropCounter
 	hasKeyframes      bool
+	receivedDuration  time.Duration
+	discardedBytes    atomic.Int64
 	lossReports       rate.Sometimes
 	hasTruncatedInput atomic.Bool
 
@@ -88,7 +90,10 @@ func Serve(ctx context.Context, listener media.Listener, write WriteFunc, report
 	h := &handler{dropCounter: dropCounter{write: write, report: report}, lossReports: rate.Sometimes{Interval: time.Second}}
 	err := listener.Serve(ctx, h)
 	if err == nil && h.hasTruncatedInput.Load() {
-		err = ErrEncoderConnected
+		err = fmt.Errorf("%w (received_duration=%v, discarded_bytes=%d)", ErrEncoderConnected, h.receivedDuration.Round(time.Millisecond), h.discardedBytes.Load())
+	}
+	if h.lostPacketCount > 0 {
+		err = errors.Join(err, fmt.Errorf("%w: the SRT encoder did not deliver %d packets", ErrInputLost, h.lostPacketCount))
 	}
 	return errors.Join(err, h.describeDrops())
 }
@@ -148,6 +153,7 @@ func (h *handler) setWriting(isWriting bool) {
 }
 
 func (h *handler) Close(cause error) error {
+	h.receivedDuration = h.timing.mediaDuration
 	h.endConnection(cause != nil && !errors.Is(cause, media.ErrShutdown))
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
@@ -164,6 +170,12 @@ func (h *handler) ReportLoss(_ media.Request, packetCount int) {
 
 func (h *handler) ReportWarning(request media.Request, text string) {
 	h.report("warning: encoder %s: %s", request.RemoteAddress, text)
+}
+
+// ReportDiscard implements media.DiscardReporter.
+func (h *handler) ReportDiscard(request media.Request, byteCount int64) {
+	h.discardedBytes.Add(byteCount)
+	h.report("discarded the last %d bytes from encoder %s, which were incomplete or followed its failure", byteCount, request.RemoteAddress)
 }
 
 func (h *handler) ReportClose(request media.Request, err error) {

@@ -1,9 +1,13 @@
 package agent
 
 import (
+	"context"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/covey-live/baton/internal/media"
 )
 
 func TestBadListenURLIsRefusedWithoutItsPassphrase(t *testing.T) {
@@ -18,4 +22,39 @@ func TestBadListenURLIsRefusedWithoutItsPassphrase(t *testing.T) {
 		require.ErrorContains(t, err, expected, rawURL)
 		require.NotContains(t, err.Error(), "secret")
 	}
+}
+
+// scriptedListener runs serve in place of connections.
+type scriptedListener struct {
+	media.Listener
+	serve func(media.Handler)
+}
+
+func (l scriptedListener) Serve(_ context.Context, handler media.Handler) error {
+	l.serve(handler)
+	return nil
+}
+
+func TestLostSRTPacketsAreAnErrorWithTheirCount(t *testing.T) {
+	err := Serve(t.Context(), scriptedListener{serve: func(handler media.Handler) {
+		handler.ReportLoss(media.Request{}, 3)
+		handler.ReportLoss(media.Request{}, 4)
+	}}, nil, t.Logf)
+	require.ErrorIs(t, err, ErrInputLost)
+	require.ErrorContains(t, err, "7 packets")
+}
+
+func TestErrorOfACutEncoderHasItsAmounts(t *testing.T) {
+	err := Serve(t.Context(), scriptedListener{serve: func(handler media.Handler) {
+		sink, err := handler.OpenSink(t.Context(), media.Request{})
+		require.NoError(t, err)
+		for _, timestamp := range []time.Duration{time.Second, 4 * time.Second} {
+			require.NoError(t, sink.WriteChunk(media.Chunk{Timestamp: timestamp}))
+		}
+		require.NoError(t, sink.Close(media.ErrShutdown))
+		handler.ReportClose(media.Request{}, media.ErrShutdown)
+		media.ReportDiscard(handler, media.Request{}, 500)
+	}}, func(media.Chunk) error { return nil }, t.Logf)
+	require.ErrorIs(t, err, ErrEncoderConnected)
+	require.ErrorContains(t, err, "received_duration=3s, discarded_bytes=500")
 }

@@ -138,6 +138,11 @@ func (h *handler) ReportWarning(request media.Request, text string) {
 	h.newLogger(request).Warn("direct encoder warning", "warning", text)
 }
 
+// ReportDiscard implements media.DiscardReporter.
+func (h *handler) ReportDiscard(request media.Request, byteCount int64) {
+	h.newLogger(request).Warn("input of a failed direct encoder is discarded", "discarded_bytes", byteCount)
+}
+
 func (h *handler) ReportClose(request media.Request, err error) {
 	if err == nil {
 		h.closes.WithLabelValues(request.Protocol, "ok").Inc()

@@ -2,6 +2,7 @@ package direct
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"log/slog"
 	"slices"
@@ -104,6 +105,9 @@ func (s *session) Close(cause error) error {
 		err := s.addUnackedBytes(s.detachCause)
 		go s.commitDetachedInput(cause)
 		return err
+	}
+	if s.err != nil && cause != nil && !errors.Is(cause, s.err) && len(s.unacked) > 0 { // The connection reports only cause.
+		s.logger.Warn("input of a disconnected direct encoder is lost", "error", s.err)
 	}
 	s.connection.Close(cause)
 	s.unregister()

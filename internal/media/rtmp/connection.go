@@ -40,6 +40,9 @@ type connection struct {
 	// The encoder expects an acknowledgement for every windowBytes, unless that is 0.
 	windowBytes, acknowledgedBytes uint64
 
+	// processedBytes is the input up to the last message that was passed on, and 0 unless the encoder was accepted.
+	processedBytes uint64
+
 	connect command
 	stream  string
 }
@@ -82,6 +85,7 @@ func (c *connection) receiveMedia(output *flv.Remuxer) (err error) {
 	c.socket.endSetup()
 	c.acceptPublish()
 	for isPublishing := true; err == nil; {
+		c.processedBytes = c.counter.Reader.Count() - uint64(c.reader.input.Buffered())
 		switch tag, received, readErr := c.readMessage(); {
 		case errors.Is(readErr, io.EOF) || (readErr != nil && !isPublishing) || received.name == "deleteStream":
 			return nil
@@ -184,17 +188,22 @@ func describeReadError(part string, err error) error {
 	return protocol.Errorf(protocol.CodeMalformedFrame, "invalid RTMP %s: %.200v", part, err)
 }
 
-// endDialog reports err, if any, and lets the encoder close first: GStreamer fails otherwise.
-func (c *connection) endDialog(err error) {
+// endDialog reports err, if any, and lets the encoder close first: GStreamer fails otherwise. It returns
+// how many bytes an accepted encoder delivered in vain.
+func (c *connection) endDialog(err error) (discardedBytes int64) {
 	switch {
 	case c.writer == nil:
-		return
+		return 0
 	case protocol.GetCode(err).IsRetryable():
 		c.sendStatus(newStatus("error", "NetStream.Failed", err.Error()))
 	case err != nil:
 		c.sendStatus(newStatus("error", "NetStream.Publish.Denied", err.Error()))
 	}
-	c.socket.discardInput()
+	unreadBytes := c.socket.discardInput()
+	if err == nil || c.processedBytes == 0 {
+		return 0
+	}
+	return int64(c.counter.Reader.Count()-c.processedBytes) + unreadBytes
 }
 
 func newStatus(level, code, description string) amf0.Object {

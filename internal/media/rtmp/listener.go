@@ -68,7 +68,7 @@ func (l listener) serveConnection(listenerContext context.Context, conn net.Conn
 		err = publishStream(ctx, c, handler, request)
 	}
 	handler.ReportClose(request, err)
-	c.endDialog(err)
+	media.ReportDiscard(handler, request, c.endDialog(err))
 }
 
 // publishStream opens the sink before it accepts the publish command. An encoder thus cannot send

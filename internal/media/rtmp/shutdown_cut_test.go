@@ -59,3 +59,28 @@ func TestKnownIssueEncoderThatStopsAfterTheAgentLosesItsEnd(t *testing.T) {
 	_, storedCount, _ := sendAfterShutdown(t, 125)
 	require.Equal(t, 125, storedCount, "frames of an encoder that stops 5 s later")
 }
+
+type discardRecorder struct {
+	*mediatest.Recorder
+	byteCount int64
+}
+
+func (r *discardRecorder) ReportDiscard(_ media.Request, byteCount int64) { r.byteCount += byteCount }
+
+func TestIncompleteLastMessageIsReportedWithItsSize(t *testing.T) {
+	frame := encodeMessage(t, message.TypeVideo, 0, h264Keyframe)
+	for _, incompleteBytes := range []int{0, 5, len(frame) - 1} {
+		synctest.Test(t, func(t *testing.T) {
+			recorder := &discardRecorder{Recorder: &mediatest.Recorder{Closed: make(chan error, 1)}}
+			client, server := net.Pipe()
+			go func() { _, _ = io.Copy(io.Discard, client) }()
+			go func() {
+				defer client.Close()
+				_, _ = client.Write(slices.Concat(clientHandshake, encodePublishCommands(t), encodeMessage(t, message.TypeVideo, 0, h264Configuration), frame, frame[:incompleteBytes]))
+			}()
+			listener{}.serveConnection(t.Context(), server, recorder)
+			require.Len(t, recorder.Chunks, 1)
+			require.EqualValues(t, incompleteBytes, recorder.byteCount)
+		})
+	}
+}

@@ -131,11 +131,13 @@ func (s *socket) endSetup() { s.setupDeadline = time.Time{} }
 
 // discardInput prevents the TCP reset of a close with unread input, which can overtake the last write.
 // It waits in steps, so that a stall of this process does not use up lingerTimeout.
-func (s *socket) discardInput() {
+func (s *socket) discardInput() (byteCount int64) {
 	for range lingerTimeout / recheckTimeout {
 		_ = s.conn.SetReadDeadline(time.Now().Add(recheckTimeout))
-		if _, err := io.Copy(io.Discard, s.conn); !errors.Is(err, os.ErrDeadlineExceeded) {
-			return
+		count, err := io.Copy(io.Discard, s.conn)
+		if byteCount += count; !errors.Is(err, os.ErrDeadlineExceeded) {
+			break
 		}
 	}
+	return byteCount
 }

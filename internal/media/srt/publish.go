@@ -74,6 +74,11 @@ func publishStream(ctx context.Context, c *connection, handler media.Handler, re
 	receiver.Go(func() error { return c.receivePackets(ctx) })
 	err := c.writePackets(deliveries, chunker, handler, request)
 	request.Disconnect(err)
+	var discardedBytes int64
+	for next := range deliveries {
+		discardedBytes += int64(len(next.Data()))
+	}
+	media.ReportDiscard(handler, request, discardedBytes)
 	return cmp.Or(err, chunker.Close(), receiver.Wait())
 }
 

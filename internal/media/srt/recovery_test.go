@@ -54,20 +54,32 @@ func TestLibsrtDeliversAPacketThatMissesTheLatency(t *testing.T) {
 	require.Positive(t, droppedCount.Load())
 }
 
-func TestKnownIssueCallerWithoutLingerDeliversItsLastPackets(t *testing.T) {
-	knownissue.ExpectFailure(t, "K9", "the last packets are missing")
+// sendWithoutLastPackets sends input with ffmpeg, over a link that drops every packet after deliveredBytes.
+func sendWithoutLastPackets(t *testing.T, urlOptions string) (input []byte, deliveredBytes int, stored []byte) {
 	address, recorder := startListener(t, "")
-	input := mediatest.MuxFrames(t, mediatest.GenerateFrames(0, 60, 25))
+	input = mediatest.MuxFrames(t, mediatest.GenerateFrames(0, 60, 25))
 	relay := startRelay(t, address, func(datagram []byte) (time.Duration, bool) {
 		messageNumber, _ := parseDataHeader(datagram)
 		return 0, messageNumber > len(input)/testPayloadBytes-5
 	})
-	arguments := strings.Fields("-f data -raw_packet_size 1316 -i - -map 0 -c copy -f data srt://" + relay.String() + "?connect_timeout=30000")
+	arguments := strings.Fields("-f data -raw_packet_size 1316 -i - -map 0 -c copy -f data srt://" + relay.String() + "?connect_timeout=30000" + urlOptions)
 	encoder := exec.CommandContext(t.Context(), testenv.RequireProgram(t, "ffmpeg"), arguments...)
 	encoder.Stdin = bytes.NewReader(input)
 	require.NoError(t, encoder.Run())
 	<-recorder.Closed
-	require.True(t, bytes.Equal(input, mediatest.JoinPayloads(recorder.Chunks)), "the last packets are missing")
+	return input, (len(input)/testPayloadBytes - 5) * testPayloadBytes, mediatest.JoinPayloads(recorder.Chunks)
+}
+
+func TestCallerThatClosesEarlyLosesOnlyUndeliveredPackets(t *testing.T) {
+	t.Parallel()
+	input, deliveredBytes, stored := sendWithoutLastPackets(t, "&linger=10")
+	require.True(t, bytes.Equal(input[:deliveredBytes], stored), "expected %d bytes, actual %d", deliveredBytes, len(stored))
+}
+
+func TestKnownIssueCallerWithoutLingerDeliversItsLastPackets(t *testing.T) {
+	knownissue.ExpectFailure(t, "K9", "the last packets are missing")
+	input, _, stored := sendWithoutLastPackets(t, "")
+	require.True(t, bytes.Equal(input, stored), "the last packets are missing")
 }
 
 func TestKnownIssueSlowTakeoverFitsTheDefaultConnectTimeout(t *testing.T) {
