@@ -42,29 +42,42 @@ var ErrEncoderConnected = errors.New("an encoder was still connected, so its las
 // ErrInputLost reports that an encoder did not deliver a part of its input.
 var ErrInputLost = errors.New("the stream is incomplete")
 
-// Listen opens rtmp://HOST:PORT or srt://HOST:PORT[?passphrase=SECRET]. A path is ignored.
+// secretNames holds the only URL parameter of each scheme.
+var secretNames = map[string]string{"rtmp": "token", "srt": "passphrase"}
+
+// Listen opens rtmp://HOST:PORT[?token=SECRET] or srt://HOST:PORT[?passphrase=SECRET]. A path is ignored.
 func Listen(rawURL string) (media.Listener, error) {
 	parsed, err := url.Parse(rawURL)
 	if err != nil || (parsed.Scheme != "rtmp" && parsed.Scheme != "srt") || parsed.Hostname() == "" || parsed.Port() == "" {
-		address := rawURL[:strings.IndexAny(rawURL+"?", "?=")] // The rest may hold the passphrase.
+		address := rawURL[:strings.IndexAny(rawURL+"?", "?=")] // The rest may hold a secret.
 		return nil, fmt.Errorf("%q is not rtmp://HOST:PORT or srt://HOST:PORT, such as rtmp://127.0.0.1:1935", address)
 	}
 	parameters, err := url.ParseQuery(parsed.RawQuery)
 	if err != nil || strings.Contains(rawURL, "#") {
-		return nil, errors.New("the URL query is malformed: percent-encode each %, ; and # in the passphrase")
+		return nil, errors.New("the URL query is malformed: percent-encode each %, ; and # in the passphrase or token")
 	}
 	for name, values := range parameters {
-		if parsed.Scheme != "srt" || name != "passphrase" {
-			return nil, fmt.Errorf("unknown URL parameter %q; the only one is passphrase, for SRT", name)
+		if name != secretNames[parsed.Scheme] {
+			return nil, fmt.Errorf("unknown URL parameter %q; the only ones are token, for RTMP, and passphrase, for SRT", name)
 		}
 		if values[0] == "" {
-			return nil, errors.New("the passphrase is empty; omit the parameter for no encryption")
+			return nil, fmt.Errorf("the %s is empty; omit the parameter to admit every encoder", name)
 		}
 	}
 	if parsed.Scheme == "srt" {
 		return srt.Listen(parsed.Host, parameters.Get("passphrase"))
 	}
-	return rtmp.Listen(parsed.Host, nil)
+	listener, err := rtmp.Listen(parsed.Host, nil)
+	if err == nil && parameters.Has("token") {
+		listener = tokenListener{listener, parameters.Get("token")}
+	}
+	return listener, err
+}
+
+// HasSecret reports whether the listener for rawURL admits only encoders that know a token or passphrase.
+func HasSecret(rawURL string) bool {
+	parsed, err := url.Parse(rawURL)
+	return err == nil && parsed.Query().Has(secretNames[parsed.Scheme])
 }
 
 // handler admits every encoder, whatever its path and token. It is also the sink of the current one.

@@ -15,6 +15,8 @@ func TestBadListenURLIsRefusedWithoutItsPassphrase(t *testing.T) {
 		"srt://127.0.0.1?passphrase=secretsecret":     "is not rtmp://HOST:PORT",
 		"srt://127.0.0.1:0?passphrase=secretsecret%":  "percent-encode",
 		"srt://127.0.0.1:0?passphrase=secretsecret#1": "percent-encode",
+		"rtmp://127.0.0.1:0?token=":                   "is empty",
+		"srt://127.0.0.1:0?token=secret":              "unknown URL parameter",
 		"srt://127.0.0.1:0?passphrase=":               "is empty",
 		"rtmp://127.0.0.1:0?passphrase=secretsecret":  "unknown URL parameter",
 	} {

@@ -1,0 +1,24 @@
+//go:build unix
+
+package e2e
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestAgentWithATokenAdmitsOnlyEncodersThatHaveIt(t *testing.T) {
+	t.Parallel()
+	clip, cluster := encodeClip(t, 2, h264Options), startCluster(t)
+	agent := cluster.startClient(cluster.Nodes, "publish", "news", "--listen", "rtmp://127.0.0.1:0?token=secret")
+	waitForDiagnostic(agent, "listening")
+	url := parseAgentURL("rtmp", agent.stderr.getBytes())
+	for _, query := range []string{"", "?token=", "?token=secre", "?token=secrets"} {
+		startFFmpeg(t, clip, url+query).requireFailure("invalid_token")
+	}
+	startFFmpeg(t, clip, url+"?token=secret").requireSuccess()
+	stopAgent(agent)
+	require.NotContains(t, string(agent.stderr.getBytes()), "secre")
+	cluster.requireEqualFrames("news", clip)
+}
