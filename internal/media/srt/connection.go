@@ -145,6 +145,9 @@ func (c *connection) selectGaps(receivedCount int) []circular.Number {
 	if c.mayDropPackets() || !c.losses.hasAckReply() {
 		return c.buffer.reportGaps(c.recoveryTime, (c.roundTrip+4*c.roundTripVariance)/2)
 	}
+	if c.buffer.hasExpiredGap(c.recoveryTime.Add(c.roundTrip)) { // The packets would arrive after their gaps have ended.
+		return nil
+	}
 	return c.losses.requestPackets(&c.buffer, c.ackNumber, receivedCount)
 }
 
