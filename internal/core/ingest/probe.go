@@ -7,6 +7,7 @@ import (
 
 	"github.com/covey-live/baton/internal/core/cluster/topology"
 	"github.com/covey-live/baton/internal/core/env"
+	"github.com/covey-live/baton/internal/core/lease"
 	"github.com/covey-live/baton/internal/core/lease/record"
 	"github.com/covey-live/baton/internal/core/segment"
 	"github.com/covey-live/baton/protocol"
@@ -32,11 +33,14 @@ type probe struct {
 	// Start and FenceScope are those of the fence that a takeover would send to the recipient.
 	Start      protocol.Offset `cbor:"3,keyasint,omitempty"`
 	FenceScope topology.BootID `cbor:"4,keyasint,omitempty"`
+	// RefusedClaim, if set, says that the sender only needs a chosen record that refuses it.
+	RefusedClaim *lease.Claim `cbor:"5,keyasint,omitempty"`
 }
 
 type probeReply struct {
 	IsLive bool `cbor:"1,keyasint,omitempty"`
-	// Chosen is the owner's latest chosen record (L3); other nodes only forward it.
+	// Chosen is the owner's latest chosen record (L3); other nodes only forward it. For probe.RefusedClaim it
+	// may be a superseded one of any proposer.
 	Chosen *record.Record `cbor:"2,keyasint,omitempty"`
 	// IsUnknown means that the node has no such open segment. Its first append may still be queued.
 	IsUnknown bool `cbor:"3,keyasint,omitempty"`
@@ -44,6 +48,8 @@ type probeReply struct {
 	IsCopyingTail bool `cbor:"4,keyasint,omitempty"`
 	// IsWitnessed means that the node has restarted, and still answers a fence authoritatively (W2).
 	IsWitnessed bool `cbor:"5,keyasint,omitempty"`
+	// IsWriterClosed means that the node is probe.Owner, and will never write the segment again. It needs probe.RefusedClaim.
+	IsWriterClosed bool `cbor:"6,keyasint,omitempty"`
 }
 
 func (*probe) Route() env.Route      { return env.Route{Kind: 80, Lane: env.LaneControl} }
@@ -54,15 +60,23 @@ func (s *Service) handleProbe(_ env.Sender, request *probe, respond func(*probeR
 		respond(&probeReply{IsLive: true, Chosen: new(owner.chosen)})
 		return
 	}
+	if chosen, found := s.recentlyChosen[request.Key.Stream]; found && request.RefusedClaim != nil &&
+		!request.Key.ID.IsAfter(chosen.Revision) && request.RefusedClaim.IsRefusedBy(*chosen) {
+		respond(&probeReply{Chosen: chosen})
+		return
+	}
+	isWriterClosed := request.RefusedClaim != nil && request.Owner == s.env.Self && !s.replica.HasWriter(request.Key)
 	reportLease := func(chosen *record.Record) {
 		age := s.getRenewalAge(request.Key)
 		s.replica.CheckWitness(segment.Fence{Key: request.Key, Start: request.Start, Boot: request.FenceScope}, func(isWitnessed bool) {
-			respond(&probeReply{IsLive: age < liveOwnerAge, Chosen: chosen, IsUnknown: age == math.MaxInt64, IsWitnessed: isWitnessed})
+			respond(&probeReply{IsLive: age < liveOwnerAge, Chosen: chosen, IsUnknown: age == math.MaxInt64, IsWitnessed: isWitnessed, IsWriterClosed: isWriterClosed})
 		})
 	}
 	switch age := s.getRenewalAge(request.Key); {
 	case s.replica.IsTailReserved(request.Key):
 		respond(&probeReply{IsLive: true, IsCopyingTail: true})
+	case isWriterClosed:
+		reportLease(nil)
 	case age > overdueRenewalAge && age < liveOwnerAge:
 		s.env.AfterFunc(liveOwnerAge-age, func() { reportLease(nil) })
 	case age < liveOwnerAge && request.Owner != "":
@@ -83,6 +97,8 @@ type probeResult struct {
 	isAbandoned, isCopyingTail bool
 	// isBlocked means that no owner is live, but too few replicas answer for a takeover to succeed.
 	isBlocked bool
+	// isWriterClosed means that the owner has closed the segment, whose lease is still live.
+	isWriterClosed bool
 }
 
 // probeRound collects the replies about the open segment of a record.
@@ -96,11 +112,12 @@ type probeRound struct {
 	pendingCount, authoritativeCount       int
 	awaited                                []topology.NodeID
 	isLive, isCopyingTail, hasUnknownReply bool
+	isWriterClosed                         bool
 	// awaitedOwner is empty once the owner has answered or is overdue. Its renewals may be queued behind a large chunk.
 	awaitedOwner topology.NodeID
 }
 
-func (s *Service) probeOwner(stream string, latest record.Record, needsOwner bool, done func(probeResult)) {
+func (s *Service) probeOwner(stream string, latest record.Record, needsOwner bool, refusedClaim *lease.Claim, done func(probeResult)) {
 	round := &probeRound{Service: s, open: latest.Open, needsOwner: needsOwner, done: done}
 	for _, replica := range latest.Open.Replicas {
 		if !s.env.Topology.Map().IsLost(replica.Node) {
@@ -120,7 +137,7 @@ func (s *Service) probeOwner(stream string, latest record.Record, needsOwner boo
 		})
 	}
 	for _, target := range targets {
-		request := &probe{Key: record.SegmentKey{Stream: stream, ID: latest.Open.ID}, Start: latest.Open.Start}
+		request := &probe{Key: record.SegmentKey{Stream: stream, ID: latest.Open.ID}, Start: latest.Open.Start, RefusedClaim: refusedClaim}
 		if needsOwner {
 			request.Owner = latest.Owner
 		}
@@ -150,7 +167,7 @@ func (p *probeRound) evaluateReplies(chosen *record.Record) {
 	replicaCount := len(p.open.Replicas)
 	isAbandoned := p.awaitedOwner == "" && !p.isLive && (!p.hasUnknownReply || p.pendingCount == 0) &&
 		segment.HasRecoveryQuorum(replicaCount, replicaCount-len(p.awaited), p.authoritativeCount)
-	isDecided := isAbandoned || chosen != nil || p.isLive && !p.needsOwner || p.pendingCount == 0
+	isDecided := isAbandoned || chosen != nil || p.isLive && (!p.needsOwner || p.isWriterClosed) || p.pendingCount == 0
 	if !isDecided || p.done == nil {
 		return
 	}
@@ -160,12 +177,13 @@ func (p *probeRound) evaluateReplies(chosen *record.Record) {
 	}
 	done := p.done
 	p.done = nil
-	done(probeResult{chosen: chosen, isAbandoned: isAbandoned, isCopyingTail: p.isCopyingTail, isBlocked: isBlocked})
+	done(probeResult{chosen: chosen, isAbandoned: isAbandoned, isCopyingTail: p.isCopyingTail, isBlocked: isBlocked, isWriterClosed: p.isWriterClosed && p.isLive})
 }
 
 func (p *probeRound) countReply(from env.Sender, reply *probeReply) {
-	p.isLive = p.isLive || reply.IsLive
+	p.isLive = p.isLive || reply.IsLive || reply.Chosen != nil
 	p.isCopyingTail = p.isCopyingTail || reply.IsCopyingTail
+	p.isWriterClosed = p.isWriterClosed || reply.IsWriterClosed
 	p.hasUnknownReply = p.hasUnknownReply || reply.IsUnknown
 	p.awaited = slices.DeleteFunc(p.awaited, func(node topology.NodeID) bool { return node == from.Node })
 	if reply.IsWitnessed || slices.ContainsFunc(p.open.Replicas, func(replica record.Replica) bool { return replica.Node == from.Node && replica.Boot == from.Boot }) {

@@ -43,8 +43,23 @@ func (s *Service) proposeRecord(stream string, next record.Record, end protocol.
 		if vote.Outcome == lease.Granted { // B1: only a chosen record has events.
 			hasNewEvents := next.History.GetLastEventPosition() != previousEvent
 			s.Histories.HandleChosenRecord(stream, next, hasNewEvents, func(moved record.HistoryProgress) { s.handleMovedHistory(stream, moved) })
+			s.retainChosenRecord(stream, next)
 		}
 		done(next, vote)
+	})
+}
+
+// retainChosenRecord lets a probe learn that chosen was chosen (L3) after its owner is fenced. A distant node
+// would otherwise confirm no record of a stream whose owners change within its round trip.
+func (s *Service) retainChosenRecord(stream string, chosen record.Record) {
+	if chosen.Revision.Version > 1 { // See isRefusedByFirstVersion.
+		return
+	}
+	s.recentlyChosen[stream] = &chosen
+	s.env.AfterFunc(quorumTimeout, func() {
+		if s.recentlyChosen[stream] == &chosen {
+			delete(s.recentlyChosen, stream)
+		}
 	})
 }
 

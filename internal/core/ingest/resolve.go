@@ -25,7 +25,9 @@ type resolution struct {
 	deadline time.Duration
 	// proposerTimeout is how long an unconfirmed record may stay unchanged.
 	proposerTimeout time.Duration
-	done            func(record.Record, error)
+	// refusedClaim is that of resolveProposal, or nil.
+	refusedClaim *lease.Claim
+	done         func(record.Record, error)
 
 	lastSnapshot   lease.Snapshot
 	unchangedSince time.Duration
@@ -52,13 +54,14 @@ func (s *Service) ResolveRecordFrom(stream string, minimum record.Revision, done
 	r.readRecord()
 }
 
-// resolveProposal is like ResolveRecord, after a Prepare has found proposed. A client waits for it
-// within quorumTimeout, so the proposer gets half of abandonedProposalAge.
-func (s *Service) resolveProposal(stream string, proposed record.Record, done func(record.Record, error)) {
+// resolveProposal follows a Prepare that proposed has refused. It returns a record that is chosen, or whose refusal
+// of claim is final. A client waits for it within quorumTimeout, so the proposer gets half of abandonedProposalAge,
+// and the lease of a closed writer is not awaited.
+func (s *Service) resolveProposal(stream string, claim lease.Claim, proposed lease.Snapshot, done func(record.Record, error)) {
 	now := s.env.Now()
 	r := &resolution{
-		Service: s, stream: stream, highest: proposed, deadline: now + resolveTimeout, unchangedSince: now, done: done,
-		proposerTimeout: abandonedProposalAge / 2,
+		Service: s, stream: stream, highest: proposed.Record, deadline: now + resolveTimeout, unchangedSince: now, done: done,
+		proposerTimeout: abandonedProposalAge / 2, refusedClaim: &claim, lastSnapshot: proposed,
 	}
 	r.readRecord()
 }
@@ -75,10 +78,12 @@ func (r *resolution) readRecord() {
 		switch {
 		case err != nil:
 			r.done(record.Record{}, err)
+		case r.refusedClaim != nil && (snapshot.IsChosen || isRefusedByFirstVersion(*r.refusedClaim, snapshot.Record)):
+			r.done(snapshot.Record, nil)
 		case snapshot.IsChosen && awaitsTailCopy(snapshot.Record) && !r.peers.CanReachWriteQuorum():
 			r.done(snapshot.Record, nil)
 		case snapshot.Record.Open != nil:
-			r.probeOwner(r.stream, snapshot.Record, !snapshot.IsChosen, func(result probeResult) { r.handleProbeResult(snapshot, result) })
+			r.probeOwner(r.stream, snapshot.Record, !snapshot.IsChosen, r.refusedClaim, func(result probeResult) { r.handleProbeResult(snapshot, result) })
 		case snapshot.IsChosen && !r.minimum.IsAfter(snapshot.Record.Revision):
 			r.done(snapshot.Record, nil)
 		default:
@@ -98,6 +103,8 @@ func (r *resolution) handleProbeResult(snapshot lease.Snapshot, result probeResu
 		r.done(*result.chosen, nil)
 	case isConfirmed:
 		r.done(writtenBack, nil)
+	case result.isWriterClosed:
+		r.closeAbandonedStream(snapshot)
 	case result.isBlocked && snapshot.Record.StartOffset < snapshot.Record.SealedEnd:
 		r.writeBackRecord(snapshot)
 	default:
@@ -142,4 +149,10 @@ func (r *resolution) scheduleReread() {
 		r.done(record.Record{}, protocol.Errorf(protocol.CodeNoQuorum, "no record of stream %q was confirmed within %v; awaited replicas: %v",
 			r.stream, resolveTimeout, r.ListAwaitedNodes()))
 	}
+}
+
+// isRefusedByFirstVersion reports whether reported shows that a chosen record refuses the session of claim. A later
+// version is proposed only once the first of its epoch is chosen (L2), and has the same session and key.
+func isRefusedByFirstVersion(claim lease.Claim, reported record.Record) bool {
+	return claim.Session != 0 && reported.Revision.Version > 1 && claim.IsRefusedBy(reported)
 }

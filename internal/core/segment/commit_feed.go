@@ -37,6 +37,12 @@ func (r *Replica) GetWatermark(key record.SegmentKey) (watermark protocol.Offset
 	return 0, false
 }
 
+// HasWriter reports whether this node has an open Writer for the segment.
+func (f *commitFeed) HasWriter(key record.SegmentKey) bool {
+	_, found := f.localWriters.Get(key)
+	return found
+}
+
 func (f *commitFeed) publishCommit(key record.SegmentKey, chunks []protocol.Chunk) {
 	for _, observer := range f.commitObservers {
 		observer(key, chunks)
