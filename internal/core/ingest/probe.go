@@ -55,7 +55,7 @@ type probeReply struct {
 func (*probe) Route() env.Route      { return env.Route{Kind: 80, Lane: env.LaneControl} }
 func (*probeReply) Route() env.Route { return env.Route{Kind: 81, Lane: env.LaneControl} }
 
-func (s *Service) handleProbe(_ env.Sender, request *probe, respond func(*probeReply)) {
+func (s *Service) handleProbe(from env.Sender, request *probe, respond func(*probeReply)) {
 	if owner, found := s.owners[request.Key.Stream]; found && owner.epoch == request.Key.ID.Epoch {
 		respond(&probeReply{IsLive: true, Chosen: new(owner.chosen)})
 		return
@@ -73,7 +73,7 @@ func (s *Service) handleProbe(_ env.Sender, request *probe, respond func(*probeR
 		})
 	}
 	switch age := s.getRenewalAge(request.Key); {
-	case s.replica.IsTailReserved(request.Key):
+	case s.replica.IsTailReserved(request.Key, from.Node):
 		respond(&probeReply{IsLive: true, IsCopyingTail: true})
 	case isWriterClosed:
 		reportLease(nil)

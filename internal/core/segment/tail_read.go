@@ -4,15 +4,17 @@ import (
 	"errors"
 	"time"
 
+	"github.com/covey-live/baton/internal/core/cluster/topology"
 	"github.com/covey-live/baton/internal/core/env"
 	"github.com/covey-live/baton/protocol"
 )
 
 const (
-	// A page of a large tail is requested again with twice the timeout, up to maxPageTimeout, which
-	// allows 1.4 Mbit/s.
-	maxPageTimeout   = 12 * time.Second
-	busyPollInterval = 200 * time.Millisecond
+	// A page of a large tail is requested again with twice the timeout, until that is maxPageTimeout.
+	maxPageTimeout = 12 * time.Second
+	// The first reply within largePageDeadline counts, which allows 0.8 Mbit/s.
+	largePageDeadline = 21 * time.Second
+	busyPollInterval  = 200 * time.Millisecond
 )
 
 // ErrTailUnreadable reports that the longest replica did not supply a page of its tail.
@@ -36,7 +38,7 @@ func (r *Recovery) ReadTail(from protocol.Offset, done func([]protocol.Chunk, er
 		request.RecoveryID = r.id
 		r.scheduleRenewal()
 	}
-	sentAt, awaitCount, isPending := r.env.Now(), r.awaitCount, true
+	awaitCount, isPending := r.awaitCount, true
 	var checkSource func()
 	checkSource = func() {
 		switch {
@@ -50,18 +52,12 @@ func (r *Recovery) ReadTail(from protocol.Offset, done func([]protocol.Chunk, er
 		}
 	}
 	r.env.AfterFunc(fenceResendInterval, checkSource)
-	env.Call(r.env.Router, r.segment.Replicas[r.longestIndex].Node, request, r.pageTimeout, func(_ env.Sender, reply *ReadTailReply, err error) {
-		if !isPending {
-			return
-		}
+	r.requestPage(r.segment.Replicas[r.longestIndex].Node, request, func() bool { return isPending }, func(reply *ReadTailReply, err error) {
 		if isPending = false; err != nil {
 			reply = &ReadTailReply{}
 		}
 		switch r.isTailBusy = reply.IsBusy; {
 		case r.isStopped:
-		case err != nil && r.result.HasLargeTail() && r.pageTimeout < maxPageTimeout:
-			r.pageTimeout = min(2*r.pageTimeout, maxPageTimeout)
-			r.ReadTail(from, done)
 		case reply.IsSuperseded:
 			done(nil, ErrSuperseded)
 		case reply.IsBusy:
@@ -70,9 +66,32 @@ func (r *Recovery) ReadTail(from protocol.Offset, done func([]protocol.Chunk, er
 			r.restartWithVerification()
 			done(nil, ErrTailUnreadable)
 		default:
-			r.pageTimeout = min(max(recoveryCallTimeout, 2*(r.env.Now()-sentAt)), maxPageTimeout)
 			done(reply.Chunks, nil)
 		}
+	})
+}
+
+// requestPage sends request to source, and repeats that of a large tail. It calls done only while isPending holds.
+// The reply to an earlier request still counts, since a slow link delays each repetition further.
+func (r *Recovery) requestPage(source topology.NodeID, request *ReadTail, isPending func() bool, done func(*ReadTailReply, error)) {
+	sentAt, timeout := r.env.Now(), r.pageTimeout
+	if request.RecoveryID != 0 {
+		timeout = largePageDeadline
+		r.env.AfterFunc(r.pageTimeout, func() {
+			if isPending() && !r.isStopped && r.pageTimeout < maxPageTimeout {
+				r.pageTimeout = min(2*r.pageTimeout, maxPageTimeout)
+				r.requestPage(source, request, isPending, done)
+			}
+		})
+	}
+	env.Call(r.env.Router, source, request, timeout, func(_ env.Sender, reply *ReadTailReply, err error) {
+		if !isPending() {
+			return
+		}
+		if err == nil && len(reply.Chunks) > 0 {
+			r.pageTimeout = min(max(recoveryCallTimeout, 2*(r.env.Now()-sentAt)), maxPageTimeout)
+		}
+		done(reply, err)
 	})
 }
 

@@ -1,9 +1,10 @@
 package segment
 
 import (
-	"maps"
+	"slices"
 	"time"
 
+	"github.com/covey-live/baton/internal/core/cluster/topology"
 	"github.com/covey-live/baton/internal/core/env"
 	"github.com/covey-live/baton/internal/core/lease/record"
 	"github.com/covey-live/baton/protocol"
@@ -20,60 +21,104 @@ const (
 	maxUnreservedTailBytes = 512 << 10
 	// tailReservationLifetime is how long a recovery that has died delays the next one.
 	tailReservationLifetime = 2 * time.Second
+	// A node that needs slowPageDuration for a page, at 17 Mbit/s, has used half the time of a resume.
+	slowPageDuration = time.Second
+	maxCopiesPerTail = 2
 	// maxRetainedBytes exceeds what an encoder may leave uncommitted. Only a tail copy reaches it.
 	maxRetainedBytes = 2 * replicaWindowBytes
 )
 
 // tailReservation admits one copy of a large tail. It only paces work; no safety rule depends on it.
 type tailReservation struct {
+	key        record.SegmentKey
+	node       topology.NodeID
 	recoveryID uint64
 	byteCount  protocol.Offset
-	expiresAt  time.Duration
+	// pageStart is that of the latest page, and the request for the next one is overdue from dueAt on.
+	pageStart        protocol.Offset
+	dueAt, expiresAt time.Duration
 }
 
-// IsTailReserved reports whether a takeover is copying a large tail of the segment from this replica.
-func (r *Replica) IsTailReserved(key record.SegmentKey) bool {
-	reservation, found := r.tailReservations[key]
-	return found && !r.isObsoleteReservation(key, reservation)
+// IsTailReserved reports whether node must wait for takeovers that copy a large tail of the segment from
+// this replica. It need not wait for one other node that is slow. If two are slow, this replica may be the cause.
+func (r *Replica) IsTailReserved(key record.SegmentKey, node topology.NodeID) bool {
+	r.dropObsoleteReservations()
+	copyCount := 0
+	for _, reservation := range r.tailReservations {
+		if reservation.key != key {
+			continue
+		}
+		if copyCount++; copyCount == maxCopiesPerTail || !r.canOvertake(node, reservation.node) {
+			return true
+		}
+	}
+	return false
 }
 
-func (r *Replica) isObsoleteReservation(key record.SegmentKey, reservation tailReservation) bool {
-	return r.env.Now() >= reservation.expiresAt || r.isReleased(key)
+// canOvertake reports whether holder is not node, and all its copies are overdue.
+func (r *Replica) canOvertake(node, holder topology.NodeID) bool {
+	return node != holder && !slices.ContainsFunc(r.tailReservations, func(reservation *tailReservation) bool {
+		return reservation.node == holder && r.env.Now() < reservation.dueAt
+	})
 }
 
-// reserveTail reports whether request may be served now.
-func (r *Replica) reserveTail(request *ReadTail) bool {
+func (r *Replica) dropObsoleteReservations() {
+	r.tailReservations = slices.DeleteFunc(r.tailReservations, func(reservation *tailReservation) bool {
+		return r.env.Now() >= reservation.expiresAt || r.isReleased(reservation.key)
+	})
+}
+
+// reserveTail reports whether the request of node may be served now.
+func (r *Replica) reserveTail(node topology.NodeID, request *ReadTail) bool {
 	if request.RecoveryID == 0 {
 		return true
 	}
-	maps.DeleteFunc(r.tailReservations, r.isObsoleteReservation)
-	reservation, found := r.tailReservations[request.Key]
-	if tailBytes := request.End - request.From; !found && tailBytes > 0 && r.hasRoomForTail(tailBytes) {
-		reservation = tailReservation{recoveryID: request.RecoveryID, byteCount: min(tailBytes, maxCopyBytes)}
+	r.dropObsoleteReservations()
+	now, tailBytes := r.env.Now(), request.End-request.From
+	for _, reservation := range r.tailReservations {
+		if reservation.key != request.Key || reservation.recoveryID != request.RecoveryID {
+			continue
+		}
+		if tailBytes > 0 && request.From > reservation.pageStart {
+			reservation.pageStart = request.From
+			reservation.dueAt = min(max(reservation.dueAt, now)+slowPageDuration, now+maxCopyBytes/TailPageBytes*slowPageDuration)
+		}
+		reservation.expiresAt = now + tailReservationLifetime
+		return true
 	}
-	if reservation.recoveryID != request.RecoveryID {
+	if tailBytes == 0 || r.IsTailReserved(request.Key, node) || !r.hasRoomForTail(node, tailBytes) {
 		return false
 	}
-	reservation.expiresAt = r.env.Now() + tailReservationLifetime
-	r.tailReservations[request.Key] = reservation
+	r.tailReservations = append(r.tailReservations, &tailReservation{
+		key: request.Key, node: node, recoveryID: request.RecoveryID, byteCount: min(tailBytes, maxCopyBytes),
+		pageStart: request.From, dueAt: now + slowPageDuration, expiresAt: now + tailReservationLifetime,
+	})
 	return true
 }
 
-// hasRoomForTail makes long copies leave room for the shorter tail of a live encoder.
-func (r *Replica) hasRoomForTail(tailBytes protocol.Offset) bool {
-	byteCount := min(tailBytes, 2*maxCopyBytes)
+// hasRoomForTail makes long copies leave room for the shorter tail of a live encoder. It ignores the
+// largest share of a node that may be overtaken.
+func (r *Replica) hasRoomForTail(node topology.NodeID, tailBytes protocol.Offset) bool {
+	byteCount, shares := min(tailBytes, 2*maxCopyBytes), map[topology.NodeID]protocol.Offset{}
 	for _, reservation := range r.tailReservations {
 		byteCount += reservation.byteCount
+		shares[reservation.node] += reservation.byteCount
 	}
-	return byteCount <= maxReservedBytes
+	var ignoredBytes protocol.Offset
+	for holder, share := range shares {
+		if r.canOvertake(node, holder) {
+			ignoredBytes = max(ignoredBytes, share)
+		}
+	}
+	return byteCount-ignoredBytes <= maxReservedBytes
 }
 
-func (r *Replica) handleReadTail(_ env.Sender, request *ReadTail, respond func(*ReadTailReply)) {
+func (r *Replica) handleReadTail(from env.Sender, request *ReadTail, respond func(*ReadTailReply)) {
 	if r.isReleased(request.Key) {
 		respond(&ReadTailReply{IsSuperseded: true})
 		return
 	}
-	isAdmitted := r.reserveTail(request)
+	isAdmitted := r.reserveTail(from.Node, request)
 	if request.From == request.End {
 		return
 	}
