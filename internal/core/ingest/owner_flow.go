@@ -30,7 +30,7 @@ func (o *Owner) getReceivedEnd() protocol.Offset {
 // writeQueuedChunks writes chunks while the links that commits wait for have room for their priority.
 // Live chunks wait in the writer instead, for each replica separately.
 func (o *Owner) writeQueuedChunks() {
-	for len(o.queue) > 0 {
+	for len(o.queue) > 0 && o.service.env.Now() >= o.writesPausedUntil {
 		priority := o.session.GetPriority()
 		if link := o.writer.FindFullLink(priority); link != nil && priority != flow.PriorityLive {
 			link.Wait(priority, &o.session.Waiter)
