@@ -50,6 +50,8 @@ type probeReply struct {
 	IsWitnessed bool `cbor:"5,keyasint,omitempty"`
 	// IsWriterClosed means that the node is probe.Owner, and will never write the segment again. It needs probe.RefusedClaim.
 	IsWriterClosed bool `cbor:"6,keyasint,omitempty"`
+	// IsRetrying replaces IsWriterClosed while the takeover that proposed the segment continues.
+	IsRetrying bool `cbor:"7,keyasint,omitempty"`
 }
 
 func (*probe) Route() env.Route      { return env.Route{Kind: 80, Lane: env.LaneControl} }
@@ -75,6 +77,8 @@ func (s *Service) handleProbe(from env.Sender, request *probe, respond func(*pro
 	switch age := s.getRenewalAge(request.Key); {
 	case s.replica.IsTailReserved(request.Key, from.Node):
 		respond(&probeReply{IsLive: true, IsCopyingTail: true})
+	case request.RefusedClaim != nil && s.isRetryingProposal(request.Key):
+		respond(&probeReply{IsLive: true, IsRetrying: true})
 	case isWriterClosed:
 		reportLease(nil)
 	case age > overdueRenewalAge && age < liveOwnerAge:
@@ -91,6 +95,16 @@ func (s *Service) handleProbe(from env.Sender, request *probe, respond func(*pro
 	}
 }
 
+// isRetryingProposal reports whether the takeover that proposed the segment may still have a record chosen.
+func (s *Service) isRetryingProposal(key record.SegmentKey) bool {
+	for active := range s.activeTakeovers {
+		if active.stream == key.Stream && active.state != stateConfirmRefusal && slices.Contains(active.proposedEpochs, key.ID.Epoch) {
+			return true
+		}
+	}
+	return false
+}
+
 // probeResult is what the probes found. With no field set, the owner is live.
 type probeResult struct {
 	chosen                     *record.Record
@@ -99,6 +113,7 @@ type probeResult struct {
 	isBlocked bool
 	// isWriterClosed means that the owner has closed the segment, whose lease is still live.
 	isWriterClosed bool
+	isRetrying     bool
 }
 
 // probeRound collects the replies about the open segment of a record.
@@ -112,7 +127,7 @@ type probeRound struct {
 	pendingCount, authoritativeCount       int
 	awaited                                []topology.NodeID
 	isLive, isCopyingTail, hasUnknownReply bool
-	isWriterClosed                         bool
+	isWriterClosed, isRetrying             bool
 	// awaitedOwner is empty once the owner has answered or is overdue. Its renewals may be queued behind a large chunk.
 	awaitedOwner topology.NodeID
 }
@@ -167,7 +182,7 @@ func (p *probeRound) evaluateReplies(chosen *record.Record) {
 	replicaCount := len(p.open.Replicas)
 	isAbandoned := p.awaitedOwner == "" && !p.isLive && (!p.hasUnknownReply || p.pendingCount == 0) &&
 		segment.HasRecoveryQuorum(replicaCount, replicaCount-len(p.awaited), p.authoritativeCount)
-	isDecided := isAbandoned || chosen != nil || p.isLive && (!p.needsOwner || p.isWriterClosed) || p.pendingCount == 0
+	isDecided := isAbandoned || chosen != nil || p.isLive && (!p.needsOwner || p.isWriterClosed || p.isRetrying) || p.pendingCount == 0
 	if !isDecided || p.done == nil {
 		return
 	}
@@ -177,13 +192,17 @@ func (p *probeRound) evaluateReplies(chosen *record.Record) {
 	}
 	done := p.done
 	p.done = nil
-	done(probeResult{chosen: chosen, isAbandoned: isAbandoned, isCopyingTail: p.isCopyingTail, isBlocked: isBlocked, isWriterClosed: p.isWriterClosed && p.isLive})
+	done(probeResult{
+		chosen: chosen, isAbandoned: isAbandoned, isCopyingTail: p.isCopyingTail, isBlocked: isBlocked,
+		isWriterClosed: p.isWriterClosed && p.isLive, isRetrying: p.isRetrying,
+	})
 }
 
 func (p *probeRound) countReply(from env.Sender, reply *probeReply) {
 	p.isLive = p.isLive || reply.IsLive || reply.Chosen != nil
 	p.isCopyingTail = p.isCopyingTail || reply.IsCopyingTail
 	p.isWriterClosed = p.isWriterClosed || reply.IsWriterClosed
+	p.isRetrying = p.isRetrying || reply.IsRetrying
 	p.hasUnknownReply = p.hasUnknownReply || reply.IsUnknown
 	p.awaited = slices.DeleteFunc(p.awaited, func(node topology.NodeID) bool { return node == from.Node })
 	if reply.IsWitnessed || slices.ContainsFunc(p.open.Replicas, func(replica record.Replica) bool { return replica.Node == from.Node && replica.Boot == from.Boot }) {

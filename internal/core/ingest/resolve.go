@@ -83,13 +83,17 @@ func (r *resolution) readRecord() {
 		case snapshot.IsChosen && awaitsTailCopy(snapshot.Record) && !r.peers.CanReachWriteQuorum():
 			r.done(snapshot.Record, nil)
 		case snapshot.Record.Open != nil:
-			r.probeOwner(r.stream, snapshot.Record, !snapshot.IsChosen, r.refusedClaim, func(result probeResult) { r.handleProbeResult(snapshot, result) })
+			r.probeOpenSegment(snapshot)
 		case snapshot.IsChosen && !r.minimum.IsAfter(snapshot.Record.Revision):
 			r.done(snapshot.Record, nil)
 		default:
 			r.closeAbandonedStream(snapshot)
 		}
 	})
+}
+
+func (r *resolution) probeOpenSegment(snapshot lease.Snapshot) {
+	r.probeOwner(r.stream, snapshot.Record, !snapshot.IsChosen, r.refusedClaim, func(result probeResult) { r.handleProbeResult(snapshot, result) })
 }
 
 func (r *resolution) handleProbeResult(snapshot lease.Snapshot, result probeResult) {
@@ -103,6 +107,8 @@ func (r *resolution) handleProbeResult(snapshot lease.Snapshot, result probeResu
 		r.done(*result.chosen, nil)
 	case isConfirmed:
 		r.done(writtenBack, nil)
+	case result.isRetrying && r.env.Now() < r.deadline: // The proposer is the first to know its outcome.
+		r.env.AfterFunc(rereadDelay/2, func() { r.probeOpenSegment(snapshot) })
 	case result.isWriterClosed:
 		r.closeAbandonedStream(snapshot)
 	case result.isBlocked && snapshot.Record.StartOffset < snapshot.Record.SealedEnd:
