@@ -1,6 +1,7 @@
 package ingest
 
 import (
+	"cmp"
 	"math"
 	"slices"
 	"time"
@@ -35,6 +36,8 @@ type probe struct {
 	FenceScope topology.BootID `cbor:"4,keyasint,omitempty"`
 	// RefusedClaim, if set, says that the sender only needs a chosen record that refuses it.
 	RefusedClaim *lease.Claim `cbor:"5,keyasint,omitempty"`
+	// Writer is the owner, also where Owner is not set. Its renewals may be queued behind the bytes that it is sending.
+	Writer topology.NodeID `cbor:"6,keyasint,omitempty"`
 }
 
 type probeReply struct {
@@ -68,27 +71,33 @@ func (s *Service) handleProbe(from env.Sender, request *probe, respond func(*pro
 		return
 	}
 	isWriterClosed := request.RefusedClaim != nil && request.Owner == s.env.Self && !s.replica.HasWriter(request.Key)
-	reportLease := func(chosen *record.Record) {
+	getSilence := func() time.Duration {
+		return min(s.getRenewalAge(request.Key), s.env.Router.GetMediaSilence(request.Writer))
+	}
+	// ownerReply is nil unless the owner has answered a forwarded probe.
+	reportLease := func(ownerReply *probeReply) {
 		age := s.getRenewalAge(request.Key)
+		reply := &probeReply{IsLive: getSilence() < liveOwnerAge, IsUnknown: age == math.MaxInt64, IsWriterClosed: isWriterClosed}
+		if ownerReply != nil {
+			reply.Chosen, reply.IsLive = ownerReply.Chosen, age < liveOwnerAge || ownerReply.Chosen != nil
+		}
 		s.replica.CheckWitness(segment.Fence{Key: request.Key, Start: request.Start, Boot: request.FenceScope}, func(isWitnessed bool) {
-			respond(&probeReply{IsLive: age < liveOwnerAge, Chosen: chosen, IsUnknown: age == math.MaxInt64, IsWitnessed: isWitnessed, IsWriterClosed: isWriterClosed})
+			reply.IsWitnessed = isWitnessed
+			respond(reply)
 		})
 	}
-	switch age := s.getRenewalAge(request.Key); {
+	switch silence := getSilence(); {
 	case s.replica.IsTailReserved(request.Key, from.Node):
 		respond(&probeReply{IsLive: true, IsCopyingTail: true})
 	case request.RefusedClaim != nil && s.isRetryingProposal(request.Key):
 		respond(&probeReply{IsLive: true, IsRetrying: true})
-	case isWriterClosed:
+	case isWriterClosed || silence >= liveOwnerAge:
 		reportLease(nil)
-	case age > overdueRenewalAge && age < liveOwnerAge:
-		s.env.AfterFunc(liveOwnerAge-age, func() { reportLease(nil) })
-	case age < liveOwnerAge && request.Owner != "":
-		env.Call(s.env.Router, request.Owner, &probe{Key: request.Key}, forwardedProbeTimeout, func(_ env.Sender, reply *probeReply, err error) {
-			if err != nil {
-				reply = &probeReply{}
-			}
-			reportLease(reply.Chosen)
+	case silence > overdueRenewalAge:
+		s.env.AfterFunc(liveOwnerAge-silence, func() { reportLease(nil) })
+	case request.Owner != "" || s.getRenewalAge(request.Key) >= liveOwnerAge: // The bytes may be those of other streams.
+		env.Call(s.env.Router, cmp.Or(request.Owner, request.Writer), &probe{Key: request.Key}, forwardedProbeTimeout, func(_ env.Sender, reply *probeReply, _ error) {
+			reportLease(reply)
 		})
 	default:
 		reportLease(nil)
@@ -152,7 +161,7 @@ func (s *Service) probeOwner(stream string, latest record.Record, needsOwner boo
 		})
 	}
 	for _, target := range targets {
-		request := &probe{Key: record.SegmentKey{Stream: stream, ID: latest.Open.ID}, Start: latest.Open.Start, RefusedClaim: refusedClaim}
+		request := &probe{Key: record.SegmentKey{Stream: stream, ID: latest.Open.ID}, Start: latest.Open.Start, RefusedClaim: refusedClaim, Writer: latest.Owner}
 		if needsOwner {
 			request.Owner = latest.Owner
 		}
