@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/covey-live/baton/internal/core/cluster/topology"
 	"github.com/covey-live/baton/internal/core/lease/record"
 	"github.com/covey-live/baton/protocol"
 )
@@ -57,7 +58,7 @@ func TestReplicaLimitsItsTailReservations(t *testing.T) {
 	s := openTestSegment()
 	replica := s.replicas["b/1"]
 	reserve := func(stream string, tailBytes protocol.Offset, recoveryID uint64) bool {
-		return replica.reserveTail(&ReadTail{Key: record.SegmentKey{Stream: stream, ID: s.descriptor.ID}, End: tailBytes, RecoveryID: recoveryID})
+		return replica.reserveTail("c/1", &ReadTail{Key: record.SegmentKey{Stream: stream, ID: s.descriptor.ID}, End: tailBytes, RecoveryID: recoveryID})
 	}
 	const largeTailBytes = 100 << 20
 	for _, stream := range []string{"first", "second", "third"} {
@@ -72,4 +73,28 @@ func TestReplicaLimitsItsTailReservations(t *testing.T) {
 	require.True(t, reserve("other-backlog", maxCopyBytes, 1))
 	s.RunFor(tailReservationLifetime)
 	require.True(t, reserve("second", largeTailBytes, 2))
+}
+
+func TestReplicaLetsOneCopyOvertakeASlowNode(t *testing.T) {
+	s := openTestSegment()
+	reserveTail := func(node topology.NodeID, stream string, from protocol.Offset, recoveryID uint64) bool {
+		key := record.SegmentKey{Stream: stream, ID: s.descriptor.ID}
+		return s.replicas["b/1"].reserveTail(node, &ReadTail{Key: key, From: from, End: 100 << 20, RecoveryID: recoveryID})
+	}
+	renewReservations := func() {
+		for _, stream := range []string{"first", "second", "third"} {
+			require.True(t, reserveTail("c/1", stream, 0, 1))
+		}
+	}
+	renewReservations()
+	require.True(t, reserveTail("c/1", "second", TailPageBytes, 1))
+	s.RunFor(slowPageDuration)
+	renewReservations()
+	require.False(t, reserveTail("a/1", "first", 0, 2), "another copy of c/1 makes progress")
+	s.RunFor(slowPageDuration)
+	renewReservations()
+	require.False(t, reserveTail("c/1", "first", 0, 3), "a node does not overtake itself")
+	require.True(t, reserveTail("a/1", "first", 0, 2))
+	s.RunFor(slowPageDuration)
+	require.False(t, reserveTail("b/1", "first", 0, 4), "the tail has two copies")
 }

@@ -125,3 +125,31 @@ func TestDiscardedCopyOfASlowTailSharesNoSegmentID(t *testing.T) {
 		read c => [0, 1000100)
 	`)
 }
+
+func TestSlowCopyOfATailIsOvertaken(t *testing.T) {
+	for _, slowRequest := range []string{"connect d wait=500ms => pending\ndisconnect d", "read d wait=2s => pending"} {
+		for _, request := range []string{"connect e => resumed=4000000", "end e", "read e wait=3s => [0, 4000000)"} {
+			require.NoError(t, recoverViolation(func() {
+				state := startScript(1, 5, `
+					connect a => resumed=0
+					drop Append from=a to=c
+					append a bytes=4000000 => acked=4000000
+					crash a`)
+				state.Network.SetBandwidth("b/1", "d/1", 250_000)
+				state.continueScript(slowRequest + "\n" + request + "\nrun 30s\nread c => [0, 4000000)")
+			}), "%q after %q", request, slowRequest)
+		}
+	}
+}
+
+func TestLatePageOfATailCounts(t *testing.T) {
+	state := startLargeTail()
+	state.continueScript(`
+		hold ReadTailReply
+		connect d wait=2s => pending
+		held => true
+		drop ReadTail
+		run 4s
+		release ReadTailReply
+		counter baton_tail_copies_total within=1s => positive`)
+}

@@ -5,6 +5,9 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/covey-live/baton/internal/core/read"
+	"github.com/covey-live/baton/protocol"
 )
 
 func TestLastAckedChunkIsReadWithinThreeSeconds(t *testing.T) {
@@ -28,4 +31,66 @@ func TestLastAckedChunkIsReadWithinThreeSeconds(t *testing.T) {
 			}
 		}
 	}
+}
+
+// Each other node has a follower, so four nodes try to seal at once.
+func TestCompetingSealsKeepTheReadLag(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(400) {
+		state := startScript(seed, 5, "")
+		state.Network.Latency, state.Network.Faults.MaxJitter = 60*time.Millisecond, 10*time.Millisecond
+		state.continueScript("run 1s\nconnect a => resumed=0\nappend a => acked=100")
+		waitingCount := len(state.Nodes) - 1
+		for _, node := range state.Nodes[1:] {
+			var pollChunks func()
+			pollChunks = func() {
+				state.readChunks(node, state.stream, 100, read.NoEnd, func(chunks []protocol.Chunk, _ error) {
+					if len(chunks) == 0 {
+						pollChunks()
+						return
+					}
+					waitingCount--
+				})
+			}
+			pollChunks()
+		}
+		state.RunFor(time.Second + state.DrawDuration(time.Second))
+		state.continueScript("append a wait=40ms => pending\ndrop from=a\nawait a => acked=200\npause a")
+		require.True(t, state.RunUntil(3*time.Second, func() bool { return waitingCount == 0 }), "seed %d", seed)
+	}
+}
+
+// The control lane of the owner is stalled too, as it is after losses on a saturated link.
+func TestReaderSparesAnOwnerWhoseChunkIsArriving(t *testing.T) {
+	state := startScript(1, 3, `
+		connect a => resumed=0
+		append a => acked=100
+		follow b offset=100 wait=500ms => pending
+		hold from=a
+		append a wait=0 => pending`)
+	for range 7 {
+		for _, node := range state.Nodes[1:] {
+			node.Env.Router.RecordMediaInput("a/1")
+		}
+		state.runLine("trim b offset=0 wait=0 => pending") // It resolves the record as a reader does.
+		state.RunFor(400 * time.Millisecond)
+		state.runCommand("release ping pong")
+	}
+	state.continueScript("heal\nawait a => acked=200\nrun 1s\nappend a => acked=300")
+}
+
+func TestOtherStreamsOfANodeDoNotKeepItsClosedSegmentLive(t *testing.T) {
+	state := startScript(1, 5, `
+		connect a => resumed=0
+		append a => acked=100
+		restart-process a
+		drop from=a to=e
+		read e wait=0 => pending`)
+	for range 25 {
+		for _, node := range state.Nodes[1:] {
+			node.Env.Router.RecordMediaInput("a/1")
+		}
+		state.RunFor(100 * time.Millisecond)
+	}
+	state.runLine("await-request wait=0 => [0, 100)")
 }

@@ -92,3 +92,59 @@ func TestRequestAppliesToTheEmptySessionThatItsCallerSaw(t *testing.T) {
 		`
 	})
 }
+
+func TestRefusedRequestDoesNotFenceAFirstByte(t *testing.T) {
+	runForEndAndDelete(t, func(command string) string {
+		return `
+			connect a => resumed=0
+			epoch b
+			hold acceptRequest from=a
+			drop roundReply from=a to=b
+			append a => acked=100
+			` + command + ` b epoch=read => conflict
+			heal
+			append a => acked=200
+		`
+	})
+}
+
+func TestRequestAwaitsAFirstByteInFlight(t *testing.T) {
+	runForEndAndDelete(t, func(command string) string {
+		return `
+			connect a => resumed=0
+			epoch b
+			hold AppendAck
+			append a wait=50ms => pending
+			` + command + ` b epoch=read wait=150ms => pending
+			heal
+			await-request => conflict
+			append a => acked=200
+		`
+	})
+}
+
+func TestFirstByteDoesNotOvertakeTheFenceOfARequest(t *testing.T) {
+	runForEndAndDelete(t, func(command string) string {
+		return `
+			connect a => resumed=0
+			epoch d
+			hold Fence prepareRequest from=d
+			` + command + ` d epoch=read wait=100ms => pending
+			append a wait=100ms => pending
+			heal
+			await-request
+			connect a => stream_ended
+		`
+	})
+}
+
+func TestFirstByteIsWrittenIfTheRequestStops(t *testing.T) {
+	runEventScript(t, `
+		connect a => resumed=0
+		epoch d
+		drop firstByteReply
+		end d epoch=read wait=100ms => pending
+		crash d
+		append a wait=1s => acked=100
+	`)
+}

@@ -81,3 +81,72 @@ func TestNodeThatOnlySealsIsNoOwner(t *testing.T) {
 		require.EqualValues(t, "a/1", sealed.Sealed[0].Owner)
 	}
 }
+
+// raceSessions starts two sessions per second, each of which changes its node until it is replaced.
+func raceSessions(state *scriptState, duration time.Duration) {
+	type session struct {
+		encoder              *encoder
+		current, previous    *connection
+		helloAt, reconnectAt time.Duration
+	}
+	var sessions []*session
+	for deadline := state.Now() + duration; state.Now() < deadline; state.RunFor(10 * time.Millisecond) {
+		if state.DrawBool(0.02) {
+			sessions = append(sessions, &session{encoder: &encoder{cluster: state.Cluster, stream: state.stream}})
+		}
+		for _, r := range sessions {
+			switch c := r.current; {
+			case c == nil:
+				if state.Now() >= r.reconnectAt {
+					r.current, r.helloAt = r.encoder.connect(state.Nodes[state.Random.IntN(len(state.Nodes))], connectionOptions{}), state.Now()
+				}
+			case !c.isResumed && c.err == nil:
+				if state.Now()-r.helloAt > maxResumeTime {
+					failScript("the Hello at %v has no answer after %v", r.helloAt, maxResumeTime)
+				}
+			default:
+				if r.previous != nil {
+					r.previous.close()
+					r.previous = nil
+				}
+				if code := protocol.GetCode(c.err); c.isResumed || code == protocol.CodeLeaseLost {
+					r.current, r.previous, r.reconnectAt = nil, c, state.Now()+state.DrawDuration(600*time.Millisecond)-300*time.Millisecond
+				} else if code != protocol.CodeSessionReplaced {
+					failScript("the Hello at %v failed: %v", r.helloAt, c.err)
+				}
+				if c.isResumed {
+					r.encoder.produceChunk(200)
+					c.flush()
+				}
+			}
+		}
+	}
+}
+
+// Sites a and c change the owner within one round trip of b.
+func TestRacingHelloGetsResumeOrSessionReplaced(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(20) {
+		require.NoError(t, recoverViolation(func() {
+			state := startScript(seed, 3, "")
+			state.Network.SetLatency("a/1", "b/1", 60*time.Millisecond)
+			state.Network.SetLatency("b/1", "c/1", 40*time.Millisecond)
+			state.Network.Faults.MaxJitter = 5 * time.Millisecond
+			raceSessions(state, 30*time.Second)
+		}), "seed %d", seed)
+	}
+}
+
+func TestRefusalDoesNotAwaitTheLeaseOfAClosedWriter(t *testing.T) {
+	startScript(1, 3, `
+		connect a => resumed=0
+		append a => acked=100
+		disconnect a
+		run 1s
+		drop acceptRequest from=c
+		connect c encoder=second wait=100ms => pending
+		restart-process c
+		heal
+		run 100ms
+		connect c wait=900ms => session_replaced`)
+}
