@@ -1,10 +1,11 @@
-# K204: a refused end disconnects a later publisher
+# K204: a refused end disconnected a later publisher
 
-Open, and new with the [fix of K56](k56-later-broadcast.md). **Found by** an independent tester (a model). An `end` or `DELETE` that gets 409
-within a round trip of a broadcast's first ack still disconnects its publisher (16 of 16 trials). It resumes without loss.
+**Found by** an independent tester (a model); new with the [fix of K56](k56-later-broadcast.md). An `end` or `DELETE` that got 409
+within a round trip of a broadcast's first ack still disconnected its publisher (16 of 16 trials).
 
-**Cause.** The record does not show the first byte yet, so `sealStream` fences, and only the recovery finds the byte and refuses.
+**Cause.** The record does not show the first byte yet, so `sealStream` fenced, and only the recovery found the byte and refused.
 
-**Not tried**, for lack of time: ask the owner for its committed offset before the fence, as `ReadConditionEpoch` does.
+**Fix.** A request for an empty session first asks the owner. A committed byte refuses it, and one in flight is awaited. Asking alone would leave
+the time until the fence, so an owner without a byte writes none for 0.8 s. If the owner does not answer, the recovery still decides.
 
-`e2e/knownissues/testdata/handoff/k204_refused_end_fences_first_bytes.py` shows what remains.
+**Tests.** `TestRefusedRequestDoesNotFenceAFirstByte` and the three after it. **Cost.** One more round trip for such a request.

@@ -1,9 +1,16 @@
-# K45: the last acked chunk of a dead owner is read late
+# K45: the last acked chunk of a dead owner was read late
 
-Open. **Found by** the developers ([lease expiry](lease-expiry.md)); an independent tester (a model) reproduced it. With 120 ms between
-sites and an owner that dies right after an ack, 4 of 1,920 read lags exceeded 3 s (at most 3.59 s, median 1.77 s) on a loaded host.
+**Found by** the developers ([lease expiry](lease-expiry.md)); an independent tester (a model) reproduced it. With 120 ms between
+sites and an owner that dies right after an ack, 4 of 1,920 read lags exceeded 3 s (at most 3.59 s, median 1.77 s).
 
-**The cause was not traced, and no fix was tried**, for lack of time. Since 8ce1e6b a reader may wait up to 0.4 s longer for a
-silent owner. That may make this more frequent, and the numbers above predate it.
+**Cause.** The nodes of all readers seal at the same moment, each with a random epoch out of 16. If two drew the highest, they split its
+promises and backed off for up to 1 s, while the others had already yielded. A second collision then exceeded the 3 s.
 
-`e2e/knownissues/testdata/record/k45_last_acked_chunk_is_read_late.py` shows what remains.
+**Fix.** A competing proposer takes the next epoch that equals its index in the map, modulo the node count. A wider random range would only make ties rarer.
+
+| Longest lag | Before | After |
+|---|---|---|
+| Simulator | 3.7 s in 600 seeds | Below 2.6 s in 6,000 |
+| The tester's script | 3.40 s in 960 reads | 2.05 s in 2,352 |
+
+**Test.** `TestCompetingSealsKeepTheReadLag`. **Cost.** Such a takeover raises the epoch by up to the node count, not by up to 16.
