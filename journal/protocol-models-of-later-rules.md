@@ -12,3 +12,5 @@ Model D showed [K491](k491-declaration-spreads-before-its-sync.md). It also show
 so that clause has no mutant. Its disks stay intact, and no declaration names the other's coordinator.
 
 Precedence (L7; K101 and K108) has no model. It only makes an acceptor decline, and every model already lets any request stay undelivered.
+
+Model B had never let a member resume under W3 after it had completed L5, although the server does. It now does, and finds no violation.

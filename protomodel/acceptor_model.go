@@ -315,6 +315,7 @@ func (config *acceptorConfig) finishCatchUp(state *acceptorState, member *member
 	merged.initialized = merged.initialized || config.Has(noHandoverMarker)
 	config.mergeDisk(&member.disk, merged)
 	member.phase, member.lost, member.wiped, member.quorum = caughtUp, false, false, quorum{}
+	member.disk.resumable = config.Witness
 	if config.Has(checkIncarnations) {
 		if member.disk.incarnation <= member.served {
 			state.violation = 1
