@@ -115,6 +115,10 @@ func (s *Service) handlePrepare(from env.Sender, request *prepareRequest) {
 	case request.Register.isDescriptor() && len(current.Value) == 0:
 		// A descriptor register never exists without a value, so a range read can count registers.
 	case s.yieldsToPrecedence(request, current): // L7: decline a reconnect.
+	case request.Register.Position == recordPosition && request.Epoch < s.local.MinEpoch: // L1: no epoch of a lost record.
+		if current.Promised < s.local.MinEpoch {
+			vote.next.Promised, vote.next.PromisedTo = s.local.MinEpoch, 0
+		}
 	case request.Epoch > current.Promised: // L1: only an epoch above the promise.
 		vote.next.Promised, vote.next.PromisedTo = request.Epoch, request.RoundID
 		vote.reply.IsGranted = true

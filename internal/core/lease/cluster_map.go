@@ -8,6 +8,7 @@ import (
 
 	"github.com/covey-live/baton/internal/core/cluster/topology"
 	"github.com/covey-live/baton/internal/core/env"
+	"github.com/covey-live/baton/protocol"
 )
 
 const (
@@ -39,6 +40,8 @@ type localState struct {
 	// IsUnregistered is set from a start on an empty store until its first registration or revokeBootstrap.
 	// An incarnation that a peer knows meanwhile is that of another disk.
 	IsUnregistered bool `cbor:"8,keyasint,omitempty"`
+	// MinEpoch exceeds the epochs of all records whose loss an operator has accepted. It spreads with the map.
+	MinEpoch protocol.Epoch `cbor:"20,keyasint,omitempty"`
 }
 
 // ReadStoredMap returns the latest chosen map in store, or nil if it has none.
@@ -70,6 +73,9 @@ func (s *Service) loadMap() error {
 		stored.Chosen = configured
 	}
 	if s.local = stored.localState; s.env.CanBootstrap {
+		if stored.Format != 0 && stored.mayLackVotes() {
+			s.excludeLostEpochs()
+		}
 		s.local.FirstGeneration = 1
 	}
 	s.isBootstrapping = s.local.IsUnregistered && s.local.FirstGeneration == 1
@@ -157,7 +163,7 @@ func (s *Service) installMap(chosen *topology.Map, declaredLost []topology.NodeI
 }
 
 func (s *Service) newMapNotice(includesMap bool) *mapNotice {
-	notice := &mapNotice{Version: s.chosenMap.Version, DeclaredLost: s.declaredLost}
+	notice := &mapNotice{Version: s.chosenMap.Version, DeclaredLost: s.declaredLost, MinEpoch: s.local.MinEpoch}
 	if includesMap {
 		notice.Chosen = encodeValue(s.chosenMap)
 	}
@@ -178,6 +184,10 @@ func (s *Service) handleMapNotice(from env.Sender, notice *mapNotice) {
 		s.mergeMap(decodeValue[*topology.Map](notice.Chosen), nil)
 	}
 	s.MergeDeclarations(from.Node, notice.Version, notice.DeclaredLost)
+	if notice.MinEpoch > s.local.MinEpoch && !s.isLost(from.Node) {
+		s.local.MinEpoch = notice.MinEpoch
+		s.saveMap()
+	}
 	isUnknownToPeer := func(node topology.NodeID) bool { return !slices.Contains(notice.DeclaredLost, node) }
 	if notice.Version != s.chosenMap.Version || slices.ContainsFunc(s.declaredLost, isUnknownToPeer) && !s.isLost(s.env.Self) {
 		s.env.Router.Send(from.Node, s.newMapNotice(notice.Version < s.chosenMap.Version))

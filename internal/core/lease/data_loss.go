@@ -5,7 +5,11 @@ import (
 	"slices"
 
 	"github.com/covey-live/baton/internal/core/cluster/topology"
+	"github.com/covey-live/baton/protocol"
 )
+
+// minEpochGap separates the epochs before and after a loss of records if the clock is behind.
+const minEpochGap = 1 << 30
 
 // A member is intact unless its store is younger than its group and has not caught up there. Without
 // an intact majority a chosen value may be on no member, so the group must not answer that a register
@@ -66,8 +70,23 @@ func (s *Service) reportLostShards() {
 // AcceptDataLoss makes this node count as intact in all its groups, whatever it has lost.
 func (s *Service) AcceptDataLoss() {
 	s.isBootstrapping, s.local.IsUnregistered, s.local.FirstGeneration = false, false, 1
+	s.excludeLostEpochs()
 	s.saveMap()
 }
+
+// mayLackVotes is false for the store of a new cluster, and for one that an earlier release wrote.
+func (l localState) mayLackVotes() bool {
+	return l.FirstGeneration > 1 || l.FirstGeneration == 0 && (l.HasLostDisk || l.IsUnregistered)
+}
+
+// excludeLostEpochs keeps a stream whose record was lost from repeating a segment ID, under which disks and the
+// archive still hold chunks. No node knows the lost epochs, but a clock counts faster than takeovers do.
+func (s *Service) excludeLostEpochs() {
+	s.local.MinEpoch = max(s.local.MinEpoch+minEpochGap, protocol.Epoch(max(s.env.WallTime().UnixMilli(), 0)))
+}
+
+// GetMinEpoch returns the least epoch that this node promises for a record. It is 0 unless records may have been lost.
+func (s *Service) GetMinEpoch() protocol.Epoch { return s.local.MinEpoch }
 
 // ReportEarlierBoot says that a peer knows of an earlier boot of this node. If this one started empty,
 // the disk was lost, whatever env.Env.CanBootstrap says.

@@ -31,6 +31,36 @@ func TestGroupWithoutAnIntactMajorityDoesNotAnswer(t *testing.T) {
 	}
 }
 
+func TestEpochOfALostRecordIsNotPromisedAgain(t *testing.T) {
+	for _, usesBootstrapFile := range []bool{false, true} {
+		c := newCluster(t, 3)
+		c.restrictLinks(proposerP, nodeA, nodeB)
+		require.Equal(t, Granted, c.runAccept(proposerP, newRecord(5, 1)))
+		c.restartEmpty(nodeA)
+		c.restartEmpty(nodeB)
+		c.RunFor(10 * time.Second)
+		for _, id := range []topology.NodeID{nodeA, nodeB} {
+			if node := c.GetNode(id); usesBootstrapFile {
+				node.Crash()
+				node.CanBootstrap = true
+				node.Start()
+			} else {
+				node.Run(c.services[id].AcceptDataLoss)
+			}
+		}
+		c.waitUntilAllCaughtUp()
+		for _, id := range []topology.NodeID{nodeA, nodeB} { // The minimum outlasts the disks that first had it.
+			c.RunFor(30 * time.Second)
+			c.restartEmpty(id)
+			c.waitUntilAllCaughtUp()
+		}
+		c.RunFor(30 * time.Second)
+		vote := c.runPrepare(proposerQ, 5)
+		require.Equal(t, Preempted, vote.Outcome)
+		require.Equal(t, Granted, c.runPrepare(proposerQ, vote.Promised+1).Outcome)
+	}
+}
+
 func TestBootstrapFileIsIgnoredIfAPeerKnowsAnEarlierDisk(t *testing.T) {
 	c := newCluster(t, 3)
 	for _, id := range []topology.NodeID{nodeA, nodeB} {
