@@ -194,12 +194,15 @@ func (scan *shardScan) countSegment(audited auditedSegment, needsTask bool) {
 	}
 	work := scan.planWork(audited)
 	isLeaving := slices.ContainsFunc(audited.Replicas, scan.isInactive)
-	switch isCounted := work.backlog.UnderReplicatedSegments > 0; {
+	isInOtherStore := work.needsArchival && audited.Archived && !scan.isInOwnArchive(audited.Descriptor)
+	switch isCounted := work.backlog.UnderReplicatedSegments > 0 || isInOtherStore; {
 	case work.isEmpty() && !needsTask:
 	case needsTask || !isCounted && !isLeaving && scan.isRecent(audited.Descriptor):
 		// A busy shard always has recent segments, so their work must not call for another scan.
-		scan.backlog.UnderReplicatedSegments += work.backlog.UnderReplicatedSegments
-		scan.needsRetry = scan.needsRetry || isCounted
+		if isCounted {
+			scan.backlog.addMultiple(work.backlog, 1)
+			scan.needsRetry = true
+		}
 		scan.delegateStream(streamReport{Stream: audited.stream, From: audited.Start, NeedsQuorum: isCounted || isLeaving, IsUrgent: work.isUrgent, isInScanResult: isCounted})
 		if _, found := scan.tasks.Get(audited.stream); found && isCounted && work.step != nil {
 			scan.advanceInspection(streamReport{Stream: audited.stream, From: audited.Start, isBackground: true})

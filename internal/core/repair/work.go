@@ -162,10 +162,11 @@ func (s *Service) lacksRegionSpread(replicas []record.Replica) bool {
 	})
 }
 
-// isRoutineRepair reports a recently sealed segment none of whose nodes had a fault. Takeovers leave
+// isRoutineRepair reports a recently sealed segment with three replicas, none of which had a fault. Takeovers leave
 // such segments with a short third copy all the time, so counting them would hide real faults.
 func (s *Service) isRoutineRepair(audited auditedSegment) bool {
-	return !audited.IsAudited && s.isRecent(audited.Descriptor) && !slices.ContainsFunc(audited.Replicas, s.hadFault)
+	return !audited.IsAudited && s.isRecent(audited.Descriptor) && len(audited.Replicas) >= record.ReplicaCount &&
+		!slices.ContainsFunc(audited.Replicas, s.hadFault)
 }
 
 func (s *Service) isRecent(sealed record.Descriptor) bool {
@@ -187,5 +188,7 @@ func (s *Service) isInterrupted(replica record.Replica) bool {
 }
 
 func (s *Service) hadFault(replica record.Replica) bool {
-	return s.isInterrupted(replica) || !s.node.Peers.GetStatus(replica.Node).AcceptsSegments
+	history := s.histories[replica.Node]
+	hasLostCopies := history != nil && s.env.Now() < history.damagedUntil
+	return hasLostCopies || s.isInterrupted(replica) || !s.node.Peers.GetStatus(replica.Node).AcceptsSegments
 }
