@@ -24,6 +24,9 @@ const (
 	// A node that needs slowPageDuration for a page, at 17 Mbit/s, has used half the time of a resume.
 	slowPageDuration = time.Second
 	maxCopiesPerTail = 2
+	// maxOvertakingBytes covers the largest chunk, and twice what an owner leaves unacked. It bounds the
+	// delay that a second copy causes if the slow link is this replica's.
+	maxOvertakingBytes = 2 * TailPageBytes
 	// maxRetainedBytes exceeds what an encoder may leave uncommitted. Only a tail copy reaches it.
 	maxRetainedBytes = 2 * replicaWindowBytes
 )
@@ -40,7 +43,7 @@ type tailReservation struct {
 }
 
 // IsTailReserved reports whether node must wait for takeovers that copy a large tail of the segment from
-// this replica. It need not wait for one other node that is slow. If two are slow, this replica may be the cause.
+// this replica. Up to maxOvertakingBytes, it need not wait for one other node that is slow.
 func (r *Replica) IsTailReserved(key record.SegmentKey, node topology.NodeID) bool {
 	r.dropObsoleteReservations()
 	copyCount := 0
@@ -48,7 +51,7 @@ func (r *Replica) IsTailReserved(key record.SegmentKey, node topology.NodeID) bo
 		if reservation.key != key {
 			continue
 		}
-		if copyCount++; copyCount == maxCopiesPerTail || !r.canOvertake(node, reservation.node) {
+		if copyCount++; copyCount == maxCopiesPerTail || reservation.byteCount > maxOvertakingBytes || !r.canOvertake(node, reservation.node) {
 			return true
 		}
 	}
@@ -96,7 +99,7 @@ func (r *Replica) reserveTail(node topology.NodeID, request *ReadTail) bool {
 	return true
 }
 
-// hasRoomForTail makes long copies leave room for the shorter tail of a live encoder. It ignores the
+// hasRoomForTail makes long copies leave room for the shorter tail of a live encoder. For that it ignores the
 // largest share of a node that may be overtaken.
 func (r *Replica) hasRoomForTail(node topology.NodeID, tailBytes protocol.Offset) bool {
 	byteCount, shares := min(tailBytes, 2*maxCopyBytes), map[topology.NodeID]protocol.Offset{}
@@ -106,7 +109,7 @@ func (r *Replica) hasRoomForTail(node topology.NodeID, tailBytes protocol.Offset
 	}
 	var ignoredBytes protocol.Offset
 	for holder, share := range shares {
-		if r.canOvertake(node, holder) {
+		if tailBytes <= maxOvertakingBytes && r.canOvertake(node, holder) {
 			ignoredBytes = max(ignoredBytes, share)
 		}
 	}

@@ -79,7 +79,7 @@ func TestReplicaLetsOneCopyOvertakeASlowNode(t *testing.T) {
 	s := openTestSegment()
 	reserveTail := func(node topology.NodeID, stream string, from protocol.Offset, recoveryID uint64) bool {
 		key := record.SegmentKey{Stream: stream, ID: s.descriptor.ID}
-		return s.replicas["b/1"].reserveTail(node, &ReadTail{Key: key, From: from, End: 100 << 20, RecoveryID: recoveryID})
+		return s.replicas["b/1"].reserveTail(node, &ReadTail{Key: key, From: from, End: maxOvertakingBytes, RecoveryID: recoveryID})
 	}
 	renewReservations := func() {
 		for _, stream := range []string{"first", "second", "third"} {

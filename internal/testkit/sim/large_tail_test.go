@@ -153,3 +153,11 @@ func TestLatePageOfATailCounts(t *testing.T) {
 		release ReadTailReply
 		counter baton_tail_copies_total within=1s => positive`)
 }
+
+func TestLongTailOfASlowSourceIsCopiedOnce(t *testing.T) {
+	state := startLargeTail()
+	state.Network.Latency, state.Nodes[0].SendBandwidth.BytesPerSecond = world.DefaultLatency, 1_000_000
+	state.continueScript("connect d wait=4s => pending\ndisconnect d\nconnect e wait=60s" + resumeLargeTail)
+	state.Nodes[0].SendBandwidth.BytesPerSecond = 0
+	state.requireTailCopyCount(t, 1)
+}
