@@ -1,16 +1,20 @@
 package main
 
 import (
+	"bufio"
 	"bytes"
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"net"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"strconv"
 	"strings"
+	"sync"
+	"sync/atomic"
 	"syscall"
 	"time"
 )
@@ -21,12 +25,21 @@ type natsCluster struct {
 	// clientAddresses[home][site] is the address at which a client in home reaches the server of site.
 	clientAddresses [siteCount][siteCount]string
 	proxies         proxyGroup
-	cancel          context.CancelFunc
+	cancel          context.CancelCauseFunc
+	// reservedSockets keep the ports of the servers until stop.
+	reservedSockets []int
+	exitWatchers    sync.WaitGroup
+	isKilled        [siteCount]atomic.Bool
 }
 
-// start does not wait for the servers to be ready. Call stop even if it fails.
-func (c *natsCluster) start(ctx context.Context, executable, directory, syncInterval string) error {
-	ctx, c.cancel = context.WithCancel(ctx)
+// start does not wait for the servers to be ready. Call stop even if it fails. The exit of a server,
+// except by killServer, cancels the returned context and is its cause.
+func (c *natsCluster) start(ctx context.Context, executable, directory, syncInterval string) (context.Context, error) {
+	ctx, c.cancel = context.WithCancelCause(ctx)
+	return ctx, c.startServers(ctx, executable, directory, syncInterval)
+}
+
+func (c *natsCluster) startServers(ctx context.Context, executable, directory, syncInterval string) error {
 	configurations, err := c.configureNetwork(ctx)
 	if err != nil {
 		return err
@@ -39,12 +52,50 @@ func (c *natsCluster) start(ctx context.Context, executable, directory, syncInte
 		}
 		server := exec.CommandContext(ctx, executable, "--config", storeDirectory+".conf")
 		server.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
-		if err := server.Start(); err != nil {
+		serverLog, err := server.StderrPipe()
+		if err != nil {
 			return err
 		}
+		if err := server.Start(); err != nil {
+			return errors.Join(err, context.Cause(ctx))
+		}
 		c.servers = append(c.servers, server)
+		c.exitWatchers.Go(func() { c.watchExit(site, serverLog) })
 	}
 	return nil
+}
+
+// watchExit detects the exit by the end of serverLog, because Wait would discard the CPU time.
+func (c *natsCluster) watchExit(site int, serverLog io.Reader) {
+	var lastLine string
+	for lines := bufio.NewScanner(serverLog); lines.Scan(); {
+		lastLine = lines.Text()
+	}
+	if !c.isKilled[site].Load() {
+		c.cancel(fmt.Errorf("nats-server %s exited: %s", siteNames[site], lastLine))
+	}
+}
+
+func (c *natsCluster) killServer(site int) {
+	c.isKilled[site].Store(true)
+	_ = c.servers[site].Process.Kill() // It fails only if the server has already exited.
+}
+
+// reserveAddress binds a socket with SO_REUSEADDR and does not listen on it. Linux lets a server
+// listen on that address, but assigns its port to no outgoing connection and to no listener on port 0.
+func (c *natsCluster) reserveAddress() (string, error) {
+	socket, err := syscall.Socket(syscall.AF_INET, syscall.SOCK_STREAM|syscall.SOCK_CLOEXEC, 0)
+	if err != nil {
+		return "", fmt.Errorf("reserve a port: %w", err)
+	}
+	c.reservedSockets = append(c.reservedSockets, socket)
+	optionErr := syscall.SetsockoptInt(socket, syscall.SOL_SOCKET, syscall.SO_REUSEADDR, 1)
+	bindErr := syscall.Bind(socket, &syscall.SockaddrInet4{Addr: [4]byte{127, 0, 0, 1}})
+	address, addressErr := syscall.Getsockname(socket)
+	if err := errors.Join(optionErr, bindErr, addressErr); err != nil {
+		return "", fmt.Errorf("reserve a port: %w", err)
+	}
+	return fmt.Sprint("127.0.0.1:", address.(*syscall.SockaddrInet4).Port), nil
 }
 
 // configureNetwork starts the proxies, and returns the network configuration of each server.
@@ -56,12 +107,9 @@ func (c *natsCluster) configureNetwork(ctx context.Context) ([]string, error) {
 	}
 	var addresses [2 * siteCount]string
 	for index := range addresses {
-		reservation, err := net.Listen("tcp", anyLoopbackPort)
-		if err != nil {
+		if addresses[index], err = c.reserveAddress(); err != nil {
 			return nil, err
 		}
-		defer reservation.Close()
-		addresses[index] = reservation.Addr().String()
 	}
 	clientAddresses, routeAddresses := addresses[:siteCount], addresses[siteCount:]
 	var configurations []string
@@ -86,11 +134,15 @@ func (c *natsCluster) configureNetwork(ctx context.Context) ([]string, error) {
 }
 
 func (c *natsCluster) stop() {
-	c.cancel()
+	c.cancel(nil)
+	c.exitWatchers.Wait()
 	for _, server := range c.servers {
 		_ = server.Wait() // It reports the SIGKILL of the cancellation.
 	}
 	c.proxies.Wait()
+	for _, socket := range c.reservedSockets {
+		_ = syscall.Close(socket)
+	}
 }
 
 // readCPUSeconds returns the user and system time of all servers. A killed server is included,

@@ -3,7 +3,11 @@ package main
 import (
 	"io"
 	"net"
+	"net/netip"
+	"os"
+	"path/filepath"
 	"strings"
+	"syscall"
 	"testing"
 	"time"
 
@@ -28,6 +32,30 @@ func TestSystemsRunTheSameJob(t *testing.T) {
 			require.Positive(t, measured.StreamsPerCore)
 		})
 	}
+}
+
+func TestServerExitFailsTheRunWithItsLastLogLine(t *testing.T) {
+	executable := filepath.Join(t.TempDir(), "nats-server")
+	script := "#!/bin/sh\ncase $2 in */b.conf) echo starting >&2; echo bind failed >&2;; *) exec sleep 600;; esac\n"
+	require.NoError(t, os.WriteFile(executable, []byte(script), 0o700))
+	_, err := runJetStream(t.Context(), executable, t.TempDir(), "2m", job{streamCount: siteCount})
+	require.ErrorContains(t, err, "nats-server b exited: bind failed")
+}
+
+func TestPortsStayReservedWhileNoServerListens(t *testing.T) {
+	var cluster natsCluster
+	defer cluster.stop()
+	executable := filepath.Join(t.TempDir(), "nats-server")
+	require.NoError(t, os.WriteFile(executable, []byte("#!/bin/sh\nexec sleep 600\n"), 0o700))
+	_, err := cluster.start(t.Context(), executable, t.TempDir(), "2m")
+	require.NoError(t, err)
+
+	address := netip.MustParseAddrPort(cluster.clientAddresses[0][0])
+	socket, err := syscall.Socket(syscall.AF_INET, syscall.SOCK_STREAM|syscall.SOCK_CLOEXEC, 0)
+	require.NoError(t, err)
+	defer func() { require.NoError(t, syscall.Close(socket)) }()
+	err = syscall.Bind(socket, &syscall.SockaddrInet4{Addr: address.Addr().As4(), Port: int(address.Port())})
+	require.ErrorIs(t, err, syscall.EADDRINUSE)
 }
 
 func TestProxyDelaysConnectionSetupAndData(t *testing.T) {

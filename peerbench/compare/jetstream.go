@@ -23,7 +23,8 @@ const (
 func runJetStream(ctx context.Context, executable, directory, syncInterval string, j job) (result, error) {
 	var cluster natsCluster
 	defer cluster.stop()
-	if err := cluster.start(ctx, executable, directory, syncInterval); err != nil {
+	ctx, err := cluster.start(ctx, executable, directory, syncInterval)
+	if err != nil {
 		return result{}, err
 	}
 	publishers, err := createPublishers(ctx, &cluster, j)
@@ -32,13 +33,12 @@ func runJetStream(ctx context.Context, executable, directory, syncInterval strin
 	}
 	setupCPUSeconds, setupErr := cluster.readCPUSeconds()
 	if j.killAfter > 0 {
-		// Kill fails only if the server has already exited.
-		defer time.AfterFunc(j.killAfter, func() { _ = cluster.servers[killedSite].Process.Kill() }).Stop()
+		defer time.AfterFunc(j.killAfter, func() { cluster.killServer(killedSite) }).Stop()
 	}
 	measured := runPublishers(ctx, publishers, j)
 	totalCPUSeconds, totalErr := cluster.readCPUSeconds()
 	measured.StreamsPerCore = float64(measured.AckedBytes) / streamBytesPerSecond / (totalCPUSeconds - setupCPUSeconds)
-	return measured, errors.Join(ctx.Err(), setupErr, totalErr)
+	return measured, errors.Join(context.Cause(ctx), setupErr, totalErr)
 }
 
 // createPublishers creates each publisher and its stream.
@@ -62,7 +62,7 @@ func createPublishers(ctx context.Context, cluster *natsCluster, j job) ([]*publ
 					return nil
 				}
 				if ctx.Err() != nil {
-					return fmt.Errorf("create stream %s within %s: %w", p.stream, setupTimeout, err)
+					return fmt.Errorf("create stream %s within %s: %w", p.stream, setupTimeout, errors.Join(context.Cause(ctx), err))
 				}
 				time.Sleep(setupRetryInterval)
 			}
