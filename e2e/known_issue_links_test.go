@@ -46,6 +46,6 @@ faults: [{type: slow_link, target: "*", bandwidth_kbps: 40000}, {type: slow_link
 func TestKnownIssueShallowQueueLeavesAStreamLate(t *testing.T) {
 	knownissue.ReportOutcome(t, "K16")
 	require.Less(t, measureBacklogAfter50Seconds(t, `
-broadcasters: [{count: 4, keyframe_ratio: 5, access_rtt_ms: 80, bandwidth_kbps: 9000, queue_ms: 10}]
+broadcasters: [{count: 4, keyframe_ratio: 5, access_rtt_ms: 40, bandwidth_kbps: 9000, queue_ms: 5}]
 `), uint64(4*3*750_000), "over 3 s of each stream are unacked")
 }

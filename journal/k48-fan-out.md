@@ -22,3 +22,16 @@ because a paused node accepts too.
 delays was 402 ms at 42c205a, 967 at 39bfb1f, and 880 to 942 now. Without the burst of connections it was 892, and without
 any second connection 407. So striping a backlog is the cause; those links have no slow start for it to shorten. It stays,
 because lossy links need it. Every resume took under 1 s.
+
+A trace shows that the five connections take over 1 MB at once, so the oldest chunks complete with the newest. Medians of single runs of
+`TestKnownIssueStripedBacklogDelaysAcksAfterADrop`'s workload, in ms:
+
+| Variant | Worst ack delay | On packets | Resume on packets |
+|---|---|---|---|
+| Unchanged | 921, 977 | 1,004 | 501 |
+| 64 kB per connection instead of 256 KiB | 860 | | |
+| Pieces of 16 kB (8 kB on packets) | 724 | 906 | 609 |
+| Those, and the path's window from the start | 894 | | |
+| One connection | 426 | 761 | 619 |
+
+None but the last comes near 42c205a, and both that ran on real TCP resumed later. Nothing was changed.

@@ -14,3 +14,5 @@
 Both replace a failure that the encoder sees with a silent loss. The second would need a queue of waiting connections in the stream's record.
 
 **Test.** `TestKnownIssueSlowTakeoverFitsTheDefaultConnectTimeout`.
+
+An SRT caller [no longer waits](k290-absent-backlog.md) for an encoder that is only slow.
