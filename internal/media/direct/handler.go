@@ -165,7 +165,7 @@ func (h *handler) hasCredential(request media.Request) bool {
 
 func (h *handler) newLogger(request media.Request) *slog.Logger {
 	logger := h.Logger.With("protocol", request.Protocol, "remote_address", request.RemoteAddress.String())
-	if !h.hasCredential(request) {
+	if !h.hasCredential(request) || auth.MayContainCredential(request.Stream) {
 		return logger
 	}
 	return logger.With("stream", request.Stream)

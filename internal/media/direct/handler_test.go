@@ -39,6 +39,8 @@ func TestCredentialInPlaceOfTheStreamNameIsNotLogged(t *testing.T) {
 	require.NoError(t, err)
 	refuseRequest(t, handler, "news", expired)
 	require.Contains(t, output.String(), `"stream":"news"`)
+	refuseRequest(t, handler, key, expired)
+	require.NotContains(t, output.String(), key)
 }
 
 func TestFailuresWithoutACredentialAreLoggedAtALimitedRate(t *testing.T) {
