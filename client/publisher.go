@@ -176,6 +176,8 @@ type Publisher struct {
 	wasSessionRefused bool
 	// stalledSince is zero while the Publisher is connected and waits for nothing.
 	stalledSince time.Time
+	// receivedPosition is the maximum of the acked position plus the bytes that a node had of the next chunk.
+	receivedPosition position
 	// progressed is closed at the next ack, sync or overflow. It is nil while nobody waits.
 	progressed chan struct{}
 	current    *attempt
@@ -456,6 +458,13 @@ func (p *Publisher) updateStall() {
 		p.stalledSince, p.status.LastError = time.Time{}, nil
 	} else if p.stalledSince.IsZero() {
 		p.stalledSince = time.Now()
+	}
+}
+
+// recordPartialChunk counts byteCount bytes of the first unacked chunk as progress, unless a node had as many before.
+func (p *Publisher) recordPartialChunk(byteCount int) {
+	if received := p.session.AckedPosition + position(byteCount); byteCount > 0 && received > p.receivedPosition {
+		p.receivedPosition, p.stalledSince = received, time.Now()
 	}
 }
 
