@@ -6,8 +6,10 @@ import (
 	"os/exec"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
 
 	"github.com/covey-live/baton/internal/testkit/localcluster"
 	"github.com/covey-live/baton/internal/testkit/testenv"
@@ -38,6 +40,25 @@ func TestWitnessIsReportedOnlyIfItOutlivesTheContainer(t *testing.T) {
 		require.Equal(t, test.isPersistent, metrics["baton_lease_verified_restarts_total"] > 0, name)
 		require.Equal(t, test.isPersistent, metrics["baton_restart_witness"] == 1, name)
 	}
+}
+
+func TestWitnessIsReportedInTheHostsSharedMemory(t *testing.T) {
+	t.Parallel()
+	testenv.RequireNetworkNamespaces(t)
+	var root unix.Statx_t
+	require.NoError(t, unix.Statx(unix.AT_FDCWD, "/dev/shm", 0, unix.STATX_BTIME, &root))
+	if namespace, _ := os.Readlink("/proc/self/ns/ipc"); namespace != "ipc:[4026531839]" || root.Mask&unix.STATX_BTIME == 0 {
+		t.Skip("needs the initial IPC namespace, and creation times on tmpfs (Linux 5.18)")
+	}
+	cluster := startCluster(t, useThreeNearSites)
+	node := cluster.Nodes[0]
+	require.NoError(t, node.Kill())
+	waitUntil(t, "/dev/shm is older than the rounding of its creation time", func() bool { return time.Now().Unix() > root.Btime.Sec+4 })
+	const script = `exec unshare --pid --kill-child --mount-proc "$@"`
+	runContainer(cluster, node, script)
+	metrics := runContainer(cluster, node, script)
+	require.Positive(t, metrics["baton_lease_verified_restarts_total"])
+	require.EqualValues(t, 1, metrics["baton_restart_witness"])
 }
 
 // runContainer starts node through a shell script, and kills it once it is ready. It returns its last metrics.

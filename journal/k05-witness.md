@@ -14,4 +14,4 @@ has it at the same path; runtimes mount the whole of a tmpfs that they create. `
 
 **Tests.** `witness.TestRepeatedKeyHasTheEndOfTheNamedBoot`, and `e2e/container_linux_test.go`, which uses `unshare`. Docker and Kubernetes were not run.
 
-**Cost.** The host's whole `/dev/shm` inside a container survives, but reports 0. The node uses the file in either case.
+**Cost.** The host's whole `/dev/shm` inside a container survives, but can report 0 ([K550](k550-witness-gauge-with-host-ipc.md)). The node uses the file in either case.
