@@ -4,7 +4,7 @@ package e2e
 
 import (
 	"encoding/json"
-	"net"
+	"fmt"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -23,9 +23,11 @@ func TestExampleBackendFollowsABroadcastAcrossAKilledOwner(t *testing.T) {
 	t.Parallel()
 	source, directory := encodeClip(t, 15, "-c:v libx264 -preset ultrafast -g 25 -c:a aac"), t.TempDir()
 	startProcess(t, exec.Command("go", "build", "-o", directory, "../examples/backend")).requireSuccess()
-	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	ports, err := localcluster.ReservePorts("")
 	require.NoError(t, err)
-	dev := startBaton(t, "dev", "--directory", directory, "--webhook-url", "http://"+listener.Addr().String())
+	t.Cleanup(ports.Release)
+	backendAddress := fmt.Sprint("127.0.0.1:", ports.GetPort(1))
+	dev := startBaton(t, "dev", "--directory", directory, "--webhook-url", "http://"+backendAddress)
 	defer stopAgent(dev)
 	dev.waitForOutput(1)
 	var manifest localcluster.Manifest
@@ -34,8 +36,7 @@ func TestExampleBackendFollowsABroadcastAcrossAKilledOwner(t *testing.T) {
 		return startProcess(t, exec.Command("sh", append([]string{"-c", `. "$0" && exec "$@"`, filepath.Join(directory, localcluster.EnvironmentFileName)}, arguments...)...))
 	}
 
-	require.NoError(t, listener.Close())
-	backend := startWithEnvironment(filepath.Join(directory, "backend"), "--listen", listener.Addr().String(), "--output-directory", directory)
+	backend := startWithEnvironment(filepath.Join(directory, "backend"), "--listen", backendAddress, "--output-directory", directory)
 	waitForText := func(expected string) (output string) {
 		waitUntil(t, "the backend prints "+expected, func() bool {
 			require.Empty(t, string(backend.stderr.getBytes()))

@@ -10,7 +10,10 @@ such a port first. The server exited unnoticed, and the setup waited for its tim
 fails the run at once, with its last log line. Retrying the setup was rejected, because it would hide other causes.
 `localcluster.ReservePorts` would make this module depend on Baton's.
 
+**Elsewhere.** The test of the example backend released its port in the same way, and transport tests kept dialing the ports of closed nodes,
+which a parallel test could get. Both now use `localcluster.ReservePorts`.
+
 **Tests.** `TestPortsStayReservedWhileNoServerListens`, `TestServerExitFailsTheRunWithItsLastLogLine`. 1,000 setups, 40 at a time in one network
-namespace, had no failure; the slowest took 17 s.
+namespace, had no failure; the slowest took 17 s. Nor had 60 runs of the whole test.
 
 **Cost.** Six file descriptors per cluster.

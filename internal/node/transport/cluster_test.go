@@ -4,6 +4,7 @@ import (
 	"crypto/tls"
 	"encoding/binary"
 	"errors"
+	"fmt"
 	"log/slog"
 	"net"
 	"slices"
@@ -19,6 +20,7 @@ import (
 	"github.com/covey-live/baton/internal/core/env"
 	"github.com/covey-live/baton/internal/node/host"
 	"github.com/covey-live/baton/internal/testkit/faults"
+	"github.com/covey-live/baton/internal/testkit/localcluster"
 )
 
 const (
@@ -94,8 +96,12 @@ func (c *testCluster) newTLSConfig(issuer auth.KeyPair, id topology.NodeID) *tls
 	return auth.NewPeerTLSConfig(func() *auth.PeerCredentials { return credentials })
 }
 
+// listenOnLoopback reserves its port until the test ends, so that dials to a closed node reach no other test.
 func listenOnLoopback(t testing.TB) net.Listener {
-	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	ports, err := localcluster.ReservePorts("")
+	require.NoError(t, err)
+	t.Cleanup(ports.Release)
+	listener, err := net.Listen("tcp", fmt.Sprint("127.0.0.1:", ports.GetPort(1)))
 	require.NoError(t, err)
 	t.Cleanup(func() { listener.Close() })
 	return listener
