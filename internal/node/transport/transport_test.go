@@ -127,6 +127,24 @@ func TestNewBootReplacesOpenConnections(t *testing.T) {
 	}
 }
 
+func TestLateHelloOfAnEarlierBootRetiresNoLink(t *testing.T) {
+	t.Parallel()
+	cluster := newTestCluster(t)
+	survivor, earlier, restarted := cluster.newNode("b/1"), cluster.newNode("a/1"), cluster.newNode("a/1")
+	survivor.startWithMap(buildMap(survivor))
+	connection, err := earlier.dialPeer(earlier.getPeer(survivor.entry.ID), survivor.entry.PeerAddress, false)
+	require.NoError(t, err)
+	waitUntil(t, func() bool { return survivor.readMetric("baton_peer_connections") == 1 })
+	restarted.startWithMap(buildMap(survivor, restarted))
+	require.Equal(t, restarted.config.Self, receiveValue(t, survivor.connects))
+
+	earlier.sendHello(connection)
+	_, err = readHello(connection.tls)
+	require.Error(t, err, "the survivor accepted the earlier boot")
+	exchangeOnEveryLane(survivor, restarted)
+	require.Empty(t, survivor.disconnects)
+}
+
 func exchangeOnEveryLane(first, second *testNode) {
 	first.Helper()
 	for lane := range env.LaneCount {
