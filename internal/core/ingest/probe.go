@@ -72,6 +72,9 @@ func (s *Service) handleProbe(from env.Sender, request *probe, respond func(*pro
 	}
 	isWriterClosed := request.RefusedClaim != nil && request.Owner == s.env.Self && !s.replica.HasWriter(request.Key)
 	getSilence := func() time.Duration {
+		if s.replica.IsWriterClosed(request.Key) {
+			return s.getRenewalAge(request.Key)
+		}
 		return min(s.getRenewalAge(request.Key), s.env.Router.GetMediaSilence(request.Writer))
 	}
 	// ownerReply is nil unless the owner has answered a forwarded probe.
@@ -96,12 +99,28 @@ func (s *Service) handleProbe(from env.Sender, request *probe, respond func(*pro
 	case silence > overdueRenewalAge:
 		s.env.AfterFunc(liveOwnerAge-silence, func() { reportLease(nil) })
 	case request.Owner != "" || s.getRenewalAge(request.Key) >= liveOwnerAge: // The bytes may be those of other streams.
-		env.Call(s.env.Router, cmp.Or(request.Owner, request.Writer), &probe{Key: request.Key}, forwardedProbeTimeout, func(_ env.Sender, reply *probeReply, _ error) {
-			reportLease(reply)
-		})
+		s.forwardProbe(cmp.Or(request.Owner, request.Writer), request.Key, reportLease)
 	default:
 		reportLease(nil)
 	}
+}
+
+// forwardProbe calls done with the reply of owner, or with nil after forwardedProbeTimeout. A later denial is
+// recorded for the next probe. Otherwise the other streams on a slow link would keep the segment live for ever.
+func (s *Service) forwardProbe(owner topology.NodeID, key record.SegmentKey, done func(*probeReply)) {
+	isOverdue := false
+	timer := s.env.AfterFunc(forwardedProbeTimeout, func() {
+		isOverdue = true
+		done(nil)
+	})
+	env.Call(s.env.Router, owner, &probe{Key: key}, maxCommitStall, func(_ env.Sender, reply *probeReply, err error) {
+		if !isOverdue {
+			timer.Stop()
+			done(reply)
+		} else if err == nil && !reply.IsLive {
+			s.replica.RecordClosedWriter(key, leaseDuration)
+		}
+	})
 }
 
 // isRetryingProposal reports whether the takeover that proposed the segment may still have a record chosen.

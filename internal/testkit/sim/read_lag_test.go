@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/covey-live/baton/internal/core/cluster/topology"
 	"github.com/covey-live/baton/internal/core/read"
 	"github.com/covey-live/baton/protocol"
 )
@@ -93,4 +94,16 @@ func TestOtherStreamsOfANodeDoNotKeepItsClosedSegmentLive(t *testing.T) {
 		state.RunFor(100 * time.Millisecond)
 	}
 	state.runLine("await-request wait=0 => [0, 100)")
+}
+
+func TestLateReplyOfAnOwnerEndsTheLeaseOfItsClosedSegment(t *testing.T) {
+	for _, slowNodes := range [][]topology.NodeID{{"c/1"}, {"b/1", "c/1"}} {
+		state := startScript(1, 3, "connect a => resumed=0\nappend a => acked=100\nrestart-process a")
+		for _, id := range slowNodes {
+			state.Network.SetLatency("a/1", id, 450*time.Millisecond)
+			environment := state.GetNode(id).Env
+			environment.RunPeriodically(100*time.Millisecond, func() { environment.Router.RecordMediaInput("a/1") })
+		}
+		require.NoError(t, recoverViolation(func() { state.runLine("read b wait=4s => [0, 100)") }), "slow links to %v", slowNodes)
+	}
 }
