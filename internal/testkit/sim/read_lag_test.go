@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/covey-live/baton/internal/core/cluster/topology"
+	"github.com/covey-live/baton/internal/core/lease/record"
 	"github.com/covey-live/baton/internal/core/read"
 	"github.com/covey-live/baton/protocol"
 )
@@ -106,4 +107,20 @@ func TestLateReplyOfAnOwnerEndsTheLeaseOfItsClosedSegment(t *testing.T) {
 		}
 		require.NoError(t, recoverViolation(func() { state.runLine("read b wait=4s => [0, 100)") }), "slow links to %v", slowNodes)
 	}
+}
+
+func TestConcurrentSealsOfOneNodeDoNotBackOff(t *testing.T) {
+	state := startScript(1, 5, "")
+	state.Network.Latency = 60 * time.Millisecond
+	state.continueScript("run 1s\nconnect a => resumed=0\nappend a => acked=100\npause a\nrun 1200ms")
+	var resolvedAt []time.Duration
+	for range 2 {
+		state.GetEngine(state.GetNode("e/1")).Ingest.ResolveRecord(state.stream.Name, func(chosen record.Record, err error) {
+			require.NoError(t, err)
+			require.Nil(t, chosen.Open)
+			resolvedAt = append(resolvedAt, state.Now())
+		})
+	}
+	require.True(t, state.RunUntil(3*time.Second, func() bool { return len(resolvedAt) == 2 }))
+	require.Less(t, resolvedAt[1]-resolvedAt[0], 4*state.Network.Latency)
 }
