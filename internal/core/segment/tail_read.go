@@ -10,10 +10,10 @@ import (
 )
 
 const (
-	// A page of a large tail is requested again with twice the timeout, until that is maxPageTimeout.
+	// An overdue page of a large tail is checked for loss, with twice the timeout, up to maxPageTimeout.
 	maxPageTimeout = 12 * time.Second
-	// The first reply within largePageDeadline counts, which allows 0.8 Mbit/s.
-	largePageDeadline = 21 * time.Second
+	// The first reply within largePageDeadline counts, which allows a source with 0.8 Mbit/s.
+	largePageDeadline = maxCopiesPerTail * 21 * time.Second
 	busyPollInterval  = 200 * time.Millisecond
 )
 
@@ -71,21 +71,37 @@ func (r *Recovery) ReadTail(from protocol.Offset, done func([]protocol.Chunk, er
 	})
 }
 
-// requestPage sends request to source, and repeats that of a large tail. It calls done only while isPending holds.
-// The reply to an earlier request still counts, since a slow link delays each repetition further.
+// requestPage sends request to source, and repeats that of a large tail if its reply was lost. Duplicates of
+// a reply that is only late would delay the next page beyond its deadline. It calls done only while isPending holds.
 func (r *Recovery) requestPage(source topology.NodeID, request *ReadTail, isPending func() bool, done func(*ReadTailReply, error)) {
 	sentAt, timeout := r.env.Now(), r.pageTimeout
+	var checkTimer env.Timer
+	repeatRequest := func(isLossCheck bool) {
+		repeated := *request
+		repeated.IsLossCheck = isLossCheck
+		r.requestPage(source, &repeated, isPending, done)
+	}
 	if request.RecoveryID != 0 {
 		timeout = largePageDeadline
-		r.env.AfterFunc(r.pageTimeout, func() {
-			if isPending() && !r.isStopped && r.pageTimeout < maxPageTimeout {
+		deliveryCount := r.env.Router.CountDeliveries(source)
+		checkTimer = r.env.AfterFunc(r.pageTimeout, func() {
+			switch {
+			case !isPending() || r.isStopped:
+			case r.pageTimeout == maxPageTimeout && r.env.Router.CountDeliveries(source) == deliveryCount:
+				done(nil, env.ErrTimeout)
+			default:
 				r.pageTimeout = min(2*r.pageTimeout, maxPageTimeout)
-				r.requestPage(source, request, isPending, done)
+				repeatRequest(true)
 			}
 		})
 	}
 	env.Call(r.env.Router, source, request, timeout, func(_ env.Sender, reply *ReadTailReply, err error) {
 		if !isPending() {
+			return
+		}
+		if err == nil && request.IsLossCheck && reply.IsLossCheck {
+			checkTimer.Stop()
+			repeatRequest(false)
 			return
 		}
 		if err == nil && len(reply.Chunks) > 0 {

@@ -125,8 +125,8 @@ func (r *Replica) handleReadTail(from env.Sender, request *ReadTail, respond fun
 	if request.From == request.End {
 		return
 	}
-	if !isAdmitted {
-		respond(&ReadTailReply{IsBusy: true})
+	if !isAdmitted || request.IsLossCheck {
+		respond(&ReadTailReply{IsBusy: !isAdmitted, IsLossCheck: request.IsLossCheck})
 		return
 	}
 	if segment, found := r.segments.Get(request.Key); found {

@@ -20,9 +20,11 @@ const (
 
 // startLargeTail leaves a/1 with the only copy of an open segment. Round trips take 400 ms, so a copy
 // of one page per round trip outlasts every timeout of a takeover, a reader and a lease.
-func startLargeTail() *scriptState {
+func startLargeTail() *scriptState { return startTailOfSize(largeTailBytes) }
+
+func startTailOfSize(tailBytes int) *scriptState {
 	state := startScript(1, 5, "fill-disk c d e\nrun 3s\nconnect a => resumed=0\nrecord => sealed=0 owner=a replicas=[a b]")
-	for end := 1 << 20; end <= largeTailBytes; end += 1 << 20 {
+	for end := 1 << 20; end <= tailBytes; end += 1 << 20 {
 		state.runLine(fmt.Sprintf("append a bytes=%d => acked=%d", 1<<20, end))
 	}
 	for _, node := range state.Nodes {
@@ -160,4 +162,24 @@ func TestLongTailOfASlowSourceIsCopiedOnce(t *testing.T) {
 	state.continueScript("connect d wait=4s => pending\ndisconnect d\nconnect e wait=60s" + resumeLargeTail)
 	state.Nodes[0].SendBandwidth.BytesPerSecond = 0
 	state.requireTailCopyCount(t, 1)
+}
+
+func TestSlowSourceSendsEachPageOncePerCopy(t *testing.T) {
+	for _, bytesPerSecond := range []int{190_000, 250_000} {
+		state := startTailOfSize(2 * segment.TailPageBytes)
+		state.Network.Latency, state.Nodes[0].SendBandwidth.BytesPerSecond = world.DefaultLatency, bytesPerSecond
+		pageCounts := map[topology.NodeID]int{}
+		state.Network.Filter = func(packet world.Packet) world.Action {
+			if reply, isPage := packet.Message.(*segment.ReadTailReply); isPage && len(reply.Chunks) > 0 {
+				pageCounts[packet.To]++
+			}
+			return world.Deliver
+		}
+		state.continueScript("connect d => pending\nread e wait=0 => pending\nawait d wait=60s => resumed=4194304")
+		require.Equal(t, 2, pageCounts["d/1"])
+	}
+}
+
+func TestCopyFromADeadSourceFailsBeforeItsDeadline(t *testing.T) {
+	startLargeTail().continueScript("connect d wait=4s => pending\ncrash a\nawait d wait=25s => no_quorum")
 }
