@@ -75,6 +75,25 @@ func TestAddedNodeGetsTheSharedSettingsOrIsRefused(t *testing.T) {
 	})
 }
 
+func TestTopologyCannotChangeAnAddedNode(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t, withSites("abc", "d"))
+	var layout config.Topology
+	require.NoError(t, config.LoadFile(filepath.Join(cluster.Directory, localcluster.TopologyFileName), &layout))
+	editedPath := filepath.Join(t.TempDir(), localcluster.TopologyFileName)
+	startCommand := func(arguments ...string) *process {
+		require.NoError(t, provision.WriteYAML(editedPath, layout))
+		return startBaton(t, append(arguments, "--topology", editedPath, "--directory", cluster.Directory)...)
+	}
+	cluster.startAddition(cluster.Nodes[:3], "d", "--no-wait").requireSuccess()
+	cluster.startNode(cluster.Nodes[3])
+	startCommand("config", "check").requireSuccess()
+
+	layout.Nodes[3].Region = "other"
+	startCommand("config", "check").requireFailure("node d/1 has region=")
+	startCommand("init").requireFailure("node d/1 has region=")
+}
+
 func TestReloadAndCheckReportInvalidAndChangedSettings(t *testing.T) {
 	t.Parallel()
 	cluster := startCluster(t, withSites("abc", ""))

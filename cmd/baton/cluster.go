@@ -149,7 +149,7 @@ func runAdd(change *clusterChange, directory string, added *config.Topology) err
 	if err := change.postAction("add"); err != nil {
 		return err
 	}
-	if err := errors.Join(provision.RemoveBootstrapFiles(directory), provision.WriteCluster(directory, added)); err != nil {
+	if err := errors.Join(provision.RecordAddedNodes(directory, added), provision.RemoveBootstrapFiles(directory), provision.WriteCluster(directory, added)); err != nil {
 		return err
 	}
 	for _, node := range added.ListNodes() {
