@@ -31,3 +31,22 @@ func TestBacklogListsAPauseButNoDelayThatTheInputMakesUp(t *testing.T) {
 		require.Equal(t, []protocol.WriteTime{{AgeMilliseconds: 70_000}, {Distance: 70, AgeMilliseconds: 3000, FollowsPause: true}}, publisher.listWriteTimes())
 	})
 }
+
+func TestReportBeforeAMarkAlsoListsTheEarlierUnackedOnes(t *testing.T) {
+	runWithFakeCluster(t, 1, func(t *testing.T, cluster *fakeCluster) {
+		cluster.setMode(1, modeRefusing)
+		publisher := cluster.startPublisher(PublisherOptions{})
+		for range 9 {
+			require.NoError(t, publisher.WriteChunk(t.Context(), []byte("a"), time.Second, protocol.FlagDiscontinuity))
+		}
+		publisher.mutex.Lock()
+		defer publisher.mutex.Unlock()
+		for start, expected := range map[position][]protocol.Offset{1: {0, 1, 2, 3, 4, 5, 6}, 6: {0, 1, 2, 3, 4, 5, 6}, 7: {7, 8}} {
+			var distances []protocol.Offset
+			for _, written := range publisher.listWriteTimesWithMark(start) {
+				distances = append(distances, written.Distance)
+			}
+			require.Equal(t, expected, distances, "start=%d", start)
+		}
+	})
+}

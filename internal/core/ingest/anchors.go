@@ -18,7 +18,7 @@ const (
 	minPauseMilliseconds = 1000
 	// minAnchorSpanMilliseconds limits the rolls of a publisher whose every chunk is a discontinuity.
 	minAnchorSpanMilliseconds = 30_000
-	// maxKnownWriteTimes bounds their memory to 8 KB.
+	// maxKnownWriteTimes bounds their memory to 10 KB.
 	maxKnownWriteTimes = 256
 )
 
@@ -26,6 +26,8 @@ const (
 type writeTime struct {
 	record.Anchor
 	followsPause bool
+	// maxTime, unless it is 0, is the time from the Hello. A Report can only exceed it by an unmeasured delay.
+	maxTime int64
 }
 
 // anchorTracker chooses the anchors of one connection. Its times are Unix milliseconds.
@@ -66,6 +68,10 @@ func (o *Owner) startAnchors(next *record.Record, end protocol.Offset) {
 		t.current = last
 	}
 	t.addWriteTimes(max(o.hello.AckedOffset, next.SessionStart), o.hello.WriteTimes, now-(o.service.env.Now()-o.helloAt).Milliseconds())
+	for index := range t.writeTimes {
+		t.writeTimes[index].maxTime = t.writeTimes[index].Time
+	}
+	t.drift.isBacklogKnown = t.drift.isBacklogKnown || len(o.hello.WriteTimes) > 0
 	o.anchors = t
 }
 
@@ -104,8 +110,10 @@ func (t *anchorTracker) addWriteTimes(base protocol.Offset, times []protocol.Wri
 		return known.Offset < max(base, t.previous.Offset) || known.followsPause && known.Offset >= start && len(times) < protocol.MaxWriteTimes-1
 	})
 	for _, written := range times {
-		added := writeTime{record.Anchor{Offset: base + written.Distance, Time: receivedAt - int64(written.AgeMilliseconds)}, written.FollowsPause}
+		added := writeTime{record.Anchor{Offset: base + written.Distance, Time: receivedAt - int64(written.AgeMilliseconds)}, written.FollowsPause, 0}
 		if index, found := slices.BinarySearchFunc(t.writeTimes, added, func(a, b writeTime) int { return cmp.Compare(a.Offset, b.Offset) }); found {
+			added.maxTime = t.writeTimes[index].maxTime
+			added.Time = min(added.Time, cmp.Or(added.maxTime, added.Time))
 			t.writeTimes[index] = added
 		} else {
 			t.writeTimes = slices.Insert(t.writeTimes, index, added)

@@ -34,7 +34,7 @@ type driftDetector struct {
 	rule driftRule
 	// backlog is the part of the lag that the encoder has reported as such.
 	backlog int64
-	// isBacklogKnown is set for an encoder that keeps none, or that reports it.
+	// isBacklogKnown is set for an encoder that keeps none, or that sends reports or write times.
 	isBacklogKnown bool
 
 	lags lagHistory

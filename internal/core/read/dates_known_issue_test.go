@@ -35,3 +35,8 @@ func TestKnownIssueFastUploadIsDatedInTheFuture(t *testing.T) {
 	r.RunFor(time.Second)
 	require.Equal(t, len(r.chunks), int(r.findEnd(r.getTime(), false).Offset/chunkBytes), message)
 }
+
+func TestKnownIssueSessionOverlapsAPredecessorWithoutReports(t *testing.T) {
+	knownissue.ExpectFailure(t, "K540", overlapMessage)
+	startRecorder(startCluster(t, 1)).requireNoOverlapAfterABurst()
+}

@@ -59,16 +59,8 @@ func TestSleepShiftsNoDate(t *testing.T) {
 func TestSessionStartsAfterTheDatesOfThePreviousOne(t *testing.T) {
 	r := startRecorder(startCluster(t, 1))
 	r.sendsReports = true
-	r.recordUntil(r.getTime().Add(1800 * time.Millisecond))
-	r.sendChunks(len(r.chunks))
 	r.sendReport()
-	r.publisher.endStream()
-	r.beginSession()
-	r.connectTo("b/1")
-	r.recordFor(2*time.Second, 1)
-	for index, chunk := range r.chunks[:r.sessionIndex] {
-		require.InDelta(t, index, int(r.findEnd(chunk.recordedAt, false).Offset/chunkBytes), 1)
-	}
+	r.requireNoOverlapAfterABurst()
 	r.recordFor(time.Minute, 10)
 	r.requireTimes(len(r.chunks)-300, 8)
 }
@@ -202,4 +194,39 @@ func TestBacklogOfManyDiscontinuitiesKeepsItsTimesInTransit(t *testing.T) {
 	r.RunFor(10 * time.Second)
 	r.sendChunks(len(r.chunks))
 	r.requireTimes(0, 1)
+}
+
+func TestDelayedFirstReportKeepsTheWriteTimeOfTheHello(t *testing.T) {
+	r := &recorder{cluster: startCluster(t, 1)}
+	r.connectTo("a/1", protocol.WriteTime{AgeMilliseconds: 10_000})
+	r.addChunk(r.getTime().Add(-10 * time.Second))
+	r.recordFor(4*time.Second, 0)
+	current := r.publisher.connection
+	for range 2 {
+		current.node.Run(func() {
+			current.owner.ApplyReport(&protocol.Report{WriteTimes: []protocol.WriteTime{{AgeMilliseconds: 10_000}}, ClockMilliseconds: 1})
+		})
+	}
+	r.sendChunks(len(r.chunks))
+	r.requireTimes(0, 5) // The Hello precedes the end of connectTo by 3 chunks.
+}
+
+func TestHelloWithWriteTimesDelaysTheNextSessionLikeAReport(t *testing.T) {
+	r := &recorder{cluster: startCluster(t, 1)}
+	r.connectTo("a/1", protocol.WriteTime{Distance: chunkBytes})
+	r.requireNoOverlapAfterABurst()
+}
+
+const overlapMessage = "count of chunks before a time of the first session"
+
+func (r *recorder) requireNoOverlapAfterABurst() {
+	r.recordUntil(r.getTime().Add(1800 * time.Millisecond))
+	r.sendChunks(len(r.chunks))
+	r.publisher.endStream()
+	r.beginSession()
+	r.connectTo("b/1")
+	r.recordFor(2*time.Second, 1)
+	for index, chunk := range r.chunks[:r.sessionIndex] {
+		require.InDelta(r.t, index, int(r.findEnd(chunk.recordedAt, false).Offset/chunkBytes), 1, overlapMessage)
+	}
 }

@@ -1,0 +1,18 @@
+# K540: sessions of released clients overlap in date (open)
+
+**Found by** an independent tester (a model), as a cost of [K461](k461-late-anchor-spreads.md). A session starts with a burst of 1.8 s of media, and the next follows its end at once.
+
+| Client | Overlap on nodes of 39bfb1f | Before K461 | Now |
+|---|---|---|---|
+| 42c205a | 1.5 to 1.7 s | 0 | 1.5 to 1.7 s |
+| 39bfb1f, connected for under 1 s | 1.6 s | 0 | 1.6 s |
+| 39bfb1f, connected for longer; current | 1.6 to 1.7 s | 0 | 0 |
+
+**Cause.** The first release sends no report, and the second none in a connection's first second.
+
+**Partial fix.** Write times in a `Hello` count like a report, which covers a short last connection after an outage.
+`TestHelloWithWriteTimesDelaysTheNextSessionLikeAReport` shows it.
+
+**Why the rest is open.** A fast input and an unreported backlog give the node the same frames at the same times. Only the first may delay its successor.
+
+**Test.** `TestKnownIssueSessionOverlapsAPredecessorWithoutReports`.
