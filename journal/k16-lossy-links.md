@@ -24,6 +24,8 @@ Ack latency in seconds, p50 and p99, of 6 Mbps on packets with CUBIC; single run
 A factor of 1.0 was rejected, because the rate could then rise only by measurement error. With BBR, pacing changed little. The seeded Reno model
 disagrees: there the median on the first link rose from 1.5 to 3.8 s. That was not traced.
 
+The factor now [grows with the round trip](k560-pacing-on-a-long-round-trip.md) above 40 ms.
+
 **Still open:** a queue of 5 ms holds little more than one piece, and the stream still falls behind. No byte is lost.
 
 **Tests:** `TestBacklogOnManyConnectionsIsPacedAtTheMeasuredRate`. `TestKnownIssueShallowQueueLeavesAStreamLate` now has the 5 ms queue.

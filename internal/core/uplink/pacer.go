@@ -2,8 +2,12 @@ package uplink
 
 import "time"
 
-// pacingPercent of the measured rate lets that rate rise in each round trip.
-const pacingPercent = 110
+// The pacer exceeds the measured rate by pacingExcessPercent for each pacingRoundTrip of the path's round
+// trip, and at least once. That rate rises only once per round trip, so a longer one needs a larger step.
+const (
+	pacingExcessPercent = 10
+	pacingRoundTrip     = 40 * time.Millisecond
+)
 
 // pacer spaces the pieces of a path. One Receipt opens the windows of many connections, whose
 // simultaneous pieces would overflow a shallow queue.
@@ -29,9 +33,9 @@ func (p *pacer) delayPiece(now time.Duration) bool {
 }
 
 // recordSend takes the duration of a piece at the measured rate.
-func (p *pacer) recordSend(transferTime time.Duration) {
+func (p *pacer) recordSend(transferTime, roundTrip time.Duration) {
 	if p.isEnabled {
-		p.nextSendAt += transferTime * 100 / pacingPercent
+		p.nextSendAt += transferTime * 100 / (100 + pacingExcessPercent*max(roundTrip, pacingRoundTrip)/pacingRoundTrip)
 	}
 }
 
