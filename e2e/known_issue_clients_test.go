@@ -49,3 +49,14 @@ func TestKnownIssueDeleteThatAProxyDelaysErasesALaterBroadcast(t *testing.T) {
 	_, body := cluster.sendRequest(cluster.Nodes[1], http.MethodGet, "/v1/streams/news/data?offset=3")
 	require.Equal(t, "new", string(body), message)
 }
+
+func TestKnownIssueAgentAdmitsAnRTMPEncoderWithoutAToken(t *testing.T) {
+	const message = "bytes committed for an encoder without a token"
+	knownissue.ExpectFailure(t, "K32", message)
+	clip, cluster := encodeClip(t, 2, h264Options), startCluster(t, useThreeNearSites)
+	cluster.publishBytes(cluster.Nodes, "news", []byte("old"))
+	agent, agentURL := cluster.startAgent(cluster.Nodes, "news", "rtmp")
+	startFFmpeg(t, clip, agentURL).waitForExit()
+	stopAgent(agent)
+	require.Zero(t, len(cluster.readStream(cluster.Nodes, "news"))-len("old"), message)
+}

@@ -97,3 +97,29 @@ func TestLinkBelowTheBitrateKeepsMostOfTheFramesThatItCanCarry(t *testing.T) {
 	const maxFrameCount = 1200 * 4 / 6
 	require.Greater(t, modelCaller{linkPacketsPerTick: 4, maxQueuePackets: 40}.sendMinute(t).intactFrameCount, maxFrameCount*3/4)
 }
+
+func TestGapOfAnyLengthEndsAfterTheRecoveryTimeout(t *testing.T) {
+	for _, missingCount := range []int{1, 1000} {
+		c := newTestConnection()
+		deliveries := c.acceptCaller()
+		for range 10*time.Second/tickInterval + 1 {
+			require.Empty(t, deliveries, "missing_count=%d", missingCount)
+			data := packet.NewPacket(nil)
+			data.Header().PacketSequenceNumber = getTestSequence(missingCount)
+			c.inbox <- datagram{data, c.lastPacketTime}
+			require.NoError(t, c.handleTick(t.Context(), c.lastPacketTime))
+		}
+		require.Len(t, deliveries, 1, "missing_count=%d", missingCount)
+	}
+}
+
+func TestNoPacketIsRequestedInTheLastRoundTripOfItsGap(t *testing.T) {
+	for remainingTime, expectedBoundCount := range map[time.Duration]int{initialRoundTrip + tickInterval: 2, initialRoundTrip: 0} {
+		c, data := newTestConnection(), packet.NewPacket(nil)
+		c.acceptCaller()
+		c.losses.handleAckReply(0)
+		data.Header().PacketSequenceNumber = getTestSequence(1)
+		c.buffer.addPacket(data, c.recoveryTime.Add(remainingTime))
+		require.Len(t, c.selectGaps(1), expectedBoundCount, "remaining_time=%v", remainingTime)
+	}
+}
