@@ -50,3 +50,24 @@ func TestKnownIssueSuccessorDiesBeforeItReplacesARebootedReplica(t *testing.T) {
 		connect b wait=10s => resumed=200
 	`)
 }
+
+// In both executions a is unreachable, and b and c store 100 bytes. No resume offset is correct for both.
+func TestRecoveryBlocksForBothARebootedAndARolledBackReplica(t *testing.T) {
+	for expectedOffset, fault := range map[string]string{
+		"100": "isolate a\nrestart b",
+		"200": "append a => acked=200\nisolate a\nroll-back b",
+	} {
+		runScript(t, 5, `
+			connect a => resumed=0
+			append a => acked=100
+			run 1s
+			snapshot b
+			drop from=a to=c,d,e
+			`+fault+`
+			run 10s
+			connect d => no_quorum
+			heal
+			run 5s
+			connect d => resumed=`+expectedOffset)
+	}
+}
