@@ -52,7 +52,8 @@ func ReadStoredMap(store env.RegisterReader) (*topology.Map, error) {
 
 // loadMap starts from the later of the configured map and the stored one.
 func (s *Service) loadMap() error {
-	if err := s.table.verifyStore(); err != nil {
+	isRolledBack, err := s.table.verifyStore()
+	if err != nil {
 		return err
 	}
 	configured := s.env.Topology.Map()
@@ -78,6 +79,7 @@ func (s *Service) loadMap() error {
 		}
 		s.local.FirstGeneration = 1
 	}
+	s.local.HasLostDisk = s.local.HasLostDisk || isRolledBack
 	s.isBootstrapping = s.local.IsUnregistered && s.local.FirstGeneration == 1
 	s.installMap(stored.Chosen, stored.DeclaredLost)
 	s.isLoaded = true

@@ -3,6 +3,7 @@ package lease
 import (
 	"encoding/binary"
 
+	"github.com/covey-live/baton/internal/core/cluster/topology"
 	"github.com/covey-live/baton/internal/core/env"
 )
 
@@ -34,7 +35,7 @@ func (v storeVersion) encodeEntry() env.KeyValue {
 }
 
 // verifyStore keeps the stored BaseBoot if the store has the witnessed write. It precedes all writes.
-func (t *table) verifyStore() error {
+func (t *table) verifyStore() (isRolledBack bool, err error) {
 	data, err := t.store.Get(versionKey)
 	var stored storeVersion
 	_, _ = binary.Decode(data, binary.BigEndian, &stored) // An absent version stays 0, and includes nothing.
@@ -43,6 +44,7 @@ func (t *table) verifyStore() error {
 		t.env.Metrics.Add(verifiedRestartsMetric, 1)
 	} else if witnessed != 0 && err == nil {
 		t.env.Logger.Warn("the register store lacks writes of the previous process; catching up from peers")
+		isRolledBack = t.env.Witness.HasRegisterVersionSince(topology.BootID(stored.Boot))
 	}
-	return err
+	return isRolledBack, err
 }

@@ -81,6 +81,53 @@ func TestPeerThatMissedABootReportsOnlyARolledBackDisk(t *testing.T) {
 	}
 }
 
+func TestRolledBackDiskMakesADeclarationNeedTheFlag(t *testing.T) {
+	for name, test := range map[string]struct {
+		snapshotDelay time.Duration
+		stopNode      func(*world.Node)
+		restartsPeer  bool
+	}{
+		"a peer knows, and the snapshot is audited":   {3 * time.Minute, (*world.Node).Crash, false},
+		"a peer knows, and the snapshot is unaudited": {6 * time.Second, (*world.Node).Crash, false},
+		"only the witness knows":                      {3 * time.Minute, (*world.Node).KillProcess, true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := newClusterWithMap(t, world.NewMap(3, 1, 2))
+			restored, holder, absent := c.Nodes[0], c.Nodes[1], c.Nodes[2]
+			c.publishSegments(1)
+			c.RunFor(3 * time.Minute)
+			absent.Crash()
+			restored.Restart() // A peer cannot confirm this disk, so an audit starts.
+			c.RunFor(time.Second)
+			absent.Start()
+			c.RunFor(test.snapshotDelay)
+			snapshot := restored.Disk.TakeSnapshot()
+			c.RunFor(3 * time.Minute)
+			absent.Crash()
+			c.RunFor(20 * time.Second)
+			c.publishSegments(1)
+			c.RunFor(3 * time.Minute)
+
+			c.blockRepair()
+			test.stopNode(restored)
+			restored.Disk.RestoreSnapshot(snapshot)
+			if c.RunFor(time.Second); test.restartsPeer {
+				holder.Restart()
+			}
+			restored.Start()
+			absent.Start()
+			c.RunFor(time.Minute)
+			holder.Crash()
+			c.RunFor(5 * time.Second)
+			require.ErrorContains(t, c.attemptDeclaration(holder), "[a/1] may have lost data")
+
+			c.Network.Filter = nil
+			holder.Start()
+			c.waitUntil(func() bool { return !c.engines[restored].Lease.MayLackData() })
+		})
+	}
+}
+
 func TestErasedDiskIsNotRestoredWhileItLacksAnUnauditedSegment(t *testing.T) {
 	for name, isSealed := range map[string]bool{"sealed": true, "open": false} {
 		t.Run(name, func(t *testing.T) {

@@ -11,23 +11,32 @@ import (
 )
 
 func TestPeersThatWereCutOffDoNotConfirmARolledBackDisk(t *testing.T) {
-	c := newCluster(t)
-	c.Network.Isolate("d/1")
-	c.Network.Isolate("e/1")
-	c.RunFor(20 * time.Second)
-	snapshot := c.Nodes[0].Disk.TakeSnapshot()
-	c.publishSegments(2)
-	c.RunFor(3 * time.Minute)
-	for _, node := range c.Nodes[:3] {
-		node.Crash()
+	for name, startsTwice := range map[string]bool{"one start": false, "two starts": true} {
+		t.Run(name, func(t *testing.T) {
+			c := newCluster(t)
+			c.Network.Isolate("d/1")
+			c.Network.Isolate("e/1")
+			c.RunFor(20 * time.Second)
+			snapshot := c.Nodes[0].Disk.TakeSnapshot()
+			c.publishSegments(2)
+			c.RunFor(3 * time.Minute)
+			for _, node := range c.Nodes[:3] {
+				node.Crash()
+			}
+			c.Nodes[0].Disk.RestoreSnapshot(snapshot)
+			if startsTwice { // The witness verifies the second start only against the first.
+				c.Nodes[0].Start()
+				c.RunFor(20 * time.Second)
+				c.Nodes[0].KillProcess()
+			}
+			c.RunFor(time.Second) // No heartbeat of the old boot remains in flight.
+			c.Network.Heal()
+			for _, node := range c.Nodes[:3] {
+				node.Start()
+			}
+			c.waitUntil(func() bool { return c.countStoredCopies() == 2*3 })
+		})
 	}
-	c.Nodes[0].Disk.RestoreSnapshot(snapshot)
-	c.RunFor(time.Second) // No heartbeat of the old boot remains in flight.
-	c.Network.Heal()
-	for _, node := range c.Nodes[:3] {
-		node.Start()
-	}
-	c.waitUntil(func() bool { return c.countStoredCopies() == 2*3 })
 }
 
 func TestRecentSegmentsOfALostFileAreCounted(t *testing.T) {

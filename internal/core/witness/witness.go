@@ -29,6 +29,8 @@ const (
 	maxBootCount = 64
 	// maxFenceGenerations bounds the distance between a boot ID and its fence scopes: 10^12 streams.
 	maxFenceGenerations = 1 << 24
+	// maxRegisterWrites bounds the distance between a boot ID and its register versions.
+	maxRegisterWrites = 1 << 40
 
 	registerVersionIndex = 0
 	bootCountIndex       = 1
@@ -129,6 +131,19 @@ func hashSegment(key record.SegmentKey) segmentHash {
 
 // GetRegisterVersion returns the last argument of SetRegisterVersion in any boot, or 0.
 func (w *Witness) GetRegisterVersion() uint64 { return w.memory.Load(registerVersionIndex) }
+
+// HasRegisterVersionSince reports whether boot or a later one wrote the version of GetRegisterVersion.
+// It is false if boot ran without this memory, which may then be stale.
+func (w *Witness) HasRegisterVersionSince(boot topology.BootID) bool {
+	isFound := false
+	for _, index := range w.ringIndexes {
+		writer := w.memory.Load(index)
+		if isFound = isFound || writer == uint64(boot); isFound && w.GetRegisterVersion()-writer < maxRegisterWrites {
+			return true
+		}
+	}
+	return false
+}
 
 // SetRegisterVersion must precede every reply that depends on the synced write with that version.
 func (w *Witness) SetRegisterVersion(version uint64) { w.memory.Store(registerVersionIndex, version) }
