@@ -70,6 +70,7 @@ func TestCopiesThatTrailPastARollDoNotDelayAcks(t *testing.T) {
 	require.Less(t, p99, 600*time.Millisecond)
 	p99, _ = c.measureAcks(5 * time.Minute) // The next roll leaves the unsent copies to repair.
 	require.Positive(t, c.GetCounter(repairedBytesCounter))
+	require.Positive(t, c.GetCounter("baton_unsent_copy_bytes_total"))
 	require.Less(t, idleRepairTime, 20*time.Second, "from the first copy that is left to repair until its start")
 	require.Less(t, p99, 600*time.Millisecond)
 	require.Less(t, c.streams.getMaxAckDelay(), 2*time.Second)
