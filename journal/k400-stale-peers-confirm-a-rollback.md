@@ -12,4 +12,5 @@ Storing the versions at the peers was rejected: it adds a sync to each of their 
 
 **Cost.** A reboot causes an audit of the node's copies if a peer is down or has restarted meanwhile.
 
-**Limit.** Such a disk is audited and repaired, but no peer has evidence of its loss, so `declare-lost` of another site does not ask for the flag meanwhile.
+**Limit.** Such a disk is audited and repaired, but after a reboot neither a peer nor [the witness](k570-unreported-rollbacks.md) has evidence of its loss,
+so `declare-lost` of another site does not ask for the flag meanwhile (`TestKnownIssueRollbackWithoutEvidenceMakesADeclarationNeedTheFlag`).

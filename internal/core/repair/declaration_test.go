@@ -11,6 +11,7 @@ import (
 	"github.com/covey-live/baton/internal/core/engine"
 	"github.com/covey-live/baton/internal/core/lease/record"
 	"github.com/covey-live/baton/internal/core/repair"
+	"github.com/covey-live/baton/internal/testkit/knownissue"
 	"github.com/covey-live/baton/internal/testkit/sim/world"
 )
 
@@ -92,40 +93,50 @@ func TestRolledBackDiskMakesADeclarationNeedTheFlag(t *testing.T) {
 		"only the witness knows":                      {3 * time.Minute, (*world.Node).KillProcess, true},
 	} {
 		t.Run(name, func(t *testing.T) {
-			c := newClusterWithMap(t, world.NewMap(3, 1, 2))
-			restored, holder, absent := c.Nodes[0], c.Nodes[1], c.Nodes[2]
-			c.publishSegments(1)
-			c.RunFor(3 * time.Minute)
-			absent.Crash()
-			restored.Restart() // A peer cannot confirm this disk, so an audit starts.
-			c.RunFor(time.Second)
-			absent.Start()
-			c.RunFor(test.snapshotDelay)
-			snapshot := restored.Disk.TakeSnapshot()
-			c.RunFor(3 * time.Minute)
-			absent.Crash()
-			c.RunFor(20 * time.Second)
-			c.publishSegments(1)
-			c.RunFor(3 * time.Minute)
-
-			c.blockRepair()
-			test.stopNode(restored)
-			restored.Disk.RestoreSnapshot(snapshot)
-			if c.RunFor(time.Second); test.restartsPeer {
-				holder.Restart()
-			}
-			restored.Start()
-			absent.Start()
-			c.RunFor(time.Minute)
-			holder.Crash()
-			c.RunFor(5 * time.Second)
-			require.ErrorContains(t, c.attemptDeclaration(holder), "[a/1] may have lost data")
-
-			c.Network.Filter = nil
-			holder.Start()
-			c.waitUntil(func() bool { return !c.engines[restored].Lease.MayLackData() })
+			requireRefusalAfterRollback(t, test.snapshotDelay, test.stopNode, test.restartsPeer)
 		})
 	}
+}
+
+func TestKnownIssueRollbackWithoutEvidenceMakesADeclarationNeedTheFlag(t *testing.T) {
+	knownissue.ExpectFailure(t, "K400", "An error is expected but got nil")
+	requireRefusalAfterRollback(t, 3*time.Minute, (*world.Node).Crash, true)
+}
+
+// requireRefusalAfterRollback rolls back one of the two disks with a segment, and declares the other one lost.
+func requireRefusalAfterRollback(t *testing.T, snapshotDelay time.Duration, stopNode func(*world.Node), restartsPeer bool) {
+	c := newClusterWithMap(t, world.NewMap(3, 1, 2))
+	restored, holder, absent := c.Nodes[0], c.Nodes[1], c.Nodes[2]
+	c.publishSegments(1)
+	c.RunFor(3 * time.Minute)
+	absent.Crash()
+	restored.Restart() // A peer cannot confirm this disk, so an audit starts.
+	c.RunFor(time.Second)
+	absent.Start()
+	c.RunFor(snapshotDelay)
+	snapshot := restored.Disk.TakeSnapshot()
+	c.RunFor(3 * time.Minute)
+	absent.Crash()
+	c.RunFor(20 * time.Second)
+	c.publishSegments(1)
+	c.RunFor(3 * time.Minute)
+
+	c.blockRepair()
+	stopNode(restored)
+	restored.Disk.RestoreSnapshot(snapshot)
+	if c.RunFor(time.Second); restartsPeer {
+		holder.Restart()
+	}
+	restored.Start()
+	absent.Start()
+	c.RunFor(time.Minute)
+	holder.Crash()
+	c.RunFor(5 * time.Second)
+	require.ErrorContains(t, c.attemptDeclaration(holder), "[a/1] may have lost data")
+
+	c.Network.Filter = nil
+	holder.Start()
+	c.waitUntil(func() bool { return !c.engines[restored].Lease.MayLackData() })
 }
 
 func TestErasedDiskIsNotRestoredWhileItLacksAnUnauditedSegment(t *testing.T) {
