@@ -6,4 +6,5 @@
 The delay counts as a backlog, which hides the lag from T2, and decays by only 1 ms per second.
 
 **Fix.** A report cannot precede a commit that it confirms. If its clock says so, the measurement restarts.
-That is not applied yet. `TestKnownIssueDatesStayEarlyAfterAReportedClockStops` shows the bug.
+
+**Test.** `TestDatesFollowAPublisherWhoseReportedClockStopped`. **Cost:** none.

@@ -17,7 +17,8 @@ type encoderClock struct {
 }
 
 // measureDelay returns how much longer than the fastest one a report was in transit.
-func (c *encoderClock) measureDelay(clockMilliseconds uint64, now time.Duration) time.Duration {
+// A clock that dates the report before earliestSendTime has lost time, so the measurement restarts.
+func (c *encoderClock) measureDelay(clockMilliseconds uint64, earliestSendTime, now time.Duration) time.Duration {
 	if clockMilliseconds == 0 || clockMilliseconds > maxClockMilliseconds {
 		return 0
 	}
@@ -25,6 +26,9 @@ func (c *encoderClock) measureDelay(clockMilliseconds uint64, now time.Duration)
 	least := offset
 	if c.hasSample {
 		least = min(offset, c.offset+(now-c.sampledAt)/maxClockErrorDivisor)
+	}
+	if offset-least > now-earliestSendTime {
+		least = offset
 	}
 	*c = encoderClock{least, now, true}
 	return offset - least

@@ -230,3 +230,17 @@ func (r *recorder) requireNoOverlapAfterABurst() {
 		require.InDelta(r.t, index, int(r.findEnd(chunk.recordedAt, false).Offset/chunkBytes), 1, overlapMessage)
 	}
 }
+
+func TestDatesFollowAPublisherWhoseReportedClockStopped(t *testing.T) {
+	r := startRecorder(startCluster(t, 1))
+	for second := range 30 {
+		if second == 10 {
+			r.RunFor(4 * time.Second)
+			r.addChunk(r.getTime())
+		}
+		r.recordFor(time.Second, 2)
+		report, current := &protocol.Report{AckedOffset: r.publisher.acked, ClockMilliseconds: uint64(1000 * (second + 1))}, r.publisher.connection
+		current.node.Run(func() { current.owner.ApplyReport(report) })
+	}
+	r.requireTimes(0, 2)
+}
