@@ -14,7 +14,11 @@ function startPlayer(url) {
   const problems = [];
   const video = document.getElementsByTagName("video")[0];
   const player = new Hls();
-  player.on(Hls.Events.ERROR, (_, error) => problems.push(`${error.details}: ${error.error.message}`));
+  player.on(Hls.Events.ERROR, (_, error) => {
+    // The player's seek to its start position can cancel its own request for the next segment.
+    const isInitialSeek = error.details === Hls.ErrorDetails.INTERNAL_ABORTED && !error.fatal && !video.onwaiting;
+    if (!isInitialSeek) problems.push(`${error.details}: ${error.error.message}`);
+  });
   player.on(Hls.Events.FRAG_LOADED, (_, { frag }) => frag.cc > 0 && problems.push(`discontinuity before segment ${frag.sn}`));
   video.onplaying = () => (video.onwaiting = () => problems.push(`stall at ${video.currentTime} s`));
   player.loadSource(url);

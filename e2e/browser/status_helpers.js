@@ -34,6 +34,16 @@ export async function openStatusPage(page) {
 }
 
 /**
+ * Waits until a pointer can click element, and clicks it with one event. A section that renders
+ * between mousedown and mouseup would move element, and the click would be lost.
+ * @param {import("playwright-core").Locator} element
+ */
+export async function clickElement(element) {
+  await element.click({ trial: true });
+  await element.dispatchEvent("click");
+}
+
+/**
  * @param {Page} page
  * @param {string} label
  * @param {string} text

@@ -2,7 +2,7 @@
 // Its screenshot "status-page" is docs/images/status-page.png.
 import assert from "node:assert/strict";
 import { server, token, waitForPlayback } from "./browser.js";
-import { runOnStatusPage, saveScreenshot, submitText, waitForText } from "./status_helpers.js";
+import { clickElement, runOnStatusPage, saveScreenshot, submitText, waitForText } from "./status_helpers.js";
 
 await runOnStatusPage(async (page) => {
   /** @type {string[]} */
@@ -15,7 +15,7 @@ await runOnStatusPage(async (page) => {
   await waitForText(page, "#list-summary", "“<b>bold”");
   await page.getByLabel("Stream name").clear();
 
-  await page.getByRole("link", { name: "news" }).click();
+  await clickElement(page.getByRole("link", { name: "news" }));
   await waitForPlayback(page, 1);
   console.log("playing");
 
