@@ -1,0 +1,18 @@
+package e2e
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/covey-live/baton/internal/testkit/knownissue"
+)
+
+// ffmpeg packs 0.3 s of audio into one PES packet, so the audio of the segment at 10 s starts at 10.3 s.
+func TestKnownIssueAutoplayWaitsAtAPositionBeforeTheAudioOfItsSegment(t *testing.T) {
+	knownissue.ReportOutcome(t, "K524")
+	cluster := startCluster(t)
+	require.NoError(t, cluster.publishFrames(t.Context(), cluster.Nodes, "news", encodeFrameChunks(t, "-t 20"), time.Hour))
+	cluster.requirePlaybacks([]playback{{Path: "news/hls/replay.m3u8", Rate: 1, Seconds: 1, Position: 10.02}})
+}
