@@ -17,3 +17,6 @@ promise nothing below it, and proposers start above it.
 
 **Cost.** Such a cluster has epochs of 13 digits. Earlier releases ignore the minimum. If every node loses its registers and has a `bootstrap` file
 at its very next start, that counts as a new cluster, and sets none.
+
+**Still open.** In that case a read returns bytes of the lost broadcast: `k401_bootstrap_repeats_segment_ids.py` under `e2e/knownissues` showed it
+in 3 of 3 runs. Its control, which passes, is the workaround: start the nodes once without the file.

@@ -14,3 +14,7 @@ promises and backed off for up to 1 s, while the others had already yielded. A s
 | The tester's script | 3.40 s in 960 reads | 2.05 s in 2,352 |
 
 **Test.** `TestCompetingSealsKeepTheReadLag`. **Cost.** Such a takeover raises the epoch by up to the node count, not by up to 16.
+
+**Still open.** With three more requests on each reader's node, 14 of 2,000 simulated seeds exceed 3 s (at most 3.17 s; [K531](k531-local-seals-share-an-epoch.md)
+has a trace). In all 14 the followers had the chunk in time, and one or two of the other requests were late to resolve the record.
+`TestKnownIssueConcurrentRequestsExceedTheReadLag` shows it. It only reports its outcome, because any change to the simulator's random sequence moves the failing seeds.

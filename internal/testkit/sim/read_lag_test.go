@@ -4,11 +4,13 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/covey-live/baton/internal/core/cluster/topology"
 	"github.com/covey-live/baton/internal/core/lease/record"
 	"github.com/covey-live/baton/internal/core/read"
+	"github.com/covey-live/baton/internal/testkit/knownissue"
 	"github.com/covey-live/baton/protocol"
 )
 
@@ -35,30 +37,53 @@ func TestLastAckedChunkIsReadWithinThreeSeconds(t *testing.T) {
 	}
 }
 
-// Each other node has a follower, so four nodes try to seal at once.
+// pauseFollowedOwner pauses an owner right after an ack. Each other node has a follower, so four nodes try to seal at once.
+func pauseFollowedOwner(seed uint64) (state *scriptState, isChunkRead func() bool) {
+	state = startScript(seed, 5, "")
+	state.Network.Latency, state.Network.Faults.MaxJitter = 60*time.Millisecond, 10*time.Millisecond
+	state.continueScript("run 1s\nconnect a => resumed=0\nappend a => acked=100")
+	waitingCount := len(state.Nodes) - 1
+	for _, node := range state.Nodes[1:] {
+		var pollChunks func()
+		pollChunks = func() {
+			state.readChunks(node, state.stream, 100, read.NoEnd, func(chunks []protocol.Chunk, _ error) {
+				if len(chunks) == 0 {
+					pollChunks()
+					return
+				}
+				waitingCount--
+			})
+		}
+		pollChunks()
+	}
+	state.RunFor(time.Second + state.DrawDuration(time.Second))
+	state.continueScript("append a wait=40ms => pending\ndrop from=a\nawait a => acked=200\npause a")
+	return state, func() bool { return waitingCount == 0 }
+}
+
 func TestCompetingSealsKeepTheReadLag(t *testing.T) {
 	t.Parallel()
 	for seed := range uint64(400) {
-		state := startScript(seed, 5, "")
-		state.Network.Latency, state.Network.Faults.MaxJitter = 60*time.Millisecond, 10*time.Millisecond
-		state.continueScript("run 1s\nconnect a => resumed=0\nappend a => acked=100")
-		waitingCount := len(state.Nodes) - 1
+		state, isChunkRead := pauseFollowedOwner(seed)
+		require.True(t, state.RunUntil(3*time.Second, isChunkRead), "seed %d", seed)
+	}
+}
+
+func TestKnownIssueConcurrentRequestsExceedTheReadLag(t *testing.T) {
+	knownissue.ReportOutcome(t, "K45")
+	for seed := range uint64(2000) {
+		state, isChunkRead := pauseFollowedOwner(seed)
+		pendingCount := 0
 		for _, node := range state.Nodes[1:] {
-			var pollChunks func()
-			pollChunks = func() {
-				state.readChunks(node, state.stream, 100, read.NoEnd, func(chunks []protocol.Chunk, _ error) {
-					if len(chunks) == 0 {
-						pollChunks()
-						return
-					}
-					waitingCount--
+			for range 3 {
+				pendingCount++
+				node.Env.AfterFunc(900*time.Millisecond+state.DrawDuration(200*time.Millisecond), func() {
+					state.GetEngine(node).Ingest.ResolveRecord(state.stream.Name, func(record.Record, error) { pendingCount-- })
 				})
 			}
-			pollChunks()
 		}
-		state.RunFor(time.Second + state.DrawDuration(time.Second))
-		state.continueScript("append a wait=40ms => pending\ndrop from=a\nawait a => acked=200\npause a")
-		require.True(t, state.RunUntil(3*time.Second, func() bool { return waitingCount == 0 }), "seed %d", seed)
+		isAnswered := state.RunUntil(3*time.Second, func() bool { return isChunkRead() && pendingCount == 0 })
+		assert.True(t, isAnswered, "after 3 s: seed=%d, is_chunk_read=%t, pending_count=%d", seed, isChunkRead(), pendingCount)
 	}
 }
 
