@@ -61,7 +61,12 @@ func (s *Service) loadMap() error {
 	if err != nil {
 		return err
 	}
+	unrestored, err := s.table.get(unrestoredKey)
+	if err != nil {
+		return err
+	}
 	stored := decodeValue[storedMap](data)
+	stored.HasLostDisk = stored.HasLostDisk || len(unrestored) > 0
 	switch {
 	case stored.Format == 0:
 		stored.Chosen, stored.IsUnregistered, s.mayBeFirstBoot = configured, true, true
@@ -134,7 +139,11 @@ func (s *Service) mergeMap(chosen *topology.Map, declaredLost []topology.NodeID)
 // saveMap does not wait for the sync, because every later report and vote does.
 func (s *Service) saveMap() {
 	stored := storedMap{Format: storeFormat, Chosen: s.chosenMap, DeclaredLost: s.mergeLostNodes(s.chosenMap, s.storedLost), localState: s.local}
-	s.table.write([]env.KeyValue{{Key: mapKey, Value: encodeValue(stored)}}, func() {})
+	unrestored := env.KeyValue{Key: unrestoredKey}
+	if s.local.HasLostDisk {
+		unrestored.Value = []byte{1}
+	}
+	s.table.write([]env.KeyValue{{Key: mapKey, Value: encodeValue(stored)}, unrestored}, func() {})
 }
 
 func (s *Service) installMap(chosen *topology.Map, declaredLost []topology.NodeID) {

@@ -32,6 +32,8 @@ const (
 
 	// mapKey holds a storedMap.
 	mapKey = "map"
+	// unrestoredKey exists while localState.HasLostDisk is set. Unlike that field, it outlasts a boot of an earlier release.
+	unrestoredKey = "unrestored.v1"
 )
 
 // The position of a descriptor register is the descriptor's end offset. The highest ones are reserved.

@@ -7,11 +7,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/covey-live/baton/internal/core/env"
-	"github.com/covey-live/baton/internal/testkit/knownissue"
 )
 
-func TestKnownIssueLostDiskIsRememberedAfterABootOfAnEarlierRelease(t *testing.T) {
-	knownissue.ExpectFailure(t, "K510", "the node has forgotten its lost disk")
+func TestLostDiskIsRememberedAfterABootOfAnEarlierRelease(t *testing.T) {
 	c := newCluster(t, 3)
 	node := c.GetNode(nodeA)
 	node.Run(c.services[nodeA].ReportDataLoss)
@@ -27,4 +25,10 @@ func TestKnownIssueLostDiskIsRememberedAfterABootOfAnEarlierRelease(t *testing.T
 	node.Restart()
 	c.RunFor(10 * time.Second)
 	require.True(t, c.services[nodeA].MayLackData(), "the node has forgotten its lost disk")
+
+	node.Run(c.services[nodeA].MarkRestored)
+	c.RunFor(time.Second)
+	node.Restart()
+	c.RunFor(10 * time.Second)
+	require.False(t, c.services[nodeA].MayLackData())
 }
