@@ -178,6 +178,31 @@ func (c *testCluster) acceptRecord(proposal record.Record) (outcome lease.Outcom
 	return outcome
 }
 
+func TestPauseDuringACountDoesNotDelayARemovalFurther(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 1, 4)
+	sealed := record.Descriptor{ID: record.SegmentID{Epoch: 1}, End: 100, Replicas: []record.Replica{{Node: "a/1"}, {Node: "d/1"}}}
+	c.acceptRecord(record.Record{Revision: record.Revision{Epoch: 1, Version: 1}, SealedEnd: 100, Sealed: []record.Descriptor{sealed}})
+	require.NoError(t, c.changeNodes("a/1", testNode.DrainNodes, "d"))
+	require.NoError(t, c.changeNodes("a/1", testNode.RemoveNodes, "d"))
+	c.RunFor(15 * time.Second)
+	paused := c.GetNode("c/1")
+	c.Network.Filter = func(packet world.Packet) world.Action {
+		if packet.From.Node == paused.ID && fmt.Sprintf("%T", packet.Message) == "*lease.readRequest" {
+			c.Network.Filter = nil
+			c.AfterFunc(0, paused.Pause)
+		}
+		return world.Deliver
+	}
+	c.waitUntil(paused.IsPaused)
+	c.RunFor(5 * time.Minute)
+	paused.Resume()
+	c.RunFor(5 * time.Second)
+	c.acceptRecord(record.Record{Revision: record.Revision{Epoch: 1, Version: 2}, StartOffset: 100, SealedEnd: 100})
+	c.RunFor(30 * time.Second)
+	require.Equal(t, topology.NodeRemoved, c.getMap("b/1").Nodes[3].State)
+}
+
 func TestRemovalWaitsUntilNoSegmentListsTheNode(t *testing.T) {
 	t.Parallel()
 	c := newCluster(t, 1, 4)

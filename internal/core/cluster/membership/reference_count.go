@@ -14,6 +14,8 @@ const (
 	// A page takes under 1 ms to decode, so a pass uses at most a third of the event loop.
 	scanPageSize  = 256
 	scanPageDelay = 2 * time.Millisecond
+	// maxPassDelay applies after a long pass, whose duration may include a pause of the process.
+	maxPassDelay = 10 * time.Second
 )
 
 // referenceCounter counts the segments in this acceptor's registers that list each inactive node. A local
@@ -26,7 +28,7 @@ type referenceCounter struct {
 
 	// running and completed are the current pass and the last one; each may be nil.
 	running, completed *referenceScan
-	// nextPassAt leaves as much time between passes as the last one took.
+	// nextPassAt leaves as much time between passes as the last one took, up to maxPassDelay.
 	nextPassAt time.Duration
 }
 
@@ -105,7 +107,7 @@ func (c *referenceCounter) continuePass() {
 		pass.countSegment(next.segment)
 	}
 	if len(pass.shardIndexes) == 0 {
-		c.running, c.completed, c.nextPassAt = nil, pass, 2*c.env.Now()-pass.startedAt
+		c.running, c.completed, c.nextPassAt = nil, pass, c.env.Now()+min(c.env.Now()-pass.startedAt, maxPassDelay)
 	} else {
 		c.scanPage(pass)
 	}
