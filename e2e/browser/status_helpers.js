@@ -31,6 +31,8 @@ export function runOnStatusPage(test) {
 export async function openStatusPage(page) {
   await page.goto(server);
   await submitText(page, "Access token", token);
+  // The first rendering of the cluster section moves everything below it.
+  await page.locator("#sites .healthy").first().waitFor();
 }
 
 /**
