@@ -1,11 +1,18 @@
-# K35: a dead encoder behind an agent stays `live`
+# K35: a dead encoder behind an agent stayed `live`
 
-Open. **Found by** an independent tester (a model). The encoder dies, its agent keeps running, and the stream stays `live` with no event.
+**Found by** an independent tester (a model). The encoder died, its agent kept running, and the stream stayed `live` with no event.
 
-**Cause.** Only the end of a connection interrupts a broadcast, and the agent's connection stays open.
+**Cause.** Only the end of a connection interrupts a broadcast, and the agent's connection stayed open.
 
-**Not tried**, for lack of time. The withdrawn commit e548b14 has an `idle` state, but released clients do not know that value.
+**Fix.** After 6 s with no input and nothing unacked, `baton publish --listen` closes its connection, and resumes the session at the
+next input. The stream is `disconnected` and times out as usual, on nodes of any release.
 
-**Workaround.** Watch `publisher.bits_per_second`.
+**Rejected.** The withdrawn commit e548b14 has an `idle` state in the node. It covers every publisher, but released clients do not
+know that value, and it interrupts programs that rightly send a chunk only now and then.
 
-`e2e/knownissues/testdata/network/k35_dead_encoder_stays_live.py` shows what remains.
+**Tests.** `TestIdlePublisherDisconnectsUntilItsNextWrite`, `TestPublisherIsNotIdleBeforeItsInputInAGapOrWithUnackedBytes`.
+
+**Cost.** The first chunk after a pause waits for a reconnect. An idle agent learns of an end, a replacement or a revocation only at its next input or its exit.
+
+**Remaining.** A silent pipe, an agent of an earlier release, and an agent that has had no input yet still keep a stream `live`. A silent
+direct encoder is still interrupted after 30 s.
