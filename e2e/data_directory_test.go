@@ -87,3 +87,30 @@ func TestErasedNodesFormAClusterOnlyWithBootstrapFiles(t *testing.T) {
 	c.waitUntilReady(c.Nodes[0])
 	require.NoFileExists(t, filepath.Join(c.Nodes[0].DataDirectory, config.BootstrapFileName))
 }
+
+func TestBootstrapWithEarlierChunksSkipsTheLostEpochs(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, withSites("abc", ""))
+	publishData := func(byteCount int) []byte {
+		data := generateRandomBytes(byteCount)
+		publisher := c.startClient(c.Nodes, "publish", "news")
+		publisher.writeInput(data)
+		publisher.requireSuccess()
+		return data
+	}
+	publishData(700_000)
+	for _, node := range c.Nodes {
+		require.NoError(t, node.Kill())
+	}
+	for _, node := range c.Nodes {
+		require.NoError(t, os.RemoveAll(filepath.Join(node.DataDirectory, "registers")))
+		require.NoError(t, os.WriteFile(filepath.Join(node.DataDirectory, config.BootstrapFileName), nil, 0o600))
+		require.NoError(t, node.Start())
+	}
+	for _, node := range c.Nodes {
+		c.waitUntilReady(node)
+	}
+	requireEqualBytes(t, publishData(1000), c.readStream(c.Nodes, "news"))
+	_, body := c.sendRequest(c.Nodes[0], http.MethodGet, "/v1/streams/news")
+	require.Regexp(t, `"epoch": ?\d{13}`, string(body), "the epochs must start above the time in Unix milliseconds")
+}

@@ -15,8 +15,13 @@ promise nothing below it, and proposers start above it.
 
 **Tests.** `TestEpochOfALostRecordIsNotPromisedAgain`, `TestTakeoverAfterAnAcceptedLossSkipsTheLostEpochs`.
 
-**Cost.** Such a cluster has epochs of 13 digits. Earlier releases ignore the minimum. If every node loses its registers and has a `bootstrap` file
-at its very next start, that counts as a new cluster, and sets none.
+**Cost.** Such a cluster has epochs of 13 digits. Earlier releases ignore the minimum.
 
-**Still open.** In that case a read returns bytes of the lost broadcast: `k401_bootstrap_repeats_segment_ids.py` under `e2e/knownissues` showed it
-in 3 of 3 runs. Its control, which passes, is the workaround: start the nodes once without the file.
+**A second case.** If every node lost its registers and had a `bootstrap` file at its very next start, that counted as a new cluster, which sets no minimum.
+On real processes a read returned bytes of the lost broadcast in 3 of 3 runs. Now a node that bootstraps an empty register store while it has chunk
+files sets the minimum too: 0 of 3. Tests: `TestBootstrapSkipsTheLostEpochsIfADiskHasChunks`, `TestBootstrapWithEarlierChunksSkipsTheLostEpochs`.
+Cost: one node with lost registers and a stale `bootstrap` file also gives its cluster epochs of 13 digits.
+
+**Limit** (from the code, no test). If no starting node has chunk files, nothing distinguishes the cluster from a new one, although the archive or a stopped node
+may have chunks. To set the minimum then, start the nodes once without the file. Attempts with one stopped holder among 3, 5 and 7 nodes did not get as far
+as a second broadcast, because the others did not serve without it. The case of the archive was not tried.

@@ -79,7 +79,7 @@ func (s *Service) loadMap() error {
 		stored.Chosen = configured
 	}
 	if s.local = stored.localState; s.env.CanBootstrap {
-		if stored.Format != 0 && stored.mayLackVotes() {
+		if stored.Format != 0 && stored.mayLackVotes() || stored.Format == 0 && s.env.HasEarlierChunks {
 			s.excludeLostEpochs()
 		}
 		s.local.FirstGeneration = 1
