@@ -34,10 +34,3 @@ func TestKnownIssueTrimmedSegmentHasNoGracePeriod(t *testing.T) {
 		require.Equal(t, http.StatusOK, getStatusCode(segmentURI), "a segment is unavailable within its grace period")
 	}
 }
-
-func TestKnownIssueStatusPageBlamesTheBrowserForANewStream(t *testing.T) {
-	knownissue.ReportOutcome(t, "K39")
-	cluster := startCluster(t)
-	cluster.startFrames(encodeFrameChunks(t, "-t 150 -g 250 -s 160x90"), 0)
-	cluster.runStatusScenario("joinNewStream", nil)
-}

@@ -163,6 +163,13 @@ func TestBrowserStatusPageJoinsALiveStreamWithLongGOPs(t *testing.T) {
 	cluster.runStatusScenario("joinLongGOPs", nil)
 }
 
+func TestBrowserStatusPageWaitsForTheSegmentsOfANewStream(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t)
+	cluster.startFrames(encodeFrameChunks(t, "-t 150 -g 250 -s 160x90"), 0)
+	cluster.runStatusScenario("joinNewStream", nil)
+}
+
 func TestReadTokenAllowsOneStreamUntilItsParentIsRevoked(t *testing.T) {
 	t.Parallel()
 	cluster := startCluster(t)

@@ -1,4 +1,4 @@
-# K39: the status page gave false messages (partly open)
+# K39: the status page gave false messages
 
 **Found by** an independent reviewer (a model).
 
@@ -9,8 +9,10 @@ A reused name was replayed from its oldest broadcast, because the replay's URL h
 `broadcast_start_offset`, where the replay starts. `session_start_offset` was rejected, since a broadcast can have several sessions.
 `TestBrowserStatusPageReplaysTheLatestBroadcast` checks it. It costs one more field.
 
-**Open.** The page can blame the browser for a stream that then plays
-(`TestKnownIssueStatusPageBlamesTheBrowserForANewStream`). Chromium fails on a live playlist with fewer than three segments, and on some joins with `autoplay`.
+The page blamed the browser for a stream that then played, because Chromium fails on an open playlist with fewer than three segments.
+Such failures no longer count for the message. The player's requests and retry delays are unchanged, unlike in the attempt below.
+`TestBrowserStatusPageWaitsForTheSegmentsOfANewStream` checks it. An unsupported codec is now named only from the third segment or the stream's end.
+Chromium has also failed on some joins with `autoplay`. Two of those in a row would still give the message, which no run showed.
 
 **Attempt.** A player that waits for three segments, calls `play()` and selects a broadcast was built. With it,
 `TestBrowserShowsAHandoffOnTheStatusPage` failed once in CI with `DEMUXER_ERROR_COULD_NOT_PARSE`. 18 further runs on a loaded machine passed,

@@ -180,7 +180,6 @@ const scenarios = {
     assert.equal(await page.locator("#player-message").textContent(), "");
   },
 
-  // The two broadcasts of the stream have the widths 160 and 320.
   async joinNewStream(page) {
     await submitText(page, "Stream name", "news");
     const outcome = await page.waitForFunction(() => {
@@ -191,6 +190,7 @@ const scenarios = {
     assert.equal(await outcome.jsonValue(), "plays");
   },
 
+  // The two broadcasts of the stream have the widths 160 and 320.
   async replayReusedName(page) {
     await submitText(page, "Stream name", "news");
     const width = await page.waitForFunction(() => document.getElementsByTagName("video")[0].videoWidth);

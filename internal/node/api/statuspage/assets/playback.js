@@ -3,6 +3,8 @@ import { setChildren } from "./dom.js";
 
 const retryMilliseconds = 2000;
 const progressIntervalMilliseconds = 1000;
+// Chromium fails on a playlist that has fewer segments and no EXT-X-ENDLIST.
+const minLiveSegmentCount = 3;
 
 /**
  * Plays a playlist with the browser's own HLS support, and retries after a failure, until signal
@@ -23,6 +25,8 @@ export async function runPlayback(video, url, isReplay, signal) {
   }
   let position = 0;
   let failureCount = 0;
+  // The part of failureCount that a playlist below minLiveSegmentCount does not explain.
+  let unexplainedFailureCount = 0;
 
   function checkSource() {
     const bufferedEnd = video.buffered.length > 0 ? video.buffered.end(video.buffered.length - 1) : 0;
@@ -39,12 +43,14 @@ export async function runPlayback(video, url, isReplay, signal) {
   showMessage("Waiting for video.");
   while (!signal.aborted) {
     try {
-      await checkSource();
+      const playlist = await checkSource();
       // A single failure may be an outage that ended before the check.
-      if (failureCount > 1) {
+      if (unexplainedFailureCount > 1) {
         showMessage(`The node serves the video, but this browser cannot play it (${video.error?.message || "no reason given"}). Open a playlist in a player such as VLC.`);
-        await sleep(retryMilliseconds * failureCount);
+      } else if (!hasEnoughSegments(playlist)) {
+        showMessage("Waiting for video.");
       }
+      if (failureCount > 1) await sleep(retryMilliseconds * failureCount);
       if (signal.aborted) return;
       if (isReplay) position = video.currentTime || position;
       video.src = url;
@@ -52,13 +58,19 @@ export async function runPlayback(video, url, isReplay, signal) {
       await waitForFailure(video, checkSource, signal);
       const hasPlayed = video.played.length > 0 && video.played.end(0) > video.played.start(0) + 1;
       failureCount = (hasPlayed ? 0 : failureCount) + (video.error ? 1 : 0);
+      unexplainedFailureCount = (hasPlayed ? 0 : unexplainedFailureCount) + (video.error && hasEnoughSegments(playlist) ? 1 : 0);
     } catch (error) {
       if (!(error instanceof RequestError)) throw error;
-      failureCount = 0;
+      failureCount = unexplainedFailureCount = 0;
       showMessage(error.message);
       await sleep(retryMilliseconds);
     }
   }
+}
+
+/** @param {string} playlist */
+function hasEnoughSegments(playlist) {
+  return playlist.includes("#EXT-X-ENDLIST") || (playlist.match(/^#EXTINF:/gm) ?? []).length >= minLiveSegmentCount;
 }
 
 /**
