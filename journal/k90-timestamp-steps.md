@@ -8,10 +8,19 @@ marker ignored the audio's shift.
 
 **Fix.** A reordered frame cannot be below the track's previous peak, so a time below that, beyond 0.1 s of jitter, is a
 jump. HLS moves an outlier between its neighbors, which its counting pass has found. A change of the audio's shift ends the
-timeline. One case remains: a step of only the audio at exactly a segment's first audio frame gets its tag one segment late.
+timeline.
+
+A step at a segment's first audio packet was still served, and one at its second repeated a timestamp, because each segment starts a new clock.
+The clock of such a segment now first gets the last two audio times of the previous one. Rejected: a tag on that segment, whose keyframe
+is stored before its audio arrives.
 
 **Test.** The samples `step-back-in-gop` and `one-frame-ahead` of `TestEverySampleIsServedFrameForFrame`, and
 `TestJumpOfOnlyTheAudioEndsTheTimeline`. **Cost:** stored segments with such steps are served with other timestamps than
 before.
 
-`TestKnownIssueJumpAtTheFirstAudioFrameOfASegmentIsTaggedLate` shows what remains.
+`TestJumpAtTheFirstAudioFrameOfASegmentIsRemoved` covers the start of a segment. The last segment of each timeline with both tracks now also
+reads the one before it. If that is unreadable, it is served with its stored times (`TestLastSegmentIsServedWhileThePreviousOneIsUnreadable`).
+The first packet after a jump gets the previous step, so ffprobe showed an overlap of one AAC frame at 2 of 23 jump times.
+
+**Open.** [Audio that a muxer holds during a pause](k310-held-audio-removes-silence.md) overlaps the silence. Live silence is served before
+that packet is stored. Omitting the packet would lose audio, and delaying it can overlap the audio after the pause. Neither was built.

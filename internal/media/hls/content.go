@@ -52,6 +52,9 @@ type Content struct {
 	heldShifts map[int64]int64
 	// outlierShifts is for a timestampCorrector.
 	outlierShifts map[int]int64
+	// audioBeforeJump is the audio of the previous segment if the audio jumps before a clock has
+	// seen the two PES packets that give its step. Otherwise it is nil.
+	audioBeforeJump *trackSummary
 }
 
 // PrepareSegment returns the content of the listed segment [start, end).
@@ -126,7 +129,48 @@ func (c *Content) planChanges(l *lookup, source chunkSource, first protocol.Chun
 		header, _ := mpegts.Packet(c.header[:mpegts.PacketBytes]).SplitPES()
 		header.ApplyShifts(c.heldShifts)
 	}
+	// Package media ends the timeline after a jump, so only its last segment can have one.
+	if next.Length == 0 && !c.isSplit && c.filler == nil {
+		c.planAudioJump(*l, own)
+	}
 	return l.err
+}
+
+// planAudioJump sets audioBeforeJump. It uses a copy of the lookup, so that an unreadable previous
+// segment does not fail this one.
+func (c *Content) planAudioJump(l lookup, own *frameSummary) {
+	if own.audio.pesCount == 0 || own.video.pesCount == 0 {
+		return
+	}
+	previous := l.summarizePreviousSegment(c.segment.start).audio
+	if l.err != nil {
+		c.IsProvisional, c.expiresAt = true, time.Now().Add(maxSnapshotAge)
+	}
+	if previous.Track != own.audio.Track || previous.pesCount < len(previous.finalTicks) {
+		return
+	}
+	clock, isContinuous := c.newClock(&previous)
+	for _, ticks := range own.audio.initialTicks[:min(own.audio.pesCount, len(own.audio.initialTicks))] {
+		if _, shift := clock.Advance(own.audio.PID, ticks); isContinuous && shift != 0 {
+			c.audioBeforeJump, c.IsProvisional = &previous, true
+		}
+	}
+}
+
+// newClock returns a clock that has seen the first video frame, and the end of previousAudio unless
+// that is nil. isContinuous reports that previousAudio needed no shift.
+func (c *Content) newClock(previousAudio *trackSummary) (clock mpegts.Clock, isContinuous bool) {
+	if c.firstFrame.lastNumber != 0 {
+		clock.Advance(c.videoPID, c.firstFrame.DecodeTicks+c.heldShifts[c.firstFrame.DecodeTicks])
+	}
+	if previousAudio != nil {
+		for _, ticks := range previousAudio.finalTicks {
+			if _, shift := clock.Advance(previousAudio.PID, ticks); shift != 0 {
+				return clock, false
+			}
+		}
+	}
+	return clock, true
 }
 
 func (c *Content) planTables(l *lookup, source chunkSource, next protocol.Chunk) error {
@@ -189,9 +233,7 @@ func (c *Content) writePackets(source chunkSource, timestamps *timestampCorrecto
 	if c.prependsTables {
 		output = append(append(output, c.program.EncodeTables()...), c.filler...)
 	}
-	if c.firstFrame.lastNumber != 0 {
-		timestamps.clock.Advance(c.videoPID, c.firstFrame.DecodeTicks+c.heldShifts[c.firstFrame.DecodeTicks])
-	}
+	timestamps.clock, _ = c.newClock(c.audioBeforeJump)
 	untilWriteFails := func(yield func(protocol.Chunk, error) bool) {
 		source(func(chunk protocol.Chunk, err error) bool { return yield(chunk, cmp.Or(err, writeErr)) })
 	}

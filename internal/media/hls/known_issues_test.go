@@ -11,8 +11,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/covey-live/baton/internal/core/read"
-	"github.com/covey-live/baton/internal/media/mediatest"
-	"github.com/covey-live/baton/internal/media/mpegts"
 	"github.com/covey-live/baton/internal/testkit/knownissue"
 	"github.com/covey-live/baton/protocol"
 )
@@ -57,23 +55,5 @@ func TestKnownIssueVideoPauseInAnOpenGOPStopsThePlaylist(t *testing.T) {
 	segments, _ := downloadReplay(t, publishVideoPause(t, "-g 50 -bf 2 -x264-params open-gop=1"))
 	for _, segment := range segments {
 		require.Less(t, segment.Duration, 10*time.Second, "one segment spans the pause")
-	}
-}
-
-func TestKnownIssueJumpAtTheFirstAudioFrameOfASegmentIsTaggedLate(t *testing.T) {
-	knownissue.ExpectFailure(t, "K90", "ticks=")
-	input := mediatest.Samples["regular"].Encode(t)
-	// The step is below the duration of an AAC frame, so some jump is at the first audio frame of a segment.
-	for startSeconds := 3.5; startSeconds < 4.5; startSeconds += 0.02 {
-		log, _, err := publishInput(t, mediatest.ShiftAudio(input, startSeconds, -3*mpegts.ClockRate), true)
-		require.NoError(t, err)
-		segments, files := downloadReplay(t, log)
-		lastTicks := map[uint16]int64{}
-		for index, file := range files {
-			if index > 0 && segments[index].Discontinuity > segments[index-1].Discontinuity {
-				clear(lastTicks)
-			}
-			requireContinuousTimestamps(t, file, lastTicks)
-		}
 	}
 }

@@ -104,6 +104,8 @@ type trackSummary struct {
 	startTicks, duration int64
 	// resumeDelay is the time from startTicks to the end of an audio pause that begins within minAudioGapTicks of it, or 0.
 	resumeDelay int64
+	// These are the stored decode times of the first two and the last two PES packets.
+	initialTicks, finalTicks [2]int64
 }
 
 // isEarlyResume reports whether a next PES packet at ticks would set resumeDelay.
@@ -153,6 +155,10 @@ func (t *trackSummary) addPacket(clock *mpegts.Clock, packet mpegts.Packet) []by
 	if !found {
 		return nil
 	}
+	if t.pesCount < len(t.initialTicks) {
+		t.initialTicks[t.pesCount] = ticks
+	}
+	t.finalTicks = [2]int64{t.finalTicks[1], ticks}
 	if ticks, _ = clock.Advance(t.PID, ticks); t.pesCount == 0 {
 		t.startTicks = ticks
 	} else if !t.Codec.IsVideo && t.isEarlyResume(ticks) {

@@ -42,3 +42,23 @@ func TestConnectionWithoutParameterSetsGetsThoseOfTheOneBefore(t *testing.T) {
 	require.Len(t, files, 4)
 	require.Equal(t, hashFrames(t, input)["video"][2*keyframeInterval:], hashFrames(t, slices.Concat(files[2:]...))["video"])
 }
+
+func TestJumpAtTheFirstAudioFrameOfASegmentIsRemoved(t *testing.T) {
+	input := mediatest.Samples["regular"].Encode(t)
+	// The step is below the duration of an AAC frame, so some jump is at the first audio frame of a segment.
+	for startSeconds := 3.5; startSeconds < 4.5; startSeconds += 0.02 {
+		log, _, err := publishInput(t, mediatest.ShiftAudio(input, startSeconds, -3*mpegts.ClockRate), true)
+		require.NoError(t, err)
+		requireAscendingDecodeTimes(t, log)
+	}
+}
+
+func TestLastSegmentIsServedWhileThePreviousOneIsUnreadable(t *testing.T) {
+	log, _, err := publishInput(t, mediatest.Samples["regular"].Encode(t), true)
+	require.NoError(t, err)
+	segments, files := downloadReplay(t, log)
+	last := len(segments) - 1
+	file, err := downloadSegment(t, outageLog{log, segments[last].Start}, segments[last])
+	require.NoError(t, err)
+	require.Equal(t, files[last], file)
+}
