@@ -10,10 +10,11 @@ A reused name was replayed from its oldest broadcast, because the replay's URL h
 `TestBrowserStatusPageReplaysTheLatestBroadcast` checks it. It costs one more field.
 
 The page blamed the browser for a stream that then played, because Chromium fails on an open playlist with fewer than three segments.
-Such failures no longer count for the message. The player's requests and retry delays are unchanged, unlike in the attempt below.
+Such failures no longer count for the message or the retry delay, so the page retries every second until then.
 `TestBrowserStatusPageWaitsForTheSegmentsOfANewStream` checks it. An unsupported codec is now named only from the third segment or the stream's end.
-Chromium has also failed on some joins with `autoplay`. Two of those in a row would still give the message, which no run showed.
+Chromium also fails on some joins of a live playlist, after it has decoded a frame. Only a decoder error, or an error before the first frame,
+now counts for the message. In a manual run, 65 joins had 26 such failures and no message; no automated test forces them.
 
 **Attempt.** A player that waits for three segments, calls `play()` and selects a broadcast was built. With it,
 `TestBrowserShowsAHandoffOnTheStatusPage` failed once in CI with `DEMUXER_ERROR_COULD_NOT_PARSE`. 18 further runs on a loaded machine passed,
-so the cause is unknown, and that player was not merged.
+and that player was not merged. [A buffer underrun](k580-status-page-underrun.md) is the likely cause.

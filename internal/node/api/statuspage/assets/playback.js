@@ -25,8 +25,7 @@ export async function runPlayback(video, url, isReplay, signal) {
   }
   let position = 0;
   let failureCount = 0;
-  // The part of failureCount that a playlist below minLiveSegmentCount does not explain.
-  let unexplainedFailureCount = 0;
+  let formatErrorCount = 0;
 
   function checkSource() {
     const bufferedEnd = video.buffered.length > 0 ? video.buffered.end(video.buffered.length - 1) : 0;
@@ -45,7 +44,7 @@ export async function runPlayback(video, url, isReplay, signal) {
     try {
       const playlist = await checkSource();
       // A single failure may be an outage that ended before the check.
-      if (unexplainedFailureCount > 1) {
+      if (formatErrorCount > 1) {
         showMessage(`The node serves the video, but this browser cannot play it (${video.error?.message || "no reason given"}). Open a playlist in a player such as VLC.`);
       } else if (!hasEnoughSegments(playlist)) {
         showMessage("Waiting for video.");
@@ -56,16 +55,25 @@ export async function runPlayback(video, url, isReplay, signal) {
       video.src = url;
       if (position > 0) video.currentTime = position;
       await waitForFailure(video, checkSource, signal);
+      if (!hasEnoughSegments(playlist)) continue;
       const hasPlayed = video.played.length > 0 && video.played.end(0) > video.played.start(0) + 1;
       failureCount = (hasPlayed ? 0 : failureCount) + (video.error ? 1 : 0);
-      unexplainedFailureCount = (hasPlayed ? 0 : unexplainedFailureCount) + (video.error && hasEnoughSegments(playlist) ? 1 : 0);
+      formatErrorCount = (hasPlayed ? 0 : formatErrorCount) + (hasFormatError(video) ? 1 : 0);
     } catch (error) {
       if (!(error instanceof RequestError)) throw error;
-      failureCount = unexplainedFailureCount = 0;
+      failureCount = formatErrorCount = 0;
       showMessage(error.message);
       await sleep(retryMilliseconds);
     }
   }
+}
+
+/**
+ * Excludes a demuxer error after the first frame, which Chromium has on some joins of a live playlist.
+ * @param {HTMLVideoElement} video
+ */
+function hasFormatError({ error, readyState }) {
+  return error !== null && (error.code === MediaError.MEDIA_ERR_DECODE || readyState < HTMLMediaElement.HAVE_CURRENT_DATA);
 }
 
 /** @param {string} playlist */
