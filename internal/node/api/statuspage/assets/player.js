@@ -33,7 +33,7 @@ export class Player {
     // Without start_offset, the playlist of a new session would begin with the previous one.
     const liveURL = this.#formatURL("index", { start_offset: String(stream.session_start_offset) });
     // The live playlist plays to its end, so a short disconnect does not interrupt the video.
-    const hasBufferedVideo = this.#url === liveURL && !this.#video.ended && this.#video.readyState >= HTMLMediaElement.HAVE_FUTURE_DATA;
+    const hasBufferedVideo = this.#url === liveURL && !this.#video.ended && !this.#video.error && this.#video.readyState >= HTMLMediaElement.HAVE_FUTURE_DATA;
     const isReplay = Boolean(this.#replayedStatus) || (stream.state !== "live" && !hasBufferedVideo);
     const url = isReplay ? this.#formatReplayURL(this.#replayedStatus ?? stream) : liveURL;
     if (url !== this.#url) {
