@@ -3,6 +3,8 @@ package client
 import (
 	"errors"
 	"time"
+
+	"github.com/covey-live/baton/protocol"
 )
 
 // idlePollInterval is the resolution of Config.InputTimeout.
@@ -35,7 +37,7 @@ func (p *Publisher) waitForInput() error {
 		p.mutex.Lock()
 		wakeups, hasWork := p.current.wakeups, p.hasWork()
 		if p.status.IsConnected = false; hasWork {
-			p.current = nil
+			p.current, p.hasNewInput = nil, p.isDiscontinuityPending()
 		} else {
 			p.stalledSince = time.Time{}
 		}
@@ -53,3 +55,12 @@ func (p *Publisher) waitForInput() error {
 
 // hasWork reports whether the Publisher needs an answer from a node. It requires the mutex.
 func (p *Publisher) hasWork() bool { return p.countUnackedBytes() > 0 || p.isEnding }
+
+// isDiscontinuityPending reports whether the first unacked chunk has FlagDiscontinuity. It requires the mutex.
+func (p *Publisher) isDiscontinuityPending() bool {
+	if p.countUnackedBytes() == 0 {
+		return false
+	}
+	chunk, err := p.store.readChunk(p.session.AckedPosition) // The next attempt reports an error.
+	return err == nil && chunk.Flags&protocol.FlagDiscontinuity != 0
+}

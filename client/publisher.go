@@ -172,6 +172,9 @@ type Publisher struct {
 	recoveredPosition position
 	// isSpooledSessionIdle is set until the first Resume, if the spool had no unacked chunk.
 	isSpooledSessionIdle bool
+	// hasNewInput is set until the next Resume, if the first chunk after Config.InputTimeout is a
+	// discontinuity. No chunk is sent meanwhile.
+	hasNewInput bool
 	// wasSessionRefused makes later sessions wait for a quorum read.
 	wasSessionRefused bool
 	// stalledSince is zero while the Publisher is connected and waits for nothing.
