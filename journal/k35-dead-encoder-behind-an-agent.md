@@ -16,3 +16,5 @@ know that value, and it interrupts programs that rightly send a chunk only now a
 
 **Remaining.** A silent pipe, an agent of an earlier release, and an agent that has had no input yet still keep a stream `live`. A silent
 direct encoder is still interrupted after 30 s.
+`TestKnownIssuePublisherWithoutInputDisconnects` shows the case without input. A fix must also change
+`TestPublisherIsNotIdleBeforeItsInputInAGapOrWithUnackedBytes`, which asserts that connection.

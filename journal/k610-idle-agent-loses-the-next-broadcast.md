@@ -14,3 +14,4 @@ which would take the stream from a live backup.
 
 **Cost.** Such input waits one more round trip. `baton end` does not stop an idle agent; a revocation or key reset refuses it.
 An agent that was replaced or lost its token while idle still exits only at its next input, and reports that input as unacked.
+`TestKnownIssueIdlePublisherRefusesInputAfterItsReplacement` shows the replacement.

@@ -5,3 +5,5 @@
 **Cause.** Since [K35](k35-dead-encoder-behind-an-agent.md), that agent must reconnect to end its session.
 
 **Not changed.** The event is documented for every reconnect of a session. None is sent after `broadcasts.timeout`.
+
+**Test.** `TestKnownIssueIdlePublisherEndsWithoutAResume` shows the resume in the client; it does not check the event.
