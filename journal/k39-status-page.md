@@ -17,7 +17,7 @@ now counts for the message. In a manual run, 65 joins had 26 such failures and n
 
 **Attempt.** A player that waits for three segments, calls `play()` and selects a broadcast was built. With it,
 `TestBrowserShowsAHandoffOnTheStatusPage` failed once in CI with `DEMUXER_ERROR_COULD_NOT_PARSE`. 18 further runs on a loaded machine passed,
-and that player was not merged. [A buffer underrun](k580-status-page-underrun.md) is the likely cause.
+and that player was not merged. [A date correction](k580-date-steps-skip-a-segment.md) is the likely cause.
 
 **A failed element counted as buffered video.** `TestBrowserStatusPagePlayerFollowsTheStreamState` failed in 1 of 30 runs: the page did not
 switch to the replay after a disconnect. The likely cause is that Chromium keeps its `readyState` after a failed join, so the page now also checks `error`.

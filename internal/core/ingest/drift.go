@@ -7,8 +7,9 @@ const (
 	// maxLag is tolerated as latency. A negative lag is certain to be an error, so maxLead is lower.
 	maxLag, maxLead = 2000, 750
 	// HLS allows the dates of two segments to overlap by less than a second, so a lead of up to
-	// maxGradualLead is removed in steps of maxStepBack.
-	maxStepBack, maxGradualLead = 900, 10_000
+	// maxGradualLead is removed in steps of maxStepBack. Chromium continues with the segment whose
+	// date is nearest to the end of its last, and can skip one unless three steps are shorter than it.
+	maxStepBack, maxGradualLead = 650, 10_000
 	// maxPromptBacklog exceeds the round trip and the keyframe of a healthy uplink.
 	maxPromptBacklog = 1000
 )

@@ -1,0 +1,32 @@
+package ingest
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/covey-live/baton/internal/core/lease/record"
+)
+
+func TestLeadCorrectionKeepsTheNextSegmentNearestInDate(t *testing.T) {
+	const origin, lead, frameInterval, segmentDuration = 1_000_000, 9000, 40, 2000
+	detector := newDriftDetector(false)
+	detector.setBacklog(0)
+	current := record.Anchor{Time: origin}
+	var dates []int64
+	for mediaTime := int64(0); mediaTime <= 80_000; mediaTime += frameInterval {
+		arrival := record.Anchor{Timestamp: time.Duration(mediaTime) * time.Millisecond, Time: origin + max(mediaTime-lead, 0)}
+		if corrected, found := detector.observeChunk(current, arrival); found {
+			current = corrected
+		}
+		if mediaTime%segmentDuration == 0 {
+			dates = append(dates, current.ConvertTimestamp(arrival.Timestamp))
+		}
+	}
+	require.InDelta(t, origin+80_000-lead, dates[len(dates)-1], maxLead)
+	for index := range len(dates) - 2 {
+		end := dates[index] + segmentDuration
+		require.Less(t, end-dates[index+1], dates[index+2]-end, "index=%d", index)
+	}
+}

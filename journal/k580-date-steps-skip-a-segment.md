@@ -1,0 +1,18 @@
+# K580: date corrections made Chromium skip a segment
+
+**Found by** a developer (a model): `TestBrowserShowsAHandoffOnTheStatusPage` failed in 1 of 90 runs with `DEMUXER_ERROR_COULD_NOT_PARSE`.
+With the browser's start delayed by 0 to 19 s, it failed at 6, 7, 12, 13, 18 and 19 s. It is a regression of K36's fix, and probably
+the browser failure of K55, whose commit had such a correction too.
+
+**Cause.** After a reload, Chromium continues with the segment whose `EXT-X-PROGRAM-DATE-TIME` is nearest to the end of its last one.
+The test's publisher starts 9 s ahead, which was corrected in steps of 0.9 s. After steps in two consecutive segments of 2 s, the
+second was nearer than the first. Chromium left a gap in its buffer, and failed there.
+
+**Wrong guesses.** A buffer underrun; audio that starts late in a segment (`-pes_payload_size 0` changed nothing).
+
+**Fix.** A step is at most 0.65 s, so that three are shorter than a segment. 0.45 s would also cover segments of 1 s, but cannot follow
+a clock that is 2% fast if the publisher sends no reports.
+
+**Test.** `TestLeadCorrectionKeepsTheNextSegmentNearestInDate`. **Cost.** A lead takes 40% more time and anchors to remove.
+
+**Remaining.** By the same arithmetic, a step can still skip a segment that is shorter than 2 s.
