@@ -11,3 +11,6 @@
 | RSS rose by 1 MB a minute (memory.md) | Two bounded causes: stripes and pooled buffers. | A soak of several hours would settle it, and needs no second machine, but was not run. |
 
 No test shows them, since no trigger is known.
+
+An independent tester (a model) saw one resume that raced with an `end` get `unavailable` after 1.9 s, with no fault, at 511033d.
+It resembles K25. 4,896 further races did not repeat it.
