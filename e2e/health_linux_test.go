@@ -41,9 +41,25 @@ func TestStatusDescribesThePublisherAndItsConnections(t *testing.T) {
 	require.NoError(t, cluster.FindNode(topology.NodeID(status.Owner)).Kill())
 	stream.writeChunks(1)
 	require.NoError(t, stream.publisher.End(t.Context()))
+	cluster.waitForStream(cluster.Nodes[3], "news", func(status protocol.StreamStatus) bool {
+		return status.Connections[0].EndReason != protocol.ReasonReconnected
+	})
 	table := string(cluster.startClient(cluster.Nodes, "status", "news").requireSuccess())
-	require.Regexp(t, `(?s)`+status.Owner+` +websocket +127\.0\.0\.1 +(reconnected|node_lost).*finished`, table)
+	require.Regexp(t, `(?s)`+status.Owner+` +websocket +127\.0\.0\.1 +node_lost.*finished`, table)
 	require.NotContains(t, table, "bitrate")
+}
+
+func TestStatusNamesADrain(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t)
+	stream := cluster.startTimedStream("news")
+	stream.writeChunks(1)
+	owner := cluster.FindNode(topology.NodeID(cluster.waitForCommit(cluster.Nodes[3], "news", 1).Owner))
+	require.NoError(t, owner.Terminate())
+	status := cluster.waitForStream(cluster.Nodes[3], "news", func(status protocol.StreamStatus) bool {
+		return len(status.Connections) > 1 && status.Connections[0].EndReason != protocol.ReasonReconnected
+	})
+	require.Equal(t, protocol.CodeDraining, status.Connections[0].EndReason)
 }
 
 const nginxStreamModule = "/usr/lib/nginx/modules/ngx_stream_module.so"

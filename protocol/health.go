@@ -10,7 +10,9 @@ const (
 	ReasonClosed Code = "closed"
 	// ReasonReconnected means that the session resumed on another connection first.
 	ReasonReconnected Code = "reconnected"
-	// ReasonNodeLost means that the node stopped renewing its lease.
+	// ReasonMoved means that the publisher left after the node had asked it to move.
+	ReasonMoved Code = "moved"
+	// ReasonNodeLost means that the node stopped, paused or was cut off.
 	ReasonNodeLost Code = "node_lost"
 )
 

@@ -46,6 +46,9 @@ type versions struct {
 func (o *Owner) HandleTick() {
 	o.health.recordSample(rateSample{o.service.env.Now(), o.acked})
 	o.session.RecordTick()
+	if o.encoder != nil { // One chunk may take longer to arrive.
+		o.recordInputWithin(maxInputSilence)
+	}
 	o.writeQueuedChunks()
 	if o.getReceivedEnd() > o.acked {
 		o.stalledFor += segment.SweepInterval
@@ -125,7 +128,7 @@ func (o *Owner) proposeNextVersion() {
 		o.proposeVersion(next)
 	case o.isRollDue:
 		o.rollSegment()
-	case o.confirmTrim != nil || o.needsHistoryVersion() || o.anchors.needsVersion(o.chosen.Anchors, o.acked) ||
+	case len(o.connection.corrections) > 0 || o.confirmTrim != nil || o.needsHistoryVersion() || o.anchors.needsVersion(o.chosen.Anchors, o.acked) ||
 		len(sealed) >= compactionThreshold && sealed[len(sealed)-1].End <= o.movedThrough:
 		o.proposeVersion(o.buildNextRecord())
 	}
@@ -138,6 +141,8 @@ func (o *Owner) buildNextRecord() record.Record {
 	next.DropSealedThrough(o.movedThrough)
 	next.DropMovedHistory(o.movedHistory)
 	next.Trim(o.trimOffset)
+	o.applyCorrections(&next)
+	o.connection.corrections = nil
 	return next
 }
 

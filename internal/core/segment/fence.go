@@ -1,6 +1,8 @@
 package segment
 
 import (
+	"time"
+
 	"github.com/covey-live/baton/internal/core/env"
 	"github.com/covey-live/baton/internal/core/lease/record"
 	"github.com/covey-live/baton/protocol"
@@ -23,10 +25,10 @@ func (r *Replica) handleFence(_ env.Sender, request *Fence, respond func(*FenceR
 	case !found:
 		respond(&FenceReply{End: request.Start, IsAuthoritative: true})
 	case segment.pendingWriteCount > 0: // S3: sync what was taken
-		segment.afterWrites = append(segment.afterWrites, func() { respond(segment.buildFenceReply(r.anchors[request.Key])) })
+		segment.afterWrites = append(segment.afterWrites, func() { respond(segment.buildFenceReply(r.anchors[request.Key], r.env.Now())) })
 		r.chunks.StartSync()
 	default:
-		respond(segment.buildFenceReply(r.anchors[request.Key]))
+		respond(segment.buildFenceReply(r.anchors[request.Key], r.env.Now()))
 	}
 }
 
@@ -53,8 +55,9 @@ func (r *Replica) raiseFence(key record.SegmentKey) {
 	}
 }
 
-func (s *replicaSegment) buildFenceReply(anchors []record.Anchor) *FenceReply {
+func (s *replicaSegment) buildFenceReply(anchors []record.Anchor, now time.Duration) *FenceReply {
 	reply := &FenceReply{End: s.synced, Watermark: s.watermark, IsAuthoritative: true, Flags: s.syncedFlags, Anchors: anchors}
+	reply.WriterSilence = max(now-s.appendedAt, 1)
 	if s.synced <= s.watermark+maxInlineTailBytes {
 		reply.Uncommitted = selectChunks(s.shareUncommitted(), s.watermark, s.synced)
 	}
@@ -124,6 +127,7 @@ func (r *Replica) countStoredFlags(key record.SegmentKey, from protocol.Offset, 
 		}
 		for _, header := range headers {
 			reply.Flags.Include(header.Flags)
+			reply.LastTimestamp = header.Timestamp
 		}
 		r.countStoredFlags(key, headers[len(headers)-1].End(), reply, done)
 	})

@@ -24,6 +24,7 @@ func (*idlePublisher) GetStream() string        { return "news" }
 func (*idlePublisher) GetHome() topology.NodeID { return "" }
 func (*idlePublisher) GetBitrate() int64        { return flow.AssumedBitrate }
 func (*idlePublisher) IsWaiting() bool          { return false }
+func (*idlePublisher) RecordAdvice(bool, bool)  {}
 
 // testCluster has the regions a, b and c, with two nodes each. Each node of a has 30 sessions.
 type testCluster struct {

@@ -32,6 +32,8 @@ type Publisher interface {
 	GetBitrate() int64
 	// IsWaiting reports whether a takeover or a chunk is waiting.
 	IsWaiting() bool
+	// RecordAdvice says whether the client is being asked to leave.
+	RecordAdvice(isStalled, isMoveAdvised bool)
 }
 
 // Session is one client of this node.
@@ -89,6 +91,7 @@ func (s *Session) update() {
 		s.updateBitrate()
 		s.updateStall()
 		s.updateMove()
+		s.publisher.RecordAdvice(s.advice.IsStalled, s.advice.MoveTo != "")
 	}
 	if s.hasReservation, s.skipTicks = s.updateStandby(), updateTicks; s.advice != s.sentAdvice {
 		s.sentAdvice = s.advice

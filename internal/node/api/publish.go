@@ -109,10 +109,10 @@ type frameReceiver struct {
 	// keyGeneration is that of the current credential.
 	keyGeneration uint64
 	// tokenContext ends when the current credential expires or is revoked.
-	tokenContext context.Context
-	keyMonitor   keyMonitor
-	address      netip.Addr
-	reportedAt   time.Time
+	tokenContext            context.Context
+	keyMonitor              keyMonitor
+	address                 netip.Addr
+	reportedAt, heartbeatAt time.Time
 
 	// buffer belongs to the chunk that receiveFrame is processing.
 	buffer          *publish.Buffer
@@ -232,6 +232,7 @@ func (r *frameReceiver) handleFrame(ctx context.Context, frame protocol.Frame) e
 	case *protocol.EndAt:
 		return r.handleEndAt(frame)
 	case *protocol.Heartbeat:
+		r.handleHeartbeat()
 		return nil
 	case *protocol.Hello:
 		return r.handleHello(ctx, frame)

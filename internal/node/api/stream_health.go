@@ -58,3 +58,14 @@ func (r *frameReceiver) handleReport(report *protocol.Report) error {
 	}
 	return nil
 }
+
+func (r *frameReceiver) handleHeartbeat() {
+	if time.Since(r.heartbeatAt) < protocol.ReportInterval { // Further heartbeats would only load the event loop.
+		return
+	}
+	if r.heartbeatAt = time.Now(); r.member != nil {
+		r.member.attempt.connection.RecordHeartbeat()
+	} else {
+		r.connection.RecordHeartbeat()
+	}
+}

@@ -50,6 +50,7 @@ type streamOwner interface {
 	Write(chunk protocol.Chunk)
 	End()
 	ApplyReport(report *protocol.Report)
+	RecordInput()
 	DisconnectWithCause(cause error)
 }
 

@@ -29,6 +29,7 @@ type fakeOwner struct {
 func (o *fakeOwner) Write(chunk protocol.Chunk) { o.written += protocol.Offset(chunk.Length) }
 func (o *fakeOwner) End()                       { (*encoder)(o.connection).Close(nil) }
 func (*fakeOwner) ApplyReport(*protocol.Report) {}
+func (*fakeOwner) RecordInput()                 {}
 func (o *fakeOwner) DisconnectWithCause(error)  { o.isDisconnected = true }
 
 func (o *fakeOwner) ackWritten() {

@@ -64,7 +64,9 @@ var scriptCommands = map[string]func(*scriptStep) string{
 	"counter": (*scriptStep).describeCounter,
 	"run":     withoutResult(func(s *scriptStep) { s.RunFor(must(time.ParseDuration(s.arguments[0]))) }),
 
-	"connections": (*scriptStep).describeConnections,
+	"connections":  (*scriptStep).describeConnections,
+	"advise-move":  withoutResult((*scriptStep).adviseMove),
+	"append-timed": (*scriptStep).appendTimedChunk,
 
 	"crash":     forEachNode(func(_ *scriptStep, node *world.Node) { node.Crash() }),
 	"restart":   forEachNode(func(_ *scriptStep, node *world.Node) { node.Restart() }),

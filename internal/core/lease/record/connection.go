@@ -22,6 +22,16 @@ type Connection struct {
 	// EndReason is empty while the connection is open.
 	EndReason            protocol.Code `cbor:"6,keyasint,omitempty"`
 	DurationMilliseconds int64         `cbor:"7,keyasint,omitempty"`
+	// Boot is that of Node. It is 0 for an earlier release, which cannot be asked why a connection ended.
+	Boot topology.BootID `cbor:"8,keyasint,omitempty"`
+}
+
+// GetLastConnection returns the zero value if the record lists none.
+func (r Record) GetLastConnection() Connection {
+	if len(r.Connections) == 0 {
+		return Connection{}
+	}
+	return r.Connections[len(r.Connections)-1]
 }
 
 // AddConnection drops the oldest connection at MaxConnectionCount.
@@ -35,5 +45,13 @@ func (r *Record) EndConnection(reason protocol.Code, now int64) {
 		r.Connections = slices.Clone(r.Connections)
 		last := &r.Connections[index]
 		last.EndReason, last.DurationMilliseconds = reason, max(now-last.StartedAt, 0)
+	}
+}
+
+// CorrectConnection replaces the connection that has the epoch of corrected, if the record still lists it.
+func (r *Record) CorrectConnection(corrected Connection) {
+	if index := slices.IndexFunc(r.Connections, func(listed Connection) bool { return listed.Epoch == corrected.Epoch }); index >= 0 {
+		r.Connections = slices.Clone(r.Connections)
+		r.Connections[index] = corrected
 	}
 }

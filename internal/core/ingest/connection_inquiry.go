@@ -1,0 +1,125 @@
+package ingest
+
+import (
+	"cmp"
+	"time"
+
+	"github.com/covey-live/baton/internal/core/env"
+	"github.com/covey-live/baton/internal/core/lease"
+	"github.com/covey-live/baton/internal/core/lease/record"
+	"github.com/covey-live/baton/protocol"
+)
+
+// A takeover waits for no old owner, so it cannot know why the previous connection ended. Its node
+// asks afterwards, and corrects the record.
+const (
+	inquiryTimeout = 2 * time.Second
+	// maxInquiryCount bounds the requests to a node that answers only heartbeats.
+	maxInquiryCount = 3
+	// inquiryWindow is the age up to which a takeover repeats the inquiry of a predecessor, which may not have finished it.
+	inquiryWindow = 2 * inquiryTimeout
+	// endRetention is how long a node remembers a connection whose end it could not record.
+	endRetention = 10 * time.Minute
+	// minTimeCorrection is the error of an end time that is worth a record version.
+	minTimeCorrection = time.Second
+)
+
+type endRequest struct {
+	Stream string         `cbor:"1,keyasint"`
+	Epoch  protocol.Epoch `cbor:"2,keyasint"`
+}
+
+// endReply is empty if the node knows nothing about the connection.
+type endReply struct {
+	Reason protocol.Code `cbor:"1,keyasint,omitempty"`
+	// InputAt is as in connectionState.
+	InputAt int64 `cbor:"2,keyasint,omitempty"`
+}
+
+func (*endRequest) Route() env.Route { return env.Route{Kind: 202, Lane: env.LaneControl} }
+func (*endReply) Route() env.Route   { return env.Route{Kind: 203, Lane: env.LaneControl} }
+
+func (s *Service) handleEndRequest(_ env.Sender, request *endRequest, respond func(*endReply)) {
+	reply := s.unrecordedEnds[*request]
+	if o, found := s.owners[request.Stream]; found && o.epoch == request.Epoch {
+		reply = endReply{o.findEndReason(), o.connection.inputAt}
+	}
+	respond(&reply)
+}
+
+// rememberEnd keeps the answer to an endRequest, if the owner closes with cause before it has sealed.
+func (o *Owner) rememberEnd(cause error) {
+	if o.chosen.Open == nil {
+		return
+	}
+	s, key, reason := o.service, endRequest{o.hello.Stream, o.epoch}, o.findEndReason()
+	if protocol.GetCode(cause) == protocol.CodeNoQuorum {
+		reason = cmp.Or(reason, protocol.CodeNoQuorum)
+	}
+	s.unrecordedEnds[key] = endReply{reason, o.connection.inputAt}
+	s.env.AfterFunc(endRetention, func() { delete(s.unrecordedEnds, key) })
+}
+
+// startInquiries follows a takeover.
+func (o *Owner) startInquiries() {
+	connections, oldest := o.chosen.Connections, o.service.GetTime().Add(-inquiryWindow).UnixMilli()
+	for index := len(connections) - 2; index >= 0 && connections[index+1].StartedAt > oldest; index-- {
+		if ended := connections[index]; ended.Boot != 0 && (ended.EndReason == protocol.ReasonReconnected || ended.EndReason == protocol.CodeSessionReplaced) {
+			o.service.sendInquiry(o.hello.Stream, ended, maxInquiryCount, func(corrected record.Connection) {
+				o.connection.corrections = append(o.connection.corrections, corrected)
+				o.submitCorrections()
+			})
+		}
+	}
+}
+
+// inquireAfterExpiry follows a seal that found the last connection of chosen open. An owner that had lost its
+// quorum still knows when its input stopped.
+func (s *Service) inquireAfterExpiry(stream string, chosen record.Record) {
+	if ended := chosen.GetLastConnection(); ended.Boot != 0 {
+		s.sendInquiry(stream, ended, maxInquiryCount, func(corrected record.Connection) {
+			s.correctSealedRecord(stream, chosen, func(next *record.Record) { next.CorrectConnection(corrected) })
+		})
+	}
+}
+
+func (s *Service) sendInquiry(stream string, ended record.Connection, remainingCount int, onCorrection func(record.Connection)) {
+	env.Call(s.env.Router, ended.Node, &endRequest{stream, ended.Epoch}, inquiryTimeout, func(from env.Sender, reply *endReply, err error) {
+		corrected := ended
+		switch status := s.peers.GetStatus(ended.Node); {
+		case err != nil && (status.IsReachable && status.Boot == ended.Boot || s.peers.WasRecentlyPaused()):
+			if remainingCount > 1 {
+				s.sendInquiry(stream, ended, remainingCount-1, onCorrection)
+			}
+		case err != nil || from.Boot != ended.Boot:
+			corrected.EndReason = s.explainSilence(ended.Node)
+		case reply.InputAt != 0:
+			corrected.EndReason = cmp.Or(reply.Reason, ended.EndReason)
+			corrected.DurationMilliseconds = min(ended.DurationMilliseconds, max(reply.InputAt-ended.StartedAt, 0))
+		}
+		if corrected.EndReason != ended.EndReason || ended.DurationMilliseconds-corrected.DurationMilliseconds > minTimeCorrection.Milliseconds() {
+			onCorrection(corrected)
+		}
+	})
+}
+
+// correctSealedRecord takes an epoch, unless the stream has a later record.
+func (s *Service) correctSealedRecord(stream string, sealed record.Record, apply func(*record.Record)) {
+	if sealed.Open == nil {
+		s.changeStream(stream, lease.Claim{Observed: &sealed.Revision}, recordChange{apply: apply}, func(error) {})
+	}
+}
+
+func (o *Owner) submitCorrections() {
+	if !o.isClosed {
+		o.proposeNextVersion()
+	} else if len(o.connection.corrections) > 0 {
+		o.service.correctSealedRecord(o.hello.Stream, o.chosen, o.applyCorrections)
+	}
+}
+
+func (o *Owner) applyCorrections(next *record.Record) {
+	for _, corrected := range o.connection.corrections {
+		next.CorrectConnection(corrected)
+	}
+}
