@@ -93,6 +93,11 @@ func (p *replicaProgress) recordAck(ack *AppendAck) {
 	p.inFlight = slices.Delete(p.inFlight, 0, count)
 }
 
+// hasRestarted reports whether the heartbeats of the replica's node are from another boot.
+func (p *replicaProgress) hasRestarted(pool *WriterPool) bool {
+	return pool.peers.GetStatus(p.Node).Boot != p.Boot
+}
+
 // checkHealth fails a replica that makes no progress. A slow one stays: its replacement would have
 // to be sent the same chunks again.
 func (p *replicaProgress) checkHealth(pool *WriterPool, end protocol.Offset, silenceTimeout time.Duration) {
