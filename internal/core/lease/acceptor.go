@@ -26,6 +26,9 @@ func (s *Service) newRoundReply(proposer topology.NodeID, header roundHeader) *r
 	if voter == nil || voter.isRetired {
 		s.ExchangeMaps(proposer)
 	}
+	if voter != nil && !voter.isRetired && s.isHandoverProgressing(voter.shardIndex) {
+		s.reportDiskWait(proposer, header)
+	}
 	if voter == nil || !voter.canVote() || s.rejectLostSender(proposer) || s.table.pendingWriteCount >= maxPendingWrites {
 		return nil
 	}

@@ -47,10 +47,11 @@ func (s *Service) startHandover(self *member, previous group) {
 	s.shards[self.shardIndex].handover.cancel()
 	s.shards[self.shardIndex].handover = handover
 	var known incarnations
+	handover.needsReport = func(peer *source) bool { return !peer.isMerged }
 	handover.onReport = func(peer *source, received *report, boot topology.BootID, _ int) {
 		hasFinalState := received.IsCaughtUp && received.HasHandover &&
 			received.IsRetired // Shard move: the old member has applied the new map.
-		if !hasFinalState || peer.hasReport() {
+		if peer.reachableUntil = s.env.Now() + syncNoticeLifetime; !hasFinalState || peer.hasReport() {
 			return
 		}
 		peer.setReport(received, boot)
@@ -68,6 +69,14 @@ func (s *Service) startHandover(self *member, previous group) {
 			s.env.Metrics.Add(handoversMetric, 1)
 		}
 	}
+}
+
+// isHandoverProgressing reports whether a handover awaits only pages, from a majority that still replies.
+func (s *Service) isHandoverProgressing(shardIndex int) bool {
+	handover := s.shards[shardIndex].handover
+	return handover != nil && !handover.isDone && handover.CountMajority() <= handover.countSources(func(peer *source) bool {
+		return peer.isMerged || peer.hasReport() && s.env.Now() < peer.reachableUntil
+	})
 }
 
 func (t *transfer) countMerged() int {

@@ -168,3 +168,46 @@ func TestNewMemberWithAnotherBaseBootCatchesUp(t *testing.T) {
 	c.restrictLinks(proposerQ, nodeX, nodeZ)
 	require.Equal(t, Preempted, c.runPrepare(proposerQ, 1).Outcome)
 }
+
+func TestRedirectedRoundDoesNotKeepItsStragglerTimeout(t *testing.T) {
+	c := newMovingCluster(t)
+	c.restrictLinks(proposerP, nodeA, nodeC)
+	c.runAccept(proposerP, newRecord(1, 1))
+	c.Network.Block(proposerQ, nodeC)
+	waitForError := startOperation(c.testCluster, proposerQ, func(s *Service, done func(error)) {
+		s.Read(testStream, func(_ Snapshot, err error) { done(err) })
+	})
+	c.waitUntil(func() bool { return c.services[proposerQ].listRounds()[0].tally.hasMajority() })
+	c.applyMap(c.moving, proposerQ, nodeA, nodeB, nodeC, nodeX, nodeY, nodeZ)
+	require.NoError(t, waitForError())
+}
+
+// startSlowHandover loses the pages of the handover for the given duration.
+func (c movingCluster) startSlowHandover(duration time.Duration) {
+	c.runAccept(proposerP, newRecord(1, 1))
+	end := c.Now() + duration
+	filterMessages(c.testCluster, func(world.Packet, *pageReply) world.Action {
+		if c.Now() < end {
+			return world.Drop
+		}
+		return world.Deliver
+	})
+	c.GetNode(proposerQ).Run(func() { c.services[proposerQ].PublishMap(c.moving) })
+}
+
+func TestRoundOutlastsASlowHandover(t *testing.T) {
+	c := newMovingCluster(t)
+	c.startSlowHandover(2 * RoundTimeout)
+	require.Equal(t, newRecord(1, 1), c.runRead(proposerQ).Record)
+}
+
+func TestRoundDoesNotAwaitAHandoverWithoutAMajority(t *testing.T) {
+	c := newMovingCluster(t)
+	c.startSlowHandover(time.Minute)
+	c.RunFor(time.Second)
+	c.GetNode(nodeA).Crash()
+	c.GetNode(nodeB).Crash()
+	startedAt := c.Now()
+	require.Equal(t, NoQuorum, c.runPrepare(proposerQ, 2).Outcome)
+	require.Less(t, c.Now()-startedAt, 3*RoundTimeout/2)
+}

@@ -67,7 +67,7 @@ type roundReply struct {
 	Listed map[uint64]register `cbor:"7,keyasint,omitempty"`
 }
 
-// syncNotice says that the reply to a round waits only for the acceptor's disk. It is not a vote.
+// syncNotice says that the reply to a round waits only for the acceptor's disk or handover. It is not a vote.
 type syncNotice struct {
 	RoundID uint64 `cbor:"1,keyasint"`
 }

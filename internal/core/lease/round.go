@@ -1,6 +1,7 @@
 package lease
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 	"time"
@@ -13,7 +14,7 @@ import (
 const (
 	// RoundTimeout limits one round of requests to a group.
 	RoundTimeout = time.Second
-	// slowRoundTimeout replaces it while a majority is reachable and only their disks are slow. A new
+	// slowRoundTimeout replaces it while a majority is reachable and only their disks or their handover are slow. A new
 	// round would wait for another sync, and so never finish either.
 	slowRoundTimeout = 8 * time.Second
 	// syncNoticeLifetime allows for one lost retransmission.
@@ -44,6 +45,12 @@ type round struct {
 	timer           env.Timer
 	slowDeadline    time.Duration
 	isRetransmitted bool
+	// stragglerDeadline replaces a later deadline while the tally has a majority, and is 0 otherwise.
+	stragglerDeadline time.Duration
+}
+
+func (r *round) getDeadline() time.Duration {
+	return min(r.deadline, cmp.Or(r.stragglerDeadline, r.deadline))
 }
 
 func (s *Service) startRound(r *round) {
@@ -85,13 +92,13 @@ func (s *Service) sendRequest(r *round, isRecipient func(memberIndex int) bool) 
 }
 
 func (s *Service) scheduleRetransmission(r *round) {
-	r.timer = s.env.AfterFunc(min(retransmitInterval, r.deadline-s.env.Now()), func() {
+	r.timer = s.env.AfterFunc(min(retransmitInterval, r.getDeadline()-s.env.Now()), func() {
 		now := s.env.Now()
 		if now >= r.deadline && now < r.slowDeadline && r.tally.isAwaitingSyncs(now) {
 			r.deadline = now + retransmitInterval
 			s.slowRounds[r.register] = r
 		}
-		if now >= r.deadline {
+		if now >= r.getDeadline() {
 			s.finishRound(r)
 			return
 		}
@@ -120,6 +127,8 @@ func (s *Service) handleRoundReply(from env.Sender, reply *roundReply) {
 	}
 	if r.hasEnoughReplies() {
 		s.evaluateRound(r)
+	} else {
+		r.stragglerDeadline = 0
 	}
 }
 
@@ -136,7 +145,7 @@ func (s *Service) handleSyncNotice(from env.Sender, notice *syncNotice) {
 }
 
 // IsAwaitingSyncs reports whether a round on the record of stream has outlasted RoundTimeout
-// because the disks of a reachable majority are slow.
+// because the disks or the handover of a reachable majority are slow.
 func (s *Service) IsAwaitingSyncs(stream string) bool {
 	return s.slowRounds[newRecordID(stream)] != nil
 }
@@ -147,8 +156,8 @@ func (s *Service) evaluateRound(r *round) {
 		r.observe(&r.tally)
 	case r.needsStragglers == nil || !r.needsStragglers(&r.tally):
 		s.finishRound(r)
-	case s.env.Now()+stragglerTimeout < r.deadline:
-		r.deadline = s.env.Now() + stragglerTimeout
+	case r.stragglerDeadline == 0:
+		r.stragglerDeadline = s.env.Now() + stragglerTimeout
 		r.timer.Stop()
 		s.scheduleRetransmission(r)
 	}
@@ -168,6 +177,7 @@ func (s *Service) redirectRounds() {
 	for _, r := range s.listRounds() {
 		if current := s.getGroup(r.tally.shardIndex); current.Generation != r.tally.Generation {
 			r.tally = tally{group: current}
+			r.deadline, r.stragglerDeadline = max(r.deadline, s.env.Now()+RoundTimeout), 0
 			s.sendRequest(r, r.tally.isAwaited)
 		}
 	}

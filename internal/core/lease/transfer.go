@@ -42,6 +42,8 @@ type source struct {
 	node        topology.NodeID
 	memberIndex int
 	nextQueryAt time.Duration
+	// reachableUntil is when the latest report to a handover stops showing that the peer runs.
+	reachableUntil time.Duration
 
 	report *report
 	boot   topology.BootID
