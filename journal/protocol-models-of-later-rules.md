@@ -7,6 +7,7 @@
 | [K137](k137-concurrent-declarations.md): pending declarations | `D`, exhaustive | `noLossMajority`, `noLossPending`, `noLossSync`, `expirePendingLoss` |
 | K138: join with the base boot that the move names | `B3-join-deep`, random | `noJoinBaseBoot` |
 | K139: join after a catch-up in the old group, and inherit the marker | The same | `noJoinCatchUp`, `noInheritMarker` |
+| [K139](k139-missed-move.md): W4, with stale witnesses | `J`, exhaustive | `noW4BaseBoot`, `noW4Generation`, `noW4Incarnation`, `noW4Replace` |
 
 Model D showed [K491](k491-declaration-spreads-before-its-sync.md). It also showed that a coordinator's own reply need not be in its majority,
 so that clause has no mutant. Its disks stay intact, and no declaration names the other's coordinator.

@@ -10,6 +10,7 @@ const (
 	lostChunk      = "acked or read chunk is not in the latest chosen log"
 	lostRecord     = "a chosen record was lost"
 	duplicateEpoch = "two winners of one epoch"
+	forgottenVote  = "a member votes without the votes of another boot"
 	twoLosses      = "two conflicting declarations took effect"
 )
 
@@ -49,6 +50,12 @@ func TestScenarios(t *testing.T) {
 		{specification: "B3-join-deep:noJoinBaseBoot", runCount: 10_000, expectedViolation: lostRecord},
 		{specification: "B3-join-deep:noJoinCatchUp", runCount: 10_000, expectedViolation: lostRecord},
 		{specification: "B3-join-deep:noInheritMarker", runCount: 10_000, expectedViolation: lostRecord},
+
+		{specification: "J"},
+		{specification: "J:noW4BaseBoot", expectedViolation: forgottenVote},
+		{specification: "J:noW4Generation", expectedViolation: forgottenVote},
+		{specification: "J:noW4Incarnation", expectedViolation: forgottenVote},
+		{specification: "J:noW4Replace", expectedViolation: forgottenVote},
 
 		{specification: "D"},
 		{specification: "D:noLossMajority", expectedViolation: twoLosses},

@@ -63,6 +63,9 @@ func runScenario(specification string, limits Limits) (Result, error) {
 	if name == "C" {
 		return runSearch(&sessionConfig{Options: options, HelloCount: 4, MaxEpoch: 4}, limits)
 	}
+	if name == "J" {
+		return runSearch(&joinConfig{options}, limits)
+	}
 	if name == "D" {
 		return runSearch(&declarationConfig{options}, limits)
 	}

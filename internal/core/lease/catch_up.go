@@ -16,7 +16,9 @@ func (s *Service) startCatchUp(self *member) {
 	learning := s.startTransfer(self.group, false)
 	self.isCaughtUp, self.catchUp = false, learning
 	learning.skipsRegisters = true
-	learning.needsReport = func(peer *source) bool { return peer.lacksReport() || !peer.report.HasHistory }
+	learning.needsReport = func(peer *source) bool {
+		return peer.lacksReport() || !peer.report.HasHistory || !peer.report.HasHandover
+	}
 	highest := self.Incarnations[self.selfIndex]
 	learning.onReport = func(peer *source, received *report, boot topology.BootID, _ int) {
 		peer.setReport(received, boot)
@@ -26,7 +28,7 @@ func (s *Service) startCatchUp(self *member) {
 		}
 	}
 	learning.advance = func() {
-		canResume := self.BaseBoot == s.table.version.BaseBoot && // W3: caught up, and verified at every start since.
+		canResume := (self.BaseBoot == s.table.version.BaseBoot || s.isAdmitted(self)) && // W3: caught up, and verified at every start since.
 			highest == self.Incarnations[self.selfIndex] // W3: no boot that the witness missed has caught up.
 		if canResume && learning.countSources((*source).hasReport)+1 >= learning.CountMajority() { // W3: a majority, itself included.
 			learning.isDone = true
@@ -112,8 +114,8 @@ func (s *Service) finishCatchUp(self *member) {
 	registration.isDone = true
 	for _, peer := range registration.sources {
 		if peer.isMerged {
-			self.Incarnations.merge(peer.report.Incarnations)              // L5: merge incarnations.
-			self.HasHandover = self.HasHandover || peer.report.HasHandover // L5: merge the handover marker.
+			self.Incarnations.merge(peer.report.Incarnations) // L5: merge incarnations.
+			self.copyMarker(peer.report)                      // L5: merge the handover marker.
 		}
 	}
 	if self.Incarnations[self.selfIndex] > registration.incarnation {

@@ -12,7 +12,7 @@ func (s *Service) acquireHandover(self *member) {
 		return
 	}
 	if move := s.chosenMap.Shards[self.shardIndex].Move; move != nil && !self.isRetired && !s.hasLostMajority(move.From) {
-		s.startHandover(self, group{move.From, self.shardIndex})
+		s.startHandover(self, move)
 		return
 	}
 	// The move has finished, so a majority of the group has the marker. An old
@@ -31,8 +31,9 @@ func (s *Service) startInheritance(self *member) {
 		}
 	}
 	inheritance.advance = func() {
-		if inheritance.countMerged() > 0 {
-			inheritance.isDone, self.HasHandover = true, true
+		if index := slices.IndexFunc(inheritance.sources, func(peer *source) bool { return peer.isMerged }); index >= 0 {
+			inheritance.isDone = true
+			self.copyMarker(inheritance.sources[index].report)
 			s.saveMember(self)
 		}
 	}
@@ -42,7 +43,8 @@ func (s *Service) hasLostMajority(acceptors topology.Group) bool {
 	return len(slices.DeleteFunc(slices.Clone(acceptors.Members), s.isLost)) < acceptors.CountMajority()
 }
 
-func (s *Service) startHandover(self *member, previous group) {
+func (s *Service) startHandover(self *member, move *topology.Move) {
+	previous := group{move.From, self.shardIndex}
 	handover := s.startTransfer(previous, true)
 	s.shards[self.shardIndex].handover.cancel()
 	s.shards[self.shardIndex].handover = handover
@@ -65,6 +67,7 @@ func (s *Service) startHandover(self *member, previous group) {
 	handover.advance = func() {
 		if handover.countMerged() >= previous.CountMajority() { // Shard move: merge a majority of the old group.
 			handover.isDone, self.HasHandover = true, true
+			self.admitDisks(move, handover, known)
 			s.saveMember(self)
 			s.env.Metrics.Add(handoversMetric, 1)
 		}

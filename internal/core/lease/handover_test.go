@@ -211,3 +211,20 @@ func TestRoundDoesNotAwaitAHandoverWithoutAMajority(t *testing.T) {
 	require.Equal(t, NoQuorum, c.runPrepare(proposerQ, 2).Outcome)
 	require.Less(t, c.Now()-startedAt, 3*RoundTimeout/2)
 }
+
+func TestNewMemberThatMissedTheMoveJoinsOnlyWithTheNamedBaseBoot(t *testing.T) {
+	for _, isRebooted := range []bool{false, true} {
+		c := newMovingCluster(t)
+		c.RunFor(time.Second)
+		if c.GetNode(nodeZ).KillProcess(); isRebooted {
+			c.GetNode(nodeZ).WitnessMemory = nil
+		}
+		c.applyMap(c.moving, nodeA, nodeB, nodeX, nodeY)
+		finished := *c.moving
+		finished.Version, finished.Shards = 3, []topology.Shard{{Group: c.moving.Shards[0].Group}}
+		c.GetNode(nodeX).Crash()
+		c.GetNode(nodeZ).Start()
+		c.applyMap(&finished, nodeY, nodeZ)
+		require.Equal(t, !isRebooted, c.services[nodeZ].canVote(0))
+	}
+}

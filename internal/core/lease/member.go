@@ -32,6 +32,8 @@ type memberState struct {
 	HasHistory bool `cbor:"2,keyasint,omitempty"`
 	// HasHandover is the handover marker: the member has the state of the previous group.
 	HasHandover bool `cbor:"3,keyasint,omitempty"`
+	// AdmittedDisks comes with the marker, unless an earlier release did the handover.
+	AdmittedDisks [topology.MaxGroupSize]diskIdentity `cbor:"10,keyasint,omitzero"`
 }
 
 // storedMember is the value of the key of a group.
@@ -39,6 +41,8 @@ type storedMember struct {
 	memberState
 	// BaseBoot is the storeVersion.BaseBoot in which the member completed L5 with its incarnation, or 0.
 	BaseBoot uint64 `cbor:"4,keyasint,omitempty"`
+	// EarlierIdentity is that of this node's disk when it learned of the group.
+	EarlierIdentity diskIdentity `cbor:"11,keyasint,omitzero"`
 }
 
 // member is this node's role in one group. The groups of one shard share their registers, which
@@ -129,8 +133,10 @@ func (s *Service) openMember(target group, move *topology.Move) *member {
 		return existing
 	}
 	opened := &member{group: target, selfIndex: selfIndex, storedMember: s.loadMemberState(target.getID())}
-	if opened.storedMember == (storedMember{}) && s.hasVerifiedDiskSince(opened, move) {
-		opened.BaseBoot = s.table.version.BaseBoot
+	if opened.storedMember == (storedMember{}) && target.Generation > 1 {
+		if opened.EarlierIdentity = s.getDiskIdentity(s.shards[target.shardIndex].current); s.hasVerifiedDiskSince(opened, move) {
+			opened.BaseBoot = s.table.version.BaseBoot
+		}
 		s.saveMember(opened)
 	}
 	opened.HasHandover = opened.HasHandover || target.Generation == 1
@@ -143,14 +149,10 @@ func (s *Service) openMember(target group, move *topology.Move) *member {
 }
 
 // hasVerifiedDiskSince reports whether this node's disk has been verified at every start since before
-// it could vote in the group of opened, so that W3 applies there. This boot's catch-up in an earlier group
-// of the shard shows that: had a majority of that group retired, one of them would have sent the later map.
+// it could vote in the group of opened, so that W3 applies there.
 func (s *Service) hasVerifiedDiskSince(opened *member, move *topology.Move) bool {
-	if move != nil && opened.selfIndex < len(move.BaseBoots) && move.BaseBoots[opened.selfIndex] != 0 {
-		return move.BaseBoots[opened.selfIndex] == s.GetBaseBoot() // W3: verified since the move was planned.
-	}
-	earlier := s.shards[opened.shardIndex].current
-	return earlier != nil && earlier.isCaughtUp // W3: caught up in an earlier group.
+	return move != nil && opened.selfIndex < len(move.BaseBoots) &&
+		move.BaseBoots[opened.selfIndex] == s.GetBaseBoot() // W4: verified since the move was planned.
 }
 
 // GetBaseBoot returns the latest boot of this node that could not verify its disk.

@@ -18,15 +18,3 @@ func TestKnownIssueRemovalFinishesWithADeadAcceptor(t *testing.T) {
 	require.NoError(t, c.changeNodes("a/1", testNode.RemoveNodes, "f"))
 	require.True(t, c.RunUntil(time.Minute, func() bool { return c.getMap("a/1").IsLost("f/1") }), "f/1 is not removed")
 }
-
-func TestKnownIssueMemberThatWasStoppedDuringAMoveAwaitsAFailedSite(t *testing.T) {
-	knownissue.ExpectFailure(t, "K139", "the restarted member votes in no shard")
-	c := newCluster(t, 1, 5)
-	c.crashNodes("c")
-	require.NoError(t, c.changeNodes("a/1", testNode.DrainNodes, "de"))
-	c.waitUntilBalanced("a/1")
-	c.crashNodes("a")
-	c.GetNode("c/1").Restart()
-	c.RunFor(5 * time.Minute)
-	require.NotEmpty(t, c.nodes["c/1"].lease.ListLocalShards(), "the restarted member votes in no shard")
-}

@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/covey-live/baton/internal/core/cluster/topology"
+	"github.com/covey-live/baton/internal/core/witness"
 	"github.com/covey-live/baton/internal/testkit/sim/world"
 )
 
@@ -90,4 +91,66 @@ func TestGroupsShrinkOnlyAfterAnUpgrade(t *testing.T) {
 	require.Equal(t, listIDs("abcde"), c.getMap("a/1").Shards[0].Group.Members)
 	c.hasOlderPeer = false
 	c.waitUntilBalanced("a/1")
+}
+
+// drainInTurn moves every shard once for each element of siteLists. An empty one undrains d and e.
+func (c *testCluster) drainInTurn(siteLists ...string) {
+	for _, sites := range siteLists {
+		if sites == "" {
+			require.NoError(c.t, c.changeNodes("a/1", testNode.UndrainNodes, "de"))
+		} else {
+			require.NoError(c.t, c.changeNodes("a/1", testNode.DrainNodes, sites))
+		}
+		c.waitUntilBalanced("a/1")
+	}
+}
+
+func TestMemberThatWasStoppedDuringMovesReplacesAFailedSite(t *testing.T) {
+	t.Parallel()
+	for _, test := range []struct{ attended, missed []string }{
+		{missed: []string{"de"}},
+		{missed: []string{"de", "", "de"}},
+		{attended: []string{"de", ""}, missed: []string{"de"}},
+	} {
+		c := newCluster(t, 1, 5)
+		load := c.startTakeovers(16, 100*time.Millisecond)
+		c.drainInTurn(test.attended...)
+		c.GetNode("c/1").KillProcess()
+		c.drainInTurn(test.missed...)
+		c.crashNodes("a")
+		c.startNodes("c")
+		c.waitUntil(func() bool {
+			return c.getMap("c/1").Version == c.getMap("b/1").Version && !c.GetNode("c/1").HasUnsyncedRegisters()
+		})
+		c.GetNode("c/1").KillProcess()
+		c.startNodes("c")
+		c.waitUntilVotingInAllShards("c/1")
+		load.checkHistory()
+	}
+}
+
+func TestDiskThatMissedABootIsNotAdmittedToALaterGroup(t *testing.T) {
+	t.Parallel()
+	for _, missed := range [][]string{nil, {"de", ""}} {
+		c := newCluster(t, 1, 5)
+		node := c.GetNode("c/1")
+		node.KillProcess()
+		memory, snapshot := node.WitnessMemory, node.Disk.TakeSnapshot()
+		c.drainInTurn(missed...)
+		node.WitnessMemory = make(witness.Words, memory.Len())
+		node.Start()
+		c.RunFor(5 * time.Second)
+		node.KillProcess()
+		c.drainInTurn("de")
+		node.Start()
+		c.waitUntilVotingInAllShards("c/1")
+
+		c.crashNodes("a")
+		node.KillProcess()
+		node.Disk.RestoreSnapshot(snapshot)
+		node.WitnessMemory = memory
+		node.Start()
+		c.RunFor(20 * time.Second)
+		require.Empty(t, c.nodes["c/1"].lease.ListLocalShards())
+	}
 }

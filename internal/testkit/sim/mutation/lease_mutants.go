@@ -219,9 +219,29 @@ var leaseMutants = []Mutant{
 		Replacement: "peer.lacksReport()",
 	},
 	{
-		Name: "Move skip L5 only after a catch-up in the earlier group", File: "core/lease/member.go", Test: "core/cluster/membership.TestMemberThatMissedAMoveReplacesAFailedSite",
-		Original:    "earlier != nil && earlier.isCaughtUp",
-		Replacement: "earlier != nil",
+		Name: "Move skip L5 only after a catch-up in the earlier group", File: "core/lease/admission.go", Test: "core/cluster/membership.TestMemberThatMissedAMoveReplacesAFailedSite",
+		Original:    "self != nil && self.BaseBoot == baseBoot",
+		Replacement: "self != nil && self.BaseBoot != 0",
+	},
+	{
+		Name: "W4 admit only the named base boot", File: "core/lease/admission.go", Test: "core/lease.TestNewMemberThatMissedTheMoveJoinsOnlyWithTheNamedBaseBoot",
+		Original:    "d.BaseBoot == disk.BaseBoot",
+		Replacement: "true",
+	},
+	{
+		Name: "W4 admit only the latest incarnation", File: "core/lease/admission.go", Test: "core/cluster/membership.TestDiskThatMissedABootIsNotAdmittedToALaterGroup",
+		Original:    " && d.Incarnation == disk.Incarnation",
+		Replacement: "",
+	},
+	{
+		Name: "W4 admit no earlier generation", File: "core/lease/admission.go", Test: "core/cluster/membership.TestDiskThatMissedABootIsNotAdmittedToALaterGroup",
+		Original:    "d.Generation == disk.Generation && ",
+		Replacement: "",
+	},
+	{
+		Name: "W4 a catch-up replaces the admitted disk", File: "core/lease/admission.go", Test: "core/cluster/membership.TestDiskThatMissedABootIsNotAdmittedToALaterGroup",
+		Original:    " || incarnation != 0",
+		Replacement: "",
 	},
 	{
 		Name: "Move skip L5 only with the planned base boot", File: "core/lease/member.go", Test: "core/lease.TestNewMemberWithAnotherBaseBootCatchesUp",
