@@ -1,20 +1,29 @@
-# K24: a dead acceptor stalls the last step of a removal (open)
+# K24: a dead acceptor stalled the last step of a removal
 
-**Found by** a model that read membership.md. `remove` waits until every acceptor has counted the segments that list the node.
+**Found by** a model that read membership.md. `drain` and `remove` waited until every acceptor had counted the segments that list the node.
 
-**Options, rejected on paper.**
-
-| Option | Flaw |
+| Option | Result |
 |---|---|
-| A majority counts | An unchosen value can hide the chosen one at the member that both majorities share. |
-| A majority merges the shard, and then counts | A third acceptor with an old map can complete a record that lists the node after the first has counted, while an unchosen value hides it at the second. |
-| Read every register from a quorum | One round trip per segment ever stored, and a descriptor that leaves its record during the count can still be missed. |
+| A majority counts | Unsafe: an unchosen value can hide the chosen one at the member that both majorities share. |
+| A majority merges the shard, and then counts | Unsafe: its members may hold different unchosen values, and the silent one a value between them. |
+| Read every register from a quorum | One round trip per segment ever stored, and a descriptor that leaves its record during the count is missed. |
+| Scan a majority in pages, in reverse order | Chosen. |
 
-A wrong count lets an operator erase a copy, whereas the wait stops no stream.
+**Fix.** Once its local count is 0, one member of each shard with a silent acceptor scans that shard at a majority that has the current map.
+L3 confirms each value, or the scan resolves it. A record precedes its descriptors, so one that moves is still ahead. Acceptors that reply count as before.
+
+**Limit.** A proposal that only the silent acceptor has taken is not counted. It has acked nothing. If a takeover adopts it, the removed node counts as lost.
+
+**Tests.** `TestRemovalFinishesWithADeadAcceptor`, `TestDrainHasSegmentCountsWithADeadAcceptor`, `TestUnchosenRecordHidesNoSegmentFromAMajority`
+(two mutants), `TestQuorumScanListsARecordBeforeEachOfItsDescriptors`, `TestQuorumScanNeedsAMajorityWithItsMap`.
+
+**Cost.** With a silent acceptor, the end of a drain and of a removal each transfer its shards' registers, at 128 per round trip.
+
+## SIGTERM with two of three sites (left as it is)
 
 With two of three sites running, SIGTERM also waits for all of `drain_timeout`, because open segments have no node to move to.
 A drain that ends once fewer than two other sites are usable was built, and rejected. It took 1 s, but the wait is also what keeps the other
 node's quorum. With an RTMP encoder on that node, and its SIGTERM 11 s after the first, 373 of 500 frames were stored, against all 500
 with the wait. Two variants, in which the encoder sent the rest at once just before that SIGTERM, lost nothing either way.
 
-**Tests.** `TestKnownIssueRemovalFinishesWithADeadAcceptor`, `TestKnownIssueDrainTimesOutWithTwoOfThreeSites`.
+**Test.** `TestKnownIssueDrainTimesOutWithTwoOfThreeSites`.

@@ -53,6 +53,14 @@ type listRequest struct {
 	AboveCount int `cbor:"5,keyasint,omitempty"`
 }
 
+// scanRequest reads the last registers of a shard whose keys are below End, unless that is empty.
+// Only an acceptor with at least MapVersion replies. Earlier releases drop it.
+type scanRequest struct {
+	roundHeader
+	End        []byte `cbor:"4,keyasint,omitempty"`
+	MapVersion uint64 `cbor:"5,keyasint"`
+}
+
 // roundReply answers every request that has a roundHeader.
 type roundReply struct {
 	RoundID      uint64       `cbor:"1,keyasint"`
@@ -65,6 +73,9 @@ type roundReply struct {
 	TrimOffset uint64 `cbor:"6,keyasint,omitempty"`
 	// Listed answers a listRequest, by position.
 	Listed map[uint64]register `cbor:"7,keyasint,omitempty"`
+	// Scanned answers a scanRequest, in descending order.
+	Scanned        []pageEntry `cbor:"8,keyasint,omitempty"`
+	HasFurtherKeys bool        `cbor:"9,keyasint,omitempty"`
 }
 
 // syncNotice says that the reply to a round waits only for the acceptor's disk or handover. It is not a vote.
@@ -153,4 +164,5 @@ func (*reportReply) Route() env.Route      { return env.Route{Kind: 28} }
 func (*pageRequest) Route() env.Route      { return env.Route{Kind: 29} }
 func (*pageReply) Route() env.Route        { return env.Route{Kind: 30, Lane: env.LaneBulk} }
 func (*syncNotice) Route() env.Route       { return env.Route{Kind: 32} }
+func (*scanRequest) Route() env.Route      { return env.Route{Kind: 37} }
 func (*mapNotice) Route() env.Route        { return env.Route{Kind: 31} }

@@ -61,7 +61,9 @@ func (s *Service) startRound(r *round) {
 
 func (s *Service) openRound(r *round) {
 	r.id = s.env.Random.Uint64() | 1
-	r.tally.group = s.getGroup(s.chosenMap.GetShardIndex(r.register.getStream()))
+	if r.tally.Members == nil { // A scan has a shard and no register.
+		r.tally.group = s.getGroup(s.chosenMap.GetShardIndex(r.register.getStream()))
+	}
 	s.rounds[r.id] = r
 	s.sendRequest(r, r.tally.isAwaited)
 }

@@ -44,6 +44,10 @@ type referenceScan struct {
 	pending []reference
 	// unconfirmed holds the registers of that page whose value may hide a chosen one.
 	unconfirmed []lease.StoredRegister
+
+	// quorumShards are scanned at a majority after shardIndexes, and then join confirmedShards.
+	quorumShards, confirmedShards []int
+	isScanningQuorum              bool
 }
 
 // reference is a segment as a local register lists it.
@@ -68,20 +72,21 @@ func (c *referenceCounter) handleAccept(stored lease.StoredRegister) {
 	}
 }
 
-// pollCounts starts a pass if one is due, and returns the latest counts under the current map, or nil.
-func (c *referenceCounter) pollCounts() map[topology.NodeID]int {
+// pollCounts starts a pass if one is due, and returns the latest one under the current map, or nil.
+func (c *referenceCounter) pollCounts(silentNodes []topology.NodeID) *referenceScan {
 	clusterMap := c.env.Topology.Map()
 	isCurrent := c.completed != nil && c.completed.clusterMap == clusterMap
 	if c.running == nil && (!isCurrent || c.env.Now() >= c.nextPassAt) {
 		if shardIndexes := c.lease.ListLocalShards(); len(shardIndexes) == countShardsByNode(clusterMap)[c.env.Self] {
 			c.running = &referenceScan{clusterMap: clusterMap, startedAt: c.env.Now(), counts: map[topology.NodeID]int{}, shardIndexes: shardIndexes}
+			c.running.quorumShards = c.listQuorumShards(silentNodes)
 			c.env.Post(c.continuePass)
 		}
 	}
 	if !isCurrent {
 		return nil
 	}
-	return c.completed.counts
+	return c.completed
 }
 
 func (c *referenceCounter) continuePass() {
@@ -106,10 +111,13 @@ func (c *referenceCounter) continuePass() {
 		}
 		pass.countSegment(next.segment)
 	}
-	if len(pass.shardIndexes) == 0 {
-		c.running, c.completed, c.nextPassAt = nil, pass, c.env.Now()+min(c.env.Now()-pass.startedAt, maxPassDelay)
-	} else {
+	switch {
+	case len(pass.shardIndexes) > 0:
 		c.scanPage(pass)
+	case len(pass.quorumShards) > 0 && pass.mayCompleteDrain():
+		c.scanQuorumPage(pass)
+	default:
+		c.running, c.completed, c.nextPassAt = nil, pass, c.env.Now()+min(c.env.Now()-pass.startedAt, maxPassDelay)
 	}
 }
 
@@ -142,7 +150,7 @@ func (c *referenceCounter) listReferences(stored lease.StoredRegister) (referenc
 		references = append(references, reference{stream: stored.Stream, segment: *stored.Record.Open, revision: stored.Accepted})
 	}
 	for _, sealed := range stored.Record.Sealed {
-		if !c.lease.HasLocalDescriptor(stored.Stream, sealed.End) {
+		if c.running.isScanningQuorum || !c.lease.HasLocalDescriptor(stored.Stream, sealed.End) {
 			references = append(references, reference{stream: stored.Stream, segment: sealed, revision: stored.Accepted})
 		}
 	}
@@ -155,9 +163,9 @@ func (c *referenceCounter) listReferences(stored lease.StoredRegister) (referenc
 func (c *referenceCounter) confirmNextRegister(pass *referenceScan) {
 	stored := pass.unconfirmed[0]
 	pass.unconfirmed = pass.unconfirmed[1:]
-	finish := func(err error) {
+	finish := func(isResolved bool) {
 		for _, node := range pass.clusterMap.Nodes {
-			if err != nil && node.State != topology.NodeActive {
+			if !isResolved && node.State != topology.NodeActive {
 				pass.counts[node.ID]++
 			}
 		}
@@ -168,13 +176,14 @@ func (c *referenceCounter) confirmNextRegister(pass *referenceScan) {
 			for _, chosen := range page {
 				pass.pending = append(pass.pending, reference{stream: stored.Stream, segment: chosen})
 			}
-			finish(err)
+			finish(err == nil)
 		})
 		return
 	}
 	c.records.ResolveRecord(stored.Stream, func(chosen record.Record, err error) {
 		pass.pending = append(pass.pending, c.listReferences(lease.StoredRegister{Stream: stored.Stream, Accepted: chosen.Revision, Record: &chosen})...)
-		finish(err)
+		// A silent acceptor with an old map could still complete a record that the later one hides.
+		finish(err == nil && (!pass.isScanningQuorum || !stored.Accepted.IsAfter(chosen.Revision)))
 	})
 }
 

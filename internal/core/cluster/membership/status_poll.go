@@ -23,6 +23,8 @@ type statusRequest struct {
 	Loss *lease.PendingLoss `cbor:"4,keyasint,omitempty"`
 	// AcceptsDataLoss, with Loss, lets the receiver vote whatever it has lost.
 	AcceptsDataLoss bool `cbor:"5,keyasint,omitempty"`
+	// SilentNodes did not answer the sender's previous poll. With CountsSegments, their shards are counted at a majority.
+	SilentNodes []topology.NodeID `cbor:"10,keyasint,omitempty"`
 }
 
 // statusReply is sent only by a node that has the request's map version and a working store.
@@ -35,6 +37,8 @@ type statusReply struct {
 	BaseBoot topology.BootID `cbor:"4,keyasint,omitempty"`
 	// Loss answers statusRequest.Loss. An earlier release sends the other fields instead.
 	Loss *lossReport `cbor:"5,keyasint,omitempty"`
+	// ConfirmedShards are the shards for which SegmentCounts covers every chosen value.
+	ConfirmedShards []int `cbor:"10,keyasint,omitempty"`
 }
 
 func (*statusRequest) Route() env.Route { return env.Route{Kind: 150} }
@@ -66,7 +70,9 @@ func (s *Service) serveStatus(_ env.Sender, request *statusRequest, respond func
 		}
 	}
 	if request.CountsSegments {
-		reply.SegmentCounts = s.references.pollCounts()
+		if scan := s.references.pollCounts(request.SilentNodes); scan != nil {
+			reply.SegmentCounts, reply.ConfirmedShards = scan.counts, scan.confirmedShards
+		}
 	}
 	s.lease.WaitUntilSynced(func() { respond(reply) })
 }
@@ -100,8 +106,11 @@ func (s *Service) listPrefetchShards(clusterMap *topology.Map) map[topology.Node
 func (s *Service) pollStatus(countsSegments bool, done func(*statusPoll)) {
 	prefetchShards := s.listPrefetchShards(s.env.Topology.Map())
 	s.pollNodes(slices.Sorted(maps.Keys(prefetchShards)), func(node topology.NodeID) (statusRequest, time.Duration) {
-		return statusRequest{PrefetchShards: prefetchShards[node], CountsSegments: countsSegments}, statusTimeout
-	}, done)
+		return statusRequest{PrefetchShards: prefetchShards[node], CountsSegments: countsSegments, SilentNodes: s.silentNodes}, statusTimeout
+	}, func(result *statusPoll) {
+		s.silentNodes = result.unresponsiveNodes
+		done(result)
+	})
 }
 
 func (s *Service) pollNodes(nodes []topology.NodeID, buildRequest func(topology.NodeID) (request statusRequest, timeout time.Duration), done func(*statusPoll)) {
@@ -148,15 +157,18 @@ func (p *statusPoll) countVoters(shardIndex int) (repliedCount, votingCount int)
 	})
 }
 
-// hasAllSegmentCounts reports whether every acceptor has counted. A majority would not do: at the
-// one member that it shares with a chosen value's majority, an unchosen value may hide that one.
+// hasAllSegmentCounts reports whether every acceptor has counted, except the silent ones of a confirmed shard.
 func (p *statusPoll) hasAllSegmentCounts() bool {
-	lacksCounts := func(node topology.NodeID) bool {
-		return !p.clusterMap.IsLost(node) && (p.replies[node] == nil || p.replies[node].SegmentCounts == nil)
+	for shardIndex, shard := range p.clusterMap.Shards {
+		_, confirmationCount := p.countReplies(shard.Group.Members, func(reply *statusReply) bool { return slices.Contains(reply.ConfirmedShards, shardIndex) })
+		lacksCounts := func(node topology.NodeID) bool {
+			return !p.clusterMap.IsLost(node) && (p.hasReply(node) && p.replies[node].SegmentCounts == nil || !p.hasReply(node) && confirmationCount == 0)
+		}
+		if shard.Move != nil || slices.ContainsFunc(shard.Group.Members, lacksCounts) {
+			return false
+		}
 	}
-	return !slices.ContainsFunc(p.clusterMap.Shards, func(shard topology.Shard) bool {
-		return shard.Move != nil || slices.ContainsFunc(shard.Group.Members, lacksCounts)
-	})
+	return true
 }
 
 // estimateSegmentCount returns about how many segments list node. It is 0 only if no acceptor has one.

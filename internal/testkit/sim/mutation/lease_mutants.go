@@ -293,4 +293,14 @@ var leaseMutants = []Mutant{
 		Original:    "votingCount >= shard.Group.CountMajority()",
 		Replacement: "votingCount >= 0*shard.Group.CountMajority()",
 	},
+	{
+		Name: "Removal count a silent acceptor's shards at a majority", File: "core/cluster/membership/status_poll.go", Test: "core/cluster/membership.TestUnchosenRecordHidesNoSegmentFromAMajority",
+		Original:    "confirmationCount == 0",
+		Replacement: "confirmationCount < 0",
+	},
+	{
+		Name: "Removal resolve an unchosen value", File: "core/cluster/membership/quorum_count.go", Test: "core/cluster/membership.TestUnchosenRecordHidesNoSegmentFromAMajority",
+		Original:    "!scanned.IsChosen",
+		Replacement: "false",
+	},
 }
