@@ -20,6 +20,9 @@ func openLockedFile(path string) (*os.File, error) {
 	return file, nil
 }
 
+// isLockHeld recognizes the failure of openLockedFile for a locked path.
+func isLockHeld(err error) bool { return errors.Is(err, syscall.EWOULDBLOCK) || isFileLocked(err) }
+
 // isFileLocked recognizes a sharing violation on an SMB mount.
 func isFileLocked(err error) bool { return errors.Is(err, syscall.EBUSY) }
 

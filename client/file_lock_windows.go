@@ -21,6 +21,9 @@ func openLockedFile(path string) (*os.File, error) {
 	return os.NewFile(uintptr(handle), path), nil
 }
 
+// isLockHeld recognizes the failure of openLockedFile for a locked path.
+func isLockHeld(err error) bool { return isFileLocked(err) }
+
 // isFileLocked includes ERROR_ACCESS_DENIED, with which a rename onto an open file fails.
 func isFileLocked(err error) bool {
 	return errors.Is(err, windows.ERROR_SHARING_VIOLATION) || errors.Is(err, windows.ERROR_LOCK_VIOLATION) ||

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"io"
 	"os"
+	"path/filepath"
 	"runtime"
 	"time"
 )
@@ -13,6 +14,8 @@ const (
 	// fileLockTimeout covers a virus scanner, an indexer or a backup program that holds a file open.
 	fileLockTimeout       = 30 * time.Second
 	fileLockRetryInterval = 10 * time.Millisecond
+	// directoryLockTimeout covers the exit of a killed publisher, which may have to finish a sync.
+	directoryLockTimeout = 5 * time.Second
 )
 
 // fileSystem holds the calls into which tests inject delays and errors.
@@ -33,8 +36,20 @@ func writeAtIndex(file *os.File, data []byte, index int64) error {
 
 // retryWhileLocked repeats operation for up to fileLockTimeout while another program locks its file.
 func retryWhileLocked(operation func() error) error {
+	return retryOperation(fileLockTimeout, isFileLocked, operation)
+}
+
+func lockDirectory(directory string) (lockFile *os.File, err error) {
+	err = retryOperation(directoryLockTimeout, isLockHeld, func() error {
+		lockFile, err = openLockedFile(filepath.Join(directory, lockFileName))
+		return err
+	})
+	return lockFile, err
+}
+
+func retryOperation(timeout time.Duration, isTemporary func(error) bool, operation func() error) error {
 	for startedAt := time.Now(); ; time.Sleep(fileLockRetryInterval) {
-		if err := operation(); !isFileLocked(err) || time.Since(startedAt) >= fileLockTimeout {
+		if err := operation(); !isTemporary(err) || time.Since(startedAt) >= timeout {
 			return err
 		}
 	}

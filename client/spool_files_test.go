@@ -139,3 +139,17 @@ func TestPermanentFileLockFailsAfterTheTimeout(t *testing.T) {
 		require.Equal(t, fileLockTimeout, time.Since(startedAt))
 	})
 }
+
+func TestSpoolWaitsForTheExitOfItsPreviousPublisher(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		directory, closed := t.TempDir(), make(chan error, 1)
+		previous, err := openSpool(unsyncedFileSystem, directory, "news")
+		require.NoError(t, err)
+		time.AfterFunc(time.Second, func() { closed <- previous.close(false) })
+		next, err := openSpool(unsyncedFileSystem, directory, "news")
+		require.NoError(t, <-closed)
+		require.NoError(t, err)
+		require.NoError(t, next.close(false))
+	})
+}

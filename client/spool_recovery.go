@@ -14,7 +14,7 @@ func openSpool(files fileSystem, directory, stream string) (*spool, error) {
 	if err := os.MkdirAll(directory, 0o700); err != nil {
 		return nil, err
 	}
-	lockFile, err := openLockedFile(filepath.Join(directory, lockFileName))
+	lockFile, err := lockDirectory(directory)
 	if err != nil {
 		return nil, fmt.Errorf("lock the directory, which only one publisher may use: %w", err)
 	}

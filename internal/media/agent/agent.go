@@ -11,6 +11,7 @@ import (
 	"strings"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -29,6 +30,8 @@ const (
 	pollInterval    = 10 * time.Millisecond
 	// maxPriorSilence is how much of silenceTimeout may precede the new connection.
 	maxPriorSilence = silenceTimeout / 2
+	// addressTimeout covers the exit of a killed agent, which holds its port until then.
+	addressTimeout = 5 * time.Second
 )
 
 var (
@@ -64,6 +67,14 @@ func Listen(rawURL string) (media.Listener, error) {
 			return nil, fmt.Errorf("the %s is empty; omit the parameter to admit every encoder", name)
 		}
 	}
+	for deadline := time.Now().Add(addressTimeout); ; time.Sleep(pollInterval) {
+		if listener, err := openListener(parsed, parameters); !errors.Is(err, syscall.EADDRINUSE) || time.Now().After(deadline) {
+			return listener, err
+		}
+	}
+}
+
+func openListener(parsed *url.URL, parameters url.Values) (media.Listener, error) {
 	if parsed.Scheme == "srt" {
 		return srt.Listen(parsed.Host, parameters.Get("passphrase"))
 	}
