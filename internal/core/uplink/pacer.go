@@ -39,7 +39,8 @@ func (p *pacer) recordSend(transferTime, roundTrip time.Duration) {
 	}
 }
 
-// shouldPace requires a lasting backlog, because only then is the measured rate that of the link.
+// shouldPace requires a lasting backlog, because only then is the measured rate that of the link. It also
+// requires loss: a link without any has no shallow queue, and its rate should double in each round trip.
 func (s *Scheduler) shouldPace(now time.Duration, p *path) bool {
-	return p.targetCount > burstConnections && len(s.unsent) > 0 && now-max(s.unsent[0].addedAt, s.throttledAt, p.silentAt) > p.getExpectedAge()
+	return now < p.lossyUntil && p.targetCount > burstConnections && len(s.unsent) > 0 && now-max(s.unsent[0].addedAt, s.throttledAt, p.silentAt) > p.getExpectedAge()
 }
