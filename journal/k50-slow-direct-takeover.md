@@ -1,4 +1,4 @@
-# K50: a takeover can outlast libsrt's connect timeout (open)
+# K50: a takeover can outlast libsrt's connect timeout (partly open)
 
 **Found by** a model that read direct-takeover.md. A direct encoder waits up to 20 s for its previous connection's backlog, and libsrt gives up after 3 s.
 
@@ -15,4 +15,17 @@ Both replace a failure that the encoder sees with a silent loss. The second woul
 
 **Test.** `TestKnownIssueSlowTakeoverFitsTheDefaultConnectTimeout`.
 
+## Waits that were removed
+
 An SRT caller [no longer waits](k290-absent-backlog.md) for an encoder that is only slow.
+
+[K73's wait](k73-draining-socket.md) for frames that are still on the encoder's host also held a backup on another host, for up to 20 s.
+If the primary was live on a link below its bitrate, an SRT backup with the default timeout could never connect. That wait is for the same
+encoder's next connection, so the probe reply now has the encoder's address. From another address, an SRT caller ignores the estimate, and
+an RTMP caller waits only for a busy link. Both still wait for all that the node has received.
+See `TestCallerFromAnotherHostDoesNotWaitForASlowEncoder`.
+
+**Cost.** Such a caller fences the unsent frames of an encoder that has closed, as in 39bfb1f.
+
+An end, and an RTMP caller from the same address, still wait for a slow encoder. A ping would tell it from a closed one, but
+[resets the closed socket](k64-rtmp-acknowledgement.md) and so loses its frames.

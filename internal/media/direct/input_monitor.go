@@ -36,6 +36,8 @@ type inputProbeReply struct {
 	Backlog   time.Duration `cbor:"5,keyasint,omitempty"`
 	// IsBetweenMessages is set if the connection is known to wait with no part of a message.
 	IsBetweenMessages bool `cbor:"6,keyasint,omitempty"`
+	// Host is the IP address of the encoder. Earlier releases omit it.
+	Host []byte `cbor:"7,keyasint,omitempty"`
 }
 
 func (*inputProbe) Route() env.Route      { return env.Route{Kind: 84, Lane: env.LaneControl} }

@@ -1,6 +1,7 @@
 package direct
 
 import (
+	"bytes"
 	"cmp"
 	"time"
 
@@ -44,9 +45,9 @@ type watchLimits struct {
 	total time.Duration
 	// awaitsSilentNode continues the watch while the publisher's node does not answer.
 	awaitsSilentNode bool
-	// requiresBusyLink takes a publisher that is behind real time for a slow encoder, unless its link is seen
-	// to be busy. That fails behind a proxy that queues whole messages, so only a caller that cannot wait sets it.
-	requiresBusyLink bool
+	// callerHost and isSRTCaller describe the connection that waits, if there is one.
+	callerHost  []byte
+	isSRTCaller bool
 }
 
 // inputWatch derives a publisherState from probe replies. Its only clock is the time for which the
@@ -96,12 +97,23 @@ func (w *inputWatch) addReply(reply inputProbeReply) (state publisherState, isDe
 	}
 }
 
+// detectBacklog reports whether to wait for an RTMP publisher that is behind real time. It is slow, or has
+// a backlog on its own host. A proxy that queues whole messages makes even the latter's link look idle, so
+// the wait is the longer, the likelier it is that the caller is the same encoder after its close.
 func (w *inputWatch) detectBacklog(reply inputProbeReply) bool {
 	if w.replyCount++; reply.IsBetweenMessages {
 		w.idleReplyCount++
 	}
 	isLinkIdle := 100*w.idleReplyCount >= minIdlePercent*w.replyCount
-	return reply.MediaTime < w.backlogEnd && (!w.limits.requiresBusyLink || !isLinkIdle)
+	isOtherHost := w.limits.callerHost != nil && reply.Host != nil && !bytes.Equal(w.limits.callerHost, reply.Host)
+	switch {
+	case reply.MediaTime >= w.backlogEnd, isOtherHost && w.limits.isSRTCaller: // libsrt gives up after 3 s.
+		return false
+	case isOtherHost || w.limits.isSRTCaller:
+		return !isLinkIdle
+	default:
+		return true
+	}
 }
 
 func (w *inputWatch) addWait(wait time.Duration) {

@@ -10,6 +10,8 @@ import (
 	"github.com/covey-live/baton/protocol"
 )
 
+var encoderHost, otherHost = []byte{192, 0, 2, 1}, []byte{192, 0, 2, 2}
+
 // watchSlowEncoder starts a watch 6 s after an encoder that delivers two thirds of real time.
 func watchSlowEncoder(limits watchLimits, inputDuration time.Duration, isBetweenMessages bool) publisherState {
 	var progress inputProgress
@@ -18,7 +20,7 @@ func watchSlowEncoder(limits watchLimits, inputDuration time.Duration, isBetween
 		elapsed := time.Since(startTime)
 		progress.addChunk(protocol.ChunkHeader{Offset: protocol.Offset(elapsed.Milliseconds()), Length: 1, Timestamp: elapsed * 2 / 3})
 		reply := progress.buildReply()
-		reply.HasSession, reply.InputWait = reply.MediaTime < inputDuration, elapsed
+		reply.HasSession, reply.InputWait, reply.Host = reply.MediaTime < inputDuration, elapsed, encoderHost
 		if reply.IsBetweenMessages = isBetweenMessages; elapsed < 6*time.Second {
 			continue
 		}
@@ -42,10 +44,29 @@ func TestBacklogOfAClosedEncoderIsNotTakenForACompetitor(t *testing.T) {
 func TestSRTCallerWaitsForABusyLinkButNotForASlowEncoder(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		limits := handoverLimits
-		limits.requiresBusyLink = true
+		limits.callerHost, limits.isSRTCaller = encoderHost, true
 		require.Equal(t, publisherClosed, watchSlowEncoder(limits, 6*time.Second, false))
 		startTime := time.Now()
 		require.Equal(t, publisherSending, watchSlowEncoder(limits, time.Hour, true))
 		require.Less(t, time.Since(startTime), 7*time.Second)
 	})
+}
+
+func TestCallerFromAnotherHostDoesNotWaitForASlowEncoder(t *testing.T) {
+	for name, test := range map[string]struct {
+		callerHost                          []byte
+		isSRTCaller, isLinkIdle, shouldWait bool
+	}{
+		"RTMP, same host, idle link":  {encoderHost, false, true, true},
+		"RTMP, other host, idle link": {otherHost, false, true, false},
+		"RTMP, other host, busy link": {otherHost, false, false, true},
+		"SRT, other host, busy link":  {otherHost, true, false, false},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			limits, startTime := handoverLimits, time.Now()
+			limits.callerHost, limits.isSRTCaller = test.callerHost, test.isSRTCaller
+			require.Equal(t, publisherSending, watchSlowEncoder(limits, time.Hour, test.isLinkIdle), name)
+			require.Equal(t, test.shouldWait, time.Since(startTime) > 7*time.Second, name)
+		})
+	}
 }

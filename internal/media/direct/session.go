@@ -60,6 +60,7 @@ func (h *handler) startSession(hello ingest.Hello, request media.Request) (*sess
 			if reply.InputWait = request.InputWait.GetElapsed(); request.Conn == nil {
 				reply.Backlog = 0 // An SRT caller sends nothing after its close.
 			}
+			reply.Host = hello.Address
 			reply.IsBetweenMessages = request.IsBetweenMessages != nil && request.IsBetweenMessages.Load()
 			return reply
 		}

@@ -65,10 +65,13 @@ func (t *takeover) runAttempt(ctx context.Context) (*session, error) {
 		return nil, errEncoderLeft
 	}
 	attributes := record.SessionAttributes{ReconnectWindow: reconnectWindow, Annotation: encodeHistory(history), KeyGeneration: t.keyGeneration}
-	address := proxy.ParseHost(t.request.RemoteAddress.String()).AsSlice()
-	s, err := t.startSession(ingest.Hello{Stream: t.request.Stream, Protocol: t.request.Protocol, Address: address, State: state, Attributes: attributes}, t.request)
+	s, err := t.startSession(ingest.Hello{Stream: t.request.Stream, Protocol: t.request.Protocol, Address: t.getHost(), State: state, Attributes: attributes}, t.request)
 	s.hasEarlierInput = !t.firstRecord.Ended && s.written > t.firstRecord.StartOffset
 	return s, err
+}
+
+func (t *takeover) getHost() []byte {
+	return proxy.ParseHost(t.request.RemoteAddress.String()).AsSlice()
 }
 
 // createArbitratedSession returns once the current session of the stream, if any, may be fenced.
@@ -82,7 +85,7 @@ func (t *takeover) createArbitratedSession(ctx context.Context) (state ingest.Re
 	}
 	rules := arbitration{stream: t.request.Stream, previous: previous, isStale: t.isStale(previous)}
 	limits := rules.getLimits()
-	limits.requiresBusyLink = t.request.Protocol == "srt" // libsrt gives up after 3 s.
+	limits.callerHost, limits.isSRTCaller = t.getHost(), t.request.Protocol == "srt"
 	publisher, err := host.Await(ctx, t.Loop, func(done func(publisherState, error)) {
 		t.Monitor.watchPublisher(previous, limits, func(publisher publisherState) { done(publisher, nil) })
 	})
