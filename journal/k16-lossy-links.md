@@ -26,7 +26,7 @@ disagrees: there the median on the first link rose from 1.5 to 3.8 s. That was n
 
 The factor now [grows with the round trip](k560-pacing-on-a-long-round-trip.md) above 40 ms.
 
-**Cost:** the worst ack delay in `cellular-churn.yaml` [rose](k600-pacing-after-a-drop.md) from about 1.9 to 2.8 s.
+Pacing [now also requires loss](k600-pacing-after-a-drop.md), because it delayed the backlog of a clean link.
 
 **Still open:** a queue of 5 ms holds little more than one piece, and the stream still falls behind. No byte is lost.
 

@@ -35,5 +35,3 @@ A trace shows that the five connections take over 1 MB at once, so the oldest ch
 | One connection | 426 | 761 | 619 |
 
 None but the last comes near 42c205a, and both that ran on real TCP resumed later. Nothing was changed.
-
-Since then, [pacing](k600-pacing-after-a-drop.md) has raised the worst delay of any stream in `cellular-churn.yaml` from about 1.9 to 2.8 s.
