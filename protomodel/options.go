@@ -103,6 +103,7 @@ var (
 	tokenlessHello       = defineOption("tokenlessHello")
 	noAttemptInRecord    = defineOption("noAttemptInRecord")
 	singleRefusalIsFinal = defineOption("singleRefusalIsFinal")
+	raiseFirstTokenEpoch = defineOption("raiseFirstTokenEpoch")
 	expirePendingLoss    = defineOption("expirePendingLoss")
 
 	// Additional invariants, and one fault outside the fault model.

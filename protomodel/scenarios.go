@@ -45,6 +45,12 @@ var acceptorScenarios = map[string]acceptorConfig{
 	"B3-move-deep":       {GroupSize: 3, Epochs: []uint8{1, 2, 2}, RestartCount: 5, Reader: true, Snapshots: true, Move: true},
 }
 
+var sessionScenarios = map[string]sessionConfig{
+	"C":           {HelloCount: 4, MaxEpoch: 4},
+	"C-seal":      {HelloCount: 3, MaxEpoch: 4, HasSeal: true},
+	"C-seal-deep": {HelloCount: 4, MaxEpoch: 5, HasSeal: true},
+}
+
 // runScenario searches the model that specification names, as SCENARIO[:OPTION,OPTION...].
 func runScenario(specification string, limits Limits) (Result, error) {
 	name, optionList, _ := strings.Cut(specification, ":")
@@ -60,8 +66,9 @@ func runScenario(specification string, limits Limits) (Result, error) {
 		config.Options = options
 		return runSearch(&config, limits)
 	}
-	if name == "C" {
-		return runSearch(&sessionConfig{Options: options, HelloCount: 4, MaxEpoch: 4}, limits)
+	if config, found := sessionScenarios[name]; found {
+		config.Options = options
+		return runSearch(&config, limits)
 	}
 	if name == "J" {
 		return runSearch(&joinConfig{options}, limits)

@@ -28,6 +28,9 @@ type Claim struct {
 	// IsTentative, with HasPrecedence, makes nobody yield yet. A new session fences nothing before it has
 	// a majority, and would otherwise keep its precedence at a minority after a refusal.
 	IsTentative bool `cbor:"23,keyasint,omitempty"`
+	// FirstTokenEpoch is set for a token that precedes the session's first Resume. Unlike TokenEpoch it is never
+	// raised. A record of another session does not refuse it after only conditional takeovers.
+	FirstTokenEpoch protocol.Epoch `cbor:"74,keyasint,omitempty"`
 }
 
 // HasRevokedKey reports whether stored refuses KeyGeneration.
@@ -53,6 +56,8 @@ func (c Claim) IsRefusedBy(stored record.Record) bool {
 		return false
 	case c.Session == stored.Session:
 		return stored.Attempt > c.Attempt
+	case c.FirstTokenEpoch >= stored.GetMinTokenEpoch(): // L4: a seal replaces no session
+		return false
 	default:
 		return stored.Revision.Epoch > c.TokenEpoch
 	}

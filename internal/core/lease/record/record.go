@@ -91,6 +91,8 @@ type Record struct {
 	AwaitsFirstByte bool `cbor:"52,keyasint,omitempty"`
 	// HasDataLoss is set if no replica had some committed bytes of Session when their segment was sealed.
 	HasDataLoss bool `cbor:"53,keyasint,omitempty"`
+	// MinTokenEpoch is set by a conditional takeover, such as an expiry or a timeout. Use GetMinTokenEpoch.
+	MinTokenEpoch *protocol.Epoch `cbor:"74,keyasint,omitzero"`
 }
 
 // HasEmptySessionAt reports whether no broadcast has been open since SessionEpoch, if the log reaches end.
@@ -111,6 +113,15 @@ func (r Record) GetConditionEpoch(end protocol.Offset) protocol.Epoch {
 // earlier release drops MinKeyGeneration, so the key's own register remains the lasting revocation.
 func (r Record) GetMinKeyGeneration() uint64 {
 	return max(r.MinKeyGeneration, r.Attributes.KeyGeneration)
+}
+
+// GetMinTokenEpoch returns the epoch below which a new session's token is obsolete (L4): at least that of the
+// latest takeover for an encoder, an end, a deletion or a key reset.
+func (r Record) GetMinTokenEpoch() protocol.Epoch {
+	if r.MinTokenEpoch != nil {
+		return *r.MinTokenEpoch
+	}
+	return r.Revision.Epoch
 }
 
 // Exists reports whether the stream ever had an owner.

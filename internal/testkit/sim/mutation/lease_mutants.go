@@ -88,6 +88,16 @@ var leaseMutants = []Mutant{
 		Replacement: "return false",
 	},
 	{
+		Name: "L4 only a conditional takeover spares earlier tokens", File: "core/ingest/takeover.go", Test: "testkit/sim.TestSealKeepsANewSessionRefused",
+		Original:    "t.isConditional() { // L4",
+		Replacement: "true { // L4",
+	},
+	{
+		Name: "L4 a new session leaves an epoch unused", File: "core/ingest/takeover.go", Test: "testkit/sim.TestSealDoesNotReplaceANewSession",
+		Original:    "return t.base.Revision.Epoch + 1",
+		Replacement: "return 0",
+	},
+	{
 		Name: "L4 refuse a stale attempt", File: "core/lease/client.go", Test: "testkit/sim.TestLateHelloDoesNotDisturbTheLiveOwner",
 		Original:    "return stored.Attempt > c.Attempt",
 		Replacement: "return false",
