@@ -1,0 +1,32 @@
+package sim
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/covey-live/baton/internal/core/cluster/topology"
+)
+
+// a/1 is in the nearest majority of b/1, whose rounds are four times as fast.
+func TestRequestAndNearbyReconnectDoNotStarveEachOther(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(300) {
+		require.NoError(t, recoverViolation(func() {
+			state := startScript(seed, 5, "")
+			state.Network.Latency = 60 * time.Millisecond
+			for index, node := range []topology.NodeID{"a/1", "c/1", "d/1", "e/1"} {
+				state.Network.SetLatency("b/1", node, time.Duration(min(10+5*index, 20))*time.Millisecond)
+			}
+			state.continueScript("run 3s\nconnect b => resumed=0\nappend b => acked=100")
+			state.connections["b"].encoder.attempt += uint32(seed / 3 % 2) // One Hello was lost.
+			state.runLine([]string{"end", "delete", "reset-key"}[seed%3] + " a wait=0 => pending")
+			state.RunFor(state.DrawDuration(700 * time.Millisecond))
+			result, _ := state.runCommand("connect b wait=2s")
+			require.Contains(t, []string{"resumed=100", "stream_ended"}, result, "seed %d", seed)
+			result, _ = state.runCommand("await-request wait=2s")
+			require.Contains(t, []string{resultOK, "key=2"}, result, "seed %d", seed)
+		}), "seed %d", seed)
+	}
+}
