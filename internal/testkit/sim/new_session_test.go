@@ -12,7 +12,9 @@ import (
 
 // interruptNewSession leaves the encoder "second" with a token, and without a takeover.
 func interruptNewSession(t *testing.T, prefix string) *scriptState {
-	state := newScriptState(ClusterConfig{Seed: 1, Map: world.NewMap(5, 1, 1), Options: engine.DefaultOptions(), EncodeMessages: true})
+	options := engine.DefaultOptions()
+	options.Repair.BroadcastTimeout = time.Minute
+	state := newScriptState(ClusterConfig{Seed: 1, Map: world.NewMap(5, 1, 1), Options: options, EncodeMessages: true})
 	state.continueScript(prefix + "\nconnect b encoder=second wait=0 => pending")
 	lost := state.connections["b"]
 	require.True(t, state.RunUntil(time.Second, func() bool { return lost.encoder.state.Session != 0 }))
