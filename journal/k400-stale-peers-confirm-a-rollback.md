@@ -12,5 +12,29 @@ Storing the versions at the peers was rejected: it adds a sync to each of their 
 
 **Cost.** A reboot causes an audit of the node's copies if a peer is down or has restarted meanwhile.
 
-**Limit.** Such a disk is audited and repaired, but after a reboot neither a peer nor [the witness](k570-unreported-rollbacks.md) has evidence of its loss,
-so `declare-lost` of another site does not ask for the flag meanwhile (`TestKnownIssueRollbackWithoutEvidenceMakesADeclarationNeedTheFlag`).
+## `declare-lost` after a rollback without evidence
+
+**Found by** a review of that fix (by a model). After a reboot, neither [the witness](k570-unreported-rollbacks.md) nor a restarted peer has
+evidence of a rollback, so `declare-lost` of the other holder of a segment needed no `--accept-data-loss`.
+
+**Causes.** The command took the absence of evidence for an intact disk. And the storage version rose only with audits, so even
+running peers missed a rollback that lost only open segments, or those of the last 100 s.
+
+**Fix.** A node that starts without its witness is *unconfirmed*, in later boots too, and a declaration of another site then needs the flag.
+That ends with an audit that includes open and unaudited segments, or with confirmations from peers that ran through the reboot: a majority of
+each group, or all its members outside the node's own site and the declared one. The version now also rises within a second of any append.
+
+| Other option | Why not |
+|---|---|
+| Require an audit after every reboot | The runbook's own case, a dead site and one reboot, has no quorum for an audit. |
+| Count the node itself in the majority | That is the first symptom: it and two stale peers are three of five. |
+| Peers store the versions that they heard | After its own restart, a peer cannot know how much it missed. |
+
+**Tests.** `TestRolledBackDiskMakesADeclarationNeedTheFlag` ("nobody knows"), and those in `internal/core/repair/reboot_test.go`.
+
+**Cost.** One register write per second on a node that stores chunks. If all sites lose power and one never returns, its declaration
+needs the flag, because the survivors' disks equal those of a history in which one was rolled back.
+
+**Limit.** If the declared site has been silent since the reboot, a rollback still passes when every confirming peer ran but was cut
+off ever since the snapshot, or when it loses only the last second or so before the crash. The survivors then have exactly the state of the runbook's
+case, so no rule can refuse one and accept the other.

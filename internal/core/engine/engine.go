@@ -99,7 +99,8 @@ func New(env *env.Env, chunks env.ChunkStore, registers env.RegisterStore, optio
 		Egress:    e.Egress,
 		Archive:   options.Archive,
 	}, options.Repair)
-	e.Membership.CountBacklog = e.Repair.CountScannedBacklog
+	e.Membership.CountBacklog, e.Membership.IsDiskConfirmed = e.Repair.CountScannedBacklog, e.Repair.IsDiskConfirmed
+	e.Membership.CheckErase = e.Repair.CheckErase
 	e.Time = clock.NewEstimator(e.Clock)
 	e.Broadcasts = broadcast.NewService(env, broadcast.Dependencies{
 		Lease:           leases,

@@ -11,7 +11,6 @@ import (
 	"github.com/covey-live/baton/internal/core/engine"
 	"github.com/covey-live/baton/internal/core/lease/record"
 	"github.com/covey-live/baton/internal/core/repair"
-	"github.com/covey-live/baton/internal/testkit/knownissue"
 	"github.com/covey-live/baton/internal/testkit/sim/world"
 )
 
@@ -91,16 +90,12 @@ func TestRolledBackDiskMakesADeclarationNeedTheFlag(t *testing.T) {
 		"a peer knows, and the snapshot is audited":   {3 * time.Minute, (*world.Node).Crash, false},
 		"a peer knows, and the snapshot is unaudited": {6 * time.Second, (*world.Node).Crash, false},
 		"only the witness knows":                      {3 * time.Minute, (*world.Node).KillProcess, true},
+		"nobody knows":                                {3 * time.Minute, (*world.Node).Crash, true},
 	} {
 		t.Run(name, func(t *testing.T) {
 			requireRefusalAfterRollback(t, test.snapshotDelay, test.stopNode, test.restartsPeer)
 		})
 	}
-}
-
-func TestKnownIssueRollbackWithoutEvidenceMakesADeclarationNeedTheFlag(t *testing.T) {
-	knownissue.ExpectFailure(t, "K400", "An error is expected but got nil")
-	requireRefusalAfterRollback(t, 3*time.Minute, (*world.Node).Crash, true)
 }
 
 // requireRefusalAfterRollback rolls back one of the two disks with a segment, and declares the other one lost.
@@ -224,4 +219,24 @@ func TestLossIsMarkedRepairedDuringAnUpgradeFromTheFirstRelease(t *testing.T) {
 	blocksRepair = false
 	c.waitUntil(isRepaired)
 	require.True(t, c.hasCopies(3))
+}
+
+func TestSecondDeclarationNeedsNoFlagOnceNothingDependsOnItsNode(t *testing.T) {
+	c := newClusterWithMap(t, world.NewMap(7, 1, 8))
+	sealed := c.publishSegments(1)
+	c.RunFor(3 * time.Minute)
+	first, second := c.GetNode(sealed.Replicas[0].Node), c.GetNode(sealed.Replicas[1].Node)
+	c.blockRepair()
+	first.Crash()
+	c.RunFor(5 * time.Second)
+	require.NoError(t, c.attemptDeclaration(first))
+	c.RunFor(time.Minute)
+	second.Crash()
+	c.RunFor(time.Minute)
+	require.ErrorContains(t, c.attemptDeclaration(second), "would span the sites")
+	c.Network.Filter = nil
+	c.RunFor(3 * time.Minute)
+	require.NoError(t, c.attemptDeclaration(second))
+	c.waitForCopies(3)
+	c.requireReadable(0)
 }

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"strings"
@@ -9,6 +10,7 @@ import (
 	"github.com/covey-live/baton/internal/core/cluster/membership"
 	"github.com/covey-live/baton/internal/core/cluster/topology"
 	"github.com/covey-live/baton/internal/core/engine"
+	"github.com/covey-live/baton/internal/core/lease/record"
 	"github.com/covey-live/baton/internal/testkit/sim/oracle"
 	"github.com/covey-live/baton/internal/testkit/sim/world"
 )
@@ -17,6 +19,8 @@ const (
 	// maxMembershipChanges keeps the cluster, and so the cost of its heartbeats, small.
 	maxMembershipChanges = 4
 	maxOperatorDelay     = time.Second
+	// overrideDelay is how long the operator waits for catch-ups, audits and repairs after a refusal.
+	overrideDelay = 10 * time.Second
 )
 
 func (f *injector) traceResult(err error) { f.Tracef("operator: membership command error=%v", err) }
@@ -65,6 +69,7 @@ func (f *injector) loseNodes(preferred *world.Node) {
 		f.loseNode(node)
 		f.retireNode(node)
 		f.scheduleReversal(func() {
+			var refusedAt time.Duration
 			acceptsDataLoss := false
 			f.repeatCommand(
 				func(current *topology.Map) bool { return current.IsLost(node.ID) },
@@ -72,7 +77,8 @@ func (f *injector) loseNodes(preferred *world.Node) {
 					service.DeclareLost([]topology.NodeID{node.ID}, acceptsDataLoss, func(err error) {
 						f.traceResult(err)
 						if f.isStopped && err != nil && strings.Contains(err.Error(), "--accept-data-loss") {
-							acceptsDataLoss = acceptsDataLoss || f.hasUnrestoredLoss(node.Site)
+							refusedAt = cmp.Or(refusedAt, f.Now())
+							acceptsDataLoss = acceptsDataLoss || f.Now() >= refusedAt+overrideDelay && f.admitOverride(node)
 						}
 					})
 				})
@@ -80,14 +86,45 @@ func (f *injector) loseNodes(preferred *world.Node) {
 	}
 }
 
-// hasUnrestoredLoss reports whether a fault has damaged or destroyed a disk outside excludedSite, and the
-// cluster has not yet confirmed its repair. Only then does the operator override the refusal of a
-// declaration; any other lasting refusal violates progress. The oracle allows no loss in either case.
-func (f *injector) hasUnrestoredLoss(excludedSite string) bool {
+// admitOverride reports whether the operator may override the refused declaration of lost. That takes a fault in
+// another site whose repair or audit cannot end without the declaration. Any other lasting refusal violates
+// progress. The oracle allows no loss in either case.
+func (f *injector) admitOverride(lost *world.Node) bool {
+	if !f.isBlockedByDestroyedNode() {
+		return false
+	}
+	var siteNodes []topology.NodeID
+	for _, node := range f.listSiteNodes(lost.Site) {
+		siteNodes = append(siteNodes, node.ID)
+	}
+	for _, node := range f.Nodes {
+		switch member, _ := f.oracle.GetLatestMap().FindNode(node.ID); {
+		case node.Site == lost.Site:
+			continue
+		case member.IsUnrepaired():
+			f.oracle.Counters["overrides_for_unrepaired_site"]++
+		case !node.IsRunning():
+			continue
+		case f.damagedDisks[node] && f.GetEngine(node).Lease.MayLackData():
+			f.oracle.Counters["overrides_for_unrestored_disk"]++
+		case f.GetEngine(node).Lease.GetBaseBoot() != f.firstBoots[node] && !f.GetEngine(node).Repair.IsDiskConfirmed(siteNodes):
+			f.oracle.Counters["overrides_for_unconfirmed_disk"]++
+		default:
+			continue
+		}
+		return true
+	}
+	return false
+}
+
+// isBlockedByDestroyedNode reports whether a catch-up or the recovery of an open segment may await such a node.
+func (f *injector) isBlockedByDestroyedNode() bool {
+	isDestroyed := func(replica record.Replica) bool { return f.isDestroyed(f.GetNode(replica.Node)) }
 	return slices.ContainsFunc(f.Nodes, func(node *world.Node) bool {
-		member, _ := f.oracle.GetLatestMap().FindNode(node.ID)
-		isUnrestored := node.IsRunning() && f.damagedDisks[node] && f.GetEngine(node).Lease.MayLackData()
-		return node.Site != excludedSite && (member.IsUnrepaired() || isUnrestored)
+		return node.IsRunning() && (!f.isCaughtUp(node) || slices.ContainsFunc(f.streams, func(stream *streamWorkload) bool {
+			open := f.GetEngine(node).Lease.GetLocalRecord(stream.Name).Open
+			return open != nil && slices.ContainsFunc(open.Replicas, isDestroyed)
+		}))
 	})
 }
 

@@ -62,6 +62,8 @@ func newClusterWithMap(t *testing.T, seed uint64, initialMap *topology.Map) *tes
 		records.Histories = broadcast.NewService(node.Env, broadcast.Dependencies{Lease: leases, Time: clock.NewEstimator(clock.NewService(node.Env, monitor))})
 		c.nodes[node.ID] = testNode{Service: membership.NewService(node.Env, leases, testMonitor{monitor, c}, records), lease: leases}
 		c.nodes[node.ID].CountBacklog = func(done func(repair.Backlog, bool)) { done(c.backlog, true) }
+		c.nodes[node.ID].IsDiskConfirmed = func([]topology.NodeID) bool { return true }
+		c.nodes[node.ID].CheckErase = func(_ []topology.NodeID, done func([]string)) { done([]string{"no copy is counted"}) }
 	}})
 	c.RunFor(time.Second)
 	return c

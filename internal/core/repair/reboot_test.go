@@ -1,0 +1,110 @@
+package repair_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/covey-live/baton/internal/core/cluster/topology"
+	"github.com/covey-live/baton/internal/core/engine"
+	"github.com/covey-live/baton/internal/core/lease/record"
+	"github.com/covey-live/baton/internal/testkit/sim/world"
+)
+
+func TestLaterStartsDoNotConfirmAnUndetectedRollback(t *testing.T) {
+	for name, stopNode := range map[string]func(*world.Node){"reboot": (*world.Node).Crash, "process restart": (*world.Node).KillProcess} {
+		t.Run(name, func(t *testing.T) {
+			c := newClusterWithMap(t, world.NewMap(3, 1, 2))
+			restored, holder, absent := c.Nodes[0], c.Nodes[1], c.Nodes[2]
+			absent.Crash()
+			c.RunFor(20 * time.Second)
+			snapshot := restored.Disk.TakeSnapshot()
+			c.publishSegments(1)
+			holder.Crash()
+			restored.Crash()
+			restored.Disk.RestoreSnapshot(snapshot)
+			c.RunFor(time.Second)
+			absent.Start()
+			for range 3 {
+				restored.Start()
+				c.RunFor(time.Minute)
+				require.ErrorContains(t, c.attemptDeclaration(holder), "[a/1 c/1] may have lost data: they rebooted")
+				stopNode(restored)
+			}
+		})
+	}
+}
+
+func TestRollbackOfAnOpenSegmentMakesADeclarationNeedTheFlag(t *testing.T) {
+	c := newClusterWithMap(t, world.NewMap(3, 1, 2))
+	holder, restored := c.Nodes[0], c.Nodes[1]
+	c.Nodes[2].Disk.IsFull = true
+	c.RunFor(5 * time.Second)
+	snapshot := restored.Disk.TakeSnapshot()
+	c.openSegment(record.SessionAttributes{})
+	c.RunFor(2 * time.Second)
+	holder.Crash()
+	restored.Crash()
+	restored.Disk.RestoreSnapshot(snapshot)
+	restored.Start()
+	c.RunFor(time.Minute)
+	require.ErrorContains(t, c.attemptDeclaration(holder), "[b/1] may have lost data that is not restored")
+}
+
+func TestStaleMinorityDoesNotConfirmARebootedDisk(t *testing.T) {
+	c := newCluster(t)
+	restored, holder, restarted := c.Nodes[0], c.Nodes[1], c.Nodes[2]
+	c.Network.Isolate(c.Nodes[3].ID)
+	c.Network.Isolate(c.Nodes[4].ID)
+	restarted.Disk.IsFull = true
+	c.RunFor(20 * time.Second)
+	snapshot := restored.Disk.TakeSnapshot()
+	c.publishSegments(1)
+	holder.Crash()
+	restored.Crash()
+	restarted.KillProcess()
+	restored.Disk.RestoreSnapshot(snapshot)
+	c.RunFor(time.Second)
+	c.Network.Heal()
+	restored.Start()
+	restarted.Start()
+	c.RunFor(3 * time.Minute)
+	require.ErrorContains(t, c.attemptDeclaration(holder), "[a/1] may have lost data: they rebooted")
+}
+
+func TestAuditConfirmsTheDisksAfterAPowerLoss(t *testing.T) {
+	c := newCluster(t)
+	c.publishSegments(1)
+	for _, node := range c.Nodes {
+		node.Crash()
+	}
+	c.RunFor(time.Second)
+	for _, node := range c.Nodes {
+		node.Start()
+	}
+	c.RunFor(30 * time.Second)
+	c.Nodes[0].Crash()
+	c.Nodes[1].KillProcess()
+	c.Nodes[1].Start()
+	c.RunFor(5 * time.Second)
+	require.NoError(t, c.attemptDeclaration(c.Nodes[0]))
+}
+
+func TestFlagRecoversFromAPowerLossThatDestroyedASite(t *testing.T) {
+	c := newClusterWithMap(t, world.NewMap(3, 1, 2))
+	c.openSegment(record.SessionAttributes{})
+	for _, node := range c.Nodes {
+		node.Crash()
+	}
+	c.RunFor(time.Second)
+	c.Nodes[1].Start()
+	c.Nodes[2].Start()
+	c.RunFor(30 * time.Second)
+	require.ErrorContains(t, c.attemptDeclaration(c.Nodes[0]), "[b/1 c/1] may have lost data: they rebooted")
+	c.runOperation(func(e *engine.Engine, done func(error)) {
+		e.Membership.DeclareLost([]topology.NodeID{c.Nodes[0].ID}, true, done)
+	})
+	c.RunFor(30 * time.Second)
+	c.requireReadable(0)
+}
