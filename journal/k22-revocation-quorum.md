@@ -1,17 +1,33 @@
-# K22: a restart needs the revocation list's quorum (open)
+# K22: a restart needed the revocation list's quorum
 
-**Found by** a model that read credentials.md. A node that restarts while one particular shard has no quorum serves no stream.
+**Found by** a model that read credentials.md. A node that restarted while one particular shard had no quorum served no stream:
+0 of 24, with two of four sites down.
 
-**Cause.** Its copy of the list may lack a confirmed revocation, and only a majority of that shard can rule that out.
+**Cause.** Only a majority of that shard could show that a copy lacks no confirmed revocation.
 
-**Options, none built.**
+This bug and [K31](k31-missed-revocation.md) have one fix. A node cannot tell three dead acceptors from three that are cut off and store a
+revocation. If it serves in the first case, that revocation must not be confirmed in the second. The two former expected-failure tests required both.
 
-| Option | Flaw |
+| Option | Result |
 |---|---|
-| Trust a copy that the witness has verified | A revocation may have been confirmed while the process was down. |
-| Take the list from a running peer | That peer may have missed the notice, and been cut off since. |
-| Store each revocation on a majority of every shard | One blocked shard would then prevent every revocation, and earlier releases would not do it. |
+| Trust a copy that the witness has verified, or that of one running peer | Accepts revoked tokens. |
+| Refuse tokens after 30 s without a read | Three dead nodes would stop every stream. |
+| Confirm at a majority of every shard, and verify with any one | Two cut-off nodes could keep a leaked token alive. |
+| Confirm at a majority of all nodes | The loss of a large site, or added nodes that never started, would fail every revocation. |
+| Confirm at over two thirds of the shards, and verify with one third (R1 to R3) | Chosen. It tolerates what the shards tolerate. With one half, the loss of half of the nodes would stop the rest or not, by the hashes. |
 
-The first two would accept revoked tokens, so the rule stays.
+A copy counts only once it has been verified since its node's last reboot, and since its group took over. A confirmation needs the same
+boots twice, for the reason that L5 asks its peers again.
 
-**Test.** `TestKnownIssueRestartNeedsNoQuorumOfTheRevocationList`.
+**Tests.** `TestRestartNeedsNoQuorumOfTheList`, `TestPartitionedNodesStopAcceptingTokens`, `TestRevocationIsNotConfirmedWhileMostNodesCanMissIt`,
+the others in freshness_test.go, five mutants, and 400 seeds of `TestConfirmedRevocationsHoldUnderRandomFaults`. On real processes, the restarted
+node served 13 of the 24 streams; about half of the shards have a quorum. The rules have no model in `protomodel`.
+
+**Cost.**
+
+- A revocation takes three more round trips and a sync. If a third of the shards have no running majority, it applies on every reachable node, but returns `no_quorum` after 8 s.
+- Each node reads the list every 10 s, not 30 s. While that fails, it polls every acceptor as often.
+- Nodes that reach neither the list's quorum nor a third of the shards stop serving tokens, even for streams whose quorum they have.
+
+**Limits.** An earlier release confirms a revocation without R1. A node that reboots needs the list's quorum if too few others have kept running.
+A witness that missed a boot of this release, with the disk then rolled back to match it, lets an old copy count.

@@ -1,6 +1,7 @@
 package auth
 
 import (
+	"cmp"
 	"context"
 	"crypto/hmac"
 	"crypto/sha256"
@@ -21,6 +22,7 @@ type Keyring struct {
 
 	keys    atomic.Pointer[Keys]
 	isStale atomic.Bool
+	staleAt atomic.Pointer[time.Time]
 
 	mutex           sync.Mutex
 	revocationPages map[string]Revocations
@@ -59,13 +61,37 @@ func (k *Keyring) SetRevocations(pageName string, revocations Revocations) {
 // GetActiveKeyID returns the ID of the key that signs.
 func (k *Keyring) GetActiveKeyID() string { return k.keys.Load().Active }
 
-// SetStale records whether the revocations may be incomplete, as they are after a start.
-func (k *Keyring) SetStale(isStale bool) { k.isStale.Store(isStale) }
+// SetStale records whether the revocations may be incomplete, as they are after a start. If so, it
+// cancels the contexts bound to access tokens, with a retryable error.
+func (k *Keyring) SetStale(isStale bool) {
+	k.mutex.Lock()
+	defer k.mutex.Unlock()
+	if k.isStale.Store(isStale); isStale {
+		k.cancelBindings(k.checkStaleBinding)
+	}
+}
+
+// SetFreshnessTimeout makes CheckFreshness fail after timeout, even if a pause delays SetStale.
+func (k *Keyring) SetFreshnessTimeout(timeout time.Duration) {
+	k.staleAt.Store(new(time.Now().Add(timeout)))
+}
 
 // CheckFreshness returns a retryable *protocol.Error while the revocations may be incomplete.
 func (k *Keyring) CheckFreshness() error {
-	if k.isStale.Load() {
-		return protocol.Errorf(protocol.CodeNoQuorum, "the node has not read the revocation list from a quorum since it started")
+	if staleAt := k.staleAt.Load(); k.isStale.Load() || staleAt != nil && time.Now().After(*staleAt) {
+		return newStalenessError()
+	}
+	return nil
+}
+
+func newStalenessError() error {
+	return protocol.Errorf(protocol.CodeNoQuorum, "the node has not read the revocation list from a quorum since it started or was cut off")
+}
+
+// checkStaleBinding exempts stream keys, which the revocation list does not cover.
+func (k *Keyring) checkStaleBinding(claims Claims) error {
+	if claims.KeyGeneration == 0 && k.isStale.Load() {
+		return newStalenessError()
 	}
 	return nil
 }
@@ -81,7 +107,7 @@ func (k *Keyring) BindContext(parent context.Context, claims Claims) (ctx contex
 	k.mutex.Lock()
 	defer k.mutex.Unlock()
 	k.bindings[&claims] = cancel
-	if err := k.checkRevocation(claims); err != nil {
+	if err := cmp.Or(k.checkRevocation(claims), k.checkStaleBinding(claims)); err != nil {
 		cancel(err)
 	}
 	return ctx, func() {

@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/covey-live/baton/internal/auth"
+	"github.com/covey-live/baton/internal/core/cluster/topology"
 	"github.com/covey-live/baton/internal/core/engine"
 	"github.com/covey-live/baton/internal/testkit/sim/world"
 	"github.com/covey-live/baton/protocol"
@@ -18,24 +19,35 @@ type testCluster struct {
 	*world.World
 	t         *testing.T
 	services  map[*world.Node]*Service
+	engines   map[*world.Node]*engine.Engine
 	verifiers map[*world.Node]*testVerifier
 }
 
 type testVerifier struct {
 	pages   map[string]auth.Revocations
 	isStale bool
+	staleAt time.Duration
+	getTime func() time.Duration
 }
 
 func (v *testVerifier) SetRevocations(name string, list auth.Revocations) { v.pages[name] = list }
 func (v *testVerifier) SetStale(isStale bool)                             { v.isStale = isStale }
+func (v *testVerifier) SetFreshnessTimeout(timeout time.Duration)         { v.staleAt = v.getTime() + timeout }
+
+const testShardCount = 32
 
 func newTestCluster(t *testing.T) *testCluster {
-	c := &testCluster{t: t, services: map[*world.Node]*Service{}, verifiers: map[*world.Node]*testVerifier{}}
-	c.World = world.New(world.Config{Seed: 1, Map: world.NewMap(5, 2, 4), EncodeMessages: true, OnStart: func(node *world.Node) {
-		c.verifiers[node] = &testVerifier{pages: map[string]auth.Revocations{}}
+	return newClusterWithMap(t, 1, world.NewMap(5, 2, testShardCount))
+}
+
+func newClusterWithMap(t *testing.T, seed uint64, initialMap *topology.Map) *testCluster {
+	c := &testCluster{t: t, engines: map[*world.Node]*engine.Engine{}, services: map[*world.Node]*Service{}, verifiers: map[*world.Node]*testVerifier{}}
+	c.World = world.New(world.Config{Seed: seed, Map: initialMap, EncodeMessages: true, OnStart: func(node *world.Node) {
+		c.verifiers[node] = &testVerifier{pages: map[string]auth.Revocations{}, getTime: func() time.Duration { return c.Now() }}
 		started, err := engine.New(node.Env, node.Chunks, node.Registers, engine.DefaultOptions())
 		require.NoError(t, err)
-		c.services[node], err = NewService(node.Env, started.Lease, started.Clock, node.Registers, c.verifiers[node])
+		c.engines[node] = started
+		c.services[node], err = NewService(node.Env, started.Lease, started.Clock, started.Peers, node.Registers, c.verifiers[node])
 		require.NoError(t, err)
 	}})
 	c.RunFor(3 * time.Second)

@@ -32,8 +32,8 @@ type request struct {
 	done func(error)
 }
 
-// Revoke adds a token to the list. After a nil error the entry is on a quorum. Calls that arrive
-// during an update share the next one.
+// Revoke adds a token to the list. After a nil error every node has the entry or a stale copy within
+// freshnessTimeout. Calls that arrive during an update share the next one.
 func (s *Service) Revoke(token Token, done func(error)) {
 	s.requests = append(s.requests, request{token, done})
 	if !s.isUpdating {
@@ -172,7 +172,14 @@ func (u *update) completeRequests(count int, err error) {
 	if u.isUpdating = len(u.requests) > 0; u.isUpdating {
 		u.env.AfterFunc(updateInterval, u.startUpdate)
 	}
-	for _, request := range u.batch[:count] {
-		request.done(err)
+	finish := func(err error) {
+		for _, request := range u.batch[:count] {
+			request.done(err)
+		}
 	}
+	if err != nil {
+		finish(err)
+		return
+	}
+	u.confirmList(finish)
 }

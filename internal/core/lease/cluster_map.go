@@ -42,6 +42,8 @@ type localState struct {
 	IsUnregistered bool `cbor:"8,keyasint,omitempty"`
 	// MinEpoch exceeds the epochs of all records whose loss an operator has accepted. It spreads with the map.
 	MinEpoch protocol.Epoch `cbor:"20,keyasint,omitempty"`
+	// Copy is the argument of SetVerifiedCopy.
+	Copy storedVerifiedCopy `cbor:"30,keyasint,omitzero"`
 }
 
 // ReadStoredMap returns the latest chosen map in store, or nil if it has none.

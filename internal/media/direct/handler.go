@@ -91,7 +91,13 @@ func (h *handler) OpenSink(ctx context.Context, request media.Request) (media.Si
 	}
 	request.Stream = strings.Clone(request.Stream) // The original shares its memory with the token.
 	tokenContext, release := h.Keyring.BindContext(context.Background(), claims)
-	stop := context.AfterFunc(tokenContext, func() { request.Disconnect(context.Cause(tokenContext)) })
+	stop := context.AfterFunc(tokenContext, func() {
+		cause := context.Cause(tokenContext)
+		if protocol.GetCode(cause) == protocol.CodeNoQuorum { // The token is not known to be revoked.
+			cause = media.GracefulError{Cause: cause}
+		}
+		request.Disconnect(cause)
+	})
 	stopDrain := h.Publisher.AfterDrain(func(cause error) { request.Disconnect(media.GracefulError{Cause: cause}) })
 	unbind := func() {
 		stopDrain()

@@ -20,3 +20,9 @@ func (m *Monitor) MayRunFirstRelease(node topology.NodeID) bool {
 func (m *Monitor) HasOlderPeer() bool {
 	return slices.ContainsFunc(m.peers, func(known *peer) bool { return known.status.Boot != 0 && known.status.release < currentRelease })
 }
+
+// RunsOlderRelease reports whether another node is reachable, and runs an earlier release.
+func (m *Monitor) RunsOlderRelease(node topology.NodeID) bool {
+	status := m.GetStatus(node)
+	return node != m.env.Self && status.IsReachable && status.Boot != 0 && status.release < currentRelease
+}

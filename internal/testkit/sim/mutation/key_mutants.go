@@ -61,4 +61,29 @@ var keyMutants = []Mutant{
 		Original:    "claim.IsRefusedBy(snapshot.Record) { // L4",
 		Replacement: "false { // L4",
 	},
+	{
+		Name: "R1 confirm a revocation", File: "auth/revocation/revoke.go", Test: "auth/revocation.TestRevocationIsNotConfirmedWhileMostNodesCanMissIt",
+		Original:    "u.confirmList(finish)",
+		Replacement: "finish(nil)",
+	},
+	{
+		Name: "R1 the same boot twice", File: "auth/revocation/confirmation.go", Test: "auth/revocation.TestReplyOfAnEarlierBootConfirmsNothing",
+		Original:    "previous.boots[node] == poll.boots[node]",
+		Replacement: "true",
+	},
+	{
+		Name: "R2 only a verified copy counts", File: "auth/revocation/freshness.go", Test: "auth/revocation.TestRolledBackCopyDoesNotCount",
+		Original:    "reply.VerifiedGeneration >= generation",
+		Replacement: "true",
+	},
+	{
+		Name: "R2 verified at every start since", File: "core/lease/verified_copy.go", Test: "auth/revocation.TestRolledBackCopyDoesNotCount",
+		Original:    "s.local.Copy.BaseBoot != s.table.version.BaseBoot",
+		Replacement: "false",
+	},
+	{
+		Name: "R3 an unverified copy expires", File: "auth/revocation/freshness.go", Test: "auth/revocation.TestPartitionedNodesStopAcceptingTokens",
+		Original:    "s.verifier.SetStale(true)",
+		Replacement: "",
+	},
 }
