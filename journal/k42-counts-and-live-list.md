@@ -15,12 +15,11 @@ it.
 
 **Cost.** None.
 
-**Remaining.** The other two parts are open. Counting lagging copies was the first design, and kept the count above 0 in a healthy
+**Remaining.** The count is open. Counting lagging copies was the first design, and kept the count above 0 in a healthy
 cluster ([repair.md](repair.md)). A copy that a fault left short counts at once, and `can-erase` sees all.
 `TestKnownIssueCountOmitsAThirdCopyThatLaggedAtTheSeal` shows the omission.
 
 A node now also lists a stream that it takes over for an encoder, from the recovery of its open segment on, with the fenced owner
-and its epoch. That covers the tail copy and the proposal (`TestLiveListHasAStreamWhoseTakeoverIsNotChosenYet`). The first round
-trip of a takeover, and that of each retry, remain: its fence is sent with its Prepare, whose replies alone show whether the stream is
-live. Listing it before them would list refused takeovers, and keeping fenced owners would list ended and deleted streams.
-`TestKnownIssueLiveListHasAStreamThroughoutItsHandoff` shows it.
+and its epoch. That covers the tail copy and the proposal (`TestLiveListHasAStreamWhoseTakeoverIsNotChosenYet`). For the first round
+trip, replicas report their fenced segments, and the listing node reads the record of each such stream that nobody lists. Listing them without that read would show ended and deleted streams.
+That costs a page one more round trip during a handoff. Tests: `TestLiveListHasAStreamThroughoutItsHandoff`, `TestListOmitsAnEndedStreamWhoseReplicasAreStillFenced`.

@@ -10,6 +10,8 @@ import (
 
 	"github.com/covey-live/baton/internal/core/engine"
 	"github.com/covey-live/baton/internal/core/read"
+	"github.com/covey-live/baton/internal/core/segment"
+	"github.com/covey-live/baton/internal/testkit/sim/world"
 	"github.com/covey-live/baton/protocol"
 )
 
@@ -74,4 +76,20 @@ func TestListOmitsAStreamThatEndedWhileItsOwnerWasPaused(t *testing.T) {
 		c.RunFor(200 * time.Millisecond)
 	}
 	require.Empty(t, c.listPage(read.ListQuery{MaxCount: 1}).UnreachableNodes)
+}
+
+func TestListOmitsAnEndedStreamWhoseReplicasAreStillFenced(t *testing.T) {
+	c := startCluster(t, 1)
+	c.startPublisher("b/1", streamName).stopGenerating()
+	c.Network.Filter = func(packet world.Packet) world.Action {
+		if _, isRelease := packet.Message.(*segment.ReleaseFenced); isRelease {
+			return world.Drop
+		}
+		return world.Deliver
+	}
+	_, err := awaitResult(c, "c/1", func(e *engine.Engine, done func(bool, error)) {
+		e.Ingest.EndStream(streamName, 0, func(err error) { done(true, err) })
+	})
+	require.NoError(t, err)
+	require.Empty(t, c.listPage(read.ListQuery{MaxCount: 1}).Streams)
 }

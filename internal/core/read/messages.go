@@ -111,6 +111,8 @@ type listRequest ListQuery
 
 type listReply struct {
 	Streams []protocol.LiveStream `cbor:"1,keyasint,omitempty"`
+	// Interrupted lists streams that may be between two owners. Only their records show whether they are live.
+	Interrupted []protocol.LiveStream `cbor:"2,keyasint,omitempty"`
 }
 
 func newRoute(kind env.Kind, lane env.Lane) env.Route {

@@ -41,6 +41,7 @@ const (
 // Lease is the part of lease.Client that reads use.
 type Lease interface {
 	Read(stream string, done func(lease.Snapshot, error))
+	ReadHighest(stream string, done func(record.Record, error))
 	Watch(stream string, observer func(record.Record)) (cancel func())
 	ListDescriptors(stream string, from protocol.Offset, maxCount int, done func([]record.Descriptor, error))
 	ListDescriptorsBefore(stream string, end protocol.Offset, maxCount int, done func([]record.Descriptor, error))
@@ -61,6 +62,7 @@ type Replica interface {
 	GetWatermark(key record.SegmentKey) (watermark protocol.Offset, isOpen bool)
 	// GetAnchors includes those that no record has yet, when it is called on the segment's owner.
 	GetAnchors(key record.SegmentKey) []record.Anchor
+	ListInterruptedStreams(maxAge time.Duration) []protocol.LiveStream
 	OnCommit(observer func(key record.SegmentKey, chunks []protocol.Chunk))
 }
 

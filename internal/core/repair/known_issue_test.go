@@ -26,9 +26,8 @@ func TestKnownIssueStreamWithATailIsReadableWhileEveryDiskIsFull(t *testing.T) {
 	require.NoError(t, err, "acked bytes are unreadable")
 }
 
-func TestKnownIssueLiveListHasAStreamThroughoutItsHandoff(t *testing.T) {
-	knownissue.ExpectFailure(t, "K42", "the list omits the stream")
-	require.NotEmpty(t, listDuringHandoff(t, "*lease.prepareRequest"), "the list omits the stream")
+func TestLiveListHasAStreamThroughoutItsHandoff(t *testing.T) {
+	require.Len(t, listDuringHandoff(t, "*lease.prepareRequest"), 1)
 }
 
 func TestLiveListHasAStreamWhoseTakeoverIsNotChosenYet(t *testing.T) {

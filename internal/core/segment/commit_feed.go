@@ -1,6 +1,8 @@
 package segment
 
 import (
+	"time"
+
 	"github.com/covey-live/baton/internal/core/env"
 	"github.com/covey-live/baton/internal/core/lease/record"
 	"github.com/covey-live/baton/protocol"
@@ -35,6 +37,17 @@ func (r *Replica) GetWatermark(key record.SegmentKey) (watermark protocol.Offset
 		return segment.watermark, !segment.isFenced && segment.writer != r.env.Self
 	}
 	return 0, false
+}
+
+// ListInterruptedStreams returns the name, epoch and watermark of each unreleased segment that was fenced, or whose local
+// writer closed, within about maxAge.
+func (r *Replica) ListInterruptedStreams(maxAge time.Duration) (streams []protocol.LiveStream) {
+	for key, segment := range r.segments.All() {
+		if (segment.isFenced || segment.writer == r.env.Self && !r.HasWriter(key)) && r.env.Now()-segment.renewedAt < maxAge {
+			streams = append(streams, protocol.LiveStream{Name: key.Stream, Epoch: key.ID.Epoch, CommittedOffset: segment.watermark})
+		}
+	}
+	return streams
 }
 
 // HasWriter reports whether this node has an open Writer for the segment.
