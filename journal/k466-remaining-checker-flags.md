@@ -7,7 +7,6 @@
 |---|---|---|
 | A live playlist gets 400 | The broadcast ended with no media or keyframe. | Those documents prescribe 400, and the checker also flags 404 and an empty playlist. |
 | An end gets `conflict` | The same session began a new broadcast after a timeout. | An end with the earlier epoch must spare that broadcast (L4). |
-| `broadcast.resumed` has an epoch that no `Resume` had | A takeover was rejected, and its retry adopted its own proposal. An extra `resumed` and `interrupted`, with the right offset, precede the real one. | That proposal may have been chosen, and its events sent (B1). The proposer cannot tell a lost request from a lost reply, so removing them could omit an `interrupted` after a sent `resumed`. Recording `resumed` after the `Resume` would add a register write to each reconnect, and was not built. `TestKnownIssueRetriedTakeoverSendsAnExtraResumption` shows it. |
 | Reads are refused | The archive has an outage. | No copy is reachable. |
 | A node is not ready | It found a flipped register bit long after its start. | It needs a restart, which the checker gives only within seconds of the flip. |
 | No node has a witness | `/dev/shm` is private. | See [K5](k05-witness.md). |
@@ -18,3 +17,11 @@ Slow or refused requests on a machine with twice as many runnable threads as cor
 Upgraded nodes gave each segment one date, and a right one; the others dated some of the same segments up to 1.5 s later.
 The statuses were 500 for playlists that an old node canceled at its exit, and the displacements preceded the first upgrade.
 The same schedule with only current nodes had none of these flags.
+
+**Fixed: an extra `resumed` and `interrupted`**, with an epoch that no `Resume` had. A takeover was rejected, and its retry took its own proposal for an earlier publisher.
+The retry now continues that publisher and its listed connection, and moves the `resumed` to its own epoch. The proposal may have been chosen, so no other node sends that one event
+until the owner confirms its `Resume`, or a later record inherits it. Beside nodes of an earlier release, the single `resumed` keeps the first epoch. Recording `resumed` after the `Resume` was
+rejected: it adds a register write to each reconnect, and early data would still cause the pair. A `Resume` that is lost, or a takeover that its encoder abandons, still has its events.
+
+**Test.** `TestRetriedTakeoverSendsOneResumption`. The simulator's checker now compares the connection of a chunk and its event, not their epochs, since early data keeps the first epoch.
+**Cost.** One probe of the owner if the proposer's notice is lost.

@@ -85,7 +85,7 @@ func (s *Service) handleReport(report *pendingReport) {
 }
 
 func (d *delivery) applyNotice(notice *eventNotice) {
-	if notice.Revision.IsAfter(d.chosen.Revision) {
+	if notice.Revision.IsAfter(d.chosen.Revision) || notice.Revision == d.chosen.Revision && notice.Final > d.chosen.Final {
 		d.chosen = notice
 	}
 }
@@ -223,9 +223,26 @@ func (d *delivery) resolveRecord() {
 	minimum := d.reported.Revision
 	d.reported = localindex.PendingEvent{}
 	d.node.ResolveRecord(d.stream, minimum, func(chosen record.Record, err error) { // B1: a report is only a hint.
-		if err == nil {
+		switch {
+		case err != nil:
+		case chosen.HasTentativeEvent(): // B1: a retry may move that event
+			d.checkTentativeEvent(chosen)
+			return
+		default:
 			d.applyNotice(newEventNotice(d.stream, chosen))
 		}
+		d.runNextStep()
+	})
+}
+
+// checkTentativeEvent withholds the latest event of chosen unless its owner has resumed. The acceptors report it again.
+func (d *delivery) checkTentativeEvent(chosen record.Record) {
+	d.node.CheckResumption(d.stream, chosen, func(hasResumed bool) {
+		notice := newEventNotice(d.stream, chosen)
+		if !hasResumed {
+			notice.Events, notice.Final = notice.Events[:len(notice.Events)-1], notice.Final-1
+		}
+		d.applyNotice(notice)
 		d.runNextStep()
 	})
 }

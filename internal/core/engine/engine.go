@@ -108,6 +108,7 @@ func New(env *env.Env, chunks env.ChunkStore, registers env.RegisterStore, optio
 		Clock:           e.Clock,
 		Time:            e.Time,
 		ResolveRecord:   e.Ingest.ResolveRecordFrom,
+		CheckResumption: e.Ingest.CheckResumption,
 		FindCoordinator: e.Repair.FindCoordinator,
 		Receiver:        options.Receiver,
 	})

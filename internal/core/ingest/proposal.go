@@ -41,7 +41,7 @@ func (s *Service) proposeRecord(stream string, next record.Record, end protocol.
 	s.Histories.UpdateHistory(&next, max(end, next.SealedEnd))
 	s.lease.Accept(stream, next, func(vote lease.Vote) {
 		if vote.Outcome == lease.Granted { // B1: only a chosen record has events.
-			hasNewEvents := next.History.GetLastEventPosition() != previousEvent
+			hasNewEvents := next.History.GetLastEventPosition() != previousEvent || next.HasTentativeEvent()
 			s.Histories.HandleChosenRecord(stream, next, hasNewEvents, func(moved record.HistoryProgress) { s.handleMovedHistory(stream, moved) })
 			s.retainChosenRecord(stream, next)
 		}

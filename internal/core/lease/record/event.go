@@ -1,6 +1,10 @@
 package record
 
-import "github.com/covey-live/baton/protocol"
+import (
+	"slices"
+
+	"github.com/covey-live/baton/protocol"
+)
 
 // EventKind is a change of a broadcast. An epoch has at most one event of each kind, in this order.
 type EventKind uint8
@@ -54,4 +58,21 @@ func (r Record) GetFinalEventPosition() EventPosition {
 		return NewEventPosition(r.Revision.Epoch, EventEnded)
 	}
 	return r.GetHistory().GetLastEventPosition()
+}
+
+// HasTentativeEvent reports whether the latest event announces a publisher that may not have resumed yet. Even
+// if the record is chosen, only its proposer or a successor may release that event (B1).
+func (r Record) HasTentativeEvent() bool {
+	return r.Open != nil && r.Revision.Version == 1 && r.Open.ID == r.Revision && r.GetHistory().GetLastEventPosition().GetEpoch() == r.Revision.Epoch
+}
+
+// ContinuePublisher makes the open segment that of the latest publisher, whose takeover was retried. With
+// movesEvent, the tentative event of the predecessor gets the new epoch.
+func (r *Record) ContinuePublisher(movesEvent bool) {
+	h := r.GetHistory()
+	if h.PublisherEpoch = r.Open.ID.Epoch; movesEvent {
+		h.Events = slices.Clone(h.Events)
+		h.Events[len(h.Events)-1].Position = NewEventPosition(h.PublisherEpoch, h.GetLastEventPosition().GetKind())
+	}
+	r.History = &h
 }

@@ -13,6 +13,11 @@ var broadcastMutants = []Mutant{
 		Replacement: "minimum := d.reported.Revision; d.node.Lease.ReadHighest(d.stream, func(highest record.Record, _ error) { d.applyNotice(newEventNotice(d.stream, highest)) })",
 	},
 	{
+		Name: "B1 withhold a tentative event", File: "core/broadcast/delivery.go", Test: "core/broadcast.TestRetriedTakeoverSendsOneResumption",
+		Original:    "case chosen.HasTentativeEvent():",
+		Replacement: "case false:",
+	},
+	{
 		Name: "B1 only a chosen record is listed", File: "core/broadcast/lookup.go", Test: "testkit/sim.TestEndThatIsNeverChosenIsNeitherSentNorListed",
 		Original:    "err != nil || snapshot.IsChosen",
 		Replacement: "true",
