@@ -1,10 +1,12 @@
 package ingest
 
 import (
+	"slices"
 	"time"
 
 	"github.com/covey-live/baton/internal/core/lease"
 	"github.com/covey-live/baton/internal/core/lease/record"
+	"github.com/covey-live/baton/internal/core/segment"
 	"github.com/covey-live/baton/protocol"
 )
 
@@ -81,7 +83,7 @@ func (r *resolution) readRecord() {
 		case r.refusedClaim != nil && (snapshot.IsChosen || isRefusedByFirstVersion(*r.refusedClaim, snapshot.Record)):
 			r.done(snapshot.Record, nil)
 		case snapshot.IsChosen && awaitsTailCopy(snapshot.Record) && !r.peers.CanReachWriteQuorum():
-			r.done(snapshot.Record, nil)
+			r.recheckTail(snapshot)
 		case snapshot.Record.Open != nil:
 			r.probeOpenSegment(snapshot)
 		case snapshot.IsChosen && !r.minimum.IsAfter(snapshot.Record.Revision):
@@ -90,6 +92,35 @@ func (r *resolution) readRecord() {
 			r.closeAbandonedStream(snapshot)
 		}
 	})
+}
+
+// recheckTail repeats a takeover that found no space for its tail only if the replicas now show that it needs none.
+func (r *resolution) recheckTail(snapshot lease.Snapshot) {
+	open := *snapshot.Record.Open
+	if slices.ContainsFunc(open.Replicas, func(replica record.Replica) bool { return !r.peers.GetStatus(replica.Node).IsReachable }) {
+		r.done(snapshot.Record, nil)
+		return
+	}
+	recovery, deadline := segment.StartRecovery(r.env, r.stream, open), r.env.Now()+quorumTimeout
+	var pollReplies func()
+	pollReplies = func() {
+		switch {
+		case len(recovery.ListAwaitedNodes()) == 0:
+			recovery.Await(func(recovered segment.Recovered, err error) {
+				if recovery.Stop(); err == nil && (!recovered.HasTail() || recovery.DropUnackedTail()) {
+					r.closeAbandonedStream(snapshot)
+				} else {
+					r.done(snapshot.Record, nil)
+				}
+			})
+		case r.env.Now() < deadline:
+			r.env.AfterFunc(rereadDelay, pollReplies)
+		default:
+			recovery.Stop()
+			r.done(snapshot.Record, nil)
+		}
+	}
+	pollReplies()
 }
 
 func (r *resolution) probeOpenSegment(snapshot lease.Snapshot) {

@@ -35,6 +35,8 @@ type tailCopy struct {
 	// flags counts the chunks below written.
 	written, durable protocol.Offset
 	flags            record.FlagCounts
+	// hasFullDisks is set if no write quorum reported free space.
+	hasFullDisks bool
 }
 
 // hasLargeTailCopy includes a copy whose first page is in flight.
@@ -79,24 +81,44 @@ func (t *takeover) onReadTail() {
 		case t.tailCopy != nil || t.openTailCopy():
 			t.writePage(page)
 			t.enterState(stateWriteTail)
-		case t.tailFallback == failTakeover:
-			t.fail(t.newWriteQuorumError(t.stream))
 		default:
-			t.enterState(statePropose)
+			t.continueWithoutTailCopy()
 		}
 	})
+}
+
+// continueWithoutTailCopy follows a tail that no write quorum takes. It drops one that was never acked.
+func (t *takeover) continueWithoutTailCopy() {
+	switch t.discardTailCopy(); {
+	case t.needsOnlyTailCopy() && t.recovery.DropUnackedTail():
+		t.restartQuorumTimer()
+		t.enterState(stateRecoverLog)
+	case t.tailFallback == failTakeover:
+		t.fail(t.newWriteQuorumError(t.stream))
+	default:
+		t.enterState(statePropose)
+	}
+}
+
+// needsOnlyTailCopy reports a takeover that keeps the log, and needs disk space for nothing but its tail.
+func (t *takeover) needsOnlyTailCopy() bool {
+	return !t.goal.needsOpenSegment(t.base) && t.tailFallback != discardTail
 }
 
 // openTailCopy reports false if there is no write quorum.
 func (t *takeover) openTailCopy() bool {
 	replicas, cut := t.chooseReplicas(true), t.recovered.Cut
-	if replicas == nil {
+	hasFullDisks := replicas == nil && t.needsOnlyTailCopy()
+	if hasFullDisks {
+		replicas = t.peers.ChooseReplicasWithFullDisks(t.base.Open.Replicas)
+	}
+	if len(replicas) < record.WriteQuorum {
 		return false
 	}
 	t.env.Metrics.Add(&tailCopies, 1)
 	t.tailCopy = &tailCopy{
 		segment: record.Descriptor{ID: t.getRevision(), Start: cut, Replicas: replicas},
-		written: cut, durable: cut,
+		written: cut, durable: cut, hasFullDisks: hasFullDisks,
 	}
 	t.writer = t.writers.OpenWriter(t.stream, t.tailCopy.segment, t)
 	return true
@@ -118,6 +140,8 @@ func (t *takeover) onWriteTail() {
 	switch {
 	case c.durable == t.recovered.End: // S4: durable before the proposal
 		t.enterState(statePropose)
+	case c.hasFullDisks && t.countUsableReplicas() < record.WriteQuorum:
+		t.continueWithoutTailCopy()
 	case t.countUsableReplicas() < record.WriteQuorum:
 		if t.discardTailCopy(); t.recovered.HasLargeTail() {
 			t.restartQuorumTimer()

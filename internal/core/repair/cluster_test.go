@@ -45,6 +45,8 @@ type testCluster struct {
 	unreadableNode *world.Node
 	// stalledNode reports a stalled disk. It may be nil.
 	stalledNode *world.Node
+	// reportsFullDisks makes every disk report itself full, and still take appends.
+	reportsFullDisks bool
 }
 
 var errUnreadable = errors.New("structure needs cleaning")
@@ -60,7 +62,9 @@ func (s faultyStore) GetHealth() env.DiskHealth {
 	if s.cluster.stalledNode == s.node {
 		return env.DiskHealth{Failed: true, IsStalled: true}
 	}
-	return s.ChunkStore.GetHealth()
+	health := s.ChunkStore.GetHealth()
+	health.Full = health.Full || s.cluster.reportsFullDisks
+	return health
 }
 
 func (s faultyStore) Read(key record.SegmentKey, from, end protocol.Offset, maxBytes int, done func([]protocol.Chunk, error)) {

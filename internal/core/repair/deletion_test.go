@@ -8,6 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/covey-live/baton/internal/core/cluster/topology"
 	"github.com/covey-live/baton/internal/core/engine"
 	"github.com/covey-live/baton/internal/core/lease/record"
 	"github.com/covey-live/baton/internal/core/repair"
@@ -34,21 +35,29 @@ func TestDeletionFreesSpaceWhileEveryDiskIsFull(t *testing.T) {
 	c.waitForStoredCopies(0)
 }
 
-// fillDisksDuringAppend leaves an open segment whose last chunk is only on the disk of its restarted owner.
+// fillDisksDuringAppend leaves a tail that needs a copy: two replicas reboot, so it may have been acked.
 func (c *testCluster) fillDisksDuringAppend() {
+	c.failOwnerWithTail(func() {
+		c.setDisksFull(true)
+		c.GetNode(c.readRecord().Open.Replicas[1].Node).Restart()
+		c.Nodes[0].Restart()
+	})
+	require.NotNil(c.t, c.readRecord().Open)
+}
+
+// failOwnerWithTail runs injectFault once only the owner and tailHolders have the last chunk.
+func (c *testCluster) failOwnerWithTail(injectFault func(), tailHolders ...topology.NodeID) {
 	c.openSegment(record.SessionAttributes{})
 	c.filterPackets(world.Drop, func(packet world.Packet) bool {
-		return hasType(packet, "*segment.Append") && packet.To != c.Nodes[0].ID
+		return hasType(packet, "*segment.Append") && packet.To != c.Nodes[0].ID && !slices.Contains(tailHolders, packet.To)
 	})
 	tail := protocol.NewChunk(protocol.Offset(len(c.published)), make([]byte, chunkBytes))
 	c.published = append(c.published, tail.Payload...)
 	c.Nodes[0].Run(func() { c.owner.Write(tail) })
 	c.RunFor(100 * time.Millisecond)
-	c.setDisksFull(true)
-	c.Nodes[0].Restart()
+	injectFault()
 	c.Network.Filter = nil
 	c.RunFor(20 * time.Second)
-	require.NotNil(c.t, c.readRecord().Open)
 }
 
 func TestStreamWithATailIsDeletedWhileEveryDiskIsFull(t *testing.T) {

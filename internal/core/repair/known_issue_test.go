@@ -17,15 +17,6 @@ import (
 	"github.com/covey-live/baton/protocol"
 )
 
-func TestKnownIssueStreamWithATailIsReadableWhileEveryDiskIsFull(t *testing.T) {
-	knownissue.ExpectFailure(t, "K21", "acked bytes are unreadable")
-	c := newCluster(t)
-	c.fillDisksDuringAppend()
-	c.published = c.published[:segmentBytes]
-	_, err := c.readStream(0)
-	require.NoError(t, err, "acked bytes are unreadable")
-}
-
 func TestLiveListHasAStreamThroughoutItsHandoff(t *testing.T) {
 	require.Len(t, listDuringHandoff(t, "*lease.prepareRequest"), 1)
 }
@@ -87,4 +78,13 @@ func TestKnownIssueCountOmitsAThirdCopyThatLaggedAtTheSeal(t *testing.T) {
 	c.publishSegments(1)
 	c.RunFor(110 * time.Second)
 	require.Positive(t, c.sumGauge("baton_under_replicated_segments"), "the count omits a segment with two copies")
+}
+
+func TestKnownIssueTailThatMayBeAckedIsReadableWhileEveryDiskRefusesAppends(t *testing.T) {
+	knownissue.ExpectFailure(t, "K21", "acked bytes are unreadable")
+	c := newCluster(t)
+	c.fillDisksDuringAppend()
+	c.published = c.published[:segmentBytes]
+	_, err := c.readStream(0)
+	require.NoError(t, err, "acked bytes are unreadable")
 }

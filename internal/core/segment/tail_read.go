@@ -128,6 +128,18 @@ func (r *Recovery) ignoreLongestReply() bool {
 	return true
 }
 
+// DropUnackedTail reports whether the replicas without the tail are a recovery quorum, so that it was never
+// committed. The next Await then ends at Cut. It requires a result of Await that has a tail.
+func (r *Recovery) DropUnackedTail() bool {
+	if !r.ignoreLongestReply() {
+		return false
+	}
+	_, secondIndex := r.findCut()
+	holder, second := r.replies[r.longestIndex], r.replies[secondIndex]
+	holder.End, holder.Flags = second.End, second.Flags
+	return true
+}
+
 // IsTailBusy reports whether ReadTail waits for other recoveries.
 func (r *Recovery) IsTailBusy() bool { return r.isTailBusy }
 

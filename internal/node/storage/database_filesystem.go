@@ -120,6 +120,14 @@ func (f failStopFile) Write(data []byte) (_ int, spaceErr error) {
 	return len(data), nil
 }
 
+// Preallocate is only a hint, which on a full disk would take the space that writes need.
+func (f failStopFile) Preallocate(position, length int64) error {
+	if f.files.disk.isFull.Load() {
+		return nil
+	}
+	return f.File.Preallocate(position, length)
+}
+
 func (f failStopFile) Sync() error {
 	_ = f.files.disk.runSync(f.File.Sync)
 	return nil

@@ -151,6 +151,7 @@ func (d *disk) getFailure() error {
 
 // checkSpace updates isFull, and returns ErrDiskFull if neededBytes would reduce the reserve.
 func (d *disk) checkSpace(neededBytes int64) error {
+	defer d.stalls.finishCall(d.stalls.startCall())
 	usage, err := d.files.GetDiskUsage(d.Directory)
 	if err != nil {
 		return err
@@ -172,15 +173,20 @@ func (d *disk) checkSpace(neededBytes int64) error {
 
 // startSpaceMonitor keeps isFull and the stall detector current, and calls onPoll after each poll.
 func (d *disk) startSpaceMonitor(onPoll func(hasSpace bool)) {
-	pollSpace := func() { onPoll(d.checkSpace(0) == nil) }
+	hasBallast := false
+	pollSpace := func() {
+		onPoll(d.checkSpace(0) == nil)
+		hasBallast = hasBallast || d.allocateBallast()
+	}
 	d.isOpen.Store(true)
 	pollSpace()
-	d.tasks.start(func() {
-		for d.tasks.sleep(spacePollInterval) {
-			d.checkStall()
-			pollSpace()
-		}
-	})
+	for _, poll := range []func(){d.checkStall, pollSpace} { // pollSpace may itself stall.
+		d.tasks.start(func() {
+			for d.tasks.sleep(spacePollInterval) {
+				poll()
+			}
+		})
+	}
 }
 
 // refuseRequest calls done with ErrQueueFull in a later event.

@@ -22,6 +22,8 @@ type faultFS struct {
 	*vfs.MemFS
 	hook           atomic.Pointer[faultHook]
 	availableBytes atomic.Uint64
+	// usageRelease, if set, blocks GetDiskUsage until it is closed.
+	usageRelease atomic.Pointer[chan struct{}]
 }
 
 const testDiskBytes = 64 << 30
@@ -43,6 +45,9 @@ func (f *faultFS) cloneAfterCrash(seed uint64, keptPercent int) *faultFS {
 func (f *faultFS) setAvailableBytes(byteCount uint64) { f.availableBytes.Store(byteCount) }
 
 func (f *faultFS) GetDiskUsage(string) (vfs.DiskUsage, error) {
+	if release := f.usageRelease.Load(); release != nil {
+		<-*release
+	}
 	return vfs.DiskUsage{AvailBytes: f.availableBytes.Load(), TotalBytes: testDiskBytes}, nil
 }
 

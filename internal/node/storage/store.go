@@ -94,6 +94,9 @@ func openStore(config Config, files fileSystem, limits limits) (*Store, error) {
 	if err != nil {
 		return nil, err
 	}
+	if err := disk.releaseBallast(); err != nil {
+		return nil, errors.Join(err, lock.Close())
+	}
 	chunks, err := openChunkStore(disk)
 	if err != nil {
 		return nil, errors.Join(err, lock.Close())

@@ -1,0 +1,86 @@
+package storage
+
+import (
+	"sync"
+	"syscall"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
+)
+
+// boundedFS charges the databases' writes and all preallocations to availableBytes. A removal returns the latter.
+type boundedFS struct {
+	*faultFS
+	mutex             sync.Mutex
+	preallocatedBytes map[string]int64
+}
+
+func (f *boundedFS) takeSpace(filePath string, byteCount int64, isPreallocation bool) error {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	if byteCount -= f.preallocatedBytes[filePath]; byteCount <= 0 {
+		return nil
+	}
+	if f.availableBytes.Load() < uint64(byteCount) {
+		return syscall.ENOSPC
+	}
+	if f.availableBytes.Add(uint64(-byteCount)); isPreallocation {
+		f.preallocatedBytes[filePath] += byteCount
+	}
+	return nil
+}
+
+func (f *boundedFS) Create(filePath string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	file, err := f.faultFS.Create(filePath, category)
+	return boundedFile{file, f, filePath}, err
+}
+
+func (f *boundedFS) OpenReadWrite(filePath string, category vfs.DiskWriteCategory, _ ...vfs.OpenOption) (vfs.File, error) {
+	file, err := f.faultFS.OpenReadWrite(filePath, category)
+	return boundedFile{file, f, filePath}, err
+}
+
+func (f *boundedFS) Remove(filePath string) error {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	f.availableBytes.Add(uint64(f.preallocatedBytes[filePath]))
+	delete(f.preallocatedBytes, filePath)
+	return f.faultFS.Remove(filePath)
+}
+
+type boundedFile struct {
+	vfs.File
+	files *boundedFS
+	path  string
+}
+
+func (f boundedFile) Preallocate(position, length int64) error {
+	return f.files.takeSpace(f.path, position+length, true)
+}
+
+func (f boundedFile) Write(data []byte) (int, error) {
+	if err := f.files.takeSpace(f.path, int64(len(data)), false); err != nil {
+		return 0, err
+	}
+	return f.File.Write(data)
+}
+
+func TestStoreOpensWithoutAnyFreeSpace(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		files, chunks := &boundedFS{faultFS: newFaultFS(), preallocatedBytes: map[string]int64{}}, generateChunks(1, 0, 1, 100)
+		store := openTestStore(t, files)
+		require.NoError(t, <-store.startAppend(newKey("a"), chunks))
+		for range 2 {
+			require.NoError(t, store.Close())
+			files.setAvailableBytes(0)
+			store = openTestStore(t, files)
+			store.requireChunks(newKey("a"), chunks)
+			require.True(t, store.Chunks().GetHealth().Full)
+			files.setAvailableBytes(testDiskBytes)
+			time.Sleep(2 * spacePollInterval)
+		}
+	})
+}
