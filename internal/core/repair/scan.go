@@ -158,6 +158,11 @@ func (scan *shardScan) scanRecord(stored lease.StoredRegister, registers []lease
 		}
 	}
 	scan.delegateStream(report)
+	// No replica tracks the lease of such a segment, and an outage of any one of them would block it.
+	isRunning := func(replica record.Replica) bool { return !scan.isInterrupted(replica) }
+	if _, found := scan.tasks.Get(stream); found && report.isInScanResult && !slices.ContainsFunc(latest.Open.Replicas, isRunning) {
+		scan.advanceInspection(streamReport{Stream: stream, From: noOffset, isBackground: true})
+	}
 }
 
 // scanSegment audits a sealed segment. One without a register may not be chosen, so it gets no job here.

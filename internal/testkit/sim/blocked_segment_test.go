@@ -26,8 +26,7 @@ func TestUnchosenSegmentIsSealedAfterARebootOfItsReplicas(t *testing.T) {
 	`)
 }
 
-func TestKnownIssueUnchosenSegmentSurvivesAnOutageAfterAReboot(t *testing.T) {
-	knownissue.ExpectFailure(t, "K20", `the result is "no_quorum"`)
+func TestUnchosenSegmentSurvivesAnOutageSoonAfterAReboot(t *testing.T) {
 	runScript(t, 5, unchosenSegment+`
 		run 5s
 		crash a
