@@ -3,6 +3,8 @@
 package e2e
 
 import (
+	"os"
+	"path/filepath"
 	"slices"
 	"syscall"
 	"testing"
@@ -97,4 +99,30 @@ func TestSegmentsStayLocalWhileTheStoreIsDown(t *testing.T) {
 	for _, node := range c.Nodes {
 		require.NotContains(t, string(readFile(t, node.LogFile)), store.SecretKey)
 	}
+}
+
+func TestRebuiltClusterKeepsTheObjectsOfALostBroadcast(t *testing.T) {
+	t.Parallel()
+	c, store := startArchivingCluster(t, false)
+	archiveBroadcast := func() []protocol.SegmentStatus {
+		c.publishBytes(c.Nodes[:1], "news", generateRandomBytes(1000))
+		return c.waitUntilArchived("news", 2).Segments
+	}
+	lost := archiveBroadcast()
+	for _, node := range c.Nodes {
+		require.NoError(t, node.Kill())
+	}
+	for _, node := range c.Nodes {
+		require.NoError(t, os.RemoveAll(node.DataDirectory))
+		require.NoError(t, os.MkdirAll(node.DataDirectory, 0o700))
+		require.NoError(t, os.WriteFile(filepath.Join(node.DataDirectory, config.BootstrapFileName), nil, 0o600))
+		require.NoError(t, node.Start())
+	}
+	for _, node := range c.Nodes {
+		c.waitUntilReady(node)
+	}
+	segmentCount := len(lost) + len(archiveBroadcast())
+	names, err := store.ListObjects(t.Context())
+	require.NoError(t, err)
+	require.Len(t, names, segmentCount)
 }

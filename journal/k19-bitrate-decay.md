@@ -22,6 +22,7 @@ left at most 1 s, in eight seeds with 15 to 50% to spare.
 **Tests:** `TestStreamKeepsItsShareAfterAnOutageOfItsUplink`, `TestNoStreamFallsBehindWhileCommitCopiesFit`.
 `TestCopiesThatTrailPastARollDoNotDelayAcks` required a repair within 6 minutes, which stopped occurring without the
 needless moves. It now also covers the next roll, with the same limits for both periods.
+`TestRepairOfTrailingCopiesStartsWithinSixMinutesAndDelaysNoAck` has the original limits, on an uplink that is a sixth slower.
 
 **Cost:** An idle stream keeps its bitrate for placement. A session that once sustained a higher rate gets that share
 for a later backlog.

@@ -15,7 +15,12 @@ next start found the expected length.
 each close now compares the file's size with its synced length first. A short file is closed as it is, and the batch goes to the next one
 (`storage.TestUnreportedTruncationOfTheActiveFileIsNotHidden`).
 
-**Limit.** A truncation between that comparison and the batch's write is still extended: `pwrite` has no condition on the size. Like other
+**Third part.** A truncation between that comparison and the batch's write was still extended with zeros, and the count stayed 0 until a read
+or scrub. The write restores the length only up to its own end, so each batch now also checks that the file still has its preallocated size.
+A file that has shrunk is closed and scanned, and exactly its lost records are reported (`storage.TestTruncationDuringAWriteIsFoundWithoutARead`).
+Marking the whole file as damaged was rejected: its intact records may be last copies.
+
+**Limit.** A truncation in the microseconds before a preallocation, or before a write that exactly fills one, leaves no trace in the size. Like other
 zeroed blocks, that loss is found by a read or by the scrubber.
 
-**Cost.** One `stat` per batch.
+**Cost.** Two `stat` calls per batch.

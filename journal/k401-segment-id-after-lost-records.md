@@ -22,6 +22,10 @@ On real processes a read returned bytes of the lost broadcast in 3 of 3 runs. No
 files sets the minimum too: 0 of 3. Tests: `TestBootstrapSkipsTheLostEpochsIfADiskHasChunks`, `TestBootstrapWithEarlierChunksSkipsTheLostEpochs`.
 Cost: one node with lost registers and a stale `bootstrap` file also gives its cluster epochs of 13 digits.
 
-**Limit** (from the code, no test). If no starting node has chunk files, nothing distinguishes the cluster from a new one, although the archive or a stopped node
-may have chunks. To set the minimum then, start the nodes once without the file. Attempts with one stopped holder among 3, 5 and 7 nodes did not get as far
-as a second broadcast, because the others did not serve without it. The case of the archive was not tried.
+**A third case.** If every disk was erased and the archive kept, nothing set the minimum. A reused name then repeated object names, and its upload
+replaced the lost broadcast's object, which was the last copy. Reads were not affected, since they use only objects that the cluster has verified.
+Now a bootstrapping node lists the archive, and sets the minimum if it finds a segment or gets no answer within 3 s.
+Refusing to replace a different object was rejected, because that is how a corrupt one is repaired.
+Test: `TestRebuiltClusterKeepsTheObjectsOfALostBroadcast`. Cost: a cluster that is created while its store is down starts 3 s later, with epochs of 13 digits.
+
+**Limit.** A prefix that is configured only after the bootstrap is not listed. The documentation requires a new prefix for every cluster.

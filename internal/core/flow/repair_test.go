@@ -76,6 +76,18 @@ func TestCopiesThatTrailPastARollDoNotDelayAcks(t *testing.T) {
 	require.Less(t, c.streams.getMaxAckDelay(), 2*time.Second)
 }
 
+func TestRepairOfTrailingCopiesStartsWithinSixMinutesAndDelaysNoAck(t *testing.T) {
+	t.Parallel()
+	c := startRegions(t, 1, 1)
+	c.establishStreams(c.Nodes[0], 40)
+	c.Nodes[0].SendBandwidth.BytesPerSecond = 50 * streamRate
+	p99, _ := c.measureAcks(6 * time.Minute)
+	require.Greater(t, c.Nodes[0].GetGauge("baton_trailing_bytes"), float64(40*streamRate*60), "over a minute of each stream")
+	require.Positive(t, c.GetCounter(repairedBytesCounter))
+	require.Less(t, p99, 600*time.Millisecond)
+	require.Less(t, c.streams.getMaxAckDelay(), 2*time.Second)
+}
+
 func TestRepairDoesNotFetchWhatAClosedWriterStillSends(t *testing.T) {
 	c := startThreeSites(t, 0, 80*time.Millisecond)
 	c.establishStreams(c.Nodes[0], 10)

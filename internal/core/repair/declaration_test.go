@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/covey-live/baton/internal/core/cluster/membership"
 	"github.com/covey-live/baton/internal/core/cluster/topology"
 	"github.com/covey-live/baton/internal/core/engine"
 	"github.com/covey-live/baton/internal/core/lease/record"
@@ -239,4 +240,35 @@ func TestSecondDeclarationNeedsNoFlagOnceNothingDependsOnItsNode(t *testing.T) {
 	require.NoError(t, c.attemptDeclaration(second))
 	c.waitForCopies(3)
 	c.requireReadable(0)
+}
+
+func TestDeclarationNamesAnUnrecoverableStreamUntilItsDeletion(t *testing.T) {
+	c := newCluster(t)
+	c.setDisksFull(true)
+	c.Nodes[0].Disk.IsFull, c.Nodes[1].Disk.IsFull = false, false
+	c.RunFor(5 * time.Second)
+	c.publishSegments(2)
+	c.Nodes[0].Crash()
+	c.Nodes[1].Crash()
+	c.setDisksFull(false)
+	c.RunFor(5 * time.Second)
+	declareLost := func(node *world.Node) {
+		c.runOperation(func(e *engine.Engine, done func(error)) {
+			e.Membership.DeclareLost([]topology.NodeID{node.ID}, true, done)
+		})
+	}
+	getUnrecoverableStream := func() string {
+		progress, err := awaitResult(c, func(e *engine.Engine, done func(membership.Progress, error)) { e.Membership.GetProgress(done) })
+		require.NoError(t, err)
+		return progress.Nodes[0].UnrecoverableStream
+	}
+	declareLost(c.Nodes[0])
+	c.RunFor(time.Minute)
+	require.Empty(t, getUnrecoverableStream(), "the other replica may return")
+	declareLost(c.Nodes[1])
+	c.RunFor(time.Minute)
+	require.Equal(t, stream, getUnrecoverableStream())
+	c.deleteStream()
+	require.Empty(t, getUnrecoverableStream())
+	c.waitUntil(func() bool { return c.Nodes[2].Env.Topology.Map().Nodes[0].IsRepaired })
 }

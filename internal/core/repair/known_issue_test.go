@@ -69,17 +69,6 @@ func TestKnownIssueDeclarationAwaitsAShardWithoutAnUpgradedAcceptor(t *testing.T
 	require.True(t, upgraded.Env.Topology.Map().Nodes[0].IsRepaired, "the lost node is not marked as repaired")
 }
 
-func TestKnownIssueCountOmitsAThirdCopyThatLaggedAtTheSeal(t *testing.T) {
-	knownissue.ExpectFailure(t, "K42", "the count omits a segment with two copies")
-	c := newCluster(t)
-	c.filterPackets(world.Drop, func(packet world.Packet) bool {
-		return packet.To == c.Nodes[2].ID && (hasType(packet, "*segment.Append") || hasType(packet, "*read.fetchReply"))
-	})
-	c.publishSegments(1)
-	c.RunFor(110 * time.Second)
-	require.Positive(t, c.sumGauge("baton_under_replicated_segments"), "the count omits a segment with two copies")
-}
-
 func TestKnownIssueTailThatMayBeAckedIsReadableWhileEveryDiskRefusesAppends(t *testing.T) {
 	knownissue.ExpectFailure(t, "K21", "acked bytes are unreadable")
 	c := newCluster(t)

@@ -223,18 +223,23 @@ func TestUnderReplicatedCountIsClearedSoonAfterTheLastRepair(t *testing.T) {
 	require.Less(t, c.Now()-repairedAt, 2*time.Second)
 }
 
-func TestReplicaThatLaggedAtTheSealCountsOnlyIfItsRepairIsLate(t *testing.T) {
+func TestReplicaThatLaggedAtTheSealCountsOnceItsRepairFails(t *testing.T) {
 	c := newCluster(t)
 	c.filterPackets(world.Drop, func(packet world.Packet) bool {
 		return packet.To == c.Nodes[2].ID && (hasType(packet, "*segment.Append") || hasType(packet, "*read.fetchReply"))
 	})
 	c.publishSegments(1)
-	for range 110 {
-		c.RunFor(time.Second)
+	deadline := c.Now() + 110*time.Second
+	c.waitUntil(func() bool {
 		require.Zero(t, c.sumGauge("baton_under_replicated_segments"))
+		return c.GetCounter("baton_repair_failures_total") > 0
+	})
+	c.RunFor(4 * time.Second)
+	require.Less(t, c.Now(), deadline)
+	for range 180 {
+		require.EqualValues(t, 1, c.sumGauge("baton_under_replicated_segments"))
+		c.RunFor(time.Second)
 	}
-	require.Positive(t, c.GetCounter("baton_repair_failures_total"))
-	c.waitForGauge("baton_under_replicated_segments", 1)
 	c.Network.Filter = nil
 	c.waitForCopies(3)
 	c.waitForGauge("baton_under_replicated_segments", 0)

@@ -197,6 +197,9 @@ func (scan *shardScan) countSegment(audited auditedSegment, needsTask bool) {
 			scan.countOnNode(replica.Node, nodeBacklog{MissingCopies: 1})
 		}
 	}
+	if scan.isUnrecoverable(audited) {
+		scan.backlog.addMultiple(Backlog{UnrecoverableSegments: 1, UnrecoverableStream: audited.stream}, 1)
+	}
 	work := scan.planWork(audited)
 	isLeaving := slices.ContainsFunc(audited.Replicas, scan.isInactive)
 	isInOtherStore := work.needsArchival && audited.Archived && !scan.isInOwnArchive(audited.Descriptor)
@@ -221,6 +224,12 @@ func (scan *shardScan) countSegment(audited auditedSegment, needsTask bool) {
 			}
 		})
 	}
+}
+
+// isUnrecoverable is false for two damaged copies, which may complete each other.
+func (s *Service) isUnrecoverable(audited auditedSegment) bool {
+	remaining := filterReplicas(audited.Replicas, func(node topology.NodeID) bool { return !s.env.Topology.Map().IsLost(node) })
+	return !audited.Archived && len(remaining) <= 1 && len(audited.selectReplicas(remaining, copyDamaged)) == len(remaining)
 }
 
 func (scan *shardScan) countOnNode(node topology.NodeID, found nodeBacklog) {

@@ -100,6 +100,9 @@ func (s *Service) queueWork(audited auditedSegment, work segmentWork, found *fin
 				if task, found := s.tasks.Get(audited.stream); found && kind == repairJob && err == nil { // It counts the jobs of scans too.
 					task.repairCount++
 					s.advanceRepairedTask(task)
+				} else if found && kind == repairJob && s.isRoutineRepair(audited) {
+					task.failedRepairEnd = audited.End
+					s.scheduleInspection(task, s.getShortDelay())
 				}
 				release()
 			})
@@ -163,8 +166,11 @@ func (s *Service) lacksRegionSpread(replicas []record.Replica) bool {
 }
 
 // isRoutineRepair reports a recently sealed segment with three replicas, none of which had a fault. Takeovers leave
-// such segments with a short third copy all the time, so counting them would hide real faults.
+// such segments with a short third copy all the time, so counting them would hide real faults. A failed repair is a fault.
 func (s *Service) isRoutineRepair(audited auditedSegment) bool {
+	if task, found := s.tasks.Get(audited.stream); found && audited.End <= task.failedRepairEnd {
+		return false
+	}
 	return !audited.IsAudited && s.isRecent(audited.Descriptor) && len(audited.Replicas) >= record.ReplicaCount &&
 		!slices.ContainsFunc(audited.Replicas, s.hadFault)
 }

@@ -9,6 +9,7 @@
 package archive
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"io"
@@ -101,12 +102,19 @@ func (a *Archive) FindNextStream(previous string, done func(stream string, first
 	if previous != "" {
 		after = previous + "/z" // This follows every offset.
 	}
-	a.startRequest(a.writeSlots, fmt.Sprintf("after %q", after), requestTimeout, func(ctx context.Context) error {
-		return a.store.ListObjects(ctx, after, func(name string) bool {
-			stream, first = parseObjectName(name)
-			return stream == ""
-		})
+	a.startRequest(a.writeSlots, fmt.Sprintf("after %q", after), requestTimeout, func(ctx context.Context) (err error) {
+		stream, first, err = FindSegment(ctx, a.store, after)
+		return err
 	}, func(err error) { done(stream, first, err) })
+}
+
+// FindSegment returns the first segment whose object name is above after. Without one, stream is "".
+func FindSegment(ctx context.Context, store ObjectStore, after string) (stream string, first record.Descriptor, err error) {
+	err = store.ListObjects(ctx, after, func(name string) bool {
+		stream, first = parseObjectName(name)
+		return stream == ""
+	})
+	return stream, first, cmp.Or(err, ctx.Err())
 }
 
 // parseObjectName reverses formatObjectName. For any other name, stream is "".

@@ -27,6 +27,9 @@ type activeFile struct {
 	length, allocatedLength int64  // owned by the batch that is being prepared
 	indexedBytes            uint64 // owned by the batch that is completing
 	syncedLength            atomic.Int64
+	// allocatedSize is the file's size after the latest preallocation, and hasShrunk is set once it was found shorter.
+	allocatedSize atomic.Int64
+	hasShrunk     atomic.Bool
 }
 
 func createActiveFile(directory *chunkDirectory, id fileID) (*activeFile, error) {
@@ -75,6 +78,9 @@ func (f *activeFile) allocateBytes(byteCount int64) error {
 	}
 	if err == nil {
 		f.allocatedLength += byteCount
+		if size, err := f.readSize(); err == nil {
+			f.allocatedSize.Store(size)
+		}
 	}
 	return f.directory.classifyError(err)
 }
@@ -89,6 +95,9 @@ func (f *activeFile) writeAndSync(data []byte, position int64) error {
 		if err != nil {
 			return f.directory.failOnError(err)
 		}
+		if _, _ = f.readSize(); f.hasShrunk.Load() {
+			f.directory.onDamagedFile(f.id)
+		}
 		return f.directory.runAppendSync(len(data), handle.SyncData)
 	})
 }
@@ -102,10 +111,24 @@ func (f *activeFile) writeAt(handle writableFile, data []byte, position int64) e
 
 // isTruncated reports whether the file has lost synced bytes. Extending it would hide that from checkFileLengths.
 func (f *activeFile) isTruncated() bool {
-	defer f.directory.stalls.finishCall(f.directory.stalls.startCall())
 	syncedLength := f.syncedLength.Load() // Before Stat, because a concurrent batch may raise it.
+	size, err := f.readSize()
+	return err == nil && size < syncedLength
+}
+
+// readSize also maintains hasShrunk. A write that follows a truncation restores the length up to its own end,
+// with zeros, but not the preallocation beyond it.
+func (f *activeFile) readSize() (int64, error) {
+	defer f.directory.stalls.finishCall(f.directory.stalls.startCall())
+	allocatedSize := f.allocatedSize.Load()
 	info, err := f.directory.files.Stat(f.directory.getFilePath(f.id))
-	return err == nil && info.Size() < syncedLength
+	if err != nil {
+		return 0, err
+	}
+	if info.Size() < allocatedSize {
+		f.hasShrunk.Store(true)
+	}
+	return info.Size(), nil
 }
 
 // Close frees the unused preallocation. No write may be in progress.

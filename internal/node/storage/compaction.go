@@ -164,7 +164,11 @@ func (r *reclaimer) compactFile(input fileID, liveBytes int64) error {
 	}
 	if copiedBytes != liveBytes {
 		// A live record has a damaged header. The file stays until that segment is deleted.
-		return cmp.Or(r.reportMissingRecords(input, relocations), r.index.removeFileKeys(input, candidatePrefix))
+		positions := map[int64]bool{}
+		for _, copied := range relocations {
+			positions[copied.header.location.position] = true
+		}
+		return cmp.Or(reportMissingRecords(r.chunkDirectory, r.index, input, positions), r.index.removeFileKeys(input, candidatePrefix))
 	}
 	if err := cmp.Or(r.files.Rename(r.getTemporaryPath(), r.getFilePath(output)), r.syncDirectory(r.path)); err != nil {
 		return r.classifyError(err)

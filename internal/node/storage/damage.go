@@ -172,21 +172,32 @@ func monitorFileLengths(directory *chunkDirectory, index *chunkIndex) {
 	}
 }
 
-// reportMissingRecords reports the entries in file that a scan of it did not find. It reads the whole index.
-func (r *reclaimer) reportMissingRecords(file fileID, found []relocation) error {
+// verifyFile reports the records that a closed file has lost, although it may have its length.
+func verifyFile(directory *chunkDirectory, index *chunkIndex, file fileID) {
 	positions := map[int64]bool{}
-	for _, scanned := range found {
-		positions[scanned.header.location.position] = true
+	_, err := directory.scanFile(location{file: file}, func(scanned scannedRecord) error {
+		positions[scanned.location.position] = scanned.decodePayload(scanned.data) != nil
+		return nil
+	})
+	if err == nil {
+		_, err = runQuery(index, func() (any, error) { return nil, reportMissingRecords(directory, index, file, positions) })
 	}
-	for after := (record.SegmentKey{}); !r.tasks.isStopped(); {
-		keys, err := r.index.listSegments(after, 1)
+	if err != nil {
+		directory.Logger.Warn("a truncated chunk file is left to the scrubber", "path", directory.getFilePath(file), "error", err)
+	}
+}
+
+// reportMissingRecords reports the entries in file that are not among the positions that a scan found. It reads the whole index.
+func reportMissingRecords(directory *chunkDirectory, index *chunkIndex, file fileID, positions map[int64]bool) error {
+	for after := (record.SegmentKey{}); !directory.tasks.isStopped(); {
+		keys, err := index.listSegments(after, 1)
 		if err != nil || len(keys) == 0 {
 			return err
 		}
 		after = keys[0]
-		err = r.index.visitEntries(after, (*pebble.Iterator).First, func(header recordHeader) bool {
+		err = index.visitEntries(after, (*pebble.Iterator).First, func(header recordHeader) bool {
 			if header.location.file == file && !positions[header.location.position] {
-				r.reportCorruption(header.location, &header.key, "record header fails its checksum")
+				directory.reportCorruption(header.location, &header.key, "record fails its checksum")
 			}
 			return true
 		})

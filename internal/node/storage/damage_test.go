@@ -310,3 +310,33 @@ func TestUnreportedTruncationOfTheActiveFileIsNotHidden(t *testing.T) {
 		})
 	}
 }
+
+// truncatingFS truncates a chunk file to its first block just before the write of its third.
+type truncatingFS struct{ fileSystem }
+
+type truncatingFile struct{ writableFile }
+
+func (f truncatingFS) OpenWritable(path string, isDirect bool) (writableFile, error) {
+	file, err := f.fileSystem.OpenWritable(path, isDirect)
+	return truncatingFile{file}, err
+}
+
+func (f truncatingFile) WriteAt(data []byte, position int64) (int, error) {
+	if position == 2*blockBytes {
+		if err := f.Truncate(blockBytes); err != nil {
+			return 0, err
+		}
+	}
+	return f.writableFile.WriteAt(data, position)
+}
+
+func TestTruncationDuringAWriteIsFoundWithoutARead(t *testing.T) {
+	store := openConfiguredStore(t, truncatingFS{realFiles}, Config{Directory: t.TempDir(), BufferedIO: true}, defaultLimits)
+	for _, stream := range []string{"kept", "lost", "concurrent"} {
+		require.NoError(t, <-store.startAppend(newKey(stream), generateChunks(1, 0, 1, 100)))
+	}
+	require.Eventually(t, func() bool { return store.findEnd(newKey("lost"), 0, false) == 0 }, time.Minute, 10*time.Millisecond)
+	for _, stream := range []string{"kept", "concurrent"} {
+		require.EqualValues(t, 100, store.findEnd(newKey(stream), 0, true))
+	}
+}

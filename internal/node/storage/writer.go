@@ -251,6 +251,9 @@ func (w *chunkWriter) closeFile() {
 	})
 	_ = w.failOnError(w.index.startFlush())
 	w.activeFileID.Store(uint64(file.id.getSuccessor()))
+	if file.hasShrunk.Load() {
+		w.tasks.start(func() { verifyFile(w.chunkDirectory, w.index, file.id) })
+	}
 }
 
 // closeFileIfActive keeps later appends out of a damaged file.
