@@ -43,8 +43,6 @@ type fakeCluster struct {
 	lastSession int
 	attempt     uint32
 	isEnded     bool
-	// endedSession was ended by a request of an operator.
-	endedSession int
 	// isWithholdingAcks commits without sending Ack or Ended.
 	isWithholdingAcks    bool
 	uplinkBytesPerSecond int
@@ -301,9 +299,6 @@ func (n *fakeNode) applyHello(hello *protocol.Hello) []protocol.Frame {
 		return []protocol.Frame{createRefusal(protocol.CodeSessionReplaced)}
 	case session == c.session && hello.Attempt <= c.attempt:
 		return []protocol.Frame{createRefusal(protocol.CodeStaleAttempt)}
-	}
-	if session == c.endedSession {
-		return []protocol.Frame{createRefusal(protocol.CodeStreamEnded)}
 	}
 	c.isEnded = c.isEnded && session == c.session
 	c.session, c.attempt = session, hello.Attempt

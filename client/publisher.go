@@ -172,9 +172,9 @@ type Publisher struct {
 	recoveredPosition position
 	// isSpooledSessionIdle is set until the first Resume, if the spool had no unacked chunk.
 	isSpooledSessionIdle bool
-	// hasNewInput is set until the next Resume, if the first chunk after Config.InputTimeout is a
-	// discontinuity. No chunk is sent meanwhile.
-	hasNewInput bool
+	// hasContinuousInput is set by ExpectContinuousInput. activeAt is the time of that call or of the last ack.
+	hasContinuousInput bool
+	activeAt           time.Time
 	// wasSessionRefused makes later sessions wait for a quorum read.
 	wasSessionRefused bool
 	// stalledSince is zero while the Publisher is connected and waits for nothing.
@@ -488,6 +488,7 @@ func (p *Publisher) applyAck(committed protocol.Offset) {
 	p.session.AckedOffset = committed
 	p.session.AckedPosition += ackedBytes
 	p.status.AckedBytes += int64(ackedBytes)
+	p.activeAt = time.Now()
 	p.store.releaseChunks(p.session)
 	sendWakeup(p.ackWakeups)
 	for len(p.writeMarks) > 0 && p.writeMarks[0].end <= p.session.AckedPosition {

@@ -1,9 +1,11 @@
-# K611: stopping an idle agent sends `broadcast.resumed`
+# K611: stopping an idle agent sent `broadcast.resumed`
 
-**Found by** an independent tester (a model). Ctrl-C on an agent that has had no input for 6 s gives `resumed` and then `ended`, at the same offset.
+**Found by** an independent tester (a model). Ctrl-C on an agent that had had no input for 6 s gave `resumed` and then `ended`, at the same offset.
 
-**Cause.** Since [K35](k35-dead-encoder-behind-an-agent.md), that agent must reconnect to end its session.
+**Cause.** After the first fix of [K35](k35-dead-encoder-behind-an-agent.md), that agent had to reconnect to end its session.
 
-**Not changed.** The event is documented for every reconnect of a session. None is sent after `broadcasts.timeout`.
+**Fix.** It stays connected. Neither its `End` nor its reconnect opens a segment, so neither resumes the broadcast or restarts its timeout.
 
-**Test.** `TestKnownIssueIdlePublisherEndsWithoutAResume` shows the resume in the client; it does not check the event.
+**Tests.** `TestIdleEncoderEndsAndReconnectsWithoutAResumption`, `TestBroadcastOfAnIdleEncoderTimesOutDespiteReconnects`.
+
+**Cost.** `Hello` has the optional field `idle`.

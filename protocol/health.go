@@ -12,6 +12,8 @@ const (
 	ReasonReconnected Code = "reconnected"
 	// ReasonMoved means that the publisher left after the node had asked it to move.
 	ReasonMoved Code = "moved"
+	// ReasonIdle means that the publisher stayed connected, but its input stopped.
+	ReasonIdle Code = "idle"
 	// ReasonNodeLost means that the node stopped, paused or was cut off.
 	ReasonNodeLost Code = "node_lost"
 )
@@ -23,6 +25,8 @@ type PublisherHealth struct {
 	// Uplink is nil unless the publisher has sent a Report, which has the age ReportAgeMilliseconds.
 	Uplink                *Uplink `json:"uplink,omitempty" cbor:"2,keyasint,omitempty"`
 	ReportAgeMilliseconds int64   `json:"report_age_ms,omitempty" cbor:"3,keyasint,omitempty"`
+	// IsIdle is set, between nodes, for a publisher without input.
+	IsIdle bool `json:"-" cbor:"4,keyasint,omitempty"`
 	// Address is that of the first connection, and is given only to an admin token.
 	Address string `json:"address,omitempty" cbor:"-"`
 }

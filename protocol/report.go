@@ -21,6 +21,8 @@ type Report struct {
 	WriteTimes  []WriteTime `json:"write_times,omitempty"`
 	// ClockMilliseconds, unless it is 0, is a monotonic clock. It shows for how long the Report was in transit.
 	ClockMilliseconds uint64 `json:"clock_ms,omitempty"`
+	// IsIdle says that the input has stopped at AckedOffset, which interrupts the broadcast.
+	IsIdle bool `json:"idle,omitempty"`
 }
 
 func (*Report) getType() frameType { return typeReport }

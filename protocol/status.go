@@ -4,9 +4,9 @@ package protocol
 type StreamState string
 
 const (
-	// StreamLive means that a segment is open.
+	// StreamLive means that a segment is open, and that its publisher is not idle.
 	StreamLive StreamState = "live"
-	// StreamDisconnected means that the stream is not ended and that no segment is open.
+	// StreamDisconnected means that the stream is neither live nor ended.
 	StreamDisconnected StreamState = "disconnected"
 	// StreamEnded means that the stream was ended deliberately. A new session may append to it.
 	StreamEnded StreamState = "ended"

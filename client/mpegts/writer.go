@@ -26,6 +26,7 @@ type Writer struct{ chunker *media.Chunker }
 
 // NewWriter returns a Writer that appends to publisher. Close it before you end the stream.
 // MPEG-TS starts with a discontinuity, because the session may have other timestamps before it.
+// It also implies client.Publisher.ExpectContinuousInput.
 func NewWriter(publisher *client.Publisher, options WriterOptions) *Writer {
 	if options.OnWarning == nil {
 		options.OnWarning = func(text string) { slog.Warn(text) }
@@ -34,6 +35,7 @@ func NewWriter(publisher *client.Publisher, options WriterOptions) *Writer {
 	return &Writer{media.NewChunker(func(chunk media.Chunk) error {
 		if isFirst && hasPacket(chunk.Payload) {
 			chunk.Flags |= protocol.FlagDiscontinuity
+			publisher.ExpectContinuousInput()
 		}
 		isFirst = false
 		return publisher.WriteChunk(context.Background(), chunk.Payload, chunk.Timestamp, chunk.Flags)

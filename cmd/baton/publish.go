@@ -17,9 +17,6 @@ import (
 	"github.com/covey-live/baton/internal/testkit/synthetic"
 )
 
-// encoderInputTimeout interrupts the broadcast of a dead encoder within 8 s, and spans three common keyframe intervals.
-const encoderInputTimeout = 6 * time.Second
-
 var errPublisherStopped = errors.New("the publisher stopped")
 
 // publishSource writes to publisher until its input or ctx ends.
@@ -91,9 +88,6 @@ func runPublish(command *cobra.Command, stream string, flags *publishFlags) erro
 	source, err := flags.selectSource(command)
 	if err != nil {
 		return err
-	}
-	if flags.listenURL != "" {
-		config.InputTimeout = encoderInputTimeout
 	}
 	publisher, err := client.NewPublisher(config, stream, options)
 	if err != nil {

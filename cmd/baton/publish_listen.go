@@ -31,6 +31,7 @@ func newListenSource(listenURL string, output io.Writer) (publishSource, error) 
 		report("warning: any host that reaches this address can publish without a token; add ?token=SECRET for RTMP, or ?passphrase=SECRET for SRT")
 	}
 	return func(ctx context.Context, publisher *client.Publisher) error {
+		publisher.ExpectContinuousInput()
 		return agent.Serve(ctx, listener, func(chunk media.Chunk) error {
 			return publisher.WriteChunk(context.Background(), chunk.Payload, chunk.Timestamp, chunk.Flags)
 		}, report)

@@ -135,8 +135,6 @@ func formatStatusLine(status client.PublisherStatus, bitsPerSecond float64) stri
 	server := "connecting"
 	if status.IsConnected {
 		server = fmt.Sprintf("%s  epoch %d", status.LastResume.Node, status.LastResume.Epoch)
-	} else if status.LastResume.Epoch > 0 && status.LastError == nil && status.UnackedBytes == 0 {
-		server = "no input"
 	}
 	line := fmt.Sprintf("%s  %s  unacked %.1f s (%s)", server, humanize.SIWithDigits(bitsPerSecond, 1, "bps"),
 		status.UnackedDuration.Seconds(), humanize.Bytes(uint64(status.UnackedBytes)))

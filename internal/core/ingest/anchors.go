@@ -72,6 +72,9 @@ func (o *Owner) startAnchors(next *record.Record, end protocol.Offset) {
 		t.writeTimes[index].maxTime = t.writeTimes[index].Time
 	}
 	t.drift.isBacklogKnown = t.drift.isBacklogKnown || len(o.hello.WriteTimes) > 0
+	if o.isSuspended { // The reports of this connection have dated the chunks that wait.
+		t.writeTimes, t.clock, t.drift.isBacklogKnown = o.anchors.writeTimes, o.anchors.clock, o.anchors.drift.isBacklogKnown
+	}
 	o.anchors = t
 }
 

@@ -49,6 +49,7 @@ func (o *Owner) HandleTick() {
 	if o.encoder != nil { // One chunk may take longer to arrive.
 		o.recordInputWithin(maxInputSilence)
 	}
+	o.detectSilence()
 	o.writeQueuedChunks()
 	if o.getReceivedEnd() > o.acked {
 		o.stalledFor += segment.SweepInterval
@@ -113,19 +114,23 @@ func (o *Owner) shouldRoll() bool {
 
 // proposeNextVersion starts the most urgent change of the record, if any.
 func (o *Owner) proposeNextVersion() {
-	if o.isClosed || o.takeover != nil || o.writer == nil {
+	if o.isClosed || o.takeover != nil || o.writer == nil && !o.isSuspended {
 		return
 	}
 	if o.isProposing { // L2: one version in flight
 		return
 	}
 	switch sealed := o.chosen.Sealed; {
+	case o.isSuspended:
+		o.continueSuspension()
 	case (o.encoder == nil || o.isEndRequested) && o.writer.GetCommitted() == o.getReceivedEnd():
 		next := o.buildNextRecord()
 		o.sealSegment(&next)
 		next.Ended = o.isEndRequested
 		o.recordConnectionEnd(&next)
 		o.proposeVersion(next)
+	case o.shouldSuspend(o.chosen):
+		o.proposeSuspension()
 	case o.isRollDue:
 		o.rollSegment()
 	case len(o.connection.corrections) > 0 || o.confirmTrim != nil || o.needsHistoryVersion() || o.anchors.needsVersion(o.chosen.Anchors, o.acked) ||
@@ -217,9 +222,12 @@ func (o *Owner) applyChosenRecord(chosen record.Record) {
 }
 
 func (o *Owner) continueAfterRecord() {
-	if o.chosen.Open == nil {
+	switch {
+	case o.isSuspended:
+		o.proposeNextVersion()
+	case o.chosen.Open == nil:
 		o.close(nil)
-	} else if o.writer != nil {
+	case o.writer != nil:
 		o.HandleProgress()
 	}
 }

@@ -107,14 +107,18 @@ func (m *InputMonitor) watchPublisher(latest record.Record, limits watchLimits, 
 
 // findDirectNode returns the node that may hold input of the direct session of latest, or "".
 func (m *InputMonitor) findDirectNode(latest record.Record, includesUnreachable bool) topology.NodeID {
-	switch {
+	var node topology.NodeID
+	switch last := latest.GetLastConnection(); {
 	case latest.Attributes.ReconnectWindow == 0 || latest.Ended:
 	case latest.Open != nil:
 		return latest.Open.Owner
+	case last.EndReason == protocol.ReasonIdle:
+		node = last.Node
 	case latest.Revision.Version == 1 && len(latest.Sealed) > 0: // A takeover sealed it, not the session.
-		if node := latest.Sealed[len(latest.Sealed)-1].Owner; includesUnreachable || m.peers.GetStatus(node).IsReachable {
-			return node
-		}
+		node = latest.Sealed[len(latest.Sealed)-1].Owner
+	}
+	if node == "" || includesUnreachable || m.peers.GetStatus(node).IsReachable {
+		return node
 	}
 	return ""
 }

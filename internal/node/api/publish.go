@@ -279,7 +279,7 @@ func (s *Server) checkHello(ctx context.Context, stream string, hello *protocol.
 	if hello.Attempt <= state.Attempt {
 		return nil, protocol.Errorf(protocol.CodeStaleAttempt, "Hello has attempt=%d, expected more than the resume token's attempt=%d", hello.Attempt, state.Attempt)
 	}
-	return &ingest.Hello{Stream: stream, State: state, Attempt: hello.Attempt, AckedOffset: hello.AckedOffset, WriteTimes: hello.WriteTimes}, protocol.ValidateWriteTimes(hello.WriteTimes)
+	return &ingest.Hello{Stream: stream, State: state, Attempt: hello.Attempt, AckedOffset: hello.AckedOffset, WriteTimes: hello.WriteTimes, IsIdle: hello.IsIdle}, protocol.ValidateWriteTimes(hello.WriteTimes)
 }
 
 func (r *frameReceiver) handleHello(ctx context.Context, hello *protocol.Hello) error {
@@ -302,6 +302,8 @@ func (r *frameReceiver) applyHello(ctx context.Context, hello *ingest.Hello) err
 	}
 	r.markStarted()
 	r.admitted.SetConnection(r.connection)
+	r.sender.conn.readCount.Store(&r.connection.ReadCount)
+	hello.CountReads = r.connection.ReadCount.Load
 	if r.isV2 {
 		return r.startAttempt(hello)
 	}

@@ -7,6 +7,7 @@ import (
 	"net"
 	"net/http"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/covey-live/baton/internal/node/publish"
@@ -42,6 +43,8 @@ func (h *encoderHijacker) Hijack() (_ net.Conn, buffers *bufio.ReadWriter, err e
 // large chunk on a slow link nor time spent in backpressure counts as a stall.
 type encoderConn struct {
 	net.Conn
+	// readCount is nil before a Hello or Join. The sockets of an attempt share it.
+	readCount atomic.Pointer[atomic.Uint64]
 
 	mutex                       sync.Mutex
 	readDeadline, writeDeadline time.Time
@@ -51,6 +54,9 @@ type encoderConn struct {
 func (c *encoderConn) Read(buffer []byte) (int, error) {
 	c.extendDeadline(&c.readDeadline, c.SetReadDeadline)
 	byteCount, err := c.Conn.Read(buffer)
+	if count := c.readCount.Load(); count != nil && byteCount > 0 {
+		count.Add(1)
+	}
 	if errors.Is(err, io.EOF) { // The WebSocket library would report the end of the message, and thus a malformed frame.
 		err = publish.ErrDisconnected
 	}

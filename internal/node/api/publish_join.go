@@ -120,6 +120,7 @@ func (r *frameReceiver) handleJoin(ctx context.Context, join *protocol.Join) err
 		return err
 	}
 	r.admitted.SetConnection(joined.connection)
+	r.sender.conn.readCount.Store(&joined.connection.ReadCount)
 	err = r.connection.CheckOpen() // A close during the Join has not reached the attempt.
 	r.connection.Close(nil)        // It has only sent the heartbeats of the idle socket.
 	return err

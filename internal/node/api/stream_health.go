@@ -25,6 +25,9 @@ func (s *Server) startHealthRead(ctx context.Context, snapshot read.Snapshot, in
 		case status.Publisher = <-replies:
 		case <-ctx.Done():
 		}
+		if status.Publisher != nil && status.Publisher.IsIdle {
+			status.State, status.Publisher = protocol.StreamDisconnected, nil
+		}
 		if status.Publisher != nil {
 			status.Publisher.Address = status.Connections[len(status.Connections)-1].Address
 		}

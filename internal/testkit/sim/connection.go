@@ -21,6 +21,8 @@ type connectionOptions struct {
 	onReply func()
 	// onHello, if not nil, runs on the node once it has received a Hello with a resume token.
 	onHello func(*connection)
+	// editHello may be nil.
+	editHello func(*ingest.Hello)
 	// watchedOwner is as in ingest.Hello.
 	watchedOwner topology.NodeID
 }
@@ -65,9 +67,12 @@ func (e *encoder) connect(node *world.Node, options connectionOptions) *connecti
 func (c *connection) sendHello() {
 	e := c.encoder
 	e.attempt++
-	hello := ingest.Hello{Stream: e.stream.Name, State: e.state, Attempt: e.attempt, AckedOffset: e.acked, WatchedOwner: c.watchedOwner}
+	hello := ingest.Hello{Stream: e.stream.Name, State: e.state, Attempt: e.attempt, AckedOffset: e.acked, WatchedOwner: c.watchedOwner, IsIdle: e.isIdle()}
 	c.server.claim = oracle.Claim{Session: e.state.Session, FirstTokenEpoch: e.firstTokenEpoch, Attempt: e.attempt, KeyGeneration: e.keyGeneration}
 	hello.Attributes.KeyGeneration = e.keyGeneration
+	if c.editHello != nil {
+		c.editHello(&hello)
+	}
 	c.sendFrame(func() { c.server.handleHello(hello) })
 	c.sent, c.maySend = e.acked, c.sendsEarlyData && e.hasResumed
 	c.flush()

@@ -32,6 +32,8 @@ type encoder struct {
 	chunks          []protocol.Chunk
 	acked, produced protocol.Offset
 	isEndRequested  bool
+	// isInputStopped is set until the next chunk.
+	isInputStopped bool
 }
 
 // produceChunk appends a chunk to the session, which must have resumed.
@@ -42,7 +44,7 @@ func (e *encoder) produceChunk(byteCount int) {
 }
 
 func (e *encoder) appendChunk(chunk protocol.Chunk) {
-	chunk.Offset = e.produced
+	chunk.Offset, e.isInputStopped = e.produced, false
 	if e.cluster.DrawBool(keyframeProbability) {
 		chunk.Flags = protocol.FlagKeyframe
 	}

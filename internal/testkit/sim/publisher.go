@@ -40,7 +40,9 @@ func (p *publisher) handleTick() {
 	if p.connection != nil && p.connection.isResumed && p.acked == p.produced && !p.isEndRequested {
 		p.progressAt = s.Now()
 	}
-	if p.hasResumed && !p.isEndRequested && len(p.listChunks(p.acked, p.produced)) < maxUnackedChunks {
+	if p.isInputPaused() && p.connection != nil {
+		p.connection.stopInput()
+	} else if p.hasResumed && !p.isInputPaused() && !p.isEndRequested && len(p.listChunks(p.acked, p.produced)) < maxUnackedChunks {
 		for range 1 + s.Random.IntN(s.scenario.maxBurstChunks) {
 			p.produceChunk(s.Random.IntN(s.scenario.maxChunkBytes))
 		}

@@ -30,6 +30,7 @@ var scriptCommands = map[string]func(*scriptStep) string{
 	"abandon":    withoutResult(func(s *scriptStep) { s.getConnection().isAbandoned = true }),
 	"stall":      withoutResult(func(s *scriptStep) { s.getConnection().isStalled = true }),
 	"unstall":    withoutResult(func(s *scriptStep) { s.getConnection().resumeUplink() }),
+	"stop-input": withoutResult(func(s *scriptStep) { s.getConnection().stopInput() }),
 	"read":       (*scriptStep).readAllChunks,
 	"follow":     (*scriptStep).followStream,
 	"epoch":      (*scriptStep).requestEpoch,

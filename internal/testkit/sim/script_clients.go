@@ -21,6 +21,7 @@ func (s *scriptStep) connectEncoder() string {
 	s.encoders[name].keyGeneration = s.takeKeyGeneration()
 	options := connectionOptions{sendsEarlyData: must(strconv.ParseBool(s.takeOption("early", "false")))}
 	options.isOptimistic = must(strconv.ParseBool(s.takeOption("optimistic", "false")))
+	options.editHello = helloEdits[s.takeOption("kind", "")]
 	opened := s.encoders[name].connect(s.getFirstNode(), options)
 	s.connections[s.takeOption("as", s.arguments[0])] = opened
 	return s.awaitReply(opened)

@@ -10,7 +10,7 @@ import (
 // MaxConnectionCount bounds the connections of a record, at about 60 bytes each.
 const MaxConnectionCount = 6
 
-// Connection describes an encoder's connection for diagnosis. No rule reads it.
+// Connection describes an encoder's connection for diagnosis. No rule of the log reads it.
 type Connection struct {
 	Epoch    protocol.Epoch  `cbor:"1,keyasint"`
 	Node     topology.NodeID `cbor:"2,keyasint"`

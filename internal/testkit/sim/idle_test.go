@@ -1,0 +1,94 @@
+package sim_test
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+
+	"github.com/covey-live/baton/internal/testkit/sim"
+)
+
+func TestSeedsWithIdlePublishersKeepThePromises(t *testing.T) {
+	sim.Soak(t.Context(), sim.FirstIdleSeed, 100, func(err error) { assert.NoError(t, err) })
+}
+
+// suspendedOwner leaves b with an idle encoder and an interrupted broadcast.
+const suspendedOwner = `
+	connect b => resumed=0
+	append b => acked=100
+	stop-input b
+	events within=1s => [started@0 interrupted@100]
+`
+
+func TestIdleEncoderInterruptsItsBroadcastUntilItsNextChunk(t *testing.T) {
+	runEventScript(t, suspendedOwner+`
+		run 20s
+		append b => acked=200
+		events within=1s => [started@0 interrupted@100 resumed@100]
+		connections => b:idle b:
+		stop-input b
+		append b => acked=300 # It arrives during the seal.
+		events within=1s => [started@0 interrupted@100 resumed@100 interrupted@200 resumed@200]
+		read d => [0, 300)
+	`)
+}
+
+func TestIdleEncoderEndsAndReconnectsWithoutAResumption(t *testing.T) {
+	runEventScript(t, suspendedOwner+`
+		connect c => resumed=100
+		finish c => ended
+		events within=1s => [started@0 interrupted@100 ended@100]
+	`)
+}
+
+func TestBroadcastOfAnIdleEncoderTimesOutDespiteReconnects(t *testing.T) {
+	runEventScript(t, suspendedOwner+`
+		run 40s
+		connect c => resumed=100
+		events within=30s => [started@0 interrupted@100 ended@100]
+		connect d => resumed=100
+		follow e offset=100 => ended
+		append d => acked=200
+		events within=1s => [started@0 interrupted@100 ended@100 started@100]
+	`)
+}
+
+func TestIdleEncoderLearnsOfAnEndOrAReplacement(t *testing.T) {
+	for step, expectedCode := range map[string]string{
+		"end c":                                 "stream_ended",
+		"delete c":                              "stream_ended",
+		"connect c encoder=next => resumed=100": "session_replaced",
+	} {
+		t.Run(step, func(t *testing.T) {
+			runEventScript(t, suspendedOwner+step+`
+				await b within=1s => lease_lost
+				connect b => `+expectedCode)
+		})
+	}
+}
+
+func TestChunkDuringAnIdleReconnectIsCommitted(t *testing.T) {
+	runEventScript(t, suspendedOwner+`
+		hold acceptRequest from=c
+		connect c early=true wait=300ms => pending
+		append c wait=10ms => pending
+		release
+		await c => acked=200
+		events within=1s => [started@0 interrupted@100 resumed@100]
+	`)
+}
+
+func TestSilentEncoderInterruptsItsBroadcastWithin8Seconds(t *testing.T) {
+	for _, kind := range []string{"direct", "websocket"} {
+		t.Run(kind, func(t *testing.T) {
+			runEventScript(t, "connect b kind="+kind+` => resumed=0
+				append b => acked=100
+				run 5s
+				append b => acked=200
+				events within=8s => [started@0 interrupted@200]
+				append b => acked=300
+				events within=1s => [started@0 interrupted@200 resumed@200]
+			`)
+		})
+	}
+}
