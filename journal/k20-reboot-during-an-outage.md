@@ -1,12 +1,18 @@
 # K20: a reboot while a site is down blocks streams
 
-Open. **Found by** the developers ([restart witness](restart-witness.md)); an independent tester (a model) reproduced it. With four of
+Partly fixed; the rest has no safe fix. **Found by** the developers ([restart witness](restart-witness.md)); an independent tester (a model) reproduced it. With four of
 five sites ready, 0 of 10 streams resumed or could be read for 30 s.
 
 **Cause.** A rebooted node cannot show that its disk was not rolled back (S3, L5). With another replica down, too few replies are authoritative.
 
-**A further route.** A takeover right after a crash can place its segment on the dead node, and rolls away at a later, jittered placement
-check. If the successor dies first, the segment is blocked although the first node has rebooted. See [seed sensitivity](seed-sensitivity.md).
+**Fixed routes.** In these the outage *followed* the reboot, so there was time to avoid the block.
+
+| Route | Fix | Test |
+|---|---|---|
+| A takeover right after a crash placed its segment on the dead owner, and its node died before it rolled ([seed sensitivity](seed-sensitivity.md)) | Placement avoids the site of an owner that has not answered the fence, unless that costs a region or a copy. Other replicas are not avoided, because the farthest is always late. | `TestSuccessorPlacesNoReplicaOnTheCrashedOwner` |
+| A segment whose replicas had all rebooted stayed open for 20 s | Its inspection gets a tenth of `audit_delay`, so it is sealed within about 5 s. | `TestUnchosenSegmentSurvivesAnOutageSoonAfterAReboot` |
+
+**Cost.** A slow but live previous owner may lose a copy to a farther node. After a restart of all nodes, an encoder that takes over 3 s may find its segment sealed.
 
 **Why a segment must block.** It lists a, b and c, all hold 100 bytes, and a's links to all but b fail. Two executions follow:
 
@@ -18,10 +24,12 @@ holds in the second, and nobody has 200 in the first. `TestRecoveryBlocksForBoth
 resumes at its own offset once a returns. It does not compare the survivors' states. Only further evidence could tell them apart: acks from all three
 replicas, a witness that outlives a reboot, or the encoder's own acked offset, which readers and new sessions lack.
 
-**Not tried**, for lack of time: using that offset for the encoder's own resume, or excluding from the placement a node that has
-not answered the fence. The pair does not show that the two routes of the known-issue tests are unavoidable.
+That offset does not even suffice for the encoder's own resume. In the second execution a reader may have got 200 bytes, and the encoder
+no ack beyond 100. A resume at 100 would break promises 2 and 3.
 
-**Tests.** `TestKnownIssueUnchosenSegmentSurvivesAnOutageAfterAReboot`, `TestKnownIssueSuccessorDiesBeforeItReplacesARebootedReplica`.
+**Why a shard must block.** `TestShardBlocksForBothARebootedAndARolledBackAcceptor` is the same pair for three acceptors. It also requires that the
+survivors' registers are equal in both executions, whose chosen records differ.
+
 **Workaround.** Restore the site, or declare it lost.
 
 `e2e/knownissues/testdata/record/k20_reboot_with_one_site_down_blocks_streams.py` shows what remains.

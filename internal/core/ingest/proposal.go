@@ -1,8 +1,11 @@
 package ingest
 
 import (
+	"slices"
+
 	"time"
 
+	"github.com/covey-live/baton/internal/core/cluster/topology"
 	"github.com/covey-live/baton/internal/core/lease"
 	"github.com/covey-live/baton/internal/core/lease/record"
 	"github.com/covey-live/baton/protocol"
@@ -19,12 +22,12 @@ const (
 )
 
 // chooseReplicas returns the replica set of a new segment, or nil if there is no write quorum.
-func (s *Service) chooseReplicas(hasTail bool) []record.Replica {
+func (s *Service) chooseReplicas(hasTail bool, silentNodes ...topology.NodeID) []record.Replica {
 	choose := s.peers.ChooseReplicas
 	if hasTail {
 		choose = s.peers.ChooseTailReplicas
 	}
-	replicas := choose()
+	replicas := choose(silentNodes...)
 	if len(replicas) < record.WriteQuorum {
 		return nil
 	}
@@ -32,6 +35,15 @@ func (s *Service) chooseReplicas(hasTail bool) []record.Replica {
 		s.env.Metrics.Add(&twoCopySegments, 1)
 	}
 	return replicas
+}
+
+// chooseSuccessorReplicas avoids a previous owner that has not answered the fence. Heartbeats may not show
+// its crash yet, and a segment that lists it would be blocked by one more outage, even after its reboot.
+func (t *takeover) chooseSuccessorReplicas(hasTail bool) []record.Replica {
+	if t.recovery != nil && t.base.Owner != t.env.Self && slices.Contains(t.recovery.ListAwaitedNodes(), t.base.Owner) {
+		return t.chooseReplicas(hasTail, t.base.Owner)
+	}
+	return t.chooseReplicas(hasTail)
 }
 
 // proposeRecord timestamps and proposes next, whose log reaches end. done receives the record as proposed.

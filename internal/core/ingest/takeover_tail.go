@@ -107,7 +107,7 @@ func (t *takeover) needsOnlyTailCopy() bool {
 
 // openTailCopy reports false if there is no write quorum.
 func (t *takeover) openTailCopy() bool {
-	replicas, cut := t.chooseReplicas(true), t.recovered.Cut
+	replicas, cut := t.chooseSuccessorReplicas(true), t.recovered.Cut
 	hasFullDisks := replicas == nil && t.needsOnlyTailCopy()
 	if hasFullDisks {
 		replicas = t.peers.ChooseReplicasWithFullDisks(t.base.Open.Replicas)

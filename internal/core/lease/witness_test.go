@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/covey-live/baton/internal/core/lease/record"
 	"github.com/covey-live/baton/internal/core/witness"
 )
 
@@ -46,4 +47,27 @@ func TestWitnessThatMissedABootDoesNotReplaceCatchUp(t *testing.T) {
 	node.Start()
 	c.waitUntilCaughtUp(nodeA)
 	require.Equal(t, newRecord(1, 1), c.services[nodeA].GetLocalRecord(testStream))
+}
+
+// In both executions c/1 is down, and a/1 and b/1 have the same registers. No answer is correct for both.
+func TestShardBlocksForBothARebootedAndARolledBackAcceptor(t *testing.T) {
+	var survivingEntries []any
+	for _, expected := range []record.Record{newRecord(1, 1), newRecord(1, 2)} {
+		c := newCluster(t, 3)
+		c.runAccept(proposerP, newRecord(1, 1))
+		c.RunFor(time.Second)
+		snapshot := c.GetNode(nodeA).Disk.TakeSnapshot()
+		c.Network.Isolate(nodeB)
+		require.Equal(t, Granted, c.runAccept(proposerP, expected))
+		c.GetNode(nodeC).Crash()
+		c.restartWithDisk(nodeA, snapshot)
+		c.Network.Heal()
+		c.RunFor(10 * time.Second)
+		survivingEntries = append(survivingEntries, []any{c.listTreeEntries(nodeA), c.listTreeEntries(nodeB)})
+		require.Equal(t, NoQuorum, c.runPrepare(proposerQ, 1).Outcome)
+		c.GetNode(nodeC).Start()
+		c.waitUntilAllCaughtUp()
+		require.Equal(t, expected, c.runRead(proposerQ).Record)
+	}
+	require.Equal(t, survivingEntries[0], survivingEntries[1])
 }

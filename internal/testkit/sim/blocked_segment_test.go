@@ -1,10 +1,6 @@
 package sim_test
 
-import (
-	"testing"
-
-	"github.com/covey-live/baton/internal/testkit/knownissue"
-)
+import "testing"
 
 // unchosenSegment has catch-up copy an unchosen record, whose open segment has only rebooted replicas.
 const unchosenSegment = `
@@ -34,8 +30,7 @@ func TestUnchosenSegmentSurvivesAnOutageSoonAfterAReboot(t *testing.T) {
 	`)
 }
 
-func TestKnownIssueSuccessorDiesBeforeItReplacesARebootedReplica(t *testing.T) {
-	knownissue.ExpectFailure(t, "K20", `the result is "no_quorum"`)
+func TestSuccessorPlacesNoReplicaOnTheCrashedOwner(t *testing.T) {
 	runScript(t, 5, `
 		connect a => resumed=0
 		append a => acked=100

@@ -1,6 +1,12 @@
 package sim_test
 
-import "testing"
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/covey-live/baton/internal/testkit/sim"
+)
 
 func TestUncommittedChunkIsNotRead(t *testing.T) {
 	runScript(t, 3, `
@@ -40,7 +46,10 @@ func TestCommittedOffsetIncludesATailThatItsOwnerHasNotCommitted(t *testing.T) {
 }
 
 func TestWatermarkOfANewSegmentDoesNotExposeAStaleTail(t *testing.T) {
-	runScript(t, 5, `
+	config := newClusterConfig(t, 5)
+	// As the only node of its region, a is also a replica of d's segment.
+	config.Map.Nodes[3].Region, config.Map.Nodes[4].Region = config.Map.Nodes[1].Region, config.Map.Nodes[2].Region
+	require.NoError(t, sim.RunScript(config, `
 		connect a => resumed=0
 		follow e wait=100ms => pending
 		drop Append from=a
@@ -56,7 +65,7 @@ func TestWatermarkOfANewSegmentDoesNotExposeAStaleTail(t *testing.T) {
 		run 600ms
 		heal
 		follow e => [0, 300)
-	`)
+	`))
 }
 
 func TestReaderConfirmsTheRecordWithoutARouteToTheOwner(t *testing.T) {
