@@ -1,4 +1,4 @@
-# K202: a slow node's tail copy blocked a reconnect elsewhere (fixed up to 4 MiB)
+# K202: a slow node's tail copy blocked a reconnect elsewhere
 
 **Found by** an independent tester (a model), also in 39bfb1f. A node with 2 Mbit/s began to copy a tail of 0.6 to 1.2 MB, for an
 abandoned `Hello` or a status request. The reconnect on a healthy node then took 10 to over 60 s, and 0.3 s without that copy.
@@ -6,20 +6,27 @@ abandoned `Hello` or a status request. The reconnect on a healthy node then took
 **Cause.** `reserveTail` admitted one copy of a tail above 512 KiB, and renewed it however slow it was. A page that arrived after its timeout was also
 discarded, and its repetition queued behind it.
 
-**Fix.** If all copies of a node need over 1 s per page, one other node may copy the same tail of up to 4 MiB, and the slow node's bytes leave the replica's
-limit. A late page counts. The script's reconnect takes 0.5 s. No safety rule depends on a reservation: each copy has the segment ID of its own epoch.
+**Fix.** If all copies of a node need over 1 s per page, up to two other nodes may begin to copy the same tail, and the slow node's bytes leave the replica's
+limit. The source times their pages, and lets only the copy continue that is expected to finish first. A late page counts. The script's reconnect takes 0.5 s. No safety rule depends on a reservation: each copy has the segment ID of its own epoch.
 
 | Other option | Why not |
 |---|---|
 | Preempt a copy without an encoder | If the source is the slow one, every attempt starts again and none finishes ([large tails](large-tails.md)). |
 | Judge each copy alone | After a disk loss all copies share the source's link, so all would be made twice. |
-| Overtake a tail of any size | Built first. From a source with 4 Mbit/s, 20 MB took 95 to 123 s in the simulator, not 46 s. |
-| That, and stop a second copy that is not faster | 59 to 98 s, and 6 minutes instead of 2 at 2 Mbit/s. |
+| Let both copies run | Built first. From a source with 4 Mbit/s, 20 MB took 95 to 123 s in the simulator, not 46 s. |
+| That, only up to 4 MiB | The first fix. A longer tail, or two slow nodes, still delayed a reconnect by minutes. |
+| Only compare the times of pages | 119 to 231 s. The source itself reads at once, so it won, and filled its uplink with a copy that timed out and began again. A copy that begins again now yields, and the source's own seal overtakes no long copy. |
 
-**Tests.** `TestSlowCopyOfATailIsOvertaken`, `TestLatePageOfATailCounts`, `TestLongTailOfASlowSourceIsCopiedOnce`, `TestReplicaLetsOneCopyOvertakeASlowNode`.
+**Tests.** `TestSlowCopyOfATailIsOvertaken`, `TestLatePageOfATailCounts`, `TestLongTailOfASlowSourceIsCopiedOnce`, `TestReplicaLetsTwoCopiesOvertakeASlowNode`, `TestSlowCopiesOfALongTailAreOvertaken`.
 
-**Cost.** A source below 17 Mbit/s may send a tail twice. For an encoder that keeps changing nodes, 4 MB from a source with 4 Mbit/s take 22 s, not 13 s,
-and with 2 Mbit/s 259 s, not 87 s. 2 MB from the latter take 16 s, not 34 s.
+**Cost.** A source below 17 Mbit/s sends a page to each further node. Simulated seconds until `Resume`, with the first fix and now:
 
-**Still open.** A longer tail, as after a disk loss, has one copy however slow, and a third node waits behind two slow copies. The source cannot tell whose link is
-slow. `TestKnownIssueSlowCopyOfALongTailDelaysAResume` shows it. Stop the slow node.
+| Tail, source | The encoder stays | It changes nodes | It also tries the source |
+|---|---|---|---|
+| 4 MiB, 1 Mbit/s | Over 500, 82 | 69, 73 | Over 500, 213 |
+| 4 MiB, 4 Mbit/s | 9, 9 | 15, 22 | 31, 23 |
+| 20 MiB, 1 Mbit/s | 179, 179 | 179, 226 | 179, 312 |
+| 20 MiB, 4 Mbit/s | 43, 43 | 43, 61 | 43, 62 |
+| 20 MiB, 12 Mbit/s | 15, 15 | 15, 19 | 15, 30 |
+
+**Limit.** A fourth node still waits behind three slow ones.

@@ -10,6 +10,9 @@ tail that was never acked, but it must keep an acked one.
 cross a link first, and 50 MiB need 4.2 s at 100 Mbit/s. An earlier `Resume` would confirm bytes with a single copy. Likewise the promise, the tail and the record are
 three syncs, each of which depends on the one before, and may first wait for one in progress.
 
+Sealing at the `Hello`'s `acked_offset`, and leaving the second copy to repair, would avoid the copy. It was rejected, not built: no node can verify that offset, so a faulty
+encoder would make uncommitted bytes with one copy readable.
+
 **What changed.** Since [K202](k202-slow-tail-copy-blocks-reconnect.md) a late page counts: 6 MB at 2 Mbit/s take 34 s in the simulator, not 87 s. Several pages
 in flight would help on fast, distant links; that was not tried. The client keeps retrying, and loses nothing.
 

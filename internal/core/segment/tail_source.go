@@ -23,10 +23,8 @@ const (
 	tailReservationLifetime = 2 * time.Second
 	// A node that needs slowPageDuration for a page, at 17 Mbit/s, has used half the time of a resume.
 	slowPageDuration = time.Second
-	maxCopiesPerTail = 2
-	// maxOvertakingBytes covers the largest chunk, and twice what an owner leaves unacked. It bounds the
-	// delay that a second copy causes if the slow link is this replica's.
-	maxOvertakingBytes = 2 * TailPageBytes
+	// maxCopiesPerTail bounds the delay if the slow link is this replica's: each further copy costs about one page.
+	maxCopiesPerTail = 3
 	// maxRetainedBytes exceeds what an encoder may leave uncommitted. Only a tail copy reaches it.
 	maxRetainedBytes = 2 * replicaWindowBytes
 )
@@ -40,18 +38,60 @@ type tailReservation struct {
 	// pageStart is that of the latest page, and the request for the next one is overdue from dueAt on.
 	pageStart        protocol.Offset
 	dueAt, expiresAt time.Duration
+	// requestedAt is the time of the latest page. pageDuration is that of the one before, or 0.
+	requestedAt, pageDuration time.Duration
+	// remainingBytes includes the latest page, unless isSuspended.
+	remainingBytes protocol.Offset
+	// isSuspended is set while another copy of the tail is expected to finish first.
+	isSuspended bool
+	// hasRestarted is set once the recovery has discarded its copy.
+	hasRestarted bool
 }
 
-// IsTailReserved reports whether node must wait for takeovers that copy a large tail of the segment from
-// this replica. Up to maxOvertakingBytes, it need not wait for one other node that is slow.
+func (t *tailReservation) estimateRemainingSeconds(now time.Duration) float64 {
+	pageDuration := t.pageDuration
+	if !t.isSuspended {
+		pageDuration = max(pageDuration, now-t.requestedAt)
+	}
+	return pageDuration.Seconds() * float64(t.remainingBytes) / TailPageBytes
+}
+
+// yieldsTo reports whether t must wait for other. To pass a copy, t must be expected to need half its time,
+// because both may share the slow link.
+func (t *tailReservation) yieldsTo(other *tailReservation, now time.Duration) bool {
+	ownSeconds := t.estimateRemainingSeconds(now)
+	switch {
+	case other == t || other.key != t.key:
+		return false
+	case t.hasRestarted && !other.hasRestarted:
+		return true
+	case other.isSuspended:
+		return false
+	case other.remainingBytes <= t.remainingBytes:
+		ownSeconds *= 2
+	}
+	return other.pageDuration > 0 && other.estimateRemainingSeconds(now) < ownSeconds
+}
+
+// IsTailReserved reports whether a seal on node must wait for takeovers that copy a large tail of the segment from
+// this replica. This node's own seal overtakes only a single short copy: it sends up to maxCopyBytes twice before its speed is known.
 func (r *Replica) IsTailReserved(key record.SegmentKey, node topology.NodeID) bool {
+	if r.mustAwaitCopies(key, node) {
+		return true
+	}
+	copies := slices.DeleteFunc(slices.Clone(r.tailReservations), func(reservation *tailReservation) bool { return reservation.key != key })
+	return node == r.env.Self && (len(copies) > 1 || len(copies) == 1 && copies[0].byteCount == maxCopyBytes)
+}
+
+// mustAwaitCopies reports false if only other nodes that are slow copy the tail, and fewer than maxCopiesPerTail.
+func (r *Replica) mustAwaitCopies(key record.SegmentKey, node topology.NodeID) bool {
 	r.dropObsoleteReservations()
 	copyCount := 0
 	for _, reservation := range r.tailReservations {
 		if reservation.key != key {
 			continue
 		}
-		if copyCount++; copyCount == maxCopiesPerTail || reservation.byteCount > maxOvertakingBytes || !r.canOvertake(node, reservation.node) {
+		if copyCount++; copyCount == maxCopiesPerTail || !r.canOvertake(node, reservation.node) {
 			return true
 		}
 	}
@@ -82,21 +122,36 @@ func (r *Replica) reserveTail(node topology.NodeID, request *ReadTail) bool {
 		if reservation.key != request.Key || reservation.recoveryID != request.RecoveryID {
 			continue
 		}
-		if tailBytes > 0 && request.From > reservation.pageStart {
-			reservation.pageStart = request.From
-			reservation.dueAt = min(max(reservation.dueAt, now)+slowPageDuration, now+maxCopyBytes/TailPageBytes*slowPageDuration)
-		}
 		reservation.expiresAt = now + tailReservationLifetime
-		return true
+		return tailBytes == 0 || request.From == reservation.pageStart && !reservation.isSuspended || r.admitNextPage(reservation, request)
 	}
-	if tailBytes == 0 || r.IsTailReserved(request.Key, node) || !r.hasRoomForTail(node, tailBytes) {
+	if tailBytes == 0 || r.mustAwaitCopies(request.Key, node) || !r.hasRoomForTail(node, tailBytes) {
 		return false
 	}
 	r.tailReservations = append(r.tailReservations, &tailReservation{
 		key: request.Key, node: node, recoveryID: request.RecoveryID, byteCount: min(tailBytes, maxCopyBytes),
-		pageStart: request.From, dueAt: now + slowPageDuration, expiresAt: now + tailReservationLifetime,
+		pageStart: request.From, dueAt: now + slowPageDuration, expiresAt: now + tailReservationLifetime, requestedAt: now, remainingBytes: tailBytes,
 	})
 	return true
+}
+
+// admitNextPage lets only the copy of a tail continue that is expected to finish first. The first page of
+// each shows whose link is slow.
+func (r *Replica) admitNextPage(reservation *tailReservation, request *ReadTail) bool {
+	now := r.env.Now()
+	if !reservation.isSuspended {
+		reservation.pageDuration = max(now-reservation.requestedAt, 1)
+	}
+	reservation.remainingBytes = request.End - request.From
+	reservation.hasRestarted = reservation.hasRestarted || request.From < reservation.pageStart
+	reservation.isSuspended = slices.ContainsFunc(r.tailReservations, func(other *tailReservation) bool { return reservation.yieldsTo(other, now) })
+	if !reservation.isSuspended {
+		if request.From > reservation.pageStart {
+			reservation.dueAt = min(max(reservation.dueAt, now)+slowPageDuration, now+maxCopyBytes/TailPageBytes*slowPageDuration)
+		}
+		reservation.pageStart, reservation.requestedAt = request.From, now
+	}
+	return !reservation.isSuspended
 }
 
 // hasRoomForTail makes long copies leave room for the shorter tail of a live encoder. For that it ignores the
@@ -104,12 +159,14 @@ func (r *Replica) reserveTail(node topology.NodeID, request *ReadTail) bool {
 func (r *Replica) hasRoomForTail(node topology.NodeID, tailBytes protocol.Offset) bool {
 	byteCount, shares := min(tailBytes, 2*maxCopyBytes), map[topology.NodeID]protocol.Offset{}
 	for _, reservation := range r.tailReservations {
-		byteCount += reservation.byteCount
-		shares[reservation.node] += reservation.byteCount
+		if !reservation.isSuspended {
+			byteCount += reservation.byteCount
+			shares[reservation.node] += reservation.byteCount
+		}
 	}
 	var ignoredBytes protocol.Offset
 	for holder, share := range shares {
-		if tailBytes <= maxOvertakingBytes && r.canOvertake(node, holder) {
+		if r.canOvertake(node, holder) {
 			ignoredBytes = max(ignoredBytes, share)
 		}
 	}

@@ -75,11 +75,11 @@ func TestReplicaLimitsItsTailReservations(t *testing.T) {
 	require.True(t, reserve("second", largeTailBytes, 2))
 }
 
-func TestReplicaLetsOneCopyOvertakeASlowNode(t *testing.T) {
+func TestReplicaLetsTwoCopiesOvertakeASlowNode(t *testing.T) {
 	s := openTestSegment()
 	reserveTail := func(node topology.NodeID, stream string, from protocol.Offset, recoveryID uint64) bool {
 		key := record.SegmentKey{Stream: stream, ID: s.descriptor.ID}
-		return s.replicas["b/1"].reserveTail(node, &ReadTail{Key: key, From: from, End: maxOvertakingBytes, RecoveryID: recoveryID})
+		return s.replicas["b/1"].reserveTail(node, &ReadTail{Key: key, From: from, End: 2 * TailPageBytes, RecoveryID: recoveryID})
 	}
 	renewReservations := func() {
 		for _, stream := range []string{"first", "second", "third"} {
@@ -96,5 +96,9 @@ func TestReplicaLetsOneCopyOvertakeASlowNode(t *testing.T) {
 	require.False(t, reserveTail("c/1", "first", 0, 3), "a node does not overtake itself")
 	require.True(t, reserveTail("a/1", "first", 0, 2))
 	s.RunFor(slowPageDuration)
-	require.False(t, reserveTail("b/1", "first", 0, 4), "the tail has two copies")
+	require.True(t, reserveTail("c/1", "first", 0, 1))
+	require.True(t, reserveTail("a/1", "first", 0, 2))
+	require.True(t, reserveTail("b/1", "first", 0, 4))
+	s.RunFor(slowPageDuration)
+	require.False(t, reserveTail("d/1", "first", 0, 5), "the tail has three copies")
 }

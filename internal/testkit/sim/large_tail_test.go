@@ -144,6 +144,20 @@ func TestSlowCopyOfATailIsOvertaken(t *testing.T) {
 	}
 }
 
+func TestSlowCopiesOfALongTailAreOvertaken(t *testing.T) {
+	for _, slowSites := range [][]string{{"d"}, {"d", "c"}} {
+		state := startLargeTail()
+		state.Network.Latency = world.DefaultLatency
+		for _, site := range slowSites {
+			state.Network.SetBandwidth("a/1", topology.NodeID(site+"/1"), 500_000)
+			state.continueScript("connect " + site + " wait=2s => pending\ndisconnect " + site)
+		}
+		require.NoError(t, recoverViolation(func() {
+			state.continueScript("connect e wait=5s" + resumeLargeTail + "\nrun 20s\nappend e => acked=50331748")
+		}), "slow sites %v", slowSites)
+	}
+}
+
 func TestLatePageOfATailCounts(t *testing.T) {
 	state := startLargeTail()
 	state.continueScript(`
@@ -159,9 +173,17 @@ func TestLatePageOfATailCounts(t *testing.T) {
 func TestLongTailOfASlowSourceIsCopiedOnce(t *testing.T) {
 	state := startLargeTail()
 	state.Network.Latency, state.Nodes[0].SendBandwidth.BytesPerSecond = world.DefaultLatency, 1_000_000
+	pageCount := 0
+	state.Network.Filter = func(packet world.Packet) world.Action {
+		if reply, isPage := packet.Message.(*segment.ReadTailReply); isPage && len(reply.Chunks) > 0 {
+			pageCount++
+		}
+		return world.Deliver
+	}
 	state.continueScript("connect d wait=4s => pending\ndisconnect d\nconnect e wait=60s" + resumeLargeTail)
 	state.Nodes[0].SendBandwidth.BytesPerSecond = 0
-	state.requireTailCopyCount(t, 1)
+	require.Equal(t, largeTailBytes/segment.TailPageBytes+1, pageCount, "the second copy gets one page")
+	state.requireTailCopyCount(t, 2)
 }
 
 func TestSlowSourceSendsEachPageOncePerCopy(t *testing.T) {

@@ -18,14 +18,3 @@ func TestKnownIssueLargeAckedTailDelaysAResume(t *testing.T) {
 	state.runLine("connect d wait=30s" + resumeLargeTail)
 	require.LessOrEqual(t, state.Now()-startedAt, 2*time.Second, message)
 }
-
-func TestKnownIssueSlowCopyOfALongTailDelaysAResume(t *testing.T) {
-	const message = "the result of a Hello on a node with healthy links"
-	knownissue.ExpectFailure(t, "K202", message)
-	state := startLargeTail()
-	state.Network.Latency = 10 * time.Millisecond
-	state.Network.SetBandwidth("a/1", "d/1", 500_000)
-	state.continueScript("connect d wait=2s => pending\ndisconnect d")
-	result, _ := state.runCommand("connect e wait=30s")
-	require.Equal(t, resumeLargeTail, " => "+result, message)
-}
