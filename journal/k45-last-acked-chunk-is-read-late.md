@@ -15,6 +15,7 @@ promises and backed off for up to 1 s, while the others had already yielded. A s
 
 **Test.** `TestCompetingSealsKeepTheReadLag`. **Cost.** Such a takeover raises the epoch by up to the node count, not by up to 16.
 
-**Still open.** With three more requests on each reader's node, 14 of 2,000 simulated seeds exceed 3 s (at most 3.17 s; [K531](k531-local-seals-share-an-epoch.md)
-has a trace). In all 14 the followers had the chunk in time, and one or two of the other requests were late to resolve the record.
-`TestKnownIssueConcurrentRequestsExceedTheReadLag` shows it. It only reports its outcome, because any change to the simulator's random sequence moves the failing seeds.
+**Concurrent requests.** With three more on each reader's node, 14 of 2,000 simulated seeds still exceeded 3 s (at most 3.17 s), for two reasons. A probe of an unconfirmed record
+awaited the dead owner for 0.8 s, even after the seal. And the last of a node's tied seals backed off for up to 1 s, because the others had already failed.
+A probe now ends once a replica reports the seal, or only an unreachable owner is missing. A seal yields to a local one that had its epoch at its start.
+Changing only the probe left 8 of 5,000 seeds; with both changes the longest takes 2.64 s. `TestConcurrentRequestsKeepTheReadLag` runs the same 2,000.

@@ -55,6 +55,8 @@ type probeReply struct {
 	IsWriterClosed bool `cbor:"6,keyasint,omitempty"`
 	// IsRetrying replaces IsWriterClosed while the takeover that proposed the segment continues.
 	IsRetrying bool `cbor:"7,keyasint,omitempty"`
+	// IsSuperseded means that a chosen record has closed the segment.
+	IsSuperseded bool `cbor:"8,keyasint,omitempty"`
 }
 
 func (*probe) Route() env.Route      { return env.Route{Kind: 80, Lane: env.LaneControl} }
@@ -80,7 +82,7 @@ func (s *Service) handleProbe(from env.Sender, request *probe, respond func(*pro
 	// ownerReply is nil unless the owner has answered a forwarded probe.
 	reportLease := func(ownerReply *probeReply) {
 		age := s.getRenewalAge(request.Key)
-		reply := &probeReply{IsLive: getSilence() < liveOwnerAge, IsUnknown: age == math.MaxInt64, IsWriterClosed: isWriterClosed}
+		reply := &probeReply{IsLive: getSilence() < liveOwnerAge, IsUnknown: age == math.MaxInt64, IsWriterClosed: isWriterClosed, IsSuperseded: s.replica.IsReleased(request.Key)}
 		if ownerReply != nil {
 			reply.Chosen, reply.IsLive = ownerReply.Chosen, age < liveOwnerAge || ownerReply.Chosen != nil
 		}
@@ -89,6 +91,7 @@ func (s *Service) handleProbe(from env.Sender, request *probe, respond func(*pro
 			respond(reply)
 		})
 	}
+	_, isOpen := s.replica.GetWatermark(request.Key)
 	switch silence := getSilence(); {
 	case s.replica.IsTailReserved(request.Key, from.Node):
 		respond(&probeReply{IsLive: true, IsCopyingTail: true})
@@ -98,6 +101,8 @@ func (s *Service) handleProbe(from env.Sender, request *probe, respond func(*pro
 		reportLease(nil)
 	case silence > overdueRenewalAge:
 		s.env.AfterFunc(liveOwnerAge-silence, func() { reportLease(nil) })
+	case request.Owner != "" && !isOpen && !s.peers.GetStatus(request.Owner).IsReachable: // Its takeover will finish first.
+		reportLease(nil)
 	case request.Owner != "" || s.getRenewalAge(request.Key) >= liveOwnerAge: // The bytes may be those of other streams.
 		s.forwardProbe(cmp.Or(request.Owner, request.Writer), request.Key, reportLease)
 	default:
@@ -133,7 +138,7 @@ func (s *Service) isRetryingProposal(key record.SegmentKey) bool {
 	return false
 }
 
-// probeResult is what the probes found. With no field set, the owner is live.
+// probeResult is what the probes found. With no field set, the owner is live, or an unconfirmed record has a successor.
 type probeResult struct {
 	chosen                     *record.Record
 	isAbandoned, isCopyingTail bool
@@ -152,16 +157,18 @@ type probeRound struct {
 	needsOwner bool
 	done       func(probeResult)
 
-	pendingCount, authoritativeCount       int
-	awaited                                []topology.NodeID
-	isLive, isCopyingTail, hasUnknownReply bool
-	isWriterClosed, isRetrying             bool
+	pendingCount, authoritativeCount         int
+	awaited                                  []topology.NodeID
+	isLive, isCopyingTail, hasUnknownReply   bool
+	isWriterClosed, isRetrying, isSuperseded bool
 	// awaitedOwner is empty once the owner has answered or is overdue. Its renewals may be queued behind a large chunk.
 	awaitedOwner topology.NodeID
+	// silentOwner is empty once the probe of the owner has ended.
+	silentOwner topology.NodeID
 }
 
 func (s *Service) probeOwner(stream string, latest record.Record, needsOwner bool, refusedClaim *lease.Claim, done func(probeResult)) {
-	round := &probeRound{Service: s, open: latest.Open, needsOwner: needsOwner, done: done}
+	round := &probeRound{Service: s, open: latest.Open, needsOwner: needsOwner, silentOwner: latest.Owner, done: done}
 	for _, replica := range latest.Open.Replicas {
 		if !s.env.Topology.Map().IsLost(replica.Node) {
 			round.awaited = append(round.awaited, replica.Node)
@@ -194,7 +201,9 @@ func (s *Service) probeOwner(stream string, latest record.Record, needsOwner boo
 }
 
 func (p *probeRound) handleReply(from env.Sender, reply *probeReply, err error) {
-	p.pendingCount--
+	if p.pendingCount--; from.Node == p.silentOwner {
+		p.silentOwner = ""
+	}
 	if err != nil {
 		reply = &probeReply{}
 	} else {
@@ -208,13 +217,15 @@ func (p *probeRound) handleReply(from env.Sender, reply *probeReply, err error) 
 
 func (p *probeRound) evaluateReplies(chosen *record.Record) {
 	replicaCount := len(p.open.Replicas)
-	isAbandoned := p.awaitedOwner == "" && !p.isLive && (!p.hasUnknownReply || p.pendingCount == 0) &&
+	isAbandoned := p.awaitedOwner == "" && !p.isLive && !p.isSuperseded && (!p.hasUnknownReply || p.pendingCount == 0) &&
 		segment.HasRecoveryQuorum(replicaCount, replicaCount-len(p.awaited), p.authoritativeCount)
-	isDecided := isAbandoned || chosen != nil || p.isLive && (!p.needsOwner || p.isWriterClosed || p.isRetrying) || p.pendingCount == 0
+	// The replicas have then forwarded the probe in vain, and a takeover may have sealed the segment meanwhile.
+	lacksOnlyUnreachableOwner := p.pendingCount == 1 && p.silentOwner != "" && !p.peers.GetStatus(p.silentOwner).IsReachable
+	isDecided := isAbandoned || chosen != nil || p.isSuperseded || p.isLive && (!p.needsOwner || lacksOnlyUnreachableOwner || p.isWriterClosed || p.isRetrying) || p.pendingCount == 0
 	if !isDecided || p.done == nil {
 		return
 	}
-	isBlocked := !p.isLive && !isAbandoned
+	isBlocked := !p.isLive && !p.isSuperseded && !isAbandoned
 	if isBlocked {
 		p.recordAwaitedNodes(p.awaited)
 	}
@@ -230,6 +241,7 @@ func (p *probeRound) countReply(from env.Sender, reply *probeReply) {
 	p.isLive = p.isLive || reply.IsLive || reply.Chosen != nil
 	p.isCopyingTail = p.isCopyingTail || reply.IsCopyingTail
 	p.isWriterClosed = p.isWriterClosed || reply.IsWriterClosed
+	p.isSuperseded = p.isSuperseded || reply.IsSuperseded && p.needsOwner
 	p.isRetrying = p.isRetrying || reply.IsRetrying
 	p.hasUnknownReply = p.hasUnknownReply || reply.IsUnknown
 	p.awaited = slices.DeleteFunc(p.awaited, func(node topology.NodeID) bool { return node == from.Node })

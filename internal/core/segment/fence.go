@@ -18,7 +18,7 @@ func (r *Replica) handleFence(_ env.Sender, request *Fence, respond func(*FenceR
 	r.raiseFence(request.Key) // S3: seen or not
 	segment, found := r.segments.Get(request.Key)
 	switch {
-	case r.isReleased(request.Key):
+	case r.IsReleased(request.Key):
 		respond(&FenceReply{IsSuperseded: true})
 	case !r.knowsFence(request.Key, request.Boot): // S3: another boot is authoritative only under W2
 		r.reportStoredPrefix(request, respond)
@@ -32,8 +32,8 @@ func (r *Replica) handleFence(_ env.Sender, request *Fence, respond func(*FenceR
 	}
 }
 
-// isReleased reports whether a chosen record is known to have closed the segment.
-func (r *Replica) isReleased(key record.SegmentKey) bool {
+// IsReleased reports whether a chosen record is known to have closed the segment.
+func (r *Replica) IsReleased(key record.SegmentKey) bool {
 	return !key.ID.IsAfter(r.fences.getFence(key.Stream).releasedThrough)
 }
 

@@ -38,7 +38,7 @@ func TestFenceDoesNotRetainTheRequestLine(t *testing.T) {
 	s.replicas["d/1"].ReleaseSegment(record.SegmentKey{Stream: requestLine[:len("weather")], ID: s.descriptor.ID})
 	runtime.GC()
 	require.Nil(t, reference.Value())
-	require.True(t, s.replicas["d/1"].isReleased(record.SegmentKey{Stream: "weather", ID: s.descriptor.ID}))
+	require.True(t, s.replicas["d/1"].IsReleased(record.SegmentKey{Stream: "weather", ID: s.descriptor.ID}))
 }
 
 func TestDroppedFenceStillRejectsASegmentThatTheReplicaHasNotSeen(t *testing.T) {

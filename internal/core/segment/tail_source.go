@@ -107,7 +107,7 @@ func (r *Replica) canOvertake(node, holder topology.NodeID) bool {
 
 func (r *Replica) dropObsoleteReservations() {
 	r.tailReservations = slices.DeleteFunc(r.tailReservations, func(reservation *tailReservation) bool {
-		return r.env.Now() >= reservation.expiresAt || r.isReleased(reservation.key)
+		return r.env.Now() >= reservation.expiresAt || r.IsReleased(reservation.key)
 	})
 }
 
@@ -174,7 +174,7 @@ func (r *Replica) hasRoomForTail(node topology.NodeID, tailBytes protocol.Offset
 }
 
 func (r *Replica) handleReadTail(from env.Sender, request *ReadTail, respond func(*ReadTailReply)) {
-	if r.isReleased(request.Key) {
+	if r.IsReleased(request.Key) {
 		respond(&ReadTailReply{IsSuperseded: true})
 		return
 	}

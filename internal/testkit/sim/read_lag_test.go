@@ -10,7 +10,6 @@ import (
 	"github.com/covey-live/baton/internal/core/cluster/topology"
 	"github.com/covey-live/baton/internal/core/lease/record"
 	"github.com/covey-live/baton/internal/core/read"
-	"github.com/covey-live/baton/internal/testkit/knownissue"
 	"github.com/covey-live/baton/protocol"
 )
 
@@ -69,8 +68,8 @@ func TestCompetingSealsKeepTheReadLag(t *testing.T) {
 	}
 }
 
-func TestKnownIssueConcurrentRequestsExceedTheReadLag(t *testing.T) {
-	knownissue.ReportOutcome(t, "K45")
+func TestConcurrentRequestsKeepTheReadLag(t *testing.T) {
+	t.Parallel()
 	for seed := range uint64(2000) {
 		state, isChunkRead := pauseFollowedOwner(seed)
 		pendingCount := 0
