@@ -30,6 +30,8 @@ type Bounds struct {
 	Latest time.Time
 	// estimate is the median of the replies that had one, or the zero value.
 	estimate time.Time
+	// excludesOutliers is set if neither bound is the lowest or the highest reading.
+	excludesOutliers bool
 }
 
 type timeRequest struct{}
@@ -129,5 +131,6 @@ func computeBounds(readings []int64) (Bounds, error) {
 	}
 	slices.Sort(readings)
 	// A reading is rounded down, so the upper bound adds its resolution.
-	return Bounds{Earliest: time.UnixMicro(readings[(len(readings)-1)/2]), Latest: time.UnixMicro(readings[len(readings)/2] + 1)}, nil
+	earliest, latest := readings[(len(readings)-1)/2], readings[len(readings)/2]+1
+	return Bounds{Earliest: time.UnixMicro(earliest), Latest: time.UnixMicro(latest), excludesOutliers: len(readings) > minSiteCount}, nil
 }

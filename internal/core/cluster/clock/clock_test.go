@@ -13,7 +13,11 @@ import (
 )
 
 func startFiveSites(t *testing.T, engines map[*world.Node]*engine.Engine) *world.World {
-	return world.New(world.Config{Seed: 1, Map: world.NewMap(5, 2, 1), EncodeMessages: true, OnStart: func(node *world.Node) {
+	return startSites(t, 5, engines)
+}
+
+func startSites(t *testing.T, siteCount int, engines map[*world.Node]*engine.Engine) *world.World {
+	return world.New(world.Config{Seed: 1, Map: world.NewMap(siteCount, 2, 1), EncodeMessages: true, OnStart: func(node *world.Node) {
 		started, err := engine.New(node.Env, node.Chunks, node.Registers, engine.DefaultOptions())
 		require.NoError(t, err)
 		engines[node] = started

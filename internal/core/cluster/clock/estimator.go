@@ -52,9 +52,9 @@ func (e *Estimator) requestEstimate(node topology.NodeID) {
 }
 
 func (e *Estimator) refreshBounds() {
-	e.readReference(func(hasAgreement bool) {
+	e.readReference(func(isConfirmed bool) {
 		delay := readTimeout / 2
-		if hasAgreement {
+		if isConfirmed {
 			delay = estimateInterval
 		}
 		e.service.env.AfterFunc(delay, e.refreshBounds)
@@ -62,8 +62,9 @@ func (e *Estimator) refreshBounds() {
 }
 
 // readReference takes the time on which most clocks agree. Two that differ do not show which is wrong,
-// so a node without a reference then takes the one that the other confirmed earlier.
-func (e *Estimator) readReference(done func(hasAgreement bool)) {
+// so a node without a reference then takes the one that the other confirmed earlier. Both medians
+// of more clocks lie among the correct ones, so any time between them is confirmed.
+func (e *Estimator) readReference(done func(isConfirmed bool)) {
 	startedAt := e.service.env.Now()
 	e.service.ReadBounds(func(bounds Bounds, err error) {
 		now := e.service.env.Now()
@@ -74,8 +75,16 @@ func (e *Estimator) readReference(done func(hasAgreement bool)) {
 		} else if isValid && e.reference.IsZero() {
 			e.reference, e.readAt = bounds.estimate, now
 		}
-		done(hasAgreement)
+		isBounded := isValid && bounds.excludesOutliers
+		if isBounded && !hasAgreement {
+			e.reference, e.readAt = bounds.clampTime(e.GetTime()), now
+		}
+		done(hasAgreement || isBounded)
 	})
+}
+
+func (b Bounds) clampTime(at time.Time) time.Time {
+	return time.UnixMicro(min(max(at.UnixMicro(), b.Earliest.UnixMicro()), b.Latest.UnixMicro()))
 }
 
 // GetTime returns this node's wall clock, unless the clocks of other sites contradict it.

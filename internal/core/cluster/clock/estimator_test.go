@@ -44,3 +44,29 @@ func TestNodeThatStartsWithAWrongClockTakesTheTimeOfItsPeers(t *testing.T) {
 		require.WithinDuration(t, w.WallTime(), engines[node].Time.GetTime(), time.Second, "%d sites", runningSiteCount)
 	}
 }
+
+func TestWrongClockIsCorrectedAlthoughTheOthersDiffer(t *testing.T) {
+	const siteSkew = 5 * time.Second
+	for siteCount := 3; siteCount <= 6; siteCount++ {
+		for _, offset := range []time.Duration{-30 * time.Minute, 30 * time.Minute} {
+			engines := map[*world.Node]*engine.Engine{}
+			w := startSites(t, siteCount, engines)
+			for index, node := range w.Nodes {
+				if node.Crash(); index < 2 {
+					node.JumpWallClock(offset)
+				} else {
+					node.JumpWallClock(time.Duration(index/2) * siteSkew)
+				}
+			}
+			for _, node := range w.Nodes {
+				node.Restart()
+			}
+			for _, duration := range []time.Duration{2 * time.Second, 30 * time.Second} {
+				w.RunFor(duration)
+				for _, node := range w.Nodes {
+					require.WithinDuration(t, w.WallTime(), engines[node].Time.GetTime(), time.Duration(siteCount)*siteSkew, "site_count=%d, node=%s", siteCount, node.ID)
+				}
+			}
+		}
+	}
+}
