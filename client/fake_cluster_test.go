@@ -43,6 +43,9 @@ type fakeCluster struct {
 	lastSession int
 	attempt     uint32
 	isEnded     bool
+	// endedSession was ended by an operator's request, at endOffset.
+	endedSession int
+	endOffset    *protocol.Offset
 	// isWithholdingAcks commits without sending Ack or Ended.
 	isWithholdingAcks    bool
 	uplinkBytesPerSecond int
@@ -297,6 +300,8 @@ func (n *fakeNode) applyHello(hello *protocol.Hello) []protocol.Frame {
 		return []protocol.Frame{&protocol.Session{ResumeToken: strconv.Itoa(c.lastSession)}}
 	case session < c.session:
 		return []protocol.Frame{createRefusal(protocol.CodeSessionReplaced)}
+	case session == c.endedSession:
+		return []protocol.Frame{&protocol.Refuse{Error: protocol.Error{Code: protocol.CodeStreamEnded, EndOffset: c.endOffset}}}
 	case session == c.session && hello.Attempt <= c.attempt:
 		return []protocol.Frame{createRefusal(protocol.CodeStaleAttempt)}
 	}

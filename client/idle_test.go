@@ -1,6 +1,7 @@
 package client
 
 import (
+	"errors"
 	"testing"
 	"time"
 
@@ -33,4 +34,48 @@ func TestPublisherIsIdleOnlyOnceItsContinuousInputIsAckedAndHasStopped(t *testin
 		require.NoError(t, publisher.End(t.Context()))
 		require.EqualValues(t, 1, publisher.GetStatus().LastResume.Attempt)
 	})
+}
+
+func TestOnlyNewInputAfterAMissedEndStartsTheNextBroadcast(t *testing.T) {
+	for name, test := range map[string]struct {
+		pause                       time.Duration
+		flags                       protocol.ChunkFlags
+		endOffset                   *protocol.Offset
+		isRestarted, shouldContinue bool
+	}{
+		"new input":        {time.Minute, protocol.FlagDiscontinuity, new(protocol.Offset(1)), false, true},
+		"restart":          {time.Minute, protocol.FlagDiscontinuity, new(protocol.Offset(1)), true, true},
+		"continued input":  {time.Minute, 0, new(protocol.Offset(1)), false, false},
+		"no pause":         {0, protocol.FlagDiscontinuity, new(protocol.Offset(1)), false, false},
+		"partly committed": {time.Minute, protocol.FlagDiscontinuity, new(protocol.Offset(2)), false, false},
+		"earlier release":  {time.Minute, protocol.FlagDiscontinuity, nil, false, false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runWithFakeCluster(t, 1, func(t *testing.T, cluster *fakeCluster) {
+				options := PublisherOptions{SpoolDirectory: t.TempDir()}
+				publisher, err := NewPublisher(cluster.getConfig(), "news", options)
+				require.NoError(t, err)
+				publisher.ExpectContinuousInput()
+				commitText(t, publisher, "a")
+				cluster.setMode(1, modeRefusing)
+				time.Sleep(test.pause)
+				cluster.runLocked(func() { cluster.endedSession, cluster.endOffset = cluster.session, test.endOffset })
+				require.NoError(t, publisher.WriteChunk(t.Context(), []byte("b"), 0, test.flags))
+				if test.isRestarted {
+					require.NoError(t, publisher.Close())
+					publisher, err = NewPublisher(cluster.getConfig(), "news", options)
+					require.NoError(t, err)
+				}
+				time.Sleep(time.Minute)
+				cluster.setMode(1, modeLive)
+				if err := errors.Join(publisher.End(t.Context()), publisher.Close()); test.shouldContinue {
+					require.NoError(t, err)
+					require.Equal(t, "ab", cluster.readLog())
+				} else {
+					require.Equal(t, protocol.CodeStreamEnded, protocol.GetCode(err))
+					require.Equal(t, "a", cluster.readLog())
+				}
+			})
+		})
+	}
 }

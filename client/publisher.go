@@ -394,6 +394,7 @@ func (p *Publisher) recordWrite(header protocol.ChunkHeader) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	end, now := header.End(), readClock()
+	p.recordNewInput(header)
 	p.writtenPosition = end
 	p.timeline.addChunk(header, now, p.session.AckedPosition)
 	if p.updateSendablePosition(); p.spool != nil || p.overflow != nil && p.store.countMemoryBytes() > overflowThresholdBytes {

@@ -26,6 +26,9 @@ type sessionState struct {
 	// process that stopped with HasUnspooledChunks may have sent other bytes at their offsets.
 	EndPosition position    `json:"end_position,omitempty"`
 	Input       inputRecord `json:"input,omitzero"`
+	// NewInputEnd is the end of the last chunk that began a new input of an idle Publisher. It cannot
+	// lose or repeat a byte, so it is outside the manifest's CRC, and earlier releases may drop it.
+	NewInputEnd position `json:"new_input_end,omitempty"`
 }
 
 // reset makes the next Hello request a new session, which starts with the unacked chunks.
