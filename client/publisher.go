@@ -123,6 +123,8 @@ type PublisherStatus struct {
 type writeMark struct {
 	end       position
 	writtenAt time.Time
+	// timestamp is that of the first of their chunks.
+	timestamp time.Duration
 }
 
 // Publisher appends one session to a stream. It keeps every chunk until it is acked, and resends
@@ -403,7 +405,7 @@ func (p *Publisher) recordWrite(header protocol.ChunkHeader) {
 	if last := len(p.writeMarks) - 1; last >= 0 && now.Sub(p.writeMarks[last].writtenAt) < writeMarkInterval {
 		p.writeMarks[last].end = end
 	} else {
-		p.writeMarks = append(p.writeMarks, writeMark{end, now})
+		p.writeMarks = append(p.writeMarks, writeMark{end, now, header.Timestamp})
 	}
 	p.announceWork()
 }

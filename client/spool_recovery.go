@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"time"
 )
 
 // openSpool accepts a session of any stream if stream is empty. If the session cannot resume because
@@ -135,6 +136,9 @@ func (s *spool) recoverLastFile() error {
 	}
 	if s.writeFile, err = s.files.openFile(s.getFilePath(start), os.O_WRONLY); err != nil {
 		return err
+	}
+	if info, err := s.writeFile.Stat(); err == nil { // estimateBacklogAge needs the time of the last chunk.
+		defer func() { _ = os.Chtimes(s.getFilePath(start), time.Time{}, info.ModTime()) }()
 	}
 	return errors.Join(s.writeFile.Truncate(s.writeFileBytes), s.files.sync(s.writeFile))
 }

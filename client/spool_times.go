@@ -50,6 +50,33 @@ func (s *spool) loadWriteTimes() {
 	s.recoveredMarks = slices.Clone(s.timeline.marks)
 }
 
+// estimateBacklogAge returns the age of the first unacked chunk: that of its file, plus the media time that
+// follows it there. It returns 0 if the file cannot be read, which readChunk reports.
+func (s *spool) estimateBacklogAge() time.Duration {
+	acked := s.session.AckedPosition
+	index, _ := slices.BinarySearch(s.fileStarts, acked+1)
+	if index == 0 {
+		return 0
+	}
+	start := s.fileStarts[index-1]
+	info, err := os.Stat(s.getFilePath(start))
+	if err != nil {
+		return 0
+	}
+	content, _ := s.files.readFile(s.getFilePath(start))
+	age, previous := time.Since(info.ModTime()), time.Duration(0)
+	for _, record := range scanRecords(content, start) {
+		if record.Offset > acked && previous != 0 && record.Flags&protocol.FlagDiscontinuity == 0 {
+			age += record.Timestamp - previous
+		}
+		previous = record.Timestamp
+	}
+	if age > maxSpooledAge {
+		return 0
+	}
+	return max(age, 0)
+}
+
 // recordWriteTime belongs to appendChunk. It ignores errors, because they lose no chunk.
 func (s *spool) recordWriteTime(header protocol.ChunkHeader) {
 	s.mutex.Lock()

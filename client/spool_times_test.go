@@ -43,3 +43,22 @@ func TestSpoolKeepsWriteTimesAcrossRestarts(t *testing.T) {
 		require.Empty(t, runProcess())
 	})
 }
+
+func TestRestartedPublisherReportsTheAgeOfItsSpool(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		config, options := Config{Resolve: func(context.Context) ([]Endpoint, error) { return nil, nil }}, PublisherOptions{SpoolDirectory: t.TempDir()}
+		p, err := NewPublisher(config, "news", options)
+		require.NoError(t, err)
+		for _, timestamp := range []time.Duration{time.Second, 5 * time.Second} {
+			require.NoError(t, p.WriteChunk(t.Context(), make([]byte, 10), timestamp, 0))
+		}
+		require.NoError(t, p.Close())
+		require.NoError(t, os.Chtimes(p.spool.getFilePath(0), time.Time{}, time.Now().Add(-time.Minute)))
+
+		p, err = NewPublisher(config, "news", options)
+		require.NoError(t, err)
+		status := p.GetStatus()
+		require.NoError(t, p.Close())
+		require.Equal(t, 64*time.Second, status.UnackedDuration)
+	})
+}

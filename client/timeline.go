@@ -1,6 +1,7 @@
 package client
 
 import (
+	"slices"
 	"time"
 
 	"github.com/covey-live/baton/protocol"
@@ -29,8 +30,8 @@ type timeMark struct {
 	// writtenAt is a result of readClock.
 	writtenAt    time.Time
 	followsPause bool
-	// originBeforePause is set only for a pause of this process.
-	originBeforePause time.Time
+	// previousOrigin is that of the chunks before the mark. It is set only for a pause or discontinuity of this process.
+	previousOrigin time.Time
 }
 
 // getLastMark returns the zero value if there is none.
@@ -41,6 +42,18 @@ func (t *timeline) getLastMark() (last timeMark) {
 	return last
 }
 
+// findRecordingTime excludes a delay of the input from the write time of the chunk at start.
+func (t *timeline) findRecordingTime(start position, written writeMark) time.Time {
+	origin := t.origin
+	if index := slices.IndexFunc(t.marks, func(mark timeMark) bool { return mark.start > start && !mark.previousOrigin.IsZero() }); index >= 0 {
+		origin = t.marks[index].previousOrigin
+	}
+	if recordedAt := origin.Add(written.timestamp); written.timestamp != 0 && written.writtenAt.Sub(recordedAt) > catchUpTolerance {
+		return recordedAt
+	}
+	return written.writtenAt
+}
+
 func (t *timeline) addChunk(header protocol.ChunkHeader, writtenAt time.Time, acked position) {
 	origin := writtenAt.Add(-header.Timestamp)
 	for len(t.marks) > 0 && t.marks[0].start < acked {
@@ -48,11 +61,11 @@ func (t *timeline) addChunk(header protocol.ChunkHeader, writtenAt time.Time, ac
 	}
 	startsTimestamps := t.lastTimestamp == 0 && header.Timestamp != 0
 	if t.lastTimestamp = header.Timestamp; header.Flags&protocol.FlagDiscontinuity != 0 || t.origin.IsZero() {
-		t.origin, t.marks = origin, append(t.marks, timeMark{start: header.Offset, writtenAt: writtenAt})
+		t.origin, t.marks = origin, append(t.marks, timeMark{header.Offset, writtenAt, false, t.origin})
 		return
 	}
-	for last := len(t.marks) - 1; last >= 0 && !t.marks[last].originBeforePause.IsZero() && t.origin.Sub(origin) > catchUpTolerance; last-- {
-		t.origin, t.marks = t.marks[last].originBeforePause, t.marks[:last]
+	for last := len(t.marks) - 1; last >= 0 && t.marks[last].followsPause && !t.marks[last].previousOrigin.IsZero() && t.origin.Sub(origin) > catchUpTolerance; last-- {
+		t.origin, t.marks = t.marks[last].previousOrigin, t.marks[:last]
 	}
 	switch lag := origin.Sub(t.origin); {
 	case lag < -catchUpTolerance || header.Timestamp == 0:

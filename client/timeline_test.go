@@ -50,3 +50,22 @@ func TestReportBeforeAMarkAlsoListsTheEarlierUnackedOnes(t *testing.T) {
 		}
 	})
 }
+
+func TestFirstUnackedChunkIsDatedWithoutTheDelayOfItsInput(t *testing.T) {
+	runWithFakeCluster(t, 1, func(t *testing.T, cluster *fakeCluster) {
+		publisher := cluster.startPublisher(PublisherOptions{})
+		require.NoError(t, publisher.WriteChunk(t.Context(), []byte("a"), time.Second, 0))
+		time.Sleep(9 * time.Second)
+		cluster.runLocked(func() { cluster.isWithholdingAcks = true })
+		for timestamp := 2 * time.Second; timestamp <= 10*time.Second; timestamp += 100 * time.Millisecond {
+			require.NoError(t, publisher.WriteChunk(t.Context(), []byte("a"), timestamp, 0))
+		}
+		publisher.mutex.Lock()
+		times := publisher.listWriteTimes()
+		publisher.mutex.Unlock()
+		cluster.runLocked(func() { cluster.isWithholdingAcks = false })
+		require.NoError(t, publisher.End(t.Context()))
+		require.Len(t, times, 1)
+		require.InDelta(t, 8000, times[0].AgeMilliseconds, 1000)
+	})
+}

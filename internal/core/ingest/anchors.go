@@ -40,6 +40,8 @@ type anchorTracker struct {
 	hasTimestamps bool
 	// awaitsFrame is set from a discontinuity without a timestamp or keyframe, such as early tables, to the first frame.
 	awaitsFrame bool
+	// followsSuspension is set if this connection has sealed the previous segment, so that no anchor is lost.
+	followsSuspension bool
 	// previous is the last chunk, with its arrival time.
 	previous record.Anchor
 	// writeTimes are from the encoder, and ascending. None counts below minTime, the end of the previous session.
@@ -72,7 +74,7 @@ func (o *Owner) startAnchors(next *record.Record, end protocol.Offset) {
 		t.writeTimes[index].maxTime = t.writeTimes[index].Time
 	}
 	t.drift.isBacklogKnown = t.drift.isBacklogKnown || len(o.hello.WriteTimes) > 0
-	if o.isSuspended { // The reports of this connection have dated the chunks that wait.
+	if t.followsSuspension = o.isSuspended; o.isSuspended { // The reports of this connection have dated the chunks that wait.
 		t.writeTimes, t.clock, t.drift.isBacklogKnown = o.anchors.writeTimes, o.anchors.clock, o.anchors.drift.isBacklogKnown
 	}
 	o.anchors = t
@@ -169,7 +171,7 @@ func (t *anchorTracker) discardOutdatedAnchor(first protocol.ChunkHeader) {
 func (t *anchorTracker) observeChunk(header protocol.ChunkHeader, isFirst bool, now int64) {
 	arrival, previous := record.Anchor{Offset: header.Offset, Timestamp: header.Timestamp, Time: now}, t.previous
 	t.hasTimestamps = t.hasTimestamps || header.Timestamp != 0
-	if previous.Time == 0 {
+	if previous.Time == 0 && !t.followsSuspension {
 		t.discardOutdatedAnchor(header)
 	}
 	switch {

@@ -12,6 +12,8 @@ const (
 	maxStepBack, maxGradualLead = 650, 10_000
 	// maxPromptBacklog exceeds the round trip and the keyframe of a healthy uplink.
 	maxPromptBacklog = 1000
+	// A link that is idle in under minIdlePercent of a window carries a backlog.
+	minIdlePercent = 20
 )
 
 // driftRule says how far arrivals can be trusted. A correction needs the least lags of two windows in a row.
@@ -24,8 +26,9 @@ type driftRule struct {
 var (
 	// promptRule applies while the encoder reports that it has no backlog.
 	promptRule = driftRule{window: 3000, maxRise: 1500}
-	// directRule applies to an encoder that drops frames in place of keeping a long backlog.
-	directRule = driftRule{window: 10_000, maxRise: 5000}
+	// directRule applies to a direct encoder, and observedDirectRule if recordLinkState shows its backlogs.
+	directRule         = driftRule{window: 10_000, maxRise: 500}
+	observedDirectRule = driftRule{window: 10_000, maxRise: 5000}
 	// backlogRule applies if the backlog is large or unknown.
 	backlogRule = driftRule{window: 30_000, maxRise: 1500}
 )
@@ -51,6 +54,8 @@ type lagHistory struct {
 	// jump, unless it is the zero value, is the chunk from which every lag has been at least jumpLag.
 	jump    record.Anchor
 	jumpLag int64
+	// idleCount of the window's sampleCount calls of recordLinkState found the link idle.
+	idleCount, sampleCount int
 }
 
 func newDriftDetector(isDirect bool) driftDetector {
@@ -67,6 +72,13 @@ func (d *driftDetector) setBacklog(backlog int64) {
 	}
 }
 
+func (d *driftDetector) recordLinkState(isIdle bool) {
+	d.rule = observedDirectRule
+	if d.lags.sampleCount++; isIdle {
+		d.lags.idleCount++
+	}
+}
+
 // observeChunk returns the anchor that should follow current, if any. It may be for an earlier chunk.
 func (d *driftDetector) observeChunk(current, arrival record.Anchor) (corrected record.Anchor, found bool) {
 	h, lag := &d.lags, arrival.Time-current.ConvertTimestamp(arrival.Timestamp)
@@ -79,6 +91,10 @@ func (d *driftDetector) observeChunk(current, arrival record.Anchor) (corrected 
 		return corrected, false
 	}
 	corrected, shift := arrival, d.chooseShift(lag)
+	if 100*h.idleCount < minIdlePercent*h.sampleCount {
+		shift = min(shift, 0)
+	}
+	h.idleCount, h.sampleCount = 0, 0
 	if shift > 0 && h.jump.Time != 0 { // T2: a pause is corrected from its end
 		corrected, shift = h.jump, min(shift, h.jumpLag)
 	}

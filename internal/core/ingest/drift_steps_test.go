@@ -30,3 +30,26 @@ func TestLeadCorrectionKeepsTheNextSegmentNearestInDate(t *testing.T) {
 		require.Less(t, end-dates[index+1], dates[index+2]-end, "index=%d", index)
 	}
 }
+
+func TestLagOfADirectEncoderIsCorrectedUnlessItMayBeABacklog(t *testing.T) {
+	for name, test := range map[string]struct {
+		lagPercent                            int64
+		isObserved, isLinkIdle, shouldCorrect bool
+	}{
+		"slow encoder":       {30, true, true, true},
+		"slow link":          {30, true, false, false},
+		"nearly steady link": {2, true, false, false},
+		"unobserved clock":   {2, false, false, true},
+		"unobserved link":    {30, false, false, false},
+	} {
+		detector, current, isCorrected := newDriftDetector(true), record.Anchor{Time: 1_000_000}, false
+		for mediaTime := int64(0); mediaTime < 200_000 && !isCorrected; mediaTime += 100 {
+			if test.isObserved {
+				detector.recordLinkState(test.isLinkIdle)
+			}
+			arrival := record.Anchor{Timestamp: time.Duration(mediaTime) * time.Millisecond, Time: current.Time + mediaTime*(100+test.lagPercent)/100}
+			_, isCorrected = detector.observeChunk(current, arrival)
+		}
+		require.Equal(t, test.shouldCorrect, isCorrected, name)
+	}
+}

@@ -49,7 +49,9 @@ func (o *Owner) HandleTick() {
 	if o.encoder != nil { // One chunk may take longer to arrive.
 		o.recordInputWithin(maxInputSilence)
 	}
-	o.detectSilence()
+	if o.detectSilence(); o.hello.IsLinkIdle != nil {
+		o.anchors.drift.recordLinkState(o.hello.IsLinkIdle())
+	}
 	o.writeQueuedChunks()
 	if o.getReceivedEnd() > o.acked {
 		o.stalledFor += segment.SweepInterval

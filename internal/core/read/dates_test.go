@@ -244,3 +244,19 @@ func TestDatesFollowAPublisherWhoseReportedClockStopped(t *testing.T) {
 	}
 	r.requireTimes(0, 2)
 }
+
+func TestDelayedInputOfAnIdlePublisherKeepsItsTimes(t *testing.T) {
+	r := startRecorder(startCluster(t, 1))
+	applyReport := func(report protocol.Report) {
+		current := r.publisher.connection
+		report.AckedOffset = r.publisher.acked
+		current.node.Run(func() { current.owner.ApplyReport(&report) })
+	}
+	r.recordFor(3*time.Second, 2)
+	r.recordFor(6*time.Second, 0)
+	applyReport(protocol.Report{IsIdle: true})
+	r.recordFor(3*time.Second, 0)
+	applyReport(protocol.Report{WriteTimes: []protocol.WriteTime{{}}})
+	r.sendChunks(len(r.chunks))
+	r.requireTimes(0, 1)
+}
