@@ -81,8 +81,8 @@ func checkClusterDirectory(command *cobra.Command, topologyFile, directory strin
 
 // loadCluster returns the validated topology, and the configuration of each of its nodes.
 func loadCluster(topologyFile, directory string) (*config.Topology, []provision.Configuration, error) {
-	layout := &config.Topology{}
-	if err := config.LoadFile(topologyFile, layout); err != nil {
+	layout, err := provision.LoadTopology(topologyFile, directory)
+	if err != nil {
 		return nil, nil, err
 	}
 	configurations, err := provision.LoadConfigurations(directory, layout)

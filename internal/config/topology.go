@@ -2,6 +2,7 @@ package config
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"iter"
 	"maps"
@@ -70,8 +71,22 @@ func (t *Topology) ListNodes() []topology.Node {
 	return nodes
 }
 
-// Validate checks that the nodes are well formed and distinct, and that they can form a cluster.
+// Validate is ValidateNodes, and checks that the nodes can form a new cluster.
 func (t *Topology) Validate() error {
+	if err := t.ValidateNodes(); err != nil {
+		return err
+	}
+	if siteCount := (&topology.Map{Nodes: t.ListNodes()}).CountActiveSites(); siteCount < topology.MinSiteCount {
+		return fmt.Errorf("nodes are in %d sites, but a cluster needs at least %d to survive the loss of one", siteCount, topology.MinSiteCount)
+	}
+	return nil
+}
+
+// ValidateNodes checks that the nodes are well formed and distinct.
+func (t *Topology) ValidateNodes() error {
+	if len(t.Nodes) == 0 {
+		return errors.New("nodes is empty, expected the nodes of the cluster")
+	}
 	for index, hostname := range t.ClientHostnames {
 		if !IsHost(strings.TrimPrefix(hostname, "*.")) {
 			return fmt.Errorf("client_hostnames[%d] is %q, expected a DNS name or an IP address", index, hostname)
@@ -93,13 +108,7 @@ func (t *Topology) Validate() error {
 		}
 		regionBySite[node.Site] = node.Region
 	}
-	if err := cmp.Or(validateSpelling("site", maps.Keys(regionBySite)), validateSpelling("region", maps.Values(regionBySite))); err != nil {
-		return err
-	}
-	if len(regionBySite) < topology.MinSiteCount {
-		return fmt.Errorf("nodes are in %d sites, but a cluster needs at least %d to survive the loss of one", len(regionBySite), topology.MinSiteCount)
-	}
-	return nil
+	return cmp.Or(validateSpelling("site", maps.Keys(regionBySite)), validateSpelling("region", maps.Values(regionBySite)))
 }
 
 // validateSpelling refuses two spellings of one failure domain, which placement would treat as two.

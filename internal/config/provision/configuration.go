@@ -68,6 +68,7 @@ func LoadConfigurations(directory string, layout *config.Topology) (configuratio
 }
 
 // CheckOverrideNames refuses an override file that applies to no node, as after a typing error.
+// The files of a node that has left the topology may stay while its directory does.
 func CheckOverrideNames(directory string, layout *config.Topology) error {
 	root, isUsed := filepath.Join(directory, overridesDirectoryName), map[string]bool{}
 	if isMissing(root) {
@@ -78,8 +79,12 @@ func CheckOverrideNames(directory string, layout *config.Topology) error {
 			isUsed[path] = true
 		}
 	}
+	hasNodeDirectory := func(path string) bool {
+		name, isYAML := strings.CutSuffix(strings.TrimPrefix(path, root), ".yaml")
+		return isYAML && !isMissing(GetNodeDirectory(directory, topology.NodeID(name)))
+	}
 	return filepath.WalkDir(root, func(path string, _ fs.DirEntry, err error) error {
-		if extension := strings.ToLower(filepath.Ext(path)); (extension == ".yaml" || extension == ".yml") && !isUsed[path] {
+		if extension := strings.ToLower(filepath.Ext(path)); (extension == ".yaml" || extension == ".yml") && !isUsed[path] && !hasNodeDirectory(path) {
 			return fmt.Errorf("%s applies to no node of the topology, expected %s/SITE.yaml or %[2]s/SITE/ID.yaml", path, root)
 		}
 		return err

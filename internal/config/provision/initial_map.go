@@ -9,6 +9,21 @@ import (
 	"github.com/covey-live/baton/internal/core/cluster/topology"
 )
 
+// LoadTopology reads the topology file at path. Only a directory without an initial map needs enough sites for a new
+// cluster: one that has lost a site must still get certificates, keys and settings.
+func LoadTopology(path, directory string) (*config.Topology, error) {
+	layout := &config.Topology{}
+	if isMissing(filepath.Join(directory, config.InitialMapFileName)) {
+		return layout, config.LoadFile(path, layout)
+	}
+	return layout, config.LoadFile(path, (*existingTopology)(layout))
+}
+
+// existingTopology is the topology of a cluster that has an initial map.
+type existingTopology config.Topology
+
+func (t *existingTopology) Validate() error { return (*config.Topology)(t).ValidateNodes() }
+
 func getAddedNodePath(directory string, node topology.NodeID) string {
 	return filepath.Join(directory, "added", string(node)+".yaml")
 }
