@@ -41,7 +41,7 @@ func (s *Service) planStep(audited auditedSegment) (step *repairStep, isSatisfie
 		return &repairStep{targets: remaining, replicas: remaining}, false
 	case len(damaged) > 0:
 		return &repairStep{targets: damaged, replicas: audited.Replicas}, false
-	case len(retained) < requiredCount:
+	case len(retained) < requiredCount, slices.ContainsFunc(audited.Replicas, s.isInactive): // A drain does not wait for an absent replica.
 		return s.planReplacement(audited, retained), false
 	default:
 		return nil, false
