@@ -55,3 +55,22 @@ func TestFormattedSettingsOmitTheWebhookURL(t *testing.T) {
 	require.Equal(t, "webhook.url=(secret)", configuration.GetSettings().FormatKeys([]string{"webhook.url"}))
 	require.NotContains(t, configuration.GetClusterSettings()["webhook.url"], "hunter2")
 }
+
+func TestConcatenatedPEMFileLosesNoBlock(t *testing.T) {
+	const block = "-----BEGIN CERTIFICATE-----\nYWJj\n-----END CERTIFICATE-----\n"
+	readContent := func(content string) ([]byte, error) {
+		path := filepath.Join(t.TempDir(), "ca.crt")
+		require.NoError(t, os.WriteFile(path, []byte(content), 0o600))
+		return config.ReadTextFile(path)
+	}
+	utf16Block := "\xff\xfe" + strings.Join(strings.Split(block, ""), "\x00") + "\x00"
+	for _, content := range []string{block + "\ufeff" + block, utf16Block + utf16Block, block + block + "# " + block} {
+		text, err := readContent(content)
+		require.NoError(t, err)
+		require.Contains(t, string(text), block+block)
+	}
+	for _, content := range []string{block + utf16Block, utf16Block + block, block + block[:40], strings.TrimSpace(block) + block} {
+		_, err := readContent(content)
+		require.ErrorContains(t, err, "ca.crt has 2 PEM blocks", "%q", content)
+	}
+}

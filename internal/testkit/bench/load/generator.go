@@ -6,7 +6,6 @@
 package load
 
 import (
-	"bytes"
 	"context"
 	"crypto/tls"
 	"crypto/x509"
@@ -18,6 +17,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/covey-live/baton/internal/config"
 	"github.com/covey-live/baton/internal/core/cluster/topology"
 	"github.com/covey-live/baton/internal/testkit/bench/link"
 	"github.com/covey-live/baton/internal/testkit/workload"
@@ -96,11 +96,11 @@ func (g *generator) Prepare(job Job, _ *struct{}) error {
 	g.job, g.plan, g.links, g.tlsConfig = job, workload.NewPlan(parsed), link.NewGroup(), &tls.Config{}
 	if job.CAFile != "" {
 		g.tlsConfig.RootCAs = x509.NewCertPool()
-		certificates, err := os.ReadFile(job.CAFile)
+		certificates, err := config.ReadTextFile(job.CAFile)
 		if err != nil {
 			return err
 		}
-		g.tlsConfig.RootCAs.AppendCertsFromPEM(bytes.TrimPrefix(certificates, []byte("\ufeff")))
+		g.tlsConfig.RootCAs.AppendCertsFromPEM(certificates)
 	}
 	g.broadcasterLags, g.readerLags = make([]LagRecorder, len(parsed.Broadcasters)), make([]LagRecorder, len(parsed.Readers))
 	for _, index := range job.StreamIndexes {
