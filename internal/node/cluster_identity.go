@@ -1,13 +1,17 @@
 package node
 
 import (
+	"cmp"
+	"crypto/sha256"
 	"fmt"
+	"maps"
 	"os"
 	"path/filepath"
 	"slices"
 	"strings"
 	"time"
 
+	"github.com/covey-live/baton/internal/auth"
 	"github.com/covey-live/baton/internal/config"
 	"github.com/covey-live/baton/internal/core/cluster/topology"
 )
@@ -16,7 +20,7 @@ import (
 // Registers of another cluster would replace those with lower epochs on every acceptor.
 type clusterIdentity struct {
 	directory string
-	// configuredIDs is the ID in config.ClusterIDFileName or, without that file, those of the CAs.
+	// configuredIDs is the ID in config.ClusterIDFileName or, without that file, those of listDerivedIDs.
 	configuredIDs []string
 	// isMarked is false for a directory that is empty, or that only earlier releases have used.
 	isMarked bool
@@ -31,7 +35,7 @@ func checkClusterIdentity(settings config.Node) (clusterIdentity, error) {
 	if err != nil {
 		return identity, err
 	}
-	derivedIDs, err := config.DeriveClusterIDs(settings.Peer.CAFile)
+	derivedIDs, err := listDerivedIDs(settings)
 	if err != nil {
 		return identity, err
 	}
@@ -51,6 +55,26 @@ func checkClusterIdentity(settings config.Node) (clusterIdentity, error) {
 		err = identity.newMismatchError("it has no cluster_id, expected " + clusterID.Value)
 	}
 	return identity, err
+}
+
+// listDerivedIDs returns the IDs of the CAs, and then one for each signing key together with the initial map.
+// An earlier release writes no marker, so only the latter outlast a rotation of the CA during a rollback.
+func listDerivedIDs(settings config.Node) ([]string, error) {
+	var layout config.Topology
+	var keys auth.Keys
+	clusterIDs, err := config.DeriveClusterIDs(settings.Peer.CAFile)
+	if err := cmp.Or(err, config.LoadFile(settings.InitialMapFile, &layout), config.LoadFile(settings.SigningKeysFile, &keys)); err != nil {
+		return nil, err
+	}
+	for _, secret := range slices.AppendSeq(slices.Collect(maps.Values(keys.Secrets)), maps.Values(keys.RetiredSecrets)) {
+		digest := sha256.New()
+		for _, member := range layout.ListNodes() {
+			fmt.Fprintf(digest, "%q%q", member.ID, member.PeerAddress)
+		}
+		fmt.Fprintf(digest, "%q", secret)
+		clusterIDs = append(clusterIDs, fmt.Sprintf("%x", digest.Sum(nil)[:config.ClusterIDBytes]))
+	}
+	return clusterIDs, nil
 }
 
 // inspectDataDirectory returns the IDs of the markers in directory, and the time of its last start, if any.

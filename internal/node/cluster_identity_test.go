@@ -22,6 +22,7 @@ func provisionCluster(t *testing.T, dataDirectory string) (string, config.Node) 
 	require.NoError(t, provision.WriteCluster(directory, testLayout))
 	settings := config.Node{DataDirectory: dataDirectory, InitialMapFile: filepath.Join(directory, config.InitialMapFileName)}
 	settings.Peer.CAFile = filepath.Join(directory, config.CAFileName)
+	settings.SigningKeysFile = filepath.Join(directory, config.SigningKeysFileName)
 	return directory, settings
 }
 
@@ -65,6 +66,23 @@ func TestClusterWithoutAnIDFileIsIdentifiedAcrossCARotations(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestClusterWithoutAnIDFileIsIdentifiedAfterACARotationDuringARollback(t *testing.T) {
+	directory, own := provisionCluster(t, t.TempDir())
+	_, other := provisionCluster(t, own.DataDirectory)
+	require.NoError(t, os.Remove(filepath.Join(directory, config.ClusterIDFileName)))
+	require.NoError(t, markDataDirectory(own))
+	own.Peer.CAFile = other.Peer.CAFile
+	_, err := checkClusterIdentity(own)
+	require.NoError(t, err)
+
+	other.SigningKeysFile = own.SigningKeysFile
+	require.ErrorContains(t, markDataDirectory(other), "belongs to another cluster", "it has the same keys and a generated ID")
+	otherLayout := config.NewTopology(testLayout.ListNodes())
+	otherLayout.Nodes[0].PeerAddress = "192.0.2.4:7000"
+	require.NoError(t, provision.WriteYAML(own.InitialMapFile, otherLayout))
+	require.ErrorContains(t, markDataDirectory(own), "belongs to another cluster", "it has the same keys and another address")
 }
 
 func TestUnmarkedDataDirectoryIsIdentifiedByItsMap(t *testing.T) {
