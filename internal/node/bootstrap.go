@@ -18,7 +18,11 @@ const archiveListingTimeout = 3 * time.Second
 
 // listBootstrapFiles returns the bootstrap files that exist.
 func listBootstrapFiles(settings config.Node) []string {
-	paths := []string{filepath.Join(filepath.Dir(settings.InitialMapFile), config.BootstrapFileName), filepath.Join(settings.DataDirectory, config.BootstrapFileName)}
+	var paths []string
+	// deploy/baton.service moves the file to its StateDirectory, whatever data_directory is.
+	for _, directory := range append(filepath.SplitList(os.Getenv("STATE_DIRECTORY")), filepath.Dir(settings.InitialMapFile), settings.DataDirectory) {
+		paths = append(paths, filepath.Join(directory, config.BootstrapFileName))
+	}
 	return slices.DeleteFunc(paths, func(path string) bool {
 		info, err := os.Stat(path)
 		return err != nil || !info.Mode().IsRegular()
