@@ -36,6 +36,9 @@ const (
 //go:embed baton.yaml
 var DefaultNodeFile string
 
+// ServiceDataDirectory is the StateDirectory of deploy/baton.service.
+const ServiceDataDirectory = "/var/lib/baton"
+
 // Node is the configuration of one node.
 type Node struct {
 	DataDirectory   string        `yaml:"data_directory"`

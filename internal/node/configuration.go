@@ -35,6 +35,9 @@ func CheckConfiguration(path string) (config.Node, error) {
 			return settings, fmt.Errorf("archive: %w", err)
 		}
 	}
+	if err := checkDirectoryAccess(settings.DataDirectory); err != nil {
+		return settings, fmt.Errorf("data_directory %s: %w", settings.DataDirectory, err)
+	}
 	if _, err := checkClusterIdentity(settings); err != nil {
 		return settings, err
 	}

@@ -18,8 +18,6 @@ import (
 
 const (
 	overridesDirectoryName = "overrides"
-	// serviceDataDirectory is the StateDirectory of deploy/baton.service.
-	serviceDataDirectory = "/var/lib/baton"
 
 	sharedFileHeader = "# The shared file, from which `baton init` and `baton cluster add` build each node's baton.yaml.\n" +
 		"# The keys that are commented out come from the topology, unless you set them. Keys in\n" +
@@ -109,7 +107,7 @@ func generateConfiguration(directory string, node topology.Node) (config.Node, e
 		return settings, err
 	}
 	if !config.IsLoopback(node.PeerAddress) { // Nodes on one machine need distinct directories.
-		settings.DataDirectory = serviceDataDirectory
+		settings.DataDirectory = config.ServiceDataDirectory
 	}
 	settings.Peer.Listen = GetListenAddress(node.PeerAddress)
 	settings.Client.Listen = GetListenAddress(net.JoinHostPort(clientURL.Hostname(), cmp.Or(clientURL.Port(), "443")))

@@ -30,7 +30,7 @@ func TestSharedFileAndOverridesApplyInOrder(t *testing.T) {
 		require.NoError(t, err)
 		require.Equal(t, expected, []any{settings.MaxStreams, settings.MaxCPUCount, settings.Client.Listen}, name)
 		require.Equal(t, 720*time.Hour, settings.Retention.MaxAge, name)
-		require.Equal(t, serviceDataDirectory, settings.DataDirectory, name)
+		require.Equal(t, config.ServiceDataDirectory, settings.DataDirectory, name)
 	}
 }
 
