@@ -244,6 +244,7 @@ func (s *serverSide) Close(err error) {
 	s.isClosed = true
 	if err == nil {
 		s.hello.CheckEnd(s.connection.encoder.produced)
+		s.hello.CheckEnd(s.acked) // Ended carries this offset.
 	} else if !s.connection.hasGap || protocol.GetCode(err) != protocol.CodeOffsetGap {
 		s.hello.CheckRefusal(err)
 	}

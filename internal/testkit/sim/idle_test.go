@@ -92,3 +92,15 @@ func TestSilentEncoderInterruptsItsBroadcastWithin8Seconds(t *testing.T) {
 		})
 	}
 }
+
+func TestRetriedTakeoverOfASuspendedOwnerAcksWhatItRecovers(t *testing.T) {
+	runEventScript(t, suspendedOwner+`
+		drop acceptRequest from=b to=a
+		drop acceptRequest from=b to=c
+		drop acceptRequest from=b to=d
+		append b wait=1s => pending
+		heal
+		await b => acked=200
+		finish b => ended
+	`)
+}
