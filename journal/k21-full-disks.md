@@ -19,6 +19,9 @@ could not start.
 
 **Cost.** 8 MiB per node. A deletion is unchanged; a trim may spend a round trip on a copy that fails.
 
+The ballast changes ext4's layout, which breaks the setup of the script for K60: it measures its disk image before its own `sync`. With the two
+steps swapped and the same assertion, it passes, and still fails on 39bfb1f.
+
 **Limits.** Both need another program that fills the disks. If it keeps writing, it can take the ballast's space before the node does.
 And a tail that may have been acked still blocks its stream while fewer than two sites are above the reserve
 (`TestKnownIssueTailThatMayBeAckedIsReadableWhileEveryDiskRefusesAppends`):
