@@ -5,7 +5,7 @@ package main
 
 import "slices"
 
-// emitIgnoredReply lets a recovery replace the longest reply with an empty one that is not authoritative.
+// emitIgnoredReply lets a recovery replace the longest reply with one of the second length that is not authoritative.
 func (config *segmentConfig) emitIgnoredReply(state *segmentState, index int, emit func(Step, segmentState)) {
 	lengths := state.proposers[index].lengths
 	if !config.SlowTails || slices.Max(lengths[:]) == getSecondHighest(lengths) {
@@ -13,7 +13,7 @@ func (config *segmentConfig) emitIgnoredReply(state *segmentState, index int, em
 	}
 	next, node := *state, slices.Index(lengths[:], slices.Max(lengths[:]))
 	proposer := &next.proposers[index]
-	proposer.lengths[node], proposer.authoritative = 0, proposer.authoritative&^(1<<node)
+	proposer.lengths[node], proposer.authoritative = getSecondHighest(lengths), proposer.authoritative&^(1<<node)
 	if countBits(proposer.authoritative) >= config.ReplicaCount-1 || config.Has(noS4IgnoreQuorum) {
 		emit(Step{"p%d: ignore the reply of node %d", index, node, 0}, next)
 	}

@@ -89,10 +89,14 @@ func (t *takeover) onReadTail() {
 
 // continueWithoutTailCopy follows a tail that no write quorum takes. It drops one that was never acked.
 func (t *takeover) continueWithoutTailCopy() {
+	hasUsedSegmentID := t.tailCopy != nil
 	switch t.discardTailCopy(); {
 	case t.needsOnlyTailCopy() && t.recovery.DropUnackedTail():
-		t.restartQuorumTimer()
-		t.enterState(stateRecoverLog)
+		if t.restartQuorumTimer(); hasUsedSegmentID { // A late reply may show another tail.
+			t.retry(0, statePrepare)
+		} else {
+			t.enterState(stateRecoverLog)
+		}
 	case t.tailFallback == failTakeover:
 		t.fail(t.newWriteQuorumError(t.stream))
 	default:

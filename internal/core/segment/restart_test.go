@@ -18,3 +18,26 @@ func TestClosedSegmentFreesTheLinkToARestartedReplica(t *testing.T) {
 	s.GetNode("c/1").Restart()
 	require.True(t, s.RunUntil(time.Second, func() bool { return link.HasRoom(flow.PriorityRedundancy) }))
 }
+
+func TestIgnoredReplicaIsNoCopyOfALongerLateReply(t *testing.T) {
+	s := openTestSegment()
+	s.writeKeyframe(100, "c/1")
+	s.writeKeyframe(100, "b/1", "c/1")
+	s.Network.Block("d/1", "a/1")
+	node := s.GetNode("d/1")
+	var recovery *Recovery
+	var result Recovered
+	awaitResult := func() {
+		node.Run(func() { recovery.Await(func(recovered Recovered, _ error) { result = recovered }) })
+		s.RunFor(100 * time.Millisecond)
+	}
+	node.Run(func() { recovery = StartRecovery(node.Env, testStream, s.descriptor) })
+	awaitResult()
+	require.EqualValues(t, 100, result.End)
+	s.Network.Heal()
+	node.Run(recovery.sendMissingFences)
+	s.RunFor(100 * time.Millisecond)
+	require.True(t, recovery.DropUnackedTail())
+	awaitResult()
+	require.EqualValues(t, 100, result.Cut)
+}

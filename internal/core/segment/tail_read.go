@@ -15,13 +15,16 @@ const (
 	// The first reply within largePageDeadline counts, which allows a source with 0.8 Mbit/s.
 	largePageDeadline = maxCopiesPerTail * 21 * time.Second
 	busyPollInterval  = 200 * time.Millisecond
+	// lateReplyTimeout is above the longest wide-area round trip.
+	lateReplyTimeout  = 200 * time.Millisecond
+	replyPollInterval = 20 * time.Millisecond
 )
 
 // ErrTailUnreadable reports that the longest replica did not supply a page of its tail.
 var ErrTailUnreadable = errors.New("the longest replica did not supply its tail")
 
-// ErrTailSlow reports that the recovery now ignores the longest replica, so the next Await has another result.
-var ErrTailSlow = errors.New("the longest replica is slow, and the others are a recovery quorum")
+// ErrTailSlow reports that the recovery now ignores the longest replica or counts a later reply, so the next Await has another result.
+var ErrTailSlow = errors.New("the replies allow a recovery without this slow tail")
 
 // ReadTail passes the next page of the tail, which starts at from, to done. It requires a result of
 // Await whose End is above from. It waits for as long as the replica serves other recoveries.
@@ -29,6 +32,31 @@ var ErrTailSlow = errors.New("the longest replica is slow, and the others are a 
 // After ErrTailUnreadable the replicas are asked for their verified lengths, so the next Await may
 // have another result.
 func (r *Recovery) ReadTail(from protocol.Offset, done func([]protocol.Chunk, error)) {
+	deadline := r.env.Now() + lateReplyTimeout
+	var awaitReplies func()
+	awaitReplies = func() {
+		// A restarted replica has no watermark, so its whole segment is the tail until another replica replies.
+		if from == r.segment.Start && r.result.End > from+TailPageBytes && len(r.ListAwaitedNodes()) > 0 && r.env.Now() < deadline {
+			r.resendTimer = r.env.AfterFunc(replyPollInterval, awaitReplies)
+		} else {
+			r.readPage(from, done)
+		}
+	}
+	awaitReplies()
+}
+
+// hasShorterTail reports whether later replies leave less to copy than the rest of a large tail does from from on.
+func (r *Recovery) hasShorterTail(from protocol.Offset) bool {
+	cut, longestIndex := r.findCut()
+	return max(cut, r.replies[longestIndex].End)-cut+maxUnreservedTailBytes < r.result.End-from
+}
+
+func (r *Recovery) readPage(from protocol.Offset, done func([]protocol.Chunk, error)) {
+	if r.hasShorterTail(from) {
+		r.result, r.isTailBusy = nil, false
+		r.env.Post(func() { done(nil, ErrTailSlow) })
+		return
+	}
 	if chunks := selectChunks(r.replies[r.longestIndex].Uncommitted, from, r.result.End); len(chunks) > 0 {
 		r.env.Post(func() { done(chunks, nil) })
 		return
@@ -61,7 +89,7 @@ func (r *Recovery) ReadTail(from protocol.Offset, done func([]protocol.Chunk, er
 		case reply.IsSuperseded:
 			done(nil, ErrSuperseded)
 		case reply.IsBusy:
-			r.resendTimer = r.env.AfterFunc(busyPollInterval, func() { r.ReadTail(from, done) })
+			r.resendTimer = r.env.AfterFunc(busyPollInterval, func() { r.readPage(from, done) })
 		case len(reply.Chunks) == 0:
 			r.restartWithVerification()
 			done(nil, ErrTailUnreadable)
@@ -112,7 +140,7 @@ func (r *Recovery) requestPage(source topology.NodeID, request *ReadTail, isPend
 }
 
 // ignoreLongestReply discards the result if the other replies are a recovery quorum (S4). They then cover
-// every offset that can be committed, as if the longest reply had been lost.
+// every offset that can be committed. The longest replica still counts as a copy of what they have.
 func (r *Recovery) ignoreLongestReply() bool {
 	count := 0
 	for index, reply := range r.replies {
@@ -123,22 +151,21 @@ func (r *Recovery) ignoreLongestReply() bool {
 	if !HasRecoveryQuorum(len(r.replies), count, count) {
 		return false
 	}
-	r.replies[r.longestIndex] = &FenceReply{End: r.segment.Start, Anchors: r.replies[r.longestIndex].Anchors}
+	original, holder := r.replies[r.longestIndex], &FenceReply{End: r.segment.Start, Anchors: r.replies[r.longestIndex].Anchors}
+	r.replies[r.longestIndex] = holder
+	_, secondIndex := r.findCut()
+	if second := r.replies[secondIndex]; second.End > original.End { // It arrived after the result, and has the only tail.
+		r.replies[r.longestIndex] = original
+	} else {
+		holder.End, holder.Flags = second.End, second.Flags
+	}
 	r.result, r.isTailBusy, r.pageTimeout = nil, false, recoveryCallTimeout
 	return true
 }
 
 // DropUnackedTail reports whether the replicas without the tail are a recovery quorum, so that it was never
-// committed. The next Await then ends at Cut. It requires a result of Await that has a tail.
-func (r *Recovery) DropUnackedTail() bool {
-	if !r.ignoreLongestReply() {
-		return false
-	}
-	_, secondIndex := r.findCut()
-	holder, second := r.replies[r.longestIndex], r.replies[secondIndex]
-	holder.End, holder.Flags = second.End, second.Flags
-	return true
-}
+// committed. The next Await then lacks it. It requires a result of Await that has a tail.
+func (r *Recovery) DropUnackedTail() bool { return r.ignoreLongestReply() }
 
 // IsTailBusy reports whether ReadTail waits for other recoveries.
 func (r *Recovery) IsTailBusy() bool { return r.isTailBusy }

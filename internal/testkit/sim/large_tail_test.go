@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/covey-live/baton/internal/core/cluster/topology"
@@ -204,4 +205,18 @@ func TestSlowSourceSendsEachPageOncePerCopy(t *testing.T) {
 
 func TestCopyFromADeadSourceFailsBeforeItsDeadline(t *testing.T) {
 	startLargeTail().continueScript("connect d wait=4s => pending\ncrash a\nawait d wait=25s => no_quorum")
+}
+
+func TestRestartedReplicaDoesNotCopyAnIntactSegment(t *testing.T) {
+	for name, fault := range map[string]string{
+		"slow unacked tail": "drop Append from=a to=b\nappend a bytes=100000 wait=100ms => pending\nrestart-process b\nheal\ndrop ReadTailReply",
+		"two restarts":      "restart-process a b",
+	} {
+		state := startScript(1, 3, "crash c\nrun 3s\nconnect a => resumed=0")
+		for end := 1 << 20; end <= largeTailBytes; end += 1 << 20 {
+			state.runLine(fmt.Sprintf("append a bytes=%d => acked=%d", 1<<20, end))
+		}
+		require.NoError(t, recoverViolation(func() { state.continueScript(fault + "\nrun 100ms\nconnect b encoder=second" + resumeLargeTail) }), name)
+		assert.Zero(t, state.GetCounter("baton_tail_copies_total"), name)
+	}
 }

@@ -30,3 +30,21 @@ func TestRequestAndNearbyReconnectDoNotStarveEachOther(t *testing.T) {
 		}), "seed %d", seed)
 	}
 }
+
+// Each round waits for the crashed acceptor, so the end's retry can outlast the quorum timeout of the session.
+func TestNewSessionAwaitsTheRetryOfAnEnd(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(300) {
+		state := startScript(seed, 5, "")
+		state.Network.Latency, state.Network.Faults.MaxJitter = 60*time.Millisecond, 10*time.Millisecond
+		state.Network.SetLatency("a/1", "b/1", 10*time.Millisecond)
+		state.Network.SetLatency("c/1", "d/1", 15*time.Millisecond)
+		for _, node := range state.Nodes {
+			node.Disk.RegisterSyncLatency = 5 * time.Millisecond
+		}
+		state.continueScript("crash e\nrun 3s\nconnect b => resumed=0\nappend b => acked=100\nend b wait=0 => pending\nappend b bytes=9000 wait=0 => pending")
+		state.RunFor(state.DrawDuration(300 * time.Millisecond))
+		result, _ := state.runCommand("connect c encoder=second wait=2s")
+		require.Regexp(t, "^resumed=|^stream_ended$", result, "seed %d", seed)
+	}
+}
