@@ -12,5 +12,5 @@ of other sites requires no flag.
 
 **Test.** `TestSecondDeclarationNeedsNoFlagOnceNothingDependsOnItsNode`. **Cost.** One more round trip per declaration.
 
-**The simulated operator** still sets the flag if a catch-up or an open segment awaits the destroyed node, and another site has lost a disk
+**The simulated operator** still sets the flag if a shard move, a catch-up or an open segment awaits the destroyed node, and another site has lost a disk
 or rebooted. The survivors cannot know there whether the destroyed node had the only copy, so the refusal is right. The oracle allows no loss.

@@ -272,3 +272,17 @@ func TestDeclarationNamesAnUnrecoverableStreamUntilItsDeletion(t *testing.T) {
 	require.Empty(t, getUnrecoverableStream())
 	c.waitUntil(func() bool { return c.Nodes[2].Env.Topology.Map().Nodes[0].IsRepaired })
 }
+
+func TestRepeatedDeclarationIsStoredOnce(t *testing.T) {
+	c := newCluster(t)
+	c.Nodes[4].Crash()
+	c.RunFor(5 * time.Second)
+	c.filterPackets(world.Drop, func(packet world.Packet) bool { return hasType(packet, "*membership.statusReply") })
+	for range 5 {
+		require.ErrorContains(t, c.attemptDeclaration(c.Nodes[4]), "needs a reply from a majority")
+	}
+	leases := c.engines[c.Nodes[1]].Lease
+	require.Len(t, leases.ListPendingLosses(), 1)
+	c.Network.Filter = nil
+	c.waitUntil(func() bool { return len(leases.ListPendingLosses()) == 0 })
+}

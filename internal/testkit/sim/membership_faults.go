@@ -117,8 +117,13 @@ func (f *injector) admitOverride(lost *world.Node) bool {
 	return false
 }
 
-// isBlockedByDestroyedNode reports whether a catch-up or the recovery of an open segment may await such a node.
+// isBlockedByDestroyedNode reports whether a shard move, a catch-up or the recovery of an open segment may await such a node.
 func (f *injector) isBlockedByDestroyedNode() bool {
+	for _, shard := range f.oracle.GetLatestMap().Shards {
+		if shard.Move != nil && slices.ContainsFunc(shard.Move.From.Members, func(id topology.NodeID) bool { return f.isDestroyed(f.GetNode(id)) }) {
+			return true
+		}
+	}
 	isDestroyed := func(replica record.Replica) bool { return f.isDestroyed(f.GetNode(replica.Node)) }
 	return slices.ContainsFunc(f.Nodes, func(node *world.Node) bool {
 		return node.IsRunning() && (!f.isCaughtUp(node) || slices.ContainsFunc(f.streams, func(stream *streamWorkload) bool {
