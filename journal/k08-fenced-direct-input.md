@@ -5,8 +5,8 @@ received.
 
 **Cause.** The end took a node that missed one probe for one without input.
 
-**Fix.** An end waits for a silent node for its whole 20 s, unless that node is declared lost. **Still open:** a pause or
-backlog beyond 20 s or 48 MiB, and a takeover. A takeover cannot tell a paused node from a dead one. Waiting would break the
+**Fix.** An end waits for a silent node for its whole 20 s, unless that node is declared lost. **Still open:** a pause
+beyond 20 s, such a backlog of an encoder whose close has not arrived, and a takeover. A takeover cannot tell a paused node from a dead one. Waiting would break the
 2 s of a resume, and would lose the live video of the new connection instead. Appending the old input after the new session's
 bytes would reorder the recording. The agent has neither problem, since it resends.
 
@@ -15,3 +15,8 @@ rest. **Cost:** ending a direct stream whose node has died takes 20 s.
 
 **Amounts.** The node logged only its uncommitted chunks, and not even those if the connection had another error. It now always logs them, and
 also the bytes that were still in its socket or SRT buffer. See `TestNodeLogsTheAmountOfDirectInputThatATakeoverFenced`.
+
+**A backlog beyond 20 s.** With links of 3.5 Mbit/s between nodes, `baton end` exited with 0 and kept 3.6 of the 15.5 MB that a node had received
+over SRT. The probe reply now says whether the encoder has closed. If so, and the node has made progress, an end or a takeover gets
+`unavailable` after its 20 s, and a repetition succeeds. Without both conditions the refusals might never stop. See "long backlog" in `TestArbitration`, and
+`TestWatchTimeoutSparesOnlyAClosedEncoderWhoseInputIsBeingCommitted`. **Cost:** the caller must try again.

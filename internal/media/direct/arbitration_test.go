@@ -30,13 +30,13 @@ func (p fakePublisher) describeInput(elapsed time.Duration) inputProbeReply {
 		Received:   1 + protocol.Offset(min(elapsed, p.sendDuration).Milliseconds()),
 	}
 	if p.hasBacklog {
-		reply.InputWait = elapsed / 50
+		reply.InputWait, reply.HasEncoderClosed = elapsed/50, p.closes
 	}
 	return reply
 }
 
 // watchFakePublisher watches publisher from another node of a simulated cluster.
-func watchFakePublisher(t *testing.T, publisher fakePublisher, rules arbitration, hasLostLease bool) (state publisherState, duration time.Duration) {
+func watchFakePublisher(t *testing.T, publisher fakePublisher, rules arbitration, hasLostLease bool) (state publisherState, duration time.Duration, err error) {
 	cluster := sim.NewCluster(sim.ClusterConfig{Seed: 1, Map: world.NewMap(3, 1, 1), Options: engine.DefaultOptions(), EncodeMessages: true})
 	cluster.RunFor(3 * time.Second)
 	ownerNode, nextNode := cluster.Nodes[0], cluster.Nodes[1]
@@ -59,11 +59,13 @@ func watchFakePublisher(t *testing.T, publisher fakePublisher, rules arbitration
 	nextNode.Run(func() {
 		monitor := NewInputMonitor(cluster.GetEngine(nextNode))
 		startTime := monitor.env.Now()
-		monitor.watchPublisher(latest, rules.getLimits(), func(result publisherState) { state, duration = result, monitor.env.Now()-startTime })
+		monitor.watchPublisher(latest, rules.getLimits(), func(result publisherState, watchErr error) {
+			state, duration, err = result, monitor.env.Now()-startTime, watchErr
+		})
 	})
 	cluster.RunFor(watchTimeout + 5*time.Second)
 	require.NotZero(t, duration)
-	return state, duration
+	return state, duration, err
 }
 
 func TestArbitration(t *testing.T) {
@@ -83,6 +85,7 @@ func TestArbitration(t *testing.T) {
 		"dead owner":            {publisher: fakePublisher{isOwnerDead: true}},
 		"closing":               {publisher: fakePublisher{sendDuration: 600 * time.Millisecond, closes: true}, count: 2},
 		"backlog":               {publisher: fakePublisher{sendDuration: 18 * time.Second, hasBacklog: true, closes: true}, minDuration: 17500 * time.Millisecond},
+		"long backlog":          {publisher: fakePublisher{sendDuration: time.Minute, hasBacklog: true, closes: true}, expectedCode: protocol.CodeUnavailable, minDuration: watchTimeout},
 		"endless backlog":       {publisher: fakePublisher{sendDuration: time.Hour, hasBacklog: true}, expectedCount: 1, minDuration: watchTimeout},
 		"backlog, lost lease":   {publisher: fakePublisher{blockedDuration: 3 * time.Second, sendDuration: time.Millisecond, closes: true}, hasLostLease: true, minDuration: 2900 * time.Millisecond},
 		"old evictions":         {publisher: sending, count: 2, evictionAge: time.Hour, expectedCount: 1},
@@ -98,8 +101,11 @@ func TestArbitration(t *testing.T) {
 			annotation := encodeHistory(evictionHistory{test.count, time.Now().Add(-test.evictionAge)})
 			previous := record.Record{Session: 7, Attributes: record.SessionAttributes{ReconnectWindow: reconnectWindow, Annotation: annotation}}
 			rules := arbitration{stream: "news", previous: previous, isStale: test.isStale}
-			state, duration := watchFakePublisher(t, test.publisher, rules, test.hasLostLease)
-			history, err := rules.decideTakeover(state)
+			var history evictionHistory
+			state, duration, err := watchFakePublisher(t, test.publisher, rules, test.hasLostLease)
+			if err == nil {
+				history, err = rules.decideTakeover(state)
+			}
 			require.Equal(t, test.expectedCode, protocol.GetCode(err))
 			require.Equal(t, test.expectedCount, history.count)
 			require.GreaterOrEqual(t, duration, test.minDuration)

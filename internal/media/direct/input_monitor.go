@@ -38,6 +38,8 @@ type inputProbeReply struct {
 	IsBetweenMessages bool `cbor:"6,keyasint,omitempty"`
 	// Host is the IP address of the encoder. Earlier releases omit it.
 	Host []byte `cbor:"7,keyasint,omitempty"`
+	// HasEncoderClosed is set if the node has all the input of the connection.
+	HasEncoderClosed bool `cbor:"8,keyasint,omitempty"`
 }
 
 func (*inputProbe) Route() env.Route      { return env.Route{Kind: 84, Lane: env.LaneControl} }
@@ -56,8 +58,8 @@ type InputMonitor struct {
 func NewInputMonitor(engine *engine.Engine) *InputMonitor {
 	m := &InputMonitor{env: engine.Env, peers: engine.Peers, sessions: map[record.SessionID]func() inputProbeReply{}}
 	env.Serve(m.env.Router, m.handleProbe)
-	engine.Ingest.SetEndBarrier(func(latest record.Record, done func()) {
-		m.watchPublisher(latest, endLimits, func(publisherState) { done() })
+	engine.Ingest.SetEndBarrier(func(latest record.Record, done func(error)) {
+		m.watchPublisher(latest, endLimits, func(_ publisherState, err error) { done(err) })
 	})
 	return m
 }
@@ -74,10 +76,10 @@ func (m *InputMonitor) handleProbe(_ env.Sender, request *inputProbe, respond fu
 }
 
 // watchPublisher reports the state of the session of latest, once its connection has no backlog.
-func (m *InputMonitor) watchPublisher(latest record.Record, limits watchLimits, done func(publisherState)) {
+func (m *InputMonitor) watchPublisher(latest record.Record, limits watchLimits, done func(publisherState, error)) {
 	node := m.findDirectNode(latest, limits.awaitsSilentNode)
 	if node == "" {
-		done(publisherNotDirect)
+		done(publisherNotDirect, nil)
 		return
 	}
 	watch, deadline := inputWatch{limits: limits}, m.env.Now()+watchTimeout
@@ -90,9 +92,9 @@ func (m *InputMonitor) watchPublisher(latest record.Record, limits watchLimits, 
 			}
 			switch {
 			case isDecided:
-				done(state)
+				done(state, nil)
 			case m.env.Now() >= deadline:
-				done(publisherSending)
+				done(publisherSending, watch.checkTimeout())
 			default:
 				m.env.AfterFunc(probeInterval, func() { sendProbe(probeTimeout) })
 			}

@@ -97,6 +97,15 @@ func (w *inputWatch) addReply(reply inputProbeReply) (state publisherState, isDe
 	}
 }
 
+// checkTimeout refuses to fence a closed encoder whose input is still being committed. That input is
+// finite and shrinks, so a later request succeeds.
+func (w *inputWatch) checkTimeout() error {
+	if w.hasSent && w.previous.HasEncoderClosed {
+		return protocol.Errorf(protocol.CodeUnavailable, "the input of a direct encoder that has closed is still being committed after %v; try again", watchTimeout)
+	}
+	return nil
+}
+
 // detectBacklog reports whether to wait for an RTMP publisher that is behind real time. It is slow, or has
 // a backlog on its own host. A proxy that queues whole messages makes even the latter's link look idle, so
 // the wait is the longer, the likelier it is that the caller is the same encoder after its close.

@@ -70,3 +70,19 @@ func TestCallerFromAnotherHostDoesNotWaitForASlowEncoder(t *testing.T) {
 		})
 	}
 }
+
+func TestWatchTimeoutSparesOnlyAClosedEncoderWhoseInputIsBeingCommitted(t *testing.T) {
+	for name, test := range map[string]struct {
+		last         inputProbeReply
+		expectedCode protocol.Code
+	}{
+		"closed":        {inputProbeReply{HasSession: true, Received: 2, HasEncoderClosed: true}, protocol.CodeUnavailable},
+		"still sending": {inputProbeReply{HasSession: true, Received: 2}, ""},
+		"no progress":   {inputProbeReply{HasSession: true, Received: 1, HasEncoderClosed: true}, ""},
+	} {
+		watch := inputWatch{limits: endLimits}
+		watch.addReply(inputProbeReply{HasSession: true, Received: 1})
+		watch.addReply(test.last)
+		require.Equal(t, test.expectedCode, protocol.GetCode(watch.checkTimeout()), name)
+	}
+}

@@ -11,6 +11,7 @@ import (
 
 	"github.com/covey-live/baton/internal/core/ingest"
 	"github.com/covey-live/baton/internal/media"
+	"github.com/covey-live/baton/internal/node/connlimit"
 	"github.com/covey-live/baton/internal/node/publish"
 	"github.com/covey-live/baton/protocol"
 )
@@ -64,6 +65,7 @@ func (h *handler) startSession(hello ingest.Hello, request media.Request) (*sess
 				reply.Backlog = 0 // An SRT caller sends nothing after its close.
 			}
 			reply.Host = hello.Address
+			reply.HasEncoderClosed = request.HasCallerClosed != nil && request.HasCallerClosed.Load() || connlimit.HasPeerClosed(request.Conn)
 			reply.IsBetweenMessages = request.IsBetweenMessages != nil && request.IsBetweenMessages.Load()
 			return reply
 		}

@@ -87,7 +87,7 @@ func (t *takeover) createArbitratedSession(ctx context.Context) (state ingest.Re
 	limits := rules.getLimits()
 	limits.callerHost, limits.isSRTCaller = t.getHost(), t.request.Protocol == "srt"
 	publisher, err := host.Await(ctx, t.Loop, func(done func(publisherState, error)) {
-		t.Monitor.watchPublisher(previous, limits, func(publisher publisherState) { done(publisher, nil) })
+		t.Monitor.watchPublisher(previous, limits, done)
 	})
 	if err == nil {
 		history, err = rules.decideTakeover(publisher)
