@@ -257,7 +257,7 @@ func (p *Publisher) WriteChunk(ctx context.Context, payload []byte, timestamp ti
 	if p.isEnding {
 		return ErrClosed
 	}
-	if err := p.waitUntil(ctx, func() bool { return !p.isBufferFull() }, p.options.OnBufferFull); err != nil {
+	if err := p.waitForBufferSpace(ctx); err != nil {
 		return err
 	}
 	chunk := protocol.NewChunk(p.writtenPosition, p.skipRepeatedBytes(payload))
@@ -390,6 +390,27 @@ func (p *Publisher) waitUntil(ctx context.Context, isSatisfied func() bool, onBl
 			return context.Cause(ctx)
 		}
 	}
+}
+
+// waitForBufferSpace tells the timelines for how long it has blocked the input.
+func (p *Publisher) waitForBufferSpace(ctx context.Context) error {
+	var blockedAt time.Time
+	err := p.waitUntil(ctx, func() bool { return !p.isBufferFull() }, func() {
+		if blockedAt = time.Now(); p.options.OnBufferFull != nil {
+			p.options.OnBufferFull()
+		}
+	})
+	if blockedAt.IsZero() {
+		return err
+	}
+	blockedDuration := time.Since(blockedAt)
+	if p.spool != nil {
+		p.spool.blockedDuration.Add(int64(blockedDuration))
+	}
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.timeline.blockedDuration += blockedDuration
+	return err
 }
 
 func (p *Publisher) recordWrite(header protocol.ChunkHeader) {

@@ -65,6 +65,8 @@ type spool struct {
 	writeFileBytes   int64
 	timeline         timeline
 	hasUnsyncedTimes atomic.Bool
+	// blockedDuration is a time.Duration that the next append adds to that of timeline.
+	blockedDuration atomic.Int64
 
 	// syncSlot is a mutex that is held during a sync, and while appendChunk replaces writeFile.
 	// A failed sync is never repeated on its file, because the kernel may have dropped the pages.

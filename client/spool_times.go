@@ -83,6 +83,7 @@ func (s *spool) recordWriteTime(header protocol.ChunkHeader) {
 	acked := s.session.AckedPosition
 	s.mutex.Unlock()
 	previous := s.timeline.getLastMark()
+	s.timeline.blockedDuration += time.Duration(s.blockedDuration.Swap(0))
 	if s.timeline.addChunk(header, readClock(), acked); s.timeline.getLastMark() == previous {
 		return
 	}

@@ -20,6 +20,8 @@ type timeline struct {
 	// origin is the clock reading for timestamp 0, as of the last mark or a later, earlier write.
 	origin        time.Time
 	lastTimestamp time.Duration
+	// blockedDuration is the part of the input's lag that a full buffer has caused. It is a backlog, and no pause.
+	blockedDuration time.Duration
 	// marks is ascending, and may begin with acked ones.
 	marks []timeMark
 }
@@ -67,10 +69,11 @@ func (t *timeline) addChunk(header protocol.ChunkHeader, writtenAt time.Time, ac
 	for last := len(t.marks) - 1; last >= 0 && t.marks[last].followsPause && !t.marks[last].previousOrigin.IsZero() && t.origin.Sub(origin) > catchUpTolerance; last-- {
 		t.origin, t.marks = t.marks[last].previousOrigin, t.marks[:last]
 	}
-	switch lag := origin.Sub(t.origin); {
+	lag := origin.Sub(t.origin)
+	switch t.blockedDuration = min(t.blockedDuration, max(lag, 0)); {
 	case lag < -catchUpTolerance || header.Timestamp == 0:
 		t.origin = origin
-	case lag > minHiddenPause:
+	case lag-t.blockedDuration > minHiddenPause:
 		t.origin, t.marks = origin, append(t.marks, timeMark{header.Offset, writtenAt, true, t.origin})
 		return
 	}

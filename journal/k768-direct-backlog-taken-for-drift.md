@@ -11,4 +11,4 @@ forward. SRT and RTMPS show no such state, so their lag may grow by only 5%. Tha
 
 **Cost.** A direct SRT or RTMPS encoder that is over 5% slow is not corrected, as in 39bfb1f.
 
-**Not changed.** By the code, their steady backlog still counts as drift, and so does a slow link between an encoder and its agent. Neither was run.
+[K800](k800-corrections-were-irrevocable.md) covers their steady backlog, and a slow link between an encoder and its agent.

@@ -42,16 +42,17 @@ type anchorTracker struct {
 	awaitsFrame bool
 	// followsSuspension is set if this connection has sealed the previous segment, so that no anchor is lost.
 	followsSuspension bool
-	// previous is the last chunk, with its arrival time.
-	previous record.Anchor
+	// previous is the last chunk, with its arrival time. first is likewise the first of its timeline, if this connection had it.
+	first, previous record.Anchor
 	// writeTimes are from the encoder, and ascending. None counts below minTime, the end of the previous session.
 	writeTimes []writeTime
 	minTime    int64
 	// lastAnchorTime and mediaEndTime are those of the earlier chunks, of any session.
 	lastAnchorTime, mediaEndTime int64
 
-	drift driftDetector
-	clock encoderClock
+	drift  driftDetector
+	shifts shiftHistory
+	clock  encoderClock
 }
 
 // startAnchors continues the timeline of next, whose log ends at end, unless its session has no bytes.
@@ -99,6 +100,7 @@ func findPreviousMediaEnd(next record.Record, last record.Anchor, end protocol.O
 // observeChunk dates a chunk. The replicas get a new anchor ahead of its chunk, because a record has it only a round trip after the commit.
 func (o *Owner) observeChunk(header protocol.ChunkHeader) {
 	previous := o.anchors.current
+	o.anchors.shifts.dropSealed(o.chosen.SealedEnd)
 	if o.anchors.observeChunk(header, header.Offset == o.sessionStart, o.service.getUnixMilliseconds()); o.anchors.current != previous {
 		o.writer.SendAnchors([]record.Anchor{o.anchors.current}) // T3: the replicas get each anchor
 	}
@@ -131,6 +133,7 @@ func (t *anchorTracker) addWriteTimes(base protocol.Offset, times []protocol.Wri
 func (t *anchorTracker) anchorAtWriteTime(arrival record.Anchor, fallback int64) {
 	// Without an anchor, the chunks since the acked offset are only those in flight when an owner was lost.
 	isFirstAnchor := t.current.Time == 0
+	t.first = arrival
 	for _, written := range t.writeTimes {
 		if isFirstAnchor && written.Offset < arrival.Offset || written.Offset == arrival.Offset { // T1: the encoder's age
 			fallback = written.Time
@@ -171,12 +174,13 @@ func (t *anchorTracker) discardOutdatedAnchor(first protocol.ChunkHeader) {
 func (t *anchorTracker) observeChunk(header protocol.ChunkHeader, isFirst bool, now int64) {
 	arrival, previous := record.Anchor{Offset: header.Offset, Timestamp: header.Timestamp, Time: now}, t.previous
 	t.hasTimestamps = t.hasTimestamps || header.Timestamp != 0
+	covering, step := t.current, header.Timestamp-previous.Timestamp
 	if previous.Time == 0 && !t.followsSuspension {
 		t.discardOutdatedAnchor(header)
 	}
 	switch {
 	case t.current.Time == 0, header.Flags&protocol.FlagDiscontinuity != 0, previous.Time == 0 && !t.hasTimestamps,
-		previous.Time != 0 && (header.Timestamp-previous.Timestamp).Abs() > maxTimestampStep, t.followsPause(arrival):
+		previous.Time != 0 && step.Abs() > maxTimestampStep, t.followsPause(arrival):
 		t.anchorAtWriteTime(arrival, now)
 	case isFirst, t.awaitsFrame && header.Timestamp != 0:
 		t.anchorAtWriteTime(arrival, t.current.ConvertTimestamp(header.Timestamp))
@@ -188,9 +192,15 @@ func (t *anchorTracker) observeChunk(header protocol.ChunkHeader, isFirst bool, 
 		t.endBurst()
 		t.addAnchor(arrival)
 	}
+	// A gap in the timestamps causes a lead too, but does not show that earlier chunks were delayed.
+	if covering.Time == 0 || isFirst || t.awaitsFrame || header.Timestamp == 0 || header.Flags&protocol.FlagDiscontinuity != 0 || previous.Time != 0 && step.Abs().Milliseconds() > maxLag { // T4: a gap revokes nothing
+		t.shifts = shiftHistory{}
+	} else {
+		t.reviseShifts(covering, arrival)
+	}
 	t.awaitsFrame = (t.awaitsFrame || header.Flags&protocol.FlagDiscontinuity != 0) && header.Timestamp == 0 && header.Flags&protocol.FlagKeyframe == 0
 	if t.previous = arrival; t.hasTimestamps {
-		duration := min(max(header.Timestamp-previous.Timestamp, 0), maxChunkDuration) // It is taken to be that of the previous chunk.
+		duration := min(max(step, 0), maxChunkDuration) // It is taken to be that of the previous chunk.
 		if previous.Time == 0 {
 			duration = 0
 		}
@@ -198,13 +208,35 @@ func (t *anchorTracker) observeChunk(header protocol.ChunkHeader, isFirst bool, 
 	}
 }
 
+// reviseShifts takes a chunk that continues the timeline of covering, the anchor before its arrival.
+func (t *anchorTracker) reviseShifts(covering, arrival record.Anchor) {
+	if t.current != covering {
+		t.shifts.addCorrection(covering, t.current, arrival.Time)
+	}
+	lead := t.current.ConvertTimestamp(arrival.Timestamp) - arrival.Time
+	if !t.shifts.isCatchingUp(lead, arrival.Time) { // T4: a catch-up revokes shifts
+		return
+	}
+	revised := t.shifts.revokeShifts(t.current, lead, arrival.Time)
+	t.addAnchor(revised)
+	// Readers and recoveries add the reported anchors after the last recorded one, so one must follow those that are revoked.
+	arrival.Time = revised.ConvertTimestamp(arrival.Timestamp)
+	t.appendAnchor(arrival)
+}
+
 // getMediaEndTime returns the time before which no later timeline should start. If the backlog is unknown,
 // media that is ahead of its arrival may only have a late anchor, whose error must not spread.
 func (t *anchorTracker) getMediaEndTime() int64 {
-	if t.drift.isBacklogKnown || t.previous.Time == 0 { // T1: a late anchor delays no other
+	if t.drift.isBacklogKnown || t.isUpload() || t.previous.Time == 0 { // T1: a late anchor delays no other
 		return t.mediaEndTime
 	}
 	return min(t.mediaEndTime, t.previous.Time)
+}
+
+// isUpload reports whether the timeline has arrived at over twice real time. A live source that starts
+// with a backlog continues in real time.
+func (t *anchorTracker) isUpload() bool {
+	return t.first.Time != 0 && (t.previous.Timestamp-t.first.Timestamp).Milliseconds() > 2*(t.previous.Time-t.first.Time) // T1: an upload delays the next session
 }
 
 // endBurst anchors the last chunk of a publisher without timestamps.

@@ -12,6 +12,8 @@ const (
 	maxStepBack, maxGradualLead = 650, 10_000
 	// maxPromptBacklog exceeds the round trip and the keyframe of a healthy uplink.
 	maxPromptBacklog = 1000
+	// A lag that falls by over one part in catchUpDivisor of the time belongs to a backlog that clears.
+	catchUpDivisor = 20
 	// A link that is idle in under minIdlePercent of a window carries a backlog.
 	minIdlePercent = 20
 )
@@ -36,8 +38,8 @@ var (
 // driftDetector finds where the timestamps of a timeline have departed from the wall clock (T2).
 type driftDetector struct {
 	rule driftRule
-	// backlog is the part of the lag that the encoder has reported as such.
-	backlog int64
+	// backlog is the part of the lag that the encoder has reported as such, as of reportedAt.
+	backlog, reportedAt int64
 	// isBacklogKnown is set for an encoder that keeps none, or that sends reports or write times.
 	isBacklogKnown bool
 
@@ -65,11 +67,19 @@ func newDriftDetector(isDirect bool) driftDetector {
 	return driftDetector{rule: backlogRule}
 }
 
-func (d *driftDetector) setBacklog(backlog int64) {
-	d.isBacklogKnown = true
+func (d *driftDetector) setBacklog(backlog, now int64) {
+	d.isBacklogKnown, d.reportedAt = true, now
 	if d.rule, d.backlog = backlogRule, backlog; backlog < maxPromptBacklog {
 		d.rule = promptRule
 	}
+}
+
+// estimateMaxBacklog adds the time by which a large backlog may have grown since its report.
+func (d *driftDetector) estimateMaxBacklog(now int64) int64 {
+	if d.backlog < maxPromptBacklog {
+		return d.backlog
+	}
+	return d.backlog + now - d.reportedAt
 }
 
 func (d *driftDetector) recordLinkState(isIdle bool) {
@@ -84,7 +94,7 @@ func (d *driftDetector) observeChunk(current, arrival record.Anchor) (corrected 
 	h, lag := &d.lags, arrival.Time-current.ConvertTimestamp(arrival.Timestamp)
 	h.trackJump(arrival, lag)
 	if lag > 0 {
-		lag = max(lag-d.backlog, 0)
+		lag = max(lag-d.estimateMaxBacklog(arrival.Time), 0)
 	}
 	if h.windowCount > 0 && arrival.Time-h.windowStart < d.rule.window {
 		h.minLag = min(h.minLag, lag)
@@ -99,8 +109,8 @@ func (d *driftDetector) observeChunk(current, arrival record.Anchor) (corrected 
 		corrected, shift = h.jump, min(shift, h.jumpLag)
 	}
 	h.windowStart, h.windowCount, h.previousMinLag, h.minLag = arrival.Time, h.windowCount+1, h.minLag-shift, lag-shift
-	if shift != 0 {
-		h.lastLag, h.jump = h.lastLag-shift, record.Anchor{}
+	if h.lastLag, h.jumpLag = h.lastLag-shift, h.jumpLag-shift; shift < 0 || h.jumpLag <= maxLag { // T2: a pause may need two shifts
+		h.jump = record.Anchor{}
 	}
 	corrected.Time = max(current.ConvertTimestamp(corrected.Timestamp)+shift, current.Time)
 	return corrected, shift != 0
@@ -113,7 +123,7 @@ func (d *driftDetector) chooseShift(lag int64) int64 {
 	switch {
 	case h.windowCount < 2:
 		return 0
-	case min(h.minLag, h.previousMinLag, lag) > maxLag && rise >= -window/20 && rise <= d.rule.maxRise: // T2: no backlog that clears or grows
+	case min(h.minLag, h.previousMinLag, lag) > maxLag && rise >= -window/catchUpDivisor && rise <= d.rule.maxRise: // T2: no backlog that clears or grows
 		return min(h.minLag, lag)
 	case lead <= maxLead || max(rise, -rise) > window/4: // T2: an upload keeps its media time
 		return 0

@@ -12,7 +12,7 @@ import (
 func TestLeadCorrectionKeepsTheNextSegmentNearestInDate(t *testing.T) {
 	const origin, lead, frameInterval, segmentDuration = 1_000_000, 9000, 40, 2000
 	detector := newDriftDetector(false)
-	detector.setBacklog(0)
+	detector.setBacklog(0, origin)
 	current := record.Anchor{Time: origin}
 	var dates []int64
 	for mediaTime := int64(0); mediaTime <= 80_000; mediaTime += frameInterval {

@@ -59,8 +59,7 @@ func TestSleepShiftsNoDate(t *testing.T) {
 func TestSessionStartsAfterTheDatesOfThePreviousOne(t *testing.T) {
 	r := startRecorder(startCluster(t, 1))
 	r.sendsReports = true
-	r.sendReport()
-	r.requireNoOverlapAfterABurst()
+	r.requireNoOverlapAfterABurst(0)
 	r.recordFor(time.Minute, 10)
 	r.requireTimes(len(r.chunks)-300, 8)
 }
@@ -214,14 +213,24 @@ func TestDelayedFirstReportKeepsTheWriteTimeOfTheHello(t *testing.T) {
 func TestHelloWithWriteTimesDelaysTheNextSessionLikeAReport(t *testing.T) {
 	r := &recorder{cluster: startCluster(t, 1)}
 	r.connectTo("a/1", protocol.WriteTime{Distance: chunkBytes})
-	r.requireNoOverlapAfterABurst()
+	r.requireNoOverlapAfterABurst(3 * time.Second)
+}
+
+func TestReportingSessionThatIsAheadDelaysTheNextOne(t *testing.T) {
+	r := startRecorder(startCluster(t, 1))
+	r.sendReport()
+	r.requireNoOverlapAfterABurst(3 * time.Second)
 }
 
 const overlapMessage = "count of chunks before a time of the first session"
 
-func (r *recorder) requireNoOverlapAfterABurst() {
-	r.recordUntil(r.getTime().Add(1800 * time.Millisecond))
-	r.sendChunks(len(r.chunks))
+// requireNoOverlapAfterABurst continues in real time for liveDuration after the burst.
+func (r *recorder) requireNoOverlapAfterABurst(liveDuration time.Duration) {
+	for remaining := liveDuration; remaining >= 0; remaining -= chunkInterval {
+		r.recordUntil(r.getTime().Add(1800 * time.Millisecond))
+		r.sendChunks(len(r.chunks))
+		r.RunFor(min(remaining, chunkInterval))
+	}
 	r.publisher.endStream()
 	r.beginSession()
 	r.connectTo("b/1")
@@ -258,5 +267,49 @@ func TestDelayedInputOfAnIdlePublisherKeepsItsTimes(t *testing.T) {
 	r.recordFor(3*time.Second, 0)
 	applyReport(protocol.Report{WriteTimes: []protocol.WriteTime{{}}})
 	r.sendChunks(len(r.chunks))
+	r.requireTimes(0, 1)
+}
+
+func TestCatchUpRevokesTheCorrectionsOfADelay(t *testing.T) {
+	r := startRecorder(startCluster(t, 1))
+	r.sendReport() // An agent has no backlog while the link from its encoder is slow.
+	r.recordFor(40*time.Second, 0.75)
+	r.recordFor(4*time.Second, 5)
+	r.requireTimes(0, 8)
+	r.GetNode("a/1").Crash()
+	r.connectTo("b/1")
+	r.recordFor(4*time.Second, 5)
+	r.requireTimes(0, 8)
+}
+
+func TestFastClockAndTimestampGapKeepTheCorrectionOfASleep(t *testing.T) {
+	r := startRecorder(startCluster(t, 1))
+	r.clockError, r.sendsReports = chunkInterval*3/100, true
+	r.recordFor(10*time.Second, 1)
+	r.RunFor(time.Minute)
+	r.addChunk(r.getTime())
+	r.recordFor(2*time.Minute, 1)
+	r.timestamp += 30 * time.Second
+	r.recordFor(time.Second, 1)
+	r.chunks = r.chunks[:len(r.chunks)-20]
+	r.requireTimes(0, 12)
+}
+
+func TestSleepThatFollowsAnUncorrectedDriftIsCorrectedFromItsEnd(t *testing.T) {
+	r := startRecorder(startCluster(t, 1))
+	r.clockError, r.sendsReports = -chunkInterval*16/100, true
+	r.recordFor(20*time.Second, 1)
+	r.RunFor(20 * time.Second)
+	index := len(r.chunks)
+	r.addChunk(r.getTime())
+	r.clockError = 0
+	r.recordFor(12*time.Second, 1)
+	r.requireTimes(index, 2)
+}
+
+func TestGrowingBacklogIsSealedWithItsTimes(t *testing.T) {
+	r := startRecorder(startCluster(t, 1))
+	r.recordFor(150*time.Second, 0.8)
+	r.connectTo("b/1")
 	r.requireTimes(0, 1)
 }

@@ -42,7 +42,12 @@ var timeMutants = []Mutant{
 		Replacement: "true { // T1",
 	},
 	{
-		Name: "T2 no backlog that grows", File: "core/ingest/drift.go", Test: "core/read.TestSlowUplinkKeepsItsTimesAndAPauseIsCorrected",
+		Name: "T1 an upload delays the next session", File: "core/ingest/anchors.go", Test: "core/read.TestSessionStartsAfterTheDatesOfThePreviousOne",
+		Original:    "t.first.Time) // T1",
+		Replacement: "t.first.Time) && false // T1",
+	},
+	{
+		Name: "T2 no backlog that grows", File: "core/ingest/drift.go", Test: "core/read.TestGrowingBacklogIsSealedWithItsTimes",
 		Original:    " && rise <= d.rule.maxRise: // T2",
 		Replacement: ": // T2",
 	},
@@ -65,5 +70,25 @@ var timeMutants = []Mutant{
 		Name: "T3 readers get each anchor", File: "core/read/snapshot.go", Test: "core/read.TestChunkHasItsTimeBeforeItsAnchorIsRecorded",
 		Original:    "reply.Anchors, reply.Committed) // T3",
 		Replacement: "nil, reply.Committed) // T3",
+	},
+	{
+		Name: "T2 a pause may need two shifts", File: "core/ingest/drift.go", Test: "core/read.TestSleepThatFollowsAnUncorrectedDriftIsCorrectedFromItsEnd",
+		Original:    "shift < 0 || h.jumpLag <= maxLag { // T2",
+		Replacement: "shift != 0 { // T2",
+	},
+	{
+		Name: "T4 a catch-up revokes shifts", File: "core/ingest/anchors.go", Test: "core/read.TestCatchUpRevokesTheCorrectionsOfADelay",
+		Original:    "arrival.Time) { // T4",
+		Replacement: "arrival.Time) || lead > 0 { // T4",
+	},
+	{
+		Name: "T4 a fast clock revokes nothing", File: "core/ingest/shifts.go", Test: "core/read.TestFastClockAndTimestampGapKeepTheCorrectionOfASleep",
+		Original:    "min((now-h.alignedAt)/catchUpDivisor, maxLag)) // T4",
+		Replacement: "0) // T4",
+	},
+	{
+		Name: "T4 a gap revokes nothing", File: "core/ingest/anchors.go", Test: "core/read.TestFastClockAndTimestampGapKeepTheCorrectionOfASleep",
+		Original:    "step.Abs().Milliseconds() > maxLag { // T4",
+		Replacement: "false { // T4",
 	},
 }
