@@ -18,10 +18,14 @@ Upgraded nodes gave each segment one date, and a right one; the others dated som
 The statuses were 500 for playlists that an old node canceled at its exit, and the displacements preceded the first upgrade.
 The same schedule with only current nodes had none of these flags.
 
-**Fixed: an extra `resumed` and `interrupted`**, with an epoch that no `Resume` had. A takeover was rejected, and its retry took its own proposal for an earlier publisher.
+**Partly fixed: an extra `resumed` and `interrupted`**, with an epoch that no `Resume` had. A takeover was rejected, and its retry took its own proposal for an earlier publisher.
 The retry now continues that publisher and its listed connection, and moves the `resumed` to its own epoch. The proposal may have been chosen, so no other node sends that one event
 until the owner confirms its `Resume`, or a later record inherits it. Beside nodes of an earlier release, the single `resumed` keeps the first epoch. Recording `resumed` after the `Resume` was
 rejected: it adds a register write to each reconnect, and early data would still cause the pair. A `Resume` that is lost, or a takeover that its encoder abandons, still has its events.
 
-**Test.** `TestRetriedTakeoverSendsOneResumption`. The simulator's checker now compares the connection of a chunk and its event, not their epochs, since early data keeps the first epoch.
+**Test.** `TestRetriedTakeoverSendsOneResumption`.
 **Cost.** One probe of the owner if the proposer's notice is lost.
+
+**Still open.** If the retry recovers early data of the first proposal, the log has chunks of that epoch, which keeps its pair of events. Merging them too was built and withdrawn: the `resumed` then had
+an offset below its `Resume`, which two checkers flagged (`TestRetriedTakeoverWithEarlyDataReportsItsResumeOffset`). The retry could seal without those bytes and write them again, as a roll does.
+That changes where a log is cut, needs the model first, and was not built. `TestKnownIssueEarlyDataOfARetriedTakeoverHasItsOwnResumption` shows it.

@@ -76,19 +76,6 @@ func isCause(proposed *record.Record, event protocol.Event) bool {
 	}
 }
 
-// isSameConnection reports whether one Hello opened segments in both epochs, as a retried takeover does.
-func (s *Stream) isSameConnection(first, second protocol.Epoch) bool {
-	findClaim := func(epoch protocol.Epoch) Claim {
-		for _, proposed := range s.records.proposals {
-			if value := proposed.value; value.Open != nil && value.Open.ID.Epoch == epoch {
-				return Claim{Session: value.Session, Attempt: value.Attempt}
-			}
-		}
-		return Claim{}
-	}
-	return first == second || findClaim(first) == findClaim(second) && findClaim(first) != Claim{}
-}
-
 // CheckEventsComplete returns an error unless the received events account for every committed chunk,
 // every end, and the state of the stream, which must have no open segment.
 func (s *Stream) CheckEventsComplete() error {
@@ -105,7 +92,7 @@ func (s *Stream) CheckEventsComplete() error {
 		}
 		event := s.events[index]
 		isFirst := event.Type == protocol.EventBroadcastStarted && event.Data.Offset == chunk.Offset
-		if !isLiveAfter(event) || !s.isSameConnection(event.Data.Epoch, chunk.Epoch) || isFirst && chunk.Flags&protocol.FlagDiscontinuity == 0 {
+		if !isLiveAfter(event) || event.Data.Epoch != chunk.Epoch || isFirst && chunk.Flags&protocol.FlagDiscontinuity == 0 {
 			s.failf(Broadcasts, "the committed chunk %+v follows %+v", chunk.ChunkHeader, event)
 		}
 	}
