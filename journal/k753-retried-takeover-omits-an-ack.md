@@ -8,4 +8,4 @@ sends none. `Ended` then had the old offset, so the client sent the bytes again 
 
 **Fix.** The owner acks what such a takeover recovers.
 
-**Test.** `TestRetriedTakeoverOfASuspendedOwnerAcksWhatItRecovers`. The simulator now also requires that every byte is acked before `Ended`. **Cost.** None.
+**Test.** `TestRetriedTakeoverOfASuspendedOwnerAcksWhatItRecovers`. The simulator now also requires that every byte is acked before `Ended`, and before the new epoch of a suspended owner. **Cost.** None.

@@ -193,6 +193,7 @@ type serverSide struct {
 	hello      *oracle.Hello
 	owner      *ingest.Owner
 	acked      protocol.Offset
+	epoch      protocol.Epoch
 	isClosed   bool
 }
 
@@ -224,6 +225,7 @@ func (s *serverSide) handleDisconnect() {
 func (s *serverSide) Resume(state ingest.ResumeState, committed protocol.Offset) {
 	s.beginReply("Resume", committed)
 	s.hello.CheckResume(state.Epoch, committed)
+	s.epoch = state.Epoch
 	s.checkAck(committed)
 	s.connection.sendReply(func() { s.connection.handleResume(state, committed) })
 }
@@ -236,6 +238,10 @@ func (s *serverSide) Ack(committed protocol.Offset) {
 
 func (s *serverSide) UpdateState(state ingest.ResumeState) {
 	s.beginReply("UpdateState", state.Segment.ID)
+	if state.Epoch > s.epoch {
+		s.epoch = state.Epoch
+		s.hello.CheckNewEpoch(state.Epoch, s.acked)
+	}
 	s.connection.sendReply(func() { s.connection.handleState(state) })
 }
 

@@ -9,7 +9,7 @@ import (
 )
 
 func TestSeedsWithIdlePublishersKeepThePromises(t *testing.T) {
-	sim.Soak(t.Context(), sim.FirstIdleSeed, 100, func(err error) { assert.NoError(t, err) })
+	sim.Soak(t.Context(), sim.FirstIdleSeed, 500, func(err error) { assert.NoError(t, err) })
 }
 
 // suspendedOwner leaves b with an idle encoder and an interrupted broadcast.

@@ -83,6 +83,15 @@ func (h *Hello) CheckResume(epoch protocol.Epoch, offset protocol.Offset) {
 	}
 }
 
+// CheckNewEpoch checks that an owner which ends a suspension has acked every chunk of the earlier epochs.
+func (h *Hello) CheckNewEpoch(epoch protocol.Epoch, acked protocol.Offset) {
+	s, started := h.stream, resumption{Claim: h.claim, epoch: epoch, offset: acked}
+	s.suspensionEnds = append(s.suspensionEnds, started)
+	for _, chunk := range s.committed {
+		s.checkBoundary(started, chunk)
+	}
+}
+
 // checkResumeOrder rejects a stale attempt, and a session that was created before the earlier one
 // resumed. The latter includes every replaced session.
 func (s *Stream) checkResumeOrder(earlier, later resumption) {
@@ -103,6 +112,9 @@ func (s *Stream) checkEpoch(chunk protocol.Chunk) {
 	}
 	for _, resumed := range s.resumptions {
 		s.checkBoundary(resumed, chunk)
+	}
+	for _, started := range s.suspensionEnds {
+		s.checkBoundary(started, chunk)
 	}
 }
 

@@ -31,7 +31,7 @@ type Stream struct {
 	// events are in the order of their first receipt.
 	events []protocol.Event
 
-	resumptions []resumption
+	resumptions, suspensionEnds []resumption
 	// refusedSessions were told session_replaced or stream_ended.
 	refusedSessions []record.SessionID
 	// endedEpoch is the highest epoch that resumed before a successful call to end the stream.
