@@ -6,6 +6,6 @@ with the URL of video that was recorded after it.
 **Cause.** The token was checked only when the request arrived.
 
 **Fix.** The wait is bound to the token, as a read is, so it also ends at the token's expiry. It costs one binding per request.
-A reader's `watch` request still runs to its timeout. It tells only whether a node is silent.
+K810 does the same for a reader's `watch` request.
 
 **Test.** `TestWaitingPlaylistRequestEndsWhenItsTokenIsRevoked`.

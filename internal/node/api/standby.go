@@ -32,7 +32,7 @@ func (r *frameReceiver) handleWatch(watch *protocol.Watch) error {
 
 // handleReaderWatch replies once the node that serves a reader is silent, or after protocol.MaxWatchDuration.
 func (s *Server) handleReaderWatch(w http.ResponseWriter, r *http.Request) {
-	_, _, authorizeError := s.authorizeStream(r, auth.ActionRead)
+	_, claims, authorizeError := s.authorizeStream(r, auth.ActionRead)
 	paddingBytes, paddingError := parseIntegerParameter(r, "padding", 0, 0, protocol.MaxWatchPaddingBytes)
 	if err := cmp.Or(authorizeError, paddingError); err != nil {
 		writeError(w, err)
@@ -42,9 +42,13 @@ func (s *Server) handleReaderWatch(w http.ResponseWriter, r *http.Request) {
 		writePadding(w, int(paddingBytes))
 		return
 	}
-	ctx, cancel := context.WithTimeout(r.Context(), protocol.MaxWatchDuration)
+	tokenContext, releaseBinding := s.Keyring.BindContext(r.Context(), claims)
+	defer releaseBinding()
+	ctx, cancel := context.WithTimeout(tokenContext, protocol.MaxWatchDuration)
 	defer cancel()
 	switch err := s.Publisher.WaitForSilence(ctx, topology.NodeID(r.URL.Query().Get("node"))); {
+	case tokenContext.Err() != nil:
+		writeError(w, context.Cause(tokenContext))
 	case err == nil:
 		writeJSON(w, protocol.Notice{Owner: protocol.OwnerSilent})
 	case errors.Is(err, context.DeadlineExceeded):
