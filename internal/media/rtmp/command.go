@@ -31,11 +31,11 @@ type command struct {
 // decodeCommand also accepts an AMF3 command message, which is a zero byte and then AMF0. It skips
 // the arguments of other commands, since they may have types that the decoder lacks.
 func decodeCommand(body []byte) (decoded command, err error) {
-	const stringHeaderBytes, numberBytes = 3, 9
+	const stringMarker, stringHeaderBytes, numberBytes = 0x02, 3, 9
 	if len(body) > maxCommandBytes {
 		return command{}, protocol.Errorf(protocol.CodeFrameTooLarge, "an RTMP command has %d bytes, above the limit of %d", len(body), maxCommandBytes)
 	}
-	if body = bytes.TrimPrefix(body, []byte{0}); len(body) < stringHeaderBytes {
+	if body = bytes.TrimPrefix(body, []byte{0}); len(body) < stringHeaderBytes || body[0] != stringMarker {
 		return command{}, nil
 	}
 	headerBytes := min(len(body), stringHeaderBytes+int(binary.BigEndian.Uint16(body[1:]))+numberBytes)

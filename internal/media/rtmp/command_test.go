@@ -109,3 +109,15 @@ func TestEncoderThatAdoptsThePeerBandwidthGetsNoAcknowledgement(t *testing.T) {
 	require.NoError(t, <-recorder.Closed)
 	require.NotEmpty(t, recorder.Chunks)
 }
+
+func TestNestedValueInPlaceOfACommandNameIsNotDecoded(t *testing.T) {
+	const depth = 2000
+	// The count of this ECMA array has the position of a name's length.
+	body := slices.Concat([]byte("\x08\x3f\xff\x00\x00"), bytes.Repeat([]byte("\x00\x01a\x03"), depth), bytes.Repeat([]byte("\x00\x00\x09"), depth+1))
+	allocationCount := testing.AllocsPerRun(100, func() {
+		decoded, err := decodeCommand(body)
+		require.NoError(t, err)
+		require.Empty(t, decoded.name)
+	})
+	require.Less(t, int(allocationCount), maxContainerMarkers)
+}
