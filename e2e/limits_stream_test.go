@@ -44,6 +44,24 @@ func TestStandbyConnectionsCannotFillANode(t *testing.T) {
 	require.Equal(t, http.StatusOK, status, "the key has filled the node: %s", body)
 }
 
+func TestStandbysOfSeveralKeysCannotFillANode(t *testing.T) {
+	t.Parallel()
+	const maxConnections = 8
+	cluster := startCluster(t, func(spec *localcluster.Spec) {
+		spec.Configure = func(settings *config.Node) { settings.MaxConnections = maxConnections }
+	})
+	keys := map[string]string{"news": cluster.runKeyCommand("get", "news"), "weather": cluster.runKeyCommand("get", "weather")}
+	waitUntil(t, "the node is full", func() bool {
+		for stream, key := range keys {
+			dialWithSubprotocol(t, cluster, stream, key, protocol.SubprotocolV2).repeatFrame(&protocol.Watch{})
+		}
+		return cluster.sumMetric(cluster.Nodes[:1], "baton_connections_active") == maxConnections
+	})
+	dialRawEncoder(t, cluster, "sports", cluster.Token).commitPrefix()
+	status, body := cluster.sendRequest(cluster.Nodes[0], http.MethodPost, "/v1/streams/news/key/reset")
+	require.Equal(t, http.StatusOK, status, "%s", body)
+}
+
 func TestViewersCannotBlockAnAdministratorsStatusRequest(t *testing.T) {
 	t.Parallel()
 	const maxConnections = 8

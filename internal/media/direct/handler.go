@@ -25,7 +25,6 @@ import (
 	"github.com/covey-live/baton/internal/auth"
 	"github.com/covey-live/baton/internal/media"
 	"github.com/covey-live/baton/internal/node/budget"
-	"github.com/covey-live/baton/internal/node/connlimit"
 	"github.com/covey-live/baton/internal/node/host"
 	"github.com/covey-live/baton/internal/node/publish"
 	"github.com/covey-live/baton/protocol"
@@ -86,7 +85,7 @@ func (h *handler) OpenSink(ctx context.Context, request media.Request) (media.Si
 	if err != nil {
 		return nil, err
 	}
-	if err := connlimit.Activate(request.Conn, connlimit.PriorityHigh); err != nil {
+	if err := h.Publisher.ActivateConnection(request.Conn, request.Stream); err != nil {
 		return nil, err
 	}
 	request.Stream = strings.Clone(request.Stream) // The original shares its memory with the token.

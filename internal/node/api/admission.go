@@ -26,14 +26,23 @@ func attachConnection(ctx context.Context, conn net.Conn) context.Context {
 	return context.WithValue(context.WithValue(ctx, connectionKey{}, conn), acceptTimeKey{}, new(time.Now()))
 }
 
-// activateConnection exempts the connection from eviction until the end of r, which is authorized
-// for action. It fails at the node's connection limit.
-func activateConnection(r *http.Request, action auth.Action) error {
+func getConnection(r *http.Request) net.Conn {
 	conn, _ := r.Context().Value(connectionKey{}).(net.Conn)
+	return conn
+}
+
+// activateConnection exempts the connection from eviction until the end of r, which is authorized
+// for action. It fails at the node's connection limit, except for the actions that revoke the credentials
+// which fill the node: such a request continues on an idle connection.
+func activateConnection(r *http.Request, action auth.Action) error {
 	if action == auth.ActionRead {
-		return connlimit.Activate(conn, connlimit.PriorityLow)
+		return connlimit.Activate(getConnection(r), connlimit.PriorityLow)
 	}
-	return connlimit.Activate(conn, connlimit.PriorityHigh)
+	err := connlimit.Activate(getConnection(r), connlimit.PriorityHigh)
+	if action == auth.ActionAdmin || action == auth.ActionKeys {
+		return nil
+	}
+	return err
 }
 
 func handleConnectionState(conn net.Conn, state http.ConnState) {

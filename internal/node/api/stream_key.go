@@ -68,7 +68,7 @@ func (s *Server) authorizePublisher(r *http.Request) (stream string, claims auth
 	if claims, err = s.Keyring.AuthorizePublisher(getToken(r), stream); err != nil {
 		return stream, claims, err
 	}
-	return stream, claims, activateConnection(r, auth.ActionPublish)
+	return stream, claims, s.Publisher.ActivateConnection(getConnection(r), stream)
 }
 
 // checkStreamKey checks a key that no takeover will check, unless it has checkedGeneration.

@@ -5,7 +5,7 @@
 // that has been idle for longest is closed instead.
 //
 // Invariants:
-//   - An active connection is never closed to make room.
+//   - This package never closes an active connection to make room.
 //   - Active and idle connections together use at most 3/4 of the descriptor limit.
 package connlimit
 

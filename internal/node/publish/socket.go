@@ -13,6 +13,12 @@ import (
 // MaxStreamSockets holds the connections of an attempt, and those of the attempt that replaces it.
 const MaxStreamSockets = 2 * protocol.MaxAttemptConnections
 
+// evictionSampleSize bounds the streams that one admission inspects. If a tenth of the streams fill the node,
+// a sample has none of them with a probability of 0.1%.
+const evictionSampleSize = 64
+
+var errNodeFull = protocol.Errorf(protocol.CodeOverloaded, "the node has reached max_connections, and a stream with fewer connections needs this one")
+
 var errSocketLimit = protocol.Errorf(protocol.CodeOverloaded, "the stream has %d connections to this node, which is its limit", MaxStreamSockets)
 
 // SocketRequest describes an authorized transport connection of an encoder.
@@ -42,6 +48,51 @@ type Socket struct {
 	connection *Connection
 }
 
+// ActivateConnection is connlimit.Activate for an encoder of stream. At the node's limit it takes the slot of a
+// stream with more sockets, so that the standbys of a few streams cannot lock out the others.
+func (s *Service) ActivateConnection(conn net.Conn, stream string) error {
+	err := connlimit.Activate(conn, connlimit.PriorityHigh)
+	if err == nil {
+		return nil
+	}
+	evicted := s.unregisterSurplusSocket(stream)
+	if evicted == nil {
+		return err
+	}
+	connlimit.Deactivate(evicted.request.Conn)
+	defer evicted.request.Close(errNodeFull)
+	return connlimit.Activate(conn, connlimit.PriorityHigh)
+}
+
+// unregisterSurplusSocket returns nil, or a socket that is not an owner's, of a stream with at least two more than admittedStream.
+func (s *Service) unregisterSurplusSocket(admittedStream string) (evicted *Socket) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	largestCount, sampleCount := 1, 0
+	if admitted := s.sockets[admittedStream]; admitted != nil {
+		largestCount += len(admitted.sockets)
+	}
+	for _, stream := range s.sockets { // The order is random.
+		if len(stream.sockets) > largestCount {
+			if candidate := stream.findEvictionCandidate(); candidate.getPriority() != ownerPriority {
+				evicted, largestCount = candidate, len(stream.sockets)
+			}
+		}
+		if sampleCount++; sampleCount == evictionSampleSize {
+			break
+		}
+	}
+	if evicted != nil {
+		evicted.unregister()
+	}
+	return evicted
+}
+
+// findEvictionCandidate returns the oldest socket with the lowest priority. It requires the mutex.
+func (s *streamSockets) findEvictionCandidate() *Socket {
+	return slices.MinFunc(s.sockets, func(a, b *Socket) int { return cmp.Compare(a.getPriority(), b.getPriority()) })
+}
+
 // AdmitSocket precedes any use of an encoder's socket. The caller must call Release.
 //
 // Beyond MaxStreamSockets it closes a socket of the stream, which may be this one. Refusing the newest would
@@ -57,7 +108,7 @@ func (s *Service) AdmitSocket(request SocketRequest) *Socket {
 	}
 	added.rateLimiter = stream.rateLimiter
 	if stream.sockets = append(stream.sockets, added); len(stream.sockets) > MaxStreamSockets {
-		evicted = slices.MinFunc(stream.sockets, func(a, b *Socket) int { return cmp.Compare(a.getPriority(), b.getPriority()) }) // A tie selects the oldest.
+		evicted = stream.findEvictionCandidate()
 		evicted.unregister()
 	}
 	s.mutex.Unlock()
@@ -86,12 +137,14 @@ func (k *Socket) Release() {
 	connlimit.Deactivate(k.request.Conn)
 }
 
+const ownerPriority = math.MaxUint64
+
 // getPriority ranks the owner's sockets above tokens, and tokens above keys. It requires the mutex.
 func (k *Socket) getPriority() uint64 {
 	if c := k.connection; c != nil && c.status.IsResumed && !c.status.IsClosed {
-		return math.MaxUint64
+		return ownerPriority
 	}
-	return cmp.Or(k.request.KeyGeneration, math.MaxUint64-1)
+	return cmp.Or(k.request.KeyGeneration, ownerPriority-1)
 }
 
 // unregister requires the mutex.
