@@ -5,6 +5,7 @@ import (
 	"os"
 	"syscall"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/sys/unix"
 )
 
@@ -13,6 +14,23 @@ const directIOFlag = unix.O_DIRECT
 // ext4, XFS and Btrfs report corrupt metadata as EUCLEAN, and the block layer a critical target
 // error as EREMOTEIO.
 var platformDamageErrnos = []syscall.Errno{unix.EUCLEAN, unix.EREMOTEIO}
+
+// reservedInodeCount is left to the logs, tables and manifests of the two databases.
+const reservedInodeCount = 64
+
+// GetDiskUsage reports no available space on a filesystem that has only reserved inodes.
+func (f osFileSystem) GetDiskUsage(path string) (vfs.DiskUsage, error) {
+	usage, err := f.FS.GetDiskUsage(path)
+	if status := new(unix.Statfs_t); unix.Statfs(path, status) == nil && lacksInodes(status) {
+		usage.AvailBytes = 0
+	}
+	return usage, err
+}
+
+// lacksInodes is false for a filesystem without a limit, such as Btrfs, which reports a total of 0.
+func lacksInodes(status *unix.Statfs_t) bool {
+	return status.Files > 0 && status.Ffree < reservedInodeCount
+}
 
 func (osFileSystem) GetAllocatedBytes(path string) (int64, error) {
 	var status unix.Stat_t
