@@ -81,6 +81,8 @@ type DiskHealth struct {
 	Failed bool
 	// IsStalled is set, together with Failed, while a read, write or sync does not return.
 	IsStalled bool
+	// IsWaitingForSpace is set while a database write waits because even the reserve is used. Reads still work.
+	IsWaitingForSpace bool
 	// Full is set while free space is below the reserve, before appends start to fail.
 	Full bool
 	// SyncLatency is the typical recent time from Append to its completion, or the age of the

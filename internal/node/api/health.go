@@ -63,6 +63,8 @@ func (s *Server) canReachQuorum() bool {
 
 func (s *Server) cannotVote(node topology.NodeID) bool {
 	storage, _ := s.Engine.Peers.GetStorageState(node)
-	// This node's own entry lags behind the status that the caller has checked.
-	return !s.Engine.Peers.GetStatus(node).IsReachable || storage.IsCatchingUp && node != s.Engine.Env.Self
+	if node == s.Engine.Env.Self { // Its entry lags behind the status that the caller has checked.
+		storage.IsCatchingUp = storage.IsCatchingUp && s.Engine.Chunks.GetHealth().IsWaitingForSpace
+	}
+	return !s.Engine.Peers.GetStatus(node).IsReachable || storage.IsCatchingUp
 }

@@ -119,7 +119,7 @@ func (s *chunkStore) GetHealth() env.DiskHealth {
 	isStalled := s.stalls.isStalled.Load()
 	return env.DiskHealth{
 		Failed: isStalled || s.index.checkComplete() != nil, IsStalled: isStalled,
-		Full: s.isFull.Load(), SyncLatency: s.writer.getSyncLatency(),
+		Full: s.isFull.Load(), IsWaitingForSpace: s.spaceWaitCount.Load() > 0, SyncLatency: s.writer.getSyncLatency(),
 	}
 }
 

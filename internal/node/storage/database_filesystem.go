@@ -27,8 +27,13 @@ type failStopFS struct {
 // runModification runs modify unless the disk has failed. While the kernel refuses it for lack of
 // space or resources, which unlike a failed sync drops no data, it waits.
 func (f failStopFS) runModification(modify func() error) {
-	for f.disk.getFailure() == nil {
+	for isCounted := false; f.disk.getFailure() == nil; {
 		err := modify()
+		if isOutOfSpace(err) && !isCounted {
+			isCounted = true
+			f.disk.spaceWaitCount.Add(1)
+			defer f.disk.spaceWaitCount.Add(-1)
+		}
 		canWait := (isOutOfSpace(err) || isOutOfResources(err)) && f.disk.isOpen.Load()
 		if !canWait || !f.disk.tasks.sleep(resourcePollInterval) {
 			_ = f.disk.failOnError(err)

@@ -44,6 +44,8 @@ type disk struct {
 	// chunkFileBytes is the indexed length of all chunk files at their last check.
 	chunkFileBytes atomic.Int64
 	stalls         stallDetector
+	// spaceWaitCount is the number of database modifications that wait for space.
+	spaceWaitCount atomic.Int64
 	// hasFailedStore is set after a failure, and if the register store is corrupt.
 	hasFailedStore atomic.Bool
 
