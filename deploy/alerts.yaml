@@ -61,7 +61,8 @@ groups:
         annotations:
           summary: The disk failed or is stalled, or its registers are corrupt. The node's log says which, and docs/storage.md has the action.
       - alert: BatonDiskCorruption
-        expr: increase(baton_disk_corruptions_total[1h]) > 0
+        # increase misses what a process counts before its first scrape.
+        expr: increase(baton_disk_corruptions_total[1h]) > 0 or (baton_disk_corruptions_total > 0 and time() - process_start_time_seconds < 3600)
         labels: {severity: warning}
         annotations:
           summary: Stored data failed its checksum. Replace the disk if this recurs.

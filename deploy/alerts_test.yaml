@@ -92,10 +92,14 @@ tests:
     input_series:
       - {series: 'baton_disk_corruptions_total{job="baton", instance="faulty"}', values: 0x10 1x20}
       - {series: 'baton_disk_corruptions_total{job="baton", instance="healthy"}', values: 0x30}
+      - {series: 'baton_disk_corruptions_total{job="baton", instance="faulty-at-start"}', values: _x10 1x20}
+      - {series: 'process_start_time_seconds{job="baton", instance="faulty-at-start"}', values: _x10 590x20}
+      - {series: 'baton_disk_corruptions_total{job="baton", instance="repaired"}', values: 1x30}
+      - {series: 'process_start_time_seconds{job="baton", instance="repaired"}', values: -7200x30}
     promql_expr_test:
       - expr: count by (instance) (ALERTS{alertname="BatonDiskCorruption", alertstate="firing"})
         eval_time: 20m
-        exp_samples: *faulty
+        exp_samples: [{labels: '{instance="faulty"}', value: 1}, {labels: '{instance="faulty-at-start"}', value: 1}]
   - interval: 1m
     input_series:
       - {series: 'baton_disk_available_bytes{job="baton", instance="faulty"}', values: 100000000000-1000000000x30}
