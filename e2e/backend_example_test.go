@@ -19,16 +19,22 @@ import (
 	"github.com/covey-live/baton/internal/testkit/testenv"
 )
 
-func TestExampleBackendFollowsABroadcastAcrossAKilledOwner(t *testing.T) {
-	t.Parallel()
+type exampleBroadcast struct {
+	source, directory   string
+	manifest            localcluster.Manifest
+	dev, agent, encoder *process
+	// waitForText returns the backend's output once it has expected, and fails if the backend logs an error.
+	waitForText func(expected string) string
+}
+
+func startExampleBroadcast(t *testing.T, broadcastTimeout string) exampleBroadcast {
 	source, directory := encodeClip(t, 15, "-c:v libx264 -preset ultrafast -g 25 -c:a aac"), t.TempDir()
 	startProcess(t, exec.Command("go", "build", "-o", directory, "../examples/backend")).requireSuccess()
 	ports, err := localcluster.ReservePorts("")
 	require.NoError(t, err)
 	t.Cleanup(ports.Release)
 	backendAddress := fmt.Sprint("127.0.0.1:", ports.GetPort(1))
-	dev := startBaton(t, "dev", "--directory", directory, "--webhook-url", "http://"+backendAddress)
-	defer stopAgent(dev)
+	dev := startBaton(t, "dev", "--directory", directory, "--webhook-url", "http://"+backendAddress, "--broadcast-timeout", broadcastTimeout)
 	dev.waitForOutput(1)
 	var manifest localcluster.Manifest
 	require.NoError(t, json.Unmarshal(readFile(t, filepath.Join(directory, localcluster.ManifestFileName)), &manifest))
@@ -50,19 +56,37 @@ func TestExampleBackendFollowsABroadcastAcrossAKilledOwner(t *testing.T) {
 	waitForDiagnostic(agent, "listening")
 	encoder := startFFmpeg(t, source, parseAgentURL("rtmp", agent.stderr.getBytes()))
 	waitForText("broadcast.started")
-	status, err := client.GetStreamStatus(t.Context(), client.Config{Servers: []string{manifest.Nodes[0].URL}, Token: manifest.Token}, "news")
-	require.NoError(t, err)
-	previewPath, clipPath := filepath.Join(directory, "news~0-preview.mp4"), filepath.Join(directory, "news~0-clip.mp4")
-	waitUntil(t, "ffmpeg has opened the preview", func() bool { _, err := os.Stat(previewPath); return err == nil })
-	killProcess(t, manifest.Nodes[slices.IndexFunc(manifest.Nodes, func(node localcluster.ManifestNode) bool { return string(node.Name) == status.Owner })].PID)
-	waitForText("broadcast.resumed")
-	encoder.requireSuccess()
-	stopAgent(agent)
+	return exampleBroadcast{source, directory, manifest, dev, agent, encoder, waitForText}
+}
 
-	waitForText("wrote " + previewPath)
+func TestExampleBackendFinishesItsJobsAfterABroadcastTimeout(t *testing.T) {
+	t.Parallel()
+	example := startExampleBroadcast(t, "10s")
+	defer stopAgent(example.dev)
+	example.encoder.requireSuccess()
+	example.waitForText("broadcast.ended")
+	example.waitForText("news~0-preview.mp4 (incomplete")
+	example.waitForText("news~0-clip.mp4")
+	require.NotEmpty(t, hashDecodedFrames(t, filepath.Join(example.directory, "news~0-preview.mp4"), nil))
+}
+
+func TestExampleBackendFollowsABroadcastAcrossAKilledOwner(t *testing.T) {
+	t.Parallel()
+	example := startExampleBroadcast(t, "10m")
+	defer stopAgent(example.dev)
+	status, err := client.GetStreamStatus(t.Context(), client.Config{Servers: []string{example.manifest.Nodes[0].URL}, Token: example.manifest.Token}, "news")
+	require.NoError(t, err)
+	previewPath, clipPath := filepath.Join(example.directory, "news~0-preview.mp4"), filepath.Join(example.directory, "news~0-clip.mp4")
+	waitUntil(t, "ffmpeg has opened the preview", func() bool { _, err := os.Stat(previewPath); return err == nil })
+	killProcess(t, example.manifest.Nodes[slices.IndexFunc(example.manifest.Nodes, func(node localcluster.ManifestNode) bool { return string(node.Name) == status.Owner })].PID)
+	example.waitForText("broadcast.resumed")
+	example.encoder.requireSuccess()
+	stopAgent(example.agent)
+
+	example.waitForText("wrote " + previewPath)
 	require.Regexp(t, `^key .*\nbroadcast.started news~0 .* offset=0\n(broadcast.interrupted news~0 .*\nbroadcast.resumed news~0 .*\n)+broadcast.ended news~0 .*\n(wrote .*\n){2}$`,
-		waitForText("wrote "+clipPath))
-	sourceFrames, clipFrames := hashDecodedFrames(t, source, nil), hashDecodedFrames(t, clipPath, nil)
+		example.waitForText("wrote "+clipPath))
+	sourceFrames, clipFrames := hashDecodedFrames(t, example.source, nil), hashDecodedFrames(t, clipPath, nil)
 	clipStart := slices.Index(sourceFrames, clipFrames[0])
 	require.Positive(t, clipStart)
 	require.Less(t, clipStart+len(clipFrames), len(sourceFrames))

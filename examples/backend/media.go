@@ -49,7 +49,11 @@ func (j mediaJobs) runFFmpeg(source protocol.EventData, options client.ReaderOpt
 	path := filepath.Join(j.outputDirectory, source.Broadcast+"-"+fileSuffix)
 	command := exec.Command("ffmpeg", slices.Concat([]string{"-v", "error", "-y", "-f", "mpegts", "-i", "-"}, outputOptions, []string{"file:" + path})...)
 	command.Stdin, command.Stderr = reader, os.Stderr
-	if err := command.Run(); err != nil {
+	// After a broadcast has timed out, the reader ends with CodeIncomplete. Run returns that only if ffmpeg succeeded.
+	if err := command.Run(); protocol.GetCode(err) == protocol.CodeIncomplete {
+		fmt.Println("wrote", path, "(incomplete: the publisher did not end the broadcast)")
+		return nil
+	} else if err != nil {
 		return err
 	}
 	fmt.Println("wrote", path)
