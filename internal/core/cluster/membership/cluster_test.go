@@ -27,7 +27,8 @@ const testShardCount = 8
 // testNode has no repair, so that tests decide when segments move.
 type testNode struct {
 	*membership.Service
-	lease *lease.Service
+	monitor *peers.Monitor
+	lease   *lease.Service
 }
 
 type testCluster struct {
@@ -60,7 +61,7 @@ func newClusterWithMap(t *testing.T, seed uint64, initialMap *topology.Map) *tes
 		monitor := peers.NewMonitor(node.Env, node.Chunks, controller, replica.CountOpenSegments)
 		records := ingest.NewService(node.Env, leases, monitor, controller, replica, ingest.DefaultOptions())
 		records.Histories = broadcast.NewService(node.Env, broadcast.Dependencies{Lease: leases, Time: clock.NewEstimator(clock.NewService(node.Env, monitor))})
-		c.nodes[node.ID] = testNode{Service: membership.NewService(node.Env, leases, testMonitor{monitor, c}, records), lease: leases}
+		c.nodes[node.ID] = testNode{Service: membership.NewService(node.Env, leases, testMonitor{monitor, c}, records), lease: leases, monitor: monitor}
 		c.nodes[node.ID].CountBacklog = func(done func(repair.Backlog, bool)) { done(c.backlog, true) }
 		c.nodes[node.ID].IsDiskConfirmed = func([]topology.NodeID) bool { return true }
 		c.nodes[node.ID].CheckErase = func(_ []topology.NodeID, done func([]string)) { done([]string{"no copy is counted"}) }

@@ -7,6 +7,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/covey-live/baton/internal/core/cluster/peers"
+	"github.com/covey-live/baton/internal/core/env"
 	"github.com/covey-live/baton/internal/core/lease"
 	"github.com/covey-live/baton/internal/core/lease/record"
 	"github.com/covey-live/baton/internal/testkit/sim/world"
@@ -74,4 +76,13 @@ func TestUnchosenRecordHidesNoSegmentFromAMajority(t *testing.T) {
 	require.NoError(t, c.changeNodes("a/1", testNode.RemoveNodes, "z"))
 	c.waitUntil(func() bool { return c.getMap("a/1").IsLost("z/1") })
 	require.EqualValues(t, 100, c.nodes["c/1"].lease.GetLocalRecord("news").StartOffset, "b/1 and c/1 would restore version 1")
+}
+
+func TestProgressNamesTheNodesThatTakeNoCopies(t *testing.T) {
+	t.Parallel()
+	c := newDrainedCluster(t, 3)
+	c.GetNode("c/1").Disk.IsFull, c.GetNode("z/1").Disk.IsFull = true, true
+	c.nodes["b/1"].monitor.RecordStorageState(env.Sender{Node: "b/1", Boot: c.GetNode("b/1").Env.Boot}, peers.StorageState{LacksSpareSpace: true})
+	c.RunFor(10 * time.Second)
+	require.Equal(t, listIDs("bc"), c.getProgress("a/1").FullNodes)
 }
