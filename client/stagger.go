@@ -68,6 +68,7 @@ func (d *staggeredDial) run(parent context.Context) (winner *link, err error) {
 	d.expiresAt, d.expiry = time.Now().Add(roundTimeout), time.AfterFunc(roundTimeout, cancel)
 	defer d.expiry.Stop()
 	stagger, startedAt := staggerMargin+d.connector.roundTrip, time.Now()
+	advancedAt, redialedAt := startedAt, startedAt
 	redials := time.NewTicker(max(staggerMargin, d.connector.roundTrip*5/4))
 	defer redials.Stop()
 	d.hasConnected, d.results, d.timer = map[int]bool{}, make(chan dialResult), time.NewTimer(stagger)
@@ -87,11 +88,18 @@ func (d *staggeredDial) run(parent context.Context) (winner *link, err error) {
 			if d.handleResult(ctx, result) {
 				return result.link, nil
 			}
-		case <-d.timer.C:
-			d.timer.Reset(stagger)
-			d.skipAhead(ctx)
+			if result.err == nil {
+				advancedAt = time.Now()
+			}
+		case dueAt := <-d.timer.C:
+			d.connector.lateness.recordTimer(dueAt)
+			if d.timer.Reset(stagger); time.Since(advancedAt) >= getHostDelay() {
+				advancedAt = time.Now()
+				d.skipAhead(ctx)
+			}
 		case <-redials.C:
-			if !d.hasConnected[0] {
+			if !d.hasConnected[0] && time.Since(redialedAt) >= getHostDelay() {
+				redialedAt = time.Now()
 				d.startDial(ctx, 0)
 			}
 		case <-ctx.Done():

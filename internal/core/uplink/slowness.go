@@ -34,6 +34,13 @@ func (s *slowness) RaiseSlowness(now, delay time.Duration) {
 	}
 }
 
+// SetHostDelay extends every timeout that causes a dial by delay, for which an answer may wait on this host.
+func (s *Scheduler) SetHostDelay(delay time.Duration) {
+	for _, p := range s.paths {
+		p.hostDelay = delay
+	}
+}
+
 // recordUpdate measures how late this host runs its timers.
 func (s *Scheduler) recordUpdate(now time.Duration) {
 	if s.updateDueAt > 0 {

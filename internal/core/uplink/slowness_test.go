@@ -90,3 +90,15 @@ func TestLateTimerOfTheClientCausesNoDial(t *testing.T) {
 	assert.Zero(t, n.dialCount)
 	assert.Less(t, n.measureRedialDelay(), 200*ms)
 }
+
+func TestHostDelayPostponesAndSpacesRedials(t *testing.T) {
+	n := newSlowNode(0)
+	n.isLinkDown = true // The result of each dial waits on this host.
+	n.SetHostDelay(3 * second)
+	n.runHeartbeats(5, 3*second)
+	assert.Zero(t, n.dialCount)
+	n.runSilence(6*second, 10*ms)
+	assert.Equal(t, 1, n.dialCount)
+	n.SetHostDelay(0)
+	assert.Less(t, n.measureRedialDelay(), second)
+}
