@@ -15,6 +15,8 @@ type SendState struct {
 	// FreeWindowBytes is what a write can add without waiting for an acknowledgement.
 	FreeWindowBytes int
 	UnsentBytes     int
+	// UnackedBytes were sent, and omit those that are selectively acknowledged.
+	UnackedBytes int
 	// IsReceiverFull says that the peer does not read. Before Linux 5.4 it is always true.
 	IsReceiverFull bool
 	// PacingRate is in bytes per second.

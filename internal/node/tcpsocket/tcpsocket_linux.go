@@ -64,6 +64,7 @@ func convertInfo(info *unix.TCPInfo) SendState {
 		WindowBytes:          windowPackets * packetBytes,
 		FreeWindowBytes:      max(0, freeBytes-int(info.Notsent_bytes)),
 		UnsentBytes:          int(info.Notsent_bytes),
+		UnackedBytes:         int(info.Unacked-min(info.Sacked, info.Unacked)) * packetBytes,
 		IsReceiverFull:       info.Snd_wnd < info.Snd_mss,
 		PacingRate:           float64(info.Pacing_rate),
 		RoundTrip:            time.Duration(info.Rtt) * time.Microsecond,

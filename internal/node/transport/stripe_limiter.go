@@ -35,6 +35,7 @@ const (
 type stripeLimiter struct {
 	metrics *metrics
 	usesBBR bool
+	window  linkWindow
 	// minCount connections stay open, and the first maxCount are in use.
 	minCount, maxCount int
 	// roundTrip is the median of the connections in use, and baseRoundTrip its minimum.
@@ -84,7 +85,13 @@ func (l *stripeLimiter) addSample(roundTrips []time.Duration, now time.Time) {
 	if l.isSaturated = l.roundTrip > l.baseRoundTrip+maxQueueDelay; l.isSaturated {
 		lossRate = maxQueuedLossRate
 	}
-	if l.lostPackets >= max(minLostPackets, lossRate*l.sentPackets) && len(roundTrips) > 0 {
+	hasOverflow := l.lostPackets >= max(minLostPackets, lossRate*l.sentPackets) && len(roundTrips) > 0
+	if hasOverflow && l.isSaturated && l.usesBBR {
+		l.window.recordOverflow(l.lostPackets/l.sentPackets, l.roundTrip, now)
+	} else {
+		l.window.recordDelivery(l.isSaturated || hasOverflow, now)
+	}
+	if hasOverflow {
 		l.maxCount, l.congestionTime = max(min(l.maxCount, guaranteedStripeCount), min(l.maxCount, len(roundTrips))*3/4), now
 		// A path looks empty while TCP recovers, and for longer after a higher loss.
 		l.postponeGrowth(now.Add(l.roundTrip + time.Duration(float64(congestionMemory/2)*min(1, l.lostPackets/l.sentPackets))))

@@ -37,6 +37,8 @@ type striper struct {
 type stripe struct {
 	tcpsocket.SendState
 	lastWriteTime time.Time
+	// polledBytes is what had been written when SendState was read.
+	polledBytes int64
 	// isFull is set until the next poll, and isStalled until all written bytes are acknowledged.
 	isFull, isStalled bool
 }
@@ -99,7 +101,7 @@ func (s *striper) estimateProtocolDelay() time.Duration {
 func (s *striper) updateSendState(c *connection) {
 	if state, err := tcpsocket.GetSendState(c.socket.raw); err == nil {
 		s.limiter.recordPackets(state.SentPackets-c.stripe.SentPackets, state.RetransmittedPackets-c.stripe.RetransmittedPackets)
-		c.stripe.SendState = state
+		c.stripe.SendState, c.stripe.polledBytes = state, c.socket.writtenBytes.Load()
 	}
 }
 
@@ -146,12 +148,13 @@ func (s *striper) findStalledFrames(now time.Time) {
 
 // selectConnection returns the connection for the next batch and the batch's size, or nil.
 func (s *striper) selectConnection(connections []*connection) (selected *connection, maxBytes int) {
+	freeBytes := s.limiter.window.takeFreeBytes(countInFlightBytes(connections))
 	for _, c := range connections[:min(len(connections), s.limiter.maxCount)] {
 		if c.stripe.isFull || c.stripe.isStalled || !c.isWritable.Load() {
 			continue
 		}
 		s.updateSendState(c)
-		if maxBytes = s.getWritableBytes(&c.stripe); maxBytes >= max(c.stripe.PacketBytes, 2*fragmentOverheadBytes) {
+		if maxBytes = min(freeBytes, s.getWritableBytes(&c.stripe)); maxBytes >= max(c.stripe.PacketBytes, 2*fragmentOverheadBytes) {
 			return c, maxBytes - maxBytes%c.stripe.PacketBytes
 		}
 		c.stripe.isFull = true
@@ -159,10 +162,21 @@ func (s *striper) selectConnection(connections []*connection) (selected *connect
 	return nil, 0
 }
 
+// countInFlightBytes omits stalled connections, whose frames the others must resend.
+func countInFlightBytes(connections []*connection) (byteCount int) {
+	for _, c := range connections {
+		if !c.stripe.isStalled && !c.stripe.lastWriteTime.IsZero() {
+			byteCount += c.stripe.UnackedBytes + c.stripe.UnsentBytes + int(c.socket.writtenBytes.Load()-c.stripe.polledBytes)
+		}
+	}
+	return byteCount
+}
+
 // getWritableBytes keeps the sockets of a congested path backlogged. TCP then sends at the pace of
 // the acknowledgements, and BBR leaves its startup phase, which it never does for a socket that runs empty.
+// An active linkWindow sets that pace itself.
 func (s *striper) getWritableBytes(state *stripe) int {
-	if s.limiter.isCongested() {
+	if s.limiter.isCongested() && !s.limiter.window.isActive() {
 		return min(maxBatchBytes, max(state.WindowBytes/2, 2*state.PacketBytes)-state.UnsentBytes)
 	}
 	pacedBytes := max(state.PacingRate*s.getMaxPacingDelay().Seconds(), float64(2*state.PacketBytes))

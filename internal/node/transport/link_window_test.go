@@ -1,0 +1,53 @@
+package transport
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+const modelRoundTrip, modelPacketBytes = 100 * time.Millisecond, 1448
+
+func newModelLimiter() *stripeLimiter {
+	return &stripeLimiter{metrics: new(newMetrics(nil, false)), usesBBR: true, maxCount: guaranteedStripeCount, baseRoundTrip: modelRoundTrip, sampleTime: time.Unix(0, 0)}
+}
+
+// Four backlogged links share 40 Mbit/s with a queue of 50 ms. The windows of each link's connections would fill it alone.
+func TestBackloggedLinksStopOverflowingTheirBottleneck(t *testing.T) {
+	const pathBytes, queueBytes, roundCount = 500_000, 250_000, 300
+	limiters := []*stripeLimiter{newModelLimiter(), newModelLimiter(), newModelLimiter(), newModelLimiter()}
+	var sentBytes, deliveredBytes int
+	for range roundCount {
+		inFlight, total := map[*stripeLimiter]int{}, 0
+		for _, l := range limiters {
+			inFlight[l] = min(pathBytes, l.window.takeFreeBytes(0))
+			l.window.takeFreeBytes(inFlight[l])
+			total += inFlight[l]
+		}
+		delivered := min(total, pathBytes+queueBytes)
+		roundTrip := modelRoundTrip * time.Duration(max(delivered, pathBytes)) / pathBytes
+		for l, byteCount := range inFlight {
+			l.recordPackets(uint32(byteCount/modelPacketBytes), uint32(byteCount/modelPacketBytes*(total-delivered)/total))
+			l.addSample([]time.Duration{roundTrip}, l.sampleTime.Add(roundTrip))
+		}
+		sentBytes, deliveredBytes = sentBytes+total, deliveredBytes+delivered
+	}
+	require.Greater(t, 100*deliveredBytes/sentBytes, 95, "percent of the sent bytes that arrive")
+	require.GreaterOrEqual(t, deliveredBytes/roundCount, pathBytes, "bytes per round trip")
+}
+
+func TestOnlyARecentOverflowLimitsALink(t *testing.T) {
+	l := newModelLimiter()
+	addSample := func(lostCount uint32, queueDelay, elapsed time.Duration) {
+		l.window.takeFreeBytes(1000 * modelPacketBytes)
+		l.recordPackets(1000, lostCount)
+		l.addSample([]time.Duration{modelRoundTrip + queueDelay}, l.sampleTime.Add(elapsed))
+	}
+	addSample(50, 0, modelRoundTrip)
+	require.False(t, l.window.isActive(), "after random loss")
+	addSample(50, 40*time.Millisecond, modelRoundTrip)
+	require.True(t, l.window.isActive(), "after an overflow")
+	addSample(0, 0, 2*congestionMemory)
+	require.False(t, l.window.isActive(), "after congestionMemory")
+}
