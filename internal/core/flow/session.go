@@ -16,6 +16,8 @@ const (
 	// may send burstDuration of its bitrate at once: a keyframe, or what a handoff has delayed.
 	catchUpRatio  = 1.25
 	burstDuration = time.Second
+	// A session whose commits take over lateCommitAge counts as waiting, since its window may hold the encoder back.
+	lateCommitAge = 500 * time.Millisecond
 )
 
 // SessionObserver receives the events of a Session.
@@ -94,8 +96,8 @@ func (s *Session) RecordChunk(byteCount int) {
 	}
 }
 
-// RecordTick must be called every TickInterval.
-func (s *Session) RecordTick() {
+// RecordTick must be called every TickInterval, with the age of the oldest uncommitted chunk.
+func (s *Session) RecordTick(uncommittedAge time.Duration) {
 	shareBytes := catchUpRatio * s.bitrate * TickInterval.Seconds()
 	if s.link != nil && s.priority == PriorityNew {
 		missedShare := min(1, s.creditBytes/shareBytes)
@@ -105,7 +107,7 @@ func (s *Session) RecordTick() {
 		s.creditBytes = 0 // What it has missed is a backlog, and must not starve later sessions.
 	}
 	s.creditBytes = min(s.creditBytes+shareBytes, s.bitrate*burstDuration.Seconds())
-	if s.tickCount++; s.link != nil {
+	if s.tickCount++; s.link != nil || uncommittedAge > lateCommitAge {
 		s.waitTickCount++
 	}
 	if s.tickCount == bitrateTicks {

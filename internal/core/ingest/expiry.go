@@ -40,7 +40,7 @@ func (s *Service) expireLeases() {
 	if s.getRunningTime() < liveOwnerAge {
 		return
 	}
-	for _, key := range s.replica.ListExpiredSegments(leaseDuration) {
+	for _, key := range s.replica.ListExpiredSegments(leaseDuration + s.env.ReplyMargin) {
 		if len(s.expiring) < maxConcurrentExpiries && !s.expiring[key] {
 			s.expireLease(key)
 		}

@@ -45,7 +45,7 @@ type versions struct {
 // HandleTick implements segment.WriterObserver.
 func (o *Owner) HandleTick() {
 	o.health.recordSample(rateSample{o.service.env.Now(), o.acked})
-	o.session.RecordTick()
+	o.session.RecordTick(o.writer.GetUncommittedAge())
 	if o.encoder != nil { // One chunk may take longer to arrive.
 		o.recordInputWithin(maxInputSilence)
 	}

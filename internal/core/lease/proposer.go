@@ -71,7 +71,7 @@ func (t *tally) getOutcome() Outcome {
 }
 
 func (s *Service) startPrepare(id registerID, template prepareRequest, done func(*tally)) {
-	s.startRound(&round{register: id, done: done, newRequest: func(header roundHeader) env.Message {
+	s.startRound(&round{register: id, renewsPrecedence: template.Claim.HasPrecedence && !template.Claim.IsTentative, done: done, newRequest: func(header roundHeader) env.Message {
 		request := template
 		request.roundHeader = header
 		return &request

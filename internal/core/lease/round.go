@@ -35,16 +35,19 @@ type round struct {
 	needsStragglers func(*tally) bool
 	// needsOneReply ends the round at the first reply.
 	needsOneReply bool
+	// renewsPrecedence keeps the retransmissions at retransmitInterval during RoundTimeout, whatever env.Env.ReplyMargin.
+	renewsPrecedence bool
 	// done receives the replies once. It is nil for a watch, which has observe instead.
 	done    func(*tally)
 	observe func(*tally)
 
-	id              uint64
-	tally           tally
-	deadline        time.Duration
-	timer           env.Timer
-	slowDeadline    time.Duration
-	isRetransmitted bool
+	id                uint64
+	tally             tally
+	deadline          time.Duration
+	timer             env.Timer
+	slowDeadline      time.Duration
+	isRetransmitted   bool
+	startedAt, sentAt time.Duration
 	// stragglerDeadline replaces a later deadline while the tally has a majority, and is 0 otherwise.
 	stragglerDeadline time.Duration
 }
@@ -54,6 +57,7 @@ func (r *round) getDeadline() time.Duration {
 }
 
 func (s *Service) startRound(r *round) {
+	r.startedAt = s.env.Now()
 	r.deadline, r.slowDeadline = s.env.Now()+RoundTimeout, s.env.Now()+slowRoundTimeout
 	s.openRound(r)
 	s.scheduleRetransmission(r)
@@ -64,7 +68,7 @@ func (s *Service) openRound(r *round) {
 	if r.tally.Members == nil { // A scan has a shard and no register.
 		r.tally.group = s.getGroup(s.chosenMap.GetShardIndex(r.register.getStream()))
 	}
-	s.rounds[r.id] = r
+	s.rounds[r.id], r.sentAt = r, s.env.Now()
 	s.sendRequest(r, r.tally.isAwaited)
 }
 
@@ -95,8 +99,9 @@ func (s *Service) sendRequest(r *round, isRecipient func(memberIndex int) bool) 
 
 func (s *Service) scheduleRetransmission(r *round) {
 	r.timer = s.env.AfterFunc(min(retransmitInterval, r.getDeadline()-s.env.Now()), func() {
-		now := s.env.Now()
-		if now >= r.deadline && now < r.slowDeadline && r.tally.isAwaitingSyncs(now) {
+		now, margin := s.env.Now(), s.env.ReplyMargin
+		mayBeQueued := now < r.startedAt+RoundTimeout+2*margin // One margin is for a retransmission.
+		if now >= r.deadline && now < r.slowDeadline && (mayBeQueued || r.tally.isAwaitingSyncs(now-2*margin)) {
 			r.deadline = now + retransmitInterval
 			s.slowRounds[r.register] = r
 		}
@@ -104,9 +109,11 @@ func (s *Service) scheduleRetransmission(r *round) {
 			s.finishRound(r)
 			return
 		}
-		s.env.Metrics.Add(retransmissionsMetric, 1)
-		r.isRetransmitted = true
-		s.sendRequest(r, r.tally.isAwaited)
+		if margin == 0 || now >= r.sentAt+retransmitInterval+margin || r.renewsPrecedence && now < r.startedAt+RoundTimeout {
+			s.env.Metrics.Add(retransmissionsMetric, 1)
+			r.isRetransmitted, r.sentAt = true, now
+			s.sendRequest(r, r.tally.isAwaited)
+		}
 		s.scheduleRetransmission(r)
 	})
 }

@@ -24,6 +24,7 @@ type watchedOwner struct {
 	// reservationAge counts the ticks since the last heartbeat, and silentTicks those since any message.
 	reservationAge int
 	silentTicks    int
+	isSilent       bool
 	deliveryCount  uint64
 	watches        env.OrderedMap[*Watch, struct{}]
 }
@@ -48,7 +49,7 @@ func (s *Service) WatchOwner(node topology.NodeID, onChange func(protocol.OwnerS
 // GetState returns the owner's current state.
 func (w *Watch) GetState() protocol.OwnerState {
 	switch {
-	case w.owner.silentTicks >= silenceTicks:
+	case w.owner.isSilent:
 		return protocol.OwnerSilent
 	case w.service.hasRecentlyStalled():
 		return protocol.OwnerUnknown
@@ -81,18 +82,20 @@ func (s *Service) checkOwners() {
 	reservations := map[string]int64{}
 	for node, owner := range s.owners.All() {
 		if count := s.env.Router.CountDeliveries(node); count != owner.deliveryCount {
-			if owner.silentTicks >= silenceTicks {
+			if owner.isSilent {
 				owner.notifyWatches(protocol.OwnerAlive)
 			}
-			owner.deliveryCount, owner.silentTicks = count, 0
+			owner.deliveryCount, owner.silentTicks, owner.isSilent = count, 0, false
 		}
 		domain := s.getFailureDomain(node)
 		reservations[domain] += owner.bytesPerSecond
 		if maxReservation = max(maxReservation, reservations[domain]); s.hasRecentlyStalled() {
 			continue
 		}
-		if owner.silentTicks++; owner.silentTicks == silenceTicks && owner.watches.Len() > 0 {
-			s.env.Metrics.Add(&silentOwners, 1)
+		if owner.silentTicks++; !owner.isSilent && owner.silentTicks >= silenceTicks+int(s.env.ReplyMargin/tickInterval) {
+			if owner.isSilent = true; owner.watches.Len() > 0 {
+				s.env.Metrics.Add(&silentOwners, 1)
+			}
 			owner.notifyWatches(protocol.OwnerSilent)
 		}
 		if owner.reservationAge++; owner.reservationAge >= reservationTicks {
