@@ -7,6 +7,9 @@
 **Fix.** That of [K750](k750-request-and-reconnect-starve.md), which gives the retry a much higher epoch. The tester's script has 65 refusals in 200 without it, and none with it.
 Restarting the timeout whenever the register changes was built too, and dropped because it changed no result.
 
-**Test.** `TestNewSessionAwaitsTheRetryOfAnEnd`. **Cost.** None further.
+The same timeout still failed one of two concurrent key resets, in 13 of 1,500 simulated seeds. It no longer applies if the refusing record has no open segment: that
+resolution needs no replica, and fails by itself without a majority.
 
-**Limit.** With syncs of 80 ms as well, a simulated session can still get that retryable refusal after 1.9 s.
+**Tests.** `TestNewSessionAwaitsTheRetryOfAnEnd`, `TestConcurrentKeyResetsSucceedWithOneSiteDown`.
+
+**Cost.** With a site down and slow syncs, such a race may get its final answer after more than 2 s, instead of a retryable refusal.

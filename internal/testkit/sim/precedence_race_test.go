@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/covey-live/baton/internal/core/cluster/topology"
+	"github.com/covey-live/baton/internal/testkit/sim/world"
 )
 
 // a/1 is in the nearest majority of b/1, whose rounds are four times as fast.
@@ -46,5 +47,28 @@ func TestNewSessionAwaitsTheRetryOfAnEnd(t *testing.T) {
 		state.RunFor(state.DrawDuration(300 * time.Millisecond))
 		result, _ := state.runCommand("connect c encoder=second wait=2s")
 		require.Regexp(t, "^resumed=|^stream_ended$", result, "seed %d", seed)
+	}
+}
+
+func TestConcurrentKeyResetsSucceedWithOneSiteDown(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(1000) {
+		state := startScript(seed, 5, "")
+		for index, node := range state.Nodes {
+			node.Disk.RegisterSyncLatency = 20 * time.Millisecond
+			for _, other := range state.Nodes[:index] {
+				state.Network.SetLatency(node.ID, other.ID, 10*time.Millisecond+state.DrawDuration(50*time.Millisecond))
+			}
+		}
+		state.continueScript("crash e\nrun 3s\nissue-key a => key=1\nconnect b => resumed=0\nappend b => acked=100")
+		var results []error
+		for _, node := range []*world.Node{state.Nodes[0], state.Nodes[2]} {
+			node.Run(func() {
+				state.GetEngine(node).Ingest.ResetKey(state.stream.Name, 1, func(_ uint64, err error) { results = append(results, err) })
+			})
+			state.RunFor(state.DrawDuration(300 * time.Millisecond))
+		}
+		state.RunUntil(5*time.Second, func() bool { return len(results) == 2 })
+		require.Equal(t, []error{nil, nil}, results, "seed %d", seed)
 	}
 }
