@@ -3,7 +3,6 @@ package auth
 import (
 	"crypto/tls"
 	"crypto/x509"
-	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -23,9 +22,9 @@ func ParsePeerCredentials(authorities []byte, pair KeyPair) (*PeerCredentials, e
 	if err != nil {
 		return nil, err
 	}
-	credentials := &PeerCredentials{Certificate: certificate, Authorities: x509.NewCertPool()}
-	if !credentials.Authorities.AppendCertsFromPEM(authorities) {
-		return nil, errors.New("the CA file has no PEM certificate")
+	credentials := &PeerCredentials{Certificate: certificate}
+	if credentials.Authorities, err = ParseAuthorities(authorities); err != nil {
+		return nil, err
 	}
 	chain, err := x509.ParseCertificates(slices.Concat(certificate.Certificate...))
 	if err != nil {

@@ -53,6 +53,9 @@ func WriteCluster(directory string, layout *config.Topology) error {
 			return err
 		}
 	}
+	if _, err := auth.ParseAuthorities(files[config.CAFileName]); err != nil {
+		return fmt.Errorf("%s: %w", filepath.Join(directory, config.CAFileName), err)
+	}
 	for index, node := range layout.ListNodes() {
 		if err := writeNode(GetNodeDirectory(directory, node.ID), node, configurations[index], layout.ClientHostnames, files); err != nil {
 			return fmt.Errorf("write the files of node %s: %w", node.ID, err)
