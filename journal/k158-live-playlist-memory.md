@@ -7,4 +7,5 @@
 **Fix.** Requests share each page of a scan, and keep only the segments that can affect the window. A live playlist over more than
 16,384 marks uses the CPU budget of replays.
 
-**Test.** `TestLivePlaylistDoesNotCollectEverySegment`. **Cost:** such playlists wait for each other.
+**Tests.** `TestLivePlaylistDoesNotCollectEverySegment`, `TestDifferentPlaylistsShareEachPageOfAScan`, `TestOnlyALargeLivePlaylistWaitsForTheCPUBudget`.
+**Cost:** such playlists wait for each other.

@@ -8,4 +8,4 @@
 A `chunks` reply whose start is also pending keeps the 503, since a client would continue from an offset before `start_time` (K76).
 The wait now ends when the time is 3 s old; 3 s from the request made two replies take over 6 s.
 
-**Test.** `TestRangeThatIsNotReachedWaitsOrSaysSo`. **Cost.** A `raw` client learns the cause from a header, not from a message.
+**Tests.** `TestRangeThatIsNotReachedWaitsOrSaysSo`, `TestWaitForAnEndTimeCountsFromThatTime`. **Cost.** A `raw` client learns the cause from a header, not from a message.

@@ -8,5 +8,6 @@
 with that segment omits it, because no player can start there. Rejected: deciding in package hls, which would renumber the segments
 of stored streams, and differ between releases during an upgrade.
 
-**Tests.** `TestSessionThatContinuesAfterATimeoutStartsASegment`, `TestBroadcastThatContinuesAGroupOfPicturesStartsAtItsKeyframe`.
+**Tests.** `TestSessionThatContinuesAfterATimeoutStartsASegment`, `TestBroadcastThatContinuesAGroupOfPicturesStartsAtItsKeyframe`,
+`TestOwnerStoresASplitWhereMPEGTSContinuesAfterATimeout`.
 **Cost:** none. Streams that were stored earlier keep the gap in HLS; `/data` has their frames.

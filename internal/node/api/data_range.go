@@ -96,14 +96,17 @@ func (s *Server) findStartTime(ctx context.Context, stream string, at time.Time,
 
 // findEndTime sets awaitsBacklog if the media up to at is due, and has not arrived.
 func (s *Server) findEndTime(ctx context.Context, stream string, at time.Time) (end read.Position, awaitsBacklog bool, err error) {
-	var timeout time.Duration
-	age := s.Reader.GetTime().Sub(at)
-	isDue := age > -pendingTimeTimeout/2
-	if isDue {
-		timeout = pendingTimeTimeout - max(age, 0)
-	}
+	timeout, isDue := getEndTimeTimeout(s.Reader.GetTime().Sub(at))
 	end, err = waitForTime(timeout, func() (read.Position, error) { return s.Reader.FindEndTime(ctx, stream, at, false) })
 	return end, isDue && end.IsPending && !end.IsOverdue, err
+}
+
+// getEndTimeTimeout returns how long a request waits for an end_time that was age ago.
+func getEndTimeTimeout(age time.Duration) (timeout time.Duration, isDue bool) {
+	if age <= -pendingTimeTimeout/2 {
+		return 0, false
+	}
+	return pendingTimeTimeout - max(age, 0), true
 }
 
 // waitForTime returns the last result of findPosition. It repeats that for up to timeout
