@@ -10,6 +10,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
+
+	"github.com/covey-live/baton/internal/testkit/knownissue"
 )
 
 func TestOnlyAFilesystemWithAnInodeLimitLacksInodes(t *testing.T) {
@@ -18,8 +20,9 @@ func TestOnlyAFilesystemWithAnInodeLimitLacksInodes(t *testing.T) {
 	require.True(t, lacksInodes(&unix.Statfs_t{Files: 1000, Ffree: reservedInodeCount - 1}))
 }
 
-func TestDiskWithoutInodesIsFull(t *testing.T) {
-	t.Parallel()
+// runWithoutInodes repeats t in a private mount namespace. There it calls test with a store whose filesystem has no
+// free inode until fillerDirectory is removed.
+func runWithoutInodes(t *testing.T, test func(store *testStore, config Config, fillerDirectory string)) {
 	directory := os.Getenv("BATON_TEST_MOUNT")
 	if directory == "" {
 		runWithMount := func(arguments ...string) ([]byte, error) {
@@ -33,14 +36,30 @@ func TestDiskWithoutInodesIsFull(t *testing.T) {
 		require.NoError(t, err, "%s", output)
 		return
 	}
-	store := openConfiguredStore(t, realFiles, Config{Directory: filepath.Join(directory, "data"), BufferedIO: true}, testLimits)
+	config := Config{Directory: filepath.Join(directory, "data"), BufferedIO: true}
+	store := openConfiguredStore(t, realFiles, config, testLimits)
 	fillerDirectory := filepath.Join(directory, "filler")
 	var err error
 	for index := 0; err == nil; index++ {
 		err = os.MkdirAll(filepath.Join(fillerDirectory, fmt.Sprint(index)), 0o700)
 	}
 	require.ErrorIs(t, err, unix.ENOSPC)
-	require.Eventually(t, func() bool { return store.Chunks().GetHealth().Full }, time.Minute, 10*time.Millisecond)
-	require.NoError(t, os.RemoveAll(fillerDirectory))
-	require.Eventually(t, func() bool { return !store.Chunks().GetHealth().Full }, time.Minute, 10*time.Millisecond)
+	test(store, config, fillerDirectory)
+}
+
+func TestKnownIssueStoreDoesNotOpenWithoutInodes(t *testing.T) {
+	knownissue.ReportOutcome(t, "K851") // It is deterministic, but needs user namespaces.
+	runWithoutInodes(t, func(store *testStore, config Config, _ string) {
+		require.NoError(t, store.Close())
+		openConfiguredStore(t, realFiles, config, testLimits)
+	})
+}
+
+func TestDiskWithoutInodesIsFull(t *testing.T) {
+	t.Parallel()
+	runWithoutInodes(t, func(store *testStore, _ Config, fillerDirectory string) {
+		require.Eventually(t, func() bool { return store.Chunks().GetHealth().Full }, time.Minute, 10*time.Millisecond)
+		require.NoError(t, os.RemoveAll(fillerDirectory))
+		require.Eventually(t, func() bool { return !store.Chunks().GetHealth().Full }, time.Minute, 10*time.Millisecond)
+	})
 }
