@@ -170,6 +170,13 @@ func TestBrowserStatusPageWaitsForTheSegmentsOfANewStream(t *testing.T) {
 	cluster.runStatusScenario("joinNewStream", nil)
 }
 
+func TestBrowserStatusPageRequestsPlaybackBeforeThePlaylistLoads(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t)
+	cluster.startFrames(encodeFrameChunks(t, "-t 150 -s 160x90"), 9*time.Second)
+	cluster.runStatusScenario("joinLiveStream", nil)
+}
+
 func TestReadTokenAllowsOneStreamUntilItsParentIsRevoked(t *testing.T) {
 	t.Parallel()
 	cluster := startCluster(t)

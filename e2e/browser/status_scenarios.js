@@ -190,6 +190,20 @@ const scenarios = {
     assert.equal(await outcome.jsonValue(), "plays");
   },
 
+  // Chromium can fail if a live playlist loads while the element is paused.
+  async joinLiveStream(page) {
+    const pausedStates = await page.evaluateHandle(() => {
+      const video = document.getElementsByTagName("video")[0];
+      /** @type {boolean[]} */
+      const states = [];
+      video.addEventListener("loadstart", () => states.push(video.paused), { once: true });
+      return states;
+    });
+    await submitText(page, "Stream name", "news");
+    await page.waitForFunction((states) => states.length > 0, pausedStates);
+    assert.deepEqual(await pausedStates.jsonValue(), [false], "the element is paused when its playlist starts to load");
+  },
+
   // The two broadcasts of the stream have the widths 160 and 320.
   async replayReusedName(page) {
     await submitText(page, "Stream name", "news");

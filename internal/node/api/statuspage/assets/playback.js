@@ -32,7 +32,8 @@ export async function runPlayback(video, url, isReplay, signal) {
     return checkPlaylist(url, isReplay ? Math.max(position, video.currentTime, bufferedEnd) : Infinity, signal);
   }
 
-  video.addEventListener("waiting", () => showMessage("Waiting for video."), { signal });
+  // The event that play() causes before any data must not replace the message of an earlier failure.
+  video.addEventListener("waiting", () => video.readyState > HTMLMediaElement.HAVE_NOTHING && showMessage("Waiting for video."), { signal });
   video.addEventListener("canplay", () => showMessage(""), { signal });
   signal.addEventListener("abort", () => {
     video.removeAttribute("src");
@@ -54,6 +55,9 @@ export async function runPlayback(video, url, isReplay, signal) {
       if (isReplay) position = video.currentTime || position;
       video.src = url;
       if (position > 0) video.currentTime = position;
+      // With only autoplay, Chromium fails if it loads the last live segment before playback starts.
+      // After a rejection, video.error has the cause, or the user can start playback with the controls.
+      video.play().catch(() => {});
       await waitForFailure(video, checkSource, signal);
       if (!hasEnoughSegments(playlist)) continue;
       const hasPlayed = video.played.length > 0 && video.played.end(0) > video.played.start(0) + 1;
@@ -69,7 +73,7 @@ export async function runPlayback(video, url, isReplay, signal) {
 }
 
 /**
- * Excludes a demuxer error after the first frame, which Chromium has on some joins of a live playlist.
+ * Excludes a demuxer error after the first frame, which Chromium can have on a valid live playlist.
  * @param {HTMLVideoElement} video
  */
 function hasFormatError({ error, readyState }) {
