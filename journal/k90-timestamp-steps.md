@@ -23,4 +23,5 @@ reads the one before it. If that is unreadable, it is served with its stored tim
 The first packet after a jump gets the previous step, so ffprobe showed an overlap of one AAC frame at 2 of 23 jump times.
 
 **Open.** [Audio that a muxer holds during a pause](k310-held-audio-removes-silence.md) overlaps the silence. Live silence is served before
-that packet is stored. Omitting the packet would lose audio, and delaying it can overlap the audio after the pause. Neither was built.
+that packet is stored. Omitting the packet would lose audio, and delaying it can overlap the audio after the pause. Neither was built: both also change
+the bytes of `immutable` segments. `TestKnownIssueHeldAudioOverlapsTheSilence` shows it.

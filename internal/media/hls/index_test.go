@@ -50,6 +50,40 @@ func TestPartialScanIsNotServedAsAnIndex(t *testing.T) {
 	}
 }
 
+// slowScanLog delays each scan. Those of the log segments below hungEnd never finish.
+type slowScanLog struct {
+	*memoryLog
+	hungEnd protocol.Offset
+}
+
+func (l slowScanLog) FetchMarks(ctx context.Context, source read.SegmentRange) ([]protocol.ChunkHeader, error) {
+	if source.From < l.hungEnd {
+		<-ctx.Done()
+		return nil, context.Cause(ctx)
+	}
+	time.Sleep(5 * time.Second)
+	return l.memoryLog.FetchMarks(ctx, source)
+}
+
+func TestFirstReplayWaitsWhileItsScanAdvances(t *testing.T) {
+	const logSegmentCount = 10 * maxScanUnits
+	log := new(memoryLog).apply(strings.Repeat("D.K.|", logSegmentCount) + "E")
+	synctest.Test(t, func(t *testing.T) {
+		defer time.Sleep(buildTimeout)
+		require.Len(t, listSegments(t, NewService(slowScanLog{memoryLog: log}), Replay), 2*logSegmentCount)
+	})
+}
+
+func TestFirstReplayFailsWhenItsScanStopsAdvancing(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		defer time.Sleep(buildTimeout)
+		log, start := new(memoryLog).apply("D.|D.|D.E"), time.Now()
+		_, err := requestPlaylist(t, NewService(slowScanLog{log, packetBytes}), Selection{Kind: Replay}, packetBytes)
+		require.ErrorIs(t, err, context.DeadlineExceeded)
+		require.LessOrEqual(t, time.Since(start), 2*buildTimeout)
+	})
+}
+
 // blockingLog answers no snapshot request.
 type blockingLog struct{ *memoryLog }
 

@@ -11,6 +11,7 @@ package hls
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"iter"
 	"math"
@@ -30,7 +31,7 @@ import (
 const (
 	// maxLiveLogSegments bounds the search for the live window, which covers that many reconnects.
 	maxLiveLogSegments = 256
-	// buildTimeout ends before the reply times out. A retry finds the scanned log segments cached.
+	// buildTimeout limits one attempt. The next one finds the scanned log segments cached.
 	buildTimeout = 20 * time.Second
 	// firstSegmentTimeout is how long a request waits for the first segment of a live stream. hls.js
 	// cancels a request after 20 s.
@@ -116,22 +117,30 @@ type build struct {
 	playlist *Playlist
 	// isStarting reports that a publisher is sending the first segment.
 	isStarting bool
+	// unscannedEnd is the offset down to which a replay was scanned before it timed out, or else 0.
+	unscannedEnd protocol.Offset
 }
 
 // BuildPlaylist returns a playlist that reflects everything acked before the call. It is therefore
 // never behind one that another node returned earlier. formatURL must be the same for concurrent calls.
 //
 // It waits for the first segment of a live stream, which sets the target duration. If there is
-// none, the error names the cause.
+// none, the error names the cause. It waits for a replay for as long as each attempt scans more of it.
 func (s *Service) BuildPlaylist(ctx context.Context, selection Selection, formatURL URLFormatter) (*Playlist, error) {
-	ctx, cancel := context.WithTimeout(ctx, buildTimeout)
-	defer cancel()
+	if selection.Kind == Live {
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithTimeout(ctx, buildTimeout)
+		defer cancel()
+	}
+	unscannedEnd := read.NoEnd
 	for earlierCount, deadline := s.buildCount.Load(), time.Now().Add(firstSegmentTimeout); ctx.Err() == nil; {
 		result, err := shareCall(ctx, &s.calls, selection, func(ctx context.Context) (build, error) { return s.buildPlaylist(ctx, selection, formatURL) })
 		switch {
 		case result.number <= earlierCount:
 		case result.isStarting && time.Now().Before(deadline):
 			time.Sleep(firstSegmentPollInterval)
+		case result.unscannedEnd != 0 && result.unscannedEnd < unscannedEnd:
+			unscannedEnd = result.unscannedEnd
 		default:
 			return result.playlist, err
 		}
@@ -171,6 +180,9 @@ func (s *Service) buildFromSnapshot(ctx context.Context, snapshot read.Snapshot,
 		addSegments = s.addReplaySegments
 	}
 	if err := addSegments(ctx, playlist, source, formatURL); err != nil {
+		if errors.Is(err, context.DeadlineExceeded) && selection.Kind == Replay && len(source.parts) > 1 && !source.hasAllSegments() {
+			result.unscannedEnd = source.parts[0].start
+		}
 		return result, err
 	}
 	if len(playlist.pages) == 0 {
