@@ -10,13 +10,14 @@ import (
 const (
 	// maxScannedHeaders covers 100 s of a stream that has one chunk per video or audio frame.
 	maxScannedHeaders = 8192
-	// trailingMarkCount is the number of chunks needed to extrapolate the duration of the last one.
+	// trailingMarkCount chunks give the duration of the last one, unless they are parts of one frame.
 	trailingMarkCount = 2
 )
 
 // FetchMarks scans the chunk headers of a non-empty prefix of source, and reads no payload.
-// It returns the headers that index the prefix: those with a flag, the two before each
-// discontinuity, and the last two. The prefix thus ends with the last header returned.
+// It returns the headers that index the prefix: those with a flag and, before each discontinuity
+// and the end, the last two and the two around the last change of the timestamp.
+// The prefix thus ends with the last header returned.
 // The error has protocol.CodeUnavailable.
 func (s *Service) FetchMarks(source SegmentRange, done func([]protocol.ChunkHeader, error)) {
 	s.fetchHeaders(marksRequest{Source: source}, done)
@@ -77,19 +78,29 @@ func (r *marksRequest) selectHeaders(headers []protocol.ChunkHeader) []protocol.
 
 // SelectMarks returns those of the contiguous headers that FetchMarks reports.
 func SelectMarks(headers []protocol.ChunkHeader) []protocol.ChunkHeader {
-	isDiscontinuity := func(header protocol.ChunkHeader) bool { return header.Flags&protocol.FlagDiscontinuity != 0 }
 	var marks []protocol.ChunkHeader
-	for index, header := range headers {
-		following := headers[index+1:]
-		if header.Flags != 0 || len(following) < trailingMarkCount || slices.ContainsFunc(following[:trailingMarkCount], isDiscontinuity) {
+	// followingCount headers of the same timeline follow. isInLastFrame reports that they have one timestamp.
+	followingCount, isInLastFrame := 0, true
+	for index, header := range slices.Backward(headers) {
+		precedesLastFrame := isInLastFrame && followingCount > 0 && header.Timestamp != headers[index+1].Timestamp
+		isInLastFrame = isInLastFrame && !precedesLastFrame
+		startsLastFrame := isInLastFrame && (index == 0 || header.Timestamp != headers[index-1].Timestamp)
+		if header.Flags != 0 || followingCount < trailingMarkCount || precedesLastFrame || startsLastFrame {
 			marks = append(marks, header)
 		}
+		if followingCount++; header.Flags&protocol.FlagDiscontinuity != 0 {
+			followingCount, isInLastFrame = 0, true
+		}
 	}
+	slices.Reverse(marks)
 	return marks
 }
 
 // ExtendMarks returns a new slice with the marks of two adjacent ranges, as if one scan had covered both.
 func ExtendMarks(earlier, later []protocol.ChunkHeader) []protocol.ChunkHeader {
 	finalCount := max(len(earlier)-trailingMarkCount, 0)
+	for finalCount > 0 && earlier[finalCount].Timestamp == earlier[len(earlier)-1].Timestamp {
+		finalCount--
+	}
 	return slices.Concat(earlier[:finalCount], SelectMarks(slices.Concat(earlier[finalCount:], later)))
 }

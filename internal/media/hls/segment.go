@@ -48,7 +48,8 @@ func isDiscontinuity(header protocol.ChunkHeader) bool {
 // a discontinuity and the next keyframe cannot be decoded, and are in no segment.
 func splitSegments(parts []index, isLastSegmentComplete bool) iter.Seq[Segment] {
 	return func(yield func(Segment) bool) {
-		// first starts the incomplete segment, if it has a length. previous and last are its last marks.
+		// first starts the incomplete segment, if it has a length. last is the latest mark, and previous
+		// the chunk before its frame. If that is unknown, previous has the timestamp of last.
 		var first, previous, last protocol.ChunkHeader
 		var sequence Sequence
 		var startTime int64
@@ -64,17 +65,27 @@ func splitSegments(parts []index, isLastSegmentComplete bool) iter.Seq[Segment] 
 					if !completeSegment(mark.Offset, extrapolateTimestamp(previous, last)) {
 						return
 					}
-					first = protocol.ChunkHeader{}
+					first, previous, last = protocol.ChunkHeader{}, mark, mark
 					flags.Discontinuities++
 				}
 				if startsSegment(mark) {
 					if !completeSegment(mark.Offset, mark.Timestamp) {
 						return
 					}
-					first, last, sequence, startTime = mark, mark, newSequence(flags), times[markIndex]
+					first, sequence, startTime = mark, newSequence(flags), times[markIndex]
 					flags.Include(mark.Flags &^ protocol.FlagDiscontinuity)
 				}
-				previous, last = last, mark
+				if mark.Timestamp != last.Timestamp {
+					// A replica of an earlier release omits the chunk before a frame that has several chunks.
+					if previous = last; last.End() != mark.Offset {
+						previous = mark
+					}
+				}
+				// A duration must not depend on an earlier log segment, which retention may remove.
+				if startsSegment(mark) && (previous.End() <= part.start || previous.Timestamp > mark.Timestamp) {
+					previous = mark
+				}
+				last = mark
 			}
 		}
 		if isLastSegmentComplete {

@@ -94,6 +94,50 @@ func TestReplayPlaylistText(t *testing.T) {
 `, buildPlaylist(t, NewService(log), Replay))
 }
 
+func TestLastSegmentOfATimelineIncludesTheDurationOfItsLastFrame(t *testing.T) {
+	const gopFrameCount = 2
+	for seed := range uint64(200) {
+		random, log := rand.New(rand.NewPCG(seed, 0)), new(memoryLog)
+		var expected []time.Duration
+		for range 3 {
+			frameCount := 2 + random.IntN(4)
+			for frameIndex := range frameCount {
+				script := "."
+				if frameIndex%gopFrameCount == 0 {
+					script, expected = "K", append(expected, time.Duration(min(frameCount-frameIndex, gopFrameCount))*frameDuration)
+				}
+				if frameIndex == 0 {
+					script = "D"
+				}
+				log.apply(script)
+				// The further chunks of a frame have its timestamp.
+				for range random.IntN(2) * random.IntN(2*scanPageSize) {
+					log.timestamp -= frameDuration
+					if log.apply("."); frameIndex%gopFrameCount == 0 && random.IntN(10) == 0 {
+						log.apply("|")
+					}
+				}
+			}
+		}
+		var durations []time.Duration
+		for _, segment := range listSegments(t, NewService(log.apply("E")), Replay) {
+			durations = append(durations, segment.Duration)
+		}
+		require.Equal(t, expected, durations, "seed=%d", seed)
+	}
+}
+
+func TestMarksOfAnEarlierReleaseDoNotLengthenTheLastSegment(t *testing.T) {
+	marks := []protocol.ChunkHeader{{Length: 1, Flags: protocol.FlagKeyframe}, {Offset: 8, Length: 1, Timestamp: time.Second}, {Offset: 9, Length: 1, Timestamp: time.Second}}
+	require.Equal(t, []Segment{{End: 10, Duration: time.Second}}, slices.Collect(splitSegments([]index{{marks: marks}}, true)))
+}
+
+func TestTrimKeepsTheDurationOfASegmentWithOneFrame(t *testing.T) {
+	log := new(memoryLog).apply("D.|KD.K")
+	expected := listSegments(t, NewService(log), Replay)[1:]
+	require.Equal(t, expected, listSegments(t, NewService(log.apply("T")), Replay))
+}
+
 func TestNumbersContinueAfterAnEndAndATrim(t *testing.T) {
 	log := new(memoryLog).apply("D...K...ETK...K.|")
 	require.Equal(t, `#EXTM3U
