@@ -9,8 +9,9 @@ import (
 	"github.com/covey-live/baton/internal/testkit/knownissue"
 )
 
-// ffmpeg packs 0.3 s of audio into one PES packet, so the audio of the segment at 10 s starts at 10.3 s.
-func TestKnownIssueAutoplayWaitsAtAPositionBeforeTheAudioOfItsSegment(t *testing.T) {
+// ffmpeg packs 0.3 s of audio into one PES packet, and stores it late. hls.js starts the segment at 10 s with
+// that audio, and so has no video until 10.3 s.
+func TestKnownIssueAutoplayWaitsAtAPositionBeforeTheVideoOfItsSegment(t *testing.T) {
 	knownissue.ReportOutcome(t, "K524")
 	cluster := startCluster(t)
 	require.NoError(t, cluster.publishFrames(t.Context(), cluster.Nodes, "news", encodeFrameChunks(t, "-t 20"), time.Hour))

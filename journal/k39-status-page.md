@@ -13,7 +13,7 @@ The page blamed the browser for a stream that then played, because Chromium fail
 Such failures no longer count for the message or the retry delay, so the page retries every second until then.
 `TestBrowserStatusPageWaitsForTheSegmentsOfANewStream` checks it. An unsupported codec is now named only from the third segment or the stream's end.
 Chromium also fails on some joins of a live playlist, after it has decoded a frame. Only a decoder error, or an error before the first frame,
-now counts for the message. In a manual run, 65 joins had 26 such failures and no message; no automated test forces them.
+now counts for the message. In a manual run, 65 joins had 26 such failures and no message; [K820](k820-autoplay-fails-a-live-join.md) removed their cause.
 
 **Attempt.** A player that waits for three segments, calls `play()` and selects a broadcast was built. With it,
 `TestBrowserShowsAHandoffOnTheStatusPage` failed once in CI with `DEMUXER_ERROR_COULD_NOT_PARSE`. 18 further runs on a loaded machine passed,

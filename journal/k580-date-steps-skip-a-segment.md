@@ -16,4 +16,4 @@ a clock that is 2% fast if the publisher sends no reports.
 **Test.** `TestLeadCorrectionKeepsTheNextSegmentNearestInDate`. **Cost.** A lead takes 40% more time and anchors to remove.
 A direct encoder that is 8% fast ended a run 3.0 s ahead, against 1.5 s before and 6.9 s at 39bfb1f.
 
-**Remaining.** By the same arithmetic, a step can still skip a segment that is shorter than 2 s.
+**Remaining.** By the same arithmetic, a step can still skip a segment that is shorter than 2 s. `TestKnownIssueLeadCorrectionSkipsAShortSegment` shows it.

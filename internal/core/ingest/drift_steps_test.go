@@ -7,10 +7,21 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/covey-live/baton/internal/core/lease/record"
+	"github.com/covey-live/baton/internal/testkit/knownissue"
 )
 
 func TestLeadCorrectionKeepsTheNextSegmentNearestInDate(t *testing.T) {
-	const origin, lead, frameInterval, segmentDuration = 1_000_000, 9000, 40, 2000
+	requireNextSegmentNearestInDate(t, 2000)
+}
+
+func TestKnownIssueLeadCorrectionSkipsAShortSegment(t *testing.T) {
+	knownissue.ExpectFailure(t, "K580", "a later segment is nearer")
+	requireNextSegmentNearestInDate(t, 1000)
+}
+
+// requireNextSegmentNearestInDate takes segmentDuration in milliseconds.
+func requireNextSegmentNearestInDate(t *testing.T, segmentDuration int64) {
+	const origin, lead, frameInterval = 1_000_000, 9000, 40
 	detector := newDriftDetector(false)
 	detector.setBacklog(0, origin)
 	current := record.Anchor{Time: origin}
@@ -27,7 +38,7 @@ func TestLeadCorrectionKeepsTheNextSegmentNearestInDate(t *testing.T) {
 	require.InDelta(t, origin+80_000-lead, dates[len(dates)-1], maxLead)
 	for index := range len(dates) - 2 {
 		end := dates[index] + segmentDuration
-		require.Less(t, end-dates[index+1], dates[index+2]-end, "index=%d", index)
+		require.Less(t, end-dates[index+1], dates[index+2]-end, "a later segment is nearer to the end of index=%d", index)
 	}
 }
 
