@@ -103,11 +103,12 @@ func (w *sweep) visitBatch(keys []record.SegmentKey, listed map[record.SegmentKe
 		done()
 		return
 	}
+	nextVisitAt := w.env.Now() + sweepDelay
 	w.visit(keys[0], listed[keys[0]], float64(w.VisitedCount+1)/float64(expectedCount), func() {
 		if w.After, w.VisitedCount = keys[0], w.VisitedCount+1; w.VisitedCount%checkpointVisitCount == 0 {
 			saveLocalValue(w.node.Registers, w.storeKey, w.sweepCheckpoint, func() {})
 		}
-		w.env.AfterFunc(sweepDelay, func() { w.visitBatch(keys[1:], listed, expectedCount, done) })
+		w.env.AfterFunc(max(nextVisitAt-w.env.Now(), 0), func() { w.visitBatch(keys[1:], listed, expectedCount, done) })
 	})
 }
 
