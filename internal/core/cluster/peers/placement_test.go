@@ -87,6 +87,20 @@ func TestPlacementAvoidsUnhealthyNodes(t *testing.T) {
 	}
 }
 
+func TestTailCopyUsesADrainingNodeOnlyForItsWriteQuorum(t *testing.T) {
+	for regionCount, expected := range map[int][]topology.NodeID{2: {"a0", "b0"}, 3: {"a0", "c0"}, 4: {"a0", "c0", "d0"}} {
+		c := startCluster(regionCount, 1)
+		c.GetNode("b0").Run(c.monitors["b0"].StartDraining)
+		c.RunFor(2 * time.Second)
+		c.monitors["a0"].ReportStall("d0")
+		var chosen []topology.NodeID
+		for _, replica := range c.monitors["a0"].ChooseTailReplicas() {
+			chosen = append(chosen, replica.Node)
+		}
+		require.Equal(t, expected, chosen)
+	}
+}
+
 func TestPlacementUsesDistinctSitesWithinOneRegion(t *testing.T) {
 	require.ElementsMatch(t, []string{"a0", "a1", "a2"}, startCluster(1, 3).chooseNodes("a1"))
 }
