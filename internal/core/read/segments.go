@@ -29,6 +29,16 @@ func (s *Service) ListSealedSegments(snapshot Snapshot, before protocol.Offset, 
 		segments = slices.DeleteFunc(segments, func(sealed record.Descriptor) bool {
 			return sealed.Start >= before || sealed.End <= chosen.StartOffset
 		})
-		done(segments[max(0, len(segments)-maxCount):], nil)
+		done(selectContiguousSuffix(segments[max(0, len(segments)-maxCount):]), nil)
 	})
+}
+
+// selectContiguousSuffix drops the segments before a gap. A trim since the snapshot removed the missing one, and them with it.
+func selectContiguousSuffix(segments []record.Descriptor) []record.Descriptor {
+	for index := len(segments) - 1; index > 0; index-- {
+		if segments[index-1].End != segments[index].Start {
+			return segments[index:]
+		}
+	}
+	return segments
 }
