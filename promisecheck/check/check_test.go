@@ -115,6 +115,27 @@ func TestTimeLimitsApplyOnlyInNormalOperation(t *testing.T) {
 	}
 }
 
+func TestOnlyARebootDuringAnOutageMayBlockAResume(t *testing.T) {
+	for name, change := range map[string]func(outage, reboot *history.Fault, refusal *history.Failure){
+		"":                              func(_, _ *history.Fault, _ *history.Failure) {},
+		"only the process restarted":    func(_, reboot *history.Fault, _ *history.Failure) { reboot.Kind = "kill" },
+		"the reboot preceded it":        func(_, reboot *history.Fault, _ *history.Failure) { reboot.Interval = newInterval(1, 2) },
+		"the awaited node rebooted":     func(outage, reboot *history.Fault, _ *history.Failure) { reboot.Nodes = outage.Nodes },
+		"the outage has ended":          func(outage, _ *history.Fault, _ *history.Failure) { outage.End = toTime(10) },
+		"another node is down":          func(outage, _ *history.Fault, _ *history.Failure) { outage.Nodes = []string{"ist/1"} },
+		"the refusal awaits no replica": func(_, _ *history.Fault, refusal *history.Failure) { refusal.Message = "acceptors [mil/1]" },
+	} {
+		f := newFixture()
+		f.refused.Failure = history.Failure{Code: "no_quorum", Retryable: true, Message: "recovery awaits the replicas [mil/1]"}
+		f.Faults = []history.Fault{
+			{Interval: newInterval(4, 24), Kind: "pause", Nodes: []string{"mil/1"}, IsSiteOutage: true},
+			{Interval: newInterval(3, 6), Kind: "empty_disk", Nodes: []string{"sto/1"}, IsSiteOutage: true},
+		}
+		change(&f.Faults[0], &f.Faults[1], &f.refused.Failure)
+		require.Equal(t, name == "", len(CheckHistory(f.History, true).Violations["resume_within_2s"]) == 0, name)
+	}
+}
+
 func TestRefusalIsFinalOnceItsNodeIsUpgraded(t *testing.T) {
 	for upgradedAt, expectedCount := range map[float64]int{0.5: 1, 30: 0} {
 		f := newFixture()

@@ -3,6 +3,7 @@ package check
 import (
 	"cmp"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/covey-live/baton/promisecheck/history"
@@ -52,11 +53,30 @@ func (s *stream) checkResumeTimes() {
 		if wait.End < wait.Start || !s.isNormalOperation(a.Node, wait) {
 			continue
 		}
+		if s.isBlockedByReboot(a, wait) {
+			s.report.Coverage["resumes_blocked_by_a_reboot"]++
+			continue
+		}
 		s.expect("resume_within_2s", wait.End-wait.Start <= resumeLimit && !hasFailed, "%v waited %v", a, wait.End-wait.Start)
 		if a.ResumedAt == wait.End {
 			s.report.Latencies["resume"] = append(s.report.Latencies["resume"], wait.End-wait.Start)
 		}
 	}
+}
+
+// isBlockedByReboot reports a refusal that promise 5 allows: it awaits a replica whose outage continues, and another
+// node lost its witness or its disk during that outage. That node's readiness does not end the block.
+func (s *stream) isBlockedByReboot(a attempt, wait history.Interval) bool {
+	_, awaitedReplicas, _ := strings.Cut(a.Message, "awaits the replicas ")
+	isAwaited := func(node string) bool { return strings.Contains(awaitedReplicas, node) }
+	return a.Code == "no_quorum" && slices.ContainsFunc(s.record.Faults, func(outage history.Fault) bool {
+		isOtherReboot := func(fault history.Fault) bool {
+			losesState := strings.HasSuffix(fault.Kind, "+no_witness") || fault.Kind == "empty_disk" || fault.Kind == "old_disk"
+			return losesState && fault.Overlaps(outage.Interval) && !slices.Equal(fault.Nodes, outage.Nodes)
+		}
+		return outage.Overlaps(history.Interval{Start: wait.Start - recoveryMargin, End: wait.End}) &&
+			slices.ContainsFunc(outage.Nodes, isAwaited) && slices.ContainsFunc(s.record.Faults, isOtherReboot)
+	})
 }
 
 // checkLeaseLosses checks that readers, delayed Hellos and outdated requests do not disconnect a
