@@ -41,7 +41,7 @@ const (
 	sourcePipe  sourceKind = "pipe"
 	sourceSpool sourceKind = "spool"
 	sourceRTMP  sourceKind = "rtmp"
-	// sourceRTMPS does not show the node whether its link is idle.
+	// sourceRTMPS is a direct encoder without ingest.Hello.IsLinkIdle.
 	sourceRTMPS sourceKind = "rtmps"
 )
 
@@ -392,6 +392,43 @@ func TestSlowInputShiftsNoDate(t *testing.T) {
 	runDateScenario(t, sourceAgent, func(s *dateSimulation) {
 		s.input.speed = 0.75
 		s.runFor(45 * time.Second)
+	})
+}
+
+func TestReportedInputDelayShiftsNoSealedDate(t *testing.T) {
+	runDateScenario(t, sourceAgent, func(s *dateSimulation) {
+		for _, s.input.speed = range []float64{0.75, 1} {
+			for range 100 {
+				s.runFor(time.Second)
+				s.publisher.AddInputDelay(time.Second)
+			}
+			s.reconnectUplink()
+		}
+	})
+}
+
+func TestSlowCatchUpAfterASteadyDelayShiftsNoDate(t *testing.T) {
+	runDateScenario(t, sourcePipe, func(s *dateSimulation) {
+		for _, s.input.speed = range []float64{0.85, 1, 1.15} {
+			s.runFor(40 * time.Second)
+		}
+	})
+}
+
+func TestCatchUpKeepsTheCorrectionsOfAFastClock(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := startDateSimulation(t, sourceRTMP, 1)
+		s.timestampStep = frameInterval * 102 / 100
+		s.runFor(5 * time.Second)
+		s.isAsleep = true
+		s.runFor(25 * time.Second)
+		s.isAsleep = false
+		s.runFor(4 * time.Minute)
+		s.uplink.speed = 0.9
+		s.runFor(110 * time.Second)
+		s.uplink.speed = healthySpeed
+		s.clearBacklog()
+		require.Less(t, s.measureDateError(), 2*time.Second+110*time.Second*2/100)
 	})
 }
 

@@ -177,6 +177,8 @@ type Publisher struct {
 	// hasContinuousInput is set by ExpectContinuousInput. activeAt is the time of that call or of the last ack.
 	hasContinuousInput bool
 	activeAt           time.Time
+	// inputDelayedAt is the time of the last AddInputDelay.
+	inputDelayedAt time.Time
 	// wasSessionRefused makes later sessions wait for a quorum read.
 	wasSessionRefused bool
 	// stalledSince is zero while the Publisher is connected and waits for nothing.
@@ -400,16 +402,9 @@ func (p *Publisher) waitForBufferSpace(ctx context.Context) error {
 			p.options.OnBufferFull()
 		}
 	})
-	if blockedAt.IsZero() {
-		return err
+	if !blockedAt.IsZero() {
+		p.addBlockedDuration(time.Since(blockedAt))
 	}
-	blockedDuration := time.Since(blockedAt)
-	if p.spool != nil {
-		p.spool.blockedDuration.Add(int64(blockedDuration))
-	}
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	p.timeline.blockedDuration += blockedDuration
 	return err
 }
 

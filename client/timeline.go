@@ -20,7 +20,7 @@ type timeline struct {
 	// origin is the clock reading for timestamp 0, as of the last mark or a later, earlier write.
 	origin        time.Time
 	lastTimestamp time.Duration
-	// blockedDuration is the part of the input's lag that a full buffer has caused. It is a backlog, and no pause.
+	// blockedDuration is the part of the input's lag that a full buffer or a saturated link has caused. It is a backlog, and no pause.
 	blockedDuration time.Duration
 	// marks is ascending, and may begin with acked ones.
 	marks []timeMark

@@ -9,6 +9,6 @@ forward. SRT and RTMPS show no such state, so their lag may grow by only 5%. Tha
 
 **Test.** `TestLagOfADirectEncoderIsCorrectedUnlessItMayBeABacklog`.
 
-**Cost.** A direct SRT or RTMPS encoder that is over 5% slow is not corrected, as in 39bfb1f.
+**Cost.** A direct SRT or RTMPS encoder that is over 5% slow was not corrected until [K882](k882-slow-direct-clock-was-not-corrected.md).
 
 [K800](k800-corrections-were-irrevocable.md) covers their steady backlog, and a slow link between an encoder and its agent.

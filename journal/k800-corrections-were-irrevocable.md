@@ -22,7 +22,7 @@ And a correction for drift could use up the chunk at which a sleep had ended, wh
 **Tests.** `TestDatesSurviveRandomFaults` runs the client's timeline, reports and spool against simulated nodes (`-date-seeds`). Also `TestCatchUpRevokesTheCorrectionsOfADelay`,
 `TestChunksThatTakeSecondsToSendShiftNoDate` and `TestSleepThatFollowsAnUncorrectedDriftIsCorrectedFromItsEnd`.
 
-**Cost.** Listed dates can move back by the whole delay, so a player that follows dates may skip segments ([K580](k580-date-steps-skip-a-segment.md); not run). 9 of 2,000 runs exceed the test's
-tolerance, by up to 0.5 s. All have a clock that is 2% fast: a catch-up after a real sleep also takes that drift from the sleep's correction, up to 6 s.
+**Cost.** Listed dates can move back by the whole delay, so a player that follows dates may skip segments ([K880](k880-catch-up-skips-a-segment.md)). 9 of 2,000 runs exceed the test's
+tolerance, by up to 0.5 s. All have a clock that is 2% fast: a catch-up after a real sleep also takes that drift from the sleep's correction, up to 6 s. [K881](k881-steps-back-hid-a-catch-up.md) fixes that.
 
 **Remaining.** [K803](k803-sealed-segment-keeps-a-delay.md).

@@ -1,11 +1,15 @@
-# K803: a sealed segment keeps the delay of its input (open)
+# K803: a sealed segment keeps the delay of its input (partly fixed)
 
-**Found by** a developer (a model), as the rest of [K800](k800-corrections-were-irrevocable.md).
+**Found by** a developer (a model), as the rest of [K800](k800-corrections-were-irrevocable.md). A link to the agent with 75% of the bitrate left
+a recording 10.7 s late. 39bfb1f dated it correctly, since it corrected no lag that grows.
 
-**Trigger.** Input is delayed where no report shows it: by a slow link to the agent, or a steady backlog of a direct SRT or RTMPS encoder. A reconnect or a roll
-seals the segment before the input catches up. That segment stays late by the delay, as does any answer before the catch-up. After a reconnect, later dates return in steps.
+**Cause.** No report showed a delay before the publisher, so it was corrected as a slow clock. A reconnect, roll or end then sealed that correction.
 
-**Why it is open.** Until the catch-up, such input arrives exactly like that of a slow clock, which must be corrected within seconds. Revising a sealed segment would
-have to change its descriptor and its archived copy. Delaying the roll would break the limits of a segment, and not help a reconnect. Neither was built.
+**Fix.** The agent samples its encoder's link, as a node does ([K882](k882-slow-direct-clock-was-not-corrected.md)). While that is saturated, it
+lists no pause and reports `input_delayed`, and the node moves no date forward. Adding the delay to `backlog_ms` was rejected, since that describes the uplink.
 
-**Test.** `TestKnownIssueSealedSegmentKeepsTheDelayOfItsInput`.
+**Tests.** `TestReportedInputDelayShiftsNoSealedDate`, `TestOnlyASaturatedLinkDelaysTheInput`. **Cost.** 21 wakeups per second in the agent.
+
+**Still open.** A delay that no link shows, as before a pipe, arrives exactly like a slow clock until it catches up. A segment that is sealed by then stays late, as does any
+answer before the catch-up. Revising it would have to change its descriptor and its archived copy, and delaying the roll would not help a reconnect. Neither was built.
+`TestKnownIssueSealedSegmentKeepsTheDelayOfItsInput` shows it.

@@ -23,6 +23,8 @@ type Report struct {
 	ClockMilliseconds uint64 `json:"clock_ms,omitempty"`
 	// IsIdle says that the input has stopped at AckedOffset, which interrupts the broadcast.
 	IsIdle bool `json:"idle,omitempty"`
+	// IsInputDelayed says that the source of the input has a backlog, which BacklogMilliseconds omits.
+	IsInputDelayed bool `json:"input_delayed,omitempty"`
 }
 
 func (*Report) getType() frameType { return typeReport }

@@ -210,17 +210,17 @@ func (t *anchorTracker) observeChunk(header protocol.ChunkHeader, isFirst bool, 
 
 // reviseShifts takes a chunk that continues the timeline of covering, the anchor before its arrival.
 func (t *anchorTracker) reviseShifts(covering, arrival record.Anchor) {
-	if t.current != covering {
-		t.shifts.addCorrection(covering, t.current, arrival.Time)
-	}
-	lead := t.current.ConvertTimestamp(arrival.Timestamp) - arrival.Time
-	if !t.shifts.isCatchingUp(lead, arrival.Time) { // T4: a catch-up revokes shifts
+	isCatchUpStep := t.current != covering && t.shifts.addCorrection(covering, t.current, arrival.Time)
+	switch lead := t.current.ConvertTimestamp(arrival.Timestamp) - arrival.Time; {
+	case t.shifts.isCatchingUp(lead, arrival.Time): // T4: a catch-up revokes shifts
+		t.addAnchor(t.shifts.revokeShifts(t.current, lead, arrival.Time))
+	case isCatchUpStep:
+		t.appendAnchor(t.shifts.alignCorrections(t.current, arrival.Time))
+	default:
 		return
 	}
-	revised := t.shifts.revokeShifts(t.current, lead, arrival.Time)
-	t.addAnchor(revised)
 	// Readers and recoveries add the reported anchors after the last recorded one, so one must follow those that are revoked.
-	arrival.Time = revised.ConvertTimestamp(arrival.Timestamp)
+	arrival.Time = t.current.ConvertTimestamp(arrival.Timestamp)
 	t.appendAnchor(arrival)
 }
 

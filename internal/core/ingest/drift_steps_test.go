@@ -8,6 +8,7 @@ import (
 
 	"github.com/covey-live/baton/internal/core/lease/record"
 	"github.com/covey-live/baton/internal/testkit/knownissue"
+	"github.com/covey-live/baton/protocol"
 )
 
 func TestLeadCorrectionKeepsTheNextSegmentNearestInDate(t *testing.T) {
@@ -63,4 +64,21 @@ func TestLagOfADirectEncoderIsCorrectedUnlessItMayBeABacklog(t *testing.T) {
 		}
 		require.Equal(t, test.shouldCorrect, isCorrected, name)
 	}
+}
+
+func TestKnownIssueCatchUpMovesDatesBackByHalfASegment(t *testing.T) {
+	const message, origin, segmentDuration = "largest move of a date between two playlist reloads", 1_000_000, 2000
+	knownissue.ExpectFailure(t, "K880", message)
+	tracker := anchorTracker{drift: newDriftDetector(false)}
+	tracker.drift.setBacklog(0, origin)
+	var previousDate, maxMove int64
+	for mediaTime := int64(0); mediaTime <= 60_000; mediaTime += 100 {
+		delay := max(min(mediaTime, 48_000-mediaTime)*2/5, 0)
+		header := protocol.ChunkHeader{Offset: protocol.Offset(mediaTime), Timestamp: time.Duration(mediaTime+1) * time.Millisecond}
+		if tracker.observeChunk(header, mediaTime == 0, origin+mediaTime+delay); mediaTime%(2*segmentDuration) == 0 {
+			date := tracker.current.ConvertTimestamp(0)
+			previousDate, maxMove = date, max(maxMove, previousDate-date)
+		}
+	}
+	require.Less(t, maxMove, int64(segmentDuration/2), message)
 }

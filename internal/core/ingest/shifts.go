@@ -16,14 +16,35 @@ type shiftHistory struct {
 	total int64
 	// alignedAt is the time of the last forward correction or revocation, which left no lead.
 	alignedAt int64
+	steps     stepHistory
 }
 
-// addCorrection records that corrected follows current on the same timeline.
-func (h *shiftHistory) addCorrection(current, corrected record.Anchor, now int64) {
+// stepHistory describes the steps back since total was 0. They belong to a fast clock or to a catch-up.
+type stepHistory struct {
+	// firstAt is the time of the first, or 0. firstTotal is the total that it left.
+	firstAt, firstTotal int64
+	lastOffset          protocol.Offset
+}
+
+// addCorrection records that corrected follows current on the same timeline, and reports a step back of a catch-up.
+func (h *shiftHistory) addCorrection(current, corrected record.Anchor, now int64) (isCatchUpStep bool) {
+	if h.total == 0 {
+		h.steps = stepHistory{}
+	}
 	shift := corrected.Time - max(current.ConvertTimestamp(corrected.Timestamp), current.Time)
 	if h.corrections, h.total = record.AppendAnchor(h.corrections, corrected), max(h.total+shift, 0); shift > 0 {
 		h.alignedAt = now
+		return false
 	}
+	if h.steps.lastOffset = corrected.Offset; h.steps.firstAt == 0 {
+		h.steps.firstAt, h.steps.firstTotal = now, h.total
+	}
+	return h.exceedsClockDrift(now)
+}
+
+// exceedsClockDrift reports whether the dates have moved back faster, since the first step, than a fast clock needs.
+func (h *shiftHistory) exceedsClockDrift(now int64) bool {
+	return (h.steps.firstTotal-h.total)*catchUpDivisor > now-h.steps.firstAt
 }
 
 // isCatchingUp reports whether lead follows a forward correction, and has grown faster or further than
@@ -44,10 +65,16 @@ func (h *shiftHistory) revokeShifts(current record.Anchor, lead, now int64) reco
 		lead = h.total
 	}
 	current.Time, h.total, h.alignedAt = current.Time-lead, h.total-lead, now
+	return h.alignCorrections(current, now)
+}
+
+// alignCorrections moves back the latest corrections that give later dates than current, except those before
+// a step of a fast clock. The result replaces them from its offset.
+func (h *shiftHistory) alignCorrections(current record.Anchor, now int64) record.Anchor {
 	revised := current
-	for _, earlier := range slices.Backward(h.corrections) {
+	for _, earlier := range slices.Backward(h.corrections[:record.CountAnchorsBelow(h.corrections, current.Offset)]) {
 		limit := current.ConvertTimestamp(earlier.Timestamp)
-		if earlier.Time <= limit {
+		if earlier.Time <= limit || earlier.Offset < h.steps.lastOffset && !h.exceedsClockDrift(now) {
 			break
 		}
 		revised = record.Anchor{Offset: earlier.Offset, Timestamp: earlier.Timestamp, Time: limit}

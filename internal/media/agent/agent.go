@@ -100,6 +100,8 @@ type handler struct {
 	discardedBytes    atomic.Int64
 	lossReports       rate.Sometimes
 	hasTruncatedInput atomic.Bool
+	addInputDelay     func(time.Duration)
+	stopLinkMonitor   context.CancelFunc
 
 	mutex sync.Mutex
 	// disconnect belongs to the current connection, and is nil without one.
@@ -109,9 +111,10 @@ type handler struct {
 	lostPacketCount int
 }
 
-// Serve runs listener until ctx ends. It passes chunks to write, and lines for the user to report.
-func Serve(ctx context.Context, listener media.Listener, write WriteFunc, report func(format string, arguments ...any)) error {
-	h := &handler{dropCounter: dropCounter{write: write, report: report}, lossReports: rate.Sometimes{Interval: time.Second}}
+// Serve runs listener until ctx ends. It passes chunks to write, the periods in which the encoder's link
+// is saturated to addInputDelay, and lines for the user to report.
+func Serve(ctx context.Context, listener media.Listener, write WriteFunc, addInputDelay func(time.Duration), report func(format string, arguments ...any)) error {
+	h := &handler{dropCounter: dropCounter{write: write, report: report}, lossReports: rate.Sometimes{Interval: time.Second}, addInputDelay: addInputDelay}
 	err := listener.Serve(ctx, h)
 	if err == nil && h.hasTruncatedInput.Load() {
 		err = fmt.Errorf("%w (received_duration=%v, discarded_bytes=%d)", ErrEncoderConnected, h.receivedDuration.Round(time.Millisecond), h.discardedBytes.Load())
@@ -123,7 +126,7 @@ func Serve(ctx context.Context, listener media.Listener, write WriteFunc, report
 }
 
 // OpenSink counts time in polls, so that a stall of this process is not taken for silence.
-func (h *handler) OpenSink(_ context.Context, request media.Request) (media.Sink, error) {
+func (h *handler) OpenSink(ctx context.Context, request media.Request) (media.Sink, error) {
 	silence := maxPriorSilence
 	for elapsed := time.Duration(0); !h.tryAcquire(request); elapsed += pollInterval {
 		if elapsed >= handoverTimeout {
@@ -133,6 +136,9 @@ func (h *handler) OpenSink(_ context.Context, request media.Request) (media.Sink
 		time.Sleep(pollInterval)
 	}
 	h.report("encoder %s connected", request.RemoteAddress)
+	if ctx, h.stopLinkMonitor = context.WithCancel(ctx); request.IsLinkIdle != nil {
+		go monitorLink(ctx, request.IsLinkIdle, h.addInputDelay)
+	}
 	return h, nil
 }
 
@@ -177,6 +183,7 @@ func (h *handler) setWriting(isWriting bool) {
 }
 
 func (h *handler) Close(cause error) error {
+	h.stopLinkMonitor()
 	h.receivedDuration = h.timing.mediaDuration
 	h.endConnection(cause != nil && !errors.Is(cause, media.ErrShutdown))
 	h.mutex.Lock()

@@ -2,7 +2,9 @@ package agent
 
 import (
 	"context"
+	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -41,7 +43,7 @@ func TestLostSRTPacketsAreAnErrorWithTheirCount(t *testing.T) {
 	err := Serve(t.Context(), scriptedListener{serve: func(handler media.Handler) {
 		handler.ReportLoss(media.Request{}, 3)
 		handler.ReportLoss(media.Request{}, 4)
-	}}, nil, t.Logf)
+	}}, nil, nil, t.Logf)
 	require.ErrorIs(t, err, ErrInputLost)
 	require.ErrorContains(t, err, "7 packets")
 }
@@ -56,7 +58,23 @@ func TestErrorOfACutEncoderHasItsAmounts(t *testing.T) {
 		require.NoError(t, sink.Close(media.ErrShutdown))
 		handler.ReportClose(media.Request{}, media.ErrShutdown)
 		media.ReportDiscard(handler, media.Request{}, 500)
-	}}, func(media.Chunk) error { return nil }, t.Logf)
+	}}, func(media.Chunk) error { return nil }, nil, t.Logf)
 	require.ErrorIs(t, err, ErrEncoderConnected)
 	require.ErrorContains(t, err, "received_duration=3s, discarded_bytes=500")
+}
+
+func TestOnlyASaturatedLinkDelaysTheInput(t *testing.T) {
+	for idlePercent, expected := range map[int64]time.Duration{0: 10 * time.Second, 5: 10 * time.Second, 40: 0, 100: 0} {
+		synctest.Test(t, func(t *testing.T) {
+			var delay atomic.Int64
+			require.NoError(t, Serve(t.Context(), scriptedListener{serve: func(handler media.Handler) {
+				sink, err := handler.OpenSink(t.Context(), media.Request{IsLinkIdle: func() bool { return time.Now().UnixMilli()%40*100 < idlePercent*40 }})
+				require.NoError(t, err)
+				time.Sleep(10 * time.Second)
+				require.NoError(t, sink.Close(nil))
+				time.Sleep(10 * time.Second)
+			}}, nil, func(duration time.Duration) { delay.Add(int64(duration)) }, t.Logf))
+			require.InDelta(t, expected, delay.Load(), float64(time.Second), "idlePercent=%d", idlePercent)
+		})
+	}
 }

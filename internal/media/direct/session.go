@@ -53,9 +53,7 @@ type session struct {
 
 func (h *handler) startSession(hello ingest.Hello, request media.Request) (*session, error) {
 	s := &session{handler: h, logger: h.newLogger(request), hello: hello}
-	if request.IsBetweenMessages != nil {
-		s.hello.IsLinkIdle = request.IsBetweenMessages.Load
-	}
+	s.hello.IsLinkIdle = request.IsLinkIdle
 	s.largeInputs, s.disconnect = &h.largeInputs, request.Disconnect
 	h.Loop.Run(func() {
 		h.Monitor.sessions[hello.State.Session] = func() inputProbeReply {

@@ -16,6 +16,7 @@ import (
 
 	"github.com/covey-live/baton/internal/media"
 	"github.com/covey-live/baton/internal/media/flv"
+	"github.com/covey-live/baton/internal/node/connlimit"
 )
 
 // acceptRetryInterval follows a failed accept, such as one without a free file descriptor.
@@ -63,6 +64,7 @@ func (l listener) serveConnection(listenerContext context.Context, conn net.Conn
 	} else {
 		request.IsBetweenMessages = &c.reader.isBetweenMessages
 	}
+	request.IsLinkIdle = func() bool { return c.reader.isBetweenMessages.Load() && !connlimit.HasPartialRecord(conn) }
 	var err error
 	if request.Stream, request.Token, err = c.readPublishRequest(); err == nil {
 		err = publishStream(ctx, c, handler, request)

@@ -62,6 +62,8 @@ type connection struct {
 	lastPacketTime, lastDataTime time.Time
 	hasCallerClosed              atomic.Bool
 	inputWait                    media.Stopwatch
+	delay                        transitDelay
+	isLinkIdle                   atomic.Bool
 
 	ackNumber                    uint32
 	ackTimes                     [ackHistoryLength]time.Time
@@ -110,6 +112,7 @@ func (c *connection) handleTick(ctx context.Context, now time.Time) error {
 	for range receivedCount {
 		c.handleDatagram(<-c.inbox)
 	}
+	c.isLinkIdle.Store(len(c.buffer.deliveries) == 0 && !c.delay.hasBacklog())
 	c.deliverPackets()
 	switch memoryErr := c.chargeMemory(); {
 	case c.hasCallerClosed.Load():
@@ -177,6 +180,7 @@ func (c *connection) handleData(received datagram) {
 		return
 	}
 	c.lastDataTime = received.receivedAt
+	c.delay.addPacket(header.Timestamp, received.receivedAt)
 	c.buffer.addPacket(received.Packet, c.recoveryTime.Add(c.getRecoveryTimeout()))
 }
 

@@ -30,7 +30,7 @@ var rejectionReasons = map[protocol.Code]gosrt.RejectionReason{
 func serveConnection(listenerContext context.Context, c *connection, handler media.Handler, attempts *attemptTable) {
 	ctx, disconnect := media.NewConnectionContext(listenerContext)
 	defer disconnect(nil)
-	request := media.Request{Protocol: "srt", RemoteAddress: net.UDPAddrFromAddrPort(c.address), Disconnect: disconnect, InputWait: &c.inputWait, HasCallerClosed: &c.hasCallerClosed}
+	request := media.Request{Protocol: "srt", RemoteAddress: net.UDPAddrFromAddrPort(c.address), Disconnect: disconnect, InputWait: &c.inputWait, HasCallerClosed: &c.hasCallerClosed, IsLinkIdle: c.isLinkIdle.Load}
 	var sink media.Sink
 	var err error
 	request.Stream, request.Token, err = parseStreamID(c.request.StreamId)

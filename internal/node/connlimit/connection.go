@@ -12,18 +12,19 @@ import (
 // nil they use TLS, with handshakes within the limiter's CPU share.
 func (l *Limiter) WrapListener(inner net.Listener, tlsConfig *tls.Config) net.Listener {
 	if tlsConfig == nil {
-		return listener{inner, l}
+		return listener{inner, l, false}
 	}
 	tlsConfig = tlsConfig.Clone()
 	tlsConfig.GetConfigForClient = func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
 		return nil, hello.Conn.(*connection).admitHandshake(hello.Context())
 	}
-	return tls.NewListener(listener{inner, l}, tlsConfig)
+	return tls.NewListener(listener{inner, l, true}, tlsConfig)
 }
 
 type listener struct {
 	net.Listener
 	limiter *Limiter
+	usesTLS bool
 }
 
 func (l listener) Accept() (net.Conn, error) {
@@ -31,7 +32,11 @@ func (l listener) Accept() (net.Conn, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &connection{Conn: accepted, limiter: l.limiter, untrack: l.limiter.TrackIdle(accepted), input: idleInput{conn: accepted}}, nil
+	c := &connection{Conn: accepted, limiter: l.limiter, untrack: l.limiter.TrackIdle(accepted), input: idleInput{conn: accepted}}
+	if l.usesTLS {
+		c.records = new(recordTracker)
+	}
+	return c, nil
 }
 
 type connectionState int
@@ -49,6 +54,8 @@ type connection struct {
 	releaseHandshake atomic.Pointer[func()]
 
 	input idleInput
+	// records is nil without TLS.
+	records *recordTracker
 
 	mutex sync.Mutex
 	state connectionState

@@ -58,6 +58,9 @@ func (c *connection) Read(buffer []byte) (int, error) {
 	c.endHandshakeWork()
 	byteCount, err := c.Conn.Read(buffer)
 	c.chargeInput(byteCount)
+	if c.records != nil {
+		c.records.addInput(buffer[:byteCount])
+	}
 	return byteCount, err
 }
 

@@ -78,8 +78,8 @@ var timeMutants = []Mutant{
 	},
 	{
 		Name: "T4 a catch-up revokes shifts", File: "core/ingest/anchors.go", Test: "core/read.TestCatchUpRevokesTheCorrectionsOfADelay",
-		Original:    "arrival.Time) { // T4",
-		Replacement: "arrival.Time) || lead > 0 { // T4",
+		Original:    "arrival.Time): // T4",
+		Replacement: "arrival.Time) && false: // T4",
 	},
 	{
 		Name: "T4 a fast clock revokes nothing", File: "core/ingest/shifts.go", Test: "core/read.TestFastClockAndTimestampGapKeepTheCorrectionOfASleep",

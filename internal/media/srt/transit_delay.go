@@ -1,0 +1,28 @@
+package srt
+
+import "time"
+
+const (
+	// minBacklogDelay exceeds the jitter of a link without a backlog.
+	minBacklogDelay = time.Second
+	// maxClockErrorPercent is by how much the clock of a caller's packets may be slow without building a delay.
+	maxClockErrorPercent = 5
+)
+
+// transitDelay estimates for how long data packets wait between the caller's write and their arrival.
+// It uses their SRT timestamps, which do not depend on the media's clock.
+type transitDelay struct {
+	duration   time.Duration
+	timestamp  uint32
+	receivedAt time.Time
+}
+
+// addPacket takes a timestamp in microseconds. It ignores a silence, in which the caller's clock may have stopped.
+func (d *transitDelay) addPacket(timestamp uint32, receivedAt time.Time) {
+	if elapsed := receivedAt.Sub(d.receivedAt); elapsed < minBacklogDelay {
+		d.duration = max(0, d.duration+elapsed*(100-maxClockErrorPercent)/100-time.Duration(int32(timestamp-d.timestamp))*time.Microsecond)
+	}
+	d.timestamp, d.receivedAt = timestamp, receivedAt
+}
+
+func (d *transitDelay) hasBacklog() bool { return d.duration >= minBacklogDelay }

@@ -1,0 +1,72 @@
+package srt
+
+import (
+	"context"
+	"math"
+	"testing"
+	"time"
+
+	gosrt "github.com/datarhei/gosrt"
+	"github.com/stretchr/testify/require"
+
+	"github.com/covey-live/baton/internal/media"
+	"github.com/covey-live/baton/internal/media/mediatest"
+)
+
+func TestTransitDelayShowsABacklogUntilItHasCleared(t *testing.T) {
+	var delay transitDelay
+	timestamp, now := uint32(math.MaxUint32-5_000_000), time.Now()
+	for index, step := range []struct {
+		packetCount int
+		interval    time.Duration
+		hasBacklog  bool
+	}{
+		{1000, 10 * time.Millisecond, false},
+		{100_000, 10200 * time.Microsecond, false},
+		{1, 8 * time.Second, false},
+		{1000, 14 * time.Millisecond, true},
+		{1000, 10 * time.Millisecond, true},
+		{1000, 6 * time.Millisecond, false},
+	} {
+		for range step.packetCount {
+			timestamp, now = timestamp+10_000, now.Add(step.interval)
+			delay.addPacket(timestamp, now)
+		}
+		require.Equal(t, step.hasBacklog, delay.hasBacklog(), "index=%d", index)
+	}
+}
+
+// requestObserver lies between a listener and its handler, and passes on the first request.
+type requestObserver struct {
+	media.Listener
+	media.Handler
+	requests chan media.Request
+}
+
+func (o requestObserver) Serve(ctx context.Context, handler media.Handler) error {
+	o.Handler = handler
+	return o.Listener.Serve(ctx, o)
+}
+
+func (o requestObserver) OpenSink(ctx context.Context, request media.Request) (media.Sink, error) {
+	select {
+	case o.requests <- request:
+	default:
+	}
+	return o.Handler.OpenSink(ctx, request)
+}
+
+func TestHandlerSeesAnIdleLink(t *testing.T) {
+	listener, err := Listen("127.0.0.1:0", "")
+	require.NoError(t, err)
+	observer := requestObserver{Listener: listener, requests: make(chan media.Request, 1)}
+	mediatest.StartRecorder(t, observer)
+	config := gosrt.DefaultConfig()
+	config.ConnectionTimeout, config.PeerIdleTimeout = time.Minute, time.Minute
+	conn, err := gosrt.Dial("srt", listener.Addr().String(), config)
+	require.NoError(t, err)
+	defer conn.Close()
+	request := <-observer.requests
+	require.NotNil(t, request.IsLinkIdle)
+	require.Eventually(t, request.IsLinkIdle, time.Minute, time.Millisecond)
+}
