@@ -270,6 +270,8 @@ func TestDeclarationNamesAnUnrecoverableStreamUntilItsDeletion(t *testing.T) {
 	require.Equal(t, stream, getUnrecoverableStream())
 	c.deleteStream()
 	require.Empty(t, getUnrecoverableStream())
+	c.publishSegments(1)
+	require.Empty(t, getUnrecoverableStream(), "the new broadcast is intact")
 	c.waitUntil(func() bool { return c.Nodes[2].Env.Topology.Map().Nodes[0].IsRepaired })
 }
 

@@ -198,7 +198,7 @@ func (scan *shardScan) countSegment(audited auditedSegment, needsTask bool) {
 		}
 	}
 	if scan.isUnrecoverable(audited) {
-		scan.backlog.addMultiple(Backlog{UnrecoverableSegments: 1, UnrecoverableStream: audited.stream}, 1)
+		scan.backlog.addMultiple(Backlog{UnrecoverableSegments: 1, UnrecoverableStream: audited.stream, UnrecoverableEnd: audited.End}, 1)
 	}
 	work := scan.planWork(audited)
 	isLeaving := slices.ContainsFunc(audited.Replicas, scan.isInactive)
