@@ -256,3 +256,24 @@ func TestObjectOfAnEarlierReleaseIsUploadedAgainOnlyIfItIsMissing(t *testing.T) 
 	require.Equal(t, uploadedBytes+segmentBytes, c.GetCounter("baton_archived_bytes_total"))
 	require.True(t, c.hasCopies(2))
 }
+
+func TestEmptiedArchiveGetsItsSegmentsAgain(t *testing.T) {
+	c := newCluster(t, withArchive(false), withOptions(func(options *repair.Options) { options.ScrubInterval, options.SweepInterval = time.Minute, time.Minute }))
+	key := getKey(c.publishSegments(1))
+	c.waitForCopies(2)
+	c.store.Objects.Delete(key)
+	c.RunFor(10 * time.Minute)
+	c.requireReadable(0)
+	require.Positive(t, c.store.Objects.Len(), "the segment is not uploaded again")
+}
+
+func TestObjectChecksUploadNothingThatTheStoreMayHave(t *testing.T) {
+	c := newCluster(t, withArchive(false), withOptions(func(options *repair.Options) { options.ScrubInterval = time.Minute }))
+	c.publishSegments(3)
+	c.waitForCopies(2)
+	for _, isUnavailable := range []bool{true, false} {
+		c.store.IsUnavailable = isUnavailable
+		c.RunFor(5 * time.Minute)
+	}
+	require.Equal(t, len(c.published), c.GetCounter("baton_archived_bytes_total"))
+}

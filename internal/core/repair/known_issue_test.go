@@ -77,14 +77,3 @@ func TestKnownIssueTailThatMayBeAckedIsReadableWhileEveryDiskRefusesAppends(t *t
 	_, err := c.readStream(0)
 	require.NoError(t, err, "acked bytes are unreadable")
 }
-
-func TestKnownIssueEmptiedArchiveGetsItsSegmentsAgain(t *testing.T) {
-	knownissue.ExpectFailure(t, "K733", "the segment is not uploaded again")
-	c := newCluster(t, withArchive(false), withOptions(func(options *repair.Options) { options.ScrubInterval, options.SweepInterval = time.Minute, time.Minute }))
-	key := getKey(c.publishSegments(1))
-	c.waitForCopies(2)
-	c.store.Objects.Delete(key)
-	c.RunFor(10 * time.Minute)
-	c.requireReadable(0)
-	require.Positive(t, c.store.Objects.Len(), "the segment is not uploaded again")
-}

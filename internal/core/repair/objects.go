@@ -21,6 +21,36 @@ func (s *Service) uploadSegment(stream string, sealed record.Descriptor, done fu
 	})
 }
 
+// startObjectChecks looks up the object of every local copy once per ScrubInterval.
+func (s *Service) startObjectChecks() {
+	if s.node.Archive != nil {
+		s.startSweep("objects.v1", s.options.ScrubInterval, s.restoreMissingObject)
+	}
+}
+
+// restoreMissingObject uploads an archived segment again if the store has lost its object. The name and the
+// bytes are the same, so the descriptor does not change. Only a missing object costs a quorum read.
+func (s *Service) restoreMissingObject(key record.SegmentKey, listed auditedCopy, _ float64, done func()) {
+	if listed.End == 0 {
+		done()
+		return
+	}
+	s.node.Archive.HasObject(key.Stream, record.Descriptor{ID: key.ID, Start: listed.Start, End: listed.End}, func(exists bool, err error) {
+		if exists || err != nil {
+			done()
+			return
+		}
+		s.locateSegment(key, func(current *record.Descriptor, err error) {
+			if err != nil || current == nil || !s.isInOwnArchive(*current) || !s.getPolicy().HasArchive {
+				done()
+				return
+			}
+			s.env.Logger.Warn("the archive has lost an object, which is uploaded again", "segment", key)
+			s.uploadSegment(key.Stream, *current, func(error) { done() })
+		})
+	})
+}
+
 // sweepArchive deletes the objects whose upload completed after the purge of their segment, and
 // which no register names. It visits the streams that follow previous, and then starts again.
 // Trimming removes a prefix of a stream, so one request for its first object suffices.

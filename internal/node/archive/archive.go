@@ -11,6 +11,7 @@ package archive
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"strings"
@@ -22,6 +23,7 @@ import (
 
 	"github.com/covey-live/baton/internal/core/env"
 	"github.com/covey-live/baton/internal/core/lease/record"
+	"github.com/covey-live/baton/internal/core/repair"
 	"github.com/covey-live/baton/internal/node/host"
 	"github.com/covey-live/baton/protocol"
 )
@@ -36,6 +38,9 @@ const (
 	// cachedBlockCount bounds the cache of index blocks at 20 MB.
 	cachedBlockCount = 512
 )
+
+// errMissingObject is the error of ObjectStore.OpenRange for an object that does not exist.
+var errMissingObject = errors.New("object is missing")
 
 // ObjectStore is a bucket. Its methods are safe for concurrent use.
 type ObjectStore interface {
@@ -87,6 +92,21 @@ func (a *Archive) Close() {
 	case <-finished:
 	case <-time.After(closeTimeout):
 	}
+}
+
+// HasObject implements repair.Archive. It requests one byte.
+func (a *Archive) HasObject(stream string, sealed record.Descriptor, done func(exists bool, err error)) {
+	name := formatObjectName(stream, sealed)
+	a.startRequest(a.writeSlots, name, requestTimeout, func(ctx context.Context) error {
+		_, err := a.readRange(ctx, name, byteRange{length: 1})
+		return err
+	}, func(err error) {
+		if exists := err == nil || errors.Is(err, repair.ErrColdObject); exists || errors.Is(err, errMissingObject) {
+			done(exists, nil)
+		} else {
+			done(false, err)
+		}
+	})
 }
 
 // Delete implements repair.Archive.

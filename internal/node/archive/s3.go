@@ -58,8 +58,11 @@ func (s *s3Store) OpenRange(ctx context.Context, name string, position, length i
 		return nil, err
 	}
 	body, _, _, err := s.client.GetObject(ctx, s.bucket, s.getKey(name), options)
-	if minio.ToErrorResponse(err).Code == "InvalidObjectState" {
+	switch minio.ToErrorResponse(err).Code {
+	case "InvalidObjectState":
 		return nil, fmt.Errorf("%w: %w", repair.ErrColdObject, err)
+	case minio.NoSuchKey:
+		return nil, fmt.Errorf("%w: %w", errMissingObject, err)
 	}
 	return body, err
 }

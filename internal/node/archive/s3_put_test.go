@@ -216,3 +216,16 @@ func TestReadTellsAColdObjectFromAMissingOne(t *testing.T) {
 		require.Equal(t, isCold, errors.Is(err, repair.ErrColdObject), code)
 	}
 }
+
+func TestOnlyNoSuchKeyShowsThatAnObjectIsMissing(t *testing.T) {
+	for code, expected := range map[string]struct{ exists, hasError bool }{
+		"InvalidObjectState": {exists: true}, minio.NoSuchKey: {}, minio.NoSuchBucket: {hasError: true}, minio.AccessDenied: {hasError: true},
+	} {
+		loop := host.NewLoop()
+		archive := New(openFakeS3(t, fakeS3{objectErrorCode: code}, credentials.NewStaticV4("id", "secret", "")), loop, nil)
+		exists, err := host.Await(t.Context(), loop, func(done func(bool, error)) { archive.HasObject("news", record.Descriptor{End: 1}, done) })
+		archive.Close()
+		require.Equal(t, expected.exists, exists, code)
+		require.Equal(t, expected.hasError, err != nil, code)
+	}
+}

@@ -57,6 +57,14 @@ func (a *archive) Upload(stream string, sealed record.Descriptor, done func(erro
 	})
 }
 
+func (a *archive) HasObject(stream string, sealed record.Descriptor, done func(bool, error)) {
+	exists := false
+	a.startRequest(func() error {
+		_, exists = a.Objects.Get(record.SegmentKey{Stream: stream, ID: sealed.ID})
+		return nil
+	}, func(err error) { done(exists, err) })
+}
+
 func (a *archive) Delete(stream string, sealed record.Descriptor, done func(error)) {
 	a.startRequest(func() error {
 		a.Objects.Delete(record.SegmentKey{Stream: stream, ID: sealed.ID})
