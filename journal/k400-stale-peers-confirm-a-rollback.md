@@ -22,7 +22,7 @@ running peers missed a rollback that lost only open segments, or those of the la
 
 **Fix.** A node that starts without its witness is *unconfirmed*, in later boots too, and a declaration of another site then needs the flag.
 That ends with an audit that includes open and unaudited segments, or with confirmations from peers that ran through the reboot: a majority of
-each group, or all its members outside the node's own site and the declared one. The version now also rises within a second of any append.
+each group, or all its members outside the node's own site and the declared one. The version now also rises within a second of any append, and [the witness covers that](k841-witness-missed-appends.md).
 
 | Other option | Why not |
 |---|---|

@@ -10,6 +10,7 @@ import (
 	"github.com/covey-live/baton/internal/core/engine"
 	"github.com/covey-live/baton/internal/core/lease/record"
 	"github.com/covey-live/baton/internal/testkit/sim/world"
+	"github.com/covey-live/baton/protocol"
 )
 
 func TestLaterStartsDoNotConfirmAnUndetectedRollback(t *testing.T) {
@@ -107,4 +108,25 @@ func TestFlagRecoversFromAPowerLossThatDestroyedASite(t *testing.T) {
 	})
 	c.RunFor(30 * time.Second)
 	c.requireReadable(0)
+}
+
+func TestWitnessDetectsARollbackThatLosesOnlyAppends(t *testing.T) {
+	c := newClusterWithMap(t, world.NewMap(3, 1, 2))
+	holder, restored, absent := c.Nodes[0], c.Nodes[1], c.Nodes[2]
+	absent.KillProcess()
+	c.RunFor(time.Minute)
+	c.openSegment(record.SessionAttributes{})
+	c.RunFor(2 * time.Second)
+	snapshot := restored.Disk.TakeSnapshot()
+	holder.Run(func() { c.owner.Write(protocol.NewChunk(segmentBytes, make([]byte, chunkBytes))) })
+	c.RunFor(2 * time.Second)
+	require.EqualValues(t, segmentBytes+chunkBytes, c.encoder.acked)
+	holder.Crash()
+	restored.KillProcess()
+	restored.Disk.RestoreSnapshot(snapshot)
+	c.RunFor(time.Second)
+	restored.Start()
+	absent.Start()
+	c.RunFor(time.Minute)
+	require.ErrorContains(t, c.attemptDeclaration(holder), "[b/1] may have lost data that is not restored")
 }
