@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/covey-live/baton/internal/core/cluster/topology"
+	"github.com/covey-live/baton/internal/testkit/knownissue"
 	"github.com/covey-live/baton/internal/testkit/sim/world"
 	"github.com/covey-live/baton/protocol"
 )
@@ -79,4 +80,20 @@ func TestRestartedNodeCollectsRevocationsWithoutAQuorum(t *testing.T) {
 	require.Equal(t, maxPageEntryCount+1, c.countEntries(restarted))
 	require.True(t, c.verifiers[restarted].isStale)
 	require.Equal(t, protocol.CodeNoQuorum, protocol.GetCode(c.collectCopies(restarted, restarted.ID, majority[0].ID, majority[1].ID)))
+}
+
+func TestKnownIssueCopiesAreCollectedFromAnEarlierRelease(t *testing.T) {
+	knownissue.ExpectFailure(t, "K842", "start or upgrade them")
+	c := newClusterWithMap(t, 1, world.NewMap(3, 1, testShardCount))
+	rebooted, older, lost := c.Nodes[0], c.Nodes[1], c.Nodes[2]
+	c.Network.Filter = func(packet world.Packet) world.Action {
+		if _, isRequest := packet.Message.(*copyRequest); isRequest && packet.To == older.ID {
+			return world.Drop
+		}
+		return world.Deliver
+	}
+	lost.Crash()
+	rebooted.Restart()
+	c.RunFor(5 * time.Second)
+	require.NoError(t, c.collectCopies(rebooted, rebooted.ID, older.ID, lost.ID))
 }
