@@ -21,13 +21,6 @@ func (s *Service) uploadSegment(stream string, sealed record.Descriptor, done fu
 	})
 }
 
-// startObjectChecks looks up the object of every local copy once per ScrubInterval.
-func (s *Service) startObjectChecks() {
-	if s.node.Archive != nil {
-		s.startSweep("objects.v1", s.options.ScrubInterval, s.restoreMissingObject)
-	}
-}
-
 // restoreMissingObject uploads an archived segment again if the store has lost its object. The name and the
 // bytes are the same, so the descriptor does not change. Only a missing object costs a quorum read.
 func (s *Service) restoreMissingObject(key record.SegmentKey, listed auditedCopy, _ float64, done func()) {

@@ -35,6 +35,7 @@ func (s *Service) startSweeps() {
 	}
 	if s.node.Archive != nil {
 		s.env.AfterFunc(s.env.AddJitter(sweepDelayFactor*s.options.AuditDelay), func() { s.sweepArchive("") })
+		s.startSweep("objects.v1", s.options.ScrubInterval, s.restoreMissingObject)
 	}
 }
 
