@@ -31,3 +31,7 @@ And a tail that may have been acked still blocks its stream while fewer than two
 | Let the copy use the reserve | A tail can be as large as the send window, for each of thousands of streams. Deletions need that space. |
 | Drop the tail | It loses acked bytes. |
 | Seal it with one copy | Readers would get bytes that one disk's loss removes. |
+
+**A side effect.** The ballast changes where ext4 puts a chunk file. The script for a failed sync with `buffered_io` measures its disk image before it syncs, and
+now misses one metadata block, so its setup fails. A copy that syncs first passes with the same assertion. Allocating the ballast earlier, later, in steps
+or by writing zeros did not restore the old layout.
