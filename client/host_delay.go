@@ -2,6 +2,7 @@ package client
 
 import (
 	"math"
+	"sync"
 	"sync/atomic"
 	"time"
 )
@@ -35,12 +36,17 @@ func (d *decayingDelay) getValue(now time.Time) time.Duration {
 	return time.Duration(float64(d.peak) * math.Exp2(-float64(now.Sub(d.peakAt))/float64(hostDelayHalfLife)))
 }
 
-// latenessMeter takes the timers of one client. It is not safe for concurrent use.
-type latenessMeter struct{ earlier decayingDelay }
+// latenessMeter takes the timers of one client. Its supervisor and a background dial use it concurrently.
+type latenessMeter struct {
+	mutex   sync.Mutex
+	earlier decayingDelay
+}
 
 // recordTimer takes the value of a timer's channel, which is the time at which it was due. Only a repeated
 // lateness raises hostDelay: after a single pause of the process, a failure must be noticed at once.
 func (m *latenessMeter) recordTimer(dueAt time.Time) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
 	now := time.Now()
 	lateness := now.Sub(dueAt)
 	repeated := min(lateness, m.earlier.getValue(dueAt))

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -44,4 +45,33 @@ func TestHostDelaySpacesTheDialsOfARound(t *testing.T) {
 		dialCount, _ := cluster.countRequests(1)
 		require.Zero(t, dialCount)
 	})
+}
+
+func TestRoundPassesSilentNodesDuringAHostDelay(t *testing.T) {
+	for _, mode := range []nodeMode{modePaused, modeDropping} {
+		isolateHostDelay(t)
+		synctest.Test(t, func(t *testing.T) {
+			const starvationDuration = time.Minute
+			cluster := newFakeCluster(t, 120)
+			cluster.setMode(24, mode)
+			go func() {
+				for start := time.Now(); time.Since(start) < starvationDuration && sleepFor(t.Context(), 50*time.Millisecond) == nil; {
+					hostDelay.Store(&decayingDelay{maxHostDelay, time.Now()})
+				}
+			}()
+			require.Less(t, commitText(t, cluster.startPublisher(PublisherOptions{}), "a"), 3*roundTimeout)
+		})
+	}
+}
+
+// It needs the race detector to fail.
+func TestLatenessMeterTakesConcurrentTimers(t *testing.T) {
+	isolateHostDelay(t)
+	var meter latenessMeter
+	var timers sync.WaitGroup
+	for range 2 {
+		timers.Go(func() { meter.recordTimer(time.Now().Add(-time.Second)) })
+	}
+	timers.Wait()
+	require.GreaterOrEqual(t, meter.earlier.peak, time.Second)
 }

@@ -53,7 +53,7 @@ type staggeredDial struct {
 	// handshakeDeadline is when the latest handshake counts as stalled.
 	handshakeDeadline time.Time
 	timer             *time.Timer
-	// expiry ends the round at expiresAt, or later if the first node to connect needs that.
+	// expiry ends the round at expiresAt.
 	expiry      *time.Timer
 	expiresAt   time.Time
 	results     chan dialResult
@@ -93,9 +93,11 @@ func (d *staggeredDial) run(parent context.Context) (winner *link, err error) {
 			}
 		case dueAt := <-d.timer.C:
 			d.connector.lateness.recordTimer(dueAt)
-			if d.timer.Reset(stagger); time.Since(advancedAt) >= getHostDelay() {
+			if d.timer.Reset(stagger); time.Since(advancedAt) >= min(getHostDelay(), roundTimeout/2) {
 				advancedAt = time.Now()
 				d.skipAhead(ctx)
+			} else { // The next round would start at the same silent endpoints.
+				d.extendRound(d.expiresAt.Add(stagger + time.Since(dueAt)))
 			}
 		case <-redials.C:
 			if !d.hasConnected[0] && time.Since(redialedAt) >= getHostDelay() {
@@ -109,6 +111,14 @@ func (d *staggeredDial) run(parent context.Context) (winner *link, err error) {
 		return d.avoidedLink, nil
 	}
 	return nil, cmp.Or(context.Cause(parent), d.handshakeError, d.dialError, fmt.Errorf("none of %d addresses answered within %v", len(d.endpoints), roundTimeout))
+}
+
+// extendRound lets the round last until deadline at least.
+func (d *staggeredDial) extendRound(deadline time.Time) {
+	if deadline.After(d.expiresAt) {
+		d.expiresAt = deadline
+		d.expiry.Reset(time.Until(deadline))
+	}
 }
 
 // handleResult reports whether the link of result has won.
@@ -188,8 +198,8 @@ func (d *staggeredDial) startHandshake(ctx context.Context, result dialResult) {
 		d.startDial(ctx, 0)
 	}
 	isExclusive := d.handshakeCount == 0 && d.avoidedRegion == "" && delay == 0
-	if deadline := time.Now().Add(link.getHandshakeTimeout()); len(d.hasConnected) == 0 && deadline.After(d.expiresAt) {
-		d.expiry.Reset(time.Until(deadline))
+	if len(d.hasConnected) == 0 {
+		d.extendRound(time.Now().Add(link.getHandshakeTimeout()))
 	}
 	d.hasConnected[result.index] = true
 	d.handshakeCount++
