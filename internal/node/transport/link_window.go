@@ -8,6 +8,8 @@ const (
 	lossGain, minShrinkFactor = 4, 0.7
 	// minWindowGrowthBytes per round trip lets the links of one bottleneck converge to equal shares.
 	minWindowGrowthBytes = 3000
+	// A round trip is constant if it varies by at most maxRouteJitter in constantSampleCount samples.
+	maxRouteJitter, constantSampleCount = maxQueueDelay / 5, 5
 )
 
 // linkWindow limits the bytes in flight on all connections of a link after the queue of its path has overflowed.
@@ -19,6 +21,18 @@ type linkWindow struct {
 	// peakBytes is the most that was in flight since the last sample.
 	peakBytes  int
 	shrinkTime time.Time
+	// The last constantCount samples were within maxRouteJitter of constantRoundTrip, with this range of peakBytes.
+	constantRoundTrip                         time.Duration
+	constantCount, minPeakBytes, maxPeakBytes int
+}
+
+// recordRoundTrip reports whether roundTrip stayed constant while the bytes in flight varied. A queue would not.
+func (w *linkWindow) recordRoundTrip(roundTrip time.Duration) (isConstant bool) {
+	if w.constantCount++; (roundTrip - w.constantRoundTrip).Abs() > maxRouteJitter {
+		w.constantRoundTrip, w.constantCount, w.minPeakBytes, w.maxPeakBytes = roundTrip, 1, w.peakBytes, w.peakBytes
+	}
+	w.minPeakBytes, w.maxPeakBytes = min(w.minPeakBytes, w.peakBytes), max(w.maxPeakBytes, w.peakBytes)
+	return w.constantCount >= constantSampleCount && w.maxPeakBytes > w.minPeakBytes*5/4
 }
 
 func (w *linkWindow) isActive() bool { return w.sizeBytes > 0 }

@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"cmp"
 	"testing"
 	"time"
 
@@ -50,4 +51,18 @@ func TestOnlyARecentOverflowLimitsALink(t *testing.T) {
 	require.True(t, l.window.isActive(), "after an overflow")
 	addSample(0, 0, 2*congestionMemory)
 	require.False(t, l.window.isActive(), "after congestionMemory")
+}
+
+func TestLongerRouteLimitsNoLink(t *testing.T) {
+	for _, lostCount := range []uint32{0, 15, 50} {
+		l := newModelLimiter()
+		for index := range 100 {
+			l.window.takeFreeBytes(cmp.Or(l.window.sizeBytes, 1000*modelPacketBytes))
+			if l.recordPackets(1000, lostCount); index < 3 { // The retransmissions after an outage.
+				l.recordPackets(0, 500)
+			}
+			l.addSample([]time.Duration{modelRoundTrip + time.Duration(30+index%3)*time.Millisecond}, l.sampleTime.Add(modelRoundTrip))
+			require.False(t, index >= 5 && l.window.isActive(), "lostCount=%d index=%d", lostCount, index)
+		}
+	}
 }

@@ -86,9 +86,12 @@ func (l *stripeLimiter) addSample(roundTrips []time.Duration, now time.Time) {
 		lossRate = maxQueuedLossRate
 	}
 	hasOverflow := l.lostPackets >= max(minLostPackets, lossRate*l.sentPackets) && len(roundTrips) > 0
-	if hasOverflow && l.isSaturated && l.usesBBR {
+	switch {
+	case len(roundTrips) > 0 && l.window.recordRoundTrip(l.roundTrip) && l.isSaturated && l.lostPackets < 2*maxLossRate*l.sentPackets:
+		l.window.sizeBytes = 0 // It would lower neither the delay of a longer route nor random loss.
+	case hasOverflow && l.isSaturated && l.usesBBR:
 		l.window.recordOverflow(l.lostPackets/l.sentPackets, l.roundTrip, now)
-	} else {
+	default:
 		l.window.recordDelivery(l.isSaturated || hasOverflow, now)
 	}
 	if hasOverflow {
