@@ -79,3 +79,19 @@ func TestOnlyNewInputAfterAMissedEndStartsTheNextBroadcast(t *testing.T) {
 		})
 	}
 }
+
+func TestNewInputAfterAMissedReplacementStartsNoSession(t *testing.T) {
+	runWithFakeCluster(t, 1, func(t *testing.T, cluster *fakeCluster) {
+		publisher, err := NewPublisher(cluster.getConfig(), "news", PublisherOptions{})
+		require.NoError(t, err)
+		publisher.ExpectContinuousInput()
+		commitText(t, publisher, "a")
+		cluster.setMode(1, modeRefusing)
+		time.Sleep(time.Minute)
+		cluster.runLocked(func() { cluster.session++ })
+		require.NoError(t, publisher.WriteChunk(t.Context(), []byte("b"), 0, protocol.FlagDiscontinuity))
+		cluster.setMode(1, modeLive)
+		require.Equal(t, protocol.CodeSessionReplaced, protocol.GetCode(errors.Join(publisher.End(t.Context()), publisher.Close())))
+		require.Equal(t, "a", cluster.readLog())
+	})
+}
