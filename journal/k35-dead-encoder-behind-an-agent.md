@@ -13,9 +13,9 @@ stream over again. Meanwhile it reads the record twice a second, since no fence 
 |---|---|
 | `baton publish` with `--listen` or MPEG-TS, and `client/mpegts` | When it says so in a `Report` or `Hello`, after 6 s with no input and nothing unacked |
 | Direct RTMP or SRT | After 6 s without a chunk |
-| Any WebSocket | After 6 s without a byte, if events are on. Otherwise a rejoin or the timeout of 10 s comes soon enough. |
+| Any WebSocket | After 7 s ([K862](k862-long-drop-takes-an-epoch.md)) without a byte, if events are on. Otherwise a rejoin or the timeout of 10 s comes soon enough. |
 
-The event came after 6.1 to 6.3 s in each case, and none after a gap of 2 s. Before a broadcast's first byte the segment stays open, or a
+The event came 0.1 to 0.3 s after that in each case, and none after a gap of 2 s. Before a broadcast's first byte the segment stays open, or a
 waiting follower would get a timeout. The status then says `disconnected`, and the live list omits the stream.
 
 **Rejected.**

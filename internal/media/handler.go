@@ -23,7 +23,7 @@ import (
 
 const (
 	// IdleTimeout disconnects an encoder that sends nothing. A reconnect does not wait for it.
-	IdleTimeout = 30 * time.Second
+	IdleTimeout = protocol.EncoderIdleTimeout
 	// shutdownTimeout lets an encoder that stops together with a listener deliver its last frames.
 	shutdownTimeout = 2 * time.Second
 )

@@ -5,6 +5,7 @@ import (
 
 	"github.com/stretchr/testify/assert"
 
+	"github.com/covey-live/baton/internal/testkit/knownissue"
 	"github.com/covey-live/baton/internal/testkit/sim"
 )
 
@@ -103,4 +104,45 @@ func TestRetriedTakeoverOfASuspendedOwnerAcksWhatItRecovers(t *testing.T) {
 		await b => acked=200
 		finish b => ended
 	`)
+}
+
+// suspendedDirectOwner is suspendedOwner for a direct encoder. The timeout of a broadcast is 60 s.
+const suspendedDirectOwner = `
+	connect b kind=direct => resumed=0
+	append b => acked=100
+	events within=8s => [started@0 interrupted@100]
+`
+
+func TestCloseOfAnIdleDirectEncoderIsRecorded(t *testing.T) {
+	runEventScript(t, suspendedDirectOwner+`
+		run 15s
+		disconnect b
+		run 1s
+		connections => b:closed
+	`)
+}
+
+func TestIdleDirectEncoderTimesOutWithoutItsNode(t *testing.T) {
+	runEventScript(t, suspendedDirectOwner+`
+		crash b
+		events within=120s => [started@0 interrupted@100 ended@100]
+	`)
+}
+
+func runLinkDrop(t *testing.T, duration string) {
+	t.Helper()
+	runEventScript(t, `
+		connect b kind=websocket => resumed=0
+		append b => acked=100
+		run `+duration+`
+		append b => acked=200
+		connections => b:
+	`)
+}
+
+func TestDropOfUnder7SecondsNeedsNoTakeover(t *testing.T) { runLinkDrop(t, "6500ms") }
+
+func TestKnownIssueDropOf9SecondsNeedsATakeoverWithWebhooks(t *testing.T) {
+	knownissue.ExpectFailure(t, "K862", "b:timeout b:")
+	runLinkDrop(t, "9s")
 }
