@@ -15,6 +15,10 @@ type disconnection struct {
 	end            protocol.Offset
 }
 
+func identifyDisconnection(latest record.Record) disconnection {
+	return disconnection{latest.GetHistory().PublisherEpoch, latest.SealedEnd}
+}
+
 // isAwaitingReconnect reports a stream that ends unless a publisher connects in time.
 func isAwaitingReconnect(latest record.Record) bool {
 	return latest.Exists() && latest.Open == nil && !latest.HasEnded()
@@ -28,11 +32,14 @@ func needsStartTime(latest record.Record) bool {
 // trackReconnectWindow returns the time until the stream of latest ends. It counts on the local
 // monotonic clock, so a wrong calendar time never ends a stream early.
 func (s *Service) trackReconnectWindow(task *streamTask, latest record.Record) time.Duration {
-	if current := (disconnection{latest.GetHistory().PublisherEpoch, latest.SealedEnd}); task.disconnection != current {
+	if current := identifyDisconnection(latest); task.disconnection != current {
 		task.disconnection, task.disconnectedAt = current, s.env.Now()
 	}
-	window := min(cmp.Or(latest.Attributes.ReconnectWindow, never), s.options.BroadcastTimeout)
-	return max(window-(s.env.Now()-task.disconnectedAt), 0)
+	return max(s.getReconnectWindow(latest)-(s.env.Now()-task.disconnectedAt), 0)
+}
+
+func (s *Service) getReconnectWindow(latest record.Record) time.Duration {
+	return min(cmp.Or(latest.Attributes.ReconnectWindow, never), s.options.BroadcastTimeout, never)
 }
 
 // checkReconnectWindow reports whether the stream must end now, or else schedules that inspection.
@@ -48,15 +55,20 @@ func (i *inspection) checkReconnectWindow() (hasElapsed bool) {
 	return remaining == 0
 }
 
-// enforceReconnectWindow keeps the session of a publisher that may have a spool.
 func (i *inspection) enforceReconnectWindow(done func(error)) {
-	switch {
-	case !i.checkReconnectWindow():
+	if !i.checkReconnectWindow() {
 		done(nil)
-	case i.latest.Attributes.ReconnectWindow > 0:
-		i.node.Ingest.EndStreamIfUnchanged(i.stream, i.latest.Revision, done)
-	default:
-		i.node.Ingest.TimeOutStream(i.stream, i.latest.Revision, done)
+		return
+	}
+	i.endDisconnectedStream(i.stream, i.latest, done)
+}
+
+// endDisconnectedStream keeps the session of a publisher that may have a spool. Any later record refuses it.
+func (s *Service) endDisconnectedStream(stream string, latest record.Record, done func(error)) {
+	if latest.Attributes.ReconnectWindow > 0 {
+		s.node.Ingest.EndStreamIfUnchanged(stream, latest.Revision, done)
+	} else {
+		s.node.Ingest.TimeOutStream(stream, latest.Revision, done)
 	}
 }
 

@@ -29,6 +29,7 @@ func (s *Service) handleAccept(stored lease.StoredRegister) {
 		report.From, report.Revision, report.NeedsQuorum = sealed.Start, latest.Revision, true
 	} else {
 		report = s.newRecordReport(stored.Stream, *stored.Record)
+		s.updateFallbackTimeout(stored.Stream, *stored.Record)
 	}
 	s.reportStream(report)
 	if task, found := s.tasks.Get(stored.Stream); found && stored.Record != nil && isAwaitingReconnect(*stored.Record) {

@@ -1,0 +1,58 @@
+package repair_test
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/covey-live/baton/internal/core/lease/record"
+	"github.com/covey-live/baton/internal/core/repair"
+	"github.com/covey-live/baton/internal/testkit/sim/world"
+)
+
+func TestBroadcastTimesOutWithoutItsCoordinator(t *testing.T) {
+	for name, applyFault := range map[string]func(*testCluster, *world.Node){
+		"restart": func(_ *testCluster, coordinator *world.Node) { coordinator.Restart() },
+		"failing rounds": func(c *testCluster, coordinator *world.Node) {
+			c.Network.Filter = func(packet world.Packet) world.Action {
+				if packet.From.Node == coordinator.ID && strings.HasPrefix(fmt.Sprintf("%T", packet.Message), "*lease.prepare") {
+					return world.Drop
+				}
+				return world.Deliver
+			}
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := newCluster(t, withOptions(func(options *repair.Options) { options.BroadcastTimeout = 2 * time.Minute }))
+			c.openSegment(record.SessionAttributes{})()
+			c.RunFor(time.Minute)
+			applyFault(c, c.findCoordinator())
+			c.RunFor(c.options.Repair.BroadcastTimeout - time.Minute - time.Second)
+			require.False(t, c.readRecord().IsTimedOut)
+			c.RunFor(20 * time.Second)
+			c.Network.Filter = nil
+			require.True(t, c.readRecord().IsTimedOut)
+		})
+	}
+}
+
+func TestAcceptorThatMissedAReconnectDoesNotEndTheStream(t *testing.T) {
+	c := newCluster(t, withOptions(func(options *repair.Options) { options.BroadcastTimeout = time.Minute }))
+	c.openSegment(record.SessionAttributes{})()
+	c.RunFor(time.Second)
+	staleNode := c.Nodes[0].InitialMap.GetAcceptors(stream)[2]
+	c.Network.Filter = func(packet world.Packet) world.Action {
+		if packet.To == staleNode && fmt.Sprintf("%T", packet.Message) == "*lease.acceptRequest" {
+			return world.Drop
+		}
+		return world.Deliver
+	}
+	c.openSegment(record.SessionAttributes{})
+	expectedEpoch := c.readRecord().Revision.Epoch
+	c.RunFor(2 * time.Minute)
+	require.Equal(t, expectedEpoch, c.readRecord().Revision.Epoch)
+	require.NotNil(t, c.readRecord().Open)
+}
