@@ -13,7 +13,7 @@ could not start.
   768 MiB before it refuses appends, and the cluster's own writes stop there.
 - If they refuse, it drops the tail, provided that the other replicas are a recovery quorum: then it was never acked. If that evidence
   comes later, as when a replica returns, the next read repeats the takeover. It asks the replicas first, so a blocked stream writes no register.
-- A node keeps 8 MiB in a ballast file, which a start without space removes. Pebble's preallocation is skipped on a full disk.
+- A node keeps 8 MiB in a ballast file, which a start without space removes. Pebble's preallocation is [limited](k843-full-disk-skipped-preallocation.md) on a full disk.
 
 **Tests.** Those in `internal/core/repair/full_disk_test.go`, and `TestStoreOpensWithoutAnyFreeSpace`.
 

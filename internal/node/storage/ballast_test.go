@@ -1,6 +1,7 @@
 package storage
 
 import (
+	"math"
 	"sync"
 	"syscall"
 	"testing"
@@ -9,6 +10,8 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
+
+	"github.com/covey-live/baton/internal/core/env"
 )
 
 // boundedFS charges the databases' writes and all preallocations to availableBytes. A removal returns the latter.
@@ -57,6 +60,9 @@ type boundedFile struct {
 	path  string
 }
 
+// Fd returns an unused descriptor, because Pebble preallocates no file without one.
+func (boundedFile) Fd() uintptr { return math.MaxInt32 }
+
 func (f boundedFile) Preallocate(position, length int64) error {
 	return f.files.takeSpace(f.path, position+length, true)
 }
@@ -83,4 +89,24 @@ func TestStoreOpensWithoutAnyFreeSpace(t *testing.T) {
 			time.Sleep(2 * spacePollInterval)
 		}
 	})
+}
+
+func TestRegisterLogIsPreallocatedAfterAStartOnAFullDisk(t *testing.T) {
+	for _, availableBytes := range []uint64{0, maxReserveBytes} {
+		synctest.Test(t, func(t *testing.T) {
+			files := &boundedFS{faultFS: newFaultFS(), preallocatedBytes: map[string]int64{}}
+			require.NoError(t, openTestStore(t, files).Close())
+			files.setAvailableBytes(availableBytes)
+			store := openTestStore(t, files)
+			for index := range 3 {
+				if index == 2 { // Pebble preallocates a log at its second write.
+					files.setAvailableBytes(0)
+				}
+				result := store.startWrite(env.KeyValue{Key: "key", Value: []byte("value")})
+				time.Sleep(time.Minute)
+				require.Len(t, result, 1, "the write waits for space")
+				require.NoError(t, <-result)
+			}
+		})
+	}
 }

@@ -125,10 +125,13 @@ func (f failStopFile) Write(data []byte) (_ int, spaceErr error) {
 	return len(data), nil
 }
 
-// Preallocate is only a hint, which on a full disk would take the space that writes need.
+// Preallocate is only a hint. It lets a node vote after another program has taken all space, but on a full
+// disk it takes at most a quarter of the rest, which other writes need.
 func (f failStopFile) Preallocate(position, length int64) error {
-	if f.files.disk.isFull.Load() {
-		return nil
+	if disk := f.files.disk; disk.isFull.Load() {
+		if usage, err := disk.files.GetDiskUsage(disk.Directory); err != nil || uint64(length) > usage.AvailBytes/4 {
+			return nil
+		}
 	}
 	return f.File.Preallocate(position, length)
 }
