@@ -116,3 +116,14 @@ func TestSilentBulkLinkTakesOneTransferAtATime(t *testing.T) {
 		require.True(t, link.HasRoom(flow.PriorityBulk))
 	})
 }
+
+func TestNodeThatIsIsolatedDuringLateRepliesRefusesInTime(t *testing.T) {
+	c := startFiveSites(t, 100*time.Millisecond)
+	c.raiseRoundTrips(100*time.Millisecond, 1300*time.Millisecond)
+	c.RunFor(time.Second)
+	c.Network.Isolate(c.Nodes[0].ID)
+	c.RunFor(650 * time.Millisecond) // The last pongs arrive.
+	refused := c.offerStreams(c.Nodes[0], 1, time.Millisecond, 0)[0]
+	c.RunFor(2 * time.Second)
+	require.Equal(t, protocol.CodeNoQuorum, protocol.GetCode(refused.err))
+}

@@ -14,11 +14,12 @@ const (
 )
 
 // updateReplyMargin sets env.Env.ReplyMargin from the upper quartile of the delays of the peers' latest pongs, so
-// one slow peer changes nothing. A pong counts until its successor is overdue, so the margin ends with a partition.
-func (m *Monitor) updateReplyMargin() {
+// one slow peer changes nothing. A pong counts for pongTimeout, so the margin ends with a partition. Its age is
+// that at dueAt, because the next pong may wait behind a late tick.
+func (m *Monitor) updateReplyMargin(dueAt time.Duration) {
 	var delays []time.Duration
 	for _, known := range m.peers {
-		if known.sampleCount > 0 && m.env.Now()-known.pongReceivedAt < pongTimeout+min(known.pongDelay, maxReplyMargin) {
+		if known.sampleCount > 0 && dueAt-known.pongReceivedAt < pongTimeout {
 			delays = append(delays, known.pongDelay)
 		}
 	}
