@@ -34,3 +34,25 @@ standby, which that release did not have; that was not traced. The full storm wa
 
 **The full storm** later ran on 32 cores, six times per version, at 721b948 and 815ddcf. 39bfb1f collapsed in three runs (p99 of 27 to 31 s).
 With the fix, four runs had 0.7 to 1.0 s, one 4.1 s and one 17.6 s. The slow runs of both versions were those in which the host withheld most CPU time.
+
+## The other causes
+
+On 20 cores, beside other jobs, ac7d09a collapsed in three of three runs, already while its streams started. Counters showed three loops.
+
+| Loop | Evidence | Fix |
+|---|---|---|
+| A client process that runs late takes its own delay for silence | 65,000 joins and 6,000 moves to standbys | Repeated lateness of its timers extends the timeouts that dial or move (client/host_delay.go). |
+| Lease rounds are retransmitted, time out and are retried once queues exceed 1 s | With only the first fix: 950,000 retransmissions, 188,000 timeouts, and no recovery at all | The delay of the peers' pongs extends the timeouts between nodes (`Env.ReplyMargin`). |
+| A new session repeats its Prepare every 200 ms to keep its precedence | From the code; not measured alone | It does so only if an earlier session can reconnect. |
+
+**Result:** ten of ten runs on 20 cores recover, with every resume within 2 s ([figures](../docs/benchmarks.md#recovery-from-overload)).
+The p99 ack delay is 1.2 to 4.0 s against 1.4 to 2.3 at 42c205a, so **"no worse than 42c205a" is missed** for that figure. It rises with the
+number of new sessions that saturated nodes refuse as `overloaded`. Beside other jobs, and before the third fix, runs recovered with a p99 of 12 s or more.
+
+**Rejected:** no standby connections (still collapsed); no admission control (2.3 s in one run); batches three times as long
+(1.5 and 1.9 s, but twice the steady ack delay on a busy host).
+
+**Tests:** flow/late_replies_test.go and the `TestHostDelay...` tests. `TestKnownIssueStormCollapsesOnTooFewCores` stays for hosts that lack the CPU time.
+
+**Cost:** A client process that keeps running late notices a real failure later, by eight times its lateness and at most 8 s.
+While most replies are late, a node does so by three times their delay and at most 4 s.

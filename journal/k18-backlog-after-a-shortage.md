@@ -1,19 +1,25 @@
-# K18: a backlog outlasts a general shortage (open)
+# K18: a backlog outlasted a general shortage
 
 **Found by:** a review of the project (by a model).
 
-**Symptom:** After all links between sites are nearly closed for 5 s, at 60% load, tens of megabytes stay unacked for
-minutes. CPU starvation and a pause of all nodes at 90% load have a like effect.
+**Symptom:** After all links between sites were nearly closed for 5 s, at 60% load, tens of megabytes stayed unacked for
+minutes. CPU starvation and a pause of all nodes at high load had a like effect.
 
-**One cause is fixed:** the sessions' bitrates [decayed](k19-bitrate-decay.md) during the cut. In the simulator, with
-links 88% full, the worst backlog 90 s later fell from a mean of 9.2 s to 1.3 s over ten seeds.
+**Cause:** BBR ignores loss, so backlogged links kept their bottleneck overflowing: a trace showed 15 to 35% of the packets lost, and a tenth of the
+bytes resent on other connections. Lost heartbeats caused takeovers, whose tail copies and repairs added to the backlog.
+A silent bulk link queued another window each second, and late commits lowered a session's measured [bitrate](k19-bitrate-decay.md).
+The CPU cases improved with the fixes of [K17](k17-redials-of-a-slow-owner.md).
 
-**On packets it remains,** and no gain could be shown: 40 s after the cut, 3 to 76 MB were unacked in five runs, against
-28 to 62 in four without that fix. Switching off segment moves, session moves, the stripes' growth or resends, the closing of
-stalled sessions, or the bitrate's measurement did not remove it, in one to three runs each. The host was busy, and equal
-binaries differed as much as the variants. Each cut closes all sessions with `no_quorum`, and the simulator has neither
-their reconnects nor TCP's recovery from loss.
+**Fix:** After loss with a queue, all connections of a link share one window (transport/link_window.go). A silent bulk link takes one piece
+at a time. A period with late commits is no measurement. Only the window was measured alone: 30 s after the cut, 21 to 57 MB were unacked against 38 to 144.
 
-The CPU cases were not rerun. [Fewer redials](k17-redials-of-a-slow-owner.md) should help them.
+**Rejected,** in five runs each without a clear gain: one connection per link, fewer connections after loss, later resends, no moves of sessions, a higher
+priority for backlogs, a larger share, and a smaller live window.
 
-**Tests:** `TestBacklogShrinksAfterACutOfAllLinks`, `TestKnownIssueBacklogOutlastsACutOfAllLinks`.
+**Result:** see the [figures](../docs/benchmarks.md#recovery-from-overload). In five of twelve runs more than 1 s of each stream was left 30 s after the cut, and in one after 42 s.
+Third copies precede a backlog, so the links are probably full meanwhile; that was not measured. Links without BBR get no window, and were not measured again.
+
+**Tests:** `TestBackloggedLinksStopOverflowingTheirBottleneck`, `TestLateCommitsLowerNoBitrate`, `TestSilentBulkLinkTakesOneTransferAtATime`.
+`TestKnownIssueBacklogOutlastsACutOfAllLinks` stays for the 30 s.
+
+**Cost:** For 10 s after an overflow, a link yields to other traffic as a loss-based one does.

@@ -1,11 +1,13 @@
-# K49: slow resumes in large storms (open)
+# K49: slow resumes in large storms, and the streams of a slow server (open)
 
 **Found by** earlier runs at scale: resumes took 3.8 s on 120 servers and 21 s on 180, and one slow server left its streams 10 s behind.
-Nothing was changed or measured for it.
 
-**One machine can show** that a storm loses and repeats nothing, and, in the simulator, that the protocol resumes within 2 s when
-computing is free. It can also show a slow server, with a CPU limit. A node under a quota now [sees its load](k25-library-assumptions.md).
+**The storm** does not reproduce in the simulator, where computing is free: with 180 nodes and 1,800 streams the worst ack delay is 0.9 s.
+`TestStormOn180NodesDelaysNoAckByTwoSeconds` runs it with fewer streams. The loops of [K17](k17-redials-of-a-slow-owner.md) would explain those times,
+but checking that takes one machine per node.
 
-**It cannot show** these times. With 120 nodes on 32 cores, each has a quarter of a core, and a fault makes all of them and their clients
-busy at once. A slow resume then measures the host, and a fast one with fewer streams says nothing about the full load. A test
-of either kind could not tell a fix from none, so there is none. That takes one machine per node.
+**The slow server** reproduces: `TestKnownIssueStreamsOfASlowServerFallBehind`. Its uplink carries the commit copies with 10% to spare. The streams
+stay about 4 s behind for a minute, while segment moves resend bytes. Then the repair of the missing third copies starts, commits fall to 85 to 95% of
+the input, and the backlog is 51 s after 4 minutes. With 25% to spare no stream falls behind.
+
+**No fix was tried.** Repair probably reads from the slow owner, where bulk traffic always keeps a tenth of the uplink. It should prefer the other copy.
