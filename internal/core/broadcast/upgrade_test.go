@@ -14,6 +14,7 @@ import (
 	"github.com/covey-live/baton/internal/core/lease"
 	"github.com/covey-live/baton/internal/core/lease/record"
 	"github.com/covey-live/baton/internal/core/segment"
+	"github.com/covey-live/baton/internal/testkit/knownissue"
 	"github.com/covey-live/baton/internal/testkit/sim/world"
 	"github.com/covey-live/baton/protocol"
 )
@@ -141,4 +142,14 @@ func (c *testCluster) restartAllNodes() {
 		node.Restart()
 	}
 	c.RunFor(5 * time.Second)
+}
+
+func TestKnownIssueBroadcastsOnAFirstReleaseNodeAreMerged(t *testing.T) {
+	knownissue.ExpectFailure(t, "K14", "should have 3 item(s), but has 2")
+	c := newCluster(t, 3, false)
+	c.publishBroadcast("news")
+	c.proposeWithoutHistory("news", 50)
+	c.proposeWithoutHistory("news", 50)
+	c.RunFor(time.Minute)
+	require.Len(t, c.listAllPages(broadcast.Query{}), 3)
 }

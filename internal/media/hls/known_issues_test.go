@@ -44,3 +44,10 @@ func TestKnownIssueHeldAudioOverlapsTheSilence(t *testing.T) {
 	require.NoError(t, err)
 	requireAscendingDecodeTimes(t, log)
 }
+
+func TestKnownIssueLastSegmentOfOneFrameLacksItsDuration(t *testing.T) {
+	knownissue.ExpectFailure(t, "K821", "actual  : 1ms")
+	segments := listSegments(t, NewService(new(memoryLog).apply("D.|KE")), Replay)
+	require.Len(t, segments, 2)
+	require.Equal(t, frameDuration, segments[1].Duration)
+}

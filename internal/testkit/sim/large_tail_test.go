@@ -146,17 +146,20 @@ func TestSlowCopyOfATailIsOvertaken(t *testing.T) {
 }
 
 func TestSlowCopiesOfALongTailAreOvertaken(t *testing.T) {
-	for _, slowSites := range [][]string{{"d"}, {"d", "c"}} {
-		state := startLargeTail()
-		state.Network.Latency = world.DefaultLatency
-		for _, site := range slowSites {
-			state.Network.SetBandwidth("a/1", topology.NodeID(site+"/1"), 500_000)
-			state.continueScript("connect " + site + " wait=2s => pending\ndisconnect " + site)
-		}
-		require.NoError(t, recoverViolation(func() {
-			state.continueScript("connect e wait=5s" + resumeLargeTail + "\nrun 20s\nappend e => acked=50331748")
-		}), "slow sites %v", slowSites)
+	requireResumeDespiteSlowCopies(t, "d")
+	requireResumeDespiteSlowCopies(t, "d", "c")
+}
+
+func requireResumeDespiteSlowCopies(t *testing.T, slowSites ...string) {
+	state := startLargeTail()
+	state.Network.Latency = world.DefaultLatency
+	for _, site := range slowSites {
+		state.Network.SetBandwidth("a/1", topology.NodeID(site+"/1"), 500_000)
+		state.continueScript("connect " + site + " wait=2s => pending\ndisconnect " + site)
 	}
+	require.NoError(t, recoverViolation(func() {
+		state.continueScript("connect e wait=5s" + resumeLargeTail + "\nrun 20s\nappend e => acked=50331748")
+	}), "slow sites %v", slowSites)
 }
 
 func TestLatePageOfATailCounts(t *testing.T) {
