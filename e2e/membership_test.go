@@ -232,3 +232,14 @@ func TestBadMembershipRequestsChangeNothing(t *testing.T) {
 	c.startAddition(c.Nodes, "a", "--directory", t.TempDir()).requireFailure("'baton init' created")
 	c.waitForMembership(c.Nodes[0], func(progress membership.Progress) bool { return progress.MapVersion == 1 })
 }
+
+func TestReadinessOfARemovedNodeNamesTheRemoval(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, withSites("abcd", ""))
+	c.startClient(c.Nodes[:3], "cluster", "remove", "d/1").requireSuccess()
+	waitUntil(t, "/readyz of d/1 names the removal", func() bool {
+		code, body := c.sendRequest(c.Nodes[3], http.MethodGet, "/readyz")
+		require.Equal(t, http.StatusServiceUnavailable, code)
+		return strings.Contains(string(body), "removed")
+	})
+}

@@ -31,6 +31,9 @@ func (s *Server) findReadinessError() error {
 	switch status := s.Engine.Lease.GetStatus(); {
 	case !isMember:
 		return protocol.Errorf(protocol.CodeUnavailable, "node %s is not in the cluster map: add it with 'baton cluster add'", self)
+	case member.State == topology.NodeDraining && member.IsLeaving && !s.canReachQuorum():
+		// Its removal disconnects the node before it gets that map, so it cannot tell the removal from a partition.
+		return protocol.Errorf(protocol.CodeDraining, "node %s was removed, or lost its quorum during its removal: run 'baton cluster status' against another node", self)
 	case member.State == topology.NodeDraining || s.Engine.Peers.GetStatus(self).IsDraining:
 		return protocol.Errorf(protocol.CodeDraining, "node %s is draining", self)
 	case s.Engine.Env.Topology.Map().IsLost(self):
