@@ -29,4 +29,5 @@ limit. The source times their pages, and lets only the copy continue that is exp
 | 20 MiB, 4 Mbit/s | 43, 43 | 43, 61 | 43, 62 |
 | 20 MiB, 12 Mbit/s | 15, 15 | 15, 19 | 15, 30 |
 
-**Limit.** A fourth node still waits behind three slow ones.
+**Limit.** A fourth node still waits behind three slow ones (`TestKnownIssueThreeSlowCopiesOfATailDelayAResume`). Admitting more was not built:
+if the source is the slow one, each further node delays the copy by a page, 17 s at 1 Mbit/s.

@@ -31,6 +31,7 @@ node served 13 of the 24 streams; about half of the shards have a quorum. The ru
 - Earlier releases do not count toward that third (K831, found by an independent tester, a model). With one of three two-node sites upgraded, one down, and an acceptor of the list
   rebooted in the third, the upgraded nodes closed their publishers' connections after 30 s. In an upgraded cluster, 13 to 15 of 24 continued. Those releases cannot
   report their copy, so only a suspension of R3 would avoid it, and that would accept revoked tokens.
+  `TestKnownIssueOutageAndRebootDuringAnUpgradeInvalidateTokens` shows it.
 
 **Limits.** An earlier release confirms a revocation without R1. A node that reboots needs the list's quorum if too few others have kept running.
 A witness that missed a boot of this release, with the disk then rolled back to match it, lets an old copy count.

@@ -26,4 +26,8 @@ A drain that ends once fewer than two other sites are usable was built, and reje
 node's quorum. With an RTMP encoder on that node, and its SIGTERM 11 s after the first, 373 of 500 frames were stored, against all 500
 with the wait. Two variants, in which the encoder sent the rest at once just before that SIGTERM, lost nothing either way.
 
+Ending the wait once all received input is committed was not built, because waiting helps then too: the third site may return. With a chunk
+every 200 ms, each acked before the next, that site started 6 s after the SIGTERM. In three runs the drain ended after 7.1 to 7.7 s, and no ack
+took over 0.18 s. An earlier exit would have left no quorum until that start.
+
 **Test.** `TestKnownIssueDrainTimesOutWithTwoOfThreeSites`.

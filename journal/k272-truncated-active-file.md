@@ -21,6 +21,7 @@ A file that has shrunk is closed and scanned, and exactly its lost records are r
 Marking the whole file as damaged was rejected: its intact records may be last copies.
 
 **Limit.** A truncation in the microseconds before a preallocation, or before a write that exactly fills one, leaves no trace in the size. Like other
-zeroed blocks, that loss is found by a read or by the scrubber.
+zeroed blocks, that loss is found by a read or by the scrubber (`TestKnownIssueTruncationDuringAPreallocationIsFoundOnlyByARead`).
+`TestKnownIssueCountOmitsALaggingThirdCopy` shows [the count's other omission](k42-counts-and-live-list.md).
 
 **Cost.** Two `stat` calls per batch.

@@ -18,4 +18,5 @@ Baton's bytes and playlists are not the cause. These are joins of a minimal live
 **Fix.** The page calls `play()`. 11 of 33 page loads had a failed join before, and 0 of 59 after. Rejected: delaying segments, which costs every viewer and
 only makes the race less likely. Another page that uses Chromium's own player needs the same call; docs/http-api.md says so.
 
-**Test.** `TestBrowserStatusPageRequestsPlaybackBeforeThePlaylistLoads` checks the precondition, because the race itself is not deterministic. **Cost:** none.
+**Test.** `TestBrowserStatusPageRequestsPlaybackBeforeThePlaylistLoads` checks the precondition, because the race itself is not deterministic.
+`TestKnownIssueAutoplayFailsALiveJoinInChromiumsOwnPlayer` shows it on a page without the call: 7 of 20 joins failed. **Cost:** none.

@@ -11,7 +11,7 @@ version would have taken the step from the keyframe if an older replica sent the
 **Not a bug.** With B-frames at 1 Hz, the audio ends 1.3 s after the last decode interval. That segment has 3.6 s of audio, and is listed with 3.3 s.
 
 **Remaining.** One frame that starts both a log segment and the last HLS segment of its timeline keeps 1 ms, because its duration must not change when retention removes
-the chunk before it. So does a timeline of one frame.
+the chunk before it (`TestKnownIssueLastSegmentOfOneFrameLacksItsDuration`). So does a timeline of one frame.
 
 **Tests.** `TestLastSegmentOfATimelineIncludesTheDurationOfItsLastFrame`, `TestMarksOfAnEarlierReleaseDoNotLengthenTheLastSegment`, `TestTrimKeepsTheDurationOfASegmentWithOneFrame`.
 

@@ -22,7 +22,7 @@ const (
 
 func TestMain(m *testing.M) { testenv.RunMain(m) }
 
-// buildFirstRelease skips the test in a checkout that lacks that commit.
+// buildFirstRelease returns an executable that lies beside its sources. It skips the test in a checkout that lacks that commit.
 func buildFirstRelease(t *testing.T) string {
 	directory := t.TempDir()
 	script := `git -C ../.. archive 42c205a | tar -x -C "$1" && go build -C "$1" -buildvcs=false ./cmd/baton`
