@@ -49,6 +49,7 @@ On 20 cores, beside other jobs, ac7d09a collapsed in three of three runs, alread
 The p99 ack delay is 1.2 to 4.0 s against 1.4 to 2.3 at 42c205a, so **"no worse than 42c205a" is missed** for that figure. It rises with the
 number of new sessions that saturated nodes refuse as `overloaded`. Beside other jobs, and before the third fix, runs recovered with a p99 of 12 s or more.
 Three runs of a later commit on another machine recovered too, but with a p99 of 5 to 14 s and resumes of up to 12 s.
+On a third, which withheld CPU time, the commit of the ten runs had 29 s and the later one 5 s, so the host decides that difference.
 
 **Rejected:** no standby connections (still collapsed); no admission control (2.3 s in one run); batches three times as long
 (1.5 and 1.9 s, but twice the steady ack delay on a busy host).
