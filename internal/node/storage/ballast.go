@@ -3,6 +3,7 @@ package storage
 import (
 	"errors"
 	"io/fs"
+	"strconv"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
@@ -12,6 +13,10 @@ const (
 	ballastName = "ballast"
 	// ballastBytes holds what opening both databases writes: their manifests, and about one memtable of each.
 	ballastBytes = 8 << 20
+	// inodeBallastName is a directory of empty files, which is removed and restored with the ballast.
+	inodeBallastName = "ballast-inodes"
+	// ballastInodeCount covers, twice, the new manifest, marker, options, log and tables of both databases.
+	ballastInodeCount = 32
 )
 
 // releaseBallast removes the ballast if the databases may not open otherwise.
@@ -23,12 +28,13 @@ func (d *disk) releaseBallast() error {
 	d.isFull.Store(true)
 	d.Logger.Warn("starting with the space of the ballast file", "available_bytes", usage.AvailBytes)
 	// ext4 reuses the blocks only once the removal is synced.
-	return errors.Join(ignoreError(d.files.Remove(d.getPath(ballastName)), fs.ErrNotExist), d.syncDirectory(d.Directory))
+	return errors.Join(ignoreError(d.files.Remove(d.getPath(ballastName)), fs.ErrNotExist),
+		d.files.RemoveAll(d.getPath(inodeBallastName)), d.syncDirectory(d.Directory))
 }
 
 // allocateBallast reports whether it need not be called again. It never makes the disk full.
 func (d *disk) allocateBallast() (isDone bool) {
-	if d.headroomBytes.Load() < 2*ballastBytes {
+	if d.headroomBytes.Load() < 2*ballastBytes || d.createInodeBallast() != nil {
 		return false
 	}
 	file, err := d.files.OpenReadWrite(d.getPath(ballastName), vfs.WriteCategoryUnspecified)
@@ -36,4 +42,16 @@ func (d *disk) allocateBallast() (isDone bool) {
 		return false
 	}
 	return errors.Join(ignoreError(file.Preallocate(0, ballastBytes), errors.ErrUnsupported), file.Close()) == nil
+}
+
+func (d *disk) createInodeBallast() error {
+	directory := d.getPath(inodeBallastName)
+	err := d.files.MkdirAll(directory, 0o700)
+	for index := 0; err == nil && index < ballastInodeCount; index++ {
+		var file vfs.File
+		if file, err = d.files.OpenReadWrite(d.files.PathJoin(directory, strconv.Itoa(index)), vfs.WriteCategoryUnspecified); err == nil {
+			err = file.Close()
+		}
+	}
+	return err
 }

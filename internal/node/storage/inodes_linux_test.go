@@ -10,8 +10,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
-
-	"github.com/covey-live/baton/internal/testkit/knownissue"
 )
 
 func TestOnlyAFilesystemWithAnInodeLimitLacksInodes(t *testing.T) {
@@ -38,6 +36,10 @@ func runWithoutInodes(t *testing.T, test func(store *testStore, config Config, f
 	}
 	config := Config{Directory: filepath.Join(directory, "data"), BufferedIO: true}
 	store := openConfiguredStore(t, realFiles, config, testLimits)
+	require.Eventually(t, func() bool {
+		_, err := os.Stat(filepath.Join(config.Directory, ballastName))
+		return err == nil
+	}, time.Minute, 10*time.Millisecond)
 	fillerDirectory := filepath.Join(directory, "filler")
 	var err error
 	for index := 0; err == nil; index++ {
@@ -47,11 +49,11 @@ func runWithoutInodes(t *testing.T, test func(store *testStore, config Config, f
 	test(store, config, fillerDirectory)
 }
 
-func TestKnownIssueStoreDoesNotOpenWithoutInodes(t *testing.T) {
-	knownissue.ReportOutcome(t, "K851") // It is deterministic, but needs user namespaces.
+func TestStoreOpensWithoutInodes(t *testing.T) {
+	t.Parallel()
 	runWithoutInodes(t, func(store *testStore, config Config, _ string) {
 		require.NoError(t, store.Close())
-		openConfiguredStore(t, realFiles, config, testLimits)
+		require.True(t, openConfiguredStore(t, realFiles, config, testLimits).Chunks().GetHealth().Full)
 	})
 }
 
