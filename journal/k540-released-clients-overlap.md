@@ -1,17 +1,18 @@
-# K540: sessions of released clients overlap in date (partly open)
+# K540: sessions of released clients overlap in date (open)
 
 **Found by** an independent tester (a model), as a cost of [K461](k461-late-anchor-spreads.md). A session starts with a burst of 1.8 s of media, and the next follows its end at once.
-They overlapped by 1.5 to 1.7 s with the client of 42c205a, and with that of 39bfb1f if it was connected for under 1 s.
 
-**Cause.** Those clients send no report, so the node took every lead for a late anchor, which must not delay the next session.
+| Client | Overlap on nodes of 39bfb1f | Before K461 | Now |
+|---|---|---|---|
+| 42c205a | 1.5 to 1.7 s | 0 | 1.5 to 1.7 s |
+| 39bfb1f, connected for under 1 s | 1.6 s | 0 | 1.6 s |
+| 39bfb1f, connected for longer; current | 1.6 to 1.7 s | 0 | 0 |
 
-**Fix.** A live source that starts with a backlog continues in real time. A timeline that has arrived at over twice real time is therefore an upload, and delays
-its successor. So does one whose `Hello` has write times. The tester's six combinations of client and input now overlap by 0 s.
+**Cause.** The first release sends no report, and the second none in a connection's first second.
 
-**Tests.** `TestSessionStartsAfterTheDatesOfThePreviousOne`, again without a report, and `TestHelloWithWriteTimesDelaysTheNextSessionLikeAReport`.
+**Partial fix.** Write times in a `Hello` count like a report, which covers a short last connection after an outage.
+`TestHelloWithWriteTimesDelaysTheNextSessionLikeAReport` shows it.
 
-**Cost.** A live session without reports that is shorter than its initial backlog delays its successor by up to 2 s.
+**Why the rest is open.** A fast input and an unreported backlog give the node the same frames at the same times. Only the first may delay its successor.
 
-**Still open.** A session without reports whose burst is followed by a longer time of live input. That is K461's input, whose successor must keep its true start.
-Moving the first session back was rejected: it would change the documented start of every such session, whether or not another follows.
-`TestKnownIssueSessionOverlapsAPredecessorWithoutReports` shows it.
+**Test.** `TestKnownIssueSessionOverlapsAPredecessorWithoutReports`.

@@ -35,6 +35,24 @@ func TestCopiesStayUntilTheArchiveHasThem(t *testing.T) {
 	c.requireReadable(0)
 }
 
+func TestFormerCoordinatorExportsZeroDuringAnArchiveOutage(t *testing.T) {
+	for index := range 3 {
+		t.Run(fmt.Sprint(index), func(t *testing.T) {
+			c := newClusterWithMap(t, world.NewMap(3, 1, 1), withArchive(true))
+			c.store.IsUnavailable = true
+			c.RunFor(time.Minute)
+			c.Nodes[index].Crash()
+			c.RunFor(time.Minute)
+			c.publishSegments(1)
+			c.RunFor(time.Minute)
+			c.Nodes[index].Restart()
+			c.waitForCount(0)
+			c.waitForGauge(underReplicatedGauge, 0)
+			require.Zero(t, c.sumGauge("baton_uncounted_shards"))
+		})
+	}
+}
+
 func TestTwoVerifiedCopiesStayBesideASingleSiteArchive(t *testing.T) {
 	c := newCluster(t, withArchive(false))
 	sealed := c.publishSegments(3)

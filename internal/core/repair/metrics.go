@@ -43,7 +43,7 @@ func (s *Service) exportMetrics() {
 func (s *Service) exportBacklog() {
 	own, uncountedCount := s.describeBacklog(), 0
 	for _, counted := range own.Shards {
-		if !counted.IsComplete {
+		if !counted.IsComplete && s.findShardCoordinator(counted.Index) == s.env.Self { // A former coordinator may still have tasks.
 			uncountedCount++
 		}
 	}
