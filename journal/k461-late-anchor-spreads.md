@@ -7,4 +7,4 @@
 **Fix.** Only a publisher whose backlog is known, because it is direct or reports, can delay its successor. For any other, a burst from a backlog and one
 from a fast input have the same arrivals, so a true start and no overlap cannot both hold. The documented precedence of the later session applies.
 
-**Test.** `TestUnreportedBacklogDoesNotDelayTheNextSession`. **Cost.** Such sessions can overlap again, unless the first is an upload ([K540](k540-released-clients-overlap.md)).
+**Test.** `TestUnreportedBacklogDoesNotDelayTheNextSession`. **Cost.** Such sessions can overlap again ([K540](k540-released-clients-overlap.md)).

@@ -16,3 +16,6 @@
 **Why the rest is open.** A fast input and an unreported backlog give the node the same frames at the same times. Only the first may delay its successor.
 
 **Test.** `TestKnownIssueSessionOverlapsAPredecessorWithoutReports`.
+
+**Tried and undone.** A session that arrived at over twice real time delayed its successor. That removed the overlaps above, but caused [K900](k900-short-backlog-taken-for-an-upload.md).
+Moving the first session back was rejected: it would change the documented start of every such session, whether or not another follows.

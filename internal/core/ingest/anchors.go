@@ -42,8 +42,8 @@ type anchorTracker struct {
 	awaitsFrame bool
 	// followsSuspension is set if this connection has sealed the previous segment, so that no anchor is lost.
 	followsSuspension bool
-	// previous is the last chunk, with its arrival time. first is likewise the first of its timeline, if this connection had it.
-	first, previous record.Anchor
+	// previous is the last chunk, with its arrival time.
+	previous record.Anchor
 	// writeTimes are from the encoder, and ascending. None counts below minTime, the end of the previous session.
 	writeTimes []writeTime
 	minTime    int64
@@ -133,7 +133,6 @@ func (t *anchorTracker) addWriteTimes(base protocol.Offset, times []protocol.Wri
 func (t *anchorTracker) anchorAtWriteTime(arrival record.Anchor, fallback int64) {
 	// Without an anchor, the chunks since the acked offset are only those in flight when an owner was lost.
 	isFirstAnchor := t.current.Time == 0
-	t.first = arrival
 	for _, written := range t.writeTimes {
 		if isFirstAnchor && written.Offset < arrival.Offset || written.Offset == arrival.Offset { // T1: the encoder's age
 			fallback = written.Time
@@ -227,16 +226,10 @@ func (t *anchorTracker) reviseShifts(covering, arrival record.Anchor) {
 // getMediaEndTime returns the time before which no later timeline should start. If the backlog is unknown,
 // media that is ahead of its arrival may only have a late anchor, whose error must not spread.
 func (t *anchorTracker) getMediaEndTime() int64 {
-	if t.drift.isBacklogKnown || t.isUpload() || t.previous.Time == 0 { // T1: a late anchor delays no other
+	if t.drift.isBacklogKnown || t.previous.Time == 0 { // T1: a late anchor delays no other
 		return t.mediaEndTime
 	}
 	return min(t.mediaEndTime, t.previous.Time)
-}
-
-// isUpload reports whether the timeline has arrived at over twice real time. A live source that starts
-// with a backlog continues in real time.
-func (t *anchorTracker) isUpload() bool {
-	return t.first.Time != 0 && (t.previous.Timestamp-t.first.Timestamp).Milliseconds() > 2*(t.previous.Time-t.first.Time) // T1: an upload delays the next session
 }
 
 // endBurst anchors the last chunk of a publisher without timestamps.

@@ -38,5 +38,5 @@ func TestKnownIssueFastUploadIsDatedInTheFuture(t *testing.T) {
 
 func TestKnownIssueSessionOverlapsAPredecessorWithoutReports(t *testing.T) {
 	knownissue.ExpectFailure(t, "K540", overlapMessage)
-	startRecorder(startCluster(t, 1)).requireNoOverlapAfterABurst(3 * time.Second)
+	startRecorder(startCluster(t, 1)).requireNoOverlapAfterABurst(0)
 }

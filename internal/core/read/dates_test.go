@@ -59,20 +59,25 @@ func TestSleepShiftsNoDate(t *testing.T) {
 func TestSessionStartsAfterTheDatesOfThePreviousOne(t *testing.T) {
 	r := startRecorder(startCluster(t, 1))
 	r.sendsReports = true
+	r.sendReport()
 	r.requireNoOverlapAfterABurst(0)
 	r.recordFor(time.Minute, 10)
 	r.requireTimes(len(r.chunks)-300, 8)
 }
 
 func TestUnreportedBacklogDoesNotDelayTheNextSession(t *testing.T) {
-	r := startRecorder(startCluster(t, 1))
-	r.recordFor(1800*time.Millisecond, 0)
-	r.recordFor(3*time.Second, 10)
-	r.publisher.endStream()
-	r.beginSession()
-	r.connectTo("b/1")
-	r.recordFor(5*time.Second, 1)
-	r.requireTimes(r.sessionIndex+1, 1)
+	for _, connectedDuration := range []time.Duration{time.Second, 3 * time.Second} {
+		t.Run(connectedDuration.String(), func(t *testing.T) {
+			r := startRecorder(startCluster(t, 1))
+			r.recordFor(1800*time.Millisecond, 0)
+			r.recordFor(connectedDuration, 10)
+			r.publisher.endStream()
+			r.beginSession()
+			r.connectTo("b/1")
+			r.recordFor(5*time.Second, 1)
+			r.requireTimes(r.sessionIndex+1, 1)
+		})
+	}
 }
 
 func TestChunkHasItsTimeBeforeItsAnchorIsRecorded(t *testing.T) {

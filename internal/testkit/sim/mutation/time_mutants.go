@@ -42,11 +42,6 @@ var timeMutants = []Mutant{
 		Replacement: "true { // T1",
 	},
 	{
-		Name: "T1 an upload delays the next session", File: "core/ingest/anchors.go", Test: "core/read.TestSessionStartsAfterTheDatesOfThePreviousOne",
-		Original:    "t.first.Time) // T1",
-		Replacement: "t.first.Time) && false // T1",
-	},
-	{
 		Name: "T2 no backlog that grows", File: "core/ingest/drift.go", Test: "core/read.TestGrowingBacklogIsSealedWithItsTimes",
 		Original:    " && rise <= d.rule.maxRise: // T2",
 		Replacement: ": // T2",
