@@ -18,6 +18,10 @@ because a paused node accepts too.
 
 **Cost:** Up to 13 further SYNs or 3 further TLS handshakes, only for a client to which no node has named a standby.
 
+An independent tester (a model) confirmed the fix on packets, with nodes of 42c205a, which name no standby. Six of eight nodes, one
+region, were paused or lost their addresses. A reader's longest gap was 1.0 s with this client, 1.6 s with that of 39bfb1f, and 1.2 s
+with that of 42c205a (one run per fault).
+
 **Still open:** the ack delay in `cellular-churn.yaml`. With 30% of its streams, the median of the `reset` streams' worst
 delays was 402 ms at 42c205a, 967 at 39bfb1f, and 880 to 942 now. Without the burst of connections it was 892, and without
 any second connection 407. So striping a backlog is the cause; those links have no slow start for it to shorten. It stays,
