@@ -8,3 +8,7 @@
 those as `resumes_blocked_by_a_reboot`. Extending the fault to the end of the outage was rejected: it would exempt every other stream and rule too.
 
 **Test.** `TestOnlyARebootDuringAnOutageMayBlockAResume`. The recorded history now passes.
+
+**Review** by a second tester of fixes (a model). The refusals are right: the segment was on the paused and the erased node, so promise 5's quorum was missing. But the
+exemption was wider than that limit. It now also requires that every awaited node is down, that the stream has committed nothing since the reboot, and that the rebooted
+node is a replica of the segment, if a status lists that. It still exempts the same five `Hello`s of the recorded history.

@@ -116,22 +116,27 @@ func TestTimeLimitsApplyOnlyInNormalOperation(t *testing.T) {
 }
 
 func TestOnlyARebootDuringAnOutageMayBlockAResume(t *testing.T) {
-	for name, change := range map[string]func(outage, reboot *history.Fault, refusal *history.Failure){
-		"":                              func(_, _ *history.Fault, _ *history.Failure) {},
-		"only the process restarted":    func(_, reboot *history.Fault, _ *history.Failure) { reboot.Kind = "kill" },
-		"the reboot preceded it":        func(_, reboot *history.Fault, _ *history.Failure) { reboot.Interval = newInterval(1, 2) },
-		"the awaited node rebooted":     func(outage, reboot *history.Fault, _ *history.Failure) { reboot.Nodes = outage.Nodes },
-		"the outage has ended":          func(outage, _ *history.Fault, _ *history.Failure) { outage.End = toTime(10) },
-		"another node is down":          func(outage, _ *history.Fault, _ *history.Failure) { outage.Nodes = []string{"ist/1"} },
-		"the refusal awaits no replica": func(_, _ *history.Fault, refusal *history.Failure) { refusal.Message = "acceptors [mil/1]" },
+	const outage, reboot = 0, 1
+	for name, change := range map[string]func(*fixture){
+		"":                              func(*fixture) {},
+		"only the process restarted":    func(f *fixture) { f.Faults[reboot].Kind = "kill" },
+		"the reboot preceded it":        func(f *fixture) { f.Faults[outage].Start = toTime(12) },
+		"the awaited node rebooted":     func(f *fixture) { f.Faults[reboot].Nodes = f.Faults[outage].Nodes },
+		"the outage has ended":          func(f *fixture) { f.Faults[outage].End = toTime(10) },
+		"another node is down":          func(f *fixture) { f.Faults[outage].Nodes = []string{"ist/1"} },
+		"the refusal awaits no replica": func(f *fixture) { f.refused.Message = "acceptors [mil/1]" },
+		"a running node is awaited too": func(f *fixture) { f.refused.Message = "awaits the replicas [ist/1 mil/1] of segment 9.1" },
+		"no replica rebooted":           func(f *fixture) { f.Faults[reboot].Nodes = []string{"ist/1"} },
+		"a commit followed the reboot":  func(f *fixture) { f.Faults[reboot].End = toTime(5) },
 	} {
 		f := newFixture()
-		f.refused.Failure = history.Failure{Code: "no_quorum", Retryable: true, Message: "recovery awaits the replicas [mil/1]"}
+		f.refused.Failure = history.Failure{Code: "no_quorum", Retryable: true, Message: "awaits the replicas [mil/1] of segment 9.1"}
+		f.status.Reply.Segments = []history.Segment{{Epoch: 9, EndOffset: 500, Replicas: []string{"ams/1", "mil/1", "sto/1"}}}
 		f.Faults = []history.Fault{
-			{Interval: newInterval(4, 24), Kind: "pause", Nodes: []string{"mil/1"}, IsSiteOutage: true},
-			{Interval: newInterval(3, 6), Kind: "empty_disk", Nodes: []string{"sto/1"}, IsSiteOutage: true},
+			outage: {Interval: newInterval(4, 24), Kind: "pause", Nodes: []string{"mil/1"}, IsSiteOutage: true},
+			reboot: {Interval: newInterval(3, 10.5), Kind: "empty_disk", Nodes: []string{"sto/1"}, IsSiteOutage: true},
 		}
-		change(&f.Faults[0], &f.Faults[1], &f.refused.Failure)
+		change(f)
 		require.Equal(t, name == "", len(CheckHistory(f.History, true).Violations["resume_within_2s"]) == 0, name)
 	}
 }

@@ -2,7 +2,9 @@ package check
 
 import (
 	"cmp"
+	"regexp"
 	"slices"
+	"strconv"
 	"strings"
 	"time"
 
@@ -17,6 +19,9 @@ const (
 	// leaseLossWindow covers the 5 s of silence after which an owner loses its lease.
 	leaseLossWindow = 6 * time.Second
 )
+
+// blockedSegmentPattern captures the awaited replicas and the epoch of their segment.
+var blockedSegmentPattern = regexp.MustCompile(`awaits the replicas \[(.+)] of segment (\d+)\.`)
 
 // isNormalOperation reports whether time limits apply to node: at most one other site is down, and
 // the recording process ran on time.
@@ -64,19 +69,39 @@ func (s *stream) checkResumeTimes() {
 	}
 }
 
-// isBlockedByReboot reports a refusal that promise 5 allows: it awaits a replica whose outage continues, and another
-// node lost its witness or its disk during that outage. That node's readiness does not end the block.
+// isBlockedByReboot reports a refusal that promise 5 allows: it awaits only replicas whose outage continues, and another
+// replica lost its witness or its disk during that outage. That node's readiness does not end the block, but a later commit does.
 func (s *stream) isBlockedByReboot(a attempt, wait history.Interval) bool {
-	_, awaitedReplicas, _ := strings.Cut(a.Message, "awaits the replicas ")
-	isAwaited := func(node string) bool { return strings.Contains(awaitedReplicas, node) }
-	return a.Code == "no_quorum" && slices.ContainsFunc(s.record.Faults, func(outage history.Fault) bool {
-		isOtherReboot := func(fault history.Fault) bool {
+	match := blockedSegmentPattern.FindStringSubmatch(a.Message)
+	if a.Code != "no_quorum" || match == nil {
+		return false
+	}
+	return slices.ContainsFunc(s.record.Faults, func(outage history.Fault) bool {
+		isAvailable := func(node string) bool { return !slices.Contains(outage.Nodes, node) }
+		ackedOffset := s.acked.getOffset(wait.Start)
+		isOtherReplica := func(node string) bool { return isAvailable(node) && s.mayBeReplica(node, match[2], ackedOffset) }
+		isBlockingReboot := func(fault history.Fault) bool {
 			losesState := strings.HasSuffix(fault.Kind, "+no_witness") || fault.Kind == "empty_disk" || fault.Kind == "old_disk"
-			return losesState && fault.Overlaps(outage.Interval) && !slices.Equal(fault.Nodes, outage.Nodes)
+			return losesState && fault.Overlaps(outage.Interval) && slices.ContainsFunc(fault.Nodes, isOtherReplica) &&
+				s.acked.getOffset(fault.End+recoveryMargin) >= ackedOffset
 		}
 		return outage.Overlaps(history.Interval{Start: wait.Start - recoveryMargin, End: wait.End}) &&
-			slices.ContainsFunc(outage.Nodes, isAwaited) && slices.ContainsFunc(s.record.Faults, isOtherReboot)
+			!slices.ContainsFunc(strings.Fields(match[1]), isAvailable) && slices.ContainsFunc(s.record.Faults, isBlockingReboot)
 	})
+}
+
+// mayBeReplica is false if statuses list segments of epoch that reach offset, and none of them on node.
+// No status lists a segment that stayed empty, or that was deleted first.
+func (s *stream) mayBeReplica(node, epoch string, offset int64) bool {
+	var replicas []string
+	for _, request := range s.Requests {
+		for _, segment := range request.Reply.Segments {
+			if strconv.FormatInt(segment.Epoch, 10) == epoch && segment.EndOffset >= offset {
+				replicas = append(replicas, segment.Replicas...)
+			}
+		}
+	}
+	return len(replicas) == 0 || slices.Contains(replicas, node)
 }
 
 // checkLeaseLosses checks that readers, delayed Hellos and outdated requests do not disconnect a
