@@ -50,6 +50,7 @@ func (st *stream) restoreHistory(done func(record.Record, error)) {
 		if st.lacksHistory() && st.record.Revision == base.Revision {
 			if st.restoredRevision = base.Revision; logged.HasEnded() {
 				st.record.RestoreHistory(logged, 0)
+				st.record.History.IsStartUnknown = true // The log may lack a later end, so findLatestBroadcastOffset must not rely on logged.
 			}
 		}
 		st.restoreHistory(done)

@@ -12,6 +12,7 @@ import (
 	"github.com/covey-live/baton/internal/core/lease"
 	"github.com/covey-live/baton/internal/core/lease/record"
 	"github.com/covey-live/baton/internal/core/read"
+	"github.com/covey-live/baton/internal/testkit/knownissue"
 	"github.com/covey-live/baton/internal/testkit/sim/world"
 	"github.com/covey-live/baton/protocol"
 )
@@ -219,4 +220,57 @@ func TestFollowerStopsAtAnEndThatAFirstReleaseNodeDropped(t *testing.T) {
 	require.ErrorIs(t, r.err, io.EOF)
 	require.Equal(t, first.acked, r.offset)
 	require.Equal(t, first.acked, c.resolveSnapshot("e/1").Record.GetBroadcastStart())
+}
+
+// hideLastEnd publishes three broadcasts, and chooses a record as a first-release acceptor reports it. The broadcast
+// log lacks the second end, as if such a node had proposed it. revealEnd chooses the record with its history.
+func (c *cluster) hideLastEnd() (hiddenEnd protocol.Offset, revealEnd func()) {
+	disconnectPublisher := func(p *publisher) record.Record {
+		p.stopGenerating()
+		p.connection.node.Run(p.connection.owner.Disconnect)
+		c.RunFor(time.Second)
+		next := c.resolveSnapshot("a/1").Record
+		next.Revision = record.Revision{Epoch: next.Revision.Epoch + 100, Version: 1}
+		return next
+	}
+	first := c.startPublisher("a/1", streamName)
+	c.RunFor(time.Second)
+	first.endStream()
+	second := c.startNextBroadcast(first)
+	ended := disconnectPublisher(second)
+	ended.Ended, ended.Session = true, 0
+	ended.UpdateHistory(ended.SealedEnd, ended.ProposedAt, false)
+	c.chooseRecord(ended)
+	complete := disconnectPublisher(c.startNextBroadcast(second))
+	legacy := complete
+	legacy.History = nil
+	c.chooseRecord(legacy)
+	complete.Revision.Epoch += 100
+	return ended.SealedEnd, func() { c.chooseRecord(complete) }
+}
+
+func TestNewFollowerIsBoundToTheLatestBroadcastDespiteAnUnloggedEnd(t *testing.T) {
+	c := startSeededCluster(t, 1, 1, getDefaultOptions)
+	hiddenEnd, revealEnd := c.hideLastEnd()
+	r := c.startReader("e/1", hiddenEnd, true)
+	keyframe, err := awaitResult(c, "e/1", func(e *engine.Engine, done func(read.Position, error)) { e.Egress.FindLatestKeyframe(streamName, done) })
+	require.NoError(t, err)
+	require.True(t, c.RunUntil(5*time.Second, func() bool { return r.offset > hiddenEnd }))
+	revealEnd()
+	c.RunFor(10 * time.Second)
+	require.NoError(t, r.err)
+	require.Equal(t, hiddenEnd, keyframe.BroadcastOffset)
+}
+
+func TestKnownIssueFollowerStopsAtAnUnloggedEnd(t *testing.T) {
+	knownissue.ExpectFailure(t, "K874", "is past the end of the followed broadcast")
+	c := startSeededCluster(t, 1, 1, getDefaultOptions)
+	hiddenEnd, revealEnd := c.hideLastEnd()
+	r := &reader{offset: hiddenEnd, broadcastOffset: hiddenEnd - 1, receiveTimes: map[protocol.Offset]time.Duration{}}
+	c.GetNode("e/1").Run(func() { c.continueReading(c.engines["e/1"].Egress, r, read.NoEnd) })
+	require.True(t, c.RunUntil(5*time.Second, func() bool { return r.err != nil || r.offset > hiddenEnd }))
+	revealEnd()
+	c.waitUntilStopped(r)
+	require.ErrorIs(t, r.err, io.EOF)
+	require.Equal(t, hiddenEnd, r.offset)
 }
