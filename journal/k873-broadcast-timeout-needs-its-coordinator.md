@@ -9,5 +9,6 @@ A restart of the coordinator also started the timeout again.
 acceptor changes nothing. Passing the whole role on was rejected: each change of coordinator scans its shards. Retention and repair therefore still wait for such a node.
 
 **Tests.** `TestBroadcastTimesOutWithoutItsCoordinator`, `TestAcceptorThatMissedAReconnectDoesNotEndTheStream`.
+At first the latter also passed with an unconditional takeover, because anti-entropy updated the acceptor in time. It now blocks that too.
 
 **Cost.** One timer per disconnected stream on each acceptor. If nodes differ in `broadcasts.timeout`, the shortest among the acceptors applies.

@@ -45,7 +45,8 @@ func TestAcceptorThatMissedAReconnectDoesNotEndTheStream(t *testing.T) {
 	c.RunFor(time.Second)
 	staleNode := c.Nodes[0].InitialMap.GetAcceptors(stream)[2]
 	c.Network.Filter = func(packet world.Packet) world.Action {
-		if packet.To == staleNode && fmt.Sprintf("%T", packet.Message) == "*lease.acceptRequest" {
+		// A pageReply would bring the record through anti-entropy before the timeout.
+		if kind := fmt.Sprintf("%T", packet.Message); packet.To == staleNode && (kind == "*lease.acceptRequest" || kind == "*lease.pageReply") {
 			return world.Drop
 		}
 		return world.Deliver
@@ -53,6 +54,7 @@ func TestAcceptorThatMissedAReconnectDoesNotEndTheStream(t *testing.T) {
 	c.openSegment(record.SessionAttributes{})
 	expectedEpoch := c.readRecord().Revision.Epoch
 	c.RunFor(2 * time.Minute)
+	require.Nil(t, c.engines[c.GetNode(staleNode)].Lease.GetLocalRecord(stream).Open)
 	require.Equal(t, expectedEpoch, c.readRecord().Revision.Epoch)
 	require.NotNil(t, c.readRecord().Open)
 }
