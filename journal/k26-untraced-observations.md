@@ -1,6 +1,6 @@
-# K26: five observations that were never traced (open)
+# K26: observations on overloaded hosts (open)
 
-**Found by** models, each once, in earlier runs. None was reproduced or traced since, and none lost data or gave a wrong answer.
+**Found by** models, each once, in earlier runs. None lost data or gave a wrong answer.
 
 | Observation | What one machine can show | What it cannot |
 |---|---|---|
@@ -8,9 +8,12 @@
 | A refusal after 2.7 s, at a load average of 200 (independent-review.md) | The limit of 2 s in simulated time. | A limit on the real clock while six threads wait for each core. |
 | 101 `lease_lost` in one storm (handoff-traces.md) | All groups were 1 s late in that run, which fits one stall of the host. | The storm without that common cause: all nodes share its CPUs. |
 | A transport stress test timed out (transport.md) | Every process failed at the same moment, which again fits a stall. [K25](k25-handshake-gap.md) could also stop a link. | Which of them it was. |
-| RSS rose by 1 MB a minute (memory.md) | Two bounded causes: stripes and pooled buffers. | A soak of several hours would settle it, and needs no second machine, but was not run. |
+| RSS rose by 1 MB a minute (memory.md) | Profiles of two further soaks show bounded caches and buffers, and no leak. | RSS once the caches are full, which takes a soak of hours. |
 
-No test shows them, since no trigger is known.
+A stall of the host is enough for the first. If the simulator pauses all nodes for 1 s during a takeover or an owner's proposal, the encoder gets
+`no_quorum`, although every node runs again and no message is lost. A pause of 300 ms has no effect. The error is retryable. No fix was tried.
+
+**Test.** `TestKnownIssueStallOfAllNodesCausesNoQuorum`. The lost leases and the `unavailable` below have no known trigger, and so no test.
 
 An independent tester (a model) saw one resume that raced with an `end` get `unavailable` after 1.9 s, with no fault, at 511033d.
 It resembles K25. 4,896 further races did not repeat it.

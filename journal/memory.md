@@ -47,5 +47,26 @@ filled. A first version of that workload lasted only those 600 s, and so could n
 
 ## What still grows
 
-By reading the code: a replica keeps a fence for each stream name that it has seen since it started (S1),
-and a sweep holds the key of each local segment. Neither was among the largest differences in a profile.
+Two more soaks ran at 8027341, without cgo, on three nodes with an archive and 60 s of retention. The first had 4,800 short streams and 9,137
+reconnects in 27 minutes, and the second 6,000 and 5,619 in 15. Each node gave a heap and a goroutine profile every minute, after a forced collection.
+The table has the first run's medians over all nodes.
+
+| Minutes | 2-6 | 7-11 | 12-16 | 17-21 | 22-26 |
+|---|---|---|---|---|---|
+| RSS, MiB | 109 | 122 | 129 | 127 | 131 |
+| Live heap, MiB | 36 | 44 | 42 | 42 | 43 |
+| Goroutines | 154 | 152 | 165 | 153 | 158 |
+| Descriptors | 126 | 126 | 127 | 126 | 129 |
+
+The second run sampled allocations every 16 KiB, to show small leaks. Its RSS rose from 114 to 134 MiB, and its live heap from 37 to 42.
+Apart from buffers in use and pooled write buffers, these grew most, and each has a bound:
+
+| Allocation | MiB in 8 or 9 minutes | Bound |
+|---|---|---|
+| Pebble's block caches | 2.2 to 3.5 | 32 MiB |
+| The register cache | Up to 1 | 16,384 keys |
+| Fences | 0.2 to 0.3 | About 15 MB, in two generations |
+| Unrecorded ends of connections | Up to 0.3 | 10 minutes each |
+
+So neither run shows a leak. The caches fill slowly, and the collector's headroom multiplies that in RSS, which fits a rise of 1 MB a minute.
+At this rate the block caches take over an hour to fill, and no run was that long.
