@@ -8,6 +8,6 @@ The status still said `idle`, and an end took 21.4 s, against 0.3 s at ac7d09a.
 **Fix.** It corrects the connection's end reason, with the conditional takeover that other corrections use. A WebSocket's is left as `idle`:
 nothing waits for it, and the takeover would compete with its reconnect.
 
-**Test.** `TestCloseOfAnIdleDirectEncoderIsRecorded`.
+**Test.** `TestCloseOfAnIdleDirectEncoderIsRecordedAndStartsTheTimeout`.
 
 **Cost.** One epoch. The correction is omitted if the stream has a later record, as after a trim.

@@ -13,10 +13,16 @@ import (
 type disconnection struct {
 	publisherEpoch protocol.Epoch
 	end            protocol.Offset
+	isIdle         bool
 }
 
 func identifyDisconnection(latest record.Record) disconnection {
-	return disconnection{latest.GetHistory().PublisherEpoch, latest.SealedEnd}
+	return disconnection{latest.GetHistory().PublisherEpoch, latest.SealedEnd, hasIdleDirectEncoder(latest)}
+}
+
+// hasIdleDirectEncoder reports an encoder that may still be connected, and whose next input an end would discard.
+func hasIdleDirectEncoder(latest record.Record) bool {
+	return latest.Attributes.ReconnectWindow > 0 && latest.GetLastConnection().EndReason == protocol.ReasonIdle
 }
 
 // isAwaitingReconnect reports a stream that ends unless a publisher connects in time.
@@ -39,7 +45,11 @@ func (s *Service) trackReconnectWindow(task *streamTask, latest record.Record) t
 }
 
 func (s *Service) getReconnectWindow(latest record.Record) time.Duration {
-	return min(cmp.Or(latest.Attributes.ReconnectWindow, never), s.options.BroadcastTimeout, never)
+	window := min(cmp.Or(latest.Attributes.ReconnectWindow, never), s.options.BroadcastTimeout, never)
+	if hasIdleDirectEncoder(latest) {
+		window += protocol.EncoderIdleTimeout
+	}
+	return window
 }
 
 // checkReconnectWindow reports whether the stream must end now, or else schedules that inspection.

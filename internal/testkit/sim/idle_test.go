@@ -113,12 +113,22 @@ const suspendedDirectOwner = `
 	events within=8s => [started@0 interrupted@100]
 `
 
-func TestCloseOfAnIdleDirectEncoderIsRecorded(t *testing.T) {
+func TestTimeoutSparesAConnectedDirectEncoder(t *testing.T) {
+	runEventScript(t, suspendedDirectOwner+`
+		run 80s
+		append b => acked=200
+		events within=1s => [started@0 interrupted@100 resumed@100]
+	`)
+}
+
+func TestCloseOfAnIdleDirectEncoderIsRecordedAndStartsTheTimeout(t *testing.T) {
 	runEventScript(t, suspendedDirectOwner+`
 		run 15s
 		disconnect b
-		run 1s
+		run 55s
 		connections => b:closed
+		events => [started@0 interrupted@100]
+		events within=10s => [started@0 interrupted@100 ended@100]
 	`)
 }
 
