@@ -6,7 +6,7 @@ const (
 	// minBacklogDelay exceeds the jitter of a link without a backlog.
 	minBacklogDelay = time.Second
 	// maxClockErrorPercent is by how much the clock of a caller's packets may be slow without building a delay.
-	maxClockErrorPercent = 5
+	maxClockErrorPercent = 2
 )
 
 // transitDelay estimates for how long data packets wait between the caller's write and their arrival.
@@ -17,10 +17,12 @@ type transitDelay struct {
 	receivedAt time.Time
 }
 
-// addPacket takes a timestamp in microseconds. It ignores a silence, in which the caller's clock may have stopped.
+// addPacket takes a timestamp in microseconds. A silence adds no delay, because the caller's clock may have stopped.
 func (d *transitDelay) addPacket(timestamp uint32, receivedAt time.Time) {
-	if elapsed := receivedAt.Sub(d.receivedAt); elapsed < minBacklogDelay {
-		d.duration = max(0, d.duration+elapsed*(100-maxClockErrorPercent)/100-time.Duration(int32(timestamp-d.timestamp))*time.Microsecond)
+	elapsed := receivedAt.Sub(d.receivedAt)
+	growth := elapsed/100*(100-maxClockErrorPercent) - time.Duration(int32(timestamp-d.timestamp))*time.Microsecond
+	if elapsed < minBacklogDelay || growth < 0 {
+		d.duration = max(0, d.duration+growth)
 	}
 	d.timestamp, d.receivedAt = timestamp, receivedAt
 }

@@ -11,6 +11,7 @@ import (
 
 	"github.com/covey-live/baton/internal/media"
 	"github.com/covey-live/baton/internal/media/mediatest"
+	"github.com/covey-live/baton/internal/testkit/knownissue"
 )
 
 func TestTransitDelayShowsABacklogUntilItHasCleared(t *testing.T) {
@@ -34,6 +35,32 @@ func TestTransitDelayShowsABacklogUntilItHasCleared(t *testing.T) {
 		}
 		require.Equal(t, step.hasBacklog, delay.hasBacklog(), "index=%d", index)
 	}
+}
+
+// simulatePackets returns the delay of packets that were written every 10 ms for 200 s.
+func simulatePackets(arrivalInterval time.Duration) *transitDelay {
+	delay, startedAt := new(transitDelay), time.Now()
+	for index := range uint32(20_000) {
+		delay.addPacket(index*10_000, startedAt.Add(time.Duration(index)*arrivalInterval))
+	}
+	return delay
+}
+
+func TestDelayThatGrowsByFourPercentIsABacklog(t *testing.T) {
+	require.True(t, simulatePackets(10400*time.Microsecond).hasBacklog())
+}
+
+func TestBacklogCanEndDuringASilence(t *testing.T) {
+	delay := simulatePackets(11 * time.Millisecond)
+	require.True(t, delay.hasBacklog())
+	delay.addPacket(delay.timestamp+22_000_000, delay.receivedAt.Add(2*time.Second))
+	require.False(t, delay.hasBacklog())
+}
+
+func TestKnownIssueDelayThatGrowsByTwoPercentIsNoBacklog(t *testing.T) {
+	const message = "hasBacklog with a delay of 4 s"
+	knownissue.ExpectFailure(t, "K920", message)
+	require.True(t, simulatePackets(10200*time.Microsecond).hasBacklog(), message)
 }
 
 // requestObserver lies between a listener and its handler, and passes on the first request.
