@@ -114,6 +114,7 @@ func (m *InputMonitor) findDirectNode(latest record.Record, includesUnreachable 
 	case latest.Attributes.ReconnectWindow == 0 || latest.Ended:
 	case latest.Open != nil:
 		return latest.Open.Owner
+	case last.EndReason == protocol.ReasonClosed: // Only the session records that, once it holds no input.
 	case last.EndReason == protocol.ReasonIdle:
 		node = last.Node
 	case latest.Revision.Version == 1 && len(latest.Sealed) > 0: // A takeover sealed it, not the session.
