@@ -93,3 +93,47 @@ func TestListOmitsAnEndedStreamWhoseReplicasAreStillFenced(t *testing.T) {
 	require.NoError(t, err)
 	require.Empty(t, c.listPage(read.ListQuery{MaxCount: 1}).Streams)
 }
+
+// startSegmentRoll returns when a/1 has closed the writer of its segment, and no record has sealed that segment yet.
+func (c *cluster) startSegmentRoll() protocol.LiveStream {
+	c.startPublisher("c/1", streamName).connectTo("a/1")
+	c.RunFor(2 * time.Second) // The fenced segment of c/1 is released.
+	owner := c.engines["a/1"]
+	require.True(c.t, c.RunUntil(10*time.Minute, func() bool { return len(owner.Replica.ListInterruptedStreams(time.Second)) > 0 }))
+	return owner.Ingest.ListOwnedStreams()[0]
+}
+
+// listWithFault calls injectFault after all nodes have replied to b/1, and before it has read any record.
+func (c *cluster) listWithFault(injectFault func()) protocol.StreamList {
+	c.AfterFunc(maxLatency*5/2, injectFault)
+	return c.listPage(read.ListQuery{MaxCount: 1})
+}
+
+func TestListHasARollingStreamWhoseOwnerHasReplied(t *testing.T) {
+	for name, injectFault := range map[string]func(*cluster){
+		"unreachable owner": func(c *cluster) { c.engines["b/1"].Egress.MarkPeersUnreachable() },
+		"no quorum":         func(c *cluster) { c.Network.Isolate("b/1") },
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := startCluster(t, 1)
+			expected := protocol.StreamList{Streams: []protocol.LiveStream{c.startSegmentRoll()}}
+			require.Equal(t, expected, c.listWithFault(func() { injectFault(c) }))
+		})
+	}
+}
+
+func TestListNamesTheUnreachableOwnerOfAStreamThatOnlyAReplicaReported(t *testing.T) {
+	c := startCluster(t, 1)
+	c.startSegmentRoll()
+	c.engines["a/1"].Egress.SetOwnedStreams(nil)
+	list := c.listWithFault(c.engines["b/1"].Egress.MarkPeersUnreachable)
+	require.Empty(t, list.Streams)
+	require.Equal(t, []string{"a/1"}, list.UnreachableNodes)
+}
+
+func TestListPrefersARollingOwnerToAnEarlierOwner(t *testing.T) {
+	c := startCluster(t, 1)
+	expected := c.startSegmentRoll()
+	c.engines["c/1"].Egress.SetOwnedStreams([]protocol.LiveStream{{Name: streamName, Owner: "c/1", Epoch: expected.Epoch - 1}})
+	require.Equal(t, []protocol.LiveStream{expected}, c.listPage(read.ListQuery{MaxCount: 1}).Streams)
+}
