@@ -16,3 +16,8 @@ Streams then fell 0.5 to 2.1 s behind. K18's workload still drained in four of f
 **Test:** `TestLongerRouteLimitsNoLink`.
 
 **Remains:** With 5% loss, streams fell up to 5 s behind. A longer route whose round trip varies by more than 3 ms still counts as a queue.
+`TestKnownIssueLongerRouteWithJitterLimitsNoLink` shows the latter.
+
+**Cost:** A queue that stays full has a constant round trip too, so a window can end at a real bottleneck. In a model without TCP's own
+limits, the share of packets that arrive fell by at most 2 points with up to 4 backlogged links, and from 85% to 58% with 8 links and a
+queue of 20 ms. That was not measured on real links.

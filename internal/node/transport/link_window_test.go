@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/covey-live/baton/internal/testkit/knownissue"
 )
 
 const modelRoundTrip, modelPacketBytes = 100 * time.Millisecond, 1448
@@ -65,4 +67,20 @@ func TestLongerRouteLimitsNoLink(t *testing.T) {
 			require.False(t, index >= 5 && l.window.isActive(), "lostCount=%d index=%d", lostCount, index)
 		}
 	}
+}
+
+// The route has no bottleneck and 1.5% random loss. It is 30 ms longer than before, and its round trip varies by 8 ms.
+func TestKnownIssueLongerRouteWithJitterLimitsNoLink(t *testing.T) {
+	knownissue.ExpectFailure(t, "K890", "the window limits a link without a bottleneck")
+	const offeredPackets, roundCount = 1000, 100
+	l, sentPackets := newModelLimiter(), 0
+	for index := range roundCount {
+		packetCount := min(offeredPackets, cmp.Or(l.window.sizeBytes/modelPacketBytes, offeredPackets))
+		l.window.takeFreeBytes(packetCount * modelPacketBytes)
+		l.recordPackets(uint32(packetCount), uint32(packetCount*15/1000))
+		roundTrip := modelRoundTrip + time.Duration(30+4*(index%3))*time.Millisecond
+		l.addSample([]time.Duration{roundTrip}, l.sampleTime.Add(roundTrip))
+		sentPackets += packetCount
+	}
+	require.Greater(t, sentPackets/roundCount, offeredPackets*3/4, "the window limits a link without a bottleneck")
 }
