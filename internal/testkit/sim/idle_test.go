@@ -156,3 +156,13 @@ func TestKnownIssueDropOf9SecondsNeedsATakeoverWithWebhooks(t *testing.T) {
 	knownissue.ExpectFailure(t, "K862", "b:timeout b:")
 	runLinkDrop(t, "9s")
 }
+
+// An RTMP encoder stays connected beyond protocol.EncoderIdleTimeout while bytes of one frame arrive.
+func TestKnownIssueTimeoutEndsADirectEncoderDuringASlowFrame(t *testing.T) {
+	knownissue.ExpectFailure(t, "K950", "ended@100")
+	runEventScript(t, suspendedDirectOwner+`
+		run 100s
+		events => [started@0 interrupted@100]
+		append b => acked=200
+	`)
+}
