@@ -19,15 +19,29 @@ type search struct {
 	listed []record.Descriptor
 }
 
+// startSearch calls run with a new snapshot, and again whenever a trim has removed a segment that run needed.
 func startSearch[T any](s *Service, name string, done func(T, error), run func(*search)) {
-	fail := func(err error) { done(*new(T), err) }
-	s.ResolveSnapshot(name, func(snapshot Snapshot, err error) {
-		if err != nil {
-			fail(err)
-			return
-		}
-		run(&search{Service: s, snapshot: snapshot, fail: fail})
-	})
+	var attempt func(previousStart protocol.Offset, previousError error)
+	attempt = func(previousStart protocol.Offset, previousError error) {
+		s.ResolveSnapshot(name, func(snapshot Snapshot, err error) {
+			start := snapshot.Record.StartOffset
+			if err == nil && start <= previousStart {
+				err = previousError
+			}
+			if err != nil {
+				done(*new(T), err)
+				return
+			}
+			run(&search{Service: s, snapshot: snapshot, fail: func(err error) {
+				if protocol.GetCode(err) == protocol.CodeUnavailable {
+					attempt(start, err)
+				} else {
+					done(*new(T), err)
+				}
+			}})
+		})
+	}
+	attempt(0, nil)
 }
 
 // findSegment returns the retained part of the segment that holds offset, which is retained and committed.
