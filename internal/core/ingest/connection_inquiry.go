@@ -114,7 +114,11 @@ func (o *Owner) submitCorrections() {
 	if !o.isClosed {
 		o.proposeNextVersion()
 	} else if len(o.connection.corrections) > 0 {
-		o.service.correctSealedRecord(o.hello.Stream, o.chosen, o.applyCorrections)
+		latest := o.chosen
+		if o.checkedRevision.IsAfter(latest.Revision) { // A renewal or a trim has followed the suspension.
+			latest.Revision = o.checkedRevision
+		}
+		o.service.correctSealedRecord(o.hello.Stream, latest, o.applyCorrections)
 	}
 }
 

@@ -14,10 +14,11 @@ type disconnection struct {
 	publisherEpoch protocol.Epoch
 	end            protocol.Offset
 	isIdle         bool
+	renewalCount   uint64
 }
 
 func identifyDisconnection(latest record.Record) disconnection {
-	return disconnection{latest.GetHistory().PublisherEpoch, latest.SealedEnd, hasIdleDirectEncoder(latest)}
+	return disconnection{latest.GetHistory().PublisherEpoch, latest.SealedEnd, hasIdleDirectEncoder(latest), latest.GetLastConnection().RenewalCount}
 }
 
 // hasIdleDirectEncoder reports an encoder that may still be connected, and whose next input an end would discard.

@@ -1,7 +1,9 @@
 package sim_test
 
 import (
+	"fmt"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 
@@ -158,11 +160,62 @@ func TestKnownIssueDropOf9SecondsNeedsATakeoverWithWebhooks(t *testing.T) {
 }
 
 // An RTMP encoder stays connected beyond protocol.EncoderIdleTimeout while bytes of one frame arrive.
-func TestKnownIssueTimeoutEndsADirectEncoderDuringASlowFrame(t *testing.T) {
-	knownissue.ExpectFailure(t, "K950", "ended@100")
+func TestTimeoutSparesADirectEncoderDuringASlowFrame(t *testing.T) {
 	runEventScript(t, suspendedDirectOwner+`
-		run 100s
+		run 300s
+		events => [started@0 interrupted@100]
+		append b => acked=200
+		events within=1s => [started@0 interrupted@100 resumed@100]
+		read d => [0, 200)
+	`)
+}
+
+func TestCloseDuringASlowFrameStartsTheTimeout(t *testing.T) {
+	runEventScript(t, suspendedDirectOwner+`
+		run 110s
+		disconnect b
+		run 55s
+		connections => b:closed
+		events => [started@0 interrupted@100]
+		events within=10s => [started@0 interrupted@100 ended@100]
+	`)
+}
+
+func TestCrashDuringASlowFrameStartsTheTimeout(t *testing.T) {
+	runEventScript(t, suspendedDirectOwner+`
+		run 110s
+		crash b
+		run 60s
+		events => [started@0 interrupted@100]
+		events within=45s => [started@0 interrupted@100 ended@100]
+	`)
+}
+
+func TestFailedRenewalOfAnIdleDirectEncoderIsRepeated(t *testing.T) {
+	runEventScript(t, suspendedDirectOwner+`
+		drop acceptRequest from=b
+		run 82s
+		heal
+		run 17s
 		events => [started@0 interrupted@100]
 		append b => acked=200
 	`)
+}
+
+func TestChunkDuringARenewalOfAnIdleDirectEncoderIsCommitted(t *testing.T) {
+	for _, message := range []string{"prepareRequest", "acceptRequest"} {
+		for delay := 1500 * time.Millisecond; delay < 3*time.Second; delay += 100 * time.Millisecond {
+			script := fmt.Sprintf(`
+				run 19s
+				hold %s from=b
+				run %v
+				append b wait=10ms => pending
+				release
+				await b => acked=200
+				append b => acked=300
+				events within=1s => [started@0 interrupted@100 resumed@100]
+			`, message, delay)
+			t.Run(fmt.Sprintf("%s,%v", message, delay), func(t *testing.T) { runEventScript(t, suspendedDirectOwner+script) })
+		}
+	}
 }

@@ -24,6 +24,8 @@ type Connection struct {
 	DurationMilliseconds int64         `cbor:"7,keyasint,omitempty"`
 	// Boot is that of Node. It is 0 for an earlier release, which cannot be asked why a connection ended.
 	Boot topology.BootID `cbor:"8,keyasint,omitempty"`
+	// RenewalCount rises while an idle direct encoder stays connected. Each change restarts the broadcast's timeout.
+	RenewalCount uint64 `cbor:"9,keyasint,omitempty"`
 }
 
 // GetLastConnection returns the zero value if the record lists none.
