@@ -1,4 +1,4 @@
-# K11: an encoder that outlasts an interrupt is cut (open)
+# K11: an encoder that outlasts an interrupt is cut (partly open)
 
 **Found by:** the developers (models), as a documented limit.
 
@@ -23,3 +23,19 @@ the agent exited with status 0 after a cut. The reader now keeps that type.
 
 **Amounts:** The error has the duration that the agent received from the encoder, and the bytes that it discarded: an incomplete
 message, and what arrived after the cut. See `TestErrorOfACutEncoderHasItsAmounts` and `TestIncompleteLastMessageIsReportedWithItsSize`.
+
+## An encoder with a backlog (fixed)
+
+**Symptom:** An encoder that had stopped before the interrupt was cut too, if its link needed over 2 s for the rest. With 10 s of 1.1 Mbps
+on a 0.6 Mbps link, the agent stored 200 of 300 frames over RTMP, and 121 intact ones over SRT.
+
+**Cause:** The 2 s ran whether or not the encoder had delivered what it produced before the interrupt.
+
+**Fix:** They restart while the agent's link monitor finds the link saturated, for up to 20 s, the time for which `baton end` waits for a backlog.
+Both cases now store 300 frames, and exit with 0.
+
+**Test:** `TestInterruptWaitsForTheBacklogOfAnEncoder`.
+
+**Cost:** An encoder that keeps sending over a saturated link, or into a full buffer, is cut after 20 s and not after 2 s.
+
+What remains is the output of an encoder that keeps running, and a backlog that needs over 20 s or whose link is down. Each is reported, with exit status 1.

@@ -42,8 +42,8 @@ and ends the stream. Only then does it exit with status 0.
 
 An interrupt is the end of an input that has no end of its own. If standard input does not end
 within 2 s of it, what was read is committed and the stream stays open. If an encoder is still
-connected after 2 s, the stream is ended after what was read. The exit status is 1 in both
-cases. A second interrupt exits at once.
+connected after 2 s, or after up to 20 s while it delivers a backlog, the stream is ended after
+what was read. The exit status is 1 in both cases. A second interrupt exits at once.
 
 A run with the spool directory of an unfinished one continues its session. If the input is the
 same file, it skips the bytes that the session has. Any other input is appended after them.

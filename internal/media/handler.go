@@ -26,12 +26,14 @@ const (
 	IdleTimeout = protocol.EncoderIdleTimeout
 	// shutdownTimeout lets an encoder that stops together with a listener deliver its last frames.
 	shutdownTimeout = 2 * time.Second
+	// maxShutdownTimeout limits the extension of shutdownTimeout by a backlog, which is checked every backlogPollInterval.
+	maxShutdownTimeout, backlogPollInterval = 20 * time.Second, 100 * time.Millisecond
 )
 
 var (
 	// ErrIdle reports IdleTimeout.
 	ErrIdle = protocol.Errorf(protocol.CodeTimeout, "the encoder sent no media for %v", IdleTimeout)
-	// ErrShutdown disconnects an encoder that is still connected shutdownTimeout after its listener stopped.
+	// ErrShutdown disconnects an encoder that is still connected at the end of waitForShutdownTimeout.
 	ErrShutdown error = GracefulError{protocol.Errorf(protocol.CodeDraining, "the listener is shutting down")}
 )
 
@@ -105,6 +107,18 @@ func ReportDiscard(handler Handler, request Request, byteCount int64) {
 	}
 }
 
+// BacklogMonitor is a Handler that lets an encoder deliver its backlog after the listener has stopped.
+type BacklogMonitor interface {
+	// HasBacklog reports whether the encoder has produced input that has not arrived yet.
+	HasBacklog() bool
+}
+
+// HasBacklog is false unless handler is a BacklogMonitor.
+func HasBacklog(handler Handler) bool {
+	monitor, isMonitor := handler.(BacklogMonitor)
+	return isMonitor && monitor.HasBacklog()
+}
+
 // Handler decides where connections publish. It is safe for concurrent use.
 type Handler interface {
 	// OpenSink makes the connection the publisher of its stream, or refuses it.
@@ -124,14 +138,32 @@ type Listener interface {
 	Serve(ctx context.Context, handler Handler) error
 }
 
-// NewConnectionContext returns a context that ends shutdownTimeout after listenerContext.
+// NewConnectionContext returns a context that ends after listenerContext and then waitForShutdownTimeout.
 // The caller must call disconnect.
-func NewConnectionContext(listenerContext context.Context) (ctx context.Context, disconnect context.CancelCauseFunc) {
+func NewConnectionContext(listenerContext context.Context, handler Handler) (ctx context.Context, disconnect context.CancelCauseFunc) {
 	ctx, cancel := context.WithCancelCause(context.WithoutCancel(listenerContext))
-	stop := context.AfterFunc(listenerContext, func() { time.AfterFunc(shutdownTimeout, func() { cancel(ErrShutdown) }) })
+	stop := context.AfterFunc(listenerContext, func() {
+		waitForShutdownTimeout(ctx, handler)
+		cancel(ErrShutdown)
+	})
 	return ctx, func(cause error) {
 		stop()
 		cancel(cause)
+	}
+}
+
+// waitForShutdownTimeout returns after shutdownTimeout without a backlog, after maxShutdownTimeout, or at the end of ctx.
+func waitForShutdownTimeout(ctx context.Context, handler Handler) {
+	startTime := time.Now()
+	for backlogTime := startTime; time.Since(backlogTime) < shutdownTimeout && time.Since(startTime) < maxShutdownTimeout; {
+		select {
+		case <-time.After(backlogPollInterval):
+		case <-ctx.Done():
+			return
+		}
+		if HasBacklog(handler) {
+			backlogTime = time.Now()
+		}
 	}
 }
 

@@ -49,6 +49,7 @@ var ErrInputLost = errors.New("the stream is incomplete")
 var secretNames = map[string]string{"rtmp": "token", "srt": "passphrase"}
 
 // Listen opens rtmp://HOST:PORT[?token=SECRET] or srt://HOST:PORT[?passphrase=SECRET]. A path is ignored.
+// Without a secret, it admits only encoders for which isLocalAddress holds.
 func Listen(rawURL string) (media.Listener, error) {
 	parsed, err := url.Parse(rawURL)
 	if err != nil || (parsed.Scheme != "rtmp" && parsed.Scheme != "srt") || parsed.Hostname() == "" || parsed.Port() == "" {
@@ -64,7 +65,7 @@ func Listen(rawURL string) (media.Listener, error) {
 			return nil, fmt.Errorf("unknown URL parameter %q; the only ones are token, for RTMP, and passphrase, for SRT", name)
 		}
 		if values[0] == "" {
-			return nil, fmt.Errorf("the %s is empty; omit the parameter to admit every encoder", name)
+			return nil, fmt.Errorf("the %s is empty; omit the parameter to admit every encoder of a local network", name)
 		}
 	}
 	for deadline := time.Now().Add(addressTimeout); ; time.Sleep(pollInterval) {
@@ -74,15 +75,16 @@ func Listen(rawURL string) (media.Listener, error) {
 	}
 }
 
-func openListener(parsed *url.URL, parameters url.Values) (media.Listener, error) {
+func openListener(parsed *url.URL, parameters url.Values) (listener media.Listener, err error) {
 	if parsed.Scheme == "srt" {
-		return srt.Listen(parsed.Host, parameters.Get("passphrase"))
+		listener, err = srt.Listen(parsed.Host, parameters.Get("passphrase"))
+	} else {
+		listener, err = rtmp.Listen(parsed.Host, nil)
 	}
-	listener, err := rtmp.Listen(parsed.Host, nil)
-	if err == nil && parameters.Has("token") {
-		listener = tokenListener{listener, parameters.Get("token")}
+	if err != nil {
+		return nil, err
 	}
-	return listener, err
+	return restrictListener(listener, parameters), nil
 }
 
 // HasSecret reports whether the listener for rawURL admits only encoders that know a token or passphrase.
@@ -102,6 +104,8 @@ type handler struct {
 	hasTruncatedInput atomic.Bool
 	addInputDelay     func(time.Duration)
 	stopLinkMonitor   context.CancelFunc
+	// isLinkSaturated is the latest result of monitorLink.
+	isLinkSaturated atomic.Bool
 
 	mutex sync.Mutex
 	// disconnect belongs to the current connection, and is nil without one.
@@ -136,8 +140,9 @@ func (h *handler) OpenSink(ctx context.Context, request media.Request) (media.Si
 		time.Sleep(pollInterval)
 	}
 	h.report("encoder %s connected", request.RemoteAddress)
+	h.isLinkSaturated.Store(false)
 	if ctx, h.stopLinkMonitor = context.WithCancel(ctx); request.IsLinkIdle != nil {
-		go monitorLink(ctx, request.IsLinkIdle, h.addInputDelay)
+		go monitorLink(ctx, request.IsLinkIdle, h.addInputDelay, &h.isLinkSaturated)
 	}
 	return h, nil
 }
@@ -171,6 +176,13 @@ func (h *handler) WriteChunk(chunk media.Chunk) error {
 	defer h.setWriting(false)
 	h.hasKeyframes = h.hasKeyframes || chunk.Flags&(protocol.FlagKeyframe|protocol.FlagSplit) != 0
 	return h.writeChunk(chunk)
+}
+
+// HasBacklog implements media.BacklogMonitor.
+func (h *handler) HasBacklog() bool {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	return h.disconnect != nil && h.isLinkSaturated.Load()
 }
 
 // HasEarlierInput implements media.ContinuingSink.

@@ -2,6 +2,7 @@ package agent
 
 import (
 	"context"
+	"net/url"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -61,6 +62,30 @@ func TestErrorOfACutEncoderHasItsAmounts(t *testing.T) {
 	}}, func(media.Chunk) error { return nil }, nil, t.Logf)
 	require.ErrorIs(t, err, ErrEncoderConnected)
 	require.ErrorContains(t, err, "received_duration=3s, discarded_bytes=500")
+}
+
+func TestInterruptWaitsForTheBacklogOfAnEncoder(t *testing.T) {
+	for backlogDuration, expected := range map[time.Duration]time.Duration{0: 2 * time.Second, 8 * time.Second: 10 * time.Second, time.Hour: 20 * time.Second} {
+		synctest.Test(t, func(t *testing.T) {
+			listener := restrictListener(scriptedListener{serve: func(handler media.Handler) {
+				listenerContext, interrupt := context.WithCancel(t.Context())
+				ctx, disconnect := media.NewConnectionContext(listenerContext, handler)
+				defer disconnect(nil)
+				interruptTime := time.Now().Add(5 * time.Second)
+				time.AfterFunc(time.Until(interruptTime), interrupt)
+				sink, err := handler.OpenSink(ctx, media.Request{Token: "secret", Disconnect: disconnect, IsLinkIdle: func() bool {
+					return backlogDuration == 0 || time.Since(interruptTime) > backlogDuration
+				}})
+				require.NoError(t, err)
+				<-ctx.Done()
+				require.ErrorIs(t, context.Cause(ctx), media.ErrShutdown)
+				require.InDelta(t, expected, time.Since(interruptTime), float64(time.Second), "backlog_duration=%v", backlogDuration)
+				require.NoError(t, sink.Close(nil))
+				time.Sleep(linkSampleInterval) // monitorLink returns at its next sample.
+			}}, url.Values{"token": {"secret"}})
+			require.NoError(t, Serve(t.Context(), listener, nil, func(time.Duration) {}, t.Logf))
+		})
+	}
 }
 
 func TestOnlyASaturatedLinkDelaysTheInput(t *testing.T) {

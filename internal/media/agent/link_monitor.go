@@ -2,6 +2,7 @@ package agent
 
 import (
 	"context"
+	"sync/atomic"
 	"time"
 )
 
@@ -13,7 +14,8 @@ const (
 )
 
 // monitorLink passes to addInputDelay each period in which the encoder's link was saturated, until ctx ends.
-func monitorLink(ctx context.Context, isLinkIdle func() bool, addInputDelay func(time.Duration)) {
+// isSaturated gets the result of the latest period.
+func monitorLink(ctx context.Context, isLinkIdle func() bool, addInputDelay func(time.Duration), isSaturated *atomic.Bool) {
 	for ticks := time.Tick(linkSampleInterval); ; {
 		idleCount := 0
 		for range linkSampleCount {
@@ -24,7 +26,7 @@ func monitorLink(ctx context.Context, isLinkIdle func() bool, addInputDelay func
 				idleCount++
 			}
 		}
-		if idleCount < minIdleSampleCount {
+		if isSaturated.Store(idleCount < minIdleSampleCount); isSaturated.Load() {
 			addInputDelay(linkSampleCount * linkSampleInterval)
 		}
 	}

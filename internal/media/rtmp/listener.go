@@ -55,7 +55,7 @@ func (l listener) Serve(ctx context.Context, handler media.Handler) error {
 
 func (l listener) serveConnection(listenerContext context.Context, conn net.Conn, handler media.Handler) {
 	defer conn.Close()
-	ctx, disconnect := media.NewConnectionContext(listenerContext)
+	ctx, disconnect := media.NewConnectionContext(listenerContext, handler)
 	defer disconnect(nil)
 	c := newConnection(newSocket(ctx, conn))
 	request := media.Request{Protocol: "rtmp", Conn: conn, RemoteAddress: conn.RemoteAddr(), Disconnect: disconnect, InputWait: &c.socket.inputWait}

@@ -104,6 +104,11 @@ func (c *connection) receivePackets(ctx context.Context) (err error) {
 	return err
 }
 
+// hasClosedBeforeAck reports that the caller did not wait for its last packets to arrive. It requires that receivePackets has returned.
+func (c *connection) hasClosedBeforeAck() bool {
+	return c.hasCallerClosed.Load() && !c.buffer.acknowledged.Equals(c.buffer.next)
+}
+
 func (c *connection) handleTick(ctx context.Context, now time.Time) error {
 	receivedCount := len(c.inbox)
 	if receivedCount > 0 {
@@ -112,7 +117,7 @@ func (c *connection) handleTick(ctx context.Context, now time.Time) error {
 	for range receivedCount {
 		c.handleDatagram(<-c.inbox)
 	}
-	c.isLinkIdle.Store(len(c.buffer.deliveries) == 0 && !c.delay.hasBacklog())
+	c.isLinkIdle.Store(len(c.buffer.deliveries) == 0 && !c.delay.hasBacklog() && !c.hasRecoveryBacklog())
 	c.deliverPackets()
 	switch memoryErr := c.chargeMemory(); {
 	case c.hasCallerClosed.Load():
@@ -141,6 +146,11 @@ func (c *connection) deliverPackets() {
 		now = now.Add(c.getRecoveryTimeout() - c.getLatency())
 	}
 	c.buffer.deliverPackets(now)
+}
+
+// hasRecoveryBacklog reports whether a packet has been held for minBacklogDelay.
+func (c *connection) hasRecoveryBacklog() bool {
+	return len(c.buffer.held) > 0 && c.recoveryTime.Add(c.getRecoveryTimeout()).Sub(c.buffer.held[0].deadline) >= minBacklogDelay
 }
 
 // selectGaps reports every gap to a caller that is about to discard its packets, or replies to no acknowledgement.
@@ -181,7 +191,12 @@ func (c *connection) handleData(received datagram) {
 	}
 	c.lastDataTime = received.receivedAt
 	c.delay.addPacket(header.Timestamp, received.receivedAt)
-	c.buffer.addPacket(received.Packet, c.recoveryTime.Add(c.getRecoveryTimeout()))
+	deadline := c.recoveryTime.Add(c.getRecoveryTimeout())
+	// A caller that resends the oldest missing packet still has all later ones, however slow its link is.
+	if !c.mayDropPackets() && c.buffer.isOldestMissing(header.PacketSequenceNumber) {
+		c.buffer.minDeadline = deadline
+	}
+	c.buffer.addPacket(received.Packet, deadline)
 }
 
 func (c *connection) handleKeyRefresh(request packet.Packet) {

@@ -97,7 +97,7 @@ func (h *handshake) getLatency() time.Duration {
 // mayDropPackets recognizes gosrt, which requires TLPKTDROP and PERIODICNAK, and always reports one version.
 func (h *handshake) mayDropPackets() bool { return h.request.SRTHS.SRTVersion == gosrt.SRT_VERSION }
 
-// getRecoveryTimeout returns how long later packets wait for a missing one.
+// getRecoveryTimeout returns how long later packets wait for a missing one, after the last recovery of an earlier one.
 func (h *handshake) getRecoveryTimeout() time.Duration {
 	if h.mayDropPackets() {
 		return h.getLatency()

@@ -2,7 +2,8 @@
 //
 // Invariants:
 //   - A caller is accepted only once its sink is open.
-//   - A packet is delayed only while an earlier one is missing, and then for at most the recovery timeout.
+//   - A packet is delayed only while an earlier one is missing, and then until no oldest missing packet has
+//     arrived for the recovery timeout. The flow window bounds the packets that wait.
 //   - Every acknowledged packet reaches the sink, unless the input is invalid or the sink fails.
 //
 // It uses gosrt's packet codec and encryption, but not its connection, which is built for playout:

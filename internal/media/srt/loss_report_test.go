@@ -98,6 +98,31 @@ func TestLinkBelowTheBitrateKeepsMostOfTheFramesThatItCanCarry(t *testing.T) {
 	require.Greater(t, modelCaller{linkPacketsPerTick: 4, maxQueuePackets: 40}.sendMinute(t).intactFrameCount, maxFrameCount*3/4)
 }
 
+func TestLinkBelowTheBitrateLosesNoPacketThatItsCallerResends(t *testing.T) {
+	require.Zero(t, modelCaller{linkPacketsPerTick: 4, maxQueuePackets: 40}.sendMinute(t).lostCount)
+}
+
+func TestOnlyTheRecoveryOfTheOldestPacketExtendsTheRecoveryTimeout(t *testing.T) {
+	const recoveryTickCount, timeoutTickCount = int(8 * time.Second / tickInterval), int(minRecoveryTimeout / tickInterval)
+	for recoveredIndex, expectedTickCount := range map[int]int{0: recoveryTickCount + timeoutTickCount, 1: timeoutTickCount} {
+		c := newTestConnection()
+		c.acceptCaller()
+		for tick := range expectedTickCount + 1 {
+			require.False(t, c.buffer.next.Gt(getTestSequence(1)), "recovered_index=%d tick=%d", recoveredIndex, tick)
+			data := packet.NewPacket(nil)
+			if data.Header().PacketSequenceNumber = getTestSequence(2); tick == recoveryTickCount {
+				data.Header().PacketSequenceNumber = getTestSequence(recoveredIndex)
+			}
+			c.inbox <- datagram{data, c.lastPacketTime}
+			require.NoError(t, c.handleTick(t.Context(), c.lastPacketTime))
+			if tick == recoveryTickCount-1 {
+				require.False(t, c.isLinkIdle.Load(), "packets that wait for a missing one are a backlog")
+			}
+		}
+		require.Equal(t, getTestSequence(3), c.buffer.next, "recovered_index=%d", recoveredIndex)
+	}
+}
+
 func TestGapOfAnyLengthEndsAfterTheRecoveryTimeout(t *testing.T) {
 	for _, missingCount := range []int{1, 1000} {
 		c := newTestConnection()

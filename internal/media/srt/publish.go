@@ -13,6 +13,8 @@ import (
 	"github.com/covey-live/baton/protocol"
 )
 
+const earlyCloseWarning = "the SRT caller closed before its last packets were acknowledged, so the end of its input may be missing; set or raise its linger option, as in linger=5"
+
 // rejectionReasons holds the only explanation that SRT can give a caller.
 var rejectionReasons = map[protocol.Code]gosrt.RejectionReason{
 	protocol.CodeBadRequest:    gosrt.REJX_BAD_REQUEST,
@@ -28,7 +30,7 @@ var rejectionReasons = map[protocol.Code]gosrt.RejectionReason{
 // serveConnection opens the sink before it accepts the caller. An encoder thus cannot send
 // everything, and then end the stream or reconnect, while this connection's takeover is under way.
 func serveConnection(listenerContext context.Context, c *connection, handler media.Handler, attempts *attemptTable) {
-	ctx, disconnect := media.NewConnectionContext(listenerContext)
+	ctx, disconnect := media.NewConnectionContext(listenerContext, handler)
 	defer disconnect(nil)
 	request := media.Request{Protocol: "srt", RemoteAddress: net.UDPAddrFromAddrPort(c.address), Disconnect: disconnect, InputWait: &c.inputWait, HasCallerClosed: &c.hasCallerClosed, IsLinkIdle: c.isLinkIdle.Load}
 	var sink media.Sink
@@ -79,7 +81,10 @@ func publishStream(ctx context.Context, c *connection, handler media.Handler, re
 		discardedBytes += int64(len(next.Data()))
 	}
 	media.ReportDiscard(handler, request, discardedBytes)
-	return cmp.Or(err, chunker.Close(), receiver.Wait())
+	if err = cmp.Or(err, chunker.Close(), receiver.Wait()); c.hasClosedBeforeAck() {
+		handler.ReportWarning(request, earlyCloseWarning)
+	}
+	return err
 }
 
 func (c *connection) writePackets(deliveries <-chan delivery, chunker *media.Chunker, handler media.Handler, request media.Request) error {

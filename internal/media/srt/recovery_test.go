@@ -4,14 +4,18 @@ import (
 	"bytes"
 	"encoding/binary"
 	"os/exec"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
+	"github.com/datarhei/gosrt/packet"
 	"github.com/stretchr/testify/require"
 
+	"github.com/covey-live/baton/internal/media"
 	"github.com/covey-live/baton/internal/media/mediatest"
 	"github.com/covey-live/baton/internal/testkit/knownissue"
 	"github.com/covey-live/baton/internal/testkit/testenv"
@@ -74,6 +78,30 @@ func TestCallerThatClosesEarlyLosesOnlyUndeliveredPackets(t *testing.T) {
 	t.Parallel()
 	input, deliveredBytes, stored := sendWithoutLastPackets(t, "&linger=10")
 	require.True(t, bytes.Equal(input[:deliveredBytes], stored), "expected %d bytes, actual %d", deliveredBytes, len(stored))
+}
+
+func TestCallerThatClosesBeforeTheLastAckIsReported(t *testing.T) {
+	for closeDelay, expected := range map[time.Duration][]string{0: {earlyCloseWarning}, 2 * tickInterval: {earlyCloseWarning}, time.Second: nil} {
+		synctest.Test(t, func(t *testing.T) {
+			c, recorder := newTestConnection(), &mediatest.Recorder{}
+			input := mediatest.MuxFrames(t, mediatest.GenerateFrames(0, 60, 25))
+			c.onAccept = func() {
+				for index, payload := range slices.Collect(slices.Chunk(input, testPayloadBytes)) {
+					data := packet.NewPacket(nil)
+					data.Header().PacketSequenceNumber = getTestSequence(index)
+					data.SetData(payload)
+					c.inbox <- datagram{data, time.Now()}
+				}
+				shutdown := packet.NewPacket(nil)
+				shutdown.Header().IsControlPacket, shutdown.Header().ControlType = true, packet.CTRLTYPE_SHUTDOWN
+				time.AfterFunc(closeDelay, func() { c.inbox <- datagram{shutdown, time.Now()} })
+			}
+			request := media.Request{Disconnect: func(error) {}, InputWait: &c.inputWait}
+			require.NoError(t, publishStream(t.Context(), c, recorder, request, recorder))
+			require.Equal(t, expected, recorder.Warnings, "close_delay=%v", closeDelay)
+			require.True(t, bytes.Equal(input, mediatest.JoinPayloads(recorder.Chunks)), "close_delay=%v", closeDelay)
+		})
+	}
 }
 
 func TestKnownIssueCallerWithoutLingerDeliversItsLastPackets(t *testing.T) {

@@ -48,6 +48,8 @@ type reorderBuffer struct {
 	// held is ascending from next. Together with deliveries it has at most maxBufferedPackets.
 	held       []heldPacket
 	deliveries chan delivery
+	// minDeadline extends the deadline of every held packet.
+	minDeadline time.Time
 	// isCallerBlocked is set from a full buffer until the next new packet.
 	isCallerBlocked bool
 	// isNodeFull reduces the flow window. Packets that an earlier window allowed are still held.
@@ -73,7 +75,16 @@ func (b *reorderBuffer) getGap(index int) (start, end circular.Number) {
 }
 
 func (b *reorderBuffer) hasExpiredGap(now time.Time) bool {
-	return len(b.held) > 0 && !getSequence(b.held[0].Packet).Equals(b.next) && !b.held[0].deadline.After(now)
+	return len(b.held) > 0 && !getSequence(b.held[0].Packet).Equals(b.next) && b.isExpired(b.held[0], now)
+}
+
+func (b *reorderBuffer) isExpired(held heldPacket, now time.Time) bool {
+	return !held.deadline.After(now) && !b.minDeadline.After(now)
+}
+
+// isOldestMissing reports whether held packets wait for sequence, and for no earlier one.
+func (b *reorderBuffer) isOldestMissing(sequence circular.Number) bool {
+	return len(b.held) > 0 && sequence.Equals(b.next) && !getSequence(b.held[0].Packet).Equals(b.next)
 }
 
 // advanceAck returns the sequence number for an acknowledgement. It rises until it has reached next.
@@ -109,7 +120,7 @@ func (b *reorderBuffer) deliverPackets(now time.Time) {
 		followsGap := !getSequence(held.Packet).Equals(b.next)
 		isFull := b.getFlowWindow() <= minFlowWindow
 		b.isCallerBlocked = b.isCallerBlocked || isFull
-		if isFull || b.isCallerBlocked && count > 0 && len(b.held)-count < minFlowWindow || followsGap && held.deadline.After(now) {
+		if isFull || b.isCallerBlocked && count > 0 && len(b.held)-count < minFlowWindow || followsGap && !b.isExpired(held, now) {
 			break
 		}
 		b.deliverPacket(held.Packet)
