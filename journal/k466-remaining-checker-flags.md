@@ -18,7 +18,7 @@ Upgraded nodes gave each segment one date, and a right one; the others dated som
 The statuses were 500 for playlists that an old node canceled at its exit, and the displacements preceded the first upgrade.
 The same schedule with only current nodes had none of these flags.
 
-**Partly fixed: an extra `resumed` and `interrupted`**, with an epoch that no `Resume` had. A takeover was rejected, and its retry took its own proposal for an earlier publisher.
+**Fixed: an extra `resumed` and `interrupted`**, with an epoch that no `Resume` had. A takeover was rejected, and its retry took its own proposal for an earlier publisher.
 The retry now continues that publisher and its listed connection, and moves the `resumed` to its own epoch. The proposal may have been chosen, so no other node sends that one event
 until the owner confirms its `Resume`, or a later record inherits it. Beside nodes of an earlier release, the single `resumed` keeps the first epoch. Recording `resumed` after the `Resume` was
 rejected: it adds a register write to each reconnect, and early data would still cause the pair. A `Resume` that is lost, or a takeover that its encoder abandons, still has its events.
@@ -26,6 +26,9 @@ rejected: it adds a register write to each reconnect, and early data would still
 **Test.** `TestRetriedTakeoverSendsOneResumption`.
 **Cost.** One probe of the owner if the proposer's notice is lost.
 
-**Still open.** If the retry recovers early data of the first proposal, the log has chunks of that epoch, which keeps its pair of events. Merging them too was built and withdrawn: the `resumed` then had
-an offset below its `Resume`, which two checkers flagged (`TestRetriedTakeoverWithEarlyDataReportsItsResumeOffset`). The retry could seal without those bytes and write them again, as a roll does.
-That changes where a log is cut, needs the model first, and was not built. `TestKnownIssueEarlyDataOfARetriedTakeoverHasItsOwnResumption` shows it.
+**With early data.** The retry recovered the early data of its first proposal, so the log had chunks of that epoch, which kept its pair of events. Merging only the events was built and withdrawn:
+the `resumed` then had an offset below its `Resume`, which two checkers flagged. A retry whose highest record is its own proposal now seals before those bytes and writes them again, as a roll does (S5).
+That is safe because its writer is closed and has committed nothing, and because no record in between can be chosen. If another node has taken an epoch meanwhile, the bytes stay, and so do their events.
+
+**Tests.** `TestRetriedTakeoverWritesItsEarlyDataAgain` and the other `TestRetriedTakeover` tests. The model's `A-retry` has no violation in 3.1 million states, and one without either condition.
+6,000 seeds passed, in which 26 retries cut early data. **Cost.** The early data is sent to replicas twice.

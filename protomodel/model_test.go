@@ -50,6 +50,10 @@ func TestScenarios(t *testing.T) {
 		{specification: "A-slow-tail:noS4IgnoreQuorum", expectedViolation: lostChunk},
 		{specification: "A-slow-tail:noS4NewEpoch", expectedViolation: segmentViolations[changedContent]},
 
+		{specification: "A-retry"},
+		{specification: "A-retry:noS5RetryStop", expectedViolation: lostChunk},
+		{specification: "A-retry-deep:checkStaleFence,checkDataLoss", runCount: 3000},
+
 		{specification: "B3-join-deep", runCount: 10_000},
 		{specification: "B3-join-deep:noJoinBaseBoot", runCount: 10_000, expectedViolation: lostRecord},
 		{specification: "B3-join-deep:noJoinCatchUp", runCount: 10_000, expectedViolation: lostRecord},

@@ -60,6 +60,8 @@ var (
 	noS4Durable         = defineOption("noS4Durable")
 	noS5Stop            = defineOption("noS5Stop")
 	noS5SealAtCommitted = defineOption("noS5SealAtCommitted")
+	noS5RetryStop       = defineOption("noS5RetryStop")
+	noS5RetryOwnRecord  = defineOption("noS5RetryOwnRecord")
 	noS6Watermark       = defineOption("noS6Watermark")
 	noS7Evidence        = defineOption("noS7Evidence")
 	noRefence           = defineOption("noRefence")

@@ -22,7 +22,7 @@ run_defects() {
 
 run_mutants() {
   run_model A-same-epoch:noL1Strict A-three-epochs:{noL1Highest,noL2Promise,noL3Majority,noS4Durable} \
-    A-n2:{noL2Version,noL2OneInFlight} A-n2-kinds:noL4 A-buffered:noS3Sync \
+    A-n2:{noL2Version,noL2OneInFlight} A-n2-kinds:noL4 A-retry:noS5RetryOwnRecord A-buffered:noS3Sync \
     A-two-epochs:{noS2Chosen,noS5Stop,noS5SealAtCommitted,noS7Evidence,noRefence,noAcceptAfterChosen} \
     A-two-chunks:{noS1Contiguous,noS1Fence,noS1BootID,noS1Sync,noS2Quorum,noS3Unseen,noS3Authoritative} \
     A-two-chunks:{noS4Quorum,noS4Tail,noS4Copy,noS4CutLength,noS4CutWatermark,noS4Labels,noS6Watermark} \
@@ -39,7 +39,7 @@ run_rules() {
 }
 
 run_random() {
-  run_model -runs 500000 A-deep{,-n2}:checkStaleFence,checkDataLoss A-deep:fenceByEpoch,acceptKeepsPromise \
+  run_model -runs 500000 A-{deep,deep-n2,retry-deep}:checkStaleFence,checkDataLoss A-deep:fenceByEpoch,acceptKeepsPromise \
     {B3-deep,B5-deep,B3-move-deep}:checkIncarnations B3-join-deep
 }
 

@@ -28,6 +28,7 @@ type segmentConfig struct {
 	BufferedWrites, Deletion, Watermarks, Kinds bool // Kinds adds resume and expiry to new-session takeovers
 	Witness                                     bool // adds restarts of the process alone; see segment_witness.go
 	SlowTails                                   bool // lets a recovery ignore its longest reply; see segment_tail.go
+	Retries                                     bool // lets a proposer retry an earlier proposal; see segment_retry.go
 }
 
 type segment struct {
@@ -54,6 +55,7 @@ const (
 	copying
 	proposed
 	serving
+	retried
 )
 
 const (
@@ -67,6 +69,7 @@ type takeover struct {
 	promises, base, target, end, cut        uint8
 	replies, authoritative, maxWatermark    uint8
 	lengths                                 [maxNodes]uint8
+	ownRecord, ownEnd                       uint8 // the proposal that this one retries, and the end of its log
 }
 
 type segmentState struct {
@@ -167,7 +170,9 @@ func (config *segmentConfig) EmitSuccessors(state *segmentState, emit func(Step,
 		case idle:
 			if state.proposers[index-1].phase != idle {
 				config.emitHello(state, index, emit)
+				config.emitRetry(state, index, emit)
 			}
+		case retried:
 		case preparing:
 			config.emitPrepare(state, index, emit)
 			config.emitFence(state, index, emit)
@@ -310,6 +315,9 @@ func (config *segmentConfig) emitRecovery(state *segmentState, index int, emit f
 		end = cut
 	} else if config.Has(noS4Copy) {
 		cut = end
+	}
+	if config.omitsEarlyData(proposer) && end >= proposer.ownEnd {
+		cut, end = proposer.ownEnd, proposer.ownEnd
 	}
 	if proposer.helloAcked > end {
 		promised := state.promised

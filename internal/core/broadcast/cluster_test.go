@@ -129,6 +129,8 @@ type testEncoder struct {
 	owner   *ingest.Owner
 	// ackedAt is 0 until the chunk of the latest connection is acked.
 	ackedAt time.Duration
+	// resumeOffset is that of the latest Resume. The chunk that follows it starts at earlyEnd or later.
+	resumeOffset, earlyEnd protocol.Offset
 }
 
 func (e *testEncoder) connect(node *world.Node) {
@@ -137,8 +139,8 @@ func (e *testEncoder) connect(node *world.Node) {
 }
 
 func (e *testEncoder) Resume(state ingest.ResumeState, committed protocol.Offset) {
-	e.hello.State = state
-	e.owner.Write(protocol.NewChunk(committed, make([]byte, 100)))
+	e.hello.State, e.resumeOffset = state, committed
+	e.owner.Write(protocol.NewChunk(max(committed, e.earlyEnd), make([]byte, 100)))
 }
 
 func (e *testEncoder) Ack(protocol.Offset)          { e.ackedAt = e.cluster.Now() }

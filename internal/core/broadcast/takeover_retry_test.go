@@ -7,31 +7,22 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/covey-live/baton/internal/testkit/knownissue"
 	"github.com/covey-live/baton/internal/testkit/sim/world"
 	"github.com/covey-live/baton/protocol"
 )
 
 func TestRetriedTakeoverSendsOneResumption(t *testing.T) {
-	for _, isChosen := range []bool{false, true} {
-		for index := range 20 {
-			t.Run(fmt.Sprintf("is_chosen=%t,index=%d", isChosen, index), func(t *testing.T) {
-				offsets := runRetriedTakeover(t, isChosen, false, index)
-				require.Len(t, offsets[protocol.EventBroadcastInterrupted], 1)
-				require.Len(t, offsets[protocol.EventBroadcastResumed], 1)
-			})
+	for _, hasEarlyData := range []bool{false, true} {
+		for _, isChosen := range []bool{false, true} {
+			for index := range 20 {
+				t.Run(fmt.Sprintf("has_early_data=%t,is_chosen=%t,index=%d", hasEarlyData, isChosen, index), func(t *testing.T) {
+					offsets := runRetriedTakeover(t, isChosen, hasEarlyData, index)
+					require.Len(t, offsets[protocol.EventBroadcastInterrupted], 1)
+					require.Len(t, offsets[protocol.EventBroadcastResumed], 1)
+				})
+			}
 		}
 	}
-}
-
-func TestRetriedTakeoverWithEarlyDataReportsItsResumeOffset(t *testing.T) {
-	runRetriedTakeover(t, true, true, 1)
-}
-
-func TestKnownIssueEarlyDataOfARetriedTakeoverHasItsOwnResumption(t *testing.T) {
-	const message = "count of broadcast.resumed events after one reconnect"
-	knownissue.ExpectFailure(t, "K466", message)
-	require.Len(t, runRetriedTakeover(t, true, true, 1)[protocol.EventBroadcastResumed], 1, message)
 }
 
 // runRetriedTakeover returns the offset of each event, and requires one for the Resume.
@@ -62,14 +53,14 @@ func runRetriedTakeover(t *testing.T, isChosen, hasEarlyData bool, index int) ma
 		}
 		return world.Deliver
 	}
-	resumeOffset := protocol.Offset(100)
 	if encoder.connect(proposer); hasEarlyData {
-		resumeOffset += 100
+		encoder.earlyEnd = 200
 		proposer.Run(func() { encoder.owner.Write(protocol.NewChunk(100, make([]byte, 100))) })
 	}
 	c.waitUntil(func() bool { return encoder.ackedAt != 0 })
 	c.RunFor(10 * time.Second)
 	require.Nil(t, c.Network.Filter, "the takeover was not retried")
-	require.Equal(t, resumeOffset, offsets[protocol.EventBroadcastResumed][encoder.hello.State.Epoch])
+	require.Equal(t, protocol.Offset(100), encoder.resumeOffset)
+	require.Equal(t, encoder.resumeOffset, offsets[protocol.EventBroadcastResumed][encoder.hello.State.Epoch])
 	return offsets
 }

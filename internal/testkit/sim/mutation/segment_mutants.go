@@ -148,6 +148,11 @@ var segmentMutants = []Mutant{
 		Replacement: "next.SealOpenSegment(o.writer.GetWritten(),",
 	},
 	{
+		Name: "S5 a retry cuts only its own proposal", File: "core/ingest/takeover_retry.go", Test: "testkit/sim.TestRetriedTakeoverKeepsEarlyDataThatAnotherNodeHasSealed",
+		Original:    "t.proposedLogs[t.base.Revision]",
+		Replacement: "t.proposedLogs[t.rejectedRevision]",
+	},
+	{
 		Name: "S5 roll away from a failed replica", File: "core/ingest/versions.go", Test: "testkit/sim.TestFullOrSlowDiskMovesTheSegment",
 		Original:    "case o.isRollDue:",
 		Replacement: "case false:",
