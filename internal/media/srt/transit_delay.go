@@ -5,8 +5,9 @@ import "time"
 const (
 	// minBacklogDelay exceeds the jitter of a link without a backlog.
 	minBacklogDelay = time.Second
-	// maxClockErrorPercent is by how much the clock of a caller's packets may be slow without building a delay.
-	maxClockErrorPercent = 2
+	// The clock of a caller's packets may lose one part in maxClockErrorDivisor without building a delay. That is
+	// twice what a libsrt receiver follows: 5 ms in 1,000 acks, which take 10 s.
+	maxClockErrorDivisor = 1000
 )
 
 // transitDelay estimates for how long data packets wait between the caller's write and their arrival.
@@ -20,7 +21,7 @@ type transitDelay struct {
 // addPacket takes a timestamp in microseconds. A silence adds no delay, because the caller's clock may have stopped.
 func (d *transitDelay) addPacket(timestamp uint32, receivedAt time.Time) {
 	elapsed := receivedAt.Sub(d.receivedAt)
-	growth := elapsed/100*(100-maxClockErrorPercent) - time.Duration(int32(timestamp-d.timestamp))*time.Microsecond
+	growth := elapsed - elapsed/maxClockErrorDivisor - time.Duration(int32(timestamp-d.timestamp))*time.Microsecond
 	if elapsed < minBacklogDelay || growth < 0 {
 		d.duration = max(0, d.duration+growth)
 	}

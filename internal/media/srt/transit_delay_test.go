@@ -11,7 +11,6 @@ import (
 
 	"github.com/covey-live/baton/internal/media"
 	"github.com/covey-live/baton/internal/media/mediatest"
-	"github.com/covey-live/baton/internal/testkit/knownissue"
 )
 
 func TestTransitDelayShowsABacklogUntilItHasCleared(t *testing.T) {
@@ -23,7 +22,7 @@ func TestTransitDelayShowsABacklogUntilItHasCleared(t *testing.T) {
 		hasBacklog  bool
 	}{
 		{1000, 10 * time.Millisecond, false},
-		{100_000, 10200 * time.Microsecond, false},
+		{2_000_000, 10010 * time.Microsecond, false},
 		{1, 8 * time.Second, false},
 		{1000, 14 * time.Millisecond, true},
 		{1000, 10 * time.Millisecond, true},
@@ -57,10 +56,14 @@ func TestBacklogCanEndDuringASilence(t *testing.T) {
 	require.False(t, delay.hasBacklog())
 }
 
-func TestKnownIssueDelayThatGrowsByTwoPercentIsNoBacklog(t *testing.T) {
-	const message = "hasBacklog with a delay of 4 s"
-	knownissue.ExpectFailure(t, "K920", message)
-	require.True(t, simulatePackets(10200*time.Microsecond).hasBacklog(), message)
+func TestSlowlyGrowingDelayIsABacklogBeforeItReachesTwoSeconds(t *testing.T) {
+	for _, growth := range []time.Duration{200 * time.Microsecond, 100 * time.Microsecond, 25 * time.Microsecond} {
+		delay, startedAt := new(transitDelay), time.Now()
+		for index := range 2 * time.Second / growth {
+			delay.addPacket(uint32(index*10_000), startedAt.Add(index*(10*time.Millisecond+growth)))
+		}
+		require.True(t, delay.hasBacklog(), "growth=%v in 10 ms", growth)
+	}
 }
 
 // requestObserver lies between a listener and its handler, and passes on the first request.
