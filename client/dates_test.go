@@ -459,17 +459,28 @@ func TestFullBufferShiftsNoDate(t *testing.T) {
 	}
 }
 
+const dateErrorMessage = "largest error of a date"
+
+func TestShortDelayOfTheInputShiftsNoSealedDate(t *testing.T) {
+	for _, duration := range []time.Duration{45 * time.Second, 80 * time.Second} {
+		require.Less(t, measureSealedDateError(t, duration), 2*time.Second, dateErrorMessage)
+	}
+}
+
 func TestKnownIssueSealedSegmentKeepsTheDelayOfItsInput(t *testing.T) {
-	const message = "largest error of a date"
-	knownissue.ExpectFailure(t, "K803", message)
-	var dateError time.Duration
+	knownissue.ExpectFailure(t, "K803", dateErrorMessage)
+	require.Less(t, measureSealedDateError(t, 2*time.Minute), 2*time.Second, dateErrorMessage)
+}
+
+// measureSealedDateError seals a segment whose input has been slow for slowDuration.
+func measureSealedDateError(t *testing.T, slowDuration time.Duration) (dateError time.Duration) {
 	synctest.Test(t, func(t *testing.T) {
 		s := startDateSimulation(t, sourceAgent, 1)
 		s.input.speed = 0.75
-		s.runFor(45 * time.Second)
+		s.runFor(slowDuration)
 		s.reconnectUplink()
 		s.clearBacklog()
 		dateError = s.measureDateError()
 	})
-	require.Less(t, dateError, 2*time.Second, message)
+	return dateError
 }

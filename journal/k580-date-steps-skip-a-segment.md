@@ -16,4 +16,8 @@ a clock that is 2% fast if the publisher sends no reports.
 **Test.** `TestLeadCorrectionKeepsTheNextSegmentNearestInDate`. **Cost.** A lead takes 40% more time and anchors to remove.
 A direct encoder that is 8% fast ended a run 3.0 s ahead, against 1.5 s before and 6.9 s at 39bfb1f.
 
-**Remaining.** By the same arithmetic, a step can still skip a segment that is shorter than 2 s. `TestKnownIssueLeadCorrectionSkipsAShortSegment` shows it.
+**Shorter segments.** By the same arithmetic, a step still skipped a segment of under 2 s. A playlist now limits each overlap to a third of the shorter segment, and carries
+the rest over. Smaller steps in the owner were rejected: they need more anchors, and T4 would take their rate for a catch-up.
+With segments of 1 s, `target_duration=2` and a lead of 8 s, Chromium showed 1,472 and 1,503 frames in 55 s before, and 1,651 and 1,652 now.
+
+**Test.** `TestStepsBackKeepTheNextSegmentNearestInDate`. **Cost.** After a step, one or two short segments are listed up to 0.4 s later than their chunks' times.

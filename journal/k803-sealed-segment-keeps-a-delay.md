@@ -10,6 +10,29 @@ lists no pause and reports `input_delayed`, and the node moves no date forward. 
 
 **Tests.** `TestReportedInputDelayShiftsNoSealedDate`, `TestOnlyASaturatedLinkDelaysTheInput`. **Cost.** 21 wakeups per second in the agent.
 
-**Still open.** A delay that no link shows, as before a pipe, arrives exactly like a slow clock until it catches up. A segment that is sealed by then stays late, as does any
-answer before the catch-up. Revising it would have to change its descriptor and its archived copy, and delaying the roll would not help a reconnect. Neither was built.
+## A delay that no link shows (T5)
+
+**Cause.** A delay before a pipe arrives exactly like a slow clock until it catches up. It was corrected after 9 s, although 39bfb1f promised a correction only after 90 s.
+
+**Fix.** The correction of a lag that has grown by over 5% of the time waits until the lag has lasted 80 s. A catch-up, end or reconnect before that finds nothing to
+revoke. Otherwise the dates move forward from the current chunk, and the deferred corrections are added 30 s later. A pipe at 75% for 60 s that then ends was dated
+12.6 s late, and is now within 0.1 s, as with 39bfb1f. The recording of an encoder that is 16% slow is within 3.3 s, as before.
+
+| Option | Result |
+|---|---|
+| Revise sealed segments | Changes descriptors and their archived copies. Not built. |
+| Never add the deferred corrections | The first 90 s of a slow encoder stay up to 14 s early. Not built. |
+| Add them at the confirmation | Listed dates near the live end moved forward. Chromium's own player repeated segments and failed, in 2 of 2 runs with a 16% slow encoder. |
+| Add them 30 s later | Chosen. Chromium and hls.js played through. |
+
+The cache of replay pages compared only the first and last date of a page, which such an addition leaves unchanged. It now compares all.
+
+**Tests.** `TestShortDelayOfTheInputShiftsNoSealedDate`, `TestDelayThatIsSealedBeforeItsCatchUpKeepsItsTimes`, `TestSlowEncoderChangesNoDateNearTheLiveEnd`,
+`TestRevisedAnchorChangesACachedPage`, and four mutants.
+
+**Cost.** An encoder that is over 5% slow is dated early for its first 2 minutes, by up to 14 s at 16%, and again after a reconnect or discontinuity. A segment that is sealed
+in that time stays early, as with 39bfb1f.
+
+**Still open.** A delay that lasts over 80 s, grows by under 5%, contains a stall of 2 s or spans a reconnect is still corrected, and stays if its segment is sealed before the catch-up.
+No rule can date both such an input and a slow or stopped clock correctly, since their arrivals are the same.
 `TestKnownIssueSealedSegmentKeepsTheDelayOfItsInput` shows it.

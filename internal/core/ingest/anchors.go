@@ -101,6 +101,7 @@ func findPreviousMediaEnd(next record.Record, last record.Anchor, end protocol.O
 func (o *Owner) observeChunk(header protocol.ChunkHeader) {
 	previous := o.anchors.current
 	o.anchors.shifts.dropSealed(o.chosen.SealedEnd)
+	o.anchors.drift.lags.deferral.dropSealed(o.chosen.SealedEnd)
 	if o.anchors.observeChunk(header, header.Offset == o.sessionStart, o.service.getUnixMilliseconds()); o.anchors.current != previous {
 		o.writer.SendAnchors([]record.Anchor{o.anchors.current}) // T3: the replicas get each anchor
 	}
@@ -185,6 +186,10 @@ func (t *anchorTracker) observeChunk(header protocol.ChunkHeader, isFirst bool, 
 		t.anchorAtWriteTime(arrival, t.current.ConvertTimestamp(header.Timestamp))
 	case t.hasTimestamps:
 		if corrected, found := t.drift.observeChunk(t.current, arrival); found {
+			for _, earlier := range t.drift.lags.deferral.addCorrection(t.current, corrected, now) { // T5: a confirmed drift is backfilled
+				t.shifts.corrections = record.AppendAnchor(t.shifts.corrections, earlier)
+				t.appendAnchor(earlier)
+			}
 			t.appendAnchor(corrected)
 		}
 	case now-previous.Time >= minPauseMilliseconds:
@@ -193,7 +198,7 @@ func (t *anchorTracker) observeChunk(header protocol.ChunkHeader, isFirst bool, 
 	}
 	// A gap in the timestamps causes a lead too, but does not show that earlier chunks were delayed.
 	if covering.Time == 0 || isFirst || t.awaitsFrame || header.Timestamp == 0 || header.Flags&protocol.FlagDiscontinuity != 0 || previous.Time != 0 && step.Abs().Milliseconds() > maxLag { // T4: a gap revokes nothing
-		t.shifts = shiftHistory{}
+		t.shifts, t.drift.lags.deferral.corrections = shiftHistory{}, nil
 	} else {
 		t.reviseShifts(covering, arrival)
 	}

@@ -58,6 +58,7 @@ type lagHistory struct {
 	jumpLag int64
 	// idleCount of the window's sampleCount calls of recordLinkState found the link idle.
 	idleCount, sampleCount int
+	deferral               shiftDeferral
 }
 
 func newDriftDetector(isDirect bool) driftDetector {
@@ -93,6 +94,7 @@ func (d *driftDetector) recordLinkState(isIdle bool) {
 func (d *driftDetector) observeChunk(current, arrival record.Anchor) (corrected record.Anchor, found bool) {
 	h, lag := &d.lags, arrival.Time-current.ConvertTimestamp(arrival.Timestamp)
 	h.trackJump(arrival, lag)
+	h.deferral.observeLag(lag, arrival.Time)
 	if lag > 0 {
 		lag = max(lag-d.estimateMaxBacklog(arrival.Time), 0)
 	}
@@ -107,6 +109,8 @@ func (d *driftDetector) observeChunk(current, arrival record.Anchor) (corrected 
 	h.idleCount, h.sampleCount = 0, 0
 	if shift > 0 && h.jump.Time != 0 { // T2: a pause is corrected from its end
 		corrected, shift = h.jump, min(shift, h.jumpLag)
+	} else if shift > 0 && h.deferral.tryDefer(current, arrival, shift) { // T5: a delay may be made up
+		shift = 0
 	}
 	h.windowStart, h.windowCount, h.previousMinLag, h.minLag = arrival.Time, h.windowCount+1, h.minLag-shift, lag-shift
 	if h.lastLag, h.jumpLag = h.lastLag-shift, h.jumpLag-shift; shift < 0 || h.jumpLag <= maxLag { // T2: a pause may need two shifts

@@ -12,17 +12,7 @@ import (
 )
 
 func TestLeadCorrectionKeepsTheNextSegmentNearestInDate(t *testing.T) {
-	requireNextSegmentNearestInDate(t, 2000)
-}
-
-func TestKnownIssueLeadCorrectionSkipsAShortSegment(t *testing.T) {
-	knownissue.ExpectFailure(t, "K580", "a later segment is nearer")
-	requireNextSegmentNearestInDate(t, 1000)
-}
-
-// requireNextSegmentNearestInDate takes segmentDuration in milliseconds.
-func requireNextSegmentNearestInDate(t *testing.T, segmentDuration int64) {
-	const origin, lead, frameInterval = 1_000_000, 9000, 40
+	const origin, lead, frameInterval, segmentDuration = 1_000_000, 9000, 40, 2000
 	detector := newDriftDetector(false)
 	detector.setBacklog(0, origin)
 	current := record.Anchor{Time: origin}
@@ -66,19 +56,69 @@ func TestLagOfADirectEncoderIsCorrectedUnlessItMayBeABacklog(t *testing.T) {
 	}
 }
 
+func TestSlowEncoderChangesNoDateNearTheLiveEnd(t *testing.T) {
+	const origin, liveDuration = 1_000_000, 20_000
+	for _, lagPercent := range []int64{8, 19, 45} {
+		tracker := anchorTracker{drift: newDriftDetector(false)}
+		tracker.drift.setBacklog(0, origin)
+		getDate := func(mediaTime int64) int64 {
+			covering := tracker.pending[record.CountAnchorsBelow(tracker.pending, protocol.Offset(mediaTime+1))-1]
+			return covering.ConvertTimestamp(time.Duration(mediaTime+1) * time.Millisecond)
+		}
+		firstDates := map[int64]int64{}
+		for mediaTime := int64(0); mediaTime <= 200_000; mediaTime += 500 {
+			header := protocol.ChunkHeader{Offset: protocol.Offset(mediaTime), Timestamp: time.Duration(mediaTime+1) * time.Millisecond}
+			tracker.observeChunk(header, mediaTime == 0, origin+mediaTime*(100+lagPercent)/100)
+			firstDates[mediaTime] = getDate(mediaTime)
+			for earlier := max(mediaTime-liveDuration, 0); earlier < mediaTime; earlier += 500 {
+				require.Equal(t, firstDates[earlier], getDate(earlier), "lag_percent=%d, media_time=%d", lagPercent, earlier)
+			}
+		}
+		for mediaTime := range firstDates {
+			require.InDelta(t, origin+mediaTime*(100+lagPercent)/100, getDate(mediaTime), float64(maxLag+90*lagPercent), "lag_percent=%d, media_time=%d", lagPercent, mediaTime)
+		}
+	}
+}
+
+const dateMoveMessage = "largest move of a date between two playlist reloads"
+
+func TestCatchUpOfAShortDelayMovesNoDate(t *testing.T) {
+	require.Zero(t, measureDateMove(48_000), dateMoveMessage)
+}
+
 func TestKnownIssueCatchUpMovesDatesBackByHalfASegment(t *testing.T) {
-	const message, origin, segmentDuration = "largest move of a date between two playlist reloads", 1_000_000, 2000
-	knownissue.ExpectFailure(t, "K880", message)
+	knownissue.ExpectFailure(t, "K880", dateMoveMessage)
+	require.Less(t, measureDateMove(200_000), int64(1000), dateMoveMessage)
+}
+
+// measureDateMove delays the first delayedDuration of the media, most in its middle, and returns the largest move back of a date. Both are in milliseconds.
+func measureDateMove(delayedDuration int64) (maxMove int64) {
+	const origin, reloadInterval = 1_000_000, 4000
 	tracker := anchorTracker{drift: newDriftDetector(false)}
 	tracker.drift.setBacklog(0, origin)
-	var previousDate, maxMove int64
-	for mediaTime := int64(0); mediaTime <= 60_000; mediaTime += 100 {
-		delay := max(min(mediaTime, 48_000-mediaTime)*2/5, 0)
+	var previousDate int64
+	for mediaTime := int64(0); mediaTime <= delayedDuration+12_000; mediaTime += 100 {
+		delay := max(min(mediaTime, delayedDuration-mediaTime)*2/5, 0)
 		header := protocol.ChunkHeader{Offset: protocol.Offset(mediaTime), Timestamp: time.Duration(mediaTime+1) * time.Millisecond}
-		if tracker.observeChunk(header, mediaTime == 0, origin+mediaTime+delay); mediaTime%(2*segmentDuration) == 0 {
+		if tracker.observeChunk(header, mediaTime == 0, origin+mediaTime+delay); mediaTime%reloadInterval == 0 {
 			date := tracker.current.ConvertTimestamp(0)
 			previousDate, maxMove = date, max(maxMove, previousDate-date)
 		}
 	}
-	require.Less(t, maxMove, int64(segmentDuration/2), message)
+	return maxMove
+}
+
+func TestKnownIssueShortPauseMovesListedDatesForward(t *testing.T) {
+	const origin, pauseStart, pauseDuration = 1_000_000, 30_000, 4000
+	knownissue.ExpectFailure(t, "K1020", dateMoveMessage)
+	tracker := anchorTracker{drift: newDriftDetector(false)}
+	tracker.drift.setBacklog(0, origin)
+	var listedDate int64
+	for mediaTime := int64(0); mediaTime <= 2*pauseStart; mediaTime += 100 {
+		header := protocol.ChunkHeader{Offset: protocol.Offset(mediaTime), Timestamp: time.Duration(mediaTime+1) * time.Millisecond}
+		if tracker.observeChunk(header, mediaTime == 0, origin+mediaTime+min(mediaTime/pauseStart, 1)*pauseDuration); mediaTime == pauseStart+2000 {
+			listedDate = tracker.current.ConvertTimestamp(0)
+		}
+	}
+	require.Less(t, tracker.current.ConvertTimestamp(0)-listedDate, int64(1000), dateMoveMessage)
 }

@@ -55,7 +55,11 @@ func (h *shiftHistory) isCatchingUp(lead, now int64) bool {
 
 // dropSealed keeps the correction that the segment at sealedEnd inherits.
 func (h *shiftHistory) dropSealed(sealedEnd protocol.Offset) {
-	h.corrections = h.corrections[max(record.CountAnchorsBelow(h.corrections, sealedEnd)-1, 0):]
+	h.corrections = dropSealedAnchors(h.corrections, sealedEnd)
+}
+
+func dropSealedAnchors(anchors []record.Anchor, sealedEnd protocol.Offset) []record.Anchor {
+	return anchors[max(record.CountAnchorsBelow(anchors, sealedEnd)-1, 0):]
 }
 
 // revokeShifts removes up to lead from the latest corrections, of which current is the last. The

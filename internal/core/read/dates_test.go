@@ -276,15 +276,35 @@ func TestDelayedInputOfAnIdlePublisherKeepsItsTimes(t *testing.T) {
 }
 
 func TestCatchUpRevokesTheCorrectionsOfADelay(t *testing.T) {
+	for _, duration := range []time.Duration{40 * time.Second, 2 * time.Minute} { // T5 defers those of the first.
+		t.Run(duration.String(), func(t *testing.T) {
+			r := startRecorder(startCluster(t, 1))
+			r.sendReport() // An agent has no backlog while the link from its encoder is slow.
+			r.recordFor(duration, 0.75)
+			r.recordFor(duration/10, 5)
+			r.requireTimes(0, 8)
+			r.GetNode("a/1").Crash()
+			r.connectTo("b/1")
+			r.recordFor(4*time.Second, 5)
+			r.requireTimes(0, 8)
+		})
+	}
+}
+
+func TestDelayThatIsSealedBeforeItsCatchUpKeepsItsTimes(t *testing.T) {
 	r := startRecorder(startCluster(t, 1))
-	r.sendReport() // An agent has no backlog while the link from its encoder is slow.
-	r.recordFor(40*time.Second, 0.75)
-	r.recordFor(4*time.Second, 5)
-	r.requireTimes(0, 8)
-	r.GetNode("a/1").Crash()
+	r.sendReport()
+	r.recordFor(time.Minute, 0.75)
 	r.connectTo("b/1")
-	r.recordFor(4*time.Second, 5)
-	r.requireTimes(0, 8)
+	r.recordFor(6*time.Second, 5)
+	r.requireTimes(0, 1)
+}
+
+func TestSlowClockIsCorrectedWithoutADeferral(t *testing.T) {
+	r := startRecorder(startCluster(t, 1))
+	r.clockError, r.sendsReports = -chunkInterval*4/100, true
+	r.recordFor(100*time.Second, 1)
+	r.requireTimes(0, 25)
 }
 
 func TestFastClockAndTimestampGapKeepTheCorrectionOfASleep(t *testing.T) {

@@ -51,3 +51,10 @@ func TestKnownIssueLastSegmentOfOneFrameLacksItsDuration(t *testing.T) {
 	require.Len(t, segments, 2)
 	require.Equal(t, frameDuration, segments[1].Duration)
 }
+
+// Chromium reloads once per target duration, and skips all but the last three of the new segments.
+func TestKnownIssueDefaultTargetDurationSpansOverThreeSegments(t *testing.T) {
+	knownissue.ExpectFailure(t, "K1021", "count of new segments per reload")
+	segments, target := parsePlaylist(t, buildPlaylist(t, NewService(new(memoryLog).apply("D."+strings.Repeat("K.", 10))), Live))
+	require.LessOrEqual(t, int(target/segments[0].Duration), 3, "count of new segments per reload")
+}

@@ -14,6 +14,8 @@ const (
 	pageSegmentCount = 256
 	// maxTextBytes holds a playlist of maxMarks segments. It limits both the cached pages and those being sent.
 	maxTextBytes = 256 << 20
+	// timeHashMultiplier is odd, so that the time of every segment of a page affects the hash.
+	timeHashMultiplier = 1_000_003
 )
 
 // Kind selects the part of a stream that a playlist lists.
@@ -53,8 +55,8 @@ type pageKey struct {
 	stream, lastURL string
 	// discontinuity is the number before the first tag of the page.
 	discontinuity uint64
-	// These change if a segment without an anchor is sealed.
-	firstTime, lastTime int64
+	// timeHash changes if a segment without an anchor is sealed, or an anchor is revised.
+	timeHash int64
 	// expirySum changes when any URL is renewed.
 	expirySum int64
 	kind      Kind
@@ -64,25 +66,26 @@ type pageKey struct {
 func (s *Service) addSegments(playlist *Playlist, stream string, segments iter.Seq[Segment], formatExpiringURL URLFormatter) {
 	var page []Segment
 	var discontinuity uint64
-	var expirySum int64
+	var timeHash, expirySum int64
 	expiry := newExpiryPolicy(s.log.GetTime(), playlist.kind, segments)
 	formatURL := func(segment Segment) string { return formatExpiringURL(segment, expiry.getExpiry(segment)) }
 	addPage := func() {
 		last := page[len(page)-1]
-		key, isFull := pageKey{stream, formatURL(last), discontinuity, page[0].Time, last.Time, expirySum, playlist.kind}, len(page) == pageSegmentCount
+		key, isFull := pageKey{stream, formatURL(last), discontinuity, timeHash, expirySum, playlist.kind}, len(page) == pageSegmentCount
 		text, found := s.pages.getValue(key)
 		if !found || !isFull {
 			if text = encodeSegments(page, playlist.kind, discontinuity, formatURL); isFull {
 				s.pages.putValue(key, text, cap(text))
 			}
 		}
-		playlist.pages, discontinuity, page, expirySum = append(playlist.pages, text), last.Discontinuity, page[:0], 0
+		playlist.pages, discontinuity, page, timeHash, expirySum = append(playlist.pages, text), last.Discontinuity, page[:0], 0, 0
 	}
 	for segment := range segments {
 		if page == nil {
 			playlist.first, discontinuity = segment.Sequence, segment.Discontinuity
 		}
 		playlist.longestDuration = max(playlist.longestDuration, segment.Duration)
+		timeHash = timeHash*timeHashMultiplier + segment.Time
 		expirySum += expiry.getExpiry(segment).Unix()
 		if page = append(page, segment); (segment.Media+1)%pageSegmentCount == 0 {
 			addPage()

@@ -2,11 +2,14 @@ package hls
 
 import (
 	"regexp"
+	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/covey-live/baton/internal/core/lease/record"
+	"github.com/covey-live/baton/protocol"
 )
 
 func TestPlaylistsHaveTheTimesOfTheAnchors(t *testing.T) {
@@ -27,5 +30,47 @@ func TestPlaylistsHaveTheTimesOfTheAnchors(t *testing.T) {
 			require.Equal(t, expected, listed)
 		}
 		log.apply("|")
+	}
+}
+
+// newFrameAnchor dates the frame at index shift milliseconds after its timestamp, which starts at 1,000 s.
+func newFrameAnchor(index int, shift int64) record.Anchor {
+	timestamp := time.Duration(index) * frameDuration
+	return record.Anchor{Offset: protocol.Offset(index * packetBytes), Timestamp: timestamp, Time: 1_000_000 + timestamp.Milliseconds() + shift}
+}
+
+func TestRevisedAnchorChangesACachedPage(t *testing.T) {
+	log := new(memoryLog).apply("D" + strings.Repeat("K", 2*pageSegmentCount))
+	log.record.Anchors = []record.Anchor{newFrameAnchor(0, 0), newFrameAnchor(100, 9000)}
+	service := NewService(log)
+	buildPlaylist(t, service, Replay)
+	log.record.Anchors = []record.Anchor{newFrameAnchor(0, 0), newFrameAnchor(50, 4000), newFrameAnchor(100, 9000)}
+	require.Equal(t, buildPlaylist(t, NewService(log), Replay), buildPlaylist(t, service, Replay))
+}
+
+func TestStepsBackKeepTheNextSegmentNearestInDate(t *testing.T) {
+	const stepBack, stepFrameCount = 650, 6
+	for _, group := range []string{"K.", "K..", "K...", "K.K...K.."} {
+		log := new(memoryLog).apply("D." + strings.Repeat(group, 40))
+		for count := range 10 {
+			log.record.Anchors = append(log.record.Anchors, newFrameAnchor(count*stepFrameCount, int64(-count*stepBack)))
+		}
+		byMedia := map[uint64]Segment{}
+		_, err := NewService(log).BuildPlaylist(t.Context(), Selection{Stream: "news", Kind: Replay}, func(segment Segment, _ time.Time) string {
+			byMedia[segment.Media] = segment
+			return ""
+		})
+		require.NoError(t, err)
+		segments := make([]Segment, len(byMedia))
+		for media, segment := range byMedia {
+			segments[media] = segment
+		}
+		require.GreaterOrEqual(t, len(segments), 40)
+		for index, segment := range segments[:len(segments)-2] {
+			end := segment.Time + segment.Duration.Milliseconds()
+			require.Less(t, end-segments[index+1].Time, segments[index+2].Time-end, "group=%s: a later segment is nearer to the end of index=%d", group, index)
+			frameIndex := int(segment.Start / packetBytes)
+			require.InDelta(t, newFrameAnchor(frameIndex, int64(-min(frameIndex/stepFrameCount, 9)*stepBack)).Time, segment.Time, stepBack/2, "group=%s, index=%d", group, index)
+		}
 	}
 }

@@ -86,4 +86,24 @@ var timeMutants = []Mutant{
 		Original:    "step.Abs().Milliseconds() > maxLag { // T4",
 		Replacement: "false { // T4",
 	},
+	{
+		Name: "T5 a delay may be made up", File: "core/ingest/drift.go", Test: "core/read.TestDelayThatIsSealedBeforeItsCatchUpKeepsItsTimes",
+		Original:    "arrival, shift) { // T5",
+		Replacement: "arrival, shift) && false { // T5",
+	},
+	{
+		Name: "T5 a clock's drift is not deferred", File: "core/ingest/deferral.go", Test: "core/read.TestSlowClockIsCorrectedWithoutADeferral",
+		Original:    "<= duration { // T5",
+		Replacement: "<= duration && false { // T5",
+	},
+	{
+		Name: "T5 a confirmed drift is backfilled", File: "core/ingest/anchors.go", Test: "core/read.TestDatesFollowACameraWhoseClockIsOff",
+		Original:    "corrected, now) { // T5",
+		Replacement: "corrected, 0) { // T5",
+	},
+	{
+		Name: "T5 live players pass first", File: "core/ingest/deferral.go", Test: "core/ingest.TestSlowEncoderChangesNoDateNearTheLiveEnd",
+		Original:    "< backfillDelayMilliseconds: // T5",
+		Replacement: "<= 0: // T5",
+	},
 }
