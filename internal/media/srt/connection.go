@@ -59,7 +59,9 @@ type connection struct {
 	// because nothing can be retransmitted during an outage, or a stall of either side.
 	recoveryTime time.Time
 
+	// lastPacketTime and lastDataTime are times of ticks, which excludeStall advances by each stall of this process.
 	lastPacketTime, lastDataTime time.Time
+	lastTickTime                 time.Time
 	hasCallerClosed              atomic.Bool
 	inputWait                    media.Stopwatch
 	delay                        transitDelay
@@ -80,7 +82,8 @@ func newConnection(h handshake, passphrase string) *connection {
 // acceptCaller returns the packets that receivePackets will deliver.
 func (c *connection) acceptCaller() <-chan delivery {
 	c.buffer = reorderBuffer{next: c.request.InitialPacketSequenceNumber, acknowledged: c.request.InitialPacketSequenceNumber, deliveries: make(chan delivery, maxBufferedPackets)}
-	c.lastPacketTime, c.lastDataTime, c.recoveryTime = time.Now(), time.Now(), time.Now()
+	now := time.Now()
+	c.lastPacketTime, c.lastDataTime, c.lastTickTime, c.recoveryTime = now, now, now, now
 	c.inbox = make(chan datagram, maxInboxPackets)
 	c.onAccept()
 	c.sendAcceptance()
@@ -110,6 +113,7 @@ func (c *connection) hasClosedBeforeAck() bool {
 }
 
 func (c *connection) handleTick(ctx context.Context, now time.Time) error {
+	c.excludeStall(now)
 	receivedCount := len(c.inbox)
 	if receivedCount > 0 {
 		c.recoveryTime = c.recoveryTime.Add(tickInterval)
@@ -136,6 +140,14 @@ func (c *connection) handleTick(ctx context.Context, now time.Time) error {
 		c.sendControl(packet.PacketHeader{ControlType: packet.CTRLTYPE_NAK}, &packet.CIFNAK{LostPacketSequenceNumber: gaps})
 	}
 	return context.Cause(ctx)
+}
+
+// excludeStall keeps the delay of a tick from counting as silence. The caller's packets may still be in the socket.
+func (c *connection) excludeStall(now time.Time) {
+	if stall := now.Sub(c.lastTickTime) - tickInterval; stall > tickInterval {
+		c.lastPacketTime, c.lastDataTime = c.lastPacketTime.Add(stall), c.lastDataTime.Add(stall)
+	}
+	c.lastTickTime = now
 }
 
 // deliverPackets ends, together with an expired gap, all that are older than the latency. A link below the
@@ -166,7 +178,7 @@ func (c *connection) selectGaps(receivedCount int) []circular.Number {
 
 // handleDatagram ignores keepalives, and requests to drop packets: only its deadline ends a gap.
 func (c *connection) handleDatagram(received datagram) {
-	c.lastPacketTime = received.receivedAt
+	c.lastPacketTime = c.lastTickTime
 	switch header := received.Header(); {
 	case !header.IsControlPacket:
 		c.handleData(received)
@@ -189,7 +201,7 @@ func (c *connection) handleData(received datagram) {
 	if c.keys != nil && c.keys.EncryptOrDecryptPayload(received.Data(), header.KeyBaseEncryptionFlag, header.PacketSequenceNumber.Val()) != nil {
 		return
 	}
-	c.lastDataTime = received.receivedAt
+	c.lastDataTime = c.lastTickTime
 	c.delay.addPacket(header.Timestamp, received.receivedAt)
 	deadline := c.recoveryTime.Add(c.getRecoveryTimeout())
 	// A caller that resends the oldest missing packet still has all later ones, however slow its link is.
