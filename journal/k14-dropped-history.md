@@ -20,5 +20,7 @@ A record without a history refers the delivery to the event log, and acceptors k
 `TestUndeliveredEventsOutliveARecordWithoutAHistory` shows it. An event is still lost if its proposer dies within two round trips and an old node takes over.
 
 **No fix is possible for the rest.** Ends that only the old node saw were never recorded, and a broadcast that is open when it reaches that node is dated by its first seal.
+For such a node, a session that ends and is followed by another, and one that is replaced at the same offset, leave the same record: the end is only a version within the old epoch, and the
+takeover overwrites it with `Ended` clear and the same epoch, `SessionStart` and `SessionEpoch`. The first is two broadcasts and the second is one. With a majority of such acceptors, no upgraded node need see the version between.
 The `stream_ended` that is not final is sent by the old binary from its own reading of the replies, which may all come from old nodes. Scripts that stopped or cut off real nodes during an end did not show it.
 `TestKnownIssueFirstReleaseResumesASessionAfterStreamEnded` does, in that release's simulator. `TestKnownIssueBroadcastsOnAFirstReleaseNodeAreMerged` shows the unrecorded ends.

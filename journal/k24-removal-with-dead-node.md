@@ -30,4 +30,15 @@ Ending the wait once all received input is committed was not built, because wait
 every 200 ms, each acked before the next, that site started 6 s after the SIGTERM. In three runs the drain ended after 7.1 to 7.7 s, and no ack
 took over 0.18 s. An earlier exit would have left no quorum until that start.
 
+The wait lasts only while the exit would stop a stream. With real nodes in three sites, one of them killed, and `drain_timeout: 15s`, in single runs:
+
+| The only stream | SIGTERM took |
+|---|---|
+| Ends or disconnects 3 s after the signal, on the other node; or disconnects then, on the stopping one | 3.2 s |
+| Belonged to the killed node, whose lease must expire | 7.1 s |
+| Has disconnected, and both running nodes get the signal | 1.0 s |
+| Stays connected | 15.1 s |
+
+So any shorter wait takes the quorum from a connected publisher sooner, and `drain_timeout` is the operator's limit for that.
+
 **Test.** `TestKnownIssueDrainTimesOutWithTwoOfThreeSites`.

@@ -12,4 +12,5 @@ the first release. A scan still asks such a node for each of its copies. Countin
 
 `TestKnownIssueDeclarationAwaitsAShardWithoutAnUpgradedAcceptor` shows what remains.
 It has no safe fix in the existing scan, which reads the coordinator's own registers: only an acceptor has them, and the first release reports no count.
-Leaving that shard out would report success with two copies, as in K140. A scan of remote registers was not built.
+Leaving that shard out would report success with two copies, as in K140. `ScanQuorum` cannot supply the registers either: the first release does not know its
+request. A scan over that release's `pageRequest` is possible, but needs a coordinator without local registers, and was not built. Upgrading one acceptor of that shard ends the wait.

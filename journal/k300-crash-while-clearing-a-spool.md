@@ -19,6 +19,16 @@ has a last write, and after it the disk and the cluster are in the state of a fi
 After a finished run it must append the file, as the manual says. A permanent record would instead skip or refuse a file that is
 published twice on purpose.
 
+Both halves were checked with real binaries and a file of 100,000 bytes:
+
+| Experiment | Result |
+|---|---|
+| `strace -e inject=exit_group:error=EINTR:signal=KILL`, against an undisturbed run | Exit status 137 against 0. Both print `ended`, and `diff -r` finds their spools equal. |
+| The command is run twice on purpose, with this version and with 39bfb1f | 200,000 bytes, as both manuals say. |
+| The same with a build that keeps `session.backup` as a permanent record | 100,000 bytes and exit status 0: the second upload is lost. The change was discarded. |
+
+The remaining window, from the removal of `session.backup` to `exit_group`, took 0.6 to 1.4 ms in five runs under `strace`. An earlier kill is harmless, even after `ended`.
+
 **Tests:** `TestCrashWhileTheSpoolIsClearedRepeatsNoFile`, `TestCrashWhileABypassedSpoolIsClearedRepeatsNoFile`,
 `TestSpoolIsClearedOnlyAfterTheEndIsPrinted`.
 

@@ -19,3 +19,12 @@ in `DeletionEpoch` when it makes such a change. Those of an earlier node cannot 
 **Open.** Until the upgrade is complete, a deletion that loses a race with a new broadcast revokes its key, as on the earlier nodes themselves.
 Those admit a key by its register alone, and no decision covers both the register and the record. One order revokes a key too many, and the other admits a deleted key.
 `TestKnownIssueLateDeletionDuringAnUpgradeRevokesTheKey` shows the safer order.
+
+**Both orders were built.** With the record first, that test's key survives, and `TestDeletionDuringAnUpgradeRaisesTheKeyRegisterFirst` fails: after a crash between the
+two writes, the stream is deleted and its key passes the check of the second release. A repeated request on such a node then returns 204 without raising the register. The change was discarded.
+A Prepare before the raise only shortens the race, since a node of that release can preempt any promise. The request that loses the race gets `outcome_unknown`, and the second release
+has the same race in its own `deleteAfterRevokingKey`.
+
+**The spared key.** On a deleted record, the second release's reset and its deletion write the same two values: the generation plus one, and that record at a new epoch. So no later
+node can tell whether a `DELETE` with the earlier epoch is a repetition. Either way the key that existed when the epoch was read is revoked. Only the key of a reset that
+followed that read is spared, which is the result of the deletion and then the reset. Revoking it would also revoke the later key after every true repetition.
