@@ -2,6 +2,7 @@ package read_test
 
 import (
 	"io"
+	"reflect"
 	"testing"
 	"time"
 
@@ -222,9 +223,9 @@ func TestFollowerStopsAtAnEndThatAFirstReleaseNodeDropped(t *testing.T) {
 	require.Equal(t, first.acked, c.resolveSnapshot("e/1").Record.GetBroadcastStart())
 }
 
-// hideLastEnd publishes three broadcasts, and chooses a record as a first-release acceptor reports it. The broadcast
-// log lacks the second end, as if such a node had proposed it. revealEnd chooses the record with its history.
-func (c *cluster) hideLastEnd() (hiddenEnd protocol.Offset, revealEnd func()) {
+// hideLastEnd publishes three broadcasts, and chooses a record as a first-release acceptor reports it. The
+// proposer does not log the second end: it runs the first release, or has failed. revealEnd chooses the record with its history.
+func (c *cluster) hideLastEnd(isEndedByFirstRelease bool) (hiddenEnd protocol.Offset, revealEnd func()) {
 	disconnectPublisher := func(p *publisher) record.Record {
 		p.stopGenerating()
 		p.connection.node.Run(p.connection.owner.Disconnect)
@@ -240,6 +241,9 @@ func (c *cluster) hideLastEnd() (hiddenEnd protocol.Offset, revealEnd func()) {
 	ended := disconnectPublisher(second)
 	ended.Ended, ended.Session = true, 0
 	ended.UpdateHistory(ended.SealedEnd, ended.ProposedAt, false)
+	if isEndedByFirstRelease {
+		ended.History = nil
+	}
 	c.chooseRecord(ended)
 	complete := disconnectPublisher(c.startNextBroadcast(second))
 	legacy := complete
@@ -251,7 +255,7 @@ func (c *cluster) hideLastEnd() (hiddenEnd protocol.Offset, revealEnd func()) {
 
 func TestNewFollowerIsBoundToTheLatestBroadcastDespiteAnUnloggedEnd(t *testing.T) {
 	c := startSeededCluster(t, 1, 1, getDefaultOptions)
-	hiddenEnd, revealEnd := c.hideLastEnd()
+	hiddenEnd, revealEnd := c.hideLastEnd(false)
 	r := c.startReader("e/1", hiddenEnd, true)
 	keyframe, err := awaitResult(c, "e/1", func(e *engine.Engine, done func(read.Position, error)) { e.Egress.FindLatestKeyframe(streamName, done) })
 	require.NoError(t, err)
@@ -264,8 +268,26 @@ func TestNewFollowerIsBoundToTheLatestBroadcastDespiteAnUnloggedEnd(t *testing.T
 
 func TestKnownIssueFollowerStopsAtAnUnloggedEnd(t *testing.T) {
 	knownissue.ExpectFailure(t, "K874", "is past the end of the followed broadcast")
+	startSeededCluster(t, 1, 1, getDefaultOptions).requireFollowerStopsAtHiddenEnd(false)
+}
+
+func TestFollowerStopsAtAnEndThatAFirstReleaseNodeProposed(t *testing.T) {
 	c := startSeededCluster(t, 1, 1, getDefaultOptions)
-	hiddenEnd, revealEnd := c.hideLastEnd()
+	c.Network.Filter = func(packet world.Packet) world.Action {
+		if advertisement := reflect.ValueOf(packet.Message).Elem().FieldByName("Advertisement"); advertisement.IsValid() && packet.From.Node == "b/1" {
+			advertisement.FieldByName("Release").SetZero()
+			advertisement.FieldByName("Storage").SetZero()
+		}
+		return world.Deliver
+	}
+	c.GetNode("b/1").Restart()
+	c.RunFor(5 * time.Second)
+	c.requireFollowerStopsAtHiddenEnd(true)
+}
+
+func (c *cluster) requireFollowerStopsAtHiddenEnd(isEndedByFirstRelease bool) {
+	t := c.t
+	hiddenEnd, revealEnd := c.hideLastEnd(isEndedByFirstRelease)
 	r := &reader{offset: hiddenEnd, broadcastOffset: hiddenEnd - 1, receiveTimes: map[protocol.Offset]time.Duration{}}
 	c.GetNode("e/1").Run(func() { c.continueReading(c.engines["e/1"].Egress, r, read.NoEnd) })
 	require.True(t, c.RunUntil(5*time.Second, func() bool { return r.err != nil || r.offset > hiddenEnd }))
