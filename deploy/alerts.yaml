@@ -15,7 +15,8 @@ groups:
         annotations:
           summary: The node cannot serve streams. Its /readyz gives the reason.
       - alert: BatonDataLoss
-        expr: increase(baton_data_loss_refusals_total[15m]) > 0
+        # increase misses what a process counts before its first scrape.
+        expr: increase(baton_data_loss_refusals_total[15m]) > 0 or (baton_data_loss_refusals_total > 0 and time() - process_start_time_seconds < 900)
         labels: {severity: critical}
         annotations:
           summary: A takeover found fewer bytes than were acked. Disks were lost in more than one site, or a client sent a wrong acked_offset.
@@ -61,13 +62,13 @@ groups:
         annotations:
           summary: The disk failed or is stalled, or its registers are corrupt. The node's log says which, and docs/storage.md has the action.
       - alert: BatonDiskCorruption
-        # increase misses what a process counts before its first scrape.
         expr: increase(baton_disk_corruptions_total[1h]) > 0 or (baton_disk_corruptions_total > 0 and time() - process_start_time_seconds < 3600)
         labels: {severity: warning}
         annotations:
           summary: Stored data failed its checksum. Replace the disk if this recurs.
       - alert: BatonDiskFilling
-        expr: predict_linear(baton_disk_available_bytes[30m], 4 * 3600) < 1e9
+        # A node is full below 1 GiB. Its free space then stays near that value.
+        expr: predict_linear(baton_disk_available_bytes[30m], 4 * 3600) < 1.25 * 2^30
         for: 10m
         labels: {severity: critical}
         annotations:

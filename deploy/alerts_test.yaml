@@ -22,10 +22,13 @@ tests:
     input_series:
       - {series: 'baton_data_loss_refusals_total{job="baton", instance="faulty"}', values: 0x10 1x20}
       - {series: 'baton_data_loss_refusals_total{job="baton", instance="healthy"}', values: 1x30}
+      - {series: 'process_start_time_seconds{job="baton", instance="healthy"}', values: -7200x30}
+      - {series: 'baton_data_loss_refusals_total{job="baton", instance="faulty-at-start"}', values: _x10 1x20}
+      - {series: 'process_start_time_seconds{job="baton", instance="faulty-at-start"}', values: _x10 590x20}
     promql_expr_test:
       - expr: count by (instance) (ALERTS{alertname="BatonDataLoss", alertstate="firing"})
         eval_time: 20m
-        exp_samples: *faulty
+        exp_samples: [{labels: '{instance="faulty"}', value: 1}, {labels: '{instance="faulty-at-start"}', value: 1}]
   - interval: 1m
     input_series:
       - {series: 'baton_no_quorum_refusals_total{job="baton", instance="faulty"}', values: 0+1x30}
@@ -104,10 +107,11 @@ tests:
     input_series:
       - {series: 'baton_disk_available_bytes{job="baton", instance="faulty"}', values: 100000000000-1000000000x30}
       - {series: 'baton_disk_available_bytes{job="baton", instance="healthy"}', values: 900000000000-1000000000x30}
+      - {series: 'baton_disk_available_bytes{job="baton", instance="full"}', values: 1070383104x30}
     promql_expr_test:
       - expr: count by (instance) (ALERTS{alertname="BatonDiskFilling", alertstate="firing"})
         eval_time: 20m
-        exp_samples: *faulty
+        exp_samples: [{labels: '{instance="faulty"}', value: 1}, {labels: '{instance="full"}', value: 1}]
   - interval: 1m
     input_series:
       - {series: 'baton_certificate_expiry_timestamp_seconds{job="baton", instance="faulty"}', values: 864000x30}
