@@ -10,6 +10,9 @@ import (
 	"github.com/covey-live/baton/protocol"
 )
 
+// maxJSONUnixTime is the end of the year 9999. RFC 3339 has no later time, but a token may.
+const maxJSONUnixTime = 253_402_300_799
+
 // Revocation is the body of POST /v1/revocations, with either Token or both ID and ExpiresAt.
 // The reply has ID and ExpiresAt.
 type Revocation struct {
@@ -47,7 +50,8 @@ func (s *Server) parseRevocation(w http.ResponseWriter, r *http.Request) (revoca
 		if err != nil {
 			return revocation.Token{}, protocol.Errorf(protocol.CodeBadRequest, "the token to revoke is not valid: %v", err)
 		}
-		return revocation.Token{ID: claims.ID, ExpiresAt: claims.ExpiresAt.UTC(), KeyID: claims.KeyID}, nil
+		expiresAt := time.Unix(min(claims.ExpiresAt.Unix(), maxJSONUnixTime), 0).UTC()
+		return revocation.Token{ID: claims.ID, ExpiresAt: expiresAt, KeyID: claims.KeyID}, nil
 	}
 	if body.ID == "" || len(body.ID) > auth.MaxTokenIDBytes || !body.ExpiresAt.After(s.Keyring.GetTime()) {
 		return revocation.Token{}, protocol.Errorf(protocol.CodeBadRequest, "expected a token, or an id of 1 to %d bytes with a future expires_at", auth.MaxTokenIDBytes)

@@ -32,3 +32,15 @@ func TestTokenThatIsNotValidYetCanBeRevoked(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, "scheduled", revoked.ID)
 }
+
+func TestRevocationOfATokenWithAnExpiryInMillisecondsHasAReply(t *testing.T) {
+	server := &Server{Keyring: auth.NewKeyring(auth.GenerateKeys())}
+	token, err := server.Keyring.IssueToken([]string{auth.AllStreams}, []auth.Action{auth.ActionAdmin}, time.Unix(time.Now().UnixMilli(), 0))
+	require.NoError(t, err)
+	request := httptest.NewRequest(http.MethodPost, "/v1/revocations?token="+token, strings.NewReader(`{"token":"`+token+`"}`))
+	revoked, err := server.parseRevocation(httptest.NewRecorder(), request)
+	require.NoError(t, err)
+	reply := httptest.NewRecorder()
+	writeJSON(reply, Revocation{ID: revoked.ID, ExpiresAt: revoked.ExpiresAt})
+	require.Contains(t, reply.Body.String(), "9999-12-31T23:59:59Z")
+}
