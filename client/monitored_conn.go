@@ -48,27 +48,7 @@ func (c *monitoredConn) getLastHeardAt() time.Time {
 
 // closeOnSilence closes the connection with cause once a Read has waited for timeout, unless stop is called first.
 func (c *monitoredConn) closeOnSilence(timeout time.Duration, cause error) (stop func()) {
-	var mutex sync.Mutex // It guards timer, which is nil after stop.
-	var timer *time.Timer
-	mutex.Lock()
-	defer mutex.Unlock()
-	timer = time.AfterFunc(timeout, func() {
-		mutex.Lock()
-		defer mutex.Unlock()
-		switch remaining := timeout - time.Since(c.getLastHeardAt()); {
-		case timer == nil:
-		case remaining > 0:
-			timer.Reset(remaining)
-		default:
-			_ = c.closeWithCause(cause)
-		}
-	})
-	return func() {
-		mutex.Lock()
-		defer mutex.Unlock()
-		timer.Stop()
-		timer = nil
-	}
+	return watchTimeout(timeout, c.getLastHeardAt, func() { _ = c.closeWithCause(cause) })
 }
 
 func (c *monitoredConn) Close() error { return c.closeWithCause(net.ErrClosed) }

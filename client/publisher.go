@@ -2,6 +2,7 @@ package client
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -427,22 +428,17 @@ func (p *Publisher) recordWrite(header protocol.ChunkHeader) {
 }
 
 func (p *Publisher) enforceTimeout() {
-	for remaining := p.options.Timeout; ; {
-		select {
-		case <-time.After(remaining):
-		case <-p.Done():
-			return
-		}
+	getStallStart := func() time.Time {
 		p.mutex.Lock()
-		remaining = p.options.Timeout
-		if !p.stalledSince.IsZero() {
-			remaining -= time.Since(p.stalledSince)
-		}
-		if remaining <= 0 {
-			p.stop(newNoProgressError(p.options.Timeout, p.status.LastError))
-		}
-		p.mutex.Unlock()
+		defer p.mutex.Unlock()
+		return cmp.Or(p.stalledSince, time.Now())
 	}
+	defer watchTimeout(p.options.Timeout, getStallStart, func() {
+		p.mutex.Lock()
+		defer p.mutex.Unlock()
+		p.stop(newNoProgressError(p.options.Timeout, p.status.LastError))
+	})()
+	<-p.Done()
 }
 
 // The remaining methods require the mutex.

@@ -175,8 +175,10 @@ func (r *Reader) Close() error {
 func (r *Reader) receiveWithRetries(ctx context.Context) (protocol.Chunk, error) {
 	defer r.closeSuccessor()
 	var lastError error
-	for stalledSince := time.Now(); ; {
-		chunk, err := r.attemptRead(ctx, stalledSince)
+	timedCtx, cancel := r.startTimeout(ctx)
+	defer func() { cancel() }()
+	for {
+		chunk, err := r.attemptRead(ctx, timedCtx)
 		if err == nil || r.isComplete {
 			return chunk, err
 		}
@@ -184,7 +186,8 @@ func (r *Reader) receiveWithRetries(ctx context.Context) (protocol.Chunk, error)
 			err = r.link.explainError(err)
 		}
 		if r.options.Follow && r.body != nil && r.wasIdle(err) {
-			stalledSince = time.Now()
+			cancel()
+			timedCtx, cancel = r.startTimeout(ctx)
 		}
 		failed := r.link
 		r.closeLink(err)
@@ -227,14 +230,22 @@ func (r *Reader) shouldRetry(err error) bool {
 	return r.connector.isRetryable(err)
 }
 
-// attemptRead connects if necessary, and returns the next chunk or the first error.
-func (r *Reader) attemptRead(ctx context.Context, stalledSince time.Time) (protocol.Chunk, error) {
-	timedCtx := ctx
-	if r.options.Timeout > 0 {
-		var cancel context.CancelFunc
-		timedCtx, cancel = context.WithDeadlineCause(ctx, stalledSince.Add(r.options.Timeout), errReadTimeout)
-		defer cancel()
+// startTimeout returns a context that ends with errReadTimeout after ReaderOptions.Timeout.
+func (r *Reader) startTimeout(ctx context.Context) (context.Context, func()) {
+	if r.options.Timeout <= 0 {
+		return ctx, func() {}
 	}
+	ctx, cancel := context.WithCancelCause(ctx)
+	startedAt := time.Now()
+	stop := watchTimeout(r.options.Timeout, func() time.Time { return startedAt }, func() { cancel(errReadTimeout) })
+	return ctx, func() {
+		stop()
+		cancel(nil)
+	}
+}
+
+// attemptRead connects if necessary, and returns the next chunk or the first error.
+func (r *Reader) attemptRead(ctx, timedCtx context.Context) (protocol.Chunk, error) {
 	if r.link == nil {
 		if err := r.openBody(timedCtx); err != nil {
 			return protocol.Chunk{}, err
