@@ -29,3 +29,5 @@ Refusing to replace a different object was rejected, because that is how a corru
 Test: `TestRebuiltClusterKeepsTheObjectsOfALostBroadcast`. Cost: a cluster that is created while its store is down starts 3 s later, with epochs of 13 digits.
 
 **Limit.** A prefix that is configured only after the bootstrap is not listed. The documentation requires a new prefix for every cluster.
+
+**A fourth case** is [K1051](k1051-running-node-keeps-a-lost-broadcast.md).

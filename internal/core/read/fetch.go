@@ -102,7 +102,7 @@ func (st *stream) findFetch(next protocol.Offset) *fetch {
 
 // addFetch fetches source up to the first offset that is cached or that another fetch brings.
 func (st *stream) addFetch(source SegmentRange, isReadAhead, mayUseRelay bool) *fetch {
-	source.End = st.service.fetchedChunks.findGapEnd(st.name, source.From, source.End)
+	source.End = st.service.fetchedChunks.findGapEnd(st.cacheKey, source.From, source.End)
 	for _, other := range st.fetches {
 		if other.next > source.From {
 			source.End = min(source.End, other.next)
@@ -167,7 +167,7 @@ func (f *fetch) handlePiece(received piece, err error) {
 func (st *stream) deliverChunks(chunks []protocol.Chunk, fetches []*fetch) {
 	start, end := chunks[0].Offset, getEnd(chunks)
 	st.chunkBytes = int(end-start) / len(chunks)
-	st.service.fetchedChunks.insertChunks(st.name, chunks, st.env.Now())
+	st.service.fetchedChunks.insertChunks(st.cacheKey, chunks, st.env.Now())
 	for _, fetches := range []*limiter{&st.service.bulkFetches, &st.service.archiveFetches} {
 		fetches.fetchedBytes.add(int(end-start), st.env.Now(), readAheadPeriod)
 	}

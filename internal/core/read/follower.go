@@ -55,7 +55,7 @@ func (s *Service) handlePush(from env.Sender, message *push) {
 	f, now := st.follower, s.env.Now()
 	st.raiseWatermark(message.key.ID, message.watermark)
 	if len(message.chunks) > 0 {
-		s.pushedChunks.insertChunks(st.name, message.chunks, now)
+		s.pushedChunks.insertChunks(st.cacheKey, message.chunks, now)
 		if st.isOpenSegment(message.key.ID) { // Chunks of a later segment must not hide a missed record.
 			f.confirmedAt, f.receivingUntil = now, now+stallTimeout
 			st.recordExpiresAt = now + maxRecordAge

@@ -197,7 +197,7 @@ func (r *read) returnChunks(chunks []protocol.Chunk) {
 		chunks = sliceChunks(chunks, r.from, r.from+protocol.Offset(r.maxBytes))
 	}
 	st, next := r.stream, getEnd(chunks)
-	st.service.fetchedChunks.markRead(st.name, chunks, st.env.Now())
+	st.service.fetchedChunks.markRead(st.cacheKey, chunks, st.env.Now())
 	st.readAhead(next, r.end, st.moveWindow(r.from, next, r.end))
 	r.done(chunks, nil)
 }

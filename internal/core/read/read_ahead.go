@@ -106,7 +106,7 @@ func (st *stream) readAhead(from, end protocol.Offset, windowBytes int) {
 	windowEnd, s := min(end, from+protocol.Offset(windowBytes)), st.service
 	st.prefetchDescriptors(from)
 	for range maxReadAheadRanges {
-		if from = s.fetchedChunks.findGap(st.name, from, windowEnd); from >= windowEnd {
+		if from = s.fetchedChunks.findGap(st.cacheKey, from, windowEnd); from >= windowEnd {
 			return
 		}
 		if index := slices.IndexFunc(st.fetches, func(f *fetch) bool { return f.next <= from && from < f.source.End }); index >= 0 {

@@ -38,7 +38,7 @@ func (st *stream) relayChunks(source SegmentRange, wait *fetchWait, done func([]
 			return
 		}
 		chunks = sliceChunks(chunks, source.From, source.End)
-		st.service.fetchedChunks.markRead(st.name, chunks, st.env.Now())
+		st.service.fetchedChunks.markRead(st.cacheKey, chunks, st.env.Now())
 		done(chunks, err)
 	}
 	switch chunks := st.findCachedChunks(source.From, source.End); {

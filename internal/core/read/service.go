@@ -47,6 +47,7 @@ type Lease interface {
 	ListDescriptorsBefore(stream string, end protocol.Offset, maxCount int, done func([]record.Descriptor, error))
 	FindLoggedBroadcast(stream string, offset protocol.Offset, done func(record.Broadcast, error))
 	FindLastLoggedBroadcast(stream string, from, end protocol.Offset, done func(record.Broadcast, error))
+	GetMinEpoch() protocol.Epoch
 }
 
 // Peers is the part of peers.Monitor that reads use.
@@ -98,7 +99,7 @@ type Service struct {
 	dependencies Dependencies
 
 	streamsByName map[string]*stream
-	// streams holds the values of streamsByName in a deterministic order.
+	// streams holds the values of streamsByName, and replaced ones until they are idle, in a deterministic order.
 	streams      []*stream
 	pendingCount int
 	isTicking    bool
@@ -182,7 +183,7 @@ func runRequest[T any](s *Service, name string, done func(T, error), start func(
 // useStream returns the state of a stream, which it creates if needed, and restarts its idle timeout.
 func (s *Service) useStream(name string) *stream {
 	st := s.streamsByName[name]
-	if st == nil {
+	if st == nil || st.minEpoch != s.dependencies.Lease.GetMinEpoch() {
 		st = newStream(s, name)
 		s.streamsByName[name] = st
 		s.streams = append(s.streams, st)
@@ -206,7 +207,7 @@ func (s *Service) handleTick() {
 	}
 	s.streams = slices.DeleteFunc(s.streams, func(st *stream) bool {
 		isIdle := st.pendingCount == 0 && st.follower == nil && len(st.fetches) == 0 && len(st.windows) == 0 && now-st.usedAt > streamIdleTimeout
-		if isIdle {
+		if isIdle && s.streamsByName[st.name] == st {
 			delete(s.streamsByName, st.name)
 		}
 		return isIdle

@@ -25,6 +25,8 @@ type Snapshot struct {
 	Record record.Record
 	// CommittedOffset lies within Record.Open, or equals Record.SealedEnd.
 	CommittedOffset protocol.Offset
+	// MinEpoch changes when records may have been lost. An offset may then hold other bytes than before.
+	MinEpoch protocol.Epoch
 }
 
 // GetState says whether the stream has a publisher.
@@ -73,7 +75,7 @@ func (q *snapshotQuery) handleRecord(chosen record.Record, err error) {
 	switch st := q.stream; {
 	case q.done == nil:
 	case err != nil || chosen.Open == nil:
-		q.complete(Snapshot{st.name, chosen, chosen.SealedEnd}, err)
+		q.complete(Snapshot{st.name, chosen, chosen.SealedEnd, st.minEpoch}, err)
 	case st.env.Now() >= q.deadline:
 		err = protocol.Errorf(protocol.CodeUnavailable,
 			"owner %s of stream %q did not report its committed offset within %s, and its open segment at offset %d was not recovered from the replicas %v",
@@ -86,7 +88,7 @@ func (q *snapshotQuery) handleRecord(chosen record.Record, err error) {
 			if err == nil && reply.IsOwned && q.done != nil {
 				st.raiseWatermark(chosen.Open.ID, reply.Committed)
 				chosen.Anchors = record.ExtendAnchors(chosen.Anchors, reply.Anchors, reply.Committed) // T3: readers get each anchor
-				q.complete(Snapshot{st.name, chosen, reply.Committed}, nil)
+				q.complete(Snapshot{st.name, chosen, reply.Committed, st.minEpoch}, nil)
 			}
 		})
 	}

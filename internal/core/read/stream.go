@@ -1,6 +1,7 @@
 package read
 
 import (
+	"fmt"
 	"time"
 
 	"github.com/covey-live/baton/internal/core/env"
@@ -20,6 +21,10 @@ type stream struct {
 	name         string
 	usedAt       time.Duration
 	pendingCount int
+	// minEpoch is Lease.GetMinEpoch at the creation of this state. If that rises, the log may have been
+	// lost and written again, so later requests get a new state with another cacheKey.
+	minEpoch protocol.Epoch
+	cacheKey string
 
 	// record is the highest chosen record that this node has seen.
 	record record.Record
@@ -52,6 +57,8 @@ type stream struct {
 
 func newStream(service *Service, name string) *stream {
 	st := &stream{service: service, env: service.env, name: name, chunkBytes: initialChunkBytes, windows: map[protocol.Offset]decayingSum{}}
+	st.minEpoch = service.dependencies.Lease.GetMinEpoch()
+	st.cacheKey = fmt.Sprintf("%s %d", name, st.minEpoch)
 	st.recordQueries.query = st.queryRecord
 	st.snapshotQueries.query = st.querySnapshot
 	return st
@@ -152,8 +159,8 @@ func (st *stream) findRange(from, end protocol.Offset) (SegmentRange, bool) {
 
 // findCachedChunks returns contiguous chunks below end, starting with the one that contains from.
 func (st *stream) findCachedChunks(from, end protocol.Offset) []protocol.Chunk {
-	if chunks := st.service.pushedChunks.findChunks(st.name, from, end); len(chunks) > 0 {
+	if chunks := st.service.pushedChunks.findChunks(st.cacheKey, from, end); len(chunks) > 0 {
 		return chunks
 	}
-	return st.service.fetchedChunks.findChunks(st.name, from, end)
+	return st.service.fetchedChunks.findChunks(st.cacheKey, from, end)
 }

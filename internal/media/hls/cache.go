@@ -57,3 +57,9 @@ func (c *cache[K, V]) putValue(key K, value V, byteCount int) {
 		}
 	}
 }
+
+func (c *cache[K, V]) clearEntries() {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.entries.Purge()
+}

@@ -74,6 +74,8 @@ type Service struct {
 	absentTracks    *cache[trackKey, struct{}]
 	contents        *cache[byteRange, *Content]
 	contentMemory   *budget.Budget
+	// minEpoch is that of the snapshots from which the caches were filled.
+	minEpoch atomic.Uint64
 }
 
 // NewService returns a service with empty caches.
@@ -93,6 +95,12 @@ func NewService(log Log) *Service {
 		absentTracks:    newCache[trackKey, struct{}](smallCacheBytes),
 		contents:        newCache[byteRange, *Content](smallCacheBytes),
 		contentMemory:   budget.New("media segments", maxLoadedBytes),
+	}
+}
+
+func (s *Service) clearCaches() {
+	for _, cached := range []interface{ clearEntries() }{s.indexer.cache, s.pages, s.snapshots, s.discontinuities, s.summaries, s.groups, s.absentTracks, s.contents} {
+		cached.clearEntries()
 	}
 }
 
