@@ -10,6 +10,10 @@ beyond 20 s, such a backlog of an encoder whose close has not arrived, and a tak
 2 s of a resume, and would lose the live video of the new connection instead. Appending the old input after the new session's
 bytes would reorder the recording. The agent has neither problem, since it resends.
 
+**No complete fix exists.** The paused node's input has one copy, and the new encoder's first byte must follow it. Until that node answers, no other knows whether there is any.
+A takeover that commits after any finite wait fences the input of a longer pause, and one that waits without a limit makes a dead node block the stream. Two cases below that
+limit were fixed: [K1001](k1001-end-skips-the-node-of-an-empty-segment.md) and [K1002](k1002-short-timeout-discards-direct-input.md).
+
 **Test.** `TestEndWaitsForTheDirectInputOfAPausedNode`; `TestKnownIssueTakeoverFencesTheDirectInputOfAPausedNode` shows the
 rest. **Cost:** ending a direct stream whose node has died takes 20 s.
 

@@ -7,6 +7,15 @@ under 10 s needs no takeover. After drops of 6.5 and 7 s the attempt did continu
 **Cause.** `broadcast.interrupted` is due within 8 s, when the node cannot know whether the link will return at 9 s. Receivers discard a `resumed`
 that has the epoch of an `interrupted`.
 
+**The two promises exclude each other**, given the documented order of events:
+
+1. Until 9 s, a link that will return then and a dead one look the same: no byte arrives. So an `interrupted` within 8 s of a dead link is also sent for a drop of 9 s.
+2. When the link returns, receivers need a `resumed`, or they show a live stream as interrupted.
+3. They discard an event that is not above the highest epoch and type, and `resumed` precedes `interrupted` in an epoch. So it needs a higher epoch, which only a takeover gives.
+
+The encoder's half of the promise holds: its `Join` succeeds, with no `Hello`, `Resume` or resend, and only its first ack waits for the takeover. The event was kept,
+because a receiver that shows a dead link as live for 10 s has a wrong answer, and a drop of 7 s is a real interruption.
+
 **Partial fix.** A silent link counts as down after 7 s instead of 6, which also covers TCP's retransmission at 6.2 s.
 
 | Option for the rest | Flaw |

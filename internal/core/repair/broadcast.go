@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"time"
 
+	"github.com/covey-live/baton/internal/core/ingest"
 	"github.com/covey-live/baton/internal/core/lease"
 	"github.com/covey-live/baton/internal/core/lease/record"
 	"github.com/covey-live/baton/protocol"
@@ -24,6 +25,12 @@ func identifyDisconnection(latest record.Record) disconnection {
 // hasIdleDirectEncoder reports an encoder that may still be connected, and whose next input an end would discard.
 func hasIdleDirectEncoder(latest record.Record) bool {
 	return latest.Attributes.ReconnectWindow > 0 && latest.GetLastConnection().EndReason == protocol.ReasonIdle
+}
+
+// mayHoldDirectInput reports that a direct connection ended by a fault of its node, which resumes the session if it recovers.
+func mayHoldDirectInput(latest record.Record) bool {
+	reason := latest.GetLastConnection().EndReason
+	return latest.Attributes.ReconnectWindow > 0 && (reason == protocol.ReasonNodeLost || reason == protocol.CodeNoQuorum)
 }
 
 // isAwaitingReconnect reports a stream that ends unless a publisher connects in time.
@@ -49,6 +56,8 @@ func (s *Service) getReconnectWindow(latest record.Record) time.Duration {
 	window := min(cmp.Or(latest.Attributes.ReconnectWindow, never), s.options.BroadcastTimeout, never)
 	if hasIdleDirectEncoder(latest) {
 		window += protocol.EncoderIdleTimeout
+	} else if mayHoldDirectInput(latest) {
+		window = max(window, ingest.DirectInputTimeout)
 	}
 	return window
 }

@@ -7,6 +7,7 @@ import (
 	"github.com/covey-live/baton/internal/core/cluster/topology"
 	"github.com/covey-live/baton/internal/core/engine"
 	"github.com/covey-live/baton/internal/core/env"
+	"github.com/covey-live/baton/internal/core/ingest"
 	"github.com/covey-live/baton/internal/core/lease/record"
 	"github.com/covey-live/baton/protocol"
 )
@@ -17,7 +18,7 @@ const (
 	unreachableProbeTimeout = 500 * time.Millisecond
 	probeTimeout            = 2 * time.Second
 	// watchTimeout leaves 10 s of an API reply's 30 s for the takeover.
-	watchTimeout = 20 * time.Second
+	watchTimeout = ingest.DirectInputTimeout
 )
 
 // inputProbe asks a node for the state of the socket of one of its sessions.
@@ -115,9 +116,9 @@ func (m *InputMonitor) findDirectNode(latest record.Record, includesUnreachable 
 	case latest.Open != nil:
 		return latest.Open.Owner
 	case last.EndReason == protocol.ReasonClosed: // Only the session records that, once it holds no input.
-	case last.EndReason == protocol.ReasonIdle:
+	case last.EndReason == protocol.ReasonIdle, latest.Revision.Version == 1 && last.Node != "": // A takeover sealed it, not the session.
 		node = last.Node
-	case latest.Revision.Version == 1 && len(latest.Sealed) > 0: // A takeover sealed it, not the session.
+	case latest.Revision.Version == 1 && len(latest.Sealed) > 0: // The first release lists no connections.
 		node = latest.Sealed[len(latest.Sealed)-1].Owner
 	}
 	if node == "" || includesUnreachable || m.peers.GetStatus(node).IsReachable {

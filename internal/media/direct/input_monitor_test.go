@@ -18,3 +18,14 @@ func TestEndAwaitsNoNodeWhoseSessionHasClosed(t *testing.T) {
 		require.EqualValues(t, expectedNode, new(InputMonitor).findDirectNode(latest, true), reason)
 	}
 }
+
+// A segment without a committed byte leaves no descriptor.
+func TestEndAwaitsTheNodeOfAnEmptySegment(t *testing.T) {
+	for _, earlier := range [][]record.Descriptor{nil, {{Owner: "a"}}} {
+		latest := record.Record{
+			Revision: record.Revision{Epoch: 3, Version: 1}, Attributes: record.SessionAttributes{ReconnectWindow: reconnectWindow},
+			Sealed: earlier, Connections: []record.Connection{{Node: "b", EndReason: protocol.ReasonNodeLost}},
+		}
+		require.EqualValues(t, "b", new(InputMonitor).findDirectNode(latest, true))
+	}
+}
