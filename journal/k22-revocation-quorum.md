@@ -31,7 +31,10 @@ node served 13 of the 24 streams; about half of the shards have a quorum. The ru
 - Earlier releases do not count toward that third (K831, found by an independent tester, a model). With one of three two-node sites upgraded, one down, and an acceptor of the list
   rebooted in the third, the upgraded nodes closed their publishers' connections after 30 s. In an upgraded cluster, 13 to 15 of 24 continued. Those releases cannot
   report their copy, so only a suspension of R3 would avoid it, and that would accept revoked tokens.
-  `TestKnownIssueOutageAndRebootDuringAnUpgradeInvalidateTokens` shows it.
+  `TestKnownIssueOutageAndRebootDuringAnUpgradeInvalidateTokens` shows it. Two further designs were examined, and not built:
+  - Count a reachable older node beside a verified copy. R1 must then await that copy too, so revocations would fail during an upgrade with only one upgraded node down.
+  - Read the rebooted acceptor's register through catch-up. If two older acceptors confirmed a revocation, one died and the other was rolled back, the upgraded
+    node sees exactly what it sees without that revocation.
 
 **Limits.** An earlier release confirms a revocation without R1. A node that reboots needs the list's quorum if too few others have kept running.
 A witness that missed a boot of this release, with the disk then rolled back to match it, lets an old copy count.
