@@ -13,14 +13,11 @@ could not start.
   768 MiB before it refuses appends, and the cluster's own writes stop there.
 - If they refuse, it drops the tail, provided that the other replicas are a recovery quorum: then it was never acked. If that evidence
   comes later, as when a replica returns, the next read repeats the takeover. It asks the replicas first, so a blocked stream writes no register.
-- A node keeps 8 MiB in a ballast file, which a start without space removes. Pebble's preallocation is [limited](k843-full-disk-skipped-preallocation.md) on a full disk.
+- A node keeps 8 MiB in ballast files, which a start without space removes. Pebble's preallocation is [limited](k843-full-disk-skipped-preallocation.md) on a full disk.
 
 **Tests.** Those in `internal/core/repair/full_disk_test.go`, and `TestStoreOpensWithoutAnyFreeSpace`.
 
 **Cost.** 8 MiB per node. A deletion is unchanged; a trim may spend a round trip on a copy that fails.
-
-The ballast changes ext4's layout, which breaks the setup of the script for K60: it measures its disk image before its own `sync`. With the two
-steps swapped and the same assertion, it passes, and still fails on 39bfb1f.
 
 **Limits.** Both need another program that fills the disks. If it keeps writing, it can take the ballast's space before the node does.
 And a tail that may have been acked still blocks its stream while fewer than two sites are above the reserve
@@ -32,6 +29,4 @@ And a tail that may have been acked still blocks its stream while fewer than two
 | Drop the tail | It loses acked bytes. |
 | Seal it with one copy | Readers would get bytes that one disk's loss removes. |
 
-**A side effect.** The ballast changes where ext4 puts a chunk file. The script for a failed sync with `buffered_io` measures its disk image before it syncs, and
-now misses one metadata block, so its setup fails. A copy that syncs first passes with the same assertion. Allocating the ballast earlier, later, in steps
-or by writing zeros did not restore the old layout.
+The first ballast [broke the setup of the script for K60](k1010-failed-sync-script.md).

@@ -11,3 +11,5 @@ A real node started twice in a row that way, and ac7d09a still opened its direct
 **Limit.** As with the ballast's blocks, a program that keeps creating files can take the released inodes, and a start needs them again.
 
 **Test.** `TestStoreOpensWithoutInodes`. **Cost.** 33 inodes.
+
+The files have since [become the whole ballast](k1010-failed-sync-script.md).

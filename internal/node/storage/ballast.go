@@ -2,21 +2,22 @@ package storage
 
 import (
 	"errors"
-	"io/fs"
 	"strconv"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
 const (
-	// ballastName is an empty file with allocated blocks, which a start on a filesystem without free space removes.
+	// ballastName is a directory of empty files with allocated blocks, which a start on a filesystem without
+	// free space or free inodes removes.
 	ballastName = "ballast"
 	// ballastBytes holds what opening both databases writes: their manifests, and about one memtable of each.
 	ballastBytes = 8 << 20
-	// inodeBallastName is a directory of empty files, which is removed and restored with the ballast.
-	inodeBallastName = "ballast-inodes"
-	// ballastInodeCount covers, twice, the new manifest, marker, options, log and tables of both databases.
-	ballastInodeCount = 32
+	// ballastFileBytes is the largest file that ext4 allocates apart from large ones. A larger file would move
+	// or split the extents of the chunk files.
+	ballastFileBytes = 64 << 10
+	// minSpareInodeCount is what the ballast leaves to chunk files, in addition to the reserved inodes.
+	minSpareInodeCount = 32
 )
 
 // releaseBallast removes the ballast if the databases may not open otherwise.
@@ -28,30 +29,33 @@ func (d *disk) releaseBallast() error {
 	d.isFull.Store(true)
 	d.Logger.Warn("starting with the space of the ballast file", "available_bytes", usage.AvailBytes)
 	// ext4 reuses the blocks only once the removal is synced.
-	return errors.Join(ignoreError(d.files.Remove(d.getPath(ballastName)), fs.ErrNotExist),
-		d.files.RemoveAll(d.getPath(inodeBallastName)), d.syncDirectory(d.Directory))
+	return errors.Join(d.files.RemoveAll(d.getPath(ballastName)), d.syncDirectory(d.Directory))
 }
 
 // allocateBallast reports whether it need not be called again. It never makes the disk full.
 func (d *disk) allocateBallast() (isDone bool) {
-	if d.headroomBytes.Load() < 2*ballastBytes || d.createInodeBallast() != nil {
+	if d.headroomBytes.Load() < 2*ballastBytes {
 		return false
 	}
-	file, err := d.files.OpenReadWrite(d.getPath(ballastName), vfs.WriteCategoryUnspecified)
-	if err != nil {
-		return false
+	directory := d.getPath(ballastName)
+	if info, err := d.files.Stat(directory); err == nil && !info.IsDir() {
+		_ = d.files.Remove(directory) // An earlier build had a single file. After an error, MkdirAll fails too.
 	}
-	return errors.Join(ignoreError(file.Preallocate(0, ballastBytes), errors.ErrUnsupported), file.Close()) == nil
-}
-
-func (d *disk) createInodeBallast() error {
-	directory := d.getPath(inodeBallastName)
-	err := d.files.MkdirAll(directory, 0o700)
-	for index := 0; err == nil && index < ballastInodeCount; index++ {
-		var file vfs.File
-		if file, err = d.files.OpenReadWrite(d.files.PathJoin(directory, strconv.Itoa(index)), vfs.WriteCategoryUnspecified); err == nil {
-			err = file.Close()
+	for index := range ballastBytes / ballastFileBytes {
+		if d.files.CountSpareInodes(d.Directory) <= minSpareInodeCount || d.allocateBallastFile(directory, index) != nil {
+			return false
 		}
 	}
-	return err
+	return true
+}
+
+func (d *disk) allocateBallastFile(directory string, index int) error {
+	if err := d.files.MkdirAll(directory, 0o700); err != nil {
+		return err
+	}
+	file, err := d.files.OpenReadWrite(d.files.PathJoin(directory, strconv.Itoa(index)), vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return err
+	}
+	return errors.Join(ignoreError(file.Preallocate(0, ballastFileBytes), errors.ErrUnsupported), file.Close())
 }

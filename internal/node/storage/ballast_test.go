@@ -54,6 +54,16 @@ func (f *boundedFS) Remove(filePath string) error {
 	return f.faultFS.Remove(filePath)
 }
 
+func (f *boundedFS) RemoveAll(directory string) error {
+	names, _ := f.List(directory)
+	for _, name := range names {
+		if err := f.Remove(f.PathJoin(directory, name)); err != nil {
+			return err
+		}
+	}
+	return f.faultFS.RemoveAll(directory)
+}
+
 type boundedFile struct {
 	vfs.File
 	files *boundedFS

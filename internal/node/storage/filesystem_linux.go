@@ -2,6 +2,7 @@ package storage
 
 import (
 	"errors"
+	"math"
 	"os"
 	"syscall"
 
@@ -21,15 +22,26 @@ const reservedInodeCount = 64
 // GetDiskUsage reports no available space on a filesystem that has only reserved inodes.
 func (f osFileSystem) GetDiskUsage(path string) (vfs.DiskUsage, error) {
 	usage, err := f.FS.GetDiskUsage(path)
-	if status := new(unix.Statfs_t); unix.Statfs(path, status) == nil && lacksInodes(status) {
+	if f.CountSpareInodes(path) < 0 {
 		usage.AvailBytes = 0
 	}
 	return usage, err
 }
 
-// lacksInodes is false for a filesystem without a limit, such as Btrfs, which reports a total of 0.
-func lacksInodes(status *unix.Statfs_t) bool {
-	return status.Files > 0 && status.Ffree < reservedInodeCount
+func (osFileSystem) CountSpareInodes(path string) int64 {
+	var status unix.Statfs_t
+	if unix.Statfs(path, &status) != nil {
+		return math.MaxInt64
+	}
+	return countSpareInodes(&status)
+}
+
+// countSpareInodes allows for a filesystem without a limit, such as Btrfs, which reports a total of 0.
+func countSpareInodes(status *unix.Statfs_t) int64 {
+	if status.Files == 0 {
+		return math.MaxInt64
+	}
+	return int64(min(status.Ffree, math.MaxInt64)) - reservedInodeCount
 }
 
 func (osFileSystem) GetAllocatedBytes(path string) (int64, error) {

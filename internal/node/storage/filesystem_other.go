@@ -4,6 +4,7 @@ package storage
 
 import (
 	"errors"
+	"math"
 	"os"
 	"syscall"
 )
@@ -19,6 +20,8 @@ func (osFileSystem) GetAllocatedBytes(path string) (int64, error) {
 	}
 	return info.Size(), nil
 }
+
+func (osFileSystem) CountSpareInodes(string) int64 { return math.MaxInt64 }
 
 func (f osFile) SyncData() error          { return f.Sync() }
 func (osFile) DropCachedPages() error     { return nil }

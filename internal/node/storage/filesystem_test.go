@@ -2,6 +2,7 @@ package storage
 
 import (
 	"io"
+	"math"
 	"math/rand/v2"
 	"slices"
 	"strings"
@@ -50,6 +51,8 @@ func (f *faultFS) GetDiskUsage(string) (vfs.DiskUsage, error) {
 	}
 	return vfs.DiskUsage{AvailBytes: f.availableBytes.Load(), TotalBytes: testDiskBytes}, nil
 }
+
+func (*faultFS) CountSpareInodes(string) int64 { return math.MaxInt64 }
 
 func (f *faultFS) setHook(hook faultHook) { f.hook.Store(&hook) }
 
