@@ -35,6 +35,29 @@ each group, or all its members outside the node's own site and the declared one.
 **Cost.** One register write per second on a node that stores chunks. If all sites lose power and one never returns, its declaration
 needs the flag, because the survivors' disks equal those of a history in which one was rolled back.
 
-**Limit.** If the declared site has been silent since the reboot, a rollback still passes when every confirming peer ran but was cut
-off ever since the snapshot, or when it loses only the last second or so before the crash. The survivors then have exactly the state of the runbook's
-case, so no rule can refuse one and accept the other.
+## Peers that were cut off, and the last append
+
+The fix above left two cases, which were first taken for undetectable. Most of each was not. On real processes, with three sites and the
+other holder dead, `declare-lost` needed no flag in these three runs, and now refuses:
+
+| Run | Evidence that was missing | Fix | Test |
+|---|---|---|---|
+| The third site is cut off, then the snapshot is taken | The disk did not say that its only confirming peer had been cut off. | Each storage version lists the unreachable peers, and a change of that list causes one. Some confirming peer must be absent from the list, or have heard that version. | `TestPeerThatWasCutOffBeforeTheSnapshotDoesNotConfirmIt` |
+| The snapshot of an idle node is taken, and the third site is cut off later | An idle node kept one version for ever. | The version also rises every 5 s. | `TestPeerThatWasCutOffAfterTheSnapshotOfAnIdleNodeDetectsIt` |
+| The process restarts on a disk that lacks only its last append | The witness covered appends only once a second. | It holds the chunk store's position before each ack, in a slot that earlier releases never look up. | `TestWitnessDetectsARollbackOfTheLastAppend` |
+
+Requiring a connection of every confirming peer was rejected: it needs the flag if one of three running sites was cut off, although the other two know the latest version.
+
+**Cost.** An idle node syncs one small register write every 5 s, unless its disk is full. Each boot takes one slot of the witness.
+A dead site, a reboot, and a partition of all other sites at that reboot now need the flag.
+
+**What cannot be fixed.** Take three sites, and a moment T.
+
+1. The runbook's case: a is destroyed at T, b loses power at T, and b later boots from its intact disk.
+2. A snapshot of b is taken at T, and no later message of a or b reaches c. They ack more bytes, for a millisecond or for minutes. Then a
+   dies, and b boots from the snapshot.
+
+b's disk is the same in both, its memory is empty, and c has received the same messages. So any rule decides alike, and it must accept the first. Only
+a third site in the path of each ack, or hardware that counts writes, would separate them. What remains is that case, widened by the intervals:
+a snapshot from up to 6 s before the peers' last contact to about 3 s after it. Heartbeats to non-partners add 33 ms per node of the cluster, and a snapshot of
+a full disk has no such bound. `TestKnownIssueDeclarationMissesARollbackToTheStartOfAPartition` and `TestKnownIssueDeclarationMissesARollbackOfTheLastSecond` show it.

@@ -13,4 +13,4 @@ no callback after a failure, and the version must be advertised then too.
 
 **Test.** `TestWitnessDetectsARollbackThatLosesOnlyAppends`. **Cost.** Another small register write per second on a node that takes appends.
 
-**Limit.** As in K400, a rollback that loses only the last second or so needs no flag.
+The witness now also [holds the position of each acked append](k400-stale-peers-confirm-a-rollback.md), which covers the last second.

@@ -22,6 +22,8 @@ var (
 	ErrQueueFull = errors.New("disk queue is full")
 	// ErrDiskFailed reports a failed write or sync. Every later write of this boot fails too (S7).
 	ErrDiskFailed = errors.New("disk failed")
+	// ErrWriteNotStarted accompanies ErrDiskFailed for a register write that followed the failure, and so had no effect.
+	ErrWriteNotStarted = errors.New("the write was not started")
 )
 
 // ChunkStore holds chunks by (segment, offset). It enforces no protocol rule.

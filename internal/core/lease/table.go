@@ -60,10 +60,15 @@ func newTable(env *env.Env, store env.RegisterStore) *table {
 	}
 }
 
-func (t *table) recordError(err error) {
+func (t *table) recordError(err error) { t.stopVoting(err, errors.Is(err, env.ErrWriteNotStarted)) }
+
+// stopVoting keeps the witness if isIntact: all earlier writes are synced, and the store starts no later one.
+func (t *table) stopVoting(err error, isIntact bool) {
 	if err != nil && t.err == nil {
 		t.err = err
-		t.env.Witness.SetRegisterVersion(0) // The store may have a write but not an earlier one.
+		if !isIntact {
+			t.env.Witness.SetRegisterVersion(0) // The store may have a write but not an earlier one.
+		}
 		t.env.Metrics.Add(storeFailuresMetric, 1)
 		t.env.Logger.Error("register store failed; this node stops voting until it restarts", "error", err)
 	}
@@ -72,7 +77,7 @@ func (t *table) recordError(err error) {
 // checkRead records the error of a read, and returns it.
 func (t *table) checkRead(err error) error {
 	if errors.Is(err, env.ErrCorrupt) || errors.Is(err, env.ErrDiskFailed) {
-		t.recordError(err)
+		t.stopVoting(err, !errors.Is(err, env.ErrCorrupt) && t.pendingWriteCount == 0)
 	} else if err != nil {
 		t.env.Metrics.Add(transientReadErrorsMetric, 1)
 	}

@@ -130,3 +130,98 @@ func TestWitnessDetectsARollbackThatLosesOnlyAppends(t *testing.T) {
 	c.RunFor(time.Minute)
 	require.ErrorContains(t, c.attemptDeclaration(holder), "[b/1] may have lost data that is not restored")
 }
+
+const lastCopyMessage = "the holder of the last copy is declared lost without the flag"
+
+// requireLastCopyIsProtected stops the first node, and restarts the second on snapshot.
+func (c *testCluster) requireLastCopyIsProtected(snapshot world.DiskImage, stopNode func(*world.Node)) {
+	holder, restored := c.Nodes[0], c.Nodes[1]
+	holder.Crash()
+	stopNode(restored)
+	restored.Disk.RestoreSnapshot(snapshot)
+	c.RunFor(time.Second) // No heartbeat of the old boot remains in flight.
+	c.Network.Heal()
+	restored.Start()
+	c.RunFor(time.Minute)
+	key := holder.Disk.ListSegments()[0]
+	for _, node := range c.Nodes {
+		require.Equal(c.t, node == holder, protocol.CountPayloadBytes(node.Disk.ListChunks(key)) == len(c.published), "node %s has all acked bytes", node.ID)
+	}
+	require.ErrorContains(c.t, c.attemptDeclaration(holder), "[b/1] may have lost data", lastCopyMessage)
+}
+
+// appendAfterSnapshot returns a snapshot of the second node, as soon as that and the first have acked one more chunk.
+func (c *testCluster) appendAfterSnapshot() world.DiskImage {
+	c.openSegment(record.SessionAttributes{})
+	c.RunFor(2 * time.Second)
+	snapshot := c.Nodes[1].Disk.TakeSnapshot()
+	c.filterPackets(world.Drop, func(packet world.Packet) bool {
+		return packet.To == c.Nodes[2].ID && hasType(packet, "*segment.Append")
+	})
+	chunk := protocol.NewChunk(segmentBytes, []byte("last"))
+	c.published = append(c.published, chunk.Payload...)
+	c.Nodes[0].Run(func() { c.owner.Write(chunk) })
+	require.True(c.t, c.RunUntil(time.Second, func() bool { return c.encoder.acked == chunk.End() }))
+	return snapshot
+}
+
+func TestWitnessDetectsARollbackOfTheLastAppend(t *testing.T) {
+	c := newClusterWithMap(t, world.NewMap(3, 1, 2))
+	c.requireLastCopyIsProtected(c.appendAfterSnapshot(), (*world.Node).KillProcess)
+}
+
+func TestPeerThatWasCutOffBeforeTheSnapshotDoesNotConfirmIt(t *testing.T) {
+	c := newClusterWithMap(t, world.NewMap(3, 1, 2))
+	c.Network.Isolate(c.Nodes[2].ID)
+	c.RunFor(3 * time.Second)
+	snapshot := c.Nodes[1].Disk.TakeSnapshot()
+	c.RunFor(20 * time.Second)
+	c.publishSegments(1)
+	c.requireLastCopyIsProtected(snapshot, (*world.Node).Crash)
+	for _, stopNode := range []func(*world.Node){(*world.Node).KillProcess, (*world.Node).Crash} {
+		stopNode(c.Nodes[1])
+		c.Nodes[1].Start()
+		c.RunFor(time.Minute)
+		require.ErrorContains(t, c.attemptDeclaration(c.Nodes[0]), "[b/1] may have lost data")
+	}
+}
+
+func TestPeerThatWasCutOffAfterTheSnapshotOfAnIdleNodeDetectsIt(t *testing.T) {
+	c := newClusterWithMap(t, world.NewMap(3, 1, 2))
+	c.RunFor(time.Minute)
+	snapshot := c.Nodes[1].Disk.TakeSnapshot()
+	c.RunFor(7 * time.Second)
+	c.Network.Isolate(c.Nodes[2].ID)
+	c.RunFor(20 * time.Second)
+	c.publishSegments(1)
+	c.requireLastCopyIsProtected(snapshot, (*world.Node).Crash)
+}
+
+func TestPeerThatWasReconnectedConfirmsAReboot(t *testing.T) {
+	c := newClusterWithMap(t, world.NewMap(3, 1, 2))
+	c.Network.Isolate(c.Nodes[2].ID)
+	c.RunFor(20 * time.Second)
+	c.publishSegments(1)
+	c.Network.Heal()
+	c.RunFor(time.Second)
+	c.Nodes[0].Crash()
+	c.Nodes[1].Restart()
+	c.RunFor(30 * time.Second)
+	require.NoError(t, c.attemptDeclaration(c.Nodes[0]))
+}
+
+func TestDiskFailureWithoutAPendingVoteKeepsTheWitness(t *testing.T) {
+	c := newClusterWithMap(t, world.NewMap(3, 1, 2))
+	c.publishSegments(1)
+	c.RunFor(time.Minute)
+	failed := c.Nodes[1]
+	c.Nodes[2].Crash()
+	c.RunFor(time.Minute)
+	failed.Disk.Fail()
+	c.RunFor(2 * time.Second)
+	require.Error(t, c.engines[failed].Lease.GetStatus().StoreError)
+	failed.KillProcess()
+	failed.Start()
+	c.RunFor(5 * time.Second)
+	require.True(t, c.engines[failed].Lease.GetStatus().IsCaughtUp)
+}

@@ -11,6 +11,7 @@ func (r *Replica) witnessSyncedEnd(segment *replicaSegment) {
 	if !segment.isReleased { // Its slot may belong to another segment.
 		segment.witnessSlot = r.env.Witness.RecordEnd(segment.witnessSlot, segment.key, segment.synced)
 	}
+	r.env.Witness.SetChunkPosition(uint64(r.chunks.GetPosition()))
 }
 
 // matchesWitness reports whether storedEnd covers all that the boot of scope acknowledged (W2).

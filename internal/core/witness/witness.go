@@ -8,6 +8,8 @@
 //	maxBootCount boot IDs, as a ring
 //	slots of: boot ID, segment hash (2 words), acknowledged end
 //
+// The slot of positionKey holds a position of the chunk store instead of an end. Earlier releases never look it up.
+//
 // Invariants, which hold after every single store, since a process can be killed between any two:
 //   - A boot in the ring has a slot for each segment that it acknowledged and that is not released.
 //   - A slot counts only if its end is not 0 and its boot is in the ring.
@@ -41,6 +43,9 @@ const (
 	slotEndOffset  = 3
 	slotWordCount  = 4
 )
+
+// positionKey names no segment, because a stream's name is not empty.
+var positionKey = record.SegmentKey{}
 
 // Memory is an array of words. A process finds in it zeros, or a prefix of the stores of its
 // predecessors, all of which have exited.
@@ -80,6 +85,8 @@ type Witness struct {
 	// slots has several for one hash if a cluster that was rebuilt on empty disks repeats a segment key.
 	slots     map[segmentHash][]Slot
 	freeSlots []Slot
+	// positionSlot is this boot's slot of positionKey.
+	positionSlot Slot
 }
 
 // Open adds boot to memory. If memory is nil, the witness knows no earlier boot and reaches no later one.
@@ -147,6 +154,25 @@ func (w *Witness) HasRegisterVersionSince(boot topology.BootID) bool {
 
 // SetRegisterVersion must precede every reply that depends on the synced write with that version.
 func (w *Witness) SetRegisterVersion(version uint64) { w.memory.Store(registerVersionIndex, version) }
+
+// SetChunkPosition must precede the acknowledgment of every append below position.
+func (w *Witness) SetChunkPosition(position uint64) {
+	w.positionSlot = w.RecordEnd(w.positionSlot, positionKey, protocol.Offset(position))
+}
+
+// GetChunkPositionSince returns the highest argument of SetChunkPosition in boot and the later ones.
+// It is 0 if boot ran without this memory, which may then be stale.
+func (w *Witness) GetChunkPositionSince(boot topology.BootID) (position uint64) {
+	isFound := false
+	for _, index := range w.ringIndexes {
+		writer := topology.BootID(w.memory.Load(index))
+		if isFound = isFound || writer == boot; isFound {
+			end, _ := w.GetAcknowledgedEnd(positionKey, writer)
+			position = max(position, uint64(end))
+		}
+	}
+	return position
+}
 
 // RecordEnd must precede the acknowledgment of a segment up to end. slot is the result of the
 // previous call for that segment, with which the call is a single store.

@@ -190,6 +190,7 @@ func TestContractFailedSyncIsFinalForTheBoot(t *testing.T) {
 		require.ErrorIs(t, s.appendChunks(contractKey, chunks[1]), env.ErrDiskFailed)
 		require.ErrorIs(t, s.writeRegisters(newEntry("a")), env.ErrDiskFailed)
 		require.ErrorIs(t, s.writeRegisters(), env.ErrDiskFailed)
+		require.ErrorIs(t, s.writeRegisters(newEntry("a")), env.ErrWriteNotStarted)
 		require.ErrorIs(t, s.deleteSegment(contractKey), env.ErrDiskFailed)
 		s.requireRegister("a", nil, env.ErrDiskFailed)
 		require.True(t, s.getHealth().Failed)

@@ -3,6 +3,7 @@ package storage
 import (
 	"cmp"
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"io"
 	"slices"
@@ -245,8 +246,12 @@ func (s *registerStore) takeGroup() (group registerGroup, exists bool) {
 }
 
 func (s *registerStore) commitValues(values map[string][]byte) error {
+	err := s.database.getError()
+	if errors.Is(err, env.ErrDiskFailed) {
+		return fmt.Errorf("%w: %w", env.ErrWriteNotStarted, err)
+	}
 	// A group of barriers needs no sync, because all earlier groups are synced.
-	if err := s.database.getError(); err != nil || len(values) == 0 {
+	if err != nil || len(values) == 0 {
 		return err
 	}
 	s.commitNumber++

@@ -61,7 +61,7 @@ type Disk struct {
 	hasFailed bool
 	// lastSequence is that of the latest stored chunk.
 	lastSequence uint32
-	// discardedSequences are those of the chunks that DiscardChunks removed since the last start.
+	// discardedSequences are those of the chunks that DiscardChunks or RestoreSnapshot removed since the last start.
 	discardedSequences []uint32
 	// deletedChunks have no index entry, but may still be in a chunk file.
 	deletedChunks []deletedChunk
@@ -77,6 +77,8 @@ type DiskImage struct {
 	// segments holds no empty list.
 	segments  map[record.SegmentKey]chunkList
 	registers registerTable
+	// lastSequence is that of the disk at TakeSnapshot.
+	lastSequence uint32
 }
 
 func newDisk(node *Node) *Disk {
@@ -102,10 +104,19 @@ func (i DiskImage) clone() DiskImage {
 }
 
 // TakeSnapshot returns a crash-consistent copy of the disk.
-func (d *Disk) TakeSnapshot() DiskImage { return d.image.clone() }
+func (d *Disk) TakeSnapshot() DiskImage {
+	image := d.image.clone()
+	image.lastSequence = d.lastSequence
+	return image
+}
 
 // RestoreSnapshot rolls the disk back to image. The node must be stopped.
-func (d *Disk) RestoreSnapshot(image DiskImage) { d.replaceImage("is rolled back", image) }
+func (d *Disk) RestoreSnapshot(image DiskImage) {
+	d.replaceImage("is rolled back", image)
+	if image.lastSequence < d.lastSequence {
+		d.discardedSequences = append(d.discardedSequences, image.lastSequence+1)
+	}
+}
 
 // Wipe empties the disk. The node must be stopped.
 func (d *Disk) Wipe() { d.replaceImage("is wiped", DiskImage{}) }
