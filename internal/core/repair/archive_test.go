@@ -87,6 +87,17 @@ func TestDeletionDuringAnArchiveOutage(t *testing.T) {
 	c.waitUntil(func() bool { return c.store.Objects.Len() == 0 && len(c.listDescriptors()) == 0 })
 }
 
+func TestUploadThatOutlastsADeletionLeavesNoObject(t *testing.T) {
+	c := newCluster(t, withArchive(true))
+	c.store.UploadDuration = 40 * time.Second
+	c.publishSegments(1)
+	c.waitUntil(func() bool { return c.store.UploadCount > 0 })
+	c.deleteStream()
+	c.RunFor(time.Minute)
+	require.Positive(t, c.GetCounter("baton_archived_bytes_total"))
+	require.Zero(t, c.store.Objects.Len())
+}
+
 func TestSweepDeletesObjectsUploadedAfterThePurge(t *testing.T) {
 	c := newCluster(t, withArchive(true))
 	sealed := c.publishSegments(3)

@@ -17,6 +17,8 @@ func (s *Service) uploadSegment(stream string, sealed record.Descriptor, done fu
 			s.env.Metrics.Add(archiveFailuresCounter, 1)
 			s.env.Logger.Warn("archive upload failed", "stream", stream, "error", err)
 		}
+		// A purge may have preceded the object. An upload that reports an error may have stored it too.
+		s.deleteObjectIfTrimmed(stream, sealed, func(bool) {})
 		done(err)
 	})
 }
@@ -45,7 +47,7 @@ func (s *Service) restoreMissingObject(key record.SegmentKey, listed auditedCopy
 }
 
 // sweepArchive deletes the objects whose upload completed after the purge of their segment, and
-// which no register names. It visits the streams that follow previous, and then starts again.
+// whose uploader failed to delete them. It visits the streams that follow previous, and then starts again.
 // Trimming removes a prefix of a stream, so one request for its first object suffices.
 func (s *Service) sweepArchive(previous string) {
 	continueAfter := func(delay time.Duration, stream string) { s.env.AfterFunc(delay, func() { s.sweepArchive(stream) }) }

@@ -21,6 +21,10 @@ type Store struct {
 	Objects env.OrderedMap[record.SegmentKey, []protocol.Chunk]
 	// IsUnavailable makes every request fail.
 	IsUnavailable bool
+	// UploadDuration is the time between reading a segment and storing its object.
+	UploadDuration time.Duration
+	// UploadCount is the number of uploads that have read their segment.
+	UploadCount int
 }
 
 // NewArchive returns the archive of one boot of a node.
@@ -35,7 +39,11 @@ type archive struct {
 }
 
 func (a *archive) startRequest(request func() error, done func(error)) {
-	a.env.AfterFunc(a.env.AddJitter(latency), func() {
+	a.startDelayedRequest(0, request, done)
+}
+
+func (a *archive) startDelayedRequest(delay time.Duration, request func() error, done func(error)) {
+	a.env.AfterFunc(delay+a.env.AddJitter(latency), func() {
 		err := errUnavailable
 		if !a.IsUnavailable {
 			err = request()
@@ -47,7 +55,8 @@ func (a *archive) startRequest(request func() error, done func(error)) {
 func (a *archive) Upload(stream string, sealed record.Descriptor, done func(error)) {
 	key := record.SegmentKey{Stream: stream, ID: sealed.ID}
 	a.chunks.Read(key, sealed.Start, sealed.End, int(sealed.End-sealed.Start), func(chunks []protocol.Chunk, err error) {
-		a.startRequest(func() error {
+		a.UploadCount++
+		a.startDelayedRequest(a.UploadDuration, func() error {
 			if err != nil || chunks[len(chunks)-1].End() < sealed.End {
 				return errors.Join(env.ErrNotStored, err)
 			}
