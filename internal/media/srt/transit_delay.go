@@ -8,6 +8,8 @@ const (
 	// The clock of a caller's packets may lose one part in maxClockErrorDivisor without building a delay. That is
 	// twice what a libsrt receiver follows: 5 ms in 1,000 acks, which take 10 s.
 	maxClockErrorDivisor = 1000
+	// maxAckReplyAge exceeds the round trip of a link without a backlog, and is below the lag that is corrected.
+	maxAckReplyAge = 1500 * time.Millisecond
 )
 
 // transitDelay estimates for how long data packets wait between the caller's write and their arrival.
@@ -16,6 +18,9 @@ type transitDelay struct {
 	duration   time.Duration
 	timestamp  uint32
 	receivedAt time.Time
+	// answeredAckAt is the send time of the last acknowledgement with a measurable round trip. The replies wait
+	// in a link's queue with the data, which tells a stall of the link from one of the caller's clock.
+	answeredAckAt time.Time
 }
 
 // addPacket takes a timestamp in microseconds. A silence adds no delay, because the caller's clock may have stopped.
@@ -28,4 +33,6 @@ func (d *transitDelay) addPacket(timestamp uint32, receivedAt time.Time) {
 	d.timestamp, d.receivedAt = timestamp, receivedAt
 }
 
-func (d *transitDelay) hasBacklog() bool { return d.duration >= minBacklogDelay }
+func (d *transitDelay) hasBacklog() bool {
+	return d.duration >= minBacklogDelay || !d.answeredAckAt.IsZero() && d.receivedAt.Sub(d.answeredAckAt) >= maxAckReplyAge
+}

@@ -100,3 +100,25 @@ func TestHandlerSeesAnIdleLink(t *testing.T) {
 	require.NotNil(t, request.IsLinkIdle)
 	require.Eventually(t, request.IsLinkIdle, time.Minute, time.Millisecond)
 }
+
+func TestAckRepliesTellAStalledLinkFromAStoppedClock(t *testing.T) {
+	const silence, tickCount = 4500 * time.Millisecond, 200
+	for roundTrip, hasBacklog := range map[time.Duration]bool{tickInterval: false, silence: true, 20 * time.Second: true} {
+		c, now := newTestConnection(), time.Now()
+		c.acceptCaller()
+		c.sendAck(now)
+		c.handleAckReply(c.ackNumber, now)
+		c.delay.addPacket(0, now)
+		now = now.Add(silence)
+		for index := range uint32(tickCount) {
+			now, c.unchangedTickCount = now.Add(tickInterval), 0
+			c.delay.addPacket((index+1)*uint32(tickInterval.Microseconds()), now)
+			if replyTicks := uint32(roundTrip / tickInterval); index >= replyTicks {
+				c.handleAckReply(c.ackNumber+1-replyTicks, now)
+			}
+			if c.sendAck(now); index > 0 {
+				require.Equal(t, hasBacklog, c.delay.hasBacklog(), "round_trip=%v, index=%d", roundTrip, index)
+			}
+		}
+	}
+}
