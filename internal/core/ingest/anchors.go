@@ -174,6 +174,9 @@ func (t *anchorTracker) discardOutdatedAnchor(first protocol.ChunkHeader) {
 func (t *anchorTracker) observeChunk(header protocol.ChunkHeader, isFirst bool, now int64) {
 	arrival, previous := record.Anchor{Offset: header.Offset, Timestamp: header.Timestamp, Time: now}, t.previous
 	t.hasTimestamps = t.hasTimestamps || header.Timestamp != 0
+	if t.interruptsLags(header, now) {
+		t.correctPendingPause()
+	}
 	covering, step := t.current, header.Timestamp-previous.Timestamp
 	if previous.Time == 0 && !t.followsSuspension {
 		t.discardOutdatedAnchor(header)

@@ -56,10 +56,23 @@ type lagHistory struct {
 	// jump, unless it is the zero value, is the chunk from which every lag has been at least jumpLag.
 	jump    record.Anchor
 	jumpLag int64
-	// idleCount of the window's sampleCount calls of recordLinkState found the link idle.
-	idleCount, sampleCount int
-	deferral               shiftDeferral
+	// jumpGain is by how much jumpLag has fallen since settlingMilliseconds after jump.
+	jumpGain int64
+	// windowLink covers the current window, and jumpLink the time since jump: a stalled link can look idle.
+	windowLink, jumpLink linkSamples
+	deferral             shiftDeferral
 }
+
+// linkSamples counts calls of recordLinkState, of which idleCount found the link idle.
+type linkSamples struct{ idleCount, sampleCount int }
+
+func (s *linkSamples) addSample(isIdle bool) {
+	if s.sampleCount++; isIdle {
+		s.idleCount++
+	}
+}
+
+func (s *linkSamples) isBusy() bool { return 100*s.idleCount < minIdlePercent*s.sampleCount }
 
 func newDriftDetector(isDirect bool) driftDetector {
 	if isDirect {
@@ -85,9 +98,8 @@ func (d *driftDetector) estimateMaxBacklog(now int64) int64 {
 
 func (d *driftDetector) recordLinkState(isIdle bool) {
 	d.rule = observedDirectRule
-	if d.lags.sampleCount++; isIdle {
-		d.lags.idleCount++
-	}
+	d.lags.windowLink.addSample(isIdle)
+	d.lags.jumpLink.addSample(isIdle)
 }
 
 // observeChunk returns the anchor that should follow current, if any. It may be for an earlier chunk.
@@ -103,10 +115,10 @@ func (d *driftDetector) observeChunk(current, arrival record.Anchor) (corrected 
 		return corrected, false
 	}
 	corrected, shift := arrival, d.chooseShift(lag)
-	if 100*h.idleCount < minIdlePercent*h.sampleCount {
+	if h.windowLink.isBusy() {
 		shift = min(shift, 0)
 	}
-	h.idleCount, h.sampleCount = 0, 0
+	h.windowLink = linkSamples{}
 	if shift > 0 && h.jump.Time != 0 { // T2: a pause is corrected from its end
 		corrected, shift = h.jump, min(shift, h.jumpLag)
 	} else if shift > 0 && h.deferral.tryDefer(current, arrival, shift) { // T5: a delay may be made up
@@ -140,10 +152,13 @@ func (d *driftDetector) chooseShift(lag int64) int64 {
 
 // trackJump keeps an earlier jump unless the new one is larger than all the lag before it.
 func (h *lagHistory) trackJump(arrival record.Anchor, lag int64) {
+	if arrival.Time-h.jump.Time > settlingMilliseconds {
+		h.jumpGain += max(h.jumpLag-lag, 0)
+	}
 	if h.jumpLag = min(h.jumpLag, lag); lag <= maxLag {
 		h.jump = record.Anchor{}
 	} else if lag-h.lastLag > max(maxLag, h.lastLag) {
-		h.jump, h.jumpLag = arrival, lag
+		h.jump, h.jumpLag, h.jumpGain, h.jumpLink = arrival, lag, 0, linkSamples{}
 	}
 	h.lastLag = lag
 }

@@ -122,3 +122,22 @@ func TestKnownIssueShortPauseMovesListedDatesForward(t *testing.T) {
 	}
 	require.Less(t, tracker.current.ConvertTimestamp(0)-listedDate, int64(1000), dateMoveMessage)
 }
+
+func TestPendingPauseRequiresAnIdleLinkAndNoDroppedBacklog(t *testing.T) {
+	const origin, stallStart, stallDuration, end = 1_000_000, 2000, 4000, 5500
+	for name, test := range map[string]struct {
+		isLinkIdle                  bool
+		timestampGap, expectedShift int64
+	}{"sleep": {true, -end, stallDuration}, "busy link": {false, -end, 0}, "dropped backlog": {true, stallDuration, 0}} {
+		tracker := anchorTracker{drift: newDriftDetector(true)}
+		for mediaTime := int64(0); mediaTime <= end; mediaTime += 100 {
+			header := protocol.ChunkHeader{Offset: protocol.Offset(mediaTime), Timestamp: time.Duration(mediaTime+1) * time.Millisecond}
+			if mediaTime == end {
+				header.Flags, header.Timestamp = protocol.FlagDiscontinuity, header.Timestamp+time.Duration(test.timestampGap)*time.Millisecond
+			}
+			tracker.drift.recordLinkState(test.isLinkIdle || mediaTime <= stallStart)
+			tracker.observeChunk(header, mediaTime == 0, origin+mediaTime+min(mediaTime/stallStart, 1)*stallDuration)
+		}
+		require.Equal(t, origin+test.expectedShift, tracker.pending[len(tracker.pending)-2].ConvertTimestamp(time.Millisecond), name)
+	}
+}

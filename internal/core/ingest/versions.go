@@ -126,6 +126,9 @@ func (o *Owner) proposeNextVersion() {
 	case o.isSuspended:
 		o.continueSuspension()
 	case (o.encoder == nil || o.isEndRequested) && o.writer.GetCommitted() == o.getReceivedEnd():
+		if o.isEndRequested || o.hello.CannotResend { // Any other connection's successor continues the timeline.
+			o.anchors.correctPendingPause()
+		}
 		next := o.buildNextRecord()
 		o.sealSegment(&next)
 		next.Ended = o.isEndRequested

@@ -338,3 +338,57 @@ func TestGrowingBacklogIsSealedWithItsTimes(t *testing.T) {
 	r.connectTo("b/1")
 	r.requireTimes(0, 1)
 }
+
+func TestSleepIsCorrectedBeforeItsWindowsAreInterrupted(t *testing.T) {
+	sleep := func(r *recorder, duration time.Duration) {
+		r.RunFor(duration)
+		r.addChunk(r.getTime())
+	}
+	for name, interrupt := range map[string]func(*recorder){
+		"end":           func(r *recorder) { r.publisher.endStream() },
+		"longer sleep":  func(r *recorder) { sleep(r, 25*time.Second); r.recordFor(12*time.Second, 1) },
+		"shorter sleep": func(r *recorder) { sleep(r, 4*time.Second); r.recordFor(12*time.Second, 1) },
+		"suspension": func(r *recorder) {
+			r.RunFor(time.Second)
+			current := r.publisher.connection
+			current.node.Run(func() { current.owner.ApplyReport(&protocol.Report{IsIdle: true, AckedOffset: r.publisher.acked}) })
+			r.RunFor(time.Second)
+		},
+		"discontinuity": func(r *recorder) {
+			r.timestamp = time.Hour
+			r.addChunk(r.getTime())
+			r.chunks[len(r.chunks)-1].Flags |= protocol.FlagDiscontinuity
+			r.recordFor(time.Second, 1)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			r := startRecorder(startCluster(t, 1))
+			r.sendsReports = true
+			r.recordFor(10*time.Second, 1)
+			sleep(r, 20*time.Second)
+			r.recordFor(4*time.Second, 1)
+			interrupt(r)
+			r.requireTimes(0, 2)
+		})
+	}
+}
+
+func TestStallIsNoPauseAtTheEndOfASession(t *testing.T) {
+	for name, test := range map[string]struct {
+		speed                          float64
+		reportsNoBacklog, sendsReports bool
+	}{"catch-up": {1.1, true, false}, "growing delay": {0.9, true, false}, "reported backlog": {1, true, true}, "unknown backlog": {1, false, false}} {
+		t.Run(name, func(t *testing.T) {
+			r := startRecorder(startCluster(t, 1))
+			if r.sendsReports = test.sendsReports; test.reportsNoBacklog {
+				r.sendReport()
+			}
+			r.recordFor(10*time.Second, 1)
+			r.recordFor(8*time.Second, 0)
+			r.recordFor(4*time.Second, test.speed)
+			r.chunks = r.chunks[:r.publisher.connection.nextOffset/chunkBytes]
+			r.publisher.endStream()
+			r.requireTimes(0, 2)
+		})
+	}
+}

@@ -72,6 +72,16 @@ var timeMutants = []Mutant{
 		Replacement: "shift != 0 { // T2",
 	},
 	{
+		Name: "T2 a pending pause is steady", File: "core/ingest/pending_pause.go", Test: "core/read.TestStallIsNoPauseAtTheEndOfASession",
+		Original:    "!isSteady || // T2",
+		Replacement: "!isSteady && false || // T2",
+	},
+	{
+		Name: "T2 a pending pause is no backlog", File: "core/ingest/pending_pause.go", Test: "core/read.TestStallIsNoPauseAtTheEndOfASession",
+		Original:    "d.rule == backlogRule || h.jumpLink.isBusy() { // T2",
+		Replacement: "false { // T2",
+	},
+	{
 		Name: "T4 a catch-up revokes shifts", File: "core/ingest/anchors.go", Test: "core/read.TestCatchUpRevokesTheCorrectionsOfADelay",
 		Original:    "arrival.Time): // T4",
 		Replacement: "arrival.Time) && false: // T4",
