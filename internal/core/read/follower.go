@@ -52,6 +52,9 @@ func (s *Service) handlePush(from env.Sender, message *push) {
 	if st == nil || st.follower == nil {
 		return
 	}
+	if message.key.ID.Epoch < st.minEpoch && !st.isOpenSegment(message.key.ID) { // The record of that segment may be lost.
+		return
+	}
 	f, now := st.follower, s.env.Now()
 	st.raiseWatermark(message.key.ID, message.watermark)
 	if len(message.chunks) > 0 {

@@ -42,7 +42,9 @@ func (s *Service) handleSubscribe(from env.Sender, request *subscribe) {
 		return
 	}
 	st := s.useStream(request.Stream)
-	st.applyRecord(request.Record)
+	if request.Record.Revision.Epoch >= st.minEpoch { // A record of a lower epoch may be lost; only its acceptors know.
+		st.applyRecord(request.Record)
+	}
 	requested := subscription{from, request.Record.Open.ID, request.IsForRelay}
 	isNew := !slices.ContainsFunc(st.subscribers, func(existing subscriber) bool { return existing.subscription == requested })
 	st.removeSubscriber(from.Node)
