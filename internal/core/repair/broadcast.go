@@ -28,9 +28,10 @@ func hasIdleDirectEncoder(latest record.Record) bool {
 }
 
 // mayHoldDirectInput reports that a direct connection ended by a fault of its node, which resumes the session if it recovers.
+// An idle connection has no lease, so its record shows no such fault.
 func mayHoldDirectInput(latest record.Record) bool {
 	reason := latest.GetLastConnection().EndReason
-	return latest.Attributes.ReconnectWindow > 0 && (reason == protocol.ReasonNodeLost || reason == protocol.CodeNoQuorum)
+	return latest.Attributes.ReconnectWindow > 0 && (reason == protocol.ReasonNodeLost || reason == protocol.CodeNoQuorum || reason == protocol.ReasonIdle)
 }
 
 // isAwaitingReconnect reports a stream that ends unless a publisher connects in time.
@@ -54,10 +55,11 @@ func (s *Service) trackReconnectWindow(task *streamTask, latest record.Record) t
 
 func (s *Service) getReconnectWindow(latest record.Record) time.Duration {
 	window := min(cmp.Or(latest.Attributes.ReconnectWindow, never), s.options.BroadcastTimeout, never)
+	if mayHoldDirectInput(latest) {
+		window = max(window, ingest.DirectInputTimeout)
+	}
 	if hasIdleDirectEncoder(latest) {
 		window += protocol.EncoderIdleTimeout
-	} else if mayHoldDirectInput(latest) {
-		window = max(window, ingest.DirectInputTimeout)
 	}
 	return window
 }

@@ -17,6 +17,21 @@ func TestShortTimeoutAwaitsOnlyASilentNodeOfADirectEncoder(t *testing.T) {
 			resume b
 			connect b kind=direct as=next => resumed=100
 			events within=1s => [started@0 interrupted@100 resumed@100]`,
+		"pause before a renewal": `
+			run 24s
+			pause b
+			run 19s
+			events => [started@0 interrupted@100]
+			resume b
+			append b => acked=200`,
+		"crash before a renewal": `
+			run 24s
+			crash b
+			events within=45s => [started@0 interrupted@100 ended@100]`,
+		"close of an idle encoder": `
+			run 15s
+			disconnect b
+			events within=7s => [started@0 interrupted@100 ended@100]`,
 		"crash": `
 			crash b
 			events within=28s => [started@0 interrupted@100 ended@100]`,
