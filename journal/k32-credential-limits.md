@@ -11,17 +11,6 @@
 
 **Test.** `e2e.TestAgentWithATokenAdmitsOnlyEncodersThatHaveIt`. **Cost:** none.
 
-## An agent that the internet can reach (fixed)
-
-**Symptom.** `--listen rtmp://0.0.0.0:1935` for an encoder on the LAN also admitted every host on the internet, if the agent's host had a public address or a
-forwarded port. Such a host published with the agent's credential. SRT did the same.
-
-**Fix.** Without a secret, the agent admits only loopback, private, link-local and RFC 6598 addresses, and the subnets of its interfaces. The released commands
-listen on loopback, and a trusted LAN or VPN has such addresses. With the real binary, ffmpeg from 203.0.113.5 stored 60 frames before, and now gets `forbidden`, over both protocols.
-
-**Tests.** `TestEncoderFromTheInternetNeedsASecret`, `TestOnlyPrivateAndDirectlyConnectedAddressesAreLocal`, `TestListenerWithoutASecretIsRestricted`.
-
-**Cost.** An encoder with a public address behind a router now needs a secret, even in a trusted network. The refusal says how to set one.
-
-**Open.** Any host of those networks is still admitted, as is one behind a proxy that replaces its address. The agent cannot tell a trusted LAN from another, and the released manuals allow one.
-
+**Tried and removed.** Without a secret, the agent admitted only private addresses and the subnets of its interfaces. An independent tester (a model) showed that this refused
+trusted networks, which the released manuals allow: IPv6 hosts on one link with /128 addresses, two subnets of a site with public addresses, and a point-to-point VPN.
+An address does not show whether its network is trusted.

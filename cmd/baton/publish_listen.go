@@ -28,7 +28,7 @@ func newListenSource(listenURL string, output io.Writer) (publishSource, error) 
 	report := func(format string, arguments ...any) { fmt.Fprintf(output, linePrefix+format+"\n", arguments...) }
 	report("listening for an encoder on %s", listener.Addr())
 	if !config.IsLoopback(listener.Addr().String()) && !agent.HasSecret(listenURL) {
-		report("warning: any host of a private or directly connected network can publish without a token; add ?token=SECRET for RTMP, or ?passphrase=SECRET for SRT")
+		report("warning: any host that reaches this address can publish without a token; add ?token=SECRET for RTMP, or ?passphrase=SECRET for SRT")
 	}
 	return func(ctx context.Context, publisher *client.Publisher) error {
 		publisher.ExpectContinuousInput()

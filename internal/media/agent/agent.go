@@ -49,7 +49,6 @@ var ErrInputLost = errors.New("the stream is incomplete")
 var secretNames = map[string]string{"rtmp": "token", "srt": "passphrase"}
 
 // Listen opens rtmp://HOST:PORT[?token=SECRET] or srt://HOST:PORT[?passphrase=SECRET]. A path is ignored.
-// Without a secret, it admits only encoders for which isLocalAddress holds.
 func Listen(rawURL string) (media.Listener, error) {
 	parsed, err := url.Parse(rawURL)
 	if err != nil || (parsed.Scheme != "rtmp" && parsed.Scheme != "srt") || parsed.Hostname() == "" || parsed.Port() == "" {
@@ -65,7 +64,7 @@ func Listen(rawURL string) (media.Listener, error) {
 			return nil, fmt.Errorf("unknown URL parameter %q; the only ones are token, for RTMP, and passphrase, for SRT", name)
 		}
 		if values[0] == "" {
-			return nil, fmt.Errorf("the %s is empty; omit the parameter to admit every encoder of a local network", name)
+			return nil, fmt.Errorf("the %s is empty; omit the parameter to admit every encoder", name)
 		}
 	}
 	for deadline := time.Now().Add(addressTimeout); ; time.Sleep(pollInterval) {
@@ -75,16 +74,15 @@ func Listen(rawURL string) (media.Listener, error) {
 	}
 }
 
-func openListener(parsed *url.URL, parameters url.Values) (listener media.Listener, err error) {
+func openListener(parsed *url.URL, parameters url.Values) (media.Listener, error) {
 	if parsed.Scheme == "srt" {
-		listener, err = srt.Listen(parsed.Host, parameters.Get("passphrase"))
-	} else {
-		listener, err = rtmp.Listen(parsed.Host, nil)
+		return srt.Listen(parsed.Host, parameters.Get("passphrase"))
 	}
-	if err != nil {
-		return nil, err
+	listener, err := rtmp.Listen(parsed.Host, nil)
+	if err == nil && parameters.Has("token") {
+		listener = tokenListener{listener, parameters.Get("token")}
 	}
-	return restrictListener(listener, parameters), nil
+	return listener, err
 }
 
 // HasSecret reports whether the listener for rawURL admits only encoders that know a token or passphrase.

@@ -3,7 +3,6 @@ package agent
 import (
 	"context"
 	"crypto/subtle"
-	"net/url"
 
 	"github.com/covey-live/baton/internal/media"
 	"github.com/covey-live/baton/protocol"
@@ -11,51 +10,32 @@ import (
 
 var errWrongToken = protocol.Errorf(protocol.CodeInvalidToken, "expected a stream key that ends in ?token= and the token of the agent's --listen URL")
 
-// restrictListener applies the secret in parameters, or checkLocalAddress if there is none.
-func restrictListener(listener media.Listener, parameters url.Values) media.Listener {
-	switch {
-	case parameters.Has("passphrase"): // The SRT handshake checks it.
-		return listener
-	case parameters.Has("token"):
-		return restrictedListener{listener, func(request media.Request) error { return checkToken(request, parameters.Get("token")) }}
-	default:
-		return restrictedListener{listener, checkLocalAddress}
-	}
-}
-
-func checkToken(request media.Request, expected string) error {
-	if subtle.ConstantTimeCompare([]byte(request.Token), []byte(expected)) == 0 {
-		return errWrongToken
-	}
-	return nil
-}
-
-// restrictedListener refuses an encoder that fails checkRequest before it can replace the current one.
-type restrictedListener struct {
+// tokenListener refuses an encoder without token before it can replace the current one.
+type tokenListener struct {
 	media.Listener
-	checkRequest func(media.Request) error
+	token string
 }
 
-func (l restrictedListener) Serve(ctx context.Context, handler media.Handler) error {
-	return l.Listener.Serve(ctx, restrictedHandler{handler, l.checkRequest})
+func (l tokenListener) Serve(ctx context.Context, handler media.Handler) error {
+	return l.Listener.Serve(ctx, tokenHandler{handler, l.token})
 }
 
-type restrictedHandler struct {
+type tokenHandler struct {
 	media.Handler
-	checkRequest func(media.Request) error
+	token string
 }
 
-func (h restrictedHandler) OpenSink(ctx context.Context, request media.Request) (media.Sink, error) {
-	if err := h.checkRequest(request); err != nil {
-		return nil, err
+func (h tokenHandler) OpenSink(ctx context.Context, request media.Request) (media.Sink, error) {
+	if subtle.ConstantTimeCompare([]byte(request.Token), []byte(h.token)) == 0 {
+		return nil, errWrongToken
 	}
 	return h.Handler.OpenSink(ctx, request)
 }
 
 // ReportDiscard implements media.DiscardReporter.
-func (h restrictedHandler) ReportDiscard(request media.Request, byteCount int64) {
+func (h tokenHandler) ReportDiscard(request media.Request, byteCount int64) {
 	media.ReportDiscard(h.Handler, request, byteCount)
 }
 
 // HasBacklog implements media.BacklogMonitor.
-func (h restrictedHandler) HasBacklog() bool { return media.HasBacklog(h.Handler) }
+func (h tokenHandler) HasBacklog() bool { return media.HasBacklog(h.Handler) }
