@@ -407,6 +407,29 @@ func TestReportedInputDelayShiftsNoSealedDate(t *testing.T) {
 	})
 }
 
+func TestStallOfASaturatedInputLinkIsNoPause(t *testing.T) {
+	for _, ackDelay := range []time.Duration{1500 * time.Millisecond, 4500 * time.Millisecond} {
+		t.Run(ackDelay.String(), func(t *testing.T) {
+			runDateScenario(t, sourceAgent, func(s *dateSimulation) {
+				s.input.speed = 0
+				s.runFor(5 * time.Second)
+				s.input.speed, s.uplink.speed = 1, 0
+				for elapsed := time.Duration(0); elapsed < 20*time.Second; elapsed += frameInterval {
+					if elapsed == ackDelay {
+						s.uplink.speed = healthySpeed
+						s.reconnectUplink()
+					}
+					if elapsed > time.Second && elapsed%time.Second == 800*time.Millisecond {
+						s.publisher.AddInputDelay(time.Second)
+					}
+					s.runFor(frameInterval)
+				}
+				s.reconnectUplink()
+			})
+		})
+	}
+}
+
 func TestSlowCatchUpAfterASteadyDelayShiftsNoDate(t *testing.T) {
 	runDateScenario(t, sourcePipe, func(s *dateSimulation) {
 		for _, s.input.speed = range []float64{0.85, 1, 1.15} {

@@ -12,6 +12,8 @@ const (
 	minHiddenPause = 2 * time.Second
 	// An input that gains catchUpTolerance afterwards was only delayed. A pause is listed once it has had that long to do so.
 	catchUpTolerance = time.Second
+	// maxLinkStall is the longest silence that an SRT connection survives.
+	maxLinkStall = 10 * time.Second
 )
 
 // timeline finds the chunks that their timestamps cannot date. The node sees only arrivals, which a
@@ -79,6 +81,14 @@ func (t *timeline) addChunk(header protocol.ChunkHeader, writtenAt time.Time, ac
 	}
 	if startsTimestamps {
 		t.marks = append(t.marks, timeMark{start: header.Offset, writtenAt: writtenAt})
+	}
+}
+
+// withdrawPauses counts the pauses of up to maxLinkStall that ended after since as a backlog.
+func (t *timeline) withdrawPauses(since time.Time) {
+	for mark := t.getLastMark(); mark.followsPause && t.origin.Sub(mark.previousOrigin) <= maxLinkStall && mark.writtenAt.After(since); mark = t.getLastMark() {
+		t.blockedDuration += t.origin.Sub(mark.previousOrigin)
+		t.origin, t.marks = mark.previousOrigin, t.marks[:len(t.marks)-1]
 	}
 }
 

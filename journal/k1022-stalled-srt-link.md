@@ -7,4 +7,9 @@
 **Fix.** Replies to acknowledgements wait in the same queue. The link also has a backlog while data arrives 1.5 s or more after the last answered acknowledgement was sent.
 Counting every silence was rejected: a short sleep would disable corrections for hours. Waiting for the packets to gain time is too slow at 4%.
 
-**Test.** `TestAckRepliesTellAStalledLinkFromAStoppedClock`. **Cost.** No date moves forward on a link whose round trip exceeds 1.5 s.
+One run in about 20 still failed through an agent, and 3 of 4 if the nodes were paused when the link resumed. The publisher had listed the stall as a pause, in a `Hello`
+or once its chunk was unacked for 1 s. An agent now omits a pause of up to 10 s for its first 2 s, and withdraws it if the link turns out to be saturated by then.
+
+**Tests.** `TestAckRepliesTellAStalledLinkFromAStoppedClock`, `TestStallOfASaturatedInputLinkIsNoPause`.
+
+**Cost.** No date moves forward on a link whose round trip exceeds 1.5 s. An agent's sleep of up to 10 s that a reconnect or a saturated link follows at once is corrected by the node alone.
