@@ -8,6 +8,7 @@ That video stayed 20 s early, and its clip was empty. 39bfb1f does that too.
 **Fix.** Each of those first corrects the jump, if the lag has been steady for 3 s, the reports show no backlog and the link is not busy. A discontinuity that removes the lag does not:
 that source has dropped a backlog. Nor does the disconnect of a client that can resend, whose next connection continues the timeline.
 A first version compared the lag with that of the jump itself, and allowed for jitter. It took a catch-up at 1.1 times real time for steady, and dated it 5.6 s late.
+It also judged the backlog at the interruption, when the link was idle again, and so misdated a draining SRT link. It now does that at the last chunk.
 
 **Tests.** `TestSleepIsCorrectedBeforeItsWindowsAreInterrupted`, `TestStallIsNoPauseAtTheEndOfASession`, `TestPendingPauseRequiresAnIdleLinkAndNoDroppedBacklog`.
 

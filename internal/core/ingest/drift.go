@@ -60,7 +60,9 @@ type lagHistory struct {
 	jumpGain int64
 	// windowLink covers the current window, and jumpLink the time since jump: a stalled link can look idle.
 	windowLink, jumpLink linkSamples
-	deferral             shiftDeferral
+	// hadBacklog is as of the last chunk. After the end of the input, no report or sample shows one.
+	hadBacklog bool
+	deferral   shiftDeferral
 }
 
 // linkSamples counts calls of recordLinkState, of which idleCount found the link idle.
@@ -106,6 +108,7 @@ func (d *driftDetector) recordLinkState(isIdle bool) {
 func (d *driftDetector) observeChunk(current, arrival record.Anchor) (corrected record.Anchor, found bool) {
 	h, lag := &d.lags, arrival.Time-current.ConvertTimestamp(arrival.Timestamp)
 	h.trackJump(arrival, lag)
+	h.hadBacklog = d.rule == backlogRule || h.jumpLink.isBusy()
 	h.deferral.observeLag(lag, arrival.Time)
 	if lag > 0 {
 		lag = max(lag-d.estimateMaxBacklog(arrival.Time), 0)

@@ -20,7 +20,7 @@ func (d *driftDetector) findPendingPause(current record.Anchor, lastArrival int6
 	h, duration := d.lags, lastArrival-d.lags.jump.Time
 	isSteady := h.jumpGain*catchUpDivisor <= duration-settlingMilliseconds && h.lastLag-h.jumpLag <= max(maxJitterMilliseconds, duration/catchUpDivisor)
 	if h.jump.Time == 0 || duration < minSteadyMilliseconds || !isSteady || // T2: a pending pause is steady
-		d.rule == backlogRule || h.jumpLink.isBusy() { // T2: a pending pause is no backlog
+		h.hadBacklog { // T2: a pending pause is no backlog
 		return corrected, false
 	}
 	corrected = h.jump

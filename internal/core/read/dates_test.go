@@ -387,6 +387,8 @@ func TestStallIsNoPauseAtTheEndOfASession(t *testing.T) {
 			r.recordFor(8*time.Second, 0)
 			r.recordFor(4*time.Second, test.speed)
 			r.chunks = r.chunks[:r.publisher.connection.nextOffset/chunkBytes]
+			r.RunFor(time.Second)
+			r.sendReport() // The backlog ends with the input.
 			r.publisher.endStream()
 			r.requireTimes(0, 2)
 		})

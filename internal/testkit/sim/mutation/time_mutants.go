@@ -78,7 +78,7 @@ var timeMutants = []Mutant{
 	},
 	{
 		Name: "T2 a pending pause is no backlog", File: "core/ingest/pending_pause.go", Test: "core/read.TestStallIsNoPauseAtTheEndOfASession",
-		Original:    "d.rule == backlogRule || h.jumpLink.isBusy() { // T2",
+		Original:    "h.hadBacklog { // T2",
 		Replacement: "false { // T2",
 	},
 	{
