@@ -32,3 +32,6 @@ That is safe because its writer is closed and has committed nothing, and because
 
 **Tests.** `TestRetriedTakeoverWritesItsEarlyDataAgain` and the other `TestRetriedTakeover` tests. The model's `A-retry` has no violation in 3.1 million states, and one without either condition.
 6,000 seeds passed, in which 26 retries cut early data. **Cost.** The early data is sent to replicas twice.
+
+**Checked** by a tester of the fix (a model). On real nodes, a one-way cut between the `Accept` and its replies forced the retry, before crashes, pauses, old disks and erased disks. No acked or read chunk changed.
+One limit remains, in the simulator: if a competitor fences the first proposal before its grant arrives, its `resumed` is already released. That single event then has the right offset, but keeps the first epoch.
