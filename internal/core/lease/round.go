@@ -48,6 +48,8 @@ type round struct {
 	slowDeadline      time.Duration
 	isRetransmitted   bool
 	startedAt, sentAt time.Duration
+	// stalledAtStart is env.Env.GetStalledDuration at startedAt.
+	stalledAtStart time.Duration
 	// stragglerDeadline replaces a later deadline while the tally has a majority, and is 0 otherwise.
 	stragglerDeadline time.Duration
 }
@@ -57,7 +59,7 @@ func (r *round) getDeadline() time.Duration {
 }
 
 func (s *Service) startRound(r *round) {
-	r.startedAt = s.env.Now()
+	r.startedAt, r.stalledAtStart = s.env.Now(), s.env.GetStalledDuration()
 	r.deadline, r.slowDeadline = s.env.Now()+RoundTimeout, s.env.Now()+slowRoundTimeout
 	s.openRound(r)
 	s.scheduleRetransmission(r)
@@ -100,7 +102,8 @@ func (s *Service) sendRequest(r *round, isRecipient func(memberIndex int) bool) 
 func (s *Service) scheduleRetransmission(r *round) {
 	r.timer = s.env.AfterFunc(min(retransmitInterval, r.getDeadline()-s.env.Now()), func() {
 		now, margin := s.env.Now(), s.env.ReplyMargin
-		mayBeQueued := now < r.startedAt+RoundTimeout+2*margin // One margin is for a retransmission.
+		stalled := s.env.GetStalledDuration() - r.stalledAtStart
+		mayBeQueued := now < r.startedAt+RoundTimeout+stalled+2*margin // One margin is for a retransmission.
 		if now >= r.deadline && now < r.slowDeadline && (mayBeQueued || r.tally.isAwaitingSyncs(now-2*margin)) {
 			r.deadline = now + retransmitInterval
 			s.slowRounds[r.register] = r
@@ -154,7 +157,7 @@ func (s *Service) handleSyncNotice(from env.Sender, notice *syncNotice) {
 }
 
 // IsAwaitingSyncs reports whether a round on the record of stream has outlasted RoundTimeout
-// because the disks or the handover of a reachable majority are slow.
+// because the disks or the handover of a reachable majority are slow, or this node has stalled.
 func (s *Service) IsAwaitingSyncs(stream string) bool {
 	return s.slowRounds[newRecordID(stream)] != nil
 }
