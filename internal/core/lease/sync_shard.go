@@ -17,17 +17,20 @@ func (s *Service) startValueMerge(shardIndex int, done func()) *transfer {
 	current := s.getGroup(shardIndex)
 	merge := s.startTransfer(current, true)
 	merge.skipsPromises = true
-	merge.onReport = func(peer *source, received *report, boot topology.BootID, _ int) {
-		if peer.lacksReport() && received.IsCaughtUp && received.HasHandover {
-			peer.setReport(received, boot)
-		}
-	}
+	merge.onReport = keepVoterReport
 	merge.advance = func() {
 		if merge.isDone = merge.countMerged() >= current.CountMajority(); merge.isDone {
 			s.env.Post(done)
 		}
 	}
 	return merge
+}
+
+// keepVoterReport keeps the first report in which peer votes.
+func keepVoterReport(peer *source, received *report, boot topology.BootID, _ int) {
+	if peer.lacksReport() && received.IsCaughtUp && received.HasHandover {
+		peer.setReport(received, boot)
+	}
 }
 
 // withoutOptionalPromises returns page without the promises that no target of f needs. The promise of

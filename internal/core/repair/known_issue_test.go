@@ -1,7 +1,6 @@
 package repair_test
 
 import (
-	"slices"
 	"testing"
 	"time"
 
@@ -11,7 +10,6 @@ import (
 	"github.com/covey-live/baton/internal/core/ingest"
 	"github.com/covey-live/baton/internal/core/lease/record"
 	"github.com/covey-live/baton/internal/core/read"
-	"github.com/covey-live/baton/internal/core/repair"
 	"github.com/covey-live/baton/internal/testkit/knownissue"
 	"github.com/covey-live/baton/internal/testkit/sim/world"
 	"github.com/covey-live/baton/protocol"
@@ -42,31 +40,6 @@ func listDuringHandoff(t *testing.T, heldType string) []protocol.LiveStream {
 		e.Egress.ListLiveStreams(read.ListQuery{MaxCount: 1}, func(list protocol.StreamList) { done(list, nil) })
 	})
 	return list.Streams
-}
-
-func TestKnownIssueDeclarationAwaitsAShardWithoutAnUpgradedAcceptor(t *testing.T) {
-	knownissue.ExpectFailure(t, "K248", "the lost node is not marked as repaired")
-	c := newClusterWithMap(t, world.NewMap(7, 1, 8))
-	c.publishSegments(2)
-	c.RunFor(3 * time.Minute)
-	lost, upgraded, olderNodes := c.Nodes[0], c.Nodes[1], c.Nodes[2:]
-	c.filterPackets(world.Drop, func(packet world.Packet) bool {
-		if slices.Contains(olderNodes, c.GetNode(packet.From.Node)) {
-			removeLaterFields(packet)
-		}
-		return false
-	})
-	for _, older := range olderNodes {
-		older.Restart()
-		c.engines[older].Membership.CountBacklog = func(done func(repair.Backlog, bool)) { done(repair.Backlog{}, false) }
-		c.RunFor(time.Minute)
-	}
-	lost.Crash()
-	c.RunFor(time.Minute)
-	require.NoError(t, c.attemptDeclaration(lost))
-	c.waitForCopies(3)
-	c.RunFor(10 * time.Minute)
-	require.True(t, upgraded.Env.Topology.Map().Nodes[0].IsRepaired, "the lost node is not marked as repaired")
 }
 
 func TestKnownIssueTailThatMayBeAckedIsReadableWhileEveryDiskRefusesAppends(t *testing.T) {

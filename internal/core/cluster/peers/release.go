@@ -16,6 +16,13 @@ func (m *Monitor) MayRunFirstRelease(node topology.NodeID) bool {
 	return found && known != m.self && known.status.Boot != 0 && known.status.release == 0 && known.storage.current == StorageState{}
 }
 
+// RunsOnlyFirstRelease reports whether MayRunFirstRelease holds for each of nodes that is not lost.
+func (m *Monitor) RunsOnlyFirstRelease(nodes []topology.NodeID) bool {
+	return !slices.ContainsFunc(nodes, func(node topology.NodeID) bool {
+		return !m.env.Topology.Map().IsLost(node) && !m.MayRunFirstRelease(node)
+	})
+}
+
 // HasOlderPeer reports whether any node ran an earlier release when it was last heard.
 func (m *Monitor) HasOlderPeer() bool {
 	return slices.ContainsFunc(m.peers, func(known *peer) bool { return known.status.Boot != 0 && known.status.release < currentRelease })
