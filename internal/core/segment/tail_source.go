@@ -25,6 +25,10 @@ const (
 	slowPageDuration = time.Second
 	// maxCopiesPerTail bounds the delay if the slow link is this replica's: each further copy costs about one page.
 	maxCopiesPerTail = 3
+	// Any further copy begins with probePageBytes. It continues only if those take less than maxProbeDuration,
+	// which needs over 2 Mbit/s despite the other copies.
+	probePageBytes   = 128 << 10
+	maxProbeDuration = slowPageDuration / 2
 	// maxRetainedBytes exceeds what an encoder may leave uncommitted. Only a tail copy reaches it.
 	maxRetainedBytes = 2 * replicaWindowBytes
 )
@@ -46,6 +50,8 @@ type tailReservation struct {
 	isSuspended bool
 	// hasRestarted is set once the recovery has discarded its copy.
 	hasRestarted bool
+	// isProbing is set for a copy beyond maxCopiesPerTail until it may read whole pages.
+	isProbing bool
 }
 
 func (t *tailReservation) estimateRemainingSeconds(now time.Duration) float64 {
@@ -67,6 +73,8 @@ func (t *tailReservation) yieldsTo(other *tailReservation, now time.Duration) bo
 		return true
 	case other.isSuspended:
 		return false
+	case t.isProbing:
+		return true
 	case other.remainingBytes <= t.remainingBytes:
 		ownSeconds *= 2
 	}
@@ -76,26 +84,37 @@ func (t *tailReservation) yieldsTo(other *tailReservation, now time.Duration) bo
 // IsTailReserved reports whether a seal on node must wait for takeovers that copy a large tail of the segment from
 // this replica. This node's own seal overtakes only a single short copy: it sends up to maxCopyBytes twice before its speed is known.
 func (r *Replica) IsTailReserved(key record.SegmentKey, node topology.NodeID) bool {
-	if r.mustAwaitCopies(key, node) {
+	copies := r.listCopies(key)
+	if len(copies) >= maxCopiesPerTail || r.mustAwaitCopies(key, node) {
 		return true
 	}
-	copies := slices.DeleteFunc(slices.Clone(r.tailReservations), func(reservation *tailReservation) bool { return reservation.key != key })
 	return node == r.env.Self && (len(copies) > 1 || len(copies) == 1 && copies[0].byteCount == maxCopyBytes)
 }
 
-// mustAwaitCopies reports false if only other nodes that are slow copy the tail, and fewer than maxCopiesPerTail.
+// mustAwaitCopies reports false if only other nodes that are slow copy the tail.
 func (r *Replica) mustAwaitCopies(key record.SegmentKey, node topology.NodeID) bool {
+	return slices.ContainsFunc(r.listCopies(key), func(reservation *tailReservation) bool { return !r.canOvertake(node, reservation.node) })
+}
+
+func (r *Replica) listCopies(key record.SegmentKey) (copies []*tailReservation) {
 	r.dropObsoleteReservations()
-	copyCount := 0
 	for _, reservation := range r.tailReservations {
-		if reservation.key != key {
-			continue
-		}
-		if copyCount++; copyCount == maxCopiesPerTail || !r.canOvertake(node, reservation.node) {
-			return true
+		if reservation.key == key {
+			copies = append(copies, reservation)
 		}
 	}
-	return false
+	return copies
+}
+
+// getPageBytes returns the size of the page for an admitted request.
+func (r *Replica) getPageBytes(request *ReadTail) int {
+	isProbe := func(reservation *tailReservation) bool {
+		return reservation.isProbing && reservation.key == request.Key && reservation.recoveryID == request.RecoveryID
+	}
+	if slices.ContainsFunc(r.tailReservations, isProbe) {
+		return probePageBytes
+	}
+	return TailPageBytes
 }
 
 // canOvertake reports whether holder is not node, and all its copies are overdue.
@@ -128,8 +147,9 @@ func (r *Replica) reserveTail(node topology.NodeID, request *ReadTail) bool {
 	if tailBytes == 0 || r.mustAwaitCopies(request.Key, node) || !r.hasRoomForTail(node, tailBytes) {
 		return false
 	}
+	isProbing := len(r.listCopies(request.Key)) >= maxCopiesPerTail
 	r.tailReservations = append(r.tailReservations, &tailReservation{
-		key: request.Key, node: node, recoveryID: request.RecoveryID, byteCount: min(tailBytes, maxCopyBytes),
+		key: request.Key, node: node, recoveryID: request.RecoveryID, byteCount: min(tailBytes, maxCopyBytes), isProbing: isProbing,
 		pageStart: request.From, dueAt: now + slowPageDuration, expiresAt: now + tailReservationLifetime, requestedAt: now, remainingBytes: tailBytes,
 	})
 	return true
@@ -141,6 +161,7 @@ func (r *Replica) admitNextPage(reservation *tailReservation, request *ReadTail)
 	now := r.env.Now()
 	if !reservation.isSuspended {
 		reservation.pageDuration = max(now-reservation.requestedAt, 1)
+		reservation.isProbing = reservation.isProbing && reservation.pageDuration >= maxProbeDuration
 	}
 	reservation.remainingBytes = request.End - request.From
 	reservation.hasRestarted = reservation.hasRestarted || request.From < reservation.pageStart
@@ -149,7 +170,7 @@ func (r *Replica) admitNextPage(reservation *tailReservation, request *ReadTail)
 		if request.From > reservation.pageStart {
 			reservation.dueAt = min(max(reservation.dueAt, now)+slowPageDuration, now+maxCopyBytes/TailPageBytes*slowPageDuration)
 		}
-		reservation.pageStart, reservation.requestedAt = request.From, now
+		reservation.pageStart, reservation.requestedAt, reservation.isProbing = request.From, now, false
 	}
 	return !reservation.isSuspended
 }
@@ -186,13 +207,14 @@ func (r *Replica) handleReadTail(from env.Sender, request *ReadTail, respond fun
 		respond(&ReadTailReply{IsBusy: !isAdmitted, IsLossCheck: request.IsLossCheck})
 		return
 	}
+	pageBytes := r.getPageBytes(request)
 	if segment, found := r.segments.Get(request.Key); found {
-		if chunks := selectChunks(segment.shareUncommitted(), request.From, min(request.End, request.From+TailPageBytes)); len(chunks) > 0 {
+		if chunks := selectChunks(segment.shareUncommitted(), request.From, min(request.End, request.From+protocol.Offset(pageBytes))); len(chunks) > 0 {
 			respond(&ReadTailReply{Chunks: chunks})
 			return
 		}
 	}
-	r.chunks.Read(request.Key, request.From, request.End, TailPageBytes, func(chunks []protocol.Chunk, err error) {
+	r.chunks.Read(request.Key, request.From, request.End, pageBytes, func(chunks []protocol.Chunk, err error) {
 		if err != nil {
 			r.env.Logger.Warn("replica cannot read a tail", "segment", request.Key, "offset", request.From, "error", err)
 		}

@@ -100,5 +100,9 @@ func TestReplicaLetsTwoCopiesOvertakeASlowNode(t *testing.T) {
 	require.True(t, reserveTail("a/1", "first", 0, 2))
 	require.True(t, reserveTail("b/1", "first", 0, 4))
 	s.RunFor(slowPageDuration)
-	require.False(t, reserveTail("d/1", "first", 0, 5), "the tail has three copies")
+	require.True(t, reserveTail("d/1", "first", 0, 5))
+	probe := &ReadTail{Key: record.SegmentKey{Stream: "first", ID: s.descriptor.ID}, RecoveryID: 5}
+	require.Equal(t, probePageBytes, s.replicas["b/1"].getPageBytes(probe), "the tail has three copies")
+	s.RunFor(maxProbeDuration)
+	require.False(t, reserveTail("d/1", "first", probePageBytes, 5), "a slow probe gets no whole page")
 }

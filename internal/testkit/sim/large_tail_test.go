@@ -148,6 +148,7 @@ func TestSlowCopyOfATailIsOvertaken(t *testing.T) {
 func TestSlowCopiesOfALongTailAreOvertaken(t *testing.T) {
 	requireResumeDespiteSlowCopies(t, "d")
 	requireResumeDespiteSlowCopies(t, "d", "c")
+	requireResumeDespiteSlowCopies(t, "d", "c", "b")
 }
 
 func requireResumeDespiteSlowCopies(t *testing.T, slowSites ...string) {

@@ -18,8 +18,3 @@ func TestKnownIssueLargeAckedTailDelaysAResume(t *testing.T) {
 	state.runLine("connect d wait=30s" + resumeLargeTail)
 	require.LessOrEqual(t, state.Now()-startedAt, 2*time.Second, message)
 }
-
-func TestKnownIssueThreeSlowCopiesOfATailDelayAResume(t *testing.T) {
-	knownissue.ExpectFailure(t, "K202", `the result is "pending", expected "resumed=`)
-	requireResumeDespiteSlowCopies(t, "d", "c", "b")
-}
