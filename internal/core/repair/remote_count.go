@@ -43,7 +43,7 @@ func (s *Service) addRemoteCount(total *clusterBacklog) {
 	latest, now := s.latestRemoteCount, s.env.Now()
 	if latest != nil && !latest.hasFailed && now < latest.finishedAt+routineDelayFactor*s.options.AuditDelay &&
 		maps.Equal(latest.generations, generations) && latest.conditions.covers(s.conditions) {
-		total.Backlog.addMultiple(latest.backlog, 1)
+		total.addMultiple(latest.backlog, 1)
 		total.incompleteShardCount -= len(generations)
 	}
 	if !s.isRemoteCountRunning && (latest == nil || now >= latest.finishedAt+s.options.AuditDelay) {
