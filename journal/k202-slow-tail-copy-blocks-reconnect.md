@@ -29,5 +29,14 @@ limit. The source times their pages, and lets only the copy continue that is exp
 | 20 MiB, 4 Mbit/s | 43, 43 | 43, 61 | 43, 62 |
 | 20 MiB, 12 Mbit/s | 15, 15 | 15, 19 | 15, 30 |
 
-**Limit.** A fourth node still waits behind three slow ones (`TestKnownIssueThreeSlowCopiesOfATailDelayAResume`). Admitting more was not built:
-if the source is the slow one, each further node delays the copy by a page, 17 s at 1 Mbit/s.
+## A fourth node
+
+It still waited behind three slow ones. Admitting more copies would cost a slow source a page each, 17 s at 1 Mbit/s.
+
+**Fix.** Any further takeover gets a first page of 128 KiB, rounded up to a chunk. If it asks for the next within 0.5 s, neither its link nor the source's is the slow one,
+and it competes as the others do. Otherwise it waits while another copy runs.
+
+**Tests.** `TestSlowCopiesOfALongTailAreOvertaken` has the case. `TestReplicaLetsTwoCopiesOvertakeASlowNode` asserted that a fourth copy gets nothing; it now asserts that it gets
+only the short page. This was tested in the simulator only. **Cost:** one short page per further node.
+
+**Limit.** A seal for a reader still waits behind three copies, since readers can start one on every node.

@@ -8,9 +8,17 @@
 the first release. A scan still asks such a node for each of its copies. Counting references instead was rejected, because that is K140.
 
 **Test.** `TestLossIsMarkedRepairedDuringAnUpgradeFromTheFirstRelease`. **Cost:** the upgraded nodes scan more shards meanwhile.
-**Limit:** a shard without any upgraded acceptor still delays the exit, though not the repair. The progress line says so.
 
-`TestKnownIssueDeclarationAwaitsAShardWithoutAnUpgradedAcceptor` shows what remains.
-It has no safe fix in the existing scan, which reads the coordinator's own registers: only an acceptor has them, and the first release reports no count.
-Leaving that shard out would report success with two copies, as in K140. `ScanQuorum` cannot supply the registers either: the first release does not know its
-request. A scan over that release's `pageRequest` is possible, but needs a coordinator without local registers, and was not built. Upgrading one acceptor of that shard ends the wait.
+## Shards without an upgraded acceptor
+
+Such a shard still delayed the exit, because a scan reads the coordinator's own registers. So did a map register without an upgraded acceptor,
+because only those marked a node as repaired.
+
+**Fix.** The node that needs the count lists the shard's streams with the first release's `pageRequest`, at a majority of voters. It reads each stream from a
+quorum, audits every copy, and requests an inspection if one is missing. While the map's acceptors all run the first release, any upgraded node may mark the lost node.
+Leaving the shard out would report success with two copies, as in K140, and the first release does not know the request of `ScanQuorum`.
+
+**Test.** `TestLossIsMarkedRepairedInShardsWithoutAnUpgradedAcceptor`. With seven real nodes of 42c205a, one upgraded and one lost, the command exits
+after 27 to 35 s and every segment has three replicas. Before, it had not exited after 200 s.
+
+**Cost.** Until the loss is repaired, each such node reads those shards, eight streams at a time, with a pause of 10 s between passes.

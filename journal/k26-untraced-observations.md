@@ -1,4 +1,4 @@
-# K26: observations on overloaded hosts (open)
+# K26: observations on overloaded hosts
 
 **Found by** models, each once, in earlier runs. None lost data or gave a wrong answer.
 
@@ -11,9 +11,17 @@
 | RSS rose by 1 MB a minute (memory.md) | Profiles of two further soaks show bounded caches and buffers, and no leak. | RSS once the caches are full, which takes a soak of hours. |
 
 A stall of the host is enough for the first. If the simulator pauses all nodes for 1 s during a takeover or an owner's proposal, the encoder gets
-`no_quorum`, although every node runs again and no message is lost. A pause of 300 ms has no effect. The error is retryable. No fix was tried.
+`no_quorum`, although every node runs again and no message is lost. A pause of 300 ms has no effect. The error is retryable.
 
-**Test.** `TestKnownIssueStallOfAllNodesCausesNoQuorum`. The lost leases and the `unavailable` below have no known trigger, and so no test.
+**Cause.** The timeouts of a round, a takeover and a heartbeat counted the time for which the waiting node had not run.
+The real loop's [grace period](stalls.md) hides a single stall, but postpones each timer only once.
+
+**Fix.** `env.Env.GetStalledDuration` sums the lateness of the heartbeat ticks, and those three timeouts exclude it. A round still ends after 8 s,
+and the age of a lease or a cached value still includes the stall.
+
+**Tests.** Those in `internal/testkit/sim/host_stall_test.go`, with stalls of up to 6 s. **Cost:** a node without a quorum refuses later by the length of its own stall.
+
+**Limit.** A request that is pending during a stall of about 8 s or more can still fail. The lost leases and the `unavailable` below have no known trigger, and so no test.
 
 An independent tester (a model) saw one resume that raced with an `end` get `unavailable` after 1.9 s, with no fault, at 511033d.
 It resembles K25. 4,896 further races did not repeat it.
