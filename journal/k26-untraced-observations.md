@@ -14,7 +14,8 @@ A stall of the host is enough for the first. If the simulator pauses all nodes f
 `no_quorum`, although every node runs again and no message is lost. A pause of 300 ms has no effect. The error is retryable.
 
 **Cause.** The timeouts of a round, a takeover and a heartbeat counted the time for which the waiting node had not run.
-The real loop's [grace period](stalls.md) hides a single stall, but postpones each timer only once.
+The real loop's [grace period](stalls.md) hides a single stall, but postpones each timer only once. With pairs of stalls of 1.1 s, 20 ms apart, five real nodes sent
+5 `no_quorum` to 622 publishers, and after the fix none to 627. Both runs counted one `lease_lost`, which no publisher printed; it was not traced.
 
 **Fix.** `env.Env.GetStalledDuration` sums the lateness of the heartbeat ticks, and those three timeouts exclude it. A round still ends after 8 s,
 and the age of a lease or a cached value still includes the stall.

@@ -127,16 +127,8 @@ func (c *remoteCount) countSealedSegments(stream string, chosen record.Record, f
 		runConcurrently(page, func(sealed record.Descriptor, done func(error)) {
 			c.auditSegment(stream, sealed, func(audited auditedSegment) {
 				found.addMultiple(c.planWork(audited).backlog, 1)
-				found.addMultiple(c.countUnrecoverable(audited), 1)
 				done(nil)
 			})
 		}, func(error) { c.countSealedSegments(stream, chosen, page[len(page)-1].End, found, done) })
 	})
-}
-
-func (s *Service) countUnrecoverable(audited auditedSegment) Backlog {
-	if !s.isUnrecoverable(audited) {
-		return Backlog{}
-	}
-	return Backlog{UnrecoverableSegments: 1, UnrecoverableStream: audited.stream, UnrecoverableEnd: audited.End}
 }
