@@ -54,3 +54,22 @@ func TestRetriedTakeoverKeepsEarlyDataThatAnotherNodeHasSealed(t *testing.T) {
 		read e => [0, 300)
 	`)
 }
+
+// The pause does not count toward lease.RoundTimeout, so the replies are held until the proposal has timed out.
+func TestTimedOutProposalKeepsEarlyDataThatAnotherNodeHasSealed(t *testing.T) {
+	runEventScript(t, suspendedOwner+`
+		hold acceptRequest from=b
+		append b wait=200ms => pending
+		hold roundReply to=b
+		release acceptRequest
+		run 100ms
+		pause b
+		read e within=3s => [0, 200)
+		resume b
+		counter baton_lease_round_timeouts_total within=2s => positive
+		release
+		await b => acked=200
+		append b => acked=300
+		read e => [0, 300)
+	`)
+}

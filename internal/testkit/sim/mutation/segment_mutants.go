@@ -148,7 +148,7 @@ var segmentMutants = []Mutant{
 		Replacement: "next.SealOpenSegment(o.writer.GetWritten(),",
 	},
 	{
-		Name: "S5 a retry cuts only its own proposal", File: "core/ingest/takeover_retry.go", Test: "testkit/sim.TestRetriedTakeoverKeepsEarlyDataThatAnotherNodeHasSealed",
+		Name: "S5 a retry cuts only its own proposal", File: "core/ingest/takeover_retry.go", Test: "testkit/sim.TestTimedOutProposalKeepsEarlyDataThatAnotherNodeHasSealed",
 		Original:    "t.proposedLogs[t.base.Revision]",
 		Replacement: "t.proposedLogs[t.rejectedRevision]",
 	},
