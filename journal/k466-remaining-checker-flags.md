@@ -35,3 +35,4 @@ That is safe because its writer is closed and has committed nothing, and because
 
 **Checked** by a tester of the fix (a model). On real nodes, a one-way cut between the `Accept` and its replies forced the retry, before crashes, pauses, old disks and erased disks. No acked or read chunk changed.
 One limit remains, in the simulator: if a competitor fences the first proposal before its grant arrives, its `resumed` is already released. That single event then has the right offset, but keeps the first epoch.
+The fix had also left the check for kept early data untested; `TestRetriedTakeoverAfterAWriteBackReportsItsResumeOffset` now covers it.

@@ -7,6 +7,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/covey-live/baton/internal/core/engine"
+	"github.com/covey-live/baton/internal/core/lease"
 	"github.com/covey-live/baton/internal/testkit/sim/world"
 	"github.com/covey-live/baton/protocol"
 )
@@ -23,6 +25,47 @@ func TestRetriedTakeoverSendsOneResumption(t *testing.T) {
 			}
 		}
 	}
+}
+
+// After a write-back, the highest record is not the retry's own proposal, so the log keeps the early data.
+func TestRetriedTakeoverAfterAWriteBackReportsItsResumeOffset(t *testing.T) {
+	c := newCluster(t, 3, true)
+	resumedOffsets := map[protocol.Epoch]protocol.Offset{}
+	c.answerEvent = func(event protocol.Event) (time.Duration, error) {
+		if event.Type == protocol.EventBroadcastResumed {
+			resumedOffsets[event.Data.Epoch] = event.Data.Offset
+		}
+		return time.Millisecond, nil
+	}
+	encoder, proposer := c.newEncoder("news"), c.Nodes[1]
+	encoder.connect(c.Nodes[0])
+	c.RunFor(10 * time.Second)
+
+	hasProposed := false
+	c.Network.Filter = func(packet world.Packet) world.Action {
+		kind := fmt.Sprintf("%T", packet.Message)
+		if hasProposed = hasProposed || kind == "*lease.acceptRequest"; hasProposed && kind == "*lease.roundReply" && packet.To == proposer.ID {
+			return world.Drop
+		}
+		return world.Deliver
+	}
+	encoder.connect(proposer)
+	encoder.earlyEnd = 200
+	proposer.Run(func() { encoder.owner.Write(protocol.NewChunk(100, make([]byte, 100))) })
+	c.waitUntil(func() bool { return hasProposed })
+	c.RunFor(200 * time.Millisecond)
+	c.runOperation(func(e *engine.Engine, done func(error)) {
+		const writeBackEpoch = 100
+		e.Lease.Prepare("news", writeBackEpoch, lease.Claim{}, func(promise lease.Vote) {
+			promise.Record.Revision.Epoch = writeBackEpoch
+			e.Lease.Accept("news", promise.Record, func(lease.Vote) { done(nil) })
+		})
+	})
+	c.Network.Filter = nil
+	c.waitUntil(func() bool { return encoder.ackedAt != 0 })
+	c.RunFor(10 * time.Second)
+	require.Equal(t, protocol.Offset(200), encoder.resumeOffset)
+	require.Equal(t, encoder.resumeOffset, resumedOffsets[encoder.hello.State.Epoch])
 }
 
 // runRetriedTakeover returns the offset of each event, and requires one for the Resume.
