@@ -8,9 +8,14 @@ const (
 	lossGain, minShrinkFactor = 4, 0.7
 	// minWindowGrowthBytes per round trip lets the links of one bottleneck converge to equal shares.
 	minWindowGrowthBytes = 3000
-	// A round trip is constant if it varies by at most maxRouteJitter in constantSampleCount samples.
-	maxRouteJitter, constantSampleCount = maxQueueDelay / 5, 5
 )
+
+// A round trip is constant if sampleCount successive samples are within maxJitter of the first. A route with more
+// jitter takes more samples to tell from a queue.
+var constantRoundTripCriteria = [...]struct {
+	maxJitter   time.Duration
+	sampleCount int
+}{{maxQueueDelay / 5, 5}, {maxQueueDelay * 2 / 3, 20}}
 
 // linkWindow limits the bytes in flight on all connections of a link after the queue of its path has overflowed.
 // BBR ignores loss, so its connections would keep that queue overflowing for as long as they have a backlog, and
@@ -21,18 +26,27 @@ type linkWindow struct {
 	// peakBytes is the most that was in flight since the last sample.
 	peakBytes  int
 	shrinkTime time.Time
-	// The last constantCount samples were within maxRouteJitter of constantRoundTrip, with this range of peakBytes.
-	constantRoundTrip                         time.Duration
-	constantCount, minPeakBytes, maxPeakBytes int
+	// series is parallel to constantRoundTripCriteria.
+	series [len(constantRoundTripCriteria)]roundTripSeries
+}
+
+// roundTripSeries describes the latest samples that are within a maxJitter of firstRoundTrip.
+type roundTripSeries struct {
+	firstRoundTrip                          time.Duration
+	sampleCount, minPeakBytes, maxPeakBytes int
 }
 
 // recordRoundTrip reports whether roundTrip stayed constant while the bytes in flight varied. A queue would not.
 func (w *linkWindow) recordRoundTrip(roundTrip time.Duration) (isConstant bool) {
-	if w.constantCount++; (roundTrip - w.constantRoundTrip).Abs() > maxRouteJitter {
-		w.constantRoundTrip, w.constantCount, w.minPeakBytes, w.maxPeakBytes = roundTrip, 1, w.peakBytes, w.peakBytes
+	for index, criterion := range constantRoundTripCriteria {
+		s := &w.series[index]
+		if (roundTrip - s.firstRoundTrip).Abs() > criterion.maxJitter {
+			*s = roundTripSeries{firstRoundTrip: roundTrip, minPeakBytes: w.peakBytes}
+		}
+		s.sampleCount, s.minPeakBytes, s.maxPeakBytes = s.sampleCount+1, min(s.minPeakBytes, w.peakBytes), max(s.maxPeakBytes, w.peakBytes)
+		isConstant = isConstant || s.sampleCount >= criterion.sampleCount && s.maxPeakBytes > s.minPeakBytes*5/4
 	}
-	w.minPeakBytes, w.maxPeakBytes = min(w.minPeakBytes, w.peakBytes), max(w.maxPeakBytes, w.peakBytes)
-	return w.constantCount >= constantSampleCount && w.maxPeakBytes > w.minPeakBytes*5/4
+	return isConstant
 }
 
 func (w *linkWindow) isActive() bool { return w.sizeBytes > 0 }

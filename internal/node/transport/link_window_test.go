@@ -69,18 +69,27 @@ func TestLongerRouteLimitsNoLink(t *testing.T) {
 	}
 }
 
-// The route has no bottleneck and 1.5% random loss. It is 30 ms longer than before, and its round trip varies by 8 ms.
-func TestKnownIssueLongerRouteWithJitterLimitsNoLink(t *testing.T) {
-	knownissue.ExpectFailure(t, "K890", "the window limits a link without a bottleneck")
+// measureLongerRoute returns the percentage of the offered packets that a link sends on a route without a bottleneck. The
+// route has 1.5% random loss and is 30 ms longer than before, and its round trip varies by jitter.
+func measureLongerRoute(jitter time.Duration) int {
 	const offeredPackets, roundCount = 1000, 100
 	l, sentPackets := newModelLimiter(), 0
 	for index := range roundCount {
 		packetCount := min(offeredPackets, cmp.Or(l.window.sizeBytes/modelPacketBytes, offeredPackets))
 		l.window.takeFreeBytes(packetCount * modelPacketBytes)
 		l.recordPackets(uint32(packetCount), uint32(packetCount*15/1000))
-		roundTrip := modelRoundTrip + time.Duration(30+4*(index%3))*time.Millisecond
+		roundTrip := modelRoundTrip + 30*time.Millisecond + jitter*time.Duration(index%3)/2
 		l.addSample([]time.Duration{roundTrip}, l.sampleTime.Add(roundTrip))
 		sentPackets += packetCount
 	}
-	require.Greater(t, sentPackets/roundCount, offeredPackets*3/4, "the window limits a link without a bottleneck")
+	return 100 * sentPackets / (roundCount * offeredPackets)
+}
+
+func TestLongerRouteWithJitterLimitsNoLink(t *testing.T) {
+	require.Greater(t, measureLongerRoute(8*time.Millisecond), 75)
+}
+
+func TestKnownIssueLongerRouteWithHighJitterLimitsNoLink(t *testing.T) {
+	knownissue.ExpectFailure(t, "K890", "the window limits a link without a bottleneck")
+	require.Greater(t, measureLongerRoute(14*time.Millisecond), 75, "the window limits a link without a bottleneck")
 }
