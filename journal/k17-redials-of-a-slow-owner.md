@@ -58,3 +58,9 @@ On a third, which withheld CPU time, the commit of the ten runs had 29 s and the
 
 **Cost:** A client process that keeps running late notices a real failure later, by eight times its lateness and at most 8 s.
 While most replies are late, a node does so by three times their delay and at most 4 s.
+
+## CPU time against 39bfb1f
+
+One pair of profiles of a fifth of the storm, on a busy host, shows no new work per reconnect: both versions had 3,610 takeovers and 960 peer dials within 2%, and sent
+the same number of messages within 2%. The largest additions protect data, and stay. Each batch of appends checks its file's length, which takes 1.6% of the
+CPU time. The scrubber reads open segments, which takes about 1%. No other baton function's share rose by as much as 1 point, apart from the socket writes.

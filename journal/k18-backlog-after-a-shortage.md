@@ -16,10 +16,40 @@ at a time. A period with late commits is no measurement. Only the window was mea
 **Rejected,** in five runs each without a clear gain: one connection per link, fewer connections after loss, later resends, no moves of sessions, a higher
 priority for backlogs, a larger share, and a smaller live window.
 
-**Result:** see the [figures](../docs/benchmarks.md#recovery-from-overload). In five of twelve runs more than 1 s of each stream was left 30 s after the cut, and in one after 42 s.
-Third copies precede a backlog, so the links are probably full meanwhile; that was not measured. Links without BBR get no window, and were not measured again.
+**Result:** see the [figures](../docs/benchmarks.md#recovery-from-overload). In about half of the runs more than 1 s of each stream is left 30 s after the cut.
+Links without BBR get no window, and were not measured again.
 
 **Tests:** `TestBackloggedLinksStopOverflowingTheirBottleneck`, `TestLateCommitsLowerNoBitrate`, `TestSilentBulkLinkTakesOneTransferAtATime`.
 `TestKnownIssueBacklogOutlastsACutOfAllLinks` stays for the 30 s.
 
 **Cost:** For 10 s after an overflow, a link yields to other traffic as a loss-based one does.
+
+## Why the 30 s are still missed
+
+Traces of a few runs on a busy host counted the bytes of each link by kind. The cut leaves about 50 MB unacked, and each needs two more copies. The five links
+carry 25 MB/s, of which the streams and readers take 17. While the backlog drains, the links are 65 to 80% full on average, and the busiest over 90%, so **capacity alone does not explain the miss**.
+Trailing third copies and repair take a quarter to a third of the bytes, and 5 to 10% of the packets are lost. Repair fetched only missing copies. On a host that delays the nodes, some
+runs did not drain at all: the links were half empty, and their windows stayed at 100 to 300 KB.
+
+Each row below changes one thing. The figure is the unacked MB 30 s after the cut, and a run is in time with at most 7.5. The runs of one group shared 32 cores, 12 to 18 at once.
+
+| Change | Runs in time | Median | Worst |
+|---|---|---|---|
+| None | 2 of 12 | 21 | 34 |
+| No window ends for a constant round trip, as before [K890](k890-link-window-on-a-longer-route.md) | 3 of 12 | 12 | 55 |
+| No repair | 1 of 12 | 11 | 51 |
+| A session's share is 1.6 times its bitrate | 4 of 12 | 14 | 41 |
+| A backlog tolerates 90 ms | 3 of 12 | 14 | 55 |
+| No moves of sessions | 1 of 12 | 15 | 36 |
+| No link yields to another | 1 of 12 | 17 | 50 |
+| All trailing copies of a node wait for any of its backlogs | 7 of 12 | 4.5 | 31 |
+| **Second group:** none | 8 of 18 | 11 | 51 |
+| A trailing copy waits for its own stream's backlog, for up to 30 s | 7 of 18 | 8.8 | 67 |
+| **Third group:** a window grows faster the longer it has had no overflow | 4 of 18 | 14 | 50 |
+| A window ends 2 s after an overflow | 4 of 18 | 15 | 38 |
+| A window grows by 12 KB per round trip, not 3 | 10 of 18 | 7.2 | 24 |
+| **Fourth group:** none, with K890's criterion for jitter | 15 of 36 | 8.6 | 40 |
+| Growth by 12 KB, and twice the reduction, without which the model's bottleneck overflows too often | 14 of 36 | 11 | 67 |
+
+None was kept. The spread between runs exceeds nearly every difference, and the gain of the faster growth did not repeat. The only large gain
+would let one endless upload stop the third copies of its node's other streams, and still misses the target.

@@ -13,10 +13,13 @@ Streams then fell 0.5 to 2.1 s behind. K18's workload still drained in four of f
 
 **Other options:** Higher loss thresholds did not help after a cut with random loss, and with them K18's backlog stayed in three of five runs.
 
-**Test:** `TestLongerRouteLimitsNoLink`.
+**Jitter:** Five samples within 3 ms count as constant, and so do twenty within 10 ms. With 8 ms of jitter the model's link sends 96% of its offer, and 45%
+without the second criterion. The emulated links have no jitter, so that ran only in the model. K18's workload drained in time in 15 of 36 runs with it, and in 8 of 18 without.
 
-**Remains:** With 5% loss, streams fell up to 5 s behind. A longer route whose round trip varies by more than 3 ms still counts as a queue.
-`TestKnownIssueLongerRouteWithJitterLimitsNoLink` shows the latter.
+**Tests:** `TestLongerRouteLimitsNoLink`, `TestLongerRouteWithJitterLimitsNoLink`.
+
+**Remains:** With 5% loss, streams fell up to 5 s behind. A longer route whose round trip varies by more than 10 ms still counts as a queue.
+`TestKnownIssueLongerRouteWithHighJitterLimitsNoLink` shows the latter.
 
 **Cost:** A queue that stays full has a constant round trip too, so a window can end at a real bottleneck. In a model without TCP's own
 limits, the share of packets that arrive fell by at most 2 points with up to 4 backlogged links, and from 85% to 58% with 8 links and a
