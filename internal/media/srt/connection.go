@@ -242,7 +242,7 @@ func (c *connection) sendAck(now time.Time) {
 func (c *connection) handleAckReply(ackNumber uint32, receivedAt time.Time) {
 	if age := c.ackNumber - ackNumber; age < min(c.ackNumber, ackHistoryLength) {
 		c.losses.handleAckReply(ackNumber)
-		c.delay.answeredAckAt = c.ackTimes[ackNumber%ackHistoryLength]
+		c.delay.addAckReply(c.ackTimes[ackNumber%ackHistoryLength], receivedAt)
 		sample := max(0, receivedAt.Sub(c.ackTimes[ackNumber%ackHistoryLength]))
 		c.roundTripVariance += ((c.roundTrip - sample).Abs() - c.roundTripVariance) / 4
 		c.roundTrip += (sample - c.roundTrip) / 8

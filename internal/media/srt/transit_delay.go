@@ -21,16 +21,28 @@ type transitDelay struct {
 	// answeredAckAt is the send time of the last acknowledgement with a measurable round trip. The replies wait
 	// in a link's queue with the data, which tells a stall of the link from one of the caller's clock.
 	answeredAckAt time.Time
+	// silenceDelay is the growth during silences that no reply has explained yet.
+	silenceDelay time.Duration
 }
 
-// addPacket takes a timestamp in microseconds. A silence adds no delay, because the caller's clock may have stopped.
+// addPacket takes a timestamp in microseconds. A silence adds no delay by itself, because the caller's clock may have stopped.
 func (d *transitDelay) addPacket(timestamp uint32, receivedAt time.Time) {
 	elapsed := receivedAt.Sub(d.receivedAt)
 	growth := elapsed - elapsed/maxClockErrorDivisor - time.Duration(int32(timestamp-d.timestamp))*time.Microsecond
 	if elapsed < minBacklogDelay || growth < 0 {
 		d.duration = max(0, d.duration+growth)
+	} else if !d.receivedAt.IsZero() {
+		d.silenceDelay += growth
 	}
 	d.timestamp, d.receivedAt = timestamp, receivedAt
+}
+
+// addAckReply counts a silence as delay if it has held the reply too. Later replies bypass a backlog in the caller's send buffer.
+func (d *transitDelay) addAckReply(sentAt, receivedAt time.Time) {
+	if roundTrip := receivedAt.Sub(sentAt); roundTrip >= minBacklogDelay {
+		d.duration += min(d.silenceDelay, roundTrip)
+	}
+	d.answeredAckAt, d.silenceDelay = sentAt, 0
 }
 
 func (d *transitDelay) hasBacklog() bool {

@@ -122,3 +122,15 @@ func TestAckRepliesTellAStalledLinkFromAStoppedClock(t *testing.T) {
 		}
 	}
 }
+
+func TestStallLeavesABacklogThatLaterAckRepliesBypass(t *testing.T) {
+	for firstRoundTrip, hasBacklog := range map[time.Duration]bool{tickInterval: false, 5 * time.Second: true} {
+		var delay transitDelay
+		now := time.Now()
+		delay.addPacket(0, now.Add(-5*time.Second))
+		delay.addPacket(10_000, now)
+		delay.addAckReply(now.Add(-firstRoundTrip), now)
+		delay.addAckReply(now.Add(-tickInterval), now)
+		require.Equal(t, hasBacklog, delay.hasBacklog(), "first_round_trip=%v", firstRoundTrip)
+	}
+}
