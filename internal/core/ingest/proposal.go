@@ -48,7 +48,7 @@ func (t *takeover) chooseSuccessorReplicas(hasTail bool) []record.Replica {
 
 // proposeRecord timestamps and proposes next, whose log reaches end. done receives the record as proposed.
 func (s *Service) proposeRecord(stream string, next record.Record, end protocol.Offset, done func(proposed record.Record, vote lease.Vote)) {
-	next.ProposedAt = s.env.WallTime().UnixMilli()
+	next.ProposedAt = s.getUnixMilliseconds()
 	previousEvent := next.GetHistory().GetLastEventPosition()
 	s.Histories.UpdateHistory(&next, max(end, next.SealedEnd))
 	s.lease.Accept(stream, next, func(vote lease.Vote) {

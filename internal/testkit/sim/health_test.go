@@ -112,3 +112,18 @@ func TestRestartOfEveryNodeIsNotConnectedTime(t *testing.T) {
 		connections durations=true => a:node_lost:0s b:
 	`)
 }
+
+func TestWrongClockOfAnOwnerDoesNotMakeAnOutageConnectedTime(t *testing.T) {
+	runScript(t, 3, `
+		jump-clock a by=30m
+		run 15s
+		connect a => resumed=0
+		crash a b c
+		run 27s
+		restart a b c
+		run 5s
+		connect b => resumed=0
+		run 3s
+		connections durations=true => a:node_lost:0s b:
+	`)
+}

@@ -65,7 +65,7 @@ type Record struct {
 	// Sealed lists the latest sealed segments, contiguous up to SealedEnd. Earlier ones are in
 	// descriptor registers. Where a segment is in both, the register has the current replicas.
 	Sealed []Descriptor `cbor:"12,keyasint,omitempty"`
-	// ProposedAt is the proposer's wall clock in Unix milliseconds. No safety rule reads it.
+	// ProposedAt is the proposer's estimate of the time, in Unix milliseconds. No safety rule reads it.
 	ProposedAt int64 `cbor:"13,keyasint,omitempty"`
 	// SealedFlags counts the flagged chunks below SealedEnd.
 	SealedFlags FlagCounts `cbor:"14,keyasint,omitempty"`
