@@ -31,3 +31,14 @@ func TestTokensExpireByTheKeyringsClock(t *testing.T) {
 		})
 	}
 }
+
+func TestTokenThatMayHaveExpiredIsRefused(t *testing.T) {
+	keyring := NewKeyring(GenerateKeys())
+	keyring.SetClockUncertainty(30 * time.Minute)
+	for validity, expected := range map[time.Duration]protocol.Code{20 * time.Minute: protocol.CodeNoQuorum, time.Hour: ""} {
+		token, err := keyring.IssueToken([]string{"news"}, []Action{ActionRead}, time.Now().Add(validity))
+		require.NoError(t, err)
+		_, err = keyring.VerifyToken(token)
+		require.Equal(t, expected, protocol.GetCode(err))
+	}
+}

@@ -23,6 +23,8 @@ type Keyring struct {
 	keys    atomic.Pointer[Keys]
 	isStale atomic.Bool
 	staleAt atomic.Pointer[time.Time]
+	// clockUncertainty is a time.Duration.
+	clockUncertainty atomic.Int64
 
 	mutex           sync.Mutex
 	revocationPages map[string]Revocations
@@ -37,6 +39,11 @@ func NewKeyring(keys Keys) *Keyring {
 	keyring := &Keyring{GetTime: time.Now, revocationPages: map[string]Revocations{}, bindings: map[*Claims]context.CancelCauseFunc{}}
 	keyring.keys.Store(&keys)
 	return keyring
+}
+
+// SetClockUncertainty says how far the true time may be ahead of GetTime. Tokens that expire within it are refused.
+func (k *Keyring) SetClockUncertainty(uncertainty time.Duration) {
+	k.clockUncertainty.Store(int64(uncertainty))
 }
 
 // SetKeys replaces the keys, and cancels the contexts bound to tokens of removed keys.

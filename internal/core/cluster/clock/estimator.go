@@ -21,6 +21,9 @@ type Estimator struct {
 	// reference is the time at readAt. It is the zero value until another clock has confirmed one.
 	reference time.Time
 	readAt    time.Duration
+	// OnUncertainty, if not nil, receives after each round how far the true time may be ahead of GetTime.
+	// That is 0 unless two clocks differ and neither node has a reference.
+	OnUncertainty func(time.Duration)
 }
 
 // NewEstimator starts reading the clocks periodically. Until it has a reference, it also asks each
@@ -79,8 +82,21 @@ func (e *Estimator) readReference(done func(isConfirmed bool)) {
 		if isBounded && !hasAgreement {
 			e.reference, e.readAt = bounds.clampTime(e.GetTime()), now
 		}
+		if isValid || !e.reference.IsZero() {
+			e.reportUncertainty(bounds)
+		}
 		done(hasAgreement || isBounded)
 	})
+}
+
+func (e *Estimator) reportUncertainty(bounds Bounds) {
+	var uncertainty time.Duration
+	if e.reference.IsZero() {
+		uncertainty = max(bounds.Latest.Sub(e.GetTime()), 0)
+	}
+	if e.OnUncertainty != nil {
+		e.OnUncertainty(uncertainty)
+	}
 }
 
 func (b Bounds) clampTime(at time.Time) time.Time {

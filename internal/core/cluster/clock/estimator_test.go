@@ -8,6 +8,7 @@ import (
 
 	"github.com/covey-live/baton/internal/core/cluster/clock"
 	"github.com/covey-live/baton/internal/core/engine"
+	"github.com/covey-live/baton/internal/testkit/knownissue"
 	"github.com/covey-live/baton/internal/testkit/sim/world"
 )
 
@@ -69,4 +70,37 @@ func TestWrongClockIsCorrectedAlthoughTheOthersDiffer(t *testing.T) {
 			}
 		}
 	}
+}
+
+// restartTwoOfThreeSites leaves the first node with a clock that is behind by lag, and no peer that has a reference.
+func restartTwoOfThreeSites(t *testing.T, lag time.Duration) (*world.World, *clock.Estimator) {
+	engines := map[*world.Node]*engine.Engine{}
+	w := startSites(t, 3, engines)
+	for _, node := range w.Nodes {
+		node.Crash()
+	}
+	w.Nodes[0].JumpWallClock(-lag)
+	w.Nodes[0].Restart()
+	w.Nodes[2].Restart()
+	return w, engines[w.Nodes[0]].Time
+}
+
+func TestTwoClocksThatDifferAreUncertainUntilAThirdReturns(t *testing.T) {
+	const lag = 30 * time.Minute
+	w, estimator := restartTwoOfThreeSites(t, lag)
+	var uncertainty time.Duration
+	estimator.OnUncertainty = func(reported time.Duration) { uncertainty = reported }
+	w.RunFor(3 * time.Second)
+	require.InDelta(t, lag.Seconds(), uncertainty.Seconds(), 2)
+	w.Nodes[4].Restart()
+	w.RunFor(3 * time.Second)
+	require.Zero(t, uncertainty)
+	require.WithinDuration(t, w.WallTime(), estimator.GetTime(), time.Second)
+}
+
+func TestKnownIssueWrongClockDatesChunksAfterARestartOfTwoSites(t *testing.T) {
+	knownissue.ExpectFailure(t, "K1057", "Max difference between")
+	w, estimator := restartTwoOfThreeSites(t, 30*time.Minute)
+	w.RunFor(time.Minute)
+	require.WithinDuration(t, w.WallTime(), estimator.GetTime(), time.Second)
 }
