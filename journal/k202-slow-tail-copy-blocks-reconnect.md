@@ -39,4 +39,4 @@ and it competes as the others do. Otherwise it waits while another copy runs.
 **Tests.** `TestSlowCopiesOfALongTailAreOvertaken` has the case. `TestReplicaLetsTwoCopiesOvertakeASlowNode` asserted that a fourth copy gets nothing; it now asserts that it gets
 only the short page. This was tested in the simulator only. **Cost:** one short page per further node.
 
-**Limit.** A seal for a reader still waits behind three copies, since readers can start one on every node.
+**Limit.** A seal for a reader still waits behind three copies, since readers can start one on every node (`TestKnownIssueThreeSlowCopiesOfATailDelayARead`).

@@ -22,7 +22,7 @@ and the age of a lease or a cached value still includes the stall.
 
 **Tests.** Those in `internal/testkit/sim/host_stall_test.go`, with stalls of up to 6 s. **Cost:** a node without a quorum refuses later by the length of its own stall.
 
-**Limit.** A request that is pending during a stall of about 8 s or more can still fail. The lost leases and the `unavailable` below have no known trigger, and so no test.
+**Limit.** A request that is pending during a stall of about 8 s or more can still fail (`TestKnownIssueLongStallOfAllNodesCausesNoQuorum`). The lost leases and the `unavailable` below have no known trigger, and so no test.
 
 An independent tester (a model) saw one resume that raced with an `end` get `unavailable` after 1.9 s, with no fault, at 511033d.
 It resembles K25. 4,896 further races did not repeat it.

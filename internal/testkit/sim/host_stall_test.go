@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"testing"
 	"time"
+
+	"github.com/covey-live/baton/internal/testkit/knownissue"
 )
 
 var hostStallDurations = []time.Duration{300 * time.Millisecond, time.Second, 1400 * time.Millisecond, 3 * time.Second, 6 * time.Second}
@@ -50,4 +52,14 @@ func TestNodeWithoutAQuorumRefusesAfterItsStall(t *testing.T) {
 		run 3s
 		resume a
 		await a wait=2s => no_quorum`)
+}
+
+func TestKnownIssueLongStallOfAllNodesCausesNoQuorum(t *testing.T) {
+	knownissue.ExpectFailure(t, "K26", `the result is "no_quorum"`)
+	runScript(t, 3, `
+		connect a wait=5ms => pending
+		pause a b c
+		run 9s
+		resume a b c
+		await a => resumed=0`)
 }

@@ -152,6 +152,10 @@ func TestSlowCopiesOfALongTailAreOvertaken(t *testing.T) {
 }
 
 func requireResumeDespiteSlowCopies(t *testing.T, slowSites ...string) {
+	requireResultDespiteSlowCopies(t, "connect e wait=5s"+resumeLargeTail+"\nrun 20s\nappend e => acked=50331748", slowSites...)
+}
+
+func requireResultDespiteSlowCopies(t *testing.T, script string, slowSites ...string) {
 	state := startLargeTail()
 	state.Network.Latency = world.DefaultLatency
 	for _, site := range slowSites {
@@ -159,7 +163,7 @@ func requireResumeDespiteSlowCopies(t *testing.T, slowSites ...string) {
 		state.continueScript("connect " + site + " wait=2s => pending\ndisconnect " + site)
 	}
 	require.NoError(t, recoverViolation(func() {
-		state.continueScript("connect e wait=5s" + resumeLargeTail + "\nrun 20s\nappend e => acked=50331748")
+		state.continueScript(script)
 	}), "slow sites %v", slowSites)
 }
 
@@ -223,4 +227,8 @@ func TestRestartedReplicaDoesNotCopyAnIntactSegment(t *testing.T) {
 		require.NoError(t, recoverViolation(func() { state.continueScript(fault + "\nrun 100ms\nconnect b encoder=second" + resumeLargeTail) }), name)
 		assert.Zero(t, state.GetCounter("baton_tail_copies_total"), name)
 	}
+}
+
+func TestReadOvertakesTwoSlowCopiesOfALongTail(t *testing.T) {
+	requireResultDespiteSlowCopies(t, "read e within=10s => [0, 50331648)", "d", "c")
 }
