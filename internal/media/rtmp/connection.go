@@ -80,15 +80,17 @@ func (c *connection) readPublishRequest() (stream, token string, err error) {
 	}
 }
 
-// receiveMedia accepts the publish command, and returns nil at a clean close.
+// receiveMedia accepts the publish command, and returns nil at a clean close that no announced error caused.
 func (c *connection) receiveMedia(output *flv.Remuxer) (err error) {
 	c.socket.endSetup()
 	c.acceptPublish()
+	c.socket.sendFailure = c.sendFailure
 	for isPublishing := true; err == nil; {
-		c.processedBytes = c.counter.Reader.Count() - uint64(c.reader.input.Buffered())
+		c.markProcessed()
 		switch tag, received, readErr := c.readMessage(); {
 		case errors.Is(readErr, io.EOF) || (readErr != nil && !isPublishing) || received.name == "deleteStream":
-			return nil
+			c.markProcessed()
+			return c.socket.announcedCause
 		case readErr != nil:
 			return describeReadError("message", readErr)
 		case received.name == "FCUnpublish" || received.name == "closeStream":
@@ -102,6 +104,10 @@ func (c *connection) receiveMedia(output *flv.Remuxer) (err error) {
 		}
 	}
 	return err
+}
+
+func (c *connection) markProcessed() {
+	c.processedBytes = c.counter.Reader.Count() - uint64(c.reader.input.Buffered())
 }
 
 // readMessage answers a control message or a command, and returns it too.
@@ -191,19 +197,25 @@ func describeReadError(part string, err error) error {
 // endDialog reports err, if any, and lets the encoder close first: GStreamer fails otherwise. It returns
 // how many bytes an accepted encoder delivered in vain.
 func (c *connection) endDialog(err error) (discardedBytes int64) {
-	switch {
-	case c.writer == nil:
+	if c.writer == nil {
 		return 0
-	case protocol.GetCode(err).IsRetryable():
-		c.sendStatus(newStatus("error", "NetStream.Failed", err.Error()))
-	case err != nil:
-		c.sendStatus(newStatus("error", "NetStream.Publish.Denied", err.Error()))
+	}
+	if err != nil && c.socket.announcedCause == nil {
+		c.sendFailure(err)
 	}
 	unreadBytes := c.socket.discardInput()
 	if err == nil || c.processedBytes == 0 {
 		return 0
 	}
 	return int64(c.counter.Reader.Count()-c.processedBytes) + unreadBytes
+}
+
+func (c *connection) sendFailure(err error) {
+	code := "NetStream.Publish.Denied"
+	if protocol.GetCode(err).IsRetryable() {
+		code = "NetStream.Failed"
+	}
+	c.sendStatus(newStatus("error", code, err.Error()))
 }
 
 func newStatus(level, code, description string) amf0.Object {

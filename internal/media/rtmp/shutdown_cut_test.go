@@ -1,6 +1,7 @@
 package rtmp
 
 import (
+	"bytes"
 	"context"
 	"io"
 	"net"
@@ -83,4 +84,39 @@ func TestIncompleteLastMessageIsReportedWithItsSize(t *testing.T) {
 			require.EqualValues(t, incompleteBytes, recorder.byteCount)
 		})
 	}
+}
+
+func TestFramesSentBeforeTheEncoderReadsTheDrainErrorAreStored(t *testing.T) {
+	const frameCount, frameInterval = 10, 40 * time.Millisecond
+	synctest.Test(t, func(t *testing.T) {
+		recorder := &discardRecorder{Recorder: &mediatest.Recorder{Closed: make(chan error, 1)}}
+		client, server := net.Pipe()
+		errorReceived := make(chan struct{})
+		go func() {
+			for buffer := make([]byte, 1<<16); ; {
+				count, err := client.Read(buffer)
+				if err != nil {
+					return
+				}
+				if bytes.Contains(buffer[:count], []byte("NetStream.Failed")) {
+					close(errorReceived)
+				}
+			}
+		}()
+		go func() {
+			defer client.Close()
+			_, _ = client.Write(slices.Concat(clientHandshake, encodePublishCommands(t), encodeMessage(t, message.TypeVideo, 0, h264Configuration)))
+			<-errorReceived
+			for index := range frameCount {
+				time.Sleep(frameInterval)
+				_, _ = client.Write(encodeMessage(t, message.TypeVideo, time.Duration(index)*frameInterval, h264Keyframe))
+			}
+		}()
+		ctx, cancel := context.WithCancel(t.Context())
+		cancel()
+		listener{}.serveConnection(ctx, server, recorder)
+		require.ErrorIs(t, <-recorder.Closed, media.ErrShutdown)
+		require.Len(t, recorder.Chunks, frameCount)
+		require.Zero(t, recorder.byteCount)
+	})
 }

@@ -43,6 +43,9 @@ type socket struct {
 	drainDuration  time.Duration
 	drainedBytes   int
 	inputWait      media.Stopwatch
+	// sendFailure, if not nil, sends an error to the encoder. announcedCause is the one that drainInput has sent.
+	sendFailure    func(error)
+	announcedCause error
 	// idleDuration is the time that reads have taken since the last byte of a media message.
 	idleDuration time.Duration
 }
@@ -102,11 +105,29 @@ func (s *socket) readUntil(buffer []byte, deadline time.Time, timeoutErr error) 
 	}
 }
 
-// drainInput reads the bytes that backpressure has left in the socket.
+// drainInput reads the bytes that backpressure has left in the socket. For a drain or a shutdown it then announces
+// the cause, and continues for lingerTimeout: an encoder sends further frames before it reads the error, or finishes.
 func (s *socket) drainInput(buffer []byte) (int, error) {
-	for s.drainDuration < drainTimeout && s.drainedBytes < maxDrainBytes {
+	cause := context.Cause(s.ctx)
+	if s.announcedCause == nil {
+		if count, err := s.readWithinDrainLimits(buffer, drainTimeout); !errors.Is(err, cause) || s.sendFailure == nil || protocol.GetCode(cause) != protocol.CodeDraining {
+			return count, err
+		}
+		s.sendFailure(cause)
+		s.announcedCause, s.drainDuration, s.drainedBytes = cause, 0, 0
+	}
+	count, err := s.readWithinDrainLimits(buffer, lingerTimeout)
+	if err != nil {
+		err = cause
+	}
+	return count, err
+}
+
+// readWithinDrainLimits returns the cause of the cancellation once reads have taken timeout, or returned maxDrainBytes.
+func (s *socket) readWithinDrainLimits(buffer []byte, timeout time.Duration) (int, error) {
+	for s.drainDuration < timeout && s.drainedBytes < maxDrainBytes {
 		startTime := time.Now()
-		_ = s.conn.SetReadDeadline(startTime.Add(drainTimeout - s.drainDuration)) // The cancellation may overwrite it once.
+		_ = s.conn.SetReadDeadline(startTime.Add(timeout - s.drainDuration)) // The cancellation may overwrite it once.
 		count, err := s.conn.Read(buffer)
 		s.drainDuration += time.Since(startTime)
 		s.drainedBytes += count
@@ -132,7 +153,11 @@ func (s *socket) endSetup() { s.setupDeadline = time.Time{} }
 // discardInput prevents the TCP reset of a close with unread input, which can overtake the last write.
 // It waits in steps, so that a stall of this process does not use up lingerTimeout.
 func (s *socket) discardInput() (byteCount int64) {
-	for range lingerTimeout / recheckTimeout {
+	timeout := lingerTimeout
+	if s.announcedCause != nil { // drainInput has already waited for the encoder.
+		timeout = recheckTimeout
+	}
+	for range timeout / recheckTimeout {
 		_ = s.conn.SetReadDeadline(time.Now().Add(recheckTimeout))
 		count, err := io.Copy(io.Discard, s.conn)
 		if byteCount += count; !errors.Is(err, os.ErrDeadlineExceeded) {
