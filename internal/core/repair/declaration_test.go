@@ -275,6 +275,36 @@ func TestDeclarationNamesAnUnrecoverableStreamUntilItsDeletion(t *testing.T) {
 	c.waitUntil(func() bool { return c.Nodes[2].Env.Topology.Map().Nodes[0].IsRepaired })
 }
 
+func TestDeclarationNamesAStreamWithNeitherACopyNorAnObject(t *testing.T) {
+	c := newCluster(t, withArchive(false))
+	c.publishSegments(1)
+	c.waitForCopies(2)
+	c.waitForStoredCopies(2)
+	sealed := c.listDescriptors()[0]
+	var lostNodes []topology.NodeID
+	for _, replica := range sealed.Replicas {
+		c.GetNode(replica.Node).Crash()
+		lostNodes = append(lostNodes, replica.Node)
+	}
+	getUnrecoverableStream := func() (name string) {
+		progress, err := awaitResult(c, func(e *engine.Engine, done func(membership.Progress, error)) { e.Membership.GetProgress(done) })
+		require.NoError(t, err)
+		for _, node := range progress.Nodes {
+			name += node.UnrecoverableStream
+		}
+		return name
+	}
+	c.store.IsUnavailable = true
+	c.RunFor(5 * time.Second)
+	c.runOperation(func(e *engine.Engine, done func(error)) { e.Membership.DeclareLost(lostNodes, true, done) })
+	c.RunFor(time.Minute)
+	require.Empty(t, getUnrecoverableStream(), "the store may have the object")
+	c.store.Objects.Delete(getKey(sealed))
+	c.store.IsUnavailable = false
+	c.waitUntil(func() bool { return getUnrecoverableStream() != "" })
+	require.Contains(t, getUnrecoverableStream(), stream)
+}
+
 func TestRepeatedDeclarationIsStoredOnce(t *testing.T) {
 	c := newCluster(t)
 	c.Nodes[4].Crash()

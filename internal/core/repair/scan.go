@@ -40,6 +40,9 @@ type shardScan struct {
 	// byNode has entries only for the nodes in conditions.
 	byNode   map[topology.NodeID]nodeBacklog
 	rescanAt time.Duration
+	// archiveOnly counts the segments that only their objects can repair. isObjectMissing is about the one that it names.
+	archiveOnly     Backlog
+	isObjectMissing bool
 }
 
 func (s *Service) startScan(shardIndex int) {
@@ -91,6 +94,9 @@ func (s *Service) continueScans() {
 
 func (scan *shardScan) completeStep() {
 	if scan.pendingCount--; scan.pendingCount == 0 && scan.shard.running == scan {
+		if scan.isObjectMissing {
+			scan.backlog.addMultiple(scan.archiveOnly, 1)
+		}
 		scan.finishScan(scan)
 	}
 }
@@ -197,8 +203,8 @@ func (scan *shardScan) countSegment(audited auditedSegment, needsTask bool) {
 			scan.countOnNode(replica.Node, nodeBacklog{MissingCopies: 1})
 		}
 	}
-	if scan.isUnrecoverable(audited) {
-		scan.backlog.addMultiple(Backlog{UnrecoverableSegments: 1, UnrecoverableStream: audited.stream, UnrecoverableEnd: audited.End}, 1)
+	if scan.lacksLocalSource(audited) {
+		scan.countUnrecoverable(audited)
 	}
 	work := scan.planWork(audited)
 	isLeaving := slices.ContainsFunc(audited.Replicas, scan.isInactive)
@@ -226,10 +232,27 @@ func (scan *shardScan) countSegment(audited auditedSegment, needsTask bool) {
 	}
 }
 
-// isUnrecoverable is false for two damaged copies, which may complete each other.
-func (s *Service) isUnrecoverable(audited auditedSegment) bool {
+// countUnrecoverable counts a segment without a local source, unless the archive may have it. A scan looks up
+// only the first such object, since a lost site can leave many. Once that is repaired, the next scan takes another.
+func (scan *shardScan) countUnrecoverable(audited auditedSegment) {
+	found := Backlog{UnrecoverableSegments: 1, UnrecoverableStream: audited.stream, UnrecoverableEnd: audited.End}
+	if !audited.Archived || scan.node.Archive == nil {
+		scan.backlog.addMultiple(found, 1)
+		return
+	}
+	if scan.archiveOnly.addMultiple(found, 1); scan.archiveOnly.UnrecoverableSegments == 1 {
+		scan.pendingCount++
+		scan.node.Archive.HasObject(audited.stream, audited.Descriptor, func(exists bool, err error) {
+			scan.isObjectMissing = !exists && err == nil
+			scan.completeStep()
+		})
+	}
+}
+
+// lacksLocalSource is false for two damaged copies, which may complete each other, and for a segment that needs no copy.
+func (s *Service) lacksLocalSource(audited auditedSegment) bool {
 	remaining := filterReplicas(audited.Replicas, func(node topology.NodeID) bool { return !s.env.Topology.Map().IsLost(node) })
-	return !audited.Archived && len(remaining) <= 1 && len(audited.selectReplicas(remaining, copyDamaged)) == len(remaining)
+	return !isOnlyInArchive(audited.Descriptor) && len(remaining) <= 1 && len(audited.selectReplicas(remaining, copyDamaged)) == len(remaining)
 }
 
 func (scan *shardScan) countOnNode(node topology.NodeID, found nodeBacklog) {
