@@ -29,7 +29,24 @@ func TestEveryAlertPassesItsUnitTest(t *testing.T) {
 func TestNodeExportsEveryMetricOfTheAlertsAndDocs(t *testing.T) {
 	t.Parallel()
 	cluster := startCluster(t)
-	// Histograms and labelled counters appear with their first sample.
+	requireDocumentedMetrics := func() {
+		samples, err := cluster.Nodes[0].ReadMetrics(t.Context())
+		require.NoError(t, err)
+		for _, path := range []string{alertRulesFile, "../docs/monitoring.md"} {
+			matches := regexp.MustCompile(`(baton_\w+)(?:\{le=~"(\d+))?`).FindAllStringSubmatch(string(readFile(t, path)), -1)
+			require.NotEmpty(t, matches)
+			for _, match := range matches {
+				series := match[1]
+				if match[2] != "" {
+					series += `{le="` + match[2] + `"}`
+				}
+				_, isExported := samples[series]
+				assert.True(t, isExported, "%s names %s", path, series)
+			}
+		}
+	}
+	requireDocumentedMetrics() // Before any event.
+
 	replaced := startLiveStream(cluster, cluster.Token)
 	cluster.publishBytes(cluster.Nodes, "news", []byte("data"))
 	replaced.publisher.requireFailure("session_replaced")
@@ -37,20 +54,7 @@ func TestNodeExportsEveryMetricOfTheAlertsAndDocs(t *testing.T) {
 		cluster.publishBytes(cluster.Nodes[:1], "news", []byte("data")) // The first segments may precede the third node.
 		return cluster.sumMetric(cluster.Nodes[:1], "baton_third_copy_lag_seconds_count") > 0
 	})
-	samples, err := cluster.Nodes[0].ReadMetrics(t.Context())
-	require.NoError(t, err)
-	for _, path := range []string{alertRulesFile, "../docs/monitoring.md"} {
-		matches := regexp.MustCompile(`(baton_\w+)(?:\{le=~"(\d+))?`).FindAllStringSubmatch(string(readFile(t, path)), -1)
-		require.NotEmpty(t, matches)
-		for _, match := range matches {
-			series := match[1]
-			if match[2] != "" {
-				series += `{le="` + match[2] + `"}`
-			}
-			_, isExported := samples[series]
-			assert.True(t, isExported, "%s names %s", path, series)
-		}
-	}
+	requireDocumentedMetrics()
 
 	_, exposition := cluster.sendRequest(cluster.Nodes[0], http.MethodGet, "/metrics")
 	require.NotRegexp(t, `="(news|\w+/1)"`, string(exposition), "a label names a stream or a node")

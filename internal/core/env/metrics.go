@@ -15,6 +15,8 @@ type Metrics interface {
 	Add(counter *Metric, delta int)
 	// Set sets a gauge.
 	Set(gauge *Metric, value float64)
+	// RegisterHistogram exports a histogram before its first sample.
+	RegisterHistogram(histogram *Metric)
 	// Observe adds a sample to a histogram.
 	Observe(histogram *Metric, sample time.Duration)
 }

@@ -20,4 +20,5 @@ func exportMetrics(metrics env.Metrics) {
 		metrics.Add(counter, 0)
 	}
 	metrics.Set(&ownedStreams, 0)
+	metrics.RegisterHistogram(&takeoverDuration)
 }

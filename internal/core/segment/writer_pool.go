@@ -40,6 +40,8 @@ func NewWriterPool(environment *env.Env, monitor *peers.Monitor, replica *Replic
 	for _, counter := range []*env.Metric{&committedBytes, &underReplicatedByteSeconds, &unsentCopyBytes} {
 		environment.Metrics.Add(counter, 0)
 	}
+	environment.Metrics.RegisterHistogram(&commitLatency)
+	environment.Metrics.RegisterHistogram(&copyLag)
 	environment.Metrics.Set(&uncommittedBytes, 0)
 	environment.Metrics.Set(&trailingBytes, 0)
 	return p

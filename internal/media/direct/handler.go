@@ -69,7 +69,7 @@ type handler struct {
 // NewHandler returns the handler for a node's listeners.
 func NewHandler(config Config) media.Handler {
 	factory := promauto.With(config.Registerer)
-	return &handler{
+	h := &handler{
 		Config:            config,
 		detachedMemory:    semaphore.NewWeighted(maxDetachedBytes),
 		keyDerivations:    budget.NewCPUShare("SRT key derivations", keyDerivationCPUShare),
@@ -78,6 +78,10 @@ func NewHandler(config Config) media.Handler {
 		lostPackets:       factory.NewCounter(prometheus.CounterOpts{Name: "baton_direct_lost_packets_total", Help: "SRT packets that did not arrive within the latency."}),
 		pendingTakeovers:  factory.NewGauge(prometheus.GaugeOpts{Name: "baton_direct_pending_takeovers", Help: "RTMP and SRT connections that wait to become the publisher of their stream."}),
 	}
+	for _, name := range []string{"rtmp", "rtmps", "srt"} {
+		h.closes.WithLabelValues(name, "ok")
+	}
+	return h
 }
 
 func (h *handler) OpenSink(ctx context.Context, request media.Request) (media.Sink, error) {

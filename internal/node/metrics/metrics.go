@@ -43,11 +43,18 @@ func (e *Exporter) Set(gauge *env.Metric, value float64) {
 	}).Set(value)
 }
 
+// RegisterHistogram implements env.Metrics.
+func (e *Exporter) RegisterHistogram(histogram *env.Metric) { e.getHistogram(histogram) }
+
 // Observe implements env.Metrics.
 func (e *Exporter) Observe(histogram *env.Metric, sample time.Duration) {
-	getCollector(e, histogram, func() prometheus.Histogram {
+	e.getHistogram(histogram).Observe(sample.Seconds())
+}
+
+func (e *Exporter) getHistogram(histogram *env.Metric) prometheus.Histogram {
+	return getCollector(e, histogram, func() prometheus.Histogram {
 		return prometheus.NewHistogram(prometheus.HistogramOpts{Name: histogram.Name, Help: histogram.Help, Buckets: latencyBuckets})
-	}).Observe(sample.Seconds())
+	})
 }
 
 func getCollector[C prometheus.Collector](e *Exporter, metric *env.Metric, newCollector func() C) C {

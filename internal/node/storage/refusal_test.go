@@ -25,6 +25,7 @@ func (r *ackRecorder) Send(_ topology.NodeID, envelope env.Envelope) {
 
 func (*ackRecorder) Add(*env.Metric, int)               {}
 func (*ackRecorder) Set(*env.Metric, float64)           {}
+func (*ackRecorder) RegisterHistogram(*env.Metric)      {}
 func (*ackRecorder) Observe(*env.Metric, time.Duration) {}
 
 func TestReplicaDoesNotAcknowledgePastARefusedAppend(t *testing.T) {

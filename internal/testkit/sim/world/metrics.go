@@ -22,6 +22,8 @@ func (m *metrics) Add(counter *env.Metric, delta int) { m.counters[counter] += d
 
 func (m *metrics) Set(gauge *env.Metric, value float64) { m.gauges[gauge.Name] = value }
 
+func (*metrics) RegisterHistogram(*env.Metric) {}
+
 func (m *metrics) Observe(histogram *env.Metric, _ time.Duration) { m.counters[histogram]++ }
 
 // GetCounter returns the node's counter with the given name, summed over its boots.
