@@ -1,6 +1,8 @@
 package e2e
 
 import (
+	"net/http"
+	"strings"
 	"testing"
 	"time"
 
@@ -77,6 +79,25 @@ func TestEndWaitsForTheDirectInputOfAPausedNode(t *testing.T) {
 	time.Sleep(pauseDuration)
 	require.NoError(t, cluster.Nodes[0].Resume())
 	end.requireSuccess()
+	cluster.requireEqualFrames("news", clip)
+}
+
+func TestEndIsRefusedWhileANodeWithoutAQuorumHasDirectInput(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t, enableDirectIngest)
+	owner, neighbor := cluster.Nodes[0], cluster.Nodes[1]
+	clip := cluster.publishAcrossFault(owner, cluster.isolateEveryNode)
+	cluster.waitForLog(owner, "direct encoder failed")
+	cluster.blockPairs(func(a, b *localcluster.Node) bool {
+		return (a == owner) != (b == owner) && a != neighbor && b != neighbor
+	})
+	waitUntil(t, "the end is refused because of the input", func() bool {
+		status, body := cluster.sendRequest(neighbor, http.MethodPost, "/v1/streams/news/end")
+		require.NotEqual(t, http.StatusNoContent, status)
+		return strings.Contains(string(body), "is still being committed")
+	})
+	cluster.isolateNodes()
+	cluster.startClient(cluster.Nodes, "end", "news").requireSuccess()
 	cluster.requireEqualFrames("news", clip)
 }
 

@@ -53,7 +53,7 @@ func watchFakePublisher(t *testing.T, publisher fakePublisher, rules arbitration
 		ownerNode.Run(func() {
 			monitor := NewInputMonitor(cluster.GetEngine(ownerNode))
 			startTime := monitor.env.Now()
-			monitor.sessions[latest.Session] = func() inputProbeReply { return publisher.describeInput(monitor.env.Now() - startTime) }
+			monitor.sessions[latest.Session] = func(*inputProbe) inputProbeReply { return publisher.describeInput(monitor.env.Now() - startTime) }
 		})
 	}
 	nextNode.Run(func() {

@@ -12,6 +12,8 @@ const (
 	maxClockErrorPercent = 1
 	// maxBacklogError is by how much a gap of dropped frames may exceed the estimated backlog.
 	maxBacklogError = time.Second
+	// maxProgressAge is how long a session tries to regain its lease.
+	maxProgressAge = resumeTimeout + reconnectWindow
 )
 
 // inputProgress follows the chunks of a session for probes, which run on other goroutines.
@@ -19,9 +21,9 @@ type inputProgress struct {
 	mutex    sync.Mutex
 	received protocol.Offset
 	// backlog rises with the wall time, and falls with the media time of the input.
-	mediaTime, backlog time.Duration
-	timestamp          time.Duration
-	receivedAt         time.Time
+	mediaTime, backlog      time.Duration
+	timestamp               time.Duration
+	receivedAt, committedAt time.Time
 }
 
 func (p *inputProgress) addChunk(chunk protocol.ChunkHeader) {
@@ -38,8 +40,15 @@ func (p *inputProgress) addChunk(chunk protocol.ChunkHeader) {
 	p.received, p.timestamp, p.receivedAt = chunk.End(), chunk.Timestamp, now
 }
 
+func (p *inputProgress) recordCommit() {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.committedAt = time.Now()
+}
+
 func (p *inputProgress) buildReply() inputProbeReply {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	return inputProbeReply{HasSession: true, Received: p.received, MediaTime: p.mediaTime, Backlog: p.backlog}
+	hasRecentProgress := min(time.Since(p.receivedAt), time.Since(p.committedAt)) < maxProgressAge
+	return inputProbeReply{HasSession: true, Received: p.received, MediaTime: p.mediaTime, Backlog: p.backlog, HasRecentProgress: hasRecentProgress}
 }

@@ -24,6 +24,8 @@ const (
 // inputProbe asks a node for the state of the socket of one of its sessions.
 type inputProbe struct {
 	Session record.SessionID `cbor:"1,keyasint"`
+	// CanWait is set if no encoder loses video while the session commits its input.
+	CanWait bool `cbor:"2,keyasint,omitempty"`
 }
 
 type inputProbeReply struct {
@@ -41,6 +43,8 @@ type inputProbeReply struct {
 	Host []byte `cbor:"7,keyasint,omitempty"`
 	// HasEncoderClosed is set if the node has all the input of the connection.
 	HasEncoderClosed bool `cbor:"8,keyasint,omitempty"`
+	// HasRecentProgress is set if the session has read or committed input within maxProgressAge.
+	HasRecentProgress bool `cbor:"9,keyasint,omitempty"`
 }
 
 func (*inputProbe) Route() env.Route      { return env.Route{Kind: 84, Lane: env.LaneControl} }
@@ -51,13 +55,13 @@ type InputMonitor struct {
 	env   *env.Env
 	peers *peers.Monitor
 	// sessions holds this node's sessions, whether or not they have their lease at the moment.
-	sessions map[record.SessionID]func() inputProbeReply
+	sessions map[record.SessionID]func(*inputProbe) inputProbeReply
 }
 
 // NewInputMonitor also makes the end of a stream wait for the input that a node has received.
 // It registers a message handler, so it must run before the network starts.
 func NewInputMonitor(engine *engine.Engine) *InputMonitor {
-	m := &InputMonitor{env: engine.Env, peers: engine.Peers, sessions: map[record.SessionID]func() inputProbeReply{}}
+	m := &InputMonitor{env: engine.Env, peers: engine.Peers, sessions: map[record.SessionID]func(*inputProbe) inputProbeReply{}}
 	env.Serve(m.env.Router, m.handleProbe)
 	engine.Ingest.SetEndBarrier(func(latest record.Record, done func(error)) {
 		m.watchPublisher(latest, endLimits, func(_ publisherState, err error) { done(err) })
@@ -71,7 +75,7 @@ func (m *InputMonitor) CountSessions() int { return len(m.sessions) }
 func (m *InputMonitor) handleProbe(_ env.Sender, request *inputProbe, respond func(*inputProbeReply)) {
 	var reply inputProbeReply
 	if describeInput, found := m.sessions[request.Session]; found {
-		reply = describeInput()
+		reply = describeInput(request)
 	}
 	respond(&reply)
 }
@@ -86,7 +90,7 @@ func (m *InputMonitor) watchPublisher(latest record.Record, limits watchLimits, 
 	watch, deadline := inputWatch{limits: limits}, m.env.Now()+watchTimeout
 	var sendProbe func(timeout time.Duration)
 	sendProbe = func(timeout time.Duration) {
-		env.Call(m.env.Router, node, &inputProbe{Session: latest.Session}, timeout, func(_ env.Sender, reply *inputProbeReply, err error) {
+		env.Call(m.env.Router, node, &inputProbe{Session: latest.Session, CanWait: limits.awaitsSilentNode}, timeout, func(_ env.Sender, reply *inputProbeReply, err error) {
 			state, isDecided := publisherSilent, !limits.awaitsSilentNode || m.env.Topology.Map().IsLost(node)
 			if err == nil {
 				state, isDecided = watch.addReply(*reply)

@@ -98,9 +98,9 @@ func (w *inputWatch) addReply(reply inputProbeReply) (state publisherState, isDe
 }
 
 // checkTimeout refuses to fence a closed encoder whose input is still being committed. That input is
-// finite and shrinks, so a later request succeeds.
+// finite and shrinks, so a later request succeeds. An end also waits through a stall, of up to maxProgressAge.
 func (w *inputWatch) checkTimeout() error {
-	if w.hasSent && w.previous.HasEncoderClosed {
+	if last := w.previous; last != nil && last.HasEncoderClosed && (w.hasSent || w.limits.awaitsSilentNode && last.HasRecentProgress) {
 		return protocol.Errorf(protocol.CodeUnavailable, "the input of a direct encoder that has closed is still being committed after %v; try again", watchTimeout)
 	}
 	return nil

@@ -86,3 +86,23 @@ func TestWatchTimeoutSparesOnlyAClosedEncoderWhoseInputIsBeingCommitted(t *testi
 		require.Equal(t, test.expectedCode, protocol.GetCode(watch.checkTimeout()), name)
 	}
 }
+
+func TestOnlyAnEndWaitsThroughAStallOfAClosedEncodersInput(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var progress inputProgress
+		getTimeoutCode := func(limits watchLimits) protocol.Code {
+			watch, reply := inputWatch{limits: limits}, progress.buildReply()
+			reply.HasEncoderClosed = true
+			watch.addReply(reply)
+			return protocol.GetCode(watch.checkTimeout())
+		}
+		progress.addChunk(protocol.ChunkHeader{Length: 1})
+		time.Sleep(watchTimeout)
+		require.Equal(t, protocol.CodeUnavailable, getTimeoutCode(endLimits))
+		require.Empty(t, getTimeoutCode(handoverLimits))
+		time.Sleep(maxProgressAge)
+		require.Empty(t, getTimeoutCode(endLimits))
+		progress.recordCommit()
+		require.Equal(t, protocol.CodeUnavailable, getTimeoutCode(endLimits))
+	})
+}

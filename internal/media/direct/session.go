@@ -38,8 +38,10 @@ type session struct {
 	unacked  []protocol.Chunk
 	written  protocol.Offset
 	progress inputProgress
-	// isProbed is set when a node that has a quorum waits for the session.
-	isProbed        atomic.Bool
+	// isProbed is set when an encoder waits for the session, on a node that has a quorum.
+	isProbed atomic.Bool
+	// isClosing is set once the session gets no further chunk.
+	isClosing       atomic.Bool
 	hasEarlierInput bool
 	// detachCause is set once resumeTimeout has passed. detachedBytes were written after that.
 	detachCause   error
@@ -56,14 +58,16 @@ func (h *handler) startSession(hello ingest.Hello, request media.Request) (*sess
 	s.hello.IsLinkIdle = request.IsLinkIdle
 	s.largeInputs, s.disconnect = &h.largeInputs, request.Disconnect
 	h.Loop.Run(func() {
-		h.Monitor.sessions[hello.State.Session] = func() inputProbeReply {
-			s.isProbed.Store(true)
+		h.Monitor.sessions[hello.State.Session] = func(probe *inputProbe) inputProbeReply {
+			if !probe.CanWait {
+				s.isProbed.Store(true)
+			}
 			reply := s.progress.buildReply()
 			if reply.InputWait = request.InputWait.GetElapsed(); request.Conn == nil {
 				reply.Backlog = 0 // An SRT caller sends nothing after its close.
 			}
 			reply.Host = hello.Address
-			reply.HasEncoderClosed = request.HasCallerClosed != nil && request.HasCallerClosed.Load() || connlimit.HasPeerClosed(request.Conn)
+			reply.HasEncoderClosed = s.isClosing.Load() || request.HasCallerClosed != nil && request.HasCallerClosed.Load() || connlimit.HasPeerClosed(request.Conn)
 			reply.IsBetweenMessages = request.IsBetweenMessages != nil && request.IsBetweenMessages.Load()
 			return reply
 		}
@@ -99,6 +103,7 @@ func (s *session) WriteChunk(input media.Chunk) error {
 
 // Close waits until every chunk is committed. A detached session continues in the background.
 func (s *session) Close(cause error) error {
+	s.isClosing.Store(true)
 	s.unbind()
 	s.ReleaseInput()
 	s.SetQueuedBytes(0)
@@ -137,15 +142,19 @@ func (s *session) maintainLease() error {
 	return s.err
 }
 
-// commitDetachedInput gives up if an attempt fails while a takeover or an end waits for it.
+// commitDetachedInput gives up after reconnectWindow without a commit, or if an attempt fails while a takeover waits for it.
 func (s *session) commitDetachedInput(cause error) {
 	err, isAwaited := s.detachCause, false
 	s.isProbed.Store(false)
 	for deadline := time.Now().Add(reconnectWindow); len(s.unacked) > 0 && canResume(err) && !isAwaited && time.Now().Before(deadline); {
 		time.Sleep(resumeRetryInterval)
 		isAwaited = s.isProbed.Load()
+		ackedOffset := s.hello.AckedOffset
 		for err = s.acquireLease(); err == nil && len(s.unacked) > 0; err = s.releaseCommitted() {
 			time.Sleep(commitPollInterval)
+		}
+		if s.hello.AckedOffset > ackedOffset {
+			deadline = time.Now().Add(reconnectWindow)
 		}
 	}
 	if len(s.unacked) > 0 {
@@ -191,7 +200,10 @@ func (s *session) acquireLease() error {
 // releaseCommitted waits for the takeover, and returns an error once the connection has closed.
 func (s *session) releaseCommitted() error {
 	committed, err := s.connection.WaitForResume()
-	s.hello.AckedOffset = max(s.hello.AckedOffset, committed)
+	if committed > s.hello.AckedOffset {
+		s.hello.AckedOffset = committed
+		s.progress.recordCommit()
+	}
 	s.unacked = slices.DeleteFunc(s.unacked, func(chunk protocol.Chunk) bool { return chunk.End() <= committed })
 	return err
 }
