@@ -103,6 +103,7 @@ func TestSweepDeletesObjectsUploadedAfterThePurge(t *testing.T) {
 	sealed := c.publishSegments(3)
 	c.waitForStoredCopies(0)
 	uploads := maps.Collect(c.store.Objects.All())
+	require.Len(t, uploads, 3)
 	c.deleteStream()
 	c.waitUntil(func() bool { return c.store.Objects.Len() == 0 && len(c.listDescriptors()) == 0 })
 
