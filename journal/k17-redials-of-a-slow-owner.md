@@ -63,4 +63,7 @@ While most replies are late, a node does so by three times their delay and at mo
 
 One pair of profiles of a fifth of the storm, on a busy host, shows no new work per reconnect: both versions had 3,610 takeovers and 960 peer dials within 2%, and sent
 the same number of messages within 2%. The largest additions protect data, and stay. Each batch of appends checks its file's length, which takes 1.6% of the
-CPU time. The scrubber reads open segments, which takes about 1%. No other baton function's share rose by as much as 1 point, apart from the socket writes.
+CPU time. Reads of chunks take another 0.7%, probably for the scrubber, which now reads open segments. Audits of copies rose from 3,900 to 10,600, and the share of socket writes by 1 point.
+That explains only part of the 9% fewer streams per core; the rest is spread thinly, and nothing was changed.
+
+Three further pairs on 20 cores had a p99 of 3.4 to 7.9 s against 1.3 to 2.1 at 42c205a. Nodes refused 500 to 3,300 sessions as `overloaded`, and the p99 was highest in the run with most refusals.

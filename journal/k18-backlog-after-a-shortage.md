@@ -26,9 +26,9 @@ Links without BBR get no window, and were not measured again.
 
 ## Why the 30 s are still missed
 
-Traces of a few runs on a busy host counted the bytes of each link by kind. The cut leaves about 50 MB unacked, and each needs two more copies. The five links
-carry 25 MB/s, of which the streams and readers take 17. While the backlog drains, the links are 65 to 80% full on average, and the busiest over 90%, so **capacity alone does not explain the miss**.
-Trailing third copies and repair take a quarter to a third of the bytes, and 5 to 10% of the packets are lost. Repair fetched only missing copies. On a host that delays the nodes, some
+Traces of six runs on a busy host counted the bytes of each link by kind. The cut leaves about 50 MB unacked, and each needs two more copies. The five links
+carry 25 MB/s, of which the streams and readers take 17. While the backlog drains, the links are 68 to 77% full on average, and the busiest 86 to 92%, so **capacity alone does not explain the miss**.
+Trailing third copies and repair take 22 to 28% of the bytes, and 5 to 8% of the packets are lost. Repair fetched only missing copies. On a host that delays the nodes, some
 runs did not drain at all: the links were half empty, and their windows stayed at 100 to 300 KB.
 
 Each row below changes one thing. The figure is the unacked MB 30 s after the cut, and a run is in time with at most 7.5. The runs of one group shared 32 cores, 12 to 18 at once.
