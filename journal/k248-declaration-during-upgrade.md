@@ -18,7 +18,8 @@ because only those marked a node as repaired.
 quorum, audits every copy, and requests an inspection if one is missing. While the map's acceptors all run the first release, any upgraded node may mark the lost node.
 Leaving the shard out would report success with two copies, as in K140, and the first release does not know the request of `ScanQuorum`.
 
-**Test.** `TestLossIsMarkedRepairedInShardsWithoutAnUpgradedAcceptor`. With seven real nodes of 42c205a, one upgraded and one lost, the command exits
+**Tests.** `TestLossIsMarkedRepairedInShardsWithoutAnUpgradedAcceptor` and `TestDeclarationNamesAnUnrecoverableStreamWithoutAnUpgradedAcceptor`. With seven real nodes of 42c205a, one upgraded and one lost, the command exits
 after 27 to 35 s and every segment has three replicas. Before, it had not exited after 200 s.
 
 **Cost.** Until the loss is repaired, each such node reads those shards, eight streams at a time, with a pause of 10 s between passes.
+**Limit.** In such a shard, an archived segment without its object and without a copy is awaited, but not named.

@@ -32,9 +32,11 @@ type remoteCount struct {
 // addRemoteCount adds to total the latest count of the shards that no node scans, and starts the next one if it is due.
 func (s *Service) addRemoteCount(total *clusterBacklog) {
 	generations := map[int]uint64{}
+	var inspected Backlog // The tasks that a pass has requested count the same segments.
 	for shardIndex, assigned := range s.env.Topology.Map().Shards {
 		if !total.shards[shardIndex].IsComplete && s.node.Peers.RunsOnlyFirstRelease(assigned.Group.Members) {
 			generations[shardIndex] = assigned.Group.Generation
+			inspected.addMultiple(total.shards[shardIndex].Backlog, 1)
 		}
 	}
 	if len(generations) == 0 {
@@ -43,7 +45,8 @@ func (s *Service) addRemoteCount(total *clusterBacklog) {
 	latest, now := s.latestRemoteCount, s.env.Now()
 	if latest != nil && !latest.hasFailed && now < latest.finishedAt+routineDelayFactor*s.options.AuditDelay &&
 		maps.Equal(latest.generations, generations) && latest.conditions.covers(s.conditions) {
-		total.addMultiple(latest.backlog, 1)
+		total.addMultiple(inspected, -1)
+		total.addMultiple(mergeBacklogs(inspected, latest.backlog), 1)
 		total.incompleteShardCount -= len(generations)
 	}
 	if !s.isRemoteCountRunning && (latest == nil || now >= latest.finishedAt+s.options.AuditDelay) {
@@ -127,6 +130,9 @@ func (c *remoteCount) countSealedSegments(stream string, chosen record.Record, f
 		runConcurrently(page, func(sealed record.Descriptor, done func(error)) {
 			c.auditSegment(stream, sealed, func(audited auditedSegment) {
 				found.addMultiple(c.planWork(audited).backlog, 1)
+				if !audited.Archived && c.lacksLocalSource(audited) {
+					found.addMultiple(Backlog{UnrecoverableSegments: 1, UnrecoverableStream: stream, UnrecoverableEnd: audited.End}, 1)
+				}
 				done(nil)
 			})
 		}, func(error) { c.countSealedSegments(stream, chosen, page[len(page)-1].End, found, done) })
