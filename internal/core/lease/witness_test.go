@@ -9,6 +9,7 @@ import (
 
 	"github.com/covey-live/baton/internal/core/lease/record"
 	"github.com/covey-live/baton/internal/core/witness"
+	"github.com/covey-live/baton/internal/testkit/sim/world"
 )
 
 func TestKillBetweenTheFirstSyncAndTheWitnessUpdateNeedsNoCatchUp(t *testing.T) {
@@ -47,6 +48,26 @@ func TestWitnessThatMissedABootDoesNotReplaceCatchUp(t *testing.T) {
 	node.Start()
 	c.waitUntilCaughtUp(nodeA)
 	require.Equal(t, newRecord(1, 1), c.services[nodeA].GetLocalRecord(testStream))
+}
+
+func TestWitnessIsClearedUnlessAFailedDiskNeverStartedTheWrite(t *testing.T) {
+	for name, test := range map[string]struct {
+		fail      func(*world.Disk, *Service)
+		isCleared bool
+	}{
+		"write after a failure":  {func(disk *world.Disk, s *Service) { disk.Fail(); s.AdvanceStoreVersion() }, false},
+		"write during a failure": {func(disk *world.Disk, s *Service) { s.AdvanceStoreVersion(); disk.Fail() }, true},
+		"refused write":          {func(disk *world.Disk, s *Service) { disk.RegisterQueueBytes = 0; s.AdvanceStoreVersion() }, true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := newCluster(t, 3)
+			c.RunFor(time.Second)
+			service := c.services[nodeA]
+			test.fail(c.GetNode(nodeA).Disk, service)
+			c.waitUntil(func() bool { return service.GetStatus().StoreError != nil })
+			require.Equal(t, test.isCleared, service.env.Witness.GetRegisterVersion() == 0)
+		})
+	}
 }
 
 // In both executions c/1 is down, and a/1 and b/1 have the same registers. No answer is correct for both.
