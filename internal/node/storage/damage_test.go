@@ -16,6 +16,7 @@ import (
 
 	"github.com/covey-live/baton/internal/core/env"
 	"github.com/covey-live/baton/internal/core/lease/record"
+	"github.com/covey-live/baton/internal/testkit/knownissue"
 	"github.com/covey-live/baton/protocol"
 )
 
@@ -102,6 +103,23 @@ func TestStartReportsEveryLossBelowThePreviousPosition(t *testing.T) {
 			})
 		}
 	}
+}
+
+func TestKnownIssueCrashAfterANewChunkFileIsNoLoss(t *testing.T) {
+	knownissue.ExpectFailure(t, "K1090", unknownSegments)
+	files, chunks, smallLimits := newFaultFS(), generateChunks(1, 0, 2, 9000), testLimits
+	smallLimits.fileBytes = blockBytes // Each append closes the file of the previous one.
+	store := openConfiguredStore(t, files, Config{}, smallLimits)
+	files.injectFault("sync", "/data/index/", func() error { // The index flush outlasts the crash.
+		<-t.Context().Done()
+		return nil
+	})
+	for index := range chunks {
+		require.NoError(t, <-store.startAppend(newKey("a"), chunks[index:index+1]))
+	}
+	restarted := openTestStore(t, files.cloneAfterCrash(0, 100))
+	restarted.requireChunks(newKey("a"), chunks)
+	require.Empty(t, restarted.watchDamage(store.Chunks().GetPosition())())
 }
 
 func TestStartNamesTheSegmentOfACorruptChunk(t *testing.T) {
