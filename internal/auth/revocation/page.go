@@ -75,6 +75,25 @@ func (p page) encodeValue() (lease.ClusterValue, error) {
 	return lease.ClusterValue{Version: p.version, Data: data}, err
 }
 
+// conflictsWith reports whether value has the version of p and other content.
+func (p page) conflictsWith(value lease.ClusterValue) bool {
+	if value.Version != p.version {
+		return false
+	}
+	other, err := decodePage(value)
+	return err == nil && (!maps.Equal(p.entries, other.entries) || !maps.Equal(p.references, other.references))
+}
+
+// mergePage adds the entries and references of other, even beyond maxPageEntryCount.
+func (p page) mergePage(other page) {
+	for tokenID, expiry := range other.entries {
+		p.entries[tokenID] = max(p.entries[tokenID], expiry)
+	}
+	for name, version := range other.references {
+		p.references[name] = max(p.references[name], version)
+	}
+}
+
 // hasRoom reports whether an entry fits once those that expired before cutoff are pruned.
 func (p page) hasRoom(cutoff int64) bool {
 	return len(p.entries) < maxPageEntryCount || p.minExpiry < cutoff

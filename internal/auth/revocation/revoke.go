@@ -95,16 +95,21 @@ func (u *update) writeEntries() {
 		return
 	}
 	addedCount := len(u.batch)
-	u.changePage(name, 1, func(p page) {
+	u.writePage(name, func(p page) {
 		for addedCount = 0; addedCount < len(u.batch) && p.addEntry(u.batch[addedCount].Token); {
 			addedCount++
 		}
-	}, func(value lease.ClusterValue, err error) {
+	}, func(err error) { u.completeRequests(addedCount, err) })
+}
+
+// writePage changes a page and, unless that is the root, the reference to it.
+func (u *update) writePage(name string, edit func(page), done func(error)) {
+	u.changePage(name, 1, edit, func(value lease.ClusterValue, err error) {
 		if err != nil || name == rootName {
-			u.completeRequests(addedCount, err)
+			done(err)
 			return
 		}
-		u.writeReference(name, value, func(err error) { u.completeRequests(addedCount, protocol.MarkOutcomeUnknown(err)) })
+		u.writeReference(name, value, func(err error) { done(protocol.MarkOutcomeUnknown(err)) })
 	})
 }
 
@@ -123,8 +128,9 @@ func (u *update) writeReference(name string, value lease.ClusterValue, done func
 // changePage prunes and edits the latest version of a page, and applies the result once it is chosen.
 func (u *update) changePage(name string, attempt int, edit func(page), done func(lease.ClusterValue, error)) {
 	u.values.ReadValue(name, func(value lease.ClusterValue, err error) {
+		readVersion := value.Version
 		if err == nil {
-			value, err = u.createSuccessor(value, edit)
+			value, err = u.createSuccessor(name, value, edit)
 		}
 		if err != nil {
 			done(value, err)
@@ -132,7 +138,7 @@ func (u *update) changePage(name string, attempt int, edit func(page), done func
 		}
 		// Even after a conflict, the value may have been chosen and replaced.
 		finish := func(value lease.ClusterValue, err error) { done(value, protocol.MarkOutcomeUnknown(err)) }
-		u.values.SwapValue(name, value, func(err error) {
+		u.values.SwapValue(name, readVersion, value, func(err error) {
 			switch {
 			case err == nil:
 				finish(value, u.applyPage(name, value))
@@ -145,10 +151,15 @@ func (u *update) changePage(name string, attempt int, edit func(page), done func
 	})
 }
 
-func (u *update) createSuccessor(value lease.ClusterValue, edit func(page)) (lease.ClusterValue, error) {
+func (u *update) createSuccessor(name string, value lease.ClusterValue, edit func(page)) (lease.ClusterValue, error) {
 	p, err := decodePage(value)
 	if err != nil {
 		return value, err
+	}
+	// If this node knows more than value, either the register was lost, or it has changed and the swap fails.
+	if knownVersion := u.getKnownVersion(name); knownVersion > p.version || u.pages[name].conflictsWith(value) {
+		p.mergePage(u.pages[name])
+		p.version = knownVersion
 	}
 	maps.DeleteFunc(p.entries, func(_ string, expiry int64) bool { return expiry < u.cutoff })
 	maps.DeleteFunc(p.references, func(name string, version uint64) bool {

@@ -176,16 +176,16 @@ func TestClusterValueIsCompareAndSwap(t *testing.T) {
 	readValue := func() ClusterValue {
 		return runQuery(c, proposerQ, func(s *Service, done func(ClusterValue, error)) { s.ReadValue(testStream, done) })
 	}
-	swapValue := func(version uint64, data string) protocol.Code {
+	swapValue := func(chosenVersion, version uint64, data string) protocol.Code {
 		return protocol.GetCode(startOperation(c, proposerP, func(s *Service, done func(error)) {
-			s.SwapValue(testStream, ClusterValue{Version: version, Data: []byte(data)}, done)
+			s.SwapValue(testStream, chosenVersion, ClusterValue{Version: version, Data: []byte(data)}, done)
 		})())
 	}
 	require.Zero(t, readValue())
-	require.Equal(t, protocol.CodeConflict, swapValue(2, "skipped"))
-	require.Empty(t, swapValue(1, "first"))
-	require.Equal(t, protocol.CodeConflict, swapValue(1, "late"))
-	require.Empty(t, swapValue(2, "second"))
+	require.Empty(t, swapValue(0, 1, "first"))
+	require.Equal(t, protocol.CodeConflict, swapValue(0, 1, "late"))
+	require.Equal(t, protocol.CodeConflict, swapValue(0, 3, "late, with a higher version"))
+	require.Empty(t, swapValue(1, 2, "second"))
 	require.Equal(t, ClusterValue{Version: 2, Data: []byte("second")}, readValue())
 	require.Zero(t, c.runRead(proposerQ).Record, "a stream of the same name is independent")
 }
