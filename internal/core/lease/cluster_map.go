@@ -81,7 +81,8 @@ func (s *Service) loadMap() error {
 		stored.Chosen = configured
 	}
 	if s.local = stored.localState; s.env.CanBootstrap {
-		if stored.Format != 0 && stored.mayLackVotes() || stored.Format == 0 && s.env.HasEarlierChunks {
+		s.hasAcceptedLoss = stored.Format != 0 && stored.mayLackVotes()
+		if s.hasAcceptedLoss || stored.Format == 0 && s.env.HasEarlierChunks {
 			s.excludeLostEpochs()
 		}
 		s.local.FirstGeneration = 1
@@ -89,6 +90,9 @@ func (s *Service) loadMap() error {
 	s.local.HasLostDisk = s.local.HasLostDisk || isRolledBack
 	s.isBootstrapping = s.local.IsUnregistered && s.local.FirstGeneration == 1
 	s.installMap(stored.Chosen, stored.DeclaredLost)
+	if s.env.CanBootstrap {
+		s.acceptMarkerLoss()
+	}
 	s.isLoaded = true
 	return s.table.err
 }

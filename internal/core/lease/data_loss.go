@@ -40,10 +40,46 @@ func (s *Service) hasIntactMajority(catchUp *transfer, isCounted func(*source) b
 	return intactCount >= catchUp.CountMajority()
 }
 
+func (s *Service) lacksIntactMajority(self *member) bool {
+	return !self.isCaughtUp && s.hasAllPeers(self.catchUp, (*source).hasReport) && !s.hasEnoughPeers(self.catchUp, (*source).hasReport)
+}
+
+// hasMissedHandover reports whether self lacks the handover marker although the move to its group has finished.
+func (s *Service) hasMissedHandover(self *member) bool {
+	return self != nil && self.HasHistory && !self.HasHandover && (self.isRetired || s.chosenMap.Shards[self.shardIndex].Move == nil)
+}
+
+// isMarkerLost reports whether no member is left from which self could inherit the handover marker. A majority
+// had it when the move finished, and a catch-up copies it, so that majority has lost its registers.
+func (s *Service) isMarkerLost(self *member) bool {
+	return self.isCaughtUp && s.hasMissedHandover(self) && self.inheritance != nil &&
+		s.hasAllPeers(self.inheritance, func(peer *source) bool { return peer.lacksMarker })
+}
+
+// hasMajorityAcceptedLoss requires this node and a majority, so that one stale bootstrap file does not
+// suffice, and every quorum has a member that promises no epoch of a lost record.
+func (s *Service) hasMajorityAcceptedLoss(inheritance *transfer) bool {
+	acceptedCount := inheritance.countSources(func(peer *source) bool { return peer.hasAcceptedLoss && !s.isLost(peer.node) })
+	return s.hasAcceptedLoss && acceptedCount+1 >= inheritance.CountMajority()
+}
+
+// acceptMarkerLoss applies a bootstrap file to a store that counts as intact already, as after an
+// earlier bootstrap whose boot ended before the other members had replied.
+func (s *Service) acceptMarkerLoss() {
+	lacksMarker := func(shard localShard) bool {
+		return s.hasMissedHandover(shard.current) || s.hasMissedHandover(shard.previous)
+	}
+	if !s.hasAcceptedLoss && slices.ContainsFunc(s.shards, lacksMarker) {
+		s.hasAcceptedLoss = true
+		s.excludeLostEpochs()
+		s.saveMap()
+	}
+}
+
 func (s *Service) countLostShards() (count int) {
 	for _, shard := range s.shards {
 		for _, self := range shard.listMembers() {
-			if self != nil && !self.isCaughtUp && s.hasAllPeers(self.catchUp, (*source).hasReport) && !s.hasEnoughPeers(self.catchUp, (*source).hasReport) {
+			if self != nil && (s.lacksIntactMajority(self) || s.isMarkerLost(self)) {
 				count++
 				break
 			}
@@ -70,6 +106,7 @@ func (s *Service) reportLostShards() {
 // AcceptDataLoss makes this node count as intact in all its groups, whatever it has lost.
 func (s *Service) AcceptDataLoss() {
 	s.isBootstrapping, s.local.IsUnregistered, s.local.FirstGeneration = false, false, 1
+	s.hasAcceptedLoss = true
 	s.excludeLostEpochs()
 	s.saveMap()
 }

@@ -26,6 +26,7 @@ func (s *Service) startInheritance(self *member) {
 	inheritance := s.startTransfer(self.group, false)
 	self.inheritance = inheritance
 	inheritance.onReport = func(peer *source, received *report, boot topology.BootID, _ int) {
+		peer.lacksMarker, peer.hasAcceptedLoss = received.IsCaughtUp && !received.HasHandover, received.HasAcceptedLoss
 		if peer.lacksReport() && received.HasHandover { // Shard move: inherit only from a member with the marker.
 			peer.setReport(received, boot)
 		}
@@ -34,6 +35,9 @@ func (s *Service) startInheritance(self *member) {
 		if index := slices.IndexFunc(inheritance.sources, func(peer *source) bool { return peer.isMerged }); index >= 0 {
 			inheritance.isDone = true
 			self.copyMarker(inheritance.sources[index].report)
+			s.saveMember(self)
+		} else if s.isMarkerLost(self) && s.hasMajorityAcceptedLoss(inheritance) {
+			inheritance.isDone, self.HasHandover = true, true
 			s.saveMember(self)
 		}
 	}

@@ -115,6 +115,8 @@ type report struct {
 	Digest     uint64 `cbor:"6,keyasint,omitempty"`
 	// IsOlderThanGroup says that the member's store has lost no vote, even without HasHistory.
 	IsOlderThanGroup bool `cbor:"7,keyasint,omitempty"`
+	// HasAcceptedLoss is the member's Service.hasAcceptedLoss.
+	HasAcceptedLoss bool `cbor:"8,keyasint,omitempty"`
 }
 
 // pageRequest asks for the store entries in Ranges, in that order, up to the limits of a page.

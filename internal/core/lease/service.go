@@ -7,7 +7,7 @@
 //   - An acceptor's register only rises in the order of register.merge, and no reply reveals a
 //     vote that is not synced (L2).
 //   - An acceptor votes in a group only after this boot has caught up (L5, W3), with the state of the
-//     previous group, and until it learns of the next group.
+//     previous group unless an operator has accepted its loss, and until it learns of the next group.
 //   - A catch-up ends only if a majority of the group, this node included, is intact.
 //   - A quorum lies within one group, and has no reply from a superseded incarnation (L6).
 //   - A node's map version and its set of lost nodes never decrease within a boot.
@@ -33,6 +33,9 @@ type Service struct {
 	mayBeFirstBoot bool
 	// isBootstrapping is set while local.FirstGeneration rests on a start with an empty store and env.Env.CanBootstrap.
 	isBootstrapping bool
+	// hasAcceptedLoss is set once an operator has accepted a loss in this boot, which has raised local.MinEpoch.
+	// It is not stored, so it never covers a later loss: a boot keeps every handover marker that it gets.
+	hasAcceptedLoss bool
 
 	// isLoaded is set once the stored map is installed.
 	isLoaded bool
@@ -81,7 +84,8 @@ type Status struct {
 	// AwaitedNodes lists, sorted, the nodes whose replies a catch-up or a shard move lacks.
 	AwaitedNodes []topology.NodeID
 	// LostShardCount counts the shards in which this node cannot catch up, because all other acceptors
-	// have replied or are lost, and no majority of the group still has its registers.
+	// have replied or are lost, and no majority of the group still has its registers. It includes those whose
+	// handover marker is lost.
 	LostShardCount int
 	// StoreError is the failure after which this node stopped voting, or nil.
 	StoreError error

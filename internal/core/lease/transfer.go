@@ -44,6 +44,8 @@ type source struct {
 	nextQueryAt time.Duration
 	// reachableUntil is when the latest report to a handover stops showing that the peer runs.
 	reachableUntil time.Duration
+	// lacksMarker and hasAcceptedLoss describe the latest report to an inheritance. lacksMarker requires a caught-up peer.
+	lacksMarker, hasAcceptedLoss bool
 
 	report *report
 	boot   topology.BootID
@@ -200,6 +202,7 @@ func (s *Service) handleReportRequest(from env.Sender, request *reportRequest, r
 		if digest, err := s.table.getShardDigest(self.shardIndex); err == nil {
 			reply.Reports[index] = &report{
 				memberState: self.memberState, IsCaughtUp: self.isCaughtUp, IsRetired: self.isRetired, Digest: digest, IsOlderThanGroup: s.isOlderThanGroup(self),
+				HasAcceptedLoss: s.hasAcceptedLoss,
 			}
 		}
 	}
