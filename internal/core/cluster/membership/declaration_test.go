@@ -154,7 +154,7 @@ func dropRepairMark(t *testing.T) *testCluster {
 	data, err := cbor.Marshal(unmarked)
 	require.NoError(t, err)
 	require.NoError(t, c.runOperation("a/1", func(node testNode, done func(error)) {
-		node.lease.SwapValue("map", lease.ClusterValue{Version: unmarked.Version - 1, Data: data}, done)
+		node.lease.SwapValue("map", unmarked.Version-2, lease.ClusterValue{Version: unmarked.Version - 1, Data: data}, done)
 	}))
 	c.RunFor(10 * time.Second)
 	require.False(t, c.getMap("a/1").Nodes[5].IsRepaired)
