@@ -74,6 +74,16 @@ func TestSearchContinuesPastItsScanLimit(t *testing.T) {
 	require.Len(t, c.listAllPages(broadcast.Query{Patterns: []string{"s00000", "s0819*"}}), 11)
 }
 
+func TestHistoryThatRepeatsABroadcastDoesNotOverfillAPage(t *testing.T) {
+	c := newCluster(t, 3, false)
+	history := record.History{Broadcasts: []record.Broadcast{{End: 1, StartedAt: 1, EndedAt: 2}, {End: 2, StartedAt: 1, EndedAt: 3}}}
+	stored := record.Record{Revision: record.Revision{Epoch: 1, Version: 1}, Ended: true, History: &history}
+	c.importRegisters(lease.StoredRegister{Stream: "repeated", Promised: 1, Accepted: stored.Revision, Record: &stored})
+	c.importBroadcast("later", 4, 5)
+	c.RunFor(time.Second)
+	require.Len(t, c.listAllPages(broadcast.Query{MaxCount: 1}), 2)
+}
+
 func TestDeletionLeavesNoLogOrIndexEntry(t *testing.T) {
 	const broadcastCount = 120
 	c := newCluster(t, 3, true)

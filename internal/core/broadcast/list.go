@@ -135,6 +135,7 @@ func (s *Service) confirmCandidates(query Query, entries []localindex.BroadcastE
 		for _, listed := range found {
 			if isCandidate[listed.getPosition()] && query.overlaps(listed.StartedAt, listed.EndedAt) {
 				confirmed = append(confirmed, listed)
+				delete(isCandidate, listed.getPosition()) // After a loss of records, a history may repeat a position.
 			}
 		}
 		firstErr = cmp.Or(firstErr, err)
