@@ -2,8 +2,13 @@ package sim
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/covey-live/baton/internal/core/engine"
+	"github.com/covey-live/baton/internal/testkit/knownissue"
+	"github.com/covey-live/baton/internal/testkit/sim/world"
 )
 
 func TestTakeoverAfterAnAcceptedLossSkipsTheLostEpochs(t *testing.T) {
@@ -20,4 +25,48 @@ func TestTakeoverAfterAnAcceptedLossSkipsTheLostEpochs(t *testing.T) {
 		read b wait=3s => [0, 300)
 		connect b encoder=second => resumed=300`)
 	require.Greater(t, int(state.stream.GetRecord().Sealed[1].ID.Epoch), 1<<30)
+}
+
+func TestBootstrapWithoutASurvivorSkipsTheLostEpochs(t *testing.T) {
+	for _, restartsAgain := range []bool{false, true} {
+		state := newScriptState(ClusterConfig{Seed: 1, Map: world.NewMap(4, 1, 16), Options: engine.DefaultOptions()})
+		acceptors := state.Nodes[0].Env.Topology.Map().GetAcceptors(state.stream.Name)
+		for _, node := range state.Nodes {
+			node.Crash()
+		}
+		for _, id := range acceptors {
+			node := state.GetNode(id)
+			node.Disk.Wipe()
+			node.CanBootstrap = true
+			node.Start()
+		}
+		state.RunFor(10 * time.Second)
+		if restartsAgain {
+			state.GetNode(acceptors[0]).Restart()
+			state.RunFor(10 * time.Second)
+		}
+		state.continueScript("connect " + state.GetNode(acceptors[0]).Site + " => resumed=0")
+		require.Greater(t, int(state.stream.GetRecord().Open.ID.Epoch), 1<<30)
+	}
+}
+
+func TestNewClusterKeepsLowEpochsWhileANodeCatchesUp(t *testing.T) {
+	state := startScript(1, 5, "crash a b\nrestart a\nrun 10s\nconnect a => resumed=0")
+	require.Less(t, int(state.stream.GetRecord().Open.ID.Epoch), 10)
+}
+
+func TestKnownIssueKeyAfterAnAcceptedLossRepeatsAGeneration(t *testing.T) {
+	knownissue.ExpectFailure(t, "K1104", `"1" is not greater than`)
+	state := startScript(1, 3, "")
+	node := state.Nodes[0]
+	var generation uint64
+	node.Run(func() {
+		state.GetEngine(node).Lease.AcceptDataLoss()
+		state.GetEngine(node).Ingest.IssueKey("other", func(issued uint64, err error) {
+			require.NoError(t, err)
+			generation = issued
+		})
+	})
+	require.True(t, state.RunUntil(10*time.Second, func() bool { return generation != 0 }))
+	require.Greater(t, generation, uint64(1<<30))
 }
