@@ -47,6 +47,10 @@ func startSearch[T any](s *Service, name string, done func(T, error), run func(*
 // findSegment returns the retained part of the segment that holds offset, which is retained and committed.
 func (s *search) findSegment(offset protocol.Offset, done func(SegmentRange)) {
 	name, chosen := s.snapshot.Stream, s.snapshot.Record
+	if offset >= chosen.SealedEnd && chosen.Open == nil {
+		s.fail(protocol.Errorf(protocol.CodeUnavailable, "a descriptor of stream %q has offset %d, beyond the record's end_offset=%d; records may have been lost", name, offset, chosen.SealedEnd))
+		return
+	}
 	if offset >= chosen.SealedEnd {
 		done(SegmentRange{name, *chosen.Open, chosen.SealedEnd, s.snapshot.CommittedOffset})
 		return

@@ -28,3 +28,11 @@ func TestConcurrentTrimLeavesNoGapInTheListedSegments(t *testing.T) {
 	s.ListSealedSegments(Snapshot{Record: record.Record{Sealed: segments[3:], SealedEnd: 40}}, NoEnd, 10, func(page []record.Descriptor, _ error) { listed = page })
 	require.Equal(t, segments[2:], listed)
 }
+
+// A descriptor of a lost record can end beyond the record that replaced it.
+func TestSearchBeyondTheEndOfARecordFails(t *testing.T) {
+	var failure error
+	s := search{snapshot: Snapshot{Record: record.Record{SealedEnd: 40}, CommittedOffset: 40}, fail: func(err error) { failure = err }}
+	s.findSegment(50, func(SegmentRange) { t.Error("found a segment") })
+	require.Equal(t, protocol.CodeUnavailable, protocol.GetCode(failure))
+}
