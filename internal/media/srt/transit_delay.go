@@ -21,7 +21,7 @@ type transitDelay struct {
 	// answeredAckAt is the send time of the last acknowledgement with a measurable round trip. The replies wait
 	// in a link's queue with the data, which tells a stall of the link from one of the caller's clock.
 	answeredAckAt time.Time
-	// silenceDelay is the growth during silences that no reply has explained yet.
+	// silenceDelay is the growth during silences that no reply has explained, and no burst has made up.
 	silenceDelay time.Duration
 }
 
@@ -30,6 +30,7 @@ func (d *transitDelay) addPacket(timestamp uint32, receivedAt time.Time) {
 	elapsed := receivedAt.Sub(d.receivedAt)
 	growth := elapsed - elapsed/maxClockErrorDivisor - time.Duration(int32(timestamp-d.timestamp))*time.Microsecond
 	if elapsed < minBacklogDelay || growth < 0 {
+		d.silenceDelay = max(0, d.silenceDelay+min(d.duration+growth, 0))
 		d.duration = max(0, d.duration+growth)
 	} else if !d.receivedAt.IsZero() {
 		d.silenceDelay += growth

@@ -134,3 +134,19 @@ func TestStallLeavesABacklogThatLaterAckRepliesBypass(t *testing.T) {
 		require.Equal(t, hasBacklog, delay.hasBacklog(), "first_round_trip=%v", firstRoundTrip)
 	}
 }
+
+func TestStallThatClearsBeforeItsAckReplyLeavesNoBacklog(t *testing.T) {
+	const stall, stalledPacketCount = 3 * time.Second, 300
+	for burstPacketCount, hasBacklog := range map[uint32]bool{stalledPacketCount: false, stalledPacketCount / 2: true} {
+		var delay transitDelay
+		stalledAt := time.Now()
+		now := stalledAt.Add(stall)
+		delay.addPacket(0, stalledAt)
+		for index := range burstPacketCount {
+			delay.addPacket((index+1)*10_000, now)
+		}
+		delay.addAckReply(stalledAt, now)
+		delay.addAckReply(now, now)
+		require.Equal(t, hasBacklog, delay.hasBacklog(), "burst_packet_count=%d", burstPacketCount)
+	}
+}
