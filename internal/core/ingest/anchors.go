@@ -189,11 +189,12 @@ func (t *anchorTracker) observeChunk(header protocol.ChunkHeader, isFirst bool, 
 		t.anchorAtWriteTime(arrival, t.current.ConvertTimestamp(header.Timestamp))
 	case t.hasTimestamps:
 		if corrected, found := t.drift.observeChunk(t.current, arrival); found {
-			for _, earlier := range t.drift.lags.deferral.addCorrection(t.current, corrected, now) { // T5: a confirmed drift is backfilled
-				t.shifts.corrections = record.AppendAnchor(t.shifts.corrections, earlier)
-				t.appendAnchor(earlier)
-			}
+			t.drift.lags.deferral.addCorrection(t.current, corrected)
 			t.appendAnchor(corrected)
+		}
+		for _, earlier := range t.drift.lags.deferral.takeBackfill(now) { // T5: a confirmed drift is backfilled
+			t.shifts.corrections = record.AppendAnchor(t.shifts.corrections, earlier)
+			t.appendAnchor(earlier)
 		}
 	case now-previous.Time >= minPauseMilliseconds:
 		t.endBurst()

@@ -55,15 +55,18 @@ func (d *shiftDeferral) tryDefer(current, arrival record.Anchor, shift int64) bo
 	return true
 }
 
-// addCorrection takes each applied correction of current. If the deferred ones are due, it returns
-// the anchors from the first of those to current.
-func (d *shiftDeferral) addCorrection(current, corrected record.Anchor, now int64) (backfill []record.Anchor) {
-	switch {
-	case d.confirmedAt == 0 || len(d.corrections) == 0 || measureShift(current, corrected) <= 0:
+// addCorrection takes each applied correction of current.
+func (d *shiftDeferral) addCorrection(current, corrected record.Anchor) {
+	if d.confirmedAt == 0 || len(d.corrections) == 0 || measureShift(current, corrected) <= 0 {
 		d.corrections = nil
-	case now-d.confirmedAt < backfillDelayMilliseconds: // T5: live players pass first
+	} else {
 		d.corrections = record.AppendAnchor(d.corrections, corrected)
-	default:
+	}
+}
+
+// takeBackfill returns the anchors from the first deferred correction to the current one, once they are due.
+func (d *shiftDeferral) takeBackfill(now int64) (backfill []record.Anchor) {
+	if d.confirmedAt != 0 && now-d.confirmedAt >= backfillDelayMilliseconds { // T5: live players pass first
 		backfill, d.corrections = d.corrections, nil
 	}
 	return backfill

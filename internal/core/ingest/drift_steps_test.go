@@ -80,6 +80,21 @@ func TestSlowEncoderChangesNoDateNearTheLiveEnd(t *testing.T) {
 	}
 }
 
+func TestDeferredCorrectionsAreAddedWithoutALaterCorrection(t *testing.T) {
+	const origin, slowDuration, lagPercent, mediaDuration = 1_000_000, 20_000, 45, 130_000
+	getRecordingTime := func(mediaTime int64) int64 { return origin + mediaTime + min(mediaTime, slowDuration)*lagPercent/100 }
+	tracker := anchorTracker{drift: newDriftDetector(false)}
+	tracker.drift.setBacklog(0, origin)
+	for mediaTime := int64(0); mediaTime <= mediaDuration; mediaTime += 500 {
+		header := protocol.ChunkHeader{Offset: protocol.Offset(mediaTime), Timestamp: time.Duration(mediaTime+1) * time.Millisecond}
+		tracker.observeChunk(header, mediaTime == 0, getRecordingTime(mediaTime))
+	}
+	for mediaTime := int64(2 * slowDuration); mediaTime <= mediaDuration; mediaTime += 500 {
+		covering := tracker.pending[record.CountAnchorsBelow(tracker.pending, protocol.Offset(mediaTime+1))-1]
+		require.InDelta(t, getRecordingTime(mediaTime), covering.ConvertTimestamp(time.Duration(mediaTime+1)*time.Millisecond), maxLag, "media_time=%d", mediaTime)
+	}
+}
+
 const dateMoveMessage = "largest move of a date between two playlist reloads"
 
 func TestCatchUpOfAShortDelayMovesNoDate(t *testing.T) {

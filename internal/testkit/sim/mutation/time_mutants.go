@@ -108,12 +108,12 @@ var timeMutants = []Mutant{
 	},
 	{
 		Name: "T5 a confirmed drift is backfilled", File: "core/ingest/anchors.go", Test: "core/read.TestDatesFollowACameraWhoseClockIsOff",
-		Original:    "corrected, now) { // T5",
-		Replacement: "corrected, 0) { // T5",
+		Original:    "takeBackfill(now) { // T5",
+		Replacement: "takeBackfill(0) { // T5",
 	},
 	{
 		Name: "T5 live players pass first", File: "core/ingest/deferral.go", Test: "core/ingest.TestSlowEncoderChangesNoDateNearTheLiveEnd",
-		Original:    "< backfillDelayMilliseconds: // T5",
-		Replacement: "<= 0: // T5",
+		Original:    ">= backfillDelayMilliseconds { // T5",
+		Replacement: "> 0 { // T5",
 	},
 }
