@@ -9,4 +9,4 @@ About 70 s of its recording stayed over 5 s early, by up to 9 s, although the se
 
 **Cost.** A delay before a pipe that stops growing and lasts for 110 s is dated late from its start, and not only from the confirmation, until it catches up (K803).
 
-**Limit.** A seal, a reconnect, a discontinuity or a sleep within those 110 s discards the deferred corrections, so the video before it stays early.
+**Limit.** [K1122](k1122-end-discards-deferred-corrections.md).

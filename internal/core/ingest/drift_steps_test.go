@@ -80,8 +80,21 @@ func TestSlowEncoderChangesNoDateNearTheLiveEnd(t *testing.T) {
 	}
 }
 
+const overloadErrorMessage = "largest error of a date after an overload"
+
 func TestDeferredCorrectionsAreAddedWithoutALaterCorrection(t *testing.T) {
-	const origin, slowDuration, lagPercent, mediaDuration = 1_000_000, 20_000, 45, 130_000
+	require.LessOrEqual(t, measureErrorAfterOverload(130_000), int64(maxLag), overloadErrorMessage)
+}
+
+func TestKnownIssueEndDiscardsDeferredCorrections(t *testing.T) {
+	knownissue.ExpectFailure(t, "K1122", overloadErrorMessage)
+	require.LessOrEqual(t, measureErrorAfterOverload(70_000), int64(maxLag), overloadErrorMessage)
+}
+
+// measureErrorAfterOverload ends a recording, whose first 20 s were encoded slowly, at mediaDuration. It
+// returns the largest error of a date from 40 s on. Both are in milliseconds.
+func measureErrorAfterOverload(mediaDuration int64) (maxError int64) {
+	const origin, slowDuration, lagPercent = 1_000_000, 20_000, 45
 	getRecordingTime := func(mediaTime int64) int64 { return origin + mediaTime + min(mediaTime, slowDuration)*lagPercent/100 }
 	tracker := anchorTracker{drift: newDriftDetector(false)}
 	tracker.drift.setBacklog(0, origin)
@@ -89,10 +102,13 @@ func TestDeferredCorrectionsAreAddedWithoutALaterCorrection(t *testing.T) {
 		header := protocol.ChunkHeader{Offset: protocol.Offset(mediaTime), Timestamp: time.Duration(mediaTime+1) * time.Millisecond}
 		tracker.observeChunk(header, mediaTime == 0, getRecordingTime(mediaTime))
 	}
+	tracker.correctPendingPause()
 	for mediaTime := int64(2 * slowDuration); mediaTime <= mediaDuration; mediaTime += 500 {
 		covering := tracker.pending[record.CountAnchorsBelow(tracker.pending, protocol.Offset(mediaTime+1))-1]
-		require.InDelta(t, getRecordingTime(mediaTime), covering.ConvertTimestamp(time.Duration(mediaTime+1)*time.Millisecond), maxLag, "media_time=%d", mediaTime)
+		dateError := covering.ConvertTimestamp(time.Duration(mediaTime+1)*time.Millisecond) - getRecordingTime(mediaTime)
+		maxError = max(maxError, dateError, -dateError)
 	}
+	return maxError
 }
 
 const dateMoveMessage = "largest move of a date between two playlist reloads"
