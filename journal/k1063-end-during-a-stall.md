@@ -9,8 +9,9 @@ which is meant for a takeover, whose encoder loses live video meanwhile.
 **Fix.** An end is refused while the session has all its input, and has read or committed some within 130 s. Its probe no longer makes the session
 give up, and a detached session's 120 s count from its last commit. A takeover is unchanged.
 
-**Test.** `TestEndIsRefusedWhileANodeWithoutAQuorumHasDirectInput` and `TestOnlyAnEndWaitsThroughAStallOfAClosedEncodersInput`. No regular test covers
-that the 120 s restart. The tester's script kept every frame in 19 of 20 runs without that restart, and in 13 of 14 with it.
+**Test.** `TestEndIsRefusedWhileANodeWithoutAQuorumHasDirectInput`, `TestOnlyAnEndWaitsThroughAStallOfAClosedEncodersInput` and
+`TestDetachedSessionRestartsItsTimeoutAtEachCommit`, which led to [K1125](k1125-commits-during-a-resend.md). The tester's script kept every frame in 19 of 20 runs without that restart, and in 13 of 14 with it.
 
 **Cost.** An end can be refused for 130 s after the last progress. **Limit.** Input without any commit for 120 s is still given up, and logged, and an end then succeeds. That happened in
 the failed run: the owner reported `no_quorum` throughout. Why those links did not recover is not known.
+`TestKnownIssueEndSucceedsAfterTheOwnerDiscardsAClosedEncodersInput` shows the limit.

@@ -189,9 +189,10 @@ func (s *session) acquireLease() error {
 	}
 	s.hello.State.Attempt = s.hello.Attempt
 	s.hello.State.AdmittedAt = cmp.Or(s.hello.State.AdmittedAt, time.Now().UnixMilli()) // The session now counts as resuming.
-	for _, chunk := range s.unacked {
-		if err := s.connection.Write(chunk); err != nil {
-			return err
+	for _, chunk := range s.unacked { // A resend of more than the window lasts as long as its commits.
+		_ = s.connection.Write(chunk) // updateAckedOffset returns the same error.
+		if _, err := s.updateAckedOffset(); err != nil {
+			return s.releaseCommitted()
 		}
 	}
 	return nil
@@ -199,11 +200,16 @@ func (s *session) acquireLease() error {
 
 // releaseCommitted waits for the takeover, and returns an error once the connection has closed.
 func (s *session) releaseCommitted() error {
-	committed, err := s.connection.WaitForResume()
-	if committed > s.hello.AckedOffset {
+	committed, err := s.updateAckedOffset()
+	s.unacked = slices.DeleteFunc(s.unacked, func(chunk protocol.Chunk) bool { return chunk.End() <= committed })
+	return err
+}
+
+// updateAckedOffset is like releaseCommitted, but leaves unacked unchanged.
+func (s *session) updateAckedOffset() (committed protocol.Offset, err error) {
+	if committed, err = s.connection.WaitForResume(); committed > s.hello.AckedOffset {
 		s.hello.AckedOffset = committed
 		s.progress.recordCommit()
 	}
-	s.unacked = slices.DeleteFunc(s.unacked, func(chunk protocol.Chunk) bool { return chunk.End() <= committed })
-	return err
+	return committed, err
 }
