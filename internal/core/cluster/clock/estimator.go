@@ -21,7 +21,7 @@ type Estimator struct {
 	// reference is the time at readAt. It is the zero value until another clock has confirmed one.
 	reference time.Time
 	readAt    time.Duration
-	// OnUncertainty, if not nil, receives after each round how far the true time may be ahead of GetTime.
+	// OnUncertainty, if not nil, receives after each reading how far the true time may be ahead of GetTime.
 	// That is 0 unless two clocks differ and neither node has a reference.
 	OnUncertainty func(time.Duration)
 }
@@ -48,8 +48,15 @@ func (e *Estimator) requestEstimate(node topology.NodeID) {
 	environment := e.service.env
 	startedAt := environment.Now()
 	env.Call(environment.Router, node, &timeRequest{}, readTimeout, func(_ env.Sender, reply *timeReply, err error) {
-		if err == nil && reply.EstimateMicroseconds != 0 && e.reference.IsZero() && environment.Now()-startedAt <= readTimeout {
+		if err != nil || !e.reference.IsZero() || environment.Now()-startedAt > readTimeout {
+			return
+		}
+		if reply.EstimateMicroseconds != 0 {
 			e.reference, e.readAt = time.UnixMicro(reply.EstimateMicroseconds), environment.Now()
+		}
+		// The node can have its quorum before the next round.
+		if latest := time.UnixMicro(reply.UnixMicroseconds); !e.reference.IsZero() || latest.Sub(e.GetTime()) > maxSkew {
+			e.reportUncertainty(Bounds{Latest: latest})
 		}
 	})
 }

@@ -98,6 +98,15 @@ func TestTwoClocksThatDifferAreUncertainUntilAThirdReturns(t *testing.T) {
 	require.WithinDuration(t, w.WallTime(), estimator.GetTime(), time.Second)
 }
 
+func TestTwoClocksThatDifferAreUncertainBeforeTheNextRound(t *testing.T) {
+	const lag = 30 * time.Minute
+	w, estimator := restartTwoOfThreeSites(t, lag)
+	var uncertainty time.Duration
+	estimator.OnUncertainty = func(reported time.Duration) { uncertainty = reported }
+	w.RunFor(6 * world.DefaultLatency) // A heartbeat and a request take a round trip each.
+	require.InDelta(t, lag.Seconds(), uncertainty.Seconds(), 2)
+}
+
 func TestKnownIssueWrongClockDatesChunksAfterARestartOfTwoSites(t *testing.T) {
 	knownissue.ExpectFailure(t, "K1057", "Max difference between")
 	w, estimator := restartTwoOfThreeSites(t, 30*time.Minute)
