@@ -55,6 +55,9 @@ func TestNodeExportsEveryMetricOfTheAlertsAndDocs(t *testing.T) {
 		return cluster.sumMetric(cluster.Nodes[:1], "baton_third_copy_lag_seconds_count") > 0
 	})
 	requireDocumentedMetrics()
+	for _, name := range []string{"baton_takeover_seconds_count", "baton_ack_latency_seconds_count", "baton_publish_refusals_total"} {
+		assert.Positive(t, cluster.sumMetric(cluster.Nodes, name), name)
+	}
 
 	_, exposition := cluster.sendRequest(cluster.Nodes[0], http.MethodGet, "/metrics")
 	require.NotRegexp(t, `="(news|\w+/1)"`, string(exposition), "a label names a stream or a node")

@@ -12,3 +12,4 @@ caller's next write: none of 24 callers exited with 0 and a missing frame.
 
 **Test.** `TestFramesSentBeforeTheEncoderReadsTheDrainErrorAreStored`. **Cost:** an encoder that ignores the error, or is silent, extends
 a drain by 2 s. What it sends after that is lost, as is what its own close discards.
+One that reconnects before it closes the old connection waits for those 2 s too: 2.3 s instead of 0.2 s.

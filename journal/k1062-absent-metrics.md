@@ -7,4 +7,4 @@
 **Fix.** The three latency histograms are registered at the start. `baton_publish_refusals_total` starts at 0 for the codes of a
 publisher, and `baton_direct_closed_connections_total` for `ok`.
 
-**Test.** `TestNodeExportsEveryMetricOfTheAlertsAndDocs` now checks before any event too. **Cost:** about 90 series on an idle node.
+**Test.** `TestNodeExportsEveryMetricOfTheAlertsAndDocs` now checks before any event too, and that events raise these metrics. **Cost:** about 90 series on an idle node.
