@@ -189,7 +189,8 @@ func (s *session) acquireLease() error {
 	}
 	s.hello.State.Attempt = s.hello.Attempt
 	s.hello.State.AdmittedAt = cmp.Or(s.hello.State.AdmittedAt, time.Now().UnixMilli()) // The session now counts as resuming.
-	for _, chunk := range s.unacked { // A resend of more than the window lasts as long as its commits.
+	// A resend of more than the window lasts as long as its commits.
+	for _, chunk := range s.unacked {
 		_ = s.connection.Write(chunk) // updateAckedOffset returns the same error.
 		if _, err := s.updateAckedOffset(); err != nil {
 			return s.releaseCommitted()

@@ -127,7 +127,9 @@ func TestDetachedSessionRestartsItsTimeoutAtEachCommit(t *testing.T) {
 			time.Sleep(5 * time.Second)
 			c.isolateOwner()
 			time.Sleep(reconnectWindow * 2 / 3)
-			c.loop.Run(func() { assert.Equal(t, 1, c.config.Monitor.CountSessions(), "sessions with input, chunkCount=%d", chunkCount) })
+			c.loop.Run(func() {
+				assert.Equal(t, 1, c.config.Monitor.CountSessions(), "sessions with input, chunkCount=%d", chunkCount)
+			})
 			c.reconnectOwner(0)
 			require.Equal(t, expectedEnd, c.endStream())
 		})
