@@ -7,4 +7,4 @@
 
 **No fix was tried.** Other nodes would have to read each of its copies for every count. Its first start after the upgrade finds the loss, and the segments were then repaired.
 
-**Test.** There is none, because the simulator runs only the current audit.
+**Test.** `k1110_lost_chunk_file_during_upgrade.py` in `TestKnownIssueScripts`, with 42c205a. The simulator runs only the current audit.
