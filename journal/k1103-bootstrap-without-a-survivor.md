@@ -8,6 +8,8 @@ epoch 1. Repair later took the survivor's lost segments, which had the same IDs 
 **Fix.** Until a bootstrapped node has caught up in all its groups, it sets the minimum before its first takeover. Refusing publishers until then was rejected: it would
 stop a shard that has a quorum.
 
+A survivor that returns before that takeover is [K1130](k1130-survivor-before-the-first-publisher.md).
+
 **Tests.** `TestBootstrapWithoutASurvivorSkipsTheLostEpochs`, `TestNewClusterKeepsLowEpochsWhileANodeCatchesUp`.
 
 **Cost.** A new cluster that gets a publisher before that node is ready has epochs of 13 digits.

@@ -10,6 +10,21 @@ func (s *Service) ExcludeUnknownEpochs() {
 		return
 	}
 	s.hasCheckedBootstrap = true
+	s.excludeUnconfirmedEpochs()
+}
+
+// excludeEarlierEpochs follows a sign that the cluster is older than this store: a later map, or an unknown
+// incarnation of this node. A group that it has already joined as a new one votes nevertheless.
+func (s *Service) excludeEarlierEpochs() {
+	hasRegistered := func(shard localShard) bool {
+		return shard.current != nil && shard.current.Generation == 1 && shard.current.Incarnations[shard.current.selfIndex] > 0
+	}
+	if slices.ContainsFunc(s.shards, hasRegistered) {
+		s.excludeUnconfirmedEpochs()
+	}
+}
+
+func (s *Service) excludeUnconfirmedEpochs() {
 	isUnconfirmed := func(shard localShard) bool {
 		return shard.current != nil && shard.current.Generation == 1 && !shard.current.HasHistory
 	}

@@ -24,6 +24,7 @@ func (s *Service) startCatchUp(self *member) {
 		peer.setReport(received, boot)
 		highest = max(highest, received.Incarnations[self.selfIndex]) // L5: learn the highest incarnation.
 		if highest > 0 && self.Incarnations[self.selfIndex] == 0 {
+			s.excludeEarlierEpochs()
 			s.revokeBootstrap()
 		}
 	}

@@ -133,6 +133,8 @@ func (s *Service) mergeLostNodes(chosen *topology.Map, added []topology.NodeID) 
 func (s *Service) mergeMap(chosen *topology.Map, declaredLost []topology.NodeID) bool {
 	if chosen.Version <= s.chosenMap.Version {
 		chosen = s.chosenMap
+	} else {
+		s.excludeEarlierEpochs()
 	}
 	if declaredLost = s.mergeLostNodes(chosen, declaredLost); chosen == s.chosenMap && slices.Equal(declaredLost, s.declaredLost) {
 		return false

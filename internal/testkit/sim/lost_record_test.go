@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/covey-live/baton/internal/core/cluster/topology"
 	"github.com/covey-live/baton/internal/core/engine"
 	"github.com/covey-live/baton/internal/testkit/knownissue"
 	"github.com/covey-live/baton/internal/testkit/sim/world"
@@ -27,20 +28,26 @@ func TestTakeoverAfterAnAcceptedLossSkipsTheLostEpochs(t *testing.T) {
 	require.Greater(t, int(state.stream.GetRecord().Sealed[1].ID.Epoch), 1<<30)
 }
 
+// bootstrapWithoutASurvivor returns a cluster in which only the erased acceptors of the stream run.
+func bootstrapWithoutASurvivor() (*scriptState, []topology.NodeID) {
+	state := newScriptState(ClusterConfig{Seed: 1, Map: world.NewMap(4, 1, 16), Options: engine.DefaultOptions()})
+	acceptors := state.Nodes[0].Env.Topology.Map().GetAcceptors(state.stream.Name)
+	for _, node := range state.Nodes {
+		node.Crash()
+	}
+	for _, id := range acceptors {
+		node := state.GetNode(id)
+		node.Disk.Wipe()
+		node.CanBootstrap = true
+		node.Start()
+	}
+	state.RunFor(10 * time.Second)
+	return state, acceptors
+}
+
 func TestBootstrapWithoutASurvivorSkipsTheLostEpochs(t *testing.T) {
 	for _, restartsAgain := range []bool{false, true} {
-		state := newScriptState(ClusterConfig{Seed: 1, Map: world.NewMap(4, 1, 16), Options: engine.DefaultOptions()})
-		acceptors := state.Nodes[0].Env.Topology.Map().GetAcceptors(state.stream.Name)
-		for _, node := range state.Nodes {
-			node.Crash()
-		}
-		for _, id := range acceptors {
-			node := state.GetNode(id)
-			node.Disk.Wipe()
-			node.CanBootstrap = true
-			node.Start()
-		}
-		state.RunFor(10 * time.Second)
+		state, acceptors := bootstrapWithoutASurvivor()
 		if restartsAgain {
 			state.GetNode(acceptors[0]).Restart()
 			state.RunFor(10 * time.Second)
@@ -48,6 +55,43 @@ func TestBootstrapWithoutASurvivorSkipsTheLostEpochs(t *testing.T) {
 		state.continueScript("connect " + state.GetNode(acceptors[0]).Site + " => resumed=0")
 		require.Greater(t, int(state.stream.GetRecord().Open.ID.Epoch), 1<<30)
 	}
+}
+
+func TestSurvivorThatPrecedesThePublisherSkipsTheLostEpochs(t *testing.T) {
+	for _, restartsAgain := range []bool{false, true} {
+		state, acceptors := bootstrapWithoutASurvivor()
+		for _, node := range state.Nodes {
+			if !node.IsRunning() {
+				node.Start()
+			} else if restartsAgain {
+				node.Restart()
+			}
+		}
+		state.RunFor(10 * time.Second)
+		state.continueScript("connect " + state.GetNode(acceptors[0]).Site + " => resumed=0")
+		require.Greater(t, int(state.stream.GetRecord().Open.ID.Epoch), 1<<30)
+	}
+}
+
+func TestLaterMapOfASurvivorSkipsTheLostEpochs(t *testing.T) {
+	state, acceptors := bootstrapWithoutASurvivor()
+	node := state.GetNode(acceptors[0])
+	later, leases := *node.InitialMap, state.GetEngine(node).Lease
+	later.Version++
+	node.Run(func() { leases.PublishMap(&later) })
+	state.RunFor(time.Second)
+	require.Greater(t, int(leases.GetMinEpoch()), 1<<30)
+}
+
+func TestStaleBootstrapFileKeepsLowEpochs(t *testing.T) {
+	state := newScriptState(ClusterConfig{Seed: 1, Map: world.NewMap(4, 1, 16), Options: engine.DefaultOptions()})
+	node := state.Nodes[0]
+	node.Crash()
+	node.Disk.Wipe()
+	node.CanBootstrap = true
+	node.Start()
+	state.continueScript("run 10s\nconnect a => resumed=0")
+	require.Less(t, int(state.stream.GetRecord().Open.ID.Epoch), 10)
 }
 
 func TestNewClusterKeepsLowEpochsWhileANodeCatchesUp(t *testing.T) {
