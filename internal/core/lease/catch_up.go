@@ -61,6 +61,9 @@ func (s *Service) startRegistration(self *member, incarnation uint64) {
 	registration := s.startTransfer(self.group, false)
 	self.catchUp, self.Incarnations[self.selfIndex] = registration, incarnation
 	registration.incarnation, self.BaseBoot = incarnation, 0
+	if self.Generation == 1 && incarnation == 1 && s.chosenMap.Version > 1 { // The later map preceded this registration.
+		s.excludeEarlierEpochs()
+	}
 	if s.local.IsUnregistered {
 		s.local.IsUnregistered = false
 		s.saveMap()

@@ -76,11 +76,35 @@ func TestSurvivorThatPrecedesThePublisherSkipsTheLostEpochs(t *testing.T) {
 func TestLaterMapOfASurvivorSkipsTheLostEpochs(t *testing.T) {
 	state, acceptors := bootstrapWithoutASurvivor()
 	node := state.GetNode(acceptors[0])
-	later, leases := *node.InitialMap, state.GetEngine(node).Lease
-	later.Version++
-	node.Run(func() { leases.PublishMap(&later) })
+	state.publishLaterMap(node)
 	state.RunFor(time.Second)
-	require.Greater(t, int(leases.GetMinEpoch()), 1<<30)
+	require.Greater(t, int(state.GetEngine(node).Lease.GetMinEpoch()), 1<<30)
+}
+
+func TestLaterMapBeforeTheFirstRegistrationSkipsTheLostEpochs(t *testing.T) {
+	state, acceptors := bootstrapWithoutASurvivor()
+	for _, id := range acceptors {
+		node := state.GetNode(id)
+		node.Crash()
+		node.Disk.Wipe()
+	}
+	for _, id := range acceptors {
+		state.bootstrapWithLaterMap(state.GetNode(id))
+	}
+	state.RunFor(10 * time.Second)
+	require.Greater(t, int(state.GetEngine(state.GetNode(acceptors[0])).Lease.GetMinEpoch()), 1<<30)
+}
+
+func (s *scriptState) bootstrapWithLaterMap(node *world.Node) {
+	node.CanBootstrap = true
+	node.Start()
+	s.publishLaterMap(node)
+}
+
+func (s *scriptState) publishLaterMap(node *world.Node) {
+	later := *node.InitialMap
+	later.Version++
+	node.Run(func() { s.GetEngine(node).Lease.PublishMap(&later) })
 }
 
 func TestStaleBootstrapFileKeepsLowEpochs(t *testing.T) {
@@ -88,8 +112,7 @@ func TestStaleBootstrapFileKeepsLowEpochs(t *testing.T) {
 	node := state.Nodes[0]
 	node.Crash()
 	node.Disk.Wipe()
-	node.CanBootstrap = true
-	node.Start()
+	state.bootstrapWithLaterMap(node)
 	state.continueScript("run 10s\nconnect a => resumed=0")
 	require.Less(t, int(state.stream.GetRecord().Open.ID.Epoch), 10)
 }
