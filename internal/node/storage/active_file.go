@@ -10,10 +10,10 @@ import (
 )
 
 // A file is preallocated in steps of its own length, within these bounds: little for an idle node,
-// and twenty system calls a second at 150 MB/s.
+// and ten system calls a second at 150 MB/s.
 const (
 	minPreallocationBytes = 256 << 10
-	maxPreallocationBytes = 8 << 20
+	maxPreallocationBytes = 16 << 20
 )
 
 // activeFile is the chunk file that receives appends.
