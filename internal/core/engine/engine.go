@@ -72,15 +72,16 @@ func New(env *env.Env, chunks env.ChunkStore, registers env.RegisterStore, optio
 	e.Ingest = ingest.NewService(env, leases, e.Peers, e.Flow, e.Replica, options.Ingest)
 	e.Standby = standby.NewService(env, standby.Dependencies{Peers: e.Peers, GetSpareCapacity: e.Flow.GetSpareCapacity, GetAcceptors: leases.GetAcceptors, CountCommits: e.Ingest.CountCommits})
 	e.Egress = read.NewService(env, read.Dependencies{
-		GetTime:          func() time.Time { return e.Time.GetTime() },
-		Chunks:           chunks,
-		Lease:            leases,
-		Peers:            e.Peers,
-		Replica:          e.Replica,
-		Flow:             e.Flow,
-		Archive:          options.Archive,
-		ResolveRecord:    e.Ingest.ResolveRecord,
-		ListOwnedStreams: e.Ingest.ListOwnedStreams,
+		GetTime:             func() time.Time { return e.Time.GetTime() },
+		Chunks:              chunks,
+		Lease:               leases,
+		Peers:               e.Peers,
+		Replica:             e.Replica,
+		Flow:                e.Flow,
+		Archive:             options.Archive,
+		ResolveRecord:       e.Ingest.ResolveRecord,
+		ListOwnedStreams:    e.Ingest.ListOwnedStreams,
+		ListTakeoverStreams: e.Ingest.ListTakeoverStreams,
 	})
 	e.Peers.GetFenceGeneration = e.Replica.GetFenceGeneration
 	e.Replica.HasReaders = e.Egress.HasLiveReaders

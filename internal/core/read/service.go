@@ -88,8 +88,8 @@ type Dependencies struct {
 	Archive Archive
 	// ResolveRecord returns the latest chosen record, or the zero value if there is none.
 	ResolveRecord func(stream string, done func(record.Record, error))
-	// ListOwnedStreams returns the streams that this node owns or is taking over, in any order. A name may repeat.
-	ListOwnedStreams func() []protocol.LiveStream
+	// ListOwnedStreams and ListTakeoverStreams return the streams that this node owns, or is taking over, in any order.
+	ListOwnedStreams, ListTakeoverStreams func() []protocol.LiveStream
 }
 
 // Service serves the readers of one node, and the reads that other nodes direct to it.

@@ -25,8 +25,24 @@ func TestLiveListHasAStreamWhoseTakeoverIsNotChosenYet(t *testing.T) {
 	require.EqualValues(t, segmentBytes, streams[0].CommittedOffset)
 }
 
+func TestLiveListOmitsAStreamThatEndedDuringAStalledTakeover(t *testing.T) {
+	c := startStalledHandoff(t, "*lease.acceptRequest")
+	c.Network.Filter = func(packet world.Packet) world.Action {
+		if packet.From.Node == c.Nodes[1].ID && hasType(packet, "*lease.acceptRequest") {
+			return world.Drop
+		}
+		return world.Deliver
+	}
+	c.runOperation(func(e *engine.Engine, done func(error)) { e.Ingest.EndStream(stream, 0, done) })
+	require.Empty(t, c.listLiveStreams())
+}
+
 // listDuringHandoff returns the live streams while a takeover waits for its messages of heldType.
 func listDuringHandoff(t *testing.T, heldType string) []protocol.LiveStream {
+	return startStalledHandoff(t, heldType).listLiveStreams()
+}
+
+func startStalledHandoff(t *testing.T, heldType string) *testCluster {
 	c := newCluster(t)
 	c.openSegment(record.SessionAttributes{})
 	c.filterPackets(world.Hold, func(packet world.Packet) bool { return hasType(packet, heldType) })
@@ -36,6 +52,10 @@ func listDuringHandoff(t *testing.T, heldType string) []protocol.LiveStream {
 	c.waitUntil(func() bool { return len(c.Network.Held) > 0 })
 	c.Nodes[0].Run(func() { c.owner.Write(protocol.NewChunk(segmentBytes, []byte("late"))) })
 	c.RunFor(300 * time.Millisecond) // The old owner learns of the fence.
+	return c
+}
+
+func (c *testCluster) listLiveStreams() []protocol.LiveStream {
 	list, _ := awaitResult(c, func(e *engine.Engine, done func(protocol.StreamList, error)) {
 		e.Egress.ListLiveStreams(read.ListQuery{MaxCount: 1}, func(list protocol.StreamList) { done(list, nil) })
 	})

@@ -1,0 +1,11 @@
+# K1106: the live list had an ended stream while a takeover was stalled
+
+**Found by** an independent tester (a model), in a recorded history: for over 5 s after the end. It is a regression of [K42](k42-counts-and-live-list.md)'s fix.
+
+**Cause.** A node listed the stream that it was taking over from the record that it had read before, and the listing node did not check that entry.
+
+**Fix.** Such a stream is a candidate, like one that a fenced replica reports, so the listing node reads its record.
+
+**Test.** `TestLiveListOmitsAStreamThatEndedDuringAStalledTakeover`.
+
+**Cost.** A read of a record for each stream of a page that is in a takeover. A listing node of an earlier release omits those streams, as that release does.
