@@ -8,4 +8,7 @@
 
 **Test.** `TestLiveListOmitsAStreamThatEndedDuringAStalledTakeover`.
 
-**Cost.** A read of a record for each stream of a page that is in a takeover. A listing node of an earlier release omits those streams, as that release does.
+**Cost.** A read of a record for each stream that is in a takeover and may be on the page. A listing node of an earlier release omits those streams, as that release does.
+
+**Open.** A node that cannot read the record keeps the entry, as [K940](k940-live-list-during-a-segment-roll.md) requires. With a slow disk and a partial partition, its reply
+took 8 s in a second tester's runs (a model). `TestKnownIssueNodeThatCannotReadTheRecordListsAnEndedStream`.

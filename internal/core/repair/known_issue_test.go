@@ -26,15 +26,23 @@ func TestLiveListHasAStreamWhoseTakeoverIsNotChosenYet(t *testing.T) {
 }
 
 func TestLiveListOmitsAStreamThatEndedDuringAStalledTakeover(t *testing.T) {
-	c := startStalledHandoff(t, "*lease.acceptRequest")
-	c.Network.Filter = func(packet world.Packet) world.Action {
-		if packet.From.Node == c.Nodes[1].ID && hasType(packet, "*lease.acceptRequest") {
-			return world.Drop
-		}
-		return world.Deliver
-	}
-	c.runOperation(func(e *engine.Engine, done func(error)) { e.Ingest.EndStream(stream, 0, done) })
+	require.Empty(t, endDuringStalledHandoff(t).listLiveStreams())
+}
+
+func TestKnownIssueNodeThatCannotReadTheRecordListsAnEndedStream(t *testing.T) {
+	knownissue.ExpectFailure(t, "K1106", "Should be empty")
+	c := endDuringStalledHandoff(t)
+	c.filterPackets(world.Drop, func(packet world.Packet) bool { return hasType(packet, "*lease.roundReply") })
 	require.Empty(t, c.listLiveStreams())
+}
+
+func endDuringStalledHandoff(t *testing.T) *testCluster {
+	c := startStalledHandoff(t, "*lease.acceptRequest")
+	c.filterPackets(world.Drop, func(packet world.Packet) bool {
+		return packet.From.Node == c.Nodes[1].ID && hasType(packet, "*lease.acceptRequest")
+	})
+	c.runOperation(func(e *engine.Engine, done func(error)) { e.Ingest.EndStream(stream, 0, done) })
+	return c
 }
 
 // listDuringHandoff returns the live streams while a takeover waits for its messages of heldType.
