@@ -490,6 +490,22 @@ func TestShortDelayOfTheInputShiftsNoSealedDate(t *testing.T) {
 	}
 }
 
+func TestCatchUpAfterAnOfflineSleepKeepsItsCorrection(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := startDateSimulation(t, sourceAgent, 1)
+		s.runFor(5 * time.Second)
+		s.uplink.speed, s.isAsleep = 0, true
+		s.runFor(20 * time.Second)
+		s.input.speed, s.isAsleep = 0, false
+		s.runFor(1800 * time.Millisecond)
+		s.input.speed = 1.2
+		s.runFor(12 * time.Second)
+		s.interruptUplink(2 * time.Second)
+		s.clearBacklog()
+		require.Less(t, s.measureDateError(), 3*time.Second)
+	})
+}
+
 func TestKnownIssueSealedSegmentKeepsTheDelayOfItsInput(t *testing.T) {
 	knownissue.ExpectFailure(t, "K803", dateErrorMessage)
 	require.Less(t, measureSealedDateError(t, 2*time.Minute), 2*time.Second, dateErrorMessage)

@@ -1,8 +1,8 @@
-# K4: last copies waited while repair was idle
+# K4: last copies waited while repair was idle (partly fixed)
 
 Found by a review of the project (by a model).
 
-**Symptom.** A segment had one copy for 7 min 40 s. In `workloads/repair-tail.yaml`, the count stayed above 0 for 70 s after all
+**Symptom.** A third copy lagged for 7 min 40 s. In `workloads/repair-tail.yaml`, the count stayed above 0 for 70 s after all
 processes restarted.
 
 **Cause.** A last copy waited for six things: the routine inspection after a degraded seal, the inspection that a scan requests,
@@ -19,3 +19,7 @@ In one run of that workload, the count was then 0 within 11 s of the restart, an
 
 **Cost.** One batched audit per degraded seal. With two replicas down for over 10 s, their segments are copied once even if they
 return.
+
+**Open.** Repair leaves a third copy to a closed writer that still feeds it, however slowly. With the owner's uplink full, that took 6 minutes in the simulator,
+and over 137 s on real nodes (an independent tester, a model). Without that rule it takes 100 s, but repair fetches bytes that the writer sends too, which
+`TestRepairDoesNotFetchWhatAClosedWriterStillSends` forbids. A writer that gives its copy up after a minute was not built. `TestKnownIssueThirdCopyWaitsForItsOwnersFullUplink`.

@@ -1,4 +1,4 @@
-# K466: what an independent checker still flags
+# K466: what an independent checker flagged
 
 **Found by** a developer (a model), with the checker that an independent tester wrote from the documents of 39bfb1f. After K460 to K464,
 19 runs of its five uneven scenarios had no wrong or missing date, and no wrong clip. These flags remain.

@@ -1,4 +1,4 @@
-# K920: a slightly slow SRT link is taken for a slow clock
+# K920: a slightly slow SRT link was taken for a slow clock
 
 **Found by** an independent tester (a model), as another instance of [K803](k803-sealed-segment-keeps-a-delay.md). With 96% of the bitrate,
 dates were 4.8 s late after 110 s through an agent, and 3.2 s directly. 39bfb1f dated both correctly.
