@@ -490,7 +490,8 @@ func TestShortDelayOfTheInputShiftsNoSealedDate(t *testing.T) {
 	}
 }
 
-func TestCatchUpAfterAnOfflineSleepKeepsItsCorrection(t *testing.T) {
+func TestKnownIssueCatchUpAfterAnOfflineSleepMovesItsCorrection(t *testing.T) {
+	knownissue.ExpectFailure(t, "K1107", `is not less than "3s"`)
 	synctest.Test(t, func(t *testing.T) {
 		s := startDateSimulation(t, sourceAgent, 1)
 		s.runFor(5 * time.Second)

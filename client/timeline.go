@@ -69,10 +69,6 @@ func (t *timeline) addChunk(header protocol.ChunkHeader, writtenAt time.Time, ac
 		return
 	}
 	for last := len(t.marks) - 1; last >= 0 && t.marks[last].followsPause && !t.marks[last].previousOrigin.IsZero() && t.origin.Sub(origin) > catchUpTolerance; last-- {
-		if mark := &t.marks[last]; origin.Sub(mark.previousOrigin)-t.blockedDuration > minHiddenPause { // The pause was only shorter.
-			mark.writtenAt, t.origin = mark.writtenAt.Add(origin.Sub(t.origin)), origin
-			break
-		}
 		t.origin, t.marks = t.marks[last].previousOrigin, t.marks[:last]
 	}
 	lag := origin.Sub(t.origin)
