@@ -9,6 +9,7 @@ import (
 
 	"github.com/covey-live/baton/internal/core/engine"
 	"github.com/covey-live/baton/internal/core/lease"
+	"github.com/covey-live/baton/internal/testkit/knownissue"
 	"github.com/covey-live/baton/internal/testkit/sim/world"
 	"github.com/covey-live/baton/protocol"
 )
@@ -29,6 +30,15 @@ func TestRetriedTakeoverSendsOneResumption(t *testing.T) {
 
 // After a write-back, the highest record is not the retry's own proposal, so the log keeps the early data.
 func TestRetriedTakeoverAfterAWriteBackReportsItsResumeOffset(t *testing.T) {
+	retryAfterAWriteBack(t, true)
+}
+
+func TestKnownIssueResumedEventKeepsTheEpochOfAnEarlierProposal(t *testing.T) {
+	knownissue.ExpectFailure(t, "K466", "offset of the resumed event")
+	retryAfterAWriteBack(t, false)
+}
+
+func retryAfterAWriteBack(t *testing.T, hasEarlyData bool) {
 	c := newCluster(t, 3, true)
 	resumedOffsets := map[protocol.Epoch]protocol.Offset{}
 	c.answerEvent = func(event protocol.Event) (time.Duration, error) {
@@ -50,8 +60,10 @@ func TestRetriedTakeoverAfterAWriteBackReportsItsResumeOffset(t *testing.T) {
 		return world.Deliver
 	}
 	encoder.connect(proposer)
-	encoder.earlyEnd = 200
-	proposer.Run(func() { encoder.owner.Write(protocol.NewChunk(100, make([]byte, 100))) })
+	if hasEarlyData {
+		encoder.earlyEnd = 200
+		proposer.Run(func() { encoder.owner.Write(protocol.NewChunk(100, make([]byte, 100))) })
+	}
 	c.waitUntil(func() bool { return hasProposed })
 	c.RunFor(200 * time.Millisecond)
 	c.runOperation(func(e *engine.Engine, done func(error)) {
@@ -64,8 +76,8 @@ func TestRetriedTakeoverAfterAWriteBackReportsItsResumeOffset(t *testing.T) {
 	c.Network.Filter = nil
 	c.waitUntil(func() bool { return encoder.ackedAt != 0 })
 	c.RunFor(10 * time.Second)
-	require.Equal(t, protocol.Offset(200), encoder.resumeOffset)
-	require.Equal(t, encoder.resumeOffset, resumedOffsets[encoder.hello.State.Epoch])
+	require.Equal(t, max(encoder.earlyEnd, 100), encoder.resumeOffset)
+	require.Equal(t, encoder.resumeOffset, resumedOffsets[encoder.hello.State.Epoch], "offset of the resumed event with the epoch of the Resume")
 }
 
 // runRetriedTakeover returns the offset of each event, and requires one for the Resume.
