@@ -45,11 +45,8 @@ On 20 cores, beside other jobs, ac7d09a collapsed in three of three runs, alread
 | Lease rounds are retransmitted, time out and are retried once queues exceed 1 s | With only the first fix: 950,000 retransmissions, 188,000 timeouts, and no recovery at all | The delay of the peers' pongs extends the timeouts between nodes (`Env.ReplyMargin`). |
 | A new session repeats its Prepare every 200 ms to keep its precedence | From the code; not measured alone | It does so only if an earlier session can reconnect. |
 
-**Result:** ten of ten runs on 20 cores recover, with every resume within 2 s ([figures](../docs/benchmarks.md#recovery-from-overload)).
-The p99 ack delay is 1.2 to 4.0 s against 1.4 to 2.3 at 42c205a, so **"no worse than 42c205a" is missed** for that figure. It rises with the
-number of new sessions that saturated nodes refuse as `overloaded`. Beside other jobs, and before the third fix, runs recovered with a p99 of 12 s or more.
-Three runs of a later commit on another machine recovered too, but with a p99 of 5 to 14 s and resumes of up to 12 s.
-On a third, which withheld CPU time, the commit of the ten runs had 29 s and the later one 5 s, so the host decides that difference.
+**Result:** every run on 20 cores recovers, but **the 2 s and "no worse than 42c205a" are missed** ([current figures](../docs/benchmarks.md#recovery-from-overload),
+[all runs](#runs-on-20-cores)). Beside other jobs, and before the third fix, runs recovered with a p99 of 12 s or more.
 
 **Rejected:** no standby connections (still collapsed); no admission control (2.3 s in one run); batches three times as long
 (1.5 and 1.9 s, but twice the steady ack delay on a busy host).
@@ -66,4 +63,22 @@ the same number of messages within 2%. The largest additions protect data, and s
 CPU time. Reads of chunks take another 0.7%, probably for the scrubber, which now reads open segments. Audits of copies rose from 3,900 to 10,600, and the share of socket writes by 1 point.
 That explains only part of the 9% fewer streams per core; the rest is spread thinly, and nothing was changed.
 
-Three further pairs on 20 cores had a p99 of 3.4 to 7.9 s against 1.3 to 2.1 at 42c205a. Nodes refused 500 to 3,300 sessions as `overloaded`, and the p99 was highest in the run with most refusals.
+## Runs on 20 cores
+
+Times are in seconds. Each row had a machine to itself, and the figures of 42c205a are from the same comparison. No run had a violation.
+All runs but five of 42c205a are invalid for harness lag.
+
+| Commit | Moved streams' p99 | Longest resume | Longest read lag | 42c205a: p99; longest resume |
+|---|---|---|---|---|
+| dc0da4f, ten runs | 1.2 to 4.0, median 2.4 | 0.9 to 2.0 | 0.8 to 1.6 | 1.4 to 2.3; 1.8 to 2.6 |
+| A later commit, on another machine | 14.0, 5.4, 6.4 | 12.2, 7.2, 6.4 | 5.4, 5.2, 5.2 | |
+| Those two, on a host that withheld CPU time | 29.5, 5.3 | 26.0, 3.8 | 7.3, 1.6 | |
+| f791ec6 | 2.5, 5.5, 5.3 | 1.8, 4.6, 3.4 | 1.3, 2.2, 1.6 | |
+| 4382c7f | 7.9, 3.4, 3.4 | 7.2, 2.2, 2.7 | 4.3, 1.5, 1.6 | 1.3 to 2.1; 2.2 to 2.6 |
+| 782e1b4, ten runs | 2.7 to 16.6, median 4.8 | 1.8 to 17.9 | 0.9 to 9.7 | 16.8, 1.1, 1.3; 20.6, 1.3, 1.7 |
+
+Only dc0da4f kept every resume within 2 s. The host matters, as the third row shows, but it is not the whole cause: two runs of 782e1b4 had resumes of 10 and 12 s while
+the host withheld almost no CPU time. Whether that commit is slower than dc0da4f on an equal host was not measured.
+
+The p99 mostly rises with the number of sessions that saturated nodes refuse as `overloaded`: 500 to 3,300 at 4382c7f, and 900 to 4,400 in nine runs of 782e1b4.
+The remaining run had 11.2 s with only 137 refusals.

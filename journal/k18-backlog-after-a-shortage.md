@@ -24,6 +24,20 @@ Links without BBR get no window, and were not measured again.
 
 **Cost:** For 10 s after an overflow, a link yields to other traffic as a loss-based one does.
 
+## Before and after the fix
+
+Each fault lasts 5 s. Eight workloads ran at once on a machine of their own, and the versions alternated.
+
+| Fault | Figure | ac7d09a | 3aa5fda |
+|---|---|---|---|
+| The link cut, twelve runs | Unacked MB 30 s later | 7 to 83 | 2 to 16 |
+| | The same 42 s later; three runs of ac7d09a ended sooner | 3 to 41 | 2 to 9 |
+| 30 busy loops on the nodes' core, which is about 80% full | Seconds to no backlog, sampled every 6 | 3 to 21 | 3 to 9 |
+| A pause of those nodes | The same | 15, 33 | 15, 15, 15 |
+
+At e8c717c, the last two faults cleared within 21 s in two rounds. In a third, and in one further round of ac7d09a, the nodes filled their core and fell behind before any fault.
+At dc0da4f, 100 streams on packets with CUBIC and 0.5% backbone loss, beside two other workloads, had a worst ack delay of 785, 872 and 788 ms, and a worst read lag of 1,374, 1,000 and 795 ms.
+
 ## Why the 30 s are still missed
 
 Traces of six runs on a busy host counted the bytes of each link by kind. The cut leaves about 50 MB unacked, and each needs two more copies. The five links
