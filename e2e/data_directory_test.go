@@ -27,8 +27,8 @@ func TestNodeRefusesTheDataDirectoryOfAnotherCluster(t *testing.T) {
 
 	markers, err := filepath.Glob(filepath.Join(node.DataDirectory, config.ClusterMarkerPrefix+"*"))
 	require.NoError(t, err)
-	require.NoError(t, os.Remove(markers[0])) // Earlier releases write none.
-	startBaton(t, node.Command[1:]...).requireFailure("belongs to another cluster: its map")
+	require.NoError(t, os.Remove(markers[0])) // The first two releases write none.
+	startBaton(t, node.Command[1:]...).requireFailure("has data but no cluster ID")
 }
 
 func TestNodeStartsWithACorruptRegisterTable(t *testing.T) {

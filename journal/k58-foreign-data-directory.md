@@ -16,10 +16,12 @@ A second tester broke the first version in two ways:
   unused, and the directory's last start follows the ID's creation.
 - K241: `baton init` replaced a missing `cluster-id` by a derived one, and no node started again. It now restores the nodes' copy.
 
-**Limit.** Two clusters that were both created by earlier releases, with the same names and addresses, cannot be told apart on a
-disk that this release has never opened: those releases stored nothing else.
+**Final fix.** Two clusters of the first two releases, with the same names and addresses, cannot be told apart on a disk without a
+marker: those releases stored nothing else. Each heuristic (the stored map's addresses, the bootstrap file, the time of the last start)
+accepted some foreign disk, so all are deleted. A used directory without a marker is refused, and the error ends with the `touch` command that
+adopts it. A subcommand would do no more than that. "Used" includes the stores' directories, since a copy may omit empty files. A start
+no longer rewrites an existing marker, because root may have created it.
 
-**Tests.** `TestNodeRefusesTheDataDirectoryOfAnotherCluster`, `TestReinstalledClusterRefusesTheEarlierDataDirectory`,
-`TestClusterWithoutAnIDFileIsIdentifiedAcrossCARotations`, `TestClusterIDIsNeverReplaced`. **Cost:** one more file to keep.
-
-`TestKnownIssueUnmarkedDirectoryOfAClusterWithTheSameAddressesIsAccepted` shows what remains.
+**Tests.** `TestNodeRefusesTheDataDirectoryOfAnotherCluster`, `TestUsedDirectoryWithoutAMarkerIsRefusedUntilItIsAdopted`,
+`TestReinstalledClusterRefusesTheEarlierDataDirectory`, `TestClusterWithoutAnIDFileIsIdentifiedAcrossCARotations`, `TestClusterIDIsNeverReplaced`.
+**Cost:** one more file to keep, and one command per node for a disk of the first two releases.

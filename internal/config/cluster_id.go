@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"os"
 	"path/filepath"
 	"regexp"
 	"strings"
@@ -62,6 +63,20 @@ func ReadClusterID(directory string) (clusterID ClusterID, err error) {
 		return ClusterID{}, fmt.Errorf("%s is malformed, expected %d hexadecimal digits and an optional time", path, 2*ClusterIDBytes)
 	}
 	return clusterID, nil
+}
+
+// ListClusterMarkers returns the cluster IDs with which dataDirectory is marked. It need not exist.
+func ListClusterMarkers(dataDirectory string) (clusterIDs []string, err error) {
+	entries, err := os.ReadDir(dataDirectory)
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return nil, fmt.Errorf("read data_directory: %w", err)
+	}
+	for _, entry := range entries {
+		if id, hasPrefix := strings.CutPrefix(entry.Name(), ClusterMarkerPrefix); hasPrefix && IsClusterID(id) {
+			clusterIDs = append(clusterIDs, id)
+		}
+	}
+	return clusterIDs, nil
 }
 
 // DeriveClusterIDs returns one ID for each PEM certificate in caFile. They identify a cluster that

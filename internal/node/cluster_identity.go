@@ -7,14 +7,16 @@ import (
 	"maps"
 	"os"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strings"
-	"time"
 
 	"github.com/covey-live/baton/internal/auth"
 	"github.com/covey-live/baton/internal/config"
-	"github.com/covey-live/baton/internal/core/cluster/topology"
+	"github.com/covey-live/baton/internal/node/storage"
 )
+
+var plainShellWordPattern = regexp.MustCompile(`^[\w./-]+$`)
 
 // clusterIdentity compares the cluster of a node's configuration with that of its data directory.
 // Registers of another cluster would replace those with lower epochs on every acceptor.
@@ -22,13 +24,9 @@ type clusterIdentity struct {
 	directory string
 	// configuredIDs is the ID in config.ClusterIDFileName or, without that file, those of listDerivedIDs.
 	configuredIDs []string
-	// isMarked is false for a directory that is empty, or that only earlier releases have used.
-	isMarked bool
-	// isUnused is set if no node has started on the directory.
-	isUnused bool
 }
 
-// checkClusterIdentity refuses a data directory that is marked for another cluster. It writes nothing.
+// checkClusterIdentity refuses a data directory that is marked for another cluster, or used and not marked. It writes nothing.
 func checkClusterIdentity(settings config.Node) (clusterIdentity, error) {
 	identity := clusterIdentity{directory: settings.DataDirectory}
 	clusterID, err := config.ReadClusterID(filepath.Dir(settings.InitialMapFile))
@@ -42,17 +40,22 @@ func checkClusterIdentity(settings config.Node) (clusterIdentity, error) {
 	if identity.configuredIDs = derivedIDs; clusterID.Value != "" {
 		identity.configuredIDs = []string{clusterID.Value}
 	}
-	storedIDs, startedAt, err := inspectDataDirectory(settings.DataDirectory)
-	identity.isMarked, identity.isUnused = len(storedIDs) > 0, startedAt.IsZero()
-	isDerived := clusterID.GeneratedAt.IsZero()
-	isOwnID := func(id string) bool { return id == clusterID.Value || isDerived && slices.Contains(derivedIDs, id) }
-	// An earlier release that runs with this cluster's files leaves the bootstrap file, and marks nothing.
-	mayLackMarker := isDerived || identity.isUnused || hasBootstrapFile(settings) && startedAt.After(clusterID.GeneratedAt)
-	switch {
-	case identity.isMarked && !slices.ContainsFunc(storedIDs, isOwnID):
-		err = identity.newMismatchError(fmt.Sprintf("it has cluster_id=%s, expected %s", storedIDs[0], identity.configuredIDs[0]))
-	case !identity.isMarked && !mayLackMarker:
-		err = identity.newMismatchError("it has no cluster_id, expected " + clusterID.Value)
+	storedIDs, err := config.ListClusterMarkers(settings.DataDirectory)
+	if err != nil {
+		return identity, err
+	}
+	isOwnID := func(id string) bool {
+		return id == clusterID.Value || clusterID.GeneratedAt.IsZero() && slices.Contains(derivedIDs, id)
+	}
+	if slices.ContainsFunc(storedIDs, isOwnID) {
+		return identity, nil
+	}
+	if len(storedIDs) > 0 {
+		return identity, identity.newRefusal(fmt.Sprintf("belongs to another cluster: it has cluster_id=%s, expected %s", storedIDs[0], identity.configuredIDs[0]))
+	}
+	isUsed, err := isDirectoryUsed(settings.DataDirectory)
+	if isUsed {
+		err = identity.newRefusal("has data but no cluster ID")
 	}
 	return identity, err
 }
@@ -77,41 +80,28 @@ func listDerivedIDs(settings config.Node) ([]string, error) {
 	return clusterIDs, nil
 }
 
-// inspectDataDirectory returns the IDs of the markers in directory, and the time of its last start, if any.
-func inspectDataDirectory(directory string) (clusterIDs []string, startedAt time.Time, err error) {
+// isDirectoryUsed also looks for the stores, because a copy of a directory may have omitted its empty files.
+func isDirectoryUsed(directory string) (bool, error) {
 	entries, err := os.ReadDir(directory)
 	if err != nil && !os.IsNotExist(err) {
-		return nil, startedAt, fmt.Errorf("read data_directory: %w", err)
+		return false, fmt.Errorf("read data_directory: %w", err)
 	}
-	for _, entry := range entries {
-		if id, hasPrefix := strings.CutPrefix(entry.Name(), config.ClusterMarkerPrefix); hasPrefix && config.IsClusterID(id) {
-			clusterIDs = append(clusterIDs, id)
-		} else if strings.HasPrefix(entry.Name(), identityFilePrefix) {
-			info, err := entry.Info()
-			if err != nil {
-				return nil, startedAt, err
-			}
-			startedAt = info.ModTime()
-		}
-	}
-	return clusterIDs, startedAt, nil
+	return slices.ContainsFunc(entries, func(entry os.DirEntry) bool {
+		return strings.HasPrefix(entry.Name(), identityFilePrefix) || storage.IsStoreDirectory(entry.Name())
+	}), nil
 }
 
-// checkStoredMap identifies an unmarked directory by the addresses in its map, which may be nil.
-func (c clusterIdentity) checkStoredMap(stored, initial *topology.Map) error {
-	hasStoredAddress := func(node topology.Node) bool {
-		storedNode, _ := stored.FindNode(node.ID)
-		return storedNode.PeerAddress == node.PeerAddress
-	}
-	if c.isMarked || stored == nil || slices.ContainsFunc(initial.Nodes, hasStoredAddress) {
-		return nil
-	}
-	return c.newMismatchError("its map has no peer_address of initial_map_file")
+// newRefusal ends with the shell command that adopts the directory.
+func (c clusterIdentity) newRefusal(reason string) error {
+	return fmt.Errorf("data_directory %s %s; start with an empty directory or, only if it is this cluster's, adopt it with: touch %s",
+		c.directory, reason, quoteShellWord(c.getMarkerPath(c.configuredIDs[0])))
 }
 
-func (c clusterIdentity) newMismatchError(evidence string) error {
-	return fmt.Errorf("data_directory %s belongs to another cluster: %s; start with an empty one or, only if it is this cluster's, create the empty file %s",
-		c.directory, evidence, c.getMarkerPath(c.configuredIDs[0]))
+func quoteShellWord(text string) string {
+	if plainShellWordPattern.MatchString(text) {
+		return text
+	}
+	return "'" + strings.ReplaceAll(text, "'", `'\''`) + "'"
 }
 
 func (c clusterIdentity) getMarkerPath(clusterID string) string {
@@ -124,14 +114,18 @@ func (c clusterIdentity) writeMarkers() error {
 		return fmt.Errorf("create data_directory: %w", err)
 	}
 	for _, clusterID := range c.configuredIDs {
-		if err := os.WriteFile(c.getMarkerPath(clusterID), nil, 0o600); err != nil {
+		file, err := os.OpenFile(c.getMarkerPath(clusterID), os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
+		if err == nil {
+			err = file.Close()
+		}
+		if err != nil && !os.IsExist(err) { // The marker of an adoption may belong to another user.
 			return fmt.Errorf("mark data_directory: %w", err)
 		}
 	}
 	return nil
 }
 
-// refreshClusterMarkers follows a reload of the credentials.
+// refreshClusterMarkers precedes the first write of a start, and follows a reload of the credentials.
 func (n *node) refreshClusterMarkers() error {
 	identity, err := checkClusterIdentity(n.settings)
 	if err != nil {

@@ -2,16 +2,17 @@ package node
 
 import (
 	"os"
+	"os/exec"
 	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/covey-live/baton/internal/config"
 	"github.com/covey-live/baton/internal/config/provision"
-	"github.com/covey-live/baton/internal/core/cluster/topology"
+	"github.com/covey-live/baton/internal/testkit/testenv"
 )
 
 var testLayout = &config.Topology{Nodes: []config.TopologyNode{{Name: "a/1", Host: "192.0.2.1"}, {Name: "b/1", Host: "192.0.2.2"}, {Name: "c/1", Host: "192.0.2.3"}}}
@@ -85,35 +86,43 @@ func TestClusterWithoutAnIDFileIsIdentifiedAfterACARotationDuringARollback(t *te
 	require.ErrorContains(t, markDataDirectory(own), "belongs to another cluster", "it has the same keys and another address")
 }
 
-func TestUnmarkedDataDirectoryIsIdentifiedByItsMap(t *testing.T) {
+func TestUsedDirectoryWithoutAMarkerIsRefusedUntilItIsAdopted(t *testing.T) {
+	testenv.RequireProgram(t, "sh")
+	for _, hasIDFile := range []bool{true, false} {
+		for _, entry := range []string{identityFilePrefix + "0", "registers", "index", "chunks-v1-0"} {
+			directory, settings := provisionCluster(t, filepath.Join(t.TempDir(), "node's $data"))
+			require.NoError(t, os.WriteFile(filepath.Join(directory, config.BootstrapFileName), nil, 0o600))
+			if !hasIDFile {
+				require.NoError(t, os.Remove(filepath.Join(directory, config.ClusterIDFileName)))
+			}
+			require.NoError(t, os.MkdirAll(filepath.Join(settings.DataDirectory, "lost+found"), 0o700))
+			_, err := checkClusterIdentity(settings)
+			require.NoError(t, err, "the directory is unused")
+
+			require.NoError(t, os.Mkdir(filepath.Join(settings.DataDirectory, entry), 0o700))
+			require.Error(t, markDataDirectory(settings), "has_id_file=%v, entry=%s", hasIDFile, entry)
+			err = markDataDirectory(settings)
+			require.ErrorContains(t, err, "has data but no cluster ID", "the first refusal must not mark the directory")
+			_, command, _ := strings.Cut(err.Error(), "adopt it with: ")
+			require.NoError(t, exec.Command("sh", "-c", command).Run())
+			require.NoError(t, markDataDirectory(settings))
+		}
+	}
+}
+
+// A directory in place of the marker is not writable even for root.
+func TestExistingMarkerNeedNotBeWritable(t *testing.T) {
 	_, settings := provisionCluster(t, t.TempDir())
 	identity, err := checkClusterIdentity(settings)
 	require.NoError(t, err)
-	initial := topology.NewMap(testLayout.ListNodes(), 1)
-	changeAddresses := func(ids ...topology.NodeID) *topology.Map {
-		return initial.WithEditedNodes(ids, func(node *topology.Node) { node.PeerAddress += "0" })
-	}
-	require.NoError(t, identity.checkStoredMap(nil, initial))
-	require.NoError(t, identity.checkStoredMap(changeAddresses("a/1", "b/1"), initial))
-	require.ErrorContains(t, identity.checkStoredMap(changeAddresses("a/1", "b/1", "c/1"), initial), "belongs to another cluster")
+	require.NoError(t, os.Mkdir(identity.getMarkerPath(identity.configuredIDs[0]), 0o500))
+	require.NoError(t, markDataDirectory(settings))
 }
 
 func TestReinstalledClusterRefusesTheEarlierDataDirectory(t *testing.T) {
-	directory, settings := provisionCluster(t, t.TempDir())
-	identityPath := filepath.Join(settings.DataDirectory, identityFilePrefix+"0")
-	checkAfterStartAt := func(offset time.Duration) error {
-		require.NoError(t, os.WriteFile(identityPath, nil, 0o600))
-		require.NoError(t, os.Chtimes(identityPath, time.Time{}, time.Now().Add(offset)))
-		_, err := checkClusterIdentity(settings)
-		return err
-	}
-	require.ErrorContains(t, checkAfterStartAt(time.Hour), "it has no cluster_id")
-	require.NoError(t, os.WriteFile(filepath.Join(directory, config.BootstrapFileName), nil, 0o600))
-	require.ErrorContains(t, checkAfterStartAt(-time.Hour), "it has no cluster_id")
-	require.NoError(t, checkAfterStartAt(time.Hour), "an earlier release ran with this cluster's files")
-
+	_, settings := provisionCluster(t, t.TempDir())
 	derivedIDs, err := config.DeriveClusterIDs(settings.Peer.CAFile)
 	require.NoError(t, err)
 	require.NoError(t, clusterIdentity{directory: settings.DataDirectory, configuredIDs: derivedIDs}.writeMarkers())
-	require.ErrorContains(t, checkAfterStartAt(time.Hour), "it has cluster_id="+derivedIDs[0])
+	require.ErrorContains(t, markDataDirectory(settings), "it has cluster_id="+derivedIDs[0])
 }

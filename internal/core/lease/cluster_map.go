@@ -46,12 +46,6 @@ type localState struct {
 	Copy storedVerifiedCopy `cbor:"30,keyasint,omitzero"`
 }
 
-// ReadStoredMap returns the latest chosen map in store, or nil if it has none.
-func ReadStoredMap(store env.RegisterReader) (*topology.Map, error) {
-	data, err := store.Get(mapKey)
-	return decodeValue[storedMap](data).Chosen, err
-}
-
 // loadMap starts from the later of the configured map and the stored one.
 func (s *Service) loadMap() error {
 	isRolledBack, err := s.table.verifyStore()

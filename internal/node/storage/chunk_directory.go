@@ -16,7 +16,7 @@ import (
 const (
 	// chunkDirectoryFormat holds the format version and the record marker. They are in a name and
 	// not in a file, so that no damaged block can make all records unreadable.
-	chunkDirectoryFormat = "chunks-v%d-%x"
+	chunkDirectoryFormat = chunkDirectoryPrefix + "v%d-%x"
 	chunkFileSuffix      = ".chunks"
 	temporaryFileName    = "compaction.tmp"
 )
@@ -57,7 +57,7 @@ func findMarker(disk *disk) (marker recordMarker, err error) {
 	if err != nil {
 		return marker, err
 	}
-	names = slices.DeleteFunc(names, func(name string) bool { return !strings.HasPrefix(name, "chunks-") })
+	names = slices.DeleteFunc(names, func(name string) bool { return !strings.HasPrefix(name, chunkDirectoryPrefix) })
 	if len(names) == 0 {
 		_, err = rand.Read(marker[:])
 		return marker, err

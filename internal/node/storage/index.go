@@ -73,7 +73,7 @@ func newCheckpoint(file fileID) checkpoint { return checkpoint{location{file, 0}
 
 func openChunkIndex(disk *disk) (index *chunkIndex, start checkpoint, err error) {
 	options := &pebble.Options{DisableWAL: true, MemTableSize: 4 << 20}
-	index = &chunkIndex{database: &database{disk: disk, path: disk.getPath("index"), options: options}}
+	index = &chunkIndex{database: &database{disk: disk, path: disk.getPath(indexDirectoryName), options: options}}
 	err = index.openOrReplace(func() (err error) {
 		start, err = index.loadCheckpoint()
 		return cmp.Or(err, index.loadSyncCount())

@@ -55,7 +55,7 @@ func openRegisterStore(disk *disk) (*registerStore, error) {
 	// The log is preallocated to the size of a memtable.
 	options := &pebble.Options{MemTableSize: 1 << 20, Merger: &pebble.Merger{Name: "baton.sum", Merge: newSumMerger}}
 	options.Levels[0].FilterPolicy = bloom.FilterPolicy(10)
-	database := &database{disk: disk, path: disk.getPath("registers"), options: options}
+	database := &database{disk: disk, path: disk.getPath(registerDirectoryName), options: options}
 	database.onCorruption = sync.OnceFunc(func() {
 		disk.hasFailedStore.Store(true)
 		disk.Logger.Error("the register store is corrupt; restart the node to restore it from its peers")

@@ -15,6 +15,7 @@ import (
 	"fmt"
 	"io"
 	"log/slog"
+	"strings"
 	"sync"
 	"time"
 
@@ -22,6 +23,12 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/covey-live/baton/internal/core/env"
+)
+
+const (
+	indexDirectoryName    = "index"
+	registerDirectoryName = "registers"
+	chunkDirectoryPrefix  = "chunks-"
 )
 
 // Config configures a Store. Directory and Run are required.
@@ -58,6 +65,11 @@ func Open(config Config) (*Store, error) {
 		return nil, fmt.Errorf("open data directory %q: %w", config.Directory, err)
 	}
 	return store, nil
+}
+
+// IsStoreDirectory reports whether Open creates a subdirectory with that name for chunks or registers.
+func IsStoreDirectory(name string) bool {
+	return name == indexDirectoryName || name == registerDirectoryName || strings.HasPrefix(name, chunkDirectoryPrefix)
 }
 
 // limits holds the bounds that tests reduce.

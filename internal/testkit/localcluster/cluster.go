@@ -235,22 +235,28 @@ func (c *Cluster) writeClusterFiles(isNew bool) error {
 	if err := provision.WriteYAML(filepath.Join(c.Directory, config.InitialMapFileName), initial); err != nil {
 		return err
 	}
-	clusterID, err := config.ReadClusterID(c.Directory)
-	if err := cmp.Or(err, provision.WriteCluster(c.Directory, all)); err != nil || clusterID.Value != "" {
+	if err := provision.WriteCluster(c.Directory, all); err != nil {
 		return err
 	}
-	return c.markDataDirectories()
+	return c.adoptDataDirectories()
 }
 
-// markDataDirectories adopts the disks of an earlier release, whose nodes may all have had other ports.
-func (c *Cluster) markDataDirectories() error {
+// adoptDataDirectories marks the data directories that have no cluster ID. They are inside the cluster's directory.
+func (c *Cluster) adoptDataDirectories() error {
 	clusterID, err := config.ReadClusterID(c.Directory)
+	if err != nil {
+		return err
+	}
 	for _, node := range c.Nodes {
-		if node.hasDataDirectory() {
-			err = cmp.Or(err, provision.WriteFile(filepath.Join(node.DataDirectory, config.ClusterMarkerPrefix+clusterID.Value), nil))
+		storedIDs, err := config.ListClusterMarkers(node.DataDirectory)
+		if err == nil && len(storedIDs) == 0 && node.hasDataDirectory() {
+			err = provision.WriteFile(filepath.Join(node.DataDirectory, config.ClusterMarkerPrefix+clusterID.Value), nil)
+		}
+		if err != nil {
+			return err
 		}
 	}
-	return err
+	return nil
 }
 
 func (n *Node) hasDataDirectory() bool {
