@@ -5,7 +5,6 @@ import (
 	"context"
 	"os/exec"
 	"path/filepath"
-	"strings"
 	"testing"
 	"time"
 
@@ -21,16 +20,6 @@ const (
 )
 
 func TestMain(m *testing.M) { testenv.RunMain(m) }
-
-// buildFirstRelease returns an executable that lies beside its sources. It skips the test in a checkout that lacks that commit.
-func buildFirstRelease(t *testing.T) string {
-	directory := t.TempDir()
-	script := `git -C ../.. archive 42c205a | tar -x -C "$1" && go build -C "$1" -buildvcs=false ./cmd/baton`
-	if output, err := exec.CommandContext(t.Context(), "sh", "-c", script, "sh", directory).CombinedOutput(); err != nil {
-		t.Skipf("no outcome: build commit 42c205a: %v\n%s", err, output)
-	}
-	return filepath.Join(directory, "baton")
-}
 
 // Each script starts real processes in private namespaces. Its result depends on timing and
 // placement, so it is only reported.
@@ -51,9 +40,6 @@ func TestKnownIssueScripts(t *testing.T) {
 			defer cancel()
 			// The end of a PID namespace also ends the processes of a script that timed out.
 			command := exec.CommandContext(ctx, "unshare", "--pid", "--mount-proc", "--kill-child", "sh", "-c", `"$@"; exit`, "sh", python, script, baton)
-			if strings.HasSuffix(script, "_upgrade.py") {
-				command.Env = append(command.Environ(), "BATON_PREVIOUS="+buildFirstRelease(t))
-			}
 			output, _ := command.CombinedOutput()
 			switch exitCode := command.ProcessState.ExitCode(); exitCode {
 			case 0:

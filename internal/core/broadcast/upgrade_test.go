@@ -1,9 +1,6 @@
 package broadcast_test
 
 import (
-	"errors"
-	"maps"
-	"reflect"
 	"testing"
 	"time"
 
@@ -14,12 +11,11 @@ import (
 	"github.com/covey-live/baton/internal/core/lease"
 	"github.com/covey-live/baton/internal/core/lease/record"
 	"github.com/covey-live/baton/internal/core/segment"
-	"github.com/covey-live/baton/internal/testkit/knownissue"
 	"github.com/covey-live/baton/internal/testkit/sim/world"
 	"github.com/covey-live/baton/protocol"
 )
 
-// proposeWithoutHistory stands for a node of the first release that stores byteCount bytes and ends the stream.
+// proposeWithoutHistory writes the record that release 1 stored after byteCount bytes and the end of the stream.
 func (c *testCluster) proposeWithoutHistory(stream string, byteCount protocol.Offset) {
 	c.runOperation(func(e *engine.Engine, done func(error)) {
 		e.Ingest.ResolveRecord(stream, func(next record.Record, err error) {
@@ -34,6 +30,22 @@ func (c *testCluster) proposeWithoutHistory(stream string, byteCount protocol.Of
 			})
 		})
 	})
+}
+
+// logBroadcasts copies the broadcasts of a record to the log, as releases 2 and 3 did at each end.
+func (c *testCluster) logBroadcasts(stream string) {
+	var chosen record.Record
+	c.runOperation(func(e *engine.Engine, done func(error)) {
+		e.Ingest.ResolveRecord(stream, func(resolved record.Record, err error) {
+			chosen = resolved
+			done(err)
+		})
+	})
+	for _, ended := range chosen.History.Broadcasts {
+		c.runOperation(func(e *engine.Engine, done func(error)) {
+			lease.BroadcastLog.Append(e.Lease, stream, uint64(ended.End), ended, done)
+		})
+	}
 }
 
 func TestBroadcastsOutliveARecordWithoutAHistory(t *testing.T) {
@@ -52,7 +64,9 @@ func TestBroadcastsOutliveARecordWithoutAHistory(t *testing.T) {
 				c.publishBroadcast("news")
 			}
 			earlier := c.listAllPages(broadcast.Query{})
-			if c.proposeWithoutHistory("news", test.byteCount); test.hasNextBroadcast {
+			c.logBroadcasts("news")
+			c.proposeWithoutHistory("news", test.byteCount)
+			if test.hasNextBroadcast {
 				c.publishBroadcast("news")
 			} else {
 				c.RunFor(time.Minute)
@@ -101,55 +115,4 @@ func TestEpochCoversADirectEncoderWhoseInputIsNotCommitted(t *testing.T) {
 		})
 	})
 	require.Zero(t, encoder.ackedAt)
-}
-
-func TestUndeliveredEventsOutliveARecordWithoutAHistory(t *testing.T) {
-	for _, hasNextBroadcast := range []bool{false, true} {
-		c := newCluster(t, 3, true)
-		c.Network.Filter = func(packet world.Packet) world.Action {
-			if advertisement := reflect.ValueOf(packet.Message).Elem().FieldByName("Advertisement"); advertisement.IsValid() {
-				advertisement.FieldByName("Release").SetZero()
-				advertisement.FieldByName("Storage").SetZero()
-			}
-			return world.Deliver
-		}
-		c.restartAllNodes()
-		c.answerEvent = func(protocol.Event) (time.Duration, error) { return time.Millisecond, errors.New("status 503") }
-		c.publishBroadcast("news")
-		c.waitUntil(func() bool { return len(c.eventIDs) > 0 })
-		undeliveredIDs := maps.Clone(c.eventIDs)
-		if c.proposeWithoutHistory("news", 50); hasNextBroadcast {
-			c.publishBroadcast("news")
-		}
-		c.restartAllNodes()
-		c.RunFor(time.Minute)
-
-		var offsets []protocol.Offset
-		c.answerEvent = func(event protocol.Event) (time.Duration, error) {
-			delete(undeliveredIDs, event.ID)
-			offsets = append(offsets, event.Data.Offset)
-			return time.Millisecond, nil
-		}
-		c.RunFor(2 * time.Minute)
-		require.Empty(t, undeliveredIDs, "has_next_broadcast=%t", hasNextBroadcast)
-		require.Equal(t, []protocol.Offset{0, 100}, offsets[:2], "has_next_broadcast=%t", hasNextBroadcast)
-	}
-}
-
-func (c *testCluster) restartAllNodes() {
-	for _, node := range c.Nodes {
-		c.RunFor(5 * time.Second)
-		node.Restart()
-	}
-	c.RunFor(5 * time.Second)
-}
-
-func TestKnownIssueBroadcastsOnAFirstReleaseNodeAreMerged(t *testing.T) {
-	knownissue.ExpectFailure(t, "K14", "should have 3 item(s), but has 2")
-	c := newCluster(t, 3, false)
-	c.publishBroadcast("news")
-	c.proposeWithoutHistory("news", 50)
-	c.proposeWithoutHistory("news", 50)
-	c.RunFor(time.Minute)
-	require.Len(t, c.listAllPages(broadcast.Query{}), 3)
 }

@@ -2,7 +2,6 @@ package read_test
 
 import (
 	"io"
-	"reflect"
 	"testing"
 	"time"
 
@@ -13,7 +12,6 @@ import (
 	"github.com/covey-live/baton/internal/core/lease"
 	"github.com/covey-live/baton/internal/core/lease/record"
 	"github.com/covey-live/baton/internal/core/read"
-	"github.com/covey-live/baton/internal/testkit/knownissue"
 	"github.com/covey-live/baton/internal/testkit/sim/world"
 	"github.com/covey-live/baton/protocol"
 )
@@ -204,7 +202,7 @@ func (c *cluster) chooseRecord(next record.Record) {
 	require.Equal(c.t, lease.Granted, vote.Outcome)
 }
 
-func TestFollowerStopsAtAnEndThatAFirstReleaseNodeDropped(t *testing.T) {
+func TestFollowerStopsAtALoggedEndOfAStoredRecordWithoutAHistory(t *testing.T) {
 	c := startSeededCluster(t, 1, 1, getDefaultOptions)
 	first := c.startPublisher("a/1", streamName)
 	c.RunFor(time.Second)
@@ -214,6 +212,11 @@ func TestFollowerStopsAtAnEndThatAFirstReleaseNodeDropped(t *testing.T) {
 	second.connection.node.Run(second.connection.owner.Disconnect)
 	c.RunFor(time.Second)
 	legacy := c.resolveSnapshot("a/1").Record
+	ended := legacy.History.Broadcasts[0]
+	_, err := awaitResult(c, "a/1", func(e *engine.Engine, done func(struct{}, error)) { // Releases 2 and 3 logged each end at once.
+		lease.BroadcastLog.Append(e.Lease, streamName, uint64(ended.End), ended, func(err error) { done(struct{}{}, err) })
+	})
+	require.NoError(t, err)
 	legacy.History, legacy.Revision = nil, record.Revision{Epoch: legacy.Revision.Epoch + 100, Version: 1}
 	c.chooseRecord(legacy)
 
@@ -223,9 +226,9 @@ func TestFollowerStopsAtAnEndThatAFirstReleaseNodeDropped(t *testing.T) {
 	require.Equal(t, first.acked, c.resolveSnapshot("e/1").Record.GetBroadcastStart())
 }
 
-// hideLastEnd publishes three broadcasts, and chooses a record as a first-release acceptor reports it. The
-// proposer does not log the second end: it runs the first release, or has failed. revealEnd chooses the record with its history.
-func (c *cluster) hideLastEnd(isEndedByFirstRelease bool) (hiddenEnd protocol.Offset, revealEnd func()) {
+// hideLastEnd publishes three broadcasts, and chooses a record without a history, as release 1 stored it.
+// The second end is not in the log. revealEnd chooses the record with its history.
+func (c *cluster) hideLastEnd() (hiddenEnd protocol.Offset, revealEnd func()) {
 	disconnectPublisher := func(p *publisher) record.Record {
 		p.stopGenerating()
 		p.connection.node.Run(p.connection.owner.Disconnect)
@@ -241,9 +244,6 @@ func (c *cluster) hideLastEnd(isEndedByFirstRelease bool) (hiddenEnd protocol.Of
 	ended := disconnectPublisher(second)
 	ended.Ended, ended.Session = true, 0
 	ended.UpdateHistory(ended.SealedEnd, ended.ProposedAt, false)
-	if isEndedByFirstRelease {
-		ended.History = nil
-	}
 	c.chooseRecord(ended)
 	complete := disconnectPublisher(c.startNextBroadcast(second))
 	legacy := complete
@@ -255,7 +255,7 @@ func (c *cluster) hideLastEnd(isEndedByFirstRelease bool) (hiddenEnd protocol.Of
 
 func TestNewFollowerIsBoundToTheLatestBroadcastDespiteAnUnloggedEnd(t *testing.T) {
 	c := startSeededCluster(t, 1, 1, getDefaultOptions)
-	hiddenEnd, revealEnd := c.hideLastEnd(false)
+	hiddenEnd, revealEnd := c.hideLastEnd()
 	r := c.startReader("e/1", hiddenEnd, true)
 	keyframe, err := awaitResult(c, "e/1", func(e *engine.Engine, done func(read.Position, error)) { e.Egress.FindLatestKeyframe(streamName, done) })
 	require.NoError(t, err)
@@ -264,35 +264,4 @@ func TestNewFollowerIsBoundToTheLatestBroadcastDespiteAnUnloggedEnd(t *testing.T
 	c.RunFor(10 * time.Second)
 	require.NoError(t, r.err)
 	require.Equal(t, hiddenEnd, keyframe.BroadcastOffset)
-}
-
-func TestKnownIssueFollowerStopsAtAnUnloggedEnd(t *testing.T) {
-	knownissue.ExpectFailure(t, "K874", "is past the end of the followed broadcast")
-	startSeededCluster(t, 1, 1, getDefaultOptions).requireFollowerStopsAtHiddenEnd(false)
-}
-
-func TestFollowerStopsAtAnEndThatAFirstReleaseNodeProposed(t *testing.T) {
-	c := startSeededCluster(t, 1, 1, getDefaultOptions)
-	c.Network.Filter = func(packet world.Packet) world.Action {
-		if advertisement := reflect.ValueOf(packet.Message).Elem().FieldByName("Advertisement"); advertisement.IsValid() && packet.From.Node == "b/1" {
-			advertisement.FieldByName("Release").SetZero()
-			advertisement.FieldByName("Storage").SetZero()
-		}
-		return world.Deliver
-	}
-	c.GetNode("b/1").Restart()
-	c.RunFor(5 * time.Second)
-	c.requireFollowerStopsAtHiddenEnd(true)
-}
-
-func (c *cluster) requireFollowerStopsAtHiddenEnd(isEndedByFirstRelease bool) {
-	t := c.t
-	hiddenEnd, revealEnd := c.hideLastEnd(isEndedByFirstRelease)
-	r := &reader{offset: hiddenEnd, broadcastOffset: hiddenEnd - 1, receiveTimes: map[protocol.Offset]time.Duration{}}
-	c.GetNode("e/1").Run(func() { c.continueReading(c.engines["e/1"].Egress, r, read.NoEnd) })
-	require.True(t, c.RunUntil(5*time.Second, func() bool { return r.err != nil || r.offset > hiddenEnd }))
-	revealEnd()
-	c.waitUntilStopped(r)
-	require.ErrorIs(t, r.err, io.EOF)
-	require.Equal(t, hiddenEnd, r.offset)
 }

@@ -6,23 +6,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/covey-live/baton/internal/core/lease/record"
 	"github.com/covey-live/baton/internal/testkit/knownissue"
 )
-
-func TestKnownIssueFirstReleaseNodeShiftsDates(t *testing.T) {
-	const message = "offset of a time after the anchors were dropped"
-	knownissue.ExpectFailure(t, "K465", message)
-	r := startRecorder(startCluster(t, 1))
-	r.recordFor(10*time.Second, 1)
-	r.RunFor(5 * time.Second)
-	expected := r.findEnd(r.chunks[50].recordedAt, false).Offset
-	legacy := r.resolveSnapshot("a/1").Record
-	legacy.Anchors, legacy.History, legacy.Revision = nil, nil, record.Revision{Epoch: 100, Version: 1}
-	legacy.SealOpenSegment(r.publisher.acked, record.FlagCounts{}, r.getTime())
-	r.chooseRecord(legacy)
-	require.Equal(t, expected, r.findEnd(r.chunks[50].recordedAt, false).Offset, message)
-}
 
 func TestKnownIssueFastUploadIsDatedInTheFuture(t *testing.T) {
 	const message = "count of chunks dated before the end of the upload"

@@ -1,7 +1,6 @@
 package repair_test
 
 import (
-	"reflect"
 	"testing"
 	"time"
 
@@ -11,7 +10,6 @@ import (
 	"github.com/covey-live/baton/internal/core/cluster/topology"
 	"github.com/covey-live/baton/internal/core/engine"
 	"github.com/covey-live/baton/internal/core/lease/record"
-	"github.com/covey-live/baton/internal/core/repair"
 	"github.com/covey-live/baton/internal/testkit/sim/world"
 )
 
@@ -181,45 +179,6 @@ func TestErasedDiskIsNotRestoredWhileAnArchivedSegmentHasOneCopy(t *testing.T) {
 	c.Nodes[2].Start()
 	c.RunFor(time.Minute)
 	require.True(t, c.engines[c.Nodes[0]].Lease.MayLackData())
-}
-
-// removeLaterFields clears the fields of heartbeats and repair replies that the first release lacks.
-func removeLaterFields(packet world.Packet) {
-	switch {
-	case hasType(packet, "*peers.ping"), hasType(packet, "*peers.pong"):
-		advertisement := reflect.ValueOf(packet.Message).Elem().FieldByName("Advertisement")
-		advertisement.FieldByName("Release").SetZero()
-		advertisement.FieldByName("Storage").SetZero()
-	case hasType(packet, "*repair.auditReply"):
-		reflect.ValueOf(packet.Message).Elem().FieldByName("Storage").SetZero()
-	case hasType(packet, "*repair.backlogReply"):
-		reflect.ValueOf(packet.Message).Elem().SetZero()
-	}
-}
-
-func TestLossIsMarkedRepairedDuringAnUpgradeFromTheFirstRelease(t *testing.T) {
-	c := newClusterWithMap(t, world.NewMap(4, 1, 8))
-	c.publishSegments(2)
-	c.RunFor(3 * time.Minute)
-	lost, older, blocksRepair := c.Nodes[0], c.Nodes[2], true
-	c.filterPackets(world.Drop, func(packet world.Packet) bool {
-		if packet.From.Node == older.ID {
-			removeLaterFields(packet)
-		}
-		return blocksRepair && (hasType(packet, "*read.fetchReply") || hasType(packet, "*read.fetchPiece"))
-	})
-	older.Restart()
-	c.engines[older].Membership.CountBacklog = func(done func(repair.Backlog, bool)) { done(repair.Backlog{}, false) }
-	c.RunFor(time.Minute)
-	lost.Crash()
-	c.RunFor(time.Minute)
-	require.NoError(t, c.attemptDeclaration(lost))
-	isRepaired := func() bool { return c.Nodes[1].Env.Topology.Map().Nodes[0].IsRepaired }
-	c.RunFor(3 * time.Minute)
-	require.False(t, isRepaired())
-	blocksRepair = false
-	c.waitUntil(isRepaired)
-	require.True(t, c.hasCopies(3))
 }
 
 func TestSecondDeclarationNeedsNoFlagOnceNothingDependsOnItsNode(t *testing.T) {

@@ -86,12 +86,3 @@ func TestStalledConnectionDoesNotBlockItsLink(t *testing.T) {
 	require.Positive(t, sender.readMetric("baton_peer_resent_bytes_total"))
 	sender.waitForQueue(receiver, env.LaneRead, func(queue *sendQueue) bool { return queue.link == first })
 }
-
-func TestPeerWithoutStripingProtocolGetsOneConnection(t *testing.T) {
-	t.Parallel()
-	sender, receiver := newPacketPair(t, "reno", packetnet.Path{Delay: testDelay})
-	receiver.config.TLS.NextProtos = nil
-	startWithOneDialer(sender, receiver)
-	transferRandomMessages(sender, receiver, env.LaneMedia)
-	require.Nil(t, sender.waitForConnections(receiver, env.LaneMedia, 1).striper)
-}

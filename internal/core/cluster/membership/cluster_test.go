@@ -36,16 +36,8 @@ type testCluster struct {
 	t     *testing.T
 	nodes map[topology.NodeID]testNode
 	// backlog is what repair would count.
-	backlog      repair.Backlog
-	hasOlderPeer bool
+	backlog repair.Backlog
 }
-
-type testMonitor struct {
-	*peers.Monitor
-	cluster *testCluster
-}
-
-func (m testMonitor) HasOlderPeer() bool { return m.cluster.hasOlderPeer }
 
 func newCluster(t *testing.T, seed uint64, siteCount int) *testCluster {
 	return newClusterWithMap(t, seed, world.NewMap(siteCount, 1, testShardCount))
@@ -61,7 +53,7 @@ func newClusterWithMap(t *testing.T, seed uint64, initialMap *topology.Map) *tes
 		monitor := peers.NewMonitor(node.Env, node.Chunks, controller, replica.CountOpenSegments)
 		records := ingest.NewService(node.Env, leases, monitor, controller, replica, ingest.DefaultOptions())
 		records.Histories = broadcast.NewService(node.Env, broadcast.Dependencies{Lease: leases, Time: clock.NewEstimator(clock.NewService(node.Env, monitor))})
-		c.nodes[node.ID] = testNode{Service: membership.NewService(node.Env, leases, testMonitor{monitor, c}, records), lease: leases, monitor: monitor}
+		c.nodes[node.ID] = testNode{Service: membership.NewService(node.Env, leases, monitor, records), lease: leases, monitor: monitor}
 		c.nodes[node.ID].CountBacklog = func(done func(repair.Backlog, bool)) { done(c.backlog, true) }
 		c.nodes[node.ID].IsDiskConfirmed = func([]topology.NodeID) bool { return true }
 		c.nodes[node.ID].CheckErase = func(_ []topology.NodeID, done func([]string)) { done([]string{"no copy is counted"}) }

@@ -5,13 +5,10 @@ import (
 	"testing"
 	"time"
 
-	"github.com/fxamacker/cbor/v2"
 	"github.com/stretchr/testify/require"
 
 	"github.com/covey-live/baton/internal/core/cluster/topology"
-	"github.com/covey-live/baton/internal/core/lease"
 	"github.com/covey-live/baton/internal/core/lease/record"
-	"github.com/covey-live/baton/internal/testkit/knownissue"
 )
 
 func (c *testCluster) crashNodes(sites string) {
@@ -138,43 +135,6 @@ func TestLossIsIncompleteUntilItsSegmentsAreRepaired(t *testing.T) {
 	c.waitUntil(func() bool { return c.getMap("a/1").Nodes[5].IsRepaired })
 	c.crashNodes("e")
 	require.NoError(t, c.declareLost("a/1", "e", false))
-}
-
-// dropRepairMark repairs the loss of f, crashes e, and then writes a map without f's mark, as an earlier release does.
-func dropRepairMark(t *testing.T) *testCluster {
-	c := newCluster(t, 1, 6)
-	c.crashNodes("f")
-	require.NoError(t, c.declareLost("a/1", "f", false))
-	c.waitUntil(func() bool { return c.getMap("a/1").Nodes[5].IsRepaired })
-	c.backlog.UnderReplicatedSegments = 1
-	c.crashNodes("e")
-	unmarked := c.getMap("a/1").WithNodes(nil)
-	unmarked.Nodes[5].IsRepaired = false
-	unmarked.Version++
-	data, err := cbor.Marshal(unmarked)
-	require.NoError(t, err)
-	require.NoError(t, c.runOperation("a/1", func(node testNode, done func(error)) {
-		node.lease.SwapValue("map", unmarked.Version-2, lease.ClusterValue{Version: unmarked.Version - 1, Data: data}, done)
-	}))
-	c.RunFor(10 * time.Second)
-	require.False(t, c.getMap("a/1").Nodes[5].IsRepaired)
-	return c
-}
-
-func TestKnownIssueRestartedNodeForgetsADroppedRepairMark(t *testing.T) {
-	knownissue.ExpectFailure(t, "K1065", "would span the sites")
-	c := dropRepairMark(t)
-	c.GetNode("a/1").Restart()
-	c.RunFor(10 * time.Second)
-	require.NoError(t, c.declareLost("a/1", "e", false))
-}
-
-func TestRepairedLossNeedsNoFlagAfterAnEarlierReleaseDropsItsMark(t *testing.T) {
-	t.Parallel()
-	c := dropRepairMark(t)
-	require.NoError(t, c.declareLost("a/1", "e", false))
-	c.crashNodes("d")
-	require.ErrorContains(t, c.declareLost("a/1", "d", false), `["d" "e"]`)
 }
 
 func TestRemovedNodeDeclaresNothing(t *testing.T) {

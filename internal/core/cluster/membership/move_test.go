@@ -76,23 +76,6 @@ func TestDrainNeedsTwoOtherRunningSites(t *testing.T) {
 	require.NoError(t, c.changeNodes("a/1", testNode.DrainNodes, "ab"))
 }
 
-func TestGroupsShrinkOnlyAfterAnUpgrade(t *testing.T) {
-	t.Parallel()
-	nodes := world.NewMap(6, 1, 1).Nodes
-	for index, region := range "wwwsnn" {
-		nodes[index].Region = string(region)
-	}
-	c := newClusterWithMap(t, 1, topology.NewMap(nodes, testShardCount))
-	c.hasOlderPeer = true
-	c.RunFor(10 * time.Second)
-	require.NoError(t, c.changeNodes("a/1", testNode.DrainNodes, "f"))
-	c.RunFor(10 * time.Second)
-	require.Zero(t, c.getProgress("a/1").PendingShardCount)
-	require.Equal(t, listIDs("abcde"), c.getMap("a/1").Shards[0].Group.Members)
-	c.hasOlderPeer = false
-	c.waitUntilBalanced("a/1")
-}
-
 // drainInTurn moves every shard once for each element of siteLists. An empty one undrains d and e.
 func (c *testCluster) drainInTurn(siteLists ...string) {
 	for _, sites := range siteLists {

@@ -4,7 +4,7 @@ package mutation
 var repairMutants = []Mutant{
 	{
 		Name: "S7 no node would keep it", File: "core/cluster/settings/deletion.go", Test: "core/repair.TestSettingsOfOneNodeDeleteNothingThatTheOthersKeep",
-		Original:    "known = known.intersect(s.getPolicy(reply))",
+		Original:    "known = known.intersect(*reply.Policy)",
 		Replacement: "",
 	},
 	{
