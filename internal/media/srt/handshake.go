@@ -94,8 +94,12 @@ func (h *handshake) getLatency() time.Duration {
 	return max(minLatency, time.Duration(h.request.SRTHS.SendTSBPDDelay)*time.Millisecond)
 }
 
-// mayDropPackets recognizes gosrt, which requires TLPKTDROP and PERIODICNAK, and always reports one version.
-func (h *handshake) mayDropPackets() bool { return h.request.SRTHS.SRTVersion == gosrt.SRT_VERSION }
+// mayDropPackets recognizes gosrt, which refuses a listener without TLPKTDROP and PERIODICNAK. It always reports the version of
+// libsrt 1.4.1. That release always announces PACKET_FILTER, and gosrt only if it is configured for FEC, which is not supported.
+func (h *handshake) mayDropPackets() bool {
+	const gosrtVersion = 0x010401
+	return h.request.SRTHS.SRTVersion == gosrtVersion && !h.request.SRTHS.SRTFlags.PACKET_FILTER
+}
 
 // getRecoveryTimeout returns how long later packets wait for a missing one, after the last recovery of an earlier one.
 func (h *handshake) getRecoveryTimeout() time.Duration {
