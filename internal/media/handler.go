@@ -127,7 +127,7 @@ type Handler interface {
 	ReportLoss(request Request, packetCount int)
 	// ReportWarning reports a defect of the input that does not end the connection.
 	ReportWarning(request Request, text string)
-	// ReportClose is the last call for every connection. err is nil after a clean close.
+	// ReportClose is the last call for every connection but a health check, which sends nothing. err is nil after a clean close.
 	ReportClose(request Request, err error)
 }
 

@@ -6,6 +6,8 @@ import (
 	"io"
 	"math"
 	"net"
+	"slices"
+	"syscall"
 
 	"github.com/bluenviron/gortmplib/pkg/amf0"
 	"github.com/bluenviron/gortmplib/pkg/bytecounter"
@@ -14,6 +16,7 @@ import (
 
 	"github.com/covey-live/baton/internal/media"
 	"github.com/covey-live/baton/internal/media/flv"
+	"github.com/covey-live/baton/internal/node/proxy"
 	"github.com/covey-live/baton/protocol"
 )
 
@@ -29,6 +32,9 @@ const (
 	// such amount. One that reaches a closed socket resets it, which discards the encoder's unsent media.
 	peerBandwidthBytes = math.MaxInt32
 )
+
+// errNoInput is the result of a connection that closed or timed out without an RTMP byte or a TLS error, as a health check does.
+var errNoInput = errors.New("the connection sent no RTMP byte")
 
 // connection is the server side of the RTMP dialog with one publisher.
 type connection struct {
@@ -56,6 +62,12 @@ func newConnection(socket *socket) *connection {
 
 // readPublishRequest runs the dialog up to the publish command, which it leaves unanswered.
 func (c *connection) readPublishRequest() (stream, token string, err error) {
+	switch err := proxy.WaitForInput(c.reader.input); {
+	case isCloseOrTimeout(err):
+		return "", "", errNoInput
+	case err != nil:
+		return "", "", describeReadError("handshake", err)
+	}
 	encryptionKey, _, err := handshake.DoServer(struct {
 		io.Reader
 		io.Writer
@@ -178,6 +190,13 @@ func (c *connection) acceptRepeatedPublish(publish command) error {
 	}
 	c.acceptPublish()
 	return nil
+}
+
+// isCloseOrTimeout is false for a TLS alert, with which an encoder rejects the certificate.
+func isCloseOrTimeout(err error) bool {
+	_, isSocketError := errors.AsType[syscall.Errno](err)
+	causes := []error{io.EOF, io.ErrUnexpectedEOF, net.ErrClosed, errSetupTimeout, media.ErrShutdown}
+	return isSocketError || slices.ContainsFunc(causes, func(cause error) bool { return errors.Is(err, cause) })
 }
 
 // describeReadError tells a broken connection from invalid input.

@@ -66,7 +66,11 @@ func (l listener) serveConnection(listenerContext context.Context, conn net.Conn
 	}
 	request.IsLinkIdle = func() bool { return c.reader.isBetweenMessages.Load() && !connlimit.HasPartialRecord(conn) }
 	var err error
-	if request.Stream, request.Token, err = c.readPublishRequest(); err == nil {
+	request.Stream, request.Token, err = c.readPublishRequest()
+	if errors.Is(err, errNoInput) {
+		return
+	}
+	if err == nil {
 		err = publishStream(ctx, c, handler, request)
 	}
 	handler.ReportClose(request, err)

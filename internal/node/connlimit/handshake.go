@@ -2,7 +2,8 @@ package connlimit
 
 import (
 	"context"
-	"errors"
+	"fmt"
+	"io"
 	"time"
 
 	"github.com/covey-live/baton/internal/node/cpuload"
@@ -16,7 +17,7 @@ const (
 	maxExtraHoldTime = 4 * time.Millisecond
 )
 
-var errHandshakeAbandoned = errors.New("the client closed the connection before its TLS handshake was admitted")
+var errHandshakeAbandoned = fmt.Errorf("the client closed the connection before its TLS handshake was admitted: %w", io.EOF)
 
 // admitHandshake runs between the ClientHello and the key exchange. The connection keeps its slot
 // until its next read or write, which follows the signature, so a slow client holds none.

@@ -4,7 +4,9 @@
 package proxy
 
 import (
+	"errors"
 	"fmt"
+	"io"
 	"net"
 	"net/http"
 	"net/netip"
@@ -59,13 +61,26 @@ func (l listener) Accept() (net.Conn, error) {
 	if err != nil || !l.sources.containsAddress(ParseHost(accepted.RemoteAddr().String())) {
 		return accepted, err
 	}
-	return connection{proxyproto.NewConn(accepted, proxyproto.WithPolicy(proxyproto.REQUIRE))}, nil
+	socket := &inputDetector{Conn: accepted}
+	return connection{proxyproto.NewConn(socket, proxyproto.WithPolicy(proxyproto.REQUIRE)), socket}, nil
 }
 
-type connection struct{ *proxyproto.Conn }
+type connection struct {
+	*proxyproto.Conn
+	socket *inputDetector
+}
+
+// Read returns io.EOF for a connection without any byte, which the library reports as a missing header.
+func (c connection) Read(buffer []byte) (int, error) {
+	byteCount, err := c.Conn.Read(buffer)
+	if errors.Is(err, proxyproto.ErrNoProxyProtocol) && !c.socket.hasInput {
+		err = io.EOF
+	}
+	return byteCount, err
+}
 
 // NetConn returns the wrapped connection, like the method of tls.Conn.
-func (c connection) NetConn() net.Conn { return c.Raw() }
+func (c connection) NetConn() net.Conn { return c.socket.Conn }
 
 // GetClientAddress follows X-Forwarded-For from its end, for as long as one of the sources wrote the entry.
 func (s Sources) GetClientAddress(r *http.Request) netip.Addr {
