@@ -30,8 +30,10 @@ var (
 // node's initial map file.
 type Topology struct {
 	// ClientHostnames are added to every node's certificate, for a DNS name that resolves to many.
-	ClientHostnames []string       `yaml:"client_hostnames,omitempty"`
-	Nodes           []TopologyNode `yaml:"nodes"`
+	ClientHostnames []string `yaml:"client_hostnames,omitempty"`
+	// MinRelease is the release that created the cluster, or 0 before release 4. It applies only in an initial map.
+	MinRelease topology.Release `yaml:"min_release,omitempty"`
+	Nodes      []TopologyNode   `yaml:"nodes"`
 }
 
 // TopologyNode describes one node.
@@ -55,6 +57,11 @@ func NewTopology(nodes []topology.Node) *Topology {
 	return &result
 }
 
+// BuildInitialMap returns version 1 of the cluster's map.
+func (t *Topology) BuildInitialMap() *topology.Map {
+	return topology.NewMap(t.ListNodes(), topology.DefaultShardCount).WithMinRelease(t.MinRelease)
+}
+
 // ListNodes returns the nodes in file order, with defaults applied.
 func (t *Topology) ListNodes() []topology.Node {
 	var nodes []topology.Node
@@ -75,6 +82,9 @@ func (t *Topology) ListNodes() []topology.Node {
 func (t *Topology) Validate() error {
 	if err := t.ValidateNodes(); err != nil {
 		return err
+	}
+	if t.MinRelease > topology.CurrentRelease {
+		return fmt.Errorf("min_release=%d is above release %d of this program", t.MinRelease, topology.CurrentRelease)
 	}
 	if siteCount := (&topology.Map{Nodes: t.ListNodes()}).CountActiveSites(); siteCount < topology.MinSiteCount {
 		return fmt.Errorf("nodes are in %d sites, but a cluster needs at least %d to survive the loss of one", siteCount, topology.MinSiteCount)

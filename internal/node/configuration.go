@@ -7,7 +7,6 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/covey-live/baton/internal/config"
-	"github.com/covey-live/baton/internal/core/cluster/topology"
 	"github.com/covey-live/baton/internal/core/env"
 	"github.com/covey-live/baton/internal/node/archive"
 	"github.com/covey-live/baton/internal/node/metrics"
@@ -41,7 +40,7 @@ func CheckConfiguration(path string) (config.Node, error) {
 	if _, err := checkClusterIdentity(settings); err != nil {
 		return settings, err
 	}
-	return settings, checkDataDirectory(settings.DataDirectory, loaded.nodeID, topology.NewMap(layout.ListNodes(), topology.DefaultShardCount))
+	return settings, checkDataDirectory(settings.DataDirectory, loaded.nodeID, layout.BuildInitialMap())
 }
 
 // reportConfigurationChanges says what would happen at the next start. It applies no setting.

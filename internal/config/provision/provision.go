@@ -40,7 +40,9 @@ func WriteCluster(directory string, layout *config.Topology) error {
 		if err := errors.Join(CreateSecrets(directory), createClusterID(directory, generateClusterID), WriteBootstrapFiles(directory, layout)); err != nil {
 			return err
 		}
-		if err := WriteYAML(initialMapPath, config.NewTopology(layout.ListNodes())); err != nil {
+		initial := config.NewTopology(layout.ListNodes())
+		initial.MinRelease = topology.CurrentRelease
+		if err := WriteYAML(initialMapPath, initial); err != nil {
 			return err
 		}
 	}

@@ -12,8 +12,8 @@ import (
 )
 
 const (
-	// storeFormat is the version of the keys and values that this package stores.
-	storeFormat = 1
+	// The store formats are versions of the keys and values that this package stores. Releases 1 to 3 refuse the second.
+	release3StoreFormat, release4StoreFormat = 1, 2
 	// gossipInterval is the period of the exchange with one random node that repairs a lost broadcast.
 	gossipInterval = 2 * time.Second
 )
@@ -42,6 +42,8 @@ type localState struct {
 	IsUnregistered bool `cbor:"8,keyasint,omitempty"`
 	// MinEpoch exceeds the epochs of all records whose loss an operator has accepted. It spreads with the map.
 	MinEpoch protocol.Epoch `cbor:"20,keyasint,omitempty"`
+	// MinRelease is for topology.Map.MinRelease. It spreads with the map.
+	MinRelease topology.Release `cbor:"40,keyasint,omitempty"`
 	// Copy is the argument of SetVerifiedCopy.
 	Copy storedVerifiedCopy `cbor:"30,keyasint,omitzero"`
 }
@@ -66,8 +68,9 @@ func (s *Service) loadMap() error {
 	switch {
 	case stored.Format == 0:
 		stored.Chosen, stored.IsUnregistered, s.mayBeFirstBoot = configured, true, true
-	case stored.Format != storeFormat:
-		return fmt.Errorf("register store has format=%d, expected %d", stored.Format, storeFormat)
+		stored.MinRelease = configured.MinRelease
+	case stored.Format > release4StoreFormat:
+		return fmt.Errorf("register store has format=%d, expected at most %d: a later release wrote it", stored.Format, release4StoreFormat)
 	case configured.ShardCount != stored.Chosen.ShardCount,
 		configured.Version == stored.Chosen.Version && !reflect.DeepEqual(configured.Shards, stored.Chosen.Shards):
 		return fmt.Errorf("configured cluster map with version=%d assigns shards differently from the stored one; change nodes with `baton cluster`", configured.Version)
@@ -83,6 +86,7 @@ func (s *Service) loadMap() error {
 	}
 	s.local.HasLostDisk = s.local.HasLostDisk || isRolledBack
 	s.isBootstrapping = s.local.IsUnregistered && s.local.FirstGeneration == 1
+	s.minRelease = s.local.MinRelease
 	s.installMap(stored.Chosen, stored.DeclaredLost)
 	if s.env.CanBootstrap {
 		s.acceptMarkerLoss()
@@ -140,7 +144,7 @@ func (s *Service) mergeMap(chosen *topology.Map, declaredLost []topology.NodeID)
 
 // saveMap does not wait for the sync, because every later report and vote does.
 func (s *Service) saveMap() {
-	stored := storedMap{Format: storeFormat, Chosen: s.chosenMap, DeclaredLost: s.mergeLostNodes(s.chosenMap, s.storedLost), localState: s.local}
+	stored := storedMap{Format: s.local.getStoreFormat(), Chosen: s.chosenMap, DeclaredLost: s.mergeLostNodes(s.chosenMap, s.storedLost), localState: s.local}
 	unrestored := env.KeyValue{Key: unrestoredKey}
 	if s.local.HasLostDisk {
 		unrestored.Value = []byte{1}
@@ -154,6 +158,9 @@ func (s *Service) installMap(chosen *topology.Map, declaredLost []topology.NodeI
 	effective := chosen
 	if len(declaredLost) > 0 {
 		effective = chosen.WithNodeState(declaredLost, topology.NodeLost)
+	}
+	if effective.MinRelease != s.minRelease {
+		effective = effective.WithMinRelease(s.minRelease)
 	}
 	clear(s.leavingNodes)
 	for _, node := range effective.Nodes {
@@ -176,7 +183,7 @@ func (s *Service) installMap(chosen *topology.Map, declaredLost []topology.NodeI
 }
 
 func (s *Service) newMapNotice(includesMap bool) *mapNotice {
-	notice := &mapNotice{Version: s.chosenMap.Version, DeclaredLost: s.declaredLost, MinEpoch: s.local.MinEpoch}
+	notice := &mapNotice{Version: s.chosenMap.Version, DeclaredLost: s.declaredLost, MinEpoch: s.local.MinEpoch, MinRelease: s.minRelease}
 	if includesMap {
 		notice.Chosen = encodeValue(s.chosenMap)
 	}
@@ -201,6 +208,7 @@ func (s *Service) handleMapNotice(from env.Sender, notice *mapNotice) {
 		s.local.MinEpoch = notice.MinEpoch
 		s.saveMap()
 	}
+	s.mergeMinRelease(notice.MinRelease, func() {})
 	isUnknownToPeer := func(node topology.NodeID) bool { return !slices.Contains(notice.DeclaredLost, node) }
 	if notice.Version != s.chosenMap.Version || slices.ContainsFunc(s.declaredLost, isUnknownToPeer) && !s.isLost(s.env.Self) {
 		s.env.Router.Send(from.Node, s.newMapNotice(notice.Version < s.chosenMap.Version))

@@ -149,8 +149,9 @@ type mapNotice struct {
 	Version      uint64            `cbor:"1,keyasint"`
 	DeclaredLost []topology.NodeID `cbor:"2,keyasint,omitempty"`
 	// Chosen is the map of that version in CBOR, if the peer is expected to lack it.
-	Chosen   []byte         `cbor:"3,keyasint,omitempty"`
-	MinEpoch protocol.Epoch `cbor:"4,keyasint,omitempty"`
+	Chosen     []byte           `cbor:"3,keyasint,omitempty"`
+	MinEpoch   protocol.Epoch   `cbor:"4,keyasint,omitempty"`
+	MinRelease topology.Release `cbor:"40,keyasint,omitempty"`
 }
 
 // Lanes default to env.LaneControl.

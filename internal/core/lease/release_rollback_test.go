@@ -18,7 +18,7 @@ func TestLostDiskIsRememberedAfterABootOfAnEarlierRelease(t *testing.T) {
 	c.RunFor(10 * time.Second)
 	require.True(t, c.services[nodeA].MayLackData())
 	node.Run(func() { // An earlier release rewrites the map without localState.
-		rewritten := storedMap{Format: storeFormat, Chosen: c.services[nodeA].chosenMap}
+		rewritten := storedMap{Format: release3StoreFormat, Chosen: c.services[nodeA].chosenMap}
 		node.Registers.Write([]env.KeyValue{{Key: mapKey, Value: encodeValue(rewritten)}}, func(err error) { require.NoError(t, err) })
 	})
 	c.RunFor(time.Second)

@@ -31,6 +31,8 @@ type Service struct {
 	local localState
 	// mayBeFirstBoot is set from a start on an empty store until ReportEarlierBoot.
 	mayBeFirstBoot bool
+	// minRelease is the synced value of local.MinRelease.
+	minRelease topology.Release
 	// isBootstrapping is set while local.FirstGeneration rests on a start with an empty store and env.Env.CanBootstrap.
 	isBootstrapping bool
 	// hasCheckedBootstrap is set by the first ExcludeUnknownEpochs.

@@ -54,7 +54,7 @@ type Node struct {
 	// any record that opens a segment on it.
 	IsLeaving bool `cbor:"7,keyasint,omitempty"`
 	// IsRepaired marks a lost node after whose loss every shard and segment has had all its copies again.
-	// Earlier releases drop this field and the next.
+	// Releases 1 and 2 stored neither this field nor the next.
 	IsRepaired bool `cbor:"8,keyasint,omitempty"`
 	// IsReplacement marks a node that was added to a site after the loss of that whole site.
 	IsReplacement bool `cbor:"9,keyasint,omitempty"`
@@ -71,11 +71,13 @@ type Map struct {
 	Nodes []Node `cbor:"3,keyasint"`
 	// Shards has ShardCount entries.
 	Shards []Shard `cbor:"4,keyasint"`
+	// MinRelease is 0 until the cluster first refuses Release3. It never decreases, and rises without a new Version.
+	MinRelease Release `cbor:"-"`
 }
 
-// NewMap returns version 1 of the map of nodes.
+// NewMap returns version 1 of the map of a new cluster.
 func NewMap(nodes []Node, shardCount int) *Map {
-	initial := &Map{Version: 1, ShardCount: shardCount, Nodes: sortNodes(nodes)}
+	initial := &Map{Version: 1, ShardCount: shardCount, Nodes: sortNodes(nodes), MinRelease: CurrentRelease}
 	// Every release must compute the same version 1, so this ignores HasDominantRegion.
 	for _, members := range initial.PlanLargestGroups() {
 		initial.Shards = append(initial.Shards, Shard{Group: Group{Generation: 1, Members: members}})
