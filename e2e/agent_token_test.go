@@ -22,3 +22,10 @@ func TestAgentWithATokenAdmitsOnlyEncodersThatHaveIt(t *testing.T) {
 	require.NotContains(t, string(agent.stderr.getBytes()), "secre")
 	cluster.requireEqualFrames("news", clip)
 }
+
+func TestAgentRefusesAWildcardAddressWithoutASecret(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t, useThreeNearSites)
+	cluster.startClient(cluster.Nodes, "publish", "news", "--listen", "rtmp://0.0.0.0:0").requireFailure("rtmp://0.0.0.0:0?token=SECRET")
+	cluster.startClient(cluster.Nodes, "publish", "news", "--listen", "srt://0.0.0.0:0").requireFailure("srt://0.0.0.0:0?passphrase=SECRET")
+}

@@ -7,7 +7,6 @@ import (
 	"runtime"
 
 	"github.com/covey-live/baton/client"
-	"github.com/covey-live/baton/internal/config"
 	"github.com/covey-live/baton/internal/media"
 	"github.com/covey-live/baton/internal/media/agent"
 )
@@ -27,9 +26,6 @@ func newListenSource(listenURL string, output io.Writer) (publishSource, error) 
 	}
 	report := func(format string, arguments ...any) { fmt.Fprintf(output, linePrefix+format+"\n", arguments...) }
 	report("listening for an encoder on %s", listener.Addr())
-	if !config.IsLoopback(listener.Addr().String()) && !agent.HasSecret(listenURL) {
-		report("warning: any host that reaches this address can publish without a token; add ?token=SECRET for RTMP, or ?passphrase=SECRET for SRT")
-	}
 	return func(ctx context.Context, publisher *client.Publisher) error {
 		publisher.ExpectContinuousInput()
 		return agent.Serve(ctx, listener, func(chunk media.Chunk) error {

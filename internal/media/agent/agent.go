@@ -7,6 +7,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net"
 	"net/url"
 	"strings"
 	"sync"
@@ -49,6 +50,7 @@ var ErrInputLost = errors.New("the stream is incomplete")
 var secretNames = map[string]string{"rtmp": "token", "srt": "passphrase"}
 
 // Listen opens rtmp://HOST:PORT[?token=SECRET] or srt://HOST:PORT[?passphrase=SECRET]. A path is ignored.
+// Only a HOST that resolves to a loopback address may omit the secret.
 func Listen(rawURL string) (media.Listener, error) {
 	parsed, err := url.Parse(rawURL)
 	if err != nil || (parsed.Scheme != "rtmp" && parsed.Scheme != "srt") || parsed.Hostname() == "" || parsed.Port() == "" {
@@ -64,31 +66,35 @@ func Listen(rawURL string) (media.Listener, error) {
 			return nil, fmt.Errorf("unknown URL parameter %q; the only ones are token, for RTMP, and passphrase, for SRT", name)
 		}
 		if values[0] == "" {
-			return nil, fmt.Errorf("the %s is empty; omit the parameter to admit every encoder", name)
+			return nil, fmt.Errorf("the %s is empty", name)
 		}
 	}
+	address, err := net.ResolveTCPAddr("tcp", parsed.Host)
+	if err != nil {
+		return nil, err
+	}
+	secret := parameters.Get(secretNames[parsed.Scheme])
+	if secret == "" && !address.IP.IsLoopback() {
+		return nil, fmt.Errorf("any host that reaches %s could publish; listen on 127.0.0.1, or use %s://%s?%s=SECRET and give the encoder the same %[4]s",
+			address, parsed.Scheme, parsed.Host, secretNames[parsed.Scheme])
+	}
 	for deadline := time.Now().Add(addressTimeout); ; time.Sleep(pollInterval) {
-		if listener, err := openListener(parsed, parameters); !errors.Is(err, syscall.EADDRINUSE) || time.Now().After(deadline) {
+		listener, err := openListener(parsed.Scheme, address.String(), secret)
+		if !errors.Is(err, syscall.EADDRINUSE) || time.Now().After(deadline) {
 			return listener, err
 		}
 	}
 }
 
-func openListener(parsed *url.URL, parameters url.Values) (media.Listener, error) {
-	if parsed.Scheme == "srt" {
-		return srt.Listen(parsed.Host, parameters.Get("passphrase"))
+func openListener(scheme, address, secret string) (media.Listener, error) {
+	if scheme == "srt" {
+		return srt.Listen(address, secret)
 	}
-	listener, err := rtmp.Listen(parsed.Host, nil)
-	if err == nil && parameters.Has("token") {
-		listener = tokenListener{listener, parameters.Get("token")}
+	listener, err := rtmp.Listen(address, nil)
+	if err == nil && secret != "" {
+		listener = tokenListener{listener, secret}
 	}
 	return listener, err
-}
-
-// HasSecret reports whether the listener for rawURL admits only encoders that know a token or passphrase.
-func HasSecret(rawURL string) bool {
-	parsed, err := url.Parse(rawURL)
-	return err == nil && parsed.Query().Has(secretNames[parsed.Scheme])
 }
 
 // handler admits every encoder, whatever its path and token. It is also the sink of the current one.

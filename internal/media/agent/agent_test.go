@@ -28,6 +28,27 @@ func TestBadListenURLIsRefusedWithoutItsPassphrase(t *testing.T) {
 	}
 }
 
+func TestListenBeyondLoopbackNeedsASecret(t *testing.T) {
+	for scheme, query := range map[string]string{"rtmp": "?token=SECRET", "srt": "?passphrase=SECRET"} {
+		// No socket is opened, so the documentation addresses need not exist.
+		for _, host := range []string{"0.0.0.0", "[::]", "[::ffff:0.0.0.0]", "192.0.2.1", "[2001:db8::1]", "[fe80::1%25lo]"} {
+			_, err := Listen(scheme + "://" + host + ":0")
+			require.ErrorContains(t, err, query, host)
+		}
+	}
+}
+
+func TestListenOnLoopbackNeedsNoSecret(t *testing.T) {
+	ctx, cancel := context.WithCancel(t.Context())
+	cancel()
+	for _, rawURL := range []string{"rtmp://127.0.0.1:0", "rtmp://localhost:0", "srt://127.0.0.1:0", "srt://localhost:0"} {
+		listener, err := Listen(rawURL)
+		require.NoError(t, err, rawURL)
+		require.Contains(t, listener.Addr().String(), "127.0.0.1:")
+		require.NoError(t, Serve(ctx, listener, nil, nil, t.Logf))
+	}
+}
+
 // scriptedListener runs serve in place of connections.
 type scriptedListener struct {
 	media.Listener
