@@ -2,14 +2,11 @@ package e2e
 
 import (
 	"fmt"
-	"io"
-	"net"
 	"net/http"
 	"net/http/httptest"
 	"net/http/httputil"
 	"net/url"
 	"os"
-	"strings"
 	"testing"
 	"time"
 
@@ -17,8 +14,6 @@ import (
 
 	"github.com/covey-live/baton/client"
 	"github.com/covey-live/baton/internal/auth"
-	"github.com/covey-live/baton/internal/core/cluster/topology"
-	"github.com/covey-live/baton/internal/testkit/localcluster"
 )
 
 func TestRepeatedEndAndDeleteDoNotAffectALaterSession(t *testing.T) {
@@ -77,28 +72,5 @@ func TestEndWithAnEpochSucceedsAfterAHandoff(t *testing.T) {
 	third := cluster.startClient(cluster.Nodes, arguments...)
 	third.writeInput([]byte("c"))
 	third.requireSuccess()
-	require.Equal(t, "abc", string(cluster.readStream(cluster.Nodes, "news")))
-}
-
-func TestDeleteAbandonedInAPausedNodeIsDropped(t *testing.T) {
-	t.Parallel()
-	cluster := startCluster(t, func(spec *localcluster.Spec) {
-		spec.GetRoundTrip = func(_, _ topology.Node) time.Duration { return 100 * time.Millisecond }
-	})
-	paused, others := cluster.Nodes[0], cluster.Nodes[1:]
-	cluster.publishBytes(others, "news", []byte("abc"))
-	require.NoError(t, paused.Pause())
-	conn, err := new(net.Dialer).DialContext(t.Context(), "tcp", strings.TrimPrefix(paused.URL, "http://"))
-	require.NoError(t, err)
-	defer conn.Close()
-	_, err = fmt.Fprintf(conn, "DELETE /v1/streams/news HTTP/1.1\r\nHost: node\r\nAuthorization: Bearer %s\r\n\r\n", cluster.Token)
-	require.NoError(t, err)
-	require.NoError(t, conn.(*net.TCPConn).CloseWrite())
-	require.NoError(t, paused.Resume())
-	_, err = io.ReadAll(conn)
-	require.NoError(t, err)
-
-	// A session takes more round trips than a deletion that the handler might have started.
-	cluster.publishBytes(cluster.Nodes[:1], "other", []byte("x"))
 	require.Equal(t, "abc", string(cluster.readStream(cluster.Nodes, "news")))
 }

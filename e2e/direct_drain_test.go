@@ -86,13 +86,17 @@ func TestEndIsRefusedWhileANodeWithoutAQuorumHasDirectInput(t *testing.T) {
 	t.Parallel()
 	cluster := startCluster(t, enableDirectIngest)
 	owner, neighbor := cluster.Nodes[0], cluster.Nodes[1]
-	clip := cluster.publishAcrossFault(owner, cluster.isolateEveryNode)
+	var epochQuery string
+	clip := cluster.publishAcrossFault(owner, func() {
+		epochQuery = cluster.getEpochQuery("news")
+		cluster.isolateEveryNode()
+	})
 	cluster.waitForLog(owner, "direct encoder failed")
 	cluster.blockPairs(func(a, b *localcluster.Node) bool {
 		return (a == owner) != (b == owner) && a != neighbor && b != neighbor
 	})
 	waitUntil(t, "the end is refused because of the input", func() bool {
-		status, body := cluster.sendRequest(neighbor, http.MethodPost, "/v1/streams/news/end")
+		status, body := cluster.sendRequest(neighbor, http.MethodPost, "/v1/streams/news/end"+epochQuery)
 		require.NotEqual(t, http.StatusNoContent, status)
 		return strings.Contains(string(body), "is still being committed")
 	})

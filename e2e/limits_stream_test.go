@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"fmt"
 	"net/http"
 	"strconv"
 	"testing"
@@ -40,7 +41,7 @@ func TestStandbyConnectionsCannotFillANode(t *testing.T) {
 	publisher.sendMessage(encodeChunkFrame(3, "def"))
 	require.EqualValues(t, 6, receiveFrame[*protocol.Ack](publisher).CommittedOffset)
 
-	status, body := cluster.sendRequest(cluster.Nodes[0], http.MethodPost, "/v1/streams/news/key/reset")
+	status, body := cluster.sendRequest(cluster.Nodes[0], http.MethodPost, fmt.Sprint("/v1/streams/news/key/reset?generation=", cluster.getKeyGeneration("news")))
 	require.Equal(t, http.StatusOK, status, "the key has filled the node: %s", body)
 }
 
@@ -58,7 +59,7 @@ func TestStandbysOfSeveralKeysCannotFillANode(t *testing.T) {
 		return cluster.sumMetric(cluster.Nodes[:1], "baton_connections_active") == maxConnections
 	})
 	dialRawEncoder(t, cluster, "sports", cluster.Token).commitPrefix()
-	status, body := cluster.sendRequest(cluster.Nodes[0], http.MethodPost, "/v1/streams/news/key/reset")
+	status, body := cluster.sendRequest(cluster.Nodes[0], http.MethodPost, fmt.Sprint("/v1/streams/news/key/reset?generation=", cluster.getKeyGeneration("news")))
 	require.Equal(t, http.StatusOK, status, "%s", body)
 }
 

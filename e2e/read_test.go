@@ -85,7 +85,7 @@ func TestStreamRoutesOverHTTP(t *testing.T) {
 	requireError(http.MethodPost, "/news/end?", http.StatusForbidden, "forbidden")
 	requireError(http.MethodDelete, "/news?", http.StatusForbidden, "forbidden")
 
-	statusCode, _ := cluster.sendRequest(cluster.Nodes[0], http.MethodDelete, "/v1/streams/news")
+	statusCode, _ := cluster.sendRequest(cluster.Nodes[0], http.MethodDelete, "/v1/streams/news"+cluster.getEpochQuery("news"))
 	require.Equal(t, http.StatusNoContent, statusCode)
 	requireError(http.MethodGet, "/news/data?", http.StatusNotFound, "was deleted")
 
@@ -116,7 +116,7 @@ func TestFollowingReplyIsCompleteOnlyIfTheStreamEnded(t *testing.T) {
 	// More than the socket buffers and the caches hold commits while the other reader reads nothing.
 	publisher.writeInput(data[1:])
 	cluster.waitForCommit(cluster.Nodes[0], "news", len(data))
-	statusCode, _ := cluster.sendRequest(cluster.Nodes[1], http.MethodPost, "/v1/streams/news/end")
+	statusCode, _ := cluster.sendRequest(cluster.Nodes[1], http.MethodPost, "/v1/streams/news/end"+cluster.getEpochQuery("news"))
 	require.Equal(t, http.StatusNoContent, statusCode)
 	received, err := io.ReadAll(stalledBody)
 	require.NoError(t, err)

@@ -77,6 +77,9 @@ func BenchmarkPlatformRequests(b *testing.B) {
 			return err
 		})
 		measureRequest("key", http.MethodPost, "/key?", "key", "get")
-		measureRequest("reset", http.MethodPost, "/key/reset?", "key", "reset")
+		measureCall("reset/client", func() error {
+			_, err := client.ResetStreamKey(b.Context(), config, stream)
+			return err
+		})
 	}
 }

@@ -63,10 +63,11 @@ func TestStreamKeys(t *testing.T) {
 		cluster.startClient(cluster.Nodes, "publish", "agent", "--token", newKey).requireFailure("token_revoked")
 	})
 	cluster.runSubtest("websocket", func(t *testing.T, cluster testCluster) {
+		generation := cluster.getKeyGeneration("websocket")
 		oldKey, key := cluster.runKeyCommand("get", "websocket"), cluster.runKeyCommand("reset", "websocket")
-		code, body := cluster.sendRequest(cluster.Nodes[1], http.MethodPost, "/v1/streams/websocket/key/reset?generation=1")
+		code, body := cluster.sendRequest(cluster.Nodes[1], http.MethodPost, fmt.Sprint("/v1/streams/websocket/key/reset?generation=", generation))
 		require.Equal(t, http.StatusOK, code)
-		require.JSONEq(t, fmt.Sprintf(`{"stream": "websocket", "key": %q, "generation": 2}`, key), string(body))
+		require.JSONEq(t, fmt.Sprintf(`{"stream": "websocket", "key": %q, "generation": %d}`, key, generation+1), string(body))
 		encoder := dialRawEncoder(t, cluster, "websocket", key)
 		resumeToken := encoder.commitPrefix()
 		encoder.sendFrame(&protocol.Authorize{Token: oldKey})

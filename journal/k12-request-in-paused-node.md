@@ -7,16 +7,12 @@ node then deleted the new broadcast.
 
 **Cause.** The node took the stream's epoch when it ran the handler, and dropped the request only if the client had closed the connection.
 
-**Fix.** After reading the epoch, the node refuses with `unavailable` if a stall of its process ended less than 1 s before the request
-or its connection arrived, or since. A key reset without `generation` had the same mistake, and has the same check.
+**First fix (3028b0d).** The node refused such a request if a stall of its process had ended less than 1 s before its arrival. That missed a pause below 0.6 s, and every delay in a proxy
+or the network: the node receives the same bytes at the same time as from a client that has just sent them and means the later broadcast, so any rule that serves one serves the other.
 
-**No fix exists for a delay in a proxy or the network.** The node receives the same bytes at the same time as from a client that has
-just sent them and means the later broadcast, so any rule that serves one serves the other. Only requiring `epoch` would help, and that
-breaks every documented `curl`. `baton end`, `baton delete`, `baton key reset` and the Go client send the condition; no example ends or deletes.
-A pause below 0.6 s is not detected either.
+**Fix.** An `end` or `DELETE` needs `epoch`, and a key reset `generation`. The 400 follows the token check and has the current value, which every caller that passes that check may read anyway.
+The refused request only reads; the old fallback of a reset created a missing key. The check for stalls is deleted.
 
-**Test.** `e2e.TestUnconditionalRequestThatWaitedInAPausedNodeIsRefused`.
+**Tests.** `e2e.TestRequestWithoutItsConditionIsRefusedWithTheCurrentValue`, `e2e.TestDelayedDeleteSparesALaterBroadcast`.
 
-**Cost.** An unconditional request just after a stall gets 503, and a reset without `generation` takes one more read.
-
-**Test of the rest.** `e2e.TestKnownIssueDeleteThatAProxyDelaysErasesALaterBroadcast`.
+**Cost.** A `curl` needs two requests. The CLI and the Go client of every release already send the condition.

@@ -26,7 +26,8 @@ await runOnStatusPage(async (page) => {
   await waitForPlayback(page, 15);
   await saveScreenshot(page, "status-page");
 
-  await page.request.post(`${server}/v1/streams/news/end?token=${token}`, { failOnStatusCode: true });
+  const { epoch } = await (await page.request.get(`${server}/v1/streams/news/epoch?token=${token}`)).json();
+  await page.request.post(`${server}/v1/streams/news/end?epoch=${epoch}&token=${token}`, { failOnStatusCode: true });
   await page.locator("#stream-summary .ended").waitFor();
   await page.reload();
   await waitForPlayback(page, 1);

@@ -4,7 +4,6 @@ import (
 	"context"
 	"net"
 	"net/http"
-	"time"
 
 	"github.com/covey-live/baton/internal/auth"
 	"github.com/covey-live/baton/internal/node/budget"
@@ -23,7 +22,7 @@ const (
 type connectionKey struct{}
 
 func attachConnection(ctx context.Context, conn net.Conn) context.Context {
-	return context.WithValue(context.WithValue(ctx, connectionKey{}, conn), acceptTimeKey{}, new(time.Now()))
+	return context.WithValue(ctx, connectionKey{}, conn)
 }
 
 func getConnection(r *http.Request) net.Conn {

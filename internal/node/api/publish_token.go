@@ -8,6 +8,8 @@ import (
 
 	"github.com/covey-live/baton/internal/auth"
 	"github.com/covey-live/baton/internal/core/ingest"
+	"github.com/covey-live/baton/internal/core/lease/record"
+	"github.com/covey-live/baton/internal/node/host"
 	"github.com/covey-live/baton/protocol"
 )
 
@@ -36,7 +38,8 @@ func (s *Server) resolveResumeToken(ctx context.Context, stream, token string) (
 	}
 	if state.Session != 0 {
 		// A stream without a record would refuse no claim.
-		if _, err := s.readEpoch(ctx, stream); protocol.GetCode(err) != protocol.CodeNotFound {
+		_, err := host.Await(ctx, s.Loop, func(done func(record.Record, error)) { s.Engine.Ingest.ReadHighestRecord(stream, done) })
+		if protocol.GetCode(err) != protocol.CodeNotFound {
 			return ingest.ResumeState{Session: state.Session, Attempt: state.Attempt}, err
 		}
 	}

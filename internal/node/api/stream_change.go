@@ -5,11 +5,9 @@ import (
 	"context"
 	"math"
 	"net/http"
-	"time"
 
 	"github.com/covey-live/baton/internal/auth"
 	"github.com/covey-live/baton/internal/core/ingest"
-	"github.com/covey-live/baton/internal/core/lease/record"
 	"github.com/covey-live/baton/internal/node/host"
 	"github.com/covey-live/baton/protocol"
 )
@@ -23,27 +21,23 @@ func (s *Server) handleStreamEpoch(w http.ResponseWriter, r *http.Request) {
 		writeError(w, err)
 		return
 	}
-	epoch, err := host.Await(r.Context(), s.Loop, func(done func(protocol.Epoch, error)) { s.Engine.ReadConditionEpoch(stream, done) })
+	epoch, err := s.readConditionEpoch(r.Context(), stream)
 	writeResult(w, protocol.StreamEpoch{Epoch: epoch}, err)
 }
 
-func (s *Server) readEpoch(ctx context.Context, stream string) (protocol.Epoch, error) {
-	highest, err := host.Await(ctx, s.Loop, func(done func(record.Record, error)) { s.Engine.Ingest.ReadHighestRecord(stream, done) })
-	return highest.Revision.Epoch, err
+func (s *Server) readConditionEpoch(ctx context.Context, stream string) (protocol.Epoch, error) {
+	return host.Await(ctx, s.Loop, func(done func(protocol.Epoch, error)) { s.Engine.ReadConditionEpoch(stream, done) })
 }
 
-// getRequestEpoch returns the condition of r. Without the parameter, that is the epoch at the arrival of r.
+// getRequestEpoch returns the condition of r. Without one, a delayed copy of r could affect a later broadcast.
 func (s *Server) getRequestEpoch(r *http.Request, stream string) (protocol.Epoch, error) {
 	if r.URL.Query().Has("epoch") {
 		epoch, err := parseIntegerParameter(r, "epoch", 0, 0, math.MaxInt64)
 		return cmp.Or(protocol.Epoch(epoch), ingest.ZeroEpoch), err
 	}
-	receivedAt := time.Now()
-	epoch, err := s.readEpoch(r.Context(), stream)
-	if err != nil {
-		return 0, err
-	}
-	return epoch, s.checkRequestIsCurrent(r, receivedAt, "epoch")
+	epoch, err := s.readConditionEpoch(r.Context(), stream)
+	return 0, cmp.Or(err, protocol.Errorf(protocol.CodeBadRequest,
+		"parameter epoch is required, so that a delayed request cannot affect a later broadcast: stream %q now has epoch=%d", stream, epoch))
 }
 
 func (s *Server) handleEndStream(w http.ResponseWriter, r *http.Request) {

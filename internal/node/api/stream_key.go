@@ -1,10 +1,11 @@
 package api
 
 import (
+	"cmp"
 	"context"
+	"fmt"
 	"math"
 	"net/http"
-	"time"
 
 	"github.com/covey-live/baton/internal/auth"
 	"github.com/covey-live/baton/internal/node/host"
@@ -17,25 +18,21 @@ func (s *Server) handleIssueKey(w http.ResponseWriter, r *http.Request) {
 		writeError(w, err)
 		return
 	}
-	generation, err := s.issueKey(r.Context(), stream)
+	generation, err := host.Await(r.Context(), s.Loop, func(done func(uint64, error)) { s.Engine.Ingest.IssueKey(stream, done) })
 	writeResult(w, s.newStreamKey(stream, generation), err)
 }
 
-func (s *Server) issueKey(ctx context.Context, stream string) (generation uint64, err error) {
-	return host.Await(ctx, s.Loop, func(done func(uint64, error)) { s.Engine.Ingest.IssueKey(stream, done) })
-}
-
-// getRequestGeneration returns the generation that r revokes. Without the parameter, that is the one at the arrival of r.
+// getRequestGeneration returns the generation that r revokes. Without one, a delayed copy of r could revoke a later key.
 func (s *Server) getRequestGeneration(r *http.Request, stream string) (uint64, error) {
 	if r.URL.Query().Has("generation") {
 		return parseIntegerParameter(r, "generation", 0, 1, math.MaxInt64)
 	}
-	receivedAt := time.Now()
-	generation, err := s.issueKey(r.Context(), stream)
-	if err != nil {
-		return 0, err
+	generation, err := host.Await(r.Context(), s.Loop, func(done func(uint64, error)) { s.Engine.Lease.ReadKeyGeneration(stream, done) })
+	current := fmt.Sprintf("the key of stream %q now has generation=%d", stream, generation)
+	if generation == 0 {
+		current = fmt.Sprintf("stream %q has no key", stream)
 	}
-	return generation, s.checkRequestIsCurrent(r, receivedAt, "generation")
+	return 0, cmp.Or(err, protocol.Errorf(protocol.CodeBadRequest, "parameter generation is required, so that a delayed request cannot revoke a later key: %s", current))
 }
 
 func (s *Server) handleResetKey(w http.ResponseWriter, r *http.Request) {
