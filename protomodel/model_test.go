@@ -12,6 +12,7 @@ const (
 	duplicateEpoch = "two winners of one epoch"
 	forgottenVote  = "a member votes without the votes of another boot"
 	twoLosses      = "two conflicting declarations took effect"
+	lostLastCopy   = "no copy remains after a declaration without the flag"
 )
 
 // TestScenarios runs the searches that take seconds. run.sh has the others.
@@ -70,6 +71,14 @@ func TestScenarios(t *testing.T) {
 		{specification: "D:noLossPending", expectedViolation: twoLosses},
 		{specification: "D:noLossSync", expectedViolation: twoLosses},
 		{specification: "D:expirePendingLoss", expectedViolation: twoLosses},
+
+		{specification: "D-evidence"},
+		{specification: "D-evidence:noReportFromEveryNode", expectedViolation: lostLastCopy},
+		{specification: "D-evidence:noReportOfDamage", expectedViolation: lostLastCopy},
+		{specification: "D-evidence:noReportRelease", expectedViolation: lostLastCopy},
+		{specification: "D-evidence:noAuditAfterUpgrade", expectedViolation: lostLastCopy},
+		{specification: "D-evidence:noAuditOfRecentSegments", expectedViolation: lostLastCopy},
+		{specification: "D-evidence:peersConfirmDisk", expectedViolation: lostLastCopy},
 
 		// A bare count of syncs accepts a boot on an empty disk that died before it caught up, an older
 		// snapshot with a higher count, and a disk with a corrupt chunk.

@@ -83,6 +83,14 @@ var (
 	noLossPending       = defineOption("noLossPending")
 	noLossSync          = defineOption("noLossSync")
 
+	// Mutants of the evidence for a declaration.
+	noReportFromEveryNode   = defineOption("noReportFromEveryNode")
+	noReportOfDamage        = defineOption("noReportOfDamage")
+	noReportRelease         = defineOption("noReportRelease")
+	noAuditAfterUpgrade     = defineOption("noAuditAfterUpgrade")
+	noAuditOfRecentSegments = defineOption("noAuditOfRecentSegments")
+	peersConfirmDisk        = defineOption("peersConfirmDisk")
+
 	// A bare count of syncs as the witness. Each option removes one thing that such a count lacks.
 	counterWithoutCatchUp = defineOption("counterWithoutCatchUp")
 	counterWithoutBoot    = defineOption("counterWithoutBoot")

@@ -75,6 +75,9 @@ func runScenario(specification string, limits Limits) (Result, error) {
 	if name == "J" {
 		return runSearch(&joinConfig{options}, limits)
 	}
+	if name == "D-evidence" {
+		return runSearch(&evidenceConfig{options}, limits)
+	}
 	if name == "D" {
 		return runSearch(&declarationConfig{options}, limits)
 	}

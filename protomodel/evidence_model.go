@@ -1,0 +1,107 @@
+package main
+
+// Model D-evidence: the evidence that lets a declaration of a lost node pass without --accept-data-loss.
+//
+// One segment has three replicas in three sites. Node 0 is declared lost, and keeps its disk. The other two may
+// lose their copies any number of times. Corruption that no read has found is outside the model.
+
+const evidenceNodeCount = 3
+
+type evidenceConfig struct{ Options }
+
+type evidenceNode struct {
+	hasCopy bool
+	// isSilent is set while the node is stopped, or cut off from the coordinator.
+	isSilent bool
+	// isUnconfirmed is set from a start that the witness did not verify until the end of an audit.
+	isUnconfirmed bool
+	// hasLostDisk and hasDamagedCopy are losses that the node has detected.
+	hasLostDisk, hasDamagedCopy bool
+	// runsRelease3 nodes let their peers confirm a disk, and report no damaged copy.
+	runsRelease3 bool
+}
+
+type evidenceState struct {
+	nodes               [evidenceNodeCount]evidenceNode
+	isAcked, isDeclared bool
+}
+
+func (config *evidenceConfig) CreateInitialState() evidenceState {
+	return evidenceState{nodes: [...]evidenceNode{{}, {runsRelease3: true}, {runsRelease3: true}}}
+}
+
+func (config *evidenceConfig) Canonicalize(state evidenceState) evidenceState { return state }
+
+func (config *evidenceConfig) EmitSuccessors(state *evidenceState, emit func(Step, evidenceState)) {
+	if state.isDeclared {
+		return
+	}
+	for index := range state.nodes {
+		change := func(isEnabled bool, format string, edit func(*evidenceNode)) {
+			if isEnabled {
+				next := *state
+				edit(&next.nodes[index])
+				emit(Step{format, index, 0, 0}, next)
+			}
+		}
+		change(true, "node %d stops or starts", func(node *evidenceNode) { node.isSilent = !node.isSilent })
+		if index > 0 {
+			config.emitDiskSteps(state, state.nodes[index], change)
+		}
+		if !state.isAcked {
+			next := *state
+			next.isAcked, next.nodes[index].hasCopy, next.nodes[(index+1)%evidenceNodeCount].hasCopy = true, true, true
+			emit(Step{"nodes %d and %d ack the segment", index, (index + 1) % evidenceNodeCount, 0}, next)
+		}
+	}
+	hasAllReports := config.reportsIntactDisk(state.nodes[1]) && config.reportsIntactDisk(state.nodes[2])
+	if state.isAcked && state.nodes[0].isSilent && (hasAllReports || state.countCompleteCopies() >= 2) {
+		next := *state
+		next.isDeclared = true
+		emit(Step{"node 0 is declared lost", 0, 0, 0}, next)
+	}
+}
+
+func (config *evidenceConfig) emitDiskSteps(state *evidenceState, current evidenceNode, change func(bool, string, func(*evidenceNode))) {
+	change(true, "node %d reboots", func(node *evidenceNode) { node.isUnconfirmed = true })
+	change(true, "node %d reboots on an old or empty disk", func(node *evidenceNode) {
+		node.hasCopy, node.hasLostDisk, node.hasDamagedCopy, node.isUnconfirmed = false, false, false, true
+	})
+	change(true, "the witness of node %d detects an old disk", func(node *evidenceNode) { node.hasCopy, node.hasLostDisk = false, true })
+	change(current.hasCopy, "node %d finds its copy corrupt", func(node *evidenceNode) { node.hasCopy, node.hasDamagedCopy = false, true })
+	change(state.countCompleteCopies() > 0, "repair completes the copy of node %d", func(node *evidenceNode) { node.hasCopy, node.hasDamagedCopy = true, false })
+	isAuditFinished := !state.isAcked || state.countCompleteCopies() >= 2 || config.Has(noAuditOfRecentSegments)
+	change(isAuditFinished, "the audit of node %d finishes", func(node *evidenceNode) { node.isUnconfirmed, node.hasLostDisk = false, false })
+	change(current.runsRelease3 || config.Has(peersConfirmDisk), "peers that missed the acks confirm the disk of node %d", func(node *evidenceNode) { node.isUnconfirmed = false })
+	change(current.runsRelease3, "node %d is upgraded", func(node *evidenceNode) {
+		node.runsRelease3, node.isUnconfirmed = false, node.isUnconfirmed || !config.Has(noAuditAfterUpgrade)
+	})
+}
+
+func (config *evidenceConfig) reportsIntactDisk(node evidenceNode) bool {
+	switch {
+	case node.isSilent:
+		return config.Has(noReportFromEveryNode)
+	case node.runsRelease3:
+		return config.Has(noReportRelease) && !node.isUnconfirmed && !node.hasLostDisk
+	default:
+		return !node.isUnconfirmed && !node.hasLostDisk && (!node.hasDamagedCopy || config.Has(noReportOfDamage))
+	}
+}
+
+// countCompleteCopies is the result of a scan, which can ask only the nodes that reply.
+func (state *evidenceState) countCompleteCopies() (copyCount int) {
+	for _, node := range state.nodes {
+		if node.hasCopy && !node.isSilent {
+			copyCount++
+		}
+	}
+	return copyCount
+}
+
+func (config *evidenceConfig) CheckState(state *evidenceState) string {
+	if state.isDeclared && !state.nodes[1].hasCopy && !state.nodes[2].hasCopy {
+		return "no copy remains after a declaration without the flag"
+	}
+	return ""
+}
