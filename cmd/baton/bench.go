@@ -3,6 +3,7 @@ package main
 import (
 	"cmp"
 	"errors"
+	"io"
 	"os"
 	"time"
 
@@ -20,6 +21,7 @@ func newBenchCommand() *cobra.Command {
 	var common benchFlags
 	var options bench.LocalOptions
 	var reportPath string
+	var isOneLine bool
 	command := &cobra.Command{
 		Use:   "bench --workload FILE [--report FILE]",
 		Short: "Run a workload with faults on a temporary local cluster, and check every promise",
@@ -37,12 +39,17 @@ docs/workloads.md describes the workload file and the report.`,
 			if err != nil {
 				return err
 			}
-			return writeReport(command, result, reportPath)
+			if isOneLine {
+				return writeReport(command, result, result.PrintLine, reportPath)
+			}
+			return writeReport(command, result, result.PrintSummary, reportPath)
 		},
 	}
 	common.registerFlags(command)
 	flags := command.Flags()
 	flags.StringVar(&reportPath, "report", "", "write the JSON report to this `file`")
+	flags.BoolVar(&isOneLine, "one-line", false, "print the main figures on one line, in place of the summary")
+	flags.StringVar(&options.NodeExecutable, "node-executable", "", "run the nodes from this `file`, such as the baton of another commit")
 	flags.BoolVar(&options.ClientTLS, "client-tls", false, "use TLS for clients too, not only between nodes")
 	flags.BoolVar(&options.HasPackets, "packets", false, "run TCP and TLS over emulated packet links; needs Linux and root")
 	flags.BoolVar(&options.HasWebhooks, "webhooks", false, "receive the events of broadcasts, and print their delay")
@@ -107,7 +114,7 @@ func newBenchMergeCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			return writeReport(command, result, reportPath)
+			return writeReport(command, result, result.PrintSummary, reportPath)
 		},
 	}
 	command.Flags().StringVar(&reportPath, "report", "", "write the JSON report to this `file`")
@@ -165,9 +172,9 @@ func checkWritable(path string) error {
 }
 
 // writeReport returns an error unless the run passed.
-func writeReport(command *cobra.Command, result *report.Report, path string) (err error) {
+func writeReport(command *cobra.Command, result *report.Report, printSummary func(io.Writer), path string) (err error) {
 	command.PrintErrln()
-	result.PrintSummary(command.OutOrStdout())
+	printSummary(command.OutOrStdout())
 	if path != "" {
 		err = result.WriteFile(path)
 	}

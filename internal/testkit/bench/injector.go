@@ -46,6 +46,7 @@ func (i *injector) applyFaults(ctx context.Context, unplanned <-chan workload.Fa
 		controller := newProcessController(node, i.plan.NodeFaults)
 		group.Go(func() { i.runSteps(ctx, controller.listStepTimes(), controller.applyStep) })
 		group.Go(func() { i.runSteps(ctx, conditionTimes, i.newConditionStep(node.process)) })
+		group.Go(func() { i.applyCPUFaults(ctx, node.process) })
 	}
 	for ctx.Err() == nil {
 		select {

@@ -65,6 +65,8 @@ type Spec struct {
 	DirectIngest bool
 	// Configure, if not nil, edits the configuration of each node.
 	Configure func(*config.Node)
+	// OmitsDefaultSettings lets an Executable of another commit use its own defaults, and spares it unknown keys.
+	OmitsDefaultSettings bool
 }
 
 // Cluster is a running local cluster.

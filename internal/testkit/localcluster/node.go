@@ -48,6 +48,8 @@ type Node struct {
 	joinsLater bool
 	roundTrips map[topology.NodeID]time.Duration
 
+	throttleTarget throttleTarget
+
 	mutex sync.Mutex
 	// process is nil while the node is not running.
 	process             *process
@@ -94,6 +96,9 @@ func (n *Node) writeConfiguration(spec Spec) error {
 		spec.Configure(&settings)
 	}
 	data, err := yaml.Marshal(settings)
+	if spec.OmitsDefaultSettings {
+		data, err = marshalChangedSettings(settings)
+	}
 	if err != nil {
 		return err
 	}

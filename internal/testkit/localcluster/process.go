@@ -49,6 +49,7 @@ func (n *Node) Start() error {
 		return fmt.Errorf("start node %s: %w", n.ID, err)
 	}
 	n.process = child
+	n.throttleTarget.setProcess(child.command.Process)
 	return nil
 }
 
@@ -87,6 +88,7 @@ func (n *Node) Reload() error {
 
 // Pause sends SIGSTOP.
 func (n *Node) Pause() error {
+	n.throttleTarget.setProcess(nil)
 	return n.sendSignal(pauseSignal, func() error {
 		n.process.isPaused = true
 		return nil
@@ -97,6 +99,7 @@ func (n *Node) Pause() error {
 func (n *Node) Resume() error {
 	return n.sendSignal(resumeSignal, func() error {
 		n.process.isPaused = false
+		n.throttleTarget.setProcess(n.process.command.Process)
 		return n.reloadConditions()
 	})
 }

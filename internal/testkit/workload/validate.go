@@ -20,6 +20,9 @@ const (
 	maxGroupCount    = 1_000_000
 	maxDuration      = 7 * 24 * time.Hour
 	minDropInterval  = 10 * time.Millisecond
+
+	// maxSlowdownFactor stops a node for 98 ms at a time. A longer stop is a pause.
+	maxSlowdownFactor = 50
 )
 
 // validator collects every problem of a file, so that one run reports them all.
@@ -125,10 +128,16 @@ func (v *validator) checkReaders(field string, group ReaderGroup, streamCount in
 }
 
 func (v *validator) checkFault(field string, fault Fault) {
-	checkEnum(v, field+".type", fault.Type, FaultKill, FaultTerminate, FaultPause, FaultPartition, FaultSlowDisk, FaultSlowLink, FaultDisconnect, FaultAdd, FaultRemove)
+	checkEnum(v, field+".type", fault.Type, FaultKill, FaultTerminate, FaultPause, FaultPartition, FaultSlowDisk, FaultSlowCPU, FaultSlowLink, FaultDisconnect, FaultAdd, FaultRemove)
 	checkEnum(v, field+".disk", fault.Disk, DiskSame, DiskEmpty, DiskOld)
 	v.checkNonNegative(field+".bandwidth_kbps", fault.BandwidthKbps)
 	v.check(fault.Type != FaultSlowLink || fault.BandwidthKbps != 0, "%s has type slow_link, which requires bandwidth_kbps", field)
+	if fault.Type == FaultSlowCPU {
+		v.check(fault.SlowdownFactor > 1 && fault.SlowdownFactor <= maxSlowdownFactor,
+			"%s.slowdown_factor is %g, expected above 1 and at most %d", field, fault.SlowdownFactor, maxSlowdownFactor)
+	} else {
+		v.check(fault.SlowdownFactor == 0, "%s has type %s, which takes no slowdown_factor", field, fault.Type)
+	}
 	v.checkSelector(field+".target", fault.Target)
 	if fault.Peer != peerNodes && !fault.includesClients() {
 		v.checkSelector(field+".peer", fault.Peer)

@@ -138,6 +138,7 @@ const (
 	FaultPause      FaultType = "pause"
 	FaultPartition  FaultType = "partition"
 	FaultSlowDisk   FaultType = "slow_disk"
+	FaultSlowCPU    FaultType = "slow_cpu"
 	FaultSlowLink   FaultType = "slow_link"
 	FaultDisconnect FaultType = "disconnect"
 	FaultAdd        FaultType = "add"
@@ -174,6 +175,8 @@ type Fault struct {
 	DiskLatency Milliseconds `yaml:"disk_latency_ms"`
 	// BandwidthKbps limits a slow disk or link; 0 means no limit.
 	BandwidthKbps float64 `yaml:"bandwidth_kbps"`
+	// SlowdownFactor divides the time for which a node with a slow CPU runs.
+	SlowdownFactor float64 `yaml:"slowdown_factor"`
 }
 
 var (

@@ -65,6 +65,8 @@ func TestErrorsNameTheCause(t *testing.T) {
 		"broadcasters: [{chunk_interval_ms: 10000}]": "7500000 bytes",
 		"broadcasters: [{drop_mode: slow}]":          `broadcasters[0].drop_mode is "slow"`,
 		"readers: [{}]":                              "no stream to read",
+		"faults: [{type: slow_cpu}]":                 "faults[0].slowdown_factor is 0",
+		"faults: [{slowdown_factor: 2}]":             "type kill, which takes no slowdown_factor",
 		"faults: [{target: a/2}]":                    `faults[0].target "a/2"`,
 		"faults: [{type: partition, peer: d}]":       `faults[0].peer "d"`,
 		"random_faults: {concurrency: 4}":            "random_faults.concurrency is 4",
