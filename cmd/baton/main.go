@@ -4,6 +4,7 @@ package main
 import (
 	"context"
 	"fmt"
+	"log"
 	"os"
 	"os/signal"
 	"syscall"
@@ -13,10 +14,17 @@ func main() {
 	ctx, restoreSignals := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	// The first signal starts a graceful stop. A second one ends the process.
 	context.AfterFunc(ctx, restoreSignals)
-	if err := newRootCommand().ExecuteContext(ctx); err != nil {
-		fmt.Fprintln(os.Stderr, "baton:", err)
-		os.Exit(1)
+	log.SetOutput(diagnostics) // Libraries use it.
+	root := newRootCommand()
+	root.SetErr(diagnostics)
+	err := root.ExecuteContext(ctx)
+	exitCode := 0
+	if err != nil {
+		fmt.Fprintln(diagnostics, "baton:", err)
+		exitCode = 1
 	}
+	diagnostics.Flush(diagnosticsTimeout)
+	os.Exit(exitCode)
 }
 
 // surviveClosedPipes makes a write to a closed standard output or error fail instead of ending the

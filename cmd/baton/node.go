@@ -1,7 +1,6 @@
 package main
 
 import (
-	"log/slog"
 	"os"
 	"os/signal"
 	"syscall"
@@ -32,7 +31,7 @@ that is invalid or needs a restart.`,
 			if err != nil {
 				return err
 			}
-			logger := slog.New(slog.NewJSONHandler(command.ErrOrStderr(), &slog.HandlerOptions{Level: settings.LogLevel}))
+			logger := newNodeLogger(command.ErrOrStderr(), settings.LogLevel)
 			logger.Info("node starting", "version", describeVersion(), "config_file", configFile)
 			return node.Run(command.Context(), configFile, settings, logger, reloads)
 		},

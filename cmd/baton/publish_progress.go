@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"io"
 	"net"
-	"os"
 	"strings"
 	"time"
 	"unicode/utf8"
@@ -68,17 +67,12 @@ func reportRecovery(output io.Writer, status client.PublisherStatus) {
 
 // countWrappedRows returns the number of terminal rows that line takes after its first.
 func countWrappedRows(output io.Writer, line string) int {
-	if file, isFile := output.(*os.File); isFile {
-		if width, _, err := term.GetSize(int(file.Fd())); err == nil && width > 0 {
+	if descriptor, found := findTerminal(output); found {
+		if width, _, err := term.GetSize(descriptor); err == nil && width > 0 {
 			return (utf8.RuneCountInString(line) - 1) / width
 		}
 	}
 	return 0
-}
-
-func isTerminal(output io.Writer) bool {
-	file, isFile := output.(*os.File)
-	return isFile && term.IsTerminal(int(file.Fd()))
 }
 
 func printPublishEvents(output io.Writer, previous, status client.PublisherStatus) {

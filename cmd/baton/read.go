@@ -39,6 +39,7 @@ func newReadCommand() *cobra.Command {
 			options.OnStart = func(offset protocol.Offset) {
 				if options.Offset = offset; options.Range.StartsAtLatestKeyframe || !options.Range.StartTime.IsZero() {
 					fmt.Fprintf(command.ErrOrStderr(), "start_offset=%d\n", offset)
+					diagnostics.Flush(diagnosticsTimeout) // A script may need the offset before the first byte.
 				}
 			}
 			return copyStream(command.Context(), command.OutOrStdout(), config, arguments[0], &options)
