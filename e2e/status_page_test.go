@@ -14,6 +14,7 @@ import (
 
 	"github.com/covey-live/baton/client"
 	"github.com/covey-live/baton/internal/auth"
+	"github.com/covey-live/baton/internal/config"
 	"github.com/covey-live/baton/internal/testkit/localcluster"
 	"github.com/covey-live/baton/protocol"
 )
@@ -113,6 +114,38 @@ func TestBrowserStatusPagePlayerFollowsTheStreamState(t *testing.T) {
 		"end":        newCommandAction("end"),
 		"delete":     newCommandAction("delete"),
 	})
+}
+
+func TestBrowserStatusPageExtendsAReplayWhenItsStreamEnds(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t)
+	cluster.startFrames(encodeFrameChunks(t, "-t 150 -s 160x90"), 15*time.Second)
+	waitUntil(t, "the playlist has five segments", func() bool { return cluster.countListedSegments() >= 5 })
+	countReplaySegments := func() int {
+		_, playlist := cluster.sendRequest(cluster.Nodes[4], http.MethodGet, "/v1/streams/news/hls/replay.m3u8")
+		return strings.Count(string(playlist), "#EXTINF")
+	}
+	cluster.runStatusScenario("replayAcrossTheEnd", browserActions{
+		"wait for more segments": func() (string, error) {
+			initialCount := countReplaySegments()
+			waitUntil(t, "the replay has two more segments", func() bool { return countReplaySegments() >= initialCount+2 })
+			return "", nil
+		},
+		"end": func() (string, error) {
+			cluster.startClient(cluster.Nodes, "end", "news").requireSuccess()
+			return "", nil
+		},
+	})
+}
+
+func TestBrowserStatusPageReportsATrimmedReplay(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t, func(spec *localcluster.Spec) {
+		spec.Configure = func(settings *config.Node) { settings.Retention.MaxAge = 10 * time.Second }
+	})
+	require.NoError(t, cluster.publishFrames(t.Context(), cluster.Nodes, "news", encodeFrameChunks(t, "-t 30 -s 160x90"), time.Hour))
+	cluster.waitForStream(cluster.Nodes[4], "news", func(status protocol.StreamStatus) bool { return status.StartOffset > 0 })
+	cluster.runStatusScenario("replayTrimmedStream", nil)
 }
 
 func (c testCluster) countListedSegments() int {

@@ -164,6 +164,31 @@ const scenarios = {
     await waitForText(page, "#list-summary", "Found no live stream.");
   },
 
+  async replayAcrossTheEnd(page) {
+    await openLiveStream(page);
+    await page.getByRole("button", { name: "Replay" }).click();
+    await waitForReplayFromStart(page);
+    const video = page.locator("video");
+    await page.waitForFunction(() => document.getElementsByTagName("video")[0].currentTime > 3);
+    const liveDuration = await video.evaluate((/** @type {HTMLVideoElement} */ video) => video.duration);
+    await requestAction("wait for more segments");
+    const position = await video.evaluate((/** @type {HTMLVideoElement} */ video) => video.currentTime);
+    await requestAction("end");
+    await waitForText(page, "#player-caption", "Replay. The stream has ended.");
+    await page.waitForFunction((duration) => document.getElementsByTagName("video")[0].duration > duration + 1, liveDuration);
+    await waitForPlayback(page, 0.5);
+    assert((await video.evaluate((/** @type {HTMLVideoElement} */ video) => video.currentTime)) >= position, "the replay restarted");
+  },
+
+  // A status without the first byte stands for a broadcast of which retention has removed only a part.
+  async replayTrimmedStream(page) {
+    await submitText(page, "Stream name", "news");
+    await waitForText(page, "#player-caption", "The stream has ended. Retention or a deletion has removed all of its video.");
+    await page.route(/\/v1\/streams\/news$/, async (route) => route.fulfill({ json: { ...(await (await route.fetch()).json()), start_offset: 1, broadcast_start_offset: 0 } }));
+    await waitForText(page, "#player-caption", "The stream has ended. Retention has removed the beginning of the broadcast.");
+    await page.unrouteAll({ behavior: "wait" });
+  },
+
   async explainPlayerErrors(page) {
     await submitText(page, "Stream name", "TEX");
     await waitForText(page, "#stream-error", /no stream has exactly the name “TEX”.*letter case/);

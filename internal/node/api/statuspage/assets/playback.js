@@ -13,9 +13,10 @@ const minLiveSegmentCount = 3;
  * @param {HTMLVideoElement} video
  * @param {string} url
  * @param {boolean} isReplay
+ * @param {number} startPosition In seconds.
  * @param {AbortSignal} signal
  */
-export async function runPlayback(video, url, isReplay, signal) {
+export async function runPlayback(video, url, isReplay, startPosition, signal) {
   /** @param {string} text */
   const showMessage = (text) => signal.aborted || setChildren("player-message", text);
   video.hidden = video.canPlayType("application/vnd.apple.mpegurl") === "";
@@ -23,7 +24,7 @@ export async function runPlayback(video, url, isReplay, signal) {
     showMessage("This browser does not play HLS. Open a playlist in a player such as VLC.");
     return;
   }
-  let position = 0;
+  let position = startPosition;
   let failureCount = 0;
   let formatErrorCount = 0;
 

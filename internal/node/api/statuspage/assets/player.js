@@ -11,7 +11,7 @@ export class Player {
   /** The playlist that is loaded, or "". */
   #url = "";
   /**
-   * The status at the time when the user asked for a replay.
+   * The status at the time when the user asked for a replay, or at the latest stop of the stream since.
    * @type {StreamStatus | undefined}
    */
   #replayedStatus;
@@ -30,6 +30,12 @@ export class Player {
   /** @param {StreamStatus} stream */
   followStatus(stream) {
     if (this.#replayedStatus?.session_start_offset !== stream.session_start_offset) this.#replayedStatus = undefined;
+    let startPosition = 0;
+    // Only a live stream needs a fixed end for its replay. Any other is replayed whole, from where the user is.
+    if (this.#replayedStatus && stream.state !== "live") {
+      if (this.#replayedStatus.start_offset === stream.start_offset) startPosition = this.#video.currentTime;
+      this.#replayedStatus = stream;
+    }
     // Without start_offset, the playlist of a new session would begin with the previous one.
     const liveURL = this.#formatURL("index", { start_offset: String(stream.session_start_offset) });
     // The live playlist plays to its end, so a short disconnect does not interrupt the video.
@@ -39,9 +45,9 @@ export class Player {
     if (url !== this.#url) {
       this.stopPlayback();
       this.#url = url;
-      runPlayback(this.#video, url, isReplay, this.#playback.signal);
+      runPlayback(this.#video, url, isReplay, startPosition, this.#playback.signal);
     }
-    setChildren("player-caption", describePlayback(stream, isReplay));
+    setChildren("player-caption", describePlayback(stream, isReplay) + (isReplay ? describeTrim(stream) : ""));
     setChildren("playlist-links", this.#renderLink("index", "Live playlist"), " · ", this.#renderLink("replay", "Replay playlist"));
     this.#modeButton.hidden = isReplay && stream.state !== "live";
     setChildren("player-mode", isReplay ? "Watch live" : "Replay");
@@ -98,4 +104,10 @@ export class Player {
 function describePlayback({ state }, isReplay) {
   if (state === "live") return isReplay ? "Replay. The stream is still being published." : "Following the live stream.";
   return `${isReplay ? "Replay" : "The last video received"}. ${state === "ended" ? "The stream has ended" : "The publisher is disconnected"}.`;
+}
+
+/** @param {StreamStatus} stream */
+function describeTrim(stream) {
+  if (stream.start_offset > 0 && stream.start_offset === stream.committed_offset) return " Retention or a deletion has removed all of its video.";
+  return stream.start_offset > (stream.broadcast_start_offset ?? 0) ? " Retention has removed the beginning of the broadcast." : "";
 }
