@@ -30,7 +30,7 @@ func dialLink(ctx context.Context, config Config, endpoint Endpoint, token strin
 	}
 	pathIndex = max(pathIndex, 0)
 	startedAt := time.Now()
-	conn, err := config.paths[pathIndex].dialTCP(ctx, cmp.Or(endpoint.Address, getAddress(server)))
+	conn, err := config.paths[pathIndex].dialServer(ctx, server, cmp.Or(endpoint.Address, getAddress(server)))
 	if err != nil {
 		return nil, config.paths[pathIndex].describeError(err)
 	}

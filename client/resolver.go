@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"net"
+	"net/url"
 	"slices"
 	"time"
 )
@@ -15,18 +16,29 @@ const (
 	maxLookupWait = 500 * time.Millisecond
 )
 
-type lookupFunc func(ctx context.Context, host string) (addresses []string, err error)
+type lookupFunc func(ctx context.Context, server *url.URL) (addresses []string, err error)
 
 // listLookups returns the system's resolver, and one through each bound interface. A path that is down or
 // behind a captive portal then costs the others no address.
 func listLookups(paths []*networkPath) []lookupFunc {
-	lookups := []lookupFunc{net.DefaultResolver.LookupHost}
+	lookups := []lookupFunc{paths[0].newLookup(net.DefaultResolver)}
 	for _, path := range paths {
 		if path.isBound() {
-			lookups = append(lookups, path.newResolver().LookupHost)
+			lookups = append(lookups, path.newLookup(path.newResolver()))
 		}
 	}
 	return lookups
+}
+
+// newLookup leaves a proxied name to its proxy, since the network may have no name server for it.
+func (p *networkPath) newLookup(resolver *net.Resolver) lookupFunc {
+	return func(ctx context.Context, server *url.URL) ([]string, error) {
+		proxyURL, err := p.findProxy(server)
+		if proxyURL != nil || err != nil {
+			return []string{server.Hostname()}, err
+		}
+		return resolver.LookupHost(ctx, server.Hostname())
+	}
 }
 
 // dnsResolver expands server URLs to one endpoint per address. A failed or slow lookup yields the
@@ -112,7 +124,7 @@ func lookupEndpoints(ctx context.Context, lookupHost lookupFunc, serverURL strin
 	}
 	ctx, cancel := context.WithTimeout(ctx, lookupTimeout)
 	defer cancel()
-	hosts, err := lookupHost(ctx, server.Hostname())
+	hosts, err := lookupHost(ctx, server)
 	for _, host := range hosts {
 		endpoints = append(endpoints, Endpoint{URL: serverURL, Address: net.JoinHostPort(host, getPort(server))})
 	}

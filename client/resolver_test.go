@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"net"
+	"net/url"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -13,7 +14,8 @@ import (
 
 // newFakeLookup resolves each host to itself after getDelay(host).
 func newFakeLookup(getDelay func(host string) time.Duration) lookupFunc {
-	return func(ctx context.Context, host string) ([]string, error) {
+	return func(ctx context.Context, server *url.URL) ([]string, error) {
+		host := server.Hostname()
 		if sleepFor(ctx, getDelay(host)) != nil {
 			return nil, &net.DNSError{Name: host, Err: "no answer"}
 		}
