@@ -46,6 +46,7 @@ func (s *Server) handleStreamData(w http.ResponseWriter, r *http.Request) {
 	defer source.Close()
 	setSourceHeaders(w.Header(), source, follow)
 	format.setHeader(w.Header(), source)
+	w.WriteHeader(source.setRangeHeaders(w.Header()))
 	sendStreamingBody(w, r, func(body *bodyWriter) error {
 		if follow && r.Header.Get(protocol.AdviceHeader) == "true" {
 			defer s.Publisher.AdviseReader(body.pendingAdvice.Store)()

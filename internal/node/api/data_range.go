@@ -43,8 +43,10 @@ func checkExclusive(r *http.Request, names ...string) error {
 // dataRange is the part of a stream that a read asks for.
 type dataRange struct {
 	timeRange
-	offset, endOffset, broadcastOffset protocol.Offset
-	startsAtKeyframe, follow           bool
+	offset, endOffset, broadcastOffset  protocol.Offset
+	startsAtKeyframe, follow, hasFrames bool
+	// bytes is nil for the whole reply.
+	bytes *byteRange
 }
 
 func parseDataRange(r *http.Request) (dataRange, error) {
@@ -53,7 +55,8 @@ func parseDataRange(r *http.Request) (dataRange, error) {
 	endOffset, endError := parseOffsetParameter(r, "end_offset", read.NoEnd)
 	follow, followError := parseBooleanParameter(r, "follow")
 	broadcastOffset, broadcastError := parseBroadcastOffset(r)
-	query, err := r.URL.Query(), cmp.Or(timeError, offsetError, endError, followError, broadcastError)
+	bytes, bytesError := parseByteRange(r)
+	query, err := r.URL.Query(), cmp.Or(timeError, offsetError, endError, followError, broadcastError, bytesError)
 	switch {
 	case err != nil:
 	case query.Has("start") && query.Get("start") != "keyframe":
@@ -61,7 +64,7 @@ func parseDataRange(r *http.Request) (dataRange, error) {
 	case endOffset < offset:
 		err = protocol.Errorf(protocol.CodeBadRequest, "end_offset=%d is below offset=%d", endOffset, offset)
 	}
-	return dataRange{times, offset, endOffset, broadcastOffset, query.Has("start"), follow}, err
+	return dataRange{times, offset, endOffset, broadcastOffset, query.Has("start"), follow, query.Get("format") == "chunks", bytes}, err
 }
 
 // parseBroadcastOffset returns read.LatestBroadcast for a request that continues no earlier one.

@@ -23,6 +23,12 @@ type dataSource struct {
 	backlogError error
 	// isStartPending reports that bytes before the requested start may still arrive at the cursor's offset.
 	isStartPending bool
+
+	// origin and limit bound the reply without a Range header. hasFixedStart reports that its URL always has that origin.
+	origin, limit protocol.Offset
+	hasFixedStart bool
+	// selected is nil unless the cursor is narrowed to a Range header.
+	selected *contentRange
 }
 
 // checkEnd returns an error if a reply that ends at end lacks bytes that may still arrive.
@@ -40,6 +46,9 @@ func (d dataSource) isMarkedIncomplete() bool { return d.checkEnd(d.GetEnd()) !=
 func (s *Server) openDataRange(ctx context.Context, stream string, requested dataRange, prepare func(dataSource) error) (dataSource, error) {
 	for range maxStartLookups {
 		source, err := s.attemptOpen(ctx, stream, requested)
+		if err == nil {
+			err = source.applyByteRange(ctx, requested)
+		}
 		if err == nil {
 			err = prepare(source)
 		}
@@ -70,7 +79,8 @@ func (r dataRange) needsStartLookup() bool { return r.startsAtKeyframe || !r.sta
 func (s *Server) attemptOpen(ctx context.Context, stream string, requested dataRange) (source dataSource, err error) {
 	source.stream = stream
 	if requested.follow {
-		source.Cursor, err = s.openFollowingCursor(ctx, stream, requested)
+		cursor, err := s.openFollowingCursor(ctx, &source, requested)
+		source.Cursor = cursor
 		return source, err
 	}
 	// Each lookup holds only for the bytes that were committed then, and the cursor may end later.
@@ -84,14 +94,16 @@ func (s *Server) attemptOpen(ctx context.Context, stream string, requested dataR
 			source.backlogError = newBacklogError(stream, "end_time", requested.endTime)
 		}
 	}
-	start, err := s.findStart(ctx, stream, requested)
+	start, from, err := s.findFirstByte(ctx, &source, requested)
 	if err == nil {
-		source.Cursor, err = s.Reader.OpenRead(ctx, stream, start.Offset)
+		source.Cursor, err = s.Reader.OpenRead(ctx, stream, from)
 	}
 	if err != nil {
 		return source, err
 	}
-	if source.LimitOffset(end.Offset); start.IsPending {
+	source.limit = end.Offset
+	source.LimitOffset(end.Offset)
+	if start.IsPending {
 		source.isStartPending = true
 		source.LimitOffset(start.Offset)
 	}
@@ -103,15 +115,20 @@ func (s *Server) attemptOpen(ctx context.Context, stream string, requested dataR
 	return source, nil
 }
 
-func (s *Server) openFollowingCursor(ctx context.Context, stream string, requested dataRange) (*logreader.Cursor, error) {
-	start, err := s.findStart(ctx, stream, requested)
+func (s *Server) openFollowingCursor(ctx context.Context, source *dataSource, requested dataRange) (*logreader.Cursor, error) {
+	start, from, err := s.findFirstByte(ctx, source, requested)
 	if err != nil {
 		return nil, err
 	}
 	if requested.startsAtKeyframe {
 		requested.broadcastOffset = min(requested.broadcastOffset, start.BroadcastOffset)
 	}
-	cursor, err := s.Reader.OpenBroadcastRead(ctx, stream, start.Offset, requested.broadcastOffset)
+	if from > start.Offset {
+		if err := s.checkResumeOffset(ctx, source.stream, from); err != nil {
+			return nil, err
+		}
+	}
+	cursor, err := s.Reader.OpenBroadcastRead(ctx, source.stream, from, requested.broadcastOffset)
 	if err != nil {
 		return nil, err
 	}

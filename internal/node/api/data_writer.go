@@ -25,8 +25,8 @@ type bodyWriter struct {
 	pendingAdvice atomic.Pointer[protocol.Advice]
 }
 
-// sendStreamingBody replies with status 200 and the body that send writes. If send fails, it closes
-// the connection without completing the body, so that no client takes a truncated reply for a whole one.
+// sendStreamingBody replies with the body that send writes. If send fails, it closes the
+// connection without completing the body, so that no client takes a truncated reply for a whole one.
 func sendStreamingBody(w http.ResponseWriter, r *http.Request, send func(*bodyWriter) error) {
 	if r.Method == http.MethodHead {
 		return

@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
+	"fmt"
 	"net/http"
 
 	"github.com/covey-live/baton/protocol"
@@ -31,6 +32,9 @@ func writeError(w http.ResponseWriter, err error) {
 		if errors.Is(err, context.DeadlineExceeded) {
 			reply.Code = protocol.CodeTimeout
 		}
+	}
+	if unsatisfiable, found := errors.AsType[unsatisfiableRangeError](err); found {
+		w.Header().Set("Content-Range", fmt.Sprintf("bytes */%d", unsatisfiable.completeLength))
 	}
 	status := getHTTPStatus(reply.Code)
 	switch status {

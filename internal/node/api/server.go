@@ -97,7 +97,7 @@ func (s *Server) registerRoutes(mux *http.ServeMux) {
 	// This handler checks its parameters itself, to report an error in a frame.
 	mux.HandleFunc("GET /v1/streams/{name}/publish", s.handlePublish)
 	// Players, CDNs and links add parameters of their own to these.
-	mux.HandleFunc("GET /v1/streams/{name}/hls/{file}", s.handleHLS)
+	mux.Handle("GET /v1/streams/{name}/hls/{file}", compressPlaylists(s.handleHLS))
 	statuspage.RegisterRoutes(mux)
 }
 
@@ -165,25 +165,6 @@ func (s *Server) logPanics(next http.Handler) http.Handler {
 			}
 		}()
 		next.ServeHTTP(w, r)
-	})
-}
-
-// allowAnyOrigin lets players on any page call the API. That is safe because a browser attaches
-// no credential by itself: the API uses no cookies.
-func allowAnyOrigin(next http.Handler) http.Handler {
-	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		header := w.Header()
-		header.Set("Access-Control-Allow-Origin", "*")
-		header.Set("Access-Control-Expose-Headers", "*")
-		header.Set("X-Content-Type-Options", "nosniff")
-		if r.Method != http.MethodOptions {
-			next.ServeHTTP(w, r)
-			return
-		}
-		header.Set("Access-Control-Allow-Methods", strings.Join(routeMethods, ", "))
-		header.Set("Access-Control-Allow-Headers", "Authorization, Content-Type, Range, "+protocol.BroadcastOffsetHeader)
-		header.Set("Access-Control-Max-Age", "86400")
-		w.WriteHeader(http.StatusNoContent)
 	})
 }
 

@@ -57,10 +57,27 @@ func TestRefusedRequestsGetJSONErrors(t *testing.T) {
 }
 
 func TestPreflightNeedsNoToken(t *testing.T) {
-	recorder := httptest.NewRecorder()
-	new(Server).NewHandler().ServeHTTP(recorder, httptest.NewRequest(http.MethodOptions, "/v1/streams/news", nil))
+	request, recorder := httptest.NewRequest(http.MethodOptions, "/v1/streams/news", nil), httptest.NewRecorder()
+	request.Header.Set("Access-Control-Request-Headers", "authorization,cmcd-request")
+	new(Server).NewHandler().ServeHTTP(recorder, request)
 	require.Equal(t, http.StatusNoContent, recorder.Code)
-	require.Contains(t, recorder.Header().Get("Access-Control-Allow-Headers"), "Authorization")
+	require.Equal(t, "authorization,cmcd-request", recorder.Header().Get("Access-Control-Allow-Headers"))
+}
+
+func TestOnlyMediaRoutesAllowCredentials(t *testing.T) {
+	const origin = "https://player.example.com"
+	for path, isAllowed := range map[string]bool{
+		"/v1/streams/news/hls/index.m3u8": true, "/v1/streams/news/hls/0-188.ts": true, "/v1/streams/news/data": true,
+		"/v1/streams/data": false, "/v1/streams/news/key": false, "/v1/streams/news%2Fdata": false, "/v1/cluster": false,
+	} {
+		request, recorder := httptest.NewRequest(http.MethodOptions, path, nil), httptest.NewRecorder()
+		request.Header.Set("Origin", origin)
+		new(Server).NewHandler().ServeHTTP(recorder, request)
+		header := recorder.Header()
+		require.Equal(t, map[bool]string{true: origin, false: "*"}[isAllowed], header.Get("Access-Control-Allow-Origin"), path)
+		require.Equal(t, isAllowed, header.Get("Access-Control-Allow-Credentials") == "true", path)
+		require.Equal(t, isAllowed, header.Get("Vary") == "Origin", path)
+	}
 }
 
 func TestOversizedRequestIsRefused(t *testing.T) {

@@ -87,6 +87,9 @@ func (c *Cursor) LimitOffset(end protocol.Offset) {
 	}
 }
 
+// SkipTo moves a cursor that has not been read forward to offset.
+func (c *Cursor) SkipTo(offset protocol.Offset) { c.position.from = max(c.position.from, offset) }
+
 func (c *Cursor) applyLookup(position read.Position) {
 	if c.timeLimit.checkedEnd, c.timeLimit.remaining = position.Offset, position.Remaining; !position.IsPending {
 		c.timeLimit = nil
