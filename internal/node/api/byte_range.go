@@ -78,7 +78,6 @@ type unsatisfiableRangeError struct {
 
 func (e unsatisfiableRangeError) Unwrap() error { return e.error }
 
-
 func (b *byteRange) resolve(completeLength uint64) (contentRange, error) {
 	first, last := b.first, b.last
 	if b.isSuffix {
