@@ -10,15 +10,18 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/covey-live/baton/internal/config"
-	"github.com/covey-live/baton/internal/testkit/knownissue"
 	"github.com/covey-live/baton/internal/testkit/localcluster"
 	"github.com/covey-live/baton/protocol"
 )
 
 // publishAcrossFault sends a clip to node over RTMP. A part of its second half follows each of faultSteps.
 func (c testCluster) publishAcrossFault(node *localcluster.Node, faultSteps ...func()) (clip string) {
+	return c.publishAcrossFaultWith(c.Token, node, faultSteps...)
+}
+
+func (c testCluster) publishAcrossFaultWith(token string, node *localcluster.Node, faultSteps ...func()) (clip string) {
 	clip = encodeClip(c.t, 20, h264Options+aacOptions+"-vf scale=32:32 -b:a 8k")
-	data, command := readFile(c.t, clip), newFFmpegCommand("", "pipe:0", formatDirectURL(node, "rtmp", "news", c.Token))
+	data, command := readFile(c.t, clip), newFFmpegCommand("", "pipe:0", formatDirectURL(node, "rtmp", "news", token))
 	encoder := startProcess(c.t, command)
 	_, err := encoder.stdin.Write(data[:len(data)/2])
 	require.NoError(c.t, err)
@@ -132,12 +135,15 @@ func TestNodeLogsTheAmountOfDirectInputThatATakeoverFenced(t *testing.T) {
 	cluster.waitForLog(cluster.Nodes[0], "unacked_bytes=")
 }
 
-func TestKnownIssueTakeoverFencesTheDirectInputOfAPausedNode(t *testing.T) {
-	knownissue.ReportOutcome(t, "K8")
+// A new encoder cannot tell a paused node from a dead one. See docs/guarantees.md.
+func TestNewEncoderDoesNotWaitForAPausedNode(t *testing.T) {
+	t.Parallel()
 	cluster, nextClip := startCluster(t, enableDirectIngest), encodeClip(t, 1, h264Options+aacOptions)
-	clip := cluster.publishAcrossFault(cluster.Nodes[0], func() { require.NoError(t, cluster.Nodes[0].Pause()) })
+	cluster.publishAcrossFault(cluster.Nodes[0], func() { require.NoError(t, cluster.Nodes[0].Pause()) })
 	startFFmpeg(t, nextClip, formatDirectURL(cluster.Nodes[1], "rtmp", "news", cluster.Token)).requireSuccess()
-	require.NoError(t, cluster.Nodes[0].Resume())
 	cluster.startClient(cluster.Nodes[1:], "end", "news").requireSuccess()
-	cluster.requireEqualFrames("news", clip, nextClip)
+	recording := cluster.readStream(cluster.Nodes[1:], "news")
+	require.NoError(t, cluster.Nodes[0].Resume())
+	cluster.waitForLog(cluster.Nodes[0], "unacked_bytes=")
+	require.Equal(t, recording, cluster.readStream(cluster.Nodes, "news"))
 }

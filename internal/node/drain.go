@@ -19,7 +19,7 @@ func (n *node) drainStreams() {
 	startTime := time.Now()
 	n.loop.Run(n.engine.Peers.StartDraining)
 	n.publisher.Drain(ctx)
-	n.waitUntil(ctx, func() bool { return n.inputMonitor.CountSessions() == 0 })
+	n.waitUntil(ctx, func() bool { return n.engine.Ingest.DirectInputs.CountSessions() == 0 })
 	n.logger.Info("drain has no publisher left")
 	n.waitUntil(ctx, func() bool {
 		return n.engine.Replica.CountOpenSegments() == 0 && time.Since(startTime) >= minDrainDuration

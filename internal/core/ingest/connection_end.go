@@ -108,6 +108,14 @@ func (o *Owner) recordConnectionEnd(next *record.Record) {
 	} else {
 		next.EndConnection(cmp.Or(o.findEndReason(), protocol.ReasonClosed), o.connection.inputAt)
 	}
+	last := next.GetLastConnection()
+	last.IsSessionOver = o.isDirectSessionOver()
+	next.CorrectConnection(last)
+}
+
+// isDirectSessionOver reports that this node holds no input of the direct session, and will get none.
+func (o *Owner) isDirectSessionOver() bool {
+	return o.isDirect() && !o.service.DirectInputs.HasSession(o.hello.State.Session)
 }
 
 // recordSeal ends the connection of a record that a takeover without an encoder proposes.

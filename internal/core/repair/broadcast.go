@@ -4,7 +4,7 @@ import (
 	"cmp"
 	"time"
 
-	"github.com/covey-live/baton/internal/core/ingest"
+	"github.com/covey-live/baton/internal/core/directinput"
 	"github.com/covey-live/baton/internal/core/lease"
 	"github.com/covey-live/baton/internal/core/lease/record"
 	"github.com/covey-live/baton/protocol"
@@ -22,7 +22,7 @@ func identifyDisconnection(latest record.Record) disconnection {
 	return disconnection{latest.GetHistory().PublisherEpoch, latest.SealedEnd, hasIdleDirectEncoder(latest), latest.GetLastConnection().RenewalCount}
 }
 
-// hasIdleDirectEncoder reports an encoder that may still be connected, and whose next input an end would discard.
+// hasIdleDirectEncoder reports an encoder that may still be connected.
 func hasIdleDirectEncoder(latest record.Record) bool {
 	return latest.Attributes.ReconnectWindow > 0 && latest.GetLastConnection().EndReason == protocol.ReasonIdle
 }
@@ -56,7 +56,7 @@ func (s *Service) trackReconnectWindow(task *streamTask, latest record.Record) t
 func (s *Service) getReconnectWindow(latest record.Record) time.Duration {
 	window := min(cmp.Or(latest.Attributes.ReconnectWindow, never), s.options.BroadcastTimeout, never)
 	if mayHoldDirectInput(latest) {
-		window = max(window, ingest.DirectInputTimeout)
+		window = max(window, directinput.WatchTimeout)
 	}
 	if hasIdleDirectEncoder(latest) {
 		window += protocol.EncoderIdleTimeout
@@ -85,9 +85,9 @@ func (i *inspection) enforceReconnectWindow(done func(error)) {
 	i.endDisconnectedStream(i.stream, i.latest, done)
 }
 
-// endDisconnectedStream keeps the session of a publisher that may have a spool. Any later record refuses it.
+// endDisconnectedStream keeps the session of a publisher that may have a spool, or input on a node (S8). Any later record refuses it.
 func (s *Service) endDisconnectedStream(stream string, latest record.Record, done func(error)) {
-	if latest.Attributes.ReconnectWindow > 0 {
+	if latest.Attributes.ReconnectWindow > 0 && latest.FindInputNode() == "" {
 		s.node.Ingest.EndStreamIfUnchanged(stream, latest.Revision, done)
 	} else {
 		s.node.Ingest.TimeOutStream(stream, latest.Revision, done)

@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"time"
 
+	"github.com/covey-live/baton/internal/core/directinput"
 	"github.com/covey-live/baton/internal/core/lease/record"
 	"github.com/covey-live/baton/protocol"
 )
@@ -15,15 +16,6 @@ const (
 	maxEvictionCount = 3
 	// evictionWindow is the longest interval between evictions in a row.
 	evictionWindow = reconnectWindow
-)
-
-var (
-	// handoverLimits lets an encoder that is closing deliver its last frames.
-	handoverLimits = watchLimits{silence: 500 * time.Millisecond, total: 750 * time.Millisecond}
-	// protectedLimits is longer, so that neither a short stall nor a closing connection is misjudged.
-	protectedLimits = watchLimits{silence: 1200 * time.Millisecond, total: 2 * time.Second}
-	// endLimits can wait for a node, because no encoder loses video meanwhile.
-	endLimits = watchLimits{total: minInputWait, awaitsSilentNode: true}
 )
 
 // evictionHistory is the annotation of a direct session: a version byte, count, and the wall time
@@ -61,29 +53,29 @@ func (a arbitration) isProtected() bool {
 	return decodeHistory(a.previous.Attributes.Annotation).count >= maxEvictionCount
 }
 
-func (a arbitration) getLimits() watchLimits {
+func (a arbitration) getLimits() directinput.Limits {
 	if a.isStale || a.isProtected() {
-		return protectedLimits
+		return directinput.ProtectedLimits
 	}
-	return handoverLimits
+	return directinput.HandoverLimits
 }
 
 // decideTakeover returns the history of the new session, or the reason to refuse it.
-func (a arbitration) decideTakeover(publisher publisherState) (evictionHistory, error) {
+func (a arbitration) decideTakeover(publisher directinput.PublisherState) (evictionHistory, error) {
 	history := decodeHistory(a.previous.Attributes.Annotation)
-	isLive := publisher == publisherSending || publisher == publisherNotDirect && a.previous.Open != nil
+	isLive := publisher == directinput.PublisherSending || publisher == directinput.PublisherBacklogged || publisher == directinput.PublisherNotDirect && a.previous.Open != nil
 	switch {
 	case isLive && a.isProtected():
 		return evictionHistory{}, protocol.Errorf(protocol.CodeConflict, "two encoders publish stream %q; after %d evictions in a row, the other one keeps it while it sends", a.stream, history.count)
 	case isLive && a.isStale:
 		return evictionHistory{}, protocol.Errorf(protocol.CodeUnavailable, "this connection was delayed, and stream %q has a live publisher that may be newer; connect again to replace it", a.stream)
-	case publisher == publisherNotDirect || publisher == publisherClosed || a.isProtected():
+	case publisher == directinput.PublisherNotDirect || publisher == directinput.PublisherClosed || a.isProtected():
 		return evictionHistory{}, nil
 	}
 	if time.Since(history.lastEviction) > evictionWindow {
 		history = evictionHistory{}
 	}
-	if publisher == publisherSilent {
+	if publisher == directinput.PublisherSilent {
 		return history, nil
 	}
 	return evictionHistory{history.count + 1, time.Now()}, nil

@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/covey-live/baton/internal/core/directinput"
 	"github.com/covey-live/baton/internal/core/engine"
 	"github.com/covey-live/baton/internal/core/lease/record"
 	"github.com/covey-live/baton/internal/testkit/sim"
@@ -22,9 +23,9 @@ type fakePublisher struct {
 	hasBacklog, closes, isOwnerDead bool
 }
 
-func (p fakePublisher) describeInput(elapsed time.Duration) inputProbeReply {
+func (p fakePublisher) describeInput(elapsed time.Duration) directinput.Reply {
 	elapsed = max(0, elapsed-p.blockedDuration)
-	reply := inputProbeReply{
+	reply := directinput.Reply{
 		HasSession: !p.closes || elapsed < p.sendDuration,
 		InputWait:  elapsed,
 		Received:   1 + protocol.Offset(min(elapsed, p.sendDuration).Milliseconds()),
@@ -36,14 +37,13 @@ func (p fakePublisher) describeInput(elapsed time.Duration) inputProbeReply {
 }
 
 // watchFakePublisher watches publisher from another node of a simulated cluster.
-func watchFakePublisher(t *testing.T, publisher fakePublisher, rules arbitration, hasLostLease bool) (state publisherState, duration time.Duration, err error) {
+func watchFakePublisher(t *testing.T, publisher fakePublisher, rules arbitration, hasLostLease bool) (state directinput.PublisherState, duration time.Duration, err error) {
 	cluster := sim.NewCluster(sim.ClusterConfig{Seed: 1, Map: world.NewMap(3, 1, 1), Options: engine.DefaultOptions(), EncodeMessages: true})
 	cluster.RunFor(3 * time.Second)
 	ownerNode, nextNode := cluster.Nodes[0], cluster.Nodes[1]
 	latest := rules.previous
-	if hasLostLease {
-		latest.Revision, latest.Sealed = record.Revision{Epoch: 2, Version: 1}, []record.Descriptor{{Owner: ownerNode.ID}}
-	} else {
+	latest.Owner = ownerNode.ID
+	if !hasLostLease {
 		latest.Open = &record.Descriptor{Owner: ownerNode.ID}
 	}
 	if publisher.isOwnerDead {
@@ -51,19 +51,19 @@ func watchFakePublisher(t *testing.T, publisher fakePublisher, rules arbitration
 		cluster.RunFor(3 * time.Second)
 	} else {
 		ownerNode.Run(func() {
-			monitor := NewInputMonitor(cluster.GetEngine(ownerNode))
-			startTime := monitor.env.Now()
-			monitor.sessions[latest.Session] = func(*inputProbe) inputProbeReply { return publisher.describeInput(monitor.env.Now() - startTime) }
+			startTime := cluster.Now()
+			cluster.GetEngine(ownerNode).Ingest.DirectInputs.AddSession(latest.Session, func(*directinput.Probe) directinput.Reply {
+				return publisher.describeInput(cluster.Now() - startTime)
+			})
 		})
 	}
 	nextNode.Run(func() {
-		monitor := NewInputMonitor(cluster.GetEngine(nextNode))
-		startTime := monitor.env.Now()
-		monitor.watchPublisher(latest, rules.getLimits(), func(result publisherState, watchErr error) {
-			state, duration, err = result, monitor.env.Now()-startTime, watchErr
+		startTime := cluster.Now()
+		cluster.GetEngine(nextNode).Ingest.DirectInputs.WatchPublisher(latest, rules.getLimits(), func(result directinput.PublisherState, watchErr error) {
+			state, duration, err = result, cluster.Now()-startTime, watchErr
 		})
 	})
-	cluster.RunFor(watchTimeout + 5*time.Second)
+	cluster.RunFor(directinput.WatchTimeout + 5*time.Second)
 	require.NotZero(t, duration)
 	return state, duration, err
 }
@@ -85,8 +85,8 @@ func TestArbitration(t *testing.T) {
 		"dead owner":            {publisher: fakePublisher{isOwnerDead: true}},
 		"closing":               {publisher: fakePublisher{sendDuration: 600 * time.Millisecond, closes: true}, count: 2},
 		"backlog":               {publisher: fakePublisher{sendDuration: 18 * time.Second, hasBacklog: true, closes: true}, minDuration: 17500 * time.Millisecond},
-		"long backlog":          {publisher: fakePublisher{sendDuration: time.Minute, hasBacklog: true, closes: true}, expectedCode: protocol.CodeUnavailable, minDuration: watchTimeout},
-		"endless backlog":       {publisher: fakePublisher{sendDuration: time.Hour, hasBacklog: true}, expectedCount: 1, minDuration: watchTimeout},
+		"long backlog":          {publisher: fakePublisher{sendDuration: time.Minute, hasBacklog: true, closes: true}, expectedCode: protocol.CodeUnavailable, minDuration: directinput.WatchTimeout},
+		"endless backlog":       {publisher: fakePublisher{sendDuration: time.Hour, hasBacklog: true}, expectedCount: 1, minDuration: directinput.WatchTimeout},
 		"backlog, lost lease":   {publisher: fakePublisher{blockedDuration: 3 * time.Second, sendDuration: time.Millisecond, closes: true}, hasLostLease: true, minDuration: 2900 * time.Millisecond},
 		"old evictions":         {publisher: sending, count: 2, evictionAge: time.Hour, expectedCount: 1},
 		"protected":             {publisher: sending, count: 3, evictionAge: time.Hour, expectedCode: protocol.CodeConflict, minDuration: 2 * time.Second},
@@ -116,9 +116,9 @@ func TestArbitration(t *testing.T) {
 
 func TestOnlyAFreshConnectionReplacesAResumableSession(t *testing.T) {
 	rules := arbitration{previous: record.Record{Open: &record.Descriptor{}}}
-	_, err := rules.decideTakeover(publisherNotDirect)
+	_, err := rules.decideTakeover(directinput.PublisherNotDirect)
 	require.NoError(t, err)
 	rules.isStale = true
-	_, err = rules.decideTakeover(publisherNotDirect)
+	_, err = rules.decideTakeover(directinput.PublisherNotDirect)
 	require.Equal(t, protocol.CodeUnavailable, protocol.GetCode(err))
 }

@@ -4,6 +4,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/covey-live/baton/internal/core/directinput"
 	"github.com/covey-live/baton/protocol"
 )
 
@@ -12,18 +13,16 @@ const (
 	maxClockErrorPercent = 1
 	// maxBacklogError is by how much a gap of dropped frames may exceed the estimated backlog.
 	maxBacklogError = time.Second
-	// maxProgressAge is how long a session tries to regain its lease.
-	maxProgressAge = resumeTimeout + reconnectWindow
 )
 
 // inputProgress follows the chunks of a session for probes, which run on other goroutines.
 type inputProgress struct {
-	mutex    sync.Mutex
-	received protocol.Offset
+	mutex               sync.Mutex
+	received, committed protocol.Offset
 	// backlog rises with the wall time, and falls with the media time of the input.
-	mediaTime, backlog      time.Duration
-	timestamp               time.Duration
-	receivedAt, committedAt time.Time
+	mediaTime, backlog time.Duration
+	timestamp          time.Duration
+	receivedAt         time.Time
 }
 
 func (p *inputProgress) addChunk(chunk protocol.ChunkHeader) {
@@ -40,15 +39,14 @@ func (p *inputProgress) addChunk(chunk protocol.ChunkHeader) {
 	p.received, p.timestamp, p.receivedAt = chunk.End(), chunk.Timestamp, now
 }
 
-func (p *inputProgress) recordCommit() {
+func (p *inputProgress) recordCommit(committed protocol.Offset) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	p.committedAt = time.Now()
+	p.committed = committed
 }
 
-func (p *inputProgress) buildReply() inputProbeReply {
+func (p *inputProgress) buildReply() directinput.Reply {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	hasRecentProgress := min(time.Since(p.receivedAt), time.Since(p.committedAt)) < maxProgressAge
-	return inputProbeReply{HasSession: true, Received: p.received, MediaTime: p.mediaTime, Backlog: p.backlog, HasRecentProgress: hasRecentProgress}
+	return directinput.Reply{HasSession: true, Received: p.received, MediaTime: p.mediaTime, Backlog: p.backlog, Committed: p.committed}
 }

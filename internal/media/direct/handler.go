@@ -3,7 +3,7 @@
 //
 // Invariants:
 //   - Each connection is one session, which never ends the stream.
-//   - A chunk is kept until it is committed, and resent if the node regains a lost lease.
+//   - A chunk is kept until it is committed or its session is refused for good, and resent if the node regains a lost lease.
 //   - A connection is refused in favor of another only while the other is sending.
 //   - A connection that may be dead or outdated evicts no publisher that is sending.
 package direct
@@ -23,6 +23,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/covey-live/baton/internal/auth"
+	"github.com/covey-live/baton/internal/core/directinput"
 	"github.com/covey-live/baton/internal/media"
 	"github.com/covey-live/baton/internal/node/budget"
 	"github.com/covey-live/baton/internal/node/host"
@@ -49,7 +50,7 @@ var (
 type Config struct {
 	Publisher  *publish.Service
 	Loop       *host.Loop
-	Monitor    *InputMonitor
+	Monitor    *directinput.Monitor
 	Keyring    *auth.Keyring
 	Logger     *slog.Logger
 	Registerer prometheus.Registerer
@@ -96,7 +97,7 @@ func (h *handler) OpenSink(ctx context.Context, request media.Request) (media.Si
 	tokenContext, release := h.Keyring.BindContext(context.Background(), claims)
 	stop := context.AfterFunc(tokenContext, func() {
 		cause := context.Cause(tokenContext)
-		if protocol.GetCode(cause) == protocol.CodeNoQuorum { // The token is not known to be revoked.
+		if protocol.GetCode(cause) == protocol.CodeNoQuorum || protocol.GetCode(cause) == protocol.CodeTokenExpired { // The token is not known to be revoked.
 			cause = media.GracefulError{Cause: cause}
 		}
 		request.Disconnect(cause)

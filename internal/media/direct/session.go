@@ -9,6 +9,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/covey-live/baton/internal/core/directinput"
 	"github.com/covey-live/baton/internal/core/ingest"
 	"github.com/covey-live/baton/internal/media"
 	"github.com/covey-live/baton/internal/node/connlimit"
@@ -18,10 +19,12 @@ import (
 
 const (
 	// resumeTimeout is how long a session tries to regain its lease. Then it disconnects the
-	// encoder, which may reach a better node, and keeps trying for reconnectWindow.
+	// encoder, which may reach a better node, and keeps trying in the background.
 	resumeTimeout       = 10 * time.Second
 	resumeRetryInterval = 100 * time.Millisecond
 	commitPollInterval  = 10 * time.Millisecond
+	// fenceTimeout is how long a complete session waits for the request that has disconnected its encoder.
+	fenceTimeout = 2 * time.Second
 	// maxDetachedBytes bounds what the detached sessions of a node read from their sockets.
 	maxDetachedBytes = 256 << 20
 )
@@ -40,6 +43,10 @@ type session struct {
 	progress inputProgress
 	// isProbed is set when an encoder waits for the session, on a node that has a quorum.
 	isProbed atomic.Bool
+	// isYielding is set while the latest attempt of a detached session has failed although an encoder waited.
+	isYielding atomic.Bool
+	// awaitsFence is set once a probe has disconnected the encoder, and isComplete once nothing is left to commit.
+	awaitsFence, isComplete atomic.Bool
 	// isClosing is set once the session gets no further chunk.
 	isClosing       atomic.Bool
 	hasEarlierInput bool
@@ -49,8 +56,6 @@ type session struct {
 	err           error
 	// unbind stops a revocation or a drain from disconnecting the encoder.
 	unbind func()
-	// unregister stops answering probes for the session.
-	unregister func()
 }
 
 func (h *handler) startSession(hello ingest.Hello, request media.Request) (*session, error) {
@@ -58,21 +63,8 @@ func (h *handler) startSession(hello ingest.Hello, request media.Request) (*sess
 	s.hello.IsLinkIdle = request.IsLinkIdle
 	s.largeInputs, s.disconnect = &h.largeInputs, request.Disconnect
 	h.Loop.Run(func() {
-		h.Monitor.sessions[hello.State.Session] = func(probe *inputProbe) inputProbeReply {
-			if !probe.CanWait {
-				s.isProbed.Store(true)
-			}
-			reply := s.progress.buildReply()
-			if reply.InputWait = request.InputWait.GetElapsed(); request.Conn == nil {
-				reply.Backlog = 0 // An SRT caller sends nothing after its close.
-			}
-			reply.Host = hello.Address
-			reply.HasEncoderClosed = s.isClosing.Load() || request.HasCallerClosed != nil && request.HasCallerClosed.Load() || connlimit.HasPeerClosed(request.Conn)
-			reply.IsBetweenMessages = request.IsBetweenMessages != nil && request.IsBetweenMessages.Load()
-			return reply
-		}
+		h.Monitor.AddSession(hello.State.Session, func(probe *directinput.Probe) directinput.Reply { return s.answerProbe(probe, request, hello.Address) })
 	})
-	s.unregister = func() { h.Loop.Run(func() { delete(h.Monitor.sessions, hello.State.Session) }) }
 	err := s.acquireLease()
 	if err != nil {
 		s.unregister()
@@ -80,6 +72,28 @@ func (h *handler) startSession(hello ingest.Hello, request media.Request) (*sess
 	s.written = s.hello.AckedOffset
 	s.progress.addChunk(protocol.ChunkHeader{Offset: s.written})
 	return s, err
+}
+
+// answerProbe runs in an event, beside the session's goroutine.
+func (s *session) answerProbe(probe *directinput.Probe, request media.Request, host []byte) directinput.Reply {
+	if !probe.CanWait {
+		s.isProbed.Store(true)
+		if s.isYielding.Load() { // The input is kept, in case the takeover fails.
+			return directinput.Reply{}
+		}
+	}
+	if probe.DisconnectReason != "" {
+		s.awaitsFence.Store(true)
+		request.Disconnect(media.GracefulError{Cause: protocol.Errorf(probe.DisconnectReason, "an end or another encoder has stopped this connection to stream %q", request.Stream)})
+	}
+	reply := s.progress.buildReply()
+	reply.InputWait, reply.Host, reply.IsComplete = request.InputWait.GetElapsed(), host, s.isComplete.Load()
+	if request.Conn == nil {
+		reply.Backlog = 0 // An SRT caller sends nothing after its close.
+	}
+	reply.HasEncoderClosed = s.isClosing.Load() || request.HasCallerClosed != nil && request.HasCallerClosed.Load() || connlimit.HasPeerClosed(request.Conn)
+	reply.IsBetweenMessages = request.IsBetweenMessages != nil && request.IsBetweenMessages.Load()
+	return reply
 }
 
 // HasEarlierInput implements media.ContinuingSink.
@@ -118,9 +132,25 @@ func (s *session) Close(cause error) error {
 	if s.err != nil && cause != nil && !errors.Is(cause, s.err) && len(s.unacked) > 0 { // The connection reports only cause.
 		s.logger.Warn("input of a disconnected direct encoder is lost", "error", s.err)
 	}
-	s.connection.Close(cause)
-	s.unregister()
+	s.closeConnection(cause)
 	return s.err
+}
+
+// closeConnection lets a request that has disconnected the encoder take effect before that encoder can reconnect.
+func (s *session) closeConnection(cause error) {
+	s.isComplete.Store(true)
+	if s.awaitsFence.Load() {
+		select {
+		case <-s.connection.Done():
+		case <-time.After(fenceTimeout):
+		}
+	}
+	s.unregister() // The owner then records that the session is over.
+	s.connection.Close(cause)
+}
+
+func (s *session) unregister() {
+	s.handler.Loop.Run(func() { s.handler.Monitor.RemoveSession(s.hello.State.Session) })
 }
 
 // maintainLease releases committed chunks, and resumes the session if its connection has closed.
@@ -142,28 +172,24 @@ func (s *session) maintainLease() error {
 	return s.err
 }
 
-// commitDetachedInput gives up after reconnectWindow without a commit, or if an attempt fails while a takeover waits for it.
+// commitDetachedInput retries until the input is committed, the session is refused for good, or the node stops.
 func (s *session) commitDetachedInput(cause error) {
-	err, isAwaited := s.detachCause, false
+	err := s.detachCause
 	s.isProbed.Store(false)
-	for deadline := time.Now().Add(reconnectWindow); len(s.unacked) > 0 && canResume(err) && !isAwaited && time.Now().Before(deadline); {
+	for len(s.unacked) > 0 && canResume(err) {
 		time.Sleep(resumeRetryInterval)
-		isAwaited = s.isProbed.Load()
-		ackedOffset := s.hello.AckedOffset
+		isAwaited := s.isProbed.Swap(false)
 		for err = s.acquireLease(); err == nil && len(s.unacked) > 0; err = s.releaseCommitted() {
 			time.Sleep(commitPollInterval)
 		}
-		if s.hello.AckedOffset > ackedOffset {
-			deadline = time.Now().Add(reconnectWindow)
-		}
+		s.isYielding.Store(isAwaited)
 	}
 	if len(s.unacked) > 0 {
 		s.logger.Warn("input of a disconnected direct encoder is lost", "error", s.addUnackedBytes(err))
 	} else {
 		s.logger.Info("input of a disconnected direct encoder is committed", "offset", s.written)
 	}
-	s.connection.Close(cause)
-	s.unregister()
+	s.closeConnection(cause)
 	s.handler.detachedMemory.Release(s.detachedBytes)
 }
 
@@ -210,7 +236,10 @@ func (s *session) releaseCommitted() error {
 func (s *session) updateAckedOffset() (committed protocol.Offset, err error) {
 	if committed, err = s.connection.WaitForResume(); committed > s.hello.AckedOffset {
 		s.hello.AckedOffset = committed
-		s.progress.recordCommit()
+		s.progress.recordCommit(committed)
+	}
+	if err == nil {
+		s.isYielding.Store(false)
 	}
 	return committed, err
 }

@@ -13,12 +13,12 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/covey-live/baton/internal/auth"
+	"github.com/covey-live/baton/internal/core/directinput"
 	"github.com/covey-live/baton/internal/core/engine"
-	"github.com/covey-live/baton/internal/core/lease"
+	"github.com/covey-live/baton/internal/core/lease/record"
 	"github.com/covey-live/baton/internal/media"
 	"github.com/covey-live/baton/internal/node/host"
 	"github.com/covey-live/baton/internal/node/publish"
-	"github.com/covey-live/baton/internal/testkit/knownissue"
 	"github.com/covey-live/baton/internal/testkit/sim/world"
 	"github.com/covey-live/baton/protocol"
 )
@@ -41,18 +41,14 @@ type simulatedCluster struct {
 
 func startSimulatedCluster(t *testing.T) *simulatedCluster {
 	c := &simulatedCluster{t: t, loop: host.NewLoop(), engines: map[*world.Node]*engine.Engine{}}
-	monitors := map[*world.Node]*InputMonitor{}
 	c.world = world.New(world.Config{Seed: 1, Map: world.NewMap(3, 1, 1), OnStart: func(node *world.Node) {
 		started, err := engine.New(node.Env, node.Chunks, node.Registers, engine.DefaultOptions())
 		require.NoError(t, err)
-		c.engines[node], monitors[node] = started, NewInputMonitor(started)
+		c.engines[node] = started
 	}})
 	c.world.RunFor(3 * time.Second)
 	c.owner = c.world.Nodes[0]
-	c.config = Config{
-		Publisher: publish.New(publish.Config{Loop: c.loop, Engine: c.engines[c.owner]}), Loop: c.loop,
-		Monitor: monitors[c.owner], Keyring: auth.NewKeyring(auth.GenerateKeys()), Logger: slog.New(slog.DiscardHandler),
-	}
+	c.config = c.newConfig(c.owner)
 	var driver sync.WaitGroup
 	driver.Go(func() {
 		for ; t.Context().Err() == nil; time.Sleep(commitPollInterval) {
@@ -67,6 +63,13 @@ func startSimulatedCluster(t *testing.T) *simulatedCluster {
 	return c
 }
 
+func (c *simulatedCluster) newConfig(node *world.Node) Config {
+	return Config{
+		Publisher: publish.New(publish.Config{Loop: c.loop, Engine: c.engines[node]}), Loop: c.loop,
+		Monitor: c.engines[node].Ingest.DirectInputs, Keyring: auth.NewKeyring(auth.GenerateKeys()), Logger: slog.New(slog.DiscardHandler),
+	}
+}
+
 func (c *simulatedCluster) isolateOwner() { c.loop.Run(func() { c.world.Network.Isolate(c.owner.ID) }) }
 
 func (c *simulatedCluster) reconnectOwner(bytesPerSecond int) {
@@ -78,14 +81,23 @@ func (c *simulatedCluster) reconnectOwner(bytesPerSecond int) {
 	})
 }
 
+func (c *simulatedCluster) tryOpenSink(config Config, disconnect context.CancelCauseFunc) (media.Sink, error) {
+	token, err := config.Keyring.IssueToken([]string{"news"}, []auth.Action{auth.ActionPublish}, time.Now().Add(time.Hour))
+	require.NoError(c.t, err)
+	return NewHandler(config).OpenSink(c.t.Context(), media.Request{
+		Protocol: "srt", RemoteAddress: &net.UDPAddr{}, Stream: "news", Token: token, Disconnect: disconnect, InputWait: &media.Stopwatch{},
+	})
+}
+
+func (c *simulatedCluster) openSink(disconnect context.CancelCauseFunc) media.Sink {
+	sink, err := c.tryOpenSink(c.config, disconnect)
+	require.NoError(c.t, err)
+	return sink
+}
+
 // detachSession isolates the owner, and then closes a session that has chunkCount chunks to commit. It returns their end.
 func (c *simulatedCluster) detachSession(chunkCount int) protocol.Offset {
-	token, err := c.config.Keyring.IssueToken([]string{"news"}, []auth.Action{auth.ActionPublish}, time.Now().Add(time.Hour))
-	require.NoError(c.t, err)
-	sink, err := NewHandler(c.config).OpenSink(c.t.Context(), media.Request{
-		Protocol: "srt", RemoteAddress: &net.UDPAddr{}, Stream: "news", Token: token, Disconnect: func(error) {}, InputWait: &media.Stopwatch{},
-	})
-	require.NoError(c.t, err)
+	sink := c.openSink(func(error) {})
 	c.isolateOwner()
 	for range chunkCount {
 		require.NoError(c.t, sink.WriteChunk(media.Chunk{Payload: make([]byte, testChunkBytes)}))
@@ -95,7 +107,7 @@ func (c *simulatedCluster) detachSession(chunkCount int) protocol.Offset {
 }
 
 // endStream repeats an end on another node while it fails with a retryable error, and returns the end offset.
-func (c *simulatedCluster) endStream() (end protocol.Offset) {
+func (c *simulatedCluster) endStream() protocol.Offset {
 	ctx, cancel := context.WithTimeout(c.t.Context(), 10*time.Minute)
 	defer cancel()
 	node := c.engines[c.world.Nodes[1]]
@@ -109,15 +121,19 @@ func (c *simulatedCluster) endStream() (end protocol.Offset) {
 		require.True(c.t, ctx.Err() == nil && protocol.GetCode(err).IsRetryable(), "end: %v", err)
 		time.Sleep(time.Second)
 	}
-	end, err := host.Await(ctx, c.loop, func(done func(protocol.Offset, error)) {
-		node.Lease.Read("news", func(snapshot lease.Snapshot, err error) { done(snapshot.Record.SealedEnd, err) })
+	return c.readRecord().SealedEnd
+}
+
+func (c *simulatedCluster) readRecord() record.Record {
+	latest, err := host.Await(c.t.Context(), c.loop, func(done func(record.Record, error)) {
+		c.engines[c.world.Nodes[1]].Ingest.ReadHighestRecord("news", done)
 	})
 	require.NoError(c.t, err)
-	return end
+	return latest
 }
 
 // The input of 400 chunks exceeds the window of a connection, so the lease is lost while the session resends it.
-func TestDetachedSessionRestartsItsTimeoutAtEachCommit(t *testing.T) {
+func TestDetachedSessionOutlastsALostLeaseDuringItsResend(t *testing.T) {
 	for _, chunkCount := range []int{100, 400} {
 		synctest.Test(t, func(t *testing.T) {
 			c := startSimulatedCluster(t)
@@ -139,19 +155,79 @@ func TestDetachedSessionRestartsItsTimeoutAtEachCommit(t *testing.T) {
 func TestEndIsRefusedWhileALongResendIsBeingCommitted(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		c := startSimulatedCluster(t)
-		expectedEnd := c.detachSession(int(2*maxProgressAge.Seconds()) * slowLinkBytesPerSecond / testChunkBytes)
+		expectedEnd := c.detachSession(int(2*(resumeTimeout+reconnectWindow).Seconds()) * slowLinkBytesPerSecond / testChunkBytes)
 		c.reconnectOwner(slowLinkBytesPerSecond)
 		require.Equal(t, expectedEnd, c.endStream())
 	})
 }
 
-func TestKnownIssueEndSucceedsAfterTheOwnerDiscardsAClosedEncodersInput(t *testing.T) {
-	knownissue.ExpectFailure(t, "K1063", "the end offset omits input")
+func TestEndAfterATimeoutKeepsTheInputOfAClosedEncoder(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		c := startSimulatedCluster(t)
 		expectedEnd := c.detachSession(10)
-		time.Sleep(maxProgressAge)
+		time.Sleep(3 * reconnectWindow)
+		require.True(t, c.readRecord().IsTimedOut)
 		c.reconnectOwner(0)
-		require.Equal(t, expectedEnd, c.endStream(), "the end offset omits input")
+		require.Equal(t, expectedEnd, c.endStream())
+	})
+}
+
+func TestStalledSessionKeepsItsInputForATakeoverThatFails(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := startSimulatedCluster(t)
+		expectedEnd := c.detachSession(10)
+		latest := c.readRecord()
+		state, err := host.Await(t.Context(), c.loop, func(done func(directinput.PublisherState, error)) {
+			c.config.Monitor.WatchPublisher(latest, directinput.HandoverLimits, done)
+		})
+		require.NoError(t, err)
+		require.Equal(t, directinput.PublisherClosed, state, "the takeover must not wait for a node without a quorum")
+		time.Sleep(time.Second)
+		c.reconnectOwner(0)
+		require.Equal(t, expectedEnd, c.endStream())
+	})
+}
+
+// startBackloggedEncoder writes faster than a slow link commits, and has socketChunkCount more chunks in its socket when it is disconnected.
+func (c *simulatedCluster) startBackloggedEncoder(socketChunkCount int) (receivedEnd <-chan protocol.Offset) {
+	ctx, disconnect := context.WithCancelCause(c.t.Context())
+	sink, result := c.openSink(disconnect), make(chan protocol.Offset, 1)
+	c.reconnectOwner(slowLinkBytesPerSecond)
+	go func() {
+		var end protocol.Offset
+		for ; socketChunkCount > 0; end += testChunkBytes {
+			if ctx.Err() != nil {
+				socketChunkCount--
+			}
+			assert.NoError(c.t, sink.WriteChunk(media.Chunk{Payload: make([]byte, testChunkBytes)}))
+		}
+		assert.NoError(c.t, sink.Close(context.Cause(ctx)))
+		result <- end
+	}()
+	return result
+}
+
+func TestEndCommitsTheBacklogOfAnEncoderThatHasNotClosed(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := startSimulatedCluster(t)
+		receivedEnd := c.startBackloggedEncoder(200)
+		end := c.endStream()
+		require.Equal(t, <-receivedEnd, end)
+	})
+}
+
+func TestTakeoverFollowsTheBacklogOfAnEncoderThatHasNotClosed(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := startSimulatedCluster(t)
+		receivedEnd := c.startBackloggedEncoder(200)
+		other := c.newConfig(c.world.Nodes[1])
+		defer other.Publisher.Close()
+		sink, err := c.tryOpenSink(other, func(error) {})
+		for protocol.GetCode(err) == protocol.CodeUnavailable {
+			sink, err = c.tryOpenSink(other, func(error) {})
+		}
+		require.NoError(t, err)
+		require.Equal(t, <-receivedEnd, c.readRecord().SessionStart)
+		require.NoError(t, sink.Close(nil))
 	})
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"time"
 
+	"github.com/covey-live/baton/internal/core/directinput"
 	"github.com/covey-live/baton/internal/core/ingest"
 	"github.com/covey-live/baton/internal/core/lease/record"
 	"github.com/covey-live/baton/internal/media"
@@ -66,7 +67,7 @@ func (t *takeover) runAttempt(ctx context.Context) (*session, error) {
 	}
 	attributes := record.SessionAttributes{ReconnectWindow: reconnectWindow, Annotation: encodeHistory(history), KeyGeneration: t.keyGeneration}
 	s, err := t.startSession(ingest.Hello{Stream: t.request.Stream, Protocol: t.request.Protocol, Address: t.getHost(), State: state, Attributes: attributes}, t.request)
-	s.hasEarlierInput = !t.firstRecord.Ended && s.written > t.firstRecord.StartOffset
+	s.hasEarlierInput = !t.firstRecord.HasEnded() && s.written > t.firstRecord.StartOffset
 	return s, err
 }
 
@@ -85,14 +86,19 @@ func (t *takeover) createArbitratedSession(ctx context.Context) (state ingest.Re
 	}
 	rules := arbitration{stream: t.request.Stream, previous: previous, isStale: t.isStale(previous)}
 	limits := rules.getLimits()
-	limits.callerHost, limits.isSRTCaller = t.getHost(), t.request.Protocol == "srt"
-	publisher, err := host.Await(ctx, t.Loop, func(done func(publisherState, error)) {
-		t.Monitor.watchPublisher(previous, limits, done)
+	limits.CallerHost, limits.IsSRTCaller = t.getHost(), t.request.Protocol == "srt"
+	publisher, err := host.Await(ctx, t.Loop, func(done func(directinput.PublisherState, error)) {
+		t.Monitor.WatchPublisher(previous, limits, done)
 	})
 	if err == nil {
 		history, err = rules.decideTakeover(publisher)
 	}
-	if err != nil || publisher == publisherNotDirect {
+	if err == nil && publisher == directinput.PublisherBacklogged {
+		_, err = host.Await(ctx, t.Loop, func(done func(struct{}, error)) {
+			t.Monitor.DisconnectPublisher(previous, publisher, false, protocol.CodeSessionReplaced, func(err error) { done(struct{}{}, err) })
+		})
+	}
+	if err != nil || publisher == directinput.PublisherNotDirect {
 		return state, history, err
 	}
 	// A session is refused if the stream has a later epoch than at its creation (L4).

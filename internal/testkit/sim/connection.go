@@ -208,6 +208,9 @@ func (s *serverSide) handleTokenRequest() {
 func (s *serverSide) handleHello(hello ingest.Hello) {
 	s.traceFrame("Hello", hello.AckedOffset)
 	s.hello, s.acked = s.connection.encoder.stream.ObserveHello(s.claim), hello.AckedOffset
+	if hello.Attributes.ReconnectWindow > 0 {
+		s.connection.engine.Ingest.DirectInputs.AddSession(s.claim.Session, s.connection.encoder.answerInputProbe)
+	}
 	s.owner = s.connection.engine.Ingest.Connect(hello, s)
 	if onHello := s.connection.onHello; onHello != nil {
 		onHello(s.connection)
@@ -218,6 +221,7 @@ func (s *serverSide) handleDisconnect() {
 	if s.owner != nil {
 		s.traceFrame("Disconnect", s.acked)
 		s.isClosed = true
+		s.connection.engine.Ingest.DirectInputs.RemoveSession(s.claim.Session)
 		s.owner.Disconnect()
 	}
 }

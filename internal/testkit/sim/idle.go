@@ -3,6 +3,7 @@ package sim
 import (
 	"time"
 
+	"github.com/covey-live/baton/internal/core/directinput"
 	"github.com/covey-live/baton/internal/core/ingest"
 	"github.com/covey-live/baton/protocol"
 )
@@ -14,6 +15,13 @@ const FirstIdleSeed = 1 << 50
 var helloEdits = map[string]func(*ingest.Hello){
 	"direct":    func(hello *ingest.Hello) { hello.Attributes.ReconnectWindow = 2 * time.Minute },
 	"websocket": func(hello *ingest.Hello) { hello.CountReads = func() uint64 { return 0 } },
+}
+
+// answerInputProbe models a direct session, whose node has received all that e has produced.
+func (e *encoder) answerInputProbe(probe *directinput.Probe) directinput.Reply {
+	reply := directinput.Reply{HasSession: true, Received: e.produced, Committed: e.acked, InputWait: e.cluster.Now()}
+	reply.IsComplete = probe.DisconnectReason != "" && e.acked == e.produced
+	return reply
 }
 
 func (e *encoder) isIdle() bool { return e.isInputStopped && e.acked == e.produced }

@@ -10,7 +10,7 @@ import (
 // MaxConnectionCount bounds the connections of a record, at about 60 bytes each.
 const MaxConnectionCount = 6
 
-// Connection describes an encoder's connection for diagnosis. No rule of the log reads it.
+// Connection describes an encoder's connection. Only FindInputNode and the timeouts of broadcasts depend on it.
 type Connection struct {
 	Epoch    protocol.Epoch  `cbor:"1,keyasint"`
 	Node     topology.NodeID `cbor:"2,keyasint"`
@@ -26,6 +26,17 @@ type Connection struct {
 	Boot topology.BootID `cbor:"8,keyasint,omitempty"`
 	// RenewalCount rises while an idle direct encoder stays connected. Each change restarts the broadcast's timeout.
 	RenewalCount uint64 `cbor:"9,keyasint,omitempty"`
+	// IsSessionOver is set by the node of a direct encoder once it holds no input. Release 3 drops it.
+	IsSessionOver bool `cbor:"10,keyasint,omitempty"`
+}
+
+// FindInputNode returns the node that may hold uncommitted input of a direct encoder, or "".
+func (r Record) FindInputNode() topology.NodeID {
+	last := r.GetLastConnection()
+	if r.Attributes.ReconnectWindow == 0 || r.Ended || r.Open == nil && (last.IsSessionOver || last.EndReason == protocol.ReasonClosed) {
+		return ""
+	}
+	return r.Owner
 }
 
 // GetLastConnection returns the zero value if the record lists none.

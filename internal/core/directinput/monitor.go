@@ -1,0 +1,143 @@
+// Package directinput decides when the session of an RTMP or SRT encoder may be fenced. That encoder
+// cannot resend, so its node has the only copy of the uncommitted input. The package does no I/O.
+//
+// Invariants:
+//   - An end fences a session only after its node has reported that it holds no input, or has left the cluster.
+//   - A new encoder waits only for a node that answers and makes progress.
+package directinput
+
+import (
+	"time"
+
+	"github.com/covey-live/baton/internal/core/cluster/peers"
+	"github.com/covey-live/baton/internal/core/cluster/topology"
+	"github.com/covey-live/baton/internal/core/env"
+	"github.com/covey-live/baton/internal/core/lease/record"
+	"github.com/covey-live/baton/protocol"
+)
+
+const (
+	// ProbeInterval separates the probes of one request.
+	ProbeInterval = 50 * time.Millisecond
+	// These are the delays that a dead owner adds, after and before heartbeats show it.
+	unreachableProbeTimeout = 500 * time.Millisecond
+	probeTimeout            = 2 * time.Second
+	// WatchTimeout and DisconnectTimeout, each with its last probe, leave 3 s of an API reply's 30 s for the takeover.
+	WatchTimeout      = 20 * time.Second
+	DisconnectTimeout = 3 * time.Second
+)
+
+// Monitor observes the direct sessions of any node, and answers for those of its own.
+type Monitor struct {
+	env   *env.Env
+	peers *peers.Monitor
+	// sessions holds this node's sessions, whether or not they have their lease at the moment.
+	sessions map[record.SessionID]func(*Probe) Reply
+}
+
+// NewMonitor registers the message handler.
+func NewMonitor(environment *env.Env, monitor *peers.Monitor) *Monitor {
+	m := &Monitor{env: environment, peers: monitor, sessions: map[record.SessionID]func(*Probe) Reply{}}
+	env.Serve(environment.Router, m.handleProbe)
+	return m
+}
+
+// AddSession must precede the first takeover of session. answerProbe must not block.
+func (m *Monitor) AddSession(session record.SessionID, answerProbe func(*Probe) Reply) {
+	m.sessions[session] = answerProbe
+}
+
+// RemoveSession declares that session will write no further chunk.
+func (m *Monitor) RemoveSession(session record.SessionID) { delete(m.sessions, session) }
+
+// HasSession reports whether session is connected to this node, or has input to commit.
+func (m *Monitor) HasSession(session record.SessionID) bool { return m.sessions[session] != nil }
+
+// CountSessions returns for how many sessions HasSession is true.
+func (m *Monitor) CountSessions() int { return len(m.sessions) }
+
+func (m *Monitor) handleProbe(_ env.Sender, request *Probe, respond func(*Reply)) {
+	var reply Reply
+	if answerProbe, found := m.sessions[request.Session]; found {
+		reply = answerProbe(request)
+	}
+	reply.KeepsInput, reply.CanDisconnect = reply.HasSession, reply.HasSession
+	respond(&reply)
+}
+
+// WatchPublisher reports the state of the session of latest, once its connection has no backlog. After
+// WatchTimeout it fails with protocol.CodeUnavailable if a repetition can succeed without a loss.
+func (m *Monitor) WatchPublisher(latest record.Record, limits Limits, done func(PublisherState, error)) {
+	node := latest.FindInputNode()
+	isReachable := node != "" && m.peers.GetStatus(node).IsReachable
+	if node == "" || !isReachable && !limits.CanWait && latest.Open == nil {
+		done(PublisherNotDirect, nil)
+		return
+	}
+	watch, deadline, timeout := Watch{Limits: limits}, m.env.Now()+WatchTimeout, probeTimeout
+	if !isReachable {
+		timeout = max(unreachableProbeTimeout, limits.Silence)
+	}
+	m.repeatProbe(node, Probe{Session: latest.Session, CanWait: limits.CanWait}, timeout, func(reply *Reply) (isDone bool) {
+		state, isDecided := PublisherSilent, !limits.CanWait
+		if reply != nil {
+			state, isDecided = watch.AddReply(*reply)
+		}
+		switch {
+		case isDecided:
+			done(state, nil)
+		case m.env.Now() < deadline:
+			return false
+		case !limits.CanWait && !watch.hasProgress:
+			done(PublisherSending, nil)
+		case reply == nil || reply.HasEncoderClosed:
+			done(PublisherSending, explainRefusal(node, reply))
+		default:
+			done(PublisherBacklogged, nil)
+		}
+		return true
+	})
+}
+
+// DisconnectPublisher makes the session of latest stop reading, and waits until it has committed its input.
+// state is the result of WatchPublisher, and canWait is as in its Limits.
+func (m *Monitor) DisconnectPublisher(latest record.Record, state PublisherState, canWait bool, reason protocol.Code, done func(error)) {
+	node, deadline := latest.FindInputNode(), m.env.Now()+DisconnectTimeout
+	m.repeatProbe(node, Probe{Session: latest.Session, CanWait: canWait, DisconnectReason: reason}, probeTimeout, func(reply *Reply) (isDone bool) {
+		switch {
+		case reply == nil && !canWait, reply != nil && (!reply.HasSession || reply.IsComplete):
+			done(nil)
+		case reply != nil && !reply.CanDisconnect && (state != PublisherBacklogged || !canWait):
+			done(nil) // Only a fence disconnects the encoder of release 3.
+		case m.env.Now() < deadline:
+			return false
+		default:
+			done(explainRefusal(node, reply))
+		}
+		return true
+	})
+}
+
+// repeatProbe passes each reply to handleReply, and nil for a timeout, until that returns true.
+// A node that has left the cluster can commit nothing, and so counts as having no session.
+func (m *Monitor) repeatProbe(node topology.NodeID, probe Probe, timeout time.Duration, handleReply func(*Reply) (isDone bool)) {
+	env.Call(m.env.Router, node, &probe, timeout, func(_ env.Sender, reply *Reply, err error) {
+		switch {
+		case m.env.Topology.Map().IsLost(node):
+			reply = &Reply{}
+		case err != nil:
+			reply = nil
+		}
+		if !handleReply(reply) {
+			m.env.AfterFunc(ProbeInterval, func() { m.repeatProbe(node, probe, probeTimeout, handleReply) })
+		}
+	})
+}
+
+func explainRefusal(node topology.NodeID, reply *Reply) error {
+	if reply == nil {
+		return protocol.Errorf(protocol.CodeUnavailable, "node %s does not answer, and may hold uncommitted input of a direct encoder; "+
+			"try again when it is back, or give up that input by a reset of the stream's key or by declaring the node lost", node)
+	}
+	return protocol.Errorf(protocol.CodeUnavailable, "the input of a direct encoder is still being committed by node %s; try again", node)
+}
