@@ -1,4 +1,4 @@
-# K1090: a crash just after a new chunk file is opened counts as a loss (open)
+# K1090: a crash just after a new chunk file is opened counted as a loss
 
 **Found by** an independent tester (a model), on real processes, in a review of the [fix of K400](k400-stale-peers-confirm-a-rollback.md).
 
@@ -10,13 +10,16 @@ the file appeared, and in 3 of 3 with a slow index sync. A kill 3 s later passes
 start-up can vouch only for the closed file, and the witnessed position lies in the next one. Before the witness held positions, this also needed
 the once-a-second write of the position to fall within the flush.
 
-**Why it is open.** The error is on the safe side, and each fix costs more. None was built.
+**Fix.** Before it creates the next file, the writer creates an empty file whose name has the closed file's end. The directory sync of the new
+chunk file makes both durable, so it costs no sync. It is removed after the flush. Start-up passes from a file to the next only if the intact
+records reach that end. A missing marker gives the earlier, safe result. 3028b0d ignores the name, so it needs no release gate.
 
 | Option | Cost |
 |---|---|
 | Appends wait for the flush | A pause of all acks every 128 MiB, on all replicas at about the same time. |
 | Report no position in the new file until the flush ends | The loss of that file, or a rollback, can go undetected. |
 | Take the closed file's length for its end | Its truncation can go undetected. |
-| Store the end in a trailer or a separate file | A new format, and another sync for each file. |
+| Store the end in a trailer, or in the content of a separate file | A new format, and another sync for each file. |
+| A second slot in the witness | It covers one closed file, whereas a slow flush can span several. The witness and the store's interface would both change. |
 
-**Test.** `TestKnownIssueCrashAfterANewChunkFileIsNoLoss`.
+**Tests.** `TestCrashDuringTheIndexFlushOfANewChunkFileReportsOnlyRealLosses`, `TestEndMarkerIsRemovedAfterTheIndexFlush`.

@@ -26,6 +26,7 @@ type activeFile struct {
 
 	length, allocatedLength int64  // owned by the batch that is being prepared
 	indexedBytes            uint64 // owned by the batch that is completing
+	recordEnd               int64  // of the last record; owned by the batch that is completing
 	syncedLength            atomic.Int64
 	// allocatedSize is the file's size after the latest preallocation, and hasShrunk is set once it was found shorter.
 	allocatedSize atomic.Int64

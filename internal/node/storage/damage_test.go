@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"os"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -16,7 +17,6 @@ import (
 
 	"github.com/covey-live/baton/internal/core/env"
 	"github.com/covey-live/baton/internal/core/lease/record"
-	"github.com/covey-live/baton/internal/testkit/knownissue"
 	"github.com/covey-live/baton/protocol"
 )
 
@@ -105,21 +105,56 @@ func TestStartReportsEveryLossBelowThePreviousPosition(t *testing.T) {
 	}
 }
 
-func TestKnownIssueCrashAfterANewChunkFileIsNoLoss(t *testing.T) {
-	knownissue.ExpectFailure(t, "K1090", unknownSegments)
-	files, chunks, smallLimits := newFaultFS(), generateChunks(1, 0, 2, 9000), testLimits
+func TestCrashDuringTheIndexFlushOfANewChunkFileReportsOnlyRealLosses(t *testing.T) {
+	const fileCount = 3
+	files, chunks, smallLimits := newFaultFS(), generateChunks(1, 0, 2*fileCount, 1000), testLimits
 	smallLimits.fileBytes = blockBytes // Each append closes the file of the previous one.
 	store := openConfiguredStore(t, files, Config{}, smallLimits)
 	files.injectFault("sync", "/data/index/", func() error { // The index flush outlasts the crash.
 		<-t.Context().Done()
 		return nil
 	})
-	for index := range chunks {
-		require.NoError(t, <-store.startAppend(newKey("a"), chunks[index:index+1]))
+	for pair := range slices.Chunk(chunks, 2) { // Both records share a block.
+		require.NoError(t, <-store.startAppend(newKey("a"), pair))
 	}
-	restarted := openTestStore(t, files.cloneAfterCrash(0, 100))
-	restarted.requireChunks(newKey("a"), chunks)
-	require.Empty(t, restarted.watchDamage(store.Chunks().GetPosition())())
+	position, paths := store.Chunks().GetPosition(), findFiles(t, files, "/data", chunkFileSuffix)
+	require.Len(t, paths, fileCount)
+
+	intact := files.cloneAfterCrash(0, 100)
+	for range 2 {
+		restarted := openTestStore(t, intact)
+		restarted.requireChunks(newKey("a"), chunks)
+		require.Empty(t, restarted.watchDamage(position)())
+		require.Empty(t, findFiles(t, intact, "/data", endMarkerSuffix))
+		require.NoError(t, restarted.Close())
+	}
+	for index, path := range paths {
+		for name, damage := range map[string]func(*faultFS){
+			"removed": func(crashed *faultFS) { require.NoError(t, crashed.Remove(path)) },
+			"truncated at a record": func(crashed *faultFS) {
+				overwriteFile(t, crashed, path, func(data []byte) []byte { return data[:countHeaderBytes(newKey("a"))+1000] })
+			},
+			"last record corrupt": func(crashed *faultFS) { crashed.flipBit(t, path, 8*(2*countHeaderBytes(newKey("a"))+1500)) },
+		} {
+			crashed := files.cloneAfterCrash(0, 100)
+			damage(crashed)
+			require.Contains(t, openTestStore(t, crashed).watchDamage(position)(), unknownSegments, "file %d %s", index, name)
+		}
+	}
+}
+
+func TestEndMarkerIsRemovedAfterTheIndexFlush(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		files, chunks, smallLimits := newFaultFS(), generateChunks(1, 0, 3, 9000), testLimits
+		smallLimits.fileBytes = blockBytes
+		store := openConfiguredStore(t, files, Config{}, smallLimits)
+		for index := range chunks {
+			require.NoError(t, <-store.startAppend(newKey("a"), chunks[index:index+1]))
+		}
+		synctest.Wait()
+		require.Len(t, findFiles(t, files, "/data", chunkFileSuffix), len(chunks))
+		require.Empty(t, findFiles(t, files, "/data", endMarkerSuffix))
+	})
 }
 
 func TestStartNamesTheSegmentOfACorruptChunk(t *testing.T) {

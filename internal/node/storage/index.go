@@ -125,12 +125,11 @@ func (x *chunkIndex) syncRemovals() error {
 }
 
 // startFlush starts to make the checkpoint durable, which bounds the scan after a crash.
-func (x *chunkIndex) startFlush() error {
+func (x *chunkIndex) startFlush() (flushed <-chan struct{}, err error) {
 	if err := x.disk.getFailure(); err != nil {
-		return err
+		return nil, err
 	}
-	_, err := x.AsyncFlush()
-	return err
+	return x.AsyncFlush()
 }
 
 // indexBatch is an atomic update of the index.

@@ -83,7 +83,7 @@ func (r *reclaimer) rebuildIndexIfRequested() error {
 		return err
 	}
 	oldFileCount, _ := slices.BinarySearch(files, firstNewFile)
-	if _, err := indexFiles(r.chunkDirectory, r.index, files[:oldFileCount], checkpoint{}); err != nil {
+	if _, err := indexFiles(r.chunkDirectory, r.index, files[:oldFileCount], checkpoint{}, nil); err != nil {
 		return err
 	}
 	r.index.hasUnsyncedRemovals = true

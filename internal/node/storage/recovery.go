@@ -34,7 +34,11 @@ func recoverIndex(directory *chunkDirectory, index *chunkIndex, start checkpoint
 		index.markIncomplete()
 		return nextFile, index.writeMarker()
 	}
-	recoveredEnd, err := indexFiles(directory, index, slices.DeleteFunc(files, directory.isFileDamaged), start)
+	markerNames, closedEnds, err := directory.listEndMarkers()
+	if err != nil {
+		return 0, err
+	}
+	recoveredEnd, err := indexFiles(directory, index, slices.DeleteFunc(files, directory.isFileDamaged), start, closedEnds)
 	if err != nil {
 		return 0, err
 	}
@@ -45,7 +49,11 @@ func recoverIndex(directory *chunkDirectory, index *chunkIndex, start checkpoint
 	if err != nil {
 		return 0, err
 	}
-	return nextFile, directory.failOnError(index.Flush())
+	if err := directory.failOnError(index.Flush()); err != nil {
+		return 0, err
+	}
+	directory.removeEndMarkers(markerNames)
+	return nextFile, nil
 }
 
 func encodeBootKey(firstPosition env.ChunkPosition) []byte {
@@ -70,9 +78,9 @@ func (x *chunkIndex) hasRecovered(position env.ChunkPosition) bool {
 }
 
 // indexFiles indexes the records of files that are not before start. It may be repeated after a crash.
-// No record is missing or corrupt between start and recoveredEnd. That is in the file of start, since
-// nothing shows whether a file ends where it did.
-func indexFiles(directory *chunkDirectory, index *chunkIndex, files []fileID, start checkpoint) (recoveredEnd location, err error) {
+// No record is missing or corrupt between start and recoveredEnd. That passes only the files that reach
+// their end in closedEnds, since nothing else shows whether a file ends where it did.
+func indexFiles(directory *chunkDirectory, index *chunkIndex, files []fileID, start checkpoint, closedEnds map[fileID]int64) (recoveredEnd location, err error) {
 	recoveredEnd = start.location
 	for fileIndex, file := range files {
 		if directory.tasks.isStopped() {
@@ -88,8 +96,12 @@ func indexFiles(directory *chunkDirectory, index *chunkIndex, files []fileID, st
 		} else if err != nil {
 			return recoveredEnd, err
 		}
-		if file == start.file {
-			recoveredEnd.position = recovery.contiguousEnd
+		if file != recoveredEnd.file {
+			continue
+		}
+		recoveredEnd.position = recovery.contiguousEnd
+		if closedEnd, isClosed := closedEnds[file]; isClosed && recovery.contiguousEnd >= closedEnd {
+			recoveredEnd = location{file: file.getSuccessor()}
 		}
 	}
 	return recoveredEnd, nil

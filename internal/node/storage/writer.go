@@ -65,6 +65,7 @@ type chunkWriter struct {
 
 	// Owned by the batch that is being prepared.
 	file          *activeFile // nil until the next write
+	lastClosed    *closedFile // nil once it has its end marker
 	lastCompleted chan struct{}
 	// activeFileID names the file that is or will be written. All lower ones are closed.
 	activeFileID atomic.Uint64
@@ -217,6 +218,10 @@ func (w *chunkWriter) prepareBatch(batch *chunkBatch) (err error) {
 		return nil
 	}
 	if w.file == nil {
+		if w.lastClosed != nil {
+			w.createEndMarker(*w.lastClosed)
+			w.lastClosed = nil
+		}
 		if w.file, err = createActiveFile(w.chunkDirectory, batch.start.file); err != nil {
 			return w.classifyError(err)
 		}
@@ -249,7 +254,9 @@ func (w *chunkWriter) closeFile() {
 			update.addCandidate(file.id)
 		}
 	})
-	_ = w.failOnError(w.index.startFlush())
+	flushed, err := w.index.startFlush()
+	_ = w.failOnError(err)
+	w.lastClosed = &closedFile{location{file.id, file.recordEnd}, flushed}
 	w.activeFileID.Store(uint64(file.id.getSuccessor()))
 	if file.hasShrunk.Load() {
 		w.tasks.start(func() { verifyFile(w.chunkDirectory, w.index, file.id) })
@@ -286,11 +293,12 @@ func (w *chunkWriter) writeBatch(batch *chunkBatch) error {
 
 func (w *chunkWriter) indexBatch(batch *chunkBatch) error {
 	file, end := batch.file, batch.start.position+roundUpToBlock(batch.recordBytes)
+	file.recordEnd = batch.start.position + batch.recordBytes
 	return w.index.update(func(update *indexBatch) {
 		file.syncedLength.Store(end)
 		file.indexedBytes += uint64(batch.recordBytes)
 		batch.visitRecords(func(header recordHeader, _ []byte) { update.addEntry(header) })
-		recordEnd := location{file.id, batch.start.position + batch.recordBytes}
+		recordEnd := location{file.id, file.recordEnd}
 		w.position.Store(uint64(recordEnd.getChunkPosition()))
 		update.setIndexedBytes(recordEnd, file.indexedBytes)
 		update.setCheckpoint(checkpoint{location{file.id, end}, file.indexedBytes})
