@@ -4,6 +4,7 @@ package cpuload
 
 import (
 	"errors"
+	"os"
 	"runtime"
 	"sync/atomic"
 	"time"
@@ -22,10 +23,16 @@ const (
 var (
 	latest     atomic.Pointer[sample]
 	isSampling atomic.Bool
+	// cgroupFiles is read for every sample, because a quota can change at run time.
+	cgroupFiles = os.DirFS("/sys/fs/cgroup")
 )
 
 // cpuTimes are cumulative. The first two cover the CPUs on which the process may run.
-type cpuTimes struct{ busySeconds, idleSeconds, processSeconds float64 }
+type cpuTimes struct {
+	busySeconds, idleSeconds, processSeconds float64
+	// cpuCount is the number of those CPUs, which runtime.NumCPU knows only for the start of the process.
+	cpuCount int
+}
 
 type sample struct {
 	cpuTimes
@@ -33,14 +40,12 @@ type sample struct {
 	hostUtilization, processUtilization float64
 	// instantUtilization is processUtilization without smoothing.
 	instantUtilization float64
-	// quota is the number of CPUs that the process's cgroup allows, or infinity.
-	quota float64
 }
 
 // EnableSampling takes the first sample.
 func EnableSampling() {
 	if times, err := readCPUTimes(); err == nil {
-		latest.Store(&sample{cpuTimes: times, takenAt: time.Now(), quota: readOwnQuota()})
+		latest.Store(&sample{cpuTimes: times, takenAt: time.Now()})
 	}
 }
 
@@ -64,7 +69,7 @@ func getSample(now time.Time) sample {
 		go func() {
 			defer isSampling.Store(false)
 			if times, err := readCPUTimes(); err == nil {
-				latest.Store(previous.computeNext(times, time.Now(), min(runtime.GOMAXPROCS(0), runtime.NumCPU())))
+				latest.Store(previous.computeNext(times, time.Now(), min(runtime.GOMAXPROCS(0), times.cpuCount), readOwnQuota()))
 			}
 		}()
 	}
@@ -72,15 +77,15 @@ func getSample(now time.Time) sample {
 }
 
 // computeNext applies the quota itself, because the runtime rounds it up to at least two threads.
-func (s *sample) computeNext(times cpuTimes, now time.Time, cpuLimit int) *sample {
-	next := &sample{cpuTimes: times, takenAt: now, quota: s.quota}
+func (s *sample) computeNext(times cpuTimes, now time.Time, cpuLimit int, quota float64) *sample {
+	next := &sample{cpuTimes: times, takenAt: now}
 	busySeconds, idleSeconds, processSeconds := times.busySeconds-s.busySeconds, max(0, times.idleSeconds-s.idleSeconds), times.processSeconds-s.processSeconds
 	elapsedSeconds := now.Sub(s.takenAt).Seconds()
-	if next.hostUtilization = processSeconds / elapsedSeconds / s.quota; busySeconds > 0 {
+	if next.hostUtilization = processSeconds / elapsedSeconds / quota; busySeconds > 0 {
 		next.hostUtilization = max(next.hostUtilization, busySeconds/(busySeconds+idleSeconds))
 	}
 	next.hostUtilization = min(1, next.hostUtilization) // A sample can span part of a further quota period.
-	limitSeconds := min(float64(cpuLimit), s.quota) * elapsedSeconds
+	limitSeconds := min(float64(cpuLimit), quota) * elapsedSeconds
 	availableSeconds := min(limitSeconds, max(processSeconds+idleSeconds, guaranteedShare*limitSeconds))
 	next.instantUtilization = processSeconds / availableSeconds
 	next.processUtilization = s.processUtilization + processGain*(next.instantUtilization-s.processUtilization)
@@ -99,7 +104,7 @@ func readCPUTimes() (times cpuTimes, err error) {
 	for _, index := range status.CpusAllowedList {
 		times.addCPU(hostStat.CPU[int64(index)], processStat.Nice > 0)
 	}
-	times.processSeconds = processStat.CPUTime()
+	times.processSeconds, times.cpuCount = processStat.CPUTime(), max(1, len(status.CpusAllowedList))
 	return times, errors.Join(hostErr, statusErr, processErr)
 }
 

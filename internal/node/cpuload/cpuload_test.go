@@ -17,12 +17,12 @@ func TestUtilizationIsRelativeToTheAvailableTime(t *testing.T) {
 		threadCount                          int
 		quota, expectedHost, expectedProcess float64
 	}{
-		"thread limit on an idle host": {cpuTimes{2, 30, 2}, 2, noQuota, 1.0 / 16, 1},
-		"quota of one CPU":             {cpuTimes{1, 31, 1}, 2, 1, 1, 1},
-		"a third of one shared CPU":    {cpuTimes{0.9, 0.1, 0.3}, 1, noQuota, 0.9, 0.75},
-		"small process on a busy host": {cpuTimes{32, 0, 0.2}, 8, noQuota, 1, 0.1},
+		"thread limit on an idle host": {cpuTimes{2, 30, 2, 32}, 2, noQuota, 1.0 / 16, 1},
+		"quota of one CPU":             {cpuTimes{1, 31, 1, 32}, 2, 1, 1, 1},
+		"a third of one shared CPU":    {cpuTimes{0.9, 0.1, 0.3, 1}, 1, noQuota, 0.9, 0.75},
+		"small process on a busy host": {cpuTimes{32, 0, 0.2, 32}, 8, noQuota, 1, 0.1},
 	} {
-		next := (&sample{quota: test.quota}).computeNext(test.times, time.Time{}.Add(time.Second), test.threadCount)
+		next := new(sample).computeNext(test.times, time.Time{}.Add(time.Second), test.threadCount, test.quota)
 		require.InDelta(t, test.expectedHost, next.hostUtilization, 1e-9, name)
 		require.InDelta(t, test.expectedProcess, next.processUtilization/processGain, 1e-9, name)
 	}
@@ -48,6 +48,6 @@ func TestNiceProcessThatFillsItsCPUIsSaturated(t *testing.T) {
 	for isNice, expected := range map[bool]float64{true: 1, false: 0.25} {
 		var times cpuTimes
 		times.addCPU(procfs.CPUStat{Nice: 0.75, System: 0.25}, isNice)
-		require.Equal(t, expected, (&sample{quota: math.Inf(1)}).computeNext(times, time.Time{}.Add(time.Second), 1).hostUtilization)
+		require.Equal(t, expected, new(sample).computeNext(times, time.Time{}.Add(time.Second), 1, math.Inf(1)).hostUtilization)
 	}
 }

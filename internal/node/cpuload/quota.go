@@ -4,19 +4,19 @@ import (
 	"fmt"
 	"io/fs"
 	"math"
-	"os"
 	"path"
 	"slices"
 
 	"github.com/prometheus/procfs"
 )
 
+// readOwnQuota returns the number of CPUs that the process's cgroup allows, or infinity.
 func readOwnQuota() float64 {
 	var groups []procfs.Cgroup
 	if process, err := procfs.Self(); err == nil {
 		groups, _ = process.Cgroups() // A kernel without cgroups has no quota.
 	}
-	return readQuota(os.DirFS("/sys/fs/cgroup"), groups)
+	return readQuota(cgroupFiles, groups)
 }
 
 // readQuota returns the least CPU quota of groups and their ancestors, in cgroup v1 or v2, or infinity.
