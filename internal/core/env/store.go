@@ -43,10 +43,12 @@ type ChunkStore interface {
 	// chunks as the store allows. If the first chunk is missing or corrupt,
 	// the error wraps ErrNotStored or ErrCorrupt.
 	Read(key record.SegmentKey, from, end protocol.Offset, maxBytes int, done func([]protocol.Chunk, error))
+	// ReadUncached is like Read, but reads the device even if the chunks are cached.
+	ReadUncached(key record.SegmentKey, from, end protocol.Offset, maxBytes int, done func([]protocol.Chunk, error))
 	// ReadHeaders is like Read for at most maxCount headers, and reads no payload.
 	ReadHeaders(key record.SegmentKey, from, end protocol.Offset, maxCount int, done func([]protocol.ChunkHeader, error))
 	// FindEnd returns the end of the contiguous chunks that begin at start, or start if there are
-	// none. It excludes chunks known to be corrupt; with verify, it first reads and checks them.
+	// none. It excludes chunks known to be corrupt; with verify, it first reads them from the device and checks them.
 	FindEnd(key record.SegmentKey, start protocol.Offset, verify bool, done func(protocol.Offset, error))
 	// FindEnds is FindEnd without verify for many segments. No other request waits behind it.
 	FindEnds(starts []SegmentStart, done func([]protocol.Offset, error))

@@ -75,6 +75,10 @@ func (s faultyStore) Read(key record.SegmentKey, from, end protocol.Offset, maxB
 	s.ChunkStore.Read(key, from, end, maxBytes, done)
 }
 
+func (s faultyStore) ReadUncached(key record.SegmentKey, from, end protocol.Offset, maxBytes int, done func([]protocol.Chunk, error)) {
+	s.Read(key, from, end, maxBytes, done)
+}
+
 func (s faultyStore) FindEnd(key record.SegmentKey, start protocol.Offset, verify bool, done func(protocol.Offset, error)) {
 	if verify && s.cluster.unreadableNode == s.node {
 		s.node.Env.Post(func() { done(start, errUnreadable) })

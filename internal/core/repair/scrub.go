@@ -75,7 +75,7 @@ func (s *Service) scrubRange(key record.SegmentKey, from, end protocol.Offset, d
 		done(from, nil)
 		return
 	}
-	s.node.Chunks.Read(key, from, end, scrubBatchBytes, func(chunks []protocol.Chunk, err error) {
+	s.node.Chunks.ReadUncached(key, from, end, scrubBatchBytes, func(chunks []protocol.Chunk, err error) {
 		if errors.Is(err, env.ErrQueueFull) {
 			s.env.AfterFunc(s.options.AuditDelay, func() { s.scrubRange(key, from, end, done) })
 			return

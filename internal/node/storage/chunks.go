@@ -74,7 +74,11 @@ func (s *chunkStore) AppendDeferred(key record.SegmentKey, chunks []protocol.Chu
 func (s *chunkStore) StartSync() { s.writer.startSync() }
 
 func (s *chunkStore) Read(key record.SegmentKey, from, end protocol.Offset, maxBytes int, done func([]protocol.Chunk, error)) {
-	submitQuery(s.index, s.reads, done, func() ([]protocol.Chunk, error) { return s.readChunks(key, from, end, maxBytes) })
+	submitQuery(s.index, s.reads, done, func() ([]protocol.Chunk, error) { return s.readChunks(key, from, end, maxBytes, false) })
+}
+
+func (s *chunkStore) ReadUncached(key record.SegmentKey, from, end protocol.Offset, maxBytes int, done func([]protocol.Chunk, error)) {
+	submitQuery(s.index, s.reads, done, func() ([]protocol.Chunk, error) { return s.readChunks(key, from, end, maxBytes, true) })
 }
 
 func (s *chunkStore) ReadHeaders(key record.SegmentKey, from, end protocol.Offset, maxCount int, done func([]protocol.ChunkHeader, error)) {

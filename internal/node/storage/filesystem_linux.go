@@ -64,6 +64,14 @@ func (f osFile) DropCachedPages() error {
 	return f.runSyscall("fadvise", func(descriptor int) error { return unix.Fadvise(descriptor, 0, 0, unix.FADV_DONTNEED) })
 }
 
+// dropCachedRange makes the next read of a synced range come from the device. A length of 0 means the rest of the file.
+func dropCachedRange(file vfs.File, position, length int64) error {
+	if file.Fd() == vfs.InvalidFd {
+		return nil
+	}
+	return os.NewSyscallError("fadvise", unix.Fadvise(int(file.Fd()), position, length, unix.FADV_DONTNEED))
+}
+
 func (f osFile) Allocate(position, length int64) error {
 	return f.runSyscall("fallocate", func(descriptor int) error { return unix.Fallocate(descriptor, 0, position, length) })
 }

@@ -7,6 +7,8 @@ import (
 	"math"
 	"os"
 	"syscall"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
 const directIOFlag = 0
@@ -29,3 +31,5 @@ func (osFile) Allocate(_, _ int64) error  { return errors.ErrUnsupported }
 func (osFile) PunchHole(_, _ int64) error { return errors.ErrUnsupported }
 
 func requestHugePages([]byte) {}
+
+func dropCachedRange(vfs.File, int64, int64) error { return nil }

@@ -19,6 +19,22 @@ func (r *recordReader) prefetchRecords() {
 	}
 }
 
+// dropCachedRecords evicts the pending records in the open file from the page cache. The kernel keeps a folio that
+// a range covers only partly, and buffered writes create folios of up to hugePageBytes.
+func (r *recordReader) dropCachedRecords() {
+	var mask int64
+	var dropped extent
+	if r.store.BufferedIO {
+		mask = hugePageBytes - 1
+	}
+	for _, part := range listExtents(r.pending, true) {
+		if aligned := (extent{part.start &^ mask, (part.end + mask) &^ mask}); aligned != dropped {
+			_ = dropCachedRange(r.file, aligned.start, aligned.end-aligned.start) // A failure is no evidence of corruption.
+			dropped = aligned
+		}
+	}
+}
+
 // listExtents returns the ranges to read for the leading headers that are in one file. No range
 // extends past the last record unless isClosed, because direct writes have yet to fill those blocks.
 func listExtents(headers []recordHeader, isClosed bool) (extents []extent) {

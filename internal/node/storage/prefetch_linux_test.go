@@ -26,7 +26,7 @@ func BenchmarkColdRead(b *testing.B) {
 				for worker := range workerCount {
 					workers.Go(func() {
 						for index := worker; index < readCount; index += workerCount {
-							chunks, _ := store.chunks.readChunks(newKey(fmt.Sprint(index*101%streamCount)), 0, chunkCount*payloadBytes, 1<<20)
+							chunks, _ := store.chunks.readChunks(newKey(fmt.Sprint(index*101%streamCount)), 0, chunkCount*payloadBytes, 1<<20, false)
 							assert.Len(b, chunks, chunkCount)
 						}
 					})

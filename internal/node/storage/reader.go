@@ -68,9 +68,9 @@ func (s *chunkStore) readChunkHeaders(key record.SegmentKey, from, end protocol.
 	return chunkHeaders, err
 }
 
-func (s *chunkStore) readChunks(key record.SegmentKey, from, end protocol.Offset, maxBytes int) (chunks []protocol.Chunk, err error) {
+func (s *chunkStore) readChunks(key record.SegmentKey, from, end protocol.Offset, maxBytes int, bypassesCache bool) (chunks []protocol.Chunk, err error) {
 	headers, err := s.findRecords(key, from, end, limitRead(maxBytes))
-	reader := recordReader{store: s, pending: headers}
+	reader := recordReader{store: s, pending: headers, bypassesCache: bypassesCache}
 	defer reader.closeFile()
 	for _, header := range headers {
 		var payload []byte
@@ -80,7 +80,7 @@ func (s *chunkStore) readChunks(key record.SegmentKey, from, end protocol.Offset
 		chunks = append(chunks, protocol.Chunk{ChunkHeader: header.ChunkHeader, Payload: payload})
 	}
 	if errors.Is(err, errStaleEntry) {
-		return s.readChunks(key, from, end, maxBytes)
+		return s.readChunks(key, from, end, maxBytes, bypassesCache)
 	}
 	if len(chunks) > 0 {
 		return chunks, nil
@@ -123,7 +123,7 @@ func (s *chunkStore) findVerifiedEnd(key record.SegmentKey, start protocol.Offse
 
 // verifyRecords returns the offset at which the intact prefix of headers ends.
 func (s *chunkStore) verifyRecords(headers []recordHeader) (protocol.Offset, error) {
-	reader := recordReader{store: s, pending: headers}
+	reader := recordReader{store: s, pending: headers, bypassesCache: true}
 	defer reader.closeFile()
 	var buffer []byte
 	for _, header := range headers {
@@ -142,6 +142,8 @@ type recordReader struct {
 	fileID fileID
 	// pending starts with the record that is read next.
 	pending []recordHeader
+	// bypassesCache is set for a verification, since intact cached pages would hide corruption on the device.
+	bypassesCache bool
 }
 
 // readPayload reads a record into buffer, which has its size, and returns the verified payload.
@@ -180,6 +182,9 @@ func (r *recordReader) readAt(buffer []byte, source location) error {
 			return err
 		}
 		r.file, r.fileID = monitoredFile{file, &r.store.stalls}, source.file
+		if r.bypassesCache {
+			r.dropCachedRecords()
+		}
 		r.prefetchRecords()
 	}
 	_, err := r.file.ReadAt(buffer, source.position)

@@ -46,12 +46,13 @@ func (d *database) scrubTables() {
 	}
 }
 
-// verifyTable uses a reader of its own, because those of the database would answer from its block cache.
+// verifyTable reads the device. It uses a reader of its own, because those of the database would answer from its block cache.
 func (d *database) verifyTable(table pebble.SSTableInfo) error {
 	file, err := d.disk.files.Open(d.disk.files.PathJoin(d.path, fmt.Sprintf("%s.sst", table.BackingSSTNum)))
 	if err != nil {
 		return err
 	}
+	_ = dropCachedRange(file, 0, 0) // A failure is no evidence of corruption.
 	readable, err := sstable.NewSimpleReadable(file)
 	if err != nil {
 		return errors.Join(err, file.Close())
