@@ -39,7 +39,7 @@ func (n *node) mayHaveArchivedSegments() bool {
 	ctx, cancel := context.WithTimeout(context.Background(), archiveListingTimeout)
 	defer cancel()
 	var stream string
-	store, err := n.openObjectStore()
+	store, err := n.openObjectStore(time.Now) // No peer has been reached yet.
 	if err == nil {
 		stream, _, err = archive.FindSegment(ctx, store, "")
 	}

@@ -23,7 +23,6 @@ import (
 
 	"github.com/covey-live/baton/internal/core/env"
 	"github.com/covey-live/baton/internal/core/lease/record"
-	"github.com/covey-live/baton/internal/core/repair"
 	"github.com/covey-live/baton/internal/node/host"
 	"github.com/covey-live/baton/protocol"
 )
@@ -49,6 +48,8 @@ type ObjectStore interface {
 	// it may be read again from its start.
 	PutObject(ctx context.Context, name string, content io.Reader, size int64) (isVerified bool, err error)
 	OpenRange(ctx context.Context, name string, position, length int64) (io.ReadCloser, error)
+	// HasObject returns false without an error only if the store itself says that the object does not exist.
+	HasObject(ctx context.Context, name string) (bool, error)
 	// DeleteObject succeeds if the object does not exist.
 	DeleteObject(ctx context.Context, name string) error
 	// ListObjects passes the names above after to visit, in order, until visit returns false.
@@ -94,19 +95,13 @@ func (a *Archive) Close() {
 	}
 }
 
-// HasObject implements repair.Archive. It requests one byte.
+// HasObject implements repair.Archive.
 func (a *Archive) HasObject(stream string, sealed record.Descriptor, done func(exists bool, err error)) {
-	name := formatObjectName(stream, sealed)
-	a.startRequest(a.writeSlots, name, requestTimeout, func(ctx context.Context) error {
-		_, err := a.readRange(ctx, name, byteRange{length: 1})
+	name, exists := formatObjectName(stream, sealed), false
+	a.startRequest(a.writeSlots, name, requestTimeout, func(ctx context.Context) (err error) {
+		exists, err = a.store.HasObject(ctx, name)
 		return err
-	}, func(err error) {
-		if exists := err == nil || errors.Is(err, repair.ErrColdObject); exists || errors.Is(err, errMissingObject) {
-			done(exists, nil)
-		} else {
-			done(false, err)
-		}
-	})
+	}, func(err error) { done(exists, err) })
 }
 
 // Delete implements repair.Archive.

@@ -9,26 +9,27 @@ import (
 	"net"
 	"net/http"
 	"net/http/httptest"
+	"net/url"
 	"runtime"
 	"testing"
 	"time"
 
-	"github.com/minio/minio-go/v7"
 	"github.com/minio/minio-go/v7/pkg/credentials"
 	"github.com/stretchr/testify/require"
 )
 
 // openGoogleMock sends every request to handler on loopback. Only the endpoint's name is Google's.
-func openGoogleMock(t *testing.T, handler http.Handler) *s3Store {
+func openGoogleMock(t *testing.T, handler http.Handler) ObjectStore {
 	server := httptest.NewServer(handler)
 	t.Cleanup(server.Close)
 	dialMock := func(ctx context.Context, _, _ string) (net.Conn, error) {
 		return new(net.Dialer).DialContext(ctx, "tcp", server.Listener.Addr().String())
 	}
 	transport := &http.Transport{DialContext: dialMock, DialTLSContext: dialMock, TLSNextProto: map[string]func(string, *tls.Conn) http.RoundTripper{}}
-	client, err := minio.New("storage.googleapis.com", &minio.Options{Creds: credentials.NewStaticV4("id", "secret", ""), Secure: true, Region: "auto", Transport: transport})
+	endpoint := &url.URL{Scheme: "https", Host: "storage.googleapis.com"}
+	store, err := newS3Store(S3Config{Region: "auto", Bucket: "baton"}, endpoint, credentials.NewStaticV4("id", "secret", ""), transport)
 	require.NoError(t, err)
-	return &s3Store{client: minio.Core{Client: client}, bucket: "baton"}
+	return store
 }
 
 func TestLargeUploadToGoogleIsVerifiedWithoutADownload(t *testing.T) {

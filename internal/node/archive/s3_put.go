@@ -58,7 +58,7 @@ func (s *s3Store) PutObject(ctx context.Context, name string, content io.Reader,
 // putParts holds one part in memory.
 func (s *s3Store) putParts(ctx context.Context, name string, content io.Reader, size int64) (expectedETag string, err error) {
 	digest := newETagDigest()
-	options := minio.PutObjectOptions{SendContentMd5: true, PartSize: partBytes}
+	options := minio.PutObjectOptions{SendContentMd5: true, PartSize: partBytes, DisableContentSha256: true}
 	_, err = s.client.Client.PutObject(ctx, s.bucket, s.getKey(name), io.TeeReader(content, digest), size, options)
 	return digest.formatETag(), err
 }
@@ -73,7 +73,7 @@ func (s *s3Store) putWholeObject(ctx context.Context, name string, content io.Re
 	if _, err := content.Seek(0, io.SeekStart); err != nil {
 		return "", err
 	}
-	_, err = s.client.PutObject(ctx, s.bucket, s.getKey(name), content, size, base64.StdEncoding.EncodeToString(digest.Sum(nil)), "", minio.PutObjectOptions{})
+	_, err = s.client.PutObject(ctx, s.bucket, s.getKey(name), content, size, base64.StdEncoding.EncodeToString(digest.Sum(nil)), "", minio.PutObjectOptions{DisableContentSha256: true})
 	return hex.EncodeToString(digest.Sum(nil)), err
 }
 
@@ -94,7 +94,7 @@ func (s *s3Store) enforcesChecksums(ctx context.Context) bool {
 }
 
 func (s *s3Store) probeObjectChecksum(ctx context.Context) error {
-	_, err := s.client.PutObject(ctx, s.bucket, s.getKey(probeName), strings.NewReader(probeContent), int64(len(probeContent)), emptyContentMD5, "", minio.PutObjectOptions{})
+	_, err := s.client.PutObject(ctx, s.bucket, s.getKey(probeName), strings.NewReader(probeContent), int64(len(probeContent)), emptyContentMD5, "", minio.PutObjectOptions{DisableContentSha256: true})
 	if err == nil {
 		_ = s.DeleteObject(ctx, probeName) // The next probe replaces an object that remains.
 	}
@@ -107,7 +107,7 @@ func (s *s3Store) probePartChecksum(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	_, err = s.client.PutObjectPart(ctx, s.bucket, key, uploadID, 1, strings.NewReader(probeContent), int64(len(probeContent)), minio.PutObjectPartOptions{Md5Base64: emptyContentMD5})
+	_, err = s.client.PutObjectPart(ctx, s.bucket, key, uploadID, 1, strings.NewReader(probeContent), int64(len(probeContent)), minio.PutObjectPartOptions{Md5Base64: emptyContentMD5, DisableContentSha256: true})
 	_ = s.client.AbortMultipartUpload(ctx, s.bucket, key, uploadID) // A lifecycle rule removes an upload that remains.
 	return err
 }

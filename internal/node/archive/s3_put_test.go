@@ -10,6 +10,7 @@ import (
 	"io"
 	"net/http"
 	"net/http/httptest"
+	"net/url"
 	"os"
 	"path/filepath"
 	"slices"
@@ -142,11 +143,16 @@ func (f *fakeS3) putObject(r *http.Request) (errorCode string) {
 }
 
 func openFakeS3(t *testing.T, fake fakeS3, keys *credentials.Credentials) ObjectStore {
-	server := httptest.NewTLSServer(&fake)
+	return openHandler(t, &fake, keys)
+}
+
+func openHandler(t *testing.T, handler http.Handler, keys *credentials.Credentials) ObjectStore {
+	server := httptest.NewTLSServer(handler)
 	t.Cleanup(server.Close)
-	client, err := minio.New(server.Listener.Addr().String(), &minio.Options{Creds: keys, Secure: true, Region: "test", Transport: server.Client().Transport})
+	endpoint := &url.URL{Scheme: "https", Host: server.Listener.Addr().String()}
+	store, err := newS3Store(S3Config{Region: "test", Bucket: "baton"}, endpoint, keys, server.Client().Transport)
 	require.NoError(t, err)
-	return &s3Store{client: minio.Core{Client: client}, bucket: "baton"}
+	return store
 }
 
 func TestUploadIsReadBackUnlessTheStoreVerifiesIt(t *testing.T) {
