@@ -32,7 +32,7 @@ func TestUnsignedResumeTokenOfAnotherSessionDisturbsNoOwner(t *testing.T) {
 	cluster := startCluster(t, useThreeNearSites)
 	owner := dialRawEncoder(t, cluster, "news", cluster.Token)
 	// It names the owner's open segment, and an epoch that no record would refuse.
-	token := editResumeToken(t, owner.commitPrefix(), func(state *ingest.ResumeState) { state.Session, state.Epoch = state.Session+1, 1<<40 })
+	token := editResumeToken(t, owner.commitPrefix(), func(state *ingest.ResumeState) { state.Session, state.Epoch = state.Session+1, 1<<50 })
 	dialVersion2(t, cluster, "news", &protocol.Hello{ResumeToken: token, Attempt: 2}, &protocol.EndAt{}).requireRefusal(protocol.CodeSessionReplaced)
 	dialVersion2(t, cluster, "absent", &protocol.Hello{ResumeToken: token, Attempt: 2}).requireRefusal(protocol.CodeInvalidToken)
 	owner.sendMessage(encodeChunkFrame(3, "def"))

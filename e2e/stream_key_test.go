@@ -67,7 +67,7 @@ func TestStreamKeys(t *testing.T) {
 		oldKey, key := cluster.runKeyCommand("get", "websocket"), cluster.runKeyCommand("reset", "websocket")
 		code, body := cluster.sendRequest(cluster.Nodes[1], http.MethodPost, fmt.Sprint("/v1/streams/websocket/key/reset?generation=", generation))
 		require.Equal(t, http.StatusOK, code)
-		require.JSONEq(t, fmt.Sprintf(`{"stream": "websocket", "key": %q, "generation": %d}`, key, generation+1), string(body))
+		require.JSONEq(t, fmt.Sprintf(`{"stream": "websocket", "key": %q, "generation": %d}`, key, cluster.getKeyGeneration("websocket")), string(body))
 		encoder := dialRawEncoder(t, cluster, "websocket", key)
 		resumeToken := encoder.commitPrefix()
 		encoder.sendFrame(&protocol.Authorize{Token: oldKey})

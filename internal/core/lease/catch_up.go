@@ -24,7 +24,6 @@ func (s *Service) startCatchUp(self *member) {
 		peer.setReport(received, boot)
 		highest = max(highest, received.Incarnations[self.selfIndex]) // L5: learn the highest incarnation.
 		if highest > 0 && self.Incarnations[self.selfIndex] == 0 {
-			s.excludeEarlierEpochs()
 			s.revokeBootstrap()
 		}
 	}
@@ -61,9 +60,6 @@ func (s *Service) startRegistration(self *member, incarnation uint64) {
 	registration := s.startTransfer(self.group, false)
 	self.catchUp, self.Incarnations[self.selfIndex] = registration, incarnation
 	registration.incarnation, self.BaseBoot = incarnation, 0
-	if self.Generation == 1 && incarnation == 1 && s.chosenMap.Version > 1 { // The later map preceded this registration.
-		s.excludeEarlierEpochs()
-	}
 	if s.local.IsUnregistered {
 		s.local.IsUnregistered = false
 		s.saveMap()

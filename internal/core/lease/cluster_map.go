@@ -40,7 +40,7 @@ type localState struct {
 	// IsUnregistered is set from a start on an empty store until its first registration or revokeBootstrap.
 	// An incarnation that a peer knows meanwhile is that of another disk.
 	IsUnregistered bool `cbor:"8,keyasint,omitempty"`
-	// MinEpoch exceeds the epochs of all records whose loss an operator has accepted. It spreads with the map.
+	// MinEpoch exceeds the epochs of all records that preceded a bootstrap or an accepted loss. It spreads with the map.
 	MinEpoch protocol.Epoch `cbor:"20,keyasint,omitempty"`
 	// MinRelease is for topology.Map.MinRelease. It spreads with the map.
 	MinRelease topology.Release `cbor:"40,keyasint,omitempty"`
@@ -79,8 +79,10 @@ func (s *Service) loadMap() error {
 	}
 	if s.local = stored.localState; s.env.CanBootstrap {
 		s.hasAcceptedLoss = stored.Format != 0 && stored.mayLackVotes()
-		if s.hasAcceptedLoss || stored.Format == 0 && s.env.HasEarlierChunks {
+		if s.hasAcceptedLoss {
 			s.excludeLostEpochs()
+		} else if stored.Format == 0 { // An empty store cannot tell a new cluster from a lost one.
+			s.local.MinEpoch = s.env.BootstrapEpoch
 		}
 		s.local.FirstGeneration = 1
 	}
@@ -131,8 +133,6 @@ func (s *Service) mergeLostNodes(chosen *topology.Map, added []topology.NodeID) 
 func (s *Service) mergeMap(chosen *topology.Map, declaredLost []topology.NodeID) bool {
 	if chosen.Version <= s.chosenMap.Version {
 		chosen = s.chosenMap
-	} else {
-		s.excludeEarlierEpochs()
 	}
 	if declaredLost = s.mergeLostNodes(chosen, declaredLost); chosen == s.chosenMap && slices.Equal(declaredLost, s.declaredLost) {
 		return false

@@ -122,7 +122,7 @@ func (s *Service) excludeLostEpochs() {
 	s.local.MinEpoch = max(s.local.MinEpoch+minEpochGap, protocol.Epoch(max(s.env.WallTime().UnixMilli(), 0)))
 }
 
-// GetMinEpoch returns the least epoch that this node promises for a record. It is 0 unless records may have been lost.
+// GetMinEpoch returns the least epoch that this node promises for a record. It rises whenever records may have been lost.
 func (s *Service) GetMinEpoch() protocol.Epoch { return s.local.MinEpoch }
 
 // ReportEarlierBoot says that a peer knows of an earlier boot of this node. If this one started empty,

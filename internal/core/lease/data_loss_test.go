@@ -7,9 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/covey-live/baton/internal/core/cluster/topology"
-	"github.com/covey-live/baton/internal/core/lease/record"
 	"github.com/covey-live/baton/internal/testkit/sim/world"
-	"github.com/covey-live/baton/protocol"
 )
 
 func TestGroupWithoutAnIntactMajorityDoesNotAnswer(t *testing.T) {
@@ -63,34 +61,21 @@ func TestEpochOfALostRecordIsNotPromisedAgain(t *testing.T) {
 	}
 }
 
-func TestBootstrapSkipsTheLostEpochsIfADiskHasChunks(t *testing.T) {
-	for _, hasChunks := range []bool{false, true} {
-		c := newCluster(t, 3)
-		require.Equal(t, Granted, c.runAccept(proposerP, newRecord(5, 1)))
-		if node := c.GetNode(nodeA); hasChunks {
-			node.Run(func() {
-				chunk := protocol.Chunk{ChunkHeader: protocol.ChunkHeader{Length: 1}, Payload: []byte{1}}
-				node.Chunks.Append(record.SegmentKey{Stream: testStream}, []protocol.Chunk{chunk}, func(err error) { require.NoError(t, err) })
-			})
-			c.waitUntil(func() bool { return len(node.Disk.ListSegments()) > 0 })
-		}
-		for _, node := range c.Nodes {
-			node.Crash()
-			node.Disk.CorruptRegisters()
-		}
-		c.RunFor(10 * time.Second)
-		for _, node := range c.Nodes {
-			node.CanBootstrap = true
-			node.Start()
-		}
-		c.waitUntilAllCaughtUp()
-		c.RunFor(10 * time.Second)
-		expected := Granted
-		if hasChunks {
-			expected = Preempted
-		}
-		require.Equal(t, expected, c.runPrepare(proposerQ, 5).Outcome, "has_chunks=%t", hasChunks)
+func TestBootstrapSkipsTheLostEpochs(t *testing.T) {
+	c := newCluster(t, 3)
+	require.Equal(t, Granted, c.runAccept(proposerP, newRecord(5, 1)))
+	for _, node := range c.Nodes {
+		node.Crash()
+		node.Disk.Wipe()
 	}
+	c.RunFor(10 * time.Second)
+	for _, node := range c.Nodes {
+		node.CanBootstrap = true
+		node.Start()
+	}
+	c.waitUntilAllCaughtUp()
+	c.RunFor(10 * time.Second)
+	require.Equal(t, Preempted, c.runPrepare(proposerQ, 5).Outcome)
 }
 
 func TestBootstrapFileIsIgnoredIfAPeerKnowsAnEarlierDisk(t *testing.T) {

@@ -35,8 +35,6 @@ type Service struct {
 	minRelease topology.Release
 	// isBootstrapping is set while local.FirstGeneration rests on a start with an empty store and env.Env.CanBootstrap.
 	isBootstrapping bool
-	// hasCheckedBootstrap is set by the first ExcludeUnknownEpochs.
-	hasCheckedBootstrap bool
 	// hasAcceptedLoss is set once an operator has accepted a loss in this boot, which has raised local.MinEpoch.
 	// It is not stored, so it never covers a later loss: a boot keeps every handover marker that it gets.
 	hasAcceptedLoss bool

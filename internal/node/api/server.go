@@ -150,7 +150,7 @@ func (s *Server) NewHandler() http.Handler {
 
 func (s *Server) wrapRoutes(mux *http.ServeMux) http.Handler {
 	mux.HandleFunc("/", func(w http.ResponseWriter, r *http.Request) { handleUnknownRoute(mux, w, r) })
-	return s.logPanics(clearAcceptTimeAfter(allowAnyOrigin(limitHeaderCount(rejectMalformedQuery(mux)))))
+	return s.logPanics(allowAnyOrigin(limitHeaderCount(rejectMalformedQuery(mux))))
 }
 
 // logPanics reports a handler's panic as an error, because ErrorLog has the debug level.

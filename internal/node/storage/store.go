@@ -133,11 +133,6 @@ func closeStores(disk *disk, closers ...io.Closer) (err error) {
 // Chunks returns the chunk store.
 func (s *Store) Chunks() env.ChunkStore { return s.chunks }
 
-// HasChunkFiles is false until the first append to the directory, and after all its chunks are reclaimed.
-func (s *Store) HasChunkFiles() (bool, error) {
-	files, err := s.chunks.listFiles(0)
-	return len(files) > 0, err
-}
 
 // Registers returns the register store.
 func (s *Store) Registers() env.RegisterStore { return s.registers }

@@ -27,6 +27,8 @@ type ClusterConfig struct {
 	HasReceiver bool
 	// EncodeMessages round-trips every message through the codec.
 	EncodeMessages bool
+	// HasClockEpochs is as in world.Config.
+	HasClockEpochs bool
 	// HasLinkEvents tells peers of each start and crash, as connection setup and resets do.
 	HasLinkEvents bool
 	// WitnessSurvivalProbability is the fraction of random crashes that end only the process.
@@ -55,7 +57,7 @@ func NewCluster(config ClusterConfig) *Cluster {
 	c := &Cluster{config: config, engines: map[*world.Node]*engine.Engine{}, receiverTimes: map[*oracle.Stream]time.Duration{}}
 	c.firstBoots = map[*world.Node]topology.BootID{}
 	c.World = world.NewStopped(world.Config{
-		Seed: config.Seed, Map: config.Map, OnStart: c.startEngine, EncodeMessages: config.EncodeMessages, Trace: config.Trace,
+		Seed: config.Seed, Map: config.Map, OnStart: c.startEngine, EncodeMessages: config.EncodeMessages, HasClockEpochs: config.HasClockEpochs, Trace: config.Trace,
 	})
 	var thirdCopyDelay time.Duration
 	if config.Options.Repair.OmitsThirdCopy {

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -8,7 +9,6 @@ import (
 
 	"github.com/covey-live/baton/internal/core/cluster/topology"
 	"github.com/covey-live/baton/internal/core/engine"
-	"github.com/covey-live/baton/internal/testkit/knownissue"
 	"github.com/covey-live/baton/internal/testkit/sim/world"
 )
 
@@ -32,6 +32,7 @@ func TestTakeoverAfterAnAcceptedLossSkipsTheLostEpochs(t *testing.T) {
 func bootstrapWithoutASurvivor() (*scriptState, []topology.NodeID) {
 	state := newScriptState(ClusterConfig{Seed: 1, Map: world.NewMap(4, 1, 16), Options: engine.DefaultOptions()})
 	acceptors := state.Nodes[0].Env.Topology.Map().GetAcceptors(state.stream.Name)
+	state.RunFor(time.Second)
 	for _, node := range state.Nodes {
 		node.Crash()
 	}
@@ -73,67 +74,70 @@ func TestSurvivorThatPrecedesThePublisherSkipsTheLostEpochs(t *testing.T) {
 	}
 }
 
-func TestLaterMapOfASurvivorSkipsTheLostEpochs(t *testing.T) {
-	state, acceptors := bootstrapWithoutASurvivor()
-	node := state.GetNode(acceptors[0])
-	state.publishLaterMap(node)
-	state.RunFor(time.Second)
-	require.Greater(t, int(state.GetEngine(node).Lease.GetMinEpoch()), 1<<30)
-}
 
-func TestLaterMapBeforeTheFirstRegistrationSkipsTheLostEpochs(t *testing.T) {
-	state, acceptors := bootstrapWithoutASurvivor()
-	for _, id := range acceptors {
-		node := state.GetNode(id)
+
+
+
+
+
+// eraseCluster replaces every disk, and bootstraps the nodes again.
+func (s *scriptState) eraseCluster() {
+	for _, node := range s.Nodes {
 		node.Crash()
 		node.Disk.Wipe()
+		node.CanBootstrap = true
 	}
-	for _, id := range acceptors {
-		state.bootstrapWithLaterMap(state.GetNode(id))
+	for _, node := range s.Nodes {
+		node.Start()
 	}
-	state.RunFor(10 * time.Second)
-	require.Greater(t, int(state.GetEngine(state.GetNode(acceptors[0])).Lease.GetMinEpoch()), 1<<30)
+	s.RunFor(10 * time.Second)
 }
 
-func (s *scriptState) bootstrapWithLaterMap(node *world.Node) {
-	node.CanBootstrap = true
-	node.Start()
-	s.publishLaterMap(node)
+func TestErasedClusterStartsItsEpochsAtTheClock(t *testing.T) {
+	state := startScript(1, 3, "run 1s")
+	erasedAt := state.WallTime().UnixMilli()
+	state.eraseCluster()
+	state.continueScript("connect a => resumed=0")
+	require.Greater(t, int64(state.stream.GetRecord().Open.ID.Epoch), erasedAt)
 }
 
-func (s *scriptState) publishLaterMap(node *world.Node) {
-	later := *node.InitialMap
-	later.Version++
-	node.Run(func() { s.GetEngine(node).Lease.PublishMap(&later) })
+func TestKeyAfterLostRecordsRepeatsNoGeneration(t *testing.T) {
+	// A second cluster, started later, is what remains after every record was lost.
+	var previous uint64
+	for _, script := range []string{"", "run 1m"} {
+		state := startScript(1, 3, script)
+		state.continueScript("issue-key a => key=1\nreset-key b => key=2\ndelete c => ok\nissue-key a => key=3")
+		generations := state.stream.ListKeyGenerations()
+		require.Greater(t, generations[0], previous)
+		previous = generations[2]
+	}
 }
 
-func TestStaleBootstrapFileKeepsLowEpochs(t *testing.T) {
-	state := newScriptState(ClusterConfig{Seed: 1, Map: world.NewMap(4, 1, 16), Options: engine.DefaultOptions()})
-	node := state.Nodes[0]
-	node.Crash()
-	node.Disk.Wipe()
-	state.bootstrapWithLaterMap(node)
-	state.continueScript("run 10s\nconnect a => resumed=0")
-	require.Less(t, int(state.stream.GetRecord().Open.ID.Epoch), 10)
+func TestConcurrentIssuersReturnTheSameKey(t *testing.T) {
+	for seed := range uint64(20) {
+		state := startScript(seed, 5, "connect a => resumed=0")
+		var generations []uint64
+		for _, node := range state.Nodes {
+			node.Run(func() {
+				state.GetEngine(node).Ingest.IssueKey(state.stream.Name, func(generation uint64, err error) {
+					require.NoError(t, err)
+					generations = append(generations, generation)
+				})
+			})
+			state.RunFor(time.Duration(1+seed) * time.Millisecond)
+		}
+		require.True(t, state.RunUntil(10*time.Second, func() bool { return len(generations) == len(state.Nodes) }))
+		require.Len(t, slices.Compact(generations), 1, "seed %d", seed)
+	}
 }
 
-func TestNewClusterKeepsLowEpochsWhileANodeCatchesUp(t *testing.T) {
-	state := startScript(1, 5, "crash a b\nrestart a\nrun 10s\nconnect a => resumed=0")
-	require.Less(t, int(state.stream.GetRecord().Open.ID.Epoch), 10)
-}
-
-func TestKnownIssueKeyAfterAnAcceptedLossRepeatsAGeneration(t *testing.T) {
-	knownissue.ExpectFailure(t, "K1104", `"1" is not greater than`)
-	state := startScript(1, 3, "")
-	node := state.Nodes[0]
-	var generation uint64
-	node.Run(func() {
-		state.GetEngine(node).Lease.AcceptDataLoss()
-		state.GetEngine(node).Ingest.IssueKey("other", func(issued uint64, err error) {
-			require.NoError(t, err)
-			generation = issued
-		})
-	})
-	require.True(t, state.RunUntil(10*time.Second, func() bool { return generation != 0 }))
-	require.Greater(t, generation, uint64(1<<30))
+func TestDelayedKeyResetSparesAPublisherThatFollowsADeletion(t *testing.T) {
+	startScript(1, 3, `
+		issue-key a => key=1
+		delete b => ok
+		connect a => resumed=0
+		reset-key c key=1 => key=2
+		append a => acked=100
+		finish a => ended
+	`)
 }

@@ -64,7 +64,7 @@ func TestConcurrentKeyResetsSucceedWithOneSiteDown(t *testing.T) {
 		var results []error
 		for _, node := range []*world.Node{state.Nodes[0], state.Nodes[2]} {
 			node.Run(func() {
-				state.GetEngine(node).Ingest.ResetKey(state.stream.Name, 1, func(_ uint64, err error) { results = append(results, err) })
+				state.GetEngine(node).Ingest.ResetKey(state.stream.Name, state.stream.ListKeyGenerations()[0], func(_ uint64, err error) { results = append(results, err) })
 			})
 			state.RunFor(state.DrawDuration(300 * time.Millisecond))
 		}

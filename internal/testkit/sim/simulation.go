@@ -91,7 +91,7 @@ func newSimulation(seed uint64, trace io.Writer) *simulation {
 	random := rand.New(rand.NewPCG(seed, 1))
 	s := &simulation{scenario: drawScenario(random), recoveryTimeout: baseRecoveryTimeout}
 	config := s.scenario.buildClusterConfig(seed, random)
-	config.Trace = trace
+	config.Trace, config.HasClockEpochs = trace, seed%2 == 0
 	s.Cluster = NewCluster(config)
 	s.Tracef("scenario: %+v", s.scenario)
 	for _, node := range s.Nodes {

@@ -41,7 +41,7 @@ func TestKeyResetFencesAPausedOwner(t *testing.T) {
 
 func TestRevokedKeyDoesNotDisturbThePublisher(t *testing.T) {
 	runScript(t, 3, `
-		raise-key a key=2 => key=2
+		raise-key a => key=2
 		connect a => resumed=0
 		connect b key=1 encoder=second => token_revoked
 		append a => acked=100
@@ -58,7 +58,7 @@ func TestRevokedKeyDoesNotDisturbThePublisher(t *testing.T) {
 
 func TestSessionCannotSwitchToARevokedKey(t *testing.T) {
 	runScript(t, 3, `
-		raise-key a key=2 => key=2
+		raise-key a => key=2
 		connect a => resumed=0
 		connect b key=1 => token_revoked
 		connect b key=2 => resumed=0
@@ -67,7 +67,7 @@ func TestSessionCannotSwitchToARevokedKey(t *testing.T) {
 
 func TestTakeoverWaitsForTheKeyCheck(t *testing.T) {
 	runScript(t, 3, `
-		raise-key a key=2 => key=2
+		raise-key a => key=2
 		connect a => resumed=0
 		hold readRequest from=b
 		connect b key=1 wait=300ms => pending
@@ -112,7 +112,7 @@ func TestRepeatedKeyResetKeepsTheNewSession(t *testing.T) {
 
 func TestDelayedKeyResetKeepsTheNewSession(t *testing.T) {
 	runScript(t, 3, streamWithKey+`
-		raise-key b key=2 => key=2
+		raise-key b => key=2
 		hold prepareRequest from=c
 		reset-key c key=1 wait=200ms => pending
 		reset-key b key=1 => key=2

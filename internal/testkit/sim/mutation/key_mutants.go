@@ -38,7 +38,7 @@ var keyMutants = []Mutant{
 	},
 	{
 		Name: "K3 revoke the key", File: "core/ingest/stream_key.go", Test: "testkit/sim.TestDeletionRevokesTheKey",
-		Original:    "next.GetMinKeyGeneration(), generation+1)",
+		Original:    "next.GetMinKeyGeneration(), s.chooseGenerationAfter(generation))",
 		Replacement: "next.GetMinKeyGeneration(), generation)",
 	},
 	{
@@ -55,6 +55,16 @@ var keyMutants = []Mutant{
 		Name: "K4 refuse a revoked key", File: "core/lease/client.go", Test: "testkit/sim.TestInterruptedDeletionRevokesTheKey",
 		Original:    "c.HasRevokedKey(stored): // K4",
 		Replacement: "false: // K4",
+	},
+	{
+		Name: "K5 start at the clock", File: "core/ingest/stream_key.go", Test: "testkit/sim.TestKeyAfterLostRecordsRepeatsNoGeneration",
+		Original:    "max(generation+1, uint64(max(s.getUnixMilliseconds(), 0)))",
+		Replacement: "generation + 1",
+	},
+	{
+		Name: "K5 keep a generation that suffices", File: "core/lease/key_generation.go", Test: "testkit/sim.TestRepeatedKeyResetKeepsTheNewSession",
+		Original:    "Version >= minGeneration { // K5",
+		Replacement: "Version >= next { // K5",
 	},
 	{
 		Name: "L4 an obsolete request fences nothing", File: "core/ingest/seal.go", Test: "testkit/sim.TestDelayedDeletionSparesALaterBroadcastAndItsKey",

@@ -132,6 +132,7 @@ func (o *Oracle) observeMap(used *topology.Map) {
 		// An acceptor that stays in a moved shard repeats its vote without another write.
 		for _, stream := range o.streams {
 			stream.records.countVotes(stream)
+			stream.keys.register.countVotes(stream)
 			for _, register := range stream.descriptors {
 				register.countVotes(stream)
 			}
@@ -141,6 +142,11 @@ func (o *Oracle) observeMap(used *topology.Map) {
 
 func (o *Oracle) observeRegisters(acceptor topology.NodeID, entries []env.KeyValue) {
 	for _, entry := range entries {
+		if stored, generation, isKey := lease.DecodeKeyRegister(entry); isKey {
+			stream := o.GetStream(stored.Stream)
+			stream.keys.register.recordState(stream, acceptor, stored, generation)
+			continue
+		}
 		switch stored := o.decodeRegister(entry); {
 		case stored.Accepted == record.Revision{}:
 		case stored.Record != nil:
@@ -166,6 +172,7 @@ func (o *Oracle) decodeRegister(entry env.KeyValue) lease.StoredRegister {
 func (o *Oracle) observeRegisterLoss(acceptor topology.NodeID) {
 	for _, stream := range o.streams {
 		stream.records.removeHolder(acceptor)
+		stream.keys.register.removeHolder(acceptor)
 		for _, register := range stream.descriptors {
 			register.removeHolder(acceptor)
 		}

@@ -161,7 +161,7 @@ func (h *Hello) CheckRefusal(err error) {
 		case protocol.CodeSessionReplaced:
 			return proposed.isChosen && other.Session != h.claim.Session && other.Revision.Epoch > h.claim.FirstTokenEpoch
 		case protocol.CodeTokenRevoked:
-			return h.claim.KeyGeneration != 0 && h.claim.KeyGeneration <= h.stream.keys.revocationCount
+			return h.claim.KeyGeneration != 0 && h.stream.keys.mayBeRevoked(h.claim.KeyGeneration)
 		case protocol.CodeStreamEnded:
 			return proposed.isChosen && other.Ended && h.stream.isEndRequested
 		default:
