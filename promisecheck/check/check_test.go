@@ -58,9 +58,11 @@ var corruptions = map[string]func(*fixture){
 	"outdated_end_conflicts":  func(f *fixture) { f.end.Precondition, f.end.PreconditionRead = 2, newInterval(7, 8) },
 	"deleted_bytes_are_gone":  func(f *fixture) { f.end.Kind = history.Delete },
 
-	"key_changes_once_per_reset": func(f *fixture) { f.reset.Reply.Generation = 3 },
-	"key_never_reverts":          func(f *fixture) { f.reset.Reply.Key = "one" },
-	"reset_stops_publisher":      func(f *fixture) { f.reset.Interval = newInterval(8, 9) },
+	"key_changes_once_per_reset": func(f *fixture) {
+		f.addRequest(history.GetKey, 17, http.StatusOK).Reply = history.Reply{Key: "three", Generation: 3}
+	},
+	"key_never_reverts":     func(f *fixture) { f.reset.Reply.Key = "one" },
+	"reset_stops_publisher": func(f *fixture) { f.reset.Interval = newInterval(8, 9) },
 
 	"resume_within_2s":     func(f *fixture) { f.second.HelloAt = toTime(8) },
 	"lease_loss_has_cause": func(f *fixture) { f.first.RefusedAt, f.first.Code = toTime(3.15), "lease_lost" },

@@ -122,9 +122,20 @@ func (s *stream) mayBeRevoked(generation int64, at history.Time) bool {
 	})
 }
 
+// findPreviousGeneration returns the highest one below generation that any reply had, or 0.
+func (s *stream) findPreviousGeneration(generation int64) (previous int64) {
+	for _, request := range s.Requests {
+		if request.Reply.Generation < generation {
+			previous = max(previous, request.Reply.Generation)
+		}
+	}
+	return previous
+}
+
 func (s *stream) checkKey(request *history.Request) {
 	generation := request.Reply.Generation
-	s.expect("key_changes_once_per_reset", generation > request.Precondition && (generation == 1 || s.mayBeRevoked(generation-1, request.End)), "%+v", request)
+	previous := s.findPreviousGeneration(generation)
+	s.expect("key_changes_once_per_reset", generation > request.Precondition && (previous == 0 || s.mayBeRevoked(previous, request.End)), "%+v", request)
 	for _, earlier := range s.Requests {
 		if earlier.Reply.Key != "" && earlier.End < request.Start {
 			s.expect("key_never_reverts", earlier.Reply.Generation <= generation && (earlier.Reply.Generation == generation) == (earlier.Reply.Key == request.Reply.Key), "%+v after %+v", request, earlier)
