@@ -15,8 +15,8 @@ type joinRoute struct {
 	lastError error
 }
 
-// recordFailedJoin moves a path to the node's own name if a load balancer has chosen another node, possibly of
-// version 1. After a failure of the network, the path alternates between that name and the address of the Hello,
+// recordFailedJoin moves a path to the node's own name if a load balancer has chosen another node.
+// After a failure of the network, the path alternates between that name and the address of the Hello,
 // whose IP version it may lack. In an outage of all paths, it keeps an endpoint that has worked. It requires the
 // publisher's mutex.
 func (a *attempt) recordFailedJoin(m *member, err error) {
@@ -24,7 +24,7 @@ func (a *attempt) recordFailedJoin(m *member, err error) {
 	route.lastError, a.dialFailedAt = err, time.Now()
 	switch {
 	case reported != nil:
-		if reported.Code == protocol.CodeUnavailable || reported.Code == protocol.CodeBadRequest {
+		if reported.Code == protocol.CodeUnavailable {
 			route.endpoint = cmp.Or(a.ownEndpoint, route.endpoint)
 		}
 	case m.endpoint != route.endpoint, route.hasWorked && a.scheduler.IsSilent(a.getElapsed()):

@@ -14,7 +14,6 @@ import (
 	"testing/synctest"
 	"time"
 
-	"github.com/coder/websocket"
 	"github.com/stretchr/testify/require"
 
 	"github.com/covey-live/baton/protocol"
@@ -46,9 +45,10 @@ type fakeCluster struct {
 	// endedSession was ended by an operator's request, at endOffset.
 	endedSession int
 	endOffset    *protocol.Offset
-	// isWithholdingAcks commits without sending Ack or Ended.
+	// isWithholdingAcks commits without reporting that in a Receipt or Ended.
 	isWithholdingAcks    bool
 	uplinkBytesPerSecond int
+	uplinkIdleAt         time.Time
 	authorizedTokens     []string
 }
 
@@ -64,7 +64,9 @@ type fakeNode struct {
 
 	dialCount, helloCount int
 	conns                 []net.Conn
-	sockets               []*websocket.Conn
+	sockets               []*fakeSocket
+	// attempt is the latest one that this node has resumed.
+	attempt *fakeAttempt
 }
 
 func runWithFakeCluster(t *testing.T, nodeCount int, test func(t *testing.T, cluster *fakeCluster)) {
@@ -182,7 +184,7 @@ func (c *fakeCluster) dialNode(ctx context.Context, _, address string) (net.Conn
 		mux.HandleFunc("/healthz", func(http.ResponseWriter, *http.Request) {})
 		mux.HandleFunc("/v1/streams/news/publish", node.handlePublish)
 		mux.HandleFunc("/v1/streams/news/data", node.handleRead)
-		_ = http.Serve(&singleListener{conn: throttledConn{serverEnd, c.uplinkBytesPerSecond}}, mux)
+		_ = http.Serve(&singleListener{conn: throttledConn{serverEnd, c}}, mux)
 	}
 	return clientEnd, nil
 }
@@ -198,120 +200,6 @@ func (n *fakeNode) resetConnections() {
 			conn.Close()
 		}
 	})
-}
-
-func (n *fakeNode) sendFrames(socket *websocket.Conn, frames ...protocol.Frame) {
-	for _, frame := range frames {
-		if n.getMode() == modeLive {
-			_ = socket.Write(context.Background(), websocket.MessageBinary, protocol.AppendFrame(nil, frame))
-		}
-	}
-}
-
-func (n *fakeNode) broadcastFrame(frame protocol.Frame) {
-	var sockets []*websocket.Conn
-	n.cluster.runLocked(func() { sockets = n.sockets })
-	for _, socket := range sockets {
-		n.sendFrames(socket, frame)
-	}
-}
-
-func (n *fakeNode) handlePublish(w http.ResponseWriter, r *http.Request) {
-	select {
-	case <-time.After(n.roundTrip):
-	case <-r.Context().Done():
-		return
-	}
-	w.Header().Set(protocol.RegionHeader, n.region)
-	socket, err := websocket.Accept(w, r, &websocket.AcceptOptions{Subprotocols: []string{protocol.Subprotocol}})
-	if err != nil {
-		return
-	}
-	defer func() { _ = socket.CloseNow() }()
-	socket.SetReadLimit(-1)
-	n.cluster.runLocked(func() { n.sockets = append(n.sockets, socket) })
-	go func() {
-		for {
-			select {
-			case <-time.After(protocol.NodeHeartbeatInterval):
-				n.sendFrames(socket, &protocol.Heartbeat{})
-			case <-r.Context().Done():
-				return
-			}
-		}
-	}()
-	var hello protocol.Hello
-	if json.Unmarshal([]byte(r.URL.Query().Get(protocol.HelloParameter)), &hello) == nil {
-		n.sendFrames(socket, n.applyFrame(&hello)...)
-	}
-	for {
-		_, message, err := socket.Reader(context.Background())
-		if err != nil {
-			return
-		}
-		frame, err := protocol.ReadFrame(message)
-		if err != nil {
-			return
-		}
-		n.sendFrames(socket, n.applyFrame(frame)...)
-	}
-}
-
-func (n *fakeNode) applyFrame(frame protocol.Frame) (replies []protocol.Frame) {
-	c := n.cluster
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	if hello, isHello := frame.(*protocol.Hello); isHello && n.mode == modeLive {
-		return n.applyHello(hello)
-	}
-	if n.mode != modeLive || n.refusal != nil || c.isEnded {
-		return nil
-	}
-	switch frame := frame.(type) {
-	case *protocol.Chunk:
-		if frame.Offset > c.getEnd() {
-			return []protocol.Frame{createRefusal(protocol.CodeOffsetGap)}
-		}
-		if frame.Offset == c.getEnd() && frame.Attempt == c.attempt {
-			c.chunks = append(c.chunks, *frame)
-			replies = append(replies, &protocol.Ack{CommittedOffset: c.getEnd()})
-		}
-	case *protocol.End:
-		c.isEnded = true
-		replies = append(replies, &protocol.Ended{EndOffset: c.getEnd()})
-	case *protocol.Authorize:
-		c.authorizedTokens = append(c.authorizedTokens, frame.Token)
-	}
-	if c.isWithholdingAcks {
-		return nil
-	}
-	return replies
-}
-
-func (n *fakeNode) applyHello(hello *protocol.Hello) []protocol.Frame {
-	c := n.cluster
-	n.helloCount++
-	session, _ := strconv.Atoi(hello.ResumeToken)
-	switch {
-	case n.refusal != nil:
-		return []protocol.Frame{n.refusal}
-	case session == 0:
-		c.lastSession++
-		return []protocol.Frame{&protocol.Session{ResumeToken: strconv.Itoa(c.lastSession)}}
-	case session < c.session:
-		return []protocol.Frame{createRefusal(protocol.CodeSessionReplaced)}
-	case session == c.endedSession:
-		return []protocol.Frame{&protocol.Refuse{Error: protocol.Error{Code: protocol.CodeStreamEnded, EndOffset: c.endOffset}}}
-	case session == c.session && hello.Attempt <= c.attempt:
-		return []protocol.Frame{createRefusal(protocol.CodeStaleAttempt)}
-	}
-	c.isEnded = c.isEnded && session == c.session
-	c.session, c.attempt = session, hello.Attempt
-	replies := []protocol.Frame{&protocol.Resume{ResumeToken: hello.ResumeToken, Node: n.name, CommittedOffset: c.getEnd()}}
-	if c.isEnded {
-		replies = append(replies, &protocol.Ended{EndOffset: c.getEnd()})
-	}
-	return replies
 }
 
 func createRefusal(code protocol.Code) *protocol.Refuse {
@@ -358,15 +246,27 @@ func (l *singleListener) Accept() (conn net.Conn, _ error) {
 func (l *singleListener) Close() error   { return nil }
 func (l *singleListener) Addr() net.Addr { return &net.TCPAddr{} }
 
+// throttledConn shares the cluster's uplinkBytesPerSecond with all other connections.
 type throttledConn struct {
 	net.Conn
-	bytesPerSecond int
+	cluster *fakeCluster
 }
 
 func (c throttledConn) Read(buffer []byte) (int, error) {
-	count, err := c.Conn.Read(buffer)
-	if c.bytesPerSecond > 0 {
-		time.Sleep(time.Duration(count) * time.Second / time.Duration(c.bytesPerSecond))
+	const packetBytes = 1460
+	cluster := c.cluster
+	if cluster.uplinkBytesPerSecond == 0 {
+		return c.Conn.Read(buffer)
+	}
+	count, err := c.Conn.Read(buffer[:min(len(buffer), packetBytes)])
+	var delay time.Duration
+	cluster.runLocked(func() {
+		delay = max(time.Until(cluster.uplinkIdleAt), 0) + time.Duration(count)*time.Second/time.Duration(cluster.uplinkBytesPerSecond)
+		cluster.uplinkIdleAt = time.Now().Add(delay)
+	})
+	select {
+	case <-time.After(delay):
+	case <-cluster.t.Context().Done():
 	}
 	return count, err
 }
