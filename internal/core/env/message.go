@@ -70,6 +70,8 @@ type Envelope struct {
 	RequestID uint64
 	IsReply   bool
 	Message   Message
+	// SenderRelease is 0 if the network does not know it.
+	SenderRelease topology.Release
 }
 
 // Sender is the authenticated origin of a message.

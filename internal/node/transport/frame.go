@@ -15,7 +15,7 @@ import (
 //	body length u32 | sequence u32 | request ID u64 | kind u16 | flags u8 | body
 //
 // The sequence counts the frames of a link in one direction, from 0, and wraps around. The fragments
-// of an envelope have consecutive numbers. Fragments and repeated frames need stripingProtocol.
+// of an envelope have consecutive numbers.
 const (
 	frameHeaderBytes = 19
 	flagReply        = 1 << 0

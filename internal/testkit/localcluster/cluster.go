@@ -175,7 +175,7 @@ func (c *Cluster) provisionNodes(spec Spec) (err error) {
 	if err := c.createNodes(spec, earlier.ListNodes()); err != nil {
 		return err
 	}
-	if err := c.writeClusterFiles(len(earlier.Nodes) == 0); err != nil {
+	if err := c.writeClusterFiles(spec, len(earlier.Nodes) == 0); err != nil {
 		return err
 	}
 	for _, node := range c.Nodes {
@@ -215,7 +215,7 @@ func (c *Cluster) createNodes(spec Spec, earlierNodes []topology.Node) error {
 	return nil
 }
 
-func (c *Cluster) writeClusterFiles(isNew bool) error {
+func (c *Cluster) writeClusterFiles(spec Spec, isNew bool) error {
 	initial, all := describeTopology(c.listInitialNodes()), describeTopology(c.Nodes)
 	if err := cmp.Or(all.Validate(), initial.Validate()); err != nil {
 		return err
@@ -229,6 +229,9 @@ func (c *Cluster) writeClusterFiles(isNew bool) error {
 		}
 	}
 	if !slices.ContainsFunc(c.Nodes, (*Node).hasDataDirectory) {
+		if !spec.OmitsDefaultSettings { // Release 3 refuses the key.
+			initial.MinRelease = topology.CurrentRelease
+		}
 		if err := provision.WriteBootstrapFiles(c.Directory, initial); err != nil {
 			return err
 		}

@@ -1,6 +1,7 @@
 package membership_test
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -91,5 +92,72 @@ func TestInitialMapDoesNotRaiseTheMinReleaseOfAUsedStore(t *testing.T) {
 	c.Nodes[0].InitialMap = c.Nodes[0].InitialMap.WithMinRelease(topology.Release4)
 	c.restartWithRelease("a", topology.Release4)
 	c.RunFor(time.Minute)
+	c.requireMinRelease("abc", topology.Release3)
+}
+
+// requireRefusal checks that a/1 exchanges no message with older, and admits it again after an upgrade.
+func (c *testCluster) requireRefusal(older topology.NodeID) {
+	c.t.Helper()
+	monitor := c.nodes["a/1"].monitor
+	c.waitUntil(func() bool { return monitor.IsRefused(older) })
+	deliveryCount, sentCount := c.GetNode("a/1").Env.Router.CountDeliveries(older), 0
+	c.Network.Filter = func(packet world.Packet) world.Action {
+		if packet.From.Node == "a/1" && packet.To == older {
+			sentCount++
+		}
+		return world.Deliver
+	}
+	c.RunFor(time.Minute)
+	require.False(c.t, monitor.GetStatus(older).IsReachable)
+	require.Equal(c.t, deliveryCount, c.GetNode("a/1").Env.Router.CountDeliveries(older))
+	require.Zero(c.t, sentCount)
+	c.restartWithRelease(string(older[:1]), topology.Release4)
+	c.waitUntil(func() bool { return monitor.GetStatus(older).IsReachable })
+	require.False(c.t, monitor.IsRefused(older))
+}
+
+func TestRelease3IsRefusedAfterTheRaise(t *testing.T) {
+	t.Parallel()
+	c := newRelease3Cluster(t, 3)
+	c.restartWithRelease("ab", topology.Release4)
+	c.waitUntil(func() bool { return c.nodes["a/1"].monitor.GetStatus("c/1").IsReachable })
+	oldDisk := c.GetNode("c/1").Disk.TakeSnapshot()
+	c.restartWithRelease("c", topology.Release4)
+	c.waitForRelease4("abc")
+	c.crashNodes("c")
+	c.GetNode("c/1").Disk.RestoreSnapshot(oldDisk)
+	c.restartWithRelease("c", topology.Release3)
+	c.requireRefusal("c/1")
+	c.waitForRelease4("abc")
+}
+
+func TestNodeWithoutAReleaseIsAlwaysRefused(t *testing.T) {
+	t.Parallel()
+	c := newRelease3Cluster(t, 3)
+	c.restartWithRelease("a", topology.Release4)
+	c.restartWithRelease("c", 0)
+	c.requireRefusal("c/1")
+	c.requireMinRelease("a", topology.Release3)
+}
+
+func TestNodeWithAnOutdatedMapDoesNotRaiseTheMinRelease(t *testing.T) {
+	t.Parallel()
+	c := newRelease3Cluster(t, 3)
+	oldDisk := c.GetNode("a/1").Disk.TakeSnapshot()
+	added := c.createNodes("d")
+	c.restartWithRelease("d", topology.Release3)
+	require.NoError(t, c.addNodes("a/1", added))
+	c.waitUntilBalanced("a/1")
+	c.Network.Filter = func(packet world.Packet) world.Action {
+		if packet.To == "a/1" && fmt.Sprintf("%T", packet.Message) == "*lease.mapNotice" {
+			return world.Drop
+		}
+		return world.Deliver
+	}
+	c.crashNodes("a")
+	c.GetNode("a/1").Disk.RestoreSnapshot(oldDisk)
+	c.restartWithRelease("abc", topology.Release4)
+	c.RunFor(time.Minute)
+	require.Len(t, c.getMap("a/1").Nodes, 3)
 	c.requireMinRelease("abc", topology.Release3)
 }
