@@ -18,6 +18,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/covey-live/baton/internal/media"
+	"github.com/covey-live/baton/internal/media/mpegts"
 	"github.com/covey-live/baton/internal/media/rtmp"
 	"github.com/covey-live/baton/internal/media/srt"
 	"github.com/covey-live/baton/protocol"
@@ -99,8 +100,9 @@ func openListener(scheme, address, secret string) (media.Listener, error) {
 
 // handler admits every encoder, whatever its path and token. It is also the sink of the current one.
 type handler struct {
-	// dropCounter, hasKeyframes and receivedDuration belong to the current connection.
+	// dropCounter, joins, hasKeyframes and receivedDuration belong to the current connection.
 	dropCounter
+	joins             mpegts.JoinMarker
 	hasKeyframes      bool
 	receivedDuration  time.Duration
 	discardedBytes    atomic.Int64
@@ -145,6 +147,7 @@ func (h *handler) OpenSink(ctx context.Context, request media.Request) (media.Si
 	}
 	h.report("encoder %s connected", request.RemoteAddress)
 	h.isLinkSaturated.Store(false)
+	h.joins.JoinAll() // The first connection too, since the stream may have earlier bytes.
 	if ctx, h.stopLinkMonitor = context.WithCancel(ctx); request.IsLinkIdle != nil {
 		go monitorLink(ctx, request.IsLinkIdle, h.addInputDelay, &h.isLinkSaturated)
 	}
@@ -179,6 +182,7 @@ func (h *handler) WriteChunk(chunk media.Chunk) error {
 	h.setWriting(true)
 	defer h.setWriting(false)
 	h.hasKeyframes = h.hasKeyframes || chunk.Flags&(protocol.FlagKeyframe|protocol.FlagSplit) != 0
+	chunk.Payload = h.joins.MarkPackets(chunk.Payload)
 	return h.writeChunk(chunk)
 }
 

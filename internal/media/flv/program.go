@@ -58,6 +58,7 @@ type programWriter struct {
 	muxer   *astits.Muxer
 	packets bytes.Buffer
 	formats map[trackKey]streamFormat
+	joins   mpegts.JoinMarker
 	// clockTrack, the first video track or else the first audio track, carries the PCR.
 	clockTrack        trackKey
 	haveTablesChanged bool
@@ -82,7 +83,10 @@ func (w *programWriter) updateTables(tracks []*track) error {
 		if w.formats[listed.trackKey] == format {
 			continue
 		}
-		_ = w.muxer.RemoveElementaryStream(listed.getPID()) // It fails only for a new track.
+		if _, isListed := w.formats[listed.trackKey]; isListed {
+			_ = w.muxer.RemoveElementaryStream(listed.getPID()) // It fails only for a new track.
+			w.joins.JoinPID(listed.getPID())                    // The muxer restarts the continuity counter.
+		}
 		entry := astits.PMTElementaryStream{ElementaryPID: listed.getPID(), StreamType: format.streamType, ElementaryStreamDescriptors: format.listDescriptors()}
 		if err := w.muxer.AddElementaryStream(entry); err != nil {
 			return err
@@ -112,7 +116,8 @@ func (w *programWriter) writeFrame(key trackKey, frame accessUnit, times frameTi
 	if _, err := w.muxer.WriteData(data); err != nil {
 		return err
 	}
-	_, err := w.packets.WriteTo(w.output)
+	_, err := w.output.Write(w.joins.MarkPackets(w.packets.Bytes()))
+	w.packets.Reset()
 	if w.packets.Cap() > maxRetainedBytes {
 		w.packets = bytes.Buffer{}
 	}

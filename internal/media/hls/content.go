@@ -21,7 +21,7 @@ const (
 )
 
 // Content says how the stored bytes of a media segment become a file at which a player can start:
-// 188-byte packets with continuous timestamps, which begin with the tables and a keyframe with its
+// 188-byte packets with continuous timestamps and no unmarked jump of a continuity counter, which begin with the tables and a keyframe with its
 // parameter sets, and end with a whole frame. Most segments need no change. It is immutable.
 type Content struct {
 	ByteCount int
@@ -40,6 +40,7 @@ type Content struct {
 	supersededCount int
 	// filler precedes the stored packets, and trailer follows them.
 	filler, trailer []byte
+	joins           segmentJoins
 
 	videoPID uint16
 	// The video before firstFrame is omitted if skipsVideo is set. header, if not nil, replaces its header.
@@ -119,6 +120,7 @@ func (c *Content) planChanges(l *lookup, source chunkSource, first protocol.Chun
 	}
 	c.isSplit = first.Flags&protocol.FlagKeyframe == 0
 	c.planVideo(l, own, first, next)
+	c.planJoins(*l, own, first)
 	var duration time.Duration
 	if next.Length > 0 {
 		duration = next.Timestamp - first.Timestamp
@@ -229,9 +231,9 @@ func (c *Content) hasTrack(pid uint16) bool {
 }
 
 func (c *Content) writePackets(source chunkSource, timestamps *timestampCorrector, write func([]byte) error) (writeErr error) {
-	output := make([]byte, 0, outputBufferBytes)
+	output, marker := make([]byte, 0, outputBufferBytes), c.joins.newMarker()
 	if c.prependsTables {
-		output = append(append(output, c.program.EncodeTables()...), c.filler...)
+		output = append(append(output, marker.MarkPackets(c.program.EncodeTables())...), markFiller(marker, c.filler)...)
 	}
 	timestamps.clock, _ = c.newClock(c.audioBeforeJump)
 	untilWriteFails := func(yield func(protocol.Chunk, error) bool) {
@@ -241,12 +243,14 @@ func (c *Content) writePackets(source chunkSource, timestamps *timestampCorrecto
 		if len(output)+len(packet) > outputBufferBytes && writeErr == nil {
 			output, writeErr = output[:0], write(output)
 		}
+		start := len(output)
 		output = c.appendPacket(output, timestamps, number, packet)
+		output = append(output[:start], marker.MarkPackets(output[start:])...)
 	})
 	if err = cmp.Or(err, writeErr); err != nil {
 		return err
 	}
-	return write(append(append(output, c.lastFrameEnd...), c.trailer...))
+	return write(append(append(output, c.lastFrameEnd...), markFiller(marker, c.trailer)...))
 }
 
 func (c *Content) appendPacket(output []byte, timestamps *timestampCorrector, number int, packet mpegts.Packet) []byte {
