@@ -100,8 +100,7 @@ func New(env *env.Env, chunks env.ChunkStore, registers env.RegisterStore, optio
 		Egress:    e.Egress,
 		Archive:   options.Archive,
 	}, options.Repair)
-	e.Membership.CountBacklog, e.Membership.IsDiskConfirmed = e.Repair.CountScannedBacklog, e.Repair.IsDiskConfirmed
-	e.Membership.CheckErase = e.Repair.CheckErase
+	e.Membership.Repair = e.Repair
 	e.Time = clock.NewEstimator(e.Clock)
 	e.Broadcasts = broadcast.NewService(env, broadcast.Dependencies{
 		Lease:           leases,

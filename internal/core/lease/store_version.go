@@ -48,8 +48,3 @@ func (t *table) verifyStore() (isRolledBack bool, err error) {
 	}
 	return isRolledBack, err
 }
-
-// AdvanceStoreVersion makes the witness cover the earlier writes of other packages to the register store.
-func (s *Service) AdvanceStoreVersion() {
-	s.table.write([]env.KeyValue{s.table.version.encodeEntry()}, func() {}) // write appends the next version, which replaces this entry.
-}

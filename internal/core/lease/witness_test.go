@@ -55,9 +55,9 @@ func TestWitnessIsClearedUnlessAFailedDiskNeverStartedTheWrite(t *testing.T) {
 		fail      func(*world.Disk, *Service)
 		isCleared bool
 	}{
-		"write after a failure":  {func(disk *world.Disk, s *Service) { disk.Fail(); s.AdvanceStoreVersion() }, false},
-		"write during a failure": {func(disk *world.Disk, s *Service) { s.AdvanceStoreVersion(); disk.Fail() }, true},
-		"refused write":          {func(disk *world.Disk, s *Service) { disk.RegisterQueueBytes = 0; s.AdvanceStoreVersion() }, true},
+		"write after a failure":  {func(disk *world.Disk, s *Service) { disk.Fail(); s.saveMap() }, false},
+		"write during a failure": {func(disk *world.Disk, s *Service) { s.saveMap(); disk.Fail() }, true},
+		"refused write":          {func(disk *world.Disk, s *Service) { disk.RegisterQueueBytes = 0; s.saveMap() }, true},
 	} {
 		t.Run(name, func(t *testing.T) {
 			c := newCluster(t, 3)

@@ -44,7 +44,7 @@ func (c *testCluster) requireNonzeroCount() {
 
 func (c *testCluster) checkErase(node *world.Node) string {
 	reasons, _ := awaitResult(c, func(e *engine.Engine, done func([]string, error)) {
-		e.Repair.CheckErase([]topology.NodeID{node.ID}, func(reasons []string) { done(reasons, nil) })
+		e.Repair.CheckErase([]topology.NodeID{node.ID}, func(found repair.EraseCheck) { done(found.Reasons, nil) })
 	})
 	return strings.Join(reasons, "\n")
 }

@@ -203,6 +203,7 @@ func (c *segmentCopy) completeBatch() {
 			c.env.Metrics.Add(failedCopiesCounter, 1)
 			c.env.Logger.Warn("repair copy failed", "segment", c.key.String(), "error", err)
 		} else {
+			c.env.Witness.SetChunkPosition(uint64(c.node.Chunks.GetPosition())) // W1: a descriptor may now rely on this copy.
 			c.clearDamage(c.key)
 		}
 		// The request may be late, or its coordinator may never list the copy.

@@ -20,7 +20,7 @@ func (c *testCluster) attemptDeclaration(node *world.Node) error {
 	return err
 }
 
-func TestDeclarationAfterTwoRebootsNeedsTheFlagOnlyForARolledBackDisk(t *testing.T) {
+func TestTwoRebootsShowALossOnlyForARolledBackDisk(t *testing.T) {
 	for name, isRolledBack := range map[string]bool{"intact": false, "rolled back": true} {
 		t.Run(name, func(t *testing.T) {
 			c := newClusterWithMap(t, world.NewMap(3, 1, 2))
@@ -36,11 +36,8 @@ func TestDeclarationAfterTwoRebootsNeedsTheFlagOnlyForARolledBackDisk(t *testing
 				rebooted.Restart()
 				c.RunFor(30 * time.Second)
 			}
-			if isRolledBack {
-				require.ErrorContains(t, c.attemptDeclaration(lost), "[b/1] may have lost data")
-			} else {
-				require.NoError(t, c.attemptDeclaration(lost))
-			}
+			require.Equal(t, isRolledBack, c.engines[rebooted].Lease.MayLackData())
+			require.ErrorContains(t, c.attemptDeclaration(lost), "[b/1] may have lost data")
 		})
 	}
 }
@@ -71,11 +68,11 @@ func TestPeerThatMissedABootReportsOnlyARolledBackDisk(t *testing.T) {
 				return world.Deliver
 			}
 			c.RunFor(30 * time.Second)
-			if isRolledBack {
-				require.ErrorContains(t, c.attemptDeclaration(lost), "[b/1] may have lost data")
-			} else {
-				require.NoError(t, c.attemptDeclaration(lost))
-			}
+			require.Equal(t, isRolledBack, c.engines[rebooted].Lease.MayLackData())
+			require.ErrorContains(t, c.attemptDeclaration(lost), "[b/1] may have lost data")
+			c.Network.Filter = nil
+			c.RunFor(time.Minute)
+			require.NoError(t, c.attemptDeclaration(lost))
 		})
 	}
 }
@@ -193,7 +190,7 @@ func TestSecondDeclarationNeedsNoFlagOnceNothingDependsOnItsNode(t *testing.T) {
 	c.RunFor(time.Minute)
 	second.Crash()
 	c.RunFor(time.Minute)
-	require.ErrorContains(t, c.attemptDeclaration(second), "would span the sites")
+	require.ErrorContains(t, c.attemptDeclaration(second), "[a/1] are lost, and their data is not repaired yet")
 	c.Network.Filter = nil
 	c.RunFor(3 * time.Minute)
 	require.NoError(t, c.attemptDeclaration(second))

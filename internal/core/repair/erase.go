@@ -7,12 +7,20 @@ import (
 	"github.com/covey-live/baton/internal/core/cluster/topology"
 )
 
-// CheckErase passes the reasons why the disks of nodes must not be erased now to done. With none, no
-// segment and no register depends on them.
-func (s *Service) CheckErase(nodes []topology.NodeID, done func(reasons []string)) {
+// EraseCheck says what depends on the disks of some nodes.
+type EraseCheck struct {
+	// Reasons say why the disks must not be erased now. With none, no segment and no register depends on them.
+	Reasons []string
+	// LastCopyCount is a lower bound of the segments that no other node has complete. LastCopyStream has one of them.
+	LastCopyCount  int64
+	LastCopyStream string
+}
+
+// CheckErase asks every reachable node what depends on the disks of nodes.
+func (s *Service) CheckErase(nodes []topology.NodeID, done func(EraseCheck)) {
 	nodes = slices.DeleteFunc(slices.Clone(nodes), func(node topology.NodeID) bool { return s.getNode(node).State == topology.NodeRemoved })
 	if len(nodes) == 0 {
-		s.env.Post(func() { done(nil) })
+		s.env.Post(func() { done(EraseCheck{}) })
 		return
 	}
 	reachable := s.listReachableNodes()
@@ -39,7 +47,7 @@ func (s *Service) CheckErase(nodes []topology.NodeID, done func(reasons []string
 		}
 		shardCount := s.countDependentShards(nodes, total.replies)
 		addReason(shardCount > 0, "%d shards with lease registers on %v are moving, or lack a majority of other acceptors that vote", shardCount, nodes)
-		done(reasons)
+		done(EraseCheck{reasons, found.LastCopies, found.LastCopyStream})
 	})
 }
 

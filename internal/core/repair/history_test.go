@@ -67,7 +67,8 @@ func TestRestartThatLostNothingAuditsNothing(t *testing.T) {
 	c.addAuditedHistory(streamCount)
 	auditedCount, scannedCount := c.GetCounter(auditedCopiesCounter), c.GetCounter("baton_repair_scanned_registers_total")
 	for _, node := range c.Nodes {
-		node.Restart()
+		node.KillProcess()
+		node.Start()
 		c.RunFor(20 * time.Second)
 		require.Zero(t, c.countUnderReplicated())
 	}
@@ -76,11 +77,21 @@ func TestRestartThatLostNothingAuditsNothing(t *testing.T) {
 	require.Equal(t, scannedCount+2*streamCount, c.GetCounter("baton_repair_scanned_registers_total"), "each shard is scanned once")
 }
 
+func TestRebootAuditsEveryCopyOfTheNode(t *testing.T) {
+	c := newAuditedCluster(t, 2)
+	rebooted, auditedCount := c.Nodes[0], c.GetCounter(auditedCopiesCounter)
+	rebooted.Restart()
+	require.False(t, c.engines[rebooted].Repair.DescribeDisk().IsConfirmed)
+	c.waitUntil(func() bool { return c.engines[rebooted].Repair.DescribeDisk().IsConfirmed })
+	require.EqualValues(t, 2, c.GetCounter(auditedCopiesCounter)-auditedCount)
+}
+
 func TestRestartOfANodeWhoseCopiesAreAllArchivedCausesNoScanElsewhere(t *testing.T) {
 	c := newAuditedCluster(t, 2, withArchive(true))
 	c.waitForStoredCopies(0)
 	scanCount := c.GetCounter("baton_repair_scans_total")
-	c.Nodes[2].Restart()
+	c.Nodes[2].KillProcess()
+	c.Nodes[2].Start()
 	c.RunFor(time.Minute)
 	require.Equal(t, scanCount, c.GetCounter("baton_repair_scans_total"))
 }

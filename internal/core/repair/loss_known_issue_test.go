@@ -2,30 +2,12 @@ package repair_test
 
 import (
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/covey-live/baton/internal/testkit/knownissue"
 	"github.com/covey-live/baton/internal/testkit/sim/world"
 )
-
-func TestKnownIssueDeclarationMissesARollbackToTheStartOfAPartition(t *testing.T) {
-	knownissue.ExpectFailure(t, "K400", lastCopyMessage)
-	c := newClusterWithMap(t, world.NewMap(3, 1, 2))
-	c.RunFor(20 * time.Second)
-	snapshot := c.Nodes[1].Disk.TakeSnapshot()
-	c.Network.Isolate(c.Nodes[2].ID)
-	c.RunFor(20 * time.Second)
-	c.publishSegments(1)
-	c.requireLastCopyIsProtected(snapshot, (*world.Node).Crash)
-}
-
-func TestKnownIssueDeclarationMissesARollbackOfTheLastSecond(t *testing.T) {
-	knownissue.ExpectFailure(t, "K400", lastCopyMessage)
-	c := newClusterWithMap(t, world.NewMap(3, 1, 2))
-	c.requireLastCopyIsProtected(c.appendAfterSnapshot(), (*world.Node).Crash)
-}
 
 func TestKnownIssueCountOmitsALaggingThirdCopy(t *testing.T) {
 	const message = "a segment with two copies is not counted"

@@ -50,7 +50,7 @@ func TestRollbackOfAnOpenSegmentMakesADeclarationNeedTheFlag(t *testing.T) {
 	restored.Disk.RestoreSnapshot(snapshot)
 	restored.Start()
 	c.RunFor(time.Minute)
-	require.ErrorContains(t, c.attemptDeclaration(holder), "[b/1] may have lost data that is not restored")
+	require.ErrorContains(t, c.attemptDeclaration(holder), "[b/1] may have lost data")
 }
 
 func TestStaleMinorityDoesNotConfirmARebootedDisk(t *testing.T) {
@@ -131,8 +131,6 @@ func TestWitnessDetectsARollbackThatLosesOnlyAppends(t *testing.T) {
 	require.ErrorContains(t, c.attemptDeclaration(holder), "[b/1] may have lost data that is not restored")
 }
 
-const lastCopyMessage = "the holder of the last copy is declared lost without the flag"
-
 // requireLastCopyIsProtected stops the first node, and restarts the second on snapshot.
 func (c *testCluster) requireLastCopyIsProtected(snapshot world.DiskImage, stopNode func(*world.Node)) {
 	holder, restored := c.Nodes[0], c.Nodes[1]
@@ -147,7 +145,7 @@ func (c *testCluster) requireLastCopyIsProtected(snapshot world.DiskImage, stopN
 	for _, node := range c.Nodes {
 		require.Equal(c.t, node == holder, protocol.CountPayloadBytes(node.Disk.ListChunks(key)) == len(c.published), "node %s has all acked bytes", node.ID)
 	}
-	require.ErrorContains(c.t, c.attemptDeclaration(holder), "[b/1] may have lost data", lastCopyMessage)
+	require.ErrorContains(c.t, c.attemptDeclaration(holder), "[b/1] may have lost data")
 }
 
 // appendAfterSnapshot returns a snapshot of the second node, as soon as that and the first have acked one more chunk.
@@ -186,7 +184,7 @@ func TestPeerThatWasCutOffBeforeTheSnapshotDoesNotConfirmIt(t *testing.T) {
 	}
 }
 
-func TestPeerThatWasCutOffAfterTheSnapshotOfAnIdleNodeDetectsIt(t *testing.T) {
+func TestPeerThatWasCutOffAfterTheSnapshotOfAnIdleNodeDoesNotConfirmIt(t *testing.T) {
 	c := newClusterWithMap(t, world.NewMap(3, 1, 2))
 	c.RunFor(time.Minute)
 	snapshot := c.Nodes[1].Disk.TakeSnapshot()
@@ -197,17 +195,19 @@ func TestPeerThatWasCutOffAfterTheSnapshotOfAnIdleNodeDetectsIt(t *testing.T) {
 	c.requireLastCopyIsProtected(snapshot, (*world.Node).Crash)
 }
 
-func TestPeerThatWasReconnectedConfirmsAReboot(t *testing.T) {
+func TestPeersDoNotConfirmARollbackToTheStartOfAPartition(t *testing.T) {
 	c := newClusterWithMap(t, world.NewMap(3, 1, 2))
+	c.RunFor(20 * time.Second)
+	snapshot := c.Nodes[1].Disk.TakeSnapshot()
 	c.Network.Isolate(c.Nodes[2].ID)
 	c.RunFor(20 * time.Second)
 	c.publishSegments(1)
-	c.Network.Heal()
-	c.RunFor(time.Second)
-	c.Nodes[0].Crash()
-	c.Nodes[1].Restart()
-	c.RunFor(30 * time.Second)
-	require.NoError(t, c.attemptDeclaration(c.Nodes[0]))
+	c.requireLastCopyIsProtected(snapshot, (*world.Node).Crash)
+}
+
+func TestPeersDoNotConfirmARollbackOfTheLastSecond(t *testing.T) {
+	c := newClusterWithMap(t, world.NewMap(3, 1, 2))
+	c.requireLastCopyIsProtected(c.appendAfterSnapshot(), (*world.Node).Crash)
 }
 
 func TestDiskFailureWithoutAPendingVoteKeepsTheWitness(t *testing.T) {

@@ -203,6 +203,10 @@ func (scan *shardScan) countSegment(audited auditedSegment, needsTask bool) {
 			scan.countOnNode(replica.Node, nodeBacklog{MissingCopies: 1})
 		}
 	}
+	undamaged := filterReplicas(audited.Replicas, func(node topology.NodeID) bool { return audited.getState(node) != copyDamaged })
+	if len(undamaged) == 1 && !audited.Archived {
+		scan.countOnNode(undamaged[0].Node, nodeBacklog{LastCopies: 1, LastCopyStream: audited.stream})
+	}
 	if scan.lacksLocalSource(audited) {
 		scan.countUnrecoverable(audited)
 	}

@@ -2,6 +2,7 @@ package api
 
 import (
 	"context"
+	"errors"
 	"net/http"
 	"slices"
 	"strings"
@@ -9,7 +10,9 @@ import (
 
 	"github.com/covey-live/baton/internal/auth"
 	"github.com/covey-live/baton/internal/config"
+	"github.com/covey-live/baton/internal/core/cluster/membership"
 	"github.com/covey-live/baton/internal/core/cluster/topology"
+	"github.com/covey-live/baton/internal/core/repair"
 	"github.com/covey-live/baton/internal/node/host"
 	"github.com/covey-live/baton/protocol"
 )
@@ -23,6 +26,9 @@ const (
 	maxMembershipBodyBytes = 256 << 10
 	// membershipTimeout leaves time for the error reply within replyTimeout.
 	membershipTimeout = 20 * time.Second
+	// evidenceTimeout is how long "declare-lost" awaits missing evidence. It covers the scans that start 10 s after
+	// a node stops, and leaves time for one more attempt within membershipTimeout.
+	evidenceTimeout, evidenceRetryDelay = 14 * time.Second, time.Second
 )
 
 // MembershipChange is the body of a change of membership.
@@ -31,7 +37,7 @@ type MembershipChange struct {
 	Nodes []NewNode `json:"nodes,omitempty"`
 	// Targets names the nodes or sites of every other action.
 	Targets []string `json:"targets,omitempty"`
-	// AcceptDataLoss lets "declare-lost" proceed although data may be missing in a second site.
+	// AcceptDataLoss lets "declare-lost" proceed without evidence that other sites have all acked data.
 	AcceptDataLoss bool `json:"accept_data_loss,omitempty"`
 }
 
@@ -112,7 +118,7 @@ func (s *Server) startChange(action string, change MembershipChange, done func(e
 		start = func(nodes []topology.NodeID, done func(error)) {
 			service.ListReplacements(slices.DeleteFunc(slices.Clone(nodes), change.namesNode), func(replacements []topology.NodeID) {
 				isReplacement := func(id topology.NodeID) bool { return slices.Contains(replacements, id) }
-				service.DeclareLost(slices.DeleteFunc(nodes, isReplacement), change.AcceptDataLoss, done)
+				s.declareLost(slices.DeleteFunc(nodes, isReplacement), change.AcceptDataLoss, s.Engine.Env.Now()+evidenceTimeout, done)
 			})
 		}
 	default:
@@ -125,6 +131,17 @@ func (s *Server) startChange(action string, change MembershipChange, done func(e
 		return
 	}
 	start(nodes, done)
+}
+
+// declareLost repeats a declaration that lacks evidence until deadline. It runs in an event.
+func (s *Server) declareLost(nodes []topology.NodeID, acceptsDataLoss bool, deadline time.Duration, done func(error)) {
+	s.Engine.Membership.DeclareLost(nodes, acceptsDataLoss, func(err error) {
+		if !errors.Is(err, membership.ErrMissingEvidence) || s.Engine.Env.Now() >= deadline {
+			done(err)
+			return
+		}
+		s.Engine.Env.AfterFunc(evidenceRetryDelay, func() { s.declareLost(nodes, acceptsDataLoss, deadline, done) })
+	})
 }
 
 // resolveTargets returns the nodes that targets name, directly or by site. It runs in an event.
@@ -150,7 +167,9 @@ func (s *Server) handleEraseCheck(w http.ResponseWriter, r *http.Request) {
 			done(EraseCheck{}, err)
 			return
 		}
-		s.Engine.Repair.CheckErase(nodes, func(reasons []string) { done(EraseCheck{CanErase: len(reasons) == 0, Reasons: reasons}, nil) })
+		s.Engine.Repair.CheckErase(nodes, func(found repair.EraseCheck) {
+			done(EraseCheck{CanErase: len(found.Reasons) == 0, Reasons: found.Reasons}, nil)
+		})
 	})
 	writeResult(w, result, err)
 }

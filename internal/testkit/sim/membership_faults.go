@@ -93,10 +93,6 @@ func (f *injector) admitOverride(lost *world.Node) bool {
 	if !f.isBlockedByDestroyedNode() {
 		return false
 	}
-	var siteNodes []topology.NodeID
-	for _, node := range f.listSiteNodes(lost.Site) {
-		siteNodes = append(siteNodes, node.ID)
-	}
 	for _, node := range f.Nodes {
 		switch member, _ := f.oracle.GetLatestMap().FindNode(node.ID); {
 		case node.Site == lost.Site:
@@ -107,7 +103,7 @@ func (f *injector) admitOverride(lost *world.Node) bool {
 			continue
 		case f.damagedDisks[node] && f.GetEngine(node).Lease.MayLackData():
 			f.oracle.Counters["overrides_for_unrestored_disk"]++
-		case f.GetEngine(node).Lease.GetBaseBoot() != f.firstBoots[node] && !f.GetEngine(node).Repair.IsDiskConfirmed(siteNodes):
+		case !f.GetEngine(node).Repair.DescribeDisk().IsConfirmed:
 			f.oracle.Counters["overrides_for_unconfirmed_disk"]++
 		default:
 			continue

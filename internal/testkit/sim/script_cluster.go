@@ -44,8 +44,9 @@ func (s *scriptStep) removeNodes() string {
 }
 
 func (s *scriptStep) declareLost() string {
+	acceptsDataLoss := must(strconv.ParseBool(s.takeOption("accept_data_loss", "false")))
 	return s.changeMembership(func(service *membership.Service, done func(error)) {
-		service.DeclareLost(parseNodeIDs(s.arguments), false, done)
+		service.DeclareLost(parseNodeIDs(s.arguments), acceptsDataLoss, done)
 	})
 }
 

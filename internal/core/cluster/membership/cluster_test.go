@@ -2,6 +2,7 @@ package membership_test
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -37,6 +38,27 @@ type testCluster struct {
 	nodes map[topology.NodeID]testNode
 	// backlog is what repair would count.
 	backlog repair.Backlog
+	// isErasable says that a count finds other copies of everything, unless a loss is unrepaired.
+	isErasable bool
+}
+
+type fakeRepair struct {
+	cluster *testCluster
+	node    *world.Node
+}
+
+func (r fakeRepair) CountScannedBacklog(done func(repair.Backlog, bool)) {
+	done(r.cluster.backlog, true)
+}
+
+func (fakeRepair) DescribeDisk() repair.DiskReport { return repair.DiskReport{IsConfirmed: true} }
+
+func (r fakeRepair) CheckErase(_ []topology.NodeID, done func(repair.EraseCheck)) {
+	if r.cluster.isErasable && !slices.ContainsFunc(r.node.Env.Topology.Map().Nodes, topology.Node.IsUnrepaired) {
+		done(repair.EraseCheck{})
+		return
+	}
+	done(repair.EraseCheck{Reasons: []string{"no copy is counted"}})
 }
 
 func newCluster(t *testing.T, seed uint64, siteCount int) *testCluster {
@@ -54,9 +76,7 @@ func newClusterWithMap(t *testing.T, seed uint64, initialMap *topology.Map) *tes
 		records := ingest.NewService(node.Env, leases, monitor, controller, replica, ingest.DefaultOptions())
 		records.Histories = broadcast.NewService(node.Env, broadcast.Dependencies{Lease: leases, Time: clock.NewEstimator(clock.NewService(node.Env, monitor))})
 		c.nodes[node.ID] = testNode{Service: membership.NewService(node.Env, leases, monitor, records), lease: leases, monitor: monitor}
-		c.nodes[node.ID].CountBacklog = func(done func(repair.Backlog, bool)) { done(c.backlog, true) }
-		c.nodes[node.ID].IsDiskConfirmed = func([]topology.NodeID) bool { return true }
-		c.nodes[node.ID].CheckErase = func(_ []topology.NodeID, done func([]string)) { done([]string{"no copy is counted"}) }
+		c.nodes[node.ID].Repair = fakeRepair{c, node}
 	}})
 	c.RunFor(time.Second)
 	return c

@@ -28,6 +28,7 @@ func TestConcurrentDeclarationsDoNotBothTakeEffect(t *testing.T) {
 		c := newCluster(t, seed, 5)
 		c.Network.Latency = 60 * time.Millisecond
 		c.backlog.UnderReplicatedSegments = 1
+		c.isErasable = true
 		c.crashNodes("de")
 		results := map[topology.NodeID]error{}
 		for index, target := range listIDs("de") {
@@ -48,6 +49,7 @@ func TestConcurrentDeclarationsDoNotBothTakeEffect(t *testing.T) {
 func TestDeclarationThatOnlyItsCoordinatorAppliedStillCounts(t *testing.T) {
 	t.Parallel()
 	c := newCluster(t, 1, 5)
+	c.isErasable = true
 	c.crashNodes("de")
 	c.GetNode("a/1").Env.Topology.OnChange(func(*topology.Map) { c.Network.Isolate("a/1") })
 	require.NoError(t, c.declareLost("a/1", "e", false))
@@ -63,6 +65,7 @@ func TestDeclarationThatHasSpreadSurvivesACrashOfItsCoordinator(t *testing.T) {
 	t.Parallel()
 	c := newCluster(t, 1, 5)
 	c.backlog.UnderReplicatedSegments = 1
+	c.isErasable = true
 	c.crashNodes("de")
 	coordinator := c.GetNode("a/1")
 	coordinator.Disk.RegisterSyncLatency = 100 * time.Millisecond

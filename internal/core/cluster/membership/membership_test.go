@@ -134,7 +134,8 @@ func TestUnsafeChangesAreRefused(t *testing.T) {
 	require.ErrorContains(t, c.declareLost("a/1", "cde", true), "never have a majority")
 	require.ErrorContains(t, c.declareLost("a/1", "e", true), "reply from a majority")
 	c.startNodes("c")
-	require.NoError(t, c.declareLost("a/1", "e", false))
+	require.ErrorContains(t, c.declareLost("a/1", "e", false), "[d/1] did not report")
+	require.NoError(t, c.declareLost("a/1", "e", true))
 	require.ErrorContains(t, c.declareLost("a/1", "d", false), "--accept-data-loss")
 	require.NoError(t, c.declareLost("a/1", "d", true))
 	c.waitUntilBalanced("a/1")
@@ -348,7 +349,7 @@ func TestSecondLossIsRefusedDuringAMove(t *testing.T) {
 	c.RunFor(20 * time.Second)
 	require.NoError(t, c.declareLost("b/1", "a", false))
 	c.waitUntil(func() bool { return c.getMap("b/1").IsMoving() })
-	c.Network.Isolate("b/1")
-	c.RunFor(20 * time.Second)
-	require.ErrorContains(t, c.declareLost("b/1", "c", false), "--accept-data-loss")
+	c.backlog.UnderReplicatedSegments = 1
+	c.crashNodes("c")
+	require.ErrorContains(t, c.declareLost("b/1", "c", false), "[a/1] are lost, and their data is not repaired")
 }

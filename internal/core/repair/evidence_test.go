@@ -1,0 +1,182 @@
+package repair_test
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/fxamacker/cbor/v2"
+	"github.com/stretchr/testify/require"
+
+	"github.com/covey-live/baton/internal/core/cluster/topology"
+	"github.com/covey-live/baton/internal/core/engine"
+	"github.com/covey-live/baton/internal/core/env"
+	"github.com/covey-live/baton/internal/core/lease/record"
+	"github.com/covey-live/baton/internal/core/read"
+	"github.com/covey-live/baton/internal/core/repair"
+	"github.com/covey-live/baton/internal/testkit/sim/world"
+	"github.com/covey-live/baton/protocol"
+)
+
+func withoutScrubber() func(*testCluster) {
+	return withOptions(func(options *repair.Options) { options.ScrubBytesPerSecond = 0 })
+}
+
+// publishTwoCopies seals a segment that only the first two nodes have, and blocks its repair.
+func (c *testCluster) publishTwoCopies() record.Descriptor {
+	c.filterPackets(world.Drop, func(packet world.Packet) bool {
+		return hasType(packet, "*repair.transferRequest") || hasType(packet, "*read.fetchRequest") ||
+			hasType(packet, "*segment.Append") && packet.To != c.Nodes[0].ID && packet.To != c.Nodes[1].ID
+	})
+	sealed := c.publishSegments(1)
+	require.Equal(c.t, 2, c.countStoredCopies())
+	return sealed
+}
+
+// corruptCopy makes a read of node's copy find a corrupt chunk.
+func (c *testCluster) corruptCopy(node *world.Node, sealed record.Descriptor, chunkIndex int) {
+	offset := sealed.Start + protocol.Offset(chunkIndex*chunkBytes)
+	require.True(c.t, node.Disk.CorruptChunk(getKey(sealed), offset))
+	sealed.Replicas = []record.Replica{{Node: node.ID}}
+	node.Run(func() {
+		source := read.SegmentRange{Stream: stream, Segment: sealed, From: offset, End: sealed.End}
+		c.engines[node].Egress.FetchChunks(source, read.PurposeRepair, func([]protocol.Chunk, func()) {}, func(error) {})
+	})
+	c.RunFor(time.Second)
+}
+
+// requireLastingRefusal repeats the declaration before, during and after the scans that follow a fault.
+func (c *testCluster) requireLastingRefusal(commanded, lost *world.Node, expected string) {
+	c.t.Helper()
+	for range 20 {
+		c.RunFor(3 * time.Second)
+		var refusal error
+		commanded.Run(func() {
+			c.engines[commanded].Membership.DeclareLost([]topology.NodeID{lost.ID}, false, func(err error) { refusal = err })
+		})
+		c.RunUntil(time.Minute, func() bool { return refusal != nil })
+		require.ErrorContains(c.t, refusal, expected)
+	}
+}
+
+func TestKnownCorruptionMakesADeclarationNeedTheFlag(t *testing.T) {
+	c := newClusterWithMap(t, world.NewMap(3, 1, 2), withoutScrubber())
+	sealed := c.publishTwoCopies()
+	c.Nodes[1].Crash()
+	c.corruptCopy(c.Nodes[0], sealed, 1)
+	c.requireLastingRefusal(c.Nodes[2], c.Nodes[1], `[a/1] have unreadable copies that are not repaired yet, as of stream "news"`)
+
+	c.Network.Filter = nil
+	c.Nodes[1].Start()
+	c.RunFor(3 * time.Minute)
+	c.Nodes[1].Crash()
+	c.RunFor(3 * time.Second)
+	require.NoError(t, c.attemptDeclaration(c.Nodes[1]))
+	c.requireReadable(0)
+}
+
+func TestSilentNodeMakesADeclarationNeedTheFlag(t *testing.T) {
+	for name, silenceNode := range map[string]func(*testCluster, *world.Node){
+		"stopped": func(_ *testCluster, node *world.Node) { node.Crash() },
+		"cut off from the commanded node": func(c *testCluster, node *world.Node) {
+			c.Network.Block(node.ID, c.Nodes[2].ID)
+			c.Network.Block(c.Nodes[2].ID, node.ID)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := newCluster(t)
+			c.publishTwoCopies()
+			holder, wiped := c.Nodes[0], c.Nodes[1]
+			holder.Crash()
+			wipeNode(wiped)
+			c.RunFor(5 * time.Second)
+			silenceNode(c, wiped)
+			c.requireLastingRefusal(c.Nodes[2], holder, "[b/1] did not report on their disks")
+		})
+	}
+}
+
+func TestSilentNodeNeedsNoFlagOnceOthersHaveEveryCopy(t *testing.T) {
+	c := newAuditedCluster(t, 2)
+	c.Nodes[0].Crash()
+	c.Nodes[1].Crash()
+	c.RunFor(3 * time.Second)
+	require.ErrorContains(t, c.attemptDeclaration(c.Nodes[0]), "[b/1] did not report")
+	c.RunFor(time.Minute)
+	require.NoError(t, c.attemptDeclaration(c.Nodes[0]))
+	c.requireReadable(0)
+}
+
+func TestDeadSiteAndAnAuditedRebootNeedNoFlag(t *testing.T) {
+	c := newAuditedCluster(t, 2)
+	c.Nodes[0].Crash()
+	c.Nodes[1].Restart()
+	c.RunFor(3 * time.Second)
+	require.ErrorContains(t, c.attemptDeclaration(c.Nodes[0]), "[b/1] may have lost data: they rebooted")
+	c.RunFor(30 * time.Second)
+	require.True(t, c.engines[c.Nodes[1]].Repair.DescribeDisk().IsConfirmed)
+	require.NoError(t, c.attemptDeclaration(c.Nodes[0]))
+}
+
+func TestReportsSufficeWhileCanEraseRefuses(t *testing.T) {
+	c := newCluster(t)
+	c.publishTwoCopies()
+	c.Nodes[0].Crash()
+	c.Nodes[1].KillProcess()
+	c.Nodes[1].Start()
+	c.RunFor(time.Minute)
+	c.requireEraseRefused(c.Nodes[0], "lack another copy too")
+	require.NoError(t, c.attemptDeclaration(c.Nodes[0]))
+}
+
+func TestLossThatOnlyAScanFoundMakesADeclarationNeedTheFlag(t *testing.T) {
+	c := newCluster(t, withoutScrubber())
+	sealed := c.publishTwoCopies()
+	c.Nodes[1].Run(func() { c.Nodes[1].Chunks.Delete(getKey(sealed), func(error) {}) })
+	c.Nodes[0].Crash()
+	c.RunFor(30 * time.Second)
+	require.ErrorContains(t, c.attemptDeclaration(c.Nodes[0]), `acked data: 1 segments have no complete copy on any other node; see stream "news"`)
+}
+
+func TestReportOfRelease3IsNoEvidence(t *testing.T) {
+	c := newClusterWithMap(t, world.NewMap(3, 1, 2))
+	c.publishTwoCopies()
+	older := c.Nodes[2]
+	older.Env.Router.Release = topology.Release3
+	c.Nodes[0].Crash()
+	c.requireLastingRefusal(c.Nodes[1], c.Nodes[0], "[c/1] run release 3")
+	older.Env.Router.Release = topology.Release4
+	require.NoError(t, c.attemptDeclaration(c.Nodes[0]))
+}
+
+func TestDiskThatRelease3ConfirmedIsAuditedAgain(t *testing.T) {
+	const inventoryKey, baseBootKey, auditedBaseBootKey = "inventory.v1", 7, 9
+	c := newAuditedCluster(t, 1)
+	upgraded := c.Nodes[0]
+	registers := upgraded.Disk.ListRegisters()
+	var stored map[int]any
+	require.NoError(t, cbor.Unmarshal(registers[slices.IndexFunc(registers, func(entry env.KeyValue) bool { return entry.Key == inventoryKey })].Value, &stored))
+	stored[baseBootKey] = stored[auditedBaseBootKey]
+	delete(stored, auditedBaseBootKey)
+	value, err := cbor.Marshal(stored)
+	require.NoError(t, err)
+	upgraded.Run(func() { upgraded.Registers.Write([]env.KeyValue{{Key: inventoryKey, Value: value}}, func(error) {}) })
+	c.RunFor(time.Second)
+	upgraded.KillProcess()
+	upgraded.Start()
+	require.False(t, c.engines[upgraded].Repair.DescribeDisk().IsConfirmed)
+	c.waitUntil(func() bool { return c.engines[upgraded].Repair.DescribeDisk().IsConfirmed })
+}
+
+func TestWitnessDetectsARollbackOfARepairCopy(t *testing.T) {
+	c := newCluster(t)
+	sealed := c.publishTwoCopies()
+	target := c.Nodes[4]
+	c.Network.Filter = nil
+	snapshot := target.Disk.TakeSnapshot()
+	c.runOperation(func(e *engine.Engine, done func(error)) { e.Repair.RequestCopy(target.ID, stream, sealed, done) })
+	target.KillProcess()
+	target.Disk.RestoreSnapshot(snapshot)
+	target.Start()
+	require.True(t, c.engines[target].Lease.MayLackData())
+}
