@@ -46,7 +46,8 @@ type PublisherOptions struct {
 	SpoolDirectory string
 	// Input, if set, is the file that the caller writes to the Publisher, from its first byte on. If the
 	// session of the SpoolDirectory already has a prefix of it, those bytes are skipped when they are
-	// written again. NewPublisher then reads the whole file once, to identify it.
+	// written again. That includes the last finished upload, so a repetition stores nothing, and fails if the
+	// stream has had another session since. NewPublisher reads the whole file, to identify it.
 	Input *io.SectionReader
 	// OverflowDirectory, if set, holds the oldest chunks of a backlog above 32 MiB. Nothing there is
 	// synced or outlives the Publisher, and any number may share it. It excludes SpoolDirectory.
@@ -298,6 +299,7 @@ func (p *Publisher) End(ctx context.Context) error {
 	if err == nil {
 		p.mutex.Lock()
 		p.isEnding = true
+		p.wakeWaiters()
 		p.announceWork()
 		p.mutex.Unlock()
 		p.releaseWriteSlot()

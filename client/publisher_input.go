@@ -6,6 +6,7 @@ import (
 	"encoding/hex"
 	"fmt"
 	"io"
+	"time"
 
 	"github.com/covey-live/baton/protocol"
 )
@@ -18,6 +19,11 @@ type inputRecord struct {
 	SHA256    string   `json:"sha256"`
 	// HasGap is set if the stream may have more of the input than the spool knows.
 	HasGap bool `json:"has_gap,omitempty"`
+}
+
+// hasAckedWholeInput reports whether the stream has all of the file that the session uploads.
+func (s sessionState) hasAckedWholeInput() bool {
+	return s.Input.ByteCount > 0 && s.AckedPosition >= s.Input.Start+position(s.Input.ByteCount) && !s.HasUnspooledChunks
 }
 
 // maxInputReadAheadBytes limits how much of a growing file one update of the manifest covers.
@@ -80,4 +86,20 @@ func (p *Publisher) recordInput(chunk protocol.Chunk) error {
 	}
 	p.session.Input = p.input
 	return p.saveSession()
+}
+
+// waitForEndOfRepeatedInput delays the first connection of a Publisher whose session has all of its input, until the
+// caller has ended it or written more. Before that, the node's Ended would start a session with nothing to send.
+func (p *Publisher) waitForEndOfRepeatedInput() error {
+	p.mutex.Lock()
+	if p.hasOnlyRepeatedInput() && !p.isEnding {
+		p.stalledSince = time.Time{}
+	}
+	p.mutex.Unlock()
+	return p.waitUntil(p.ctx, func() bool { return !p.hasOnlyRepeatedInput() || p.isEnding }, nil)
+}
+
+// hasOnlyRepeatedInput requires the mutex.
+func (p *Publisher) hasOnlyRepeatedInput() bool {
+	return p.status.RepeatedBytes > 0 && p.session.hasAckedWholeInput() && p.countUnackedBytes() == 0
 }

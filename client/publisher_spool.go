@@ -23,7 +23,7 @@ func (p *Publisher) Sync(ctx context.Context) error {
 }
 
 func (p *Publisher) openSpool(files fileSystem) error {
-	spool, err := openSpool(files, p.options.SpoolDirectory, p.stream)
+	spool, err := openSpoolForInput(files, p.options.SpoolDirectory, p.stream, p.options.Input)
 	if err == nil && spool.metadataError != nil {
 		err = errors.Join(spool.metadataError, abandonSpool(spool))
 	}
@@ -150,9 +150,13 @@ func (p *Publisher) finalizeSpool() error {
 	if p.isEnded() {
 		if session := p.session; session.HasUnspooledChunks {
 			session.HasUnspooledChunks = false
-			_ = p.spool.saveSession(session) // Only loadUnclearedSession needs it, and the disk may still fail.
+			_ = p.spool.saveSession(session) // Only loadFinishedUpload needs it, and the disk may still fail.
 		}
 		return p.spool.close(true)
+	}
+	if isSessionRefused(p.Err()) && p.hasOnlyRepeatedInput() {
+		const format = "this input was already uploaded, up to offset %d; to store it again, use another spool directory or run `baton spool export %s`"
+		return errors.Join(fmt.Errorf(format, p.session.AckedOffset, p.options.SpoolDirectory), p.spool.close(true))
 	}
 	err := p.syncSpool()
 	if err != nil {

@@ -19,7 +19,7 @@ import (
 //
 //	lock                  locked by the process that uses the directory
 //	session.json          a spoolManifest, overwritten in place so that a full disk can take it
-//	session.backup        a copy that is written first, and read if session.json is torn or corrupt
+//	session.backup        a copy that is written first, and read if session.json is torn or corrupt; alone, it records a finished upload
 //	watermark             the synced position and its CRC-32C, both big-endian; absent in version 1
 //	acked                 the acks since the manifest was written; optional
 //	times                 a timesFile, which dates the unacked chunks; optional
@@ -324,8 +324,10 @@ func (s *spool) deleteSession() error {
 	if err := cmp.Or(s.files.removeIfPresent(s.getPath(timesFileName)), s.files.removeIfPresent(s.getPath(ackedFileName)), s.removeManifest()); err != nil {
 		return err
 	}
-	// The backup is last, and no sync follows it: see loadUnclearedSession.
-	return cmp.Or(s.files.removeIfPresent(s.getPath(watermarkFileName)), s.files.removeIfPresent(s.getPath(backupFileName)))
+	if err := s.files.removeIfPresent(s.getPath(watermarkFileName)); err != nil || s.session.hasAckedWholeInput() {
+		return err // The backup stays for loadFinishedUpload.
+	}
+	return s.files.removeIfPresent(s.getPath(backupFileName))
 }
 
 func (s *spool) closeFiles() {

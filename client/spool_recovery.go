@@ -2,8 +2,11 @@ package client
 
 import (
 	"cmp"
+	"crypto/sha256"
+	"encoding/hex"
 	"errors"
 	"fmt"
+	"io"
 	"os"
 	"path/filepath"
 	"time"
@@ -12,6 +15,11 @@ import (
 // openSpool accepts a session of any stream if stream is empty. If the session cannot resume because
 // the manifest or the watermark is damaged, it succeeds and sets metadataError.
 func openSpool(files fileSystem, directory, stream string) (*spool, error) {
+	return openSpoolForInput(files, directory, stream, nil)
+}
+
+// openSpoolForInput is like openSpool, but restores the session of a finished upload of input, which may be nil.
+func openSpoolForInput(files fileSystem, directory, stream string, input *io.SectionReader) (*spool, error) {
 	if err := os.MkdirAll(directory, 0o700); err != nil {
 		return nil, err
 	}
@@ -20,18 +28,18 @@ func openSpool(files fileSystem, directory, stream string) (*spool, error) {
 		return nil, fmt.Errorf("lock the directory, which only one publisher may use: %w", err)
 	}
 	s := &spool{files: files, directory: directory, stream: stream, lockFile: lockFile, syncSlot: make(chan struct{}, 1)}
-	if err := s.recoverState(); err != nil {
+	if err := s.recoverState(input); err != nil {
 		s.closeFiles()
 		return nil, err
 	}
 	return s, nil
 }
 
-func (s *spool) recoverState() (err error) {
+func (s *spool) recoverState(input *io.SectionReader) (err error) {
 	if s.fileStarts, err = listChunkFiles(s.directory); err != nil {
 		return err
 	}
-	if err := s.loadMetadata(); errors.Is(err, ErrSpoolDamaged) {
+	if err := s.loadMetadata(input); errors.Is(err, ErrSpoolDamaged) {
 		s.metadataError = err
 	} else if err != nil {
 		return err
@@ -75,14 +83,13 @@ func listChunkFiles(directory string) (starts []position, err error) {
 }
 
 // loadMetadata sets the session, and sets end to the position that is known to have been synced.
-func (s *spool) loadMetadata() error {
+func (s *spool) loadMetadata(input *io.SectionReader) error {
 	watermark, watermarkError := s.readWatermark()
 	s.end = watermark
 	manifest, err := s.readManifest()
 	switch {
 	case errors.Is(err, os.ErrNotExist) && len(s.fileStarts) == 0 && watermark == 0:
-		s.loadUnclearedSession()
-		return s.files.syncDirectory(filepath.Dir(filepath.Clean(s.directory)))
+		return cmp.Or(s.loadFinishedUpload(input), s.files.syncDirectory(filepath.Dir(filepath.Clean(s.directory))))
 	case err != nil:
 		return err
 	case s.stream != "" && manifest.Stream != "" && manifest.Stream != s.stream:
@@ -96,16 +103,21 @@ func (s *spool) loadMetadata() error {
 	return watermarkError
 }
 
-// loadUnclearedSession restores the session of a process that had delivered its whole input file, and then
-// crashed in deleteSession. Its caller saw no success, and may repeat that file.
-func (s *spool) loadUnclearedSession() {
+// loadFinishedUpload restores the session whose backup deleteSession has kept, if input starts with its file.
+// No exit status can prove to a caller that the upload failed, so the caller may repeat it.
+func (s *spool) loadFinishedUpload(input *io.SectionReader) error {
 	backup, err := s.readManifestFile(backupFileName)
-	if err != nil || backup.Stream != s.stream || backup.HasUnspooledChunks {
-		return
+	if input == nil || err != nil || backup.Stream != s.stream || !backup.hasAckedWholeInput() || input.Size() < backup.Input.ByteCount {
+		return nil
 	}
-	if input := backup.Input; input.ByteCount > 0 && backup.AckedPosition >= input.Start+position(input.ByteCount) {
+	digest := sha256.New()
+	if _, err := io.Copy(digest, io.NewSectionReader(input, 0, backup.Input.ByteCount)); err != nil {
+		return fmt.Errorf("read the input: %w", err)
+	}
+	if hex.EncodeToString(digest.Sum(nil)) == backup.Input.SHA256 {
 		s.session, s.end = backup.sessionState, backup.AckedPosition
 	}
+	return nil
 }
 
 // recoverLastFile removes a torn tail, and syncs the rest, which a killed process may not have. It

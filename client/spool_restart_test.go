@@ -190,7 +190,7 @@ func TestDiskThatRecordsNoBypassStopsThePublisher(t *testing.T) {
 
 func TestCrashWhileTheSpoolIsClearedRepeatsNoFile(t *testing.T) {
 	for _, test := range []struct{ nextContent, expected string }{{"abcdef", "abcdef"}, {"XYZ", "abcdefXYZ"}} {
-		for _, name := range []string{ackedFileName, manifestFileName, watermarkFileName, backupFileName} {
+		for _, name := range []string{ackedFileName, manifestFileName, watermarkFileName} {
 			t.Run(name+" "+test.nextContent, func(t *testing.T) {
 				runWithFakeCluster(t, 1, func(t *testing.T, cluster *fakeCluster) {
 					files, crashedDirectory := unsyncedFileSystem, t.TempDir()
@@ -208,7 +208,7 @@ func TestCrashWhileTheSpoolIsClearedRepeatsNoFile(t *testing.T) {
 					require.Equal(t, test.expected, cluster.readLog(), "crash before the removal of %s", name)
 
 					require.NoError(t, cluster.publishFile(crashedDirectory, test.nextContent))
-					require.Equal(t, test.expected+test.nextContent, cluster.readLog(), "a finished run leaves no record")
+					require.Equal(t, test.expected, cluster.readLog(), "after a finished run")
 				})
 			})
 		}
@@ -253,7 +253,7 @@ func TestCrashWhileABypassedSpoolIsClearedRepeatsNoFile(t *testing.T) {
 		files, isFailing := newFailingFileSystem(faultFull)
 		crashedDirectory := t.TempDir()
 		files.remove = func(path string) error {
-			if filepath.Base(path) == backupFileName {
+			if filepath.Base(path) == watermarkFileName {
 				require.NoError(t, os.CopyFS(crashedDirectory, os.DirFS(filepath.Dir(path))))
 			}
 			return os.Remove(path)

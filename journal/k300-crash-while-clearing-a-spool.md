@@ -8,30 +8,18 @@ twice, with exit status 0 and no warning.
 **Cause:** After the end of the stream, `deleteSession` removes `session.json` and syncs the directory. A kill during
 that sync, which is slow on a busy disk, left a spool that looked unused.
 
-**Fix:** `session.backup` is removed last, with no sync after it. A spool that has only a backup of the same stream, whose
-input file is wholly acked, resumes that session.
+**First fix (3028b0d):** `session.backup` was removed last, and a spool with only a backup resumed that session. A kill between the last removal and the
+exit remained, 0.6 to 1.4 ms in five runs under `strace`. No order of writes closes it: after a process's last write, the disk and the cluster are in the state
+of a finished run. `strace -e inject=exit_group:error=EINTR:signal=KILL` gave exit status 137 and a spool equal to that of an undisturbed run.
+The manual then promised that a second run appends the file, so a permanent record was rejected, and callers had to look for the line `ended`.
 
-A run that ends while it bypasses the spool first clears that mark, so its backup counts too. The command prints `ended` before it
-clears the spool. A run that has not printed it can thus always be repeated.
+**Fix:** The contract changed. The backup of a wholly acked file stays. A run whose input starts with that file resumes the session, and the node answers `Ended`,
+or refuses it if another session, an end or a deletion followed. A refusal keeps the record, or a third run would store the file.
 
-**No fix is possible** for a kill between the last removal and the exit, for a caller that looks only at the exit status. A process
-has a last write, and after it the disk and the cluster are in the state of a finished run. The next run must treat both alike.
-After a finished run it must append the file, as the manual says. A permanent record would instead skip or refuse a file that is
-published twice on purpose.
+- Any other input ignores the record. Resuming the old session first would warn about bytes that are not repeated, and fail on a recreated cluster.
+- The repetition connects only at the end of its input. An earlier `Ended` made it start an empty session.
+- Only the last upload is remembered, which bounds the directory.
 
-Both halves were checked with real binaries and a file of 100,000 bytes:
+**Tests:** `TestFinishedUploadIsStoredOnce`, the others in `spool_repetition_test.go`, `TestCrashWhileTheSpoolIsClearedRepeatsNoFile`, `e2e.TestRepeatedUploadIsStoredOnce`.
 
-| Experiment | Result |
-|---|---|
-| `strace -e inject=exit_group:error=EINTR:signal=KILL`, against an undisturbed run | Exit status 137 against 0. Both print `ended`, and `diff -r` finds their spools equal. |
-| The command is run twice on purpose, with this version and with 39bfb1f | 200,000 bytes, as both manuals say. |
-| The same with a build that keeps `session.backup` as a permanent record | 100,000 bytes and exit status 0: the second upload is lost. The change was discarded. |
-
-The remaining window, from the removal of `session.backup` to `exit_group`, took 0.6 to 1.4 ms in five runs under `strace`. An earlier kill is harmless, even after `ended`.
-
-**Tests:** `TestCrashWhileTheSpoolIsClearedRepeatsNoFile`, `TestCrashWhileABypassedSpoolIsClearedRepeatsNoFile`,
-`TestSpoolIsClearedOnlyAfterTheEndIsPrinted`.
-
-**Cost:** A power loss just after a finished run can restore the backup. The next run then skips the same file, and says so.
-
-`TestKnownIssueCrashAfterTheSpoolIsClearedRepeatsTheFile` shows what remains.
+**Cost:** A deliberate duplicate needs another directory or an export. A file at least as long as the previous one is hashed once more, up to that length.

@@ -47,6 +47,7 @@ what was read. The exit status is 1 in both cases. A second interrupt exits at o
 
 A run with the spool directory of an unfinished one continues its session. If the input is the
 same file, it skips the bytes that the session has. Any other input is appended after them.
+The directory remembers its last finished file, so a repetition of that upload stores nothing.
 
 Unless the input is a file, a backlog that outgrows memory goes to the user's state directory. If
 the buffer is full even so, the input is paused. If an encoder of --listen then drops input, the
@@ -99,17 +100,14 @@ func runPublish(command *cobra.Command, stream string, flags *publishFlags) erro
 		defer close(reported)
 		reportPublishProgress(command.ErrOrStderr(), publisher)
 	}()
-	if err = publishAndEnd(command.Context(), source, publisher); err == nil {
-		// This line precedes the clearing of the spool, so a run that has not printed it can be repeated.
-		<-reported
-		status := publisher.GetStatus()
-		fmt.Fprintf(command.ErrOrStderr(), "ended %s at offset %d; %s acked\n", stream, status.AckedOffset, humanize.Bytes(uint64(status.AckedBytes)))
-	}
+	err = publishAndEnd(command.Context(), source, publisher)
 	err = errors.Join(err, publisher.Close())
 	<-reported
-	if status := publisher.GetStatus(); err != nil {
+	status := publisher.GetStatus()
+	if err != nil {
 		return fmt.Errorf("publish stream %q (acked_offset=%d, unacked_bytes=%d): %w", stream, status.AckedOffset, status.UnackedBytes, err)
 	}
+	fmt.Fprintf(command.ErrOrStderr(), "ended %s at offset %d; %s acked\n", stream, status.AckedOffset, humanize.Bytes(uint64(status.AckedBytes)))
 	return nil
 }
 
