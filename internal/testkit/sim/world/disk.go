@@ -49,8 +49,8 @@ type Disk struct {
 	// IsRebuildingIndex makes the chunk store refuse queries and deletions, and report a failure.
 	IsRebuildingIndex bool
 
-	// SyncedWriteCount counts the writes of both stores that need a sync, and AppendCount those of chunks among them.
-	SyncedWriteCount, AppendCount int
+	// AppendCount counts the appends of chunks that the store has accepted.
+	AppendCount int
 
 	// OnRegistersSynced, if not nil, observes each register write as it becomes durable.
 	OnRegistersSynced func(entries []env.KeyValue)

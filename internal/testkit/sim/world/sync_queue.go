@@ -30,7 +30,6 @@ type syncQueue struct {
 func (q *syncQueue) enqueueWrite(latency time.Duration, write pendingWrite) {
 	now := q.boot.node.world.now
 	write.queuedAt = now
-	q.disk.SyncedWriteCount++
 	q.pending, q.pendingBytes = append(q.pending, write), q.pendingBytes+write.byteCount
 	q.lastDue = max(q.lastDue, now+q.disk.drawLatency(latency))
 	q.boot.scheduleCompletion(q.lastDue-now, q.completeOldestWrite)
