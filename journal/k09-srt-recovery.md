@@ -1,4 +1,4 @@
-# K9: SRT input lost packets that its caller still had (partly open)
+# K9: SRT input lost packets that its caller still had
 
 **Found by** a model that compared media-ingest.md with the manual.
 
@@ -34,10 +34,10 @@ At 12 times real time on 3 Mbps, which fills libsrt's send buffer, the agent sto
 **Cost.** On a link that stays below the bitrate, the delay grows up to the caller's send buffer (8,192 packets in libsrt) and not to 10 s. The caller then blocks,
 and a live encoder drops frames itself, as over RTMP. Packets that have waited for 1 s count as a backlog, for dates and for [K11](k11-connected-encoder.md).
 
-## The last packets (open)
+## The last packets (a limit)
 
 **No fix is possible** for a caller that closes before its packets are acknowledged, as ffmpeg does without `linger`. They never arrive,
-nobody can resend them, and the shutdown packet has no sequence number. `TestKnownIssueCallerWithoutLingerDeliversItsLastPackets` shows it.
+nobody can resend them, and the shutdown packet has no sequence number. [guarantees.md](../docs/guarantees.md#direct-input) states that limit.
 `TestCallerThatClosesEarlyLosesOnlyUndeliveredPackets` shows that every byte before them is stored.
 
 That loss was silent. The agent and the node now warn if the shutdown packet precedes the acknowledgement of a packet that has arrived, which proves that the caller did

@@ -14,4 +14,5 @@ give up, and a detached session's 120 s count from its last commit. A takeover i
 
 **Cost.** An end can be refused for 130 s after the last progress. **Limit.** Input without any commit for 120 s is still given up, and logged, and an end then succeeds. That happened in
 the failed run: the owner reported `no_quorum` throughout. Why those links did not recover is not known.
-`TestKnownIssueEndSucceedsAfterTheOwnerDiscardsAClosedEncodersInput` shows the limit.
+
+**Later.** [K8](k08-fenced-direct-input.md#no-timer-discards) removed both deadlines and their tests. `TestEndAfterATimeoutKeepsTheInputOfAClosedEncoder` has the case that failed.

@@ -39,3 +39,5 @@ Both cases now store 300 frames, and exit with 0.
 **Cost:** An encoder that keeps sending over a saturated link, or into a full buffer, is cut after 20 s and not after 2 s.
 
 What remains is the output of an encoder that keeps running, and a backlog that needs over 20 s or whose link is down. Each is reported, with exit status 1.
+
+**Closed as a limit.** The remaining bytes follow the user's interrupt, so [guarantees.md](../docs/guarantees.md#direct-input) lists them, and the expected-failure test is gone.

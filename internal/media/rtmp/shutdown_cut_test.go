@@ -55,12 +55,6 @@ func TestShutdownKeepsEveryFrameThatAConnectedEncoderDelivered(t *testing.T) {
 	require.Equal(t, deliveredCount, storedCount)
 }
 
-func TestKnownIssueEncoderThatStopsAfterTheAgentLosesItsEnd(t *testing.T) {
-	knownissue.ExpectFailure(t, "K11", "frames of an encoder that stops 5 s later")
-	_, storedCount, _ := sendAfterShutdown(t, 125)
-	require.Equal(t, 125, storedCount, "frames of an encoder that stops 5 s later")
-}
-
 type discardRecorder struct {
 	*mediatest.Recorder
 	byteCount int64

@@ -104,12 +104,6 @@ func TestCallerThatClosesBeforeTheLastAckIsReported(t *testing.T) {
 	}
 }
 
-func TestKnownIssueCallerWithoutLingerDeliversItsLastPackets(t *testing.T) {
-	knownissue.ExpectFailure(t, "K9", "the last packets are missing")
-	input, _, stored := sendWithoutLastPackets(t, "")
-	require.True(t, bytes.Equal(input, stored), "the last packets are missing")
-}
-
 func TestKnownIssueSlowTakeoverFitsTheDefaultConnectTimeout(t *testing.T) {
 	knownissue.ExpectFailure(t, "K50", "the caller did not connect")
 	listener, err := Listen("127.0.0.1:0", "")

@@ -227,4 +227,29 @@ var segmentMutants = []Mutant{
 		Original:    "if t.recordError(err); t.err == nil {",
 		Replacement: "if true {",
 	},
+	{
+		Name: "S8 an end asks the node of a direct encoder", File: "core/ingest/direct_end.go", Test: "testkit/sim.TestEndKeepsDirectInput",
+		Original:    `latest.FindInputNode() == "",`,
+		Replacement: "true,",
+	},
+	{
+		Name: "S8 an end awaits a silent node", File: "core/directinput/monitor.go", Test: "testkit/sim.TestEndKeepsDirectInput",
+		Original:    "case m.env.Topology.Map().IsLost(node):",
+		Replacement: "case err != nil || m.env.Topology.Map().IsLost(node):",
+	},
+	{
+		Name: "S8 an end awaits the last commit", File: "core/directinput/monitor.go", Test: "testkit/sim.TestEndKeepsDirectInput",
+		Original:    "(!reply.HasSession || reply.IsComplete)",
+		Replacement: "true",
+	},
+	{
+		Name: "S8 a seal does not show that a session is over", File: "core/lease/record/connection.go", Test: "testkit/sim.TestEndKeepsDirectInput",
+		Original:    "(last.IsSessionOver || last.EndReason == protocol.ReasonClosed)",
+		Replacement: "last.EndReason != \"\"",
+	},
+	{
+		Name: "S8 a timeout keeps a session that may have input", File: "core/repair/broadcast.go", Test: "testkit/sim.TestTimeoutKeepsDirectInput",
+		Original:    ` && latest.FindInputNode() == ""`,
+		Replacement: "",
+	},
 }
