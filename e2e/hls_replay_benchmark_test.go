@@ -29,7 +29,7 @@ func BenchmarkReplayPlaylist(b *testing.B) {
 		b.Run(recording.name, func(b *testing.B) {
 			spec := localcluster.DefaultSpec(b.TempDir())
 			spec.Executable = testenv.BuildBaton(b)
-			chunks, packet := make([]protocol.Chunk, recording.sessionDuration/segmentDuration), make([]byte, 188)
+			chunks, packet := make([]protocol.Chunk, recording.sessionDuration/segmentDuration), generateNullPackets(188)
 			for index := range chunks {
 				chunks[index] = protocol.Chunk{ChunkHeader: protocol.ChunkHeader{Timestamp: time.Duration(index) * segmentDuration, Flags: protocol.FlagKeyframe}, Payload: packet}
 			}

@@ -170,3 +170,12 @@ func (c testCluster) runSubtest(name string, test func(t *testing.T, cluster tes
 		test(t, testCluster{c.Cluster, t})
 	})
 }
+
+// generateNullPackets returns byteCount bytes of MPEG-TS whose packets have random payloads. The last may be incomplete.
+func generateNullPackets(byteCount int) []byte {
+	data := generateRandomBytes(byteCount)
+	for start := 0; start < byteCount; start += 188 {
+		copy(data[start:], []byte{0x47, 0x1f, 0xff, 0x10})
+	}
+	return data
+}

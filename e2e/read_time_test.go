@@ -40,7 +40,7 @@ func (c testCluster) startTimedStream(name string) *timedStream {
 
 func (s *timedStream) writeChunks(count int) {
 	for range count {
-		payload, index, flags := generateRandomBytes(1000), len(s.data)/1000, protocol.ChunkFlags(0)
+		payload, index, flags := generateNullPackets(1000), len(s.data)/1000, protocol.ChunkFlags(0)
 		if index%4 == 0 {
 			flags = protocol.FlagKeyframe
 		}

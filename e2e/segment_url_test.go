@@ -26,7 +26,8 @@ func TestSegmentURLsExpireAndAreSharedByNodes(t *testing.T) {
 	requestedAt := time.Now()
 	match := regexp.MustCompile(`(\S+\.ts\?)expires=(\d+)&(\S+)`).FindStringSubmatch(requireStatus(0, "index.m3u8", http.StatusOK))
 	require.NotNil(t, match, "no URL has an expiry")
-	require.Contains(t, requireStatus(2, "replay.m3u8", http.StatusOK), match[0])
+	require.Contains(t, requireStatus(2, "index.m3u8", http.StatusOK), match[0])
+	require.Equal(t, requireStatus(1, "replay.m3u8", http.StatusOK), requireStatus(2, "replay.m3u8", http.StatusOK))
 	seconds, _ := strconv.ParseInt(match[2], 10, 64)
 	file, expiresAt, signature := match[1], time.Unix(seconds, 0), match[3]
 	require.WithinRange(t, expiresAt, requestedAt.Add(time.Hour), time.Now().Add(2*time.Hour))
@@ -40,9 +41,9 @@ func TestSegmentURLsExpireAndAreSharedByNodes(t *testing.T) {
 	require.LessOrEqual(t, maxAgeSeconds, expiresAt.Sub(requestedAt).Seconds())
 
 	signPath := func(expiresAt time.Time) string {
-		return file + cluster.Keyring.SignSegmentPath("news/"+file[:len(file)-1], expiresAt)
+		return file + cluster.Keyring.SignSegmentPath("", "news/"+file[:len(file)-1], expiresAt)
 	}
 	requireStatus(0, file+signature, http.StatusForbidden)
 	require.Contains(t, requireStatus(0, signPath(requestedAt), http.StatusForbidden), "expired")
-	requireStatus(0, signPath(time.Time{}), http.StatusOK)
+	requireStatus(0, signPath(expiresAt), http.StatusOK)
 }

@@ -1,6 +1,7 @@
 package auth
 
 import (
+	"cmp"
 	"encoding/base64"
 	"net/url"
 	"strconv"
@@ -9,36 +10,27 @@ import (
 	"github.com/covey-live/baton/protocol"
 )
 
-// The purposes differ, so that removing the expiry from a URL does not yield a permanent one.
-const (
-	expiringSegmentPurpose  = "hls-segment-v2"
-	permanentSegmentPurpose = "hls-segment"
-)
+const segmentPurpose = "hls-segment-v2"
 
-// SignSegmentPath returns the query that gives access to one media segment until expiresAt. The zero time
-// gives the format of earlier releases, which is valid as long as the signing key.
-func (k *Keyring) SignSegmentPath(path string, expiresAt time.Time) (query string) {
-	purpose := permanentSegmentPurpose
-	if !expiresAt.IsZero() {
-		seconds := strconv.FormatInt(expiresAt.Unix(), 10)
-		purpose, path, query = expiringSegmentPurpose, seconds+"/"+path, "expires="+seconds+"&"
-	}
-	return query + "signature=" + base64.RawURLEncoding.EncodeToString(k.SignValue(purpose, []byte(path)))
+// SignSegmentPath returns the query that gives access to one media segment until expiresAt. keyID is that
+// of the viewer's token, so that the activation of another key changes no URL. The active key signs if
+// keyID is empty, or was removed during the request.
+func (k *Keyring) SignSegmentPath(keyID, path string, expiresAt time.Time) (query string) {
+	keys, seconds := k.keys.Load(), strconv.FormatInt(expiresAt.Unix(), 10)
+	secret := cmp.Or(keys.Secrets[keyID], keys.BackendSecrets[keyID], keys.Secrets[keys.Active])
+	return "expires=" + seconds + "&signature=" + base64.RawURLEncoding.EncodeToString(computeSignature(secret, segmentPurpose, []byte(seconds+"/"+path)))
 }
 
-// VerifySegmentPath returns the expiresAt that SignSegmentPath was given, unless that has passed.
-func (k *Keyring) VerifySegmentPath(path string, query url.Values, now time.Time) (expiresAt time.Time, err error) {
-	purpose, signed := permanentSegmentPurpose, path
-	if query.Has("expires") {
-		seconds, _ := strconv.ParseInt(query.Get("expires"), 10, 64) // A malformed number matches no signature.
-		purpose, signed, expiresAt = expiringSegmentPurpose, strconv.FormatInt(seconds, 10)+"/"+path, time.Unix(seconds, 0)
-	}
+// VerifySegmentPath returns the expiresAt that SignSegmentPath was given, which may have passed. It accepts
+// a backend key, whose holder can also sign a token that reads the stream.
+func (k *Keyring) VerifySegmentPath(path string, query url.Values) (expiresAt time.Time, err error) {
+	seconds, _ := strconv.ParseInt(query.Get("expires"), 10, 64) // A malformed number matches no signature.
+	signed, keys := []byte(strconv.FormatInt(seconds, 10)+"/"+path), k.keys.Load()
 	signature, err := base64.RawURLEncoding.DecodeString(query.Get("signature"))
-	if err != nil || !k.VerifyValue(purpose, []byte(signed), signature) {
-		return time.Time{}, protocol.Errorf(protocol.CodeForbidden, "parameter signature is missing or not valid for segment %.220q", path)
+	for _, secrets := range []map[string]string{keys.Secrets, keys.BackendSecrets} {
+		if _, found := findSigner(secrets, segmentPurpose, signed, signature); found && err == nil {
+			return time.Unix(seconds, 0), nil
+		}
 	}
-	if query.Has("expires") && !now.Before(expiresAt) {
-		return time.Time{}, protocol.Errorf(protocol.CodeForbidden, "the segment's URL expired at %s: load the playlist again", expiresAt.UTC().Format(time.RFC3339))
-	}
-	return expiresAt, nil
+	return time.Time{}, protocol.Errorf(protocol.CodeForbidden, "parameter signature is missing or not valid for segment %.220q", path)
 }

@@ -229,7 +229,7 @@ func TestSegmentWithOneTrackIsProvisionalUntilItsTimelineEnds(t *testing.T) {
 }
 
 func TestSegmentThatIsNotMPEGTSIsAnError(t *testing.T) {
-	_, err := downloadSegment(t, new(memoryLog).apply("D...E"), Segment{End: 4 * packetBytes})
+	_, err := downloadSegment(t, new(memoryLog).apply("FD...E"), Segment{End: 4 * packetBytes})
 	require.ErrorContains(t, err, `bad_request: stream "news" is not MPEG-TS at offset 0`)
 }
 

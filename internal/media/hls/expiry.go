@@ -1,45 +1,84 @@
 package hls
 
 import (
+	"context"
 	"iter"
 	"time"
+
+	"github.com/covey-live/baton/protocol"
 )
 
+// A player compares the URL of each segment with that of its previous reload (RFC 8216, section 6.3.4).
+// In a playlist without EXT-X-ENDLIST, an expiry therefore never depends on the time of the request.
 const (
-	// renewalInterval is the period at which a segment gets a new URL.
-	renewalInterval = time.Hour
-	// The segments of one phaseInterval are renewed together. Their first period starts one phaseInterval
-	// before the earliest of them, so a URL is constant from 10 minutes before its time to 40 minutes after.
+	// A live segment expires minValidity after the end of its period, which lasts renewalInterval.
+	// Only an ended playlist lists it in a later period than its first.
+	renewalInterval, minValidity = time.Hour, time.Hour
+	// The segments of one phaseInterval have the same periods. The first starts one phaseInterval
+	// before the earliest of them.
 	phaseInterval = 10 * time.Minute
-	// minValidity is the least time for which a listed URL stays valid. A replay adds its duration, in
-	// whole hours so that a growing one keeps its URLs, and at least replayMargin remains for pauses.
-	minValidity  = time.Hour
-	replayMargin = 30 * time.Minute
+
+	// A replay can list a segment until the viewer's token expires. Its URL is valid for replayValidity
+	// more, and is the same for all tokens that expire in one tokenExpiryInterval.
+	replayValidity, tokenExpiryInterval = 12 * time.Hour, 12 * time.Hour
+	// release3ReplayMargin is what release 3 adds to the duration of a replay.
+	release3ReplayMargin = 30 * time.Minute
 )
 
 // URLFormatter returns the URL of segment that is valid until expiresAt.
 type URLFormatter func(segment Segment, expiresAt time.Time) string
 
-// expiryPolicy makes a URL depend only on its segment, the time and the length of the playlist, so that
-// viewers and nodes share it.
-type expiryPolicy struct {
-	now      time.Time
-	validity time.Duration
+// SetViewer makes the URLs independent of the time of the request and of the active signing key.
+// Without it, they are those of release 3, which the nodes of a rolling upgrade must agree on.
+func (s *Selection) SetViewer(keyID string, tokenExpiresAt time.Time) {
+	s.KeyID = keyID
+	if s.Kind == Replay {
+		s.replayExpirySeconds = tokenExpiresAt.Truncate(tokenExpiryInterval).Add(tokenExpiryInterval + replayValidity).Unix()
+	}
 }
 
-func newExpiryPolicy(now time.Time, kind Kind, segments iter.Seq[Segment]) expiryPolicy {
-	var duration time.Duration
-	if kind == Replay {
+// expiryPolicy returns the expiry of a segment's URL.
+type expiryPolicy func(Segment) time.Time
+
+func newExpiryPolicy(now time.Time, selection Selection, isEnded bool, segments iter.Seq[Segment]) expiryPolicy {
+	validity := minValidity
+	switch hasViewer := selection.KeyID != ""; {
+	case hasViewer && selection.Kind == Replay:
+		return func(Segment) time.Time { return time.Unix(selection.replayExpirySeconds, 0) }
+	case hasViewer && !isEnded:
+		// Only a wrong clock of an earlier release has dated a segment after now.
+		return func(segment Segment) time.Time {
+			return computePeriodEnd(segment, time.UnixMilli(min(segment.Time, now.UnixMilli()))).Add(validity)
+		}
+	case selection.Kind == Replay:
+		duration := release3ReplayMargin
 		for segment := range segments {
 			duration += segment.Duration
 		}
+		validity += duration.Truncate(time.Hour)
 	}
-	return expiryPolicy{now, minValidity + (duration + replayMargin).Truncate(time.Hour)}
+	return func(segment Segment) time.Time { return computePeriodEnd(segment, now).Add(validity) }
 }
 
-// getExpiry returns the end of the segment's current period, plus the validity.
-func (p expiryPolicy) getExpiry(segment Segment) time.Time {
+// computePeriodEnd returns the end of the period of segment that contains at.
+func computePeriodEnd(segment Segment, at time.Time) time.Time {
 	phase := time.UnixMilli(segment.Time).Truncate(phaseInterval).Add(-phaseInterval)
 	shift := phase.Sub(phase.Truncate(renewalInterval))
-	return p.now.Add(-shift).Truncate(renewalInterval).Add(shift + renewalInterval + p.validity)
+	return at.Add(-shift).Truncate(renewalInterval).Add(shift + renewalInterval)
+}
+
+// CheckExpiry refuses a URL whose expiresAt has passed, unless its segment, at start, is within targetLookback
+// of the end of an open broadcast. The live playlist of a backlog lists such URLs.
+func (s *Service) CheckExpiry(ctx context.Context, stream string, start protocol.Offset, expiresAt time.Time) error {
+	if s.log.GetTime().Before(expiresAt) {
+		return nil
+	}
+	type recentSegmentsKey struct{ stream string }
+	result, err := shareCall(ctx, &s.calls, recentSegmentsKey{stream}, func(ctx context.Context) (build, error) {
+		return s.buildPlaylist(ctx, Selection{Stream: stream, Kind: Live}, func(Segment, time.Time) string { return "" })
+	})
+	if err == nil && !result.playlist.isEnded && start >= result.playlist.lookbackStart {
+		return nil
+	}
+	return protocol.Errorf(protocol.CodeForbidden, "the segment's URL expired at %s: load the playlist again", expiresAt.UTC().Format(time.RFC3339))
 }

@@ -2,6 +2,7 @@ package hls
 
 import (
 	"context"
+	"fmt"
 	"regexp"
 	"runtime"
 	"strings"
@@ -110,9 +111,10 @@ func TestCanceledRequestHasTheCauseOfItsContext(t *testing.T) {
 func TestLivePlaylistDoesNotCollectEverySegment(t *testing.T) {
 	const markCount = 200_000
 	log := new(memoryLog)
-	for range markCount {
+	for range markCount - 100 {
 		log.appendChunk(protocol.FlagKeyframe, []byte{0})
 	}
+	log.apply(strings.Repeat("K", 100))
 	service := NewService(log)
 	_, err := requestPlaylist(t, service, Selection{Kind: Live}, 1)
 	require.NoError(t, err)
@@ -121,14 +123,14 @@ func TestLivePlaylistDoesNotCollectEverySegment(t *testing.T) {
 	text, err := requestPlaylist(t, service, Selection{Kind: Live}, 1)
 	runtime.ReadMemStats(&after)
 	require.NoError(t, err)
-	require.Contains(t, text, "199998-199999")
+	require.Contains(t, text, fmt.Sprintf("%d-%d", log.getEnd()-2*packetBytes, log.getEnd()-packetBytes))
 	require.Less(t, after.TotalAlloc-before.TotalAlloc, uint64(40*markCount))
 }
 
 func TestBroadcastThatContinuesAGroupOfPicturesStartsAtItsKeyframe(t *testing.T) {
 	log := new(memoryLog).apply("D.K.E")
 	start := log.getEnd()
-	log.appendChunk(protocol.FlagSplit, make([]byte, packetBytes))
+	log.appendChunk(protocol.FlagSplit, log.newPayload())
 	listFrom := func(start protocol.Offset) []string {
 		text, err := requestPlaylist(t, NewService(log), Selection{Kind: Replay, Start: start}, packetBytes)
 		require.NoError(t, err)

@@ -30,6 +30,8 @@ type memoryLog struct {
 	requestCount atomic.Int64
 	// broadcastEnds are the ends after which the stream has continued.
 	broadcastEnds []protocol.Offset
+	// isForeign makes the payloads of apply other than MPEG-TS.
+	isForeign bool
 }
 
 // apply changes the log, one step for each character of script. A frame has packetBytes.
@@ -38,6 +40,7 @@ type memoryLog struct {
 //	d  a discontinuity     D  a discontinuity at a keyframe
 //	|  seal the segment    E  end the stream    T  trim the sealed segments
 //	S  start a session     s  a split
+//	F  toggle isForeign
 func (l *memoryLog) apply(script string) *memoryLog {
 	for _, step := range script {
 		l.record.Revision.Version++
@@ -48,14 +51,25 @@ func (l *memoryLog) apply(script string) *memoryLog {
 		case 'S':
 			l.sealSegment()
 			l.record.Ended, l.record.SessionStart = false, l.getEnd()
+		case 'F':
+			l.isForeign = !l.isForeign
 		case 'T':
 			l.record.Trim(l.record.SealedEnd)
 		default:
 			flags := map[rune]protocol.ChunkFlags{'s': protocol.FlagSplit, 'K': protocol.FlagKeyframe, 'd': protocol.FlagDiscontinuity, 'D': protocol.FlagKeyframe | protocol.FlagDiscontinuity}
-			l.appendChunk(flags[step], make([]byte, packetBytes))
+			l.appendChunk(flags[step], l.newPayload())
 		}
 	}
 	return l
+}
+
+// newPayload returns a null packet, or as many zeros.
+func (l *memoryLog) newPayload() []byte {
+	payload := make([]byte, packetBytes)
+	if !l.isForeign {
+		copy(payload, []byte{mpegts.SyncByte, 0x1f, 0xff, 0x10})
+	}
+	return payload
 }
 
 func (l *memoryLog) appendChunk(flags protocol.ChunkFlags, payload []byte) {

@@ -1,6 +1,7 @@
 package hls
 
 import (
+	"cmp"
 	"fmt"
 	"iter"
 	"slices"
@@ -35,6 +36,10 @@ type Selection struct {
 	// The playlist lists only segments within [Start, End). An End of 0 is no limit.
 	Start, End protocol.Offset
 
+	// SetViewer sets these. KeyID names the key that must sign the URLs.
+	KeyID               string
+	replayExpirySeconds int64
+
 	// LimitToBroadcast sets these.
 	isBroadcast    bool
 	broadcastStart protocol.Offset
@@ -46,6 +51,9 @@ type Playlist struct {
 	isEnded         bool
 	first           Sequence
 	longestDuration time.Duration
+	segmentCount    int
+	// lookbackStart is that of the liveWindow, or 0 in a replay.
+	lookbackStart protocol.Offset
 	// pages hold the text of the segments. All playlists of a stream share the full ones.
 	pages [][]byte
 }
@@ -63,15 +71,15 @@ type pageKey struct {
 }
 
 // addSegments sets the fields of playlist that depend on its segments.
-func (s *Service) addSegments(playlist *Playlist, stream string, segments iter.Seq[Segment], formatExpiringURL URLFormatter) {
+func (s *Service) addSegments(playlist *Playlist, selection Selection, segments iter.Seq[Segment], formatExpiringURL URLFormatter) {
 	var page []Segment
 	var discontinuity uint64
 	var timeHash, expirySum int64
-	expiry := newExpiryPolicy(s.log.GetTime(), playlist.kind, segments)
-	formatURL := func(segment Segment) string { return formatExpiringURL(segment, expiry.getExpiry(segment)) }
+	getExpiry := newExpiryPolicy(s.log.GetTime(), selection, playlist.isEnded, segments)
+	formatURL := func(segment Segment) string { return formatExpiringURL(segment, getExpiry(segment)) }
 	addPage := func() {
 		last := page[len(page)-1]
-		key, isFull := pageKey{stream, formatURL(last), discontinuity, timeHash, expirySum, playlist.kind}, len(page) == pageSegmentCount
+		key, isFull := pageKey{selection.Stream, formatURL(last), discontinuity, timeHash, expirySum, playlist.kind}, len(page) == pageSegmentCount
 		text, found := s.pages.getValue(key)
 		if !found || !isFull {
 			if text = encodeSegments(page, playlist.kind, discontinuity, formatURL); isFull {
@@ -85,8 +93,9 @@ func (s *Service) addSegments(playlist *Playlist, stream string, segments iter.S
 			playlist.first, discontinuity = segment.Sequence, segment.Discontinuity
 		}
 		playlist.longestDuration = max(playlist.longestDuration, segment.Duration)
+		playlist.segmentCount++
 		timeHash = timeHash*timeHashMultiplier + segment.Time
-		expirySum += expiry.getExpiry(segment).Unix()
+		expirySum += getExpiry(segment).Unix()
 		if page = append(page, segment); (segment.Media+1)%pageSegmentCount == 0 {
 			addPage()
 		}
@@ -114,10 +123,11 @@ func encodeSegments(segments []Segment, kind Kind, discontinuity uint64, formatU
 }
 
 // Encode returns the text of the playlist in parts, which the caller must not modify. Its target
-// duration is minTargetDuration, or more if a segment needs that.
+// duration is minTargetDuration, or more if a segment needs that. A minTargetDuration of 0 selects the default.
 //
 // A replay has no EXT-X-PLAYLIST-TYPE: retention may remove its segments, and a session may add some.
 func (p *Playlist) Encode(minTargetDuration time.Duration) (parts [][]byte, byteCount int) {
+	minTargetDuration = cmp.Or(minTargetDuration, selectDefaultTarget(p.longestDuration))
 	header := fmt.Appendf(nil, "#EXTM3U\n#EXT-X-VERSION:3\n#EXT-X-TARGETDURATION:%d\n#EXT-X-MEDIA-SEQUENCE:%d\n#EXT-X-DISCONTINUITY-SEQUENCE:%d\n",
 		max(minTargetDuration, p.longestDuration.Round(time.Second))/time.Second, p.first.Media, p.first.Discontinuity)
 	if p.kind == Replay {

@@ -46,7 +46,7 @@ func TestOnlyALargeLivePlaylistWaitsForTheCPUBudget(t *testing.T) {
 		synctest.Test(t, func(t *testing.T) {
 			log := new(memoryLog)
 			for range markCount {
-				log.appendChunk(protocol.FlagKeyframe, []byte{0})
+				log.appendChunk(protocol.FlagKeyframe, log.newPayload())
 			}
 			service := NewService(log)
 			service.replayCPU = budget.New("replay playlists", 1)

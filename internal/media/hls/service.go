@@ -33,10 +33,13 @@ const (
 	maxLiveLogSegments = 256
 	// buildTimeout limits one attempt. The next one finds the scanned log segments cached.
 	buildTimeout = 20 * time.Second
-	// firstSegmentTimeout is how long a request waits for the first segment of a live stream. hls.js
-	// cancels a request after 20 s.
-	firstSegmentTimeout      = 15 * time.Second
-	firstSegmentPollInterval = 200 * time.Millisecond
+	// Chromium's own player fails to join an open playlist with fewer than minJoinSegments.
+	minJoinSegments = 3
+	// startTimeout is how long a request waits for those. hls.js cancels a request after 20 s. A request
+	// that has some segments stops waiting once the stream has not grown for startIdleTimeout.
+	startTimeout      = 15 * time.Second
+	startIdleTimeout  = 3 * time.Second
+	startPollInterval = 200 * time.Millisecond
 	// maxReplayBuilds bounds the indexes that builds hold. replayCPUFraction is their share of the CPUs.
 	maxReplayBuilds   = 32
 	replayCPUFraction = 0.25
@@ -69,6 +72,7 @@ type Service struct {
 
 	snapshots       *cache[string, recentSnapshot]
 	discontinuities *cache[discontinuityKey, protocol.Offset]
+	formats         *cache[discontinuityKey, bool]
 	summaries       *cache[byteRange, *frameSummary]
 	groups          *cache[groupKey, []mpegts.Picture]
 	absentTracks    *cache[trackKey, struct{}]
@@ -90,6 +94,7 @@ func NewService(log Log) *Service {
 		reservations:    reservations{memory: budget.New("replay playlists", maxTextBytes), bySelection: map[Selection]*reservation{}},
 		snapshots:       newCache[string, recentSnapshot](smallCacheBytes),
 		discontinuities: newCache[discontinuityKey, protocol.Offset](smallCacheBytes),
+		formats:         newCache[discontinuityKey, bool](maxFormatCacheBytes),
 		summaries:       newCache[byteRange, *frameSummary](smallCacheBytes),
 		groups:          newCache[groupKey, []mpegts.Picture](maxGroupCacheBytes),
 		absentTracks:    newCache[trackKey, struct{}](smallCacheBytes),
@@ -99,7 +104,7 @@ func NewService(log Log) *Service {
 }
 
 func (s *Service) clearCaches() {
-	for _, cached := range []interface{ clearEntries() }{s.indexer.cache, s.pages, s.snapshots, s.discontinuities, s.summaries, s.groups, s.absentTracks, s.contents} {
+	for _, cached := range []interface{ clearEntries() }{s.indexer.cache, s.pages, s.snapshots, s.discontinuities, s.formats, s.summaries, s.groups, s.absentTracks, s.contents} {
 		cached.clearEntries()
 	}
 }
@@ -123,8 +128,9 @@ func shareCall[K any, V any](ctx context.Context, calls *singleflight.Group, key
 type build struct {
 	number   uint64
 	playlist *Playlist
-	// isStarting reports that a publisher is sending the first segment.
-	isStarting bool
+	// isStarting reports that a publisher is sending the first minJoinSegments.
+	isStarting      bool
+	committedOffset protocol.Offset
 	// unscannedEnd is the offset down to which a replay was scanned before it timed out, or else 0.
 	unscannedEnd protocol.Offset
 }
@@ -132,7 +138,7 @@ type build struct {
 // BuildPlaylist returns a playlist that reflects everything acked before the call. It is therefore
 // never behind one that another node returned earlier. formatURL must be the same for concurrent calls.
 //
-// It waits for the first segment of a live stream, which sets the target duration. If there is
+// It waits for the first segments of a live stream, which set the target duration. If there is
 // none, the error names the cause. It waits for a replay for as long as each attempt scans more of it.
 func (s *Service) BuildPlaylist(ctx context.Context, selection Selection, formatURL URLFormatter) (*Playlist, error) {
 	if selection.Kind == Live {
@@ -140,13 +146,16 @@ func (s *Service) BuildPlaylist(ctx context.Context, selection Selection, format
 		ctx, cancel = context.WithTimeout(ctx, buildTimeout)
 		defer cancel()
 	}
-	unscannedEnd := read.NoEnd
-	for earlierCount, deadline := s.buildCount.Load(), time.Now().Add(firstSegmentTimeout); ctx.Err() == nil; {
+	unscannedEnd, committedOffset, grownAt := read.NoEnd, protocol.Offset(0), time.Now()
+	for earlierCount, deadline := s.buildCount.Load(), time.Now().Add(startTimeout); ctx.Err() == nil; {
 		result, err := shareCall(ctx, &s.calls, selection, func(ctx context.Context) (build, error) { return s.buildPlaylist(ctx, selection, formatURL) })
-		switch {
+		if result.committedOffset > committedOffset {
+			committedOffset, grownAt = result.committedOffset, time.Now()
+		}
+		switch isIdle := result.playlist != nil && time.Since(grownAt) >= startIdleTimeout; {
 		case result.number <= earlierCount:
-		case result.isStarting && time.Now().Before(deadline):
-			time.Sleep(firstSegmentPollInterval)
+		case result.isStarting && !isIdle && time.Now().Before(deadline):
+			time.Sleep(startPollInterval)
 		case result.unscannedEnd != 0 && result.unscannedEnd < unscannedEnd:
 			unscannedEnd = result.unscannedEnd
 		default:
@@ -175,6 +184,7 @@ func (s *Service) buildPlaylist(ctx context.Context, selection Selection, format
 
 func (s *Service) buildFromSnapshot(ctx context.Context, snapshot read.Snapshot, selection Selection, formatURL URLFormatter) (result build, err error) {
 	source := newPlaylistSource(snapshot, selection)
+	result.committedOffset = snapshot.CommittedOffset
 	if source.end <= snapshot.Record.StartOffset {
 		return result, source.newTrimmedError()
 	}
@@ -198,6 +208,7 @@ func (s *Service) buildFromSnapshot(ctx context.Context, snapshot read.Snapshot,
 		return result, err
 	}
 	result.playlist = playlist
+	result.isStarting = !playlist.isEnded && playlist.segmentCount < minJoinSegments && snapshot.GetState() == protocol.StreamLive
 	return result, nil
 }
 
@@ -211,9 +222,7 @@ func (s *Service) addLiveSegments(ctx context.Context, playlist *Playlist, sourc
 		// Earlier segments only raise the target duration, which is not worth a failure while they are unreadable.
 		isSufficient := window.startIndex > 0 && protocol.GetCode(extendErr) == protocol.CodeUnavailable
 		if window.isComplete || isSufficient || source.hasAllSegments() || len(source.parts) >= maxLiveLogSegments {
-			playlist.longestDuration = window.longestDuration
-			s.addSegments(playlist, source.snapshot.Stream, slices.Values(segments[window.startIndex:]), formatURL)
-			return nil
+			return s.addLiveWindow(ctx, playlist, source, segments, window, formatURL)
 		}
 		if extendErr != nil {
 			return extendErr
@@ -221,6 +230,17 @@ func (s *Service) addLiveSegments(ctx context.Context, playlist *Playlist, sourc
 		// Geometric growth keeps both the round trips and the unneeded scans low.
 		source.parts, extendErr = s.indexer.extendBackward(ctx, source.snapshot, source.parts, source.start, min(4*len(source.parts), maxLiveLogSegments))
 	}
+}
+
+func (s *Service) addLiveWindow(ctx context.Context, playlist *Playlist, source *playlistSource, segments []Segment, window liveWindow, formatURL URLFormatter) error {
+	candidates := slices.Values(segments[window.startIndex:])
+	listed, err := s.selectMPEGTS(ctx, source.selection, candidates, source.findRuns(candidates))
+	if err != nil || len(segments) == 0 {
+		return err
+	}
+	playlist.longestDuration, playlist.lookbackStart = window.longestDuration, segments[window.lookbackIndex].Start
+	s.addSegments(playlist, source.selection, listed, formatURL)
+	return nil
 }
 
 // listLastSegments returns the segments of source that can affect its live window.
@@ -256,7 +276,17 @@ func (s *Service) addReplaySegments(ctx context.Context, playlist *Playlist, sou
 	if err != nil {
 		return err
 	}
+	runs := source.findRuns(source.listSegments())
+	releaseCPU()
+	listed, err := s.selectMPEGTS(ctx, source.selection, source.listSegments(), runs)
+	if err != nil {
+		return err
+	}
+	releaseCPU, err = s.replayCPU.AcquireSlot(ctx)
+	if err != nil {
+		return err
+	}
 	defer releaseCPU()
-	s.addSegments(playlist, source.snapshot.Stream, source.listSegments(), formatURL)
+	s.addSegments(playlist, source.selection, listed, formatURL)
 	return nil
 }

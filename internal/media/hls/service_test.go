@@ -13,7 +13,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/covey-live/baton/internal/core/lease/record"
 	"github.com/covey-live/baton/internal/core/read"
+	"github.com/covey-live/baton/internal/media"
 	"github.com/covey-live/baton/protocol"
 )
 
@@ -26,7 +28,7 @@ func requestPlaylist(t *testing.T, service *Service, selection Selection, unitBy
 	if err != nil {
 		return "", err
 	}
-	parts, byteCount := playlist.Encode(DefaultTargetDuration)
+	parts, byteCount := playlist.Encode(0)
 	text := string(slices.Concat(parts...))
 	require.Equal(t, byteCount, len(text))
 	return text, nil
@@ -133,9 +135,11 @@ func TestMarksOfAnEarlierReleaseDoNotLengthenTheLastSegment(t *testing.T) {
 }
 
 func TestTrimKeepsTheDurationOfASegmentWithOneFrame(t *testing.T) {
-	log := new(memoryLog).apply("D.|KD.K")
-	expected := listSegments(t, NewService(log), Replay)[1:]
-	require.Equal(t, expected, listSegments(t, NewService(log.apply("T")), Replay))
+	synctest.Test(t, func(t *testing.T) {
+		log := new(memoryLog).apply("D.|KD.K")
+		expected := listSegments(t, NewService(log), Replay)[1:]
+		require.Equal(t, expected, listSegments(t, NewService(log.apply("T")), Replay))
+	})
 }
 
 func TestNumbersContinueAfterAnEndAndATrim(t *testing.T) {
@@ -151,48 +155,52 @@ func TestNumbersContinueAfterAnEndAndATrim(t *testing.T) {
 }
 
 func TestNewSessionKeepsTheLastSegmentListed(t *testing.T) {
-	log := new(memoryLog).apply("D...K...E")
-	expected := listSegments(t, NewService(log), Live)
-	require.Len(t, expected, 2)
-	for _, script := range []string{"S", "D"} {
-		require.Equal(t, expected, listSegments(t, NewService(log.apply(script)), Live), "script=%s", script)
-	}
+	synctest.Test(t, func(t *testing.T) {
+		log := new(memoryLog).apply("D...K...E")
+		expected := listSegments(t, NewService(log), Live)
+		require.Len(t, expected, 2)
+		for _, script := range []string{"S", "D"} {
+			require.Equal(t, expected, listSegments(t, NewService(log.apply(script)), Live), "script=%s", script)
+		}
+	})
 }
 
 func TestPlaylistsDependOnlyOnTheLogAndNeverGoBack(t *testing.T) {
-	const steps = "........................KKKKKKss||||dDE"
-	for seed := range uint64(8) {
-		random, log := rand.New(rand.NewPCG(seed, 0)), new(memoryLog).apply("dKK")
-		warm, listed := NewService(log), map[uint64]Segment{}
-		var previousFirst Segment
-		for range 200 {
-			for range random.IntN(8) {
-				log.apply(string(steps[random.IntN(len(steps))]))
-			}
-			switch random.IntN(200) {
-			case 0:
-				log.apply("|TKK")
-			case 1, 2, 3, 4, 5, 6, 7, 8:
-				log.apply(strings.Repeat(".", random.IntN(80)))
-			}
-			liveText, replay := buildPlaylist(t, warm, Live), listSegments(t, NewService(log), Replay)
-			require.Equal(t, buildPlaylist(t, NewService(log), Live), liveText, "seed %d", seed)
-			live, target := parsePlaylist(t, liveText)
-			require.Equal(t, replay[len(replay)-len(live):], live, "seed %d", seed)
-			for _, segment := range replay {
-				if earlier, found := listed[segment.Media]; found && earlier != segment {
-					require.Equal(t, earlier, segment, "seed %d", seed)
+	synctest.Test(t, func(t *testing.T) {
+		const steps = "........................KKKKKKss||||dDE"
+		for seed := range uint64(8) {
+			random, log := rand.New(rand.NewPCG(seed, 0)), new(memoryLog).apply("dKK")
+			warm, listed := NewService(log), map[uint64]Segment{}
+			var previousFirst Segment
+			for range 200 {
+				for range random.IntN(8) {
+					log.apply(string(steps[random.IntN(len(steps))]))
 				}
-				listed[segment.Media] = segment
+				switch random.IntN(200) {
+				case 0:
+					log.apply("|TKK")
+				case 1, 2, 3, 4, 5, 6, 7, 8:
+					log.apply(strings.Repeat(".", random.IntN(80)))
+				}
+				liveText, replay := buildPlaylist(t, warm, Live), listSegments(t, NewService(log), Replay)
+				require.Equal(t, buildPlaylist(t, NewService(log), Live), liveText, "seed %d", seed)
+				live, target := parsePlaylist(t, liveText)
+				require.Equal(t, replay[len(replay)-len(live):], live, "seed %d", seed)
+				for _, segment := range replay {
+					if earlier, found := listed[segment.Media]; found && earlier != segment {
+						require.Equal(t, earlier, segment, "seed %d", seed)
+					}
+					listed[segment.Media] = segment
+				}
+				require.GreaterOrEqual(t, live[0].Media, previousFirst.Media, "seed %d", seed)
+				require.GreaterOrEqual(t, live[0].Discontinuity, previousFirst.Discontinuity, "seed %d", seed)
+				if len(live) < len(replay) {
+					require.GreaterOrEqual(t, sumDurations(live), windowTargetCount*min(target, MaxTargetDuration), "seed %d", seed)
+				}
+				previousFirst = live[0]
 			}
-			require.GreaterOrEqual(t, live[0].Media, previousFirst.Media, "seed %d", seed)
-			require.GreaterOrEqual(t, live[0].Discontinuity, previousFirst.Discontinuity, "seed %d", seed)
-			if len(live) < len(replay) {
-				require.GreaterOrEqual(t, sumDurations(live), windowTargetCount*min(target, MaxTargetDuration), "seed %d", seed)
-			}
-			previousFirst = live[0]
 		}
-	}
+	})
 }
 
 func TestLivePlaylistCostDoesNotGrowWithTheStream(t *testing.T) {
@@ -248,11 +256,63 @@ func (l *growingLog) ResolveSnapshot(ctx context.Context, stream string) (read.S
 	return l.memoryLog.ResolveSnapshot(ctx, stream)
 }
 
-func TestRequestWaitsForTheFirstSegment(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		log := &growingLog{new(memoryLog), []string{"D", "........", ".......", "K"}}
-		require.Regexp(t, `(?s)TARGETDURATION:8\n.*#EXTINF:8.000000,\n0-16\n$`, buildPlaylist(t, NewService(log), Live))
-	})
+func TestRequestWaitsForThreeSegments(t *testing.T) {
+	for _, test := range []struct {
+		name          string
+		scripts       []string
+		expectedCount int
+		expectedDelay time.Duration
+	}{
+		{"third segment", []string{"D", "........", ".......", "K", ".K", ".K"}, 3, 5 * startPollInterval},
+		{"end", []string{"D.K", ".E"}, 2, startPollInterval},
+		{"disconnection", []string{"D.K", ".|"}, 1, startPollInterval},
+		{"idle publisher", append([]string{"D.K"}, make([]string, 100)...), 1, startIdleTimeout},
+		{"long segment", append([]string{"D.K"}, slices.Repeat([]string{"."}, 100)...), 1, startTimeout},
+	} {
+		for _, kind := range []Kind{Live, Replay} {
+			synctest.Test(t, func(t *testing.T) {
+				startedAt := time.Now()
+				require.Len(t, listSegments(t, NewService(&growingLog{new(memoryLog), test.scripts}), kind), test.expectedCount, test.name)
+				require.Equal(t, test.expectedDelay, time.Since(startedAt), test.name)
+			})
+		}
+	}
+}
+
+// Chromium reloads once per target duration, and skips all but the last three of the new segments.
+func TestDefaultTargetDurationSpansAtMostThreeSegments(t *testing.T) {
+	for duration := media.MinMarkInterval; duration <= defaultTargetDuration; duration += 10 * time.Millisecond {
+		require.LessOrEqual(t, selectDefaultTarget(duration), 3*duration)
+	}
+	for script, expected := range map[string]time.Duration{"K.": 2 * time.Second, "K..": 4 * time.Second} {
+		for _, kind := range []Kind{Live, Replay} {
+			_, target := parsePlaylist(t, buildPlaylist(t, NewService(new(memoryLog).apply("d"+strings.Repeat(script, 10))), kind))
+			require.Equal(t, expected, target, "script=%s", script)
+		}
+	}
+}
+
+// A later keyframe interval is unknown, so only the requested minimum keeps the target constant.
+func TestRequestedTargetDurationIsConstantWhileItCoversEverySegment(t *testing.T) {
+	log := new(memoryLog).apply("D.K.K.K")
+	for _, script := range []string{"", strings.Repeat(".", 16) + "K"} {
+		playlist, err := NewService(log.apply(script)).BuildPlaylist(t.Context(), Selection{Stream: "news"}, func(Segment, time.Time) string { return "0-1" })
+		require.NoError(t, err)
+		parts, _ := playlist.Encode(MaxTargetDuration)
+		require.Contains(t, string(parts[0]), "TARGETDURATION:10\n")
+	}
+}
+
+func TestOnlyThePlaylistOfOneBroadcastStaysEnded(t *testing.T) {
+	log, selection := new(memoryLog).apply("D.K.E"), Selection{Kind: Replay}
+	selection.LimitToBroadcast(record.Broadcast{End: log.getEnd()})
+	expected := buildPlaylist(t, NewService(log), Replay)
+	require.Contains(t, expected, "#EXT-X-ENDLIST")
+	log.apply("D.K")
+	require.NotContains(t, buildPlaylist(t, NewService(log), Replay), "#EXT-X-ENDLIST")
+	actual, err := requestPlaylist(t, NewService(log), selection, packetBytes)
+	require.NoError(t, err)
+	require.Equal(t, expected, actual)
 }
 
 // trimmingLog trims its first log segment after the first snapshot.
@@ -264,11 +324,13 @@ func (l trimmingLog) ResolveSnapshot(ctx context.Context, stream string) (read.S
 }
 
 func TestPlaylistSurvivesATrimDuringItsBuild(t *testing.T) {
-	for _, kind := range []Kind{Live, Replay} {
-		log := new(memoryLog).apply("D.K.D.|.K.K.|K.")
-		expected := listSegments(t, NewService(log), kind)[3:]
-		require.Equal(t, expected, listSegments(t, NewService(trimmingLog{log}), kind))
-	}
+	synctest.Test(t, func(t *testing.T) {
+		for _, kind := range []Kind{Live, Replay} {
+			log := new(memoryLog).apply("D.K.D.|.K.K.|K.")
+			expected := listSegments(t, NewService(log), kind)[3:]
+			require.Equal(t, expected, listSegments(t, NewService(trimmingLog{log}), kind))
+		}
+	})
 }
 
 func TestTargetDurationCoversRecentSegments(t *testing.T) {
@@ -290,20 +352,22 @@ func TestTargetDurationCoversRecentSegments(t *testing.T) {
 }
 
 func TestPlaylistOfAnOffsetRange(t *testing.T) {
-	service := NewService(new(memoryLog).apply("D.K.|K.ED.K.|K.K."))
-	for _, test := range []struct {
-		start, end protocol.Offset
-		expected   string
-	}{
-		{0, 6, "SEQUENCE:0 SEQUENCE:0 0-2 2-4 4-6 ENDLIST"},
-		{1, 9, "SEQUENCE:1 SEQUENCE:0 2-4 4-6 6-8 ENDLIST"},
-		{6, 0, "SEQUENCE:3 SEQUENCE:1 6-8 8-10 10-12"},
-		{8, 14, "SEQUENCE:4 SEQUENCE:1 8-10 10-12"},
-	} {
-		text, err := requestPlaylist(t, service, Selection{Kind: Replay, Start: test.start * packetBytes, End: test.end * packetBytes}, packetBytes)
-		require.NoError(t, err)
-		require.Equal(t, test.expected, strings.Join(regexp.MustCompile(`SEQUENCE:\d+|\d+-\d+|ENDLIST`).FindAllString(text, -1), " "))
-	}
+	synctest.Test(t, func(t *testing.T) {
+		service := NewService(new(memoryLog).apply("D.K.|K.ED.K.|K.K."))
+		for _, test := range []struct {
+			start, end protocol.Offset
+			expected   string
+		}{
+			{0, 6, "SEQUENCE:0 SEQUENCE:0 0-2 2-4 4-6 ENDLIST"},
+			{1, 9, "SEQUENCE:1 SEQUENCE:0 2-4 4-6 6-8 ENDLIST"},
+			{6, 0, "SEQUENCE:3 SEQUENCE:1 6-8 8-10 10-12"},
+			{8, 14, "SEQUENCE:4 SEQUENCE:1 8-10 10-12"},
+		} {
+			text, err := requestPlaylist(t, service, Selection{Kind: Replay, Start: test.start * packetBytes, End: test.end * packetBytes}, packetBytes)
+			require.NoError(t, err)
+			require.Equal(t, test.expected, strings.Join(regexp.MustCompile(`SEQUENCE:\d+|\d+-\d+|ENDLIST`).FindAllString(text, -1), " "))
+		}
+	})
 }
 
 func TestReplayOfManyReconnectsIsScannedAndEncodedOnce(t *testing.T) {
@@ -316,7 +380,7 @@ func TestReplayOfManyReconnectsIsScannedAndEncodedOnce(t *testing.T) {
 			return fmt.Sprint(segment.Start, key)
 		})
 		require.NoError(t, err)
-		parts, _ := playlist.Encode(DefaultTargetDuration)
+		parts, _ := playlist.Encode(0)
 		return string(slices.Concat(parts...))
 	}
 	first := requestText()

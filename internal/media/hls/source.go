@@ -11,7 +11,8 @@ import (
 
 // playlistSource is the part of the log that a playlist is built from.
 type playlistSource struct {
-	snapshot read.Snapshot
+	snapshot  read.Snapshot
+	selection Selection
 	// [start, end) is the retained part of the selection.
 	start, end protocol.Offset
 	isTrimmed  bool
@@ -22,7 +23,7 @@ type playlistSource struct {
 func newPlaylistSource(snapshot read.Snapshot, selection Selection) *playlistSource {
 	selection.applyBroadcasts(snapshot.Record)
 	retainedStart := snapshot.Record.StartOffset
-	return &playlistSource{snapshot: snapshot, start: max(selection.Start, retainedStart), end: cmp.Or(selection.End, read.NoEnd), isTrimmed: retainedStart > selection.Start}
+	return &playlistSource{snapshot: snapshot, selection: selection, start: max(selection.Start, retainedStart), end: cmp.Or(selection.End, read.NoEnd), isTrimmed: retainedStart > selection.Start}
 }
 
 // isLastSegmentComplete relies on the first chunk of a session or broadcast being a discontinuity.

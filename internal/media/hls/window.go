@@ -6,8 +6,11 @@ import (
 )
 
 const (
-	// DefaultTargetDuration covers the keyframe intervals of live encoders, usually 1 to 4 s.
-	DefaultTargetDuration = 4 * time.Second
+	// defaultTargetDuration covers the keyframe intervals of live encoders, usually 1 to 4 s.
+	defaultTargetDuration = 4 * time.Second
+	// Chromium reloads once per target duration, and skips all but three of the new segments. That
+	// would lose some of those below maxShortSegmentDuration, which get shortTargetDuration.
+	shortTargetDuration, maxShortSegmentDuration = 2 * time.Second, 1400 * time.Millisecond
 	// MaxTargetDuration is the most that a request can ask for. The live window holds
 	// windowTargetCount of it, as RFC 8216 requires.
 	MaxTargetDuration = 10 * time.Second
@@ -23,6 +26,13 @@ const (
 	// target is thus constant under scene cuts, and one pause does not delay viewers for good.
 	targetLookback = 5 * time.Minute
 )
+
+func selectDefaultTarget(longestDuration time.Duration) time.Duration {
+	if longestDuration < maxShortSegmentDuration {
+		return shortTargetDuration
+	}
+	return defaultTargetDuration
+}
 
 // findSuffix returns the index of the shortest suffix that has minCount and minDuration, or
 // maxSuffixSegments. It returns 0 and false if there is none.
@@ -47,7 +57,9 @@ func findLongestDuration(segments []Segment) (longest time.Duration) {
 // liveWindow is the suffix of a stream's segments that its live playlist lists.
 type liveWindow struct {
 	startIndex int
-	// longestDuration is that of the segments in the window or within targetLookback.
+	// lookbackIndex is the first segment that is in the window or within targetLookback. longestDuration
+	// is that of the segments from there.
+	lookbackIndex   int
 	longestDuration time.Duration
 	// isComplete reports that earlier segments would leave the window unchanged.
 	isComplete bool
@@ -64,6 +76,7 @@ func findLiveWindow(segments []Segment) liveWindow {
 		window.startIndex, window.isComplete = max(window.startIndex, startIndex), window.isComplete && hasLookback && hasStart
 	}
 	lookbackIndex, _ := findSuffix(segments, 0, targetLookback)
-	window.longestDuration = findLongestDuration(segments[min(lookbackIndex, window.startIndex):])
+	window.lookbackIndex = min(lookbackIndex, window.startIndex)
+	window.longestDuration = findLongestDuration(segments[window.lookbackIndex:])
 	return window
 }
