@@ -10,5 +10,6 @@
 
 **Cost.** A read of a record for each stream that is in a takeover and may be on the page. A listing node of an earlier release omits those streams, as that release does.
 
-**Open.** A node that cannot read the record keeps the entry, as [K940](k940-live-list-during-a-segment-roll.md) requires. With a slow disk and a partial partition, its reply
-took 8 s in a second tester's runs (a model). `TestKnownIssueNodeThatCannotReadTheRecordListsAnEndedStream`.
+**The rest.** A node that could not read the record kept the entry, for [K940](k940-live-list-during-a-segment-roll.md). With a slow disk and a partial partition, its reply
+took 8 s in a second tester's runs (a model). It now waits 1 s, omits the stream and names its owner in `unreachable_nodes`, which already means that the list may lack that node's streams.
+Tests: `TestNodeThatCannotReadTheRecordOmitsAnEndedStream`, `TestListNamesTheOwnerOfARollingStreamWhoseRecordItCannotRead`.

@@ -31,3 +31,5 @@ Test: `TestRebuiltClusterKeepsTheObjectsOfALostBroadcast`. Cost: a cluster that 
 **Limit.** A prefix that is configured only after the bootstrap is not listed. The documentation requires a new prefix for every cluster.
 
 **A fourth case** is [K1051](k1051-running-node-keeps-a-lost-broadcast.md).
+
+**Since [K1104](k1104-key-generation-after-lost-records.md)** every bootstrap sets the minimum, and the checks of the second to fourth cases for earlier data are deleted.

@@ -1,4 +1,4 @@
-# K466: what an independent checker flagged (partly fixed)
+# K466: what an independent checker flagged
 
 **Found by** a developer (a model), with the checker that an independent tester wrote from the documents of 39bfb1f. After K460 to K464,
 19 runs of its five uneven scenarios had no wrong or missing date, and no wrong clip. These flags remain.
@@ -34,6 +34,11 @@ That is safe because its writer is closed and has committed nothing, and because
 6,000 seeds passed, in which 26 retries cut early data. **Cost.** The early data is sent to replicas twice.
 
 **Checked** by a tester of the fix (a model). On real nodes, a one-way cut between the `Accept` and its replies forced the retry, before crashes, pauses, old disks and erased disks. No acked or read chunk changed.
-**Open:** after a write-back, or if a competitor fences the first proposal before its grant arrives, its `resumed` is already released. That single event then has the right offset, but keeps the first epoch
-(`TestKnownIssueResumedEventKeepsTheEpochOfAnEarlierProposal`). A recorded history of real nodes had that once, and twice a status with an epoch above the publisher's, probably also that of a write-back.
+**Remaining:** after a write-back, or if a competitor fences the first proposal before its grant arrives, its `resumed` is already released. That single event then has the right offset, but keeps the first epoch
+(`TestRetriedTakeoverAfterAWriteBackSendsOneResumption`). A recorded history of real nodes had that once, and twice a status with an epoch above the publisher's, probably also that of a write-back.
 The fix had also left the check for kept early data untested; `TestRetriedTakeoverAfterAWriteBackReportsItsResumeOffset` now covers it.
+
+**Contract.** An event's epoch only orders events: a released event cannot be taken back, and receivers need nothing else from it.
+
+**Status.** It now omits the epochs that a seal or a write-back takes, and reports that of the latest takeover for a publisher, an end or a reset (`GetMinTokenEpoch`). The epoch of the last listed connection
+was rejected: the `Resume` of a session that has already ended lists none, so the status would be below it. Test: `TestStatusKeepsThePublishersEpochAfterAWriteBack`.

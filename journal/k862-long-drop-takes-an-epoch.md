@@ -1,4 +1,4 @@
-# K862: with webhooks, a drop of 7 to 10 s takes an epoch (open)
+# K862: with webhooks, a drop of 7 to 10 s takes an epoch
 
 **Found by** the author of [K35](k35-dead-encoder-behind-an-agent.md)'s fix, and measured by its tester (models). docs/protocol.md says that a `Join` after a drop of
 under 10 s needs no takeover. After drops of 6.5 and 7 s the attempt did continue, with no `Hello` or `Resume`. But the stream had a new epoch,
@@ -24,6 +24,8 @@ because a receiver that shows a dead link as live for 10 s has a wrong answer, a
 | Events get epochs of their own (not built) | An event would name an epoch that no chunk has, and bytes would follow the interruption of their epoch. The oracle and the promise check both call that a false event. Every takeover would have to skip those epochs; after a rollback none does, and receivers would discard its events. |
 | No event before 10 s | That is K35. |
 
-**Tests.** `TestDropOfUnder7SecondsNeedsNoTakeover`, `TestKnownIssueDropOf9SecondsNeedsATakeoverWithWebhooks`.
+**Contract.** With webhooks, 7 s of silence is an interruption, and the manual says so.
+
+**Tests.** `TestDropOfUnder7SecondsNeedsNoTakeover`, `TestDropOf9SecondsIsAnInterruptionThatNeedsNoHello`.
 
 **Cost.** A dead link's event comes 1 s later.

@@ -5,6 +5,6 @@ type StreamKey struct {
 	Stream string `json:"stream"`
 	// Key takes the place of a publish token. It does not expire.
 	Key string `json:"key"`
-	// Generation starts at 1, and rises with each reset.
+	// Generation is positive, and rises with each reset or deletion, not always by 1.
 	Generation uint64 `json:"generation"`
 }

@@ -25,7 +25,7 @@ func issueCompactToken(t testing.TB, keyring *Keyring, lifetime time.Duration) s
 func TestShortCredentialsOnlyPublishTheirStream(t *testing.T) {
 	keyring := NewKeyring(GenerateKeys())
 	for credential, expectedLength := range map[string]int{
-		keyring.SignStreamKey("news", 127): 27, keyring.SignStreamKey("news", math.MaxUint64): 39, issueCompactToken(t, keyring, time.Hour): 71,
+		keyring.SignStreamKey("news", 127): 27, keyring.SignStreamKey("news", 1<<42-1): 34, keyring.SignStreamKey("news", math.MaxUint64): 39, issueCompactToken(t, keyring, time.Hour): 71,
 	} {
 		require.Len(t, credential, expectedLength)
 		require.Empty(t, getErrorCode(keyring.AuthorizePublisher(credential, "news")))

@@ -7,14 +7,9 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
-	"time"
 
 	"github.com/covey-live/baton/internal/config"
-	"github.com/covey-live/baton/internal/node/archive"
 )
-
-// archiveListingTimeout limits the delay of a bootstrap by an unreachable store.
-const archiveListingTimeout = 3 * time.Second
 
 // listBootstrapFiles returns the bootstrap files that exist.
 func listBootstrapFiles(settings config.Node) []string {
@@ -30,25 +25,6 @@ func listBootstrapFiles(settings config.Node) []string {
 }
 
 func hasBootstrapFile(settings config.Node) bool { return len(listBootstrapFiles(settings)) > 0 }
-
-// mayHaveArchivedSegments is also true if the archive cannot be listed.
-func (n *node) mayHaveArchivedSegments() bool {
-	if n.settings.Archive.Endpoint == "" {
-		return false
-	}
-	ctx, cancel := context.WithTimeout(context.Background(), archiveListingTimeout)
-	defer cancel()
-	var stream string
-	store, err := n.openObjectStore(time.Now) // No peer has been reached yet.
-	if err == nil {
-		stream, _, err = archive.FindSegment(ctx, store, "")
-	}
-	if stream == "" && err == nil {
-		return false
-	}
-	n.logger.Warn("the archive may hold segments of an earlier cluster, so a new cluster skips their epochs", "stream", stream, "error", err)
-	return true
-}
 
 // consumeBootstrapFiles removes the files once the register store has recorded them.
 func (n *node) consumeBootstrapFiles() {

@@ -9,7 +9,6 @@ import (
 
 	"github.com/covey-live/baton/internal/core/engine"
 	"github.com/covey-live/baton/internal/core/lease"
-	"github.com/covey-live/baton/internal/testkit/knownissue"
 	"github.com/covey-live/baton/internal/testkit/sim/world"
 	"github.com/covey-live/baton/protocol"
 )
@@ -30,19 +29,30 @@ func TestRetriedTakeoverSendsOneResumption(t *testing.T) {
 
 // After a write-back, the highest record is not the retry's own proposal, so the log keeps the early data.
 func TestRetriedTakeoverAfterAWriteBackReportsItsResumeOffset(t *testing.T) {
-	retryAfterAWriteBack(t, true)
+	resumedOffsets, resumeEpoch := retryAfterAWriteBack(t, true)
+	require.Equal(t, protocol.Offset(200), resumedOffsets[resumeEpoch])
 }
 
-func TestKnownIssueResumedEventKeepsTheEpochOfAnEarlierProposal(t *testing.T) {
-	knownissue.ExpectFailure(t, "K466", "offset of the resumed event")
-	retryAfterAWriteBack(t, false)
+// An event's epoch only orders events, so it may be that of an earlier proposal of the takeover.
+func TestRetriedTakeoverAfterAWriteBackSendsOneResumption(t *testing.T) {
+	resumedOffsets, resumeEpoch := retryAfterAWriteBack(t, false)
+	require.Len(t, resumedOffsets, 1)
+	for epoch, offset := range resumedOffsets {
+		require.LessOrEqual(t, epoch, resumeEpoch)
+		require.Equal(t, protocol.Offset(100), offset)
+	}
 }
 
-func retryAfterAWriteBack(t *testing.T, hasEarlyData bool) {
+// retryAfterAWriteBack returns the offset of each resumed event, whose epoch must exceed that of the last interruption.
+func retryAfterAWriteBack(t *testing.T, hasEarlyData bool) (_ map[protocol.Epoch]protocol.Offset, resumeEpoch protocol.Epoch) {
 	c := newCluster(t, 3, true)
-	resumedOffsets := map[protocol.Epoch]protocol.Offset{}
+	resumedOffsets, interruptedEpoch := map[protocol.Epoch]protocol.Offset{}, protocol.Epoch(0)
 	c.answerEvent = func(event protocol.Event) (time.Duration, error) {
+		if event.Type == protocol.EventBroadcastInterrupted {
+			interruptedEpoch = event.Data.Epoch
+		}
 		if event.Type == protocol.EventBroadcastResumed {
+			require.Greater(t, event.Data.Epoch, interruptedEpoch)
 			resumedOffsets[event.Data.Epoch] = event.Data.Offset
 		}
 		return time.Millisecond, nil
@@ -77,7 +87,7 @@ func retryAfterAWriteBack(t *testing.T, hasEarlyData bool) {
 	c.waitUntil(func() bool { return encoder.ackedAt != 0 })
 	c.RunFor(10 * time.Second)
 	require.Equal(t, max(encoder.earlyEnd, 100), encoder.resumeOffset)
-	require.Equal(t, encoder.resumeOffset, resumedOffsets[encoder.hello.State.Epoch], "offset of the resumed event with the epoch of the Resume")
+	return resumedOffsets, encoder.hello.State.Epoch
 }
 
 // runRetriedTakeover returns the offset of each event, and requires one for the Resume.

@@ -110,16 +110,22 @@ func (c *cluster) listWithFault(injectFault func()) protocol.StreamList {
 }
 
 func TestListHasARollingStreamWhoseOwnerHasReplied(t *testing.T) {
-	for name, injectFault := range map[string]func(*cluster){
-		"unreachable owner": func(c *cluster) { c.engines["b/1"].Egress.MarkPeersUnreachable() },
-		"no quorum":         func(c *cluster) { c.Network.Isolate("b/1") },
-	} {
-		t.Run(name, func(t *testing.T) {
-			c := startCluster(t, 1)
-			expected := protocol.StreamList{Streams: []protocol.LiveStream{c.startSegmentRoll()}}
-			require.Equal(t, expected, c.listWithFault(func() { injectFault(c) }))
-		})
-	}
+	c := startCluster(t, 1)
+	expected := protocol.StreamList{Streams: []protocol.LiveStream{c.startSegmentRoll()}}
+	require.Equal(t, expected, c.listWithFault(c.engines["b/1"].Egress.MarkPeersUnreachable))
+}
+
+func TestListNamesTheOwnerOfARollingStreamWhoseRecordItCannotRead(t *testing.T) {
+	c := startCluster(t, 1)
+	c.startSegmentRoll()
+	start := c.Now()
+	list := c.listWithFault(func() {
+		c.Network.Isolate("b/1")
+		c.GetNode("b/1").Env.ReplyMargin = 2 * time.Second // The read then outlasts its usual timeout.
+	})
+	require.Empty(t, list.Streams)
+	require.Equal(t, []string{"a/1"}, list.UnreachableNodes)
+	require.LessOrEqual(t, c.Now()-start, time.Second+2*maxLatency)
 }
 
 func TestListNamesTheUnreachableOwnerOfAStreamThatOnlyAReplicaReported(t *testing.T) {

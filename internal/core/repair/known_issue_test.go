@@ -29,8 +29,7 @@ func TestLiveListOmitsAStreamThatEndedDuringAStalledTakeover(t *testing.T) {
 	require.Empty(t, endDuringStalledHandoff(t).listLiveStreams())
 }
 
-func TestKnownIssueNodeThatCannotReadTheRecordListsAnEndedStream(t *testing.T) {
-	knownissue.ExpectFailure(t, "K1106", "Should be empty")
+func TestNodeThatCannotReadTheRecordOmitsAnEndedStream(t *testing.T) {
 	c := endDuringStalledHandoff(t)
 	c.filterPackets(world.Drop, func(packet world.Packet) bool { return hasType(packet, "*lease.roundReply") })
 	require.Empty(t, c.listLiveStreams())

@@ -56,7 +56,7 @@ func newStreamStatus(snapshot read.Snapshot, page []record.Descriptor) protocol.
 	status := protocol.StreamStatus{
 		Name:                 snapshot.Stream,
 		State:                snapshot.GetState(),
-		Epoch:                snapshot.Record.Revision.Epoch,
+		Epoch:                snapshot.Record.GetMinTokenEpoch(), // A seal or a write-back takes an epoch that no publisher has.
 		Owner:                string(snapshot.Record.Owner),
 		StartOffset:          snapshot.Record.StartOffset,
 		CommittedOffset:      snapshot.CommittedOffset,

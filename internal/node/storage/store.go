@@ -133,7 +133,6 @@ func closeStores(disk *disk, closers ...io.Closer) (err error) {
 // Chunks returns the chunk store.
 func (s *Store) Chunks() env.ChunkStore { return s.chunks }
 
-
 // Registers returns the register store.
 func (s *Store) Registers() env.RegisterStore { return s.registers }
 

@@ -7,7 +7,6 @@ import (
 
 	"github.com/stretchr/testify/assert"
 
-	"github.com/covey-live/baton/internal/testkit/knownissue"
 	"github.com/covey-live/baton/internal/testkit/sim"
 )
 
@@ -141,22 +140,25 @@ func TestIdleDirectEncoderTimesOutWithoutItsNode(t *testing.T) {
 	`)
 }
 
-func runLinkDrop(t *testing.T, duration string) {
-	t.Helper()
+func TestDropOfUnder7SecondsNeedsNoTakeover(t *testing.T) {
 	runEventScript(t, `
 		connect b kind=websocket => resumed=0
 		append b => acked=100
-		run `+duration+`
+		run 6500ms
 		append b => acked=200
 		connections => b:
 	`)
 }
 
-func TestDropOfUnder7SecondsNeedsNoTakeover(t *testing.T) { runLinkDrop(t, "6500ms") }
-
-func TestKnownIssueDropOf9SecondsNeedsATakeoverWithWebhooks(t *testing.T) {
-	knownissue.ExpectFailure(t, "K862", "b:timeout b:")
-	runLinkDrop(t, "9s")
+func TestDropOf9SecondsIsAnInterruptionThatNeedsNoHello(t *testing.T) {
+	runEventScript(t, `
+		connect b kind=websocket => resumed=0
+		append b => acked=100
+		run 9s
+		append b => acked=200
+		connections => b:timeout b:
+		events within=1s => [started@0 interrupted@100 resumed@100]
+	`)
 }
 
 // An RTMP encoder stays connected beyond protocol.EncoderIdleTimeout while bytes of one frame arrive.

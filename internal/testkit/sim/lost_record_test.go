@@ -74,12 +74,6 @@ func TestSurvivorThatPrecedesThePublisherSkipsTheLostEpochs(t *testing.T) {
 	}
 }
 
-
-
-
-
-
-
 // eraseCluster replaces every disk, and bootstraps the nodes again.
 func (s *scriptState) eraseCluster() {
 	for _, node := range s.Nodes {
