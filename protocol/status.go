@@ -75,6 +75,8 @@ type ClusterStatus struct {
 	// Node is the answering node.
 	Node       string `json:"node"`
 	MapVersion uint64 `json:"map_version"`
+	// MinRelease is the oldest release that the cluster accepts a node of. Release 3 omits it.
+	MinRelease int `json:"min_release,omitempty"`
 	// IsReady reports that the answering node is caught up and can reach a quorum.
 	IsReady bool `json:"ready"`
 	// NotReadyReason is the error of GET /readyz.
@@ -115,4 +117,8 @@ type NodeStatus struct {
 	// AcceptsSegments is false while the node cannot store new segments.
 	AcceptsSegments  bool `json:"accepts_segments"`
 	OpenSegmentCount int  `json:"open_segment_count"`
+	// Release is that of the node's last heartbeat, or 0 if that is unknown.
+	Release int `json:"release,omitempty"`
+	// IsRefused says that the node ran a release below ClusterStatus.MinRelease when it was last heard.
+	IsRefused bool `json:"refused,omitempty"`
 }

@@ -123,12 +123,13 @@ func printClusterTable(table io.Writer, status protocol.ClusterStatus) {
 	if names := listNodesWithUnknownSettings(status); len(names) > 0 {
 		fmt.Fprintf(table, "settings unknown\t%s\n", abbreviateNames(names))
 	}
-	fmt.Fprint(table, "\nNODE\tSITE\tREGION\tSTATE\tROUND TRIP\tACCEPTS SEGMENTS\tOPEN SEGMENTS\tURL\n")
+	printReleases(table, status)
+	fmt.Fprint(table, "\nNODE\tSITE\tREGION\tSTATE\tROUND TRIP\tACCEPTS SEGMENTS\tOPEN SEGMENTS\tURL\tRELEASE\n")
 	for _, node := range status.Nodes {
 		health := "unreachable\t-\t-"
 		if node.IsReachable {
 			health = fmt.Sprintf("%.0f ms\t%t\t%d", node.RoundTripMilliseconds, node.AcceptsSegments, node.OpenSegmentCount)
 		}
-		fmt.Fprintf(table, "%s\t%s\t%s\t%s\t%s\t%s\n", node.Name, node.Site, node.Region, node.State, health, node.URL)
+		fmt.Fprintf(table, "%s\t%s\t%s\t%s\t%s\t%s\t%s\n", node.Name, node.Site, node.Region, node.State, health, node.URL, formatRelease(node.Release))
 	}
 }

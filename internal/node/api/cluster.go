@@ -33,7 +33,7 @@ func (s *Server) handleClusterStatus(w http.ResponseWriter, r *http.Request) {
 // describeCluster runs in an event.
 func (s *Server) describeCluster() protocol.ClusterStatus {
 	clusterMap, readinessErr := s.Engine.Env.Topology.Map(), s.findReadinessError()
-	status := protocol.ClusterStatus{Node: string(s.Engine.Env.Self), MapVersion: clusterMap.Version, IsReady: readinessErr == nil}
+	status := protocol.ClusterStatus{Node: string(s.Engine.Env.Self), MapVersion: clusterMap.Version, MinRelease: int(clusterMap.GetMinRelease()), IsReady: readinessErr == nil}
 	status.NotReadyReason, _ = errors.AsType[*protocol.Error](readinessErr)
 	status.UnderReplicatedSegments, status.UnarchivedSegments = protocol.UnknownCount, protocol.UnknownCount
 	awaitedNodes := slices.Concat(s.Engine.Lease.GetStatus().AwaitedNodes, s.Engine.Ingest.ListAwaitedNodes())
@@ -56,6 +56,8 @@ func (s *Server) describeCluster() protocol.ClusterStatus {
 			RoundTripMilliseconds: float64(peer.RoundTrip.Microseconds()) / 1000,
 			AcceptsSegments:       peer.AcceptsSegments,
 			OpenSegmentCount:      peer.OpenSegmentCount,
+			Release:               int(peer.Release),
+			IsRefused:             s.Engine.Peers.IsRefused(node.ID) && !clusterMap.IsLost(node.ID),
 		})
 	}
 	return status
