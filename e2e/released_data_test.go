@@ -4,10 +4,13 @@ package e2e
 
 import (
 	"bytes"
+	"encoding/json"
 	"fmt"
 	"net/http"
 	"os/exec"
 	"path/filepath"
+	"strconv"
+	"strings"
 	"testing"
 	"time"
 
@@ -16,13 +19,15 @@ import (
 
 	"github.com/covey-live/baton/internal/auth"
 	"github.com/covey-live/baton/internal/config"
+	"github.com/covey-live/baton/internal/core/cluster/topology"
 	"github.com/covey-live/baton/internal/node/archive"
 	"github.com/covey-live/baton/internal/node/archive/localstore"
 	"github.com/covey-live/baton/internal/testkit/localcluster"
 	"github.com/covey-live/baton/internal/testkit/testenv"
+	"github.com/covey-live/baton/protocol"
 )
 
-// generateFixtureBytes returns the content of a stream in testdata/42c205a.
+// generateFixtureBytes returns the content of a stream in a fixture of testdata.
 func generateFixtureBytes(stream string, byteCount int) (data []byte) {
 	for len(data) < byteCount {
 		data = fmt.Appendf(data, "%-500s%499d\n", stream, len(data))
@@ -69,6 +74,69 @@ func TestDataOfTheFirstReleaseOpensWhole(t *testing.T) {
 		for stream, byteCount := range map[string]int{"archived": 30_000, "sealed": 700_000} {
 			requireEqualBytes(t, generateFixtureBytes(stream, byteCount), c.readStream(c.Nodes, stream))
 		}
+	})
+}
+
+func TestDataOfLaterReleasesOpensWhole(t *testing.T) {
+	t.Parallel()
+	testenv.RequireProgram(t, "tar")
+	for _, commit := range []string{"39bfb1f", "3028b0d"} {
+		t.Run(commit, func(t *testing.T) {
+			t.Parallel()
+			directory := t.TempDir()
+			startProcess(t, exec.Command("tar", "-xzf", filepath.Join("testdata", commit, "fixture.tar.gz"), "-C", directory)).requireSuccess()
+			for range 2 { // The second start opens what the first has written, after the raise of min_release.
+				c := startCluster(t, func(spec *localcluster.Spec) {
+					spec.Directory, spec.Sites = directory, spec.Sites[:3]
+				})
+				for stream, spool := range map[string]string{"spooled": "spool", "upload": "upload-spool"} {
+					c.startClient(c.Nodes, "publish", stream, "--spool-directory", filepath.Join(directory, spool)).requireSuccess()
+				}
+				for _, node := range c.Nodes {
+					c.requireFixtureContent(node)
+					c.waitForMinRelease(node, topology.CurrentRelease)
+				}
+				c.Close()
+			}
+		})
+	}
+}
+
+// requireFixtureContent checks what testdata/generate-fixture has stored, and the replies that it has recorded.
+func (c testCluster) requireFixtureContent(node *localcluster.Node) {
+	t, server := c.t, []*localcluster.Node{node}
+	readReply := func(name string) string {
+		return strings.TrimSpace(string(readFile(t, filepath.Join(c.Directory, "replies", name))))
+	}
+	for stream, byteCount := range map[string]int{"sealed": 700_000, "open": 90_000, "spooled": 500_000, "upload": 200_000} {
+		requireEqualBytes(t, generateFixtureBytes(stream, byteCount), c.readStream(server, stream))
+	}
+	code, _ := c.sendRequest(node, http.MethodGet, "/v1/streams/deleted/data")
+	require.Equal(t, http.StatusNotFound, code)
+	_, broadcasts := c.sendRequest(node, http.MethodGet, "/v1/broadcasts?stream=sealed")
+	require.JSONEq(t, readReply("broadcasts.json"), string(broadcasts))
+	clip := c.startClient(server, "read", "sealed", "--start-time", readReply("time")).requireSuccess()
+	require.Equal(t, readReply("clip-byte-count"), strconv.Itoa(len(clip)))
+	for _, tokenID := range []string{"revoked-1", "revoked-2"} {
+		c.startClient(server, "status", "sealed", "--token", c.issueTokenWithID(tokenID)).requireFailure("token_revoked")
+	}
+	c.startClient(server, "status", "sealed", "--token", c.issueTokenWithID("valid")).requireSuccess()
+	for name, isValid := range map[string]bool{"key": true, "revoked-key": false} {
+		publisher := c.startClient(server, "publish", "keyed", "--token", readReply(name))
+		publisher.writeInput([]byte("x"))
+		if isValid {
+			publisher.requireSuccess()
+		} else {
+			publisher.requireFailure("token_revoked")
+		}
+	}
+}
+
+func (c testCluster) waitForMinRelease(node *localcluster.Node, release topology.Release) {
+	waitUntil(c.t, fmt.Sprintf("node %s has min_release=%d", node.ID, release), func() bool {
+		var status protocol.ClusterStatus
+		_, body := c.sendRequest(node, http.MethodGet, "/v1/cluster")
+		return json.Unmarshal(body, &status) == nil && status.MinRelease == int(release)
 	})
 }
 
