@@ -22,9 +22,10 @@ import (
 // timedStream has chunks of 1,000 bytes and 1 s, with a keyframe every fourth.
 type timedStream struct {
 	testCluster
-	name      string
-	publisher *client.Publisher
-	data      []byte
+	name       string
+	publisher  *client.Publisher
+	data       []byte
+	firstAckAt time.Time
 }
 
 func (c testCluster) newClientConfig() client.Config {
@@ -46,6 +47,18 @@ func (s *timedStream) writeChunks(count int) {
 		}
 		require.NoError(s.t, s.publisher.WriteChunk(s.t.Context(), payload, time.Duration(index+1)*time.Second, flags))
 		s.data = append(s.data, payload...)
+	}
+}
+
+// writeLiveChunks writes each chunk after its timestamp, so that the times of all follow their timestamps.
+func (s *timedStream) writeLiveChunks(count int) {
+	for range count {
+		time.Sleep(time.Until(s.firstAckAt.Add(time.Duration(len(s.data)/1000) * time.Second)))
+		s.writeChunks(1)
+		if s.firstAckAt.IsZero() {
+			require.NoError(s.t, s.publisher.Flush(s.t.Context()))
+			s.firstAckAt = time.Now()
+		}
 	}
 }
 
@@ -96,7 +109,7 @@ func TestReadsByTime(t *testing.T) {
 	cluster, _ := startArchivingCluster(t, true)
 	cluster.runSubtest("clip", func(t *testing.T, cluster testCluster) {
 		stream, before := cluster.startTimedStream("clip"), time.Now()
-		stream.writeChunks(19)
+		stream.writeLiveChunks(14)
 		startTime := stream.getStartTime()
 		require.WithinRange(t, startTime, before.Add(-time.Second), time.Now())
 		stream.requireClip(startTime)
@@ -126,13 +139,13 @@ func TestReadsByTime(t *testing.T) {
 	})
 	cluster.runSubtest("future end", func(t *testing.T, cluster testCluster) {
 		stream := cluster.startTimedStream("future")
-		stream.writeChunks(6)
-		reader := cluster.startClient(cluster.Nodes[2:], "read", "future", "--follow", "--end-time", formatTimeAfter(stream.getStartTime(), 100.5))
+		stream.writeLiveChunks(6)
+		reader := cluster.startClient(cluster.Nodes[2:], "read", "future", "--follow", "--end-time", formatTimeAfter(stream.getStartTime(), 9.5))
 		reader.waitForOutput(6000)
-		stream.writeChunks(1)
+		stream.writeLiveChunks(1)
 		reader.waitForOutput(7000)
-		stream.writeChunks(200)
-		requireEqualBytes(t, stream.data[:101_000], reader.requireSuccess())
+		stream.writeLiveChunks(5)
+		requireEqualBytes(t, stream.data[:10_000], reader.requireSuccess())
 	})
 }
 

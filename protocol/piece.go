@@ -78,7 +78,7 @@ func (*EndAt) getType() frameType   { return typeEndAt }
 func CountBlocks(byteCount int) int { return (byteCount + BlockBytes - 1) / BlockBytes }
 
 func appendPiece(buffer []byte, piece *Piece) []byte {
-	buffer = AppendChunkHeader(buffer, piece.ChunkHeader)
+	buffer = appendFrameHeader(buffer, piece.ChunkHeader)
 	buffer = binary.BigEndian.AppendUint32(buffer, piece.Start)
 	buffer = binary.BigEndian.AppendUint32(buffer, uint32(len(piece.Data)))
 	return append(buffer, piece.Data...)

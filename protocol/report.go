@@ -9,8 +9,8 @@ const (
 	ReportInterval = time.Second
 	// These limit a Report. MaxWriteTimes also limits a Hello.
 	MaxWriteTimes, MaxReportedPaths, MaxInterfaceNameBytes = 8, 16, 64
-	// maxAgeMilliseconds is ten years.
-	maxAgeMilliseconds = 10 * 365 * 24 * 3600 * 1000
+	// MaxAgeMilliseconds, the limit of a WriteTime, is ten years.
+	MaxAgeMilliseconds = 10 * 365 * 24 * 3600 * 1000
 )
 
 // Report tells the owner about the encoder's uplink. It is optional, and needs SubprotocolV2.
@@ -19,11 +19,11 @@ type Report struct {
 	// AckedOffset is the base of WriteTimes.
 	AckedOffset Offset      `json:"acked_offset"`
 	WriteTimes  []WriteTime `json:"write_times,omitempty"`
-	// ClockMilliseconds, unless it is 0, is a monotonic clock. It shows for how long the Report was in transit.
+	// ClockMilliseconds is as in Hello. It also shows for how long the Report was in transit.
 	ClockMilliseconds uint64 `json:"clock_ms,omitempty"`
 	// IsIdle says that the input has stopped at AckedOffset, which interrupts the broadcast.
 	IsIdle bool `json:"idle,omitempty"`
-	// IsInputDelayed says that the source of the input has a backlog, which BacklogMilliseconds omits.
+	// IsInputDelayed is ignored since release 4.
 	IsInputDelayed bool `json:"input_delayed,omitempty"`
 }
 
@@ -52,7 +52,7 @@ type WriteTime struct {
 	// Distance is the chunk's offset minus the acked offset, or minus the start of a new session.
 	Distance        Offset `json:"distance"`
 	AgeMilliseconds uint64 `json:"age_ms"`
-	// FollowsPause says that more time has passed before the chunk than its timestamp shows.
+	// FollowsPause is ignored since release 4.
 	FollowsPause bool `json:"pause,omitempty"`
 }
 
@@ -62,7 +62,7 @@ func ValidateWriteTimes(times []WriteTime) error {
 		return Errorf(CodeBadRequest, "write_times has %d entries, expected at most %d", len(times), MaxWriteTimes)
 	}
 	for _, written := range times {
-		if written.AgeMilliseconds > maxAgeMilliseconds {
+		if written.AgeMilliseconds > MaxAgeMilliseconds {
 			return Errorf(CodeBadRequest, "age_ms=%d exceeds ten years", written.AgeMilliseconds)
 		}
 	}

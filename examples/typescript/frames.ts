@@ -16,6 +16,7 @@ export interface Hello {
   resume_token?: string;
   attempt?: number;
   acked_offset?: number;
+  clock_ms?: number;
 }
 
 /** The fields of a node's frames, with the value that each has when it is missing. */
@@ -35,11 +36,18 @@ export function encodeHello(hello: Hello): Buffer {
   return Buffer.concat([Buffer.of(FrameType.Hello), Buffer.from(JSON.stringify(hello))]);
 }
 
-/** Leaves epoch, timestamp and flags at 0. */
-export function encodeChunk(offset: number, attempt: number, payload: Buffer): Buffer {
+export interface Chunk {
+  payload: Buffer;
+  /** When the publisher received the payload, by the clock of Hello.clock_ms. */
+  writeClockMs: number;
+}
+
+/** Leaves timestamp and flags at 0. */
+export function encodeChunk(offset: number, attempt: number, { payload, writeClockMs }: Chunk): Buffer {
   const header = Buffer.alloc(41);
   header.writeUInt8(FrameType.Chunk, 0);
   header.writeBigUInt64BE(BigInt(offset), 1);
+  header.writeBigUInt64BE(BigInt(writeClockMs), 9);
   header.writeUInt32BE(payload.length, 25);
   header.writeUInt32BE(computeCrc32c(payload), 29);
   header.writeUInt32BE(attempt, 33);

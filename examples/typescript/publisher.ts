@@ -2,7 +2,7 @@ import { on, once } from "node:events";
 import type { Readable } from "node:stream";
 import { setTimeout as sleep } from "node:timers/promises";
 import WebSocket from "ws";
-import { decodeFrame, encodeChunk, encodeHello, FrameType, type NodeFrame } from "./frames.js";
+import { type Chunk, decodeFrame, encodeChunk, encodeHello, FrameType, type NodeFrame } from "./frames.js";
 
 const heartbeatIntervalMs = 2000;
 const silenceTimeoutMs = 2000;
@@ -11,14 +11,19 @@ const maxBackoffMs = 2000;
 /** About 45 s at 6 Mbps. At this limit the input is paused. */
 const maxUnackedBytes = 32 << 20;
 
+/** A positive, monotonic clock. With it, a chunk that waits for a connection keeps the time at which it was read. */
+function readClockMs(): number {
+  return Math.floor(performance.now()) + 1;
+}
+
 /** Publishes input as one session. Rule numbers refer to "Resuming" in docs/protocol.md. */
 export class Publisher {
   private resumeToken = "";
   private attempt = 0;
   /** Undefined until the first Resume, which gives the offset of the first chunk. */
   private ackedOffset?: number;
-  /** The contiguous payloads from ackedOffset on. */
-  private readonly unackedChunks: Buffer[] = [];
+  /** The contiguous chunks from ackedOffset on. */
+  private readonly unackedChunks: Chunk[] = [];
   private unackedBytes = 0;
   /** The current connection, once it has had Resume. Every unacked chunk has been sent on it. */
   private resumedSocket?: WebSocket;
@@ -85,7 +90,7 @@ export class Publisher {
   /** Rules 1 and 2. Without a resume token, Hello only requests one. */
   private sendHello(socket: WebSocket): void {
     const hello = this.resumeToken ? { resume_token: this.resumeToken, attempt: ++this.attempt, acked_offset: this.ackedOffset } : {};
-    socket.send(encodeHello(hello));
+    socket.send(encodeHello({ ...hello, clock_ms: readClockMs() }));
   }
 
   /** Rule 3. */
@@ -101,9 +106,9 @@ export class Publisher {
     this.resumeToken = frame.resume_token;
     this.discardAckedChunks(frame.committed_offset);
     let offset = frame.committed_offset;
-    for (const payload of this.unackedChunks) {
-      socket.send(encodeChunk(offset, this.attempt, payload));
-      offset += payload.length;
+    for (const chunk of this.unackedChunks) {
+      socket.send(encodeChunk(offset, this.attempt, chunk));
+      offset += chunk.payload.length;
     }
     if (this.input.readableEnded) socket.send(Buffer.of(FrameType.End));
     this.resumedSocket = socket;
@@ -121,8 +126,9 @@ export class Publisher {
   }
 
   private appendChunk(payload: Buffer): void {
-    this.resumedSocket?.send(encodeChunk(this.ackedOffset! + this.unackedBytes, this.attempt, payload));
-    this.unackedChunks.push(payload);
+    const chunk = { payload, writeClockMs: readClockMs() };
+    this.resumedSocket?.send(encodeChunk(this.ackedOffset! + this.unackedBytes, this.attempt, chunk));
+    this.unackedChunks.push(chunk);
     this.unackedBytes += payload.length;
     if (this.unackedBytes >= maxUnackedBytes) this.input.pause();
   }
@@ -130,7 +136,7 @@ export class Publisher {
   private discardAckedChunks(committedOffset: number): void {
     this.ackedOffset ??= committedOffset;
     while (this.ackedOffset < committedOffset) {
-      const { length } = this.unackedChunks.shift()!;
+      const { length } = this.unackedChunks.shift()!.payload;
       this.ackedOffset += length;
       this.unackedBytes -= length;
     }

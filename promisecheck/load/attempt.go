@@ -106,7 +106,9 @@ func (a *attempt) forwardArrivals(ctx context.Context, connection *wire.Connecti
 }
 
 func (a *attempt) exchangeFrames(ctx context.Context) {
-	a.connections[0].Send(wire.EncodeJSON(wire.Hello, wire.Fields{"resume_token": a.hello.resumeToken, "attempt": a.hello.number, "acked_offset": a.hello.ackedOffset}))
+	a.connections[0].Send(wire.EncodeJSON(wire.Hello, wire.Fields{
+		"resume_token": a.hello.resumeToken, "attempt": a.hello.number, "acked_offset": a.hello.ackedOffset, "clock_ms": convertToClock(a.History.Now()),
+	}))
 	if a.record.Subprotocol == wire.Version2 {
 		for index := range a.random.IntN(4) {
 			a.session.attempts.Go(func() { a.joinAttempt(ctx, 1+index) })
@@ -229,11 +231,14 @@ func (a *attempt) sendPendingChunks() {
 	}
 }
 
+// convertToClock returns the positive write clock of a time of the history.
+func convertToClock(at history.Time) int64 { return at.Milliseconds() + 1 }
+
 // sendChunk sends a whole chunk, or pieces in random order and with duplicates.
 func (a *attempt) sendChunk(chunk, firstChunk history.SourceChunk) {
 	payload := history.GenerateContent(a.session.record.ContentSeed, chunk.Offset-firstChunk.Offset, chunk.Length)
 	header := wire.ChunkHeader{
-		Offset: chunk.Offset, Timestamp: int64(time.Second + chunk.CreatedAt - firstChunk.CreatedAt),
+		Offset: chunk.Offset, Epoch: convertToClock(chunk.CreatedAt), Timestamp: int64(time.Second + chunk.CreatedAt - firstChunk.CreatedAt),
 		Length: uint32(chunk.Length), Checksum: history.ComputeChecksum(payload), Attempt: a.hello.number,
 	}
 	if chunk.IsKeyframe {

@@ -140,8 +140,8 @@ func (t *takeover) findLastAppendTime() int64 {
 	if silence, isKnown := t.recovery.GetWriterSilence(); isKnown {
 		return now - silence.Milliseconds()
 	}
-	appendedAt := t.base.ProposedAt
-	if anchors := t.base.Anchors; len(anchors) > 0 && t.recovered.End > t.base.Open.Start {
+	appendedAt := max(t.base.ProposedAt, t.recovered.Times.Last.Time)
+	if anchors := t.base.Anchors; len(anchors) > 0 && t.recovered.Times.Last.Time == 0 && t.recovered.End > t.base.Open.Start {
 		appendedAt = max(appendedAt, anchors[len(anchors)-1].ConvertTimestamp(t.recovery.GetLastTimestamp()))
 	}
 	return min(now, appendedAt)

@@ -9,17 +9,20 @@ const (
 	maxClockMilliseconds = 1 << 42
 )
 
-// encoderClock relates protocol.Report.ClockMilliseconds to this node's monotonic clock.
+// encoderClock relates the clock of a Hello, its Reports and its chunks to this node's monotonic clock.
 type encoderClock struct {
 	// offset is the least difference of the two clocks, as of sampledAt.
 	offset, sampledAt time.Duration
 	hasSample         bool
 }
 
-// measureDelay returns how much longer than the fastest one a report was in transit.
-// A clock that dates the report before earliestSendTime has lost time, so the measurement restarts.
-func (c *encoderClock) measureDelay(clockMilliseconds uint64, earliestSendTime, now time.Duration) time.Duration {
-	if clockMilliseconds == 0 || clockMilliseconds > maxClockMilliseconds {
+func isValidClock(clockMilliseconds uint64) bool {
+	return clockMilliseconds > 0 && clockMilliseconds <= maxClockMilliseconds
+}
+
+// measureDelay returns how much longer than the fastest one a reading took to arrive.
+func (c *encoderClock) measureDelay(clockMilliseconds uint64, now time.Duration) time.Duration {
+	if !isValidClock(clockMilliseconds) {
 		return 0
 	}
 	offset := now - time.Duration(clockMilliseconds)*time.Millisecond
@@ -27,9 +30,17 @@ func (c *encoderClock) measureDelay(clockMilliseconds uint64, earliestSendTime, 
 	if c.hasSample {
 		least = min(offset, c.offset+(now-c.sampledAt)/maxClockErrorDivisor)
 	}
-	if offset-least > now-earliestSendTime {
-		least = offset
-	}
 	*c = encoderClock{least, now, true}
 	return offset - least
+}
+
+// measureReportDelay is like measureDelay. A clock that dates the report before earliestSendTime has lost
+// time, so the measurement restarts.
+func (c *encoderClock) measureReportDelay(clockMilliseconds uint64, earliestSendTime, now time.Duration) time.Duration {
+	delay := c.measureDelay(clockMilliseconds, now)
+	if delay > now-earliestSendTime {
+		c.offset += delay
+		return 0
+	}
+	return delay
 }

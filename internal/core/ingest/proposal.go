@@ -46,11 +46,12 @@ func (t *takeover) chooseSuccessorReplicas(hasTail bool) []record.Replica {
 	return t.chooseReplicas(hasTail)
 }
 
-// proposeRecord timestamps and proposes next, whose log reaches end. done receives the record as proposed.
-func (s *Service) proposeRecord(stream string, next record.Record, end protocol.Offset, done func(proposed record.Record, vote lease.Vote)) {
+// proposeRecord timestamps and proposes next, whose log reaches end. firstChunkTime is that of the first chunk
+// of the latest publisher's epoch. done receives the record as proposed.
+func (s *Service) proposeRecord(stream string, next record.Record, end protocol.Offset, firstChunkTime int64, done func(proposed record.Record, vote lease.Vote)) {
 	next.ProposedAt = s.getUnixMilliseconds()
 	previousEvent := next.GetHistory().GetLastEventPosition()
-	s.Histories.UpdateHistory(&next, max(end, next.SealedEnd))
+	s.Histories.UpdateHistory(&next, max(end, next.SealedEnd), firstChunkTime)
 	s.lease.Accept(stream, next, func(vote lease.Vote) {
 		if vote.Outcome == lease.Granted { // B1: only a chosen record has events.
 			hasNewEvents := next.History.GetLastEventPosition() != previousEvent || next.HasTentativeEvent()

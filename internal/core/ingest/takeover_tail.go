@@ -35,6 +35,8 @@ type tailCopy struct {
 	// flags counts the chunks below written.
 	written, durable protocol.Offset
 	flags            record.FlagCounts
+	// first and last are those of the chunks below written.
+	first, last record.ChunkTime
 	// hasFullDisks is set if no write quorum reported free space.
 	hasFullDisks bool
 }
@@ -130,6 +132,10 @@ func (t *takeover) openTailCopy() bool {
 
 func (t *takeover) writePage(page []protocol.Chunk) {
 	t.writer.ReleaseDurableChunks()
+	if t.tailCopy.written == t.tailCopy.segment.Start {
+		t.tailCopy.first = record.GetChunkTime(page[0].ChunkHeader)
+	}
+	t.tailCopy.last = record.GetChunkTime(page[len(page)-1].ChunkHeader)
 	for _, chunk := range page { // S4: the tail keeps its epochs
 		t.writer.Write(chunk)
 		t.tailCopy.flags.Include(chunk.Flags)

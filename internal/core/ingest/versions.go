@@ -49,9 +49,7 @@ func (o *Owner) HandleTick() {
 	if o.encoder != nil { // One chunk may take longer to arrive.
 		o.recordInputWithin(maxInputSilence)
 	}
-	if o.detectSilence(); o.hello.IsLinkIdle != nil {
-		o.anchors.drift.recordLinkState(o.hello.IsLinkIdle())
-	}
+	o.detectSilence()
 	o.writeQueuedChunks()
 	if o.getReceivedEnd() > o.acked {
 		o.stalledFor += segment.SweepInterval
@@ -61,7 +59,7 @@ func (o *Owner) HandleTick() {
 		o.close(err)
 		return
 	}
-	o.isRollDue = !o.isProposing && (o.shouldRoll() || o.anchors.needsSegment(o.chosen.Anchors)) && o.service.checkQuorum(o.hello.Stream) == nil
+	o.isRollDue = !o.isProposing && o.shouldRoll() && o.service.checkQuorum(o.hello.Stream) == nil
 	o.proposeNextVersion()
 }
 
@@ -126,9 +124,6 @@ func (o *Owner) proposeNextVersion() {
 	case o.isSuspended:
 		o.continueSuspension()
 	case (o.encoder == nil || o.isEndRequested) && o.writer.GetCommitted() == o.getReceivedEnd():
-		if o.isEndRequested || o.hello.CannotResend { // Any other connection's successor continues the timeline.
-			o.anchors.correctPendingPause()
-		}
 		next := o.buildNextRecord()
 		o.sealSegment(&next)
 		next.Ended = o.isEndRequested
@@ -160,6 +155,7 @@ func (o *Owner) buildNextRecord() record.Record {
 func (o *Owner) sealSegment(next *record.Record) (uncommitted []protocol.Chunk) {
 	uncommitted = o.writer.Close()
 	next.SealOpenSegment(o.writer.GetCommitted(), o.writer.GetCommittedFlags(), o.service.GetTime())
+	next.SetSealedLast(o.writer.GetCommittedLast())
 	o.writer = nil
 	return uncommitted
 }
@@ -177,7 +173,6 @@ func (o *Owner) rollSegment() {
 	uncommitted := o.sealSegment(&next)
 	next.OpenSegment(replicas)
 	o.writer = s.writers.OpenWriter(o.hello.Stream, *next.Open, o)
-	o.writer.SendAnchors(o.anchors.pending)
 	for _, chunk := range uncommitted {
 		o.writer.Write(chunk)
 	}
@@ -187,7 +182,7 @@ func (o *Owner) rollSegment() {
 func (o *Owner) proposeVersion(next record.Record) {
 	s, previous := o.service, o.chosen.Open
 	o.isProposing = true
-	s.proposeRecord(o.hello.Stream, next, o.acked, func(chosen record.Record, vote lease.Vote) {
+	s.proposeRecord(o.hello.Stream, next, o.acked, o.times.first, func(chosen record.Record, vote lease.Vote) {
 		if vote.Outcome == lease.Granted && chosen.Open != previous {
 			s.writers.ReleaseSegment(o.hello.Stream, previous, chosen.SealedEnd)
 		}

@@ -243,7 +243,7 @@ func (c *cluster) hideLastEnd() (hiddenEnd protocol.Offset, revealEnd func()) {
 	second := c.startNextBroadcast(first)
 	ended := disconnectPublisher(second)
 	ended.Ended, ended.Session = true, 0
-	ended.UpdateHistory(ended.SealedEnd, ended.ProposedAt, false)
+	ended.UpdateHistory(ended.SealedEnd, 0, ended.ProposedAt, false)
 	c.chooseRecord(ended)
 	complete := disconnectPublisher(c.startNextBroadcast(second))
 	legacy := complete

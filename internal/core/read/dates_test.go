@@ -2,103 +2,276 @@ package read_test
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/covey-live/baton/internal/core/engine"
+	"github.com/covey-live/baton/internal/core/lease/record"
 	"github.com/covey-live/baton/internal/core/read"
 	"github.com/covey-live/baton/internal/core/segment"
 	"github.com/covey-live/baton/internal/testkit/sim/world"
 	"github.com/covey-live/baton/protocol"
 )
 
-func TestDatesFollowACameraWhoseClockIsOff(t *testing.T) {
-	for _, test := range []struct {
-		percent         time.Duration
-		sendsReports    bool
-		toleranceChunks float64
-	}{{-2, true, 25}, {-16, true, 40}, {2, true, 10}, {15, true, 15}, {-2, false, 40}, {2, false, 20}} {
-		t.Run(fmt.Sprintf("%+v", test), func(t *testing.T) {
+// maxTimeLag is the documented limit of how far a chunk's time precedes its receipt.
+const maxTimeLag = 5 * time.Second
+
+// listSegments returns the retained segments, the open one included.
+func (r *recorder) listSegments() (segments []read.SegmentRange) {
+	snapshot := r.resolveSnapshot("d/1")
+	sealed, err := awaitResult(r.cluster, "d/1", func(e *engine.Engine, done func([]record.Descriptor, error)) {
+		e.Egress.ListSealedSegments(snapshot, snapshot.Record.SealedEnd, 1000, done)
+	})
+	require.NoError(r.t, err)
+	for _, descriptor := range sealed {
+		segments = append(segments, read.SegmentRange{Stream: streamName, Segment: descriptor, From: descriptor.Start, End: descriptor.End})
+	}
+	if open := snapshot.Record.Open; open != nil && open.Start < snapshot.CommittedOffset {
+		segments = append(segments, read.SegmentRange{Stream: streamName, Segment: *open, From: open.Start, End: snapshot.CommittedOffset})
+	}
+	return segments
+}
+
+// readTimes returns the stored time of each retained chunk, once all that was sent is acked.
+func (r *recorder) readTimes() (times []int64) {
+	r.publisher.stopGenerating()
+	for _, source := range r.listSegments() {
+		for source.From < source.End {
+			chunks, err := awaitResult(r.cluster, "d/1", func(e *engine.Engine, done func([]protocol.Chunk, error)) {
+				var fetched []protocol.Chunk
+				e.Egress.FetchChunks(source, read.PurposeRepair, func(piece []protocol.Chunk, _ func()) { fetched = append(fetched, piece...) }, func(err error) { done(fetched, err) })
+			})
+			require.NoError(r.t, err)
+			for _, chunk := range chunks {
+				times, source.From = append(times, chunk.Time), chunk.End()
+			}
+		}
+	}
+	return times
+}
+
+// requireStoredTimes requires times that ascend, and lie from maxLag before each recordedAt to maxDelay after it.
+func (r *recorder) requireStoredTimes(maxLag, maxDelay time.Duration) {
+	r.t.Helper()
+	times := r.readTimes()
+	require.Len(r.t, times, len(r.chunks))
+	require.True(r.t, slices.IsSorted(times), "the times must ascend")
+	for index, chunk := range r.chunks {
+		require.WithinRange(r.t, time.UnixMilli(times[index]), chunk.recordedAt.Add(-maxLag-time.Millisecond), chunk.recordedAt.Add(maxDelay), "index=%d", index)
+	}
+}
+
+// requireExactLookups compares lookups of the first and last time of each segment with a scan of all times.
+func (r *recorder) requireExactLookups() {
+	r.t.Helper()
+	times := r.readTimes()
+	for _, source := range r.listSegments() {
+		first, last := times[source.From/chunkBytes], times[source.End/chunkBytes-1]
+		for _, at := range []int64{first - 1, first, first + 1, last, last + 1} {
+			index, isStored := slices.BinarySearch(times, at)
+			require.EqualValues(r.t, index*chunkBytes, r.findEnd(time.UnixMilli(at), false).Offset, "end_time=%d", at)
+			if isStored && r.sessionIndex == 0 {
+				require.EqualValues(r.t, (index-index%keyframeChunkCount)*chunkBytes, r.findStart(time.UnixMilli(at)).Offset, "start_time=%d", at)
+			}
+		}
+	}
+}
+
+func (r *recorder) requireLatestBroadcastStart() {
+	r.t.Helper()
+	r.RunFor(time.Second)
+	broadcasts := r.resolveSnapshot("d/1").Record.GetHistory().Broadcasts
+	latest := broadcasts[len(broadcasts)-1]
+	require.Equal(r.t, r.readTimes()[latest.Start/chunkBytes], latest.StartedAt)
+}
+
+// addWrittenChunks adds count chunks that the publisher receives at once.
+func (r *recorder) addWrittenChunks(count int) {
+	for range count {
+		r.addChunk(r.getTime())
+	}
+}
+
+func (r *recorder) sleepFor(duration time.Duration) {
+	r.RunFor(duration)
+	r.addChunk(r.getTime())
+}
+
+// dropRemoteAppends leaves the next chunks of a/1 on one replica, from which a successor copies them as a tail.
+func (r *recorder) dropRemoteAppends() {
+	r.Network.Filter = func(packet world.Packet) world.Action {
+		if _, isAppend := packet.Message.(*segment.Append); isAppend && packet.From.Node == "a/1" && packet.To != "a/1" {
+			return world.Drop
+		}
+		return world.Deliver
+	}
+}
+
+func TestTimesFollowACameraWhoseClockIsOff(t *testing.T) {
+	for percent, maxLag := range map[time.Duration]time.Duration{-16: maxTimeLag, -2: maxTimeLag, 0: 0, 2: 0, 15: 0} {
+		t.Run(fmt.Sprint(int(percent)), func(t *testing.T) {
 			r := startRecorder(startCluster(t, 1))
-			r.clockError, r.sendsReports = chunkInterval*test.percent/100, test.sendsReports
-			r.recordFor(7*time.Minute, 1)
-			r.requireTimes(0, test.toleranceChunks)
+			r.clockError = chunkInterval * percent / 100
+			r.recordFor(5*time.Minute, 1)
+			r.publisher.endStream()
+			r.requireStoredTimes(maxLag, time.Millisecond)
+		})
+	}
+}
+
+func TestShortStallOfTheInputKeepsItsTimestamps(t *testing.T) {
+	r := startRecorder(startCluster(t, 1))
+	r.recordFor(2*time.Second, 1)
+	r.RunFor(4 * time.Second)
+	r.addWrittenChunks(40)
+	r.recordFor(2*time.Second, 10)
+	times := r.readTimes()
+	for index := range times {
+		require.Equal(t, times[0]+int64(index)*chunkInterval.Milliseconds(), times[index])
+	}
+}
+
+func TestBacklogKeepsTheTimesOfItsWriteClock(t *testing.T) {
+	for _, isRaw := range []bool{false, true} {
+		t.Run(fmt.Sprint("is_raw=", isRaw), func(t *testing.T) {
+			r := startRecorder(startCluster(t, 1))
+			r.isRaw = isRaw
+			for _, speed := range []float64{1, 0.5, 0, 1, 10} {
+				r.recordFor(20*time.Second, speed)
+			}
+			r.requireStoredTimes(0, chunkInterval)
 		})
 	}
 }
 
 func TestReportedBacklogKeepsItsTimes(t *testing.T) {
-	r := startRecorder(startCluster(t, 1))
-	r.sendsReports = true
+	r := &recorder{cluster: startCluster(t, 1), sendsReports: true}
+	r.connectTo("a/1")
 	for _, speed := range []float64{1, 0.97, 0.5, 1, 1.03, 1.5, 1} {
 		r.recordFor(100*time.Second, speed)
 	}
-	r.requireTimes(0, 1)
+	r.requireStoredTimes(0, chunkInterval)
 }
 
-func TestSleepShiftsNoDate(t *testing.T) {
-	r := startRecorder(startCluster(t, 1))
-	r.sendsReports = true
-	r.recordFor(10*time.Second, 1)
-	r.RunFor(20 * time.Second)
-	r.addChunk(r.getTime())
-	r.recordFor(8*time.Second, 1)
-	r.requireTimes(0, 2)
-
+func TestWriteTimesDateABacklogWithoutAWriteClock(t *testing.T) {
+	r := &recorder{cluster: startCluster(t, 1)}
 	r.recordFor(30*time.Second, 0)
-	r.RunFor(time.Hour)
-	r.addChunk(r.getTime())
-	distance := r.chunks[len(r.chunks)-1].Offset - r.publisher.acked
+	r.sleepFor(10 * time.Minute)
+	pause := r.chunks[len(r.chunks)-1]
 	r.recordFor(30*time.Second, 0)
-	r.connectTo("b/1", protocol.WriteTime{Distance: distance, AgeMilliseconds: 30_000, FollowsPause: true})
-	r.requireTimes(0, 2)
+	getAge := func(chunk recordedChunk) uint64 { return uint64(r.getTime().Sub(chunk.recordedAt).Milliseconds()) }
+	r.connectTo("a/1", protocol.WriteTime{AgeMilliseconds: getAge(r.chunks[0])}, protocol.WriteTime{Distance: pause.Offset, AgeMilliseconds: getAge(pause)})
+	r.requireStoredTimes(0, 2*chunkInterval)
 }
 
-func TestSessionStartsAfterTheDatesOfThePreviousOne(t *testing.T) {
-	r := startRecorder(startCluster(t, 1))
-	r.sendsReports = true
-	r.sendReport()
-	r.requireNoOverlapAfterABurst(0)
-	r.recordFor(time.Minute, 10)
-	r.requireTimes(len(r.chunks)-300, 8)
+func TestBacklogOfAHelloDoesNotDateLaterRawChunks(t *testing.T) {
+	r := &recorder{cluster: startCluster(t, 1), isRaw: true}
+	r.addChunk(r.getTime())
+	r.sleepFor(time.Minute)
+	r.connectTo("a/1", protocol.WriteTime{AgeMilliseconds: 60_000})
+	r.recordFor(3*time.Second, 10)
+	r.requireStoredTimes(0, 5*chunkInterval)
 }
 
-func TestUnreportedBacklogDoesNotDelayTheNextSession(t *testing.T) {
-	for _, connectedDuration := range []time.Duration{time.Second, 3 * time.Second} {
-		t.Run(connectedDuration.String(), func(t *testing.T) {
+func TestEpochFieldIsIgnoredWithoutAClockInTheHello(t *testing.T) {
+	r := &recorder{cluster: startCluster(t, 1), isRaw: true}
+	r.connectTo("a/1")
+	for range 3 {
+		r.sleepFor(time.Second)
+		r.chunks[len(r.chunks)-1].Epoch = 7
+		r.sendChunks(1)
+	}
+	r.requireStoredTimes(0, time.Millisecond)
+}
+
+func TestInputAfterASleepHasItsOwnTime(t *testing.T) {
+	for name, interrupt := range map[string]func(*recorder){
+		"end":    func(r *recorder) { r.publisher.endStream() },
+		"sleep":  func(r *recorder) { r.sleepFor(25 * time.Second); r.recordFor(time.Second, 10) },
+		"outage": func(r *recorder) { r.recordFor(9*time.Second, 0); r.connectTo("b/1") },
+		"suspension": func(r *recorder) {
+			r.RunFor(time.Second)
+			current := r.publisher.connection
+			current.node.Run(func() { current.owner.ApplyReport(&protocol.Report{IsIdle: true, AckedOffset: r.publisher.acked}) })
+			r.sleepFor(10 * time.Second)
+			r.recordFor(time.Second, 10)
+		},
+		"discontinuity": func(r *recorder) {
+			r.timestamp = time.Hour
+			r.addChunk(r.getTime())
+			r.chunks[len(r.chunks)-1].Flags |= protocol.FlagDiscontinuity
+			r.recordFor(time.Second, 10)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
 			r := startRecorder(startCluster(t, 1))
-			r.recordFor(1800*time.Millisecond, 0)
-			r.recordFor(connectedDuration, 10)
-			r.publisher.endStream()
-			r.beginSession()
-			r.connectTo("b/1")
-			r.recordFor(5*time.Second, 1)
-			r.requireTimes(r.sessionIndex+1, 1)
+			r.recordFor(10*time.Second, 1)
+			r.sleepFor(20 * time.Second)
+			r.recordFor(time.Second, 1)
+			interrupt(r)
+			r.requireStoredTimes(0, chunkInterval)
 		})
 	}
 }
 
-func TestChunkHasItsTimeBeforeItsAnchorIsRecorded(t *testing.T) {
+func TestTimesOfADelayedInputNeverChange(t *testing.T) {
 	r := startRecorder(startCluster(t, 1))
-	r.RunFor(time.Second)
-	r.Network.Filter = func(packet world.Packet) world.Action {
-		if fmt.Sprintf("%T", packet.Message) == "*lease.acceptRequest" {
-			return world.Drop
-		}
-		return world.Deliver
+	for range 600 { // The input arrives at half of its speed, and then catches up.
+		r.sleepFor(2 * chunkInterval)
+		r.sendChunks(1)
 	}
-	r.recordFor(300*time.Millisecond, 1)
-	snapshot, err := awaitResult(r.cluster, "d/1", func(e *engine.Engine, done func(read.Snapshot, error)) { e.Egress.ResolveSnapshot(streamName, done) })
-	require.NoError(t, err)
-	require.Positive(t, snapshot.CommittedOffset)
-	require.Empty(t, snapshot.Record.GetHistory().Broadcasts, "the version with the first anchor must not be chosen")
-	require.Len(t, snapshot.Record.Anchors, 1)
-	require.InDelta(t, r.chunks[0].recordedAt.UnixMilli(), snapshot.Record.Anchors[0].Time, 10)
+	before := r.readTimes()
+	r.addWrittenChunks(600)
+	r.recordFor(time.Minute, 10)
+	r.GetNode("a/1").Crash()
+	r.connectTo("b/1")
+	r.recordFor(time.Second, 10)
+	require.Equal(t, before, r.readTimes()[:len(before)])
+	r.requireStoredTimes(maxTimeLag, chunkInterval)
 }
 
-func TestEndOfThePreviousBroadcastDoesNotDateAnOfflineStart(t *testing.T) {
+func TestUploadIsDatedAtItsReceiptAndPrecedesTheNextSession(t *testing.T) {
+	for _, sendsWriteClock := range []bool{false, true} {
+		t.Run(fmt.Sprint("sends_write_clock=", sendsWriteClock), func(t *testing.T) {
+			r := &recorder{cluster: startCluster(t, 1), sendsWriteClock: sendsWriteClock}
+			r.connectTo("a/1")
+			for range 4 {
+				r.addWrittenChunks(150)
+				r.sendChunks(150)
+				r.publisher.stopGenerating()
+				r.connectTo("a/1")
+			}
+			r.requireExactLookups()
+			r.publisher.endStream()
+			require.EqualValues(t, len(r.chunks)*chunkBytes, r.findEnd(r.getTime(), false).Offset)
+			r.beginSession()
+			r.connectTo("b/1")
+			r.recordFor(2*time.Second, 1)
+			r.requireStoredTimes(maxTimeLag, chunkInterval)
+			require.EqualValues(t, r.sessionIndex*chunkBytes, r.findStart(time.UnixMilli(r.readTimes()[r.sessionIndex])).Offset)
+		})
+	}
+}
+
+func TestStartTimeSelectsTheFirstOfEqualTimesInSeveralSegments(t *testing.T) {
+	r := startRecorder(startCluster(t, 1))
+	r.recordFor(3*time.Second, 1)
+	writtenAt := r.getTime()
+	for range 3 {
+		for range 50 {
+			r.addChunk(writtenAt)
+		}
+		r.sendChunks(50)
+		r.publisher.stopGenerating()
+		r.connectTo("b/1")
+	}
+	r.requireExactLookups()
+}
+
+func TestSessionThatBeganOfflineStartsItsBroadcastAtItsFirstChunk(t *testing.T) {
 	r := startRecorder(startCluster(t, 1))
 	r.recordFor(3*time.Second, 1)
 	r.publisher.stopGenerating()
@@ -109,54 +282,96 @@ func TestEndOfThePreviousBroadcastDoesNotDateAnOfflineStart(t *testing.T) {
 	})
 	require.NoError(t, err)
 	r.recordFor(10*time.Second, 0)
-	r.connectTo("b/1", protocol.WriteTime{AgeMilliseconds: uint64(r.getTime().Sub(r.chunks[r.sessionIndex].recordedAt).Milliseconds())})
-	r.requireTimes(0, 2)
-}
-
-func TestChunkOfALostOwnerKeepsItsTime(t *testing.T) {
-	r := startRecorder(startCluster(t, 1))
-	r.addChunk(r.getTime())
-	r.sendChunks(1)
-	r.RunFor(15 * time.Millisecond)
-	r.GetNode("a/1").Crash()
-	r.recordFor(20*time.Second, 0)
 	r.connectTo("b/1")
-	require.EqualValues(t, chunkBytes, r.publisher.acked, "the successor recovers the first chunk")
-	r.requireTimes(0, 1)
+	r.requireStoredTimes(0, chunkInterval)
+	r.requireLatestBroadcastStart()
+	r.requireExactLookups()
 }
 
-func TestSessionWhoseAnchorIsLostIsNotDatedByItsPredecessor(t *testing.T) {
+func TestSuccessorKeepsTheTimeAndTheStartOfALostOwner(t *testing.T) {
+	for _, restartsReplicas := range []bool{false, true} {
+		t.Run(fmt.Sprint("restarts_replicas=", restartsReplicas), func(t *testing.T) {
+			r := startRecorder(startCluster(t, 1))
+			r.Network.Filter = func(packet world.Packet) world.Action {
+				if fmt.Sprintf("%T", packet.Message) == "*lease.acceptRequest" && packet.From.Node == "a/1" {
+					return world.Drop
+				}
+				return world.Deliver
+			}
+			r.recordFor(3*chunkInterval, 1)
+			r.GetNode("a/1").Crash()
+			for _, node := range r.Nodes {
+				if restartsReplicas {
+					node.Restart()
+				}
+			}
+			r.Network.Filter = nil
+			r.recordFor(20*time.Second, 0)
+			r.connectTo("b/1")
+			r.requireStoredTimes(0, time.Millisecond)
+			r.requireLatestBroadcastStart()
+		})
+	}
+}
+
+func TestBacklogIsNotDatedBeforeThePreviousSession(t *testing.T) {
+	for _, hasTail := range []bool{false, true} {
+		t.Run(fmt.Sprint("has_tail=", hasTail), func(t *testing.T) {
+			r := startRecorder(startCluster(t, 1))
+			r.recordFor(3*time.Second, 1)
+			if hasTail {
+				r.RunFor(time.Second)
+				r.dropRemoteAppends()
+				r.recordFor(3*chunkInterval, 10)
+			}
+			r.beginSession()
+			r.connectTo("b/1")
+			require.EqualValues(t, r.sessionIndex*chunkBytes, r.publisher.acked)
+			r.addChunk(r.getTime().Add(-time.Hour))
+			r.sendChunks(1)
+			times := r.readTimes()
+			require.Equal(t, times[r.sessionIndex-1], times[r.sessionIndex])
+			r.requireExactLookups()
+		})
+	}
+}
+
+func TestEverySegmentHasTheTimeOfThePrecedingChunk(t *testing.T) {
+	r := startRecorder(startClusterWithOptions(t, 1, func(*world.Node) engine.Options {
+		options := engine.DefaultOptions()
+		options.Ingest.MaxSegmentAge = 2 * time.Second
+		return options
+	}))
+	r.recordFor(5*time.Second, 1)
+	r.connectTo("a/1")
+	r.recordFor(time.Second, 10)
+	r.dropRemoteAppends()
+	r.recordFor(3*chunkInterval, 10)
+	r.connectTo("b/1")
+	r.recordFor(time.Second, 10)
+	r.requireStoredTimes(0, time.Millisecond)
+	times, segments := r.readTimes(), r.listSegments()
+	require.GreaterOrEqual(t, len(segments), 5)
+	for _, source := range segments[1:] {
+		index := source.From/chunkBytes - 1
+		require.Equal(t, record.ChunkTime{Time: times[index], Timestamp: r.chunks[index].Timestamp}, source.Segment.Preceding)
+	}
+	r.requireExactLookups()
+}
+
+func TestDeletionResetsTheMinimumTime(t *testing.T) {
 	r := startRecorder(startCluster(t, 1))
 	r.recordFor(3*time.Second, 1)
-	r.RunFor(time.Second)
-	r.Network.Filter = func(packet world.Packet) world.Action {
-		if _, isAppend := packet.Message.(*segment.Append); isAppend && packet.From.Node == "a/1" && packet.To != "a/1" {
-			return world.Drop
-		}
-		return dropAnchorNotice(packet)
-	}
-	r.addChunk(r.getTime()) // The next session inherits it as a tail.
-	r.sendChunks(1)
+	r.publisher.stopGenerating()
+	_, err := awaitResult(r.cluster, "c/1", func(e *engine.Engine, done func(bool, error)) {
+		e.Ingest.DeleteStream(streamName, 0, func(err error) { done(true, err) })
+	})
+	require.NoError(t, err)
 	r.beginSession()
-	r.timestamp = 20 * time.Hour
+	writtenAt := r.getTime().Add(-time.Hour)
+	r.addChunk(writtenAt)
 	r.connectTo("b/1")
-	require.EqualValues(t, r.sessionIndex*chunkBytes, r.publisher.acked)
-	r.addChunk(r.getTime())
-	r.sendChunks(1)
-	r.RunFor(15 * time.Millisecond)
-	r.GetNode("b/1").Crash()
-	for range 2 {
-		r.connectTo("c/1")
-		r.recordFor(4*time.Second, 10)
-	}
-	r.requireTimes(r.sessionIndex+20, 10)
-}
-
-func dropAnchorNotice(packet world.Packet) world.Action {
-	if _, isNotice := packet.Message.(*segment.AnchorNotice); isNotice {
-		return world.Drop
-	}
-	return world.Deliver
+	require.InDelta(t, writtenAt.UnixMilli(), r.readTimes()[0], 1)
 }
 
 func TestStartJustAfterABroadcastGivesTheNextMedia(t *testing.T) {
@@ -181,216 +396,19 @@ func TestTablesBeforeTheFirstFrameDoNotDateIt(t *testing.T) {
 	r.requireTimes(1, 1)
 }
 
-func TestBacklogOfManyDiscontinuitiesKeepsItsTimesInTransit(t *testing.T) {
+func TestTimesFollowAPublisherWhoseClockStopped(t *testing.T) {
+	const sleepMilliseconds = 8000
 	r := startRecorder(startCluster(t, 1))
-	applyReport := func(sentAt time.Time, times ...protocol.WriteTime) {
-		current := r.publisher.connection
-		current.node.Run(func() {
-			current.owner.ApplyReport(&protocol.Report{WriteTimes: times, ClockMilliseconds: uint64(sentAt.UnixMilli())})
-		})
-	}
-	applyReport(r.getTime())
-	r.recordFor(2*time.Minute, 0)
-	for index := 0; index < len(r.chunks); index += 30 {
-		r.chunks[index].Flags |= protocol.FlagDiscontinuity
-		applyReport(r.chunks[index].recordedAt, protocol.WriteTime{Distance: r.chunks[index].Offset})
-	}
-	r.RunFor(10 * time.Second)
-	r.sendChunks(len(r.chunks))
-	r.requireTimes(0, 1)
-}
-
-func TestDelayedFirstReportKeepsTheWriteTimeOfTheHello(t *testing.T) {
-	r := &recorder{cluster: startCluster(t, 1)}
-	r.connectTo("a/1", protocol.WriteTime{AgeMilliseconds: 10_000})
-	r.addChunk(r.getTime().Add(-10 * time.Second))
-	r.recordFor(4*time.Second, 0)
-	current := r.publisher.connection
-	for range 2 {
-		current.node.Run(func() {
-			current.owner.ApplyReport(&protocol.Report{WriteTimes: []protocol.WriteTime{{AgeMilliseconds: 10_000}}, ClockMilliseconds: 1})
-		})
-	}
-	r.sendChunks(len(r.chunks))
-	r.requireTimes(0, 5) // The Hello precedes the end of connectTo by 3 chunks.
-}
-
-func TestHelloWithWriteTimesDelaysTheNextSessionLikeAReport(t *testing.T) {
-	r := &recorder{cluster: startCluster(t, 1)}
-	r.connectTo("a/1", protocol.WriteTime{Distance: chunkBytes})
-	r.requireNoOverlapAfterABurst(3 * time.Second)
-}
-
-func TestReportingSessionThatIsAheadDelaysTheNextOne(t *testing.T) {
-	r := startRecorder(startCluster(t, 1))
-	r.sendReport()
-	r.requireNoOverlapAfterABurst(3 * time.Second)
-}
-
-const overlapMessage = "count of chunks before a time of the first session"
-
-// requireNoOverlapAfterABurst continues in real time for liveDuration after the burst.
-func (r *recorder) requireNoOverlapAfterABurst(liveDuration time.Duration) {
-	for remaining := liveDuration; remaining >= 0; remaining -= chunkInterval {
-		r.recordUntil(r.getTime().Add(1800 * time.Millisecond))
-		r.sendChunks(len(r.chunks))
-		r.RunFor(min(remaining, chunkInterval))
-	}
-	r.publisher.endStream()
-	r.beginSession()
-	r.connectTo("b/1")
-	r.recordFor(2*time.Second, 1)
-	for index, chunk := range r.chunks[:r.sessionIndex] {
-		require.InDelta(r.t, index, int(r.findEnd(chunk.recordedAt, false).Offset/chunkBytes), 1, overlapMessage)
-	}
-}
-
-func TestDatesFollowAPublisherWhoseReportedClockStopped(t *testing.T) {
-	r := startRecorder(startCluster(t, 1))
-	for second := range 30 {
-		if second == 10 {
-			r.RunFor(4 * time.Second)
-			r.addChunk(r.getTime())
-		}
-		r.recordFor(time.Second, 2)
-		report, current := &protocol.Report{AckedOffset: r.publisher.acked, ClockMilliseconds: uint64(1000 * (second + 1))}, r.publisher.connection
+	r.recordFor(5*time.Second, 1)
+	r.RunFor(sleepMilliseconds * time.Millisecond)
+	for range 100 {
+		now, current := r.getTime(), r.publisher.connection
+		report := &protocol.Report{AckedOffset: r.publisher.acked, ClockMilliseconds: r.convertToClock(now) - sleepMilliseconds}
+		r.addChunk(now)
+		r.chunks[len(r.chunks)-1].SetWriteClock(report.ClockMilliseconds)
+		r.sendChunks(1)
 		current.node.Run(func() { current.owner.ApplyReport(report) })
+		r.RunFor(chunkInterval)
 	}
-	r.requireTimes(0, 2)
-}
-
-func TestDelayedInputOfAnIdlePublisherKeepsItsTimes(t *testing.T) {
-	r := startRecorder(startCluster(t, 1))
-	applyReport := func(report protocol.Report) {
-		current := r.publisher.connection
-		report.AckedOffset = r.publisher.acked
-		current.node.Run(func() { current.owner.ApplyReport(&report) })
-	}
-	r.recordFor(3*time.Second, 2)
-	r.recordFor(6*time.Second, 0)
-	applyReport(protocol.Report{IsIdle: true})
-	r.recordFor(3*time.Second, 0)
-	applyReport(protocol.Report{WriteTimes: []protocol.WriteTime{{}}})
-	r.sendChunks(len(r.chunks))
-	r.requireTimes(0, 1)
-}
-
-func TestCatchUpRevokesTheCorrectionsOfADelay(t *testing.T) {
-	for _, duration := range []time.Duration{40 * time.Second, 2 * time.Minute} { // T5 defers those of the first.
-		t.Run(duration.String(), func(t *testing.T) {
-			r := startRecorder(startCluster(t, 1))
-			r.sendReport() // An agent has no backlog while the link from its encoder is slow.
-			r.recordFor(duration, 0.75)
-			r.recordFor(duration/10, 5)
-			r.requireTimes(0, 8)
-			r.GetNode("a/1").Crash()
-			r.connectTo("b/1")
-			r.recordFor(4*time.Second, 5)
-			r.requireTimes(0, 8)
-		})
-	}
-}
-
-func TestDelayThatIsSealedBeforeItsCatchUpKeepsItsTimes(t *testing.T) {
-	r := startRecorder(startCluster(t, 1))
-	r.sendReport()
-	r.recordFor(time.Minute, 0.75)
-	r.connectTo("b/1")
-	r.recordFor(6*time.Second, 5)
-	r.requireTimes(0, 1)
-}
-
-func TestSlowClockIsCorrectedWithoutADeferral(t *testing.T) {
-	r := startRecorder(startCluster(t, 1))
-	r.clockError, r.sendsReports = -chunkInterval*4/100, true
-	r.recordFor(100*time.Second, 1)
-	r.requireTimes(0, 25)
-}
-
-func TestFastClockAndTimestampGapKeepTheCorrectionOfASleep(t *testing.T) {
-	r := startRecorder(startCluster(t, 1))
-	r.clockError, r.sendsReports = chunkInterval*3/100, true
-	r.recordFor(10*time.Second, 1)
-	r.RunFor(time.Minute)
-	r.addChunk(r.getTime())
-	r.recordFor(2*time.Minute, 1)
-	r.timestamp += 30 * time.Second
-	r.recordFor(time.Second, 1)
-	r.chunks = r.chunks[:len(r.chunks)-20]
-	r.requireTimes(0, 12)
-}
-
-func TestSleepThatFollowsAnUncorrectedDriftIsCorrectedFromItsEnd(t *testing.T) {
-	r := startRecorder(startCluster(t, 1))
-	r.clockError, r.sendsReports = -chunkInterval*16/100, true
-	r.recordFor(20*time.Second, 1)
-	r.RunFor(20 * time.Second)
-	index := len(r.chunks)
-	r.addChunk(r.getTime())
-	r.clockError = 0
-	r.recordFor(12*time.Second, 1)
-	r.requireTimes(index, 2)
-}
-
-func TestGrowingBacklogIsSealedWithItsTimes(t *testing.T) {
-	r := startRecorder(startCluster(t, 1))
-	r.recordFor(150*time.Second, 0.8)
-	r.connectTo("b/1")
-	r.requireTimes(0, 1)
-}
-
-func TestSleepIsCorrectedBeforeItsWindowsAreInterrupted(t *testing.T) {
-	sleep := func(r *recorder, duration time.Duration) {
-		r.RunFor(duration)
-		r.addChunk(r.getTime())
-	}
-	for name, interrupt := range map[string]func(*recorder){
-		"end":           func(r *recorder) { r.publisher.endStream() },
-		"longer sleep":  func(r *recorder) { sleep(r, 25*time.Second); r.recordFor(12*time.Second, 1) },
-		"shorter sleep": func(r *recorder) { sleep(r, 4*time.Second); r.recordFor(12*time.Second, 1) },
-		"suspension": func(r *recorder) {
-			r.RunFor(time.Second)
-			current := r.publisher.connection
-			current.node.Run(func() { current.owner.ApplyReport(&protocol.Report{IsIdle: true, AckedOffset: r.publisher.acked}) })
-			r.RunFor(time.Second)
-		},
-		"discontinuity": func(r *recorder) {
-			r.timestamp = time.Hour
-			r.addChunk(r.getTime())
-			r.chunks[len(r.chunks)-1].Flags |= protocol.FlagDiscontinuity
-			r.recordFor(time.Second, 1)
-		},
-	} {
-		t.Run(name, func(t *testing.T) {
-			r := startRecorder(startCluster(t, 1))
-			r.sendsReports = true
-			r.recordFor(10*time.Second, 1)
-			sleep(r, 20*time.Second)
-			r.recordFor(4*time.Second, 1)
-			interrupt(r)
-			r.requireTimes(0, 2)
-		})
-	}
-}
-
-func TestStallIsNoPauseAtTheEndOfASession(t *testing.T) {
-	for name, test := range map[string]struct {
-		speed                          float64
-		reportsNoBacklog, sendsReports bool
-	}{"catch-up": {1.1, true, false}, "growing delay": {0.9, true, false}, "reported backlog": {1, true, true}, "unknown backlog": {1, false, false}} {
-		t.Run(name, func(t *testing.T) {
-			r := startRecorder(startCluster(t, 1))
-			if r.sendsReports = test.sendsReports; test.reportsNoBacklog {
-				r.sendReport()
-			}
-			r.recordFor(10*time.Second, 1)
-			r.recordFor(8*time.Second, 0)
-			r.recordFor(4*time.Second, test.speed)
-			r.chunks = r.chunks[:r.publisher.connection.nextOffset/chunkBytes]
-			r.RunFor(time.Second)
-			r.sendReport() // The backlog ends with the input.
-			r.publisher.endStream()
-			r.requireTimes(0, 2)
-		})
-	}
+	r.requireTimes(len(r.chunks)-70, 1)
 }

@@ -103,8 +103,7 @@ type committedOffsetRequest struct {
 type committedOffsetReply struct {
 	Committed protocol.Offset `cbor:"1,keyasint,omitempty"`
 	IsOwned   bool            `cbor:"2,keyasint,omitempty"`
-	// Anchors are those that the owner has added to the segment. Earlier releases omit them.
-	Anchors []record.Anchor `cbor:"3,keyasint,omitempty"`
+	// Release 3 uses the key 3.
 }
 
 type listRequest ListQuery
@@ -201,12 +200,12 @@ func (r *marksReply) AppendEncoding(buffer []byte) []byte {
 }
 
 func (r *marksReply) Decode(data []byte) error {
-	for ; len(data) > 0; data = data[protocol.ChunkHeaderBytes:] {
+	for len(data) > 0 {
 		mark, err := protocol.DecodeChunkHeader(data)
 		if err != nil {
 			return err
 		}
-		r.marks = append(r.marks, mark)
+		r.marks, data = append(r.marks, mark), data[mark.CountEncodedBytes():]
 	}
 	return nil
 }

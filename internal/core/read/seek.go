@@ -51,11 +51,12 @@ func (s *Service) FindLatestKeyframe(name string, done func(Position, error)) {
 }
 
 // FindStartTime returns the keyframe from which a decoder can show the time at. If that time has no
-// media, it returns the next media, and in a stream without keyframes the chunk of that time.
+// media, it returns the next media, and in a stream without keyframes the chunk of that time. Of several
+// chunks with that time, it takes the first.
 func (s *Service) FindStartTime(name string, at time.Time, done func(Position, error)) {
 	complete := func(offset protocol.Offset) { done(Position{Offset: offset}, nil) }
 	startSearch(s, name, done, func(s *search) {
-		s.findChunkBefore(at.UnixMilli()+1, func(chunk timedChunk) {
+		s.findChunkAt(at.UnixMilli(), func(chunk timedChunk) {
 			next, elapsed := s.getPositionAfter(chunk), at.UnixMilli()-chunk.time
 			fallback, isRecent := next.Offset, chunk.Length > 0 && elapsed <= maxChunkMilliseconds
 			if isRecent {
@@ -133,31 +134,63 @@ func (s *search) getPosition(offset protocol.Offset) Position {
 	return Position{Offset: offset, IsPending: isPending, IsOverdue: isPending && s.snapshot.Record.IsTimedOut}
 }
 
-// findChunkBefore returns the last chunk whose time is before limit. It finds the anchor first: the times
-// of anchors ascend, but media that arrived faster than real time can overlap a later session.
-func (s *search) findChunkBefore(limit int64, done func(timedChunk)) {
-	hasEarlierAnchor := func(source SegmentRange, done func(bool)) {
-		if timeline := s.getTimeline(source); len(timeline.Anchors) > 0 {
-			done(timeline.Anchors[0].Time < limit)
-		} else {
-			done(timeline.EndTime < limit)
+// findChunkAt returns the first chunk whose stored time is at, or else the last chunk up to that time.
+func (s *search) findChunkAt(at int64, done func(timedChunk)) {
+	s.findChunkBefore(at+1, func(last timedChunk) {
+		if last.Time != at || last.Length == 0 {
+			done(last)
+			return
 		}
-	}
-	s.findLastSegment(0, s.snapshot.CommittedOffset, hasEarlierAnchor, func(source *SegmentRange) {
+		s.findChunkBefore(at, func(previous timedChunk) {
+			offset := s.getPositionAfter(previous).Offset
+			if offset >= last.Offset {
+				done(last)
+				return
+			}
+			s.findSegment(offset, func(source SegmentRange) {
+				source.From = offset
+				s.readHeaders(marksRequest{Source: source.limitLength(1)}, func(first []protocol.ChunkHeader) { done(timedChunk{first[0], at, 0}) })
+			})
+		})
+	})
+}
+
+// findChunkBefore returns the last chunk whose time is before limit.
+func (s *search) findChunkBefore(limit int64, done func(timedChunk)) {
+	mayStartBefore := func(source SegmentRange, done func(bool)) { s.checkSegmentStart(source, limit, done) }
+	s.findLastSegment(0, s.snapshot.CommittedOffset, mayStartBefore, func(source *SegmentRange) {
 		s.narrowByTimestamp(source, limit, func(source *SegmentRange) {
 			if source == nil {
 				s.scanNextSegment(s.snapshot.Record.StartOffset, limit, timedChunk{}, done)
 				return
 			}
 			s.scanSegment(*source, limit, func(chunk timedChunk) {
-				if chunk.End() < source.End {
+				switch {
+				case chunk.Length == 0 && source.Segment.Preceding.Time != 0 && source.From > s.snapshot.Record.StartOffset:
+					s.findSegment(source.From-1, func(previous SegmentRange) { s.scanSegment(previous, limit, done) })
+				case chunk.End() == source.End && chunk.Time == 0:
+					s.scanNextSegment(source.End, limit, chunk, done)
+				default:
 					done(chunk)
-					return
 				}
-				s.scanNextSegment(source.End, limit, chunk, done)
 			})
 		})
 	})
+}
+
+// checkSegmentStart reports whether a time that ascends with the segments, and lies at or near the start of source,
+// is before limit. For chunks without a time it takes the anchor, since an upload's own times can overlap a later session.
+func (s *search) checkSegmentStart(source SegmentRange, limit int64, done func(bool)) {
+	switch timeline := s.getTimeline(source); {
+	case source.Segment.Preceding.Time != 0:
+		done(source.Segment.Preceding.Time < limit)
+	case len(timeline.Anchors) > 0:
+		done(timeline.Anchors[0].Time < limit)
+	default:
+		s.readHeaders(marksRequest{Source: source.limitLength(1)}, func(first []protocol.ChunkHeader) {
+			done(cmp.Or(first[0].Time, timeline.EndTime) < limit)
+		})
+	}
 }
 
 // narrowByTimestamp returns, of the segments that share the relevant anchor of last, the last one that starts before limit.
@@ -179,7 +212,7 @@ func (s *search) narrowByTimestamp(last *SegmentRange, limit int64, done func(*S
 	}, done)
 }
 
-// scanNextSegment is needed because a segment without an anchor shows its start time only to a scan.
+// scanNextSegment is needed because a segment with neither times nor an anchor shows its start time only to a scan.
 func (s *search) scanNextSegment(start protocol.Offset, limit int64, previous timedChunk, done func(timedChunk)) {
 	if start >= s.snapshot.CommittedOffset {
 		done(previous)

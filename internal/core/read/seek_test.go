@@ -37,6 +37,15 @@ type recorder struct {
 	clockError time.Duration
 	// sendsReports makes recordFor report the backlog every second.
 	sendsReports bool
+	// sendsWriteClock gives each chunk its recordedAt as the write clock.
+	sendsWriteClock bool
+}
+
+func (r *recorder) convertToClock(at time.Time) uint64 {
+	if !r.sendsWriteClock {
+		return 0
+	}
+	return uint64(at.UnixMilli() - 123_456_789)
 }
 
 func (r *recorder) getTime() time.Time { return r.GetNode("e/1").Env.WallTime() }
@@ -58,7 +67,9 @@ func (r *recorder) connectTo(node topology.NodeID, writeTimes ...protocol.WriteT
 	opened := &connection{publisher: p, node: r.GetNode(node)}
 	p.attempt, p.connection = p.attempt+1, opened
 	opened.node.Run(func() {
-		opened.owner = r.engines[node].Ingest.Connect(ingest.Hello{Stream: streamName, State: p.state, Attempt: p.attempt, AckedOffset: p.acked, WriteTimes: writeTimes}, opened)
+		hello := ingest.Hello{Stream: streamName, State: p.state, Attempt: p.attempt, AckedOffset: p.acked, WriteTimes: writeTimes}
+		hello.ClockMilliseconds = r.convertToClock(r.getTime())
+		opened.owner = r.engines[node].Ingest.Connect(hello, opened)
 	})
 	require.True(r.t, r.RunUntil(2*time.Second, func() bool { return opened.isOpen }))
 	r.sendChunks(len(r.chunks))
@@ -86,6 +97,7 @@ func (r *recorder) recordUntil(end time.Time) {
 
 func (r *recorder) addChunk(recordedAt time.Time) {
 	chunk := newChunk(protocol.Offset(len(r.chunks) * chunkBytes))
+	chunk.SetWriteClock(r.convertToClock(recordedAt))
 	if !r.isRaw {
 		if chunk.Timestamp, r.timestamp = r.timestamp, r.timestamp+chunkInterval+r.clockError; (len(r.chunks)-r.sessionIndex)%keyframeChunkCount == 0 {
 			chunk.Flags = protocol.FlagKeyframe
@@ -143,7 +155,7 @@ func (r *recorder) requireTimes(firstIndex int, tolerance float64) {
 }
 
 func startRecorder(c *cluster) *recorder {
-	r := &recorder{cluster: c}
+	r := &recorder{cluster: c, sendsWriteClock: true}
 	r.connectTo("a/1")
 	return r
 }
@@ -190,45 +202,6 @@ func TestTimesSurviveRandomReconnectsAndBacklogs(t *testing.T) {
 	})
 }
 
-func TestEncoderDatesASessionThatBeganOffline(t *testing.T) {
-	r := &recorder{cluster: startCluster(t, 1)}
-	r.recordFor(time.Minute, 0)
-	r.connectTo("a/1", protocol.WriteTime{AgeMilliseconds: 60_000})
-	r.requireTimes(0, 2)
-
-	r.publisher.endStream()
-	r.beginSession()
-	r.addChunk(r.getTime())
-	r.connectTo("b/1", protocol.WriteTime{AgeMilliseconds: 3_600_000})
-	r.requireTimes(0, 2)
-}
-
-func TestOwnerThatDiesBeforeItsFirstAnchorShiftsNoTime(t *testing.T) {
-	r := startRecorder(startCluster(t, 1))
-	r.Network.Filter = dropAnchorNotice
-	r.recordFor(chunkInterval, 1) // The replicas have the first chunk, and the owner has not committed it.
-	r.GetNode("a/1").Crash()
-	r.recordFor(20*time.Second, 0)
-	r.connectTo("b/1", protocol.WriteTime{AgeMilliseconds: uint64(r.getTime().Sub(r.chunks[0].recordedAt).Milliseconds())})
-	r.requireTimes(0, 2)
-	require.Zero(t, r.findStart(r.chunks[10].recordedAt).Offset)
-}
-
-func TestOwnerThatDiesAtADiscontinuityShiftsNoTime(t *testing.T) {
-	r := startRecorder(startCluster(t, 1))
-	r.Network.Filter = dropAnchorNotice
-	r.recordFor(10*time.Second, 1)
-	r.timestamp = time.Second
-	r.addChunk(r.getTime())
-	r.chunks[len(r.chunks)-1].Flags |= protocol.FlagDiscontinuity
-	r.recordFor(chunkInterval, 1)
-	r.GetNode("a/1").Crash()
-	r.recordFor(20*time.Second, 0)
-	oldest := r.chunks[r.publisher.acked/chunkBytes]
-	r.connectTo("b/1", protocol.WriteTime{AgeMilliseconds: uint64(r.getTime().Sub(oldest.recordedAt).Milliseconds())})
-	r.requireTimes(0, 3)
-}
-
 func TestSlowUplinkKeepsItsTimesAndAPauseIsCorrected(t *testing.T) {
 	r := startRecorder(startCluster(t, 1))
 	r.recordFor(150*time.Second, 0.8)
@@ -237,24 +210,9 @@ func TestSlowUplinkKeepsItsTimesAndAPauseIsCorrected(t *testing.T) {
 
 	r.RunFor(20 * time.Second)
 	r.addChunk(r.getTime()) // Its timestamp does not show the pause.
-	r.recordFor(110*time.Second, 1)
-	r.requireTimes(len(r.chunks)-150, 1)
-}
-
-func TestUploadFasterThanRealTimeHidesNoLaterSession(t *testing.T) {
-	r := startRecorder(startCluster(t, 1))
-	for index := range 6 {
-		r.recordUntil(r.getTime().Add(time.Duration(index+1) * 20 * time.Second))
-		r.sendChunks(len(r.chunks))
-		r.publisher.stopGenerating()
-		r.connectTo("a/1")
-	}
-	require.EqualValues(t, 1000*chunkBytes, r.findEnd(r.chunks[1000].recordedAt, false).Offset)
-	r.beginSession()
-	r.connectTo("b/1")
-	r.recordFor(20*time.Second, 1)
-	r.requireTimes(r.sessionIndex+1, 1)
-	require.EqualValues(t, r.sessionIndex*chunkBytes, r.findStart(r.chunks[r.sessionIndex].recordedAt).Offset)
+	r.recordFor(time.Second, 1)
+	r.requireTimes(0, 1)
+	r.requireTimes(len(r.chunks)-12, 1)
 }
 
 func TestOneWrongClockDatesNoChunk(t *testing.T) {
@@ -277,30 +235,6 @@ func TestStreamWithoutTimestampsHasItsArrivalTimes(t *testing.T) {
 	r.publisher.endStream()
 	r.requireTimes(0, 1)
 	require.EqualValues(t, 30*chunkBytes, r.findStart(r.chunks[30].recordedAt.Add(-5*time.Second)).Offset)
-}
-
-func TestSegmentsWithoutAnchorsCountBackFromTheirSeal(t *testing.T) {
-	r := &recorder{cluster: startCluster(t, 1)}
-	for range 4 {
-		r.beginSession()
-		r.connectTo("a/1")
-		r.recordFor(10*time.Second, 1)
-		r.publisher.endStream()
-		r.RunFor(90 * time.Second)
-	}
-	sealed, err := awaitResult(r.cluster, "a/1", func(e *engine.Engine, done func([]record.Descriptor, error)) {
-		e.Lease.ListDescriptors(streamName, 0, 10, done)
-	})
-	require.NoError(t, err)
-	require.Len(t, sealed, 4)
-	for _, descriptor := range sealed {
-		descriptor.Anchors, descriptor.Version = nil, descriptor.Version+1
-		_, err := awaitResult(r.cluster, "a/1", func(e *engine.Engine, done func(bool, error)) {
-			e.Lease.SwapDescriptor(streamName, descriptor, func(err error) { done(true, err) })
-		})
-		require.NoError(t, err)
-	}
-	r.requireTimes(0, 3)
 }
 
 func TestLookupCostIsLogarithmic(t *testing.T) {

@@ -61,8 +61,6 @@ type Peers interface {
 type Replica interface {
 	// GetWatermark covers every ack of the stream when it is called on the segment's owner.
 	GetWatermark(key record.SegmentKey) (watermark protocol.Offset, isOpen bool)
-	// GetAnchors includes those that no record has yet, when it is called on the segment's owner.
-	GetAnchors(key record.SegmentKey) []record.Anchor
 	ListInterruptedStreams(maxAge time.Duration) []protocol.LiveStream
 	OnCommit(observer func(key record.SegmentKey, chunks []protocol.Chunk))
 }

@@ -21,7 +21,6 @@ const (
 // Snapshot is the state of a stream at one time.
 type Snapshot struct {
 	Stream string
-	// Record also has the anchors of committed chunks that its owner has yet to record.
 	Record record.Record
 	// CommittedOffset lies within Record.Open, or equals Record.SealedEnd.
 	CommittedOffset protocol.Offset
@@ -87,7 +86,6 @@ func (q *snapshotQuery) handleRecord(chosen record.Record, err error) {
 		st.queryOwner(chosen, func(reply *committedOffsetReply, err error) {
 			if err == nil && reply.IsOwned && q.done != nil {
 				st.raiseWatermark(chosen.Open.ID, reply.Committed)
-				chosen.Anchors = record.ExtendAnchors(chosen.Anchors, reply.Anchors, reply.Committed) // T3: readers get each anchor
 				q.complete(Snapshot{st.name, chosen, reply.Committed, st.minEpoch}, nil)
 			}
 		})
@@ -130,7 +128,7 @@ func (s *Service) callCommittedOffset(node topology.NodeID, request *committedOf
 func (s *Service) serveCommittedOffset(_ env.Sender, request *committedOffsetRequest, respond func(*committedOffsetReply)) {
 	if request.Owner == s.env.Self {
 		committed, isOwned := s.dependencies.Replica.GetWatermark(request.Key)
-		respond(&committedOffsetReply{Committed: committed, IsOwned: isOwned, Anchors: s.dependencies.Replica.GetAnchors(request.Key)})
+		respond(&committedOffsetReply{Committed: committed, IsOwned: isOwned})
 		return
 	}
 	s.callCommittedOffset(request.Owner, request, func(reply *committedOffsetReply, err error) {

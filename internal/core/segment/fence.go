@@ -25,10 +25,10 @@ func (r *Replica) handleFence(_ env.Sender, request *Fence, respond func(*FenceR
 	case !found:
 		respond(&FenceReply{End: request.Start, IsAuthoritative: true})
 	case segment.pendingWriteCount > 0: // S3: sync what was taken
-		segment.afterWrites = append(segment.afterWrites, func() { respond(segment.buildFenceReply(r.anchors[request.Key], r.env.Now())) })
+		segment.afterWrites = append(segment.afterWrites, func() { respond(segment.buildFenceReply(r.env.Now())) })
 		r.chunks.StartSync()
 	default:
-		respond(segment.buildFenceReply(r.anchors[request.Key], r.env.Now()))
+		respond(segment.buildFenceReply(r.env.Now()))
 	}
 }
 
@@ -55,8 +55,8 @@ func (r *Replica) raiseFence(key record.SegmentKey) {
 	}
 }
 
-func (s *replicaSegment) buildFenceReply(anchors []record.Anchor, now time.Duration) *FenceReply {
-	reply := &FenceReply{End: s.synced, Watermark: s.watermark, IsAuthoritative: true, Flags: s.syncedFlags, Anchors: anchors}
+func (s *replicaSegment) buildFenceReply(now time.Duration) *FenceReply {
+	reply := &FenceReply{End: s.synced, Watermark: s.watermark, IsAuthoritative: true, Flags: s.syncedFlags, Times: s.syncedTimes}
 	reply.WriterSilence = max(now-s.appendedAt, 1)
 	if s.synced <= s.watermark+maxInlineTailBytes {
 		reply.Uncommitted = selectChunks(s.shareUncommitted(), s.watermark, s.synced)
@@ -127,6 +127,7 @@ func (r *Replica) countStoredFlags(key record.SegmentKey, from protocol.Offset, 
 		}
 		for _, header := range headers {
 			reply.Flags.Include(header.Flags)
+			reply.Times.include(header, key.ID)
 			reply.LastTimestamp = header.Timestamp
 		}
 		r.countStoredFlags(key, headers[len(headers)-1].End(), reply, done)

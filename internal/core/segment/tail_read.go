@@ -151,13 +151,13 @@ func (r *Recovery) ignoreLongestReply() bool {
 	if !HasRecoveryQuorum(len(r.replies), count, count) {
 		return false
 	}
-	original, holder := r.replies[r.longestIndex], &FenceReply{End: r.segment.Start, Anchors: r.replies[r.longestIndex].Anchors}
+	original, holder := r.replies[r.longestIndex], &FenceReply{End: r.segment.Start}
 	r.replies[r.longestIndex] = holder
 	_, secondIndex := r.findCut()
 	if second := r.replies[secondIndex]; second.End > original.End { // It arrived after the result, and has the only tail.
 		r.replies[r.longestIndex] = original
 	} else {
-		holder.End, holder.Flags = second.End, second.Flags
+		holder.End, holder.Flags, holder.Times = second.End, second.Flags, second.Times
 	}
 	r.result, r.isTailBusy, r.pageTimeout = nil, false, recoveryCallTimeout
 	return true

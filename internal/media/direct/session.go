@@ -34,6 +34,8 @@ type session struct {
 	inputLimiter
 	handler *handler
 	logger  *slog.Logger
+	// startedAt is the origin of readClock.
+	startedAt time.Time
 	// hello is the last one sent, with AckedOffset kept current.
 	hello      ingest.Hello
 	connection *publish.Connection
@@ -59,8 +61,7 @@ type session struct {
 }
 
 func (h *handler) startSession(hello ingest.Hello, request media.Request) (*session, error) {
-	s := &session{handler: h, logger: h.newLogger(request), hello: hello}
-	s.hello.IsLinkIdle = request.IsLinkIdle
+	s := &session{handler: h, logger: h.newLogger(request), hello: hello, startedAt: time.Now()}
 	s.largeInputs, s.disconnect = &h.largeInputs, request.Disconnect
 	h.Loop.Run(func() {
 		h.Monitor.AddSession(hello.State.Session, func(probe *directinput.Probe) directinput.Reply { return s.answerProbe(probe, request, hello.Address) })
@@ -102,6 +103,7 @@ func (s *session) HasEarlierInput() bool { return s.hasEarlierInput }
 func (s *session) WriteChunk(input media.Chunk) error {
 	chunk := protocol.NewChunk(s.written, input.Payload)
 	chunk.Timestamp, chunk.Flags = input.Timestamp, input.Flags
+	chunk.SetWriteClock(s.readClock())
 	s.unacked, s.written = append(s.unacked, chunk), chunk.End()
 	s.progress.addChunk(chunk.ChunkHeader)
 	if s.detachCause == nil {
@@ -114,6 +116,9 @@ func (s *session) WriteChunk(input media.Chunk) error {
 	s.detachedBytes += int64(chunk.Length)
 	return nil
 }
+
+// readClock dates a chunk by when this node read it, even if it waits for a takeover.
+func (s *session) readClock() uint64 { return uint64(time.Since(s.startedAt).Milliseconds()) + 1 }
 
 // Close waits until every chunk is committed. A detached session continues in the background.
 func (s *session) Close(cause error) error {
@@ -207,6 +212,7 @@ func (s *session) acquireLease() error {
 	s.connection = s.handler.Publisher.Open(nil)
 	s.currentConnection.Store(s.connection)
 	s.hello.Attempt++
+	s.hello.ClockMilliseconds = s.readClock()
 	if err := s.connection.Start(s.hello); err != nil {
 		s.connection.Close(err)
 	}

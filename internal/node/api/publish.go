@@ -279,7 +279,10 @@ func (s *Server) checkHello(ctx context.Context, stream string, hello *protocol.
 	if hello.Attempt <= state.Attempt {
 		return nil, protocol.Errorf(protocol.CodeStaleAttempt, "Hello has attempt=%d, expected more than the resume token's attempt=%d", hello.Attempt, state.Attempt)
 	}
-	return &ingest.Hello{Stream: stream, State: state, Attempt: hello.Attempt, AckedOffset: hello.AckedOffset, WriteTimes: hello.WriteTimes, IsIdle: hello.IsIdle}, protocol.ValidateWriteTimes(hello.WriteTimes)
+	return &ingest.Hello{
+		Stream: stream, State: state, Attempt: hello.Attempt, AckedOffset: hello.AckedOffset,
+		ClockMilliseconds: hello.ClockMilliseconds, WriteTimes: hello.WriteTimes, IsIdle: hello.IsIdle,
+	}, protocol.ValidateWriteTimes(hello.WriteTimes)
 }
 
 func (r *frameReceiver) handleHello(ctx context.Context, hello *protocol.Hello) error {

@@ -16,17 +16,18 @@ import (
 //	pages      each up to headersPerPage chunk headers, CRC
 //	payload    the stream's bytes [start, end)
 //
+// A header occupies 40 bytes in version 1, whose chunks have no time. In version 2 it is padded with zeros to 48.
 // Each CRC is the CRC-32C of its own block, and each chunk header has that of its payload.
 // The store writes an object atomically, so any mismatch is corruption.
 const (
 	magic         = "BATONSEG"
-	formatVersion = 1
 	checksumBytes = 4
 	offsetBytes   = 8
 	preambleBytes = 40
-	// headersPerPage makes a page 40 KB, which indexes 34 s of a stream with 30 chunks per second.
+	// headersPerPage makes a page 48 KB, which indexes 34 s of a stream with 30 chunks per second.
 	headersPerPage = 1024
-	fullPageBytes  = headersPerPage*protocol.ChunkHeaderBytes + checksumBytes
+
+	untimedVersion, timedVersion = 1, 2
 )
 
 // byteRange is a part of an object.
@@ -36,6 +37,14 @@ type byteRange struct{ position, length int64 }
 type layout struct {
 	start, end protocol.Offset
 	chunkCount int64
+	version    uint32
+}
+
+func (l layout) countSlotBytes() int64 {
+	if l.version == untimedVersion {
+		return protocol.ChunkHeaderBytes
+	}
+	return protocol.MaxChunkHeaderBytes
 }
 
 func (l layout) countPages() int64 { return (l.chunkCount + headersPerPage - 1) / headersPerPage }
@@ -46,7 +55,8 @@ func (l layout) locateDirectory() byteRange {
 
 func (l layout) locatePage(pageIndex int64) byteRange {
 	headerCount := min(l.chunkCount-pageIndex*headersPerPage, headersPerPage)
-	return byteRange{preambleBytes + l.locateDirectory().length + pageIndex*fullPageBytes, headerCount*protocol.ChunkHeaderBytes + checksumBytes}
+	fullPageBytes := headersPerPage*l.countSlotBytes() + checksumBytes
+	return byteRange{preambleBytes + l.locateDirectory().length + pageIndex*fullPageBytes, headerCount*l.countSlotBytes() + checksumBytes}
 }
 
 func (l layout) locatePayload(from, end protocol.Offset) byteRange {
@@ -56,7 +66,11 @@ func (l layout) locatePayload(from, end protocol.Offset) byteRange {
 
 // encodeIndex returns everything that precedes the payload. headers is contiguous and not empty.
 func encodeIndex(headers []protocol.ChunkHeader) []byte {
-	preamble := binary.BigEndian.AppendUint32([]byte(magic), formatVersion)
+	format := layout{version: untimedVersion}
+	if slices.ContainsFunc(headers, func(header protocol.ChunkHeader) bool { return header.Time != 0 }) {
+		format.version = timedVersion
+	}
+	preamble := binary.BigEndian.AppendUint32([]byte(magic), format.version)
 	preamble = binary.BigEndian.AppendUint64(preamble, uint64(headers[0].Offset))
 	preamble = binary.BigEndian.AppendUint64(preamble, uint64(headers[len(headers)-1].End()))
 	preamble = binary.BigEndian.AppendUint64(preamble, uint64(len(headers)))
@@ -65,7 +79,8 @@ func encodeIndex(headers []protocol.ChunkHeader) []byte {
 		directory = binary.BigEndian.AppendUint64(directory, uint64(pageHeaders[0].Offset))
 		var page []byte
 		for _, header := range pageHeaders {
-			page = protocol.AppendChunkHeader(page, header)
+			paddingBytes := int(format.countSlotBytes()) - header.CountEncodedBytes()
+			page = append(protocol.AppendChunkHeader(page, header), make([]byte, paddingBytes)...)
 		}
 		pages = append(pages, appendChecksum(page)...)
 	}
@@ -86,13 +101,15 @@ func verifyBlock(block []byte) ([]byte, error) {
 }
 
 func decodePreamble(content []byte) (layout, error) {
-	if version := binary.BigEndian.Uint32(content[8:]); string(content[:8]) != magic || version != formatVersion {
-		return layout{}, fmt.Errorf("object has magic=%q and version=%d, expected %q and %d", content[:8], version, magic, formatVersion)
+	version := binary.BigEndian.Uint32(content[8:])
+	if string(content[:8]) != magic || version != untimedVersion && version != timedVersion {
+		return layout{}, fmt.Errorf("object has magic=%q and version=%d, expected %q and %d or %d", content[:8], version, magic, untimedVersion, timedVersion)
 	}
 	return layout{
 		start:      protocol.Offset(binary.BigEndian.Uint64(content[12:])),
 		end:        protocol.Offset(binary.BigEndian.Uint64(content[20:])),
 		chunkCount: int64(binary.BigEndian.Uint64(content[28:])),
+		version:    version,
 	}, nil
 }
 
@@ -107,7 +124,8 @@ func lookUpHeaders(readBlock func(byteRange) ([]byte, error), expected layout, f
 	if err != nil {
 		return layout{}, nil, err
 	}
-	if expected.chunkCount = stored.chunkCount; stored != expected || stored.chunkCount <= 0 || stored.chunkCount > int64(stored.end-stored.start) {
+	expected.chunkCount, expected.version = stored.chunkCount, stored.version
+	if stored != expected || stored.chunkCount <= 0 || stored.chunkCount > int64(stored.end-stored.start) {
 		return layout{}, nil, fmt.Errorf("object has %d chunks in [%d, %d), expected the range [%d, %d)", stored.chunkCount, stored.start, stored.end, expected.start, expected.end)
 	}
 	directory, err := readBlock(stored.locateDirectory())
@@ -122,12 +140,12 @@ func lookUpHeaders(readBlock func(byteRange) ([]byte, error), expected layout, f
 	if err != nil {
 		return layout{}, nil, err
 	}
-	headers, err := decodePage(page, from, end)
+	headers, err := stored.decodePage(page, from, end)
 	return stored, headers, err
 }
 
-func decodePage(page []byte, from, end protocol.Offset) (headers []protocol.ChunkHeader, err error) {
-	for encoded := range slices.Chunk(page, protocol.ChunkHeaderBytes) {
+func (l layout) decodePage(page []byte, from, end protocol.Offset) (headers []protocol.ChunkHeader, err error) {
+	for encoded := range slices.Chunk(page, int(l.countSlotBytes())) {
 		header, err := protocol.DecodeChunkHeader(encoded)
 		if err != nil || len(headers) > 0 && header.Offset != headers[len(headers)-1].End() {
 			return nil, fmt.Errorf("chunk header after offset %d: %w", from, env.ErrCorrupt)

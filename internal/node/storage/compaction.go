@@ -202,7 +202,7 @@ func (r *reclaimer) copyLiveRecords(input, output fileID) (relocations []relocat
 			relocations = append(relocations, relocation{header, copiedBytes})
 			header.location = location{output, copiedBytes}
 			// The whole file is synced before it gets its name.
-			count, err := writer.Write(r.marker.appendRecord(writer.AvailableBuffer(), header, math.MaxUint32, scanned.data[countHeaderBytes(header.key):]))
+			count, err := writer.Write(r.marker.appendRecord(writer.AvailableBuffer(), header, math.MaxUint32, scanned.data[header.getPayloadIndex():]))
 			copiedBytes += int64(count)
 			return err
 		})

@@ -22,6 +22,8 @@ import (
 //	76  name length     1
 //	77  stream name, then the payload
 //
+// A chunk header with a time has 48 bytes, which moves the later fields.
+//
 // Every record can be decoded alone. After a damaged one, a scan searches for the next marker.
 // Clients never learn the marker, so a payload cannot imitate a record. Damage below the synced
 // length of any record is corruption; other damage may be a write that a crash tore.
@@ -32,9 +34,10 @@ const (
 
 	markerBytes        = 8
 	checksummedFrom    = 12
-	fixedHeaderBytes   = 77
+	chunkHeaderIndex   = 36
+	fixedHeaderBytes   = chunkHeaderIndex + protocol.ChunkHeaderBytes + 1
 	maxStreamNameBytes = 255
-	maxHeaderBytes     = fixedHeaderBytes + maxStreamNameBytes
+	maxHeaderBytes     = chunkHeaderIndex + protocol.MaxChunkHeaderBytes + 1 + maxStreamNameBytes
 	maxRecordBytes     = maxHeaderBytes + protocol.MaxPayloadBytes
 )
 
@@ -75,10 +78,21 @@ type recordHeader struct {
 	location location
 }
 
+// countHeaderBytes returns the size of a record without its payload, if its chunk has no time.
 func countHeaderBytes(key record.SegmentKey) int { return fixedHeaderBytes + len(key.Stream) }
 
-func (h recordHeader) countRecordBytes() int64 {
-	return int64(countHeaderBytes(h.key)) + int64(h.Length)
+func (h recordHeader) getPayloadIndex() int {
+	return countHeaderBytes(h.key) + h.CountEncodedBytes() - protocol.ChunkHeaderBytes
+}
+
+func (h recordHeader) countRecordBytes() int64 { return int64(h.getPayloadIndex()) + int64(h.Length) }
+
+// countAppendBytes returns the total size of the records of chunks.
+func countAppendBytes(key record.SegmentKey, chunks []protocol.Chunk) (byteCount int) {
+	for _, chunk := range chunks {
+		byteCount += int(recordHeader{ChunkHeader: chunk.ChunkHeader, key: key}.countRecordBytes())
+	}
+	return byteCount
 }
 
 func (h recordHeader) getEndPosition() int64 { return h.location.position + h.countRecordBytes() }
@@ -116,15 +130,19 @@ func (m recordMarker) decodeHeader(data []byte, source location) (header recordH
 	if len(data) < fixedHeaderBytes || recordMarker(data) != m {
 		return recordHeader{}, 0, false
 	}
-	end := fixedHeaderBytes + int(data[fixedHeaderBytes-1])
+	chunkHeader, err := protocol.DecodeChunkHeader(data[chunkHeaderIndex:])
+	nameIndex := chunkHeaderIndex + chunkHeader.CountEncodedBytes() + 1
+	if err != nil || len(data) < nameIndex {
+		return recordHeader{}, 0, false
+	}
+	end := nameIndex + int(data[nameIndex-1])
 	if len(data) < end ||
 		binary.BigEndian.Uint32(data[markerBytes:]) != protocol.ComputeCRC(data[checksummedFrom:end]) ||
 		binary.BigEndian.Uint32(data[checksummedFrom:]) != source.computeCheck() {
 		return recordHeader{}, 0, false
 	}
-	chunkHeader, err := protocol.DecodeChunkHeader(data[36:])
-	key := record.SegmentKey{Stream: string(data[fixedHeaderBytes:end]), ID: decodeSegmentID(data[20:])}
-	return recordHeader{chunkHeader, key, source}, int64(binary.BigEndian.Uint32(data[16:])), err == nil
+	key := record.SegmentKey{Stream: string(data[nameIndex:end]), ID: decodeSegmentID(data[20:])}
+	return recordHeader{chunkHeader, key, source}, int64(binary.BigEndian.Uint32(data[16:])), true
 }
 
 // decodePayload returns the verified payload of the record at the start of data, or nil.
@@ -133,7 +151,7 @@ func (h recordHeader) decodePayload(data []byte) []byte {
 	if int64(len(data)) < end {
 		return nil
 	}
-	payload := data[countHeaderBytes(h.key):end:end]
+	payload := data[h.getPayloadIndex():end:end]
 	if protocol.ComputeCRC(payload) != h.CRC {
 		return nil
 	}

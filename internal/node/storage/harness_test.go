@@ -61,6 +61,9 @@ func generateChunks(seed int, start protocol.Offset, count, payloadBytes int) (c
 		_, _ = random.Read(payload)
 		chunk := protocol.NewChunk(start, payload)
 		chunk.Epoch, chunk.Timestamp, chunk.Attempt, chunk.Flags = 3, 7, uint32(seed), protocol.FlagKeyframe
+		if (seed+len(chunks))%2 == 0 { // Files and appends thus mix both versions of the header.
+			chunk.Time = 1_800_000_000_000 + int64(start)
+		}
 		chunks, start = append(chunks, chunk), chunk.End()
 	}
 	return chunks

@@ -215,14 +215,14 @@ func decodeEntrySegment(entryKey []byte) (record.SegmentKey, error) {
 }
 
 func decodeEntry(key record.SegmentKey, entryKey, value []byte) (recordHeader, error) {
-	if len(entryKey) != 1+len(key.Stream)+entrySuffixBytes || len(value) != protocol.ChunkHeaderBytes-offsetBytes {
+	if len(entryKey) != 1+len(key.Stream)+entrySuffixBytes || len(value) > protocol.MaxChunkHeaderBytes-offsetBytes {
 		return recordHeader{}, fmt.Errorf("index entry is malformed: key=%x, value=%x", entryKey, value)
 	}
 	suffix := entryKey[len(entryKey)-offsetBytes-locationBytes:]
-	var encoded [protocol.ChunkHeaderBytes]byte
+	var encoded [protocol.MaxChunkHeaderBytes]byte
 	copy(encoded[:offsetBytes], suffix)
 	copy(encoded[offsetBytes:], value)
-	header, err := protocol.DecodeChunkHeader(encoded[:])
+	header, err := protocol.DecodeChunkHeader(encoded[:offsetBytes+len(value)])
 	return recordHeader{header, key, decodeLocation(suffix[offsetBytes:])}, err
 }
 

@@ -98,7 +98,7 @@ func newChunkWriter(directory *chunkDirectory, index *chunkIndex, nextFile fileI
 }
 
 func (w *chunkWriter) submitRequest(request writeRequest) {
-	request.recordBytes = len(request.chunks)*countHeaderBytes(request.key) + protocol.CountPayloadBytes(request.chunks)
+	request.recordBytes = countAppendBytes(request.key, request.chunks)
 	request.queuedAt = time.Now()
 	w.mutex.Lock()
 	defer w.mutex.Unlock()

@@ -69,7 +69,7 @@ func (c *connection) sendHello() {
 	e.attempt++
 	hello := ingest.Hello{Stream: e.stream.Name, State: e.state, Attempt: e.attempt, AckedOffset: e.acked, WatchedOwner: c.watchedOwner, IsIdle: e.isIdle()}
 	c.server.claim = oracle.Claim{Session: e.state.Session, FirstTokenEpoch: e.firstTokenEpoch, Attempt: e.attempt, KeyGeneration: e.keyGeneration}
-	hello.Attributes.KeyGeneration = e.keyGeneration
+	hello.Attributes.KeyGeneration, hello.ClockMilliseconds = e.keyGeneration, e.readClock()
 	if c.editHello != nil {
 		c.editHello(&hello)
 	}
@@ -86,7 +86,10 @@ func (c *connection) flush() {
 	}
 	for _, chunk := range e.listChunks(c.sent, e.produced) {
 		chunk.Attempt = c.server.claim.Attempt
-		c.sendFrame(func() { c.server.owner.Write(chunk) })
+		c.sendFrame(func() {
+			e.stream.ObserveArrival(chunk.ChunkHeader, c.engine.Ingest.GetTime())
+			c.server.owner.Write(chunk)
+		})
 	}
 	c.sent = e.produced
 	if e.isEndRequested && !c.hasSentEnd {

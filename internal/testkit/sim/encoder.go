@@ -3,6 +3,7 @@ package sim
 import (
 	"encoding/binary"
 	"sort"
+	"time"
 
 	"github.com/covey-live/baton/internal/core/ingest"
 	"github.com/covey-live/baton/internal/testkit/sim/oracle"
@@ -45,10 +46,18 @@ func (e *encoder) produceChunk(byteCount int) {
 
 func (e *encoder) appendChunk(chunk protocol.Chunk) {
 	chunk.Offset, e.isInputStopped = e.produced, false
+	// A session has no timestamps, or ones that run at 0.5, 1 or 1.5 times the real speed.
+	chunk.Timestamp = e.cluster.Now() * time.Duration(e.state.Session%4) / 2
+	chunk.SetWriteClock(e.readClock())
 	if e.cluster.DrawBool(keyframeProbability) {
 		chunk.Flags = protocol.FlagKeyframe
 	}
 	e.chunks, e.produced = append(e.chunks, chunk), chunk.End()
+}
+
+// readClock returns 0 for half of the sessions, which are thus dated by their arrival.
+func (e *encoder) readClock() uint64 {
+	return uint64(e.state.Session/4%2) * uint64(1+e.cluster.Now().Milliseconds())
 }
 
 // listChunks returns the chunks that start in [from, end).

@@ -68,8 +68,11 @@ type Descriptor struct {
 	// ArchiveIDs identify the endpoints, with bucket and prefix, at which the object of an archived segment
 	// was found. It is empty if an earlier release wrote this version.
 	ArchiveIDs []uint64 `cbor:"22,keyasint,omitempty"`
-	// Anchors date the chunks of a sealed segment. The first may lie below Start.
+	// Anchors date the chunks of a sealed segment that have no time. The first may lie below Start.
 	Anchors []Anchor `cbor:"30,keyasint,omitempty"`
+	// Preceding is the SealedLast of the record that opened the segment. Its time lies between those of the
+	// chunks below Start and those of the later ones.
+	Preceding ChunkTime `cbor:"31,keyasint,omitzero"`
 }
 
 // FlagCounts counts the chunks that carry each flag. It lets a reader number the keyframes of a

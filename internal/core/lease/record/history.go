@@ -106,14 +106,15 @@ func (r Record) GetDiscontinuityOffset() protocol.Offset {
 func (h History) OmitsBytes(end protocol.Offset) bool { return !h.IsLive && end > h.Offset }
 
 // UpdateHistory adds what has happened since the record's predecessor, whose History it has. end is
-// the offset that is committed once the record is chosen. Events are kept only with keepsEvents.
-func (r *Record) UpdateHistory(end protocol.Offset, now int64, keepsEvents bool) {
+// the offset that is committed once the record is chosen. firstChunkTime is the time of the chunk at
+// History.Offset, or 0 if it has none. Events are kept only with keepsEvents.
+func (r *Record) UpdateHistory(end protocol.Offset, firstChunkTime, now int64, keepsEvents bool) {
 	h := r.GetHistory()
 	h.Broadcasts, h.Events = slices.Clone(h.Broadcasts), slices.Clip(h.Events)
 	previousEventCount, hasNewPublisher := len(h.Events), r.Open != nil && r.Open.ID.Epoch > h.PublisherEpoch
 	now = max(now, 1)
 	if h.OmitsBytes(end) { // B1: only a committed byte starts a broadcast.
-		h.startOrResume(h.Offset, now)
+		h.startOrResume(h.Offset, cmp.Or(firstChunkTime, now), now)
 		r.AwaitsFirstByte = false
 	}
 	if _, isOpen := h.GetOpenBroadcast(); isOpen && r.HasEnded() {
@@ -128,7 +129,7 @@ func (r *Record) UpdateHistory(end protocol.Offset, now int64, keepsEvents bool)
 	if hasNewPublisher {
 		h.PublisherEpoch, h.Offset = r.Open.ID.Epoch, end
 		if _, isOpen := h.GetOpenBroadcast(); isOpen && end > r.SessionStart {
-			h.startOrResume(end, now)
+			h.startOrResume(end, now, now)
 		}
 	}
 	if !keepsEvents {
@@ -138,11 +139,11 @@ func (r *Record) UpdateHistory(end protocol.Offset, now int64, keepsEvents bool)
 	r.History = &h
 }
 
-func (h *History) startOrResume(offset protocol.Offset, now int64) {
+func (h *History) startOrResume(offset protocol.Offset, startedAt, now int64) {
 	kind := EventResumed
 	if _, isOpen := h.GetOpenBroadcast(); !isOpen {
 		kind, h.IsStartUnknown = EventStarted, false
-		h.Broadcasts = append(h.Broadcasts, Broadcast{Start: offset, StartedAt: now})
+		h.Broadcasts = append(h.Broadcasts, Broadcast{Start: offset, StartedAt: startedAt})
 		h.BroadcastCount++
 	}
 	h.addEvent(NewEventPosition(h.PublisherEpoch, kind), offset, now)

@@ -69,9 +69,12 @@ type Record struct {
 	ProposedAt int64 `cbor:"13,keyasint,omitempty"`
 	// SealedFlags counts the flagged chunks below SealedEnd.
 	SealedFlags FlagCounts `cbor:"14,keyasint,omitempty"`
-	// Anchors date the bytes from SealedEnd on. The first may lie below it.
+	// SealedLast is that of the chunk that ends at SealedEnd. A deletion clears it. If a recovery knows only
+	// the chunk that starts there, as the first of a tail, it is that one's.
+	SealedLast ChunkTime `cbor:"32,keyasint,omitzero"`
+	// Anchors date the chunks from SealedEnd on that have no time. The first may lie below it.
 	Anchors []Anchor `cbor:"30,keyasint,omitempty"`
-	// MediaEndTime is when the last chunk that an owner has recorded ends, in Unix milliseconds, or 0.
+	// MediaEndTime is when the last chunk without a time that an owner has recorded ends, in Unix milliseconds, or 0.
 	MediaEndTime int64 `cbor:"41,keyasint,omitempty"`
 	// Connections lists the latest ones, ascending.
 	Connections []Connection `cbor:"31,keyasint,omitempty"`
@@ -141,7 +144,7 @@ func (r *Record) SealOpenSegment(end protocol.Offset, flags FlagCounts, now time
 	if end > sealed.Start {
 		sealed.End, sealed.SealedAt = end, now.UnixMilli()
 		sealed.Anchors, r.Anchors = splitAnchors(r.Anchors, end)
-		if end >= r.SessionStart { // T1: no anchor dates a later session
+		if end >= r.SessionStart { // No anchor dates a later session.
 			r.Anchors = r.Anchors[CountAnchorsBelow(r.Anchors, r.SessionStart):]
 		}
 		r.Sealed = append(slices.Clip(r.Sealed), sealed)
@@ -149,9 +152,16 @@ func (r *Record) SealOpenSegment(end protocol.Offset, flags FlagCounts, now time
 	}
 }
 
+// SetSealedLast follows SealOpenSegment. last is the zero value if that segment is empty, or ends without a time.
+func (r *Record) SetSealedLast(last ChunkTime) {
+	if last.Time != 0 {
+		r.SealedLast, r.Anchors, r.MediaEndTime = last, nil, 0
+	}
+}
+
 // OpenSegment starts a segment at SealedEnd, with the record's revision and owner.
 func (r *Record) OpenSegment(replicas []Replica) {
-	r.Open = &Descriptor{ID: r.Revision, Start: r.SealedEnd, Replicas: replicas, FlagsBefore: r.SealedFlags, Owner: r.Owner}
+	r.Open = &Descriptor{ID: r.Revision, Start: r.SealedEnd, Replicas: replicas, FlagsBefore: r.SealedFlags, Preceding: r.SealedLast, Owner: r.Owner}
 }
 
 // DropSealedThrough removes from Sealed the descriptors that end at or below end.

@@ -26,6 +26,8 @@ type Stream struct {
 	// committed is the log as clients have observed it. It omits chunks that were trimmed first.
 	committed    []protocol.Chunk
 	committedEnd protocol.Offset
+	// arrivals has the time at which each copy of a chunk reached its owner, in Unix milliseconds.
+	arrivals map[chunkID]int64
 	// acks is ascending in both time and offset.
 	acks []ack
 	// events are in the order of their first receipt.
@@ -140,6 +142,7 @@ func (s *Stream) commitThrough(end protocol.Offset, property Property) {
 			s.failf(property, "a client got offset %d, but no synced chunk starts at %d and ends by then in the latest chosen record %v", end, s.committedEnd, recordSummary{chosen})
 		}
 		s.checkEpoch(chunk)
+		s.checkTime(chunk.ChunkHeader)
 		s.committed, s.committedEnd = append(s.committed, chunk), chunk.End()
 	}
 	s.checkRange(from, s.committedEnd)
