@@ -9,6 +9,7 @@ import (
 	"net/http"
 	"net/url"
 	"os/exec"
+	"regexp"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -143,6 +144,20 @@ func TestFFmpegFollowerReconnectsAtItsPosition(t *testing.T) {
 		testenv.RequireProgram(t, program)
 		requireEqualBytes(t, clip, startProcess(t, exec.Command(program, strings.Fields(arguments)...)).requireSuccess())
 		require.GreaterOrEqual(t, connectionCount.Load(), int64(4))
+	}
+}
+
+func TestRangeHeaderSelectsBytesOfAnHLSSegment(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t)
+	cluster.publishBytes(cluster.Nodes, "news", readFile(t, encodeClip(t, 4, h264Options+aacOptions)))
+	_, playlist := cluster.sendRequest(cluster.Nodes[3], http.MethodGet, "/v1/streams/news/hls/replay.m3u8")
+	path := "/v1/streams/news/hls/" + string(regexp.MustCompile(`(?m)^[^#\n].*`).Find(playlist))
+	_, segment := cluster.sendRequest(cluster.Nodes[3], http.MethodGet, path)
+	for byteRange, expected := range map[string][]byte{"0-1": segment[:2], "1000-": segment[1000:], "187-20000": segment[187:20001], "-189": segment[len(segment)-189:]} {
+		status, _, body := cluster.openWithHeaders(path, "Range", "bytes="+byteRange)
+		require.Equal(t, http.StatusPartialContent, status, byteRange)
+		requireEqualBytes(t, expected, readAll(t, body))
 	}
 }
 

@@ -89,6 +89,12 @@ func (b *byteRange) resolve(completeLength uint64) (contentRange, error) {
 	return contentRange{first, min(last, completeLength-1), completeLength}, nil
 }
 
+// sliceData returns the selected part of data, which begins at position.
+func (c contentRange) sliceData(data []byte, position uint64) []byte {
+	end := position + uint64(len(data))
+	return data[min(max(c.first, position), end)-position : min(max(c.last+1, position), end)-position]
+}
+
 func (c contentRange) String() string {
 	switch {
 	case c.completeLength != unknownLength:
