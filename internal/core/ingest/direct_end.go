@@ -28,7 +28,7 @@ func (e *endAttempt) handleSnapshot(snapshot lease.Snapshot) {
 		e.done(err)
 	case latest.FindInputNode() == "", latest.Session == e.session && e.publisher == directinput.PublisherClosed:
 		e.checkFirstByte(e.stream, latest, claim, e.done, func() {
-			e.sealStream(e.stream, snapshot, claim, recordChange{apply: endSession, isOnlyEnd: true}, func(_ record.Record, err error) { e.done(err) })
+			e.sealStream(e.stream, snapshot, claim, recordChange{apply: endSession, findEffect: findEndEffect}, func(_ record.Record, err error) { e.done(err) })
 		})
 	case claim.IsRefusedBy(latest):
 		e.confirmRefusal(snapshot, claim)

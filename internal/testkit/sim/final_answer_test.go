@@ -40,7 +40,7 @@ func TestDeletionThatTookEffectIsNoConflict(t *testing.T) {
 		run 50ms
 		connect a encoder=second => resumed=100
 		heal
-		await-request => outcome_unknown
+		await-request => ok
 		read a => [100, 100)
 	`)
 }
@@ -54,5 +54,45 @@ func TestRepeatedEndThatLosesItsRepliesIsAConflict(t *testing.T) {
 		connect a encoder=second => resumed=100
 		heal
 		await-request => conflict
+	`)
+}
+
+func TestRequestWhoseProposalWasLostIsAConflict(t *testing.T) {
+	for _, command := range []string{"end", "delete"} {
+		runScript(t, 3, sealedStream+`
+			drop acceptRequest from=c # Only c gets the proposal.
+			`+command+` c epoch=1 wait=45ms => pending
+			isolate c
+			connect a encoder=second => resumed=100
+			heal
+			await-request => conflict
+			read a => [0, 100)
+		`)
+	}
+}
+
+func TestDeletionThatLosesItsRepliesRevokesTheKey(t *testing.T) {
+	runScript(t, 3, sealedStream+`
+		issue-key a => key=1
+		delete c epoch=1 wait=45ms => pending
+		drop roundReply to=c
+		run 50ms
+		connect a encoder=second => resumed=100
+		heal
+		await-request => ok
+		connect b key=1 encoder=third => token_revoked
+	`)
+}
+
+func TestEndThatTookEffectIsNoConflict(t *testing.T) {
+	runScript(t, 3, sealedStream+`
+		end c epoch=1 wait=45ms => pending
+		drop roundReply to=c
+		run 50ms
+		connect a encoder=second => resumed=100
+		append a => acked=200
+		heal
+		await-request => ok
+		append a => acked=300
 	`)
 }

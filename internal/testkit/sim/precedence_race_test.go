@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -71,4 +72,41 @@ func TestConcurrentKeyResetsSucceedWithOneSiteDown(t *testing.T) {
 		state.RunUntil(5*time.Second, func() bool { return len(results) == 2 })
 		require.Equal(t, []error{nil, nil}, results, "seed %d", seed)
 	}
+}
+
+// A request and a new session both have precedence, so either can preempt the proposal of the other.
+func TestRequestThatRacesWithANewSessionHasATrueOutcome(t *testing.T) {
+	t.Parallel()
+	resultCounts := map[string]int{}
+	for seed := range uint64(400) {
+		state := startScript(seed, 5, "")
+		for index, node := range state.Nodes {
+			node.Disk.RegisterSyncLatency = 5 * time.Millisecond
+			for _, other := range state.Nodes[:index] {
+				state.Network.SetLatency(node.ID, other.ID, 10*time.Millisecond+state.DrawDuration(50*time.Millisecond))
+			}
+		}
+		command, isRepeated := []string{"end", "delete"}[seed%2], seed/2%2 == 0
+		state.continueScript("run 3s\nconnect b => resumed=0\nappend b => acked=100\nrun 1s")
+		request := fmt.Sprintf("%s a epoch=%d", command, state.stream.GetRecord().Revision.Epoch)
+		if isRepeated {
+			state.continueScript(request)
+		}
+		if seed/4%2 == 0 {
+			state.continueScript("pause e\nrun 3s")
+		}
+		state.runLine(request + " wait=0 => pending")
+		state.RunFor(state.DrawDuration(300 * time.Millisecond))
+		session, _ := state.runCommand("connect c encoder=second wait=2s")
+		result, _ := state.runCommand("await-request wait=2s")
+		require.Contains(t, []string{resultOK, "conflict"}, result, "seed %d", seed)
+		if state.RunFor(time.Second); !isRepeated && session == "resumed=100" {
+			chosen := state.stream.GetRecord()
+			_, isOpen := chosen.GetHistory().GetOpenBroadcast()
+			require.Equal(t, result == resultOK, !isOpen, "seed %d", seed)
+			require.Equal(t, result == resultOK && command == "delete", chosen.StartOffset == 100, "seed %d", seed)
+			resultCounts[command+" "+result]++
+		}
+	}
+	require.Len(t, resultCounts, 4)
 }

@@ -67,6 +67,16 @@ var keyMutants = []Mutant{
 		Replacement: "Version >= next { // K5",
 	},
 	{
+		Name: "L4 a deletion that took effect is no conflict", File: "core/ingest/seal_outcome.go", Test: "testkit/sim.TestDeletionThatTookEffectIsNoConflict",
+		Original:    "chosen.DeletionEpoch >= rejected.revision.Epoch",
+		Replacement: "false",
+	},
+	{
+		Name: "L4 a lost end is no success", File: "core/ingest/seal_outcome.go", Test: "testkit/sim.TestRequestWhoseProposalWasLostIsAConflict",
+		Original:    "rejected.end <= chosen.StartOffset",
+		Replacement: "true",
+	},
+	{
 		Name: "L4 an obsolete request fences nothing", File: "core/ingest/seal.go", Test: "testkit/sim.TestDelayedDeletionSparesALaterBroadcastAndItsKey",
 		Original:    "claim.IsRefusedBy(snapshot.Record) { // L4",
 		Replacement: "false { // L4",
