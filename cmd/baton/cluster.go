@@ -100,7 +100,7 @@ func newDeclareLostCommand(flags *clientFlags) *cobra.Command {
 		}
 		return change.waitUntil(changeProgress.isEmptied, "Other nodes hold all shards and segments.")
 	})
-	command.Flags().BoolVar(&acceptsDataLoss, "accept-data-loss", false, "proceed although data may be missing in a second site, which may lose acked data")
+	command.Flags().BoolVar(&acceptsDataLoss, "accept-data-loss", false, "proceed without evidence that other sites have all acked data, which may lose some")
 	return command
 }
 
@@ -181,7 +181,12 @@ func newProgressCommand(flags *clientFlags) *cobra.Command {
 }
 
 func printProgressTable(table io.Writer, progress membership.Progress) {
-	fmt.Fprintf(table, "%s\n\nNODE\tSTATE\tSHARDS\tSEGMENTS TO MOVE\n", changeProgress{Progress: progress})
+	summary := changeProgress{Progress: progress}
+	fmt.Fprintln(table, summary)
+	if line := summary.describeUnrecoverableSegments(); line != "" {
+		fmt.Fprintln(table, line)
+	}
+	fmt.Fprint(table, "\nNODE\tSTATE\tSHARDS\tSEGMENTS TO MOVE\n")
 	for _, node := range progress.Nodes {
 		segments := "counting"
 		if progress.HasSegmentCounts || node.State == topology.NodeActive.String() {

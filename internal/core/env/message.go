@@ -33,6 +33,8 @@ const (
 type Route struct {
 	Kind Kind
 	Lane Lane
+	// IsSalvage marks the only request that a node sends to a lost one, and the only reply that it takes from it.
+	IsSalvage bool
 }
 
 // Message is a pointer to a struct with integer CBOR keys, or a BinaryMessage. It is immutable

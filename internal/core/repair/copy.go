@@ -25,9 +25,12 @@ type segmentCopy struct {
 	// sources has a descriptor for each replica or archive to read. Fetching from one at a time avoids
 	// hedged requests, which would double the traffic of a saturated link.
 	sources []record.Descriptor
+	// salvageIndex is that of the first lost node in sources. Only lost nodes follow it.
+	salvageIndex   int
+	hasAddedChunks bool
 	// batchCount counts the batches that are being fetched or synced.
 	batchCount int
-	// needsVerification is set if a read of the local copy failed, which the index does not show.
+	// needsVerification is set for a salvage, and if a read of the local copy failed, which the index does not show.
 	needsVerification bool
 	err               error
 	done              func(error)
@@ -44,8 +47,13 @@ type stripe struct {
 }
 
 // copySegment verifies the local prefix of a segment and fetches the rest, all stripes at once.
-func (s *Service) copySegment(key record.SegmentKey, sealed record.Descriptor, done func(error)) {
+func (s *Service) copySegment(key record.SegmentKey, request *transferRequest, done func(error)) {
+	sealed := request.Segment
 	c := &segmentCopy{Service: s, key: key, sealed: sealed, sources: s.listSources(sealed), batchCount: 1, done: done}
+	c.salvageIndex = len(c.sources)
+	for _, node := range request.SalvageSources {
+		c.sources, c.needsVerification = append(c.sources, record.Descriptor{Replicas: []record.Replica{{Node: node}}}), true
+	}
 	s.node.Chunks.FindEnd(key, sealed.Start, true, func(from protocol.Offset, err error) {
 		if errors.Is(err, env.ErrQueueFull) {
 			c.err = err
@@ -77,7 +85,7 @@ func (c *stripe) requestBatch() {
 	switch {
 	case c.err != nil || c.cursor >= c.end:
 	case c.failureCount == len(c.sources):
-		c.err = fmt.Errorf("none of %d reachable sources returned offset %d", len(c.sources), c.cursor)
+		c.err = fmt.Errorf("%w: source_count=%d, offset=%d", errNoSource, len(c.sources), c.cursor)
 	case c.node.Chunks.GetHealth().Full:
 		c.err = env.ErrDiskFull // The reserve is for open segments.
 	default:
@@ -88,7 +96,7 @@ func (c *stripe) requestBatch() {
 
 // selectSource selects the replica with the fewest running fetches, so a slow one gets few.
 func (c *stripe) selectSource() {
-	for index, source := range c.sources {
+	for index, source := range c.sources[:c.salvageIndex] {
 		if len(source.Replicas) > 0 && c.throttle.fetchCounts[source.Replicas[0].Node] < c.throttle.fetchCounts[c.sources[c.sourceIndex].Replicas[0].Node] {
 			c.sourceIndex = index
 		}
@@ -111,7 +119,7 @@ func (c *stripe) fetchBatch(release releaseSlot) {
 	if !c.hasSkippedSource {
 		c.selectSource()
 	}
-	source := c.sources[c.sourceIndex]
+	source, isSalvage := c.sources[c.sourceIndex], c.sourceIndex >= c.salvageIndex
 	skipSource := func() {
 		release(false)
 		c.hasSkippedSource = true
@@ -120,7 +128,7 @@ func (c *stripe) fetchBatch(release releaseSlot) {
 		c.completeBatch()
 	}
 	for _, replica := range source.Replicas {
-		if !c.node.Peers.GetStatus(replica.Node).IsReachable { // Each waiting copy would otherwise hold a slot until its fetch times out.
+		if !isSalvage && !c.node.Peers.GetStatus(replica.Node).IsReachable { // Each waiting copy would otherwise hold a slot until its fetch times out.
 			skipSource()
 			return
 		}
@@ -146,8 +154,7 @@ func (c *stripe) fetchBatch(release releaseSlot) {
 			completeStep(err)
 		})
 	}
-	c.addFetchCount(source, 1)
-	c.node.Egress.FetchChunks(read.SegmentRange{Stream: c.key.Stream, Segment: source, From: c.cursor, End: c.end}, getFetchPurpose(c.copies.getPriority(c.key)), handlePiece, func(err error) {
+	finishFetch := func(err error) {
 		c.addFetchCount(source, -1)
 		if err != nil {
 			skipSource()
@@ -155,7 +162,13 @@ func (c *stripe) fetchBatch(release releaseSlot) {
 		}
 		c.requestBatch()
 		completeStep(nil)
-	})
+	}
+	c.addFetchCount(source, 1)
+	if isSalvage {
+		c.salvageChunks(source.Replicas[0].Node, &salvageRequest{c.key, c.cursor, c.end}, handlePiece, finishFetch)
+		return
+	}
+	c.node.Egress.FetchChunks(read.SegmentRange{Stream: c.key.Stream, Segment: source, From: c.cursor, End: c.end}, getFetchPurpose(c.copies.getPriority(c.key)), handlePiece, finishFetch)
 }
 
 func (c *stripe) appendPiece(chunks []protocol.Chunk, done func(error)) {
@@ -182,6 +195,7 @@ func (c *stripe) appendChunks(chunks []protocol.Chunk, done func(error)) {
 	started := c.node.Flow.StartAppend(byteCount, 0)
 	c.node.Chunks.Append(c.key, chunks, func(err error) {
 		if err == nil {
+			c.hasAddedChunks = true
 			c.env.Metrics.Add(repairedBytesCounter, byteCount)
 			c.node.Flow.CompleteAppend(c.env.Self, started)
 		} else {
@@ -196,7 +210,11 @@ func (c *segmentCopy) completeBatch() {
 		return
 	}
 	c.node.Chunks.FindEnd(c.key, c.sealed.Start, c.needsVerification, func(end protocol.Offset, err error) {
-		if err = cmp.Or(c.err, err); err == nil && end < c.sealed.End {
+		if errors.Is(c.err, errNoSource) && c.hasAddedChunks { // Another damaged copy may now continue from this one.
+			c.err = nil
+		}
+		err = cmp.Or(c.err, err)
+		if err == nil && end < c.sealed.End {
 			err = fmt.Errorf("copy ends at offset %d, expected %d", end, c.sealed.End)
 		}
 		if err != nil {

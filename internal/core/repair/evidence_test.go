@@ -1,6 +1,7 @@
 package repair_test
 
 import (
+	"reflect"
 	"slices"
 	"testing"
 	"time"
@@ -141,11 +142,14 @@ func TestLossThatOnlyAScanFoundMakesADeclarationNeedTheFlag(t *testing.T) {
 func TestReportOfRelease3IsNoEvidence(t *testing.T) {
 	c := newClusterWithMap(t, world.NewMap(3, 1, 2))
 	c.publishTwoCopies()
-	older := c.Nodes[2]
-	older.Env.Router.Release = topology.Release3
+	c.Network.OnSend = func(packet world.Packet) {
+		if packet.From.Node == c.Nodes[2].ID && hasType(packet, "*membership.statusReply") {
+			reflect.ValueOf(packet.Message).Elem().FieldByName("Loss").Elem().FieldByName("Release").SetZero()
+		}
+	}
 	c.Nodes[0].Crash()
 	c.requireLastingRefusal(c.Nodes[1], c.Nodes[0], "[c/1] run release 3")
-	older.Env.Router.Release = topology.Release4
+	c.Network.OnSend = nil
 	require.NoError(t, c.attemptDeclaration(c.Nodes[0]))
 }
 

@@ -63,8 +63,17 @@ func (s *Service) readDescriptor(stream string, sealed record.Descriptor, done f
 
 // completeCopies has each of targets complete and verify its copy.
 func (s *Service) completeCopies(audited auditedSegment, targets []record.Replica, done func(error)) {
-	request := &transferRequest{Stream: audited.stream, Segment: audited.Descriptor, Priority: s.getPriority(audited)}
-	runConcurrently(targets, func(target record.Replica, done func(error)) { s.requestTransfer(target.Node, request, done) }, done)
+	request := &transferRequest{Stream: audited.stream, Segment: audited.Descriptor, Priority: s.getPriority(audited), SalvageSources: s.listSalvageSources(audited)}
+	isStalled := true
+	runConcurrently(targets, func(target record.Replica, done func(error)) {
+		s.requestTransfer(target.Node, request, func(err error) {
+			isStalled = isStalled && errors.Is(err, errNoSource)
+			done(err)
+		})
+	}, func(err error) {
+		s.recordRepairResult(audited, request.SalvageSources, isStalled)
+		done(err)
+	})
 }
 
 // verifyCopies is completeCopies followed by an audit, since one copy may fail while another is being read.

@@ -81,6 +81,8 @@ type transferRequest struct {
 	IsUpload bool              `cbor:"4,keyasint,omitempty"`
 	// ArchiveID is the store that an upload must go to. Earlier releases send none.
 	ArchiveID uint64 `cbor:"5,keyasint,omitempty"`
+	// SalvageSources are lost replicas of Segment, which the receiver reads after all other sources.
+	SalvageSources []topology.NodeID `cbor:"10,keyasint,omitempty"`
 }
 
 type transferStatus uint8
@@ -89,6 +91,8 @@ const (
 	transferFailed transferStatus = iota
 	transferPending
 	transferVerified
+	// transferStalled is a transferFailed for lack of a source, which added no chunk. Release 3 sends none.
+	transferStalled
 )
 
 type transferReply struct {

@@ -28,6 +28,7 @@ type shardScan struct {
 	// conditions are those at the start of the scan.
 	conditions  conditionSet
 	isFullAudit bool
+	startedAt   time.Duration
 	cancelSync  func()
 	isSynced    bool
 	// now is a lower bound of the calendar time, if the retention policy needs one.
@@ -50,9 +51,9 @@ func (s *Service) startScan(shardIndex int) {
 	shard := &s.shards[shardIndex]
 	scan := &shardScan{
 		Service: s, shard: shard, shardIndex: shardIndex, conditions: s.conditions, isFullAudit: s.env.Now() >= shard.fullAuditAt,
-		pendingCount: 1, byNode: map[topology.NodeID]nodeBacklog{},
+		startedAt: s.env.Now(), pendingCount: 1, byNode: map[topology.NodeID]nodeBacklog{},
 	}
-	shard.running, shard.outdatedAt, shard.dueAt, shard.hasProgress = scan, never, never, false
+	shard.running, shard.outdatedAt, shard.dueAt, shard.hasProgress, shard.hasNewStall = scan, never, never, false, false
 	scan.cancelSync = s.node.Lease.SyncShard(shardIndex, func() {
 		s.readRetentionTime(func(now time.Time, err error) {
 			scan.now, scan.needsRetry, scan.isSynced = now, err != nil, true
@@ -179,7 +180,8 @@ func (scan *shardScan) scanSegment(stream string, sealed record.Descriptor, hasR
 	}
 	scan.pendingCount++
 	scan.scanAuditCount++
-	skipsAudit := func(node topology.NodeID) bool { return !scan.isFullAudit && isTrusted(node) }
+	_, isStalled := scan.shard.stalledRepairs[record.SegmentKey{Stream: stream, ID: sealed.ID}]
+	skipsAudit := func(node topology.NodeID) bool { return !scan.isFullAudit && !isStalled && isTrusted(node) }
 	scan.auditReplicas(stream, sealed, skipsAudit, func(audited auditedSegment) {
 		// The next scan would not ask a trusted node again, so a task has to follow its copy.
 		isUnexpected := slices.ContainsFunc(sealed.Replicas, func(replica record.Replica) bool {
@@ -207,7 +209,7 @@ func (scan *shardScan) countSegment(audited auditedSegment, needsTask bool) {
 	if len(undamaged) == 1 && !audited.Archived {
 		scan.countOnNode(undamaged[0].Node, nodeBacklog{LastCopies: 1, LastCopyStream: audited.stream})
 	}
-	if scan.lacksLocalSource(audited) {
+	if scan.isUnrecoverable(audited) {
 		scan.countUnrecoverable(audited)
 	}
 	work := scan.planWork(audited)
@@ -234,29 +236,6 @@ func (scan *shardScan) countSegment(audited auditedSegment, needsTask bool) {
 			}
 		})
 	}
-}
-
-// countUnrecoverable counts a segment without a local source, unless the archive may have it. A scan looks up
-// only the first such object, since a lost site can leave many. Once that is repaired, the next scan takes another.
-func (scan *shardScan) countUnrecoverable(audited auditedSegment) {
-	found := Backlog{UnrecoverableSegments: 1, UnrecoverableStream: audited.stream, UnrecoverableEnd: audited.End}
-	if !audited.Archived || scan.node.Archive == nil {
-		scan.backlog.addMultiple(found, 1)
-		return
-	}
-	if scan.archiveOnly.addMultiple(found, 1); scan.archiveOnly.UnrecoverableSegments == 1 {
-		scan.pendingCount++
-		scan.node.Archive.HasObject(audited.stream, audited.Descriptor, func(exists bool, err error) {
-			scan.isObjectMissing = !exists && err == nil
-			scan.completeStep()
-		})
-	}
-}
-
-// lacksLocalSource is false for two damaged copies, which may complete each other, and for a segment that needs no copy.
-func (s *Service) lacksLocalSource(audited auditedSegment) bool {
-	remaining := filterReplicas(audited.Replicas, func(node topology.NodeID) bool { return !s.env.Topology.Map().IsLost(node) })
-	return !isOnlyInArchive(audited.Descriptor) && len(remaining) <= 1 && len(audited.selectReplicas(remaining, copyDamaged)) == len(remaining)
 }
 
 func (scan *shardScan) countOnNode(node topology.NodeID, found nodeBacklog) {

@@ -2,6 +2,7 @@ package repair
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"time"
 
@@ -43,6 +44,8 @@ func (s *Service) requestTransfer(node topology.NodeID, request *transferRequest
 			s.requestTransfer(node, &repeated, done)
 		case reply.Status == transferVerified:
 			done(nil)
+		case reply.Status == transferStalled:
+			done(fmt.Errorf("transfer on node %s: %w", node, errNoSource))
 		default:
 			done(fmt.Errorf("transfer on node %s failed: is_upload=%t", node, request.IsUpload))
 		}
@@ -64,7 +67,7 @@ func (s *Service) serveTransfer(_ env.Sender, request *transferRequest, respond 
 		if s.copies.hasJob(key) && priority < s.copies.getPriority(key) {
 			s.throttle.raisePriority(key, priority)
 		}
-		s.copies.joinTransfer(key, priority, getCopyWeight(request.Segment), respond, func(done func(error)) { s.copySegment(key, request.Segment, done) })
+		s.copies.joinTransfer(key, priority, getCopyWeight(request.Segment), respond, func(done func(error)) { s.copySegment(key, request, done) })
 	default:
 		respond(&transferReply{transferFailed})
 	}
@@ -96,7 +99,9 @@ func (t *transferSet) joinTransfer(key record.SegmentKey, priority, weight int, 
 	t.addWeightedJob(key, priority, weight, func(release func()) {
 		run(func(err error) {
 			status := transferVerified
-			if err != nil {
+			if errors.Is(err, errNoSource) {
+				status = transferStalled
+			} else if err != nil {
 				status = transferFailed
 			}
 			finish := func() {

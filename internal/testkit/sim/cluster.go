@@ -1,7 +1,6 @@
 package sim
 
 import (
-	"cmp"
 	"io"
 	"slices"
 	"time"
@@ -43,8 +42,6 @@ type Cluster struct {
 	config  ClusterConfig
 	oracle  *oracle.Oracle
 	engines map[*world.Node]*engine.Engine
-	// firstBoots tells the nodes that have rebooted by their base boot.
-	firstBoots map[*world.Node]topology.BootID
 	// destroyedNodes never start again.
 	destroyedNodes []*world.Node
 	webhooks       webhookFaults
@@ -55,7 +52,6 @@ type Cluster struct {
 // NewCluster returns a cluster whose nodes have just started on empty disks.
 func NewCluster(config ClusterConfig) *Cluster {
 	c := &Cluster{config: config, engines: map[*world.Node]*engine.Engine{}, receiverTimes: map[*oracle.Stream]time.Duration{}}
-	c.firstBoots = map[*world.Node]topology.BootID{}
 	c.World = world.NewStopped(world.Config{
 		Seed: config.Seed, Map: config.Map, OnStart: c.startEngine, EncodeMessages: config.EncodeMessages, HasClockEpochs: config.HasClockEpochs, Trace: config.Trace,
 	})
@@ -81,7 +77,6 @@ func (c *Cluster) GetEngine(node *world.Node) *engine.Engine { return c.engines[
 
 func (c *Cluster) startEngine(node *world.Node) {
 	c.oracle.ObserveBoot(node)
-	c.firstBoots[node] = cmp.Or(c.firstBoots[node], node.Env.Boot)
 	options := c.config.Options
 	if c.config.HasArchive {
 		options.Archive = c.oracle.Archive.NewArchive(node.Env, node.Chunks)

@@ -51,6 +51,8 @@ func (r fakeRepair) CountScannedBacklog(done func(repair.Backlog, bool)) {
 	done(r.cluster.backlog, true)
 }
 
+func (fakeRepair) RefreshDiskState() {}
+
 func (fakeRepair) DescribeDisk() repair.DiskReport { return repair.DiskReport{IsConfirmed: true} }
 
 func (r fakeRepair) CheckErase(_ []topology.NodeID, done func(repair.EraseCheck)) {

@@ -42,4 +42,44 @@ var repairMutants = []Mutant{
 		Original:    "s.invalidateShardsWithLostReports(current)",
 		Replacement: "",
 	},
+	{
+		Name: "D1 a silent node is no evidence", File: "core/cluster/membership/loss_evidence.go", Test: "core/repair.TestSilentNodeMakesADeclarationNeedTheFlag",
+		Original:    "case reply == nil:",
+		Replacement: "case reply == nil:\nreturn \"\"\ncase false:",
+	},
+	{
+		Name: "D1 known corruption counts", File: "core/repair/inventory.go", Test: "core/repair.TestKnownCorruptionMakesADeclarationNeedTheFlag",
+		Original:    "if len(s.inventory.Damaged) > 0 {",
+		Replacement: "if false {",
+	},
+	{
+		Name: "D1 a report of release 3 is no evidence", File: "core/cluster/membership/loss_evidence.go", Test: "core/repair.TestReportOfRelease3IsNoEvidence",
+		Original:    "reply.Loss.Release < topology.Release4",
+		Replacement: "false",
+	},
+	{
+		Name: "D1 a last copy that a scan found counts", File: "core/cluster/membership/loss_evidence.go", Test: "core/repair.TestLossThatOnlyAScanFoundMakesADeclarationNeedTheFlag",
+		Original:    "found.LastCopyCount > 0",
+		Replacement: "false",
+	},
+	{
+		Name: "D2 a reboot needs an audit", File: "core/repair/inventory.go", Test: "core/repair.TestPeersDoNotConfirmARollbackOfTheLastSecond",
+		Original:    "s.inventory.AuditedBaseBoot == s.node.Lease.GetBaseBoot()",
+		Replacement: "s.inventory.AuditedBaseBoot != 0",
+	},
+	{
+		Name: "D2 the witness covers repair copies", File: "core/repair/copy.go", Test: "core/repair.TestWitnessDetectsARollbackOfARepairCopy",
+		Original:    "c.env.Witness.SetChunkPosition(uint64(c.node.Chunks.GetPosition()))",
+		Replacement: "",
+	},
+	{
+		Name: "D3 salvage only without a complete copy", File: "core/repair/salvage.go", Test: "core/repair.TestSalvageReadsNoSegmentThatHasAnotherSource",
+		Original:    "audited.lacksCompleteCopy() && ",
+		Replacement: "",
+	},
+	{
+		Name: "D3 contact no lost node without need", File: "core/repair/salvage.go", Test: "core/repair.TestDeclaredNodeIsNotContactedWhileAnotherCopyIsComplete",
+		Original:    "hasUnrecoverable || probe.boot != 0",
+		Replacement: "hasUnrecoverable || true",
+	},
 }
