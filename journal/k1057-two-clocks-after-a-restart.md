@@ -1,16 +1,22 @@
-# K1057: after a restart of the only two running sites, a node trusted its wrong clock (partly fixed)
+# K1057: after a restart of the only two running sites, a node trusted its wrong clock
 
 **Found by** an independent tester (a model). With one of three sites down, the other two restarted together, and one clock was 30 minutes behind.
 That node accepted an expired admin token, and dated broadcasts 30 minutes early.
 
 **Cause.** Two clocks that differ do not show which is wrong ([K151](k151-wrong-clock-at-start.md)), so each node used its own.
 
-**Fix, for access tokens.** Until a third clock or a peer's earlier estimate decides, the node with the earlier clock refuses, with `no_quorum`, every token that has
-expired by the later one. Taking the later clock as the time was rejected: if that is the wrong one, both nodes would misdate video.
+**Fix.** A node has no time until a peer gives it a confirmed one, or a clock of another site is close to its own. Until then it is not ready, and refuses
+publishers, tokens and segment URLs with `no_quorum`, naming both clocks. The check precedes that of the expiry, because clients do not retry an expired token.
 
-**Tests.** `TestTwoClocksThatDifferAreUncertainUntilAThirdReturns`, `TestTokenThatMayHaveExpiredIsRefused`.
+| Option | Result |
+|---|---|
+| Refuse only the tokens that have expired by the later clock | The first fix. Dates and segment URLs still followed the wrong clock, and a chunk's time is permanent. |
+| Take the later clock | If that is the wrong one, both nodes misdate video. |
+| Store an offset in the restart witness | It covers a restart, but not a reboot, at which clocks usually go wrong. |
+| Require two clocks within 2 s | It stops ingest with clocks that meet the documented requirement of a minute. A periodic round therefore accepts a minute. The node keeps that time to itself, so that it cannot spread. |
+| Refuse `baton status` on a node that has reached no other site | The operator could not ask it what it awaits. That request changes nothing, so the node's own clock checks its token. |
 
-**Cost.** If the later clock is the wrong one, the correct node refuses those tokens too, until that clock is set. Stream keys are not affected.
+**Tests.** `TestTwoClocksThatDifferGiveNoTimeUntilOneIsSetOrAThirdReturns`, `TestTwoCorrectClocksGiveATimeAfterARestartOfBoth`, `TestClockOfTheSameSiteConfirmsNoTime`,
+`TestCredentialsAreRefusedWithoutAConfirmedTime`.
 
-**Open.** Dates and the expiry of segment URLs follow the node's own clock then. An offset in the restart witness would cover a restart, but not a reboot, at which
-clocks usually go wrong; that was not built. `TestKnownIssueWrongClockDatesChunksAfterARestartOfTwoSites`.
+**Cost.** That triple fault stops both nodes until a clock is set or the third site returns. With correct clocks, a start needs one round trip after the first heartbeat.

@@ -7,7 +7,7 @@ the result to the keyring only once the API had started.
 
 **Fix.** The request that a node without a reference sends to each newly reachable peer now reports a later clock too, and the keyring is connected before the network starts.
 
-**Test.** `TestTwoClocksThatDifferAreUncertainBeforeTheNextRound`. Only the tester's script covers the order of the start: it accepted no request in 3 restarts.
+**Test.** `TestTwoClocksThatDifferGiveNoTimeUntilOneIsSetOrAThirdReturns`. Only the tester's script covers the order of the start: it accepted no request in 3 restarts.
 
 **Cost.** If all nodes restart and one clock is ahead, the others answer `no_quorum` to the tokens that have expired by that clock, until their next round.
-**Limit.** A node that has reached no peer since its start checks the tokens of cluster requests by its own clock.
+**Limit.** A node that has reached no peer since its start checked the tokens of cluster requests by its own clock. Since the final fix of K1057, that applies only to its status.

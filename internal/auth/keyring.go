@@ -23,12 +23,17 @@ type Keyring struct {
 	keys    atomic.Pointer[Keys]
 	isStale atomic.Bool
 	staleAt atomic.Pointer[time.Time]
-	// clockUncertainty is a time.Duration.
-	clockUncertainty atomic.Int64
+	clock   atomic.Pointer[clockStatus]
 
 	mutex           sync.Mutex
 	revocationPages map[string]Revocations
 	bindings        map[*Claims]context.CancelCauseFunc
+}
+
+// clockStatus holds the arguments of SetClockStatus.
+type clockStatus struct {
+	err            error
+	isContradicted bool
 }
 
 // Revocations maps the ID of each revoked token to its expiry in Unix seconds.
@@ -38,13 +43,17 @@ type Revocations map[string]int64
 func NewKeyring(keys Keys) *Keyring {
 	keyring := &Keyring{GetTime: time.Now, revocationPages: map[string]Revocations{}, bindings: map[*Claims]context.CancelCauseFunc{}}
 	keyring.keys.Store(&keys)
+	keyring.SetClockStatus(nil, false)
 	return keyring
 }
 
-// SetClockUncertainty says how far the true time may be ahead of GetTime. Tokens that expire within it are refused.
-func (k *Keyring) SetClockUncertainty(uncertainty time.Duration) {
-	k.clockUncertainty.Store(int64(uncertainty))
+// SetClockStatus makes the keyring refuse tokens, stream keys and segment URLs with err, unless that is nil: GetTime
+// may be wrong. Requests for the cluster's status are refused only if isContradicted, so that an isolated node can be examined.
+func (k *Keyring) SetClockStatus(err error, isContradicted bool) {
+	k.clock.Store(&clockStatus{err, isContradicted})
 }
+
+func (k *Keyring) checkClock() error { return k.clock.Load().err }
 
 // SetKeys replaces the keys, and cancels the contexts bound to tokens of removed keys.
 func (k *Keyring) SetKeys(keys Keys) {
@@ -83,12 +92,12 @@ func (k *Keyring) SetFreshnessTimeout(timeout time.Duration) {
 	k.staleAt.Store(new(time.Now().Add(timeout)))
 }
 
-// CheckFreshness returns a retryable *protocol.Error while the revocations may be incomplete.
+// CheckFreshness returns a retryable *protocol.Error while the revocations may be incomplete, or the time is not confirmed.
 func (k *Keyring) CheckFreshness() error {
 	if staleAt := k.staleAt.Load(); k.isStale.Load() || staleAt != nil && time.Now().After(*staleAt) {
 		return newStalenessError()
 	}
-	return nil
+	return k.checkClock()
 }
 
 func newStalenessError() error {

@@ -32,6 +32,13 @@ type Bounds struct {
 	estimate time.Time
 	// excludesOutliers is set if neither bound is the lowest or the highest reading.
 	excludesOutliers bool
+	// lastPeerReading is the only reading besides this node's, unless excludesOutliers is set.
+	lastPeerReading reading
+}
+
+type reading struct {
+	node topology.NodeID
+	time time.Time
 }
 
 type timeRequest struct{}
@@ -61,7 +68,7 @@ func NewService(environment *env.Env, monitor *peers.Monitor) *Service {
 	s := &Service{env: environment, peers: monitor}
 	env.Serve(environment.Router, func(_ env.Sender, _ *timeRequest, respond func(*timeReply)) {
 		reply := &timeReply{UnixMicroseconds: environment.WallTime().UnixMicro()}
-		if s.estimator != nil && !s.estimator.reference.IsZero() {
+		if s.estimator != nil && s.estimator.isConfirmed {
 			reply.EstimateMicroseconds = s.estimator.GetTime().UnixMicro()
 		}
 		respond(reply)
@@ -83,24 +90,29 @@ func (s *Service) startRound() {
 	callers, nodes := s.waiting, s.selectNodes()
 	s.waiting = nil
 	var readings, estimates []int64
+	var lastPeerReading reading
 	pendingCount := len(nodes)
 	for _, node := range nodes {
 		env.Call(s.env.Router, node, &timeRequest{}, readTimeout, func(_ env.Sender, reply *timeReply, err error) {
 			if err == nil {
 				readings = append(readings, reply.UnixMicroseconds)
 			}
+			if err == nil && node != s.env.Self {
+				lastPeerReading = reading{node, time.UnixMicro(reply.UnixMicroseconds)}
+			}
 			if err == nil && reply.EstimateMicroseconds != 0 {
 				estimates = append(estimates, reply.EstimateMicroseconds)
 			}
 			if pendingCount--; pendingCount == 0 {
-				s.finishRound(callers, readings, estimates)
+				s.finishRound(callers, readings, estimates, lastPeerReading)
 			}
 		})
 	}
 }
 
-func (s *Service) finishRound(callers []func(Bounds, error), readings, estimates []int64) {
+func (s *Service) finishRound(callers []func(Bounds, error), readings, estimates []int64, lastPeerReading reading) {
 	bounds, err := computeBounds(readings)
+	bounds.lastPeerReading = lastPeerReading
 	if slices.Sort(estimates); len(estimates) > 0 {
 		bounds.estimate = time.UnixMicro(estimates[len(estimates)/2])
 	}

@@ -6,6 +6,7 @@ import (
 	"github.com/covey-live/baton/internal/core/cluster/peers"
 	"github.com/covey-live/baton/internal/core/cluster/topology"
 	"github.com/covey-live/baton/internal/core/env"
+	"github.com/covey-live/baton/protocol"
 )
 
 const (
@@ -13,30 +14,35 @@ const (
 	estimateInterval = 10 * time.Second
 	// maxSkew covers the age of the readings of one round.
 	maxSkew = 2 * readTimeout
+	// maxCorrectClockDifference is the accuracy that docs/operations.md requires of all sites but one.
+	maxCorrectClockDifference = time.Minute
 )
 
 // Estimator dates events without a round trip. It extrapolates Bounds, so no deletion may depend on it.
 type Estimator struct {
 	service *Service
-	// reference is the time at readAt. It is the zero value until another clock has confirmed one.
+	// reference is the time at readAt. It is the zero value until a clock of another site supports one, and never again.
 	reference time.Time
 	readAt    time.Duration
-	// OnUncertainty, if not nil, receives after each reading how far the true time may be ahead of GetTime.
-	// That is 0 unless two clocks differ and neither node has a reference.
-	OnUncertainty func(time.Duration)
+	// isConfirmed is false while reference is only this node's clock, close to one other. Peers do not get that.
+	isConfirmed bool
+	// conflict describes the last comparison with another site's clock that failed, or is nil.
+	conflict error
+	observer func(err error, isContradicted bool)
 }
 
-// NewEstimator starts reading the clocks periodically. Until it has a reference, it also asks each
+// NewEstimator starts reading the clocks periodically. Until its time is confirmed, it also asks each
 // peer that becomes reachable, which takes fewer round trips than any takeover.
 func NewEstimator(service *Service) *Estimator {
-	e := &Estimator{service: service}
+	e := &Estimator{service: service, observer: func(error, bool) {}}
 	service.estimator = e
 	reachable := map[topology.NodeID]bool{}
 	service.peers.OnChange(func(node topology.NodeID, status peers.Status) {
-		if !e.reference.IsZero() || reachable[node] == status.IsReachable {
+		if e.isConfirmed || reachable[node] == status.IsReachable {
 			return
 		}
-		if reachable[node] = status.IsReachable; status.IsReachable {
+		reachable[node] = status.IsReachable
+		if status.IsReachable {
 			e.requestEstimate(node)
 		}
 	})
@@ -44,19 +50,36 @@ func NewEstimator(service *Service) *Estimator {
 	return e
 }
 
+// WatchStatus registers the only observer, and calls it at once. err is a retryable *protocol.Error until GetTime may date chunks
+// and expire credentials, and nil from then on. isContradicted tells two clocks that differ from the lack of a second one.
+func (e *Estimator) WatchStatus(observer func(err error, isContradicted bool)) {
+	e.observer = observer
+	e.reportStatus()
+}
+
+func (e *Estimator) reportStatus() {
+	switch {
+	case !e.reference.IsZero():
+		e.observer(nil, false)
+	case e.conflict != nil:
+		e.observer(e.conflict, true)
+	default:
+		e.observer(protocol.Errorf(protocol.CodeNoQuorum, "node %s has no confirmed time: it has reached no other site since it started", e.service.env.Self), false)
+	}
+}
+
 func (e *Estimator) requestEstimate(node topology.NodeID) {
 	environment := e.service.env
 	startedAt := environment.Now()
 	env.Call(environment.Router, node, &timeRequest{}, readTimeout, func(_ env.Sender, reply *timeReply, err error) {
-		if err != nil || !e.reference.IsZero() || environment.Now()-startedAt > readTimeout {
-			return
-		}
-		if reply.EstimateMicroseconds != 0 {
-			e.reference, e.readAt = time.UnixMicro(reply.EstimateMicroseconds), environment.Now()
-		}
-		// The node can have its quorum before the next round.
-		if latest := time.UnixMicro(reply.UnixMicroseconds); !e.reference.IsZero() || latest.Sub(e.GetTime()) > maxSkew {
-			e.reportUncertainty(Bounds{Latest: latest})
+		self, _ := environment.Topology.Map().FindNode(environment.Self)
+		peer, _ := environment.Topology.Map().FindNode(node)
+		switch {
+		case err != nil || e.isConfirmed || environment.Now()-startedAt > readTimeout:
+		case reply.EstimateMicroseconds != 0:
+			e.setReference(time.UnixMicro(reply.EstimateMicroseconds), true)
+		case peer.Site != self.Site: // The next round may have more clocks, so this one must be close.
+			e.compareClock(reading{node, time.UnixMicro(reply.UnixMicroseconds)}, maxSkew)
 		}
 	})
 }
@@ -72,38 +95,47 @@ func (e *Estimator) refreshBounds() {
 }
 
 // readReference takes the time on which most clocks agree. Two that differ do not show which is wrong,
-// so a node without a reference then takes the one that the other confirmed earlier. Both medians
+// so a node without a confirmed time then takes the one that the other confirmed earlier. Both medians
 // of more clocks lie among the correct ones, so any time between them is confirmed.
 func (e *Estimator) readReference(done func(isConfirmed bool)) {
 	startedAt := e.service.env.Now()
 	e.service.ReadBounds(func(bounds Bounds, err error) {
-		now := e.service.env.Now()
-		isValid := err == nil && now-startedAt <= maxSkew // A pause of this process ages the readings.
-		hasAgreement := isValid && bounds.Latest.Sub(bounds.Earliest) <= maxSkew
-		if hasAgreement {
-			e.reference, e.readAt = bounds.Latest, now
-		} else if isValid && e.reference.IsZero() {
-			e.reference, e.readAt = bounds.estimate, now
+		isValid := err == nil && e.service.env.Now()-startedAt <= maxSkew // A pause of this process ages the readings.
+		hasAgreement := bounds.Latest.Sub(bounds.Earliest) <= maxSkew
+		switch {
+		case !isValid:
+		case hasAgreement:
+			e.setReference(bounds.Latest, true)
+		case !e.isConfirmed && !bounds.estimate.IsZero() && !bounds.excludesOutliers:
+			e.setReference(bounds.estimate, true)
+		case !e.isConfirmed && !bounds.estimate.IsZero():
+			e.setReference(bounds.clampTime(bounds.estimate), true)
+		case bounds.excludesOutliers:
+			e.setReference(bounds.clampTime(e.GetTime()), true)
+		default:
+			e.compareClock(bounds.lastPeerReading, maxCorrectClockDifference)
 		}
-		isBounded := isValid && bounds.excludesOutliers
-		if isBounded && !hasAgreement {
-			e.reference, e.readAt = bounds.clampTime(e.GetTime()), now
-		}
-		if isValid || !e.reference.IsZero() {
-			e.reportUncertainty(bounds)
-		}
-		done(hasAgreement || isBounded)
+		done(isValid && (hasAgreement || bounds.excludesOutliers))
 	})
 }
 
-func (e *Estimator) reportUncertainty(bounds Bounds) {
-	var uncertainty time.Duration
-	if e.reference.IsZero() {
-		uncertainty = max(bounds.Latest.Sub(e.GetTime()), 0)
+// compareClock gives a node without a reference its own time, if the clock of another site is within tolerance of that.
+func (e *Estimator) compareClock(other reading, tolerance time.Duration) {
+	own := e.service.env.WallTime()
+	switch {
+	case !e.reference.IsZero():
+	case own.Sub(other.time).Abs() <= tolerance:
+		e.setReference(own, false)
+	default:
+		e.conflict = protocol.Errorf(protocol.CodeNoQuorum, "node %s has no confirmed time: its clock shows %s, and that of node %s shows %s; set the wrong one, or start a third site",
+			e.service.env.Self, own.UTC().Format(time.RFC3339), other.node, other.time.UTC().Format(time.RFC3339))
+		e.reportStatus()
 	}
-	if e.OnUncertainty != nil {
-		e.OnUncertainty(uncertainty)
-	}
+}
+
+func (e *Estimator) setReference(reference time.Time, isConfirmed bool) {
+	e.reference, e.readAt, e.isConfirmed = reference, e.service.env.Now(), isConfirmed
+	e.reportStatus()
 }
 
 func (b Bounds) clampTime(at time.Time) time.Time {

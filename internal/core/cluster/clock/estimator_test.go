@@ -1,6 +1,8 @@
 package clock_test
 
 import (
+	"regexp"
+	"slices"
 	"testing"
 	"time"
 
@@ -8,8 +10,8 @@ import (
 
 	"github.com/covey-live/baton/internal/core/cluster/clock"
 	"github.com/covey-live/baton/internal/core/engine"
-	"github.com/covey-live/baton/internal/testkit/knownissue"
 	"github.com/covey-live/baton/internal/testkit/sim/world"
+	"github.com/covey-live/baton/protocol"
 )
 
 func TestPauseDuringARoundDoesNotShiftTheEstimate(t *testing.T) {
@@ -72,44 +74,95 @@ func TestWrongClockIsCorrectedAlthoughTheOthersDiffer(t *testing.T) {
 	}
 }
 
-// restartTwoOfThreeSites leaves the first node with a clock that is behind by lag, and no peer that has a reference.
-func restartTwoOfThreeSites(t *testing.T, lag time.Duration) (*world.World, *clock.Estimator) {
+// clockStatus holds the last call of an Estimator's observer.
+type clockStatus struct {
+	*clock.Estimator
+	err            error
+	isContradicted bool
+}
+
+// restartTwoOfThreeSites leaves the first node with a clock that is off by offset, and no peer that has a reference.
+func restartTwoOfThreeSites(t *testing.T, offset time.Duration) (*world.World, [2]*clockStatus) {
 	engines := map[*world.Node]*engine.Engine{}
 	w := startSites(t, 3, engines)
 	for _, node := range w.Nodes {
 		node.Crash()
 	}
-	w.Nodes[0].JumpWallClock(-lag)
-	w.Nodes[0].Restart()
-	w.Nodes[2].Restart()
-	return w, engines[w.Nodes[0]].Time
+	w.Nodes[0].JumpWallClock(offset)
+	var statuses [2]*clockStatus
+	for index, node := range []*world.Node{w.Nodes[0], w.Nodes[2]} {
+		node.Restart()
+		status := &clockStatus{Estimator: engines[node].Time}
+		status.WatchStatus(func(err error, isContradicted bool) {
+			require.False(t, status.err == nil && statuses[index] != nil && err != nil, "a time must stay usable")
+			status.err, status.isContradicted = err, isContradicted
+		})
+		require.ErrorContains(t, status.err, "has reached no other site")
+		require.False(t, status.isContradicted)
+		statuses[index] = status
+	}
+	return w, statuses
 }
 
-func TestTwoClocksThatDifferAreUncertainUntilAThirdReturns(t *testing.T) {
-	const lag = 30 * time.Minute
-	w, estimator := restartTwoOfThreeSites(t, lag)
-	var uncertainty time.Duration
-	estimator.OnUncertainty = func(reported time.Duration) { uncertainty = reported }
-	w.RunFor(3 * time.Second)
-	require.InDelta(t, lag.Seconds(), uncertainty.Seconds(), 2)
-	w.Nodes[4].Restart()
-	w.RunFor(3 * time.Second)
-	require.Zero(t, uncertainty)
-	require.WithinDuration(t, w.WallTime(), estimator.GetTime(), time.Second)
+// firstComparisonDelay covers a heartbeat and a request, which take a round trip each. It is well before the second round.
+const firstComparisonDelay = 6 * world.DefaultLatency
+
+func TestTwoClocksThatDifferGiveNoTimeUntilOneIsSetOrAThirdReturns(t *testing.T) {
+	for _, offset := range []time.Duration{-30 * time.Minute, 30 * time.Minute, 2 * time.Minute} {
+		for name, resolve := range map[string]func(*world.World){
+			"third site": func(w *world.World) { w.Nodes[4].Restart() },
+			"set clock":  func(w *world.World) { w.Nodes[0].JumpWallClock(-offset) },
+		} {
+			w, statuses := restartTwoOfThreeSites(t, offset)
+			for _, delay := range []time.Duration{firstComparisonDelay, time.Minute} {
+				w.RunFor(delay)
+				for _, status := range statuses {
+					require.True(t, status.isContradicted, "offset=%v", offset)
+					require.Equal(t, protocol.CodeNoQuorum, protocol.GetCode(status.err))
+					require.ErrorContains(t, status.err, string(w.Nodes[0].ID))
+					require.ErrorContains(t, status.err, string(w.Nodes[2].ID))
+					requireNamedTimes(t, status.err, w.WallTime(), w.WallTime().Add(offset))
+				}
+			}
+			resolve(w)
+			w.RunFor(2 * time.Second)
+			for _, status := range statuses {
+				require.NoError(t, status.err, "%s, offset=%v", name, offset)
+				require.WithinDuration(t, w.WallTime(), status.GetTime(), time.Second)
+			}
+		}
+	}
 }
 
-func TestTwoClocksThatDifferAreUncertainBeforeTheNextRound(t *testing.T) {
-	const lag = 30 * time.Minute
-	w, estimator := restartTwoOfThreeSites(t, lag)
-	var uncertainty time.Duration
-	estimator.OnUncertainty = func(reported time.Duration) { uncertainty = reported }
-	w.RunFor(6 * world.DefaultLatency) // A heartbeat and a request take a round trip each.
-	require.InDelta(t, lag.Seconds(), uncertainty.Seconds(), 2)
+func requireNamedTimes(t *testing.T, err error, expected ...time.Time) {
+	texts := regexp.MustCompile(`[\d-]+T[\d:]+Z`).FindAllString(err.Error(), -1)
+	require.Len(t, texts, len(expected))
+	slices.Sort(texts)
+	slices.SortFunc(expected, time.Time.Compare)
+	for index, text := range texts {
+		named, err := time.Parse(time.RFC3339, text)
+		require.NoError(t, err)
+		require.WithinDuration(t, expected[index], named, 3*time.Second)
+	}
 }
 
-func TestKnownIssueWrongClockDatesChunksAfterARestartOfTwoSites(t *testing.T) {
-	knownissue.ExpectFailure(t, "K1057", "Max difference between")
-	w, estimator := restartTwoOfThreeSites(t, 30*time.Minute)
+func TestTwoCorrectClocksGiveATimeAfterARestartOfBoth(t *testing.T) {
+	for offset, maxDelay := range map[time.Duration]time.Duration{0: firstComparisonDelay, 50 * time.Second: time.Second} {
+		w, statuses := restartTwoOfThreeSites(t, offset)
+		w.RunFor(maxDelay)
+		for _, status := range statuses {
+			require.NoError(t, status.err, "offset=%v", offset)
+		}
+		w.Nodes[0].JumpWallClock(time.Hour)
+		w.RunFor(time.Minute)
+		require.WithinDuration(t, w.WallTime().Add(offset), statuses[0].GetTime(), time.Second, "a later jump must have no effect")
+	}
+}
+
+func TestClockOfTheSameSiteConfirmsNoTime(t *testing.T) {
+	w, statuses := restartTwoOfThreeSites(t, time.Hour)
+	w.Nodes[1].JumpWallClock(time.Hour)
+	w.Nodes[1].Restart()
 	w.RunFor(time.Minute)
-	require.WithinDuration(t, w.WallTime(), estimator.GetTime(), time.Second)
+	require.Error(t, statuses[0].err)
 }
