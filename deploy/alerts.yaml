@@ -95,7 +95,8 @@ groups:
         annotations:
           summary: Retention or archiving is held back, because other nodes have different settings. baton status names them.
       - alert: BatonUnderReplicated
-        expr: baton_under_replicated_segments != 0 # It is NaN while the count is unknown.
+        # Both are NaN while the count is unknown. Reconnects keep some segments lagging in a healthy cluster.
+        expr: baton_under_replicated_segments != 0 unless baton_under_replicated_segments == baton_lagging_segments
         for: 30m
         labels: {severity: warning}
         annotations:

@@ -147,7 +147,10 @@ tests:
   - interval: 1m
     input_series:
       - {series: 'baton_under_replicated_segments{job="baton", instance="faulty"}', values: 1x20 NaN NaN 1x40}
+      - {series: 'baton_lagging_segments{job="baton", instance="faulty"}', values: 0x20 NaN NaN 0x40}
       - {series: 'baton_under_replicated_segments{job="baton", instance="healthy"}', values: 500x10 0x50}
+      - {series: 'baton_under_replicated_segments{job="baton", instance="reconnecting"}', values: 7x60}
+      - {series: 'baton_lagging_segments{job="baton", instance="reconnecting"}', values: 7x60}
     promql_expr_test:
       - expr: count by (instance) (ALERTS{alertname="BatonUnderReplicated", alertstate="firing"})
         eval_time: 40m

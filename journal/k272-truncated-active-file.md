@@ -21,7 +21,22 @@ A file that has shrunk is closed and scanned, and exactly its lost records are r
 Marking the whole file as damaged was rejected: its intact records may be last copies.
 
 **Limit.** A truncation in the microseconds before a preallocation, or before a write that exactly fills one, leaves no trace in the size. Like other
-zeroed blocks, that loss is found by a read or by the scrubber (`TestKnownIssueTruncationDuringAPreallocationIsFoundOnlyByARead`).
-`TestKnownIssueCountOmitsALaggingThirdCopy` shows [the count's other omission](k42-counts-and-live-list.md).
+zeroed blocks, that loss is found by a read or by the scrubber (`TestTruncationDuringAPreallocationIsFoundByARead`).
 
 **Cost.** Two `stat` calls per batch.
+
+## The count omitted a lagging third copy
+
+A third copy that lagged at its seal was uncounted for 2 minutes, so a count of 0 did not mean three copies. That had been
+[deliberate](repair.md): takeovers leave such copies all the time, and a count that is never 0 supports no alert.
+
+| Option | Result |
+|---|---|
+| Count it at the routine inspection | The count is still a false 0 for 8 to 60 s. |
+| Inspect every seal at once | Three lease rounds per stream in a reconnect storm. |
+| Count every seal until its inspection | No message, but every roll counts. |
+| The coordinator audits each seal within a second, and only counts | Chosen. One more batched audit per replica and seal, and no lease message. |
+
+The lagging part is also reported separately, so that the alert and the removal of a node ignore it.
+
+**Tests.** `TestLaggingThirdCopyIsCountedFromItsSealUntilItsRepair`, `TestSealWithThreeCompleteCopiesIsNeverCounted`, `deploy/alerts_test.yaml`.

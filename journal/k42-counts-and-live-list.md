@@ -16,8 +16,8 @@ it.
 **Cost.** None.
 
 **The count** omitted a lagging third copy for 2 minutes even while its repair kept failing. It now counts from the first failure
-(`TestReplicaThatLaggedAtTheSealCountsOnceItsRepairFails`). A copy whose routine repair is still to come stays uncounted: the count is promised to be 0
-in a healthy cluster however often encoders reconnect, which counting it broke ([repair.md](repair.md)). `can-erase` sees all.
+(`TestReplicaThatLaggedAtTheSealIsAFaultOnceItsRepairFails`). A copy whose routine repair is still to come stays uncounted: the count is promised to be 0
+in a healthy cluster however often encoders reconnect, which counting it broke ([repair.md](repair.md)). `can-erase` sees all. [K272](k272-truncated-active-file.md) later added it to the count.
 
 A node now also lists a stream that it takes over for an encoder, from the recovery of its open segment on, with the fenced owner
 and its epoch. That covers the tail copy and the proposal (`TestLiveListHasAStreamWhoseTakeoverIsNotChosenYet`). For the first round

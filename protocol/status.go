@@ -89,6 +89,9 @@ type ClusterStatus struct {
 	UnderReplicatedSegments int64 `json:"under_replicated_segments"`
 	UnarchivedSegments      int64 `json:"unarchived_segments"`
 	HasCompleteCounts       bool  `json:"counts_complete"`
+	// LaggingSegments are those of UnderReplicatedSegments whose third copy only lagged at a recent seal, which is no
+	// fault. It is UnknownCount unless HasCompleteCounts is set.
+	LaggingSegments int64 `json:"lagging_segments"`
 	// Settings groups the nodes that reported theirs, largest group first. There should be one group.
 	Settings []SettingsGroup `json:"settings,omitempty"`
 }

@@ -111,6 +111,9 @@ func printClusterTable(table io.Writer, status protocol.ClusterStatus) {
 		fmt.Fprintf(table, "not ready because\t%s\n", status.NotReadyReason.Message)
 	}
 	fmt.Fprintf(table, "under-replicated segments\t%s\n", formatCount(status.UnderReplicatedSegments, status.HasCompleteCounts))
+	if status.LaggingSegments > 0 {
+		fmt.Fprintf(table, "  with a lagging third copy\t%d\n", status.LaggingSegments)
+	}
 	if status.UnarchivedSegments != 0 {
 		fmt.Fprintf(table, "unarchived segments\t%s\n", formatCount(status.UnarchivedSegments, status.HasCompleteCounts))
 	}

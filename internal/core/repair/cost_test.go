@@ -27,6 +27,6 @@ func TestHealthySealCostsOnlyReportsAndAudits(t *testing.T) {
 	earlyCount := repairCount
 	c.RunFor(20 * time.Minute)
 	require.Zero(t, quorumReadCount, "repair_count=%d", repairCount)
-	require.Zero(t, earlyCount)
-	require.Contains(t, []int{2 * (4 + 2), 2 * (4 + 3)}, repairCount, "four reports, and an audit of each remote replica")
+	require.Contains(t, []int{2 * 2, 2 * 3}, earlyCount, "an audit of each remote replica for the count")
+	require.Equal(t, 2*4+earlyCount, repairCount-earlyCount, "four reports, and another audit of each remote replica")
 }

@@ -25,13 +25,15 @@ type inspection struct {
 	findings
 	// isDegraded and wasUrgent are taken from the task, and returned to it unless the audit completes.
 	isDegraded, wasUrgent bool
-	release               func()
+	// laggingSealCount is that of the task at the start.
+	laggingSealCount int64
+	release          func()
 }
 
 func (s *Service) newInspection(task *streamTask, release func()) *inspection {
 	s.env.Metrics.Add(inspectionsCounter, 1)
 	i := &inspection{Service: s, task: task, stream: task.Stream, cursor: task.From, unfinishedFrom: noOffset, release: release}
-	i.isDegraded, i.wasUrgent = task.IsDegraded, task.IsUrgent
+	i.isDegraded, i.wasUrgent, i.laggingSealCount = task.IsDegraded, task.IsUrgent, task.laggingSealCount
 	task.From, task.repairCount, task.IsDegraded, task.IsUrgent = noOffset, 0, false, false
 	return i
 }
@@ -146,6 +148,9 @@ func (i *inspection) finish(err error) {
 		shard.taskBacklog.addMultiple(i.backlog, 1)
 		task.backlog = i.backlog
 		i.advanceRepairedTask(task)
+	}
+	if isCounted {
+		i.addLaggingSeals(task, -i.laggingSealCount)
 	}
 	if err != nil {
 		i.env.Logger.Debug("inspection failed", "stream", i.stream, "error", err)

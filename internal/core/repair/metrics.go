@@ -9,6 +9,7 @@ import (
 
 var (
 	underReplicatedGauge = &env.Metric{Name: "baton_under_replicated_segments", Help: "Segments that this node coordinates and that lack a complete, reachable copy. NaN if none is known, but the count is incomplete."}
+	laggingGauge         = &env.Metric{Name: "baton_lagging_segments", Help: "The part of baton_under_replicated_segments whose third copy only lagged at a recent seal. NaN if the count is incomplete."}
 	archiveSegmentsGauge = &env.Metric{Name: "baton_archive_backlog_segments", Help: "Sealed segments that this node coordinates and that are not archived."}
 	archiveBytesGauge    = &env.Metric{Name: "baton_archive_backlog_bytes", Help: "Payload bytes of baton_archive_backlog_segments."}
 	uncountedShardsGauge = &env.Metric{Name: "baton_uncounted_shards", Help: "Shards that this node coordinates and has not scanned since the last change of a node."}
@@ -58,8 +59,9 @@ func (s *Service) exportBacklog() {
 			s.env.Metrics.Set(gauge, float64(count))
 		}
 	}
-	total := s.markUnknownCounts(own.Backlog, isComplete)
+	total := s.convertToStatus(own.Backlog, isComplete)
 	export(underReplicatedGauge, total.UnderReplicatedSegments)
+	export(laggingGauge, total.LaggingSegments)
 	export(archiveSegmentsGauge, total.UnarchivedSegments)
 	export(archiveBytesGauge, total.UnarchivedBytes)
 	s.env.Metrics.Set(uncountedShardsGauge, float64(uncountedCount))

@@ -223,7 +223,7 @@ func TestUnderReplicatedCountIsClearedSoonAfterTheLastRepair(t *testing.T) {
 	require.Less(t, c.Now()-repairedAt, 2*time.Second)
 }
 
-func TestReplicaThatLaggedAtTheSealCountsOnceItsRepairFails(t *testing.T) {
+func TestReplicaThatLaggedAtTheSealIsAFaultOnceItsRepairFails(t *testing.T) {
 	c := newCluster(t)
 	c.filterPackets(world.Drop, func(packet world.Packet) bool {
 		return packet.To == c.Nodes[2].ID && (hasType(packet, "*segment.Append") || hasType(packet, "*read.fetchReply"))
@@ -231,13 +231,14 @@ func TestReplicaThatLaggedAtTheSealCountsOnceItsRepairFails(t *testing.T) {
 	c.publishSegments(1)
 	deadline := c.Now() + 110*time.Second
 	c.waitUntil(func() bool {
-		require.Zero(t, c.sumGauge("baton_under_replicated_segments"))
+		require.Equal(t, c.sumGauge(laggingGauge), c.sumGauge("baton_under_replicated_segments"))
 		return c.GetCounter("baton_repair_failures_total") > 0
 	})
 	c.RunFor(4 * time.Second)
 	require.Less(t, c.Now(), deadline)
 	for range 180 {
 		require.EqualValues(t, 1, c.sumGauge("baton_under_replicated_segments"))
+		require.Zero(t, c.sumGauge(laggingGauge))
 		c.RunFor(time.Second)
 	}
 	c.Network.Filter = nil

@@ -32,7 +32,14 @@ func (s *Service) handleAccept(stored lease.StoredRegister) {
 		s.updateFallbackTimeout(stored.Stream, *stored.Record)
 	}
 	s.reportStream(report)
-	if task, found := s.tasks.Get(stored.Stream); found && stored.Record != nil && isAwaitingReconnect(*stored.Record) {
+	task, found := s.tasks.Get(stored.Stream)
+	if !found || stored.Record == nil {
+		return
+	}
+	if !report.IsDegraded && s.FindCoordinator(stored.Stream) == s.env.Self { // A degraded seal makes the count incomplete until its inspection.
+		s.auditNewSeals(task, *stored.Record)
+	}
+	if isAwaitingReconnect(*stored.Record) {
 		s.scheduleInspection(task, s.trackReconnectWindow(task, *stored.Record))
 	}
 }

@@ -33,7 +33,7 @@ type segmentWork struct {
 	needsRepair, needsArchival, needsConfirmation bool
 	// isUrgent is set if step restores a segment that would not survive the loss of one region.
 	isUrgent bool
-	// isDeferred is set if a missing copy is not repaired or not counted only because the seal is recent.
+	// isDeferred is set if a missing copy is not repaired, or counts as lagging, only because the seal is recent.
 	isDeferred bool
 }
 
@@ -69,6 +69,8 @@ func (s *Service) planWork(audited auditedSegment) (work segmentWork) {
 	work.isUrgent = step != nil && !s.mayBeInOwnArchive(audited.Descriptor) && completeCount > 0 && s.getPriority(audited) <= priorityOneRegion
 	if !isSatisfied && requiredCount > 0 && (s.getPriority(audited) <= priorityOneRegion || completeCount < requiredCount && (step == nil || !s.isRoutineRepair(audited))) {
 		work.backlog.UnderReplicatedSegments, work.isDeferred = 1, false
+	} else if !isSatisfied && completeCount < requiredCount {
+		work.backlog.LaggingSegments = 1
 	}
 	if work.needsArchival = s.needsArchival(audited.Descriptor); work.needsArchival {
 		work.backlog.UnarchivedSegments, work.backlog.UnarchivedBytes = 1, int64(audited.End-audited.Start)
@@ -166,7 +168,7 @@ func (s *Service) lacksRegionSpread(replicas []record.Replica) bool {
 }
 
 // isRoutineRepair reports a recently sealed segment with three replicas, none of which had a fault. Takeovers leave
-// such segments with a short third copy all the time, so counting them would hide real faults. A failed repair is a fault.
+// such segments with a short third copy all the time, so alerts and removals of nodes must not wait for them. A failed repair is a fault.
 func (s *Service) isRoutineRepair(audited auditedSegment) bool {
 	if task, found := s.tasks.Get(audited.stream); found && audited.End <= task.failedRepairEnd {
 		return false

@@ -21,6 +21,7 @@ func (s *Server) handleClusterStatus(w http.ResponseWriter, r *http.Request) {
 		s.Engine.Repair.CountBacklog(func(backlog repair.Backlog, isComplete bool) {
 			status := s.describeCluster()
 			status.UnderReplicatedSegments, status.UnarchivedSegments, status.HasCompleteCounts = backlog.UnderReplicatedSegments, backlog.UnarchivedSegments, isComplete
+			status.LaggingSegments = backlog.LaggingSegments
 			s.Engine.Settings.ListGroups(func(groups []protocol.SettingsGroup) {
 				status.Settings = groups
 				done(status, nil)
@@ -35,7 +36,7 @@ func (s *Server) describeCluster() protocol.ClusterStatus {
 	clusterMap, readinessErr := s.Engine.Env.Topology.Map(), s.findReadinessError()
 	status := protocol.ClusterStatus{Node: string(s.Engine.Env.Self), MapVersion: clusterMap.Version, MinRelease: int(clusterMap.GetMinRelease()), IsReady: readinessErr == nil}
 	status.NotReadyReason, _ = errors.AsType[*protocol.Error](readinessErr)
-	status.UnderReplicatedSegments, status.UnarchivedSegments = protocol.UnknownCount, protocol.UnknownCount
+	status.UnderReplicatedSegments, status.UnarchivedSegments, status.LaggingSegments = protocol.UnknownCount, protocol.UnknownCount, protocol.UnknownCount
 	awaitedNodes := slices.Concat(s.Engine.Lease.GetStatus().AwaitedNodes, s.Engine.Ingest.ListAwaitedNodes())
 	slices.Sort(awaitedNodes)
 	for _, node := range slices.Compact(awaitedNodes) {

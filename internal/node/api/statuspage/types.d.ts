@@ -54,6 +54,7 @@ export interface ClusterStatus {
   not_ready_reason?: { message: string };
   awaited_nodes?: string[];
   under_replicated_segments: number;
+  lagging_segments: number;
   counts_complete: boolean;
   settings?: { nodes: string[] }[];
   nodes: NodeStatus[];

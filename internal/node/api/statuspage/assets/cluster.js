@@ -44,9 +44,9 @@ function renderCluster(cluster) {
 }
 
 /** @param {ClusterStatus} cluster */
-function renderUnderReplicatedCount({ under_replicated_segments: count, counts_complete: isComplete }) {
+function renderUnderReplicatedCount({ under_replicated_segments: count, lagging_segments: laggingCount, counts_complete: isComplete }) {
   const text = isComplete ? count.toLocaleString() : count > 0 ? `at least ${count.toLocaleString()}` : "unknown";
-  return createElement("span", { className: isComplete && count === 0 ? "" : "warning" }, text);
+  return createElement("span", { className: isComplete && (count === 0 || count === laggingCount) ? "" : "warning" }, text);
 }
 
 /**

@@ -2,11 +2,10 @@ package storage
 
 import (
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/covey-live/baton/internal/testkit/knownissue"
+	"github.com/covey-live/baton/internal/core/env"
 )
 
 // allocationTruncatingFS empties a chunk file just before each preallocation.
@@ -26,11 +25,12 @@ func (f allocationTruncatingFile) Allocate(position, length int64) error {
 	return f.writableFile.Allocate(position, length)
 }
 
-func TestKnownIssueTruncationDuringAPreallocationIsFoundOnlyByARead(t *testing.T) {
-	const message = "the lost chunk is reported as stored"
-	knownissue.ExpectFailure(t, "K272", message)
+// The file has its expected size, so only a read can show the loss.
+func TestTruncationDuringAPreallocationIsFoundByARead(t *testing.T) {
 	store := openConfiguredStore(t, allocationTruncatingFS{realFiles}, Config{Directory: t.TempDir(), BufferedIO: true}, defaultLimits)
 	require.NoError(t, <-store.startAppend(newKey("lost"), generateChunks(1, 0, 1, 100)))
 	require.NoError(t, <-store.startAppend(newKey("concurrent"), generateChunks(1, 0, 1, 2*minPreallocationBytes)))
-	require.Eventually(t, func() bool { return store.findEnd(newKey("lost"), 0, false) == 0 }, 5*time.Second, 10*time.Millisecond, message)
+	_, err := store.readFrom(newKey("lost"), 0)
+	require.ErrorIs(t, err, env.ErrCorrupt)
+	require.Zero(t, store.findEnd(newKey("lost"), 0, false))
 }
