@@ -31,6 +31,10 @@ type Content struct {
 
 	segment byteRange
 	isSplit bool
+	// isRevised enables padding, the omission of held audio and join marks. A segment whose first chunk
+	// has no Time gets none of them: release 3 may have served other bytes under its URL.
+	isRevised    bool
+	endsTimeline bool
 	// expiresAt is zero if no later chunk can change the content.
 	expiresAt time.Time
 	// program is nil if the stream has no tables.
@@ -38,9 +42,12 @@ type Content struct {
 	prependsTables bool
 	// The tables among the first supersededCount packets are omitted.
 	supersededCount int
-	// filler precedes the stored packets, and trailer follows them.
-	filler, trailer []byte
-	joins           segmentJoins
+	// filler precedes the stored packets. The video of trailer and the audio of padding follow them.
+	filler, trailer, padding []byte
+	joins                    segmentJoins
+	// The audio of heldAudioPID is omitted before packet heldAudioEnd.
+	heldAudioPID uint16
+	heldAudioEnd int
 
 	videoPID uint16
 	// The video before firstFrame is omitted if skipsVideo is set. header, if not nil, replaces its header.
@@ -75,20 +82,32 @@ func (s *Service) PrepareSegment(ctx context.Context, stream string, start, end 
 		defer release()
 		content := &Content{segment: segment}
 		source, first, err := s.loadSegment(ctx, segment)
-		if err == nil {
-			err = content.planChanges(s.newLookup(ctx, segment), source, first)
+		if err != nil {
+			return nil, err
 		}
+		l := s.newLookup(ctx, segment)
+		err = content.planChanges(l, source, first)
 		if err == nil {
-			timestamps := newTimestampCorrector(nil)
-			err = content.writePackets(source, timestamps, func(data []byte) error { content.ByteCount += len(data); return nil })
-			content.outlierShifts = timestamps.foundShifts
+			err = content.measurePackets(l, source)
 		}
 		if err != nil {
 			return nil, err
 		}
-		s.contents.putValue(segment, content, len(content.filler)+len(content.trailer)+len(content.header)+len(content.lastFrameEnd)+content.firstFrame.CountBytes())
+		s.contents.putValue(segment, content, len(content.filler)+len(content.trailer)+len(content.padding)+len(content.header)+len(content.lastFrameEnd)+content.firstFrame.CountBytes())
 		return content, nil
 	})
+}
+
+// measurePackets sets what depends on the served packets.
+func (c *Content) measurePackets(l *lookup, source chunkSource) error {
+	timestamps := newTimestampCorrector(nil)
+	err := c.writePackets(source, timestamps, func(data []byte) error { c.ByteCount += len(data); return nil })
+	c.outlierShifts = timestamps.foundShifts
+	if err == nil && c.isRevised && c.endsTimeline {
+		err = c.padAudio(*l, source)
+		c.ByteCount += len(c.padding)
+	}
+	return err
 }
 
 // WriteSegment passes the content.ByteCount bytes to write, which must not retain them.
@@ -118,9 +137,14 @@ func (c *Content) planChanges(l *lookup, source chunkSource, first protocol.Chun
 	if err != nil {
 		return err
 	}
-	c.isSplit = first.Flags&protocol.FlagKeyframe == 0
+	c.isSplit, c.isRevised, c.endsTimeline = first.Flags&protocol.FlagKeyframe == 0, first.Time != 0, next.Length == 0
+	l.isRevised = c.isRevised
 	c.planVideo(l, own, first, next)
 	c.planJoins(*l, own, first)
+	own, err = c.planHeldAudio(l, source, own)
+	if err != nil {
+		return err
+	}
 	var duration time.Duration
 	if next.Length > 0 {
 		duration = next.Timestamp - first.Timestamp
@@ -233,7 +257,7 @@ func (c *Content) hasTrack(pid uint16) bool {
 func (c *Content) writePackets(source chunkSource, timestamps *timestampCorrector, write func([]byte) error) (writeErr error) {
 	output, marker := make([]byte, 0, outputBufferBytes), c.joins.newMarker()
 	if c.prependsTables {
-		output = append(append(output, marker.MarkPackets(c.program.EncodeTables())...), markFiller(marker, c.filler)...)
+		output = append(append(output, marker.MarkPackets(c.program.EncodeTables())...), c.markFiller(marker, c.filler)...)
 	}
 	timestamps.clock, _ = c.newClock(c.audioBeforeJump)
 	untilWriteFails := func(yield func(protocol.Chunk, error) bool) {
@@ -250,12 +274,15 @@ func (c *Content) writePackets(source chunkSource, timestamps *timestampCorrecto
 	if err = cmp.Or(err, writeErr); err != nil {
 		return err
 	}
-	return write(append(append(output, c.lastFrameEnd...), markFiller(marker, c.trailer)...))
+	return write(slices.Concat(output, c.lastFrameEnd, c.markFiller(marker, c.trailer), c.markFiller(marker, c.padding)))
 }
 
 func (c *Content) appendPacket(output []byte, timestamps *timestampCorrector, number int, packet mpegts.Packet) []byte {
 	pid := packet.GetPID()
 	if number <= c.supersededCount && (pid == mpegts.PATPID || pid == c.program.PMTPID) {
+		return output
+	}
+	if number < c.heldAudioEnd && pid == c.heldAudioPID {
 		return output
 	}
 	if number <= c.firstFrame.lastNumber && pid == c.videoPID {

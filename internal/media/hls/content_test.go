@@ -28,7 +28,9 @@ func (l *memoryLog) storeChunk(chunk media.Chunk) error {
 		chunk.Flags |= protocol.FlagDiscontinuity
 	}
 	l.appendChunk(chunk.Flags, chunk.Payload)
-	if l.chunks[len(l.chunks)-1].Timestamp = chunk.Timestamp; len(l.chunks)%37 == 0 {
+	stored := &l.chunks[len(l.chunks)-1]
+	stored.Timestamp, stored.Time = chunk.Timestamp, 1
+	if len(l.chunks)%37 == 0 {
 		l.apply("|")
 	}
 	return nil
@@ -176,7 +178,7 @@ func TestEverySampleIsServedFrameForFrame(t *testing.T) {
 				segments, files := downloadReplay(t, log)
 				require.Len(t, segments, sample.SegmentCount)
 				require.InDelta(t, sample.Seconds, sumDurations(segments).Seconds(), 0.4)
-				requireFrames(slices.Concat(files...), sample.FilledTrack)
+				requireFrames(slices.Concat(removePadding(t, log, segments, files)...), sample.FilledTrack)
 				lastTicks := map[uint16]int64{}
 				for index, file := range files {
 					if index > 0 && segments[index].Discontinuity > segments[index-1].Discontinuity {
@@ -205,6 +207,35 @@ func TestRegularSegmentsAreTheStoredBytes(t *testing.T) {
 	require.NoError(t, err)
 	_, files := downloadReplay(t, log)
 	require.True(t, bytes.Equal(input, slices.Concat(files...)))
+}
+
+func TestSegmentsThatRelease3StoredKeepTheirBytes(t *testing.T) {
+	input := pauseAudio(mediatest.Samples["regular"].Encode(t), 2.5, 8.5, true)
+	input = slices.Concat(input, input[:len(input)/packetBytes/5*packetBytes])
+	log, _, err := publishInput(t, input, false)
+	require.NoError(t, err)
+	_, revised := downloadReplay(t, log)
+	for index := range log.chunks {
+		log.chunks[index].Time = 0
+	}
+	segments, files := downloadReplay(t, log)
+	// The first has the held audio, and the second is a whole timeline with short audio.
+	for _, index := range []int{len(files) - 2, len(files) - 1} {
+		expected := input[segments[index].Start:segments[index].End]
+		require.False(t, isPacketSubsequence(expected, revised[index]), "segment %d", index)
+		require.True(t, isPacketSubsequence(expected, files[index]), "segment %d", index)
+	}
+	require.True(t, bytes.Equal(input[segments[len(files)-1].Start:], files[len(files)-1]))
+}
+
+func isPacketSubsequence(part, whole []byte) bool {
+	listPackets := func(data []byte) (packets []string) {
+		for packet := range slices.Chunk(data, packetBytes) {
+			packets = append(packets, string(packet))
+		}
+		return packets
+	}
+	return isSubsequence(listPackets(part), listPackets(whole))
 }
 
 func TestParameterSetsOfAnEncoderOutlastRetention(t *testing.T) {

@@ -143,7 +143,7 @@ func (c *Content) fillVideo(l *lookup, own *frameSummary, startTicks, endTicks i
 func (c *Content) newFillerLimit(l *lookup, found reference, isVideo, isAudioPause bool, endTicks int64) func(ticks int64) int64 {
 	end := l.findTimelineStart(l.findTimeline(c.segment.start) + 1)
 	for start := c.segment.end; found.isSameTimeline && start < end; start = l.findSegmentAfter(start+1, end) {
-		later := l.summarizeSegment(start)
+		later := l.omitHeldAudio(start, l.summarizeSegment(start))
 		missing, present := later.audio, later.video
 		switch {
 		case isVideo:

@@ -21,12 +21,15 @@ type segmentJoins struct {
 
 // findFillableTracks depends only on stored packets, so that a cached result equals a new one.
 func findFillableTracks(frames *frameSummary) trackSet {
-	return trackSet{hasVideo: frames.video.pesCount == 0 || frames.startsWithAudio, hasAudio: frames.audio.pesCount == 0}
+	return trackSet{hasVideo: frames.video.pesCount == 0 || frames.startsWithAudio, hasAudio: frames.audio.pesCount == 0 || frames.mayHaveHeldAudio()}
 }
 
 // planJoins uses a copy of the lookup, so that an unreadable previous segment does not fail this one.
 func (c *Content) planJoins(l lookup, own *frameSummary, first protocol.Chunk) {
 	c.joins.fillable = findFillableTracks(own)
+	if !c.isRevised {
+		return
+	}
 	if c.segment.start == 0 || isDiscontinuity(first.ChunkHeader) {
 		c.joins.startsTimeline = c.segment.start > 0
 		return
@@ -76,9 +79,9 @@ func (j segmentJoins) newMarker() *mpegts.JoinMarker {
 }
 
 // markFiller marks the first of the generated packets of one track, and makes marker mark the packet after them.
-func markFiller(marker *mpegts.JoinMarker, packets []byte) []byte {
-	if len(packets) == 0 {
-		return nil
+func (c *Content) markFiller(marker *mpegts.JoinMarker, packets []byte) []byte {
+	if len(packets) == 0 || !c.isRevised {
+		return packets
 	}
 	pid := mpegts.Packet(packets).GetPID()
 	marker.JoinPID(pid)

@@ -53,6 +53,8 @@ type lookup struct {
 	ctx      context.Context
 	snapshot read.Snapshot
 	err      error
+	// isRevised is that of the Content.
+	isRevised bool
 	// lastDescriptors is nil until findTimelineStart has listed the last page.
 	lastDescriptors []record.Descriptor
 }
@@ -223,8 +225,12 @@ func (l *lookup) summarizeSegment(offset protocol.Offset) *frameSummary {
 	return result
 }
 
-// summarizePreviousSegment describes the segment before offset, if its timeline has one.
+// summarizePreviousSegment describes the segment before offset without its held audio, if its timeline has one.
 func (l *lookup) summarizePreviousSegment(offset protocol.Offset) *frameSummary {
+	return l.omitHeldAudio(l.findSegmentBefore(offset), l.summarizeStoredPredecessor(offset))
+}
+
+func (l *lookup) summarizeStoredPredecessor(offset protocol.Offset) *frameSummary {
 	if start := l.findSegmentBefore(offset); start < offset && l.findTimeline(start) == l.findTimeline(offset) {
 		return l.summarizeSegment(start)
 	}

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -68,6 +69,18 @@ func TestFramesThatAreHeldDuringAPauseFollowItsFiller(t *testing.T) {
 			require.Subset(t, hashFrames(t, slices.Concat(files...))["video"], hashFrames(t, input)["video"])
 		}
 	}
+}
+
+// Without transcoding, no bounded copy of an open GOP decodes. The playlist is late, but has every frame.
+func TestOneSegmentSpansAVideoPauseInAnOpenGOP(t *testing.T) {
+	log := publishVideoPause(t, "-g 50 -bf 2 -x264-params open-gop=1")
+	segments, files := downloadReplay(t, log)
+	require.Greater(t, findLongestDuration(segments), 12*time.Second)
+	var stored []byte
+	for _, chunk := range log.chunks {
+		stored = append(stored, chunk.Payload...)
+	}
+	require.Equal(t, hashFrames(t, stored)["video"], hashFrames(t, slices.Concat(files...))["video"])
 }
 
 func TestPauseInAGroupThatCannotBeRepeatedLeavesNoSegmentWithoutVideo(t *testing.T) {

@@ -81,8 +81,10 @@ func addsTracks(before, after []mpegts.Track) bool {
 
 // frameSummary describes the frames of a media segment. It is immutable.
 type frameSummary struct {
-	program         *mpegts.Program
-	video, audio    trackSummary
+	program      *mpegts.Program
+	video, audio trackSummary
+	// resumedAudio is the part of audio after a pause that begins within minAudioGapTicks of its start.
+	resumedAudio    trackSummary
 	audioFormat     mpegts.AudioFormat
 	startsWithAudio bool
 	// These are of the video. firstCompleteKeyframe has all its parameter sets.
@@ -124,7 +126,7 @@ func summarizeFrames(source chunkSource, program *mpegts.Program) (*frameSummary
 		return result, nil
 	}
 	result.video.Track, result.audio.Track = mpegts.FindTrack(program.Tracks, true), mpegts.FindTrack(program.Tracks, false)
-	var videoClock, audioClock mpegts.Clock
+	var videoClock, audioClock, resumedClock mpegts.Clock
 	var scanner mpegts.FrameScanner
 	headerNumber := 0
 	return result, scanPackets(source, func(number int, packet mpegts.Packet) {
@@ -132,6 +134,7 @@ func summarizeFrames(source chunkSource, program *mpegts.Program) (*frameSummary
 		case mpegts.PATPID:
 		case result.audio.PID:
 			result.startsWithAudio = result.startsWithAudio || result.video.pesCount == 0
+			result.addResumedAudio(&resumedClock, packet)
 			if data := result.audio.addPacket(&audioClock, packet); result.audioFormat == (mpegts.AudioFormat{}) {
 				result.audioFormat = mpegts.ParseAudioFormat(data)
 			}
@@ -146,6 +149,16 @@ func summarizeFrames(source chunkSource, program *mpegts.Program) (*frameSummary
 			}
 		}
 	})
+}
+
+// addResumedAudio compares stored times, since a clock takes a pause above mpegts.MaxPauseTicks for a jump.
+func (s *frameSummary) addResumedAudio(clock *mpegts.Clock, packet mpegts.Packet) {
+	header, _ := packet.SplitPES()
+	ticks, found := header.GetDecodeTicks()
+	if found && s.audio.pesCount > 0 && (s.resumedAudio.pesCount > 0 || s.audio.isEarlyResume(ticks)) {
+		s.resumedAudio.Track = s.audio.Track
+		s.resumedAudio.addPacket(clock, packet)
+	}
 }
 
 // addPacket returns the data of packet if it starts a PES packet with a timestamp.

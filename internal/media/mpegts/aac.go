@@ -26,6 +26,24 @@ func (f AudioFormat) IsWidelySupported() bool {
 	return mpeg4audio.ObjectType(f[0]>>6+1) == mpeg4audio.ObjectTypeAACLC && f[0]&1|f[1] != 0
 }
 
+// GetFrameTicks returns the duration of one frame, or 0 if the format is not valid.
+func (f AudioFormat) GetFrameTicks() int64 {
+	return MeasureADTS(f.encodeMinimalFrame())
+}
+
+func (f AudioFormat) encodeMinimalFrame() []byte {
+	return []byte{0xff, 0xf1, f[0], f[1], 0x01, 0x1f, 0xfc, 0}
+}
+
+// MeasureADTS returns the duration of data in ticks, or 0 unless it consists of whole ADTS frames.
+func MeasureADTS(data []byte) int64 {
+	var frames mpeg4audio.ADTSPackets
+	if frames.Unmarshal(data) != nil {
+		return 0
+	}
+	return int64(len(frames)) * mpeg4audio.SamplesPerAccessUnit * ClockRate / int64(frames[0].SampleRate)
+}
+
 // The syntactic elements of a raw_data_block (ISO/IEC 14496-3).
 const singleChannelElement, channelPairElement, lowFrequencyElement, endElement = 0, 1, 3, 7
 
@@ -46,7 +64,7 @@ func (f AudioFormat) EncodeSilence(pid uint16, startTicks, endTicks int64) (pack
 	// Two frames have the bytes that EncodePES needs.
 	const minFrameCount, maxFrameCount, scaledFrameTicks = 2, 256, mpeg4audio.SamplesPerAccessUnit * ClockRate
 	var frames mpeg4audio.ADTSPackets
-	if frames.Unmarshal([]byte{0xff, 0xf1, f[0], f[1], 0x01, 0x1f, 0xfc, 0}) != nil || frames[0].ChannelConfig == 0 {
+	if frames.Unmarshal(f.encodeMinimalFrame()) != nil || frames[0].ChannelConfig == 0 {
 		return nil
 	}
 	frames[0].AU = encodeSilentBlock(elementsByChannelConfiguration[frames[0].ChannelConfig])
