@@ -29,7 +29,7 @@ type options struct {
 func main() {
 	var o options
 	flag.StringVar(&o.executable, "baton", "", "absolute `path` of the executable to check")
-	flag.StringVar(&o.oldExecutable, "upgrade-from", "", "absolute `path` of an older executable, from which to upgrade under load")
+	flag.StringVar(&o.oldExecutable, "upgrade-from", "", "absolute `path` of the previous release's executable, from which to upgrade under load")
 	flag.StringVar(&o.historyFile, "history", "", "check this `file` of an earlier run, and start no cluster")
 	flag.Uint64Var(&o.seed, "seed", 0, "selects the topology, the faults and the load")
 	flag.DurationVar(&o.duration, "duration", 2*time.Minute, "time in which faults start")

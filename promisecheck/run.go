@@ -1,10 +1,8 @@
 package main
 
 import (
-	"bytes"
 	"cmp"
 	"context"
-	"os/exec"
 	"sync"
 
 	"github.com/covey-live/baton/promisecheck/cluster"
@@ -15,7 +13,6 @@ import (
 // recordRun installs a cluster in directory, and records one run.
 func recordRun(o options, directory string) (*history.History, error) {
 	record := history.New()
-	isUpgrade := o.oldExecutable != ""
 	nodes, err := cluster.Install(directory, cmp.Or(o.oldExecutable, o.executable), cluster.Topologies[o.seed%uint64(len(cluster.Topologies))], record)
 	if err != nil {
 		return nil, err
@@ -23,18 +20,13 @@ func recordRun(o options, directory string) (*history.History, error) {
 	defer nodes.Close()
 	clients := &load.Load{
 		Cluster: nodes, History: record, Directory: directory, AgentExecutables: []string{o.executable},
-		StreamCount: o.streamCount, Seed: o.seed, UsesKeys: !isUpgrade,
+		StreamCount: o.streamCount, Seed: o.seed,
 	}
-	var extraSettings string
-	if isUpgrade {
+	if o.oldExecutable != "" {
 		clients.AgentExecutables = append(clients.AgentExecutables, o.oldExecutable)
-		output, _ := exec.Command(o.oldExecutable, "key").CombinedOutput()
-		record.StartsWithFirstRelease = bytes.Contains(output, []byte(`unknown command "key"`))
-	} else {
-		record.HasWebhook, extraSettings = true, load.WebhookSettings
-		defer clients.StartWebhook()()
 	}
-	if err := nodes.Start(extraSettings); err != nil {
+	defer clients.StartWebhook()()
+	if err := nodes.Start(load.WebhookSettings); err != nil {
 		return nil, err
 	}
 
@@ -52,9 +44,7 @@ func recordRun(o options, directory string) (*history.History, error) {
 	group.Wait()
 
 	clients.AuditStreams(nodes.Nodes)
-	if !isUpgrade { // The first release stored no times.
-		clients.ReadClips()
-	}
+	clients.ReadClips()
 	schedule.RunWithoutSite(clients.AuditStreams)
 	clients.WaitForEvents()
 	clients.ListAllBroadcasts()

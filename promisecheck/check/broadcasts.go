@@ -28,12 +28,10 @@ func (s *stream) checkBroadcasts() {
 		expected := []history.Broadcast{{ID: s.Name + "~0", Stream: s.Name, EndOffset: endOffset}}
 		s.expect("agent_run_is_one_broadcast", slices.Equal(s.ListedBroadcasts, expected), "listed %+v, expected %+v", s.ListedBroadcasts, expected)
 	}
-	if s.record.HasWebhook {
-		events := s.checkDeliveries()
-		s.checkEventSequence(events)
-		s.checkEventsAreComplete(events)
-		s.checkListing(s.ListedBroadcasts, history.Interval{Start: never, End: never})
-	}
+	events := s.checkDeliveries()
+	s.checkEventSequence(events)
+	s.checkEventsAreComplete(events)
+	s.checkListing(s.ListedBroadcasts, history.Interval{Start: never, End: never})
 }
 
 // checkDeliveries returns the first accepted delivery of each event, by epoch and type.

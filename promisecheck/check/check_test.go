@@ -143,16 +143,6 @@ func TestOnlyARebootDuringAnOutageMayBlockAResume(t *testing.T) {
 	}
 }
 
-func TestRefusalIsFinalOnceItsNodeIsUpgraded(t *testing.T) {
-	for upgradedAt, expectedCount := range map[float64]int{0.5: 1, 30: 0} {
-		f := newFixture()
-		corruptions["refusal_is_final"](f)
-		f.StartsWithFirstRelease = true
-		f.Faults = []history.Fault{{Nodes: []string{"ams/1"}, UpgradedAt: toTime(upgradedAt)}, {Nodes: []string{"mil/1"}, UpgradedAt: toTime(40)}}
-		require.Equal(t, expectedCount, min(1, len(CheckHistory(f.History, false).Violations["refusal_is_final"])))
-	}
-}
-
 func TestRulesHaveNoUndocumentedException(t *testing.T) {
 	for name, test := range map[string]struct {
 		expectedRule string
@@ -167,9 +157,8 @@ func TestRulesHaveNoUndocumentedException(t *testing.T) {
 			f.stream.Sessions = append(f.stream.Sessions, newSession(3, 8, 0, 0, &history.Attempt{Number: 1, HelloAt: toTime(8.1), ClosedAt: toTime(8.2)}))
 		}},
 		"a retryable refusal is quick": {"resume_within_2s", func(f *fixture) { f.refused.Failure = history.Failure{Code: "unavailable", Retryable: true} }},
-		"the old node is not of the first release": {"resume_within_2s", func(f *fixture) {
+		"a node refuses for overload": {"resume_within_2s", func(f *fixture) {
 			f.refused.Failure = history.Failure{Code: "overloaded", Retryable: true}
-			f.Faults = []history.Fault{{Nodes: []string{f.refused.Node}, UpgradedAt: toTime(30)}}
 		}},
 		"a later attempt follows 2 s of silence": {"resume_within_2s", func(f *fixture) {
 			f.second.HelloAt, f.refused.HelloAt, f.refused.RefusedAt = toTime(8), toTime(10.2), toTime(10.3)

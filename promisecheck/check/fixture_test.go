@@ -76,7 +76,7 @@ func newFixture() *fixture {
 		ListedBroadcasts: []history.Broadcast{{ID: "agent~0", Stream: "agent", EndOffset: 100}},
 	}
 	f.History = &history.History{
-		HasWebhook: true, Streams: map[string]*history.Stream{"news": f.stream, "agent": f.agentStream},
+		Streams:      map[string]*history.Stream{"news": f.stream, "agent": f.agentStream},
 		EraseAnswers: []history.EraseAnswer{{WasRunning: true}},
 	}
 	f.addReads()

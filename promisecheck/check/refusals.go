@@ -23,16 +23,10 @@ func (s *stream) checkRefusals() {
 			continue
 		}
 		s.expect("final_refusal_has_cause", s.hasCause(a), "%v", a)
-		// The first release could refuse on a record that was not chosen; see CHANGELOG.md.
-		if slices.Contains(finalCodes, a.Code) && !s.runsFirstRelease(a.Node, a.HelloAt) {
+		if slices.Contains(finalCodes, a.Code) {
 			s.expectStopped("refusal_is_final", a.session, a.RefusedAt, a)
 		}
 	}
-}
-
-func (s *stream) runsFirstRelease(node string, at history.Time) bool {
-	return s.record.StartsWithFirstRelease &&
-		slices.ContainsFunc(s.record.Faults, func(fault history.Fault) bool { return at < fault.UpgradedAt && slices.Contains(fault.Nodes, node) })
 }
 
 // hasCause is false for every code that reports an error of the client, which follows the protocol, and for data_loss.

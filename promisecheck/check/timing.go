@@ -47,9 +47,6 @@ func (s *stream) checkResumeTimes() {
 	for _, a := range s.attempts {
 		wait := history.Interval{Start: a.HelloAt, End: cmp.Or(a.ResumedAt, a.RefusedAt, a.ClosedAt)}
 		hasFailed := a.ResumedAt == 0 && a.Retryable && a.RefusedAt > a.HelloAt // A standby may have been refused before its Hello.
-		if a.Code == "overloaded" && s.runsFirstRelease(a.Node, a.HelloAt) {    // The first release sent it during a site outage.
-			hasFailed = false
-		}
 		for _, other := range a.session.Attempts {
 			if other.Number > a.Number && other.HelloAt < wait.End {
 				wait.End, hasFailed = other.HelloAt, false

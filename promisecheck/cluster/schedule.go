@@ -123,28 +123,6 @@ func (s *Schedule) eraseTwoDisks() {
 	})
 }
 
-// UpgradeNodes restarts one node at a time with executable, over about duration. withFaults adds
-// faults before each step, so that they meet every mix of versions.
-func (s *Schedule) UpgradeNodes(executable string, duration time.Duration, withFaults bool) {
-	stepDuration := duration / time.Duration(len(s.cluster.Nodes)+1)
-	for _, index := range s.random.Perm(len(s.cluster.Nodes)) {
-		stepEnd := time.Now().Add(stepDuration)
-		if withFaults {
-			s.injectConcurrentFaults(2)
-			s.waitUntilReady()
-		}
-		time.Sleep(time.Until(stepEnd))
-		node := s.cluster.Nodes[index]
-		s.cluster.injectFault("upgrade", []*Node{node}, 0, func(f *fault) {
-			node.terminate()
-			node.Executable, f.record.UpgradedAt = executable, f.history.Now()
-			node.start()
-			f.record.IsSiteOutage = true
-		})
-	}
-	time.Sleep(stepDuration)
-}
-
 // RunWithoutSite calls audit with the remaining nodes while the site that may lose data is down.
 func (s *Schedule) RunWithoutSite(audit func(remaining []*Node)) {
 	s.cluster.injectFault("audit_outage", s.lossNodes, 0, func(f *fault) {

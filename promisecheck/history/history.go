@@ -24,10 +24,6 @@ type History struct {
 	Origin  time.Time
 	Streams map[string]*Stream
 	Faults  []Fault
-	// HasWebhook is false in an upgrade, since the first release records no broadcasts.
-	HasWebhook bool
-	// StartsWithFirstRelease is set in an upgrade from that release.
-	StartsWithFirstRelease bool
 	// Stalls are the intervals in which the recording process ran late.
 	Stalls       []Interval
 	EraseAnswers []EraseAnswer
@@ -256,8 +252,6 @@ type Fault struct {
 	IsSiteOutage bool
 	// Isolation is when no packet passed between Nodes, which are in one site, and other nodes.
 	Isolation Interval
-	// UpgradedAt is when the old executable had exited, in a step of a rolling upgrade.
-	UpgradedAt Time
 }
 
 // EraseAnswer is one reply of can-erase.

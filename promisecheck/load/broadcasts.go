@@ -87,7 +87,7 @@ func (l *Load) WaitForEvents() {
 			}
 		}
 		isOpen := slices.Contains([]string{"live", "disconnected"}, a.getStatus(ctx).Reply.State)
-		for isDone := !l.History.HasWebhook || endOffset == 0; !isDone && a.sleepUpTo(ctx, 200*time.Millisecond); {
+		for isDone := endOffset == 0; !isDone && a.sleepUpTo(ctx, 200*time.Millisecond); {
 			l.History.Update(func() {
 				isDone = slices.ContainsFunc(a.stream.Deliveries, func(d history.Delivery) bool {
 					return d.WasAccepted && d.Data.Offset >= endOffset && (isOpen || d.Type == "broadcast.ended")

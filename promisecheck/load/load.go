@@ -26,8 +26,6 @@ type Load struct {
 	AgentExecutables []string
 	StreamCount      int
 	Seed             uint64
-	// UsesKeys requires that every node supports stream keys.
-	UsesKeys bool
 }
 
 // actor is one goroutine's access to a stream.
@@ -54,11 +52,7 @@ func (l *Load) Run(ctx context.Context) {
 			case 2:
 				a.runStream(ctx, fmt.Sprint("contested-", index), (*actor).publishSessions, (*actor).publishCompetingSessions, (*actor).endAndDelete)
 			case 3:
-				if l.UsesKeys {
-					a.runStream(ctx, fmt.Sprint("keyed-", index), (*actor).publishWithKeys, (*actor).resetKeys)
-				} else {
-					a.runStream(ctx, fmt.Sprint("ended-", index), (*actor).publishSessions, (*actor).endAndDelete)
-				}
+				a.runStream(ctx, fmt.Sprint("keyed-", index), (*actor).publishWithKeys, (*actor).resetKeys)
 			}
 		})
 	}

@@ -63,7 +63,7 @@ func (a *actor) resetKeys(ctx context.Context) {
 }
 
 func (a *actor) listBroadcasts(ctx context.Context) {
-	for a.History.HasWebhook && a.sleepUpTo(ctx, 5*time.Second) {
+	for a.sleepUpTo(ctx, 5*time.Second) {
 		a.callRoute(ctx, &history.Request{Kind: history.ListBroadcasts}, http.MethodGet, "/v1/broadcasts?limit=1000&stream="+a.stream.Name)
 	}
 }
