@@ -12,6 +12,7 @@ import (
 	"github.com/covey-live/baton/internal/core/directinput"
 	"github.com/covey-live/baton/internal/core/ingest"
 	"github.com/covey-live/baton/internal/media"
+	"github.com/covey-live/baton/internal/media/mpegts"
 	"github.com/covey-live/baton/internal/node/connlimit"
 	"github.com/covey-live/baton/internal/node/publish"
 	"github.com/covey-live/baton/protocol"
@@ -43,6 +44,7 @@ type session struct {
 	unacked  []protocol.Chunk
 	written  protocol.Offset
 	progress inputProgress
+	joins    mpegts.JoinMarker
 	// isProbed is set when an encoder waits for the session, on a node that has a quorum.
 	isProbed atomic.Bool
 	// isYielding is set while the latest attempt of a detached session has failed although an encoder waited.
@@ -71,6 +73,9 @@ func (h *handler) startSession(hello ingest.Hello, request media.Request) (*sess
 		s.unregister()
 	}
 	s.written = s.hello.AckedOffset
+	if s.written > 0 {
+		s.joins.JoinAll()
+	}
 	s.progress.addChunk(protocol.ChunkHeader{Offset: s.written})
 	return s, err
 }
@@ -101,7 +106,7 @@ func (s *session) answerProbe(probe *directinput.Probe, request media.Request, h
 func (s *session) HasEarlierInput() bool { return s.hasEarlierInput }
 
 func (s *session) WriteChunk(input media.Chunk) error {
-	chunk := protocol.NewChunk(s.written, input.Payload)
+	chunk := protocol.NewChunk(s.written, s.joins.MarkPackets(input.Payload))
 	chunk.Timestamp, chunk.Flags = input.Timestamp, input.Flags
 	chunk.SetWriteClock(s.readClock())
 	s.unacked, s.written = append(s.unacked, chunk), chunk.End()
