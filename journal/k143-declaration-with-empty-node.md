@@ -13,3 +13,5 @@ site and a reboot, would need the flag. A node that is down counts as intact, as
 
 **Tests.** `TestDeclarationNeedsTheFlagWhileAnotherNodeIsEmpty`, `TestDeclarationNeedsTheFlagUntilAReplacedDiskHasItsSegments`.
 **Cost:** none beyond K137.
+
+**Later.** "A node that is down counts as intact" lost acked bytes, and every unaudited node now counts: see [declaration-evidence.md](declaration-evidence.md).

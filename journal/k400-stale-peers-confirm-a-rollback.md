@@ -61,3 +61,9 @@ b's disk is the same in both, its memory is empty, and c has received the same m
 a third site in the path of each ack, or hardware that counts writes, would separate them. What remains is that case, widened by the intervals:
 a snapshot from up to 6 s before the peers' last contact to about 3 s after it. Heartbeats to non-partners add 33 ms per node of the cluster, and a snapshot of
 a full disk has no such bound. `TestKnownIssueDeclarationMissesARollbackToTheStartOfAPartition` and `TestKnownIssueDeclarationMissesARollbackOfTheLastSecond` show it.
+
+## Closed: peers confirm no disk
+
+The argument above ends with "it must accept the first". That premise was dropped: the runbook's case now needs the flag unless an audit has finished.
+Peers can still show a rollback, but no longer its absence. [declaration-evidence.md](declaration-evidence.md) has the rule. Deleted: `reboot.go`, the version
+per second of appends and per 5 s of idling, and the list of unreachable peers. The two known-issue tests are now `TestPeersDoNotConfirmARollback*`.

@@ -12,3 +12,5 @@ exits 1 and names one of their streams. After its deletion, a repeated command c
 **Test.** `TestDeclarationNamesAnUnrecoverableStreamUntilItsDeletion`. **Cost.** None.
 
 **Limit.** A segment with two damaged copies is still awaited, because repair may complete one from the other.
+
+**Later.** That limit made the command wait forever, and so did a shard that could not move. [salvage.md](salvage.md) has the fix.

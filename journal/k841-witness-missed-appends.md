@@ -14,3 +14,5 @@ no callback after a failure, and the version must be advertised then too.
 **Test.** `TestWitnessDetectsARollbackThatLosesOnlyAppends`. **Cost.** Another small register write per second on a node that takes appends.
 
 The witness now also [holds the position of each acked append](k400-stale-peers-confirm-a-rollback.md), which covers the last second.
+
+The extra write is gone since a repair copy also stores its position in the witness (`TestWitnessDetectsARollbackOfARepairCopy`).
