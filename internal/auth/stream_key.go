@@ -8,14 +8,14 @@ import (
 )
 
 // A stream key is streamKeyPrefix and, in base64url, a signature and then the generation as a
-// varint. The signature also covers the stream's name. A key has 27 characters up to generation 127,
-// and never more than 39.
+// varint. The signature also covers the stream's name. A key has 34 characters while its generation
+// is a time in Unix milliseconds before the year 2109, and never more than 39.
 const (
 	streamKeyPrefix  = "sk1_"
 	streamKeyPurpose = "stream-key-v1"
 )
 
-// SignStreamKey returns the key of stream for a generation, which starts at 1.
+// SignStreamKey returns the key of stream for a generation, which is positive.
 func (k *Keyring) SignStreamKey(stream string, generation uint64) string {
 	body := binary.AppendUvarint(nil, generation)
 	signature := k.SignValue(streamKeyPurpose, append([]byte(stream+"\x00"), body...))
