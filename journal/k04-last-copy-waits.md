@@ -1,4 +1,4 @@
-# K4: last copies waited while repair was idle (partly fixed)
+# K4: last copies waited while repair was idle
 
 Found by a review of the project (by a model).
 
@@ -20,6 +20,13 @@ In one run of that workload, the count was then 0 within 11 s of the restart, an
 **Cost.** One batched audit per degraded seal. With two replicas down for over 10 s, their segments are copied once even if they
 return.
 
-**Open.** Repair leaves a third copy to a closed writer that still feeds it, however slowly. With the owner's uplink full, that took 6 minutes in the simulator,
-and over 137 s on real nodes (an independent tester, a model). Without that rule it takes 100 s, but repair fetches bytes that the writer sends too, which
-`TestRepairDoesNotFetchWhatAClosedWriterStillSends` forbids. A writer that gives its copy up after a minute was not built. `TestKnownIssueThirdCopyWaitsForItsOwnersFullUplink`.
+**A third copy behind a full uplink.** Repair left a third copy to a closed writer that still fed it, however slowly. With the owner's uplink full, that took
+6 minutes in the simulator, and over 137 s on real nodes (an independent tester, a model). A closed writer now stops after 60 s, and repair continues
+(`TestRepairCompletesAThirdCopyBehindItsOwnersFullUplink`). The figures are from the simulator, with 40 streams on an uplink for 50 copies.
+
+| Option | Result |
+|---|---|
+| Repair never waits for the writer | It fetches bytes that the writer sends too, which `TestRepairDoesNotFetchWhatAClosedWriterStillSends` forbids. |
+| The writer marks the replica as failed after 60 s | It forgets the chunks in flight, and counted 2.6 MB as unsent that arrived. The p99 ack delay was 2.9 s. |
+| The writer only stops sending | The p99 was 1.2 s, against a limit of 0.6 s. Repair fetched from the owner too, where it always keeps a tenth of the uplink. |
+| As before, and the owner is the last source of a copy that it did not complete | Chosen. The p99 stays below 0.6 s. A separate experiment without the owner as a source had 4,768 s of video trailing after 370 s, against 10,708 s without the stop. |

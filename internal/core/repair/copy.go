@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"math"
 
 	"github.com/covey-live/baton/internal/core/cluster/topology"
 	"github.com/covey-live/baton/internal/core/env"
@@ -97,10 +98,19 @@ func (c *stripe) requestBatch() {
 // selectSource selects the replica with the fewest running fetches, so a slow one gets few.
 func (c *stripe) selectSource() {
 	for index, source := range c.sources[:c.salvageIndex] {
-		if len(source.Replicas) > 0 && c.throttle.fetchCounts[source.Replicas[0].Node] < c.throttle.fetchCounts[c.sources[c.sourceIndex].Replicas[0].Node] {
+		if len(source.Replicas) > 0 && c.getSourceLoad(source.Replicas[0].Node) < c.getSourceLoad(c.sources[c.sourceIndex].Replicas[0].Node) {
 			c.sourceIndex = index
 		}
 	}
+}
+
+// getSourceLoad makes the owner the last source of a copy that it failed to complete. Its uplink may be
+// full, and the share that repair always keeps would then delay its acks.
+func (c *segmentCopy) getSourceLoad(node topology.NodeID) int {
+	if node == c.sealed.Owner && !c.sealed.IsAudited && hasReplica(c.sealed.Replicas, c.env.Self) {
+		return math.MaxInt
+	}
+	return c.throttle.fetchCounts[node]
 }
 
 func (c *stripe) addFetchCount(source record.Descriptor, delta int) {

@@ -16,6 +16,8 @@ import (
 const (
 	// maxTrailingBytes, 1.4 s at 6 Mbps, stay in memory for a trailing copy.
 	maxTrailingBytes = 1 << 20
+	// maxClosedFeedDuration is how long a closed writer feeds a trailing copy. Repair waits for it, but has other sources.
+	maxClosedFeedDuration = time.Minute
 	// loadBytes is the size of one read of the writer's own copy.
 	loadBytes = 256 << 10
 )
@@ -70,16 +72,21 @@ func (w *Writer) feedReplica(replica *replicaProgress) {
 		}
 	}
 	replica.waiter.Cancel()
-	if replica.release != nil && (replica.isFailed || replica == w.omitted || replica.sent >= w.committed) {
+	if replica.release != nil && (replica.isFailed || replica == w.omitted || replica.sent >= w.committed || w.hasStoppedFeeding()) {
 		w.pool.env.Router.Send(replica.Node, replica.release)
 		replica.release = nil
 	}
 }
 
+// hasStoppedFeeding reports that a closed writer leaves to repair what it has not sent in time, as over a full uplink.
+func (w *Writer) hasStoppedFeeding() bool {
+	return w.isClosed && w.pool.env.Now()-w.closedAt >= maxClosedFeedDuration
+}
+
 // getFeedEnd is 0 from Close until the seal is chosen: appends would keep the lease from expiring.
 func (w *Writer) getFeedEnd(replica *replicaProgress) protocol.Offset {
 	switch {
-	case replica == w.omitted:
+	case replica == w.omitted || w.hasStoppedFeeding():
 		return 0
 	case !w.isClosed:
 		return w.written

@@ -8,7 +8,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/covey-live/baton/internal/core/lease/record"
-	"github.com/covey-live/baton/internal/testkit/knownissue"
 	"github.com/covey-live/baton/internal/testkit/sim/world"
 )
 
@@ -30,8 +29,7 @@ func (c *cluster) listFewestHolders(s *stream) (fewest []*world.Node) {
 }
 
 // Only the uplink of the owner is full, so the second replica could supply the copy.
-func TestKnownIssueThirdCopyWaitsForItsOwnersFullUplink(t *testing.T) {
-	knownissue.ExpectFailure(t, "K4", "copy_count=")
+func TestRepairCompletesAThirdCopyBehindItsOwnersFullUplink(t *testing.T) {
 	c := startRegions(t, 1, 1)
 	ended := c.establishStreams(c.Nodes[0], 40)[0]
 	c.Nodes[0].SendBandwidth.BytesPerSecond = 42 * streamRate
