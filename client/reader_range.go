@@ -62,11 +62,11 @@ func (r *Reader) formatPath() string {
 	return "/v1/streams/" + r.stream + "/data?" + query.Encode()
 }
 
-// applyStartOffset fails for a node of an earlier release, which ignores the range.
+// applyStartOffset fails without the header, because the reply may then ignore the range.
 func (r *Reader) applyStartOffset(header http.Header) error {
 	offset, err := strconv.ParseUint(header.Get(protocol.StartOffsetHeader), 10, 64)
 	if err != nil && r.options.Range != (ReadRange{}) {
-		return protocol.Errorf(protocol.CodeUnavailable, "the reply has no valid %s header: upgrade the node", protocol.StartOffsetHeader)
+		return protocol.Errorf(protocol.CodeUnavailable, "the reply has no valid %s header", protocol.StartOffsetHeader)
 	}
 	if r.hasStarted {
 		return nil

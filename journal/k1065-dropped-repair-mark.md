@@ -10,3 +10,5 @@ the mark was dropped still refuses. That errs on the safe side, and ends with th
 
 **Test.** `TestRepairedLossNeedsNoFlagAfterAnEarlierReleaseDropsItsMark`, which drops the mark itself, and `TestKnownIssueRestartedNodeForgetsADroppedRepairMark`.
 The randomized runs were not repeated. **Cost:** none.
+
+**Closed:** nodes of releases 1 and 2 are now refused, and the code and tests for mixed clusters are deleted; see [the release gate](release-gate.md).

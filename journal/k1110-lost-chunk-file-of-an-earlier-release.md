@@ -8,3 +8,5 @@
 **No fix was tried.** Other nodes would have to read each of its copies for every count. Its first start after the upgrade finds the loss, and the segments were then repaired.
 
 **Test.** `k1110_lost_chunk_file_during_upgrade.py` in `TestKnownIssueScripts`, with 42c205a. The simulator runs only the current audit.
+
+**Closed:** nodes of releases 1 and 2 are now refused, and the code and tests for mixed clusters are deleted; see [the release gate](release-gate.md).

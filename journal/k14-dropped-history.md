@@ -24,3 +24,5 @@ For such a node, a session that ends and is followed by another, and one that is
 takeover overwrites it with `Ended` clear and the same epoch, `SessionStart` and `SessionEpoch`. The first is two broadcasts and the second is one. With a majority of such acceptors, no upgraded node need see the version between.
 The `stream_ended` that is not final is sent by the old binary from its own reading of the replies, which may all come from old nodes. Scripts that stopped or cut off real nodes during an end did not show it.
 `TestKnownIssueFirstReleaseResumesASessionAfterStreamEnded` does, in that release's simulator. `TestKnownIssueBroadcastsOnAFirstReleaseNodeAreMerged` shows the unrecorded ends.
+
+**Closed:** nodes of releases 1 and 2 are now refused, and the code and tests for mixed clusters are deleted; see [the release gate](release-gate.md).

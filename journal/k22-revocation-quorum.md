@@ -38,3 +38,5 @@ node served 13 of the 24 streams; about half of the shards have a quorum. The ru
 
 **Limits.** An earlier release confirms a revocation without R1. A node that reboots needs the list's quorum if too few others have kept running.
 A witness that missed a boot of this release, with the disk then rolled back to match it, lets an old copy count.
+
+**K831 is closed:** nodes of releases 1 and 2 are now refused; see [the release gate](release-gate.md).

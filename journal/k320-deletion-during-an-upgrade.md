@@ -28,3 +28,5 @@ has the same race in its own `deleteAfterRevokingKey`.
 **The spared key.** On a deleted record, the second release's reset and its deletion write the same two values: the generation plus one, and that record at a new epoch. So no later
 node can tell whether a `DELETE` with the earlier epoch is a repetition. Either way the key that existed when the epoch was read is revoked. Only the key of a reset that
 followed that read is spared, which is the result of the deletion and then the reset. Revoking it would also revoke the later key after every true repetition.
+
+**Closed:** nodes of releases 1 and 2 are now refused, and the code and tests for mixed clusters are deleted; see [the release gate](release-gate.md).

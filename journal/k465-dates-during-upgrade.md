@@ -13,3 +13,5 @@ would help only sessions that began on an upgraded node, and was not built.
 **No fix is possible for those chunks.** The only wall-clock times that 42c205a stores are `Record.ProposedAt` and `Descriptor.SealedAt`; a chunk header has only its media time.
 Take 10 s of video that is recorded from 0 s and delayed by 5 s, and the same video recorded from 5 s without a delay. The node receives the same bytes at the same times, and stores the same
 values. Their right dates differ by 5 s, so any rule is wrong for one of them.
+
+**Closed:** nodes of releases 1 and 2 are now refused, and the code and tests for mixed clusters are deleted; see [the release gate](release-gate.md).

@@ -17,3 +17,5 @@ is authorized, and then asks for `--accept-data-loss`, because that release cann
 
 **Limit.** It still fails if the node has missed a revocation: a single register's value may not be chosen, so it cannot become the node's copy
 (`TestKnownIssueMissedRevocationIsCollectedFromAnEarlierRelease`). An earlier release's acceptor that has rebooted too answers no read.
+
+**Closed:** nodes of releases 1 and 2 are now refused, and the code and tests for mixed clusters are deleted; see [the release gate](release-gate.md).

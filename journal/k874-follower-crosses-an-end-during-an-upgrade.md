@@ -18,3 +18,5 @@ Remembering the ends that a reading node has seen would miss some, and accepting
 **Tests.** `TestNewFollowerIsBoundToTheLatestBroadcastDespiteAnUnloggedEnd`, `TestFollowerStopsAtAnEndThatAFirstReleaseNodeProposed`, `TestKnownIssueFollowerStopsAtAnUnloggedEnd`.
 
 **Cost.** While a first-release node runs, a new session on an ended stream whose record has no history takes up to four more round trips.
+
+**Closed:** nodes of releases 1 and 2 are now refused, and the code and tests for mixed clusters are deleted; see [the release gate](release-gate.md).

@@ -83,7 +83,7 @@ type Error struct {
 	Code      Code   `json:"code"`
 	Message   string `json:"message"`
 	Retryable bool   `json:"retryable"`
-	// EndOffset, with CodeStreamEnded, is the end of the stream. Earlier releases omit it.
+	// EndOffset, with CodeStreamEnded, is the end of the stream.
 	EndOffset *Offset `json:"end_offset,omitempty"`
 	// cause is not sent over the network.
 	cause error

@@ -11,6 +11,7 @@ import (
 
 	"github.com/covey-live/baton/internal/auth"
 	"github.com/covey-live/baton/internal/config"
+	"github.com/covey-live/baton/internal/core/cluster/topology"
 )
 
 func createCluster(t *testing.T) *config.Topology {
@@ -68,6 +69,20 @@ func TestSecondRunOnlyRenewsCertificatesAndAddsNodes(t *testing.T) {
 	}
 	require.NotEqual(t, oldCertificate, readFile(t, "nodes/ams/1/node.crt"))
 	require.Equal(t, preserved["initial-map.yaml"], readFile(t, "nodes/mad/1/initial-map.yaml"))
+}
+
+func TestOnlyANewClusterStartsAtTheCurrentRelease(t *testing.T) {
+	layout := createCluster(t)
+	loadMinRelease := func() topology.Release {
+		var initial config.Topology
+		require.NoError(t, config.LoadFile("nodes/ams/1/initial-map.yaml", &initial))
+		return initial.BuildInitialMap().GetMinRelease()
+	}
+	require.Equal(t, topology.CurrentRelease, loadMinRelease())
+	require.NoError(t, WriteYAML(config.InitialMapFileName, config.NewTopology(layout.ListNodes()))) // As release 3 wrote it.
+	layout.MinRelease = topology.CurrentRelease
+	require.NoError(t, WriteCluster(".", layout))
+	require.Equal(t, topology.Release3, loadMinRelease())
 }
 
 func TestMissingSecretIsNotRegenerated(t *testing.T) {

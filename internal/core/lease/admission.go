@@ -49,7 +49,7 @@ func (s *Service) isAdmitted(self *member) bool {
 // admitDisks sets AdmittedDisks from a complete handover, whose reports have the incarnations known.
 func (m *member) admitDisks(move *topology.Move, handover *transfer, known incarnations) {
 	for index, node := range m.Members {
-		named := uint64(move.Boots[index]) // An earlier release names no base boots.
+		named := uint64(move.Boots[index]) // A move that release 1 or 2 stored names no base boots.
 		if index < len(move.BaseBoots) {
 			named = cmp.Or(uint64(move.BaseBoots[index]), named)
 		}

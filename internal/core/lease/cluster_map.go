@@ -210,7 +210,7 @@ func (s *Service) handleMapNotice(from env.Sender, notice *mapNotice) {
 	}
 	s.mergeMinRelease(notice.MinRelease, func() {})
 	isUnknownToPeer := func(node topology.NodeID) bool { return !slices.Contains(notice.DeclaredLost, node) }
-	if notice.Version != s.chosenMap.Version || slices.ContainsFunc(s.declaredLost, isUnknownToPeer) && !s.isLost(s.env.Self) {
+	if notice.Version != s.chosenMap.Version || notice.MinRelease < s.minRelease || slices.ContainsFunc(s.declaredLost, isUnknownToPeer) && !s.isLost(s.env.Self) {
 		s.env.Router.Send(from.Node, s.newMapNotice(notice.Version < s.chosenMap.Version))
 	}
 }

@@ -54,7 +54,7 @@ type listRequest struct {
 }
 
 // scanRequest reads the last registers of a shard whose keys are below End, unless that is empty.
-// Only an acceptor with at least MapVersion replies. Earlier releases drop it.
+// Only an acceptor with at least MapVersion replies.
 type scanRequest struct {
 	roundHeader
 	End        []byte `cbor:"4,keyasint,omitempty"`

@@ -15,7 +15,7 @@ func (s *Service) mergeMinRelease(release topology.Release, onRaised func()) {
 	}
 	s.local.MinRelease = release
 	s.saveMap()
-	s.WaitUntilSynced(func() {
+	s.WaitUntilSynced(func() { // U2: only once it is synced
 		s.env.Logger.Info("the cluster's minimum release was raised", "min_release", release)
 		s.minRelease = max(s.minRelease, release)
 		s.installMap(s.chosenMap, s.declaredLost)

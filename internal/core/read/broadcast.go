@@ -35,7 +35,7 @@ func (st *stream) lacksHistory() bool {
 	return st.record.History == nil && st.record.HasIncompleteHistory() && st.restoredRevision != st.record.Revision
 }
 
-// restoreHistory passes the stream's record to done, with the last end that a first-release node has dropped (B5).
+// restoreHistory passes the stream's record to done, with the last logged end if release 1 stored it without a history (B5).
 func (st *stream) restoreHistory(done func(record.Record, error)) {
 	base := st.record
 	if !st.lacksHistory() {

@@ -87,7 +87,7 @@ type chunkReply interface {
 
 type marksRequest struct {
 	Source SegmentRange `cbor:"1,keyasint"`
-	// NeedsAllHeaders omits SelectMarks. A node of an earlier release ignores it.
+	// NeedsAllHeaders omits SelectMarks.
 	NeedsAllHeaders bool `cbor:"2,keyasint,omitempty"`
 }
 

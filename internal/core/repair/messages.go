@@ -79,7 +79,7 @@ type transferRequest struct {
 	Segment  record.Descriptor `cbor:"2,keyasint"`
 	Priority int               `cbor:"3,keyasint,omitempty"`
 	IsUpload bool              `cbor:"4,keyasint,omitempty"`
-	// ArchiveID is the store that an upload must go to. Earlier releases send none.
+	// ArchiveID is the store that an upload must go to.
 	ArchiveID uint64 `cbor:"5,keyasint,omitempty"`
 	// SalvageSources are lost replicas of Segment, which the receiver reads after all other sources.
 	SalvageSources []topology.NodeID `cbor:"10,keyasint,omitempty"`
@@ -100,7 +100,6 @@ type transferReply struct {
 }
 
 // objectRequest asks whether the receiver's archive, which must be ArchiveID, has the object of a segment.
-// Earlier releases ignore it.
 type objectRequest struct {
 	Stream    string            `cbor:"1,keyasint"`
 	Segment   record.Descriptor `cbor:"2,keyasint"`

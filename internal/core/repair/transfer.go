@@ -1,7 +1,6 @@
 package repair
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
 	"time"
@@ -58,7 +57,7 @@ func (s *Service) serveTransfer(_ env.Sender, request *transferRequest, respond 
 	switch {
 	case s.node.Chunks.GetHealth().IsStalled:
 		respond(&transferReply{transferFailed})
-	case request.IsUpload && s.getPolicy().HasArchive && cmp.Or(request.ArchiveID, s.archiveID) == s.archiveID:
+	case request.IsUpload && s.getPolicy().HasArchive && request.ArchiveID == s.archiveID:
 		s.uploads.joinTransfer(key, priority, 1, respond, func(done func(error)) { s.uploadSegment(request.Stream, request.Segment, done) })
 	case !request.IsUpload && priority > priorityOneRegion && s.node.Replica.GetRenewalAge(key) < pollInterval && !s.copies.hasJob(key):
 		// The segment's writer still feeds this trailing copy.

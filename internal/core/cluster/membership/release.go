@@ -12,7 +12,7 @@ func (s *Service) finishUpgrade() {
 	if !s.canRaiseMinRelease() {
 		return
 	}
-	s.refreshMap(func(err error) {
+	s.refreshMap(func(err error) { // U1: a map from a quorum
 		if err == nil && s.canRaiseMinRelease() {
 			s.lease.RaiseMinRelease(topology.CurrentRelease)
 		}
@@ -27,6 +27,6 @@ func (s *Service) canRaiseMinRelease() bool {
 	}
 	return !slices.ContainsFunc(clusterMap.Nodes, func(node topology.Node) bool {
 		status := s.peers.GetStatus(node.ID)
-		return !clusterMap.IsLost(node.ID) && (!status.IsReachable || status.Release < topology.CurrentRelease)
+		return !clusterMap.IsLost(node.ID) && (!status.IsReachable || status.Release < topology.CurrentRelease) // U1: every node
 	})
 }

@@ -128,7 +128,9 @@ func TestRelease3IsRefusedAfterTheRaise(t *testing.T) {
 	c.GetNode("c/1").Disk.RestoreSnapshot(oldDisk)
 	c.restartWithRelease("c", topology.Release3)
 	c.requireRefusal("c/1")
-	c.waitForRelease4("abc")
+	c.GetNode("c/1").Run(func() { c.nodes["c/1"].lease.HandleConnect("a/1") })
+	c.RunFor(100 * time.Millisecond) // One round trip and a sync, which is less than the interval of gossip.
+	c.requireMinRelease("abc", topology.Release4)
 }
 
 func TestNodeWithoutAReleaseIsAlwaysRefused(t *testing.T) {

@@ -33,9 +33,9 @@ type statusReply struct {
 	PrefetchedShards []int `cbor:"2,keyasint,omitempty"`
 	// SegmentCounts is the result of the receiver's reference scan under that map, or nil if it has none.
 	SegmentCounts map[topology.NodeID]int `cbor:"3,keyasint"`
-	// BaseBoot is for topology.Move.BaseBoots. It is 0 from an earlier release.
+	// BaseBoot is for topology.Move.BaseBoots.
 	BaseBoot topology.BootID `cbor:"4,keyasint,omitempty"`
-	// Loss answers statusRequest.Loss. An earlier release sends the other fields instead.
+	// Loss answers statusRequest.Loss.
 	Loss *lossReport `cbor:"5,keyasint,omitempty"`
 	// ConfirmedShards are the shards for which SegmentCounts covers every chosen value.
 	ConfirmedShards []int `cbor:"10,keyasint,omitempty"`

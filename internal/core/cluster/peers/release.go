@@ -54,5 +54,5 @@ func (m *Monitor) RecordOlderRelease(sender env.Sender, release topology.Release
 // IsRefused implements env.PeerFilter. It holds until a message shows that node has been upgraded.
 func (m *Monitor) IsRefused(node topology.NodeID) bool {
 	older, found := m.olderBoots[node]
-	return found && older.release < m.env.Topology.Map().GetMinRelease()
+	return found && older.release < m.env.Topology.Map().GetMinRelease() // U3: below the minimum
 }

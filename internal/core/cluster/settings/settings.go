@@ -24,8 +24,7 @@ type settingsRequest struct{}
 
 type settingsReply struct {
 	Values map[string]string `cbor:"1,keyasint"`
-	// Policy is nil in a reply of the second release.
-	Policy *DeletionPolicy `cbor:"2,keyasint,omitempty"`
+	Policy *DeletionPolicy   `cbor:"2,keyasint,omitempty"`
 }
 
 func (*settingsRequest) Route() env.Route { return env.Route{Kind: 164} }

@@ -120,7 +120,7 @@ func (b *Batch) ReplaceRecord(stream string, stored, next record.Record) {
 	for _, listed := range before.Broadcasts {
 		// The entry of a broadcast that moved to the log stays, whether or not this node has that register.
 		isMoved := len(after.Broadcasts) > 0 && listed.EndsBy(after.Broadcasts[0].Start) && !listed.EndsBy(next.StartOffset)
-		// So do those that a node without broadcasts drops, and the merged one, which can have the key of the first (B5).
+		// So do those that a record without a history omits, and the merged one, which can have the key of the first (B5).
 		isRestored := stored.History == nil && after.BroadcastCount > 1
 		if (dropsHistory || isRestored) && listed.HasEnded() && !listed.EndsBy(next.StartOffset) {
 			continue

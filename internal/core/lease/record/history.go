@@ -14,7 +14,7 @@ type Broadcast struct {
 	End       protocol.Offset `cbor:"2,keyasint,omitempty"`
 	StartedAt int64           `cbor:"3,keyasint,omitempty"`
 	EndedAt   int64           `cbor:"4,keyasint,omitempty"`
-	// IsTimedOut reports that its session could still continue when it ended. Earlier releases drop it.
+	// IsTimedOut reports that its session could still continue when it ended. Releases 1 and 2 did not store it.
 	IsTimedOut bool `cbor:"5,keyasint,omitempty"`
 }
 
@@ -62,7 +62,7 @@ func (r Record) GetHistory() History {
 	if r.Open != nil {
 		h.PublisherEpoch = r.Open.ID.Epoch
 	}
-	h.MovedThrough = max(NewEventPosition(h.PublisherEpoch, EventStarted), 1) - 1 // B5: the log has the dropped events.
+	h.MovedThrough = max(NewEventPosition(h.PublisherEpoch, EventStarted), 1) - 1 // B5: any earlier event is in the log.
 	if r.StartOffset == r.SealedEnd {
 		return h
 	}

@@ -112,8 +112,8 @@ func (r Record) GetConditionEpoch(end protocol.Offset) protocol.Epoch {
 	return r.Revision.Epoch
 }
 
-// GetMinKeyGeneration returns the generation below which this record refuses stream keys. A node of an
-// earlier release drops MinKeyGeneration, so the key's own register remains the lasting revocation.
+// GetMinKeyGeneration returns the generation below which this record refuses stream keys. A record that
+// release 1 or 2 stored has no MinKeyGeneration, so the key's own register remains the lasting revocation.
 func (r Record) GetMinKeyGeneration() uint64 {
 	return max(r.MinKeyGeneration, r.Attributes.KeyGeneration)
 }
