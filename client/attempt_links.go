@@ -13,8 +13,6 @@ const joinHandshakeTimeout = 4 * time.Second
 
 // member is one connection of an attempt. The publisher's mutex guards its fields.
 type member struct {
-	// reportedMarkEnd is the end of the last chunk with a timeMark that this connection has carried.
-	reportedMarkEnd protocol.Offset
 	*uplink.Connection
 	ctx    context.Context
 	cancel context.CancelFunc

@@ -125,8 +125,6 @@ type PublisherStatus struct {
 type writeMark struct {
 	end       position
 	writtenAt time.Time
-	// timestamp is that of the first of their chunks.
-	timestamp time.Duration
 }
 
 // Publisher appends one session to a stream. It keeps every chunk until it is acked, and resends
@@ -137,6 +135,7 @@ type Publisher struct {
 	options   PublisherOptions
 	connector *connector // Belongs to maintainConnection.
 	store     chunkStore
+	clock     writeClock
 	// At most one of spool and overflow is set. It is the disk of store, and diskRequests wakes its worker.
 	spool        *spool
 	overflow     *overflow
@@ -167,7 +166,6 @@ type Publisher struct {
 	session         sessionState
 	writtenPosition position
 	writeMarks      []writeMark
-	timeline        timeline
 	isEnding        bool
 	status          PublisherStatus
 	// sendablePosition is the end of the chunks that may be sent, and syncedPosition of those that the spool has synced.
@@ -179,8 +177,6 @@ type Publisher struct {
 	// hasContinuousInput is set by ExpectContinuousInput. activeAt is the time of that call or of the last ack.
 	hasContinuousInput bool
 	activeAt           time.Time
-	// inputDelayedAt is the time of the last AddInputDelay.
-	inputDelayedAt time.Time
 	// wasSessionRefused makes later sessions wait for a quorum read.
 	wasSessionRefused bool
 	// stalledSince is zero while the Publisher is connected and waits for nothing.
@@ -210,6 +206,7 @@ func newPublisher(config Config, stream string, options PublisherOptions, files 
 		return nil, err
 	}
 	p := &Publisher{stream: stream, config: connector.config, options: options, connector: connector, writeSlot: make(chan struct{}, 1), stalledSince: time.Now()}
+	p.clock = newWriteClock()
 	if err := p.openStore(files); err != nil {
 		return nil, err
 	}
@@ -248,11 +245,13 @@ func (p *Publisher) Write(data []byte) (int, error) {
 // WriteChunk appends one chunk of 1 to protocol.MaxPayloadBytes bytes, and returns before it is
 // acked. It blocks while the buffer is full, and only a blocked call observes ctx. The caller must not
 // modify payload afterwards. In a spool directory without a DiskError, the chunk then survives a crash
-// of the process; see Sync for a power loss.
+// of the process; see Sync for a power loss. The chunk's time is that of this call, or up to 5 s earlier
+// if timestamp says so.
 func (p *Publisher) WriteChunk(ctx context.Context, payload []byte, timestamp time.Duration, flags protocol.ChunkFlags) error {
 	if len(payload) == 0 || len(payload) > protocol.MaxPayloadBytes {
 		return fmt.Errorf("payload has %d bytes, expected 1 to %d", len(payload), protocol.MaxPayloadBytes)
 	}
+	receivedAt := p.clock.readMilliseconds()
 	if err := p.acquireWriteSlot(ctx); err != nil {
 		return err
 	}
@@ -261,14 +260,15 @@ func (p *Publisher) WriteChunk(ctx context.Context, payload []byte, timestamp ti
 	if p.isEnding {
 		return ErrClosed
 	}
-	if err := p.waitForBufferSpace(ctx); err != nil {
+	if err := p.waitUntil(ctx, func() bool { return !p.isBufferFull() }, p.options.OnBufferFull); err != nil {
 		return err
 	}
 	chunk := protocol.NewChunk(p.writtenPosition, p.skipRepeatedBytes(payload))
 	if chunk.Length == 0 {
 		return nil
 	}
-	if chunk.Timestamp = timestamp; len(chunk.Payload) == len(payload) { // The flags describe the first byte.
+	chunk.Timestamp, chunk.Time = timestamp, receivedAt
+	if len(chunk.Payload) == len(payload) { // The flags describe the first byte.
 		chunk.Flags = flags
 	}
 	if p.spool != nil {
@@ -397,34 +397,19 @@ func (p *Publisher) waitUntil(ctx context.Context, isSatisfied func() bool, onBl
 	}
 }
 
-// waitForBufferSpace tells the timelines for how long it has blocked the input.
-func (p *Publisher) waitForBufferSpace(ctx context.Context) error {
-	var blockedAt time.Time
-	err := p.waitUntil(ctx, func() bool { return !p.isBufferFull() }, func() {
-		if blockedAt = time.Now(); p.options.OnBufferFull != nil {
-			p.options.OnBufferFull()
-		}
-	})
-	if !blockedAt.IsZero() {
-		p.addBlockedDuration(time.Since(blockedAt))
-	}
-	return err
-}
-
 func (p *Publisher) recordWrite(header protocol.ChunkHeader) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	end, now := header.End(), readClock()
 	p.recordNewInput(header)
 	p.writtenPosition = end
-	p.timeline.addChunk(header, now, p.session.AckedPosition)
 	if p.updateSendablePosition(); p.spool != nil || p.overflow != nil && p.store.countMemoryBytes() > overflowThresholdBytes {
 		sendWakeup(p.diskRequests)
 	}
 	if last := len(p.writeMarks) - 1; last >= 0 && now.Sub(p.writeMarks[last].writtenAt) < writeMarkInterval {
 		p.writeMarks[last].end = end
 	} else {
-		p.writeMarks = append(p.writeMarks, writeMark{end, now, header.Timestamp})
+		p.writeMarks = append(p.writeMarks, writeMark{end, now})
 	}
 	p.announceWork()
 }

@@ -31,9 +31,10 @@ func (p *Publisher) openSpool(files fileSystem) error {
 		return err
 	}
 	p.store.disk, p.spool, p.spoolSlot, p.session = spool, spool, make(chan struct{}, 1), spool.session
+	p.clock = spool.calendar.clock
 	p.writtenPosition, p.syncedPosition, p.recoveredPosition = spool.end, spool.end, spool.end
 	if p.updateSendablePosition(); p.countUnackedBytes() > 0 {
-		p.writeMarks = []writeMark{{end: p.writtenPosition, writtenAt: readClock().Add(-spool.estimateBacklogAge())}}
+		p.writeMarks = []writeMark{{end: p.writtenPosition, writtenAt: spool.findOldestWriteTime()}}
 	}
 	p.isSpooledSessionIdle, p.status.HasSpoolGap = p.countUnackedBytes() == 0, spool.hasGap
 	p.ackWakeups, p.status.RecoveredBytes = make(chan struct{}, 1), int64(spool.end)

@@ -9,8 +9,8 @@ import (
 	"path/filepath"
 	"slices"
 	"sync"
-	"sync/atomic"
 	"syscall"
+	"time"
 
 	"github.com/covey-live/baton/protocol"
 )
@@ -22,7 +22,7 @@ import (
 //	session.backup        a copy that is written first, and read if session.json is torn or corrupt; alone, it records a finished upload
 //	watermark             the synced position and its CRC-32C, both big-endian; absent in version 1
 //	acked                 the acks since the manifest was written; optional
-//	times                 a timesFile, which dates the unacked chunks; optional
+//	times                 write times of version 3; ignored
 //	POSITION.chunks       spoolRecords, the first of which starts at the 20-digit POSITION
 //	unacked-*, damaged-*  the files of a SpoolExport; only the user deletes them
 //
@@ -58,15 +58,8 @@ type spool struct {
 	// hasGap reports that the previous process stopped with HasUnspooledChunks.
 	hasGap bool
 
-	// recoveredMarks are those of earlier processes, and immutable.
-	recoveredMarks []timeMark
-
-	// writeFileBytes and timeline belong to appendChunk.
-	writeFileBytes   int64
-	timeline         timeline
-	hasUnsyncedTimes atomic.Bool
-	// blockedDuration is a time.Duration that the next append adds to that of timeline.
-	blockedDuration atomic.Int64
+	// writeFileBytes belongs to appendChunk.
+	writeFileBytes int64
 
 	// syncSlot is a mutex that is held during a sync, and while appendChunk replaces writeFile.
 	// A failed sync is never repeated on its file, because the kernel may have dropped the pages.
@@ -76,6 +69,7 @@ type spool struct {
 
 	mutex       sync.Mutex
 	session     sessionState
+	calendar    spoolCalendar
 	synced, end position
 	fileStarts  []position
 	// writeError is that of an append or of the manifest. Like syncError, it lasts until discardUnsynced.
@@ -125,8 +119,10 @@ func (s *spool) writeRecord(chunk protocol.Chunk) error {
 			return err
 		}
 	}
-	s.recordWriteTime(chunk.ChunkHeader)
-	synced, _ := s.getPositions()
+	s.mutex.Lock()
+	synced := s.synced
+	chunk.Time = s.calendar.convertToCalendar(chunk.Offset, chunk.Time, time.Now())
+	s.mutex.Unlock()
 	encoded := encodeRecord(spoolRecord{chunk, chunk.Offset - synced})
 	if err := s.files.write(s.writeFile, encoded, s.writeFileBytes); err != nil {
 		return err
@@ -152,9 +148,6 @@ func (s *spool) syncChunks() (position, error) {
 	synced, end := s.getPositions()
 	if s.syncError != nil || synced == end {
 		return synced, s.syncError
-	}
-	if s.hasUnsyncedTimes.Swap(false) {
-		s.accessTimesFile(s.files.sync)
 	}
 	err := s.files.sync(s.writeFile)
 	if err == nil {
@@ -238,14 +231,24 @@ func (s *spool) readChunk(start position) (protocol.Chunk, error) {
 			return protocol.Chunk{}, markDamage(err)
 		}
 	}
-	record, err := readRecord(io.NewSectionReader(s.readFile, s.readIndex, recordHeaderBytes+protocol.MaxPayloadBytes), start)
+	record, err := readRecord(io.NewSectionReader(s.readFile, s.readIndex, maxRecordHeaderBytes+protocol.MaxPayloadBytes), start)
 	if isError[*os.PathError](err) {
 		return protocol.Chunk{}, markDamage(err)
 	} else if err != nil {
 		return protocol.Chunk{}, s.newDamageError(start)
 	}
 	s.readPosition, s.readIndex = record.End(), s.readIndex+record.getSize()
+	record.Time = s.calendar.convertToClock(start, record.Time)
 	return record.Chunk, nil
+}
+
+// findOldestWriteTime returns the result of readClock for the first unacked chunk, or for now if that is unknown.
+func (s *spool) findOldestWriteTime() time.Time {
+	oldest, err := s.readChunk(s.session.AckedPosition)
+	if err != nil || oldest.Time == 0 { // The attempt to send the chunk reports the error.
+		return readClock()
+	}
+	return s.calendar.clock.convertMilliseconds(oldest.Time)
 }
 
 // seekRecord sets readIndex to 0 if the file has no valid record at start, so that the read fails.

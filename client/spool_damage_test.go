@@ -78,7 +78,7 @@ func flipBit(t *testing.T, path string, index int) bool {
 	return true
 }
 
-const oneByteRecordBytes = recordHeaderBytes + 1
+const oneByteRecordBytes = maxRecordHeaderBytes + 1
 
 func TestTruncatedSpoolFileFailsAfterItsIntactPrefix(t *testing.T) {
 	runWithFakeCluster(t, 1, func(t *testing.T, cluster *fakeCluster) {

@@ -13,8 +13,8 @@ import (
 )
 
 const (
-	// A manifest has extendedVersion only while it has a field of that version, which no earlier release may ignore.
-	spoolVersion, extendedVersion = 2, 3
+	// Version 3 added fields to the manifest, and version 4 the time to each record.
+	spoolVersion = 4
 	// manifestBytes is one block of most filesystems, and several times a usual manifest.
 	manifestBytes = 4096
 )
@@ -28,16 +28,23 @@ type spoolManifest struct {
 	CRC uint32 `json:"crc"`
 }
 
-func (m spoolManifest) chooseVersion() int {
+// findVersion returns the version that the CRC implies, or 0 if there is none.
+func (m spoolManifest) findVersion() int {
+	minVersion := 2
 	if m.HasUnspooledChunks || m.EndPosition != 0 || m.Input != (inputRecord{}) {
-		return extendedVersion
+		minVersion = 3
 	}
-	return spoolVersion
+	for version := spoolVersion; version >= minVersion; version-- {
+		if m.CRC == m.computeCRC(version) {
+			return version
+		}
+	}
+	return 0
 }
 
-func (m spoolManifest) computeCRC() uint32 {
-	fields := []any{m.chooseVersion(), m.Stream, m.ResumeToken, m.Attempt, m.HasResumed, uint64(m.AckedOffset), uint64(m.AckedPosition)}
-	if m.chooseVersion() == extendedVersion {
+func (m spoolManifest) computeCRC(version int) uint32 {
+	fields := []any{version, m.Stream, m.ResumeToken, m.Attempt, m.HasResumed, uint64(m.AckedOffset), uint64(m.AckedPosition)}
+	if version >= 3 {
 		fields = append(fields, m.HasUnspooledChunks, uint64(m.EndPosition), uint64(m.Input.Start), m.Input.ByteCount, m.Input.SHA256, m.Input.HasGap)
 	}
 	return protocol.ComputeCRC(fmt.Appendln(nil, fields...))
@@ -62,13 +69,13 @@ func (s *spool) readManifestFile(name string) (manifest spoolManifest, err error
 	switch err := json.Unmarshal(content, &manifest); {
 	case err != nil:
 		return manifest, fmt.Errorf("%w: decode %s: %w", ErrSpoolDamaged, name, err)
-	case manifest.CRC == manifest.computeCRC():
-		manifest.Version = manifest.chooseVersion()
+	case manifest.findVersion() != 0:
+		manifest.Version = manifest.findVersion()
 		return manifest, nil
 	case manifest.Version == 1:
 		return manifest, nil
-	case manifest.Version > extendedVersion:
-		return manifest, fmt.Errorf("%s has version %d, expected 1 to %d", name, manifest.Version, extendedVersion)
+	case manifest.Version > spoolVersion:
+		return manifest, fmt.Errorf("%s has version %d, expected 1 to %d", name, manifest.Version, spoolVersion)
 	default:
 		return manifest, fmt.Errorf("%w: %s does not match its CRC", ErrSpoolDamaged, name)
 	}
@@ -95,7 +102,7 @@ func (s *spool) removeManifest() error {
 
 func (s *spool) writeManifest() error {
 	manifest := spoolManifest{Stream: s.stream, sessionState: s.session}
-	manifest.Version, manifest.CRC = manifest.chooseVersion(), manifest.computeCRC()
+	manifest.Version, manifest.CRC = spoolVersion, manifest.computeCRC(spoolVersion)
 	s.manifestCRC = manifest.CRC
 	content, err := json.Marshal(manifest)
 	if err == nil && !s.hasManifest { // A manifest above version 1 implies a watermark.

@@ -10,10 +10,16 @@ import (
 	"github.com/covey-live/baton/protocol"
 )
 
-const recordHeaderBytes = protocol.ChunkHeaderBytes + 4
+const (
+	checksumBytes = 4
+	// A record without a time, like all before version 4, has the shorter header.
+	recordHeaderBytes    = protocol.ChunkHeaderBytes + checksumBytes
+	maxRecordHeaderBytes = protocol.MaxChunkHeaderBytes + checksumBytes
+)
 
 // spoolRecord is a chunk in a spool file: a chunk header, the big-endian CRC-32C of that header, and
-// the payload. The header's offset is a position, and its epoch field holds unsyncedBytes.
+// the payload. The header's offset is a position, its epoch field holds unsyncedBytes, and its time is that
+// of the write, by the calendar.
 type spoolRecord struct {
 	protocol.Chunk
 	// unsyncedBytes is the payload before this record that was not synced when it was written. It is
@@ -21,7 +27,9 @@ type spoolRecord struct {
 	unsyncedBytes position
 }
 
-func (r spoolRecord) getSize() int64 { return recordHeaderBytes + int64(r.Length) }
+func (r spoolRecord) getSize() int64 {
+	return int64(r.CountEncodedBytes()) + checksumBytes + int64(r.Length)
+}
 
 func encodeRecord(record spoolRecord) []byte {
 	record.Epoch = protocol.Epoch(record.unsyncedBytes)
@@ -30,13 +38,20 @@ func encodeRecord(record spoolRecord) []byte {
 }
 
 func readRecord(reader io.Reader, start position) (spoolRecord, error) {
-	var encoded [recordHeaderBytes]byte
-	if _, err := io.ReadFull(reader, encoded[:]); err != nil {
+	var encoded [maxRecordHeaderBytes]byte
+	if _, err := io.ReadFull(reader, encoded[:recordHeaderBytes]); err != nil {
 		return spoolRecord{}, err
 	}
-	header, err := protocol.DecodeChunkHeader(encoded[:])
+	header, err := protocol.DecodeChunkHeader(encoded[:protocol.ChunkHeaderBytes])
+	if err != nil { // It may be the start of a header with a time.
+		if _, err := io.ReadFull(reader, encoded[recordHeaderBytes:]); err != nil {
+			return spoolRecord{}, err
+		}
+		header, err = protocol.DecodeChunkHeader(encoded[:])
+	}
+	headerBytes := header.CountEncodedBytes()
 	if err != nil || header.Offset != start || position(header.Epoch) > start ||
-		binary.BigEndian.Uint32(encoded[protocol.ChunkHeaderBytes:]) != protocol.ComputeCRC(encoded[:protocol.ChunkHeaderBytes]) {
+		binary.BigEndian.Uint32(encoded[headerBytes:]) != protocol.ComputeCRC(encoded[:headerBytes]) {
 		return spoolRecord{}, errors.New("invalid record header")
 	}
 	record := spoolRecord{protocol.Chunk{ChunkHeader: header, Payload: make([]byte, header.Length)}, position(header.Epoch)}
@@ -72,5 +87,15 @@ func isPossibleRecordStart(payloadBytes, skippedBytes position) bool {
 	if payloadBytes == 0 {
 		return skippedBytes == 0
 	}
-	return payloadBytes < skippedBytes && (skippedBytes-payloadBytes)%recordHeaderBytes == 0
+	if payloadBytes >= skippedBytes {
+		return false
+	}
+	// The remainders repeat after at most recordHeaderBytes headers with a time.
+	headerBytes := skippedBytes - payloadBytes
+	for timedCount := range min(headerBytes/maxRecordHeaderBytes, recordHeaderBytes) + 1 {
+		if (headerBytes-timedCount*maxRecordHeaderBytes)%recordHeaderBytes == 0 {
+			return true
+		}
+	}
+	return false
 }

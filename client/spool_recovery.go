@@ -9,7 +9,6 @@ import (
 	"io"
 	"os"
 	"path/filepath"
-	"time"
 )
 
 // openSpool accepts a session of any stream if stream is empty. If the session cannot resume because
@@ -27,7 +26,7 @@ func openSpoolForInput(files fileSystem, directory, stream string, input *io.Sec
 	if err != nil {
 		return nil, fmt.Errorf("lock the directory, which only one publisher may use: %w", err)
 	}
-	s := &spool{files: files, directory: directory, stream: stream, lockFile: lockFile, syncSlot: make(chan struct{}, 1)}
+	s := &spool{files: files, directory: directory, stream: stream, lockFile: lockFile, syncSlot: make(chan struct{}, 1), calendar: newSpoolCalendar(newWriteClock())}
 	if err := s.recoverState(input); err != nil {
 		s.closeFiles()
 		return nil, err
@@ -50,7 +49,6 @@ func (s *spool) recoverState(input *io.SectionReader) (err error) {
 		}
 	}
 	s.synced = s.end
-	s.loadWriteTimes()
 	if s.watermarkFile, err = s.files.openFile(s.getPath(watermarkFileName), os.O_WRONLY|os.O_CREATE); err != nil || s.metadataError != nil {
 		return err
 	}
@@ -148,9 +146,6 @@ func (s *spool) recoverLastFile() error {
 	}
 	if s.writeFile, err = s.files.openFile(s.getFilePath(start), os.O_WRONLY); err != nil {
 		return err
-	}
-	if info, err := s.writeFile.Stat(); err == nil { // estimateBacklogAge needs the time of the last chunk.
-		defer func() { _ = os.Chtimes(s.getFilePath(start), time.Time{}, info.ModTime()) }()
 	}
 	return errors.Join(s.writeFile.Truncate(s.writeFileBytes), s.files.sync(s.writeFile))
 }

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"bytes"
 	"context"
 	"os"
 	"path/filepath"
@@ -191,9 +192,9 @@ func TestSpoolRefusesAnotherStreamVersionOrProcess(t *testing.T) {
 	require.ErrorContains(t, err, "only one publisher")
 	require.NoError(t, spool.close(false))
 
-	require.NoError(t, os.WriteFile(filepath.Join(directory, manifestFileName), []byte(`{"version": 4}`), 0o600))
+	require.NoError(t, os.WriteFile(filepath.Join(directory, manifestFileName), []byte(`{"version": 5}`), 0o600))
 	_, err = openSpool(osFileSystem, directory, "news")
-	require.ErrorContains(t, err, "version 4")
+	require.ErrorContains(t, err, "version 5")
 }
 
 func FuzzSpoolRecovery(f *testing.F) {
@@ -210,8 +211,11 @@ func FuzzSpoolRecovery(f *testing.F) {
 				require.ErrorIs(t, err, ErrSpoolDamaged)
 				break
 			}
-			require.Equal(t, content[index+recordHeaderBytes:][:chunk.Length], chunk.Payload)
-			prefix, start, index = append(prefix, chunk.Payload...), chunk.End(), index+recordHeaderBytes+len(chunk.Payload)
+			record, err := readRecord(bytes.NewReader(content[index:]), start)
+			require.NoError(t, err)
+			headerBytes := record.CountEncodedBytes() + checksumBytes
+			require.Equal(t, content[index+headerBytes:][:chunk.Length], chunk.Payload)
+			prefix, start, index = append(prefix, chunk.Payload...), chunk.End(), index+headerBytes+len(chunk.Payload)
 		}
 		export, err := spool.exportAndClose()
 		require.NoError(t, err)

@@ -30,6 +30,6 @@ func newListenSource(listenURL string, output io.Writer) (publishSource, error) 
 		publisher.ExpectContinuousInput()
 		return agent.Serve(ctx, listener, func(chunk media.Chunk) error {
 			return publisher.WriteChunk(context.Background(), chunk.Payload, chunk.Timestamp, chunk.Flags)
-		}, publisher.AddInputDelay, report)
+		}, report)
 	}, nil
 }

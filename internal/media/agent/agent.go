@@ -108,7 +108,6 @@ type handler struct {
 	discardedBytes    atomic.Int64
 	lossReports       rate.Sometimes
 	hasTruncatedInput atomic.Bool
-	addInputDelay     func(time.Duration)
 	stopLinkMonitor   context.CancelFunc
 	// isLinkSaturated is the latest result of monitorLink.
 	isLinkSaturated atomic.Bool
@@ -121,10 +120,9 @@ type handler struct {
 	lostPacketCount int
 }
 
-// Serve runs listener until ctx ends. It passes chunks to write, the periods in which the encoder's link
-// is saturated to addInputDelay, and lines for the user to report.
-func Serve(ctx context.Context, listener media.Listener, write WriteFunc, addInputDelay func(time.Duration), report func(format string, arguments ...any)) error {
-	h := &handler{dropCounter: dropCounter{write: write, report: report}, lossReports: rate.Sometimes{Interval: time.Second}, addInputDelay: addInputDelay}
+// Serve runs listener until ctx ends. It passes chunks to write, and lines for the user to report.
+func Serve(ctx context.Context, listener media.Listener, write WriteFunc, report func(format string, arguments ...any)) error {
+	h := &handler{dropCounter: dropCounter{write: write, report: report}, lossReports: rate.Sometimes{Interval: time.Second}}
 	err := listener.Serve(ctx, h)
 	if err == nil && h.hasTruncatedInput.Load() {
 		err = fmt.Errorf("%w (received_duration=%v, discarded_bytes=%d)", ErrEncoderConnected, h.receivedDuration.Round(time.Millisecond), h.discardedBytes.Load())
@@ -149,7 +147,7 @@ func (h *handler) OpenSink(ctx context.Context, request media.Request) (media.Si
 	h.isLinkSaturated.Store(false)
 	h.joins.JoinAll() // The first connection too, since the stream may have earlier bytes.
 	if ctx, h.stopLinkMonitor = context.WithCancel(ctx); request.IsLinkIdle != nil {
-		go monitorLink(ctx, request.IsLinkIdle, h.addInputDelay, &h.isLinkSaturated)
+		go monitorLink(ctx, request.IsLinkIdle, &h.isLinkSaturated)
 	}
 	return h, nil
 }

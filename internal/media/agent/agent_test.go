@@ -2,7 +2,6 @@ package agent
 
 import (
 	"context"
-	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -45,7 +44,7 @@ func TestListenOnLoopbackNeedsNoSecret(t *testing.T) {
 		listener, err := Listen(rawURL)
 		require.NoError(t, err, rawURL)
 		require.Contains(t, listener.Addr().String(), "127.0.0.1:")
-		require.NoError(t, Serve(ctx, listener, nil, nil, t.Logf))
+		require.NoError(t, Serve(ctx, listener, nil, t.Logf))
 	}
 }
 
@@ -64,7 +63,7 @@ func TestLostSRTPacketsAreAnErrorWithTheirCount(t *testing.T) {
 	err := Serve(t.Context(), scriptedListener{serve: func(handler media.Handler) {
 		handler.ReportLoss(media.Request{}, 3)
 		handler.ReportLoss(media.Request{}, 4)
-	}}, nil, nil, t.Logf)
+	}}, nil, t.Logf)
 	require.ErrorIs(t, err, ErrInputLost)
 	require.ErrorContains(t, err, "7 packets")
 }
@@ -79,7 +78,7 @@ func TestErrorOfACutEncoderHasItsAmounts(t *testing.T) {
 		require.NoError(t, sink.Close(media.ErrShutdown))
 		handler.ReportClose(media.Request{}, media.ErrShutdown)
 		media.ReportDiscard(handler, media.Request{}, 500)
-	}}, func(media.Chunk) error { return nil }, nil, t.Logf)
+	}}, func(media.Chunk) error { return nil }, t.Logf)
 	require.ErrorIs(t, err, ErrEncoderConnected)
 	require.ErrorContains(t, err, "received_duration=3s, discarded_bytes=500")
 }
@@ -103,23 +102,26 @@ func TestInterruptWaitsForTheBacklogOfAnEncoder(t *testing.T) {
 				require.NoError(t, sink.Close(nil))
 				time.Sleep(linkSampleInterval) // monitorLink returns at its next sample.
 			}}, "secret"}
-			require.NoError(t, Serve(t.Context(), listener, nil, func(time.Duration) {}, t.Logf))
+			require.NoError(t, Serve(t.Context(), listener, nil, t.Logf))
 		})
 	}
 }
 
-func TestOnlyASaturatedLinkDelaysTheInput(t *testing.T) {
-	for idlePercent, expected := range map[int64]time.Duration{0: 10 * time.Second, 5: 10 * time.Second, 40: 0, 100: 0} {
+func TestOnlyASaturatedLinkIsABacklog(t *testing.T) {
+	for idlePercent, expected := range map[int64]bool{0: true, 5: true, 40: false, 100: false} {
 		synctest.Test(t, func(t *testing.T) {
-			var delay atomic.Int64
 			require.NoError(t, Serve(t.Context(), scriptedListener{serve: func(handler media.Handler) {
-				sink, err := handler.OpenSink(t.Context(), media.Request{IsLinkIdle: func() bool { return time.Now().UnixMilli()%40*100 < idlePercent*40 }})
+				sink, err := handler.OpenSink(t.Context(), media.Request{
+					Disconnect: func(error) {}, IsLinkIdle: func() bool { return time.Now().UnixMilli()%40*100 < idlePercent*40 },
+				})
 				require.NoError(t, err)
-				time.Sleep(10 * time.Second)
+				for range 10 {
+					time.Sleep(time.Second)
+					require.Equal(t, expected, handler.(media.BacklogMonitor).HasBacklog(), "idlePercent=%d", idlePercent)
+				}
 				require.NoError(t, sink.Close(nil))
-				time.Sleep(10 * time.Second)
-			}}, nil, func(duration time.Duration) { delay.Add(int64(duration)) }, t.Logf))
-			require.InDelta(t, expected, delay.Load(), float64(time.Second), "idlePercent=%d", idlePercent)
+				time.Sleep(linkSampleInterval) // monitorLink returns at its next sample.
+			}}, nil, t.Logf))
 		})
 	}
 }

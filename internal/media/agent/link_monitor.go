@@ -13,9 +13,8 @@ const (
 	linkSampleCount, minIdleSampleCount = 20, 4
 )
 
-// monitorLink passes to addInputDelay each period in which the encoder's link was saturated, until ctx ends.
-// isSaturated gets the result of the latest period.
-func monitorLink(ctx context.Context, isLinkIdle func() bool, addInputDelay func(time.Duration), isSaturated *atomic.Bool) {
+// monitorLink stores in isSaturated whether the encoder's link was saturated in the latest period, until ctx ends.
+func monitorLink(ctx context.Context, isLinkIdle func() bool, isSaturated *atomic.Bool) {
 	for ticks := time.Tick(linkSampleInterval); ; {
 		idleCount := 0
 		for range linkSampleCount {
@@ -26,8 +25,6 @@ func monitorLink(ctx context.Context, isLinkIdle func() bool, addInputDelay func
 				idleCount++
 			}
 		}
-		if isSaturated.Store(idleCount < minIdleSampleCount); isSaturated.Load() {
-			addInputDelay(linkSampleCount * linkSampleInterval)
-		}
+		isSaturated.Store(idleCount < minIdleSampleCount)
 	}
 }

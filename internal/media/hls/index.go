@@ -17,7 +17,7 @@ import (
 )
 
 const (
-	// maxMarks limits a playlist to 48 days at one keyframe in 2 s. Its marks then take 80 MiB.
+	// maxMarks limits a playlist to 48 days at one keyframe in 2 s. Its marks then take 96 MiB.
 	maxMarks           = 1 << 21
 	maxIndexCacheBytes = 128 << 20
 	// A scan takes one unit, and one more for each scanUnitBytes. A node thus scans 16 full log
@@ -32,6 +32,7 @@ const (
 type index struct {
 	start       protocol.Offset
 	flagsBefore record.FlagCounts
+	preceding   record.ChunkTime
 	timeline    record.Timeline
 	// marks are the headers that read.SelectMarks selects.
 	marks []protocol.ChunkHeader
@@ -100,7 +101,7 @@ func (x *indexer) scanSegment(ctx context.Context, source read.SegmentRange, key
 		prefix := result
 		result, err = shareCall(ctx, &x.calls, scanKey{key, prefix.getEnd()}, func(ctx context.Context) (index, error) { return x.scanPage(ctx, source, key, prefix) })
 	}
-	result.flagsBefore, result.timeline = source.Segment.FlagsBefore, source.Segment.GetTimeline()
+	result.flagsBefore, result.preceding, result.timeline = source.Segment.FlagsBefore, source.Segment.Preceding, source.Segment.GetTimeline()
 	return result, err
 }
 
@@ -110,8 +111,8 @@ func (x *indexer) scanPage(ctx context.Context, source read.SegmentRange, key in
 	if err = cmp.Or(err, checkMarkCount(source.Stream, uint64(len(prefix.marks)))); err != nil {
 		return index{}, err
 	}
-	extended := index{source.Segment.Start, source.Segment.FlagsBefore, source.Segment.GetTimeline(), read.ExtendMarks(prefix.marks, marks)}
-	x.cache.putValue(key, extended, cap(extended.marks)*protocol.ChunkHeaderBytes)
+	extended := index{source.Segment.Start, source.Segment.FlagsBefore, source.Segment.Preceding, source.Segment.GetTimeline(), read.ExtendMarks(prefix.marks, marks)}
+	x.cache.putValue(key, extended, cap(extended.marks)*protocol.MaxChunkHeaderBytes)
 	return extended, nil
 }
 

@@ -74,7 +74,7 @@ func (l *memoryLog) newPayload() []byte {
 
 func (l *memoryLog) appendChunk(flags protocol.ChunkFlags, payload []byte) {
 	if l.record.Open == nil {
-		l.record.Open = &record.Descriptor{ID: l.record.Revision, Start: l.record.SealedEnd, FlagsBefore: l.record.SealedFlags}
+		l.record.Open = &record.Descriptor{ID: l.record.Revision, Start: l.record.SealedEnd, FlagsBefore: l.record.SealedFlags, Preceding: l.record.SealedLast}
 	}
 	if l.record.Ended {
 		l.record.Ended, l.broadcastEnds, flags = false, append(l.broadcastEnds, l.getEnd()), flags|protocol.FlagDiscontinuity
@@ -96,6 +96,7 @@ func (l *memoryLog) sealSegment() {
 		flags.Include(chunk.Flags)
 	}
 	l.record.SealOpenSegment(l.getEnd(), flags, time.UnixMilli(0))
+	l.record.SetSealedLast(record.GetChunkTime(l.chunks[len(l.chunks)-1].ChunkHeader))
 	l.sealed, l.record.Sealed = append(l.sealed, l.record.Sealed...), nil
 }
 

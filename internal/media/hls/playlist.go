@@ -63,7 +63,7 @@ type pageKey struct {
 	stream, lastURL string
 	// discontinuity is the number before the first tag of the page.
 	discontinuity uint64
-	// timeHash changes if a segment without an anchor is sealed, or an anchor is revised.
+	// timeHash changes if a date is omitted, or the chunks without a time get an anchor or a seal.
 	timeHash int64
 	// expirySum changes when any URL is renewed.
 	expirySum int64
@@ -94,7 +94,7 @@ func (s *Service) addSegments(playlist *Playlist, selection Selection, segments 
 		}
 		playlist.longestDuration = max(playlist.longestDuration, segment.Duration)
 		playlist.segmentCount++
-		timeHash = timeHash*timeHashMultiplier + segment.Time
+		timeHash = timeHash*timeHashMultiplier + segment.getListedTime()
 		expirySum += getExpiry(segment).Unix()
 		if page = append(page, segment); (segment.Media+1)%pageSegmentCount == 0 {
 			addPage()
@@ -113,7 +113,7 @@ func encodeSegments(segments []Segment, kind Kind, discontinuity uint64, formatU
 		for ; discontinuity < segment.Discontinuity; discontinuity++ {
 			text, derivedTime = append(text, "#EXT-X-DISCONTINUITY\n"...), time.Time{}
 		}
-		if startTime := time.UnixMilli(segment.Time).UTC(); segment.Time != 0 && (kind == Live || startTime.Sub(derivedTime).Abs() > 2*time.Millisecond) {
+		if startTime := time.UnixMilli(segment.Time).UTC(); segment.getListedTime() != 0 && (kind == Live || startTime.Sub(derivedTime).Abs() > 2*time.Millisecond) {
 			text, derivedTime = startTime.AppendFormat(append(text, "#EXT-X-PROGRAM-DATE-TIME:"...), "2006-01-02T15:04:05.000Z\n"), startTime
 		}
 		derivedTime = derivedTime.Add(segment.Duration)

@@ -23,6 +23,15 @@ type Segment struct {
 	Sequence
 	// continuesPictures reports a discontinuity without a keyframe.
 	continuesPictures bool
+	// omitsDate is set if Time overlaps an earlier date of the playlist.
+	omitsDate bool
+}
+
+func (s Segment) getListedTime() int64 {
+	if s.omitsDate {
+		return 0
+	}
+	return s.Time
 }
 
 // Sequence holds the numbers of a media segment.
@@ -55,7 +64,7 @@ func splitSegments(parts []index, isLastSegmentComplete bool) iter.Seq[Segment] 
 		var startTime int64
 		completeSegment := func(end protocol.Offset, endTimestamp time.Duration) bool {
 			duration := min(max(endTimestamp-first.Timestamp, minSegmentDuration), maxSegmentDuration)
-			return first.Length == 0 || yield(Segment{first.Offset, end, duration, startTime, sequence, isDiscontinuity(first) && first.Flags&protocol.FlagKeyframe == 0})
+			return first.Length == 0 || yield(Segment{first.Offset, end, duration, startTime, sequence, isDiscontinuity(first) && first.Flags&protocol.FlagKeyframe == 0, false})
 		}
 		flags := parts[0].flagsBefore
 		for _, part := range parts {
@@ -82,7 +91,13 @@ func splitSegments(parts []index, isLastSegmentComplete bool) iter.Seq[Segment] 
 					}
 				}
 				// A duration must not depend on an earlier log segment, which retention may remove.
-				if startsSegment(mark) && (previous.End() <= part.start || previous.Timestamp > mark.Timestamp) {
+				if startsSegment(mark) && (mark.Offset == part.start || previous.End() <= part.start) {
+					previous = mark
+					if mark.Offset == part.start && part.preceding.Time != 0 && !isDiscontinuity(mark) {
+						previous.Timestamp = part.preceding.Timestamp
+					}
+				}
+				if startsSegment(mark) && previous.Timestamp > mark.Timestamp {
 					previous = mark
 				}
 				last = mark

@@ -233,6 +233,7 @@ func (s *Service) addLiveSegments(ctx context.Context, playlist *Playlist, sourc
 }
 
 func (s *Service) addLiveWindow(ctx context.Context, playlist *Playlist, source *playlistSource, segments []Segment, window liveWindow, formatURL URLFormatter) error {
+	omitLiveOverlaps(segments, window.startIndex)
 	candidates := slices.Values(segments[window.startIndex:])
 	listed, err := s.selectMPEGTS(ctx, source.selection, candidates, source.findRuns(candidates))
 	if err != nil || len(segments) == 0 {
@@ -287,6 +288,6 @@ func (s *Service) addReplaySegments(ctx context.Context, playlist *Playlist, sou
 		return err
 	}
 	defer releaseCPU()
-	s.addSegments(playlist, source.selection, listed, formatURL)
+	s.addSegments(playlist, source.selection, omitReplayOverlaps(listed), formatURL)
 	return nil
 }

@@ -53,7 +53,7 @@ func (s *playlistSource) countMarks() (count int) {
 func (s *playlistSource) listSegments() iter.Seq[Segment] {
 	return func(yield func(Segment) bool) {
 		var omitted []Segment
-		for segment := range spreadDateSteps(splitSegments(s.parts, s.isLastSegmentComplete())) {
+		for segment := range splitSegments(s.parts, s.isLastSegmentComplete()) {
 			if segment.End > s.end {
 				break
 			}

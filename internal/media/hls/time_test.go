@@ -48,29 +48,3 @@ func TestRevisedAnchorChangesACachedPage(t *testing.T) {
 	require.Equal(t, buildPlaylist(t, NewService(log), Replay), buildPlaylist(t, service, Replay))
 }
 
-func TestStepsBackKeepTheNextSegmentNearestInDate(t *testing.T) {
-	const stepBack, stepFrameCount = 650, 6
-	for _, group := range []string{"K.", "K..", "K...", "K.K...K.."} {
-		log := new(memoryLog).apply("D." + strings.Repeat(group, 40))
-		for count := range 10 {
-			log.record.Anchors = append(log.record.Anchors, newFrameAnchor(count*stepFrameCount, int64(-count*stepBack)))
-		}
-		byMedia := map[uint64]Segment{}
-		_, err := NewService(log).BuildPlaylist(t.Context(), Selection{Stream: "news", Kind: Replay}, func(segment Segment, _ time.Time) string {
-			byMedia[segment.Media] = segment
-			return ""
-		})
-		require.NoError(t, err)
-		segments := make([]Segment, len(byMedia))
-		for media, segment := range byMedia {
-			segments[media] = segment
-		}
-		require.GreaterOrEqual(t, len(segments), 40)
-		for index, segment := range segments[:len(segments)-2] {
-			end := segment.Time + segment.Duration.Milliseconds()
-			require.Less(t, end-segments[index+1].Time, segments[index+2].Time-end, "group=%s: a later segment is nearer to the end of index=%d", group, index)
-			frameIndex := int(segment.Start / packetBytes)
-			require.InDelta(t, newFrameAnchor(frameIndex, int64(-min(frameIndex/stepFrameCount, 9)*stepBack)).Time, segment.Time, stepBack/2, "group=%s, index=%d", group, index)
-		}
-	}
-}

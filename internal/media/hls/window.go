@@ -54,6 +54,12 @@ func findLongestDuration(segments []Segment) (longest time.Duration) {
 	return longest
 }
 
+// findWindowTarget returns the largest target duration that a live playlist of segments can have.
+func findWindowTarget(segments []Segment) (target time.Duration, hasLookback bool) {
+	lookbackIndex, hasLookback := findSuffix(segments, 0, targetLookback)
+	return max(MaxTargetDuration, findLongestDuration(segments[lookbackIndex:]).Round(time.Second)), hasLookback
+}
+
 // liveWindow is the suffix of a stream's segments that its live playlist lists.
 type liveWindow struct {
 	startIndex int
@@ -70,8 +76,7 @@ type liveWindow struct {
 func findLiveWindow(segments []Segment) liveWindow {
 	window := liveWindow{isComplete: len(segments) > 0}
 	for end := len(segments); end > window.startIndex; end-- {
-		lookbackIndex, hasLookback := findSuffix(segments[:end], 0, targetLookback)
-		target := max(MaxTargetDuration, findLongestDuration(segments[lookbackIndex:end]).Round(time.Second))
+		target, hasLookback := findWindowTarget(segments[:end])
 		startIndex, hasStart := findSuffix(segments[:end], minWindowSegments, windowTargetCount*target)
 		window.startIndex, window.isComplete = max(window.startIndex, startIndex), window.isComplete && hasLookback && hasStart
 	}
