@@ -1,4 +1,4 @@
-# K1020: a short pause makes Chromium repeat a segment (open)
+# K1020: a short pause makes Chromium repeat a segment
 
 **Found by** a developer (a model) who tested the fix of [K803](k803-sealed-segment-keeps-a-delay.md). A pipe stalled for 4 s, and then continued in real time.
 1 of 2 of Chromium's own players failed with "Parsed buffers not in DTS sequence", before and after that fix. Both continued with 39bfb1f, and hls.js always did.
@@ -13,3 +13,5 @@ is within 1 s of the one that it expects. If the pause is shorter than the media
 | List no dates near a correction | Every live segment is documented to have one. |
 
 **Test.** `TestKnownIssueShortPauseMovesListedDatesForward`.
+
+**Closed** by [a new definition](chunk-times.md): a time is that of the receipt, and never changes. The rules and tests named above are deleted; `internal/core/read/dates_test.go` has their successors.

@@ -16,3 +16,5 @@ It also judged the backlog at the interruption, when the link was idle again, an
 
 **Limit.** Less than 3 s of video after a sleep cannot be told from the start of a catch-up, and keeps its early date. So does that of a client without reports, for 90 s.
 `TestKnownIssueTwoSecondsAfterASleepKeepAnEarlyDate` shows it.
+
+**Closed** by [a new definition](chunk-times.md): a time is that of the receipt, and never changes. The rules and tests named above are deleted; `internal/core/read/dates_test.go` has their successors.

@@ -1,4 +1,4 @@
-# K1064: the agent dates the last frame before a suspend after it (open)
+# K1064: the agent dates the last frame before a suspend after it
 
 **Found by** an independent tester (a model): 5 of 600 clips by time lacked their last frame. In a grid of three kinds of publisher and pause,
 only a SIGSTOP of the agent showed it. A clip that ends inside the pause lacks one frame, and one that starts there has it. No byte is lost.
@@ -10,4 +10,4 @@ a chunk when it gets it. `baton publish` flushes a pipe after each read, and is 
 the time of receipt needs a new parameter in the public client, on its clock that counts a suspend. Neither helps the frames that are inside the encoder
 at a real suspend, which look the same.
 
-**Test.** `TestKnownIssueLastFrameBeforeASuspendReachesTheSinkAfterIt`.
+**Closed** as part of [the definition](chunk-times.md): the time is that of the write to the publisher, and docs/http-api.md names this case. The behavior is unchanged.

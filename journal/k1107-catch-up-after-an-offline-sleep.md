@@ -1,4 +1,4 @@
-# K1107: a catch-up after an offline sleep moves its correction to a later chunk (open)
+# K1107: a catch-up after an offline sleep moves its correction to a later chunk
 
 **Found by** an independent tester (a model). A publisher woke after 20 s without an uplink, and its first frames were 1.8 s late. The next 2 to 12 s of video were dated before the sleep.
 
@@ -9,3 +9,5 @@ In a second tester's runs (a model), an input that stalled during an outage, and
 A handoff during the catch-up left 33 of 40 segments up to 17 s late.
 
 **Test.** `TestKnownIssueCatchUpAfterAnOfflineSleepMovesItsCorrection`.
+
+**Closed** by [a new definition](chunk-times.md): a time is that of the receipt, and never changes. The rules and tests named above are deleted; `internal/core/read/dates_test.go` has their successors.

@@ -27,3 +27,5 @@ Tests: `TestSpoolKeepsWriteTimesAcrossRestarts`, `TestFirstChunkOfAResumedSpoolK
 | Count back from the end of the upload | Listed dates change, and overlap the previous broadcast. A program that clips at `started_at` plus a media time gets nothing. |
 
 `TestKnownIssueFastUploadIsDatedInTheFuture` shows it.
+
+**Closed** by [a new definition](chunk-times.md): a time is that of the receipt, and never changes. The rules and tests named above are deleted; `internal/core/read/dates_test.go` has their successors.

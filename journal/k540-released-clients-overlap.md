@@ -1,4 +1,4 @@
-# K540: sessions of released clients overlap in date (open)
+# K540: sessions of released clients overlap in date
 
 **Found by** an independent tester (a model), as a cost of [K461](k461-late-anchor-spreads.md). A session starts with a burst of 1.8 s of media, and the next follows its end at once.
 
@@ -19,3 +19,5 @@
 
 **Tried and undone.** A session that arrived at over twice real time delayed its successor. That removed the overlaps above, but caused [K900](k900-short-backlog-taken-for-an-upload.md).
 Moving the first session back was rejected: it would change the documented start of every such session, whether or not another follows.
+
+**Closed** by [a new definition](chunk-times.md): a time is that of the receipt, and never changes. The rules and tests named above are deleted; `internal/core/read/dates_test.go` has their successors.

@@ -21,3 +21,5 @@ the rest over. Smaller steps in the owner were rejected: they need more anchors,
 With segments of 1 s, `target_duration=2` and a lead of 8 s, Chromium showed 1,472 and 1,503 frames in 55 s before, and 1,651 and 1,652 now.
 
 **Test.** `TestStepsBackKeepTheNextSegmentNearestInDate`. **Cost.** After a step, one or two short segments are listed up to 0.4 s later than their chunks' times.
+
+**Replaced.** Times no longer step back, and a playlist [omits an overlapping date](chunk-times.md).

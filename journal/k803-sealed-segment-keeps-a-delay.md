@@ -36,3 +36,5 @@ in that time stays early, as with 39bfb1f.
 **Still open.** A delay that lasts over 80 s, grows by under 5%, contains a stall of 2 s or spans a reconnect is still corrected, and stays if its segment is sealed before the catch-up.
 No rule can date both such an input and a slow or stopped clock correctly, since their arrivals are the same.
 `TestKnownIssueSealedSegmentKeepsTheDelayOfItsInput` shows it.
+
+**Closed** by [a new definition](chunk-times.md): a time is that of the receipt, and never changes. The rules and tests named above are deleted; `internal/core/read/dates_test.go` has their successors.

@@ -10,8 +10,9 @@ version would have taken the step from the keyframe if an older replica sent the
 
 **Not a bug.** With B-frames at 1 Hz, the audio ends 1.3 s after the last decode interval. That segment has 3.6 s of audio, and is listed with 3.3 s.
 
-**Remaining.** One frame that starts both a log segment and the last HLS segment of its timeline keeps 1 ms, because its duration must not change when retention removes
-the chunk before it (`TestKnownIssueLastSegmentOfOneFrameLacksItsDuration`). So does a timeline of one frame.
+**A frame that starts a log segment** kept 1 ms if it was the last HLS segment of its timeline, because its duration must not change when retention removes
+the chunk before it. A descriptor now has [that chunk's timestamp](chunk-times.md) (`TestLastSegmentOfOneFrameHasTheDurationOfThePrecedingFrame`). 1 ms remains for a timeline of
+one frame, for segments from before release 4, and for a tail at whose start no fence reply ended.
 
 **Tests.** `TestLastSegmentOfATimelineIncludesTheDurationOfItsLastFrame`, `TestMarksOfAnEarlierReleaseDoNotLengthenTheLastSegment`, `TestTrimKeepsTheDurationOfASegmentWithOneFrame`.
 

@@ -13,3 +13,5 @@ After a catch-up at 20 times real time, that player fails with 39bfb1f too, whos
 showed 3,957 frames in 140 s before, and 4,079 now, as with 39bfb1f. **Test.** `TestCatchUpOfAShortDelayMovesNoDate`.
 
 **Still open.** The delays that remain of K803. `TestKnownIssueCatchUpMovesDatesBackByHalfASegment` shows it.
+
+**Closed** by [a new definition](chunk-times.md): a time is that of the receipt, and never changes. The rules and tests named above are deleted; `internal/core/read/dates_test.go` has their successors.

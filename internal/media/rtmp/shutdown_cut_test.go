@@ -15,7 +15,6 @@ import (
 
 	"github.com/covey-live/baton/internal/media"
 	"github.com/covey-live/baton/internal/media/mediatest"
-	"github.com/covey-live/baton/internal/testkit/knownissue"
 )
 
 // sendAfterShutdown sends frameCount frames in real time to a listener that has stopped.
@@ -113,26 +112,4 @@ func TestFramesSentBeforeTheEncoderReadsTheDrainErrorAreStored(t *testing.T) {
 		require.Len(t, recorder.Chunks, frameCount)
 		require.Zero(t, recorder.byteCount)
 	})
-}
-
-// The agent dates a chunk when its sink gets it, so a frame that is held at a suspend is dated after the suspend.
-func TestKnownIssueLastFrameBeforeASuspendReachesTheSinkAfterIt(t *testing.T) {
-	knownissue.ExpectFailure(t, "K1064", "frames that reached the sink without a delay")
-	var chunkCount int
-	synctest.Test(t, func(t *testing.T) {
-		recorder := &mediatest.Recorder{Closed: make(chan error, 1)}
-		client, server := net.Pipe()
-		go func() { _, _ = io.Copy(io.Discard, client) }()
-		go listener{}.serveConnection(t.Context(), server, recorder)
-		_, _ = client.Write(slices.Concat(clientHandshake, encodePublishCommands(t), encodeMessage(t, message.TypeVideo, 0, h264Configuration)))
-		for index := range 100 {
-			time.Sleep(100 * time.Millisecond)
-			_, _ = client.Write(encodeMessage(t, message.TypeVideo, time.Duration(index)*100*time.Millisecond, h264Keyframe))
-		}
-		synctest.Wait()
-		chunkCount = len(recorder.Chunks)
-		client.Close()
-		<-recorder.Closed
-	})
-	require.Equal(t, 100, chunkCount, "frames that reached the sink without a delay")
 }
