@@ -10,7 +10,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/covey-live/baton/internal/config"
 	"github.com/covey-live/baton/internal/media/mediatest"
+	"github.com/covey-live/baton/internal/testkit/localcluster"
 )
 
 func TestSegmentURLsExpireAndAreSharedByNodes(t *testing.T) {
@@ -46,4 +48,44 @@ func TestSegmentURLsExpireAndAreSharedByNodes(t *testing.T) {
 	requireStatus(0, file+signature, http.StatusForbidden)
 	require.Contains(t, requireStatus(0, signPath(requestedAt), http.StatusForbidden), "expired")
 	requireStatus(0, signPath(expiresAt), http.StatusOK)
+}
+
+// Retention is immediate: there is no grace period as in RFC 8216, section 6.2.2.
+func TestSegmentURLFailsOnceRetentionRemovesItsSegment(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t, func(spec *localcluster.Spec) {
+		spec.Configure = func(settings *config.Node) { settings.Retention.MaxAge = 10 * time.Second }
+	})
+	cluster.publishBytes(cluster.Nodes, "news", mediatest.Samples["regular"].Encode(t))
+	requestFile := func(file string) (int, []byte) {
+		return cluster.sendRequest(cluster.Nodes[0], http.MethodGet, "/v1/streams/news/hls/"+file)
+	}
+	_, playlist := requestFile("replay.m3u8")
+	segmentURI := string(regexp.MustCompile(`(?m)^[^#\n].*`).Find(playlist))
+	code, _ := requestFile(segmentURI)
+	require.Equal(t, http.StatusOK, code)
+	for _, file := range []string{"replay.m3u8", segmentURI} {
+		waitUntil(t, file+" is gone", func() bool {
+			code, _ := requestFile(file)
+			return code == http.StatusGone
+		})
+	}
+}
+
+func TestActivationOfASigningKeyChangesNoSegmentURL(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t, useProductionConfiguration)
+	cluster.publishBytes(cluster.Nodes, "news", mediatest.Samples["regular"].Encode(t))
+	listPlaylists := func() (playlists []string) {
+		for _, file := range []string{"index.m3u8", "replay.m3u8"} {
+			code, body := cluster.sendRequest(cluster.Nodes[0], http.MethodGet, "/v1/streams/news/hls/"+file)
+			require.Equal(t, http.StatusOK, code, "%s", body)
+			playlists = append(playlists, string(body))
+		}
+		return playlists
+	}
+	expected := listPlaylists()
+	cluster.runInDirectory("token", "key", "activate", cluster.runInDirectory("token", "key", "add"))
+	cluster.distributeCredentials()
+	require.Equal(t, expected, listPlaylists())
 }

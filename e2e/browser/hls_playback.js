@@ -1,5 +1,6 @@
 // Plays each playlist of its argument, a JSON list of Playback, in its own hls.js player, and fails
-// if any has a fatal error or does not play far enough. A second argument "native" selects the browser's own player.
+// if any has a fatal error or does not play far enough. A second argument "native" selects the browser's own player,
+// and a third argument "play" calls play() besides setting autoplay.
 import assert from "node:assert/strict";
 import { createRequire } from "node:module";
 import { runInBrowser, server, token } from "./browser.js";
@@ -15,9 +16,9 @@ import { runInBrowser, server, token } from "./browser.js";
 
 /**
  * Runs in the page, and returns the reason of a failure, or "".
- * @param {Playback & { url: string, isNative: boolean }} playback
+ * @param {Playback & { url: string, isNative: boolean, callsPlay: boolean }} playback
  */
-async function playStream({ url, isNative, path, delay, rate, seconds, position }) {
+async function playStream({ url, isNative, callsPlay, path, delay, rate, seconds, position }) {
   const timeoutMilliseconds = 45000;
   /** @param {number} milliseconds */
   const waitFor = (milliseconds) => new Promise((resolve) => setTimeout(resolve, milliseconds));
@@ -34,6 +35,7 @@ async function playStream({ url, isNative, path, delay, rate, seconds, position 
     player.loadSource(url);
     player.attachMedia(video);
   }
+  if (callsPlay) video.play().catch(() => {}); // The loop below reports a failure.
   const getPlayedSeconds = () =>
     Array.from({ length: video.played.length }, (_, index) => video.played.end(index) - video.played.start(index)).reduce((sum, length) => sum + length, 0);
   for (const deadline = performance.now() + timeoutMilliseconds; !failure && getPlayedSeconds() < seconds; await waitFor(50)) {
@@ -49,11 +51,12 @@ await runInBrowser(async (page) => {
   /** @type {Playback[]} */
   const playbacks = JSON.parse(process.argv[2]);
   const isNative = process.argv[3] === "native";
+  const callsPlay = process.argv[4] === "play";
   await page.goto(`${server}/healthz`);
   await page.setContent("<body></body>");
   await page.addScriptTag({ path: createRequire(import.meta.url).resolve("hls.js") });
   const failures = await Promise.all(
-    playbacks.map((playback) => page.evaluate(playStream, { ...playback, isNative, url: `${server}/v1/streams/${playback.path}?token=${token}` })),
+    playbacks.map((playback) => page.evaluate(playStream, { ...playback, isNative, callsPlay, url: `${server}/v1/streams/${playback.path}?token=${token}` })),
   );
   assert.deepEqual(failures.filter(Boolean), []);
 });

@@ -1,6 +1,7 @@
 package hls
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -65,21 +66,24 @@ func (c *Content) padAudio(l lookup, source chunkSource) error {
 		return nil
 	})
 	ends.completeAudio()
-	if ends.format == (mpegts.AudioFormat{}) && ends.frameCount > 0 {
-		previous := c.measurePreviousAudio(l, ends)
-		ends.audioEndTicks, ends.format = previous.audioEndTicks, previous.format
+	if hasAudio := ends.format != (mpegts.AudioFormat{}); ends.frameCount == 1 || !hasAudio && ends.frameCount > 0 {
+		previous := c.measurePreviousSegment(l, ends)
+		ends.stepTicks = cmp.Or(ends.stepTicks, previous.stepTicks)
+		if !hasAudio {
+			ends.audioEndTicks, ends.format = previous.audioEndTicks, previous.format
+		}
 	}
-	// Chromium tolerates a gap of two frames in either track.
+	// Chromium tolerates a gap of one frame in either track.
 	gapTicks, frameTicks := mpegts.WrapTicks(ends.peakTicks+ends.stepTicks-ends.audioEndTicks), ends.format.GetFrameTicks()
-	if ends.frameCount > 0 && frameTicks > 0 && gapTicks > 2*frameTicks && gapTicks <= maxStartGapTicks {
-		c.padding = ends.format.EncodeSilence(ends.audio.PID, ends.audioEndTicks, ends.audioEndTicks+gapTicks-frameTicks/2)
+	if ends.frameCount > 0 && frameTicks > 0 && gapTicks > frameTicks && gapTicks <= maxStartGapTicks {
+		c.padding = ends.format.EncodeFinalSilence(ends.audio.PID, ends.audioEndTicks, int((gapTicks+frameTicks/2)/frameTicks))
 	}
 	return err
 }
 
-// measurePreviousAudio is for a segment that is too short to have a whole audio packet. It uses a copy of
-// the lookup, so that an unreadable previous segment does not fail this one.
-func (c *Content) measurePreviousAudio(l lookup, own trackEnds) trackEnds {
+// measurePreviousSegment is for a segment that is too short to have a whole audio packet or two frames.
+// It uses a copy of the lookup, so that an unreadable previous segment does not fail this one.
+func (c *Content) measurePreviousSegment(l lookup, own trackEnds) trackEnds {
 	ends := trackEnds{video: own.video, audio: own.audio}
 	previous := l.summarizePreviousSegment(c.segment.start)
 	if previous.audio.pesCount > 0 {

@@ -33,7 +33,7 @@ func TestAudioOfAnInterruptedTimelineEndsWithItsVideo(t *testing.T) {
 			ends.addPacket(packet)
 		}
 		ends.completeAudio()
-		require.InDelta(t, ends.decodeTicks+videoFrameTicks, ends.audioEndTicks, 2*aacFrameTicks, "end_index=%d", endIndex)
+		require.InDelta(t, ends.decodeTicks+videoFrameTicks, ends.audioEndTicks, aacFrameTicks, "end_index=%d", endIndex)
 		if !slices.Equal(last[len(last)-packetBytes:], input[(endIndex-1)*packetBytes:endIndex*packetBytes]) {
 			paddedCount++
 		}

@@ -63,16 +63,10 @@ var elementsByChannelConfiguration = map[uint8][]uint64{
 func (f AudioFormat) EncodeSilence(pid uint16, startTicks, endTicks int64) (packets []byte) {
 	// Two frames have the bytes that EncodePES needs.
 	const minFrameCount, maxFrameCount, scaledFrameTicks = 2, 256, mpeg4audio.SamplesPerAccessUnit * ClockRate
-	var frames mpeg4audio.ADTSPackets
-	if frames.Unmarshal(f.encodeMinimalFrame()) != nil || frames[0].ChannelConfig == 0 {
+	frame, rate := f.encodeSilentFrame()
+	if frame == nil {
 		return nil
 	}
-	frames[0].AU = encodeSilentBlock(elementsByChannelConfiguration[frames[0].ChannelConfig])
-	frame, err := frames.Marshal()
-	if err != nil {
-		return nil
-	}
-	rate := int64(frames[0].SampleRate)
 	index, end := (startTicks*rate+scaledFrameTicks-1)/scaledFrameTicks, (endTicks*rate+scaledFrameTicks-1)/scaledFrameTicks
 	for end = max(end, index+minFrameCount); index < end; {
 		count := end - index
@@ -83,6 +77,30 @@ func (f AudioFormat) EncodeSilence(pid uint16, startTicks, endTicks int64) (pack
 		index += count
 	}
 	return packets
+}
+
+// EncodeFinalSilence returns one PES packet with frameCount silent frames from startTicks, or nil as
+// EncodeSilence does. Its last continuity counter is arbitrary, so a join must follow it.
+func (f AudioFormat) EncodeFinalSilence(pid uint16, startTicks int64, frameCount int) []byte {
+	frame, _ := f.encodeSilentFrame()
+	if frame == nil {
+		return nil
+	}
+	run := newPESRun(Track{pid, AAC}, startTicks, bytes.Repeat(frame, frameCount))
+	return run.encodePackets(run.countPackets())
+}
+
+func (f AudioFormat) encodeSilentFrame() (frame []byte, sampleRate int64) {
+	var frames mpeg4audio.ADTSPackets
+	if frames.Unmarshal(f.encodeMinimalFrame()) != nil || frames[0].ChannelConfig == 0 {
+		return nil, 0
+	}
+	frames[0].AU = encodeSilentBlock(elementsByChannelConfiguration[frames[0].ChannelConfig])
+	frame, err := frames.Marshal()
+	if err != nil {
+		return nil, 0
+	}
+	return frame, int64(frames[0].SampleRate)
 }
 
 // encodeSilentBlock gives each channel no scale factor band. All its fields are then zero.

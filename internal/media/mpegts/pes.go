@@ -79,11 +79,15 @@ func putTimestamp(field []byte, ticks int64) {
 // EncodePES returns the packets of one PES packet, whose continuity counters run whole periods from
 // 0. data must have at least 16 bytes, and less than 65,000 if it is audio.
 func EncodePES(track Track, ticks int64, data []byte) []byte {
+	return newPESRun(track, ticks, data).encodeUntil(0)
+}
+
+func newPESRun(track Track, ticks int64, data []byte) packetRun {
 	header := PESHeader{0, 0, 1, videoStreamID, 0, 0, 0x84, 0x80, timestampBytes, 0x20, 0, 0, 0, 0}
 	header.ShiftTimestamps(ticks)
 	if !track.Codec.IsVideo {
 		header[len(StartCode)] = audioStreamID
 		binary.BigEndian.PutUint16(header[pesLengthIndex:], uint16(len(header)-pesLengthIndex-2+len(data)))
 	}
-	return packetRun{pid: track.PID, isUnitStart: true, timingField: []byte{0x40}, payload: append(header, data...)}.encodeUntil(0)
+	return packetRun{pid: track.PID, isUnitStart: true, timingField: []byte{0x40}, payload: append(header, data...)}
 }
