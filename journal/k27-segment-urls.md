@@ -1,7 +1,7 @@
 # K27: a segment URL worked for ever, and revoking a derived token revoked its parent
 
 **Found by** an independent reviewer (a model). **Tests:** `TestSegmentURLsExpireAndAreSharedByNodes`,
-`TestURLIsConstantWhileLiveAndOutlastsItsPlaylist`, `TestRevocationReachesDescendantsAndNoAncestor`.
+`TestLiveURLIsConstantAndThatOfRelease3`, `TestRevocationReachesDescendantsAndNoAncestor`.
 
 ## Problem
 
@@ -33,3 +33,25 @@ as heartbeats show an older node.
 
 A derived token had its parent's ID. It now has its own, and lists its ancestors: with only the root, a viewer could escape a revocation
 by deriving another token first. An older node ignores that list, so the shared ID remains while heartbeats show one.
+
+## Constant URLs
+
+RFC 8216, section 6.3.4, has a client compare URLs between reloads, and hls.js 1.6.0 to 1.6.7 stop with `levelParsingError` at any difference. The test above had used only 1.7.5,
+which ignores the query. A URL changed when a replay reached 30 minutes, at each renewal, and when a signing key was activated.
+
+A URL that is constant, shared by all viewers and listed for an unknown time cannot expire. One property had to give way:
+
+| Option | Result |
+|---|---|
+| No expiry while the stream is open | A former viewer of a permanent stream keeps all access, and a new session revives old URLs. |
+| A URL for each viewer, which redirects to a shared one | Exact revocation. But every segment costs each viewer a request to a node, and a long replay cannot share its cached text. Not built. |
+| The token's expiry, rounded up, in every playlist | Live viewers would no longer share URLs, would keep access for the token's lifetime, and would all see a change at the upgrade. |
+| That for a replay only; the first period for a live playlist | Chosen. The token is part of the playlist's URL, so its expiry and key are constant. |
+
+A replay URL lasts 12 hours longer than the token, because a player loads an ended playlist once, possibly with a token of minutes. A backlog over 100 minutes old is listed with
+URLs that have expired, so a node accepts those for the last 5 minutes of an open broadcast.
+
+In Chromium, for 45 s across a key activation, with a live playlist, a short replay and one that passed 30 minutes: hls.js 1.6.7 failed in 3 of 3 with 3028b0d, and 1.6.0 and 1.6.7 in 0 of 6 now.
+Across a rolling upgrade the live playlist continued, and both replays failed. Their old URLs depend on the time of the request, so no rule can continue them.
+
+**Tests.** `TestGrowingReplayKeepsItsSegmentURLs`, `TestLiveURLIsConstantAndThatOfRelease3`, `TestExpiredURLIsValidOnlyAtTheEndOfAnOpenBroadcast`, `TestActivationOfASigningKeyChangesNoSegmentURL`.

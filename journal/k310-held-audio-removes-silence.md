@@ -7,4 +7,4 @@
 **Fix.** After earlier audio of the timeline, under 0.9 s of audio that a pause or the end follows sets no limit.
 Rejected: limiting filler only at the start of a timeline, which would let it overlap audio that falls behind later.
 
-**Test.** `TestAudioThatIsHeldDuringAPauseLeavesItsSilence`. **Cost:** as in 39bfb1f, the time of the held packet can precede that of the silence before it. hls.js plays through that.
+**Test.** `TestAudioThatIsHeldDuringAPauseLeavesItsSilence`. The held packet is [omitted](k90-timestamp-steps.md).

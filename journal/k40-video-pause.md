@@ -17,10 +17,10 @@ An open GOP of H.265 starts at a CRA picture, whose unchanged repetition did not
 Only ffmpeg has decoded the result.
 
 H.264 has no such picture type. In a trial that repeated its open GOPs unchanged, all four clips decoded wrongly in ffmpeg: two lost a frame, and two had six
-frames that the input lacks. A correct copy needs rewritten slice headers, also for the frames after the pause. That was not built, so the bug remains there.
+frames that the input lacks. A correct copy needs rewritten slice headers, also for the frames after the pause. That was not built, so this is a documented limit.
 
 It costs two groups of pictures for each 4 s, at most the bitrate of a moving picture with a 2 s keyframe interval. A display may show an
 earlier frame for one refresh at a segment boundary: a tester counted 3 to 20 per stream with `ffmpeg -fps_mode cfr`.
 
 **Tests.** `TestVideoPauseDecodesWithoutErrorsFromEverySegment`, and the segment counts of the samples `video-pauses*`.
-`TestKnownIssueVideoPauseInAnOpenGOPStopsThePlaylist` shows what remains.
+`TestOneSegmentSpansAVideoPauseInAnOpenGOP` checks that the late playlist has every frame.

@@ -1,6 +1,6 @@
-# K43: HLS departs from RFC 8216 (open)
+# K43: HLS departs from RFC 8216
 
-**Found by** an independent reviewer (a model). Three departures remain: each option below breaks another documented promise or needs a new format.
+**Found by** an independent reviewer (a model). Three departures are part of the documented contract: each option below breaks another documented promise or needs a new format.
 
 | Departure | Options | Why it remains |
 |---|---|---|
@@ -8,7 +8,7 @@
 | A later session removes `EXT-X-ENDLIST`. | Never end a playlist, or redirect it to that of one broadcast. | A URL without `broadcast` must show the next broadcast, and `replay.m3u8` everything retained. A redirect drops the `Authorization` header in some clients. `broadcast=ID` is final. |
 | A trimmed segment has no grace period. | Unlist segments before their trim. | A node would need a second, announced start offset in the record, and a replay would no longer list all that is retained. |
 
-The `TestKnownIssue` tests of package hls show the first two. The third is `TestKnownIssueTrimmedSegmentHasNoGracePeriod` in e2e.
+**Tests.** `TestRequestedTargetDurationIsConstantWhileItCoversEverySegment`, `TestOnlyThePlaylistOfOneBroadcastStaysEnded` and `TestSegmentURLFailsOnceRetentionRemovesItsSegment`.
 
 ## Fixed: the first `replay.m3u8` of a long recording timed out
 

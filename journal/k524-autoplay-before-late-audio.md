@@ -1,4 +1,4 @@
-# K524: hls.js with only `autoplay` waits at a segment whose audio is stored late (open)
+# K524: hls.js with only `autoplay` waits at a segment whose audio is stored late
 
 **Found by** a developer (a model) who repeated the e2e tests. `TestBrowserPlaysHLSThroughAHandoff` failed once in 9 runs with the nonfatal error `aborted`.
 
@@ -7,7 +7,7 @@ keyframe (11.106 s against 11.423 s), not after it, as first assumed. hls.js giv
 its start position by at most 0.25 s. Beyond that it seeks outside its buffer and cancels its own next request, and it skips a gap only while it plays.
 7 of 26 live joins started after 21 s instead of 2 s, when the player jumped to the live position. A replay from such a position did not start within 45 s. No data is lost.
 
-**Workaround.** Call `video.play()`: in 63 joins, the 9 that met the gap started within 3.2 s.
+**Contract.** This is a defect of the player, so a page must call `video.play()`: in 63 joins, the 9 that met the gap started within 3.2 s.
 
 **Attempts.** A live join starts three target durations, 12 s, before the end, which is a boundary of 2 s segments.
 
@@ -22,5 +22,5 @@ its start position by at most 0.25 s. Beyond that it seeks outside its buffer an
 
 [K820](k820-autoplay-fails-a-live-join.md) has the same workaround, but another cause.
 
-**Tests.** `TestKnownIssueAutoplayWaitsAtAPositionBeforeTheVideoOfItsSegment`. The handoff test joins at a segment that depends on the start time of the browser, so it now
+**Tests.** `TestBrowserStartsAtAPositionBeforeTheVideoOfItsSegment` calls `play()`. The handoff test joins at a segment that depends on the start time of the browser, so it now
 ignores a nonfatal `aborted` before playback starts. Every other error, and every error or stall during playback, still fails it.

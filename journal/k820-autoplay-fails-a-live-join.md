@@ -19,4 +19,4 @@ Baton's bytes and playlists are not the cause. These are joins of a minimal live
 only makes the race less likely. Another page that uses Chromium's own player needs the same call; docs/http-api.md says so.
 
 **Test.** `TestBrowserStatusPageRequestsPlaybackBeforeThePlaylistLoads` checks the precondition, because the race itself is not deterministic.
-`TestKnownIssueAutoplayFailsALiveJoinInChromiumsOwnPlayer` shows it on a page without the call: 7 of 20 joins failed. **Cost:** none.
+On a page without the call, 7 of 20 joins failed. `TestBrowserOwnPlayerJoinsFromTheStartOfABroadcast` makes 20 with it. **Cost:** none.

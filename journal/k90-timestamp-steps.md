@@ -22,6 +22,9 @@ before.
 reads the one before it. If that is unreadable, it is served with its stored times (`TestLastSegmentIsServedWhileThePreviousOneIsUnreadable`).
 The first packet after a jump gets the previous step, so ffprobe showed an overlap of one AAC frame at 2 of 23 jump times.
 
-**Open.** [Audio that a muxer holds during a pause](k310-held-audio-removes-silence.md) overlaps the silence. Live silence is served before
-that packet is stored. Omitting the packet would lose audio, and delaying it can overlap the audio after the pause. Neither was built: both also change
-the bytes of `immutable` segments. `TestKnownIssueHeldAudioOverlapsTheSilence` shows it.
+**Held audio.** [Audio that a muxer holds during a pause](k310-held-audio-removes-silence.md) overlapped the silence, which live viewers get before that packet is stored.
+HLS now omits it; raw reads keep it. Delaying it could overlap the audio after the pause. `TestHeldAudioDoesNotOverlapTheSilence` covers pauses of 3.5 s to the end of the stream.
+
+The bytes of a URL must not change, and new URLs would stop players at the upgrade. So only segments whose first chunk has a time, which 3028b0d never stored, get this change.
+
+A live viewer can still get up to one PES packet of overlap where audio resumes just before a keyframe: the segment before it was served with silence to its end. Players overwrite that.
