@@ -3,8 +3,8 @@ package e2e
 import (
 	"bytes"
 	"encoding/json"
-	"fmt"
 	"net/http"
+	"os"
 	"os/exec"
 	"path/filepath"
 	"strings"
@@ -50,12 +50,14 @@ func TestBrowserOwnPlayerJoinsFromTheStartOfABroadcast(t *testing.T) {
 func TestBrowserPlaysThroughAChangeOfResolution(t *testing.T) {
 	t.Parallel()
 	cluster, directory := startCluster(t), t.TempDir()
-	landscape, portrait := filepath.Join(directory, "landscape.h264"), filepath.Join(directory, "portrait.h264")
+	landscape, portrait := filepath.Join(directory, "landscape.ts"), filepath.Join(directory, "portrait.ts")
+	listPath := filepath.Join(directory, "parts.txt")
+	require.NoError(t, os.WriteFile(listPath, []byte("file landscape.ts\nduration 5\nfile portrait.ts\nduration 5\n"), 0o600))
 	var input []byte
 	for _, arguments := range []string{
 		"-f lavfi -i testsrc2=s=160x90:r=25 -t 5 -c:v libx264 -preset ultrafast -g 50 " + landscape,
 		"-f lavfi -i testsrc2=s=90x160:r=25 -t 5 -c:v libx264 -preset ultrafast -g 50 " + portrait,
-		fmt.Sprintf("-i concat:%s|%s -f lavfi -i sine=r=48000:d=10 -c:v copy -bsf:v setts=ts=N/25/TB -c:a aac -f mpegts -", landscape, portrait),
+		"-f concat -i " + listPath + " -f lavfi -i sine=r=48000:d=10 -c:v copy -c:a aac -f mpegts -",
 	} {
 		var err error
 		input, err = exec.CommandContext(t.Context(), testenv.RequireProgram(t, "ffmpeg"), strings.Fields("-v error "+arguments)...).Output()
