@@ -16,12 +16,13 @@ import (
 
 // publishAcrossFault sends a clip to node over RTMP. A part of its second half follows each of faultSteps.
 func (c testCluster) publishAcrossFault(node *localcluster.Node, faultSteps ...func()) (clip string) {
-	return c.publishAcrossFaultWith(c.Token, node, faultSteps...)
+	return c.publishAcrossFaultWith(func() string { return c.Token }, node, faultSteps...)
 }
 
-func (c testCluster) publishAcrossFaultWith(token string, node *localcluster.Node, faultSteps ...func()) (clip string) {
+// publishAcrossFaultWith calls issueToken only after it has encoded the clip.
+func (c testCluster) publishAcrossFaultWith(issueToken func() string, node *localcluster.Node, faultSteps ...func()) (clip string) {
 	clip = encodeClip(c.t, 20, h264Options+aacOptions+"-vf scale=32:32 -b:a 8k")
-	data, command := readFile(c.t, clip), newFFmpegCommand("", "pipe:0", formatDirectURL(node, "rtmp", "news", token))
+	data, command := readFile(c.t, clip), newFFmpegCommand("", "pipe:0", formatDirectURL(node, "rtmp", "news", issueToken()))
 	encoder := startProcess(c.t, command)
 	_, err := encoder.stdin.Write(data[:len(data)/2])
 	require.NoError(c.t, err)

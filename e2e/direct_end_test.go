@@ -122,10 +122,14 @@ func TestEndDisconnectsALiveDirectEncoderWithoutUncommittedInput(t *testing.T) {
 
 func TestExpiryOfATokenKeepsTheDirectInputInTheSocket(t *testing.T) {
 	t.Parallel()
-	const tokenLifetime = 10 * time.Second
+	const tokenLifetime = 20 * time.Second
 	cluster := startCluster(t, enableDirectIngest)
-	token, expiryTime := issueStreamToken(t, cluster.Keyring, "news", auth.ActionPublish, tokenLifetime), time.Now().Add(tokenLifetime)
-	clip := cluster.publishAcrossFaultWith(token, cluster.Nodes[0], func() { require.NoError(t, cluster.Nodes[0].Pause()) })
+	var expiryTime time.Time
+	issueToken := func() string {
+		expiryTime = time.Now().Add(tokenLifetime)
+		return issueStreamToken(t, cluster.Keyring, "news", auth.ActionPublish, tokenLifetime)
+	}
+	clip := cluster.publishAcrossFaultWith(issueToken, cluster.Nodes[0], func() { require.NoError(t, cluster.Nodes[0].Pause()) })
 	time.Sleep(time.Until(expiryTime))
 	require.NoError(t, cluster.Nodes[0].Resume())
 	cluster.startClient(cluster.Nodes[1:], "end", "news").requireSuccess()
