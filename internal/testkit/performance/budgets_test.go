@@ -1,0 +1,65 @@
+package performance
+
+import (
+	"fmt"
+	"testing"
+)
+
+// The sources of the budgets' figures.
+const (
+	operations = "operations"
+	dataPath   = "data path"
+	nodes30    = "30 nodes"
+	nodes180   = "180 nodes"
+)
+
+// budgets limits work that costs the same on every machine. A change that raises a limit must say why in its reason,
+// and one that lowers a figure should lower its limit. The limits per operation leave no room for one more message
+// or write. Those of the storms are 5 to 20% above their figures, which vary with the seed. Those of the
+// nodes' allocations are 30 to 45% above, because an overloaded host adds up to 20%.
+var budgets = []struct {
+	source, figure string
+	limit          float64
+	reason         string
+}{
+	{operations, "messages_per_start", 42.9, "a read, a Prepare and two Accepts, each to five acceptors and back; two anchor notices; the first use of read lanes"},
+	{operations, "synced_writes_per_start", 15.7, "a promise and two accepted records on each of five acceptors"},
+	{operations, "messages_per_takeover", 37.6, "a Prepare and two Accepts, each to five acceptors and back; a fence of three replicas and back; two releases"},
+	{operations, "synced_writes_per_takeover", 15.7, "the same as a start; a fence writes nothing"},
+	{operations, "messages_per_chunk", 4.8, "an append and an ack for each of two remote copies, and the heartbeats to standbys"},
+	{operations, "synced_writes_per_chunk", 3.1, "one append per copy, before the store batches them"},
+	{operations, "messages_per_idle_node_second", 75, "pings and pongs, which detect a failed node"},
+
+	{dataPath, "node_allocations_per_chunk", 280, "three nodes together; an unbatched chunk pays alone for its frames, writes, index entries and timers"},
+	{dataPath, "node_allocated_bytes_per_byte", 2.3, "the owner allocates each payload once; a second buffer for it would add 1"},
+	{dataPath, "client_allocations_per_chunk", 15.9, "a WriteChunk, a Flush and an ack"},
+
+	{nodes30, "steady_connections_per_node", 340, "a media and a read lane to and from each partner, of six sockets each; the control mesh is excluded"},
+	{nodes180, "steady_connections_per_node", 350, "the number of partners does not depend on the number of nodes"},
+	{nodes30, "storm_connections_per_node", 400, "lanes to new partners open, and none closes"},
+	{nodes180, "storm_connections_per_node", 460, "a node also opens lanes to dead nodes that it has not pinged yet"},
+	{nodes30, "dials_per_node", 40, "the accepted handshakes of new lanes, moved publishers and their standbys"},
+	{nodes180, "dials_per_node", 95, "the same, and the lanes to dead nodes; with fixed partners, e548b14 needed 28"},
+	{nodes30, "rolls_per_node", 11, "one roll for each stream that had a replica in the lost region, and a few onto another dead node"},
+	{nodes180, "rolls_per_node", 18.5, "more rolls select a dead node, since each is pinged less often; e548b14 needed 3.7"},
+}
+
+func TestBudgets(t *testing.T) {
+	requireEnabled(t)
+	allocations := countAllocations(t) // It precedes t.Parallel, because it counts those of this process too.
+	t.Parallel()
+	sources := map[string]runs{
+		dataPath: allocations, operations: {countWorkPerOperation(*firstSeed)},
+		nodes30: {runStormOn30Nodes(*firstSeed)}, nodes180: {runStormOn180Nodes(*firstSeed)},
+	}
+	rows := []string{"source\tfigure\tvalue\tbudget"}
+	for _, budget := range budgets {
+		value := sources[budget.source].getMedian(budget.figure)
+		rows = append(rows, fmt.Sprintf("%s\t%s\t%s\t%g", budget.source, budget.figure, formatValue(value), budget.limit))
+		if !(value <= budget.limit) { // NaN fails too.
+			t.Errorf("%s (%s) rose to %s, above its budget of %g, which covers: %s.\nRemove the added work, or raise the budget in budgets_test.go and say why in its reason.",
+				budget.figure, budget.source, formatValue(value), budget.limit, budget.reason)
+		}
+	}
+	printTable(rows)
+}
