@@ -31,10 +31,19 @@ type URLFormatter func(segment Segment, expiresAt time.Time) string
 // SetViewer makes the URLs independent of the time of the request and of the active signing key.
 // Without it, they are those of release 3, which the nodes of a rolling upgrade must agree on.
 func (s *Selection) SetViewer(keyID string, tokenExpiresAt time.Time) {
-	s.KeyID = keyID
+	s.keyID = keyID
 	if s.Kind == Replay {
 		s.replayExpirySeconds = tokenExpiresAt.Truncate(tokenExpiryInterval).Add(tokenExpiryInterval + replayValidity).Unix()
 	}
+}
+
+// GetKeyID names the key that must sign the URL of segment, or is empty for the active one. That signs
+// a live segment which release 3 may have listed, so that the end of an upgrade changes no URL.
+func (s *Selection) GetKeyID(segment Segment) string {
+	if s.Kind == Live && !segment.hasChunkTime {
+		return ""
+	}
+	return s.keyID
 }
 
 // expiryPolicy returns the expiry of a segment's URL.
@@ -42,7 +51,7 @@ type expiryPolicy func(Segment) time.Time
 
 func newExpiryPolicy(now time.Time, selection Selection, isEnded bool, segments iter.Seq[Segment]) expiryPolicy {
 	validity := minValidity
-	switch hasViewer := selection.KeyID != ""; {
+	switch hasViewer := selection.keyID != ""; {
 	case hasViewer && selection.Kind == Replay:
 		return func(Segment) time.Time { return time.Unix(selection.replayExpirySeconds, 0) }
 	case hasViewer && !isEnded:

@@ -47,6 +47,19 @@ func TestLiveURLIsConstantAndThatOfRelease3(t *testing.T) {
 	}
 }
 
+func TestLiveSegmentOfRelease3KeepsTheActiveKey(t *testing.T) {
+	log := new(memoryLog).apply("D.K.K.E")
+	for index := 2; index < len(log.chunks); index++ {
+		log.chunks[index].Time = 1
+	}
+	for kind, expected := range map[Kind]string{Live: "<><key><key>", Replay: "<key><key><key>"} {
+		selection := newViewerSelection(kind, time.Now())
+		playlist, err := NewService(log).BuildPlaylist(t.Context(), selection, func(segment Segment, _ time.Time) string { return "<" + selection.GetKeyID(segment) + ">" })
+		require.NoError(t, err)
+		require.Equal(t, expected, strings.Join(regexp.MustCompile(`<\w*>`).FindAllString(string(slices.Concat(playlist.pages...)), -1), ""))
+	}
+}
+
 func TestReplayURLOfRelease3OutlastsItsPlaylist(t *testing.T) {
 	random := rand.New(rand.NewPCG(1, 2))
 	for range 10_000 {

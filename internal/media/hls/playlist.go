@@ -36,8 +36,8 @@ type Selection struct {
 	// The playlist lists only segments within [Start, End). An End of 0 is no limit.
 	Start, End protocol.Offset
 
-	// SetViewer sets these. KeyID names the key that must sign the URLs.
-	KeyID               string
+	// SetViewer sets these.
+	keyID               string
 	replayExpirySeconds int64
 
 	// LimitToBroadcast sets these.

@@ -47,4 +47,3 @@ func TestRevisedAnchorChangesACachedPage(t *testing.T) {
 	log.record.Anchors = []record.Anchor{newFrameAnchor(0, 0), newFrameAnchor(50, 4000), newFrameAnchor(100, 9000)}
 	require.Equal(t, buildPlaylist(t, NewService(log), Replay), buildPlaylist(t, service, Replay))
 }
-
