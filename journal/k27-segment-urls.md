@@ -48,7 +48,7 @@ A URL that is constant, shared by all viewers and listed for an unknown time can
 | The token's expiry, rounded up, in every playlist | Live viewers would no longer share URLs, would keep access for the token's lifetime, and would all see a change at the upgrade. |
 | That for a replay only; the first period for a live playlist | Chosen. The token is part of the playlist's URL, so its expiry and key are constant. |
 
-A replay URL lasts 12 hours longer than the token, because a player loads an ended playlist once, possibly with a token of minutes. A backlog over 100 minutes old is listed with
+A replay that ended an hour ago is not reloaded, and keeps the short-lived URLs above. Any other replay URL lasts 12 hours longer than the token, because a player loads an ended playlist once, possibly with a token of minutes. A backlog over 100 minutes old is listed with
 URLs that have expired, so a node accepts those for the last 5 minutes of an open broadcast.
 
 In Chromium, for 45 s across a key activation, with a live playlist, a short replay and one that passed 30 minutes: hls.js 1.6.7 failed in 3 of 3 with 3028b0d, and 1.6.0 and 1.6.7 in 0 of 6 now.

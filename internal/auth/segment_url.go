@@ -10,7 +10,14 @@ import (
 	"github.com/covey-live/baton/protocol"
 )
 
-const segmentPurpose = "hls-segment-v2"
+// The purposes differ, so that removing the expiry from a URL does not yield a permanent one.
+const (
+	segmentPurpose = "hls-segment-v2"
+	// Earlier releases issued URLs without an expiry, which are valid as long as their signing key.
+	permanentSegmentPurpose = "hls-segment"
+)
+
+var permanentExpiry = time.Date(9999, time.January, 1, 0, 0, 0, 0, time.UTC)
 
 // SignSegmentPath returns the query that gives access to one media segment until expiresAt. keyID is that
 // of the viewer's token, so that the activation of another key changes no URL. The active key signs if
@@ -30,6 +37,9 @@ func (k *Keyring) VerifySegmentPath(path string, query url.Values) (expiresAt ti
 	seconds, _ := strconv.ParseInt(query.Get("expires"), 10, 64) // A malformed number matches no signature.
 	signed, keys := []byte(strconv.FormatInt(seconds, 10)+"/"+path), k.keys.Load()
 	signature, err := base64.RawURLEncoding.DecodeString(query.Get("signature"))
+	if err == nil && !query.Has("expires") && k.VerifyValue(permanentSegmentPurpose, []byte(path), signature) {
+		return permanentExpiry, nil
+	}
 	for _, secrets := range []map[string]string{keys.Secrets, keys.BackendSecrets} {
 		if _, found := findSigner(secrets, segmentPurpose, signed, signature); found && err == nil {
 			return time.Unix(seconds, 0), nil

@@ -18,11 +18,12 @@ const (
 	// before the earliest of them.
 	phaseInterval = 10 * time.Minute
 
-	// A replay can list a segment until the viewer's token expires. Its URL is valid for replayValidity
+	// A growing replay can list a segment until the viewer's token expires. Its URL is valid for replayValidity
 	// more, and is the same for all tokens that expire in one tokenExpiryInterval.
 	replayValidity, tokenExpiryInterval = 12 * time.Hour, 12 * time.Hour
-	// release3ReplayMargin is what release 3 adds to the duration of a replay.
-	release3ReplayMargin = 30 * time.Minute
+	// No player reloads an ended replay whose last segment has finishedAge. Its URLs are renewed like those
+	// of a live playlist, and also last for its duration plus replayMargin, in whole hours.
+	finishedAge, replayMargin = time.Hour, 30 * time.Minute
 )
 
 // URLFormatter returns the URL of segment that is valid until expiresAt.
@@ -50,21 +51,24 @@ func (s *Selection) GetKeyID(segment Segment) string {
 type expiryPolicy func(Segment) time.Time
 
 func newExpiryPolicy(now time.Time, selection Selection, isEnded bool, segments iter.Seq[Segment]) expiryPolicy {
-	validity := minValidity
-	switch hasViewer := selection.keyID != ""; {
-	case hasViewer && selection.Kind == Replay:
-		return func(Segment) time.Time { return time.Unix(selection.replayExpirySeconds, 0) }
-	case hasViewer && !isEnded:
+	validity, hasViewer := minValidity, selection.keyID != ""
+	if selection.Kind == Replay {
+		duration, lastTime := replayMargin, int64(0)
+		if isEnded || !hasViewer {
+			for segment := range segments {
+				duration, lastTime = duration+segment.Duration, segment.Time
+			}
+		}
+		isFinished := isEnded && now.Sub(time.UnixMilli(lastTime)) >= finishedAge
+		if hasViewer && !isFinished {
+			return func(Segment) time.Time { return time.Unix(selection.replayExpirySeconds, 0) }
+		}
+		validity += duration.Truncate(time.Hour)
+	} else if hasViewer && !isEnded {
 		// Only a wrong clock of an earlier release has dated a segment after now.
 		return func(segment Segment) time.Time {
 			return computePeriodEnd(segment, time.UnixMilli(min(segment.Time, now.UnixMilli()))).Add(validity)
 		}
-	case selection.Kind == Replay:
-		duration := release3ReplayMargin
-		for segment := range segments {
-			duration += segment.Duration
-		}
-		validity += duration.Truncate(time.Hour)
 	}
 	return func(segment Segment) time.Time { return computePeriodEnd(segment, now).Add(validity) }
 }

@@ -60,12 +60,14 @@ func TestLiveSegmentOfRelease3KeepsTheActiveKey(t *testing.T) {
 	}
 }
 
-func TestReplayURLOfRelease3OutlastsItsPlaylist(t *testing.T) {
+func TestFinishedReplayHasTheURLsOfRelease3(t *testing.T) {
 	random := rand.New(rand.NewPCG(1, 2))
 	for range 10_000 {
 		now := time.Unix(1_800_000_000, 0).Add(drawDuration(random, 24*time.Hour))
-		segment := Segment{Time: now.Add(100*time.Hour - drawDuration(random, 1000*time.Hour)).UnixMilli(), Duration: drawDuration(random, time.Hour<<random.IntN(10))}
+		segment := Segment{Time: now.Add(-finishedAge - drawDuration(random, 1000*time.Hour)).UnixMilli(), Duration: drawDuration(random, time.Hour<<random.IntN(10))}
 		expiresAt := newExpiryPolicy(now, Selection{Kind: Replay}, true, slices.Values([]Segment{segment}))(segment)
+		viewer := newViewerSelection(Replay, now.Add(drawDuration(random, 10_000*time.Hour)))
+		require.True(t, expiresAt.Equal(newExpiryPolicy(now, viewer, true, slices.Values([]Segment{segment}))(segment)))
 		require.WithinRange(t, expiresAt, now.Add(segment.Duration+30*time.Minute), now.Add(segment.Duration+150*time.Minute))
 	}
 }
@@ -81,10 +83,12 @@ func TestGrowingReplayKeepsItsSegmentURLs(t *testing.T) {
 		log, tokenExpiresAt := new(memoryLog).apply("D"), time.Now().Add(30*time.Hour)
 		service := NewService(log)
 		var previous []string
+		log.chunks[0].Time = time.Now().UnixMilli()
 		for time.Now().Before(tokenExpiresAt) {
 			time.Sleep(reloadInterval)
 			log.timestamp += reloadInterval
 			log.apply([]string{"K|", "K|", "K|", "KE"}[len(previous)%4])
+			log.chunks[len(log.chunks)-1].Time = time.Now().UnixMilli()
 			playlist, err := service.BuildPlaylist(t.Context(), newViewerSelection(Replay, tokenExpiresAt), formatExpiringURL)
 			require.NoError(t, err)
 			urls := slices.DeleteFunc(strings.Fields(string(slices.Concat(playlist.pages...))), func(line string) bool { return line[0] == '#' })
