@@ -58,6 +58,15 @@ func (s *Service) probeRuns(ctx context.Context, stream string, runs []formatRun
 	return probes.Wait()
 }
 
+func (s *Service) countUnprobedRuns(stream string, runs []formatRun) (count int) {
+	for _, run := range runs {
+		if _, isCached := s.formats.getValue(discontinuityKey{stream, run.first.Discontinuity}); !isCached {
+			count++
+		}
+	}
+	return count
+}
+
 func (s *Service) probeSegment(ctx context.Context, stream string, segment Segment) (isMPEGTS bool, err error) {
 	var prefix []byte
 	for chunk, err := range s.log.ReadRange(ctx, stream, segment.Start, min(segment.End, segment.Start+probeBytes)) {

@@ -1,10 +1,14 @@
 package hls
 
 import (
+	"context"
+	"iter"
 	"math/rand/v2"
 	"regexp"
 	"strings"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -45,4 +49,29 @@ func TestLargeRandomChunksAreNotTakenForMPEGTS(t *testing.T) {
 		_, err := requestPlaylist(t, NewService(log.apply("E")), Selection{Kind: Replay}, 1)
 		require.ErrorContains(t, err, "is not MPEG-TS")
 	}
+}
+
+// slowReadLog takes readDelay for each read of chunks.
+type slowReadLog struct {
+	*memoryLog
+	readDelay time.Duration
+}
+
+func (l slowReadLog) ReadRange(ctx context.Context, stream string, from, end protocol.Offset) iter.Seq2[protocol.Chunk, error] {
+	select {
+	case <-time.After(l.readDelay):
+		return l.memoryLog.ReadRange(ctx, stream, from, end)
+	case <-ctx.Done():
+		return func(yield func(protocol.Chunk, error) bool) { yield(protocol.Chunk{}, ctx.Err()) }
+	}
+}
+
+func TestFirstReplayWaitsOnlyWhileItsProbesAdvance(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const sessionCount = 5 * maxConcurrentProbes
+		log := new(memoryLog).apply(strings.Repeat("D.E", sessionCount))
+		require.Len(t, listSegments(t, NewService(slowReadLog{log, buildTimeout * 2 / 5}), Replay), sessionCount)
+		_, err := requestPlaylist(t, NewService(slowReadLog{log, 2 * buildTimeout}), Selection{Kind: Replay}, 1)
+		require.ErrorIs(t, err, context.DeadlineExceeded)
+	})
 }

@@ -133,6 +133,8 @@ type build struct {
 	committedOffset protocol.Offset
 	// unscannedEnd is the offset down to which a replay was scanned before it timed out, or else 0.
 	unscannedEnd protocol.Offset
+	// unprobedCount is that of the source if a replay timed out after its scan, or else 0.
+	unprobedCount int
 }
 
 // BuildPlaylist returns a playlist that reflects everything acked before the call. It is therefore
@@ -147,6 +149,7 @@ func (s *Service) BuildPlaylist(ctx context.Context, selection Selection, format
 		defer cancel()
 	}
 	unscannedEnd, committedOffset, grownAt := read.NoEnd, protocol.Offset(0), time.Now()
+	unprobedCount := math.MaxInt
 	for earlierCount, deadline := s.buildCount.Load(), time.Now().Add(startTimeout); ctx.Err() == nil; {
 		result, err := shareCall(ctx, &s.calls, selection, func(ctx context.Context) (build, error) { return s.buildPlaylist(ctx, selection, formatURL) })
 		if result.committedOffset > committedOffset {
@@ -158,6 +161,8 @@ func (s *Service) BuildPlaylist(ctx context.Context, selection Selection, format
 			time.Sleep(startPollInterval)
 		case result.unscannedEnd != 0 && result.unscannedEnd < unscannedEnd:
 			unscannedEnd = result.unscannedEnd
+		case result.unprobedCount != 0 && result.unprobedCount < unprobedCount:
+			unprobedCount = result.unprobedCount
 		default:
 			return result.playlist, err
 		}
@@ -200,6 +205,9 @@ func (s *Service) buildFromSnapshot(ctx context.Context, snapshot read.Snapshot,
 	if err := addSegments(ctx, playlist, source, formatURL); err != nil {
 		if errors.Is(err, context.DeadlineExceeded) && selection.Kind == Replay && len(source.parts) > 1 && !source.hasAllSegments() {
 			result.unscannedEnd = source.parts[0].start
+		}
+		if errors.Is(err, context.DeadlineExceeded) {
+			result.unprobedCount = source.unprobedCount
 		}
 		return result, err
 	}
@@ -281,6 +289,7 @@ func (s *Service) addReplaySegments(ctx context.Context, playlist *Playlist, sou
 	releaseCPU()
 	listed, err := s.selectMPEGTS(ctx, source.selection, source.listSegments(), runs)
 	if err != nil {
+		source.unprobedCount = s.countUnprobedRuns(source.snapshot.Stream, runs)
 		return err
 	}
 	releaseCPU, err = s.replayCPU.AcquireSlot(ctx)

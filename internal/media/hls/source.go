@@ -18,6 +18,8 @@ type playlistSource struct {
 	isTrimmed  bool
 	// parts are contiguous, and end with the log segment that holds end, or with the open one.
 	parts []index
+	// unprobedCount is the number of runs whose format a failed build has left unknown.
+	unprobedCount int
 }
 
 func newPlaylistSource(snapshot read.Snapshot, selection Selection) *playlistSource {
