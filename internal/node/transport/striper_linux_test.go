@@ -44,8 +44,11 @@ func TestStripedLinkKeepsOrderUnderLoss(t *testing.T) {
 	t.Parallel()
 	sender, receiver := newPacketPair(t, "reno", packetnet.Path{Delay: testDelay, LossRate: 0.005})
 	startWithOneDialer(sender, receiver)
-	transferRandomMessages(sender, receiver, env.LaneMedia)
-	require.Positive(t, sender.readMetric("baton_peer_retransmitted_packets_total"))
+	// The metric follows a sample, which a link takes once per round trip and only while it sends.
+	waitUntil(t, func() bool {
+		transferRandomMessages(sender, receiver, env.LaneMedia)
+		return sender.readMetric("baton_peer_retransmitted_packets_total") > 0
+	})
 	require.Zero(t, receiver.readMetric("baton_peer_undecodable_messages_total"))
 }
 
