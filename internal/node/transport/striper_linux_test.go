@@ -45,10 +45,10 @@ func TestStripedLinkKeepsOrderUnderLoss(t *testing.T) {
 	sender, receiver := newPacketPair(t, "reno", packetnet.Path{Delay: testDelay, LossRate: 0.005})
 	startWithOneDialer(sender, receiver)
 	// The metric follows a sample, which a link takes once per round trip and only while it sends.
-	waitUntil(t, func() bool {
+	for transferCount := 0; sender.readMetric("baton_peer_retransmitted_packets_total") == 0; transferCount++ {
+		require.Less(t, transferCount, 5, "no retransmission was counted")
 		transferRandomMessages(sender, receiver, env.LaneMedia)
-		return sender.readMetric("baton_peer_retransmitted_packets_total") > 0
-	})
+	}
 	require.Zero(t, receiver.readMetric("baton_peer_undecodable_messages_total"))
 }
 
