@@ -78,6 +78,8 @@ second and third seed only while a check fails, which gives the same verdicts in
 Messages are counted in the model, without the five types that follow time or chunks, which have their own budgets. Subtracting a steady
 interval instead would not work: a start's first chunks are batched, so it has fewer appends. Barriers are not counted as writes.
 
+The budgets' first catch was `2208878`, the fix of K272: a takeover rose from 37 to 39.9 messages, and from 15 to 16.5 synced writes.
+
 Allocations are counted on real processes, since the simulator has no transport or storage. Rounds of 100 chunks gave 148 to 358 per chunk, because a
 scrape allocates on both sides of its own reading. Rounds of 2,000 gave medians of 210 to 219, on two and on eight busy CPUs, but 252 at a load average of 230, when
 a round took ten times as long. That failed the first budget of 250, so it is now 280: the figure is only nearly independent of the machine. Three

@@ -22,10 +22,10 @@ var budgets = []struct {
 	limit          float64
 	reason         string
 }{
-	{operations, "messages_per_start", 42.9, "a read, a Prepare and two Accepts, each to five acceptors and back; two anchor notices; the first use of read lanes"},
+	{operations, "messages_per_start", 40.9, "a read, a Prepare and two Accepts, each to five acceptors and back; the first use of read lanes"},
 	{operations, "synced_writes_per_start", 15.7, "a promise and two accepted records on each of five acceptors"},
-	{operations, "messages_per_takeover", 37.6, "a Prepare and two Accepts, each to five acceptors and back; a fence of three replicas and back; two releases"},
-	{operations, "synced_writes_per_takeover", 15.7, "the same as a start; a fence writes nothing"},
+	{operations, "messages_per_takeover", 40.8, "a Prepare and two Accepts, each to five acceptors and back; a fence of three replicas and back; two releases; about 3 since a lagging third copy is counted from its seal (K272)"},
+	{operations, "synced_writes_per_takeover", 17.3, "the same as a start; about 1.5 since a lagging third copy is counted from its seal (K272)"},
 	{operations, "messages_per_chunk", 4.8, "an append and an ack for each of two remote copies, and the heartbeats to standbys"},
 	{operations, "synced_writes_per_chunk", 3.1, "one append per copy, before the store batches them"},
 	{operations, "messages_per_idle_node_second", 75, "pings and pongs, which detect a failed node"},
