@@ -25,6 +25,7 @@ The confirmation is one stored field: the base boot under which the latest audit
 
 - Waiting 14 s for evidence inside the state machine seemed simplest. It would have delayed each command of the simulated operator, who repeats them anyway, so the HTTP handler waits.
 - 13 simulator seeds then failed to progress, and the wait was blamed. The cause was the operator, who used the flag only for rebooted nodes. Nodes in their first boot cannot finish an audit either while the destroyed node blocks a shard or a segment.
+- The wait seemed to cover the scans 10 s after a stop, but an end-to-end test was refused in a new cluster. The stopped node's shards get another coordinator after 5 s, which waited 10 s more. A declaration now shortens that delay to 2 s.
 - A count from before another declaration took effect let two concurrent declarations pass. A count now holds only under the map with which it started.
 
 **Cost.** Every reboot, and the upgrade, audits the node's copies: index lookups, with no payload read. A dead site plus a reboot needs the flag if it blocks a shard or an open

@@ -119,6 +119,18 @@ func TestDeadSiteAndAnAuditedRebootNeedNoFlag(t *testing.T) {
 	require.NoError(t, c.attemptDeclaration(c.Nodes[0]))
 }
 
+func TestRepeatedDeclarationAdvancesTheScansThatItAwaits(t *testing.T) {
+	c := newClusterWithMap(t, world.NewMap(5, 1, 10))
+	c.publishSegments(1)
+	c.Nodes[0].Crash()
+	c.Nodes[1].Restart()
+	deadline := c.Now() + 13*time.Second // The HTTP API repeats the command for 14 s.
+	for c.attemptDeclaration(c.Nodes[0]) != nil {
+		require.Less(t, c.Now(), deadline)
+		c.RunFor(time.Second)
+	}
+}
+
 func TestReportsSufficeWhileCanEraseRefuses(t *testing.T) {
 	c := newCluster(t)
 	c.publishTwoCopies()

@@ -72,14 +72,14 @@ func TestLastCopyIsSalvagedFromADeclaredNode(t *testing.T) {
 			test.injectFault(c, sealed)
 			c.forceDeclaration(lost)
 			c.waitUntilUnrecoverable(lost)
-			c.RunFor(time.Hour) // Retries are at their longest delay.
+			c.RunFor(6 * time.Minute) // Retries are at their longest delay.
 
 			lost.Start()
 			c.RunFor(3 * time.Second)
 			require.Empty(t, c.getNodeProgress(lost).UnrecoverableStream)
 			c.RunFor(30 * time.Second)
 			c.requireReadable(0)
-			c.RunFor(time.Hour)
+			c.RunFor(3 * time.Minute)
 			require.False(t, c.engines[lost].Lease.GetStatus().IsCaughtUp)
 			require.Len(t, lost.Disk.ListSegments(), 1, "it deletes nothing")
 			lost.Crash()

@@ -26,8 +26,8 @@ const (
 	maxMembershipBodyBytes = 256 << 10
 	// membershipTimeout leaves time for the error reply within replyTimeout.
 	membershipTimeout = 20 * time.Second
-	// evidenceTimeout is how long "declare-lost" awaits missing evidence. It covers the scans that start 10 s after
-	// a node stops, and leaves time for one more attempt within membershipTimeout.
+	// evidenceTimeout is how long "declare-lost" awaits missing evidence. It covers the scans that follow the change
+	// of coordinators 5 s after a node stops, and leaves time for one more attempt within membershipTimeout.
 	evidenceTimeout, evidenceRetryDelay = 14 * time.Second, time.Second
 )
 
