@@ -16,7 +16,11 @@ publishers, tokens and segment URLs with `no_quorum`, naming both clocks. The ch
 | Require two clocks within 2 s | It stops ingest with clocks that meet the documented requirement of a minute. A periodic round therefore accepts a minute. The node keeps that time to itself, so that it cannot spread. |
 | Refuse `baton status` on a node that has reached no other site | The operator could not ask it what it awaits. That request changes nothing, so the node's own clock checks its token. |
 
-**Tests.** `TestTwoClocksThatDifferGiveNoTimeUntilOneIsSetOrAThirdReturns`, `TestTwoCorrectClocksGiveATimeAfterARestartOfBoth`, `TestClockOfTheSameSiteConfirmsNoTime`,
+**A mistake in the fix.** A node that had accepted its own clock followed every later jump of it: after a jump of 2 h, it stored chunks dated 2 h ahead.
+Its reference came from `time.Now`, and `Time.Sub` of two such values uses their monotonic readings, so the jump was invisible. The simulator's times have
+no such reading, so only real processes showed it. `WallTime` now strips the reading.
+
+**Tests.** `TestWallTimeHasNoMonotonicReading`, `TestTwoClocksThatDifferGiveNoTimeUntilOneIsSetOrAThirdReturns`, `TestTwoCorrectClocksGiveATimeAfterARestartOfBoth`, `TestClockOfTheSameSiteConfirmsNoTime`,
 `TestCredentialsAreRefusedWithoutAConfirmedTime`.
 
 **Cost.** That triple fault stops both nodes until a clock is set or the third site returns. With correct clocks, a start needs one round trip after the first heartbeat.

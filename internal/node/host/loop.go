@@ -87,7 +87,7 @@ func Await[T any](ctx context.Context, loop *Loop, start func(done func(T, error
 func (l *Loop) Now() time.Duration { return time.Since(l.origin) }
 
 // WallTime implements env.Scheduler.
-func (l *Loop) WallTime() time.Time { return time.Now() }
+func (l *Loop) WallTime() time.Time { return time.Now().Round(0) }
 
 // Post implements env.Scheduler.
 func (l *Loop) Post(event func()) { l.posted = append(l.posted, event) }

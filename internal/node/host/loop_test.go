@@ -25,6 +25,12 @@ func TestPostedEventsRunInOrderAfterCurrentEvent(t *testing.T) {
 	require.Equal(t, []int{1, 2, 3, 4}, order)
 }
 
+// Time.Sub ignores a jump of the calendar if both operands have a monotonic reading.
+func TestWallTimeHasNoMonotonicReading(t *testing.T) {
+	require.Contains(t, time.Now().String(), " m=")
+	require.NotContains(t, NewLoop().WallTime().String(), " m=")
+}
+
 func TestStopCancelsTimerThatWaitsForMutex(t *testing.T) {
 	loop := NewLoop()
 	hasFired, err := Await(t.Context(), loop, func(done func(bool, error)) {
