@@ -38,6 +38,14 @@ timestamps, and a test showed a seal's delay spread over its chunks.
 A record has the same header, with calendar time, so the manifest has version 4 and release 3 refuses it. Rejected: the low 32 bits in the unused attempt field, which keeps
 version 3 but takes an unset calendar for a random date within 49 days. A process remembers the steps of its calendar, so they matter only across a restart.
 
+## Clients without a write clock
+
+Their times are estimates. On real processes, a release 3 client's backlog of 42 s without timestamps got the age of its oldest byte throughout, so chunks were dated up to
+42 s before their receipt. The age is now interpolated over the reported bytes. Scaling the previous estimate down per chunk instead accumulated 1 s per report.
+
+That client builds its `Hello` before a dial of up to 10 s, and sends chunks before its first report, so a backlog after an outage can be dated late by that dial, or without
+timestamps at its arrival. No rule corrects that: it would have to guess whether the input had paused, as T2 to T5 did.
+
 ## Overlapping dates in playlists
 
 Input that is faster than real time overlaps its own dates. A replay omits each date that precedes the one derived from the last listed date. That chain has no end, so a

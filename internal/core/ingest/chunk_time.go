@@ -50,7 +50,7 @@ func (o *Owner) assignTime(header protocol.ChunkHeader) int64 {
 	t, latest := &o.times, header.Time
 	backlog := o.receipts.estimateBacklog(header, o.service.env.Now())
 	header.Time = computeChunkTime(t.previous, header, latest-backlog, latest)
-	o.receipts.limitBacklog(header, latest-header.Time)
+	o.receipts.limitBacklog(latest - header.Time)
 	t.previous = record.GetChunkTime(header)
 	if !t.isStored && !o.service.env.HasMinRelease(topology.Release4) { // T3: release 3 rejects a time
 		o.anchors.observeChunk(header)

@@ -12,7 +12,9 @@ type receiptEstimator struct {
 	clock encoderClock
 	// hasWriteClock is set if the Hello had a clock. Other encoders may have any value in the field.
 	hasWriteClock bool
-	hasReport     bool
+	// report is the latest one, which was sent at reportedAt.
+	report     protocol.Report
+	reportedAt time.Duration
 	// backlog is the estimated age of a chunk without a write clock.
 	backlog int64
 	// writeTimes is the latest list, which was sent at listedAt. Its base is reportOffset, or helloOffset for a Hello's.
@@ -33,7 +35,8 @@ func (e *receiptEstimator) applyHello(hello Hello, now time.Duration) {
 // applyReport takes a report that was in transit for at least minDelay, and not sent before earliestSendTime.
 func (e *receiptEstimator) applyReport(report *protocol.Report, minDelay, earliestSendTime, now time.Duration) {
 	delay := max(minDelay, e.clock.measureReportDelay(report.ClockMilliseconds, earliestSendTime, now))
-	e.hasReport, e.backlog = true, int64(min(report.BacklogMilliseconds, protocol.MaxAgeMilliseconds))+delay.Milliseconds()
+	e.report, e.reportedAt = *report, now-delay
+	e.backlog = int64(min(report.BacklogMilliseconds, protocol.MaxAgeMilliseconds)) + delay.Milliseconds()
 	if len(report.WriteTimes) > 0 {
 		e.writeTimes, e.listedAt, e.reportOffset, e.isListFromReport = report.WriteTimes, now-delay, report.AckedOffset, true
 	}
@@ -56,6 +59,9 @@ func (e *receiptEstimator) estimateBacklog(header protocol.ChunkHeader, now time
 	if e.isMeasured(header) {
 		return 0
 	}
+	if header.Timestamp == 0 && header.Flags&protocol.FlagKeyframe == 0 { // T1: a chunk without a timestamp
+		e.backlog = e.interpolateAge(header.Offset, now)
+	}
 	base := e.helloOffset
 	if e.isListFromReport {
 		base = e.reportOffset
@@ -68,11 +74,15 @@ func (e *receiptEstimator) estimateBacklog(header protocol.ChunkHeader, now time
 	return e.backlog // T1: the reported backlog
 }
 
-// limitBacklog follows a chunk whose time precedes its arrival by lag. Without timestamps, only a report can
-// show how fast a backlog shrinks.
-func (e *receiptEstimator) limitBacklog(header protocol.ChunkHeader, lag int64) {
-	e.backlog = min(e.backlog, max(lag, 0))
-	if header.Timestamp == 0 && header.Flags&protocol.FlagKeyframe == 0 && !e.hasReport {
-		e.backlog = 0
+// interpolateAge takes the reported backlog to have been written at a constant rate. It returns 0 outside that range.
+func (e *receiptEstimator) interpolateAge(offset protocol.Offset, now time.Duration) int64 {
+	distance := uint64(offset - e.report.AckedOffset)
+	if distance >= e.report.BacklogBytes {
+		return 0
 	}
+	laterShare := 1 - float64(distance)/float64(e.report.BacklogBytes)
+	return int64(laterShare*float64(min(e.report.BacklogMilliseconds, protocol.MaxAgeMilliseconds))) + (now - e.reportedAt).Milliseconds()
 }
+
+// limitBacklog follows a chunk whose time precedes its arrival by lag.
+func (e *receiptEstimator) limitBacklog(lag int64) { e.backlog = min(e.backlog, max(lag, 0)) }

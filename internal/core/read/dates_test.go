@@ -156,6 +156,19 @@ func TestReportedBacklogKeepsItsTimes(t *testing.T) {
 	r.requireStoredTimes(0, chunkInterval)
 }
 
+func TestReportedBacklogOfRawChunksIsSpreadOverItsBytes(t *testing.T) {
+	for _, speed := range []float64{2, 1000} {
+		t.Run(fmt.Sprint("speed=", speed), func(t *testing.T) {
+			r := &recorder{cluster: startCluster(t, 1), isRaw: true, sendsReports: true}
+			r.connectTo("a/1")
+			r.recordFor(time.Minute, 0)
+			r.sendReport()
+			r.recordFor(70*time.Second, speed)
+			r.requireStoredTimes(2*chunkInterval, protocol.ReportInterval) // The last chunks are in no report.
+		})
+	}
+}
+
 func TestWriteTimesDateABacklogWithoutAWriteClock(t *testing.T) {
 	r := &recorder{cluster: startCluster(t, 1)}
 	r.recordFor(30*time.Second, 0)

@@ -121,6 +121,7 @@ func (r *recorder) sendReport() {
 	report, current := &protocol.Report{AckedOffset: r.publisher.acked}, r.publisher.connection
 	if index := int(report.AckedOffset / chunkBytes); index < len(r.chunks) {
 		report.BacklogMilliseconds = uint64(r.getTime().Sub(r.chunks[index].recordedAt).Milliseconds())
+		report.BacklogBytes = uint64((len(r.chunks) - index) * chunkBytes)
 	}
 	current.node.Run(func() { current.owner.ApplyReport(report) })
 }

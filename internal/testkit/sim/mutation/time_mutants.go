@@ -32,6 +32,11 @@ var timeMutants = []Mutant{
 		Replacement: "return 0 // T1",
 	},
 	{
+		Name: "T1 a chunk without a timestamp", File: "core/ingest/receipt_time.go", Test: "core/read.TestReportedBacklogOfRawChunksIsSpreadOverItsBytes",
+		Original:    "header.Flags&protocol.FlagKeyframe == 0 { // T1",
+		Replacement: "false { // T1",
+	},
+	{
 		Name: "T1 a listed chunk has its own age", File: "core/ingest/receipt_time.go", Test: "core/read.TestWriteTimesDateABacklogWithoutAWriteClock",
 		Original:    "== header.Offset { // T1",
 		Replacement: "== header.Offset && false { // T1",
