@@ -1,16 +1,21 @@
 package main
 
+import "slices"
+
 // Model D-evidence: the evidence that lets a declaration of a lost node pass without --accept-data-loss.
 //
 // One segment has three replicas in three sites. Node 0 is declared lost, and keeps its disk. The other two may
-// lose their copies any number of times. Corruption that no read has found is outside the model.
+// lose their copies, and a record that two of the three accepted, any number of times.
+// Corruption that no read has found is outside the model.
 
 const evidenceNodeCount = 3
 
 type evidenceConfig struct{ Options }
 
 type evidenceNode struct {
-	hasCopy bool
+	hasCopy, hasRecord bool
+	// isCatchingUp is set from a start that the witness did not verify until the merge of L5.
+	isCatchingUp bool
 	// isSilent is set while the node is stopped, or cut off from the coordinator.
 	isSilent bool
 	// isUnconfirmed is set from a start that the witness did not verify until the end of an audit.
@@ -51,11 +56,13 @@ func (config *evidenceConfig) EmitSuccessors(state *evidenceState, emit func(Ste
 		if !state.isAcked {
 			next := *state
 			next.isAcked, next.nodes[index].hasCopy, next.nodes[(index+1)%evidenceNodeCount].hasCopy = true, true, true
+			next.nodes[index].hasRecord, next.nodes[(index+1)%evidenceNodeCount].hasRecord = true, true
 			emit(Step{"nodes %d and %d ack the segment", index, (index + 1) % evidenceNodeCount, 0}, next)
 		}
 	}
 	hasAllReports := config.reportsIntactDisk(state.nodes[1]) && config.reportsIntactDisk(state.nodes[2])
-	if state.isAcked && state.nodes[0].isSilent && (hasAllReports || state.countCompleteCopies() >= 2) {
+	canErase := state.countCompleteCopies() >= 2 && !state.nodes[1].isCatchingUp && !state.nodes[2].isCatchingUp
+	if state.isAcked && state.nodes[0].isSilent && (hasAllReports || canErase) {
 		next := *state
 		next.isDeclared = true
 		emit(Step{"node 0 is declared lost", 0, 0, 0}, next)
@@ -63,14 +70,21 @@ func (config *evidenceConfig) EmitSuccessors(state *evidenceState, emit func(Ste
 }
 
 func (config *evidenceConfig) emitDiskSteps(state *evidenceState, current evidenceNode, change func(bool, string, func(*evidenceNode))) {
-	change(true, "node %d reboots", func(node *evidenceNode) { node.isUnconfirmed = true })
+	change(true, "node %d reboots", func(node *evidenceNode) { node.isUnconfirmed, node.isCatchingUp = true, true })
 	change(true, "node %d reboots on an old or empty disk", func(node *evidenceNode) {
 		node.hasCopy, node.hasLostDisk, node.hasDamagedCopy, node.isUnconfirmed = false, false, false, true
+		node.hasRecord, node.isCatchingUp = false, true
 	})
-	change(true, "the witness of node %d detects an old disk", func(node *evidenceNode) { node.hasCopy, node.hasLostDisk = false, true })
+	change(true, "the witness of node %d detects an old disk", func(node *evidenceNode) {
+		node.hasCopy, node.hasRecord, node.hasLostDisk, node.isCatchingUp = false, false, true, true
+	})
+	change(!slices.ContainsFunc(state.nodes[:], func(node evidenceNode) bool { return node.isSilent }), "node %d catches up", func(node *evidenceNode) {
+		node.hasRecord, node.isCatchingUp = slices.ContainsFunc(state.nodes[:], func(peer evidenceNode) bool { return peer.hasRecord }), false
+	})
 	change(current.hasCopy, "node %d finds its copy corrupt", func(node *evidenceNode) { node.hasCopy, node.hasDamagedCopy = false, true })
 	change(state.countCompleteCopies() > 0, "repair completes the copy of node %d", func(node *evidenceNode) { node.hasCopy, node.hasDamagedCopy = true, false })
 	isAuditFinished := !state.isAcked || state.countCompleteCopies() >= 2 || config.Has(noAuditOfRecentSegments)
+	isAuditFinished = isAuditFinished && (!current.isCatchingUp || config.Has(noCatchUpBeforeAudit))
 	change(isAuditFinished, "the audit of node %d finishes", func(node *evidenceNode) { node.isUnconfirmed, node.hasLostDisk = false, false })
 	change(current.runsRelease3 || config.Has(peersConfirmDisk), "peers that missed the acks confirm the disk of node %d", func(node *evidenceNode) { node.isUnconfirmed = false })
 	change(current.runsRelease3, "node %d is upgraded", func(node *evidenceNode) {
@@ -102,6 +116,9 @@ func (state *evidenceState) countCompleteCopies() (copyCount int) {
 func (config *evidenceConfig) CheckState(state *evidenceState) string {
 	if state.isDeclared && !state.nodes[1].hasCopy && !state.nodes[2].hasCopy {
 		return "no copy remains after a declaration without the flag"
+	}
+	if state.isDeclared && state.nodes[0].hasRecord && !state.nodes[1].hasRecord && !state.nodes[2].hasRecord {
+		return "only the declared node has the record after a declaration without the flag"
 	}
 	return ""
 }

@@ -89,6 +89,7 @@ var (
 	noReportRelease         = defineOption("noReportRelease")
 	noAuditAfterUpgrade     = defineOption("noAuditAfterUpgrade")
 	noAuditOfRecentSegments = defineOption("noAuditOfRecentSegments")
+	noCatchUpBeforeAudit    = defineOption("noCatchUpBeforeAudit")
 	peersConfirmDisk        = defineOption("peersConfirmDisk")
 
 	// A bare count of syncs as the witness. Each option removes one thing that such a count lacks.

@@ -8,6 +8,7 @@ import (
 
 	"github.com/covey-live/baton/internal/core/cluster/topology"
 	"github.com/covey-live/baton/internal/core/engine"
+	"github.com/covey-live/baton/internal/core/env"
 	"github.com/covey-live/baton/internal/core/lease/record"
 	"github.com/covey-live/baton/internal/testkit/sim/world"
 	"github.com/covey-live/baton/protocol"
@@ -51,6 +52,43 @@ func TestRollbackOfAnOpenSegmentMakesADeclarationNeedTheFlag(t *testing.T) {
 	restored.Start()
 	c.RunFor(time.Minute)
 	require.ErrorContains(t, c.attemptDeclaration(holder), "[b/1] may have lost data")
+}
+
+func TestAuditDoesNotConfirmADiskBeforeItsRegistersHaveCaughtUp(t *testing.T) {
+	c := newClusterWithMap(t, world.NewMap(3, 1, 1))
+	holder, restored, absent := c.Nodes[0], c.Nodes[1], c.Nodes[2]
+	issueKey := func() uint64 {
+		generation, err := awaitResult(c, func(e *engine.Engine, done func(uint64, error)) { e.Ingest.IssueKey(stream, done) })
+		require.NoError(t, err)
+		return generation
+	}
+	revoked := issueKey()
+	c.RunFor(time.Minute)
+	absent.KillProcess()
+	c.RunFor(time.Minute)
+	snapshot := restored.Disk.TakeSnapshot()
+	current, err := awaitResult(c, func(e *engine.Engine, done func(uint64, error)) { e.Ingest.ResetKey(stream, revoked, done) })
+	require.NoError(t, err)
+	c.RunFor(3 * time.Minute)
+	restored.Crash()
+	restored.Disk.RestoreSnapshot(snapshot)
+	c.filterPackets(world.Drop, func(packet world.Packet) bool { // Audits use the control lane, and registers the bulk lane.
+		return packet.From.Node == holder.ID && packet.Message.Route().Lane == env.LaneBulk
+	})
+	absent.Start()
+	restored.Start()
+	c.RunFor(time.Minute)
+	holder.KillProcess()
+	c.RunFor(5 * time.Second)
+	require.ErrorContains(t, c.attemptDeclaration(holder), "[b/1] may have lost data: they rebooted")
+
+	c.Network.Filter = nil
+	holder.Start()
+	c.RunFor(time.Minute)
+	holder.Crash()
+	c.RunFor(5 * time.Second)
+	require.NoError(t, c.attemptDeclaration(holder))
+	require.Equal(t, current, issueKey())
 }
 
 func TestStaleMinorityDoesNotConfirmARebootedDisk(t *testing.T) {

@@ -68,6 +68,11 @@ var repairMutants = []Mutant{
 		Replacement: "s.inventory.AuditedBaseBoot != 0",
 	},
 	{
+		Name: "D2 an audit awaits the catch-up", File: "core/repair/inventory.go", Test: "core/repair.TestAuditDoesNotConfirmADiskBeforeItsRegistersHaveCaughtUp",
+		Original:    "s.node.Lease.GetStatus().IsCaughtUp\n",
+		Replacement: "true\n",
+	},
+	{
 		Name: "D2 the witness covers repair copies", File: "core/repair/copy.go", Test: "core/repair.TestWitnessDetectsARollbackOfARepairCopy",
 		Original:    "c.env.Witness.SetChunkPosition(uint64(c.node.Chunks.GetPosition()))",
 		Replacement: "",
