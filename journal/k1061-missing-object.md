@@ -9,5 +9,10 @@ reported "2 segment copies to move" until a timeout, and named no stream.
 A scan looks up only its first such segment, and that is the one whose stream the command names. An error of the store proves nothing, so the
 command then still waits. The message now also suggests restoring the archive.
 
-**Test.** `TestDeclarationNamesAStreamWithNeitherACopyNorAnObject`. **Cost:** one request to the store per scan of a shard with such a segment.
+**Replaced.** The lookup cost one request to the store per scan of a shard with such a segment, and named nothing while the store was down or the object was
+truncated or cold. Only a named segment starts a salvage, so a tester (a model) found the bytes unreadable although the declared node was running with its
+copy. An archived segment is now named once its repair stalls, like any other ([salvage](salvage.md)), and the lookup is deleted. In return, an outage of the
+store names a segment that returns with it; the error therefore advises deletion last.
+
+**Test.** `TestSegmentThatTheArchiveDoesNotReturnIsNamedAndSalvaged`, `TestSegmentThatTheArchiveReturnsIsNotNamed`.
 The command can exit with 1 while other segments are still being restored from the archive.

@@ -1,6 +1,8 @@
 package repair_test
 
 import (
+	"cmp"
+	"slices"
 	"testing"
 	"time"
 
@@ -10,6 +12,7 @@ import (
 	"github.com/covey-live/baton/internal/core/cluster/topology"
 	"github.com/covey-live/baton/internal/core/engine"
 	"github.com/covey-live/baton/internal/core/lease/record"
+	"github.com/covey-live/baton/internal/node/archive/fakearchive"
 	"github.com/covey-live/baton/internal/testkit/sim/world"
 )
 
@@ -231,34 +234,70 @@ func TestDeclarationNamesAnUnrecoverableStreamUntilItsDeletion(t *testing.T) {
 	c.waitUntil(func() bool { return c.Nodes[2].Env.Topology.Map().Nodes[0].IsRepaired })
 }
 
-func TestDeclarationNamesAStreamWithNeitherACopyNorAnObject(t *testing.T) {
-	c := newCluster(t, withArchive(false))
+// stopArchivedReplicas archives a segment, and stops the two nodes that keep a copy.
+func (c *testCluster) stopArchivedReplicas() (sealed record.Descriptor, stopped []topology.NodeID) {
 	c.publishSegments(1)
 	c.waitForCopies(2)
 	c.waitForStoredCopies(2)
-	sealed := c.listDescriptors()[0]
-	var lostNodes []topology.NodeID
+	sealed = c.listDescriptors()[0]
 	for _, replica := range sealed.Replicas {
 		c.GetNode(replica.Node).Crash()
-		lostNodes = append(lostNodes, replica.Node)
+		stopped = append(stopped, replica.Node)
 	}
-	getUnrecoverableStream := func() (name string) {
-		progress, err := awaitResult(c, func(e *engine.Engine, done func(membership.Progress, error)) { e.Membership.GetProgress(done) })
-		require.NoError(t, err)
-		for _, node := range progress.Nodes {
-			name += node.UnrecoverableStream
-		}
-		return name
+	return sealed, stopped
+}
+
+// findUnrecoverableStream returns "" if the progress of no lost node names a stream.
+func (c *testCluster) findUnrecoverableStream() (name string) {
+	progress, err := awaitResult(c, func(e *engine.Engine, done func(membership.Progress, error)) { e.Membership.GetProgress(done) })
+	require.NoError(c.t, err)
+	for _, node := range progress.Nodes {
+		name = cmp.Or(name, node.UnrecoverableStream)
 	}
-	c.store.IsUnavailable = true
+	return name
+}
+
+func TestSegmentThatTheArchiveDoesNotReturnIsNamedAndSalvaged(t *testing.T) {
+	for name, injectFault := range map[string]func(*fakearchive.Store, record.SegmentKey){
+		"missing object":    func(store *fakearchive.Store, key record.SegmentKey) { store.Objects.Delete(key) },
+		"unavailable store": func(store *fakearchive.Store, _ record.SegmentKey) { store.IsUnavailable = true },
+		"truncated object": func(store *fakearchive.Store, key record.SegmentKey) {
+			chunks, _ := store.Objects.Get(key)
+			store.Objects.Set(key, chunks[:1])
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := newCluster(t, withArchive(false))
+			sealed, lostNodes := c.stopArchivedReplicas()
+			injectFault(c.store, getKey(sealed))
+			c.RunFor(5 * time.Second)
+			c.runOperation(func(e *engine.Engine, done func(error)) { e.Membership.DeclareLost(lostNodes, true, done) })
+			c.waitUntil(func() bool { return c.findUnrecoverableStream() == stream })
+
+			holder := c.GetNode(lostNodes[0])
+			c.filterPackets(world.Drop, func(packet world.Packet) bool {
+				return !packet.Message.Route().IsSalvage && (packet.To == holder.ID || packet.From.Node == holder.ID)
+			})
+			holder.Start()
+			c.RunFor(time.Minute)
+			holder.Crash()
+			c.requireReadable(0)
+			require.Empty(t, c.findUnrecoverableStream())
+		})
+	}
+}
+
+func TestSegmentThatTheArchiveReturnsIsNotNamed(t *testing.T) {
+	c := newCluster(t, withArchive(false))
+	_, lostNodes := c.stopArchivedReplicas()
 	c.RunFor(5 * time.Second)
 	c.runOperation(func(e *engine.Engine, done func(error)) { e.Membership.DeclareLost(lostNodes, true, done) })
-	c.RunFor(time.Minute)
-	require.Empty(t, getUnrecoverableStream(), "the store may have the object")
-	c.store.Objects.Delete(getKey(sealed))
-	c.store.IsUnavailable = false
-	c.waitUntil(func() bool { return getUnrecoverableStream() != "" })
-	require.Contains(t, getUnrecoverableStream(), stream)
+	c.waitUntil(func() bool {
+		require.Empty(t, c.findUnrecoverableStream())
+		return !slices.ContainsFunc(c.getRunningNode().Env.Topology.Map().Nodes, topology.Node.IsUnrepaired)
+	})
+	c.store.IsUnavailable = true
+	c.requireReadable(0)
 }
 
 func TestRepeatedDeclarationIsStoredOnce(t *testing.T) {

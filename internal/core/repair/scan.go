@@ -41,9 +41,6 @@ type shardScan struct {
 	// byNode has entries only for the nodes in conditions.
 	byNode   map[topology.NodeID]nodeBacklog
 	rescanAt time.Duration
-	// archiveOnly counts the segments that only their objects can repair. isObjectMissing is about the one that it names.
-	archiveOnly     Backlog
-	isObjectMissing bool
 }
 
 func (s *Service) startScan(shardIndex int) {
@@ -95,9 +92,6 @@ func (s *Service) continueScans() {
 
 func (scan *shardScan) completeStep() {
 	if scan.pendingCount--; scan.pendingCount == 0 && scan.shard.running == scan {
-		if scan.isObjectMissing {
-			scan.backlog.addMultiple(scan.archiveOnly, 1)
-		}
 		scan.finishScan(scan)
 	}
 }
@@ -210,7 +204,7 @@ func (scan *shardScan) countSegment(audited auditedSegment, needsTask bool) {
 		scan.countOnNode(undamaged[0].Node, nodeBacklog{LastCopies: 1, LastCopyStream: audited.stream})
 	}
 	if scan.isUnrecoverable(audited) {
-		scan.countUnrecoverable(audited)
+		scan.backlog.addMultiple(Backlog{UnrecoverableSegments: 1, UnrecoverableStream: audited.stream, UnrecoverableEnd: audited.End}, 1)
 	}
 	work := scan.planWork(audited)
 	isLeaving := slices.ContainsFunc(audited.Replicas, scan.isInactive)

@@ -45,7 +45,8 @@ func (s *Service) recordRepairResult(audited auditedSegment, salvageSources []to
 	shard.stalledRepairs[key] = stalledRepair{salvageSources, s.env.Now()}
 }
 
-// isUnrecoverable awaits a stalled repair if several damaged copies may complete each other, or a lost node answers.
+// isUnrecoverable awaits a stalled repair if several damaged copies may complete each other, a lost node answers,
+// or the archive may return the object.
 func (scan *shardScan) isUnrecoverable(audited auditedSegment) bool {
 	if !audited.lacksCompleteCopy() {
 		return false
@@ -56,27 +57,11 @@ func (scan *shardScan) isUnrecoverable(audited auditedSegment) bool {
 		scan.shard.stalledRepairs[audited.getKey()] = stalledRepair{stalled.salvageSources, scan.env.Now()}
 	}
 	remaining := filterReplicas(audited.Replicas, func(node topology.NodeID) bool { return !scan.env.Topology.Map().IsLost(node) })
-	return len(remaining) <= 1 && len(salvageSources) == 0 || found && slices.Equal(stalled.salvageSources, salvageSources)
+	mayHaveSource := len(remaining) > 1 || len(salvageSources) > 0 || audited.Archived && scan.node.Archive != nil
+	return !mayHaveSource || found && slices.Equal(stalled.salvageSources, salvageSources)
 }
 
 // forgetResolvedStalls drops the segments that the scan found repaired or trimmed.
 func (scan *shardScan) forgetResolvedStalls() {
 	maps.DeleteFunc(scan.shard.stalledRepairs, func(_ record.SegmentKey, stalled stalledRepair) bool { return stalled.seenAt < scan.startedAt })
-}
-
-// countUnrecoverable counts a segment without a local source, unless the archive may have it. A scan looks up
-// only the first such object, since a lost site can leave many. Once that is repaired, the next scan takes another.
-func (scan *shardScan) countUnrecoverable(audited auditedSegment) {
-	found := Backlog{UnrecoverableSegments: 1, UnrecoverableStream: audited.stream, UnrecoverableEnd: audited.End}
-	if !audited.Archived || scan.node.Archive == nil {
-		scan.backlog.addMultiple(found, 1)
-		return
-	}
-	if scan.archiveOnly.addMultiple(found, 1); scan.archiveOnly.UnrecoverableSegments == 1 {
-		scan.pendingCount++
-		scan.node.Archive.HasObject(audited.stream, audited.Descriptor, func(exists bool, err error) {
-			scan.isObjectMissing = !exists && err == nil
-			scan.completeStep()
-		})
-	}
 }
