@@ -4,9 +4,13 @@ package e2e
 
 import (
 	"cmp"
+	"context"
 	"io"
+	"net"
 	"net/http"
 	"strings"
+	"sync"
+	"syscall"
 	"testing"
 	"time"
 
@@ -41,18 +45,55 @@ func TestFollowerThatReconnectsStopsAtTheEndOfItsBroadcast(t *testing.T) {
 	requireEqualBytes(t, first.data[1000:], rest)
 }
 
+// switchableUplink dials for a publisher. While it is down it has no connection.
+type switchableUplink struct {
+	mutex       sync.Mutex
+	isDown      bool
+	connections []net.Conn
+}
+
+func (u *switchableUplink) dial(ctx context.Context, network, address string) (net.Conn, error) {
+	u.mutex.Lock()
+	defer u.mutex.Unlock()
+	if u.isDown {
+		return nil, syscall.ENETDOWN
+	}
+	conn, err := new(net.Dialer).DialContext(ctx, network, address)
+	if err == nil {
+		u.connections = append(u.connections, conn)
+	}
+	return conn, err
+}
+
+func (u *switchableUplink) setDown(isDown bool) {
+	u.mutex.Lock()
+	defer u.mutex.Unlock()
+	u.isDown = isDown
+	for _, conn := range u.connections {
+		conn.Close()
+	}
+	u.connections = nil
+}
+
 func TestRangeThatIsNotReachedWaitsOrSaysSo(t *testing.T) {
 	t.Parallel()
 	cluster := startCluster(t)
 	cluster.runSubtest("backlog", func(t *testing.T, cluster testCluster) {
-		stream := cluster.startTimedStream("backlog")
-		stream.writeChunks(5)
-		require.NoError(t, stream.publisher.Flush(t.Context()))
-		startTime := stream.getStartTime()
+		var uplink switchableUplink
+		clientConfig := cluster.newClientConfig()
+		clientConfig.Dial = uplink.dial
+		publisher, err := client.NewPublisher(clientConfig, "backlog", client.PublisherOptions{})
+		require.NoError(t, err)
+		defer publisher.Close()
+		stream := &timedStream{testCluster: cluster, name: "backlog", publisher: publisher}
+		stream.writeLiveChunks(5)
+		committed, startTime := stream.data, stream.getStartTime()
+		uplink.setDown(true)
+		stream.writeLiveChunks(3)
 		end := formatTimeAfter(startTime, 6.5)
 		waitUntil(t, "the end time has passed", func() bool { return time.Since(startTime) > 7*time.Second })
 		path, pendingStart := "/v1/streams/backlog/data?end_time="+end, "&start_time="+formatTimeAfter(startTime, 6)
-		for start, expected := range map[string][]byte{"": stream.data, pendingStart: nil} {
+		for start, expected := range map[string][]byte{"": committed, pendingStart: nil} {
 			response, err := cluster.HTTPClient.Get(cluster.Nodes[3].URL + path + start + "&token=" + cluster.Token)
 			require.NoError(t, err)
 			body, err := io.ReadAll(response.Body)
@@ -66,8 +107,8 @@ func TestRangeThatIsNotReachedWaitsOrSaysSo(t *testing.T) {
 		require.Contains(t, string(body), "has not reached end_time")
 		reader := cluster.startClient(cluster.Nodes[2:], "read", "backlog", "--end-time", end)
 		waitUntil(t, "the reader retries", func() bool { return strings.Contains(string(reader.stderr.getBytes()), "retrying") })
-		waitUntil(t, "the reader has written the acked part", func() bool { return len(reader.stdout.getBytes()) == len(stream.data) })
-		stream.writeChunks(10)
+		waitUntil(t, "the reader has written the acked part", func() bool { return len(reader.stdout.getBytes()) == len(committed) })
+		uplink.setDown(false)
 		requireEqualBytes(t, stream.data[:7000], reader.requireSuccess())
 		require.Empty(t, stream.fetchPath("/data?end_time=0001-01-01T00:00:00Z"))
 		require.Empty(t, cluster.startClient(cluster.Nodes, "read", "backlog", "--end-time=0001-01-01T00:00:00Z").requireSuccess())

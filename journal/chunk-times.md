@@ -56,3 +56,6 @@ live playlist could not follow it consistently from a bounded scan. There a date
 - After a reload Chromium takes any segment whose date is within 1 s of the one it expects (`segment_stream.cc`). When the first date after a burst appears, that would be a
   later segment. Such dates wait for one more target duration, so the player first sees playlists without any, and continues by sequence number.
 - Rejected: shifting dates forward, as for K580. A burst is never repaid, so the shift would depend on the whole history.
+
+Live streams that began with bursts of 0, 1, 2, 4 and 6 s played for 38 s across the return of their dates, in Chromium's own player (two runs) and in hls.js (one).
+Without `play()`, three of the five hls.js joins started 21 s late in each of two runs. That looked like an effect of the omitted dates, but a trace showed K524.
