@@ -11,7 +11,7 @@ import (
 )
 
 const (
-	// probeBytes at the start of a segment show whether it is MPEG-TS.
+	// probeBytes at either end of a segment's first chunks show whether it is MPEG-TS. In more, random bytes imitate packets.
 	probeBytes          = 8 << 10
 	maxConcurrentProbes = 64
 	// maxFormatCacheBytes holds 170,000 sessions.
@@ -76,10 +76,16 @@ func (s *Service) probeSegment(ctx context.Context, stream string, segment Segme
 		if err != nil {
 			return false, err
 		}
-		prefix = append(prefix, chunk.Payload[:min(len(chunk.Payload), probeBytes-len(prefix))]...)
+		prefix = append(prefix, chunk.Payload...)
 	}
-	tables, err := summarizeTables(newChunkSource(protocol.Chunk{Payload: prefix}))
-	return tables.packetCount > 0, err
+	// A chunk includes the foreign bytes that precede its frame.
+	length := min(len(prefix), probeBytes)
+	return hasPackets(prefix[:length]) || hasPackets(prefix[len(prefix)-length:]), nil
+}
+
+func hasPackets(data []byte) bool {
+	tables, _ := summarizeTables(newChunkSource(protocol.Chunk{Payload: data})) // Only reading the log fails.
+	return tables.packetCount > 0
 }
 
 // findPartStart returns the start of the log segment that holds offset.

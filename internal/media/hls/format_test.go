@@ -1,10 +1,12 @@
 package hls
 
 import (
+	"bytes"
 	"context"
 	"iter"
 	"math/rand/v2"
 	"regexp"
+	"slices"
 	"strings"
 	"testing"
 	"testing/synctest"
@@ -48,6 +50,17 @@ func TestLargeRandomChunksAreNotTakenForMPEGTS(t *testing.T) {
 		log.appendChunk(protocol.FlagKeyframe|protocol.FlagDiscontinuity, payload)
 		_, err := requestPlaylist(t, NewService(log.apply("E")), Selection{Kind: Replay}, 1)
 		require.ErrorContains(t, err, "is not MPEG-TS")
+	}
+}
+
+func TestForeignBytesBeforeTheFirstKeyframeKeepThePlaylist(t *testing.T) {
+	log := new(memoryLog)
+	log.appendChunk(protocol.FlagKeyframe|protocol.FlagDiscontinuity, slices.Concat(make([]byte, 3*probeBytes), bytes.Repeat(log.newPayload(), 3)))
+	service := NewService(log.apply(".K.E"))
+	for _, kind := range []Kind{Live, Replay} {
+		text, err := requestPlaylist(t, service, Selection{Kind: kind}, 1)
+		require.NoError(t, err)
+		require.Equal(t, 2, strings.Count(text, "#EXTINF"))
 	}
 }
 
