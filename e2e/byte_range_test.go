@@ -77,8 +77,8 @@ func TestRangeHeaderSelectsBytesOfARecording(t *testing.T) {
 		{"follow=true", "bytes=5-9", "", 206, "bytes 5-9/*", data[5:10]},
 		{"follow=true", "bytes=3000000-", "", 416, "", nil},
 		{"follow=true", "bytes=-5", "", 416, "", nil},
-		{"follow=true&start=keyframe", "bytes=5-", "", 416, "", nil},
-		{"format=chunks", "bytes=5-", "", 416, "", nil},
+		{"follow=true&start=keyframe", "bytes=5-", "", 409, "", nil},
+		{"format=chunks", "bytes=5-", "", 409, "", nil},
 	} {
 		status, header, body := cluster.openWithHeaders("/v1/streams/news/data?"+test.query, "Range", test.byteRange, "If-Range", test.condition)
 		description, actual := test.query+" "+test.byteRange+" "+test.condition, readAll(t, body)
@@ -104,8 +104,36 @@ func TestRangeHeaderResumesAfterATrimOrIsRefused(t *testing.T) {
 	requireEqualBytes(t, data[1500:], readAll(t, body))
 	// This URL began at offset 0 before the deletion, and begins at 1000 now.
 	status, _, body = cluster.openWithHeaders("/v1/streams/news/data?start_time=2001-01-01T00:00:00Z", "Range", "bytes=500-")
-	require.Equal(t, http.StatusRequestedRangeNotSatisfiable, status)
+	require.Equal(t, http.StatusConflict, status)
 	require.Contains(t, string(readAll(t, body)), "may have moved the start")
+}
+
+// The next chunk may be a keyframe before start_time, from which a resumed read would count.
+func TestRawReadWaitsForTheChunkAfterItsStartTime(t *testing.T) {
+	t.Parallel()
+	stream := startCluster(t).startTimedStream("news")
+	stream.writeChunks(1)
+	require.NoError(t, stream.publisher.Flush(t.Context()))
+	var match [][]byte
+	waitUntil(t, "the broadcast is listed", func() bool {
+		_, _, body := stream.openWithHeaders("/v1/broadcasts?stream=news")
+		match = regexp.MustCompile(`"started_at":"([^"]+)"`).FindSubmatch(readAll(t, body))
+		return match != nil
+	})
+	chunkTime, err := time.Parse(time.RFC3339, string(match[1]))
+	require.NoError(t, err)
+	path, requestedAt := "/v1/streams/news/data?follow=true&start_time="+formatTimeAfter(chunkTime, 0.001), time.Now()
+
+	status, header, _ := stream.openWithHeaders(path)
+	require.Equal(t, http.StatusOK, status)
+	require.GreaterOrEqual(t, time.Since(requestedAt), 3*time.Second)
+	require.Equal(t, "none", header.Get("Accept-Ranges"))
+
+	stream.writeChunks(1)
+	require.NoError(t, stream.publisher.Flush(t.Context()))
+	status, _, body := stream.openWithHeaders(path, "Range", "bytes=995-1004")
+	require.Equal(t, http.StatusPartialContent, status)
+	requireEqualBytes(t, stream.data[995:1005], readAll(t, body))
 }
 
 // startDroppingRelay forwards connections to address, and closes each after maxReplyBytes from there.

@@ -17,7 +17,13 @@ range that skips bytes: ignoring the header is legal, but a careless client then
 GStreamer 1.22's `souphttpsrc` did not reconnect to a following read: it ended at the first drop, without repeating a byte.
 
 A `start_time` is fixed only while earlier media is retained, or nothing was ever trimmed. That takes one or two more lookups,
-which only a request with `Range` pays.
+which only a request with `Range` pays. Three faults of the first version were found on real processes:
+
+| Fault | Choice |
+|---|---|
+| The refusal had status 416, which curl and wget take for a complete download. Both exited with 0 and a truncated file. | It is 409. |
+| With `start_time` at the present, a keyframe in flight moved the start: 11 of 150 resumes of a stream with 1 s between keyframes got other bytes. | A raw read waits up to 3 s for the chunk after that time. It then starts anyway, without `Accept-Ranges`, since a 503 would fail reads that worked in release 3. |
+| Retention removed the keyframe of a start, and the first retained segment had none. The start then fell back to a later chunk, and passed for fixed. | The lookup reports that it reached the trimmed part. |
 
 **Other origins.** A request with credentials needs its origin named, and need not carry a cookie, so every reply of a media route
 names it. The cost is `Vary: Origin`, which a CDN must honor. The other routes keep the wildcard: a proxy that turns a

@@ -17,6 +17,8 @@ type search struct {
 	fail     func(error)
 	// listed holds the descriptors that earlier steps have read.
 	listed []record.Descriptor
+	// isKeyframeTrimmed reports that findKeyframeBelow has reached the start of the retained part, which keyframes preceded.
+	isKeyframeTrimmed bool
 }
 
 // startSearch calls run with a new snapshot, and again whenever a trim has removed a segment that run needed.

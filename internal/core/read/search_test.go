@@ -38,3 +38,34 @@ func TestLookupByTimeSurvivesAConcurrentTrim(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, start, position.Offset)
 }
+
+func TestStartTimeIsProvisionalUntilTheNextChunk(t *testing.T) {
+	r := startRecorder(startCluster(t, 1))
+	r.recordFor(keyframeChunkCount*chunkInterval, 1)
+	require.Len(t, r.chunks, keyframeChunkCount)
+	at := r.chunks[keyframeChunkCount-1].recordedAt.Add(3 * chunkInterval / 2)
+	require.Equal(t, read.Position{IsProvisional: true}, r.findStart(at))
+	r.recordFor(time.Second, 1)
+	require.Equal(t, read.Position{Offset: keyframeChunkCount * chunkBytes}, r.findStart(at))
+}
+
+func TestStartTimeReportsATrimmedKeyframe(t *testing.T) {
+	r := startRecorder(startCluster(t, 1))
+	// Only the first and the last of the three segments have a keyframe.
+	r.recordFor(5*chunkInterval, 1)
+	r.connectTo("b/1")
+	r.recordFor(5*chunkInterval, 1)
+	r.connectTo("c/1")
+	r.recordFor(keyframeChunkCount*chunkInterval, 1)
+	r.publisher.endStream()
+	at := r.chunks[keyframeChunkCount-2].recordedAt
+	require.Equal(t, read.Position{}, r.findStart(at))
+
+	start := r.listSealedSegments(read.NoEnd, 3)[1].Start
+	_, err := awaitResult(r.cluster, "e/1", func(e *engine.Engine, done func(struct{}, error)) {
+		e.Ingest.TrimStream(streamName, start, func(err error) { done(struct{}{}, err) })
+	})
+	require.NoError(t, err)
+	require.True(t, r.findStart(at).IsKeyframeTrimmed)
+	require.Equal(t, read.Position{Offset: keyframeChunkCount * chunkBytes}, r.findStart(r.chunks[keyframeChunkCount+1].recordedAt))
+}

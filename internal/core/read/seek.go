@@ -25,6 +25,10 @@ type Position struct {
 	// IsOverdue is set with IsPending if no media is expected soon: the last broadcast has timed out,
 	// or, for an end time, it has ended and the next session has sent nothing.
 	IsOverdue bool
+	// IsProvisional is set for a start time just after the last chunk. A keyframe that is still in flight would move Offset.
+	IsProvisional bool
+	// IsKeyframeTrimmed is set for a start time whose keyframe retention may have removed.
+	IsKeyframeTrimmed bool
 	// Remaining is set for a pending end time, and counts from the last chunk, or from now if there is none.
 	Remaining time.Duration
 	// BroadcastOffset is set by FindLatestKeyframe, to an offset in the latest broadcast.
@@ -54,10 +58,12 @@ func (s *Service) FindLatestKeyframe(name string, done func(Position, error)) {
 // media, it returns the next media, and in a stream without keyframes the chunk of that time. Of several
 // chunks with that time, it takes the first.
 func (s *Service) FindStartTime(name string, at time.Time, done func(Position, error)) {
-	complete := func(offset protocol.Offset) { done(Position{Offset: offset}, nil) }
 	startSearch(s, name, done, func(s *search) {
 		s.findChunkAt(at.UnixMilli(), func(chunk timedChunk) {
 			next, elapsed := s.getPositionAfter(chunk), at.UnixMilli()-chunk.time
+			complete := func(offset protocol.Offset) {
+				done(Position{Offset: offset, IsProvisional: next.IsPending && !next.IsOverdue && elapsed > 0, IsKeyframeTrimmed: s.isKeyframeTrimmed}, nil)
+			}
 			fallback, isRecent := next.Offset, chunk.Length > 0 && elapsed <= maxChunkMilliseconds
 			if isRecent {
 				fallback = max(chunk.Offset, s.snapshot.Record.StartOffset)
@@ -276,6 +282,7 @@ func (s *search) findKeyframeBelow(end, fallback protocol.Offset, done func(prot
 				hasFewerFlags := func(earlier SegmentRange, done func(bool)) { done(countFlags(earlier) < countFlags(source)) }
 				s.findLastSegment(0, source.From, hasFewerFlags, func(flagged *SegmentRange) {
 					if flagged == nil {
+						s.isKeyframeTrimmed = source.Segment.FlagsBefore.Keyframes > 0
 						done(fallback)
 					} else {
 						s.findKeyframeBelow(flagged.End, fallback, done)

@@ -22,8 +22,10 @@ func (s *Server) checkFixedStart(ctx context.Context, stream string, requested d
 		return "format=chunks has heartbeats", nil
 	case requested.startsAtKeyframe:
 		return "start=keyframe moves with the stream", nil
-	case start.IsPending:
+	case start.IsPending || start.IsProvisional:
 		return "the stream has not reached start_time", nil
+	case start.IsKeyframeTrimmed:
+		return "retention may have removed the keyframe before start_time", nil
 	case requested.startTime.IsZero() || requested.bytes == nil:
 		return "", nil
 	}
@@ -50,8 +52,8 @@ func (s *Server) findFirstByte(ctx context.Context, source *dataSource, requeste
 	switch {
 	case err != nil || !requested.bytes.skipsBytes() || requested.bytes.condition != "":
 		return start, start.Offset, err
-	case reason != "":
-		return start, 0, protocol.Errorf(protocol.CodeBadOffset, "header Range cannot select bytes, because %s; pass offset instead, counted from the first reply's %s", reason, protocol.StartOffsetHeader)
+	case reason != "": // curl and wget would take status 416 for a complete download.
+		return start, 0, protocol.Errorf(protocol.CodeConflict, "header Range cannot select bytes, because %s; pass offset instead, counted from the first reply's %s", reason, protocol.StartOffsetHeader)
 	default:
 		return start, min(start.Offset+protocol.Offset(requested.bytes.first), math.MaxInt64), nil
 	}

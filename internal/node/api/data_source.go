@@ -142,9 +142,14 @@ func (s *Server) findStart(ctx context.Context, stream string, requested dataRan
 	switch {
 	case requested.startsAtKeyframe:
 		return s.Reader.FindLatestKeyframe(ctx, stream)
-	case !requested.startTime.IsZero():
-		return s.findStartTime(ctx, stream, requested.startTime, requested.follow)
-	default:
+	case requested.startTime.IsZero():
 		return read.Position{Offset: requested.offset}, nil
+	}
+	// A raw reply waits for its final start, from which a later request with a Range header counts.
+	for deadline := time.Now().Add(pendingTimeTimeout); ; time.Sleep(pendingTimePollInterval) {
+		start, err := s.findStartTime(ctx, stream, requested.startTime, requested.follow)
+		if err != nil || !start.IsProvisional || requested.hasFrames || !time.Now().Before(deadline) {
+			return start, err
+		}
 	}
 }
