@@ -59,7 +59,10 @@ The median was the first guess, and failed: the distributions have a hard floor 
 common. The tests use the lowest value and μ + 2.2σ, from all 13 seeds. 68 limits are below 1.5 times their baselines. A limit of
 handoffs per stream of a slow server is its target instead, since the cure is to move more of them.
 
-The 23 percentiles with wider limits are also checked together. Over random choices of seeds, their geometric mean over the baselines
+That rule gave seven delays a limit above their scenario's window of 5 or 6 s, so they could not fail: with every node paused,
+the worst stream measured 5,068 ms. Those limits are now within the window.
+
+The percentiles with wider limits are also checked together. Over random choices of seeds, their geometric mean over the baselines
 was 0.76 to 1.46, and above 1.28 in 1%. Its limit is 1.35. A factor of 1.5 in just one of them still passes.
 
 Running three seeds of everything took 30 CPU minutes on a busy host. Since only the lowest value counts, a scenario now runs its

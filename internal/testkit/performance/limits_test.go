@@ -8,7 +8,8 @@ var (
 
 // scenarios lists {figure, baseline, limit, target}. Any change of the engine reorders events, and so acts like
 // a new seed. A limit is therefore 1.25 times its baseline, or more where seeds differ widely; journal/load-model.md
-// has the rule. A change that raises a limit must say why. To measure a baseline, add -seed-count 13.
+// has the rule. A delay cannot exceed the time that its scenario measures, so its limit is at most that. A change
+// that raises a limit must say why. To measure a baseline, add -seed-count 13.
 var scenarios = []scenario{
 	{"reference storm", runReferenceStorm, []check{
 		{"start_ack_p99_ms", 482, 603, noTarget},
@@ -27,8 +28,8 @@ var scenarios = []scenario{
 	}},
 	{"storm with slow nodes", runStormWithSlowNodes, []check{
 		{"moved_p50_ms", 685, 857, 800},
-		{"moved_p99_ms", 2610, 8830, 3000},
-		{"others_p99_ms", 2160, 7570, 2500},
+		{"moved_p99_ms", 2610, 5500, 3000},
+		{"others_p99_ms", 2160, 5500, 2500},
 		{"copy_lag_ms", 992, 1890, noTarget},
 		{"handoffs_per_moved", 1, 1.25, 1.5},
 		{"closes_and_refusals", 0, 2, 0},
@@ -73,22 +74,22 @@ var scenarios = []scenario{
 		{"cpu_percent", 11.3, 14.2, noTarget},
 	}},
 	{"slow inbound link", newSlowServerScenario(slowInboundLink), []check{
-		{"owned_p50_ms", 3740, 8860, 1500},
-		{"owned_max_ms", 4680, 6310, 2500},
+		{"owned_p50_ms", 3740, 4800, 1500},
+		{"owned_max_ms", 4680, 5000, 2500},
 		{"others_p99_ms", 270, 616, 700},
 		{"handoffs_per_owned", 0, 1.1, 1.1},
 		{"closes", 0, 2, 0},
 	}},
 	{"slow outbound link", newSlowServerScenario(slowOutboundLink), []check{
 		{"owned_p50_ms", 3340, 4180, 1500},
-		{"owned_max_ms", 4120, 5160, 2500},
+		{"owned_max_ms", 4120, 5000, 2500},
 		{"others_p99_ms", 229, 433, 700},
 		{"handoffs_per_owned", 0, 1.1, 1.1},
 		{"closes", 0, 2, 0},
 	}},
 	{"slow links", newSlowServerScenario(slowBothLinks), []check{
-		{"owned_p50_ms", 4010, 10200, 1500},
-		{"owned_max_ms", 4850, 6270, 2500},
+		{"owned_p50_ms", 4010, 4800, 1500},
+		{"owned_max_ms", 4850, 5000, 2500},
 		{"others_p99_ms", 215, 441, 700},
 		{"handoffs_per_owned", 0, 1.1, 1.1},
 		{"closes", 0, 2, 0},
