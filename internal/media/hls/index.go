@@ -3,6 +3,7 @@ package hls
 import (
 	"cmp"
 	"context"
+	"errors"
 	"slices"
 	"sort"
 	"sync/atomic"
@@ -98,11 +99,24 @@ func (x *indexer) scanSegment(ctx context.Context, source read.SegmentRange, key
 			result = cached
 			continue
 		}
-		prefix := result
-		result, err = shareCall(ctx, &x.calls, scanKey{key, prefix.getEnd()}, func(ctx context.Context) (index, error) { return x.scanPage(ctx, source, key, prefix) })
+		result, err = x.sharePageScan(ctx, source, key, result)
 	}
 	result.flagsBefore, result.preceding, result.timeline = source.Segment.FlagsBefore, source.Segment.Preceding, source.Segment.GetTimeline()
 	return result, err
+}
+
+// sharePageScan repeats the scan of an earlier caller if it times out, since its deadline precedes that of ctx.
+func (x *indexer) sharePageScan(ctx context.Context, source read.SegmentRange, key indexKey, prefix index) (index, error) {
+	for {
+		var isOwnScan atomic.Bool
+		extended, err := shareCall(ctx, &x.calls, scanKey{key, prefix.getEnd()}, func(ctx context.Context) (index, error) {
+			isOwnScan.Store(true)
+			return x.scanPage(ctx, source, key, prefix)
+		})
+		if !errors.Is(err, context.DeadlineExceeded) || isOwnScan.Load() || ctx.Err() != nil {
+			return extended, err
+		}
+	}
 }
 
 func (x *indexer) scanPage(ctx context.Context, source read.SegmentRange, key indexKey, prefix index) (index, error) {

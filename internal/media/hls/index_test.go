@@ -14,6 +14,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/covey-live/baton/internal/core/lease/record"
 	"github.com/covey-live/baton/internal/core/read"
 	"github.com/covey-live/baton/protocol"
 )
@@ -72,6 +73,37 @@ func TestFirstReplayWaitsWhileItsScanAdvances(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		defer time.Sleep(buildTimeout)
 		require.Len(t, listSegments(t, NewService(slowScanLog{memoryLog: log}), Replay), 2*logSegmentCount)
+	})
+}
+
+// queuedScanLog has a slow first listing, and then finishes one scan per 3 s, from the last log segment backward.
+type queuedScanLog struct {
+	*memoryLog
+	listedAt time.Time
+}
+
+func (l queuedScanLog) ListSealedSegments(ctx context.Context, snapshot read.Snapshot, before protocol.Offset, maxCount int) ([]record.Descriptor, error) {
+	time.Sleep(time.Until(l.listedAt))
+	return l.memoryLog.ListSealedSegments(ctx, snapshot, before, maxCount)
+}
+
+func (l queuedScanLog) FetchMarks(ctx context.Context, source read.SegmentRange) ([]protocol.ChunkHeader, error) {
+	queuePosition := (l.record.SealedEnd - source.Segment.Start) / (source.Segment.End - source.Segment.Start)
+	select {
+	case <-ctx.Done():
+		return nil, context.Cause(ctx)
+	case <-time.After(time.Until(l.listedAt.Add(time.Duration(queuePosition) * 3 * time.Second))):
+		return l.memoryLog.FetchMarks(ctx, source)
+	}
+}
+
+// The scans of the first attempt start after it, so the second attempt joins them just before their timeout.
+func TestFirstReplayOutlivesTheScansOfItsPreviousAttempt(t *testing.T) {
+	const logSegmentCount = 10
+	log := new(memoryLog).apply(strings.Repeat("D.K.|", logSegmentCount) + "E")
+	synctest.Test(t, func(t *testing.T) {
+		defer time.Sleep(buildTimeout)
+		require.Len(t, listSegments(t, NewService(queuedScanLog{log, time.Now().Add(500 * time.Millisecond)}), Replay), 2*logSegmentCount)
 	})
 }
 
