@@ -345,11 +345,9 @@ func TestNewMemberVotesAfterTheOldGroupHasLostItsMajority(t *testing.T) {
 func TestSecondLossIsRefusedDuringAMove(t *testing.T) {
 	t.Parallel()
 	c := newCluster(t, 1, 6)
-	c.GetNode("a/1").Crash()
-	c.RunFor(20 * time.Second)
-	require.NoError(t, c.declareLost("b/1", "a", false))
-	c.waitUntil(func() bool { return c.getMap("b/1").IsMoving() })
-	c.backlog.UnderReplicatedSegments = 1
+	c.crashNodes("a")
 	c.crashNodes("c")
+	require.NoError(t, c.declareLost("b/1", "a", true))
+	c.waitUntil(func() bool { return c.getMap("b/1").IsMoving() })
 	require.ErrorContains(t, c.declareLost("b/1", "c", false), "[a/1] are lost, and their data is not repaired")
 }
