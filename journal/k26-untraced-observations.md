@@ -22,7 +22,20 @@ and the age of a lease or a cached value still includes the stall.
 
 **Tests.** Those in `internal/testkit/sim/host_stall_test.go`, with stalls of up to 6 s. **Cost:** a node without a quorum refuses later by the length of its own stall.
 
-**Limit.** A request that is pending during a stall of about 8 s or more can still fail (`TestKnownIssueLongStallOfAllNodesCausesNoQuorum`). The lost leases and the `unavailable` below have no known trigger, and so no test.
+**Limit.** A request that is pending during a stall of about 8 s or more can still fail (`TestKnownIssueLongStallOfAllNodesCausesNoQuorum`). The `unavailable` below has no known trigger, and so no test.
 
 An independent tester (a model) saw one resume that raced with an `end` get `unavailable` after 1.9 s, with no fault, at 511033d.
 It resembles K25. 4,896 further races did not repeat it.
+
+## The lost leases
+
+**Found by** an independent promise check at a load average above 100: 15 to 33 streams of 128 per run got `lease_lost` while they were being acked. 3028b0d did the same.
+
+**Cause.** In a traced run, 26 of 30 followed a reader's write-back within 15 s. The other four also failed at the owner's next version, and their rival was not identified.
+A probe had a fixed timeout of 0.7 s. With later replies a live segment looked blocked, so a reader that could not confirm the record wrote it back, and that epoch preempted the owner.
+The first guess, a seal after a false `isAbandoned`, matched none of the 29 flags of another traced run.
+
+**Fix.** The timeout follows the peer's round trip, and adds the reply margin. The margin alone failed the test, because it is 0 once a lasting delay has become the round trip.
+Without a margin and up to a round trip of 300 ms, the timeout is unchanged. A delay that jumps beyond both can still cause a write-back, which costs a reconnect.
+
+**Test.** `TestLateProbeRepliesCauseNoWriteBackOverALiveOwner`.

@@ -19,8 +19,9 @@ const (
 	// not expired: the last acked chunk must be readable within 3 s.
 	liveOwnerAge = 1400 * time.Millisecond
 	// overdueRenewalAge is the silence after which a replica delays its reply until liveOwnerAge.
-	overdueRenewalAge = segment.RenewalInterval + segment.SweepInterval
-	probeTimeout      = liveOwnerAge - overdueRenewalAge + 300*time.Millisecond
+	overdueRenewalAge  = segment.RenewalInterval + segment.SweepInterval
+	maxProbeReplyDelay = liveOwnerAge - overdueRenewalAge
+	probeTimeout       = maxProbeReplyDelay + 300*time.Millisecond
 	// forwardedProbeTimeout leaves the other half of probeTimeout for the round trip to the replica.
 	forwardedProbeTimeout = probeTimeout / 2
 )
@@ -196,8 +197,14 @@ func (s *Service) probeOwner(stream string, latest record.Record, needsOwner boo
 				request.FenceScope = replica.GetFenceScope()
 			}
 		}
-		env.Call(s.env.Router, target, request, probeTimeout, round.handleReply)
+		env.Call(s.env.Router, target, request, s.getProbeTimeout(target), round.handleReply)
 	}
+}
+
+// getProbeTimeout follows the delay of queues. Late replies would otherwise make a live segment
+// look blocked, and the write-back would preempt its owner.
+func (s *Service) getProbeTimeout(target topology.NodeID) time.Duration {
+	return max(probeTimeout, maxProbeReplyDelay+s.peers.GetStatus(target).RoundTrip) + s.env.ReplyMargin
 }
 
 func (p *probeRound) handleReply(from env.Sender, reply *probeReply, err error) {

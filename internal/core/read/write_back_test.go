@@ -2,11 +2,15 @@ package read_test
 
 import (
 	"fmt"
+	"maps"
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/covey-live/baton/internal/core/cluster/topology"
+	"github.com/covey-live/baton/internal/core/engine"
 	"github.com/covey-live/baton/internal/core/ingest"
 	"github.com/covey-live/baton/internal/core/lease"
 	"github.com/covey-live/baton/internal/core/lease/record"
@@ -44,5 +48,46 @@ func TestWriteBackAtAMinorityIsNotChosen(t *testing.T) {
 			})
 		}
 		require.Positive(t, writeBackCount)
+	})
+}
+
+func TestLateProbeRepliesCauseNoWriteBackOverALiveOwner(t *testing.T) {
+	runSeeds(t, 1, func(t *testing.T, c *cluster) {
+		p := c.startPublisher("a/1", streamName)
+		c.RunFor(time.Second)
+		p.connectTo("a/1")
+		c.RunFor(time.Second)
+		nodes := slices.Sorted(maps.Keys(c.engines))
+		reader := nodes[slices.IndexFunc(nodes, func(node topology.NodeID) bool {
+			return !slices.ContainsFunc(p.state.Segment.Replicas, func(replica record.Replica) bool { return replica.Node == node })
+		})]
+		// The reader's round trips grow to 800 ms, which exceeds the least timeout of a probe.
+		for latency := 100 * time.Millisecond; latency <= 400*time.Millisecond; latency += 50 * time.Millisecond {
+			for _, node := range nodes {
+				if node != reader {
+					c.Network.SetLatency(reader, node, latency)
+				}
+			}
+			c.RunFor(2 * time.Second)
+		}
+		// A promise of the reader's own acceptor, in a bare majority, keeps L3 from confirming the record.
+		c.Network.Filter = func(packet world.Packet) world.Action {
+			if packet.From.Node == reader && packet.To != reader && fmt.Sprintf("%T", packet.Message) == "*lease.prepareRequest" {
+				return world.Drop
+			}
+			return world.Deliver
+		}
+		c.engines[reader].Lease.Prepare(streamName, p.state.Epoch+1, lease.Claim{}, func(lease.Vote) {})
+		c.RunFor(10 * time.Second)
+		c.Network.Filter = func(packet world.Packet) world.Action {
+			isOmitted := packet.To == p.state.Segment.Replicas[1].Node || packet.To == p.state.Segment.Replicas[2].Node
+			if packet.From.Node == reader && isOmitted && fmt.Sprintf("%T", packet.Message) == "*lease.readRequest" {
+				return world.Drop
+			}
+			return world.Deliver
+		}
+		chosen, err := awaitResult(c, reader, func(e *engine.Engine, done func(record.Record, error)) { e.Ingest.ResolveRecord(streamName, done) })
+		require.NoError(t, err)
+		require.Equal(t, p.state.Epoch, chosen.Revision.Epoch)
 	})
 }
