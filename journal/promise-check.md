@@ -204,3 +204,30 @@ fault, so only the upgrades and `-faults=false` exercise it.
 | A node refused one `Hello` with `no_quorum` before the first fault, at a load average of about 160. | Not traced | It did not recur with the same seed. |
 
 The last row is from seven runs at e5579d2. Four fault runs and two upgrades at 348559d violated no rule.
+
+## Release 4
+
+The independent checker of 39bfb1f is kept outside the repository. [adapted-promise-check.patch](adapted-promise-check.patch) adapts it to this release:
+MPEG-TS payloads, a write clock in half of the sessions, required conditions, omitted dates, event epochs and lagging segments. It also checks each
+chunk's time against T1, that one constant time explains all playlists and lookups, and `Range` reads. It detects each of 74 falsified histories, and the
+checks of times, ranges and conditions fail on 3028b0d.
+
+| Scenario at ec1d33e | Load average | Handoffs | Faults | Ends, deletions, resets | Violations | Timing misses |
+|---|---|---|---|---|---|---|
+| `faults-5`, seed 31 | Below 40 | 7,769 | 12 | 1,019 | 0 | 0 |
+| `faults-5x3`, 15 nodes | Up to 110 | 7,744 | 11 | 1,031 | 0 | 40 |
+| `uneven-mixed-3` | Up to 110 | 1,407 | 25 | 700 | 0 | 15 |
+| `self-test` | Up to 110 | 1,280 | 0 | 315 | 1, [K1200](k1200-healthy-owner-reported-as-lost.md) | 16 |
+| `overlap-6x3`, 18 nodes, at cce6db9 | Up to 70 | 3,186 | 32 | 561 | 0 | 1 |
+
+Earlier runs on a busier host lost or changed no byte or time, but `faults-5` had 950 to 3,300 timing misses, with resumes of up to 38 s. Beside the worst, 3028b0d had 2,700.
+
+| Flag in those runs | Cause |
+|---|---|
+| `lease_lost_without_cause` | A reader's write-back ([K26](k26-untraced-observations.md#the-lost-leases)). Two runs after that fix had 6 each, which were not traced, against 14 to 33 before at a higher load. |
+| `displaced_by_refused_operation` | The flag names any refused request near a lost lease. In three timelines the request was refused 0.4 to 3.3 s before the loss, while reads waited. In two, the owner's own end was in flight for over 1 s, after which a reader proposes the record again. That cause is inferred. |
+| `repair_incomplete`, on 15 nodes | The scrubber was still finding the flipped bits after the checker's 3 minutes. |
+| `unfinished_session` | Starved nodes did not drain the backlogs within 45 s. |
+| `event_missing`, `event_false`, `clip_wrong`, `range_header_wrong`, `count_wrong`, `playlist_refused_after_end` | The checker: a retried takeover's events have an earlier epoch, a time can jump after a keyframe, `bytes=0-` may get 200, the lagging count may be unknown, and a stream without media has no playlist. |
+
+Once, at a load average of 140, a node took 85 s after a pause to pass `/readyz` within 1 s. It had logged that it could not verify the revocation list. That was not traced further.
