@@ -5,7 +5,8 @@
 **Cause.** A takeover sends its fence beside its `Prepare`, so one that wins no majority can still close the owner. A reader or a replica then seals the
 segment, and every seal without an encoder records `node_lost`. The inquiry corrects nothing, because the owner knows no cause but the fence.
 
-**Why it is open.** An owner that was cut off for a moment, and learns of the seal afterwards, gives the same empty reply, and for it `node_lost` is right.
-The owner would have to report whether its replicas were answering when the fence arrived. Only `end_reason` is affected.
+**Fix.** The owner's reply says whether it closed the connection with `lease_lost`. That replaces `node_lost` unless the owner knows another cause, as after
+a pause or a lost quorum. The first idea, to report whether its replicas were answering, was not needed: the error that the node sent is true in every case.
+The correction costs an epoch.
 
-**Test.** `TestKnownIssueFailedTakeoverReportsAHealthyOwnerAsLost`.
+**Test.** `TestFailedTakeoverReportsNoHealthyOwnerAsLost`.

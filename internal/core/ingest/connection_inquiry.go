@@ -34,6 +34,8 @@ type endReply struct {
 	Reason protocol.Code `cbor:"1,keyasint,omitempty"`
 	// InputAt is as in connectionState.
 	InputAt int64 `cbor:"2,keyasint,omitempty"`
+	// WasFenced is set if the node closed the connection with protocol.CodeLeaseLost.
+	WasFenced bool `cbor:"3,keyasint,omitempty"`
 }
 
 func (*endRequest) Route() env.Route { return env.Route{Kind: 202, Lane: env.LaneControl} }
@@ -42,7 +44,7 @@ func (*endReply) Route() env.Route   { return env.Route{Kind: 203, Lane: env.Lan
 func (s *Service) handleEndRequest(_ env.Sender, request *endRequest, respond func(*endReply)) {
 	reply := s.unrecordedEnds[*request]
 	if o, found := s.owners[request.Stream]; found && o.epoch == request.Epoch {
-		reply = endReply{o.findEndReason(), o.connection.inputAt}
+		reply = endReply{Reason: o.findEndReason(), InputAt: o.connection.inputAt}
 	}
 	respond(&reply)
 }
@@ -56,7 +58,7 @@ func (o *Owner) rememberEnd(cause error) {
 	if protocol.GetCode(cause) == protocol.CodeNoQuorum {
 		reason = cmp.Or(reason, protocol.CodeNoQuorum)
 	}
-	s.unrecordedEnds[key] = endReply{reason, o.connection.inputAt}
+	s.unrecordedEnds[key] = endReply{reason, o.connection.inputAt, protocol.GetCode(cause) == protocol.CodeLeaseLost}
 	s.env.AfterFunc(endRetention, func() { delete(s.unrecordedEnds, key) })
 }
 
@@ -94,7 +96,10 @@ func (s *Service) sendInquiry(stream string, ended record.Connection, remainingC
 		case err != nil || from.Boot != ended.Boot:
 			corrected.EndReason = s.explainSilence(ended.Node)
 		case reply.InputAt != 0:
-			corrected.EndReason = cmp.Or(reply.Reason, ended.EndReason)
+			if reply.WasFenced && ended.EndReason == protocol.ReasonNodeLost { // A takeover that failed can fence a healthy owner.
+				corrected.EndReason = protocol.CodeLeaseLost
+			}
+			corrected.EndReason = cmp.Or(reply.Reason, corrected.EndReason)
 			corrected.DurationMilliseconds = min(ended.DurationMilliseconds, max(reply.InputAt-ended.StartedAt, 0))
 		}
 		if corrected.EndReason != ended.EndReason || ended.DurationMilliseconds-corrected.DurationMilliseconds > minTimeCorrection.Milliseconds() {

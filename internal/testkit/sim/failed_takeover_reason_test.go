@@ -1,13 +1,8 @@
 package sim_test
 
-import (
-	"testing"
+import "testing"
 
-	"github.com/covey-live/baton/internal/testkit/knownissue"
-)
-
-func TestKnownIssueFailedTakeoverReportsAHealthyOwnerAsLost(t *testing.T) {
-	knownissue.ExpectFailure(t, "K1200", `the result is "a:node_lost"`)
+func TestFailedTakeoverReportsNoHealthyOwnerAsLost(t *testing.T) {
 	runScript(t, 5, `
 		connect a => resumed=0
 		append a => acked=100
