@@ -95,4 +95,4 @@ Dials and connections are those of the model's transport, six sockets per lane. 
 
 The budget of 2.3 bytes allocated per published byte failed with 3.03 on an overloaded host. Rounds on one commit gave 1.9 to 2.3 at a load average of about 20,
 and 2.3 to 2.7 at about 100. The likely causes are pools that the collector empties in a longer run, and a trailing third copy that is read from disk; neither was traced.
-Load only adds, so the check takes the lowest of three rounds. Its limit of 2.8 is still below the 2.9 of a second buffer.
+The check takes the lowest of three rounds, which noise in the subtracted idle interval can lower too. Its limit of 2.8 is still below the 2.9 of a second buffer.

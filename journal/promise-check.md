@@ -231,3 +231,7 @@ Earlier runs on a busier host lost or changed no byte or time, but `faults-5` ha
 | `event_missing`, `event_false`, `clip_wrong`, `range_header_wrong`, `count_wrong`, `playlist_refused_after_end` | The checker: a retried takeover's events have an earlier epoch, a time can jump after a keyframe, `bytes=0-` may get 200, the lagging count may be unknown, and a stream without media has no playlist. |
 
 Once, at a load average of 140, a node took 85 s after a pause to pass `/readyz` within 1 s. It had logged that it could not verify the revocation list. That was not traced further.
+
+A second reader found four relaxations in [that patch](adapted-promise-check.patch) looser than the manual. They are still to be tightened:
+a clip's earliest start ignores discontinuities; `playlist_refused_after_end` is off in scenarios with a short broadcast timeout;
+`lagging_segments` may be -1 with complete counts; and `bytes=0-` may get status 200 although the length is known.
