@@ -29,8 +29,8 @@ func (s *Service) markFresh(startedAt time.Duration, generation uint64) {
 	}
 	s.verifier.SetFreshnessTimeout(remaining)
 	s.verifier.SetStale(false)
-	s.staleTimer = s.env.AfterFunc(max(remaining-minRefreshTime, 0), func() {
-		s.staleTimer = s.env.AfterFunc(min(remaining, minRefreshTime), func() {
+	s.staleTimer = s.env.AfterElapsed(max(remaining-minRefreshTime, 0), func() {
+		s.staleTimer = s.env.AfterElapsed(min(remaining, minRefreshTime), func() {
 			s.env.Logger.Warn("the revocation list could not be verified; this node refuses access tokens until it can", "timeout", freshnessTimeout)
 			s.verifier.SetStale(true) // R3: an unverified copy expires.
 		})

@@ -8,55 +8,60 @@ import (
 // OrderedMap is a map whose iteration order depends only on the operations applied to it, so
 // that a simulation replays. The zero value is empty.
 type OrderedMap[K comparable, V any] struct {
-	indexes map[K]int
-	keys    []K
-	values  []V
+	byKey   map[K]*orderedEntry[K, V]
+	entries []*orderedEntry[K, V]
+}
+
+type orderedEntry[K, V any] struct {
+	key   K
+	value V
+	// index is the position in OrderedMap.entries, or -1 once the entry is deleted.
+	index int
 }
 
 // Len returns the number of entries.
-func (m *OrderedMap[K, V]) Len() int { return len(m.keys) }
+func (m *OrderedMap[K, V]) Len() int { return len(m.entries) }
 
 // Get returns the value of key.
 func (m *OrderedMap[K, V]) Get(key K) (value V, found bool) {
-	index, found := m.indexes[key]
+	entry, found := m.byKey[key]
 	if found {
-		value = m.values[index]
+		value = entry.value
 	}
 	return value, found
 }
 
 // Set adds or replaces an entry.
 func (m *OrderedMap[K, V]) Set(key K, value V) {
-	if index, found := m.indexes[key]; found {
-		m.values[index] = value
+	if entry, found := m.byKey[key]; found {
+		entry.value = value
 		return
 	}
-	if m.indexes == nil {
-		m.indexes = map[K]int{}
+	if m.byKey == nil {
+		m.byKey = map[K]*orderedEntry[K, V]{}
 	}
-	m.indexes[key] = len(m.keys)
-	m.keys, m.values = append(m.keys, key), append(m.values, value)
+	added := &orderedEntry[K, V]{key, value, len(m.entries)}
+	m.byKey[key], m.entries = added, append(m.entries, added)
 }
 
 // Delete removes the entry of key, if any.
 func (m *OrderedMap[K, V]) Delete(key K) {
-	index, found := m.indexes[key]
+	removed, found := m.byKey[key]
 	if !found {
 		return
 	}
-	last := len(m.keys) - 1
-	m.keys[index], m.values[index] = m.keys[last], m.values[last]
-	m.indexes[m.keys[index]] = index
-	delete(m.indexes, key)
-	m.keys, m.values = slices.Delete(m.keys, last, last+1), slices.Delete(m.values, last, last+1)
+	last := len(m.entries) - 1
+	m.entries[removed.index], m.entries[last].index = m.entries[last], removed.index
+	m.entries, removed.index = slices.Delete(m.entries, last, last+1), -1
+	delete(m.byKey, key)
 }
 
-// All iterates over the entries. The loop body may change the map: it does not visit entries
-// that it added or deleted.
+// All iterates over the entries, without a lookup. The loop body may change the map: it does not
+// visit entries that it added or deleted.
 func (m *OrderedMap[K, V]) All() iter.Seq2[K, V] {
 	return func(yield func(K, V) bool) {
-		for _, key := range slices.Clone(m.keys) {
-			if value, found := m.Get(key); found && !yield(key, value) {
+		for _, entry := range slices.Clone(m.entries) {
+			if entry.index >= 0 && !yield(entry.key, entry.value) {
 				return
 			}
 		}

@@ -11,64 +11,96 @@ const (
 	// DefaultMaxStreams bounds memory and file descriptors. At usual bitrates a lack of capacity
 	// refuses new sessions long before it.
 	DefaultMaxStreams = 5000
-	// MaxCopyLag is how far a third copy may trail before its redundancy counts as lost.
-	MaxCopyLag = 5 * time.Second
-	// maxStarvedTicks is how much of its share a new session may lose to a full link. It exceeds what
-	// coinciding keyframes cause. Once one has lost half as much, further ones are refused at once.
-	maxStarvedTicks = 4
+	// RetryDelay is how long a refused encoder should wait.
+	RetryDelay = time.Second
+	// maxCopyLateness is the lateness of third copies from which a node keeps no new session.
+	maxCopyLateness = 5 * time.Second
+	// After a shortage the limit doubles within limitDoublingTime, slowly at first, and grows by minLimitGrowth a second.
+	limitDoublingTime, minLimitGrowth = 20 * time.Second, 2
 )
 
-var errSaturated = protocol.Errorf(protocol.CodeOverloaded, "the node is short of bandwidth, and serves earlier sessions first")
+var errSaturated = protocol.Errorf(protocol.CodeOverloaded, "the node's copies are late, and it serves earlier sessions first")
 
-var errRedundancyLost = protocol.Errorf(protocol.CodeOverloaded, "the node is short of bandwidth, and most of its third copies trail by over %v", MaxCopyLag)
-
+// admission is an adaptive limit on the session count. A Hello does not tell a bitrate, so the node finds
+// its capacity by exceeding it, and then refuses the sessions that came last.
 type admission struct {
-	cpuProjection
-	sessionCount, lastOrder int
-	// newSessions is in the order of admission, which is also the order in which links serve them.
-	// Those that fit thus get their whole bitrate, and the others nothing.
-	newSessions      []*Session
-	starvedTicks     float64
-	isRedundancyLost bool
+	sessionCount int
+	// publishedRate is the sum of their bitrates.
+	publishedRate int64
+	// newSessions is in the order of admission.
+	newSessions []*Session
+	// shortageCount is the session count at shortageAt, the end of the latest shortage. It is 0 without a limit.
+	shortageCount int
+	shortageAt    time.Duration
+	// lacksCopies lasts from maxCopyLateness until the third copies have caught up.
+	lacksCopies bool
 }
 
-// RecordTrailingCopies takes the number of this node's open segments that trail by over MaxCopyLag. If
-// one link alone has a queue, the fault is that of its receiver, and must not stop new sessions.
-func (c *Controller) RecordTrailingCopies(count int) {
-	c.isRedundancyLost = 2*count > c.sessionCount && c.affectsSeveralLinks((*Link).hadRecentQueue)
-}
+// GetPublishedRate returns the bytes per second of this node's sessions, whether or not they keep up.
+func (c *Controller) GetPublishedRate() int64 { return c.publishedRate }
 
 // CheckAdmission returns an error with protocol.CodeOverloaded if the node takes no further session.
 // Load never refuses a resuming one: the cluster has admitted it, and a storm would refuse itself.
 func (c *Controller) CheckAdmission(isResuming bool) error {
-	switch utilization := c.getCPUUtilization(); {
+	switch {
 	case isResuming && c.sessionCount < 2*c.options.MaxStreams:
 		return nil
 	case c.sessionCount >= c.options.MaxStreams:
 		return protocol.Errorf(protocol.CodeOverloaded, "the node has %d streams, and max_streams=%d", c.sessionCount, c.options.MaxStreams)
-	case c.projectUtilization(c.env.Now(), utilization, c.sessionCount) > targetUtilization:
-		return protocol.Errorf(protocol.CodeOverloaded, "the node uses %.0f%% of its CPU time, and serves earlier sessions first", 100*utilization)
-	case c.isRedundancyLost:
-		return errRedundancyLost
-	case 2*c.starvedTicks > maxStarvedTicks:
+	case c.IsLate() && c.hasProgress(), c.lacksCopies, c.shortageCount > 0 && float64(c.sessionCount+1) > c.getSessionLimit():
 		return errSaturated
 	default:
 		return nil
 	}
 }
 
-// updateAdmission refuses the latest of the new sessions that wait. A link that is silent, that
-// recovers from a stall, or whose window is still growing, says nothing about load.
+func (c *Controller) getSessionLimit() float64 {
+	age := c.env.Now() - c.shortageAt
+	return float64(c.shortageCount)*getRecoveryFactor(age, limitDoublingTime) + minLimitGrowth*age.Seconds()
+}
+
+// updateAdmission sheds nothing during an outage, or while the windows still grow.
 func (c *Controller) updateAdmission() {
-	c.newSessions = slices.DeleteFunc(c.newSessions, func(s *Session) bool { return s.isClosed || !s.isNew() })
-	c.starvedTicks = 0
-	for _, s := range c.newSessions {
-		if s.link == nil {
-			continue
+	c.newSessions = slices.DeleteFunc(c.newSessions, func(s *Session) bool { return s.isClosed })
+	c.lacksCopies = c.IsTrailing() && (c.lacksCopies || c.copies.ages.getStanding() > maxCopyLateness && c.hasProgress())
+	keptCount := 0
+	switch {
+	case c.lacksCopies:
+	case c.IsLate() && slices.ContainsFunc(c.links, (*Link).isSaturated) && c.servedCount < float64(c.sessionCount):
+		keptCount = max(0, len(c.newSessions)-c.CountExcessSessions())
+	case c.shortageCount > 0 && c.IsTrailing(): // The limit stops at the capacity for three copies.
+		keptCount = len(c.newSessions)
+	default:
+		if c.getSessionLimit() > float64(c.options.MaxStreams) {
+			c.shortageCount = 0
 		}
-		if c.starvedTicks = max(c.starvedTicks, s.starvedTicks); s.starvedTicks >= maxStarvedTicks {
-			c.env.Metrics.Add(&shedSessionsMetric, 1)
-			s.observer.HandleRefusal(errSaturated)
+		return
+	}
+	for _, s := range c.newSessions[keptCount:] {
+		c.env.Metrics.Add(&shedSessionsMetric, 1)
+		s.observer.HandleRefusal(errSaturated)
+	}
+	c.shortageCount, c.shortageAt = c.sessionCount, c.env.Now()
+}
+
+// isAtCapacity reports that no further session may be established. While the node probes for its limit,
+// some remain new, so that it has those to shed.
+func (c *Controller) isAtCapacity() bool {
+	return c.shortageCount > 0 && float64(len(c.newSessions)) <= slackRatio*float64(c.sessionCount)
+}
+
+// establishSession takes effect at once, since many may be due in one tick.
+func (c *Controller) establishSession(s *Session) {
+	if s.isNew {
+		s.isNew, c.newSessions = false, slices.DeleteFunc(c.newSessions, func(other *Session) bool { return other == s })
+	}
+}
+
+func (c *Controller) hasProgress() bool {
+	for _, link := range c.links {
+		if link.isOutbound() && link.requiredLag.isMeasured && link.silence == 0 {
+			return true
 		}
 	}
+	return false
 }

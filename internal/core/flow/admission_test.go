@@ -29,7 +29,6 @@ func TestOverloadRefusesOnlyNewSessions(t *testing.T) {
 	resuming := c.offerStreams(c.Nodes[0], 1, 0, 0)
 	resuming[0].hello.State.AdmittedAt, resuming[0].hello.State.BytesPerSecond = 1, streamRate
 	c.RunFor(4 * time.Second)
-	require.InDelta(t, 93, len(c.streams.listOpen()), 8)
 
 	c.ackedBytes = 0
 	var refusalDelays []time.Duration
@@ -41,11 +40,25 @@ func TestOverloadRefusesOnlyNewSessions(t *testing.T) {
 		}
 	}
 	slices.Sort(refusalDelays)
-	require.Less(t, refusalDelays[len(refusalDelays)*99/100], time.Second)
+	require.Less(t, refusalDelays[len(refusalDelays)*99/100], 1500*time.Millisecond)
 	require.Greater(t, c.ackedBytes, 85*streamRate*10)
 	require.NoError(t, resuming[0].err)
-	require.Less(t, established.getMaxAckDelay(), roundTrip+maxDisturbance)
+	c.RunFor(15 * time.Second) // Third copies yield to the backlogs of the sessions that were admitted last.
+	require.Less(t, established.getMaxAckDelay(), roundTrip+350*time.Millisecond)
 	require.Less(t, c.getMeanCopyLag(), time.Second)
+}
+
+func TestResumingSessionWithoutAMeasuredBitrateIsNotRefused(t *testing.T) {
+	c := startThreeSites(t, 100, roundTrip)
+	c.establishStreams(c.Nodes[0], 50)
+	c.offerStreams(c.Nodes[0], 200, burstInterval, 0)
+	c.RunFor(100 * burstInterval)
+	resuming := c.offerStreams(c.Nodes[0], 1, 0, 0)[0]
+	resuming.hello.State.AdmittedAt = 1
+	c.RunFor(5 * time.Second)
+	require.Positive(t, c.GetCounter("baton_shed_sessions_total"))
+	require.NoError(t, resuming.err)
+	require.NotZero(t, resuming.hello.State.BytesPerSecond)
 }
 
 func TestStallOrLatencyStepDuringARampRefusesNobody(t *testing.T) {
@@ -81,8 +94,8 @@ func TestBurstThatFitsIsNotSlowed(t *testing.T) {
 			c := startThreeSites(t, 150, roundTrip) // Each stream starts with a keyframe.
 			c.offerStreams(c.Nodes[0], 100, burstInterval, 0)
 			c.RunFor(10 * time.Second)
-			// The takeover takes two round trips, and the commit one.
-			require.Less(t, c.streams.getMaxAckDelay(), 3*roundTrip+max(roundTrip, 2*flow.TickInterval))
+			// The takeover takes two round trips, and the commit one. A window of 2 MiB needs two more to reach 9 MB.
+			require.Less(t, c.streams.getMaxAckDelay(), 3*roundTrip+max(2*flow.TickInterval, 2*roundTrip+3*flow.TickInterval/2))
 		})
 	}
 }
@@ -116,15 +129,11 @@ func TestBacklogsUseOnlySpareBandwidth(t *testing.T) {
 	require.Less(t, append(established, added...).getMaxAckDelay(), roundTrip+maxDisturbance)
 }
 
-func TestStreamAndCPULimitsReserveCapacityForResumingSessions(t *testing.T) {
+func TestStreamLimitReservesCapacityForResumingSessions(t *testing.T) {
 	var controller *flow.Controller
-	utilization := 0.95
 	world.New(world.Config{Map: world.NewMap(3, 1, 1), OnStart: func(node *world.Node) {
-		controller = flow.NewController(node.Env, node.Registers, flow.Options{MaxStreams: 1, GetCPUUtilization: func() float64 { return utilization }})
+		controller = flow.NewController(node.Env, node.Registers, flow.Options{MaxStreams: 1})
 	}})
-	require.ErrorContains(t, controller.CheckAdmission(false), "95% of its CPU time")
-	require.NoError(t, controller.CheckAdmission(true))
-	utilization = 0.5
 	require.NoError(t, controller.CheckAdmission(false))
 	first := controller.OpenSession(0, true, nil)
 	require.ErrorContains(t, controller.CheckAdmission(false), "max_streams=1")

@@ -35,7 +35,7 @@ func TestThirdCopiesTrailOnASlowUplinkAndCatchUpWithoutRepair(t *testing.T) {
 	_, sentRatio := c.measureAcks(100 * time.Second)
 	require.InDelta(t, 1.5, sentRatio, 0.1)
 	require.Greater(t, c.getMeanCopyLag(), 45*time.Second)
-	require.ErrorContains(t, c.engines[c.Nodes[0]].Flow.CheckAdmission(false), "third copies trail")
+	require.ErrorContains(t, c.engines[c.Nodes[0]].Flow.CheckAdmission(false), "copies are late")
 
 	for _, s := range c.streams[:10] { // Their segments are sealed while they trail.
 		s.isResumed = false

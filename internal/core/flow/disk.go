@@ -13,6 +13,10 @@ const (
 	syncProbeKey = "sync-probe"
 	// bandwidthDecay per tick halves the estimate in 140 s.
 	bandwidthDecay = 0.9995
+	// minDiskBandwidth, in bytes per second, is assumed of any disk.
+	minDiskBandwidth = 12.5e6
+	// minSlowTicks of slow syncs make a disk slow.
+	minSlowTicks = 8
 )
 
 // diskMonitor separates the queue of the local disk from its latency: sending less shortens a
@@ -22,15 +26,19 @@ type diskMonitor struct {
 	env       *env.Env
 	registers env.RegisterStore
 
-	latency, queueDelay, syncLatency time.Duration
+	// syncLatency is that of the last probe, which began at probedAt behind probeTransferTime of appends.
+	syncLatency, probedAt, probeTransferTime time.Duration
 	// unloadedLatency is that of the last append that had the disk to itself. It fades within 30 s.
 	unloadedLatency time.Duration
 	// tickLatency covers this tick, and bootLatency the whole boot.
 	tickLatency, bootLatency minimum
 	pendingBytes             int
+	// queueDelay is that of the latest append.
+	queueDelay time.Duration
 	// bandwidth is a lower bound in bytes per second.
 	bandwidth float64
 	isProbing bool
+	slowTicks int
 }
 
 // DiskAppend is an append in progress on the local disk.
@@ -48,6 +56,25 @@ func (c *Controller) StartAppend(byteCount int, maxSyncDelay time.Duration) Disk
 // CancelAppend ends an append that failed.
 func (c *Controller) CancelAppend(started DiskAppend) { c.disk.pendingBytes -= started.byteCount }
 
+// CompleteAppend ends an append that is synced, and returns what to tell its writer.
+func (c *Controller) CompleteAppend(started DiskAppend) Feedback {
+	c.scheduleTick()
+	latency := c.disk.completeAppend(started)
+	c.disk.queueDelay = max(0, latency-started.maxSyncDelay-c.disk.getUnloadedLatency())
+	return c.NewFeedback(latency)
+}
+
+// NewFeedback returns what to tell the sender of a transfer that this node held for holdTime.
+func (c *Controller) NewFeedback(holdTime time.Duration) Feedback {
+	feedback := Feedback{HoldTime: holdTime, DiskDelay: c.disk.queueDelay, ReceiverDelay: c.commits.ages[0]}
+	if c.isLateReceiver {
+		feedback.ReceiverDelay = max(feedback.ReceiverDelay, LateThreshold)
+	} else if c.hasLateSender {
+		feedback.ReceiverDelay = max(feedback.ReceiverDelay, LateThreshold/2)
+	}
+	return feedback
+}
+
 func (d *diskMonitor) completeAppend(started DiskAppend) (latency time.Duration) {
 	latency = d.env.Now() - started.startedAt
 	d.pendingBytes -= started.byteCount
@@ -61,34 +88,44 @@ func (d *diskMonitor) completeAppend(started DiskAppend) (latency time.Duration)
 	return latency
 }
 
-func (d *diskMonitor) update() {
-	if d.latency -= d.latency / 8; d.tickLatency.count > 0 { // A busy disk may complete nothing in a tick.
-		d.latency = d.tickLatency.value
+// getUnloadedLatency allows for the sync in progress, and then for that of the append.
+func (d *diskMonitor) getUnloadedLatency() time.Duration {
+	syncLatency := max(d.syncLatency, d.bootLatency.value)
+	if d.isProbing {
+		syncLatency = max(syncLatency, d.env.Now()-d.probedAt-d.probeTransferTime)
 	}
-	d.tickLatency, d.bandwidth = minimum{}, max(initialBandwidth, d.bandwidth*bandwidthDecay)
+	return 2 * syncLatency
+}
+
+func (d *diskMonitor) update() {
+	isDelayed := d.tickLatency.value > minQueueDelay || d.tickLatency.count == 0 && d.pendingBytes > 0
+	if d.tickLatency.count == 0 {
+		d.queueDelay = 0
+	}
+	d.tickLatency, d.bandwidth = minimum{}, max(minDiskBandwidth, d.bandwidth*bandwidthDecay)
 	d.unloadedLatency -= d.unloadedLatency / 100
-	// An append may wait for the sync in progress, and then for its own.
-	d.queueDelay = max(0, d.latency-2*max(d.syncLatency, d.bootLatency.value))
-	if d.latency > minQueueDelay || d.syncLatency > minQueueDelay {
+	if isDelayed || d.syncLatency > minQueueDelay {
 		d.measureSyncLatency()
+	}
+	// unloadedLatency covers appends that are slow by themselves, as when chunks have their own volume.
+	if max(d.syncLatency, d.unloadedLatency) > slowSyncLatency {
+		d.slowTicks = min(d.slowTicks+1, minSlowTicks)
+	} else {
+		d.slowTicks = max(d.slowTicks-1, 0)
 	}
 }
 
-// isSlow also covers appends that are slow by themselves, as when chunks have their own volume.
-func (d *diskMonitor) isSlow() bool { return max(d.syncLatency, d.unloadedLatency) > slowSyncLatency }
-
 func (d *diskMonitor) estimateTransferTime(byteCount int) time.Duration {
-	return time.Duration(float64(byteCount) / max(d.bandwidth, initialBandwidth) * float64(time.Second))
+	return time.Duration(float64(byteCount) / max(d.bandwidth, minDiskBandwidth) * float64(time.Second))
 }
 
 func (d *diskMonitor) measureSyncLatency() {
 	if d.isProbing {
 		return
 	}
-	d.isProbing = true
-	startedAt, transferTime := d.env.Now(), d.estimateTransferTime(d.pendingBytes)
+	d.isProbing, d.probedAt, d.probeTransferTime = true, d.env.Now(), d.estimateTransferTime(d.pendingBytes)
 	d.registers.Write([]env.KeyValue{{Key: syncProbeKey}}, func(error) {
-		d.syncLatency, d.isProbing = max(0, d.env.Now()-startedAt-transferTime), false
+		d.syncLatency, d.isProbing = max(0, d.env.Now()-d.probedAt-d.probeTransferTime), false
 	})
 }
 
@@ -101,6 +138,4 @@ func (c *Controller) CheckDisk(health env.DiskHealth) {
 }
 
 // IsDiskSlow reports whether syncs keep taking longer than a wide-area round trip.
-func (c *Controller) IsDiskSlow() bool {
-	return c.disk.isSlow() && c.congestedTicks == loadTicks
-}
+func (c *Controller) IsDiskSlow() bool { return c.disk.slowTicks == minSlowTicks }

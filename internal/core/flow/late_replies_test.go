@@ -104,16 +104,16 @@ func TestSilentBulkLinkTakesOneTransferAtATime(t *testing.T) {
 	sender := simulated.Nodes[0]
 	link := flow.NewController(sender.Env, sender.Registers, flow.Options{}).GetBulkLink(simulated.Nodes[1].ID)
 	var transfer flow.Transfer
-	sender.Run(func() { transfer = link.Start(flow.PriorityBulk, 1000) })
+	sender.Run(func() { transfer = link.Start(flow.PriorityOptional, 1000) })
 	simulated.RunFor(time.Second)
 	sender.Run(func() {
 		link.Cancel(transfer)
-		require.True(t, link.HasRoom(flow.PriorityBulk))
-		transfer = link.Start(flow.PriorityBulk, 1000)
-		require.False(t, link.HasRoom(flow.PriorityBulk))
+		require.True(t, link.HasRoom(flow.PriorityOptional))
+		transfer = link.Start(flow.PriorityOptional, 1000)
+		require.False(t, link.HasRoom(flow.PriorityOptional))
 		link.Complete(transfer, flow.Feedback{})
-		link.Start(flow.PriorityBulk, 1000)
-		require.True(t, link.HasRoom(flow.PriorityBulk))
+		link.Start(flow.PriorityOptional, 1000)
+		require.True(t, link.HasRoom(flow.PriorityOptional))
 	})
 }
 

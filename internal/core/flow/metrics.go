@@ -3,13 +3,9 @@ package flow
 import "github.com/covey-live/baton/internal/core/env"
 
 var (
-	queueDelayMetric = env.Metric{
-		Name: "baton_queue_delay_seconds",
-		Help: "Standing queue in front of this node's disk, or on the links to it.",
-	}
-	spareCapacityMetric = env.Metric{
-		Name: "baton_spare_capacity_bytes_per_second",
-		Help: "Further copies that this node's link, disk and CPUs can take. Negative if it has too many.",
+	latenessMetric = env.Metric{
+		Name: "baton_lateness_seconds",
+		Help: "How far the copies that commits wait for lag behind their unloaded delay, as a median over this node's open segments.",
 	}
 	shedSessionsMetric = env.Metric{
 		Name: "baton_shed_sessions_total",
@@ -18,7 +14,6 @@ var (
 )
 
 func exportMetrics(metrics env.Metrics) {
-	metrics.Set(&queueDelayMetric, 0)
-	metrics.Set(&spareCapacityMetric, targetUtilization*MaxCapacity)
+	metrics.Set(&latenessMetric, 0)
 	metrics.Add(&shedSessionsMetric, 0)
 }

@@ -23,7 +23,7 @@ func TestProtocolDelayOfALaneIsNoQueue(t *testing.T) {
 	media, bulk := controller.GetLink(receiver.ID), controller.GetBulkLink(receiver.ID)
 	sender.Run(func() {
 		for _, link := range []*flow.Link{media, bulk} {
-			transfer := link.Start(flow.PriorityRedundancy, 1000)
+			transfer := link.Start(flow.PriorityOptional, 1000)
 			sender.Env.AfterFunc(latency, func() { link.Complete(transfer, flow.Feedback{}) })
 		}
 	})

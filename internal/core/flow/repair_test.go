@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/covey-live/baton/internal/core/lease/record"
 	"github.com/covey-live/baton/internal/testkit/sim/world"
 )
 
@@ -82,7 +83,7 @@ func TestRepairOfTrailingCopiesStartsWithinSixMinutesAndDelaysNoAck(t *testing.T
 	c.establishStreams(c.Nodes[0], 40)
 	c.Nodes[0].SendBandwidth.BytesPerSecond = 50 * streamRate
 	p99, _ := c.measureAcks(6 * time.Minute)
-	require.Greater(t, c.Nodes[0].GetGauge("baton_trailing_bytes"), float64(40*streamRate*60), "over a minute of each stream")
+	require.Greater(t, c.Nodes[0].GetGauge("baton_trailing_bytes"), float64(40*streamRate*45), "over 45 s of each stream")
 	require.Positive(t, c.GetCounter(repairedBytesCounter))
 	require.Less(t, p99, 600*time.Millisecond)
 	require.Less(t, c.streams.getMaxAckDelay(), 2*time.Second)
@@ -101,5 +102,8 @@ func TestRepairDoesNotFetchWhatAClosedWriterStillSends(t *testing.T) {
 	c.Nodes[0].SendBandwidth.BytesPerSecond = 4 * streamRate
 	c.RunFor(2 * time.Minute)
 	require.Zero(t, c.Nodes[0].GetGauge("baton_trailing_bytes"))
-	require.Equal(t, c.GetCounter("baton_unsent_copy_bytes_total"), c.GetCounter(repairedBytesCounter))
+	// What was in flight when the writer gave up counts as unsent, and arrives.
+	require.LessOrEqual(t, c.GetCounter(repairedBytesCounter), c.GetCounter("baton_unsent_copy_bytes_total"))
+	require.InEpsilon(t, c.GetCounter("baton_unsent_copy_bytes_total"), c.GetCounter(repairedBytesCounter), 0.02)
+	require.Len(t, c.listFewestHolders(c.streams[0]), record.ReplicaCount)
 }

@@ -1,7 +1,6 @@
 package ingest
 
 import (
-	"math"
 	"time"
 
 	"github.com/covey-live/baton/internal/core/lease/record"
@@ -17,27 +16,8 @@ const (
 	maxConcurrentExpiries = 256
 )
 
-// getRunningTime returns the time since this node last stalled. It has heard no owner during a stall.
-func (s *Service) getRunningTime() time.Duration {
-	now := s.env.Now()
-	if now-s.observedAt > 2*expiryInterval {
-		s.runningSince = now
-	}
-	s.observedAt = now
-	return now - s.runningSince
-}
-
-// getRenewalAge is the replica's, without the time for which this node was stalled.
-func (s *Service) getRenewalAge(key record.SegmentKey) time.Duration {
-	age := s.replica.GetRenewalAge(key)
-	if age == math.MaxInt64 {
-		return age
-	}
-	return min(age, s.getRunningTime())
-}
-
 func (s *Service) expireLeases() {
-	if s.getRunningTime() < liveOwnerAge {
+	if s.env.IsRecovering(liveOwnerAge) {
 		return
 	}
 	for _, key := range s.replica.ListExpiredSegments(leaseDuration + s.env.ReplyMargin) {

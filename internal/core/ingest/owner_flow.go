@@ -2,20 +2,38 @@ package ingest
 
 import (
 	"cmp"
+	"math"
+	"slices"
+	"time"
 
+	"github.com/covey-live/baton/internal/core/cluster/topology"
 	"github.com/covey-live/baton/internal/core/flow"
 	"github.com/covey-live/baton/protocol"
 )
 
+// maxClockDrift is how much slower than this node an encoder may count its timestamps without becoming late.
+const maxClockDrift = 0.03
+
+// lateness says when a stream leaves an outlier, or takes a copy off one.
+type lateness struct {
+	// threshold differs among streams. They thus leave one by one as lateness grows, and stop once the rest fit.
+	threshold time.Duration
+	// ackedTimestamp is that of the last acked chunk, and minOffset the least time from any timestamp to its ack.
+	ackedAt, ackedTimestamp, minOffset time.Duration
+	// chunkInterval is the least rise of ackedTimestamp, or 0 for a stream without timestamps.
+	chunkInterval time.Duration
+}
+
 // admitSession opens the flow session, unless the node refuses it.
 func (o *Owner) admitSession() error {
 	s, state := o.service, &o.hello.State
-	if err := s.flow.CheckAdmission(state.AdmittedAt != 0); err != nil {
+	isResuming := state.AdmittedAt != 0
+	if err := s.flow.CheckAdmission(isResuming); err != nil {
 		return err
 	}
 	state.AdmittedAt = cmp.Or(state.AdmittedAt, s.env.WallTime().UnixMilli())
-	o.session = s.flow.OpenSession(state.BytesPerSecond, !o.hello.CannotResend, o)
-	o.session.Wake = o.writeQueuedChunks
+	o.session = s.flow.OpenSession(state.BytesPerSecond, !isResuming && !o.hello.CannotResend, o) // Load never refuses a resuming Hello.
+	o.lateness = lateness{threshold: s.env.AddJitter(flow.LateThreshold), minOffset: math.MaxInt64}
 	return nil
 }
 
@@ -27,21 +45,46 @@ func (o *Owner) getReceivedEnd() protocol.Offset {
 	return o.queue[len(o.queue)-1].End()
 }
 
-// writeQueuedChunks writes chunks while the links that commits wait for have room for their priority.
-// Live chunks wait in the writer instead, for each replica separately.
 func (o *Owner) writeQueuedChunks() {
-	for len(o.queue) > 0 && o.service.env.Now() >= o.writesPausedUntil {
-		priority := o.session.GetPriority()
-		if link := o.writer.FindFullLink(priority); link != nil && priority != flow.PriorityLive {
-			link.Wait(priority, &o.session.Waiter)
-			return
-		}
-		chunk := o.queue[0]
-		o.queue[0], o.queue = protocol.Chunk{}, o.queue[1:]
+	if o.service.env.Now() < o.writesPausedUntil {
+		return
+	}
+	for _, chunk := range o.queue {
 		o.session.RecordChunk(int(chunk.Length))
 		o.writer.Write(chunk)
 	}
-	o.session.Cancel()
+	o.queue = slices.Delete(o.queue, 0, len(o.queue))
+}
+
+// restart forgets the earlier acks, so that a pause of the encoder is no lateness.
+func (l *lateness) restart(now time.Duration) {
+	*l = lateness{threshold: l.threshold, ackedAt: now, minOffset: math.MaxInt64}
+}
+
+func (l *lateness) recordAck(now, timestamp time.Duration) {
+	if interval := timestamp - l.ackedTimestamp; l.minOffset != math.MaxInt64 && interval > 0 {
+		l.chunkInterval = min(cmp.Or(l.chunkInterval, interval), interval)
+	} else if interval < -flow.LateThreshold { // The encoder has restarted its timestamps. B-frames step back by less.
+		l.minOffset = math.MaxInt64
+	}
+	drift := time.Duration(maxClockDrift * float64(now-l.ackedAt))
+	l.ackedAt, l.ackedTimestamp, l.minOffset = now, timestamp, min(l.minOffset, now-timestamp-drift)+drift
+}
+
+// GetLateness implements standby.Publisher. Timestamps also show the chunks that wait in front of the node.
+func (o *Owner) GetLateness() time.Duration {
+	switch l := &o.lateness; {
+	case o.writer == nil || o.takeover != nil || o.isIdle:
+		return 0
+	case l.chunkInterval == 0:
+		return max(o.writer.GetUncommittedAge(), o.service.env.Now()-l.ackedAt-flow.LateThreshold)
+	default:
+		return o.service.env.Now() - l.ackedTimestamp - l.minOffset - l.chunkInterval
+	}
+}
+
+func (o *Owner) isCopyLate(node topology.NodeID) bool {
+	return o.writer.GetLag(node)-o.service.peers.GetStatus(node).RoundTrip > o.lateness.threshold
 }
 
 // HandleBitrate implements flow.SessionObserver.
@@ -54,7 +97,8 @@ func (o *Owner) HandleBitrate(bytesPerSecond int64) {
 // HandleRefusal implements flow.SessionObserver. The session must be admitted again.
 func (o *Owner) HandleRefusal(err error) {
 	o.session.Close()
-	if o.queue, o.hello.State.AdmittedAt = nil, 0; o.encoder != nil && o.takeover == nil {
+	o.queue, o.hello.State.AdmittedAt, o.hello.State.BytesPerSecond = nil, 0, 0
+	if o.encoder != nil && o.takeover == nil {
 		o.encoder.UpdateState(o.getResumeState())
 	}
 	o.rejectInput(err)

@@ -29,6 +29,22 @@ func (o *Owner) GetBitrate() int64 {
 	return o.session.GetBitrate()
 }
 
+// GetLoad implements standby.Publisher.
+func (o *Owner) GetLoad() int64 {
+	if o.session == nil {
+		return 0
+	}
+	return o.session.GetLoad()
+}
+
+// ListReplicas implements standby.Publisher.
+func (o *Owner) ListReplicas() []topology.NodeID {
+	if o.writer == nil {
+		return nil
+	}
+	return o.writer.ListReplicas()
+}
+
 // CountCommits returns how many takeovers and acks this node's sessions have had.
 func (s *Service) CountCommits() uint64 { return s.commitCount }
 

@@ -76,13 +76,13 @@ func (s *Service) handleProbe(from env.Sender, request *probe, respond func(*pro
 	isWriterClosed := request.RefusedClaim != nil && request.Owner == s.env.Self && !s.replica.HasWriter(request.Key)
 	getSilence := func() time.Duration {
 		if s.replica.IsWriterClosed(request.Key) {
-			return s.getRenewalAge(request.Key)
+			return s.replica.GetRenewalAge(request.Key)
 		}
-		return min(s.getRenewalAge(request.Key), s.env.Router.GetMediaSilence(request.Writer))
+		return min(s.replica.GetRenewalAge(request.Key), s.env.Router.GetMediaSilence(request.Writer))
 	}
 	// ownerReply is nil unless the owner has answered a forwarded probe.
 	reportLease := func(ownerReply *probeReply) {
-		age := s.getRenewalAge(request.Key)
+		age := s.replica.GetRenewalAge(request.Key)
 		reply := &probeReply{IsLive: getSilence() < liveOwnerAge, IsUnknown: age == math.MaxInt64, IsWriterClosed: isWriterClosed, IsSuperseded: s.replica.IsReleased(request.Key)}
 		if ownerReply != nil {
 			reply.Chosen, reply.IsLive = ownerReply.Chosen, age < liveOwnerAge || ownerReply.Chosen != nil
@@ -104,7 +104,7 @@ func (s *Service) handleProbe(from env.Sender, request *probe, respond func(*pro
 		s.env.AfterFunc(liveOwnerAge-silence, func() { reportLease(nil) })
 	case request.Owner != "" && !isOpen && !s.peers.GetStatus(request.Owner).IsReachable: // Its takeover will finish first.
 		reportLease(nil)
-	case request.Owner != "" || s.getRenewalAge(request.Key) >= liveOwnerAge: // The bytes may be those of other streams.
+	case request.Owner != "" || s.replica.GetRenewalAge(request.Key) >= liveOwnerAge: // The bytes may be those of other streams.
 		s.forwardProbe(cmp.Or(request.Owner, request.Writer), request.Key, reportLease)
 	default:
 		reportLease(nil)

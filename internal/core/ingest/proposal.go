@@ -2,10 +2,9 @@ package ingest
 
 import (
 	"slices"
-
 	"time"
 
-	"github.com/covey-live/baton/internal/core/cluster/topology"
+	"github.com/covey-live/baton/internal/core/cluster/peers"
 	"github.com/covey-live/baton/internal/core/lease"
 	"github.com/covey-live/baton/internal/core/lease/record"
 	"github.com/covey-live/baton/protocol"
@@ -22,12 +21,8 @@ const (
 )
 
 // chooseReplicas returns the replica set of a new segment, or nil if there is no write quorum.
-func (s *Service) chooseReplicas(hasTail bool, silentNodes ...topology.NodeID) []record.Replica {
-	choose := s.peers.ChooseReplicas
-	if hasTail {
-		choose = s.peers.ChooseTailReplicas
-	}
-	replicas := choose(silentNodes...)
+func (s *Service) chooseReplicas(request peers.Placement) []record.Replica {
+	replicas := s.peers.ChooseReplicas(request)
 	if len(replicas) < record.WriteQuorum {
 		return nil
 	}
@@ -40,10 +35,11 @@ func (s *Service) chooseReplicas(hasTail bool, silentNodes ...topology.NodeID) [
 // chooseSuccessorReplicas avoids a previous owner that has not answered the fence. Heartbeats may not show
 // its crash yet, and a segment that lists it would be blocked by one more outage, even after its reboot.
 func (t *takeover) chooseSuccessorReplicas(hasTail bool) []record.Replica {
+	request := peers.Placement{Load: t.load, HasTail: hasTail}
 	if t.recovery != nil && t.base.Owner != t.env.Self && slices.Contains(t.recovery.ListAwaitedNodes(), t.base.Owner) {
-		return t.chooseReplicas(hasTail, t.base.Owner)
+		request.SilentNode = t.base.Owner
 	}
-	return t.chooseReplicas(hasTail)
+	return t.chooseReplicas(request)
 }
 
 // proposeRecord timestamps and proposes next, whose log reaches end. firstChunkTime is that of the first chunk
@@ -52,13 +48,25 @@ func (s *Service) proposeRecord(stream string, next record.Record, end protocol.
 	next.ProposedAt = s.getUnixMilliseconds()
 	previousEvent := next.GetHistory().GetLastEventPosition()
 	s.Histories.UpdateHistory(&next, max(end, next.SealedEnd), firstChunkTime)
-	s.lease.Accept(stream, next, func(vote lease.Vote) {
+	s.requestVotes(stream, next, s.env.Now()+maxCommitStall, func(vote lease.Vote) {
 		if vote.Outcome == lease.Granted { // B1: only a chosen record has events.
 			hasNewEvents := next.History.GetLastEventPosition() != previousEvent || next.HasTentativeEvent()
 			s.Histories.HandleChosenRecord(stream, next, hasNewEvents, func(moved record.HistoryProgress) { s.handleMovedHistory(stream, moved) })
 			s.retainChosenRecord(stream, next)
 		}
 		done(next, vote)
+	})
+}
+
+// requestVotes repeats an owner's round until deadline while its peers are congested, since a failed one closes the
+// session. The revision and the value stay the same, as in a retransmission (L2).
+func (s *Service) requestVotes(stream string, next record.Record, deadline time.Duration, done func(lease.Vote)) {
+	s.lease.Accept(stream, next, func(vote lease.Vote) {
+		if vote.Outcome == lease.NoQuorum && next.Revision.Version > 1 && s.env.Now() < deadline && s.peers.IsCongested() {
+			s.requestVotes(stream, next, deadline, done)
+			return
+		}
+		done(vote)
 	})
 }
 

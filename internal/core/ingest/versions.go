@@ -3,6 +3,8 @@ package ingest
 import (
 	"time"
 
+	"github.com/covey-live/baton/internal/core/cluster/peers"
+	"github.com/covey-live/baton/internal/core/flow"
 	"github.com/covey-live/baton/internal/core/lease"
 	"github.com/covey-live/baton/internal/core/lease/record"
 	"github.com/covey-live/baton/internal/core/segment"
@@ -13,9 +15,6 @@ const (
 	// placementCheckInterval, doubled at most by jitter, spreads out the rolls that follow the loss
 	// of a replica. Commits continue on the other two meanwhile.
 	placementCheckInterval = time.Second
-	// A roll resends the chunks in flight. The next optional one waits until minRollSpacing times as
-	// many bytes are committed, so resends cannot displace commits on a full cluster.
-	minRollSpacing = 8
 	// An owner that commits nothing for isolationTimeout closes its connection if heartbeats show
 	// no quorum, and after maxCommitStall in any case, so that the encoder tries another node.
 	isolationTimeout = 800 * time.Millisecond
@@ -27,10 +26,10 @@ type versions struct {
 	chosen      record.Record
 	isProposing bool
 
-	isRollDue                   bool
-	minRollOffset, rollAtOffset protocol.Offset
-	rollAt                      time.Duration
-	checkPlacementAt            time.Duration
+	isRollDue        bool
+	rollAtOffset     protocol.Offset
+	rollAt           time.Duration
+	checkPlacementAt time.Duration
 
 	// Descriptors up to moveRequestedThrough are on their way to their registers, and those up to
 	// movedThrough have arrived.
@@ -45,7 +44,8 @@ type versions struct {
 // HandleTick implements segment.WriterObserver.
 func (o *Owner) HandleTick() {
 	o.health.recordSample(rateSample{o.service.env.Now(), o.acked})
-	o.session.RecordTick(o.writer.GetUncommittedAge())
+	o.session.RecordTick(o.GetLateness())
+	o.writer.SetPriority(o.session.GetPriority())
 	if o.encoder != nil { // One chunk may take longer to arrive.
 		o.recordInputWithin(maxInputSilence)
 	}
@@ -79,7 +79,7 @@ func (o *Owner) checkStall() error {
 	switch {
 	case o.stalledFor >= maxCommitStall:
 		return o.service.newWriteQuorumError(o.hello.Stream)
-	case o.stalledFor >= isolationTimeout:
+	case o.stalledFor >= isolationTimeout && !o.service.peers.IsCongested():
 		return o.service.checkQuorum(o.hello.Stream)
 	default:
 		return nil
@@ -94,22 +94,15 @@ func (o *Owner) shouldRoll() bool {
 		return true
 	}
 	responsiveCount, failedCount := o.writer.CountReplicas()
-	if responsiveCount >= record.WriteQuorum {
-		if failedCount == 0 && o.acked < min(o.minRollOffset, o.writer.GetWritten()) {
-			return false
-		}
-		if o.service.peers.ReserveMove(o.chosen.Open.Replicas, o.session.GetBitrate(), o.writer.GetUncommittedAge(), o.writer.GetCopyLag()) {
-			return true
-		}
-		if now < o.checkPlacementAt {
-			return false
-		}
+	isCheckDue := now >= o.checkPlacementAt || o.writer.GetUncommittedAge() >= o.lateness.threshold
+	if responsiveCount >= record.WriteQuorum && (!isCheckDue || failedCount == 0 && o.service.peers.IsShortageGeneral() && !o.service.flow.CanRetry()) {
+		return false
 	}
 	o.checkPlacementAt = now + env.AddJitter(placementCheckInterval)
 	if o.service.options.OmitsThirdCopy && o.service.peers.CanRestoreOwnCopy(o.chosen.Open.Replicas) {
 		return true // Without that copy, every byte crosses three links.
 	}
-	return failedCount > 0 || o.service.peers.CanImprove(o.chosen.Open.Replicas)
+	return failedCount > 0 || o.service.peers.CanImprove(o.chosen.Open.Replicas, o.isCopyLate)
 }
 
 // proposeNextVersion starts the most urgent change of the record, if any.
@@ -163,14 +156,14 @@ func (o *Owner) sealSegment(next *record.Record) (uncommitted []protocol.Chunk) 
 func (o *Owner) rollSegment() {
 	s := o.service
 	o.isRollDue = false
-	replicas := s.chooseReplicas(false)
+	replicas := s.chooseReplicas(peers.Placement{Load: o.session.GetLoad(), Current: o.chosen.Open.Replicas})
 	if replicas == nil {
 		return
 	}
 	s.env.Metrics.Add(&rolls, 1)
 	next := o.buildNextRecord()
-	o.minRollOffset = o.writer.GetCommitted() + minRollSpacing*o.writer.CountResendBytes()
 	uncommitted := o.sealSegment(&next)
+	s.flow.RecordRetry((len(replicas) - 1) * (protocol.CountPayloadBytes(uncommitted) + flow.StreamOverhead))
 	next.OpenSegment(replicas)
 	o.writer = s.writers.OpenWriter(o.hello.Stream, *next.Open, o)
 	for _, chunk := range uncommitted {

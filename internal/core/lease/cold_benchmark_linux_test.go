@@ -56,7 +56,7 @@ func startRealAcceptor(b *testing.B) *realAcceptor {
 	require.NoError(b, err)
 	b.Cleanup(func() { a.loop.Stop(); store.Close() })
 	environment := &env.Env{
-		Scheduler: a.loop, Self: nodeA, Boot: 1, Topology: topology.NewView(world.NewMap(3, 1, 1)), Witness: witness.Open(nil, 1),
+		StallMonitor: env.NewStallMonitor(a.loop), Self: nodeA, Boot: 1, Topology: topology.NewView(world.NewMap(3, 1, 1)), Witness: witness.Open(nil, 1),
 		Router: env.NewRouter(env.Sender{Node: nodeA, Boot: 1}, a, a.loop), Random: rand.New(rand.NewPCG(1, 0)),
 		Metrics: metrics.NewExporter(prometheus.NewRegistry()), Logger: slog.New(slog.DiscardHandler),
 	}

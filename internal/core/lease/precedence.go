@@ -33,7 +33,7 @@ func (s *Service) renewPrecedence(request *prepareRequest, next register) {
 	}
 	id, renewed := request.Register, precedence{request.Epoch, s.env.Now() + precedenceLifetime}
 	s.precedences[id] = renewed
-	s.env.AfterFunc(precedenceLifetime, func() {
+	s.env.AfterElapsed(precedenceLifetime, func() {
 		if s.precedences[id] == renewed {
 			delete(s.precedences, id)
 		}

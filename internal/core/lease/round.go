@@ -41,6 +41,7 @@ type round struct {
 	done    func(*tally)
 	observe func(*tally)
 
+	// All times are running times.
 	id                uint64
 	tally             tally
 	deadline          time.Duration
@@ -48,8 +49,6 @@ type round struct {
 	slowDeadline      time.Duration
 	isRetransmitted   bool
 	startedAt, sentAt time.Duration
-	// stalledAtStart is env.Env.GetStalledDuration at startedAt.
-	stalledAtStart time.Duration
 	// stragglerDeadline replaces a later deadline while the tally has a majority, and is 0 otherwise.
 	stragglerDeadline time.Duration
 }
@@ -59,8 +58,8 @@ func (r *round) getDeadline() time.Duration {
 }
 
 func (s *Service) startRound(r *round) {
-	r.startedAt, r.stalledAtStart = s.env.Now(), s.env.GetStalledDuration()
-	r.deadline, r.slowDeadline = s.env.Now()+RoundTimeout, s.env.Now()+slowRoundTimeout
+	r.startedAt = s.env.GetRunningTime()
+	r.deadline, r.slowDeadline = s.env.GetRunningTime()+RoundTimeout, s.env.GetRunningTime()+slowRoundTimeout
 	s.openRound(r)
 	s.scheduleRetransmission(r)
 }
@@ -70,7 +69,7 @@ func (s *Service) openRound(r *round) {
 	if r.tally.Members == nil { // A scan has a shard and no register.
 		r.tally.group = s.getGroup(s.chosenMap.GetShardIndex(r.register.getStream()))
 	}
-	s.rounds[r.id], r.sentAt = r, s.env.Now()
+	s.rounds[r.id], r.sentAt = r, s.env.GetRunningTime()
 	s.sendRequest(r, r.tally.isAwaited)
 }
 
@@ -100,10 +99,9 @@ func (s *Service) sendRequest(r *round, isRecipient func(memberIndex int) bool) 
 }
 
 func (s *Service) scheduleRetransmission(r *round) {
-	r.timer = s.env.AfterFunc(min(retransmitInterval, r.getDeadline()-s.env.Now()), func() {
-		now, margin := s.env.Now(), s.env.ReplyMargin
-		stalled := s.env.GetStalledDuration() - r.stalledAtStart
-		mayBeQueued := now < r.startedAt+RoundTimeout+stalled+2*margin // One margin is for a retransmission.
+	r.timer = s.env.AfterFunc(min(retransmitInterval, r.getDeadline()-s.env.GetRunningTime()), func() {
+		now, margin := s.env.GetRunningTime(), s.env.ReplyMargin
+		mayBeQueued := now < r.startedAt+RoundTimeout+2*margin // One margin is for a retransmission.
 		if now >= r.deadline && now < r.slowDeadline && (mayBeQueued || r.tally.isAwaitingSyncs(now-2*margin)) {
 			r.deadline = now + retransmitInterval
 			s.slowRounds[r.register] = r
@@ -151,13 +149,13 @@ func (r *round) hasEnoughReplies() bool {
 func (s *Service) handleSyncNotice(from env.Sender, notice *syncNotice) {
 	if r := s.rounds[notice.RoundID]; r != nil {
 		if index := slices.Index(r.tally.Members, from.Node); index >= 0 {
-			r.tally.syncingUntil[index] = s.env.Now() + syncNoticeLifetime
+			r.tally.syncingUntil[index] = s.env.GetRunningTime() + syncNoticeLifetime
 		}
 	}
 }
 
 // IsAwaitingSyncs reports whether a round on the record of stream has outlasted RoundTimeout
-// because the disks or the handover of a reachable majority are slow, or this node has stalled.
+// because the disks or the handover of a reachable majority are slow.
 func (s *Service) IsAwaitingSyncs(stream string) bool {
 	return s.slowRounds[newRecordID(stream)] != nil
 }
@@ -169,7 +167,7 @@ func (s *Service) evaluateRound(r *round) {
 	case r.needsStragglers == nil || !r.needsStragglers(&r.tally):
 		s.finishRound(r)
 	case r.stragglerDeadline == 0:
-		r.stragglerDeadline = s.env.Now() + stragglerTimeout
+		r.stragglerDeadline = s.env.GetRunningTime() + stragglerTimeout
 		r.timer.Stop()
 		s.scheduleRetransmission(r)
 	}
@@ -189,7 +187,7 @@ func (s *Service) redirectRounds() {
 	for _, r := range s.listRounds() {
 		if current := s.getGroup(r.tally.shardIndex); current.Generation != r.tally.Generation {
 			r.tally = tally{group: current}
-			r.deadline, r.stragglerDeadline = max(r.deadline, s.env.Now()+RoundTimeout), 0
+			r.deadline, r.stragglerDeadline = max(r.deadline, s.env.GetRunningTime()+RoundTimeout), 0
 			s.sendRequest(r, r.tally.isAwaited)
 		}
 	}

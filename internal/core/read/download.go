@@ -70,7 +70,8 @@ func (d *download) defersAcks() bool { return d != nil && d.purpose != purposeRe
 
 func (s *Service) ackPiece(node topology.NodeID, transferID uint64, chunks []protocol.Chunk, holdTime time.Duration) {
 	if len(chunks) > 0 && node != s.env.Self {
-		s.env.Router.Send(node, &pieceAck{transferID, getEnd(chunks), s.dependencies.Flow.GetQueueDelay(), holdTime})
+		feedback := s.dependencies.Flow.NewFeedback(holdTime)
+		s.env.Router.Send(node, &pieceAck{transferID, getEnd(chunks), max(feedback.DiskDelay, feedback.ReceiverDelay), holdTime})
 	}
 }
 

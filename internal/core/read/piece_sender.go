@@ -23,9 +23,9 @@ type Purpose uint8
 
 const (
 	purposeRead Purpose = iota
-	// PurposeRepair has flow.PriorityBulk, like reads.
+	// PurposeRepair has flow.PriorityOptional, like reads.
 	PurposeRepair
-	// PurposeUrgentRepair has flow.PriorityRedundancy, and also a part of what bulk traffic always keeps.
+	// PurposeUrgentRepair has flow.PriorityRequired, and also a part of what bulk traffic always keeps.
 	PurposeUrgentRepair
 	purposeCount
 )
@@ -46,8 +46,8 @@ type pieceSender struct {
 
 // pieceQueue holds one waitingPiece for each transfer that waits for the link, oldest first.
 type pieceQueue struct {
-	pieces                       list.List
-	bulkWaiter, redundancyWaiter flow.Waiter
+	pieces                         list.List
+	optionalWaiter, requiredWaiter flow.Waiter
 }
 
 type waitingPiece struct {
@@ -68,8 +68,8 @@ func (s *Service) getPieceSender(requester topology.NodeID) *pieceSender {
 	if s.pieceSenders[requester] == nil {
 		p := &pieceSender{service: s, requester: requester, link: s.dependencies.Flow.GetBulkLink(requester), secondsPerByte: 1}
 		for purpose := range purposeCount {
-			p.queues[purpose].bulkWaiter.Wake = func() { p.sendNextPiece(purpose, flow.PriorityBulk) }
-			p.queues[purpose].redundancyWaiter.Wake = func() { p.sendNextPiece(purpose, flow.PriorityRedundancy) }
+			p.queues[purpose].optionalWaiter.Wake = func() { p.sendNextPiece(purpose, flow.PriorityOptional) }
+			p.queues[purpose].requiredWaiter.Wake = func() { p.sendNextPiece(purpose, flow.PriorityRequired) }
 		}
 		s.pieceSenders[requester] = p
 		s.env.AfterFunc(tickInterval, p.handleTick)
@@ -121,20 +121,20 @@ func (p *pieceSender) addPiece(t *transfer, chunks []protocol.Chunk) {
 // GetPriority returns the highest priority that a fetch with this purpose has on a link.
 func (p Purpose) GetPriority() flow.Priority {
 	if p == PurposeUrgentRepair {
-		return flow.PriorityRedundancy
+		return flow.PriorityRequired
 	}
-	return flow.PriorityBulk
+	return flow.PriorityOptional
 }
 
 func (p *pieceSender) updateWaiters(purpose Purpose) {
 	q := &p.queues[purpose]
 	if q.pieces.Len() == 0 {
-		q.bulkWaiter.Cancel()
-		q.redundancyWaiter.Cancel()
+		q.optionalWaiter.Cancel()
+		q.requiredWaiter.Cancel()
 		return
 	}
-	if p.link.Wait(flow.PriorityBulk, &q.bulkWaiter); purpose == PurposeUrgentRepair {
-		p.link.Wait(flow.PriorityRedundancy, &q.redundancyWaiter)
+	if p.link.Wait(flow.PriorityOptional, &q.optionalWaiter); purpose == PurposeUrgentRepair {
+		p.link.Wait(flow.PriorityRequired, &q.requiredWaiter)
 	}
 }
 
@@ -157,7 +157,7 @@ func (s *Service) handlePieceAck(from env.Sender, ack *pieceAck) {
 	p.progressAt = s.env.Now()
 	if index := slices.IndexFunc(p.unacked, func(sent unackedPiece) bool { return sent.transferID == ack.TransferID && sent.end == ack.End }); index >= 0 {
 		p.cancelReservations(index)
-		p.link.Complete(p.unacked[0].reservation, flow.Feedback{HoldTime: ack.HoldTime + p.measureTransmissionTime(p.unacked[0], ack.HoldTime), InboundDelay: ack.QueueDelay})
+		p.link.Complete(p.unacked[0].reservation, flow.Feedback{HoldTime: ack.HoldTime + p.measureTransmissionTime(p.unacked[0], ack.HoldTime), ReceiverDelay: ack.QueueDelay})
 		p.unacked = p.unacked[1:]
 	}
 }

@@ -207,7 +207,7 @@ func (c *stripe) appendChunks(chunks []protocol.Chunk, done func(error)) {
 		if err == nil {
 			c.hasAddedChunks = true
 			c.env.Metrics.Add(repairedBytesCounter, byteCount)
-			c.node.Flow.CompleteAppend(c.env.Self, started)
+			c.node.Flow.CompleteAppend(started)
 		} else {
 			c.node.Flow.CancelAppend(started)
 		}

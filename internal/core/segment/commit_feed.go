@@ -43,7 +43,7 @@ func (r *Replica) GetWatermark(key record.SegmentKey) (watermark protocol.Offset
 // writer closed, within about maxAge.
 func (r *Replica) ListInterruptedStreams(maxAge time.Duration) (streams []protocol.LiveStream) {
 	for key, segment := range r.segments.All() {
-		if (segment.isFenced || segment.writer == r.env.Self && !r.HasWriter(key)) && r.env.Now()-segment.renewedAt < maxAge {
+		if (segment.isFenced || segment.writer == r.env.Self && !r.HasWriter(key)) && r.env.GetRunningTime()-segment.renewedAt < maxAge {
 			streams = append(streams, protocol.LiveStream{Name: key.Stream, Epoch: key.ID.Epoch, CommittedOffset: segment.watermark})
 		}
 	}

@@ -2,20 +2,42 @@ package segment
 
 import (
 	"slices"
+	"sort"
 	"time"
 
+	"github.com/covey-live/baton/internal/core/cluster/topology"
 	"github.com/covey-live/baton/internal/core/lease/record"
 	"github.com/covey-live/baton/protocol"
 )
 
 // commitMark says when the chunks up to end were committed, to within SweepInterval.
 type commitMark struct {
-	end         protocol.Offset
-	committedAt time.Duration
+	end protocol.Offset
+	// writtenAt is that of the first of these chunks.
+	writtenAt, committedAt time.Duration
 }
 
-// GetCopyLag returns the age of the oldest commit that some replica lacks, or 0.
-func (w *Writer) GetCopyLag() time.Duration {
+// GetLag returns the age of the oldest chunk that the replica on node lacks, or 0.
+func (w *Writer) GetLag(node topology.NodeID) time.Duration {
+	if replica := w.findReplica(node); replica != nil && replica != w.omitted {
+		return w.getLag(replica)
+	}
+	return 0
+}
+
+func (w *Writer) getLag(replica *replicaProgress) time.Duration {
+	if replica.synced < w.committed && len(w.commitMarks) > 0 {
+		return w.pool.env.Now() - w.commitMarks[0].writtenAt
+	}
+	index := sort.Search(len(w.uncommitted), func(index int) bool { return w.uncommitted[index].End() > replica.synced })
+	if index == len(w.uncommitted) {
+		return 0
+	}
+	return w.pool.env.Now() - w.writeTimes[index]
+}
+
+// getCopyLag returns the age of the oldest commit that some replica lacks, or 0.
+func (w *Writer) getCopyLag() time.Duration {
 	if len(w.commitMarks) == 0 {
 		return 0
 	}
@@ -26,7 +48,11 @@ func (w *Writer) addCommitMark(now time.Duration) {
 	if last := len(w.commitMarks) - 1; last >= 0 && now-w.commitMarks[last].committedAt < SweepInterval/2 {
 		w.commitMarks[last].end = w.committed
 	} else if len(w.replicas) == record.ReplicaCount {
-		w.commitMarks = append(w.commitMarks, commitMark{w.committed, now})
+		mark := commitMark{w.committed, now, now}
+		if len(w.writeTimes) > 0 { // ReleaseDurableChunks may have taken all.
+			mark.writtenAt = w.writeTimes[0]
+		}
+		w.commitMarks = append(w.commitMarks, mark)
 	}
 }
 

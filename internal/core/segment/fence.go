@@ -48,7 +48,7 @@ func (r *Replica) raiseFence(key record.SegmentKey) {
 	}
 	r.fences.setFence(key.Stream, fence) // Even an unchanged fence moves to the current generation.
 	if segment, found := r.segments.Get(key); found && !segment.isFenced {
-		segment.isFenced, segment.renewedAt = true, r.env.Now()
+		segment.isFenced, segment.renewedAt = true, r.env.GetRunningTime()
 		if segment.writer != r.env.Self {
 			r.publishClose(key)
 		}

@@ -14,31 +14,30 @@ const (
 	// appends. Silence on one segment is not enough: on a congested link that is only queueing,
 	// and a roll would add its resent chunks to the congestion.
 	stallTimeout = 800 * time.Millisecond
-	// rollDuration is what a roll adds to an ack. A third copy that lags by more cannot substitute
-	// for a silent replica, so rollDuration then replaces stallTimeout.
-	rollDuration = 300 * time.Millisecond
 	// ackTimeout without progress fails a replica (S5).
 	ackTimeout = 3 * time.Second
+	// shortageAckTimeout replaces both for a reachable node during a general shortage. It leaves one lease round
+	// before the owner closes the session.
+	shortageAckTimeout = 7 * time.Second
 	// replicaWindowBytes bounds the unacknowledged chunks of one segment at one replica, which one
 	// chunk may exceed. It allows 560 Mbit/s at a round trip of 120 ms.
 	replicaWindowBytes = 8 << 20
+	// punctualBytes is what a stream of 6 Mbps has in flight at a latency of 250 ms.
+	punctualBytes = 192 << 10
 )
 
 // replicaProgress is what a writer knows about one of its replicas.
 type replicaProgress struct {
 	record.Replica
-	link *flow.Link
-	// priority is flow.PriorityRedundancy for the copy that may trail, and otherwise flow.PriorityLive.
+	link     *flow.Link
 	priority flow.Priority
 	waiter   flow.Waiter
 
 	synced, sent protocol.Offset
-	inFlight     []sentChunk
+	inFlight     []sentAppend
 	// unsent holds the latest chunks from sent on. Earlier ones are on the writer's own disk.
 	unsent    []protocol.Chunk
 	isLoading bool
-	// unsentSweepCount counts the consecutive sweeps that found chunks waiting.
-	unsentSweepCount int
 
 	lastSentAt time.Duration
 	// idleDuration is the time, counted in sweeps, for which chunks in flight have had no ack.
@@ -52,32 +51,30 @@ type replicaProgress struct {
 	release *Release
 }
 
-type sentChunk struct {
+type sentAppend struct {
 	end      protocol.Offset
 	transfer flow.Transfer
 }
 
-// isThrottled reports that chunks have waited for longer than a keyframe makes them.
-func (p *replicaProgress) isThrottled() bool { return p.unsentSweepCount > 1 && !p.isFailed }
-
-func (p *replicaProgress) getSendPriority() flow.Priority {
-	if p.priority == flow.PriorityRedundancy && p.isThrottled() {
-		return flow.PriorityTrailing
-	}
-	return p.priority
-}
-
 func (p *replicaProgress) markFailed() {
 	p.waiter.Cancel()
-	for _, chunk := range p.inFlight {
-		p.link.Cancel(chunk.transfer)
+	for _, sent := range p.inFlight {
+		p.link.Cancel(sent.transfer)
 	}
 	p.isFailed, p.unsent, p.inFlight = true, nil, nil
 }
 
-func (p *replicaProgress) recordSend(chunk protocol.Chunk) {
-	p.sent = chunk.End()
-	p.inFlight = append(p.inFlight, sentChunk{p.sent, p.link.Start(p.priority, int(chunk.Length))})
+// getSendPriority lowers that of a backlog's further bytes. Fair queueing shares only one link, and this makes
+// backlogs yield to the punctual streams of other nodes too. A late stream keeps what a punctual one has in flight.
+func (p *replicaProgress) getSendPriority() flow.Priority {
+	if p.sent-p.synced >= punctualBytes {
+		return max(p.priority, flow.PriorityNew)
+	}
+	return p.priority
+}
+
+func (p *replicaProgress) recordSend(end protocol.Offset) {
+	p.inFlight, p.sent = append(p.inFlight, sentAppend{end, p.link.Start(p.getSendPriority(), int(end-p.sent))}), end
 }
 
 func (p *replicaProgress) recordAck(ack *AppendAck) {
@@ -95,18 +92,26 @@ func (p *replicaProgress) recordAck(ack *AppendAck) {
 
 // hasRestarted reports whether the heartbeats of the replica's node are from another boot.
 func (p *replicaProgress) hasRestarted(pool *WriterPool) bool {
-	return pool.peers.GetStatus(p.Node).Boot != p.Boot
+	boot := pool.peers.GetStatus(p.Node).Boot
+	return boot != 0 && boot != p.Boot
 }
 
-// checkHealth fails a replica that makes no progress. A slow one stays: its replacement would have
+// checkHealth fails a replica that has restarted or makes no progress. A slow one stays: its replacement would have
 // to be sent the same chunks again.
 func (p *replicaProgress) checkHealth(pool *WriterPool, end protocol.Offset, silenceTimeout time.Duration) {
 	if p.isFailed || p.synced >= max(p.sent, end) {
 		return
 	}
 	monitor, minTimeout := pool.peers, 2*pool.commitLatency
+	if p.hasRestarted(pool) { // Its lost appends would fill the link's window.
+		p.markFailed()
+		return
+	}
 	if p.idleDuration += SweepInterval; len(p.inFlight) == 0 { // It only waits for room on its link.
 		p.idleDuration = min(p.idleDuration, p.link.GetSilence())
+	}
+	if monitor.IsShortageGeneral() && monitor.GetStatus(p.Node).IsReachable {
+		minTimeout = max(minTimeout, shortageAckTimeout)
 	}
 	if p.idleDuration >= max(ackTimeout, minTimeout) {
 		p.markFailed()

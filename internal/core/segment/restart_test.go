@@ -14,9 +14,9 @@ func TestClosedSegmentFreesTheLinkToARestartedReplica(t *testing.T) {
 	s.writeKeyframe(4<<20, "c/1")
 	s.GetNode("a/1").Run(func() { s.writer.Close() })
 	link := s.writer.findReplica("c/1").link
-	require.False(t, link.HasRoom(flow.PriorityRedundancy))
+	require.False(t, link.HasRoom(flow.PriorityOptional))
 	s.GetNode("c/1").Restart()
-	require.True(t, s.RunUntil(time.Second, func() bool { return link.HasRoom(flow.PriorityRedundancy) }))
+	require.True(t, s.RunUntil(time.Second, func() bool { return link.HasRoom(flow.PriorityOptional) }))
 }
 
 func TestIgnoredReplicaIsNoCopyOfALongerLateReply(t *testing.T) {

@@ -15,7 +15,7 @@ func (w *Writer) omitThirdCopy() {
 	var second, third *replicaProgress
 	for _, replica := range w.replicas {
 		switch {
-		case replica.priority == flow.PriorityRedundancy:
+		case replica.priority == flow.PriorityOptional:
 			third = replica
 		case replica.isFailed || replica.isStalled || replica.synced == w.start || replica.sent < w.written:
 			return
@@ -27,19 +27,5 @@ func (w *Writer) omitThirdCopy() {
 	ownNode, _ := clusterMap.FindNode(w.own.Node)
 	if secondNode, _ := clusterMap.FindNode(second.Node); third != nil && secondNode.Region != ownNode.Region {
 		w.omitted, third.unsent = third, nil
-	}
-}
-
-// detectSilentSecond stalls the only remote copy one sweep before checkHealth would. Sweeps count a silence
-// only to within their interval, so the exact age of the oldest chunk guards against a false stall.
-func (w *Writer) detectSilentSecond() {
-	if w.omitted == nil || w.GetUncommittedAge() < max(rollDuration, 2*w.pool.commitLatency) {
-		return
-	}
-	for _, replica := range w.replicas {
-		if replica != w.omitted && replica != w.own && !replica.isStalled && replica.synced <= w.committed && replica.link.GetSilence() >= rollDuration-SweepInterval {
-			replica.isStalled = true
-			w.pool.peers.ReportStall(replica.Node)
-		}
 	}
 }

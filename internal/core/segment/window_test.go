@@ -40,6 +40,27 @@ func TestBacklogStaysWithinTheWindowAndFailsNoSlowReplica(t *testing.T) {
 	require.Zero(t, failedCount)
 }
 
+func TestAppendsToAnEarlierBootDoNotOccupyTheLink(t *testing.T) {
+	s := openChosenSegment()
+	owner, restarted := s.GetNode("a/1"), s.GetNode("b/1")
+	s.descriptor.Replicas = s.descriptor.Replicas[:2]
+	rollSegment := func() {
+		s.descriptor.ID.Version++
+		s.descriptor.Replicas[1].Boot = restarted.Env.Boot
+		owner.Run(func() {
+			s.writer.Close()
+			s.writer = s.pools[owner.ID].OpenWriter(testStream, s.descriptor, s)
+		})
+	}
+	rollSegment()
+	s.writeKeyframe(protocol.MaxPayloadBytes, restarted.ID)
+	restarted.Restart()
+	s.RunFor(300 * time.Millisecond)
+	rollSegment()
+	s.writeKeyframe(100)
+	require.True(t, s.RunUntil(ackTimeout/6, func() bool { return s.writer.GetDurable() == 100 }))
+}
+
 func TestUnchosenSegmentRetainsBoundedChunks(t *testing.T) {
 	s := openTestSegment()
 	s.Network.Block("a/1", "c/1")

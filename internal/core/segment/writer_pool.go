@@ -1,6 +1,8 @@
 package segment
 
 import (
+	"cmp"
+	"slices"
 	"time"
 
 	"github.com/covey-live/baton/internal/core/cluster/peers"
@@ -62,7 +64,10 @@ func (p *WriterPool) OpenWriter(stream string, open record.Descriptor, observer 
 		}
 		w.sendToReplica(replica, nil)
 	}
-	w.assignPriorities()
+	if w.own != nil && len(w.replicas) > record.WriteQuorum {
+		w.optional = slices.MaxFunc(w.replicas, func(a, b *replicaProgress) int { return cmp.Compare(a.link.GetLatency(), b.link.GetLatency()) })
+		w.assignPriorities()
+	}
 	p.replica.localWriters.Set(w.key, w)
 	p.writers.Set(w.key, w)
 	p.scheduleSweep()
@@ -88,16 +93,17 @@ func (p *WriterPool) ReleaseSegment(stream string, closed *record.Descriptor, se
 }
 
 func (p *WriterPool) scheduleSweep() {
-	if !p.isSweepScheduled && p.writers.Len() > 0 {
+	if !p.isSweepScheduled {
 		p.isSweepScheduled = true
-		p.env.AfterFunc(SweepInterval, p.runSweep)
+		p.env.AfterElapsed(SweepInterval, p.runSweep)
 	}
 }
 
+// runSweep runs once more after the last writer, whose samples would otherwise remain the node's lateness.
 func (p *WriterPool) runSweep() {
+	hadWriters := p.writers.Len() > 0
 	p.commitLatency -= p.commitLatency / 10
 	var uncommittedTotal, trailingTotal protocol.Offset
-	trailingCount := 0
 	for key, writer := range p.writers.All() {
 		writer.runSweep()
 		missingBytes := writer.committed - writer.getReplicatedEnd()
@@ -108,15 +114,13 @@ func (p *WriterPool) runSweep() {
 		}
 		if trailingTotal += missingBytes; !writer.isClosed {
 			uncommittedTotal += writer.written - writer.committed
-			if writer.GetCopyLag() > flow.MaxCopyLag && writer.hasTrailingReplica() {
-				trailingCount++
-			}
 		}
 	}
-	p.replica.flow.RecordTrailingCopies(trailingCount)
+	p.replica.flow.CompleteSamples()
 	p.env.Metrics.Set(&uncommittedBytes, float64(uncommittedTotal))
 	p.env.Metrics.Set(&trailingBytes, float64(trailingTotal))
 	p.env.Metrics.Add(&underReplicatedByteSeconds, int(float64(trailingTotal)*SweepInterval.Seconds()))
-	p.isSweepScheduled = false
-	p.scheduleSweep()
+	if p.isSweepScheduled = false; hadWriters {
+		p.scheduleSweep()
+	}
 }

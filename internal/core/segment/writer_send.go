@@ -1,12 +1,10 @@
 package segment
 
 import (
-	"math"
 	"slices"
 	"time"
 
 	"github.com/covey-live/baton/internal/core/flow"
-	"github.com/covey-live/baton/internal/core/lease/record"
 	"github.com/covey-live/baton/protocol"
 )
 
@@ -16,44 +14,60 @@ import (
 const (
 	// maxTrailingBytes, 1.4 s at 6 Mbps, stay in memory for a trailing copy.
 	maxTrailingBytes = 1 << 20
-	// maxClosedFeedDuration is how long a closed writer feeds a trailing copy. Repair waits for it, but has other sources.
-	maxClosedFeedDuration = time.Minute
-	// loadBytes is the size of one read of the writer's own copy.
-	loadBytes = 256 << 10
+	// One read of the writer's own copy occupies the link for loadDuration, which its window does not take for a queue.
+	loadDuration, maxLoadBytes = 10 * time.Millisecond, 256 << 10
+	// closedFeedTimeout ends before a sealed segment's first audit. Repair can then use the second replica's uplink.
+	closedFeedTimeout = 25 * time.Second
+	// turnBytes is the size at which an append of chunks that have waited takes no further one.
+	turnBytes = 32 << 10
 )
 
-// assignPriorities lets the replica that would acknowledge a new chunk last trail, if the writer has
-// a copy to feed it from. A congested replica thus changes roles with a third that keeps up. One that
-// does not keep up may share that congestion, so it substitutes only for a silent replica.
+// assignPriorities makes a replica optional once it is behind both others, if the writer has a copy to feed
+// it from. A congested replica thus changes roles with a third that keeps up, and with no other.
 func (w *Writer) assignPriorities() {
-	if w.omitted != nil {
-		return
-	}
-	hasThrottledReplica := slices.ContainsFunc(w.replicas, (*replicaProgress).isThrottled)
-	var slowest *replicaProgress
-	var highestDelay time.Duration
 	for _, replica := range w.replicas {
-		delay := replica.link.GetLatency()
-		switch {
-		case replica.isFailed:
-			delay = math.MaxInt64
-		case replica.isThrottled():
-			delay += w.GetCopyLag()
-		case hasThrottledReplica:
-			delay = replica.link.GetSilence()
-		case replica == w.own: // If it trails no copy may, which would add to the load of a full cluster.
-			delay -= rollDuration
-		}
-		if delay >= highestDelay {
-			slowest, highestDelay = replica, delay
+		if w.optional != nil && w.omitted == nil && w.getRank(replica) < w.getRank(w.optional) {
+			w.optional = replica
 		}
 	}
 	for _, replica := range w.replicas {
-		replica.priority = flow.PriorityLive
-		if replica == slowest && w.own != nil && replica != w.own && len(w.replicas) > record.WriteQuorum {
-			replica.priority = flow.PriorityRedundancy
+		priority := w.priority
+		if replica == w.optional && replica != w.own {
+			priority = flow.PriorityOptional
+		}
+		if priority != replica.priority {
+			replica.priority = priority
+			w.feedReplica(replica)
 		}
 	}
+}
+
+// getRank orders the replicas by how soon they would acknowledge a new chunk, slowest first. A silent one
+// is slowest unless the third copy is too far behind to substitute for it.
+func (w *Writer) getRank(replica *replicaProgress) int64 {
+	if replica.isFailed || replica.link.IsSilent() && w.committed <= w.optional.synced+maxTrailingBytes {
+		return -1
+	}
+	return int64(replica.synced)
+}
+
+// SetPriority sets that of the copies that commits wait for.
+func (w *Writer) SetPriority(priority flow.Priority) {
+	if priority != w.priority {
+		w.priority = priority
+		w.assignPriorities()
+	}
+}
+
+// findCommitLink returns that of the replica whose ack completes the quorum.
+func (w *Writer) findCommitLink() *flow.Link {
+	last := w.replicas[0]
+	for _, replica := range w.replicas {
+		if replica != w.optional && replica != w.omitted && (last == w.optional || replica.link.GetLatency() > last.link.GetLatency()) {
+			last = replica
+		}
+	}
+	return last.link
 }
 
 // feedReplica sends as many chunks as the replica's window and link allow.
@@ -65,28 +79,23 @@ func (w *Writer) feedReplica(replica *replicaProgress) {
 			return
 		case len(replica.unsent) > 0 && replica.unsent[0].Offset == replica.sent:
 			var chunks []protocol.Chunk
-			chunks, replica.unsent = splitChunks(replica.unsent, replica.unsent[0].End())
+			chunks, replica.unsent = splitChunks(replica.unsent, max(replica.unsent[0].End(), min(replica.sent+turnBytes, w.getFeedEnd(replica))))
 			w.sendToReplica(replica, chunks)
 		default:
 			w.loadChunks(replica)
 		}
 	}
 	replica.waiter.Cancel()
-	if replica.release != nil && (replica.isFailed || replica == w.omitted || replica.sent >= w.committed || w.hasStoppedFeeding()) {
+	if replica.release != nil && (replica.isFailed || replica == w.omitted || replica.sent >= w.committed) {
 		w.pool.env.Router.Send(replica.Node, replica.release)
 		replica.release = nil
 	}
 }
 
-// hasStoppedFeeding reports that a closed writer leaves to repair what it has not sent in time, as over a full uplink.
-func (w *Writer) hasStoppedFeeding() bool {
-	return w.isClosed && w.pool.env.Now()-w.closedAt >= maxClosedFeedDuration
-}
-
 // getFeedEnd is 0 from Close until the seal is chosen: appends would keep the lease from expiring.
 func (w *Writer) getFeedEnd(replica *replicaProgress) protocol.Offset {
 	switch {
-	case replica == w.omitted || w.hasStoppedFeeding():
+	case replica == w.omitted:
 		return 0
 	case !w.isClosed:
 		return w.written
@@ -99,7 +108,8 @@ func (w *Writer) getFeedEnd(replica *replicaProgress) protocol.Offset {
 
 // loadChunks sends the next chunks from the writer's own copy. It holds their room on the link meanwhile.
 func (w *Writer) loadChunks(replica *replicaProgress) {
-	reservation := replica.link.Start(replica.priority, loadBytes)
+	loadBytes := min(max(turnBytes, int(replica.link.GetBandwidth()*loadDuration.Seconds())), maxLoadBytes)
+	reservation := replica.link.Start(replica.getSendPriority(), loadBytes)
 	replica.isLoading = true
 	w.pool.replica.chunks.Read(w.key, replica.sent, min(w.own.synced, w.getFeedEnd(replica)), loadBytes, func(chunks []protocol.Chunk, err error) {
 		replica.isLoading = false
@@ -133,8 +143,8 @@ func (w *Writer) sendToReplica(replica *replicaProgress, chunks []protocol.Chunk
 	if replica.isFailed {
 		return
 	}
-	for _, chunk := range chunks {
-		replica.recordSend(chunk)
+	if len(chunks) > 0 {
+		replica.recordSend(chunks[len(chunks)-1].End())
 	}
 	replica.lastSentAt = w.pool.env.Now()
 	w.pool.env.Router.Send(replica.Node, &Append{Key: w.key, Start: w.start, Boot: replica.GetFenceScope(), Watermark: w.committed, Chunks: chunks, MaxSyncDelay: replica.syncDelay})
@@ -143,18 +153,4 @@ func (w *Writer) sendToReplica(replica *replicaProgress, chunks []protocol.Chunk
 // IsWindowFull reports whether chunks wait to be sent to a responsive replica.
 func (w *Writer) IsWindowFull() bool {
 	return slices.ContainsFunc(w.replicas, func(replica *replicaProgress) bool { return len(replica.unsent) > 0 && !replica.isStalled })
-}
-
-// FindFullLink returns a link that commits wait for and that has no room for priority, or nil. One
-// full link to another node does not hold up a new session, whose third copy can commit instead.
-func (w *Writer) FindFullLink(priority flow.Priority) *flow.Link {
-	hasSubstitute := priority == flow.PriorityNew && slices.ContainsFunc(w.replicas, func(replica *replicaProgress) bool {
-		return replica.priority != flow.PriorityLive && !replica.isFailed && !replica.isStalled && replica.sent == w.written && replica.link.HasRoom(priority)
-	})
-	for _, replica := range w.replicas {
-		if replica.priority == flow.PriorityLive && !replica.isFailed && !replica.isStalled && !replica.link.HasRoom(priority) && (replica == w.own || !hasSubstitute) {
-			return replica.link
-		}
-	}
-	return nil
 }

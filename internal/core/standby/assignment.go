@@ -10,103 +10,88 @@ import (
 )
 
 const (
-	// roundTripMargin trades a little latency for more nodes to share a storm.
-	roundTripMargin = 25 * time.Millisecond
-	// maxWeight is the spare capacity, about that of a core, from which standbys get equal shares. A node
-	// that was never congested advertises far more than it has.
-	maxWeight = 64 * flow.AssumedBitrate
+	// loadPenalty makes a standby count as farther for each stream of 6 Mbps that it would already take
+	// from this node. It trades a little latency for more nodes to share a storm.
+	loadPenalty = 4 * time.Millisecond
 	// lingerTicks keeps heartbeats going until the clients of a former standby have left it.
 	lingerTicks = 20
-	// reassignInterval spaces the changes of working standbys, each of which costs TLS handshakes.
-	reassignInterval = 200 * time.Millisecond
 )
 
 // assignment sums the sessions of this node that have one standby.
 type assignment struct {
-	sessionCount   int
-	bytesPerSecond int64
-	idleTicks      int
+	sessionCount int
+	load         int64
+	idleTicks    int
+	// sendCount is Router.CountSends at the last tick.
+	sendCount uint64
 }
 
-// candidate describes a standby as it would be with one more session.
-type candidate struct {
-	node topology.NodeID
-	// isOvercommitted is set if the reservation for this region exceeds the node's spare capacity.
-	isOvercommitted bool
-	roundTrip       time.Duration
-	utilization     float64
-}
+// standbyRank says how well a node would serve a session; lower is better. A replica holds the tail of the open
+// segment, and its links are in use.
+type standbyRank struct{ isInRegion, isUnhealthy, lacksCopy bool }
 
-func (s *Service) evaluateCandidate(node topology.NodeID, addedBytesPerSecond int64) candidate {
-	status := s.Peers.GetStatus(node)
-	reservation := status.Reservation + addedBytesPerSecond
-	return candidate{
-		node: node, isOvercommitted: reservation > status.SpareCapacity, roundTrip: status.RoundTrip,
-		utilization: float64(reservation) / float64(min(max(status.SpareCapacity, flow.AssumedBitrate), maxWeight)),
-	}
-}
-
-// chooseStandby returns the least utilized of the nearest partners in other regions, or failing that
-// in other sites. If all are overcommitted it still names one, since the session would go somewhere anyway.
-func (s *Service) chooseStandby(bytesPerSecond int64) (best candidate, found bool) {
-	self := s.getNode(s.env.Self)
-	var candidates []candidate
-	for _, node := range s.Peers.ListPartners() {
-		if s.canServeClients(node) && s.getNode(node).Site != self.Site {
-			candidates = append(candidates, s.evaluateCandidate(node, bytesPerSecond))
+func (r standbyRank) getValue() (value int) {
+	for _, isWorse := range []bool{r.isInRegion, r.isUnhealthy, r.lacksCopy} {
+		if value *= 2; isWorse {
+			value++
 		}
 	}
-	if len(candidates) == 0 {
-		return candidate{}, false
-	}
-	candidates = preferCandidates(candidates, func(c candidate) bool { return s.getNode(c.node).Region != self.Region })
-	candidates = preferCandidates(candidates, func(c candidate) bool { return !c.isOvercommitted })
-	nearest := slices.MinFunc(candidates, func(a, b candidate) int { return cmp.Compare(a.roundTrip, b.roundTrip) })
-	candidates = preferCandidates(candidates, func(c candidate) bool { return c.roundTrip <= nearest.roundTrip+roundTripMargin })
-	return slices.MinFunc(candidates, func(a, b candidate) int { return cmp.Compare(a.utilization, b.utilization) }), true
+	return value
 }
 
-// preferCandidates drops those that are not preferred, unless that would leave none.
-func preferCandidates(candidates []candidate, isPreferred func(candidate) bool) []candidate {
-	if !slices.ContainsFunc(candidates, isPreferred) {
-		return candidates
-	}
-	return slices.DeleteFunc(candidates, func(c candidate) bool { return !isPreferred(c) })
+func (s *Session) rankStandby(node topology.NodeID, replicas []topology.NodeID) int {
+	service := s.service
+	return standbyRank{
+		isInRegion:  service.getNode(node).Region == service.getNode(service.env.Self).Region,
+		isUnhealthy: !service.Peers.IsHealthy(node),
+		lacksCopy:   len(replicas) > 0 && !slices.Contains(replicas, node),
+	}.getValue()
 }
 
-// updateStandby replaces a standby that has failed at once, and one that declines at reassignInterval.
-// It reports whether the session has a reservation.
-func (s *Session) updateStandby() bool {
-	service, now := s.service, s.service.env.Now()
-	if !service.canServeClients(s.advice.Standby) {
-		// An isolated owner finds no other node, and its standby is as good as ever.
-		best, found := service.chooseStandby(s.bytesPerSecond)
-		if found {
-			s.assignStandby(best.node)
+// listCandidates returns the replicas and partners in other sites that serve clients.
+func (s *Session) listCandidates(replicas []topology.NodeID) []topology.NodeID {
+	service := s.service
+	return slices.DeleteFunc(append(service.Peers.ListPartners(), replicas...), func(node topology.NodeID) bool {
+		return !service.canServeClients(node) || service.getNode(node).Site == service.getNode(service.env.Self).Site
+	})
+}
+
+func (s *Session) chooseBest(candidates, replicas []topology.NodeID) topology.NodeID {
+	getDistance := func(node topology.NodeID) time.Duration {
+		distance := s.service.Peers.GetStatus(node).RoundTrip
+		if assigned, found := s.service.assignments.Get(node); found {
+			distance += loadPenalty * time.Duration(assigned.load) / flow.AssumedBitrate
 		}
-		return found && !best.isOvercommitted
+		return distance
 	}
-	isOvercommitted := service.evaluateCandidate(s.advice.Standby, 0).isOvercommitted
-	isInRegion := func(node topology.NodeID) bool {
-		return service.getNode(node).Region == service.getNode(service.env.Self).Region
-	}
-	if (isOvercommitted || isInRegion(s.advice.Standby)) && now >= service.nextReassignAt {
-		service.nextReassignAt = now + reassignInterval
-		if best, found := service.chooseStandby(s.bytesPerSecond); found && !best.isOvercommitted && (isOvercommitted || !isInRegion(best.node)) {
-			s.assignStandby(best.node)
-			return true
-		}
-	}
-	return !isOvercommitted
+	return slices.MinFunc(candidates, func(a, b topology.NodeID) int {
+		return cmp.Or(cmp.Compare(s.rankStandby(a, replicas), s.rankStandby(b, replicas)), cmp.Compare(getDistance(a), getDistance(b)))
+	})
 }
 
-func (s *Session) assignStandby(node topology.NodeID) {
-	s.service.addAssignment(s.advice.Standby, -1, -s.bytesPerSecond)
-	s.advice.Standby = node
-	s.service.addAssignment(node, 1, s.bytesPerSecond)
+// updateStandby replaces a standby that has failed, or that another node outranks. Load never replaces one,
+// because each change costs the client a handshake. While commits are late, the client may be about to need it.
+func (s *Session) updateStandby(replicas []topology.NodeID) {
+	isUsable := s.service.canServeClients(s.advice.Standby)
+	if isUsable && (s.rankStandby(s.advice.Standby, replicas) == 0 || s.countStalledTicks() >= lateCommitTicks/2) {
+		return
+	}
+	candidates := s.listCandidates(replicas)
+	if len(candidates) == 0 { // An isolated owner finds no other node, and its standby is as good as ever.
+		return
+	}
+	if best := s.chooseBest(candidates, replicas); !isUsable || s.rankStandby(best, replicas) < s.rankStandby(s.advice.Standby, replicas) {
+		s.assignStandby(best, s.load)
+	}
 }
 
-func (s *Service) addAssignment(node topology.NodeID, sessionCount int, bytesPerSecond int64) {
+func (s *Session) assignStandby(node topology.NodeID, load int64) {
+	s.service.addAssignment(s.advice.Standby, -1, -s.load)
+	s.advice.Standby, s.load = node, load
+	s.service.addAssignment(node, 1, load)
+}
+
+func (s *Service) addAssignment(node topology.NodeID, sessionCount int, load int64) {
 	if node == "" {
 		return
 	}
@@ -115,17 +100,16 @@ func (s *Service) addAssignment(node topology.NodeID, sessionCount int, bytesPer
 		assigned = &assignment{}
 		s.assignments.Set(node, assigned)
 	}
-	assigned.sessionCount, assigned.bytesPerSecond, assigned.idleTicks = assigned.sessionCount+sessionCount, assigned.bytesPerSecond+bytesPerSecond, 0
-	s.Peers.AddReservation(node, bytesPerSecond)
+	assigned.sessionCount, assigned.load, assigned.idleTicks = assigned.sessionCount+sessionCount, assigned.load+load, 0
 }
 
+// sendHeartbeats omits a standby that was sent any message since the last tick.
 func (s *Service) sendHeartbeats() {
 	for node, assigned := range s.assignments.All() {
-		s.env.Router.Send(node, &heartbeat{BytesPerSecond: assigned.bytesPerSecond})
-		if assigned.bytesPerSecond >= flow.AssumedBitrate/2 { // Less has tails that fit into the reply to a fence.
-			s.Peers.ConnectReplicas(node)
+		if s.env.Router.CountSends(node) == assigned.sendCount {
+			s.env.Router.Send(node, &heartbeat{})
 		}
-		if assigned.sessionCount > 0 {
+		if assigned.sendCount = s.env.Router.CountSends(node); assigned.sessionCount > 0 {
 			continue
 		}
 		if assigned.idleTicks++; assigned.idleTicks == lingerTicks {

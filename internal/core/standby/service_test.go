@@ -11,43 +11,41 @@ import (
 	"github.com/covey-live/baton/internal/core/flow"
 	"github.com/covey-live/baton/internal/core/standby"
 	"github.com/covey-live/baton/internal/testkit/sim/world"
+	"github.com/covey-live/baton/protocol"
 )
 
 // idlePublisher has a bitrate, and never waits for a commit.
 type idlePublisher struct {
-	advice  standby.Advice
-	session *standby.Session
-	movedTo topology.NodeID
+	advice   standby.Advice
+	session  *standby.Session
+	replicas []topology.NodeID
 }
 
-func (*idlePublisher) GetStream() string        { return "news" }
-func (*idlePublisher) GetHome() topology.NodeID { return "" }
-func (*idlePublisher) GetBitrate() int64        { return flow.AssumedBitrate }
-func (*idlePublisher) IsWaiting() bool          { return false }
-func (*idlePublisher) RecordAdvice(bool, bool)  {}
+func (*idlePublisher) GetStream() string                 { return "news" }
+func (*idlePublisher) GetHome() topology.NodeID          { return "" }
+func (*idlePublisher) GetBitrate() int64                 { return flow.AssumedBitrate }
+func (*idlePublisher) GetLoad() int64                    { return flow.AssumedBitrate }
+func (*idlePublisher) GetLateness() time.Duration        { return 0 }
+func (*idlePublisher) IsWaiting() bool                   { return false }
+func (p *idlePublisher) ListReplicas() []topology.NodeID { return p.replicas }
+func (*idlePublisher) RecordAdvice(bool, bool)           {}
 
 // testCluster has the regions a, b and c, with two nodes each. Each node of a has 30 sessions.
 type testCluster struct {
 	*world.World
 	engines    map[topology.NodeID]*engine.Engine
 	publishers []*idlePublisher
-	// cpuUtilizations gives nodes the load of 10 streams at that utilization.
-	cpuUtilizations map[topology.NodeID]float64
 }
 
-func startCluster() *testCluster {
-	c := &testCluster{engines: map[topology.NodeID]*engine.Engine{}, cpuUtilizations: map[topology.NodeID]float64{}}
+func startCluster(replicas ...topology.NodeID) *testCluster {
+	c := &testCluster{engines: map[topology.NodeID]*engine.Engine{}}
 	c.World = world.New(world.Config{Seed: 1, Map: world.NewMap(3, 2, 1), EncodeMessages: true, OnStart: c.startEngine})
 	c.RunFor(3 * time.Second)
 	for index := range 60 {
-		node, publisher := c.Nodes[index%2], &idlePublisher{}
+		node, publisher := c.Nodes[index%2], &idlePublisher{replicas: append([]topology.NodeID{c.Nodes[index%2].ID}, replicas...)}
 		c.publishers = append(c.publishers, publisher)
 		node.Run(func() {
-			publisher.session = c.engines[node.ID].Standby.OpenSession(publisher, func(advice standby.Advice) {
-				if publisher.advice = advice; advice.MoveTo != "" {
-					publisher.movedTo = advice.MoveTo
-				}
-			})
+			publisher.session = c.engines[node.ID].Standby.OpenSession(publisher, func(advice standby.Advice) { publisher.advice = advice })
 		})
 		c.RunFor(20 * time.Millisecond)
 	}
@@ -56,9 +54,7 @@ func startCluster() *testCluster {
 }
 
 func (c *testCluster) startEngine(node *world.Node) {
-	options := engine.DefaultOptions()
-	options.Flow.GetCPUUtilization = func() float64 { return c.cpuUtilizations[node.ID] }
-	started, err := engine.New(node.Env, node.Chunks, node.Registers, options)
+	started, err := engine.New(node.Env, node.Chunks, node.Registers, engine.DefaultOptions())
 	if err != nil {
 		panic(err)
 	}
@@ -79,35 +75,14 @@ func getStandby(publisher *idlePublisher) topology.NodeID { return publisher.adv
 func TestStandbysAreSpreadOverOtherRegions(t *testing.T) {
 	c := startCluster()
 	for _, node := range c.Nodes[2:] {
-		count := c.countSessions(getStandby)[node.ID]
-		require.InDelta(t, 15, count, 3, "node=%s", node.ID)
-		require.EqualValues(t, count*flow.AssumedBitrate, node.GetGauge("baton_standby_reserved_bytes_per_second"))
+		require.InDelta(t, 15, c.countSessions(getStandby)[node.ID], 3, "node=%s", node.ID)
 	}
-	for index, publisher := range c.publishers {
-		c.Nodes[index%2].Run(publisher.session.Close)
-	}
-	c.RunFor(time.Second)
-	require.Zero(t, c.Nodes[2].GetGauge("baton_standby_reserved_bytes_per_second"))
 }
 
-func TestStandbyKeepsOnlyWhatItsSpareCapacityCovers(t *testing.T) {
-	c := startCluster()
-	c.cpuUtilizations["b/1"] = 0.6
-	c.RunFor(10 * time.Second)
-	spareStreamCount := c.engines["b/1"].Flow.GetSpareCapacity() / flow.AssumedBitrate
-	require.Less(t, spareStreamCount, int64(10))
-	require.LessOrEqual(t, c.countSessions(getStandby)["b/1"], int(spareStreamCount))
-	require.Zero(t, c.Nodes[0].GetGauge("baton_sessions_without_reservation"))
-}
-
-func TestSessionsKeepAStandbyWhenAllDecline(t *testing.T) {
-	c := startCluster()
-	for _, node := range c.Nodes[2:] {
-		c.cpuUtilizations[node.ID] = 0.6
-	}
-	c.RunFor(10 * time.Second)
-	require.Zero(t, c.countSessions(getStandby)[""])
-	require.Positive(t, c.Nodes[0].GetGauge("baton_sessions_without_reservation"))
+func TestStandbyIsAReplica(t *testing.T) {
+	counts := startCluster("b/2", "c/1").countSessions(getStandby)
+	require.InDelta(t, 30, counts["b/2"], 3)
+	require.Equal(t, 60, counts["b/2"]+counts["c/1"])
 }
 
 func TestFailedAndDrainingStandbysAreReplaced(t *testing.T) {
@@ -126,7 +101,7 @@ func (*waitingPublisher) IsWaiting() bool { return true }
 
 func TestOwnerSendsNoClientOnWhileAnySessionCommits(t *testing.T) {
 	c := startCluster()
-	starved, commitCount, commitsPerTick := &waitingPublisher{}, uint64(0), uint64(1)
+	starved, commitCount, commitsPerTick := &waitingPublisher{idlePublisher{replicas: []topology.NodeID{"a/1"}}}, uint64(0), uint64(1)
 	c.engines["a/1"].Standby.CountCommits = func() uint64 {
 		commitCount += commitsPerTick
 		return commitCount
@@ -142,29 +117,42 @@ func TestOwnerSendsNoClientOnWhileAnySessionCommits(t *testing.T) {
 	require.True(t, starved.advice.IsStalled)
 }
 
-func TestOverloadedOwnerPacesMovesWithinItsRegion(t *testing.T) {
-	c := startCluster()
-	getTarget := func(publisher *idlePublisher) topology.NodeID { return publisher.movedTo }
-	c.RunFor(15 * time.Second)
-	c.cpuUtilizations["a/1"] = 1
-	c.RunFor(4 * time.Second)
-	require.Equal(t, len(c.publishers), c.countSessions(getTarget)[""])
-	c.RunFor(8 * time.Second)
-	require.Len(t, c.countSessions(getTarget), 2)
-	require.InDelta(t, 28, c.countSessions(getTarget)["a/2"], 1, "four per second, for 7 s")
+// latePublisher has a chunk whose ack is overdue.
+type latePublisher struct{ waitingPublisher }
+
+func (*latePublisher) GetLateness() time.Duration { return time.Second }
+
+func (c *testCluster) openLateSession(replicas ...topology.NodeID) *latePublisher {
+	late := &latePublisher{waitingPublisher{idlePublisher{replicas: replicas}}}
+	c.GetNode(replicas[0]).Run(func() {
+		c.engines[replicas[0]].Standby.OpenSession(late, func(advice standby.Advice) { late.advice = advice })
+	})
+	return late
 }
 
-func TestOverloadedRegionMovesSessionsOnlyToNodesWithRoom(t *testing.T) {
+// recordNotices returns the states of owner that watcher reports from now on.
+func (c *testCluster) recordNotices(t *testing.T, watcher, owner topology.NodeID) *[]protocol.OwnerState {
+	var states []protocol.OwnerState
+	c.GetNode(watcher).Run(func() {
+		_, err := c.engines[watcher].Standby.WatchOwner(owner, func(state protocol.OwnerState) { states = append(states, state) })
+		require.NoError(t, err)
+	})
+	return &states
+}
+
+func TestStandbyThatCannotCommitReportsUnknown(t *testing.T) {
 	c := startCluster()
-	getTarget := func(publisher *idlePublisher) topology.NodeID { return publisher.movedTo }
-	c.RunFor(15 * time.Second)
-	for _, node := range c.Nodes {
-		c.cpuUtilizations[node.ID] = 1
-	}
-	c.RunFor(10 * time.Second)
-	require.Equal(t, len(c.publishers), c.countSessions(getTarget)[""])
-	c.cpuUtilizations["c/2"] = 0
-	c.RunFor(4 * time.Second)
-	require.Len(t, c.countSessions(getTarget), 2)
-	require.Positive(t, c.countSessions(getTarget)["c/2"])
+	states := c.recordNotices(t, "b/1", "a/1")
+	c.openLateSession("b/1")
+	c.RunFor(400 * time.Millisecond)
+	require.Equal(t, []protocol.OwnerState{protocol.OwnerUnknown}, *states)
+}
+
+func TestStandbyIsNotReplacedWhileCommitsAreLate(t *testing.T) {
+	c := startCluster()
+	late := c.openLateSession("a/1", "b/1")
+	c.RunFor(200 * time.Millisecond)
+	late.replicas = []topology.NodeID{"a/1", "c/1"}
+	c.RunFor(500 * time.Millisecond)
+	require.EqualValues(t, "b/1", late.advice.Standby)
 }

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/covey-live/baton/internal/core/cluster/topology"
+	"github.com/covey-live/baton/internal/core/flow"
 )
 
 const (
@@ -30,6 +31,12 @@ type Publisher interface {
 	GetHome() topology.NodeID
 	// GetBitrate returns bytes per second.
 	GetBitrate() int64
+	// GetLoad returns flow.Session.GetLoad.
+	GetLoad() int64
+	// ListReplicas returns those of the open segment, or nil before a takeover has chosen them.
+	ListReplicas() []topology.NodeID
+	// GetLateness returns how far the acks have fallen behind the stream's own best.
+	GetLateness() time.Duration
 	// IsWaiting reports whether a takeover or a chunk is waiting.
 	IsWaiting() bool
 	// RecordAdvice says whether the client is being asked to leave.
@@ -43,82 +50,93 @@ type Session struct {
 	onAdvice  func(Advice)
 
 	advice, sentAdvice Advice
-	bytesPerSecond     int64
+	load               int64
 	// waitTicks counts the ticks for which the publisher has waited without progress.
 	waitTicks int
 	// skipTicks counts down to the next periodic update.
-	skipTicks      int
-	hasReservation bool
-	// movableAt is the earliest time of the next advice to move, and moveAdvisedAt that of the last.
-	movableAt, moveAdvisedAt time.Duration
+	skipTicks int
+	// returnAt is the earliest time of the next advice to return home, and moveAdvisedAt that of the last to move.
+	returnAt, moveAdvisedAt time.Duration
 }
 
 // OpenSession calls onAdvice, in later events, whenever the advice for a client changes. publisher
-// is nil for a reader, which only gets a standby. The caller must call Close.
+// is nil for a reader, which only gets a standby and is moved off an outlier. The caller must call Close.
 func (s *Service) OpenSession(publisher Publisher, onAdvice func(Advice)) *Session {
-	session := &Session{service: s, publisher: publisher, onAdvice: onAdvice, movableAt: s.env.Now() + moveCooldown}
+	session := &Session{service: s, publisher: publisher, onAdvice: onAdvice, returnAt: s.env.Now() + returnDelay}
+	if publisher == nil { // The readers of a node thus spread over several standbys.
+		session.load = flow.AssumedBitrate
+	}
 	s.sessions.Set(session, struct{}{})
 	s.scheduleTick()
 	return session
 }
 
-// Close releases the reservation. It may be called more than once.
+// Close releases the standby. It may be called more than once.
 func (s *Session) Close() {
-	s.assignStandby("")
+	s.assignStandby("", 0)
 	s.service.sessions.Delete(s)
 }
 
 func (s *Service) updateSessions() {
-	s.updateOverload()
 	if count := s.CountCommits(); count != s.commitCount {
 		s.commitCount, s.committedAt = count, s.env.Now()
 	}
-	isUrgent, unreservedCount := s.hasPeerChange || s.env.Now()-s.committedAt >= tickInterval/2, 0
+	s.hasStalledSession = false
+	s.shedSessions()
+	isUrgent := s.hasPeerChange || s.env.Now()-s.committedAt >= tickInterval/2
 	for session := range s.sessions.All() {
 		if session.skipTicks--; isUrgent || session.skipTicks <= 0 || session.advice.IsStalled {
 			session.update()
 		}
-		if !session.hasReservation {
-			unreservedCount++
-		}
 	}
 	s.hasPeerChange = false
-	s.env.Metrics.Set(&unreserved, float64(unreservedCount))
 }
 
 func (s *Session) update() {
+	var replicas []topology.NodeID
 	if s.publisher != nil {
-		s.updateBitrate()
+		replicas = s.publisher.ListReplicas()
+		if load := s.publisher.GetLoad(); load != s.load {
+			s.assignStandby(s.advice.Standby, load)
+		}
+		s.advice.IsSparse = s.publisher.GetBitrate() < sparseBitrate
 		s.updateStall()
-		s.updateMove()
+		s.updateReturn()
 		s.publisher.RecordAdvice(s.advice.IsStalled, s.advice.MoveTo != "")
+	} else {
+		s.updateReaderMove()
 	}
-	if s.hasReservation, s.skipTicks = s.updateStandby(), updateTicks; s.advice != s.sentAdvice {
+	// A takeover soon has replicas, and a standby that is named before them would be replaced.
+	if s.publisher == nil || replicas != nil || s.advice.Standby != "" || s.waitTicks >= lateCommitTicks {
+		s.updateStandby(replicas)
+		s.skipTicks = updateTicks
+	}
+	if s.advice != s.sentAdvice {
 		s.sentAdvice = s.advice
 		s.onAdvice(s.advice)
-	}
-}
-
-func (s *Session) updateBitrate() {
-	if current := s.publisher.GetBitrate(); current != s.bytesPerSecond {
-		s.service.addAssignment(s.advice.Standby, 0, current-s.bytesPerSecond)
-		s.bytesPerSecond, s.advice.IsSparse = current, current < sparseBitrate
 	}
 }
 
 // updateStall sends the client on if all commits have stopped and no majority answers. With a majority the
 // owner can roll, which succeeds even where a takeover would not: after the loss of both other replicas.
 func (s *Session) updateStall() {
-	if s.waitTicks++; !s.publisher.IsWaiting() || s.service.hasRecentlyStalled() {
+	if s.waitTicks++; !s.publisher.IsWaiting() || s.service.Peers.IsShortageGeneral() {
 		s.waitTicks = 0
 	}
-	// A node that still commits for other sessions is congested, and moves would add to that.
-	waitTicks := min(s.waitTicks, int((s.service.env.Now()-s.service.committedAt)/tickInterval))
+	waitTicks := s.countStalledTicks()
+	if waitTicks >= lateCommitTicks && s.publisher.GetLateness() > probeMargin {
+		s.service.hasStalledSession = true
+	}
 	isStalled := waitTicks >= lateCommitTicks && !s.probeAcceptors(time.Duration(waitTicks-lateCommitTicks)*tickInterval)
 	if isStalled && !s.advice.IsStalled {
 		s.service.env.Metrics.Add(&stalledStreams, 1)
 	}
 	s.advice.IsStalled = isStalled
+}
+
+// countStalledTicks is 0 while the node commits for other sessions. It is then congested, and moves would add to that.
+func (s *Session) countStalledTicks() int {
+	return min(s.waitTicks, int((s.service.env.Now()-s.service.committedAt)/tickInterval))
 }
 
 // probeAcceptors reports whether a majority has answered, or still may after probeDuration.

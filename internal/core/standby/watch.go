@@ -6,27 +6,18 @@ import (
 	"github.com/covey-live/baton/protocol"
 )
 
-// reservationTicks, 2 s, is how long a reservation outlives its heartbeats. By then the owner's
-// sessions have arrived, and count as load.
-const reservationTicks = 40
-
-// heartbeat goes from an owner to each of its standbys in every tick.
-type heartbeat struct {
-	// BytesPerSecond is the sum over the sessions for which the receiver is the standby.
-	BytesPerSecond int64 `cbor:"1,keyasint,omitempty"`
-}
+// heartbeat goes from an owner to a standby that it has sent nothing else in a tick. Key 1 is retired.
+type heartbeat struct{}
 
 func (*heartbeat) Route() env.Route { return env.Route{Kind: 230, Lane: env.LaneControl} }
 
-// watchedOwner is a node that has named this one as a standby, or that a client asks about.
+// watchedOwner is a node that a client asks about.
 type watchedOwner struct {
-	bytesPerSecond int64
-	// reservationAge counts the ticks since the last heartbeat, and silentTicks those since any message.
-	reservationAge int
-	silentTicks    int
-	isSilent       bool
-	deliveryCount  uint64
-	watches        env.OrderedMap[*Watch, struct{}]
+	// silentTicks counts the ticks since any message.
+	silentTicks   int
+	state         protocol.OwnerState
+	deliveryCount uint64
+	watches       env.OrderedMap[*Watch, struct{}]
 }
 
 // Watch is one client's subscription to the state of its owner.
@@ -34,6 +25,8 @@ type Watch struct {
 	service  *Service
 	owner    *watchedOwner
 	onChange func(protocol.OwnerState)
+	// onFailure is that of WatchReaderNode, or nil.
+	onFailure func()
 }
 
 // WatchOwner calls onChange whenever the heartbeats of node stop or return. The caller must call Close.
@@ -46,16 +39,22 @@ func (s *Service) WatchOwner(node topology.NodeID, onChange func(protocol.OwnerS
 	return w, nil
 }
 
+// WatchReaderNode calls onFailure in each tick in which node is silent or a late outlier. The
+// advice of an outlier may be queued behind chunks on its full link. The caller must call Close.
+func (s *Service) WatchReaderNode(node topology.NodeID, onFailure func()) (*Watch, error) {
+	w, err := s.WatchOwner(node, func(protocol.OwnerState) {})
+	if err == nil {
+		w.onFailure = onFailure
+	}
+	return w, err
+}
+
 // GetState returns the owner's current state.
 func (w *Watch) GetState() protocol.OwnerState {
-	switch {
-	case w.owner.isSilent:
-		return protocol.OwnerSilent
-	case w.service.hasRecentlyStalled():
+	if w.owner.state == protocol.OwnerAlive && w.service.Peers.IsShortageGeneral() { // No tick may have run since a pause.
 		return protocol.OwnerUnknown
-	default:
-		return protocol.OwnerAlive
 	}
+	return w.owner.state
 }
 
 // Close ends the subscription.
@@ -64,65 +63,74 @@ func (w *Watch) Close() { w.owner.watches.Delete(w) }
 func (s *Service) getOwner(node topology.NodeID) *watchedOwner {
 	owner, found := s.owners.Get(node)
 	if !found {
-		owner = &watchedOwner{}
+		owner = &watchedOwner{state: protocol.OwnerAlive}
 		s.owners.Set(node, owner)
 		s.scheduleTick()
 	}
 	return owner
 }
 
-func (s *Service) handleHeartbeat(from env.Sender, message *heartbeat) {
-	owner := s.getOwner(from.Node)
-	owner.bytesPerSecond, owner.reservationAge = message.BytesPerSecond, 0
-}
-
 // checkOwners takes any message for a sign of life, since loss may stall the lane of the heartbeats alone.
 func (s *Service) checkOwners() {
-	var maxReservation int64
-	reservations := map[string]int64{}
 	for node, owner := range s.owners.All() {
 		if count := s.env.Router.CountDeliveries(node); count != owner.deliveryCount {
-			if owner.isSilent {
-				owner.notifyWatches(protocol.OwnerAlive)
-			}
-			owner.deliveryCount, owner.silentTicks, owner.isSilent = count, 0, false
+			owner.deliveryCount, owner.silentTicks = count, 0
 		}
-		domain := s.getFailureDomain(node)
-		reservations[domain] += owner.bytesPerSecond
-		if maxReservation = max(maxReservation, reservations[domain]); s.hasRecentlyStalled() {
-			continue
+		if !s.Peers.IsShortageGeneral() {
+			owner.silentTicks++
 		}
-		if owner.silentTicks++; !owner.isSilent && owner.silentTicks >= silenceTicks+int(s.env.ReplyMargin/tickInterval) {
-			if owner.isSilent = true; owner.watches.Len() > 0 {
+		if owner.watches.Len() == 0 {
+			s.owners.Delete(node)
+		}
+	}
+	for node, owner := range s.owners.All() {
+		if state := s.classifyOwner(node, owner); state != owner.state {
+			if owner.state = state; state == protocol.OwnerSilent {
 				s.env.Metrics.Add(&silentOwners, 1)
+				s.Peers.ReportSilence(node)
 			}
-			owner.notifyWatches(protocol.OwnerSilent)
+			for w := range owner.watches.All() {
+				w.onChange(state)
+			}
 		}
-		if owner.reservationAge++; owner.reservationAge >= reservationTicks {
-			if owner.bytesPerSecond = 0; owner.watches.Len() == 0 {
-				s.owners.Delete(node)
-			}
+		if owner.state == protocol.OwnerSilent || s.isLateOutlier(node) {
+			owner.reportFailure()
 		}
 	}
-	s.env.Metrics.Set(&reservedRate, float64(maxReservation))
 }
 
-func (o *watchedOwner) notifyWatches(state protocol.OwnerState) {
+func (o *watchedOwner) reportFailure() {
 	for w := range o.watches.All() {
-		w.onChange(state)
+		if w.onFailure != nil {
+			w.onFailure()
+		}
 	}
 }
 
-// getReservation returns the bytes per second that arrive here if node fails, and all that can fail
-// with it. Regions fail one at a time, so each may reserve all of this node's spare capacity.
-func (s *Service) getReservation(node topology.NodeID) (bytesPerSecond int64) {
-	domain := s.getFailureDomain(node)
-	for other, owner := range s.owners.All() {
-		if s.getFailureDomain(other) == domain {
-			bytesPerSecond += owner.bytesPerSecond
+// classifyOwner does not report an owner as silent while most others, which cannot fail with it, are silent too, or while
+// this node would serve its clients no better.
+func (s *Service) classifyOwner(node topology.NodeID, owner *watchedOwner) protocol.OwnerState {
+	if s.hasStalledSession || s.Peers.IsShortageGeneral() {
+		return protocol.OwnerUnknown
+	}
+	minSilentTicks := silenceTicks + int(s.env.ReplyMargin/tickInterval)
+	if owner.silentTicks < minSilentTicks {
+		return protocol.OwnerAlive
+	}
+	balance := 0
+	for otherNode, other := range s.owners.All() {
+		switch {
+		case s.getFailureDomain(otherNode) == s.getFailureDomain(node):
+		case other.silentTicks >= minSilentTicks-1:
+			balance++
+		default:
+			balance--
 		}
 	}
-	return bytesPerSecond
+	if balance > 0 {
+		return protocol.OwnerUnknown
+	}
+	return protocol.OwnerSilent
 }
 
 // getFailureDomain returns the region of node, or its site if this node is in that region too.

@@ -24,6 +24,7 @@ import (
 
 	"github.com/covey-live/baton/internal/auth"
 	"github.com/covey-live/baton/internal/core/directinput"
+	"github.com/covey-live/baton/internal/core/env"
 	"github.com/covey-live/baton/internal/media"
 	"github.com/covey-live/baton/internal/node/budget"
 	"github.com/covey-live/baton/internal/node/host"
@@ -50,6 +51,7 @@ var (
 type Config struct {
 	Publisher  *publish.Service
 	Loop       *host.Loop
+	Stalls     *env.StallMonitor
 	Monitor    *directinput.Monitor
 	Keyring    *auth.Keyring
 	Logger     *slog.Logger

@@ -19,6 +19,8 @@ const (
 	maxTakeoverAttempts = 3
 	// queuedRequestWindow is how long after a stall a request may be one that waited in a socket.
 	queuedRequestWindow = time.Second
+	// minStalePause is below the time that an encoder needs to give up a connection and open another.
+	minStalePause = 600 * time.Millisecond
 )
 
 var (
@@ -116,7 +118,9 @@ func (t *takeover) createArbitratedSession(ctx context.Context) (state ingest.Re
 // isStale reports whether the encoder may have abandoned this connection, or opened that of latest
 // after it. A lost link closes no socket, so the socket cannot tell.
 func (t *takeover) isStale(latest record.Record) bool {
-	return latest.Session != t.firstRecord.Session || t.Loop.HasStalledSince(t.startTime.Add(-queuedRequestWindow))
+	var pause time.Duration
+	t.Loop.Run(func() { pause = t.Stalls.GetLongestPause(time.Since(t.startTime) + queuedRequestWindow) })
+	return latest.Session != t.firstRecord.Session || pause >= minStalePause
 }
 
 // createSession changes no record, and fails if the node would refuse a new session.

@@ -10,17 +10,12 @@ import (
 	"time"
 
 	"github.com/covey-live/baton/internal/core/env"
-	"github.com/covey-live/baton/internal/node/stall"
 )
-
-// stallGracePeriod postpones the timers after a stall by a round trip and a sync. Timeouts would
-// otherwise precede the replies that wait in the sockets. See journal/stalls.md.
-const stallGracePeriod = 250 * time.Millisecond
 
 // Loop serializes the events of one node. It has no goroutine: an event runs on the goroutine
 // that brings it, under a mutex, which saves a thread wake-up per event.
 //
-// Run, Stop, HasStalledSince and Await are for callers outside an event. Defer and the
+// Run, Stop and Await are for callers outside an event. Defer and the
 // env.Scheduler methods AfterFunc and Post are for callers inside one.
 type Loop struct {
 	origin time.Time
@@ -29,9 +24,6 @@ type Loop struct {
 	posted    []func()
 	deferred  []func()
 	isStopped bool
-	// The heartbeat timer polls stalls.
-	stalls       stall.Detector
-	lastStallEnd time.Time
 }
 
 // NewLoop returns a loop whose monotonic clock starts at 0.
@@ -94,40 +86,19 @@ func (l *Loop) Post(event func()) { l.posted = append(l.posted, event) }
 
 // AfterFunc implements env.Scheduler.
 func (l *Loop) AfterFunc(delay time.Duration, event func()) env.Timer {
-	pending := &timer{loop: l, event: event}
+	pending := &timer{event: event}
 	pending.runtimeTimer = time.AfterFunc(delay, func() { l.Run(pending.fire) })
 	return pending
-}
-
-// HasStalledSince reports whether a stall of the process ended after startTime.
-func (l *Loop) HasStalledSince(startTime time.Time) (hasStalled bool) {
-	l.Run(func() { hasStalled = l.getLastStallEnd().After(startTime) })
-	return hasStalled
-}
-
-func (l *Loop) getLastStallEnd() time.Time {
-	if _, isStall := l.stalls.MeasureInterval(); isStall {
-		l.lastStallEnd = time.Now()
-	}
-	return l.lastStallEnd
 }
 
 // timer closes the race in which the runtime timer has fired but still waits for the mutex.
 type timer struct {
 	runtimeTimer *time.Timer
-	loop         *Loop
 	event        func()
-	// isPostponed limits a timer to one grace period, so that repeated stalls cannot starve it.
-	isPostponed bool
 }
 
 func (t *timer) fire() {
-	switch gracePeriod := time.Until(t.loop.getLastStallEnd().Add(stallGracePeriod)); {
-	case t.event == nil:
-	case gracePeriod > 0 && !t.isPostponed:
-		t.isPostponed = true
-		t.runtimeTimer.Reset(gracePeriod)
-	default:
+	if t.event != nil {
 		t.event()
 	}
 }

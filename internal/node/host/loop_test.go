@@ -3,12 +3,9 @@ package host
 import (
 	"context"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
-
-	"github.com/covey-live/baton/internal/node/stall"
 )
 
 func TestPostedEventsRunInOrderAfterCurrentEvent(t *testing.T) {
@@ -42,25 +39,6 @@ func TestStopCancelsTimerThatWaitsForMutex(t *testing.T) {
 	})
 	require.NoError(t, err)
 	require.False(t, hasFired)
-}
-
-func TestTimerIsPostponedOnlyAfterAStall(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		loop := NewLoop()
-		measureDelay := func() time.Duration {
-			startTime := time.Now()
-			delay, err := Await(t.Context(), loop, func(done func(time.Duration, error)) {
-				loop.AfterFunc(time.Millisecond, func() { done(time.Since(startTime), nil) })
-			})
-			require.NoError(t, err)
-			return delay
-		}
-		time.Sleep(stall.Threshold)
-		require.Equal(t, time.Millisecond, measureDelay(), "a slow start is not a stall")
-		time.Sleep(stall.Threshold)
-		require.Equal(t, time.Millisecond+stallGracePeriod, measureDelay())
-		require.Equal(t, time.Millisecond, measureDelay())
-	})
 }
 
 func TestAwaitOnStoppedLoopEndsWithContext(t *testing.T) {

@@ -35,7 +35,7 @@ func TestReplicaDoesNotAcknowledgePastARefusedAppend(t *testing.T) {
 		store, recorder := openConfiguredStore(t, newFaultFS(), Config{}, oneAppend), &ackRecorder{}
 		self := env.Sender{Node: "b/1", Boot: 1}
 		router := env.NewRouter(self, recorder, store.loop)
-		environment := &env.Env{Scheduler: store.loop, Self: self.Node, Boot: self.Boot, Router: router, Witness: witness.Open(nil, self.Boot), Metrics: recorder, Logger: slog.New(slog.DiscardHandler)}
+		environment := &env.Env{StallMonitor: env.NewStallMonitor(store.loop), Self: self.Node, Boot: self.Boot, Router: router, Witness: witness.Open(nil, self.Boot), Metrics: recorder, Logger: slog.New(slog.DiscardHandler)}
 		segment.NewReplica(environment, store.Chunks(), flow.NewController(environment, store.Registers(), flow.Options{}))
 		key, chunks := newKey("s"), generateChunks(1, 0, 3, 100)
 		deliverAppends := func(chunks ...protocol.Chunk) {

@@ -244,7 +244,7 @@ func (s *serverSide) Ack(committed protocol.Offset) {
 }
 
 func (s *serverSide) UpdateState(state ingest.ResumeState) {
-	s.beginReply("UpdateState", state.Segment.ID)
+	s.beginReply("UpdateState", state.Epoch)
 	if state.Epoch > s.epoch {
 		s.epoch = state.Epoch
 		s.hello.CheckNewEpoch(state.Epoch, s.acked)

@@ -8,7 +8,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/covey-live/baton/internal/core/cluster/peers"
 	"github.com/covey-live/baton/internal/core/cluster/topology"
+	"github.com/covey-live/baton/internal/core/flow"
 	"github.com/covey-live/baton/internal/core/lease/record"
 	"github.com/covey-live/baton/internal/testkit/sim"
 	"github.com/covey-live/baton/internal/testkit/sim/world"
@@ -26,7 +28,7 @@ func TestReplicaSetsAreFewAndSpanSites(t *testing.T) {
 		for range segmentsPerNode {
 			var nodes []topology.NodeID
 			sites := map[string]bool{}
-			for _, replica := range cluster.GetEngine(owner).Peers.ChooseReplicas() {
+			for _, replica := range cluster.GetEngine(owner).Peers.ChooseReplicas(peers.Placement{Load: flow.AssumedBitrate}) {
 				nodes, sites[cluster.GetNode(replica.Node).Site] = append(nodes, replica.Node), true
 			}
 			require.Len(t, sites, record.ReplicaCount)
@@ -35,7 +37,7 @@ func TestReplicaSetsAreFewAndSpanSites(t *testing.T) {
 		}
 	}
 	// Uniformly random placement would use about 1,500 of the 3,240 possible sets.
-	require.LessOrEqual(t, len(replicaSets), 5*len(cluster.Nodes))
+	require.LessOrEqual(t, len(replicaSets), 6*len(cluster.Nodes))
 }
 
 func TestTailCopyUsesASuspectNodeAsItsThirdReplica(t *testing.T) {

@@ -6,14 +6,16 @@ import (
 	"time"
 
 	"github.com/covey-live/baton/internal/core/cluster/topology"
+	"github.com/covey-live/baton/internal/core/lease/record"
 )
 
-// A node places segments only on its partners: a small, stable set, so that batches are large,
-// TCP windows stay open and the cluster has few distinct replica sets.
+// A node places segments only on its partners: a small set that load does not change, so that batches
+// are large, TCP windows stay open and a node's work does not grow with the cluster.
 const (
 	// partnerRegionCount is the node's own region, two for the other copies, and a spare.
 	partnerRegionCount = 4
 	// partnersPerRegion exceeds partnersPerSite, so a cluster of one region still gets three sites.
+	// One node of the own site is a partner besides.
 	partnersPerRegion = 3
 	partnersPerSite   = 2
 	// roundTripTolerance is the difference below which two round trips count as equal.
@@ -21,15 +23,13 @@ const (
 	partnerRefreshInterval = time.Second
 )
 
-// placementRank orders equally healthy nodes. The distances count along rings of the regions, of each
-// region's nodes and of each site's nodes, from this node's own index. Every node therefore breaks
-// round-trip ties in favor of a different peer, which spreads load more evenly than hashing does.
+// placementRank orders equally healthy nodes. The distances count along rings of the regions and of each
+// region's nodes, from this node's own index. Every node is thus the partner of equally many others.
 type placementRank struct {
-	siteRoundTrip  time.Duration
-	roundTripClass int
-	regionDistance int
-	siteDistance   int
-	nodeDistance   int
+	siteRoundTrip time.Duration
+	// siteClass ranks siteRoundTrip, and regionClass the lowest of the region.
+	siteClass, regionClass       int
+	regionDistance, nodeDistance int
 }
 
 func (m *Monitor) assignRingDistances(clusterMap *topology.Map) {
@@ -44,30 +44,32 @@ func (m *Monitor) assignRingDistances(clusterMap *topology.Map) {
 		}
 	}
 	ownRegionIndex := max(0, slices.Index(regions, m.self.Region))
-	ownNodeIndex := max(0, slices.Index(members[m.self.Region], m.self))
+	ownNodeIndex, ownSize := max(0, slices.Index(members[m.self.Region], m.self)), max(1, len(members[m.self.Region]))
 	for regionIndex, region := range regions {
-		siteMembers, siteDistances := map[string][]*peer{}, map[string]int{}
-		for nodeIndex, member := range members[region] {
-			distance := getRingDistance(ownNodeIndex, nodeIndex, len(members[region]))
-			if lowest, found := siteDistances[member.Site]; !found || distance < lowest {
-				siteDistances[member.Site] = distance
-			}
-			siteMembers[member.Site] = append(siteMembers[member.Site], member)
-		}
-		for _, member := range members[region] {
-			site := siteMembers[member.Site]
+		size := len(members[region])
+		start := (ownNodeIndex*size + ownRegionIndex%max(1, size/ownSize)*ownSize) / ownSize
+		for index, member := range members[region] {
 			member.rank.regionDistance = getRingDistance(ownRegionIndex, regionIndex, len(regions))
-			member.rank.siteDistance = siteDistances[member.Site]
-			member.rank.nodeDistance = getRingDistance(ownNodeIndex, slices.Index(site, member), len(site))
+			member.rank.nodeDistance = getStrideDistance(start, index, size)
 		}
 	}
 }
 
 func getRingDistance(from, to, size int) int { return (to + size - from%size) % size }
 
+// getStrideDistance ranks first the nodes about a third of the ring apart, and then their successors. The
+// strides are unequal, so that a node shares its senders with many others, which then divide its load if it fails.
+func getStrideDistance(from, to, size int) int {
+	distance := size * partnersPerRegion
+	for index := range partnersPerRegion {
+		distance = min(distance, getRingDistance(from+index*size/partnersPerRegion+index/2, to, size)*partnersPerRegion+index)
+	}
+	return distance
+}
+
 func (m *Monitor) invalidatePartners() { m.partnersExpireAt = 0 }
 
-// refreshPartners selects the best few nodes of each of the nearest regions.
+// refreshPartners selects the first few usable nodes of each of the nearest regions.
 func (m *Monitor) refreshPartners() {
 	if m.env.Now() < m.partnersExpireAt {
 		return
@@ -76,83 +78,76 @@ func (m *Monitor) refreshPartners() {
 	m.partners = m.partners[:0]
 	regionCounts, siteCounts := map[string]int{m.self.Region: 0}, map[string]int{}
 	siteLimit := partnersPerSite
-	if !m.isOwnCopyPreferred() {
+	if m.getHealth(m.self) != healthy {
 		siteLimit = 1 // The partners alone must span three sites.
 	}
 	for _, candidate := range m.rankCandidates() {
 		regionCount, isRegionSelected := regionCounts[candidate.Region]
-		if regionCount == partnersPerRegion || siteCounts[candidate.Site] == siteLimit ||
-			!isRegionSelected && len(regionCounts) == partnerRegionCount {
+		switch {
+		case candidate.Site == m.self.Site && siteCounts[candidate.Site] == 0:
+		case candidate.Site == m.self.Site, regionCount == partnersPerRegion, siteCounts[candidate.Site] == siteLimit,
+			!isRegionSelected && len(regionCounts) == partnerRegionCount:
 			continue
+		default:
+			regionCounts[candidate.Region]++
 		}
-		regionCounts[candidate.Region]++
 		siteCounts[candidate.Site]++
 		m.partners = append(m.partners, candidate)
 	}
+	m.needsOwnRegion = len(regionCounts) < record.ReplicaCount
 	for _, known := range m.peers {
 		m.setPartner(known, slices.Contains(m.partners, known))
 	}
 }
 
-func (m *Monitor) isOwnCopyPreferred() bool {
-	return m.getHealth(m.self) == healthy && !m.self.status.IsDiskSlow
+// rankCandidates returns the usable nodes, best first. All sites of another region count as equally near, so that
+// its nearest one does not receive the copies of all the nodes of this one.
+func (m *Monitor) rankCandidates() []*peer {
+	candidates := slices.DeleteFunc(slices.Clone(m.peers), func(known *peer) bool { return m.getHealth(known) == unusable })
+	assignRoundTripClasses(candidates)
+	regionClasses := map[string]int{}
+	for _, candidate := range candidates {
+		if _, found := regionClasses[candidate.Region]; !found || candidate.Region == m.self.Region {
+			regionClasses[candidate.Region] = candidate.rank.siteClass
+		}
+		candidate.rank.regionClass = regionClasses[candidate.Region]
+	}
+	slices.SortFunc(candidates, func(a, b *peer) int {
+		return cmp.Or(
+			compareFalseFirst(m.getHealth(a) == suspect, m.getHealth(b) == suspect),
+			cmp.Compare(a.rank.regionClass, b.rank.regionClass),
+			cmp.Compare(a.rank.regionDistance, b.rank.regionDistance),
+			cmp.Compare(a.rank.nodeDistance, b.rank.nodeDistance))
+	})
+	return candidates
 }
 
-// rankCandidates returns the usable nodes, best first. Those of this site only substitute for this node.
-func (m *Monitor) rankCandidates() []*peer {
-	candidates := slices.DeleteFunc(slices.Clone(m.peers), func(known *peer) bool {
-		return known.Site == m.self.Site && m.isOwnCopyPreferred() || m.getHealth(known) == unusable
-	})
-	assignRoundTrips(candidates)
+// assignRoundTripClasses sorts candidates by the lowest estimate of their site, which has the least noise.
+func assignRoundTripClasses(candidates []*peer) {
+	siteRoundTrips := map[string]time.Duration{}
+	for _, candidate := range candidates {
+		if lowest, found := siteRoundTrips[candidate.Site]; !found || candidate.status.RoundTrip < lowest {
+			siteRoundTrips[candidate.Site] = candidate.status.RoundTrip
+		}
+	}
+	for _, candidate := range candidates {
+		candidate.rank.siteRoundTrip = siteRoundTrips[candidate.Site]
+	}
 	slices.SortFunc(candidates, func(a, b *peer) int { return cmp.Compare(a.rank.siteRoundTrip, b.rank.siteRoundTrip) })
 	classStart := 0
 	for index, candidate := range candidates {
 		if candidate.rank.siteRoundTrip > candidates[classStart].rank.siteRoundTrip+roundTripTolerance {
 			classStart = index
 		}
-		candidate.rank.roundTripClass = classStart
-	}
-	slices.SortFunc(candidates, func(a, b *peer) int {
-		return cmp.Or(
-			cmp.Compare(m.getHealth(a), m.getHealth(b)),
-			cmp.Compare(a.status.getCapacityDeficit(), b.status.getCapacityDeficit()),
-			cmp.Compare(a.rank.roundTripClass, b.rank.roundTripClass),
-			cmp.Compare(a.rank.regionDistance, b.rank.regionDistance),
-			cmp.Compare(a.rank.siteDistance, b.rank.siteDistance),
-			cmp.Compare(a.rank.nodeDistance, b.rank.nodeDistance))
-	})
-	return candidates
-}
-
-// assignRoundTrips gives each node the lowest estimate of its site, which has the least noise. A busy
-// node gets that of its region's farthest site, so that the nearest site of a region does not
-// receive the copies of all the nodes of another.
-func assignRoundTrips(candidates []*peer) {
-	siteRoundTrips, farthestRoundTrips, segmentCount := map[string]time.Duration{}, map[string]time.Duration{}, 0
-	for _, candidate := range candidates {
-		if lowest, found := siteRoundTrips[candidate.Site]; !found || candidate.status.RoundTrip < lowest {
-			siteRoundTrips[candidate.Site] = candidate.status.RoundTrip
-		}
-		segmentCount += candidate.status.OpenSegmentCount
-	}
-	for _, candidate := range candidates {
-		farthestRoundTrips[candidate.Region] = max(farthestRoundTrips[candidate.Region], siteRoundTrips[candidate.Site])
-	}
-	for _, candidate := range candidates {
-		candidate.rank.siteRoundTrip = siteRoundTrips[candidate.Site]
-		if candidate.status.OpenSegmentCount >= getBusyThreshold(segmentCount/len(candidates)) {
-			candidate.rank.siteRoundTrip = farthestRoundTrips[candidate.Region]
-		}
+		candidate.rank.siteClass = classStart
 	}
 }
-
-// getBusyThreshold returns the open segment count at which a node is busy relative to referenceCount.
-func getBusyThreshold(referenceCount int) int { return referenceCount*3/2 + loadMargin }
 
 func (m *Monitor) setPartner(known *peer, isPartner bool) {
 	if isPartner && !known.isPartner {
 		now := m.env.Now()
-		known.nextPingAt, known.openLanesAt = min(known.nextPingAt, now+partnerPingInterval), now+laneDialDelay
+		known.nextPingAt, known.openLanesAt, known.warmAt = min(known.nextPingAt, now+partnerPingInterval), now+laneDialDelay, now+warmUpTime
+		m.addNeighbor(known)
 	}
 	known.isPartner = isPartner
 }

@@ -12,6 +12,8 @@ import (
 	"github.com/covey-live/baton/internal/testkit/sim/world"
 )
 
+func isAlwaysLate(topology.NodeID) bool { return true }
+
 type testCluster struct {
 	*world.World
 	monitors map[topology.NodeID]*Monitor
@@ -46,7 +48,7 @@ func startCluster(regionCount, sitesPerRegion int) *testCluster {
 
 func (c *testCluster) chooseNodes(owner topology.NodeID) []string {
 	var nodes []string
-	for _, replica := range c.monitors[owner].ChooseReplicas() {
+	for _, replica := range c.monitors[owner].ChooseReplicas(Placement{}) {
 		nodes = append(nodes, string(replica.Node))
 	}
 	return nodes
@@ -75,14 +77,14 @@ func TestPlacementAvoidsUnhealthyNodes(t *testing.T) {
 		t.Run(testCase.name, func(t *testing.T) {
 			c := startCluster(4, 1)
 			require.Equal(t, []string{"a0", "b0", "c0"}, c.chooseNodes("a0"))
-			initial := c.monitors["a0"].ChooseReplicas()
-			require.False(t, c.monitors["a0"].CanImprove(initial))
+			initial := c.monitors["a0"].ChooseReplicas(Placement{})
+			require.False(t, c.monitors["a0"].CanImprove(initial, isAlwaysLate))
 
 			testCase.applyFault(c)
 			c.RunFor(2 * time.Second)
 			require.Equal(t, testCase.expected, c.chooseNodes("a0"))
-			require.True(t, c.monitors["a0"].CanImprove(initial) || c.monitors["a0"].ReserveMove(initial, 1, 0, 0))
-			require.False(t, c.monitors["a0"].CanImprove(c.monitors["a0"].ChooseReplicas()))
+			require.True(t, c.monitors["a0"].CanImprove(initial, isAlwaysLate))
+			require.False(t, c.monitors["a0"].CanImprove(c.monitors["a0"].ChooseReplicas(Placement{}), isAlwaysLate))
 		})
 	}
 }
@@ -94,7 +96,7 @@ func TestTailCopyUsesADrainingNodeOnlyForItsWriteQuorum(t *testing.T) {
 		c.RunFor(2 * time.Second)
 		c.monitors["a0"].ReportStall("d0")
 		var chosen []topology.NodeID
-		for _, replica := range c.monitors["a0"].ChooseTailReplicas() {
+		for _, replica := range c.monitors["a0"].ChooseReplicas(Placement{HasTail: true}) {
 			chosen = append(chosen, replica.Node)
 		}
 		require.Equal(t, expected, chosen)
@@ -142,20 +144,20 @@ func TestNodesOfOneRegionChooseDifferentPartners(t *testing.T) {
 
 func TestBurstSpreadsOverPartners(t *testing.T) {
 	c := startCluster(3, 4)
-	counts := map[string]int{}
-	for range 6 * loadMargin {
-		counts[c.chooseNodes("a0")[1]]++
+	counts := map[topology.NodeID]int{}
+	for range 48 {
+		counts[c.monitors["a0"].ChooseReplicas(Placement{Load: flow.AssumedBitrate})[1].Node]++
 	}
-	require.Equal(t, map[string]int{"b0": 2 * loadMargin, "b1": 2 * loadMargin, "b2": 2 * loadMargin}, counts)
+	require.Equal(t, map[topology.NodeID]int{"b0": 16, "b1": 16, "b3": 16}, counts)
 }
 
 func TestRestartInvalidatesPlacement(t *testing.T) {
 	c := startCluster(3, 1)
-	initial := c.monitors["a0"].ChooseReplicas()
+	initial := c.monitors["a0"].ChooseReplicas(Placement{})
 	c.GetNode("b0").Restart()
 	c.RunFor(time.Second)
-	require.True(t, c.monitors["a0"].CanImprove(initial))
-	require.Equal(t, c.GetNode("b0").Env.Boot, c.monitors["a0"].ChooseReplicas()[1].Boot)
+	require.True(t, c.monitors["a0"].CanImprove(initial, isAlwaysLate))
+	require.Equal(t, c.GetNode("b0").Env.Boot, c.monitors["a0"].ChooseReplicas(Placement{})[1].Boot)
 }
 
 func TestStalledNodeOfAnotherRegionPrecedesOwnRegion(t *testing.T) {
@@ -182,9 +184,9 @@ func TestCopiesSpreadWhenOneSiteOfRegionIsNearest(t *testing.T) {
 			nodes = append(nodes, topology.Node{ID: topology.NodeID(fmt.Sprint(site, "/", index)), Site: site, Region: site[:1]})
 		}
 	}
-	c, segmentCounts := &testCluster{monitors: map[topology.NodeID]*Monitor{}}, map[string]int{}
+	c := &testCluster{monitors: map[topology.NodeID]*Monitor{}}
 	c.World = world.NewStopped(world.Config{Map: topology.NewMap(nodes, 1), OnStart: func(node *world.Node) {
-		c.monitors[node.ID] = NewMonitor(node.Env, node.Chunks, flow.NewController(node.Env, node.Registers, flow.Options{}), func() int { return segmentCounts[node.Site] })
+		c.monitors[node.ID] = NewMonitor(node.Env, node.Chunks, flow.NewController(node.Env, node.Registers, flow.Options{}), func() int { return 0 })
 	}})
 	for _, from := range c.Nodes {
 		latency := 40 * time.Millisecond
@@ -199,16 +201,16 @@ func TestCopiesSpreadWhenOneSiteOfRegionIsNearest(t *testing.T) {
 		}
 		from.Start()
 	}
-	countSecondCopies := func() map[string]int {
-		c.RunFor(4 * time.Second)
-		counts := map[string]int{}
-		for _, owner := range nodes[:3*nodesPerSite] {
-			counts[c.chooseNodes(owner.ID)[1]]++
+	c.RunFor(4 * time.Second)
+	const segmentCount = 60
+	counts := map[topology.NodeID]int{}
+	for _, owner := range nodes[:3*nodesPerSite] {
+		for range segmentCount {
+			counts[c.monitors[owner.ID].ChooseReplicas(Placement{Load: flow.AssumedBitrate})[1].Node]++
 		}
-		return counts
 	}
-	require.Equal(t, map[string]int{"b1/0": 3, "b1/1": 3, "b1/2": 3, "b1/3": 3}, countSecondCopies())
-
-	segmentCounts["b1"] = 3 * loadMargin
-	require.Len(t, countSecondCopies(), 2*nodesPerSite, "expected every node of b0 and b2")
+	require.Len(t, counts, 3*nodesPerSite, "expected every node of region b")
+	for node, count := range counts {
+		require.Less(t, count, segmentCount*3/2, "node=%s has 1.5 times the mean", node)
+	}
 }

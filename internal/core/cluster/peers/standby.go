@@ -27,13 +27,6 @@ func (m *Monitor) ListPartners() []topology.NodeID {
 	return nodes
 }
 
-// AddReservation changes Status.Reservation until the next heartbeat of node, so that a burst spreads out.
-func (m *Monitor) AddReservation(node topology.NodeID, bytesPerSecond int64) {
-	if known, found := m.byID[node]; found {
-		known.status.Reservation = max(0, known.status.Reservation+bytesPerSecond)
-	}
-}
-
 // ProbeNode pings node unless it just has, and returns the age of its latest pong.
 func (m *Monitor) ProbeNode(node topology.NodeID) time.Duration {
 	known, found := m.byID[node]
@@ -46,4 +39,13 @@ func (m *Monitor) ProbeNode(node topology.NodeID) time.Duration {
 		m.sendPing(known)
 	}
 	return m.env.Now() - known.pongReceivedAt
+}
+
+// GetPongDelay returns by how much the oldest unanswered ping to node has exceeded its round trip, or 0.
+func (m *Monitor) GetPongDelay(node topology.NodeID) time.Duration {
+	known, found := m.byID[node]
+	if !found || !known.isAwaitingPong {
+		return 0
+	}
+	return max(0, m.env.GetRunningTime()-known.awaitingSince-known.status.RoundTrip)
 }

@@ -18,7 +18,7 @@ func startSmallCluster(seed uint64, machine Machine) *Cluster {
 func TestFiguresDependOnlyOnTheSeed(t *testing.T) {
 	measureCrash := func(seed uint64) Measurement {
 		c := startSmallCluster(seed, Machine{Cores: 0.1, Send: 14, Receive: 20, Disk: 20})
-		c.Publishers[0].GetNode().Crash()
+		c.Nodes[0].Crash()
 		return c.Measure(4 * time.Second)
 	}
 	first := measureCrash(1)

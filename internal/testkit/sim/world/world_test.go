@@ -121,7 +121,7 @@ func TestPauseDefersEventsAndCrashDiscardsThem(t *testing.T) {
 	require.Equal(t, sent, p.received)
 }
 
-func TestMonotonicClockJumpAdvancesOnlyThatNodesTimers(t *testing.T) {
+func TestMonotonicClockJumpIsAStallOfThatNode(t *testing.T) {
 	p := newPair(1)
 	var firedAt []time.Duration
 	for _, node := range p.Nodes {
@@ -129,5 +129,6 @@ func TestMonotonicClockJumpAdvancesOnlyThatNodesTimers(t *testing.T) {
 	}
 	p.receiver.AdvanceMonotonicClock(4 * time.Second)
 	p.RunFor(5 * time.Second)
-	require.Equal(t, []time.Duration{time.Second, 5 * time.Second, 5 * time.Second, 5 * time.Second}, firedAt)
+	// The timer counts only the part of the jump that is within the tolerance of the stall monitor.
+	require.Equal(t, []time.Duration{4850 * time.Millisecond, 8850 * time.Millisecond, 5 * time.Second, 5 * time.Second}, firedAt)
 }

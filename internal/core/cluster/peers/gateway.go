@@ -1,0 +1,57 @@
+package peers
+
+import (
+	"slices"
+
+	"github.com/covey-live/baton/internal/core/cluster/topology"
+)
+
+// The gateways of a node are its partners, and one node of each region without a partner. Live chunks enter
+// another region through one, so they need no new wide-area connection. See journal/reader-handoff.md.
+
+// refreshGateways replaces a gateway only once it is unhealthy, or its region has a partner.
+func (m *Monitor) refreshGateways() {
+	isCovered := map[string]bool{m.self.Region: true}
+	for _, partner := range m.partners {
+		isCovered[partner.Region] = true
+	}
+	best := map[string]*peer{}
+	for _, known := range m.peers {
+		if isCovered[known.Region] || !m.IsHealthy(known.ID) {
+			continue
+		}
+		current := best[known.Region]
+		if current == nil || known.isGateway || !current.isGateway && known.rank.nodeDistance < current.rank.nodeDistance {
+			best[known.Region] = known
+		}
+	}
+	m.gateways = slices.Clone(m.partners)
+	for _, known := range m.peers {
+		isGateway := best[known.Region] == known
+		if isGateway && !known.isGateway {
+			known.openLanesAt = m.env.Now() + laneDialDelay
+		}
+		if known.isGateway = isGateway; isGateway {
+			m.gateways = append(m.gateways, known)
+		}
+	}
+}
+
+// ListGateways returns those of the region of destination, the ones in its site first. It returns none
+// if destination is in this region or a gateway, or runs an earlier release.
+func (m *Monitor) ListGateways(destination topology.NodeID) (nodes []topology.NodeID) {
+	target, found := m.byID[destination]
+	if !found || target.Region == m.self.Region || slices.Contains(m.gateways, target) {
+		return nil
+	}
+	for _, gateway := range m.gateways {
+		switch {
+		case gateway.status.Release < topology.Release4 || target.status.Release < topology.Release4:
+		case gateway.Site == target.Site:
+			nodes = slices.Insert(nodes, 0, gateway.ID)
+		case gateway.Region == target.Region:
+			nodes = append(nodes, gateway.ID)
+		}
+	}
+	return nodes
+}

@@ -1,0 +1,182 @@
+package peers
+
+import (
+	"slices"
+	"time"
+
+	"github.com/covey-live/baton/internal/core/cluster/topology"
+	"github.com/covey-live/baton/internal/core/env"
+	"github.com/covey-live/baton/internal/core/flow"
+)
+
+const (
+	// An ejection lasts twice as long as the previous one, unless that ended over maxEjection ago.
+	minEjection, maxEjection = 10 * time.Second, 160 * time.Second
+	// maxOutlierRatio of a node's neighbors can be outliers. The others must take their load.
+	maxOutlierRatio = 0.25
+	// absorptionTime is how long the rolls and takeovers after a failure can make healthy nodes late.
+	absorptionTime = 3 * time.Second
+)
+
+var ejections = env.Metric{Name: "baton_ejections_total", Help: "Times that this node found itself or a partner to be an outlier."}
+
+// ejection is the time for which a node that was an outlier gets no new work.
+type ejection struct{ endsAt, duration time.Duration }
+
+func (m *Monitor) eject(e *ejection) {
+	now := m.env.Now()
+	switch {
+	case now < e.endsAt:
+		return
+	case e.duration > 0 && now < e.endsAt+maxEjection:
+		e.duration = min(2*e.duration, maxEjection)
+	default:
+		e.duration = minEjection
+	}
+	e.endsAt = now + e.duration
+	m.env.Metrics.Add(&ejections, 1)
+}
+
+// neighborhood counts the neighbors that answer. A delayed node takes one for delayed until it has answered since,
+// as they may have been paused together.
+type neighborhood struct{ count, delayedCount, lateCount, outlierCount, senderCount, lateVoteCount int }
+
+func (m *Monitor) countNeighbors() (n neighborhood) {
+	for _, known := range m.neighbors {
+		if known.status.IsReachable && !known.isSilent() {
+			n.count++
+			n.delayedCount += countIf(known.status.IsDelayed || !m.flow.IsOnTime() && known.pongReceivedAt <= m.delayedAt+known.status.RoundTrip/2)
+			n.lateCount += countIf(known.status.IsLate)
+			n.outlierCount += countIf(known.status.IsOutlier || m.env.Now() < known.ejection.endsAt)
+			n.senderCount += countIf(known.receivedVerdict != flow.VerdictNone)
+			n.lateVoteCount += countIf(known.receivedVerdict >= flow.VerdictLate)
+		}
+	}
+	return n
+}
+
+// updateOutliers judges the links of this node, and then the node itself. It is late if its commits are, or if
+// most senders say so, and an outlier if most of its neighbors are on time meanwhile.
+func (m *Monitor) updateOutliers() {
+	if m.removeFormerNeighbors(); !m.self.status.IsDelayed {
+		m.delayedAt = m.env.Now()
+	}
+	n, now := m.countNeighbors(), m.env.Now()
+	m.isMostlyLate = 2*(n.lateCount+countIf(m.flow.WasLate())) > n.count+1
+	isMostlyOnTime, isLateReceiver := 2*n.delayedCount < n.count && !m.isMostlyLate, 2*n.lateVoteCount > n.senderCount
+	mayEject := float64(n.outlierCount) < maxOutlierRatio*float64(n.count) && !m.isAbsorbingFailure()
+	if mayEject && isMostlyOnTime && m.flow.JudgeLink(m.env.Self) == flow.VerdictOutlier {
+		m.eject(&m.self.ejection)
+	}
+	for _, known := range m.neighbors {
+		m.detectSilence(known)
+		m.updateVerdict(known, mayEject, isMostlyOnTime)
+	}
+	if mayEject && isMostlyOnTime && (isLateReceiver || m.flow.IsLate()) {
+		m.eject(&m.ownEjection)
+	}
+	load, isOutlier := &m.self.status.Load, now < m.ownEjection.endsAt && isMostlyOnTime
+	load.WasOutlier = now < m.ownEjection.endsAt+2*m.ownEjection.duration
+	if m.flow.SetVerdicts(isLateReceiver, n.lateVoteCount > 0); load.IsDelayed == m.flow.IsOnTime() || load.IsLate != m.flow.WasLate() || load.IsOutlier != isOutlier {
+		load.IsDelayed, load.IsLate, load.IsOutlier = !m.flow.IsOnTime(), m.flow.WasLate(), isOutlier
+		for _, known := range m.neighbors {
+			m.sendPing(known)
+		}
+	}
+}
+
+func (m *Monitor) canTakeCopies(known *peer) bool {
+	return known.Region != m.self.Region && m.getHealth(known) == healthy && !known.status.IsDelayed
+}
+
+// updateVerdict ejects a node only with evidence that this one is not the cause: this one is on time, or the other
+// agrees. A region may also lack the capacity for its neighbors' copies, so that most nodes around it are delayed.
+func (m *Monitor) updateVerdict(known *peer, mayEject, isMostlyOnTime bool) {
+	link, verdict, previous := m.flow.GetLink(known.ID), m.flow.JudgeLink(known.ID), known.sentVerdict
+	switch {
+	case verdict == flow.VerdictOutlier && mayEject && isMostlyOnTime && m.flow.IsOnTime(),
+		verdict >= flow.VerdictLate && known.status.IsOutlier,
+		link.IsOverloaded() && mayEject && slices.ContainsFunc(m.partners, m.canTakeCopies):
+		m.eject(&known.ejection)
+	}
+	if known.sentVerdict = verdict; (verdict >= flow.VerdictLate) != (previous >= flow.VerdictLate) {
+		m.sendPing(known)
+	}
+}
+
+// detectSilence needs an unanswered ping too, because a lost packet or slow start stops only the lane of the appends.
+func (m *Monitor) detectSilence(known *peer) {
+	link := m.flow.GetLink(known.ID)
+	if link.GetSilence() > 0 && !m.IsShortageGeneral() && min(link.GetSilence(), m.ProbeNode(known.ID)) > known.status.RoundTrip+flow.LateThreshold && link.IsMuchSlower() {
+		m.eject(&known.ejection)
+		m.ReportSilence(known.ID)
+	}
+}
+
+// ReportSilence makes placement avoid the nodes that can fail together with node, until each has answered again.
+func (m *Monitor) ReportSilence(node topology.NodeID) {
+	silent, found := m.byID[node]
+	if !found || silent.isSilent() {
+		return
+	}
+	silent.silentAt, m.silentPeers = m.env.Now(), append(m.silentPeers, silent)
+	for _, known := range m.peers {
+		if known.Region == silent.Region {
+			known.warmAt = max(known.warmAt, m.env.Now()+known.status.RoundTrip/2+time.Millisecond) // An earlier pong may be on its way.
+			m.ProbeNode(known.ID)
+		}
+	}
+}
+
+func (p *peer) isSilent() bool { return p.silentAt > p.pongReceivedAt }
+
+// IsShortageGeneral reports that most nearby nodes are late, or that this one was paused and does not know yet.
+// A short silence is then no sign of a failure, and a roll or a move would only add to the load.
+func (m *Monitor) IsShortageGeneral() bool {
+	return m.isMostlyLate || m.env.IsRecovering(absorptionTime)
+}
+
+// isAbsorbingFailure reports recent silence in one region. Silence in several is caused by this node's own link.
+func (m *Monitor) isAbsorbingFailure() bool {
+	m.silentPeers = slices.DeleteFunc(m.silentPeers, func(known *peer) bool { return !known.isSilent() || m.env.Now() > known.silentAt+absorptionTime })
+	return len(m.silentPeers) > 0 && !slices.ContainsFunc(m.silentPeers, func(known *peer) bool { return known.Region != m.silentPeers[0].Region })
+}
+
+// removeFormerNeighbors keeps the partners, and the nodes that append to this one or to which it appends.
+func (m *Monitor) removeFormerNeighbors() {
+	m.neighbors = slices.DeleteFunc(m.neighbors, func(known *peer) bool {
+		known.isNeighbor = m.byID[known.ID] == known && (known.isPartner || known.sentVerdict != flow.VerdictNone || known.receivedVerdict != flow.VerdictNone)
+		return !known.isNeighbor
+	})
+}
+
+func (m *Monitor) addNeighbor(known *peer) {
+	if !known.isNeighbor {
+		known.isNeighbor, m.neighbors = true, append(m.neighbors, known)
+	}
+}
+
+// IsOutlier reports whether what is late should leave this node.
+func (m *Monitor) IsOutlier() bool { return m.self.status.IsOutlier }
+
+// IsHealthy reports whether node takes new work.
+func (m *Monitor) IsHealthy(node topology.NodeID) bool {
+	known, found := m.byID[node]
+	return found && m.getHealth(known) == healthy && !known.status.IsOutlier
+}
+
+// GetStableTime returns for how long node has been reachable and healthy, without a pause.
+func (m *Monitor) GetStableTime(node topology.NodeID) time.Duration {
+	known, found := m.byID[node]
+	if !found || !known.status.isStable() || m.getHealth(known) != healthy {
+		return 0
+	}
+	return m.env.Now() - known.unstableAt
+}
+
+func countIf(condition bool) int {
+	if condition {
+		return 1
+	}
+	return 0
+}

@@ -1,0 +1,66 @@
+package peers
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/covey-live/baton/internal/core/cluster/topology"
+	"github.com/covey-live/baton/internal/core/flow"
+)
+
+const (
+	// A node has room for sessions up to maxSessionImbalance times the mean of the partners, plus sessionMargin.
+	maxSessionImbalance, sessionMargin = 1.1, 8 * flow.AssumedBitrate
+	// moveRate is the load that this node may move to one other in a second. Heartbeats show a move only afterwards.
+	moveRate = 8 * flow.AssumedBitrate
+	// A node that carries less than slowRatio of what another does is the slower machine, and not just as full.
+	slowRatio = 0.7
+)
+
+// AcceptsSession reports whether a session may move to node by choice.
+func (m *Monitor) AcceptsSession(node topology.NodeID) bool {
+	known, found := m.byID[node]
+	if !found || !m.isSessionTarget(known) || known.movesEndAt > m.env.Now()+time.Second {
+		return false
+	}
+	isFasterOrIdle := !known.status.IsTrailing || float64(m.flow.GetServedRate()) < slowRatio*float64(known.status.PublishedRate)
+	return isFasterOrIdle && hasSessionRoom(known.status.PublishedRate, m.listSessionTargets(func(*peer) bool { return true }))
+}
+
+func (m *Monitor) isSessionTarget(known *peer) bool {
+	return m.getHealth(known) == healthy && !known.status.IsDelayed && !known.status.WasOutlier &&
+		known.status.Release >= topology.Release4 // Earlier ones advertise no load.
+}
+
+func (m *Monitor) listSessionTargets(isSelected func(*peer) bool) []*peer {
+	m.refreshPartners()
+	return slices.DeleteFunc(slices.Clone(m.partners), func(known *peer) bool { return !isSelected(known) || !m.isSessionTarget(known) })
+}
+
+func hasSessionRoom(publishedRate int64, others []*peer) bool {
+	var totalRate int64
+	for _, known := range others {
+		totalRate += known.status.PublishedRate
+	}
+	return float64(publishedRate) <= maxSessionImbalance*float64(totalRate)/float64(max(1, len(others)))+sessionMargin
+}
+
+// AddSession counts a session that was sent to node until its next heartbeat, so that a burst spreads out.
+func (m *Monitor) AddSession(node topology.NodeID, bytesPerSecond int64) {
+	if known, found := m.byID[node]; found {
+		known.status.PublishedRate += bytesPerSecond
+		known.movesEndAt = max(known.movesEndAt, m.env.Now()) + time.Duration(float64(time.Second)*float64(bytesPerSecond+flow.StreamOverhead)/moveRate)
+	}
+}
+
+// ChooseRedirect returns the partner in this region that a new session should use instead, or "".
+func (m *Monitor) ChooseRedirect() topology.NodeID {
+	targets := m.listSessionTargets(func(known *peer) bool { return known.Region == m.self.Region && known.ClientURL != "" })
+	if len(targets) == 0 || !m.IsOutlier() && hasSessionRoom(m.flow.GetPublishedRate(), targets) {
+		return ""
+	}
+	target := slices.MinFunc(targets, func(a, b *peer) int { return cmp.Compare(a.status.PublishedRate, b.status.PublishedRate) })
+	m.AddSession(target.ID, flow.AssumedBitrate)
+	return target.ID
+}

@@ -1,0 +1,143 @@
+package flow
+
+import (
+	"cmp"
+	"slices"
+	"time"
+)
+
+const (
+	// LateThreshold is the lateness from which copies and commits are late. It exceeds the queue of any window.
+	LateThreshold = 200 * time.Millisecond
+	// LateSessionThreshold is the same for a session. A move costs about 500 ms more, and healthy machines stall for 300.
+	LateSessionThreshold = 350 * time.Millisecond
+	// A node is on time once neither its commits nor its timers have lagged by maxOnTimeDelay for onTimeDuration.
+	maxOnTimeDelay, onTimeDuration = 60 * time.Millisecond, time.Second
+	// lateMemory spans the gaps in the lateness of a node that is short of CPU time.
+	lateMemory = 2 * time.Second
+	// A late node keeps keptRatio of the sessions that it can carry, so that those catch up.
+	keptRatio = 0.9
+	// servedTimeConstant follows a node that loses most of its capacity within LateSessionThreshold.
+	servedTimeConstant = 250 * time.Millisecond
+	// maxLagWeight is a little more than a punctual stream of 6 Mbps has in flight. A few backlogs then do not
+	// outweigh many live streams, and many small streams do not hide the large ones.
+	maxLagWeight = 128 << 10
+)
+
+// lateness is what a node knows about its own.
+type lateness struct {
+	// commits covers the copies that commits wait for, and copies the optional ones. sessions also covers what waits
+	// in front of the node.
+	commits, copies, sessions lagEstimate
+	// servedCount is how many sessions the node can carry, whatever limits it. One whose lateness grows
+	// by half a second each second is half served.
+	servedCount float64
+	// sessionGrowth sums that growth since sampledAt.
+	sessionGrowth, sampledAt      time.Duration
+	onTimeAt, lateUntil           time.Duration
+	isLateReceiver, hasLateSender bool
+}
+
+// SetVerdicts records whether most senders find this node late, and whether any does.
+func (c *Controller) SetVerdicts(isLateReceiver, hasLateSender bool) {
+	c.isLateReceiver, c.hasLateSender = isLateReceiver, hasLateSender
+}
+
+// IsLate reports that most of this node's commits stay late, or that most of its sessions fall further behind. The
+// latter shows sooner, but counts only if the node has a delay of its own, since the clients' links may be the cause.
+func (c *Controller) IsLate() bool {
+	isFallingBehind := c.sessions.ages[0] > LateSessionThreshold && c.servedCount < keptRatio*float64(c.sessionCount)
+	return c.commits.ages.getStanding() > LateThreshold || isFallingBehind && !c.IsOnTime()
+}
+
+// WasLate reports that the node was late within lateMemory.
+func (c *Controller) WasLate() bool { return c.env.Now() < c.lateUntil }
+
+// IsOnTime reports that the node may take further work. It is not the opposite of IsLate: a node may be neither.
+func (c *Controller) IsOnTime() bool { return c.env.Now() >= c.onTimeAt }
+
+// IsTrailing reports that most third copies are late, so the node has little room.
+func (c *Controller) IsTrailing() bool { return c.copies.ages.getStanding() > LateThreshold }
+
+// CountExcessSessions returns how many sessions would have to leave for the rest to catch up.
+func (c *Controller) CountExcessSessions() int {
+	return max(0, c.sessionCount-int(keptRatio*max(0, c.servedCount)))
+}
+
+// GetServedRate returns the bytes per second of the sessions that the node can carry.
+func (c *Controller) GetServedRate() int64 {
+	return int64(c.servedCount * float64(c.publishedRate) / float64(max(1, c.sessionCount)))
+}
+
+func (c *Controller) updateLateness(elapsed time.Duration) {
+	if c.isLateReceiver || max(c.commits.ages[0], elapsed-TickInterval) > maxOnTimeDelay {
+		c.onTimeAt = c.env.Now() + onTimeDuration
+	}
+	if c.IsLate() || c.isLateReceiver {
+		c.lateUntil = c.env.Now() + lateMemory
+	}
+	c.env.Metrics.Set(&latenessMetric, c.commits.ages[0].Seconds())
+}
+
+// RecordLag adds a sample for a segment whose replica lacks byteCount bytes, which may be none.
+func (l *Link) RecordLag(priority Priority, age time.Duration, byteCount int) {
+	if l.activate(); priority != PriorityOptional {
+		l.requiredLag.addSample(age, byteCount)
+		return
+	}
+	l.optionalLag.addSample(age, byteCount)
+	l.controller.copies.addSample(age-l.getBaseLatency(), byteCount)
+}
+
+// RecordCommitLag is like RecordLag, for the link that a segment's commits wait for.
+func (l *Link) RecordCommitLag(age time.Duration, byteCount int) {
+	l.controller.commits.addSample(age-l.getBaseLatency(), byteCount)
+}
+
+// CompleteSamples follows the calls of RecordLag, RecordCommitLag and Session.RecordTick for all open segments.
+func (c *Controller) CompleteSamples() {
+	elapsed := max(TickInterval, c.env.Now()-c.sampledAt)
+	servedCount := float64(c.sessionCount) - float64(c.sessionGrowth)/float64(elapsed)
+	if c.sampledAt, c.sessionGrowth = c.env.Now(), 0; c.hasProgress() { // An outage says nothing about capacity.
+		c.servedCount = smooth(c.servedCount, servedCount, elapsed, servedTimeConstant)
+	}
+	for _, estimate := range []*lagEstimate{&c.commits, &c.copies, &c.sessions} {
+		estimate.update()
+	}
+	for _, link := range c.links {
+		link.requiredLag.update()
+		link.optionalLag.update()
+	}
+}
+
+// lagEstimate is a median, over segments, of the age of the oldest chunk that a replica lacks.
+type lagEstimate struct {
+	ages       history
+	isMeasured bool
+	samples    []lagSample
+}
+
+type lagSample struct {
+	age    time.Duration
+	weight int
+}
+
+func (e *lagEstimate) addSample(age time.Duration, byteCount int) {
+	e.samples = append(e.samples, lagSample{max(0, age), min(byteCount, maxLagWeight)})
+}
+
+func (e *lagEstimate) update() {
+	slices.SortFunc(e.samples, func(a, b lagSample) int { return cmp.Compare(a.age, b.age) })
+	remainingWeight := 0
+	for _, sample := range e.samples {
+		remainingWeight += sample.weight
+	}
+	var median time.Duration
+	for _, sample := range e.samples {
+		if median, remainingWeight = sample.age, remainingWeight-2*sample.weight; remainingWeight <= 0 {
+			break
+		}
+	}
+	e.ages.add(median)
+	e.isMeasured, e.samples = len(e.samples) > 0, e.samples[:0]
+}
