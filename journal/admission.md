@@ -71,3 +71,20 @@ was not measured. 25% stays.
 
 No variant reaches half the ack rate within 2 s: every client reconnects, and needs a handshake and a
 takeover. Not built: a share that grows with idle CPU, and a share for the handshakes of peers.
+
+## Connections and buffers of one stream
+
+One stream key could hold every connection of a node with `Watch` frames, so that even its reset got 503. A limit on
+`Watch` alone would have left connections without a `Hello`, waiting joins and RTMP takeovers, so every socket of a stream counts.
+
+| At the limit | Result |
+|---|---|
+| Refuse the newest | A reset key keeps its signature, and its holder could keep the current key out. |
+| A limit for each key generation | Whoever can reset a key collects any number of generations. |
+| Close the oldest socket with the oldest key, and the owner's sockets last | Chosen. |
+
+A closed socket counts as idle while it lingers, so a flood cannot fill the node with those either. Many keys together still can,
+which is why the last 1/64 of the connections is for administration.
+
+Each of 63 joins could also read a chunk within the session's whole allowance: 95 MiB for a 6 Mbps session. Chunks being read now
+count against it together. One reader of the next chunk is exempt, because the buffers of later chunks are released only after it.

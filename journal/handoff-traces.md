@@ -69,3 +69,38 @@ A resuming client without a standby waits in the same queue.
 
 `BenchmarkPauseRecovery` clears its backlog in 6 s at 56% and 68% load. With 950 streams, at 88 to 95%, it did not within 40 s;
 in two of three runs some streams were 10 s behind before the pause.
+
+## Stalled owners
+
+Four runs of `packets/stalled-owners` on a shared host had worst ack delays of 1,232, 2,787, 1,161 and 2,202. In the second the host was
+busy, and every group was slow.
+
+| Trace | Cost |
+|---|---|
+| A partitioned standby reported its last watched owner as `silent`, during a drop of the client's link, and the client moved to it | 1,300 |
+| A partitioned owner named another standby 165 ms before its advice of a stall | 340 |
+| The link dropped before `Resume`. The rejoin opened, but a `Join` gets no `Resume`, so the attempt failed | A second takeover, 490 |
+
+## A cut of all links
+
+In `shortage/link-cut` no node commits for most of the 5 s. With the rules for a general shortage, sessions still closed for four reasons:
+
+1. No majority of pongs arrived within 400 ms, so the owner sent its clients to a standby that was as stalled.
+2. Appends were over 1.4 s apart, and a takeover without an encoder fenced a live owner, probably after a reader's probe.
+3. Pongs were over 1 s late, so a majority counted as unreachable.
+4. A roll's lease round took over 1 s.
+
+| Design | `no_quorum` errors per run |
+|---|---|
+| Before the rules for a general shortage | 62 |
+| With them | 4 |
+| Also: a pong from any other region means no stall (rejected), and a probe awaits a reachable owner. Three runs at once | 16, 6, 10 |
+| Also: a stalled standby says `unknown`, any message restarts the pong timeout, and a reachable replica fails after 7 s. Two at once | 6, 0, 0, 7 |
+
+In the last row the backlog was gone about 10 s after the cut in one run, and after 17 s to over 30 s in the others.
+
+The code has that row without the rejected rule. An owner that still hears a late node of another region also keeps its sessions and repeats its
+lease rounds. Only the simulator has tested those two.
+
+Not kept: a standby that says `unknown` while most of its partners' pongs are overdue, for the first trace of the stalled owners. With it, the
+model's server with slow links held its streams for 1,843 ms against 1,162.

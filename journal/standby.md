@@ -70,3 +70,10 @@ A tokenless `Hello` read a majority only to put an epoch into the token ([final-
 The median of the worst ack delay in a stream's first 3 s fell from 397 to 259 at a round trip of 80 ms, on a busy
 machine. In `packets/reference-storm` it is 530 to 590, but the p99 is 670 to 1,600. The slow starts are in the run's
 first seconds, when no link between nodes has carried data yet.
+
+## A replica against a free choice
+
+A freely chosen standby could be the node with the most room, but needed reservations, and fetched the tail for up to 950 ms. A replica
+has the tail and warm links, and placement already balances it, so the reservations are gone. The price is that a lost region's sessions go only to its partners.
+Where the standby's own copy trails, the takeover rebuilds the tail from the encoder's early data. On 30 servers the moved streams' median fell from
+929 to 1,036 ms to 701 to 784, together with [the new flow control](lateness.md); the two were not measured apart there.
