@@ -38,6 +38,12 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: Over 1% of chunks take more than 1 s to commit.
+      - alert: BatonNodeLate
+        expr: quantile_over_time(0.5, baton_lateness_seconds[5m]) > 0.2
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: The node's commits are late most of the time. It or its replicas lack CPU time, bandwidth or disk throughput.
       - alert: BatonUncommittedBacklog
         expr: baton_uncommitted_bytes > 1e6 + 2 * rate(baton_committed_bytes_total[2m])
         for: 2m
