@@ -117,7 +117,11 @@ func (s *Session) measureBitrate() {
 	if measured == 0 || s.isClosed || !isComplete && s.reportedBitrate > 0 {
 		return
 	}
-	s.setBitrate(min(max(measured, s.reportedBitrate/2), 2*s.GetBitrate()))
+	minBitrate := s.reportedBitrate / 2
+	if s.lateness > LateThreshold { // A late session shows only the rate that it gets.
+		minBitrate = s.reportedBitrate
+	}
+	s.setBitrate(min(max(measured, minBitrate), 2*s.GetBitrate()))
 	if isComplete && (s.isNew || float64(max(s.bitrate, s.reportedBitrate)) > reportRatio*float64(min(s.bitrate, s.reportedBitrate))) {
 		s.reportedBitrate = s.bitrate
 		s.controller.establishSession(s)

@@ -71,10 +71,15 @@ func (l *lateness) recordAck(now, timestamp time.Duration) {
 	l.ackedAt, l.ackedTimestamp, l.minOffset = now, timestamp, min(l.minOffset, now-timestamp-drift)+drift
 }
 
+// hasInputPaused also covers an encoder that cannot report that it is idle.
+func (o *Owner) hasInputPaused() bool {
+	return o.isIdle || o.writer != nil && o.getReceivedEnd() == o.acked && o.service.env.Now()-o.lateness.ackedAt >= protocol.InputTimeout
+}
+
 // GetLateness implements standby.Publisher. Timestamps also show the chunks that wait in front of the node.
 func (o *Owner) GetLateness() time.Duration {
 	switch l := &o.lateness; {
-	case o.writer == nil || o.takeover != nil || o.isIdle:
+	case o.writer == nil || o.takeover != nil || o.hasInputPaused():
 		return 0
 	case l.chunkInterval == 0:
 		return max(o.writer.GetUncommittedAge(), o.service.env.Now()-l.ackedAt-flow.LateThreshold)

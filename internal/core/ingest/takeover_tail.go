@@ -149,6 +149,7 @@ func (t *takeover) onWriteTail() {
 	c := t.tailCopy
 	switch {
 	case c.durable == t.recovered.End: // S4: durable before the proposal
+		t.recovery.MarkTailCopied()
 		t.enterState(statePropose)
 	case c.hasFullDisks && t.countUsableReplicas() < record.WriteQuorum:
 		t.continueWithoutTailCopy()

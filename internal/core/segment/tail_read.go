@@ -32,6 +32,7 @@ var ErrTailSlow = errors.New("the replies allow a recovery without this slow tai
 // After ErrTailUnreadable the replicas are asked for their verified lengths, so the next Await may
 // have another result.
 func (r *Recovery) ReadTail(from protocol.Offset, done func([]protocol.Chunk, error)) {
+	r.isTailCopied = false
 	deadline := r.env.Now() + lateReplyTimeout
 	var awaitReplies func()
 	awaitReplies = func() {
@@ -167,6 +168,9 @@ func (r *Recovery) ignoreLongestReply() bool {
 // committed. The next Await then lacks it. It requires a result of Await that has a tail.
 func (r *Recovery) DropUnackedTail() bool { return r.ignoreLongestReply() }
 
+// MarkTailCopied keeps other nodes from taking the copy for slow while it waits for its record, until the next ReadTail.
+func (r *Recovery) MarkTailCopied() { r.isTailCopied = true }
+
 // IsTailBusy reports whether ReadTail waits for other recoveries.
 func (r *Recovery) IsTailBusy() bool { return r.isTailBusy }
 
@@ -178,7 +182,7 @@ func (r *Recovery) scheduleRenewal() {
 	r.isRenewing = true
 	r.env.AfterFunc(tailReservationLifetime/4, func() {
 		if r.isRenewing = false; !r.isStopped && r.result != nil {
-			r.env.Router.Send(r.segment.Replicas[r.longestIndex].Node, &ReadTail{Key: r.key, From: r.result.End, End: r.result.End, RecoveryID: r.id})
+			r.env.Router.Send(r.segment.Replicas[r.longestIndex].Node, &ReadTail{Key: r.key, From: r.result.End, End: r.result.End, RecoveryID: r.id, IsCopied: r.isTailCopied})
 			r.scheduleRenewal()
 		}
 	})

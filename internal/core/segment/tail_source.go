@@ -142,6 +142,9 @@ func (r *Replica) reserveTail(node topology.NodeID, request *ReadTail) bool {
 			continue
 		}
 		reservation.expiresAt = now + tailReservationLifetime
+		if request.IsCopied {
+			reservation.dueAt = now + slowPageDuration
+		}
 		return tailBytes == 0 || request.From == reservation.pageStart && !reservation.isSuspended || r.admitNextPage(reservation, request)
 	}
 	if tailBytes == 0 || r.mustAwaitCopies(request.Key, node) || !r.hasRoomForTail(node, tailBytes) {

@@ -16,8 +16,8 @@ const (
 	maxTrailingBytes = 1 << 20
 	// One read of the writer's own copy occupies the link for loadDuration, which its window does not take for a queue.
 	loadDuration, maxLoadBytes = 10 * time.Millisecond, 256 << 10
-	// closedFeedTimeout ends before a sealed segment's first audit. Repair can then use the second replica's uplink.
-	closedFeedTimeout = 25 * time.Second
+	// closedFeedTimeout is how long a closed writer feeds a trailing copy. Repair waits for it, but has other sources.
+	closedFeedTimeout = time.Minute
 	// turnBytes is the size at which an append of chunks that have waited takes no further one.
 	turnBytes = 32 << 10
 )

@@ -50,7 +50,7 @@ func TestSessionOvertakesTheUnchosenRecordOfAnother(t *testing.T) {
 		drop acceptRequest
 		connect c encoder=second wait=100ms => pending # Only c has this session's record.
 		restart c
-		run 200ms
+		run 600ms # Its precedence ends.
 		drop prepareRequest to=c
 		connect b wait=400ms => pending # Only b has the first session's later record.
 		restart b

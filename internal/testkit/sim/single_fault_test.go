@@ -59,9 +59,22 @@ func TestOwnerThatLosesBothOtherReplicasKeepsItsClient(t *testing.T) {
 	client := run.clients[0]
 	for _, replica := range client.stream.GetRecord().Open.Replicas[1:] {
 		run.Network.Block(client.home.ID, replica.Node)
+		run.isCutFromClients[run.GetNode(replica.Node)] = true
 	}
 	run.RunFor(singleFaultDuration)
 	require.Zero(t, client.moveCount)
+}
+
+// The standby is one of those replicas, so it can take over before the owner has rolled.
+func TestOwnerThatCannotReachItsReplicasCostsOneMoveAtMost(t *testing.T) {
+	run := newSingleFaultRun(1, nil)
+	client := run.clients[0]
+	for _, replica := range client.stream.GetRecord().Open.Replicas[1:] {
+		run.Network.Block(client.home.ID, replica.Node)
+	}
+	run.RunFor(singleFaultDuration)
+	require.LessOrEqual(t, client.moveCount, 1)
+	require.Less(t, run.maxAckDelay, 1200*time.Millisecond)
 }
 
 func TestClientReturnsOnceItsHomeHasBeenHealthy(t *testing.T) {
