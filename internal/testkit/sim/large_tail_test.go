@@ -217,8 +217,9 @@ func TestCopyFromADeadSourceFailsBeforeItsDeadline(t *testing.T) {
 
 func TestRestartedReplicaDoesNotCopyAnIntactSegment(t *testing.T) {
 	for name, fault := range map[string]string{
-		"slow unacked tail": "drop ping from=b to=a\ndrop Append from=a to=b\nappend a bytes=100000 wait=100ms => pending\nrestart-process b\nheal\ndrop ReadTailReply\n" +
-			"drop ping from=b to=a\ndrop pong from=b to=a", // Otherwise the owner rolls, and commits that tail.
+		// The owner closes for lack of a quorum. It would otherwise roll at the restart, and commit the tail.
+		"slow unacked tail": "drop Append from=a to=b\nappend a bytes=100000 wait=100ms => pending\ndrop pong from=b to=a\ndrop ping from=b to=a\nawait a wait=3s => no_quorum\n" +
+			"heal\nrestart-process b\ndrop ReadTailReply",
 		"two restarts": "restart-process a b",
 	} {
 		state := startScript(1, 3, "crash c\nrun 3s\nconnect a => resumed=0")
