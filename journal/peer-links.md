@@ -78,3 +78,31 @@ On an idle machine at 0a494a6, `isolation/slow-links.yaml` on packets left bysta
 retransmitted and 3,100 dials by 15 nodes. With five nodes, one of them slow and none killed, the figure was 342, against 415 before.
 The cause in the larger workload is not established. Neither is that of a read lag of 10.6 s, in one of three runs with
 CUBIC, 100 streams and 0.5% loss.
+
+## A fixed number of connections
+
+With the controller above, a node of a 120-server cluster had 1,970 connections, and they never closed. Its resends
+were triggered by age, so a slow receiver got bytes twice. The controller is gone: a link has six connections,
+and resends only after two retransmission timeouts of the kernel. If no window is free, every socket gets a backlog of a quarter of its
+window, which replaces the detection of a congested path.
+
+Three alternating runs on an idle machine; the benchmarks' p99 is that of the second half:
+
+| Case | Controller: connections | p99 | Fixed: connections | p99 |
+|---|---|---|---|---|
+| `backbone-loss`, BBR, steady ack | | 170, 162, 165 | | 164, 164, 167 |
+| The same, CUBIC | | 174, 169, 168 | | 195, 201, 206 |
+| `BenchmarkFailover`, 30 streams, 0.1%, BBR | 76 | 217, 125, 125 | 6 | 215, 218, 125 |
+| The same, CUBIC | 48 to 96 | 144, 148, 143 | 24 to 36 | 151, 219, 170 |
+| `BenchmarkBottleneck`, 42 of 50 Mbit/s, queue of 5 ms, BBR | 25 | 1,508; 1,432; 1,792 | 6 | 86, 126, 126 |
+| The same, CUBIC | 48 | 5,009; 3,855; 3,746 | 48 | 1,259; 1,308; 1,054 |
+| A queue of 50 ms, BBR | 29 to 33 | 595; 510; 1,118 | 6 | 83, 84, 83 |
+| The same, CUBIC | 48 | 349, 274, 341 | 18 | 83, 83, 110 |
+
+The worst delay of a failover rose with CUBIC, from 555 to 615 to 706 to 726, because a link starts with 6 connections and not 16.
+
+**Sixteen fixed connections without BBR failed**: `BenchmarkFailover` fell 8.1 s behind (one run, busy machine), since 16 × 5.6 Mbit/s is half of the
+load. A fixed 48 to each of 12 partners would exceed the node's limit. So without BBR a backlog adds six at a time, and those close after 30 s without use.
+
+An additional connection joins its link only when the peer's hello arrives. A dialer finishes TLS one step before the acceptor,
+and frames that were written meanwhile stopped the link while the acceptor waited for its handshake share.

@@ -24,7 +24,7 @@ func TestWriteDeadlineCoversAtMost256KiB(t *testing.T) {
 			peakBytes := 0
 			for range 32 {
 				body.write(make([]byte, maxWriteBytes))
-				state, err := tcpsocket.GetSendState(socket)
+				state, err := tcpsocket.GetSendState(socket, false)
 				assert.NoError(t, err)
 				peakBytes = max(peakBytes, state.UnsentBytes)
 			}

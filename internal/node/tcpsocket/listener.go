@@ -2,6 +2,9 @@ package tcpsocket
 
 import "net"
 
+// initialReceiveBytes is the backlog of a handoff at 6 Mbps. The kernel's default window takes four round trips to pass it.
+const initialReceiveBytes = 1 << 20
+
 // Listen returns a TCP listener whose connections use BBR where the kernel allows it. A loss-based
 // connection carries less than one stream to a reader at 60 ms and 0.5% loss.
 func Listen(address string) (net.Listener, error) {
@@ -9,7 +12,11 @@ func Listen(address string) (net.Listener, error) {
 	if err != nil {
 		return nil, err
 	}
-	return listener{inner.(*net.TCPListener)}, nil
+	tcpListener := inner.(*net.TCPListener)
+	if socket, err := tcpListener.SyscallConn(); err == nil {
+		_ = raiseReceiveBuffer(socket, initialReceiveBytes) // Without it, the window only opens later.
+	}
+	return listener{tcpListener}, nil
 }
 
 type listener struct{ *net.TCPListener }

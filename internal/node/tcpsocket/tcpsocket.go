@@ -4,9 +4,6 @@ package tcpsocket
 
 import "time"
 
-// InitialWindowPackets is the congestion window of a new or idle connection.
-const InitialWindowPackets = 10
-
 // SendState describes the sending side of a connection.
 type SendState struct {
 	PacketBytes int
@@ -19,6 +16,8 @@ type SendState struct {
 	UnackedBytes int
 	// IsReceiverFull says that the peer does not read. Before Linux 5.4 it is always true.
 	IsReceiverFull bool
+	// TimeoutCount is the number of retransmission timeouts since the last acknowledgement.
+	TimeoutCount int
 	// PacingRate is in bytes per second.
 	PacingRate              float64
 	RoundTrip, MinRoundTrip time.Duration

@@ -9,14 +9,26 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// optionMinRetransmissionTimeout is TCP_RTO_MIN_US.
-const optionMinRetransmissionTimeout = 45
+const (
+	// optionMinRetransmissionTimeout is TCP_RTO_MIN_US.
+	optionMinRetransmissionTimeout = 45
+	// initialWindowPackets is the congestion window of a new or idle connection.
+	initialWindowPackets = 10
+)
 
 // SelectBBR selects a congestion control that does not take random loss for congestion. It fails
 // if the kernel lacks BBR or does not allow it.
 func SelectBBR(socket syscall.RawConn) error {
 	return runSystemCall(socket, "setsockopt TCP_CONGESTION=bbr", func(descriptor int) error {
 		return unix.SetsockoptString(descriptor, unix.IPPROTO_TCP, unix.TCP_CONGESTION, "bbr")
+	})
+}
+
+// raiseReceiveBuffer enlarges the buffer and the initial window of a listener's connections. Linux makes room for
+// a low-water mark, and unlike SO_RCVBUF that keeps automatic tuning, and is not limited by net.core.rmem_max.
+func raiseReceiveBuffer(socket syscall.RawConn, byteCount int) error {
+	return runSystemCall(socket, "setsockopt SO_RCVLOWAT", func(descriptor int) error {
+		return cmp.Or(unix.SetsockoptInt(descriptor, unix.SOL_SOCKET, unix.SO_RCVLOWAT, byteCount), unix.SetsockoptInt(descriptor, unix.SOL_SOCKET, unix.SO_RCVLOWAT, 1))
 	})
 }
 
@@ -37,22 +49,22 @@ func LimitUnsentBytes(socket syscall.RawConn, maxBytes int) error {
 	return setOption(socket, unix.TCP_NOTSENT_LOWAT, maxBytes)
 }
 
-// GetSendState makes one system call.
-func GetSendState(socket syscall.RawConn) (state SendState, err error) {
+// GetSendState makes one system call. usesBBR says that SelectBBR has succeeded.
+func GetSendState(socket syscall.RawConn, usesBBR bool) (state SendState, err error) {
 	err = runSystemCall(socket, "getsockopt TCP_INFO", func(descriptor int) error {
 		info, err := unix.GetsockoptTCPInfo(descriptor, unix.IPPROTO_TCP, unix.TCP_INFO)
 		if err == nil {
-			state = convertInfo(info)
+			state = convertInfo(info, usesBBR)
 		}
 		return err
 	})
 	return state, err
 }
 
-func convertInfo(info *unix.TCPInfo) SendState {
+func convertInfo(info *unix.TCPInfo, usesBBR bool) SendState {
 	packetBytes, windowPackets := int(info.Snd_mss), int(info.Snd_cwnd)
-	if info.Unacked == 0 && info.Last_data_sent >= info.Rto/1000 { // The next write may restart slow start.
-		windowPackets = min(windowPackets, InitialWindowPackets)
+	if !usesBBR && info.Unacked == 0 && info.Last_data_sent >= info.Rto/1000 { // The next write may restart slow start, except with BBR.
+		windowPackets = min(windowPackets, initialWindowPackets)
 	}
 	inFlightPackets := int(info.Unacked+info.Retrans) - int(info.Sacked+info.Lost)
 	freeBytes := min((windowPackets-inFlightPackets)*packetBytes, int(info.Snd_wnd)-int(info.Unacked)*packetBytes)
@@ -66,6 +78,7 @@ func convertInfo(info *unix.TCPInfo) SendState {
 		UnsentBytes:          int(info.Notsent_bytes),
 		UnackedBytes:         int(info.Unacked-min(info.Sacked, info.Unacked)) * packetBytes,
 		IsReceiverFull:       info.Snd_wnd < info.Snd_mss,
+		TimeoutCount:         int(info.Retransmits),
 		PacingRate:           float64(info.Pacing_rate),
 		RoundTrip:            time.Duration(info.Rtt) * time.Microsecond,
 		MinRoundTrip:         time.Duration(info.Min_rtt) * time.Microsecond,

@@ -4,6 +4,7 @@ import (
 	"net"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
@@ -34,4 +35,26 @@ func TestSelectBBRReportsWhetherTheSocketUsesIt(t *testing.T) {
 		return err
 	}))
 	require.Equal(t, selectErr == nil, selected == "bbr", "selected=%q, error=%v", selected, selectErr)
+}
+
+func TestOnlyBBRKeepsItsWindowWhileIdle(t *testing.T) {
+	idle := &unix.TCPInfo{Snd_mss: 1000, Snd_cwnd: 50, Snd_wnd: 1 << 20, Rto: 204_000, Last_data_sent: 2000}
+	require.Equal(t, 50_000, convertInfo(idle, true).FreeWindowBytes)
+	require.Equal(t, initialWindowPackets*1000, convertInfo(idle, false).FreeWindowBytes)
+}
+
+func TestListenerAcknowledgesABacklogBeforeItReads(t *testing.T) {
+	listener, err := Listen("127.0.0.1:0")
+	require.NoError(t, err)
+	defer listener.Close()
+	conn, err := net.Dial("tcp", listener.Addr().String())
+	require.NoError(t, err)
+	defer conn.Close()
+	socket, err := conn.(*net.TCPConn).SyscallConn()
+	require.NoError(t, err)
+	go func() { _, _ = conn.Write(make([]byte, initialReceiveBytes)) }()
+	require.Eventually(t, func() bool {
+		state, err := GetSendState(socket, false)
+		return err == nil && state.AckedBytes >= initialReceiveBytes/2
+	}, 10*time.Second, time.Millisecond)
 }

@@ -11,6 +11,8 @@ import (
 // SelectBBR always fails.
 func SelectBBR(syscall.RawConn) error { return errors.ErrUnsupported }
 
+func raiseReceiveBuffer(syscall.RawConn, int) error { return errors.ErrUnsupported }
+
 // SetUserTimeout always fails.
 func SetUserTimeout(syscall.RawConn, time.Duration) error { return errors.ErrUnsupported }
 
@@ -21,4 +23,6 @@ func ShortenRetransmissionTimeout(syscall.RawConn, time.Duration) error { return
 func LimitUnsentBytes(syscall.RawConn, int) error { return errors.ErrUnsupported }
 
 // GetSendState always fails.
-func GetSendState(syscall.RawConn) (SendState, error) { return SendState{}, errors.ErrUnsupported }
+func GetSendState(syscall.RawConn, bool) (SendState, error) {
+	return SendState{}, errors.ErrUnsupported
+}

@@ -20,8 +20,9 @@ type link struct {
 	boot        topology.BootID
 	connections []*connection
 	isRetired   bool
-	// dialCount is separate from that of the queue, so slow additions never delay a new link.
-	dialCount int
+	// dialer adds connections. It is separate from that of the queue, so it never delays a new link.
+	dialer
+	lastWriteTime time.Time
 	// hasWriter is set while a goroutine writes. It owns striper and nextSendSequence.
 	hasWriter bool
 	// striper is nil if the link has only one connection.
@@ -61,7 +62,7 @@ func (l *link) retire() {
 // selectLink returns the link with the given generation, and stores it in current if it is newer.
 func selectLink(current **link, generation uint64, boot topology.BootID) *link {
 	previous := *current
-	selected := &link{generation: generation, boot: boot}
+	selected := &link{generation: generation, boot: boot, lastWriteTime: time.Now()}
 	if previous != nil {
 		if previous.boot == boot && previous.generation == generation {
 			return previous

@@ -8,6 +8,8 @@ const (
 	lossGain, minShrinkFactor = 4, 0.7
 	// minWindowGrowthBytes per round trip lets the links of one bottleneck converge to equal shares.
 	minWindowGrowthBytes = 3000
+	// congestionMemory is how long a window lasts after its latest reduction.
+	congestionMemory = 10 * time.Second
 )
 
 // A round trip is constant if sampleCount successive samples are within maxJitter of the first. A route with more

@@ -12,18 +12,18 @@ import (
 
 const modelRoundTrip, modelPacketBytes = 100 * time.Millisecond, 1448
 
-func newModelLimiter() *stripeLimiter {
-	return &stripeLimiter{metrics: new(newMetrics(nil, false)), usesBBR: true, maxCount: guaranteedStripeCount, baseRoundTrip: modelRoundTrip, sampleTime: time.Unix(0, 0)}
+func newModelMonitor() *pathMonitor {
+	return &pathMonitor{metrics: new(newMetrics(nil, false)), usesBBR: true, baseRoundTrip: modelRoundTrip, sampleTime: time.Unix(0, 0)}
 }
 
 // Four backlogged links share 40 Mbit/s with a queue of 50 ms. The windows of each link's connections would fill it alone.
 func TestBackloggedLinksStopOverflowingTheirBottleneck(t *testing.T) {
 	const pathBytes, queueBytes, roundCount = 500_000, 250_000, 300
-	limiters := []*stripeLimiter{newModelLimiter(), newModelLimiter(), newModelLimiter(), newModelLimiter()}
+	monitors := []*pathMonitor{newModelMonitor(), newModelMonitor(), newModelMonitor(), newModelMonitor()}
 	var sentBytes, deliveredBytes int
 	for range roundCount {
-		inFlight, total := map[*stripeLimiter]int{}, 0
-		for _, l := range limiters {
+		inFlight, total := map[*pathMonitor]int{}, 0
+		for _, l := range monitors {
 			inFlight[l] = min(pathBytes, l.window.takeFreeBytes(0))
 			l.window.takeFreeBytes(inFlight[l])
 			total += inFlight[l]
@@ -41,7 +41,7 @@ func TestBackloggedLinksStopOverflowingTheirBottleneck(t *testing.T) {
 }
 
 func TestOnlyARecentOverflowLimitsALink(t *testing.T) {
-	l := newModelLimiter()
+	l := newModelMonitor()
 	addSample := func(lostCount uint32, queueDelay, elapsed time.Duration) {
 		l.window.takeFreeBytes(1000 * modelPacketBytes)
 		l.recordPackets(1000, lostCount)
@@ -57,7 +57,7 @@ func TestOnlyARecentOverflowLimitsALink(t *testing.T) {
 
 func TestLongerRouteLimitsNoLink(t *testing.T) {
 	for _, lostCount := range []uint32{0, 15, 50} {
-		l := newModelLimiter()
+		l := newModelMonitor()
 		for index := range 100 {
 			l.window.takeFreeBytes(cmp.Or(l.window.sizeBytes, 1000*modelPacketBytes))
 			if l.recordPackets(1000, lostCount); index < 3 { // The retransmissions after an outage.
@@ -73,7 +73,7 @@ func TestLongerRouteLimitsNoLink(t *testing.T) {
 // route has 1.5% random loss and is 30 ms longer than before, and its round trip varies by jitter.
 func measureLongerRoute(jitter time.Duration) int {
 	const offeredPackets, roundCount = 1000, 100
-	l, sentPackets := newModelLimiter(), 0
+	l, sentPackets := newModelMonitor(), 0
 	for index := range roundCount {
 		packetCount := min(offeredPackets, cmp.Or(l.window.sizeBytes/modelPacketBytes, offeredPackets))
 		l.window.takeFreeBytes(packetCount * modelPacketBytes)

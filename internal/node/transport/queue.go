@@ -18,11 +18,12 @@ type sendQueue struct {
 	queuedBytes int
 	// heldCount is the number of messages, at the end of the queue, that await the media flush.
 	heldCount int
+	// lastBatchCount sizes the array of messages, which an empty queue does not keep.
+	lastBatchCount int
 
 	// link is the latest link, which may be retired, or nil before the first.
-	link      *link
-	dialCount int
-	backoff   dialBackoff
+	link *link
+	dialer
 	// retryTimer dispatches the queue again when only the passage of time can unblock it.
 	retryTimer *time.Timer
 	retryTime  time.Time
@@ -51,6 +52,9 @@ func (q *sendQueue) addMessage(envelope env.Envelope) bool {
 	if q.queuedBytes+byteCount > q.lane.GetMaxQueuedBytes() {
 		return false
 	}
+	if q.messages == nil {
+		q.messages = make([]queuedMessage, 0, q.lastBatchCount+q.lastBatchCount/2+1)
+	}
 	q.messages = append(q.messages, queuedMessage{envelope, byteCount, time.Now()})
 	q.queuedBytes += byteCount
 	return true
@@ -76,10 +80,13 @@ func (q *sendQueue) takeBatch(targetBytes int) []queuedMessage {
 // takeMessages removes the first count messages. The result shares the queue's array, so the
 // caller clears it to release the payloads.
 func (q *sendQueue) takeMessages(count int) []queuedMessage {
+	if count == 0 {
+		return nil
+	}
 	taken := q.messages[:count]
 	q.messages = q.messages[count:]
 	if len(q.messages) == 0 {
-		q.messages = nil
+		q.messages, q.lastBatchCount = nil, count
 	}
 	for index := range taken {
 		q.queuedBytes -= taken[index].byteCount

@@ -26,6 +26,8 @@ func (t *Transport) dispatchQueue(queue *sendQueue) {
 	case !t.isRunning:
 	case !queue.isConnected():
 		t.connectQueue(queue)
+	case queue.lane != env.LaneControl && link.isIdle(queue) && !t.postponeDispatch(queue, link.lastWriteTime.Add(t.idleTimeout)):
+		link.retire()
 	case link.needsWriter(queue):
 		link.hasWriter = true
 		t.goroutines.Go(func() { t.writeQueue(queue, link) })
@@ -56,6 +58,10 @@ func (l *link) needsWriter(queue *sendQueue) bool {
 	default:
 		return !l.isBlocked && l.hasUnsentFrames(queue) || time.Until(l.wakeTime) <= 0
 	}
+}
+
+func (l *link) isIdle(queue *sendQueue) bool {
+	return !l.hasWriter && len(queue.messages) == 0 && !l.hasUnsentFrames(queue) && l.connections[0].isWritable.Load()
 }
 
 func (l *link) hasUnsentFrames(queue *sendQueue) bool {
@@ -105,7 +111,10 @@ func (t *Transport) writeQueue(queue *sendQueue, link *link) {
 
 func (t *Transport) releaseWriter(queue *sendQueue, link *link) {
 	if link.striper != nil && !link.isRetired && t.isRunning {
-		t.adjustStripes(queue, link)
+		now := time.Now()
+		link.protocolDelay = link.striper.estimateProtocolDelay(now)
+		t.scheduleStriper(link, now)
+		t.adjustStripeCount(queue, link, now)
 	}
 	link.hasWriter = false
 	t.dispatchQueue(queue)
@@ -124,6 +133,7 @@ func (t *Transport) writeNextBatch(queue *sendQueue, link *link) bool {
 		return false
 	}
 	batch := queue.takeBatch(maxBatchBytes)
+	link.lastWriteTime = time.Now()
 	t.mutex.Unlock()
 	defer t.mutex.Lock()
 	t.writeFrames(queue, connection, len(batch), func(buffer []byte, index int) []byte {

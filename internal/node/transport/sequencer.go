@@ -27,20 +27,40 @@ type sequencer struct {
 
 func isBefore(sequence, other uint32) bool { return int32(sequence-other) < 0 }
 
-func countBufferedBytes(buffered frame) int { return env.QueueOverheadBytes + len(buffered.body) }
+func isConsecutive(frames []frame, firstSequence uint32) bool {
+	for index := range frames {
+		if frames[index].sequence != firstSequence+uint32(index) {
+			return false
+		}
+	}
+	return true
+}
 
-// submitFrames passes all frames before the first gap to deliver, whose calls never overlap. While
-// the buffer is full, it blocks until the last of frames is delivered or ctx ends.
+func countBufferedBytes(frames ...frame) (byteCount int) {
+	for index := range frames {
+		byteCount += env.QueueOverheadBytes + len(frames[index].body)
+	}
+	return byteCount
+}
+
+// submitFrames passes all frames before the first gap to deliver, whose calls never overlap and may
+// overwrite frames. While the buffer is full, it blocks until the last of frames is delivered or ctx ends.
 func (s *sequencer) submitFrames(ctx context.Context, frames []frame, deliver func([]frame)) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	for _, added := range frames {
-		s.addFrame(added)
+	lastSequence := frames[len(frames)-1].sequence
+	if len(s.early) == 0 && !s.isDelivering && isConsecutive(frames, s.nextSequence) { // This saves a copy.
+		s.ready, s.nextSequence = frames, lastSequence+1
+		s.bufferedBytes += countBufferedBytes(frames...)
+	} else {
+		for _, added := range frames {
+			s.addFrame(added)
+		}
 	}
 	for len(s.ready) > 0 && !s.isDelivering {
 		s.deliverReadyFrames(deliver)
 	}
-	for s.bufferedBytes > maxReorderBytes && !isBefore(frames[len(frames)-1].sequence, s.deliveredSequence) && ctx.Err() == nil {
+	for s.bufferedBytes > maxReorderBytes && !isBefore(lastSequence, s.deliveredSequence) && ctx.Err() == nil {
 		s.waitForDelivery(ctx)
 	}
 }
@@ -66,12 +86,9 @@ func (s *sequencer) addFrame(added frame) {
 
 // deliverReadyFrames releases the mutex meanwhile.
 func (s *sequencer) deliverReadyFrames(deliver func([]frame)) {
-	frames, byteCount := s.ready, 0
+	frames, byteCount := s.ready, countBufferedBytes(s.ready...)
 	s.ready, s.isDelivering = nil, true
 	s.mutex.Unlock()
-	for _, delivered := range frames {
-		byteCount += countBufferedBytes(delivered)
-	}
 	deliver(frames)
 	s.mutex.Lock()
 	s.bufferedBytes -= byteCount

@@ -34,6 +34,8 @@ var (
 	controlBuffers = bufferPool{bufferBytes: 32 << 10}
 	// A data buffer holds a full batch whose last message is a keyframe.
 	dataBuffers = bufferPool{bufferBytes: 2 * maxBatchBytes}
+	// A read buffer stays in the CPU cache until it is decrypted.
+	readBuffers = bufferPool{bufferBytes: 256 << 10}
 )
 
 func getBufferPool(lane env.Lane) *bufferPool {
@@ -95,9 +97,10 @@ func newBatchSocket(conn net.Conn) (*batchSocket, error) {
 // finishHandshake enables buffered reads. It also disables keepalive probes: heartbeats now test
 // the path, and with TCP_USER_TIMEOUT set, a single lost probe could close an idle connection.
 func (s *batchSocket) finishHandshake(lane env.Lane, beforeRead func()) error {
-	s.readPool, s.beforeRead = getBufferPool(lane), beforeRead
+	s.readPool, s.beforeRead = &readBuffers, beforeRead
 	// These options only save time, and not every system has them.
 	if lane == env.LaneControl {
+		s.readPool = &controlBuffers
 		_ = tcpsocket.SetUserTimeout(s.raw, controlUserTimeout)
 		_ = tcpsocket.ShortenRetransmissionTimeout(s.raw, retransmissionMargin)
 	} else {

@@ -11,8 +11,13 @@ const (
 	// fragmentOverheadBytes adds the header and tag of a TLS record to the frame header.
 	fragmentOverheadBytes = frameHeaderBytes + 22
 	maxTLSRecordBytes     = 16<<10 + 22
-	// targetDelay is how long bytes may wait for a window to open.
-	targetDelay = 25 * time.Millisecond
+	// minPacingDelay is how long the kernel may hold written bytes on a short path.
+	minPacingDelay = 25 * time.Millisecond
+	// stalledTimeoutCount consecutive retransmission timeouts show that the route of one connection
+	// may have failed. A slow receiver causes none.
+	stalledTimeoutCount = 2
+	// stallCheckInterval is the kernel's minimum retransmission timeout.
+	stallCheckInterval = 200 * time.Millisecond
 	// The kernel does not report that a window has opened, so a link with a backlog polls.
 	pollsPerRoundTrip, minPollInterval = 8, 2 * time.Millisecond
 )
@@ -24,7 +29,7 @@ const (
 // first connections thus have full windows, which is when TCP enlarges them, and later ones carry
 // only the excess. What a stalled connection holds is sent again on the others.
 type striper struct {
-	limiter stripeLimiter
+	path pathMonitor
 	// unsent holds encoded messages without sequence numbers. The first may be the rest of one.
 	unsent      []frame
 	unsentBytes int
@@ -39,22 +44,16 @@ type stripe struct {
 	lastWriteTime time.Time
 	// polledBytes is what had been written when SendState was read.
 	polledBytes int64
-	// isFull is set until the next poll, and isStalled until all written bytes are acknowledged.
-	isFull, isStalled bool
-}
-
-// getMaxFragmentBytes lets connections with much smaller windows resend the fragments of this one.
-func (s *stripe) getMaxFragmentBytes() int {
-	return max((tcpsocket.InitialWindowPackets-1)*s.PacketBytes, s.WindowBytes/8)
+	// isWindowFull is set until the next poll, and isStalled until all written bytes are acknowledged.
+	isWindowFull, isStalled bool
 }
 
 type sentFrame struct {
 	frame
 	connection *connection
 	// endOffset is how many bytes of connection the receiver needs to read the frame.
-	endOffset              int64
-	sendTime               time.Time
-	needsResend, wasResent bool
+	endOffset   int64
+	needsResend bool
 }
 
 func (f *sentFrame) isAcked() bool { return f.connection.stripe.AckedBytes >= f.endOffset }
@@ -77,21 +76,16 @@ func (s *striper) addMessage(encoded frame) {
 // getMaxPacingDelay is how long the kernel may hold written bytes to pace them. It paces a new
 // connection's window over a third of a round trip.
 func (s *striper) getMaxPacingDelay() time.Duration {
-	return max(targetDelay, s.limiter.baseRoundTrip/2)
-}
-
-// getResendTimeout lets TCP repair a loss, and the loss of the retransmission, first.
-func (s *striper) getResendTimeout() time.Duration {
-	return s.getMaxPacingDelay() + 3*s.limiter.roundTrip + 2*targetDelay
+	return max(minPacingDelay, s.path.baseRoundTrip/2)
 }
 
 // estimateProtocolDelay returns what pacing and retransmissions add to a message, unless the path has a queue.
-func (s *striper) estimateProtocolDelay() time.Duration {
-	switch l := &s.limiter; {
-	case l.isSaturated || l.isCongested():
+func (s *striper) estimateProtocolDelay(now time.Time) time.Duration {
+	switch {
+	case s.path.hasQueue():
 		return 0
-	case l.sampleTime.Sub(l.lossTime) < s.getResendTimeout():
-		return s.getMaxPacingDelay() + l.baseRoundTrip
+	case now.Sub(s.path.lossTime) < stallCheckInterval+2*s.path.baseRoundTrip:
+		return s.getMaxPacingDelay() + s.path.baseRoundTrip
 	default:
 		return s.getMaxPacingDelay()
 	}
@@ -99,10 +93,12 @@ func (s *striper) estimateProtocolDelay() time.Duration {
 
 // updateSendState keeps the last state of a closed socket, whose reader retires the link.
 func (s *striper) updateSendState(c *connection) {
-	if state, err := tcpsocket.GetSendState(c.socket.raw); err == nil {
-		s.limiter.recordPackets(state.SentPackets-c.stripe.SentPackets, state.RetransmittedPackets-c.stripe.RetransmittedPackets)
-		c.stripe.SendState, c.stripe.polledBytes = state, c.socket.writtenBytes.Load()
+	state, err := tcpsocket.GetSendState(c.socket.raw, c.usesBBR)
+	if err != nil {
+		return
 	}
+	s.path.recordPackets(state.SentPackets-c.stripe.SentPackets, state.RetransmittedPackets-c.stripe.RetransmittedPackets)
+	c.stripe.SendState, c.stripe.polledBytes = state, c.socket.writtenBytes.Load()
 }
 
 // pollConnections does nothing before nextPollTime.
@@ -110,17 +106,28 @@ func (s *striper) pollConnections(connections []*connection, now time.Time) {
 	if now.Before(s.nextPollTime) {
 		return
 	}
-	s.nextPollTime = now.Add(max(minPollInterval, s.limiter.baseRoundTrip/pollsPerRoundTrip))
+	s.nextPollTime = now.Add(max(minPollInterval, s.path.baseRoundTrip/pollsPerRoundTrip))
 	for _, c := range connections {
 		writtenBytes := c.socket.writtenBytes.Load()
 		if c.stripe.AckedBytes < writtenBytes || c.stripe.IsReceiverFull {
 			s.updateSendState(c)
 		}
-		c.stripe.isFull, c.stripe.isStalled = false, c.stripe.isStalled && c.stripe.AckedBytes < writtenBytes
+		c.stripe.isWindowFull, c.stripe.isStalled = false, c.stripe.isStalled && c.stripe.AckedBytes < writtenBytes
+		if !c.stripe.isStalled && c.stripe.TimeoutCount >= stalledTimeoutCount {
+			s.markStalled(c)
+		}
 	}
-	s.limiter.measurePath(connections, now)
+	s.path.measurePath(connections, now)
 	s.releaseAckedFrames()
-	s.findStalledFrames(now)
+}
+
+func (s *striper) markStalled(c *connection) {
+	c.stripe.isStalled = true
+	for _, sent := range s.unacked {
+		if sent.connection == c && !sent.needsResend {
+			sent.needsResend, s.resends = true, append(s.resends, sent)
+		}
+	}
 }
 
 func (s *striper) releaseAckedFrames() {
@@ -131,33 +138,31 @@ func (s *striper) releaseAckedFrames() {
 	}
 }
 
-// findStalledFrames selects the frames that are overdue, or that need two more round trips to be
-// sent because the window has collapsed: after a timeout, or while BBR measures the round trip.
-func (s *striper) findStalledFrames(now time.Time) {
-	overdueTime := now.Add(-s.getResendTimeout())
-	for _, sent := range s.unacked {
-		stripe := &sent.connection.stripe
-		sentOffset := sent.connection.socket.writtenBytes.Load() - int64(stripe.UnsentBytes)
-		isBlocked := !sent.wasResent && !s.limiter.isCongested() && stripe.UnsentBytes > 2*stripe.WindowBytes && sent.endOffset > sentOffset
-		if !sent.needsResend && !sent.isAcked() && (isBlocked || sent.sendTime.Before(overdueTime)) {
-			sent.needsResend, sent.wasResent, stripe.isStalled = true, true, true
-			s.resends = append(s.resends, sent)
-		}
-	}
-}
-
 // selectConnection returns the connection for the next batch and the batch's size, or nil.
+//
+// If no window is free, each socket gets a backlog. TCP then sends at the pace of the acknowledgements,
+// and BBR leaves its startup phase, which it never does for a socket that runs empty. An active
+// linkWindow sets that pace itself.
 func (s *striper) selectConnection(connections []*connection) (selected *connection, maxBytes int) {
-	freeBytes := s.limiter.window.takeFreeBytes(countInFlightBytes(connections))
-	for _, c := range connections[:min(len(connections), s.limiter.maxCount)] {
-		if c.stripe.isFull || c.stripe.isStalled || !c.isWritable.Load() {
+	freeBytes := s.path.window.takeFreeBytes(countInFlightBytes(connections))
+	for _, c := range connections {
+		if c.stripe.isWindowFull || !c.isUsable() {
 			continue
 		}
 		s.updateSendState(c)
-		if maxBytes = min(freeBytes, s.getWritableBytes(&c.stripe)); maxBytes >= max(c.stripe.PacketBytes, 2*fragmentOverheadBytes) {
-			return c, maxBytes - maxBytes%c.stripe.PacketBytes
+		if maxBytes = c.stripe.roundToPackets(min(freeBytes, c.stripe.FreeWindowBytes, s.getPacedBytes(&c.stripe))); maxBytes > 0 {
+			return c, maxBytes
 		}
-		c.stripe.isFull = true
+		c.stripe.isWindowFull = true
+	}
+	if s.path.window.isActive() {
+		return nil, 0
+	}
+	for _, c := range connections {
+		backlogBytes := max(c.stripe.WindowBytes/4, 2*c.stripe.PacketBytes) - c.countUnsentBytes()
+		if maxBytes = c.stripe.roundToPackets(backlogBytes); maxBytes > 0 && c.isUsable() && !c.stripe.IsReceiverFull {
+			return c, maxBytes
+		}
 	}
 	return nil, 0
 }
@@ -166,25 +171,35 @@ func (s *striper) selectConnection(connections []*connection) (selected *connect
 func countInFlightBytes(connections []*connection) (byteCount int) {
 	for _, c := range connections {
 		if !c.stripe.isStalled && !c.stripe.lastWriteTime.IsZero() {
-			byteCount += c.stripe.UnackedBytes + c.stripe.UnsentBytes + int(c.socket.writtenBytes.Load()-c.stripe.polledBytes)
+			byteCount += c.stripe.UnackedBytes + c.countUnsentBytes()
 		}
 	}
 	return byteCount
 }
 
-// getWritableBytes keeps the sockets of a congested path backlogged. TCP then sends at the pace of
-// the acknowledgements, and BBR leaves its startup phase, which it never does for a socket that runs empty.
-// An active linkWindow sets that pace itself.
-func (s *striper) getWritableBytes(state *stripe) int {
-	if s.limiter.isCongested() && !s.limiter.window.isActive() {
-		return min(maxBatchBytes, max(state.WindowBytes/2, 2*state.PacketBytes)-state.UnsentBytes)
-	}
+// countUnsentBytes includes all that was written since the send state was read.
+func (c *connection) countUnsentBytes() int {
+	return c.stripe.UnsentBytes + int(c.socket.writtenBytes.Load()-c.stripe.polledBytes)
+}
+
+func (c *connection) isUsable() bool { return !c.stripe.isStalled && c.isWritable.Load() }
+
+// getPacedBytes returns how many further bytes the kernel sends within the maximum pacing delay.
+func (s *striper) getPacedBytes(state *stripe) int {
 	pacedBytes := max(state.PacingRate*s.getMaxPacingDelay().Seconds(), float64(2*state.PacketBytes))
-	return min(state.FreeWindowBytes, int(min(pacedBytes-float64(state.UnsentBytes), maxBatchBytes)))
+	return int(min(pacedBytes-float64(state.UnsentBytes), maxBatchBytes))
+}
+
+// roundToPackets rounds down, to at most one batch.
+func (s *stripe) roundToPackets(byteCount int) int {
+	if byteCount = min(byteCount, maxBatchBytes); s.PacketBytes == 0 || byteCount < max(s.PacketBytes, 2*fragmentOverheadBytes) {
+		return 0
+	}
+	return byteCount - byteCount%s.PacketBytes
 }
 
 // takeFrames returns the next frames, which fill maxBytes on the wire.
-func (s *striper) takeFrames(nextSequence *uint32, maxBytes, maxFragmentBytes int) (taken []*sentFrame, resentBytes int) {
+func (s *striper) takeFrames(nextSequence *uint32, maxBytes int) (taken []*sentFrame, resentBytes int) {
 	for ; len(s.resends) > 0 && maxBytes > 0; s.resends = s.resends[1:] {
 		byteCount := len(s.resends[0].body)
 		if maxBytes -= byteCount + fragmentOverheadBytes; maxBytes < 0 && len(taken) > 0 {
@@ -194,7 +209,7 @@ func (s *striper) takeFrames(nextSequence *uint32, maxBytes, maxFragmentBytes in
 	}
 	for len(s.unsent) > 0 && maxBytes > fragmentOverheadBytes {
 		next := &sentFrame{frame: s.unsent[0]}
-		if byteCount := min(maxBytes-fragmentOverheadBytes, maxFragmentBytes); byteCount < len(next.body) {
+		if byteCount := maxBytes - fragmentOverheadBytes; byteCount < len(next.body) {
 			next.frame, s.unsent[0] = splitFrame(next.frame, byteCount)
 		} else {
 			s.unsent[0], s.unsent = frame{}, s.unsent[1:]
@@ -215,7 +230,7 @@ func recordBatch(c *connection, frames []*sentFrame, now time.Time) {
 	for _, sent := range slices.Backward(frames) {
 		// The receiver decrypts whole records, so it needs up to one record beyond the frame.
 		sent.endOffset = min(endOffset+maxTLSRecordBytes, c.socket.writtenBytes.Load())
-		sent.connection, sent.sendTime, sent.needsResend = c, now, false
+		sent.connection, sent.needsResend = c, false
 		endOffset -= int64(frameHeaderBytes + len(sent.body))
 	}
 }

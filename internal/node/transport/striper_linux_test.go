@@ -2,6 +2,7 @@ package transport
 
 import (
 	"bytes"
+	"math"
 	"math/rand/v2"
 	"testing"
 	"time"
@@ -10,6 +11,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/covey-live/baton/internal/core/env"
+	"github.com/covey-live/baton/internal/node/budget"
 	"github.com/covey-live/baton/internal/testkit/packetnet"
 )
 
@@ -52,21 +54,76 @@ func TestStripedLinkKeepsOrderUnderLoss(t *testing.T) {
 	require.Zero(t, receiver.readMetric("baton_peer_undecodable_messages_total"))
 }
 
-func TestLinkAddsConnectionsForABacklogAndClosesThemWhenIdle(t *testing.T) {
+func TestOnlyABacklogOpensTheFixedNumberOfConnections(t *testing.T) {
+	t.Parallel()
+	sender, receiver := newPacketPair(t, "bbr", packetnet.Path{Delay: testDelay, LossRate: 0.005})
+	startWithOneDialer(sender, receiver)
+	for index := range 20 {
+		sender.sendMessage(receiver, env.LaneRead, index, make([]byte, 200))
+		receiver.requireMessage(sender, index)
+	}
+	require.EqualValues(t, 2, sender.readMetric("baton_peer_connections"))
+	for range 3 {
+		transferRandomMessages(sender, receiver, env.LaneRead)
+	}
+	sender.waitForConnections(receiver, env.LaneRead, stripeCount)
+}
+
+func TestLinkClosesUnusedConnectionsAndThenItself(t *testing.T) {
 	t.Parallel()
 	sender, receiver := newPacketPair(t, "reno", packetnet.Path{Delay: testDelay})
-	sender.stripeIdleTimeout = observationPeriod
+	sender.idleTimeout = 10 * observationPeriod
 	startWithOneDialer(sender, receiver)
 	transferRandomMessages(sender, receiver, env.LaneRead)
 	require.Greater(t, sender.readMetric("baton_peer_dials_total"), 2.0)
-	first := sender.waitForConnections(receiver, env.LaneRead, 1)
-	waitUntil(t, func() bool { return receiver.readMetric("baton_peer_connections") == 2 })
-	receiver.waitForQueue(sender, env.LaneRead, func(queue *sendQueue) bool {
-		inbound := queue.peer.inboundLinks[env.LaneRead]
-		return !inbound.isRetired && len(inbound.connections) == 1
+	waitUntil(t, func() bool {
+		sender.sendMessage(receiver, env.LaneRead, 0, nil)
+		receiver.requireMessage(sender, 0)
+		return receiver.readMetric("baton_peer_connections") == 2
 	})
+	waitUntil(t, func() bool {
+		return sender.readMetric("baton_peer_connections")+receiver.readMetric("baton_peer_connections") == 2
+	})
+	require.Zero(t, sender.additionalConnectionCount.Load()+receiver.additionalConnectionCount.Load())
 	transferRandomMessages(sender, receiver, env.LaneRead)
-	require.Same(t, first, sender.waitForConnections(receiver, env.LaneRead, 1))
+}
+
+func TestAdditionalConnectionsAreLimitedAtBothEnds(t *testing.T) {
+	t.Parallel()
+	for _, isSenderFull := range []bool{true, false} {
+		sender, receiver := newPacketPair(t, "reno", packetnet.Path{Delay: testDelay})
+		full := map[bool]*testNode{true: sender, false: receiver}[isSenderFull]
+		full.additionalConnectionCount.Store(int64(full.maxAdditionalCount))
+		startWithOneDialer(sender, receiver)
+		transferRandomMessages(sender, receiver, env.LaneMedia)
+		require.EqualValues(t, 2, full.readMetric("baton_peer_connections"), "is_sender_full=%v", isSenderFull)
+	}
+}
+
+// A dialer completes TLS 1.3 one step before its acceptor, which may wait for its handshake share.
+func TestPendingHandshakeDoesNotBlockItsLink(t *testing.T) {
+	t.Parallel()
+	const messageCount = 40
+	sender, receiver := newPacketPair(t, "reno", packetnet.Path{Delay: 4 * testDelay})
+	receiver.handshakes = budget.New("peer handshakes", 1)
+	startWithOneDialer(sender, receiver)
+	sender.sendMessage(receiver, env.LaneRead, 0, nil)
+	receiver.requireMessage(sender, 0)
+	sender.waitForConnections(receiver, env.LaneRead, 1)
+
+	release, err := receiver.handshakes.AcquireSlot(t.Context())
+	require.NoError(t, err)
+	for index := 1; index <= messageCount; index++ {
+		sender.sendMessage(receiver, env.LaneRead, index, make([]byte, 60_000))
+	}
+	waitUntil(t, func() bool { _, hasWaiter := receiver.handshakes.GetFirstWaiterRank(); return hasWaiter })
+	time.AfterFunc(20*time.Millisecond, release)
+	release, err = receiver.handshakes.AcquireUnits(t.Context(), 1, math.MaxFloat64) // It follows each ClientHello, and precedes each Finished.
+	require.NoError(t, err)
+	defer release()
+	for index := 1; index <= messageCount; index++ {
+		receiver.requireMessage(sender, index)
+	}
 }
 
 func TestStalledConnectionDoesNotBlockItsLink(t *testing.T) {
