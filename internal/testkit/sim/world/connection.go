@@ -18,8 +18,8 @@ const (
 	// A loss leaves lossFactor of the window. For lossMemory it then grows by recoveryGain per round trip.
 	lossFactor, recoveryGain, lossMemory = 0.7, 0.1, 2 * time.Second
 
-	// Between nodes, each lane but the first has laneSocketCount sockets. As in package transport, a lane never closes.
-	laneSocketCount = 6
+	// Between nodes, each lane but the first has laneSocketCount sockets, which close after laneIdleTimeout.
+	laneSocketCount, laneIdleTimeout = 6, 30 * time.Second
 )
 
 var (
@@ -46,8 +46,8 @@ type Connection struct {
 
 	minWindow, window float64
 	// sendableAt follows the handshake, and lossAt is the latest reduction of the window.
-	sendableAt, lossAt time.Duration
-	isWaiting          bool
+	sendableAt, lossAt, usedAt time.Duration
+	isWaiting                  bool
 
 	sendBatcher, receiveBatcher batcher
 	reader                      goroutine
@@ -70,7 +70,7 @@ type burst struct {
 // NewConnection returns a connection whose handshake is complete.
 func (w *World) NewConnection(from, to *Node, latency time.Duration, socketCount int) *Connection {
 	window := float64(socketCount * initialWindowBytes)
-	return &Connection{world: w, from: from, to: to, latency: latency, minWindow: window / 2, window: window, lossAt: -lossMemory}
+	return &Connection{world: w, from: from, to: to, latency: latency, minWindow: window / 2, window: window, lossAt: -lossMemory, usedAt: w.now}
 }
 
 func (n *Node) chargeHandshakes(count int) {
@@ -115,7 +115,7 @@ func (n *Node) CountPeerSockets() (count int) {
 	for _, peer := range n.world.Nodes {
 		for _, direction := range []*link{n.getLink(peer), peer.getLink(n)} {
 			for _, lane := range direction.connections[env.LaneControl+1:] {
-				if lane != nil {
+				if lane != nil && lane.isOpen() {
 					count += laneSocketCount
 				}
 			}
@@ -123,6 +123,8 @@ func (n *Node) CountPeerSockets() (count int) {
 	}
 	return count
 }
+
+func (c *Connection) isOpen() bool { return c.world.now < c.usedAt+laneIdleTimeout }
 
 // sendOnConnection reports whether the packet is within the limits of its lane.
 func (l *link) sendOnConnection(packet Packet) bool {
@@ -132,9 +134,9 @@ func (l *link) sendOnConnection(packet Packet) bool {
 	case lane == env.LaneControl && c == nil:
 		c = w.NewConnection(l.from, l.to, latency, 1)
 		c.batchInterval = controlBatchInterval
-	case c == nil:
+	case lane != env.LaneControl && (c == nil || !c.isOpen()):
 		c = w.NewConnection(l.from, l.to, latency, laneSocketCount)
-		if lane == env.LaneRead && l.connections[env.LaneMedia] == nil {
+		if media := l.connections[env.LaneMedia]; lane == env.LaneRead && (media == nil || !media.isOpen()) {
 			c.window = initialWindowBytes // The other sockets are dialed only behind a backlog.
 		}
 		c.batchInterval, c.sendableAt = mediaBatchInterval, w.now+4*latency
@@ -151,6 +153,7 @@ func (l *link) sendOnConnection(packet Packet) bool {
 
 // Send runs deliver once byteCount bytes have arrived: as an event of the receiving node, if there is one.
 func (c *Connection) Send(byteCount int, deliver func()) {
+	c.usedAt = c.world.now
 	if c.from != nil {
 		c.from.CPU.charge(c.sendBatcher.getCost(c.world.now, c.batchInterval, networkByteCost, byteCount))
 	}
