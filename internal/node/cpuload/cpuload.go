@@ -14,8 +14,6 @@ import (
 
 const (
 	sampleInterval = 200 * time.Millisecond
-	// processGain smooths the process's figure over about 1 s, which spans a garbage collection.
-	processGain = 0.25
 	// guaranteedShare is the part of its CPU limit that a process gets however busy its host is.
 	guaranteedShare = 0.25
 )
@@ -38,8 +36,6 @@ type sample struct {
 	cpuTimes
 	takenAt                             time.Time
 	hostUtilization, processUtilization float64
-	// instantUtilization is processUtilization without smoothing.
-	instantUtilization float64
 }
 
 // EnableSampling takes the first sample.
@@ -53,12 +49,9 @@ func EnableSampling() {
 // fraction of its quota if that is higher. It never blocks.
 func GetHostUtilization(now time.Time) float64 { return getSample(now).hostUtilization }
 
-// GetProcessUtilization returns the fraction that the process uses of the CPU time that it could get,
-// within GOMAXPROCS and its quota. It never blocks.
-func GetProcessUtilization() float64 { return getSample(time.Now()).processUtilization }
-
-// GetInstantUtilization is like GetProcessUtilization, but covers only the last sample.
-func GetInstantUtilization() float64 { return getSample(time.Now()).instantUtilization }
+// GetInstantUtilization returns the fraction that the process used, in the last sample, of the CPU time
+// that it could get within GOMAXPROCS and its quota. It never blocks.
+func GetInstantUtilization() float64 { return getSample(time.Now()).processUtilization }
 
 func getSample(now time.Time) sample {
 	previous := latest.Load()
@@ -87,8 +80,7 @@ func (s *sample) computeNext(times cpuTimes, now time.Time, cpuLimit int, quota 
 	next.hostUtilization = min(1, next.hostUtilization) // A sample can span part of a further quota period.
 	limitSeconds := min(float64(cpuLimit), quota) * elapsedSeconds
 	availableSeconds := min(limitSeconds, max(processSeconds+idleSeconds, guaranteedShare*limitSeconds))
-	next.instantUtilization = processSeconds / availableSeconds
-	next.processUtilization = s.processUtilization + processGain*(next.instantUtilization-s.processUtilization)
+	next.processUtilization = processSeconds / availableSeconds
 	return next
 }
 

@@ -24,7 +24,7 @@ func TestUtilizationIsRelativeToTheAvailableTime(t *testing.T) {
 	} {
 		next := new(sample).computeNext(test.times, time.Time{}.Add(time.Second), test.threadCount, test.quota)
 		require.InDelta(t, test.expectedHost, next.hostUtilization, 1e-9, name)
-		require.InDelta(t, test.expectedProcess, next.processUtilization/processGain, 1e-9, name)
+		require.InDelta(t, test.expectedProcess, next.processUtilization, 1e-9, name)
 	}
 }
 
