@@ -12,6 +12,7 @@ import (
 	"github.com/bluenviron/gortmplib/pkg/message"
 	"github.com/stretchr/testify/require"
 
+	batonnode "github.com/covey-live/baton/internal/node"
 	"github.com/covey-live/baton/protocol"
 )
 
@@ -52,7 +53,7 @@ func TestRTMPMessagesAreNotBufferedBeyondTheBudget(t *testing.T) {
 	}
 	startFFmpeg(t, clip, formatDirectURL(node, "rtmp", "live", cluster.Token)).requireSuccess()
 	cluster.waitForCommit(node, "live", 1)
-	heapBytes := int(cluster.sumMetric(cluster.Nodes[:1], "go_memstats_heap_alloc_bytes"))
+	heapBytes := int(cluster.sumMetric(cluster.Nodes[:1], "go_memstats_heap_alloc_bytes")) - batonnode.BallastBytes
 	t.Logf("heap_bytes=%d", heapBytes)
 	require.Less(t, heapBytes, senderCount*messageBytes*3/4)
 }

@@ -36,3 +36,20 @@ from the allocation rate of startup and is only revised by the next collection. 
 
 A node with one 200 kbps stream grew by 1.8 MiB/s to 257 MiB, until the runtime's forced collection after two
 minutes. Start-up had set a high GOGC, and only a collection revised it. It is now also revised every 4 s.
+
+## The loop is gone
+
+Since received buffers are recycled, only the owner's copy of a payload is garbage. Each row ran at the same time as
+the adjusting loop, on a busy machine, so that both had the same noise. `cpu.yaml` was cut to 10 s.
+
+| Option | CPU time against the loop | Peak RSS in MiB, and the loop's | Small storm: CPU time |
+|---|---|---|---|
+| `GOGC=200` | +0% | 318; 332 | −1% |
+| `GOGC=100` | +0% | 238; 315 | +0% |
+| `GOGC=100`, while the disk stalled for 5 s | +14% | 552; 432 | |
+| `GOGC=75` | +3%, +5%, +2% | 210 to 224; 311 to 325 | +1% |
+| `GOGC=50` | +6%, +5% | 174, 190; 308, 322 | +3% |
+| `GOGC=50` and a ballast of 64 MiB (chosen) | +0%, −2%, −0% | 204 to 229; 290 to 315 | |
+
+The loop only helped with a backlog, where it had reached 50. The ballast gives that ratio to a large heap and more room to
+a small one, with no feedback. It is never touched, but it appears in `go_memstats_*` and in heap profiles.
