@@ -59,6 +59,14 @@ tests:
         exp_samples: *faulty
   - interval: 1m
     input_series:
+      - {series: 'baton_lateness_seconds{job="baton", instance="faulty"}', values: 0.3x16 0 0.3x12}
+      - {series: 'baton_lateness_seconds{job="baton", instance="healthy"}', values: 0x14 5 0x2 5 0x10}
+    promql_expr_test:
+      - expr: count by (instance) (ALERTS{alertname="BatonNodeLate", alertstate="firing"})
+        eval_time: 20m
+        exp_samples: *faulty
+  - interval: 1m
+    input_series:
       - {series: 'baton_uncommitted_bytes{job="baton", instance="faulty"}', values: 5000000x30}
       - {series: 'baton_uncommitted_bytes{job="baton", instance="healthy"}', values: 2000000x30}
       - {series: 'baton_committed_bytes_total{job="baton", instance="faulty"}', values: 0+60000000x30}
@@ -178,12 +186,4 @@ tests:
     promql_expr_test:
       - expr: count by (instance) (ALERTS{alertname="BatonWebhookFailing", alertstate="firing"})
         eval_time: 10m
-        exp_samples: *faulty
-  - interval: 1m
-    input_series:
-      - {series: 'baton_lateness_seconds{job="baton", instance="faulty"}', values: 0.3x16 0 0.3x12}
-      - {series: 'baton_lateness_seconds{job="baton", instance="healthy"}', values: 0x14 5 0x2 5 0x10}
-    promql_expr_test:
-      - expr: count by (instance) (ALERTS{alertname="BatonNodeLate", alertstate="firing"})
-        eval_time: 20m
         exp_samples: *faulty

@@ -66,7 +66,7 @@ func startSimulatedCluster(t *testing.T) *simulatedCluster {
 func (c *simulatedCluster) newConfig(node *world.Node) Config {
 	return Config{
 		Publisher: publish.New(publish.Config{Loop: c.loop, Engine: c.engines[node]}), Loop: c.loop,
-		Monitor: c.engines[node].Ingest.DirectInputs, Keyring: auth.NewKeyring(auth.GenerateKeys()), Logger: slog.New(slog.DiscardHandler),
+		Stalls: node.Env.StallMonitor, Monitor: c.engines[node].Ingest.DirectInputs, Keyring: auth.NewKeyring(auth.GenerateKeys()), Logger: slog.New(slog.DiscardHandler),
 	}
 }
 
