@@ -84,7 +84,7 @@ func New(env *env.Env, chunks env.ChunkStore, registers env.RegisterStore, optio
 		ListTakeoverStreams: e.Ingest.ListTakeoverStreams,
 	})
 	e.Peers.GetFenceGeneration = e.Replica.GetFenceGeneration
-	e.Replica.HasReaders = e.Egress.HasLiveReaders
+	e.Replica.HasReaders, e.Ingest.OnOwnedRecord = e.Egress.HasLiveReaders, e.Egress.HandleOwnedRecord
 	e.Membership = membership.NewService(env, leases, e.Peers, e.Ingest)
 	e.Settings = settings.NewService(env, e.Peers, options.ClusterSettings, options.Repair.GetDeletionPolicy(options.Archive != nil))
 	e.Repair = repair.NewService(env, repair.Dependencies{
@@ -114,6 +114,16 @@ func New(env *env.Env, chunks env.ChunkStore, registers env.RegisterStore, optio
 	})
 	e.Ingest.Histories, e.Ingest.GetTime = e.Broadcasts, e.Time.GetTime
 	return e, nil
+}
+
+// AdviseReader opens the standby session of a live reader of stream. The caller must close it.
+func (e *Engine) AdviseReader(stream string, onAdvice func(standby.Advice)) *standby.Session {
+	return e.Standby.OpenSession(nil, func(advice standby.Advice) {
+		if advice.MoveTo != "" {
+			e.Egress.AnnounceReader(stream, advice.MoveTo)
+		}
+		onAdvice(advice)
+	})
 }
 
 // HandleConnect tells the state machines that a link to peer came up.

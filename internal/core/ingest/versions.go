@@ -199,6 +199,7 @@ func (o *Owner) proposeVersion(next record.Record) {
 // applyChosenRecord applies a newly chosen record of this owner.
 func (o *Owner) applyChosenRecord(chosen record.Record) {
 	o.chosen, o.isProposing = chosen, false
+	o.service.OnOwnedRecord(o.hello.Stream, chosen)
 	if chosen.Open != nil && chosen.Open.ID == chosen.Revision {
 		o.writer.MarkChosen(o)
 		o.scheduleRoll()

@@ -133,7 +133,7 @@ func (s *Service) listFetchAttempts(source SegmentRange, mode fetchMode, purpose
 	var attempts []fetchAttempt
 	for _, isDeferred := range []bool{false, true} {
 		for _, node := range nodes {
-			if isDeferred == (isLagging(node) && !s.isNearby(node)) {
+			if isDeferred == (isLagging(node) && !s.isNearby(node) || mode == urgentFetch && s.isOutlier(node)) {
 				attempts = append(attempts, s.newFetchAttempt(node, fetchRequest{Source: source, Purpose: purpose}, mode))
 			}
 		}

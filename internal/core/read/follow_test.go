@@ -3,7 +3,6 @@ package read_test
 import (
 	"context"
 	"io"
-	"reflect"
 	"testing"
 	"time"
 
@@ -152,11 +151,15 @@ func TestFollowersReplaceAFailedUpstream(t *testing.T) {
 			readers := c.startFollowers(p, nodes...)
 			replica, relay := c.findPushRoute(nodes[0])
 			fail(c, replica, relay)
+			maxLag := 600 * time.Millisecond
+			if name == "relay without wide-area links" { // It answers pings.
+				maxLag = 2 * time.Second
+			}
 			c.RunFor(20 * time.Second)
 			p.stopGenerating()
 			for index, r := range readers {
 				if nodes[index] != relay {
-					require.LessOrEqual(t, c.getMaxLag(p, r), 2*time.Second)
+					require.LessOrEqual(t, c.getMaxLag(p, r), maxLag)
 					require.LessOrEqual(t, r.receiveTimes[p.acked-chunkBytes]-p.ackTimes[p.acked-chunkBytes], targetLag)
 				}
 			}
@@ -194,8 +197,7 @@ func TestPushesOfALaterSegmentDoNotHideAMissedRecord(t *testing.T) {
 	node, dropsAppends := p.state.Segment.Replicas[1].Node, false
 	c.Network.Filter = func(packet world.Packet) world.Action {
 		_, isAppend := packet.Message.(*segment.Append)
-		subscribesWatch := reflect.ValueOf(packet.Message).Elem().FieldByName("Subscribe")
-		if subscribesWatch.IsValid() && subscribesWatch.Bool() || isAppend && dropsAppends && packet.To == node {
+		if isWatchRequest(packet) || isAppend && dropsAppends && packet.To == node {
 			return world.Drop
 		}
 		return world.Deliver

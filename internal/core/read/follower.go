@@ -49,14 +49,12 @@ func (st *stream) startFollowing(from protocol.Offset) {
 
 func (s *Service) handlePush(from env.Sender, message *push) {
 	st := s.streamsByName[message.key.Stream]
-	if st == nil || st.follower == nil {
-		return
-	}
-	if message.key.ID.Epoch < st.minEpoch && !st.isOpenSegment(message.key.ID) { // The record of that segment may be lost.
+	if st == nil || st.follower == nil || st.mayBeLost(message.key.ID) {
 		return
 	}
 	f, now := st.follower, s.env.Now()
 	st.raiseWatermark(message.key.ID, message.watermark)
+	st.recordEarlyWatermark(message.key.ID, message.watermark)
 	if len(message.chunks) > 0 {
 		s.pushedChunks.insertChunks(st.cacheKey, message.chunks, now)
 		if st.isOpenSegment(message.key.ID) { // Chunks of a later segment must not hide a missed record.
@@ -65,7 +63,8 @@ func (s *Service) handlePush(from env.Sender, message *push) {
 		}
 	}
 	f.upstream.handlePush(from.Node, message)
-	if st.pushToSubscribers(message, true); len(message.chunks) > 0 {
+	st.relayPush(message)
+	if len(message.chunks) > 0 {
 		advanceFetches(message.chunks, slices.Clone(st.fetches)) // The reply of a fetch queues behind a backlog of pushes.
 	}
 	f.wakeReads()
@@ -86,7 +85,7 @@ func (f *follower) wakeReads() {
 func (f *follower) handleTick(now time.Duration) {
 	if len(f.waitingReads) == 0 && now-f.neededAt > followerIdleTimeout {
 		f.cancelWatch()
-		f.upstream.cancelSubscription()
+		f.upstream.cancelSubscriptions()
 		f.stream.follower = nil
 		return
 	}

@@ -19,6 +19,11 @@ type subscribe struct {
 	// From is the first offset of the open segment that the sender needs.
 	From       protocol.Offset `cbor:"3,keyasint,omitempty"`
 	IsForRelay bool            `cbor:"4,keyasint,omitempty"`
+	// IsBackup asks for chunks only once the receiver owns the stream. It needs topology.Release4.
+	IsBackup bool `cbor:"5,keyasint,omitempty"`
+	// IsAnnouncement asks for no push, but makes the receiver follow the stream for a reader that is about to
+	// arrive. It needs topology.Release4.
+	IsAnnouncement bool `cbor:"6,keyasint,omitempty"`
 }
 
 type unsubscribe struct {
@@ -35,6 +40,13 @@ type push struct {
 }
 
 const pushHeaderBytes = 25
+
+// forwardedPush is a push of origin on its way through a gateway. Its encoding is origin and destination,
+// each after its length (2 bytes, big-endian), and the push.
+type forwardedPush struct {
+	origin, destination topology.NodeID
+	push
+}
 
 // fetchRequest asks a replica for a prefix of Source, or a relay to get one. A reply without
 // chunks means that the node has none, or that the relay is busy.
@@ -134,6 +146,7 @@ func (*listReply) Route() env.Route              { return newRoute(112, env.Lane
 func (*fetchPiece) Route() env.Route             { return newRoute(113, env.LaneBulk) }
 func (*cancelFetch) Route() env.Route            { return newRoute(114, env.LaneControl) }
 func (*pieceAck) Route() env.Route               { return newRoute(115, env.LaneControl) }
+func (*forwardedPush) Route() env.Route          { return newRoute(116, env.LaneRead) }
 
 // chunkList is encoded as a concatenation of chunks. Decoding verifies their checksums and that
 // they are contiguous.
@@ -178,6 +191,24 @@ func (p *push) Decode(data []byte) error {
 	p.watermark = protocol.Offset(binary.BigEndian.Uint64(data[16:]))
 	p.key.Stream = string(data[pushHeaderBytes:nameEnd])
 	return p.chunkList.Decode(data[nameEnd:])
+}
+
+func (p *forwardedPush) AppendEncoding(buffer []byte) []byte {
+	for _, node := range []topology.NodeID{p.origin, p.destination} {
+		buffer = append(binary.BigEndian.AppendUint16(buffer, uint16(len(node))), node...)
+	}
+	return p.push.AppendEncoding(buffer)
+}
+
+func (p *forwardedPush) Decode(data []byte) error {
+	for _, node := range []*topology.NodeID{&p.origin, &p.destination} {
+		if len(data) < 2 || len(data) < 2+int(binary.BigEndian.Uint16(data)) {
+			return fmt.Errorf("forwarded push ends within a node ID: remaining_bytes=%d", len(data))
+		}
+		end := 2 + int(binary.BigEndian.Uint16(data))
+		*node, data = topology.NodeID(data[2:end]), data[end:]
+	}
+	return p.push.Decode(data)
 }
 
 func (p *fetchPiece) AppendEncoding(buffer []byte) []byte {

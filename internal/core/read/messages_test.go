@@ -13,11 +13,12 @@ import (
 func FuzzDecodeBinaryMessages(f *testing.F) {
 	chunks := chunkList{newChunks(3, 2)}
 	f.Add((&push{record.SegmentKey{Stream: "news", ID: record.SegmentID{Epoch: 2, Version: 1}}, 50, chunks}).AppendEncoding(nil))
+	f.Add((&forwardedPush{"a/1", "b/2", push{record.SegmentKey{Stream: "news"}, 50, chunks}}).AppendEncoding(nil))
 	f.Add(chunks.AppendEncoding(nil))
 	f.Add((&marksReply{[]protocol.ChunkHeader{chunks.chunks[0].ChunkHeader}}).AppendEncoding(nil))
 	f.Add((&fetchPiece{7, failureCorrupt, chunks}).AppendEncoding(nil))
 	f.Fuzz(func(t *testing.T, data []byte) {
-		for _, message := range []env.BinaryMessage{&push{}, &fetchReply{}, &fetchPiece{}, &marksReply{}} {
+		for _, message := range []env.BinaryMessage{&push{}, &forwardedPush{}, &fetchReply{}, &fetchPiece{}, &marksReply{}} {
 			if message.Decode(data) == nil {
 				require.Equal(t, string(data), string(message.AppendEncoding(nil)))
 			}

@@ -9,7 +9,7 @@ var (
 	fetchesCounter          = &env.Metric{Name: "baton_read_fetches_total", Help: "Segment ranges requested because no cache held them."}
 	failedFetchesCounter    = &env.Metric{Name: "baton_read_failed_fetches_total", Help: "Segment ranges that no replica or archive returned."}
 	hedgesCounter           = &env.Metric{Name: "baton_read_hedges_total", Help: "Requests repeated to another node because the first was slow."}
-	upstreamTimeoutsCounter = &env.Metric{Name: "baton_read_upstream_timeouts_total", Help: "Live subscriptions abandoned because the replica or relay was silent."}
+	upstreamTimeoutsCounter = &env.Metric{Name: "baton_read_upstream_timeouts_total", Help: "Live subscriptions abandoned because the replica or relay sent nothing, or trailed."}
 	damagedCopiesCounter    = &env.Metric{Name: "baton_read_damaged_copies_total", Help: "Reads that found this node's copy of a segment corrupt or unreadable."}
 	droppedTransfersCounter = &env.Metric{Name: "baton_read_dropped_transfers_total", Help: "Bulk fetches that this node stopped serving, because they were canceled or waited 2 s for its disk."}
 

@@ -10,7 +10,8 @@
 //     of its broadcast.
 //
 // Live chunks are pushed from a replica to one relay per site, and from there to the site's other
-// nodes. Pushes only save time: whatever they miss is fetched from the replicas.
+// nodes. A gateway carries them into another region. Pushes only save time: whatever they miss is
+// fetched from the replicas. See journal/reader-handoff.md.
 package read
 
 import (
@@ -30,7 +31,7 @@ import (
 const (
 	// tickInterval is the resolution of all per-stream timeouts. One timer serves all streams, and
 	// it stops while the node has no readers.
-	tickInterval = 200 * time.Millisecond
+	tickInterval = 50 * time.Millisecond
 	// streamIdleTimeout is how long the state of a stream outlives its last request.
 	streamIdleTimeout = 10 * time.Second
 	// maxPendingRequests bounds the unanswered requests of a node, at about 200 bytes each.
@@ -55,6 +56,9 @@ type Peers interface {
 	GetStatus(node topology.NodeID) peers.Status
 	IsMajorityReachable(nodes []topology.NodeID) bool
 	WasRecentlyPaused() bool
+	ListGateways(destination topology.NodeID) []topology.NodeID
+	ProbeNode(node topology.NodeID) time.Duration
+	GetPongDelay(node topology.NodeID) time.Duration
 }
 
 // Replica is the part of segment.Replica that reads use.
@@ -145,6 +149,7 @@ func NewService(environment *env.Env, dependencies Dependencies) *Service {
 	env.Handle(environment.Router, s.handleSubscribe)
 	env.Handle(environment.Router, s.handleUnsubscribe)
 	env.Handle(environment.Router, s.handlePush)
+	env.Handle(environment.Router, s.handleForwardedPush)
 	env.Handle(environment.Router, s.handleFetchPiece)
 	env.Handle(environment.Router, s.handleCancelFetch)
 	env.Handle(environment.Router, s.handlePieceAck)

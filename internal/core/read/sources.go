@@ -12,7 +12,13 @@ import (
 	"github.com/covey-live/baton/internal/core/lease/record"
 )
 
+// maxPongDelay allows for the batching of control messages, and for a busy event loop, on both nodes.
+const maxPongDelay = 80 * time.Millisecond
+
 func (s *Service) updateSiteNodes(clusterMap *topology.Map) {
+	for _, st := range s.streams {
+		st.hasRelayScores = false
+	}
 	self, isMember := clusterMap.FindNode(s.env.Self)
 	s.siteNodes = []topology.NodeID{s.env.Self}
 	for _, node := range clusterMap.Nodes {
@@ -53,21 +59,43 @@ func (s *Service) getDistance(node topology.NodeID) time.Duration {
 }
 
 // findRelay returns the other node of this site, if any, through which to read a stream that has no
-// copy here. The relay is the responsive node with the highest rendezvous score. A node only uses a
-// relay that outscores it, so relays form no cycle even if nodes disagree on which respond.
+// copy here. The relay is the responsive node with the highest rendezvous score that is no outlier. A node
+// only uses a relay that outscores it, so relays form no cycle even if nodes disagree on which respond.
 func (st *stream) findRelay() (relay topology.NodeID, found bool) {
-	var highestScore [sha256.Size]byte
-	for _, node := range st.service.siteNodes {
-		score := sha256.Sum256([]byte(st.name + " " + string(node)))
-		if bytes.Compare(score[:], highestScore[:]) > 0 && (node == st.env.Self || st.isResponsive(node)) {
-			relay, highestScore = node, score
+	for _, node := range st.listBetterRelays() {
+		if st.isResponsive(node) && !st.service.isOutlier(node) {
+			return node, true
 		}
 	}
-	return relay, relay != st.env.Self
+	return "", false
 }
 
-// isResponsive reports that node answers heartbeats, and has not timed out as this stream's upstream.
+func (st *stream) listBetterRelays() []topology.NodeID {
+	if !st.hasRelayScores {
+		scores := map[topology.NodeID][]byte{}
+		for _, node := range st.service.siteNodes {
+			score := sha256.Sum256([]byte(st.name + " " + string(node)))
+			scores[node] = score[:]
+		}
+		ranked := slices.SortedFunc(slices.Values(st.service.siteNodes), func(a, b topology.NodeID) int { return bytes.Compare(scores[b], scores[a]) })
+		st.betterRelays, st.hasRelayScores = ranked[:slices.Index(ranked, st.env.Self)], true
+	}
+	return st.betterRelays
+}
+
+// isResponsive reports that node answers heartbeats. A follower also needs it not to be excluded, and
+// to send chunks or answer pings promptly.
 func (st *stream) isResponsive(node topology.NodeID) bool {
-	isExcluded := st.follower != nil && st.env.Now() < st.follower.upstream.excludedUntil[node]
-	return !isExcluded && st.service.dependencies.Peers.GetStatus(node).IsReachable
+	if f := st.follower; f != nil && (st.env.Now() < f.upstream.excludedUntil[node] || st.service.isPongOverdue(node) && !f.upstream.isReceivingFrom(node)) {
+		return false
+	}
+	return st.service.dependencies.Peers.GetStatus(node).IsReachable
+}
+
+func (s *Service) isPongOverdue(node topology.NodeID) bool {
+	return s.dependencies.Peers.GetPongDelay(node) > maxPongDelay+s.env.ReplyMargin
+}
+
+func (s *Service) isOutlier(node topology.NodeID) bool {
+	return s.dependencies.Peers.GetStatus(node).IsOutlier
 }

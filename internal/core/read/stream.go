@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/covey-live/baton/internal/core/cluster/topology"
 	"github.com/covey-live/baton/internal/core/env"
 	"github.com/covey-live/baton/internal/core/ingest"
 	"github.com/covey-live/baton/internal/core/lease"
@@ -33,6 +34,9 @@ type stream struct {
 	// watermark is committed within record.Open, or equals record.SealedEnd. It can decrease when a
 	// takeover moves the tail of a segment to the next one.
 	watermark protocol.Offset
+	// earlyWatermark is the highest one of the segment earlySegment, which was pushed ahead of its record.
+	earlySegment   record.SegmentID
+	earlyWatermark protocol.Offset
 	// descriptors holds, ascending, at most two pages of the descriptor registers that were listed last.
 	descriptors              []record.Descriptor
 	isPrefetchingDescriptors bool
@@ -50,9 +54,12 @@ type stream struct {
 	// windows holds the read-ahead of each reader, in bytes, by the offset of its next read.
 	windows map[protocol.Offset]decayingSum
 
+	// betterRelays holds the nodes of this site that outscore this one, best first, once hasRelayScores is set.
+	betterRelays   []topology.NodeID
+	hasRelayScores bool
 	// follower is not nil while this node receives live chunks.
 	follower    *follower
-	subscribers []subscriber
+	subscribers []*subscriber
 }
 
 func newStream(service *Service, name string) *stream {
@@ -115,6 +122,7 @@ func (st *stream) applyRecord(chosen record.Record) {
 	st.record = chosen
 	if !hasSameSegment {
 		st.watermark = chosen.SealedEnd
+		st.raiseWatermark(st.earlySegment, st.earlyWatermark)
 	}
 	if st.follower == nil {
 		return
@@ -133,6 +141,18 @@ func (st *stream) raiseWatermark(id record.SegmentID, watermark protocol.Offset)
 	if st.isOpenSegment(id) { // S6: a watermark is valid for its own segment only.
 		st.watermark = max(st.watermark, watermark)
 	}
+}
+
+// recordEarlyWatermark keeps the watermark of a segment that is newer than the record, until applyRecord can use it.
+func (st *stream) recordEarlyWatermark(id record.SegmentID, watermark protocol.Offset) {
+	if id.IsAfter(st.earlySegment) || id == st.earlySegment && watermark > st.earlyWatermark {
+		st.earlySegment, st.earlyWatermark = id, watermark
+	}
+}
+
+// mayBeLost reports that the record of a segment may have been lost, and its offsets written again.
+func (st *stream) mayBeLost(id record.SegmentID) bool {
+	return id.Epoch < st.minEpoch && !st.isOpenSegment(id)
 }
 
 // isReceiving reports that live chunks are arriving and that the record is being watched.

@@ -18,6 +18,7 @@ type commitFeed struct {
 
 // OnCommit registers observer for the chunks that fall below a watermark, in order. It may miss those of
 // a stream for which Replica.HasReaders is false. The local store may not have synced them yet.
+// A copy that trails reports each rise of its watermark, without chunks.
 func (f *commitFeed) OnCommit(observer func(key record.SegmentKey, chunks []protocol.Chunk)) {
 	f.commitObservers = append(f.commitObservers, observer)
 }

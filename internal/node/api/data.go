@@ -49,7 +49,7 @@ func (s *Server) handleStreamData(w http.ResponseWriter, r *http.Request) {
 	w.WriteHeader(source.setRangeHeaders(w.Header()))
 	sendStreamingBody(w, r, func(body *bodyWriter) error {
 		if follow && r.Header.Get(protocol.AdviceHeader) == "true" {
-			defer s.Publisher.AdviseReader(body.pendingAdvice.Store)()
+			defer s.Publisher.AdviseReader(stream, body.pendingAdvice.Store)()
 		}
 		return format.sendBody(ctx, body, source)
 	})

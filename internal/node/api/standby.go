@@ -32,7 +32,7 @@ func (r *frameReceiver) handleWatch(watch *protocol.Watch) error {
 
 // handleReaderWatch replies once the node that serves a reader is silent, or after protocol.MaxWatchDuration.
 func (s *Server) handleReaderWatch(w http.ResponseWriter, r *http.Request) {
-	_, claims, authorizeError := s.authorizeStream(r, auth.ActionRead)
+	stream, claims, authorizeError := s.authorizeStream(r, auth.ActionRead)
 	paddingBytes, paddingError := parseIntegerParameter(r, "padding", 0, 0, protocol.MaxWatchPaddingBytes)
 	if err := cmp.Or(authorizeError, paddingError); err != nil {
 		writeError(w, err)
@@ -50,6 +50,7 @@ func (s *Server) handleReaderWatch(w http.ResponseWriter, r *http.Request) {
 	case tokenContext.Err() != nil:
 		writeError(w, context.Cause(tokenContext))
 	case err == nil:
+		s.Loop.Run(func() { s.Engine.Egress.PrepareRead(stream) })
 		writeJSON(w, protocol.Notice{Owner: protocol.OwnerSilent})
 	case errors.Is(err, context.DeadlineExceeded):
 		writeJSON(w, protocol.Notice{Owner: protocol.OwnerAlive})

@@ -102,11 +102,11 @@ func (s *Service) encodeAdvice(advice standby.Advice) protocol.Advice {
 	}
 }
 
-// AdviseReader calls onAdvice, which must not block, with a reader's standby until stop is called.
-func (s *Service) AdviseReader(onAdvice func(*protocol.Advice)) (stop func()) {
+// AdviseReader calls onAdvice, which must not block, with the advice for a reader of stream until stop is called.
+func (s *Service) AdviseReader(stream string, onAdvice func(*protocol.Advice)) (stop func()) {
 	var state standbyState
 	s.loop.Run(func() {
-		state.session = s.engine.Standby.OpenSession(nil, func(advice standby.Advice) { onAdvice(new(s.encodeAdvice(advice))) })
+		state.session = s.engine.AdviseReader(stream, func(advice standby.Advice) { onAdvice(new(s.encodeAdvice(advice))) })
 	})
 	return func() { s.loop.Run(state.close) }
 }
