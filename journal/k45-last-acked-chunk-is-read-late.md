@@ -19,3 +19,7 @@ promises and backed off for up to 1 s, while the others had already yielded. A s
 awaited the dead owner for 0.8 s, even after the seal. And the last of a node's tied seals backed off for up to 1 s, because the others had already failed.
 A probe now ends once a replica reports the seal, or only an unreachable owner is missing. A seal yields to a local one that had its epoch at its start.
 Changing only the probe left 8 of 5,000 seeds; with both changes the longest takes 2.64 s. `TestConcurrentRequestsKeepTheReadLag` runs the same 2,000.
+
+**One seal per node.** When followers began to tick every 50 ms, their snapshots coincided with the other requests more often, and 2 of those 2,000 seeds took 3.07 s.
+Three seals of one node had split the promises of their common epoch. A resolution now waits for a local seal that had not ended when it read the record, and reads again.
+Waiting only for a running one left 1 seed at 3.15 s: a later seal reused the epoch of a finished one, and backed off. The longest of 4,000 seeds now takes 2.66 s, and the median fell from 1.96 to 1.82 s.

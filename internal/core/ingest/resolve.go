@@ -1,6 +1,7 @@
 package ingest
 
 import (
+	"math"
 	"slices"
 	"time"
 
@@ -31,8 +32,8 @@ type resolution struct {
 	refusedClaim *lease.Claim
 	done         func(record.Record, error)
 
-	lastSnapshot   lease.Snapshot
-	unchangedSince time.Duration
+	lastSnapshot           lease.Snapshot
+	readAt, unchangedSince time.Duration
 	// lastTakeover is nil, or has failed by the time of the next read.
 	lastTakeover *takeover
 	// highest is the highest record that a Prepare has found.
@@ -69,6 +70,7 @@ func (s *Service) resolveProposal(stream string, claim lease.Claim, proposed lea
 }
 
 func (r *resolution) readRecord() {
+	r.readAt = r.env.Now()
 	r.lease.Read(r.stream, func(snapshot lease.Snapshot, err error) {
 		// Reads and Prepares may keep reaching different majorities, of which only one has the latest record.
 		if !snapshot.IsChosen && r.highest.Revision.IsAfter(snapshot.Record.Revision) {
@@ -154,8 +156,14 @@ func (r *resolution) closeAbandonedStream(snapshot lease.Snapshot) {
 		r.scheduleReread()
 		return
 	}
+	if r.hasLocalSealAfter(r.readAt) {
+		r.awaitLocalSeal()
+		return
+	}
+	r.sealEndTimes[r.stream] = math.MaxInt64
 	snapshot.Promised = max(snapshot.Promised, r.minimum.Epoch)
 	r.lastTakeover = r.sealStream(r.stream, snapshot, lease.Claim{Observed: &snapshot.Record.Revision}, recordChange{tailFallback: leaveSegmentOpen}, func(chosen record.Record, err error) {
+		r.recordSealEnd()
 		if err != nil {
 			if found := r.lastTakeover.base; found.Revision.IsAfter(r.highest.Revision) {
 				r.highest = found
@@ -165,6 +173,30 @@ func (r *resolution) closeAbandonedStream(snapshot lease.Snapshot) {
 		}
 		r.env.Metrics.Add(&expiries, 1)
 		r.done(chosen, nil)
+	})
+}
+
+// hasLocalSealAfter reports a takeover of another resolution of this node that had not ended at the given
+// time. A snapshot of that time would lead to the same epoch, whose promises the two would split.
+func (r *resolution) hasLocalSealAfter(at time.Duration) bool {
+	return r.sealEndTimes[r.stream] > at && r.env.Now() < r.deadline
+}
+
+func (r *resolution) awaitLocalSeal() {
+	if r.hasLocalSealAfter(r.env.Now()) {
+		r.env.AfterFunc(rereadDelay/2, r.awaitLocalSeal)
+	} else {
+		r.readRecord()
+	}
+}
+
+func (r *resolution) recordSealEnd() {
+	endedAt := r.env.Now()
+	r.sealEndTimes[r.stream] = endedAt
+	r.env.AfterFunc(resolveTimeout, func() {
+		if r.sealEndTimes[r.stream] == endedAt {
+			delete(r.sealEndTimes, r.stream)
+		}
 	})
 }
 

@@ -197,7 +197,7 @@ func TestPushesOfALaterSegmentDoNotHideAMissedRecord(t *testing.T) {
 	node, dropsAppends := p.state.Segment.Replicas[1].Node, false
 	c.Network.Filter = func(packet world.Packet) world.Action {
 		_, isAppend := packet.Message.(*segment.Append)
-		if isWatchRequest(packet) || isAppend && dropsAppends && packet.To == node {
+		if hasTrueField(packet, "Subscribe") || isAppend && dropsAppends && packet.To == node {
 			return world.Drop
 		}
 		return world.Deliver

@@ -108,7 +108,27 @@ func TestFollowerKeepsItsSourceUntilABetterOneDelivers(t *testing.T) {
 	require.EqualValues(t, p.acked-acked, bytesBySite[c.GetNode(relay).Site])
 }
 
-func isWatchRequest(packet world.Packet) bool {
-	subscribes := reflect.ValueOf(packet.Message).Elem().FieldByName("Subscribe")
-	return subscribes.IsValid() && subscribes.Bool()
+func hasTrueField(packet world.Packet, name string) bool {
+	field := reflect.ValueOf(packet.Message).Elem().FieldByName(name)
+	return field.IsValid() && field.Bool()
+}
+
+func TestFollowersSendNoBackupOrAnnouncementBeforeRelease4(t *testing.T) {
+	c := startRelease3Cluster(t)
+	p := c.startPublisher("a/1", streamName)
+	node := c.findSiteWithoutReplica(p.state.Segment)[0]
+	r := c.startFollowers(p, node)[0]
+	c.Network.Filter = func(packet world.Packet) world.Action {
+		for _, name := range []string{"IsBackup", "IsAnnouncement"} {
+			require.False(t, isEgressPacket(packet) && hasTrueField(packet, name), name)
+		}
+		return world.Deliver
+	}
+	c.GetNode(node).Run(func() { c.engines[node].Egress.AnnounceReader(streamName, "c/1") })
+	c.GetNode("a/1").Crash()
+	c.RunFor(detectionTime)
+	p.connectTo(p.state.Segment.Replicas[1].Node)
+	c.RunFor(2 * time.Second)
+	p.stopGenerating()
+	require.LessOrEqual(t, c.getMaxLag(p, r), 600*time.Millisecond)
 }
