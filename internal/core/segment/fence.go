@@ -11,7 +11,10 @@ import (
 const (
 	// maxInlineTailBytes keeps a fence reply within the initial TCP window of the control lane.
 	maxInlineTailBytes = 8 << 10
-	headerPageSize     = 4096
+	// maxInlineNeededBytes applies to what another replica is known to lack. Few of its takeovers
+	// have such a tail, and a ReadTail would wait for a new connection. See journal/inline-tails.md.
+	maxInlineNeededBytes = 64 << 10
+	headerPageSize       = 4096
 )
 
 func (r *Replica) handleFence(_ env.Sender, request *Fence, respond func(*FenceReply)) {
@@ -25,10 +28,10 @@ func (r *Replica) handleFence(_ env.Sender, request *Fence, respond func(*FenceR
 	case !found:
 		respond(&FenceReply{End: request.Start, IsAuthoritative: true})
 	case segment.pendingWriteCount > 0: // S3: sync what was taken
-		segment.afterWrites = append(segment.afterWrites, func() { respond(segment.buildFenceReply(r.env.Now())) })
+		segment.afterWrites = append(segment.afterWrites, func() { respond(segment.buildFenceReply(request, r.env.Now())) })
 		r.chunks.StartSync()
 	default:
-		respond(segment.buildFenceReply(r.env.Now()))
+		respond(segment.buildFenceReply(request, r.env.Now()))
 	}
 }
 
@@ -55,11 +58,15 @@ func (r *Replica) raiseFence(key record.SegmentKey) {
 	}
 }
 
-func (s *replicaSegment) buildFenceReply(now time.Duration) *FenceReply {
+func (s *replicaSegment) buildFenceReply(request *Fence, now time.Duration) *FenceReply {
 	reply := &FenceReply{End: s.synced, Watermark: s.watermark, IsAuthoritative: true, Flags: s.syncedFlags, Times: s.syncedTimes}
 	reply.WriterSilence = max(now-s.appendedAt, 1)
-	if s.synced <= s.watermark+maxInlineTailBytes {
-		reply.Uncommitted = selectChunks(s.shareUncommitted(), s.watermark, s.synced)
+	maxBytes := protocol.Offset(maxInlineTailBytes)
+	if request.SenderEnd > 0 {
+		maxBytes = maxInlineNeededBytes
+	}
+	if from := max(s.watermark, request.SenderEnd); s.synced <= from+maxBytes {
+		reply.Uncommitted = selectChunks(s.shareUncommitted(), from, s.synced)
 	}
 	return reply
 }
