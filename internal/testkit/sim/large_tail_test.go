@@ -234,3 +234,19 @@ func TestRestartedReplicaDoesNotCopyAnIntactSegment(t *testing.T) {
 func TestReadOvertakesTwoSlowCopiesOfALongTail(t *testing.T) {
 	requireResultDespiteSlowCopies(t, "read e within=10s => [0, 50331648)", "d", "c")
 }
+
+// Two chunks lie beyond the watermark, of which b lacks one.
+func TestReplicaGetsTheTailThatItLacksWithTheFenceReply(t *testing.T) {
+	state := startScript(1, 3, `
+		connect a => resumed=0
+		drop AppendAck
+		append a bytes=50000 wait=50ms => pending
+		drop Append to=b
+		append a bytes=50000 wait=50ms => pending
+		crash a
+		heal
+	`)
+	state.Network.OnSend = func(packet world.Packet) { assert.IsNotType(t, &segment.ReadTail{}, packet.Message) }
+	state.continueScript("connect b encoder=second => resumed=100000\nread c => [0, 100000)")
+	require.Equal(t, 1, state.GetCounter("baton_tail_copies_total"))
+}

@@ -49,19 +49,3 @@ func TestTailCopyDoesNotDependOnOnePeer(t *testing.T) {
 		connect a wait=300ms => resumed=200
 	`)
 }
-
-// The tail is two chunks beyond the watermark, of which b lacks one.
-func TestReplicaGetsTheTailThatItLacksWithTheFenceReply(t *testing.T) {
-	runScript(t, 3, `
-		connect a => resumed=0
-		drop AppendAck
-		append a bytes=50000 wait=50ms => pending
-		drop Append to=b
-		append a bytes=50000 wait=50ms => pending
-		crash a
-		heal
-		drop ReadTail
-		connect b encoder=second wait=300ms => resumed=100000
-		read c => [0, 100000)
-	`)
-}
