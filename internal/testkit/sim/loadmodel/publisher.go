@@ -45,6 +45,8 @@ type Publisher struct {
 	sentCount, ackedCount  int
 	closeCount             int
 	maxAckDelay            time.Duration
+	// ackTimes is indexed by chunk.
+	ackTimes []time.Duration
 	supervisor
 }
 
@@ -143,6 +145,7 @@ func (p *Publisher) handleResume(state ingest.ResumeState, committed protocol.Of
 func (p *Publisher) handleAck(committed protocol.Offset) {
 	c := p.cluster
 	for ; p.Media.getOffset(p.ackedCount) < committed; p.ackedCount++ {
+		p.ackTimes = append(p.ackTimes, c.Now())
 		p.maxAckDelay, c.ackDelays = max(p.maxAckDelay, p.getAge(p.ackedCount)), append(c.ackDelays, p.getAge(p.ackedCount))
 		c.ackedBytes += int(p.Media.getOffset(p.ackedCount+1) - p.Media.getOffset(p.ackedCount))
 	}
