@@ -321,7 +321,40 @@ func (r *Reader) openLink(ctx context.Context) (*link, error) {
 	if err := r.connector.waitBeforeRetry(ctx); err != nil {
 		return nil, err
 	}
-	return r.connector.openLink(ctx, probeLiveness)
+	return r.connector.openLink(ctx, func(ctx context.Context, link *link, isExclusive bool) error {
+		if !isExclusive {
+			return probeLiveness(ctx, link, false)
+		}
+		request, err := r.newRequest(link)
+		if err != nil {
+			return err
+		}
+		return link.probeWithRequest(request)
+	})
+}
+
+func (r *Reader) newRequest(link *link) (*http.Request, error) {
+	request, err := http.NewRequest(http.MethodGet, link.formatURL(r.formatPath()), nil)
+	if err != nil {
+		return nil, err
+	}
+	request.Header.Set(protocol.AdviceHeader, "true")
+	if r.broadcastOffset != "" {
+		request.Header.Set(protocol.BroadcastOffsetHeader, r.broadcastOffset)
+	}
+	return request, nil
+}
+
+// requestData sends the request unless the handshake has.
+func (r *Reader) requestData() (*http.Response, error) {
+	if r.link.pipelined != nil {
+		return r.link.readResponse(r.link.pipelined)
+	}
+	request, err := r.newRequest(r.link)
+	if err != nil {
+		return nil, err
+	}
+	return r.link.RoundTrip(request)
 }
 
 func (r *Reader) openBody(ctx context.Context) (err error) {
@@ -329,15 +362,7 @@ func (r *Reader) openBody(ctx context.Context) (err error) {
 		return err
 	}
 	defer r.link.closeOnTimeout(ctx, responseHeaderTimeout+2*r.link.roundTrip)()
-	request, err := http.NewRequest(http.MethodGet, r.link.formatURL(r.formatPath()), nil)
-	if err != nil {
-		return err
-	}
-	request.Header.Set(protocol.AdviceHeader, "true")
-	if r.broadcastOffset != "" {
-		request.Header.Set(protocol.BroadcastOffsetHeader, r.broadcastOffset)
-	}
-	response, err := r.link.RoundTrip(request) //nolint:bodyclose // Closing the link releases it.
+	response, err := r.requestData() //nolint:bodyclose // Closing the link releases it.
 	if err != nil {
 		return err
 	}

@@ -58,6 +58,8 @@ type Notice struct {
 	Owner OwnerState `json:"owner"`
 	// Sequence is that of the latest Watch.
 	Sequence uint32 `json:"sequence,omitempty"`
+	// ShouldMove tells a reader that its node is alive but slow, and may be unable to deliver that advice itself.
+	ShouldMove bool `json:"should_move,omitempty"`
 }
 
 // OwnerState says whether a standby receives an owner's heartbeats.

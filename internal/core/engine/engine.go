@@ -18,6 +18,7 @@ import (
 	"github.com/covey-live/baton/internal/core/repair"
 	"github.com/covey-live/baton/internal/core/segment"
 	"github.com/covey-live/baton/internal/core/standby"
+	"github.com/covey-live/baton/protocol"
 )
 
 // Options holds the settings of the state machines.
@@ -80,6 +81,7 @@ func New(env *env.Env, chunks env.ChunkStore, registers env.RegisterStore, optio
 		Flow:                e.Flow,
 		Archive:             options.Archive,
 		ResolveRecord:       e.Ingest.ResolveRecord,
+		GetOwnedRecord:      e.Ingest.GetOwnedRecord,
 		ListOwnedStreams:    e.Ingest.ListOwnedStreams,
 		ListTakeoverStreams: e.Ingest.ListTakeoverStreams,
 	})
@@ -116,11 +118,14 @@ func New(env *env.Env, chunks env.ChunkStore, registers env.RegisterStore, optio
 	return e, nil
 }
 
-// AdviseReader opens the standby session of a live reader of stream. The caller must close it.
-func (e *Engine) AdviseReader(stream string, onAdvice func(standby.Advice)) *standby.Session {
-	return e.Standby.OpenSession(nil, func(advice standby.Advice) {
+// AdviseReader opens the standby session of a live reader of stream. getOffset returns the first one that
+// the reader's connection has not accepted. The caller must close the session.
+func (e *Engine) AdviseReader(stream string, getOffset func() protocol.Offset, onAdvice func(standby.Advice)) *standby.Session {
+	meter := e.Egress.NewLagMeter(stream)
+	return e.Standby.OpenReaderSession(func() bool { return meter.IsFallingBehind(getOffset()) }, func(advice standby.Advice) {
 		if advice.MoveTo != "" {
-			e.Egress.AnnounceReader(stream, advice.MoveTo)
+			meter.Reset()
+			e.Egress.AnnounceReader(stream, getOffset(), advice.MoveTo)
 		}
 		onAdvice(advice)
 	})

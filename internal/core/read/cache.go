@@ -118,16 +118,6 @@ func (c *chunkCache) findGap(stream string, from, end protocol.Offset) protocol.
 	return from
 }
 
-// findRecentStart returns the lowest offset that was inserted or marked as read after since, or NoEnd.
-func (c *chunkCache) findRecentStart(stream string, since time.Duration) protocol.Offset {
-	for _, run := range c.runs[stream] {
-		if run.expiresAt-c.lifetime > since {
-			return run.start
-		}
-	}
-	return NoEnd
-}
-
 // findGapEnd returns the start of the first run above from, or end if that is lower.
 func (c *chunkCache) findGapEnd(stream string, from, end protocol.Offset) protocol.Offset {
 	if index := c.countRunsBelow(stream, from+1); index < len(c.runs[stream]) {

@@ -14,7 +14,8 @@ import (
 // subscribe starts or renews the pushes of a stream to the sender.
 type subscribe struct {
 	Stream string `cbor:"1,keyasint"`
-	// Record is chosen and has an open segment. It saves a relay the quorum read.
+	// Record is chosen and has an open segment. It saves a relay the quorum read. From topology.Release4 on it
+	// may be the zero value, while the sender is still reading it; only the owner then pushes.
 	Record record.Record `cbor:"2,keyasint"`
 	// From is the first offset of the open segment that the sender needs.
 	From       protocol.Offset `cbor:"3,keyasint,omitempty"`

@@ -103,9 +103,7 @@ func (st *stream) openFollowingRead(from, broadcastOffset protocol.Offset, done 
 		done(Extent{End: NoEnd, BroadcastOffset: broadcastOffset}, nil)
 		return
 	}
-	if hasRecord := st.env.Now() < st.recordExpiresAt || st.recordQueries.isRunning; hasRecord && from >= st.watermark {
-		st.startFollowing(from) // The subscription overlaps the query.
-	}
+	st.subscribeEarly(from)
 	isDone, cancelWatch := false, func() {}
 	complete := func(err error) {
 		if !isDone {

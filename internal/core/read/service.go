@@ -43,6 +43,7 @@ const (
 type Lease interface {
 	Read(stream string, done func(lease.Snapshot, error))
 	ReadHighest(stream string, done func(record.Record, error))
+	ReadNearest(stream string, done func(record.Record, error))
 	Watch(stream string, observer func(record.Record)) (cancel func())
 	ListDescriptors(stream string, from protocol.Offset, maxCount int, done func([]record.Descriptor, error))
 	ListDescriptorsBefore(stream string, end protocol.Offset, maxCount int, done func([]record.Descriptor, error))
@@ -90,6 +91,8 @@ type Dependencies struct {
 	Archive Archive
 	// ResolveRecord returns the latest chosen record, or the zero value if there is none.
 	ResolveRecord func(stream string, done func(record.Record, error))
+	// GetOwnedRecord returns the latest chosen record of this node as the owner, or the zero value.
+	GetOwnedRecord func(stream string) record.Record
 	// ListOwnedStreams and ListTakeoverStreams return the streams that this node owns, or is taking over, in any order.
 	ListOwnedStreams, ListTakeoverStreams func() []protocol.LiveStream
 }

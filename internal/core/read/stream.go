@@ -49,6 +49,7 @@ type stream struct {
 	snapshotQueries coalescer[Snapshot]
 	fetches         []*fetch
 	markScans       []*markScan
+	isReadingHint   bool
 	// chunkBytes is the mean length of the chunks that were fetched last.
 	chunkBytes int
 	// windows holds the read-ahead of each reader, in bytes, by the offset of its next read.

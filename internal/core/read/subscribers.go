@@ -48,18 +48,22 @@ func (s *Service) HasLiveReaders(name string) bool {
 }
 
 func (s *Service) handleSubscribe(from env.Sender, request *subscribe) {
-	if request.Record.Open == nil {
-		return
+	chosen := request.Record
+	if chosen.Open == nil {
+		chosen = s.dependencies.GetOwnedRecord(request.Stream)
 	}
 	st := s.useStream(request.Stream)
-	if request.Record.Revision.Epoch >= st.minEpoch { // A record of a lower epoch may be lost; only its acceptors know.
-		st.applyRecord(request.Record)
+	if chosen.Revision.Epoch >= st.minEpoch { // A record of a lower epoch may be lost; only its acceptors know.
+		st.applyRecord(chosen)
 	}
 	if request.IsAnnouncement {
-		st.startFollowing(request.From)
+		st.subscribeEarly(request.From)
 		return
 	}
-	receiver, requested := st.useSubscriber(from), subscription{from, request.Record.Open.ID, request.IsForRelay, request.IsBackup}
+	if chosen.Open == nil {
+		return
+	}
+	receiver, requested := st.useSubscriber(from), subscription{from, chosen.Open.ID, request.IsForRelay, request.IsBackup}
 	isNew := receiver.subscription != requested
 	receiver.subscription, receiver.expiresAt, receiver.nextOffset = requested, s.env.Now()+subscriptionLifetime, max(receiver.nextOffset, request.From)
 	if request.IsForRelay {

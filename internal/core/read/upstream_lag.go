@@ -11,13 +11,15 @@ import (
 
 // A source is replaced if it takes maxSourceLag to push a watermark that another replica has reported.
 // With lagQueryInterval, a tick and a new subscription, that stays within the 3 s that readers are promised.
-const lagQueryInterval, maxSourceLag = time.Second, 800 * time.Millisecond
+const lagQueryInterval, maxSourceLag = 400 * time.Millisecond, 800 * time.Millisecond
 
 // lagCheck finds a source that is slow but not silent, such as one behind a congested link.
 type lagCheck struct {
 	// Both watermarks belong to the open segment.
 	pushedWatermark, expectedWatermark protocol.Offset
-	queriedAt, deadline                time.Duration
+	// reportedWatermark is the highest of any reply and any segment.
+	reportedWatermark   protocol.Offset
+	queriedAt, deadline time.Duration
 	// laggingUntil outlasts late pushes and segments, unlike upstream.excludedUntil.
 	laggingUntil map[topology.NodeID]time.Duration
 }
@@ -30,36 +32,38 @@ func (st *stream) isLagging(node topology.NodeID) bool {
 // lag, because this node's own link may be the cause, and each change repeats the chunks in flight.
 func (u *upstream) checkLag(now time.Duration) {
 	st, lag := u.stream, &u.lag
-	isBehind := lag.pushedWatermark < lag.expectedWatermark
-	isDue := isBehind && now >= lag.deadline || !isBehind && now-lag.queriedAt >= lagQueryInterval
-	if !isDue || u.source.isRelay || st.record.Owner == st.env.Self {
+	if now-lag.queriedAt < lagQueryInterval || st.record.Owner == st.env.Self {
 		return
 	}
 	suspects := []topology.NodeID{u.source.node}
-	if st.service.isNearby(u.source.node) { // Its appends use the link that the owner's pushes would.
+	if !u.source.isRelay && st.service.isNearby(u.source.node) { // Its appends use the link that the owner's pushes would.
 		suspects = append(suspects, st.record.Owner)
 	}
 	others := slices.DeleteFunc(st.service.sortReplicas(*st.record.Open), func(node topology.NodeID) bool {
 		return slices.Contains(suspects, node) || !st.isResponsive(node) || st.isLagging(node)
 	})
-	switch {
-	case len(others) == 0:
-	case isBehind:
+	if len(others) == 0 {
+		return
+	}
+	if lag.pushedWatermark < lag.expectedWatermark && now >= lag.deadline && !u.source.isRelay {
 		for _, node := range suspects {
 			lag.laggingUntil[node] = now + exclusionDuration
 		}
-	default:
-		u.queryWatermark(others[0])
 	}
+	u.queryWatermark(others[0])
 }
 
 func (u *upstream) queryWatermark(replica topology.NodeID) {
-	st := u.stream
-	u.lag.queriedAt = st.env.Now()
+	st, lag := u.stream, &u.lag
+	lag.queriedAt = st.env.Now()
 	request := &committedOffsetRequest{Key: record.SegmentKey{Stream: st.name, ID: st.record.Open.ID}, Owner: replica}
 	st.service.callCommittedOffset(replica, request, func(reply *committedOffsetReply, err error) {
-		if err == nil && reply.IsOwned && st.isOpenSegment(request.Key.ID) {
-			u.lag.expectedWatermark, u.lag.deadline = reply.Committed, st.env.Now()+maxSourceLag
+		if err != nil || !reply.IsOwned || !st.isOpenSegment(request.Key.ID) {
+			return
+		}
+		lag.reportedWatermark = max(lag.reportedWatermark, reply.Committed)
+		if lag.pushedWatermark >= lag.expectedWatermark {
+			lag.expectedWatermark, lag.deadline = reply.Committed, st.env.Now()+maxSourceLag
 		}
 	})
 }

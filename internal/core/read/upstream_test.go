@@ -124,7 +124,7 @@ func TestFollowersSendNoBackupOrAnnouncementBeforeRelease4(t *testing.T) {
 		}
 		return world.Deliver
 	}
-	c.GetNode(node).Run(func() { c.engines[node].Egress.AnnounceReader(streamName, "c/1") })
+	c.GetNode(node).Run(func() { c.engines[node].Egress.AnnounceReader(streamName, p.acked, "c/1") })
 	c.GetNode("a/1").Crash()
 	c.RunFor(detectionTime)
 	p.connectTo(p.state.Segment.Replicas[1].Node)

@@ -4,7 +4,6 @@ import (
 	"time"
 
 	"github.com/covey-live/baton/internal/core/cluster/topology"
-	"github.com/covey-live/baton/internal/core/flow"
 )
 
 const (
@@ -48,6 +47,9 @@ type Session struct {
 	service   *Service
 	publisher Publisher
 	onAdvice  func(Advice)
+	// isFallingBehind replaces publisher for a reader, and isLagging is its last result.
+	isFallingBehind func() bool
+	isLagging       bool
 
 	advice, sentAdvice Advice
 	load               int64
@@ -59,13 +61,9 @@ type Session struct {
 	returnAt, moveAdvisedAt time.Duration
 }
 
-// OpenSession calls onAdvice, in later events, whenever the advice for a client changes. publisher
-// is nil for a reader, which only gets a standby and is moved off an outlier. The caller must call Close.
+// OpenSession calls onAdvice, in later events, whenever the advice for a client changes. The caller must call Close.
 func (s *Service) OpenSession(publisher Publisher, onAdvice func(Advice)) *Session {
 	session := &Session{service: s, publisher: publisher, onAdvice: onAdvice, returnAt: s.env.Now() + returnDelay}
-	if publisher == nil { // The readers of a node thus spread over several standbys.
-		session.load = flow.AssumedBitrate
-	}
 	s.sessions.Set(session, struct{}{})
 	s.scheduleTick()
 	return session
@@ -74,6 +72,7 @@ func (s *Service) OpenSession(publisher Publisher, onAdvice func(Advice)) *Sessi
 // Close releases the standby. It may be called more than once.
 func (s *Session) Close() {
 	s.assignStandby("", 0)
+	s.closeReader()
 	s.service.sessions.Delete(s)
 }
 
@@ -110,6 +109,9 @@ func (s *Session) update() {
 	if s.publisher == nil || replicas != nil || s.advice.Standby != "" || s.waitTicks >= lateCommitTicks {
 		s.updateStandby(replicas)
 		s.skipTicks = updateTicks
+	}
+	if s.publisher == nil {
+		s.skipTicks = readerUpdateTicks
 	}
 	if s.advice != s.sentAdvice {
 		s.sentAdvice = s.advice

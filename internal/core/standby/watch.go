@@ -25,8 +25,9 @@ type Watch struct {
 	service  *Service
 	owner    *watchedOwner
 	onChange func(protocol.OwnerState)
-	// onFailure is that of WatchReaderNode, or nil.
-	onFailure func()
+	// onReaderNotice is that of WatchReaderNode, or nil. outlierTicks counts the ticks since its node became one.
+	onReaderNotice func(protocol.Notice)
+	outlierTicks   int
 }
 
 // WatchOwner calls onChange whenever the heartbeats of node stop or return. The caller must call Close.
@@ -37,16 +38,6 @@ func (s *Service) WatchOwner(node topology.NodeID, onChange func(protocol.OwnerS
 	w := &Watch{service: s, owner: s.getOwner(node), onChange: onChange}
 	w.owner.watches.Set(w, struct{}{})
 	return w, nil
-}
-
-// WatchReaderNode calls onFailure in each tick in which node is silent or a late outlier. The
-// advice of an outlier may be queued behind chunks on its full link. The caller must call Close.
-func (s *Service) WatchReaderNode(node topology.NodeID, onFailure func()) (*Watch, error) {
-	w, err := s.WatchOwner(node, func(protocol.OwnerState) {})
-	if err == nil {
-		w.onFailure = onFailure
-	}
-	return w, err
 }
 
 // GetState returns the owner's current state.
@@ -93,16 +84,8 @@ func (s *Service) checkOwners() {
 				w.onChange(state)
 			}
 		}
-		if owner.state == protocol.OwnerSilent || s.isLateOutlier(node) {
-			owner.reportFailure()
-		}
-	}
-}
-
-func (o *watchedOwner) reportFailure() {
-	for w := range o.watches.All() {
-		if w.onFailure != nil {
-			w.onFailure()
+		for w := range owner.watches.All() {
+			w.updateReader(node)
 		}
 	}
 }

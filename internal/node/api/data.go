@@ -49,7 +49,8 @@ func (s *Server) handleStreamData(w http.ResponseWriter, r *http.Request) {
 	w.WriteHeader(source.setRangeHeaders(w.Header()))
 	sendStreamingBody(w, r, func(body *bodyWriter) error {
 		if follow && r.Header.Get(protocol.AdviceHeader) == "true" {
-			defer s.Publisher.AdviseReader(stream, body.pendingAdvice.Store)()
+			body.writtenOffset.Store(uint64(source.GetOffset()))
+			defer s.Publisher.AdviseReader(stream, body.getWrittenOffset, body.pendingAdvice.Store)()
 		}
 		return format.sendBody(ctx, body, source)
 	})
@@ -145,13 +146,18 @@ func sendFrames(ctx context.Context, body *bodyWriter, cursor dataSource) error 
 	heartbeatTimer := time.NewTimer(protocol.NodeHeartbeatInterval)
 	defer heartbeatTimer.Stop()
 	var prefix []byte
-	for interval := protocol.NodeHeartbeatInterval; body.flush() == nil; {
-		heartbeatTimer.Reset(interval)
-		chunks, err := cursor.ReadChunks(ctx, heartbeatTimer.C)
-		if advice := body.pendingAdvice.Swap(nil); advice != nil {
+	interval := protocol.NodeHeartbeatInterval
+	writeAdvice := func() {
+		advice := body.pendingAdvice.Swap(nil)
+		if advice != nil {
 			body.write(protocol.AppendDelimitedFrame(nil, advice))
 			interval = 3 * protocol.OwnerHeartbeatInterval / 2
 		}
+	}
+	for body.flush() == nil {
+		heartbeatTimer.Reset(interval)
+		chunks, err := cursor.ReadChunks(ctx, heartbeatTimer.C)
+		writeAdvice()
 		if errors.Is(err, io.EOF) {
 			err = cmp.Or(cursor.checkEnd(cursor.GetOffset()), err)
 		}
@@ -169,6 +175,8 @@ func sendFrames(ctx context.Context, body *bodyWriter, cursor dataSource) error 
 			prefix = protocol.AppendDelimitedChunkPrefix(prefix[:0], chunk.ChunkHeader)
 			body.write(prefix)
 			body.write(chunk.Payload)
+			body.writtenOffset.Store(uint64(chunk.End()))
+			writeAdvice() // On a full link, the rest of the batch can take seconds.
 		}
 	}
 	return body.err

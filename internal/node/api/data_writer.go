@@ -23,6 +23,12 @@ type bodyWriter struct {
 	err        error
 	// pendingAdvice, if not nil, is still to be sent in a body of frames.
 	pendingAdvice atomic.Pointer[protocol.Advice]
+	// writtenOffset follows the last chunk that was written to a body of frames.
+	writtenOffset atomic.Uint64
+}
+
+func (b *bodyWriter) getWrittenOffset() protocol.Offset {
+	return protocol.Offset(b.writtenOffset.Load())
 }
 
 // sendStreamingBody replies with the body that send writes. If send fails, it closes the

@@ -30,7 +30,7 @@ func (r *frameReceiver) handleWatch(watch *protocol.Watch) error {
 	return r.connection.Watch(*watch)
 }
 
-// handleReaderWatch replies once the node that serves a reader is silent, or after protocol.MaxWatchDuration.
+// handleReaderWatch replies once the node that serves a reader is silent or slow, or after protocol.MaxWatchDuration.
 func (s *Server) handleReaderWatch(w http.ResponseWriter, r *http.Request) {
 	stream, claims, authorizeError := s.authorizeStream(r, auth.ActionRead)
 	paddingBytes, paddingError := parseIntegerParameter(r, "padding", 0, 0, protocol.MaxWatchPaddingBytes)
@@ -46,12 +46,12 @@ func (s *Server) handleReaderWatch(w http.ResponseWriter, r *http.Request) {
 	defer releaseBinding()
 	ctx, cancel := context.WithTimeout(tokenContext, protocol.MaxWatchDuration)
 	defer cancel()
-	switch err := s.Publisher.WaitForSilence(ctx, topology.NodeID(r.URL.Query().Get("node"))); {
+	notice, err := s.Publisher.WaitForReaderNotice(ctx, stream, topology.NodeID(r.URL.Query().Get("node")))
+	switch {
 	case tokenContext.Err() != nil:
 		writeError(w, context.Cause(tokenContext))
 	case err == nil:
-		s.Loop.Run(func() { s.Engine.Egress.PrepareRead(stream) })
-		writeJSON(w, protocol.Notice{Owner: protocol.OwnerSilent})
+		writeJSON(w, notice)
 	case errors.Is(err, context.DeadlineExceeded):
 		writeJSON(w, protocol.Notice{Owner: protocol.OwnerAlive})
 	default:

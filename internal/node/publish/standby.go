@@ -103,31 +103,28 @@ func (s *Service) encodeAdvice(advice standby.Advice) protocol.Advice {
 }
 
 // AdviseReader calls onAdvice, which must not block, with the advice for a reader of stream until stop is called.
-func (s *Service) AdviseReader(stream string, onAdvice func(*protocol.Advice)) (stop func()) {
+// getOffset is that of engine.Engine.AdviseReader, and is called from other goroutines.
+func (s *Service) AdviseReader(stream string, getOffset func() protocol.Offset, onAdvice func(*protocol.Advice)) (stop func()) {
 	var state standbyState
 	s.loop.Run(func() {
-		state.session = s.engine.AdviseReader(stream, func(advice standby.Advice) { onAdvice(new(s.encodeAdvice(advice))) })
+		state.session = s.engine.AdviseReader(stream, getOffset, func(advice standby.Advice) { onAdvice(new(s.encodeAdvice(advice))) })
 	})
 	return func() { s.loop.Run(state.close) }
 }
 
-// WaitForSilence returns nil once the heartbeats of node have stopped.
-func (s *Service) WaitForSilence(ctx context.Context, node topology.NodeID) error {
+// WaitForReaderNotice returns once a reader of stream has reason to leave node for this one.
+func (s *Service) WaitForReaderNotice(ctx context.Context, stream string, node topology.NodeID) (protocol.Notice, error) {
 	var state standbyState
 	defer s.loop.Run(state.close)
-	_, err := host.Await(ctx, s.loop, func(done func(struct{}, error)) {
-		checkState := func(owner protocol.OwnerState) {
-			if owner == protocol.OwnerSilent {
-				state.close()
-				done(struct{}{}, nil)
-			}
-		}
+	return host.Await(ctx, s.loop, func(done func(protocol.Notice, error)) {
 		var err error
-		if state.watch, err = s.engine.Standby.WatchOwner(node, checkState); err != nil {
-			done(struct{}{}, err)
-			return
+		state.watch, err = s.engine.Standby.WatchReaderNode(node, func(notice protocol.Notice) {
+			state.close()
+			s.engine.Egress.PrepareRead(stream)
+			done(notice, nil)
+		})
+		if err != nil {
+			done(protocol.Notice{}, err)
 		}
-		checkState(state.watch.GetState())
 	})
-	return err
 }

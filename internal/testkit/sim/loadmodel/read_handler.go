@@ -32,7 +32,7 @@ func (h *readHandler) start() {
 		if h.isDone {
 			return
 		}
-		session := h.engine.AdviseReader(stream, func(advice standby.Advice) { h.pendingAdvice = &advice })
+		session := h.engine.AdviseReader(stream, func() protocol.Offset { return h.offset }, func(advice standby.Advice) { h.pendingAdvice = &advice })
 		h.onClose = func() {
 			h.isDone = true
 			session.Close()

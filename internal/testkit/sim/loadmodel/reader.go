@@ -105,9 +105,9 @@ func (r *Reader) openStandby() {
 	r.standby = c.dial(r.home, c.GetNode(r.standbyNode), func(s *socket) {
 		s.sendUp(frameBytes, func() {
 			s.down.Send(protocol.MaxWatchPaddingBytes, func() {})
-			watch, err := s.engine.Standby.WatchReaderNode(watched, func() {
+			watch, err := s.engine.Standby.WatchReaderNode(watched, func(notice protocol.Notice) {
 				s.engine.Egress.PrepareRead(r.Publisher.Stream)
-				s.sendDown(func() { r.handleFailure(s) })
+				s.sendDown(func() { r.handleNotice(s, notice) })
 			})
 			if err != nil {
 				panic(err)
@@ -117,19 +117,21 @@ func (r *Reader) openStandby() {
 	})
 }
 
-// handleFailure moves to the standby if the Detector agrees. The standby repeats its notice in each tick.
-func (r *Reader) handleFailure(from *socket) {
+// handleNotice moves to the standby if that asks for it, or the Detector agrees. The standby repeats its notice in each tick.
+func (r *Reader) handleNotice(from *socket, notice protocol.Notice) {
 	if from != r.standby {
 		return
 	}
 	for now := r.Publisher.cluster.Now(); ; {
-		r.detector.HandleNotice(now, protocol.Notice{Owner: protocol.OwnerSilent, Sequence: r.detector.GetSequence()})
-		switch r.detector.Decide(now, r.current.down.GetLastArrivalTime()) {
-		case handoff.MoveToStandby:
+		notice.Sequence = r.detector.GetSequence()
+		r.detector.HandleNotice(now, notice)
+		action := r.detector.Decide(now, r.current.down.GetLastArrivalTime())
+		switch {
+		case notice.ShouldMove || action == handoff.MoveToStandby:
 			from.sendUp(0, from.onClose)
 			r.startRead(from)
 			return
-		case handoff.Wait:
+		case action == handoff.Wait:
 			return
 		}
 	}
