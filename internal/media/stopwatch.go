@@ -4,15 +4,17 @@ import (
 	"sync"
 	"time"
 
-	"github.com/covey-live/baton/internal/node/stall"
+	"github.com/covey-live/baton/internal/core/stall"
 )
 
+var stopwatchOrigin = time.Now()
+
 // Stopwatch sums the intervals in which it runs, without stalls of this process. It advances only
-// while its reader polls it. The zero value is stopped. It is safe for concurrent use.
+// while its reader polls it, at stall.TickInterval. The zero value is stopped. It is safe for concurrent use.
 type Stopwatch struct {
 	mutex     sync.Mutex
 	isRunning bool
-	stalls    stall.Detector
+	clock     stall.Clock
 	elapsed   time.Duration
 }
 
@@ -33,7 +35,7 @@ func (s *Stopwatch) GetElapsed() time.Duration {
 }
 
 func (s *Stopwatch) updateElapsed() {
-	if interval, _ := s.stalls.MeasureInterval(); s.isRunning {
+	if interval := s.clock.Tick(time.Since(stopwatchOrigin)); s.isRunning {
 		s.elapsed += interval
 	}
 }
