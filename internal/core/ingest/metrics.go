@@ -8,6 +8,7 @@ var (
 	dataLossRefusals = env.Metric{Name: "baton_data_loss_refusals_total", Help: "Encoders refused, and segments sealed, because committed bytes were missing."}
 	takeoverRetries  = env.Metric{Name: "baton_takeover_retries_total", Help: "Takeovers repeated with a higher epoch."}
 	tailCopies       = env.Metric{Name: "baton_tail_copies_total", Help: "Takeovers that copied a tail to the new segment."}
+	redirects        = env.Metric{Name: "baton_redirects_total", Help: "New sessions sent to a less loaded node of the region."}
 	expiries         = env.Metric{Name: "baton_lease_expiries_total", Help: "Takeovers completed because a stream had no live owner."}
 	rolls            = env.Metric{Name: "baton_segment_rolls_total", Help: "Segments that an owner replaced with a new one."}
 	twoCopySegments  = env.Metric{Name: "baton_two_copy_segments_total", Help: "Segments opened with two replicas for lack of a third site."}
@@ -16,7 +17,7 @@ var (
 )
 
 func exportMetrics(metrics env.Metrics) {
-	for _, counter := range []*env.Metric{&takeovers, &refusals, &dataLossRefusals, &takeoverRetries, &tailCopies, &expiries, &rolls, &twoCopySegments} {
+	for _, counter := range []*env.Metric{&takeovers, &refusals, &dataLossRefusals, &takeoverRetries, &tailCopies, &redirects, &expiries, &rolls, &twoCopySegments} {
 		metrics.Add(counter, 0)
 	}
 	metrics.Set(&ownedStreams, 0)

@@ -121,6 +121,7 @@ type frameReceiver struct {
 	unbindClaims    func()
 	hasWholeChunks  bool
 	hasSession      bool
+	wasRedirected   bool
 	isStarted       bool
 	isEnding        bool
 }
@@ -270,7 +271,7 @@ func parsePipelinedFrame(r *http.Request) (protocol.Frame, error) {
 // checkHello verifies the resume token, if there is one.
 func (s *Server) checkHello(ctx context.Context, stream string, hello *protocol.Hello) (*ingest.Hello, error) {
 	if hello.ResumeToken == "" {
-		return &ingest.Hello{Stream: stream, IsOptimistic: hello.IsOptimistic}, nil
+		return &ingest.Hello{Stream: stream, IsOptimistic: hello.IsOptimistic, AcceptsRedirect: hello.AcceptsRedirect}, nil
 	}
 	state, err := s.resolveResumeToken(ctx, stream, hello.ResumeToken)
 	if err != nil {
@@ -299,9 +300,7 @@ func (r *frameReceiver) handleHello(ctx context.Context, hello *protocol.Hello) 
 func (r *frameReceiver) applyHello(ctx context.Context, hello *ingest.Hello) error {
 	hello.Attributes.KeyGeneration, hello.Protocol, hello.Address = r.keyGeneration, "websocket", r.address.AsSlice()
 	if hello.State.Session == 0 {
-		r.hasSession = true
-		_, _, err := r.connection.CreateSession(ctx, *hello)
-		return err
+		return r.createSession(ctx, *hello)
 	}
 	r.markStarted()
 	r.admitted.SetConnection(r.connection)
@@ -311,6 +310,19 @@ func (r *frameReceiver) applyHello(ctx context.Context, hello *ingest.Hello) err
 		return r.startAttempt(hello)
 	}
 	return r.connection.Start(*hello)
+}
+
+// createSession redirects at most once per connection.
+func (r *frameReceiver) createSession(ctx context.Context, hello ingest.Hello) error {
+	hello.AcceptsRedirect = hello.AcceptsRedirect && !r.wasRedirected
+	_, _, err := r.connection.CreateSession(ctx, hello)
+	if redirect, isRedirect := errors.AsType[*ingest.RedirectError](err); isRedirect {
+		r.wasRedirected = true
+		r.sender.sendRedirect(redirect.Target.ClientURL)
+		return nil
+	}
+	r.hasSession = true
+	return err
 }
 
 // markStarted records that the connection belongs to an attempt.

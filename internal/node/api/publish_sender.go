@@ -8,6 +8,7 @@ import (
 
 	"github.com/coder/websocket"
 
+	"github.com/covey-live/baton/internal/core/flow"
 	"github.com/covey-live/baton/internal/node/publish"
 	"github.com/covey-live/baton/protocol"
 )
@@ -80,6 +81,14 @@ func (s *frameSender) sendReceipt() {
 	}
 }
 
+func (s *frameSender) sendRedirect(targetURL string) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if !s.sent.IsClosed {
+		s.sendFrame(&protocol.Session{RedirectTo: targetURL})
+	}
+}
+
 // The remaining methods of frameSender require the mutex.
 
 func (s *frameSender) writeReceipt() {
@@ -146,6 +155,9 @@ func (s *Server) newRefuse(err error) *protocol.Refuse {
 	refuse := protocol.NewRefuse(err)
 	if refuse.Code == protocol.CodeOverloaded || refuse.Code == protocol.CodeDraining {
 		refuse.Alternatives = s.Publisher.ListAlternatives()
+	}
+	if refuse.Code == protocol.CodeOverloaded {
+		refuse.RetryAfterMilliseconds = uint32(flow.RetryDelay.Milliseconds())
 	}
 	return refuse
 }
