@@ -7,6 +7,7 @@ import (
 
 	"github.com/covey-live/baton/internal/core/cluster/topology"
 	"github.com/covey-live/baton/internal/core/lease/record"
+	"github.com/covey-live/baton/internal/core/standby"
 	"github.com/covey-live/baton/protocol"
 )
 
@@ -32,11 +33,14 @@ func (o *Owner) DisconnectWithCause(cause error) {
 }
 
 // RecordAdvice implements standby.Publisher.
-func (o *Owner) RecordAdvice(isStalled, isMoveAdvised bool) {
+func (o *Owner) RecordAdvice(advice standby.Advice) {
+	if o.writer != nil {
+		o.writer.SetStandby(advice.Standby)
+	}
 	switch {
-	case isStalled:
+	case advice.IsStalled:
 		o.connection.advice = protocol.CodeNoQuorum
-	case isMoveAdvised:
+	case advice.MoveTo != "":
 		o.connection.advice = protocol.ReasonMoved
 	default:
 		o.connection.advice = ""

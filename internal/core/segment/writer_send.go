@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/covey-live/baton/internal/core/cluster/topology"
 	"github.com/covey-live/baton/internal/core/flow"
 	"github.com/covey-live/baton/protocol"
 )
@@ -20,13 +21,15 @@ const (
 	closedFeedTimeout = time.Minute
 	// turnBytes is the size at which an append of chunks that have waited takes no further one.
 	turnBytes = 32 << 10
+	// latencyTolerance is what batching alone makes two links differ by.
+	latencyTolerance = 15 * time.Millisecond
 )
 
 // assignPriorities makes a replica optional once it is behind both others, if the writer has a copy to feed
 // it from. A congested replica thus changes roles with a third that keeps up, and with no other.
 func (w *Writer) assignPriorities() {
 	for _, replica := range w.replicas {
-		if w.optional != nil && w.omitted == nil && w.getRank(replica) < w.getRank(w.optional) {
+		if w.optional != nil && w.omitted == nil && w.isBehindOptional(replica) {
 			w.optional = replica
 		}
 	}
@@ -41,6 +44,24 @@ func (w *Writer) assignPriorities() {
 		}
 	}
 }
+
+// isBehindOptional favors the standby's copy among equally near ones. If it trails, its takeover must fetch a tail.
+// See journal/inline-tails.md.
+func (w *Writer) isBehindOptional(replica *replicaProgress) bool {
+	rank, optionalRank := w.getRank(replica), w.getRank(w.optional)
+	if replica != w.own && rank >= 0 && (replica.link.GetLatency()-w.optional.link.GetLatency()).Abs() < latencyTolerance {
+		switch w.standby {
+		case replica.Node:
+			return false
+		case w.optional.Node:
+			return rank <= optionalRank
+		}
+	}
+	return rank < optionalRank
+}
+
+// SetStandby names the node that would take the stream over.
+func (w *Writer) SetStandby(node topology.NodeID) { w.standby = node }
 
 // getRank orders the replicas by how soon they would acknowledge a new chunk, slowest first. A silent one
 // is slowest unless the third copy is too far behind to substitute for it.

@@ -28,7 +28,7 @@ func (*idlePublisher) GetLoad() int64                    { return flow.AssumedBi
 func (*idlePublisher) GetLateness() time.Duration        { return 0 }
 func (*idlePublisher) IsWaiting() bool                   { return false }
 func (p *idlePublisher) ListReplicas() []topology.NodeID { return p.replicas }
-func (*idlePublisher) RecordAdvice(bool, bool)           {}
+func (*idlePublisher) RecordAdvice(standby.Advice)       {}
 
 // testCluster has the regions a, b and c, with two nodes each. Each node of a has 30 sessions.
 type testCluster struct {

@@ -38,8 +38,8 @@ type Publisher interface {
 	GetLateness() time.Duration
 	// IsWaiting reports whether a takeover or a chunk is waiting.
 	IsWaiting() bool
-	// RecordAdvice says whether the client is being asked to leave.
-	RecordAdvice(isStalled, isMoveAdvised bool)
+	// RecordAdvice gets the client's current advice.
+	RecordAdvice(Advice)
 }
 
 // Session is one client of this node.
@@ -101,7 +101,6 @@ func (s *Session) update() {
 		s.advice.IsSparse = s.publisher.GetBitrate() < sparseBitrate
 		s.updateStall()
 		s.updateReturn()
-		s.publisher.RecordAdvice(s.advice.IsStalled, s.advice.MoveTo != "")
 	} else {
 		s.updateReaderMove()
 	}
@@ -112,6 +111,9 @@ func (s *Session) update() {
 	}
 	if s.publisher == nil {
 		s.skipTicks = readerUpdateTicks
+	}
+	if s.publisher != nil {
+		s.publisher.RecordAdvice(s.advice)
 	}
 	if s.advice != s.sentAdvice {
 		s.sentAdvice = s.advice

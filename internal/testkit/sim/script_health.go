@@ -5,6 +5,8 @@ import (
 	"strconv"
 	"strings"
 	"time"
+
+	"github.com/covey-live/baton/internal/core/standby"
 )
 
 func (s *scriptStep) describeConnections() string {
@@ -22,7 +24,7 @@ func (s *scriptStep) describeConnections() string {
 
 func (s *scriptStep) adviseMove() {
 	c := s.getConnection()
-	c.node.Run(func() { c.server.owner.RecordAdvice(false, true) })
+	c.node.Run(func() { c.server.owner.RecordAdvice(standby.Advice{MoveTo: c.node.ID}) })
 }
 
 func (s *scriptStep) appendTimedChunk() string {
