@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"github.com/covey-live/baton/internal/clienthooks"
+	"github.com/covey-live/baton/internal/core/bitrate"
 	"github.com/covey-live/baton/protocol"
 )
 
@@ -23,6 +24,8 @@ const (
 	DefaultMaxBufferBytes = 64 << 20
 	// DefaultMaxSpoolBytes holds 95 minutes of a 6 Mbps stream.
 	DefaultMaxSpoolBytes = 4 << 30
+	// MinMaxBacklog exceeds the usual time to an ack, below which the limit would throttle a good uplink.
+	MinMaxBacklog = time.Second
 
 	// maxWriteChunkBytes limits the chunks that Write makes. A drop wastes at most one partial
 	// chunk, and this size takes 1 s at 2 Mbps.
@@ -57,6 +60,10 @@ type PublisherOptions struct {
 	// otherwise takes for a wrong configuration before its first connection: an untrusted certificate,
 	// the absence of all Config.Interfaces, and the refusal of a token from Config.GetToken.
 	IsLive bool
+	// MaxBacklog, if not 0, makes writes block while UnackedDuration exceeds it, and paces them at the
+	// uplink's rate before that. It is for an encoder that lowers its bitrate when its output blocks. Writes
+	// then block during an outage too, so a live encoder loses what it cannot queue. It is at least MinMaxBacklog.
+	MaxBacklog time.Duration
 	// Timeout, if not 0, stops the Publisher after this long without progress. Its error then
 	// has the code of the last failure.
 	Timeout time.Duration
@@ -103,6 +110,12 @@ type PublisherStatus struct {
 	// UnackedDuration is the time since the oldest unacked byte was written.
 	UnackedDuration time.Duration
 	IsBufferFull    bool
+	// IsBacklogFull is set while writes block for PublisherOptions.MaxBacklog.
+	IsBacklogFull bool
+	// RecommendedBitsPerSecond is the rate of writes at which the backlog clears and stays small, or 0
+	// while no limit is known. It counts all tracks and their container. An encoder should follow it
+	// every second, up to its own maximum.
+	RecommendedBitsPerSecond int64
 	// UplinkBitsPerSecond is the sum over Paths. While UnackedDuration grows it is all that the uplink
 	// and the node accept, and an encoder catches up only at a bitrate below it.
 	UplinkBitsPerSecond int64
@@ -186,6 +199,10 @@ type Publisher struct {
 	// progressed is closed at the next ack, sync or overflow. It is nil while nobody waits.
 	progressed chan struct{}
 	current    *attempt
+	advisor    bitrate.Advisor
+	// network ends with ctx, or when NotifyNetworkChange replaces it.
+	network      context.Context
+	leaveNetwork context.CancelCauseFunc
 }
 
 // NewPublisher starts a session that appends to stream, and replaces its current publisher if it
@@ -201,6 +218,9 @@ func newPublisher(config Config, stream string, options PublisherOptions, files 
 	if options.MaxBufferBytes < 0 || options.Timeout < 0 {
 		return nil, fmt.Errorf("buffer size %d and timeout %v must not be negative", options.MaxBufferBytes, options.Timeout)
 	}
+	if options.MaxBacklog != 0 && options.MaxBacklog < MinMaxBacklog {
+		return nil, fmt.Errorf("the maximum backlog is %v, expected at least %v", options.MaxBacklog, MinMaxBacklog)
+	}
 	connector, err := newConnectorForInput(config, options.IsLive)
 	if err != nil {
 		return nil, err
@@ -211,6 +231,7 @@ func newPublisher(config Config, stream string, options PublisherOptions, files 
 		return nil, err
 	}
 	p.ctx, p.stop = context.WithCancelCause(context.Background())
+	p.network, p.leaveNetwork = context.WithCancelCause(p.ctx)
 	p.closeStore = sync.OnceValue(func() error {
 		p.writeSlot <- struct{}{}
 		return p.finalizeStore()
@@ -261,6 +282,9 @@ func (p *Publisher) WriteChunk(ctx context.Context, payload []byte, timestamp ti
 		return ErrClosed
 	}
 	if err := p.waitUntil(ctx, func() bool { return !p.isBufferFull() }, p.options.OnBufferFull); err != nil {
+		return err
+	}
+	if err := p.waitUntil(ctx, func() bool { return !p.isBacklogFull() }, nil); err != nil {
 		return err
 	}
 	chunk := protocol.NewChunk(p.writtenPosition, p.skipRepeatedBytes(payload))
@@ -337,6 +361,7 @@ func (p *Publisher) GetStatus() PublisherStatus {
 	status := p.status
 	status.AckedOffset, status.UnackedBytes, status.IsBufferFull = p.session.AckedOffset, p.countUnackedBytes(), p.isBufferFull()
 	status.UnackedDuration, status.Paths = p.getUnackedDuration(), p.listPaths()
+	status.IsBacklogFull, status.RecommendedBitsPerSecond = p.isBacklogFull(), p.advisor.RecommendBitrate(status.UnackedBytes, status.UnackedDuration)
 	for _, path := range status.Paths {
 		status.UplinkBitsPerSecond += path.BitsPerSecond
 	}
@@ -451,6 +476,10 @@ func (p *Publisher) isBufferFull() bool {
 	return p.countUnackedBytes() >= p.options.MaxBufferBytes || p.store.disk != nil && p.store.countMemoryBytes() >= p.maxMemoryBytes
 }
 
+func (p *Publisher) isBacklogFull() bool {
+	return p.options.MaxBacklog > 0 && p.advisor.IsBacklogFull(p.countUnackedBytes(), p.getUnackedDuration(), p.options.MaxBacklog)
+}
+
 func (p *Publisher) announceWork() {
 	p.updateStall()
 	if p.current != nil {
@@ -491,6 +520,7 @@ func (p *Publisher) applyAck(committed protocol.Offset) {
 	p.session.AckedPosition += ackedBytes
 	p.status.AckedBytes += int64(ackedBytes)
 	p.activeAt = time.Now()
+	p.recordAckDelay(int64(ackedBytes))
 	p.store.releaseChunks(p.session)
 	sendWakeup(p.ackWakeups)
 	for len(p.writeMarks) > 0 && p.writeMarks[0].end <= p.session.AckedPosition {
@@ -499,6 +529,14 @@ func (p *Publisher) applyAck(committed protocol.Offset) {
 	p.stalledSince, p.status.LastError = time.Time{}, nil
 	p.updateStall()
 	p.wakeWaiters()
+}
+
+// recordAckDelay precedes the removal of the acked write marks.
+func (p *Publisher) recordAckDelay(ackedBytes int64) {
+	if len(p.writeMarks) > 0 {
+		now := readClock()
+		p.advisor.RecordAck(now.Sub(p.clock.origin), ackedBytes, now.Sub(p.writeMarks[0].writtenAt))
+	}
 }
 
 func (p *Publisher) wakeWaiters() {

@@ -32,7 +32,9 @@ type modem struct {
 type uplinkNetwork struct {
 	encoder, server *packetnet.Host
 	nodeHosts       map[topology.NodeID]localcluster.Host
-	isDown          []atomic.Bool // By modem.
+	// These are by modem.
+	isDown      []atomic.Bool
+	bottlenecks []*packetnet.Bottleneck
 }
 
 const uplinkServerAddress = "10.1.0.1"
@@ -41,10 +43,9 @@ func startUplinkNetwork(t testing.TB, modems ...modem) *uplinkNetwork {
 	testenv.RequireNetworkNamespaces(t)
 	n := &uplinkNetwork{isDown: make([]atomic.Bool, len(modems)), nodeHosts: map[topology.NodeID]localcluster.Host{}}
 	var devices []packetnet.Interface
-	var bottlenecks []*packetnet.Bottleneck
 	for index, link := range modems {
 		devices = append(devices, packetnet.Interface{Name: fmt.Sprintf("wwan%d", index), Addresses: netip.MustParsePrefix(fmt.Sprintf("10.2.%d.1/32", index))})
-		bottlenecks = append(bottlenecks, &packetnet.Bottleneck{BitsPerSecond: 1e6 * link.megabitsPerSecond, MaxQueueDelay: 250 * time.Millisecond})
+		n.bottlenecks = append(n.bottlenecks, &packetnet.Bottleneck{BitsPerSecond: 1e6 * link.megabitsPerSecond, MaxQueueDelay: 250 * time.Millisecond})
 	}
 	network := packetnet.New(packetnet.Config{FindPath: func(source, destination netip.Addr) packetnet.Path {
 		encoder, node := source, destination
@@ -62,7 +63,7 @@ func startUplinkNetwork(t testing.TB, modems ...modem) *uplinkNetwork {
 		if n.isDown[index].Load() {
 			path.LossRate = 1
 		} else if source == encoder {
-			path.Bottleneck = bottlenecks[index]
+			path.Bottleneck = n.bottlenecks[index]
 		}
 		return path
 	}})

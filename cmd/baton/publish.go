@@ -51,7 +51,9 @@ The directory remembers its last finished file, so a repetition of that upload s
 
 Unless the input is a file, a backlog that outgrows memory goes to the user's state directory. If
 the buffer is full even so, the input is paused. If an encoder of --listen then drops input, the
-command says how much, and exits with status 1.`,
+command says how much, and exits with status 1.
+
+While the uplink is too slow for a live input, the command warns, and recommends a bitrate.`,
 		Example: `  ffmpeg -re -i input.mp4 -c copy -f mpegts - | baton publish news
   baton publish news --listen rtmp://127.0.0.1:1935
   baton publish news --listen srt://127.0.0.1:9000 --interface wwan0 --interface wwan1
@@ -69,6 +71,7 @@ command says how much, and exits with status 1.`,
 	command.Flags().StringArrayVar(&flags.interfaceNames, "interface", nil, "send through the network interface with this `name`; repeat the flag to bond several (default: the system's route)")
 	command.Flags().StringVar(&flags.options.SpoolDirectory, "spool-directory", "", "keep unacked bytes and the session in this `directory`, to resume after a crash")
 	command.Flags().StringVar(&flags.bufferSize, "buffer-size", "", "hold at most this `size` of unacked bytes (default 4GiB, or 64MiB for a file without --spool-directory)")
+	command.Flags().DurationVar(&flags.options.MaxBacklog, "max-backlog", 0, "pause the input while the backlog is older than this `duration`, so that an encoder with a dynamic bitrate adapts (default never)")
 	command.Flags().DurationVar(&flags.options.Timeout, "timeout", 0, "give up after this `duration` without progress (default never)")
 	return command
 }
@@ -98,7 +101,7 @@ func runPublish(command *cobra.Command, stream string, flags *publishFlags) erro
 	reported := make(chan struct{})
 	go func() {
 		defer close(reported)
-		reportPublishProgress(command.ErrOrStderr(), publisher)
+		reportPublishProgress(command.ErrOrStderr(), publisher, options.IsLive)
 	}()
 	err = publishAndEnd(command.Context(), source, publisher)
 	err = errors.Join(err, publisher.Close())

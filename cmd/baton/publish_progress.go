@@ -28,13 +28,14 @@ const (
 
 // reportPublishProgress prints a line for each change of state until publisher stops. On a
 // terminal it also keeps a status line up to date.
-func reportPublishProgress(output io.Writer, publisher *client.Publisher) {
+func reportPublishProgress(output io.Writer, publisher *client.Publisher, isLive bool) {
 	statusOutput := io.Discard
 	if isTerminal(output) {
 		statusOutput = output
 	}
 	previous := client.PublisherStatus{Paths: make([]client.PathStatus, len(publisher.GetStatus().Paths))}
 	wrappedRowCount := 0
+	var backlog backlogReporter
 	var ackedSamples []int64
 	for ticks := time.Tick(publishProgressInterval); ; {
 		select {
@@ -46,6 +47,9 @@ func reportPublishProgress(output io.Writer, publisher *client.Publisher) {
 		printPublishEvents(output, previous, status)
 		if publisher.Err() != nil {
 			return
+		}
+		if isLive {
+			backlog.printEvent(output, status)
 		}
 		ackedSamples = append(ackedSamples[max(0, len(ackedSamples)+1-bitrateSampleCount):], status.AckedBytes)
 		span := time.Duration(max(1, len(ackedSamples)-1)) * publishProgressInterval
@@ -130,8 +134,11 @@ func formatStatusLine(status client.PublisherStatus, bitsPerSecond float64) stri
 	if status.IsConnected {
 		server = fmt.Sprintf("%s  epoch %d", status.LastResume.Node, status.LastResume.Epoch)
 	}
-	line := fmt.Sprintf("%s  %s  unacked %.1f s (%s)", server, humanize.SIWithDigits(bitsPerSecond, 1, "bps"),
+	line := fmt.Sprintf("%s  %s  unacked %.1f s (%s)", server, formatBitrate(uint64(bitsPerSecond)),
 		status.UnackedDuration.Seconds(), humanize.Bytes(uint64(status.UnackedBytes)))
+	if status.RecommendedBitsPerSecond > 0 {
+		line += "  recommended " + formatBitrate(uint64(status.RecommendedBitsPerSecond))
+	}
 	if status.IsBufferFull {
 		line += "  buffer full"
 	}
@@ -149,5 +156,5 @@ func formatPath(path client.PathStatus) string {
 	if path.ConnectionCount == 0 {
 		return fmt.Sprintf("[%s down]", name)
 	}
-	return fmt.Sprintf("[%s %s %d ms x%d]", name, humanize.SIWithDigits(float64(path.BitsPerSecond), 1, "bps"), path.RoundTrip.Milliseconds(), path.ConnectionCount)
+	return fmt.Sprintf("[%s %s %d ms x%d]", name, formatBitrate(uint64(path.BitsPerSecond)), path.RoundTrip.Milliseconds(), path.ConnectionCount)
 }

@@ -19,6 +19,13 @@ type Bottleneck struct {
 	idleTime time.Time
 }
 
+// SetRate changes BitsPerSecond while the link is in use.
+func (b *Bottleneck) SetRate(bitsPerSecond float64) {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	b.BitsPerSecond = bitsPerSecond
+}
+
 // enqueuePacket returns when the packet has left the link, unless the queue is full.
 func (b *Bottleneck) enqueuePacket(byteCount int, now time.Time) (departureTime time.Time, isAccepted bool) {
 	if b == nil {

@@ -1,0 +1,37 @@
+package main
+
+import (
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/covey-live/baton/client"
+)
+
+func TestBacklogIsReportedOnlyWhileItGrows(t *testing.T) {
+	var reporter backlogReporter
+	status := client.PublisherStatus{RecommendedBitsPerSecond: 3_000_000, UplinkBitsPerSecond: 4_000_000}
+	// changeBacklog returns the output of secondCount seconds, in which the backlog changes by change.
+	changeBacklog := func(secondCount int, change time.Duration) string {
+		var output strings.Builder
+		for range 4 * secondCount {
+			status.UnackedDuration += change / time.Duration(4*secondCount)
+			status.UnackedBytes = status.UnackedDuration.Milliseconds() * 750
+			reporter.printEvent(&output, status)
+		}
+		return output.String()
+	}
+	require.Empty(t, changeBacklog(20, 20*time.Second), "an outage has its own message")
+	status.IsConnected = true
+	require.Empty(t, changeBacklog(20, -20*time.Second))
+
+	output := changeBacklog(25, 10*time.Second)
+	require.Contains(t, output, "viewers are 3.0 s behind, and the backlog is growing: the uplink carries 4 Mbps; lower the encoder's total bitrate to 3 Mbps\n")
+	require.Equal(t, 3, strings.Count(output, "warning"))
+	require.Equal(t, "the backlog has cleared\n", changeBacklog(10, -10*time.Second))
+
+	status.IsBacklogFull = true
+	require.Equal(t, 1, strings.Count(changeBacklog(10, 0), "slowed down for --max-backlog"))
+}
