@@ -28,7 +28,11 @@ func newBrowserAction(action func() error) func() (string, error) {
 
 // runStatusScenario runs a scenario of browser/status_scenarios.js on the page of the last node.
 func (c testCluster) runStatusScenario(name string, actions browserActions) {
-	browser := c.startBrowserScript("status_scenarios.js", name)
+	c.serveBrowserActions(c.startBrowserScript("status_scenarios.js", name), actions)
+}
+
+// serveBrowserActions performs the actions that browser requests, until it exits.
+func (c testCluster) serveBrowserActions(browser *process, actions browserActions) {
 	for index := 0; ; index++ {
 		var lines []string
 		waitUntil(c.t, "the scenario requests an action or is done", func() bool {

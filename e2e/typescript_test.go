@@ -5,6 +5,7 @@ import (
 	"os"
 	"os/exec"
 	"strings"
+	"sync"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -14,25 +15,39 @@ import (
 	"github.com/covey-live/baton/internal/testkit/testenv"
 )
 
+const typeScriptDirectory = "../typescript"
+
+var runTypeScriptBuild = sync.OnceValues(func() ([]byte, error) {
+	return exec.Command("npm", "run", "build", "--prefix", typeScriptDirectory).CombinedOutput()
+})
+
+func buildTypeScript(t *testing.T) {
+	t.Helper()
+	testenv.RequireProgram(t, "npm")
+	testenv.RequireProgram(t, typeScriptDirectory+"/node_modules/.bin/esbuild") // npm ci --prefix typescript
+	output, err := runTypeScriptBuild()
+	require.NoError(t, err, "%s", output)
+}
+
+func startTypeScript(t *testing.T, script string, servers []*localcluster.Node, token string, arguments ...string) *process {
+	t.Helper()
+	buildTypeScript(t)
+	command := exec.Command("node", append([]string{typeScriptDirectory + "/dist/" + script}, arguments...)...)
+	command.Env = append(os.Environ(), "BATON_SERVER="+strings.Join(localcluster.ListURLs(servers...), ","), "BATON_TOKEN="+token)
+	return startProcess(t, command)
+}
+
 func TestTypeScriptPublisher(t *testing.T) {
 	t.Parallel()
-	const directory = "../examples/typescript"
-	node := testenv.RequireProgram(t, "node")
-	compiler := testenv.RequireProgram(t, directory+"/node_modules/.bin/tsc") // npm ci --prefix examples/typescript
-	output, err := exec.Command(compiler, "--project", directory).CombinedOutput()
-	require.NoError(t, err, "%s", output)
-
 	startPublisher := func(t *testing.T, servers []*localcluster.Node, token string) *process {
-		command := exec.Command(node, directory+"/dist/main.js", "news")
-		command.Env = append(os.Environ(), "BATON_SERVER="+strings.Join(localcluster.ListURLs(servers...), ","), "BATON_TOKEN="+token)
-		return startProcess(t, command)
+		return startTypeScript(t, "main.js", servers, token, "news")
 	}
 
 	t.Run("resumes after a killed and a paused server", func(t *testing.T) {
 		const partBytes = 500_000
 		cluster := startCluster(t)
 		data := generateRandomBytes(4 * partBytes)
-		// The publisher does not know the observer, so no fault below affects it.
+		// The publisher does not start on the observer, so that is not the node that is killed.
 		observer, servers := cluster.Nodes[4], cluster.Nodes[:4]
 		waitForOwner := func(byteCount int) *localcluster.Node {
 			return cluster.FindNode(topology.NodeID(cluster.waitForCommit(observer, "news", byteCount).Owner))

@@ -12,9 +12,10 @@ export const token = getEnvironmentVariable("BATON_TOKEN");
 /**
  * Runs test on a new page of a headless Chromium.
  * @param {(page: import("playwright-core").Page) => Promise<void>} test
+ * @param {import("playwright-core").LaunchOptions} options
  */
-export async function runInBrowser(test) {
-  const browser = await chromium.launch({ executablePath: getEnvironmentVariable("CHROMIUM") });
+export async function runInBrowser(test, options = {}) {
+  const browser = await chromium.launch({ executablePath: getEnvironmentVariable("CHROMIUM"), ...options });
   try {
     const page = await browser.newPage({ viewport: { width: 1400, height: 600 } });
     page.setDefaultTimeout(60000);

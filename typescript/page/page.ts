@@ -1,0 +1,86 @@
+// Goes live from a camera. The URL's fragment can fill the form: #servers=URL,URL&stream=NAME&token=TOKEN
+
+import { MediaStreamPublisher, type MediaStreamPublisherStatus } from "../src/media_stream.js";
+
+const form = document.querySelector("form")!;
+const fields = document.querySelector("fieldset")!;
+const preview = document.querySelector("video")!;
+const startButton = document.querySelector<HTMLButtonElement>("#start")!;
+const endButton = document.querySelector<HTMLButtonElement>("#end")!;
+const statusText = document.querySelector("#status")!;
+const problemText = document.querySelector("#problem")!;
+const downloadLink = document.querySelector<HTMLAnchorElement>("#download")!;
+
+function showStatus(status: MediaStreamPublisherStatus): void {
+  const state = endButton.disabled ? "Delivering the rest" : status.isConnected ? `Live on ${status.node}` : "Connecting, and still recording";
+  statusText.textContent = `${state} · ${(status.videoBitsPerSecond / 1e6).toFixed(1)} Mbit/s · ${(status.backlogMs / 1000).toFixed(1)} s behind`;
+  problemText.textContent = [
+    status.isPaused && "The buffer is full, so the camera is paused.",
+    status.pausedMs > 0 && `${Math.ceil(status.pausedMs / 1000)} s were not recorded.`,
+    status.skippedFrameCount > 0 && `This device was too slow to encode ${status.skippedFrameCount} frames.`,
+    status.lastError?.message,
+  ]
+    .filter(Boolean)
+    .join(" ");
+}
+
+async function broadcast(camera: MediaStream, values: FormData): Promise<void> {
+  const getValue = (name: string) => String(values.get(name)).trim();
+  const live = await MediaStreamPublisher.start(camera, {
+    servers: getValue("servers").split(/\s*,\s*/),
+    stream: getValue("stream"),
+    token: getValue("token"),
+    maxBufferBytes: Number(getValue("buffer")) * 2 ** 20,
+  });
+  const timer = setInterval(() => showStatus(live.getStatus()), 250);
+  endButton.disabled = false;
+  endButton.onclick = () => {
+    endButton.disabled = true;
+    live.end().catch(() => {}); // done has the error.
+  };
+  try {
+    await live.done;
+    const status = live.getStatus();
+    showStatus(status);
+    statusText.textContent = `Ended. All ${status.videoFrameCount} video frames and ${status.audioFrameCount} audio frames are stored.`;
+  } finally {
+    clearInterval(timer);
+    offerDownload(live.publisher.listUnackedPayloads(), `${getValue("stream")}-undelivered.ts`);
+  }
+}
+
+function offerDownload(payloads: Uint8Array<ArrayBuffer>[], name: string): void {
+  if (payloads.length === 0) return;
+  URL.revokeObjectURL(downloadLink.href);
+  Object.assign(downloadLink, { href: URL.createObjectURL(new Blob(payloads, { type: "video/mp2t" })), download: name, hidden: false });
+}
+
+form.onsubmit = async (event) => {
+  event.preventDefault();
+  const values = new FormData(form);
+  let camera: MediaStream | undefined;
+  startButton.disabled = fields.disabled = true;
+  problemText.textContent = "";
+  // The unacked video is only in this page's memory.
+  onbeforeunload = (event) => event.preventDefault();
+  try {
+    if (!isSecureContext) throw new Error("A browser allows the camera only on https:// and on localhost.");
+    camera = await navigator.mediaDevices.getUserMedia({ audio: true, video: { width: 1280, height: 720, facingMode: String(values.get("camera")) } });
+    preview.srcObject = camera;
+    await broadcast(camera, values);
+  } catch (error) {
+    statusText.textContent = "Not live";
+    problemText.textContent = error instanceof Error ? error.message : String(error);
+  } finally {
+    for (const track of camera?.getTracks() ?? []) track.stop();
+    onbeforeunload = null;
+    startButton.disabled = fields.disabled = false;
+    endButton.disabled = true;
+  }
+};
+
+for (const [name, value] of new URLSearchParams(location.hash.slice(1))) {
+  const field = form.elements.namedItem(name);
+  if (field instanceof HTMLInputElement) field.value = value;
+}
+history.replaceState(null, "", location.pathname); // Keeps the token out of bookmarks and copied addresses.

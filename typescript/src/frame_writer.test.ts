@@ -1,0 +1,75 @@
+import assert from "node:assert/strict";
+import { test } from "node:test";
+import { type ChunkOptions, FrameWriter, type FrameWriterOptions } from "./index.js";
+
+const adtsFrame = Uint8Array.of(0xff, 0xf1, 0x4c, 0x80, 0x01, 0x1f, 0xfc, 0);
+const createVideoData = (byteCount = 10) => Uint8Array.from({ length: byteCount }, (_, index) => [0, 0, 0, 1, 0x09, 0xf0][index] ?? index % 251);
+
+function createWriter(options: FrameWriterOptions) {
+  const sink = { chunks: [] as (ChunkOptions & { payload: Uint8Array })[], isFull: false };
+  const write = (payload: Uint8Array, chunkOptions: ChunkOptions) => {
+    if (sink.isFull) throw new Error("buffer_full");
+    sink.chunks.push({ ...chunkOptions, payload });
+  };
+  const writer = new FrameWriter({ write, expectContinuousInput() {} }, options);
+  const writeVideo = (milliseconds: number, isKeyframe: boolean, data = createVideoData()) => writer.writeVideo({ data, timestampMicroseconds: 1000 * milliseconds, isKeyframe });
+  const describeChunks = () => sink.chunks.map((chunk) => `${chunk.timestampMicroseconds! / 1000}${chunk.isKeyframe ? "K" : ""}${chunk.isDiscontinuity ? "D" : ""}`).join(" ");
+  return { writer, sink, writeVideo, describeChunks };
+}
+
+/** Returns the payload of the video packets, and checks their continuity counters. */
+function extractVideo(chunks: { payload: Uint8Array }[]): Buffer[] {
+  let counter = 0;
+  return chunks.map(({ payload }) => {
+    const parts: Uint8Array[] = [];
+    assert.equal(payload.length % 188, 0);
+    for (let start = 0; start < payload.length; start += 188) {
+      const packet = Buffer.from(payload.subarray(start, start + 188));
+      if ((packet.readUInt16BE(1) & 0x1fff) !== 0x100) continue;
+      assert.equal(packet[3]! & 0x0f, counter++ % 16);
+      parts.push(packet.subarray(packet[3]! & 0x20 ? 5 + packet[4]! : 4));
+    }
+    return Buffer.concat(parts).subarray(19);
+  });
+}
+
+test("frames of every size keep their bytes, also when a write is repeated", () => {
+  const { sink, writeVideo } = createWriter({ video: "h264" });
+  const frames = Array.from({ length: 600 }, (_, index) => createVideoData(6 + index));
+  for (const [index, data] of frames.entries()) {
+    sink.isFull = true;
+    assert.throws(() => writeVideo(40 * index, index % 50 === 0, data), /buffer_full/);
+    sink.isFull = false;
+    writeVideo(40 * index, index % 50 === 0, data);
+  }
+  assert.deepEqual(extractVideo(sink.chunks), frames.map((data) => Buffer.from(data)));
+});
+
+test("segments start at keyframes, and a timestamp jump is a discontinuity at the next", () => {
+  const { writeVideo, describeChunks } = createWriter({ video: "h264" });
+  for (const frame of "0K 400K 800K 840 5000K 5040 100 140K".split(" ")) writeVideo(parseInt(frame), frame.endsWith("K"));
+  assert.equal(describeChunks(), "0KD 400 800K 840 5000KD 5040 100 140KD");
+});
+
+test("audio waits for the first keyframe, or starts the segments of a stream without video", () => {
+  const both = createWriter({ video: "h264", audio: "aac" });
+  both.writer.writeAudio({ data: adtsFrame, timestampMicroseconds: 0 });
+  assert.throws(() => both.writer.flush(), /1 audio frames are not written/);
+  both.writeVideo(30, true);
+  both.writer.flush();
+  assert.equal(both.describeChunks(), "30KD 30");
+
+  const audio = createWriter({ audio: "aac" });
+  for (const milliseconds of [0, 400, 800]) audio.writer.writeAudio({ data: adtsFrame, timestampMicroseconds: 1000 * milliseconds });
+  assert.equal(audio.describeChunks(), "0KD 400 800K");
+});
+
+test("invalid frames are refused", () => {
+  const { writer, sink, writeVideo } = createWriter({ video: "h264", audio: "aac" });
+  assert.throws(() => writeVideo(0, false), /must be a keyframe/);
+  assert.throws(() => writeVideo(0, true, Uint8Array.of(0, 0, 0, 2, 0x65, 0)), /Annex B/);
+  assert.throws(() => writeVideo(NaN, true), /timestamp=NaN/);
+  assert.throws(() => writer.writeAudio({ data: Uint8Array.of(0x21, 0), timestampMicroseconds: 0 }), /ADTS/);
+  assert.throws(() => createWriter({}), /expected video/);
+  assert.deepEqual(sink.chunks, []);
+});
