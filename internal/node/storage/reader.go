@@ -83,6 +83,9 @@ func (s *chunkStore) readChunks(key record.SegmentKey, from, end protocol.Offset
 		return s.readChunks(key, from, end, maxBytes, bypassesCache)
 	}
 	if len(chunks) > 0 {
+		if s.GetReadDelay != nil {
+			s.tasks.sleep(s.GetReadDelay(protocol.CountPayloadBytes(chunks)))
+		}
 		return chunks, nil
 	}
 	return nil, err

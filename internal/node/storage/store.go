@@ -38,6 +38,8 @@ type Config struct {
 	Run func(event func())
 	// GetSyncDelay returns a delay that fault injection adds to every sync.
 	GetSyncDelay func(appendedBytes int) time.Duration
+	// GetReadDelay does the same for each read of chunks.
+	GetReadDelay func(byteCount int) time.Duration
 	// CommitInterval is the minimum time between the starts of two chunk writes.
 	CommitInterval time.Duration
 	// BufferedIO writes chunks through the page cache, so that recent chunks are read from memory.

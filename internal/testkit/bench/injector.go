@@ -39,7 +39,7 @@ func newInjector(plan *workload.Plan, clock workload.Clock, monitor *monitor) *i
 // applyFaults applies the faults of the plan, and those from unplanned, until ctx ends.
 func (i *injector) applyFaults(ctx context.Context, unplanned <-chan workload.Fault) {
 	conditionTimes := i.plan.NodeFaults.ListBoundaries(func(f workload.Fault) bool {
-		return f.Type == workload.FaultPartition || f.Type == workload.FaultSlowDisk || f.Type == workload.FaultSlowLink
+		return f.Type == workload.FaultPartition || f.Type == workload.FaultSlowDisk || f.Type == workload.FaultSharedDisk || f.Type == workload.FaultSlowLink
 	})
 	var group sync.WaitGroup
 	for _, node := range i.monitor.nodes {
@@ -110,6 +110,9 @@ func getConditions(plan *workload.Plan, node topology.Node, at time.Duration) (c
 		if fault.Type == workload.FaultSlowDisk && fault.Contains(at) {
 			conditions.SyncDelay += fault.DiskLatency.Duration
 			conditions.DiskBitsPerSecond = cmp.Or(1000*fault.BandwidthKbps, conditions.DiskBitsPerSecond)
+		}
+		if fault.Type == workload.FaultSharedDisk && fault.Contains(at) {
+			conditions.SharedDiskBitsPerSecond = 1000 * fault.BandwidthKbps
 		}
 		if !plan.Packets.IsEnabled && fault.Type == workload.FaultSlowLink && fault.Contains(at) {
 			conditions.LinkBitsPerSecond = 1000 * fault.BandwidthKbps

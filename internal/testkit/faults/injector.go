@@ -29,10 +29,14 @@ type Conditions struct {
 	// peers together. 0 means no limit.
 	DiskBitsPerSecond float64 `json:"disk_bits_per_second,omitempty"`
 	LinkBitsPerSecond float64 `json:"link_bits_per_second,omitempty"`
+	// SharedDiskBitsPerSecond limits the chunk appends and reads of all nodes with the same SharedDiskFile together.
+	// Every sync waits for that queue, as on a virtual disk.
+	SharedDiskBitsPerSecond float64 `json:"shared_disk_bits_per_second,omitempty"`
+	SharedDiskFile          string  `json:"shared_disk_file,omitempty"`
 }
 
 // Injector holds the current Conditions, and is safe for concurrent use. The zero value has no
-// conditions. A nil *Injector injects nothing, and supports every method except SetConditions.
+// conditions. A nil *Injector injects nothing, and supports every method except the setters.
 type Injector struct {
 	mutex      sync.RWMutex
 	roundTrips map[topology.NodeID]time.Duration
@@ -41,9 +45,10 @@ type Injector struct {
 	syncDelay time.Duration
 
 	disk, link bottleneck
+	sharedDisk sharedDisk
 }
 
-// SetConditions replaces all conditions.
+// SetConditions replaces all conditions but those of SetSharedDisk.
 func (i *Injector) SetConditions(conditions Conditions) {
 	i.mutex.Lock()
 	defer i.mutex.Unlock()
@@ -74,7 +79,7 @@ func (i *Injector) GetSyncDelay(appendedBytes int) time.Duration {
 	}
 	i.mutex.RLock()
 	defer i.mutex.RUnlock()
-	return i.syncDelay + i.disk.reserveBytes(appendedBytes)
+	return i.syncDelay + max(i.disk.reserveBytes(appendedBytes), i.sharedDisk.reserveBytes(appendedBytes))
 }
 
 // WaitForLink blocks a connection's reader until the link's buffer has room after byteCount

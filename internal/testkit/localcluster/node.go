@@ -24,6 +24,7 @@ import (
 
 const (
 	conditionsFileName    = "conditions.json"
+	sharedDiskFileName    = "shared-disk"
 	readinessPollInterval = 25 * time.Millisecond
 )
 
@@ -120,6 +121,9 @@ func (n *Node) writeConfiguration(spec Spec) error {
 func (n *Node) SetConditions(conditions faults.Conditions) error {
 	if conditions.RoundTrips == nil {
 		conditions.RoundTrips = n.roundTrips
+	}
+	if conditions.SharedDiskBitsPerSecond != 0 {
+		conditions.SharedDiskFile = filepath.Join(n.cluster.Directory, sharedDiskFileName)
 	}
 	data, err := json.Marshal(conditions)
 	if err != nil {

@@ -128,10 +128,10 @@ func (v *validator) checkReaders(field string, group ReaderGroup, streamCount in
 }
 
 func (v *validator) checkFault(field string, fault Fault) {
-	checkEnum(v, field+".type", fault.Type, FaultKill, FaultTerminate, FaultPause, FaultPartition, FaultSlowDisk, FaultSlowCPU, FaultSlowLink, FaultDisconnect, FaultAdd, FaultRemove)
+	checkEnum(v, field+".type", fault.Type, FaultKill, FaultTerminate, FaultPause, FaultPartition, FaultSlowDisk, FaultSharedDisk, FaultSlowCPU, FaultSlowLink, FaultDisconnect, FaultAdd, FaultRemove)
 	checkEnum(v, field+".disk", fault.Disk, DiskSame, DiskEmpty, DiskOld)
 	v.checkNonNegative(field+".bandwidth_kbps", fault.BandwidthKbps)
-	v.check(fault.Type != FaultSlowLink || fault.BandwidthKbps != 0, "%s has type slow_link, which requires bandwidth_kbps", field)
+	v.check(fault.Type != FaultSlowLink && fault.Type != FaultSharedDisk || fault.BandwidthKbps != 0, "%s has type %s, which requires bandwidth_kbps", field, fault.Type)
 	if fault.Type == FaultSlowCPU {
 		v.check(fault.SlowdownFactor > 1 && fault.SlowdownFactor <= maxSlowdownFactor,
 			"%s.slowdown_factor is %g, expected above 1 and at most %d", field, fault.SlowdownFactor, maxSlowdownFactor)

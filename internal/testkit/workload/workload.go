@@ -138,6 +138,7 @@ const (
 	FaultPause      FaultType = "pause"
 	FaultPartition  FaultType = "partition"
 	FaultSlowDisk   FaultType = "slow_disk"
+	FaultSharedDisk FaultType = "shared_disk"
 	FaultSlowCPU    FaultType = "slow_cpu"
 	FaultSlowLink   FaultType = "slow_link"
 	FaultDisconnect FaultType = "disconnect"

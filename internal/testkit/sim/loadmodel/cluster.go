@@ -101,6 +101,14 @@ func (c *Cluster) SetMachine(machine Machine, nodes ...*world.Node) {
 	}
 }
 
+// ShareDisk puts nodes on one new device, whose reads and writes together carry streamCount streams of 6 Mbps. 0 is no limit.
+func (c *Cluster) ShareDisk(streamCount float64, nodes ...*world.Node) {
+	device := &world.Bandwidth{BytesPerSecond: int(streamCount * StreamRate)}
+	for _, node := range nodes {
+		node.Disk.Device = device
+	}
+}
+
 // SlowRandomNodes gives a third of the usual capacity to count random nodes.
 func (c *Cluster) SlowRandomNodes(count int) {
 	for _, index := range c.Random.Perm(len(c.Nodes))[:count] {

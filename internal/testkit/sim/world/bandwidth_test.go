@@ -104,3 +104,20 @@ func TestDiskBandwidthQueuesAppendsAndReads(t *testing.T) {
 	require.Len(t, seconds, 4)
 	require.InDeltaSlice(t, []float64{1, 2, 10.5, 11}, seconds, 0.01)
 }
+
+func TestDeviceQueuesTheAppendsReadsAndRegisterWritesOfSeveralDisks(t *testing.T) {
+	w, first, second, _ := newTriangle()
+	chunks := []protocol.Chunk{protocol.NewChunk(0, make([]byte, megabyte))}
+	second.Chunks.Append(segmentKey, chunks, func(error) {})
+	w.RunFor(time.Second)
+	first.Disk.Device = &world.Bandwidth{BytesPerSecond: megabyte}
+	second.Disk.Device = first.Disk.Device
+	var seconds []float64
+	recordTime := func(error) { seconds = append(seconds, w.Now().Seconds()) }
+	first.Chunks.Append(segmentKey, chunks, recordTime)
+	second.Registers.Write(nil, recordTime)
+	second.Chunks.Read(segmentKey, 0, megabyte, megabyte, func(_ []protocol.Chunk, err error) { recordTime(err) })
+	w.RunFor(10 * time.Second)
+	require.Len(t, seconds, 3)
+	require.InDeltaSlice(t, []float64{2, 2, 3}, seconds, 0.01)
+}

@@ -35,6 +35,9 @@ type Disk struct {
 	DamagedAtStart []record.SegmentKey
 	// WriteBandwidth and ReadBandwidth apply to chunks, in addition to the latencies.
 	WriteBandwidth, ReadBandwidth Bandwidth
+	// Device, if not nil, is a further limit with one queue for chunk writes, chunk reads and register
+	// writes, as on a virtual disk. Several disks may share it.
+	Device *Bandwidth
 
 	// A store refuses writes with env.ErrQueueFull while it has this many bytes pending.
 	AppendQueueBytes, RegisterQueueBytes int
@@ -249,6 +252,17 @@ func (d *Disk) FindChunk(key record.SegmentKey, offset protocol.Offset) (protoco
 
 // ListRegisters returns, in order, the synced entries of the register store.
 func (d *Disk) ListRegisters() []env.KeyValue { return d.image.registers.clone() }
+
+// reserveBandwidth queues a transfer in bandwidth, which may be nil, and in Device, and returns the time until it completes.
+func (d *Disk) reserveBandwidth(bandwidth *Bandwidth, byteCount int) (delay time.Duration) {
+	now := d.node.world.now
+	for _, limit := range [...]*Bandwidth{bandwidth, d.Device} {
+		if limit != nil {
+			delay = max(delay, limit.reserveBytes(now, byteCount)-now)
+		}
+	}
+	return delay
+}
 
 func (d *Disk) drawLatency(base time.Duration) time.Duration {
 	return base + d.node.world.DrawDuration(d.MaxJitter)
