@@ -60,8 +60,12 @@ func (l *link) needsWriter(queue *sendQueue) bool {
 	}
 }
 
+// isIdle is false while the striper may still have to resend a frame.
 func (l *link) isIdle(queue *sendQueue) bool {
-	return !l.hasWriter && len(queue.messages) == 0 && !l.hasUnsentFrames(queue) && l.connections[0].isWritable.Load()
+	if l.hasWriter || len(queue.messages) > 0 || !l.connections[0].isWritable.Load() {
+		return false
+	}
+	return l.striper == nil || len(l.striper.unsent)+len(l.striper.unacked) == 0
 }
 
 func (l *link) hasUnsentFrames(queue *sendQueue) bool {

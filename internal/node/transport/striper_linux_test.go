@@ -133,16 +133,37 @@ func TestStalledConnectionDoesNotBlockItsLink(t *testing.T) {
 	sender.sendMessage(receiver, env.LaneRead, 0, nil)
 	receiver.requireMessage(sender, 0)
 	first := sender.waitForConnections(receiver, env.LaneRead, 1)
-	var stalled *connection
-	receiver.waitForQueue(sender, env.LaneRead, func(queue *sendQueue) bool {
-		stalled = queue.peer.inboundLinks[env.LaneRead].connections[0]
-		return true
-	})
-	require.NoError(t, stalled.socket.raw.Control(func(descriptor uintptr) {
-		dropAllPackets := unix.SockFprog{Len: 1, Filter: &unix.SockFilter{Code: unix.BPF_RET | unix.BPF_K}}
-		require.NoError(t, unix.SetsockoptSockFprog(int(descriptor), unix.SOL_SOCKET, unix.SO_ATTACH_FILTER, &dropAllPackets))
-	}))
+	receiver.stallFirstConnection(sender)
 	transferRandomMessages(sender, receiver, env.LaneRead)
 	require.Positive(t, sender.readMetric("baton_peer_resent_bytes_total"))
 	sender.waitForQueue(receiver, env.LaneRead, func(queue *sendQueue) bool { return queue.link == first })
+}
+
+func TestLinkWithUnackedFramesIsNotIdle(t *testing.T) {
+	t.Parallel()
+	sender, receiver := newPacketPair(t, "reno", packetnet.Path{Delay: testDelay})
+	startWithOneDialer(sender, receiver)
+	sender.sendMessage(receiver, env.LaneRead, 0, nil)
+	receiver.requireMessage(sender, 0)
+	sender.waitForConnections(receiver, env.LaneRead, 1)
+	receiver.stallFirstConnection(sender)
+	sender.sendMessage(receiver, env.LaneRead, 1, nil)
+	sender.waitForQueue(receiver, env.LaneRead, isFlushed)
+	sender.mutex.Lock()
+	sender.idleTimeout = stallCheckInterval / 2
+	sender.mutex.Unlock()
+	receiver.requireMessage(sender, 1)
+}
+
+// stallFirstConnection drops all packets that arrive on the first connection of the read lane from sender.
+func (n *testNode) stallFirstConnection(sender *testNode) {
+	var stalled *connection
+	n.waitForQueue(sender, env.LaneRead, func(queue *sendQueue) bool {
+		stalled = queue.peer.inboundLinks[env.LaneRead].connections[0]
+		return true
+	})
+	require.NoError(n, stalled.socket.raw.Control(func(descriptor uintptr) {
+		dropAllPackets := unix.SockFprog{Len: 1, Filter: &unix.SockFilter{Code: unix.BPF_RET | unix.BPF_K}}
+		require.NoError(n, unix.SetsockoptSockFprog(int(descriptor), unix.SOL_SOCKET, unix.SO_ATTACH_FILTER, &dropAllPackets))
+	}))
 }
