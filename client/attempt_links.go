@@ -51,6 +51,7 @@ func (a *attempt) removeMember(m *member, cause error) {
 // openMember starts to exchange frames on link. It requires the mutex.
 func (a *attempt) openMember(m *member, link *link) {
 	m.isOpen, m.token = true, link.token
+	a.scheduler.SetTCPProperties(link.pathIndex, link.getTCPProperties())
 	m.MarkOpen(a.getElapsed())
 	link.closeOnCancel(m.ctx)
 	a.workers.Go(func() { a.sendFrames(m, link) })

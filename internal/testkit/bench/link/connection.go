@@ -50,6 +50,9 @@ func (c *connection) Read(buffer []byte) (int, error) {
 	return count, nil
 }
 
+// NetConn lets a client read the properties of the socket.
+func (c *connection) NetConn() net.Conn { return c.Conn }
+
 // Close returns at once. The node sees it after the bytes that were already written.
 func (c *connection) Close() error {
 	c.uplink.finish(io.EOF)

@@ -1,0 +1,5 @@
+//go:build !linux
+
+package client
+
+func usesBBR(uintptr) bool { return false }

@@ -1,0 +1,28 @@
+package client
+
+import (
+	"net"
+	"syscall"
+
+	"github.com/covey-live/baton/internal/core/uplink"
+)
+
+// getTCPProperties assumes an MTU of 1,500 and a loss-based sender unless the link has an open socket.
+func (l *link) getTCPProperties() (properties uplink.TCPProperties) {
+	controlSocket(l.transport.Conn, func(descriptor uintptr) {
+		properties = uplink.TCPProperties{SegmentBytes: getSegmentSize(descriptor), ToleratesLoss: usesBBR(descriptor)}
+	})
+	properties.SegmentBytes = max(properties.SegmentBytes, uplink.DefaultSegmentBytes)
+	return properties
+}
+
+func controlSocket(conn net.Conn, control func(descriptor uintptr)) {
+	switch conn := conn.(type) {
+	case syscall.Conn:
+		if socket, err := conn.SyscallConn(); err == nil {
+			_ = socket.Control(control) // It fails only if the socket is closed.
+		}
+	case interface{ NetConn() net.Conn }:
+		controlSocket(conn.NetConn(), control)
+	}
+}
