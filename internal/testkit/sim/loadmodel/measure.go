@@ -16,7 +16,7 @@ type Measurement struct {
 	// Cores is the mean CPU use of a node.
 	Cores float64
 	// Closes counts the established sessions that a node closed, and Refusals the new ones that it refused.
-	Dials, Rolls, Handoffs, Closes, Refusals int
+	Dials, Rolls, Handoffs, Closes, Refusals, Redirects int
 	// AckedChunks counts each chunk once.
 	AckedChunks int
 }
@@ -33,7 +33,7 @@ func (c *Cluster) Measure(duration time.Duration) Measurement {
 		SentRatio:    float64(c.appendedBytes) / float64(max(c.ackedBytes, 1)),
 		Cores:        (after.Cores - before.Cores) / duration.Seconds() / float64(len(c.Nodes)),
 		Dials:        after.Dials - before.Dials, Rolls: after.Rolls - before.Rolls, Handoffs: after.Handoffs - before.Handoffs,
-		Closes: after.Closes - before.Closes, Refusals: after.Refusals - before.Refusals, AckedChunks: len(c.ackDelays),
+		Closes: after.Closes - before.Closes, Refusals: after.Refusals - before.Refusals, Redirects: after.Redirects - before.Redirects, AckedChunks: len(c.ackDelays),
 	}
 }
 
@@ -46,7 +46,7 @@ func (c *Cluster) sumCounts() Measurement {
 	}
 	for _, p := range c.Publishers {
 		sum.Handoffs, sum.Closes = sum.Handoffs+p.HandoffCount, sum.Closes+p.closeCount
-		sum.Refusals += p.RefusalCount
+		sum.Refusals, sum.Redirects = sum.Refusals+p.RefusalCount, sum.Redirects+p.redirectCount
 	}
 	return sum
 }

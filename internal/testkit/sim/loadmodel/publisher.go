@@ -1,6 +1,7 @@
 package loadmodel
 
 import (
+	"errors"
 	"fmt"
 	"time"
 
@@ -46,7 +47,9 @@ type Publisher struct {
 	closeCount             int
 	maxAckDelay            time.Duration
 	// ackTimes is indexed by chunk.
-	ackTimes []time.Duration
+	ackTimes      []time.Duration
+	wasRedirected bool
+	redirectCount int
 	supervisor
 }
 
@@ -112,7 +115,7 @@ func (p *Publisher) startSession(opened *socket, watchedOwner topology.NodeID) {
 	}
 	current := &session{socket: opened, publisher: p}
 	p.startSupervision(current)
-	hello := ingest.Hello{Stream: p.Stream, IsOptimistic: true, WatchedOwner: watchedOwner}
+	hello := ingest.Hello{Stream: p.Stream, IsOptimistic: true, AcceptsRedirect: !p.wasRedirected, WatchedOwner: watchedOwner}
 	sendHello := func() {
 		p.attempt++
 		hello.State, hello.Attempt, hello.AckedOffset, p.sentCount = p.state, p.attempt, p.Media.getOffset(p.ackedCount), p.ackedCount
@@ -125,6 +128,10 @@ func (p *Publisher) startSession(opened *socket, watchedOwner topology.NodeID) {
 	}
 	current.sendUp(frameBytes, func() {
 		current.engine.Ingest.CreateSessionFor(hello, func(state ingest.ResumeState, _ record.Record, err error) {
+			if redirect, isRedirect := errors.AsType[*ingest.RedirectError](err); isRedirect {
+				current.sendFrame(func() { p.followRedirect(redirect.Target.ID) })
+				return
+			}
 			if err != nil {
 				current.Close(err)
 				return
@@ -135,6 +142,13 @@ func (p *Publisher) startSession(opened *socket, watchedOwner topology.NodeID) {
 			})
 		})
 	})
+}
+
+// followRedirect closes the first connection at once, whereas a client keeps it in case target fails.
+func (p *Publisher) followRedirect(target topology.NodeID) {
+	p.stopSupervision()
+	p.wasRedirected, p.redirectCount = true, p.redirectCount+1
+	p.dialNode(p.cluster.GetNode(target))
 }
 
 func (p *Publisher) handleResume(state ingest.ResumeState, committed protocol.Offset) {
