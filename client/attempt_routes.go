@@ -2,6 +2,8 @@ package client
 
 import (
 	"cmp"
+	"context"
+	"errors"
 	"time"
 
 	"github.com/covey-live/baton/protocol"
@@ -21,7 +23,10 @@ type joinRoute struct {
 // publisher's mutex.
 func (a *attempt) recordFailedJoin(m *member, err error) {
 	route, reported := &a.routes[m.GetPathIndex()], findNodeError(err)
-	route.lastError, a.dialFailedAt = err, time.Now()
+	route.lastError = err
+	if !errors.Is(err, context.DeadlineExceeded) && !isError[silenceError](err) { // In an outage the node keeps its grace period.
+		a.dialFailedAt = time.Now()
+	}
 	switch {
 	case reported != nil:
 		if reported.Code == protocol.CodeUnavailable {

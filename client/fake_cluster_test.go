@@ -59,6 +59,8 @@ type fakeNode struct {
 	roundTrip time.Duration
 	mode      nodeMode
 	refusal   *protocol.Refuse
+	// redirectTo answers every Hello that accepts a redirect.
+	redirectTo string
 	// modifyReply changes the frames of a read.
 	modifyReply func([]protocol.Frame) []protocol.Frame
 

@@ -204,6 +204,8 @@ func (n *fakeNode) applyHello(socket *fakeSocket, hello *protocol.Hello) []proto
 	switch {
 	case n.refusal != nil:
 		return []protocol.Frame{n.refusal}
+	case session == 0 && hello.AcceptsRedirect && n.redirectTo != "":
+		return []protocol.Frame{&protocol.Session{RedirectTo: n.redirectTo}}
 	case session == 0:
 		c.lastSession++
 		return []protocol.Frame{&protocol.Session{ResumeToken: strconv.Itoa(c.lastSession)}}

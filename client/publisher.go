@@ -192,6 +192,8 @@ type Publisher struct {
 	activeAt           time.Time
 	// wasSessionRefused makes later sessions wait for a quorum read.
 	wasSessionRefused bool
+	// wasRedirected lasts until the next Resume, so that a start follows at most one redirect.
+	wasRedirected bool
 	// stalledSince is zero while the Publisher is connected and waits for nothing.
 	stalledSince time.Time
 	// receivedPosition is the maximum of the acked position plus the bytes that a node had of the next chunk.

@@ -65,6 +65,9 @@ func TestDetectorActions(t *testing.T) {
 		"slow owner":                 {events{50: setSlowness}, 3000, actions{1300: Probe, 2000: StartDialing}},
 		"slow owner that has failed": {events{50: setSlowness, 250: sendNotice(protocol.OwnerSilent, 0)}, 5000, actions{250: MoveToStandby}},
 		"owner cannot commit":        {events{100: adviseStall}, 5000, actions{100: MoveToStandby}},
+		"standby cannot commit either": {
+			events{50: sendNotice(protocol.OwnerUnknown, 0), 100: adviseStall, 300: sendNotice(protocol.OwnerAlive, 0)}, 5000, actions{300: MoveToStandby},
+		},
 		"owner cannot commit after a new address": {
 			events{600: adviseStall, 800: sendNotice(protocol.OwnerSilent, 1)}, 5000, actions{300: Probe, 600: ReconnectStandby, 800: MoveToStandby},
 		},
