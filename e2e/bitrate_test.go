@@ -3,6 +3,8 @@ package e2e
 import (
 	"cmp"
 	"context"
+	"encoding/json"
+	"net/http"
 	"slices"
 	"testing"
 	"time"
@@ -12,6 +14,7 @@ import (
 	"github.com/covey-live/baton/client"
 	"github.com/covey-live/baton/internal/testkit/localcluster"
 	"github.com/covey-live/baton/internal/testkit/testenv"
+	"github.com/covey-live/baton/protocol"
 )
 
 // BenchmarkFallingUplink has a 6 Mbit/s encoder follow the recommended bitrate every second, while its
@@ -73,6 +76,41 @@ func BenchmarkFallingUplink(b *testing.B) {
 	b.ReportMetric(lateUntil.Seconds(), "late-until-s")
 	b.ReportMetric(slices.Max(laterDelays).Seconds(), "later-max-delay-s")
 	b.ReportMetric(8e-6*float64(laterBytes)/float64(len(laterDelays))*frameRate, "later-Mbit/s")
+}
+
+func TestSlowUplinkIsReportedByTheAgentTheListAndAMetric(t *testing.T) {
+	t.Parallel()
+	network := startUplinkNetwork(t, modem{2, 40 * time.Millisecond, 0})
+	cluster := startCluster(t, network.configureCluster)
+	timely := network.newAgentCommand(t, cluster.Cluster)
+	timely.Args[slices.Index(timely.Args, "news")] = "timely"
+	startProcess(t, timely).writeInput([]byte("data"))
+	cluster.waitForCommit(cluster.Nodes[0], "timely", 1)
+	command := network.newAgentCommand(t, cluster.Cluster)
+	command.Args = append(command.Args, "--synthetic=6Mbps")
+	agent := startProcess(t, command)
+	waitForDiagnostic(agent, "lower the encoder's total bitrate to")
+
+	listLateStreams := func() (list protocol.StreamList) {
+		_, body := cluster.sendRequest(cluster.Nodes[2], "GET", "/v1/streams?min_backlog_ms=3000")
+		require.NoError(t, json.Unmarshal(body, &list))
+		return list
+	}
+	waitUntil(t, "only news is listed as late", func() bool {
+		late := listLateStreams().Streams
+		return len(late) == 1 && late[0].Name == "news" && late[0].BacklogMilliseconds >= 3000
+	})
+	waitUntil(t, "the metrics show one late stream", func() bool {
+		return cluster.sumMetric(cluster.Nodes, "baton_late_streams") == 1 && cluster.sumMetric(cluster.Nodes, "baton_max_backlog_seconds") >= 3
+	})
+	code, _ := cluster.sendRequest(cluster.Nodes[2], "GET", "/v1/streams?min_backlog_ms=3s")
+	require.Equal(t, http.StatusBadRequest, code)
+
+	network.bottlenecks[0].SetRate(30e6)
+	waitForDiagnostic(agent, "the backlog has cleared")
+	waitUntil(t, "no stream is late", func() bool {
+		return len(listLateStreams().Streams) == 0 && cluster.sumMetric(cluster.Nodes, "baton_late_streams") == 0
+	})
 }
 
 func TestAgentSlowsItsInputDownForMaxBacklog(t *testing.T) {

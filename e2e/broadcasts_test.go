@@ -144,6 +144,8 @@ func TestBroadcastsAreFilteredAndPaged(t *testing.T) {
 		"stream=&from=&to=":       all,
 		"after=" + page.NextAfter: all[3:],
 		"stream=news-1":           {all[0], all[2]},
+		"search=WS-":              {all[0], all[2], all[3]},
+		"search=s-2&limit=1":      all[3:],
 		"stream=unknown":          nil,
 		"to=0001-01-01T00:00:00Z": nil,
 		"from=" + formatTime(*page.Broadcasts[1].EndedAt): all[1:],

@@ -68,6 +68,8 @@ type LiveStream struct {
 	Epoch           Epoch  `json:"epoch" cbor:"2,keyasint"`
 	Owner           string `json:"owner" cbor:"3,keyasint"`
 	CommittedOffset Offset `json:"committed_offset" cbor:"4,keyasint"`
+	// BacklogMilliseconds is that of PublisherHealth.Uplink. It is 0 for a publisher that sends no Report.
+	BacklogMilliseconds uint64 `json:"backlog_ms" cbor:"5,keyasint,omitempty"`
 }
 
 // ClusterStatus is the reply to GET /v1/cluster: the cluster as the answering node observes it.

@@ -20,6 +20,11 @@ func MatchStream(patterns []string, stream string) bool {
 	})
 }
 
+// MatchSearch reports whether the name of stream contains search, in any letter case.
+func MatchSearch(search, stream string) bool {
+	return search == "" || strings.Contains(strings.ToLower(stream), strings.ToLower(search))
+}
+
 // ValidateStreamName returns an error with CodeBadStreamName unless name is a valid stream name.
 func ValidateStreamName(name string) error {
 	if !streamNamePattern.MatchString(name) {

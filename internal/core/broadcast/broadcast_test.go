@@ -72,6 +72,7 @@ func TestSearchContinuesPastItsScanLimit(t *testing.T) {
 	}
 	c.RunFor(time.Second)
 	require.Len(t, c.listAllPages(broadcast.Query{Patterns: []string{"s00000", "s0819*"}}), 11)
+	require.Len(t, c.listAllPages(broadcast.Query{Patterns: []string{"*"}, Search: "S0819"}), 10)
 }
 
 func TestHistoryThatRepeatsABroadcastDoesNotOverfillAPage(t *testing.T) {

@@ -32,6 +32,12 @@ type Query struct {
 	To       int64               `cbor:"4,keyasint"`
 	After    localindex.Position `cbor:"5,keyasint,omitzero"`
 	MaxCount int                 `cbor:"6,keyasint"`
+	// Search is a part of the stream's name, as in protocol.MatchSearch.
+	Search string `cbor:"7,keyasint,omitempty"`
+}
+
+func (q Query) matchesStream(stream string) bool {
+	return protocol.MatchStream(q.Patterns, stream) && protocol.MatchSearch(q.Search, stream)
 }
 
 func (q Query) overlaps(startedAt, endedAt int64) bool {
@@ -124,6 +130,9 @@ func (s *Service) confirmCandidates(query Query, entries []localindex.BroadcastE
 	var startsByStream env.OrderedMap[string, []protocol.Offset]
 	isCandidate := map[localindex.Position]bool{}
 	for _, entry := range entries {
+		if !query.matchesStream(entry.Stream) { // An acceptor of release 3 ignores Search.
+			continue
+		}
 		starts, _ := startsByStream.Get(entry.Stream)
 		startsByStream.Set(entry.Stream, append(starts, entry.Start))
 		isCandidate[entry.Position] = true

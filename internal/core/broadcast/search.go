@@ -6,7 +6,6 @@ import (
 
 	"github.com/covey-live/baton/internal/core/env"
 	"github.com/covey-live/baton/internal/core/lease/localindex"
-	"github.com/covey-live/baton/protocol"
 )
 
 const (
@@ -98,7 +97,7 @@ func (s *search) scanPage(class int, from string, remainingCount int) {
 		found, hasMore := candidates{Through: endPosition}, len(entries) == scanPageSize
 		for _, stored := range entries {
 			entry := localindex.DecodeBroadcastEntry(stored)
-			if s.query.overlaps(entry.Position.StartedAt, entry.EndedAt) && protocol.MatchStream(s.query.Patterns, entry.Stream) {
+			if s.query.overlaps(entry.Position.StartedAt, entry.EndedAt) && s.query.matchesStream(entry.Stream) {
 				found.Entries = append(found.Entries, entry)
 			}
 			if hasMore && remainingCount == scanPageSize {

@@ -13,6 +13,8 @@ var (
 	rolls            = env.Metric{Name: "baton_segment_rolls_total", Help: "Segments that an owner replaced with a new one."}
 	twoCopySegments  = env.Metric{Name: "baton_two_copy_segments_total", Help: "Segments opened with two replicas for lack of a third site."}
 	ownedStreams     = env.Metric{Name: "baton_owned_streams", Help: "Streams that this node owns."}
+	lateStreams      = env.Metric{Name: "baton_late_streams", Help: "Streams that this node owns whose publisher has a backlog of 3 s or more."}
+	maxBacklog       = env.Metric{Name: "baton_max_backlog_seconds", Help: "The longest backlog of a publisher of this node."}
 	takeoverDuration = env.Metric{Name: "baton_takeover_seconds", Help: "Time from Hello to Resume."}
 )
 
@@ -20,6 +22,8 @@ func exportMetrics(metrics env.Metrics) {
 	for _, counter := range []*env.Metric{&takeovers, &refusals, &dataLossRefusals, &takeoverRetries, &tailCopies, &redirects, &expiries, &rolls, &twoCopySegments} {
 		metrics.Add(counter, 0)
 	}
-	metrics.Set(&ownedStreams, 0)
+	for _, gauge := range []*env.Metric{&ownedStreams, &lateStreams, &maxBacklog} {
+		metrics.Set(gauge, 0)
+	}
 	metrics.RegisterHistogram(&takeoverDuration)
 }

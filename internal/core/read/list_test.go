@@ -59,6 +59,22 @@ func TestListSearchesAndPagesFortyThousandStreams(t *testing.T) {
 	}
 }
 
+func TestListPagesTheLateStreams(t *testing.T) {
+	c := startCluster(t, 4)
+	for nodeIndex, node := range c.Nodes {
+		var owned []protocol.LiveStream
+		for index := nodeIndex; index < 1000; index += len(c.Nodes) {
+			owned = append(owned, protocol.LiveStream{Name: fmt.Sprintf("s%03d", index), BacklogMilliseconds: uint64(index % 333)})
+		}
+		c.engines[node.ID].Egress.SetOwnedStreams(owned)
+	}
+	query := read.ListQuery{MaxCount: 2, MinBacklogMilliseconds: 332}
+	page := c.listPage(query)
+	require.Equal(t, []protocol.LiveStream{{Name: "s332", BacklogMilliseconds: 332}, {Name: "s665", BacklogMilliseconds: 332}}, page.Streams)
+	query.After = page.NextAfter
+	require.Equal(t, protocol.StreamList{Streams: []protocol.LiveStream{{Name: "s998", BacklogMilliseconds: 332}}}, c.listPage(query))
+}
+
 func TestListOmitsAStreamThatEndedWhileItsOwnerWasPaused(t *testing.T) {
 	c := startCluster(t, 1)
 	c.startPublisher("b/1", streamName).stopGenerating()

@@ -66,8 +66,11 @@ func (s *Server) authorizeListing(r *http.Request) (stream string, patterns []st
 func parseBroadcastQuery(r *http.Request) (query broadcast.Query, err error) {
 	from, fromErr := parseTimeParameter(r, "from")
 	to, toErr := parseTimeParameter(r, "to")
-	if query.MaxCount, err = parsePageSize(r); cmp.Or(err, fromErr, toErr) != nil {
-		return query, cmp.Or(err, fromErr, toErr)
+	search, searchErr := parseNameParameter(r, "search")
+	pageSize, pageSizeErr := parsePageSize(r)
+	query.Search, query.MaxCount = search, pageSize
+	if err := cmp.Or(pageSizeErr, fromErr, toErr, searchErr); err != nil {
+		return query, err
 	}
 	if query.From, query.To = max(from.UnixMilli(), 0), math.MaxInt64; !to.IsZero() {
 		query.To = max(to.Add(time.Millisecond-1).UnixMilli(), 0)

@@ -83,8 +83,8 @@ func (s *Server) registerRoutes(mux *http.ServeMux) {
 	addRoute(mux, "GET "+EraseCheckPath, limitRequests(budget.New("erase checks", maxClusterQueries), s.handleEraseCheck), "targets")
 	addRoute(mux, "POST "+MembershipPath+"/{action}", s.handleMembershipChange)
 	addRoute(mux, "POST /v1/revocations", s.handleRevocation)
-	addRoute(mux, "GET /v1/broadcasts", limitRequests(budget.New("broadcast list requests", maxClusterQueries), s.handleListBroadcasts), "stream", "from", "to", "after", "limit")
-	addRoute(mux, "GET /v1/streams", limitRequests(budget.New("stream list requests", maxClusterQueries), s.handleListStreams), "after", "limit", "search")
+	addRoute(mux, "GET /v1/broadcasts", limitRequests(budget.New("broadcast list requests", maxClusterQueries), s.handleListBroadcasts), "stream", "search", "from", "to", "after", "limit")
+	addRoute(mux, "GET /v1/streams", limitRequests(budget.New("stream list requests", maxClusterQueries), s.handleListStreams), "after", "limit", "search", "min_backlog_ms")
 	addRoute(mux, "GET /v1/streams/{name}", limitRequests(streamQueries, s.handleStreamStatus), "before", "limit")
 	addRoute(mux, "GET /v1/streams/{name}/epoch", limitRequests(streamQueries, s.handleStreamEpoch))
 	addRoute(mux, "DELETE /v1/streams/{name}", s.handleDeleteStream, "epoch")
@@ -93,7 +93,7 @@ func (s *Server) registerRoutes(mux *http.ServeMux) {
 	addRoute(mux, "POST /v1/streams/{name}/end", s.handleEndStream, "epoch")
 	addRoute(mux, "POST /v1/streams/{name}/read-token", s.handleReadToken)
 	addRoute(mux, "GET /v1/streams/{name}/data", s.handleStreamData, "offset", "follow", "format", "start", "start_time", "end_offset", "end_time")
-	addRoute(mux, "GET /v1/streams/{name}/watch", s.handleReaderWatch, "node", "padding")
+	addRoute(mux, "GET /v1/streams/{name}/watch", s.handleReaderWatch, "node", "padding", "reader_id")
 	// This handler checks its parameters itself, to report an error in a frame.
 	mux.HandleFunc("GET /v1/streams/{name}/publish", s.handlePublish)
 	// Players, CDNs and links add parameters of their own to these.

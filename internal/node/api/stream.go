@@ -93,11 +93,12 @@ func (s *Server) handleListStreams(w http.ResponseWriter, r *http.Request) {
 	pageSize, pageSizeError := parsePageSize(r)
 	after, afterError := parseNameParameter(r, "after")
 	search, searchError := parseNameParameter(r, "search")
-	if err := cmp.Or(s.authorizeAllStreams(r, auth.ActionRead), pageSizeError, afterError, searchError); err != nil {
+	minBacklog, backlogError := parseIntegerParameter(r, "min_backlog_ms", 0, 0, protocol.MaxAgeMilliseconds)
+	if err := cmp.Or(s.authorizeAllStreams(r, auth.ActionRead), pageSizeError, afterError, searchError, backlogError); err != nil {
 		writeError(w, err)
 		return
 	}
-	list, err := s.Reader.ListLiveStreams(r.Context(), read.ListQuery{After: after, MaxCount: pageSize, Search: search})
+	list, err := s.Reader.ListLiveStreams(r.Context(), read.ListQuery{After: after, MaxCount: pageSize, Search: search, MinBacklogMilliseconds: minBacklog})
 	writeResult(w, list, err)
 }
 
