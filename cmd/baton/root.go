@@ -23,7 +23,7 @@ func newRootCommand() *cobra.Command {
 	})
 	root.AddCommand(
 		newDemoCommand(), newDevCommand(), newBenchCommand(),
-		newPublishCommand(), newSpoolCommand(), newReadCommand(), newListCommand(), newEndCommand(), newDeleteCommand(), newKeyCommand(), newStatusCommand(),
+		newPublishCommand(), newSpoolCommand(), newReadCommand(), newForwardCommand(), newListCommand(), newEndCommand(), newDeleteCommand(), newKeyCommand(), newStatusCommand(),
 		newInitCommand(), newConfigCommand(), newNodeCommand(), newTokenCommand(), newClusterCommand(), newVersionCommand(),
 	)
 	addUsageToArgumentErrors(root)

@@ -60,6 +60,8 @@ type Request struct {
 	Conn net.Conn
 	// Stream and Token are as the encoder sent them, and may be empty or invalid.
 	Stream, Token string
+	// IsRead is set if the connection asks for the stream, and does not publish it.
+	IsRead bool
 	// Disconnect stops reading from the encoder. What was read still reaches the sink.
 	Disconnect context.CancelCauseFunc
 	// InputWait runs while the connection waits for the encoder. It is stopped while the connection

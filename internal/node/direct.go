@@ -13,9 +13,9 @@ import (
 )
 
 // startDirectIngest serves each RTMP, RTMPS and SRT listener that has an address.
-func (n *node) startDirectIngest() error {
+func (n *node) startDirectIngest(player media.Player) error {
 	settings := n.settings.Direct
-	handler := direct.NewHandler(direct.Config{Publisher: n.publisher, Loop: n.loop, Stalls: n.engine.Env.StallMonitor, Monitor: n.engine.Ingest.DirectInputs, Keyring: n.credentials.keyring, Logger: n.logger, Registerer: n.registry})
+	handler := direct.NewHandler(direct.Config{Publisher: n.publisher, Loop: n.loop, Stalls: n.engine.Env.StallMonitor, Monitor: n.engine.Ingest.DirectInputs, Keyring: n.credentials.keyring, Player: player, Logger: n.logger, Registerer: n.registry})
 	for _, endpoint := range []struct {
 		key, address string
 		listen       func(address string) (media.Listener, error)

@@ -54,6 +54,7 @@ type Config struct {
 	Stalls     *env.StallMonitor
 	Monitor    *directinput.Monitor
 	Keyring    *auth.Keyring
+	Player     media.Player
 	Logger     *slog.Logger
 	Registerer prometheus.Registerer
 }
@@ -120,6 +121,9 @@ func (h *handler) OpenSink(ctx context.Context, request media.Request) (media.Si
 	return s, nil
 }
 
+// GetPlayer implements media.PlayerProvider.
+func (h *handler) GetPlayer() media.Player { return h.Player }
+
 func (h *handler) authorizeRequest(request media.Request) (auth.Claims, error) {
 	switch {
 	case request.Token == "":
@@ -136,6 +140,9 @@ func (h *handler) authorizeRequest(request media.Request) (auth.Claims, error) {
 
 // AdmitKeyDerivation implements media.KeyDerivationLimiter.
 func (h *handler) AdmitKeyDerivation(ctx context.Context, request media.Request) (release func(), err error) {
+	if request.IsRead { // The player has authorized it.
+		return h.keyDerivations.AcquireSlot(ctx)
+	}
 	if _, err := h.authorizeRequest(request); err != nil {
 		return nil, err
 	}

@@ -15,6 +15,14 @@ var (
 	AAC  = Codec{"AAC", false}
 )
 
+// Opus is the audio codec of browsers.
+var Opus = Codec{"Opus", false}
+
+// IsMPEGAudio reports whether the codec is MP2 or MP3.
+func (c Codec) IsMPEGAudio() bool {
+	return c == codecsByStreamType[0x03] || c == codecsByStreamType[0x04]
+}
+
 // HasNALUnits reports whether the codec is H264 or H265.
 func (c Codec) HasNALUnits() bool { return c == H264 || c == H265 }
 
@@ -33,7 +41,7 @@ var (
 		0x0f: AAC, 0x11: {"AAC in LATM", false}, 0x81: ac3, 0x82: dts, 0x87: enhancedAC3,
 	}
 	codecsByDescriptorTag = map[byte]Codec{0x6a: ac3, 0x7a: enhancedAC3, 0x7b: dts}
-	codecsByRegistration  = map[string]Codec{"AV01": {"AV1", true}, "Opus": {"Opus", false}, "BSSD": {"SMPTE 302M", false}, "AC-3": ac3}
+	codecsByRegistration  = map[string]Codec{"AV01": {"AV1", true}, "Opus": Opus, "BSSD": {"SMPTE 302M", false}, "AC-3": ac3}
 )
 
 // identifyCodec finds no codec for a data track, such as subtitles or SCTE-35.

@@ -56,6 +56,15 @@ func (p Packet) GetPayload() []byte {
 	}
 }
 
+// IsStuffed reports whether the adaptation field fills space that the payload leaves, as at the end of a PES packet.
+func (p Packet) IsStuffed() bool {
+	const otherFieldFlags = 0x0f
+	if !p.hasAdaptationField() {
+		return false
+	}
+	return p[4] == 0 || p[5] == 0 || (p[5]&otherFieldFlags == 0 && int(p[4]) > len(p.getTimingField()))
+}
+
 func (p Packet) hasAdaptationField() bool { return p[3]&0x20 != 0 }
 
 func (p Packet) getCounter() byte { return p[3] % counterModulus }

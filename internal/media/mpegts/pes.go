@@ -56,6 +56,18 @@ func (h PESHeader) GetDecodeTicks() (ticks int64, found bool) {
 	return decodeTimestamp(fields[len(fields)-timestampBytes:]), true
 }
 
+// GetPresentationDelay returns the PTS minus the DTS. h must have a timestamp.
+func (h PESHeader) GetPresentationDelay() int64 {
+	decodeTicks, _ := h.GetDecodeTicks()
+	return WrapTicks(decodeTimestamp(h.getTimestampFields()) - decodeTicks)
+}
+
+// GetDataLength returns the number of bytes after the header, unless the packet lasts until the next one.
+func (h PESHeader) GetDataLength() (byteCount int, found bool) {
+	length := int(binary.BigEndian.Uint16(h[pesLengthIndex:]))
+	return length - (len(h) - pesLengthIndex - 2), length != 0
+}
+
 // ShiftTimestamps adds ticks to the PTS and the DTS.
 func (h PESHeader) ShiftTimestamps(ticks int64) {
 	for fields := h.getTimestampFields(); len(fields) > 0; fields = fields[timestampBytes:] {

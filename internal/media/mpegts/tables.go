@@ -113,13 +113,8 @@ func listPrograms(pat section) (entries [][]byte) {
 }
 
 func parseTracks(pmtBody []byte) (tracks []Track) {
-	entries := skipBytes(pmtBody, pmtHeaderBytes+decodeLength(pmtBody[2:]))
-	for len(entries) >= pmtEntryBytes {
-		end := min(pmtEntryBytes+decodeLength(entries[3:]), len(entries))
-		if codec, found := identifyCodec(entries[0], entries[pmtEntryBytes:end]); found {
-			tracks = append(tracks, Track{decodePID(entries[1:]), codec})
-		}
-		entries = entries[end:]
+	for _, entry := range parseEntries(pmtBody) {
+		tracks = append(tracks, entry.Track)
 	}
 	return tracks
 }

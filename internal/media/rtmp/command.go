@@ -24,7 +24,7 @@ type command struct {
 	name string
 	// transactionID is 0 if the encoder expects no result.
 	transactionID int
-	// arguments starts with the command object. It is set only for connect and publish.
+	// arguments starts with the command object. It is set only for connect, publish and play.
 	arguments [2]any
 }
 
@@ -44,7 +44,7 @@ func decodeCommand(body []byte) (decoded command, err error) {
 		transactionID, _ := header[1].(float64)
 		decoded.transactionID = int(transactionID)
 	}
-	if decoded.name != "connect" && decoded.name != "publish" {
+	if decoded.name != "connect" && decoded.name != "publish" && decoded.name != "play" {
 		return decoded, nil
 	}
 	if count := countContainerMarkers(body[headerBytes:]); count > maxContainerMarkers {

@@ -36,7 +36,7 @@ const (
 // errNoInput is the result of a connection that closed or timed out without an RTMP byte or a TLS error, as a health check does.
 var errNoInput = errors.New("the connection sent no RTMP byte")
 
-// connection is the server side of the RTMP dialog with one publisher.
+// connection is the server side of the RTMP dialog with one publisher or reader.
 type connection struct {
 	socket  *socket
 	counter *bytecounter.ReadWriter
@@ -49,8 +49,9 @@ type connection struct {
 	// processedBytes is the input up to the last message that was passed on, and 0 unless the encoder was accepted.
 	processedBytes uint64
 
-	connect command
-	stream  string
+	connect  command
+	stream   string
+	isReader bool
 }
 
 func newConnection(socket *socket) *connection {
@@ -60,8 +61,8 @@ func newConnection(socket *socket) *connection {
 	return &connection{socket: socket, counter: counter, reader: reader}
 }
 
-// readPublishRequest runs the dialog up to the publish command, which it leaves unanswered.
-func (c *connection) readPublishRequest() (stream, token string, err error) {
+// readRequest runs the dialog up to the publish or play command, which it leaves unanswered.
+func (c *connection) readRequest() (stream, token string, err error) {
 	switch err := proxy.WaitForInput(c.reader.input); {
 	case isCloseOrTimeout(err):
 		return "", "", errNoInput
@@ -83,9 +84,8 @@ func (c *connection) readPublishRequest() (stream, token string, err error) {
 		switch _, received, err := c.readMessage(); {
 		case err != nil:
 			return "", "", describeReadError("command", err)
-		case received.name == "play":
-			return "", "", protocol.Errorf(protocol.CodeBadRequest, "RTMP playback is not supported; use HLS")
-		case received.name == "publish":
+		case received.name == "publish" || received.name == "play":
+			c.isReader = received.name == "play"
 			c.stream, token = parseTarget(c.connect, received)
 			return c.stream, token, nil
 		}
@@ -231,7 +231,12 @@ func (c *connection) endDialog(err error) (discardedBytes int64) {
 
 func (c *connection) sendFailure(err error) {
 	code := "NetStream.Publish.Denied"
-	if protocol.GetCode(err).IsRetryable() {
+	switch {
+	case c.isReader && protocol.GetCode(err) == protocol.CodeNotFound:
+		code = "NetStream.Play.StreamNotFound"
+	case c.isReader:
+		code = "NetStream.Play.Failed"
+	case protocol.GetCode(err).IsRetryable():
 		code = "NetStream.Failed"
 	}
 	c.sendStatus(newStatus("error", code, err.Error()))

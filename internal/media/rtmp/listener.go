@@ -1,4 +1,5 @@
 // Package rtmp accepts RTMP publishers, and passes their media through package flv to MPEG-TS chunks.
+// It also sends frames to readers, and to other servers.
 //
 // It uses gortmplib's handshake, message writer and AMF0 packages. The library's ServerConn decodes
 // AMF0 of any size and depth before a caller can refuse it, and its chunk reader fails on what some
@@ -66,8 +67,13 @@ func (l listener) serveConnection(listenerContext context.Context, conn net.Conn
 	}
 	request.IsLinkIdle = func() bool { return c.reader.isBetweenMessages.Load() && !connlimit.HasPartialRecord(conn) }
 	var err error
-	request.Stream, request.Token, err = c.readPublishRequest()
+	request.Stream, request.Token, err = c.readRequest()
 	if errors.Is(err, errNoInput) {
+		return
+	}
+	if err == nil && c.isReader {
+		request.IsRead = true
+		c.endDialog(media.PlayStream(listenerContext, handler, request, c.playStream))
 		return
 	}
 	if err == nil {

@@ -74,6 +74,8 @@ type handshake struct {
 	caller
 	request       packet.CIFHandshake
 	localSocketID uint32
+	// isReader is set if the caller receives the media.
+	isReader bool
 }
 
 // checkMode accepts only a single connection in live mode.
@@ -131,7 +133,7 @@ func (h *handshake) sendAcceptance() {
 	reply.HasKM, reply.SRTKM = h.request.SRTKM != nil, h.request.SRTKM
 	// With TLPKTDROP a caller discards packets older than the latency, even unsent ones, so a stall or
 	// backpressure loses video. With PERIODICNAK it resends only reported gaps, and so never its last packets.
-	mayDropPackets := h.mayDropPackets()
+	mayDropPackets := h.mayDropPackets() || h.isReader
 	reply.HasHS, reply.SRTHS = true, &packet.CIFHandshakeExtension{
 		SRTVersion:     gosrt.SRT_VERSION,
 		SRTFlags:       packet.CIFHandshakeExtensionFlags{TSBPDSND: true, TSBPDRCV: true, CRYPT: true, TLPKTDROP: mayDropPackets, PERIODICNAK: mayDropPackets, REXMITFLG: true},

@@ -146,14 +146,18 @@ var validStreamIDs = []string{
 
 func TestParseStreamID(t *testing.T) {
 	for _, streamID := range validStreamIDs {
-		stream, token, err := parseStreamID(streamID)
+		stream, token, isRead, err := parseStreamID(streamID)
 		require.NoError(t, err)
+		require.False(t, isRead, streamID)
 		require.Equal(t, []string{"news", "a.b"}, []string{stream, token}, streamID)
 	}
-	for _, streamID := range []string{"read:news", "#!::m=request,r=news"} {
-		_, _, err := parseStreamID(streamID)
-		require.ErrorIs(t, err, errPlayback)
+	for _, streamID := range []string{"read:news:a.b", "read:live/news?token=a.b", "#!::m=request,r=news,s=a.b"} {
+		stream, token, isRead, err := parseStreamID(streamID)
+		require.NoError(t, err)
+		require.Equal(t, []any{"news", "a.b", true}, []any{stream, token, isRead}, streamID)
 	}
+	_, _, _, err := parseStreamID("#!::m=bidirectional,r=news")
+	require.ErrorIs(t, err, errMode)
 }
 
 func FuzzParseStreamID(f *testing.F) {
@@ -161,7 +165,7 @@ func FuzzParseStreamID(f *testing.F) {
 		f.Add(streamID)
 	}
 	f.Fuzz(func(t *testing.T, streamID string) {
-		stream, _, _ := parseStreamID(streamID)
+		stream, _, _, _ := parseStreamID(streamID)
 		require.NotContains(t, stream, "?")
 	})
 }

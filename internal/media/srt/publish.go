@@ -23,6 +23,7 @@ var rejectionReasons = map[protocol.Code]gosrt.RejectionReason{
 	protocol.CodeTokenExpired:  gosrt.REJX_UNAUTHORIZED,
 	protocol.CodeTokenRevoked:  gosrt.REJX_UNAUTHORIZED,
 	protocol.CodeForbidden:     gosrt.REJX_FORBIDDEN,
+	protocol.CodeNotFound:      gosrt.REJX_NOTFOUND,
 	protocol.CodeConflict:      gosrt.REJX_CONFLICT,
 	protocol.CodeOverloaded:    gosrt.REJX_OVERLOAD,
 }
@@ -35,24 +36,33 @@ func serveConnection(listenerContext context.Context, c *connection, handler med
 	request := media.Request{Protocol: "srt", RemoteAddress: net.UDPAddrFromAddrPort(c.address), Disconnect: disconnect, InputWait: &c.inputWait, HasCallerClosed: &c.hasCallerClosed, IsLinkIdle: c.isLinkIdle.Load}
 	var sink media.Sink
 	var err error
-	request.Stream, request.Token, err = parseStreamID(c.request.StreamId)
+	request.Stream, request.Token, request.IsRead, err = parseStreamID(c.request.StreamId)
 	modeReason, modeErr := c.checkMode()
-	if err = cmp.Or(modeErr, err); err == nil {
+	err = cmp.Or(modeErr, err)
+	if err == nil && request.IsRead {
+		serveReader(listenerContext, c, handler, request)
+		return
+	}
+	if err == nil {
 		err = c.deriveKeys(ctx, handler, request)
 	}
 	if err == nil {
 		sink, err = attempts.openSink(ctx, c, handler, request)
 	}
-	switch {
-	case errors.Is(err, errPassphrase):
-		c.sendRejection(gosrt.REJ_BADSECRET)
-	case err != nil:
-		c.sendRejection(cmp.Or(modeReason, rejectionReasons[protocol.GetCode(err)], gosrt.REJX_DOWN))
-	default:
+	if err != nil {
+		c.sendRejection(cmp.Or(modeReason, getRejectionReason(err)))
+	} else {
 		err = publishStream(ctx, c, handler, request, sink)
 		err = cmp.Or(err, sink.Close(err))
 	}
 	handler.ReportClose(request, err)
+}
+
+func getRejectionReason(err error) gosrt.RejectionReason {
+	if errors.Is(err, errPassphrase) {
+		return gosrt.REJ_BADSECRET
+	}
+	return cmp.Or(rejectionReasons[protocol.GetCode(err)], gosrt.REJX_DOWN)
 }
 
 func (c *connection) deriveKeys(ctx context.Context, handler media.Handler, request media.Request) (err error) {

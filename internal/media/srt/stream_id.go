@@ -9,7 +9,7 @@ import (
 	"github.com/covey-live/baton/protocol"
 )
 
-var errPlayback = protocol.Errorf(protocol.CodeBadRequest, "the SRT stream ID has a mode other than publish; use HLS for playback")
+var errMode = protocol.Errorf(protocol.CodeBadRequest, "the SRT stream ID has a mode other than publish or request")
 
 // parseStreamID accepts these forms, also percent-encoded and with "live/" before NAME:
 //
@@ -20,8 +20,8 @@ var errPlayback = protocol.Errorf(protocol.CodeBadRequest, "the SRT stream ID ha
 //	#!::m=publish,r=NAME,token=TOKEN
 //	#!::m=publish,r=NAME?token=TOKEN
 //
-// Blackmagic encoders send the stream key as u, and no r.
-func parseStreamID(streamID string) (stream, token string, err error) {
+// A reader has "read:" or "m=request" in place of "publish". Blackmagic encoders send the stream key as u, and no r.
+func parseStreamID(streamID string) (stream, token string, isRead bool, err error) {
 	if decoded, err := url.PathUnescape(streamID); err == nil {
 		streamID = decoded
 	}
@@ -33,16 +33,16 @@ func parseStreamID(streamID string) (stream, token string, err error) {
 			key, value, _ := strings.Cut(pair, "=")
 			values[key] = value
 		}
-		if values["m"] != "publish" {
-			return "", "", errPlayback
+		isRead = values["m"] == "request"
+		if values["m"] != "publish" && !isRead {
+			return "", "", false, errMode
 		}
 		resource, token = cmp.Or(values["r"], values["u"]), cmp.Or(values["token"], values["s"])
-	case mode == "publish" && rest != "":
+	case (mode == "publish" || mode == "read") && rest != "":
+		isRead = mode == "read"
 		resource, token, _ = strings.Cut(rest, ":")
 		token = strings.TrimPrefix(token[strings.LastIndex(token, ":")+1:], "token=")
-	case mode == "read" && rest != "":
-		return "", "", errPlayback
 	}
 	path, queryToken := media.SplitToken(resource)
-	return strings.TrimPrefix(path, "live/"), cmp.Or(queryToken, token), nil
+	return strings.TrimPrefix(path, "live/"), cmp.Or(queryToken, token), isRead, nil
 }

@@ -1,0 +1,124 @@
+package demux
+
+import (
+	"cmp"
+
+	"github.com/bluenviron/mediacommon/v2/pkg/codecs/mpeg1audio"
+	"github.com/bluenviron/mediacommon/v2/pkg/codecs/mpeg4audio"
+	"github.com/bluenviron/mediacommon/v2/pkg/codecs/opus"
+	"github.com/bluenviron/mediacommon/v2/pkg/formats/mpegts/substructs"
+
+	"github.com/covey-live/baton/internal/media/mpegts"
+)
+
+const (
+	opusSampleRate = 48_000
+	// adtsHeaderBytes also exceeds the header of MP2 and MP3.
+	adtsHeaderBytes, adtsCRCBytes = 7, 2
+)
+
+var aacSampleRates = [16]int{96000, 88200, 64000, 48000, 44100, 32000, 24000, 22050, 16000, 12000, 11025, 8000, 7350}
+
+// audioHeader describes the frame at the start of some bytes. frameBytes is 0 if none starts there,
+// and may exceed them.
+type audioHeader struct {
+	headerBytes, frameBytes, sampleCount int
+	format                               Format
+}
+
+// parseAudio splits the PES packet in whole. It skips bytes that start no frame.
+func (t *track) parseAudio(whole Frame) (frames []Frame) {
+	whole.IsKeyframe = true
+	parseHeader := t.selectAudioParser()
+	if parseHeader == nil {
+		t.format = cmp.Or(t.format, &Format{Codec: t.entry.Codec})
+		whole.Format = t.format
+		return []Frame{whole}
+	}
+	// The timestamp belongs to the first frame that starts in the PES packet.
+	startsEarlier, data, sampleCount := len(t.remainder) > 0, whole.Data, 0
+	for t.remainder = nil; len(data) > 0; {
+		header := parseHeader(data)
+		if header.frameBytes > len(data) {
+			t.remainder = data
+			break
+		}
+		if header.frameBytes <= header.headerBytes {
+			data, startsEarlier = data[1:], false
+			continue
+		}
+		if startsEarlier {
+			sampleCount, startsEarlier = -header.sampleCount, false
+		}
+		t.setAudioFormat(header.format)
+		frame, rate := whole, int64(header.format.SampleRate)
+		frame.Format, frame.Data, frame.Units = t.format, data[:header.frameBytes], [][]byte{data[header.headerBytes:header.frameBytes]}
+		frame.DecodeTicks += int64(sampleCount) * mpegts.ClockRate / rate
+		frame.PresentationTicks, frame.DurationTicks = frame.DecodeTicks, int64(header.sampleCount)*mpegts.ClockRate/rate
+		frames, data, sampleCount = append(frames, frame), data[header.frameBytes:], sampleCount+header.sampleCount
+		t.pes.decodeTicks = frame.DecodeTicks + frame.DurationTicks
+	}
+	return frames
+}
+
+func (t *track) setAudioFormat(format Format) {
+	if t.format == nil || t.format.SampleRate != format.SampleRate || t.format.ChannelCount != format.ChannelCount || t.format.AAC.Type != format.AAC.Type {
+		format.Codec = t.entry.Codec
+		t.format = new(format)
+	}
+}
+
+func (t *track) selectAudioParser() func([]byte) audioHeader {
+	switch codec := t.entry.Codec; {
+	case codec == mpegts.AAC:
+		return parseADTSHeader
+	case codec == mpegts.Opus && t.entry.GetOpusChannelCount() > 0:
+		return t.parseOpusHeader
+	case codec.IsMPEGAudio():
+		return parseMPEGAudioHeader
+	default:
+		return nil
+	}
+}
+
+func parseADTSHeader(data []byte) (header audioHeader) {
+	if len(data) < adtsHeaderBytes && data[0] == 0xff {
+		return audioHeader{frameBytes: adtsHeaderBytes}
+	}
+	if mpegts.ParseAudioFormat(data) == (mpegts.AudioFormat{}) || aacSampleRates[data[2]>>2&15] == 0 {
+		return audioHeader{}
+	}
+	config := mpeg4audio.AudioSpecificConfig{Type: mpeg4audio.ObjectType(data[2]>>6 + 1), SampleRate: aacSampleRates[data[2]>>2&15], ChannelConfig: data[2]&1<<2 | data[3]>>6}
+	header.format = Format{SampleRate: config.SampleRate, ChannelCount: int(config.ChannelConfig + config.ChannelConfig/7), AAC: config}
+	header.headerBytes, header.sampleCount = adtsHeaderBytes, mpeg4audio.SamplesPerAccessUnit
+	header.frameBytes = int(data[3]&3)<<11 | int(data[4])<<3 | int(data[5]>>5)
+	if hasCRC := data[1]&1 == 0; hasCRC {
+		header.headerBytes += adtsCRCBytes
+	}
+	return header
+}
+
+func (t *track) parseOpusHeader(data []byte) audioHeader {
+	var unit substructs.OpusAccessUnit
+	frameBytes, err := unit.Unmarshal(data)
+	if err != nil {
+		return audioHeader{}
+	}
+	return audioHeader{frameBytes - len(unit.Packet), frameBytes, int(opus.PacketDuration2(unit.Packet)), Format{SampleRate: opusSampleRate, ChannelCount: t.entry.GetOpusChannelCount()}}
+}
+
+func parseMPEGAudioHeader(data []byte) audioHeader {
+	var header mpeg1audio.FrameHeader
+	if header.Unmarshal(data) != nil {
+		return audioHeader{}
+	}
+	format := Format{SampleRate: header.SampleRate, ChannelCount: 2}
+	if header.ChannelMode == mpeg1audio.ChannelModeMono {
+		format.ChannelCount = 1
+	}
+	frameBytes := header.SampleCount() / 8 * header.Bitrate / header.SampleRate
+	if header.Padding {
+		frameBytes++
+	}
+	return audioHeader{0, frameBytes, header.SampleCount(), format}
+}

@@ -1,0 +1,206 @@
+// Package demux splits the chunks of a stream into frames, for every output. It does no I/O.
+//
+// Invariants:
+//   - The frames that start between two chunks with flags are consecutive in the result. Their bytes and
+//     times do not depend on the flagged chunk at which the Demuxer started.
+//   - Video starts at a keyframe, also after a discontinuity. A keyframe has its parameter sets.
+//   - Times are those of the input, unwrapped like the timestamps of its chunks. Timeline joins the sessions.
+package demux
+
+import (
+	"slices"
+	"time"
+
+	"github.com/covey-live/baton/internal/media/mpegts"
+	"github.com/covey-live/baton/protocol"
+)
+
+const (
+	// maxBytesBeforeProgram is 0.5 s, the longest usual interval between tables, at 128 Mbps.
+	maxBytesBeforeProgram = 8 << 20
+	// maxQueuedFrames wait for a PES packet that started before their flagged chunk. It is then ended.
+	maxQueuedFrames = 64
+)
+
+// ErrNoProgram is the result of a stream that no output can carry.
+var ErrNoProgram = protocol.Errorf(protocol.CodeBadRequest, "the stream is not MPEG-TS with video or audio: %d bytes have no PAT and PMT that list a track", maxBytesBeforeProgram)
+
+// Demuxer takes consecutive chunks. The zero value is ready for use.
+type Demuxer struct {
+	framer  mpegts.Framer
+	scanner mpegts.ProgramScanner
+	// entries is nil until the first PMT. Until then, earlyChunks holds the input.
+	entries     []mpegts.Entry
+	earlyChunks []protocol.Chunk
+	earlyBytes  int
+	tracks      [MaxTrackCount]track
+
+	// clock restarts at each flagged chunk, near chunkTicks.
+	clock           mpegts.Clock
+	hasClockStarted bool
+	chunkTicks      int64
+
+	// markCount counts the flagged chunks. marks are the last of them, which no frame has yet.
+	markCount int
+	marks     []protocol.ChunkHeader
+	queue     []queuedFrame
+}
+
+type queuedFrame struct {
+	Frame
+	markCount int
+}
+
+// AddChunk returns the frames that chunk completes.
+func (d *Demuxer) AddChunk(chunk protocol.Chunk) ([]Frame, error) {
+	if d.entries != nil {
+		d.scanChunk(chunk)
+		return d.takeFrames(), nil
+	}
+	d.earlyChunks, d.earlyBytes = append(d.earlyChunks, chunk), d.earlyBytes+max(len(chunk.Payload), mpegts.PacketBytes)
+	d.framer.Scan(chunk.Payload, func(span []byte, kind mpegts.SpanKind) {
+		if kind == mpegts.SpanPacket && d.entries == nil {
+			d.scanTables(span)
+		}
+	})
+	if d.entries == nil && d.earlyBytes > maxBytesBeforeProgram {
+		return nil, ErrNoProgram
+	}
+	if d.entries != nil {
+		d.framer = mpegts.Framer{}
+		for _, early := range d.earlyChunks {
+			d.scanChunk(early)
+		}
+		d.earlyChunks = nil
+	}
+	return d.takeFrames(), nil
+}
+
+// Flush returns the remaining frames at the end of the input.
+func (d *Demuxer) Flush() []Frame {
+	d.framer.Flush(d.scanSpan)
+	for index := range d.tracks {
+		d.completePES(&d.tracks[index])
+	}
+	return d.takeFrames()
+}
+
+// CountHeldBytes returns the size of the input that is in no frame yet.
+func (d *Demuxer) CountHeldBytes() (byteCount int) {
+	if d.entries == nil {
+		return d.earlyBytes
+	}
+	for index := range d.tracks {
+		byteCount += cap(d.tracks[index].pes.data)
+	}
+	return byteCount
+}
+
+func (d *Demuxer) scanChunk(chunk protocol.Chunk) {
+	if chunk.Flags&protocol.FlagDiscontinuity != 0 && chunk.Flags&protocol.FlagSplit == 0 {
+		d.endSession()
+	}
+	if chunk.Flags != 0 {
+		d.markCount, d.marks = d.markCount+1, append(d.marks, chunk.ChunkHeader)
+		d.clock, d.hasClockStarted = mpegts.Clock{}, false
+	}
+	d.chunkTicks = int64(chunk.Timestamp/time.Millisecond) * (mpegts.ClockRate / 1000)
+	d.framer.Scan(chunk.Payload, d.scanSpan)
+	// A chunk usually ends with a frame. The wait for the next PES packet would delay that by one frame.
+	// The first picture does wait, to show whether the muxer splits frames.
+	if video := &d.tracks[VideoTrack]; video.pes.hasEnded && video.hasKeyframe && !video.splitsFrames && len(d.framer.GetPending()) == 0 {
+		d.completePES(video)
+	}
+}
+
+// endSession drops the PES packets that an encoder's exit may have truncated.
+func (d *Demuxer) endSession() {
+	d.framer.Flush(d.scanSpan)
+	d.framer.DiscardPending()
+	for index := range d.tracks {
+		t := &d.tracks[index]
+		if t.pes.hasEnded {
+			d.completePES(t)
+		}
+		t.pes, t.remainder, t.hasKeyframe = pesPacket{}, nil, false
+	}
+}
+
+func (d *Demuxer) scanSpan(span []byte, kind mpegts.SpanKind) {
+	if kind != mpegts.SpanPacket {
+		return
+	}
+	packet := mpegts.Packet(span)
+	pid := packet.GetPID()
+	for index, entry := range d.entries {
+		if entry.PID == pid && entry.Codec != (mpegts.Codec{}) {
+			d.addPacket(&d.tracks[index], packet)
+			return
+		}
+	}
+	d.scanTables(packet)
+}
+
+// scanTables selects the first video track and the first audio tracks.
+func (d *Demuxer) scanTables(packet mpegts.Packet) {
+	program := d.scanner.ScanPacket(packet)
+	if program == nil || len(program.Tracks) == 0 {
+		return
+	}
+	entries := make([]mpegts.Entry, FirstAudioTrack)
+	for _, entry := range program.ListEntries() {
+		if !entry.Codec.IsVideo && len(entries) < MaxTrackCount {
+			entries = append(entries, entry)
+		} else if entry.Codec.IsVideo && entries[VideoTrack] == (mpegts.Entry{}) {
+			entries[VideoTrack] = entry
+		}
+	}
+	if slices.Equal(entries, d.entries) {
+		return
+	}
+	for index := range d.tracks {
+		var entry mpegts.Entry
+		if index < len(entries) {
+			entry = entries[index]
+		}
+		if t := &d.tracks[index]; t.entry != entry {
+			d.completePES(t)
+			*t = track{index: index, entry: entry}
+		}
+	}
+	d.entries = entries
+}
+
+func (d *Demuxer) advanceClock(pid uint16, decodeTicks int64) int64 {
+	if !d.hasClockStarted {
+		decodeTicks, d.hasClockStarted = d.chunkTicks+mpegts.WrapTicks(decodeTicks-d.chunkTicks), true
+	}
+	ticks, _ := d.clock.Advance(pid, decodeTicks)
+	return ticks
+}
+
+// takeFrames leaves in the queue the frames that follow the flagged chunk which an incomplete PES packet precedes.
+func (d *Demuxer) takeFrames() (frames []Frame) {
+	limit := d.markCount
+	for index := range d.tracks {
+		t := &d.tracks[index]
+		if t.pes.markCount < d.markCount && len(d.queue) > maxQueuedFrames {
+			d.completePES(t)
+		}
+		if t.pes.isOpen {
+			limit = min(limit, t.pes.markCount)
+		}
+	}
+	slices.SortStableFunc(d.queue, func(a, b queuedFrame) int { return a.markCount - b.markCount })
+	for _, next := range d.queue {
+		if next.markCount > limit {
+			break
+		}
+		if count := len(d.marks) - (d.markCount - next.markCount); count > 0 {
+			next.Marks, d.marks = slices.Clone(d.marks[:count]), d.marks[count:]
+		}
+		frames = append(frames, next.Frame)
+	}
+	d.queue = slices.Delete(d.queue, 0, len(frames))
+	return frames
+}

@@ -1,0 +1,114 @@
+package demux_test
+
+import (
+	"bytes"
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/covey-live/baton/internal/media/demux"
+	"github.com/covey-live/baton/internal/media/mediatest"
+	"github.com/covey-live/baton/internal/media/mpegts"
+	"github.com/covey-live/baton/protocol"
+)
+
+func demultiplex(t *testing.T, chunks []protocol.Chunk) (frames []demux.Frame) {
+	var demuxer demux.Demuxer
+	for _, chunk := range chunks {
+		completed, err := demuxer.AddChunk(chunk)
+		require.NoError(t, err)
+		frames = append(frames, completed...)
+	}
+	return append(frames, demuxer.Flush()...)
+}
+
+func remultiplex(frames []demux.Frame) (data []byte) {
+	var timeline demux.Timeline
+	var muxer mpegts.Muxer
+	for _, frame := range frames {
+		if shifted, isKept := timeline.ShiftFrame(frame); isKept {
+			data = muxer.AppendPayload(data, shifted.Payload)
+		}
+	}
+	return data
+}
+
+func TestEverySampleKeepsItsPicturesAndGetsIncreasingTimes(t *testing.T) {
+	for name, sample := range mediatest.Samples {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			input := sample.Encode(t)
+			output := remultiplex(demultiplex(t, mediatest.SplitLog(t, input)))
+			require.Empty(t, mediatest.ListCounterJumps(output, true))
+			expected := mediatest.HashDecodedFrames(t, input)
+			if name == "new-pids" { // ffmpeg takes the second half of the input for another track.
+				expected[0] = append(expected[0], expected[1]...)
+			}
+			require.Equal(t, expected[0], mediatest.HashDecodedFrames(t, output)[0])
+			lastTicks := map[int]int64{}
+			for _, frame := range demultiplex(t, []protocol.Chunk{protocol.NewChunk(0, output)}) {
+				require.Greater(t, frame.DecodeTicks, lastTicks[frame.TrackIndex])
+				lastTicks[frame.TrackIndex] = frame.DecodeTicks
+			}
+		})
+	}
+}
+
+func TestFramesDoNotDependOnTheStartingKeyframe(t *testing.T) {
+	chunks := mediatest.SplitLog(t, mediatest.Samples["regular"].Encode(t))
+	all, startCount := demultiplex(t, chunks), 0
+	for index, chunk := range chunks {
+		if chunk.Flags&protocol.FlagKeyframe != 0 {
+			start := slices.IndexFunc(all, func(frame demux.Frame) bool { return slices.Contains(frame.Marks, chunk.ChunkHeader) })
+			require.Equal(t, all[start:], demultiplex(t, chunks[index:]))
+			startCount++
+		}
+	}
+	require.Equal(t, 4, startCount)
+}
+
+func TestPictureIsCompleteAtTheEndOfItsChunk(t *testing.T) {
+	var demuxer demux.Demuxer
+	chunks, promptCount := mediatest.SplitLog(t, mediatest.Samples["regular"].Encode(t)), 0
+	for _, chunk := range chunks {
+		frames, err := demuxer.AddChunk(chunk)
+		require.NoError(t, err)
+		if slices.ContainsFunc(frames, func(frame demux.Frame) bool {
+			return frame.TrackIndex == demux.VideoTrack && mpegts.ConvertTicks(frame.DecodeTicks) == chunk.Timestamp
+		}) {
+			promptCount++
+		}
+	}
+	require.Greater(t, promptCount, len(chunks)*9/10)
+}
+
+func TestTruncatedLastPictureOfASessionIsDropped(t *testing.T) {
+	input := mediatest.Samples["regular"].Encode(t)
+	whole := mediatest.SplitLog(t, input)
+	second := slices.IndexFunc(whole[1:], func(chunk protocol.Chunk) bool { return chunk.Flags != 0 }) + 1
+	truncated := input[:int(whole[second].Offset)+6*mpegts.PacketBytes]
+	expected := mediatest.HashDecodedFrames(t, input)[0]
+	actual := mediatest.HashDecodedFrames(t, remultiplex(demultiplex(t, mediatest.SplitLog(t, truncated, input))))[0]
+	require.Equal(t, slices.Concat(expected[:second], expected), actual)
+}
+
+func TestInputWithoutTablesFails(t *testing.T) {
+	var demuxer demux.Demuxer
+	var err error
+	for range 3 {
+		_, err = demuxer.AddChunk(protocol.NewChunk(0, bytes.Repeat([]byte("text"), protocol.MaxPayloadBytes/4)))
+	}
+	require.ErrorIs(t, err, demux.ErrNoProgram)
+}
+
+func FuzzDemuxer(f *testing.F) {
+	f.Add(mediatest.MuxFrames(f, mediatest.GenerateFrames(0, 8, 4)), uint8(1))
+	f.Fuzz(func(t *testing.T, data []byte, flags uint8) {
+		var chunks []protocol.Chunk
+		for payload := range slices.Chunk(data, 500) {
+			chunks = append(chunks, protocol.Chunk{ChunkHeader: protocol.ChunkHeader{Flags: protocol.ChunkFlags(int(flags) >> (len(chunks) % 8) & 7)}, Payload: payload})
+		}
+		require.Zero(t, len(remultiplex(demultiplex(t, chunks)))%mpegts.PacketBytes)
+	})
+}

@@ -1,0 +1,75 @@
+package demux
+
+import (
+	"encoding/binary"
+
+	"github.com/bluenviron/mediacommon/v2/pkg/codecs/mpeg4audio"
+
+	"github.com/covey-live/baton/internal/media/mpegts"
+	"github.com/covey-live/baton/protocol"
+)
+
+// The track indexes of a program. Further audio tracks follow the first.
+const (
+	VideoTrack = iota
+	FirstAudioTrack
+	// MaxTrackCount allows the 6 audio tracks of OBS.
+	MaxTrackCount = 9
+)
+
+// Format is what a decoder needs besides the frames. It is immutable, and a track keeps its
+// pointer until it changes.
+type Format struct {
+	Codec mpegts.Codec
+	// VPS, SPS and PPS are the parameter sets of H.264 and H.265.
+	VPS, SPS, PPS [][]byte
+	// SampleRate and ChannelCount are set for AAC, Opus, MP2 and MP3.
+	SampleRate, ChannelCount int
+	AAC                      mpeg4audio.AudioSpecificConfig
+}
+
+// Frame is one picture, or one audio frame. For an audio codec that this package cannot split, it
+// is one PES packet. Its slices are shared and immutable.
+type Frame struct {
+	mpegts.Payload
+	Format *Format
+	// DurationTicks is 0 for video, and if it is unknown.
+	DurationTicks int64
+	// Units are parts of Data: the NAL units of H.264 and H.265 except delimiters, or the audio frame
+	// without its ADTS or Opus control header. They are nil for a codec that this package cannot split.
+	Units [][]byte
+	// Marks are the headers of the chunks with flags since the previous frame, up to the one in which this frame starts.
+	Marks []protocol.ChunkHeader
+}
+
+// HasVideo reports whether the frame's program lists a video track.
+func (f Frame) HasVideo() bool { return f.Entries[VideoTrack] != mpegts.Entry{} }
+
+// IsMainTrack reports whether the frame is video, or the first audio track of a program without video.
+func (f Frame) IsMainTrack() bool {
+	return f.TrackIndex == VideoTrack || (f.TrackIndex == FirstAudioTrack && !f.HasVideo())
+}
+
+// IsJoinPoint reports whether a decoder of the program can start at the frame.
+func (f Frame) IsJoinPoint() bool { return f.IsKeyframe && f.IsMainTrack() }
+
+// HasMark reports whether one of Marks has one of flags.
+func (f Frame) HasMark(flags protocol.ChunkFlags) bool {
+	for _, mark := range f.Marks {
+		if mark.Flags&flags != 0 {
+			return true
+		}
+	}
+	return false
+}
+
+// AppendSample appends Units as FLV and MP4 store them, which is with a 4-byte length before each NAL unit.
+func (f Frame) AppendSample(output []byte) []byte {
+	for _, unit := range f.Units {
+		if f.Format.Codec.IsVideo {
+			output = binary.BigEndian.AppendUint32(output, uint32(len(unit)))
+		}
+		output = append(output, unit...)
+	}
+	return output
+}

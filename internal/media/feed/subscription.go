@@ -1,0 +1,155 @@
+package feed
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"github.com/covey-live/baton/internal/media/demux"
+	"github.com/covey-live/baton/internal/media/mpegts"
+)
+
+const (
+	// A player that starts at an old keyframe stays that far behind. A subscription therefore waits for
+	// the next one, and takes the latest only after maxJoinWait.
+	maxJoinWait = 2500 * time.Millisecond
+	// maxBatchBytes, or one frame, is what a blocked subscriber holds.
+	maxBatchBytes = 64 << 10
+)
+
+// ErrOverrun fails ReadOriginals if the Feed has dropped the next frame.
+var ErrOverrun = errors.New("the subscriber is too slow for the stream")
+
+// Subscription is one position in a Feed. It is not safe for concurrent use.
+type Subscription struct {
+	// OnSkip, if set, is called when the subscriber was too slow, and skips to a keyframe. It must not block.
+	OnSkip func()
+
+	feed       *Feed
+	nextNumber int64
+	// joinDeadline is zero from the first frame. Until then, nextNumber is the join point at the start.
+	joinDeadline time.Time
+	// hasKeyframe is false while frames are skipped. keyframe is the one that ended that.
+	hasKeyframe bool
+	keyframe    mpegts.Payload
+	batch       []*demux.Frame
+}
+
+// Subscribe returns a subscription that starts at the next keyframe.
+func (f *Feed) Subscribe() *Subscription {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	return &Subscription{feed: f, nextNumber: f.getJoinNumber(), joinDeadline: time.Now().Add(maxJoinWait)}
+}
+
+// SkipToKeyframe continues at the latest keyframe, or at the next one if that was already read.
+func (s *Subscription) SkipToKeyframe() {
+	s.feed.mutex.Lock()
+	defer s.feed.mutex.Unlock()
+	s.nextNumber, s.hasKeyframe, s.joinDeadline = max(s.nextNumber, s.feed.getJoinNumber()), false, time.Time{}
+}
+
+// ReadFrames returns the next frames, which are valid until the next call. It returns none and no
+// error if timeout, which may be nil, fires first. IsEnd holds for the error after the last frame.
+func (s *Subscription) ReadFrames(ctx context.Context, timeout <-chan time.Time) ([]*demux.Frame, error) {
+	return s.waitForBatch(ctx, timeout, func() error {
+		s.collectShifted()
+		return nil
+	})
+}
+
+// ReadOriginals is ReadFrames for a subscriber that needs every frame from the latest keyframe on,
+// with the times of demux.Demuxer.
+func (s *Subscription) ReadOriginals(ctx context.Context, timeout <-chan time.Time) ([]*demux.Frame, error) {
+	s.joinDeadline = time.Time{}
+	return s.waitForBatch(ctx, timeout, func() error {
+		f := s.feed
+		if s.nextNumber < f.firstNumber {
+			return ErrOverrun
+		}
+		for _, next := range f.entries[s.nextNumber-f.firstNumber:] {
+			s.batch = append(s.batch, &next.original)
+		}
+		s.nextNumber = f.getEndNumber()
+		return nil
+	})
+}
+
+// waitForBatch calls collect with the Feed's mutex.
+func (s *Subscription) waitForBatch(ctx context.Context, timeout <-chan time.Time, collect func() error) ([]*demux.Frame, error) {
+	clear(s.batch)
+	s.batch = s.batch[:0]
+	for ctx.Err() == nil {
+		changed, err := s.collectBatch(collect)
+		if err != nil || len(s.batch) > 0 {
+			return s.batch, err
+		}
+		var joinTimeout <-chan time.Time
+		if wait := time.Until(s.joinDeadline); wait > 0 {
+			joinTimeout = time.After(wait)
+		}
+		select {
+		case <-changed:
+		case <-joinTimeout:
+		case <-ctx.Done():
+		case <-timeout:
+			return nil, nil
+		}
+	}
+	return nil, context.Cause(ctx)
+}
+
+func (s *Subscription) collectBatch(collect func() error) (changed <-chan struct{}, err error) {
+	f := s.feed
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	if f.hasFailed() {
+		return nil, f.err
+	}
+	err = collect()
+	if err == nil && len(s.batch) == 0 {
+		err = f.err
+	}
+	return f.changed, err
+}
+
+func (s *Subscription) collectShifted() {
+	f := s.feed
+	if !s.joinDeadline.IsZero() && !s.selectStart() {
+		return
+	}
+	if s.nextNumber < f.firstNumber {
+		s.nextNumber, s.hasKeyframe = f.getJoinNumber(), false
+		if s.OnSkip != nil {
+			s.OnSkip()
+		}
+	}
+	for byteCount := 0; s.nextNumber < f.getEndNumber() && byteCount < maxBatchBytes; s.nextNumber++ {
+		next := f.entries[s.nextNumber-f.firstNumber]
+		if next.isKept && s.acceptFrame(&next.shifted) {
+			s.batch, byteCount = append(s.batch, &next.shifted), byteCount+len(next.shifted.Data)
+		}
+	}
+}
+
+// selectStart reports whether it has set the first frame.
+func (s *Subscription) selectStart() bool {
+	f := s.feed
+	if f.joinNumber < 0 || (f.joinNumber == s.nextNumber && f.err == nil && time.Now().Before(s.joinDeadline)) {
+		return false
+	}
+	s.nextNumber, s.joinDeadline = f.joinNumber, time.Time{}
+	return true
+}
+
+// acceptFrame also omits the audio that precedes the first keyframe, and the leading pictures of an
+// open GOP, which refer to pictures before it.
+func (s *Subscription) acceptFrame(frame *demux.Frame) bool {
+	if !s.hasKeyframe && frame.IsJoinPoint() {
+		s.hasKeyframe, s.keyframe = true, mpegts.Payload{DecodeTicks: frame.DecodeTicks, PresentationTicks: frame.PresentationTicks}
+	}
+	if frame.TrackIndex == demux.VideoTrack {
+		return s.hasKeyframe && frame.PresentationTicks >= s.keyframe.PresentationTicks
+	}
+	return s.hasKeyframe && frame.DecodeTicks >= s.keyframe.DecodeTicks
+}

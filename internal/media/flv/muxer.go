@@ -1,0 +1,136 @@
+package flv
+
+import (
+	"bytes"
+	"encoding/binary"
+
+	"github.com/Eyevinn/mp4ff/avc"
+	"github.com/Eyevinn/mp4ff/hevc"
+	"github.com/bluenviron/mediacommon/v2/pkg/codecs/opus"
+
+	"github.com/covey-live/baton/internal/media/demux"
+	"github.com/covey-live/baton/internal/media/mpegts"
+	"github.com/covey-live/baton/protocol"
+)
+
+const (
+	interFrameType = 2
+	legacyH264ID   = 7
+	// The first byte of a legacy audio tag has the codec, and 44.1 kHz, 16 bits and stereo, which decoders ignore.
+	legacyAACHeader, legacyMP3Header = 0xaf, 0x2f
+	ticksPerMillisecond              = mpegts.ClockRate / 1000
+)
+
+// Muxer converts the video and the first audio track to tags. H.265 and Opus use Enhanced RTMP.
+// Times count from the first frame. The zero value is ready for use.
+type Muxer struct {
+	hasStarted bool
+	startTicks int64
+	// formats has the format of each track's last sequence header.
+	formats [demux.FirstAudioTrack + 1]*demux.Format
+	body    []byte
+}
+
+// GetCodecID returns the value of codec in onMetaData, or 0 if a Muxer omits it.
+func GetCodecID(codec mpegts.Codec) uint32 {
+	switch {
+	case codec == mpegts.H264:
+		return legacyH264ID
+	case codec == mpegts.H265:
+		return binary.BigEndian.Uint32([]byte("hvc1"))
+	case codec == mpegts.AAC:
+		return legacyAACHeader >> 4
+	case codec == mpegts.Opus:
+		return binary.BigEndian.Uint32([]byte("Opus"))
+	case codec.IsMPEGAudio():
+		return legacyMP3Header >> 4
+	default:
+		return 0
+	}
+}
+
+// WriteFrame passes the tags of frame to write, which must not retain them. It omits audio that FLV
+// cannot carry, and fails if that applies to the main track.
+func (m *Muxer) WriteFrame(frame *demux.Frame, write func(Tag) error) error {
+	if frame.Units == nil && frame.IsMainTrack() {
+		return protocol.Errorf(protocol.CodeBadRequest, "RTMP output cannot carry %s, expected H.264, H.265, AAC, Opus or MP3; use SRT", frame.Format.Codec.Name)
+	}
+	if frame.Units == nil || frame.TrackIndex >= len(m.formats) {
+		return nil
+	}
+	if !m.hasStarted {
+		m.hasStarted, m.startTicks = true, frame.DecodeTicks
+	}
+	tag := Tag{Type: TypeAudio, Milliseconds: m.convertTicks(frame.DecodeTicks)}
+	if frame.TrackIndex == demux.VideoTrack {
+		tag.Type = TypeVideo
+	}
+	// A decoder resets at a sequence header. Sets that change between keyframes are in the frames.
+	if frame.IsKeyframe && m.formats[frame.TrackIndex] != frame.Format && !frame.Format.Codec.IsMPEGAudio() {
+		record, err := encodeConfiguration(frame.Format)
+		if err != nil {
+			return protocol.Errorf(protocol.CodeBadRequest, "the %s configuration of the stream is not valid: %v", frame.Format.Codec.Name, err)
+		}
+		m.formats[frame.TrackIndex] = frame.Format
+		tag.Body = append(appendTagHeader(nil, frame, packetConfiguration, 0), record...)
+		if err := write(tag); err != nil {
+			return err
+		}
+	}
+	m.body = frame.AppendSample(appendTagHeader(m.body[:0], frame, packetFrame, m.convertTicks(frame.PresentationTicks)-tag.Milliseconds))
+	tag.Body = m.body
+	return write(tag)
+}
+
+func (m *Muxer) convertTicks(ticks int64) (milliseconds uint32) {
+	return uint32(max(ticks-m.startTicks, 0) / ticksPerMillisecond)
+}
+
+func appendTagHeader(body []byte, frame *demux.Frame, packetType byte, offsetMilliseconds uint32) []byte {
+	frameType := byte(interFrameType)
+	if frame.IsKeyframe {
+		frameType = keyframeType
+	}
+	offset := binary.BigEndian.AppendUint32(nil, offsetMilliseconds)[1:]
+	switch frame.Format.Codec {
+	case mpegts.H264:
+		return append(append(body, frameType<<4|legacyH264ID, packetType), offset...)
+	case mpegts.H265:
+		if packetType == packetConfiguration {
+			offset = nil
+		}
+		return append(append(append(body, enhancedVideoFlag|frameType<<4|packetType), "hvc1"...), offset...)
+	case mpegts.AAC:
+		return append(body, legacyAACHeader, packetType)
+	case mpegts.Opus:
+		return append(append(body, enhancedAudioFormat<<4|packetType), "Opus"...)
+	default:
+		return append(body, legacyMP3Header)
+	}
+}
+
+func encodeConfiguration(format *demux.Format) ([]byte, error) {
+	var output bytes.Buffer
+	switch format.Codec {
+	case mpegts.H264:
+		record, err := avc.CreateAVCDecConfRec(format.SPS, format.PPS, true)
+		if err == nil {
+			err = record.Encode(&output)
+		}
+		return output.Bytes(), err
+	case mpegts.H265:
+		record, err := hevc.CreateHEVCDecConfRec(format.VPS, format.SPS, format.PPS, false, false, false, true)
+		if err == nil {
+			err = record.Encode(&output)
+		}
+		return output.Bytes(), err
+	case mpegts.AAC:
+		return format.AAC.Marshal()
+	default:
+		header := opus.IDHeader{Version: 1, ChannelCount: byte(format.ChannelCount), InputSampleRate: uint32(format.SampleRate)}
+		if format.ChannelCount > 2 {
+			header.ChannelMappingFamily, header.ChannelMappingTable = 1, []byte(opusMappingsByChannelCount[header.ChannelCount])
+		}
+		return header.Marshal()
+	}
+}

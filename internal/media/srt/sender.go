@@ -1,0 +1,270 @@
+package srt
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/datarhei/gosrt/circular"
+	"github.com/datarhei/gosrt/packet"
+
+	"github.com/covey-live/baton/internal/media/mpegts"
+	"github.com/covey-live/baton/protocol"
+)
+
+const (
+	// maxUnackedPackets, 1.4 MB, allow 50 Mbps at a round trip of 200 ms.
+	maxUnackedPackets = 1024
+	// A keyframe leaves in bursts of burstPackets every burstInterval, about 330 Mbps. At once, it would
+	// overflow the default socket buffer of a receiver.
+	burstPackets, burstInterval = 32, time.Millisecond
+	keepaliveInterval           = time.Second
+	// headerBytes precede the payload of a data packet, and udpOverheadBytes are those of IPv6 and UDP.
+	headerBytes, udpOverheadBytes = 16, 48
+	// retransmissionFlag is in the byte retransmissionIndex of a data packet.
+	retransmissionIndex, retransmissionFlag = 4, 0x04
+	maxMessageNumber                        = 1<<26 - 1
+)
+
+var (
+	errReaderClosed = errors.New("the reader closed the connection")
+	errKeyExhausted = protocol.Errorf(protocol.CodeUnavailable, "the SRT connection has used every sequence number with its key; connect again")
+)
+
+// sender is the sending side of SRT's live mode.
+//
+// It drops no packet. While the oldest unacknowledged one is overdue, or the receiver has no space, it takes no
+// further data, so a slow reader loses whole frames up to a keyframe and not a part of every frame.
+type sender struct {
+	*connection
+	payloadBytes int
+	// latency is the time for which the receiver holds a packet.
+	latency time.Duration
+	// acknowledged has a value after an acknowledgement.
+	acknowledged chan struct{}
+
+	mutex sync.Mutex
+	// unacked starts with the packet firstNumber. spare holds buffers for reuse.
+	unacked     []sentPacket
+	spare       [][]byte
+	firstNumber circular.Number
+	sentCount   uint32
+	// windowPackets is the receiver's free space after firstNumber.
+	windowPackets int
+	lastSendTime  time.Time
+}
+
+type sentPacket struct {
+	data                []byte
+	firstTime, lastTime time.Time
+}
+
+func newSender(c *connection) *sender {
+	return &sender{
+		connection:    c,
+		payloadBytes:  min(max((int(c.request.MaxTransmissionUnitSize)-headerBytes-udpOverheadBytes)/mpegts.PacketBytes, 1)*mpegts.PacketBytes, maxPayloadBytes),
+		latency:       time.Duration(c.request.SRTHS.RecvTSBPDDelay) * time.Millisecond,
+		acknowledged:  make(chan struct{}, 1),
+		firstNumber:   c.request.InitialPacketSequenceNumber,
+		windowPackets: int(c.request.MaxFlowWindowSize),
+	}
+}
+
+// sendData blocks while the receiver is slow.
+func (s *sender) sendData(ctx context.Context, data []byte) error {
+	for burst := range slices.Chunk(data, burstPackets*s.payloadBytes) {
+		if len(burst) < len(data) {
+			time.Sleep(burstInterval)
+		}
+		for payload := range slices.Chunk(burst, s.payloadBytes) {
+			if err := s.waitUntil(ctx, s.hasCapacity); err != nil {
+				return err
+			}
+			if err := s.sendPayload(payload); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// waitForDelivery also waits for the latency, because a receiver discards what it holds at a shutdown.
+func (s *sender) waitForDelivery(ctx context.Context) error {
+	if err := s.waitUntil(ctx, func() bool { return len(s.unacked) == 0 }); err != nil {
+		return err
+	}
+	select {
+	case <-time.After(s.latency + 2*tickInterval):
+		return nil
+	case <-ctx.Done():
+		return context.Cause(ctx)
+	}
+}
+
+// waitUntil evaluates condition with the mutex.
+func (s *sender) waitUntil(ctx context.Context, condition func() bool) error {
+	for {
+		s.mutex.Lock()
+		isMet := condition()
+		s.mutex.Unlock()
+		if isMet {
+			return nil
+		}
+		select {
+		case <-s.acknowledged:
+		case <-ctx.Done():
+			return context.Cause(ctx)
+		}
+	}
+}
+
+// hasCapacity allows one packet into a full window, whose acknowledgement reports when that has space again.
+func (s *sender) hasCapacity() bool {
+	return len(s.unacked) == 0 || (len(s.unacked) < min(s.windowPackets, maxUnackedPackets) && time.Since(s.unacked[0].firstTime) < s.latency+s.getRetransmissionTimeout())
+}
+
+func (s *sender) getRetransmissionTimeout() time.Duration {
+	return s.roundTrip + 4*s.roundTripVariance + tickInterval
+}
+
+func (s *sender) sendPayload(payload []byte) error {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	now, outgoing := time.Now(), packet.NewPacket(nil)
+	defer outgoing.Decommission()
+	header := outgoing.Header()
+	header.PacketSequenceNumber, header.PacketPositionFlag = s.firstNumber.Add(uint32(len(s.unacked))), packet.SinglePacket
+	header.MessageNumber, header.Timestamp, header.DestinationSocketId = s.sentCount%maxMessageNumber+1, uint32(now.Sub(s.startTime).Microseconds()), s.socketID
+	outgoing.SetData(payload)
+	if s.keys != nil {
+		if s.sentCount > packet.MAX_SEQUENCENUMBER {
+			return errKeyExhausted
+		}
+		header.KeyBaseEncryptionFlag = packet.EvenKeyEncrypted
+		if err := s.keys.EncryptOrDecryptPayload(outgoing.Data(), header.KeyBaseEncryptionFlag, header.PacketSequenceNumber.Val()); err != nil {
+			return err
+		}
+	}
+	buffer := bytes.NewBuffer(s.takeBuffer())
+	if err := outgoing.Marshal(buffer); err != nil {
+		return err
+	}
+	s.unacked, s.sentCount = append(s.unacked, sentPacket{data: buffer.Bytes(), firstTime: now}), s.sentCount+1
+	s.transmitPacket(&s.unacked[len(s.unacked)-1], now)
+	return nil
+}
+
+func (s *sender) takeBuffer() (buffer []byte) {
+	if len(s.spare) == 0 {
+		return make([]byte, 0, headerBytes+s.payloadBytes)
+	}
+	buffer, s.spare = s.spare[len(s.spare)-1], s.spare[:len(s.spare)-1]
+	return buffer[:0]
+}
+
+// transmitPacket ignores errors, as the network may also drop the packet.
+func (s *sender) transmitPacket(sent *sentPacket, now time.Time) {
+	_, _, _ = s.conn.WriteMsgUDPAddrPort(sent.data, s.sourceControl, s.address)
+	sent.data[retransmissionIndex] |= retransmissionFlag
+	sent.lastTime, s.lastSendTime = now, now
+}
+
+// handleReplies runs until the receiver closes or times out, or ctx ends.
+func (s *sender) handleReplies(ctx context.Context) error {
+	var silence time.Duration // It is counted in ticks, which excludes a stall of this process.
+	for ticks := time.Tick(tickInterval); silence < peerTimeout; {
+		select {
+		case received := <-s.inbox:
+			if received.Header().IsControlPacket && received.Header().ControlType == packet.CTRLTYPE_SHUTDOWN {
+				return errReaderClosed
+			}
+			s.handleReply(received)
+			received.Decommission()
+			silence = 0
+		case now := <-ticks:
+			s.handleTimers(now)
+			silence += tickInterval
+		case <-ctx.Done():
+			return context.Cause(ctx)
+		}
+	}
+	return errPeerTimeout
+}
+
+func (s *sender) handleReply(received datagram) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	var ack packet.CIFACK
+	var losses packet.CIFNAK
+	switch header := received.Header(); {
+	case !header.IsControlPacket:
+	case header.ControlType == packet.CTRLTYPE_HANDSHAKE:
+		s.sendAcceptance()
+	case header.ControlType == packet.CTRLTYPE_ACK && received.UnmarshalCIF(&ack) == nil:
+		s.handleAck(header.TypeSpecific, ack)
+	case header.ControlType == packet.CTRLTYPE_NAK && received.UnmarshalCIF(&losses) == nil:
+		s.retransmitRanges(losses.LostPacketSequenceNumber, time.Now())
+	}
+}
+
+func (s *sender) handleAck(ackNumber uint32, ack packet.CIFACK) {
+	if !ack.IsLite {
+		s.sendControl(packet.PacketHeader{ControlType: packet.CTRLTYPE_ACKACK, TypeSpecific: ackNumber}, &packet.CIFShutdown{}) // Both have only padding.
+	}
+	count := s.findIndex(ack.LastACKPacketSequenceNumber)
+	if count < 0 || count > len(s.unacked) {
+		return
+	}
+	for _, sent := range s.unacked[:count] {
+		s.spare = append(s.spare, sent.data)
+	}
+	s.unacked, s.firstNumber = slices.Delete(s.unacked, 0, count), ack.LastACKPacketSequenceNumber
+	if ack.IsLite {
+		s.windowPackets -= count
+	} else {
+		s.windowPackets = int(ack.AvailableBufferSize)
+		s.roundTrip, s.roundTripVariance = min(time.Duration(ack.RTT)*time.Microsecond, time.Second), min(time.Duration(ack.RTTVar)*time.Microsecond, time.Second)
+	}
+	select {
+	case s.acknowledged <- struct{}{}:
+	default:
+	}
+}
+
+// findIndex returns the index of number in unacked, which may be outside it.
+func (s *sender) findIndex(number circular.Number) int {
+	if number.Lt(s.firstNumber) {
+		return -int(number.Distance(s.firstNumber))
+	}
+	return int(number.Distance(s.firstNumber))
+}
+
+// retransmitRanges takes pairs of a first and a last sequence number. It repeats a packet at most once per round trip.
+func (s *sender) retransmitRanges(bounds []circular.Number, now time.Time) {
+	for ; len(bounds) >= 2; bounds = bounds[2:] {
+		for index := max(s.findIndex(bounds[0]), 0); index <= min(s.findIndex(bounds[1]), len(s.unacked)-1); index++ {
+			if sent := &s.unacked[index]; sent.lastTime.Equal(sent.firstTime) || now.Sub(sent.lastTime) > s.roundTrip+burstInterval {
+				s.transmitPacket(sent, now)
+			}
+		}
+	}
+}
+
+// handleTimers repeats the first and the last packet if they are overdue. No later packet reveals a loss of
+// the last, and a receiver that had no space reports none.
+func (s *sender) handleTimers(now time.Time) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if count := len(s.unacked); count > 0 && now.Sub(s.unacked[count-1].lastTime) > s.getRetransmissionTimeout() {
+		for _, index := range slices.Compact([]int{0, count - 1}) {
+			s.transmitPacket(&s.unacked[index], now)
+		}
+	}
+	if now.Sub(s.lastSendTime) >= keepaliveInterval {
+		s.sendControl(packet.PacketHeader{ControlType: packet.CTRLTYPE_KEEPALIVE}, &packet.CIFShutdown{})
+		s.lastSendTime = now
+	}
+}
