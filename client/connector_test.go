@@ -1,7 +1,11 @@
 package client
 
 import (
+	"context"
 	"io"
+	"net"
+	"sync/atomic"
+	"syscall"
 	"testing"
 	"time"
 
@@ -50,4 +54,28 @@ func TestReconnectPrefersThePreviousNodeWhileTheNearestHasFailed(t *testing.T) {
 		time.Sleep(refusalExpiry + time.Second)
 		require.Equal(t, answer, listEndpoints())
 	})
+}
+
+func TestRetriesStayFrequentOnlyWhileTheAccessLinkIsDown(t *testing.T) {
+	for _, dialError := range []error{syscall.ENETUNREACH, syscall.ECONNREFUSED} {
+		t.Run(dialError.Error(), func(t *testing.T) {
+			runWithFakeCluster(t, 1, func(t *testing.T, cluster *fakeCluster) {
+				var dialCount atomic.Int64
+				config := cluster.getConfig()
+				config.Dial = func(context.Context, string, string) (net.Conn, error) {
+					dialCount.Add(1)
+					return nil, dialError
+				}
+				startPublisher(t, config, PublisherOptions{})
+				countDialsAfter := func(delay time.Duration) int64 {
+					time.Sleep(delay)
+					dialCount.Store(0)
+					time.Sleep(time.Second)
+					return dialCount.Load()
+				}
+				require.Equal(t, dialError == syscall.ENETUNREACH, countDialsAfter(5*time.Second) >= int64(time.Second/linkDownRetryDelay))
+				require.LessOrEqual(t, countDialsAfter(30*time.Second), int64(2))
+			})
+		})
+	}
 }

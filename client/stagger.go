@@ -3,10 +3,12 @@ package client
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"slices"
 	"sync"
+	"syscall"
 	"time"
 )
 
@@ -61,6 +63,8 @@ type staggeredDial struct {
 	avoidedLink *link
 	// dialError and handshakeError are the first of their kind.
 	dialError, handshakeError error
+	// wasRefused says that some host has reset a dial.
+	wasRefused bool
 }
 
 func (d *staggeredDial) run(parent context.Context) (winner *link, err error) {
@@ -126,6 +130,7 @@ func (d *staggeredDial) handleResult(ctx context.Context, result dialResult) boo
 	if d.pendingCount--; result.isHandshake {
 		d.handshakeCount--
 	}
+	d.wasRefused = d.wasRefused || errors.Is(result.err, syscall.ECONNREFUSED)
 	switch {
 	case !result.isHandshake && result.isHandled != nil && d.discardFanOutResult(result):
 	case result.err != nil && result.isHandshake:
