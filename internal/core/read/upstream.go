@@ -112,7 +112,7 @@ func (u *upstream) handleTick(now time.Duration) {
 	switch source := u.chooseSource(); {
 	case source != u.source:
 		u.startSubscription(source)
-	case now-u.heardAt >= timeout:
+	case now-u.heardAt >= timeout+st.env.ReplyMargin:
 		u.replaceSilentSource()
 	case now-u.renewedAt >= renewalInterval || now-max(u.heardAt, u.renewedAt) >= probeInterval:
 		u.renewSubscriptions()

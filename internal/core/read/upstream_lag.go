@@ -24,6 +24,10 @@ type lagCheck struct {
 	laggingUntil map[topology.NodeID]time.Duration
 }
 
+func (l *lagCheck) isOverdue(now time.Duration) bool {
+	return l.pushedWatermark < l.expectedWatermark && now >= l.deadline
+}
+
 func (st *stream) isLagging(node topology.NodeID) bool {
 	return st.follower != nil && st.env.Now() < st.follower.upstream.lag.laggingUntil[node]
 }
@@ -45,7 +49,7 @@ func (u *upstream) checkLag(now time.Duration) {
 	if len(others) == 0 {
 		return
 	}
-	if lag.pushedWatermark < lag.expectedWatermark && now >= lag.deadline && !u.source.isRelay {
+	if lag.isOverdue(now-st.env.ReplyMargin) && !u.source.isRelay {
 		for _, node := range suspects {
 			lag.laggingUntil[node] = now + exclusionDuration
 		}

@@ -11,13 +11,13 @@ import (
 	"github.com/covey-live/baton/protocol"
 )
 
-// readerStandbyDelay is standbyDelay of package client.
-const readerStandbyDelay = time.Second
+// These are standbyDelay and staggerMargin of package client.
+const readerStandbyDelay, readerStaggerMargin = time.Second, 100 * time.Millisecond
 
 // Reader is a client that follows the stream of Publisher, and changes nodes as advised.
 type Reader struct {
 	Publisher *Publisher
-	// FirstNode serves the first connection.
+	// FirstNode is dialed first.
 	FirstNode *world.Node
 	MoveCount int
 
@@ -35,8 +35,26 @@ type Reader struct {
 // StartReader follows the stream from the last acked chunk, through node, for a client in the site of home.
 func (p *Publisher) StartReader(home, node *world.Node) *Reader {
 	r := &Reader{Publisher: p, FirstNode: node, home: home, startedAt: p.cluster.Now(), nextIndex: p.ackedCount}
-	p.cluster.dial(home, node, r.startRead)
+	r.dialStaggered(node)
 	return r
+}
+
+// dialStaggered dials a further node of the region until one has answered, as package client does.
+func (r *Reader) dialStaggered(node *world.Node) {
+	c := r.Publisher.cluster
+	dialed := c.dial(r.home, node, func(opened *socket) {
+		if r.current == nil {
+			r.startRead(opened)
+		} else {
+			opened.close()
+		}
+	})
+	c.AfterFunc(6*dialed.latency+readerStaggerMargin, func() {
+		if r.current == nil {
+			others := c.ListNodes(node.Region)
+			r.dialStaggered(others[c.Random.IntN(len(others))])
+		}
+	})
 }
 
 func (r *Reader) startRead(opened *socket) {
