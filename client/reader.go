@@ -64,6 +64,8 @@ type Reader struct {
 	// unread is the rest of the last chunk that Read took.
 	unread        []byte
 	maxChunkBytes atomic.Int64
+	// readerID is that of the latest protocol.Advice.
+	readerID atomic.Uint32
 	// pending gets the result of a receive that has outlasted its ReadChunk call, or is nil.
 	pending chan receiveResult
 
@@ -277,6 +279,7 @@ func (r *Reader) receiveChunk() (protocol.Chunk, error) {
 			r.connector.recordSuccess()
 			r.hasHeartbeat = true
 		case *protocol.Advice:
+			r.readerID.Store(frame.ReaderID)
 			r.supervisor.handleFrame(frame)
 		case *protocol.Chunk:
 			r.connector.recordSuccess()
@@ -385,7 +388,7 @@ func (r *Reader) openBody(ctx context.Context) (err error) {
 func (r *Reader) startSupervisor() {
 	ctx, cancel := context.WithCancelCause(r.ctx)
 	supervisor := newSupervisor(r.connector, r.link, probeLiveness, func(ctx context.Context, s *standby) error {
-		return s.watchAsReader(ctx, r.stream, min(paddingChunkCount*r.maxChunkBytes.Load(), protocol.MaxWatchPaddingBytes))
+		return s.watchAsReader(ctx, r.stream, r.readerID.Load(), min(paddingChunkCount*r.maxChunkBytes.Load(), protocol.MaxWatchPaddingBytes))
 	})
 	successors := make(chan []*link, 1)
 	go func() {

@@ -36,6 +36,8 @@ type Advice struct {
 	MoveTo string `json:"move_to,omitempty"`
 	// IsSparse says that the gaps between the owner's frames may be SparseHeartbeatDelay longer.
 	IsSparse bool `json:"sparse,omitempty"`
+	// ReaderID, if not 0, identifies a reader to its standby.
+	ReaderID uint32 `json:"reader_id,omitempty"`
 }
 
 // GetHeartbeatDelay returns what to add to every silence timeout.
@@ -58,8 +60,8 @@ type Notice struct {
 	Owner OwnerState `json:"owner"`
 	// Sequence is that of the latest Watch.
 	Sequence uint32 `json:"sequence,omitempty"`
-	// ShouldMove tells a reader that its node is alive but slow, and may be unable to deliver that advice itself.
-	ShouldMove bool `json:"should_move,omitempty"`
+	// MoveTo repeats Advice.MoveTo for a reader, whose own connection may deliver that late.
+	MoveTo string `json:"move_to,omitempty"`
 }
 
 // OwnerState says whether a standby receives an owner's heartbeats.

@@ -63,7 +63,7 @@ func (s *Service) getDistance(node topology.NodeID) time.Duration {
 // only uses a relay that outscores it, so relays form no cycle even if nodes disagree on which respond.
 func (st *stream) findRelay() (relay topology.NodeID, found bool) {
 	for _, node := range st.listBetterRelays() {
-		if st.isResponsive(node) && !st.service.isOutlier(node) {
+		if st.isResponsive(node) && !st.service.isOutlier(node) && !st.isLagging(node) {
 			return node, true
 		}
 	}

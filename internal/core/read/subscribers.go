@@ -13,6 +13,9 @@ import (
 // subscriptionLifetime is how long a node pushes to a subscriber that does not renew.
 const subscriptionLifetime = 5 * time.Second
 
+// maxSubscriberPongDelay exceeds the retransmission of one lost ping.
+const maxSubscriberPongDelay = 300 * time.Millisecond
+
 // pushBytes is the size from which a push takes no further chunk.
 const pushBytes = 48 << 10
 
@@ -198,6 +201,9 @@ func (st *stream) relayPush(message *push) {
 
 // sendPush first fills a short gap, such as a recovered tail that the writer has not retained.
 func (st *stream) sendPush(receiver *subscriber, message *push) {
+	if len(message.chunks) > 0 && st.service.isCongested(receiver.sender.Node) {
+		return
+	}
 	if chunks := message.chunks; !receiver.isRelayed && len(chunks) > 0 && chunks[0].Offset <= receiver.nextOffset+maxUrgentBytes {
 		st.sendMissedChunks(receiver, chunks[0].Offset)
 	}
@@ -209,6 +215,13 @@ func (st *stream) sendPush(receiver *subscriber, message *push) {
 		receiver.nextOffset = max(receiver.nextOffset, getEnd(message.chunks))
 	}
 	st.service.routePush(receiver, message)
+}
+
+// isCongested reports that control messages to node are late. Pushes have no window, so they would keep
+// the link of a slow node full for long after its readers have left, and keep it from learning that it is an outlier.
+func (s *Service) isCongested(node topology.NodeID) bool {
+	s.dependencies.Peers.ProbeNode(node)
+	return s.dependencies.Peers.GetPongDelay(node) > maxSubscriberPongDelay+s.env.ReplyMargin
 }
 
 func (st *stream) removeSubscriber(node topology.NodeID) {

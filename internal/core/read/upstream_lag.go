@@ -11,7 +11,7 @@ import (
 
 // A source is replaced if it takes maxSourceLag to push a watermark that another replica has reported.
 // With lagQueryInterval, a tick and a new subscription, that stays within the 3 s that readers are promised.
-const lagQueryInterval, maxSourceLag = 400 * time.Millisecond, 800 * time.Millisecond
+const lagQueryInterval, maxSourceLag = 300 * time.Millisecond, 500 * time.Millisecond
 
 // lagCheck finds a source that is slow but not silent, such as one behind a congested link.
 type lagCheck struct {
@@ -32,11 +32,16 @@ func (st *stream) isLagging(node topology.NodeID) bool {
 	return st.follower != nil && st.env.Now() < st.follower.upstream.lag.laggingUntil[node]
 }
 
-// checkLag leaves the source of a relay to that relay. It keeps the last source that is not known to
-// lag, because this node's own link may be the cause, and each change repeats the chunks in flight.
+// checkLag gives a relay the time to replace its own source first. It keeps the last source that is not known
+// to lag, because this node's own link may be the cause, and each change repeats the chunks in flight.
 func (u *upstream) checkLag(now time.Duration) {
 	st, lag := u.stream, &u.lag
-	if now-lag.queriedAt < lagQueryInterval || st.record.Owner == st.env.Self {
+	margin := st.env.ReplyMargin
+	if u.source.isRelay {
+		margin += 2 * maxSourceLag
+	}
+	isOverdue, isQueryDue := lag.isOverdue(now-margin), now-lag.queriedAt >= lagQueryInterval
+	if !isOverdue && !isQueryDue || st.record.Owner == st.env.Self {
 		return
 	}
 	suspects := []topology.NodeID{u.source.node}
@@ -49,12 +54,14 @@ func (u *upstream) checkLag(now time.Duration) {
 	if len(others) == 0 {
 		return
 	}
-	if lag.isOverdue(now-st.env.ReplyMargin) && !u.source.isRelay {
+	if isOverdue {
 		for _, node := range suspects {
 			lag.laggingUntil[node] = now + exclusionDuration
 		}
 	}
-	u.queryWatermark(others[0])
+	if isQueryDue {
+		u.queryWatermark(others[0])
+	}
 }
 
 func (u *upstream) queryWatermark(replica topology.NodeID) {

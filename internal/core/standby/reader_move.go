@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/covey-live/baton/internal/core/cluster/topology"
+	"github.com/covey-live/baton/internal/core/env"
 	"github.com/covey-live/baton/internal/core/flow"
 	"github.com/covey-live/baton/protocol"
 )
@@ -16,8 +17,6 @@ const (
 	readerUpdateTicks = 2
 	// The node is the likely cause once minLaggingCount readers, and one in maxReadersPerLagging, fall behind together.
 	minLaggingCount, maxReadersPerLagging = 2, 10
-	// outlierAdviceTicks, 500 ms, let a reader follow the advice of its own node, which names a nearer one than the standby.
-	outlierAdviceTicks = 10
 )
 
 // OpenReaderSession is OpenSession for a live reader, which gets a standby and is moved off a slow node.
@@ -26,6 +25,10 @@ func (s *Service) OpenReaderSession(isFallingBehind func() bool, onAdvice func(A
 	session := s.OpenSession(nil, onAdvice)
 	session.isFallingBehind, session.load = isFallingBehind, flow.AssumedBitrate // The readers of a node thus spread over several standbys.
 	s.readerCount++
+	if s.env.HasMinRelease(topology.Release4) {
+		s.lastReaderID++
+		session.advice.ReaderID = s.lastReaderID
+	}
 	return session
 }
 
@@ -61,32 +64,42 @@ func (s *Session) updateReaderMove() {
 		return
 	}
 	s.advice.MoveTo, s.moveAdvisedAt = service.chooseReaderNode(), now
-	if s.advice.MoveTo != "" {
-		service.nextReaderMoveAt = max(service.nextReaderMoveAt, now-tickInterval) + readerMoveInterval
-		service.env.Metrics.Add(&advisedMoves, 1)
+	if s.advice.MoveTo == "" {
+		return
+	}
+	service.nextReaderMoveAt = max(service.nextReaderMoveAt, now-tickInterval) + readerMoveInterval
+	service.env.Metrics.Add(&advisedMoves, 1)
+	if s.advice.ReaderID != 0 && s.advice.Standby != "" {
+		service.env.Router.Send(s.advice.Standby, &readerAdvice{s.advice.ReaderID, s.advice.MoveTo})
 	}
 }
 
-// WatchReaderNode calls onNotice in each tick in which node is silent, or has stayed an outlier. The advice
-// of an outlier may be queued behind chunks on its full link. The caller must call Close.
-func (s *Service) WatchReaderNode(node topology.NodeID, onNotice func(protocol.Notice)) (*Watch, error) {
-	w, err := s.WatchOwner(node, func(protocol.OwnerState) {})
+// readerAdvice repeats Advice.MoveTo to a reader's standby. On the reader's own connection it waits behind chunks.
+type readerAdvice struct {
+	ReaderID uint32          `cbor:"1,keyasint"`
+	MoveTo   topology.NodeID `cbor:"2,keyasint"`
+}
+
+func (*readerAdvice) Route() env.Route { return env.Route{Kind: 231, Lane: env.LaneControl} }
+
+// WatchReaderNode is WatchOwner, and calls onMove if node advises the reader readerID to move.
+func (s *Service) WatchReaderNode(node topology.NodeID, readerID uint32, onChange func(protocol.OwnerState), onMove func(topology.NodeID)) (*Watch, error) {
+	w, err := s.WatchOwner(node, onChange)
 	if err == nil {
-		w.onReaderNotice = onNotice
+		w.readerID, w.onMove = readerID, onMove
 	}
 	return w, err
 }
 
-func (w *Watch) updateReader(node topology.NodeID) {
-	if w.onReaderNotice == nil {
+func (s *Service) handleReaderAdvice(from env.Sender, message *readerAdvice) {
+	owner, found := s.owners.Get(from.Node)
+	if !found {
 		return
 	}
-	w.outlierTicks++
-	if monitor := w.service.Peers; !monitor.GetStatus(node).IsOutlier || monitor.IsOutlier() {
-		w.outlierTicks = 0
-	}
-	if shouldMove := w.outlierTicks > outlierAdviceTicks; shouldMove || w.owner.state == protocol.OwnerSilent {
-		w.onReaderNotice(protocol.Notice{Owner: w.owner.state, ShouldMove: shouldMove})
+	for w := range owner.watches.All() {
+		if w.onMove != nil && w.readerID == message.ReaderID {
+			w.onMove(message.MoveTo)
+		}
 	}
 }
 

@@ -21,6 +21,7 @@ const (
 type Advice struct {
 	Standby, MoveTo     topology.NodeID
 	IsStalled, IsSparse bool
+	ReaderID            uint32
 }
 
 // Publisher is the ingest side of a session.

@@ -25,9 +25,9 @@ type Watch struct {
 	service  *Service
 	owner    *watchedOwner
 	onChange func(protocol.OwnerState)
-	// onReaderNotice is that of WatchReaderNode, or nil. outlierTicks counts the ticks since its node became one.
-	onReaderNotice func(protocol.Notice)
-	outlierTicks   int
+	// readerID and onMove are those of WatchReaderNode.
+	readerID uint32
+	onMove   func(topology.NodeID)
 }
 
 // WatchOwner calls onChange whenever the heartbeats of node stop or return. The caller must call Close.
@@ -83,9 +83,6 @@ func (s *Service) checkOwners() {
 			for w := range owner.watches.All() {
 				w.onChange(state)
 			}
-		}
-		for w := range owner.watches.All() {
-			w.updateReader(node)
 		}
 	}
 }

@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"math"
 	"net/http"
 	"sync"
 
@@ -30,11 +31,12 @@ func (r *frameReceiver) handleWatch(watch *protocol.Watch) error {
 	return r.connection.Watch(*watch)
 }
 
-// handleReaderWatch replies once the node that serves a reader is silent or slow, or after protocol.MaxWatchDuration.
+// handleReaderWatch replies once the node that serves a reader is silent or advises it to move, or after protocol.MaxWatchDuration.
 func (s *Server) handleReaderWatch(w http.ResponseWriter, r *http.Request) {
 	stream, claims, authorizeError := s.authorizeStream(r, auth.ActionRead)
 	paddingBytes, paddingError := parseIntegerParameter(r, "padding", 0, 0, protocol.MaxWatchPaddingBytes)
-	if err := cmp.Or(authorizeError, paddingError); err != nil {
+	readerID, readerError := parseIntegerParameter(r, "reader_id", 0, 0, math.MaxUint32)
+	if err := cmp.Or(authorizeError, paddingError, readerError); err != nil {
 		writeError(w, err)
 		return
 	}
@@ -46,7 +48,7 @@ func (s *Server) handleReaderWatch(w http.ResponseWriter, r *http.Request) {
 	defer releaseBinding()
 	ctx, cancel := context.WithTimeout(tokenContext, protocol.MaxWatchDuration)
 	defer cancel()
-	notice, err := s.Publisher.WaitForReaderNotice(ctx, stream, topology.NodeID(r.URL.Query().Get("node")))
+	notice, err := s.Publisher.WaitForReaderNotice(ctx, stream, topology.NodeID(r.URL.Query().Get("node")), uint32(readerID))
 	switch {
 	case tokenContext.Err() != nil:
 		writeError(w, context.Cause(tokenContext))

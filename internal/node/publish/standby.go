@@ -97,7 +97,7 @@ func (s *standbyState) close() {
 func (s *Service) encodeAdvice(advice standby.Advice) protocol.Advice {
 	monitor := s.engine.Peers
 	return protocol.Advice{
-		Node: string(s.engine.Env.Self), IsStalled: advice.IsStalled, IsSparse: advice.IsSparse,
+		Node: string(s.engine.Env.Self), IsStalled: advice.IsStalled, IsSparse: advice.IsSparse, ReaderID: advice.ReaderID,
 		Standby: monitor.GetNode(advice.Standby).ClientURL, MoveTo: monitor.GetNode(advice.MoveTo).ClientURL,
 	}
 }
@@ -112,19 +112,27 @@ func (s *Service) AdviseReader(stream string, getOffset func() protocol.Offset, 
 	return func() { s.loop.Run(state.close) }
 }
 
-// WaitForReaderNotice returns once a reader of stream has reason to leave node for this one.
-func (s *Service) WaitForReaderNotice(ctx context.Context, stream string, node topology.NodeID) (protocol.Notice, error) {
+// WaitForReaderNotice returns once node is silent, or advises the reader readerID of stream to move.
+func (s *Service) WaitForReaderNotice(ctx context.Context, stream string, node topology.NodeID, readerID uint32) (protocol.Notice, error) {
 	var state standbyState
 	defer s.loop.Run(state.close)
 	return host.Await(ctx, s.loop, func(done func(protocol.Notice, error)) {
+		checkState := func(owner protocol.OwnerState) {
+			if owner == protocol.OwnerSilent {
+				state.close()
+				s.engine.Egress.PrepareRead(stream)
+				done(protocol.Notice{Owner: owner}, nil)
+			}
+		}
 		var err error
-		state.watch, err = s.engine.Standby.WatchReaderNode(node, func(notice protocol.Notice) {
+		state.watch, err = s.engine.Standby.WatchReaderNode(node, readerID, checkState, func(target topology.NodeID) {
 			state.close()
-			s.engine.Egress.PrepareRead(stream)
-			done(notice, nil)
+			done(protocol.Notice{Owner: protocol.OwnerAlive, MoveTo: s.engine.Peers.GetNode(target).ClientURL}, nil)
 		})
 		if err != nil {
 			done(protocol.Notice{}, err)
+			return
 		}
+		checkState(state.watch.GetState())
 	})
 }

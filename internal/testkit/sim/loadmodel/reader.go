@@ -103,9 +103,7 @@ func (r *Reader) getMaxLag() time.Duration {
 func (r *Reader) handleAdvice(advice standby.Advice) {
 	c, current := r.Publisher.cluster, r.current
 	r.detector.HandleAdvice(protocol.Advice{Standby: string(advice.Standby)})
-	if advice.MoveTo != "" && r.target == nil {
-		r.target = c.dial(r.home, c.GetNode(advice.MoveTo), r.startRead)
-	}
+	r.followMove(advice.MoveTo)
 	if advice.Standby == "" || advice.Standby == r.standbyNode {
 		return
 	}
@@ -113,19 +111,30 @@ func (r *Reader) handleAdvice(advice standby.Advice) {
 	r.standby, r.standbyNode = nil, advice.Standby
 	c.AfterFunc(readerStandbyDelay+c.DrawDuration(readerStandbyDelay), func() {
 		if r.current == current && r.standbyNode == advice.Standby && r.standby == nil {
-			r.openStandby()
+			r.openStandby(advice.ReaderID)
 		}
 	})
 }
 
-func (r *Reader) openStandby() {
+func (r *Reader) followMove(target topology.NodeID) {
+	if c := r.Publisher.cluster; target != "" && r.target == nil {
+		r.target = c.dial(r.home, c.GetNode(target), r.startRead)
+	}
+}
+
+func (r *Reader) openStandby(readerID uint32) {
 	c, watched := r.Publisher.cluster, r.current.node.ID
 	r.standby = c.dial(r.home, c.GetNode(r.standbyNode), func(s *socket) {
+		checkState := func(state protocol.OwnerState) {
+			if state == protocol.OwnerSilent {
+				s.engine.Egress.PrepareRead(r.Publisher.Stream)
+				s.sendDown(func() { r.handleSilence(s, c.Now()+readerStandbyDelay) })
+			}
+		}
 		s.sendUp(frameBytes, func() {
 			s.down.Send(protocol.MaxWatchPaddingBytes, func() {})
-			watch, err := s.engine.Standby.WatchReaderNode(watched, func(notice protocol.Notice) {
-				s.engine.Egress.PrepareRead(r.Publisher.Stream)
-				s.sendDown(func() { r.handleNotice(s, notice) })
+			watch, err := s.engine.Standby.WatchReaderNode(watched, readerID, checkState, func(target topology.NodeID) {
+				s.sendDown(func() { r.followMove(target) })
 			})
 			if err != nil {
 				panic(err)
@@ -135,21 +144,17 @@ func (r *Reader) openStandby() {
 	})
 }
 
-// handleNotice moves to the standby if that asks for it, or the Detector agrees. The standby repeats its notice in each tick.
-func (r *Reader) handleNotice(from *socket, notice protocol.Notice) {
-	if from != r.standby {
-		return
-	}
-	for now := r.Publisher.cluster.Now(); ; {
-		notice.Sequence = r.detector.GetSequence()
-		r.detector.HandleNotice(now, notice)
-		action := r.detector.Decide(now, r.current.down.GetLastArrivalTime())
-		switch {
-		case notice.ShouldMove || action == handoff.MoveToStandby:
+// handleSilence moves to the standby if the Detector agrees before deadline.
+func (r *Reader) handleSilence(from *socket, deadline time.Duration) {
+	c := r.Publisher.cluster
+	for from == r.standby && c.Now() < deadline {
+		r.detector.HandleNotice(c.Now(), protocol.Notice{Owner: protocol.OwnerSilent, Sequence: r.detector.GetSequence()})
+		switch r.detector.Decide(c.Now(), r.current.down.GetLastArrivalTime()) {
+		case handoff.MoveToStandby:
 			from.sendUp(0, from.onClose)
 			r.startRead(from)
-			return
-		case action == handoff.Wait:
+		case handoff.Wait:
+			c.AfterFunc(r.detector.GetDeadline()-c.Now(), func() { r.handleSilence(from, deadline) })
 			return
 		}
 	}
