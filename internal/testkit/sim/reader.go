@@ -5,7 +5,9 @@ import (
 	"io"
 	"time"
 
+	"github.com/covey-live/baton/internal/core/engine"
 	"github.com/covey-live/baton/internal/core/read"
+	"github.com/covey-live/baton/internal/core/standby"
 	"github.com/covey-live/baton/internal/testkit/sim/oracle"
 	"github.com/covey-live/baton/internal/testkit/sim/world"
 	"github.com/covey-live/baton/protocol"
@@ -26,11 +28,37 @@ type reader struct {
 	// isAtEnd reports that the last reply was the end of an ended stream.
 	isAtEnd   bool
 	isStopped bool
+	// session, if not nil, belongs to a boot of node. target is the node that it has advised, or nil.
+	session *standby.Session
+	target  *world.Node
 }
 
+// changeNode starts with the calls that precede the first Read of a following HTTP request.
 func (r *reader) changeNode() {
-	r.node = r.simulation.drawClientNode()
+	s, name, next := r.simulation, r.stream.Name, r.target
+	if next == nil {
+		next = s.drawClientNode()
+	}
+	if previous := r.session; previous != nil {
+		s.runOnEngine(r.node, func(e *engine.Engine) {
+			e.Egress.AnnounceReader(name, r.offset, next.ID) // Advice alone is too rare to meet the faults.
+			previous.Close()
+		})
+	}
+	r.node, r.session, r.target = next, nil, nil
+	s.runOnEngine(next, func(e *engine.Engine) {
+		if r.node == next && r.session == nil && !r.isStopped {
+			e.Egress.OpenRead(name, r.offset, true, func(read.Extent, error) {})
+			r.session = e.AdviseReader(name, func() protocol.Offset { return r.offset }, r.handleAdvice)
+		}
+	})
 	r.sendRequest()
+}
+
+func (r *reader) handleAdvice(advice standby.Advice) {
+	if advice.MoveTo != "" {
+		r.target = r.simulation.GetNode(advice.MoveTo)
+	}
 }
 
 func (r *reader) sendRequest() {
@@ -57,7 +85,7 @@ func (r *reader) handleReply(chunks []protocol.Chunk, err error) {
 	if code := protocol.GetCode(err); code == protocol.CodeOffsetTrimmed || code == protocol.CodeNotFound {
 		r.offset = max(r.offset, r.stream.GetRecord().StartOffset)
 	}
-	if err != nil {
+	if err != nil || r.target != nil {
 		s.AfterFunc(s.DrawDuration(maxReadRetryDelay), r.changeNode)
 	} else {
 		s.AfterFunc(s.DrawDuration(s.scenario.maxAccessLatency), r.sendRequest)
