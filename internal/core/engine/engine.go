@@ -125,7 +125,6 @@ func (e *Engine) AdviseReader(stream string, getOffset func() protocol.Offset, o
 	return e.Standby.OpenReaderSession(func() bool { return meter.IsFallingBehind(getOffset()) }, func(advice standby.Advice) {
 		if advice.MoveTo != "" {
 			meter.Reset()
-			e.Egress.AnnounceReader(stream, getOffset(), advice.MoveTo)
 		}
 		onAdvice(advice)
 	})

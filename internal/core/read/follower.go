@@ -11,7 +11,7 @@ import (
 
 const (
 	// followerIdleTimeout is how long live chunks keep arriving after the last read or renewal.
-	followerIdleTimeout, slowFollowerIdleTimeout = subscriptionLifetime, 300 * time.Millisecond
+	followerIdleTimeout = subscriptionLifetime
 	// stallTimeout is the time without a chunk after which a follower resolves a snapshot, and then
 	// the interval between snapshots. That finds a record that the watch skipped and a watermark that
 	// no replica received, and replaces a dead owner, within the 3 s that readers are promised.
@@ -82,19 +82,8 @@ func (f *follower) wakeReads() {
 	}
 }
 
-// isIdle holds sooner while pushes may fill this node's link. Each second of them adds to a backlog at
-// their source, which no unsubscription recalls.
-func (f *follower) isIdle(now time.Duration) bool {
-	st := f.stream
-	isSlow := st.service.isOutlier(st.env.Self) || f.upstream.lag.isOverdue(now)
-	if isSlow && st.pendingCount == 0 && !slices.ContainsFunc(st.subscribers, func(receiver *subscriber) bool { return receiver.isRelayed }) {
-		return now-f.neededAt > slowFollowerIdleTimeout
-	}
-	return len(f.waitingReads) == 0 && now-f.neededAt > followerIdleTimeout
-}
-
 func (f *follower) handleTick(now time.Duration) {
-	if f.isIdle(now) {
+	if len(f.waitingReads) == 0 && now-f.neededAt > followerIdleTimeout {
 		f.cancelWatch()
 		f.upstream.cancelSubscriptions()
 		f.stream.follower = nil

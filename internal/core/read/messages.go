@@ -22,8 +22,8 @@ type subscribe struct {
 	IsForRelay bool            `cbor:"4,keyasint,omitempty"`
 	// IsBackup asks for chunks only once the receiver owns the stream. It needs topology.Release4.
 	IsBackup bool `cbor:"5,keyasint,omitempty"`
-	// IsAnnouncement asks for no push, but makes the receiver follow the stream for a reader that is about to
-	// arrive. It needs topology.Release4.
+	// IsAnnouncement asks for no push, but makes a relay subscribe for a read that still waits for
+	// the record. It needs topology.Release4.
 	IsAnnouncement bool `cbor:"6,keyasint,omitempty"`
 }
 

@@ -3,7 +3,6 @@ package read
 import (
 	"time"
 
-	"github.com/covey-live/baton/internal/core/cluster/topology"
 	"github.com/covey-live/baton/internal/core/lease/record"
 	"github.com/covey-live/baton/protocol"
 )
@@ -56,12 +55,4 @@ func (s *Service) PrepareRead(name string) {
 			done(st.record, nil)
 		}
 	})
-}
-
-// AnnounceReader makes target follow a stream whose reader this node has advised to move there. The
-// chunks then cross a new read lane while the reader dials.
-func (s *Service) AnnounceReader(name string, from protocol.Offset, target topology.NodeID) {
-	if st := s.streamsByName[name]; st != nil && st.record.Open != nil && s.env.HasMinRelease(topology.Release4) {
-		s.env.Router.Send(target, &subscribe{Stream: name, Record: st.record, From: from, IsAnnouncement: true})
-	}
 }

@@ -36,14 +36,11 @@ type reader struct {
 // changeNode starts with the calls that precede the first Read of a following HTTP request.
 func (r *reader) changeNode() {
 	s, name, next := r.simulation, r.stream.Name, r.target
-	if next == nil {
+	if !r.canReachTarget() {
 		next = s.drawClientNode()
 	}
 	if previous := r.session; previous != nil {
-		s.runOnEngine(r.node, func(e *engine.Engine) {
-			e.Egress.AnnounceReader(name, r.offset, next.ID) // Advice alone is too rare to meet the faults.
-			previous.Close()
-		})
+		r.node.Run(previous.Close)
 	}
 	r.node, r.session, r.target = next, nil, nil
 	s.runOnEngine(next, func(e *engine.Engine) {
@@ -53,6 +50,11 @@ func (r *reader) changeNode() {
 		}
 	})
 	r.sendRequest()
+}
+
+// canReachTarget stands for the handshake that precedes an advised move.
+func (r *reader) canReachTarget() bool {
+	return r.target != nil && r.target.IsRunning() && !r.target.IsPaused()
 }
 
 func (r *reader) handleAdvice(advice standby.Advice) {
@@ -85,7 +87,7 @@ func (r *reader) handleReply(chunks []protocol.Chunk, err error) {
 	if code := protocol.GetCode(err); code == protocol.CodeOffsetTrimmed || code == protocol.CodeNotFound {
 		r.offset = max(r.offset, r.stream.GetRecord().StartOffset)
 	}
-	if err != nil || r.target != nil {
+	if err != nil || r.canReachTarget() {
 		s.AfterFunc(s.DrawDuration(maxReadRetryDelay), r.changeNode)
 	} else {
 		s.AfterFunc(s.DrawDuration(s.scenario.maxAccessLatency), r.sendRequest)
