@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"errors"
 	"io"
 	"net"
 	"sync/atomic"
@@ -73,7 +74,7 @@ func TestRetriesStayFrequentOnlyWhileTheAccessLinkIsDown(t *testing.T) {
 					time.Sleep(time.Second)
 					return dialCount.Load()
 				}
-				require.Equal(t, dialError == syscall.ENETUNREACH, countDialsAfter(5*time.Second) >= int64(time.Second/linkDownRetryDelay))
+				require.Equal(t, errors.Is(dialError, syscall.ENETUNREACH), countDialsAfter(5*time.Second) >= int64(time.Second/linkDownRetryDelay))
 				require.LessOrEqual(t, countDialsAfter(30*time.Second), int64(2))
 			})
 		})
