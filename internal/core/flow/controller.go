@@ -4,7 +4,7 @@
 // disk and a full link all show up in it. See journal/lateness.md.
 //
 // Invariants:
-//   - A window with nothing in flight has room within probeInterval, except for the repair of a late node.
+//   - A window with nothing in flight has room within probeInterval, or maxPacerPause at a full device, except for the repair of a late node.
 //   - Everything here costs or saves time only. No promise depends on it.
 package flow
 
@@ -88,7 +88,7 @@ func (c *Controller) scheduleTick() {
 
 func (c *Controller) runTick(elapsed time.Duration) {
 	c.isTicking = false
-	c.disk.update()
+	c.disk.update(elapsed)
 	c.received.update(elapsed)
 	for _, link := range c.links {
 		link.updateEstimates(elapsed)
@@ -99,9 +99,10 @@ func (c *Controller) runTick(elapsed time.Duration) {
 	}
 	c.wakeWaiters()
 	c.links = slices.DeleteFunc(c.links, (*Link).deactivateIfIdle)
+	c.updateDiskLateness()
 	c.updateLateness(elapsed)
 	c.OnTick()
-	if c.updateAdmission(); len(c.links) > 0 || c.received.bytesPerSecond >= 1 || c.disk.isProbing || c.disk.slowTicks > 0 {
+	if c.updateAdmission(); len(c.links) > 0 || c.received.bytesPerSecond >= 1 || c.disk.isProbing || c.disk.slowTicks > 0 || c.disk.pacer.isPacing {
 		c.scheduleTick()
 	}
 }

@@ -26,17 +26,22 @@ type diskMonitor struct {
 	env       *env.Env
 	registers env.RegisterStore
 
-	// syncLatency is that of the last probe, which began at probedAt behind probeTransferTime of appends.
-	syncLatency, probedAt, probeTransferTime time.Duration
+	// probeLatency is that of the last probe, which began at probedAt. syncLatency excludes its probeTransferTime of appends.
+	syncLatency, probeLatency, probedAt, probeTransferTime time.Duration
 	// unloadedLatency is that of the last append that had the disk to itself. It fades within 30 s.
 	unloadedLatency time.Duration
 	// tickLatency covers this tick, and bootLatency the whole boot.
 	tickLatency, bootLatency minimum
 	pendingBytes             int
+	// progressAt is the time of the latest completion, or of the first append since.
+	progressAt time.Duration
 	// queueDelay is that of the latest append.
 	queueDelay time.Duration
 	// bandwidth is a lower bound in bytes per second.
 	bandwidth float64
+	excess    diskExcess
+	// pacer covers the reads for trailing copies, and the writes of repair.
+	pacer     diskPacer
 	isProbing bool
 	slowTicks int
 }
@@ -49,6 +54,9 @@ type DiskAppend struct {
 
 // StartAppend records an append whose sync may be deferred by maxSyncDelay.
 func (c *Controller) StartAppend(byteCount int, maxSyncDelay time.Duration) DiskAppend {
+	if c.disk.pendingBytes == 0 {
+		c.disk.progressAt = c.env.Now()
+	}
 	c.disk.pendingBytes += byteCount
 	return DiskAppend{byteCount, c.disk.pendingBytes, c.env.Now(), maxSyncDelay}
 }
@@ -66,7 +74,7 @@ func (c *Controller) CompleteAppend(started DiskAppend) Feedback {
 
 // NewFeedback returns what to tell the sender of a transfer that this node held for holdTime.
 func (c *Controller) NewFeedback(holdTime time.Duration) Feedback {
-	feedback := Feedback{HoldTime: holdTime, DiskDelay: c.disk.queueDelay, ReceiverDelay: c.commits.ages[0]}
+	feedback := Feedback{HoldTime: holdTime, DiskDelay: c.disk.queueDelay, DeviceDelay: c.disk.getDeviceDelay(), ReceiverDelay: c.commits.ages[0]}
 	if c.isLateReceiver {
 		feedback.ReceiverDelay = max(feedback.ReceiverDelay, LateThreshold)
 	} else if c.hasLateSender {
@@ -77,8 +85,9 @@ func (c *Controller) NewFeedback(holdTime time.Duration) Feedback {
 
 func (d *diskMonitor) completeAppend(started DiskAppend) (latency time.Duration) {
 	latency = d.env.Now() - started.startedAt
-	d.pendingBytes -= started.byteCount
+	d.pendingBytes, d.progressAt = d.pendingBytes-started.byteCount, d.env.Now()
 	d.tickLatency.addSample(latency - started.maxSyncDelay)
+	d.excess.tickLatency.addSample(latency)
 	d.bootLatency.addSample(max(0, latency-started.maxSyncDelay))
 	d.bandwidth = max(d.bandwidth, float64(started.pendingBytes)/max(latency, time.Microsecond).Seconds())
 	if started.pendingBytes == started.byteCount {
@@ -97,7 +106,23 @@ func (d *diskMonitor) getUnloadedLatency() time.Duration {
 	return 2 * syncLatency
 }
 
-func (d *diskMonitor) update() {
+// getDeviceDelay returns the part of the excess latency that register writes meet too. That queue is in the device, where reads
+// and other nodes may add to it. The rest is in the store, and the windows limit it.
+func (d *diskMonitor) getDeviceDelay() time.Duration {
+	probeLatency := d.probeLatency
+	if d.isProbing {
+		probeLatency = max(probeLatency, d.env.Now()-d.probedAt)
+	}
+	return min(d.excess.getDelay(), probeLatency)
+}
+
+func (d *diskMonitor) update(elapsed time.Duration) {
+	var silence time.Duration
+	if d.pendingBytes > 0 {
+		silence = d.env.Now() - d.progressAt
+	}
+	d.excess.update(d.env.Now(), d.tickLatency, silence)
+	d.pacer.update(d.getDeviceDelay() > minQueueDelay, elapsed)
 	isDelayed := d.tickLatency.value > minQueueDelay || d.tickLatency.count == 0 && d.pendingBytes > 0
 	if d.tickLatency.count == 0 {
 		d.queueDelay = 0
@@ -125,6 +150,7 @@ func (d *diskMonitor) measureSyncLatency() {
 	}
 	d.isProbing, d.probedAt, d.probeTransferTime = true, d.env.Now(), d.estimateTransferTime(d.pendingBytes)
 	d.registers.Write([]env.KeyValue{{Key: syncProbeKey}}, func(error) {
+		d.probeLatency = d.env.Now() - d.probedAt
 		d.syncLatency, d.isProbing = max(0, d.env.Now()-d.probedAt-d.probeTransferTime), false
 	})
 }
@@ -137,5 +163,30 @@ func (c *Controller) CheckDisk(health env.DiskHealth) {
 	}
 }
 
-// IsDiskSlow reports whether syncs keep taking longer than a wide-area round trip.
-func (c *Controller) IsDiskSlow() bool { return c.disk.slowTicks == minSlowTicks }
+// updateDiskLateness adds the queue that commits do not show, because their unloaded delay includes it.
+func (c *Controller) updateDiskLateness() {
+	delay := c.disk.excess.getDelay()
+	if delay > maxOnTimeDelay {
+		c.onTimeAt = c.env.Now() + onTimeDuration
+	}
+	if delay > LateThreshold {
+		c.lateUntil = c.env.Now() + lateMemory
+	}
+}
+
+// IsDiskSlow reports whether syncs keep taking longer than a wide-area round trip, and not because of a queue.
+func (c *Controller) IsDiskSlow() bool {
+	return c.disk.slowTicks == minSlowTicks && c.disk.excess.getDelay() <= minQueueDelay
+}
+
+// IsDiskBusy reports that the local device has had a queue within maxPacerPause.
+func (c *Controller) IsDiskBusy() bool {
+	return c.disk.pacer.isPacing && c.disk.pacer.queueAge < maxPacerPause
+}
+
+// CanReadCopy reports whether the local device has room for the read of a trailing copy. Such a copy costs a read and
+// a write, so it yields to those that are sent from memory.
+func (c *Controller) CanReadCopy() bool { return c.disk.pacer.hasRoom() }
+
+// RecordCopyRead counts such a read. A negative byteCount corrects an estimate.
+func (c *Controller) RecordCopyRead(byteCount int) { c.disk.pacer.recordBytes(byteCount) }

@@ -8,14 +8,16 @@ type Feedback struct {
 	HoldTime, DiskDelay time.Duration
 	// ReceiverDelay is the receiver's own lateness. Optional traffic yields to it as to a queue.
 	ReceiverDelay time.Duration
+	// DeviceDelay may be a queue in the receiver's device, or a new latency. Only optional traffic yields to it.
+	DeviceDelay time.Duration
 }
 
 // linkEstimates is what a Link has measured.
 type linkEstimates struct {
 	// excessLatencies holds the least time of a transfer beyond the round trip and protocolDelay, and
 	// queueDelays the part of it that sending less would remove. A tick without a completion repeats the last.
-	excessLatencies, queueDelays            history
-	protocolDelay, receiverDelay, diskDelay time.Duration
+	excessLatencies, queueDelays                         history
+	protocolDelay, receiverDelay, diskDelay, deviceDelay time.Duration
 	// silence counts the ticks for which bytes have been in flight without any completion.
 	silence time.Duration
 	// completedAt is the running time of the latest completion.
@@ -30,12 +32,15 @@ func (l *Link) recordCompletion(transfer Transfer, feedback Feedback) {
 	latency := l.controller.env.Now() - transfer.startedAt
 	l.tickLatency.addSample(latency)
 	l.tickQueueTime.addSample(latency - feedback.HoldTime + feedback.DiskDelay)
-	l.diskDelay = feedback.DiskDelay
+	l.diskDelay, l.deviceDelay = feedback.DiskDelay, feedback.DeviceDelay
 	l.receiverDelay, l.silence, l.load.addedBytes = feedback.ReceiverDelay, 0, l.load.addedBytes+transfer.byteCount
 }
 
 func (l *Link) updateEstimates(elapsed time.Duration) {
 	excessLatency, queueDelay := l.excessLatencies[0], l.queueDelays[0]
+	if l.tickLatency.count == 0 && l.countInFlightBytes() == 0 { // No ack would report that the queue has drained.
+		l.deviceDelay /= 2
+	}
 	switch l.load.update(elapsed); {
 	case l.tickLatency.count > 0:
 		if getDelay := l.controller.options.GetProtocolDelay; getDelay != nil {

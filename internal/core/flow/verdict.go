@@ -33,7 +33,11 @@ func (c *Controller) JudgeLink(node topology.NodeID) Verdict {
 	if !found || !l.hasSegments() {
 		return VerdictNone
 	}
-	lag := max(l.requiredLag.ages.getStanding(), l.optionalLag.ages.getStanding()) - l.getRoundTrip() - l.protocolDelay
+	lag := l.requiredLag.ages.getStanding()
+	if !l.pacer.isPacing && !c.disk.pacer.isPacing { // Paced copies trail by this node's choice.
+		lag = max(lag, l.optionalLag.ages.getStanding())
+	}
+	lag -= l.getRoundTrip() + l.protocolDelay
 	switch {
 	case lag > LateThreshold && l.IsMuchSlower():
 		return VerdictOutlier

@@ -13,6 +13,9 @@ import (
 // scrubBatchBytes delays another request to the disk by a few milliseconds at most.
 const scrubBatchBytes = 1 << 20
 
+// busyScrubFactor slows the scrubber of a busy disk. By default it then reads one batch in 8 s.
+const busyScrubFactor = 64
+
 // scrubOpenCopies reads copies, and then those that are open after an audit delay, and so on. An open
 // segment may have only two copies, and no sweep visits it.
 func (s *Service) scrubOpenCopies(copies []segment.OpenCopy) {
@@ -86,6 +89,10 @@ func (s *Service) scrubRange(key record.SegmentKey, from, end protocol.Offset, d
 		}
 		byteCount := protocol.CountPayloadBytes(chunks)
 		s.env.Metrics.Add(scrubbedBytesCounter, byteCount)
-		s.env.AfterFunc(computeTransferTime(byteCount, s.options.ScrubBytesPerSecond), func() { s.scrubRange(key, chunks[len(chunks)-1].End(), end, done) })
+		pause := computeTransferTime(byteCount, s.options.ScrubBytesPerSecond)
+		if s.node.Flow.IsDiskBusy() {
+			pause *= busyScrubFactor
+		}
+		s.env.AfterFunc(pause, func() { s.scrubRange(key, chunks[len(chunks)-1].End(), end, done) })
 	})
 }

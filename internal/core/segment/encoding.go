@@ -56,20 +56,25 @@ func (a *AppendAck) AppendEncoding(buffer []byte) []byte {
 		hasReaders = 1
 	}
 	return appendPrefix(buffer, a.Key, uint64(a.Status), uint64(a.Synced), hasReaders,
-		uint64(a.Feedback.HoldTime.Milliseconds()), uint64(a.Feedback.DiskDelay.Milliseconds()), uint64(a.Feedback.ReceiverDelay.Milliseconds()))
+		uint64(a.Feedback.HoldTime.Milliseconds()), uint64(a.Feedback.DiskDelay.Milliseconds()), uint64(a.Feedback.ReceiverDelay.Milliseconds()),
+		uint64(a.Feedback.DeviceDelay.Milliseconds()))
 }
 
 // Decode implements env.BinaryMessage.
 func (a *AppendAck) Decode(data []byte) error {
-	var status, hasReaders, holdMilliseconds, diskMilliseconds, receiverMilliseconds uint64
+	var status, hasReaders, holdMilliseconds, diskMilliseconds, receiverMilliseconds, deviceMilliseconds uint64
 	rest, err := decodePrefix(data, &a.Key, &status, (*uint64)(&a.Synced), &hasReaders)
 	if len(rest) > 0 {
-		_, err = decodeUvarints(rest, &holdMilliseconds, &diskMilliseconds, &receiverMilliseconds)
+		rest, err = decodeUvarints(rest, &holdMilliseconds, &diskMilliseconds, &receiverMilliseconds)
+	}
+	if len(rest) > 0 { // Release 3 neither sends nor reads it.
+		_, err = decodeUvarints(rest, &deviceMilliseconds)
 	}
 	a.Feedback = flow.Feedback{
 		HoldTime:      time.Duration(holdMilliseconds) * time.Millisecond,
 		DiskDelay:     time.Duration(diskMilliseconds) * time.Millisecond,
 		ReceiverDelay: time.Duration(receiverMilliseconds) * time.Millisecond,
+		DeviceDelay:   time.Duration(deviceMilliseconds) * time.Millisecond,
 	}
 	a.Status, a.HasReaders = AppendStatus(min(status, uint64(AppendFailed))), hasReaders != 0
 	return err

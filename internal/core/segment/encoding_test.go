@@ -2,10 +2,12 @@ package segment
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/covey-live/baton/internal/core/env"
+	"github.com/covey-live/baton/internal/core/flow"
 	"github.com/covey-live/baton/internal/core/lease/record"
 	"github.com/covey-live/baton/protocol"
 )
@@ -29,4 +31,14 @@ func TestDecodeAppendVerifiesPayload(t *testing.T) {
 	encoded := (&Append{Chunks: []protocol.Chunk{protocol.NewChunk(0, []byte("frame"))}}).AppendEncoding(nil)
 	encoded[len(encoded)-1] ^= 1
 	require.Equal(t, protocol.CodeBadChecksum, protocol.GetCode(new(Append).Decode(encoded)))
+}
+
+func TestAppendAckHasADeviceDelayThatRelease3Omits(t *testing.T) {
+	ack := AppendAck{Synced: 10, Feedback: flow.Feedback{ReceiverDelay: time.Second, DeviceDelay: 50 * time.Millisecond}}
+	encoded := ack.AppendEncoding(nil)
+	var decoded AppendAck
+	require.NoError(t, decoded.Decode(encoded))
+	require.Equal(t, ack, decoded)
+	require.NoError(t, decoded.Decode(encoded[:len(encoded)-1]))
+	require.Equal(t, flow.Feedback{ReceiverDelay: time.Second}, decoded.Feedback)
 }

@@ -64,9 +64,9 @@ func (w *Writer) isBehindOptional(replica *replicaProgress) bool {
 func (w *Writer) SetStandby(node topology.NodeID) { w.standby = node }
 
 // getRank orders the replicas by how soon they would acknowledge a new chunk, slowest first. A silent one
-// is slowest unless the third copy is too far behind to substitute for it.
+// is slowest unless the third copy is too far behind to substitute for it, or its own device has a queue.
 func (w *Writer) getRank(replica *replicaProgress) int64 {
-	if replica.isFailed || replica.link.IsSilent() && w.committed <= w.optional.synced+maxTrailingBytes {
+	if replica.isFailed || replica.link.IsSilent() && !w.optional.link.IsDeviceQueued() && w.committed <= w.optional.synced+maxTrailingBytes {
 		return -1
 	}
 	return int64(replica.synced)
@@ -102,6 +102,9 @@ func (w *Writer) feedReplica(replica *replicaProgress) {
 			var chunks []protocol.Chunk
 			chunks, replica.unsent = splitChunks(replica.unsent, max(replica.unsent[0].End(), min(replica.sent+turnBytes, w.getFeedEnd(replica))))
 			w.sendToReplica(replica, chunks)
+		case replica.priority == flow.PriorityOptional && !w.pool.replica.flow.CanReadCopy():
+			replica.waiter.Cancel()
+			return // The next sweep tries again.
 		default:
 			w.loadChunks(replica)
 		}
@@ -132,9 +135,11 @@ func (w *Writer) loadChunks(replica *replicaProgress) {
 	loadBytes := min(max(turnBytes, int(replica.link.GetBandwidth()*loadDuration.Seconds())), maxLoadBytes)
 	reservation := replica.link.Start(replica.getSendPriority(), loadBytes)
 	replica.isLoading = true
+	w.pool.replica.flow.RecordCopyRead(loadBytes)
 	w.pool.replica.chunks.Read(w.key, replica.sent, min(w.own.synced, w.getFeedEnd(replica)), loadBytes, func(chunks []protocol.Chunk, err error) {
 		replica.isLoading = false
-		replica.link.Cancel(reservation)
+		replica.link.Refund(reservation)
+		w.pool.replica.flow.RecordCopyRead(protocol.CountPayloadBytes(chunks) - loadBytes)
 		if err != nil {
 			w.pool.env.Logger.Warn("cannot read chunks for a trailing copy", "segment", w.key, "offset", replica.sent, "error", err)
 			replica.markFailed()

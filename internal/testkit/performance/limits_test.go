@@ -108,6 +108,28 @@ var scenarios = []scenario{
 		{"handoffs_per_owned", 0, 1.1, 1.1},
 		{"closes", 0, 2, 0},
 	}},
+	{"throttled disk", newSlowServerScenario(throttledDisk), []check{
+		{"owned_p50_ms", 1000, 1500, 1500},
+		{"owned_max_ms", 1000, 1500, 1500},
+		{"others_p99_ms", 500, 700, 700},
+		{"handoffs_per_owned", 0, 1.1, 1.1},
+		{"closes", 0, 2, 0},
+	}},
+	{"storm on a shared disk", newDiskShortageScenario(shareOneDisk, 2.3), []check{
+		{"moved_p99_ms", 1140, 1800, noTarget},
+		{"others_p99_ms", 900, 1250, noTarget},
+		{"handoffs_per_moved", 1, 1.25, 1.5},
+		{"shortage_p99_ms", 300, 400, noTarget},
+		{"shortage_moves", 0, 2, 0},
+		{"final_copy_lag_ms", 30, 1000, 1000},
+	}},
+	{"storm on full disks", newDiskShortageScenario(limitEachDisk, 2.7), []check{
+		{"moved_p99_ms", 1300, 2500, noTarget},
+		{"others_p99_ms", 1100, 2500, noTarget},
+		{"handoffs_per_moved", 1, 1.5, 1.5},
+		{"shortage_p99_ms", 400, 2500, noTarget},
+		{"final_copy_lag_ms", 30, 1000, 1000},
+	}},
 	{"CPU starvation", newShortageScenario(machine{Cores: 0.27}, throttleAllNodes), []check{
 		{"worst_stream_ms", 5310, 6640, noTarget},
 		{"live_over_acked_rate", 0.554, 0.693, 0.67},

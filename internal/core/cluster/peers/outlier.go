@@ -39,13 +39,15 @@ func (m *Monitor) eject(e *ejection) {
 
 // neighborhood counts the neighbors that answer. A delayed node takes one for delayed until it has answered since,
 // as they may have been paused together.
-type neighborhood struct{ count, delayedCount, lateCount, outlierCount, senderCount, lateVoteCount int }
+type neighborhood struct{ count, delayedCount, lateCount, trailingCount, slowDiskCount, outlierCount, senderCount, lateVoteCount int }
 
 func (m *Monitor) countNeighbors() (n neighborhood) {
 	for _, known := range m.neighbors {
 		if known.status.IsReachable && !known.isSilent() {
 			n.count++
 			n.delayedCount += countIf(known.status.IsDelayed || !m.flow.IsOnTime() && known.pongReceivedAt <= m.delayedAt+known.status.RoundTrip/2)
+			n.trailingCount += countIf(known.status.IsTrailing)
+			n.slowDiskCount += countIf(known.status.IsDiskSlow || known.status.IsDelayed)
 			n.lateCount += countIf(known.status.IsLate)
 			n.outlierCount += countIf(known.status.IsOutlier || m.env.Now() < known.ejection.endsAt)
 			n.senderCount += countIf(known.receivedVerdict != flow.VerdictNone)
@@ -65,7 +67,8 @@ func (m *Monitor) updateOutliers() {
 	m.isMostlyLate = 2*(n.lateCount+countIf(m.flow.WasLate())) > n.count+1
 	isMostlyOnTime, isLateReceiver := 2*n.delayedCount < n.count && !m.isMostlyLate, 2*n.lateVoteCount > n.senderCount
 	mayEject := float64(n.outlierCount) < maxOutlierRatio*float64(n.count) && !m.isAbsorbingFailure()
-	if mayEject && isMostlyOnTime && m.flow.JudgeLink(m.env.Self) == flow.VerdictOutlier {
+	// Without its own copy, a writer needs three on other disks, and none can trail.
+	if mayEject && isMostlyOnTime && 2*n.trailingCount < n.count && m.flow.JudgeLink(m.env.Self) == flow.VerdictOutlier {
 		m.eject(&m.self.ejection)
 	}
 	for _, known := range m.neighbors {
@@ -154,6 +157,15 @@ func (m *Monitor) addNeighbor(known *peer) {
 	if !known.isNeighbor {
 		known.isNeighbor, m.neighbors = true, append(m.neighbors, known)
 	}
+}
+
+// isDiskSlow ignores a disk that is no slower than most. The nodes of one full device report it one after another.
+func (m *Monitor) isDiskSlow(known *peer) bool {
+	if !known.status.IsDiskSlow {
+		return false
+	}
+	n := m.countNeighbors()
+	return 2*n.slowDiskCount <= n.count
 }
 
 // IsOutlier reports whether what is late should leave this node.

@@ -1,0 +1,59 @@
+# Commits get the disk first
+
+240 streams that lost a region were 0.9 s late on tmpfs, and 10 to 20 s late on one virtual disk that all nodes shared.
+The disk carried two copies, so [the priorities](lateness.md) should have made third copies trail.
+
+## Reproduction
+
+A virtual disk has one queue for writes, reads and syncs. The model's disks had a separate limit for appends, which register writes bypassed, and so
+did `slow_disk`. `world.Disk.Device` and the fault `shared_disk` have the one queue. With them, both reproduce the case without a busy host.
+
+## Where a commit waited
+
+| Candidate | Finding |
+|---|---|
+| The store's batches | All appends share one queue and its syncs, including third copies and repair. Reordering them cannot help a shared device: the bytes in front are those of other nodes. Unchanged. |
+| Index, registers, deletions | The index is written without a sync, registers have their own, and a deletion is a barrier without bytes. They share only the device. |
+| **The queue was taken for latency** | A node times a register write, and subtracts its own pending bytes. The rest of the queue looked like a slow sync. No window shrank, and a slow sync even enlarges one. |
+| **Slow disks caused rolls** | After 0.8 s every node reported a slow disk, one after another, and owners rolled away from their own. A writer without its own copy needs all three, so the load rose. |
+| **A window has a floor** | One chunk in flight carries a whole stream, and 15 nodes have over 100 links. |
+| Reads | The scrubber took 0.2 of a copy at first. A copy that trails by 1 MiB is read back, so it costs twice its size. |
+| Replica roles | Gaps between large batches looked like silence, which made the third copy a required one. |
+
+`e548b14` changed nothing else in `node/storage` that concerns load.
+
+## Choice
+
+Optional traffic has its own, pessimistic signal (`flow/disk_excess.go`): any rise of the latency that register writes meet too. Required traffic keeps the optimistic one, because
+a wrong guess there would stop commits. A pacer (`flow/disk_pacer.go`) stops optional traffic while that signal lasts, and then limits its rate. A latency counts as the disk's own, and can
+mark it as slow, only once it has been steady with optional traffic stopped.
+
+The model has 15 nodes and 120 streams on one device for 2.3 copies, from 6 s before the storm. Figures are p99s in ms, on one or two seeds. Each row adds to the one above.
+
+| Change | Before the storm | Moved; others | Rolls before it |
+|---|---|---|---|
+| None (30 nodes, 240 streams) | 1,947 | 7,105; 6,011, and 18,000 after 20 s | 116 |
+| The pacer, and a slower scrubber | 836 | 3,345; 2,419 | 72 |
+| A queue makes a node delayed, and not its disk slow | 284 | 1,643; 1,044, and 1,981 later | 13 |
+| A ramp is no latency; 4 s between probes; paced copies eject nobody | 273 | 1,570; 1,113, and 278 later | 0 |
+| A replica that trails is not the standby. Its takeover dialed a lane for the tail, in 500 ms. | 273 | 880; 790 to 1,200 | 0 |
+| Final | 293 | 1,004; 842 | 0 |
+| Fast disks | 123 | 689; 226 | 0 |
+
+The others stay well above fast disks. A third copy that trails cannot mask the loss of the second, so streams whose second copy was in the lost region wait 0.4 to 0.5 s for
+the detection, and then for a roll.
+
+## What failed
+
+- **Any latency that is steady for 2 s is the disk's.** With 2.2 of 2.3 copies in use, a queue stays level for longer. The nodes then reported slow disks, and the delay grew to 1.5 s.
+- **A step followed by a second within 25%.** It worked in the model. The real store completes whole batches, so a queue also rises in steps: 3.0 and 3.6 s on real processes. Only the first step of an
+  episode now counts, and the latency must repeat within 3%.
+- **The pacer on all excess latency**, also where register writes bypass the queue. The windows already control that queue, and third copies then trailed until admission closed new sessions.
+- **Backlogs yield to the signal too.** Keyframes waited: 386 against 272 ms, and no gain in the storm.
+- **A fixed growth of the rate.** 32 KiB/s each second is too much for a hundred links together, and too little for one with 80 streams.
+
+## What remains
+
+With a separate device for each node, at 2.7 copies on average, the storm gives the nodes nearest to the lost region more required copies than they carry. Moves are then needed, and take 1 to 3 s.
+At 2.3 copies some nodes are 2 to 5 s late until the shortage ends. Before, both collapsed to over 18 s, with 5 to 25 bytes sent per acked byte.
+
