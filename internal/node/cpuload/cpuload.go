@@ -1,15 +1,12 @@
 // Package cpuload measures how busy the CPUs of this process are. It samples on demand, so an idle
-// node never does. Every result is 0 before EnableSampling, and on a system without /proc.
+// node never does. Every result is 0 before EnableSampling, and on a system other than Linux.
 package cpuload
 
 import (
-	"errors"
 	"os"
 	"runtime"
 	"sync/atomic"
 	"time"
-
-	"github.com/prometheus/procfs"
 )
 
 const (
@@ -82,31 +79,4 @@ func (s *sample) computeNext(times cpuTimes, now time.Time, cpuLimit int, quota 
 	availableSeconds := min(limitSeconds, max(processSeconds+idleSeconds, guaranteedShare*limitSeconds))
 	next.processUtilization = processSeconds / availableSeconds
 	return next
-}
-
-func readCPUTimes() (times cpuTimes, err error) {
-	filesystem, filesystemErr := procfs.NewDefaultFS()
-	process, err := procfs.Self()
-	if err := errors.Join(filesystemErr, err); err != nil {
-		return times, err
-	}
-	hostStat, hostErr := filesystem.Stat()
-	status, statusErr := process.NewStatus()
-	processStat, processErr := process.Stat()
-	for _, index := range status.CpusAllowedList {
-		times.addCPU(hostStat.CPU[int64(index)], processStat.Nice > 0)
-	}
-	times.processSeconds, times.cpuCount = processStat.CPUTime(), max(1, len(status.CpusAllowedList))
-	return times, errors.Join(hostErr, statusErr, processErr)
-}
-
-// addCPU counts the time of nice processes as idle, unless this process is one of them.
-func (t *cpuTimes) addCPU(cpu procfs.CPUStat, isNice bool) {
-	t.busySeconds += cpu.User + cpu.System + cpu.IRQ + cpu.SoftIRQ + cpu.Steal
-	t.idleSeconds += cpu.Idle + cpu.Iowait
-	if isNice {
-		t.busySeconds += cpu.Nice
-	} else {
-		t.idleSeconds += cpu.Nice
-	}
 }

@@ -43,11 +43,3 @@ func TestQuotaIsTheLeastOfAllAncestors(t *testing.T) {
 		require.Equal(t, expected, readQuota(root, []procfs.Cgroup{group}), "group=%v", group)
 	}
 }
-
-func TestNiceProcessThatFillsItsCPUIsSaturated(t *testing.T) {
-	for isNice, expected := range map[bool]float64{true: 1, false: 0.25} {
-		var times cpuTimes
-		times.addCPU(procfs.CPUStat{Nice: 0.75, System: 0.25}, isNice)
-		require.Equal(t, expected, new(sample).computeNext(times, time.Time{}.Add(time.Second), 1, math.Inf(1)).hostUtilization)
-	}
-}
