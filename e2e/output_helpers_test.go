@@ -6,6 +6,7 @@ import (
 	"net"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"strings"
 	"testing"
@@ -15,6 +16,7 @@ import (
 
 	"github.com/covey-live/baton/internal/testkit/localcluster"
 	"github.com/covey-live/baton/internal/testkit/testenv"
+	"github.com/covey-live/baton/protocol"
 )
 
 func formatOutputURL(node *localcluster.Node, scheme, stream, token string) string {
@@ -38,10 +40,20 @@ func startCapture(t *testing.T, program, inputOptions, url string) capture {
 // decodeVideo returns the MD5 of each picture. It fails if program reports anything about any track.
 func decodeVideo(t *testing.T, program, input string) (hashes []string) {
 	t.Helper()
-	options := strings.Fields("-map 0:v -fps_mode passthrough -enc_time_base 1:1000 -noautoscale -f framemd5 - -map 0:a? -f null -")
-	decoder := startProcess(t, exec.Command(testenv.RequireProgram(t, program), append([]string{"-nostdin", "-v", "warning", "-i", input}, options...)...))
+	return requirePictures(t, startDecoder(t, program, "warning", input))
+}
+
+// startDecoder renumbers the decoded audio, which ffmpeg itself may overlap at a discontinuity of HLS.
+func startDecoder(t *testing.T, program, logLevel, input string) *process {
+	t.Helper()
+	options := strings.Fields("-map 0:v -fps_mode passthrough -enc_time_base 1:1000 -noautoscale -f framemd5 - -map 0:a? -af asetpts=N/SR/TB -f null -")
+	return startProcess(t, exec.Command(testenv.RequireProgram(t, program), append([]string{"-nostdin", "-v", logLevel, "-i", input}, options...)...))
+}
+
+func requirePictures(t *testing.T, decoder *process) (hashes []string) {
+	t.Helper()
 	hashes = parseFrameHashes(decoder.requireSuccess())
-	require.Empty(t, string(decoder.stderr.getBytes()), "%s decodes %s", program, input)
+	require.Empty(t, string(decoder.stderr.getBytes()), "diagnostics of %s", decoder.command)
 	return hashes
 }
 
@@ -75,6 +87,17 @@ func requireContinuousTimes(t *testing.T, path string, maxStepSeconds float64) {
 			previous = seconds
 		}
 	}
+}
+
+// killOwner kills the node that owns stream now, which a move may have changed, and returns the committed offset.
+func (c testCluster) killOwner(viewer *localcluster.Node, stream string) int {
+	c.t.Helper()
+	status := c.waitForStream(viewer, stream, func(status protocol.StreamStatus) bool {
+		return status.State == protocol.StreamLive && status.Owner != string(viewer.ID)
+	})
+	index := slices.IndexFunc(c.Nodes, func(node *localcluster.Node) bool { return string(node.ID) == status.Owner })
+	require.NoError(c.t, c.Nodes[index].Kill())
+	return int(status.CommittedOffset)
 }
 
 // waitForReaders waits until node has count RTMP and SRT readers.

@@ -26,7 +26,7 @@ import (
 func TestOutputsContinueAcrossAKilledOwnerAndAnEncoderRestart(t *testing.T) {
 	t.Parallel()
 	cluster := startCluster(t, enableDirectIngest)
-	owner, reader := cluster.Nodes[0], cluster.Nodes[4]
+	reader := cluster.Nodes[4]
 	clips := []string{encodeClip(t, 10, h264Options+aacOptions), encodeClip(t, 4, h264Options+aacOptions+"-vf hue=h=90")}
 	expected := slices.Concat(decodeVideo(t, "ffmpeg", clips[0]), decodeVideo(t, "ffmpeg", clips[1]))
 
@@ -38,7 +38,7 @@ func TestOutputsContinueAcrossAKilledOwnerAndAnEncoderRestart(t *testing.T) {
 		"forward to RTMP": startCapture(t, "ffmpeg", "-listen 1", rtmpTarget),
 		"forward to SRT":  startCapture(t, "ffmpeg", "", srtTarget+"?mode=listener&latency=1000000"),
 	}
-	// The forwarder's first node is the one that is killed, and its first target never replies.
+	// The forwarder's first node is the first owner, and its first target never replies.
 	forwarder := cluster.startClient(cluster.Nodes, "forward", "news", "rtmp://"+silentTarget.Addr().String()+"/live/secret-key", rtmpTarget, srtTarget+"?latency=1000")
 	agent, url := cluster.startAgent(cluster.Nodes[:3], "news", "rtmp")
 	encoder := startFFmpeg(t, clips[0], url)
@@ -46,6 +46,11 @@ func TestOutputsContinueAcrossAKilledOwnerAndAnEncoderRestart(t *testing.T) {
 	captures["RTMP"] = startCapture(t, "ffmpeg", "", formatOutputURL(reader, "rtmp", "news", cluster.Token))
 	captures["RTMP in ffmpeg 9"] = startCapture(t, "ffmpeg9", "", formatOutputURL(reader, "rtmp", "news", cluster.Token))
 	captures["SRT"] = startCapture(t, "ffmpeg", "", formatOutputURL(reader, "srt", "news", cluster.Token)+"&latency=1000000")
+	livePath := "/v1/streams/news/hls/live.m3u8?token=" + cluster.Token
+	liveDecoders := map[string]*process{}
+	for _, program := range []string{"ffmpeg", "ffmpeg9"} {
+		liveDecoders[program] = startDecoder(t, program, "error", reader.URL+livePath) // It warns of every reload and discontinuity.
+	}
 	waitUntil(t, "every output has started", func() bool {
 		for _, output := range captures {
 			if info, err := os.Stat(output.path); err != nil || info.Size() == 0 {
@@ -55,12 +60,11 @@ func TestOutputsContinueAcrossAKilledOwnerAndAnEncoderRestart(t *testing.T) {
 		return true
 	})
 	require.Equal(t, 1.0, cluster.sumMetric(cluster.Nodes[4:], "baton_output_streams"))
-	require.Equal(t, string(owner.ID), cluster.waitForCommit(reader, "news", 1).Owner)
-	require.NoError(t, owner.Kill())
+	cluster.killOwner(reader, "news")
 	encoder.requireSuccess()
 	startFFmpeg(t, clips[1], url).requireSuccess()
 	stopAgent(agent)
-	cluster.startClient(cluster.Nodes[1:], "end", "news").requireSuccess()
+	cluster.startClient(cluster.Nodes[4:], "end", "news").requireSuccess()
 
 	silentTarget.Close()
 	forwarder.requireFailure("target 1 (rtmp://" + silentTarget.Addr().String() + ") was never reached")
@@ -72,6 +76,9 @@ func TestOutputsContinueAcrossAKilledOwnerAndAnEncoderRestart(t *testing.T) {
 			requireSuffix(t, expected, decodeVideo(t, "ffmpeg9", output.path), 200)
 			requireContinuousTimes(t, output.path, 0.2)
 		})
+	}
+	for program, decoder := range liveDecoders {
+		t.Run("live.m3u8 in "+program, func(t *testing.T) { requireSuffix(t, expected, requirePictures(t, decoder), 200) })
 	}
 	waitUntil(t, "the outputs hold no memory", func() bool { return cluster.sumMetric(cluster.Nodes[4:], "baton_output_memory_bytes") == 0 })
 }

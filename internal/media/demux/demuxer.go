@@ -27,8 +27,9 @@ var ErrNoProgram = protocol.Errorf(protocol.CodeBadRequest, "the stream is not M
 
 // Demuxer takes consecutive chunks. The zero value is ready for use.
 type Demuxer struct {
-	framer  mpegts.Framer
-	scanner mpegts.ProgramScanner
+	endOffset protocol.Offset
+	framer    mpegts.Framer
+	scanner   mpegts.ProgramScanner
 	// entries is nil until the first PMT. Until then, earlyChunks holds the input.
 	entries     []mpegts.Entry
 	earlyChunks []protocol.Chunk
@@ -53,6 +54,7 @@ type queuedFrame struct {
 
 // AddChunk returns the frames that chunk completes.
 func (d *Demuxer) AddChunk(chunk protocol.Chunk) ([]Frame, error) {
+	d.endOffset = chunk.End()
 	if d.entries != nil {
 		d.scanChunk(chunk)
 		return d.takeFrames(), nil
@@ -84,6 +86,9 @@ func (d *Demuxer) Flush() []Frame {
 	}
 	return d.takeFrames()
 }
+
+// GetEndOffset returns the end of the last chunk.
+func (d *Demuxer) GetEndOffset() protocol.Offset { return d.endOffset }
 
 // CountHeldBytes returns the size of the input that is in no frame yet.
 func (d *Demuxer) CountHeldBytes() (byteCount int) {

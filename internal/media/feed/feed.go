@@ -56,6 +56,8 @@ type Feed struct {
 	joinNumber int64
 	// markNumber is that of the last frame with a mark if no picture has followed it, and otherwise -1.
 	markNumber int64
+	// readOffset is the end of the last chunk.
+	readOffset protocol.Offset
 	// err is the result of Run.
 	err error
 	// changed is closed and replaced when entries or err change.
@@ -76,7 +78,7 @@ func (f *Feed) Run(ctx context.Context, source Source, budget *Budget) (err erro
 	for err == nil {
 		var frames []demux.Frame
 		frames, err = readFrames(ctx, source, &demuxer)
-		retainedBytes := f.addFrames(frames, &timeline, time.Now())
+		retainedBytes := f.addFrames(frames, demuxer.GetEndOffset(), &timeline, time.Now())
 		if err == nil {
 			err = account.SetUsage(retainedBytes + demuxer.CountHeldBytes())
 		}
@@ -99,7 +101,7 @@ func readFrames(ctx context.Context, source Source, demuxer *demux.Demuxer) (fra
 	return frames, err
 }
 
-func (f *Feed) addFrames(frames []demux.Frame, timeline *demux.Timeline, now time.Time) (retainedBytes int) {
+func (f *Feed) addFrames(frames []demux.Frame, readOffset protocol.Offset, timeline *demux.Timeline, now time.Time) (retainedBytes int) {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	for _, frame := range frames {
@@ -119,6 +121,7 @@ func (f *Feed) addFrames(frames []demux.Frame, timeline *demux.Timeline, now tim
 		}
 		f.entries, f.retainedBytes = append(f.entries, added), f.retainedBytes+added.countBytes()
 	}
+	f.readOffset = readOffset
 	f.trimEntries(now)
 	if len(frames) > 0 {
 		f.notifySubscribers()

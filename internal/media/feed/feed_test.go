@@ -39,7 +39,9 @@ func (s *pacedSource) Close() {}
 func runWithHub(t *testing.T, budget *feed.Budget, finalErr error, test func(t *testing.T, hub *feed.Hub)) {
 	chunks := mediatest.SplitLog(t, mediatest.Samples["regular"].Encode(t))
 	synctest.Test(t, func(t *testing.T) {
-		hub := feed.NewHub(func(context.Context, string) (feed.Source, error) { return &pacedSource{chunks, finalErr}, nil }, budget)
+		hub := feed.NewHub(func(context.Context, string) (feed.Source, protocol.Offset, error) {
+			return &pacedSource{chunks, finalErr}, 0, nil
+		}, budget)
 		t.Cleanup(func() {
 			hub.Wait()
 			require.Zero(t, budget.GetUsedBytes())

@@ -3,10 +3,12 @@ package feed
 import (
 	"context"
 	"sync"
+
+	"github.com/covey-live/baton/protocol"
 )
 
-// OpenFunc opens the log that the outputs of stream follow.
-type OpenFunc func(ctx context.Context, stream string) (Source, error)
+// OpenFunc opens the log that the outputs of stream follow. start is the offset of its first chunk.
+type OpenFunc func(ctx context.Context, stream string) (source Source, start protocol.Offset, err error)
 
 // Hub runs one Feed for each stream that has a subscriber. It is safe for concurrent use.
 type Hub struct {
@@ -22,8 +24,9 @@ type Hub struct {
 type sharedFeed struct {
 	*Feed
 	cancel context.CancelFunc
-	// opened is closed once openErr is set.
+	// opened is closed once start and openErr are set.
 	opened  chan struct{}
+	start   protocol.Offset
 	openErr error
 	// subscriberCount requires the Hub's mutex.
 	subscriberCount int
@@ -50,7 +53,11 @@ func (h *Hub) Subscribe(ctx context.Context, stream string) (subscription *Subsc
 		h.releaseFeed(stream, shared)
 		return nil, nil, err
 	}
-	return shared.Subscribe(), sync.OnceFunc(func() { h.releaseFeed(stream, shared) }), nil
+	subscription = shared.Subscribe()
+	if subscription.nextNumber == 0 {
+		subscription.SourceOffset = new(shared.start)
+	}
+	return subscription, sync.OnceFunc(func() { h.releaseFeed(stream, shared) }), nil
 }
 
 // CountFeeds returns the number of streams that are being demultiplexed.
@@ -81,8 +88,8 @@ func (h *Hub) acquireFeed(stream string) (*sharedFeed, error) {
 }
 
 func (h *Hub) runFeed(ctx context.Context, stream string, shared *sharedFeed) {
-	source, err := h.open(ctx, stream)
-	shared.openErr = err
+	source, start, err := h.open(ctx, stream)
+	shared.start, shared.openErr = start, err
 	close(shared.opened)
 	if err == nil {
 		_ = shared.Run(ctx, source, h.budget) // The subscribers get the error.

@@ -7,6 +7,7 @@ import (
 
 	"github.com/covey-live/baton/internal/media/demux"
 	"github.com/covey-live/baton/internal/media/mpegts"
+	"github.com/covey-live/baton/protocol"
 )
 
 const (
@@ -24,6 +25,8 @@ var ErrOverrun = errors.New("the subscriber is too slow for the stream")
 type Subscription struct {
 	// OnSkip, if set, is called when the subscriber was too slow, and skips to a keyframe. It must not block.
 	OnSkip func()
+	// SourceOffset is that of the first chunk, if ReadOriginals starts there. It is known before any frame.
+	SourceOffset *protocol.Offset
 
 	feed       *Feed
 	nextNumber int64
@@ -32,6 +35,7 @@ type Subscription struct {
 	// hasKeyframe is false while frames are skipped. keyframe is the one that ended that.
 	hasKeyframe bool
 	keyframe    mpegts.Payload
+	readOffset  protocol.Offset
 	batch       []*demux.Frame
 }
 
@@ -70,10 +74,13 @@ func (s *Subscription) ReadOriginals(ctx context.Context, timeout <-chan time.Ti
 		for _, next := range f.entries[s.nextNumber-f.firstNumber:] {
 			s.batch = append(s.batch, &next.original)
 		}
-		s.nextNumber = f.getEndNumber()
+		s.nextNumber, s.readOffset = f.getEndNumber(), f.readOffset
 		return nil
 	})
 }
+
+// GetReadOffset returns the end of the chunks from which ReadOriginals has returned every complete frame.
+func (s *Subscription) GetReadOffset() protocol.Offset { return s.readOffset }
 
 // waitForBatch calls collect with the Feed's mutex.
 func (s *Subscription) waitForBatch(ctx context.Context, timeout <-chan time.Time, collect func() error) ([]*demux.Frame, error) {

@@ -53,8 +53,8 @@ type sender struct {
 	firstNumber circular.Number
 	sentCount   uint32
 	// windowPackets is the receiver's free space after firstNumber.
-	windowPackets int
-	lastSendTime  time.Time
+	windowPackets     int
+	lastKeepaliveTime time.Time
 }
 
 type sentPacket struct {
@@ -169,7 +169,7 @@ func (s *sender) takeBuffer() (buffer []byte) {
 func (s *sender) transmitPacket(sent *sentPacket, now time.Time) {
 	_, _, _ = s.conn.WriteMsgUDPAddrPort(sent.data, s.sourceControl, s.address)
 	sent.data[retransmissionIndex] |= retransmissionFlag
-	sent.lastTime, s.lastSendTime = now, now
+	sent.lastTime = now
 }
 
 // handleReplies runs until the receiver closes or times out, or ctx ends.
@@ -263,8 +263,8 @@ func (s *sender) handleTimers(now time.Time) {
 			s.transmitPacket(&s.unacked[index], now)
 		}
 	}
-	if now.Sub(s.lastSendTime) >= keepaliveInterval {
+	if now.Sub(s.lastKeepaliveTime) >= keepaliveInterval {
 		s.sendControl(packet.PacketHeader{ControlType: packet.CTRLTYPE_KEEPALIVE}, &packet.CIFShutdown{})
-		s.lastSendTime = now
+		s.lastKeepaliveTime = now
 	}
 }

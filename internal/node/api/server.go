@@ -23,6 +23,7 @@ import (
 	"github.com/covey-live/baton/internal/auth/revocation"
 	"github.com/covey-live/baton/internal/core/engine"
 	"github.com/covey-live/baton/internal/media/hls"
+	"github.com/covey-live/baton/internal/media/llhls"
 	"github.com/covey-live/baton/internal/node/api/statuspage"
 	"github.com/covey-live/baton/internal/node/budget"
 	"github.com/covey-live/baton/internal/node/host"
@@ -56,6 +57,7 @@ type Server struct {
 	Publisher   *publish.Service
 	Reader      *logreader.Reader
 	HLS         *hls.Service
+	LiveHLS     *llhls.Service
 	Gatherer    prometheus.Gatherer
 	Logger      *slog.Logger
 	// ForwardedForSources may set X-Forwarded-For.

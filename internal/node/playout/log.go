@@ -17,16 +17,16 @@ type logSource struct{ cursor *logreader.Cursor }
 
 // openLog decides which log the live outputs of a node follow: the stream's own, from its latest keyframe.
 // It is the only place to change for another log, such as one that skips a publisher's backlog.
-func openLog(ctx context.Context, reader *logreader.Reader, stream string) (feed.Source, error) {
+func openLog(ctx context.Context, reader *logreader.Reader, stream string) (feed.Source, protocol.Offset, error) {
 	start, err := reader.FindLatestKeyframe(ctx, stream)
 	if err != nil {
-		return nil, err
+		return nil, 0, err
 	}
 	cursor, err := reader.OpenBroadcastRead(ctx, stream, start.Offset, start.BroadcastOffset)
 	if err != nil {
-		return nil, err
+		return nil, 0, err
 	}
-	return logSource{cursor}, nil
+	return logSource{cursor}, start.Offset, nil
 }
 
 func (s logSource) ReadChunks(ctx context.Context) ([]protocol.Chunk, error) {

@@ -63,7 +63,9 @@ type Service struct {
 func New(log *logreader.Reader, keyring *auth.Keyring, logger *slog.Logger, registerer prometheus.Registerer) *Service {
 	factory, budget := promauto.With(registerer), &feed.Budget{MaxBytes: maxFrameBytes}
 	s := &Service{
-		Hub:    feed.NewHub(func(ctx context.Context, stream string) (feed.Source, error) { return openLog(ctx, log, stream) }, budget),
+		Hub: feed.NewHub(func(ctx context.Context, stream string) (feed.Source, protocol.Offset, error) {
+			return openLog(ctx, log, stream)
+		}, budget),
 		Budget: budget,
 		log:    log, keyring: keyring, logger: logger, srtReaders: semaphore.NewWeighted(maxSRTReaders),
 		readers: factory.NewGaugeVec(prometheus.GaugeOpts{Name: "baton_output_readers", Help: "Connected RTMP and SRT readers."}, []string{"protocol"}),

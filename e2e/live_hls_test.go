@@ -1,0 +1,151 @@
+package e2e
+
+import (
+	"fmt"
+	"io"
+	"net/http"
+	"os"
+	"path/filepath"
+	"regexp"
+	"slices"
+	"strconv"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/covey-live/baton/client"
+	"github.com/covey-live/baton/internal/auth"
+	"github.com/covey-live/baton/internal/testkit/localcluster"
+)
+
+var (
+	liveFilePattern    = regexp.MustCompile(`(?:init|part|segment)-[^"\n]+`)
+	preloadHintPattern = regexp.MustCompile(`PRELOAD-HINT:TYPE=PART,URI="(part-\d+-(\d+)[^"]+)"`)
+	sequencePattern    = regexp.MustCompile(`MEDIA-SEQUENCE:(\d+)`)
+)
+
+// getLiveFile requests a file below hls/ of stream "news", without an Authorization header.
+func (c testCluster) getLiveFile(node *localcluster.Node, file string, expectedStatus int) (body string, header http.Header) {
+	c.t.Helper()
+	response, err := c.HTTPClient.Get(node.URL + "/v1/streams/news/hls/" + file)
+	require.NoError(c.t, err)
+	defer response.Body.Close()
+	data, err := io.ReadAll(response.Body)
+	require.NoError(c.t, err)
+	require.Equal(c.t, expectedStatus, response.StatusCode, "%s: %.200s", file, data)
+	return string(data), response.Header
+}
+
+// parsePreloadHint returns the URL of the next part, and the query of the reload that waits for it.
+func parsePreloadHint(playlist string) (url, query string) {
+	hint, sequence := preloadHintPattern.FindStringSubmatch(playlist), sequencePattern.FindStringSubmatch(playlist)
+	if hint == nil {
+		return "", ""
+	}
+	first, _ := strconv.Atoi(sequence[1]) // The pattern allows only digits.
+	return hint[1], fmt.Sprintf("&_HLS_msn=%d&_HLS_part=%s", first+strings.Count(playlist, "#EXTINF"), hint[2])
+}
+
+func TestLivePlaylistBlocksAndHasTheSameFilesOnEveryNode(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t, enableDirectIngest)
+	early, late, livePath := cluster.Nodes[1], cluster.Nodes[4], "live.m3u8?token="+cluster.Token
+	cluster.getLiveFile(early, livePath, http.StatusNotFound)
+	data := readFile(t, encodeClip(t, 30, h265Options+"-map 1 -c:a libopus"))
+	publisher, writtenBytes := cluster.startClient(cluster.Nodes, "publish", "news"), 0
+	writeSeconds := func(secondCount int) {
+		end := writtenBytes + secondCount*len(data)/30/188*188
+		publisher.writeInput(data[writtenBytes:end])
+		writtenBytes = end
+		cluster.waitForCommit(early, "news", end)
+	}
+	writeSeconds(3)
+	playlist, header := cluster.getLiveFile(early, livePath, http.StatusOK)
+	require.Equal(t, "no-cache", header.Get("Cache-Control"))
+
+	// In a pause, a blocking reload returns the unchanged playlist, which no cache may keep.
+	hintURL, reloadQuery := parsePreloadHint(playlist)
+	require.NotEmpty(t, hintURL, playlist)
+	unchanged, header := cluster.getLiveFile(early, livePath+reloadQuery, http.StatusOK)
+	require.Equal(t, []string{playlist, "no-cache"}, []string{unchanged, header.Get("Cache-Control")})
+	hinted := make(chan string, 1)
+	go func() {
+		defer close(hinted)
+		body, _ := cluster.getLiveFile(early, hintURL, http.StatusOK)
+		hinted <- body
+	}()
+	writeSeconds(1)
+	playlist, header = cluster.getLiveFile(early, livePath+reloadQuery, http.StatusOK)
+	require.Contains(t, playlist, ",URI=\""+hintURL)
+	require.NotContains(t, playlist, "TYPE=PART,URI=\""+hintURL)
+	require.Equal(t, "max-age=1", header.Get("Cache-Control"))
+	part, header := cluster.getLiveFile(early, hintURL, http.StatusOK)
+	require.Equal(t, part, <-hinted)
+	require.Contains(t, header.Get("Cache-Control"), "immutable")
+
+	writeSeconds(20)
+	playlist, _ = cluster.getLiveFile(late, livePath, http.StatusOK)
+	waitUntil(t, "both nodes end with the same parts", func() bool {
+		other, _ := cluster.getLiveFile(early, livePath, http.StatusOK)
+		return other == playlist
+	})
+	hintURL, _ = parsePreloadHint(playlist)
+	var recording string
+	for _, file := range slices.DeleteFunc(liveFilePattern.FindAllString(playlist, -1), func(file string) bool { return file == hintURL }) {
+		expected, _ := cluster.getLiveFile(early, file, http.StatusOK)
+		actual, _ := cluster.getLiveFile(late, file, http.StatusOK)
+		require.True(t, expected == actual, file)
+		if !strings.HasPrefix(file, "part") {
+			recording += actual
+		}
+	}
+	path := filepath.Join(t.TempDir(), "window.mp4")
+	require.NoError(t, os.WriteFile(path, []byte(recording), 0o600))
+	require.Contains(t, recording, "hvc1")
+	require.Contains(t, recording, "Opus")
+	for _, program := range []string{"ffmpeg", "ffmpeg9"} {
+		require.Len(t, decodeVideo(t, program, path), 25*strings.Count(playlist, "#EXTINF"))
+	}
+
+	file := liveFilePattern.FindAllString(playlist, -1)[1]
+	name, query, _ := strings.Cut(file, "?")
+	cluster.getLiveFile(late, name, http.StatusForbidden)
+	cluster.getLiveFile(late, "part-0-0.m4s?"+query, http.StatusForbidden)
+	cluster.getLiveFile(late, "live.m3u8", http.StatusUnauthorized)
+	cluster.getLiveFile(late, "live.m3u8?token="+issueStreamToken(t, cluster.Keyring, "news", auth.ActionPublish, time.Hour), http.StatusForbidden)
+	cluster.getLiveFile(late, livePath+"&_HLS_msn=1000", http.StatusBadRequest)
+	cluster.getLiveFile(late, livePath+"&_HLS_part=0", http.StatusBadRequest)
+	require.NoError(t, client.DeleteStream(t.Context(), client.Config{Servers: []string{early.URL}, Token: cluster.Token}, "news"))
+	waitUntil(t, "the segment of the deleted stream is gone", func() bool {
+		status, _ := cluster.sendRequest(late, http.MethodGet, "/v1/streams/news/hls/"+file)
+		return status == http.StatusNotFound
+	})
+}
+
+func TestBrowserPlaysLivePlaylistAcrossAKilledOwnerAndAnEncoderRestart(t *testing.T) {
+	t.Parallel()
+	for name, audioOptions := range map[string]string{"AAC": aacOptions, "Opus": "-map 1 -c:a libopus "} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			cluster := startCluster(t)
+			clips := []string{encodeClip(t, 60, h264Options+audioOptions), encodeClip(t, 5, h264Options+audioOptions+"-s 256x144")}
+			viewer := cluster.Nodes[4]
+			agent, url := cluster.startAgent(cluster.Nodes[:3], "news", "srt")
+			encoder := startFFmpeg(t, clips[0], url)
+			cluster.waitForCommit(viewer, "news", 1)
+			player := cluster.startBrowserScript("live_player.js")
+			player.waitForOutput(len("playing"))
+			cluster.waitForCommit(viewer, "news", cluster.killOwner(viewer, "news")+100_000)
+			encoder.sendSignal(os.Interrupt)
+			encoder.waitForExit()
+			// The pause outlasts the retries of a player whose blocking reloads fail.
+			pauseStart := time.Now()
+			waitUntil(t, "the encoder has been away for 7 s", func() bool { return time.Since(pauseStart) > 7*time.Second })
+			startFFmpeg(t, clips[1], url).requireSuccess()
+			stopAgent(agent)
+			player.requireSuccess()
+		})
+	}
+}

@@ -1,0 +1,42 @@
+package hls
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"github.com/covey-live/baton/protocol"
+)
+
+// RecentSegments is a suffix of the segments of the latest broadcast. The last may be incomplete.
+type RecentSegments struct {
+	Segments []Segment
+	// HasFirst reports that no retained segment of the broadcast precedes Segments.
+	HasFirst        bool
+	CommittedOffset protocol.Offset
+}
+
+// ListRecentSegments returns the segments that start at or after offset, and those of minDuration before them.
+func (s *Service) ListRecentSegments(ctx context.Context, stream string, offset protocol.Offset, minDuration time.Duration) (RecentSegments, error) {
+	snapshot, err := s.resolveSnapshot(ctx, stream)
+	if err != nil {
+		return RecentSegments{}, err
+	}
+	source := newPlaylistSource(snapshot, Selection{Stream: stream, Kind: Live})
+	last, err := s.indexer.findIndex(ctx, snapshot, source.end)
+	for source.parts = []index{last}; err == nil; {
+		segments := slices.DeleteFunc(slices.Collect(splitSegments(source.parts, true)), func(segment Segment) bool { return segment.Start < source.start })
+		first, duration := len(segments), time.Duration(0)
+		for first > 0 && duration < minDuration {
+			first--
+			if segments[first].Start < offset {
+				duration += segments[first].Duration
+			}
+		}
+		if first > 0 || source.hasAllSegments() || len(source.parts) >= maxLiveLogSegments {
+			return RecentSegments{segments[first:], first == 0, snapshot.CommittedOffset}, nil
+		}
+		source.parts, err = s.indexer.extendBackward(ctx, snapshot, source.parts, source.start, min(4*len(source.parts), maxLiveLogSegments))
+	}
+	return RecentSegments{}, err
+}

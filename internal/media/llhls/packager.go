@@ -1,0 +1,238 @@
+package llhls
+
+import (
+	"crypto/sha256"
+	"encoding/hex"
+	"slices"
+	"time"
+
+	"github.com/covey-live/baton/internal/media/demux"
+	"github.com/covey-live/baton/internal/media/hls"
+	"github.com/covey-live/baton/internal/media/mp4"
+	"github.com/covey-live/baton/internal/media/mpegts"
+	"github.com/covey-live/baton/protocol"
+)
+
+const (
+	// partTargetTicks holds a whole number of frames, 200 to 209 ms, at every usual frame rate.
+	partTargetTicks = mpegts.ClockRate * 21 / 100
+	// The times after a discontinuity lie above all those before it, because ffmpeg discards a fragment
+	// that steps back. The cycle keeps them exact in the floating-point seconds of a browser.
+	timelineDistanceTicks, timelineCycleLength = 60 * 60 * 60 * mpegts.ClockRate, 4096
+)
+
+// initSegment is immutable. Its name is a hash of its data.
+type initSegment struct {
+	name string
+	data []byte
+}
+
+type part struct {
+	data          []byte
+	duration      time.Duration
+	isIndependent bool
+}
+
+// segment is a value: a copy is not affected by later parts.
+type segment struct {
+	hls.Sequence
+	// mark is the header of its first chunk.
+	mark       protocol.ChunkHeader
+	init       *initSegment
+	parts      []part
+	duration   time.Duration
+	byteCount  int
+	isComplete bool
+}
+
+// packager cuts frames into segments and parts. It does no I/O, and reads no clock.
+type packager struct {
+	// first is the segment at which it starts.
+	first hls.Segment
+	// segments has the segments whose initialization segment is known. Only the last may be incomplete.
+	segments []segment
+	// formats belongs to the last of segments, and latestFormats to the last frames.
+	formats, latestFormats mp4.Formats
+
+	// sequence belongs to the last mark.
+	sequence hls.Sequence
+	// next, if not nil, is the segment that has started, and nextFrames are its frames.
+	next       *segment
+	nextFrames []*demux.Frame
+	// hasNextMain is set once nextFrames has a frame of the main track. awaitsAudio is set in the first
+	// segment of a timeline, until the format of its audio is known.
+	hasNextMain, awaitsAudio bool
+
+	// partFrames are those of the open part. firstMain and lastMain are nil until it has one of the main track.
+	partFrames          []*demux.Frame
+	firstMain, lastMain *demux.Frame
+	stepTicks           int64
+	// heldBytes counts nextFrames and partFrames.
+	heldBytes int
+	err       error
+}
+
+func (p *packager) addFrame(frame *demux.Frame) error {
+	for _, mark := range frame.Marks {
+		p.addMark(mark)
+	}
+	isCarried, err := mp4.CheckFrame(frame)
+	if err != nil {
+		return err
+	}
+	if frame.TrackIndex == demux.FirstAudioTrack || len(frame.Entries) <= demux.FirstAudioTrack {
+		p.awaitsAudio = false
+	}
+	switch {
+	case !isCarried:
+	case p.next != nil:
+		p.addFrameToNext(frame)
+	case p.isOpen():
+		p.latestFormats[frame.TrackIndex] = frame.Format
+		p.addFrameToPart(frame)
+	}
+	if p.next != nil && p.hasNextMain && !p.awaitsAudio {
+		p.openNext()
+	}
+	return p.err
+}
+
+func (p *packager) isOpen() bool {
+	return len(p.segments) > 0 && !p.segments[len(p.segments)-1].isComplete
+}
+
+// addMark numbers the segments as package hls does.
+func (p *packager) addMark(mark protocol.ChunkHeader) {
+	if mark.Offset < p.first.Start {
+		return
+	}
+	isFirst, isDiscontinuity := mark.Offset == p.first.Start, mark.Flags&protocol.FlagDiscontinuity != 0
+	p.openNext()
+	if isDiscontinuity {
+		p.closeSegment(nil)
+		p.sequence.Discontinuity++
+	}
+	p.awaitsAudio = isFirst || isDiscontinuity || (p.awaitsAudio && !p.isOpen())
+	if isDiscontinuity && mark.Flags&protocol.FlagSplit == 0 {
+		p.latestFormats = mp4.Formats{}
+	}
+	if mark.Flags&(protocol.FlagKeyframe|protocol.FlagSplit) != 0 {
+		p.sequence.Media++
+		if isFirst {
+			p.sequence = p.first.Sequence
+		}
+		p.next, p.hasNextMain = &segment{Sequence: p.sequence, mark: mark}, false
+	}
+}
+
+func (p *packager) addFrameToNext(frame *demux.Frame) {
+	if frame.IsMainTrack() && !p.hasNextMain {
+		p.closeSegment(frame)
+	}
+	if !frame.IsMainTrack() || !p.hasNextMain {
+		p.latestFormats[frame.TrackIndex] = frame.Format
+	}
+	p.hasNextMain = p.hasNextMain || frame.IsMainTrack()
+	p.nextFrames, p.heldBytes = append(p.nextFrames, frame), p.heldBytes+len(frame.Data)
+}
+
+// openNext makes next the open segment. One without frames is listed without parts, so that the numbers stay consecutive.
+func (p *packager) openNext() {
+	if p.next == nil {
+		return
+	}
+	p.closeSegment(nil)
+	p.formats = p.latestFormats
+	data, err := p.formats.EncodeInit()
+	if err != nil {
+		p.err = err
+	}
+	hash := sha256.Sum256(data)
+	p.next.init = &initSegment{hex.EncodeToString(hash[:8]), data}
+	frames := p.nextFrames
+	p.segments, p.next, p.nextFrames, p.heldBytes = append(p.segments, *p.next), nil, nil, 0
+	for _, frame := range frames {
+		p.addFrameToPart(frame)
+	}
+}
+
+// addFrameToPart starts a part with frame if the open one would exceed partTargetTicks with it.
+func (p *packager) addFrameToPart(frame *demux.Frame) {
+	if frame.IsMainTrack() {
+		if p.lastMain != nil {
+			p.stepTicks = max(frame.DecodeTicks-p.lastMain.DecodeTicks, 0)
+		}
+		if p.firstMain != nil && frame.DecodeTicks-p.firstMain.DecodeTicks+p.stepTicks > partTargetTicks {
+			p.closePart(frame.DecodeTicks)
+		}
+		if p.firstMain == nil {
+			p.firstMain = frame
+		}
+		p.lastMain = frame
+	}
+	p.partFrames, p.heldBytes = append(p.partFrames, frame), p.heldBytes+len(frame.Data)
+}
+
+// closeSegment completes the open segment, if there is one. successor is the next frame of the main track, or nil if that is unknown.
+func (p *packager) closeSegment(successor *demux.Frame) {
+	if !p.isOpen() {
+		return
+	}
+	switch {
+	case p.lastMain != nil && successor != nil && successor.DecodeTicks > p.lastMain.DecodeTicks:
+		p.closePart(successor.DecodeTicks)
+	case p.lastMain != nil:
+		p.closePart(p.lastMain.DecodeTicks + max(p.lastMain.DurationTicks, min(p.stepTicks, partTargetTicks)))
+	case len(p.partFrames) > 0:
+		last := p.partFrames[len(p.partFrames)-1]
+		p.firstMain = p.partFrames[0]
+		p.closePart(last.DecodeTicks + last.DurationTicks)
+	}
+	p.segments[len(p.segments)-1].isComplete, p.stepTicks = true, 0
+}
+
+func (p *packager) closePart(endTicks int64) {
+	const partNumberBits = 9 // A segment has at most 60 s, or 300 parts.
+	open := &p.segments[len(p.segments)-1]
+	data, err := p.formats.EncodeFragment(mp4.Fragment{
+		SequenceNumber: uint32(open.Media<<partNumberBits) + uint32(len(open.parts)) + 1,
+		Frames:         p.partFrames, EndTicks: endTicks, ShiftTicks: int64(1+open.Discontinuity%timelineCycleLength) * timelineDistanceTicks,
+	})
+	if err != nil {
+		p.err = err
+	}
+	added := part{slices.Clone(data), max(mpegts.ConvertTicks(endTicks-p.firstMain.DecodeTicks), time.Millisecond), p.firstMain.IsJoinPoint()}
+	open.parts, open.duration, open.byteCount = append(open.parts, added), open.duration+added.duration, open.byteCount+len(data)
+	for _, frame := range p.partFrames {
+		p.heldBytes -= len(frame.Data)
+	}
+	p.partFrames, p.firstMain, p.lastMain = nil, nil, nil
+}
+
+// finish completes the last segment. Unless the end is final, it omits the open part, which a backlog may still extend.
+func (p *packager) finish(isFinal bool) {
+	if isFinal {
+		p.openNext()
+	} else {
+		p.partFrames, p.firstMain, p.lastMain = nil, nil, nil
+	}
+	p.closeSegment(nil)
+}
+
+// trimSegments keeps windowDuration and three times the longest segment, within maxWindowBytes.
+// It returns the bytes that the packager holds.
+func (p *packager) trimSegments() (byteCount int) {
+	var completeDuration time.Duration
+	for _, kept := range p.segments {
+		byteCount += kept.byteCount
+		if kept.isComplete {
+			completeDuration += kept.duration
+		}
+	}
+	minDuration := max(windowDuration, 3*computeTargetDuration(p.segments))
+	for len(p.segments) > 1 && (completeDuration-p.segments[0].duration >= minDuration || byteCount > maxWindowBytes || len(p.segments) > maxWindowSegments) {
+		completeDuration, byteCount = completeDuration-p.segments[0].duration, byteCount-p.segments[0].byteCount
+		p.segments = slices.Delete(p.segments, 0, 1)
+	}
+	return byteCount + p.heldBytes
+}

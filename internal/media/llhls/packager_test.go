@@ -1,0 +1,73 @@
+package llhls
+
+import (
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/covey-live/baton/internal/media/demux"
+	"github.com/covey-live/baton/internal/media/hls"
+	"github.com/covey-live/baton/internal/media/mediatest"
+	"github.com/covey-live/baton/internal/media/mpegts"
+	"github.com/covey-live/baton/protocol"
+)
+
+func packageChunks(t *testing.T, chunks []protocol.Chunk, sequence hls.Sequence) []segment {
+	var demuxer demux.Demuxer
+	p := &packager{first: hls.Segment{Start: chunks[0].Offset, Sequence: sequence}}
+	addFrames := func(frames []demux.Frame, err error) {
+		require.NoError(t, err)
+		for _, frame := range frames {
+			require.NoError(t, p.addFrame(&frame))
+		}
+	}
+	for _, chunk := range chunks {
+		addFrames(demuxer.AddChunk(chunk))
+	}
+	addFrames(demuxer.Flush(), nil)
+	p.finish(true)
+	require.Zero(t, p.heldBytes)
+	return p.segments
+}
+
+func TestSegmentsHaveEveryFrameWhereverANodeStarts(t *testing.T) {
+	for _, name := range []string{
+		"regular", "video-only", "audio-only", "h265-open-gop", "two-audio-tracks", "constant-mux-rate", "timestamp-wrap", "jump-ahead-in-gop", "frame-in-three-pes", "m2ts",
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			input := mediatest.Samples[name].Encode(t)
+			chunks := mediatest.SplitLog(t, input)
+			segments := packageChunks(t, chunks, hls.Sequence{})
+			require.Len(t, segments, mediatest.Samples[name].SegmentCount)
+			file := slices.Clone(segments[0].init.data)
+			for index, listed := range segments {
+				require.True(t, listed.parts[0].isIndependent)
+				for _, next := range listed.parts {
+					require.LessOrEqual(t, next.duration, mpegts.ConvertTicks(partTargetTicks))
+					file = append(file, next.data...)
+				}
+				start := slices.IndexFunc(chunks, func(chunk protocol.Chunk) bool { return chunk.Offset == listed.mark.Offset })
+				require.Equal(t, segments[index+1:], packageChunks(t, chunks[start:], listed.Sequence)[1:])
+			}
+			expected, actual := mediatest.HashDecodedFrames(t, input), mediatest.HashDecodedFrames(t, file)
+			require.Equal(t, expected[:min(len(expected), 2)], actual)
+		})
+	}
+}
+
+func TestPlaylistMarksANewSessionAndItsFormat(t *testing.T) {
+	segments := packageChunks(t, mediatest.SplitLog(t, mediatest.Samples["regular"].Encode(t), mediatest.Samples["video-only"].Encode(t)), hls.Sequence{Media: 7, Discontinuity: 2})
+	text := string((&Playlist{segments, true}).Encode(func(string, time.Time) string { return "signature" }))
+	before, after, found := strings.Cut(text, "#EXT-X-DISCONTINUITY\n")
+	require.True(t, found, text)
+	require.Contains(t, before, "#EXT-X-MEDIA-SEQUENCE:7\n#EXT-X-DISCONTINUITY-SEQUENCE:2\n")
+	for _, half := range []string{before, after} {
+		require.Equal(t, []int{1, 4}, []int{strings.Count(half, "#EXT-X-MAP"), strings.Count(half, "#EXTINF:2.0")}, half)
+	}
+	require.Equal(t, 30, strings.Count(text, "#EXT-X-PART:"))
+	require.True(t, strings.HasSuffix(text, "#EXT-X-ENDLIST\n"))
+}

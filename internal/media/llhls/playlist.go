@@ -1,0 +1,124 @@
+package llhls
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/covey-live/baton/internal/media/mpegts"
+)
+
+const (
+	// minTargetDuration keeps the target duration constant for keyframe intervals up to the usual one.
+	minTargetDuration = 2 * time.Second
+	// holdBackParts must be at least 2. The time that a player takes to start adds to it.
+	holdBackParts = 2.5
+)
+
+// Playlist is the state of a stream's window. It is immutable.
+type Playlist struct {
+	segments []segment
+	isEnded  bool
+}
+
+// Signer returns the query that authorizes the files with scope. listedAt is the time of their segment, or zero if that is unknown.
+type Signer func(scope string, listedAt time.Time) (query string)
+
+func computeTargetDuration(segments []segment) time.Duration {
+	target := minTargetDuration
+	for _, listed := range segments {
+		target = max(target, listed.duration.Round(time.Second))
+	}
+	return target
+}
+
+// IsEnded reports that the broadcast has ended.
+func (p *Playlist) IsEnded() bool { return p.isEnded }
+
+// HasPosition reports whether the playlist has the position or a later one, or has ended.
+func (p *Playlist) HasPosition(position Position) bool {
+	if p.isEnded {
+		return true
+	}
+	for _, listed := range slices.Backward(p.segments) {
+		if listed.Media == position.Segment && position.HasPart && position.Part < uint64(len(listed.parts)) {
+			return true
+		}
+		if (listed.Media > position.Segment && len(listed.parts) > 0) || (listed.Media == position.Segment && listed.isComplete && !position.HasPart) {
+			return true
+		}
+	}
+	return false
+}
+
+func (p *Playlist) hasCompleteSegment() bool { return len(p.segments) > 0 && p.segments[0].isComplete }
+
+// Encode returns the text. It lists the parts of the last three target durations.
+func (p *Playlist) Encode(sign Signer) []byte {
+	target, partTarget, firstWithParts := computeTargetDuration(p.segments), mpegts.ConvertTicks(partTargetTicks), len(p.segments)
+	for duration := time.Duration(0); firstWithParts > 0 && duration < 3*target; {
+		firstWithParts--
+		duration += p.segments[firstWithParts].duration
+		for _, listed := range p.segments[firstWithParts].parts {
+			partTarget = max(partTarget, listed.duration)
+		}
+	}
+	text := fmt.Appendf(make([]byte, 0, 8<<10), "#EXTM3U\n#EXT-X-VERSION:9\n#EXT-X-TARGETDURATION:%d\n"+
+		"#EXT-X-SERVER-CONTROL:CAN-BLOCK-RELOAD=YES,PART-HOLD-BACK=%.5f\n#EXT-X-PART-INF:PART-TARGET=%.5f\n#EXT-X-MEDIA-SEQUENCE:%d\n#EXT-X-DISCONTINUITY-SEQUENCE:%d\n",
+		target/time.Second, holdBackParts*partTarget.Seconds(), partTarget.Seconds(), p.segments[0].Media, p.segments[0].Discontinuity)
+	var initURL string
+	for index, listed := range p.segments {
+		var listedAt time.Time
+		if listed.mark.Time != 0 {
+			listedAt = time.UnixMilli(listed.mark.Time)
+		}
+		query := sign(File{Kind: SegmentFile, Offset: listed.mark.Offset}.GetScope(), listedAt)
+		// A tag applies to the next segment, which a player knows only once it has a part.
+		if len(listed.parts) > 0 || listed.isComplete {
+			text, initURL = p.appendSegmentTags(text, index, initURL, sign, listedAt)
+		}
+		if index >= firstWithParts {
+			text = appendParts(text, listed, query)
+		}
+		switch {
+		case !listed.isComplete:
+			text = fmt.Appendf(text, "#EXT-X-PRELOAD-HINT:TYPE=PART,URI=\"%s?%s\"\n", File{Kind: PartFile, Offset: listed.mark.Offset, Number: len(listed.parts)}, query)
+		case len(listed.parts) == 0:
+			text = append(text, "#EXT-X-GAP\n"...)
+			fallthrough
+		default:
+			text = fmt.Appendf(text, "#EXTINF:%.5f,\n%s?%s\n", max(listed.duration, time.Millisecond).Seconds(), File{Kind: SegmentFile, Offset: listed.mark.Offset, Number: len(listed.parts)}, query)
+		}
+	}
+	if p.isEnded {
+		text = append(text, "#EXT-X-ENDLIST\n"...)
+	}
+	return text
+}
+
+func (p *Playlist) appendSegmentTags(text []byte, index int, previousInitURL string, sign Signer, listedAt time.Time) (extended []byte, initURL string) {
+	listed := p.segments[index]
+	for range listed.Discontinuity - p.segments[max(index-1, 0)].Discontinuity {
+		text = append(text, "#EXT-X-DISCONTINUITY\n"...)
+	}
+	file := File{Kind: InitFile, Hash: listed.init.name}
+	initURL = file.String() + "?" + sign(file.GetScope(), listedAt)
+	if initURL != previousInitURL {
+		text = fmt.Appendf(text, "#EXT-X-MAP:URI=\"%s\"\n", initURL)
+	}
+	if !listedAt.IsZero() {
+		text = append(listedAt.UTC().AppendFormat(append(text, "#EXT-X-PROGRAM-DATE-TIME:"...), "2006-01-02T15:04:05.000Z"), '\n')
+	}
+	return text, initURL
+}
+
+func appendParts(text []byte, listed segment, query string) []byte {
+	for index, next := range listed.parts {
+		text = fmt.Appendf(text, "#EXT-X-PART:DURATION=%.5f,URI=\"%s?%s\"", next.duration.Seconds(), File{Kind: PartFile, Offset: listed.mark.Offset, Number: index}, query)
+		if next.isIndependent {
+			text = append(text, ",INDEPENDENT=YES"...)
+		}
+		text = append(text, '\n')
+	}
+	return text
+}

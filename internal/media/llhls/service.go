@@ -1,0 +1,176 @@
+// Package llhls serves the last seconds of a broadcast as Low-Latency HLS, in fragmented MP4.
+//
+// Invariants:
+//   - Segments have the bounds and numbers of those of package hls.
+//   - The bytes of a file are a function of the committed log, so all nodes serve the same ones.
+//   - A node packages a stream once, however many viewers it has, and only while it has any.
+package llhls
+
+import (
+	"context"
+	"iter"
+	"sync"
+	"time"
+
+	"github.com/covey-live/baton/internal/media/feed"
+	"github.com/covey-live/baton/internal/media/hls"
+	"github.com/covey-live/baton/protocol"
+)
+
+const (
+	// A window has at least windowDuration, unless that exceeds maxWindowBytes or maxWindowSegments.
+	windowDuration    = 8 * time.Second
+	maxWindowBytes    = 96 << 20
+	maxWindowSegments = 64
+	// startTimeout limits the wait for the first complete segment. hls.js cancels a request after 20 s.
+	startTimeout = 15 * time.Second
+	// idleTimeout, after the last request, stops the packaging of a stream. It exceeds every wait of a request.
+	idleTimeout = startTimeout + 5*time.Second
+	// endedTimeout is how long the window of an ended broadcast hides a deletion or the next broadcast.
+	endedTimeout = 2 * time.Second
+)
+
+// Log is the part of logreader.Reader that the service uses.
+type Log interface {
+	ReadRange(ctx context.Context, stream string, from, end protocol.Offset) iter.Seq2[protocol.Chunk, error]
+}
+
+// Index is the part of hls.Service that the service uses.
+type Index interface {
+	ListRecentSegments(ctx context.Context, stream string, offset protocol.Offset, minDuration time.Duration) (hls.RecentSegments, error)
+}
+
+// Config holds the dependencies of a Service.
+type Config struct {
+	Hub    *feed.Hub
+	Budget *feed.Budget
+	Log    Log
+	Index  Index
+}
+
+// Position is the target of a blocking reload: _HLS_msn, and _HLS_part if HasPart.
+type Position struct {
+	Segment, Part uint64
+	HasPart       bool
+}
+
+// Service is safe for concurrent use.
+type Service struct {
+	Config
+	ctx     context.Context
+	cancel  context.CancelCauseFunc
+	runners sync.WaitGroup
+
+	mutex   sync.Mutex
+	windows map[string]*window
+}
+
+// NewService returns a service that packages no stream yet. The caller must call Close.
+func NewService(config Config) *Service {
+	s := &Service{Config: config, windows: map[string]*window{}}
+	s.ctx, s.cancel = context.WithCancelCause(context.Background())
+	return s
+}
+
+// Close fails every request, and waits until the subscriptions are released.
+func (s *Service) Close() {
+	s.mutex.Lock()
+	s.cancel(protocol.Errorf(protocol.CodeDraining, "the node is stopping"))
+	s.mutex.Unlock()
+	s.runners.Wait()
+}
+
+// GetPlaylist waits for the first complete segment, and then for position unless that is nil.
+//
+// If the stream pauses, it returns a playlist without position after 0.6 target durations, where the
+// specification has an error after 3. hls.js cancels the request after 0.8, and stops after three failures.
+func (s *Service) GetPlaylist(ctx context.Context, stream string, position *Position) (*Playlist, error) {
+	w, playlist, err := s.openWindow(ctx, stream)
+	if err != nil || position == nil {
+		return playlist, err
+	}
+	if last := playlist.segments[len(playlist.segments)-1].Media; position.Segment > last+2 && !playlist.isEnded {
+		return nil, protocol.Errorf(protocol.CodeBadRequest, "_HLS_msn=%d is more than 2 above the last segment, which is %d", position.Segment, last)
+	}
+	return w.waitForPlaylist(ctx, computeTargetDuration(playlist.segments)*6/10, func(playlist *Playlist) bool { return playlist.HasPosition(*position) })
+}
+
+// GetFile returns the pieces of file, which the caller must not modify. It waits for a part that a preload hint names.
+func (s *Service) GetFile(ctx context.Context, stream string, file File) (pieces [][]byte, err error) {
+	w, playlist, err := s.openWindow(ctx, stream)
+	if err != nil {
+		return nil, err
+	}
+	var isPending bool
+	_, err = w.waitForPlaylist(ctx, min(3*computeTargetDuration(playlist.segments), startTimeout), func(playlist *Playlist) bool {
+		pieces, isPending = playlist.findFile(file)
+		return !isPending
+	})
+	switch {
+	case err != nil:
+		return nil, err
+	case isPending:
+		return nil, protocol.Errorf(protocol.CodeUnavailable, "stream %q has not reached %s", stream, file)
+	case pieces == nil:
+		return nil, protocol.Errorf(protocol.CodeNotFound, "%s is not in the live window of stream %q: load the playlist again", file, stream)
+	}
+	return pieces, nil
+}
+
+func (s *Service) openWindow(ctx context.Context, stream string) (*window, *Playlist, error) {
+	w, err := s.findWindow(stream)
+	if err != nil {
+		return nil, nil, err
+	}
+	playlist, err := w.waitForPlaylist(ctx, startTimeout, func(playlist *Playlist) bool { return playlist.hasCompleteSegment() || playlist.isEnded })
+	if err == nil && !playlist.hasCompleteSegment() {
+		code := protocol.CodeUnavailable
+		if playlist.isEnded {
+			code = protocol.CodeBadRequest
+		}
+		err = protocol.Errorf(code, "the latest broadcast of stream %q has no complete HLS segment: one needs MPEG-TS with keyframe flags, and ends at the next keyframe", stream)
+	}
+	return w, playlist, err
+}
+
+func (s *Service) findWindow(stream string) (*window, error) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	w, found := s.windows[stream]
+	if !found {
+		if s.ctx.Err() != nil {
+			return nil, context.Cause(s.ctx)
+		}
+		if err := s.Budget.CheckAdmission(); err != nil {
+			return nil, err
+		}
+		w = newWindow(s, stream)
+		s.windows[stream] = w
+		s.runners.Go(func() {
+			w.run(s.ctx)
+			s.mutex.Lock()
+			defer s.mutex.Unlock()
+			s.removeWindow(w)
+		})
+	}
+	w.requestTime = time.Now()
+	return w, nil
+}
+
+// removeIfIdle removes w if no request can still be waiting for it.
+func (s *Service) removeIfIdle(w *window) (isRemoved bool) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	isRemoved = time.Since(w.requestTime) > idleTimeout
+	if isRemoved {
+		s.removeWindow(w)
+	}
+	return isRemoved
+}
+
+// removeWindow keeps a newer window of the stream. It requires the mutex.
+func (s *Service) removeWindow(w *window) {
+	if s.windows[w.stream] == w {
+		delete(s.windows, w.stream)
+	}
+}

@@ -1,0 +1,219 @@
+package llhls
+
+import (
+	"context"
+	"errors"
+	"io"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/covey-live/baton/internal/media/demux"
+	"github.com/covey-live/baton/internal/media/feed"
+	"github.com/covey-live/baton/protocol"
+)
+
+// checkInterval is how often a window without new frames checks whether it still has viewers.
+const checkInterval = 500 * time.Millisecond
+
+var errIdle = protocol.Errorf(protocol.CodeUnavailable, "the stream had no viewer for %v", idleTimeout)
+
+// window packages one stream. One goroutine runs it.
+type window struct {
+	service *Service
+	stream  string
+	state   atomic.Pointer[windowState]
+	// requestTime requires the mutex of service.
+	requestTime time.Time
+
+	account  *feed.Account
+	packager *packager
+	// hasLiveFrame is set once packager has a frame of the feed.
+	hasLiveFrame bool
+	// listedOffset excludes a first segment that only supplies the formats for the next one.
+	listedOffset protocol.Offset
+	// liveOffset was committed at the start. A playlist that ends before it would put its viewers behind.
+	liveOffset protocol.Offset
+}
+
+// windowState is immutable. replaced is closed when a later state exists.
+type windowState struct {
+	playlist *Playlist
+	err      error
+	replaced chan struct{}
+}
+
+func newWindow(service *Service, stream string) *window {
+	w := &window{service: service, stream: stream, account: service.Budget.OpenAccount()}
+	w.state.Store(&windowState{playlist: new(Playlist), replaced: make(chan struct{})})
+	return w
+}
+
+// waitForPlaylist returns the first playlist that isExpected accepts, or after timeout the latest.
+func (w *window) waitForPlaylist(ctx context.Context, timeout time.Duration, isExpected func(*Playlist) bool) (*Playlist, error) {
+	var timeouts <-chan time.Time
+	for {
+		state := w.state.Load()
+		if state.err != nil || isExpected(state.playlist) {
+			return state.playlist, state.err
+		}
+		if timeouts == nil {
+			timeouts = time.After(timeout)
+		}
+		select {
+		case <-state.replaced:
+		case <-timeouts:
+			return state.playlist, nil
+		case <-ctx.Done():
+			return nil, context.Cause(ctx)
+		}
+	}
+}
+
+func (w *window) setState(playlist *Playlist, err error) {
+	close(w.state.Swap(&windowState{playlist, err, make(chan struct{})}).replaced)
+}
+
+func (w *window) run(ctx context.Context) {
+	defer w.account.Close()
+	err := w.followStream(ctx)
+	if errors.Is(err, feed.ErrOverrun) {
+		err = protocol.Errorf(protocol.CodeUnavailable, "the node fell behind stream %q", w.stream)
+	}
+	if !feed.IsEnd(err) {
+		w.setState(nil, err)
+		return
+	}
+	ended := &Playlist{isEnded: true}
+	if w.packager != nil {
+		w.packager.finish(errors.Is(err, io.EOF))
+		ended.segments = w.listSegments()
+	}
+	w.setState(ended, nil)
+	select {
+	case <-time.After(endedTimeout):
+	case <-ctx.Done():
+	}
+}
+
+func (w *window) followStream(ctx context.Context) error {
+	subscription, release, err := w.service.Hub.Subscribe(ctx, w.stream)
+	if err != nil {
+		return err
+	}
+	defer release()
+	if subscription.SourceOffset != nil { // In a pause of the stream, the feed may have no frame to show its offset.
+		if err := w.loadHistory(ctx, *subscription.SourceOffset); err != nil {
+			return err
+		}
+	}
+	for !w.service.removeIfIdle(w) {
+		frames, err := subscription.ReadOriginals(ctx, time.After(checkInterval))
+		if err == nil {
+			err = w.addLiveFrames(ctx, frames)
+		}
+		if err != nil {
+			return err
+		}
+		if w.packager != nil && (len(frames) == 0 || subscription.GetReadOffset() >= w.liveOffset) {
+			w.publishPlaylist()
+		}
+	}
+	return errIdle
+}
+
+func (w *window) addLiveFrames(ctx context.Context, frames []*demux.Frame) error {
+	for _, frame := range frames {
+		if w.packager == nil && frame.HasMark(protocol.FlagKeyframe|protocol.FlagSplit) {
+			if err := w.loadHistory(ctx, frame.Marks[0].Offset); err != nil {
+				return err
+			}
+		}
+		if w.packager == nil {
+			continue
+		}
+		if !w.hasLiveFrame && len(frame.Marks) == 0 && (w.packager.isOpen() || w.packager.next != nil) {
+			return protocol.Errorf(protocol.CodeUnavailable, "stream %q has no keyframe since its last discontinuity", w.stream)
+		}
+		w.hasLiveFrame = true
+		if err := w.packager.addFrame(frame); err != nil {
+			return err
+		}
+	}
+	return w.chargeMemory()
+}
+
+// loadHistory packages the segments before feedOffset, at which the frames of the feed start.
+// It creates no packager if the broadcast has no segment yet.
+func (w *window) loadHistory(ctx context.Context, feedOffset protocol.Offset) error {
+	ctx, cancel := context.WithTimeoutCause(ctx, startTimeout, protocol.Errorf(protocol.CodeUnavailable, "the last segments of stream %q were not read within %v", w.stream, startTimeout))
+	defer cancel()
+	recent, err := w.service.Index.ListRecentSegments(ctx, w.stream, feedOffset, windowDuration+minTargetDuration)
+	if err != nil || len(recent.Segments) == 0 {
+		return err
+	}
+	first := recent.Segments[0]
+	w.packager, w.listedOffset, w.liveOffset = &packager{first: first}, first.Start, recent.CommittedOffset
+	if !recent.HasFirst && len(recent.Segments) > 2 {
+		w.listedOffset++
+	}
+	if first.Start >= feedOffset {
+		return nil
+	}
+	var demuxer demux.Demuxer
+	// A frame that starts before feedOffset may end after it.
+	for chunk, err := range w.service.Log.ReadRange(ctx, w.stream, first.Start, recent.CommittedOffset) {
+		var frames []demux.Frame
+		if err == nil {
+			frames, err = demuxer.AddChunk(chunk)
+		}
+		if err != nil {
+			return err
+		}
+		if isComplete, err := w.addEarlierFrames(frames, feedOffset); isComplete || err != nil {
+			return err
+		}
+	}
+	_, err = w.addEarlierFrames(demuxer.Flush(), feedOffset)
+	return err
+}
+
+func (w *window) addEarlierFrames(frames []demux.Frame, feedOffset protocol.Offset) (isComplete bool, err error) {
+	for _, frame := range frames {
+		if index := slices.IndexFunc(frame.Marks, func(mark protocol.ChunkHeader) bool { return mark.Offset >= feedOffset }); index >= 0 {
+			for _, mark := range frame.Marks[:index] {
+				w.packager.addMark(mark)
+			}
+			return true, nil
+		}
+		if err := w.packager.addFrame(&frame); err != nil {
+			return false, err
+		}
+	}
+	return false, w.chargeMemory()
+}
+
+func (w *window) chargeMemory() error {
+	if w.packager == nil {
+		return nil
+	}
+	byteCount := w.packager.trimSegments()
+	if byteCount > 2*maxWindowBytes {
+		return protocol.Errorf(protocol.CodeBadRequest, "stream %q has a segment of more than %d bytes; shorten its keyframe interval", w.stream, maxWindowBytes)
+	}
+	return w.account.SetUsage(byteCount)
+}
+
+func (w *window) listSegments() []segment {
+	return slices.DeleteFunc(slices.Clone(w.packager.segments), func(listed segment) bool { return listed.mark.Offset < w.listedOffset })
+}
+
+// publishPlaylist wakes the requests only if there is a new part or segment.
+func (w *window) publishPlaylist() {
+	segments, previous := w.listSegments(), w.state.Load().playlist.segments
+	if !slices.EqualFunc(segments, previous, func(a, b segment) bool {
+		return a.Media == b.Media && len(a.parts) == len(b.parts) && a.isComplete == b.isComplete
+	}) {
+		w.setState(&Playlist{segments: segments}, nil)
+	}
+}

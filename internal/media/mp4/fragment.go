@@ -1,0 +1,70 @@
+package mp4
+
+import (
+	"github.com/bluenviron/mediacommon/v2/pkg/formats/fmp4"
+	"github.com/bluenviron/mediacommon/v2/pkg/formats/fmp4/seekablebuffer"
+
+	"github.com/covey-live/baton/internal/media/demux"
+	"github.com/covey-live/baton/protocol"
+)
+
+// EncodeInit returns the initialization segment of fragments.
+func (f Formats) EncodeInit() ([]byte, error) {
+	var header fmp4.Init
+	for index, format := range f {
+		if format != nil {
+			header.Tracks = append(header.Tracks, &fmp4.InitTrack{ID: index + 1, TimeScale: uint32(getTimeScale(format)), Codec: convertFormat(format)})
+		}
+	}
+	var output seekablebuffer.Buffer
+	if err := header.Marshal(&output); err != nil {
+		return nil, protocol.Errorf(protocol.CodeBadRequest, "the codec configuration of the stream is not valid: %v", err)
+	}
+	return output.Bytes(), nil
+}
+
+// Fragment is the content of a moof and an mdat box.
+type Fragment struct {
+	SequenceNumber uint32
+	Frames         []*demux.Frame
+	// EndTicks is the end of the last picture. ShiftTicks is added to all times, which must then not be negative.
+	EndTicks, ShiftTicks int64
+}
+
+// EncodeFragment omits the frames that the initialization segment does not describe.
+func (f Formats) EncodeFragment(content Fragment) ([]byte, error) {
+	fragment := fmp4.Part{SequenceNumber: content.SequenceNumber}
+	for index, format := range f {
+		var selected []*demux.Frame
+		for _, frame := range content.Frames {
+			if frame.TrackIndex == index && f.CanDecode(frame) {
+				selected = append(selected, frame)
+			}
+		}
+		if len(selected) > 0 {
+			fragment.Tracks = append(fragment.Tracks, buildTrackFragment(index+1, format, selected, content.EndTicks, content.ShiftTicks))
+		}
+	}
+	var output seekablebuffer.Buffer
+	err := fragment.Marshal(&output)
+	return output.Bytes(), err
+}
+
+func buildTrackFragment(id int, format *demux.Format, frames []*demux.Frame, endTicks, shiftTicks int64) *fmp4.PartTrack {
+	baseTicks := frames[0].DecodeTicks + shiftTicks
+	track, position := &fmp4.PartTrack{ID: id, BaseTime: uint64(scaleTicks(format, baseTicks))}, scaleTicks(format, frames[0].DecodeTicks)
+	for index, frame := range frames {
+		nextTicks := frame.DecodeTicks + frame.DurationTicks
+		if index+1 < len(frames) {
+			nextTicks = frames[index+1].DecodeTicks
+		} else if format.Codec.IsVideo {
+			nextTicks = endTicks
+		}
+		duration := computeDuration(format, frame.DurationTicks, scaleTicks(format, nextTicks)-position)
+		position += duration
+		track.Samples = append(track.Samples, &fmp4.Sample{
+			Duration: uint32(duration), PTSOffset: int32(frame.PresentationTicks - frame.DecodeTicks), IsNonSyncSample: !frame.IsKeyframe, Payload: frame.AppendSample(nil),
+		})
+	}
+	return track
+}
