@@ -51,6 +51,26 @@ actuator counts once, even where several share a signal. Fixed limits, fixed rat
 Counting 13, 15 to 17 and 19 to 21 as one loop, since each acts on an ejection, would give 23. That would be unfair to 39bfb1f,
 where five loops shared spare capacity, and the same rule gives 20.
 
+## The loops of one node, switched off
+
+Each of loops 22 to 26 was switched off alone, on four cores of a busy host. The load model has none of them, so it cannot notice. **None could be removed.**
+
+| # | Test | With | Without |
+|---|---|---|---|
+| 22 | `BenchmarkSmallStreamOverload`, one run: ack p99 of the 600 established streams in the burst; streams served | 5.1 s; 211 | 15.4 s; 86 |
+| 23 | `TestSlowSendersCannotHoldBuffersAgainstOtherStreams` | Passes | The other stream never gets a buffer |
+| 24 | As for 22, one run | 5.1 s; 211 | 9.0 s; 178 |
+| 25 | `BenchmarkFailover`, 30 streams, 0.1% loss, CUBIC: p99 of the second half, ms | 810; 177; 256 | With six connections: 26,340; 23,436; 24,359, and over 1,000 dropped messages |
+| 26 | `TestStalledConnectionDoesNotBlockItsLink` | Passes | Without resends the link stops |
+| 26 | `BenchmarkFailover` as for 25 | 810; 177; 256 | Without the pacing limit: 411; 339; 218 |
+| 26 | The same with BBR | 150; 252; 149 | 154; 286; 194 |
+
+The overload benchmark recovered in no variant on that host, where the nodes used 80 to 85% of their CPU before the burst. Its later p99 was 18 s with both loops, 24 s
+without 22, and 10 s without 24, so that run alone does not decide 24. Earlier runs do: see [22](handoff-traces.md#too-many-small-streams) and [24](storm.md).
+
+The pacing limit of 26 is within the noise here. It stays for now, because the protocol delay that the flow controller subtracts assumes it, and no workload was run without it.
+The [link window](peer-links.md#the-link-window-stays) is a further loop, which the list above lacks. It is needed too.
+
 ## Constants and lines
 
 | 39bfb1f → now | Lines | Code lines | Constants | Literals |

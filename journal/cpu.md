@@ -115,3 +115,13 @@ Polling won each round, by 2 to 6%, which is less than the rounds differ. It sta
 In one pair of profiles on a busy machine, the nodes took 40.9 s against 32.9. Receiving from encoders rose from 3.5 s to 6.2,
 over half of it outside the poller, because each piece suspends polling for 1 s. Frames to encoders rose from 0.8 s to 2.3.
 Decoding peer messages rose from 0.8 s to 1.7, since it had moved behind the injected delay; it now follows the read again.
+
+## Sampling the CPU
+
+With 30 lightly loaded nodes on a host of 32 CPUs, `cpuload` took 8% of their profile: 4.6% in package procfs, which parses all of `/proc/stat`, and 1.7% for the
+rest of `/proc`. It now parses only the CPU lines. In a storm of small streams at e548b14, that lowered their share from 0.8% to 0.2%. The quota is still read with every sample, for 1.7%.
+
+Received batches are pooled, and skip the sequencer's copy. In the same storm that lowered their share from 1.7% to 0.4%.
+The GOGC loop gained nothing against a ballast, and is [deleted](garbage-collection.md#the-loop-is-gone).
+
+A client listener starts with a receive buffer of 1 MiB, so the window does not delay the backlog of a handoff. Its gain was not measured alone.

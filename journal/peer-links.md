@@ -106,3 +106,52 @@ load. A fixed 48 to each of 12 partners would exceed the node's limit. So withou
 
 An additional connection joins its link only when the peer's hello arrives. A dialer finishes TLS one step before the acceptor,
 and frames that were written meanwhile stopped the link while the acceptor waited for its handshake share.
+
+## The link window stays
+
+The fixed count was designed before the link window of [K18](k18-backlog-after-a-shortage.md), and six connections might have made that unnecessary.
+They do not. Ten streams run on five links of 40 Mbit/s, which are nearly closed for 5 s. Both variants ran at the same time, four times:
+
+| Unacked MB 30 s after the cut | | | | |
+|---|---|---|---|---|
+| With the window | 1.9 | 2.3 | 1.6 | 2.4 |
+| Without | 83 | 2.6 | 28 | 2.1 |
+
+In one further pair, the window left 4.0 and 3028b0d 16. Each run needs 1.6 cores. With four or six runs on four cores, every variant fell
+behind, with six even before the cut. So the measurements of round trip and loss remain (`path_monitor.go`), and only the count's controller is gone.
+
+## Idle lanes and release 3
+
+Release 3 already takes the end of a data connection for a surplus stripe, and a higher generation for a new link, so closing needs no new message.
+Its transport package was linked against this one, on packets with 0.5% loss and an idle timeout of 0.5 s. Three cycles of transfer, close and
+reopening on each lane, with one stalled connection, lost and reordered nothing, and caused no disconnect. A cluster of three binaries of 3028b0d and
+four of this build had no violation, dropped message or silent owner, with 40 s between two groups of streams.
+
+That test found one fault: a link counted as idle while a stalled connection held its frames, and closed before it resent them. With the real
+timeouts, TCP's user timeout of 20 s ends such a link first.
+
+A node of release 3 never closes its six connections per lane, and they count against the 400 of an upgraded node. A link at that limit has one connection.
+
+## Connections in a storm
+
+`packets/reference-storm.yaml` with 36 streams of 600 kbps, for 58 s, with the region lost at 16 s. The figures are the mean and the maximum of the 24 surviving
+nodes, and include the control mesh. Each row is one run on four busy cores. All are invalid for a harness lag of 0.7 to 0.8 s, so only the counts mean anything.
+
+| Version | Connections at 12 s | At 24 s | At 54 s | Dials until 12 s | From 12 to 24 s | From 24 to 54 s | Dials of all 30 nodes |
+|---|---|---|---|---|---|---|---|
+| 3028b0d | 426, 561 | 470, 583 | 461, 575 | 363 | 57 | 114 | 18,391 |
+| e548b14 | 318, 341 | 299, 329 | 277, 292 | 186 | 30 | 94 | 12,438 |
+| The port | 295, 365 | 289, 348 | 269, 287 | 243 | 35 | 96 | 14,388 |
+| With the redial budget | 307, 377 | 310, 378 | 275, 300 | 241 | 30 | 95 | 13,121 |
+
+The port dials 30% more than e548b14 during the start; the cause is not established. The load model has 240 sockets per node before its storm and 282 after it,
+without the mesh of 29, and 23 accepted handshakes. It has no redials.
+
+## Redials share one budget
+
+A node dialed each failed peer twice a second, which is 51 dials per second on 120 nodes that lose a region. The longest backoff is now 100 ms times
+the number of failed queues, at least 0.5 s, which allows 13 per second. With six failed peers that changes nothing, as the table shows; the cut-off nodes have 24, and dial less.
+
+A longer backoff delays the end of a partition. So when any failed peer connects, every other failed queue gets one redial at once. Limiting that to the
+peer's site would leave each site waiting for its own first dial. **Cost:** while 120 peers stay down, one other route that returns after a long outage is noticed up to 12 s later.
+A restarted node dials by itself. The time to heal was tested only in `TestRedialsShareOneBudgetUntilAPeerRecovers`, and not on a large cluster.
