@@ -97,7 +97,7 @@ func TestLoadModel(t *testing.T) {
 
 // reportResults prints the scenarios that ran. If all did, it checks their noisy delays together.
 func reportResults(t *testing.T, results []runs) {
-	rows := []string{"scenario\tfigure\tseeds\tmedian\tbaseline\tlimit\ttarget"}
+	rows := []string{"scenario\tfigure\tseeds\tmedian\tfitted limit\tbaseline\tlimit\ttarget"}
 	logRatioSum, delayCount, isComplete := 0.0, 0, true
 	for index, s := range scenarios {
 		if results[index] == nil {
@@ -106,8 +106,8 @@ func reportResults(t *testing.T, results []runs) {
 		}
 		for _, c := range s.checks {
 			value := results[index].getMedian(c.figure)
-			rows = append(rows, fmt.Sprintf("%s\t%s\t%d\t%s\t%g\t%g\t%s",
-				s.name, c.figure, len(results[index]), formatValue(value), c.baseline, c.limit, c.describeTarget(value)))
+			rows = append(rows, fmt.Sprintf("%s\t%s\t%d\t%s\t%s\t%g\t%g\t%s",
+				s.name, c.figure, len(results[index]), formatValue(value), formatValue(results[index].fitLimit(c.figure)), c.baseline, c.limit, c.describeTarget(value)))
 			if c.isNoisyDelay() {
 				logRatioSum += math.Log(max(value, 1) / c.baseline)
 				delayCount++
@@ -116,7 +116,7 @@ func reportResults(t *testing.T, results []runs) {
 	}
 	if isComplete {
 		ratio := math.Exp(logRatioSum / float64(delayCount))
-		rows = append(rows, fmt.Sprintf("all\tnoisy_delays_over_baselines\t\t%s\t1\t%g\t", formatValue(ratio), maxMeanDelayRatio))
+		rows = append(rows, fmt.Sprintf("all\tnoisy_delays_over_baselines\t\t%s\t\t1\t%g\t", formatValue(ratio), maxMeanDelayRatio))
 		assert.LessOrEqual(t, ratio, maxMeanDelayRatio, "the geometric mean of %d noisy delays over their baselines rose", delayCount)
 	}
 	printTable(rows)

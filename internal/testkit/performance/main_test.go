@@ -46,6 +46,22 @@ func (r runs) listSortedValues(figure string) (values []float64) {
 
 func (r runs) getMedian(figure string) float64 { return r.listSortedValues(figure)[(len(r)-1)/2] }
 
+// fitLimit applies the rule of journal/load-model.md, for a new baseline.
+func (r runs) fitLimit(figure string) float64 {
+	offset := 2.0 // It keeps the logarithm of a count finite.
+	if strings.Contains(figure, "_ratio") || strings.Contains(figure, "_rate") || strings.HasPrefix(figure, "handoffs_per_") {
+		offset = 0.01
+	}
+	var sum, squareSum float64
+	for _, value := range r.listSortedValues(figure) {
+		logarithm := math.Log(value + offset)
+		sum, squareSum = sum+logarithm, squareSum+logarithm*logarithm
+	}
+	count := float64(len(r))
+	deviation := math.Sqrt(max(0, squareSum-sum*sum/count) / max(1, count-1))
+	return max(math.Exp(sum/count+2.2*deviation)-offset, 1.25*r.getMedian(figure), offset)
+}
+
 // cacheRuns lets several tests share the runs of a scenario.
 func cacheRuns(runScenario func(seed uint64) figures) func(seed uint64) figures {
 	var results sync.Map
