@@ -20,12 +20,14 @@ const outputEndTimeout = time.Second
 func newReadCommand() *cobra.Command {
 	var flags clientFlags
 	var options client.ReaderOptions
+	var format string
 	command := &cobra.Command{
 		Use:   "read STREAM",
 		Short: "Write the committed bytes of a stream to standard output",
 		Example: `  baton read news > recording.ts
   baton read news --follow --latest-keyframe | ffplay -
-  baton read news --start-time 2027-01-08T14:00:00Z --end-time 2027-01-08T14:00:30Z > clip.ts`,
+  baton read news --start-time 2027-01-08T14:00:00Z --end-time 2027-01-08T14:00:30Z > clip.ts
+  baton read news --start-time 90s --format mp4 > clip.mp4`,
 		Args: cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, arguments []string) error {
 			config, err := flags.getConfig()
@@ -42,7 +44,14 @@ func newReadCommand() *cobra.Command {
 					diagnostics.Flush(diagnosticsTimeout) // A script may need the offset before the first byte.
 				}
 			}
-			return copyStream(command.Context(), command.OutOrStdout(), config, arguments[0], &options)
+			switch format {
+			case "raw":
+				return copyStream(command.Context(), command.OutOrStdout(), config, arguments[0], &options)
+			case "mp4", "thumbnail":
+				return copyMP4(command.Context(), command.OutOrStdout(), config, arguments[0], options, format == "thumbnail")
+			default:
+				return fmt.Errorf("--format is %q, expected raw, mp4 or thumbnail", format)
+			}
 		},
 	}
 	flags.registerFlags(command)
@@ -51,6 +60,7 @@ func newReadCommand() *cobra.Command {
 	command.Flags().Func("start-time", "start at the keyframe for this `time`, and print its offset to standard error", newTimeParser(&options.Range.StartTime))
 	command.Flags().Uint64Var((*uint64)(&options.Range.EndOffset), "end-offset", 0, "first byte to omit")
 	command.Flags().Func("end-time", "stop at this `time`", newTimeParser(&options.Range.EndTime))
+	command.Flags().StringVar(&format, "format", "raw", "raw for the stored bytes, mp4 for a file that editors open, or thumbnail for an MP4 file of one keyframe")
 	command.Flags().BoolVar(&options.Follow, "follow", false, "wait for the stream to start, and for new bytes until its broadcast ends")
 	command.Flags().DurationVar(&options.Timeout, "timeout", 0, "give up after this `duration` without progress (default never)")
 	return command

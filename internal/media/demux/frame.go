@@ -63,6 +63,17 @@ func (f Frame) HasMark(flags protocol.ChunkFlags) bool {
 	return false
 }
 
+// CountSampleBytes returns the size of what AppendSample appends.
+func (f Frame) CountSampleBytes() (byteCount int) {
+	for _, unit := range f.Units {
+		byteCount += len(unit)
+	}
+	if f.Format.Codec.IsVideo {
+		byteCount += 4 * len(f.Units)
+	}
+	return byteCount
+}
+
 // AppendSample appends Units as FLV and MP4 store them, which is with a 4-byte length before each NAL unit.
 func (f Frame) AppendSample(output []byte) []byte {
 	for _, unit := range f.Units {

@@ -28,6 +28,12 @@ var dataFormats = map[string]dataFormat{
 }
 
 func (s *Server) handleStreamData(w http.ResponseWriter, r *http.Request) {
+	if isMP4Request(r) {
+		if err := s.sendMP4(w, r); err != nil {
+			writeError(w, err)
+		}
+		return
+	}
 	stream, claims, authorizeError := s.authorizeStream(r, auth.ActionRead)
 	requested, rangeError := parseDataRange(r)
 	follow := requested.follow
@@ -71,7 +77,7 @@ func parseDataFormat(r *http.Request, follow bool) (dataFormat, error) {
 	name := cmp.Or(r.URL.Query().Get("format"), "raw")
 	format, found := dataFormats[name]
 	if !found {
-		return format, protocol.Errorf(protocol.CodeBadRequest, "parameter format=%.40q is neither raw nor chunks", name)
+		return format, protocol.Errorf(protocol.CodeBadRequest, "parameter format=%.40q is not raw, chunks, mp4 or thumbnail", name)
 	}
 	if follow && name == "raw" && !r.ProtoAtLeast(1, 1) {
 		return format, protocol.Errorf(protocol.CodeBadRequest, "follow=true needs HTTP/1.1 or format=chunks: %s cannot mark a truncated reply", r.Proto)

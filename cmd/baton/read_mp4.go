@@ -1,0 +1,57 @@
+package main
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+
+	"github.com/covey-live/baton/client"
+	"github.com/covey-live/baton/internal/media/mp4"
+	"github.com/covey-live/baton/protocol"
+)
+
+// copyMP4 converts on the client, whose two reads can each change nodes. As a raw read does, it writes
+// what an incomplete range has, and then fails.
+func copyMP4(ctx context.Context, output io.Writer, config client.Config, stream string, options client.ReaderOptions, isThumbnail bool) error {
+	var incompleteErr error
+	file, err := mp4.ScanFile(func(yield func(protocol.Chunk, error) bool) {
+		for chunk, err := range listChunks(ctx, config, stream, options) {
+			if protocol.GetCode(err) == protocol.CodeIncomplete {
+				incompleteErr = err
+			} else if !yield(chunk, err) {
+				return
+			}
+		}
+	}, isThumbnail)
+	if err == nil {
+		defer file.Close()
+		options = client.ReaderOptions{Offset: file.Start, Range: client.ReadRange{EndOffset: file.End}, Timeout: options.Timeout, OnDisconnect: options.OnDisconnect}
+		input, converted := io.Pipe()
+		defer input.Close()
+		go func() { converted.CloseWithError(file.Write(converted, listChunks(ctx, config, stream, options))) }()
+		_, err = copyOutput(ctx, output, input)
+	}
+	if err = cmp.Or(err, incompleteErr); err != nil {
+		return fmt.Errorf("read stream %q as MP4: %w", stream, err)
+	}
+	return nil
+}
+
+func listChunks(ctx context.Context, config client.Config, stream string, options client.ReaderOptions) mp4.Chunks {
+	return func(yield func(protocol.Chunk, error) bool) {
+		reader, err := client.NewReader(config, stream, options)
+		if err != nil {
+			yield(protocol.Chunk{}, err)
+			return
+		}
+		defer reader.Close()
+		for {
+			chunk, err := reader.ReadChunk(ctx)
+			if errors.Is(err, io.EOF) || !yield(chunk, err) || err != nil {
+				return
+			}
+		}
+	}
+}

@@ -1,0 +1,74 @@
+package e2e
+
+import (
+	"fmt"
+	"io"
+	"net/http"
+	"os"
+	"path/filepath"
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/covey-live/baton/protocol"
+)
+
+func writeTemporaryMP4(t *testing.T, data []byte) string {
+	path := filepath.Join(t.TempDir(), "file.mp4")
+	require.NoError(t, os.WriteFile(path, data, 0o600))
+	return path
+}
+
+func TestMP4HasEverySessionAndCanBeSought(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t)
+	clips := []string{encodeClip(t, 4, h264Options+aacOptions), encodeClip(t, 3, h264Options+aacOptions+"-vf hue=h=90")}
+	var pictures []string
+	for _, clip := range clips {
+		cluster.publishBytes(cluster.Nodes, "news", readFile(t, clip))
+		pictures = append(pictures, decodeVideo(t, "ffmpeg", clip)...)
+	}
+	node, secondOffset := cluster.Nodes[4], len(readFile(t, clips[0]))
+	endOffset := secondOffset + len(readFile(t, clips[1]))
+	getFile := func(query string, expectedStatus int) []byte {
+		status, body := cluster.sendRequest(node, http.MethodGet, "/v1/streams/news/data?"+query)
+		require.Equal(t, expectedStatus, status, "%.200s", body)
+		return body
+	}
+	whole := getFile("format=mp4", http.StatusOK)
+	requireEqualBytes(t, whole, cluster.startClient(cluster.Nodes, "read", "news", "--format", "mp4").requireSuccess())
+	thumbnail := getFile("format=thumbnail&start=keyframe", http.StatusOK)
+	requireEqualBytes(t, thumbnail, cluster.startClient(cluster.Nodes, "read", "news", "--format", "thumbnail", "--latest-keyframe").requireSuccess())
+	for _, program := range []string{"ffmpeg", "ffmpeg9"} {
+		require.Equal(t, pictures, decodeVideo(t, program, writeTemporaryMP4(t, whole)))
+		require.Equal(t, pictures[100:], decodeVideo(t, program, writeTemporaryMP4(t, getFile(fmt.Sprint("format=mp4&offset=", secondOffset), http.StatusOK))))
+		require.Equal(t, pictures[150:151], decodeVideo(t, program, writeTemporaryMP4(t, thumbnail)))
+	}
+	requireContinuousTimes(t, writeTemporaryMP4(t, whole), 0.2)
+	getFile("format=mp4&follow=true", http.StatusBadRequest)
+
+	// Only a range with a fixed end always has the same bytes.
+	fixedPath := fmt.Sprint("news/data?format=mp4&end_offset=", endOffset)
+	for path, expected := range map[string][]byte{fixedPath: whole[70_000:140_000], "news/data?format=mp4": whole} {
+		request, err := http.NewRequestWithContext(t.Context(), http.MethodGet, node.URL+"/v1/streams/"+path+"&token="+cluster.Token, nil)
+		require.NoError(t, err)
+		request.Header.Set("Range", "bytes=70000-139999")
+		response, err := cluster.HTTPClient.Do(request)
+		require.NoError(t, err)
+		body, err := io.ReadAll(response.Body)
+		require.NoError(t, err)
+		require.NoError(t, response.Body.Close())
+		requireEqualBytes(t, expected, body)
+		require.Empty(t, response.Header.Get(protocol.IncompleteHeader))
+	}
+	cluster.startBrowserScript("mp4_seek.js", fixedPath, "7").requireSuccess()
+
+	// A range that an open stream has not reached gives the frames so far, and says so.
+	publisher := cluster.startClient(cluster.Nodes, "publish", "open")
+	publisher.writeInput(readFile(t, clips[0]))
+	cluster.waitForCommit(node, "open", secondOffset)
+	reader := cluster.startClient(cluster.Nodes, "read", "open", "--format", "mp4", "--end-offset", fmt.Sprint(endOffset))
+	reader.requireFailure("incomplete")
+	require.True(t, slices.Equal(pictures[:100], decodeVideo(t, "ffmpeg", writeTemporaryMP4(t, reader.stdout.getBytes()))))
+}

@@ -1,0 +1,174 @@
+package mp4
+
+import (
+	"bufio"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+	"iter"
+
+	"github.com/covey-live/baton/internal/media/demux"
+	"github.com/covey-live/baton/protocol"
+)
+
+const (
+	writeBufferBytes = 64 << 10
+	// fileType is a whole ftyp box.
+	fileType = "\x00\x00\x00\x18ftypisom\x00\x00\x02\x00isommp41"
+	// dataHeaderBytes is the header of an mdat box with a 64-bit size.
+	dataHeaderBytes = 16
+)
+
+var errChangedInput = errors.New("the second read of the range has other frames than the first")
+
+// Chunks yields consecutive chunks of a stream. An error is the last value.
+type Chunks = iter.Seq2[protocol.Chunk, error]
+
+// File is an MP4 file with its index first, which every editor opens and a browser plays while it loads. That
+// takes two reads of the chunks. Between them the index is in a temporary file, so memory does not grow with the length.
+type File struct {
+	// [Start, End) are the chunks that the file is made of.
+	Start, End protocol.Offset
+
+	isThumbnail bool
+	index       *sampleIndex
+	tracks      [len(Formats{})]track
+	dataBytes   int64
+	movie       box
+}
+
+// ScanFile is the first read. A thumbnail has only the first keyframe. The caller must close the result.
+func ScanFile(chunks Chunks, isThumbnail bool) (*File, error) {
+	index, err := createSampleIndex()
+	if err != nil {
+		return nil, err
+	}
+	f := &File{isThumbnail: isThumbnail, index: index}
+	err = f.visitFrames(f.recordBounds(chunks), f.addSample)
+	if err == nil && f.dataBytes == 0 {
+		err = protocol.Errorf(protocol.CodeBadRequest, "the range has no keyframe or audio for an MP4 file, which needs MPEG-TS; a thumbnail needs video")
+	}
+	if err == nil {
+		err = f.buildMovie()
+	}
+	if err != nil {
+		f.Close()
+		return nil, err
+	}
+	return f, nil
+}
+
+func (f *File) recordBounds(chunks Chunks) Chunks {
+	return func(yield func(protocol.Chunk, error) bool) {
+		for chunk, err := range chunks {
+			if f.End == 0 {
+				f.Start = chunk.Offset
+			}
+			f.End = max(f.End, chunk.End())
+			if !yield(chunk, err) {
+				return
+			}
+		}
+	}
+}
+
+// CountBytes returns the size of the file.
+func (f *File) CountBytes() int64 { return f.getDataOffset() + f.dataBytes }
+
+func (f *File) getDataOffset() int64 { return int64(len(fileType)) + f.movie.size + dataHeaderBytes }
+
+// Write is the second read, in which chunks must be those from Start to End.
+func (f *File) Write(output io.Writer, chunks Chunks) error {
+	// buffer keeps its first error, which a later Write or Flush returns.
+	buffer := bufio.NewWriterSize(output, writeBufferBytes)
+	_, _ = buffer.WriteString(fileType)
+	f.movie.write(buffer)
+	_, _ = buffer.Write(binary.BigEndian.AppendUint64([]byte("\x00\x00\x00\x01mdat"), uint64(dataHeaderBytes+f.dataBytes)))
+	if f.index.err != nil {
+		return f.index.err
+	}
+	var sample []byte
+	remainingBytes := f.dataBytes
+	err := f.visitFrames(chunks, func(frame *demux.Frame) error {
+		sample = frame.AppendSample(sample[:0])
+		remainingBytes -= int64(len(sample))
+		_, err := buffer.Write(sample)
+		return err
+	})
+	switch {
+	case err != nil:
+		return err
+	case remainingBytes != 0:
+		return errChangedInput
+	default:
+		return buffer.Flush()
+	}
+}
+
+// Close removes the temporary file.
+func (f *File) Close() { f.index.close() }
+
+// visitFrames passes the frames of the file to visit, with continuous times.
+func (f *File) visitFrames(chunks Chunks, visit func(*demux.Frame) error) error {
+	var demuxer demux.Demuxer
+	selector := frameSelector{isThumbnail: f.isThumbnail, visit: visit}
+	for chunk, err := range chunks {
+		var frames []demux.Frame
+		if err == nil {
+			frames, err = demuxer.AddChunk(chunk)
+		}
+		if err != nil {
+			return err
+		}
+		if err := selector.addFrames(frames); err != nil || selector.isComplete() {
+			return err
+		}
+	}
+	return selector.addFrames(demuxer.Flush())
+}
+
+// frameSelector omits the tracks that MP4 cannot carry, and the pictures that refer to some before the range.
+type frameSelector struct {
+	isThumbnail bool
+	visit       func(*demux.Frame) error
+	timeline    demux.Timeline
+	// keyframeTicks is the presentation time of the first picture, or 0.
+	keyframeTicks int64
+}
+
+func (s *frameSelector) isComplete() bool { return s.isThumbnail && s.keyframeTicks != 0 }
+
+func (s *frameSelector) addFrames(frames []demux.Frame) error {
+	for _, original := range frames {
+		frame, isKept := s.timeline.ShiftFrame(original)
+		isCarried, err := CheckFrame(&frame)
+		isVideo := frame.TrackIndex == demux.VideoTrack
+		if err == nil && isKept && isCarried && !s.isComplete() && (isVideo || !s.isThumbnail) && (!isVideo || frame.PresentationTicks >= s.keyframeTicks) {
+			if isVideo && s.keyframeTicks == 0 {
+				s.keyframeTicks = frame.PresentationTicks
+			}
+			err = s.visit(&frame)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (f *File) addSample(frame *demux.Frame) error {
+	t := &f.tracks[frame.TrackIndex]
+	if t.format != nil && t.format.Codec != frame.Format.Codec {
+		return protocol.Errorf(protocol.CodeBadRequest, "the codec changes from %s to %s just before offset %d, which one MP4 file cannot hold; read each part by itself", t.format.Codec.Name, frame.Format.Codec.Name, f.End)
+	}
+	added, err := t.addFrame(frame)
+	if err != nil {
+		return err
+	}
+	added.DataOffset, f.dataBytes = f.dataBytes, f.dataBytes+int64(added.ByteCount)
+	if err := f.index.addSample(added); err != nil {
+		return fmt.Errorf("write the index of the MP4 file: %w", err)
+	}
+	return nil
+}

@@ -1,0 +1,97 @@
+package mp4_test
+
+import (
+	"bytes"
+	"io"
+	"os"
+	"path/filepath"
+	"runtime"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/covey-live/baton/internal/media/mediatest"
+	"github.com/covey-live/baton/internal/media/mp4"
+	"github.com/covey-live/baton/protocol"
+)
+
+// repeatChunks yields count sessions that each have chunks.
+func repeatChunks(chunks []protocol.Chunk, count int) mp4.Chunks {
+	return func(yield func(protocol.Chunk, error) bool) {
+		for range count {
+			for _, chunk := range chunks {
+				if !yield(chunk, nil) {
+					return
+				}
+			}
+		}
+	}
+}
+
+func convertChunks(t *testing.T, chunks []protocol.Chunk, isThumbnail bool) []byte {
+	file, err := mp4.ScanFile(repeatChunks(chunks, 1), isThumbnail)
+	require.NoError(t, err)
+	defer file.Close()
+	var output bytes.Buffer
+	require.NoError(t, file.Write(&output, repeatChunks(chunks, 1)))
+	require.Equal(t, file.CountBytes(), int64(output.Len()))
+	return output.Bytes()
+}
+
+func TestFileHasEveryFrame(t *testing.T) {
+	for _, name := range []string{
+		"regular", "video-only", "audio-only", "h265-open-gop", "h264-sets-once", "new-resolution", "timestamp-wrap", "jump-back-in-gop", "video-pauses", "audio-pauses", "late-declared-video",
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			input := mediatest.Samples[name].Encode(t)
+			require.Equal(t, mediatest.HashDecodedFrames(t, input), mediatest.HashDecodedFrames(t, convertChunks(t, mediatest.SplitLog(t, input), false)))
+		})
+	}
+}
+
+func TestSeekFindsThePictureOfItsTimeInALaterSession(t *testing.T) {
+	first, second := mediatest.Samples["video-only"].Encode(t), mediatest.Samples["open-gop"].Encode(t)
+	path := filepath.Join(t.TempDir(), "file.mp4")
+	require.NoError(t, os.WriteFile(path, convertChunks(t, mediatest.SplitLog(t, first, second), false), 0o600))
+	picture := mediatest.RunReference(t, "-ss", "13", "-i", path, "-an", "-frames:v", "1", "-f", "md5", "-")
+	// The second session starts at 8 s, and its video up to three frames later than its audio.
+	require.Contains(t, mediatest.HashDecodedFrames(t, second)[0][122:126], string(bytes.TrimSpace(bytes.TrimPrefix(picture, []byte("MD5=")))))
+}
+
+func TestThumbnailHasTheFirstKeyframeOfItsRange(t *testing.T) {
+	input := mediatest.Samples["regular"].Encode(t)
+	actual := mediatest.HashDecodedFrames(t, convertChunks(t, mediatest.SplitLog(t, input)[10:], true))
+	require.Equal(t, [][]string{{mediatest.HashDecodedFrames(t, input)[0][50]}}, actual)
+}
+
+func TestInputThatNoFileCanHoldIsRefused(t *testing.T) {
+	for expected, sessions := range map[string][][]byte{
+		"cannot carry this MPEG-2 video":    {mediatest.Samples["mpeg2-video"].Encode(t)},
+		"codec changes from H.264 to H.265": {mediatest.Samples["regular"].Encode(t), mediatest.Samples["h265-open-gop"].Encode(t)},
+		"needs MPEG-TS":                     {[]byte("text")},
+	} {
+		_, err := mp4.ScanFile(repeatChunks(mediatest.SplitLog(t, sessions...), 1), false)
+		require.ErrorContains(t, err, expected)
+		require.Equal(t, protocol.CodeBadRequest, protocol.GetCode(err))
+	}
+}
+
+func TestMemoryDoesNotGrowWithTheLength(t *testing.T) {
+	const sessionCount = int(time.Hour / (8 * time.Second))
+	measureHeap := func() int64 {
+		var statistics runtime.MemStats
+		runtime.GC()
+		runtime.ReadMemStats(&statistics)
+		return int64(statistics.HeapAlloc)
+	}
+	chunks := slices.Clip(mediatest.SplitLog(t, mediatest.Samples["regular"].Encode(t)))
+	initialBytes := measureHeap()
+	file, err := mp4.ScanFile(repeatChunks(chunks, sessionCount), false)
+	require.NoError(t, err)
+	defer file.Close()
+	require.Less(t, measureHeap()-initialBytes, int64(512<<10), "the index of an hour has 5 MB")
+	require.NoError(t, file.Write(io.Discard, repeatChunks(chunks, sessionCount)))
+}

@@ -1,0 +1,93 @@
+package mp4
+
+import (
+	"bytes"
+	"math"
+	"slices"
+
+	mp4ff "github.com/Eyevinn/mp4ff/mp4"
+
+	"github.com/covey-live/baton/internal/media/demux"
+	"github.com/covey-live/baton/internal/media/mpegts"
+)
+
+// thumbnailTicks is the duration of a track's only picture.
+const thumbnailTicks = mpegts.ClockRate / 25
+
+// track summarizes the samples of one track of a File.
+type track struct {
+	// format is the first one, which sets the time scale. header has the boxes that follow from it.
+	format *demux.Format
+	header *mp4ff.TrakBox
+	// descriptions has one encoded sample entry for each format. currentNumber, from 1, is that of currentFormat.
+	descriptions  [][]byte
+	currentFormat *demux.Format
+	currentNumber uint8
+
+	sampleCount int64
+	// startTicks is the first presentation time, and startDelay its distance from the first decode time.
+	startTicks, startDelay int64
+	// These are in the time scale. position is the last decode time, and endPosition the last end of a presentation.
+	firstPosition, position, endPosition int64
+	lastDuration                         int64
+	lastDurationTicks                    int64
+}
+
+// addFrame returns the sample of frame, without its DataOffset.
+func (t *track) addFrame(frame *demux.Frame) (added sample, err error) {
+	if frame.IsKeyframe && frame.Format != t.currentFormat {
+		if err := t.setFormat(frame); err != nil {
+			return sample{}, err
+		}
+	}
+	delay, position := frame.PresentationTicks-frame.DecodeTicks, scaleTicks(t.format, frame.DecodeTicks)
+	if t.sampleCount == 0 {
+		t.startTicks, t.startDelay, t.firstPosition, t.position, t.lastDuration = frame.PresentationTicks, delay, position, position, thumbnailTicks
+	} else {
+		t.lastDuration = min(computeDuration(t.format, t.lastDurationTicks, position-t.position), math.MaxInt32)
+		t.position += t.lastDuration
+	}
+	added = sample{PreviousDuration: uint32(t.lastDuration), PresentationDelay: uint32(min(delay, math.MaxInt32)), DescriptionNumber: t.currentNumber, TrackIndex: uint8(frame.TrackIndex), IsKeyframe: frame.IsKeyframe}
+	added.ByteCount = uint32(frame.CountSampleBytes())
+	if frame.DurationTicks > 0 {
+		t.lastDuration = scaleTicks(t.format, frame.DurationTicks)
+	}
+	t.sampleCount, t.lastDurationTicks, t.endPosition = t.sampleCount+1, frame.DurationTicks, max(t.endPosition, t.position+delay+t.lastDuration)
+	return added, nil
+}
+
+// setFormat keeps the current description once there are 255. Video also has its parameter sets in the frames.
+func (t *track) setFormat(frame *demux.Frame) error {
+	var formats Formats
+	formats[frame.TrackIndex], t.currentFormat = frame.Format, frame.Format
+	data, err := formats.EncodeInit()
+	if err != nil {
+		return err
+	}
+	parsed, err := mp4ff.DecodeFile(bytes.NewReader(data))
+	if err != nil {
+		return err
+	}
+	if t.format == nil {
+		t.format, t.header = frame.Format, parsed.Moov.Trak
+	}
+	description, err := encodeBoxes(parsed.Moov.Trak.Mdia.Minf.Stbl.Stsd.Children...)
+	index := slices.IndexFunc(t.descriptions, func(known []byte) bool { return bytes.Equal(known, description) })
+	if index < 0 && len(t.descriptions) < math.MaxUint8 {
+		index, t.descriptions = len(t.descriptions), append(t.descriptions, description)
+	}
+	if index >= 0 {
+		t.currentNumber = uint8(index + 1)
+	}
+	return err
+}
+
+func encodeBoxes(boxes ...mp4ff.Box) ([]byte, error) {
+	var output bytes.Buffer
+	for _, next := range boxes {
+		if err := next.Encode(&output); err != nil {
+			return nil, err
+		}
+	}
+	return output.Bytes(), nil
+}

@@ -1,0 +1,141 @@
+package api
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"strconv"
+	"time"
+
+	"github.com/covey-live/baton/internal/auth"
+	"github.com/covey-live/baton/internal/media/mp4"
+	"github.com/covey-live/baton/internal/node/budget"
+	"github.com/covey-live/baton/protocol"
+)
+
+// maxMP4Files bounds the demultiplexers and the temporary files of a node.
+const maxMP4Files = 32
+
+var (
+	mp4Files         = budget.New("MP4 files", maxMP4Files)
+	errRangeComplete = errors.New("the selected bytes were sent")
+)
+
+func isMP4Request(r *http.Request) bool {
+	format := r.URL.Query().Get("format")
+	return format == "mp4" || format == "thumbnail"
+}
+
+// sendMP4 serves /data with format=mp4 or format=thumbnail.
+func (s *Server) sendMP4(w http.ResponseWriter, r *http.Request) error {
+	stream, claims, authorizeErr := s.authorizeStream(r, auth.ActionRead)
+	requested, rangeErr := parseDataRange(r)
+	if err := cmp.Or(authorizeErr, rangeErr); err != nil {
+		return err
+	}
+	if requested.follow {
+		return protocol.Errorf(protocol.CodeBadRequest, "an MP4 file starts with the index of all its frames, so it excludes follow=true; use hls/live.m3u8")
+	}
+	ctx, releaseBinding := s.Keyring.BindContext(r.Context(), claims)
+	defer releaseBinding()
+	releaseSlot, err := mp4Files.AcquireSlot(ctx)
+	if err != nil {
+		return err
+	}
+	defer releaseSlot()
+	file, hasFixedBytes, err := s.scanMP4(ctx, w.Header(), stream, requested, r.URL.Query().Get("format") == "thumbnail")
+	// The scan of a long recording can outlast replyTimeout.
+	_ = http.NewResponseController(w).SetWriteDeadline(time.Now().Add(replyTimeout))
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	selected, err := writeMP4Header(w, stream, file, hasFixedBytes, requested.bytes)
+	if err != nil {
+		return err
+	}
+	sendStreamingBody(w, r, func(body *bodyWriter) error {
+		err := file.Write(&rangeWriter{body: body, selected: selected}, s.Reader.ReadRange(ctx, stream, file.Start, file.End))
+		if errors.Is(err, errRangeComplete) {
+			return nil
+		}
+		return err
+	})
+	return nil
+}
+
+// scanMP4 sets hasFixedBytes if the same URL always gives this file.
+func (s *Server) scanMP4(ctx context.Context, header http.Header, stream string, requested dataRange, isThumbnail bool) (file *mp4.File, hasFixedBytes bool, err error) {
+	requested.bytes = nil // It selects bytes of the file, not of the stream.
+	source, err := s.openDataRange(ctx, stream, requested, func(source dataSource) error { return source.backlogError })
+	if err != nil {
+		return nil, false, err
+	}
+	defer source.Close()
+	file, err = mp4.ScanFile(func(yield func(protocol.Chunk, error) bool) {
+		chunks, err := source.ReadChunks(ctx, nil)
+		for ; err == nil; chunks, err = source.ReadChunks(ctx, nil) {
+			for _, chunk := range chunks {
+				if !yield(chunk, nil) {
+					return
+				}
+			}
+		}
+		if !errors.Is(err, io.EOF) {
+			yield(protocol.Chunk{}, err)
+		}
+	}, isThumbnail)
+	if err != nil {
+		return nil, false, err
+	}
+	isIncomplete := !isThumbnail && source.checkEnd(source.GetOffset()) != nil
+	if isIncomplete {
+		header.Set(protocol.IncompleteHeader, "true")
+	}
+	return file, source.hasFixedStart && !isIncomplete && (isThumbnail || file.End >= source.limit), nil
+}
+
+func writeMP4Header(w http.ResponseWriter, stream string, file *mp4.File, hasFixedBytes bool, requested *byteRange) (selected contentRange, err error) {
+	length, header, status := uint64(file.CountBytes()), w.Header(), http.StatusOK
+	entityTag := fmt.Sprintf(`"mp4-%d-%d-%d"`, file.Start, file.End, length)
+	selected = contentRange{0, length - 1, length}
+	if hasFixedBytes && requested != nil && cmp.Or(requested.condition, entityTag) == entityTag {
+		selected, err = requested.resolve(length)
+		if err != nil {
+			return selected, err
+		}
+		header.Set("Content-Range", selected.String())
+		status = http.StatusPartialContent
+	}
+	header.Set("Accept-Ranges", "none")
+	if hasFixedBytes {
+		header.Set("Accept-Ranges", "bytes")
+		header.Set("ETag", entityTag)
+	}
+	header.Set("Cache-Control", "no-store")
+	header.Set("Content-Type", "video/mp4")
+	header.Set("Content-Disposition", fmt.Sprintf(`inline; filename="%s-%d.mp4"`, stream, file.Start))
+	header.Set("Content-Length", strconv.FormatUint(selected.last+1-selected.first, 10))
+	header.Set(protocol.StartOffsetHeader, strconv.FormatUint(uint64(file.Start), 10))
+	w.WriteHeader(status)
+	return selected, nil
+}
+
+// rangeWriter passes on the selected bytes, and then fails with errRangeComplete.
+type rangeWriter struct {
+	body     *bodyWriter
+	selected contentRange
+	position uint64
+}
+
+func (w *rangeWriter) Write(data []byte) (int, error) {
+	w.body.write(w.selected.sliceData(data, w.position))
+	w.position += uint64(len(data))
+	if w.body.err == nil && w.position > w.selected.last {
+		return len(data), errRangeComplete
+	}
+	return len(data), w.body.err
+}
