@@ -1,9 +1,11 @@
 package e2e
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"fmt"
+	"net"
 	"net/http"
 	"strings"
 	"sync"
@@ -11,6 +13,7 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/time/rate"
 
 	"github.com/covey-live/baton/client"
 	"github.com/covey-live/baton/internal/auth"
@@ -140,6 +143,55 @@ func TestBrowserStatusPageExtendsAReplayWhenItsStreamEnds(t *testing.T) {
 			return "", nil
 		},
 	})
+}
+
+func TestBrowserStatusPageKeepsThePositionOfAReplay(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t)
+	disconnect := cluster.startFrames(encodeFrameChunks(t, "-t 150 -s 160x90"), 15*time.Second)
+	waitUntil(t, "the playlist has five segments", func() bool { return cluster.countListedSegments() >= 5 })
+	disconnect()
+	cluster.waitForStream(cluster.Nodes[4], "news", func(status protocol.StreamStatus) bool { return status.State == protocol.StreamDisconnected })
+	cluster.runStatusScenario("keepReplayPosition", browserActions{
+		"end": func() (string, error) {
+			cluster.startClient(cluster.Nodes, "end", "news").requireSuccess()
+			return "", nil
+		},
+		"publish at width 320": func() (string, error) {
+			cluster.startFrames(encodeFrameChunks(t, "-t 150 -g 25 -s 320x180"), 0)
+			return "", nil
+		},
+	})
+}
+
+func TestBrowserStatusPageFindsAndExplainsAnyStream(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t)
+	for _, size := range []string{"160x90", "320x180"} {
+		require.NoError(t, cluster.publishFrames(t.Context(), cluster.Nodes, "Evening-News", encodeFrameChunks(t, "-t 30 -s "+size), time.Hour))
+	}
+	config := client.Config{Servers: localcluster.ListURLs(cluster.Nodes[0]), Token: cluster.Token}
+	startPublisher := func(name string) *client.Publisher {
+		publisher, err := client.NewPublisher(config, name, client.PublisherOptions{})
+		require.NoError(t, err)
+		t.Cleanup(func() { publisher.Close() })
+		require.NoError(t, publisher.WriteChunk(t.Context(), []byte("data"), 0, 0))
+		return publisher
+	}
+	for index := range 24 {
+		startPublisher(fmt.Sprintf("camera-%02d", index))
+	}
+	disconnected := startPublisher("evening-sport")
+	require.NoError(t, cmp.Or(disconnected.Flush(t.Context()), disconnected.Close()))
+
+	limiter := rate.NewLimiter(30_000, 10_000)
+	config.Dial = func(ctx context.Context, network, address string) (net.Conn, error) {
+		conn, err := new(net.Dialer).DialContext(ctx, network, address)
+		return throttledConn{conn, limiter}, err
+	}
+	_, err := startPublisher("late").Write(make([]byte, 10_000_000))
+	require.NoError(t, err)
+	cluster.runStatusScenario("supportACreator", nil)
 }
 
 func TestBrowserStatusPageReportsATrimmedReplay(t *testing.T) {

@@ -31,3 +31,22 @@ The player is still the browser's own. Once segments started only at keyframes (
 ## List
 
 A page waited 1 s for the request to a dead node to time out. It now skips the nodes that heartbeats show as unreachable, and takes one round trip. Each owner applies the search to its own streams, so a reply has at most one page of entries. A prefix search would have needed no new message field, but operators often know only a part of a name.
+
+## For a support agent
+
+**Search.** The index of broadcasts has every stream's name, so its listing takes the same `search` as the live list. An index of names would find a rare one among millions of broadcasts faster,
+but is a third kind of entry to maintain. The listing is ascending, so the page searches the last day and the time before it separately, and a recent stream is not found last.
+
+**Stutter.** Chromium starts three segments from the end, and reloads the playlist once per target duration. With segments of 1 s and the default target of 2 s, its buffer reached 0 before each reload.
+
+| Live playlist | Joins with a stall after the start, of 8, in 22 s | Least buffer of a join, median |
+|---|---|---|
+| Default target | 6 | 0 s |
+| `target_duration=1` | 0 | 0.7 s |
+
+The page now passes 1, which the node raises to the longest segment. A first experiment with a bare video element, 10 s after the start of a 25 Hz stream, had no stall in four joins; the page itself showed them.
+
+**Jumps.** The player chose its playlist from the state at each poll, and kept a position only for a replay that the user had requested. Returning to live only from an untouched replay was considered,
+but the replay that fills a disconnect is itself a jump to 0. Now the state chooses only the first playlist.
+
+**The stream off screen.** On a phone the stream is above the list, and its details load after the tap. Scrolling to its top was not enough: scroll anchoring kept the list in view, and put the title 798 px above it.

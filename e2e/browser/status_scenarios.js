@@ -2,7 +2,7 @@
 import assert from "node:assert/strict";
 import { setTimeout as sleep } from "node:timers/promises";
 import { server, token, waitForPlayback } from "./browser.js";
-import { openStatusPage, requestAction, runOnStatusPage, saveScreenshot, submitText, waitForText } from "./status_helpers.js";
+import { clickElement, openStatusPage, requestAction, runOnStatusPage, saveScreenshot, submitText, waitForText } from "./status_helpers.js";
 
 /** @import { Page } from "playwright-core" */
 
@@ -50,6 +50,14 @@ async function waitForReplayFromStart(page) {
     return video.src.includes("replay") && Number.isFinite(video.duration) && video.duration > 7 && video.played.length > 0 && video.played.start(0) < 1;
   });
   await waitForPlayback(page, 0.5);
+}
+
+/**
+ * @param {Page} page
+ * @param {number} width
+ */
+function waitForWidth(page, width) {
+  return page.waitForFunction((width) => document.getElementsByTagName("video")[0].videoWidth === width, width);
 }
 
 /** @param {Page} page */
@@ -139,11 +147,10 @@ const scenarios = {
     await waitForPlayback(page, 0.5);
 
     await requestAction("disconnect");
-    await waitForText(page, "#player-caption", "Replay. The publisher is disconnected.");
-    await waitForReplayFromStart(page);
+    await waitForText(page, "#player-caption", "The last video received. The publisher is disconnected.");
     await requestAction("end");
-    await waitForText(page, "#player-caption", "Replay. The stream has ended.");
-    await waitForReplayFromStart(page);
+    await waitForText(page, "#player-caption", "The last video received. The stream has ended.");
+    assert.match((await page.locator("video").getAttribute("src")) ?? "", /index\.m3u8/);
 
     // The second broadcast has another width, so a frame of the first cannot pass for it.
     const widths = await page.evaluateHandle(() => {
@@ -180,6 +187,82 @@ const scenarios = {
     assert((await video.evaluate((/** @type {HTMLVideoElement} */ video) => video.currentTime)) >= position, "the replay restarted");
   },
 
+  async keepReplayPosition(page) {
+    const video = page.locator("video");
+    const readVideo = () => video.evaluate((/** @type {HTMLVideoElement} */ { currentTime, paused, videoWidth }) => ({ second: Math.round(currentTime), paused, videoWidth }));
+    await submitText(page, "Stream name", "news");
+    await waitForText(page, "#player-caption", "Replay. The publisher is disconnected.");
+    await waitForReplayFromStart(page);
+    await video.evaluate((/** @type {HTMLVideoElement} */ video) => {
+      video.pause();
+      video.currentTime = 5;
+    });
+    const source = await video.getAttribute("src");
+
+    await requestAction("end");
+    await waitForText(page, "#player-caption", "Replay. The stream has ended.");
+    await page.waitForFunction((source) => {
+      const video = document.getElementsByTagName("video")[0];
+      return video.getAttribute("src") !== source && video.readyState >= HTMLMediaElement.HAVE_CURRENT_DATA;
+    }, source);
+    assert.deepEqual(await readVideo(), { second: 5, paused: true, videoWidth: 160 });
+
+    await requestAction("publish at width 320");
+    await waitForText(page, "#player-caption", "Replay. The stream is still being published.");
+    await page.locator("#broadcasts li").nth(1).waitFor();
+    assert.deepEqual(await readVideo(), { second: 5, paused: true, videoWidth: 160 });
+    await clickElement(page.getByRole("button", { name: "Watch live" }));
+    await waitForWidth(page, 320);
+
+    // With a longer target, Chromium reloads the playlist too seldom for segments of 1 s. The stalls themselves depend on timing.
+    const playlist = await page.request.get(new URL((await video.getAttribute("src")) ?? "", server).href);
+    assert.match(await playlist.text(), /#EXT-X-TARGETDURATION:1\n/);
+  },
+
+  // "Evening-News" has two ended broadcasts, of the widths 160 and 320. "evening-sport" is disconnected, and "late" has a backlog.
+  async supportACreator(page) {
+    await page.setViewportSize({ width: 1400, height: 1000 });
+    await page.getByLabel("Stream name").fill("EVENING");
+    await waitForText(page, "#recordings li:nth-child(1)", /evening-sport\s*not ended/);
+    await waitForText(page, "#recordings li:nth-child(2)", /Evening-News\s*ended/);
+    await page.getByLabel("Stream name").press("Enter");
+    await waitForText(page, "#stream-error", "no stream has exactly the name “EVENING”");
+    await clickElement(page.getByRole("link", { name: "evening-sport" }));
+    await waitForText(page, "#connections", /Publisher closed the connection without ending the stream.* closed/);
+
+    await submitText(page, "Stream name", "g-n");
+    await waitForText(page, "#stream-title", "Evening-News");
+    await waitForText(page, "#connections", "Publisher ended the stream normally. finished");
+    await waitForWidth(page, 320);
+    await clickElement(page.locator("#broadcasts button").nth(1));
+    await waitForWidth(page, 160);
+    await waitForPlayback(page, 0.5);
+    await waitForText(page, "#player-caption", /^Replay of .*The stream has ended/);
+    await saveScreenshot(page, "support");
+    await clickElement(page.locator("#broadcasts button").first());
+    await waitForWidth(page, 320);
+
+    await page.setViewportSize({ width: 390, height: 700 });
+    await saveScreenshot(page, "support-phone");
+    assert.equal(await page.evaluate(() => document.documentElement.scrollWidth), 390);
+    await page.getByLabel("Stream name").clear();
+    await page.getByRole("link", { name: "camera-23" }).waitFor();
+    await waitForText(page, "#streams .backlog", /^\d+\ss\sbehind$/);
+    for (const name of ["late", "camera-23", "camera-23"]) {
+      await page.getByRole("link", { name, exact: true }).scrollIntoViewIfNeeded();
+      await clickElement(page.getByRole("link", { name, exact: true }));
+      await waitForText(page, "#stream-title", name);
+      await page.locator("#stream-details").waitFor();
+      await page.locator("#broadcasts li").waitFor();
+      const { y = NaN } = (await page.locator("#stream-title").boundingBox()) ?? {};
+      assert(y >= 0 && y < 350, `the title of ${name} is at y=${y}`);
+      assert.equal(await page.locator("#publisher .backlog").count(), name === "late" ? 1 : 0);
+      if (name === "late") await saveScreenshot(page, "late-phone");
+    }
+    await page.getByLabel("Only late streams").check();
+    await page.waitForFunction(() => [...document.querySelectorAll("#streams a")].map((link) => link.textContent).join() === "late");
+  },
+
   // A status without the first byte stands for a broadcast of which retention has removed only a part.
   async replayTrimmedStream(page) {
     await submitText(page, "Stream name", "news");
@@ -190,9 +273,9 @@ const scenarios = {
   },
 
   async explainPlayerErrors(page) {
+    await submitText(page, "Stream name", "TEST");
+    await waitForText(page, "#stream-error", "no stream has exactly the name “TEST”");
     await submitText(page, "Stream name", "TEX");
-    await waitForText(page, "#stream-error", /no stream has exactly the name “TEX”.*letter case/);
-    await submitText(page, "Stream name", "text");
     await waitForText(page, "#player-message", /has no keyframe.*HLS needs MPEG-TS/);
     await submitText(page, "Stream name", "mpeg2");
     await waitForText(page, "#player-message", "this browser cannot play it");

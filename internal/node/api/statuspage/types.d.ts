@@ -43,9 +43,17 @@ export interface SegmentStatus {
 }
 
 export interface StreamList {
-  streams: { name: string; owner: string }[];
+  streams: { name: string; owner: string; backlog_ms?: number }[];
   next_after?: string;
   unreachable_nodes?: string[];
+}
+
+export interface Broadcast {
+  id: string;
+  stream: string;
+  started_at: string;
+  ended_at: string | null;
+  end_offset: number | null;
 }
 
 export interface ClusterStatus {

@@ -12,11 +12,11 @@ const minLiveSegmentCount = 3;
  * requests the playlist and a segment to get the node's error.
  * @param {HTMLVideoElement} video
  * @param {string} url
- * @param {boolean} isReplay
- * @param {number} startPosition In seconds.
+ * @param {{ position: number, isPaused: boolean } | undefined} replay Says how a replay starts. The position is in seconds.
  * @param {AbortSignal} signal
  */
-export async function runPlayback(video, url, isReplay, startPosition, signal) {
+export async function runPlayback(video, url, replay, signal) {
+  const isReplay = replay !== undefined;
   /** @param {string} text */
   const showMessage = (text) => signal.aborted || setChildren("player-message", text);
   video.hidden = video.canPlayType("application/vnd.apple.mpegurl") === "";
@@ -24,7 +24,7 @@ export async function runPlayback(video, url, isReplay, startPosition, signal) {
     showMessage("This browser does not play HLS. Open a playlist in a player such as VLC.");
     return;
   }
-  let position = startPosition;
+  let position = replay?.position ?? 0;
   let failureCount = 0;
   let formatErrorCount = 0;
 
@@ -58,7 +58,8 @@ export async function runPlayback(video, url, isReplay, startPosition, signal) {
       if (position > 0) video.currentTime = position;
       // With only autoplay, Chromium fails if it loads the last live segment before playback starts.
       // After a rejection, video.error has the cause, or the user can start playback with the controls.
-      video.play().catch(() => {});
+      if (replay?.isPaused) video.pause();
+      else video.play().catch(() => {});
       await waitForFailure(video, checkSource, signal);
       if (!hasEnoughSegments(playlist)) continue;
       const hasPlayed = video.played.length > 0 && video.played.end(0) > video.played.start(0) + 1;

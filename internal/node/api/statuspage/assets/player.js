@@ -1,20 +1,29 @@
+import { formatTime } from "./broadcasts.js";
 import { createElement, getElement, setChildren } from "./dom.js";
 import { runPlayback } from "./playback.js";
 
-/** @import { StreamStatus } from "../types.d.ts" */
+/** @import { Broadcast, StreamStatus } from "../types.d.ts" */
 
-/** Chooses what the video element plays from the state of one stream, and says what that is. */
+/**
+ * Chooses what the video element plays for one stream, and says what that is. It starts live if the stream
+ * is, and otherwise with a replay. Once a replay has started, only the user leaves it.
+ */
 export class Player {
   #video = getElement("player", HTMLVideoElement);
   #modeButton = getElement("player-mode", HTMLButtonElement);
   #playback = new AbortController();
   /** The playlist that is loaded, or "". */
   #url = "";
+  /** @type {StreamStatus | undefined} */
+  #status;
   /**
-   * The status at the time when the user asked for a replay, or at the latest stop of the stream since.
-   * @type {StreamStatus | undefined}
+   * Is undefined while the player is live. It has an ended broadcast from the list, or the status of the
+   * latest broadcast when its replay began, or at its latest stop since.
+   * @type {{ broadcast: Broadcast } | { status: StreamStatus } | undefined}
    */
-  #replayedStatus;
+  #replay;
+  /** Where the replay continues when it is loaded again, in seconds. */
+  #position = 0;
   #streamPath;
   #readToken;
 
@@ -29,32 +38,49 @@ export class Player {
 
   /** @param {StreamStatus} stream */
   followStatus(stream) {
-    if (this.#replayedStatus?.session_start_offset !== stream.session_start_offset) this.#replayedStatus = undefined;
-    let startPosition = 0;
-    // Only a live stream needs a fixed end for its replay. Any other is replayed whole, from where the user is.
-    if (this.#replayedStatus && stream.state !== "live") {
-      if (this.#replayedStatus.start_offset === stream.start_offset) startPosition = this.#video.currentTime;
-      this.#replayedStatus = stream;
-    }
-    // Without start_offset, the playlist of a new session would begin with the previous one.
-    const liveURL = this.#formatURL("index", { start_offset: String(stream.session_start_offset) });
-    // The live playlist plays to its end, so a short disconnect does not interrupt the video.
-    const hasBufferedVideo = this.#url === liveURL && !this.#video.ended && !this.#video.error && this.#video.readyState >= HTMLMediaElement.HAVE_FUTURE_DATA;
-    const isReplay = Boolean(this.#replayedStatus) || (stream.state !== "live" && !hasBufferedVideo);
-    const url = isReplay ? this.#formatReplayURL(this.#replayedStatus ?? stream) : liveURL;
+    const replayed = this.#replay && "status" in this.#replay ? this.#replay.status : undefined;
+    // A replay has a fixed end, which moves once its broadcast stops. After a trim its times would differ.
+    const isSameRange = replayed && replayed.broadcast_start_offset === stream.broadcast_start_offset && getFirstOffset(replayed) === getFirstOffset(stream);
+    const hasStarted = this.#position > 0 || this.#video.played.length > 0;
+    if (stream.state !== "live" && (!this.#status || isSameRange || (replayed && !hasStarted))) this.#replay = { status: stream };
+    if (stream.state === "live" && replayed && replayed.state !== "live" && !hasStarted) this.#replay = undefined;
+    this.#status = stream;
+    this.#render(stream);
+  }
+
+  /** @param {Broadcast} broadcast */
+  playBroadcast(broadcast) {
+    if (this.#status) this.#select(this.#status, broadcast.ended_at ? { broadcast } : { status: this.#status });
+    this.#video.scrollIntoView({ block: "nearest" });
+  }
+
+  /**
+   * @param {StreamStatus} stream
+   * @param {{ broadcast: Broadcast } | { status: StreamStatus } | undefined} replay
+   */
+  #select(stream, replay) {
+    this.stopPlayback();
+    [this.#replay, this.#position] = [replay, 0];
+    this.#render(stream);
+  }
+
+  /** @param {StreamStatus} stream */
+  #render(stream) {
+    const replay = this.#replay;
+    const url = !replay ? this.#formatLiveURL(stream) : "status" in replay ? this.#formatReplayURL(replay.status) : this.#formatURL("replay", { broadcast: replay.broadcast.id });
     if (url !== this.#url) {
+      const isPaused = Boolean(replay) && this.#video.paused && this.#video.played.length > 0 && this.#url !== "";
       this.stopPlayback();
       this.#url = url;
-      runPlayback(this.#video, url, isReplay, startPosition, this.#playback.signal);
+      runPlayback(this.#video, url, replay && { position: this.#position, isPaused }, this.#playback.signal);
     }
-    setChildren("player-caption", describePlayback(stream, isReplay) + (isReplay ? describeTrim(stream) : ""));
-    setChildren("playlist-links", this.#renderLink("index", "Live playlist"), " · ", this.#renderLink("replay", "Replay playlist"));
-    this.#modeButton.hidden = isReplay && stream.state !== "live";
-    setChildren("player-mode", isReplay ? "Watch live" : "Replay");
-    this.#modeButton.onclick = () => {
-      this.#replayedStatus = isReplay ? undefined : stream;
-      this.followStatus(stream);
-    };
+    const subject = replay && "broadcast" in replay ? `Replay of ${formatTime(replay.broadcast.started_at)}` : "Replay";
+    setChildren("player-caption", describePlayback(stream, replay && subject) + (replay && "status" in replay ? describeTrim({ ...replay.status, start_offset: stream.start_offset }) : ""));
+    const replayLink = this.#renderLink("replay", "Replay playlist", replay && "broadcast" in replay ? { broadcast: replay.broadcast.id } : {});
+    setChildren("playlist-links", this.#renderLink("index", "Live playlist", {}), " · ", replayLink);
+    this.#modeButton.hidden = Boolean(replay) && stream.state !== "live";
+    setChildren("player-mode", replay ? "Watch live" : "Replay");
+    this.#modeButton.onclick = () => this.#select(stream, replay ? undefined : { status: stream });
   }
 
   markStateUnknown() {
@@ -63,9 +89,19 @@ export class Player {
   }
 
   stopPlayback() {
+    if (this.#replay && this.#url) this.#position = this.#video.currentTime || this.#position;
     this.#playback.abort();
     this.#playback = new AbortController();
     this.#url = "";
+  }
+
+  /**
+   * Without start_offset, the playlist of a new session would begin with the previous one. Chromium starts three
+   * segments from the end and reloads once per target duration, so a target above the segments' length starves it.
+   * @param {StreamStatus} stream
+   */
+  #formatLiveURL(stream) {
+    return this.#formatURL("index", { start_offset: String(Math.max(stream.session_start_offset, stream.broadcast_start_offset ?? 0)), target_duration: "1" });
   }
 
   /**
@@ -91,23 +127,29 @@ export class Player {
   /**
    * @param {string} playlist
    * @param {string} text
+   * @param {Record<string, string>} parameters
    */
-  #renderLink(playlist, text) {
-    return createElement("a", { href: this.#formatURL(playlist, {}), title: "Allows reading only this stream, until your token expires" }, text);
+  #renderLink(playlist, text, parameters) {
+    return createElement("a", { href: this.#formatURL(playlist, parameters), title: "Allows reading only this stream, until your token expires" }, text);
   }
+}
+
+/** @param {StreamStatus} stream */
+function getFirstOffset(stream) {
+  return Math.max(stream.start_offset, stream.broadcast_start_offset ?? 0);
 }
 
 /**
  * @param {StreamStatus} stream
- * @param {boolean} isReplay
+ * @param {string} [replayName]
  */
-function describePlayback({ state }, isReplay) {
-  if (state === "live") return isReplay ? "Replay. The stream is still being published." : "Following the live stream.";
-  return `${isReplay ? "Replay" : "The last video received"}. ${state === "ended" ? "The stream has ended" : "The publisher is disconnected"}.`;
+function describePlayback({ state }, replayName) {
+  if (state === "live") return replayName ? `${replayName}. The stream is still being published.` : "Following the live stream.";
+  return `${replayName ?? "The last video received"}. ${state === "ended" ? "The stream has ended" : "The publisher is disconnected"}.`;
 }
 
 /** @param {StreamStatus} stream */
 function describeTrim(stream) {
-  if (stream.start_offset > 0 && stream.start_offset === stream.committed_offset) return " Retention or a deletion has removed all of its video.";
+  if (stream.start_offset > 0 && stream.start_offset >= stream.committed_offset) return " Retention or a deletion has removed all of its video.";
   return stream.start_offset > (stream.broadcast_start_offset ?? 0) ? " Retention has removed the beginning of the broadcast." : "";
 }

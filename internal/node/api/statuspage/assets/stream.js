@@ -1,4 +1,5 @@
 import { fetchJSON, RequestError } from "./api.js";
+import { BroadcastList } from "./broadcast_list.js";
 import { createElement, getElement, setChildren } from "./dom.js";
 import { renderHealth } from "./health.js";
 import { Player } from "./player.js";
@@ -22,6 +23,7 @@ export function showStream(name, token, signal) {
   /** @type {Player | undefined} */
   let player;
   signal.addEventListener("abort", () => player?.stopPlayback());
+  const broadcastList = new BroadcastList(name, token, signal, (broadcast) => player?.playBroadcast(broadcast));
   runPoll(signal, {
     sectionId: "stream",
     intervalMilliseconds: 1000,
@@ -29,7 +31,7 @@ export function showStream(name, token, signal) {
       player ??= new Player(path, (await fetchJSON(`${path}/read-token`, token, signal, "POST")).token);
       return fetchJSON(path, token, signal).catch((/** @type {RequestError} */ error) => {
         if (error.code !== "not_found") throw error;
-        throw new RequestError(error.code, `not_found: no stream has exactly the name “${name}”. Only live streams are searched, so enter the whole name of any other, in its letter case.`);
+        throw new RequestError(error.code, `not_found: no stream has exactly the name “${name}”. A search by a part of a name lists those that match.`);
       });
     },
     renderReply(/** @type {StreamStatus} */ stream) {
@@ -37,6 +39,7 @@ export function showStream(name, token, signal) {
       renderStream(stream);
       renderHealth(stream);
       player?.followStatus(stream);
+      broadcastList.followStatus(stream);
     },
     forbiddenMessage: `To see this stream, enter a token from “baton token --stream ${name} --action read”.`,
     clearSection() {

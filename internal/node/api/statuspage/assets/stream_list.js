@@ -1,20 +1,24 @@
-import { fetchJSON } from "./api.js";
+import { fetchJSON, RequestError } from "./api.js";
+import { formatTime, searchRecordings } from "./broadcasts.js";
 import { createElement, getElement, setChildren } from "./dom.js";
+import { lateBacklogMilliseconds, renderBacklog } from "./health.js";
 import { runPoll } from "./poll.js";
 
-/** @import { StreamList } from "../types.d.ts" */
+/** @import { Broadcast, StreamList } from "../types.d.ts" */
 
 const pageSize = 25;
 const searchDebounceMilliseconds = 200;
 
 /**
- * Keeps one page of the live streams current until signal aborts. The node searches and pages.
+ * Keeps one page of the live streams current until signal aborts. The node searches and pages. A search
+ * also lists the other streams that match, once.
  * @param {string} token
  * @param {AbortSignal} signal
  */
 export function showStreamList(token, signal) {
   const searchInput = getElement("stream-name", HTMLInputElement);
   const [previousButton, nextButton] = ["previous-page", "next-page"].map((id) => getElement(id, HTMLButtonElement));
+  const lateFilter = getElement("late-only", HTMLInputElement);
   let currentPage = new AbortController();
   let searchTimer = 0;
 
@@ -25,6 +29,25 @@ export function showStreamList(token, signal) {
     const pageSignal = AbortSignal.any([signal, currentPage.signal]);
     const search = searchInput.value.trim();
     const query = new URLSearchParams({ limit: String(pageSize), search, after: cursors.at(-1) ?? "" });
+    if (lateFilter.checked) query.set("min_backlog_ms", String(lateBacklogMilliseconds));
+    /** @type {Set<string>} */
+    let listedNames = new Set();
+    /** @type {{ broadcasts: Broadcast[], note: string }} */
+    let recordings = { broadcasts: [], note: "" };
+
+    async function findRecordings() {
+      try {
+        const { broadcasts, isComplete } = await searchRecordings(search, token, pageSignal);
+        recordings = { broadcasts, note: isComplete ? "" : "The search stopped early, so there may be more. Enter more of the name." };
+      } catch (error) {
+        if (!(error instanceof RequestError)) throw error;
+        recordings.note = `The search failed. ${error.message}`;
+      }
+      if (!pageSignal.aborted) renderRecordings(recordings, listedNames);
+    }
+
+    renderRecordings(recordings, listedNames);
+    if (search && !lateFilter.checked && cursors.length === 0) findRecordings();
 
     /** @param {string} [nextCursor] */
     function renderPager(nextCursor) {
@@ -39,7 +62,10 @@ export function showStreamList(token, signal) {
       intervalMilliseconds: 3000,
       fetchReply: () => fetchJSON(`v1/streams?${query}`, token, pageSignal),
       renderReply(/** @type {StreamList} */ list) {
-        renderStreams(list, cursors.length > 0 || list.next_after ? "on this page" : search ? `with “${search}” in its name` : "");
+        const scopes = [lateFilter.checked && "that is late", cursors.length > 0 || list.next_after ? "on this page" : search && `with “${search}” in its name`];
+        renderStreams(list, scopes.filter(Boolean).join(" "));
+        listedNames = new Set(list.streams.map(({ name }) => name));
+        renderRecordings(recordings, listedNames);
         renderPager(list.next_after);
       },
       forbiddenMessage: "To list streams, enter a token that allows read on “*”. With this one, open a stream by its name.",
@@ -54,7 +80,28 @@ export function showStreamList(token, signal) {
     clearTimeout(searchTimer);
     searchTimer = window.setTimeout(() => signal.aborted || showPage([]), searchDebounceMilliseconds);
   };
+  lateFilter.onchange = () => showPage([]);
   showPage([]);
+}
+
+/**
+ * @param {string} name
+ * @param {Node | string} detail
+ */
+function renderItem(name, detail) {
+  const link = createElement("a", { href: `#${new URLSearchParams({ stream: name })}` }, name);
+  return createElement("li", {}, link, createElement("span", { className: "detail" }, detail));
+}
+
+/**
+ * @param {{ broadcasts: Broadcast[], note: string }} recordings
+ * @param {Set<string>} listedNames Are in the list of live streams.
+ */
+function renderRecordings({ broadcasts, note }, listedNames) {
+  const others = broadcasts.filter(({ stream }) => !listedNames.has(stream));
+  setChildren("recordings", ...others.slice(0, pageSize).map(({ stream, ended_at }) => renderItem(stream, ended_at ? `ended ${formatTime(ended_at)}` : "not ended")));
+  setChildren("recordings-summary", note || (others.length > pageSize ? `These are the latest ${pageSize} of ${others.length}. Enter more of the name.` : ""));
+  getElement("recordings-section", HTMLElement).hidden = others.length === 0 && !note;
 }
 
 /**
@@ -62,10 +109,7 @@ export function showStreamList(token, signal) {
  * @param {string} scope Qualifies the message of an empty list.
  */
 function renderStreams(list, scope) {
-  const items = list.streams.map((stream) => {
-    const link = createElement("a", { href: `#${new URLSearchParams({ stream: stream.name })}` }, stream.name);
-    return createElement("li", {}, link, createElement("span", { className: "detail" }, stream.owner));
-  });
+  const items = list.streams.map(({ name, owner, backlog_ms = 0 }) => renderItem(name, backlog_ms < lateBacklogMilliseconds ? owner : renderBacklog(backlog_ms)));
   setChildren("streams", ...items);
   const missing = list.unreachable_nodes ?? [];
   const notes = [
