@@ -25,6 +25,7 @@ export enum FrameType {
 /** The fields of a node's frames, with the value that each has when it is missing. */
 const defaultFields = {
   resume_token: "",
+  redirect_to: "",
   node: "",
   committed_offset: 0,
   assembled_offset: 0,

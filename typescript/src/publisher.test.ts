@@ -2,7 +2,7 @@
 
 import assert from "node:assert/strict";
 import { EventEmitter, on, once } from "node:events";
-import type { AddressInfo } from "node:net";
+import { type AddressInfo, createServer } from "node:net";
 import { test, type TestContext } from "node:test";
 import { type WebSocket, WebSocketServer } from "ws";
 import { Publisher, type PublisherOptions } from "./index.js";
@@ -137,12 +137,26 @@ test("a new session follows one redirect, and starts again if it is replaced bef
   context.after(() => publisher.close());
   let peer = await first.accept();
   assert.deepEqual(await peer.receiveBody(FrameType.Hello), { accepts_redirect: true });
-  peer.send(FrameType.Refuse, { code: "redirected", retryable: true, alternatives: [second.url] });
+  peer.send(FrameType.Session, { redirect_to: second.url });
   peer = await second.accept();
   assert.deepEqual(await peer.receiveBody(FrameType.Hello), { accepts_redirect: false });
   peer.send(FrameType.Session, { resume_token: "T0" });
   peer.send(FrameType.Refuse, { code: "session_replaced" });
   assert.equal((await (await first.accept()).receiveBody(FrameType.Hello)).resume_token, undefined);
+});
+
+test("a new session stays if the target of its redirect refuses or ignores the dial", options, async (context) => {
+  const [first, silent, closed] = [await startNode(context), createServer().listen(0, "127.0.0.1"), createServer((socket) => socket.destroy()).listen(0, "127.0.0.1")];
+  await Promise.all([once(silent, "listening"), once(closed, "listening")]);
+  for (const target of [silent.on("connection", (socket) => socket.resume()), closed]) {
+    const publisher = new Publisher({ servers: [first.url], stream: "news", token: "token" });
+    context.after(() => publisher.close());
+    context.after(() => target.close());
+    const peer = await first.accept();
+    await peer.receiveFrame(FrameType.Hello);
+    peer.send(FrameType.Session, { redirect_to: `http://127.0.0.1:${(target.address() as AddressInfo).port}` });
+    assert.deepEqual(await peer.receiveBody(FrameType.Hello), { accepts_redirect: false });
+  }
 });
 
 test("a full buffer refuses a whole write until an ack frees it", options, async (context) => {

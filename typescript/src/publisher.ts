@@ -72,6 +72,7 @@ export class Publisher {
   private startOffset?: number;
   private node = "";
   private refusalCount = 0;
+  private wasRedirected = false;
   private isEnding = false;
   /** The time of the last ack, if a pause of the input means that its source has stopped. */
   private activeClockMs?: number;
@@ -201,7 +202,7 @@ export class Publisher {
 
   /** Rules 1 and 2. Without a resume token, Hello only requests one. */
   private sendHello(connection: Connection): void {
-    if (!this.resumeToken) return connection.sendFrame(FrameType.Hello, { accepts_redirect: this.refusalCount === 0 });
+    if (!this.resumeToken) return connection.sendFrame(FrameType.Hello, { accepts_redirect: !this.wasRedirected });
     this.attempt++;
     connection.sendFrame(FrameType.Hello, { resume_token: this.resumeToken, attempt: this.attempt, ...this.describeProgress() });
     this.sending = { connection, nextIndex: this.backlog.firstIndex, assembledPosition: this.backlog.ackedPosition, hasResumed: false, hasSentEnd: false };
@@ -251,6 +252,10 @@ export class Publisher {
   /** Rule 3. */
   private handleSession(frame: NodeFrame): void {
     const isNewSession = !this.resumeToken;
+    if (isNewSession && frame.redirect_to) {
+      this.wasRedirected = true;
+      return this.router.redirect(frame.redirect_to);
+    }
     this.resumeToken = frame.resume_token;
     if (isNewSession && this.router.owner) this.sendHello(this.router.owner);
   }

@@ -15,11 +15,12 @@ const maxSilenceMs = 10_000;
 const sparseSilenceMs = 400;
 /** The time that a silent owner has after another node has answered. A full uplink delays both alike. */
 const graceMs = 600;
+const redirectTimeoutMs = 1000;
 const standbyDelayMs = 1000;
 const watchIntervalMs = 4000;
 
 export interface RouterHandler {
-  /** connection replaces the previous owner's, and needs a Hello. */
+  /** connection is now the owner's, and needs a Hello. */
   handleOwner(connection: Connection): void;
   handleFrame(frame: NodeFrame): void;
   handleFailure(error: Error): void;
@@ -31,8 +32,10 @@ export class Router implements ConnectionHandler {
   private advice?: NodeFrame;
   /** Set once the owner has asked for a move. */
   private isMoveRequested = false;
-  /** The connection to advice.move_to. */
+  /** The connection to the node that the owner has advised or redirected to. */
   private target?: Connection;
+  /** The time that the target of a redirect has left. */
+  private redirectTimerMs?: number;
 
   private standby?: Connection;
   private standbyTimerMs = 0;
@@ -77,6 +80,12 @@ export class Router implements ConnectionHandler {
     this.advance(0);
   }
 
+  /** Moves to server if a connection to it opens in time. Otherwise the owner needs another Hello. */
+  redirect(server: string): void {
+    this.openTarget(server);
+    this.redirectTimerMs = redirectTimeoutMs;
+  }
+
   /** Replaces every connection at once. */
   reconnect(): void {
     this.close();
@@ -108,12 +117,28 @@ export class Router implements ConnectionHandler {
       if (silenceMs > noticeSilenceMs) this.handler.handleFailure(new BatonError("timeout", `${owner.server} was silent for ${Math.round(owner.silenceMs)} ms`));
       return successor ? this.moveTo(successor) : this.leaveOwner();
     }
+    this.expireRedirect(owner, elapsedMs);
     if (silenceMs > probeSilenceMs && !this.isProbing) {
       this.isProbing = true;
       this.watchSequence++;
       this.sendWatch();
     }
     if (silenceMs > dialSilenceMs || this.isMoveRequested) this.dialer.advance(elapsedMs);
+  }
+
+  private expireRedirect(owner: Connection, elapsedMs: number): void {
+    if (this.redirectTimerMs === undefined) return;
+    this.redirectTimerMs -= elapsedMs;
+    if (this.target && this.redirectTimerMs > 0) return;
+    this.target?.close();
+    this.target = this.redirectTimerMs = undefined;
+    this.handler.handleOwner(owner);
+  }
+
+  private openTarget(namedServer: string): void {
+    const [server] = this.filterNamedServers([namedServer]);
+    this.target?.close();
+    this.target = server ? this.openConnection(server) : undefined;
   }
 
   private chooseSuccessor(owner: Connection, silenceMs: number): Connection | undefined {
@@ -140,7 +165,7 @@ export class Router implements ConnectionHandler {
   private setOwner(owner: Connection | undefined): void {
     this.target?.close();
     this.owner = owner;
-    this.advice = this.target = this.answerSilenceMs = undefined;
+    this.advice = this.target = this.answerSilenceMs = this.redirectTimerMs = undefined;
     this.isMoveRequested = this.isProbing = false;
   }
 
@@ -211,11 +236,7 @@ export class Router implements ConnectionHandler {
       this.closeStandby();
       this.standbyTimerMs = standbyDelayMs * (1 + Math.random());
     }
-    if (advice.move_to !== this.advice?.move_to) {
-      const [server] = this.filterNamedServers([advice.move_to]);
-      this.target?.close();
-      this.target = server ? this.openConnection(server) : undefined;
-    }
+    if (advice.move_to !== this.advice?.move_to) this.openTarget(advice.move_to);
     this.advice = advice;
   }
 
