@@ -37,11 +37,36 @@ The model has 15 nodes and 120 streams on one device for 2.3 copies, from 6 s be
 | A queue makes a node delayed, and not its disk slow | 284 | 1,643; 1,044, and 1,981 later | 13 |
 | A ramp is no latency; 4 s between probes; paced copies eject nobody | 273 | 1,570; 1,113, and 278 later | 0 |
 | A replica that trails is not the standby. Its takeover dialed a lane for the tail, in 500 ms. | 273 | 880; 790 to 1,200 | 0 |
-| Final | 293 | 1,004; 842 | 0 |
+| Final, 8 seeds | 296 | 1,004 to 1,796; 736 to 842 | 0 |
 | Fast disks | 123 | 689; 226 | 0 |
 
 The others stay well above fast disks. A third copy that trails cannot mask the loss of the second, so streams whose second copy was in the lost region wait 0.4 to 0.5 s for
-the detection, and then for a roll.
+the detection, and then for a roll. The moved streams reach 1.8 s where their standby is such a node: it reports no owner as silent while its own sessions are stalled, and
+the takeover then waits four times for a queue of 170 ms.
+
+### Real processes
+
+`workloads/shared-disk-storm.yaml` ran on tmpfs and four CPUs of a host with a load average of 60 to 130. The older commits had the fault injection added. Each figure is one run, and the runs did not alternate.
+
+| Nodes | Moved; others | Handoffs, of which 16 are needed |
+|---|---|---|
+| 3028b0d | 16,010; 19,546 | 46 |
+| e548b14 | 12,510; 14,795 | 28 |
+| Before this change; invalid for harness lag | 17,251; 16,085 | 93 |
+| With it | 871; 550, and 1,450; 914 | 16, and 16 |
+| With it, and no limit on the disk | 1,158; 1,263, and 1,497; 899 in a shorter run | 23, and 20 |
+
+The runs end 14 s after the shortage, when 2.8 of 3 copies are written. In the model the rest follows within 30 s. The host's lack of CPU time does not trigger the pacer: the signal passed 20 ms in 1 of 2,722 ticks.
+
+### One slow disk
+
+| Fault | Model, 1 of 30 servers: worst of its streams; p99 of the others | Real processes, 1 of 20: the highest p99 of any second after the fault |
+|---|---|---|
+| Syncs of 800 ms | 259; 262 | 273, and the worst chunk 379 |
+| A third of the throughput, and on real processes under a fifth | 254; 211 | 284 |
+
+No session moves; the owner rolls away from its own copy. Over the whole real runs, the p99 of the other streams' worst delay is 752 and 981 ms. In the first that is the start of the streams, and the second was not broken down.
+Two earlier runs with four times the bitrate of the others were invalid for harness lag.
 
 ## What failed
 
@@ -54,6 +79,17 @@ the detection, and then for a roll.
 
 ## What remains
 
-With a separate device for each node, at 2.7 copies on average, the storm gives the nodes nearest to the lost region more required copies than they carry. Moves are then needed, and take 1 to 3 s.
-At 2.3 copies some nodes are 2 to 5 s late until the shortage ends. Before, both collapsed to over 18 s, with 5 to 25 bytes sent per acked byte.
+With a separate device for each node, at 2.7 copies on average, the storm gives the nodes nearest to the lost region more required copies than they carry. Moves are then needed: the medians of 7 seeds are 1,463 and 860 ms, and single seeds of earlier versions reached 3 s.
+In the last such measurement at 2.3 copies, some nodes were 2 to 6 s late until the shortage ends. Before, both collapsed to over 18 s, with 5 to 25 bytes sent per acked byte.
 
+## Control loops 11 and 12
+
+Each was switched off in the model. Figures are from one to three seeds.
+
+| Without | Result | Decision |
+|---|---|---|
+| 11, the ceiling of all links together | Link overload 1.2: 839 against 501 ms in the burst. A silent replica whose third copy trails: 4.2 s, against a limit of 1.4. | Kept |
+| 11, the ceiling of one link | Five scenarios and six tests of `core/flow` are no worse. | Kept for now. It exists for packet loss at a receiver, and no workload on packets was measured. It is the first candidate for removal. |
+| 12, replica roles | Link cut: the worst stream has 10.7 against 8.0 s. The shared disk's others have 999 against 842 ms, and a silent replica exceeds its test's limit. | Kept |
+
+The pacer adds a loop.
