@@ -125,3 +125,14 @@ Received batches are pooled, and skip the sequencer's copy. In the same storm th
 The GOGC loop gained nothing against a ballast, and is [deleted](garbage-collection.md#the-loop-is-gone).
 
 A client listener starts with a receive buffer of 1 MiB, so the window does not delay the backlog of a handoff. Its gain was not measured alone.
+
+## Small streams
+
+A profile of a fifth of `regional-storm.yaml` after the port of the load policy shows no waste in it. The sweep of all writers, with their lag samples,
+takes 2.2% of the nodes' CPU time; standby updates, placement and the outlier check each take under 0.7%. System calls take 19%, and Go's scheduler 13%.
+Two changes of e548b14 came back. Their gains are from its profiles, and are too small for runs in turn to show.
+
+| Change | Share before; here and at e548b14 | After, at e548b14 |
+|---|---|---|
+| A vote's record is decoded once, with a cache of 256 records | 3.1%; 1.9% | 1.1% |
+| Disk and delay goroutines grow their stack at once (`stack.Grow`) | 2.8%; 2.1% | 1.5% |

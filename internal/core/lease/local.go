@@ -39,10 +39,10 @@ func DecodeStoredRegister(entry env.KeyValue) (StoredRegister, bool) {
 	if err != nil {
 		return StoredRegister{}, false
 	}
-	return new(recordDecoder).newStoredRegister(id, state)
+	return newStoredRegister(id, state, decodeValue[record.Record])
 }
 
-func (d *recordDecoder) newStoredRegister(id registerID, state register) (StoredRegister, bool) {
+func newStoredRegister(id registerID, state register, decodeRecord func([]byte) record.Record) (StoredRegister, bool) {
 	stored := StoredRegister{Stream: id.Name, Promised: state.Promised, Accepted: state.Revision}
 	switch {
 	case id.getStream() != id.Name:
@@ -50,7 +50,7 @@ func (d *recordDecoder) newStoredRegister(id registerID, state register) (Stored
 	case id.isDescriptor():
 		stored.Descriptor = new(decodeValue[record.Descriptor](state.Value))
 	case id.Position == recordPosition:
-		stored.Record = new(d.decodeRecord(state.Value))
+		stored.Record = new(decodeRecord(state.Value))
 	default:
 		return StoredRegister{}, false
 	}
@@ -138,7 +138,7 @@ func (s *Service) notifyLocalObservers(id registerID, state register) {
 	if len(s.localObservers) == 0 {
 		return
 	}
-	if stored, isReported := s.newStoredRegister(id, state); isReported {
+	if stored, isReported := newStoredRegister(id, state, s.decodeRecord); isReported {
 		for _, observer := range s.localObservers {
 			observer(stored)
 		}

@@ -23,8 +23,7 @@ func (d *recordDecoder) indexChange(batch *localindex.Batch, change registerChan
 	stream := id.getStream()
 	switch suffix := id.Name[len(stream):]; {
 	case suffix == "" && id.Position == recordPosition:
-		next := d.decodeRecord(change.next.Value) // The vote has just decoded it.
-		batch.ReplaceRecord(stream, d.decodeRecord(change.stored.Value), next)
+		batch.ReplaceRecord(stream, d.decodeRecord(change.stored.Value), d.decodeRecord(change.next.Value))
 	case suffix == EventLog.suffix && id.Position == trimPosition:
 		batch.DeletePendingEvent(stream, record.EventPosition(change.next.Revision.Version))
 	case suffix != BroadcastLog.suffix || !id.isDescriptor():

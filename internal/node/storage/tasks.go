@@ -3,6 +3,8 @@ package storage
 import (
 	"sync"
 	"time"
+
+	"github.com/covey-live/baton/internal/node/stack"
 )
 
 // taskGroup owns every goroutine of a store. Goroutines start on demand and end when they run out
@@ -18,7 +20,10 @@ func (g *taskGroup) start(task func()) {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
 	if !g.isStopped() {
-		g.running.Go(task)
+		g.running.Go(func() {
+			stack.Grow()
+			task()
+		})
 	}
 }
 

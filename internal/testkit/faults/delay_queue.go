@@ -8,6 +8,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"github.com/covey-live/baton/internal/core/cluster/topology"
+	"github.com/covey-live/baton/internal/node/stack"
 )
 
 // maxDelayedBytes bounds a DelayQueue. It is ten times what 800 Mbit/s keeps in flight for 60 ms.
@@ -94,6 +95,7 @@ func (q *DelayQueue) getRemainingDelay() time.Duration {
 }
 
 func (q *DelayQueue) runDueDeliveries() {
+	stack.Grow()
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	q.observeLateness(max(0, -q.getRemainingDelay()))
