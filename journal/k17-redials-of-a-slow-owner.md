@@ -82,3 +82,33 @@ the host withheld almost no CPU time. Whether that commit is slower than dc0da4f
 
 The p99 mostly rises with the number of sessions that saturated nodes refuse as `overloaded`: 500 to 3,300 at 4382c7f, and 900 to 4,400 in nine runs of 782e1b4.
 The remaining run had 11.2 s with only 137 refusals.
+
+## With the load policy
+
+e548b14 never recovered from this storm. With its policy beside the fixes above, two of nine full runs still left clients unfinished. They had
+begun to fall behind while the streams started, and shed 4,700 sessions.
+
+**Cause:** Redirects balanced only bytes. The busiest nodes own 1,600 streams of 4 KB/s each, which is hardly more than the margin of 48 Mbps, so
+they saturated beside nearly idle neighbors. They then shed sessions whose start was already paid for, and moved the rest.
+
+**Fix:** A node's published rate includes `StreamOverhead` for each session, as the load of its copies already did. Test: `TestRedirectsBalanceSmallStreams`.
+
+Half the storm (30 nodes, 5,000 streams) ran on 10 cores, three variants at once, so that a row shares the noise of its host. The figures are the moved
+streams' p99 in seconds, with the shed sessions and the advised moves. Every run recovered.
+
+| CPU seconds that the host withheld | 3028b0d | Bytes alone | With `StreamOverhead` |
+|---|---|---|---|
+| 78 | 7.6; 309; 0 | 17.8; 860; 3,212 | 16.0; 263; 1,794 |
+| 1 | 1.8; 27; 0 | 4.9; 479; 1,099 | 1.3; 0; 0 |
+| 1 | 1.8; 5; 0 | 3.2; 602; 438 | 1.6; 0; 43 |
+
+**Rejected,** with 10% more streams, in three such rounds. Each cell has the p99 with the change, and that of the run beside it without.
+
+| Change | Host withheld 460 s | 120 s | 14 s |
+|---|---|---|---|
+| Sessions below `StreamOverhead` are never shed | 31.8, 37.2 | 16.5, 11.4 | 3.8, 4.4 |
+| A delayed node also redirects to delayed ones | 22.5, 30.7 | 9.5, 5.9 | 2.9, 2.2 |
+| Both, and no moves of sessions | 23.4, 30.7 | 4.2, 5.9 | 2.7, 2.2 |
+| For comparison: 3028b0d | 31.6, 37.2 | 12.8, 11.4 | 6.0, 4.4 |
+
+The host decides more than any of these. Without redirects, admission and ejection together, the first series gave 14.2, 3.6 and 1.2 s, beside 5.6, 2.4 and 1.1.

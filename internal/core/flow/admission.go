@@ -36,8 +36,14 @@ type admission struct {
 	lacksCopies bool
 }
 
-// GetPublishedRate returns the bytes per second of this node's sessions, whether or not they keep up.
-func (c *Controller) GetPublishedRate() int64 { return c.publishedRate }
+// GetPublishedRate sums Session.GetLoad over this node's sessions, whether or not they keep up. Without their
+// StreamOverhead, a node that small streams saturate would count as idle.
+func (c *Controller) GetPublishedRate() int64 {
+	return c.publishedRate + int64(c.sessionCount)*StreamOverhead
+}
+
+// GetMeanBitrate returns the bytes per second to expect of a new session.
+func (c *Controller) GetMeanBitrate() int64 { return c.publishedRate / int64(max(1, c.sessionCount)) }
 
 // CheckAdmission returns an error with protocol.CodeOverloaded if the node takes no further session.
 // Load never refuses a resuming one: the cluster has admitted it, and a storm would refuse itself.

@@ -64,9 +64,9 @@ func (c *Controller) CountExcessSessions() int {
 	return max(0, c.sessionCount-int(keptRatio*max(0, c.servedCount)))
 }
 
-// GetServedRate returns the bytes per second of the sessions that the node can carry.
+// GetServedRate returns the part of GetPublishedRate that the node can carry.
 func (c *Controller) GetServedRate() int64 {
-	return int64(c.servedCount * float64(c.publishedRate) / float64(max(1, c.sessionCount)))
+	return int64(c.servedCount * float64(c.GetPublishedRate()) / float64(max(1, c.sessionCount)))
 }
 
 func (c *Controller) updateLateness(elapsed time.Duration) {

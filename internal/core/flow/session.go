@@ -43,7 +43,7 @@ type Session struct {
 // OpenSession counts a session that CheckAdmission has accepted. bytesPerSecond is 0 for a new one,
 // which is never refused later unless canResend.
 func (c *Controller) OpenSession(bytesPerSecond int64, canResend bool, observer SessionObserver) *Session {
-	meanBitrate := c.publishedRate / int64(max(1, c.sessionCount))
+	meanBitrate := c.GetMeanBitrate()
 	c.sessionCount, c.servedCount = c.sessionCount+1, c.servedCount+1
 	s := &Session{controller: c, observer: observer, reportedBitrate: bytesPerSecond}
 	if s.setBitrate(cmp.Or(bytesPerSecond, meanBitrate)); bytesPerSecond == 0 && canResend {

@@ -49,8 +49,9 @@ func hasSessionRoom(publishedRate int64, others []*peer) bool {
 // AddSession counts a session that was sent to node until its next heartbeat, so that a burst spreads out.
 func (m *Monitor) AddSession(node topology.NodeID, bytesPerSecond int64) {
 	if known, found := m.byID[node]; found {
-		known.status.PublishedRate += bytesPerSecond
-		known.movesEndAt = max(known.movesEndAt, m.env.Now()) + time.Duration(float64(time.Second)*float64(bytesPerSecond+flow.StreamOverhead)/moveRate)
+		load := bytesPerSecond + flow.StreamOverhead
+		known.status.PublishedRate += load
+		known.movesEndAt = max(known.movesEndAt, m.env.Now()) + time.Duration(float64(time.Second)*float64(load)/moveRate)
 	}
 }
 
@@ -61,6 +62,6 @@ func (m *Monitor) ChooseRedirect() topology.NodeID {
 		return ""
 	}
 	target := slices.MinFunc(targets, func(a, b *peer) int { return cmp.Compare(a.status.PublishedRate, b.status.PublishedRate) })
-	m.AddSession(target.ID, flow.AssumedBitrate)
+	m.AddSession(target.ID, cmp.Or(m.flow.GetMeanBitrate(), flow.AssumedBitrate))
 	return target.ID
 }
