@@ -140,6 +140,7 @@ func (r *Reader) openStandby(readerID uint32) {
 				panic(err)
 			}
 			s.onClose = watch.Close
+			checkState(watch.GetState())
 		})
 	})
 }
