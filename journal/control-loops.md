@@ -35,7 +35,7 @@ actuator counts once, even where several share a signal. Fixed limits, fixed rat
 | 17 | Outlier ejection | None | Lateness | `core/cluster/peers/outlier.go` |
 | 18 | General shortage and retry budget | None | Lateness, committed bytes | The same, and `core/flow/retry_budget.go` |
 | 19 | Redirects | None | Ejection, counted bytes | `core/cluster/peers/session_balance.go` |
-| 20 | Reader moves | None | Ejection | `core/standby/reader_move.go` |
+| 20 | Reader moves | None | Ejection, lag of readers | `core/standby/reader_move.go` |
 | 21 | Choice of live source and gateway | Timeouts only | Ejection, pong delay | `core/read/upstream.go` |
 | | **One node's resources** | **8** | **8** | |
 | 22 | Handshake share | Hold time, process CPU | The same | `node/connlimit/handshake.go` |
@@ -47,6 +47,8 @@ actuator counts once, even where several share a signal. Fixed limits, fixed rat
 | 28 | Read-ahead refusal | Queue age | The same | `core/read/piece_sender.go` |
 | 29 | UDP poll interval | None | Packets per poll | `node/quicsocket/batched_linux.go` |
 | | `GOGC` | Allocation rate | Removed | |
+
+[reader-handoff.md](reader-handoff.md#each-mechanisms-absence) measures the absence of 20, 21, 27 and 28; all four stay. It adds one loop, which pauses the pushes to a congested node.
 
 Counting 13, 15 to 17 and 19 to 21 as one loop, since each acts on an ejection, would give 23. That would be unfair to 39bfb1f,
 where five loops shared spare capacity, and the same rule gives 20.

@@ -214,4 +214,34 @@ var scenarios = []scenario{
 		{"handoffs", 0, 2, 3},
 		{"closes", 0, 2, 0},
 	}},
+	// The baselines of the readers are medians of five seeds. A target of 3000 is the promised lag.
+	{"readers in a storm", runReaderStorm, []check{
+		{"start_p50_ms", 309, 386, noTarget},
+		{"start_delay_p50_ms", 312, 390, noTarget},
+		{"start_delay_max_ms", 625, 857, 1200},
+		{"start_moves", 0, 2, 0},
+		{"followed_p50_ms", 634, 792, noTarget},
+		{"followed_max_ms", 736, 968, 1200},
+		{"cut_off_max_ms", 768, 1020, 1200},
+	}},
+	{"readers on full links", runReaderStormOnFullLinks, []check{
+		{"start_p50_ms", 884, 1110, noTarget},
+		{"lag_p99_ms", 2320, 4960, 3000},
+		{"lag_max_ms", 3400, 6430, 3000},
+	}},
+	{"readers behind a slow inbound link", newSlowReaderNodeScenario(slowReaderInboundLink), []check{
+		{"local_lag_max_ms", 1840, 3000, 3000},
+		{"others_lag_max_ms", 1450, 2790, 3000},
+		{"arriving_lag_max_ms", 3750, 6000, 3000},
+	}},
+	{"readers behind a slow outbound link", newSlowReaderNodeScenario(slowReaderOutboundLink), []check{
+		{"local_lag_max_ms", 1470, 2610, 3000},
+		{"others_lag_max_ms", 1820, 2720, 3000},
+		{"arriving_lag_max_ms", 2820, 6000, 3000},
+	}},
+	{"readers on a slow CPU", newSlowReaderNodeScenario(slowCPU), []check{
+		{"local_lag_max_ms", 1240, 2360, 3000},
+		{"others_lag_max_ms", 528, 1080, 3000},
+		{"arriving_lag_max_ms", 865, 1870, 3000},
+	}},
 }
