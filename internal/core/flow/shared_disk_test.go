@@ -75,7 +75,7 @@ func TestThirdCopiesResumeOnceAHigherLatencyIsSteady(t *testing.T) {
 	}
 }
 
-// Two of three disks are lost in turn, so the recordings have one copy, and the others have none.
+// Two of three disks lose their chunks, so each recording has one copy.
 func TestRepairOfLastCopiesUsesASharedDeviceWithoutDelayingAcks(t *testing.T) {
 	const capacity, liveCount, seconds = 60, 10, 15
 	c := startThreeSites(t, 0, roundTrip)
