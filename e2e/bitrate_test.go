@@ -34,12 +34,14 @@ func BenchmarkFallingUplink(b *testing.B) {
 	require.NoError(b, publisher.WriteChunk(b.Context(), []byte{0}, 0, 0))
 	require.NoError(b, publisher.Flush(b.Context()))
 
+	var hostDelay time.Duration // How late the encoder's own timer has been.
 	startedAt, ended := time.Now(), make(chan error, 1)
 	go func() {
 		var bitrate int64
 		for index := range endSecond * frameRate {
 			timestamp, weight := time.Duration(index)*time.Second/frameRate, int64(1)
 			time.Sleep(time.Until(startedAt.Add(timestamp)))
+			hostDelay = max(hostDelay, time.Since(startedAt)-timestamp)
 			if index == fallSecond*frameRate {
 				network.bottlenecks[0].SetRate(4e6)
 			}
@@ -72,6 +74,7 @@ func BenchmarkFallingUplink(b *testing.B) {
 		}
 	}
 	require.NoError(b, <-ended)
+	b.ReportMetric(hostDelay.Seconds(), "host-delay-s")
 	b.ReportMetric(peakDelay.Seconds(), "peak-delay-s")
 	b.ReportMetric(lateUntil.Seconds(), "late-until-s")
 	b.ReportMetric(slices.Max(laterDelays).Seconds(), "later-max-delay-s")

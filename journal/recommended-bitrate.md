@@ -25,3 +25,20 @@ has queued enters at once. Writes are therefore also limited to the bytes that t
 the simulation's longest block is 0.55 s.
 
 The flag is off by default, because it blocks during an outage too, and a live encoder then drops frames.
+
+## On emulated links
+
+`BenchmarkFallingUplink`, with real processes and CUBIC, on three cores of a host with a load of 30 to 110. The last four runs were concurrent.
+
+| Run | Peak delay | Last frame over 2 s late, after the fall | Largest delay from 20 s to 80 s after it | Mbit/s |
+|---|---|---|---|---|
+| 1 | 2.21 s | 3.3 s | 1.05 s | 3.67 |
+| 2 | 1.86 s | None | 0.96 s | 3.74 |
+| 3 | 2.26 s | **48 s** | **2.26 s** | 3.66 |
+| 4 | 2.48 s | 5.1 s | 1.35 s | 3.61 |
+| 5 | 3.47 s | 8.9 s | 1.21 s | 3.63 |
+| 6 | 2.40 s | 5.9 s | 1.33 s | 3.68 |
+| 7 | 1.64 s | None | 1.44 s | 3.68 |
+
+Run 3 had no trace, so its cause is unknown. The traces of runs 4 to 7 show a probe that fills the link every 20 to 30 s, for a backlog of 1.1 to 1.3 s. Runs 4 and 5 also had one and three
+new attempts without any fault, and one of those during a probe would explain it.
