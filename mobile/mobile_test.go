@@ -1,6 +1,7 @@
 package mobile
 
 import (
+	"bytes"
 	"context"
 	"net"
 	"os"
@@ -110,4 +111,26 @@ func TestRecommendationLeavesRoomForAudioAndTheContainer(t *testing.T) {
 	for total, expected := range map[int64]int64{0: 4_000_000, 9_000_000: 4_000_000, 2_278_000: 2_000_000, 200_000: 100_000} {
 		require.Equal(t, expected, config.chooseVideoBitrate(total))
 	}
+}
+
+func TestOpusThatWasNotDeliveredCanBeExported(t *testing.T) {
+	const frameCount = 50
+	config, packet := createOfflineConfig(t), []byte{0xfc, 0xff, 0xfe}
+	config.AudioCodec, config.SpoolDirectory = "opus", t.TempDir()
+	publisher, err := Start(config)
+	require.NoError(t, err)
+	for index := range int64(frameCount) {
+		require.NoError(t, publisher.WriteAudio(packet, 20_000*index))
+	}
+	require.NoError(t, publisher.Close())
+	description, err := ExportSpool(config.SpoolDirectory)
+	require.NoError(t, err)
+	paths, err := filepath.Glob(filepath.Join(config.SpoolDirectory, "unacked-*"))
+	require.NoError(t, err)
+	require.Len(t, paths, 1)
+	require.Contains(t, description, paths[0])
+	exported, err := os.ReadFile(paths[0])
+	require.NoError(t, err)
+	require.Contains(t, string(exported), "Opus", "the PMT lacks the codec")
+	require.Equal(t, frameCount, bytes.Count(exported, append([]byte{0x7f, 0xe0, byte(len(packet))}, packet...)))
 }
