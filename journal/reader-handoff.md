@@ -103,6 +103,8 @@ The first steps were measured while the model still gave a new read lane six soc
 - The lag check of a source, which came later, stays. It asks every 300 ms, not every second, and acts at 0.5 s, not 0.8. It now also covers a relay.
 - The silence limits grow by `ReplyMargin`, since a change of source over a full link only repeats chunks.
 - Backups, subscriptions without a record and `readerAdvice` wait for release 4. Release 3 answers pings, so pongs count for its nodes too.
+- A push now carries the replica's watermark, not the end of its chunks, so a read does not return a chunk that a faulty replica published too early. The mutant
+  "S6 push below the watermark" then survived its simulator script, and is now run against the replica's own test.
 - The standby's padding no longer waits for the first chunk: the standby is dialed after 1 to 2 s anyway.
 
 ### Lags above 3 s
@@ -157,7 +159,7 @@ Loops 27 and 28 serve historical reads, which the load tests of `core/read` mode
 
 `performance` has the scenarios; these are five seeds.
 
-- With 2 of 20 nodes slow, readers that were already there lag by at most 2.2 s. Ten that arrive within 2 s behind a link of 50 Mbit/s lag by 1.3 to 5.6 s.
+- With 2 of 20 nodes slow, readers that were already there lag by at most 2.2 s; after other changes of the engine, one seed had 2,964. Ten that arrive within 2 s behind a link of 50 Mbit/s lag by 1.3 to 5.6 s.
   They have no standby yet, and get their advice only after the record has crossed that link.
 - With every link nearly full, three nodes short of CPU time, a lost region and clients 120 to 160 away, the worst of 150 readers lags by 2.2 to 4.3 s. A move starts at
   about 1 s. The dial then takes 0.4 s, the next node 0.5 to 1 s to fetch the backlog on a cold lane, and slow start 0.6 s. Moving a single lagging reader off a

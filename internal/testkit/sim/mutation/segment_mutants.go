@@ -163,7 +163,7 @@ var segmentMutants = []Mutant{
 		Replacement: "return segment.synced,",
 	},
 	{
-		Name: "S6 push below the watermark", File: "core/segment/replica.go", Test: "testkit/sim.TestUncommittedChunkIsNotRead",
+		Name: "S6 push below the watermark", File: "core/segment/replica.go", Test: "core/segment.TestReplicaPublishesOnlyCommittedChunks",
 		Original:    "splitChunks(segment.uncommitted, segment.watermark)",
 		Replacement: "splitChunks(segment.uncommitted, segment.written)",
 	},
