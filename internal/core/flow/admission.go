@@ -83,10 +83,18 @@ func (c *Controller) updateAdmission() {
 		return
 	}
 	for _, s := range c.newSessions[keptCount:] {
-		c.env.Metrics.Add(&shedSessionsMetric, 1)
-		s.observer.HandleRefusal(errSaturated)
+		s.Shed()
 	}
 	c.shortageCount, c.shortageAt = c.sessionCount, c.env.Now()
+}
+
+// IsPreempted reports that the session is new, and that its node still commits. Its chunks then wait for those of others.
+func (s *Session) IsPreempted() bool { return s.isNew && !s.isClosed && s.controller.hasProgress() }
+
+// Shed makes the observer close a new session, which must then be admitted again.
+func (s *Session) Shed() {
+	s.controller.env.Metrics.Add(&shedSessionsMetric, 1)
+	s.observer.HandleRefusal(errSaturated)
 }
 
 // isAtCapacity reports that no further session may be established. While the node probes for its limit,

@@ -3,3 +3,8 @@ package flow
 import "time"
 
 func (l *Link) GetQueueDelay() time.Duration { return l.queueDelays[0] }
+
+// RecordShortage starts the session limit at sessionCount.
+func (c *Controller) RecordShortage(sessionCount int) {
+	c.shortageCount, c.shortageAt = sessionCount, c.env.Now()
+}

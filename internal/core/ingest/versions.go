@@ -54,6 +54,10 @@ func (o *Owner) HandleTick() {
 	if o.getReceivedEnd() > o.acked {
 		o.stalledFor += segment.SweepInterval
 	}
+	if o.stalledFor >= maxCommitStall && o.session.IsPreempted() { // After no_quorum it would resume, and bypass admission.
+		o.session.Shed()
+		return
+	}
 	if err := o.checkStall(); err != nil {
 		o.sealWithoutWriteQuorum()
 		o.close(err)
