@@ -11,7 +11,7 @@ import { runInBrowser, server, token, waitForPlayback } from "./browser.js";
 function startPlayer(url) {
   /** @type {typeof import("hls.js").default} */
   const Hls = Reflect.get(window, "Hls");
-  const record = { failures: /** @type {string[]} */ ([]), partCount: 0, lastTimeline: 0, targetLatency: 0 };
+  const record = { failures: /** @type {string[]} */ ([]), partCount: 0, lastTimeline: 0, targetLatency: 0, isEnded: false };
   const video = document.getElementsByTagName("video")[0];
   const player = new Hls();
   player.on(Hls.Events.ERROR, (_, error) => {
@@ -24,6 +24,7 @@ function startPlayer(url) {
     record.lastTimeline = frag.cc;
     record.targetLatency ||= player.targetLatency ?? 0;
   });
+  player.on(Hls.Events.LEVEL_UPDATED, (_, { details }) => (record.isEnded = !details.live));
   player.loadSource(url);
   player.attachMedia(video);
   return record;
@@ -38,7 +39,8 @@ await runInBrowser(async (page) => {
   await page.waitForFunction((record) => record.partCount > 0, record);
   console.log("playing");
   const video = await page.evaluateHandle(() => document.getElementsByTagName("video")[0]);
-  await page.waitForFunction(({ video, record }) => video.ended || video.error || record.failures.length > 0, { video, record }).catch(async () => {
+  // hls.js fires no "ended" event if the discontinuity has left a hole below 0.1 s in its buffer, so this checks the position.
+  await page.waitForFunction(({ video, record }) => (record.isEnded && video.duration - video.currentTime < 0.1) || video.error || record.failures.length > 0, { video, record }).catch(async () => {
     const listRanges = (/** @type {HTMLVideoElement} */ { buffered, currentTime, duration }) => ({
       currentTime,
       duration,
