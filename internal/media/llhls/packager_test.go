@@ -61,7 +61,7 @@ func TestSegmentsHaveEveryFrameWhereverANodeStarts(t *testing.T) {
 
 func TestPlaylistMarksANewSessionAndItsFormat(t *testing.T) {
 	segments := packageChunks(t, mediatest.SplitLog(t, mediatest.Samples["regular"].Encode(t), mediatest.Samples["video-only"].Encode(t)), hls.Sequence{Media: 7, Discontinuity: 2})
-	text := string((&Playlist{segments, true}).Encode(func(string, time.Time) string { return "signature" }))
+	text := string((&Playlist{segments: segments, isEnded: true}).encodeText(func(string, time.Time) string { return "signature" }))
 	before, after, found := strings.Cut(text, "#EXT-X-DISCONTINUITY\n")
 	require.True(t, found, text)
 	require.Contains(t, before, "#EXT-X-MEDIA-SEQUENCE:7\n#EXT-X-DISCONTINUITY-SEQUENCE:2\n")

@@ -3,6 +3,7 @@ package llhls
 import (
 	"fmt"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/covey-live/baton/internal/media/mpegts"
@@ -15,10 +16,12 @@ const (
 	holdBackParts = 2.5
 )
 
-// Playlist is the state of a stream's window. It is immutable.
+// Playlist is the state of a stream's window. It is safe for concurrent use.
 type Playlist struct {
 	segments []segment
 	isEnded  bool
+	// texts maps a signerID to a function that returns the text.
+	texts sync.Map
 }
 
 // Signer returns the query that authorizes the files with scope. listedAt is the time of their segment, or zero if that is unknown.
@@ -53,8 +56,14 @@ func (p *Playlist) HasPosition(position Position) bool {
 
 func (p *Playlist) hasCompleteSegment() bool { return len(p.segments) > 0 && p.segments[0].isComplete }
 
-// Encode returns the text. It lists the parts of the last three target durations.
-func (p *Playlist) Encode(sign Signer) []byte {
+// GetText returns the text, which the caller must not modify. It calls sign only for the first caller with signerID.
+func (p *Playlist) GetText(signerID string, sign Signer) []byte {
+	getText, _ := p.texts.LoadOrStore(signerID, sync.OnceValue(func() []byte { return p.encodeText(sign) }))
+	return getText.(func() []byte)()
+}
+
+// encodeText lists the parts of the last three target durations.
+func (p *Playlist) encodeText(sign Signer) []byte {
 	target, partTarget, firstWithParts := computeTargetDuration(p.segments), mpegts.ConvertTicks(partTargetTicks), len(p.segments)
 	for duration := time.Duration(0); firstWithParts > 0 && duration < 3*target; {
 		firstWithParts--

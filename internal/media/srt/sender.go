@@ -41,6 +41,8 @@ var (
 type sender struct {
 	*connection
 	payloadBytes int
+	// segmentControl makes the kernel split burst into packets. It is nil where that is not possible.
+	segmentControl, burst []byte
 	// latency is the time for which the receiver holds a packet.
 	latency time.Duration
 	// acknowledged has a value after an acknowledgement.
@@ -63,32 +65,58 @@ type sentPacket struct {
 }
 
 func newSender(c *connection) *sender {
+	payloadBytes := min(max((int(c.request.MaxTransmissionUnitSize)-headerBytes-udpOverheadBytes)/mpegts.PacketBytes, 1)*mpegts.PacketBytes, maxPayloadBytes)
 	return &sender{
-		connection:    c,
-		payloadBytes:  min(max((int(c.request.MaxTransmissionUnitSize)-headerBytes-udpOverheadBytes)/mpegts.PacketBytes, 1)*mpegts.PacketBytes, maxPayloadBytes),
-		latency:       time.Duration(c.request.SRTHS.RecvTSBPDDelay) * time.Millisecond,
-		acknowledged:  make(chan struct{}, 1),
-		firstNumber:   c.request.InitialPacketSequenceNumber,
-		windowPackets: int(c.request.MaxFlowWindowSize),
+		connection:     c,
+		payloadBytes:   payloadBytes,
+		segmentControl: newSegmentControl(c.sourceControl, headerBytes+payloadBytes),
+		latency:        time.Duration(c.request.SRTHS.RecvTSBPDDelay) * time.Millisecond,
+		acknowledged:   make(chan struct{}, 1),
+		firstNumber:    c.request.InitialPacketSequenceNumber,
+		windowPackets:  int(c.request.MaxFlowWindowSize),
 	}
 }
 
 // sendData blocks while the receiver is slow.
-func (s *sender) sendData(ctx context.Context, data []byte) error {
-	for burst := range slices.Chunk(data, burstPackets*s.payloadBytes) {
-		if len(burst) < len(data) {
-			time.Sleep(burstInterval)
+func (s *sender) sendData(ctx context.Context, data []byte) (err error) {
+	for {
+		if err := s.waitUntil(ctx, s.hasCapacity); err != nil {
+			return err
 		}
-		for payload := range slices.Chunk(burst, s.payloadBytes) {
-			if err := s.waitUntil(ctx, s.hasCapacity); err != nil {
-				return err
-			}
-			if err := s.sendPayload(payload); err != nil {
-				return err
-			}
+		data, err = s.sendBurst(data)
+		if err != nil || len(data) == 0 {
+			return err
+		}
+		time.Sleep(burstInterval)
+	}
+}
+
+// sendBurst returns the data that it has not sent. One system call sends all packets where the kernel can split them.
+func (s *sender) sendBurst(data []byte) (rest []byte, err error) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	firstIndex, now := len(s.unacked), time.Now()
+	byteCount := min(len(data), s.payloadBytes*max(min(burstPackets, min(s.windowPackets, maxUnackedPackets)-firstIndex), 1))
+	s.burst = s.burst[:0]
+	for payload := range slices.Chunk(data[:byteCount], s.payloadBytes) {
+		encoded, err := s.encodePacket(payload, now)
+		if err != nil {
+			return nil, err
+		}
+		s.burst, s.unacked = append(s.burst, encoded...), append(s.unacked, sentPacket{encoded, now, now})
+	}
+	if s.segmentControl != nil {
+		if _, _, err := s.conn.WriteMsgUDPAddrPort(s.burst, s.segmentControl, s.address); err != nil {
+			s.segmentControl = nil // The kernel, the interface or the path does not allow it.
 		}
 	}
-	return nil
+	for _, sent := range s.unacked[firstIndex:] {
+		if s.segmentControl == nil {
+			s.writePacket(sent.data)
+		}
+		sent.data[retransmissionIndex] |= retransmissionFlag
+	}
+	return data[byteCount:], nil
 }
 
 // waitForDelivery also waits for the latency, because a receiver discards what it holds at a shutdown.
@@ -130,10 +158,9 @@ func (s *sender) getRetransmissionTimeout() time.Duration {
 	return s.roundTrip + 4*s.roundTripVariance + tickInterval
 }
 
-func (s *sender) sendPayload(payload []byte) error {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	now, outgoing := time.Now(), packet.NewPacket(nil)
+// encodePacket returns the packet that follows unacked.
+func (s *sender) encodePacket(payload []byte, now time.Time) ([]byte, error) {
+	outgoing := packet.NewPacket(nil)
 	defer outgoing.Decommission()
 	header := outgoing.Header()
 	header.PacketSequenceNumber, header.PacketPositionFlag = s.firstNumber.Add(uint32(len(s.unacked))), packet.SinglePacket
@@ -141,20 +168,17 @@ func (s *sender) sendPayload(payload []byte) error {
 	outgoing.SetData(payload)
 	if s.keys != nil {
 		if s.sentCount > packet.MAX_SEQUENCENUMBER {
-			return errKeyExhausted
+			return nil, errKeyExhausted
 		}
 		header.KeyBaseEncryptionFlag = packet.EvenKeyEncrypted
 		if err := s.keys.EncryptOrDecryptPayload(outgoing.Data(), header.KeyBaseEncryptionFlag, header.PacketSequenceNumber.Val()); err != nil {
-			return err
+			return nil, err
 		}
 	}
 	buffer := bytes.NewBuffer(s.takeBuffer())
-	if err := outgoing.Marshal(buffer); err != nil {
-		return err
-	}
-	s.unacked, s.sentCount = append(s.unacked, sentPacket{data: buffer.Bytes(), firstTime: now}), s.sentCount+1
-	s.transmitPacket(&s.unacked[len(s.unacked)-1], now)
-	return nil
+	s.sentCount++
+	err := outgoing.Marshal(buffer)
+	return buffer.Bytes(), err
 }
 
 func (s *sender) takeBuffer() (buffer []byte) {
@@ -165,10 +189,13 @@ func (s *sender) takeBuffer() (buffer []byte) {
 	return buffer[:0]
 }
 
-// transmitPacket ignores errors, as the network may also drop the packet.
-func (s *sender) transmitPacket(sent *sentPacket, now time.Time) {
-	_, _, _ = s.conn.WriteMsgUDPAddrPort(sent.data, s.sourceControl, s.address)
-	sent.data[retransmissionIndex] |= retransmissionFlag
+// writePacket ignores errors, as the network may also drop the packet.
+func (s *sender) writePacket(data []byte) {
+	_, _, _ = s.conn.WriteMsgUDPAddrPort(data, s.sourceControl, s.address)
+}
+
+func (s *sender) retransmitPacket(sent *sentPacket, now time.Time) {
+	s.writePacket(sent.data)
 	sent.lastTime = now
 }
 
@@ -247,7 +274,7 @@ func (s *sender) retransmitRanges(bounds []circular.Number, now time.Time) {
 	for ; len(bounds) >= 2; bounds = bounds[2:] {
 		for index := max(s.findIndex(bounds[0]), 0); index <= min(s.findIndex(bounds[1]), len(s.unacked)-1); index++ {
 			if sent := &s.unacked[index]; sent.lastTime.Equal(sent.firstTime) || now.Sub(sent.lastTime) > s.roundTrip+burstInterval {
-				s.transmitPacket(sent, now)
+				s.retransmitPacket(sent, now)
 			}
 		}
 	}
@@ -260,7 +287,7 @@ func (s *sender) handleTimers(now time.Time) {
 	defer s.mutex.Unlock()
 	if count := len(s.unacked); count > 0 && now.Sub(s.unacked[count-1].lastTime) > s.getRetransmissionTimeout() {
 		for _, index := range slices.Compact([]int{0, count - 1}) {
-			s.transmitPacket(&s.unacked[index], now)
+			s.retransmitPacket(&s.unacked[index], now)
 		}
 	}
 	if now.Sub(s.lastKeepaliveTime) >= keepaliveInterval {

@@ -5,6 +5,7 @@ import (
 	"context"
 	"math"
 	"net/http"
+	"sync"
 	"time"
 
 	"github.com/covey-live/baton/internal/auth"
@@ -32,8 +33,9 @@ func (s *Server) sendLivePlaylist(w http.ResponseWriter, r *http.Request) error 
 	if err = cmp.Or(context.Cause(ctx), err); err != nil {
 		return err
 	}
-	now := s.Reader.GetTime()
-	text := playlist.Encode(func(scope string, listedAt time.Time) string {
+	getTime := sync.OnceValue(s.Reader.GetTime)
+	text := playlist.GetText(claims.KeyID, func(scope string, listedAt time.Time) string {
+		now := getTime()
 		if listedAt.IsZero() || listedAt.After(now.Add(time.Hour)) || (playlist.IsEnded() && now.Sub(listedAt) > liveURLValidity/4) {
 			listedAt = now
 		}

@@ -1,0 +1,5 @@
+//go:build !linux
+
+package srt
+
+func newSegmentControl([]byte, int) []byte { return nil }
