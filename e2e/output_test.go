@@ -138,8 +138,8 @@ func TestOutputsCarryEachCodec(t *testing.T) {
 			cluster.waitForCommit(node, stream, 1)
 			const durationOptions = "-t 3 -map 0 -f null -"
 			srtURL := formatOutputURL(node, "srt", stream, cluster.Token) + "&latency=1000000&passphrase="
-			srtReader := startProcess(t, exec.Command("ffmpeg", append([]string{"-nostdin", "-i", srtURL + "a long passphrase"}, strings.Fields(durationOptions)...)...))
-			rtmpReader := startProcess(t, exec.Command(testenv.RequireProgram(t, "ffmpeg9"), append([]string{"-nostdin", "-i", formatOutputURL(node, "rtmp", stream, cluster.Token)}, strings.Fields(durationOptions)...)...))
+			srtReader := startProcess(t, exec.Command("ffmpeg", append([]string{"-nostdin", "-threads", "1", "-i", srtURL + "a long passphrase"}, strings.Fields(durationOptions)...)...))
+			rtmpReader := startProcess(t, exec.Command(testenv.RequireProgram(t, "ffmpeg9"), append([]string{"-nostdin", "-threads", "1", "-i", formatOutputURL(node, "rtmp", stream, cluster.Token)}, strings.Fields(durationOptions)...)...))
 			requireDecodedCodecs(t, srtReader, variant.srtCodecs)
 			if variant.rtmpCodecs == "" {
 				require.NotZero(t, rtmpReader.waitForExit())

@@ -76,7 +76,7 @@ func TestStreamRoutesOverHTTP(t *testing.T) {
 	requireError(http.MethodGet, "/news/data?offset=99999999", http.StatusRequestedRangeNotSatisfiable, fmt.Sprintf("committed_offset=%d", len(data)))
 	requireError(http.MethodGet, "/news/data?offset=-1", http.StatusBadRequest, `offset="-1"`)
 	requireError(http.MethodGet, "/news/data?follow=yes", http.StatusBadRequest, `follow="yes"`)
-	requireError(http.MethodGet, "/news/data?format=mp4", http.StatusBadRequest, `format="mp4"`)
+	requireError(http.MethodGet, "/news/data?format=webm", http.StatusBadRequest, `format="webm"`)
 	requireError(http.MethodGet, "/news?limit=0", http.StatusBadRequest, `limit="0"`)
 	requireError(http.MethodGet, "/-news/data?", http.StatusBadRequest, "bad_stream_name")
 	requireError(http.MethodGet, "/other/data?", http.StatusForbidden, "forbidden")

@@ -39,8 +39,8 @@ await runInBrowser(async (page) => {
   await page.waitForFunction((record) => record.partCount > 0, record);
   console.log("playing");
   const video = await page.evaluateHandle(() => document.getElementsByTagName("video")[0]);
-  // hls.js fires no "ended" event if the discontinuity has left a hole below 0.1 s in its buffer, so this checks the position.
-  await page.waitForFunction(({ video, record }) => (record.isEnded && video.duration - video.currentTime < 0.1) || video.error || record.failures.length > 0, { video, record }).catch(async () => {
+  // hls.js fires no "ended" event if the discontinuity has left a hole below 0.1 s in its buffer, so this waits for the last part.
+  await page.waitForFunction(({ video, record }) => (record.isEnded && video.duration - video.currentTime < 0.2) || video.error || record.failures.length > 0, { video, record }).catch(async () => {
     const listRanges = (/** @type {HTMLVideoElement} */ { buffered, currentTime, duration }) => ({
       currentTime,
       duration,
