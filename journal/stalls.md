@@ -50,3 +50,9 @@ One run did not count a resumed zombie's writes as fenced. That did not recur in
 cause is inferred from the code. If a zombie has no uncommitted chunk and handles
 its encoder's disconnect first, it sends no append, only a seal. The acceptors rejected that, but
 nothing counted it. `baton_fenced_writes_total` now does.
+
+## Timers that must count stalls
+
+Once `AfterFunc` counted only running time, a pause of 25 s delayed a broadcast timeout of 45 s to 66 s on real nodes. Release 3 took 45 s.
+The coordinator compares due times that include stalls, so its overdue timer also suppressed every request for an earlier inspection of that stream.
+That timer and the acceptors' fallback now use `AfterElapsed` (`TestPauseDoesNotDelayTheBroadcastTimeout`).

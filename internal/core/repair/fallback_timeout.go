@@ -38,7 +38,7 @@ func (s *Service) updateFallbackTimeout(stream string, accepted record.Record) {
 // scheduleFallbackEnd waits one audit delay beyond window, and longer by the acceptor's index, so that they do not compete.
 func (s *Service) scheduleFallbackEnd(stream string, window time.Duration) {
 	timeout, index := s.fallbackTimeouts[stream], slices.Index(s.node.Lease.GetAcceptors(stream), s.env.Self)
-	timeout.timer = s.env.AfterFunc(window+s.options.AuditDelay+time.Duration(index)*s.getShortDelay(), func() {
+	timeout.timer = s.env.AfterElapsed(window+s.options.AuditDelay+time.Duration(index)*s.getShortDelay(), func() {
 		s.fallbackEnds.addJob(timeout, 0, func(release func()) {
 			s.node.Lease.PrefetchStream(stream, 0, 1, func() { s.runFallbackEnd(stream, timeout, release) })
 		})

@@ -58,3 +58,35 @@ func TestAcceptorThatMissedAReconnectDoesNotEndTheStream(t *testing.T) {
 	require.Equal(t, expectedEpoch, c.readRecord().Revision.Epoch)
 	require.NotNil(t, c.readRecord().Open)
 }
+
+func (c *testCluster) pauseNodes(duration time.Duration) {
+	for _, node := range c.Nodes {
+		node.Pause()
+	}
+	c.RunFor(duration)
+	for _, node := range c.Nodes {
+		node.Resume()
+	}
+}
+
+func TestPauseDoesNotDelayTheBroadcastTimeout(t *testing.T) {
+	for name, test := range map[string]struct {
+		restartsCoordinator bool
+		maxDelay            time.Duration
+	}{"coordinator": {false, 4 * time.Second}, "other acceptor": {true, 19 * time.Second}} {
+		t.Run(name, func(t *testing.T) {
+			c := newCluster(t, withOptions(func(options *repair.Options) { options.BroadcastTimeout = 5 * time.Minute }))
+			c.openSegment(record.SessionAttributes{})()
+			c.RunFor(time.Minute)
+			if test.restartsCoordinator {
+				c.findCoordinator().Restart()
+			}
+			c.RunFor(time.Minute)
+			c.pauseNodes(2 * time.Minute)
+			c.RunFor(time.Minute - time.Second)
+			require.False(t, c.readRecord().IsTimedOut)
+			c.RunFor(time.Second + test.maxDelay)
+			require.True(t, c.readRecord().IsTimedOut)
+		})
+	}
+}
