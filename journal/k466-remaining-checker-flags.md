@@ -37,6 +37,7 @@ That is safe because its writer is closed and has committed nothing, and because
 **Remaining:** after a write-back, or if a competitor fences the first proposal before its grant arrives, its `resumed` is already released. That single event then has the right offset, but keeps the first epoch
 (`TestRetriedTakeoverAfterAWriteBackSendsOneResumption`). A recorded history of real nodes had that once, and twice a status with an epoch above the publisher's, probably also that of a write-back.
 The fix had also left the check for kept early data untested; `TestRetriedTakeoverAfterAWriteBackReportsItsResumeOffset` now covers it.
+The simulator's oracle flagged that event in seed 880001359. It now accepts an earlier epoch only from a proposal of the same node, session and attempt at the same offset.
 
 **Contract.** An event's epoch only orders events: a released event cannot be taken back, and receivers need nothing else from it.
 

@@ -76,6 +76,22 @@ func isCause(proposed *record.Record, event protocol.Event) bool {
 	}
 }
 
+// isRetriedResumption reports that event is the resumed event of a takeover whose retry opened a segment of
+// epoch at the same offset. An event that was released before the retry keeps the first epoch.
+func (s *Stream) isRetriedResumption(event protocol.Event, epoch protocol.Epoch) bool {
+	findTakeover := func(epoch protocol.Epoch) *record.Record {
+		for _, proposed := range s.records.proposals {
+			if open := proposed.value.Open; open != nil && open.ID.Epoch == epoch && open.Start == event.Data.Offset {
+				return proposed.value
+			}
+		}
+		return nil
+	}
+	first, retry := findTakeover(event.Data.Epoch), findTakeover(epoch)
+	return event.Type == protocol.EventBroadcastResumed && event.Data.Epoch < epoch && first != nil && retry != nil &&
+		first.Owner == retry.Owner && first.Session == retry.Session && first.Attempt == retry.Attempt
+}
+
 // CheckEventsComplete returns an error unless the received events account for every committed chunk,
 // every end, and the state of the stream, which must have no open segment.
 func (s *Stream) CheckEventsComplete() error {
@@ -92,7 +108,7 @@ func (s *Stream) CheckEventsComplete() error {
 		}
 		event := s.events[index]
 		isFirst := event.Type == protocol.EventBroadcastStarted && event.Data.Offset == chunk.Offset
-		if !isLiveAfter(event) || event.Data.Epoch != chunk.Epoch || isFirst && chunk.Flags&protocol.FlagDiscontinuity == 0 {
+		if !isLiveAfter(event) || event.Data.Epoch != chunk.Epoch && !s.isRetriedResumption(event, chunk.Epoch) || isFirst && chunk.Flags&protocol.FlagDiscontinuity == 0 {
 			s.failf(Broadcasts, "the committed chunk %+v follows %+v", chunk.ChunkHeader, event)
 		}
 	}
