@@ -71,7 +71,7 @@ func New(env *env.Env, chunks env.ChunkStore, registers env.RegisterStore, optio
 	e.Peers = peers.NewMonitor(env, chunks, e.Flow, e.Replica.CountOpenSegments)
 	e.Clock = clock.NewService(env, e.Peers)
 	e.Ingest = ingest.NewService(env, leases, e.Peers, e.Flow, e.Replica, options.Ingest)
-	e.Standby = standby.NewService(env, standby.Dependencies{Peers: e.Peers, GetAcceptors: leases.GetAcceptors, CountExcessSessions: e.Flow.CountExcessSessions, CountCommits: e.Ingest.CountCommits})
+	e.Standby = standby.NewService(env, standby.Dependencies{Peers: e.Peers, GetAcceptors: leases.GetAcceptors, CountCommits: e.Ingest.CountCommits})
 	e.Egress = read.NewService(env, read.Dependencies{
 		GetTime:             func() time.Time { return e.Time.GetTime() },
 		Chunks:              chunks,

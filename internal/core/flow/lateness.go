@@ -50,6 +50,14 @@ func (c *Controller) IsLate() bool {
 	return c.commits.ages.getStanding() > LateThreshold || isFallingBehind && !c.IsOnTime()
 }
 
+// GetCommitLateness returns the standing lateness of most commits, which no client can cause.
+func (c *Controller) GetCommitLateness() time.Duration { return c.commits.ages.getStanding() }
+
+// GetMaxLateness is the highest of the node's signs of lateness. After a pause, no sample may have been taken yet.
+func (c *Controller) GetMaxLateness() time.Duration {
+	return max(c.commits.ages[0], c.sessions.ages[0], c.env.GetLongestPause(lateMemory))
+}
+
 // WasLate reports that the node was late within lateMemory.
 func (c *Controller) WasLate() bool { return c.env.Now() < c.lateUntil }
 
@@ -107,6 +115,10 @@ func (c *Controller) CompleteSamples() {
 	for _, link := range c.links {
 		link.requiredLag.update()
 		link.optionalLag.update()
+	}
+	if c.IsLate() { // On a starved CPU, the next tick may be 400 ms away.
+		c.updateLateness(0)
+		c.OnTick()
 	}
 }
 

@@ -20,25 +20,20 @@ const (
 	returnRetryInterval = time.Minute
 )
 
-// shedSessions sends the latest sessions of an outlier away, until the rest can catch up.
+// shedSessions sends the late sessions of an outlier away, the latest first.
 func (s *Service) shedSessions() {
-	if !s.Peers.IsOutlier() {
-		return
-	}
 	var late []*Session
-	excessCount := s.CountExcessSessions()
 	for session := range s.sessions.All() {
 		switch {
 		case session.publisher == nil:
 			session.update()
 		case session.advice.MoveTo != "":
-			excessCount--
 		case session.publisher.GetLateness() > flow.LateSessionThreshold:
 			late = append(late, session)
 		}
 	}
 	slices.SortStableFunc(late, func(a, b *Session) int { return cmp.Compare(b.publisher.GetLateness(), a.publisher.GetLateness()) })
-	for _, session := range late[:min(len(late), max(0, excessCount))] {
+	for _, session := range late {
 		if session.adviseMove(session.chooseOnTimeNode()); session.advice.MoveTo != "" {
 			session.update()
 		}

@@ -82,7 +82,9 @@ func (s *Service) updateSessions() {
 		s.commitCount, s.committedAt = count, s.env.Now()
 	}
 	s.hasStalledSession = false
-	s.shedSessions()
+	if s.Peers.IsOutlier() {
+		s.shedSessions()
+	}
 	isUrgent := s.hasPeerChange || s.env.Now()-s.committedAt >= tickInterval/2
 	for session := range s.sessions.All() {
 		if session.skipTicks--; isUrgent || session.skipTicks <= 0 || session.advice.IsStalled {

@@ -101,6 +101,55 @@ var scenarios = []scenario{
 		{"handoffs_per_owned", 0.485, 1.1, 1.1},
 		{"closes", 0, 2, 0},
 	}},
+	// The baselines of the slow hosts are medians of 3 seeds.
+	{"slightly slow CPU", slightlySlowCPU.run, []check{
+		{"owned_max_ms", 962, 1400, 1500},
+		{"others_p99_ms", 202, 400, 700},
+		{"others_moved", 0, 2, 0},
+		{"closes", 0, 2, 0},
+	}},
+	{"starved CPU", starvedCPU.run, []check{
+		{"owned_max_ms", 1320, 1650, 1500},
+		{"others_p99_ms", 226, 500, 700},
+		{"others_moved", 0, 2, 0},
+		{"closes", 0, 2, 0},
+	}},
+	{"starved host", starvedHost.run, []check{
+		{"owned_max_ms", 1420, 1780, 1500},
+		{"others_p99_ms", 209, 300, 700},
+		{"others_moved", 0, 2, 0},
+		{"closes", 0, 2, 0},
+	}},
+	{"bursty host", burstyHost.run, []check{
+		{"owned_max_ms", 595, 1100, 1500},
+		{"others_p99_ms", 209, 300, 700},
+		{"others_moved", 0, 2, 0},
+		{"closes", 0, 2, 0},
+	}},
+	{"starved host before a storm", hostBeforeStorm.run, []check{
+		{"owned_max_ms", 1420, 1780, 1500},
+		{"moved_p99_ms", 896, 1150, 1500},
+		{"others_p99_ms", 233, 340, 700},
+		{"closes", 0, 2, 0},
+	}},
+	{"starved host in a storm", hostInStorm.run, []check{
+		{"owned_max_ms", 3340, 4180, 1500},
+		{"moved_p99_ms", 3940, 4930, 1500},
+		{"others_p99_ms", 234, 550, 700},
+		{"closes", 0, 2, 0},
+	}},
+	{"narrow link among delayed hosts", narrowLinkInJitter.run, []check{
+		{"owned_max_ms", 2290, 2860, 1500},
+		{"others_p99_ms", 528, 700, 700},
+		{"others_moved", 0, 2, 0},
+		{"closes", 0, 2, 0},
+	}},
+	{"narrow inbound link", narrowInboundLink.run, []check{
+		{"owned_max_ms", 3150, 3940, 1500},
+		{"others_p99_ms", 206, 300, 700},
+		{"others_moved", 0, 2, 0},
+		{"closes", 0, 2, 0},
+	}},
 	{"slow disk", newSlowServerScenario(slowDisk), []check{
 		{"owned_p50_ms", 312, 747, 1500},
 		{"owned_max_ms", 410, 1070, 2500},

@@ -37,6 +37,13 @@ func (m *Monitor) eject(e *ejection) {
 	m.env.Metrics.Add(&ejections, 1)
 }
 
+// isSimilarlyLate reports that known is delayed, unless the commits of this node are far later. On shared hosts,
+// most nodes are slightly delayed. The lateness of known may have grown by the age of its report.
+func (m *Monitor) isSimilarlyLate(known *peer) bool {
+	maxSimilarLateness := 2*known.lateness + m.env.Now() - known.latenessAt + flow.LateThreshold
+	return known.status.IsDelayed && (known.status.IsLate || m.flow.GetCommitLateness() <= maxSimilarLateness)
+}
+
 // neighborhood counts the neighbors that answer. A delayed node takes one for delayed until it has answered since,
 // as they may have been paused together.
 type neighborhood struct{ count, delayedCount, lateCount, trailingCount, slowDiskCount, outlierCount, senderCount, lateVoteCount int }
@@ -45,7 +52,7 @@ func (m *Monitor) countNeighbors() (n neighborhood) {
 	for _, known := range m.neighbors {
 		if known.status.IsReachable && !known.isSilent() {
 			n.count++
-			n.delayedCount += countIf(known.status.IsDelayed || !m.flow.IsOnTime() && known.pongReceivedAt <= m.delayedAt+known.status.RoundTrip/2)
+			n.delayedCount += countIf(m.isSimilarlyLate(known) || !m.flow.IsOnTime() && known.pongReceivedAt <= m.delayedAt+known.status.RoundTrip/2)
 			n.trailingCount += countIf(known.status.IsTrailing)
 			n.slowDiskCount += countIf(known.status.IsDiskSlow || known.status.IsDelayed)
 			n.lateCount += countIf(known.status.IsLate)
@@ -85,6 +92,9 @@ func (m *Monitor) updateOutliers() {
 		for _, known := range m.neighbors {
 			m.sendPing(known)
 		}
+	}
+	if isOutlier {
+		m.OnOutlier()
 	}
 }
 

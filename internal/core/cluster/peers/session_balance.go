@@ -3,7 +3,6 @@ package peers
 import (
 	"cmp"
 	"slices"
-	"time"
 
 	"github.com/covey-live/baton/internal/core/cluster/topology"
 	"github.com/covey-live/baton/internal/core/flow"
@@ -12,8 +11,6 @@ import (
 const (
 	// A node has room for sessions up to maxSessionImbalance times the mean of the partners, plus sessionMargin.
 	maxSessionImbalance, sessionMargin = 1.1, 8 * flow.AssumedBitrate
-	// moveRate is the load that this node may move to one other in a second. Heartbeats show a move only afterwards.
-	moveRate = 8 * flow.AssumedBitrate
 	// A node that carries less than slowRatio of what another does is the slower machine, and not just as full.
 	slowRatio = 0.7
 )
@@ -21,7 +18,7 @@ const (
 // AcceptsSession reports whether a session may move to node by choice.
 func (m *Monitor) AcceptsSession(node topology.NodeID) bool {
 	known, found := m.byID[node]
-	if !found || !m.isSessionTarget(known) || known.movesEndAt > m.env.Now()+time.Second {
+	if !found || !m.isSessionTarget(known) {
 		return false
 	}
 	isFasterOrIdle := !known.status.IsTrailing || float64(m.flow.GetServedRate()) < slowRatio*float64(known.status.PublishedRate)
@@ -29,7 +26,7 @@ func (m *Monitor) AcceptsSession(node topology.NodeID) bool {
 }
 
 func (m *Monitor) isSessionTarget(known *peer) bool {
-	return m.getHealth(known) == healthy && !known.status.IsDelayed && !known.status.WasOutlier &&
+	return m.getHealth(known) == healthy && !m.isSimilarlyLate(known) && !known.status.WasOutlier &&
 		known.status.Release >= topology.Release4 // Earlier ones advertise no load.
 }
 
@@ -51,7 +48,6 @@ func (m *Monitor) AddSession(node topology.NodeID, bytesPerSecond int64) {
 	if known, found := m.byID[node]; found {
 		load := bytesPerSecond + flow.StreamOverhead
 		known.status.PublishedRate += load
-		known.movesEndAt = max(known.movesEndAt, m.env.Now()) + time.Duration(float64(time.Second)*float64(load)/moveRate)
 	}
 }
 
