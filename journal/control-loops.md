@@ -73,6 +73,8 @@ without 22, and 10 s without 24, so that run alone does not decide 24. Earlier r
 The pacing limit of 26 is within the noise here. It stays for now, because the protocol delay that the flow controller subtracts assumes it, and no workload was run without it.
 The [link window](peer-links.md#the-link-window-stays) is a further loop, which the list above lacks. It is needed too.
 
+Loops 13 to 19 have [their own ablations](slow-servers.md#ablations).
+
 ## Constants and lines
 
 | 39bfb1f → now | Lines | Code lines | Constants | Literals |

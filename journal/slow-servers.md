@@ -37,6 +37,9 @@ The bold figures miss the target of 1.5 s:
 - A node whose inbound link is full gets few pongs, and cannot tell that its neighbors are on time. Its standbys could judge instead, which needs a new notice to clients.
 - A takeover from a slow link spends 500 to 800 ms reading a tail, from the old owner or from a replica with which it shares no segment.
 
+On real processes, `workloads/isolation/slow-host.yaml` gave the starved node's worst established stream 1,246 and 827 ms, and the bystanders 265 and 543. Nodes of e548b14
+gave 748 and 1,169, and 287 and 543; its second run was invalid for harness lag. The first runs had a link of 10 Mbit/s, and the machine was shared. That shows no difference.
+
 A node that stalls once for 300 ms loses its streams, as before: its standbys find it silent after 200 ms.
 
 ## What failed

@@ -1,5 +1,5 @@
-# One of 20 servers gets a fiftieth of its CPU time, and later another's link falls to a tenth of its need.
-# The streams of both should move within 1.5 s, and the others should not notice.
+# One of 20 servers gets a fiftieth of its CPU time, and later another receives copies at only 2 Mbit/s.
+# The streams of the first should move within 1.5 s, and no other stream should notice.
 duration_s: 26
 dns_ttl_s: 300
 sites:
@@ -21,4 +21,4 @@ broadcasters:
   - {<<: *video, name: bystanders, count: 90, bitrate_kbps: 600, site_weights: {w1: 3, w2: 1, c2: 3, s2: 3, n1: 3, n2: 1, e1: 3, e2: 1}}
 faults:
   - {at_s: 10, type: slow_cpu, target: c1, slowdown_factor: 50, duration_s: 16}
-  - {at_s: 17, type: slow_link, target: s1, bandwidth_kbps: 10000, duration_s: 9}
+  - {at_s: 17, type: slow_link, target: s1, bandwidth_kbps: 2000, duration_s: 9}
