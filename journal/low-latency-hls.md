@@ -42,5 +42,8 @@ default settings it never catches up on that.
 | 200 SRT, 1 Mbps | 0.71 | 108 ms | UDP segmentation offload: 0.48 cores, 144 ms |
 | 200 SRT, 6 Mbps | 1.23, at 2.8 Mbps each | 342 ms | 0.93 cores at the full rate, 174 ms |
 
-HLS misses 300 ms. The measuring publisher shares a process with the viewers, so the node's part of that is not known. Each request
+HLS misses 300 ms on those 4 CPUs. The measuring publisher shares a process with the viewers, so the node's part of that is not known. Each request
 also takes the event loop's lock to read the cluster's time.
+
+One further run of each had all 32 CPUs, at a load average of 50 to 100. hls.js was 1.03 s behind in the owner's city and 0.93 s in the farthest.
+1,000 HLS viewers of 6 Mbps got the full rate from 1.81 cores, with an ack p99 of 244 ms.
