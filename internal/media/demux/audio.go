@@ -108,9 +108,21 @@ func (t *track) parseOpusHeader(data []byte) audioHeader {
 }
 
 func parseMPEGAudioHeader(data []byte) audioHeader {
+	// mediacommon lacks MPEG-2.5, which is MPEG-2 with a cleared syncBit and half the sample rate.
+	const syncBit, minBytes = 0x10, 5
+	if len(data) < minBytes && data[0] == 0xff {
+		return audioHeader{frameBytes: minBytes}
+	}
+	var fields [minBytes]byte
+	copy(fields[:], data)
+	isVersion25 := fields[1]&syncBit == 0
+	fields[1] |= syncBit
 	var header mpeg1audio.FrameHeader
-	if header.Unmarshal(data) != nil {
+	if header.Unmarshal(fields[:]) != nil || (isVersion25 && !header.MPEG2) {
 		return audioHeader{}
+	}
+	if isVersion25 {
+		header.SampleRate /= 2
 	}
 	format := Format{SampleRate: header.SampleRate, ChannelCount: 2}
 	if header.ChannelMode == mpeg1audio.ChannelModeMono {

@@ -93,6 +93,28 @@ func readRateIndex(fields *bitReader) int {
 func readProgramConfig(fields *bitReader) []byte {
 	var element bitWriter
 	element.writeBits(elementProgramConfig, 3)
+	if !copyProgramConfig(&element, fields) {
+		return nil
+	}
+	return element.data
+}
+
+// encodeProgramRecord returns the AudioSpecificConfig of a track whose channelConfiguration is 0. It returns
+// nil if the raw data block does not start with a program_config_element.
+func encodeProgramRecord(objectType, sampleRate int, block []byte) []byte {
+	fields := &bitReader{data: block}
+	var record bitWriter
+	record.writeBits(objectType, 5)
+	record.writeBits(slices.Index(sampleRatesByIndex, sampleRate), 4)
+	record.writeBits(0, 4+3) // channelConfiguration, and the flags of GASpecificConfig.
+	if fields.readBits(3) != elementProgramConfig || !copyProgramConfig(&record, fields) {
+		return nil
+	}
+	return record.data
+}
+
+// copyProgramConfig copies the fields of a program_config_element, and reports whether it is whole and has a channel.
+func copyProgramConfig(element *bitWriter, fields *bitReader) (isValid bool) {
 	copyBits := func(bitCount int) int { return element.copyBits(fields, bitCount) }
 	copyBits(10) // The instance tag, object type and sample rate.
 	frontCount, sideCount, backCount := copyBits(4), copyBits(4), copyBits(4)
@@ -110,8 +132,5 @@ func readProgramConfig(fields *bitReader) []byte {
 	for range copyBits(8) { // The comment.
 		copyBits(8)
 	}
-	if fields.err != nil || frontCount+sideCount+backCount == 0 {
-		return nil
-	}
-	return element.data
+	return fields.err == nil && frontCount+sideCount+backCount > 0
 }

@@ -49,13 +49,30 @@ func GetCodecID(codec mpegts.Codec) uint32 {
 	}
 }
 
+// IsCarried reports whether the Muxer would write frame. FLV has no ID for MP2. AAC without a standard channel
+// layout needs a program config element for its sequence header.
+func (m *Muxer) IsCarried(frame *demux.Frame) bool {
+	const layerMask, layer3 = 0x06, 0x02
+	switch format := frame.Format; {
+	case frame.Units == nil || frame.TrackIndex >= len(m.formats):
+		return false
+	case format.Codec.IsMPEGAudio():
+		return frame.Data[1]&layerMask == layer3
+	case format.Codec == mpegts.AAC && format.ChannelCount == 0 && m.formats[frame.TrackIndex] != format:
+		return encodeProgramRecord(int(format.AAC.Type), format.SampleRate, frame.Units[0]) != nil
+	default:
+		return true
+	}
+}
+
 // WriteFrame passes the tags of frame to write, which must not retain them. It omits audio that FLV
 // cannot carry, and fails if that applies to the main track.
 func (m *Muxer) WriteFrame(frame *demux.Frame, write func(Tag) error) error {
-	if frame.Units == nil && frame.IsMainTrack() {
-		return protocol.Errorf(protocol.CodeBadRequest, "RTMP output cannot carry %s, expected H.264, H.265, AAC, Opus or MP3; use SRT", frame.Format.Codec.Name)
+	isCarried := m.IsCarried(frame)
+	if !isCarried && frame.IsMainTrack() {
+		return protocol.Errorf(protocol.CodeBadRequest, "RTMP output cannot carry this %s track, expected H.264, H.265, AAC with a channel layout, Opus or MP3; use SRT", frame.Format.Codec.Name)
 	}
-	if frame.Units == nil || frame.TrackIndex >= len(m.formats) {
+	if !isCarried {
 		return nil
 	}
 	if !m.hasStarted {
@@ -67,7 +84,7 @@ func (m *Muxer) WriteFrame(frame *demux.Frame, write func(Tag) error) error {
 	}
 	// A decoder resets at a sequence header. Sets that change between keyframes are in the frames.
 	if frame.IsKeyframe && m.formats[frame.TrackIndex] != frame.Format && !frame.Format.Codec.IsMPEGAudio() {
-		record, err := encodeConfiguration(frame.Format)
+		record, err := encodeConfiguration(frame)
 		if err != nil {
 			return protocol.Errorf(protocol.CodeBadRequest, "the %s configuration of the stream is not valid: %v", frame.Format.Codec.Name, err)
 		}
@@ -109,9 +126,9 @@ func appendTagHeader(body []byte, frame *demux.Frame, packetType byte, offsetMil
 	}
 }
 
-func encodeConfiguration(format *demux.Format) ([]byte, error) {
+func encodeConfiguration(frame *demux.Frame) ([]byte, error) {
 	var output bytes.Buffer
-	switch format.Codec {
+	switch format := frame.Format; format.Codec {
 	case mpegts.H264:
 		record, err := avc.CreateAVCDecConfRec(format.SPS, format.PPS, true)
 		if err == nil {
@@ -125,6 +142,9 @@ func encodeConfiguration(format *demux.Format) ([]byte, error) {
 		}
 		return output.Bytes(), err
 	case mpegts.AAC:
+		if format.ChannelCount == 0 {
+			return encodeProgramRecord(int(format.AAC.Type), format.SampleRate, frame.Units[0]), nil
+		}
 		return format.AAC.Marshal()
 	default:
 		header := opus.IDHeader{Version: 1, ChannelCount: byte(format.ChannelCount), InputSampleRate: uint32(format.SampleRate)}

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"math/bits"
 	"net"
+	"slices"
 	"time"
 
 	"github.com/bluenviron/gortmplib/pkg/amf0"
@@ -14,8 +15,12 @@ import (
 	"github.com/covey-live/baton/internal/media/flv"
 )
 
-// sendTimeout applies to each 256 KiB. As for HTTP, a peer thus stays connected at 70 kbit/s.
-const sendTimeout = 30 * time.Second
+const (
+	// sendTimeout applies to each 256 KiB. As for HTTP, a peer thus stays connected at 70 kbit/s.
+	sendTimeout = 30 * time.Second
+	// maxHeldFrames covers, at 60 frames per second, the 0.7 s by which ffmpeg may delay audio.
+	maxHeldFrames = 48
+)
 
 // sender writes frames to a connection whose chunk size is outputChunkBytes.
 type sender struct {
@@ -28,6 +33,8 @@ type sender struct {
 	// metadataPrefix precedes the values of onMetaData.
 	metadataPrefix []any
 	hasMetadata    bool
+	// firstFrames wait for onMetaData.
+	firstFrames []*demux.Frame
 }
 
 func newSender(conn net.Conn) *sender {
@@ -40,8 +47,13 @@ func newSender(conn net.Conn) *sender {
 // WriteFrames sends frames in one call of Write, so that no other goroutine's message splits a chunk.
 func (s *sender) WriteFrames(frames []*demux.Frame) error {
 	if !s.hasMetadata {
-		s.hasMetadata = true
-		if err := s.bufferValues(flv.TypeData, append(s.metadataPrefix, "onMetaData", describeTracks(frames[0]))...); err != nil {
+		s.firstFrames = append(s.firstFrames, frames...)
+		metadata, isKnown := s.describeTracks(s.firstFrames)
+		if !isKnown {
+			return nil
+		}
+		frames, s.firstFrames, s.hasMetadata = s.firstFrames, nil, true
+		if err := s.bufferValues(flv.TypeData, append(s.metadataPrefix, "onMetaData", metadata)...); err != nil {
 			return err
 		}
 	}
@@ -61,13 +73,22 @@ func (s *sender) flushBuffer() error {
 }
 
 // describeTracks returns onMetaData, without which ffmpeg and some servers wait for a track that does not exist.
-func describeTracks(first *demux.Frame) (metadata amf0.ECMAArray) {
-	for index, key := range []string{"videocodecid", "audiocodecid"} {
-		if index < len(first.Entries) && flv.GetCodecID(first.Entries[index].Codec) != 0 {
-			metadata = append(metadata, amf0.ObjectEntry{Key: key, Value: float64(flv.GetCodecID(first.Entries[index].Codec))})
+// MP2 and MP3 share their stream types, so with those isKnown is false until an audio frame or maxHeldFrames.
+func (s *sender) describeTracks(frames []*demux.Frame) (metadata amf0.ECMAArray, isKnown bool) {
+	for trackIndex, key := range []string{"videocodecid", "audiocodecid"} {
+		if trackIndex >= len(frames[0].Entries) {
+			break
+		}
+		codec := frames[0].Entries[trackIndex].Codec
+		index := slices.IndexFunc(frames, func(frame *demux.Frame) bool { return frame.TrackIndex == trackIndex })
+		if index < 0 && codec.IsMPEGAudio() && len(frames) < maxHeldFrames {
+			return nil, false
+		}
+		if flv.GetCodecID(codec) != 0 && (index < 0 || s.muxer.IsCarried(frames[index])) {
+			metadata = append(metadata, amf0.ObjectEntry{Key: key, Value: float64(flv.GetCodecID(codec))})
 		}
 	}
-	return metadata
+	return metadata, true
 }
 
 func (s *sender) bufferValues(messageType byte, values ...any) error {

@@ -1,0 +1,72 @@
+package rtmp
+
+import (
+	"bytes"
+	"encoding/binary"
+	"net"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/covey-live/baton/internal/media/demux"
+	"github.com/covey-live/baton/internal/media/flv"
+	"github.com/covey-live/baton/internal/media/mediatest"
+	"github.com/covey-live/baton/protocol"
+)
+
+// bufferConn stores what a sender writes.
+type bufferConn struct {
+	net.Conn
+	buffer bytes.Buffer
+}
+
+func (c *bufferConn) Write(data []byte) (int, error)   { return c.buffer.Write(data) }
+func (c *bufferConn) SetWriteDeadline(time.Time) error { return nil }
+
+// sendChunks passes each frame of chunks to a sender by itself, and returns the messages as an FLV file.
+func sendChunks(t *testing.T, chunks []protocol.Chunk) (file []byte, declaresAudio bool) {
+	var demuxer demux.Demuxer
+	var frames []demux.Frame
+	for _, chunk := range chunks {
+		completed, err := demuxer.AddChunk(chunk)
+		require.NoError(t, err)
+		frames = append(frames, completed...)
+	}
+	conn := new(bufferConn)
+	output := newSender(conn)
+	for _, frame := range append(frames, demuxer.Flush()...) {
+		require.NoError(t, output.WriteFrames([]*demux.Frame{&frame}))
+	}
+	reader := newChunkReader(&conn.buffer)
+	reader.chunkBytes = outputChunkBytes
+	file = []byte("FLV\x01\x00\x00\x00\x00\x09\x00\x00\x00\x00")
+	for tag, err := reader.readMessage(); err == nil; tag, err = reader.readMessage() {
+		declaresAudio = declaresAudio || (tag.Type == flv.TypeData && bytes.Contains(tag.Body, []byte("audiocodecid")))
+		start := len(file)
+		file = binary.BigEndian.AppendUint32(file, uint32(tag.Type)<<24|uint32(len(tag.Body)))
+		file = append(binary.BigEndian.AppendUint32(file, tag.Milliseconds<<8), 0, 0, 0)
+		file = append(file, tag.Body...)
+		file = binary.BigEndian.AppendUint32(file, uint32(len(file)-start))
+	}
+	return file, declaresAudio
+}
+
+func TestSenderCarriesAndDeclaresOnlyDecodableAudio(t *testing.T) {
+	for options, trackCount := range map[string]int{
+		"-c:a mp2":                  1,
+		"-c:a libmp3lame":           2,
+		"-c:a libmp3lame -ar 11025": 2,
+		"-c:a aac -ch_layout 2.1":   2,
+	} {
+		t.Run(options, func(t *testing.T) {
+			t.Parallel()
+			arguments := "-f lavfi -i testsrc2=size=64x36:rate=25 -f lavfi -i sine -t 2 -c:v libx264 -preset ultrafast " + options + " -f mpegts -"
+			input := mediatest.RunReference(t, strings.Fields(arguments)...)
+			file, declaresAudio := sendChunks(t, mediatest.SplitLog(t, input))
+			require.Equal(t, mediatest.HashDecodedFrames(t, input)[:trackCount], mediatest.HashDecodedFrames(t, file))
+			require.Equal(t, trackCount == 2, declaresAudio)
+		})
+	}
+}
