@@ -209,6 +209,26 @@ func (p *packager) closePart(endTicks int64) {
 	p.partFrames, p.firstMain, p.lastMain = nil, nil, nil
 }
 
+// listLiveSegments returns a copy of segments. Until the timeline after a discontinuity has a part, it has the state
+// before the discontinuity. hls.js assumes that the successor of a complete last segment has the same
+// discontinuity sequence number, and stops if a reload has another.
+func (p *packager) listLiveSegments() []segment {
+	segments := slices.Clone(p.segments)
+	for index, last := range slices.Backward(segments) {
+		if len(last.parts) == 0 {
+			continue
+		}
+		if last.Discontinuity == p.sequence.Discontinuity {
+			break
+		}
+		// The last part is the one that the discontinuity closed, so the preload hint stays valid.
+		partCount := len(last.parts) - 1
+		last.parts, last.duration, last.isComplete = last.parts[:partCount], last.duration-last.parts[partCount].duration, false
+		return append(segments[:index], last)
+	}
+	return segments
+}
+
 // finish completes the last segment. Unless the end is final, it omits the open part, which a backlog may still extend.
 func (p *packager) finish(isFinal bool) {
 	if isFinal {

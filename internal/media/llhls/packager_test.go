@@ -1,6 +1,7 @@
 package llhls
 
 import (
+	"reflect"
 	"slices"
 	"strings"
 	"testing"
@@ -12,6 +13,7 @@ import (
 	"github.com/covey-live/baton/internal/media/hls"
 	"github.com/covey-live/baton/internal/media/mediatest"
 	"github.com/covey-live/baton/internal/media/mpegts"
+	"github.com/covey-live/baton/internal/testkit/knownissue"
 	"github.com/covey-live/baton/protocol"
 )
 
@@ -70,4 +72,38 @@ func TestPlaylistMarksANewSessionAndItsFormat(t *testing.T) {
 	}
 	require.Equal(t, 30, strings.Count(text, "#EXT-X-PART:"))
 	require.True(t, strings.HasSuffix(text, "#EXT-X-ENDLIST\n"))
+}
+
+func TestSegmentBeforeADiscontinuityIsListedAsCompleteOnlyWithItsTag(t *testing.T) {
+	input := mediatest.Samples["regular"].Encode(t)
+	var demuxer demux.Demuxer
+	p, previous := new(packager), []segment(nil)
+	for _, chunk := range mediatest.SplitLog(t, input, input) {
+		frames, err := demuxer.AddChunk(chunk)
+		require.NoError(t, err)
+		for _, frame := range frames {
+			require.NoError(t, p.addFrame(&frame))
+			segments := p.listLiveSegments()
+			require.GreaterOrEqual(t, len(segments), len(previous))
+			for index, earlier := range previous {
+				require.GreaterOrEqual(t, len(segments[index].parts), len(earlier.parts))
+				require.True(t, segments[index].isComplete || !earlier.isComplete)
+			}
+			previous = segments
+			if len(segments) >= 4 {
+				text := string((&Playlist{segments: segments}).encodeText(func(string, time.Time) string { return "signature" }))
+				require.Equal(t, segments[3].isComplete, strings.Contains(text, "#EXT-X-DISCONTINUITY\n"), text)
+			}
+		}
+	}
+	require.Len(t, previous, 8)
+}
+
+func TestKnownIssuePartsAfterAnAudioPauseDependOnTheStartOfTheNode(t *testing.T) {
+	knownissue.ExpectFailure(t, "K985", "a node that started in the pause has other bytes")
+	chunks := mediatest.SplitLog(t, mediatest.Samples["audio-pauses"].Encode(t))
+	early := packageChunks(t, chunks, hls.Sequence{})
+	start := slices.IndexFunc(chunks, func(chunk protocol.Chunk) bool { return chunk.Offset == early[1].mark.Offset })
+	late := packageChunks(t, chunks[start:], early[1].Sequence)
+	require.True(t, reflect.DeepEqual(early[3].parts, late[2].parts), "a node that started in the pause has other bytes")
 }

@@ -87,7 +87,7 @@ func (w *window) run(ctx context.Context) {
 	ended := &Playlist{isEnded: true}
 	if w.packager != nil {
 		w.packager.finish(errors.Is(err, io.EOF))
-		ended.segments = w.listSegments()
+		ended.segments = w.selectListed(slices.Clone(w.packager.segments))
 	}
 	w.setState(ended, nil)
 	select {
@@ -204,13 +204,14 @@ func (w *window) chargeMemory() error {
 	return w.account.SetUsage(byteCount)
 }
 
-func (w *window) listSegments() []segment {
-	return slices.DeleteFunc(slices.Clone(w.packager.segments), func(listed segment) bool { return listed.mark.Offset < w.listedOffset })
+// selectListed modifies segments.
+func (w *window) selectListed(segments []segment) []segment {
+	return slices.DeleteFunc(segments, func(listed segment) bool { return listed.mark.Offset < w.listedOffset })
 }
 
 // publishPlaylist wakes the requests only if there is a new part or segment.
 func (w *window) publishPlaylist() {
-	segments, previous := w.listSegments(), w.state.Load().playlist.segments
+	segments, previous := w.selectListed(w.packager.listLiveSegments()), w.state.Load().playlist.segments
 	if !slices.EqualFunc(segments, previous, func(a, b segment) bool {
 		return a.Media == b.Media && len(a.parts) == len(b.parts) && a.isComplete == b.isComplete
 	}) {

@@ -1,0 +1,15 @@
+# K985: live parts after an audio pause
+
+**Problem.** The packager takes the audio format from the frames, and keeps it until a discontinuity. A node that starts its window in a pause
+of only the audio has none, so its initialization segment has one track, and its parts omit the audio until the next segment. With a pause of 14 s,
+a node that started before it and one that started in it served different bytes for three parts and their segment. hls.js 1.7.5 fails with
+`bufferAppendError` when a later initialization segment adds a track.
+
+| Option | Cost |
+|---|---|
+| Forget the format after a segment without audio | Every viewer's player then fails at the pause |
+| Omit the audio of the first segment after a pause on every node | Every viewer loses up to one GOP of audio, and a late node still adds a track |
+| Name the initialization segment in each URL | A node with another one replies 404 to parts whose bytes are equal |
+| Take the format from the HLS index, and fill pauses with silence as `index.m3u8` does | The most work |
+
+**Choice.** Open. Only the last option removes the cause, and it would also end the player's stall in a pause.
