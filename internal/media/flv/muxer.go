@@ -70,7 +70,7 @@ func (m *Muxer) IsCarried(frame *demux.Frame) bool {
 func (m *Muxer) WriteFrame(frame *demux.Frame, write func(Tag) error) error {
 	isCarried := m.IsCarried(frame)
 	if !isCarried && frame.IsMainTrack() {
-		return protocol.Errorf(protocol.CodeBadRequest, "RTMP output cannot carry this %s track, expected H.264, H.265, AAC with a channel layout, Opus or MP3; use SRT", frame.Format.Codec.Name)
+		return protocol.Errorf(protocol.CodeBadRequest, "RTMP output cannot carry %s, expected H.264, H.265, AAC with a channel layout, Opus or MP3; use SRT", frame.Format.Codec.Name)
 	}
 	if !isCarried {
 		return nil
