@@ -10,3 +10,14 @@ a pause or a lost quorum. The first idea, to report whether its replicas were an
 The correction costs an epoch.
 
 **Test.** `TestFailedTakeoverReportsNoHealthyOwnerAsLost`.
+
+## A resume before the correction
+
+**Found by** the same check on 15 nodes, once `node_lost` required a fault of that node and not of any node.
+
+**Cause.** The correction of a sealed record yields to any later record, and a new owner asked only about `reconnected` and `session_replaced`.
+A publisher that resumed between the seal and its correction therefore made `node_lost` permanent.
+
+**Fix.** The new owner also asks about `node_lost`, unless it knows that the node has failed or restarted. An outage thus adds no message.
+
+**Test.** `TestResumeAfterASealCorrectsTheReasonOfAHealthyOwner`.

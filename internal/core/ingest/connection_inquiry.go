@@ -66,13 +66,22 @@ func (o *Owner) rememberEnd(cause error) {
 func (o *Owner) startInquiries() {
 	connections, oldest := o.chosen.Connections, o.service.GetTime().Add(-inquiryWindow).UnixMilli()
 	for index := len(connections) - 2; index >= 0 && connections[index+1].StartedAt > oldest; index-- {
-		if ended := connections[index]; ended.Boot != 0 && (ended.EndReason == protocol.ReasonReconnected || ended.EndReason == protocol.CodeSessionReplaced) {
+		if ended := connections[index]; ended.Boot != 0 && o.needsInquiry(ended) {
 			o.service.sendInquiry(o.hello.Stream, ended, maxInquiryCount, func(corrected record.Connection) {
 				o.connection.corrections = append(o.connection.corrections, corrected)
 				o.submitCorrections()
 			})
 		}
 	}
+}
+
+// needsInquiry reports whether the node of ended may know another reason. A seal records protocol.ReasonNodeLost
+// without evidence, and this takeover may have preempted its correction.
+func (o *Owner) needsInquiry(ended record.Connection) bool {
+	if ended.EndReason == protocol.ReasonNodeLost {
+		return o.service.peers.GetStatus(ended.Node).Boot == ended.Boot && !o.isNodeLost(ended)
+	}
+	return ended.EndReason == protocol.ReasonReconnected || ended.EndReason == protocol.CodeSessionReplaced
 }
 
 // inquireAfterExpiry follows a seal that found the last connection of chosen open. An owner that had lost its
