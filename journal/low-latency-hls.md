@@ -47,3 +47,12 @@ also takes the event loop's lock to read the cluster's time.
 
 One further run of each had all 32 CPUs, at a load average of 50 to 100. hls.js was 1.03 s behind in the owner's city and 0.93 s in the farthest.
 1,000 HLS viewers of 6 Mbps got the full rate from 1.81 cores, with an ack p99 of 244 ms.
+
+## Two failures of hls.js 1.7.5 with other inputs
+
+- **A playlist that ends with a segment's URI.** After a discontinuity the next segment waits for its audio format, and had no preload hint. hls.js then takes the
+  last segment for the next one, and fails with a discontinuity sequence mismatch at the reload: 4 of 4 joins of two encodings in a pipe, and none once that
+  segment stays open until the new timeline has a part.
+- **A start within the first segment.** A viewer who waited for a broadcast got the playlist at the first keyframe after it, and hls.js loaded that segment's parts
+  in a loop until it left the window: a stall of 6 s with keyframes every 2 s, and of over 15 s with x264's default, at up to 160 requests per second. Later joins
+  were not affected. The first playlist now waits for four parts of the second segment. At 1 frame per second the hold-back is 2.5 s, and the stall remains.

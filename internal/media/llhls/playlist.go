@@ -56,6 +56,15 @@ func (p *Playlist) HasPosition(position Position) bool {
 
 func (p *Playlist) hasCompleteSegment() bool { return len(p.segments) > 0 && p.segments[0].isComplete }
 
+// isJoinable reports that a player would start after the first segment, or that the broadcast has ended. If hls.js
+// starts within the first segment, it loads its parts again and again until the segment leaves the playlist.
+func (p *Playlist) isJoinable() bool {
+	if p.isEnded || len(p.segments) != 2 {
+		return p.isEnded || len(p.segments) > 2
+	}
+	return float64(len(p.segments[1].parts)) > holdBackParts+1
+}
+
 // GetText returns the text, which the caller must not modify. It calls sign only for the first caller with signerID.
 func (p *Playlist) GetText(signerID string, sign Signer) []byte {
 	getText, _ := p.texts.LoadOrStore(signerID, sync.OnceValue(func() []byte { return p.encodeText(sign) }))

@@ -24,6 +24,8 @@ const (
 	maxWindowSegments = 64
 	// startTimeout limits the wait for the first complete segment. hls.js cancels a request after 20 s.
 	startTimeout = 15 * time.Second
+	// joinTimeout limits the further wait for the first parts of the second segment, which take 0.8 s.
+	joinTimeout = 1500 * time.Millisecond
 	// idleTimeout, after the last request, stops the packaging of a stream. It exceeds every wait of a request.
 	idleTimeout = startTimeout + 5*time.Second
 	// endedTimeout is how long the window of an ended broadcast hides a deletion or the next broadcast.
@@ -80,14 +82,17 @@ func (s *Service) Close() {
 	s.runners.Wait()
 }
 
-// GetPlaylist waits for the first complete segment, and then for position unless that is nil.
+// GetPlaylist waits for the first complete segment, and then for position, or without one until a player can join.
 //
 // If the stream pauses, it returns a playlist without position after 0.6 target durations, where the
 // specification has an error after 3. hls.js cancels the request after 0.8, and stops after three failures.
 func (s *Service) GetPlaylist(ctx context.Context, stream string, position *Position) (*Playlist, error) {
 	w, playlist, err := s.openWindow(ctx, stream)
-	if err != nil || position == nil {
+	if err != nil {
 		return playlist, err
+	}
+	if position == nil {
+		return w.waitForPlaylist(ctx, joinTimeout, (*Playlist).isJoinable)
 	}
 	if last := playlist.segments[len(playlist.segments)-1].Media; position.Segment > last+2 && !playlist.isEnded {
 		return nil, protocol.Errorf(protocol.CodeBadRequest, "_HLS_msn=%d is more than 2 above the last segment, which is %d", position.Segment, last)
