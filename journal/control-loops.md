@@ -1,5 +1,7 @@
 # Counting control loops, constants and lines
 
+The counts are those of e548b14, which the tables call "now". The ablations are those of its port.
+
 39bfb1f had 24 control loops, and its reactions to load fed overload. The [lateness signal](lateness.md) was meant to leave
 ten loops or fewer, and less code. **It missed both: there are 29 loops, and more code.** What fell is the number of
 signals. The cluster's decisions used six (queue delay, spare capacity, smoothed process CPU time, starved ticks, copy lag
@@ -72,6 +74,9 @@ without 22, and 10 s without 24, so that run alone does not decide 24. Earlier r
 
 The pacing limit of 26 is within the noise here. It stays for now, because the protocol delay that the flow controller subtracts assumes it, and no workload was run without it.
 The [link window](peer-links.md#the-link-window-stays) is a further loop, which the list above lacks. It is needed too.
+
+Loops 11 and 12 stay, and [the disk's pacer](disk-priority.md) is a further one. So do 20, 21, 27 and 28, beside a new [pause of pushes](reader-handoff.md) to a congested node.
+The port has no QUIC, and so lacks 7, 8 and 29. **No loop was removed by an ablation.**
 
 Loops 13 to 19 have [their own ablations](slow-servers.md#ablations).
 

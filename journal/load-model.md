@@ -91,6 +91,19 @@ idle nodes make about 15,000 allocations per second, which each round subtracts.
 Dials and connections are those of the model's transport, six sockets per lane. They show which lanes the engine uses, not a redial loop in
 `node/transport`. The `dials` of `scripts/bench-quick` show that.
 
+### Baselines of the new load policy
+
+They are medians of five seeds at 5683883. A limit was lowered to its fitted value, and raised only where the median came within 10% of it:
+
+| Figure | Before | After | Why |
+|---|---|---|---|
+| Reference storm: lag of third copies | 757 ms | 2,095 | They yield to commits sooner. |
+| Storm of small streams: p99 of the others; rolls; dials | 787 ms; 55; 133 | 1,247; 100; 193 | **A regression**, within what e548b14 allowed. Not traced. |
+| Eight times the capacity of CPUs; links: bytes sent per acked byte | 1.22; 1.15 | 1.99; 1.62 | Fewer new sessions are admitted, so third copies are sent. The established streams' p99 fell from 9.8 and 8.1 s to 2.2 and 0.5. |
+| The same: established over all acked bytes | 0.42; 0.43 | 0.88; 0.60 | The same. **The node commits less in all**: with full CPUs, about half as much. |
+| Storm on 180 nodes: bytes sent per acked byte | 1.71 | 1.95 | Third copies no longer lag there. |
+| A throttled disk's worst stream; readers that arrive behind a slow link | 254; 3,750 ms | 439; 5,879 | The earlier baselines had other seeds, and preceded the last change of the outlier rule. |
+
 ### Allocated bytes depend on the host
 
 The budget of 2.3 bytes allocated per published byte failed with 3.03 on an overloaded host. Rounds on one commit gave 1.9 to 2.3 at a load average of about 20,

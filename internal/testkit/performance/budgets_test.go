@@ -28,20 +28,20 @@ var budgets = []struct {
 	{operations, "synced_writes_per_takeover", 17.3, "the same as a start; about 1.5 since a lagging third copy is counted from its seal (K272)"},
 	{operations, "messages_per_chunk", 4.8, "an append and an ack for each of two remote copies, and the heartbeats to standbys"},
 	{operations, "synced_writes_per_chunk", 3.1, "one append per copy, before the store batches them"},
-	{operations, "messages_per_idle_node_second", 75, "pings and pongs, which detect a failed node"},
+	{operations, "messages_per_idle_node_second", 80, "pings and pongs, which detect a failed node; about 2 that keep the lanes to partners from closing as idle"},
 
 	{dataPath, "node_allocations_per_chunk", 280, "three nodes together; an unbatched chunk pays alone for its frames, writes, index entries and timers"},
 	{dataPath, "node_allocated_bytes_per_byte", 2.8, "the owner allocates each payload once, and an idle host measures 1.9; a second buffer would add 1"},
 	{dataPath, "client_allocations_per_chunk", 15.9, "a WriteChunk, a Flush and an ack"},
 
-	{nodes30, "steady_connections_per_node", 340, "a media and a read lane to and from each partner, of six sockets each; the control mesh is excluded"},
-	{nodes180, "steady_connections_per_node", 350, "the number of partners does not depend on the number of nodes"},
-	{nodes30, "storm_connections_per_node", 400, "lanes to new partners open, and none closes"},
-	{nodes180, "storm_connections_per_node", 460, "a node also opens lanes to dead nodes that it has not pinged yet"},
-	{nodes30, "dials_per_node", 40, "the accepted handshakes of new lanes, moved publishers and their standbys"},
-	{nodes180, "dials_per_node", 95, "the same, and the lanes to dead nodes; with fixed partners, e548b14 needed 28"},
-	{nodes30, "rolls_per_node", 11, "one roll for each stream that had a replica in the lost region, and a few onto another dead node"},
-	{nodes180, "rolls_per_node", 18.5, "more rolls select a dead node, since each is pinged less often; e548b14 needed 3.7"},
+	{nodes30, "steady_connections_per_node", 260, "a media and a read lane to and from each partner, of six sockets each; the control mesh is excluded"},
+	{nodes180, "steady_connections_per_node", 260, "the number of partners does not depend on the number of nodes"},
+	{nodes30, "storm_connections_per_node", 320, "lanes to new partners open, and those to former ones stay for 30 s"},
+	{nodes180, "storm_connections_per_node", 320, "the same"},
+	{nodes30, "dials_per_node", 26, "the accepted handshakes of new lanes, moved publishers and their standbys"},
+	{nodes180, "dials_per_node", 33, "the same; fewer of the lanes that a takeover needs are already open"},
+	{nodes30, "rolls_per_node", 5, "one roll for each stream that had a replica in the lost region"},
+	{nodes180, "rolls_per_node", 5, "the same; a node of a silent region gets no copy until it has answered again"},
 }
 
 func TestBudgets(t *testing.T) {

@@ -39,7 +39,7 @@ func (s scenario) runSeeds() (results runs) {
 // check holds the expectations for one figure.
 type check struct {
 	figure string
-	// baseline is the median of 13 seeds.
+	// baseline is the median of at least 5 seeds.
 	baseline, limit float64
 	// target is the limit that the load control of e548b14 met.
 	target float64
