@@ -41,7 +41,7 @@ func (c *Controller) JudgeLink(node topology.NodeID) Verdict {
 	switch {
 	case lag > LateThreshold && l.IsMuchSlower():
 		return VerdictOutlier
-	case l.getLateness() > LateThreshold:
+	case l.getLateness() > LateThreshold && (node == c.env.Self || slices.ContainsFunc(c.links, (*Link).isAcknowledging)): // Otherwise this node may receive nothing.
 		return VerdictLate
 	default:
 		return VerdictOnTime
@@ -62,9 +62,14 @@ func (l *Link) IsReceiverLate() bool {
 func (l *Link) IsMuchSlower() bool {
 	var others []time.Duration
 	for _, other := range l.controller.links {
-		if other != l && other.isOutbound() && other.hasSegments() && other.silence <= TickInterval {
+		if other != l && other.isAcknowledging() {
 			others = append(others, slices.Max(other.excessLatencies[:]))
 		}
 	}
 	return len(others) > 0 && max(l.excessLatencies.getStanding(), l.silence-l.getRoundTrip()) > outlierRatio*getLowerMedian(others)+outlierMargin
+}
+
+// isAcknowledging reports a link to another node that carries segments and is not silent.
+func (l *Link) isAcknowledging() bool {
+	return l.isOutbound() && l.hasSegments() && l.silence <= TickInterval
 }

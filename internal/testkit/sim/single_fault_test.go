@@ -6,6 +6,9 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/covey-live/baton/internal/testkit/knownissue"
+	"github.com/covey-live/baton/internal/testkit/sim/world"
 )
 
 func TestStreamsStayLiveDuringASingleFault(t *testing.T) {
@@ -90,4 +93,29 @@ func TestClientReturnsOnceItsHomeHasBeenHealthy(t *testing.T) {
 	run.RunFor(30 * time.Second)
 	require.Equal(t, client.home.ID, client.connection.node.ID)
 	require.Equal(t, 2, client.moveCount)
+}
+
+// All links of such a node are late, so its verdicts say nothing about their receivers.
+func TestNodeThatReceivesNothingMakesNoOtherNodeAnOutlier(t *testing.T) {
+	for seed := range uint64(32) {
+		run := newSingleFaultRun(seed, nil)
+		for _, node := range run.failed {
+			run.blockPeers(node, false, true)
+		}
+		hasHealthyOutlier := run.RunUntil(2*time.Second, func() bool {
+			return slices.ContainsFunc(run.Nodes, func(node *world.Node) bool {
+				return !slices.Contains(run.failed, node) && run.GetEngine(node).Peers.IsOutlier()
+			})
+		})
+		require.False(t, hasHealthyOutlier, "seed %d", seed)
+	}
+}
+
+// The streams that move have timestamps at half of the real speed.
+func TestKnownIssueSlowTimestampsMoveAStreamOffAHealthyNode(t *testing.T) {
+	knownissue.ReportOutcome(t, "K1210")
+	slowDisk := singleFaults[slices.IndexFunc(singleFaults, func(fault singleFault) bool { return fault.name == "slow disk" })]
+	for _, seed := range []uint64{98, 169} {
+		require.NoError(t, recoverViolation(func() { newSingleFaultRun(seed, nil).injectFault(slowDisk) }), "seed %d", seed)
+	}
 }
