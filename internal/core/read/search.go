@@ -129,12 +129,17 @@ func (s *search) scanMarksToEnd(source SegmentRange, done func([]protocol.ChunkH
 	})
 }
 
+// readHeaders covers all of request.Source. A copy that is short or has a corrupt header returns only a prefix.
 func (s *search) readHeaders(request marksRequest, done func([]protocol.ChunkHeader)) {
 	if request.Source.From >= request.Source.End {
 		done(nil)
 		return
 	}
-	s.fetchHeaders(request, s.newHeaderCallback(done))
+	s.fetchHeaders(request, s.newHeaderCallback(func(prefix []protocol.ChunkHeader) {
+		rest := request
+		rest.Source.From = prefix[len(prefix)-1].End()
+		s.readHeaders(rest, func(later []protocol.ChunkHeader) { done(slices.Concat(prefix, later)) })
+	}))
 }
 
 func (s *search) newHeaderCallback(done func([]protocol.ChunkHeader)) func([]protocol.ChunkHeader, error) {
