@@ -209,7 +209,7 @@ The last row is from seven runs at e5579d2. Four fault runs and two upgrades at 
 
 The independent checker of 39bfb1f is kept outside the repository. [adapted-promise-check.patch](adapted-promise-check.patch) adapts it to this release:
 MPEG-TS payloads, a write clock in half of the sessions, required conditions, omitted dates, event epochs and lagging segments. It also checks each
-chunk's time against T1, that one constant time explains all playlists and lookups, and `Range` reads. It detects each of 74 falsified histories, and the
+chunk's time against T1, that one constant time explains all playlists and lookups, and `Range` reads. It detected each of 74 falsified histories, and the
 checks of times, ranges and conditions fail on 3028b0d.
 
 | Scenario at ec1d33e | Load average | Handoffs | Faults | Ends, deletions, resets | Violations | Timing misses |
@@ -232,6 +232,41 @@ Earlier runs on a busier host lost or changed no byte or time, but `faults-5` ha
 
 Once, at a load average of 140, a node took 85 s after a pause to pass `/readyz` within 1 s. It had logged that it could not verify the revocation list. That was not traced further.
 
-A second reader found four relaxations in [that patch](adapted-promise-check.patch) looser than the manual. They are still to be tightened:
-a clip's earliest start ignores discontinuities; `playlist_refused_after_end` is off in scenarios with a short broadcast timeout;
-`lagging_segments` may be -1 with complete counts; and `bytes=0-` may get status 200 although the length is known.
+### Tighter rules
+
+A second reader found four rules of the patch looser than the manual. They are tightened, and the new load policy adds rules for end reasons.
+The checker detects all 81 falsified histories. The earlier rules miss the 7 new ones.
+
+| Rule | Now |
+|---|---|
+| The start of a clip | It is a chunk boundary, and not before the last keyframe or discontinuity up to its time, nor in a broadcast that had ended. Streams with several sessions are checked too. |
+| `playlist_refused_after_end` | A short timeout excuses it only if the latest broadcast may begin between keyframes and have none. |
+| `lagging_segments` | It is -1 exactly while the counts are incomplete. |
+| `bytes=0-` with status 200 | The length is 0, or the request took the 1 s after which it counts as unknown. |
+| End reasons | `moved` needs a received `move_to` or a fault in that site, `draining` a stop or drain of that node, and `node_lost` a fault of that node or of two sites. |
+
+The runs used 6252710 to a7619f5, at load averages of 25 to 240. The first recorded no `Advice`, so its `moved` reasons are unchecked. No acked byte was lost or changed, and no stale owner committed.
+
+| Scenario, seed | Handoffs | Faults | Flags | Timing misses |
+|---|---|---|---|---|
+| `faults-5x3`, 31, 15 nodes | 9,181 | 16 | A false `node_lost`; `lease_lost_without_cause` | 170 |
+| `slow-5x3`, 42, 15 nodes, 306 advised moves | 1,600 | 10 | `displaced_by_refused_operation` | 6 |
+| `uneven-mixed-5x3`, 45, 15 nodes | 4,151 | 41 | `end_reason_false_moved` | 0 |
+| `faults-5`, 31 | 8,020 | 14 | `time_changed` | 0 |
+| `uneven-timeout`, 41 and 46 | 2,000 | 44 | None | 0 |
+| `uneven-unannounced-3`, 47 | 2,079 | 16 | `displaced_by_refused_operation` | 0 |
+| `uneven-power-3`, 48 | 1,933 | 8 | None | 1 |
+| `promisecheck/`, seed 44: upgrade of 8 nodes from 3028b0d | Not counted | 13 | None | 0 |
+
+Two of the 15-node runs also had one H.264 stream. Its raw read, its MP4 and the SRT and RTMP targets of `baton forward` decoded to exactly the source's 3,375 and 2,625 frames.
+SRT and RTMP readers and MP4 requests on random nodes had no wrong or repeated frame. That script is not in the patch.
+
+| Flag | Cause |
+|---|---|
+| `time_changed` | A wrong answer of the server, fixed: [K1220](k1220-time-lookup-on-a-damaged-copy.md). |
+| A false `node_lost` | A seal's reason before its correction, which a resume could preempt. Fixed: [K1200](k1200-healthy-owner-reported-as-lost.md#a-resume-before-the-correction). |
+| `lease_lost_without_cause` | One, at a load average above 100, with a site down: 0.6 s after a read began, in a gap of 0.8 s between acks. That fits the remaining write-back of [K26](k26-untraced-observations.md#the-lost-leases), but the rival was not identified. A build that logs each seal and write-back did not repeat it. |
+| `displaced_by_refused_operation` | An end that was valid when sent overlapped a handoff before the session's first byte, or a new session. It got 409, and the publisher reconnected. That its fence closed the connection is inferred. |
+| `end_reason_false_moved` | The recorder closed the connection by its own schedule, and had read no `move_to`. An `Advice` that crossed the close is inferred. |
+| Not counted above: 258 `overloaded` refusals of resumes, and flag 4 on a chunk after a timeout | The manual. A session that a node has shed is new again, and that chunk starts an HLS segment. Both are now stated. |
+| Not counted above: one `premature_trim` | The checker. A follower at the end of a deleted broadcast may get `offset_trimmed` for that broadcast. |
