@@ -124,6 +124,44 @@ func TestLivePlaylistBlocksAndHasTheSameFilesOnEveryNode(t *testing.T) {
 	})
 }
 
+func TestNodeThatStartsInAnAudioPauseServesTheSameLiveFiles(t *testing.T) {
+	t.Parallel()
+	for name, audioOptions := range map[string]string{"AAC": aacOptions, "Opus": "-map 1 -c:a libopus "} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			cluster := startCluster(t)
+			early, late, livePath := cluster.Nodes[1], cluster.Nodes[4], "live.m3u8?token="+cluster.Token
+			data := readFile(t, encodeClip(t, 30, h264Options+audioOptions+`-af aselect=not(between(t\,3\,25.5)) -max_interleave_delta 0`))
+			publisher, writtenBytes := cluster.startClient(cluster.Nodes, "publish", "news"), 0
+			// At 20 s, the last 10 s have no audio. At the end, the window has the segment in which it resumes.
+			for _, step := range []struct {
+				second int
+				viewer *localcluster.Node
+			}{{5, early}, {20, late}, {30, late}} {
+				end := step.second * len(data) / 30 / 188 * 188
+				publisher.writeInput(data[writtenBytes:end])
+				writtenBytes = end
+				cluster.waitForCommit(step.viewer, "news", end)
+				cluster.getLiveFile(step.viewer, livePath, http.StatusOK)
+			}
+			playlists := make([]string, 2)
+			for index, node := range []*localcluster.Node{early, late} {
+				waitUntil(t, "the playlist has the last segment", func() bool {
+					playlists[index], _ = cluster.getLiveFile(node, livePath, http.StatusOK)
+					return strings.Contains(playlists[index], "MEDIA-SEQUENCE:21\n")
+				})
+			}
+			require.Equal(t, 1, strings.Count(playlists[1], "#EXT-X-MAP"), playlists[1])
+			completeSegments := playlists[0][:strings.LastIndex(playlists[0], "#EXTINF")]
+			for _, file := range liveFilePattern.FindAllString(completeSegments, -1) {
+				expected, _ := cluster.getLiveFile(early, file, http.StatusOK)
+				actual, _ := cluster.getLiveFile(late, file, http.StatusOK)
+				require.True(t, expected == actual, file)
+			}
+		})
+	}
+}
+
 func TestBrowserPlaysLivePlaylistAcrossAKilledOwnerAndAnEncoderRestart(t *testing.T) {
 	t.Parallel()
 	for name, audioOptions := range map[string]string{"AAC": aacOptions, "Opus": "-map 1 -c:a libopus "} {
@@ -144,6 +182,8 @@ func TestBrowserPlaysLivePlaylistAcrossAKilledOwnerAndAnEncoderRestart(t *testin
 			pauseStart := time.Now()
 			waitUntil(t, "the encoder has been away for 7 s", func() bool { return time.Since(pauseStart) > 7*time.Second })
 			startFFmpeg(t, clips[1], url).requireSuccess()
+			// The player has loaded every listed part when the end completes the last one.
+			player.waitForOutput(len("playing\nstalled"))
 			stopAgent(agent)
 			player.requireSuccess()
 		})

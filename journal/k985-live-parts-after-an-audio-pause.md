@@ -12,4 +12,6 @@ a node that started before it and one that started in it served different bytes 
 | Name the initialization segment in each URL | A node with another one replies 404 to parts whose bytes are equal |
 | Take the format from the HLS index, and fill pauses with silence as `index.m3u8` does | The most work |
 
-**Choice.** Open. Only the last option removes the cause, and it would also end the player's stall in a pause.
+**Choice.** The first half of the last option. If a node's first segment lacks its declared audio, the node reads the format from the first segment
+of the timeline, which has every track that the timeline started with. If that segment is unavailable, the request fails. If retention has trimmed it and the
+first retained one is in a pause too, the bytes still differ. The missing silence is [K986](k986-live-pause-of-one-track.md).

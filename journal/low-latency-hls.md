@@ -56,3 +56,10 @@ One further run of each had all 32 CPUs, at a load average of 50 to 100. hls.js 
 - **A start within the first segment.** A viewer who waited for a broadcast got the playlist at the first keyframe after it, and hls.js loaded that segment's parts
   in a loop until it left the window: a stall of 6 s with keyframes every 2 s, and of over 15 s with x264's default, at up to 160 requests per second. Later joins
   were not affected. The first playlist now waits for four parts of the second segment. At 1 frame per second the hold-back is 2.5 s, and the stall remains.
+
+## The last part of a broadcast
+
+In 1 of 24 runs with AAC, hls.js stopped 0.52 s before the end. The suspect was a shorter audio track, but a trace of its requests showed that it never loaded the last
+part, which had 0.2 s of video and the muxer's last 0.5 s of audio. That part was first listed together with `EXT-X-ENDLIST`, and `getFragmentAtPosition` selects
+the current segment again only in a live playlist. The end is now listed 1 s after the last part. A separate segment for that part would have broken the numbers of `index.m3u8`.
+A first version listed the last segment as complete in that second. hls.js then added 9 to 11 s to the duration in 5 of 20 runs, so the segment stays open.

@@ -1,5 +1,6 @@
 // Plays live.m3u8 of the stream "news" in hls.js with its default settings. It prints "playing" once the
 // player uses parts, and then follows the broadcast to its end, across exactly one discontinuity.
+// It prints "stalled" once it has played the listed parts of the second encoder, whose width is 256.
 import assert from "node:assert/strict";
 import { createRequire } from "node:module";
 import { runInBrowser, server, token, waitForPlayback } from "./browser.js";
@@ -39,6 +40,8 @@ await runInBrowser(async (page) => {
   await page.waitForFunction((record) => record.partCount > 0, record);
   console.log("playing");
   const video = await page.evaluateHandle(() => document.getElementsByTagName("video")[0]);
+  await page.waitForFunction(({ video, record }) => (video.videoWidth === 256 && video.readyState < video.HAVE_FUTURE_DATA && video.duration - video.currentTime < 1) || video.error || record.failures.length > 0, { video, record });
+  console.log("stalled");
   // hls.js fires no "ended" event if the discontinuity has left a hole below 0.1 s in its buffer, so this waits for the last part.
   await page.waitForFunction(({ video, record }) => (record.isEnded && video.duration - video.currentTime < 0.2) || video.error || record.failures.length > 0, { video, record }).catch(async () => {
     const listRanges = (/** @type {HTMLVideoElement} */ { buffered, currentTime, duration }) => ({

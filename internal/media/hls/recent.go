@@ -40,3 +40,19 @@ func (s *Service) ListRecentSegments(ctx context.Context, stream string, offset 
 	}
 	return RecentSegments{}, err
 }
+
+// FindEarlierAudio returns the range of an earlier segment with the audio track that the segment at offset lacks.
+// The range is empty if that segment has audio or declares none, or if its timeline does not start with audio.
+func (s *Service) FindEarlierAudio(ctx context.Context, stream string, offset protocol.Offset) (start, end protocol.Offset, err error) {
+	l := s.newLookup(ctx, byteRange{stream, offset, offset})
+	start = l.findSegmentAfter(l.findTimelineStart(l.findTimeline(offset)), offset)
+	if start == offset {
+		return 0, 0, l.err
+	}
+	own := l.summarizeSegment(offset)
+	if own.audio.pesCount > 0 || (own.program != nil && own.audio.PID == 0) || l.summarizeSegment(start).audio.pesCount == 0 {
+		return 0, 0, l.err
+	}
+	end = l.findSegmentAfter(start+1, offset)
+	return start, end, l.err
+}

@@ -97,6 +97,16 @@ func (p *packager) addFrame(frame *demux.Frame) error {
 	return p.err
 }
 
+// adoptAudioFormat keeps the last audio format of frames, which precede first.
+func (p *packager) adoptAudioFormat(frames []demux.Frame) {
+	for _, frame := range frames {
+		isCarried, _ := mp4.CheckFrame(&frame) // addFrame reports a main track that is not carried.
+		if isCarried && frame.TrackIndex == demux.FirstAudioTrack {
+			p.latestFormats[frame.TrackIndex] = frame.Format
+		}
+	}
+}
+
 func (p *packager) isOpen() bool {
 	return len(p.segments) > 0 && !p.segments[len(p.segments)-1].isComplete
 }

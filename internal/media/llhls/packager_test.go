@@ -1,12 +1,12 @@
 package llhls
 
 import (
-	"reflect"
 	"slices"
 	"strings"
 	"testing"
 	"time"
 
+	"github.com/bluenviron/mediacommon/v2/pkg/formats/fmp4"
 	"github.com/stretchr/testify/require"
 
 	"github.com/covey-live/baton/internal/media/demux"
@@ -99,11 +99,14 @@ func TestSegmentBeforeADiscontinuityIsListedAsCompleteOnlyWithItsTag(t *testing.
 	require.Len(t, previous, 8)
 }
 
-func TestKnownIssuePartsAfterAnAudioPauseDependOnTheStartOfTheNode(t *testing.T) {
-	knownissue.ExpectFailure(t, "K985", "a node that started in the pause has other bytes")
-	chunks := mediatest.SplitLog(t, mediatest.Samples["audio-pauses"].Encode(t))
-	early := packageChunks(t, chunks, hls.Sequence{})
-	start := slices.IndexFunc(chunks, func(chunk protocol.Chunk) bool { return chunk.Offset == early[1].mark.Offset })
-	late := packageChunks(t, chunks[start:], early[1].Sequence)
-	require.True(t, reflect.DeepEqual(early[3].parts, late[2].parts), "a node that started in the pause has other bytes")
+func TestKnownIssuePauseOfTheAudioLeavesAGapInItsTrack(t *testing.T) {
+	knownissue.ExpectFailure(t, "K986", "a segment has no audio")
+	for _, listed := range packageChunks(t, mediatest.SplitLog(t, mediatest.Samples["audio-pauses"].Encode(t)), hls.Sequence{}) {
+		hasAudio := slices.ContainsFunc(listed.parts, func(next part) bool {
+			var fragments fmp4.Parts
+			require.NoError(t, fragments.Unmarshal(next.data))
+			return len(fragments[0].Tracks) == 2
+		})
+		require.True(t, hasAudio, "a segment has no audio: %d", listed.Media)
+	}
 }

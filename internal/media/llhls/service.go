@@ -30,6 +30,8 @@ const (
 	idleTimeout = startTimeout + 5*time.Second
 	// endedTimeout is how long the window of an ended broadcast hides a deletion or the next broadcast.
 	endedTimeout = 2 * time.Second
+	// endListDelay is the part of endedTimeout in which players load the last parts.
+	endListDelay = time.Second
 )
 
 // Log is the part of logreader.Reader that the service uses.
@@ -40,6 +42,7 @@ type Log interface {
 // Index is the part of hls.Service that the service uses.
 type Index interface {
 	ListRecentSegments(ctx context.Context, stream string, offset protocol.Offset, minDuration time.Duration) (hls.RecentSegments, error)
+	FindEarlierAudio(ctx context.Context, stream string, offset protocol.Offset) (start, end protocol.Offset, err error)
 }
 
 // Config holds the dependencies of a Service.

@@ -10,6 +10,30 @@ import (
 	"github.com/covey-live/baton/internal/media/feed"
 )
 
+func TestLastPartIsListedBeforeTheEnd(t *testing.T) {
+	for name, hasPlayers := range map[string]bool{"live": true, "already ended": false} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				w := newWindow(&Service{Config: Config{Budget: new(feed.Budget)}}, "news")
+				first := segment{parts: make([]part, 5), isComplete: true}
+				last := first
+				last.Media++
+				if hasPlayers {
+					w.setState(&Playlist{segments: []segment{first, {Sequence: last.Sequence, parts: last.parts[:4]}}}, nil)
+				}
+				go w.publishEnd(t.Context(), []segment{first, last})
+				synctest.Wait()
+				playlist := w.state.Load().playlist
+				require.Len(t, playlist.segments[1].parts, 5)
+				require.Equal(t, []bool{!hasPlayers, !hasPlayers}, []bool{playlist.IsEnded(), playlist.segments[1].isComplete})
+				time.Sleep(endListDelay)
+				synctest.Wait()
+				require.True(t, w.state.Load().playlist.IsEnded())
+			})
+		})
+	}
+}
+
 func TestFirstPlaylistWaitsUntilAPlayerStartsAfterTheFirstSegment(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		service := NewService(Config{Budget: new(feed.Budget)})

@@ -84,14 +84,32 @@ func (w *window) run(ctx context.Context) {
 		w.setState(nil, err)
 		return
 	}
-	ended := &Playlist{isEnded: true}
+	var segments []segment
 	if w.packager != nil {
 		w.packager.finish(errors.Is(err, io.EOF))
-		ended.segments = w.selectListed(slices.Clone(w.packager.segments))
+		segments = w.selectListed(slices.Clone(w.packager.segments))
 	}
-	w.setState(ended, nil)
+	w.publishEnd(ctx, segments)
+}
+
+// publishEnd lists the last parts endListDelay before the end, if players have a live playlist. hls.js
+// loads no further part of its current segment from a playlist that has ended.
+func (w *window) publishEnd(ctx context.Context, segments []segment) {
+	expiry := time.After(endedTimeout)
+	previous, last := w.state.Load().playlist, len(segments)-1
+	if previous.hasCompleteSegment() && last > 0 && len(segments[last].parts) > 0 && !previous.HasPosition(Position{Segment: segments[last].Media}) {
+		// The last segment stays open: hls.js misreads a live playlist that ends with a complete one.
+		live := slices.Clone(segments)
+		live[last].isComplete = false
+		w.setState(&Playlist{segments: live}, nil)
+		select {
+		case <-time.After(endListDelay):
+		case <-ctx.Done():
+		}
+	}
+	w.setState(&Playlist{segments: segments, isEnded: true}, nil)
 	select {
-	case <-time.After(endedTimeout):
+	case <-expiry:
 	case <-ctx.Done():
 	}
 }
@@ -157,8 +175,9 @@ func (w *window) loadHistory(ctx context.Context, feedOffset protocol.Offset) er
 	if !recent.HasFirst && len(recent.Segments) > 2 {
 		w.listedOffset++
 	}
-	if first.Start >= feedOffset {
-		return nil
+	err = w.loadAudioFormat(ctx)
+	if err != nil || first.Start >= feedOffset {
+		return err
 	}
 	var demuxer demux.Demuxer
 	// A frame that starts before feedOffset may end after it.
@@ -176,6 +195,27 @@ func (w *window) loadHistory(ctx context.Context, feedOffset protocol.Offset) er
 	}
 	_, err = w.addEarlierFrames(demuxer.Flush(), feedOffset)
 	return err
+}
+
+// loadAudioFormat gives a packager that starts in a pause of the audio the format that one with an earlier start has kept.
+func (w *window) loadAudioFormat(ctx context.Context) error {
+	start, end, err := w.service.Index.FindEarlierAudio(ctx, w.stream, w.packager.first.Start)
+	if err != nil || start == end {
+		return err
+	}
+	var demuxer demux.Demuxer
+	for chunk, err := range w.service.Log.ReadRange(ctx, w.stream, start, end) {
+		var frames []demux.Frame
+		if err == nil {
+			frames, err = demuxer.AddChunk(chunk)
+		}
+		if err != nil {
+			return err
+		}
+		w.packager.adoptAudioFormat(frames)
+	}
+	w.packager.adoptAudioFormat(demuxer.Flush())
+	return nil
 }
 
 func (w *window) addEarlierFrames(frames []demux.Frame, feedOffset protocol.Offset) (isComplete bool, err error) {
