@@ -62,4 +62,4 @@ One further run of each had all 32 CPUs, at a load average of 50 to 100. hls.js 
 In 1 of 24 runs with AAC, hls.js stopped 0.52 s before the end. The suspect was a shorter audio track, but a trace of its requests showed that it never loaded the last
 part, which had 0.2 s of video and the muxer's last 0.5 s of audio. That part was first listed together with `EXT-X-ENDLIST`, and `getFragmentAtPosition` selects
 the current segment again only in a live playlist. The end is now listed 1 s after the last part. A separate segment for that part would have broken the numbers of `index.m3u8`.
-A first version listed the last segment as complete in that second. hls.js then added 9 to 11 s to the duration in 5 of 20 runs, so the segment stays open.
+A first version listed the last segment as complete in that second. hls.js then added about 10 s to the duration, and 8 of 20 runs failed, so the segment stays open.
