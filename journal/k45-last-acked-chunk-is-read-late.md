@@ -23,3 +23,6 @@ Changing only the probe left 8 of 5,000 seeds; with both changes the longest tak
 **One seal per node.** When followers began to tick every 50 ms, their snapshots coincided with the other requests more often, and 2 of those 2,000 seeds took 3.07 s.
 Three seals of one node had split the promises of their common epoch. A resolution now waits for a local seal that had not ended when it read the record, and reads again.
 Waiting only for a running one left 1 seed at 3.15 s: a later seal reused the epoch of a finished one, and backed off. The longest of 4,000 seeds now takes 2.66 s, and the median fell from 1.96 to 1.82 s.
+
+**Open again, by 30 ms:** with the new load policy, the script on real processes had 2 of 320 and 2 of 640 reads above 3 s on a busy host, both times with a
+maximum of 3.03 s and a median of 2.05. The simulator's tests pass. The cause was not traced, and no test in this repository shows it.
