@@ -80,6 +80,25 @@ The port has no QUIC, and so lacks 7, 8 and 29. **No loop was removed by an abla
 
 Loops 13 to 19 have [their own ablations](slow-servers.md#ablations).
 
+## General shortages, switched off
+
+`ReplyMargin` and the special cases of a general shortage seemed to overlap. **None was removed.** The model's figures are medians of three seeds, with and without.
+The [link cut on packets](k18-backlog-after-a-shortage.md#with-the-load-policy) counts the runs that drained in time; the variant beside them had 8 of 12.
+The storm is half of `regional-storm.yaml` with 10% more streams, as the moved streams' p99 in seconds, beside 25.5, 4.2 and 1.8.
+
+| Without | Model | Link cut | Storm |
+|---|---|---|---|
+| `ReplyMargin` | Link cut: 0, 50 closed sessions; worst stream 7.8, 9.3 s | 4 of 6 | 24.8, 7.1, 2.1 |
+| `shortageAckTimeout` | Link cut: worst stream 7.8, 8.6 s; 101, 130 rolls | 2 of 6, with 34 to 52 rolls against 12 to 35 | With the next and the retry budget: 29.6, 7.8, 2.8 |
+| `IsCongested`, or only the repetition in `requestVotes` | No change | 4 of 6 | |
+| 18: lateness as a sign of `IsShortageGeneral` | Link cut: 101, 596 rolls. Full links: 7, 20 handoffs | | |
+| 18: the retry budget | Full links: 1.28, 1.37 live bytes per acked byte. Link cut: 101, 122 rolls | 6 of 9, with a median of 37 rolls against 21 | |
+| 9: admission | 8 times the capacity of CPUs; links: established streams' p99 2.5, 13.6 s; 0.5, 13.0 s | | |
+| 10: the windows of required copies | Link cut: worst stream 7.8, 11.1 s. Full links: 1.28, 1.44 | 5 of 6, beside 3 of 6 | |
+
+`IsCongested` has the weakest case. The model loses no packets, so it cannot notice, and the runs on packets are too few. `ReplyMargin` does not replace it: a margin
+needs recent pongs, and `flow/congestion_test.go` covers the shortage in which those are lost.
+
 ## Constants and lines
 
 | 39bfb1f → now | Lines | Code lines | Constants | Literals |

@@ -85,7 +85,7 @@ The remaining run had 11.2 s with only 137 refusals.
 
 ## With the load policy
 
-e548b14 never recovered from this storm. With its policy beside the fixes above, two of nine full runs still left clients unfinished. They had
+e548b14 never recovered from this storm. With its policy beside the fixes above, two of nine full runs still left clients unfinished (a third of the runs had no shedding, and a third no moves; no client followed redirects yet). They had
 begun to fall behind while the streams started, and shed 4,700 sessions.
 
 **Cause:** Redirects balanced only bytes. The busiest nodes own 1,600 streams of 4 KB/s each, which is hardly more than the margin of 48 Mbps, so
@@ -111,4 +111,15 @@ streams' p99 in seconds, with the shed sessions and the advised moves. Every run
 | Both, and no moves of sessions | 23.4, 30.7 | 4.2, 5.9 | 2.7, 2.2 |
 | For comparison: 3028b0d | 31.6, 37.2 | 12.8, 11.4 | 6.0, 4.4 |
 
-The host decides more than any of these. Without redirects, admission and ejection together, the first series gave 14.2, 3.6 and 1.2 s, beside 5.6, 2.4 and 1.1.
+The host decides more than any of these. Without redirects, admission and ejection together, the first series gave 14.2, 3.6 and 1.2 s, beside 5.6, 2.4 and 1.1 with all three and no shedding of small streams.
+
+**The full storm on 20 cores,** as the moved streams' p99 in seconds:
+
+| Commit | Runs | 3028b0d, in turn |
+|---|---|---|
+| dad4d2e, the policy without redirects | 4.6, 10.3, 2.6 | 8.8, 7.0, 11.0 |
+| 528ed44, the nine runs above: unchanged; no shedding; no moves | 45.5, 3.6, 16.1; 6.2, 3.0, 18.4; 3.9, 19.3, 41.2 | |
+| cd3cb6e | 4.9, 0.93, 0.95 | 13.6, 4.6, 3.3 |
+
+At 278960d, the half storm with 10% more streams gave 17.3, 3.7 and 2.3 s, and recovered each time. **K17 stays open** for a host that lacks the CPU time:
+busy nodes are then late beside idle ones, and move thousands of sessions, although all share the same cores.

@@ -67,3 +67,30 @@ Each row below changes one thing. The figure is the unacked MB 30 s after the cu
 
 None was kept. The spread between runs exceeds nearly every difference, and the gain of the faster growth did not repeat. The only large gain
 would let one endless upload stop the third copies of its node's other streams, and still misses the target.
+
+## With the load policy
+
+The first series cut the links at 20 s, with 16 to 18 runs at once on 32 cores. A run is in time with at most 7.5 MB unacked 30 s after the cut.
+
+| Series | Variant | Runs in time |
+|---|---|---|
+| 1, at 6ad64e9 | 3028b0d; unchanged | 1 of 6; 3 of 6 |
+| | No ejection; no windows for required copies; a backlog never yields | 5 of 6 each |
+| | No transport window; no ceilings | 3 of 6 each |
+| 2, with bounded connections | Unchanged | 7 of 9 |
+| | A backlog does not yield in a general shortage | 9 of 9 |
+| | No ejection of an overloaded partner in a general shortage; both changes | 5 of 9; 6 of 9 |
+| | A late node's backlogs never yield, with the former; with no ejection at all | 9 of 9; 6 of 9 |
+| 3, with disk priority and redirects | Unchanged | 9 of 9 |
+| | A backlog does not yield in a general shortage | 8 of 12 |
+| 4, on a host that withheld 280 to 360 CPU seconds per round | Unchanged; a general shortage ends all ejections; it ends those of punctual partners | 8 of 12; 5 of 12; 7 of 12 |
+| **5, at 278960d,** cut at 30 s, six at once | Unchanged | **18 of 18** |
+
+No variant was kept. The guess that a yielding backlog starves did not survive the third series. In one traced failure, handoffs had gathered most streams on one node, and
+their required copies filled one receiver while two others had room. In one round of the fourth series, most runs were seconds behind before the cut.
+**K18 stays open** for such hosts, and its test stays an expected failure.
+
+CPU starvation at 72 to 81% load left no backlog after 5 s, in all 13 runs. In two further runs the nodes had filled their core before the fault.
+
+**A bug that a variant exposed:** A new session whose chunks waited behind others for 8 s was closed with `no_quorum`. It came back as a resuming session, which load
+never refuses, so a node with disks for 100 streams got 104, and all fell behind. It is now shed. Test: `TestStarvedNewSessionMustBeAdmittedAgain`.

@@ -1,0 +1,22 @@
+# Earlier quick comparisons
+
+[The benchmarks](../docs/benchmarks.md#quick-comparison) have the latest one.
+
+## Before the load policy, against 0.3
+
+`scripts/bench-quick --node-executable FILE` ran on an otherwise idle virtual machine with 32 cores of AMD EPYC, alternately with the nodes
+of each commit, and always with the clients of `f0b8339`. Delays are the p99 of each stream's worst one. Every run was valid, without a violation.
+
+| Workload | Figure | `3028b0d` | `f0b8339` |
+|---|---|---|---|
+| `region-loss` | Acks of moved streams | 848, 889, 892 | 832, 865, 905 |
+| | CPU seconds | 110, 92, 96 | 92, 97, 94 |
+| `small-streams` | Acks of moved streams | 488, 402, 408 | 414, 415, 408 |
+| | CPU seconds | 196, 169, 179 | 173, 181, 175 |
+| `narrow-uplinks` | Acks after a reset | 3,782; 3,949; 4,061 | 3,882; 3,884; 3,994 |
+| `slow-servers` | Acks of moved streams | **1,119**; 958; 813 | **1,554; 1,788; 1,617** |
+| | Acks in the slow servers' cities | **4,007; 2,240**; 1,271 | **7,004; 1,513; 1,706** |
+| | Reads | **12,481; 13,875; 12,789** | **12,494; 15,529; 14,728** |
+
+`slow-servers` varies widely. With three copies of it at once, the moved streams' figure was 874 to 3,987 in nine valid runs of `3028b0d`
+(median 1,742), and 853 to 10,096 in twelve of `f0b8339` (median 2,444). A regression there is possible, and not established.
