@@ -249,7 +249,8 @@ const scenarios = {
     await page.getByRole("link", { name: "camera-23" }).waitFor();
     await waitForText(page, "#streams .backlog", /^\d+\ss\sbehind$/);
     for (const name of ["late", "camera-23", "camera-23"]) {
-      await page.getByRole("link", { name, exact: true }).scrollIntoViewIfNeeded();
+      // One step, because each poll replaces the list.
+      await page.getByRole("link", { name, exact: true }).evaluate((link) => link.scrollIntoView({ block: "center" }));
       await clickElement(page.getByRole("link", { name, exact: true }));
       await waitForText(page, "#stream-title", name);
       await page.locator("#stream-details").waitFor();
