@@ -62,6 +62,7 @@ func TestOnlyABacklogOpensTheFixedNumberOfConnections(t *testing.T) {
 		sender.sendMessage(receiver, env.LaneRead, index, make([]byte, 200))
 		receiver.requireMessage(sender, index)
 	}
+	sender.waitForConnections(receiver, env.LaneControl, 1)
 	require.EqualValues(t, 2, sender.readMetric("baton_peer_connections"))
 	for range 3 {
 		transferRandomMessages(sender, receiver, env.LaneRead)
