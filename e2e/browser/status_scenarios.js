@@ -257,6 +257,7 @@ const scenarios = {
       await page.locator("#broadcasts li").waitFor();
       const { y = NaN } = (await page.locator("#stream-title").boundingBox()) ?? {};
       assert(y >= 0 && y < 350, `the title of ${name} is at y=${y}`);
+      if (name === "late") await page.locator("#publisher .backlog").waitFor();
       assert.equal(await page.locator("#publisher .backlog").count(), name === "late" ? 1 : 0);
       if (name === "late") await saveScreenshot(page, "late-phone");
     }
