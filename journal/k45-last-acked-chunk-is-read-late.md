@@ -26,3 +26,4 @@ Waiting only for a running one left 1 seed at 3.15 s: a later seal reused the ep
 
 **Open again, by 30 ms:** with the new load policy, the script on real processes had 2 of 320 and 2 of 640 reads above 3 s on a busy host, both times with a
 maximum of 3.03 s and a median of 2.05. The simulator's tests pass. The cause was not traced, and no test in this repository shows it.
+On a quiet host all 2,560 reads passed, with a maximum of 2.40 s.

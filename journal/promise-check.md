@@ -270,3 +270,27 @@ SRT and RTMP readers and MP4 requests on random nodes had no wrong or repeated f
 | `end_reason_false_moved` | The recorder closed the connection by its own schedule, and had read no `move_to`. An `Advice` that crossed the close is inferred. |
 | Not counted above: 258 `overloaded` refusals of resumes, and flag 4 on a chunk after a timeout | The manual. A session that a node has shed is new again, and that chunk starts an HLS segment. Both are now stated. |
 | Not counted above: one `premature_trim` | The checker. A follower at the end of a deleted broadcast may get `offset_trimmed` for that broadcast. |
+
+### Final run, at db8718e
+
+The load average was 47 to 117 on 32 cores. No acked byte was lost or changed, no stale owner committed, and no read returned a wrong byte or time.
+
+| Scenario, seed | Handoffs | Faults | Acked | Violations | Timing misses |
+|---|---|---|---|---|---|
+| `faults-5x3`, 51, 15 nodes | 8,500 | 15 | 608 MB | 2 | 3 |
+| `slow-5x3`, 52, 15 nodes, 220 advised moves | 1,165 | 9 | 777 MB | 0 | 2 |
+| `promisecheck/`, seed 53: upgrade of 8 nodes from 3028b0d | Not counted | 14 | 469 MB | 0 | 0, with 9,026 cases skipped for lack of CPU |
+
+With at most one other site impaired, the slowest resume without a competing request took 1.60 s, and the highest read lag was 1.61 s.
+Both 15-node runs had an H.264 stream. Its raw read, its MP4 and both targets of `baton forward` decoded to exactly the source's 3,375 and 2,375 frames.
+SRT and RTMP readers and MP4 requests on random nodes had no wrong or repeated frame.
+
+| Flag | Cause |
+|---|---|
+| `lease_lost_without_cause` | **Not explained.** A healthy owner lost its lease 0.25 s after another site, which had none of its replicas, finished draining. Acks had no gap, and only a follower was reading. The session resumed 0.8 s later at the acked offset. The same seed, for 130 s on a build that logs each seal and write-back, had no flag or timing miss in 8,144 handoffs. |
+| `end_reason_false_moved` | The recorder left by its own schedule, and had read no `move_to`. An `Advice` that crossed the close is inferred. |
+| Two `Hello`s answered after 2.4 s and 4.5 s | Each competed with an end or another session while a site was down. Not traced further. |
+| Three partial reads of 6.1 to 6.8 s | The checker's own limit is 6 s. Not traced. |
+
+An earlier run of `overlap-6x3` (18 nodes, seed 49, a7619f5) at a load average of up to 240 had 115 timing misses. Readers' seals competed with resumes there, and one resume took 9.5 s and 39 epochs.
+It flagged three `node_lost` reasons of healthy nodes. Two were seen corrected within 3 s; the third was not followed up.
