@@ -39,3 +39,5 @@ The first guess, a seal after a false `isAbandoned`, matched none of the 29 flag
 Without a margin and up to a round trip of 300 ms, the timeout is unchanged. A delay that jumps beyond both can still cause a write-back, which costs a reconnect.
 
 **Test.** `TestLateProbeRepliesCauseNoWriteBackOverALiveOwner`.
+
+The [stall clock](load-control-port.md) removed the limit of 8 s. Its test is now `TestLongStallOfAllNodesFailsNoTakeover`.

@@ -11,3 +11,5 @@ stay about 4 s behind for a minute, while segment moves resend bytes. Then the r
 the input, and the backlog is 51 s after 4 minutes. With 25% to spare no stream falls behind.
 
 **No fix was tried.** Repair probably reads from the slow owner, where bulk traffic always keeps a tenth of the uplink. It should prefer the other copy.
+
+The [new load policy](load-control-port.md) fixed the slow server. Its test is now `TestStreamsOfASlowServerKeepUp`.

@@ -5,8 +5,6 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
-
-	"github.com/covey-live/baton/internal/testkit/knownissue"
 )
 
 // The 36 nodes of one region fail at once, with 144 streams.
@@ -28,8 +26,8 @@ func TestStormOn180NodesDelaysNoAckByTwoSeconds(t *testing.T) {
 }
 
 // The owner's uplink carries the commit copies of its 40 streams with 10% to spare.
-func TestKnownIssueStreamsOfASlowServerFallBehind(t *testing.T) {
-	knownissue.ExpectFailure(t, "K49", "a stream has fallen behind")
+func TestStreamsOfASlowServerKeepUp(t *testing.T) {
+	t.Parallel()
 	c := startRegions(t, 1, 1)
 	c.establishStreams(c.Nodes[0], 40)
 	c.Nodes[0].SendBandwidth.BytesPerSecond = 44 * streamRate

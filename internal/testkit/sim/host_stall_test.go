@@ -4,8 +4,6 @@ import (
 	"fmt"
 	"testing"
 	"time"
-
-	"github.com/covey-live/baton/internal/testkit/knownissue"
 )
 
 var hostStallDurations = []time.Duration{300 * time.Millisecond, time.Second, 1400 * time.Millisecond, 3 * time.Second, 6 * time.Second}
@@ -54,8 +52,7 @@ func TestNodeWithoutAQuorumRefusesAfterItsStall(t *testing.T) {
 		await a wait=2s => no_quorum`)
 }
 
-func TestKnownIssueLongStallOfAllNodesCausesNoQuorum(t *testing.T) {
-	knownissue.ExpectFailure(t, "K26", `the result is "no_quorum"`)
+func TestLongStallOfAllNodesFailsNoTakeover(t *testing.T) {
 	runScript(t, 3, `
 		connect a wait=5ms => pending
 		pause a b c
