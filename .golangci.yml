@@ -34,6 +34,17 @@ linters:
             - { pkg: net, desc: core does no I/O }
             - { pkg: syscall, desc: core does no I/O }
             - { pkg: golang.org/x/sys, desc: core does no I/O }
+        media:
+          list-mode: lax
+          files: ["**/internal/media/**"]
+          deny:
+            - { pkg: github.com/covey-live/baton/internal/node, desc: node imports media; what both use belongs in serverkit }
+        serverkit:
+          list-mode: lax
+          files: ["**/internal/serverkit/**"]
+          deny:
+            - { pkg: github.com/covey-live/baton/internal/node, desc: node imports serverkit }
+            - { pkg: github.com/covey-live/baton/internal/media, desc: media imports serverkit }
     forbidigo:
       forbid:
         - { pattern: '^time\.(Now|Since|Until|Sleep|After|AfterFunc|Tick|NewTimer|NewTicker)$', msg: use env.Scheduler }

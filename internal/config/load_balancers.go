@@ -3,7 +3,7 @@ package config
 import (
 	"fmt"
 
-	"github.com/covey-live/baton/internal/node/proxy"
+	"github.com/covey-live/baton/internal/serverkit/proxy"
 )
 
 // LoadBalancers lists the peers that may state a client's address.

@@ -13,7 +13,7 @@ import (
 	"github.com/covey-live/baton/internal/core/flow"
 	"github.com/covey-live/baton/internal/core/ingest"
 	"github.com/covey-live/baton/internal/media/srt"
-	"github.com/covey-live/baton/internal/node/connlimit"
+	"github.com/covey-live/baton/internal/serverkit/connlimit"
 )
 
 // Names of the files in a node's directory.

@@ -7,9 +7,9 @@ import (
 	"net"
 
 	"github.com/covey-live/baton/internal/media"
-	"github.com/covey-live/baton/internal/media/direct"
 	"github.com/covey-live/baton/internal/media/rtmp"
 	"github.com/covey-live/baton/internal/media/srt"
+	"github.com/covey-live/baton/internal/node/direct"
 )
 
 // startDirectIngest serves each RTMP, RTMPS and SRT listener that has an address.

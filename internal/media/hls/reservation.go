@@ -4,7 +4,7 @@ import (
 	"context"
 	"sync"
 
-	"github.com/covey-live/baton/internal/node/budget"
+	"github.com/covey-live/baton/internal/serverkit/budget"
 )
 
 // reservations admits the text of the playlists that are being sent. Replies with one Selection

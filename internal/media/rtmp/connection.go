@@ -16,7 +16,7 @@ import (
 
 	"github.com/covey-live/baton/internal/media"
 	"github.com/covey-live/baton/internal/media/flv"
-	"github.com/covey-live/baton/internal/node/proxy"
+	"github.com/covey-live/baton/internal/serverkit/proxy"
 	"github.com/covey-live/baton/protocol"
 )
 

@@ -17,7 +17,7 @@ import (
 
 	"github.com/covey-live/baton/internal/media"
 	"github.com/covey-live/baton/internal/media/flv"
-	"github.com/covey-live/baton/internal/node/connlimit"
+	"github.com/covey-live/baton/internal/serverkit/connlimit"
 )
 
 // acceptRetryInterval follows a failed accept, such as one without a free file descriptor.

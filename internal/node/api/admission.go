@@ -6,8 +6,8 @@ import (
 	"net/http"
 
 	"github.com/covey-live/baton/internal/auth"
-	"github.com/covey-live/baton/internal/node/budget"
-	"github.com/covey-live/baton/internal/node/connlimit"
+	"github.com/covey-live/baton/internal/serverkit/budget"
+	"github.com/covey-live/baton/internal/serverkit/connlimit"
 )
 
 const (

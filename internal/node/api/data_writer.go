@@ -7,8 +7,8 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/covey-live/baton/internal/node/connlimit"
 	"github.com/covey-live/baton/internal/node/tcpsocket"
+	"github.com/covey-live/baton/internal/serverkit/connlimit"
 	"github.com/covey-live/baton/protocol"
 )
 

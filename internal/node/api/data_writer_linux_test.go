@@ -10,8 +10,8 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/covey-live/baton/internal/node/connlimit"
 	"github.com/covey-live/baton/internal/node/tcpsocket"
+	"github.com/covey-live/baton/internal/serverkit/connlimit"
 )
 
 // The deadline of a write covers its own bytes, and those that the socket has not sent when it starts.

@@ -25,11 +25,11 @@ import (
 	"github.com/covey-live/baton/internal/media/hls"
 	"github.com/covey-live/baton/internal/media/llhls"
 	"github.com/covey-live/baton/internal/node/api/statuspage"
-	"github.com/covey-live/baton/internal/node/budget"
 	"github.com/covey-live/baton/internal/node/host"
+	"github.com/covey-live/baton/internal/node/ingestserver"
 	"github.com/covey-live/baton/internal/node/logreader"
-	"github.com/covey-live/baton/internal/node/proxy"
 	"github.com/covey-live/baton/internal/node/publish"
+	"github.com/covey-live/baton/internal/serverkit/budget"
 	"github.com/covey-live/baton/protocol"
 )
 
@@ -55,17 +55,14 @@ type Server struct {
 	Keyring     *auth.Keyring
 	Revocations *revocation.Service
 	Publisher   *publish.Service
+	Ingest      *ingestserver.Server
 	Reader      *logreader.Reader
 	HLS         *hls.Service
 	LiveHLS     *llhls.Service
 	Gatherer    prometheus.Gatherer
 	Logger      *slog.Logger
-	// ForwardedForSources may set X-Forwarded-For.
-	ForwardedForSources proxy.Sources
 	// HasMetricsListener moves /metrics from NewHTTPServer to NewMetricsServer.
 	HasMetricsListener bool
-
-	attempts attemptRegistry
 }
 
 func (s *Server) registerMonitoringRoutes(mux *http.ServeMux, includesMetrics bool) {

@@ -2,7 +2,6 @@ package api
 
 import (
 	"cmp"
-	"context"
 	"fmt"
 	"math"
 	"net/http"
@@ -66,15 +65,4 @@ func (s *Server) authorizePublisher(r *http.Request) (stream string, claims auth
 		return stream, claims, err
 	}
 	return stream, claims, s.Publisher.ActivateConnection(getConnection(r), stream)
-}
-
-// checkStreamKey checks a key that no takeover will check, unless it has checkedGeneration.
-func (s *Server) checkStreamKey(ctx context.Context, stream string, generation, checkedGeneration uint64) error {
-	if generation == 0 || generation == checkedGeneration {
-		return nil
-	}
-	_, err := host.Await(ctx, s.Loop, func(done func(struct{}, error)) {
-		s.Engine.Ingest.CheckKey(stream, generation, func(err error) { done(struct{}{}, err) })
-	})
-	return err
 }

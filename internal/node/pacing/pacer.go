@@ -8,7 +8,7 @@ package pacing
 import (
 	"time"
 
-	"github.com/covey-live/baton/internal/node/cpuload"
+	"github.com/covey-live/baton/internal/serverkit/cpuload"
 )
 
 const (

@@ -19,9 +19,9 @@ import (
 	"github.com/covey-live/baton/internal/auth"
 	"github.com/covey-live/baton/internal/media"
 	"github.com/covey-live/baton/internal/media/feed"
-	"github.com/covey-live/baton/internal/node/connlimit"
 	"github.com/covey-live/baton/internal/node/logreader"
 	"github.com/covey-live/baton/internal/node/tcpsocket"
+	"github.com/covey-live/baton/internal/serverkit/connlimit"
 	"github.com/covey-live/baton/protocol"
 )
 

@@ -6,7 +6,7 @@ import (
 	"net"
 	"slices"
 
-	"github.com/covey-live/baton/internal/node/connlimit"
+	"github.com/covey-live/baton/internal/serverkit/connlimit"
 	"github.com/covey-live/baton/protocol"
 )
 

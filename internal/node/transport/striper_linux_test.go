@@ -11,7 +11,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/covey-live/baton/internal/core/env"
-	"github.com/covey-live/baton/internal/node/budget"
+	"github.com/covey-live/baton/internal/serverkit/budget"
 	"github.com/covey-live/baton/internal/testkit/packetnet"
 )
 

@@ -8,9 +8,9 @@ import (
 	"github.com/covey-live/baton/internal/core/ingest"
 	"github.com/covey-live/baton/internal/core/lease/record"
 	"github.com/covey-live/baton/internal/media"
-	"github.com/covey-live/baton/internal/node/connlimit"
 	"github.com/covey-live/baton/internal/node/host"
-	"github.com/covey-live/baton/internal/node/proxy"
+	"github.com/covey-live/baton/internal/serverkit/connlimit"
+	"github.com/covey-live/baton/internal/serverkit/proxy"
 	"github.com/covey-live/baton/protocol"
 )
 

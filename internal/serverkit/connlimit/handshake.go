@@ -6,7 +6,7 @@ import (
 	"io"
 	"time"
 
-	"github.com/covey-live/baton/internal/node/cpuload"
+	"github.com/covey-live/baton/internal/serverkit/cpuload"
 )
 
 const (

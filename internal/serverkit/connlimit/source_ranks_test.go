@@ -10,7 +10,7 @@ import (
 
 	"github.com/stretchr/testify/assert"
 
-	"github.com/covey-live/baton/internal/node/budget"
+	"github.com/covey-live/baton/internal/serverkit/budget"
 )
 
 type addressedConn struct {

@@ -16,21 +16,6 @@ import (
 
 var getWatchPadding = sync.OnceValue(func() []byte { return bytes.Repeat([]byte{' '}, protocol.MaxWatchPaddingBytes) })
 
-// handleWatch keeps a connection without a Hello open while its token or stream key is valid.
-func (r *frameReceiver) handleWatch(watch *protocol.Watch) error {
-	if !r.isV2 || r.isStarted {
-		return protocol.Errorf(protocol.CodeBadRequest, "Watch needs the subprotocol %s, and must precede Hello and Join", protocol.SubprotocolV2)
-	}
-	startCheck := func(done func(error)) {
-		r.server.Loop.Run(func() { r.server.Engine.Ingest.CheckKey(r.stream, r.keyGeneration, done) })
-	}
-	if err := r.keyMonitor.pollKey(r.keyGeneration, startCheck); err != nil {
-		return err
-	}
-	r.helloTimer.Reset(helloTimeout)
-	return r.connection.Watch(*watch)
-}
-
 // handleReaderWatch replies once the node that serves a reader is silent or advises it to move, or after protocol.MaxWatchDuration.
 func (s *Server) handleReaderWatch(w http.ResponseWriter, r *http.Request) {
 	stream, claims, authorizeError := s.authorizeStream(r, auth.ActionRead)

@@ -13,8 +13,8 @@ import (
 	"github.com/covey-live/baton/internal/core/ingest"
 	"github.com/covey-live/baton/internal/media"
 	"github.com/covey-live/baton/internal/media/mpegts"
-	"github.com/covey-live/baton/internal/node/connlimit"
 	"github.com/covey-live/baton/internal/node/publish"
+	"github.com/covey-live/baton/internal/serverkit/connlimit"
 	"github.com/covey-live/baton/protocol"
 )
 

@@ -26,9 +26,9 @@ import (
 	"github.com/covey-live/baton/internal/core/directinput"
 	"github.com/covey-live/baton/internal/core/env"
 	"github.com/covey-live/baton/internal/media"
-	"github.com/covey-live/baton/internal/node/budget"
 	"github.com/covey-live/baton/internal/node/host"
 	"github.com/covey-live/baton/internal/node/publish"
+	"github.com/covey-live/baton/internal/serverkit/budget"
 	"github.com/covey-live/baton/protocol"
 )
 

@@ -1,0 +1,88 @@
+package ingestserver
+
+import (
+	"cmp"
+	"encoding/json"
+	"net/http"
+	"slices"
+	"strings"
+
+	"github.com/coder/websocket"
+
+	"github.com/covey-live/baton/internal/auth"
+	"github.com/covey-live/baton/protocol"
+)
+
+// subprotocols is in order of preference.
+var subprotocols = []string{protocol.SubprotocolV2, protocol.Subprotocol}
+
+var errSubprotocol = protocol.Errorf(protocol.CodeBadRequest, "expected a WebSocket upgrade that offers the subprotocol %s", protocol.Subprotocol)
+
+// ServeWebSocket serves an encoder that claims authorizes to publish stream, unless refusal is set. It upgrades even
+// a request that it refuses, because a browser cannot read the body of a failed upgrade. It returns an error
+// only for a request that is no upgrade, to which the caller must reply.
+func (s *Server) ServeWebSocket(w http.ResponseWriter, r *http.Request, stream string, claims auth.Claims, refusal error) error {
+	if !offersSubprotocol(r) {
+		return cmp.Or(refusal, errSubprotocol)
+	}
+	w.Header().Set(protocol.RegionHeader, s.Publisher.GetNode().Region)
+	var firstFrame protocol.Frame
+	if refusal == nil {
+		firstFrame, refusal = parsePipelinedFrame(r)
+	}
+	hijacker := &encoderHijacker{ResponseWriter: w}
+	// Any origin may connect, for the reason given at allowAnyOrigin.
+	socket, err := websocket.Accept(hijacker, r, &websocket.AcceptOptions{Subprotocols: subprotocols, InsecureSkipVerify: true})
+	if err != nil {
+		return nil // Accept has replied.
+	}
+	socket.SetReadLimit(-1) // protocol.ReadFrame has a limit for each frame type.
+	sender := &frameSender{server: s, stream: stream, socket: socket, conn: &hijacker.conn, isV2: socket.Subprotocol() == protocol.SubprotocolV2}
+	receiver := frameReceiver{server: s, stream: stream, socket: socket, conn: hijacker.conn.Conn, sender: sender, isV2: sender.isV2}
+	receiver.address = s.ForwardedForSources.GetClientAddress(r)
+	receiver.connection = s.Publisher.Open(sender.observeConnection)
+	if refusal == nil {
+		refusal = receiver.receiveFrames(r.Context(), claims, firstFrame)
+	}
+	if closed := receiver.closeSocket(refusal); closed != nil {
+		<-closed.Done()
+	}
+	// The closing handshake consumes pending input, which would otherwise cause a TCP reset that
+	// can overtake the last frame.
+	_ = socket.Close(websocket.StatusNormalClosure, "")
+	if receiver.removeAttempt != nil { // The attempt continues on the sockets that have joined it.
+		<-receiver.connection.Done()
+		receiver.removeAttempt()
+		receiver.member.attempt.workers.Wait()
+	}
+	return nil
+}
+
+func offersSubprotocol(r *http.Request) bool {
+	for offer := range strings.SplitSeq(strings.Join(r.Header.Values("Sec-WebSocket-Protocol"), ","), ",") {
+		if slices.Contains(subprotocols, strings.TrimSpace(offer)) {
+			return true
+		}
+	}
+	return false
+}
+
+// parsePipelinedFrame returns nil if the request carries neither a Hello nor a Join.
+func parsePipelinedFrame(r *http.Request) (protocol.Frame, error) {
+	query := r.URL.Query()
+	parameter, frame := protocol.HelloParameter, protocol.Frame(&protocol.Hello{})
+	if query.Has(protocol.JoinParameter) {
+		if query.Has(parameter) {
+			return nil, protocol.Errorf(protocol.CodeBadRequest, "query parameters %q and %q exclude each other", parameter, protocol.JoinParameter)
+		}
+		parameter, frame = protocol.JoinParameter, &protocol.Join{}
+	}
+	body := query.Get(parameter)
+	if body == "" {
+		return nil, nil
+	}
+	if err := json.Unmarshal([]byte(body), frame); err != nil {
+		return nil, protocol.Errorf(protocol.CodeMalformedFrame, "query parameter %q is not a valid JSON body: %.200v", parameter, err)
+	}
+	return frame, nil
+}
