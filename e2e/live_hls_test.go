@@ -112,7 +112,7 @@ func TestLivePlaylistBlocksAndHasTheSameFilesOnEveryNode(t *testing.T) {
 	file := liveFilePattern.FindAllString(playlist, -1)[1]
 	name, query, _ := strings.Cut(file, "?")
 	cluster.getLiveFile(late, name, http.StatusForbidden)
-	cluster.getLiveFile(late, "part-0-0.m4s?"+query, http.StatusForbidden)
+	cluster.getLiveFile(late, "part-0-0-0123456789abcdef.m4s?"+query, http.StatusForbidden)
 	cluster.getLiveFile(late, "live.m3u8", http.StatusUnauthorized)
 	cluster.getLiveFile(late, "live.m3u8?token="+issueStreamToken(t, cluster.Keyring, "news", auth.ActionPublish, time.Hour), http.StatusForbidden)
 	cluster.getLiveFile(late, livePath+"&_HLS_msn=1000", http.StatusBadRequest)

@@ -13,5 +13,10 @@ a node that started before it and one that started in it served different bytes 
 | Take the format from the HLS index, and fill pauses with silence as `index.m3u8` does | The most work |
 
 **Choice.** The first half of the last option. If a node's first segment lacks its declared audio, the node reads the format from the first segment
-of the timeline, which has every track that the timeline started with. If that segment is unavailable, the request fails. If retention has trimmed it and the
-first retained one is in a pause too, the bytes still differ. The missing silence is [K986](k986-live-pause-of-one-track.md).
+of the timeline, which has every track that the timeline started with. If that segment is unavailable, the request fails.
+The missing silence is [K986](k986-live-pause-of-one-track.md).
+
+**The rest.** That lookup cannot be complete: retention may have trimmed all earlier audio. A test that starts a packager at each segment also found
+different bytes where the audio starts late, with no retention. No lookup can restore trimmed frames, so the name of each part and segment now has a hash of
+the tracks that it carries: codec, sample rate and channel count, which is all that a fragment takes from earlier frames. A node with other tracks replies 404.
+Unlike the third option, the hash omits the video's parameter sets, on which no fragment depends. The lookup stays, since it makes that refusal rare.

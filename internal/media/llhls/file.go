@@ -11,18 +11,19 @@ import (
 // FileKind distinguishes the files that a playlist lists.
 type FileKind int
 
-// The names of the kinds are init-HASH.mp4, part-OFFSET-INDEX.m4s and segment-OFFSET-PART_COUNT.m4s.
+// The names of the kinds are init-HASH.mp4, part-OFFSET-INDEX-HASH.m4s and segment-OFFSET-PART_COUNT-HASH.m4s.
 const (
 	InitFile FileKind = iota
 	PartFile
 	SegmentFile
 )
 
-var fileNamePattern = regexp.MustCompile(`^(?:init-([0-9a-f]{16})\.mp4|(part|segment)-(\d{1,18})-(\d{1,6})\.m4s)$`)
+var fileNamePattern = regexp.MustCompile(`^(?:init-([0-9a-f]{16})\.mp4|(part|segment)-(\d{1,18})-(\d{1,6})-([0-9a-f]{16})\.m4s)$`)
 
 // File identifies bytes that never change.
 type File struct {
 	Kind FileKind
+	// Hash is that of an initialization segment, or the trackHash of the segment.
 	Hash string
 	// Offset is that of the segment's first chunk.
 	Offset protocol.Offset
@@ -38,7 +39,7 @@ func ParseFile(name string) (file File, found bool) {
 	}
 	offset, _ := strconv.ParseUint(fields[3], 10, 64) // The pattern allows only a valid or an empty number.
 	number, _ := strconv.Atoi(fields[4])
-	file = File{Hash: fields[1], Offset: protocol.Offset(offset), Number: number}
+	file = File{Hash: fields[1] + fields[5], Offset: protocol.Offset(offset), Number: number}
 	switch fields[2] {
 	case "part":
 		file.Kind = PartFile
@@ -53,9 +54,9 @@ func (f File) String() string {
 	case InitFile:
 		return "init-" + f.Hash + ".mp4"
 	case PartFile:
-		return fmt.Sprintf("part-%d-%d.m4s", f.Offset, f.Number)
+		return fmt.Sprintf("part-%d-%d-%s.m4s", f.Offset, f.Number, f.Hash)
 	default:
-		return fmt.Sprintf("segment-%d-%d.m4s", f.Offset, f.Number)
+		return fmt.Sprintf("segment-%d-%d-%s.m4s", f.Offset, f.Number, f.Hash)
 	}
 }
 
@@ -67,6 +68,11 @@ func (f File) GetScope() string {
 	return fmt.Sprintf("segment-%d", f.Offset)
 }
 
+// describeFile returns the part with index number, or the segment of number parts.
+func (s segment) describeFile(kind FileKind, number int) File {
+	return File{Kind: kind, Hash: s.trackHash, Offset: s.mark.Offset, Number: number}
+}
+
 // findFile returns the pieces of file. Without them, isPending reports that a later playlist may have it.
 func (p *Playlist) findFile(file File) (pieces [][]byte, isPending bool) {
 	for _, listed := range p.segments {
@@ -74,6 +80,8 @@ func (p *Playlist) findFile(file File) (pieces [][]byte, isPending bool) {
 		case file.Kind == InitFile && listed.init.name == file.Hash:
 			return [][]byte{listed.init.data}, false
 		case file.Kind == InitFile || listed.mark.Offset != file.Offset:
+		case listed.trackHash != file.Hash:
+			return nil, false
 		case file.Kind == PartFile && file.Number < len(listed.parts):
 			return [][]byte{listed.parts[file.Number].data}, false
 		case file.Kind == SegmentFile && file.Number <= len(listed.parts):

@@ -37,8 +37,11 @@ type part struct {
 type segment struct {
 	hls.Sequence
 	// mark is the header of its first chunk.
-	mark       protocol.ChunkHeader
-	init       *initSegment
+	mark protocol.ChunkHeader
+	init *initSegment
+	// trackHash identifies the tracks that its parts carry. Those depend on frames before the segment,
+	// which a node that starts later may find trimmed, so the name of each file includes it.
+	trackHash  string
 	parts      []part
 	duration   time.Duration
 	byteCount  int
@@ -157,13 +160,17 @@ func (p *packager) openNext() {
 	if err != nil {
 		p.err = err
 	}
-	hash := sha256.Sum256(data)
-	p.next.init = &initSegment{hex.EncodeToString(hash[:8]), data}
+	p.next.init, p.next.trackHash = &initSegment{computeHash(data), data}, computeHash(p.formats.DescribeTracks())
 	frames := p.nextFrames
 	p.segments, p.next, p.nextFrames, p.heldBytes = append(p.segments, *p.next), nil, nil, 0
 	for _, frame := range frames {
 		p.addFrameToPart(frame)
 	}
+}
+
+func computeHash(data []byte) string {
+	hash := sha256.Sum256(data)
+	return hex.EncodeToString(hash[:8])
 }
 
 // addFrameToPart starts a part with frame if the open one would exceed partTargetTicks with it.

@@ -1,6 +1,8 @@
 package llhls
 
 import (
+	"bytes"
+	"regexp"
 	"slices"
 	"strings"
 	"testing"
@@ -57,6 +59,39 @@ func TestSegmentsHaveEveryFrameWhereverANodeStarts(t *testing.T) {
 			}
 			expected, actual := mediatest.HashDecodedFrames(t, input), mediatest.HashDecodedFrames(t, file)
 			require.Equal(t, expected[:min(len(expected), 2)], actual)
+		})
+	}
+}
+
+// A packager without an earlier audio format is that of a node which finds the earlier audio trimmed.
+func TestURLHasTheSameBytesWhereverANodeStarts(t *testing.T) {
+	fileNames := regexp.MustCompile(`(?:init|part|segment)-[^?]+`)
+	for _, name := range []string{"audio-pauses", "late-declared-audio", "late-undeclared-audio"} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			chunks := mediatest.SplitLog(t, mediatest.Samples[name].Encode(t))
+			var playlists []*Playlist
+			for _, listed := range packageChunks(t, chunks, hls.Sequence{}) {
+				start := slices.IndexFunc(chunks, func(chunk protocol.Chunk) bool { return chunk.Offset == listed.mark.Offset })
+				playlists = append(playlists, &Playlist{segments: packageChunks(t, chunks[start:], listed.Sequence), isEnded: true})
+			}
+			sharedCount := 0
+			for _, source := range playlists {
+				for _, fileName := range fileNames.FindAllString(string(source.encodeText(func(string, time.Time) string { return "signature" })), -1) {
+					file, found := ParseFile(fileName)
+					require.True(t, found, fileName)
+					expected, _ := source.findFile(file)
+					require.NotEmpty(t, expected, fileName)
+					for _, other := range playlists {
+						actual, _ := other.findFile(file)
+						if other != source && actual != nil {
+							require.True(t, bytes.Equal(slices.Concat(expected...), slices.Concat(actual...)), "two nodes serve different bytes for %s", fileName)
+							sharedCount++
+						}
+					}
+				}
+			}
+			require.Greater(t, sharedCount, 10)
 		})
 	}
 }

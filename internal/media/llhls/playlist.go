@@ -100,12 +100,12 @@ func (p *Playlist) encodeText(sign Signer) []byte {
 		}
 		switch {
 		case !listed.isComplete:
-			text = fmt.Appendf(text, "#EXT-X-PRELOAD-HINT:TYPE=PART,URI=\"%s?%s\"\n", File{Kind: PartFile, Offset: listed.mark.Offset, Number: len(listed.parts)}, query)
+			text = fmt.Appendf(text, "#EXT-X-PRELOAD-HINT:TYPE=PART,URI=\"%s?%s\"\n", listed.describeFile(PartFile, len(listed.parts)), query)
 		case len(listed.parts) == 0:
 			text = append(text, "#EXT-X-GAP\n"...)
 			fallthrough
 		default:
-			text = fmt.Appendf(text, "#EXTINF:%.5f,\n%s?%s\n", max(listed.duration, time.Millisecond).Seconds(), File{Kind: SegmentFile, Offset: listed.mark.Offset, Number: len(listed.parts)}, query)
+			text = fmt.Appendf(text, "#EXTINF:%.5f,\n%s?%s\n", max(listed.duration, time.Millisecond).Seconds(), listed.describeFile(SegmentFile, len(listed.parts)), query)
 		}
 	}
 	if p.isEnded {
@@ -132,7 +132,7 @@ func (p *Playlist) appendSegmentTags(text []byte, index int, previousInitURL str
 
 func appendParts(text []byte, listed segment, query string) []byte {
 	for index, next := range listed.parts {
-		text = fmt.Appendf(text, "#EXT-X-PART:DURATION=%.5f,URI=\"%s?%s\"", next.duration.Seconds(), File{Kind: PartFile, Offset: listed.mark.Offset, Number: index}, query)
+		text = fmt.Appendf(text, "#EXT-X-PART:DURATION=%.5f,URI=\"%s?%s\"", next.duration.Seconds(), listed.describeFile(PartFile, index), query)
 		if next.isIndependent {
 			text = append(text, ",INDEPENDENT=YES"...)
 		}

@@ -2,7 +2,7 @@
 //
 // Invariants:
 //   - Segments have the bounds and numbers of those of package hls.
-//   - The bytes of a file are a function of the committed log, so all nodes serve the same ones.
+//   - The bytes of a file are a function of its name and the committed log, so no two nodes serve different ones.
 //   - A node packages a stream once, however many viewers it has, and only while it has any.
 package llhls
 

@@ -3,6 +3,8 @@
 package mp4
 
 import (
+	"fmt"
+
 	"github.com/bluenviron/mediacommon/v2/pkg/formats/mp4/codecs"
 
 	"github.com/covey-live/baton/internal/media/demux"
@@ -27,6 +29,16 @@ func CheckFrame(frame *demux.Frame) (isCarried bool, err error) {
 func (f Formats) CanDecode(frame *demux.Frame) bool {
 	format := f[frame.TrackIndex]
 	return format != nil && format.Codec == frame.Format.Codec && format.SampleRate == frame.Format.SampleRate && format.ChannelCount == frame.Format.ChannelCount
+}
+
+// DescribeTracks returns the fields of the formats that the result of EncodeFragment depends on.
+func (f Formats) DescribeTracks() (description []byte) {
+	for index, format := range f {
+		if format != nil {
+			description = fmt.Appendf(description, "%d:%s:%d:%d;", index, format.Codec.Name, format.SampleRate, format.ChannelCount)
+		}
+	}
+	return description
 }
 
 func convertFormat(format *demux.Format) codecs.Codec {
