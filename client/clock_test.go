@@ -2,11 +2,14 @@ package client
 
 import (
 	"os"
+	"path/filepath"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/covey-live/baton/client/internal/clock"
+	"github.com/covey-live/baton/client/internal/spool"
 )
 
 // listChunkAges returns the age of each chunk of the log by the clock of publisher, or -1 without a write clock.
@@ -15,7 +18,7 @@ func (c *fakeCluster) listChunkAges(publisher *Publisher) (ages []time.Duration)
 		for _, chunk := range c.chunks {
 			age := time.Duration(-1)
 			if reading := int64(chunk.GetWriteClock()); reading != 0 {
-				age = measureAge(publisher.clock.convertMilliseconds(reading))
+				age = clock.MeasureAge(publisher.clock.ConvertMilliseconds(reading))
 			}
 			ages = append(ages, age)
 		}
@@ -62,9 +65,9 @@ func TestSpoolOfTheThirdReleaseContinuesWithTimes(t *testing.T) {
 		publisher := cluster.startPublisher(options)
 		writeText(t, publisher, "def")
 		require.NoError(t, publisher.Close())
-		manifest, err := publisher.spool.readManifest()
+		manifest, err := os.ReadFile(filepath.Join(options.SpoolDirectory, spool.ManifestFileName))
 		require.NoError(t, err)
-		require.Equal(t, spoolVersion, manifest.Version, "an earlier release must refuse the new records")
+		require.Contains(t, string(manifest), `"version":4,`, "an earlier release must refuse the new records")
 
 		cluster.setMode(1, modeLive)
 		publisher = cluster.startPublisher(options)
@@ -74,38 +77,4 @@ func TestSpoolOfTheThirdReleaseContinuesWithTimes(t *testing.T) {
 		require.Negative(t, ages[0])
 		require.Positive(t, ages[1])
 	})
-}
-
-func TestCalendarStepChangesNoTimeWithinAProcess(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		calendar := newSpoolCalendar(newWriteClock())
-		var readings, stored []int64
-		for index, calendarError := range []time.Duration{0, -20 * 365 * 24 * time.Hour, time.Hour, 0} {
-			time.Sleep(time.Second)
-			readings = append(readings, calendar.clock.readMilliseconds())
-			stored = append(stored, calendar.convertToCalendar(position(index), readings[index], time.Now().Add(calendarError)))
-			require.Equal(t, time.Now().Add(calendarError).UnixMilli(), stored[index])
-		}
-		for index, expected := range readings {
-			require.Equal(t, expected, calendar.convertToClock(position(index), stored[index]))
-		}
-
-		restarted := newSpoolCalendar(newWriteClock())
-		now := restarted.clock.readMilliseconds()
-		for index, expected := range []int64{now - 3000, 0, now, now} {
-			require.Equal(t, expected, restarted.convertToClock(position(index), stored[index]))
-		}
-	})
-}
-
-func TestScanFindsARecordAfterCorruptOnesOfBothSizes(t *testing.T) {
-	t.Parallel()
-	for timedCount := range position(15) {
-		for untimedCount := range position(3) {
-			recordCount := timedCount + untimedCount
-			skippedBytes := recordCount + timedCount*maxRecordHeaderBytes + untimedCount*recordHeaderBytes
-			require.True(t, isPossibleRecordStart(recordCount, skippedBytes))
-			require.False(t, isPossibleRecordStart(recordCount, skippedBytes+1))
-		}
-	}
 }

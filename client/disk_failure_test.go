@@ -17,6 +17,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/covey-live/baton/client/internal/spool"
 	"github.com/covey-live/baton/protocol"
 )
 
@@ -30,17 +31,17 @@ const (
 )
 
 // newFailingFileSystem has fault while isFailing is set. A failed write stores half of its data.
-func newFailingFileSystem(fault diskFault) (files fileSystem, isFailing *atomic.Bool) {
+func newFailingFileSystem(fault diskFault) (files spool.FileSystem, isFailing *atomic.Bool) {
 	files, isFailing = unsyncedFileSystem, new(atomic.Bool)
-	files.write = func(file *os.File, data []byte, index int64) error {
+	files.Write = func(file *os.File, data []byte, index int64) error {
 		info, err := file.Stat()
 		if err == nil && isFailing.Load() && (fault == faultFullCopyOnWrite || fault == faultFull && index+int64(len(data)) > info.Size()) {
 			data, err = data[:len(data)/2], syscall.ENOSPC
 		}
-		_ = writeAtIndex(file, data, index)
+		_ = spool.WriteAtIndex(file, data, index)
 		return err
 	}
-	files.sync = func(file *os.File) error {
+	files.Sync = func(file *os.File) error {
 		if isFailing.Load() && fault == faultSync && filepath.Ext(file.Name()) == ".chunks" {
 			return syscall.EIO
 		}
@@ -193,7 +194,7 @@ func TestRandomDiskFaultsAndCrashesHideNoGap(t *testing.T) {
 func TestBacklogOverflowsToDiskWithoutASync(t *testing.T) {
 	runWithFakeCluster(t, 1, func(t *testing.T, cluster *fakeCluster) {
 		files, isFailing := newFailingFileSystem(faultFull)
-		files.sync = func(*os.File) error { panic("an overflow must not sync") }
+		files.Sync = func(*os.File) error { panic("an overflow must not sync") }
 		directory, data := filepath.Join(t.TempDir(), "state"), make([]byte, 2*DefaultMaxBufferBytes)
 		_, _ = rand.NewChaCha8([32]byte{}).Read(data)
 		cluster.setMode(1, modeRefusing)
@@ -211,11 +212,11 @@ func TestBacklogOverflowsToDiskWithoutASync(t *testing.T) {
 		writeText(t, publisher, string(data[DefaultMaxBufferBytes:]))
 		synctest.Wait()
 		require.NoError(t, publisher.GetStatus().DiskError)
-		require.LessOrEqual(t, publisher.store.countMemoryBytes(), int64(overflowThresholdBytes))
+		require.LessOrEqual(t, publisher.store.CountMemoryBytes(), int64(overflowThresholdBytes))
 
 		cluster.setMode(1, modeLive)
 		require.NoError(t, publisher.End(t.Context()))
-		require.Len(t, publisher.overflow.parts, 1, "acked files must be closed")
+		require.Equal(t, 1, publisher.overflow.CountFiles(), "acked files must be closed")
 		for _, chunk := range cluster.chunks {
 			require.True(t, bytes.HasPrefix(data[chunk.Offset:], chunk.Payload), "offset=%d", chunk.Offset)
 		}

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/covey-live/baton/client/internal/spool"
 	"github.com/covey-live/baton/protocol"
 )
 
@@ -16,7 +17,7 @@ var ErrUnackedBytes = errors.New("not every byte was acked")
 
 // ErrSpoolDamaged means that a file of a spool directory is corrupt, truncated or missing. A
 // Publisher stops with it once every chunk before the damage is acked, unless the cluster has the damaged chunks.
-var ErrSpoolDamaged = errors.New("the spool is damaged")
+var ErrSpoolDamaged = spool.ErrDamaged
 
 func isError[T error](err error) bool {
 	_, found := errors.AsType[T](err)
@@ -51,4 +52,10 @@ func newNoProgressError(timeout time.Duration, lastError error) error {
 		return protocol.Errorf(protocol.CodeTimeout, "no progress for %v", timeout)
 	}
 	return fmt.Errorf("no progress for %v: %w", timeout, lastError)
+}
+
+// isSessionRefused reports whether err means that the session can never resume.
+func isSessionRefused(err error) bool {
+	code := protocol.GetCode(err)
+	return code == protocol.CodeSessionReplaced || code == protocol.CodeStreamEnded
 }

@@ -13,6 +13,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/covey-live/baton/client/internal/clock"
+	"github.com/covey-live/baton/client/internal/spool"
 	"github.com/covey-live/baton/internal/clienthooks"
 	"github.com/covey-live/baton/internal/core/bitrate"
 	"github.com/covey-live/baton/protocol"
@@ -31,7 +33,7 @@ const (
 	// chunk, and this size takes 1 s at 2 Mbps.
 	maxWriteChunkBytes = 256 << 10
 	// writeMarkInterval is the resolution of PublisherStatus.UnackedDuration.
-	writeMarkInterval = 100 * time.Millisecond
+	writeMarkInterval = clock.Resolution
 )
 
 // errEnded is the cause with which a Publisher stops after success.
@@ -134,7 +136,7 @@ type PublisherStatus struct {
 	RecoveredBytes, RepeatedBytes int64
 }
 
-// writeMark says that the bytes below end, back to the previous mark, were written at writtenAt, by readClock.
+// writeMark says that the bytes below end, back to the previous mark, were written at writtenAt, by clock.Read.
 type writeMark struct {
 	end       position
 	writtenAt time.Time
@@ -147,11 +149,11 @@ type Publisher struct {
 	config    Config
 	options   PublisherOptions
 	connector *connector // Belongs to maintainConnection.
-	store     chunkStore
-	clock     writeClock
+	store     spool.Store
+	clock     clock.WriteClock
 	// At most one of spool and overflow is set. It is the disk of store, and diskRequests wakes its worker.
-	spool        *spool
-	overflow     *overflow
+	spool        *spool.Spool
+	overflow     *spool.Overflow
 	diskRequests chan struct{}
 	// maxMemoryBytes blocks writes while that disk is slow or failing.
 	maxMemoryBytes int64
@@ -159,7 +161,7 @@ type Publisher struct {
 	spoolSlot  chan struct{}
 	ackWakeups chan struct{}
 	// inputHash has the bytes of input. It is nil without a spool or options.Input. writeSlot guards both.
-	input     inputRecord
+	input     spool.InputRecord
 	inputHash hash.Hash
 
 	// ctx ends when the Publisher stops. Its cause is the error of all later calls.
@@ -176,7 +178,7 @@ type Publisher struct {
 	remainingRepeatedBytes int64
 
 	mutex           sync.Mutex
-	session         sessionState
+	session         spool.Session
 	writtenPosition position
 	writeMarks      []writeMark
 	isEnding        bool
@@ -210,10 +212,10 @@ type Publisher struct {
 // NewPublisher starts a session that appends to stream, and replaces its current publisher if it
 // has one. It connects in the background. The caller must call Close.
 func NewPublisher(config Config, stream string, options PublisherOptions) (*Publisher, error) {
-	return newPublisher(config, stream, options, osFileSystem)
+	return newPublisher(config, stream, options, spool.OSFileSystem)
 }
 
-func newPublisher(config Config, stream string, options PublisherOptions, files fileSystem) (*Publisher, error) {
+func newPublisher(config Config, stream string, options PublisherOptions, files spool.FileSystem) (*Publisher, error) {
 	if err := protocol.ValidateStreamName(stream); err != nil {
 		return nil, err
 	}
@@ -228,7 +230,7 @@ func newPublisher(config Config, stream string, options PublisherOptions, files 
 		return nil, err
 	}
 	p := &Publisher{stream: stream, config: connector.config, options: options, connector: connector, writeSlot: make(chan struct{}, 1), stalledSince: time.Now()}
-	p.clock = newWriteClock()
+	p.clock = clock.NewWriteClock()
 	if err := p.openStore(files); err != nil {
 		return nil, err
 	}
@@ -274,7 +276,7 @@ func (p *Publisher) WriteChunk(ctx context.Context, payload []byte, timestamp ti
 	if len(payload) == 0 || len(payload) > protocol.MaxPayloadBytes {
 		return fmt.Errorf("payload has %d bytes, expected 1 to %d", len(payload), protocol.MaxPayloadBytes)
 	}
-	receivedAt := p.clock.readMilliseconds()
+	receivedAt := p.clock.ReadMilliseconds()
 	if err := p.acquireWriteSlot(ctx); err != nil {
 		return err
 	}
@@ -301,7 +303,7 @@ func (p *Publisher) WriteChunk(ctx context.Context, payload []byte, timestamp ti
 		if err := p.recordInput(chunk); err != nil {
 			return err
 		}
-		if chunk.Offset == p.recoveredPosition && p.spool.hasGap && p.status.RepeatedBytes == 0 {
+		if chunk.Offset == p.recoveredPosition && p.spool.HasGap && p.status.RepeatedBytes == 0 {
 			chunk.Flags |= protocol.FlagDiscontinuity
 		}
 	}
@@ -427,10 +429,10 @@ func (p *Publisher) waitUntil(ctx context.Context, isSatisfied func() bool, onBl
 func (p *Publisher) recordWrite(header protocol.ChunkHeader) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	end, now := header.End(), readClock()
+	end, now := header.End(), clock.Read()
 	p.recordNewInput(header)
 	p.writtenPosition = end
-	if p.updateSendablePosition(); p.spool != nil || p.overflow != nil && p.store.countMemoryBytes() > overflowThresholdBytes {
+	if p.updateSendablePosition(); p.spool != nil || p.overflow != nil && p.store.CountMemoryBytes() > overflowThresholdBytes {
 		sendWakeup(p.diskRequests)
 	}
 	if last := len(p.writeMarks) - 1; last >= 0 && now.Sub(p.writeMarks[last].writtenAt) < writeMarkInterval {
@@ -465,7 +467,7 @@ func (p *Publisher) getUnackedDuration() time.Duration {
 	if len(p.writeMarks) == 0 {
 		return 0
 	}
-	return measureAge(p.writeMarks[0].writtenAt)
+	return clock.MeasureAge(p.writeMarks[0].writtenAt)
 }
 
 // isSessionUnused reports that no unacked chunk was sent in this session. None is until a Resume.
@@ -475,7 +477,7 @@ func (p *Publisher) isSessionUnused() bool { return !p.session.HasResumed || p.i
 func (p *Publisher) hasConnected() bool { return p.status.LastResume != ResumeEvent{} }
 
 func (p *Publisher) isBufferFull() bool {
-	return p.countUnackedBytes() >= p.options.MaxBufferBytes || p.store.disk != nil && p.store.countMemoryBytes() >= p.maxMemoryBytes
+	return p.countUnackedBytes() >= p.options.MaxBufferBytes || p.store.Disk != nil && p.store.CountMemoryBytes() >= p.maxMemoryBytes
 }
 
 func (p *Publisher) isBacklogFull() bool {
@@ -523,7 +525,7 @@ func (p *Publisher) applyAck(committed protocol.Offset) {
 	p.status.AckedBytes += int64(ackedBytes)
 	p.activeAt = time.Now()
 	p.recordAckDelay(int64(ackedBytes))
-	p.store.releaseChunks(p.session)
+	p.store.ReleaseChunks(p.session)
 	sendWakeup(p.ackWakeups)
 	for len(p.writeMarks) > 0 && p.writeMarks[0].end <= p.session.AckedPosition {
 		p.writeMarks = p.writeMarks[1:]
@@ -536,8 +538,8 @@ func (p *Publisher) applyAck(committed protocol.Offset) {
 // recordAckDelay precedes the removal of the acked write marks.
 func (p *Publisher) recordAckDelay(ackedBytes int64) {
 	if len(p.writeMarks) > 0 {
-		now := readClock()
-		p.advisor.RecordAck(now.Sub(p.clock.origin), ackedBytes, now.Sub(p.writeMarks[0].writtenAt))
+		now := clock.Read()
+		p.advisor.RecordAck(now.Sub(p.clock.ConvertMilliseconds(0)), ackedBytes, now.Sub(p.writeMarks[0].writtenAt))
 	}
 }
 

@@ -11,21 +11,6 @@ import (
 	"github.com/covey-live/baton/protocol"
 )
 
-// inputRecord says that the chunks of a spool from Start on are a prefix of the first ByteCount bytes of a
-// PublisherOptions.Input. It is the zero value for any other input.
-type inputRecord struct {
-	Start     position `json:"start"`
-	ByteCount int64    `json:"byte_count"`
-	SHA256    string   `json:"sha256"`
-	// HasGap is set if the stream may have more of the input than the spool knows.
-	HasGap bool `json:"has_gap,omitempty"`
-}
-
-// hasAckedWholeInput reports whether the stream has all of the file that the session uploads.
-func (s sessionState) hasAckedWholeInput() bool {
-	return s.Input.ByteCount > 0 && s.AckedPosition >= s.Input.Start+position(s.Input.ByteCount) && !s.HasUnspooledChunks
-}
-
 // maxInputReadAheadBytes limits how much of a growing file one update of the manifest covers.
 const maxInputReadAheadBytes = 64 << 20
 
@@ -101,5 +86,5 @@ func (p *Publisher) waitForEndOfRepeatedInput() error {
 
 // hasOnlyRepeatedInput requires the mutex.
 func (p *Publisher) hasOnlyRepeatedInput() bool {
-	return p.status.RepeatedBytes > 0 && p.session.hasAckedWholeInput() && p.countUnackedBytes() == 0
+	return p.status.RepeatedBytes > 0 && p.session.HasAckedWholeInput() && p.countUnackedBytes() == 0
 }

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/covey-live/baton/client/internal/spool"
 	"github.com/covey-live/baton/protocol"
 )
 
@@ -22,24 +23,25 @@ func (p *Publisher) Sync(ctx context.Context) error {
 	return p.waitUntil(ctx, func() bool { return p.spool == nil || max(p.syncedPosition, p.session.AckedPosition) >= target }, nil)
 }
 
-func (p *Publisher) openSpool(files fileSystem) error {
-	spool, err := openSpoolForInput(files, p.options.SpoolDirectory, p.stream, p.options.Input)
-	if err == nil && spool.metadataError != nil {
-		err = errors.Join(spool.metadataError, abandonSpool(spool))
+func (p *Publisher) openSpool(files spool.FileSystem) error {
+	opened, err := spool.OpenForInput(files, p.options.SpoolDirectory, p.stream, p.options.Input)
+	if err == nil && opened.MetadataError != nil {
+		err = errors.Join(opened.MetadataError, abandonSpool(opened))
 	}
 	if err != nil {
 		return err
 	}
-	p.store.disk, p.spool, p.spoolSlot, p.session = spool, spool, make(chan struct{}, 1), spool.session
-	p.clock = spool.calendar.clock
-	p.writtenPosition, p.syncedPosition, p.recoveredPosition = spool.end, spool.end, spool.end
+	p.store.Disk, p.spool, p.spoolSlot, p.session = opened, opened, make(chan struct{}, 1), opened.GetSession()
+	p.clock = opened.GetClock()
+	_, end := opened.GetPositions()
+	p.writtenPosition, p.syncedPosition, p.recoveredPosition = end, end, end
 	if p.updateSendablePosition(); p.countUnackedBytes() > 0 {
-		p.writeMarks = []writeMark{{end: p.writtenPosition, writtenAt: spool.findOldestWriteTime()}}
+		p.writeMarks = []writeMark{{end: p.writtenPosition, writtenAt: opened.FindOldestWriteTime()}}
 	}
-	p.isSpooledSessionIdle, p.status.HasSpoolGap = p.countUnackedBytes() == 0, spool.hasGap
-	p.ackWakeups, p.status.RecoveredBytes = make(chan struct{}, 1), int64(spool.end)
+	p.isSpooledSessionIdle, p.status.HasSpoolGap = p.countUnackedBytes() == 0, opened.HasGap
+	p.ackWakeups, p.status.RecoveredBytes = make(chan struct{}, 1), int64(end)
 	if err := p.identifyInput(); err != nil {
-		spool.closeFiles()
+		opened.CloseFiles()
 		return err
 	}
 	return nil
@@ -51,11 +53,11 @@ func (p *Publisher) persistAcks() {
 	for syncDue := (<-chan time.Time)(nil); ; {
 		select {
 		case <-p.ackWakeups:
-			if p.spool.writeAckedFile() == nil && syncDue == nil {
+			if p.spool.WriteAckedFile() == nil && syncDue == nil {
 				syncDue = time.After(ackSyncInterval)
 			}
 		case <-syncDue:
-			_, syncDue = p.spool.files.sync(p.spool.ackedFile), nil
+			_, syncDue = p.spool.SyncAckedFile(), nil
 		case <-p.Done():
 			return
 		}
@@ -67,12 +69,12 @@ func (p *Publisher) writeToSpool() error {
 	p.spoolSlot <- struct{}{}
 	defer func() { <-p.spoolSlot }()
 	for {
-		_, end := p.spool.getPositions()
-		chunk, found := p.store.findInMemory(end)
+		_, end := p.spool.GetPositions()
+		chunk, found := p.store.FindInMemory(end)
 		if !found {
-			return p.spool.getWriteError()
+			return p.spool.GetWriteError()
 		}
-		if err := p.spool.appendChunk(chunk); err != nil {
+		if err := p.spool.AppendChunk(chunk); err != nil {
 			return err
 		}
 	}
@@ -86,7 +88,7 @@ func (p *Publisher) maintainSpool() error {
 				return err
 			}
 			// Only a chunk to write can show that the disk works again.
-			for err := sleepFor(p.ctx, diskRetryInterval); err != nil || p.store.countMemoryBytes() == 0; err = p.waitForDiskRequest() {
+			for err := sleepFor(p.ctx, diskRetryInterval); err != nil || p.store.CountMemoryBytes() == 0; err = p.waitForDiskRequest() {
 				if err != nil {
 					return err
 				}
@@ -99,8 +101,8 @@ func (p *Publisher) maintainSpool() error {
 // syncSpool also syncs the chunks that precede a failed write.
 func (p *Publisher) syncSpool() error {
 	writeError := p.writeToSpool()
-	synced, syncError := p.spool.syncChunks()
-	p.store.dropFromMemory(synced)
+	synced, syncError := p.spool.SyncChunks()
+	p.store.DropFromMemory(synced)
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	p.syncedPosition = synced
@@ -129,7 +131,7 @@ func (p *Publisher) bypassSpool(cause error) error {
 // restoreSpool ends the bypass if the spool takes every chunk in memory.
 func (p *Publisher) restoreSpool() error {
 	p.spoolSlot <- struct{}{}
-	p.spool.discardUnsynced()
+	p.spool.DiscardUnsynced()
 	<-p.spoolSlot
 	if err := p.syncSpool(); err != nil {
 		return err
@@ -143,7 +145,7 @@ func (p *Publisher) restoreSpool() error {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	p.session.HasUnspooledChunks = false
-	return cmp.Or(p.saveSession(), p.spool.getWriteError())
+	return cmp.Or(p.saveSession(), p.spool.GetWriteError())
 }
 
 // finalizeSpool requires that the workers and writes have stopped.
@@ -151,19 +153,19 @@ func (p *Publisher) finalizeSpool() error {
 	if p.isEnded() {
 		if session := p.session; session.HasUnspooledChunks {
 			session.HasUnspooledChunks = false
-			_ = p.spool.saveSession(session) // Only loadFinishedUpload needs it, and the disk may still fail.
+			_ = p.spool.SaveSession(session) // Only loadFinishedUpload needs it, and the disk may still fail.
 		}
-		return p.spool.close(true)
+		return p.spool.Close(true)
 	}
 	if isSessionRefused(p.Err()) && p.hasOnlyRepeatedInput() {
 		const format = "this input was already uploaded, up to offset %d; to store it again, use another spool directory or run `baton spool export %s`"
-		return errors.Join(fmt.Errorf(format, p.session.AckedOffset, p.options.SpoolDirectory), p.spool.close(true))
+		return errors.Join(fmt.Errorf(format, p.session.AckedOffset, p.options.SpoolDirectory), p.spool.Close(true))
 	}
 	err := p.syncSpool()
 	if err != nil {
 		err = p.restoreSpool()
 	}
-	discardError := p.describeDiscardedBytes(p.store.countMemoryBytes())
+	discardError := p.describeDiscardedBytes(p.store.CountMemoryBytes())
 	if isSessionRefused(p.Err()) || errors.Is(p.Err(), ErrSpoolDamaged) {
 		return errors.Join(discardError, abandonSpool(p.spool))
 	}
@@ -175,15 +177,15 @@ func (p *Publisher) finalizeSpool() error {
 	}
 	session := p.session
 	session.HasUnspooledChunks = discardError != nil
-	p.spool.discardUnsynced()
-	return errors.Join(discardError, err, p.spool.saveSession(session), p.spool.getWriteError(), p.spool.close(false))
+	p.spool.DiscardUnsynced()
+	return errors.Join(discardError, err, p.spool.SaveSession(session), p.spool.GetWriteError(), p.spool.Close(false))
 }
 
 // abandonSpool returns an error that describes the export, unless every byte was acked.
-func abandonSpool(spool *spool) error {
-	export, err := spool.exportAndClose()
+func abandonSpool(abandoned *spool.Spool) error {
+	export, err := abandoned.ExportAndClose()
 	if export.Bytes+export.LostBytes > 0 {
-		err = errors.Join(fmt.Errorf("%w: %v", ErrUnackedBytes, export), err)
+		err = errors.Join(fmt.Errorf("%w: %v", ErrUnackedBytes, SpoolExport(export)), err)
 	}
 	return err
 }
@@ -195,7 +197,7 @@ func (p *Publisher) saveSession() error {
 	if p.spool == nil {
 		return nil
 	}
-	err := p.spool.saveSession(p.session)
+	err := p.spool.SaveSession(p.session)
 	if err != nil {
 		p.stop(err)
 	}

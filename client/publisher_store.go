@@ -6,13 +6,19 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/covey-live/baton/client/internal/spool"
 	"github.com/covey-live/baton/protocol"
 )
+
+// overflowThresholdBytes leaves half of the memory, 45 s of a 6 Mbps stream, for a slow or full disk.
+const overflowThresholdBytes = DefaultMaxBufferBytes / 2
+
+type position = spool.Position
 
 // diskRetryInterval paces the attempts to write a directory that has failed.
 const diskRetryInterval = time.Second
 
-func (p *Publisher) openStore(files fileSystem) error {
+func (p *Publisher) openStore(files spool.FileSystem) error {
 	options, defaultBytes := &p.options, int64(DefaultMaxSpoolBytes)
 	p.diskRequests, p.maxMemoryBytes = make(chan struct{}, 1), DefaultMaxBufferBytes
 	switch {
@@ -23,8 +29,8 @@ func (p *Publisher) openStore(files fileSystem) error {
 			return fmt.Errorf("open spool directory %q: %w", options.SpoolDirectory, err)
 		}
 	case options.OverflowDirectory != "":
-		p.overflow = &overflow{files: files, directory: options.OverflowDirectory}
-		p.store.disk, p.status.DiskError = p.overflow, p.overflow.checkDirectory()
+		p.overflow = spool.NewOverflow(files, options.OverflowDirectory)
+		p.store.Disk, p.status.DiskError = p.overflow, p.overflow.CheckDirectory()
 		if p.status.DiskError != nil { // A host with a read-only filesystem has only memory for an explicit size.
 			p.maxMemoryBytes = max(p.maxMemoryBytes, options.MaxBufferBytes)
 		}
@@ -37,7 +43,7 @@ func (p *Publisher) openStore(files fileSystem) error {
 
 // storeChunk requires writeSlot.
 func (p *Publisher) storeChunk(chunk protocol.Chunk) {
-	p.store.appendChunk(chunk)
+	p.store.AppendChunk(chunk)
 	p.mutex.Lock()
 	isSpooling := p.isSpooling()
 	p.mutex.Unlock()
@@ -58,14 +64,14 @@ func (p *Publisher) waitForDiskRequest() error {
 // maintainOverflow moves the oldest chunks to disk. The newest, which a live stream sends, never wait for it.
 func (p *Publisher) maintainOverflow() {
 	for p.waitForDiskRequest() == nil {
-		for p.store.countMemoryBytes() > overflowThresholdBytes && p.Err() == nil {
-			oldest, found := p.store.findInMemory(0)
+		for p.store.CountMemoryBytes() > overflowThresholdBytes && p.Err() == nil {
+			oldest, found := p.store.FindInMemory(0)
 			if !found {
 				break
 			}
-			err := p.overflow.appendChunk(oldest)
+			err := p.overflow.AppendChunk(oldest)
 			if err == nil {
-				p.store.dropFromMemory(oldest.End())
+				p.store.DropFromMemory(oldest.End())
 			}
 			p.mutex.Lock()
 			p.status.DiskError = err
@@ -84,7 +90,7 @@ func (p *Publisher) finalizeStore() error {
 		return p.finalizeSpool()
 	}
 	if p.overflow != nil {
-		p.overflow.closeFiles()
+		p.overflow.CloseFiles()
 	}
 	return p.describeDiscardedBytes(p.countUnackedBytes())
 }
@@ -109,6 +115,6 @@ func (p *Publisher) updateSendablePosition() {
 }
 
 func (p *Publisher) resetSession() {
-	p.session.reset()
+	p.session.Reset()
 	p.updateSendablePosition()
 }

@@ -7,18 +7,18 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
-	"slices"
 	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/covey-live/baton/client/internal/spool"
 	"github.com/covey-live/baton/protocol"
 )
 
-var unsyncedFileSystem = fileSystem{os.OpenFile, os.Rename, os.Remove, func(*os.File) error { return nil }, writeAtIndex}
+var unsyncedFileSystem = spool.FileSystem{Open: os.OpenFile, Rename: os.Rename, Remove: os.Remove, Sync: func(*os.File) error { return nil }, Write: spool.WriteAtIndex}
 
-func (c *fakeCluster) openSpoolPublisher(files fileSystem, directory string) *Publisher {
+func (c *fakeCluster) openSpoolPublisher(files spool.FileSystem, directory string) *Publisher {
 	publisher, err := newPublisher(c.getConfig(), "news", PublisherOptions{SpoolDirectory: directory}, files)
 	require.NoError(c.t, err)
 	c.t.Cleanup(func() { _ = publisher.Close() })
@@ -78,7 +78,7 @@ func flipBit(t *testing.T, path string, index int) bool {
 	return true
 }
 
-const oneByteRecordBytes = maxRecordHeaderBytes + 1
+const oneByteRecordBytes = spool.MaxRecordHeaderBytes + 1
 
 func TestTruncatedSpoolFileFailsAfterItsIntactPrefix(t *testing.T) {
 	runWithFakeCluster(t, 1, func(t *testing.T, cluster *fakeCluster) {
@@ -96,7 +96,7 @@ func TestTruncatedSpoolFileFailsAfterItsIntactPrefix(t *testing.T) {
 func TestMissingSpoolFileFailsAndTheRestIsExported(t *testing.T) {
 	runWithFakeCluster(t, 1, func(t *testing.T, cluster *fakeCluster) {
 		const fileCount = 3
-		backlog := strings.Repeat("b", fileCount*chunkFileBytes)
+		backlog := strings.Repeat("b", fileCount*spool.ChunkFileBytes)
 		for index := range fileCount {
 			directory := cluster.createBacklog(backlog)
 			paths, err := filepath.Glob(filepath.Join(directory, "*.chunks"))
@@ -105,9 +105,9 @@ func TestMissingSpoolFileFailsAndTheRestIsExported(t *testing.T) {
 			require.NoError(t, os.Remove(paths[index]))
 			err = cluster.publishWithSpool(directory, "")
 			require.ErrorIs(t, err, ErrSpoolDamaged)
-			require.ErrorContains(t, err, fmt.Sprintf("%d bytes are corrupt or missing", chunkFileBytes))
-			require.Equal(t, 1+index*chunkFileBytes, len(cluster.readLog()))
-			require.Equal(t, (fileCount-1-index)*chunkFileBytes, len(readExports(t, directory)[1+(index+1)*chunkFileBytes]))
+			require.ErrorContains(t, err, fmt.Sprintf("%d bytes are corrupt or missing", spool.ChunkFileBytes))
+			require.Equal(t, 1+index*spool.ChunkFileBytes, len(cluster.readLog()))
+			require.Equal(t, (fileCount-1-index)*spool.ChunkFileBytes, len(readExports(t, directory)[1+(index+1)*spool.ChunkFileBytes]))
 		}
 	})
 }
@@ -144,19 +144,19 @@ func TestCorruptChunkThatTheNodeHasIsHarmless(t *testing.T) {
 
 func TestDamagedSpoolMetadataLosesNoByte(t *testing.T) {
 	runWithFakeCluster(t, 1, func(t *testing.T, cluster *fakeCluster) {
-		for name, expected := range map[string]map[int]string{manifestFileName: {0: "abc"}, watermarkFileName: {1: "bc"}} {
+		for name, expected := range map[string]map[int]string{spool.ManifestFileName: {0: "abc"}, spool.WatermarkFileName: {1: "bc"}} {
 			for index, isPresent := 0, true; isPresent; index++ {
 				directory := cluster.createBacklog("b", "c")
-				require.NoError(t, os.Remove(filepath.Join(directory, backupFileName)))
+				require.NoError(t, os.Remove(filepath.Join(directory, spool.BackupFileName)))
 				path := filepath.Join(directory, name)
-				if content, err := os.ReadFile(path); name == manifestFileName {
+				if content, err := os.ReadFile(path); name == spool.ManifestFileName {
 					require.NoError(t, cmp.Or(err, os.WriteFile(path, bytes.TrimSpace(content), 0o600)))
 				}
 				if isPresent = flipBit(t, path, index); !isPresent {
 					require.NoError(t, os.Remove(filepath.Join(directory, name)))
 				}
 				err := cluster.publishWithSpool(directory, "")
-				if err == nil && name == manifestFileName && index < len(`{"version":2`) { // The CRC implies the version.
+				if err == nil && name == spool.ManifestFileName && index < len(`{"version":2`) { // The CRC implies the version.
 					require.Equal(t, "abc", cluster.readLog())
 					continue
 				}
@@ -171,7 +171,7 @@ func TestDamagedSpoolMetadataLosesNoByte(t *testing.T) {
 
 func TestTornManifestIsReadFromItsBackup(t *testing.T) {
 	runWithFakeCluster(t, 1, func(t *testing.T, cluster *fakeCluster) {
-		for _, name := range []string{manifestFileName, backupFileName} {
+		for _, name := range []string{spool.ManifestFileName, spool.BackupFileName} {
 			directory := cluster.createBacklog("b")
 			require.NoError(t, os.Truncate(filepath.Join(directory, name), 30))
 			require.NoError(t, cluster.publishWithSpool(directory, "c"))
@@ -203,17 +203,6 @@ func TestExportSpoolNeedsNoNode(t *testing.T) {
 		_, err = ExportSpool(t.TempDir())
 		require.ErrorContains(t, err, "is not a spool directory")
 	})
-}
-
-// A power loss may keep any subset of the records that one sync would have covered.
-func TestHoleAmongUnsyncedRecordsIsATornWrite(t *testing.T) {
-	t.Parallel()
-	first, second := encodeTwoRecords()
-	third := encodeRecord(spoolRecord{protocol.NewChunk(7, []byte("h")), 4})
-	spool, err := openSpool(unsyncedFileSystem, createSpool(t, slices.Concat(first, make([]byte, len(second)), third)), "news")
-	require.NoError(t, err)
-	require.EqualValues(t, 3, spool.end)
-	require.NoError(t, spool.close(false))
 }
 
 func TestCloseReportsDiscardedBytes(t *testing.T) {

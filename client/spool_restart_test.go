@@ -1,6 +1,7 @@
 package client
 
 import (
+	"encoding/binary"
 	"errors"
 	"io"
 	"os"
@@ -13,6 +14,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/covey-live/baton/client/internal/spool"
 	"github.com/covey-live/baton/protocol"
 )
 
@@ -35,17 +37,19 @@ func TestKilledPublisherLeavesNoAckedByteToExport(t *testing.T) {
 func TestAckedFileOfAnotherManifestIsIgnored(t *testing.T) {
 	runWithFakeCluster(t, 1, func(t *testing.T, cluster *fakeCluster) {
 		directory := cluster.createBacklog("b", "c")
-		require.NoError(t, os.WriteFile(filepath.Join(directory, ackedFileName), encodeAcked(3, 12345), 0o600))
+		acked := binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint64(nil, 3), 12345)
+		acked = binary.BigEndian.AppendUint32(acked, protocol.ComputeCRC(acked))
+		require.NoError(t, os.WriteFile(filepath.Join(directory, spool.AckedFileName), acked, 0o600))
 		require.NoError(t, cluster.publishWithSpool(directory, "d"))
 		require.Equal(t, "abcd", cluster.readLog())
 	})
 }
 
 // newPowerLossFileSystem returns a function that restores the named file as of its last sync.
-func newPowerLossFileSystem(t *testing.T) (files fileSystem, dropUnsynced func(directory, name string)) {
+func newPowerLossFileSystem(t *testing.T) (files spool.FileSystem, dropUnsynced func(directory, name string)) {
 	var synced sync.Map
 	files = unsyncedFileSystem
-	files.sync = func(file *os.File) error {
+	files.Sync = func(file *os.File) error {
 		if content, err := os.ReadFile(file.Name()); err == nil {
 			synced.Store(filepath.Base(file.Name()), content)
 		}
@@ -67,8 +71,8 @@ func TestPowerLossErasesNeitherAcksNorTheEvidenceOfATruncation(t *testing.T) {
 		writeText(t, publisher, "c")
 		time.Sleep(ackSyncInterval)
 		directory := crashPublisher(t, publisher)
-		dropUnsynced(directory, watermarkFileName)
-		dropUnsynced(directory, ackedFileName)
+		dropUnsynced(directory, spool.WatermarkFileName)
+		dropUnsynced(directory, spool.AckedFileName)
 		require.NoError(t, os.Truncate(filepath.Join(directory, firstChunkFileName), 2*oneByteRecordBytes))
 		export, err := ExportSpool(directory)
 		require.NoError(t, err)
@@ -81,11 +85,11 @@ func TestUnreadableSpoolFileCostsOnlyItsOwnChunks(t *testing.T) {
 	runWithFakeCluster(t, 1, func(t *testing.T, cluster *fakeCluster) {
 		const fileCount = 3
 		for index := range fileCount {
-			directory := cluster.createBacklog(strings.Repeat("b", fileCount*chunkFileBytes))
+			directory := cluster.createBacklog(strings.Repeat("b", fileCount*spool.ChunkFileBytes))
 			paths, err := filepath.Glob(filepath.Join(directory, "*.chunks"))
 			require.NoError(t, err)
 			files := unsyncedFileSystem
-			files.open = func(path string, flags int, mode os.FileMode) (*os.File, error) {
+			files.Open = func(path string, flags int, mode os.FileMode) (*os.File, error) {
 				if path == paths[index] && flags == os.O_RDONLY {
 					flags = os.O_WRONLY // Every read fails.
 				}
@@ -94,13 +98,13 @@ func TestUnreadableSpoolFileCostsOnlyItsOwnChunks(t *testing.T) {
 			publisher := cluster.openSpoolPublisher(files, directory)
 			require.ErrorIs(t, publisher.End(t.Context()), ErrSpoolDamaged)
 			require.ErrorContains(t, publisher.Close(), "damaged-")
-			require.Equal(t, 1+index*chunkFileBytes, len(cluster.readLog()))
-			require.Len(t, readExports(t, directory)[1+(index+1)*chunkFileBytes], (fileCount-1-index)*chunkFileBytes)
+			require.Equal(t, 1+index*spool.ChunkFileBytes, len(cluster.readLog()))
+			require.Len(t, readExports(t, directory)[1+(index+1)*spool.ChunkFileBytes], (fileCount-1-index)*spool.ChunkFileBytes)
 		}
 	})
 }
 
-func (c *fakeCluster) openFilePublisher(files fileSystem, directory, content string) (*Publisher, error) {
+func (c *fakeCluster) openFilePublisher(files spool.FileSystem, directory, content string) (*Publisher, error) {
 	input := io.NewSectionReader(strings.NewReader(content), 0, int64(len(content)))
 	publisher, err := newPublisher(c.getConfig(), "news", PublisherOptions{SpoolDirectory: directory, Input: input}, files)
 	if err == nil {
@@ -110,7 +114,7 @@ func (c *fakeCluster) openFilePublisher(files fileSystem, directory, content str
 }
 
 // interruptFile returns the spool of a run that committed "ab" of the file "abcdef", and then spooled "c".
-func (c *fakeCluster) interruptFile(files fileSystem, beforeOutage func()) string {
+func (c *fakeCluster) interruptFile(files spool.FileSystem, beforeOutage func()) string {
 	publisher, err := c.openFilePublisher(files, c.t.TempDir(), "abcdef")
 	require.NoError(c.t, err)
 	commitText(c.t, publisher, "ab")
@@ -177,7 +181,7 @@ func TestFileThatBypassedTheSpoolIsRefused(t *testing.T) {
 func TestDiskThatRecordsNoBypassStopsThePublisher(t *testing.T) {
 	runWithFakeCluster(t, 1, func(t *testing.T, cluster *fakeCluster) {
 		files, isFailing := newFailingFileSystem(faultFullCopyOnWrite)
-		files.remove = func(string) error { return syscall.EROFS }
+		files.Remove = func(string) error { return syscall.EROFS }
 		publisher := cluster.openSpoolPublisher(files, t.TempDir())
 		commitText(t, publisher, "a")
 		isFailing.Store(true)
@@ -190,11 +194,11 @@ func TestDiskThatRecordsNoBypassStopsThePublisher(t *testing.T) {
 
 func TestCrashWhileTheSpoolIsClearedRepeatsNoFile(t *testing.T) {
 	for _, test := range []struct{ nextContent, expected string }{{"abcdef", "abcdef"}, {"XYZ", "abcdefXYZ"}} {
-		for _, name := range []string{ackedFileName, manifestFileName, watermarkFileName} {
+		for _, name := range []string{spool.AckedFileName, spool.ManifestFileName, spool.WatermarkFileName} {
 			t.Run(name+" "+test.nextContent, func(t *testing.T) {
 				runWithFakeCluster(t, 1, func(t *testing.T, cluster *fakeCluster) {
 					files, crashedDirectory := unsyncedFileSystem, t.TempDir()
-					files.remove = func(path string) error {
+					files.Remove = func(path string) error {
 						if filepath.Base(path) == name {
 							require.NoError(t, os.CopyFS(crashedDirectory, os.DirFS(filepath.Dir(path))))
 						}
@@ -252,8 +256,8 @@ func TestCrashWhileABypassedSpoolIsClearedRepeatsNoFile(t *testing.T) {
 	runWithFakeCluster(t, 1, func(t *testing.T, cluster *fakeCluster) {
 		files, isFailing := newFailingFileSystem(faultFull)
 		crashedDirectory := t.TempDir()
-		files.remove = func(path string) error {
-			if filepath.Base(path) == watermarkFileName {
+		files.Remove = func(path string) error {
+			if filepath.Base(path) == spool.WatermarkFileName {
 				require.NoError(t, os.CopyFS(crashedDirectory, os.DirFS(filepath.Dir(path))))
 			}
 			return os.Remove(path)

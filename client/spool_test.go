@@ -1,17 +1,16 @@
 package client
 
 import (
-	"bytes"
 	"context"
 	"os"
 	"path/filepath"
-	"slices"
 	"strings"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/covey-live/baton/client/internal/spool"
 	"github.com/covey-live/baton/protocol"
 )
 
@@ -20,7 +19,7 @@ const firstChunkFileName = "00000000000000000000.chunks"
 func TestSpoolResumesTheSameSession(t *testing.T) {
 	runWithFakeCluster(t, 1, func(t *testing.T, cluster *fakeCluster) {
 		options := PublisherOptions{SpoolDirectory: t.TempDir()}
-		acked, unsent := strings.Repeat("a", 3*chunkFileBytes), strings.Repeat("c", chunkFileBytes)
+		acked, unsent := strings.Repeat("a", 3*spool.ChunkFileBytes), strings.Repeat("c", spool.ChunkFileBytes)
 		first := cluster.startPublisher(options)
 		commitText(t, first, acked)
 		cluster.setWithholdingAcks(true)
@@ -132,94 +131,5 @@ func TestSpoolOfTheSecondReleaseResumesOnAFullDisk(t *testing.T) {
 		require.NoError(t, publisher.Close())
 		require.Equal(t, "abcd", cluster.readLog())
 		require.Equal(t, 1, cluster.lastSession)
-	})
-}
-
-// createSpool returns a spool directory whose only chunk file has the given content.
-func createSpool(t testing.TB, content []byte) string {
-	directory := t.TempDir()
-	require.NoError(t, os.WriteFile(filepath.Join(directory, manifestFileName), []byte(`{"version": 1, "stream": "news"}`), 0o600))
-	require.NoError(t, os.WriteFile(filepath.Join(directory, firstChunkFileName), content, 0o600))
-	return directory
-}
-
-func encodeTwoRecords() (first, second []byte) {
-	return encodeRecord(spoolRecord{Chunk: protocol.NewChunk(0, []byte("abc"))}), encodeRecord(spoolRecord{Chunk: protocol.NewChunk(3, []byte("defg"))})
-}
-
-func TestSpoolDropsATornLastRecord(t *testing.T) {
-	t.Parallel()
-	first, second := encodeTwoRecords()
-	for _, tail := range [][]byte{second[:1], second[:recordHeaderBytes], second[:len(second)-1], make([]byte, 4096)} {
-		spool, err := openSpool(osFileSystem, createSpool(t, slices.Concat(first, tail)), "news")
-		require.NoError(t, err)
-		require.EqualValues(t, 3, spool.end)
-		expected := protocol.NewChunk(3, []byte("x"))
-		require.NoError(t, spool.appendChunk(expected))
-		chunk, err := spool.readChunk(3)
-		require.NoError(t, err)
-		require.Equal(t, expected, chunk)
-		require.NoError(t, spool.close(false))
-	}
-}
-
-func TestSpoolReportsCorruptionBeforeTheLastRecord(t *testing.T) {
-	t.Parallel()
-	first, second := encodeTwoRecords()
-	for index := range first {
-		content := slices.Concat(first, second)
-		content[index] ^= 1
-		spool, err := openSpool(unsyncedFileSystem, createSpool(t, content), "news")
-		require.NoError(t, err)
-		_, err = spool.readChunk(0)
-		require.ErrorIs(t, err, ErrSpoolDamaged, "index=%d", index)
-		chunk, err := spool.readChunk(3)
-		require.NoError(t, err)
-		require.Equal(t, "defg", string(chunk.Payload))
-		require.NoError(t, spool.close(false))
-	}
-}
-
-func TestSpoolRefusesAnotherStreamVersionOrProcess(t *testing.T) {
-	t.Parallel()
-	directory := createSpool(t, nil)
-	_, err := openSpool(osFileSystem, directory, "sports")
-	require.ErrorContains(t, err, `stream "news"`)
-
-	spool, err := openSpool(osFileSystem, directory, "news")
-	require.NoError(t, err)
-	_, err = openSpool(osFileSystem, directory, "news")
-	require.ErrorContains(t, err, "only one publisher")
-	require.NoError(t, spool.close(false))
-
-	require.NoError(t, os.WriteFile(filepath.Join(directory, manifestFileName), []byte(`{"version": 5}`), 0o600))
-	_, err = openSpool(osFileSystem, directory, "news")
-	require.ErrorContains(t, err, "version 5")
-}
-
-func FuzzSpoolRecovery(f *testing.F) {
-	first, second := encodeTwoRecords()
-	f.Add(slices.Concat(first, second))
-	f.Add(slices.Concat(first, second[:20]))
-	f.Fuzz(func(t *testing.T, content []byte) {
-		spool, err := openSpool(unsyncedFileSystem, createSpool(t, content), "news")
-		require.NoError(t, err)
-		var prefix []byte
-		for start, index := position(0), 0; start < spool.end; {
-			chunk, err := spool.readChunk(start)
-			if err != nil {
-				require.ErrorIs(t, err, ErrSpoolDamaged)
-				break
-			}
-			record, err := readRecord(bytes.NewReader(content[index:]), start)
-			require.NoError(t, err)
-			headerBytes := record.CountEncodedBytes() + checksumBytes
-			require.Equal(t, content[index+headerBytes:][:chunk.Length], chunk.Payload)
-			prefix, start, index = append(prefix, chunk.Payload...), chunk.End(), index+headerBytes+len(chunk.Payload)
-		}
-		export, err := spool.exportAndClose()
-		require.NoError(t, err)
-		require.Equal(t, len(prefix) < int(spool.end), export.LostBytes > 0)
-		require.Equal(t, string(prefix), readExports(t, spool.directory)[0])
 	})
 }

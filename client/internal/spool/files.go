@@ -1,4 +1,4 @@
-package client
+package spool
 
 import (
 	"cmp"
@@ -18,18 +18,18 @@ const (
 	directoryLockTimeout = 5 * time.Second
 )
 
-// fileSystem holds the calls into which tests inject delays and errors.
-type fileSystem struct {
-	open   func(path string, flags int, mode os.FileMode) (*os.File, error)
-	rename func(oldPath, newPath string) error
-	remove func(path string) error
-	sync   func(file *os.File) error
-	write  func(file *os.File, data []byte, index int64) error
+// FileSystem holds the calls into which tests inject delays and errors.
+type FileSystem struct {
+	Open   func(path string, flags int, mode os.FileMode) (*os.File, error)
+	Rename func(oldPath, newPath string) error
+	Remove func(path string) error
+	Sync   func(file *os.File) error
+	Write  func(file *os.File, data []byte, index int64) error
 }
 
-var osFileSystem = fileSystem{os.OpenFile, os.Rename, os.Remove, (*os.File).Sync, writeAtIndex}
+var OSFileSystem = FileSystem{os.OpenFile, os.Rename, os.Remove, (*os.File).Sync, WriteAtIndex}
 
-func writeAtIndex(file *os.File, data []byte, index int64) error {
+func WriteAtIndex(file *os.File, data []byte, index int64) error {
 	_, err := file.WriteAt(data, index)
 	return err
 }
@@ -55,16 +55,16 @@ func retryOperation(timeout time.Duration, isTemporary func(error) bool, operati
 	}
 }
 
-func (f fileSystem) openFile(path string, flags int) (file *os.File, err error) {
+func (f FileSystem) openFile(path string, flags int) (file *os.File, err error) {
 	err = retryWhileLocked(func() error {
-		file, err = f.open(path, flags, 0o600)
+		file, err = f.Open(path, flags, 0o600)
 		return err
 	})
 	return file, err
 }
 
 // readFile also returns the content that precedes an error.
-func (f fileSystem) readFile(path string) ([]byte, error) {
+func (f FileSystem) readFile(path string) ([]byte, error) {
 	file, err := f.openFile(path, os.O_RDONLY)
 	if err != nil {
 		return nil, err
@@ -74,27 +74,27 @@ func (f fileSystem) readFile(path string) ([]byte, error) {
 }
 
 // overwriteFile reuses the blocks of the file, if it exists, and syncs it. It makes one attempt.
-func (f fileSystem) overwriteFile(path string, content []byte) error {
-	file, err := f.open(path, os.O_WRONLY|os.O_CREATE, 0o600)
+func (f FileSystem) overwriteFile(path string, content []byte) error {
+	file, err := f.Open(path, os.O_WRONLY|os.O_CREATE, 0o600)
 	if err != nil {
 		return err
 	}
-	return cmp.Or(f.write(file, content, 0), file.Truncate(int64(len(content))), f.sync(file), file.Close())
+	return cmp.Or(f.Write(file, content, 0), file.Truncate(int64(len(content))), f.Sync(file), file.Close())
 }
 
-func (f fileSystem) renameFile(oldPath, newPath string) error {
-	return retryWhileLocked(func() error { return f.rename(oldPath, newPath) })
+func (f FileSystem) renameFile(oldPath, newPath string) error {
+	return retryWhileLocked(func() error { return f.Rename(oldPath, newPath) })
 }
 
 // removeIfPresent makes one attempt.
-func (f fileSystem) removeIfPresent(path string) error {
-	if err := f.remove(path); !errors.Is(err, os.ErrNotExist) {
+func (f FileSystem) removeIfPresent(path string) error {
+	if err := f.Remove(path); !errors.Is(err, os.ErrNotExist) {
 		return err
 	}
 	return nil
 }
 
-func (f fileSystem) syncDirectory(path string) error {
+func (f FileSystem) syncDirectory(path string) error {
 	if runtime.GOOS == "windows" { // It cannot sync a directory; NTFS journals the entries.
 		return nil
 	}
@@ -102,5 +102,5 @@ func (f fileSystem) syncDirectory(path string) error {
 	if err != nil {
 		return err
 	}
-	return errors.Join(f.sync(directory), directory.Close())
+	return errors.Join(f.Sync(directory), directory.Close())
 }

@@ -1,4 +1,4 @@
-package client
+package spool
 
 import (
 	"bytes"
@@ -14,60 +14,60 @@ const (
 	checksumBytes = 4
 	// A record without a time, like all before version 4, has the shorter header.
 	recordHeaderBytes    = protocol.ChunkHeaderBytes + checksumBytes
-	maxRecordHeaderBytes = protocol.MaxChunkHeaderBytes + checksumBytes
+	MaxRecordHeaderBytes = protocol.MaxChunkHeaderBytes + checksumBytes
 )
 
-// spoolRecord is a chunk in a spool file: a chunk header, the big-endian CRC-32C of that header, and
+// chunkRecord is a chunk in a spool file: a chunk header, the big-endian CRC-32C of that header, and
 // the payload. The header's offset is a position, its epoch field holds unsyncedBytes, and its time is that
 // of the write, by the calendar.
-type spoolRecord struct {
+type chunkRecord struct {
 	protocol.Chunk
 	// unsyncedBytes is the payload before this record that was not synced when it was written. It is
 	// always 0 in version 1.
-	unsyncedBytes position
+	unsyncedBytes Position
 }
 
-func (r spoolRecord) getSize() int64 {
+func (r chunkRecord) getSize() int64 {
 	return int64(r.CountEncodedBytes()) + checksumBytes + int64(r.Length)
 }
 
-func encodeRecord(record spoolRecord) []byte {
+func encodeRecord(record chunkRecord) []byte {
 	record.Epoch = protocol.Epoch(record.unsyncedBytes)
 	encoded := protocol.AppendChunkHeader(make([]byte, 0, record.getSize()), record.ChunkHeader)
 	return append(binary.BigEndian.AppendUint32(encoded, protocol.ComputeCRC(encoded)), record.Payload...)
 }
 
-func readRecord(reader io.Reader, start position) (spoolRecord, error) {
-	var encoded [maxRecordHeaderBytes]byte
+func readRecord(reader io.Reader, start Position) (chunkRecord, error) {
+	var encoded [MaxRecordHeaderBytes]byte
 	if _, err := io.ReadFull(reader, encoded[:recordHeaderBytes]); err != nil {
-		return spoolRecord{}, err
+		return chunkRecord{}, err
 	}
 	header, err := protocol.DecodeChunkHeader(encoded[:protocol.ChunkHeaderBytes])
 	if err != nil { // It may be the start of a header with a time.
 		if _, err := io.ReadFull(reader, encoded[recordHeaderBytes:]); err != nil {
-			return spoolRecord{}, err
+			return chunkRecord{}, err
 		}
 		header, err = protocol.DecodeChunkHeader(encoded[:])
 	}
 	headerBytes := header.CountEncodedBytes()
-	if err != nil || header.Offset != start || position(header.Epoch) > start ||
+	if err != nil || header.Offset != start || Position(header.Epoch) > start ||
 		binary.BigEndian.Uint32(encoded[headerBytes:]) != protocol.ComputeCRC(encoded[:headerBytes]) {
-		return spoolRecord{}, errors.New("invalid record header")
+		return chunkRecord{}, errors.New("invalid record header")
 	}
-	record := spoolRecord{protocol.Chunk{ChunkHeader: header, Payload: make([]byte, header.Length)}, position(header.Epoch)}
+	record := chunkRecord{protocol.Chunk{ChunkHeader: header, Payload: make([]byte, header.Length)}, Position(header.Epoch)}
 	record.Epoch = 0
 	if _, err := io.ReadFull(reader, record.Payload); err != nil {
-		return spoolRecord{}, err
+		return chunkRecord{}, err
 	}
 	return record, record.Verify()
 }
 
 // scanRecords yields each valid record of the file that starts at position start, with its byte
 // index in content. It skips invalid records.
-func scanRecords(content []byte, start position) iter.Seq2[int64, spoolRecord] {
-	return func(yield func(int64, spoolRecord) bool) {
+func scanRecords(content []byte, start Position) iter.Seq2[int64, chunkRecord] {
+	return func(yield func(int64, chunkRecord) bool) {
 		for index, validBytes := int64(0), int64(0); index+recordHeaderBytes < int64(len(content)); {
-			if candidate := position(binary.BigEndian.Uint64(content[index:])); isPossibleRecordStart(candidate-start, position(index-validBytes)) {
+			if candidate := Position(binary.BigEndian.Uint64(content[index:])); isPossibleRecordStart(candidate-start, Position(index-validBytes)) {
 				if record, err := readRecord(bytes.NewReader(content[index:]), candidate); err == nil {
 					if !yield(index, record) {
 						return
@@ -83,7 +83,7 @@ func scanRecords(content []byte, start position) iter.Seq2[int64, spoolRecord] {
 }
 
 // isPossibleRecordStart reports whether whole records of skippedBytes can hold payloadBytes.
-func isPossibleRecordStart(payloadBytes, skippedBytes position) bool {
+func isPossibleRecordStart(payloadBytes, skippedBytes Position) bool {
 	if payloadBytes == 0 {
 		return skippedBytes == 0
 	}
@@ -92,8 +92,8 @@ func isPossibleRecordStart(payloadBytes, skippedBytes position) bool {
 	}
 	// The remainders repeat after at most recordHeaderBytes headers with a time.
 	headerBytes := skippedBytes - payloadBytes
-	for timedCount := range min(headerBytes/maxRecordHeaderBytes, recordHeaderBytes) + 1 {
-		if (headerBytes-timedCount*maxRecordHeaderBytes)%recordHeaderBytes == 0 {
+	for timedCount := range min(headerBytes/MaxRecordHeaderBytes, recordHeaderBytes) + 1 {
+		if (headerBytes-timedCount*MaxRecordHeaderBytes)%recordHeaderBytes == 0 {
 			return true
 		}
 	}

@@ -1,4 +1,4 @@
-package client
+package spool
 
 import (
 	"crypto/rand"
@@ -14,22 +14,32 @@ import (
 )
 
 const (
-	// overflowThresholdBytes leaves half of the memory, 45 s of a 6 Mbps stream, for a slow or full disk.
-	overflowThresholdBytes = DefaultMaxBufferBytes / 2
-	// overflowFileBytes is the size at which the next file starts. DefaultMaxSpoolBytes takes 128 descriptors.
+	// overflowFileBytes is the size at which the next file starts. client.DefaultMaxSpoolBytes takes 128 descriptors.
 	overflowFileBytes = 32 << 20
 )
 
-// overflow is the diskQueue that ends with its process: its files of spoolRecords are deleted when
+// Overflow is the diskQueue that ends with its process: its files of chunkRecords are deleted when
 // they are closed, and are never synced. Its memory is 16 bytes per chunk.
-type overflow struct {
-	files     fileSystem
+type Overflow struct {
+	files     FileSystem
 	directory string
 
 	mutex sync.Mutex
-	// parts is ascending. Only appendChunk closes the last one.
+	// parts is ascending. Only AppendChunk closes the last one.
 	parts []*overflowFile
-	acked position
+	acked Position
+}
+
+// NewOverflow does not touch directory before the first call of a method.
+func NewOverflow(files FileSystem, directory string) *Overflow {
+	return &Overflow{files: files, directory: directory}
+}
+
+// CountFiles returns the number of open files.
+func (o *Overflow) CountFiles() int {
+	o.mutex.Lock()
+	defer o.mutex.Unlock()
+	return len(o.parts)
 }
 
 type overflowFile struct {
@@ -39,39 +49,39 @@ type overflowFile struct {
 }
 
 type overflowRecord struct {
-	end       position
+	end       Position
 	byteIndex int64
 }
 
-func (f *overflowFile) endsBy(limit position) bool {
+func (f *overflowFile) endsBy(limit Position) bool {
 	return len(f.records) == 0 || f.records[len(f.records)-1].end <= limit
 }
 
-// checkDirectory finds a directory that cannot be used before an outage needs it.
-func (o *overflow) checkDirectory() error {
+// CheckDirectory finds a directory that cannot be used before an outage needs it.
+func (o *Overflow) CheckDirectory() error {
 	file, err := o.createFile()
 	if err == nil {
-		err = errors.Join(o.files.write(file, []byte{0}, 0), file.Close())
+		err = errors.Join(o.files.Write(file, []byte{0}, 0), file.Close())
 	}
 	return o.describeError(err)
 }
 
-func (o *overflow) describeError(err error) error {
+func (o *Overflow) describeError(err error) error {
 	if err != nil {
 		return fmt.Errorf("write to overflow directory %q: %w", o.directory, err)
 	}
 	return nil
 }
 
-func (o *overflow) createFile() (*os.File, error) {
+func (o *Overflow) createFile() (*os.File, error) {
 	if err := os.MkdirAll(o.directory, 0o700); err != nil {
 		return nil, err
 	}
 	return createUnnamedFile(filepath.Join(o.directory, "overflow-"+rand.Text()))
 }
 
-// appendChunk may be repeated after an error.
-func (o *overflow) appendChunk(chunk protocol.Chunk) error {
+// AppendChunk may be repeated after an error.
+func (o *Overflow) AppendChunk(chunk protocol.Chunk) error {
 	last := o.findWriteFile()
 	if last == nil {
 		file, err := o.createFile()
@@ -83,8 +93,8 @@ func (o *overflow) appendChunk(chunk protocol.Chunk) error {
 		o.parts = append(o.parts, last)
 		o.mutex.Unlock()
 	}
-	encoded := encodeRecord(spoolRecord{Chunk: chunk})
-	if err := o.files.write(last.File, encoded, last.byteCount); err != nil {
+	encoded := encodeRecord(chunkRecord{Chunk: chunk})
+	if err := o.files.Write(last.File, encoded, last.byteCount); err != nil {
 		return o.describeError(err)
 	}
 	o.mutex.Lock()
@@ -95,7 +105,7 @@ func (o *overflow) appendChunk(chunk protocol.Chunk) error {
 }
 
 // findWriteFile returns the last file if it has room. It first frees the space of all acked files.
-func (o *overflow) findWriteFile() *overflowFile {
+func (o *Overflow) findWriteFile() *overflowFile {
 	o.mutex.Lock()
 	defer o.mutex.Unlock()
 	if o.closeAckedFiles(0); len(o.parts) == 0 || o.parts[len(o.parts)-1].byteCount >= overflowFileBytes {
@@ -104,7 +114,7 @@ func (o *overflow) findWriteFile() *overflowFile {
 	return o.parts[len(o.parts)-1]
 }
 
-func (o *overflow) readChunk(start position) (protocol.Chunk, error) {
+func (o *Overflow) ReadChunk(start Position) (protocol.Chunk, error) {
 	o.mutex.Lock()
 	defer o.mutex.Unlock()
 	for _, part := range o.parts {
@@ -121,7 +131,7 @@ func (o *overflow) readChunk(start position) (protocol.Chunk, error) {
 	return protocol.Chunk{}, fmt.Errorf("overflow directory %q has no chunk at position %d", o.directory, start)
 }
 
-func (o *overflow) releaseChunks(session sessionState) {
+func (o *Overflow) ReleaseChunks(session Session) {
 	o.mutex.Lock()
 	defer o.mutex.Unlock()
 	o.acked = session.AckedPosition
@@ -129,14 +139,14 @@ func (o *overflow) releaseChunks(session sessionState) {
 }
 
 // closeAckedFiles keeps at least the last minCount files. It requires the mutex.
-func (o *overflow) closeAckedFiles(minCount int) {
+func (o *Overflow) closeAckedFiles(minCount int) {
 	for len(o.parts) > minCount && o.parts[0].endsBy(o.acked) {
 		_ = o.parts[0].Close() // Its content is acked.
 		o.parts = o.parts[1:]
 	}
 }
 
-func (o *overflow) closeFiles() {
+func (o *Overflow) CloseFiles() {
 	for _, part := range o.parts {
 		_ = part.Close() // Its content is discarded.
 	}

@@ -1,4 +1,6 @@
-package client
+// Package spool holds the unacked chunks of a publisher: in memory (Store), on disk until the process
+// ends (Overflow), and on disk across restarts (Spool).
+package spool
 
 import (
 	"cmp"
@@ -12,19 +14,20 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/covey-live/baton/client/internal/clock"
 	"github.com/covey-live/baton/protocol"
 )
 
 // A spool directory holds:
 //
 //	lock                  locked by the process that uses the directory
-//	session.json          a spoolManifest, overwritten in place so that a full disk can take it
+//	session.json          a manifestContent, overwritten in place so that a full disk can take it
 //	session.backup        a copy that is written first, and read if session.json is torn or corrupt; alone, it records a finished upload
 //	watermark             the synced position and its CRC-32C, both big-endian; absent in version 1
 //	acked                 the acks since the manifest was written; optional
 //	times                 write times of version 3; ignored
-//	POSITION.chunks       spoolRecords, the first of which starts at the 20-digit POSITION
-//	unacked-*, damaged-*  the files of a SpoolExport; only the user deletes them
+//	POSITION.chunks       chunkRecords, the first of which starts at the 20-digit POSITION
+//	unacked-*, damaged-*  the files of an Export; only the user deletes them
 //
 // Invariants:
 //   - A chunk is synced before it is sent, unless the manifest has HasUnspooledChunks or is missing.
@@ -35,44 +38,47 @@ import (
 //   - A file is deleted only after the manifest shows that all of it is acked or exported.
 const (
 	lockFileName      = "lock"
-	manifestFileName  = "session.json"
-	backupFileName    = "session.backup"
-	watermarkFileName = "watermark"
-	ackedFileName     = "acked"
+	ManifestFileName  = "session.json"
+	BackupFileName    = "session.backup"
+	WatermarkFileName = "watermark"
+	AckedFileName     = "acked"
 	timesFileName     = "times"
 	chunkFileFormat   = "%020d.chunks"
-	// chunkFileBytes is the size at which the next file starts: 5.6 s of a 6 Mbps stream.
-	chunkFileBytes = 4 << 20
+	// ChunkFileBytes is the size at which the next file starts: 5.6 s of a 6 Mbps stream.
+	ChunkFileBytes = 4 << 20
 )
 
-// spool is the diskQueue that outlives its process. Its memory is 8 bytes per file.
-type spool struct {
-	files                   fileSystem
+// ErrDamaged means that a file of a spool directory is corrupt, truncated or missing.
+var ErrDamaged = errors.New("the spool is damaged")
+
+// Spool is the diskQueue that outlives its process. Its memory is 8 bytes per file.
+type Spool struct {
+	files                   FileSystem
 	directory, stream       string
 	lockFile, watermarkFile *os.File
-	// ackedFile belongs to writeAckedFile.
+	// ackedFile belongs to WriteAckedFile.
 	ackedFile *os.File
-	// metadataError, if set, allows only exportAndClose.
-	metadataError error
+	// MetadataError, if set, allows only ExportAndClose.
+	MetadataError error
 
-	// hasGap reports that the previous process stopped with HasUnspooledChunks.
-	hasGap bool
+	// HasGap reports that the previous process stopped with HasUnspooledChunks.
+	HasGap bool
 
-	// writeFileBytes belongs to appendChunk.
+	// writeFileBytes belongs to AppendChunk.
 	writeFileBytes int64
 
-	// syncSlot is a mutex that is held during a sync, and while appendChunk replaces writeFile.
+	// syncSlot is a mutex that is held during a sync, and while AppendChunk replaces writeFile.
 	// A failed sync is never repeated on its file, because the kernel may have dropped the pages.
 	syncSlot  chan struct{}
 	writeFile *os.File
 	syncError error
 
 	mutex       sync.Mutex
-	session     sessionState
-	calendar    spoolCalendar
-	synced, end position
-	fileStarts  []position
-	// writeError is that of an append or of the manifest. Like syncError, it lasts until discardUnsynced.
+	session     Session
+	calendar    calendar
+	synced, end Position
+	fileStarts  []Position
+	// writeError is that of an append or of the manifest. Like syncError, it lasts until DiscardUnsynced.
 	writeError error
 	// hasManifest is set while the directory has the manifest that this process wrote.
 	hasManifest bool
@@ -80,11 +86,11 @@ type spool struct {
 	// The record at byte readIndex of readFile starts at readPosition.
 	readFile                    *os.File
 	readIndex                   int64
-	readFileStart, readPosition position
+	readFileStart, readPosition Position
 }
 
-func (s *spool) appendChunk(chunk protocol.Chunk) error {
-	if err := s.getWriteError(); err != nil {
+func (s *Spool) AppendChunk(chunk protocol.Chunk) error {
+	if err := s.GetWriteError(); err != nil {
 		return err
 	}
 	err := s.writeRecord(chunk)
@@ -96,15 +102,15 @@ func (s *spool) appendChunk(chunk protocol.Chunk) error {
 	return s.writeError
 }
 
-func (s *spool) getWriteError() error {
+func (s *Spool) GetWriteError() error {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	return s.writeError
 }
 
-// discardUnsynced clears the errors. The next chunk starts a file at the synced position, or later.
-// It must not run concurrently with appendChunk.
-func (s *spool) discardUnsynced() {
+// DiscardUnsynced clears the errors. The next chunk starts a file at the synced position, or later.
+// It must not run concurrently with AppendChunk.
+func (s *Spool) DiscardUnsynced() {
 	s.syncSlot <- struct{}{}
 	defer func() { <-s.syncSlot }()
 	_ = s.writeFile.Close() // What is not synced is written again.
@@ -113,8 +119,8 @@ func (s *spool) discardUnsynced() {
 	s.writeFile, s.end, s.writeError, s.syncError = nil, s.synced, nil, nil
 }
 
-func (s *spool) writeRecord(chunk protocol.Chunk) error {
-	if _, end := s.getPositions(); s.writeFile == nil || s.writeFileBytes >= chunkFileBytes || chunk.Offset != end {
+func (s *Spool) writeRecord(chunk protocol.Chunk) error {
+	if _, end := s.GetPositions(); s.writeFile == nil || s.writeFileBytes >= ChunkFileBytes || chunk.Offset != end {
 		if err := s.startFile(chunk.Offset); err != nil {
 			return err
 		}
@@ -123,8 +129,8 @@ func (s *spool) writeRecord(chunk protocol.Chunk) error {
 	synced := s.synced
 	chunk.Time = s.calendar.convertToCalendar(chunk.Offset, chunk.Time, time.Now())
 	s.mutex.Unlock()
-	encoded := encodeRecord(spoolRecord{chunk, chunk.Offset - synced})
-	if err := s.files.write(s.writeFile, encoded, s.writeFileBytes); err != nil {
+	encoded := encodeRecord(chunkRecord{chunk, chunk.Offset - synced})
+	if err := s.files.Write(s.writeFile, encoded, s.writeFileBytes); err != nil {
 		return err
 	}
 	s.writeFileBytes += int64(len(encoded))
@@ -134,22 +140,22 @@ func (s *spool) writeRecord(chunk protocol.Chunk) error {
 	return nil
 }
 
-func (s *spool) getPositions() (synced, end position) {
+func (s *Spool) GetPositions() (synced, end Position) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	return s.synced, s.end
 }
 
-// syncChunks makes all appended chunks durable with one sync, and returns their end. It may run
-// concurrently with every method except close.
-func (s *spool) syncChunks() (position, error) {
+// SyncChunks makes all appended chunks durable with one sync, and returns their end. It may run
+// concurrently with every method except Close.
+func (s *Spool) SyncChunks() (Position, error) {
 	s.syncSlot <- struct{}{}
 	defer func() { <-s.syncSlot }()
-	synced, end := s.getPositions()
+	synced, end := s.GetPositions()
 	if s.syncError != nil || synced == end {
 		return synced, s.syncError
 	}
-	err := s.files.sync(s.writeFile)
+	err := s.files.Sync(s.writeFile)
 	if err == nil {
 		err = s.saveWatermark(end)
 	}
@@ -165,8 +171,8 @@ func (s *spool) syncChunks() (position, error) {
 
 // startFile first deletes the acked files, so the directory exceeds the unacked bytes of that
 // moment by at most two files.
-func (s *spool) startFile(start position) (err error) {
-	if _, err := s.syncChunks(); err != nil {
+func (s *Spool) startFile(start Position) (err error) {
+	if _, err := s.SyncChunks(); err != nil {
 		return err
 	}
 	s.syncSlot <- struct{}{}
@@ -190,7 +196,7 @@ func (s *spool) startFile(start position) (err error) {
 }
 
 // deleteAckedFiles requires the mutex.
-func (s *spool) deleteAckedFiles() error {
+func (s *Spool) deleteAckedFiles() error {
 	ackedCount := max(s.findFile(s.session.AckedPosition), 0)
 	if s.session.AckedPosition >= s.end {
 		ackedCount = len(s.fileStarts)
@@ -214,12 +220,12 @@ func (s *spool) deleteAckedFiles() error {
 }
 
 // findFile returns the index of the file that contains target, or -1. It requires the mutex.
-func (s *spool) findFile(target position) int {
+func (s *Spool) findFile(target Position) int {
 	index, _ := slices.BinarySearch(s.fileStarts, target+1)
 	return index - 1
 }
 
-func (s *spool) readChunk(start position) (protocol.Chunk, error) {
+func (s *Spool) ReadChunk(start Position) (protocol.Chunk, error) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	index := s.findFile(start)
@@ -231,8 +237,8 @@ func (s *spool) readChunk(start position) (protocol.Chunk, error) {
 			return protocol.Chunk{}, markDamage(err)
 		}
 	}
-	record, err := readRecord(io.NewSectionReader(s.readFile, s.readIndex, maxRecordHeaderBytes+protocol.MaxPayloadBytes), start)
-	if isError[*os.PathError](err) {
+	record, err := readRecord(io.NewSectionReader(s.readFile, s.readIndex, MaxRecordHeaderBytes+protocol.MaxPayloadBytes), start)
+	if _, isPathError := errors.AsType[*os.PathError](err); isPathError {
 		return protocol.Chunk{}, markDamage(err)
 	} else if err != nil {
 		return protocol.Chunk{}, s.newDamageError(start)
@@ -242,17 +248,17 @@ func (s *spool) readChunk(start position) (protocol.Chunk, error) {
 	return record.Chunk, nil
 }
 
-// findOldestWriteTime returns the result of readClock for the first unacked chunk, or for now if that is unknown.
-func (s *spool) findOldestWriteTime() time.Time {
-	oldest, err := s.readChunk(s.session.AckedPosition)
+// FindOldestWriteTime returns the result of clock.Read for the first unacked chunk, or for now if that is unknown.
+func (s *Spool) FindOldestWriteTime() time.Time {
+	oldest, err := s.ReadChunk(s.session.AckedPosition)
 	if err != nil || oldest.Time == 0 { // The attempt to send the chunk reports the error.
-		return readClock()
+		return clock.Read()
 	}
-	return s.calendar.clock.convertMilliseconds(oldest.Time)
+	return s.calendar.clock.ConvertMilliseconds(oldest.Time)
 }
 
 // seekRecord sets readIndex to 0 if the file has no valid record at start, so that the read fails.
-func (s *spool) seekRecord(fileStart, start position) (err error) {
+func (s *Spool) seekRecord(fileStart, start Position) (err error) {
 	s.closeReadFile()
 	if s.readFile, err = s.files.openFile(s.getFilePath(fileStart), os.O_RDONLY); errors.Is(err, os.ErrNotExist) {
 		return s.newDamageError(start)
@@ -271,48 +277,48 @@ func (s *spool) seekRecord(fileStart, start position) (err error) {
 	return err
 }
 
-// markDamage wraps ErrSpoolDamaged around the error of a medium that cannot be read.
+// markDamage wraps ErrDamaged around the error of a medium that cannot be read.
 func markDamage(err error) error {
 	if failed, isFound := errors.AsType[*os.PathError](err); errors.Is(err, syscall.EIO) || isFound && failed.Op == "read" && !isFileLocked(err) {
-		return fmt.Errorf("%w: %w", ErrSpoolDamaged, err)
+		return fmt.Errorf("%w: %w", ErrDamaged, err)
 	}
 	return err
 }
 
-func (s *spool) newDamageError(start position) error {
-	return fmt.Errorf("%w: the chunk at position %d is corrupt, or its file in %q is truncated or missing", ErrSpoolDamaged, start, s.directory)
+func (s *Spool) newDamageError(start Position) error {
+	return fmt.Errorf("%w: the chunk at position %d is corrupt, or its file in %q is truncated or missing", ErrDamaged, start, s.directory)
 }
 
-func (s *spool) closeReadFile() {
+func (s *Spool) closeReadFile() {
 	_ = s.readFile.Close() // It is read-only, or nil.
 	s.readFile = nil
 }
 
-func (s *spool) releaseChunks(session sessionState) {
+func (s *Spool) ReleaseChunks(session Session) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.session = session
 }
 
-func (s *spool) saveSession(session sessionState) error {
+func (s *Spool) SaveSession(session Session) error {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.session = session
 	return retryWhileLocked(s.updateManifest)
 }
 
-// close deletes the session if isFinished is set, which requires that every chunk is released.
-func (s *spool) close(isFinished bool) error {
-	defer s.closeFiles()
+// Close deletes the session if isFinished is set, which requires that every chunk is released.
+func (s *Spool) Close(isFinished bool) error {
+	defer s.CloseFiles()
 	if isFinished {
 		return retryWhileLocked(s.deleteSession)
 	}
-	_, err := s.syncChunks()
+	_, err := s.SyncChunks()
 	return err
 }
 
 // deleteSession needs no free space, and is idempotent.
-func (s *spool) deleteSession() error {
+func (s *Spool) deleteSession() error {
 	_ = s.writeFile.Close() // Its content is released.
 	s.closeReadFile()
 	if err := cmp.Or(s.deleteAckedFiles(), s.files.syncDirectory(s.directory)); err != nil {
@@ -324,24 +330,34 @@ func (s *spool) deleteSession() error {
 		s.watermarkFile = nil
 	}
 	_ = s.ackedFile.Close() // Windows cannot delete an open file.
-	if err := cmp.Or(s.files.removeIfPresent(s.getPath(timesFileName)), s.files.removeIfPresent(s.getPath(ackedFileName)), s.removeManifest()); err != nil {
+	if err := cmp.Or(s.files.removeIfPresent(s.getPath(timesFileName)), s.files.removeIfPresent(s.getPath(AckedFileName)), s.removeManifest()); err != nil {
 		return err
 	}
-	if err := s.files.removeIfPresent(s.getPath(watermarkFileName)); err != nil || s.session.hasAckedWholeInput() {
+	if err := s.files.removeIfPresent(s.getPath(WatermarkFileName)); err != nil || s.session.HasAckedWholeInput() {
 		return err // The backup stays for loadFinishedUpload.
 	}
-	return s.files.removeIfPresent(s.getPath(backupFileName))
+	return s.files.removeIfPresent(s.getPath(BackupFileName))
 }
 
-func (s *spool) closeFiles() {
+func (s *Spool) CloseFiles() {
 	for _, file := range []*os.File{s.writeFile, s.readFile, s.watermarkFile, s.ackedFile} {
 		_ = file.Close() // It may be nil or closed. Only a sync reports durability.
 	}
 	_ = closeLockedFile(s.lockFile) // The lock ends with the process at the latest.
 }
 
-func (s *spool) getPath(name string) string { return filepath.Join(s.directory, name) }
+func (s *Spool) getPath(name string) string { return filepath.Join(s.directory, name) }
 
-func (s *spool) getFilePath(start position) string {
+func (s *Spool) getFilePath(start Position) string {
 	return s.getPath(fmt.Sprintf(chunkFileFormat, start))
 }
+
+// GetSession returns the state that was last recovered, saved or released.
+func (s *Spool) GetSession() Session {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.session
+}
+
+// GetClock returns the clock of the Time of each chunk that is appended or read.
+func (s *Spool) GetClock() clock.WriteClock { return s.calendar.clock }

@@ -1,4 +1,4 @@
-package client
+package clock
 
 import "golang.org/x/sys/unix"
 

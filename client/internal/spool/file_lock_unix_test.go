@@ -1,6 +1,6 @@
 //go:build unix
 
-package client
+package spool
 
 import (
 	"syscall"
@@ -18,6 +18,6 @@ func TestClosedSpoolReopensWhileAForkedChildHasItsDescriptors(t *testing.T) {
 		inherited, err := syscall.Dup(int(spool.lockFile.Fd()))
 		require.NoError(t, err)
 		t.Cleanup(func() { _ = syscall.Close(inherited) })
-		require.NoError(t, spool.close(false))
+		require.NoError(t, spool.Close(false))
 	}
 }

@@ -1,4 +1,4 @@
-package client
+package spool
 
 import (
 	"cmp"
@@ -9,16 +9,18 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+
+	"github.com/covey-live/baton/client/internal/clock"
 )
 
 // openSpool accepts a session of any stream if stream is empty. If the session cannot resume because
-// the manifest or the watermark is damaged, it succeeds and sets metadataError.
-func openSpool(files fileSystem, directory, stream string) (*spool, error) {
-	return openSpoolForInput(files, directory, stream, nil)
+// the manifest or the watermark is damaged, it succeeds and sets MetadataError.
+func openSpool(files FileSystem, directory, stream string) (*Spool, error) {
+	return OpenForInput(files, directory, stream, nil)
 }
 
-// openSpoolForInput is like openSpool, but restores the session of a finished upload of input, which may be nil.
-func openSpoolForInput(files fileSystem, directory, stream string, input *io.SectionReader) (*spool, error) {
+// OpenForInput is like openSpool, but restores the session of a finished upload of input, which may be nil.
+func OpenForInput(files FileSystem, directory, stream string, input *io.SectionReader) (*Spool, error) {
 	if err := os.MkdirAll(directory, 0o700); err != nil {
 		return nil, err
 	}
@@ -26,20 +28,20 @@ func openSpoolForInput(files fileSystem, directory, stream string, input *io.Sec
 	if err != nil {
 		return nil, fmt.Errorf("lock the directory, which only one publisher may use: %w", err)
 	}
-	s := &spool{files: files, directory: directory, stream: stream, lockFile: lockFile, syncSlot: make(chan struct{}, 1), calendar: newSpoolCalendar(newWriteClock())}
+	s := &Spool{files: files, directory: directory, stream: stream, lockFile: lockFile, syncSlot: make(chan struct{}, 1), calendar: newCalendar(clock.NewWriteClock())}
 	if err := s.recoverState(input); err != nil {
-		s.closeFiles()
+		s.CloseFiles()
 		return nil, err
 	}
 	return s, nil
 }
 
-func (s *spool) recoverState(input *io.SectionReader) (err error) {
+func (s *Spool) recoverState(input *io.SectionReader) (err error) {
 	if s.fileStarts, err = listChunkFiles(s.directory); err != nil {
 		return err
 	}
-	if err := s.loadMetadata(input); errors.Is(err, ErrSpoolDamaged) {
-		s.metadataError = err
+	if err := s.loadMetadata(input); errors.Is(err, ErrDamaged) {
+		s.MetadataError = err
 	} else if err != nil {
 		return err
 	}
@@ -49,30 +51,30 @@ func (s *spool) recoverState(input *io.SectionReader) (err error) {
 		}
 	}
 	s.synced = s.end
-	if s.watermarkFile, err = s.files.openFile(s.getPath(watermarkFileName), os.O_WRONLY|os.O_CREATE); err != nil || s.metadataError != nil {
+	if s.watermarkFile, err = s.files.openFile(s.getPath(WatermarkFileName), os.O_WRONLY|os.O_CREATE); err != nil || s.MetadataError != nil {
 		return err
 	}
-	s.hasGap = s.session.HasUnspooledChunks
+	s.HasGap = s.session.HasUnspooledChunks
 	s.closeSessionAtGap()
-	return s.saveSession(s.session)
+	return s.SaveSession(s.session)
 }
 
 // closeSessionAtGap keeps later chunks out of a session that may have sent others at their offsets.
-func (s *spool) closeSessionAtGap() {
+func (s *Spool) closeSessionAtGap() {
 	session := &s.session
-	if session.HasUnspooledChunks = false; !session.HasResumed || !s.hasGap && session.EndPosition == 0 {
+	if session.HasUnspooledChunks = false; !session.HasResumed || !s.HasGap && session.EndPosition == 0 {
 		return
 	}
-	session.Input.HasGap = session.Input.HasGap || s.hasGap && session.Input != (inputRecord{})
+	session.Input.HasGap = session.Input.HasGap || s.HasGap && session.Input != (InputRecord{})
 	if session.EndPosition = cmp.Or(session.EndPosition, s.end); session.AckedPosition == session.EndPosition {
-		session.reset()
+		session.Reset()
 	}
 }
 
-func listChunkFiles(directory string) (starts []position, err error) {
+func listChunkFiles(directory string) (starts []Position, err error) {
 	entries, err := os.ReadDir(directory)
 	for _, entry := range entries {
-		var start position
+		var start Position
 		if _, err := fmt.Sscanf(entry.Name(), chunkFileFormat, &start); err == nil && entry.Name() == fmt.Sprintf(chunkFileFormat, start) {
 			starts = append(starts, start)
 		}
@@ -81,7 +83,7 @@ func listChunkFiles(directory string) (starts []position, err error) {
 }
 
 // loadMetadata sets the session, and sets end to the position that is known to have been synced.
-func (s *spool) loadMetadata(input *io.SectionReader) error {
+func (s *Spool) loadMetadata(input *io.SectionReader) error {
 	watermark, watermarkError := s.readWatermark()
 	s.end = watermark
 	manifest, err := s.readManifest()
@@ -103,9 +105,9 @@ func (s *spool) loadMetadata(input *io.SectionReader) error {
 
 // loadFinishedUpload restores the session whose backup deleteSession has kept, if input starts with its file.
 // No exit status can prove to a caller that the upload failed, so the caller may repeat it.
-func (s *spool) loadFinishedUpload(input *io.SectionReader) error {
-	backup, err := s.readManifestFile(backupFileName)
-	if input == nil || err != nil || backup.Stream != s.stream || !backup.hasAckedWholeInput() || input.Size() < backup.Input.ByteCount {
+func (s *Spool) loadFinishedUpload(input *io.SectionReader) error {
+	backup, err := s.readManifestFile(BackupFileName)
+	if input == nil || err != nil || backup.Stream != s.stream || !backup.HasAckedWholeInput() || input.Size() < backup.Input.ByteCount {
 		return nil
 	}
 	digest := sha256.New()
@@ -113,17 +115,17 @@ func (s *spool) loadFinishedUpload(input *io.SectionReader) error {
 		return fmt.Errorf("read the input: %w", err)
 	}
 	if hex.EncodeToString(digest.Sum(nil)) == backup.Input.SHA256 {
-		s.session, s.end = backup.sessionState, backup.AckedPosition
+		s.session, s.end = backup.Session, backup.AckedPosition
 	}
 	return nil
 }
 
 // recoverLastFile removes a torn tail, and syncs the rest, which a killed process may not have. It
-// leaves a damaged file as it is: readChunk reports the damage if the node lacks those bytes.
-func (s *spool) recoverLastFile() error {
+// leaves a damaged file as it is: ReadChunk reports the damage if the node lacks those bytes.
+func (s *Spool) recoverLastFile() error {
 	start := s.fileStarts[len(s.fileStarts)-1]
 	content, err := s.files.readFile(s.getFilePath(start))
-	isUnreadable := errors.Is(markDamage(err), ErrSpoolDamaged)
+	isUnreadable := errors.Is(markDamage(err), ErrDamaged)
 	if err != nil && !isUnreadable {
 		return err
 	}
@@ -147,5 +149,5 @@ func (s *spool) recoverLastFile() error {
 	if s.writeFile, err = s.files.openFile(s.getFilePath(start), os.O_WRONLY); err != nil {
 		return err
 	}
-	return errors.Join(s.writeFile.Truncate(s.writeFileBytes), s.files.sync(s.writeFile))
+	return errors.Join(s.writeFile.Truncate(s.writeFileBytes), s.files.Sync(s.writeFile))
 }
