@@ -120,12 +120,12 @@ func (s *Service) sendInquiry(stream string, ended record.Connection, remainingC
 // correctSealedRecord takes an epoch, unless the stream has a later record.
 func (s *Service) correctSealedRecord(stream string, sealed record.Record, apply func(*record.Record)) {
 	if sealed.Open == nil {
-		s.changeStream(stream, lease.Claim{Observed: &sealed.Revision}, recordChange{apply: apply}, func(error) {})
+		s.changeStream(stream, lease.NewConditionalClaim(sealed.Revision), recordChange{apply: apply}, func(error) {})
 	}
 }
 
 func (o *Owner) submitCorrections() {
-	if !o.isClosed {
+	if o.state != ownerClosed {
 		o.proposeNextVersion()
 	} else if len(o.connection.corrections) > 0 {
 		latest := o.chosen

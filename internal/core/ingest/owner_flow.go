@@ -79,7 +79,7 @@ func (o *Owner) hasInputPaused() bool {
 // GetLateness implements standby.Publisher. Timestamps also show the chunks that wait in front of the node.
 func (o *Owner) GetLateness() time.Duration {
 	switch l := &o.lateness; {
-	case o.writer == nil || o.takeover != nil || o.hasInputPaused():
+	case o.writer == nil || o.state.isTakingOver() || o.hasInputPaused():
 		return 0
 	case l.chunkInterval == 0:
 		return max(o.writer.GetUncommittedAge(), o.service.env.Now()-l.ackedAt-flow.LateThreshold)
@@ -103,7 +103,7 @@ func (o *Owner) HandleBitrate(bytesPerSecond int64) {
 func (o *Owner) HandleRefusal(err error) {
 	o.session.Close()
 	o.queue, o.hello.State.AdmittedAt, o.hello.State.BytesPerSecond = nil, 0, 0
-	if o.encoder != nil && o.takeover == nil {
+	if o.encoder != nil && !o.state.isTakingOver() {
 		o.encoder.UpdateState(o.getResumeState())
 	}
 	o.rejectInput(err)

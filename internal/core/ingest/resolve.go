@@ -162,7 +162,7 @@ func (r *resolution) closeAbandonedStream(snapshot lease.Snapshot) {
 	}
 	r.sealEndTimes[r.stream] = math.MaxInt64
 	snapshot.Promised = max(snapshot.Promised, r.minimum.Epoch)
-	r.lastTakeover = r.sealStream(r.stream, snapshot, lease.Claim{Observed: &snapshot.Record.Revision}, recordChange{tailFallback: leaveSegmentOpen}, func(chosen record.Record, err error) {
+	r.lastTakeover = r.sealStream(r.stream, snapshot, lease.NewConditionalClaim(snapshot.Record.Revision), recordChange{tailFallback: leaveSegmentOpen}, func(chosen record.Record, err error) {
 		r.recordSealEnd()
 		if err != nil {
 			if found := r.lastTakeover.base; found.Revision.IsAfter(r.highest.Revision) {

@@ -23,8 +23,7 @@ const (
 
 // versions is the state with which an Owner proposes the later records of its epoch.
 type versions struct {
-	chosen      record.Record
-	isProposing bool
+	chosen record.Record
 
 	isRollDue        bool
 	rollAtOffset     protocol.Offset
@@ -63,14 +62,14 @@ func (o *Owner) HandleTick() {
 		o.close(err)
 		return
 	}
-	o.isRollDue = !o.isProposing && o.shouldRoll() && o.service.checkQuorum(o.hello.Stream) == nil
+	o.isRollDue = o.state == ownerWriting && o.shouldRoll() && o.service.checkQuorum(o.hello.Stream) == nil
 	o.proposeNextVersion()
 }
 
 // sealWithoutWriteQuorum seals at the committed offset (S5) if only disk space is missing. No recovery
 // could copy a tail then, so the acked bytes of an open segment would be unreadable.
 func (o *Owner) sealWithoutWriteQuorum() {
-	if o.isProposing || o.service.peers.CanReachWriteQuorum() || o.service.checkLeaseQuorum(o.hello.Stream) != nil {
+	if o.state.isProposing() || o.service.peers.CanReachWriteQuorum() || o.service.checkLeaseQuorum(o.hello.Stream) != nil {
 		return
 	}
 	next := o.buildNextRecord()
@@ -111,15 +110,10 @@ func (o *Owner) shouldRoll() bool {
 
 // proposeNextVersion starts the most urgent change of the record, if any.
 func (o *Owner) proposeNextVersion() {
-	if o.isClosed || o.takeover != nil || o.writer == nil && !o.isSuspended {
-		return
-	}
-	if o.isProposing { // L2: one version in flight
-		return
-	}
 	switch sealed := o.chosen.Sealed; {
-	case o.isSuspended:
+	case o.state == ownerSuspended:
 		o.continueSuspension()
+	case o.state != ownerWriting: // L2: one version in flight
 	case (o.encoder == nil || o.isEndRequested) && o.writer.GetCommitted() == o.getReceivedEnd():
 		next := o.buildNextRecord()
 		o.sealSegment(&next)
@@ -178,13 +172,13 @@ func (o *Owner) rollSegment() {
 
 func (o *Owner) proposeVersion(next record.Record) {
 	s, previous := o.service, o.chosen.Open
-	o.isProposing = true
+	o.state = ownerProposing
 	s.proposeRecord(o.hello.Stream, next, o.acked, o.times.first, func(chosen record.Record, vote lease.Vote) {
 		if vote.Outcome == lease.Granted && chosen.Open != previous {
 			s.writers.ReleaseSegment(o.hello.Stream, previous, chosen.SealedEnd)
 		}
 		switch {
-		case o.isClosed:
+		case o.state == ownerClosed:
 		case vote.Outcome == lease.Granted:
 			o.applyChosenRecord(chosen)
 			if o.encoder != nil && chosen.Open != nil && chosen.Open != previous {
@@ -202,7 +196,7 @@ func (o *Owner) proposeVersion(next record.Record) {
 
 // applyChosenRecord applies a newly chosen record of this owner.
 func (o *Owner) applyChosenRecord(chosen record.Record) {
-	o.chosen, o.isProposing = chosen, false
+	o.chosen, o.state = chosen, o.state.getStateAfter(chosen)
 	o.service.OnOwnedRecord(o.hello.Stream, chosen)
 	if chosen.Open != nil && chosen.Open.ID == chosen.Revision {
 		o.writer.MarkChosen(o)
@@ -221,9 +215,9 @@ func (o *Owner) applyChosenRecord(chosen record.Record) {
 
 func (o *Owner) continueAfterRecord() {
 	switch {
-	case o.isSuspended:
-		o.proposeNextVersion()
-	case o.chosen.Open == nil:
+	case o.state == ownerSuspended:
+		o.continueSuspension()
+	case o.state == ownerSealed:
 		o.close(nil)
 	case o.writer != nil:
 		o.HandleProgress()

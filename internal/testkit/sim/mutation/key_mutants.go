@@ -33,7 +33,7 @@ var keyMutants = []Mutant{
 	},
 	{
 		Name: "K2 a repeated reset", File: "core/ingest/stream_key.go", Test: "testkit/sim.TestRepeatedKeyResetKeepsTheNewSession",
-		Original:    "lease.Claim{KeyGeneration: minGeneration - 1, HasPrecedence: true} // K2",
+		Original:    "lease.NewKeyResetClaim(minGeneration) // K2",
 		Replacement: "lease.Claim{} // K2",
 	},
 	{
@@ -52,7 +52,7 @@ var keyMutants = []Mutant{
 		Replacement: "snapshot.Record.GetMinKeyGeneration() && false: // K3",
 	},
 	{
-		Name: "K4 refuse a revoked key", File: "core/lease/client.go", Test: "testkit/sim.TestInterruptedDeletionRevokesTheKey",
+		Name: "K4 refuse a revoked key", File: "core/lease/claim.go", Test: "testkit/sim.TestInterruptedDeletionRevokesTheKey",
 		Original:    "c.HasRevokedKey(stored): // K4",
 		Replacement: "false: // K4",
 	},

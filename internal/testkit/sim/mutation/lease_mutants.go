@@ -34,8 +34,8 @@ var leaseMutants = []Mutant{
 	},
 	{
 		Name: "L2 one version in flight", File: "core/ingest/versions.go", Test: "testkit/sim.TestOwnerProposesOneVersionAtATime",
-		Original:    "if o.isProposing {",
-		Replacement: "if false {",
+		Original:    "case o.state != ownerWriting: // L2",
+		Replacement: "case o.state != ownerWriting && (o.state != ownerProposing || o.writer == nil): // L2",
 	},
 	{
 		Name: "L2 sync before the reply", File: "core/lease/table.go", Test: "core/lease.TestVotesSurvivePowerLoss",
@@ -83,7 +83,7 @@ var leaseMutants = []Mutant{
 		Replacement: "if r.lease.Accept(r.stream, confirmation, func(lease.Vote) {}); vote.Outcome != lease.Granted {",
 	},
 	{
-		Name: "L4 refuse a replaced session", File: "core/lease/client.go", Test: "testkit/sim.TestReplacedSessionNeverResumes",
+		Name: "L4 refuse a replaced session", File: "core/lease/claim.go", Test: "testkit/sim.TestReplacedSessionNeverResumes",
 		Original:    "return stored.Revision.Epoch > c.TokenEpoch",
 		Replacement: "return false",
 	},
@@ -98,12 +98,12 @@ var leaseMutants = []Mutant{
 		Replacement: "return 0",
 	},
 	{
-		Name: "L4 refuse a stale attempt", File: "core/lease/client.go", Test: "testkit/sim.TestLateHelloDoesNotDisturbTheLiveOwner",
+		Name: "L4 refuse a stale attempt", File: "core/lease/claim.go", Test: "testkit/sim.TestLateHelloDoesNotDisturbTheLiveOwner",
 		Original:    "return stored.Attempt > c.Attempt",
 		Replacement: "return false",
 	},
 	{
-		Name: "L4 refuse an obsolete expiry", File: "core/lease/client.go", Test: "testkit/sim.TestLateExpiryDoesNotDisturbTheLiveOwner",
+		Name: "L4 refuse an obsolete expiry", File: "core/lease/claim.go", Test: "testkit/sim.TestLateExpiryDoesNotDisturbTheLiveOwner",
 		Original:    "return stored.Revision.IsAfter(*c.Observed)",
 		Replacement: "return false",
 	},
