@@ -4,6 +4,7 @@ import (
 	"context"
 	"time"
 
+	"github.com/covey-live/baton/client/internal/dial"
 	"github.com/covey-live/baton/internal/core/uplink"
 	"github.com/covey-live/baton/protocol"
 )
@@ -17,7 +18,7 @@ type member struct {
 	ctx    context.Context
 	cancel context.CancelFunc
 	// endpoint is set if the attempt has dialed the connection.
-	endpoint Endpoint
+	endpoint dial.Endpoint
 	// isOpen is set once the connection's Hello or Join is sent or queued, and isAccepted once the
 	// node has answered that. Only then does a Refuse concern the whole attempt.
 	isOpen, isAccepted bool
@@ -49,16 +50,16 @@ func (a *attempt) removeMember(m *member, cause error) {
 }
 
 // openMember starts to exchange frames on link. It requires the mutex.
-func (a *attempt) openMember(m *member, link *link) {
-	m.isOpen, m.token = true, link.token
-	a.scheduler.SetTCPProperties(link.pathIndex, link.getTCPProperties())
+func (a *attempt) openMember(m *member, link *dial.Link) {
+	m.isOpen, m.token = true, link.Token
+	a.scheduler.SetTCPProperties(link.PathIndex, link.GetTCPProperties())
 	m.MarkOpen(a.getElapsed())
-	link.closeOnCancel(m.ctx)
+	link.CloseOnCancel(m.ctx)
 	a.workers.Go(func() { a.sendFrames(m, link) })
 	a.workers.Go(func() {
-		defer link.close()
+		defer link.Close()
 		err := a.receiveFrames(m, link)
-		a.handleMemberFailure(m, link.explainError(err))
+		a.handleMemberFailure(m, link.ExplainError(err))
 	})
 	a.wakeSender()
 }
@@ -104,31 +105,29 @@ func (a *attempt) startDial(m *member) {
 }
 
 // dialMember returns once the node has accepted the Join, whose Receipt spares needless resends.
-func (a *attempt) dialMember(m *member, endpoint Endpoint, token string, dialTimeout time.Duration) (*link, error) {
+func (a *attempt) dialMember(m *member, endpoint dial.Endpoint, token string, dialTimeout time.Duration) (*dial.Link, error) {
 	p := a.publisher
 	ctx, cancel := context.WithTimeout(m.ctx, dialTimeout)
 	defer cancel()
-	link, err := dialLink(ctx, p.config, endpoint, token, m.GetPathIndex())
+	link, err := p.config.dialer.DialLink(ctx, endpoint, token, m.GetPathIndex())
 	if err != nil {
 		return nil, err
 	}
 	p.mutex.Lock()
-	m.MarkConnected(a.getElapsed(), link.roundTrip)
+	m.MarkConnected(a.getElapsed(), link.RoundTripTime)
 	p.mutex.Unlock()
 	if err := a.joinLink(m, link); err != nil {
-		defer link.close()
-		return nil, link.explainError(err)
+		defer link.Close()
+		return nil, link.ExplainError(err)
 	}
 	return link, nil
 }
 
-func (a *attempt) joinLink(m *member, link *link) error {
+func (a *attempt) joinLink(m *member, link *dial.Link) error {
 	p := a.publisher
-	defer link.closeOnTimeout(m.ctx, joinHandshakeTimeout+2*link.roundTrip)()
-	if link.server.Scheme == "https" {
-		if err := link.startTLS(m.ctx, p.config); err != nil {
-			return err
-		}
+	defer link.CloseOnTimeout(m.ctx, joinHandshakeTimeout+2*link.RoundTripTime)()
+	if err := link.StartTLS(m.ctx); err != nil {
+		return err
 	}
 	select {
 	case <-a.numbered:
@@ -138,7 +137,7 @@ func (a *attempt) joinLink(m *member, link *link) error {
 	p.mutex.Lock()
 	join := a.createJoin(m)
 	p.mutex.Unlock()
-	if err := upgradeLink(m.ctx, link, p.stream, join); err != nil {
+	if err := link.Upgrade(m.ctx, p.stream, join); err != nil {
 		return err
 	}
 	for !m.isAccepted { // Only this goroutine writes it.
@@ -164,7 +163,7 @@ func sendWakeup(wakeups chan<- struct{}) {
 
 // sendFrames does not report a failed write. The receiver fails too, after it has read the node's
 // Refuse if there is one.
-func (a *attempt) sendFrames(m *member, link *link) {
+func (a *attempt) sendFrames(m *member, link *dial.Link) {
 	ticker := time.NewTicker(protocol.EncoderHeartbeatInterval / 2)
 	defer ticker.Stop()
 	for hasSent := false; ; {
@@ -183,7 +182,7 @@ func (a *attempt) sendFrames(m *member, link *link) {
 			}
 			frames = append(frames, &protocol.Heartbeat{})
 		}
-		if link.socket.sendFrame(frames...) != nil {
+		if link.Socket.SendFrame(frames...) != nil {
 			return
 		}
 		hasSent = true
@@ -201,15 +200,15 @@ func (a *attempt) takeFrames(m *member) (frames []protocol.Frame) {
 	return frames
 }
 
-func (a *attempt) receiveFrames(m *member, link *link) (err error) {
+func (a *attempt) receiveFrames(m *member, link *dial.Link) (err error) {
 	for err == nil {
 		err = a.receiveFrame(m, link)
 	}
 	return err
 }
 
-func (a *attempt) receiveFrame(m *member, link *link) error {
-	frame, err := link.socket.receiveFrame()
+func (a *attempt) receiveFrame(m *member, link *dial.Link) error {
+	frame, err := link.Socket.ReceiveFrame()
 	if err != nil {
 		return err
 	}

@@ -6,12 +6,13 @@ import (
 	"errors"
 	"time"
 
+	"github.com/covey-live/baton/client/internal/dial"
 	"github.com/covey-live/baton/protocol"
 )
 
 // joinRoute is how one path reaches the node of an attempt.
 type joinRoute struct {
-	endpoint Endpoint
+	endpoint dial.Endpoint
 	// hasWorked says that endpoint has served this path. lastError is the cause of its last failed dial.
 	hasWorked bool
 	lastError error
@@ -24,7 +25,7 @@ type joinRoute struct {
 func (a *attempt) recordFailedJoin(m *member, err error) {
 	route, reported := &a.routes[m.GetPathIndex()], findNodeError(err)
 	route.lastError = err
-	if !errors.Is(err, context.DeadlineExceeded) && !isError[silenceError](err) { // In an outage the node keeps its grace period.
+	if !errors.Is(err, context.DeadlineExceeded) && !isError[dial.SilenceError](err) { // In an outage the node keeps its grace period.
 		a.dialFailedAt = time.Now()
 	}
 	switch {
@@ -33,9 +34,9 @@ func (a *attempt) recordFailedJoin(m *member, err error) {
 			route.endpoint = cmp.Or(a.ownEndpoint, route.endpoint)
 		}
 	case m.endpoint != route.endpoint, route.hasWorked && a.scheduler.IsSilent(a.getElapsed()):
-	case route.endpoint == a.link.endpoint:
-		route.endpoint, route.hasWorked = cmp.Or(a.ownEndpoint, Endpoint{URL: a.link.endpoint.URL}), false
+	case route.endpoint == a.link.Endpoint:
+		route.endpoint, route.hasWorked = cmp.Or(a.ownEndpoint, dial.Endpoint{URL: a.link.Endpoint.URL}), false
 	default:
-		route.endpoint, route.hasWorked = a.link.endpoint, false
+		route.endpoint, route.hasWorked = a.link.Endpoint, false
 	}
 }

@@ -10,6 +10,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/covey-live/baton/client/internal/dial"
 	"github.com/covey-live/baton/protocol"
 )
 
@@ -38,7 +39,7 @@ type Client struct {
 // caller serves one call at a time.
 type caller struct {
 	connector *connector
-	link      *link // Nil unless the last response was read to its end.
+	link      *dial.Link // Nil unless the last response was read to its end.
 }
 
 // New returns a Client that connects at its first call. The caller must call Close.
@@ -173,22 +174,22 @@ func (c *Client) releaseCaller(released *caller) {
 
 func (c *caller) closeLink() {
 	if c.link != nil {
-		c.link.close()
+		c.link.Close()
 		c.link = nil
 	}
 }
 
 // takeLink probes a kept connection first. A request that failed on one that had been dead all along
 // would have an unknown outcome, or would wait for callTimeout.
-func (c *caller) takeLink(ctx context.Context) (*link, error) {
+func (c *caller) takeLink(ctx context.Context) (*dial.Link, error) {
 	if kept := c.link; kept != nil {
 		if err := c.connector.refreshToken(ctx); err != nil {
 			return nil, err
 		}
-		kept.token = c.connector.token
-		stop := kept.closeOnTimeout(ctx, idleProbeMargin+2*kept.roundTrip)
+		kept.Token = c.connector.token
+		stop := kept.CloseOnTimeout(ctx, idleProbeMargin+2*kept.RoundTripTime)
 		err := probeLiveness(ctx, kept, false)
-		if stop(); err == nil && kept.transport.getCloseCause() == nil {
+		if stop(); err == nil && !kept.IsClosed() {
 			c.link = nil
 			return kept, nil
 		}
@@ -198,16 +199,16 @@ func (c *caller) takeLink(ctx context.Context) (*link, error) {
 }
 
 // exchangeJSON keeps link after a final answer, and closes it otherwise.
-func (c *caller) exchangeJSON(ctx context.Context, link *link, method, path string, body []byte, result any) error {
-	defer link.closeOnTimeout(ctx, callTimeout)()
-	response, err := link.sendRequest(method, path, bytes.NewReader(body)) //nolint:bodyclose // The link owns it.
+func (c *caller) exchangeJSON(ctx context.Context, link *dial.Link, method, path string, body []byte, result any) error {
+	defer link.CloseOnTimeout(ctx, callTimeout)()
+	response, err := link.SendRequest(method, path, bytes.NewReader(body)) //nolint:bodyclose // The link owns it.
 	if err == nil && result != nil {
 		err = json.NewDecoder(response.Body).Decode(result)
 	}
 	if err == nil {
 		_, _ = io.Copy(io.Discard, response.Body) // If this fails, so does the next probe.
 	} else {
-		err = link.explainError(err)
+		err = link.ExplainError(err)
 	}
 	if c.link = link; protocol.GetCode(err).IsRetryable() {
 		c.closeLink()
@@ -217,8 +218,8 @@ func (c *caller) exchangeJSON(ctx context.Context, link *link, method, path stri
 
 // probeLiveness is the handshake for plain requests. Those may wait for a quorum, so their
 // duration does not tell a paused node from a running one.
-func probeLiveness(_ context.Context, link *link, _ bool) error {
-	response, err := link.sendRequest(http.MethodGet, "/healthz", nil)
+func probeLiveness(_ context.Context, link *dial.Link, _ bool) error {
+	response, err := link.SendRequest(http.MethodGet, "/healthz", nil)
 	if err != nil {
 		return err
 	}

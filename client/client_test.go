@@ -44,7 +44,7 @@ func TestClientReusesAndReplacesItsConnection(t *testing.T) {
 	})
 	require.NoError(t, err)
 	require.NoError(t, c.EndStream(t.Context(), "news"))
-	c.idle[0].link.roundTrip = time.Minute // A busy machine must not fail the probe.
+	c.idle[0].link.RoundTripTime = time.Minute // A busy machine must not fail the probe.
 	dialCount.Store(0)
 
 	_, err = c.GetStreamStatus(t.Context(), "missing")

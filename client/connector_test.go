@@ -12,6 +12,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/covey-live/baton/client/internal/dial"
 	"github.com/covey-live/baton/protocol"
 )
 
@@ -43,15 +44,15 @@ func TestReconnectPrefersThePreviousNodeWhileTheNearestHasFailed(t *testing.T) {
 	runWithFakeCluster(t, 4, func(t *testing.T, cluster *fakeCluster) {
 		connector, err := newConnector(cluster.getConfig())
 		require.NoError(t, err)
-		listEndpoints := func() []Endpoint {
+		listEndpoints := func() []dial.Endpoint {
 			endpoints, err := connector.listEndpoints(t.Context())
 			require.NoError(t, err)
 			return endpoints
 		}
 		answer := listEndpoints()
 		connector.refusedAt[answer[0]] = time.Now()
-		connector.recordFailure(&link{endpoint: answer[2]}, io.ErrUnexpectedEOF)
-		require.Equal(t, []Endpoint{answer[2], answer[1], answer[3], answer[0]}, listEndpoints())
+		connector.recordFailure(&dial.Link{Endpoint: answer[2]}, io.ErrUnexpectedEOF)
+		require.Equal(t, []dial.Endpoint{answer[2], answer[1], answer[3], answer[0]}, listEndpoints())
 		time.Sleep(refusalExpiry + time.Second)
 		require.Equal(t, answer, listEndpoints())
 	})

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/covey-live/baton/client/internal/dial"
 	"github.com/covey-live/baton/client/internal/spool"
 	"github.com/covey-live/baton/protocol"
 )
@@ -39,7 +40,7 @@ func addErrorCode(err error) error {
 	switch {
 	case findNodeError(err) != nil:
 		return err
-	case isError[silenceError](err):
+	case isError[dial.SilenceError](err):
 		return protocol.Errorf(protocol.CodeTimeout, "%w", err)
 	default:
 		return protocol.Errorf(protocol.CodeUnavailable, "%w", err)

@@ -7,6 +7,9 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/covey-live/baton/client/internal/clock"
+	"github.com/covey-live/baton/client/internal/dial"
 )
 
 // isolateHostDelay requires a test that is not parallel.
@@ -55,11 +58,11 @@ func TestRoundPassesSilentNodesDuringAHostDelay(t *testing.T) {
 			cluster := newFakeCluster(t, 120)
 			cluster.setMode(24, mode)
 			go func() {
-				for start := time.Now(); time.Since(start) < starvationDuration && sleepFor(t.Context(), 50*time.Millisecond) == nil; {
+				for start := time.Now(); time.Since(start) < starvationDuration && clock.Wait(t.Context(), 50*time.Millisecond) == nil; {
 					hostDelay.Store(&decayingDelay{maxHostDelay, time.Now()})
 				}
 			}()
-			require.Less(t, commitText(t, cluster.startPublisher(PublisherOptions{}), "a"), 3*roundTimeout)
+			require.Less(t, commitText(t, cluster.startPublisher(PublisherOptions{}), "a"), 3*dial.RoundTimeout)
 		})
 	}
 }

@@ -53,13 +53,5 @@ func TestProxyResolvesAndReachesTheServer(t *testing.T) {
 	require.Equal(t, "reply", reply)
 
 	t.Setenv("HTTPS_PROXY", "http://user:wrong@"+proxyAddress)
-	server, err := parseServerURL(config.Servers[0])
-	require.NoError(t, err)
-	_, err = newPaths(config)[0].dialServer(t.Context(), server, getAddress(server))
-	require.EqualError(t, err, "proxy "+proxyAddress+" of HTTPS_PROXY: CONNECT node.invalid:443 got status 407")
-
-	t.Setenv("NO_PROXY", "node.invalid")
-	proxyURL, err := newPaths(config)[0].findProxy(server)
-	require.NoError(t, err)
-	require.Nil(t, proxyURL)
+	require.ErrorContains(t, Call(t.Context(), config, http.MethodGet, "/", nil, &reply), "proxy "+proxyAddress+" of HTTPS_PROXY: CONNECT node.invalid:443 got status 407")
 }

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/covey-live/baton/client/internal/clock"
 	"github.com/covey-live/baton/client/internal/spool"
 	"github.com/covey-live/baton/protocol"
 )
@@ -88,7 +89,7 @@ func (p *Publisher) maintainSpool() error {
 				return err
 			}
 			// Only a chunk to write can show that the disk works again.
-			for err := sleepFor(p.ctx, diskRetryInterval); err != nil || p.store.CountMemoryBytes() == 0; err = p.waitForDiskRequest() {
+			for err := clock.Wait(p.ctx, diskRetryInterval); err != nil || p.store.CountMemoryBytes() == 0; err = p.waitForDiskRequest() {
 				if err != nil {
 					return err
 				}

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/covey-live/baton/client/internal/clock"
 	"github.com/covey-live/baton/client/internal/spool"
 	"github.com/covey-live/baton/protocol"
 )
@@ -78,7 +79,7 @@ func (p *Publisher) maintainOverflow() {
 			p.wakeWaiters()
 			p.mutex.Unlock()
 			if err != nil {
-				_ = sleepFor(p.ctx, diskRetryInterval) // The loop checks the same error.
+				_ = clock.Wait(p.ctx, diskRetryInterval) // The loop checks the same error.
 			}
 		}
 	}

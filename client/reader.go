@@ -11,6 +11,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/covey-live/baton/client/internal/dial"
 	"github.com/covey-live/baton/protocol"
 )
 
@@ -71,7 +72,7 @@ type Reader struct {
 
 	mutex     sync.Mutex // Held during a receive.
 	connector *connector
-	link      *link
+	link      *dial.Link
 	body      io.Reader
 	openedAt  time.Time
 	// hasHeartbeat refers to body.
@@ -79,7 +80,7 @@ type Reader struct {
 	// supervisor and stopSupervisor are set with body. successor is a link that the last supervisor opened.
 	supervisor     *supervisor
 	stopSupervisor func(cause error)
-	successor      *link
+	successor      *dial.Link
 	// offset is the first byte not yet returned. It is a chunk boundary once hasChunk is set.
 	offset     protocol.Offset
 	hasStarted bool
@@ -185,7 +186,7 @@ func (r *Reader) receiveWithRetries(ctx context.Context) (protocol.Chunk, error)
 			return chunk, err
 		}
 		if r.link != nil {
-			err = r.link.explainError(err)
+			err = r.link.ExplainError(err)
 		}
 		if r.options.Follow && r.body != nil && r.wasIdle(err) {
 			cancel()
@@ -256,9 +257,10 @@ func (r *Reader) attemptRead(ctx, timedCtx context.Context) (protocol.Chunk, err
 	if !r.options.Follow {
 		ctx = timedCtx
 	} else if r.options.Timeout > 0 {
-		defer r.link.transport.closeOnSilence(r.options.Timeout+protocol.NodeHeartbeatInterval, errReadTimeout)()
+		current := r.link
+		defer watchTimeout(r.options.Timeout+protocol.NodeHeartbeatInterval, current.GetLastHeardAt, func() { current.CloseWithCause(errReadTimeout) })()
 	}
-	defer r.link.closeOnCancel(ctx)()
+	defer r.link.CloseOnCancel(ctx)()
 	return r.receiveChunk()
 }
 
@@ -316,7 +318,7 @@ func (r *Reader) checkFrame(frame protocol.Frame) error {
 	return nil
 }
 
-func (r *Reader) openLink(ctx context.Context) (*link, error) {
+func (r *Reader) openLink(ctx context.Context) (*dial.Link, error) {
 	if successor := r.successor; successor != nil {
 		r.successor = nil
 		return successor, nil
@@ -324,7 +326,7 @@ func (r *Reader) openLink(ctx context.Context) (*link, error) {
 	if err := r.connector.waitBeforeRetry(ctx); err != nil {
 		return nil, err
 	}
-	return r.connector.openLink(ctx, func(ctx context.Context, link *link, isExclusive bool) error {
+	return r.connector.openLink(ctx, func(ctx context.Context, link *dial.Link, isExclusive bool) error {
 		if !isExclusive {
 			return probeLiveness(ctx, link, false)
 		}
@@ -332,12 +334,12 @@ func (r *Reader) openLink(ctx context.Context) (*link, error) {
 		if err != nil {
 			return err
 		}
-		return link.probeWithRequest(request)
+		return link.ProbeWithRequest(request)
 	})
 }
 
-func (r *Reader) newRequest(link *link) (*http.Request, error) {
-	request, err := http.NewRequest(http.MethodGet, link.formatURL(r.formatPath()), nil)
+func (r *Reader) newRequest(link *dial.Link) (*http.Request, error) {
+	request, err := http.NewRequest(http.MethodGet, link.FormatURL(r.formatPath()), nil)
 	if err != nil {
 		return nil, err
 	}
@@ -350,8 +352,8 @@ func (r *Reader) newRequest(link *link) (*http.Request, error) {
 
 // requestData sends the request unless the handshake has.
 func (r *Reader) requestData() (*http.Response, error) {
-	if r.link.pipelined != nil {
-		return r.link.readResponse(r.link.pipelined)
+	if r.link.Pipelined != nil {
+		return r.link.ReadResponse(r.link.Pipelined)
 	}
 	request, err := r.newRequest(r.link)
 	if err != nil {
@@ -364,7 +366,7 @@ func (r *Reader) openBody(ctx context.Context) (err error) {
 	if r.link, err = r.openLink(ctx); err != nil {
 		return err
 	}
-	defer r.link.closeOnTimeout(ctx, responseHeaderTimeout+2*r.link.roundTrip)()
+	defer r.link.CloseOnTimeout(ctx, responseHeaderTimeout+2*r.link.RoundTripTime)()
 	response, err := r.requestData() //nolint:bodyclose // Closing the link releases it.
 	if err != nil {
 		return err
@@ -379,7 +381,7 @@ func (r *Reader) openBody(ctx context.Context) (err error) {
 	r.body, r.openedAt, r.hasHeartbeat = response.Body, time.Now(), false
 	r.startSupervisor()
 	if r.options.OnConnect != nil {
-		r.options.OnConnect(r.link.endpoint)
+		r.options.OnConnect(Endpoint(r.link.Endpoint))
 	}
 	return nil
 }
@@ -390,10 +392,10 @@ func (r *Reader) startSupervisor() {
 	supervisor := newSupervisor(r.connector, r.link, probeLiveness, func(ctx context.Context, s *standby) error {
 		return s.watchAsReader(ctx, r.stream, r.readerID.Load(), min(paddingChunkCount*r.maxChunkBytes.Load(), protocol.MaxWatchPaddingBytes))
 	})
-	successors := make(chan []*link, 1)
+	successors := make(chan []*dial.Link, 1)
 	go func() {
-		next, cause := supervisor.run(ctx, supervisor.link.transport.getLastHeardAt)
-		_ = supervisor.link.transport.closeWithCause(cause)
+		next, cause := supervisor.run(ctx, supervisor.link.GetLastHeardAt)
+		supervisor.link.CloseWithCause(cause)
 		successors <- next
 	}()
 	r.supervisor, r.stopSupervisor = supervisor, func(cause error) {
@@ -409,14 +411,14 @@ func (r *Reader) closeLink(cause error) {
 		r.stopSupervisor(cause)
 	}
 	if r.link != nil {
-		r.link.close()
+		r.link.Close()
 		r.link, r.body = nil, nil
 	}
 }
 
 func (r *Reader) closeSuccessor() {
 	if r.successor != nil {
-		r.successor.close()
+		r.successor.Close()
 		r.successor = nil
 	}
 }

@@ -13,6 +13,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/covey-live/baton/client/internal/clock"
 	"github.com/covey-live/baton/protocol"
 )
 
@@ -67,12 +68,12 @@ func TestReaderFollowsTheAdviceThatItsStandbyRepeats(t *testing.T) {
 				for range 200 {
 					_, _ = w.Write(delimitFrames(&protocol.Heartbeat{}))
 					w.(http.Flusher).Flush()
-					_ = sleepFor(r.Context(), 50*time.Millisecond)
+					_ = clock.Wait(r.Context(), 50*time.Millisecond)
 				}
 				_, _ = w.Write(delimitFrames(createEnding("stayed")...))
 			case "server1.invalid/v1/streams/news/watch":
 				notice := protocol.Notice{Owner: protocol.OwnerAlive}
-				if sleepFor(r.Context(), time.Second) == nil && r.URL.Query().Get("reader_id") == "7" {
+				if clock.Wait(r.Context(), time.Second) == nil && r.URL.Query().Get("reader_id") == "7" {
 					notice.MoveTo = "http://server2.invalid"
 				}
 				_ = json.NewEncoder(w).Encode(notice)

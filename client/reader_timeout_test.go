@@ -12,6 +12,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/covey-live/baton/client/internal/clock"
 	"github.com/covey-live/baton/protocol"
 )
 
@@ -32,7 +33,7 @@ func followIdleStream(t *testing.T, timeout, idleDuration time.Duration, endings
 			_, _ = w.Write(protocol.AppendDelimitedFrame(nil, frame))
 			w.(http.Flusher).Flush()
 		}
-		for end := time.Now().Add(idleDuration); time.Now().Before(end) && sleepFor(r.Context(), protocol.NodeHeartbeatInterval) == nil; {
+		for end := time.Now().Add(idleDuration); time.Now().Before(end) && clock.Wait(r.Context(), protocol.NodeHeartbeatInterval) == nil; {
 			sendFrame(&protocol.Heartbeat{})
 		}
 		for _, frame := range <-remaining {
@@ -44,7 +45,7 @@ func followIdleStream(t *testing.T, timeout, idleDuration time.Duration, endings
 		if len(remaining) == 0 {
 			<-ctx.Done()
 		}
-		if err := sleepFor(ctx, fakeRoundTrip); err != nil {
+		if err := clock.Wait(ctx, fakeRoundTrip); err != nil {
 			return nil, err
 		}
 		clientEnd, serverEnd := net.Pipe()

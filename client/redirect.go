@@ -5,6 +5,7 @@ import (
 	"errors"
 	"time"
 
+	"github.com/covey-live/baton/client/internal/dial"
 	"github.com/covey-live/baton/protocol"
 )
 
@@ -41,15 +42,15 @@ func (a *attempt) startRedirect(targetURL string) {
 }
 
 // requestSession dials targetURL once. It returns nil unless that node sends a session.
-func (a *attempt) requestSession(targetURL, token string, hello *protocol.Hello) (target *link, resumeToken string) {
-	endpoints := parseNamedServers(a.link, targetURL)
+func (a *attempt) requestSession(targetURL, token string, hello *protocol.Hello) (target *dial.Link, resumeToken string) {
+	endpoints := a.link.ParseNamedServers(targetURL)
 	if endpoints == nil {
 		return nil, ""
 	}
-	ctx, cancel := context.WithTimeout(a.ctx, redirectRoundTrips*(a.link.roundTrip%time.Second)+redirectMargin+getHostDelay())
+	ctx, cancel := context.WithTimeout(a.ctx, redirectRoundTrips*(a.link.RoundTripTime%time.Second)+redirectMargin+getHostDelay())
 	defer cancel()
-	target, _ = dialVerifiedLink(ctx, a.publisher.config, endpoints[0], token, func(ctx context.Context, opened *link, _ bool) (err error) {
-		if err = upgradeLink(ctx, opened, a.publisher.stream, hello); err == nil {
+	target, _ = a.publisher.config.dialer.DialVerifiedLink(ctx, endpoints[0], token, func(ctx context.Context, opened *dial.Link, _ bool) (err error) {
+		if err = opened.Upgrade(ctx, a.publisher.stream, hello); err == nil {
 			resumeToken, err = receiveResumeToken(opened)
 		}
 		return err
@@ -57,9 +58,9 @@ func (a *attempt) requestSession(targetURL, token string, hello *protocol.Hello)
 	return target, resumeToken
 }
 
-func receiveResumeToken(opened *link) (string, error) {
+func receiveResumeToken(opened *dial.Link) (string, error) {
 	for {
-		frame, err := opened.socket.receiveFrame()
+		frame, err := opened.Socket.ReceiveFrame()
 		if err != nil {
 			return "", err
 		}

@@ -11,6 +11,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/covey-live/baton/client/internal/clock"
 	"github.com/covey-live/baton/client/internal/spool"
 )
 
@@ -28,7 +29,7 @@ func newFileSystemWithChunkSync(syncChunkFile func() error) spool.FileSystem {
 func TestSpoolCarries60FPSAndAudioAt20MillisecondsPerSync(t *testing.T) {
 	runWithFakeCluster(t, 1, func(t *testing.T, cluster *fakeCluster) {
 		const syncDuration, framesPerSecond, frameBytes, frameCount = 20 * time.Millisecond, 60 + 47, 7000, 1500
-		publisher := cluster.openSpoolPublisher(newFileSystemWithChunkSync(func() error { return sleepFor(context.Background(), syncDuration) }), t.TempDir())
+		publisher := cluster.openSpoolPublisher(newFileSystemWithChunkSync(func() error { return clock.Wait(context.Background(), syncDuration) }), t.TempDir())
 		commitText(t, publisher, "a")
 		startedAt := time.Now()
 		for index := range frameCount {

@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/covey-live/baton/client/internal/dial"
 	"github.com/covey-live/baton/protocol"
 )
 
@@ -75,7 +76,7 @@ func TestOnlyLiveNodeIsFoundAtAnyIndex(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			runWithFakeCluster(t, 120, func(t *testing.T, cluster *fakeCluster) {
 				cluster.setMode(119, mode)
-				require.Less(t, commitText(t, cluster.startPublisher(PublisherOptions{}), "a"), roundTimeout)
+				require.Less(t, commitText(t, cluster.startPublisher(PublisherOptions{}), "a"), dial.RoundTimeout)
 			})
 		})
 	}
@@ -107,7 +108,7 @@ func TestLaterNodeIsDialedAgainWhenTheAccessLinkReturns(t *testing.T) {
 			cluster.setMode(6, modeLive)
 			cluster.setMode(1, modeDropping)
 		})
-		require.Less(t, commitText(t, cluster.startPublisher(PublisherOptions{}), "a"), roundTimeout)
+		require.Less(t, commitText(t, cluster.startPublisher(PublisherOptions{}), "a"), dial.RoundTimeout)
 	})
 }
 
@@ -140,12 +141,4 @@ func TestOverloadedNodeRedirectsToAnUnlistedOne(t *testing.T) {
 		commitText(t, publisher, "a")
 		require.Equal(t, "1", publisher.GetStatus().LastResume.Node)
 	})
-}
-
-func TestAlternativesNeverDowngradeTLS(t *testing.T) {
-	server, err := parseServerURL("https://server0.invalid")
-	require.NoError(t, err)
-	var connector connector
-	connector.recordAlternatives(&link{server: server}, []string{"http://server1.invalid", "https://server2.invalid"})
-	require.Equal(t, []Endpoint{{URL: "https://server2.invalid", Address: "server2.invalid:443"}}, connector.alternatives)
 }

@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/covey-live/baton/client/internal/dial"
 	"github.com/covey-live/baton/protocol"
 )
 
@@ -14,7 +15,7 @@ import (
 // the silence has started, whose link may already be open.
 func TestSupervisorLeavesASilentNodeThatStartsToDrain(t *testing.T) {
 	runWithFakeCluster(t, 3, func(t *testing.T, cluster *fakeCluster) {
-		handshake := func(ctx context.Context, link *link, _ bool) error { return upgradeLink(ctx, link, "news", nil) }
+		handshake := func(ctx context.Context, link *dial.Link, _ bool) error { return link.Upgrade(ctx, "news", nil) }
 		for drainDelay := time.Duration(0); drainDelay < 2*time.Second; drainDelay += 50 * time.Millisecond {
 			connector, err := newConnector(cluster.getConfig())
 			require.NoError(t, err)

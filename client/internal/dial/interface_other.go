@@ -1,6 +1,6 @@
 //go:build !linux && !darwin && !windows
 
-package client
+package dial
 
 import (
 	"errors"

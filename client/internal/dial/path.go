@@ -1,4 +1,4 @@
-package client
+package dial
 
 import (
 	"context"
@@ -23,20 +23,16 @@ const (
 
 var errLocalNameServer = errors.New("the name server is on this host")
 
-// networkPath is one Interface, or the system's route. It is safe for concurrent use.
+// Interface is the device Name, or the function Dial with Name as its label. The zero value is the system's route.
+type Interface struct {
+	Name string
+	Dial func(ctx context.Context, network, address string) (net.Conn, error)
+}
+
+// networkPath is one Interface. It is safe for concurrent use.
 type networkPath struct {
 	Interface
 	smallSegmentsUntil atomic.Pointer[time.Time]
-}
-
-func newPaths(config Config) (paths []*networkPath) {
-	for _, configured := range config.Interfaces {
-		paths = append(paths, &networkPath{Interface: configured})
-	}
-	if len(paths) == 0 {
-		paths = append(paths, &networkPath{Interface: Interface{Dial: config.Dial}})
-	}
-	return paths
 }
 
 // isBound reports whether the path opens its own sockets on the device Name.

@@ -1,4 +1,4 @@
-package client
+package dial
 
 import (
 	"net"
@@ -7,8 +7,8 @@ import (
 	"github.com/covey-live/baton/internal/core/uplink"
 )
 
-// getTCPProperties assumes an MTU of 1,500 and a loss-based sender unless the link has an open socket.
-func (l *link) getTCPProperties() (properties uplink.TCPProperties) {
+// GetTCPProperties assumes an MTU of 1,500 and a loss-based sender unless the link has an open socket.
+func (l *Link) GetTCPProperties() (properties uplink.TCPProperties) {
 	controlSocket(l.transport.Conn, func(descriptor uintptr) {
 		properties = uplink.TCPProperties{SegmentBytes: getSegmentSize(descriptor), ToleratesLoss: usesBBR(descriptor)}
 	})

@@ -1,6 +1,6 @@
 //go:build !unix
 
-package client
+package dial
 
 // limitSegmentSize does nothing: Windows has no such option, and detects lost large packets by itself.
 func limitSegmentSize(uintptr, int) {}

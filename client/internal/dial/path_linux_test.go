@@ -1,7 +1,8 @@
-package client
+package dial
 
 import (
 	"context"
+	"crypto/tls"
 	"net"
 	"testing"
 	"time"
@@ -14,11 +15,11 @@ func TestStalledHandshakeMakesSegmentsSmall(t *testing.T) {
 	silent, err := new(net.ListenConfig).Listen(t.Context(), "tcp", "127.0.0.1:0")
 	require.NoError(t, err)
 	defer silent.Close()
-	config := Config{paths: newPaths(Config{})}
-	dial := func() (opened *link, segmentBytes int) {
-		opened, err := dialLink(t.Context(), config, Endpoint{URL: "https://" + silent.Addr().String()}, "", 0)
+	dialer := NewDialer([]Interface{{}}, func() *tls.Config { return nil })
+	dial := func() (opened *Link, segmentBytes int) {
+		opened, err := dialer.DialLink(t.Context(), Endpoint{URL: "https://" + silent.Addr().String()}, "", 0)
 		require.NoError(t, err)
-		t.Cleanup(opened.close)
+		t.Cleanup(opened.Close)
 		socket, err := opened.transport.Conn.(*net.TCPConn).SyscallConn()
 		require.NoError(t, err)
 		require.NoError(t, socket.Control(func(descriptor uintptr) {
@@ -30,8 +31,8 @@ func TestStalledHandshakeMakesSegmentsSmall(t *testing.T) {
 	require.Greater(t, segmentBytes, smallSegmentBytes)
 	ctx, cancel := context.WithCancel(t.Context())
 	defer cancel()
-	go func() { _ = stalled.startTLS(ctx, config) }()
-	require.Eventually(t, func() bool { return config.paths[0].smallSegmentsUntil.Load() != nil }, time.Minute, 10*time.Millisecond)
+	go func() { _ = stalled.StartTLS(ctx) }()
+	require.Eventually(t, func() bool { return dialer.paths[0].smallSegmentsUntil.Load() != nil }, time.Minute, 10*time.Millisecond)
 	_, segmentBytes = dial()
 	require.LessOrEqual(t, segmentBytes, smallSegmentBytes)
 }

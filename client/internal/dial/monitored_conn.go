@@ -1,4 +1,4 @@
-package client
+package dial
 
 import (
 	"fmt"
@@ -7,11 +7,11 @@ import (
 	"time"
 )
 
-// silenceError reports that a node has stopped sending.
-type silenceError struct{ duration time.Duration }
+// SilenceError reports that a node has stopped sending.
+type SilenceError struct{ Duration time.Duration }
 
-func (e silenceError) Error() string {
-	return fmt.Sprintf("no byte received for %v", e.duration.Round(time.Millisecond))
+func (e SilenceError) Error() string {
+	return fmt.Sprintf("no byte received for %v", e.Duration.Round(time.Millisecond))
 }
 
 // monitoredConn records why it was closed, and how long a Read has waited. It is below TLS and all
@@ -44,11 +44,6 @@ func (c *monitoredConn) getLastHeardAt() time.Time {
 		return time.Now()
 	}
 	return c.waitingSince
-}
-
-// closeOnSilence closes the connection with cause once a Read has waited for timeout, unless stop is called first.
-func (c *monitoredConn) closeOnSilence(timeout time.Duration, cause error) (stop func()) {
-	return watchTimeout(timeout, c.getLastHeardAt, func() { _ = c.closeWithCause(cause) })
 }
 
 func (c *monitoredConn) Close() error { return c.closeWithCause(net.ErrClosed) }

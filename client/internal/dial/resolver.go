@@ -1,4 +1,4 @@
-package client
+package dial
 
 import (
 	"context"
@@ -10,19 +10,20 @@ import (
 )
 
 const (
-	// lookupTimeout allows for two retransmissions by the system's resolver.
-	lookupTimeout = 12 * time.Second
-	// maxLookupWait is how long a lookup may delay a connection to an address that is known.
-	maxLookupWait = 500 * time.Millisecond
+	// LookupTimeout allows for two retransmissions by the system's resolver.
+	LookupTimeout = 12 * time.Second
+	// MaxLookupWait is how long a lookup may delay a connection to an address that is known.
+	MaxLookupWait = 500 * time.Millisecond
 )
 
-type lookupFunc func(ctx context.Context, server *url.URL) (addresses []string, err error)
+// LookupFunc returns the hosts to dial for server.
+type LookupFunc func(ctx context.Context, server *url.URL) (addresses []string, err error)
 
-// listLookups returns the system's resolver, and one through each bound interface. A path that is down or
+// ListLookups returns the system's resolver, and one through each bound interface. A path that is down or
 // behind a captive portal then costs the others no address.
-func listLookups(paths []*networkPath) []lookupFunc {
-	lookups := []lookupFunc{paths[0].newLookup(net.DefaultResolver)}
-	for _, path := range paths {
+func (d *Dialer) ListLookups() []LookupFunc {
+	lookups := []LookupFunc{d.paths[0].newLookup(net.DefaultResolver)}
+	for _, path := range d.paths {
 		if path.isBound() {
 			lookups = append(lookups, path.newLookup(path.newResolver()))
 		}
@@ -31,7 +32,7 @@ func listLookups(paths []*networkPath) []lookupFunc {
 }
 
 // newLookup leaves a proxied name to its proxy, since the network may have no name server for it.
-func (p *networkPath) newLookup(resolver *net.Resolver) lookupFunc {
+func (p *networkPath) newLookup(resolver *net.Resolver) LookupFunc {
 	return func(ctx context.Context, server *url.URL) ([]string, error) {
 		proxyURL, err := p.findProxy(server)
 		if proxyURL != nil || err != nil {
@@ -41,10 +42,10 @@ func (p *networkPath) newLookup(resolver *net.Resolver) lookupFunc {
 	}
 }
 
-// dnsResolver expands server URLs to one endpoint per address. A failed or slow lookup yields the
+// Resolver expands server URLs to one endpoint per address. A failed or slow lookup yields the
 // previous answer, so a DNS outage does not prevent a reconnect. It is not safe for concurrent use.
-type dnsResolver struct {
-	// servers has an entry for each URL and lookupFunc.
+type Resolver struct {
+	// servers has an entry for each URL and LookupFunc.
 	servers []*resolvedServer
 	// results has room for one result per server, so a lookup ends without a receiver.
 	results chan lookupResult
@@ -52,11 +53,11 @@ type dnsResolver struct {
 
 type resolvedServer struct {
 	url        string
-	lookupHost lookupFunc
+	lookupHost LookupFunc
 	endpoints  []Endpoint
 	lastError  error
 	isPending  bool
-	// isSlow is set once a lookup exceeds maxLookupWait, until another is faster. Meanwhile
+	// isSlow is set once a lookup exceeds MaxLookupWait, until another is faster. Meanwhile
 	// lookups are awaited only if no server has an address.
 	isSlow bool
 }
@@ -68,8 +69,9 @@ type lookupResult struct {
 	duration  time.Duration
 }
 
-func newDNSResolver(serverURLs []string, lookups ...lookupFunc) *dnsResolver {
-	r := &dnsResolver{results: make(chan lookupResult, len(serverURLs)*len(lookups))}
+// NewResolver asks each of lookups for each of serverURLs.
+func NewResolver(serverURLs []string, lookups ...LookupFunc) *Resolver {
+	r := &Resolver{results: make(chan lookupResult, len(serverURLs)*len(lookups))}
 	for _, serverURL := range serverURLs {
 		for _, lookupHost := range lookups {
 			r.servers = append(r.servers, &resolvedServer{url: serverURL, lookupHost: lookupHost})
@@ -78,14 +80,14 @@ func newDNSResolver(serverURLs []string, lookups ...lookupFunc) *dnsResolver {
 	return r
 }
 
-// resolveEndpoints leaves slow lookups running until ctx ends or lookupTimeout passes. The next
+// ResolveEndpoints leaves slow lookups running until ctx ends or LookupTimeout passes. The next
 // call uses their answers.
-func (r *dnsResolver) resolveEndpoints(ctx context.Context) ([]Endpoint, error) {
+func (r *Resolver) ResolveEndpoints(ctx context.Context) ([]Endpoint, error) {
 	for len(r.results) > 0 {
 		(<-r.results).apply()
 	}
 	r.startLookups(ctx)
-	for waitExpired := time.After(maxLookupWait); ; {
+	for waitExpired := time.After(MaxLookupWait); ; {
 		endpoints, err := r.listEndpoints()
 		if !slices.ContainsFunc(r.servers, func(s *resolvedServer) bool { return s.isPending && (!s.isSlow || len(endpoints) == 0) }) {
 			return endpoints, err
@@ -103,7 +105,7 @@ func (r *dnsResolver) resolveEndpoints(ctx context.Context) ([]Endpoint, error) 
 	}
 }
 
-func (r *dnsResolver) startLookups(ctx context.Context) {
+func (r *Resolver) startLookups(ctx context.Context) {
 	for _, server := range r.servers {
 		if server.isPending {
 			continue
@@ -117,12 +119,12 @@ func (r *dnsResolver) startLookups(ctx context.Context) {
 	}
 }
 
-func lookupEndpoints(ctx context.Context, lookupHost lookupFunc, serverURL string) (endpoints []Endpoint, err error) {
-	server, err := parseServerURL(serverURL)
+func lookupEndpoints(ctx context.Context, lookupHost LookupFunc, serverURL string) (endpoints []Endpoint, err error) {
+	server, err := ParseServerURL(serverURL)
 	if err != nil {
 		return nil, err
 	}
-	ctx, cancel := context.WithTimeout(ctx, lookupTimeout)
+	ctx, cancel := context.WithTimeout(ctx, LookupTimeout)
 	defer cancel()
 	hosts, err := lookupHost(ctx, server)
 	for _, host := range hosts {
@@ -132,14 +134,14 @@ func lookupEndpoints(ctx context.Context, lookupHost lookupFunc, serverURL strin
 }
 
 func (r lookupResult) apply() {
-	r.server.isPending, r.server.isSlow, r.server.lastError = false, r.duration > maxLookupWait, r.err
+	r.server.isPending, r.server.isSlow, r.server.lastError = false, r.duration > MaxLookupWait, r.err
 	if r.err == nil {
 		r.server.endpoints = r.endpoints
 	}
 }
 
 // listEndpoints returns the lookup errors only if no server has an address.
-func (r *dnsResolver) listEndpoints() (endpoints []Endpoint, err error) {
+func (r *Resolver) listEndpoints() (endpoints []Endpoint, err error) {
 	for _, server := range r.servers {
 		for _, endpoint := range server.endpoints {
 			if !slices.Contains(endpoints, endpoint) {

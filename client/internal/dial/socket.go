@@ -1,4 +1,4 @@
-package client
+package dial
 
 import (
 	"bufio"
@@ -27,11 +27,11 @@ var (
 	messagePool = sync.Pool{New: func() any { return new([]byte) }}
 )
 
-// socket exchanges ingest frames over an upgraded link. One goroutine may send while one receives.
-type socket struct {
+// Socket exchanges ingest frames over an upgraded link. One goroutine may send while one receives.
+type Socket struct {
 	conn   *websocket.Conn
 	stream *upgradedStream
-	// peeked is the result of the next receiveFrame, if peekFrame has started to read it.
+	// peeked is the result of the next ReceiveFrame, if PeekFrame has started to read it.
 	peeked *peekedFrame
 }
 
@@ -41,8 +41,8 @@ type peekedFrame struct {
 	err   error
 }
 
-// upgradeLink sets link.socket. The request carries first, a Hello or a Join, unless it is nil.
-func upgradeLink(ctx context.Context, link *link, stream string, first protocol.Frame) error {
+// Upgrade sets l.Socket. The request carries first, a Hello or a Join, unless it is nil.
+func (l *Link) Upgrade(ctx context.Context, stream string, first protocol.Frame) error {
 	path := "/v1/streams/" + stream + "/publish"
 	if first != nil {
 		body, err := json.Marshal(first)
@@ -55,8 +55,8 @@ func upgradeLink(ctx context.Context, link *link, stream string, first protocol.
 		}
 		path += "?" + url.Values{parameter: {string(body)}}.Encode()
 	}
-	upgraded := &upgradedStream{link: link, frames: corkedConn{Conn: link.conn}}
-	conn, _, err := websocket.Dial(ctx, link.formatURL(path), &websocket.DialOptions{ //nolint:bodyclose // The body is the link.
+	upgraded := &upgradedStream{link: l, frames: corkedConn{Conn: l.conn}}
+	conn, _, err := websocket.Dial(ctx, l.FormatURL(path), &websocket.DialOptions{ //nolint:bodyclose // The body is the link.
 		HTTPClient:   &http.Client{Transport: upgraded},
 		Subprotocols: []string{protocol.SubprotocolV2},
 	})
@@ -66,15 +66,15 @@ func upgradeLink(ctx context.Context, link *link, stream string, first protocol.
 	if err != nil {
 		return err
 	}
-	link.socket = &socket{conn: conn, stream: upgraded}
+	l.Socket = &Socket{conn: conn, stream: upgraded}
 	if conn.Subprotocol() != protocol.SubprotocolV2 {
 		return fmt.Errorf("upgrade selected subprotocol %q, expected %q", conn.Subprotocol(), protocol.SubprotocolV2)
 	}
 	return nil
 }
 
-// sendFrame passes small frames to the socket in one write.
-func (s *socket) sendFrame(frames ...protocol.Frame) error {
+// SendFrame passes small frames to the socket in one write.
+func (s *Socket) SendFrame(frames ...protocol.Frame) error {
 	message := messagePool.Get().(*[]byte)
 	defer messagePool.Put(message)
 	return s.stream.coalesceWrites(func() error {
@@ -88,9 +88,9 @@ func (s *socket) sendFrame(frames ...protocol.Frame) error {
 	})
 }
 
-// peekFrame returns a channel that is closed once receiveFrame would not block. A caller that stops
+// PeekFrame returns a channel that is closed once ReceiveFrame would not block. A caller that stops
 // waiting may pass the socket to another receiver. The read ends when the link is closed.
-func (s *socket) peekFrame() <-chan struct{} {
+func (s *Socket) PeekFrame() <-chan struct{} {
 	if s.peeked == nil {
 		peeked := &peekedFrame{ready: make(chan struct{})}
 		s.peeked = peeked
@@ -102,7 +102,8 @@ func (s *socket) peekFrame() <-chan struct{} {
 	return s.peeked.ready
 }
 
-func (s *socket) receiveFrame() (protocol.Frame, error) {
+// ReceiveFrame blocks until a frame arrives or the link is closed.
+func (s *Socket) ReceiveFrame() (protocol.Frame, error) {
 	peeked := s.peeked
 	if peeked == nil {
 		return s.readFrame()
@@ -112,7 +113,7 @@ func (s *socket) receiveFrame() (protocol.Frame, error) {
 	return peeked.frame, peeked.err
 }
 
-func (s *socket) readFrame() (protocol.Frame, error) {
+func (s *Socket) readFrame() (protocol.Frame, error) {
 	_, message, err := s.conn.Reader(context.Background())
 	if err != nil {
 		return nil, err
@@ -123,7 +124,7 @@ func (s *socket) readFrame() (protocol.Frame, error) {
 // upgradedStream is the link as the WebSocket library uses it. The library masks and writes a
 // message 4 KiB at a time, which without coalescing costs a system call and a TLS record each.
 type upgradedStream struct {
-	link         *link
+	link         *Link
 	requestError error
 
 	frames corkedConn

@@ -1,4 +1,4 @@
-package client
+package dial
 
 import (
 	"net"
@@ -17,8 +17,8 @@ func TestLinkReadsThePropertiesOfItsSocket(t *testing.T) {
 	conn, err := net.Dial("tcp", listener.Addr().String())
 	require.NoError(t, err)
 	defer conn.Close()
-	opened := &link{transport: &monitoredConn{Conn: conn}}
-	require.Greater(t, opened.getTCPProperties().SegmentBytes, uplink.DefaultSegmentBytes)
+	opened := &Link{transport: &monitoredConn{Conn: conn}}
+	require.Greater(t, opened.GetTCPProperties().SegmentBytes, uplink.DefaultSegmentBytes)
 	for _, algorithm := range []string{"reno", "bbr"} {
 		controlSocket(conn, func(descriptor uintptr) {
 			err = unix.SetsockoptString(int(descriptor), unix.IPPROTO_TCP, unix.TCP_CONGESTION, algorithm)
@@ -26,6 +26,6 @@ func TestLinkReadsThePropertiesOfItsSocket(t *testing.T) {
 		if err != nil {
 			t.Skipf("this process cannot select %s: %v", algorithm, err)
 		}
-		require.Equal(t, algorithm == "bbr", opened.getTCPProperties().ToleratesLoss)
+		require.Equal(t, algorithm == "bbr", opened.GetTCPProperties().ToleratesLoss)
 	}
 }

@@ -1,5 +1,5 @@
 //go:build !linux
 
-package client
+package dial
 
 func usesBBR(uintptr) bool { return false }
