@@ -66,6 +66,15 @@ func TestScenarios(t *testing.T) {
 		{specification: "J:noW4Incarnation", expectedViolation: forgottenVote},
 		{specification: "J:noW4Replace", expectedViolation: forgottenVote},
 
+		{specification: "V"},
+		{specification: "V:noV1StreamEpoch", expectedViolation: lateLiveCommit},
+		{specification: "V:noV2Fence", expectedViolation: lateLiveCommit},
+		{specification: "V:fenceAfterChosen", expectedViolation: lateLiveCommit},
+		{specification: "V:permanentFence", expectedViolation: refusedOwner},
+		{specification: "V:noV3Session", expectedViolation: foreignChunk},
+		{specification: "V:liveCommitIsAck", expectedViolation: discardedChunk},
+		{specification: "V:noV4SessionEnd", expectedViolation: deletedLiveData},
+
 		{specification: "D"},
 		{specification: "D:noLossMajority", expectedViolation: twoLosses},
 		{specification: "D:noLossPending", expectedViolation: twoLosses},

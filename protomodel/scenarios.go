@@ -78,6 +78,9 @@ func runScenario(specification string, limits Limits) (Result, error) {
 	if name == "D-evidence" {
 		return runSearch(&evidenceConfig{options}, limits)
 	}
+	if name == "V" {
+		return runSearch(&liveConfig{options}, limits)
+	}
 	if name == "D" {
 		return runSearch(&declarationConfig{options}, limits)
 	}
