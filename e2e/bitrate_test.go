@@ -21,7 +21,7 @@ import (
 // uplink falls from 20 to 4 Mbit/s. A frame's delay runs from its write to its read in another city.
 func BenchmarkFallingUplink(b *testing.B) {
 	const maxBitrate, frameRate, keyframeWeight, fallSecond, endSecond = 6_000_000, 25, 8, 10, 90
-	network, spec := startUplinkNetwork(b, modem{20, 60 * time.Millisecond, 0}), localcluster.DefaultSpec(b.TempDir())
+	network, spec := startUplinkNetwork(b, modem{megabitsPerSecond: 20, roundTrip: 60 * time.Millisecond}), localcluster.DefaultSpec(b.TempDir())
 	spec.Executable = testenv.BuildBaton(b)
 	network.configureCluster(&spec)
 	cluster, err := localcluster.Start(b.Context(), spec)
@@ -83,7 +83,7 @@ func BenchmarkFallingUplink(b *testing.B) {
 
 func TestSlowUplinkIsReportedByTheAgentTheListAndAMetric(t *testing.T) {
 	t.Parallel()
-	network := startUplinkNetwork(t, modem{2, 40 * time.Millisecond, 0})
+	network := startUplinkNetwork(t, modem{megabitsPerSecond: 2, roundTrip: 40 * time.Millisecond})
 	cluster := startCluster(t, network.configureCluster)
 	timely := network.newAgentCommand(t, cluster.Cluster)
 	timely.Args[slices.Index(timely.Args, "news")] = "timely"
@@ -118,7 +118,7 @@ func TestSlowUplinkIsReportedByTheAgentTheListAndAMetric(t *testing.T) {
 
 func TestAgentSlowsItsInputDownForMaxBacklog(t *testing.T) {
 	t.Parallel()
-	network := startUplinkNetwork(t, modem{3, 40 * time.Millisecond, 0})
+	network := startUplinkNetwork(t, modem{megabitsPerSecond: 3, roundTrip: 40 * time.Millisecond})
 	cluster, clip := startCluster(t, network.configureCluster), encodeClip(t, 10, h264Options+constantBitrateOptions)
 	command := network.newAgentCommand(t, cluster.Cluster)
 	command.Args = append(command.Args, "--max-backlog=2s")

@@ -22,13 +22,14 @@ import (
 
 	"github.com/covey-live/baton/client"
 	"github.com/covey-live/baton/internal/testkit/localcluster"
+	"github.com/covey-live/baton/internal/testkit/packetnet"
 	"github.com/covey-live/baton/internal/testkit/testenv"
 )
 
 const (
 	comparisonFrameRate = 30
 	comparisonSeconds   = 40
-	// The first comparisonWarmUpSeconds are sent, but not counted. A frame is lost if any byte of it is
+	// The first comparisonWarmUpSeconds are reported apart. A frame is lost if any byte of it is
 	// missing comparisonDrainTime after the last one was sent.
 	comparisonWarmUpSeconds = 4
 	comparisonDrainTime     = 10 * time.Second
@@ -80,16 +81,26 @@ func BenchmarkUplinkComparison(b *testing.B) {
 		modems        []modem
 		outages       []outage
 		hasCompetitor bool
+		// udpPath applies from second 15 on.
+		udpPath *packetnet.Path
 	}{
-		{name: "clean", modems: []modem{{12, 80 * ms, 0}}},
-		{name: "loss-1", modems: []modem{{12, 80 * ms, 1}}},
-		{name: "loss-3", modems: []modem{{12, 100 * ms, 3}}},
-		{name: "drop-2s", modems: []modem{{12, 80 * ms, 0}}, outages: []outage{{0, 15, 17}}},
-		{name: "alternating", modems: []modem{{10, 80 * ms, 0}, {10, 80 * ms, 0}}, outages: []outage{{0, 10, 14}, {1, 20, 24}}},
-		{name: "narrow", modems: []modem{{4.5, 80 * ms, 0}, {4.5, 80 * ms, 0}}},
-		{name: "shared-16", modems: []modem{{16, 80 * ms, 0}}, hasCompetitor: true},
-		{name: "shared-8", modems: []modem{{8, 80 * ms, 0}}, hasCompetitor: true},
-		{name: "shared-lossy", modems: []modem{{12, 80 * ms, 1}}, hasCompetitor: true},
+		{name: "clean", modems: []modem{{megabitsPerSecond: 12, roundTrip: 80 * ms}}},
+		{name: "loss-1", modems: []modem{{megabitsPerSecond: 12, roundTrip: 80 * ms, lossPercent: 1}}},
+		{name: "loss-3", modems: []modem{{megabitsPerSecond: 12, roundTrip: 100 * ms, lossPercent: 3}}},
+		{name: "shallow", modems: []modem{{megabitsPerSecond: 9, roundTrip: 80 * ms, queueDelay: 10 * ms}}},
+		{name: "distant", modems: []modem{{megabitsPerSecond: 12, roundTrip: 300 * ms, lossPercent: 0.5}}},
+		{name: "jitter", modems: []modem{{megabitsPerSecond: 12, roundTrip: 80 * ms, jitter: &packetnet.Jitter{MaxDelay: 40 * ms}}}},
+		{name: "reordering", modems: []modem{{megabitsPerSecond: 12, roundTrip: 80 * ms, jitter: &packetnet.Jitter{MaxDelay: 40 * ms, Reorders: true}}}},
+		{name: "udp-blocked", modems: []modem{{megabitsPerSecond: 12, roundTrip: 80 * ms, lossPercent: 1}}, udpPath: &packetnet.Path{LossRate: 1}},
+		{name: "udp-limited", modems: []modem{{megabitsPerSecond: 12, roundTrip: 80 * ms, lossPercent: 1}}, udpPath: &packetnet.Path{
+			Delay: 40 * ms, Bottleneck: &packetnet.Bottleneck{BitsPerSecond: 2e6, MaxQueueDelay: 20 * ms},
+		}},
+		{name: "drop-2s", modems: []modem{{megabitsPerSecond: 12, roundTrip: 80 * ms}}, outages: []outage{{0, 15, 17}}},
+		{name: "alternating", modems: []modem{{megabitsPerSecond: 10, roundTrip: 80 * ms}, {megabitsPerSecond: 10, roundTrip: 80 * ms}}, outages: []outage{{0, 10, 14}, {1, 20, 24}}},
+		{name: "narrow", modems: []modem{{megabitsPerSecond: 4.5, roundTrip: 80 * ms}, {megabitsPerSecond: 4.5, roundTrip: 80 * ms}}},
+		{name: "shared-16", modems: []modem{{megabitsPerSecond: 16, roundTrip: 80 * ms}}, hasCompetitor: true},
+		{name: "shared-8", modems: []modem{{megabitsPerSecond: 8, roundTrip: 80 * ms}}, hasCompetitor: true},
+		{name: "shared-lossy", modems: []modem{{megabitsPerSecond: 12, roundTrip: 80 * ms, lossPercent: 1}}, hasCompetitor: true},
 	} {
 		for _, transport := range []struct {
 			name      string
@@ -113,6 +124,7 @@ func BenchmarkUplinkComparison(b *testing.B) {
 					time.AfterFunc(time.Duration(o.startSecond)*time.Second, func() { network.isDown[o.modemIndex].Store(true) })
 					time.AfterFunc(time.Duration(o.endSecond)*time.Second, func() { network.isDown[o.modemIndex].Store(false) })
 				}
+				time.AfterFunc(15*time.Second, func() { network.udpPath.Store(link.udpPath) })
 				startTime := time.Now()
 				go clip.sendFrames(running.input, startTime)
 				time.Sleep(comparisonSeconds * time.Second)
@@ -198,14 +210,20 @@ func (c *trackedClip) reportDelays(b *testing.B, startTime time.Time) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	const startIndex, endIndex = comparisonWarmUpSeconds * comparisonFrameRate, comparisonSeconds * comparisonFrameRate
-	var delays []time.Duration
-	for index := startIndex; index < endIndex; index++ {
-		if c.missingCounts[index] == 0 {
-			delays = append(delays, c.arrivalTimes[index].Sub(getFrameTime(startTime, index)))
+	listDelays := func(firstIndex, endIndex int) (delays []time.Duration) {
+		for index := firstIndex; index < endIndex; index++ {
+			if c.missingCounts[index] == 0 {
+				delays = append(delays, c.arrivalTimes[index].Sub(getFrameTime(startTime, index)))
+			}
 		}
+		return slices.Sorted(slices.Values(delays))
+	}
+	delays, warmUpDelays := listDelays(startIndex, endIndex), listDelays(0, startIndex)
+	if len(warmUpDelays) > 0 {
+		b.ReportMetric(float64(slices.Max(warmUpDelays).Milliseconds()), "warm-up-max-ms")
 	}
 	b.ReportMetric(100-100*float64(len(delays))/(endIndex-startIndex), "lost-%")
-	if slices.Sort(delays); len(delays) > 0 {
+	if len(delays) > 0 {
 		b.ReportMetric(float64(delays[len(delays)/2].Milliseconds()), "p50-ms")
 		b.ReportMetric(float64(delays[len(delays)*99/100].Milliseconds()), "p99-ms")
 	}

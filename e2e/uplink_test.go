@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"cmp"
 	"fmt"
 	"net/netip"
 	"os"
@@ -25,6 +26,9 @@ type modem struct {
 	megabitsPerSecond float64
 	roundTrip         time.Duration
 	lossPercent       float64
+	// queueDelay is 250 ms if it is 0.
+	queueDelay time.Duration
+	jitter     *packetnet.Jitter
 }
 
 // uplinkNetwork has an encoder's host with the devices wwan0, wwan1 and so on, and three nodes that
@@ -35,6 +39,8 @@ type uplinkNetwork struct {
 	// These are by modem.
 	isDown      []atomic.Bool
 	bottlenecks []*packetnet.Bottleneck
+	// udpPath, if set, replaces the path of the encoder's UDP packets.
+	udpPath atomic.Pointer[packetnet.Path]
 }
 
 const uplinkServerAddress = "10.1.0.1"
@@ -45,7 +51,7 @@ func startUplinkNetwork(t testing.TB, modems ...modem) *uplinkNetwork {
 	var devices []packetnet.Interface
 	for index, link := range modems {
 		devices = append(devices, packetnet.Interface{Name: fmt.Sprintf("wwan%d", index), Addresses: netip.MustParsePrefix(fmt.Sprintf("10.2.%d.1/32", index))})
-		n.bottlenecks = append(n.bottlenecks, &packetnet.Bottleneck{BitsPerSecond: 1e6 * link.megabitsPerSecond, MaxQueueDelay: 250 * time.Millisecond})
+		n.bottlenecks = append(n.bottlenecks, &packetnet.Bottleneck{BitsPerSecond: 1e6 * link.megabitsPerSecond, MaxQueueDelay: cmp.Or(link.queueDelay, 250*time.Millisecond)})
 	}
 	network := packetnet.New(packetnet.Config{FindPath: func(source, destination netip.Addr) packetnet.Path {
 		encoder, node := source, destination
@@ -63,7 +69,7 @@ func startUplinkNetwork(t testing.TB, modems ...modem) *uplinkNetwork {
 		if n.isDown[index].Load() {
 			path.LossRate = 1
 		} else if source == encoder {
-			path.Bottleneck = n.bottlenecks[index]
+			path.Bottleneck, path.Jitter, path.UDP = n.bottlenecks[index], modems[index].jitter, n.udpPath.Load()
 		}
 		return path
 	}})
@@ -106,7 +112,7 @@ func (n *uplinkNetwork) newAgentCommand(t testing.TB, cluster *localcluster.Clus
 
 func TestAgentContinuesOnEitherInterface(t *testing.T) {
 	t.Parallel()
-	network := startUplinkNetwork(t, modem{10, 40 * time.Millisecond, 0}, modem{10, 60 * time.Millisecond, 1})
+	network := startUplinkNetwork(t, modem{megabitsPerSecond: 10, roundTrip: 40 * time.Millisecond}, modem{megabitsPerSecond: 10, roundTrip: 60 * time.Millisecond, lossPercent: 1})
 	cluster := startCluster(t, network.configureCluster)
 	network.isDown[0].Store(true) // That is the system's route.
 	agent := startProcess(t, network.newAgentCommand(t, cluster.Cluster))

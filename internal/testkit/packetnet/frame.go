@@ -24,6 +24,8 @@ const (
 	ipChecksumOffset  = ipOffset + 10
 	sourceOffset      = ipOffset + 12
 	destinationOffset = ipOffset + 16
+	protocolOffset    = ipOffset + 9
+	protocolUDP       = 17
 
 	// These are relative to the TCP header.
 	tcpSequenceOffset     = 4

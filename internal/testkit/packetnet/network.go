@@ -28,6 +28,10 @@ type Path struct {
 	LossRate float64
 	// Bottleneck may be nil.
 	Bottleneck *Bottleneck
+	// Jitter may be nil.
+	Jitter *Jitter
+	// UDP, if not nil, is the path of UDP packets.
+	UDP *Path
 }
 
 // Config holds the callbacks of a Network, which are called concurrently.
@@ -89,7 +93,11 @@ func (n *Network) forwardPackets(input *os.File) {
 		packet := frame(buffer[:size])
 		source, destination, isIPv4 := packet.getAddresses()
 		if output := n.findQueue(source, destination); isIPv4 && output != nil {
-			n.config.FindPath(source, destination).transmitFrame(packet, time.Now(), func(part frame, arrivalTime time.Time) {
+			path := n.config.FindPath(source, destination)
+			if path.UDP != nil && packet[protocolOffset] == protocolUDP {
+				path = *path.UDP
+			}
+			path.transmitFrame(packet, time.Now(), func(part frame, arrivalTime time.Time) {
 				line.addPacket(delivery{frame: part, output: output, arrivalTime: arrivalTime})
 			})
 		}

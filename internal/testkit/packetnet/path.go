@@ -26,6 +26,29 @@ func (b *Bottleneck) SetRate(bitsPerSecond float64) {
 	b.BitsPerSecond = bitsPerSecond
 }
 
+// Jitter adds a random delay of up to MaxDelay to each packet.
+type Jitter struct {
+	MaxDelay time.Duration
+	// Reorders lets packets overtake each other, which a cellular link does not.
+	Reorders bool
+
+	mutex    sync.Mutex
+	lastTime time.Time
+}
+
+func (j *Jitter) delayPacket(at time.Time) time.Time {
+	if j == nil {
+		return at
+	}
+	j.mutex.Lock()
+	defer j.mutex.Unlock()
+	at = at.Add(rand.N(j.MaxDelay))
+	if j.Reorders || at.After(j.lastTime) {
+		j.lastTime = at
+	}
+	return j.lastTime
+}
+
 // enqueuePacket returns when the packet has left the link, unless the queue is full.
 func (b *Bottleneck) enqueuePacket(byteCount int, now time.Time) (departureTime time.Time, isAccepted bool) {
 	if b == nil {
@@ -48,7 +71,7 @@ func (p Path) transmitFrame(sent frame, now time.Time, deliver func(part frame, 
 	startIndex, packetCount := 0, sent.countPackets()
 	deliverPart := func(endIndex int) {
 		if endIndex > startIndex {
-			deliver(sent.copyPackets(startIndex, endIndex), lastDeparture.Add(p.Delay))
+			deliver(sent.copyPackets(startIndex, endIndex), p.Jitter.delayPacket(lastDeparture.Add(p.Delay)))
 		}
 		startIndex = endIndex
 	}
