@@ -56,12 +56,16 @@ func (m *Monitor) countNeighbors() (n neighborhood) {
 			n.trailingCount += countIf(known.status.IsTrailing)
 			n.slowDiskCount += countIf(known.status.IsDiskSlow || known.status.IsDelayed)
 			n.lateCount += countIf(known.status.IsLate)
-			n.outlierCount += countIf(known.status.IsOutlier || m.env.Now() < known.ejection.endsAt)
+			n.outlierCount += countIf(m.isOutlier(known))
 			n.senderCount += countIf(known.receivedVerdict != flow.VerdictNone)
 			n.lateVoteCount += countIf(known.receivedVerdict >= flow.VerdictLate)
 		}
 	}
 	return n
+}
+
+func (m *Monitor) isOutlier(known *peer) bool {
+	return known.status.IsOutlier || m.env.Now() < known.ejection.endsAt
 }
 
 // updateOutliers judges the links of this node, and then the node itself. It is late if its commits are, or if
@@ -73,16 +77,19 @@ func (m *Monitor) updateOutliers() {
 	n, now := m.countNeighbors(), m.env.Now()
 	m.isMostlyLate = 2*(n.lateCount+countIf(m.flow.WasLate())) > n.count+1
 	isMostlyOnTime, isLateReceiver := 2*n.delayedCount < n.count && !m.isMostlyLate, 2*n.lateVoteCount > n.senderCount
-	mayEject := float64(n.outlierCount) < maxOutlierRatio*float64(n.count) && !m.isAbsorbingFailure()
+	isAbsorbingFailure := m.isAbsorbingFailure()
+	mayEject := func() bool { return float64(n.outlierCount) < maxOutlierRatio*float64(n.count) && !isAbsorbingFailure }
 	// Without its own copy, a writer needs three on other disks, and none can trail.
-	if mayEject && isMostlyOnTime && 2*n.trailingCount < n.count && m.flow.JudgeLink(m.env.Self) == flow.VerdictOutlier {
+	if mayEject() && isMostlyOnTime && 2*n.trailingCount < n.count && m.flow.JudgeLink(m.env.Self) == flow.VerdictOutlier {
 		m.eject(&m.self.ejection)
 	}
 	for _, known := range m.neighbors {
 		m.detectSilence(known)
-		m.updateVerdict(known, mayEject, isMostlyOnTime)
+		wasOutlier := m.isOutlier(known)
+		m.updateVerdict(known, mayEject(), isMostlyOnTime)
+		n.outlierCount += countIf(m.isOutlier(known) && !wasOutlier)
 	}
-	if mayEject && isMostlyOnTime && (isLateReceiver || m.flow.IsLate()) {
+	if mayEject() && isMostlyOnTime && (isLateReceiver || m.flow.IsLate()) {
 		m.eject(&m.ownEjection)
 	}
 	load, isOutlier := &m.self.status.Load, now < m.ownEjection.endsAt && isMostlyOnTime
