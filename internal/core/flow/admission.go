@@ -15,6 +15,8 @@ const (
 	RetryDelay = time.Second
 	// maxCopyLateness is the lateness of third copies from which a node keeps no new session.
 	maxCopyLateness = 5 * time.Second
+	// minSessionLimit streams of 6 Mbps take a tenth of a core.
+	minSessionLimit = 8
 	// After a shortage the limit doubles within limitDoublingTime, slowly at first, and grows by minLimitGrowth a second.
 	limitDoublingTime, minLimitGrowth = 20 * time.Second, 2
 )
@@ -53,11 +55,18 @@ func (c *Controller) CheckAdmission(isResuming bool) error {
 		return nil
 	case c.sessionCount >= c.options.MaxStreams:
 		return protocol.Errorf(protocol.CodeOverloaded, "the node has %d streams, and max_streams=%d", c.sessionCount, c.options.MaxStreams)
+	case c.isBelowMinLimit():
+		return nil
 	case c.IsLate() && c.hasProgress(), c.lacksCopies, c.shortageCount > 0 && float64(c.sessionCount+1) > c.getSessionLimit():
 		return errSaturated
 	default:
 		return nil
 	}
+}
+
+// isBelowMinLimit reports that the sessions are too few or too small to cause lateness, so that a refusal would not help.
+func (c *Controller) isBelowMinLimit() bool {
+	return c.sessionCount <= minSessionLimit || c.GetPublishedRate() <= minSessionLimit*AssumedBitrate
 }
 
 func (c *Controller) getSessionLimit() float64 {
@@ -83,7 +92,9 @@ func (c *Controller) updateAdmission() {
 		return
 	}
 	for _, s := range c.newSessions[keptCount:] {
-		s.Shed()
+		if !c.isBelowMinLimit() {
+			s.Shed()
+		}
 	}
 	c.shortageCount, c.shortageAt = c.sessionCount, c.env.Now()
 }

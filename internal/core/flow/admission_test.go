@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/covey-live/baton/internal/core/flow"
+	"github.com/covey-live/baton/internal/core/ingest"
 	"github.com/covey-live/baton/internal/core/lease/record"
 	"github.com/covey-live/baton/internal/testkit/sim/world"
 	"github.com/covey-live/baton/protocol"
@@ -144,4 +145,42 @@ func TestStreamLimitReservesCapacityForResumingSessions(t *testing.T) {
 	first.Close()
 	require.NoError(t, controller.CheckAdmission(true))
 	require.Error(t, controller.CheckAdmission(false))
+}
+
+// starveNodes pauses each node in turn for 400 ms, as a host without spare CPU time does.
+func (c *cluster) starveNodes() {
+	for index, node := range c.Nodes {
+		c.AfterFunc(time.Duration(index)*300*time.Millisecond, node.Pause)
+		c.AfterFunc(time.Duration(index)*300*time.Millisecond+400*time.Millisecond, node.Resume)
+	}
+	c.AfterFunc(time.Duration(len(c.Nodes))*200*time.Millisecond, c.starveNodes)
+}
+
+// K1212
+func TestStarvedNodeWithFewStreamsRefusesNoSession(t *testing.T) {
+	c := startThreeSites(t, 100, roundTrip)
+	controller := c.engines[c.Nodes[0]].Flow
+	c.establishStreams(c.Nodes[0], 2)
+	c.starveNodes()
+	c.offerStreams(c.Nodes[0], 3, time.Second, 0)
+	wasLate := false
+	for range 200 {
+		c.RunFor(flow.TickInterval / 2)
+		wasLate = wasLate || controller.IsLate()
+		require.NoError(t, controller.CheckAdmission(false))
+	}
+	require.True(t, wasLate)
+	for _, s := range c.streams {
+		require.NoError(t, s.err)
+	}
+}
+
+// K1212
+func TestSessionIsNotLateBeforeItsFirstChunk(t *testing.T) {
+	c := startThreeSites(t, 100, roundTrip)
+	silent := &stream{cluster: c, startedAt: time.Hour, hello: ingest.Hello{Stream: "silent", State: ingest.ResumeState{Session: 1}}}
+	silent.connectTo(c.Nodes[0])
+	c.RunFor(protocol.InputTimeout / 2)
+	require.True(t, silent.isResumed)
+	require.Zero(t, silent.owner.GetLateness())
 }

@@ -81,6 +81,8 @@ func (o *Owner) GetLateness() time.Duration {
 	switch l := &o.lateness; {
 	case o.writer == nil || o.state.isTakingOver() || o.hasInputPaused():
 		return 0
+	case l.minOffset == math.MaxInt64 && o.hello.State.BytesPerSecond == 0: // Nothing shows yet that the encoder sends.
+		return o.writer.GetUncommittedAge()
 	case l.chunkInterval == 0:
 		return max(o.writer.GetUncommittedAge(), o.service.env.Now()-l.ackedAt-flow.LateThreshold)
 	default:
