@@ -51,6 +51,11 @@ func TestScenarios(t *testing.T) {
 		{specification: "A-slow-tail:noS4IgnoreQuorum", expectedViolation: lostChunk},
 		{specification: "A-slow-tail:noS4NewEpoch", expectedViolation: segmentViolations[changedContent]},
 
+		{specification: "A-resend"},
+		{specification: "A-resend:noS4ResendSession", expectedViolation: lostChunk},
+		{specification: "A-resend:noS4ResendLabels", expectedViolation: lostChunk},
+		{specification: "A-resend-deep", runCount: 3000},
+
 		{specification: "A-retry"},
 		{specification: "A-retry:noS5RetryStop", expectedViolation: lostChunk},
 		{specification: "A-retry-deep:checkStaleFence,checkDataLoss", runCount: 3000},

@@ -72,6 +72,8 @@ var (
 	noW3PeerCheck       = defineOption("noW3PeerCheck")
 	noS4IgnoreQuorum    = defineOption("noS4IgnoreQuorum")
 	noS4NewEpoch        = defineOption("noS4NewEpoch")
+	noS4ResendSession   = defineOption("noS4ResendSession")
+	noS4ResendLabels    = defineOption("noS4ResendLabels")
 	noJoinBaseBoot      = defineOption("noJoinBaseBoot")
 	noJoinCatchUp       = defineOption("noJoinCatchUp")
 	noInheritMarker     = defineOption("noInheritMarker")

@@ -9,6 +9,8 @@ var segmentScenarios = map[string]segmentConfig{
 	"A-two-epochs":              {Epochs: []uint8{1, 2}, NodeCount: 3, ReplicaCount: 3, ChunkCount: 1, RestartCount: 1, RollCount: 1, Watermarks: true, Kinds: true, Deletion: true},
 	"A-two-chunks":              {Epochs: []uint8{1, 2}, NodeCount: 3, ReplicaCount: 3, ChunkCount: 2, RestartCount: 1, Watermarks: true},
 	"A-slow-tail":               {Epochs: []uint8{1, 2}, NodeCount: 3, ReplicaCount: 3, ChunkCount: 2, RestartCount: 1, SlowTails: true},
+	"A-resend":                  {Epochs: []uint8{1, 2}, NodeCount: 3, ReplicaCount: 3, ChunkCount: 2, RestartCount: 1, Kinds: true, Resends: true},
+	"A-resend-deep":             {Epochs: []uint8{1, 2, 3, 4}, NodeCount: 4, ReplicaCount: 3, ChunkCount: 3, RestartCount: 3, RollCount: 2, Watermarks: true, Kinds: true, Deletion: true, BufferedWrites: true, SlowTails: true, Retries: true, Resends: true},
 	"A-retry":                   {Epochs: []uint8{1, 2, 3}, NodeCount: 2, ReplicaCount: 2, ChunkCount: 2, Kinds: true, Retries: true},
 	"A-retry-deep":              {Epochs: []uint8{1, 2, 3, 4}, NodeCount: 4, ReplicaCount: 3, ChunkCount: 3, RestartCount: 2, RollCount: 2, Watermarks: true, Kinds: true, Deletion: true, BufferedWrites: true, Retries: true},
 	"A-buffered":                {Epochs: []uint8{1, 2}, NodeCount: 3, ReplicaCount: 3, ChunkCount: 1, RestartCount: 3, BufferedWrites: true},

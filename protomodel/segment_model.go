@@ -28,6 +28,7 @@ type segmentConfig struct {
 	BufferedWrites, Deletion, Watermarks, Kinds bool // Kinds adds resume and expiry to new-session takeovers
 	Witness                                     bool // adds restarts of the process alone; see segment_witness.go
 	SlowTails                                   bool // lets a recovery ignore its longest reply; see segment_tail.go
+	Resends                                     bool // lets a recovery take the tail's payloads from its encoder; see segment_tail.go
 	Retries                                     bool // lets a proposer retry an earlier proposal; see segment_retry.go
 }
 
@@ -330,6 +331,9 @@ func (config *segmentConfig) emitRecovery(state *segmentState, index int, emit f
 		return
 	}
 	created := segment{start: cut, written: end, committed: cut}
+	if config.rebuildTail(state, index, &created) {
+		config.emitTailCopies(state, index, &created, emit)
+	}
 	for offset := cut; offset < end; offset++ {
 		if !hasBit(old.getStoredOffsets(), int(offset)) {
 			return // no replica can supply the tail
@@ -338,10 +342,16 @@ func (config *segmentConfig) emitRecovery(state *segmentState, index int, emit f
 			created.content[offset] = old.content[offset]&0xf0 | config.Epochs[index]
 		}
 	}
+	config.emitTailCopies(state, index, &created, emit)
+}
+
+// emitTailCopies opens created, which has the recovered tail, on each replica set.
+func (config *segmentConfig) emitTailCopies(state *segmentState, index int, created *segment, emit func(Step, segmentState)) {
+	proposer, cut, end := &state.proposers[index], created.start, created.written
 	for created.replicas = range uint8(1) << config.NodeCount {
 		if countBits(created.replicas) == config.ReplicaCount {
 			next := *state
-			next.segments[2*index+1].openWriter(&created)
+			next.segments[2*index+1].openWriter(created)
 			next.proposers[index] = takeover{phase: copying, kind: proposer.kind, session: proposer.session, base: proposer.base, cut: cut, end: end}
 			emit(Step{"p%d: recover, cut %d, end %d", index, int(cut), int(end)}, next)
 		}

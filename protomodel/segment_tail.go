@@ -1,6 +1,6 @@
 package main
 
-// Slow tails in model A (S4). Under the rules, a takeover that discards its copy continues in a new
+// Slow and resent tails in model A (S4). Under the rules, a takeover that discards its copy continues in a new
 // epoch, which the next proposer stands for.
 
 import "slices"
@@ -26,6 +26,27 @@ func (config *segmentConfig) emitRecoveryInSameEpoch(state *segmentState, index 
 		next.proposers[index] = takeover{phase: recovering, kind: old.kind, session: old.session, base: old.base, target: state.records[old.base].open}
 		emit(Step{"p%d: discard the copy", index, 0, 0}, next)
 	}
+}
+
+// rebuildTail fills created with the epoch labels of a fence reply and the payloads that the proposer's encoder
+// resends. No replica need still have them. The model has no checksum, which the rule therefore does not rely on.
+func (config *segmentConfig) rebuildTail(state *segmentState, index int, created *segment) (isRebuilt bool) {
+	proposer := &state.proposers[index]
+	if !config.Resends || created.start == created.written || proposer.kind == expiry || proposer.kind == newSession && !config.Has(noS4ResendSession) {
+		return false
+	}
+	for offset := created.start; offset < created.written; offset++ {
+		stored := state.segments[proposer.target].content[offset]
+		if stored>>4 != proposer.session && proposer.kind == resume {
+			return false // An encoder resends nothing below the offset of its first Resume.
+		}
+		label := stored & 0x0f
+		if config.Has(noS4ResendLabels) {
+			label = config.Epochs[index]
+		}
+		created.content[offset] = proposer.session<<4 | label
+	}
+	return true
 }
 
 // openWriter replaces the state of the writer with that of created. The replicas keep theirs.

@@ -69,6 +69,7 @@ func (t *takeover) onReadTail() {
 	if t.tailCopy != nil {
 		from = t.tailCopy.written
 	}
+	t.offerEarlyData()
 	t.recovery.ReadTail(from, func(page []protocol.Chunk, err error) {
 		switch {
 		case hasLeft():
@@ -87,6 +88,20 @@ func (t *takeover) onReadTail() {
 			t.continueWithoutTailCopy()
 		}
 	})
+}
+
+// setEarlyData takes all that the encoder has sent since its Hello.
+func (t *takeover) setEarlyData(chunks []protocol.Chunk) {
+	t.earlyData = chunks
+	if t.state == stateReadTail {
+		t.offerEarlyData()
+	}
+}
+
+func (t *takeover) offerEarlyData() {
+	if t.base.Session == t.claim.Session { // S4: only the session that wrote the tail can resend it
+		t.recovery.SetResentChunks(t.earlyData)
+	}
 }
 
 // continueWithoutTailCopy follows a tail that no write quorum takes. It drops one that was never acked.

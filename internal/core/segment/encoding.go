@@ -31,6 +31,29 @@ func (l *ChunkList) UnmarshalBinary(data []byte) (err error) {
 	return err
 }
 
+// HeaderList is a sequence of chunk headers that CBOR carries as one byte string.
+type HeaderList []protocol.ChunkHeader
+
+// MarshalBinary implements encoding.BinaryMarshaler.
+func (l HeaderList) MarshalBinary() (data []byte, err error) {
+	for _, header := range l {
+		data = protocol.AppendChunkHeader(data, header)
+	}
+	return data, nil
+}
+
+// UnmarshalBinary implements encoding.BinaryUnmarshaler.
+func (l *HeaderList) UnmarshalBinary(data []byte) error {
+	for *l = nil; len(data) > 0; {
+		header, err := protocol.DecodeChunkHeader(data)
+		if err != nil {
+			return err
+		}
+		*l, data = append(*l, header), data[header.CountEncodedBytes():]
+	}
+	return nil
+}
+
 // AppendEncoding implements env.BinaryMessage.
 func (a *Append) AppendEncoding(buffer []byte) []byte {
 	buffer = appendPrefix(buffer, a.Key, uint64(a.Start), uint64(a.Boot), uint64(a.Watermark), uint64(a.MaxSyncDelay.Milliseconds()))

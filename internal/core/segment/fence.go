@@ -1,8 +1,7 @@
 package segment
 
 import (
-	"time"
-
+	"github.com/covey-live/baton/internal/core/cluster/topology"
 	"github.com/covey-live/baton/internal/core/env"
 	"github.com/covey-live/baton/internal/core/lease/record"
 	"github.com/covey-live/baton/protocol"
@@ -10,10 +9,8 @@ import (
 
 const (
 	// maxInlineTailBytes keeps a fence reply within the initial TCP window of the control lane.
-	maxInlineTailBytes = 8 << 10
-	// maxInlineNeededBytes applies to what another replica is known to lack. Few of its takeovers
-	// have such a tail, and a ReadTail would wait for a new connection. See journal/inline-tails.md.
-	maxInlineNeededBytes = 64 << 10
+	maxInlineTailBytes   = 8 << 10
+	maxInlineHeaderCount = maxInlineTailBytes / protocol.MaxChunkHeaderBytes
 	headerPageSize       = 4096
 )
 
@@ -28,10 +25,10 @@ func (r *Replica) handleFence(_ env.Sender, request *Fence, respond func(*FenceR
 	case !found:
 		respond(&FenceReply{End: request.Start, IsAuthoritative: true})
 	case segment.pendingWriteCount > 0: // S3: sync what was taken
-		segment.afterWrites = append(segment.afterWrites, func() { respond(segment.buildFenceReply(request, r.env.Now())) })
+		segment.afterWrites = append(segment.afterWrites, func() { respond(r.buildFenceReply(segment, request)) })
 		r.chunks.StartSync()
 	default:
-		respond(segment.buildFenceReply(request, r.env.Now()))
+		respond(r.buildFenceReply(segment, request))
 	}
 }
 
@@ -58,15 +55,18 @@ func (r *Replica) raiseFence(key record.SegmentKey) {
 	}
 }
 
-func (s *replicaSegment) buildFenceReply(request *Fence, now time.Duration) *FenceReply {
+func (r *Replica) buildFenceReply(s *replicaSegment, request *Fence) *FenceReply {
 	reply := &FenceReply{End: s.synced, Watermark: s.watermark, IsAuthoritative: true, Flags: s.syncedFlags, Times: s.syncedTimes}
-	reply.WriterSilence = max(now-s.appendedAt, 1)
-	maxBytes := protocol.Offset(maxInlineTailBytes)
-	if request.SenderEnd > 0 {
-		maxBytes = maxInlineNeededBytes
-	}
-	if from := max(s.watermark, request.SenderEnd); s.synced <= from+maxBytes {
+	reply.WriterSilence = max(r.env.Now()-s.appendedAt, 1)
+	from := max(s.watermark, request.SenderEnd)
+	if s.synced <= from+maxInlineTailBytes {
 		reply.Uncommitted = selectChunks(s.shareUncommitted(), from, s.synced)
+		return reply
+	}
+	if chunks := selectChunks(s.uncommitted, from, s.synced); len(chunks) <= maxInlineHeaderCount && r.env.HasMinRelease(topology.Release4) {
+		for _, chunk := range chunks {
+			reply.UncommittedHeaders = append(reply.UncommittedHeaders, chunk.ChunkHeader)
+		}
 	}
 	return reply
 }

@@ -12,6 +12,10 @@ var (
 		Name: "baton_non_authoritative_fence_replies_total",
 		Help: "Fences answered for a segment of an earlier boot.",
 	}
+	rebuiltTails = env.Metric{
+		Name: "baton_rebuilt_tails_total",
+		Help: "Tails whose payloads a takeover took from its encoder's early data, and not from another node.",
+	}
 	committedBytes = env.Metric{
 		Name: "baton_committed_bytes_total",
 		Help: "Payload bytes committed by the segment writers of this node.",

@@ -26,6 +26,14 @@ var ErrTailUnreadable = errors.New("the longest replica did not supply its tail"
 // ErrTailSlow reports that the recovery now ignores the longest replica or counts a later reply, so the next Await has another result.
 var ErrTailSlow = errors.New("the replies allow a recovery without this slow tail")
 
+// tailRead is one call of ReadTail.
+type tailRead struct {
+	from protocol.Offset
+	done func([]protocol.Chunk, error)
+	// isFinished is set once a replica or the encoder has supplied the result.
+	isFinished bool
+}
+
 // ReadTail passes the next page of the tail, which starts at from, to done. It requires a result of
 // Await whose End is above from. It waits for as long as the replica serves other recoveries.
 //
@@ -33,6 +41,11 @@ var ErrTailSlow = errors.New("the replies allow a recovery without this slow tai
 // have another result.
 func (r *Recovery) ReadTail(from protocol.Offset, done func([]protocol.Chunk, error)) {
 	r.isTailCopied = false
+	read := &tailRead{from: from, done: done}
+	r.pendingRead = read
+	if r.rebuildTail() {
+		return
+	}
 	deadline := r.env.Now() + lateReplyTimeout
 	var awaitReplies func()
 	awaitReplies = func() {
@@ -40,10 +53,21 @@ func (r *Recovery) ReadTail(from protocol.Offset, done func([]protocol.Chunk, er
 		if from == r.segment.Start && r.result.End > from+TailPageBytes && len(r.ListAwaitedNodes()) > 0 && r.env.Now() < deadline {
 			r.resendTimer = r.env.AfterFunc(replyPollInterval, awaitReplies)
 		} else {
-			r.readPage(from, done)
+			r.readPage(read)
 		}
 	}
 	awaitReplies()
+}
+
+func (read *tailRead) finish(page []protocol.Chunk, err error) {
+	read.isFinished = true
+	read.done(page, err)
+}
+
+// postResult finishes read in a later event.
+func (r *Recovery) postResult(read *tailRead, page []protocol.Chunk, err error) {
+	read.isFinished = true
+	r.env.Post(func() { read.done(page, err) })
 }
 
 // hasShorterTail reports whether later replies leave less to copy than the rest of a large tail does from from on.
@@ -52,14 +76,15 @@ func (r *Recovery) hasShorterTail(from protocol.Offset) bool {
 	return max(cut, r.replies[longestIndex].End)-cut+maxUnreservedTailBytes < r.result.End-from
 }
 
-func (r *Recovery) readPage(from protocol.Offset, done func([]protocol.Chunk, error)) {
+func (r *Recovery) readPage(read *tailRead) {
+	from := read.from
 	if r.hasShorterTail(from) {
 		r.result, r.isTailBusy = nil, false
-		r.env.Post(func() { done(nil, ErrTailSlow) })
+		r.postResult(read, nil, ErrTailSlow)
 		return
 	}
 	if chunks := selectChunks(r.replies[r.longestIndex].Uncommitted, from, r.result.End); len(chunks) > 0 {
-		r.env.Post(func() { done(chunks, nil) })
+		r.postResult(read, chunks, nil)
 		return
 	}
 	request := &ReadTail{Key: r.key, From: from, End: r.result.End}
@@ -67,35 +92,36 @@ func (r *Recovery) readPage(from protocol.Offset, done func([]protocol.Chunk, er
 		request.RecoveryID = r.id
 		r.scheduleRenewal()
 	}
-	awaitCount, isPending := r.awaitCount, true
+	awaitCount, hasReply := r.awaitCount, false
+	isPending := func() bool { return !hasReply && !read.isFinished }
 	var checkSource func()
 	checkSource = func() {
 		switch {
-		case !isPending || r.isStopped || r.result == nil || r.awaitCount != awaitCount:
+		case !isPending() || r.isStopped || r.result == nil || r.awaitCount != awaitCount:
 		case r.ignoreLongestReply():
-			isPending = false
-			done(nil, ErrTailSlow)
+			read.finish(nil, ErrTailSlow)
 		default:
 			r.sendMissingFences()
 			r.env.AfterFunc(fenceResendInterval, checkSource)
 		}
 	}
 	r.env.AfterFunc(fenceResendInterval, checkSource)
-	r.requestPage(r.segment.Replicas[r.longestIndex].Node, request, func() bool { return isPending }, func(reply *ReadTailReply, err error) {
-		if isPending = false; err != nil {
+	r.requestPage(r.segment.Replicas[r.longestIndex].Node, request, isPending, func(reply *ReadTailReply, err error) {
+		hasReply = true
+		if err != nil {
 			reply = &ReadTailReply{}
 		}
 		switch r.isTailBusy = reply.IsBusy; {
 		case r.isStopped:
 		case reply.IsSuperseded:
-			done(nil, ErrSuperseded)
+			read.finish(nil, ErrSuperseded)
 		case reply.IsBusy:
-			r.resendTimer = r.env.AfterFunc(busyPollInterval, func() { r.readPage(from, done) })
+			r.resendTimer = r.env.AfterFunc(busyPollInterval, func() { r.readPage(read) })
 		case len(reply.Chunks) == 0:
 			r.restartWithVerification()
-			done(nil, ErrTailUnreadable)
+			read.finish(nil, ErrTailUnreadable)
 		default:
-			done(reply.Chunks, nil)
+			read.finish(reply.Chunks, nil)
 		}
 	})
 }

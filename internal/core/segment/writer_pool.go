@@ -39,7 +39,7 @@ func NewWriterPool(environment *env.Env, monitor *peers.Monitor, replica *Replic
 			writer.handleAck(from.Node, ack)
 		}
 	})
-	for _, counter := range []*env.Metric{&committedBytes, &underReplicatedByteSeconds, &unsentCopyBytes} {
+	for _, counter := range []*env.Metric{&rebuiltTails, &committedBytes, &underReplicatedByteSeconds, &unsentCopyBytes} {
 		environment.Metrics.Add(counter, 0)
 	}
 	environment.Metrics.RegisterHistogram(&commitLatency)

@@ -236,7 +236,7 @@ func TestReadOvertakesTwoSlowCopiesOfALongTail(t *testing.T) {
 }
 
 // Two chunks lie beyond the watermark, of which b lacks one.
-func TestReplicaGetsTheTailThatItLacksWithTheFenceReply(t *testing.T) {
+func TestReplicaGetsTheTailThatItLacksFromEarlyData(t *testing.T) {
 	state := startScript(1, 3, `
 		connect a => resumed=0
 		drop AppendAck
@@ -247,6 +247,6 @@ func TestReplicaGetsTheTailThatItLacksWithTheFenceReply(t *testing.T) {
 		heal
 	`)
 	state.Network.OnSend = func(packet world.Packet) { assert.IsNotType(t, &segment.ReadTail{}, packet.Message) }
-	state.continueScript("connect b encoder=second => resumed=100000\nread c => [0, 100000)")
+	state.continueScript("connect b early=true => resumed=100000\nread c => [0, 100000)")
 	require.Equal(t, 1, state.GetCounter("baton_tail_copies_total"))
 }

@@ -22,6 +22,9 @@ func (s *scriptStep) connectEncoder() string {
 	options := connectionOptions{sendsEarlyData: must(strconv.ParseBool(s.takeOption("early", "false")))}
 	options.isOptimistic = must(strconv.ParseBool(s.takeOption("optimistic", "false")))
 	options.editHello = helloEdits[s.takeOption("kind", "")]
+	if must(strconv.ParseBool(s.takeOption("stall-after-hello", "false"))) {
+		options.onHello = func(c *connection) { c.isStalled = true }
+	}
 	opened := s.encoders[name].connect(s.getFirstNode(), options)
 	s.connections[s.takeOption("as", s.arguments[0])] = opened
 	return s.awaitReply(opened)

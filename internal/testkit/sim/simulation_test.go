@@ -17,6 +17,7 @@ func TestFixedSeedsKeepThePromises(t *testing.T) {
 	result := sim.Soak(t.Context(), 0, fixedSeedCount, func(err error) { assert.NoError(t, err) })
 	for _, path := range []string{
 		"baton_tail_copies_total",
+		"baton_rebuilt_tails_total",
 		"baton_non_authoritative_fence_replies_total",
 		"baton_fenced_writes_total",
 		"baton_two_copy_segments_total",

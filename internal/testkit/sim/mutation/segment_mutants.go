@@ -109,6 +109,16 @@ var segmentMutants = []Mutant{
 		Replacement: "chunk.Epoch = t.epoch; t.writer.Write(chunk)",
 	},
 	{
+		Name: "S4 a rebuilt tail has the stored headers", File: "core/segment/tail_rebuild.go", Test: "testkit/sim.TestRebuiltTailKeepsWhatAReaderHasSeen",
+		Original:    "protocol.Chunk{ChunkHeader: header, Payload: chunk.Payload}",
+		Replacement: "chunk",
+	},
+	{
+		Name: "S4 a rebuilt tail has the stored payloads", File: "core/segment/tail_rebuild.go", Test: "core/segment.TestTailIsRebuiltOnlyFromTheSamePayloads",
+		Original:    " || chunk.CRC != header.CRC",
+		Replacement: "",
+	},
+	{
 		Name: "S4 the tail is durable before the proposal", File: "core/ingest/takeover_tail.go", Test: "testkit/sim.TestTailIsDurableBeforeItsRecordIsProposed",
 		Original:    "case c.durable == t.recovered.End:",
 		Replacement: "case c.written == t.recovered.End:",
@@ -119,10 +129,10 @@ var segmentMutants = []Mutant{
 		Replacement: "w.getFeedEnd(replica) {\nswitch {\ncase false:",
 		MoreEdits: []Edit{{
 			File:     "core/segment/tail_read.go",
-			Original: "done(reply.Chunks, nil)",
+			Original: "read.finish(reply.Chunks, nil)",
 			Replacement: `if end := reply.Chunks[len(reply.Chunks)-1].End(); end < r.result.End {
-				r.ReadTail(end, func(rest []protocol.Chunk, err error) { done(append(reply.Chunks, rest...), err) })
-			} else { done(reply.Chunks, nil) }`,
+				r.ReadTail(end, func(rest []protocol.Chunk, err error) { read.finish(append(reply.Chunks, rest...), err) })
+			} else { read.finish(reply.Chunks, nil) }`,
 		}},
 		SeedCount: 5000,
 	},
