@@ -91,14 +91,14 @@ func getLatency(start, end time.Duration) time.Duration {
 }
 
 func (m meter) measureAcks(group *report.Metrics, steadyEnd time.Duration) {
-	var startupDelay, establishedDelay time.Duration
+	var startupDelay, establishedDelay, worstGenerationTime time.Duration
 	for sequence, idealSendTime := range m.idealSendTimes {
 		generationTime, ackTime, length := m.GetGenerationTime(sequence), m.getAckTime(sequence), int64(m.Encoder.GetLength(sequence))
 		delay := m.getDelay(idealSendTime, ackTime)
 		if generationTime < m.Start+steadyMargin {
 			startupDelay = max(startupDelay, delay)
-		} else {
-			establishedDelay = max(establishedDelay, delay)
+		} else if delay > establishedDelay {
+			establishedDelay, worstGenerationTime = delay, generationTime
 		}
 		m.result.GetSecond(generationTime).AckDelay.Add(delay)
 		if generationTime >= m.Start+steadyMargin && generationTime <= steadyEnd {
@@ -115,7 +115,17 @@ func (m meter) measureAcks(group *report.Metrics, steadyEnd time.Duration) {
 	group.StartupAckDelay.Add(startupDelay)
 	if m.GetGenerationTime(m.ChunkCount-1) >= m.Start+steadyMargin {
 		group.EstablishedAckDelay.Add(establishedDelay)
+		m.addTrace(establishedDelay, worstGenerationTime)
 	}
+}
+
+func (m meter) addTrace(worstDelay, generationTime time.Duration) {
+	trace := report.Trace{Stream: m.name, GroupIndex: m.GroupIndex, WorstDelay: report.Milliseconds(worstDelay), GeneratedAt: report.Milliseconds(generationTime)}
+	for _, connection := range m.connectionTraces {
+		connection.FirstAckAt = report.Milliseconds(m.getAckTime(connection.firstSequence))
+		trace.Connections = append(trace.Connections, connection.ConnectionTrace)
+	}
+	m.result.Traces = append(m.result.Traces, trace)
 }
 
 func (m meter) measureReconnects(group *report.Metrics) {

@@ -1,6 +1,7 @@
 package load
 
 import (
+	"encoding/json"
 	"testing"
 	"time"
 
@@ -73,6 +74,11 @@ func TestMetricsOfReconnectedStream(t *testing.T) {
 	requireSamples(t, result.MaxReadDelay, 8930-8600)
 	requireSamples(t, result.ReadLag, 7000-6156, 0, 30, 10)
 	require.Equal(t, report.Totals{GeneratedBytes: 10000, AckedBytes: 10000, ReconnectCount: 1, HandoffCount: 1}, result.Totals)
+	traces, err := json.Marshal(result.Traces)
+	require.NoError(t, err)
+	require.JSONEq(t, `[{"stream": "test", "group_index": 0, "worst_delay_ms": 300, "generated_at_ms": 8000, "connections": [
+		{"node": "a/1", "previous_ack_at_ms": 0, "attempted_at_ms": 0, "resumed_at_ms": 20, "first_ack_at_ms": 150},
+		{"node": "b/1", "previous_ack_at_ms": 7157, "attempted_at_ms": 7400, "resumed_at_ms": 8700, "first_ack_at_ms": 8900}]}]`, string(traces))
 }
 
 func TestUnfinishedSamplesAreMissing(t *testing.T) {

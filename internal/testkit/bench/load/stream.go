@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/covey-live/baton/internal/core/cluster/topology"
+	"github.com/covey-live/baton/internal/testkit/bench/report"
 	"github.com/covey-live/baton/internal/testkit/checker"
 	"github.com/covey-live/baton/internal/testkit/workload"
 	"github.com/covey-live/baton/protocol"
@@ -24,9 +25,11 @@ type stream struct {
 	// lastNode is nil until the first resume.
 	lastNode *topology.Node
 	// reconnects[i] follows history.Connections[i].
-	reconnects       []reconnect
-	lastAttemptTime  time.Duration
-	handoffTimes     []time.Duration
+	reconnects      []reconnect
+	lastAttemptTime time.Duration
+	handoffTimes    []time.Duration
+	// connectionTraces[i] describes history.Connections[i].
+	connectionTraces []connectionTrace
 	connectionErrors map[string]int
 	unreported       []Resume
 	isFinished       bool
@@ -39,6 +42,12 @@ type reconnect struct {
 	firstAttemptTime time.Duration
 	// awaitedSequence is the first chunk past the resume offset, or past the acks until one is known.
 	awaitedSequence int
+}
+
+// connectionTrace lacks FirstAckAt, which is the ack time of the chunk firstSequence.
+type connectionTrace struct {
+	report.ConnectionTrace
+	firstSequence int
 }
 
 // reader belongs to its goroutine until the drain ends.
@@ -79,6 +88,10 @@ func (s *stream) recordAttempt(at time.Duration) {
 func (s *stream) recordResume(node *topology.Node, number uint32, offset protocol.Offset, at time.Duration) time.Duration {
 	// The previous Resume follows this connection's first attempt if its node was already draining.
 	s.recordAttempt(s.lastAttemptTime)
+	var previousAckTime time.Duration
+	if count := len(s.history.AckTimes); count > 0 {
+		previousAckTime = s.history.AckTimes[count-1]
+	}
 	s.history.RecordResume(checker.Connection{Number: number, Site: node.Site, ResumeTime: at, ResumeOffset: offset})
 	firstAttemptTime := s.Start
 	if len(s.reconnects) > 0 {
@@ -89,6 +102,9 @@ func (s *stream) recordResume(node *topology.Node, number uint32, offset protoco
 		}
 	}
 	s.lastNode = node
+	s.connectionTraces = append(s.connectionTraces, connectionTrace{report.ConnectionTrace{
+		Node: string(node.ID), PreviousAckAt: report.Milliseconds(previousAckTime), AttemptedAt: report.Milliseconds(firstAttemptTime), ResumedAt: report.Milliseconds(at),
+	}, len(s.history.AckTimes)})
 	return s.getUptime(firstAttemptTime, at)
 }
 

@@ -102,6 +102,7 @@ type Measurements struct {
 	Resources []Resources `json:"resources"`
 	// Seconds is indexed by the time since the start.
 	Seconds []Second `json:"seconds"`
+	Traces  []Trace  `json:"traces"`
 }
 
 // GetSecond returns the element of the time series for at. It is valid until the next call.
@@ -152,6 +153,7 @@ func (m *Measurements) Merge(other *Measurements) {
 	}
 	m.InvalidReasons = append(m.InvalidReasons, other.InvalidReasons...)
 	m.Changes = append(m.Changes, other.Changes...)
+	m.Traces = append(m.Traces, other.Traces...)
 	m.StreamIDs = append(m.StreamIDs, other.StreamIDs...)
 	m.UnfinishedClientCount += other.UnfinishedClientCount
 	m.ExternalFaultCount += other.ExternalFaultCount
