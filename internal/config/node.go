@@ -50,6 +50,7 @@ type Node struct {
 	MaxConnections  int           `yaml:"max_connections"`
 	DrainTimeout    time.Duration `yaml:"drain_timeout"`
 	CommitInterval  time.Duration `yaml:"commit_interval"`
+	EarlyTakeover   bool          `yaml:"early_takeover"`
 	Storage         Storage       `yaml:"storage"`
 	Repair          Repair        `yaml:"repair"`
 	Retention       Retention     `yaml:"retention"`
@@ -109,7 +110,7 @@ type Debug struct {
 
 // DefaultNode returns the configuration of an empty file.
 func DefaultNode() Node {
-	segmentLimits := ingest.DefaultOptions()
+	ingestOptions := ingest.DefaultOptions()
 	return Node{
 		DataDirectory:   "data",
 		InitialMapFile:  InitialMapFileName,
@@ -119,7 +120,8 @@ func DefaultNode() Node {
 		MaxConnections:  connlimit.DefaultMaxConnections,
 		DrainTimeout:    15 * time.Second,
 		CommitInterval:  10 * time.Millisecond,
-		Storage:         Storage{MaxSegmentSize: ByteSize(segmentLimits.MaxSegmentBytes), MaxSegmentAge: segmentLimits.MaxSegmentAge},
+		EarlyTakeover:   ingestOptions.AcceptsEarlyHellos,
+		Storage:         Storage{MaxSegmentSize: ByteSize(ingestOptions.MaxSegmentBytes), MaxSegmentAge: ingestOptions.MaxSegmentAge},
 		Repair:          getDefaultRepair(),
 		Broadcasts:      getDefaultBroadcasts(),
 		Webhook:         Webhook{SecretsFile: WebhookSecretsFileName},

@@ -14,5 +14,16 @@ func (r *frameReceiver) handleWatch(watch *protocol.Watch) error {
 		return err
 	}
 	r.helloTimer.Reset(helloTimeout)
-	return r.connection.Watch(*watch)
+	if watch.Hello == nil {
+		return r.connection.Watch(*watch, nil)
+	}
+	if watch.Hello.ResumeToken == "" || watch.Node == "" {
+		return protocol.Errorf(protocol.CodeBadRequest, "a Watch with a hello needs node and resume_token")
+	}
+	hello, err := r.server.checkHello(r.tokenContext, r.stream, watch.Hello)
+	if err != nil {
+		return err
+	}
+	hello.Attributes.KeyGeneration, hello.Protocol, hello.Address = r.keyGeneration, "websocket", r.address.AsSlice()
+	return r.connection.Watch(*watch, hello)
 }

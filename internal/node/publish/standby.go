@@ -4,6 +4,7 @@ import (
 	"context"
 
 	"github.com/covey-live/baton/internal/core/cluster/topology"
+	"github.com/covey-live/baton/internal/core/ingest"
 	"github.com/covey-live/baton/internal/core/standby"
 	"github.com/covey-live/baton/internal/node/host"
 	"github.com/covey-live/baton/protocol"
@@ -14,13 +15,14 @@ type standbyState struct {
 	// watch is set while this node is the encoder's standby, and session while it is its owner.
 	watch   *standby.Watch
 	session *standby.Session
-	// watchedOwner outlives watch.
+	// watchedOwner and early outlive watch.
 	watchedOwner topology.NodeID
+	early        *ingest.EarlyTakeover
 }
 
 // Watch makes the connection idle: it gets no heartbeats, and Status.Notice follows the owner that
-// request names, if any.
-func (c *Connection) Watch(request protocol.Watch) (err error) {
+// request names, if any. earlyHello is the checked request.Hello, or nil.
+func (c *Connection) Watch(request protocol.Watch, earlyHello *ingest.Hello) (err error) {
 	s := c.service
 	s.mutex.Lock()
 	c.isIdle = true
@@ -35,14 +37,24 @@ func (c *Connection) Watch(request protocol.Watch) (err error) {
 	s.loop.Run(func() {
 		if owner := topology.NodeID(request.Node); owner != c.standby.watchedOwner && c.ctx.Err() == nil {
 			c.standby.close()
-			c.standby.watchedOwner = owner
+			c.standby.watchedOwner, c.standby.early = owner, s.engine.Ingest.NewEarlyTakeover()
 			c.standby.watch, err = s.engine.Standby.WatchOwner(owner, func(state protocol.OwnerState) {
-				c.updateStatus(func(status *Status) { status.Notice.Owner = state })
+				notice := c.standby.early.HandleOwnerState(state)
+				c.updateStatus(func(status *Status) {
+					notice.Sequence = status.Notice.Sequence
+					status.Notice = notice
+				})
 			})
 		}
 		if watch := c.standby.watch; watch != nil {
+			if earlyHello != nil {
+				earlyHello.WatchedOwner = c.standby.watchedOwner
+				c.standby.early.SetHello(*earlyHello)
+			}
+			notice := c.standby.early.HandleOwnerState(watch.GetState())
+			notice.Sequence = request.Sequence
 			c.updateStatus(func(status *Status) {
-				status.Notice = protocol.Notice{Owner: watch.GetState(), Sequence: request.Sequence}
+				status.Notice = notice
 				status.WatchCount++
 			})
 		}
