@@ -23,6 +23,15 @@ func Write(descriptor uintptr, data []byte) (int, error) {
 	return convertResult("write", byteCount, errno)
 }
 
+// PollEvents fills events, which must not be empty, from an epoll instance. It returns their number, or 0 after an error.
+func PollEvents(descriptor uintptr, events []unix.EpollEvent) int {
+	eventCount, _, errno := unix.RawSyscall6(unix.SYS_EPOLL_PWAIT, descriptor, uintptr(unsafe.Pointer(&events[0])), uintptr(len(events)), 0, 0, 0)
+	if errno != 0 {
+		return 0
+	}
+	return int(eventCount)
+}
+
 func convertResult(operation string, byteCount uintptr, errno unix.Errno) (int, error) {
 	switch errno {
 	case 0:

@@ -37,7 +37,12 @@ func NewControlPacer() Pacer { return Pacer{MaxInterval: 12 * time.Millisecond} 
 
 // GetDelay returns how long to wait before the next batch. It never blocks.
 func (p *Pacer) GetDelay(now time.Time) time.Duration {
-	return max(0, p.getInterval(cpuload.GetHostUtilization(now))-now.Sub(p.startedAt))
+	return max(0, p.GetInterval(now)-now.Sub(p.startedAt))
+}
+
+// GetInterval returns the least time between the starts of two batches. It never blocks.
+func (p *Pacer) GetInterval(now time.Time) time.Duration {
+	return p.getInterval(cpuload.GetHostUtilization(now))
 }
 
 // StartBatch records the start of a batch.

@@ -28,7 +28,7 @@ func RunReader(conn net.Conn, read func()) {
 
 // connection is a TCP connection that can move from Go's poller to this package's and back.
 type connection struct {
-	poller *poller
+	poller *Poller
 	// writeMutex is held during a write, and while the connection leaves Go's poller.
 	writeMutex sync.Mutex
 
@@ -58,14 +58,14 @@ func (c *connection) runPolled(read func()) error {
 		polled.suspendReader = suspend
 		read()
 	})
-	coroutine := &reader{resume: resume}
-	coroutine.isRunning.Store(true)
+	coroutine := &reader{resume: func() { resume() }}
+	coroutine.mutex.Lock()
 	if err := c.startPolling(polled, coroutine); err != nil {
 		stop()
 		return err
 	}
 	defer c.stopPolling()
-	coroutine.run() // Input may be buffered above the socket.
+	coroutine.runAndUnlock(time.Now()) // Input may be buffered above the socket.
 	if cause := <-panicCauses; cause != nil {
 		panic(cause)
 	}
@@ -80,7 +80,7 @@ func (c *connection) startPolling(polled *polledSocket, coroutine *reader) (err 
 	if polled.rawSocket, err = duplicateSocket(c.socket); err != nil {
 		return err
 	}
-	if err := c.poller.addReader(polled.rawSocket, coroutine); err != nil {
+	if err := c.poller.addEncoder(polled.rawSocket, coroutine); err != nil {
 		return errors.Join(err, polled.toFile().Close())
 	}
 	c.polled, polled.readTimer = polled, time.AfterFunc(time.Until(c.readDeadline), c.expireRead)
@@ -92,7 +92,7 @@ func (c *connection) startPolling(polled *polledSocket, coroutine *reader) (err 
 func (c *connection) stopPolling() {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	c.poller.removeReader(c.polled.rawSocket)
+	c.poller.removeEncoder(c.polled.rawSocket)
 	c.polled.readTimer.Stop()
 	file := c.polled.toFile()
 	defer file.Close()

@@ -6,6 +6,7 @@ import (
 	"math/rand/v2"
 	"net"
 	"os"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -19,7 +20,10 @@ func startListener(t *testing.T, runBatch func(func())) net.Listener {
 	inner, err := net.Listen("tcp", "127.0.0.1:0")
 	require.NoError(t, err)
 	t.Cleanup(func() { inner.Close() })
-	return WrapListener(inner, pacing.NewMediaPacer(time.Millisecond), runBatch)
+	return New(pacing.NewMediaPacer(time.Millisecond), func(readEncoders, readPeers func()) {
+		runBatch(readEncoders)
+		readPeers()
+	}).WrapListener(inner)
 }
 
 func runAtOnce(runReaders func()) { runReaders() }
@@ -137,6 +141,24 @@ func TestBlockedReadersDoNotStopTheOthers(t *testing.T) {
 	for range clients {
 		<-blocked
 	}
+}
+
+func TestLaterTickCompletesTheStagesOfABlockedOne(t *testing.T) {
+	var isBlocked, hasCompleted atomic.Bool
+	client, server := connectPair(t, startListener(t, func(runReaders func()) {
+		runReaders()
+		hasCompleted.Store(isBlocked.Load())
+	}))
+	startReader(server, func() error {
+		_, err := server.Read(make([]byte, 1))
+		isBlocked.Store(true)
+		<-t.Context().Done()
+		return err
+	})
+	waitUntilSuspended(t, server)
+	_, err := client.Write([]byte{1})
+	require.NoError(t, err)
+	require.Eventually(t, hasCompleted.Load, time.Minute, time.Millisecond)
 }
 
 func TestPanicReachesTheCaller(t *testing.T) {

@@ -8,6 +8,8 @@ import (
 	"syscall"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/covey-live/baton/internal/node/nonblocking"
 )
 
 func duplicateSocket(socket *net.TCPConn) (rawSocket, error) {
@@ -27,18 +29,17 @@ func (s rawSocket) closeInput() { _ = unix.Shutdown(int(s), unix.SHUT_RD) }
 type socketSet struct {
 	descriptor int
 	// trigger is a second instance, which Go's poller watches. It holds the first as a one-shot
-	// entry, so input wakes a thread only while listReadable waits.
+	// entry, so input wakes a thread only after armTrigger.
 	trigger    *os.File
 	rawTrigger syscall.RawConn
-	isArmed    bool
 	events     []unix.EpollEvent
 }
 
 func newSocketSet() (*socketSet, error) {
 	descriptor, err := unix.EpollCreate1(unix.EPOLL_CLOEXEC)
 	trigger, triggerErr := unix.EpollCreate1(unix.EPOLL_CLOEXEC)
-	err = cmp.Or(err, triggerErr, unix.SetNonblock(trigger, true), armTrigger(trigger, unix.EPOLL_CTL_ADD, descriptor))
-	s := &socketSet{descriptor: descriptor, trigger: os.NewFile(uintptr(trigger), "epoll"), isArmed: true, events: make([]unix.EpollEvent, 64)}
+	err = cmp.Or(err, triggerErr, unix.SetNonblock(trigger, true), setTriggerEntry(trigger, unix.EPOLL_CTL_ADD, descriptor))
+	s := &socketSet{descriptor: descriptor, trigger: os.NewFile(uintptr(trigger), "epoll"), events: make([]unix.EpollEvent, 64)}
 	if err == nil {
 		s.rawTrigger, err = s.trigger.SyscallConn()
 	}
@@ -49,7 +50,7 @@ func newSocketSet() (*socketSet, error) {
 	return s, nil
 }
 
-func armTrigger(trigger, operation, descriptor int) error {
+func setTriggerEntry(trigger, operation, descriptor int) error {
 	return unix.EpollCtl(trigger, operation, descriptor, &unix.EpollEvent{Events: unix.EPOLLIN | unix.EPOLLONESHOT})
 }
 
@@ -63,33 +64,31 @@ func (s *socketSet) removeSocket(socket rawSocket) {
 	_ = unix.EpollCtl(s.descriptor, unix.EPOLL_CTL_DEL, int(socket), nil)
 }
 
-// listReadable returns the sockets that have input. It fails only after Close.
-func (s *socketSet) listReadable(waitsForInput bool) (sockets []rawSocket, err error) {
-	err = s.rawTrigger.Read(func(trigger uintptr) (isDone bool) {
-		if s.isArmed { // Taking the one-shot event disables the entry.
-			eventCount, _ := unix.EpollWait(int(trigger), s.events, 0)
-			s.isArmed = eventCount < 1
-		}
-		for _, event := range s.pollEvents() {
-			sockets = append(sockets, rawSocket(event.Fd))
-		}
-		if len(sockets) > 0 || !waitsForInput {
-			return true
-		}
-		s.isArmed = armTrigger(int(trigger), unix.EPOLL_CTL_MOD, s.descriptor) == nil
-		return !s.isArmed
-	})
-	return sockets, err
+// armTrigger makes the next input, or any pending one, call the argument of watchTrigger once.
+func (s *socketSet) armTrigger() (err error) {
+	controlErr := s.rawTrigger.Control(func(trigger uintptr) { err = setTriggerEntry(int(trigger), unix.EPOLL_CTL_MOD, s.descriptor) })
+	return cmp.Or(controlErr, err)
 }
 
-func (s *socketSet) pollEvents() []unix.EpollEvent {
+// watchTrigger returns after Close.
+func (s *socketSet) watchTrigger(handleInput func()) {
+	events := make([]unix.EpollEvent, 1)
+	// Taking the one-shot event disables the entry.
+	takeEvent := func(trigger uintptr) bool { return nonblocking.PollEvents(trigger, events) > 0 }
+	for s.rawTrigger.Read(takeEvent) == nil {
+		handleInput()
+	}
+}
+
+// listReadable returns an event for each socket that has input. The next call overwrites them.
+func (s *socketSet) listReadable() []unix.EpollEvent {
 	for {
-		if eventCount, _ := unix.EpollWait(s.descriptor, s.events, 0); eventCount < len(s.events) {
-			return s.events[:max(0, eventCount)]
+		eventCount := nonblocking.PollEvents(uintptr(s.descriptor), s.events)
+		if eventCount < len(s.events) {
+			return s.events[:eventCount]
 		}
 		s.events = make([]unix.EpollEvent, 2*len(s.events))
 	}
 }
 
-// Close closes the trigger first, which waits until listReadable no longer uses the descriptors.
 func (s *socketSet) Close() error { return errors.Join(s.trigger.Close(), unix.Close(s.descriptor)) }

@@ -135,6 +135,10 @@ func closeStores(disk *disk, closers ...io.Closer) (err error) {
 // Chunks returns the chunk store.
 func (s *Store) Chunks() env.ChunkStore { return s.chunks }
 
+// CollectAppends calls collect, and then writes the appends that are due, on the calling goroutine. It is called outside
+// events, about once per two commit intervals. If collect blocks, the next call or StartSync starts the write.
+func (s *Store) CollectAppends(collect func()) { s.chunks.writer.collectAppends(collect) }
+
 // Registers returns the register store.
 func (s *Store) Registers() env.RegisterStore { return s.registers }
 

@@ -27,6 +27,19 @@ func (g *taskGroup) start(task func()) {
 	}
 }
 
+// run is like start, but runs task on the calling goroutine.
+func (g *taskGroup) run(task func()) {
+	g.mutex.Lock()
+	if g.isStopped() {
+		g.mutex.Unlock()
+		return
+	}
+	g.running.Add(1)
+	g.mutex.Unlock()
+	defer g.running.Done()
+	task()
+}
+
 func (g *taskGroup) isStopped() bool {
 	select {
 	case <-g.stopped:

@@ -86,6 +86,8 @@ type chunkWriter struct {
 	// pacer allows it, dueTimer starts the next batch.
 	dueTime  time.Time
 	dueTimer *time.Timer
+	// isCollecting is set while collectAppends calls its argument. isBatchHeld says that a batch waits for the end of that.
+	isCollecting, isBatchHeld bool
 }
 
 func newChunkWriter(directory *chunkDirectory, index *chunkIndex, nextFile fileID) *chunkWriter {
@@ -122,21 +124,54 @@ func (w *chunkWriter) submitRequest(request writeRequest) {
 func (w *chunkWriter) startSync() {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
-	if now := time.Now(); now.Before(w.dueTime) {
+	w.isCollecting = false
+	if now := time.Now(); now.Before(w.dueTime) || w.isBatchHeld {
 		w.setDueTime(now)
+	}
+}
+
+func (w *chunkWriter) collectAppends(collect func()) {
+	w.mutex.Lock()
+	w.isCollecting = true
+	w.rescheduleBatch()
+	w.mutex.Unlock()
+	collect()
+	w.mutex.Lock()
+	now := time.Now()
+	// A batch that would be due before the next call starts now, which saves the wake-up of its timer.
+	isDue := w.isBatchHeld && w.dueTime.Sub(now) < 2*w.pacer.GetInterval(now) && w.pacer.GetDelay(now) == 0
+	w.isCollecting = false
+	if isDue {
+		w.isBatchHeld = false
+		w.dueTime = slices.MinFunc([]time.Time{w.dueTime, now}, time.Time.Compare)
+	} else {
+		w.rescheduleBatch()
+	}
+	w.mutex.Unlock()
+	if isDue {
+		w.tasks.run(w.runBatch)
 	}
 }
 
 // setDueTime requires the mutex.
 func (w *chunkWriter) setDueTime(dueTime time.Time) {
 	w.dueTime = dueTime
-	if w.dueTimer != nil && w.dueTimer.Stop() {
+	w.rescheduleBatch()
+}
+
+// rescheduleBatch requires the mutex. It does nothing unless a batch waits to start.
+func (w *chunkWriter) rescheduleBatch() {
+	if w.isBatchHeld || w.dueTimer != nil && w.dueTimer.Stop() {
 		w.scheduleBatch()
 	}
 }
 
 // scheduleBatch requires the mutex.
 func (w *chunkWriter) scheduleBatch() {
+	w.isBatchHeld = w.isCollecting
+	if w.isBatchHeld {
+		return
+	}
 	now := time.Now()
 	if delay := max(w.dueTime.Sub(now), w.pacer.GetDelay(now)); delay > 0 {
 		w.dueTimer = time.AfterFunc(delay, func() { w.tasks.start(w.runBatch) })

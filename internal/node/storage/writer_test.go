@@ -5,6 +5,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 )
 
@@ -29,6 +30,36 @@ func TestDeferredAppendWaitsForAReasonToSync(t *testing.T) {
 			require.NoError(t, <-result, name)
 			require.Equal(t, test.expectedDelay, time.Since(start), name)
 			require.Zero(t, store.Chunks().GetHealth().SyncLatency, name)
+		})
+	}
+}
+
+func TestCollectedAppendsWaitForTheEndOfTheCollection(t *testing.T) {
+	const collectDuration = time.Second
+	for name, test := range map[string]struct {
+		maxDelay      time.Duration
+		act           func(*testStore)
+		expectedDelay time.Duration
+	}{
+		"urgent append":   {0, func(*testStore) {}, collectDuration},
+		"deferred append": {2 * collectDuration, func(*testStore) {}, 2 * collectDuration},
+		"StartSync":       {0, func(s *testStore) { s.Chunks().StartSync() }, 0},
+		"next collection": {0, func(s *testStore) { s.CollectAppends(func() {}) }, 0},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			store, start := openTestStore(t, newFaultFS()), time.Now()
+			delays := make(chan time.Duration, 1)
+			store.CollectAppends(func() {
+				result := store.startDeferredAppend("a", 100, test.maxDelay)
+				go func() {
+					assert.NoError(t, <-result, name)
+					delays <- time.Since(start)
+				}()
+				synctest.Wait()
+				test.act(store)
+				time.Sleep(collectDuration)
+			})
+			require.Equal(t, test.expectedDelay, <-delays, name)
 		})
 	}
 }

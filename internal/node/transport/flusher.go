@@ -35,7 +35,7 @@ func (t *Transport) holdUntilFlush(f *flusher, queue *sendQueue) {
 		t.goroutines.Add(1)
 		f.timer = time.AfterFunc(f.pacer.GetDelay(time.Now()), func() {
 			defer t.goroutines.Done()
-			t.config.Run(func() { t.flushQueues(f) })
+			t.config.Run(func() { t.flushQueues(f, maxInlineBytes) })
 		})
 	}
 	if queue.heldCount == 0 {
@@ -52,12 +52,12 @@ func (t *Transport) CollectMedia(collect func()) {
 	t.cancelFlush(&t.media)
 	t.mutex.Unlock()
 	collect()
-	t.config.Run(func() { t.flushQueues(&t.media) })
+	t.config.Run(func() { t.flushQueues(&t.media, maxTickBytes) })
 }
 
 // flushQueues runs as an event, so it never separates the copies of a chunk that one event sends
 // to several replicas.
-func (t *Transport) flushQueues(f *flusher) {
+func (t *Transport) flushQueues(f *flusher, inlineBytes int) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	now := time.Now()
@@ -67,7 +67,7 @@ func (t *Transport) flushQueues(f *flusher) {
 			queue.messages[index].enqueueTime = now // The hold is not congestion.
 		}
 		queue.heldCount = 0
-		t.dispatchInEvent(queue)
+		t.dispatchInEvent(queue, inlineBytes)
 	}
 	f.queues, f.isCollecting = f.queues[:0], false
 }

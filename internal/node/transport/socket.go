@@ -63,9 +63,11 @@ type batchSocket struct {
 	writtenBytes atomic.Int64
 
 	// The reading goroutine owns these fields. Reads are unbuffered while readPool is nil.
-	readPool   *bufferPool
-	readBuffer *[]byte
-	unread     []byte
+	readPool *bufferPool
+	// waitAndRead is the Read of raw, or of a polling.PeerSocket.
+	waitAndRead func(tryRead func(descriptor uintptr) (isDone bool)) error
+	readBuffer  *[]byte
+	unread      []byte
 	// beforeRead is called when all buffered input is consumed, before a read that may block.
 	beforeRead func()
 	// admitInput is set during the TLS handshake. Each read calls it, and the next calls releaseInput.
@@ -91,7 +93,7 @@ func newBatchSocket(conn net.Conn) (*batchSocket, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &batchSocket{Conn: conn, raw: raw, releaseInput: func() {}}, nil
+	return &batchSocket{Conn: conn, raw: raw, waitAndRead: raw.Read, releaseInput: func() {}}, nil
 }
 
 // finishHandshake enables buffered reads. It also disables keepalive probes: heartbeats now test

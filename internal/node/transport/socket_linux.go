@@ -9,7 +9,7 @@ import (
 // fillReadBuffer waits for input without holding a buffer.
 func (s *batchSocket) fillReadBuffer() error {
 	var readErr error
-	err := s.raw.Read(func(descriptor uintptr) (isDone bool) {
+	err := s.waitAndRead(func(descriptor uintptr) (isDone bool) {
 		buffer := s.readPool.getBuffer()
 		byteCount, err := nonblocking.Read(descriptor, *buffer)
 		if byteCount > 0 {
