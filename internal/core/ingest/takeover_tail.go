@@ -51,19 +51,16 @@ func (t *takeover) discardTailCopy() {
 	t.tailCopy = nil
 }
 
-// continueWithTail follows the recovery. It discards a copy that does not fit
+// planTailCopy returns the state that follows the recovery. It discards a copy that does not fit
 // the recovered tail, or that is incomplete and closed.
-func (t *takeover) continueWithTail() {
+func (t *takeover) planTailCopy() takeoverState {
 	if c, end := t.tailCopy, t.recovered.End; c != nil && c.segment.Start == t.recovered.Cut && c.written <= end && (t.writer != nil || c.durable == end) {
-		t.enterState(stateWriteTail)
-		return
+		return stateWriteTail
 	}
-	t.discardTailCopy()
-	if t.recovered.HasTail() {
-		t.enterState(stateReadTail)
-		return
+	if t.discardTailCopy(); t.recovered.HasTail() {
+		return stateReadTail
 	}
-	t.beginProposal()
+	return statePropose
 }
 
 // onReadTail reads the next page of the tail, and writes it.
@@ -120,7 +117,7 @@ func (t *takeover) continueWithoutTailCopy() {
 	case t.tailFallback == failTakeover:
 		t.fail(t.newWriteQuorumError(t.stream))
 	default:
-		t.beginProposal()
+		t.enterState(statePropose)
 	}
 }
 
@@ -166,8 +163,9 @@ func (t *takeover) writePage(page []protocol.Chunk) {
 func (t *takeover) onWriteTail() {
 	c := t.tailCopy
 	switch {
-	case c.durable == t.recovered.End, c.written == t.recovered.End && t.canWriteBehindTail():
-		t.beginProposal()
+	case c.durable == t.recovered.End: // S4: durable before the proposal
+		t.recovery.MarkTailCopied()
+		t.enterState(statePropose)
 	case c.hasFullDisks && t.countUsableReplicas() < record.WriteQuorum:
 		t.continueWithoutTailCopy()
 	case t.countUsableReplicas() < record.WriteQuorum:
@@ -177,27 +175,6 @@ func (t *takeover) onWriteTail() {
 		t.retryUnlessTimedOut(0)
 	case c.written < t.recovered.End && c.written-c.durable < 2*segment.TailPageBytes && !t.writer.IsWindowFull():
 		t.enterState(stateReadTail)
-	}
-}
-
-// canWriteBehindTail reports that tailCopy will be the encoder's open segment, so that early data need not wait until the tail is
-// durable. The copy of a large tail must instead outlive its encoder. See journal/rebuilt-tails.md.
-func (t *takeover) canWriteBehindTail() bool {
-	return t.tailCopy.segment.ID == t.getRevision() && t.goal.needsOpenSegment(t.base) && !t.recovered.HasLargeTail()
-}
-
-// onAwaitTail waits until the tail, if there is one, is durable. Each event of the writer runs it again.
-func (t *takeover) onAwaitTail() {
-	switch {
-	case t.tailCopy == nil:
-		t.enterState(statePropose)
-	case t.tailCopy.durable == t.recovered.End: // S4: durable before the proposal
-		t.recovery.MarkTailCopied()
-		t.enterState(statePropose)
-	case t.countUsableReplicas() < record.WriteQuorum:
-		t.goal.handleRejectedProposal()
-		t.discardTailCopy()
-		t.retryUnlessTimedOut(0)
 	}
 }
 
@@ -216,7 +193,7 @@ func (t *takeover) HandleProgress() {
 	if t.state == statePropose {
 		return
 	}
-	t.tailCopy.durable = min(t.writer.GetDurable(), t.tailCopy.written)
+	t.tailCopy.durable = t.writer.GetDurable()
 	if t.recovered.HasLargeTail() {
 		t.restartQuorumTimer()
 	}
@@ -225,18 +202,14 @@ func (t *takeover) HandleProgress() {
 
 // HandleTick implements segment.WriterObserver.
 func (t *takeover) HandleTick() {
-	switch t.state {
-	case stateWriteTail:
+	if t.state == stateWriteTail {
 		t.onWriteTail()
-	case stateAwaitTail:
-		t.onAwaitTail()
-	default:
 	}
 }
 
 // HandleFence implements segment.WriterObserver.
 func (t *takeover) HandleFence() {
-	if t.state >= stateAwaitTail {
+	if t.state == statePropose {
 		t.goal.handleRejectedProposal()
 	}
 	t.fenceSegment(nil)

@@ -5,7 +5,7 @@ import "time"
 var takeoverStateNames = [...]string{
 	statePrepare: "prepare", stateBackOff: "back_off", stateConfirmRefusal: "confirm_refusal", stateCheckKey: "check_key",
 	stateRestoreHistory: "restore_history", stateRecoverLog: "recover_log", stateConfirmDataLoss: "confirm_data_loss",
-	stateShortenRecord: "shorten_record", stateReadTail: "read_tail", stateWriteTail: "write_tail", stateAwaitTail: "await_tail", statePropose: "propose", stateDone: "done",
+	stateShortenRecord: "shorten_record", stateReadTail: "read_tail", stateWriteTail: "write_tail", statePropose: "propose", stateDone: "done",
 }
 
 // takeoverTrace sums the time that a takeover spends in each state.
