@@ -43,6 +43,10 @@ type ReaderOptions struct {
 	// at the first connection ends. If that times out, the error after its last byte has
 	// protocol.CodeIncomplete. Without Follow, the Reader stops at the committed offset.
 	Follow bool
+	// Live, with Follow, starts at the latest keyframe and stays with the newest committed video. It skips the
+	// backlog of a publisher with PublisherOptions.LiveFirst, and what this Reader is over 3 s behind. The chunk
+	// after a skip has protocol.FlagDiscontinuity. UsesLiveLog is the same without the second kind of skip.
+	Live, UsesLiveLog bool
 	// Timeout, if not 0, fails a read after this long without progress. Following an idle stream
 	// on a working connection counts as progress. The error has the code of the last failure.
 	Timeout time.Duration
@@ -86,6 +90,8 @@ type Reader struct {
 	hasStarted bool
 	hasChunk   bool
 	isComplete bool
+	// epoch is that of the last chunk, which a live read needs besides offset.
+	epoch protocol.Epoch
 	// broadcastOffset is the first protocol.BroadcastOffsetHeader that a node sent.
 	broadcastOffset string
 	// rejectedCount counts the invalid frames since the last valid chunk.
@@ -99,7 +105,8 @@ type receiveResult struct {
 
 // NewReader returns a Reader, which connects at its first read. The caller must call Close.
 func NewReader(config Config, stream string, options ReaderOptions) (*Reader, error) {
-	if err := errors.Join(protocol.ValidateStreamName(stream), options.Range.validate(options.Offset)); err != nil {
+	liveError := options.normalizeLive()
+	if err := errors.Join(protocol.ValidateStreamName(stream), liveError, options.Range.validate(options.Offset)); err != nil {
 		return nil, err
 	}
 	connector, err := newConnector(config)
@@ -285,7 +292,7 @@ func (r *Reader) receiveChunk() (protocol.Chunk, error) {
 			r.supervisor.handleFrame(frame)
 		case *protocol.Chunk:
 			r.connector.recordSuccess()
-			r.offset, r.hasChunk, r.rejectedCount = frame.End(), true, 0
+			r.offset, r.epoch, r.hasChunk, r.rejectedCount = frame.End(), frame.Epoch, true, 0
 			r.maxChunkBytes.Store(max(r.maxChunkBytes.Load(), int64(frame.Length)))
 			return *frame, nil
 		case *protocol.Ended:
@@ -301,6 +308,9 @@ func (r *Reader) receiveChunk() (protocol.Chunk, error) {
 func (r *Reader) checkFrame(frame protocol.Frame) error {
 	switch frame := frame.(type) {
 	case *protocol.Chunk:
+		if r.isValidSkip(frame) {
+			return nil
+		}
 		if frame.Offset > r.offset {
 			return protocol.Errorf(protocol.CodeOffsetGap, "received a chunk at offset %d, expected %d", frame.Offset, r.offset)
 		}
@@ -308,7 +318,7 @@ func (r *Reader) checkFrame(frame protocol.Frame) error {
 			return protocol.Errorf(protocol.CodeOffsetOverlap, "received a chunk at offset %d, expected %d", frame.Offset, r.offset)
 		}
 	case *protocol.Ended:
-		if frame.EndOffset > r.offset {
+		if frame.EndOffset > r.offset && !r.options.canSkip() {
 			return protocol.Errorf(protocol.CodeOffsetGap, "the reply stops at offset %d, below end_offset=%d", r.offset, frame.EndOffset)
 		}
 	case *protocol.Heartbeat, *protocol.Advice, *protocol.Refuse:
@@ -344,6 +354,7 @@ func (r *Reader) newRequest(link *dial.Link) (*http.Request, error) {
 		return nil, err
 	}
 	request.Header.Set(protocol.AdviceHeader, "true")
+	r.setLiveHeader(request.Header)
 	if r.broadcastOffset != "" {
 		request.Header.Set(protocol.BroadcastOffsetHeader, r.broadcastOffset)
 	}

@@ -25,13 +25,20 @@ type ReadRange struct {
 	EndOffset protocol.Offset
 	// EndTime stops before the first chunk that is not before this wall-clock time.
 	EndTime time.Time
+	// LiveLog, if not 0, is an epoch from protocol.StreamStatus.LiveLogs. The read then has what that live log has
+	// committed beyond the stream, with protocol.FlagDiscontinuity after each gap. It excludes all other fields.
+	LiveLog protocol.Epoch
 }
 
 // needsStartLookup reports whether a node chooses the first offset.
-func (r ReadRange) needsStartLookup() bool { return r.StartsAtLatestKeyframe || !r.StartTime.IsZero() }
+func (r ReadRange) needsStartLookup() bool {
+	return r.StartsAtLatestKeyframe || !r.StartTime.IsZero() || r.LiveLog != 0
+}
 
 func (r ReadRange) validate(offset protocol.Offset) error {
 	switch {
+	case r.LiveLog != 0 && (offset != 0 || r != ReadRange{LiveLog: r.LiveLog}):
+		return errors.New("a read of a live log takes no start or end")
 	case r.needsStartLookup() && offset != 0, r.StartsAtLatestKeyframe && !r.StartTime.IsZero():
 		return errors.New("a read starts at only one of an offset, the latest keyframe and a time")
 	case r.EndOffset != 0 && !r.EndTime.IsZero():
@@ -51,8 +58,13 @@ func (r *Reader) formatPath() string {
 		query.Set("offset", fmt.Sprint(r.offset))
 	case requested.StartsAtLatestKeyframe:
 		query.Set("start", "keyframe")
-	default:
+	case !requested.StartTime.IsZero():
 		query.Set("start_time", requested.StartTime.Format(time.RFC3339Nano))
+	}
+	if r.options.Live {
+		query.Set("live", "true")
+	} else if requested.LiveLog != 0 {
+		query.Set("live_log", fmt.Sprint(requested.LiveLog))
 	}
 	if requested.EndOffset != 0 {
 		query.Set("end_offset", fmt.Sprint(requested.EndOffset))
@@ -73,6 +85,7 @@ func (r *Reader) applyStartOffset(header http.Header) error {
 	}
 	if r.hasStarted = true; r.options.Range.needsStartLookup() {
 		r.offset, r.options.Offset = protocol.Offset(offset), protocol.Offset(offset)
+		r.applyLiveEpoch(header)
 	}
 	if r.options.OnStart != nil {
 		r.options.OnStart(r.offset)
@@ -82,6 +95,9 @@ func (r *Reader) applyStartOffset(header http.Header) error {
 
 // slicePayload returns the bytes of chunk that Read returns.
 func (r *Reader) slicePayload(chunk protocol.Chunk) []byte {
+	if r.options.canSkip() {
+		return chunk.Payload
+	}
 	start, end := max(chunk.Offset, r.options.Offset), chunk.End()
 	if limit := r.options.Range.EndOffset; limit != 0 {
 		end = max(start, min(end, limit))

@@ -19,6 +19,7 @@ const (
 	CodeUnavailable Code = "unavailable"
 	CodeTimeout     Code = "timeout"
 	CodeInternal    Code = "internal"
+	CodeCopyFailed  Code = "copy_failed"
 )
 
 // Codes after which the same request fails again.
@@ -71,7 +72,7 @@ func MarkOutcomeUnknown(cause error) error {
 // IsRetryable reports whether a request that failed with this code can succeed unchanged.
 func (c Code) IsRetryable() bool {
 	switch c {
-	case CodeNoQuorum, CodeLeaseLost, CodeOverloaded, CodeDraining, CodeRedirected, CodeUnavailable, CodeTimeout, CodeInternal:
+	case CodeNoQuorum, CodeLeaseLost, CodeOverloaded, CodeDraining, CodeRedirected, CodeUnavailable, CodeTimeout, CodeInternal, CodeCopyFailed:
 		return true
 	default:
 		return false

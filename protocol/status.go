@@ -29,6 +29,8 @@ type StreamStatus struct {
 	Publisher *PublisherHealth `json:"publisher,omitempty"`
 	// Connections lists the latest ones, ascending.
 	Connections []ConnectionStatus `json:"connections"`
+	// LiveLogs lists those of live-first sessions, ascending.
+	LiveLogs []LiveLogStatus `json:"live_logs,omitempty"`
 	// Segments is one page of the retained segments, ascending.
 	Segments []SegmentStatus `json:"segments"`
 	// NextBefore, if not 0, is the "before" parameter that returns the preceding page.

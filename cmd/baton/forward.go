@@ -38,7 +38,7 @@ The command reconnects to nodes and targets by itself, and no target delays anot
 			report := func(text string) { fmt.Fprintln(command.ErrOrStderr(), text) }
 			source := &broadcastSource{config: config, stream: arguments[0], report: report}
 			source.reader, err = client.NewReader(config, source.stream, client.ReaderOptions{
-				Follow: true, Range: client.ReadRange{StartsAtLatestKeyframe: true}, OnDisconnect: newRetryReporter(command.ErrOrStderr(), true),
+				Follow: true, UsesLiveLog: true, OnDisconnect: newRetryReporter(command.ErrOrStderr(), true),
 			})
 			if err != nil {
 				return err

@@ -26,6 +26,7 @@ func newReadCommand() *cobra.Command {
 		Short: "Write the committed bytes of a stream to standard output",
 		Example: `  baton read news > recording.ts
   baton read news --follow --latest-keyframe | ffplay -
+  baton read news --follow --live | ffplay -
   baton read news --start-time 2027-01-08T14:00:00Z --end-time 2027-01-08T14:00:30Z > clip.ts
   baton read news --start-time 90s --format mp4 > clip.mp4`,
 		Args: cobra.ExactArgs(1),
@@ -44,10 +45,12 @@ func newReadCommand() *cobra.Command {
 					diagnostics.Flush(diagnosticsTimeout) // A script may need the offset before the first byte.
 				}
 			}
-			switch format {
-			case "raw":
+			switch {
+			case options.Live || options.Range.LiveLog != 0:
+				return copyWithSkips(command, config, arguments[0], options, format)
+			case format == "raw":
 				return copyStream(command.Context(), command.OutOrStdout(), config, arguments[0], &options)
-			case "mp4", "thumbnail":
+			case format == "mp4" || format == "thumbnail":
 				return copyMP4(command.Context(), command.OutOrStdout(), config, arguments[0], options, format == "thumbnail")
 			default:
 				return fmt.Errorf("--format is %q, expected raw, mp4 or thumbnail", format)
@@ -62,6 +65,8 @@ func newReadCommand() *cobra.Command {
 	command.Flags().Func("end-time", "stop at this `time`", newTimeParser(&options.Range.EndTime))
 	command.Flags().StringVar(&format, "format", "raw", "raw for the stored bytes, mp4 for a file that editors open, or thumbnail for an MP4 file of one keyframe")
 	command.Flags().BoolVar(&options.Follow, "follow", false, "wait for the stream to start, and for new bytes until its broadcast ends")
+	command.Flags().BoolVar(&options.Live, "live", false, "with --follow, stay with the newest video, and skip to a keyframe instead of falling behind")
+	command.Flags().Uint64Var((*uint64)(&options.Range.LiveLog), "live-log", 0, "read what the live log with this `epoch` has beyond the stream; see baton status")
 	command.Flags().DurationVar(&options.Timeout, "timeout", 0, "give up after this `duration` without progress (default never)")
 	return command
 }

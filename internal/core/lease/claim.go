@@ -31,6 +31,8 @@ type Claim struct {
 	// FirstTokenEpoch is set for a token that precedes the session's first Resume. Unlike TokenEpoch it is never
 	// raised. A record of another session does not refuse it after only conditional takeovers.
 	FirstTokenEpoch protocol.Epoch `cbor:"74,keyasint,omitempty"`
+	// StreamEpoch, if not 0, is refused by the record of a live log that has seen a higher epoch of its stream.
+	StreamEpoch protocol.Epoch `cbor:"80,keyasint,omitempty"`
 }
 
 // NewReconnectClaim returns the claim of a session that has resumed before. keyGeneration is 0 without a stream key.
@@ -66,6 +68,9 @@ func NewKeyResetClaim(minGeneration uint64) Claim {
 	return Claim{KeyGeneration: minGeneration - 1, HasPrecedence: true}
 }
 
+// NewLiveLogClaim returns the claim with which an epoch of a stream takes over or fences its live log.
+func NewLiveLogClaim(streamEpoch protocol.Epoch) Claim { return Claim{StreamEpoch: streamEpoch} }
+
 // IsNewSession reports a result of NewSessionClaim.
 func (c Claim) IsNewSession() bool { return c.HasPrecedence && c.Session != 0 }
 
@@ -84,6 +89,8 @@ func (c Claim) IsRefusedBy(stored record.Record) bool {
 	switch {
 	case c.HasRevokedKey(stored): // K4: refuse a revoked key
 		return true
+	case c.StreamEpoch != 0:
+		return stored.Live.StreamEpoch > c.StreamEpoch // V1: refuse an earlier epoch of the stream
 	case c.Observed != nil:
 		return stored.Revision.IsAfter(*c.Observed)
 	case c.MaxSessionEpoch != 0:

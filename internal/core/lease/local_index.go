@@ -6,6 +6,7 @@ import (
 	"github.com/covey-live/baton/internal/core/env"
 	"github.com/covey-live/baton/internal/core/lease/localindex"
 	"github.com/covey-live/baton/internal/core/lease/record"
+	"github.com/covey-live/baton/protocol"
 )
 
 const (
@@ -22,6 +23,7 @@ func (d *recordDecoder) indexChange(batch *localindex.Batch, change registerChan
 	_, id, _ := parseRegisterKey(change.key)
 	stream := id.getStream()
 	switch suffix := id.Name[len(stream):]; {
+	case protocol.IsLiveLogName(stream): // It is in no listing, and has no events.
 	case suffix == "" && id.Position == recordPosition:
 		batch.ReplaceRecord(stream, d.decodeRecord(change.stored.Value), d.decodeRecord(change.next.Value))
 	case suffix == EventLog.suffix && id.Position == trimPosition:

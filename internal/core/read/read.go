@@ -56,10 +56,16 @@ type read struct {
 	// hasResolvedRecord reports that the stream's record was resolved after the call.
 	hasResolvedRecord bool
 	hasRetriedFetch   bool
+	// wake, if not nil, replaces advance. Such a read only stands for a liveRead among the waitingReads of a follower.
+	wake func()
 }
 
 // advance completes the read, or starts the step that it lacks, which calls advance again.
 func (r *read) advance() {
+	if r.wake != nil {
+		r.wake()
+		return
+	}
 	st := r.stream
 	if r.from >= r.end {
 		r.done(nil, io.EOF)

@@ -33,6 +33,8 @@ type Position struct {
 	Remaining time.Duration
 	// BroadcastOffset is set by FindLatestKeyframe, to an offset in the latest broadcast.
 	BroadcastOffset protocol.Offset
+	// LiveEpoch and RecordEpoch are set by FindLiveStart. The former is that of the live log that has Offset, or 0.
+	LiveEpoch, RecordEpoch protocol.Epoch
 }
 
 // GetTime returns the time that a chunk arriving now would get.

@@ -22,6 +22,8 @@ type inspection struct {
 	listDescriptors descriptorLister
 	// cursor is the end of the audited segments, and unfinishedFrom the start of the first that needs work.
 	cursor, unfinishedFrom protocol.Offset
+	// copiedEnd is the offset of a live log below which its segments are obsolete.
+	copiedEnd protocol.Offset
 	findings
 	// isDegraded and wasUrgent are taken from the task, and returned to it unless the audit completes.
 	isDegraded, wasUrgent bool
@@ -53,6 +55,7 @@ func (s *Service) inspectByQuorum(task *streamTask, release func()) {
 		}
 		// The lease may not have expired yet, or too few replicas may have answered the probes.
 		i.needsRetry = s.mayBeAbandoned(chosen.Open)
+		i.inspectLiveLogs()
 		i.moveDescriptors(continueWith(i.finish, i.runSteps))
 	})
 }
@@ -69,7 +72,7 @@ func (s *Service) mayBeAbandoned(open *record.Descriptor) bool {
 
 // runSteps runs the steps independently, so that an archive outage does not delay a repair.
 func (i *inspection) runSteps() {
-	steps := []func(done func(error)){i.enforceReconnectWindow, i.setBroadcastStartTime, i.enforceRetention, i.auditSegments}
+	steps := []func(done func(error)){i.enforceReconnectWindow, i.setBroadcastStartTime, i.trimLog, i.auditSegments}
 	runConcurrently(steps, func(step func(func(error)), done func(error)) { step(done) }, i.finish)
 }
 

@@ -25,7 +25,7 @@ func (i *inspection) auditLocalRegisters() {
 	latest := s.node.Lease.GetLocalRecord(i.stream)
 	isStale := !latest.Exists() || task.Revision.IsAfter(latest.Revision)
 	// A trim that is not chosen would hide the reported segments.
-	if task.NeedsQuorum || isStale || s.mayBeAbandoned(latest.Open) || i.cursor < latest.StartOffset {
+	if task.NeedsQuorum || isStale || s.mayBeAbandoned(latest.Open) || i.cursor < latest.StartOffset || isRetainedLiveLog(i.stream, latest) {
 		i.finish(errNeedsQuorum)
 		return
 	}
@@ -34,6 +34,7 @@ func (i *inspection) auditLocalRegisters() {
 		i.finish(errNeedsQuorum)
 		return
 	}
+	i.inspectLiveLogs()
 	i.findRetentionStart(latest.StartOffset, func(start protocol.Offset, err error) {
 		if start > latest.StartOffset {
 			err = errNeedsQuorum

@@ -145,7 +145,7 @@ func (scan *shardScan) scanRecord(stored lease.StoredRegister, registers []lease
 			scan.scanSegment(stream, sealed, false)
 		}
 	}
-	needsQuorum := stored.IsUnconfirmed() || needsStartTime(latest) || scan.mayBeAbandoned(latest.Open) || scan.needsPurge(stream, latest)
+	needsQuorum := stored.IsUnconfirmed() || needsStartTime(latest) || scan.mayBeAbandoned(latest.Open) || scan.needsPurge(stream, latest) || isRetainedLiveLog(stream, latest)
 	if !needsQuorum && latest.Open == nil && !isAwaitingReconnect(latest) {
 		return
 	}

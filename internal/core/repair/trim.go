@@ -44,7 +44,7 @@ func (s *Service) readRetentionTime(done func(time.Time, error)) {
 // findRetentionStart returns the end of the expired segments that follow start, and schedules an
 // inspection for the next expiry.
 func (i *inspection) findRetentionStart(start protocol.Offset, done func(protocol.Offset, error)) {
-	if !i.getPolicy().Retention.CanExpire(start, i.latest.SealedEnd) {
+	if !i.getPolicy().Retention.CanExpire(start, i.latest.SealedEnd) && start >= i.copiedEnd {
 		done(start, nil)
 		return
 	}
@@ -62,7 +62,7 @@ func (i *inspection) skipExpiredPage(start protocol.Offset, now time.Time, done 
 		}
 		for _, sealed := range page {
 			remaining, expires := i.getPolicy().Retention.GetTimeToLive(sealed, i.latest.SealedEnd, now)
-			if expires && remaining == 0 {
+			if expires && remaining == 0 || sealed.End <= i.copiedEnd {
 				start = sealed.End
 				continue
 			}

@@ -37,7 +37,7 @@ func (s *Server) handleStreamData(w http.ResponseWriter, r *http.Request) {
 	stream, claims, authorizeError := s.authorizeStream(r, auth.ActionRead)
 	requested, rangeError := parseDataRange(r)
 	follow := requested.follow
-	format, formatError := parseDataFormat(r, follow)
+	format, formatError := parseDataFormat(r, follow || requested.live.isRequested())
 	if err := cmp.Or(authorizeError, rangeError, formatError); err != nil {
 		writeError(w, err)
 		return
@@ -67,6 +67,9 @@ func setSourceHeaders(header http.Header, source dataSource, follow bool) {
 	header.Set(protocol.StartOffsetHeader, strconv.FormatUint(uint64(source.GetOffset()), 10))
 	if follow {
 		header.Set(protocol.BroadcastOffsetHeader, strconv.FormatUint(uint64(source.GetBroadcastOffset()), 10))
+	}
+	if follow && source.CanSkip() {
+		header.Set(protocol.LiveEpochHeader, strconv.FormatUint(uint64(source.GetLiveEpoch()), 10))
 	}
 	if source.isMarkedIncomplete() {
 		header.Set(protocol.IncompleteHeader, "true")
@@ -129,7 +132,10 @@ func sendPayloads(ctx context.Context, body *bodyWriter, cursor dataSource) erro
 			return err
 		}
 		for _, chunk := range chunks {
-			body.write(chunk.Payload[max(offset, chunk.Offset)-chunk.Offset : min(cursor.GetOffset(), chunk.End())-chunk.Offset])
+			if !cursor.CanSkip() {
+				chunk.Payload = chunk.Payload[max(offset, chunk.Offset)-chunk.Offset : min(cursor.GetOffset(), chunk.End())-chunk.Offset]
+			}
+			body.write(chunk.Payload)
 		}
 	}
 	return body.err

@@ -47,6 +47,7 @@ type dataRange struct {
 	startsAtKeyframe, follow, hasFrames bool
 	// bytes is nil for the whole reply.
 	bytes *byteRange
+	live  liveRange
 }
 
 func parseDataRange(r *http.Request) (dataRange, error) {
@@ -64,7 +65,14 @@ func parseDataRange(r *http.Request) (dataRange, error) {
 	case endOffset < offset:
 		err = protocol.Errorf(protocol.CodeBadRequest, "end_offset=%d is below offset=%d", endOffset, offset)
 	}
-	return dataRange{times, offset, endOffset, broadcastOffset, query.Has("start"), follow, query.Get("format") == "chunks", bytes}, err
+	parsed := dataRange{times, offset, endOffset, broadcastOffset, query.Has("start"), follow, query.Get("format") == "chunks", bytes, liveRange{}}
+	if err == nil {
+		parsed.live, err = parseLiveRange(r, parsed)
+	}
+	if parsed.live.isRequested() {
+		parsed.startsAtKeyframe, parsed.bytes = parsed.live.usesLiveLog && !parsed.live.hasOffset, nil
+	}
+	return parsed, err
 }
 
 // parseBroadcastOffset returns read.LatestBroadcast for a request that continues no earlier one.

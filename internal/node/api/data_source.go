@@ -78,6 +78,10 @@ func (r dataRange) needsStartLookup() bool { return r.startsAtKeyframe || !r.sta
 // attemptOpen may return a cursor together with an error.
 func (s *Server) attemptOpen(ctx context.Context, stream string, requested dataRange) (source dataSource, err error) {
 	source.stream = stream
+	if requested.live.isRequested() {
+		source.Cursor, err = s.openLiveCursor(ctx, stream, requested)
+		return source, err
+	}
 	if requested.follow {
 		cursor, err := s.openFollowingCursor(ctx, &source, requested)
 		source.Cursor = cursor

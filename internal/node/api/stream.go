@@ -62,6 +62,7 @@ func newStreamStatus(snapshot read.Snapshot, page []record.Descriptor) protocol.
 		CommittedOffset:      snapshot.CommittedOffset,
 		SessionStartOffset:   snapshot.Record.SessionStart,
 		BroadcastStartOffset: findLatestBroadcastStart(snapshot),
+		LiveLogs:             listLiveLogs(snapshot.Record),
 		Segments:             make([]protocol.SegmentStatus, len(page)),
 	}
 	for index, segment := range page {

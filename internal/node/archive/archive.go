@@ -136,7 +136,8 @@ func FindSegment(ctx context.Context, store ObjectStore, after string) (stream s
 func parseObjectName(name string) (stream string, sealed record.Descriptor) {
 	stream, file, _ := strings.Cut(name, "/")
 	_, err := fmt.Sscanf(file, "%d-%d-%d.%d.segment", &sealed.Start, &sealed.End, &sealed.ID.Epoch, &sealed.ID.Version)
-	if err != nil || formatObjectName(stream, sealed) != name || protocol.ValidateStreamName(stream) != nil {
+	owningStream, _ := protocol.ParseLogName(stream)
+	if err != nil || formatObjectName(stream, sealed) != name || protocol.ValidateStreamName(owningStream) != nil {
 		return "", record.Descriptor{}
 	}
 	return stream, sealed

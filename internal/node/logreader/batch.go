@@ -28,6 +28,9 @@ const (
 type batchKey struct {
 	stream                     string
 	from, end, broadcastOffset protocol.Offset
+	// epoch is that of the last chunk, unless kind is kindReadBatch.
+	kind  batchKind
+	epoch protocol.Epoch
 }
 
 type readResult struct {

@@ -29,6 +29,7 @@ type Cursor struct {
 	// limit ends the cursor without changing position, so that it still shares its batches.
 	limit     protocol.Offset
 	timeLimit *timeLimit
+	skipper   *lateSkipper
 	// onClose, if not nil, gets the offset of the next read.
 	onClose func(protocol.Offset)
 }
@@ -75,6 +76,9 @@ func (c *Cursor) ReadChunks(ctx context.Context, timeout <-chan time.Time) ([]pr
 	}
 	chunks := c.unread
 	c.unread, c.position.from = nil, min(chunks[len(chunks)-1].End(), c.limit)
+	if c.CanSkip() {
+		chunks = c.advanceLive(chunks)
+	}
 	return chunks, nil
 }
 

@@ -41,6 +41,10 @@ func (r *Reader) startRead(key batchKey, maxBytes int, done func(readResult)) (c
 		done(readResult{chunks, r.service.HasBacklog(key.stream, key.from), err})
 	}
 	r.loop.Run(func() {
+		if key.kind != kindReadBatch {
+			cancelRead = r.startLiveRead(key, maxBytes, done)
+			return
+		}
 		cancelRead = r.service.ReadBatch(key.stream, key.from, key.end, key.broadcastOffset, maxBytes, complete)
 	})
 	return func() { r.loop.Run(cancelRead) }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"time"
 
+	"github.com/covey-live/baton/internal/core/read"
 	"github.com/covey-live/baton/internal/media/feed"
 	"github.com/covey-live/baton/internal/node/logreader"
 	"github.com/covey-live/baton/protocol"
@@ -15,8 +16,20 @@ const retryInterval = 100 * time.Millisecond
 // logSource is a feed.Source that follows one broadcast.
 type logSource struct{ cursor *logreader.Cursor }
 
-// openLog decides which log the live outputs of a node follow: the stream's own, from its latest keyframe.
-// It is the only place to change for another log, such as one that skips a publisher's backlog.
+// openLiveLog is openLog for the newest chunks of a live-first publisher, which skip its backlog.
+func openLiveLog(ctx context.Context, reader *logreader.Reader, stream string) (feed.Source, protocol.Offset, error) {
+	start, err := reader.FindLiveStart(ctx, stream)
+	if err != nil {
+		return nil, 0, err
+	}
+	cursor, err := reader.OpenLiveRead(ctx, stream, read.LivePosition{Offset: start.Offset, Epoch: start.LiveEpoch}, start.BroadcastOffset)
+	if err != nil {
+		return nil, 0, err
+	}
+	return logSource{cursor}, start.Offset, nil
+}
+
+// openLog follows the stream's own log from its latest keyframe.
 func openLog(ctx context.Context, reader *logreader.Reader, stream string) (feed.Source, protocol.Offset, error) {
 	start, err := reader.FindLatestKeyframe(ctx, stream)
 	if err != nil {

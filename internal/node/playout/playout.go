@@ -49,6 +49,8 @@ type Service struct {
 	// Hub and Budget are shared by all live outputs.
 	Hub    *feed.Hub
 	Budget *feed.Budget
+	// liveHub replaces Hub for the RTMP and SRT readers of a live-first stream. Playlists stay in order.
+	liveHub *feed.Hub
 
 	log        *logreader.Reader
 	keyring    *auth.Keyring
@@ -66,13 +68,16 @@ func New(log *logreader.Reader, keyring *auth.Keyring, logger *slog.Logger, regi
 		Hub: feed.NewHub(func(ctx context.Context, stream string) (feed.Source, protocol.Offset, error) {
 			return openLog(ctx, log, stream)
 		}, budget),
+		liveHub: feed.NewHub(func(ctx context.Context, stream string) (feed.Source, protocol.Offset, error) {
+			return openLiveLog(ctx, log, stream)
+		}, budget),
 		Budget: budget,
 		log:    log, keyring: keyring, logger: logger, srtReaders: semaphore.NewWeighted(maxSRTReaders),
 		readers: factory.NewGaugeVec(prometheus.GaugeOpts{Name: "baton_output_readers", Help: "Connected RTMP and SRT readers."}, []string{"protocol"}),
 		closes:  factory.NewCounterVec(prometheus.CounterOpts{Name: "baton_output_closed_readers_total", Help: "Closed or refused RTMP and SRT readers, by error code or ok."}, []string{"protocol", "code"}),
 		skips:   factory.NewCounterVec(prometheus.CounterOpts{Name: "baton_output_skips_total", Help: "Skips of a slow RTMP or SRT reader to a keyframe."}, []string{"protocol"}),
 	}
-	factory.NewGaugeFunc(prometheus.GaugeOpts{Name: "baton_output_streams", Help: "Streams that are demultiplexed for live outputs."}, func() float64 { return float64(s.Hub.CountFeeds()) })
+	factory.NewGaugeFunc(prometheus.GaugeOpts{Name: "baton_output_streams", Help: "Streams that are demultiplexed for live outputs."}, func() float64 { return float64(s.Hub.CountFeeds() + s.liveHub.CountFeeds()) })
 	factory.NewGaugeFunc(prometheus.GaugeOpts{Name: "baton_output_memory_bytes", Help: "Frames that live outputs hold."}, func() float64 { return float64(budget.GetUsedBytes()) })
 	for _, name := range []string{"rtmp", "rtmps", "srt"} {
 		s.readers.WithLabelValues(name)
@@ -80,6 +85,12 @@ func New(log *logreader.Reader, keyring *auth.Keyring, logger *slog.Logger, regi
 		s.closes.WithLabelValues(name, "ok")
 	}
 	return s
+}
+
+// Wait returns once every reader has left, and its log is closed.
+func (s *Service) Wait() {
+	s.Hub.Wait()
+	s.liveHub.Wait()
 }
 
 // PlayStream implements media.Player.
@@ -167,6 +178,9 @@ func (s *Service) subscribe(ctx context.Context, stream string) (subscription *f
 	}
 	if snapshot.GetState() == protocol.StreamEnded {
 		return nil, nil, protocol.Errorf(protocol.CodeNotFound, "stream %q has no open broadcast", stream)
+	}
+	if _, isLiveFirst := snapshot.Record.GetOpenLiveLog(); isLiveFirst {
+		return s.liveHub.Subscribe(ctx, stream)
 	}
 	return s.Hub.Subscribe(ctx, stream)
 }

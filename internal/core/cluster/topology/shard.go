@@ -6,6 +6,8 @@ import (
 	"slices"
 
 	"github.com/cespare/xxhash/v2"
+
+	"github.com/covey-live/baton/protocol"
 )
 
 const (
@@ -51,8 +53,9 @@ type Move struct {
 	BaseBoots []BootID `cbor:"3,keyasint,omitempty"`
 }
 
-// GetShardIndex returns the shard of a stream. The hash function is part of the disk format.
-func (m *Map) GetShardIndex(stream string) int {
+// GetShardIndex returns the shard of a stream, which its live logs share. The hash function is part of the disk format.
+func (m *Map) GetShardIndex(name string) int {
+	stream, _ := protocol.ParseLogName(name)
 	return int(xxhash.Sum64String(stream) % uint64(m.ShardCount))
 }
 

@@ -96,6 +96,10 @@ type Record struct {
 	HasDataLoss bool `cbor:"53,keyasint,omitempty"`
 	// MinTokenEpoch is set by a conditional takeover, such as an expiry or a timeout. Use GetMinTokenEpoch.
 	MinTokenEpoch *protocol.Epoch `cbor:"74,keyasint,omitzero"`
+	// LiveLogs lists, ascending, those of the stream's live-first sessions. Only the last can be open.
+	LiveLogs []LiveLog `cbor:"80,keyasint,omitempty"`
+	// Live is set in the record of a live log.
+	Live LiveState `cbor:"81,keyasint,omitzero"`
 }
 
 // HasEmptySessionAt reports whether no broadcast has been open since SessionEpoch, if the log reaches end.

@@ -1,0 +1,85 @@
+package read
+
+import (
+	"io"
+	"slices"
+
+	"github.com/covey-live/baton/internal/core/lease/record"
+	"github.com/covey-live/baton/protocol"
+)
+
+// ResolveLiveLog returns the record of the live log with the given name, and its committed offset. The record
+// is the zero value if nothing has used the log.
+func (s *Service) ResolveLiveLog(name string, done func(chosen record.Record, committed protocol.Offset, err error)) {
+	finish := func(snapshot Snapshot, err error) { done(snapshot.Record, snapshot.CommittedOffset, err) }
+	runRequest(s, name, finish, func(st *stream, done func(Snapshot, error)) { st.snapshotQueries.requestResult(done) })
+}
+
+// ReadLiveLog returns contiguous chunks of the live log with the given name, starting with the first that ends
+// above from, or io.EOF. from and the chunks have offsets in the stream.
+func (s *Service) ReadLiveLog(name string, from protocol.Offset, done func([]protocol.Chunk, error)) {
+	runRequest(s, name, done, func(log *stream, done func([]protocol.Chunk, error)) {
+		if retained, found := findRangeAfter(log.record, log.watermark, from); found && retained.Start <= from {
+			log.readLiveRange(retained, from, 0, done)
+			return
+		}
+		log.snapshotQueries.requestResult(func(snapshot Snapshot, err error) {
+			switch retained, found := findRangeAfter(snapshot.Record, snapshot.CommittedOffset, from); {
+			case err != nil:
+				done(nil, err)
+			case !found:
+				done(nil, io.EOF)
+			default:
+				log.readLiveRange(retained, from, 0, done)
+			}
+		})
+	})
+}
+
+func findRangeAfter(log record.Record, committed, from protocol.Offset) (record.RetainedRange, bool) {
+	for _, retained := range log.ListRetainedRanges(committed) {
+		if retained.End > from {
+			return retained, true
+		}
+	}
+	return record.RetainedRange{}, false
+}
+
+// readLiveRange reads retained, a range of the live log st, at from or else at its start. The chunks get their
+// offsets in the stream and the epoch of the log. The first is a discontinuity if it follows a gap.
+func (st *stream) readLiveRange(retained record.RetainedRange, from protocol.Offset, maxBytes int, done func([]protocol.Chunk, error)) (cancel func()) {
+	mapping := retained.Mapping
+	_, epoch := protocol.ParseLogName(st.name)
+	start, end := mapping.ConvertToLog(max(from, retained.Start)), mapping.ConvertToLog(retained.End)
+	return st.service.ReadBatch(st.name, start, end, LatestBroadcast, maxBytes, func(chunks []protocol.Chunk, err error) {
+		chunks = slices.Clone(chunks)
+		for index := range chunks {
+			chunks[index].Offset, chunks[index].Epoch = mapping.ConvertToStream(chunks[index].Offset), epoch
+		}
+		if len(chunks) > 0 && chunks[0].Offset > from {
+			chunks[0].Flags |= protocol.FlagDiscontinuity
+		}
+		done(chunks, err)
+	})
+}
+
+// FindLiveStart is FindLatestKeyframe for a live read, which also covers the live log of the stream's session.
+func (s *Service) FindLiveStart(name string, done func(Position, error)) {
+	s.FindLatestKeyframe(name, func(start Position, err error) {
+		chosen := s.useStream(name).record
+		log, isOpen := chosen.GetOpenLiveLog()
+		start.RecordEpoch = chosen.Revision.Epoch
+		if err != nil || !isOpen || chosen.HasEnded() {
+			done(start, err)
+			return
+		}
+		logName := protocol.FormatLiveLogName(name, log.Epoch)
+		s.FindLatestKeyframe(logName, func(keyframe Position, err error) {
+			// Without the live log, the read starts in the stream and skips later.
+			if offset := s.useStream(logName).record.Live.GetStreamEnd(keyframe.Offset+1) - 1; err == nil && offset+1 > start.Offset {
+				start.Offset, start.LiveEpoch = offset, log.Epoch
+			}
+			done(start, nil)
+		})
+	})
+}

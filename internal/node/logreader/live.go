@@ -1,0 +1,135 @@
+package logreader
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"github.com/covey-live/baton/internal/core/lease/record"
+	"github.com/covey-live/baton/internal/core/read"
+	"github.com/covey-live/baton/internal/node/host"
+	"github.com/covey-live/baton/protocol"
+)
+
+const (
+	// A cursor whose chunks are maxLiveDelay old looks for a later keyframe, once per skipInterval. That
+	// delay exceeds a common keyframe interval, which is the age of a new reader's first chunk.
+	maxLiveDelay, skipInterval = 3 * time.Second, time.Second
+)
+
+// batchKind names the method of read.Service that reads a batch.
+type batchKind uint8
+
+const (
+	kindReadBatch batchKind = iota
+	kindFollowLive
+	kindReadLiveLog
+)
+
+// startLiveRead runs inside an event.
+func (r *Reader) startLiveRead(key batchKey, maxBytes int, done func(readResult)) (cancel func()) {
+	complete := func(chunks []protocol.Chunk, err error) {
+		done(readResult{chunks, key.kind == kindReadLiveLog || r.service.HasBacklog(key.stream, key.from), err})
+	}
+	if key.kind == kindFollowLive {
+		return r.service.FollowLive(key.stream, read.LivePosition{Offset: key.from, Epoch: key.epoch}, key.broadcastOffset, maxBytes, complete)
+	}
+	r.service.ReadLiveLog(key.stream, key.from, complete)
+	return func() {}
+}
+
+// FindLiveStart returns the position at which a decoder can join a live read.
+func (r *Reader) FindLiveStart(ctx context.Context, stream string) (read.Position, error) {
+	return host.Await(ctx, r.loop, func(done func(read.Position, error)) { r.service.FindLiveStart(stream, done) })
+}
+
+// OpenLiveRead is OpenBroadcastRead for read.Service.FollowLive.
+func (r *Reader) OpenLiveRead(ctx context.Context, stream string, from read.LivePosition, broadcastOffset protocol.Offset) (*Cursor, error) {
+	cursor, err := r.OpenBroadcastRead(ctx, stream, from.Offset, broadcastOffset)
+	if protocol.GetCode(err) == protocol.CodeBadOffset && from.Epoch != 0 { // The live log may have passed the end of the stream.
+		cursor, err = r.OpenRange(stream, from.Offset, read.NoEnd), nil
+		cursor.position.broadcastOffset = broadcastOffset
+	}
+	if err != nil {
+		return nil, err
+	}
+	cursor.position.kind, cursor.position.epoch = kindFollowLive, from.Epoch
+	return cursor, nil
+}
+
+// OpenLiveLog returns a cursor over what a live log of snapshot has committed from the offset from on. If that
+// is read.NoEnd, it starts at the end of the log's session in the stream.
+func (r *Reader) OpenLiveLog(ctx context.Context, snapshot read.Snapshot, epoch protocol.Epoch, from protocol.Offset) (*Cursor, error) {
+	log, _ := snapshot.Record.FindLiveLog(epoch)
+	switch {
+	case log.IsObsolete():
+		return nil, protocol.Errorf(protocol.CodeNotFound, "stream %q retains no live log of epoch=%d", snapshot.Stream, epoch)
+	case from == read.NoEnd && log.IsClosed:
+		from = log.End
+	case from == read.NoEnd:
+		from = snapshot.CommittedOffset
+	}
+	name := protocol.FormatLiveLogName(snapshot.Stream, epoch)
+	end, err := host.Await(ctx, r.loop, func(done func(protocol.Offset, error)) {
+		r.service.ResolveLiveLog(name, func(chosen record.Record, committed protocol.Offset, err error) {
+			done(chosen.Live.GetStreamEnd(committed), err)
+		})
+	})
+	if err != nil {
+		return nil, err
+	}
+	cursor := newCursor(r.batches, batchKey{stream: name, from: from, end: read.NoEnd, kind: kindReadLiveLog})
+	cursor.LimitOffset(end)
+	return cursor, nil
+}
+
+// CanSkip reports that a batch may start at another offset than GetOffset. It then starts with a whole chunk.
+func (c *Cursor) CanSkip() bool { return c.position.kind != kindReadBatch }
+
+// GetLiveEpoch returns the Epoch of the read.LivePosition of a cursor from OpenLiveRead.
+func (c *Cursor) GetLiveEpoch() protocol.Epoch { return c.position.epoch }
+
+// lateSkipper moves a live cursor that has fallen behind to the latest keyframe.
+type lateSkipper struct {
+	reader    *Reader
+	checkedAt time.Time
+	// starts is not nil while a lookup is pending. The cursor never waits for it.
+	starts chan read.Position
+	// hasSkipped lasts until the next batch is returned.
+	hasSkipped bool
+}
+
+// SkipWhenLate makes cursor, which is from OpenLiveRead, skip what a slow client or a reconnect has left behind.
+func (r *Reader) SkipWhenLate(cursor *Cursor) { cursor.skipper = &lateSkipper{reader: r} }
+
+// advanceLive follows the move of the cursor past chunks, and returns them as the reader gets them.
+func (c *Cursor) advanceLive(chunks []protocol.Chunk) []protocol.Chunk {
+	last, s := chunks[len(chunks)-1], c.skipper
+	c.position.epoch = last.Epoch
+	if s == nil {
+		return chunks
+	}
+	if s.hasSkipped {
+		chunks, s.hasSkipped = slices.Clone(chunks), false
+		chunks[0].Flags |= protocol.FlagDiscontinuity
+	}
+	select {
+	case start := <-s.starts:
+		s.starts = nil
+		if start.Offset > c.position.from && start.BroadcastOffset <= c.position.broadcastOffset && start.RecordEpoch >= last.Epoch { // A later epoch may be another session.
+			c.position.from, c.position.epoch, s.hasSkipped = start.Offset, start.LiveEpoch, true
+		}
+	default:
+		if s.starts == nil && last.Time != 0 && time.Since(time.UnixMilli(last.Time)) > maxLiveDelay && time.Since(s.checkedAt) > skipInterval {
+			s.startLookup(c.position.stream)
+		}
+	}
+	return chunks
+}
+
+// startLookup delivers the zero position after a failure.
+func (s *lateSkipper) startLookup(stream string) {
+	starts := make(chan read.Position, 1)
+	s.starts, s.checkedAt = starts, time.Now()
+	s.reader.loop.Run(func() { s.reader.service.FindLiveStart(stream, func(start read.Position, _ error) { starts <- start }) })
+}

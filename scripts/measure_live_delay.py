@@ -1,0 +1,263 @@
+#!/usr/bin/env python3
+"""Measures how soon readers are live again after uplink outages, from the decoded pictures.
+
+  measure_live_delay.py BATON --live-first --uplink-mbps 7.5 --outage-seconds 20
+  measure_live_delay.py BATON --live-first --uplink-mbps 9 --outage-seconds 10 --outage-count 3 --changes-city
+
+Each frame carries its capture time as a barcode, and the delay is the time of its decoding minus that.
+The stream is 320x180 noise at 30 fps, 6 Mbit/s in total, with a 2 s GOP and AAC. It goes by RTMP to
+`baton publish --listen`, and from there to `baton dev` through a token bucket with a 100 ms queue.
+At the end the encoder stops, the backlog clears, and the recording is compared with the captured frames.
+
+Requires root, iproute2 and ffmpeg. It runs in private network and mount namespaces.
+"""
+import argparse, json, os, re, shutil, signal, statistics, subprocess, sys, tempfile, threading, time
+import urllib.parse, urllib.request
+
+WIDTH, HEIGHT, FRAME_RATE, BLOCK_SIZE = 320, 180, 30, 16
+BLOCKS_PER_ROW, BARCODE_BITS = WIDTH // BLOCK_SIZE, 40
+LOW_DELAY_INPUT = "-fflags nobuffer -flags low_delay -probesize 200000 -analyzeduration 300000 -threads 1".split()
+REPORTER = ["ip", "netns", "exec", "reporter"]
+# Readers start at READER_START_SECONDS, and their usual delay is the median from STEADY_START_SECONDS to the first outage.
+READER_START_SECONDS, STEADY_START_SECONDS = 4, 10
+processes, samples, captured_times, outage_ends = [], {}, [], []
+
+
+def parse_arguments():
+    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
+    parser.add_argument("baton")
+    parser.add_argument("--outputs", default="live,in_order", help="comma-separated: live, live_far_city, in_order, srt, rtmp")
+    parser.add_argument("--live-first", action="store_true")
+    parser.add_argument("--publish-flags", default="", help="further flags of baton publish")
+    parser.add_argument("--uplink-mbps", type=float, default=7.5)
+    parser.add_argument("--round-trip-ms", type=float, default=0)
+    parser.add_argument("--outage-start-seconds", type=float, default=20)
+    parser.add_argument("--outage-seconds", type=float, default=20)
+    parser.add_argument("--outage-count", type=int, default=1)
+    parser.add_argument("--outage-period-seconds", type=float, default=60)
+    parser.add_argument("--changes-city", action="store_true", help="the owner before each outage is unreachable after it")
+    parser.add_argument("--observe-seconds", type=float, default=30, help="time after the last outage")
+    parser.add_argument("--output-directory", help="keeps logs and samples.json")
+    return parser.parse_args()
+
+
+def start_process(name, command, **options):
+    options.setdefault("stdin", subprocess.DEVNULL)
+    log_file = open(os.path.join(arguments.output_directory, name + ".log"), "ab")
+    options.setdefault("stdout", log_file)
+    processes.append(subprocess.Popen(command, stderr=log_file, start_new_session=True, **options))
+    return processes[-1]
+
+
+def start_thread(function, *parameters):
+    thread = threading.Thread(target=function, args=parameters, daemon=True)
+    thread.start()
+    return thread
+
+
+def run_shell(script):
+    return subprocess.run(["sh", "-ec", script], check=True, stdout=subprocess.PIPE).stdout
+
+
+def sleep_until(seconds):
+    time.sleep(max(0, start_time + seconds - time.time()))
+
+
+def create_network():
+    """Connects the namespace `reporter` through the bridge in `router` to this namespace's 127.0.0.1."""
+    run_shell("""
+    mkdir -p /run/netns; mount -t tmpfs tmpfs /run/netns
+    ip link set lo up; ip netns add reporter; ip netns add router
+    ip link add cluster0 address 02:00:00:00:00:01 type veth peer name up0 netns router
+    ip -n reporter link add modem0 address 02:00:00:00:00:02 type veth peer name down0 netns router
+    ip -n router link add bridge0 type bridge
+    for port in up0 down0; do ip -n router link set $port master bridge0 up; done
+    ip -n router link set bridge0 up
+    ip netns exec router sysctl -qew net.bridge.bridge-nf-call-iptables=0
+    ip address add 192.0.2.1/24 dev cluster0; ip link set cluster0 up
+    ip neighbour add 192.0.2.2 lladdr 02:00:00:00:00:02 dev cluster0
+    sysctl -qw net.ipv4.conf.all.route_localnet=1
+    ip netns exec reporter sh -ec '
+      sysctl -qw net.ipv4.conf.all.route_localnet=1
+      ip link set lo up; ip address del 127.0.0.1/8 dev lo; ip address add 127.0.0.2/32 dev lo
+      ip address add 192.0.2.2/24 dev modem0; ip link set modem0 gso_max_segs 1 up
+      ip neighbour add 192.0.2.1 lladdr 02:00:00:00:00:01 dev modem0
+      ip route add 127.0.0.1/32 via 192.0.2.1 src 192.0.2.2'""")
+    set_uplink_state(True)
+
+
+def set_uplink_state(is_up):
+    downlink = f"netem delay {arguments.round_trip_ms}ms" if arguments.round_trip_ms else "pfifo limit 1000"
+    uplink = f"tbf rate {arguments.uplink_mbps}mbit burst 16k latency 100ms"
+    run_shell(f"tc -n router qdisc replace dev up0 root {uplink if is_up else 'pfifo limit 0'}\n"
+              f"tc -n router qdisc replace dev down0 root {downlink if is_up else 'pfifo limit 0'}")
+
+
+def block_node(node):
+    """Discards the replies of node to the reporter, in place of those of the node that was blocked before."""
+    port = urllib.parse.urlparse(node["url"]).port
+    run_shell(f"ip rule del priority 10 2>/dev/null || true; ip rule add priority 10 to 192.0.2.2 sport {port} blackhole")
+
+
+def count_uplink_bytes():
+    return json.loads(run_shell("ip -s -j link show cluster0"))[0]["stats64"]["rx"]["bytes"]
+
+
+def compute_checksum(timestamp_ms):
+    return (sum(timestamp_ms.to_bytes(4, "big")) * 7 + 90) & 255
+
+
+def build_frame(timestamp_ms, noise):
+    bits = format(timestamp_ms << 8 | compute_checksum(timestamp_ms), "040b")
+    rows = [b"".join((b"\xeb" if bit == "1" else b"\x10") * BLOCK_SIZE for bit in bits[index:index + BLOCKS_PER_ROW])
+            for index in (0, BLOCKS_PER_ROW)]
+    return rows[0] * BLOCK_SIZE + rows[1] * BLOCK_SIZE + noise + b"\x80" * (WIDTH * HEIGHT // 2)
+
+
+def run_encoder():
+    noise_frames = [os.urandom(WIDTH * (HEIGHT - 2 * BLOCK_SIZE)) for _ in range(31)]
+    encoder = start_process("encoder", [*REPORTER, "ffmpeg", *f"""-v warning -probesize 32 -analyzeduration 0 -f rawvideo
+        -pix_fmt yuv420p -s {WIDTH}x{HEIGHT} -r {FRAME_RATE} -i - -f lavfi -i sine=r=48000 -shortest -c:v libx264 -threads 1
+        -preset ultrafast -tune zerolatency -g 60 -sc_threshold 0 -b:v 5600k -maxrate 5600k -bufsize 1000k -c:a aac -b:a 128k
+        -ac 2 -flush_packets 1 -tcp_nodelay 1 -f flv rtmp://127.0.0.2:1935/live/news""".split()], stdin=subprocess.PIPE, bufsize=0)
+    while not is_stopping.is_set():
+        seconds = len(captured_times) / FRAME_RATE
+        sleep_until(seconds)
+        captured_times.append(int(seconds * 1000))
+        encoder.stdin.write(build_frame(captured_times[-1], noise_frames[len(captured_times) % 31]))
+    encoder.stdin.close()
+    encoder.wait()
+
+
+def decode_timestamps(name, input_arguments, stdin=subprocess.DEVNULL):
+    """Yields the capture time of each picture with a valid barcode."""
+    decoder = start_process("decoder-" + name, ["ffmpeg", "-v", "warning", *input_arguments,
+        *f"-an -vsync passthrough -vf crop={WIDTH}:32:0:0 -threads 1 -pix_fmt gray -flush_packets 1 -f rawvideo -".split()],
+        stdin=stdin, stdout=subprocess.PIPE)
+    while len(frame := decoder.stdout.read(WIDTH * 32)) == WIDTH * 32:
+        value = 0
+        for bit in range(BARCODE_BITS):
+            row, column = divmod(bit, BLOCKS_PER_ROW)
+            value = value * 2 + (frame[(row * BLOCK_SIZE + 8) * WIDTH + column * BLOCK_SIZE + 8] > 128)
+        if value & 255 == compute_checksum(value >> 8):
+            yield value >> 8
+
+
+def read_stream(node, *flags):
+    return start_process("read", [arguments.baton, "read", "news", *flags, "--server", node["url"]], stdout=subprocess.PIPE).stdout
+
+
+def measure_output(name):
+    node, url, stdin = cluster["nodes"][-1 if name == "live_far_city" else 0], "-", subprocess.DEVNULL
+    if name == "srt":
+        url = f"{node['srt_url']}?streamid=read:news:{cluster['token']}"
+    elif name == "rtmp":
+        url = f"{node['rtmp_url']}/news?token={cluster['token']}"
+    else:
+        stdin = read_stream(node, "--follow", "--latest-keyframe" if name == "in_order" else "--live")
+    for timestamp_ms in decode_timestamps(name, [*LOW_DELAY_INPUT, "-i", url], stdin):
+        now = time.time() - start_time
+        samples.setdefault(name, []).append((now, now - timestamp_ms / 1000, timestamp_ms))
+
+
+def read_status():
+    return json.load(urllib.request.urlopen(f"{cluster['nodes'][0]['url']}/v1/streams/news?token={cluster['token']}", timeout=10))
+
+
+def start_cluster():
+    start_process("dev", [arguments.baton, "dev", "--directory", data_directory + "/cluster"])
+    deadline = time.time() + 60
+    while not os.path.exists(data_directory + "/cluster/dev.json"):
+        if time.time() > deadline:
+            sys.exit("baton dev did not write dev.json within 60 s")
+        time.sleep(0.2)
+    started = json.load(open(data_directory + "/cluster/dev.json"))
+    os.environ.update(BATON_TOKEN=started["token"], BATON_SERVER=",".join(node["url"] for node in started["nodes"]), STATE_DIRECTORY=data_directory)
+    return started
+
+
+def run_outages():
+    for index in range(arguments.outage_count):
+        sleep_until(arguments.outage_start_seconds + index * arguments.outage_period_seconds)
+        owner = read_status()["owner"]
+        owners.append(owner)
+        set_uplink_state(False)
+        if arguments.changes_city:
+            block_node(next(node for node in cluster["nodes"] if node["id"] == owner))
+        time.sleep(arguments.outage_seconds)
+        outage_ends.append(time.time() - start_time)
+        set_uplink_state(True)
+    time.sleep(arguments.observe_seconds)
+    owners.append(read_status()["owner"])
+
+
+def find_time_to_live(rows, usual_delay, start, end):
+    """Returns the time from start after which every picture until end is within 1 s of usual_delay."""
+    last_late = max([start, *(now for now, delay, _ in rows if start < now < end and delay > usual_delay + 1)])
+    first_live = min((now for now, _, _ in rows if last_late < now < end - 2), default=None)
+    return "never" if first_live is None else f"{first_live - start:.2f}"
+
+
+def print_output(name, end):
+    rows = [row for row in samples.get(name, []) if STEADY_START_SECONDS <= row[0] < end]
+    usual_delay = statistics.median(delay for now, delay, _ in rows if now < arguments.outage_start_seconds)
+    ends = [*(outage_end - arguments.outage_seconds for outage_end in outage_ends[1:]), end]
+    steps = [later[2] - earlier[2] for earlier, later in zip(rows, rows[1:])]
+    print(f"{name:13} usual_delay={usual_delay:.2f} max_delay={max(row[1] for row in rows):.1f} last_delay={rows[-1][1]:.2f}",
+          f"skipped={sum(step for step in steps if step > 100) / 1000:.1f} repeated_frames={sum(step <= 0 for step in steps)}",
+          f"time_to_live={','.join(find_time_to_live(rows, usual_delay, *period) for period in zip(outage_ends, ends))}")
+
+
+def print_recording():
+    recorded = list(decode_timestamps("recording", ["-i", "-"], read_stream(cluster["nodes"][0])))
+    payload_bytes = read_status()["committed_offset"]
+    print(f"recording     captured_frames={len(captured_times)} recorded_frames={len(recorded)} is_exact={recorded == captured_times}",
+          f"uplink_to_payload={count_uplink_bytes() / payload_bytes:.3f} owners={','.join(owners)}")
+    unacked_ages = re.findall(r"unacked ([\d.]+) s", open(os.path.join(arguments.output_directory, "agent.log")).read())
+    print(f"publisher     oldest_unacked={max(map(float, unacked_ages), default=0):.1f}")
+
+
+arguments = parse_arguments()
+if not os.environ.get("IS_IN_NAMESPACE"):
+    environment = {key: value for key, value in os.environ.items() if not key.lower().endswith("_proxy")}
+    os.execvpe("unshare", ["unshare", "--net", "--mount", sys.executable, *sys.argv], {**environment, "IS_IN_NAMESPACE": "1"})
+
+arguments.baton = os.path.abspath(arguments.baton)
+run_shell("mount -t tmpfs tmpfs /dev/shm")
+data_directory = tempfile.mkdtemp(prefix="baton-delay-", dir="/dev/shm")
+arguments.output_directory = arguments.output_directory or data_directory
+os.makedirs(arguments.output_directory, exist_ok=True)
+is_stopping, owners = threading.Event(), []
+signal.signal(signal.SIGTERM, lambda *_: sys.exit(1))
+try:
+    create_network()
+    cluster = start_cluster()
+    agent = start_process("agent", [*REPORTER, arguments.baton, "publish", "news", "--listen", "rtmp://127.0.0.2:1935",
+                                    *["--live-first"] * arguments.live_first, *arguments.publish_flags.split()])
+    time.sleep(1)
+    start_time = time.time()
+    encoder_thread = start_thread(run_encoder)
+    sleep_until(READER_START_SECONDS)
+    for output in arguments.outputs.split(","):
+        start_thread(measure_output, output)
+    run_outages()
+    end_seconds = time.time() - start_time
+    is_stopping.set()
+    encoder_thread.join()
+    time.sleep(1)
+    agent.send_signal(signal.SIGINT)
+    if agent.wait() != 0:
+        sys.exit(f"baton publish exited with status {agent.returncode}")
+    for output in arguments.outputs.split(","):
+        print_output(output, end_seconds)
+    print_recording()
+finally:
+    is_stopping.set()
+    with open(os.path.join(arguments.output_directory, "samples.json"), "w") as file:
+        json.dump({"outage_ends": outage_ends, "samples": samples}, file)
+    for signal_number in (signal.SIGTERM, signal.SIGKILL):
+        for process in reversed(processes):
+            if process.poll() is None:
+                os.killpg(process.pid, signal_number)
+        time.sleep(2)
+    shutil.rmtree(data_directory, ignore_errors=True)
