@@ -19,6 +19,8 @@ type member struct {
 	cancel context.CancelFunc
 	// endpoint is set if the attempt has dialed the connection.
 	endpoint dial.Endpoint
+	// link is set with isOpen.
+	link *dial.Link
 	// isOpen is set once the connection's Hello or Join is sent or queued, and isAccepted once the
 	// node has answered that. Only then does a Refuse concern the whole attempt.
 	isOpen, isAccepted bool
@@ -51,8 +53,12 @@ func (a *attempt) removeMember(m *member, cause error) {
 
 // openMember starts to exchange frames on link. It requires the mutex.
 func (a *attempt) openMember(m *member, link *dial.Link) {
-	m.isOpen, m.token = true, link.Token
-	a.scheduler.SetTCPProperties(link.PathIndex, link.GetTCPProperties())
+	m.isOpen, m.token, m.link = true, link.Token, link
+	if m.IsQUIC() {
+		link.QUIC.RaiseRate(a.pathHistories[link.PathIndex].quic)
+	} else {
+		a.scheduler.SetTCPProperties(link.PathIndex, link.GetTCPProperties())
+	}
 	m.MarkOpen(a.getElapsed())
 	link.CloseOnCancel(m.ctx)
 	a.workers.Go(func() { a.sendFrames(m, link) })
@@ -89,7 +95,7 @@ func (a *attempt) createJoin(m *member) *protocol.Join {
 
 // startDial requires the mutex.
 func (a *attempt) startDial(m *member) {
-	m.endpoint = a.routes[m.GetPathIndex()].endpoint
+	m.endpoint = a.getJoinEndpoint(m)
 	endpoint, token, dialTimeout := m.endpoint, a.token, m.GetDialTimeout()
 	a.workers.Go(func() {
 		link, err := a.dialMember(m, endpoint, token, dialTimeout)
@@ -99,7 +105,14 @@ func (a *attempt) startDial(m *member) {
 		}
 		a.publisher.mutex.Lock()
 		defer a.publisher.mutex.Unlock()
-		a.routes[m.GetPathIndex()] = joinRoute{endpoint: endpoint, hasWorked: true}
+		if a.members[m.Connection] == nil { // The scheduler has closed it during the dial.
+			link.Close()
+			return
+		}
+		if !m.IsQUIC() {
+			route := &a.routes[m.GetPathIndex()]
+			route.endpoint, route.hasWorked, route.lastError = endpoint, true, nil
+		}
 		a.openMember(m, link)
 	})
 }
@@ -109,7 +122,11 @@ func (a *attempt) dialMember(m *member, endpoint dial.Endpoint, token string, di
 	p := a.publisher
 	ctx, cancel := context.WithTimeout(m.ctx, dialTimeout)
 	defer cancel()
-	link, err := p.config.dialer.DialLink(ctx, endpoint, token, m.GetPathIndex())
+	dialLink := p.config.dialer.DialLink
+	if m.IsQUIC() {
+		dialLink = p.config.dialer.DialQUIC
+	}
+	link, err := dialLink(ctx, endpoint, token, m.GetPathIndex())
 	if err != nil {
 		return nil, err
 	}
@@ -145,7 +162,15 @@ func (a *attempt) joinLink(m *member, link *dial.Link) error {
 			return err
 		}
 	}
-	return nil
+	if !m.IsQUIC() {
+		return nil
+	}
+	select { // It replaces the connection of the Hello, on which Resume arrives.
+	case <-a.resumed:
+		return nil
+	case <-m.ctx.Done():
+		return context.Cause(m.ctx)
+	}
 }
 
 // enqueueFrame requires the mutex.
@@ -196,6 +221,9 @@ func (a *attempt) takeFrames(m *member) (frames []protocol.Frame) {
 		if m.MarkFlushed(); a.scheduler.HasUnsentBytes() {
 			a.wakeSender()
 		}
+	}
+	if m.IsQUIC() {
+		m.link.QUIC.SetBacklog(len(frames) > 0 || a.scheduler.HasUnsentBytes() || a.sentPosition < a.publisher.sendablePosition)
 	}
 	return frames
 }

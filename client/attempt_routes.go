@@ -14,8 +14,9 @@ import (
 type joinRoute struct {
 	endpoint dial.Endpoint
 	// hasWorked says that endpoint has served this path. lastError is the cause of its last failed dial.
-	hasWorked bool
-	lastError error
+	hasWorked       bool
+	lastError       error
+	failedQUICCount int
 }
 
 // recordFailedJoin moves a path to the node's own name if a load balancer has chosen another node.
@@ -24,6 +25,10 @@ type joinRoute struct {
 // publisher's mutex.
 func (a *attempt) recordFailedJoin(m *member, err error) {
 	route, reported := &a.routes[m.GetPathIndex()], findNodeError(err)
+	if m.IsQUIC() { // That says nothing about TCP.
+		route.failedQUICCount++
+		return
+	}
 	route.lastError = err
 	if !errors.Is(err, context.DeadlineExceeded) && !isError[dial.SilenceError](err) { // In an outage the node keeps its grace period.
 		a.dialFailedAt = time.Now()

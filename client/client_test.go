@@ -74,7 +74,7 @@ func TestErrorsKeepTheirCauses(t *testing.T) {
 
 	failDial := func(context.Context, string, string) (net.Conn, error) { return nil, syscall.ENETDOWN }
 	failures := make(chan error, 100)
-	config := Config{Servers: []string{server.URL}, Interfaces: []Interface{{"a", failDial}, {"b", failDial}}}
+	config := Config{Servers: []string{server.URL}, Interfaces: []Interface{{Name: "a", Dial: failDial}, {Name: "b", Dial: failDial}}}
 	publisher, err := NewPublisher(config, "news", PublisherOptions{OnDisconnect: func(err error) { failures <- err }})
 	require.NoError(t, err)
 	err = errors.Join(<-failures, publisher.Close())

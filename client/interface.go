@@ -17,6 +17,8 @@ type Interface struct {
 	Name string
 	// Dial, if set, opens the TCP connections of this link. Name is then only a label.
 	Dial func(ctx context.Context, network, address string) (net.Conn, error)
+	// DialUDP is as in Config.
+	DialUDP func(ctx context.Context, address string) (net.Conn, error)
 }
 
 // PathStatus describes one Interface, or the system's route.
@@ -28,6 +30,8 @@ type PathStatus struct {
 	RoundTrip       time.Duration
 	// BitsPerSecond is the payload that reached the node in the last 2 s.
 	BitsPerSecond int64
+	// IsQUIC is false while the path uses WebSocket.
+	IsQUIC bool
 	// LastError is why the last dial failed, while ConnectionCount is 0. It may be nil.
 	LastError error
 }
@@ -80,6 +84,7 @@ func (p *Publisher) listPaths() []PathStatus {
 		if a := p.current; a != nil {
 			status := a.scheduler.GetPathStatus(a.getElapsed(), index)
 			path.ConnectionCount, path.RoundTrip, path.BitsPerSecond = status.ConnectionCount, status.RoundTrip, status.BitsPerSecond
+			path.IsQUIC = status.IsQUIC
 			if path.ConnectionCount == 0 {
 				path.LastError = a.routes[index].lastError
 			}

@@ -13,6 +13,7 @@ func (p *Publisher) NotifyNetworkChange() {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	p.leaveNetwork(errNetworkChanged)
+	p.pathHistories = nil
 	p.network, p.leaveNetwork = context.WithCancelCause(p.ctx)
 }
 

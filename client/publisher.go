@@ -204,6 +204,8 @@ type Publisher struct {
 	progressed chan struct{}
 	current    *attempt
 	advisor    bitrate.Advisor
+	// pathHistories is nil before the first attempt on a network.
+	pathHistories []pathHistory
 	// network ends with ctx, or when NotifyNetworkChange replaces it.
 	network      context.Context
 	leaveNetwork context.CancelCauseFunc

@@ -42,7 +42,10 @@ func AppendDelimitedChunkPrefix(buffer []byte, header ChunkHeader) []byte {
 
 // ReadDelimitedFrame decodes the next frame of body as ReadFrame does. The caller stops at Ended
 // or Refuse, so the end of body is always an error, which wraps io.ErrUnexpectedEOF.
-func ReadDelimitedFrame(body io.Reader) (Frame, error) {
+func ReadDelimitedFrame(body io.Reader) (Frame, error) { return ReadAdmittedDelimitedFrame(body, nil) }
+
+// ReadAdmittedDelimitedFrame is ReadDelimitedFrame with the admitChunk of ReadAdmittedFrame.
+func ReadAdmittedDelimitedFrame(body io.Reader, admitChunk func(ChunkHeader) error) (Frame, error) {
 	var delimiter [delimiterBytes]byte
 	if _, err := io.ReadFull(&exactReader{body, delimiterBytes}, delimiter[:]); err != nil {
 		return nil, err
@@ -51,7 +54,7 @@ func ReadDelimitedFrame(body io.Reader) (Frame, error) {
 	if size > MaxFrameBytes {
 		return nil, Errorf(CodeFrameTooLarge, "frame has %d bytes, above the limit of %d", size, MaxFrameBytes)
 	}
-	return ReadFrame(&exactReader{body, int(size)})
+	return ReadAdmittedFrame(&exactReader{body, int(size)}, admitChunk)
 }
 
 // exactReader is an io.LimitedReader for which an early end of source is errTruncatedBody.

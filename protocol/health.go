@@ -35,7 +35,7 @@ type PublisherHealth struct {
 type ConnectionStatus struct {
 	Epoch Epoch  `json:"epoch"`
 	Node  string `json:"node"`
-	// Protocol is "websocket", "rtmp", "rtmps" or "srt".
+	// Protocol is "websocket", "quic", "rtmp", "rtmps" or "srt". It is that of the Hello, not of later joins.
 	Protocol string `json:"protocol"`
 	// Address is given only to an admin token.
 	Address   string    `json:"address,omitempty"`

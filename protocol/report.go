@@ -45,6 +45,7 @@ type UplinkPath struct {
 	ConnectionCount       uint32 `json:"connections" cbor:"2,keyasint"`
 	RoundTripMilliseconds uint32 `json:"round_trip_ms" cbor:"3,keyasint"`
 	BitsPerSecond         uint64 `json:"bits_per_second" cbor:"4,keyasint"`
+	IsQUIC                bool   `json:"quic,omitempty" cbor:"5,keyasint,omitempty"`
 }
 
 // WriteTime dates an unacked chunk without reference to the encoder's calendar.

@@ -24,7 +24,11 @@ func printHealth(table io.Writer, status protocol.StreamStatus) {
 		if uplink := publisher.Uplink; uplink != nil {
 			fmt.Fprintf(table, "backlog\t%s, %.1f s (reported %.1f s ago)\n", humanize.Bytes(uplink.BacklogBytes), float64(uplink.BacklogMilliseconds)/1000, float64(publisher.ReportAgeMilliseconds)/1000)
 			for _, path := range uplink.Paths {
-				fmt.Fprintf(table, "path %q\t%s, round trip %d ms, connections: %d\n", cmp.Or(path.Interface, "default"), formatBitrate(path.BitsPerSecond), path.RoundTripMilliseconds, path.ConnectionCount)
+				suffix := ""
+				if path.IsQUIC {
+					suffix = " (QUIC)"
+				}
+				fmt.Fprintf(table, "path %q\t%s, round trip %d ms, connections: %d%s\n", cmp.Or(path.Interface, "default"), formatBitrate(path.BitsPerSecond), path.RoundTripMilliseconds, path.ConnectionCount, suffix)
 			}
 		}
 	}

@@ -3,7 +3,6 @@
 package dial
 
 import (
-	"bufio"
 	"cmp"
 	"context"
 	"crypto/tls"
@@ -54,11 +53,11 @@ func (d *Dialer) DialLink(ctx context.Context, endpoint Endpoint, token string, 
 	if err != nil {
 		return nil, d.paths[pathIndex].describeError(err)
 	}
-	transport := &monitoredConn{Conn: conn}
-	return &Link{
+	opened := &Link{
 		dialer: d, Endpoint: endpoint, server: server, Token: token, RoundTripTime: time.Since(startedAt), ConnectedAt: time.Now(), PathIndex: pathIndex,
-		transport: transport, conn: transport, reader: bufio.NewReaderSize(transport, responseBufferBytes),
-	}, nil
+	}
+	opened.setConn(conn)
+	return opened, nil
 }
 
 // secureLink verifies the node of first, a result of DialLink for anyPath. A captive portal or a path that

@@ -16,6 +16,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/covey-live/baton/internal/quiclink"
 	"github.com/covey-live/baton/protocol"
 )
 
@@ -24,7 +25,7 @@ const (
 	responseBufferBytes = 512
 )
 
-// Link is one connection to a node, from the TCP handshake on.
+// Link is one connection to a node, from the TCP or QUIC handshake on.
 type Link struct {
 	dialer   *Dialer
 	Endpoint Endpoint
@@ -36,6 +37,8 @@ type Link struct {
 	// PathIndex is the index of the network interface, or 0 for the system's route.
 	PathIndex int
 	transport *monitoredConn
+	// QUIC is the connection below transport, or nil for TCP.
+	QUIC *quiclink.Conn
 	// records is between TLS and transport.
 	records corkedConn
 	// conn is transport, or TLS over it. It is read only through reader.
@@ -50,13 +53,23 @@ type Link struct {
 	alternatives []string
 }
 
-// StartTLS does nothing for an http server.
+func (l *Link) setConn(conn net.Conn) {
+	l.transport = &monitoredConn{Conn: conn}
+	l.conn, l.reader = l.transport, bufio.NewReaderSize(l.transport, responseBufferBytes)
+}
+
+func (d *Dialer) newTLSConfig(server *url.URL) *tls.Config {
+	config := cmp.Or(d.getTLS(), &tls.Config{}).Clone()
+	config.ServerName = cmp.Or(config.ServerName, server.Hostname())
+	return config
+}
+
+// StartTLS does nothing for an http server, or after DialQUIC.
 func (l *Link) StartTLS(ctx context.Context) error {
-	if l.server.Scheme != "https" {
+	if l.server.Scheme != "https" || l.QUIC != nil {
 		return nil
 	}
-	config := cmp.Or(l.dialer.getTLS(), &tls.Config{}).Clone()
-	config.ServerName = cmp.Or(config.ServerName, l.server.Hostname())
+	config := l.dialer.newTLSConfig(l.server)
 	config.NextProtos = []string{"http/1.1"}
 	config.DynamicRecordSizingDisabled = true // A node reads no frame before its end.
 	l.records.Conn = l.transport
@@ -153,7 +166,7 @@ func (l *Link) DescribeError(err error) error {
 func (l *Link) Close() {
 	_ = l.transport.Close()
 	if l.Socket != nil {
-		_ = l.Socket.conn.CloseNow()
+		l.Socket.codec.close()
 	}
 }
 

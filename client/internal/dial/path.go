@@ -27,6 +27,8 @@ var errLocalNameServer = errors.New("the name server is on this host")
 type Interface struct {
 	Name string
 	Dial func(ctx context.Context, network, address string) (net.Conn, error)
+	// DialUDP opens the sockets of QUIC. Dial without it excludes QUIC.
+	DialUDP func(ctx context.Context, address string) (net.Conn, error)
 }
 
 // networkPath is one Interface. It is safe for concurrent use.
@@ -45,15 +47,19 @@ func (p *networkPath) describeError(err error) error {
 	return fmt.Errorf("interface %q: %w", p.Name, err)
 }
 
-// dialTCP resolves a host name both by the system and through the interface. The system asks over one
-// link, which may be down or behind a captive portal, but its name servers may be reachable only there.
 func (p *networkPath) dialTCP(ctx context.Context, address string) (net.Conn, error) {
 	if p.Dial != nil {
 		return p.Dial(ctx, "tcp", address)
 	}
+	return p.dialSocket(ctx, "tcp", address)
+}
+
+// dialSocket resolves a host name both by the system and through the interface. The system asks over one
+// link, which may be down or behind a captive portal, but its name servers may be reachable only there.
+func (p *networkPath) dialSocket(ctx context.Context, network, address string) (net.Conn, error) {
 	newDial := func(resolver *net.Resolver) dialFunc[net.Conn] {
 		return func(ctx context.Context) (net.Conn, error) {
-			return (&net.Dialer{KeepAlive: -1, Control: p.configureSocket, Resolver: resolver}).DialContext(ctx, "tcp", address)
+			return (&net.Dialer{KeepAlive: -1, Control: p.configureSocket, Resolver: resolver}).DialContext(ctx, network, address)
 		}
 	}
 	if _, err := netip.ParseAddrPort(address); err == nil || !p.isBound() {

@@ -16,6 +16,20 @@ func (l *Link) GetTCPProperties() (properties uplink.TCPProperties) {
 	return properties
 }
 
+// CountLostPackets returns the retransmissions of a TCP link so far, or 0 if they are unknown.
+func (l *Link) CountLostPackets() (count int64) {
+	controlSocket(l.transport.Conn, func(descriptor uintptr) { count = countLostPackets(descriptor) })
+	return count
+}
+
+// DiscardOnClose keeps the kernel from sending what a TCP link has buffered when it is closed.
+func (l *Link) DiscardOnClose() {
+	conn, isTCP := l.transport.Conn.(*net.TCPConn)
+	if isTCP {
+		_ = conn.SetLinger(0) // It fails only if the socket is closed.
+	}
+}
+
 func controlSocket(conn net.Conn, control func(descriptor uintptr)) {
 	switch conn := conn.(type) {
 	case syscall.Conn:

@@ -9,8 +9,6 @@ import (
 	"os"
 	"time"
 
-	"github.com/coder/websocket"
-
 	"github.com/covey-live/baton/internal/auth"
 	"github.com/covey-live/baton/internal/core/ingest"
 	"github.com/covey-live/baton/internal/node/polling"
@@ -35,7 +33,7 @@ var (
 type frameReceiver struct {
 	server     *Server
 	stream     string
-	socket     *websocket.Conn
+	socket     frameSocket
 	conn       net.Conn
 	admitted   *publish.Socket
 	connection *publish.Connection
@@ -125,15 +123,8 @@ func (r *frameReceiver) bindClaims(ctx context.Context, claims auth.Claims) {
 }
 
 func (r *frameReceiver) receiveFrame(ctx context.Context) error {
-	messageType, message, err := r.socket.Reader(context.Background()) // encoderConn has the deadlines.
-	if err != nil {
-		return err
-	}
-	if messageType != websocket.MessageBinary {
-		return protocol.Errorf(protocol.CodeMalformedFrame, "received a text message, expected a binary one")
-	}
 	r.buffer = nil
-	frame, err := protocol.ReadAdmittedFrame(message, r.admitChunk)
+	frame, err := r.socket.readFrame(r.admitChunk)
 	defer func() { r.buffer.Release() }()
 	if err != nil {
 		return err
@@ -217,7 +208,7 @@ func (r *frameReceiver) handleHello(ctx context.Context, hello *protocol.Hello) 
 }
 
 func (r *frameReceiver) applyHello(ctx context.Context, hello *ingest.Hello) error {
-	hello.Attributes.KeyGeneration, hello.Protocol, hello.Address = r.keyGeneration, "websocket", r.address.AsSlice()
+	hello.Attributes.KeyGeneration, hello.Protocol, hello.Address = r.keyGeneration, r.socket.getProtocol(), r.address.AsSlice()
 	if hello.State.Session == 0 {
 		return r.createSession(ctx, *hello)
 	}

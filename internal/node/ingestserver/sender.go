@@ -1,12 +1,9 @@
 package ingestserver
 
 import (
-	"context"
 	"sync"
 	"sync/atomic"
 	"time"
-
-	"github.com/coder/websocket"
 
 	"github.com/covey-live/baton/internal/core/flow"
 	"github.com/covey-live/baton/internal/node/publish"
@@ -26,7 +23,7 @@ const minHeartbeatInterval = protocol.OwnerHeartbeatInterval / 2
 type frameSender struct {
 	server *Server
 	stream string
-	socket *websocket.Conn
+	socket frameSocket
 	conn   *encoderConn
 	isV2   bool
 
@@ -163,8 +160,7 @@ func (s *Server) newRefuse(err error) *protocol.Refuse {
 }
 
 func (s *frameSender) sendFrame(frame protocol.Frame) {
-	s.buffer = protocol.AppendFrame(s.buffer[:0], frame)
-	if s.socket.Write(context.Background(), websocket.MessageBinary, s.buffer) != nil {
+	if s.socket.writeFrame(&s.buffer, frame) != nil {
 		_ = s.conn.Close() // The receiver then fails and closes the connection.
 	}
 }

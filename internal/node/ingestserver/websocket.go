@@ -37,24 +37,10 @@ func (s *Server) ServeWebSocket(w http.ResponseWriter, r *http.Request, stream s
 		return nil // Accept has replied.
 	}
 	socket.SetReadLimit(-1) // protocol.ReadFrame has a limit for each frame type.
-	sender := &frameSender{server: s, stream: stream, socket: socket, conn: &hijacker.conn, isV2: socket.Subprotocol() == protocol.SubprotocolV2}
-	receiver := frameReceiver{server: s, stream: stream, socket: socket, conn: hijacker.conn.Conn, sender: sender, isV2: sender.isV2}
-	receiver.address = s.ForwardedForSources.GetClientAddress(r)
-	receiver.connection = s.Publisher.Open(sender.observeConnection)
-	if refusal == nil {
-		refusal = receiver.receiveFrames(r.Context(), claims, firstFrame)
-	}
-	if closed := receiver.closeSocket(refusal); closed != nil {
-		<-closed.Done()
-	}
-	// The closing handshake consumes pending input, which would otherwise cause a TCP reset that
-	// can overtake the last frame.
-	_ = socket.Close(websocket.StatusNormalClosure, "")
-	if receiver.removeAttempt != nil { // The attempt continues on the sockets that have joined it.
-		<-receiver.connection.Done()
-		receiver.removeAttempt()
-		receiver.member.attempt.workers.Wait()
-	}
+	s.serveEncoder(r.Context(), encoderRequest{
+		stream: stream, claims: claims, refusal: refusal, firstFrame: firstFrame, address: s.ForwardedForSources.GetClientAddress(r),
+		socket: &webSocket{socket}, conn: &hijacker.conn, isV2: socket.Subprotocol() == protocol.SubprotocolV2,
+	})
 	return nil
 }
 

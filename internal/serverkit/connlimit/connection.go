@@ -12,18 +12,19 @@ import (
 // nil they use TLS, with handshakes within the limiter's CPU share.
 func (l *Limiter) WrapListener(inner net.Listener, tlsConfig *tls.Config) net.Listener {
 	if tlsConfig == nil {
-		return listener{inner, l, false}
+		return listener{inner, l, &l.idle, false}
 	}
 	tlsConfig = tlsConfig.Clone()
 	tlsConfig.GetConfigForClient = func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
 		return nil, hello.Conn.(*connection).admitHandshake(hello.Context())
 	}
-	return tls.NewListener(listener{inner, l, true}, tlsConfig)
+	return tls.NewListener(listener{inner, l, &l.idle, true}, tlsConfig)
 }
 
 type listener struct {
 	net.Listener
 	limiter *Limiter
+	idle    *idleList
 	usesTLS bool
 }
 
@@ -32,7 +33,7 @@ func (l listener) Accept() (net.Conn, error) {
 	if err != nil {
 		return nil, err
 	}
-	c := &connection{Conn: accepted, limiter: l.limiter, untrack: l.limiter.TrackIdle(accepted), input: idleInput{conn: accepted}}
+	c := &connection{Conn: accepted, limiter: l.limiter, idle: l.idle, untrack: l.limiter.trackIdle(l.idle, accepted), input: idleInput{conn: accepted}}
 	if l.usesTLS {
 		c.records = new(recordTracker)
 	}
@@ -50,6 +51,7 @@ const (
 type connection struct {
 	net.Conn
 	limiter *Limiter
+	idle    *idleList
 	// releaseHandshake is set while the connection holds a slot of limiter.handshakes.
 	releaseHandshake atomic.Pointer[func()]
 
@@ -93,7 +95,7 @@ func Deactivate(conn net.Conn) {
 	defer c.mutex.Unlock()
 	if c.state != stateClosed {
 		c.leaveState()
-		c.state, c.untrack = stateIdle, c.limiter.TrackIdle(c.Conn)
+		c.state, c.untrack = stateIdle, c.limiter.trackIdle(c.idle, c.Conn)
 	}
 }
 

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"net"
 	"time"
 
 	"github.com/covey-live/baton/internal/serverkit/cpuload"
@@ -23,23 +24,30 @@ var errHandshakeAbandoned = fmt.Errorf("the client closed the connection before 
 // until its next read or write, which follows the signature, so a slow client holds none.
 func (c *connection) admitHandshake(ctx context.Context) error {
 	c.limiter.idleInputs.removeInput(&c.input) // The ClientHellos of a storm wait here, and are not request headers.
-	rank, removeRank := c.limiter.handshakeRanks.addHandshake(getSource(c.RemoteAddr()))
-	release, err := c.limiter.handshakes.AcquireRankedSlot(ctx, rank)
+	release, err := c.limiter.acquireHandshakeSlot(ctx, c)
+	if err == nil {
+		c.releaseHandshake.Store(&release)
+	}
+	return err
+}
+
+func (l *Limiter) acquireHandshakeSlot(ctx context.Context, conn net.Conn) (release func(), err error) {
+	rank, removeRank := l.handshakeRanks.addHandshake(getSource(conn.RemoteAddr()))
+	release, err = l.handshakes.AcquireRankedSlot(ctx, rank)
 	removeRank(err == nil)
 	if err != nil {
-		c.limiter.drops.WithLabelValues(reasonHandshakeTimeout).Inc()
-		return err
+		l.drops.WithLabelValues(reasonHandshakeTimeout).Inc()
+		return nil, err
 	}
-	if HasPeerClosed(c) {
+	if HasPeerClosed(conn) {
 		release()
-		c.limiter.drops.WithLabelValues(reasonHandshakeAbandoned).Inc()
-		return errHandshakeAbandoned
+		l.drops.WithLabelValues(reasonHandshakeAbandoned).Inc()
+		return nil, errHandshakeAbandoned
 	}
 	if cpuload.GetInstantUtilization() > saturatedUtilization {
 		release = extendHoldTime(release)
 	}
-	c.releaseHandshake.Store(&release)
-	return nil
+	return release, nil
 }
 
 // extendHoldTime returns a function that calls release after a further multiple of the time until its own call.

@@ -27,6 +27,9 @@ const (
 	DefaultMaxConnections = 100_000
 	// maxIdleConnections lets the 8,000 encoders of a failed region connect to one node at once.
 	maxIdleConnections = 8192
+	// maxIdleQUICConnections bounds the receive windows, of 1 MB each, that clients without a token can fill.
+	// An encoder's token comes with the end of its handshake.
+	maxIdleQUICConnections = 64
 	// handshakeCPUShare allows about 500 handshakes per second and CPU.
 	handshakeCPUShare = 0.25
 )
@@ -51,17 +54,22 @@ const (
 
 // Limiter counts the connections of all listeners of a node. It is safe for concurrent use.
 type Limiter struct {
-	maxActiveCount, maxIdleCount int
-	handshakes                   *budget.Budget
-	drops                        *prometheus.CounterVec
+	maxActiveCount int
+	handshakes     *budget.Budget
+	drops          *prometheus.CounterVec
 
+	idle, idleQUIC idleList
 	idleInputs     idleInputList
 	handshakeRanks sourceRanks
 
 	mutex       sync.Mutex
 	activeCount int
-	// idle holds an io.Closer for each idle connection, oldest first.
-	idle list.List
+}
+
+// idleList holds an io.Closer for each idle connection, oldest first. The limiter's mutex guards it.
+type idleList struct {
+	list.List
+	maxCount int
 }
 
 // New returns a limiter for maxConnections active connections, or fewer if descriptorLimit requires
@@ -70,7 +78,8 @@ func New(maxConnections, descriptorLimit int, registerer prometheus.Registerer) 
 	factory := promauto.With(registerer)
 	l := &Limiter{
 		maxActiveCount: min(maxConnections, descriptorLimit/2),
-		maxIdleCount:   min(maxIdleConnections, descriptorLimit/4),
+		idle:           idleList{maxCount: min(maxIdleConnections, descriptorLimit/4)},
+		idleQUIC:       idleList{maxCount: maxIdleQUICConnections},
 		handshakes:     budget.NewCPUShare("TLS handshakes", handshakeCPUShare),
 		handshakeRanks: sourceRanks{sources: map[netip.Prefix]*queuedSource{}},
 		drops: factory.NewCounterVec(prometheus.CounterOpts{
@@ -98,11 +107,15 @@ func (l *Limiter) TrackIdle(conn io.Closer) (untrack func()) {
 	if l == nil {
 		return func() {}
 	}
+	return l.trackIdle(&l.idle, conn)
+}
+
+func (l *Limiter) trackIdle(idle *idleList, conn io.Closer) (untrack func()) {
 	var evicted io.Closer
 	l.mutex.Lock()
-	element := l.idle.PushBack(conn)
-	if l.idle.Len() > l.maxIdleCount {
-		evicted = l.idle.Remove(l.idle.Front()).(io.Closer)
+	element := idle.PushBack(conn)
+	if idle.Len() > idle.maxCount {
+		evicted = idle.Remove(idle.Front()).(io.Closer)
 	}
 	l.mutex.Unlock()
 	if evicted != nil {
@@ -112,7 +125,7 @@ func (l *Limiter) TrackIdle(conn io.Closer) (untrack func()) {
 	return func() {
 		l.mutex.Lock()
 		defer l.mutex.Unlock()
-		l.idle.Remove(element) // It ignores an element that was removed before.
+		idle.Remove(element) // It ignores an element that was removed before.
 	}
 }
 

@@ -65,12 +65,15 @@ func (b *PortBlock) reserve() (err error) {
 		}
 		probe.Close()
 	}
-	probe, err := net.ListenPacket("udp", b.getAddress(mediaPort))
-	if err != nil {
-		b.Release()
-		return err
+	for _, index := range []int{clientPort, mediaPort} {
+		probe, err := net.ListenPacket("udp", b.getAddress(index))
+		if err != nil {
+			b.Release()
+			return err
+		}
+		probe.Close()
 	}
-	return probe.Close()
+	return nil
 }
 
 // Release ends the reservation.

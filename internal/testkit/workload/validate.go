@@ -117,6 +117,8 @@ func (v *validator) checkBroadcasters(field string, group BroadcasterGroup) {
 		"%s.drop_interval_s is %g, expected 0 or at least %g", field, group.DropInterval.Seconds(), minDropInterval.Seconds())
 	checkEnum(v, field+".drop_mode", group.DropMode, DropReset, DropBlackhole, DropDelay, DropNewAddress)
 	v.check(!v.hasPackets || group.DropMode != DropDelay, "%s.drop_mode delay is not available in a run on packets", field)
+	checkEnum(v, field+".transport", group.Transport, "auto", "quic", "tcp")
+	v.check(v.hasPackets || group.Transport != "quic", "%s.transport quic is available only in a run on packets", field)
 	checkEnum(v, field+".reconnect_to", group.ReconnectTo, ReconnectNearest, ReconnectSameNode, ReconnectOtherSite, ReconnectOtherRegion, ReconnectAny)
 }
 

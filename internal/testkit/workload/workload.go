@@ -105,6 +105,8 @@ type BroadcasterGroup struct {
 	DropDuration   Range           `yaml:"drop_duration_s"`
 	DropMode       DropMode        `yaml:"drop_mode"`
 	ReconnectTo    ReconnectPolicy `yaml:"reconnect_to"`
+	// Transport is a client.Transport.
+	Transport string `yaml:"transport"`
 }
 
 // GetProfile returns the profile of the group's encoders.
@@ -237,6 +239,7 @@ func (g *BroadcasterGroup) UnmarshalYAML(decode func(any) error) error {
 		DropDuration:   Range{time.Second, time.Second},
 		DropMode:       DropReset,
 		ReconnectTo:    ReconnectNearest,
+		Transport:      "auto",
 	}
 	return decode((*broadcasters)(g))
 }

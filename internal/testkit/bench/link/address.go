@@ -40,18 +40,27 @@ func (s Source) GetAddress(at time.Duration) netip.Addr {
 
 // Dial connects from the interface's current address. The packet network applies everything else,
 // except for the errors that a drop in reset mode causes at the client.
-func (s Source) Dial(ctx context.Context, clock workload.Clock, address string) (net.Conn, error) {
+func (s Source) Dial(ctx context.Context, clock workload.Clock, network, address string) (net.Conn, error) {
 	now := clock.Now()
 	dialer := net.Dialer{KeepAlive: -1, LocalAddr: &net.TCPAddr{IP: s.GetAddress(now).AsSlice()}}
+	if network == "udp" {
+		dialer.LocalAddr = &net.UDPAddr{IP: s.GetAddress(now).AsSlice()}
+	}
 	drop := s.Drops.FindNext(now)
 	if s.DropMode != workload.DropReset || drop.Start >= workload.Forever {
-		return dialer.DialContext(ctx, "tcp", address)
+		return dialer.DialContext(ctx, network, address)
+	}
+	if drop.Start <= now {
+		return nil, errLinkDown
 	}
 	dialer.Deadline = clock.Start.Add(drop.Start)
-	conn, err := dialer.DialContext(ctx, "tcp", address)
+	conn, err := dialer.DialContext(ctx, network, address)
 	if err == nil {
 		time.AfterFunc(time.Until(dialer.Deadline), func() {
-			_ = conn.(*net.TCPConn).SetLinger(0) // It fails only if the connection is closed.
+			stream, isTCP := conn.(*net.TCPConn)
+			if isTCP {
+				_ = stream.SetLinger(0) // It fails only if the connection is closed.
+			}
 			conn.Close()
 		})
 	}

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"math"
+	"net"
 	"time"
 
 	"github.com/covey-live/baton/client"
@@ -31,8 +32,13 @@ func (g *generator) runBroadcaster(ctx context.Context, s *stream) error {
 	})
 	for index := range s.Group.ListInterfaces() {
 		dial := g.newDialer(s.Client, s.Group.ClientGroup, index, link.Config{Drops: s.Drops, DropMode: s.Group.DropMode, RecordLag: recordLag})
-		config.Interfaces = append(config.Interfaces, client.Interface{Name: fmt.Sprintf("link%d", index), Dial: g.forceHandoffs(s, dial)})
+		added := client.Interface{Name: fmt.Sprintf("link%d", index), Dial: g.forceHandoffs(s, dial)}
+		if g.plan.Packets.IsEnabled { // The other links carry only byte streams.
+			added.DialUDP = func(ctx context.Context, address string) (net.Conn, error) { return added.Dial(ctx, "udp", address) }
+		}
+		config.Interfaces = append(config.Interfaces, added)
 	}
+	config.Transport = client.Transport(s.Group.Transport)
 	publisher, err := client.NewPublisher(config, s.name, g.newPublisherOptions(s))
 	if err != nil {
 		return err

@@ -33,8 +33,8 @@ func (g *generator) newClientConfig(resolve func() []*server) client.Config {
 func (g *generator) newDialer(planned workload.Client, group workload.ClientGroup, interfaceIndex int, config link.Config) func(context.Context, string, string) (net.Conn, error) {
 	if g.plan.Packets.IsEnabled {
 		source := link.Source{ClientIndex: planned.Index, InterfaceIndex: interfaceIndex, Drops: config.Drops, DropMode: config.DropMode}
-		return func(ctx context.Context, _, address string) (net.Conn, error) {
-			return source.Dial(ctx, g.clock, address)
+		return func(ctx context.Context, network, address string) (net.Conn, error) {
+			return source.Dial(ctx, g.clock, network, address)
 		}
 	}
 	config.Clock, config.BitsPerSecond = g.clock, group.BandwidthKbps*1000

@@ -1,0 +1,30 @@
+package dial
+
+import (
+	"unsafe"
+
+	"golang.org/x/sys/windows"
+)
+
+// tcpInfoControlCode is SIO_TCP_INFO.
+const tcpInfoControlCode = windows.IOC_INOUT | windows.IOC_VENDOR | 39
+
+// tcpInfo is TCP_INFO_v0, which has 88 bytes.
+type tcpInfo struct {
+	_                  uint32
+	segmentBytes       uint32
+	_                  [60]byte
+	retransmittedBytes uint32
+	_                  [16]byte
+}
+
+func countLostPackets(descriptor uintptr) int64 {
+	var version, byteCount uint32
+	var info tcpInfo
+	err := windows.WSAIoctl(windows.Handle(descriptor), tcpInfoControlCode, (*byte)(unsafe.Pointer(&version)), uint32(unsafe.Sizeof(version)),
+		(*byte)(unsafe.Pointer(&info)), uint32(unsafe.Sizeof(info)), &byteCount, nil, 0)
+	if err != nil || info.segmentBytes == 0 {
+		return 0
+	}
+	return int64(info.retransmittedBytes / info.segmentBytes)
+}

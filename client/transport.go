@@ -1,0 +1,79 @@
+package client
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/covey-live/baton/client/internal/dial"
+	"github.com/covey-live/baton/internal/core/uplink"
+	"github.com/covey-live/baton/internal/quiclink"
+)
+
+// Transport says when a Publisher sends over QUIC. It always reaches a node over WebSocket first, and stays
+// there behind a proxy, without TLS, and where UDP is blocked or slower.
+type Transport string
+
+const (
+	// TransportAuto, or the zero value, uses QUIC on each path where TCP is late because of packet loss.
+	TransportAuto Transport = "auto"
+	// TransportQUIC uses it on a path without loss too.
+	TransportQUIC Transport = "quic"
+	// TransportTCP never sends UDP.
+	TransportTCP Transport = "tcp"
+)
+
+func (t Transport) validate() error {
+	if t != "" && t != TransportAuto && t != TransportQUIC && t != TransportTCP {
+		return fmt.Errorf("transport is %.20q, expected %s, %s or %s", t, TransportAuto, TransportQUIC, TransportTCP)
+	}
+	return nil
+}
+
+// pathHistory is what one path keeps between attempts, until the network changes.
+type pathHistory struct {
+	transport uplink.TransportHistory
+	// quic is the progress of the path's last QUIC connection.
+	quic quiclink.Progress
+}
+
+// The methods of this file require the publisher's mutex.
+
+// loadPathHistories precedes the attempt's first connection.
+func (a *attempt) loadPathHistories() {
+	p := a.publisher
+	if p.pathHistories == nil {
+		p.pathHistories = make([]pathHistory, len(a.routes))
+	}
+	a.pathHistories = p.pathHistories
+	for index := range a.pathHistories {
+		history := &a.pathHistories[index].transport
+		history.AllowsQUIC = p.config.Transport != TransportTCP && p.config.dialer.AllowsQUIC(a.link.Endpoint, index)
+		history.PrefersQUIC = p.config.Transport == TransportQUIC
+		a.scheduler.SetTransportHistory(index, history)
+	}
+}
+
+// reportTransportProgress precedes each Update of the scheduler.
+func (a *attempt) reportTransportProgress(now time.Duration) {
+	for _, m := range a.members {
+		switch {
+		case m.link == nil:
+		case m.IsQUIC():
+			progress := m.link.QUIC.GetProgress()
+			a.pathHistories[m.GetPathIndex()].quic = progress
+			m.SetQUICProgress(now, progress.QUICProgress)
+		case a.scheduler.NeedsLossCount(now, m.Connection):
+			m.SetLostPacketCount(m.link.CountLostPackets())
+		}
+	}
+}
+
+// getJoinEndpoint alternates for QUIC between the endpoint of TCP and the node's own name, because a load
+// balancer may pass no UDP.
+func (a *attempt) getJoinEndpoint(m *member) dial.Endpoint {
+	route := a.routes[m.GetPathIndex()]
+	if m.IsQUIC() && route.failedQUICCount%2 == 1 && a.ownEndpoint.URL != "" {
+		return a.ownEndpoint
+	}
+	return route.endpoint
+}

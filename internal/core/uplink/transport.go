@@ -1,0 +1,220 @@
+package uplink
+
+import (
+	"slices"
+	"time"
+)
+
+// Every attempt starts on TCP, which costs a node less. A path on which TCP loses packets and is late joins
+// the attempt over QUIC, and then closes its TCP connections. journal/quic-selection.md has the measurements.
+const (
+	// minLostPacketCount exceeds the tail loss probes of a connection that only waits for a delayed ack.
+	minLostPacketCount = 3
+	// A path returns to TCP after cleanLinkDuration without loss or a standing queue.
+	cleanLinkDuration = 5 * time.Minute
+
+	// After a failure of QUIC a path waits for minRetryDelay, which grows fourfold up to maxRetryDelay. A connection
+	// that lasts minFlowLifetime resets it. Some firewalls pass only the first packets of a UDP flow.
+	minRetryDelay, maxRetryDelay = time.Second, 8 * time.Minute
+	minFlowLifetime              = 30 * time.Second
+
+	// A path falls behind if its lag exceeds minTrialLag, and has grown over lagPeriod, a keyframe interval.
+	minTrialLag = 1500 * time.Millisecond
+	lagPeriod   = 2 * time.Second
+	// A trial of TCP lasts for its slow start and one meterPeriod. TCP stays if it is minTCPGain times
+	// as fast. The next trial waits for minTrialDelay, which grows like the delay of a retry.
+	trialDuration = time.Second + meterPeriod
+	minTCPGain    = 1.5
+	minTrialDelay = 30 * time.Second
+)
+
+// TransportHistory is what one path has learned about QUIC and TCP. It outlives attempts. The zero value has only TCP.
+type TransportHistory struct {
+	// PrefersQUIC uses QUIC on a link without loss too. It requires AllowsQUIC.
+	AllowsQUIC, PrefersQUIC bool
+
+	// isLossy is set from when TCP was late with loss, until the link has been clean for cleanLinkDuration.
+	isLossy bool
+	// isQUICSlow is set from the start of a trial of TCP, for as long as TCP is the better one.
+	isQUICSlow bool
+	// retryDelay is 0 unless QUIC has failed while TCP worked.
+	retryDelay, trialDelay time.Duration
+}
+
+func (h *TransportHistory) shouldUseQUIC() bool {
+	return h.AllowsQUIC && (h.isLossy || h.PrefersQUIC) && !h.isQUICSlow
+}
+
+// transportState is a path's choice of transport during one attempt.
+type transportState struct {
+	*TransportHistory
+	// isQUIC is the transport of the connection that has opened last.
+	isQUIC bool
+	// pending is the dial of the other transport, or nil. The path lists it only once it is open, so it delays nothing.
+	pending                   *Connection
+	nextSwitchAt, nextTrialAt time.Duration
+	// lostPacketCount and ackedBytes are sums over the path's TCP and QUIC connections respectively.
+	lostPacketCount, ackedBytes int64
+	// impairedAt is the last time at which QUIC saw a loss or a standing queue.
+	impairedAt time.Duration
+
+	// periodLag and periodAckedBytes are the values at periodStart. A change of transport clears isPeriodValid.
+	periodStart, periodLag time.Duration
+	periodAckedBytes       int64
+	isPeriodValid          bool
+	// trialEndsAt is 0 outside a trial, and never until its TCP connection opens.
+	trialEndsAt, lagBeforeTrial time.Duration
+	quicBitsPerSecond           float64
+}
+
+// QUICProgress is what a QUIC connection's own acks show. They prove the path, but not that the node commits.
+type QUICProgress struct {
+	AckedBytes, LostPacketCount int64
+	// AckAge is the time since the last ack. Overdue is the time for which one has been expected, or 0.
+	AckAge, Overdue, RoundTrip time.Duration
+	// IsReordering says that the library takes reordering for loss. TCP learns to tell them apart.
+	IsReordering bool
+}
+
+// SetTransportHistory precedes all other calls. The scheduler updates history.
+func (s *Scheduler) SetTransportHistory(pathIndex int, history *TransportHistory) {
+	s.paths[pathIndex].transport = transportState{TransportHistory: history, nextSwitchAt: history.retryDelay}
+}
+
+// IsQUIC reports the transport that the caller must dial.
+func (c *Connection) IsQUIC() bool { return c.isQUIC }
+
+// IsReplaced reports that the path uses the other transport, so what the socket still holds should be discarded.
+func (c *Connection) IsReplaced() bool { return c.isQUIC != c.path.transport.isQUIC }
+
+// SetQUICProgress precedes each Update, for each open QUIC connection.
+func (c *Connection) SetQUICProgress(now time.Duration, progress QUICProgress) {
+	p, t := c.path, &c.path.transport
+	if progress.AckedBytes > c.ackedBytes {
+		p.baseRoundTrip.addSample(now, progress.RoundTrip)
+		p.recentRoundTrip.addSample(now, progress.RoundTrip)
+		if now-c.openedAt >= minFlowLifetime {
+			t.retryDelay = 0
+		}
+	}
+	if progress.LostPacketCount > c.lostPacketCount || p.isInflated(progress.RoundTrip) {
+		t.impairedAt = now
+	}
+	if progress.IsReordering && !t.isQUICSlow && now >= t.nextTrialAt {
+		t.endTrial(now, true)
+	}
+	t.ackedBytes += progress.AckedBytes - c.ackedBytes
+	c.ackedBytes, c.lostPacketCount = progress.AckedBytes, progress.LostPacketCount
+	c.heardAt, c.isUnacked = max(c.heardAt, now-progress.AckAge), progress.Overdue > p.getSilenceTimeout()
+}
+
+// NeedsLossCount reports whether the next Update would use SetLostPacketCount of c, an open TCP connection.
+// A stream that is on time thus makes no system call for it.
+func (s *Scheduler) NeedsLossCount(now time.Duration, c *Connection) bool {
+	t := &c.path.transport
+	return t.AllowsQUIC && !t.isLossy && s.isBacklogLate(now, c.path)
+}
+
+// SetLostPacketCount takes the retransmissions that the kernel has counted. Unlike the order of Receipts, those
+// tell a lossy link from a busy node, to which QUIC would add load.
+func (c *Connection) SetLostPacketCount(count int64) {
+	c.path.transport.lostPacketCount += count - c.lostPacketCount
+	c.lostPacketCount = count
+}
+
+func (s *Scheduler) isBacklogLate(now time.Duration, p *path) bool {
+	return !p.isSilent(now) && s.catchUp.limitBacklogAge(s.getBacklogAge(now)) > p.getExpectedAge()+p.hostDelay
+}
+
+// expectsQUIC reports that further TCP connections would open only to be closed.
+func (t *transportState) expectsQUIC() bool {
+	return t.isQUIC || t.shouldUseQUIC() && t.retryDelay == 0
+}
+
+// updateTransport follows a connection that has just opened.
+func (p *path) updateTransport(now time.Duration, opened *Connection) {
+	t := &p.transport
+	isSwitch := opened == t.pending
+	if isSwitch {
+		t.pending, p.connections = nil, append(p.connections, opened)
+	}
+	hasWorkingQUIC := slices.ContainsFunc(p.connections, func(c *Connection) bool { return c.isQUIC && !c.isSilent(now) })
+	if opened.isQUIC == t.isQUIC || !isSwitch && hasWorkingQUIC {
+		return
+	}
+	t.isQUIC, t.isPeriodValid, t.periodStart, t.impairedAt, t.lostPacketCount = opened.isQUIC, false, now, now, 0
+	switch {
+	case opened.isQUIC:
+		p.targetCount, p.probe = 1, nil
+	case !isSwitch: // TCP has ended a silence before QUIC.
+		t.postponeQUIC(now)
+	case t.trialEndsAt == never:
+		t.trialEndsAt = now + trialDuration
+	}
+}
+
+func (t *transportState) postponeQUIC(now time.Duration) {
+	t.retryDelay = min(max(minRetryDelay, 4*t.retryDelay), maxRetryDelay)
+	t.nextSwitchAt = now + t.retryDelay
+}
+
+// recordFailedSwitch follows the failure of the pending dial. One during a silence says nothing about its transport.
+func (p *path) recordFailedSwitch(now time.Duration) {
+	t := &p.transport
+	t.pending = nil
+	switch {
+	case p.isSilent(now):
+	case t.isQUIC:
+		t.endTrial(now, false)
+		t.nextSwitchAt = t.nextTrialAt
+	default:
+		t.postponeQUIC(now)
+	}
+}
+
+// takeSwitch returns the dial that changes the transport of a path that works, or nil.
+func (s *Scheduler) takeSwitch(now time.Duration, p *path) *Connection {
+	t := &p.transport
+	if !t.AllowsQUIC {
+		return nil
+	}
+	if t.isQUIC {
+		t.isLossy = t.isLossy && now-t.impairedAt < cleanLinkDuration
+	} else if t.lostPacketCount >= minLostPacketCount && s.isBacklogLate(now, p) {
+		t.isLossy = true
+	}
+	s.compareTransports(now, p)
+	if t.isQUIC == t.shouldUseQUIC() || t.pending != nil || now < t.nextSwitchAt {
+		return nil
+	}
+	t.pending = s.newConnection(now, p)
+	t.pending.isQUIC = !t.isQUIC
+	return t.pending
+}
+
+// compareTransports tries TCP when QUIC falls behind, since a network may limit UDP alone. Only
+// falling behind on TCP leads back to QUIC, because each such test costs seconds of lag.
+func (s *Scheduler) compareTransports(now time.Duration, p *path) {
+	t, lag := &p.transport, s.catchUp.lag
+	if t.trialEndsAt != 0 && now >= t.trialEndsAt {
+		t.endTrial(now, lag < t.lagBeforeTrial/2 || float64(p.goodput.getBitsPerSecond(now)) > minTCPGain*t.quicBitsPerSecond)
+	}
+	if now-t.periodStart < lagPeriod {
+		return
+	}
+	isBehind := t.isPeriodValid && max(p.silentAt, s.throttledAt) < t.periodStart && lag > max(minTrialLag, t.periodLag+lagPeriod/20) && s.HasUnsentBytes()
+	switch {
+	case !isBehind || t.trialEndsAt != 0 || now < t.nextTrialAt:
+	case t.isQUIC:
+		t.quicBitsPerSecond = 8 * float64(t.ackedBytes-t.periodAckedBytes) / (now - t.periodStart).Seconds()
+		t.isQUICSlow, t.trialEndsAt, t.lagBeforeTrial = true, never, lag
+	default:
+		t.isQUICSlow = false
+	}
+	t.periodStart, t.periodLag, t.periodAckedBytes, t.isPeriodValid = now, lag, t.ackedBytes, true
+}
+
+func (t *transportState) endTrial(now time.Duration, isTCPBetter bool) {
+	t.trialDelay = min(max(minTrialDelay, 4*t.trialDelay), maxRetryDelay)
+	t.isQUICSlow, t.trialEndsAt, t.nextTrialAt = isTCPBetter, 0, now+t.trialDelay
+}

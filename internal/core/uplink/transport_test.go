@@ -1,0 +1,183 @@
+package uplink
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/covey-live/baton/protocol"
+)
+
+// transportLink gives each transport a rate in bytes per second. At 0, its handshakes fail too.
+type transportLink struct {
+	quicRate, tcpRate int
+	isReordering      bool
+	// isLossy makes each connection lose a packet in every poll interval.
+	isLossy bool
+	// flowLifetime, unless it is 0, is the age at which a QUIC connection is blocked.
+	flowLifetime time.Duration
+}
+
+// transportModel sends 750 KB/s over connections that deliver at their transport's rate, without delay.
+type transportModel struct {
+	*Scheduler
+	link                        transportLink
+	now                         time.Duration
+	written                     protocol.Offset
+	assembler                   Assembler
+	queues                      map[*Connection][]protocol.Frame
+	ackedBytes                  map[*Connection]int64
+	credit, addedCount          int
+	quicDialCount, tcpDialCount int
+	lostPacketCounts            map[*Connection]int64
+	// quicDuration is the time for which the path has used QUIC.
+	quicDuration     time.Duration
+	reservationCount int
+}
+
+const transportChunkBytes = 75_000
+
+func newTransportModel(link transportLink, history *TransportHistory) *transportModel {
+	m := &transportModel{
+		Scheduler: NewScheduler(1), link: link, lostPacketCounts: map[*Connection]int64{},
+		queues: map[*Connection][]protocol.Frame{}, ackedBytes: map[*Connection]int64{},
+	}
+	m.SetTransportHistory(0, history)
+	m.AddConnection(0, 0, 40*ms).MarkOpen(0)
+	return m
+}
+
+func (m *transportModel) getLag() time.Duration {
+	return m.now - time.Duration(m.assembler.GetNextOffset()/transportChunkBytes)*chunkInterval
+}
+
+func (m *transportModel) runFor(t *testing.T, duration time.Duration) {
+	for end := m.now + duration; m.now < end; m.now += busyPollInterval {
+		for ; time.Duration(m.addedCount)*chunkInterval <= m.now && m.HasRoom(m.written); m.addedCount++ {
+			m.AddChunk(m.now, protocol.NewChunk(m.written, make([]byte, transportChunkBytes)))
+			m.written += transportChunkBytes
+		}
+		m.SetLag(m.now, max(0, m.getLag()))
+		dials, _ := m.Update(m.now)
+		for _, c := range dials {
+			rate, dialCount := m.link.tcpRate, &m.tcpDialCount
+			if c.IsQUIC() {
+				rate, dialCount = m.link.quicRate, &m.quicDialCount
+			}
+			*dialCount++
+			if rate > 0 {
+				c.MarkConnected(m.now, 40*ms)
+				c.MarkOpen(m.now)
+			} else {
+				m.RemoveConnection(m.now, c)
+			}
+		}
+		for c, frame := m.TakeFrame(m.now); c != nil; c, frame = m.TakeFrame(m.now) {
+			m.queues[c] = append(m.queues[c], frame)
+		}
+		m.deliverFrames(t)
+	}
+}
+
+func (m *transportModel) deliverFrames(t *testing.T) {
+	rate := m.link.tcpRate
+	if m.paths[0].transport.isQUIC {
+		rate, m.quicDuration = m.link.quicRate, m.quicDuration+busyPollInterval
+	}
+	m.credit = min(m.credit+rate/100, 2*transportChunkBytes)
+	for c := range m.iterateConnections {
+		isExpired := m.link.flowLifetime > 0 && m.now-c.openedAt >= m.link.flowLifetime
+		if c.isQUIC && (m.link.quicRate == 0 || isExpired) || !c.isQUIC && m.link.tcpRate == 0 {
+			continue
+		}
+		receipt := &protocol.Receipt{Connections: []protocol.ConnectionProgress{{Connection: c.ID, FrameCount: c.receivedFrameCount}}}
+		for index := 0; len(m.queues[c]) > 0 && m.credit >= c.inFlight[index].byteCount; index++ {
+			m.credit, m.ackedBytes[c] = m.credit-c.inFlight[index].byteCount, m.ackedBytes[c]+int64(c.inFlight[index].byteCount)
+			m.assembleFrame(t, m.queues[c][0])
+			m.queues[c] = m.queues[c][1:]
+			receipt.Connections[0].FrameCount++
+		}
+		if len(m.queues[c]) == 0 {
+			c.MarkFlushed()
+		}
+		receipt.AssembledOffset = m.assembler.GetNextOffset()
+		if m.link.isLossy {
+			m.lostPacketCounts[c]++
+		}
+		if !c.isQUIC && m.NeedsLossCount(m.now, c) {
+			c.SetLostPacketCount(m.lostPacketCounts[c])
+		} else if c.isQUIC {
+			c.SetQUICProgress(m.now, QUICProgress{AckedBytes: m.ackedBytes[c], LostPacketCount: m.lostPacketCounts[c], RoundTrip: busyPollInterval, IsReordering: m.link.isReordering})
+		}
+		m.MarkHeard(m.now, c)
+		m.HandleReceipt(m.now, receipt)
+	}
+}
+
+func (m *transportModel) assembleFrame(t *testing.T, frame protocol.Frame) {
+	switch frame := frame.(type) {
+	case *protocol.Chunk:
+		require.NoError(t, m.assembler.AddChunk(*frame, modelReservation{&m.reservationCount}))
+	case *protocol.Piece:
+		require.NoError(t, m.assembler.AddPiece(frame, modelReservation{&m.reservationCount}))
+	}
+	for m.assembler.HasNextChunk() {
+		m.assembler.TakeChunk()
+	}
+}
+
+const fastRate, slowRate = 2_000_000, 300_000
+
+func TestPathEndsOnTheTransportThatDelivers(t *testing.T) {
+	for name, test := range map[string]struct {
+		link                 transportLink
+		prefersQUIC          bool
+		expectsQUIC, keepsUp bool
+		maxQUICDialCount     int
+	}{
+		"a clean link":        {link: transportLink{quicRate: fastRate, tcpRate: fastRate}, keepsUp: true},
+		"harmless loss":       {link: transportLink{quicRate: fastRate, tcpRate: fastRate, isLossy: true}, keepsUp: true},
+		"a slow node":         {link: transportLink{quicRate: fastRate, tcpRate: slowRate}},
+		"loss makes TCP late": {link: transportLink{quicRate: fastRate, tcpRate: slowRate, isLossy: true}, expectsQUIC: true, keepsUp: true, maxQUICDialCount: 1},
+		"the link is slow":    {link: transportLink{quicRate: slowRate, tcpRate: slowRate, isLossy: true}, expectsQUIC: true, maxQUICDialCount: 3},
+		"QUIC is preferred":   {link: transportLink{quicRate: fastRate, tcpRate: fastRate}, prefersQUIC: true, expectsQUIC: true, keepsUp: true, maxQUICDialCount: 1},
+		"UDP is blocked":      {link: transportLink{tcpRate: fastRate}, prefersQUIC: true, keepsUp: true, maxQUICDialCount: 4},
+		"UDP flows expire":    {link: transportLink{quicRate: fastRate, tcpRate: fastRate, flowLifetime: 100 * ms}, prefersQUIC: true, keepsUp: true, maxQUICDialCount: 4},
+		"UDP is limited":      {link: transportLink{quicRate: slowRate, tcpRate: fastRate}, prefersQUIC: true, keepsUp: true, maxQUICDialCount: 1},
+		"UDP is reordered":    {link: transportLink{quicRate: fastRate, tcpRate: fastRate, isReordering: true}, prefersQUIC: true, keepsUp: true, maxQUICDialCount: 1},
+	} {
+		m := newTransportModel(test.link, &TransportHistory{AllowsQUIC: true, PrefersQUIC: test.prefersQUIC})
+		m.runFor(t, 60*second)
+		assert.Equal(t, test.expectsQUIC, m.GetPathStatus(m.now, 0).IsQUIC, name)
+		assert.Equal(t, test.keepsUp, m.getLag() < second, name)
+		assert.LessOrEqual(t, m.quicDialCount, test.maxQUICDialCount, name)
+	}
+}
+
+func TestRareLossOfAUDPFlowKeepsQUIC(t *testing.T) {
+	link := transportLink{quicRate: fastRate, tcpRate: fastRate, flowLifetime: minFlowLifetime + second}
+	m := newTransportModel(link, &TransportHistory{AllowsQUIC: true, PrefersQUIC: true})
+	m.runFor(t, 4*minFlowLifetime)
+	require.Less(t, m.now-m.quicDuration, 4*minRetryDelay)
+}
+
+func TestLossyPathStartsItsNextAttemptWithQUICUntilTheLinkIsClean(t *testing.T) {
+	history := &TransportHistory{AllowsQUIC: true}
+	newTransportModel(transportLink{quicRate: fastRate, tcpRate: slowRate, isLossy: true}, history).runFor(t, 2*second)
+	m := newTransportModel(transportLink{quicRate: fastRate, tcpRate: fastRate}, history)
+	m.ExpectBurst(0, 1<<20)
+	m.runFor(t, second)
+	require.Equal(t, second, m.quicDuration)
+	require.Zero(t, m.tcpDialCount)
+	m.runFor(t, cleanLinkDuration)
+	require.False(t, m.GetPathStatus(m.now, 0).IsQUIC)
+	require.Less(t, m.getLag(), second)
+}
+
+func TestPathThatDoesNotAllowQUICNeverDialsIt(t *testing.T) {
+	m := newTransportModel(transportLink{quicRate: fastRate, tcpRate: slowRate, isLossy: true}, &TransportHistory{PrefersQUIC: true})
+	m.runFor(t, 5*second)
+	require.Zero(t, m.quicDialCount)
+}
