@@ -10,6 +10,7 @@ import (
 	"github.com/covey-live/baton/internal/core/cluster/membership"
 	"github.com/covey-live/baton/internal/core/cluster/peers"
 	"github.com/covey-live/baton/internal/core/cluster/settings"
+	"github.com/covey-live/baton/internal/core/cluster/topology"
 	"github.com/covey-live/baton/internal/core/env"
 	"github.com/covey-live/baton/internal/core/flow"
 	"github.com/covey-live/baton/internal/core/ingest"
@@ -69,6 +70,10 @@ func New(env *env.Env, chunks env.ChunkStore, registers env.RegisterStore, optio
 	e := &Engine{Env: env, Chunks: chunks, Lease: leases, Flow: flow.NewController(env, registers, options.Flow)}
 	e.Replica = segment.NewReplica(env, chunks, e.Flow)
 	e.Peers = peers.NewMonitor(env, chunks, e.Flow, e.Replica.CountOpenSegments)
+	leases.GetRoundTrip = func(node topology.NodeID) (time.Duration, bool) {
+		status := e.Peers.GetStatus(node)
+		return status.RoundTrip, status.IsReachable && !status.IsDiskSlow
+	}
 	e.Clock = clock.NewService(env, e.Peers)
 	e.Ingest = ingest.NewService(env, leases, e.Peers, e.Flow, e.Replica, options.Ingest)
 	e.Standby = standby.NewService(env, standby.Dependencies{Peers: e.Peers, GetAcceptors: leases.GetAcceptors, CountCommits: e.Ingest.CountCommits})

@@ -25,7 +25,7 @@ const (
 	stragglerTimeout = 150 * time.Millisecond
 )
 
-// round sends one request to every member of a group and collects the replies. If the shard moves,
+// round sends one request to the members of a group and collects the replies. If the shard moves,
 // it starts again in the new group.
 type round struct {
 	register   registerID
@@ -35,6 +35,9 @@ type round struct {
 	needsStragglers func(*tally) bool
 	// needsOneReply ends the round at the first reply.
 	needsOneReply bool
+	// nearestCount, if not 0, is the number of members that are asked first. A failure among them costs hedgeDelay, so a
+	// round that a reconnect waits for asks all.
+	nearestCount int
 	// renewsPrecedence keeps the retransmissions at retransmitInterval during RoundTimeout, whatever env.Env.ReplyMargin.
 	renewsPrecedence bool
 	// done receives the replies once. It is nil for a watch, which has observe instead.
@@ -61,6 +64,13 @@ func (s *Service) startRound(r *round) {
 	r.startedAt = s.env.GetRunningTime()
 	r.deadline, r.slowDeadline = s.env.GetRunningTime()+RoundTimeout, s.env.GetRunningTime()+slowRoundTimeout
 	s.openRound(r)
+	nearest, roundTrip := s.selectNearest(r)
+	if nearest != nil {
+		s.sendRequest(r, func(index int) bool { return slices.Contains(nearest, index) })
+		s.scheduleHedge(r, roundTrip)
+		return
+	}
+	s.sendRequest(r, r.tally.isAwaited)
 	s.scheduleRetransmission(r)
 }
 
@@ -70,7 +80,6 @@ func (s *Service) openRound(r *round) {
 		r.tally.group = s.getGroup(s.chosenMap.GetShardIndex(r.register.getStream()))
 	}
 	s.rounds[r.id], r.sentAt = r, s.env.GetRunningTime()
-	s.sendRequest(r, r.tally.isAwaited)
 }
 
 func (s *Service) closeRound(r *round) {
@@ -93,6 +102,8 @@ func (s *Service) sendRequest(r *round, isRecipient func(memberIndex int) bool) 
 	request := r.newRequest(roundHeader{RoundID: r.id, Group: r.tally.getID(), Register: r.register, IsRetransmission: r.isRetransmitted})
 	for index, node := range r.tally.Members {
 		if isRecipient(index) {
+			s.requestCount++
+			r.tally.transmissions[index] = transmission{s.requestCount, r.tally.transmissions[index].sequence != 0}
 			s.env.Router.Send(node, request)
 		}
 	}
@@ -110,11 +121,7 @@ func (s *Service) scheduleRetransmission(r *round) {
 			s.finishRound(r)
 			return
 		}
-		if margin == 0 || now >= r.sentAt+retransmitInterval+margin || r.renewsPrecedence && now < r.startedAt+RoundTimeout {
-			s.env.Metrics.Add(retransmissionsMetric, 1)
-			r.isRetransmitted, r.sentAt = true, now
-			s.sendRequest(r, r.tally.isAwaited)
-		}
+		s.retransmit(r)
 		s.scheduleRetransmission(r)
 	})
 }
@@ -128,6 +135,7 @@ func (s *Service) handleRoundReply(from env.Sender, reply *roundReply) {
 	if index < 0 || s.rejectLostSender(from.Node) {
 		return
 	}
+	s.recordProgress(from.Node, r.tally.transmissions[index])
 	r.tally.replies[index] = reply
 	r.tally.known.merge(reply.Incarnations)
 	for index, counted := range r.tally.replies {

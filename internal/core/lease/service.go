@@ -25,6 +25,10 @@ import (
 
 // Service is the lease layer of one boot of one node. It implements Client.
 type Service struct {
+	// GetRoundTrip, if not nil, lets the rounds of a new session ask only the nearest acceptors. isResponsive is
+	// false for a node that is unreachable or has a slow disk.
+	GetRoundTrip func(node topology.NodeID) (roundTrip time.Duration, isResponsive bool)
+
 	env   *env.Env
 	table *table
 	*recordDecoder
@@ -52,7 +56,9 @@ type Service struct {
 	nextNoticeAt map[topology.NodeID]time.Duration
 
 	// rounds is bounded by the callers: each round but a watch ends within about slowRoundTimeout.
-	rounds map[uint64]*round
+	rounds       map[uint64]*round
+	requestCount uint64
+	progress     map[topology.NodeID]queueProgress
 	// slowRounds has, for a register, the latest round that was extended for slow disks.
 	slowRounds map[registerID]*round
 	// updates has the running update of a register, followed by the queued ones.
@@ -104,6 +110,7 @@ func NewService(environment *env.Env, store env.RegisterStore) (*Service, error)
 		nextNoticeAt:  map[topology.NodeID]time.Duration{},
 		bulkCopies:    map[int]*fetch{},
 		rounds:        map[uint64]*round{},
+		progress:      map[topology.NodeID]queueProgress{},
 		slowRounds:    map[registerID]*round{},
 		updates:       map[registerID][]*registerUpdate{},
 		shards:        make([]localShard, environment.Topology.Map().ShardCount),

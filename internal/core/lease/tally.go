@@ -10,10 +10,11 @@ import (
 // tally holds the replies of a round that count under L6, by member index.
 type tally struct {
 	group
-	replies [topology.MaxGroupSize]*roundReply
+	replies       [topology.MaxGroupSize]*roundReply
+	transmissions [topology.MaxGroupSize]transmission
 	// known merges the crash vectors of all replies, discarded ones included.
 	known incarnations
-	// syncingUntil is when each member's latest syncNotice expires.
+	// syncingUntil is when each member's latest syncNotice, or the progress of its queue, expires.
 	syncingUntil [topology.MaxGroupSize]time.Duration
 }
 

@@ -41,6 +41,7 @@ func (s *Service) Watch(stream string, observer func(record.Record)) (cancel fun
 		deadline: s.env.Now() + subscriptionRenewalInterval,
 	}
 	s.openRound(watch)
+	s.sendRequest(watch, watch.tally.isAwaited)
 	s.scheduleWatchPoll(watch)
 	return func() { s.closeRound(watch) }
 }
