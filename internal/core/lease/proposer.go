@@ -46,7 +46,7 @@ func (s *Service) ReadNearest(stream string, done func(record.Record, error)) {
 }
 
 func (s *Service) readNearestValue(id registerID, done func([]byte, error)) {
-	r := &round{register: id, newRequest: newReadRequest, needsOneReply: true, nearestCount: 1}
+	r := &round{register: id, newRequest: newReadRequest, needsOneReply: true}
 	r.done = func(replies *tally) {
 		if !r.hasEnoughReplies() {
 			done(nil, replies.checkMajority())
@@ -71,15 +71,11 @@ func (t *tally) getOutcome() Outcome {
 }
 
 func (s *Service) startPrepare(id registerID, template prepareRequest, done func(*tally)) {
-	r := &round{register: id, renewsPrecedence: template.Claim.HasPrecedence && !template.Claim.IsTentative, done: done, newRequest: func(header roundHeader) env.Message {
+	s.startRound(&round{register: id, renewsPrecedence: template.Claim.HasPrecedence && !template.Claim.IsTentative, done: done, newRequest: func(header roundHeader) env.Message {
 		request := template
 		request.roundHeader = header
 		return &request
-	}}
-	if template.Claim.IsTentative {
-		r.nearestCount = s.getGroup(s.chosenMap.GetShardIndex(id.getStream())).CountMajority()
-	}
-	s.startRound(r)
+	}})
 }
 
 // startAccept waits briefly for stragglers, so that a higher promise at a minority of the

@@ -1,7 +1,6 @@
 package lease
 
 import (
-	"cmp"
 	"slices"
 	"time"
 
@@ -25,30 +24,22 @@ type queueProgress struct {
 	repliedAt time.Duration
 }
 
-// selectNearest returns the indexes of the r.nearestCount members that should answer first, and their longest round
-// trip. It returns nil if the round must ask all members.
-func (s *Service) selectNearest(r *round) (indexes []int, roundTrip time.Duration) {
-	if r.nearestCount == 0 || s.GetRoundTrip == nil {
-		return nil, 0
-	}
-	var roundTrips [topology.MaxGroupSize]time.Duration
-	for index, node := range r.tally.Members {
-		isResponsive := s.canVote(r.tally.shardIndex)
+// findNearestMember returns the index of the responsive member of g with the shortest round trip, or -1.
+func (s *Service) findNearestMember(g group) (nearest int, nearestRoundTrip time.Duration) {
+	nearest = -1
+	for index, node := range g.Members {
+		roundTrip, isResponsive := time.Duration(0), s.canVote(g.shardIndex)
 		if node != s.env.Self {
-			roundTrips[index], isResponsive = s.GetRoundTrip(node)
+			roundTrip, isResponsive = s.GetRoundTrip(node)
 		}
-		if isResponsive {
-			indexes = append(indexes, index)
+		if isResponsive && (nearest < 0 || roundTrip < nearestRoundTrip) {
+			nearest, nearestRoundTrip = index, roundTrip
 		}
 	}
-	if len(indexes) < r.nearestCount {
-		return nil, 0
-	}
-	slices.SortStableFunc(indexes, func(a, b int) int { return cmp.Compare(roundTrips[a], roundTrips[b]) })
-	return indexes[:r.nearestCount], roundTrips[indexes[r.nearestCount-1]]
+	return nearest, nearestRoundTrip
 }
 
-// scheduleHedge asks the remaining members if the nearest ones have not ended the round in time.
+// scheduleHedge asks the remaining members if the nearest one has not answered in time.
 func (s *Service) scheduleHedge(r *round, roundTrip time.Duration) {
 	r.timer = s.env.AfterFunc(min(roundTrip+hedgeDelay, retransmitInterval)+s.env.ReplyMargin, func() {
 		r.sentAt = s.env.GetRunningTime()

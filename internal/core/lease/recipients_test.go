@@ -12,8 +12,6 @@ import (
 	"github.com/covey-live/baton/internal/testkit/sim/world"
 )
 
-var tentativeClaim = Claim{Session: 1, HasPrecedence: true, IsTentative: true}
-
 // newDistantCluster has five acceptors, whose round trips to proposerP rise from nodeE to nodeA in steps of 20 ms.
 // It appends to recipients each acceptor that proposerP sends a read or a Prepare.
 func newDistantCluster(t *testing.T, recipients *[]topology.NodeID) *testCluster {
@@ -37,32 +35,31 @@ func (c *testCluster) readNearest() {
 	runQuery(c, proposerP, func(s *Service, done func(record.Record, error)) { s.ReadNearest(testStream, done) })
 }
 
-func TestNewSessionAsksOnlyTheNearestAcceptors(t *testing.T) {
+func TestReadNearestAsksOneAcceptor(t *testing.T) {
 	var recipients []topology.NodeID
 	c := newDistantCluster(t, &recipients)
 	c.readNearest()
-	require.Equal(t, Granted, c.startPrepare(proposerP, 1, tentativeClaim)().Outcome)
 	c.RunFor(RoundTimeout)
-	require.ElementsMatch(t, []topology.NodeID{nodeE, nodeE, nodeD, nodeC}, recipients)
+	require.Equal(t, []topology.NodeID{nodeE}, recipients)
 }
 
-func TestReconnectAsksAllAcceptorsAtOnce(t *testing.T) {
+func TestPrepareAsksAllAcceptorsAtOnce(t *testing.T) {
 	var recipients []topology.NodeID
 	c := newDistantCluster(t, &recipients)
 	c.startPrepare(proposerP, 1, Claim{Session: 1, Attempt: 2})
 	require.Len(t, recipients, 5)
 }
 
-func TestUnresponsiveAcceptorIsNotAmongTheNearest(t *testing.T) {
+func TestUnresponsiveAcceptorIsNotTheNearest(t *testing.T) {
 	var recipients []topology.NodeID
 	c := newDistantCluster(t, &recipients)
 	getRoundTrip := c.services[proposerP].GetRoundTrip
 	c.services[proposerP].GetRoundTrip = func(node topology.NodeID) (time.Duration, bool) {
 		roundTrip, _ := getRoundTrip(node)
-		return roundTrip, node != nodeD
+		return roundTrip, node != nodeE
 	}
-	require.Equal(t, Granted, c.startPrepare(proposerP, 1, tentativeClaim)().Outcome)
-	require.ElementsMatch(t, []topology.NodeID{nodeE, nodeC, nodeB}, recipients)
+	c.readNearest()
+	require.Equal(t, []topology.NodeID{nodeD}, recipients)
 }
 
 func TestUndetectedCrashOfTheNearestAcceptorCostsOneHedge(t *testing.T) {
@@ -72,10 +69,6 @@ func TestUndetectedCrashOfTheNearestAcceptorCostsOneHedge(t *testing.T) {
 	startedAt := c.Now()
 	c.readNearest()
 	require.Less(t, c.Now()-startedAt, hedgeDelay+(20+40+10)*time.Millisecond)
-
-	startedAt = c.Now()
-	require.Equal(t, Granted, c.startPrepare(proposerP, 1, tentativeClaim)().Outcome)
-	require.Less(t, c.Now()-startedAt, hedgeDelay+(60+80+10)*time.Millisecond)
 }
 
 // startQueuedPrepares starts roundCount rounds on links that need several times RoundTimeout for their requests.

@@ -33,11 +33,8 @@ type round struct {
 	// needsStragglers reports whether more replies than a majority could improve the result. If it
 	// is nil, the first majority decides.
 	needsStragglers func(*tally) bool
-	// needsOneReply ends the round at the first reply.
+	// needsOneReply ends the round at the first reply, and asks the nearest member first.
 	needsOneReply bool
-	// nearestCount, if not 0, is the number of members that are asked first. A failure among them costs hedgeDelay, so a
-	// round that a reconnect waits for asks all.
-	nearestCount int
 	// renewsPrecedence keeps the retransmissions at retransmitInterval during RoundTimeout, whatever env.Env.ReplyMargin.
 	renewsPrecedence bool
 	// done receives the replies once. It is nil for a watch, which has observe instead.
@@ -64,9 +61,12 @@ func (s *Service) startRound(r *round) {
 	r.startedAt = s.env.GetRunningTime()
 	r.deadline, r.slowDeadline = s.env.GetRunningTime()+RoundTimeout, s.env.GetRunningTime()+slowRoundTimeout
 	s.openRound(r)
-	nearest, roundTrip := s.selectNearest(r)
-	if nearest != nil {
-		s.sendRequest(r, func(index int) bool { return slices.Contains(nearest, index) })
+	nearest, roundTrip := -1, time.Duration(0)
+	if r.needsOneReply && s.GetRoundTrip != nil {
+		nearest, roundTrip = s.findNearestMember(r.tally.group)
+	}
+	if nearest >= 0 {
+		s.sendRequest(r, func(index int) bool { return index == nearest })
 		s.scheduleHedge(r, roundTrip)
 		return
 	}

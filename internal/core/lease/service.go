@@ -25,7 +25,7 @@ import (
 
 // Service is the lease layer of one boot of one node. It implements Client.
 type Service struct {
-	// GetRoundTrip, if not nil, lets the rounds of a new session ask only the nearest acceptors. isResponsive is
+	// GetRoundTrip, if not nil, lets ReadNearest ask only one acceptor. isResponsive is
 	// false for a node that is unreachable or has a slow disk.
 	GetRoundTrip func(node topology.NodeID) (roundTrip time.Duration, isResponsive bool)
 
