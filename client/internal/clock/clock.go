@@ -1,7 +1,10 @@
 // Package clock measures time that continues while the machine sleeps.
 package clock
 
-import "time"
+import (
+	"sync/atomic"
+	"time"
+)
 
 // Resolution is the step in which Read adds the time of a sleep.
 const Resolution = 100 * time.Millisecond
@@ -11,7 +14,27 @@ const maxSpooledAge = 30 * 24 * time.Hour
 
 // Read is a monotonic clock that, unlike that of time.Now, continues while the machine sleeps.
 func Read() time.Time {
-	return time.Now().Add(measureSleep().Round(Resolution)) // Rounding removes the jitter of two readings.
+	now := time.Now()
+	sample := latestSample.Load()
+	if sample == nil || !isSampleCurrent(now.Sub(sample.takenAt), now.Round(0).Sub(sample.takenAt)) {
+		sample = &sleepSample{now, measureSleep().Round(Resolution)} // Rounding removes the jitter of two readings.
+		latestSample.Store(sample)
+	}
+	return now.Add(sample.sleep)
+}
+
+// sleepSample spares most calls of Read the two system calls of measureSleep.
+type sleepSample struct {
+	takenAt time.Time
+	sleep   time.Duration
+}
+
+var latestSample atomic.Pointer[sleepSample]
+
+// isSampleCurrent takes the age of a sleepSample by the monotonic clock and by the calendar. A sleep advances only the latter.
+// The limit on the age bounds the error if a step of the calendar cancels that.
+func isSampleCurrent(age, calendarAge time.Duration) bool {
+	return age.Abs() < time.Second && (calendarAge-age).Abs() < Resolution/10
 }
 
 // MeasureAge takes a result of Read.
