@@ -12,6 +12,8 @@ const (
 	StreamOverhead = 32_000
 	// bitrateTicks is the period of the measurement, and spans a usual keyframe interval.
 	bitrateTicks = 20
+	// minBitrateTicks is the shortest period of an estimate.
+	minBitrateTicks = bitrateTicks / 4
 	// A bitrate is reported again once it has changed by reportRatio.
 	reportRatio = 1.25
 )
@@ -36,6 +38,8 @@ type Session struct {
 	bitrate, reportedBitrate int64
 	// These cover the current measurement.
 	tickCount, byteCount int
+	// These cover the time since the first chunk. Unlike the measurement, lateness does not restart them.
+	totalTickCount, totalByteCount int64
 	// ackedByteCount covers the current tick.
 	ackedByteCount int
 }
@@ -68,6 +72,15 @@ func (s *Session) setBitrate(bytesPerSecond int64) {
 // GetBitrate returns bytes per second, or AssumedBitrate before the first measurement.
 func (s *Session) GetBitrate() int64 { return cmp.Or(s.reportedBitrate, AssumedBitrate) }
 
+// EstimateBitrate is like GetBitrate, but precedes the first measurement with the mean since the first chunk. A late
+// node completes no measurement, and would otherwise serve each small stream like one of 6 Mbps.
+func (s *Session) EstimateBitrate() int64 {
+	if s.reportedBitrate > 0 || s.totalTickCount < minBitrateTicks {
+		return s.GetBitrate()
+	}
+	return s.totalByteCount * int64(time.Second/TickInterval) / s.totalTickCount
+}
+
 // GetLoad returns the bitrate and StreamOverhead. Until it is measured, a session counts like the node's others.
 func (s *Session) GetLoad() int64 { return StreamOverhead + s.bitrate }
 
@@ -80,7 +93,9 @@ func (s *Session) GetPriority() Priority {
 }
 
 // RecordChunk counts a chunk from the encoder.
-func (s *Session) RecordChunk(byteCount int) { s.byteCount += byteCount }
+func (s *Session) RecordChunk(byteCount int) {
+	s.byteCount, s.totalByteCount = s.byteCount+byteCount, s.totalByteCount+int64(byteCount)
+}
 
 // RecordAck counts bytes that were committed.
 func (s *Session) RecordAck(byteCount int) {
@@ -100,6 +115,9 @@ func (s *Session) RecordTick(lateness time.Duration) {
 		growth -= TickInterval
 	}
 	c.sessionGrowth, s.lateness, s.ackedByteCount = c.sessionGrowth+growth, lateness, 0
+	if s.totalByteCount > 0 {
+		s.totalTickCount++
+	}
 	s.measureBitrate()
 }
 
@@ -110,7 +128,7 @@ func (s *Session) measureBitrate() {
 	if s.tickCount++; s.isNew && (isLate || s.controller.commits.ages.getStanding() > LateThreshold || s.controller.isAtCapacity()) {
 		s.tickCount, s.byteCount = 0, 0
 	}
-	measured, isComplete := int64(float64(s.byteCount)/(time.Duration(max(s.tickCount, bitrateTicks/4))*TickInterval).Seconds()), s.tickCount == bitrateTicks
+	measured, isComplete := int64(float64(s.byteCount)/(time.Duration(max(s.tickCount, minBitrateTicks))*TickInterval).Seconds()), s.tickCount == bitrateTicks
 	if isComplete {
 		s.tickCount, s.byteCount = 0, 0
 	}

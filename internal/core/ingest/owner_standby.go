@@ -26,7 +26,7 @@ func (o *Owner) GetBitrate() int64 {
 	if o.session == nil {
 		return 0
 	}
-	return o.session.GetBitrate()
+	return o.session.EstimateBitrate()
 }
 
 // GetLoad implements standby.Publisher.
