@@ -22,7 +22,7 @@ var budgets = []struct {
 	limit          float64
 	reason         string
 }{
-	{operations, "messages_per_start", 40.9, "a read, a Prepare and two Accepts, each to five acceptors and back; the first use of read lanes"},
+	{operations, "messages_per_start", 31.7, "a read of one acceptor; a Prepare and two Accepts, each to five acceptors and back; the first use of read lanes"},
 	{operations, "synced_writes_per_start", 15.7, "a promise and two accepted records on each of five acceptors"},
 	{operations, "messages_per_takeover", 40.8, "a Prepare and two Accepts, each to five acceptors and back; a fence of three replicas and back; two releases; about 3 since a lagging third copy is counted from its seal (K272)"},
 	{operations, "synced_writes_per_takeover", 17.3, "the same as a start; about 1.5 since a lagging third copy is counted from its seal (K272)"},
