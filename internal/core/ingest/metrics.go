@@ -21,7 +21,7 @@ var (
 )
 
 func exportMetrics(metrics env.Metrics) {
-	for _, counter := range []*env.Metric{&takeovers, &earlyTakeovers, &attachedTakeovers, &refusals, &dataLossRefusals, &takeoverRetries, &tailCopies, &redirects, &expiries, &rolls, &twoCopySegments} {
+	for _, counter := range []*env.Metric{&takeovers, &earlyTakeovers, &attachedTakeovers, &refusals, &dataLossRefusals, &takeoverRetries, &tailCopies, &redirects, &expiries, &rolls, &twoCopySegments, &copiedBytes, &failedCopies} {
 		metrics.Add(counter, 0)
 	}
 	for _, gauge := range []*env.Metric{&ownedStreams, &lateStreams, &maxBacklog} {

@@ -79,6 +79,8 @@ func (o *Owner) hasInputPaused() bool {
 // GetLateness implements standby.Publisher. Timestamps also show the chunks that wait in front of the node.
 func (o *Owner) GetLateness() time.Duration {
 	switch l := &o.lateness; {
+	case o.liveOwner != nil: // The stream's own log is late by design.
+		return o.liveOwner.GetLateness()
 	case o.writer == nil || o.state.isTakingOver() || o.hasInputPaused():
 		return 0
 	case l.minOffset == math.MaxInt64 && o.hello.State.BytesPerSecond == 0: // Nothing shows yet that the encoder sends.

@@ -58,7 +58,7 @@ type streamOwner interface {
 type Service struct {
 	loop         *host.Loop
 	engine       *engine.Engine
-	connectOwner func(ingest.Hello, ingest.Encoder) streamOwner
+	connectOwner func(ingest.Hello, ingest.LiveEncoder) streamOwner
 	metrics      metrics
 	alternatives atomic.Pointer[alternativeCache]
 	node         atomic.Pointer[topology.Node]
@@ -84,7 +84,10 @@ type Service struct {
 func New(config Config) *Service {
 	s := &Service{
 		loop: config.Loop, engine: config.Engine, metrics: newMetrics(config.Registerer),
-		connectOwner: func(hello ingest.Hello, encoder ingest.Encoder) streamOwner {
+		connectOwner: func(hello ingest.Hello, encoder ingest.LiveEncoder) streamOwner {
+			if hello.IsLiveFirst {
+				return config.Engine.Ingest.ConnectLiveFirst(hello, encoder)
+			}
 			return config.Engine.Ingest.Connect(hello, encoder)
 		},
 		connections:     map[*Connection]struct{}{},

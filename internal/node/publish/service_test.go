@@ -53,7 +53,7 @@ func runWithService(t *testing.T, test func(*testing.T, *Service)) {
 	synctest.Test(t, func(t *testing.T) {
 		service := New(Config{Loop: host.NewLoop()})
 		defer service.Close()
-		service.connectOwner = func(hello ingest.Hello, target ingest.Encoder) streamOwner {
+		service.connectOwner = func(hello ingest.Hello, target ingest.LiveEncoder) streamOwner {
 			service.loop.Post(func() { target.Resume(hello.State, 0) })
 			return &fakeOwner{connection: (*Connection)(target.(*encoder))}
 		}

@@ -1,0 +1,86 @@
+package ingest
+
+import (
+	"github.com/covey-live/baton/internal/core/cluster/topology"
+	"github.com/covey-live/baton/internal/core/lease"
+	"github.com/covey-live/baton/internal/core/lease/record"
+	"github.com/covey-live/baton/protocol"
+)
+
+// liveFence is the result of a takeover's latest onFenceLiveLog.
+type liveFence struct {
+	epoch protocol.Epoch
+	// end is the offset in the stream at which the live log ends.
+	end protocol.Offset
+}
+
+// replacesSession reports whether the record to propose ends the session of base for good.
+func (t *takeover) replacesSession() bool {
+	seal, isSeal := t.goal.(*sealGoal)
+	if !isSeal {
+		return t.claim.Session != t.base.Session
+	}
+	changed := t.base
+	if seal.applyChange != nil {
+		seal.applyChange(&changed)
+	}
+	return changed.Session != t.base.Session
+}
+
+func (t *takeover) needsLiveFence() bool {
+	_, isOpen := t.base.GetOpenLiveLog()
+	return isOpen && t.liveFence.epoch != t.epoch && t.replacesSession() // V2: each epoch fences before it proposes
+}
+
+// onFenceLiveLog seals the live log of base, and makes it refuse every earlier epoch of the stream (V2).
+// If this takeover then fails, the session can use that log again from its next epoch on.
+func (t *takeover) onFenceLiveLog() {
+	log, _ := t.base.GetOpenLiveLog()
+	hasLeft, name, epoch := t.watchState(), protocol.FormatLiveLogName(t.stream, log.Epoch), t.epoch
+	handleFence := func(fenced record.Record, err error) {
+		switch {
+		case hasLeft():
+		case protocol.GetCode(err) == protocol.CodeLeaseLost: // The stream has a later epoch.
+			t.retry(0, stateBackOff)
+		case err != nil:
+			t.fail(protocol.Errorf(protocol.CodeUnavailable, "the live log of stream %q could not be fenced: %w", t.stream, err))
+		default:
+			t.liveFence = liveFence{epoch, fenced.Live.GetStreamEnd(fenced.SealedEnd)}
+			t.restartQuorumTimer()
+			t.enterState(stateRecoverLog)
+		}
+	}
+	t.restartQuorumTimer()
+	t.lease.Read(name, func(snapshot lease.Snapshot, err error) {
+		if err != nil || hasLeft() {
+			handleFence(record.Record{}, err)
+			return
+		}
+		change := recordChange{apply: func(next *record.Record) { next.Live.StreamEpoch = epoch }, tailFallback: t.tailFallback}
+		t.sealStream(name, snapshot, lease.NewLiveLogClaim(epoch), change, handleFence)
+	})
+}
+
+// closeLiveLogs precedes the goal's changes to next, whose log ends at the recovered end.
+func (t *takeover) closeLiveLogs(next *record.Record) {
+	switch {
+	case len(next.LiveLogs) == 0:
+	case t.base.Ended:
+		next.CloseLiveLog(next.SealedEnd, 0)
+	case t.replacesSession():
+		next.CloseLiveLog(t.recovered.End, t.liveFence.end)
+	}
+}
+
+// completeLiveRecord adds the live log of a live-first session to next, or a range to the record of such a log.
+func (o *Owner) completeLiveRecord(next *record.Record, end protocol.Offset) {
+	if start := o.hello.liveStart; start != nil {
+		next.Live.StreamEpoch = start.streamEpoch
+		next.Live.StartRange(end, start.offset, start.committed)
+		return
+	}
+	_, isOpen := next.GetOpenLiveLog()
+	if o.hello.IsLiveFirst && !isOpen && !next.Ended && o.service.env.HasMinRelease(topology.Release4) {
+		next.AddLiveLog()
+	}
+}
