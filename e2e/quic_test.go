@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"net"
@@ -136,8 +137,8 @@ func TestRevocationAndKeyResetStopAQUICPublisher(t *testing.T) {
 		publisher := c.startQUICPublisher(test.stream, test.credential)
 		waitForQUIC(t, publisher)
 		c.startClient(c.Nodes, test.arguments...).requireSuccess()
-		_, _ = publisher.Write([]byte("def")) // It may have stopped.
-		require.Equal(t, protocol.CodeTokenRevoked, protocol.GetCode(publisher.Flush(t.Context())), test.stream)
+		_, err := publisher.Write([]byte("def"))
+		require.Equal(t, protocol.CodeTokenRevoked, protocol.GetCode(cmp.Or(err, publisher.Flush(t.Context()))), test.stream)
 		_, stored := c.sendRequest(c.Nodes[0], "GET", "/v1/streams/"+test.stream+"/data")
 		require.Equal(t, "abc", string(stored))
 	}
