@@ -17,6 +17,7 @@ import (
 	"github.com/covey-live/baton/client/internal/spool"
 	"github.com/covey-live/baton/internal/clienthooks"
 	"github.com/covey-live/baton/internal/core/bitrate"
+	"github.com/covey-live/baton/internal/core/livefirst"
 	"github.com/covey-live/baton/protocol"
 )
 
@@ -66,6 +67,11 @@ type PublisherOptions struct {
 	// uplink's rate before that. It is for an encoder that lowers its bitrate when its output blocks. Writes
 	// then block during an outage too, so a live encoder loses what it cannot queue. It is at least MinMaxBacklog.
 	MaxBacklog time.Duration
+	// LiveFirst lets new video overtake a backlog that would take over 3 s to clear, for readers with
+	// ReaderOptions.Live. It needs chunks with protocol.FlagKeyframe. The Publisher keeps that video until the backlog
+	// has cleared, so give it a directory: from half of MaxBufferBytes on, nothing overtakes. MaxBacklog and the
+	// recommended bitrate then go by PublisherStatus.LiveDelay. The flags protocol.LiveFirstFlags are dropped.
+	LiveFirst bool
 	// Timeout, if not 0, stops the Publisher after this long without progress. Its error then
 	// has the code of the last failure.
 	Timeout time.Duration
@@ -111,7 +117,10 @@ type PublisherStatus struct {
 	UnackedBytes int64
 	// UnackedDuration is the time since the oldest unacked byte was written.
 	UnackedDuration time.Duration
-	IsBufferFull    bool
+	// LiveDelay is the age of the oldest byte that live readers wait for. Only PublisherOptions.LiveFirst makes it
+	// less than UnackedDuration.
+	LiveDelay    time.Duration
+	IsBufferFull bool
 	// IsBacklogFull is set while writes block for PublisherOptions.MaxBacklog.
 	IsBacklogFull bool
 	// RecommendedBitsPerSecond is the rate of writes at which the backlog clears and stays small, or 0
@@ -204,6 +213,8 @@ type Publisher struct {
 	progressed chan struct{}
 	current    *attempt
 	advisor    bitrate.Advisor
+	// planner is nil without PublisherOptions.LiveFirst.
+	planner *livefirst.Planner
 	// pathHistories is nil before the first attempt on a network.
 	pathHistories []pathHistory
 	// network ends with ctx, or when NotifyNetworkChange replaces it.
@@ -235,6 +246,9 @@ func newPublisher(config Config, stream string, options PublisherOptions, files 
 	p.clock = clock.NewWriteClock()
 	if err := p.openStore(files); err != nil {
 		return nil, err
+	}
+	if options.LiveFirst {
+		p.planner = livefirst.NewPlanner(p.session.HasResumed && p.countUnackedBytes() > 0)
 	}
 	p.ctx, p.stop = context.WithCancelCause(context.Background())
 	p.network, p.leaveNetwork = context.WithCancelCause(p.ctx)
@@ -311,7 +325,7 @@ func (p *Publisher) WriteChunk(ctx context.Context, payload []byte, timestamp ti
 	}
 	p.storeChunk(chunk)
 	p.maxChunkBytes.Store(max(p.maxChunkBytes.Load(), chunk.Length))
-	p.recordWrite(chunk.ChunkHeader)
+	p.recordWrite(chunk)
 	return nil
 }
 
@@ -367,7 +381,8 @@ func (p *Publisher) GetStatus() PublisherStatus {
 	status := p.status
 	status.AckedOffset, status.UnackedBytes, status.IsBufferFull = p.session.AckedOffset, p.countUnackedBytes(), p.isBufferFull()
 	status.UnackedDuration, status.Paths = p.getUnackedDuration(), p.listPaths()
-	status.IsBacklogFull, status.RecommendedBitsPerSecond = p.isBacklogFull(), p.advisor.RecommendBitrate(status.UnackedBytes, status.UnackedDuration)
+	liveBytes, liveDelay := p.getLiveBacklog()
+	status.LiveDelay, status.IsBacklogFull, status.RecommendedBitsPerSecond = liveDelay, p.isBacklogFull(), p.advisor.RecommendBitrate(liveBytes, liveDelay)
 	for _, path := range status.Paths {
 		status.UplinkBitsPerSecond += path.BitsPerSecond
 	}
@@ -428,11 +443,14 @@ func (p *Publisher) waitUntil(ctx context.Context, isSatisfied func() bool, onBl
 	}
 }
 
-func (p *Publisher) recordWrite(header protocol.ChunkHeader) {
+func (p *Publisher) recordWrite(chunk protocol.Chunk) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	end, now := header.End(), clock.Read()
-	p.recordNewInput(header)
+	end, now := chunk.End(), clock.Read()
+	p.recordNewInput(chunk.ChunkHeader)
+	if p.planner != nil {
+		p.planner.RecordWrite(chunk)
+	}
 	p.writtenPosition = end
 	if p.updateSendablePosition(); p.spool != nil || p.overflow != nil && p.store.CountMemoryBytes() > overflowThresholdBytes {
 		sendWakeup(p.diskRequests)
@@ -483,7 +501,11 @@ func (p *Publisher) isBufferFull() bool {
 }
 
 func (p *Publisher) isBacklogFull() bool {
-	return p.options.MaxBacklog > 0 && p.advisor.IsBacklogFull(p.countUnackedBytes(), p.getUnackedDuration(), p.options.MaxBacklog)
+	if p.options.MaxBacklog == 0 {
+		return false
+	}
+	byteCount, age := p.getLiveBacklog()
+	return p.advisor.IsBacklogFull(byteCount, age, p.options.MaxBacklog)
 }
 
 func (p *Publisher) announceWork() {
@@ -521,28 +543,24 @@ func (p *Publisher) checkAck(committed protocol.Offset) error {
 
 // applyAck requires an offset above the acked one that passed checkAck.
 func (p *Publisher) applyAck(committed protocol.Offset) {
-	ackedBytes := committed - p.session.AckedOffset
+	ackedBytes, livePosition := committed-p.session.AckedOffset, p.getLivePosition()
 	p.session.AckedOffset = committed
 	p.session.AckedPosition += ackedBytes
 	p.status.AckedBytes += int64(ackedBytes)
 	p.activeAt = time.Now()
-	p.recordAckDelay(int64(ackedBytes))
+	p.recordLiveProgress(livePosition)
 	p.store.ReleaseChunks(p.session)
 	sendWakeup(p.ackWakeups)
 	for len(p.writeMarks) > 0 && p.writeMarks[0].end <= p.session.AckedPosition {
 		p.writeMarks = p.writeMarks[1:]
 	}
+	p.recordProgress()
+}
+
+func (p *Publisher) recordProgress() {
 	p.stalledSince, p.status.LastError = time.Time{}, nil
 	p.updateStall()
 	p.wakeWaiters()
-}
-
-// recordAckDelay precedes the removal of the acked write marks.
-func (p *Publisher) recordAckDelay(ackedBytes int64) {
-	if len(p.writeMarks) > 0 {
-		now := clock.Read()
-		p.advisor.RecordAck(now.Sub(p.clock.ConvertMilliseconds(0)), ackedBytes, now.Sub(p.writeMarks[0].writtenAt))
-	}
 }
 
 func (p *Publisher) wakeWaiters() {

@@ -117,5 +117,8 @@ func (p *Publisher) updateSendablePosition() {
 
 func (p *Publisher) resetSession() {
 	p.session.Reset()
+	if p.planner != nil {
+		p.planner.ResetSession()
+	}
 	p.updateSendablePosition()
 }

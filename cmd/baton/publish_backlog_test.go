@@ -18,7 +18,7 @@ func TestBacklogIsReportedOnlyWhileItGrows(t *testing.T) {
 		var output strings.Builder
 		for range 4 * secondCount {
 			status.UnackedDuration += change / time.Duration(4*secondCount)
-			status.UnackedBytes = status.UnackedDuration.Milliseconds() * 750
+			status.UnackedBytes, status.LiveDelay = status.UnackedDuration.Milliseconds()*750, status.UnackedDuration
 			reporter.printEvent(&output, status)
 		}
 		return output.String()

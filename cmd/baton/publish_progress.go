@@ -136,6 +136,9 @@ func formatStatusLine(status client.PublisherStatus, bitsPerSecond float64) stri
 	}
 	line := fmt.Sprintf("%s  %s  unacked %.1f s (%s)", server, formatBitrate(uint64(bitsPerSecond)),
 		status.UnackedDuration.Seconds(), humanize.Bytes(uint64(status.UnackedBytes)))
+	if status.LiveDelay > 0 && status.LiveDelay < status.UnackedDuration-clearedBacklog {
+		line += fmt.Sprintf("  live %.1f s", status.LiveDelay.Seconds())
+	}
 	if status.RecommendedBitsPerSecond > 0 {
 		line += "  recommended " + formatBitrate(uint64(status.RecommendedBitsPerSecond))
 	}

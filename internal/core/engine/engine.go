@@ -91,6 +91,7 @@ func New(env *env.Env, chunks env.ChunkStore, registers env.RegisterStore, optio
 		ListTakeoverStreams: e.Ingest.ListTakeoverStreams,
 	})
 	e.Peers.GetFenceGeneration = e.Replica.GetFenceGeneration
+	e.Ingest.LiveLogs = e.Egress
 	e.Replica.HasReaders, e.Ingest.OnOwnedRecord = e.Egress.HasLiveReaders, e.Egress.HandleOwnedRecord
 	e.Membership = membership.NewService(env, leases, e.Peers, e.Ingest)
 	e.Settings = settings.NewService(env, e.Peers, options.ClusterSettings, options.Repair.GetDeletionPolicy(options.Archive != nil))

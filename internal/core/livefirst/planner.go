@@ -37,6 +37,8 @@ const (
 type Buffer struct {
 	// AckedPosition is at AckedOffset of the stream. The chunks below SendablePosition may be sent.
 	AckedPosition, AckedOffset, SendablePosition protocol.Offset
+	// IsComplete is set once no chunk follows SendablePosition. Nothing then follows the last chunk, as EndAt requires.
+	IsComplete bool
 	// MaxBytes is the amount of unacked bytes at which writes block.
 	MaxBytes int64
 	// ReadChunk returns the unacked chunk at a position, which is its Offset.
@@ -196,6 +198,9 @@ func (p *Planner) TakeChunk(now time.Duration, buffer Buffer) (protocol.Chunk, e
 	p.dropAckedRanges(buffer.AckedPosition)
 	if p.streamNext < buffer.AckedPosition {
 		p.streamNext, p.head = buffer.AckedPosition, protocol.Chunk{}
+	}
+	if buffer.IsComplete && p.streamNext == buffer.SendablePosition {
+		return protocol.Chunk{}, nil
 	}
 	offset := p.GetNextOffset(buffer)
 	chunk, err := p.chooseChunk(now, buffer)

@@ -192,7 +192,7 @@ func (s *Server) checkHello(ctx context.Context, stream string, hello *protocol.
 	}
 	return &ingest.Hello{
 		Stream: stream, State: state, Attempt: hello.Attempt, AckedOffset: hello.AckedOffset,
-		ClockMilliseconds: hello.ClockMilliseconds, WriteTimes: hello.WriteTimes, IsIdle: hello.IsIdle,
+		ClockMilliseconds: hello.ClockMilliseconds, WriteTimes: hello.WriteTimes, IsIdle: hello.IsIdle, IsLiveFirst: hello.IsLiveFirst,
 	}, protocol.ValidateWriteTimes(hello.WriteTimes)
 }
 
@@ -215,7 +215,7 @@ func (r *frameReceiver) applyHello(ctx context.Context, hello *ingest.Hello) err
 	r.markStarted()
 	r.admitted.SetConnection(r.connection)
 	r.sender.conn.readCount.Store(&r.connection.ReadCount)
-	hello.CountReads = r.connection.ReadCount.Load
+	hello.CountReads, hello.IsLiveFirst = r.connection.ReadCount.Load, hello.IsLiveFirst && r.isV2
 	if r.isV2 {
 		return r.startAttempt(hello)
 	}

@@ -34,6 +34,7 @@ type frameSender struct {
 	isJoin        bool
 	receipt       protocol.Receipt
 	sent          publish.Status
+	sentLive      *protocol.LiveStatus
 	receiptSentAt time.Time
 	tokenSentAt   time.Time
 	buffer        []byte
@@ -91,6 +92,7 @@ func (s *frameSender) sendRedirect(targetURL string) {
 func (s *frameSender) writeReceipt() {
 	s.member.Load().attempt.fillReceipt(&s.receipt)
 	s.sendFrame(&s.receipt)
+	s.sendLiveStatus()
 	s.receiptSentAt = time.Now()
 }
 
@@ -104,7 +106,7 @@ func (s *frameSender) sendChanges(status publish.Status, isInUse bool) {
 	if status.IsResumed && !previous.IsResumed && !s.isJoin {
 		s.sendFrame(&protocol.Resume{
 			ResumeToken: s.createResumeToken(), Node: string(s.server.Publisher.GetNode().ID),
-			Epoch: status.State.Epoch, CommittedOffset: status.ResumeOffset, URL: s.server.Publisher.GetNode().ClientURL,
+			Epoch: status.State.Epoch, CommittedOffset: status.ResumeOffset, IsLiveFirst: status.IsLiveFirst, URL: s.server.Publisher.GetNode().ClientURL,
 		})
 		previous.Committed, previous.StateVersion = status.ResumeOffset, status.StateVersion
 	}
@@ -143,7 +145,7 @@ func (s *frameSender) createResumeToken() string {
 
 func (s *frameSender) createLastFrame() protocol.Frame {
 	if s.sent.Err == nil {
-		return &protocol.Ended{EndOffset: s.sent.Committed}
+		return &protocol.Ended{EndOffset: s.sent.GetAckedOffset()}
 	}
 	return s.server.newRefuse(s.sent.Err)
 }
