@@ -50,3 +50,8 @@ ack seconds after their takeover, on two machines. Partners have the same index 
 one partner on a healthy host, which went from 65 to 240 streams, became late, and sent them on. In all there were 11,832 advised moves and 73,406 rolls.
 
 A run at 1.5 Mbps collapsed before its fault: streams that had been told to move were refused, and waited 25 s. Its audit was cut off on 71 load machines, so it has no verdict.
+
+**Question for 15 servers:** why does the standby's notice take 310 to 700 ms, against 300 in the model? The local machine's own delays hide that.
+A tenth of the cluster, with the same load per machine, gave 755 at p50 and 957 at p99. Clients gave up their owner after 269, and no standby had a reply margin, which was the first guess.
+At 600 nodes the time of the notice depended on the standby's machine, within 25 ms, and hardly on the owner. So the cut probably reached the lost machines first, and the others
+kept hearing them for 250 to 450 ms. About 265 of the 535 are then the method's, and later runs cut the lost machines' own traffic at one instant.
