@@ -1,6 +1,8 @@
 package segment
 
 import (
+	"math"
+
 	"github.com/covey-live/baton/internal/core/cluster/topology"
 	"github.com/covey-live/baton/internal/core/env"
 	"github.com/covey-live/baton/internal/core/lease/record"
@@ -81,17 +83,19 @@ type prefixScan struct {
 // reportStoredPrefix answers a fence for a segment of an earlier boot, which takes no append. If the store
 // cannot say what it holds, there is no reply: unknown is never absent.
 func (r *Replica) reportStoredPrefix(request *Fence, respond func(*FenceReply)) {
-	if scan, found := r.prefixScans[*request]; found && scan.reply != nil {
+	key := *request
+	key.SenderEnd = 0 // It differs among the nodes that ask, and such a reply has no chunks.
+	if scan, found := r.prefixScans[key]; found && scan.reply != nil {
 		respond(scan.reply)
 		return
 	} else if found {
 		scan.waiters = append(scan.waiters, respond)
 		return
 	}
-	key, scan := *request, &prefixScan{waiters: []func(*FenceReply){respond}}
+	scan := &prefixScan{waiters: []func(*FenceReply){respond}}
 	r.prefixScans[key] = scan
 	startedAt := r.env.Now()
-	r.scanStoredPrefix(request, func(reply *FenceReply, err error) {
+	r.scanStoredPrefix(request, &FenceReply{End: request.Start}, func(reply *FenceReply, err error) {
 		// The takeovers that asked for a slow scan may have timed out, so its result waits for their retries.
 		if duration := r.env.Now() - startedAt; err == nil && duration >= fenceResendInterval {
 			r.env.AfterFunc(duration+recoveryCallTimeout, func() { delete(r.prefixScans, key) })
@@ -109,13 +113,35 @@ func (r *Replica) reportStoredPrefix(request *Fence, respond func(*FenceReply)) 
 	})
 }
 
-func (r *Replica) scanStoredPrefix(request *Fence, done func(*FenceReply, error)) {
-	r.chunks.FindEnd(request.Key, request.Start, request.Verify, func(end protocol.Offset, err error) {
+// scanStoredPrefix extends reply by pages of headers, so that it passes over the index once.
+func (r *Replica) scanStoredPrefix(request *Fence, reply *FenceReply, done func(*FenceReply, error)) {
+	if request.Verify {
+		r.findStoredEnd(request, reply, done)
+		return
+	}
+	r.chunks.ReadHeaders(request.Key, reply.End, math.MaxUint64, headerPageSize, func(headers []protocol.ChunkHeader, err error) {
+		if err == nil && headers[0].Offset == reply.End {
+			reply.includeHeaders(headers, request.Key.ID)
+			reply.End = headers[len(headers)-1].End()
+			if len(headers) == headerPageSize {
+				r.scanStoredPrefix(request, reply, done)
+				return
+			}
+		}
+		r.findStoredEnd(request, reply, done)
+	})
+}
+
+// findStoredEnd completes reply from its End. Only FindEnd tells the end of the chunks from an unreadable index.
+func (r *Replica) findStoredEnd(request *Fence, reply *FenceReply, done func(*FenceReply, error)) {
+	from := reply.End
+	r.chunks.FindEnd(request.Key, from, request.Verify, func(end protocol.Offset, err error) {
 		if err != nil {
 			done(nil, err)
 			return
 		}
-		r.countStoredFlags(request.Key, request.Start, &FenceReply{End: end, IsAuthoritative: r.matchesWitness(request.Key, request.Boot, end)}, done)
+		reply.End, reply.IsAuthoritative = end, r.matchesWitness(request.Key, request.Boot, end)
+		r.countStoredFlags(request.Key, from, reply, done)
 	})
 }
 
@@ -132,13 +158,17 @@ func (r *Replica) countStoredFlags(key record.SegmentKey, from protocol.Offset, 
 			done(nil, err)
 			return
 		}
-		for _, header := range headers {
-			reply.Flags.Include(header.Flags)
-			reply.Times.include(header, key.ID)
-			reply.LastTimestamp = header.Timestamp
-		}
+		reply.includeHeaders(headers, key.ID)
 		r.countStoredFlags(key, headers[len(headers)-1].End(), reply, done)
 	})
+}
+
+func (reply *FenceReply) includeHeaders(headers []protocol.ChunkHeader, id record.SegmentID) {
+	for _, header := range headers {
+		reply.Flags.Include(header.Flags)
+		reply.Times.include(header, id)
+		reply.LastTimestamp = header.Timestamp
+	}
 }
 
 // selectChunks returns a copy of the contiguous chunks that begin at from and start below end.
