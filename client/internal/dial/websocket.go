@@ -56,11 +56,14 @@ type webSocketCodec struct {
 	stream *upgradedStream
 }
 
+// writeFrames ends a TLS record with each frame, and writes all records at once. A node decrypts only whole
+// records, and a full one exceeds TCP's initial window, so it would delay its first frame by a round trip.
 func (c *webSocketCodec) writeFrames(message *[]byte, frames []protocol.Frame) error {
-	return c.stream.coalesceWrites(func() error {
+	return c.stream.link.records.writeCorked(func() error {
 		for _, frame := range frames {
 			*message = protocol.AppendFrame((*message)[:0], frame)
-			if err := c.conn.Write(context.Background(), websocket.MessageBinary, *message); err != nil {
+			err := c.stream.frames.writeCorked(func() error { return c.conn.Write(context.Background(), websocket.MessageBinary, *message) })
+			if err != nil {
 				return err
 			}
 		}
@@ -94,10 +97,6 @@ func (s *upgradedStream) RoundTrip(request *http.Request) (*http.Response, error
 	}
 	s.requestError = err
 	return response, err
-}
-
-func (s *upgradedStream) coalesceWrites(write func() error) error {
-	return s.link.records.writeCorked(func() error { return s.frames.writeCorked(write) })
 }
 
 func (s *upgradedStream) Write(data []byte) (int, error) { return s.frames.Write(data) }
