@@ -69,7 +69,7 @@ route add default dev %[1]s metric %[6]d congctl %[7]s
 func (n *Network) addDevice(added Interface) error {
 	created := device{addresses: added.Addresses}
 	for range max(1, added.QueueCount) {
-		queue, err := openDeviceQueue(added.Name)
+		queue, err := openDeviceQueue(added.Name, added.QueueCount > 1)
 		if err != nil {
 			return err
 		}

@@ -49,12 +49,15 @@ func runOnThread(task func() error) error {
 	return task()
 }
 
-func openDeviceQueue(name string) (*os.File, error) {
+func openDeviceQueue(name string, isMultiQueue bool) (*os.File, error) {
 	request, err := unix.NewIfreq(name)
 	if err != nil {
 		return nil, err
 	}
-	request.SetUint16(unix.IFF_TUN | unix.IFF_NO_PI | unix.IFF_VNET_HDR | unix.IFF_MULTI_QUEUE)
+	request.SetUint16(unix.IFF_TUN | unix.IFF_NO_PI | unix.IFF_VNET_HDR)
+	if isMultiQueue { // The kernel then allocates 256 queues, which holds its global network lock for up to seconds.
+		request.SetUint16(request.Uint16() | unix.IFF_MULTI_QUEUE)
+	}
 	descriptor, err := unix.Open("/dev/net/tun", unix.O_RDWR|unix.O_CLOEXEC|unix.O_NONBLOCK, 0)
 	if err != nil {
 		return nil, err

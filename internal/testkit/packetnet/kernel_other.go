@@ -9,4 +9,4 @@ import (
 
 func createNamespace() (*os.File, error)          { return nil, errors.ErrUnsupported }
 func runInNamespace(*os.File, func() error) error { return errors.ErrUnsupported }
-func openDeviceQueue(string) (*os.File, error)    { return nil, errors.ErrUnsupported }
+func openDeviceQueue(string, bool) (*os.File, error)    { return nil, errors.ErrUnsupported }
