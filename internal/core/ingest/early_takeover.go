@@ -49,7 +49,7 @@ func (e *EarlyTakeover) HandleOwnerState(state protocol.OwnerState) protocol.Not
 		return protocol.Notice{Owner: state}
 	}
 	s := e.service
-	isConfirmed := state == protocol.OwnerSilent && s.env.Now() < e.expiresAt // Both have lost the owner.
+	isConfirmed := state == protocol.OwnerSilent && s.env.Now() < e.expiresAt // L8: both have lost the owner
 	if isConfirmed && e.owner == nil && s.canServe(e.hello) {
 		s.env.Metrics.Add(&earlyTakeovers, 1)
 		e.owner = s.Connect(e.hello, absentEncoder{})
@@ -77,7 +77,7 @@ func (e *EarlyTakeover) attach(hello Hello, encoder Encoder) *Owner {
 	o.encoder, o.hello.Attempt, o.hello.CountReads = encoder, hello.Attempt, hello.CountReads
 	o.receipts.applyHello(hello, o.service.env.Now())
 	if o.state.isTakingOver() {
-		o.takeover.claim.Attempt = hello.Attempt // L4: its own proposal refuses no retry
+		o.takeover.claim.Attempt = hello.Attempt // L8: its own proposal refuses no retry
 	} else {
 		encoder.Resume(o.getResumeState(), o.acked)
 	}
@@ -86,10 +86,10 @@ func (e *EarlyTakeover) attach(hello Hello, encoder Encoder) *Owner {
 
 // repeats reports whether h differs from early in nothing that a takeover checks or records, and is the next attempt.
 func (h Hello) repeats(early Hello) bool {
-	return h.State.Session == early.State.Session && // L4: the same session
+	return h.State.Session == early.State.Session && // L8: the same session
 		h.State.Epoch == early.State.Epoch && h.Attempt == early.Attempt+1 && h.IsIdle == early.IsIdle &&
-		h.Attributes.KeyGeneration == early.Attributes.KeyGeneration && // K1: the same key
-		h.AckedOffset == early.AckedOffset // S4: the same acked offset
+		h.Attributes.KeyGeneration == early.Attributes.KeyGeneration && // L8: the same key
+		h.AckedOffset == early.AckedOffset // L8: the same acked offset
 }
 
 // disconnect seals the stream as after any other connection, unless an encoder has attached.

@@ -57,6 +57,7 @@ func (p *publisher) handleTick() {
 	default:
 		p.connection.flush()
 	}
+	p.drawEarlyHello()
 	s.AfterFunc(s.DrawDuration(2*s.scenario.chunkInterval), p.handleTick)
 }
 

@@ -38,6 +38,8 @@ var scriptCommands = map[string]func(*scriptStep) string{
 	"delete":     (*scriptStep).requestDelete,
 	"trim":       (*scriptStep).requestTrim,
 
+	"early-hello": withoutResult((*scriptStep).sendEarlyHello),
+
 	"issue-key": (*scriptStep).requestKey,
 	"reset-key": (*scriptStep).requestKeyReset,
 	"raise-key": (*scriptStep).raiseKeyGeneration,
@@ -101,8 +103,10 @@ type scriptState struct {
 	stream      *oracle.Stream
 	encoders    map[string]*encoder
 	connections map[string]*connection
-	snapshots   map[*world.Node]world.DiskImage
-	packetRules []*packetRule
+	// idleConnections have had an early Hello.
+	idleConnections map[*world.Node]*idleConnection
+	snapshots       map[*world.Node]world.DiskImage
+	packetRules     []*packetRule
 	// requestResult is that of the latest command that called awaitResult.
 	requestResult *string
 	// conditionEpoch is the result of the latest command "epoch".
@@ -147,10 +151,11 @@ func RunScript(config ClusterConfig, script string) error {
 
 func newScriptState(config ClusterConfig) *scriptState {
 	s := &scriptState{
-		Cluster:     NewCluster(config),
-		encoders:    map[string]*encoder{},
-		connections: map[string]*connection{},
-		snapshots:   map[*world.Node]world.DiskImage{},
+		Cluster:         NewCluster(config),
+		encoders:        map[string]*encoder{},
+		connections:     map[string]*connection{},
+		idleConnections: map[*world.Node]*idleConnection{},
+		snapshots:       map[*world.Node]world.DiskImage{},
 	}
 	s.stream, s.Network.Filter = s.oracle.GetStream("s"), s.filterPacket
 	s.RunFor(startupTime)

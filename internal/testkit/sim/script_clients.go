@@ -22,6 +22,10 @@ func (s *scriptStep) connectEncoder() string {
 	options := connectionOptions{sendsEarlyData: must(strconv.ParseBool(s.takeOption("early", "false")))}
 	options.isOptimistic = must(strconv.ParseBool(s.takeOption("optimistic", "false")))
 	options.editHello = helloEdits[s.takeOption("kind", "")]
+	if standby, found := s.idleConnections[s.getFirstNode()]; found {
+		options.editHello = standby.editHello
+		delete(s.idleConnections, standby.node)
+	}
 	if must(strconv.ParseBool(s.takeOption("stall-after-hello", "false"))) {
 		options.onHello = func(c *connection) { c.isStalled = true }
 	}

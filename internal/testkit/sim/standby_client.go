@@ -38,9 +38,10 @@ type standbyClient struct {
 
 // standbyLink is an idle connection. watch belongs to the node.
 type standbyLink struct {
-	node   *world.Node
-	isOpen bool
-	watch  *standby.Watch
+	node *world.Node
+	// idleConnection is nil until the handshake is complete.
+	*idleConnection
+	watch *standby.Watch
 }
 
 // exchange runs handle on node after one access latency. reply runs its argument after another.
@@ -85,6 +86,9 @@ func (c *standbyClient) moveTo(node *world.Node) {
 	}
 	if c.standby != nil && c.standby.node == node {
 		options.watchedOwner = c.connection.node.ID
+		if c.standby.idleConnection != nil {
+			options.editHello = c.standby.editHello
+		}
 	}
 	options.onHello = c.serveSession
 	c.closeStandby()
@@ -147,8 +151,8 @@ func (c *standbyClient) openStandby(node topology.NodeID) {
 	link := &standbyLink{node: c.run.GetNode(node)}
 	c.standby = link
 	c.dialNode(link.node, func() {
-		link.isOpen = true
-		c.sendWatch()
+		link.idleConnection = c.openIdleConnection(link.node)
+		c.sendWatch(func() {})
 	})
 }
 
@@ -164,16 +168,22 @@ func (c *standbyClient) closeStandby() {
 	}
 }
 
-func (c *standbyClient) sendWatch() {
+// sendWatch runs receiveHello on the node.
+func (c *standbyClient) sendWatch(receiveHello func()) {
 	link, owner, sequence := c.standby, c.connection.node.ID, c.detector.GetSequence()
-	if link == nil || !link.isOpen {
+	if link == nil || link.idleConnection == nil {
 		return
 	}
 	c.exchange(link.node, func(e *engine.Engine, reply func(func())) {
+		if e != link.engine { // The model keeps a link across a restart.
+			link.engine, link.early = e, e.Ingest.NewEarlyTakeover()
+		}
 		sendNotice := func(state protocol.OwnerState) {
+			notice := link.handleOwnerState(state)
+			notice.Sequence = sequence
 			reply(func() {
 				if c.standby == link {
-					c.detector.HandleNotice(c.run.Now(), protocol.Notice{Owner: state, Sequence: sequence})
+					c.detector.HandleNotice(c.run.Now(), notice)
 					c.applyDecisions()
 				}
 			})
@@ -185,6 +195,7 @@ func (c *standbyClient) sendWatch() {
 		if link.watch, err = e.Standby.WatchOwner(owner, sendNotice); err != nil {
 			panic(err)
 		}
+		receiveHello()
 		sendNotice(link.watch.GetState())
 	})
 }
@@ -202,8 +213,12 @@ func (c *standbyClient) applyDecisions() {
 		case handoff.Wait:
 			c.timer = c.run.AfterFunc(c.detector.GetDeadline()-c.run.Now(), c.applyDecisions)
 			return
+		case handoff.SendEarlyHello:
+			if c.connection.isResumed {
+				c.sendWatch(c.standby.createEarlyHello())
+			}
 		case handoff.Probe:
-			c.sendWatch()
+			c.sendWatch(func() {})
 		case handoff.ReconnectStandby:
 			c.openStandby(c.standby.node.ID)
 		case handoff.StartDialing:
