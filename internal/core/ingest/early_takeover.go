@@ -87,7 +87,7 @@ func (e *EarlyTakeover) attach(hello Hello, encoder Encoder) *Owner {
 // repeats reports whether h differs from early in nothing that a takeover checks or records, and is the next attempt.
 func (h Hello) repeats(early Hello) bool {
 	return h.State.Session == early.State.Session && // L8: the same session
-		h.State.Epoch == early.State.Epoch && h.Attempt == early.Attempt+1 && h.IsIdle == early.IsIdle &&
+		h.State.Epoch == early.State.Epoch && h.Attempt == early.Attempt+1 && h.IsIdle == early.IsIdle && h.IsLiveFirst == early.IsLiveFirst &&
 		h.Attributes.KeyGeneration == early.Attributes.KeyGeneration && // L8: the same key
 		h.AckedOffset == early.AckedOffset // L8: the same acked offset
 }

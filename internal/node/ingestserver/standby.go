@@ -24,6 +24,6 @@ func (r *frameReceiver) handleWatch(watch *protocol.Watch) error {
 	if err != nil {
 		return err
 	}
-	hello.Attributes.KeyGeneration, hello.Protocol, hello.Address = r.keyGeneration, "websocket", r.address.AsSlice()
+	r.describeEncoder(hello)
 	return r.connection.Watch(*watch, hello)
 }
