@@ -134,6 +134,8 @@ type backlogRequest struct {
 	Faults map[topology.NodeID]nodeFault `cbor:"1,keyasint,omitempty"`
 	// SelectedNodes are those among Faults that backlogReply.Selected covers.
 	SelectedNodes []topology.NodeID `cbor:"2,keyasint,omitempty"`
+	// FaultDigest, if not 0, is the sender's Service.faultDigest, and stands for the faults of all other nodes.
+	FaultDigest uint64 `cbor:"3,keyasint,omitempty"`
 }
 
 type nodeFault struct {
@@ -153,6 +155,8 @@ type backlogReply struct {
 	UninspectedStreams int   `cbor:"7,keyasint,omitempty"`
 	DamagedCopies      int   `cbor:"8,keyasint,omitempty"`
 	VotingShards       []int `cbor:"9,keyasint,omitempty"`
+	// HasSameDigest confirms the request's FaultDigest. A reply without it may miss the faults that the request has omitted.
+	HasSameDigest bool `cbor:"10,keyasint,omitempty"`
 }
 
 type shardBacklog struct {

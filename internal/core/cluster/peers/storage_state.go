@@ -1,9 +1,14 @@
 package peers
 
 import (
+	"time"
+
 	"github.com/covey-live/baton/internal/core/cluster/topology"
 	"github.com/covey-live/baton/internal/core/env"
 )
+
+// maxAnnouncementDelay exceeds the interval of the routine pings among up to 15 nodes, which thus send no others.
+const maxAnnouncementDelay = time.Second
 
 // StorageVersion identifies a synced state of a node's disk. The zero value is no version.
 type StorageVersion struct {
@@ -35,6 +40,8 @@ type storageHistory struct {
 	current StorageState
 	// previous is the last version that was heard from another boot.
 	previous StorageVersion
+	// isAnnouncementDue lasts from announceStorageState to the next ping.
+	isAnnouncementDue bool
 }
 
 // GetStorageState returns the latest state of node, and the boot that reported it.
@@ -52,9 +59,20 @@ func (m *Monitor) RecordStorageState(from env.Sender, state StorageState) {
 		return
 	}
 	if history := &known.storage; history.boot != from.Boot {
-		*history = storageHistory{from.Boot, state, StorageVersion{history.boot, history.current.Sequence}}
+		*history = storageHistory{from.Boot, state, StorageVersion{history.boot, history.current.Sequence}, history.isAnnouncementDue}
 	} else if state.Sequence >= history.current.Sequence {
+		if known == m.self && (history.current.IsCatchingUp && !state.IsCatchingUp || !history.current.IsAudited && state.IsAudited) {
+			m.announceStorageState()
+		}
 		history.current = state
+	}
+}
+
+// announceStorageState advances the next ping of every peer. Their readiness and their choice of coordinators
+// would otherwise wait for a routine ping, which takes up to 40 s among 600 nodes.
+func (m *Monitor) announceStorageState() {
+	for _, known := range m.peers {
+		known.storage.isAnnouncementDue, known.nextPingAt = true, min(known.nextPingAt, m.env.Now()+maxAnnouncementDelay)
 	}
 }
 
