@@ -1,6 +1,10 @@
 package transport
 
-import "time"
+import (
+	"time"
+
+	"github.com/covey-live/baton/internal/core/env"
+)
 
 // redialSpacing, times the number of failed queues, is the backoff of each. With the backoff's jitter, a node
 // then makes 13 redials per second however many peers have failed.
@@ -21,6 +25,17 @@ func (b *redialBudget) getMaxBackoff(dialTime time.Time) time.Duration {
 		return maxDialBackoff
 	}
 	return max(maxDialBackoff, time.Duration(len(b.failedQueues))*redialSpacing)
+}
+
+// getMinBackoff follows a dial that failed after dialDuration. Each dial of a silent peer takes connectTimeout, so a
+// backoff that starts at minDialBackoff would reach the budget only after nine of them. A data lane that
+// fails beside a working control lane is no such peer.
+func (b *redialBudget) getMinBackoff(queue *sendQueue, dialDuration time.Duration) time.Duration {
+	budget := time.Duration(len(b.failedQueues)) * redialSpacing
+	if budget <= maxDialBackoff || queue.peer.getQueue(env.LaneControl).isConnected() {
+		return minDialBackoff
+	}
+	return max(minDialBackoff, min(budget, 2*dialDuration))
 }
 
 // recordRecovery handles proof that recovered is reachable. The caller holds the mutex.

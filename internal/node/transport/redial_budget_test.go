@@ -59,3 +59,20 @@ func TestRedialsShareOneBudgetUntilAPeerRecovers(t *testing.T) {
 		return dialer.readMetric("baton_peer_dials_total") >= dialCount+failedCount-1
 	}, failedCount*redialSpacing/2, 100*time.Millisecond, "the recovery of one peer caused no redial of the others")
 }
+
+func TestRedialsOfASilentRegionApproachTheBudgetAtOnce(t *testing.T) {
+	const silentCount, outage = 120, 15 * time.Second
+	budget, queue := redialBudget{failedQueues: map[*sendQueue]struct{}{}}, (&peer{}).getQueue(env.LaneControl)
+	for range silentCount {
+		budget.failedQueues[&sendQueue{}] = struct{}{}
+	}
+	redialCount := -silentCount
+	for range silentCount {
+		var backoff dialBackoff
+		for elapsed := time.Duration(0); elapsed < outage; redialCount++ {
+			backoff.recordFailure(budget.getMinBackoff(queue, connectTimeout))
+			elapsed += connectTimeout + backoff.getRetryTime(budget.getMaxBackoff(time.Now())).Sub(backoff.failureTime)
+		}
+	}
+	require.LessOrEqual(t, float64(redialCount)/outage.Seconds(), 24.0)
+}
