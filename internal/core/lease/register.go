@@ -4,6 +4,8 @@ import (
 	"encoding/binary"
 	"fmt"
 
+	"github.com/fxamacker/cbor/v2"
+
 	"github.com/covey-live/baton/internal/core/lease/record"
 	"github.com/covey-live/baton/protocol"
 )
@@ -62,4 +64,23 @@ func decodeRegister(data []byte) (register, error) {
 		Revision:   record.Revision{Epoch: protocol.Epoch(binary.BigEndian.Uint64(data[16:])), Version: binary.BigEndian.Uint64(data[24:])},
 		Value:      data[registerHeaderBytes:],
 	}, nil
+}
+
+func encodeValue(value any) []byte {
+	data, err := cbor.Marshal(value)
+	if err != nil {
+		panic(fmt.Sprintf("encode %T: %v", value, err))
+	}
+	return data
+}
+
+// decodeValue reverses encodeValue, and returns the zero value for empty data. The store and the
+// transport both verify checksums, so malformed data is a violated invariant.
+func decodeValue[T any](data []byte) (value T) {
+	if len(data) > 0 {
+		if err := cbor.Unmarshal(data, &value); err != nil {
+			panic(fmt.Sprintf("decode %T: %v", value, err))
+		}
+	}
+	return value
 }
