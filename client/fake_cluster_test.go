@@ -67,6 +67,7 @@ type fakeNode struct {
 	dialCount, helloCount int
 	conns                 []net.Conn
 	sockets               []*fakeSocket
+	earlyHellos           []protocol.Hello
 	// attempt is the latest one that this node has resumed.
 	attempt *fakeAttempt
 }

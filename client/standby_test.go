@@ -59,3 +59,26 @@ func TestStandbyIsReplacedOnlyIfAnOutageHasCutItOff(t *testing.T) {
 		})
 	}
 }
+
+func TestHelloAfterAnEarlyHelloHasTheNextAttempt(t *testing.T) {
+	runWithFakeCluster(t, 2, func(t *testing.T, cluster *fakeCluster) {
+		publisher, owner, standby := cluster.startPublisher(PublisherOptions{}), cluster.nodes[0], cluster.nodes[1]
+		commitText(t, publisher, "a")
+		owner.broadcastFrame(&protocol.Advice{Standby: fakeStandbyURL})
+		time.Sleep(2*fakeRoundTrip + time.Millisecond)
+		standby.broadcastFrame(&protocol.Notice{Owner: protocol.OwnerAlive, AcceptsHello: true})
+		owner.broadcastFrame(&protocol.Heartbeat{})
+		time.Sleep(2*protocol.OwnerHeartbeatInterval + 30*time.Millisecond)
+		owner.broadcastFrame(&protocol.Heartbeat{})
+		standby.broadcastFrame(&protocol.Notice{Owner: protocol.OwnerSilent, AcceptsHello: true, IsTakingOver: true})
+		commitText(t, publisher, "b")
+		time.Sleep(time.Millisecond)
+
+		require.Equal(t, "1", publisher.GetStatus().LastResume.Node)
+		cluster.runLocked(func() {
+			require.Len(t, standby.earlyHellos, 1)
+			require.EqualValues(t, 1, standby.earlyHellos[0].AckedOffset)
+			require.Equal(t, standby.earlyHellos[0].Attempt+1, standby.attempt.number)
+		})
+	})
+}

@@ -37,7 +37,10 @@ func (c *Connection) Watch(request protocol.Watch, earlyHello *ingest.Hello) (er
 	s.loop.Run(func() {
 		if owner := topology.NodeID(request.Node); owner != c.standby.watchedOwner && c.ctx.Err() == nil {
 			c.standby.close()
-			c.standby.watchedOwner, c.standby.early = owner, s.engine.Ingest.NewEarlyTakeover()
+			c.standby.watchedOwner = owner
+			if c.standby.early == nil { // A connection starts one early takeover at most.
+				c.standby.early = s.engine.Ingest.NewEarlyTakeover()
+			}
 			c.standby.watch, err = s.engine.Standby.WatchOwner(owner, func(state protocol.OwnerState) {
 				notice := c.standby.early.HandleOwnerState(state)
 				c.updateStatus(func(status *Status) {
