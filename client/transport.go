@@ -14,9 +14,9 @@ import (
 type Transport string
 
 const (
-	// TransportAuto, or the zero value, uses QUIC on each path where TCP is late because of packet loss.
+	// TransportAuto, or the zero value, uses QUIC on each path where TCP is late because of packet loss or a queue.
 	TransportAuto Transport = "auto"
-	// TransportQUIC uses it on a path without loss too.
+	// TransportQUIC uses it on a clean path too.
 	TransportQUIC Transport = "quic"
 	// TransportTCP never sends UDP.
 	TransportTCP Transport = "tcp"
@@ -62,8 +62,8 @@ func (a *attempt) reportTransportProgress(now time.Duration) {
 			progress := m.link.QUIC.GetProgress()
 			a.pathHistories[m.GetPathIndex()].quic = progress
 			m.SetQUICProgress(now, progress.QUICProgress)
-		case a.scheduler.NeedsLossCount(now, m.Connection):
-			m.SetLostPacketCount(m.link.CountLostPackets())
+		case a.scheduler.NeedsTCPProgress(now, m.Connection):
+			m.SetTCPProgress(m.link.GetTCPProgress())
 		}
 	}
 }

@@ -16,10 +16,10 @@ func (l *Link) GetTCPProperties() (properties uplink.TCPProperties) {
 	return properties
 }
 
-// CountLostPackets returns the retransmissions of a TCP link so far, or 0 if they are unknown.
-func (l *Link) CountLostPackets() (count int64) {
-	controlSocket(l.transport.Conn, func(descriptor uintptr) { count = countLostPackets(descriptor) })
-	return count
+// GetTCPProgress returns the zero value unless the link has an open socket.
+func (l *Link) GetTCPProgress() (progress uplink.TCPProgress) {
+	controlSocket(l.transport.Conn, func(descriptor uintptr) { progress = getTCPProgress(descriptor) })
+	return progress
 }
 
 // DiscardOnClose keeps the kernel from sending what a TCP link has buffered when it is closed.

@@ -5,11 +5,13 @@ import (
 	"time"
 )
 
-// Every attempt starts on TCP, which costs a node less. A path on which TCP loses packets and is late joins
+// Every attempt starts on TCP, which costs a node less. A path on which TCP is late, with loss or a queue, joins
 // the attempt over QUIC, and then closes its TCP connections. journal/quic-selection.md has the measurements.
 const (
-	// minLostPacketCount exceeds the tail loss probes of a connection that only waits for a delayed ack.
-	minLostPacketCount = 3
+	// A chunk is late after two round trips and lateChunkMargin, in which a link at twice the bitrate carries a keyframe.
+	lateChunkMargin = 300 * time.Millisecond
+	// minQueueDelay exceeds a delayed ack.
+	minQueueDelay = 60 * time.Millisecond
 	// A path returns to TCP after cleanLinkDuration without loss or a standing queue.
 	cleanLinkDuration = 5 * time.Minute
 
@@ -30,11 +32,11 @@ const (
 
 // TransportHistory is what one path has learned about QUIC and TCP. It outlives attempts. The zero value has only TCP.
 type TransportHistory struct {
-	// PrefersQUIC uses QUIC on a link without loss too. It requires AllowsQUIC.
+	// PrefersQUIC uses QUIC on a clean link too. It requires AllowsQUIC.
 	AllowsQUIC, PrefersQUIC bool
 
-	// isLossy is set from when TCP was late with loss, until the link has been clean for cleanLinkDuration.
-	isLossy bool
+	// isImpaired is set from when TCP was late with loss or a queue, until the link has been clean for cleanLinkDuration.
+	isImpaired bool
 	// isQUICSlow is set from the start of a trial of TCP, for as long as TCP is the better one.
 	isQUICSlow bool
 	// retryDelay is 0 unless QUIC has failed while TCP worked.
@@ -42,7 +44,7 @@ type TransportHistory struct {
 }
 
 func (h *TransportHistory) shouldUseQUIC() bool {
-	return h.AllowsQUIC && (h.isLossy || h.PrefersQUIC) && !h.isQUICSlow
+	return h.AllowsQUIC && (h.isImpaired || h.PrefersQUIC) && !h.isQUICSlow
 }
 
 // transportState is a path's choice of transport during one attempt.
@@ -53,8 +55,8 @@ type transportState struct {
 	// pending is the dial of the other transport, or nil. The path lists it only once it is open, so it delays nothing.
 	pending                   *Connection
 	nextSwitchAt, nextTrialAt time.Duration
-	// lostPacketCount and ackedBytes are sums over the path's TCP and QUIC connections respectively.
-	lostPacketCount, ackedBytes int64
+	// ackedBytes is the sum over the path's QUIC connections.
+	ackedBytes int64
 	// impairedAt is the last time at which QUIC saw a loss or a standing queue.
 	impairedAt time.Duration
 
@@ -108,22 +110,26 @@ func (c *Connection) SetQUICProgress(now time.Duration, progress QUICProgress) {
 	c.heardAt, c.isUnacked = max(c.heardAt, now-progress.AckAge), progress.Overdue > p.getSilenceTimeout()
 }
 
-// NeedsLossCount reports whether the next Update would use SetLostPacketCount of c, an open TCP connection.
+// TCPProgress is what the kernel knows of a TCP connection. Unlike the delay of a Receipt, that tells an
+// impaired link from a busy node, to which QUIC would add load.
+type TCPProgress struct {
+	LostPacketCount int64
+	RoundTrip       time.Duration
+}
+
+// NeedsTCPProgress reports whether to call SetTCPProgress of c, an open TCP connection, before the next Update.
 // A stream that is on time thus makes no system call for it.
-func (s *Scheduler) NeedsLossCount(now time.Duration, c *Connection) bool {
-	t := &c.path.transport
-	return t.AllowsQUIC && !t.isLossy && s.isBacklogLate(now, c.path)
+func (s *Scheduler) NeedsTCPProgress(now time.Duration, c *Connection) bool {
+	p := c.path
+	if !p.transport.AllowsQUIC || p.transport.isImpaired || p.isSilent(now) {
+		return false
+	}
+	return s.catchUp.limitBacklogAge(s.getBacklogAge(now)) > 2*p.getBaseRoundTrip()+lateChunkMargin+p.hostDelay
 }
 
-// SetLostPacketCount takes the retransmissions that the kernel has counted. Unlike the order of Receipts, those
-// tell a lossy link from a busy node, to which QUIC would add load.
-func (c *Connection) SetLostPacketCount(count int64) {
-	c.path.transport.lostPacketCount += count - c.lostPacketCount
-	c.lostPacketCount = count
-}
-
-func (s *Scheduler) isBacklogLate(now time.Duration, p *path) bool {
-	return !p.isSilent(now) && s.catchUp.limitBacklogAge(s.getBacklogAge(now)) > p.getExpectedAge()+p.hostDelay
+// SetTCPProgress requires NeedsTCPProgress.
+func (c *Connection) SetTCPProgress(progress TCPProgress) {
+	c.path.transport.isImpaired = progress.LostPacketCount > 0 || progress.RoundTrip > c.path.getBaseRoundTrip()+minQueueDelay
 }
 
 // expectsQUIC reports that further TCP connections would open only to be closed.
@@ -142,7 +148,7 @@ func (p *path) updateTransport(now time.Duration, opened *Connection) {
 	if opened.isQUIC == t.isQUIC || !isSwitch && hasWorkingQUIC {
 		return
 	}
-	t.isQUIC, t.isPeriodValid, t.periodStart, t.impairedAt, t.lostPacketCount = opened.isQUIC, false, now, now, 0
+	t.isQUIC, t.isPeriodValid, t.periodStart, t.impairedAt = opened.isQUIC, false, now, now
 	switch {
 	case opened.isQUIC:
 		p.targetCount, p.probe = 1, nil
@@ -179,9 +185,7 @@ func (s *Scheduler) takeSwitch(now time.Duration, p *path) *Connection {
 		return nil
 	}
 	if t.isQUIC {
-		t.isLossy = t.isLossy && now-t.impairedAt < cleanLinkDuration
-	} else if t.lostPacketCount >= minLostPacketCount && s.isBacklogLate(now, p) {
-		t.isLossy = true
+		t.isImpaired = t.isImpaired && now-t.impairedAt < cleanLinkDuration
 	}
 	s.compareTransports(now, p)
 	if t.isQUIC == t.shouldUseQUIC() || t.pending != nil || now < t.nextSwitchAt {

@@ -15,7 +15,8 @@ type transportLink struct {
 	quicRate, tcpRate int
 	isReordering      bool
 	// isLossy makes each connection lose a packet in every poll interval.
-	isLossy bool
+	isLossy    bool
+	queueDelay time.Duration
 	// flowLifetime, unless it is 0, is the age at which a QUIC connection is blocked.
 	flowLifetime time.Duration
 }
@@ -106,8 +107,8 @@ func (m *transportModel) deliverFrames(t *testing.T) {
 		if m.link.isLossy {
 			m.lostPacketCounts[c]++
 		}
-		if !c.isQUIC && m.NeedsLossCount(m.now, c) {
-			c.SetLostPacketCount(m.lostPacketCounts[c])
+		if !c.isQUIC && m.NeedsTCPProgress(m.now, c) {
+			c.SetTCPProgress(TCPProgress{LostPacketCount: m.lostPacketCounts[c], RoundTrip: m.link.queueDelay})
 		} else if c.isQUIC {
 			c.SetQUICProgress(m.now, QUICProgress{AckedBytes: m.ackedBytes[c], LostPacketCount: m.lostPacketCounts[c], RoundTrip: busyPollInterval, IsReordering: m.link.isReordering})
 		}
@@ -137,16 +138,17 @@ func TestPathEndsOnTheTransportThatDelivers(t *testing.T) {
 		expectsQUIC, keepsUp bool
 		maxQUICDialCount     int
 	}{
-		"a clean link":        {link: transportLink{quicRate: fastRate, tcpRate: fastRate}, keepsUp: true},
-		"harmless loss":       {link: transportLink{quicRate: fastRate, tcpRate: fastRate, isLossy: true}, keepsUp: true},
-		"a slow node":         {link: transportLink{quicRate: fastRate, tcpRate: slowRate}},
-		"loss makes TCP late": {link: transportLink{quicRate: fastRate, tcpRate: slowRate, isLossy: true}, expectsQUIC: true, keepsUp: true, maxQUICDialCount: 1},
-		"the link is slow":    {link: transportLink{quicRate: slowRate, tcpRate: slowRate, isLossy: true}, expectsQUIC: true, maxQUICDialCount: 3},
-		"QUIC is preferred":   {link: transportLink{quicRate: fastRate, tcpRate: fastRate}, prefersQUIC: true, expectsQUIC: true, keepsUp: true, maxQUICDialCount: 1},
-		"UDP is blocked":      {link: transportLink{tcpRate: fastRate}, prefersQUIC: true, keepsUp: true, maxQUICDialCount: 4},
-		"UDP flows expire":    {link: transportLink{quicRate: fastRate, tcpRate: fastRate, flowLifetime: 100 * ms}, prefersQUIC: true, keepsUp: true, maxQUICDialCount: 4},
-		"UDP is limited":      {link: transportLink{quicRate: slowRate, tcpRate: fastRate}, prefersQUIC: true, keepsUp: true, maxQUICDialCount: 1},
-		"UDP is reordered":    {link: transportLink{quicRate: fastRate, tcpRate: fastRate, isReordering: true}, prefersQUIC: true, keepsUp: true, maxQUICDialCount: 1},
+		"a clean link":           {link: transportLink{quicRate: fastRate, tcpRate: fastRate}, keepsUp: true},
+		"harmless loss":          {link: transportLink{quicRate: fastRate, tcpRate: fastRate, isLossy: true}, keepsUp: true},
+		"a slow node":            {link: transportLink{quicRate: fastRate, tcpRate: slowRate}},
+		"loss makes TCP late":    {link: transportLink{quicRate: fastRate, tcpRate: slowRate, isLossy: true}, expectsQUIC: true, keepsUp: true, maxQUICDialCount: 1},
+		"a queue makes TCP late": {link: transportLink{quicRate: fastRate, tcpRate: slowRate, queueDelay: 200 * ms}, expectsQUIC: true, keepsUp: true, maxQUICDialCount: 1},
+		"the link is slow":       {link: transportLink{quicRate: slowRate, tcpRate: slowRate, isLossy: true}, expectsQUIC: true, maxQUICDialCount: 3},
+		"QUIC is preferred":      {link: transportLink{quicRate: fastRate, tcpRate: fastRate}, prefersQUIC: true, expectsQUIC: true, keepsUp: true, maxQUICDialCount: 1},
+		"UDP is blocked":         {link: transportLink{tcpRate: fastRate}, prefersQUIC: true, keepsUp: true, maxQUICDialCount: 4},
+		"UDP flows expire":       {link: transportLink{quicRate: fastRate, tcpRate: fastRate, flowLifetime: 100 * ms}, prefersQUIC: true, keepsUp: true, maxQUICDialCount: 4},
+		"UDP is limited":         {link: transportLink{quicRate: slowRate, tcpRate: fastRate}, prefersQUIC: true, keepsUp: true, maxQUICDialCount: 1},
+		"UDP is reordered":       {link: transportLink{quicRate: fastRate, tcpRate: fastRate, isReordering: true}, prefersQUIC: true, keepsUp: true, maxQUICDialCount: 1},
 	} {
 		m := newTransportModel(test.link, &TransportHistory{AllowsQUIC: true, PrefersQUIC: test.prefersQUIC})
 		m.runFor(t, 60*second)
