@@ -16,22 +16,15 @@ const (
 	// kernelPacketBytes is what Linux charges to the buffer for a full packet.
 	kernelPacketBytes = 2304
 
-	// maxReadPackets is the limit of one poll. maxHeldPackets serves 250 streams of 6 Mbps.
-	maxReadPackets, maxHeldPackets = 1024, 3072
+	// maxReadPackets is the limit of one poll.
+	maxReadPackets = 1024
 	// maxConnectionBatchPackets is a quarter of the queue that quic-go has for a connection.
 	maxConnectionBatchPackets = 64
-
-	// A packet of minFullPacketBytes or more is followed by others of its frame. Such packets are held
-	// until the first poll after maxHoldDuration, unless they end a silence of maxHoldGap.
-	minFullPacketBytes = 1200
-	maxHoldDuration    = 15 * time.Millisecond
-	maxHoldGap         = 150 * time.Millisecond
 )
 
 // batchedSocket reads a UDP socket once per interval, and passes the packets on by connection. Most of a
-// connection's cost is per wake-up, with its ack, so it also holds packets back while their frame is
-// incomplete. The interval shrinks as far as is needed to keep the socket's buffer and each
-// connection's queue from overflowing.
+// connection's cost is per wake-up, with its ack. The interval shrinks as far as is needed to keep the
+// socket's buffer and each connection's queue from overflowing.
 type batchedSocket struct {
 	*rawSocket
 	redirects redirects
@@ -40,9 +33,9 @@ type batchedSocket struct {
 	maxInterval, interval time.Duration
 	polledAt              time.Time
 	// released is read from unreadIndex on.
-	held, released, scratch []*packet
-	keys                    []packetKey
-	unreadIndex             int
+	released, scratch []*packet
+	keys              []packetKey
+	unreadIndex       int
 	// lastSource is shared by consecutive packets from it.
 	lastSource *net.UDPAddr
 }
@@ -77,42 +70,33 @@ func (s *batchedSocket) ReadBatch(output []ipv4.Message, _ int) (int, error) {
 
 func (s *batchedSocket) pollSocket() error {
 	time.Sleep(time.Until(s.polledAt.Add(s.interval)))
-	packets, err := s.appendPackets(append(s.scratch[:0], s.held...), len(s.held) == 0)
+	packets, err := s.appendPackets(s.scratch[:0])
 	if err != nil {
 		return err
 	}
-	now, received := time.Now(), packets[len(s.held):]
-	for _, p := range received {
-		p.connectionID, p.polledAt = parseConnectionID(p.data[:p.byteCount]), now
-	}
+	now := time.Now()
 	s.scratch = packets
 	// The batch limit leaves most of the buffer to a delay of this goroutine.
-	load := max(float64(s.dividePackets(now, packets))/maxConnectionBatchPackets, float64(len(received))/float64(max(1, s.bufferBytes/kernelPacketBytes/4)))
+	load := max(float64(s.releasePackets(now, packets))/maxConnectionBatchPackets, float64(len(packets))/float64(max(1, s.bufferBytes/kernelPacketBytes/4)))
 	s.interval = min(s.maxInterval, 2*s.interval+time.Millisecond/4, time.Duration(float64(now.Sub(s.polledAt))/max(load, 0.5)))
 	s.polledAt = now
-	if len(received) == maxReadPackets {
+	if len(packets) == maxReadPackets {
 		s.interval = 0
 	}
 	return nil
 }
 
-// dividePackets sets held and released, and returns the most packets that one connection has.
-func (s *batchedSocket) dividePackets(now time.Time, packets []*packet) (maxCount int) {
-	s.held, s.released, s.unreadIndex = s.held[:0], s.released[:0], 0
+// releasePackets sets released, and returns the most packets that one connection has.
+func (s *batchedSocket) releasePackets(now time.Time, packets []*packet) (maxCount int) {
+	s.released, s.unreadIndex = s.released[:0], 0
 	for group := range s.groupPackets(packets) {
-		first, last := packets[group[0].index], packets[group[len(group)-1].index]
-		isHeld := last.connectionID != 0 && last.polledAt.Equal(now)
-		if isHeld {
-			gap := s.redirects.recordPacket(now, last.connectionID, last.source, last.byteCount)
-			isHeld = gap < maxHoldGap && last.byteCount >= minFullPacketBytes && now.Sub(first.polledAt) < maxHoldDuration &&
-				len(group) < maxConnectionBatchPackets/2 && len(s.held)+len(group) <= maxHeldPackets
-		}
-		target := &s.released
-		if isHeld {
-			target = &s.held
+		last := packets[group[len(group)-1].index]
+		connectionID := parseConnectionID(last.data[:last.byteCount])
+		if connectionID != 0 {
+			s.redirects.recordPacket(now, connectionID, last.source, last.byteCount)
 		}
 		for _, key := range group {
-			*target = append(*target, packets[key.index])
+			s.released = append(s.released, packets[key.index])
 		}
 		maxCount = max(maxCount, len(group))
 	}

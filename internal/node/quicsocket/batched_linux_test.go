@@ -12,41 +12,6 @@ import (
 
 var oldAddress, newAddress = netip.MustParseAddrPort("192.0.2.1:1000"), netip.MustParseAddrPort("192.0.2.2:2000")
 
-func newPacket(now time.Time, connectionID uint64, byteCount int) *packet {
-	return &packet{byteCount: byteCount, source: oldAddress, connectionID: connectionID, polledAt: now}
-}
-
-func TestPacketsAreHeldOnlyWhileTheirFrameIsIncomplete(t *testing.T) {
-	s, now := &batchedSocket{}, time.Now()
-	countReleased := func(delay time.Duration, sizes ...int) int {
-		now = now.Add(delay)
-		packets := append([]*packet(nil), s.held...)
-		for _, size := range sizes {
-			packets = append(packets, newPacket(now, 7, size))
-		}
-		s.dividePackets(now, packets)
-		return len(s.released)
-	}
-	const poll = 10 * time.Millisecond
-	require.Equal(t, 1, countReleased(0, 1252), "the first packet")
-	require.Equal(t, 0, countReleased(poll, 1252, 1252))
-	require.Equal(t, 4, countReleased(poll, 1252, 300), "the end of a frame")
-	require.Equal(t, 0, countReleased(poll, 1252))
-	require.Equal(t, 1, countReleased(poll), "no further packet")
-	require.Equal(t, 0, countReleased(poll, 1252))
-	require.Equal(t, 0, countReleased(poll, 1252))
-	require.Equal(t, 3, countReleased(poll, 1252), "the longest hold")
-	require.Equal(t, 1, countReleased(maxHoldGap, 1252), "the end of an outage")
-}
-
-func TestNewConnectionIDOvertakesNoHeldPacket(t *testing.T) {
-	s, now := &batchedSocket{}, time.Now()
-	s.dividePackets(now, []*packet{newPacket(now, 7, 1252)})
-	packets := []*packet{newPacket(now, 7, 1252), newPacket(now, 3, 1252)}
-	s.dividePackets(now, packets)
-	require.Equal(t, packets, s.released)
-}
-
 func TestRedirectSendsNoMoreThanItHasReceived(t *testing.T) {
 	var r redirects
 	now := time.Now()
@@ -66,29 +31,24 @@ func TestRedirectSendsNoMoreThanItHasReceived(t *testing.T) {
 	require.False(t, isFound, "it has expired")
 }
 
-// FuzzDividePackets takes a sequence of datagrams, each after a byte for its size and one for its port.
-func FuzzDividePackets(f *testing.F) {
-	f.Add([]byte("\x0a\x01\x40AAAAAAAAx\x0a\x02\x40AAAAAAAAy\x01\x01\xc0\x00\x00"))
+// FuzzReleasePackets takes a sequence of datagrams, each after a byte for its size and one for its port.
+func FuzzReleasePackets(f *testing.F) {
+	f.Add([]byte("\x0a\x01\x40BBBBBBBBx\x0a\x02\x40BBBBBBBBy\x0a\x01\x40AAAAAAAAz\x01\x01\xc0\x00\x00"))
 	f.Fuzz(func(t *testing.T, data []byte) {
-		s, now, lastIndexes := &batchedSocket{}, time.Now(), map[netip.AddrPort]int{}
-		sentCount, releasedCount := 0, 0
-		for len(data) >= 2 || len(s.held) > 0 {
-			now = now.Add(time.Millisecond)
-			packets := append([]*packet(nil), s.held...)
-			if len(data) >= 2 {
-				size, source := min(int(data[0]), len(data)-2), netip.AddrPortFrom(oldAddress.Addr(), uint16(data[1]))
-				sentCount++
-				added := &packet{byteCount: 128 * size, controlByteCount: sentCount, source: source, connectionID: parseConnectionID(data[2:][:size]), polledAt: now}
-				packets, data = append(packets, added), data[2+size:]
-			}
-			s.dividePackets(now, packets)
-			for _, released := range s.released {
-				require.Greater(t, released.controlByteCount, lastIndexes[released.source], "a source's packets keep their order")
-				require.LessOrEqual(t, now.Sub(released.polledAt), maxHoldDuration)
-				lastIndexes[released.source], releasedCount = released.controlByteCount, releasedCount+1
-			}
+		var packets []*packet
+		for len(data) >= 2 {
+			size, source := min(int(data[0]), len(data)-2), netip.AddrPortFrom(oldAddress.Addr(), uint16(data[1]))
+			added := &packet{byteCount: size, controlByteCount: len(packets) + 1, source: source}
+			copy(added.data[:], data[2:][:size])
+			packets, data = append(packets, added), data[2+size:]
 		}
-		require.Equal(t, sentCount, releasedCount)
+		s, lastIndexes := &batchedSocket{}, map[netip.AddrPort]int{}
+		s.releasePackets(time.Now(), packets)
+		require.Len(t, s.released, len(packets))
+		for _, released := range s.released {
+			require.Greater(t, released.controlByteCount, lastIndexes[released.source], "a source's packets keep their order")
+			lastIndexes[released.source] = released.controlByteCount
+		}
 	})
 }
 

@@ -4,7 +4,6 @@ import (
 	"encoding/binary"
 	"net/netip"
 	"strconv"
-	"time"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
@@ -21,9 +20,6 @@ const (
 type packet struct {
 	byteCount, controlByteCount int
 	source                      netip.AddrPort
-	// connectionID is 0 for a handshake packet.
-	connectionID uint64
-	polledAt     time.Time
 
 	name    unix.RawSockaddrInet6
 	control [maxControlBytes]byte

@@ -25,7 +25,7 @@ const (
 type redirects struct {
 	// addresses has the last source of each connection ID that was used in this period and in the
 	// previous one. These fields belong to the caller of recordPacket.
-	addresses [2]map[uint64]lastPacket
+	addresses [2]map[uint64]netip.AddrPort
 	rotatedAt time.Time
 
 	isActive atomic.Bool
@@ -36,30 +36,23 @@ type redirects struct {
 	addedAt      time.Time
 }
 
-type lastPacket struct {
-	source netip.AddrPort
-	at     time.Time
-}
-
 type redirect struct {
 	target      netip.AddrPort
 	creditBytes int
 	expiresAt   time.Time
 }
 
-// recordPacket returns the time since the connection's previous call, which is very long for the first.
-func (r *redirects) recordPacket(now time.Time, connectionID uint64, source netip.AddrPort, byteCount int) (gap time.Duration) {
+func (r *redirects) recordPacket(now time.Time, connectionID uint64, source netip.AddrPort, byteCount int) {
 	if now.Sub(r.rotatedAt) > idleTimeout {
-		r.addresses, r.rotatedAt = [2]map[uint64]lastPacket{{}, r.addresses[0]}, now
+		r.addresses, r.rotatedAt = [2]map[uint64]netip.AddrPort{{}, r.addresses[0]}, now
 	}
-	last, isCurrent := r.addresses[0][connectionID]
+	previous, isCurrent := r.addresses[0][connectionID]
 	if !isCurrent {
-		last = r.addresses[1][connectionID]
+		previous = r.addresses[1][connectionID]
 	}
 	if isCurrent || len(r.addresses[0]) < maxTrackedConnections {
-		r.addresses[0][connectionID] = lastPacket{source, now}
+		r.addresses[0][connectionID] = source
 	}
-	previous := last.source
 	if hasMoved := previous.IsValid() && previous != source; hasMoved || r.isActive.Load() {
 		r.mutex.Lock()
 		defer r.mutex.Unlock()
@@ -68,7 +61,6 @@ func (r *redirects) recordPacket(now time.Time, connectionID uint64, source neti
 			active.creditBytes += byteCount
 		}
 	}
-	return now.Sub(last.at)
 }
 
 // updateRedirects requires the mutex.

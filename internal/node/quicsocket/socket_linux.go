@@ -50,14 +50,14 @@ func openRawSocket(address string) (*rawSocket, error) {
 	return s, nil
 }
 
-// appendPackets reads at most maxReadPackets. If shouldWait is set, it waits for one or for a signal.
-func (s *rawSocket) appendPackets(packets []*packet, shouldWait bool) (_ []*packet, err error) {
+// appendPackets reads at most maxReadPackets. It waits for one or for a signal.
+func (s *rawSocket) appendPackets(packets []*packet) (_ []*packet, err error) {
 	_ = s.rawConn.Control(func(descriptor uintptr) { // It fails only after Close.
 		start := len(packets)
 		for expected := start; len(packets) == expected && expected < start+maxReadPackets && err == nil; expected += maxCallPackets {
 			packets, err = s.reader.appendPackets(packets, descriptor, false)
 		}
-		if len(packets) == start && shouldWait && err == nil {
+		if len(packets) == start && err == nil {
 			packets, err = s.reader.appendPackets(packets, descriptor, true)
 		}
 	})
