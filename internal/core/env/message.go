@@ -6,6 +6,7 @@ import (
 	"github.com/fxamacker/cbor/v2"
 
 	"github.com/covey-live/baton/internal/core/cluster/topology"
+	"github.com/covey-live/baton/protocol"
 )
 
 // Kind identifies a message type on the wire; never reuse a value. Each package has a range:
@@ -52,12 +53,44 @@ type BinaryMessage interface {
 	Decode(data []byte) error
 }
 
-// RecyclableMessage is a BinaryMessage whose handler can tell when its data is no longer used.
-type RecyclableMessage interface {
+// PooledMessage is a BinaryMessage that holds the Buffer reference of each of its chunks. Router.Send and
+// Router.Deliver take these references. A handler that keeps a payload retains one of its own.
+type PooledMessage interface {
 	BinaryMessage
-	// SetRecycler may follow Decode. The handler calls recycle at most once, to let the network
-	// overwrite the data.
-	SetRecycler(recycle func())
+	// GetChunks returns the message's own slice. After Decode, its payloads are the only parts of the data in use.
+	GetChunks() []protocol.Chunk
+	// AppendHead appends the encoding up to tail, which is the rest of it and aliases a payload.
+	AppendHead(buffer []byte) (head, tail []byte)
+}
+
+// GetPooledChunks returns nil unless message is a PooledMessage.
+func GetPooledChunks(message Message) []protocol.Chunk {
+	if pooled, isPooled := message.(PooledMessage); isPooled {
+		return pooled.GetChunks()
+	}
+	return nil
+}
+
+// RetainChunks adds a reference to the buffer of each chunk.
+func RetainChunks(chunks []protocol.Chunk) {
+	for index := range chunks {
+		chunks[index].Buffer.Retain()
+	}
+}
+
+// ReleaseChunks ends a reference to the buffer of each chunk.
+func ReleaseChunks(chunks []protocol.Chunk) {
+	for index := range chunks {
+		chunks[index].Buffer.Release()
+	}
+}
+
+// AbandonChunks clears the chunks' references, and leaves the payloads to the garbage collector. Code that
+// counts no references may then keep them.
+func AbandonChunks(chunks []protocol.Chunk) {
+	for index := range chunks {
+		chunks[index].Buffer.Abandon()
+	}
 }
 
 // PayloadMessage is a message whose size matters to the bound of a send queue.
@@ -86,7 +119,7 @@ type Sender struct {
 // It may lose, delay, duplicate or reorder them; a healthy one keeps the order within a lane.
 type Network interface {
 	// Send never blocks. It drops the envelope if the lane's queue to that node is full, or if
-	// its encoding exceeds MaxMessageBytes.
+	// its encoding exceeds MaxMessageBytes. It takes the references of a PooledMessage.
 	Send(to topology.NodeID, envelope Envelope)
 }
 

@@ -30,8 +30,8 @@ var (
 // Only synced chunks are visible to reads.
 type ChunkStore interface {
 	// Append stores chunks, replacing any at the same offsets of the segment, and calls done once
-	// they are synced. A store that is used with a RecyclableMessage must not read the payloads
-	// after that. Successful appends complete in call order, but a failure may be reported before
+	// they are synced. The store must not read a pooled payload after that, nor return its
+	// Buffer. Successful appends complete in call order, but a failure may be reported before
 	// or after any other completion: a success says nothing about earlier appends.
 	Append(key record.SegmentKey, chunks []protocol.Chunk, done func(error))
 	// AppendDeferred is like Append, but may wait up to maxDelay for other appends to share the sync.

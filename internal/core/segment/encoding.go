@@ -56,9 +56,22 @@ func (l *HeaderList) UnmarshalBinary(data []byte) error {
 
 // AppendEncoding implements env.BinaryMessage.
 func (a *Append) AppendEncoding(buffer []byte) []byte {
-	buffer = appendPrefix(buffer, a.Key, uint64(a.Start), uint64(a.Boot), uint64(a.Watermark), uint64(a.MaxSyncDelay.Milliseconds()))
-	return appendChunks(buffer, a.Chunks)
+	head, tail := a.AppendHead(buffer)
+	return append(head, tail...)
 }
+
+// AppendHead implements env.PooledMessage.
+func (a *Append) AppendHead(buffer []byte) (head, tail []byte) {
+	buffer = appendPrefix(buffer, a.Key, uint64(a.Start), uint64(a.Boot), uint64(a.Watermark), uint64(a.MaxSyncDelay.Milliseconds()))
+	if len(a.Chunks) == 0 {
+		return buffer, nil
+	}
+	last := len(a.Chunks) - 1
+	return protocol.AppendChunkHeader(appendChunks(buffer, a.Chunks[:last]), a.Chunks[last].ChunkHeader), a.Chunks[last].Payload
+}
+
+// GetChunks implements env.PooledMessage.
+func (a *Append) GetChunks() []protocol.Chunk { return a.Chunks }
 
 // Decode implements env.BinaryMessage.
 func (a *Append) Decode(data []byte) error {

@@ -146,7 +146,7 @@ func (w *Writer) loadChunks(replica *replicaProgress) {
 		}
 		if replica.sent < w.getFeedEnd(replica) {
 			w.sendToReplica(replica, chunks)
-			_, replica.unsent = splitChunks(replica.unsent, replica.sent)
+			replica.unsent = dropChunks(replica.unsent, countChunksBelow(replica.unsent, replica.sent))
 		}
 		w.feedReplica(replica)
 	})
@@ -160,11 +160,11 @@ func (w *Writer) evictChunks(replica *replicaProgress) {
 	case w.isClosed && w.own.synced >= w.committed:
 		replica.unsent = nil
 	case w.committed > replica.sent+maxTrailingBytes:
-		_, replica.unsent = splitChunks(replica.unsent, min(w.own.synced, w.committed))
+		replica.unsent = dropChunks(replica.unsent, countChunksBelow(replica.unsent, min(w.own.synced, w.committed)))
 	}
 }
 
-// sendToReplica sends the watermark, and chunks, which may be empty.
+// sendToReplica sends the watermark, and chunks, which may be empty. It takes their references.
 func (w *Writer) sendToReplica(replica *replicaProgress, chunks []protocol.Chunk) {
 	if replica.isFailed {
 		return

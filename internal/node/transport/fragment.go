@@ -3,10 +3,12 @@ package transport
 import "github.com/covey-live/baton/internal/core/env"
 
 // splitFrame returns the first byteCount bytes of whole, which may be a fragment itself, and the rest.
+// The rest keeps the references, so it must be released last.
 func splitFrame(whole frame, byteCount int) (first, rest frame) {
-	first, rest = whole, whole
-	first.body, first.flags, first.recycleBody = whole.body[:byteCount], whole.flags|flagMoreFragments, nil
-	rest.body, rest.flags = whole.body[byteCount:], whole.flags|flagContinuation
+	bodyBytes := min(byteCount, len(whole.body))
+	first = frame{requestID: whole.requestID, kind: whole.kind, flags: whole.flags | flagMoreFragments, body: whole.body[:bodyBytes], tail: whole.tail[:byteCount-bodyBytes]}
+	rest = whole
+	rest.flags, rest.body, rest.tail = whole.flags|flagContinuation, whole.body[bodyBytes:], whole.tail[byteCount-bodyBytes:]
 	return first, rest
 }
 

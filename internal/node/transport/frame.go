@@ -7,10 +7,11 @@ import (
 	"fmt"
 	"io"
 
+	"github.com/covey-live/baton/internal/bufferpool"
 	"github.com/covey-live/baton/internal/core/env"
 )
 
-// A frame is one envelope, or a fragment of one. TLS protects its integrity. All integers are big-endian:
+// A frame is one envelope, or a fragment of one. TLS or a sealed record protects its integrity. All integers are big-endian:
 //
 //	body length u32 | sequence u32 | request ID u64 | kind u16 | flags u8 | body
 //
@@ -33,29 +34,38 @@ type frame struct {
 	kind      env.Kind
 	flags     uint8
 	body      []byte
-	// recycleBody is nil unless body is from a pool.
-	recycleBody func()
-	// message is set once a received body is decoded.
+	// tail continues the body of an outgoing frame. It aliases a payload of message.
+	tail []byte
+	// buffer is the reference to body, if that is pooled.
+	buffer bufferpool.Reference
+	// message is set in a received frame once it is decoded, and in the last outgoing frame of an env.PooledMessage.
 	message env.Message
 }
+
+func (f *frame) countBodyBytes() int { return len(f.body) + len(f.tail) }
 
 func (f *frame) isFragment() bool { return f.flags&(flagMoreFragments|flagContinuation) != 0 }
 
 // encodeFrame appends the body to buffer, which is empty. If it returns an error, the frame is a placeholder.
-func encodeFrame(buffer []byte, envelope env.Envelope) (frame, error) {
-	encoded := frame{requestID: envelope.RequestID, kind: envelope.Message.Route().Kind}
-	body, err := env.AppendMessage(buffer, envelope.Message)
-	if err = cmp.Or(err, checkBodyLength(encoded.kind, int64(len(body)))); err != nil {
+func encodeFrame(buffer []byte, envelope env.Envelope) (encoded frame, err error) {
+	encoded = frame{requestID: envelope.RequestID, kind: envelope.Message.Route().Kind}
+	if pooled, isPooled := envelope.Message.(env.PooledMessage); isPooled {
+		encoded.body, encoded.tail = pooled.AppendHead(buffer)
+		encoded.message = pooled
+	} else {
+		encoded.body, err = env.AppendMessage(buffer, envelope.Message)
+	}
+	if err = cmp.Or(err, checkBodyLength(encoded.kind, int64(encoded.countBodyBytes()))); err != nil {
 		return frame{kind: placeholderKind}, err
 	}
-	if encoded.body = body; envelope.IsReply {
+	if envelope.IsReply {
 		encoded.flags = flagReply
 	}
 	return encoded, nil
 }
 
 func (f *frame) appendHeader(buffer []byte) []byte {
-	buffer = binary.BigEndian.AppendUint32(buffer, uint32(len(f.body)))
+	buffer = binary.BigEndian.AppendUint32(buffer, uint32(f.countBodyBytes()))
 	buffer = binary.BigEndian.AppendUint32(buffer, f.sequence)
 	buffer = binary.BigEndian.AppendUint64(buffer, f.requestID)
 	return append(binary.BigEndian.AppendUint16(buffer, uint16(f.kind)), f.flags)
@@ -63,17 +73,31 @@ func (f *frame) appendHeader(buffer []byte) []byte {
 
 // allocateBody gives each body its own buffer, so a retained payload retains no other message.
 func (f *frame) allocateBody(lane env.Lane, length int) {
-	if (lane == env.LaneMedia || f.isFragment()) && length >= minPooledBodyBytes {
-		f.body, f.recycleBody = getPooledBody(length)
+	if lane == env.LaneMedia || f.isFragment() {
+		f.body, f.buffer = bufferpool.Get(length)
 	} else {
 		f.body = make([]byte, length)
 	}
 }
 
+// releaseBody follows the last use of body and tail.
 func (f *frame) releaseBody() {
-	if f.recycleBody != nil {
-		f.recycleBody()
+	f.buffer.Release()
+	env.ReleaseChunks(env.GetPooledChunks(f.message))
+}
+
+// setMessage passes the reference to a received body on to the chunks that alias it. Any other message may
+// keep the body.
+func (f *frame) setMessage(decoded env.Message) {
+	if pooled, isPooled := decoded.(env.PooledMessage); isPooled {
+		chunks := pooled.GetChunks()
+		for index := range chunks {
+			chunks[index].Buffer = f.buffer.Retain()
+		}
+		f.buffer.Release()
 	}
+	f.buffer.Abandon()
+	f.message = decoded
 }
 
 func checkBodyLength(kind env.Kind, length int64) error {

@@ -13,6 +13,8 @@ const (
 	// release3Protocol is also the name of release 2.
 	release3Protocol = "baton-peer/2"
 	release4Protocol = "baton-peer/4"
+	// sealedProtocol is release4Protocol with sealed records.
+	sealedProtocol = "baton-peer/4-sealed"
 )
 
 var errOlderRelease = errors.New("runs a release below the cluster's minimum")
@@ -21,7 +23,7 @@ var errOlderRelease = errors.New("runs a release below the cluster's minimum")
 func (t *Transport) checkRelease(node topology.NodeID, protocol string) (topology.Release, error) {
 	minRelease := topology.Release(t.minRelease.Load())
 	switch {
-	case protocol == release4Protocol:
+	case protocol == release4Protocol || protocol == sealedProtocol:
 		return topology.Release4, nil
 	case protocol == release3Protocol && minRelease <= topology.Release3:
 		return 0, nil

@@ -1,8 +1,12 @@
 package transport
 
 import (
+	"encoding/binary"
+	"errors"
 	"fmt"
+	"io"
 	"net"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -21,6 +25,10 @@ const (
 	dataUserTimeout = 20 * time.Second
 	// retransmissionMargin is how long beyond a round trip a lost packet waits if none follows it.
 	retransmissionMargin = 25 * time.Millisecond
+	// A TLS record starts with its type, a version and its length.
+	tlsHeaderBytes = 5
+	// handshakeReadBytes holds a flight of the handshake.
+	handshakeReadBytes = 3 << 10
 )
 
 // bufferPool lends buffers of one size to the connections that are reading or writing right now.
@@ -30,7 +38,7 @@ type bufferPool struct {
 }
 
 var (
-	// A control buffer holds about 150 lease messages.
+	// A control buffer holds about 150 lease messages. Each read buffer exceeds a record.
 	controlBuffers = bufferPool{bufferBytes: 32 << 10}
 	// A data buffer holds a full batch whose last message is a keyframe.
 	dataBuffers = bufferPool{bufferBytes: 2 * maxBatchBytes}
@@ -54,21 +62,23 @@ func (p *bufferPool) getBuffer() *[]byte {
 
 func (p *bufferPool) putBuffer(buffer *[]byte) { p.buffers.Put(buffer) }
 
-// batchSocket is the connection below TLS. crypto/tls reads and writes one 16 KiB record at a
-// time; batchSocket turns that into one system call per batch.
+// batchSocket is the connection below TLS or sealed records. It makes one system call per batch of records.
 type batchSocket struct {
 	net.Conn
 	raw syscall.RawConn
 	// writtenBytes counts from the start of the connection, and includes the unflushed batch.
 	writtenBytes atomic.Int64
 
-	// The reading goroutine owns these fields. Reads are unbuffered while readPool is nil.
+	// The reading goroutine owns these fields. readPool is nil until the peer's hello.
 	readPool *bufferPool
 	// waitAndRead is the Read of raw, or of a polling.PeerSocket.
 	waitAndRead func(tryRead func(descriptor uintptr) (isDone bool)) error
-	readBuffer  *[]byte
-	unread      []byte
-	// beforeRead is called when all buffered input is consumed, before a read that may block.
+	// unread is in readBuffer, or else in remainder, which holds an incomplete record between two reads.
+	readBuffer        *[]byte
+	unread, remainder []byte
+	// tlsRecordBytes is what Read has not yet returned of the current TLS record.
+	tlsRecordBytes int
+	// beforeRead is called when all complete records are consumed, before a read that may block.
 	beforeRead func()
 	// admitInput is set during the TLS handshake. Each read calls it, and the next calls releaseInput.
 	admitInput   func() (release func(), err error)
@@ -96,7 +106,7 @@ func newBatchSocket(conn net.Conn) (*batchSocket, error) {
 	return &batchSocket{Conn: conn, raw: raw, waitAndRead: raw.Read, releaseInput: func() {}}, nil
 }
 
-// finishHandshake enables buffered reads. It also disables keepalive probes: heartbeats now test
+// finishHandshake enables large reads. It also disables keepalive probes: heartbeats now test
 // the path, and with TCP_USER_TIMEOUT set, a single lost probe could close an idle connection.
 func (s *batchSocket) finishHandshake(lane env.Lane, beforeRead func()) error {
 	s.readPool, s.beforeRead = &readBuffers, beforeRead
@@ -111,40 +121,67 @@ func (s *batchSocket) finishHandshake(lane env.Lane, beforeRead func()) error {
 	return s.Conn.(*net.TCPConn).SetKeepAlive(false)
 }
 
-// Read implements io.Reader.
+// Read implements io.Reader for crypto/tls. It stops at the end of each record, so crypto/tls buffers no sealed
+// record that follows the hello.
 func (s *batchSocket) Read(destination []byte) (int, error) {
-	if s.admitInput != nil {
-		return s.readHandshake(destination)
-	}
-	if s.readPool == nil {
-		return s.Conn.Read(destination)
-	}
-	if len(s.unread) == 0 {
-		s.beforeRead()
-		if err := s.fillReadBuffer(); err != nil {
+	if s.tlsRecordBytes == 0 {
+		header, err := s.peekInput(tlsHeaderBytes)
+		if err != nil {
 			return 0, err
 		}
+		s.tlsRecordBytes = tlsHeaderBytes + int(binary.BigEndian.Uint16(header[tlsHeaderBytes-2:]))
 	}
-	byteCount := copy(destination, s.unread)
-	if s.unread = s.unread[byteCount:]; len(s.unread) == 0 {
-		s.readPool.putBuffer(s.readBuffer)
-		s.readBuffer, s.unread = nil, nil
-	}
-	return byteCount, nil
+	input, err := s.peekInput(1)
+	byteCount := copy(destination, input[:min(len(input), s.tlsRecordBytes)])
+	s.tlsRecordBytes -= byteCount
+	s.discardInput(byteCount)
+	return byteCount, err
 }
 
-func (s *batchSocket) readHandshake(destination []byte) (int, error) {
+// peekInput implements bufferedInput. byteCount is at most the size of a sealed record.
+func (s *batchSocket) peekInput(byteCount int) ([]byte, error) {
+	for len(s.unread) < byteCount {
+		s.remainder = append(s.remainder[:0], s.unread...)
+		s.unread = s.remainder
+		err := s.readInput()
+		if errors.Is(err, io.EOF) && len(s.unread) > 0 {
+			err = io.ErrUnexpectedEOF
+		}
+		if err != nil {
+			return nil, err
+		}
+	}
+	return s.unread, nil
+}
+
+func (s *batchSocket) discardInput(byteCount int) { s.unread = s.unread[byteCount:] }
+
+// readInput extends unread, which is in remainder.
+func (s *batchSocket) readInput() error {
+	if s.readPool == nil {
+		return s.readHandshake()
+	}
+	if s.readBuffer != nil {
+		s.readPool.putBuffer(s.readBuffer)
+		s.readBuffer = nil
+	}
+	s.beforeRead()
+	return s.fillReadBuffer()
+}
+
+func (s *batchSocket) readHandshake() error {
 	s.releaseInput()
-	byteCount, err := s.Conn.Read(destination)
-	if err != nil {
-		return 0, err
+	s.remainder = slices.Grow(s.remainder, handshakeReadBytes)
+	byteCount, err := s.Conn.Read(s.remainder[len(s.remainder):cap(s.remainder)])
+	s.unread = s.remainder[:len(s.remainder)+byteCount]
+	if err != nil || s.admitInput == nil {
+		return err
 	}
 	release, err := s.admitInput()
-	if err != nil {
-		return 0, err
+	if err == nil {
+		s.releaseInput = release
 	}
-	s.releaseInput = release
-	return byteCount, nil
+	return err
 }
 
 // Write implements io.Writer.
@@ -157,6 +194,16 @@ func (s *batchSocket) Write(data []byte) (int, error) {
 	}
 	s.batch = append(s.batch, data...)
 	return len(data), nil
+}
+
+// writeSealed adds plaintext to the batch, which must have begun.
+func (s *batchSocket) writeSealed(cipher *recordCipher, plaintext []byte) (err error) {
+	s.writeMutex.Lock()
+	defer s.writeMutex.Unlock()
+	previousBytes := len(s.batch)
+	s.batch, err = cipher.appendRecords(s.batch, plaintext)
+	s.writtenBytes.Add(int64(len(s.batch) - previousBytes))
+	return err
 }
 
 // beginBatch collects all writes in a buffer from pool until they are flushed.

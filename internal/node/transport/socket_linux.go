@@ -6,14 +6,14 @@ import (
 	"github.com/covey-live/baton/internal/node/nonblocking"
 )
 
-// fillReadBuffer waits for input without holding a buffer.
+// fillReadBuffer extends unread. It waits for input without holding a buffer.
 func (s *batchSocket) fillReadBuffer() error {
 	var readErr error
 	err := s.waitAndRead(func(descriptor uintptr) (isDone bool) {
 		buffer := s.readPool.getBuffer()
-		byteCount, err := nonblocking.Read(descriptor, *buffer)
+		byteCount, err := nonblocking.Read(descriptor, (*buffer)[len(s.unread):])
 		if byteCount > 0 {
-			s.readBuffer, s.unread = buffer, (*buffer)[:byteCount]
+			s.readBuffer, s.unread = buffer, (*buffer)[:copy(*buffer, s.unread)+byteCount]
 			return true
 		}
 		s.readPool.putBuffer(buffer)

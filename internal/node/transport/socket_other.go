@@ -4,8 +4,8 @@ package transport
 
 func (s *batchSocket) fillReadBuffer() error {
 	s.readBuffer = s.readPool.getBuffer()
-	byteCount, err := s.Conn.Read(*s.readBuffer)
-	s.unread = (*s.readBuffer)[:byteCount]
+	byteCount, err := s.Conn.Read((*s.readBuffer)[len(s.unread):])
+	s.unread = (*s.readBuffer)[:copy(*s.readBuffer, s.unread)+byteCount]
 	return err
 }
 

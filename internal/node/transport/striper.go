@@ -8,9 +8,11 @@ import (
 )
 
 const (
-	// fragmentOverheadBytes adds the header and tag of a TLS record to the frame header.
-	fragmentOverheadBytes = frameHeaderBytes + 22
-	maxTLSRecordBytes     = 16<<10 + 22
+	// A TLS record has more overhead than a sealed one.
+	maxRecordOverheadBytes = 22
+	maxRecordBytes         = maxRecordPlaintextBytes + maxRecordOverheadBytes
+	// fragmentOverheadBytes counts one record for the frame header, and one for the body.
+	fragmentOverheadBytes = frameHeaderBytes + 2*maxRecordOverheadBytes
 	// minPacingDelay is how long the kernel may hold written bytes on a short path.
 	minPacingDelay = 25 * time.Millisecond
 	// stalledTimeoutCount consecutive retransmission timeouts show that the route of one connection
@@ -63,14 +65,14 @@ func (s *striper) hasFrames() bool { return len(s.unsent)+len(s.resends) > 0 }
 func (s *striper) countBacklogBytes() int {
 	byteCount := s.unsentBytes
 	for _, stalled := range s.resends {
-		byteCount += len(stalled.body) + fragmentOverheadBytes
+		byteCount += stalled.countBodyBytes() + fragmentOverheadBytes
 	}
 	return byteCount
 }
 
 func (s *striper) addMessage(encoded frame) {
 	s.unsent = append(s.unsent, encoded)
-	s.unsentBytes += len(encoded.body)
+	s.unsentBytes += encoded.countBodyBytes()
 }
 
 // getMaxPacingDelay is how long the kernel may hold written bytes to pace them. It paces a new
@@ -130,6 +132,7 @@ func (s *striper) markStalled(c *connection) {
 	}
 }
 
+// releaseAckedFrames releases a prefix of unacked, because the last fragment of a message has the references of all.
 func (s *striper) releaseAckedFrames() {
 	s.resends = slices.DeleteFunc(s.resends, (*sentFrame).isAcked)
 	for len(s.unacked) > 0 && s.unacked[0].isAcked() {
@@ -201,7 +204,7 @@ func (s *stripe) roundToPackets(byteCount int) int {
 // takeFrames returns the next frames, which fill maxBytes on the wire.
 func (s *striper) takeFrames(nextSequence *uint32, maxBytes int) (taken []*sentFrame, resentBytes int) {
 	for ; len(s.resends) > 0 && maxBytes > 0; s.resends = s.resends[1:] {
-		byteCount := len(s.resends[0].body)
+		byteCount := s.resends[0].countBodyBytes()
 		if maxBytes -= byteCount + fragmentOverheadBytes; maxBytes < 0 && len(taken) > 0 {
 			break
 		}
@@ -209,15 +212,15 @@ func (s *striper) takeFrames(nextSequence *uint32, maxBytes int) (taken []*sentF
 	}
 	for len(s.unsent) > 0 && maxBytes > fragmentOverheadBytes {
 		next := &sentFrame{frame: s.unsent[0]}
-		if byteCount := maxBytes - fragmentOverheadBytes; byteCount < len(next.body) {
+		if byteCount := maxBytes - fragmentOverheadBytes; byteCount < next.countBodyBytes() {
 			next.frame, s.unsent[0] = splitFrame(next.frame, byteCount)
 		} else {
 			s.unsent[0], s.unsent = frame{}, s.unsent[1:]
 		}
 		next.sequence = *nextSequence
 		*nextSequence++
-		s.unsentBytes -= len(next.body)
-		maxBytes -= len(next.body) + fragmentOverheadBytes
+		s.unsentBytes -= next.countBodyBytes()
+		maxBytes -= next.countBodyBytes() + fragmentOverheadBytes
 		taken, s.unacked = append(taken, next), append(s.unacked, next)
 	}
 	return taken, resentBytes
@@ -229,8 +232,8 @@ func recordBatch(c *connection, frames []*sentFrame, now time.Time) {
 	endOffset := c.socket.writtenBytes.Load()
 	for _, sent := range slices.Backward(frames) {
 		// The receiver decrypts whole records, so it needs up to one record beyond the frame.
-		sent.endOffset = min(endOffset+maxTLSRecordBytes, c.socket.writtenBytes.Load())
+		sent.endOffset = min(endOffset+maxRecordBytes, c.socket.writtenBytes.Load())
 		sent.connection, sent.needsResend = c, false
-		endOffset -= int64(frameHeaderBytes + len(sent.body))
+		endOffset -= int64(frameHeaderBytes + sent.countBodyBytes())
 	}
 }

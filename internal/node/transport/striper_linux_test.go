@@ -134,7 +134,7 @@ func TestStalledConnectionDoesNotBlockItsLink(t *testing.T) {
 	sender.sendMessage(receiver, env.LaneRead, 0, nil)
 	receiver.requireMessage(sender, 0)
 	first := sender.waitForConnections(receiver, env.LaneRead, 1)
-	receiver.stallFirstConnection(sender)
+	receiver.stallFirstConnection(sender, env.LaneRead)
 	transferRandomMessages(sender, receiver, env.LaneRead)
 	require.Positive(t, sender.readMetric("baton_peer_resent_bytes_total"))
 	sender.waitForQueue(receiver, env.LaneRead, func(queue *sendQueue) bool { return queue.link == first })
@@ -147,7 +147,7 @@ func TestLinkWithUnackedFramesIsNotIdle(t *testing.T) {
 	sender.sendMessage(receiver, env.LaneRead, 0, nil)
 	receiver.requireMessage(sender, 0)
 	sender.waitForConnections(receiver, env.LaneRead, 1)
-	receiver.stallFirstConnection(sender)
+	receiver.stallFirstConnection(sender, env.LaneRead)
 	sender.sendMessage(receiver, env.LaneRead, 1, nil)
 	sender.waitForQueue(receiver, env.LaneRead, isFlushed)
 	sender.mutex.Lock()
@@ -156,11 +156,11 @@ func TestLinkWithUnackedFramesIsNotIdle(t *testing.T) {
 	receiver.requireMessage(sender, 1)
 }
 
-// stallFirstConnection drops all packets that arrive on the first connection of the read lane from sender.
-func (n *testNode) stallFirstConnection(sender *testNode) {
+// stallFirstConnection drops all packets that arrive on the first connection of lane from sender.
+func (n *testNode) stallFirstConnection(sender *testNode, lane env.Lane) {
 	var stalled *connection
-	n.waitForQueue(sender, env.LaneRead, func(queue *sendQueue) bool {
-		stalled = queue.peer.inboundLinks[env.LaneRead].connections[0]
+	n.waitForQueue(sender, lane, func(queue *sendQueue) bool {
+		stalled = queue.peer.inboundLinks[lane].connections[0]
 		return true
 	})
 	require.NoError(n, stalled.socket.raw.Control(func(descriptor uintptr) {

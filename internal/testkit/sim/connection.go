@@ -78,6 +78,9 @@ func (c *connection) sendHello() {
 	c.flush()
 }
 
+// maxPooledPayloadBytes leaves out the chunks of a backlog, whose payloads share their memory.
+const maxPooledPayloadBytes = 16 << 10
+
 // flush sends the chunks and the end that this connection has not sent, if it may.
 func (c *connection) flush() {
 	e := c.encoder
@@ -88,7 +91,11 @@ func (c *connection) flush() {
 		chunk.Attempt = c.server.claim.Attempt
 		c.sendFrame(func() {
 			e.stream.ObserveArrival(chunk.ChunkHeader, c.engine.Ingest.GetTime())
-			c.server.owner.Write(chunk)
+			if len(chunk.Payload) <= maxPooledPayloadBytes {
+				c.server.owner.Write(world.CopyToPool(chunk))
+			} else {
+				c.server.owner.Write(chunk)
+			}
 		})
 	}
 	c.sent = e.produced

@@ -174,8 +174,8 @@ var segmentMutants = []Mutant{
 	},
 	{
 		Name: "S6 push below the watermark", File: "core/segment/replica.go", Test: "core/segment.TestReplicaPublishesOnlyCommittedChunks",
-		Original:    "splitChunks(segment.uncommitted, segment.watermark)",
-		Replacement: "splitChunks(segment.uncommitted, segment.written)",
+		Original:    "countChunksBelow(segment.uncommitted, segment.watermark)",
+		Replacement: "countChunksBelow(segment.uncommitted, segment.written)",
 	},
 	{
 		Name: "S6 a watermark belongs to one segment", File: "core/read/stream.go", Test: "testkit/sim.TestWatermarkOfANewSegmentDoesNotExposeAStaleTail",

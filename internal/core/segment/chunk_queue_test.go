@@ -1,0 +1,101 @@
+package segment
+
+import (
+	"bytes"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/covey-live/baton/internal/core/cluster/topology"
+	"github.com/covey-live/baton/internal/core/env"
+	"github.com/covey-live/baton/internal/core/lease/record"
+	"github.com/covey-live/baton/internal/testkit/sim/world"
+	"github.com/covey-live/baton/protocol"
+)
+
+func newPooledChunk(offset protocol.Offset) protocol.Chunk {
+	return world.CopyToPool(protocol.NewChunk(offset, bytes.Repeat([]byte{7}, 100)))
+}
+
+// isRecycled adds a reference to a buffer that has one, so it is the last step of a test.
+func isRecycled(chunk protocol.Chunk) (hasPanicked bool) {
+	defer func() { hasPanicked = recover() != nil }()
+	chunk.Buffer.Retain()
+	return false
+}
+
+func TestReplicaRecyclesABufferOnlyWhenNothingRefersToIt(t *testing.T) {
+	for _, test := range []struct {
+		steps      []string
+		isRecycled bool
+	}{
+		{[]string{"sync", "commit", "commit"}, true},
+		{[]string{"sync", "renew"}, false},
+		{[]string{"commit"}, false},
+		{[]string{"commit", "sync"}, true},
+		{[]string{"sync", "read tail", "commit"}, false},
+		{[]string{"add reader", "commit", "remove reader", "sync", "renew"}, false},
+	} {
+		s := openTestSegment()
+		node, replica, key := s.GetNode("b/1"), s.replicas["b/1"], record.SegmentKey{Stream: testStream, ID: s.descriptor.ID}
+		deliverAppend := func(message Append) {
+			message.Key, message.Boot = key, node.Env.Boot
+			node.Run(func() { node.Env.Router.Deliver(env.Sender{Node: "a/1"}, env.Envelope{Message: &message}) })
+		}
+		chunk, hasReaders := newPooledChunk(0), false
+		replica.HasReaders = func(string) bool { return hasReaders }
+		deliverAppend(Append{Chunks: []protocol.Chunk{chunk}})
+		actions := map[string]func(){
+			"sync":   func() { s.RunFor(100 * time.Millisecond) },
+			"renew":  func() { deliverAppend(Append{}) },
+			"commit": func() { deliverAppend(Append{Watermark: 100}) },
+			"read tail": func() {
+				replica.handleReadTail(env.Sender{}, &ReadTail{Key: key, End: 100}, func(*ReadTailReply) {})
+			},
+			"add reader":    func() { hasReaders = true },
+			"remove reader": func() { hasReaders = false },
+		}
+		for _, step := range test.steps {
+			actions[step]()
+		}
+		require.Equal(t, test.isRecycled, isRecycled(chunk), "steps=%q", test.steps)
+	}
+}
+
+func TestWriterRecyclesABufferOnlyWhenNothingRefersToIt(t *testing.T) {
+	holdAppendsTo := func(s *testSegment, node topology.NodeID) {
+		s.Network.Filter = func(packet world.Packet) world.Action {
+			if _, isAppend := packet.Message.(*Append); isAppend && packet.To == node {
+				return world.Hold
+			}
+			return world.Deliver
+		}
+	}
+	for name, test := range map[string]struct {
+		beforeWrite, afterWrite func(*testSegment)
+		isRecycled              bool
+	}{
+		"three synced copies":    {isRecycled: true},
+		"duplicated appends":     {beforeWrite: func(s *testSegment) { s.Network.Faults.DuplicationProbability = 1 }, isRecycled: true},
+		"an append in transit":   {beforeWrite: func(s *testSegment) { holdAppendsTo(s, "c/1") }},
+		"its own write is slow":  {beforeWrite: func(s *testSegment) { s.GetNode("a/1").Disk.ChunkSyncLatency = time.Hour }},
+		"a reader":               {beforeWrite: func(s *testSegment) { s.replicas["a/1"].HasReaders = func(string) bool { return true } }},
+		"a roll before a commit": {afterWrite: func(s *testSegment) { s.writer.Close() }},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s, chunk := openChosenSegment(), newPooledChunk(0)
+			if test.beforeWrite != nil {
+				test.beforeWrite(s)
+			}
+			s.GetNode("a/1").Run(func() {
+				s.writer.Write(chunk)
+				if test.afterWrite != nil {
+					test.afterWrite(s)
+				}
+			})
+			s.RunFor(2 * RenewalInterval)
+			require.Equal(t, test.isRecycled, isRecycled(chunk))
+		})
+	}
+}
