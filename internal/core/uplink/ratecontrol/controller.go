@@ -100,7 +100,7 @@ type Controller struct {
 
 // New returns the Controller of a connection whose handshake took roundTrip.
 func New(now, roundTrip time.Duration) *Controller {
-	c := &Controller{bytesPerSecond: InitialBytesPerSecond, media: mediaMeter{bytesPerSecond: initialMediaBytesPerSecond, lastBytesPerSecond: initialMediaBytesPerSecond, periodStart: now}, growingSince: now}
+	c := &Controller{bytesPerSecond: InitialBytesPerSecond, media: mediaMeter{bytesPerSecond: initialMediaBytesPerSecond, lastBytesPerSecond: initialMediaBytesPerSecond, periodStart: now, isDelivered: true}, growingSince: now}
 	c.sampler.resetRoundTrip(now, roundTrip)
 	c.windowBytes = c.getPacedWindow()
 	return c

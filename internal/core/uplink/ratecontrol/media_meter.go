@@ -11,6 +11,7 @@ type mediaMeter struct {
 	// or an outage has only a part of the media. lastBytesPerSecond is the later one.
 	bytesPerSecond, lastBytesPerSecond float64
 	// isMeasured stays false for a file. isDelivered says that the last period delivered the media rate.
+	// It starts true, because a connection starts with the backlog that TCP has left.
 	isMeasured, isDelivered bool
 
 	periodStart time.Duration
@@ -28,7 +29,7 @@ func (m *mediaMeter) addBytes(now time.Duration, byteCount int, idleAt time.Dura
 		case !isBehind && !m.wasBehind:
 			m.bytesPerSecond, m.lastBytesPerSecond, m.isMeasured, m.isDelivered = max(rate, m.lastBytesPerSecond), rate, true, true
 		default:
-			m.isDelivered = m.isMeasured && (rate > m.bytesPerSecond || !m.wasBehind)
+			m.isDelivered = rate > m.bytesPerSecond || !m.wasBehind
 		}
 		m.periodStart, m.periodBytes, m.wasBehind = now, 0, isBehind
 	}
