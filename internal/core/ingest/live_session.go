@@ -72,6 +72,7 @@ func (l *LiveSession) Write(chunk protocol.Chunk) {
 		return
 	case !l.isDivided:
 		l.isDivided, l.dividedAt, l.backlog.nextOffset = true, chunk.Offset, chunk.Offset
+		l.reportStatus()
 	}
 	err := l.routeChunk(chunk, flag)
 	if err != nil {

@@ -45,21 +45,25 @@ type liveRead struct {
 
 func (r *liveRead) advance() {
 	st := r.stream
-	if !r.hasResolvedRecord && (st.env.Now() >= st.recordExpiresAt || st.record.Revision.Epoch < r.from.Epoch) {
+	isFinal := st.record.IsTimedOut && r.from.Offset > st.record.SealedEnd
+	if !r.hasResolvedRecord && (isFinal || st.env.Now() >= st.recordExpiresAt || st.record.Revision.Epoch < r.from.Epoch) {
 		r.hasResolvedRecord = true
 		st.recordQueries.requestResult(func(_ record.Record, err error) { r.advanceUnlessFailed(err) })
 		return
 	}
-	if previous, found := st.record.FindLiveLog(r.from.Epoch); found && previous.IsClosed { // V5: the next session starts at End
+	previous, mayBeAhead := st.record.FindLiveLog(r.from.Epoch)
+	if mayBeAhead && previous.IsClosed { // V5: the next session starts at End
 		r.from.Offset = min(r.from.Offset, previous.End)
 	}
 	switch log, isOpen := st.record.GetOpenLiveLog(); {
-	case !isOpen: // V5: only the current session is on air
+	case st.record.Deleted || !isOpen && !mayBeAhead:
 		r.readStream(NoEnd)
 	case r.broadcastOffset < st.record.GetBroadcastStart():
 		st.findEarlierBroadcast(st.record, r.broadcastOffset, r.finishBroadcast)
-	case st.record.HasEnded():
-		r.finishBroadcast(record.Broadcast{End: st.record.SealedEnd}, nil)
+	case st.record.IsTimedOut && r.from.Offset > st.record.SealedEnd: // V5: the session may resume below the reader
+		r.done(nil, NewTimedOutError(st.name, st.record.SealedEnd))
+	case !isOpen || st.record.IsTimedOut: // V5: only the current session is on air
+		r.readStream(NoEnd)
 	default:
 		r.readNewest(st.service.useStream(protocol.FormatLiveLogName(st.name, log.Epoch)))
 	}

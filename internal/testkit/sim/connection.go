@@ -34,6 +34,7 @@ type connection struct {
 	node    *world.Node
 	engine  *engine.Engine
 	server  serverSide
+	live    liveConnection
 
 	// uplink holds the frames that the node has not received.
 	uplink []func()
@@ -70,6 +71,10 @@ func (c *connection) sendHello() {
 	hello := ingest.Hello{Stream: e.stream.Name, State: e.state, Attempt: e.attempt, AckedOffset: e.acked, WatchedOwner: c.watchedOwner, IsIdle: e.isIdle()}
 	c.server.claim = oracle.Claim{Session: e.state.Session, FirstTokenEpoch: e.firstTokenEpoch, Attempt: e.attempt, KeyGeneration: e.keyGeneration}
 	hello.Attributes.KeyGeneration, hello.ClockMilliseconds = e.keyGeneration, e.readClock()
+	if e.planner != nil {
+		hello.IsLiveFirst = true
+		e.planner.StartAttempt(e.readWriteClock(), e.attempt)
+	}
 	if c.editHello != nil {
 		c.editHello(&hello)
 	}
@@ -85,6 +90,10 @@ const maxPooledPayloadBytes = 16 << 10
 func (c *connection) flush() {
 	e := c.encoder
 	if !c.maySend || c.isAbandoned {
+		return
+	}
+	if e.planner != nil {
+		c.flushLiveFirst()
 		return
 	}
 	for _, chunk := range e.listChunks(c.sent, e.produced) {
@@ -175,6 +184,9 @@ func (c *connection) handleResume(state ingest.ResumeState, offset protocol.Offs
 	c.isResumed, c.maySend, c.epoch, c.resumeOffset, c.sent = true, true, state.Epoch, offset, max(c.sent, offset)
 	c.handleState(state)
 	c.handleAck(offset)
+	if e.planner != nil {
+		e.planner.HandleResume(c.live.isGranted)
+	}
 	c.flush()
 }
 
@@ -190,6 +202,9 @@ func (c *connection) handleAck(offset protocol.Offset) {
 
 func (c *connection) handleClose(err error) {
 	c.isEnded, c.err, c.maySend = err == nil, err, false
+	if protocol.GetCode(err) == protocol.CodeCopyFailed {
+		c.encoder.planner.HandleCopyFailure(c.encoder.acked)
+	}
 	if !c.encoder.hasResumed {
 		c.encoder.state = ingest.ResumeState{} // A new session that is refused asks for a new token.
 	}
@@ -221,7 +236,12 @@ func (s *serverSide) handleHello(hello ingest.Hello) {
 	if hello.Attributes.ReconnectWindow > 0 {
 		s.connection.engine.Ingest.DirectInputs.AddSession(s.claim.Session, s.connection.encoder.answerInputProbe)
 	}
-	s.owner = s.connection.engine.Ingest.Connect(hello, s)
+	if c := s.connection; hello.IsLiveFirst {
+		c.live.session = c.engine.Ingest.ConnectLiveFirst(hello, s)
+		s.owner = c.live.session.Owner
+	} else {
+		s.owner = c.engine.Ingest.Connect(hello, s)
+	}
 	if onHello := s.connection.onHello; onHello != nil {
 		onHello(s.connection)
 	}
@@ -232,7 +252,11 @@ func (s *serverSide) handleDisconnect() {
 		s.traceFrame("Disconnect", s.acked)
 		s.isClosed = true
 		s.connection.engine.Ingest.DirectInputs.RemoveSession(s.claim.Session)
-		s.owner.Disconnect()
+		if session := s.connection.live.session; session != nil {
+			session.DisconnectWithCause(nil)
+		} else {
+			s.owner.Disconnect()
+		}
 	}
 }
 
@@ -246,6 +270,9 @@ func (s *serverSide) Resume(state ingest.ResumeState, committed protocol.Offset)
 
 func (s *serverSide) Ack(committed protocol.Offset) {
 	s.beginReply("Ack", committed)
+	if s.connection.live.isDivided { // It counts the bytes of the attempt.
+		return
+	}
 	s.checkAck(committed)
 	s.connection.sendReply(func() { s.connection.handleAck(committed) })
 }

@@ -35,6 +35,7 @@ type encoder struct {
 	isEndRequested  bool
 	// isInputStopped is set until the next chunk.
 	isInputStopped bool
+	liveEncoder
 }
 
 // produceChunk appends a chunk to the session, which must have resumed.
@@ -52,7 +53,7 @@ func (e *encoder) appendChunk(chunk protocol.Chunk) {
 	if e.cluster.DrawBool(keyframeProbability) {
 		chunk.Flags = protocol.FlagKeyframe
 	}
-	e.chunks, e.produced = append(e.chunks, chunk), chunk.End()
+	e.chunks, e.produced = append(e.chunks, e.recordProduction(chunk)), chunk.End()
 }
 
 // readClock returns 0 for half of the sessions, which are thus dated by their arrival.

@@ -126,6 +126,9 @@ func (s *simulation) runFaultPhase() {
 	if s.scenario.hasSlowTails {
 		f.enabled = append(f.enabled, slices.Repeat([]*faultType{&slowTailFault}, len(f.enabled))...)
 	}
+	if s.scenario.isLiveFirst {
+		f.enabled = append(f.enabled, slices.Repeat([]*faultType{&uplinkOutageFault}, 1+len(f.enabled)/2)...)
+	}
 	s.Network.Filter, s.finalRetryProbability = f.filterPacket, 0.75
 	if s.scenario.hasBacklog {
 		f.isInBacklog = true

@@ -80,6 +80,7 @@ func (s *simulation) awaitRecovery() {
 	s.RunFor(settlingTime)
 	s.waitUntil(s.recoveryTimeout, s.checkNodes)
 	s.awaitNewChunks()
+	s.awaitLiveReaders()
 	for _, node := range s.Nodes {
 		s.awaitScrub(node)
 	}
@@ -220,6 +221,9 @@ func (s *simulation) checkNormalOperation() {
 		s.auditStream(stream)
 	}
 	s.auditBroadcasts()
+	if !hasOutage {
+		s.awaitLiveCleanup()
+	}
 	if !hasOutage && s.DrawBool(0.25) { // Cleanup takes a full sweep, which doubles the cost of a run.
 		s.awaitCleanup()
 	}

@@ -122,7 +122,7 @@ func (f *injector) isBlockedByDestroyedNode() bool {
 	}
 	isDestroyed := func(replica record.Replica) bool { return f.isDestroyed(f.GetNode(replica.Node)) }
 	return slices.ContainsFunc(f.Nodes, func(node *world.Node) bool {
-		return node.IsRunning() && (!f.isCaughtUp(node) || slices.ContainsFunc(f.streams, func(stream *streamWorkload) bool {
+		return node.IsRunning() && (!f.isCaughtUp(node) || slices.ContainsFunc(f.oracle.ListLogs(), func(stream *oracle.Stream) bool {
 			open := f.GetEngine(node).Lease.GetLocalRecord(stream.Name).Open
 			return open != nil && slices.ContainsFunc(open.Replicas, isDestroyed)
 		}))

@@ -3,6 +3,7 @@ package sim
 import (
 	"time"
 
+	"github.com/covey-live/baton/internal/core/livefirst"
 	"github.com/covey-live/baton/internal/testkit/sim/world"
 	"github.com/covey-live/baton/protocol"
 )
@@ -28,6 +29,9 @@ type publisher struct {
 
 func (s *simulation) startPublisher(stream *streamWorkload) {
 	p := &publisher{encoder: encoder{cluster: s.Cluster, stream: stream.Stream, keyGeneration: stream.GetKeyGeneration()}, simulation: s}
+	if s.scenario.isLiveFirst && s.DrawBool(0.8) {
+		p.planner = livefirst.NewPlanner(false)
+	}
 	stream.publishers = append(stream.publishers, p)
 	p.handleTick()
 }
@@ -42,12 +46,14 @@ func (p *publisher) handleTick() {
 	}
 	if p.isInputPaused() && p.connection != nil {
 		p.connection.stopInput()
-	} else if p.hasResumed && !p.isInputPaused() && !p.isEndRequested && len(p.listChunks(p.acked, p.produced)) < maxUnackedChunks {
+	} else if p.hasResumed && !p.isInputPaused() && !p.isEndRequested && len(p.listChunks(p.acked, p.produced)) < p.getBufferChunkCount() {
 		for range 1 + s.Random.IntN(s.scenario.maxBurstChunks) {
 			p.produceChunk(s.Random.IntN(s.scenario.maxChunkBytes))
 		}
 	}
 	switch {
+	case p.isOffline():
+		p.progressAt = s.Now()
 	case p.connection == nil:
 		p.reconnect()
 	case s.config.HasLinkEvents && p.connection.isBroken():
@@ -59,6 +65,13 @@ func (p *publisher) handleTick() {
 	}
 	p.drawEarlyHello()
 	s.AfterFunc(s.DrawDuration(2*s.scenario.chunkInterval), p.handleTick)
+}
+
+func (p *publisher) getBufferChunkCount() int {
+	if p.planner != nil {
+		return maxLiveUnackedChunks
+	}
+	return maxUnackedChunks
 }
 
 func (p *publisher) getTimeout() time.Duration {

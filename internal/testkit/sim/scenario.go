@@ -50,6 +50,8 @@ type scenario struct {
 	longOutageDuration time.Duration
 	// hasSlowTails makes half of the faults slow tails, and lets a segment hold them.
 	hasSlowTails bool
+	// isLiveFirst is set from FirstLiveSeed on.
+	isLiveFirst bool
 }
 
 func drawElement[T any](random *rand.Rand, elements ...T) T {

@@ -43,8 +43,9 @@ type simulation struct {
 // streamWorkload holds the clients of one stream.
 type streamWorkload struct {
 	*oracle.Stream
-	publishers []*publisher
-	readers    []*reader
+	publishers  []*publisher
+	readers     []*reader
+	liveReaders []*liveReader
 	// isAbandoned stops the replacement of publishers.
 	isAbandoned bool
 }
@@ -90,6 +91,9 @@ func recoverViolation(run func()) (err error) {
 func newSimulation(seed uint64, trace io.Writer) *simulation {
 	random := rand.New(rand.NewPCG(seed, 1))
 	s := &simulation{scenario: drawScenario(random), recoveryTimeout: baseRecoveryTimeout}
+	if seed/FirstLiveSeed == 1 {
+		s.scenario.enableLiveFirst()
+	}
 	config := s.scenario.buildClusterConfig(seed, random)
 	config.Trace, config.HasClockEpochs = trace, seed%2 == 0
 	s.Cluster = NewCluster(config)
@@ -104,6 +108,10 @@ func newSimulation(seed uint64, trace io.Writer) *simulation {
 		s.superviseStream(stream)
 		for range s.Random.IntN(s.scenario.maxReaderCount + 1) {
 			s.startReader(stream)
+		}
+		if s.scenario.isLiveFirst {
+			s.startLiveReader(stream)
+			s.startLiveReader(stream)
 		}
 	}
 	return s

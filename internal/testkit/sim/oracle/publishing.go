@@ -91,6 +91,7 @@ func (h *Hello) CheckResume(epoch protocol.Epoch, offset protocol.Offset) {
 		}
 	}
 	s.resumptions = append(s.resumptions, resumed)
+	s.checkLiveFences()
 	for _, chunk := range s.committed {
 		s.checkBoundary(resumed, chunk)
 	}

@@ -32,6 +32,8 @@ type Stream struct {
 	acks []ack
 	// events are in the order of their first receipt.
 	events []protocol.Event
+	// produced has the chunks of all sessions, by getPayloadID.
+	produced map[uint64]producedChunk
 
 	resumptions, suspensionEnds []resumption
 	// refusedSessions were told session_replaced or stream_ended.
@@ -91,6 +93,7 @@ func (s *Stream) countUnchosenRecovery(chosen, proposed *record.Record) {
 }
 
 func (s *Stream) checkStartOffset(proposed *record.Record) {
+	s.permitCopiedChunks(proposed)
 	if proposed.Deleted && s.isDeleteRequested {
 		s.permittedStart = max(s.permittedStart, proposed.SealedEnd)
 	}
