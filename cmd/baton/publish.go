@@ -75,7 +75,6 @@ While the uplink is too slow for a live input, the command warns, and recommends
 	command.Flags().StringVar(&flags.bufferSize, "buffer-size", "", "hold at most this `size` of unacked bytes (default 4GiB, or 64MiB for a file without --spool-directory)")
 	command.Flags().DurationVar(&flags.options.MaxBacklog, "max-backlog", 0, "pause the input while the backlog is older than this `duration`, so that an encoder with a dynamic bitrate adapts (default never)")
 	command.Flags().BoolVar(&flags.options.LiveFirst, "live-first", false, "after an outage, send new video ahead of the backlog, for live readers; all other readers then wait longer")
-	_ = command.Flags().MarkHidden("live-first") // The flag exists.
 	command.Flags().DurationVar(&flags.options.Timeout, "timeout", 0, "give up after this `duration` without progress (default never)")
 	return command
 }

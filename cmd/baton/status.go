@@ -64,6 +64,13 @@ func printStatus[T any](output io.Writer, status T, isJSON bool, printTable func
 func printStreamTable(table io.Writer, status protocol.StreamStatus) {
 	fmt.Fprintf(table, "stream\t%s\nstate\t%s\nepoch\t%d\nowner\t%s\n", status.Name, status.State, status.Epoch, status.Owner)
 	fmt.Fprintf(table, "offsets\t%d to %d (%s)\n", status.StartOffset, status.CommittedOffset, humanize.Bytes(uint64(status.CommittedOffset-status.StartOffset)))
+	for _, log := range status.LiveLogs {
+		state := "has bytes that the stream lacks"
+		if log.IsOpen {
+			state = "in use"
+		}
+		fmt.Fprintf(table, "live log\t%s (baton read %s --live-log %d)\n", state, status.Name, log.Epoch)
+	}
 	printHealth(table, status)
 	fmt.Fprint(table, "\nEPOCH\tSTART\tEND\tSTATE\tREPLICAS\n")
 	for _, segment := range status.Segments {

@@ -47,9 +47,3 @@ func (in *input) findChunk(position protocol.Offset) (chunk protocol.Chunk, foun
 	}
 	return in.recent[index], true
 }
-
-// canContinueAt reports whether every chunk from position on is held.
-func (in *input) canContinueAt(position protocol.Offset) bool {
-	_, found := in.findChunk(position)
-	return found || position == in.end
-}

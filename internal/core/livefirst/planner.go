@@ -294,7 +294,7 @@ func (p *Planner) canSendHead(now time.Duration, buffer Buffer) bool {
 
 // chooseCommand returns the zero value if none is due.
 func (p *Planner) chooseCommand(now time.Duration, buffer Buffer) protocol.LiveCommand {
-	p.isAhead = p.isAhead && !p.shouldStop(buffer)
+	p.isAhead = p.isAhead && !p.shouldStop(now, buffer)
 	switch {
 	case p.isSending && !p.isAhead:
 		p.isSending = false
@@ -320,13 +320,15 @@ func (p *Planner) startSending(position protocol.Offset, buffer Buffer) protocol
 
 // shouldStop reports that the stream has caught up, or that it needs the whole uplink. The publisher keeps
 // what the live log has, and a full buffer would block its input.
-func (p *Planner) shouldStop(buffer Buffer) bool {
+func (p *Planner) shouldStop(now time.Duration, buffer Buffer) bool {
 	position := p.GetLivePosition()
 	hasCaughtUp := p.streamNext >= position && (!p.isSending || p.streamNext-buffer.AckedPosition <= max(maxHandoverBytes, protocol.Offset(p.input.rate.countBytes(p.window.roundTrip+time.Second))))
 	if p.isSending {
 		position = p.liveNext
 	}
-	return hasCaughtUp || !p.input.canContinueAt(position) || p.countUnackedBytes(buffer) > buffer.MaxBytes/4*3
+	next, isHeld := p.input.findChunk(position)
+	isLateForGood := isHeld && now-getWriteTime(next.ChunkHeader) > maxClearDuration && !p.mayOvertake(buffer)
+	return hasCaughtUp || isLateForGood || !isHeld && position != p.input.end || p.countUnackedBytes(buffer) > buffer.MaxBytes/4*3
 }
 
 func (p *Planner) countUnackedBytes(buffer Buffer) int64 {
@@ -335,7 +337,7 @@ func (p *Planner) countUnackedBytes(buffer Buffer) int64 {
 
 // mayOvertake is false where a short queue would only cost throughput.
 func (p *Planner) mayOvertake(buffer Buffer) bool {
-	return p.input.keyframe.Length > 0 && len(p.ranges) < protocol.MaxLiveRanges-1 && p.countUnackedBytes(buffer) < buffer.MaxBytes/2
+	return len(p.ranges) < protocol.MaxLiveRanges-1 && p.countUnackedBytes(buffer) < buffer.MaxBytes/2
 }
 
 // shouldOvertake decides only while the link delivers, because a keyframe would age behind an outage.
@@ -347,7 +349,7 @@ func (p *Planner) shouldOvertake(now time.Duration, buffer Buffer) bool {
 	_, isHeld := p.input.findChunk(keyframe.Offset)
 	isKeyframeRecent := now-getWriteTime(keyframe) < maxKeyframeAge || now-p.input.writtenAt > minSkipDuration // A blocked input has no next one.
 	switch {
-	case first.Length == 0 || !isHeld || !isKeyframeRecent || keyframe.Offset >= buffer.SendablePosition || keyframe.Offset <= max(first.Offset, p.liveEnd):
+	case first.Length == 0 || keyframe.Length == 0 || !isHeld || !isKeyframeRecent || keyframe.Offset >= buffer.SendablePosition || keyframe.Offset <= max(first.Offset, p.liveEnd):
 		return false
 	case now < p.retryAt || !p.mayOvertake(buffer) || getWriteTime(keyframe)-getWriteTime(first.ChunkHeader) < minSkipDuration:
 		return false

@@ -82,7 +82,9 @@ func (e *encoder) recordProduction(chunk protocol.Chunk) protocol.Chunk {
 func (e *encoder) getBuffer() livefirst.Buffer {
 	return livefirst.Buffer{
 		AckedPosition: e.acked, AckedOffset: e.acked, SendablePosition: e.produced, IsComplete: e.isEndRequested, MaxBytes: math.MaxInt32,
-		ReadChunk: func(position protocol.Offset) (protocol.Chunk, error) { return e.listChunks(position, position+1)[0], nil },
+		ReadChunk: func(position protocol.Offset) (protocol.Chunk, error) {
+			return e.listChunks(position, position+1)[0], nil
+		},
 	}
 }
 
