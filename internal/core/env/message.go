@@ -99,6 +99,12 @@ type PayloadMessage interface {
 	CountPayloadBytes() int
 }
 
+// UrgentMessage is a message of LaneMedia that may be exempt from the batching of that lane.
+type UrgentMessage interface {
+	Message
+	IsUrgent() bool
+}
+
 // Envelope is a message with its request correlation.
 type Envelope struct {
 	// RequestID is 0 for a message that expects no reply.

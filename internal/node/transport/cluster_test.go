@@ -27,6 +27,7 @@ const (
 	testTimeout = 30 * time.Second
 	// observationPeriod is how long a test checks that something does not happen.
 	observationPeriod = 200 * time.Millisecond
+	urgentPayload     = "urgent"
 )
 
 // testMessage has one kind, and travels on the lane that its sender chooses.
@@ -42,6 +43,8 @@ func (m *testMessage) Route() env.Route {
 	}
 	return env.Route{Kind: 1000, Lane: m.lane}
 }
+
+func (m *testMessage) IsUrgent() bool { return string(m.payload) == urgentPayload }
 
 func (m *testMessage) CountPayloadBytes() int { return len(m.payload) }
 

@@ -44,6 +44,17 @@ func (t *Transport) holdUntilFlush(f *flusher, queue *sendQueue) {
 	queue.heldCount++
 }
 
+// expediteMedia applies the interval of control messages to the pending flush of env.LaneMedia.
+func (t *Transport) expediteMedia() {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if f := &t.media; f.timer != nil && f.timer.Stop() {
+		now := time.Now()
+		savedInterval := max(0, f.pacer.GetInterval(now)-t.control.pacer.GetInterval(now))
+		f.timer.Reset(f.pacer.GetDelay(now) - savedInterval)
+	}
+}
+
 // CollectMedia calls collect and then flushes env.LaneMedia, in place of the next timed flush.
 // One goroutine calls it, outside events, at most once per commit interval.
 func (t *Transport) CollectMedia(collect func()) {
