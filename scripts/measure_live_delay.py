@@ -6,12 +6,12 @@
 
 Each frame carries its capture time as a barcode, and the delay is the time of its decoding minus that.
 The stream is 320x180 noise at 30 fps, 6 Mbit/s in total, with a 2 s GOP and AAC. It goes by RTMP to
-`baton publish --listen`, and from there to `baton dev` through a token bucket with a 100 ms queue.
+`baton publish --listen`, and from there to `baton dev` through a token bucket with a 100 ms queue and no delay.
 At the end the encoder stops, the backlog clears, and the recording is compared with the captured frames.
 
 Requires root, iproute2 and ffmpeg. It runs in private network and mount namespaces.
 """
-import argparse, json, os, re, shutil, signal, statistics, subprocess, sys, tempfile, threading, time
+import argparse, json, os, shutil, signal, statistics, subprocess, sys, tempfile, threading, time
 import urllib.parse, urllib.request
 
 WIDTH, HEIGHT, FRAME_RATE, BLOCK_SIZE = 320, 180, 30, 16
@@ -30,7 +30,6 @@ def parse_arguments():
     parser.add_argument("--live-first", action="store_true")
     parser.add_argument("--publish-flags", default="", help="further flags of baton publish")
     parser.add_argument("--uplink-mbps", type=float, default=7.5)
-    parser.add_argument("--round-trip-ms", type=float, default=0)
     parser.add_argument("--outage-start-seconds", type=float, default=20)
     parser.add_argument("--outage-seconds", type=float, default=20)
     parser.add_argument("--outage-count", type=int, default=1)
@@ -87,10 +86,9 @@ def create_network():
 
 
 def set_uplink_state(is_up):
-    downlink = f"netem delay {arguments.round_trip_ms}ms" if arguments.round_trip_ms else "pfifo limit 1000"
     uplink = f"tbf rate {arguments.uplink_mbps}mbit burst 16k latency 100ms"
     run_shell(f"tc -n router qdisc replace dev up0 root {uplink if is_up else 'pfifo limit 0'}\n"
-              f"tc -n router qdisc replace dev down0 root {downlink if is_up else 'pfifo limit 0'}")
+              f"tc -n router qdisc replace dev down0 root pfifo limit {1000 if is_up else 0}")
 
 
 def block_node(node):
@@ -183,7 +181,7 @@ def run_outages():
         owners.append(owner)
         set_uplink_state(False)
         if arguments.changes_city:
-            block_node(next(node for node in cluster["nodes"] if node["id"] == owner))
+            block_node(next(node for node in cluster["nodes"] if node["name"] == owner))
         time.sleep(arguments.outage_seconds)
         outage_ends.append(time.time() - start_time)
         set_uplink_state(True)
@@ -213,8 +211,6 @@ def print_recording():
     payload_bytes = read_status()["committed_offset"]
     print(f"recording     captured_frames={len(captured_times)} recorded_frames={len(recorded)} is_exact={recorded == captured_times}",
           f"uplink_to_payload={count_uplink_bytes() / payload_bytes:.3f} owners={','.join(owners)}")
-    unacked_ages = re.findall(r"unacked ([\d.]+) s", open(os.path.join(arguments.output_directory, "agent.log")).read())
-    print(f"publisher     oldest_unacked={max(map(float, unacked_ages), default=0):.1f}")
 
 
 arguments = parse_arguments()
