@@ -322,7 +322,7 @@ func (p *Planner) startSending(position protocol.Offset, buffer Buffer) protocol
 // what the live log has, and a full buffer would block its input.
 func (p *Planner) shouldStop(now time.Duration, buffer Buffer) bool {
 	position := p.GetLivePosition()
-	hasCaughtUp := p.streamNext >= position && (!p.isSending || p.streamNext-buffer.AckedPosition <= max(maxHandoverBytes, protocol.Offset(p.input.rate.countBytes(p.window.roundTrip+time.Second))))
+	hasCaughtUp := p.streamNext >= position && (!p.isSending || p.streamNext-buffer.AckedPosition <= max(maxHandoverBytes, protocol.Offset(p.input.rate.countBytes(p.window.getBaseDelay()+time.Second))))
 	if p.isSending {
 		position = p.liveNext
 	}

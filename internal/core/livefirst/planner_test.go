@@ -37,6 +37,8 @@ type linkModel struct {
 	planner  *Planner
 	now      time.Duration
 	maxBytes int64
+	// handshakeTime is the round trip that the transport reports.
+	handshakeTime time.Duration
 	// bitsPerSecond is 0 during an outage.
 	bitsPerSecond float64
 	chunks        []protocol.Chunk
@@ -52,7 +54,7 @@ type linkModel struct {
 }
 
 func newLinkModel(t *testing.T, bitsPerSecond float64) *linkModel {
-	m := &linkModel{t: t, planner: NewPlanner(false), bitsPerSecond: bitsPerSecond, maxBytes: 4 << 30}
+	m := &linkModel{t: t, planner: NewPlanner(false), bitsPerSecond: bitsPerSecond, maxBytes: 4 << 30, handshakeTime: roundTrip}
 	m.planner.StartAttempt(0, 1)
 	m.planner.HandleResume(true)
 	return m
@@ -106,7 +108,7 @@ func (m *linkModel) writeFrame() {
 
 func (m *linkModel) applyReplies() {
 	for ; len(m.replies) > 0 && m.replies[0].at <= m.now; m.replies = m.replies[1:] {
-		m.planner.HandleReceipt(m.now, m.sentBytes-m.replies[0].receivedBytes, roundTrip)
+		m.planner.HandleReceipt(m.now, m.sentBytes-m.replies[0].receivedBytes, m.handshakeTime)
 		m.planner.HandleStatus(m.now, &m.replies[0].status, m.getBuffer())
 		m.acked = m.replies[0].status.CommittedOffset
 	}
@@ -176,6 +178,15 @@ func TestNewVideoOvertakesTheBacklogOfAnOutage(t *testing.T) {
 			})
 		}
 	}
+}
+
+func TestRepeatedSYNAddsNoQueue(t *testing.T) {
+	m := newLinkModel(t, 7.2e6)
+	m.runFor(6 * time.Second)
+	m.interruptLink(4 * time.Second)
+	m.handshakeTime += time.Second
+	m.runFor(6 * time.Second)
+	m.runFor(5*time.Second, func() { require.Less(t, m.getLiveDelay(), 500*time.Millisecond) })
 }
 
 func TestBacklogThatClearsSoonIsNotOvertaken(t *testing.T) {

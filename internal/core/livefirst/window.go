@@ -1,6 +1,9 @@
 package livefirst
 
-import "time"
+import (
+	"cmp"
+	"time"
+)
 
 const (
 	// targetQueue is how long a live chunk waits behind the backlog.
@@ -11,6 +14,8 @@ const (
 	minFreshWindowBytes, freshWindowDuration = 256 << 10, time.Second
 	// maxReceiptGap exceeds the 250 ms between the receipts of an idle attempt.
 	maxReceiptGap = 300 * time.Millisecond
+	// maxCommitDelay is how much longer than a round trip a receipt takes without a queue, since it follows a commit.
+	maxCommitDelay = 150 * time.Millisecond
 
 	// The rate of delivery is a mean over deliveryHorizon, and that of the input over two common keyframe intervals.
 	deliveryHorizon, inputHorizon = 600 * time.Millisecond, 4 * time.Second
@@ -58,9 +63,10 @@ type window struct {
 	// sends lists the chunks that are not delivered.
 	sends    []byteMark
 	delivery rateMeter
-	// minDelay is the least time from a chunk to its receipt, or 0 before the first.
+	// minDelay is the least time to the receipt of a chunk that was sent since returnedAt, or 0. That is the
+	// end of the last outage, after which the route may be another.
 	minDelay, roundTrip time.Duration
-	heardAt             time.Duration
+	heardAt, returnedAt time.Duration
 }
 
 func (w *window) recordSend(now time.Duration, byteCount int) {
@@ -69,6 +75,9 @@ func (w *window) recordSend(now time.Duration, byteCount int) {
 }
 
 func (w *window) recordReceipt(now time.Duration, pendingBytes int64, roundTrip time.Duration) {
+	if now-w.heardAt > deliveryHorizon {
+		w.minDelay, w.returnedAt = 0, now
+	}
 	w.heardAt, w.roundTrip = now, roundTrip
 	if w.sentBytes-pendingBytes <= w.deliveredBytes {
 		return
@@ -76,22 +85,26 @@ func (w *window) recordReceipt(now time.Duration, pendingBytes int64, roundTrip 
 	w.deliveredBytes = w.sentBytes - pendingBytes
 	w.delivery.recordTotal(now, w.deliveredBytes, deliveryHorizon)
 	for ; len(w.sends) > 0 && w.sends[0].total <= w.deliveredBytes; w.sends = w.sends[1:] {
-		if delay := max(now-w.sends[0].at, 1); w.minDelay == 0 || delay < w.minDelay {
-			w.minDelay = delay
+		if delay := max(now-w.sends[0].at, 1); w.sends[0].at >= w.returnedAt {
+			w.minDelay = min(cmp.Or(w.minDelay, delay), delay)
 		}
 	}
 }
 
-// getBaseDelay bounds minDelay, whose samples may all have waited in a queue or predate a longer route.
+// getBaseDelay bounds minDelay, whose samples may all have waited in a queue.
 func (w *window) getBaseDelay() time.Duration {
-	return min(max(w.minDelay, w.roundTrip), w.roundTrip+maxReceiptGap)
+	roundTrip := w.roundTrip
+	if w.minDelay < roundTrip { // It is that of a handshake, and TCP repeats a lost SYN after whole seconds.
+		roundTrip %= time.Second
+	}
+	return min(cmp.Or(w.minDelay, roundTrip), roundTrip+maxCommitDelay)
 }
 
 func (w *window) isHeard(now time.Duration) bool { return now-w.heardAt <= maxReceiptGap }
 
 // hasRoom reports whether a chunk of a backlog may be sent.
 func (w *window) hasRoom(input *rateMeter) bool {
-	return w.sentBytes-w.deliveredBytes < max(w.delivery.countBytes(w.getBaseDelay()+targetQueue), input.countBytes(w.roundTrip+minWindowDuration), minWindowBytes)
+	return w.sentBytes-w.deliveredBytes < max(w.delivery.countBytes(w.getBaseDelay()+targetQueue), input.countBytes(max(w.getBaseDelay()+targetQueue, minWindowDuration)), minWindowBytes)
 }
 
 // hasRoomForFreshChunk applies to a chunk that nothing would overtake. In an outage that soon ceases to be true.
