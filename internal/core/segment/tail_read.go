@@ -43,7 +43,7 @@ func (r *Recovery) ReadTail(from protocol.Offset, done func([]protocol.Chunk, er
 	r.isTailCopied = false
 	read := &tailRead{from: from, done: done}
 	r.pendingRead = read
-	if r.useResend() {
+	if r.rebuildTail() {
 		return
 	}
 	deadline := r.env.Now() + lateReplyTimeout

@@ -10,39 +10,25 @@ import (
 // session that the record of the segment names (S4). See journal/rebuilt-tails.md.
 func (r *Recovery) SetResentChunks(chunks []protocol.Chunk) {
 	r.resent = chunks
-	r.useResend()
+	r.rebuildTail()
 }
 
-// useResend finishes pendingRead without a replica, if the encoder resends. A tail that was never acked then needs no copy.
-func (r *Recovery) useResend() (isFinished bool) {
+// rebuildTail finishes pendingRead if resent has the payloads of all the remaining tail.
+func (r *Recovery) rebuildTail() (isRebuilt bool) {
 	read := r.pendingRead
-	if read == nil || read.isFinished || r.isStopped || r.result == nil || len(r.resent) == 0 {
+	if read == nil || read.isFinished || r.result == nil || len(r.resent) == 0 || r.resent[len(r.resent)-1].End() < r.result.End {
 		return false
-	}
-	if read.from == r.result.Cut && r.ignoreLongestReply() {
-		r.postResult(read, nil, ErrTailSlow)
-	} else {
-		r.rebuildTail(read)
-	}
-	if read.isFinished {
-		r.resendTimer.Stop()
-		r.isTailBusy = false
-	}
-	return read.isFinished
-}
-
-// rebuildTail finishes read if resent has the payloads of all the remaining tail.
-func (r *Recovery) rebuildTail(read *tailRead) {
-	if r.resent[len(r.resent)-1].End() < r.result.End {
-		return
 	}
 	page := attachPayloads(r.replies[r.longestIndex].UncommittedHeaders, r.resent, read.from)
 	if page == nil {
 		r.pendingRead = nil // Later chunks cannot change that.
-		return
+		return false
 	}
 	r.env.Metrics.Add(&rebuiltTails, 1)
+	r.resendTimer.Stop()
+	r.isTailBusy = false
 	r.postResult(read, page, nil)
+	return true
 }
 
 // attachPayloads returns the chunks of the stored headers that start at from, or nil unless resent has all their payloads.
