@@ -65,7 +65,12 @@ func (r *Replica) buildFenceReply(s *replicaSegment, request *Fence) *FenceReply
 		reply.Uncommitted = selectChunks(s.shareUncommitted(), from, s.synced)
 		return reply
 	}
-	if chunks := selectChunks(s.uncommitted, from, s.synced); len(chunks) <= maxInlineHeaderCount && r.env.HasMinRelease(topology.Release4) {
+	// What only the writer has was never acked, and is dropped once the third replica replies. On a congested
+	// link that is sooner than a rebuilt tail is durable. See journal/rebuilt-tails.md.
+	if s.writer == r.env.Self || !r.env.HasMinRelease(topology.Release4) {
+		return reply
+	}
+	if chunks := selectChunks(s.uncommitted, from, s.synced); len(chunks) <= maxInlineHeaderCount {
 		for _, chunk := range chunks {
 			reply.UncommittedHeaders = append(reply.UncommittedHeaders, chunk.ChunkHeader)
 		}

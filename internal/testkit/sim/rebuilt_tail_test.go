@@ -46,3 +46,20 @@ func TestTailIsFetchedWithoutEarlyDataOfItsSession(t *testing.T) {
 		`)
 	}
 }
+
+func TestTailOfOnlyTheLiveWriterIsDroppedAndNotRebuilt(t *testing.T) {
+	runScript(t, 5, `
+		connect a => resumed=0
+		append a => acked=100
+		drop Append from=a to=b,c
+		append a bytes=60000 wait=50ms => pending
+		heal
+		hold FenceReply from=c
+		drop ReadTailReply
+		connect b early=true wait=200ms => pending
+		deliver FenceReply
+		release => ok
+		await b => acked=60100
+		counter baton_tail_copies_total => zero
+	`)
+}
