@@ -6,7 +6,7 @@ import (
 	"github.com/covey-live/baton/protocol"
 )
 
-// keyCheckInterval costs a node with 270 standby connections 9 quorum reads per second.
+// keyCheckInterval costs a node with 670 standby connections 22 quorum reads per second.
 const keyCheckInterval = 30 * time.Second
 
 // keyRetryInterval replaces keyCheckInterval after a check that reached no quorum.
