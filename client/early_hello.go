@@ -9,6 +9,7 @@ func (s *supervisor) sendEarlyHello() {
 	}
 	hello := s.createEarlyHello()
 	if hello != nil {
+		s.hasSentEarlyHello = true
 		s.standby.sendEarlyHello(hello)
 	}
 }

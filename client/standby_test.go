@@ -60,25 +60,34 @@ func TestStandbyIsReplacedOnlyIfAnOutageHasCutItOff(t *testing.T) {
 	}
 }
 
-func TestHelloAfterAnEarlyHelloHasTheNextAttempt(t *testing.T) {
-	runWithFakeCluster(t, 2, func(t *testing.T, cluster *fakeCluster) {
-		publisher, owner, standby := cluster.startPublisher(PublisherOptions{}), cluster.nodes[0], cluster.nodes[1]
-		commitText(t, publisher, "a")
-		owner.broadcastFrame(&protocol.Advice{Standby: fakeStandbyURL})
-		time.Sleep(2*fakeRoundTrip + time.Millisecond)
-		standby.broadcastFrame(&protocol.Notice{Owner: protocol.OwnerAlive, AcceptsHello: true})
-		owner.broadcastFrame(&protocol.Heartbeat{})
-		time.Sleep(2*protocol.OwnerHeartbeatInterval + 30*time.Millisecond)
-		owner.broadcastFrame(&protocol.Heartbeat{})
-		standby.broadcastFrame(&protocol.Notice{Owner: protocol.OwnerSilent, AcceptsHello: true, IsTakingOver: true})
-		commitText(t, publisher, "b")
-		time.Sleep(time.Millisecond)
+func TestPublisherMovesToTheStandbyThatHasItsEarlyHello(t *testing.T) {
+	for name, announceTakeover := range map[string]func(owner, standby *fakeNode){
+		"by the standby": func(_, standby *fakeNode) {
+			standby.broadcastFrame(&protocol.Notice{Owner: protocol.OwnerSilent, AcceptsHello: true, IsTakingOver: true})
+		},
+		"by the owner": func(owner, _ *fakeNode) { owner.broadcastFrame(createRefusal(protocol.CodeLeaseLost)) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			runWithFakeCluster(t, 2, func(t *testing.T, cluster *fakeCluster) {
+				publisher, owner, standby := cluster.startPublisher(PublisherOptions{}), cluster.nodes[0], cluster.nodes[1]
+				commitText(t, publisher, "a")
+				owner.broadcastFrame(&protocol.Advice{Standby: fakeStandbyURL})
+				time.Sleep(2*fakeRoundTrip + time.Millisecond)
+				owner.broadcastFrame(&protocol.Heartbeat{})
+				standby.broadcastFrame(&protocol.Notice{Owner: protocol.OwnerAlive, AcceptsHello: true})
+				time.Sleep(protocol.OwnerHeartbeatInterval * 3 / 2)
+				owner.broadcastFrame(&protocol.Heartbeat{})
+				announceTakeover(owner, standby)
+				time.Sleep(time.Millisecond)
 
-		require.Equal(t, "1", publisher.GetStatus().LastResume.Node)
-		cluster.runLocked(func() {
-			require.Len(t, standby.earlyHellos, 1)
-			require.EqualValues(t, 1, standby.earlyHellos[0].AckedOffset)
-			require.Equal(t, standby.earlyHellos[0].Attempt+1, standby.attempt.number)
+				require.Equal(t, "1", publisher.GetStatus().LastResume.Node)
+				require.Equal(t, 1, listDialCounts(cluster)[1])
+				cluster.runLocked(func() {
+					require.Len(t, standby.earlyHellos, 1)
+					require.EqualValues(t, 1, standby.earlyHellos[0].AckedOffset)
+					require.Equal(t, standby.earlyHellos[0].Attempt+1, standby.attempt.number)
+				})
+			})
 		})
-	})
+	}
 }

@@ -7,9 +7,9 @@ import (
 )
 
 const (
-	// earlyHelloLifetime is how long an early Hello shows that its encoder has lost the owner. It exceeds the time in
-	// which a busy standby notices a silence that began with the encoder's.
-	earlyHelloLifetime = 500 * time.Millisecond
+	// earlyHelloLifetime is how long an early Hello shows that its encoder has lost the owner. It is the time in
+	// which a standby notices a silence.
+	earlyHelloLifetime = 200 * time.Millisecond
 	// attachTimeout is how long an early takeover waits for the next Hello. It allows for a retransmission on a slow link.
 	attachTimeout = time.Second
 )
@@ -44,13 +44,14 @@ func (e *EarlyTakeover) SetHello(hello Hello) {
 }
 
 // HandleOwnerState follows each SetHello, and each change of the watched owner's state. It returns what to tell the encoder.
-func (e *EarlyTakeover) HandleOwnerState(state protocol.OwnerState) protocol.Notice {
+// isUnusual is standby.Watch.IsSilenceUnusual.
+func (e *EarlyTakeover) HandleOwnerState(state protocol.OwnerState, isUnusual bool) protocol.Notice {
 	if e == nil {
 		return protocol.Notice{Owner: state}
 	}
 	s := e.service
 	isConfirmed := state == protocol.OwnerSilent && s.env.Now() < e.expiresAt // L8: both have lost the owner
-	if isConfirmed && e.owner == nil && s.canServe(e.hello) {
+	if isConfirmed && isUnusual && e.owner == nil && s.canServe(e.hello) {
 		s.env.Metrics.Add(&earlyTakeovers, 1)
 		e.owner = s.Connect(e.hello, absentEncoder{})
 		s.env.AfterFunc(attachTimeout, e.disconnect)

@@ -42,7 +42,7 @@ func (c *Connection) Watch(request protocol.Watch, earlyHello *ingest.Hello) (er
 				c.standby.early = s.engine.Ingest.NewEarlyTakeover()
 			}
 			c.standby.watch, err = s.engine.Standby.WatchOwner(owner, func(state protocol.OwnerState) {
-				notice := c.standby.early.HandleOwnerState(state)
+				notice := c.standby.early.HandleOwnerState(state, c.standby.watch.IsSilenceUnusual())
 				c.updateStatus(func(status *Status) {
 					notice.Sequence = status.Notice.Sequence
 					status.Notice = notice
@@ -54,7 +54,7 @@ func (c *Connection) Watch(request protocol.Watch, earlyHello *ingest.Hello) (er
 				earlyHello.WatchedOwner = c.standby.watchedOwner
 				c.standby.early.SetHello(*earlyHello)
 			}
-			notice := c.standby.early.HandleOwnerState(watch.GetState())
+			notice := c.standby.early.HandleOwnerState(watch.GetState(), watch.IsSilenceUnusual())
 			notice.Sequence = request.Sequence
 			c.updateStatus(func(status *Status) {
 				status.Notice = notice

@@ -55,8 +55,8 @@ func (c *idleConnection) createEarlyHello() (receive func()) {
 }
 
 // handleOwnerState runs on the node.
-func (c *idleConnection) handleOwnerState(state protocol.OwnerState) protocol.Notice {
-	notice := c.early.HandleOwnerState(state)
+func (c *idleConnection) handleOwnerState(state protocol.OwnerState, isUnusual bool) protocol.Notice {
+	notice := c.early.HandleOwnerState(state, isUnusual)
 	if notice.IsTakingOver {
 		c.encoder.stream.ObserveEarlyHello(c.claim)
 	}
@@ -70,7 +70,7 @@ func (c *idleConnection) sendConfirmedHello(latency time.Duration) {
 		if c.isOpen() {
 			c.node.Run(func() {
 				receive()
-				c.handleOwnerState(protocol.OwnerSilent)
+				c.handleOwnerState(protocol.OwnerSilent, true)
 			})
 		}
 	})

@@ -52,3 +52,17 @@ func TestShortPauseOfTheOwnerCostsOneMoveAtMost(t *testing.T) {
 		require.Less(t, run.maxAckDelay, time.Second, "pause=%v", pause)
 	}
 }
+
+func TestOwnerThatHasJustReturnedFromASilenceGetsNoEarlyTakeover(t *testing.T) {
+	run := newRunWithEarlyHellos(1, true)
+	client := run.clients[0]
+	standby := client.standby
+	run.Network.Block(client.home.ID, standby.node.ID)
+	run.RunFor(160 * time.Millisecond)
+	run.Network.Unblock(client.home.ID, standby.node.ID)
+	run.RunFor(time.Second)
+	client.home.Crash()
+	run.RunFor(time.Second)
+	require.Equal(t, standby.node, client.connection.node)
+	require.Zero(t, standby.node.GetCounter("baton_early_takeovers_total"))
+}

@@ -179,7 +179,7 @@ func (c *standbyClient) sendWatch(receiveHello func()) {
 			link.engine, link.early = e, e.Ingest.NewEarlyTakeover()
 		}
 		sendNotice := func(state protocol.OwnerState) {
-			notice := link.handleOwnerState(state)
+			notice := link.handleOwnerState(state, link.watch.IsSilenceUnusual())
 			notice.Sequence = sequence
 			reply(func() {
 				if c.standby == link {

@@ -151,7 +151,7 @@ func (p *Publisher) sendWatch(hello *ingest.Hello) {
 	link.sendUp(frameBytes, func() {
 		var watch *standby.Watch
 		sendNotice := func(state protocol.OwnerState) {
-			notice := link.early.HandleOwnerState(state)
+			notice := link.early.HandleOwnerState(state, watch.IsSilenceUnusual())
 			notice.Sequence = sequence
 			link.sendDown(func() {
 				if p.standby == link {

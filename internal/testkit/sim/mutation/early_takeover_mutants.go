@@ -32,6 +32,11 @@ var earlyTakeoverMutants = []Mutant{
 		Replacement: "",
 	},
 	{
+		Name: "L8 an unusual silence", File: "core/ingest/early_takeover.go", Test: "testkit/sim.TestOwnerThatHasJustReturnedFromASilenceGetsNoEarlyTakeover",
+		Original:    "isConfirmed && isUnusual",
+		Replacement: "isConfirmed",
+	},
+	{
 		Name: "L8 a recent early Hello", File: "core/ingest/early_takeover.go", Test: "testkit/sim.TestSilenceOfOneSideStartsNoEarlyTakeover",
 		Original:    "s.env.Now() < e.expiresAt",
 		Replacement: "e.expiresAt != 0",
