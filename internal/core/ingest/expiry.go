@@ -3,6 +3,7 @@ package ingest
 import (
 	"time"
 
+	"github.com/covey-live/baton/internal/core/env"
 	"github.com/covey-live/baton/internal/core/lease/record"
 )
 
@@ -20,7 +21,11 @@ func (s *Service) expireLeases() {
 	if s.env.IsRecovering(liveOwnerAge) {
 		return
 	}
-	for _, key := range s.replica.ListExpiredSegments(leaseDuration + s.env.ReplyMargin) {
+	timeout := leaseDuration
+	if s.env.ShouldYield(s.env.Now()) { // The encoder's own takeover, or the renewal, may be in a queue.
+		timeout += env.MaxYieldDuration
+	}
+	for _, key := range s.replica.ListExpiredSegments(timeout) {
 		if len(s.expiring) < maxConcurrentExpiries && !s.expiring[key] {
 			s.expireLease(key)
 		}

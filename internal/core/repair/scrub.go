@@ -34,7 +34,7 @@ func (s *Service) scrubOpenCopies(copies []segment.OpenCopy) {
 			s.markDamaged(open.Key)
 			s.reportDamagedCopy(open.Key)
 		}
-		s.env.AfterFunc(sweepDelay, func() { s.scrubOpenCopies(copies[1:]) })
+		s.env.AfterFunc(sweepDelay, func() { s.env.RunAfterYielding(func() { s.scrubOpenCopies(copies[1:]) }) })
 	})
 }
 
