@@ -11,9 +11,9 @@ const (
 )
 
 // ShouldYield reports whether work for which no client waits, and which was due at dueAt by Now, must stay
-// behind takeovers and appends. That is so while queues delay the replies of other nodes.
+// behind the takeovers of an outage. That is so while queues delay the replies of other nodes.
 func (e *Env) ShouldYield(dueAt time.Duration) bool {
-	return e.ReplyMargin > 0 && e.Now() < dueAt+MaxYieldDuration
+	return e.HasOutage && e.ReplyMargin > 0 && e.Now() < dueAt+MaxYieldDuration
 }
 
 // RunAfterYielding runs event once ShouldYield is false, which may be during this call.

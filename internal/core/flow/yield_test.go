@@ -12,10 +12,9 @@ import (
 	"github.com/covey-live/baton/internal/testkit/sim/world"
 )
 
-// crashDuringLateReplies delays all pongs, and crashes an owner whose encoders do not return, and which has the third copy of other streams.
-// It returns a function that counts the rolls and the expiries since.
-func crashDuringLateReplies(t *testing.T) (c *cluster, countWork func() (rollCount, expiryCount int)) {
-	c = startFiveSites(t, 100*time.Millisecond)
+// crashDuringLateReplies delays all pongs, and crashes an owner whose encoders do not return.
+func crashDuringLateReplies(t *testing.T) *cluster {
+	c := startFiveSites(t, 100*time.Millisecond)
 	for _, node := range c.Nodes {
 		c.establishStreams(node, 4)
 	}
@@ -28,7 +27,6 @@ func crashDuringLateReplies(t *testing.T) (c *cluster, countWork func() (rollCou
 	}
 	c.RunFor(2 * time.Second)
 	require.Positive(t, c.Nodes[1].Env.ReplyMargin)
-	before := c.ListCounters()
 	for _, s := range c.streams {
 		s.isResumed = s.node != c.Nodes[0]
 	}
@@ -39,41 +37,28 @@ func crashDuringLateReplies(t *testing.T) (c *cluster, countWork func() (rollCou
 	for _, node := range c.Nodes[1:] {
 		node.Run(func() { c.engines[node].Peers.HandleDisconnect(crashed.Node) })
 	}
-	countSince := func(name string) int { return c.GetCounter(name) - before[name] }
-	return c, func() (int, int) {
-		return countSince("baton_segment_rolls_total"), countSince("baton_lease_expiries_total")
-	}
+	return c
 }
 
-func TestRollsAndExpiriesYieldToLateRepliesForALimitedTime(t *testing.T) {
-	c, countWork := crashDuringLateReplies(t)
-	c.RunFor(env.MaxYieldDuration - time.Second)
-	earlyRollCount, _ := countWork()
-	c.RunFor(4 * time.Second)
-	rollCount, expiryCount := countWork()
-	require.Less(t, earlyRollCount, rollCount/2, "only a stream with late commits rolls at once")
-	require.Zero(t, expiryCount)
-	c.RunFor(4 * time.Second)
-	_, expiryCount = countWork()
-	require.Positive(t, expiryCount)
+func TestExpiriesYieldToLateRepliesForALimitedTime(t *testing.T) {
+	c := crashDuringLateReplies(t)
+	hasExpiry := func() bool { return c.GetCounter("baton_lease_expiries_total") > 0 }
+	require.False(t, c.RunUntil(9*time.Second, hasExpiry))
+	require.True(t, c.RunUntil(3*time.Second, hasExpiry))
 }
 
 func TestYieldingEndsWithTheLateReplies(t *testing.T) {
-	c, countWork := crashDuringLateReplies(t)
-	c.RunFor(2 * time.Second)
-	earlyRollCount, _ := countWork()
+	c := crashDuringLateReplies(t)
+	c.RunFor(time.Second)
 	hasRun := false
 	c.Nodes[1].Run(func() { c.Nodes[1].Env.RunAfterYielding(func() { hasRun = true }) })
-	require.False(t, hasRun)
+	require.False(t, c.RunUntil(time.Second, func() bool { return hasRun }))
 	c.Network.Filter = nil
-	c.RunFor(2 * time.Second)
-	rollCount, _ := countWork()
-	require.Greater(t, rollCount, earlyRollCount)
-	require.True(t, hasRun)
+	require.True(t, c.RunUntil(env.MaxYieldDuration/2, func() bool { return hasRun }))
 }
 
 func TestRepairAuditsYieldToATakeover(t *testing.T) {
-	c, _ := crashDuringLateReplies(t)
+	c := crashDuringLateReplies(t)
 	auditCount := 0
 	c.Network.OnSend = func(packet world.Packet) {
 		if fmt.Sprintf("%T", packet.Message) == "*repair.auditRequest" {
@@ -81,6 +66,7 @@ func TestRepairAuditsYieldToATakeover(t *testing.T) {
 		}
 	}
 	c.RunFor(time.Second)
+	auditCount = 0
 	moved := c.streams[:4]
 	for _, s := range moved {
 		s.connectTo(c.Nodes[1])

@@ -1,7 +1,6 @@
 package ingest
 
 import (
-	"slices"
 	"time"
 
 	"github.com/covey-live/baton/internal/core/cluster/peers"
@@ -98,7 +97,7 @@ func (o *Owner) shouldRoll() bool {
 		return true
 	}
 	responsiveCount, failedCount := o.writer.CountReplicas()
-	isCheckDue := now >= o.checkPlacementAt && !o.shouldPostponeReplacement() || o.writer.GetUncommittedAge() >= o.lateness.threshold
+	isCheckDue := now >= o.checkPlacementAt || o.writer.GetUncommittedAge() >= o.lateness.threshold
 	if responsiveCount >= record.WriteQuorum && (!isCheckDue || failedCount == 0 && o.service.peers.IsShortageGeneral() && !o.service.flow.CanRetry()) {
 		return false
 	}
@@ -107,12 +106,6 @@ func (o *Owner) shouldRoll() bool {
 		return true // Without that copy, every byte crosses three links.
 	}
 	return failedCount > 0 || o.service.peers.CanImprove(o.chosen.Open.Replicas, o.isCopyLate)
-}
-
-// shouldPostponeReplacement keeps the rolls that follow an outage behind its takeovers.
-func (o *Owner) shouldPostponeReplacement() bool {
-	isUnreachable := func(replica record.Replica) bool { return !o.service.peers.GetStatus(replica.Node).IsReachable }
-	return o.service.env.ShouldYield(o.checkPlacementAt) && slices.ContainsFunc(o.chosen.Open.Replicas, isUnreachable)
 }
 
 // proposeNextVersion starts the most urgent change of the record, if any.

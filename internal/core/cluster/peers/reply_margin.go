@@ -17,6 +17,7 @@ const (
 // one slow peer changes nothing. A pong counts for pongTimeout, so the margin ends with a partition. Its age is
 // that at dueAt, because the next pong may wait behind a late tick.
 func (m *Monitor) updateReplyMargin(dueAt time.Duration) {
+	m.env.HasOutage = slices.ContainsFunc(m.peers, func(known *peer) bool { return !known.status.IsReachable })
 	var delays []time.Duration
 	for _, known := range m.peers {
 		if known.sampleCount > 0 && dueAt-known.pongReceivedAt < pongTimeout {
