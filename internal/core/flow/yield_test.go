@@ -56,25 +56,3 @@ func TestYieldingEndsWithTheLateReplies(t *testing.T) {
 	c.Network.Filter = nil
 	require.True(t, c.RunUntil(env.MaxYieldDuration/2, func() bool { return hasRun }))
 }
-
-func TestRepairAuditsYieldToATakeover(t *testing.T) {
-	c := crashDuringLateReplies(t)
-	auditCount := 0
-	c.Network.OnSend = func(packet world.Packet) {
-		if fmt.Sprintf("%T", packet.Message) == "*repair.auditRequest" {
-			auditCount++
-		}
-	}
-	c.RunFor(time.Second)
-	auditCount = 0
-	moved := c.streams[:4]
-	for _, s := range moved {
-		s.connectTo(c.Nodes[1])
-	}
-	c.RunFor(env.MaxYieldDuration - time.Second)
-	for _, s := range moved {
-		require.True(t, s.isResumed)
-	}
-	require.Zero(t, auditCount)
-	require.True(t, c.RunUntil(4*time.Second, func() bool { return auditCount > 0 }))
-}

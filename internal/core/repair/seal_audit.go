@@ -14,9 +14,7 @@ func (s *Service) auditNewSeals(task *streamTask, latest record.Record) {
 		task.sealAuditEnd = sealed.End
 		now, delay := s.env.Now(), s.getShortDelay() // A third copy that keeps up is complete after half of it.
 		s.env.AfterFunc(roundUp(now+delay/2, delay/2)-now, func() {
-			s.env.RunAfterYielding(func() {
-				s.auditSegment(task.Stream, sealed, func(audited auditedSegment) { s.countLaggingSeal(task, audited) })
-			})
+			s.auditSegment(task.Stream, sealed, func(audited auditedSegment) { s.countLaggingSeal(task, audited) })
 		})
 	}
 }
