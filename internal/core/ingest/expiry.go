@@ -21,9 +21,9 @@ func (s *Service) expireLeases() {
 	if s.env.IsRecovering(liveOwnerAge) {
 		return
 	}
-	timeout := leaseDuration
+	timeout := leaseDuration + s.env.ReplyMargin
 	if s.env.ShouldYield(s.env.Now()) { // The encoder's own takeover, or the renewal, may be in a queue.
-		timeout += env.MaxYieldDuration
+		timeout = leaseDuration + env.MaxYieldDuration
 	}
 	for _, key := range s.replica.ListExpiredSegments(timeout) {
 		if len(s.expiring) < maxConcurrentExpiries && !s.expiring[key] {
