@@ -32,7 +32,7 @@ The profile is flat, and everything in it runs on cold caches: decoding a record
 | A new session's `Prepare` goes to the nearest majority | 4 messages and 2 syncs less. **Racing sessions missed their 2 s:** one undetected dead acceptor adds a hedge to every round. | No: "Ask only the nearest acceptors for a new session, and resend no request that is still queued", removed by "Send a new session's Prepare to all acceptors again" |
 | Precompiled layouts for the same CBOR bytes | CBOR per start: 0.82 → 0.32 ms. In a loop: encoding 4.0 → 2.0 µs, decoding 8.3 → 4.7, mostly allocation. With `reflect.Value` in place of `unsafe`: 5.2 and 6.2. | No: 5% does not pay for a second implementation of the stored format. "Encode records and lease messages from precompiled layouts", removed by "Remove the second CBOR implementation" |
 
-Profile-guided optimization, with a profile of a fifth of the storm, saved 2% at the start and 5% in steady state on the nodes, and nothing on the clients. It was not committed: the profile would need upkeep, and a cold build took 52 s in place of 28.
+Profile-guided optimization, with a profile of a fifth of the storm, saved 2% at the start and 5% in steady state on the nodes, and nothing on the clients. It was not committed: that is one run, the profile would need upkeep, and every package is compiled again for it.
 
 **Not built,** with the share that each could save at most:
 
