@@ -91,6 +91,9 @@ func (c *Controller) updateAdmission() {
 		}
 		return
 	}
+	if c.CanMoveSessions() { // A move keeps the session's admission.
+		keptCount = len(c.newSessions)
+	}
 	for _, s := range c.newSessions[keptCount:] {
 		if !c.isBelowMinLimit() {
 			s.Shed()

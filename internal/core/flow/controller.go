@@ -40,6 +40,8 @@ type Controller struct {
 	GetRoundTrip func(topology.NodeID) time.Duration
 	// OnTick runs after each tick's measurements. The peer monitor sets it.
 	OnTick func()
+	// CanMoveSessions reports that other nodes would take the sessions that this one cannot carry. The peer monitor sets it.
+	CanMoveSessions func() bool
 
 	env     *env.Env
 	options Options
@@ -64,7 +66,7 @@ func NewController(environment *env.Env, registers env.RegisterStore, options Op
 	env.Handle(environment.Router, func(env.Sender, *queueReport) {})
 	return &Controller{
 		env: environment, options: options, linksByKey: map[linkKey]*Link{}, disk: diskMonitor{env: environment, registers: registers},
-		GetRoundTrip: func(topology.NodeID) time.Duration { return 0 }, OnTick: func() {},
+		GetRoundTrip: func(topology.NodeID) time.Duration { return 0 }, OnTick: func() {}, CanMoveSessions: func() bool { return false },
 	}
 }
 

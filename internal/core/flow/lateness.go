@@ -33,7 +33,9 @@ type lateness struct {
 	// by half a second each second is half served.
 	servedCount float64
 	// sessionGrowth sums that growth since sampledAt.
-	sessionGrowth, sampledAt      time.Duration
+	sessionGrowth, sampledAt time.Duration
+	// timerLag sums the delays of the ticks, which fade over lateMemory.
+	timerLag                      time.Duration
 	onTimeAt, lateUntil           time.Duration
 	isLateReceiver, hasLateSender bool
 }
@@ -50,8 +52,14 @@ func (c *Controller) IsLate() bool {
 	return c.commits.ages.getStanding() > LateThreshold || isFallingBehind && !c.IsOnTime()
 }
 
-// GetCommitLateness returns the standing lateness of most commits, which no client can cause.
-func (c *Controller) GetCommitLateness() time.Duration { return c.commits.ages.getStanding() }
+// GetOwnLateness returns the lateness that no client can cause: the standing one of most commits, or GetStarvation.
+func (c *Controller) GetOwnLateness() time.Duration {
+	return max(c.commits.ages.getStanding(), c.GetStarvation())
+}
+
+// GetStarvation returns the part of the sessions' lateness that a lack of CPU time explains. Commits do not show it,
+// since the chunks wait in front of the node, and no other node can cause it.
+func (c *Controller) GetStarvation() time.Duration { return min(c.sessions.ages[0], c.timerLag) }
 
 // GetMaxLateness is the highest of the node's signs of lateness. After a pause, no sample may have been taken yet.
 func (c *Controller) GetMaxLateness() time.Duration {
@@ -78,6 +86,7 @@ func (c *Controller) GetServedRate() int64 {
 }
 
 func (c *Controller) updateLateness(elapsed time.Duration) {
+	c.timerLag = time.Duration(smooth(float64(c.timerLag), 0, elapsed, lateMemory)) + max(0, elapsed-TickInterval)
 	if c.isLateReceiver || max(c.commits.ages[0], elapsed-TickInterval) > maxOnTimeDelay {
 		c.onTimeAt = c.env.Now() + onTimeDuration
 	}

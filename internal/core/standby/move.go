@@ -20,20 +20,23 @@ const (
 	returnRetryInterval = time.Minute
 )
 
-// shedSessions sends the late sessions of an outlier away, the latest first.
+// shedSessions sends as many late sessions of an outlier away as it has in excess, the latest first. A move adds to
+// the delay of a session, so none leaves a node that catches up quickly.
 func (s *Service) shedSessions() {
 	var late []*Session
+	excessCount := s.Peers.CountExcessSessions()
 	for session := range s.sessions.All() {
 		switch {
 		case session.publisher == nil:
 			session.update()
 		case session.advice.MoveTo != "":
+			excessCount--
 		case session.publisher.GetLateness() > flow.LateSessionThreshold:
 			late = append(late, session)
 		}
 	}
 	slices.SortStableFunc(late, func(a, b *Session) int { return cmp.Compare(b.publisher.GetLateness(), a.publisher.GetLateness()) })
-	for _, session := range late {
+	for _, session := range late[:min(len(late), max(0, excessCount))] {
 		if session.adviseMove(session.chooseOnTimeNode()); session.advice.MoveTo != "" {
 			session.update()
 		}
@@ -47,10 +50,10 @@ func (s *Session) adviseMove(target topology.NodeID) {
 	}
 }
 
-// updateReturn asks a client to return to its home region, and withdraws any advice that it has not followed.
+// updateReturn asks a client to return to its home region, and withdraws any advice that it has not followed or cannot follow.
 func (s *Session) updateReturn() {
 	service, now := s.service, s.service.env.Now()
-	if now >= s.moveAdvisedAt+moveTimeout {
+	if now >= s.moveAdvisedAt+moveTimeout || !service.canServeClients(s.advice.MoveTo) {
 		s.advice.MoveTo = ""
 	}
 	if s.advice.MoveTo != "" || s.publisher.GetHome() == "" || now < s.returnAt || now < service.nextReturnAt {

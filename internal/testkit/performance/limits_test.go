@@ -38,6 +38,17 @@ var scenarios = []scenario{
 		{"sent_ratio", 1.8, 2.17, 2.3},
 		{"cpu_percent", 36.7, 44, noTarget},
 	}},
+	{"storm on noisy hosts", noisyFleet{headroom: 1.7}.run, []check{
+		{"start_p99_ms", 1360, 1900, noTarget},
+		{"moved_p50_ms", 813, 1020, noTarget},
+		{"moved_p99_ms", 1930, 2900, noTarget},
+		{"others_p99_ms", 1570, 2400, noTarget},
+		{"start_handoffs", 182, 400, noTarget},
+		{"further_handoffs", 329, 600, noTarget},
+		{"most_sessions", 73, 92, noTarget},
+		{"rolls", 2020, 2800, noTarget},
+		{"closes_and_refusals", 2, 12, noTarget},
+	}},
 	{"storm of small streams", runStormOfSmallStreams, []check{
 		{"moved_p50_ms", 1230, 1540, noTarget},
 		{"moved_p99_ms", 1940, 2160, noTarget},

@@ -37,22 +37,27 @@ func (m *Monitor) eject(e *ejection) {
 	m.env.Metrics.Add(&ejections, 1)
 }
 
-// isSimilarlyLate reports that known is delayed, unless the commits of this node are far later. On shared hosts,
+// isSimilarlyLate reports that known is delayed, unless this node is far later. On shared hosts,
 // most nodes are slightly delayed. The lateness of known may have grown by the age of its report.
 func (m *Monitor) isSimilarlyLate(known *peer) bool {
-	maxSimilarLateness := 2*known.lateness + m.env.Now() - known.latenessAt + flow.LateThreshold
-	return known.status.IsDelayed && (known.status.IsLate || m.flow.GetCommitLateness() <= maxSimilarLateness)
+	maxSimilarLateness := 2*known.lateness + max(m.env.Now()-known.latenessAt, flow.LateThreshold)
+	return known.status.IsDelayed && (known.status.IsLate || m.flow.GetOwnLateness() <= maxSimilarLateness)
 }
 
-// neighborhood counts the neighbors that answer. A delayed node takes one for delayed until it has answered since,
-// as they may have been paused together.
+// isStatusOutdated reports that known has not answered since this node became delayed. It may have been paused
+// together with this one, or have failed unnoticed.
+func (m *Monitor) isStatusOutdated(known *peer) bool {
+	return !m.flow.IsOnTime() && known.pongReceivedAt <= m.delayedAt+known.status.RoundTrip/2
+}
+
+// neighborhood counts the neighbors that answer.
 type neighborhood struct{ count, delayedCount, lateCount, trailingCount, slowDiskCount, outlierCount, senderCount, lateVoteCount int }
 
 func (m *Monitor) countNeighbors() (n neighborhood) {
 	for _, known := range m.neighbors {
 		if known.status.IsReachable && !known.isSilent() {
 			n.count++
-			n.delayedCount += countIf(m.isSimilarlyLate(known) || !m.flow.IsOnTime() && known.pongReceivedAt <= m.delayedAt+known.status.RoundTrip/2)
+			n.delayedCount += countIf(m.isSimilarlyLate(known) || m.isStatusOutdated(known))
 			n.trailingCount += countIf(known.status.IsTrailing)
 			n.slowDiskCount += countIf(known.status.IsDiskSlow || known.status.IsDelayed)
 			n.lateCount += countIf(known.status.IsLate)
@@ -77,19 +82,25 @@ func (m *Monitor) updateOutliers() {
 	n, now := m.countNeighbors(), m.env.Now()
 	m.isMostlyLate = 2*(n.lateCount+countIf(m.flow.WasLate())) > n.count+1
 	isMostlyOnTime, isLateReceiver := 2*n.delayedCount < n.count && !m.isMostlyLate, 2*n.lateVoteCount > n.senderCount
+	m.isMostlyOnTime = isMostlyOnTime
 	isAbsorbingFailure := m.isAbsorbingFailure()
 	mayEject := func() bool { return float64(n.outlierCount) < maxOutlierRatio*float64(n.count) && !isAbsorbingFailure }
 	// Without its own copy, a writer needs three on other disks, and none can trail.
 	if mayEject() && isMostlyOnTime && 2*n.trailingCount < n.count && m.flow.JudgeLink(m.env.Self) == flow.VerdictOutlier {
 		m.eject(&m.self.ejection)
 	}
+	starvation := m.flow.GetStarvation()
 	for _, known := range m.neighbors {
+		if starvation > flow.LateThreshold && !m.IsOutlier() { // The comparison needs recent reports.
+			m.ProbeNode(known.ID)
+		}
 		m.detectSilence(known)
 		wasOutlier := m.isOutlier(known)
 		m.updateVerdict(known, mayEject(), isMostlyOnTime)
 		n.outlierCount += countIf(m.isOutlier(known) && !wasOutlier)
 	}
-	if mayEject() && isMostlyOnTime && (isLateReceiver || m.flow.IsLate()) {
+	// The limits of mayEject guard against lateness that other nodes cause.
+	if (mayEject() || starvation > flow.LateSessionThreshold) && isMostlyOnTime && (isLateReceiver || m.flow.IsLate()) {
 		m.eject(&m.ownEjection)
 	}
 	load, isOutlier := &m.self.status.Load, now < m.ownEjection.endsAt && isMostlyOnTime
@@ -187,6 +198,10 @@ func (m *Monitor) isDiskSlow(known *peer) bool {
 
 // IsOutlier reports whether what is late should leave this node.
 func (m *Monitor) IsOutlier() bool { return m.self.status.IsOutlier }
+
+// CountExcessSessions returns how many sessions should leave an outlier: twice its excess, so that the others catch
+// up as fast as they fell behind.
+func (m *Monitor) CountExcessSessions() int { return 2 * m.flow.CountExcessSessions() }
 
 // IsHealthy reports whether node takes new work.
 func (m *Monitor) IsHealthy(node topology.NodeID) bool {

@@ -1,0 +1,59 @@
+package peers
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/covey-live/baton/internal/core/cluster/topology"
+	"github.com/covey-live/baton/internal/core/flow"
+)
+
+const smallBitrate = 125_000
+
+// openSessions gives every node sessionCount sessions, and waits for the heartbeats that report them.
+func (c *testCluster) openSessions(sessionCount int) {
+	for _, m := range c.monitors {
+		for range sessionCount {
+			m.flow.OpenSession(smallBitrate, true, nil)
+		}
+	}
+	c.RunFor(time.Second)
+}
+
+// fillNode returns how many moves of owner's sessions target accepts, up to 1,000.
+func (c *testCluster) fillNode(owner, target topology.NodeID) (moveCount int) {
+	for m := c.monitors[owner]; moveCount < 1000 && m.AcceptsSession(target); moveCount++ {
+		m.AddSession(target, smallBitrate)
+	}
+	return moveCount
+}
+
+func TestOnlyHealthyPartnerTakesAQuarterMoreSessions(t *testing.T) {
+	c := startCluster(4, 1)
+	c.openSessions(100)
+	c.monitors["a0"].ReportStall("c0")
+	c.monitors["a0"].ReportStall("d0")
+	require.InDelta(t, 25, c.fillNode("a0", "b0"), 1)
+
+	c.RunFor(time.Second) // Heartbeats have arrived, but not the clients.
+	require.Zero(t, c.fillNode("a0", "b0"))
+	c.RunFor(arrivalTime)
+	require.InDelta(t, 25, c.fillNode("a0", "b0"), 1)
+}
+
+func TestStarvedNodeMovesNoSessionToAPartnerThatHasNotAnsweredSince(t *testing.T) {
+	c := startCluster(4, 1)
+	m, node := c.monitors["a0"], c.GetNode("a0")
+	node.Run(func() { m.flow.RecordGrowth(flow.AssumedBitrate) }) // It starts the ticks.
+	c.GetNode("b0").Crash()
+	c.RunFor(flow.TickInterval)
+	node.Pause()
+	c.RunFor(3 * flow.TickInterval)
+	node.Resume()
+	c.RunFor(2 * flow.TickInterval)
+	require.True(t, m.GetStatus("b0").IsReachable)
+	require.False(t, m.AcceptsSession("b0"))
+	require.True(t, m.AcceptsSession("c0"))
+}
