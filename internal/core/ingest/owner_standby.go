@@ -42,7 +42,14 @@ func (o *Owner) ListReplicas() []topology.NodeID {
 	if o.writer == nil {
 		return nil
 	}
-	return o.writer.ListReplicas()
+	if o.state != ownerProposing {
+		return o.writer.ListReplicas()
+	}
+	var nodes []topology.NodeID // Until a roll is chosen, a takeover may need the earlier replicas.
+	for _, replica := range o.chosen.Open.Replicas {
+		nodes = append(nodes, replica.Node)
+	}
+	return nodes
 }
 
 // CountCommits returns how many takeovers and acks this node's sessions have had.

@@ -70,6 +70,8 @@ func (s *Session) chooseOnTimeNode() topology.NodeID {
 	replicas := s.publisher.ListReplicas()
 	candidates := slices.DeleteFunc(s.listCandidates(replicas), func(node topology.NodeID) bool { return !s.service.Peers.AcceptsSession(node) })
 	switch {
+	case !s.service.Peers.CanRecoverSegment(replicas):
+		return ""
 	case slices.Contains(candidates, s.advice.Standby):
 		return s.advice.Standby
 	case len(candidates) > 0:

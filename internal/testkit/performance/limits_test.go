@@ -144,7 +144,7 @@ var scenarios = []scenario{
 		{"closes", 0, 2, 0},
 	}},
 	{"starved host in a storm", hostInStorm.run, []check{
-		{"owned_max_ms", 2790, 4180, 1500},
+		{"owned_max_ms", 1440, 2600, 1500},
 		{"moved_p99_ms", 3520, 4930, 1500},
 		{"others_p99_ms", 309, 550, 700},
 		{"closes", 0, 2, 0},

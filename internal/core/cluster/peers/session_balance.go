@@ -7,6 +7,7 @@ import (
 
 	"github.com/covey-live/baton/internal/core/cluster/topology"
 	"github.com/covey-live/baton/internal/core/flow"
+	"github.com/covey-live/baton/internal/core/lease/record"
 )
 
 const (
@@ -24,6 +25,16 @@ const (
 func (m *Monitor) AcceptsSession(node topology.NodeID) bool {
 	known, found := m.byID[node]
 	return found && m.acceptsSession(known, m.getMoveLimit())
+}
+
+// CanRecoverSegment reports that enough of replicas answer this node for a takeover. Otherwise only a roll can help.
+func (m *Monitor) CanRecoverSegment(replicas []topology.NodeID) bool {
+	silentCount := 0
+	for _, node := range replicas {
+		known, found := m.byID[node]
+		silentCount += countIf(!found || known != m.self && m.isStatusOutdated(known))
+	}
+	return silentCount < record.WriteQuorum
 }
 
 func (m *Monitor) acceptsSession(known *peer, loadLimit int64) bool {

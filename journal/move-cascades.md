@@ -1,0 +1,46 @@
+# Moves that caused further moves
+
+## Problem
+
+On 600 nodes on shared hosts, the slowest 1% of the moved streams had their worst ack 5 to 18 s after the outage, at 4.2 s and more. Their takeovers had been typical.
+The clients' traces showed 12,582 handoffs that the outage did not force:
+
+- 80% belonged to bursts in which a node lost over 30% of its sessions within 2 s. One node carried 98 streams, got 33 more in the storm, and ended with none.
+- One target went from 112 to 240 sessions, and passed them on 8 s later. At the end, the nodes had 2 sessions at the 5th percentile and 180 at the 95th.
+- 1,466 sessions were closed as `overloaded`, while the machines were 45% busy.
+
+| Cause | Change | Its test, before → after |
+|---|---|---|
+| A target had room up to 1.1 times the mean **of the eligible targets**. A single one was its own mean. Each heartbeat also erased the sessions that were on their way. | The limit is a quarter above the median of all partners, and sent sessions count for 1.5 s. | The only healthy partner, with 100 sessions, accepts any number → 25 |
+| Fair queueing makes all sessions late together, and every late one left. | Twice the estimated excess leaves. | With 80% of the CPU time that 40 sessions need, 40 leave → at most 20 |
+| A late node closed its new sessions, which then needed admission elsewhere. | It closes none while they can move, and redirects a session that it would refuse. | On a narrow uplink, 7 of 40 are closed → none |
+| A starved node sent clients to a region that had just failed. | A target must have answered since the node became delayed. | |
+| A starved node was late for 1 to 2 s before it counted as an outlier, and then lost everything. Its commits were not much later than its neighbors', since the chunks wait in front of it. | The sessions' lateness counts as its own up to the lag of its timers. That also overrides the cap on ejections and the 3 s after a failure. | Its worst stream in a storm: 2,276 → 1,508 ms, mean of five seeds |
+
+The fourth change exposed a bug. An owner that had lost both other replicas advised a move, where only a roll helps. Its test had passed because the target was one of those replicas.
+A session now stays until enough replicas of its chosen segment answer.
+
+## The model shows less than the machines
+
+The scenario "storm on noisy hosts" has 60 nodes whose CPU capacity varies. It has about as many further handoffs per stream as the real run, but no cascade: a node there tolerates
+twice its sessions, since placement takes copies off it. These are means of five seeds, whose p99s vary by about 25%.
+
+| | p99 of moved streams; of others, ms | Most sessions on a node | Further handoffs |
+|---|---|---|---|
+| Before | 2,080; 1,565 | 86 | 293 |
+| The first four changes | 2,201; 2,160 | 78 | 361 |
+| With the lag of timers | 1,854; 1,853 | 76 | 372 |
+| With probes of the neighbors, and a margin of 200 ms or the report's age, not their sum (**chosen**) | 1,939; 1,673 | 73 | 329 |
+
+So the model's delays did not improve; it shows only that the concentration is bounded at no clear cost. Its slowest 1% are on nodes that suddenly lose half their capacity, and a move
+alone makes those 1.2 to 1.5 s late. **Cost:** the worst stream of two steadily starved neighbors rose from 1,327 to 1,474 ms, because more clients need a handshake.
+
+## What failed
+
+| Attempt | Result |
+|---|---|
+| Keep 80% of the sessions that the node seems able to carry | The estimate lags: 1,378 → 2,092 ms on starved neighbors. |
+| The least loaded partner as the target, not the nearest replica | About 100 ms worse there. The limit spreads the sessions enough. |
+| Former outliers as targets while they are half empty | No gain. |
+| 0.7 s in place of 3 s without ejections after a failure | An owner with ample CPU ejected itself because of a starved replica, and the storm on full links got worse. |
+| Frequent stalls of all hosts, as the model's noise | Nobody was an outlier, and 20 moves were advised. The real noise comes in episodes. |
