@@ -14,7 +14,7 @@ import (
 type Transport string
 
 const (
-	// TransportAuto, or the zero value, uses QUIC on each path where TCP is late because of packet loss or a queue.
+	// TransportAuto, or the zero value, uses QUIC on each path where TCP falls behind because of packet loss or a queue.
 	TransportAuto Transport = "auto"
 	// TransportQUIC uses it on a clean path too.
 	TransportQUIC Transport = "quic"

@@ -42,10 +42,3 @@ broadcasters:
 faults: [{type: slow_link, target: "*", bandwidth_kbps: 40000}, {type: slow_link, target: "*", at_s: 15, duration_s: 5, bandwidth_kbps: 2000}]
 `), uint64(10*750_000), "over 1 s of each stream is unacked 30 s after the cut")
 }
-
-func TestKnownIssueShallowQueueLeavesAStreamLate(t *testing.T) {
-	knownissue.ReportOutcome(t, "K16")
-	require.Less(t, measureBacklogAfter50Seconds(t, `
-broadcasters: [{count: 4, keyframe_ratio: 5, access_rtt_ms: 40, bandwidth_kbps: 9000, queue_ms: 5}]
-`), uint64(4*3*750_000), "over 3 s of each stream are unacked")
-}

@@ -176,3 +176,11 @@ func TestLossyPathUsesQUICUntilUDPIsBlocked(t *testing.T) {
 	_, stored := c.sendRequest(c.Nodes[0], "GET", "/v1/streams/news/data")
 	requireEqualBytes(t, written, stored)
 }
+
+// Over TCP alone, each stream falls 9 s behind in a minute.
+func TestStreamKeepsUpBehindAShallowQueue(t *testing.T) {
+	t.Parallel()
+	require.Less(t, measureBacklogAfter50Seconds(t, `
+broadcasters: [{count: 4, keyframe_ratio: 5, access_rtt_ms: 40, bandwidth_kbps: 9000, queue_ms: 5}]
+`), uint64(4*3*750_000), "over 3 s of each stream are unacked")
+}

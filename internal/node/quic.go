@@ -8,6 +8,9 @@ import (
 	"sync"
 	"time"
 
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
 	"github.com/covey-live/baton/internal/node/ingestserver"
 	"github.com/covey-live/baton/internal/node/quicsocket"
 	"github.com/covey-live/baton/protocol"
@@ -40,6 +43,9 @@ func (n *node) startQUIC(server *ingestserver.Server) error {
 		n.logger.Warn("the UDP receive buffer is small, which costs CPU time and packets; raise net.core.rmem_max", "bytes", byteCount, "recommended_bytes", quicsocket.RecommendedBufferBytes)
 	}
 
+	acceptedCount := promauto.With(n.registry).NewCounter(prometheus.CounterOpts{
+		Name: "baton_quic_connections_total", Help: "QUIC connections that the node has accepted.",
+	})
 	ctx, cancel := context.WithCancelCause(context.Background())
 	listener := n.connections.WrapQUICListener(socket)
 	var acceptor, handlers sync.WaitGroup
@@ -52,6 +58,7 @@ func (n *node) startQUIC(server *ingestserver.Server) error {
 				}
 				return
 			}
+			acceptedCount.Inc()
 			handlers.Go(func() { n.serveQUIC(ctx, server, conn) })
 		}
 	})

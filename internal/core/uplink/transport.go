@@ -5,8 +5,9 @@ import (
 	"time"
 )
 
-// Every attempt starts on TCP, which costs a node less. A path on which TCP is late, with loss or a queue, joins
-// the attempt over QUIC, and then closes its TCP connections. journal/quic-selection.md has the measurements.
+// Every attempt starts on TCP, which costs a node less. A path on which TCP falls behind or needs many connections,
+// with loss or a queue, joins the attempt over QUIC, and then closes its TCP connections.
+// journal/quic-selection.md has the measurements.
 const (
 	// A chunk is late after two round trips and lateChunkMargin, in which a link at twice the bitrate carries a keyframe.
 	lateChunkMargin = 300 * time.Millisecond
@@ -35,7 +36,7 @@ type TransportHistory struct {
 	// PrefersQUIC uses QUIC on a clean link too. It requires AllowsQUIC.
 	AllowsQUIC, PrefersQUIC bool
 
-	// isImpaired is set from when TCP was late with loss or a queue, until the link has been clean for cleanLinkDuration.
+	// isImpaired is set from when TCP fell behind with loss or a queue, until the link has been clean for cleanLinkDuration.
 	isImpaired bool
 	// isQUICSlow is set from the start of a trial of TCP, for as long as TCP is the better one.
 	isQUICSlow bool
@@ -124,7 +125,24 @@ func (s *Scheduler) NeedsTCPProgress(now time.Duration, c *Connection) bool {
 	if !p.transport.AllowsQUIC || p.transport.isImpaired || p.isSilent(now) {
 		return false
 	}
-	return s.catchUp.limitBacklogAge(s.getBacklogAge(now)) > 2*p.getBaseRoundTrip()+lateChunkMargin+p.hostDelay
+	isLate := s.catchUp.limitBacklogAge(s.getBacklogAge(now)) > 2*p.getBaseRoundTrip()+lateChunkMargin+p.hostDelay
+	return p.targetCount > burstConnections || isLate && s.isInputFaster(now)
+}
+
+// isInputFaster reports that more has been added since the oldest pending chunk than the paths deliver in that time.
+// A stream's first keyframe is late on a clean link too, and may overflow its queue. The next one does not count.
+func (s *Scheduler) isInputFaster(now time.Duration) bool {
+	startedAt := s.chunks[0].addedAt
+	var addedBytes, largestBytes, deliveredBitsPerSecond int64
+	for _, chunk := range s.chunks {
+		if chunk.addedAt > startedAt+burstDuration {
+			addedBytes, largestBytes = addedBytes+int64(chunk.Length), max(largestBytes, int64(chunk.Length))
+		}
+	}
+	for _, p := range s.paths {
+		deliveredBitsPerSecond += p.goodput.getBitsPerSecond(now)
+	}
+	return float64(8*(addedBytes-largestBytes)) > float64(deliveredBitsPerSecond)*(now-startedAt).Seconds()
 }
 
 // SetTCPProgress requires NeedsTCPProgress.

@@ -178,6 +178,17 @@ func TestLossyPathStartsItsNextAttemptWithQUICUntilTheLinkIsClean(t *testing.T) 
 	require.Less(t, m.getLag(), second)
 }
 
+func TestBurstThatOverflowsTheQueueOfACleanLinkKeepsTCP(t *testing.T) {
+	m := newTransportModel(transportLink{quicRate: fastRate, tcpRate: 1_500_000, isLossy: true, queueDelay: 200 * ms}, &TransportHistory{AllowsQUIC: true})
+	m.SetTCPProperties(0, TCPProperties{SegmentBytes: DefaultSegmentBytes, ToleratesLoss: true}) // The model has no queue that would stop the pool.
+	for range 8 {
+		m.AddChunk(0, protocol.NewChunk(m.written, make([]byte, transportChunkBytes)))
+		m.written += transportChunkBytes
+	}
+	m.runFor(t, 5*second)
+	require.Zero(t, m.quicDialCount)
+}
+
 func TestPathThatDoesNotAllowQUICNeverDialsIt(t *testing.T) {
 	m := newTransportModel(transportLink{quicRate: fastRate, tcpRate: slowRate, isLossy: true}, &TransportHistory{PrefersQUIC: true})
 	m.runFor(t, 5*second)
