@@ -154,5 +154,5 @@ func TestPlaybooksInstallUpgradeAndRotateUnderLoad(t *testing.T) {
 	require.Contains(t, f.run(connectClient+"! baton status --token-file old-token"), "is retired")
 	require.True(t, string(sent) == f.run(connectClient+"baton read --token-file token news 2>read.log"), "the stream differs from its input")
 
-	require.Equal(t, "inactive\n", f.runRemotely(0, "dpkg --purge baton >/dev/null; test -s /etc/baton/node.key; test -n \"$(ls /var/lib/baton)\"; systemctl is-active baton || true"))
+	require.Equal(t, "inactive\n", f.runRemotely(0, "dpkg --purge baton >/dev/null 2>&1; test -s /etc/baton/node.key; test -n \"$(ls /var/lib/baton)\"; systemctl is-active baton || true"))
 }
