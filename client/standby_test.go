@@ -75,7 +75,7 @@ func TestPublisherMovesToTheStandbyThatHasItsEarlyHello(t *testing.T) {
 				time.Sleep(2*fakeRoundTrip + time.Millisecond)
 				owner.broadcastFrame(&protocol.Heartbeat{})
 				standby.broadcastFrame(&protocol.Notice{Owner: protocol.OwnerAlive, AcceptsHello: true})
-				time.Sleep(protocol.OwnerHeartbeatInterval * 3 / 2)
+				time.Sleep(protocol.OwnerHeartbeatInterval * 5 / 2)
 				owner.broadcastFrame(&protocol.Heartbeat{})
 				announceTakeover(owner, standby)
 				time.Sleep(time.Millisecond)

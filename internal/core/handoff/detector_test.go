@@ -70,9 +70,9 @@ func TestDetectorActions(t *testing.T) {
 		"sparse heartbeats": {events{
 			50: func(c *testClient) { c.HandleAdvice(protocol.Advice{Standby: "b", IsSparse: true}) }, 100: sendNotice(protocol.OwnerSilent, 0),
 		}, 5000, actions{420: MoveToStandby}},
-		"one early Hello per silence":            {events{10: acceptHellos, 250: receiveOwnerFrame}, 500, actions{140: SendEarlyHello, 470: SendEarlyHello}},
-		"gaps between heartbeats":                {events{10: acceptHellos, 200: receiveOwnerFrame, 400: receiveOwnerFrame, 600: receiveOwnerFrame}, 800, actions{140: SendEarlyHello}},
-		"owner returns during an early takeover": {events{10: acceptHellos, 250: receiveOwnerFrame, 280: startTakeover}, 5000, actions{140: SendEarlyHello, 280: MoveToStandby}},
+		"one early Hello per silence":            {events{10: acceptHellos, 250: receiveOwnerFrame}, 500, actions{220: SendEarlyHello, 470: SendEarlyHello}},
+		"gaps between heartbeats":                {events{10: acceptHellos, 200: receiveOwnerFrame, 400: receiveOwnerFrame, 600: receiveOwnerFrame}, 800, actions{}},
+		"owner returns during an early takeover": {events{10: acceptHellos, 250: receiveOwnerFrame, 280: startTakeover}, 5000, actions{220: SendEarlyHello, 280: MoveToStandby}},
 		"slow owner":                             {events{50: setSlowness}, 3000, actions{1300: Probe, 2000: StartDialing}},
 		"slow owner that has failed":             {events{50: setSlowness, 250: sendNotice(protocol.OwnerSilent, 0)}, 5000, actions{250: MoveToStandby}},
 		"owner cannot commit":                    {events{100: adviseStall}, 5000, actions{100: MoveToStandby}},

@@ -7,9 +7,9 @@ import (
 )
 
 const (
-	// earlyHelloLifetime is how long an early Hello shows that its encoder has lost the owner. It is the time in
-	// which a standby notices a silence.
-	earlyHelloLifetime = 200 * time.Millisecond
+	// earlyHelloLifetime is how long an early Hello shows that its encoder has lost the owner. A standby that has
+	// lost the owner at the same moment notices that within this time.
+	earlyHelloLifetime = 100 * time.Millisecond
 	// attachTimeout is how long an early takeover waits for the next Hello. It allows for a retransmission on a slow link.
 	attachTimeout = time.Second
 )

@@ -66,3 +66,15 @@ func TestOwnerThatHasJustReturnedFromASilenceGetsNoEarlyTakeover(t *testing.T) {
 	require.Equal(t, standby.node, client.connection.node)
 	require.Zero(t, standby.node.GetCounter("baton_early_takeovers_total"))
 }
+
+// A standby that is cut off also delays the owner's commits, and thus the acks that its client hears.
+func TestEarlyHellosMoveNoClientOfAHealthyNode(t *testing.T) {
+	for _, fault := range singleFaults {
+		if fault.name != "partition from nodes" && fault.name != "inbound partition" {
+			continue
+		}
+		for seed := range uint64(6) {
+			require.NoError(t, recoverViolation(func() { newRunWithEarlyHellos(seed, true).injectFault(fault) }), "%s, seed %d", fault.name, seed)
+		}
+	}
+}
