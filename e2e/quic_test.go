@@ -179,7 +179,6 @@ func TestLossyPathUsesQUICUntilUDPIsBlocked(t *testing.T) {
 
 // Over TCP alone, each stream falls 9 s behind in a minute.
 func TestStreamKeepsUpBehindAShallowQueue(t *testing.T) {
-	t.Parallel()
 	require.Less(t, measureBacklogAfter50Seconds(t, `
 broadcasters: [{count: 4, keyframe_ratio: 5, access_rtt_ms: 40, bandwidth_kbps: 9000, queue_ms: 5}]
 `), uint64(4*3*750_000), "over 3 s of each stream are unacked")

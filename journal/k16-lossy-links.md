@@ -1,4 +1,6 @@
-# K16: a lossy link once lost 98%, and a shallow queue leaves a stream late (partly open)
+# K16: a lossy link once lost 98%, and a shallow queue leaves a stream late
+
+The shallow queue is [closed by QUIC](quic-selection.md), except where UDP is blocked.
 
 **Found by:** the developers (models), in [benchmarks](uplink.md).
 

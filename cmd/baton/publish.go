@@ -70,7 +70,7 @@ While the uplink is too slow for a live input, the command warns, and recommends
 	command.Flags().StringVar(&flags.listenURL, "listen", "", "take the input from an encoder at this `URL`, rtmp://HOST:PORT or srt://HOST:PORT, until interrupted")
 	command.MarkFlagsMutuallyExclusive("synthetic", "listen")
 	command.Flags().StringArrayVar(&flags.interfaceNames, "interface", nil, "send through the network interface with this `name`; repeat the flag to bond several (default: the system's route)")
-	command.Flags().StringVar(&flags.transport, "transport", string(client.TransportAuto), "use this `transport`: auto for QUIC where packet loss makes TCP late, quic wherever UDP passes, or tcp")
+	command.Flags().StringVar(&flags.transport, "transport", string(client.TransportAuto), "use this `transport`: auto for QUIC where TCP falls behind, quic wherever UDP passes, or tcp")
 	command.Flags().StringVar(&flags.options.SpoolDirectory, "spool-directory", "", "keep unacked bytes and the session in this `directory`, to resume after a crash")
 	command.Flags().StringVar(&flags.bufferSize, "buffer-size", "", "hold at most this `size` of unacked bytes (default 4GiB, or 64MiB for a file without --spool-directory)")
 	command.Flags().DurationVar(&flags.options.MaxBacklog, "max-backlog", 0, "pause the input while the backlog is older than this `duration`, so that an encoder with a dynamic bitrate adapts (default never)")

@@ -159,5 +159,9 @@ func formatPath(path client.PathStatus) string {
 	if path.ConnectionCount == 0 {
 		return fmt.Sprintf("[%s down]", name)
 	}
-	return fmt.Sprintf("[%s %s %d ms x%d]", name, formatBitrate(uint64(path.BitsPerSecond)), path.RoundTrip.Milliseconds(), path.ConnectionCount)
+	connections := fmt.Sprint("x", path.ConnectionCount)
+	if path.IsQUIC {
+		connections = "quic"
+	}
+	return fmt.Sprintf("[%s %s %d ms %s]", name, formatBitrate(uint64(path.BitsPerSecond)), path.RoundTrip.Milliseconds(), connections)
 }

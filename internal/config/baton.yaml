@@ -94,6 +94,7 @@ peer:
 
 # Publishers, readers, health checks and metrics.
 client:
+  # TCP, and UDP for publishers' QUIC unless that port is taken.
   listen: ":7443"
   # Clients need the cluster's ca.crt to verify the default certificate. For browsers and phones,
   # name a certificate from a public CA.
