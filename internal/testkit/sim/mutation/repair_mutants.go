@@ -68,6 +68,11 @@ var repairMutants = []Mutant{
 		Replacement: "s.inventory.AuditedBaseBoot != 0",
 	},
 	{
+		Name: "D2 an unconfirmed digest stands for no fault", File: "core/repair/backlog.go", Test: "core/repair.TestAuditAwaitsACoordinatorThatHasNotHeardOfAnotherAudit",
+		Original:    "first != full && !reply.HasSameDigest",
+		Replacement: "false",
+	},
+	{
 		Name: "D2 an audit awaits the catch-up", File: "core/repair/inventory.go", Test: "core/repair.TestAuditDoesNotConfirmADiskBeforeItsRegistersHaveCaughtUp",
 		Original:    "s.node.Lease.GetStatus().IsCaughtUp\n",
 		Replacement: "true\n",
