@@ -45,6 +45,7 @@ func recordRun(o options, directory string) (*history.History, error) {
 
 	clients.AuditStreams(nodes.Nodes)
 	clients.ReadClips()
+	clients.ReadRemainders()
 	schedule.RunWithoutSite(clients.AuditStreams)
 	clients.WaitForEvents()
 	clients.ListAllBroadcasts()

@@ -42,6 +42,7 @@ func CheckHistory(record *history.History, checksTiming bool) *Report {
 	r.Coverage["checker_stalls"] = len(record.Stalls)
 	for _, name := range slices.Sorted(maps.Keys(record.Streams)) {
 		s := newStream(record, record.Streams[name], r)
+		s.checkLiveReads()
 		s.checkDurability()
 		s.checkResumes()
 		s.checkEpochs()

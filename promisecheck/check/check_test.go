@@ -47,6 +47,14 @@ var corruptions = map[string]func(*fixture){
 	"read_error_has_cause":         func(f *fixture) { f.audit.IsComplete, f.audit.Code = false, "offset_trimmed" },
 	"clip_matches_times":           func(f *fixture) { f.clip.StartTime = toTime(2.5) },
 
+	"live_read_matches_input": func(f *fixture) { f.live.Ranges[1].Checksum++ },
+	"live_read_moves_forward": func(f *fixture) { f.live.Ranges[1].Flags = 1 },
+	"live_log_survives":       func(f *fixture) { f.stream.Remainders = nil },
+	"replaced_session_leaves_the_air": func(f *fixture) {
+		f.stream.Sessions[0].Chunks = append(f.stream.Sessions[0].Chunks, history.SourceChunk{CreatedAt: toTime(12), Offset: 400, Length: 100})
+		f.moved.LiveRanges = []history.LiveRange{{StartOffset: 400, EndOffset: 500}}
+	},
+
 	"status_covers_acks":      func(f *fixture) { f.status.Reply.CommittedOffset = 300 },
 	"state_is_current":        func(f *fixture) { f.status.Reply.State = "live" },
 	"trim_has_cause":          func(f *fixture) { f.status.Reply.StartOffset = 100 },

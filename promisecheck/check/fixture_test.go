@@ -17,7 +17,7 @@ type fixture struct {
 	*history.History
 	stream, agentStream              *history.Stream
 	first, moved, second, refused    *history.Attempt
-	follow, audit, clip              *history.Read
+	follow, audit, clip, live        *history.Read
 	status, end, key, reset, listing *history.Request
 }
 
@@ -62,7 +62,7 @@ func newFixture() *fixture {
 	f.refused = &history.Attempt{Number: 2, HelloAt: toTime(14), RefusedAt: toTime(14.2), Failure: history.Failure{Code: "stream_ended"}}
 	f.stream = &history.Stream{
 		Name:     "news",
-		Sessions: []*history.Session{newSession(1, 2, 0, 4, f.first, f.moved), newSession(2, 11, 400, 1, f.second, f.refused)},
+		Sessions: []*history.Session{newSession(1, 2, 0, 4, f.first, f.moved), newSession(2, 11, 400, 2, f.second, f.refused)},
 		Audits:   []history.Audit{{EndOffset: 500, IsComplete: true}},
 		Deliveries: []history.Delivery{
 			newDelivery(2.5, started, "a", 1, 0), newDelivery(3.5, interrupted, "a", 1, 200), newDelivery(3.6, resumed, "a", 2, 200),
@@ -80,8 +80,16 @@ func newFixture() *fixture {
 		EraseAnswers: []history.EraseAnswer{{WasRunning: true}},
 	}
 	f.addReads()
+	f.addLiveReads()
 	f.addRequests()
 	return f
+}
+
+// addLiveReads lets a reader skip to the last chunk of session 1, and leaves that of session 2 in its live log.
+func (f *fixture) addLiveReads() {
+	f.live = &history.Read{Follows: true, Ranges: []history.Range{newRange(2.2, 1, 0, 0, 1, 1, 3), newRange(5.2, 1, 300, 300, 2, 2, 3)}}
+	f.second.LiveRanges = []history.LiveRange{{StartOffset: 500, EndOffset: 600}}
+	f.stream.LiveReads, f.stream.Remainders = []*history.Read{f.live}, []*history.Read{{Ranges: []history.Range{newRange(30, 2, 100, 500, 3, 1, 1)}}}
 }
 
 func (f *fixture) addReads() {

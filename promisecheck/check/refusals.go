@@ -7,7 +7,7 @@ import (
 	"github.com/covey-live/baton/promisecheck/history"
 )
 
-var retryableCodes = []string{"no_quorum", "overloaded", "draining", "lease_lost", "timeout", "unavailable", "internal"}
+var retryableCodes = []string{"no_quorum", "overloaded", "draining", "lease_lost", "timeout", "unavailable", "internal", "copy_failed"}
 
 // finalCodes end a session for good.
 var finalCodes = []string{"session_replaced", "stream_ended"}
@@ -96,6 +96,9 @@ func (s *stream) expectStopped(rule string, writer *session, at history.Time, ca
 		a := attempt{recorded, writer}
 		resumesLater := a.HelloAt > at && a.ResumedAt != 0 && writer.endSentAt > at
 		s.expect(rule, !resumesLater && a.getHighestAck() <= producedOffset, "%v acked %d after %+v, produced_offset=%d", a, a.getHighestAck(), cause, producedOffset)
+	}
+	if writer.liveEnd > 0 {
+		s.expect(rule, writer.liveEnd <= producedOffset, "session %d committed offset %d to its live log after %+v", writer.ContentSeed, writer.liveEnd, cause)
 	}
 	if nextWriter, _ := s.findWriter(producedOffset); nextWriter == writer {
 		s.expect(rule, s.committed.getOffset(never) <= producedOffset, "session %d committed offset %d after %+v", writer.ContentSeed, producedOffset, cause)

@@ -34,6 +34,8 @@ type session struct {
 	firstEpoch, startOffset int64
 	// producedOffset is the end of its input.
 	producedOffset int64
+	// liveEnd is the end of what a live status or a live read has shown to be committed in either log.
+	liveEnd int64
 }
 
 type attempt struct {

@@ -53,12 +53,14 @@ func Append[T any](h *History, list *[]T, record T) {
 
 // Stream holds the records of one stream name, of which only Deliveries are ordered by time.
 type Stream struct {
-	Name       string
-	Sessions   []*Session
-	Reads      []*Read
-	Requests   []*Request
-	Audits     []Audit
-	Deliveries []Delivery
+	Name     string
+	Sessions []*Session
+	Reads    []*Read
+	// LiveReads use live logs, each over any number of nodes. Remainders are the reads of live logs after the audits.
+	LiveReads, Remainders []*Read
+	Requests              []*Request
+	Audits                []Audit
+	Deliveries            []Delivery
 	// ListedBroadcasts is the stream's part of the list of all broadcasts, after the audits.
 	ListedBroadcasts []Broadcast
 	// Agent is set if `baton publish` was the only publisher.
@@ -114,7 +116,21 @@ type Attempt struct {
 	Epoch, ResumeOffset, EndOffset                              int64
 	// Acks include Resume and Ended.
 	Acks []Ack
+	// LiveRanges were reported as committed in the live log. CopyCount chunks were to be copied from there.
+	LiveRanges []LiveRange
+	CopyCount  int
 	Failure
+}
+
+// LiveRange is an entry of a LiveStatus frame.
+type LiveRange struct {
+	StartOffset int64 `json:"start_offset"`
+	EndOffset   int64 `json:"end_offset"`
+}
+
+// LiveLog is an entry of a stream's status.
+type LiveLog struct {
+	Epoch int64 `json:"epoch"`
 }
 
 // Ack is a committed offset that a client received.
@@ -196,6 +212,7 @@ type Reply struct {
 	StartOffset     int64       `json:"start_offset,omitempty"`
 	CommittedOffset int64       `json:"committed_offset,omitempty"`
 	Segments        []Segment   `json:"segments,omitempty"`
+	LiveLogs        []LiveLog   `json:"live_logs,omitempty"`
 	Key             string      `json:"key,omitempty"`
 	Generation      int64       `json:"generation,omitempty"`
 	Broadcasts      []Broadcast `json:"broadcasts,omitempty"`

@@ -42,6 +42,8 @@ type attempt struct {
 	// connections are that of the Hello and the accepted joins.
 	connections             []*wire.Connection
 	ackedOffset, sentOffset int64
+	// live is nil unless Resume has granted live_first.
+	live *liveSender
 
 	stop          context.CancelFunc
 	done          chan struct{}
@@ -108,6 +110,7 @@ func (a *attempt) forwardArrivals(ctx context.Context, connection *wire.Connecti
 func (a *attempt) exchangeFrames(ctx context.Context) {
 	a.connections[0].Send(wire.EncodeJSON(wire.Hello, wire.Fields{
 		"resume_token": a.hello.resumeToken, "attempt": a.hello.number, "acked_offset": a.hello.ackedOffset, "clock_ms": convertToClock(a.History.Now()),
+		"live_first": a.isLiveFirst,
 	}))
 	if a.record.Subprotocol == wire.Version2 {
 		for index := range a.random.IntN(4) {
@@ -131,7 +134,7 @@ func (a *attempt) exchangeFrames(ctx context.Context) {
 			for _, connection := range a.connections {
 				connection.Send([]byte{wire.Heartbeat})
 			}
-			if a.record.ResumedAt != 0 && a.record.EndSentAt == 0 && len(a.connections) > 1 && a.drawChance(6) {
+			if a.record.ResumedAt != 0 && a.record.EndSentAt == 0 && len(a.connections) > 1 && a.live == nil && a.drawChance(6) {
 				a.pickConnection().Close()
 			}
 		}
@@ -158,14 +161,21 @@ func (a *attempt) handleInput(received input) (isOver bool) {
 	case 0:
 		// The remaining connections repeat what the closed one may have lost.
 		a.connections, a.sentOffset = slices.Delete(a.connections, index, index+1), a.ackedOffset
-		return len(a.connections) == 0 || a.record.ResumedAt == 0 || a.record.EndSentAt != 0
+		return len(a.connections) == 0 || a.record.ResumedAt == 0 || a.record.EndSentAt != 0 || a.live != nil
 	case wire.Resume:
 		a.record.ResumedAt, a.record.Epoch, a.record.ResumeOffset = received.At, received.Epoch, received.CommittedOffset
 		a.recordAck(received.At, received.CommittedOffset)
+		if received.LiveFirst {
+			a.live = &liveSender{}
+		}
 		return !a.updateSession(received.ResumeToken)
 	case wire.Session:
 		a.updateSession(received.ResumeToken)
-	case wire.Ack, wire.Receipt:
+	case wire.Ack, wire.Receipt, wire.LiveStatus:
+		a.recordLiveRanges(received.Ranges)
+		if received.Type == wire.Receipt && a.isDivided() {
+			received.CommittedOffset = min(received.CommittedOffset, a.live.dividedAt)
+		}
 		if a.record.ResumedAt != 0 && received.CommittedOffset > a.ackedOffset {
 			a.recordAck(received.At, received.CommittedOffset)
 			a.updateSession("")
@@ -214,6 +224,9 @@ func (a *attempt) sendPendingChunks() {
 	s.mutex.Lock()
 	chunks, endOffset, isInputOver := s.record.Chunks, s.endOffset, s.isInputOver
 	s.mutex.Unlock()
+	if a.sendLiveChunks(chunks, isInputOver) {
+		return
+	}
 	unacked := chunks[sort.Search(len(chunks), func(index int) bool { return chunks[index].Offset >= a.ackedOffset }):]
 	for _, chunk := range unacked[:min(len(unacked), maxUnackedChunks)] {
 		if chunk.Offset >= a.sentOffset && chunk.Offset-a.ackedOffset < maxUnackedBytes {
@@ -223,6 +236,9 @@ func (a *attempt) sendPendingChunks() {
 	}
 	if isInputOver && a.sentOffset >= endOffset && a.record.ResumedAt != 0 && a.record.EndSentAt == 0 {
 		a.record.EndSentAt = a.History.Now()
+		if a.isDivided() {
+			endOffset = a.live.nextOffset
+		}
 		if a.record.Subprotocol == wire.Version2 {
 			a.pickConnection().Send(wire.EncodeJSON(wire.EndAt, wire.Fields{"end_offset": endOffset}))
 		} else {
@@ -234,8 +250,15 @@ func (a *attempt) sendPendingChunks() {
 // convertToClock returns the positive write clock of a time of the history.
 func convertToClock(at history.Time) int64 { return at.Milliseconds() + 1 }
 
-// sendChunk sends a whole chunk, or pieces in random order and with duplicates.
 func (a *attempt) sendChunk(chunk, firstChunk history.SourceChunk) {
+	if a.isDivided() {
+		a.sendBacklogChunk(chunk, firstChunk)
+		return
+	}
+	a.sendFrames(a.buildChunk(chunk, firstChunk))
+}
+
+func (a *attempt) buildChunk(chunk, firstChunk history.SourceChunk) (wire.ChunkHeader, []byte) {
 	payload := history.GenerateContent(a.session.record.ContentSeed, chunk.Offset-firstChunk.Offset, chunk.Length)
 	header := wire.ChunkHeader{
 		Offset: chunk.Offset, Epoch: convertToClock(chunk.CreatedAt), Timestamp: int64(time.Second + chunk.CreatedAt - firstChunk.CreatedAt),
@@ -244,6 +267,11 @@ func (a *attempt) sendChunk(chunk, firstChunk history.SourceChunk) {
 	if chunk.IsKeyframe {
 		header.Flags = wire.FlagKeyframe
 	}
+	return header, payload
+}
+
+// sendFrames sends a whole chunk, or pieces in random order and with duplicates.
+func (a *attempt) sendFrames(header wire.ChunkHeader, payload []byte) {
 	if a.record.Subprotocol == wire.Version1 || a.drawChance(3) {
 		a.pickConnection().Send(wire.EncodeChunk(header, payload))
 		return

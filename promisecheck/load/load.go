@@ -34,6 +34,7 @@ type actor struct {
 	stream         *history.Stream
 	random         *rand.Rand
 	bytesPerSecond int
+	isLiveFirst    bool
 }
 
 // Run generates load until ctx ends, and returns once every publisher has ended its stream.
@@ -55,6 +56,9 @@ func (l *Load) Run(ctx context.Context) {
 				a.runStream(ctx, fmt.Sprint("keyed-", index), (*actor).publishWithKeys, (*actor).resetKeys)
 			}
 		})
+	}
+	for index := range l.StreamCount / 4 {
+		group.Go(func() { l.runLiveStream(ctx, index) })
 	}
 	group.Wait()
 }

@@ -71,7 +71,7 @@ func (a *actor) publishWithKeys(ctx context.Context) {
 func (a *actor) runSession(ctx context.Context, accessToken string, keyGeneration int64, duration time.Duration) {
 	s := &session{actor: a, accessToken: accessToken, subprotocols: []string{wire.Version2, wire.Version1}}
 	s.record = history.Session{ContentSeed: a.random.Uint64() >> 16, KeyGeneration: keyGeneration}
-	if a.drawChance(3) {
+	if a.drawChance(3) && !a.isLiveFirst {
 		s.subprotocols = s.subprotocols[1:]
 	}
 	if !s.requestResumeToken() {

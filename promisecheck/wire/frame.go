@@ -29,12 +29,24 @@ const (
 	Advice
 	Watch
 	Notice
+	LiveStatus byte = 24
+)
+
+// The kinds of a live command.
+const (
+	LiveStart byte = iota + 1
+	LiveStop
+	LiveCopy
+	LiveList
 )
 
 // Chunk flags, and the unit of a Piece.
 const (
 	FlagKeyframe      = 1
 	FlagDiscontinuity = 2
+	FlagLiveCommand   = 1 << 29
+	FlagBacklog       = 1 << 30
+	FlagLive          = 1 << 31
 	BlockBytes        = 4000
 )
 
@@ -52,14 +64,16 @@ type Frame struct {
 	Type   byte        `json:"-"`
 	Header ChunkHeader `json:"-"`
 	history.Failure
-	ResumeToken     string `json:"resume_token"`
-	Node            string `json:"node"`
-	Epoch           int64  `json:"epoch"`
-	CommittedOffset int64  `json:"committed_offset"`
-	EndOffset       int64  `json:"end_offset"`
-	Standby         string `json:"standby"`
-	Stalled         bool   `json:"stalled"`
-	Owner           string `json:"owner"`
+	ResumeToken     string              `json:"resume_token"`
+	Node            string              `json:"node"`
+	Epoch           int64               `json:"epoch"`
+	CommittedOffset int64               `json:"committed_offset"`
+	EndOffset       int64               `json:"end_offset"`
+	Standby         string              `json:"standby"`
+	Stalled         bool                `json:"stalled"`
+	Owner           string              `json:"owner"`
+	LiveFirst       bool                `json:"live_first"`
+	Ranges          []history.LiveRange `json:"ranges"`
 }
 
 // EncodeJSON returns a frame with a JSON body.
@@ -82,6 +96,14 @@ func EncodePiece(header ChunkHeader, payload []byte, start, end int) []byte {
 	return append(binary.BigEndian.AppendUint32(frame, uint32(end-start)), payload[start:end]...)
 }
 
+// EncodeLiveStart returns the payload of a command.
+func EncodeLiveStart(offset int64) []byte {
+	return binary.BigEndian.AppendUint64([]byte{LiveStart}, uint64(offset))
+}
+
+// EncodeLiveCopy returns the payload of a command.
+func EncodeLiveCopy(header ChunkHeader) []byte { return encodeHeader(LiveCopy, header) }
+
 func encodeHeader(frameType byte, header ChunkHeader) []byte {
 	frame, err := binary.Append([]byte{frameType}, binary.BigEndian, header)
 	if err != nil {
@@ -99,7 +121,7 @@ func DecodeFrame(data []byte) (frame Frame, err error) {
 	body := data[1:]
 	isValid := true
 	switch frame.Type {
-	case Session, Resume, Ended, Refuse, Drain, Advice, Notice:
+	case Session, Resume, Ended, Refuse, Drain, Advice, Notice, LiveStatus:
 		err = json.Unmarshal(body, &frame)
 	case Heartbeat:
 		isValid = len(body) == 0
