@@ -126,7 +126,7 @@ func (s *Scheduler) NeedsTCPProgress(now time.Duration, c *Connection) bool {
 		return false
 	}
 	isLate := s.catchUp.limitBacklogAge(s.getBacklogAge(now)) > 2*p.getBaseRoundTrip()+lateChunkMargin+p.hostDelay
-	return p.targetCount > burstConnections || isLate && s.isInputFaster(now)
+	return p.targetCount > p.burstCount || isLate && s.isInputFaster(now)
 }
 
 // isInputFaster reports that more has been added since the oldest pending chunk than the paths deliver in that time.

@@ -189,6 +189,15 @@ func TestBurstThatOverflowsTheQueueOfACleanLinkKeepsTCP(t *testing.T) {
 	require.Zero(t, m.quicDialCount)
 }
 
+func TestConnectionsOfAStandbyAreNoSignOfLoss(t *testing.T) {
+	m := newTransportModel(transportLink{quicRate: fastRate, tcpRate: fastRate, queueDelay: 200 * ms}, &TransportHistory{AllowsQUIC: true})
+	for range maxStandbyConnections - 1 {
+		m.AddConnection(0, 0, 40*ms).MarkOpen(0)
+	}
+	m.runFor(t, 2*second)
+	require.Zero(t, m.quicDialCount)
+}
+
 func TestPathThatDoesNotAllowQUICNeverDialsIt(t *testing.T) {
 	m := newTransportModel(transportLink{quicRate: fastRate, tcpRate: slowRate, isLossy: true}, &TransportHistory{PrefersQUIC: true})
 	m.runFor(t, 5*second)
