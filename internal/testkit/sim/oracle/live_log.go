@@ -65,9 +65,11 @@ func (l liveLog) findSessionEnd() (end protocol.Offset, isReplaced bool) {
 	isEnded := false
 	for _, proposed := range l.stream.records.proposals {
 		switch chosen := proposed.value; {
+		case chosen.Session == l.session && chosen.Ended: // Every byte is committed, and a later epoch may adopt the proposal.
+			end, isReplaced, isEnded = chosen.SealedEnd, false, true
 		case !proposed.isChosen || chosen.Revision.Epoch < l.epoch:
 		case chosen.Session == l.session:
-			end, isReplaced, isEnded = max(end, chosen.SealedEnd), false, chosen.Ended
+			end, isReplaced, isEnded = max(end, chosen.SealedEnd), false, false
 		case isReplaced || isEnded:
 		case chosen.Session == 0:
 			end, isReplaced = chosen.SealedEnd, true
