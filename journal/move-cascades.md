@@ -18,7 +18,7 @@ The clients' traces showed 12,582 handoffs that the outage did not force:
 | A starved node was late for 1 to 2 s before it counted as an outlier, and then lost everything. Its commits were not much later than its neighbors', since the chunks wait in front of it. | The sessions' lateness counts as its own up to the lag of its timers. That also overrides the cap on ejections and the 3 s after a failure. | Its worst stream in a storm: 2,276 → 1,508 ms, mean of five seeds |
 
 The fourth change exposed a bug. An owner that had lost both other replicas advised a move, where only a roll helps. Its test had passed because the target was one of those replicas.
-A session now stays until enough replicas of its chosen segment answer.
+A session now stays until enough replicas of its chosen segment answer, or for 1.2 s. Without that limit, streams behind a full inbound link were 4.7 s late, not 3.2.
 
 ## The model shows less than the machines
 

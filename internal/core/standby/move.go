@@ -10,6 +10,8 @@ import (
 )
 
 const (
+	// maxRollWait is the lateness by which a roll has replaced silent replicas. Otherwise this node's own link hides them.
+	maxRollWait = 1200 * time.Millisecond
 	// returnInterval paces the sessions that a node sends home.
 	returnInterval = 250 * time.Millisecond
 	// returnDelay is how long a session stays on a node before it returns, and how long its target must have been stable.
@@ -70,7 +72,7 @@ func (s *Session) chooseOnTimeNode() topology.NodeID {
 	replicas := s.publisher.ListReplicas()
 	candidates := slices.DeleteFunc(s.listCandidates(replicas), func(node topology.NodeID) bool { return !s.service.Peers.AcceptsSession(node) })
 	switch {
-	case !s.service.Peers.CanRecoverSegment(replicas):
+	case s.publisher.GetLateness() < maxRollWait && !s.service.Peers.CanRecoverSegment(replicas):
 		return ""
 	case slices.Contains(candidates, s.advice.Standby):
 		return s.advice.Standby
