@@ -52,10 +52,10 @@ func (c *Controller) countUplinkBytes() (byteCount int) {
 	return byteCount
 }
 
-// updateUplink sets the ceiling of all links together. TCP and the CPU's scheduler divide evenly among connections,
+// updateUplink sets the ceiling and the pacing rate of all links together. TCP and the CPU's scheduler divide evenly among connections,
 // so one link may have no queue while required copies wait on another. The node takes itself for the cause if most
 // required copies meet a queue, or if they lag on any link whose receiver is on time.
-func (c *Controller) updateUplink() {
+func (c *Controller) updateUplink(elapsed time.Duration) {
 	var queueDelays []time.Duration
 	var unqueuedBytes float64
 	var isLagging bool
@@ -68,5 +68,7 @@ func (c *Controller) updateUplink() {
 			isLagging = isLagging || link.receiverDelay < LateThreshold && link.getLateness() > maxOnTimeDelay
 		}
 	}
-	c.uplink.update(c.env.Now(), isLagging || getLowerMedian(queueDelays) > minQueueDelay, unqueuedBytes)
+	isQueued := getLowerMedian(queueDelays) > minQueueDelay
+	c.uplink.update(c.env.Now(), isLagging || isQueued, unqueuedBytes)
+	c.updatePacingRate(isQueued, elapsed)
 }

@@ -52,6 +52,7 @@ type Controller struct {
 
 	isTicking, isWakePosted bool
 	uplink                  ceiling
+	pacer                   uplinkPacer
 	disk                    diskMonitor
 	// received is the growth of the open segments here, whether or not their copies keep up.
 	received rate
@@ -96,7 +97,7 @@ func (c *Controller) runTick(elapsed time.Duration) {
 	for _, link := range c.links {
 		link.updateEstimates(elapsed)
 	}
-	c.updateUplink()
+	c.updateUplink(elapsed)
 	for _, link := range c.links {
 		link.updateWindows(elapsed)
 	}

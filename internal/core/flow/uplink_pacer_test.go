@@ -1,0 +1,69 @@
+package flow_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/covey-live/baton/internal/core/cluster/topology"
+	"github.com/covey-live/baton/internal/core/flow"
+	"github.com/covey-live/baton/internal/testkit/sim/world"
+)
+
+// pacedNode sends backlogs on links that complete every transfer after roundTrip.
+type pacedNode struct {
+	*world.World
+	controller *flow.Controller
+}
+
+func startPacedNode() *pacedNode {
+	n := &pacedNode{}
+	n.World = world.New(world.Config{Map: world.NewMap(1, 1, 1), OnStart: func(node *world.Node) {
+		n.controller = flow.NewController(node.Env, node.Registers, flow.Options{})
+		n.controller.GetRoundTrip = func(topology.NodeID) time.Duration { return roundTrip }
+	}})
+	return n
+}
+
+// sendBacklog returns the count of the bytes sent so far, of which there is no end.
+func (n *pacedNode) sendBacklog(receiver topology.NodeID, priority flow.Priority, transferBytes int) (sentBytes *int) {
+	link, waiter, sentBytes := n.controller.GetLink(receiver), &flow.Waiter{}, new(0)
+	waiter.Wake = func() {
+		for link.HasRoom(priority) {
+			transfer := link.Start(priority, transferBytes)
+			*sentBytes += transferBytes
+			n.Nodes[0].Env.AfterFunc(roundTrip, func() { link.Complete(transfer, flow.Feedback{}) })
+		}
+		link.Wait(priority, waiter)
+	}
+	n.Nodes[0].Run(waiter.Wake)
+	return sentBytes
+}
+
+func TestRequiredCopiesPrecedeOptionalOnesOfOtherLinks(t *testing.T) {
+	n := startPacedNode()
+	requiredBytes := n.sendBacklog("b", flow.PriorityRequired, 50_000)
+	optionalBytes := n.sendBacklog("c", flow.PriorityOptional, 50_000)
+	n.RunFor(2 * flow.TickInterval)
+	require.InDelta(t, 5_000_000, *requiredBytes, 300_000, "expected 200 ms at 25 MB/s")
+	require.LessOrEqual(t, *optionalBytes, 50_000, "expected one probe at most")
+}
+
+func TestPacingRateReachesAGigabitWithinASecondAndAHalf(t *testing.T) {
+	n := startPacedNode()
+	sentBytes := n.sendBacklog("b", flow.PriorityRequired, 50_000)
+	n.RunFor(1400 * time.Millisecond)
+	*sentBytes = 0
+	n.RunFor(flow.TickInterval)
+	require.Greater(t, *sentBytes, 12_500_000)
+}
+
+func TestLargeChunkDelaysOtherLinksByOneBurst(t *testing.T) {
+	n := startPacedNode()
+	sentBytes := n.sendBacklog("b", flow.PriorityRequired, 50_000)
+	n.Nodes[0].Run(func() { n.controller.GetLink("c").Start(flow.PriorityRequired, 16<<20) })
+	*sentBytes = 0
+	n.RunFor(35 * time.Millisecond)
+	require.Positive(t, *sentBytes)
+}

@@ -1,0 +1,54 @@
+# One pacer for a node's uplink
+
+## The limit
+
+In the model's reference storm, 402 streams move to 12 nodes, which then own 100 each. Their uplinks carry 185 streams, and their downlinks 300.
+
+| Link | Two copies need | Three need | It has |
+|---|---|---|---|
+| A new owner's uplink | 100 | 200 | 185 |
+| The busiest downlink, in the region that is nearest to two others | 234 | Up to 334 | 300 |
+
+The backlog of 33 streams after 0.6 s is 20 stream-seconds, and drains in 0.24 s. The worst delay is that of each stream's oldest chunk, and all of those cross the uplink in 20 ms. So bandwidth
+should add almost nothing to the p99 on ample links, which is about 0.7 s. It added 0.3 to 0.5 s on average, and up to 2 s.
+
+## Cause
+
+A trace of each link per 100 ms showed uplinks at 35 to 60% while commits waited. At about 0.4 s, the takeovers' backlogs, the third copies that replace dead replicas, and optional copies all found
+room in their own windows. One node started 14 MB in one tick, half of it optional, which overflowed the 50 ms queue. The losses held up whole links and shrank their TCP windows.
+Windows learn of a queue a round trip later, and their priorities hold only within a link.
+
+## Options
+
+These are the mean p99s in ms of the moved streams and of the others, at the same commit. The second column has 30 streams per node on links that are as full, and loses each region in turn.
+
+| Change | Reference storm, 6 seeds | Any region, 10 seeds | Decision |
+|---|---|---|---|
+| None | 1,089; 944 | 1,230; 1,205 | |
+| A: a silent replica is replaced at once. B: a third copy substitutes only within 300 ms. C: no roll while commits wait for a healthy replica. | 1,176; 813 | 1,250; 1,158 | |
+| Those, and optional traffic pauses for 0.7 s after a silence | 1,156; 730 | | It resumes with a burst. |
+| Those, and no optional traffic at all | 949; 619 | | Required bursts overflow too. |
+| A pacer that is told the link's rate | 835; 678 | | The bound for an estimate |
+| A pacer that estimates it | | 922; 646 | **Kept** |
+| That, with A | | 948; 616 | No gain |
+| With A and B | | 962; 658 | No gain |
+| With A, B and C | 913; 650 | 1,076; 812 | C leaves streams on a congested link. |
+
+A second, slower bucket for optional traffic gained nothing with A, B and C (954 → 1,113, or 991 in place of the uplink's ceiling), and doubled the lag of third copies in uneven cities. A standby penalty of
+10 ms per stream in place of 4 gained 80 ms in uneven cities, and lost 40 to 100 elsewhere.
+
+The final code, on five seeds that were not used before:
+
+| Scenario | Without | With |
+|---|---|---|
+| The reference storm, in each region in turn | 1,000; 786 | 911; 657 |
+| The lost region has twice the streams of the others | 1,366; 845 | 1,024; 397 |
+| Links with ample capacity | 693; 236 | 702; 240 |
+
+The first version slowed a burst of new sessions, whose bitrates are unknown, and closed 92 of 100. Each new session now adds to the rate.
+
+## What remains
+
+- The estimate probes 15% above the peak, so trailing third copies still overflow an uplink now and then. One seed of the five had 1,300 and 1,081 ms.
+- The clients' resent backlogs overflow a new owner's downlink when its load triples.
+- **The model's TCP does not pace, and shrinks its window at a loss. Nodes use BBR, so the gain on real links may be smaller.** It was not measured.
