@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"os"
 	"slices"
+	"time"
 
 	"github.com/covey-live/baton/internal/testkit/checker"
 	"github.com/covey-live/baton/internal/testkit/workload"
@@ -15,14 +16,18 @@ const (
 	// streamBytesPerSecond is the rate of one 6 Mbps stream.
 	streamBytesPerSecond = 750_000
 	maxHarnessLagMs      = 50
+	// startupDuration covers a stream's takeover and backlog.
+	startupDuration = 2 * time.Second
 )
 
 // Report is the content of report.json.
 type Report struct {
-	IsValid            bool    `json:"valid"`
-	StreamsPerCore     float64 `json:"streams_per_core"`
-	InterSiteByteRatio float64 `json:"inter_site_byte_ratio"`
-	DiskByteRatio      float64 `json:"disk_byte_ratio"`
+	IsValid        bool    `json:"valid"`
+	StreamsPerCore float64 `json:"streams_per_core"`
+	// SteadyStreamsPerCore excludes the starts of nodes and streams. It is 0 for a run that is too short.
+	SteadyStreamsPerCore float64 `json:"steady_streams_per_core"`
+	InterSiteByteRatio   float64 `json:"inter_site_byte_ratio"`
+	DiskByteRatio        float64 `json:"disk_byte_ratio"`
 	Measurements
 }
 
@@ -46,10 +51,32 @@ func New(plan *workload.Plan, parts ...*Measurements) *Report {
 	}
 	ackedBytes := float64(r.AckedBytes)
 	r.StreamsPerCore = computeRatio(ackedBytes/streamBytesPerSecond, r.CPUSeconds)
+	r.SteadyStreamsPerCore = r.computeSteadyStreamsPerCore(plan)
 	r.InterSiteByteRatio = computeRatio(r.NodeCounters["baton_inter_site_sent_bytes_total"], ackedBytes)
 	r.DiskByteRatio = computeRatio(r.NodeCounters["baton_disk_written_bytes_total"], ackedBytes)
 	r.checkValidity(plan)
 	return r
+}
+
+// computeSteadyStreamsPerCore covers the resource samples from startupDuration after the last stream's start until the encoders stop.
+func (r *Report) computeSteadyStreamsPerCore(plan *workload.Plan) float64 {
+	var steadyFrom time.Duration
+	for _, stream := range plan.Streams {
+		steadyFrom = max(steadyFrom, stream.Start+startupDuration)
+	}
+	samples := slices.DeleteFunc(slices.Clone(r.Resources), func(sample Resources) bool {
+		return sample.TimeSeconds < steadyFrom.Seconds() || sample.TimeSeconds > min(plan.Duration.Seconds(), float64(len(r.Seconds)))
+	})
+	if len(samples) < 2 {
+		return 0
+	}
+	first, last := samples[0], samples[len(samples)-1]
+	var ackedBytes float64
+	for index, second := range r.Seconds {
+		overlapSeconds := min(float64(index+1), last.TimeSeconds) - max(float64(index), first.TimeSeconds)
+		ackedBytes += max(0, overlapSeconds) * float64(second.AckedBytes)
+	}
+	return computeRatio(ackedBytes/streamBytesPerSecond, last.TotalCPUSeconds-first.TotalCPUSeconds)
 }
 
 // computeRatio returns 0 for a denominator of 0, because JSON has no infinity.

@@ -2,6 +2,7 @@ package report
 
 import (
 	"encoding/json"
+	"fmt"
 	"path/filepath"
 	"testing"
 	"time"
@@ -60,6 +61,22 @@ func TestShardFilesMergeExactly(t *testing.T) {
 	require.NoError(t, WriteShardFile(paths[1], []byte(testWorkload), start.Add(time.Hour), createParts()[1]))
 	_, err = MergeShardFiles(paths)
 	require.ErrorContains(t, err, "differ in workload or start time")
+}
+
+func TestSteadyStreamsPerCoreExcludesTheStartupAndTheDrain(t *testing.T) {
+	measured := &Measurements{}
+	for second := range 25 {
+		measured.GetSecond(time.Duration(second) * time.Second).AckedBytes = int64(second) * streamBytesPerSecond
+	}
+	for index, cpuSeconds := range []float64{100, 200, 202, 205, 300} {
+		measured.Resources = append(measured.Resources, Resources{TimeSeconds: float64(5 * (index + 1)), TotalCPUSeconds: cpuSeconds})
+	}
+	// The seconds from 10 to 19 have 145 seconds of streams, and take 5 of CPU time.
+	for duration, expected := range map[int]float64{21: 145.0 / 5, 14: 0} {
+		parsed, err := workload.Parse(fmt.Appendf(nil, "{duration_s: %d, broadcasters: [{start_s: 4}]}", duration))
+		require.NoError(t, err)
+		require.Equal(t, expected, New(workload.NewPlan(parsed), measured).SteadyStreamsPerCore)
+	}
 }
 
 func TestFailures(t *testing.T) {

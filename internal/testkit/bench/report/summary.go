@@ -31,6 +31,9 @@ func (r *Report) PrintSummary(output io.Writer) {
 		fmt.Fprintf(table, "membership change\t%s from %.1f s to %.1f s\n", change.Description, change.StartSeconds, change.EndSeconds)
 	}
 	fmt.Fprintf(table, "streams per core\t%.1f (%.1f CPU seconds)\n", r.StreamsPerCore, r.CPUSeconds)
+	if r.SteadyStreamsPerCore > 0 {
+		fmt.Fprintf(table, "without the start-up\t%.1f\n", r.SteadyStreamsPerCore)
+	}
 	fmt.Fprintf(table, "bytes per acked byte\t%.3f between sites, %.3f to disk\n", r.InterSiteByteRatio, r.DiskByteRatio)
 	fmt.Fprintf(table, "peak RSS\t%s\n", humanize.IBytes(uint64(r.PeakRSSBytes)))
 	fmt.Fprintf(table, "unfinished clients\t%d\n", r.UnfinishedClientCount)
