@@ -65,7 +65,8 @@ func (p *bufferPool) putBuffer(buffer *[]byte) { p.buffers.Put(buffer) }
 // batchSocket is the connection below TLS or sealed records. It makes one system call per batch of records.
 type batchSocket struct {
 	net.Conn
-	raw syscall.RawConn
+	raw   syscall.RawConn
+	calls rawCalls
 	// writtenBytes counts from the start of the connection, and includes the unflushed batch.
 	writtenBytes atomic.Int64
 
@@ -103,7 +104,9 @@ func newBatchSocket(conn net.Conn) (*batchSocket, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &batchSocket{Conn: conn, raw: raw, waitAndRead: raw.Read, releaseInput: func() {}}, nil
+	socket := &batchSocket{Conn: conn, raw: raw, waitAndRead: raw.Read, releaseInput: func() {}}
+	socket.bindRawCalls()
+	return socket, nil
 }
 
 // finishHandshake enables large reads. It also disables keepalive probes: heartbeats now test
@@ -220,18 +223,20 @@ func (s *batchSocket) countBatchBytes() int {
 	return len(s.batch)
 }
 
-func (s *batchSocket) flushBatch() error { return s.writeBatch(s.Conn.Write) }
+func (s *batchSocket) flushBatch() error {
+	return s.writeBatch(func() (int, error) { return s.Conn.Write(s.batch) })
+}
 
 // tryFlushBatch writes only what the socket takes at once.
 func (s *batchSocket) tryFlushBatch() error { return s.writeBatch(s.writeAvailable) }
 
-func (s *batchSocket) writeBatch(write func([]byte) (int, error)) error {
+func (s *batchSocket) writeBatch(write func() (int, error)) error {
 	s.writeMutex.Lock()
 	defer s.writeMutex.Unlock()
 	if s.batch == nil {
 		return nil
 	}
-	byteCount, err := write(s.batch)
+	byteCount, err := write()
 	if s.batch = s.batch[byteCount:]; len(s.batch) == 0 {
 		s.batchPool.putBuffer(s.batchBuffer)
 		s.batch, s.batchBuffer = nil, nil

@@ -2,6 +2,10 @@
 
 package transport
 
+type rawCalls struct{}
+
+func (*batchSocket) bindRawCalls() {}
+
 func (s *batchSocket) fillReadBuffer() error {
 	s.readBuffer = s.readPool.getBuffer()
 	byteCount, err := s.Conn.Read((*s.readBuffer)[len(s.unread):])
@@ -9,4 +13,4 @@ func (s *batchSocket) fillReadBuffer() error {
 	return err
 }
 
-func (*batchSocket) writeAvailable([]byte) (int, error) { return 0, nil }
+func (*batchSocket) writeAvailable() (int, error) { return 0, nil }

@@ -38,6 +38,8 @@ type striper struct {
 	// unacked is in sequence order, and includes resends.
 	unacked, resends []*sentFrame
 	nextPollTime     time.Time
+	// taken is the array of the results of takeFrames.
+	taken []*sentFrame
 }
 
 // stripe is the striper's state of one connection.
@@ -135,10 +137,11 @@ func (s *striper) markStalled(c *connection) {
 // releaseAckedFrames releases a prefix of unacked, because the last fragment of a message has the references of all.
 func (s *striper) releaseAckedFrames() {
 	s.resends = slices.DeleteFunc(s.resends, (*sentFrame).isAcked)
-	for len(s.unacked) > 0 && s.unacked[0].isAcked() {
-		s.unacked[0].releaseBody()
-		s.unacked[0], s.unacked = nil, s.unacked[1:]
+	count := 0
+	for ; count < len(s.unacked) && s.unacked[count].isAcked(); count++ {
+		s.unacked[count].releaseBody()
 	}
+	s.unacked = slices.Delete(s.unacked, 0, count)
 }
 
 // selectConnection returns the connection for the next batch and the batch's size, or nil.
@@ -201,8 +204,10 @@ func (s *stripe) roundToPackets(byteCount int) int {
 	return byteCount - byteCount%s.PacketBytes
 }
 
-// takeFrames returns the next frames, which fill maxBytes on the wire.
+// takeFrames returns the next frames, which fill maxBytes on the wire. They are valid until the next call.
 func (s *striper) takeFrames(nextSequence *uint32, maxBytes int) (taken []*sentFrame, resentBytes int) {
+	taken = s.taken[:0]
+	takenCount := 0
 	for ; len(s.resends) > 0 && maxBytes > 0; s.resends = s.resends[1:] {
 		byteCount := s.resends[0].countBodyBytes()
 		if maxBytes -= byteCount + fragmentOverheadBytes; maxBytes < 0 && len(taken) > 0 {
@@ -210,12 +215,12 @@ func (s *striper) takeFrames(nextSequence *uint32, maxBytes int) (taken []*sentF
 		}
 		taken, resentBytes = append(taken, s.resends[0]), resentBytes+byteCount
 	}
-	for len(s.unsent) > 0 && maxBytes > fragmentOverheadBytes {
-		next := &sentFrame{frame: s.unsent[0]}
+	for takenCount < len(s.unsent) && maxBytes > fragmentOverheadBytes {
+		next := &sentFrame{frame: s.unsent[takenCount]}
 		if byteCount := maxBytes - fragmentOverheadBytes; byteCount < next.countBodyBytes() {
-			next.frame, s.unsent[0] = splitFrame(next.frame, byteCount)
+			next.frame, s.unsent[takenCount] = splitFrame(next.frame, byteCount)
 		} else {
-			s.unsent[0], s.unsent = frame{}, s.unsent[1:]
+			takenCount++
 		}
 		next.sequence = *nextSequence
 		*nextSequence++
@@ -223,6 +228,7 @@ func (s *striper) takeFrames(nextSequence *uint32, maxBytes int) (taken []*sentF
 		maxBytes -= next.countBodyBytes() + fragmentOverheadBytes
 		taken, s.unacked = append(taken, next), append(s.unacked, next)
 	}
+	s.taken, s.unsent = taken, slices.Delete(s.unsent, 0, takenCount)
 	return taken, resentBytes
 }
 
