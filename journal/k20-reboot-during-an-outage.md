@@ -33,3 +33,13 @@ survivors' registers are equal in both executions, whose chosen records differ.
 **Workaround.** Restore the site, or declare it lost.
 
 `e2e/knownissues/testdata/record/k20_reboot_with_one_site_down_blocks_streams.py` shows what remains.
+
+## `sent_offset`
+
+The highest offset that the encoder has sent bounds every commit, so a takeover could extend the longest reply to it with resent chunks. That was designed
+before chunks stored their time, and is not built. A reader may have seen such a chunk, so its header must be equal too: `A-resend:noS4ResendLabels` in `protomodel`
+shows the violation otherwise. A [rebuilt tail](rebuilt-tails.md) takes each header from a replica, but here none has it. The epoch and attempt follow from the token. The time
+does not, because T1 limits it by the old owner's estimate of the encoder's clock, which changes with any chunk.
+
+The time would first have to be a function of the log, the chunk and a clock offset in the segment's record. That offset could not improve until the next roll, and an
+encoder would have to keep the origin of its write clock across attempts.
