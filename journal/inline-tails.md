@@ -28,4 +28,4 @@ Each row is the mean of the moved streams' p99 on the same eight seeds, and incl
 
 **Cost:** a reply of 64 KiB delays other lease messages between those two nodes by up to two round trips on a cold connection.
 
-**Remains:** a tail with a keyframe, or at a standby in a farther region, is still fetched in 0.35 to 0.9 s. Only a change of S4 removes that.
+**Remains:** a tail with a keyframe, or at a standby in a farther region, is still fetched in 0.35 to 0.9 s. Only a change of S4 removes that. [Rebuilt tails](rebuilt-tails.md) did, and replaced the replies of 64 KiB.
