@@ -56,24 +56,3 @@ func TestYieldingEndsWithTheLateReplies(t *testing.T) {
 	c.Network.Filter = nil
 	require.True(t, c.RunUntil(env.MaxYieldDuration/2, func() bool { return hasRun }))
 }
-
-// Only the coordinator looks for the register of a degraded segment, after it has prefetched that.
-func TestVoteForATakeoverReadsNoDescriptorRegister(t *testing.T) {
-	const streamCount = 20
-	c := startFiveSites(t, 100*time.Millisecond)
-	moved := c.establishStreams(c.Nodes[0], streamCount)
-	for _, s := range moved {
-		s.isResumed = false
-	}
-	c.Nodes[0].Crash()
-	c.RunFor(2 * time.Second)
-	before := c.GetCounter("baton_lease_blocking_reads_total")
-	for _, s := range moved {
-		s.connectTo(c.Nodes[1])
-	}
-	c.RunFor(500 * time.Millisecond)
-	for _, s := range moved {
-		require.True(t, s.isResumed)
-	}
-	require.LessOrEqual(t, c.GetCounter("baton_lease_blocking_reads_total")-before, streamCount)
-}

@@ -50,20 +50,12 @@ func (s *Service) newRecordReport(stream string, latest record.Record) streamRep
 		report.From = min(report.From, sealed.Start)
 		report.NeedsQuorum = report.NeedsQuorum || slices.ContainsFunc(sealed.Replicas, s.isInactive)
 		isUrgent := s.lacksRegionSpread(sealed.Replicas)
-		if (isUrgent || len(sealed.Replicas) < record.ReplicaCount || slices.ContainsFunc(sealed.Replicas, s.hadFault)) && !s.isMoved(stream, latest, sealed) {
+		if (isUrgent || len(sealed.Replicas) < record.ReplicaCount || slices.ContainsFunc(sealed.Replicas, s.hadFault)) && !s.node.Lease.HasLocalDescriptor(stream, sealed.End) {
 			report.IsDegraded, report.IsUrgent = true, report.IsUrgent || isUrgent
 		}
 	}
 	report.NeedsQuorum = report.NeedsQuorum || report.IsUrgent || latest.Deleted || needsStartTime(latest) || s.needsPurge(stream, latest)
 	return report
-}
-
-// isMoved reports whether this node has the register of a segment of latest, which it has just accepted. A segment
-// that this proposal has sealed has none, which spares each vote for a takeover a read that blocks the node.
-func (s *Service) isMoved(stream string, latest record.Record, sealed record.Descriptor) bool {
-	const maxProposalDelayMilliseconds = 100
-	age := latest.ProposedAt - sealed.SealedAt
-	return (age < 0 || age > maxProposalDelayMilliseconds) && s.node.Lease.HasLocalDescriptor(stream, sealed.End)
 }
 
 // reportDamage is urgent if a sealed segment lacks another copy besides this node's.

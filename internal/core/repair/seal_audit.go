@@ -8,7 +8,7 @@ import (
 // then replaces that count. It sends no lease message and starts no repair. The record need not be chosen.
 func (s *Service) auditNewSeals(task *streamTask, latest record.Record) {
 	for _, sealed := range latest.Sealed {
-		if sealed.End <= task.sealAuditEnd || s.isMoved(task.Stream, latest, sealed) {
+		if sealed.End <= task.sealAuditEnd || s.node.Lease.HasLocalDescriptor(task.Stream, sealed.End) {
 			continue
 		}
 		task.sealAuditEnd = sealed.End
