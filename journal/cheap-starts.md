@@ -29,6 +29,7 @@ The profile is flat, and everything in it runs on cold caches: decoding a record
 | The client reads the time of sleep once a second, or when the calendar has moved against the monotonic clock; it parses `move_to` only when that changes | 5% of a saturated client's samples were in those calls, and none are now | Yes |
 | These three together | A start: 10.6 → 9.8 ms on the nodes, and 4.7 → 3.7 on the client. A stream's second: unchanged within 2%. | |
 | No round is resent to an acceptor that still answers earlier requests | 300 rounds behind a queue of 3 s send 300 requests to each acceptor, and none times out. The full storm still has 3,700 to 5,400 retransmissions; each counts also if only a dead acceptor gets it. | Yes |
+| A vote looks for no register of the segment that its record has just sealed | 4 → at most 1 blocking reads per takeover. They were 1% of a storm's samples. | Not yet: it shifts the timing of `TestStreamsOfASlowServerKeepUp`, whose scenario fails on three or four of eight seeds with or without it, because an owner with a full uplink ejects healthy partners. "Look for no register of a segment that the accepted record has just sealed", removed by "Read the register of a new seal in each vote again" |
 | A new session's `Prepare` goes to the nearest majority | 4 messages and 2 syncs less. **Racing sessions missed their 2 s:** one undetected dead acceptor adds a hedge to every round. | No: "Ask only the nearest acceptors for a new session, and resend no request that is still queued", removed by "Send a new session's Prepare to all acceptors again" |
 | Precompiled layouts for the same CBOR bytes | CBOR per start: 0.82 → 0.32 ms. In a loop: encoding 4.0 → 2.0 µs, decoding 8.3 → 4.7, mostly allocation. With `reflect.Value` in place of `unsafe`: 5.2 and 6.2. | No: 5% does not pay for a second implementation of the stored format. "Encode records and lease messages from precompiled layouts", removed by "Remove the second CBOR implementation" |
 
