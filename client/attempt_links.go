@@ -152,7 +152,7 @@ func (a *attempt) joinLink(m *member, link *dial.Link) error {
 		return context.Cause(m.ctx)
 	}
 	p.mutex.Lock()
-	join := a.createJoin(m)
+	join, isSwitch := a.createJoin(m), m.IsReplaced()
 	p.mutex.Unlock()
 	if err := link.Upgrade(m.ctx, p.stream, join); err != nil {
 		return err
@@ -162,7 +162,7 @@ func (a *attempt) joinLink(m *member, link *dial.Link) error {
 			return err
 		}
 	}
-	if !m.IsQUIC() {
+	if !isSwitch {
 		return nil
 	}
 	select { // It replaces the connection of the Hello, on which Resume arrives.

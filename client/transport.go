@@ -2,6 +2,7 @@ package client
 
 import (
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/covey-live/baton/client/internal/dial"
@@ -36,7 +37,14 @@ type pathHistory struct {
 	quic quiclink.Progress
 }
 
-// The methods of this file require the publisher's mutex.
+// findQUICPath returns the index of a path that works over QUIC, or -1.
+func (p *Publisher) findQUICPath() int {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return slices.IndexFunc(p.listPaths(), func(path PathStatus) bool { return path.IsQUIC && path.ConnectionCount > 0 })
+}
+
+// The remaining methods require the publisher's mutex.
 
 // loadPathHistories precedes the attempt's first connection.
 func (a *attempt) loadPathHistories() {

@@ -7,6 +7,7 @@ import (
 	"net"
 	"net/url"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -79,8 +80,8 @@ func TestQUICRefusesInvalidInputAndCountsAgainstTheConnectionLimit(t *testing.T)
 	require.Equal(t, protocol.CodeOverloaded, getCode(valid, &protocol.Hello{}))
 }
 
-func (c testCluster) startQUICPublisher(stream, token string) *client.Publisher {
-	config := client.Config{Servers: localcluster.ListURLs(c.Nodes...), Token: token, TLS: c.TLS, Transport: client.TransportQUIC}
+func (c testCluster) startQUICPublisher(stream string, config client.Config) *client.Publisher {
+	config.Servers, config.TLS, config.Transport = localcluster.ListURLs(c.Nodes...), c.TLS, client.TransportQUIC
 	publisher, err := client.NewPublisher(config, stream, client.PublisherOptions{})
 	require.NoError(c.t, err)
 	c.t.Cleanup(func() { _ = publisher.Close() })
@@ -97,7 +98,7 @@ func waitForQUIC(t *testing.T, publisher *client.Publisher) {
 func TestQUICPublisherOutlivesItsNodes(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, enableClientTLS)
-	publisher := c.startQUICPublisher("news", c.Token)
+	publisher := c.startQUICPublisher("news", client.Config{Token: c.Token})
 	written := []byte("abc")
 	commitPart := func() *localcluster.Node {
 		part := generateRandomBytes(2 << 20)
@@ -123,6 +124,56 @@ func TestQUICPublisherOutlivesItsNodes(t *testing.T) {
 	requireEqualBytes(t, written, stored)
 }
 
+// countedConn decrements openCount when it is closed.
+type countedConn struct {
+	net.Conn
+	openCount *atomic.Int64
+}
+
+func (c countedConn) Close() error {
+	c.openCount.Add(-1)
+	return c.Conn.Close()
+}
+
+func TestQUICPublisherMovesToItsStandbyOverQUIC(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, enableClientTLS)
+	var tcpCount, udpCount atomic.Int64
+	dialCounted := func(ctx context.Context, network, address string, openCount *atomic.Int64) (net.Conn, error) {
+		conn, err := new(net.Dialer).DialContext(ctx, network, address)
+		if err != nil {
+			return nil, err
+		}
+		openCount.Add(1)
+		return countedConn{conn, openCount}, nil
+	}
+	publisher := c.startQUICPublisher("news", client.Config{
+		Token: c.Token,
+		Dial: func(ctx context.Context, network, address string) (net.Conn, error) {
+			return dialCounted(ctx, network, address, &tcpCount)
+		},
+		DialUDP: func(ctx context.Context, address string) (net.Conn, error) {
+			return dialCounted(ctx, "udp", address, &udpCount)
+		},
+	})
+	writtenBytes := len("abc")
+	commitByte := func() {
+		_, err := publisher.Write([]byte("d"))
+		require.NoError(t, err)
+		require.NoError(t, publisher.Flush(t.Context()))
+		writtenBytes++
+	}
+	waitUntil(t, "the owner and the standby have only QUIC connections", func() bool {
+		commitByte()
+		return udpCount.Load() == 2 && tcpCount.Load() == 0
+	})
+	findOwner := func() *localcluster.Node { return c.FindNode(topology.NodeID(publisher.GetStatus().LastResume.Node)) }
+	require.NoError(t, findOwner().Kill())
+	commitByte()
+	status := c.waitForCommit(findOwner(), "news", writtenBytes)
+	require.Equal(t, "quic", status.Connections[len(status.Connections)-1].Protocol)
+}
+
 func TestRevocationAndKeyResetStopAQUICPublisher(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, useThreeNearSites, enableClientTLS)
@@ -134,7 +185,7 @@ func TestRevocationAndKeyResetStopAQUICPublisher(t *testing.T) {
 		{"token", token, []string{"token", "revoke", token}},
 		{"key", strings.TrimSpace(string(c.startClient(c.Nodes, "key", "get", "key").requireSuccess())), []string{"key", "reset", "key"}},
 	} {
-		publisher := c.startQUICPublisher(test.stream, test.credential)
+		publisher := c.startQUICPublisher(test.stream, client.Config{Token: test.credential})
 		waitForQUIC(t, publisher)
 		c.startClient(c.Nodes, test.arguments...).requireSuccess()
 		_, err := publisher.Write([]byte("def"))
@@ -149,7 +200,7 @@ func TestNodeWhoseUDPPortServesSRTTakesPublishersOverTCP(t *testing.T) {
 	c := startCluster(t, useThreeNearSites, enableClientTLS, func(spec *localcluster.Spec) {
 		spec.Configure = func(settings *config.Node) { settings.Direct.SRTListen = settings.Client.Listen }
 	})
-	publisher := c.startQUICPublisher("news", c.Token)
+	publisher := c.startQUICPublisher("news", client.Config{Token: c.Token})
 	require.False(t, publisher.GetStatus().Paths[0].IsQUIC)
 	require.NoError(t, publisher.End(t.Context()))
 }

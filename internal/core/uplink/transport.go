@@ -84,6 +84,13 @@ func (s *Scheduler) SetTransportHistory(pathIndex int, history *TransportHistory
 	s.paths[pathIndex].transport = transportState{TransportHistory: history, nextSwitchAt: history.retryDelay}
 }
 
+// AddQUICConnection is AddConnection for the only connection of a new attempt.
+func (s *Scheduler) AddQUICConnection(now time.Duration, pathIndex int, roundTrip time.Duration) *Connection {
+	c := s.AddConnection(now, pathIndex, roundTrip)
+	c.isQUIC = true
+	return c
+}
+
 // IsQUIC reports the transport that the caller must dial.
 func (c *Connection) IsQUIC() bool { return c.isQUIC }
 
@@ -163,7 +170,7 @@ func (p *path) updateTransport(now time.Duration, opened *Connection) {
 		t.pending, p.connections = nil, append(p.connections, opened)
 	}
 	hasWorkingQUIC := slices.ContainsFunc(p.connections, func(c *Connection) bool { return c.isQUIC && !c.isSilent(now) })
-	if opened.isQUIC == t.isQUIC || !isSwitch && hasWorkingQUIC {
+	if opened.isQUIC == t.isQUIC || !opened.isQUIC && !isSwitch && hasWorkingQUIC {
 		return
 	}
 	t.isQUIC, t.isPeriodValid, t.periodStart, t.impairedAt = opened.isQUIC, false, now, now
