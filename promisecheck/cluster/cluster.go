@@ -10,6 +10,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"net"
 	"net/http"
 	"net/netip"
 	"os"
@@ -154,4 +155,16 @@ func (c *Cluster) Open(ctx context.Context, node *Node, method, path string) (*h
 	}
 	request.Header.Set("Authorization", "Bearer "+c.Token)
 	return c.HTTPClient.Do(request)
+}
+
+// PrepareQUIC returns a new UDP socket on ClientHost, and what else a QUIC connection to node needs.
+func (c *Cluster) PrepareQUIC(node *Node) (packets net.PacketConn, address net.Addr, config *tls.Config) {
+	PanicOnError(c.ClientHost.Run(func() (err error) {
+		packets, err = net.ListenPacket("udp4", ":0")
+		return err
+	}))
+	host := getAddress(node.index)
+	config = c.HTTPClient.Transport.(*http.Transport).TLSClientConfig.Clone()
+	config.ServerName = host.String()
+	return packets, net.UDPAddrFromAddrPort(netip.AddrPortFrom(host, 7443)), config
 }

@@ -6,6 +6,7 @@ import (
 	"net/url"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/covey-live/baton/promisecheck/cluster"
@@ -28,6 +29,8 @@ type session struct {
 	subprotocols []string
 	standby      *standby
 	attempts     sync.WaitGroup
+	// dialCount makes every second connection of version 2 a QUIC one, which a node of release 3 refuses.
+	dialCount atomic.Int64
 
 	// mutex guards the fields below, which attempts share.
 	mutex       sync.Mutex
@@ -94,6 +97,10 @@ func (a *actor) runSession(ctx context.Context, accessToken string, keyGeneratio
 func (s *session) dialNode(node *cluster.Node) (*wire.Connection, error) {
 	ctx, cancel := context.WithTimeout(context.Background(), dialTimeout)
 	defer cancel()
+	if s.subprotocols[0] == wire.Version2 && s.dialCount.Add(1)%2 == 0 {
+		packets, address, config := s.Cluster.PrepareQUIC(node)
+		return wire.DialQUIC(ctx, packets, address, config, wire.Fields{"stream": s.stream.Name, "token": s.accessToken}, s.History.Now)
+	}
 	address := node.URL + "/v1/streams/" + s.stream.Name + "/publish?token=" + url.QueryEscape(s.accessToken)
 	return wire.Dial(ctx, s.Cluster.HTTPClient, address, s.subprotocols, s.History.Now)
 }

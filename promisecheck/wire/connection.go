@@ -3,6 +3,7 @@ package wire
 import (
 	"context"
 	"net/http"
+	"sync"
 
 	"github.com/coder/websocket"
 
@@ -21,7 +22,7 @@ type Arrival struct {
 	At history.Time
 }
 
-// Connection is a publisher's WebSocket.
+// Connection is a publisher's WebSocket or QUIC connection.
 type Connection struct {
 	// Arrivals is closed when the connection ends. An invalid frame arrives as a Refuse with the
 	// code "invalid_reply".
@@ -30,9 +31,30 @@ type Connection struct {
 	// Close ends the connection without a closing handshake.
 	Close context.CancelFunc
 
-	ctx    context.Context
-	socket *websocket.Conn
+	ctx        context.Context
+	socket     frameSocket
+	writeMutex sync.Mutex
 }
+
+// frameSocket is the framing of one transport. close ends a read or write.
+type frameSocket interface {
+	readFrame(context.Context) ([]byte, error)
+	writeFrame(context.Context, []byte)
+	close()
+}
+
+type webSocket struct{ conn *websocket.Conn }
+
+func (s webSocket) readFrame(ctx context.Context) ([]byte, error) {
+	_, data, err := s.conn.Read(ctx)
+	return data, err
+}
+
+func (s webSocket) writeFrame(ctx context.Context, frame []byte) {
+	_ = s.conn.Write(ctx, websocket.MessageBinary, frame)
+}
+
+func (s webSocket) close() { _ = s.conn.CloseNow() }
 
 // Dial upgrades a connection. dialContext bounds only the upgrade; the caller must call Close.
 func Dial(dialContext context.Context, httpClient *http.Client, url string, subprotocols []string, now func() history.Time) (*Connection, error) {
@@ -40,17 +62,22 @@ func Dial(dialContext context.Context, httpClient *http.Client, url string, subp
 	if err != nil {
 		return nil, err
 	}
-	c := &Connection{Arrivals: make(chan Arrival, 1024), Subprotocol: socket.Subprotocol(), socket: socket}
+	return newConnection(webSocket{socket}, socket.Subprotocol(), now), nil
+}
+
+func newConnection(socket frameSocket, subprotocol string, now func() history.Time) *Connection {
+	c := &Connection{Arrivals: make(chan Arrival, 1024), Subprotocol: subprotocol, socket: socket}
 	c.ctx, c.Close = context.WithCancel(context.Background())
+	context.AfterFunc(c.ctx, socket.close)
 	go c.readFrames(now)
-	return c, nil
+	return c
 }
 
 func (c *Connection) readFrames(now func() history.Time) {
 	defer close(c.Arrivals)
-	defer func() { _ = c.socket.CloseNow() }()
+	defer c.Close()
 	for {
-		_, data, err := c.socket.Read(c.ctx)
+		data, err := c.socket.readFrame(c.ctx)
 		if err != nil {
 			return
 		}
@@ -67,4 +94,8 @@ func (c *Connection) readFrames(now func() history.Time) {
 }
 
 // Send blocks until frame is written or the connection has ended, which closes Arrivals.
-func (c *Connection) Send(frame []byte) { _ = c.socket.Write(c.ctx, websocket.MessageBinary, frame) }
+func (c *Connection) Send(frame []byte) {
+	c.writeMutex.Lock()
+	defer c.writeMutex.Unlock()
+	c.socket.writeFrame(c.ctx, frame)
+}

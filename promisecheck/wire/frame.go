@@ -29,6 +29,8 @@ const (
 	Advice
 	Watch
 	Notice
+	Open       byte = 21
+	Opened     byte = 22
 	LiveStatus byte = 24
 )
 
