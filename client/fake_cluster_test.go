@@ -68,6 +68,7 @@ type fakeNode struct {
 	conns                 []net.Conn
 	sockets               []*fakeSocket
 	earlyHellos           []protocol.Hello
+	paddingCount          int
 	// attempt is the latest one that this node has resumed.
 	attempt *fakeAttempt
 }

@@ -142,6 +142,8 @@ func (n *fakeNode) applyFrame(socket *fakeSocket, frame protocol.Frame) (replies
 	case *protocol.Watch:
 		if frame.Hello != nil {
 			n.earlyHellos = append(n.earlyHellos, *frame.Hello)
+		} else if frame.Padding != "" {
+			n.paddingCount++
 		}
 	}
 	if n.refusal != nil || c.isEnded {

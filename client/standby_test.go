@@ -1,6 +1,7 @@
 package client
 
 import (
+	"strings"
 	"testing"
 	"time"
 
@@ -90,4 +91,28 @@ func TestPublisherMovesToTheStandbyThatHasItsEarlyHello(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestFurtherStandbyConnectionsArePaddedOnceForRepeatedSilences(t *testing.T) {
+	runWithFakeCluster(t, 2, func(t *testing.T, cluster *fakeCluster) {
+		commitText(t, cluster.startPublisher(PublisherOptions{}), strings.Repeat("k", 250_000))
+		owner, standby := cluster.nodes[0], cluster.nodes[1]
+		owner.broadcastFrame(&protocol.Advice{Standby: fakeStandbyURL})
+		sendHeartbeats := func(count int, interval time.Duration) {
+			for range count {
+				time.Sleep(interval)
+				owner.broadcastFrame(&protocol.Heartbeat{})
+			}
+		}
+		sendHeartbeats(25, protocol.OwnerHeartbeatInterval)
+		var first *fakeSocket // The client reads no other.
+		cluster.runLocked(func() { first = standby.sockets[0] })
+		standby.sendFrames(first, &protocol.Notice{Owner: protocol.OwnerAlive, AcceptsHello: true})
+		sendHeartbeats(5, protocol.OwnerHeartbeatInterval*5/2) // Those of the fake node shorten some gaps.
+		cluster.runLocked(func() {
+			require.Len(t, standby.sockets, standbyGrowthFactor)
+			require.Greater(t, len(standby.earlyHellos), 1)
+			require.Equal(t, standbyGrowthFactor-1, standby.paddingCount)
+		})
+	})
 }

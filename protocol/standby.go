@@ -56,6 +56,8 @@ type Watch struct {
 	// Hello is an early Hello: the encoder has lost the owner, and would move at an OwnerSilent. It has a resume token and
 	// an attempt number of its own, and gets no reply. It needs Notice.AcceptsHello.
 	Hello *Hello `json:"hello,omitempty"`
+	// Padding is ignored. It opens the congestion window of an idle connection.
+	Padding string `json:"padding,omitempty"`
 }
 
 // Notice is a standby's view of an owner.
