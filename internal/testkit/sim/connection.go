@@ -83,8 +83,13 @@ func (c *connection) sendHello() {
 	c.flush()
 }
 
-// maxPooledPayloadBytes leaves out the chunks of a backlog, whose payloads share their memory.
-const maxPooledPayloadBytes = 16 << 10
+// receiveChunk pools the payload as a node does, except in a backlog, whose large payloads share their memory.
+func receiveChunk(chunk protocol.Chunk) protocol.Chunk {
+	if len(chunk.Payload) > 16<<10 {
+		return chunk
+	}
+	return world.CopyToPool(chunk)
+}
 
 // flush sends the chunks and the end that this connection has not sent, if it may.
 func (c *connection) flush() {
@@ -100,11 +105,7 @@ func (c *connection) flush() {
 		chunk.Attempt = c.server.claim.Attempt
 		c.sendFrame(func() {
 			e.stream.ObserveArrival(chunk.ChunkHeader, c.engine.Ingest.GetTime())
-			if len(chunk.Payload) <= maxPooledPayloadBytes {
-				c.server.owner.Write(world.CopyToPool(chunk))
-			} else {
-				c.server.owner.Write(chunk)
-			}
+			c.server.owner.Write(receiveChunk(chunk))
 		})
 	}
 	c.sent = e.produced

@@ -122,7 +122,7 @@ func (c *connection) sendLiveChunk(chunk protocol.Chunk) {
 	chunk.Time = 0
 	c.live.pendingBytes += int64(chunk.Length)
 	c.sendSlowFrame(int(chunk.Length), func() {
-		c.live.session.Write(chunk)
+		c.live.session.Write(receiveChunk(chunk))
 		c.sendReply(func() {
 			c.live.pendingBytes -= int64(chunk.Length)
 			c.flush()

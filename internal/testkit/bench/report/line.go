@@ -28,6 +28,9 @@ func (r *Report) PrintLine(output io.Writer) {
 		addP99("ack:"+cmp.Or(group.Name, fmt.Sprint(index)), &group.MaxAckDelay)
 	}
 	addP99("read", &r.MaxReadDelay)
+	if r.SteadyStreamsPerCore > 0 {
+		fields = append(fields, fmt.Sprintf("steady_streams_per_core=%.0f", r.SteadyStreamsPerCore))
+	}
 	fmt.Fprintf(output, "%s handoffs=%d rolls=%.0f dials=%.0f cpu_s=%.0f\n", strings.Join(fields, " "), r.HandoffCount,
 		r.NodeCounters["baton_segment_rolls_total"], r.NodeCounters["baton_peer_dials_total"], r.CPUSeconds)
 }
