@@ -2,6 +2,7 @@ package segment
 
 import (
 	"bytes"
+	"fmt"
 	"testing"
 	"time"
 
@@ -60,6 +61,29 @@ func TestReplicaRecyclesABufferOnlyWhenNothingRefersToIt(t *testing.T) {
 			actions[step]()
 		}
 		require.Equal(t, test.isRecycled, isRecycled(chunk), "steps=%q", test.steps)
+	}
+}
+
+func TestTrailingCopiesShareTheMemoryOfTheirNode(t *testing.T) {
+	const chunkBytes, writerCount = maxTrailingBytes / 8, 2 * maxNodeTrailingBytes / maxTrailingBytes
+	for otherWriterCount, expectsEviction := range map[int]bool{0: false, writerCount: true} {
+		s := openChosenSegment()
+		for index := range otherWriterCount {
+			s.GetNode("a/1").Run(func() { s.pools["a/1"].OpenWriter(fmt.Sprint("other", index), s.descriptor, s) })
+		}
+		third := s.writer.findReplica("c/1")
+		third.isLoading = true // It is fed nothing.
+		for range 6 {
+			s.writeKeyframe(chunkBytes)
+		}
+		s.RunFor(2 * SweepInterval)
+		require.EqualValues(t, 6*chunkBytes, s.writer.GetCommitted())
+		require.False(t, third.isFailed)
+		require.Equal(t, expectsEviction, len(third.unsent) == 0, "other_writer_count=%d", otherWriterCount)
+
+		third.isLoading = false
+		s.RunFor(time.Second)
+		require.EqualValues(t, 6*chunkBytes, third.synced)
 	}
 }
 

@@ -15,6 +15,8 @@ import (
 const (
 	// maxTrailingBytes, 1.4 s at 6 Mbps, stay in memory for a trailing copy.
 	maxTrailingBytes = 1 << 20
+	// maxNodeTrailingBytes bounds that for all writers together, in equal shares.
+	maxNodeTrailingBytes = 512 << 20
 	// One read of the writer's own copy occupies the link for loadDuration, which its window does not take for a queue.
 	loadDuration, maxLoadBytes = 10 * time.Millisecond, 256 << 10
 	// closedFeedTimeout is how long a closed writer feeds a trailing copy. Repair waits for it, but has other sources.
@@ -159,7 +161,7 @@ func (w *Writer) evictChunks(replica *replicaProgress) {
 	case w.own == nil:
 	case w.isClosed && w.own.synced >= w.committed:
 		replica.unsent = nil
-	case w.committed > replica.sent+maxTrailingBytes:
+	case w.committed > replica.sent+protocol.Offset(min(maxTrailingBytes, maxNodeTrailingBytes/max(1, w.pool.writers.Len()))):
 		replica.unsent = dropChunks(replica.unsent, countChunksBelow(replica.unsent, min(w.own.synced, w.committed)))
 	}
 }

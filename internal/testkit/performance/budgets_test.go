@@ -30,8 +30,8 @@ var budgets = []struct {
 	{operations, "synced_writes_per_chunk", 3.1, "one append per copy, before the store batches them"},
 	{operations, "messages_per_idle_node_second", 80, "pings and pongs, which detect a failed node; about 2 that keep the lanes to partners from closing as idle"},
 
-	{dataPath, "node_allocations_per_chunk", 280, "three nodes together; an unbatched chunk pays alone for its frames, writes, index entries and timers"},
-	{dataPath, "node_allocated_bytes_per_byte", 2.8, "the owner allocates each payload once, and an idle host measures 1.9; a second buffer would add 1"},
+	{dataPath, "node_allocations_per_chunk", 210, "three nodes together; an unbatched chunk pays alone for its frames, writes, index entries and timers"},
+	{dataPath, "node_allocated_bytes_per_byte", 0.7, "payloads are in pooled buffers, and the rest measures 0.36; a payload that is not recycled adds 1"},
 	{dataPath, "client_allocations_per_chunk", 15.9, "a WriteChunk, a Flush and an ack"},
 
 	{nodes30, "steady_connections_per_node", 260, "a media and a read lane to and from each partner, of six sockets each; the control mesh is excluded"},
