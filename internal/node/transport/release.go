@@ -12,9 +12,8 @@ import (
 const (
 	// release3Protocol is also the name of release 2.
 	release3Protocol = "baton-peer/2"
-	release4Protocol = "baton-peer/4"
-	// sealedProtocol is release4Protocol with sealed records.
-	sealedProtocol = "baton-peer/4-sealed"
+	// release4Protocol also selects sealed records.
+	release4Protocol = "baton-peer/4-sealed"
 )
 
 var errOlderRelease = errors.New("runs a release below the cluster's minimum")
@@ -23,7 +22,7 @@ var errOlderRelease = errors.New("runs a release below the cluster's minimum")
 func (t *Transport) checkRelease(node topology.NodeID, protocol string) (topology.Release, error) {
 	minRelease := topology.Release(t.minRelease.Load())
 	switch {
-	case protocol == release4Protocol || protocol == sealedProtocol:
+	case protocol == release4Protocol:
 		return topology.Release4, nil
 	case protocol == release3Protocol && minRelease <= topology.Release3:
 		return 0, nil

@@ -14,6 +14,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/covey-live/baton/internal/core/cluster/topology"
 	"github.com/covey-live/baton/internal/core/env"
 )
 
@@ -141,7 +142,7 @@ func TestFramesAreSealedOnlyIfBothNodesOfferIt(t *testing.T) {
 		isSealed  bool
 	}{
 		"current":   {isSealed: true},
-		"release 4": {protocols: []string{release4Protocol, release3Protocol}},
+		"release 3": {protocols: []string{release3Protocol}},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -149,7 +150,9 @@ func TestFramesAreSealedOnlyIfBothNodesOfferIt(t *testing.T) {
 			if test.protocols != nil {
 				other.config.TLS.NextProtos = test.protocols
 			}
-			startNodes(current, other)
+			clusterMap := buildMap(current, other).WithMinRelease(topology.Release3)
+			current.startWithMap(clusterMap)
+			other.startWithMap(clusterMap)
 			exchangeOnEveryLane(current, other)
 			for index, byteCount := range []int{minUncopiedBytes, maxRecordPlaintextBytes + 1, 1 << 20} {
 				payload := bytes.Repeat([]byte{byte(index + 1)}, byteCount)

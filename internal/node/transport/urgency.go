@@ -29,7 +29,7 @@ func (t *Transport) announceUrgency(to topology.NodeID) {
 	t.mutex.Lock()
 	receiver := t.getPeer(to)
 	control := receiver.getQueue(env.LaneControl)
-	// A peer without sealedProtocol neither polls nor knows the notice.
+	// A peer without sealed records neither polls nor knows the notice.
 	isDue := control.isConnected() && control.link.connections[0].sendCipher != nil && time.Since(receiver.urgencySentAt) >= promptDuration/2
 	if isDue {
 		receiver.urgencySentAt = time.Now()
@@ -56,7 +56,7 @@ func (t *Transport) handleUrgencyNotice(from env.Sender, _ *urgencyNotice) {
 
 // enablePolling returns nil for a connection that is never polled.
 func (t *Transport) enablePolling(c *connection) *polling.PeerSocket {
-	// A peer without sealedProtocol does not announce its urgent messages.
+	// A peer without sealed records does not announce its urgent messages.
 	if t.config.Poller == nil || c.lane != env.LaneMedia || c.isDialer || c.receiveCipher == nil {
 		return nil
 	}
