@@ -36,7 +36,7 @@ Priority in the publisher is useless once the backlog is in the socket. The plan
 catch-up, against 0.17 s otherwise.
 
 A skip starts at a keyframe that is under 0.8 s old, and otherwise waits for the next. An older one starts with a backlog of its own,
-which takes five times its age to clear at this rate. The time to live thus depends on the phase of a 2 s GOP, and is 0.55 to 1.96 s.
+which takes five times its age to clear at this rate. The time to live thus depends on the phase of a 2 s GOP, and is 0.5 to 2.0 s.
 
 ## Results
 
@@ -60,6 +60,10 @@ open segments of live logs.
 
 ## What remains
 
+- Four of 48 outages of `BenchmarkLiveFirst` missed 2 s. Three took 2.00 to 2.03 s, in the phase where the link returns 0.5 s after a keyframe: that one is too old once
+  the publisher has reconnected. One took 2.95 s, and six traced repetitions did not reproduce it. In the slowest, the delivery rate fell below the bitrate for
+  1 s shortly after the reconnect, which raised the live delay from 0.7 to 1.0 s. The benchmark counts a reader as late from 1.2 s.
 - An uplink below the bitrate gives the stream nothing until the limit of ranges or of the buffer: about 6 minutes at 4 Mbit/s in the planner's test.
+  On a real link of that rate, a live reader was at most 3.2 s late, and a reader in order got no frame until the encoder stopped. The recording was exact.
 - Each live log leaves a small record, which is never deleted.
 - HLS stays in order, because its playlists and URLs name offsets of the stream.

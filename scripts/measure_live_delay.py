@@ -198,7 +198,11 @@ def find_time_to_live(rows, usual_delay, start, end):
 
 def print_output(name, end):
     rows = [row for row in samples.get(name, []) if STEADY_START_SECONDS <= row[0] < end]
-    usual_delay = statistics.median(delay for now, delay, _ in rows if now < arguments.outage_start_seconds)
+    steady_delays = [delay for now, delay, _ in rows if now < arguments.outage_start_seconds]
+    if not steady_delays:
+        print(f"{name:13} decoded no frame between {STEADY_START_SECONDS} s and the first outage, and {len(rows)} after that")
+        return
+    usual_delay = statistics.median(steady_delays)
     ends = [*(outage_end - arguments.outage_seconds for outage_end in outage_ends[1:]), end]
     steps = [later[2] - earlier[2] for earlier, later in zip(rows, rows[1:])]
     print(f"{name:13} usual_delay={usual_delay:.2f} max_delay={max(row[1] for row in rows):.1f} last_delay={rows[-1][1]:.2f}",
