@@ -58,6 +58,27 @@ yielding 12.4, 5.1 and 1.7 s, in turn. The host became faster from run to run, s
 
 **Wrong guess:** that postponed work is free. On a node without spare CPU time it only moves the delay to a later second.
 
+## The storm with all changes
+
+17ebdf7 and 8c816245, which also has the other work on takeovers, load and buffers, ran in turn on a machine of their own. The unit costs used seven cores and 600 streams, and `regional-storm.yaml` 20 cores.
+No run had a violation, and every storm is invalid for harness lag.
+
+| | 17ebdf7 | 8c816245 |
+|---|---|---|
+| A start on the nodes, in ms | 11.7, 9.9, 10.8 | 7.9, 10.3, 11.6 |
+| The same on the client | 5.1, 4.6, 4.9 | 3.5, 4.4, 4.6 |
+| A stream's second on the nodes | 1.01, 0.88, 0.81 | 1.02, 0.94, 0.84 |
+| The same on the client | 0.77, 0.68, 0.62 | 0.73, 0.72, 0.69 |
+| A takeover on the nodes | 3.2, 1.7, 2.4 | 3.2, 3.8, 2.1 |
+| Storm: moved streams' p99, in s | 3.9, 3.4, 3.6 | **14.8, 11.3, 5.1** |
+| Longest resume, in s | 3.0, 3.0, 1.7 | **15.6, 12.6, 5.9** |
+| Advised moves | 1,739; 663; 28 | 6,602; 5,497; 22 |
+| Refusals as `overloaded` | 612, 289, 0 | 0, 0, 0 |
+| The nodes' CPU seconds | 523, 524, 511 | 604, 567, 526 |
+
+So the gain of a start is within the variation of the host, and **the storm became worse**. That was not bisected. The saturated nodes refused no session and moved thousands, each with a takeover on the same cores.
+One possible cause came from here: the early estimate also replaced the 6 Mbps with which an unmeasured session counts at the target of its move. Moves no longer use it. That change was not measured.
+
 ## What stands in the way
 
 Two full TLS handshakes and their HTTP upgrades cost 3 ms, and neither can go without a slower takeover or a weaker exchange. The other 6 ms are 31 messages and 15 syncs, of which

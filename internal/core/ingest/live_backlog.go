@@ -83,7 +83,7 @@ func (w *backlogWriter) writeChunks() {
 // fillPayload reports false if chunk must wait for a commit or a read, or cannot be copied.
 func (w *backlogWriter) fillPayload(chunk *protocol.Chunk) bool {
 	l := w.session
-	if window := min(max(l.GetBitrate()/2, minCopyWindowBytes), maxCopyWindowBytes); chunk.Offset > l.acked+protocol.Offset(window) {
+	if window := min(max(l.EstimateBitrate()/2, minCopyWindowBytes), maxCopyWindowBytes); chunk.Offset > l.acked+protocol.Offset(window) {
 		return false
 	}
 	for len(w.fetched) > 0 && w.fetched[0].End() <= chunk.Offset {

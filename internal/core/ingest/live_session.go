@@ -216,11 +216,16 @@ func (l *LiveSession) DisconnectWithCause(cause error) {
 }
 
 // GetBitrate implements standby.Publisher. The stream's own log gets only the rate that remains.
-func (l *LiveSession) GetBitrate() int64 {
+func (l *LiveSession) GetBitrate() int64 { return l.getMaxBitrate((*Owner).GetBitrate) }
+
+// EstimateBitrate implements standby.Publisher.
+func (l *LiveSession) EstimateBitrate() int64 { return l.getMaxBitrate((*Owner).EstimateBitrate) }
+
+func (l *LiveSession) getMaxBitrate(getBitrate func(*Owner) int64) int64 {
 	if l.liveOwner == nil {
-		return l.Owner.GetBitrate()
+		return getBitrate(l.Owner)
 	}
-	return max(l.Owner.GetBitrate(), l.liveOwner.GetBitrate())
+	return max(getBitrate(l.Owner), getBitrate(l.liveOwner))
 }
 
 // streamEncoder is the Encoder of the stream's Owner.

@@ -26,6 +26,14 @@ func (o *Owner) GetBitrate() int64 {
 	if o.session == nil {
 		return 0
 	}
+	return o.session.GetBitrate()
+}
+
+// EstimateBitrate implements standby.Publisher.
+func (o *Owner) EstimateBitrate() int64 {
+	if o.session == nil {
+		return 0
+	}
 	return o.session.EstimateBitrate()
 }
 

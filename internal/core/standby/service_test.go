@@ -24,6 +24,7 @@ type idlePublisher struct {
 func (*idlePublisher) GetStream() string                 { return "news" }
 func (*idlePublisher) GetHome() topology.NodeID          { return "" }
 func (*idlePublisher) GetBitrate() int64                 { return flow.AssumedBitrate }
+func (*idlePublisher) EstimateBitrate() int64            { return flow.AssumedBitrate }
 func (*idlePublisher) GetLoad() int64                    { return flow.AssumedBitrate }
 func (*idlePublisher) GetLateness() time.Duration        { return 0 }
 func (*idlePublisher) IsWaiting() bool                   { return false }

@@ -31,6 +31,8 @@ type Publisher interface {
 	GetHome() topology.NodeID
 	// GetBitrate returns bytes per second.
 	GetBitrate() int64
+	// EstimateBitrate returns flow.Session.EstimateBitrate, which may be too low for a late session.
+	EstimateBitrate() int64
 	// GetLoad returns flow.Session.GetLoad.
 	GetLoad() int64
 	// ListReplicas returns those of the open segment, or nil before a takeover has chosen them.
@@ -101,7 +103,7 @@ func (s *Session) update() {
 		if load := s.publisher.GetLoad(); load != s.load {
 			s.assignStandby(s.advice.Standby, load)
 		}
-		s.advice.IsSparse = s.publisher.GetBitrate() < sparseBitrate
+		s.advice.IsSparse = s.publisher.EstimateBitrate() < sparseBitrate
 		s.updateStall()
 		s.updateReturn()
 	} else {
