@@ -179,6 +179,9 @@ func (c *Controller) IsDiskSlow() bool {
 	return c.disk.slowTicks == minSlowTicks && c.disk.excess.getDelay() <= minQueueDelay
 }
 
+// HasDiskQueue reports that the latest append waited for others.
+func (c *Controller) HasDiskQueue() bool { return c.disk.queueDelay > minQueueDelay }
+
 // IsDiskBusy reports that the local device has had a queue within maxPacerPause.
 func (c *Controller) IsDiskBusy() bool {
 	return c.disk.pacer.isPacing && c.disk.pacer.queueAge < maxPacerPause

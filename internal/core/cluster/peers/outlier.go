@@ -63,10 +63,15 @@ func (m *Monitor) countNeighbors() (n neighborhood) {
 			n.lateCount += countIf(known.status.IsLate)
 			n.outlierCount += countIf(m.isOutlier(known))
 			n.senderCount += countIf(known.receivedVerdict != flow.VerdictNone)
-			n.lateVoteCount += countIf(known.receivedVerdict >= flow.VerdictLate)
+			n.lateVoteCount += countIf(m.isLateVoteCredible(known))
 		}
 	}
 	return n
+}
+
+// isLateVoteCredible needs a queue at this node's disk if sender is late itself, since it then finds all its receivers late.
+func (m *Monitor) isLateVoteCredible(sender *peer) bool {
+	return sender.receivedVerdict >= flow.VerdictLate && (!sender.status.IsLate || m.flow.HasDiskQueue())
 }
 
 func (m *Monitor) isOutlier(known *peer) bool {
