@@ -35,6 +35,18 @@ twice its sessions, since placement takes copies off it. These are means of five
 So the model's delays did not improve; it shows only that the concentration is bounded at no clear cost. Its slowest 1% are on nodes that suddenly lose half their capacity, and a move
 alone makes those 1.2 to 1.5 s late. **Cost:** the worst stream of two steadily starved neighbors rose from 1,327 to 1,474 ms, because more clients need a handshake.
 
+## Needless rolls
+
+The real run had 1.8 rolls per stream, where the outage explains about 0.5.
+
+| Cause | Change | Gain |
+|---|---|---|
+| A third copy left an ejected node once it lagged by 200 to 400 ms, although no commit waited. These were two thirds of the rolls in the storm of small streams. | It gets seven times as long while commits are on time. | Rolls there: 1,557 → 1,066. On noisy hosts: 2,010 → 1,195. Delays did not change. |
+| An owner with a full uplink voted all its receivers late. Those without another sender became outliers, and each roll off them resent a window. | The vote of a late sender needs a queue at the receiver's disk. | With 10% to spare on the uplink, 4 of 8 seeds were 8 to 10 s behind after two minutes. Now none is over 0.3 s. |
+
+A factor of 10 halved the rolls, but third copies behind slow links still caught up 25 s later, and an owner kept its own slow disk too long. Ignoring late senders always failed the test of commits
+with full disks everywhere, by 0.4%. Ignoring them only for ejections left 2 of the 8 seeds behind. The other streams' p99 in the storm of small streams stays near 1.2 s, so rolls were not its cause: their nodes are busy with takeovers.
+
 ## What failed
 
 | Attempt | Result |

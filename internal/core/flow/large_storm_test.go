@@ -1,10 +1,13 @@
 package flow_test
 
 import (
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/covey-live/baton/internal/testkit/sim/world"
 )
 
 // The 36 nodes of one region fail at once, with 144 streams.
@@ -33,4 +36,32 @@ func TestStreamsOfASlowServerKeepUp(t *testing.T) {
 	c.Nodes[0].SendBandwidth.BytesPerSecond = 44 * streamRate
 	c.RunFor(4 * time.Minute)
 	require.Less(t, c.streams.getMaxBacklog(), 3*time.Second, "a stream has fallen behind")
+}
+
+// Its partners have no other sender, so its votes alone would make them outliers, and each roll resends a window.
+func TestOwnerWithAFullUplinkMakesNoPartnerAnOutlier(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(4) {
+		c := startRegions(t, seed, 1)
+		c.establishStreams(c.Nodes[0], 40)
+		c.Nodes[0].SendBandwidth.BytesPerSecond = 30 * streamRate
+		hasOutlierPartner := c.RunUntil(3*time.Second, func() bool {
+			return slices.ContainsFunc(c.Nodes[1:], func(node *world.Node) bool { return c.engines[node].Peers.IsOutlier() })
+		})
+		require.False(t, hasOutlierPartner, "seed=%d", seed)
+	}
+}
+
+func TestShortLagOfThirdCopiesCausesNoRoll(t *testing.T) {
+	t.Parallel()
+	c := startRegions(t, 1, 1)
+	streams := c.establishStreams(c.Nodes[0], 20)
+	third := c.GetNode(streams[0].hello.State.Segment.Replicas[2].Node)
+	rollCount := c.GetCounter("baton_segment_rolls_total")
+	third.ReceiveBandwidth.BytesPerSecond = streamRate / 2
+	c.RunFor(1800 * time.Millisecond)
+	require.False(t, c.engines[c.Nodes[0]].Peers.IsHealthy(third.ID))
+	require.Equal(t, rollCount, c.GetCounter("baton_segment_rolls_total"))
+	c.RunFor(5 * time.Second)
+	require.NotEqual(t, third.ID, streams[0].hello.State.Segment.Replicas[2].Node)
 }

@@ -11,8 +11,12 @@ import (
 	"github.com/covey-live/baton/protocol"
 )
 
-// maxClockDrift is how much slower than this node an encoder may count its timestamps without becoming late.
-const maxClockDrift = 0.03
+const (
+	// maxClockDrift is how much slower than this node an encoder may count its timestamps without becoming late.
+	maxClockDrift = 0.03
+	// trailingThresholdFactor lets a copy that delays no commit outlast a short shortage of its node without a roll.
+	trailingThresholdFactor = 7
+)
 
 // lateness says when a stream leaves an outlier, or takes a copy off one.
 type lateness struct {
@@ -93,7 +97,11 @@ func (o *Owner) GetLateness() time.Duration {
 }
 
 func (o *Owner) isCopyLate(node topology.NodeID) bool {
-	return o.writer.GetLag(node)-o.service.peers.GetStatus(node).RoundTrip > o.lateness.threshold
+	threshold := o.lateness.threshold
+	if node != o.service.env.Self && o.writer.GetUncommittedAge() < flow.LateThreshold {
+		threshold *= trailingThresholdFactor
+	}
+	return o.writer.GetLag(node)-o.service.peers.GetStatus(node).RoundTrip > threshold
 }
 
 // HandleBitrate implements flow.SessionObserver.
