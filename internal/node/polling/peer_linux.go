@@ -96,7 +96,8 @@ func (s *PeerSocket) pollInput() bool {
 	p, now := s.poller, time.Now()
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	p.peers.recordInput(s, now, p.pacer.GetInterval(now))
+	p.peers.advanceWindow(now, p.pacer.MinInterval, p.pacer.GetInterval(now))
+	p.peers.recordInput(s, now)
 	if s.isPolled {
 		p.startTicks()
 	}
@@ -131,8 +132,7 @@ type peerSet struct {
 	inputCount      int
 }
 
-func (set *peerSet) recordInput(socket *PeerSocket, now time.Time, interval time.Duration) {
-	set.advanceWindow(now, interval)
+func (set *peerSet) recordInput(socket *PeerSocket, now time.Time) {
 	set.inputCount++
 	socket.hasInput = true
 	if set.isBusy && !socket.isPolled && now.After(socket.promptUntil) {
@@ -141,8 +141,7 @@ func (set *peerSet) recordInput(socket *PeerSocket, now time.Time, interval time
 	}
 }
 
-func (set *peerSet) listReaders(now time.Time, interval time.Duration) []*reader {
-	set.advanceWindow(now, interval)
+func (set *peerSet) listReaders() []*reader {
 	readers := make([]*reader, len(set.polled))
 	for index, socket := range set.polled {
 		readers[index] = &socket.reader
@@ -150,13 +149,15 @@ func (set *peerSet) listReaders(now time.Time, interval time.Duration) []*reader
 	return readers
 }
 
-func (set *peerSet) advanceWindow(now time.Time, interval time.Duration) {
-	tickCount := float64(now.Sub(set.windowStartTime)) / float64(interval)
+// advanceWindow ends the polling if the interval is stretched. A chunk has then waited that long at its owner, and
+// the owner would take a second such wait for a queue on the link.
+func (set *peerSet) advanceWindow(now time.Time, minInterval, interval time.Duration) {
+	tickCount := float64(now.Sub(set.windowStartTime)) / float64(minInterval)
 	if tickCount < windowTickCount {
 		return
 	}
 	inputsPerTick := float64(set.inputCount) / tickCount
-	set.isBusy = inputsPerTick >= startInputsPerTick || set.isBusy && inputsPerTick >= stopInputsPerTick
+	set.isBusy = interval == minInterval && (inputsPerTick >= startInputsPerTick || set.isBusy && inputsPerTick >= stopInputsPerTick)
 	set.windowStartTime, set.inputCount = now, 0
 	set.removeSockets(func(socket *PeerSocket) bool { return !set.isBusy || !socket.hasInput })
 	for _, socket := range set.polled {

@@ -167,3 +167,12 @@ func TestPeerIsPolledOnlyWhileItsInputIsFrequent(t *testing.T) {
 	require.NoError(t, <-peer.result)
 	require.True(t, bytes.Equal(sent.Bytes(), received.Bytes()))
 }
+
+func TestPeersAreNotPolledAtAStretchedInterval(t *testing.T) {
+	const minInterval = 10 * time.Millisecond
+	for interval, expected := range map[time.Duration]bool{minInterval: true, 2 * minInterval: false} {
+		set := peerSet{isBusy: true, inputCount: 10 * windowTickCount}
+		set.advanceWindow(set.windowStartTime.Add(windowTickCount*minInterval), minInterval, interval)
+		require.Equal(t, expected, set.isBusy, "interval=%v", interval)
+	}
+}
