@@ -44,14 +44,13 @@ func (t *Transport) holdUntilFlush(f *flusher, queue *sendQueue) {
 	queue.heldCount++
 }
 
-// expediteMedia applies the interval of control messages to the pending flush of env.LaneMedia.
+// expediteMedia advances the pending flush of env.LaneMedia by the commit interval. What a host that is
+// short of CPU adds to that interval remains, because a storm needs those larger batches.
 func (t *Transport) expediteMedia() {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	if f := &t.media; f.timer != nil && f.timer.Stop() {
-		now := time.Now()
-		savedInterval := max(0, f.pacer.GetInterval(now)-t.control.pacer.GetInterval(now))
-		f.timer.Reset(f.pacer.GetDelay(now) - savedInterval)
+		f.timer.Reset(f.pacer.GetDelay(time.Now()) - f.pacer.MinInterval)
 	}
 }
 

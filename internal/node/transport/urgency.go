@@ -9,7 +9,7 @@ import (
 )
 
 // An urgent message of env.LaneMedia waits neither for its sender's tick nor for its receiver's. The sender
-// flushes it like a control message. The receiver cannot see it in a polled socket, so a notice on the
+// flushes it at once. The receiver cannot see it in a polled socket, so a notice on the
 // control lane, which is never polled, suspends the polling of that link. See journal/ticks.md.
 
 // promptDuration is how long a notice suspends polling. It is repeated after half of that.
