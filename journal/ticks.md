@@ -1,7 +1,62 @@
 # One tick for reads, flushes and writes
 
-**Problem.** With 67 streams of 6 Mbps per node, a chunk cost 4.9 context switches, and Go's scheduler 18% of the profile.
-Each burst of peer packets, each media flush above 512 KB and each disk batch woke two threads.
+**Problem.** With 67 streams of 6 Mbps per node, a chunk cost 4.9 context switches, and Go's scheduler was 18% of the profile.
+Each burst of peer packets, each media flush above 512 KB and each disk batch woke two threads. The node's mutex was
+expected to cap a node near 2,000 streams.
 
-**Design.** One goroutine per commit interval reads the encoders, writes their chunks to the peers, reads the peers' media
-connections, and writes the disk batch. That saves 12% of the CPU time, and adds 5 ms to the ack p99.
+**Method.** Three nodes with 67 streams each, on packet links, with fixed intervals. A short blocking call replaced each chunk write.
+Two variants ran at the same time on the same four cores of a busy machine, so only the ratio within a pair counts; a pair of
+equal programs differs by about 1%. The unit is CPU seconds of all nodes per acked GB.
+
+## Design
+
+One goroutine per commit interval reads the encoders, writes their chunks to the peers, reads the peers' media connections,
+writes the disk batch and sends its acks. The next tick has its own timer, so a blocked reader or a slow disk delays only its own.
+
+- **Peer sockets stay in Go's poller.** An `SO_RCVLOWAT` of 1 MiB keeps it from reporting them. A backlog exceeds that, so it gets the
+  socket's own goroutine and keeps its receive window open. One `setsockopt` ends the polling, even inside a frame. Moving the
+  socket to our epoll instance, as for encoders, would allow neither.
+- **Polling needs load.** It starts at two inputs per interval. A node with a few streams has no added delay.
+- **The control lane is never polled,** so leases, fences, heartbeats and acks wait for no tick.
+- **A takeover's chunks are urgent** until its first commit. The owner flushes them at once, where they used to wait for its tick. The replica
+  cannot see them in a polled socket, so a control message suspends the polling of that link for 0.5 s. Rolls are not urgent: by
+  their rate, 500 streams would suspend a quarter of all polling.
+- **Workers** start only when a stage's progress predicts more than 3 ms. Before, each reader after the first 2 ms got a goroutine.
+
+## Each change
+
+| Change | s/GB before; after | Switches per chunk | Ack p99, ms | Kept |
+|---|---|---|---|---|
+| The tick, with polled peers and inline flushes and disk writes | 9.03; **7.96** | 4.9; 3.0 | 58; 63 | Yes |
+| The same, with the fault injector's delay queue in both | 10.50; 10.06 | 5.2; 3.7 | 70; 72 | |
+| Workers in proportion to the work | 8.81; 8.74, and disturbed 8.89; 9.12 | 3.0; 2.8 | 62; 64 | Yes: it bounds the goroutines that queue for the mutex |
+| Acks to encoders on the goroutine of the event | 9.58; 9.40, and 8.53; 8.57 | 2.9; 2.7 | 85; 79, and 63; 63 | No: a full client socket would block the control lane |
+| Bound: the control lane polled too | 9.19; 8.97, and disturbed 10.01; 9.40 | 2.9; 2.6 | 66; 71 | No: fences would wait |
+
+The parts of the first row were not measured apart. The last two rows were patches of a few lines, and were not committed.
+
+## What remains
+
+A trace of one node has 790 starts of a processor per second: 100 ticks, 220 batches of acks and 60 timers, each of which wakes a
+second thread that finds no work. The scheduler and its monitor thread are still 12% of the profile. Avoiding that second thread needs a
+goroutine that waits in `epoll_wait` without releasing its processor, and reads the control lane between stages, so fences would wait for
+the tick. With 12 partners there are more batches of acks than with two; that case was not measured.
+
+## The mutex
+
+With 1,500 streams of 1 KB chunks on one owner, its events took about 21 µs per chunk: 10.5 for the chunk and its own copy, 5.5 for the
+remote acks, 2 for its own ack and 3 for the sweep. That is 42% of the mutex at 2,000 streams. The earlier 50 µs is the sum of three nodes' roles.
+
+| Option | Why it was not built |
+|---|---|
+| One append and one ack message per peer and tick | The messages to a peer already share one write, and those of one read share one event. The time is in each stream's state, which a merged message would visit too. |
+| A sweep of only the overdue writers | It is a seventh of the mutex's time. Every writer gives the sweep a lateness sample, and the load policy takes their median. |
+| A partition of the engine by stream | Links, their windows and the lateness are shared by all streams. |
+
+## Wrong guesses
+
+- The first pair showed only 4%. With `--packets`, the benchmark still enabled fault injection, whose delay queue put a timer and a goroutine
+  between each read and its event, in both variants.
+- At first, peers were also polled while a host short of CPU stretched the interval to 40 ms, and urgent chunks were then flushed every 12 ms. The
+  first is the whole target queue of third copies, and the second triples a storm's flushes. Both were removed by reasoning, without a measurement of their own.
+- A tick that found no input ended the ticks, even while an earlier one was blocked in a reader with the flush and the disk batch held.
