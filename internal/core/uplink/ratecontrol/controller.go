@@ -1,5 +1,5 @@
 // Package ratecontrol decides when a live sender may send its next packet. It does no I/O; times are
-// durations on the caller's monotonic clock. journal/uplink.md has the measurements behind the rules.
+// durations on the caller's monotonic clock. journal/quic.md has the measurements behind the rules.
 //
 // A pacing rate and a window are set after each sample of feedback:
 //
