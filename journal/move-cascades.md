@@ -20,6 +20,9 @@ The clients' traces showed 12,582 handoffs that the outage did not force:
 The fourth change exposed a bug. An owner that had lost both other replicas advised a move, where only a roll helps. Its test had passed because the target was one of those replicas.
 A session now stays until enough replicas of its chosen segment answer, or for 1.2 s. Without that limit, streams behind a full inbound link were 4.7 s late, not 3.2.
 
+The third and fifth changes do not apply to a node whose mean bitrate is below 256 kbps, where a move costs as much CPU time as several seconds of a session. With them, `regional-storm.yaml` on 20 saturated cores had up to 6,602
+advised moves and a p99 of 5.1 to 14.8 s, against 1,739 and 3.4 to 3.9 s. Other commits lay between those two builds.
+
 ## The model shows less than the machines
 
 The scenario "storm on noisy hosts" has 60 nodes whose CPU capacity varies. It has about as many further handoffs per stream as the real run, but no cascade: a node there tolerates

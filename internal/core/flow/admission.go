@@ -91,7 +91,7 @@ func (c *Controller) updateAdmission() {
 		}
 		return
 	}
-	if c.CanMoveSessions() { // A move keeps the session's admission.
+	if !c.HasSmallSessions() && c.CanMoveSessions() { // A move keeps the session's admission.
 		keptCount = len(c.newSessions)
 	}
 	for _, s := range c.newSessions[keptCount:] {

@@ -58,8 +58,16 @@ func (c *Controller) GetOwnLateness() time.Duration {
 }
 
 // GetStarvation returns the part of the sessions' lateness that a lack of CPU time explains. Commits do not show it,
-// since the chunks wait in front of the node, and no other node can cause it.
-func (c *Controller) GetStarvation() time.Duration { return min(c.sessions.ages[0], c.timerLag) }
+// since the chunks wait in front of the node, and no other node can cause it. It is 0 if HasSmallSessions.
+func (c *Controller) GetStarvation() time.Duration {
+	if c.HasSmallSessions() {
+		return 0
+	}
+	return min(c.sessions.ages[0], c.timerLag)
+}
+
+// HasSmallSessions reports that a move costs as much CPU time as several seconds of a session, and so prolongs a shortage of it.
+func (c *Controller) HasSmallSessions() bool { return c.GetMeanBitrate() < StreamOverhead }
 
 // GetMaxLateness is the highest of the node's signs of lateness. After a pause, no sample may have been taken yet.
 func (c *Controller) GetMaxLateness() time.Duration {

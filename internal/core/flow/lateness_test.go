@@ -5,6 +5,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/covey-live/baton/internal/core/flow"
 )
 
 func TestNodeIsOnTimeAfterItsLastSessionClosedLate(t *testing.T) {
@@ -30,4 +32,21 @@ func TestIdleSessionsAreNotInExcess(t *testing.T) {
 	}
 	c.RunFor(20 * time.Second)
 	require.InDelta(t, expectedCount, c.engines[owner].Flow.CountExcessSessions(), 1)
+}
+
+func TestLateTimersAreNoReasonToMoveSmallSessions(t *testing.T) {
+	for bitrate, isStarved := range map[int64]bool{4000: false, streamRate: true} {
+		n := startPacedNode()
+		session := n.controller.OpenSession(bitrate, true, nil)
+		n.Nodes[0].Run(func() {
+			n.controller.RecordGrowth(1) // It starts the ticks.
+			session.RecordTick(time.Second)
+			n.controller.CompleteSamples()
+		})
+		n.Nodes[0].Pause()
+		n.RunFor(time.Second)
+		n.Nodes[0].Resume()
+		n.RunFor(flow.TickInterval)
+		require.Equal(t, isStarved, n.controller.GetStarvation() > flow.LateSessionThreshold, "bitrate=%d", bitrate)
+	}
 }

@@ -94,7 +94,8 @@ func (m *Monitor) ChooseRedirect() topology.NodeID {
 	targets := slices.DeleteFunc(slices.Clone(m.partners), func(known *peer) bool {
 		return known.Region != m.self.Region || known.ClientURL == "" || !m.isSessionTarget(known)
 	})
-	if len(targets) == 0 || !m.IsOutlier() && m.flow.CheckAdmission(false) == nil && m.isBalancedWith(targets) {
+	lacksRoom := m.IsOutlier() || !m.flow.HasSmallSessions() && m.flow.CheckAdmission(false) != nil
+	if len(targets) == 0 || !lacksRoom && m.isBalancedWith(targets) {
 		return ""
 	}
 	target := slices.MinFunc(targets, func(a, b *peer) int { return cmp.Compare(m.getSessionLoad(a), m.getSessionLoad(b)) })
