@@ -22,6 +22,9 @@ const resetKeyPurpose = "quic-reset-v1"
 // startQUIC serves ingest on the UDP port with the number of client.listen. QUIC has no form without TLS.
 // It follows startDirectIngest, because SRT may have that port.
 func (n *node) startQUIC(server *ingestserver.Server) error {
+	acceptedCount := promauto.With(n.registry).NewCounter(prometheus.CounterOpts{
+		Name: "baton_quic_connections_total", Help: "QUIC connections that the node has accepted.",
+	})
 	if n.settings.Client.PlainHTTP {
 		return nil
 	}
@@ -43,9 +46,6 @@ func (n *node) startQUIC(server *ingestserver.Server) error {
 		n.logger.Warn("the UDP receive buffer is small, which costs CPU time and packets; raise net.core.rmem_max", "bytes", byteCount, "recommended_bytes", quicsocket.RecommendedBufferBytes)
 	}
 
-	acceptedCount := promauto.With(n.registry).NewCounter(prometheus.CounterOpts{
-		Name: "baton_quic_connections_total", Help: "QUIC connections that the node has accepted.",
-	})
 	ctx, cancel := context.WithCancelCause(context.Background())
 	listener := n.connections.WrapQUICListener(socket)
 	var acceptor, handlers sync.WaitGroup
