@@ -17,6 +17,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/covey-live/baton/client"
+	"github.com/covey-live/baton/internal/config"
 	"github.com/covey-live/baton/internal/testkit/localcluster"
 	"github.com/covey-live/baton/protocol"
 )
@@ -74,8 +75,8 @@ type liveReporter struct {
 	liveEnd atomic.Uint64
 }
 
-func startLiveReporter(t *testing.T, options client.PublisherOptions) *liveReporter {
-	r := &liveReporter{testCluster: startCluster(t), uplink: switchedUplink{limiter: rate.NewLimiter(narrowUplinkRate, 16<<10)}}
+func startLiveReporter(t *testing.T, options client.PublisherOptions, edits ...func(*localcluster.Spec)) *liveReporter {
+	r := &liveReporter{testCluster: startCluster(t, edits...), uplink: switchedUplink{limiter: rate.NewLimiter(narrowUplinkRate, 16<<10)}}
 	r.startPublisher(options)
 	r.waitForCommit(r.Nodes[3], "news", 1)
 	reader, err := client.NewReader(client.Config{Servers: localcluster.ListURLs(r.Nodes[3:]...), Token: r.Token, TLS: r.TLS}, "news", client.ReaderOptions{Follow: true, Live: true})
@@ -181,6 +182,18 @@ func TestMaxBacklogGoesByTheLiveDelay(t *testing.T) {
 	require.Greater(t, r.publisher.GetStatus().UnackedDuration, maxBacklog)
 }
 
+func TestLiveFirstStreamIsLateAndCountsOnce(t *testing.T) {
+	t.Parallel()
+	r := startLiveReporter(t, client.PublisherOptions{})
+	r.interruptUplink(4 * time.Second)
+	r.waitUntilAhead()
+	waitUntil(t, "the gauges show the late stream", func() bool { return r.sumMetric(r.Nodes, "baton_late_streams") > 0 })
+	r.waitUntilAhead()
+	for _, node := range r.Nodes {
+		require.LessOrEqual(t, r.sumMetric([]*localcluster.Node{node}, "baton_owned_streams"), 1.0)
+	}
+}
+
 func TestLiveLogOfAPublisherThatNeverReturnsStaysReadable(t *testing.T) {
 	t.Parallel()
 	r := startLiveReporter(t, client.PublisherOptions{})
@@ -215,6 +228,24 @@ func TestLiveLogOfAPublisherThatNeverReturnsStaysReadable(t *testing.T) {
 	r.startClient(r.Nodes, "delete", "news").requireSuccess()
 	r.publishBytes(r.Nodes, "news", []byte("another user of the name"))
 	r.startClient(r.Nodes, "read", "news", "--live-log", epoch).requireFailure("not_found")
+}
+
+func TestReadOfATrimmedRemainderFails(t *testing.T) {
+	t.Parallel()
+	r := startLiveReporter(t, client.PublisherOptions{}, withPromptRepair(func(settings *config.Node) { settings.Retention.MaxAge = 2 * time.Second }))
+	r.interruptUplink(4 * time.Second)
+	r.waitUntilAhead()
+	r.stopInput()
+	require.ErrorIs(t, r.publisher.Close(), client.ErrUnackedBytes)
+	r.startClient(r.Nodes, "end", "news").requireSuccess()
+
+	epoch := fmt.Sprint(r.waitForCommit(r.Nodes[3], "news", 1).LiveLogs[0].Epoch)
+	waitUntil(t, "retention has removed the remainder", func() bool {
+		code, body := r.sendRequest(r.Nodes[1], http.MethodGet, "/v1/streams/news/data?live_log="+epoch)
+		require.NotEmpty(t, body)
+		return code == http.StatusGone
+	})
+	r.startClient(r.Nodes, "read", "news", "--live-log", epoch).requireFailure("offset_trimmed")
 }
 
 func TestSlowLiveReaderSkipsToTheLatestKeyframe(t *testing.T) {

@@ -1,6 +1,9 @@
 package ingest
 
 import (
+	"math"
+	"slices"
+
 	"github.com/covey-live/baton/internal/core/cluster/topology"
 	"github.com/covey-live/baton/internal/core/lease"
 	"github.com/covey-live/baton/internal/core/lease/record"
@@ -69,6 +72,25 @@ func (t *takeover) closeLiveLogs(next *record.Record) {
 		next.CloseLiveLog(next.SealedEnd, 0)
 	case t.replacesSession():
 		next.CloseLiveLog(t.recovered.End, t.liveFence.end)
+	}
+}
+
+// rememberDroppedLiveLogs follows the goal's changes to next. A retry may find next as its base.
+func (t *takeover) rememberDroppedLiveLogs(next record.Record) {
+	for _, log := range t.base.LiveLogs {
+		if _, isListed := next.FindLiveLog(log.Epoch); !isListed && !slices.Contains(t.droppedLiveEpochs, log.Epoch) {
+			t.droppedLiveEpochs = append(t.droppedLiveEpochs, log.Epoch)
+		}
+	}
+}
+
+// trimDroppedLiveLogs trims the logs that chosen no longer lists (V4), which makes repair free them.
+// An inspection of the stream cannot find them. After a failure, the next scan of its shard does.
+func (t *takeover) trimDroppedLiveLogs(chosen record.Record) {
+	for _, epoch := range t.droppedLiveEpochs {
+		if _, isListed := chosen.FindLiveLog(epoch); !isListed {
+			t.TrimStream(protocol.FormatLiveLogName(t.stream, epoch), math.MaxUint64, func(error) {})
+		}
 	}
 }
 

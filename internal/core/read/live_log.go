@@ -73,13 +73,27 @@ func (s *Service) FindLiveStart(name string, done func(Position, error)) {
 			done(start, err)
 			return
 		}
-		logName := protocol.FormatLiveLogName(name, log.Epoch)
-		s.FindLatestKeyframe(logName, func(keyframe Position, err error) {
+		s.findLiveKeyframe(protocol.FormatLiveLogName(name, log.Epoch), func(offset protocol.Offset, err error) {
 			// Without the live log, the read starts in the stream and skips later.
-			if offset := s.useStream(logName).record.Live.GetStreamEnd(keyframe.Offset+1) - 1; err == nil && offset+1 > start.Offset {
+			if err == nil && offset >= start.Offset {
 				start.Offset, start.LiveEpoch = offset, log.Epoch
 			}
 			done(start, nil)
+		})
+	})
+}
+
+// findLiveKeyframe returns the offset in the stream of the last retained keyframe of a live log, or io.EOF.
+func (s *Service) findLiveKeyframe(name string, done func(protocol.Offset, error)) {
+	startSearch(s, name, done, func(s *search) {
+		s.findKeyframeBelow(s.snapshot.CommittedOffset, NoEnd, func(logOffset protocol.Offset) {
+			for _, retained := range s.snapshot.Record.ListRetainedRanges(s.snapshot.CommittedOffset) {
+				if mapping := retained.Mapping; mapping.LogStart <= logOffset && logOffset < mapping.ConvertToLog(retained.End) {
+					done(mapping.ConvertToStream(logOffset), nil)
+					return
+				}
+			}
+			done(0, io.EOF)
 		})
 	})
 }

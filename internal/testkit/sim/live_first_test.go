@@ -318,6 +318,37 @@ func TestRemainderOfAReplacedSessionStaysUntilADeletion(t *testing.T) {
 	c.waitUntil("the live log is deleted", func() bool { return log.GetRecord().StartOffset == 400 && c.oracle.CheckCleanup(true) == nil })
 }
 
+func TestLiveLogBeyondTheLimitIsDeleted(t *testing.T) {
+	c := startLiveCluster(t)
+	var logs []*oracle.Stream
+	for range record.MaxLiveLogCount + 1 {
+		m := c.startSession(0, 0)
+		m.commitLiveRange(5, 8)
+		logs = append(logs, c.oracle.GetStream(protocol.FormatLiveLogName("s", m.state.Epoch)))
+		m.node.Run(func() { m.session.DisconnectWithCause(nil) })
+		c.RunFor(10 * time.Second) // Repair finishes the inspections that this session has caused.
+	}
+	c.waitUntil("the oldest log is deleted", func() bool { return logs[0].GetRecord().StartOffset == 300 && c.oracle.CheckCleanup(true) == nil })
+	require.Len(t, c.readLiveLog(logs[1]), 3)
+}
+
+func TestLiveReadStartsAtAKeyframeAfterTheLiveLogIsTrimmed(t *testing.T) {
+	c := startLiveCluster(t)
+	requireStartOffset := func(expected protocol.Offset) {
+		start, err := awaitCall(c, func(e *engine.Engine, done func(read.Position, error)) { e.Egress.FindLiveStart("s", done) })
+		require.NoError(t, err)
+		require.Equal(t, expected, start.Offset)
+	}
+	m, log := c.startAheadSession(0)
+	requireStartOffset(700)
+	m.sendChunks(protocol.FlagBacklog, 2, 5)
+	m.sendCommand(m.createCopy(5, 8))
+	c.waitUntil("the stream has the copies", func() bool { return m.status.CommittedOffset == 800 })
+	m.node.Run(func() { m.session.DisconnectWithCause(nil) })
+	c.waitUntil("the live log is trimmed", func() bool { return log.GetRecord().StartOffset == 300 })
+	requireStartOffset(700)
+}
+
 func TestLiveReaderAheadOfATimeoutGetsNoChunkAgain(t *testing.T) {
 	c := startLiveCluster(t, func(config *ClusterConfig) { config.Options.Repair.BroadcastTimeout = time.Second })
 	first := c.startSession(0, 0)
