@@ -47,6 +47,19 @@ The final code, on five seeds that were not used before:
 
 The first version slowed a burst of new sessions, whose bitrates are unknown, and closed 92 of 100. Each new session now adds to the rate.
 
+## An uplink that shrinks without loss
+
+On 30 real servers, the slowest 1% were single owners whose uplink fell for some seconds, with no packet loss. In a variant of the model with a queue of 3 s, one uplink fell to 1.15 to 1.5 times
+what commits need. Third copies went on for 0.3 s, since the ceiling waits for a second tick with a queue. They now pause at the first.
+
+| The worst stream in ms, mean of 12 seeds | Before | With the pause |
+|---|---|---|
+| That uplink, with a deep queue | 627 | 447 |
+| With a queue of 50 ms | 872 | 776 |
+| The p99s of a storm with 50 ms, **a loss** that two seeds cause | 956; 745 | 1,080; 860 |
+
+Streams above 1 s there had probably been moved just before their node caught up. A higher threshold for a slight excess gained 27 ms, and was not kept. Nor was spreading a keyframe's charge in the fair queue, which gained nothing.
+
 ## What remains
 
 - The estimate probes 15% above the peak, so trailing third copies still overflow an uplink now and then. One seed of the five had 1,300 and 1,081 ms.

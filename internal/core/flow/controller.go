@@ -53,7 +53,9 @@ type Controller struct {
 	isTicking, isWakePosted bool
 	uplink                  ceiling
 	pacer                   uplinkPacer
-	disk                    diskMonitor
+	// hasUplinkQueue stops optional traffic a tick before the ceiling, which ignores the stall of a single tick.
+	hasUplinkQueue bool
+	disk           diskMonitor
 	// received is the growth of the open segments here, whether or not their copies keep up.
 	received rate
 	lateness

@@ -67,3 +67,25 @@ func TestLargeChunkDelaysOtherLinksByOneBurst(t *testing.T) {
 	n.RunFor(35 * time.Millisecond)
 	require.Positive(t, *sentBytes)
 }
+
+func TestOptionalCopiesStopAtTheFirstTickWithAQueue(t *testing.T) {
+	n := startPacedNode()
+	required, optional := n.controller.GetLink("b"), n.controller.GetLink("c")
+	node := n.Nodes[0]
+	measureQueue := func(queueDelay time.Duration) {
+		node.Run(func() {
+			transfer := required.Start(flow.PriorityRequired, 1000)
+			required.RecordLag(flow.PriorityRequired, 0, 1000)
+			n.controller.CompleteSamples()
+			node.Env.AfterFunc(roundTrip+queueDelay, func() { required.Complete(transfer, flow.Feedback{}) })
+		})
+		n.RunFor(flow.TickInterval)
+	}
+	measureQueue(0)
+	require.True(t, optional.HasRoom(flow.PriorityOptional))
+	node.Run(func() { optional.Start(flow.PriorityOptional, 1000) }) // No probe is due.
+	measureQueue(30 * time.Millisecond)
+	require.False(t, optional.HasRoom(flow.PriorityOptional))
+	measureQueue(0)
+	require.True(t, optional.HasRoom(flow.PriorityOptional))
+}
