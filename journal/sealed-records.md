@@ -2,7 +2,7 @@
 
 ## Problem
 
-Between an owner's payload and a replica's, crypto/tls and the framing around it copied each byte six or seven times in user space:
+Between an owner's payload and a replica's, crypto/tls and the framing around it copied each byte up to six times in user space:
 into the encoded message, the plaintext batch, the TLS record and the socket batch, and then into the TLS input and the frame's body.
 With 67 streams of 6 Mbps per node on packets, those copies were 1.0 of 10 CPU seconds per acked GB (s/GB).
 
