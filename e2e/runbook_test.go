@@ -68,3 +68,19 @@ func TestRollbackRunbookKeepsTheCurrentSettings(t *testing.T) {
 		})
 	}
 }
+
+func TestRotationRunbookRefusesTheFilesOfAnotherCluster(t *testing.T) {
+	t.Parallel()
+	for clusterID, expectedKeys := range map[string]string{"installed": "next", "other": "previous"} {
+		root := t.TempDir()
+		for path, text := range map[string]string{
+			"etc/baton/cluster-id": "installed", "etc/baton/signing-keys.yaml": "previous",
+			"baton-config/cluster-id": clusterID, "baton-config/signing-keys.yaml": "next",
+		} {
+			require.NoError(t, provision.WriteFile(filepath.Join(root, path), []byte(text)))
+		}
+		err := runRunbook(t, root, "Rotate credentials")
+		require.Equal(t, clusterID == "other", err != nil, "cluster-id=%s: %v", clusterID, err)
+		require.Equal(t, expectedKeys, string(readFile(t, filepath.Join(root, "etc/baton/signing-keys.yaml"))))
+	}
+}

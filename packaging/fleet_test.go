@@ -123,9 +123,17 @@ func TestPlaybooksInstallUpgradeAndRotateUnderLoad(t *testing.T) {
 	f.runRemotely(2, "echo 'unknown_key: 1' >>/etc/baton/baton.yaml")
 	require.Contains(t, f.run("! ansible-playbook deploy/ansible/upgrade.yaml -e baton_package=next.deb"), "unknown_key")
 	f.runPlaybook("install.yaml")
-	require.Equal(t, installedAt, f.listStartTimes(), "neither a failed check nor a second installation restarts a node")
+	for _, playbook := range []string{"install.yaml", "distribute.yaml"} {
+		require.Contains(t, f.run("! ansible-playbook -e baton_directory=missing deploy/ansible/"+playbook), "has another cluster-id")
+	}
+	require.Equal(t, f.run("cat cluster/ca.crt"), f.runRemotely(0, "cat /etc/baton/ca.crt"))
 
 	f.runPlaybook("distribute.yaml")
+	for _, playbook := range []string{"restart.yaml", "upgrade.yaml"} { // The hosts are ams/2 and mil/1.
+		require.Contains(t, f.run("! ansible-playbook -e baton_package=next.deb --limit localhost,10.0.0.4,10.0.0.2 deploy/ansible/"+playbook), "are in several sites")
+	}
+	require.Equal(t, installedAt, f.listStartTimes(), "neither a failed check nor a second installation restarts a node")
+
 	f.runPlaybook("upgrade.yaml -e baton_package=next.deb")
 	upgradedAt := f.listStartTimes()
 	require.IsIncreasing(t, []int{installedAt[0], max(upgradedAt[0], upgradedAt[3]), upgradedAt[1], upgradedAt[2]}, "the order of the sites")

@@ -7,6 +7,7 @@
   become: true
   gather_facts: false
   tasks:
+    - import_tasks: tasks/check-cluster-id.yaml
     - import_tasks: tasks/copy-files.yaml
     - name: Reload the node
       ansible.builtin.command: systemctl reload baton

@@ -20,6 +20,7 @@
       ansible.builtin.add_host:
         name: "{{ item.host | default(item.peer_address | default('') | regex_replace('^\\[|\\]?:[0-9]+$', '')) }}"
         groups: baton
+        node_site: "{{ item.name | dirname }}"
         node_path: "{{ cluster_path }}/nodes/{{ item.name }}"
       loop: "{{ topology_nodes }}"
       loop_control: {label: "{{ item.name }}"}

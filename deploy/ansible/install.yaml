@@ -8,6 +8,7 @@
   gather_facts: false
   any_errors_fatal: true
   tasks:
+    - import_tasks: tasks/check-cluster-id.yaml
     - name: Look for an installed node
       ansible.builtin.stat: {path: /etc/systemd/system/multi-user.target.wants/baton.service}
       register: enabled_unit

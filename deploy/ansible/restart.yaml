@@ -8,6 +8,7 @@
   gather_facts: false
   any_errors_fatal: true
   tasks:
+    - import_tasks: tasks/check-batch.yaml
     - name: Check the configuration
       ansible.builtin.command: systemctl reload baton
     - import_tasks: tasks/restart.yaml

@@ -25,6 +25,7 @@
   gather_facts: false
   any_errors_fatal: true
   tasks:
+    - import_tasks: tasks/check-batch.yaml
     - name: Compare the package with what runs
       ansible.builtin.shell: |
         test "$(dpkg-deb --field /var/cache/baton/baton.deb Version)" = "$(dpkg-query --show --showformat '${Version}' baton)" &&
