@@ -33,6 +33,9 @@ writes the disk batch and sends its acks. The next tick has its own timer, so a 
 | Acks to encoders on the goroutine of the event | 9.58; 9.40, and 8.53; 8.57 | 2.9; 2.7 | 85; 79, and 63; 63 | No: a full client socket would block the control lane |
 | Bound: the control lane polled too | 9.19; 8.97, and disturbed 10.01; 9.40 | 2.9; 2.6 | 66; 71 | No: fences would wait |
 
+On loopback with injected delay, the delay follows the read, so a chunk waits for the tick and then for the disk's interval. The ack p99 of such a
+run was 72 to 76 ms, against 55 to 58 and 73 to 83 in two runs before.
+
 The parts of the first row were not measured apart. The last two rows were patches of a few lines, and were not committed.
 
 ## What remains
@@ -52,6 +55,30 @@ remote acks, 2 for its own ack and 3 for the sweep. That is 42% of the mutex at 
 | One append and one ack message per peer and tick | The messages to a peer already share one write, and those of one read share one event. The time is in each stream's state, which a merged message would visit too. |
 | A sweep of only the overdue writers | It is a seventh of the mutex's time. Every writer gives the sweep a lateness sample, and the load policy takes their median. |
 | A partition of the engine by stream | Links, their windows and the lateness are shared by all streams. |
+
+## Dense nodes: both goals are missed
+
+`large/dense-owner.yaml` ran on an otherwise idle virtual machine of 32 cores, on loopback with injected delay, client TLS and fixed intervals.
+A blocking call replaced each chunk write, so these runs show no durability. "After" includes the urgent chunks, pooled payloads and sealed
+records, but not the node's bound on the memory of trailing copies. The goal is an ack p99 below 300 ms and under 2 GiB.
+
+| | Ack p99 of the median second, ms | Peak memory, MiB | s/GB |
+|---|---|---|---|
+| 3028b0d | 4,006; 179; 3,745 | 1,493; 1,352; 1,554 | 9.9; 10.2; 11.1 |
+| After | 3,749; 676; 2,587 | 6,803; 3,040; 2,810 | 12.0; 8.3; 8.5 |
+
+The cause is not established. Third copies trailed in every run. In the profile of the first, the owner's events were roughly half of the mutex's time,
+and 11% of its CPU time went to the first touch of new memory, which is slow in this kind of machine. Three things are untested: memory that is touched before
+the run, the limit of 256 MiB on unacked bytes, which is only 170 ms at this rate, and the same run without polled peers. The mutex is thus
+neither shown to be the limit nor ruled out.
+
+`large/dense-node-loss.yaml` ran twice on tmpfs with the audit, with no violation. One run was overloaded before its fault. In the other the moved
+streams' worst delay was 6.7 s, against a goal of 1 s, and 388 more streams moved than the silent node had. 3028b0d was not run at this size.
+With 100 streams per node and four cores for everything, the worst delay was 451 and 541 ms at 17ebdf7, and 457 and 594 after. Two earlier runs
+after the change, without a counterpart at 17ebdf7, gave 643 and 781.
+
+With 500 streams on one owner on packet links, the ack p99 rose to between 270 and 375 ms in the eleventh second, with and without polled peers.
+That matches the 10 s after which BBR probes the round trip, which was not confirmed. One of the two runs with polling was overloaded during its start.
 
 ## Wrong guesses
 
