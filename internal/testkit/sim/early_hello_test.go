@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/covey-live/baton/internal/core/engine"
+	"github.com/covey-live/baton/protocol"
 )
 
 func newRunWithEarlyHellos(seed uint64, acceptsEarlyHellos bool) *singleFaultRun {
@@ -54,17 +55,21 @@ func TestShortPauseOfTheOwnerCostsOneMoveAtMost(t *testing.T) {
 }
 
 func TestOwnerThatHasJustReturnedFromASilenceGetsNoEarlyTakeover(t *testing.T) {
-	run := newRunWithEarlyHellos(1, true)
-	client := run.clients[0]
-	standby := client.standby
-	run.Network.Block(client.home.ID, standby.node.ID)
-	run.RunFor(160 * time.Millisecond)
-	run.Network.Unblock(client.home.ID, standby.node.ID)
-	run.RunFor(time.Second)
-	client.home.Crash()
-	run.RunFor(time.Second)
-	require.Equal(t, standby.node, client.connection.node)
-	require.Zero(t, standby.node.GetCounter("baton_early_takeovers_total"))
+	for earlierSilence, expectedCount := range map[time.Duration]int{0: 1, 160 * time.Millisecond: 0} {
+		run := newRunWithEarlyHellos(1, true)
+		client := run.clients[0]
+		standby := client.standby
+		run.Network.Block(client.home.ID, standby.node.ID)
+		run.RunFor(earlierSilence)
+		run.Network.Unblock(client.home.ID, standby.node.ID)
+		run.RunFor(200 * time.Millisecond)
+		run.Network.Block(client.home.ID, standby.node.ID)
+		require.True(t, run.RunUntil(time.Second, func() bool { return standby.watch.GetState() == protocol.OwnerSilent }))
+		require.Same(t, standby, client.standby)
+		client.sendWatch(standby.createEarlyHello())
+		run.RunFor(200 * time.Millisecond)
+		require.EqualValues(t, expectedCount, standby.node.GetCounter("baton_early_takeovers_total"), "earlier_silence=%v", earlierSilence)
+	}
 }
 
 // A standby that is cut off also delays the owner's commits, and thus the acks that its client hears.
