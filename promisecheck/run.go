@@ -26,7 +26,11 @@ func recordRun(o options, directory string) (*history.History, error) {
 		clients.AgentExecutables = append(clients.AgentExecutables, o.oldExecutable)
 	}
 	defer clients.StartWebhook()()
-	if err := nodes.Start(load.WebhookSettings); err != nil {
+	settings := load.WebhookSettings
+	if o.oldExecutable == "" { // Release 3 refuses this key.
+		settings += "\nearly_takeover: true"
+	}
+	if err := nodes.Start(settings); err != nil {
 		return nil, err
 	}
 

@@ -6,6 +6,7 @@
 package history
 
 import (
+	"cmp"
 	"sync"
 	"time"
 )
@@ -111,6 +112,8 @@ type Attempt struct {
 	Subprotocol string
 	UsedStandby bool
 	JoinCount   int
+	// EarlyHelloAt is when the same connection carried an early Hello with the previous number.
+	EarlyHelloAt Time
 
 	HelloAt, ResumedAt, EndSentAt, EndedAt, RefusedAt, ClosedAt Time
 	Epoch, ResumeOffset, EndOffset                              int64
@@ -121,6 +124,9 @@ type Attempt struct {
 	CopyCount  int
 	Failure
 }
+
+// GetEffectiveTime returns the earliest time at which the Hello may have taken effect.
+func (a *Attempt) GetEffectiveTime() Time { return cmp.Or(a.EarlyHelloAt, a.HelloAt) }
 
 // LiveRange is an entry of a LiveStatus frame.
 type LiveRange struct {
