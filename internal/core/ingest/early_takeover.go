@@ -3,6 +3,7 @@ package ingest
 import (
 	"time"
 
+	"github.com/covey-live/baton/internal/core/cluster/topology"
 	"github.com/covey-live/baton/protocol"
 )
 
@@ -28,8 +29,9 @@ type EarlyTakeover struct {
 }
 
 // NewEarlyTakeover returns nil unless Options.AcceptsEarlyHellos is set. The methods of nil do nothing.
+// It also needs release 4, since an owner of release 3 may close the idle attempt that an early Hello displaces with a final error.
 func (s *Service) NewEarlyTakeover() *EarlyTakeover {
-	if !s.options.AcceptsEarlyHellos {
+	if !s.options.AcceptsEarlyHellos || !s.env.HasMinRelease(topology.Release4) {
 		return nil
 	}
 	return &EarlyTakeover{service: s}

@@ -6,6 +6,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/covey-live/baton/internal/core/cluster/topology"
 	"github.com/covey-live/baton/internal/testkit/sim"
 )
 
@@ -86,6 +87,25 @@ func TestZombieCommitsNothingAfterAnEarlyTakeover(t *testing.T) {
 		read d => [0, 100)
 		connect b => acked=200
 	`)
+}
+
+// The encoder may hear the old owner before the standby, and would not retry after stale_attempt.
+func TestChunkOfAnIdleAttemptGetsLeaseLostAfterAnEarlyTakeover(t *testing.T) {
+	runEarlyScript(t, `
+		stop-input a
+		run 100ms
+		early-hello b
+		run 100ms
+		append a => lease_lost
+		connect b => acked=200
+	`)
+}
+
+func TestEarlyHelloStartsNothingBeforeRelease4(t *testing.T) {
+	config := newClusterConfig(t, 5)
+	config.Map, config.Options.Ingest.AcceptsEarlyHellos = config.Map.WithMinRelease(topology.Release3), true
+	cluster := sim.NewCluster(config)
+	require.Nil(t, cluster.GetEngine(cluster.Nodes[0]).Ingest.NewEarlyTakeover())
 }
 
 func TestFirstAckAfterAnEarlyTakeoverSurvivesTheLossOfItsSite(t *testing.T) {
