@@ -21,7 +21,7 @@ The fourth change exposed a bug. An owner that had lost both other replicas advi
 A session now stays until enough replicas of its chosen segment answer, or for 1.2 s. Without that limit, streams behind a full inbound link were 4.7 s late, not 3.2.
 
 The third and fifth changes do not apply to a node whose mean bitrate is below 256 kbps, where a move costs as much CPU time as several seconds of a session. With them, `regional-storm.yaml` on 20 saturated cores had up to 6,602
-advised moves and a p99 of 5.1 to 14.8 s, against 1,739 and 3.4 to 3.9 s. Other commits lay between those two builds. At 40% of that size on 8 cores, this exception alone took one pair of runs from 5,140 moves and 23.9 s to 1,890 and 8.2 s. Both were invalid.
+advised moves and a p99 of 5.1 to 14.8 s, against 1,739 and 3.4 to 3.9 s. Other commits lay between those two builds. **The exception rests on that reasoning, not on a measured gain.** At 40% of that size on 8 cores, two runs without it had 23.9 and 1.5 s, one with it 8.2 s, and one at 17ebdf7 2.0 s. All were invalid.
 
 ## The model shows less than the machines
 
