@@ -10,6 +10,7 @@ import (
 	"strconv"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -59,6 +60,18 @@ func TestBrowserPublishesItsCameraAcrossAKilledNodeAndAnOutage(t *testing.T) {
 		"kill the owner": func() (string, error) {
 			owner := cluster.waitForCommit(cluster.Nodes[4], "news", 1).Owner
 			return owner, cluster.FindNode(topology.NodeID(owner)).Kill()
+		},
+		// The recommended bitrate follows the last 12 samples of acks, of 250 ms or more. On a busy host the
+		// audio encoder starts late, and all frames up to here arrive in one burst.
+		"wait for steady commits": func() (string, error) {
+			var committed protocol.Offset
+			ticker := time.NewTicker(300 * time.Millisecond)
+			defer ticker.Stop()
+			for range 14 {
+				<-ticker.C
+				committed = cluster.waitForStream(cluster.Nodes[4], "news", func(status protocol.StreamStatus) bool { return status.CommittedOffset > committed }).CommittedOffset
+			}
+			return "", nil
 		},
 		"check that no node is connected": func() (string, error) {
 			cluster.waitForStream(cluster.Nodes[4], "news", func(status protocol.StreamStatus) bool { return status.State == protocol.StreamDisconnected })

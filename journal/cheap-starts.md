@@ -77,7 +77,10 @@ No run had a violation, and every storm is invalid for harness lag.
 | The nodes' CPU seconds | 523, 524, 511 | 604, 567, 526 |
 
 So the gain of a start is within the variation of the host, and **the storm became worse**. That was not bisected. The saturated nodes refused no session and moved thousands, each with a takeover on the same cores.
-One possible cause came from here: the early estimate also replaced the 6 Mbps with which an unmeasured session counts at the target of its move. Moves no longer use it. That change was not measured.
+One possible cause came from here: the early estimate also replaced the 6 Mbps with which an unmeasured session counts at the target of its move. Moves no longer use it. That change was not measured alone.
+
+With it, and with the [limits on moves of small sessions](move-cascades.md), the loss was gone. At a73f4ca5 the moved streams' p99 was 1.3, 0.99 and 3.3 s, against 30.4, 4.5 and 1.1 s at 17ebdf7, in turn.
+One run of each was valid. Both builds are at the limit of 20 cores, and the worst runs are those in which the host withheld the most CPU time.
 
 ## What stands in the way
 

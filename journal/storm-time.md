@@ -55,3 +55,6 @@ A run at 1.5 Mbps collapsed before its fault: streams that had been told to move
 A tenth of the cluster, with the same load per machine, gave 755 at p50 and 957 at p99. Clients gave up their owner after 269, and no standby had a reply margin, which was the first guess.
 At 600 nodes the time of the notice depended on the standby's machine, within 25 ms, and hardly on the owner. So the cut probably reached the lost machines first, and the others
 kept hearing them for 250 to 450 ms. About 265 of the 535 are then the method's, and later runs cut the lost machines' own traffic at one instant.
+
+**Question for 30 servers:** do the early takeover, the limited moves and the new data path help on machines whose hosts withhold CPU time, at 6 Mbps and at the load per machine that collapsed above?
+The model shows no cascade with or without the fix.

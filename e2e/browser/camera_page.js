@@ -71,6 +71,7 @@ const scenarios = {
     await waitUntilLive(page, 40);
     const getBitrate = async () => parseFloat((await page.locator("#status").innerText()).split("·")[1]);
 
+    await requestAction("wait for steady commits");
     uplink.disconnect();
     await waitForText(page, "#status", /3\d\.\d s behind/);
     assert((await getBitrate()) < 1.5, "the encoder does not follow the recommended bitrate");
