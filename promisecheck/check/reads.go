@@ -93,9 +93,18 @@ func (s *stream) checkReadOutcome(r read) {
 		}
 	case r.Code != "":
 		hasCause := slices.Contains(retryableCodes, r.Code) || r.Code == "not_found" && s.mayBeAbsent(r.Interval) ||
-			r.Code == "offset_trimmed" && s.mayBeTrimmed(r.GetEndOffset(), r.End) || r.Code == "incomplete" && s.mayBeIncomplete(r)
+			r.Code == "offset_trimmed" && s.mayBeTrimmed(r.findRequiredOffset(), r.End) || r.Code == "incomplete" && s.mayBeIncomplete(r)
 		s.expect("read_error_has_cause", hasCause, "%v", r)
 	}
+}
+
+// findRequiredOffset returns an offset that must be retained for r to continue. A follower needs the end of the
+// broadcast of its last byte, although the next byte may be that of a later broadcast.
+func (r read) findRequiredOffset() int64 {
+	if r.Follows && len(r.Ranges) > 0 {
+		return r.GetEndOffset() - 1
+	}
+	return r.GetEndOffset()
 }
 
 // mayBeIncomplete reports whether r has every acked byte, and a session that is not ended may add to its range.
