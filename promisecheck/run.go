@@ -3,6 +3,7 @@ package main
 import (
 	"cmp"
 	"context"
+	"fmt"
 	"sync"
 
 	"github.com/covey-live/baton/promisecheck/cluster"
@@ -28,7 +29,7 @@ func recordRun(o options, directory string) (*history.History, error) {
 	defer clients.StartWebhook()()
 	settings := load.WebhookSettings
 	if o.oldExecutable == "" { // Release 3 refuses this key.
-		settings += "\nearly_takeover: true"
+		settings += fmt.Sprintf("\nearly_takeover: %t", o.seed%2 == 1)
 	}
 	if err := nodes.Start(settings); err != nil {
 		return nil, err

@@ -112,7 +112,7 @@ type Attempt struct {
 	Subprotocol string
 	UsedStandby bool
 	JoinCount   int
-	// EarlyHelloAt is when the same connection carried an early Hello with the previous number.
+	// EarlyHelloAt is when the same connection carried an early Hello with the previous number, if the node reported a takeover.
 	EarlyHelloAt Time
 
 	HelloAt, ResumedAt, EndSentAt, EndedAt, RefusedAt, ClosedAt Time

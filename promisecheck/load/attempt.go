@@ -42,6 +42,8 @@ type attempt struct {
 	// connections are that of the Hello and the accepted joins.
 	connections             []*wire.Connection
 	ackedOffset, sentOffset int64
+	// earlyHelloAt becomes record.EarlyHelloAt with a Notice of a takeover, which may cross the Hello.
+	earlyHelloAt history.Time
 	// live is nil unless Resume has granted live_first.
 	live *liveSender
 
@@ -95,7 +97,10 @@ func (s *session) startAttempt(ctx context.Context, h *hello) *attempt {
 		UsedStandby: target.nextWatchAt != 0, HelloAt: s.History.Now(),
 	}
 	if target.earlyNumber+1 == h.number {
-		a.record.EarlyHelloAt = target.earlyHelloAt
+		a.earlyHelloAt = target.earlyHelloAt
+	}
+	if target.moveAt != 0 {
+		a.record.EarlyHelloAt = a.earlyHelloAt
 	}
 	a.lastArrivalAt.Store(int64(a.record.HelloAt))
 	ctx, a.stop = context.WithCancel(ctx)
@@ -208,6 +213,10 @@ func (a *attempt) handleInput(received input) (isOver bool) {
 	case wire.Advice:
 		a.advice.Store(&received.Arrival)
 		a.shouldMove.CompareAndSwap(false, received.Stalled)
+	case wire.Notice:
+		if received.TakingOver {
+			a.record.EarlyHelloAt = a.earlyHelloAt
+		}
 	case wire.Drain:
 		a.shouldMove.Store(a.drawChance(2))
 	}
