@@ -67,13 +67,23 @@ records, but not the node's bound on the memory of trailing copies. The goal is 
 | 3028b0d | 4,006; 179; 3,745 | 1,493; 1,352; 1,554 | 9.9; 10.2; 11.1 |
 | After | 3,749; 676; 2,587 | 6,803; 3,040; 2,810 | 12.0; 8.3; 8.5 |
 
-The cause is not established. Third copies trailed in every run. In the profile of the first, the owner's events were roughly half of the mutex's time,
-and 11% of its CPU time went to the first touch of new memory, which is slow in this kind of machine. Three things are untested: memory that is touched before
-the run, the limit of 256 MiB on unacked bytes, which is only 170 ms at this rate, and the same run without polled peers. The mutex is thus
-neither shown to be the limit nor ruled out.
+A second series had its memory touched beforehand, and the bound on trailing copies.
 
-`large/dense-node-loss.yaml` ran twice on tmpfs with the audit, with no violation. One run was overloaded before its fault. In the other the moved
-streams' worst delay was 6.7 s, against a goal of 1 s, and 388 more streams moved than the silent node had. 3028b0d was not run at this size.
+| | Ack p99 of the median second, ms | Peak memory, MiB | s/GB |
+|---|---|---|---|
+| 3028b0d, which refused starts 637 to 778 times | 1,065; 184; 187 | 1,416; 1,173; 1,028 | 10.7; 9.6; 9.7 |
+| After, which moved 1,271 to 1,489 sessions | 220; 1,238; 2,378 | 8,892; 3,404; 6,741 | 7.4; 7.9; 8.0 |
+| The same without polled peers | 208 | 9,004 | 7.6 |
+
+The owner's state machines took about 60% of the mutex's time. Only 2.56 copies were written, both remote regions were equally busy, the owner's profile
+had almost no disk writes, and its memory grew by about the missing bytes. So **its own copy trailed**. A batch has at most 8 MiB, and even a full one waited for
+the disk's interval: at most 1.6 GB/s, and 0.4 when stretched. The tick's hold lowered that further, and this workload needs 1.5.
+"Start a full disk batch at once" removes both waits. **These workloads were not run after it,** so the explanation is an inference.
+
+It leaves a defect: chunks for the owner's own copy cannot be evicted, so nothing but the segment's size bounds their memory while that copy trails.
+
+`large/dense-node-loss.yaml` ran on tmpfs with the audit, also before that change, with no violation. Against a goal of 1 s, the moved streams' worst delay was 16.2 s
+at 3028b0d, and 3.3 and 5.4 s after. All three runs were overloaded before the fault, when each node must write 1.1 GB/s. In the first series it was 6.7 s, and one run was invalid.
 With 100 streams per node and four cores for everything, the worst delay was 451 and 541 ms at 17ebdf7, and 457 and 594 after. Two earlier runs
 after the change, without a counterpart at 17ebdf7, gave 643 and 781.
 

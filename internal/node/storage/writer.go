@@ -117,6 +117,8 @@ func (w *chunkWriter) submitRequest(request writeRequest) {
 	}
 	if dueTime := request.queuedAt.Add(request.maxDelay); len(w.queue) == 1 || dueTime.Before(w.dueTime) {
 		w.setDueTime(dueTime)
+	} else if w.queuedBytes >= maxBatchBytes {
+		w.rescheduleBatch()
 	}
 	w.startBatchIfDue()
 }
@@ -166,14 +168,15 @@ func (w *chunkWriter) rescheduleBatch() {
 	}
 }
 
-// scheduleBatch requires the mutex.
+// scheduleBatch requires the mutex. A full batch gains nothing by waiting, which would limit the disk to one per interval.
 func (w *chunkWriter) scheduleBatch() {
-	w.isBatchHeld = w.isCollecting
+	isFull := w.queuedBytes >= maxBatchBytes
+	w.isBatchHeld = w.isCollecting && !isFull
 	if w.isBatchHeld {
 		return
 	}
 	now := time.Now()
-	if delay := max(w.dueTime.Sub(now), w.pacer.GetDelay(now)); delay > 0 {
+	if delay := max(w.dueTime.Sub(now), w.pacer.GetDelay(now)); delay > 0 && !isFull {
 		w.dueTimer = time.AfterFunc(delay, func() { w.tasks.start(w.runBatch) })
 	} else {
 		w.tasks.start(w.runBatch)

@@ -64,6 +64,28 @@ func TestCollectedAppendsWaitForTheEndOfTheCollection(t *testing.T) {
 	}
 }
 
+func TestFullBatchWaitsForNeitherTheIntervalNorTheCollection(t *testing.T) {
+	for _, isCollecting := range []bool{false, true} {
+		synctest.Test(t, func(t *testing.T) {
+			store := openConfiguredStore(t, newFaultFS(), Config{CommitInterval: time.Second}, defaultLimits)
+			require.NoError(t, <-store.startDeferredAppend("first", 100, 0))
+			fillBatch := func() {
+				start, result := time.Now(), store.startDeferredAppend("waiting", 100, 0)
+				for _, stream := range []string{"a", "b", "c", "d"} {
+					store.startDeferredAppend(stream, maxBatchBytes/4, 0)
+				}
+				require.NoError(t, <-result)
+				require.Zero(t, time.Since(start), "is_collecting=%v", isCollecting)
+			}
+			if isCollecting {
+				store.CollectAppends(fillBatch)
+			} else {
+				fillBatch()
+			}
+		})
+	}
+}
+
 func (s *testStore) startDeferredAppend(stream string, payloadBytes int, maxDelay time.Duration) <-chan error {
 	return s.startRequest(func(done func(error)) {
 		s.Chunks().AppendDeferred(newKey(stream), generateChunks(1, 0, 1, payloadBytes), maxDelay, done)
