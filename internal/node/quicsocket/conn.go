@@ -19,6 +19,8 @@ var errNoStream = errors.New("the encoder has not opened its stream")
 type streamConn struct {
 	conn   *quic.Conn
 	stream atomic.Pointer[quic.Stream]
+	// output is set before stream.
+	output *sendBuffer
 
 	// The mutex guards what applies until there is a stream.
 	mutex                       sync.Mutex
@@ -58,6 +60,7 @@ func (c *streamConn) acceptStream() (*quic.Stream, error) {
 	} else if err != nil {
 		return nil, io.EOF
 	}
+	c.output = newSendBuffer(stream)
 	c.stream.Store(stream)
 	c.applyDeadlines()
 	go c.echoProbes()
@@ -85,10 +88,10 @@ func (c *streamConn) applyDeadlines() {
 }
 
 func (c *streamConn) Write(data []byte) (int, error) {
-	if stream := c.stream.Load(); stream != nil {
-		return stream.Write(data)
+	if c.stream.Load() == nil {
+		return 0, errNoStream
 	}
-	return 0, errNoStream
+	return c.output.Write(data)
 }
 
 func (c *streamConn) SetDeadline(deadline time.Time) error {

@@ -13,15 +13,20 @@ import (
 	"github.com/covey-live/baton/protocol"
 )
 
-func TestConnectionBeyondTheWindowBudgetIsClosed(t *testing.T) {
-	t.Parallel()
+func startListener(t *testing.T) (listener *Listener, clientConfig *tls.Config) {
 	server := httptest.NewTLSServer(nil) // It only provides the certificate.
 	defer server.Close()
 	serverConfig := &tls.Config{Certificates: server.TLS.Certificates, NextProtos: []string{protocol.ALPN}}
-	clientConfig := &tls.Config{RootCAs: server.Client().Transport.(*http.Transport).TLSClientConfig.RootCAs, NextProtos: serverConfig.NextProtos}
+	clientConfig = &tls.Config{RootCAs: server.Client().Transport.(*http.Transport).TLSClientConfig.RootCAs, NextProtos: serverConfig.NextProtos}
 	listener, err := Listen(Config{Address: "127.0.0.1:0", TLS: serverConfig})
 	require.NoError(t, err)
-	defer listener.Close()
+	t.Cleanup(func() { listener.Close() })
+	return listener, clientConfig
+}
+
+func TestConnectionBeyondTheWindowBudgetIsClosed(t *testing.T) {
+	t.Parallel()
+	listener, clientConfig := startListener(t)
 	require.True(t, listener.windows.TryAcquire(maxTotalWindowBytes-initialWindowBytes))
 	accepted := make(chan net.Conn, 2)
 	go func() {
