@@ -163,6 +163,8 @@ func (s *Server) newRefuse(err error) *protocol.Refuse {
 
 func (s *frameSender) sendFrame(frame protocol.Frame) {
 	if s.socket.writeFrame(&s.buffer, frame) != nil {
-		_ = s.conn.Close() // The receiver then fails and closes the connection.
+		// The receiver then fails and closes the connection. On a full socket, Close blocks for 5 s to send
+		// TLS's close_notify, which must not delay the attempt's other sockets.
+		go s.conn.Close()
 	}
 }
