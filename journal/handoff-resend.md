@@ -49,6 +49,8 @@ unsaturated pairs. No run had a violation.
 - A node with 67 streams has 670 standby connections instead of 270. Each sends a `Watch` every 4 s, and has its stream key checked every 30 s.
 - Six more handshakes per standby. They follow the first four after 4 s, so a second failure within that time finds only four connections.
 - The attempt returns to one connection after 5 to 8 s instead of 2, because no single window grows enough meanwhile.
+- With BBR, only TCP and a 10 ms queue, the connection that remains after the resend often stays in BBR's startup, and retransmits up to 29% of its bytes. In 7 of 9 runs
+  the median frame delay after a handoff was 0.17 to 0.24 s, against at most 0.13 s in all 7 runs before. By default such a path uses QUIC.
 - With only four connections, small pieces can be slower on a short queue or a lossy link.
 
 ## Not built
