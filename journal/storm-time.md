@@ -58,3 +58,5 @@ kept hearing them for 250 to 450 ms. About 265 of the 535 are then the method's,
 
 **Question for 30 servers:** do the early takeover, the limited moves and the new data path help on machines whose hosts withhold CPU time, at 6 Mbps and at the load per machine that collapsed above?
 The model shows no cascade with or without the fix.
+
+**Question for 30 servers, again:** with the uplink pacer, does the storm beat e548b14 in each pair, and does the early takeover gain 50 ms at p99? Local runs on packets vary by more than that.

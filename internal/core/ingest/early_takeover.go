@@ -63,7 +63,7 @@ func (e *EarlyTakeover) HandleOwnerState(state protocol.OwnerState, isUnusual bo
 
 // canServe is false if hello would be refused at once. Its encoder then need not leave an owner that may return.
 func (s *Service) canServe(hello Hello) bool {
-	return s.flow.CheckAdmission(hello.State.AdmittedAt != 0) == nil && s.checkQuorum(hello.Stream) == nil
+	return !s.peers.GetStatus(s.env.Self).IsDraining && s.flow.CheckAdmission(hello.State.AdmittedAt != 0) == nil && s.checkQuorum(hello.Stream) == nil
 }
 
 // attach returns the owner that serves encoder from now on, or nil if hello needs a takeover of its own.

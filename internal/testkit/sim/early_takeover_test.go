@@ -243,6 +243,17 @@ func TestEarlyHelloWithoutAQuorumStartsNothing(t *testing.T) {
 	`)
 }
 
+func TestEarlyHelloAtADrainingNodeStartsNothing(t *testing.T) {
+	runEarlyScript(t, `
+		drain b
+		run 10ms
+		early-hello b
+		run 100ms
+		counter baton_early_takeovers_total => zero
+		append a => acked=200
+	`)
+}
+
 func TestSeedsWithEarlyHellosKeepThePromises(t *testing.T) {
 	for _, firstSeed := range []uint64{sim.EarlyHelloSeedBit, sim.EarlyHelloSeedBit + sim.FirstIdleSeed} {
 		result := sim.Soak(t.Context(), firstSeed, 50, func(err error) { assert.NoError(t, err) })

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/covey-live/baton/internal/core/cluster/topology"
+	"github.com/covey-live/baton/internal/core/engine"
 	"github.com/covey-live/baton/internal/testkit/sim/oracle"
 	"github.com/covey-live/baton/internal/testkit/sim/world"
 	"github.com/covey-live/baton/protocol"
@@ -71,10 +72,13 @@ var scriptCommands = map[string]func(*scriptStep) string{
 	"advise-move":  withoutResult((*scriptStep).adviseMove),
 	"append-timed": (*scriptStep).appendTimedChunk,
 
-	"crash":     forEachNode(func(_ *scriptStep, node *world.Node) { node.Crash() }),
-	"restart":   forEachNode(func(_ *scriptStep, node *world.Node) { node.Restart() }),
-	"pause":     forEachNode(func(_ *scriptStep, node *world.Node) { node.Pause() }),
-	"resume":    forEachNode(func(_ *scriptStep, node *world.Node) { node.Resume() }),
+	"crash":   forEachNode(func(_ *scriptStep, node *world.Node) { node.Crash() }),
+	"restart": forEachNode(func(_ *scriptStep, node *world.Node) { node.Restart() }),
+	"pause":   forEachNode(func(_ *scriptStep, node *world.Node) { node.Pause() }),
+	"resume":  forEachNode(func(_ *scriptStep, node *world.Node) { node.Resume() }),
+	"drain": forEachNode(func(s *scriptStep, node *world.Node) {
+		s.runOnEngine(node, func(e *engine.Engine) { e.Peers.StartDraining() })
+	}),
 	"fail-disk": forEachNode(func(_ *scriptStep, node *world.Node) { node.Disk.Fail() }),
 	"fill-disk": forEachNode(func(_ *scriptStep, node *world.Node) { node.Disk.IsFull = true }),
 	"slow-disk": forEachNode((*scriptStep).slowDisk),
