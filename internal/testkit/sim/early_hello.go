@@ -24,9 +24,13 @@ type idleConnection struct {
 	encoder *encoder
 	node    *world.Node
 	engine  *engine.Engine
-	// early and claim belong to the node.
+	// The following fields belong to the node.
 	early *ingest.EarlyTakeover
-	claim oracle.Claim
+	// nextClaim is that of the attempt after the early Hello.
+	nextClaim oracle.Claim
+	// nextHello is the oracle's view at takeoverAt, the start of the early takeover, or nil before that.
+	nextHello  *oracle.Hello
+	takeoverAt time.Duration
 }
 
 func (e *encoder) openIdleConnection(node *world.Node) *idleConnection {
@@ -46,10 +50,12 @@ func (c *idleConnection) createEarlyHello() (receive func()) {
 	if e.state.Segment != nil {
 		hello.WatchedOwner = e.state.Segment.Owner
 	}
-	claim := oracle.Claim{Session: e.state.Session, FirstTokenEpoch: e.firstTokenEpoch, Attempt: e.attempt, KeyGeneration: e.keyGeneration}
+	nextClaim := oracle.Claim{Session: e.state.Session, FirstTokenEpoch: e.firstTokenEpoch, Attempt: e.attempt + 1, KeyGeneration: e.keyGeneration}
 	return func() {
 		e.cluster.Tracef("%s encoder: stream %s attempt=%d early Hello %d", c.node.ID, hello.Stream, hello.Attempt, hello.AckedOffset)
-		c.claim = claim
+		if c.nextHello == nil {
+			c.nextClaim = nextClaim
+		}
 		c.early.SetHello(hello)
 	}
 }
@@ -57,8 +63,8 @@ func (c *idleConnection) createEarlyHello() (receive func()) {
 // handleOwnerState runs on the node.
 func (c *idleConnection) handleOwnerState(state protocol.OwnerState, isUnusual bool) protocol.Notice {
 	notice := c.early.HandleOwnerState(state, isUnusual)
-	if notice.IsTakingOver {
-		c.encoder.stream.ObserveEarlyHello(c.claim)
+	if notice.IsTakingOver && c.nextHello == nil {
+		c.nextHello, c.takeoverAt = c.encoder.stream.ObserveHello(c.nextClaim), c.encoder.cluster.Now()
 	}
 	return notice
 }
@@ -80,11 +86,10 @@ func (c *idleConnection) isOpen() bool {
 	return c.node.IsRunning() && c.encoder.cluster.GetEngine(c.node) == c.engine
 }
 
-// editHello is connectionOptions.editHello for the Hello that follows on this connection.
-func (c *idleConnection) editHello(hello *ingest.Hello) {
-	if c.isOpen() {
-		hello.Early = c.early
-	}
+// mayAttach reports whether a Hello with claim, which arrives now on this connection, may get the result of the early takeover.
+// Only such a Resume may omit what has happened since takeoverAt.
+func (c *idleConnection) mayAttach(claim oracle.Claim) bool {
+	return c.nextHello != nil && claim == c.nextClaim && c.encoder.cluster.Now() <= c.takeoverAt+maxAttachDelay
 }
 
 // drawEarlyHello may send one to any node, whatever the state of the owner. The publisher keeps its connection
@@ -104,7 +109,7 @@ func (p *publisher) drawEarlyHello() {
 			p.connection.close()
 		}
 		p.progressAt = s.Now()
-		p.connection = p.connect(standby.node, connectionOptions{latency: latency, sendsEarlyData: s.DrawBool(0.5), onReply: p.handleReply, editHello: standby.editHello})
+		p.connection = p.connect(standby.node, connectionOptions{latency: latency, sendsEarlyData: s.DrawBool(0.5), onReply: p.handleReply, standby: standby})
 	})
 }
 

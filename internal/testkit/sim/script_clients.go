@@ -23,7 +23,7 @@ func (s *scriptStep) connectEncoder() string {
 	options.isOptimistic = must(strconv.ParseBool(s.takeOption("optimistic", "false")))
 	options.editHello = helloEdits[s.takeOption("kind", "")]
 	if standby, found := s.idleConnections[s.getFirstNode()]; found {
-		options.editHello = standby.editHello
+		options.standby = standby
 		delete(s.idleConnections, standby.node)
 	}
 	if must(strconv.ParseBool(s.takeOption("stall-after-hello", "false"))) {

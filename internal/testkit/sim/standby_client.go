@@ -86,9 +86,7 @@ func (c *standbyClient) moveTo(node *world.Node) {
 	}
 	if c.standby != nil && c.standby.node == node {
 		options.watchedOwner = c.connection.node.ID
-		if c.standby.idleConnection != nil {
-			options.editHello = c.standby.editHello
-		}
+		options.standby = c.standby.idleConnection
 	}
 	options.onHello = c.serveSession
 	c.closeStandby()

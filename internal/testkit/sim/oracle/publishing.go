@@ -46,21 +46,8 @@ type Hello struct {
 
 // ObserveHello must be called when a node receives a Hello.
 func (s *Stream) ObserveHello(claim Claim) *Hello {
-	if early, found := s.earlyHellos[claim]; found {
-		return early
-	}
 	return &Hello{stream: s, claim: claim, committedEnd: s.committedEnd, endedEpoch: s.endedEpoch, wasRefused: slices.Contains(s.refusedSessions, claim.Session),
 		wasKeyReset: claim.KeyGeneration != 0 && claim.KeyGeneration < s.keys.confirmedGeneration}
-}
-
-// ObserveEarlyHello must be called when an early Hello starts a takeover. The next attempt may attach to that, so
-// its Resume need only show what preceded the early Hello.
-func (s *Stream) ObserveEarlyHello(claim Claim) {
-	if s.earlyHellos == nil {
-		s.earlyHellos = map[Claim]*Hello{}
-	}
-	claim.Attempt++
-	s.earlyHellos[claim] = s.ObserveHello(claim)
 }
 
 // CheckResume checks a Resume. The caller also passes its offset to CheckAck.

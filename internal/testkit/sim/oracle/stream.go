@@ -38,8 +38,6 @@ type Stream struct {
 	resumptions, suspensionEnds []resumption
 	// refusedSessions were told session_replaced or stream_ended.
 	refusedSessions []record.SessionID
-	// earlyHellos is indexed by the claim of the next attempt.
-	earlyHellos map[Claim]*Hello
 	// endedEpoch is the highest epoch that resumed before a successful call to end the stream.
 	endedEpoch protocol.Epoch
 
