@@ -105,6 +105,28 @@ func TestEachRuleDetectsItsViolation(t *testing.T) {
 	}
 }
 
+func TestLiveReadNeedsDurableChunksAndACauseForItsEnd(t *testing.T) {
+	for name, test := range map[string]struct {
+		corrupt      func(*fixture)
+		expectedRule string
+	}{
+		"a false not_found":      {func(f *fixture) { f.live.Code = "not_found" }, "read_error_has_cause"},
+		"a false offset_trimmed": {func(f *fixture) { f.live.Code = "offset_trimmed" }, "read_error_has_cause"},
+		"a false incomplete":     {func(f *fixture) { f.live.Code = "incomplete" }, "read_error_has_cause"},
+		"a false Ended":          {func(f *fixture) { f.live.IsComplete, f.live.End = true, toTime(5.1) }, "follow_stops_only_at_end"},
+		"a chunk that neither log has": {func(f *fixture) {
+			f.stream.LiveReads, f.stream.Remainders, f.second.LiveRanges = f.stream.Remainders, nil, nil
+		}, "live_log_survives"},
+		"a recent remainder is missing from a full list": {func(f *fixture) {
+			f.stream.Remainders = slices.Repeat([]*history.Read{{}}, maxLiveLogCount)
+		}, "live_log_survives"},
+	} {
+		f := newFixture()
+		test.corrupt(f)
+		require.Contains(t, CheckHistory(f.History, true).Violations, test.expectedRule, name)
+	}
+}
+
 func TestTimeLimitsApplyOnlyInNormalOperation(t *testing.T) {
 	interval := newInterval(9, 9.5)
 	otherSite := history.Fault{Interval: interval, Nodes: []string{"mil/1"}, IsSiteOutage: true}

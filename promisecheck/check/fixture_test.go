@@ -87,7 +87,7 @@ func newFixture() *fixture {
 
 // addLiveReads lets a reader skip to the last chunk of session 1, and leaves that of session 2 in its live log.
 func (f *fixture) addLiveReads() {
-	f.live = &history.Read{Follows: true, Ranges: []history.Range{newRange(2.2, 1, 0, 0, 1, 1, 3), newRange(5.2, 1, 300, 300, 2, 2, 3)}}
+	f.live = &history.Read{Interval: newInterval(2.1, 5.3), Follows: true, Ranges: []history.Range{newRange(2.2, 1, 0, 0, 1, 1, 3), newRange(5.2, 1, 300, 300, 2, 2, 3)}}
 	f.second.LiveRanges = []history.LiveRange{{StartOffset: 500, EndOffset: 600}}
 	f.stream.LiveReads, f.stream.Remainders = []*history.Read{f.live}, []*history.Read{{Ranges: []history.Range{newRange(30, 2, 100, 500, 3, 1, 1)}}}
 }

@@ -1,6 +1,7 @@
 package check
 
 import (
+	"fmt"
 	"slices"
 
 	"github.com/covey-live/baton/promisecheck/history"
@@ -36,11 +37,11 @@ func (s *stream) checkLiveReads() {
 			a.session.liveEnd = max(a.session.liveEnd, reported.EndOffset)
 		}
 	}
+	var returned []sessionChunk
 	for _, recorded := range s.LiveReads {
-		r := read{recorded}
-		isFinal := slices.Contains([]string{"", "not_found", "offset_trimmed", "incomplete"}, r.Code)
-		s.expect("read_error_has_cause", isFinal || slices.Contains(retryableCodes, r.Code), "live %v", r)
-		s.checkLiveChunks(r)
+		chunks := s.checkLiveChunks(read{recorded})
+		s.checkLiveOutcome(read{recorded}, chunks)
+		returned = append(returned, chunks...)
 	}
 	for index, writer := range s.writers[:max(0, len(s.writers)-1)] {
 		if replacedAt := s.writers[index+1].firstResumeAt; writer.liveEnd > 0 {
@@ -48,7 +49,24 @@ func (s *stream) checkLiveReads() {
 				"session %d committed offset %d to a log, but was replaced at %v", writer.ContentSeed, writer.liveEnd, replacedAt)
 		}
 	}
-	s.checkRemainders()
+	s.checkRemainders(append(returned, s.listReportedChunks()...))
+}
+
+// checkLiveOutcome checks the end or the error of r, which has returned chunks.
+func (s *stream) checkLiveOutcome(r read, chunks []sessionChunk) {
+	s.report.Coverage[fmt.Sprintf("live/read/complete=%t/%s", r.IsComplete, r.Code)]++
+	writer := s.findLatestWriter(r.Start)
+	if len(chunks) > 0 {
+		writer = chunks[len(chunks)-1].author
+	}
+	switch {
+	case r.IsComplete:
+		s.expect("follow_stops_only_at_end", s.holdsForSuccessor(writer, r.End, s.mayBeEnded), "live %v", r)
+	case r.Code != "":
+		hasCause := slices.Contains(retryableCodes, r.Code) || r.Code == "not_found" && s.mayBeAbsent(r.Interval) ||
+			r.Code == "offset_trimmed" && s.holdsForSuccessor(writer, r.End, s.mayBeDeleted)
+		s.expect("read_error_has_cause", hasCause, "live %v", r)
+	}
 }
 
 // checkLiveChunks returns the chunks of r that a session has produced.
@@ -76,8 +94,22 @@ func (s *stream) checkLiveChunks(r read) (chunks []sessionChunk) {
 	return chunks
 }
 
-// checkRemainders checks that each chunk of a reported range is in the stream or still in its live log.
-func (s *stream) checkRemainders() {
+// listReportedChunks returns the chunks of every range in a LiveStatus.
+func (s *stream) listReportedChunks() (chunks []sessionChunk) {
+	for _, a := range s.attempts {
+		for _, reported := range a.LiveRanges {
+			for _, chunk := range a.session.Chunks {
+				if reported.StartOffset <= chunk.Offset && chunk.Offset < reported.EndOffset {
+					chunks = append(chunks, sessionChunk{a.session, chunk.Offset})
+				}
+			}
+		}
+	}
+	return chunks
+}
+
+// checkRemainders checks that each of the committed chunks is in the stream or still in its live log.
+func (s *stream) checkRemainders(committed []sessionChunk) {
 	retained := map[sessionChunk]bool{}
 	for _, recorded := range s.Remainders {
 		s.report.Coverage["live/remainders"]++
@@ -85,22 +117,24 @@ func (s *stream) checkRemainders() {
 			retained[chunk] = true
 		}
 	}
-	if len(s.Remainders) >= maxLiveLogCount-1 {
-		return
-	}
-	for _, a := range s.attempts {
-		if len(a.LiveRanges) == 0 || s.holdsForSuccessor(a.session, never, s.mayBeDeleted) {
+	for _, chunk := range committed {
+		if s.holdsForSuccessor(chunk.author, never, s.mayBeDeleted) || s.mayBeEvicted(chunk.author) {
 			continue
 		}
-		for _, chunk := range a.session.Chunks {
-			holdsChunk := func(listed history.LiveRange) bool {
-				return listed.StartOffset <= chunk.Offset && chunk.Offset < listed.EndOffset
-			}
-			if slices.ContainsFunc(a.LiveRanges, holdsChunk) {
-				writer, _ := s.findWriter(chunk.Offset)
-				isRecorded := writer == a.session && chunk.Offset < s.committed.getOffset(never)
-				s.expect("live_log_survives", isRecorded || retained[sessionChunk{a.session, chunk.Offset}], "%v committed %+v to its live log", a, chunk)
-			}
+		writer, _ := s.findWriter(chunk.offset)
+		isRecorded := writer == chunk.author && chunk.offset < s.committed.getOffset(never)
+		s.expect("live_log_survives", isRecorded || retained[chunk], "session %d committed offset %d, which neither log has", chunk.author.ContentSeed, chunk.offset)
+	}
+}
+
+// mayBeEvicted reports whether the live logs of later sessions may have displaced that of writer.
+func (s *stream) mayBeEvicted(writer *session) bool {
+	successorCount := 0
+	for _, other := range s.sessions {
+		if other != writer && other.mayFollow(writer) {
+			successorCount++
 		}
 	}
+	// The log of the last session has no remainder if that session has ended.
+	return len(s.Remainders) >= maxLiveLogCount-1 && successorCount >= maxLiveLogCount
 }

@@ -30,6 +30,12 @@ var Topologies = [][]string{
 	{"west:ams/1", "west:ams/2", "west:lon/1", "south:mil/1", "south:mil/2", "south:rom/1", "north:sto/1", "north:osl/1"},
 }
 
+// LargeTopology has 15 nodes, the most that clientIndex allows, in seven sites of four regions.
+var LargeTopology = []string{
+	"west:ams/1", "west:ams/2", "west:ams/3", "west:lon/1", "west:lon/2", "south:mil/1", "south:mil/2", "south:rom/1",
+	"south:rom/2", "north:sto/1", "north:sto/2", "north:osl/1", "north:osl/2", "east:ist/1", "east:ist/2",
+}
+
 // Cluster is a set of running nodes, and a host for their clients.
 type Cluster struct {
 	Nodes []*Node

@@ -139,11 +139,13 @@ func (a *actor) followLive(ctx context.Context) {
 	}
 }
 
-// readLiveData appends one reply to read, and returns its Baton-Broadcast-Offset.
+// readLiveData appends one reply to read, which gets its node and interval, and returns its Baton-Broadcast-Offset.
 func (a *actor) readLiveData(ctx context.Context, read *history.Read, query string, header http.Header, timeout time.Duration) string {
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	node := a.pickNode()
+	read.Start = a.History.Now()
+	defer func() { read.End = a.History.Now() }()
 	request, err := http.NewRequestWithContext(ctx, http.MethodGet, node.URL+"/v1/streams/"+a.stream.Name+"/data?format=chunks&"+query, nil)
 	cluster.PanicOnError(err)
 	request.Header = header.Clone()
