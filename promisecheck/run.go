@@ -14,7 +14,11 @@ import (
 // recordRun installs a cluster in directory, and records one run.
 func recordRun(o options, directory string) (*history.History, error) {
 	record := history.New()
-	nodes, err := cluster.Install(directory, cmp.Or(o.oldExecutable, o.executable), cluster.Topologies[o.seed%uint64(len(cluster.Topologies))], record)
+	topology := cluster.Topologies[o.seed%uint64(len(cluster.Topologies))]
+	if o.isLarge {
+		topology = cluster.LargeTopology
+	}
+	nodes, err := cluster.Install(directory, cmp.Or(o.oldExecutable, o.executable), topology, record)
 	if err != nil {
 		return nil, err
 	}
@@ -50,8 +54,10 @@ func recordRun(o options, directory string) (*history.History, error) {
 
 	clients.AuditStreams(nodes.Nodes)
 	clients.ReadClips()
-	clients.ReadRemainders()
-	schedule.RunWithoutSite(clients.AuditStreams)
+	schedule.RunWithoutSite(func(remaining []*cluster.Node) {
+		clients.AuditStreams(remaining)
+		clients.ReadRemainders()
+	})
 	clients.WaitForEvents()
 	clients.ListAllBroadcasts()
 	return record, nil
