@@ -47,6 +47,9 @@ func (s *stream) checkResumes() {
 	for _, a := range s.resumes {
 		s.report.Coverage["resume/"+a.Subprotocol]++
 		s.report.Coverage["joins"] += a.JoinCount
+		if a.UsedQUIC {
+			s.report.Coverage["resume/quic"]++
+		}
 		if a.UsedStandby {
 			s.report.Coverage["resume/standby"]++
 		}

@@ -111,6 +111,7 @@ type Attempt struct {
 	Node        string
 	Subprotocol string
 	UsedStandby bool
+	UsedQUIC    bool
 	JoinCount   int
 	// EarlyHelloAt is when the same connection carried an early Hello with the previous number, if the node reported a takeover.
 	EarlyHelloAt Time

@@ -94,7 +94,7 @@ func (s *session) startAttempt(ctx context.Context, h *hello) *attempt {
 	}
 	a.record = history.Attempt{
 		Number: h.number, Node: target.node.Name, Subprotocol: target.connection.Subprotocol,
-		UsedStandby: target.nextWatchAt != 0, HelloAt: s.History.Now(),
+		UsedStandby: target.nextWatchAt != 0, UsedQUIC: target.connection.IsQUIC(), HelloAt: s.History.Now(),
 	}
 	if target.earlyNumber+1 == h.number {
 		a.earlyHelloAt = target.earlyHelloAt

@@ -93,6 +93,12 @@ func (c *Connection) readFrames(now func() history.Time) {
 	}
 }
 
+// IsQUIC is false for a WebSocket.
+func (c *Connection) IsQUIC() bool {
+	_, isQUIC := c.socket.(*quicSocket)
+	return isQUIC
+}
+
 // Send blocks until frame is written or the connection has ended, which closes Arrivals.
 func (c *Connection) Send(frame []byte) {
 	c.writeMutex.Lock()
