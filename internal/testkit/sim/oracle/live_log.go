@@ -120,6 +120,9 @@ func (s *Stream) CheckLiveStatus(session record.SessionID, status *protocol.Live
 		}
 		return
 	}
+	if len(status.Ranges) > 0 {
+		s.failf(LiveReads, "the ranges %+v were reported, but no chosen record lists a live log of session %04x", status.Ranges, uint16(session))
+	}
 }
 
 func (l liveLog) checkRangeContent(reported protocol.OffsetRange) {
@@ -152,7 +155,8 @@ func (s *Stream) permitCopiedChunks(proposed *record.Record) {
 	log := s.oracle.GetStream(name).getLiveLog(epoch)
 	isDeletion := func(chosen *record.Record) bool { return chosen.Deleted && chosen.Revision.Epoch > epoch }
 	end, _ := log.findSessionEnd()
-	if log.stream.hasChosenRecord(isDeletion) || len(log.stream.listLiveLogs()) > record.MaxLiveLogCount {
+	laterLogs := slices.DeleteFunc(log.stream.listLiveLogs(), func(other liveLog) bool { return other.epoch <= epoch })
+	if log.stream.hasChosenRecord(isDeletion) || len(laterLogs) >= record.MaxLiveLogCount {
 		s.PermitTrim(proposed.SealedEnd)
 	}
 	for _, logged := range s.committed {
