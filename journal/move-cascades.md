@@ -59,3 +59,8 @@ with full disks everywhere, by 0.4%. Ignoring them only for ejections left 2 of 
 | Former outliers as targets while they are half empty | No gain. |
 | 0.7 s in place of 3 s without ejections after a failure | An owner with ample CPU ejected itself because of a starved replica, and the storm on full links got worse. |
 | Frequent stalls of all hosts, as the model's noise | Nobody was an outlier, and 20 moves were advised. The real noise comes in episodes. |
+
+## Encoders that do not move
+
+The protocol lets an encoder ignore advice. While a partner had room, a late node closed none of their sessions either. With a burst of 80 on an uplink for 60 streams, all stayed, and the backlog
+grew to 48 s in 80 s. A new session that does not fit is now closed once it is 2 s behind (`TestOverloadClosesNewSessionsThatDoNotMove`).

@@ -15,6 +15,8 @@ const (
 	RetryDelay = time.Second
 	// maxCopyLateness is the lateness of third copies from which a node keeps no new session.
 	maxCopyLateness = 5 * time.Second
+	// maxMoveLateness is the lateness by which a session has moved, unless its encoder ignores advice or cannot reach the target.
+	maxMoveLateness = 2 * time.Second
 	// minSessionLimit streams of 6 Mbps take a tenth of a core.
 	minSessionLimit = 8
 	// After a shortage the limit doubles within limitDoublingTime, slowly at first, and grows by minLimitGrowth a second.
@@ -91,11 +93,10 @@ func (c *Controller) updateAdmission() {
 		}
 		return
 	}
-	if !c.HasSmallSessions() && c.CanMoveSessions() { // A move keeps the session's admission.
-		keptCount = len(c.newSessions)
-	}
+	canMove := !c.HasSmallSessions() && c.CanMoveSessions() // A move keeps the session's admission.
 	for _, s := range c.newSessions[keptCount:] {
-		if !c.isBelowMinLimit() {
+		mayStillMove := canMove && s.lateness < maxMoveLateness
+		if !mayStillMove && !c.isBelowMinLimit() {
 			s.Shed()
 		}
 	}

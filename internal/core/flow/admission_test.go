@@ -49,6 +49,21 @@ func TestOverloadRefusesOnlyNewSessions(t *testing.T) {
 	require.Less(t, c.getMeanCopyLag(), time.Second)
 }
 
+// The partners have room, but the encoders ignore the advice to move, as the protocol allows.
+func TestOverloadClosesNewSessionsThatDoNotMove(t *testing.T) {
+	c := startFiveSites(t, roundTrip)
+	owner := c.Nodes[0]
+	owner.SendBandwidth.BytesPerSecond = 60 * streamRate
+	c.engines[owner].Flow.CanMoveSessions = func() bool { return true }
+	established := c.establishStreams(owner, 20)
+	c.offerStreams(owner, 80, burstInterval, 0)
+	c.RunFor(1500 * time.Millisecond)
+	require.Len(t, c.streams.listOpen(), len(c.streams), "a session was closed before it could move")
+	c.RunFor(15 * time.Second)
+	require.Len(t, established.listOpen(), len(established))
+	require.Less(t, c.streams.listOpen().getMaxBacklog(), time.Second)
+}
+
 func TestResumingSessionWithoutAMeasuredBitrateIsNotRefused(t *testing.T) {
 	c := startThreeSites(t, 100, roundTrip)
 	c.establishStreams(c.Nodes[0], 50)
