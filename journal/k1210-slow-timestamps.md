@@ -11,4 +11,5 @@ with their second copies an outlier, in 13 of 400 runs. A sender now reports a l
 stream's lateness then makes its node late. Timestamps alone cannot tell a slow encoder from a queue in front of the node.
 Omitting the wait for a record from the commit lag fixed one of the two, and was not kept.
 
-In seed 387 of the inbound partition, one of 600, a node is an outlier while its commits are on time and its sessions fall behind at half of the real speed. That is this case too, and probably also simulator seed 4368.
+In seed 387 of the inbound partition, one of 600, a node is an outlier while its commits are on time and its sessions fall behind at half of the real speed. That is this case too, and so is simulator seed 4368, which passes
+once its timestamps run at the real speed.

@@ -60,6 +60,12 @@ what commits need. Third copies went on for 0.3 s, since the ceiling waits for a
 
 Streams above 1 s there had probably been moved just before their node caught up. A higher threshold for a slight excess gained 27 ms, and was not kept. Nor was spreading a keyframe's charge in the fair queue, which gained nothing.
 
+## The floor of an owner without its own copy
+
+The floor was 1.6 times the sessions' bitrates, which assumes one required copy on the uplink. An owner with a full or ejected disk sends three. Behind a standing queue that other traffic causes, the
+rate decays to the floor. With 60 streams, unlimited links and a queue of 50 ms, the backlog grew to 12.9 s in 40 s, against 112 ms without the pacer. The floor now counts the required copies, and the
+worst ack there takes 115 ms (`TestOwnerWithoutItsOwnCopyKeepsUpBehindAStandingQueue`).
+
 ## What remains
 
 - The estimate probes 15% above the peak, so trailing third copies still overflow an uplink now and then. One seed of the five had 1,300 and 1,081 ms.

@@ -129,6 +129,7 @@ func (c *Controller) CompleteSamples() {
 	for _, estimate := range []*lagEstimate{&c.commits, &c.copies, &c.sessions} {
 		estimate.update()
 	}
+	c.updateRequiredCopyCount()
 	for _, link := range c.links {
 		link.requiredLag.update()
 		link.optionalLag.update()

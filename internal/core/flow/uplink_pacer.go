@@ -7,9 +7,9 @@ const (
 	probeGain, drainGain = 1.15, 0.95
 	// peakDecay per tick halves that rate in 14 s.
 	peakDecay = 0.995
-	// The pacing rate is at least catchUpGain times the sessions' bitrates, which a takeover raises before any delivery,
-	// and at least minPacingRate bytes per second.
-	catchUpGain, minPacingRate = 1.6, 25e6
+	// The pacing rate covers the required copies of the sessions' bitrates, which a takeover raises before any delivery,
+	// plus catchUpRatio of those bitrates. It is at least minPacingRate bytes per second.
+	catchUpRatio, minPacingRate = 0.6, 25e6
 	// newSessionRate is added for each new session, whose bitrate is unknown: two copies of a keyframe within 200 ms.
 	newSessionRate = 4 * AssumedBitrate
 	// The rate grows by startupGain per tick once commits have waited for it, without a queue, in over maxLimitedTicks.
@@ -29,6 +29,8 @@ type uplinkPacer struct {
 	rate, peakRate float64
 	creditBytes    float64
 	refilledAt     time.Duration
+	// requiredCopyCount is the mean per session on outbound links. It is 3 while the node keeps no copy of its own.
+	requiredCopyCount float64
 	// deliveredBytes covers this tick and the previous one.
 	deliveredBytes [2]int
 	// isLimiting is set once a copy that a commit needs has waited in this tick. limitedTicks counts such ticks in a row.
@@ -38,7 +40,19 @@ type uplinkPacer struct {
 }
 
 func (c *Controller) getPacingRate() float64 {
-	return max(c.pacer.rate, minPacingRate, catchUpGain*float64(c.publishedRate)+float64(len(c.newSessions))*newSessionRate)
+	sessionRate := (max(1, c.pacer.requiredCopyCount) + catchUpRatio) * float64(c.publishedRate)
+	return max(c.pacer.rate, minPacingRate, sessionRate+float64(len(c.newSessions))*newSessionRate)
+}
+
+// updateRequiredCopyCount must run while the links hold the samples of RecordLag.
+func (c *Controller) updateRequiredCopyCount() {
+	copyCount := 0
+	for _, link := range c.links {
+		if link.isOutbound() {
+			copyCount += len(link.requiredLag.samples)
+		}
+	}
+	c.pacer.requiredCopyCount = float64(copyCount) / float64(max(1, c.sessionCount))
 }
 
 func (c *Controller) hasPacingCredit(priority Priority) bool {
