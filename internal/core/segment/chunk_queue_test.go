@@ -87,6 +87,44 @@ func TestTrailingCopiesShareTheMemoryOfTheirNode(t *testing.T) {
 	}
 }
 
+func TestCopyWithoutALocalSourceFailsOnlyAboveTheMemoryLimitOfItsNode(t *testing.T) {
+	const chunkCount = 20
+	for _, test := range []struct {
+		owner              topology.NodeID
+		retainedBytesLimit protocol.Offset
+		expectsFailure     bool
+	}{
+		{"a/1", maxNodeTrailingBytes, false},
+		{"a/1", 4 << 20, true},
+		{"d/1", maxNodeTrailingBytes, false}, // It has no copy of its own.
+		{"d/1", 4 << 20, true},
+	} {
+		t.Run(fmt.Sprintf("owner=%s,retained_bytes_limit=%d", test.owner, test.retainedBytesLimit), func(t *testing.T) {
+			s := openTestSegment()
+			s.GetNode("a/1").Disk.ChunkSyncLatency = ackTimeout / 3
+			s.pools[test.owner].retainedBytesLimit = test.retainedBytesLimit
+			s.GetNode(test.owner).Run(func() {
+				s.writer = s.pools[test.owner].OpenWriter("sport", s.descriptor, s)
+				s.writer.MarkChosen(s)
+				chunk := protocol.NewChunk(0, make([]byte, 1<<20))
+				for range chunkCount {
+					chunk.Offset = s.writer.GetWritten()
+					s.writer.Write(chunk)
+				}
+			})
+			require.True(t, s.RunUntil(ackTimeout/2, func() bool { return s.writer.GetCommitted() == chunkCount<<20 }))
+			s.RunFor(3 * SweepInterval)
+			slow := s.writer.findReplica("a/1")
+			require.LessOrEqual(t, protocol.CountPayloadBytes(slow.unsent), int(test.retainedBytesLimit))
+			require.Equal(t, test.expectsFailure, slow.isFailed)
+			require.False(t, s.writer.findReplica("b/1").isFailed || s.writer.findReplica("c/1").isFailed)
+			if !test.expectsFailure {
+				require.True(t, s.RunUntil(time.Minute, func() bool { return slow.synced == chunkCount<<20 }))
+			}
+		})
+	}
+}
+
 func TestWriterRecyclesABufferOnlyWhenNothingRefersToIt(t *testing.T) {
 	holdAppendsTo := func(s *testSegment, node topology.NodeID) {
 		s.Network.Filter = func(packet world.Packet) world.Action {

@@ -29,11 +29,13 @@ type WriterPool struct {
 	// commitLatency is the highest recent one. Replica timeouts are at least twice as long, because
 	// on a saturated link every timeout would add a roll's resent chunks to the queue.
 	commitLatency time.Duration
+	// retainedBytes is the sum of Writer.countRetainedBytes at the last sweep. retainedBytesLimit is its limit.
+	retainedBytes, retainedBytesLimit protocol.Offset
 }
 
 // NewWriterPool returns a pool whose commits reach the observers of replica.
 func NewWriterPool(environment *env.Env, monitor *peers.Monitor, replica *Replica) *WriterPool {
-	p := &WriterPool{env: environment, peers: monitor, replica: replica}
+	p := &WriterPool{env: environment, peers: monitor, replica: replica, retainedBytesLimit: maxNodeTrailingBytes}
 	env.Handle(environment.Router, func(from env.Sender, ack *AppendAck) {
 		if writer, found := p.writers.Get(ack.Key); found {
 			writer.handleAck(from.Node, ack)
@@ -92,6 +94,11 @@ func (p *WriterPool) ReleaseSegment(stream string, closed *record.Descriptor, se
 	}
 }
 
+// getTrailingShare returns the committed bytes that each writer may keep in memory for a trailing copy.
+func (p *WriterPool) getTrailingShare() protocol.Offset {
+	return min(maxTrailingBytes, p.retainedBytesLimit/protocol.Offset(max(1, p.writers.Len())))
+}
+
 func (p *WriterPool) scheduleSweep() {
 	if !p.isSweepScheduled {
 		p.isSweepScheduled = true
@@ -103,7 +110,7 @@ func (p *WriterPool) scheduleSweep() {
 func (p *WriterPool) runSweep() {
 	hadWriters := p.writers.Len() > 0
 	p.commitLatency -= p.commitLatency / 10
-	var uncommittedTotal, trailingTotal protocol.Offset
+	var uncommittedTotal, trailingTotal, retainedTotal protocol.Offset
 	for key, writer := range p.writers.All() {
 		writer.runSweep()
 		missingBytes := writer.committed - writer.getReplicatedEnd()
@@ -112,10 +119,14 @@ func (p *WriterPool) runSweep() {
 			p.env.Metrics.Add(&unsentCopyBytes, int(missingBytes))
 			continue
 		}
+		for _, replica := range writer.replicas {
+			retainedTotal += writer.countRetainedBytes(replica)
+		}
 		if trailingTotal += missingBytes; !writer.isClosed {
 			uncommittedTotal += writer.written - writer.committed
 		}
 	}
+	p.retainedBytes = retainedTotal
 	p.replica.flow.CompleteSamples()
 	p.env.Metrics.Set(&uncommittedBytes, float64(uncommittedTotal))
 	p.env.Metrics.Set(&trailingBytes, float64(trailingTotal))

@@ -161,9 +161,27 @@ func (w *Writer) evictChunks(replica *replicaProgress) {
 	case w.own == nil:
 	case w.isClosed && w.own.synced >= w.committed:
 		replica.unsent = nil
-	case w.committed > replica.sent+protocol.Offset(min(maxTrailingBytes, maxNodeTrailingBytes/max(1, w.pool.writers.Len()))):
+	case w.committed > replica.sent+w.pool.getTrailingShare():
 		replica.unsent = dropChunks(replica.unsent, countChunksBelow(replica.unsent, min(w.own.synced, w.committed)))
 	}
+}
+
+// failReplicaAboveMemoryLimit fails a replica that exceeds its share after evictChunks, while the node exceeds its limit. No local
+// copy has those chunks: the replica is the writer's own, or the writer has none. The owner then rolls, and repair copies them.
+func (w *Writer) failReplicaAboveMemoryLimit(replica *replicaProgress) {
+	retainedBytes := w.countRetainedBytes(replica)
+	if w.pool.retainedBytes > w.pool.retainedBytesLimit && retainedBytes > w.pool.getTrailingShare() {
+		w.pool.retainedBytes -= retainedBytes
+		replica.markFailed()
+	}
+}
+
+// countRetainedBytes returns the committed bytes that stay in memory until they are sent to replica.
+func (w *Writer) countRetainedBytes(replica *replicaProgress) protocol.Offset {
+	if len(replica.unsent) == 0 {
+		return 0
+	}
+	return w.committed - min(w.committed, replica.unsent[0].Offset)
 }
 
 // sendToReplica sends the watermark, and chunks, which may be empty. It takes their references.
