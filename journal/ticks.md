@@ -80,7 +80,10 @@ had almost no disk writes, and its memory grew by about the missing bytes. So **
 the disk's interval: at most 1.6 GB/s, and 0.4 when stretched. The tick's hold lowered that further, and this workload needs 1.5.
 "Start a full disk batch at once" removes both waits. **These workloads were not run after it,** so the explanation is an inference.
 
-It leaves a defect: chunks for the owner's own copy cannot be evicted, so nothing but the segment's size bounds their memory while that copy trails.
+Chunks for the owner's own copy cannot be evicted, nor can any on an owner without a copy, so only the segment's size bounded their memory. In a unit test with a slow local disk
+and two fast replicas, the writer kept 18 of 20 committed MiB. They now count toward the 512 MiB of trailing copies. While the node exceeds that, a copy above its equal share fails,
+the segment rolls, and repair restores the third copy. Failing at the share alone was not built: with 2,000 streams it is 350 ms, so one slow sync would roll them all. Holding back
+commits was not built either, since it would delay acks that two healthy replicas can give.
 
 `large/dense-node-loss.yaml` ran on tmpfs with the audit, also before that change, with no violation. Against a goal of 1 s, the moved streams' worst delay was 16.2 s
 at 3028b0d, and 3.3 and 5.4 s after. All three runs were overloaded before the fault, when each node must write 1.1 GB/s. In the first series it was 6.7 s, and one run was invalid.
