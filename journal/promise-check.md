@@ -294,3 +294,36 @@ SRT and RTMP readers and MP4 requests on random nodes had no wrong or repeated f
 
 An earlier run of `overlap-6x3` (18 nodes, seed 49, a7619f5) at a load average of up to 240 had 115 timing misses. Readers' seals competed with resumes there, and one resume took 9.5 s and 39 epochs.
 It flagged three `node_lost` reasons of healthy nodes. Two were seen corrected within 3 s; the third was not followed up.
+
+## Live first, QUIC and early takeovers
+
+A second reader compared the patch, and each change to `promisecheck/` and the simulator's oracles since 17ebdf7, with the manual.
+The exceptions in the patch are documented ones, and stay. It gains `--early-takeover`. These rules were looser than the manual:
+
+| Rule | Accepted | Now |
+|---|---|---|
+| The error or end of a live read | Any `not_found`, `offset_trimmed`, `incomplete` or `Ended` | Each needs a cause, as for other reads. |
+| `live_log_survives` | The loss of a chunk that a live reader had got, unless a `LiveStatus` listed it | Both must be in the stream or a remainder, which is read with a site down. |
+| The same, with 15 remainders | Any loss in that stream | Only that of a log with 16 later sessions |
+| The oracle's trim of a live log | Any, once the stream had had 17 logs | Only that of a log with 16 later ones |
+| The oracle's `LiveStatus` | Ranges of a session without a listed log | A violation |
+| The oracle's `Hello` after an early one | The earlier time on any node, at any delay, and after an early `Hello` that was ignored | Only on the same connection, within 1.2 s |
+
+No run or seed violated the tighter rules. `promisecheck/` counts QUIC resumes, since a failed dial is silent, and `-large` gives it 15 nodes.
+
+All runs had 15 nodes, at f9e951cf to 53138f3c and load averages of 50 to 150 on 32 cores. No acked byte was lost or changed, no stale owner committed,
+and no `lease_lost` lacked a cause. `promisecheck/` skipped most time limits for lack of CPU.
+
+| Scenario, seed | `early_takeover` | Resumes | Faults | Acked | Violations | Timing misses |
+|---|---|---|---|---|---|---|
+| `faults-5x3`, 61 | Off | 7,991 | 14 | 618 MB | 1 | 32 |
+| `uneven-mixed-5x3`, 63 | On | 5,096 | 42 | 320 MB | 0 | 1 |
+| `slow-5x3`, 67 | On | 1,418 | 8 | 853 MB | 0 | 2 |
+| `promisecheck/`, 62 | Off | 554 | 27 | 479 MB | 0 | 0 |
+| `promisecheck/`, 65 | On | 689, 8 after an early `Hello` | 16 | 457 MB | 0 | 0 |
+| `promisecheck/`, 66: upgrade from 3028b0d | Off | 862, 96 on QUIC | 24 | 829 MB | 0 | 0 |
+
+The violation is `end_reason_false_moved` again. The recorder closed that connection by its own schedule, 0.8 s after its `Resume`. Its node, which was short of CPU,
+advised other sessions to move 0.4 s before and 0.7 s after, so the `Advice` probably crossed the close. The node's side was not recorded.
+
+Not checked here: how soon a live reader is back on air, a QUIC connection that changes its address, and the limits of QUIC.
