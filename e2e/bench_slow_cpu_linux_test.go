@@ -47,7 +47,7 @@ faults:
 		return hasPrinted(" 10 s ")
 	})
 	<-bench.exited
-	require.Regexp(t, `^valid=\w+ violations=0 missing=0 exits=0 harness_lag=\d+ ack:all=[1-9]\d* read=[1-9]\d* handoffs=\d+ rolls=\d+ dials=[1-9]\d* cpu_s=\d+\n$`,
+	require.Regexp(t, `^valid=\w+ violations=0 missing=0 exits=0 harness_lag=\d+ ack:all=[1-9]\d* read=[1-9]\d* steady_streams_per_core=\d+ handoffs=\d+ rolls=\d+ dials=[1-9]\d* cpu_s=\d+\n$`,
 		string(bench.stdout.getBytes()))
 }
 

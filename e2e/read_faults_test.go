@@ -45,6 +45,7 @@ func TestBlockedStreamReturnsItsSealedSegmentsAndThenAnError(t *testing.T) {
 	publisher := cluster.startClient(cluster.Nodes[:1], "publish", "news")
 	publisher.writeInput(data[sealedBytes:])
 	segments := cluster.waitForCommit(cluster.Nodes[0], "news", len(data)).Segments
+	waitUntil(t, "the sealed segment has its third copy", func() bool { return cluster.sumMetric(cluster.Nodes[:1], "baton_trailing_bytes") == 0 })
 	// With two replicas paused, no recovery has a quorum.
 	stopped := segments[len(segments)-1].Replicas[:2]
 	running := slices.DeleteFunc(slices.Clone(cluster.Nodes), func(node *localcluster.Node) bool { return slices.Contains(stopped, string(node.ID)) })

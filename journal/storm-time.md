@@ -60,3 +60,5 @@ kept hearing them for 250 to 450 ms. About 265 of the 535 are then the method's,
 The model shows no cascade with or without the fix.
 
 **Question for 30 servers, again:** with the uplink pacer, does the storm beat e548b14 in each pair, and does the early takeover gain 50 ms at p99? Local runs on packets vary by more than that.
+
+**Question for 600 nodes, again:** are the cascade and the collapse at 1.5 Mbps gone at full size, and where does the time go now? The slowest machines of 120 decided the first run, and 30 have too few of them.
