@@ -65,6 +65,12 @@ The streams of all runs are pooled. A run is calm if the p99 of its `harness_lag
 The gain is 73 at the median and 83 at p90. At p99 it is 31 in the calm runs, which rests on three streams, and so does not show the 50 that the issue asks for.
 With 40 moved streams the four cores were saturated, and two runs without padding were 130 to 140 worse at the median than their counterparts.
 
+## On 30 servers
+
+In three alternating pairs of the [reference storm](../docs/benchmarks.md#regional-storm-on-separate-machines), the median fell from 783, 775 and 799 to 684, 656 and 705. The p99 rose from
+1,149, 1,231 and 1,172 to 1,252, 1,354 and 1,210. That misses the 50 ms that a default needs. Probably the earlier takeovers and the padding meet the rolls of the new owners' other streams on
+the same full uplink; that was not traced. The switch stays, off, since a user with spare bandwidth would choose the median.
+
 ## Cost
 
 The decision falls on older evidence: the client may hear the owner again while the standby's notice is in transit. In the model, this share of an owner's clients moves after one pause:

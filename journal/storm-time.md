@@ -56,9 +56,85 @@ A tenth of the cluster, with the same load per machine, gave 755 at p50 and 957 
 At 600 nodes the time of the notice depended on the standby's machine, within 25 ms, and hardly on the owner. So the cut probably reached the lost machines first, and the others
 kept hearing them for 250 to 450 ms. About 265 of the 535 are then the method's, and later runs cut the lost machines' own traffic at one instant.
 
+## At 30 servers
+
 **Question for 30 servers:** do the early takeover, the limited moves and the new data path help on machines whose hosts withhold CPU time, at 6 Mbps and at the load per machine that collapsed above?
 The model shows no cascade with or without the fix.
 
+At f9524bbd, 120 nodes at 1.5 Mbps did not collapse: 889 at p50 and 1,675 at p99. At 6 Mbps the p99 was 2,005 with the early takeover and 1,866 without, against 1,565 for 17ebdf7, in
+single runs. The next run's reset cut off the last one's audit, so it has no verdict. The slowest streams came in groups of 20 to 80 on one owner whose uplink was full, up to seconds after their handoff.
+
 **Question for 30 servers, again:** with the uplink pacer, does the storm beat e548b14 in each pair, and does the early takeover gain 50 ms at p99? Local runs on packets vary by more than that.
 
+It beats e548b14 in each pair, twice narrowly, and the early takeover does not gain at p99; [the manual](../docs/benchmarks.md#regional-storm-on-separate-machines) has the figures.
+The pacer came with other changes, so its own gain on machines is not known. This is the run with the median p99, of **799 at p50 and 1,172 at p99: 2 and 3 times the limit.**
+
+| Phase ends, in ms after the old owner's last ack | p50 | p90 | p99 | Last |
+|---|---|---|---|---|
+| The client gives up the old owner | 323 | 372 | 406 | 422 |
+| `Resume` arrives | 746 | 939 | 1,083 | 1,516 |
+| The first new ack arrives | 775 | 959 | 1,200 | 1,526 |
+| Worst ack delay, by each machine's worst stream | 993 | 1,249 | 1,577 | 1,577 |
+
+In the first 1.2 s the median neighbor computed for 31% of its cores' time, lost 5% to its host and was idle for 60%. It sent 0.95 Gbit/s, and its disk was busy for 17%. So the streams mostly wait for
+round trips: 106 in `Prepare`, 107 in the proposal and about 200 between client and node. The four slowest also wrote a tail (114 at the mean), and spent 250 to 600 more outside the takeover, on
+the client's connection, probably behind their keyframe.
+
+## At ca5a2241, at full size
+
 **Question for 600 nodes, again:** are the cascade and the collapse at 1.5 Mbps gone at full size, and where does the time go now? The slowest machines of 120 decided the first run, and 30 have too few of them.
+
+Both runs were valid, without a violation, on other machines than the first. At 1 Mbps the worst ack delay was **1,708 ms at p50 and 5,819 at p99: 4 and 15 times the limit, and worse than before.**
+
+| Phase ends, in ms after the old owner's last ack | p50 | p90 | p99 | Last |
+|---|---|---|---|---|
+| The client gives up the old owner | 319 | 384 | 525 | 1,256 |
+| `Resume` arrives | 1,111 | 2,278 | 3,732 | 5,036 |
+| The first new ack arrives | 1,467 | 3,038 | 4,169 | 5,072 |
+| The stream's worst ack arrives | 2,110 | 5,988 | 16,577 | 27,218 |
+| **Durations** | | | | |
+| Prepare | 178 | 319 | 700 | 1,645 |
+| Waiting for the fence after that | 45 | 365 | 1,062 | 1,887 |
+| Reading a tail | 0 | 0 | 105 | 2,250 |
+| Writing a tail | 0 | 906 | 2,123 | 3,074 |
+| Propose | 175 | 337 | 728 | 1,359 |
+| From `Resume` to the first ack | 141 | 992 | 2,030 | 3,225 |
+| Worst ack delay, by stream | 1,707 | 3,675 | 5,818 | 9,707 |
+| The same, by each machine's worst stream | 2,395 | 5,250 | 9,707 | 9,707 |
+
+| Servers of the two neighboring regions, in the first 1.2 s | Median | Highest |
+|---|---|---|
+| Computing: share of 8 cores, of which Baton has 61% and the network's tunnels 21% | 49% | 60% |
+| Withheld by the host | 20% | 67% |
+| Idle | 30% | 57% |
+| Time in which a runnable thread waits for a CPU | 37% | 54% |
+| Sending, in Gbit/s; 0.60 before the fault | 0.46 | 0.85 |
+| Time in which the disk is busy | 40% | 67% |
+
+Every round trip took longer, the lease rounds too, and whole nodes were 2 to 6 s late from the fault on. The slowest 1% were on five machines. Four of those took over 210 to 360 streams each, against a mean of 134 in the
+two regions, and the fifth lost over half of its CPU time. A machine sends about 100,000 TCP segments per second, and its tunnel process then takes 0.8 to 0.9 cores at any bitrate. So the likely limit is
+packets, not bytes, but that is not shown. At 1.5 Mbps all streams finished, with a p99 of 12.8 s, and 7,170 connections were refused. The nodes were ready after 5 to 8 s instead of 25.
+
+**Question for 300 nodes:** the second run at full size was worse than the first. Is that the code, or the sharper cut and other hosts? Only alternating runs on one large cluster can tell.
+
+These runs alternated on 75 servers, at 1 Mbps. The hosts withheld 0.8 cores from the median server. All were valid, without a violation.
+
+| Commit, in order | Moved p50 | Moved p99 | Neighbors' p99 | Handoffs of neighbors; of distant streams | Rolls |
+|---|---|---|---|---|---|
+| ca5a2241 | 789 | 1,224 | 1,144 | 432; 56 | 11,113 |
+| 17ebdf7 | 762 | 1,226 | 765 | 15; 578 | 15,330 |
+| f9524bbd, before the pacer | 780 | 1,294 | 1,358 | 417; 133 | 20,668 |
+| ca5a2241 | 803 | 2,666 | 2,010 | 526; 66 | 12,133 |
+| 17ebdf7 | 759 | 1,135 | 1,061 | 84; 25 | 10,845 |
+
+So the hosts or the size explain most of the full-size figures, but **the new code is no better at this size, and probably worse**: its median is 35 ms higher, one p99 is twice as high, and it moves 5 to 30 times as many of the
+neighbors' streams. That began before the pacer. The first suspect is that a starved node now ejects itself during a storm too; the model's noisy hosts also became slightly worse with it. It was not tested alone.
+
+## What stands in the way
+
+| Obstacle | Measurement | Not built |
+|---|---|---|
+| Cost per chunk, not per byte | 67 streams of 1 Mbps take 0.4 cores, and of 6 Mbps 0.7 | One append and one ack message per peer and tick |
+| A region's streams spread unevenly | 36 takeovers per node at the median, and 115 at most | Standbys chosen by the room of the whole region |
+| A standby or replica on a starved host | The slowest machines' streams are 2 to 4 times as late as the median machine's | A second standby, or hedged appends |
+| Detection and five one-way trips | 320 ms and 200 ms of a typical 780 | Resending the chunks with the early `Hello` |

@@ -56,7 +56,7 @@ remote acks, 2 for its own ack and 3 for the sweep. That is 42% of the mutex at 
 | A sweep of only the overdue writers | It is a seventh of the mutex's time. Every writer gives the sweep a lateness sample, and the load policy takes their median. |
 | A partition of the engine by stream | Links, their windows and the lateness are shared by all streams. |
 
-## Dense nodes: both goals are missed
+## Dense nodes: both delay goals are missed
 
 `large/dense-owner.yaml` ran on an otherwise idle virtual machine of 32 cores, on loopback with injected delay, client TLS and fixed intervals.
 A blocking call replaced each chunk write, so these runs show no durability. "After" includes the urgent chunks, pooled payloads and sealed
@@ -78,7 +78,7 @@ A second series had its memory touched beforehand, and the bound on trailing cop
 The owner's state machines took about 60% of the mutex's time. Only 2.56 copies were written, both remote regions were equally busy, the owner's profile
 had almost no disk writes, and its memory grew by about the missing bytes. So **its own copy trailed**. A batch has at most 8 MiB, and even a full one waited for
 the disk's interval: at most 1.6 GB/s, and 0.4 when stretched. The tick's hold lowered that further, and this workload needs 1.5.
-"Start a full disk batch at once" removes both waits. **These workloads were not run after it,** so the explanation is an inference.
+"Start a full disk batch at once" removes both waits. Its own gain was not measured, and copies still trail in the last series below.
 
 Chunks for the owner's own copy cannot be evicted, nor can any on an owner without a copy, so only the segment's size bounded their memory. In a unit test with a slow local disk
 and two fast replicas, the writer kept 18 of 20 committed MiB. They now count toward the 512 MiB of trailing copies. While the node exceeds that, a copy above its equal share fails,
@@ -89,6 +89,16 @@ commits was not built either, since it would delay acks that two healthy replica
 at 3028b0d, and 3.3 and 5.4 s after. All three runs were overloaded before the fault, when each node must write 1.1 GB/s. In the first series it was 6.7 s, and one run was invalid.
 With 100 streams per node and four cores for everything, the worst delay was 451 and 541 ms at 17ebdf7, and 457 and 594 after. Two earlier runs
 after the change, without a counterpart at 17ebdf7, gave 643 and 781.
+
+A last series has both changes, unpatched nodes and tmpfs. It alternated with 17ebdf7, whose first run timed out. The host withheld up to 461 CPU seconds per run.
+Of the owner's five completed runs, which had no audit, only the last of 17ebdf7 was valid. All five of the node's loss were valid, with no violation.
+
+| | Owner: peak memory, MiB | Owner: p99 of worst delays, s | Node's loss: moved streams' p99, s | CPU seconds withheld |
+|---|---|---|---|---|
+| 17ebdf7 | 4,316; 7,783 | 13.8; 11.5 | 3.3; 3.2 | 84; 3 |
+| After | 1,580; 1,804; 1,743 | 21.3; 5.2; 5.6 | 3.1; 0.66; 2.8 | 253; 26; 87 |
+
+Memory stayed under 2 GiB, with 140 to 1,251 rolls against 9 and 27. Every owner handed off over 1,200 sessions, so none carried 2,000 streams.
 
 With 500 streams on one owner on packet links, the ack p99 rose to between 270 and 375 ms in the eleventh second, with and without polled peers.
 That matches the 10 s after which BBR probes the round trip, which was not confirmed. One of the two runs with polling was overloaded during its start.
