@@ -83,7 +83,7 @@ Loops 13 to 19 have [their own ablations](slow-servers.md#ablations).
 ## General shortages, switched off
 
 `ReplyMargin` and the special cases of a general shortage seemed to overlap. **None was removed.** The model's figures are medians of three seeds, with and without.
-The [link cut on packets](k18-backlog-after-a-shortage.md#with-the-load-policy) counts the runs that drained in time; the variant beside them had 8 of 12.
+The [link cut on packets](bugs/k18-backlog-after-a-shortage.md#with-the-load-policy) counts the runs that drained in time; the variant beside them had 8 of 12.
 The storm is half of `regional-storm.yaml` with 10% more streams, as the moved streams' p99 in seconds, beside 25.5, 4.2 and 1.8.
 
 | Without | Model | Link cut | Storm |

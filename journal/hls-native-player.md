@@ -15,7 +15,7 @@ so the audio of the previous timeline ends early, and the buffer has a gap. Once
 
 Of 8 rotations and 5 killed encoders in Chromium 156, the player finished 0 with 3028b0d, and 13 now, with every frame. hls.js 1.7.5 finished 12 and 13.
 
-**Cost.** The audio has up to 0.4 s of silence there. Video that ends before its audio is not padded. Segments that 3028b0d stored keep their bytes, as for [K90](k90-timestamp-steps.md).
+**Cost.** The audio has up to 0.4 s of silence there. Video that ends before its audio is not padded. Segments that 3028b0d stored keep their bytes, as for [K90](bugs/k90-timestamp-steps.md).
 
 **Tests.** `TestAudioOfAnInterruptedTimelineEndsWithItsVideo`, `TestBrowserPlaysThroughAChangeOfResolution`.
 

@@ -109,7 +109,7 @@ and frames that were written meanwhile stopped the link while the acceptor waite
 
 ## The link window stays
 
-The fixed count was designed before the link window of [K18](k18-backlog-after-a-shortage.md), and six connections might have made that unnecessary.
+The fixed count was designed before the link window of [K18](bugs/k18-backlog-after-a-shortage.md), and six connections might have made that unnecessary.
 They do not. Ten streams run on five links of 40 Mbit/s, which are nearly closed for 5 s. Both variants ran at the same time, four times:
 
 | Unacked MB 30 s after the cut | | | | |

@@ -217,14 +217,14 @@ checks of times, ranges and conditions fail on 3028b0d.
 | `faults-5`, seed 31 | Below 40 | 7,769 | 12 | 1,019 | 0 | 0 |
 | `faults-5x3`, 15 nodes | Up to 110 | 7,744 | 11 | 1,031 | 0 | 40 |
 | `uneven-mixed-3` | Up to 110 | 1,407 | 25 | 700 | 0 | 15 |
-| `self-test` | Up to 110 | 1,280 | 0 | 315 | 1, [K1200](k1200-healthy-owner-reported-as-lost.md) | 16 |
+| `self-test` | Up to 110 | 1,280 | 0 | 315 | 1, [K1200](bugs/k1200-healthy-owner-reported-as-lost.md) | 16 |
 | `overlap-6x3`, 18 nodes, at cce6db9 | Up to 70 | 3,186 | 32 | 561 | 0 | 1 |
 
 Earlier runs on a busier host lost or changed no byte or time, but `faults-5` had 950 to 3,300 timing misses, with resumes of up to 38 s. Beside the worst, 3028b0d had 2,700.
 
 | Flag in those runs | Cause |
 |---|---|
-| `lease_lost_without_cause` | A reader's write-back ([K26](k26-untraced-observations.md#the-lost-leases)). Two runs after that fix had 6 each, which were not traced, against 14 to 33 before at a higher load. |
+| `lease_lost_without_cause` | A reader's write-back ([K26](bugs/k26-untraced-observations.md#the-lost-leases)). Two runs after that fix had 6 each, which were not traced, against 14 to 33 before at a higher load. |
 | `displaced_by_refused_operation` | The flag names any refused request near a lost lease. In three timelines the request was refused 0.4 to 3.3 s before the loss, while reads waited. In two, the owner's own end was in flight for over 1 s, after which a reader proposes the record again. That cause is inferred. |
 | `repair_incomplete`, on 15 nodes | The scrubber was still finding the flipped bits after the checker's 3 minutes. |
 | `unfinished_session` | Starved nodes did not drain the backlogs within 45 s. |
@@ -263,9 +263,9 @@ SRT and RTMP readers and MP4 requests on random nodes had no wrong or repeated f
 
 | Flag | Cause |
 |---|---|
-| `time_changed` | A wrong answer of the server, fixed: [K1220](k1220-time-lookup-on-a-damaged-copy.md). |
-| A false `node_lost` | A seal's reason before its correction, which a resume could preempt. Fixed: [K1200](k1200-healthy-owner-reported-as-lost.md#a-resume-before-the-correction). |
-| `lease_lost_without_cause` | One, at a load average above 100, with a site down: 0.6 s after a read began, in a gap of 0.8 s between acks. That fits the remaining write-back of [K26](k26-untraced-observations.md#the-lost-leases), but the rival was not identified. A build that logs each seal and write-back did not repeat it. |
+| `time_changed` | A wrong answer of the server, fixed: [K1220](bugs/k1220-time-lookup-on-a-damaged-copy.md). |
+| A false `node_lost` | A seal's reason before its correction, which a resume could preempt. Fixed: [K1200](bugs/k1200-healthy-owner-reported-as-lost.md#a-resume-before-the-correction). |
+| `lease_lost_without_cause` | One, at a load average above 100, with a site down: 0.6 s after a read began, in a gap of 0.8 s between acks. That fits the remaining write-back of [K26](bugs/k26-untraced-observations.md#the-lost-leases), but the rival was not identified. A build that logs each seal and write-back did not repeat it. |
 | `displaced_by_refused_operation` | An end that was valid when sent overlapped a handoff before the session's first byte, or a new session. It got 409, and the publisher reconnected. That its fence closed the connection is inferred. |
 | `end_reason_false_moved` | The recorder closed the connection by its own schedule, and had read no `move_to`. An `Advice` that crossed the close is inferred. |
 | Not counted above: 258 `overloaded` refusals of resumes, and flag 4 on a chunk after a timeout | The manual. A session that a node has shed is new again, and that chunk starts an HLS segment. Both are now stated. |

@@ -7,7 +7,7 @@ Both failed on intermediate builds whose random sequence had shifted. Neither fa
 | `TestEventsFollowABroadcastAcrossDeadOwners` | 482 of 500 | 482 of 500 |
 | `TestLookupCostIsLogarithmic` | 6 of 60 | 3 of 60 |
 
-**Events: [K20](k20-reboot-during-an-outage.md).** The successor d opens its segment on a, which has just crashed. With 482 seeds it
+**Events: [K20](bugs/k20-reboot-during-an-outage.md).** The successor d opens its segment on a, which has just crashed. With 482 seeds it
 had not rolled away when the script rebooted a and crashed d. The segment was blocked: a connection got `no_quorum` a minute later, and the missing
 event came once d returned. Seed 1 rolled 34 ms before the crash. A delay of 0.2, 1 and 3 s before the reboot left 416, 105 and 0 failures.
 The test now waits for the roll, with the same assertions, and `TestSuccessorPlacesNoReplicaOnTheCrashedOwner` has the other order.

@@ -1,6 +1,6 @@
 # libsrt 1.4.1 was taken for gosrt
 
-**Problem.** The listener tells a libsrt caller to keep every packet ([K9](k09-srt-recovery.md)). gosrt refuses such a listener, and was recognized by its
+**Problem.** The listener tells a libsrt caller to keep every packet ([K9](bugs/k09-srt-recovery.md)). gosrt refuses such a listener, and was recognized by its
 version, `0x010401`. libsrt 1.4.1 reports that too, and so dropped packets: 540 of 600 frames were stored across a 3 s outage.
 
 | Option | Result |

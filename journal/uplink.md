@@ -37,7 +37,7 @@ runs on a busy machine.
 
 - **Pacing would help a shallow queue.** At 1.5 times the measured rate, p99 behind a 10 ms queue was 2.3 s
   against 1.9 s without it in the model, and 13 s against 6 s on packets. It also hid the queue from the probe, so a clean link grew to
-  24 connections. It was about 15 lines, and was dropped uncommitted. Pacing only a lasting backlog [did help](k16-lossy-links.md).
+  24 connections. It was about 15 lines, and was dropped uncommitted. Pacing only a lasting backlog [did help](bugs/k16-lossy-links.md).
 - **Small pieces and a few more receipts are free.** They are on loopback. Real servers were bound by packets per second, and
   the reference storm collapsed at 34 streams per core.
 - **One long wait at the node means that the node is the bottleneck.** With that rule the agent stayed far behind on a lossy link in three of
