@@ -9,7 +9,6 @@ import (
 	"os"
 	"path/filepath"
 	"sync/atomic"
-	"syscall"
 	"testing"
 
 	"github.com/coder/websocket"
@@ -25,8 +24,7 @@ func prefixExecutable(t testing.TB, spec *localcluster.Spec, prefix string) {
 	t.Helper()
 	script := filepath.Join(t.TempDir(), "baton")
 	// A child process that is forked during the write keeps script open, and its execution fails with ETXTBSY.
-	syscall.ForkLock.RLock()
-	defer syscall.ForkLock.RUnlock()
+	defer localcluster.LockForks()()
 	require.NoError(t, os.WriteFile(script, fmt.Appendf(nil, "#!/bin/sh\n%s '%s' \"$@\"\n", prefix, spec.Executable), 0o700))
 	spec.Executable = script
 }

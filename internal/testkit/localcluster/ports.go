@@ -5,7 +5,6 @@ import (
 	"math/rand/v2"
 	"net"
 	"net/netip"
-	"syscall"
 )
 
 // Indexes of a node's ports within its block.
@@ -51,9 +50,7 @@ func ReservePorts(earlierPeerAddress string) (block PortBlock, err error) {
 }
 
 func (b *PortBlock) reserve() (err error) {
-	// A child process that is forked during a probe keeps that port bound until its exec.
-	syscall.ForkLock.RLock()
-	defer syscall.ForkLock.RUnlock()
+	defer LockForks()() // A child would keep a probe's port bound.
 	if b.reservation, err = net.Listen("tcp", b.getAddress(reservationPort)); err != nil {
 		return err
 	}
