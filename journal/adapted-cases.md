@@ -1,6 +1,6 @@
 # Adapted case scripts
 
-Independent testers wrote 146 scripts that reproduce bugs on real processes. They are kept outside this repository. Release 4 changed contracts
+Independent testers (models) wrote 146 scripts that reproduce bugs on real processes. They are kept outside this repository. Release 4 changed contracts
 on which some of their setups rely. [adapted-cases.patch](adapted-cases.patch) makes the adapted copies: run `patch -p1` in a copy of the scripts' directory.
 `$BATON_PREVIOUS` is still a binary of 42c205a. The upgrade scripts also need `baton-3028b0d` in the same directory.
 
