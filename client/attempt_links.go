@@ -133,7 +133,8 @@ func (a *attempt) dialMember(m *member, endpoint dial.Endpoint, token string, di
 	p.mutex.Lock()
 	m.MarkConnected(a.getElapsed(), link.RoundTripTime)
 	p.mutex.Unlock()
-	if err := a.joinLink(m, link); err != nil {
+	err = a.joinLink(m, link)
+	if err != nil {
 		defer link.Close()
 		return nil, link.ExplainError(err)
 	}
@@ -143,7 +144,8 @@ func (a *attempt) dialMember(m *member, endpoint dial.Endpoint, token string, di
 func (a *attempt) joinLink(m *member, link *dial.Link) error {
 	p := a.publisher
 	defer link.CloseOnTimeout(m.ctx, joinHandshakeTimeout+2*link.RoundTripTime)()
-	if err := link.StartTLS(m.ctx); err != nil {
+	err := link.StartTLS(m.ctx)
+	if err != nil {
 		return err
 	}
 	select {
@@ -154,11 +156,13 @@ func (a *attempt) joinLink(m *member, link *dial.Link) error {
 	p.mutex.Lock()
 	join, isSwitch := a.createJoin(m), m.IsReplaced()
 	p.mutex.Unlock()
-	if err := link.Upgrade(m.ctx, p.stream, join); err != nil {
+	err = link.Upgrade(m.ctx, p.stream, join)
+	if err != nil {
 		return err
 	}
 	for !m.isAccepted { // Only this goroutine writes it.
-		if err := a.receiveFrame(m, link); err != nil {
+		err := a.receiveFrame(m, link)
+		if err != nil {
 			return err
 		}
 	}
@@ -207,7 +211,8 @@ func (a *attempt) sendFrames(m *member, link *dial.Link) {
 			}
 			frames = append(frames, &protocol.Heartbeat{})
 		}
-		if link.Socket.SendFrame(frames...) != nil {
+		err := link.Socket.SendFrame(frames...)
+		if err != nil {
 			return
 		}
 		hasSent = true
@@ -217,8 +222,10 @@ func (a *attempt) sendFrames(m *member, link *dial.Link) {
 func (a *attempt) takeFrames(m *member) (frames []protocol.Frame) {
 	a.publisher.mutex.Lock()
 	defer a.publisher.mutex.Unlock()
-	if frames, m.queue = m.queue, nil; len(frames) == 0 {
-		if m.MarkFlushed(); a.scheduler.HasUnsentBytes() {
+	frames, m.queue = m.queue, nil
+	if len(frames) == 0 {
+		m.MarkFlushed()
+		if a.scheduler.HasUnsentBytes() {
 			a.wakeSender()
 		}
 	}

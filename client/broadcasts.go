@@ -27,7 +27,8 @@ func ListBroadcasts(ctx context.Context, config Config, filter BroadcastFilter) 
 		}
 		for {
 			var page protocol.BroadcastList
-			if err := Call(ctx, config, http.MethodGet, "/v1/broadcasts?"+query.Encode(), nil, &page); err != nil {
+			err := Call(ctx, config, http.MethodGet, "/v1/broadcasts?"+query.Encode(), nil, &page)
+			if err != nil {
 				yield(protocol.Broadcast{}, err)
 				return
 			}
@@ -36,7 +37,8 @@ func ListBroadcasts(ctx context.Context, config Config, filter BroadcastFilter) 
 					return
 				}
 			}
-			if query.Set("after", page.NextAfter); page.NextAfter == "" {
+			query.Set("after", page.NextAfter)
+			if page.NextAfter == "" {
 				return
 			}
 		}

@@ -74,7 +74,8 @@ func (c *Client) NewReader(stream string, options ReaderOptions) (*Reader, error
 
 // GetStreamStatus returns the state of stream with its latest segments.
 func (c *Client) GetStreamStatus(ctx context.Context, stream string) (status protocol.StreamStatus, err error) {
-	if err = protocol.ValidateStreamName(stream); err == nil {
+	err = protocol.ValidateStreamName(stream)
+	if err == nil {
 		err = c.Call(ctx, http.MethodGet, "/v1/streams/"+stream, nil, &status)
 	}
 	return status, err
@@ -94,11 +95,13 @@ func (c *Client) DeleteStream(ctx context.Context, stream string) error {
 
 // changeStream makes the request conditional on the current epoch, and thereby idempotent.
 func (c *Client) changeStream(ctx context.Context, stream, method, pathSuffix string) error {
-	if err := protocol.ValidateStreamName(stream); err != nil {
+	err := protocol.ValidateStreamName(stream)
+	if err != nil {
 		return err
 	}
 	var current protocol.StreamEpoch
-	if err := c.Call(ctx, http.MethodGet, "/v1/streams/"+stream+"/epoch", nil, &current); err != nil {
+	err = c.Call(ctx, http.MethodGet, "/v1/streams/"+stream+"/epoch", nil, &current)
+	if err != nil {
 		return err
 	}
 	return c.Call(ctx, method, fmt.Sprintf("/v1/streams/%s%s?epoch=%d", stream, pathSuffix, current.Epoch), nil, nil)
@@ -112,7 +115,8 @@ func (c *Client) changeStream(ctx context.Context, stream, method, pathSuffix st
 func (c *Client) Call(ctx context.Context, method, path string, request, response any) (err error) {
 	var body []byte
 	if request != nil {
-		if body, err = json.Marshal(request); err != nil {
+		body, err = json.Marshal(request)
+		if err != nil {
 			return err
 		}
 	}
@@ -133,7 +137,8 @@ func (c *Client) Call(ctx context.Context, method, path string, request, respons
 		if err != nil {
 			return addErrorCode(err)
 		}
-		if err = caller.exchangeJSON(ctx, link, method, path, body, response); err == nil {
+		err = caller.exchangeJSON(ctx, link, method, path, body, response)
+		if err == nil {
 			return nil
 		}
 		mayTakeEffect = mayTakeEffect || protocol.GetCode(err).IsRetryable()
@@ -141,7 +146,8 @@ func (c *Client) Call(ctx context.Context, method, path string, request, respons
 			return addErrorCode(err)
 		}
 		connector.recordFailure(link, err)
-		if err := connector.waitBeforeRetry(ctx); err != nil {
+		err = connector.waitBeforeRetry(ctx)
+		if err != nil {
 			return err
 		}
 	}
@@ -183,13 +189,15 @@ func (c *caller) closeLink() {
 // would have an unknown outcome, or would wait for callTimeout.
 func (c *caller) takeLink(ctx context.Context) (*dial.Link, error) {
 	if kept := c.link; kept != nil {
-		if err := c.connector.refreshToken(ctx); err != nil {
+		err := c.connector.refreshToken(ctx)
+		if err != nil {
 			return nil, err
 		}
 		kept.Token = c.connector.token
 		stop := kept.CloseOnTimeout(ctx, idleProbeMargin+2*kept.RoundTripTime)
-		err := probeLiveness(ctx, kept, false)
-		if stop(); err == nil && !kept.IsClosed() {
+		err = probeLiveness(ctx, kept, false)
+		stop()
+		if err == nil && !kept.IsClosed() {
 			c.link = nil
 			return kept, nil
 		}
@@ -210,7 +218,8 @@ func (c *caller) exchangeJSON(ctx context.Context, link *dial.Link, method, path
 	} else {
 		err = link.ExplainError(err)
 	}
-	if c.link = link; protocol.GetCode(err).IsRetryable() {
+	c.link = link
+	if protocol.GetCode(err).IsRetryable() {
 		c.closeLink()
 	}
 	return err

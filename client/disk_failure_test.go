@@ -155,7 +155,8 @@ func TestRandomDiskFaultsAndCrashesHideNoGap(t *testing.T) {
 				require.NoError(t, publisher.WriteChunk(t.Context(), []byte{index}, 0, 0), "seed=%d", seed)
 				time.Sleep(time.Duration(1+random.IntN(400)) * time.Millisecond)
 				synctest.Wait()
-				if isRequired[index] = true; publisher.GetStatus().DiskError == nil {
+				isRequired[index] = true
+				if publisher.GetStatus().DiskError == nil {
 					mayBeLost = nil
 				} else {
 					mayBeLost = append(mayBeLost, index)

@@ -23,13 +23,16 @@ func ExamplePublisher() {
 	}
 	defer publisher.Close()
 	writer := mpegts.NewWriter(publisher, mpegts.WriterOptions{})
-	if _, err := io.Copy(writer, os.Stdin); err != nil {
+	_, err = io.Copy(writer, os.Stdin)
+	if err != nil {
 		log.Panic(err)
 	}
-	if err := writer.Close(); err != nil {
+	err = writer.Close()
+	if err != nil {
 		log.Panic(err)
 	}
-	if err := publisher.End(context.Background()); err != nil {
+	err = publisher.End(context.Background())
+	if err != nil {
 		log.Panic(err)
 	}
 }
@@ -42,7 +45,8 @@ func ExampleReader() {
 		log.Panic(err)
 	}
 	defer reader.Close()
-	if _, err := io.Copy(os.Stdout, reader); err != nil {
+	_, err = io.Copy(os.Stdout, reader)
+	if err != nil {
 		log.Panic(err)
 	}
 }

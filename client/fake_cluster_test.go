@@ -125,7 +125,8 @@ func startPublisher(t *testing.T, config Config, options PublisherOptions) *Publ
 	publisher, err := NewPublisher(config, "news", options)
 	require.NoError(t, err)
 	t.Cleanup(func() {
-		if err := publisher.Close(); options.SpoolDirectory == "" && publisher.GetStatus().UnackedBytes > 0 {
+		err := publisher.Close()
+		if options.SpoolDirectory == "" && publisher.GetStatus().UnackedBytes > 0 {
 			require.ErrorIs(t, err, ErrUnackedBytes)
 		} else {
 			require.NoError(t, err)
@@ -164,7 +165,8 @@ func (c *fakeCluster) getEnd() protocol.Offset {
 
 func (c *fakeCluster) dialNode(ctx context.Context, _, address string) (net.Conn, error) {
 	var index int
-	if _, err := fmt.Sscanf(address, "server%d.invalid:80", &index); err != nil {
+	_, err := fmt.Sscanf(address, "server%d.invalid:80", &index)
+	if err != nil {
 		return nil, err
 	}
 	node := c.nodes[index]
@@ -241,7 +243,8 @@ func (n *fakeNode) handleRead(w http.ResponseWriter, r *http.Request) {
 type singleListener struct{ conn net.Conn }
 
 func (l *singleListener) Accept() (conn net.Conn, _ error) {
-	if conn, l.conn = l.conn, nil; conn == nil {
+	conn, l.conn = l.conn, nil
+	if conn == nil {
 		return nil, net.ErrClosed
 	}
 	return conn, nil

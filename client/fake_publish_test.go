@@ -72,7 +72,8 @@ func (n *fakeNode) handlePublish(w http.ResponseWriter, r *http.Request) {
 	defer n.closeSocket(socket)
 	go n.sendHeartbeats(r.Context(), socket)
 	for parameter, first := range map[string]protocol.Frame{protocol.HelloParameter: &protocol.Hello{}, protocol.JoinParameter: &protocol.Join{}} {
-		if json.Unmarshal([]byte(r.URL.Query().Get(parameter)), first) == nil {
+		err := json.Unmarshal([]byte(r.URL.Query().Get(parameter)), first)
+		if err == nil {
 			n.sendFrames(socket, n.applyFrame(socket, first)...)
 		}
 	}

@@ -29,7 +29,8 @@ func (p *Publisher) recordNewInput(header protocol.ChunkHeader) {
 		return
 	}
 	p.session.NewInputEnd = header.End()
-	if err := p.saveSession(); err != nil {
+	err := p.saveSession()
+	if err != nil {
 		p.stop(err)
 	}
 }

@@ -68,7 +68,8 @@ func TestOnlyNewInputAfterAMissedEndStartsTheNextBroadcast(t *testing.T) {
 				}
 				time.Sleep(time.Minute)
 				cluster.setMode(1, modeLive)
-				if err := errors.Join(publisher.End(t.Context()), publisher.Close()); test.shouldContinue {
+				err = errors.Join(publisher.End(t.Context()), publisher.Close())
+				if test.shouldContinue {
 					require.NoError(t, err)
 					require.Equal(t, "ab", cluster.readLog())
 				} else {

@@ -229,7 +229,8 @@ func NewPublisher(config Config, stream string, options PublisherOptions) (*Publ
 }
 
 func newPublisher(config Config, stream string, options PublisherOptions, files spool.FileSystem) (*Publisher, error) {
-	if err := protocol.ValidateStreamName(stream); err != nil {
+	err := protocol.ValidateStreamName(stream)
+	if err != nil {
 		return nil, err
 	}
 	if options.MaxBufferBytes < 0 || options.Timeout < 0 {
@@ -244,7 +245,8 @@ func newPublisher(config Config, stream string, options PublisherOptions, files 
 	}
 	p := &Publisher{stream: stream, config: connector.config, options: options, connector: connector, writeSlot: make(chan struct{}, 1), stalledSince: time.Now()}
 	p.clock = clock.NewWriteClock()
-	if err := p.openStore(files); err != nil {
+	err = p.openStore(files)
+	if err != nil {
 		return nil, err
 	}
 	if options.LiveFirst {
@@ -275,7 +277,8 @@ func newPublisher(config Config, stream string, options PublisherOptions, files 
 func (p *Publisher) Write(data []byte) (int, error) {
 	count := 0
 	for payload := range slices.Chunk(data, maxWriteChunkBytes) {
-		if err := p.WriteChunk(context.Background(), bytes.Clone(payload), 0, 0); err != nil {
+		err := p.WriteChunk(context.Background(), bytes.Clone(payload), 0, 0)
+		if err != nil {
 			return count, err
 		}
 		count += len(payload)
@@ -293,7 +296,8 @@ func (p *Publisher) WriteChunk(ctx context.Context, payload []byte, timestamp ti
 		return fmt.Errorf("payload has %d bytes, expected 1 to %d", len(payload), protocol.MaxPayloadBytes)
 	}
 	receivedAt := p.clock.ReadMilliseconds()
-	if err := p.acquireWriteSlot(ctx); err != nil {
+	err := p.acquireWriteSlot(ctx)
+	if err != nil {
 		return err
 	}
 	defer p.releaseWriteSlot()
@@ -301,10 +305,12 @@ func (p *Publisher) WriteChunk(ctx context.Context, payload []byte, timestamp ti
 	if p.isEnding {
 		return ErrClosed
 	}
-	if err := p.waitUntil(ctx, func() bool { return !p.isBufferFull() }, p.options.OnBufferFull); err != nil {
+	err = p.waitUntil(ctx, func() bool { return !p.isBufferFull() }, p.options.OnBufferFull)
+	if err != nil {
 		return err
 	}
-	if err := p.waitUntil(ctx, func() bool { return !p.isBacklogFull() }, nil); err != nil {
+	err = p.waitUntil(ctx, func() bool { return !p.isBacklogFull() }, nil)
+	if err != nil {
 		return err
 	}
 	chunk := protocol.NewChunk(p.writtenPosition, p.skipRepeatedBytes(payload))
@@ -316,7 +322,8 @@ func (p *Publisher) WriteChunk(ctx context.Context, payload []byte, timestamp ti
 		chunk.Flags = flags
 	}
 	if p.spool != nil {
-		if err := p.recordInput(chunk); err != nil {
+		err := p.recordInput(chunk)
+		if err != nil {
 			return err
 		}
 		if chunk.Offset == p.recoveredPosition && p.spool.HasGap && p.status.RepeatedBytes == 0 {
@@ -392,7 +399,8 @@ func (p *Publisher) GetStatus() PublisherStatus {
 func (p *Publisher) isEnded() bool { return errors.Is(p.Err(), errEnded) }
 
 func (p *Publisher) acquireWriteSlot(ctx context.Context) error {
-	if err := p.Err(); err != nil {
+	err := p.Err()
+	if err != nil {
 		return err
 	}
 	select {
@@ -452,7 +460,8 @@ func (p *Publisher) recordWrite(chunk protocol.Chunk) {
 		p.planner.RecordWrite(chunk)
 	}
 	p.writtenPosition = end
-	if p.updateSendablePosition(); p.spool != nil || p.overflow != nil && p.store.CountMemoryBytes() > overflowThresholdBytes {
+	p.updateSendablePosition()
+	if p.spool != nil || p.overflow != nil && p.store.CountMemoryBytes() > overflowThresholdBytes {
 		sendWakeup(p.diskRequests)
 	}
 	if last := len(p.writeMarks) - 1; last >= 0 && now.Sub(p.writeMarks[last].writtenAt) < writeMarkInterval {

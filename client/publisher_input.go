@@ -32,7 +32,8 @@ func (p *Publisher) identifyInput() error {
 	}
 	input, previous := io.NewSectionReader(p.options.Input, 0, p.options.Input.Size()), p.session.Input
 	p.input.Start, p.inputHash = p.recoveredPosition, sha256.New()
-	switch err := p.extendInput(io.LimitReader(input, previous.ByteCount)); {
+	err := p.extendInput(io.LimitReader(input, previous.ByteCount))
+	switch {
 	case err != nil:
 		return err
 	case p.input.SHA256 == previous.SHA256 && previous.HasGap:
@@ -60,7 +61,8 @@ func (p *Publisher) recordInput(chunk protocol.Chunk) error {
 	if excessBytes := inputEnd - p.input.ByteCount; p.inputHash != nil && excessBytes > 0 {
 		file, start, _ := p.options.Input.Outer()
 		excess := bytes.NewReader(chunk.Payload[int64(chunk.Length)-excessBytes:])
-		if err := p.extendInput(io.MultiReader(excess, io.NewSectionReader(file, start+inputEnd, maxInputReadAheadBytes))); err != nil {
+		err := p.extendInput(io.MultiReader(excess, io.NewSectionReader(file, start+inputEnd, maxInputReadAheadBytes)))
+		if err != nil {
 			return err
 		}
 	}

@@ -36,12 +36,14 @@ func (p *Publisher) openSpool(files spool.FileSystem) error {
 	p.clock = opened.GetClock()
 	_, end := opened.GetPositions()
 	p.writtenPosition, p.syncedPosition, p.recoveredPosition = end, end, end
-	if p.updateSendablePosition(); p.countUnackedBytes() > 0 {
+	p.updateSendablePosition()
+	if p.countUnackedBytes() > 0 {
 		p.writeMarks = []writeMark{{end: p.writtenPosition, writtenAt: opened.FindOldestWriteTime()}}
 	}
 	p.isSpooledSessionIdle, p.status.HasSpoolGap = p.countUnackedBytes() == 0, opened.HasGap
 	p.ackWakeups, p.status.RecoveredBytes = make(chan struct{}, 1), int64(end)
-	if err := p.identifyInput(); err != nil {
+	err = p.identifyInput()
+	if err != nil {
 		opened.CloseFiles()
 		return err
 	}
@@ -54,7 +56,8 @@ func (p *Publisher) persistAcks() {
 	for syncDue := (<-chan time.Time)(nil); ; {
 		select {
 		case <-p.ackWakeups:
-			if p.spool.WriteAckedFile() == nil && syncDue == nil {
+			err := p.spool.WriteAckedFile()
+			if err == nil && syncDue == nil {
 				syncDue = time.After(ackSyncInterval)
 			}
 		case <-syncDue:
@@ -75,7 +78,8 @@ func (p *Publisher) writeToSpool() error {
 		if !found {
 			return p.spool.GetWriteError()
 		}
-		if err := p.spool.AppendChunk(chunk); err != nil {
+		err := p.spool.AppendChunk(chunk)
+		if err != nil {
 			return err
 		}
 	}
@@ -85,7 +89,8 @@ func (p *Publisher) writeToSpool() error {
 func (p *Publisher) maintainSpool() error {
 	for p.waitForDiskRequest() == nil {
 		for cause := p.syncSpool(); cause != nil; cause = p.restoreSpool() {
-			if err := p.bypassSpool(cause); err != nil {
+			err := p.bypassSpool(cause)
+			if err != nil {
 				return err
 			}
 			// Only a chunk to write can show that the disk works again.
@@ -119,7 +124,8 @@ func (p *Publisher) bypassSpool(cause error) error {
 	defer p.mutex.Unlock()
 	if !p.session.HasUnspooledChunks {
 		p.session.HasUnspooledChunks = true
-		if err := p.saveSession(); err != nil {
+		err := p.saveSession()
+		if err != nil {
 			return err
 		}
 	}
@@ -134,13 +140,15 @@ func (p *Publisher) restoreSpool() error {
 	p.spoolSlot <- struct{}{}
 	p.spool.DiscardUnsynced()
 	<-p.spoolSlot
-	if err := p.syncSpool(); err != nil {
+	err := p.syncSpool()
+	if err != nil {
 		return err
 	}
 	p.mutex.Lock()
 	p.status.DiskError = nil
 	p.mutex.Unlock()
-	if err := p.syncSpool(); err != nil { // It covers the chunks that bypassed the first.
+	err = p.syncSpool()
+	if err != nil { // It covers the chunks that bypassed the first.
 		return err
 	}
 	p.mutex.Lock()

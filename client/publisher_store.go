@@ -26,7 +26,8 @@ func (p *Publisher) openStore(files spool.FileSystem) error {
 	case options.SpoolDirectory != "" && options.OverflowDirectory != "":
 		return errors.New("a publisher has either a spool directory or an overflow directory")
 	case options.SpoolDirectory != "":
-		if err := p.openSpool(files); err != nil {
+		err := p.openSpool(files)
+		if err != nil {
 			return fmt.Errorf("open spool directory %q: %w", options.SpoolDirectory, err)
 		}
 	case options.OverflowDirectory != "":

@@ -106,7 +106,8 @@ type receiveResult struct {
 // NewReader returns a Reader, which connects at its first read. The caller must call Close.
 func NewReader(config Config, stream string, options ReaderOptions) (*Reader, error) {
 	liveError := options.normalizeLive()
-	if err := errors.Join(protocol.ValidateStreamName(stream), liveError, options.Range.validate(options.Offset)); err != nil {
+	err := errors.Join(protocol.ValidateStreamName(stream), liveError, options.Range.validate(options.Offset))
+	if err != nil {
 		return nil, err
 	}
 	connector, err := newConnector(config)
@@ -257,7 +258,8 @@ func (r *Reader) startTimeout(ctx context.Context) (context.Context, func()) {
 // attemptRead connects if necessary, and returns the next chunk or the first error.
 func (r *Reader) attemptRead(ctx, timedCtx context.Context) (protocol.Chunk, error) {
 	if r.link == nil {
-		if err := r.openBody(timedCtx); err != nil {
+		err := r.openBody(timedCtx)
+		if err != nil {
 			return protocol.Chunk{}, err
 		}
 	}
@@ -333,7 +335,8 @@ func (r *Reader) openLink(ctx context.Context) (*dial.Link, error) {
 		r.successor = nil
 		return successor, nil
 	}
-	if err := r.connector.waitBeforeRetry(ctx); err != nil {
+	err := r.connector.waitBeforeRetry(ctx)
+	if err != nil {
 		return nil, err
 	}
 	return r.connector.openLink(ctx, func(ctx context.Context, link *dial.Link, isExclusive bool) error {
@@ -374,7 +377,8 @@ func (r *Reader) requestData() (*http.Response, error) {
 }
 
 func (r *Reader) openBody(ctx context.Context) (err error) {
-	if r.link, err = r.openLink(ctx); err != nil {
+	r.link, err = r.openLink(ctx)
+	if err != nil {
 		return err
 	}
 	defer r.link.CloseOnTimeout(ctx, responseHeaderTimeout+2*r.link.RoundTripTime)()
@@ -385,7 +389,8 @@ func (r *Reader) openBody(ctx context.Context) (err error) {
 	if contentType := response.Header.Get("Content-Type"); contentType != protocol.ChunksContentType {
 		return fmt.Errorf("reply has content type %q, expected %q", contentType, protocol.ChunksContentType)
 	}
-	if err := r.applyStartOffset(response.Header); err != nil {
+	err = r.applyStartOffset(response.Header)
+	if err != nil {
 		return err
 	}
 	r.broadcastOffset = cmp.Or(r.broadcastOffset, response.Header.Get(protocol.BroadcastOffsetHeader))
@@ -411,7 +416,8 @@ func (r *Reader) startSupervisor() {
 	}()
 	r.supervisor, r.stopSupervisor = supervisor, func(cause error) {
 		cancel(cause)
-		if next := <-successors; next != nil {
+		next := <-successors
+		if next != nil {
 			r.successor = next[0]
 		}
 	}

@@ -73,7 +73,8 @@ func TestReaderFollowsTheAdviceThatItsStandbyRepeats(t *testing.T) {
 				_, _ = w.Write(delimitFrames(createEnding("stayed")...))
 			case "server1.invalid/v1/streams/news/watch":
 				notice := protocol.Notice{Owner: protocol.OwnerAlive}
-				if clock.Wait(r.Context(), time.Second) == nil && r.URL.Query().Get("reader_id") == "7" {
+				err := clock.Wait(r.Context(), time.Second)
+				if err == nil && r.URL.Query().Get("reader_id") == "7" {
 					notice.MoveTo = "http://server2.invalid"
 				}
 				_ = json.NewEncoder(w).Encode(notice)

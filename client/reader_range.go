@@ -83,7 +83,8 @@ func (r *Reader) applyStartOffset(header http.Header) error {
 	if r.hasStarted {
 		return nil
 	}
-	if r.hasStarted = true; r.options.Range.needsStartLookup() {
+	r.hasStarted = true
+	if r.options.Range.needsStartLookup() {
 		r.offset, r.options.Offset = protocol.Offset(offset), protocol.Offset(offset)
 		r.applyLiveEpoch(header)
 	}

@@ -45,7 +45,8 @@ func followIdleStream(t *testing.T, timeout, idleDuration time.Duration, endings
 		if len(remaining) == 0 {
 			<-ctx.Done()
 		}
-		if err := clock.Wait(ctx, fakeRoundTrip); err != nil {
+		err := clock.Wait(ctx, fakeRoundTrip)
+		if err != nil {
 			return nil, err
 		}
 		clientEnd, serverEnd := net.Pipe()
@@ -90,7 +91,8 @@ func TestReaderCanPollWithADeadlineBelowTheRoundTrip(t *testing.T) {
 			require.Less(t, time.Since(startedAt), time.Minute)
 			ctx, cancel := context.WithTimeout(t.Context(), fakeRoundTrip/2)
 			chunk, err := reader.ReadChunk(ctx)
-			if cancel(); !errors.Is(err, context.DeadlineExceeded) {
+			cancel()
+			if !errors.Is(err, context.DeadlineExceeded) {
 				require.NoError(t, err)
 				require.Equal(t, "a", string(chunk.Payload))
 				return

@@ -50,7 +50,8 @@ func (a *attempt) requestSession(targetURL, token string, hello *protocol.Hello)
 	ctx, cancel := context.WithTimeout(a.ctx, redirectRoundTrips*(a.link.RoundTripTime%time.Second)+redirectMargin+getHostDelay())
 	defer cancel()
 	target, _ = a.publisher.config.dialer.DialVerifiedLink(ctx, endpoints[0], token, func(ctx context.Context, opened *dial.Link, _ bool) (err error) {
-		if err = opened.Upgrade(ctx, a.publisher.stream, hello); err == nil {
+		err = opened.Upgrade(ctx, a.publisher.stream, hello)
+		if err == nil {
 			resumeToken, err = receiveResumeToken(opened)
 		}
 		return err

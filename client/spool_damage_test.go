@@ -57,7 +57,8 @@ func readExports(t testing.TB, directory string) map[int]string {
 	exports := map[int]string{}
 	for _, entry := range entries {
 		var offset int
-		if _, err := fmt.Sscanf(entry.Name(), "unacked-%d-", &offset); err == nil {
+		_, err := fmt.Sscanf(entry.Name(), "unacked-%d-", &offset)
+		if err == nil {
 			content, err := os.ReadFile(filepath.Join(directory, entry.Name()))
 			require.NoError(t, err)
 			exports[offset] = string(content)
@@ -149,13 +150,15 @@ func TestDamagedSpoolMetadataLosesNoByte(t *testing.T) {
 				directory := cluster.createBacklog("b", "c")
 				require.NoError(t, os.Remove(filepath.Join(directory, spool.BackupFileName)))
 				path := filepath.Join(directory, name)
-				if content, err := os.ReadFile(path); name == spool.ManifestFileName {
+				content, err := os.ReadFile(path)
+				if name == spool.ManifestFileName {
 					require.NoError(t, cmp.Or(err, os.WriteFile(path, bytes.TrimSpace(content), 0o600)))
 				}
-				if isPresent = flipBit(t, path, index); !isPresent {
+				isPresent = flipBit(t, path, index)
+				if !isPresent {
 					require.NoError(t, os.Remove(filepath.Join(directory, name)))
 				}
-				err := cluster.publishWithSpool(directory, "")
+				err = cluster.publishWithSpool(directory, "")
 				if err == nil && name == spool.ManifestFileName && index < len(`{"version":2`) { // The CRC implies the version.
 					require.Equal(t, "abc", cluster.readLog())
 					continue

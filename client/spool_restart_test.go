@@ -50,7 +50,8 @@ func newPowerLossFileSystem(t *testing.T) (files spool.FileSystem, dropUnsynced 
 	var synced sync.Map
 	files = unsyncedFileSystem
 	files.Sync = func(file *os.File) error {
-		if content, err := os.ReadFile(file.Name()); err == nil {
+		content, err := os.ReadFile(file.Name())
+		if err == nil {
 			synced.Store(filepath.Base(file.Name()), content)
 		}
 		return nil

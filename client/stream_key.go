@@ -10,7 +10,8 @@ import (
 
 // GetStreamKey returns the key of stream, and creates one if there is none. The stream need not exist.
 func GetStreamKey(ctx context.Context, config Config, stream string) (key protocol.StreamKey, err error) {
-	if err = protocol.ValidateStreamName(stream); err == nil {
+	err = protocol.ValidateStreamName(stream)
+	if err == nil {
 		err = Call(ctx, config, http.MethodPost, "/v1/streams/"+stream+"/key", nil, &key)
 	}
 	return key, err

@@ -38,7 +38,8 @@ func (r *webhookReceiver) ServeHTTP(w http.ResponseWriter, request *http.Request
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	var event protocol.Event
-	if verifier, err := standardwebhooks.NewWebhook(r.secret); err != nil || verifier.Verify(body, request.Header) != nil || json.Unmarshal(body, &event) != nil {
+	verifier, err := standardwebhooks.NewWebhook(r.secret)
+	if err != nil || verifier.Verify(body, request.Header) != nil || json.Unmarshal(body, &event) != nil {
 		w.WriteHeader(http.StatusUnauthorized)
 	} else if !slices.Contains(r.events, event) {
 		r.events = append(r.events, event)

@@ -14,7 +14,8 @@ func TestDemoFaultsHitTheOwner(t *testing.T) {
 	<-demo.exited // Every stage of a run has its own timeout.
 	output, errorOutput := string(demo.stdout.getBytes()), string(demo.stderr.getBytes())
 	t.Log("\n" + output + errorOutput)
-	if demo.waitForExit() == 1 {
+	exitCode := demo.waitForExit()
+	if exitCode == 1 {
 		require.Regexp(t, overloadErrorPattern+`(.* ms, above the promised \d+ ms\n)*$`, errorOutput)
 		require.Regexp(t, `unfinished clients +0\n`, output)
 	} else {

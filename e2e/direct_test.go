@@ -143,7 +143,8 @@ func checkCompetingEncoders(cluster testCluster, scheme, stream, clip string) {
 func checkDirectAccess(cluster testCluster, scheme, stream, clip string) {
 	t, node := cluster.t, cluster.Nodes[2]
 	requireRefusal := func(encoder *process, code protocol.Code) {
-		if require.NotZero(t, encoder.waitForExit()); scheme == "rtmp" {
+		require.NotZero(t, encoder.waitForExit())
+		if scheme == "rtmp" {
 			encoder.requireEncoderFailure(string(code))
 		}
 		name := fmt.Sprintf(`"stream":%q,`, stream)

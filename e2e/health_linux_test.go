@@ -82,7 +82,8 @@ http {
 func TestStatusHasTheAddressBehindALoadBalancer(t *testing.T) {
 	t.Parallel()
 	nginx := testenv.RequireProgram(t, "nginx")
-	if _, err := os.Stat(nginxStreamModule); err != nil && os.Getenv("CI") != "true" {
+	_, err := os.Stat(nginxStreamModule)
+	if err != nil && os.Getenv("CI") != "true" {
 		t.Skip("libnginx-mod-stream is not installed")
 	}
 	cluster := startCluster(t, enableDirectIngest, func(spec *localcluster.Spec) {

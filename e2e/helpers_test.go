@@ -213,7 +213,8 @@ func startProcess(t *testing.T, command *exec.Cmd) *process {
 	context.AfterFunc(t.Context(), func() { _ = command.Process.Kill() })
 	t.Cleanup(func() {
 		<-p.exited
-		if assertNoDataRace(t, p.stderr.getBytes()); t.Failed() {
+		assertNoDataRace(t, p.stderr.getBytes())
+		if t.Failed() {
 			t.Logf("standard error of %.200s:\n%s", command, p.stderr.getBytes())
 		}
 	})

@@ -63,7 +63,8 @@ func downloadLiveHLS(ctx context.Context, baseURL, token string) error {
 	defer httpClient.CloseIdleConnections()
 	for isDownloaded := map[string]bool{}; ctx.Err() == nil; time.Sleep(2 * time.Second) {
 		var playlist bytes.Buffer
-		if err := downloadURL(httpClient, baseURL+"index.m3u8?token="+token, &playlist); err != nil {
+		err := downloadURL(httpClient, baseURL+"index.m3u8?token="+token, &playlist)
+		if err != nil {
 			return err
 		}
 		for line := range strings.FieldsSeq(playlist.String()) {
@@ -74,7 +75,8 @@ func downloadLiveHLS(ctx context.Context, baseURL, token string) error {
 				continue
 			}
 			isDownloaded[line] = true
-			if err := downloadURL(httpClient, baseURL+line, io.Discard); err != nil {
+			err := downloadURL(httpClient, baseURL+line, io.Discard)
+			if err != nil {
 				return err
 			}
 		}

@@ -54,7 +54,8 @@ func (c testCluster) publishFrames(ctx context.Context, servers []*localcluster.
 	origin := time.Now().Add(-backlog)
 	for _, chunk := range chunks {
 		time.Sleep(time.Until(origin.Add(chunk.Timestamp)))
-		if err := cmp.Or(ctx.Err(), publisher.WriteChunk(ctx, chunk.Payload, chunk.Timestamp, chunk.Flags)); err != nil {
+		err := cmp.Or(ctx.Err(), publisher.WriteChunk(ctx, chunk.Payload, chunk.Timestamp, chunk.Flags))
+		if err != nil {
 			return err
 		}
 	}

@@ -149,7 +149,8 @@ type failingConn struct {
 
 func (c *failingConn) Write(data []byte) (int, error) {
 	count, err := c.Conn.Write(data[:min(len(data), c.remainingBytes)])
-	if c.remainingBytes -= count; err == nil && count < len(data) {
+	c.remainingBytes -= count
+	if err == nil && count < len(data) {
 		_ = c.Close()
 		return count, net.ErrClosed
 	}

@@ -74,7 +74,8 @@ func (l *liveLoad) measureAcks(duration time.Duration) (chunkCount int, p99 time
 	l.mutex.Lock()
 	delays := slices.Clone(l.ackDelays)
 	l.mutex.Unlock()
-	if slices.Sort(delays); len(delays) == 0 {
+	slices.Sort(delays)
+	if len(delays) == 0 {
 		return 0, 0
 	}
 	return len(delays), delays[len(delays)*99/100]
@@ -124,7 +125,8 @@ func BenchmarkRequestFlood(b *testing.B) {
 			for range 500 {
 				clients.Go(func() {
 					for path != "none" && ctx.Err() == nil {
-						if response, err := httpClient.Get(cluster.Nodes[0].URL + path + "?token=" + cluster.Token); err == nil {
+						response, err := httpClient.Get(cluster.Nodes[0].URL + path + "?token=" + cluster.Token)
+						if err == nil {
 							_, _ = io.Copy(io.Discard, response.Body)
 							response.Body.Close()
 						}

@@ -52,11 +52,13 @@ func (u *switchedUplink) dial(ctx context.Context, network, address string) (net
 
 func (c switchedConn) Write(data []byte) (count int, err error) {
 	for part := range slices.Chunk(data, c.uplink.limiter.Burst()) {
-		if c.uplink.limiter.WaitN(context.Background(), len(part)) != nil || c.uplink.isDown.Load() {
+		err := c.uplink.limiter.WaitN(context.Background(), len(part))
+		if err != nil || c.uplink.isDown.Load() {
 			_ = c.Close() // The write below fails.
 		}
 		written, err := c.Conn.Write(part)
-		if count += written; err != nil {
+		count += written
+		if err != nil {
 			return count, err
 		}
 	}

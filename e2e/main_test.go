@@ -16,7 +16,8 @@ const minParallelTests, maxParallelTests = 4, 16
 
 func TestMain(m *testing.M) {
 	// The command line is parsed later, so -parallel overrides this.
-	if err := flag.Set("test.parallel", strconv.Itoa(min(max(runtime.GOMAXPROCS(0), minParallelTests), maxParallelTests))); err != nil {
+	err := flag.Set("test.parallel", strconv.Itoa(min(max(runtime.GOMAXPROCS(0), minParallelTests), maxParallelTests)))
+	if err != nil {
 		panic(err)
 	}
 	testenv.RunMain(m)

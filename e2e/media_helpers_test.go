@@ -157,7 +157,8 @@ func (c testCluster) requireValidMarks(stream string) (discontinuityCount int) {
 			require.GreaterOrEqual(c.t, chunk.Timestamp, previousTime)
 			require.Less(c.t, chunk.Timestamp-keyframeTime, 1100*time.Millisecond, "stream %s at offset %d", stream, chunk.Offset)
 		}
-		if previousTime = chunk.Timestamp; chunk.Flags&protocol.FlagKeyframe != 0 {
+		previousTime = chunk.Timestamp
+		if chunk.Flags&protocol.FlagKeyframe != 0 {
 			keyframeTime = chunk.Timestamp
 		}
 	}

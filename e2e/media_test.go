@@ -156,7 +156,8 @@ func sendBadInputs(t *testing.T, scheme, targetURL string, requireReport func(ex
 		arguments := "-nostdin -v error -re -f lavfi -i testsrc2 -f lavfi -i sine " + options + " -f " + format + " " + targetURL
 		encoder := startProcess(t, exec.Command("ffmpeg", strings.Fields(arguments)...))
 		requireReport("unsupported codec " + name)
-		if require.NotZero(t, encoder.waitForExit()); scheme == "rtmp" {
+		require.NotZero(t, encoder.waitForExit())
+		if scheme == "rtmp" {
 			encoder.requireEncoderFailure("unsupported codec " + name)
 		}
 	}

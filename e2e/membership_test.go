@@ -63,7 +63,8 @@ func (c testCluster) startSessionChurn(streamCount int) (stopAndVerify func(serv
 			for first := index % len(urls); running.Err() == nil; first = (first + 1) % len(urls) {
 				data, startedAt := generateRandomBytes(4096), time.Now()
 				config := client.Config{Servers: slices.Concat(urls[first:], urls[:first]), Token: c.Token}
-				if err := publishSession(c.t.Context(), config, fmt.Sprint("churn-", index), data); err != nil {
+				err := publishSession(c.t.Context(), config, fmt.Sprint("churn-", index), data)
+				if err != nil {
 					return err
 				}
 				published[index], maxDurations[index] = append(published[index], data...), max(maxDurations[index], time.Since(startedAt))
@@ -89,7 +90,8 @@ func publishSession(ctx context.Context, config client.Config, stream string, da
 		return err
 	}
 	defer publisher.Close()
-	if _, err := publisher.Write(data); err != nil {
+	_, err = publisher.Write(data)
+	if err != nil {
 		return err
 	}
 	return publisher.Flush(ctx)

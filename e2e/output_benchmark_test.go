@@ -91,7 +91,8 @@ func watchLiveHLS(ctx context.Context, cluster testCluster, output io.Writer) er
 	var playlist bytes.Buffer
 	for nextPart, query := "", ""; ctx.Err() == nil; {
 		playlist.Reset()
-		if err := downloadURL(httpClient, baseURL+"live.m3u8?token="+cluster.Token+query, &playlist); err != nil {
+		err := downloadURL(httpClient, baseURL+"live.m3u8?token="+cluster.Token+query, &playlist)
+		if err != nil {
 			return err
 		}
 		text := playlist.String()
@@ -102,7 +103,8 @@ func watchLiveHLS(ctx context.Context, cluster testCluster, output io.Writer) er
 		if index := strings.Index(text, nextPart); nextPart != "" && index >= 0 && index < hintIndex {
 			for _, field := range strings.Split(text[index:hintIndex], `"`) {
 				if strings.HasPrefix(field, "part-") {
-					if err := downloadURL(httpClient, baseURL+field, output); err != nil {
+					err := downloadURL(httpClient, baseURL+field, output)
+					if err != nil {
 						return err
 					}
 				}

@@ -53,7 +53,8 @@ func TestOutputsContinueAcrossAKilledOwnerAndAnEncoderRestart(t *testing.T) {
 	}
 	waitUntil(t, "every output has started", func() bool {
 		for _, output := range captures {
-			if info, err := os.Stat(output.path); err != nil || info.Size() == 0 {
+			info, err := os.Stat(output.path)
+			if err != nil || info.Size() == 0 {
 				return false
 			}
 		}

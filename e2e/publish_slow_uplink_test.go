@@ -24,7 +24,8 @@ type throttledConn struct {
 func (c throttledConn) Write(data []byte) (int, error) {
 	for part := range slices.Chunk(data, 1000) {
 		time.Sleep(c.limiter.ReserveN(time.Now(), len(part)).Delay())
-		if _, err := c.Conn.Write(part); err != nil {
+		_, err := c.Conn.Write(part)
+		if err != nil {
 			return 0, err
 		}
 	}

@@ -61,7 +61,8 @@ func TestStartTimeBeforeTheRetainedPartSurvivesTrims(t *testing.T) {
 				if err != nil {
 					return err
 				}
-				if _ = response.Body.Close(); response.StatusCode == http.StatusGone {
+				_ = response.Body.Close()
+				if response.StatusCode == http.StatusGone {
 					return protocol.Errorf(protocol.CodeOffsetTrimmed, "node %s replied with status 410", node.URL)
 				}
 			}

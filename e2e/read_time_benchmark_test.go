@@ -56,7 +56,8 @@ func BenchmarkPlatformRequests(b *testing.B) {
 				if err != nil {
 					return err
 				}
-				if response.Body.Close(); response.StatusCode != http.StatusOK {
+				response.Body.Close()
+				if response.StatusCode != http.StatusOK {
 					return fmt.Errorf("the status is %d", response.StatusCode)
 				}
 				return nil

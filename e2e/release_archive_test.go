@@ -48,7 +48,8 @@ func TestEveryLinkOfTheReleaseArchiveHasATarget(t *testing.T) {
 			default:
 				target = filepath.Join(filepath.Dir(page), target)
 			}
-			if _, err := os.Stat(target); assert.NoError(t, err, "%s links to %s", page, match[1]) && anchor != "" {
+			_, err := os.Stat(target)
+			if assert.NoError(t, err, "%s links to %s", page, match[1]) && anchor != "" {
 				assert.Contains(t, listAnchors(readFile(t, target)), anchor, "%s links to %s", page, match[1])
 			}
 		}

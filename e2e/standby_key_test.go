@@ -22,7 +22,8 @@ func TestResetKeyCannotKeepAStandbyConnection(t *testing.T) {
 	go func() {
 		for {
 			for _, frame := range []protocol.Frame{watch, &protocol.Authorize{Token: oldKey}} {
-				if revoked.socket.Write(revoked.ctx, websocket.MessageBinary, protocol.AppendFrame(nil, frame)) != nil {
+				err := revoked.socket.Write(revoked.ctx, websocket.MessageBinary, protocol.AppendFrame(nil, frame))
+				if err != nil {
 					return
 				}
 			}

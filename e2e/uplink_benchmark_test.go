@@ -46,7 +46,8 @@ type container struct {
 var (
 	tsContainer = container{"mpegts", 0, func(input *bufio.Reader) (unit, video []byte, startsFrame bool, err error) {
 		unit = make([]byte, 188)
-		if _, err = io.ReadFull(input, unit); binary.BigEndian.Uint16(unit[1:])&0x1fff != 0x100 {
+		_, err = io.ReadFull(input, unit)
+		if binary.BigEndian.Uint16(unit[1:])&0x1fff != 0x100 {
 			return unit, nil, false, err
 		}
 		return unit, unit, unit[1]&0x40 != 0, err
@@ -57,7 +58,8 @@ var (
 			return nil, nil, false, err
 		}
 		unit = make([]byte, 15+binary.BigEndian.Uint32(header)&0xffffff)
-		if _, err = io.ReadFull(input, unit); unit[0] != 9 || unit[12] != 1 {
+		_, err = io.ReadFull(input, unit)
+		if unit[0] != 9 || unit[12] != 1 {
 			return unit, nil, false, err
 		}
 		return unit, unit[16 : len(unit)-4], true, err
@@ -164,7 +166,8 @@ func newTrackedClip(b *testing.B, format container) *trackedClip {
 			c.frames = append(c.frames, nil)
 		}
 		last := len(c.frames) - 1
-		if c.frames[last] = append(c.frames[last], unit...); video != nil {
+		c.frames[last] = append(c.frames[last], unit...)
+		if video != nil {
 			c.frameIndexes[sha256.Sum256(video)] = last
 		}
 	}
@@ -185,7 +188,8 @@ func getFrameTime(startTime time.Time, index int) time.Time {
 func (c *trackedClip) sendFrames(input io.Writer, startTime time.Time) {
 	for index, frame := range c.frames {
 		time.Sleep(time.Until(getFrameTime(startTime, index)))
-		if _, err := input.Write(frame); err != nil {
+		_, err := input.Write(frame)
+		if err != nil {
 			return
 		}
 	}
@@ -276,7 +280,8 @@ type messageWriter struct{ pipe io.Writer }
 
 func (w messageWriter) Write(data []byte) (int, error) {
 	for message := range slices.Chunk(data, 1316) {
-		if _, err := w.pipe.Write(message); err != nil {
+		_, err := w.pipe.Write(message)
+		if err != nil {
 			return 0, err
 		}
 	}
@@ -316,7 +321,8 @@ func startBulkUpload(b *testing.B, network *uplinkNetwork, receivedBytes *atomic
 	transferBytes := func(transfer func([]byte) (int, error), total *atomic.Int64) {
 		for buffer := make([]byte, 64<<10); ; {
 			count, err := transfer(buffer)
-			if total.Add(int64(count)); err != nil {
+			total.Add(int64(count))
+			if err != nil {
 				return
 			}
 		}

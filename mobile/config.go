@@ -56,7 +56,8 @@ func (c *Config) getClientConfig() (config client.Config, err error) {
 	config.Servers = strings.Fields(strings.ReplaceAll(c.Servers, ",", " "))
 	if c.RootCertificates != "" {
 		config.TLS = &tls.Config{RootCAs: x509.NewCertPool()}
-		if !config.TLS.RootCAs.AppendCertsFromPEM([]byte(c.RootCertificates)) {
+		isAppended := config.TLS.RootCAs.AppendCertsFromPEM([]byte(c.RootCertificates))
+		if !isAppended {
 			return config, errors.New("the root certificates have no certificate in PEM")
 		}
 	}

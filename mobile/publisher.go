@@ -28,7 +28,8 @@ type Publisher struct {
 // Start replaces the stream's current publisher. It connects in the background, so it also works
 // offline. The caller must call Close.
 func Start(config *Config) (*Publisher, error) {
-	if err := config.validate(); err != nil {
+	err := config.validate()
+	if err != nil {
 		return nil, err
 	}
 	clientConfig, err := config.getClientConfig()

@@ -34,7 +34,8 @@ func (r release) writeDebianPackage(path string) error {
 		},
 	})
 	var content bytes.Buffer
-	if err := deb.Default.Package(info, &content); err != nil {
+	err := deb.Default.Package(info, &content)
+	if err != nil {
 		return err
 	}
 	return os.WriteFile(path, content.Bytes(), 0o666)

@@ -38,12 +38,14 @@ func (r release) writeImage(path string) error {
 		return err
 	}
 	names := map[string]string{"org.opencontainers.image.ref.name": r.version, "io.containerd.image.name": "docker.io/library/baton:" + r.version}
-	if err := imageLayout.AppendImage(image, layout.WithAnnotations(names)); err != nil {
+	err = imageLayout.AppendImage(image, layout.WithAnnotations(names))
+	if err != nil {
 		return err
 	}
 	var content bytes.Buffer
 	archive := tar.NewWriter(&content)
-	if err := errors.Join(archive.AddFS(os.DirFS(directory)), archive.Close()); err != nil {
+	err = errors.Join(archive.AddFS(os.DirFS(directory)), archive.Close())
+	if err != nil {
 		return err
 	}
 	return os.WriteFile(path, content.Bytes(), 0o666)
@@ -93,10 +95,12 @@ func (r release) buildRootFilesystem() ([]byte, error) {
 		{name: "var/", mode: 0o755}, {name: "var/lib/", mode: 0o755}, {name: "var/lib/baton/", mode: 0o700, ownerID: userID},
 	} {
 		// A name that ends in a slash is a directory.
-		if err := archive.WriteHeader(&tar.Header{Name: entry.name, Mode: entry.mode, Uid: entry.ownerID, Gid: entry.ownerID, Size: int64(len(entry.data)), ModTime: r.committedAt}); err != nil {
+		err := archive.WriteHeader(&tar.Header{Name: entry.name, Mode: entry.mode, Uid: entry.ownerID, Gid: entry.ownerID, Size: int64(len(entry.data)), ModTime: r.committedAt})
+		if err != nil {
 			return nil, err
 		}
-		if _, err := archive.Write(entry.data); err != nil {
+		_, err = archive.Write(entry.data)
+		if err != nil {
 			return nil, err
 		}
 	}

@@ -36,7 +36,8 @@ func main() {
 		os.Exit(2)
 	}
 	r.committedAt = time.Unix(*commitSeconds, 0)
-	if err := errors.Join(r.writeDebianPackage(r.directory+".deb"), r.writeImage(r.directory+".oci.tar")); err != nil {
+	err := errors.Join(r.writeDebianPackage(r.directory+".deb"), r.writeImage(r.directory+".oci.tar"))
+	if err != nil {
 		fmt.Fprintln(os.Stderr, "packaging:", err)
 		os.Exit(1)
 	}

@@ -28,14 +28,16 @@ func TestMain(m *testing.M) {
 	if os.Getenv(releaseVariable) != "" {
 		os.Exit(m.Run())
 	}
-	if err := findMissingRequirement(); err != nil {
+	err := findMissingRequirement()
+	if err != nil {
 		fmt.Println("these tests require root, their programs and a root filesystem:", err)
 		if os.Getenv("CI") == "true" {
 			os.Exit(1)
 		}
 		return
 	}
-	if err := runInNamespaces(); err != nil {
+	err = runInNamespaces()
+	if err != nil {
 		fmt.Println(err)
 		os.Exit(1)
 	}
@@ -60,7 +62,8 @@ func runInNamespaces() error {
 
 func findMissingRequirement() error {
 	for _, name := range []string{"ansible-playbook", "ip", "ssh", "systemd-nspawn", "umoci"} {
-		if _, err := exec.LookPath(name); err != nil {
+		_, err := exec.LookPath(name)
+		if err != nil {
 			return err
 		}
 	}

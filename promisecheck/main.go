@@ -40,7 +40,8 @@ func main() {
 	flag.BoolVar(&o.checksTiming, "timing", true, "check the limits of 2 s and 3 s")
 	flag.BoolVar(&o.keepsFiles, "keep", false, "keep the history and the logs of a run without violations")
 	flag.Parse()
-	if err := runCommand(o); err != nil {
+	err := runCommand(o)
+	if err != nil {
 		fmt.Fprintln(os.Stderr, "promisecheck:", err)
 		os.Exit(1)
 	}
@@ -63,7 +64,8 @@ func runCommand(o options) error {
 // runAndCheck deletes the run's directory unless it fails or o.keepsFiles is set.
 func runAndCheck(o options) (directory string, err error) {
 	// The restart witness requires tmpfs.
-	if directory, err = os.MkdirTemp("/dev/shm", fmt.Sprintf("promisecheck-%d-", o.seed)); err != nil {
+	directory, err = os.MkdirTemp("/dev/shm", fmt.Sprintf("promisecheck-%d-", o.seed))
+	if err != nil {
 		return "", err
 	}
 	fmt.Printf("seed %d, files in %s\n", o.seed, directory)
@@ -73,10 +75,12 @@ func runAndCheck(o options) (directory string, err error) {
 	}
 	historyFile := filepath.Join(directory, "history.json")
 	data, err := json.Marshal(record)
-	if err := errors.Join(err, os.WriteFile(historyFile, data, 0o600)); err != nil {
+	err = errors.Join(err, os.WriteFile(historyFile, data, 0o600))
+	if err != nil {
 		return directory, err
 	}
-	if err := checkFile(historyFile, o.checksTiming); err != nil || o.keepsFiles {
+	err = checkFile(historyFile, o.checksTiming)
+	if err != nil || o.keepsFiles {
 		return directory, err
 	}
 	return directory, os.RemoveAll(directory)
@@ -88,7 +92,8 @@ func checkFile(historyFile string, checksTiming bool) error {
 		return err
 	}
 	var record history.History
-	if err := json.Unmarshal(data, &record); err != nil {
+	err = json.Unmarshal(data, &record)
+	if err != nil {
 		return fmt.Errorf("parse %s: %w", historyFile, err)
 	}
 	report := check.CheckHistory(&record, checksTiming)

@@ -35,7 +35,8 @@ func recordRun(o options, directory string) (*history.History, error) {
 	if o.oldExecutable == "" { // Release 3 refuses this key.
 		settings += fmt.Sprintf("\nearly_takeover: %t", o.seed%2 == 1)
 	}
-	if err := nodes.Start(settings); err != nil {
+	err = nodes.Start(settings)
+	if err != nil {
 		return nil, err
 	}
 

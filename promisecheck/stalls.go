@@ -25,7 +25,8 @@ func recordStalls(ctx context.Context, record *history.History) {
 		delay := now - previous - sampleInterval
 		threads, _ := procfs.AllThreads(os.Getpid())
 		for _, thread := range threads {
-			if statistics, err := thread.Schedstat(); err == nil { // The thread may have exited.
+			statistics, err := thread.Schedstat()
+			if err == nil { // The thread may have exited.
 				delay = max(delay, time.Duration(statistics.WaitingNanoseconds-waitTimes[thread.PID]))
 				waitTimes[thread.PID] = statistics.WaitingNanoseconds
 			}

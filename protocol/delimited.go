@@ -47,7 +47,8 @@ func ReadDelimitedFrame(body io.Reader) (Frame, error) { return ReadAdmittedDeli
 // ReadAdmittedDelimitedFrame is ReadDelimitedFrame with the admitChunk of ReadAdmittedFrame.
 func ReadAdmittedDelimitedFrame(body io.Reader, admitChunk func(ChunkHeader) error) (Frame, error) {
 	var delimiter [delimiterBytes]byte
-	if _, err := io.ReadFull(&exactReader{body, delimiterBytes}, delimiter[:]); err != nil {
+	_, err := io.ReadFull(&exactReader{body, delimiterBytes}, delimiter[:])
+	if err != nil {
 		return nil, err
 	}
 	size := binary.BigEndian.Uint32(delimiter[:])

@@ -89,7 +89,8 @@ func (d *frameDecoder) readPiece() (Frame, error) {
 	if err != nil {
 		return nil, err
 	}
-	if err := d.readField("piece range", d.scratch[:8]); err != nil {
+	err = d.readField("piece range", d.scratch[:8])
+	if err != nil {
 		return nil, err
 	}
 	start, length := binary.BigEndian.Uint32(d.scratch[:]), binary.BigEndian.Uint32(d.scratch[4:])
@@ -120,7 +121,8 @@ func appendReceipt(buffer []byte, receipt *Receipt) []byte {
 
 func (d *frameDecoder) readReceipt() (Frame, error) {
 	fields := d.scratch[:18]
-	if err := d.readField("receipt header", fields); err != nil {
+	err := d.readField("receipt header", fields)
+	if err != nil {
 		return nil, err
 	}
 	receipt := &Receipt{
@@ -130,7 +132,8 @@ func (d *frameDecoder) readReceipt() (Frame, error) {
 		Connections:     make([]ConnectionProgress, fields[17]),
 	}
 	for index := range receipt.Connections {
-		if err := d.readField("connection progress", fields[:8]); err != nil {
+		err := d.readField("connection progress", fields[:8])
+		if err != nil {
 			return nil, err
 		}
 		receipt.Connections[index] = ConnectionProgress{binary.BigEndian.Uint32(fields), binary.BigEndian.Uint32(fields[4:])}

@@ -21,7 +21,8 @@ func (config *acceptorConfig) emitNodeRestart(state *acceptorState, index int, e
 				disk := &next.members[config.GroupSize].disk
 				disk.resumable = wasResumable && config.Has(noJoinBaseBoot)
 				emit(oldStep, next)
-				if disk.resumable = wasResumable; step.Format == intactDiskFormat {
+				disk.resumable = wasResumable
+				if step.Format == intactDiskFormat {
 					emit(Step{intactDiskFormat + ", verified", 0, 0, 0}, next)
 				}
 			})

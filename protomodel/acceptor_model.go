@@ -200,7 +200,8 @@ func (config *acceptorConfig) emitVotes(state *acceptorState, index int, emit fu
 			next := *state
 			proposer := &next.proposers[id]
 			next.members[index].disk.promised = epoch
-			if config.addReply(&proposer.quorum, index, acceptorDisk{record: disk.record, incarnation: disk.incarnation, vector: disk.vector}, config.Has(noL6Prepare)) {
+			hasQuorum := config.addReply(&proposer.quorum, index, acceptorDisk{record: disk.record, incarnation: disk.incarnation, vector: disk.vector}, config.Has(noL6Prepare))
+			if hasQuorum {
 				if countBits(proposer.quorum.replies) == config.getMajority() {
 					history := uint8(1) << id
 					if base := proposer.quorum.merged.record; base != 0 {
@@ -228,7 +229,8 @@ func (config *acceptorConfig) emitVotes(state *acceptorState, index int, emit fu
 		(state.reader.replies == 0 || state.reader.merged.record == disk.record) &&
 		(disk.promised <= config.getRecordEpoch(disk.record) || config.Has(noL3Promise)) {
 		next := *state
-		if config.addReply(&next.reader, index, acceptorDisk{record: disk.record, incarnation: disk.incarnation, vector: disk.vector}, config.Has(noL6Read)) {
+		hasQuorum := config.addReply(&next.reader, index, acceptorDisk{record: disk.record, incarnation: disk.incarnation, vector: disk.vector}, config.Has(noL6Read))
+		if hasQuorum {
 			if countBits(next.reader.replies) == config.getMajority() {
 				next.chosen, next.reader = next.chosen|1<<(disk.record-1), quorum{}
 			}
@@ -281,7 +283,8 @@ func (config *acceptorConfig) emitCatchUp(state *acceptorState, index int, emit 
 		if (phase == learning) != config.Has(mergeBeforeRegister) {
 			reply = acceptorDisk{incarnation: reply.incarnation, vector: reply.vector}
 		}
-		if !config.addReply(&member.quorum, peer, reply, !config.Has(l6InCatchUp)) {
+		hasQuorum := config.addReply(&member.quorum, peer, reply, !config.Has(l6InCatchUp))
+		if !hasQuorum {
 			continue
 		}
 		if config.GroupSize > 3 && (source.phase == caughtUp && config.Has(caughtUpPeers) || !source.wiped && config.Has(excludeWipedPeers)) {
@@ -351,7 +354,8 @@ func (config *acceptorConfig) emitRestart(state *acceptorState, index int, emit 
 		emit(Step{"snapshot of the disk of member %d", index, 0, 0}, next)
 		member.snapshot = acceptorDisk{}
 	}
-	if next.restartCount++; config.Witness {
+	next.restartCount++
+	if config.Witness {
 		emit = config.startBoot(index, emit)
 	}
 	if config.Directed {
@@ -363,7 +367,8 @@ func (config *acceptorConfig) emitRestart(state *acceptorState, index int, emit 
 			other.quorum = quorum{}
 		}
 	}
-	if member.quorum = (quorum{}); !config.Has(noL5) {
+	member.quorum = (quorum{})
+	if !config.Has(noL5) {
 		member.phase = learning
 	}
 	emit(Step{intactDiskFormat, index, 0, 0}, next)
@@ -378,7 +383,8 @@ func (config *acceptorConfig) emitRestart(state *acceptorState, index int, emit 
 		member.lost, member.disk = true, acceptorDisk{initialized: index < config.GroupSize}
 		member.wiped = config.Has(excludeWipedPeers) || config.Has(twoWipedMembers)
 		emit(Step{"restart member %d, empty disk", index, 0, 0}, next)
-		if member.disk, member.wiped = member.snapshot, false; canRollBack && member.disk != (acceptorDisk{}) {
+		member.disk, member.wiped = member.snapshot, false
+		if canRollBack && member.disk != (acceptorDisk{}) {
 			emit(Step{"restart member %d, disk rolled back to its snapshot", index, 0, 0}, next)
 		}
 	}

@@ -44,7 +44,8 @@ func (config *acceptorConfig) writeFirstVersion(member *member, boot uint8) {
 	} else {
 		disk.parent, disk.resumable = diskVersion{}, false
 	}
-	if disk.version.boot = boot; config.Has(counterWithoutBoot) {
+	disk.version.boot = boot
+	if config.Has(counterWithoutBoot) {
 		disk.version.sequence++
 	} else {
 		disk.version.sequence = 1
@@ -59,7 +60,8 @@ func (config *acceptorConfig) startBoot(index int, emit func(Step, acceptorState
 			member := &next.members[index]
 			member.witness, member.phase, member.ignoresWitness = witness, phase, ignoresWitness
 			config.writeFirstVersion(member, next.restartCount+1)
-			if member.witness = member.disk.version; ignoresWitness || phase == stopped {
+			member.witness = member.disk.version
+			if ignoresWitness || phase == stopped {
 				member.witness = restarted.members[index].witness
 			}
 			emit(Step{step.Format + suffix, index, 0, 0}, next)

@@ -61,7 +61,8 @@ func (config *declarationConfig) emitCoordinatorSteps(state *declarationState, i
 		hasQuorum := (countBits(current.replies) > declarationNodeCount/2 || config.Has(noLossMajority)) && hasBit(current.replies, id)
 		// The reply of the other coordinator overrides what other nodes have stored.
 		if hasQuorum && !current.seesConflict && (!current.seesPending || hasBit(current.replies, 1-id)) {
-			if *current = (declaration{phase: storing}); config.Has(noLossSync) {
+			*current = (declaration{phase: storing})
+			if config.Has(noLossSync) {
 				coordinator.applied |= 1 << id
 			}
 			emit(Step{"declaration %d passes its checks", id, 0, 0}, next)
@@ -71,7 +72,8 @@ func (config *declarationConfig) emitCoordinatorSteps(state *declarationState, i
 		current.phase, coordinator.stored = finished, coordinator.applied
 		emit(Step{"declaration %d is synced and applied", id, 0, 0}, next)
 	}
-	if next = *state; current.isRunning() {
+	next = *state
+	if current.isRunning() {
 		*current, coordinator.applied = declaration{phase: finished}, coordinator.stored
 		emit(Step{"declaration %d ends with a refusal or a restart of its coordinator", id, 0, 0}, next)
 	}
@@ -83,7 +85,8 @@ func (config *declarationConfig) emitReply(state *declarationState, id, node int
 	if current.phase != polling || hasBit(current.replies, node) || node == 3+id {
 		return
 	}
-	if receiver.stored = receiver.applied; node != id && !config.Has(noLossPending) {
+	receiver.stored = receiver.applied
+	if node != id && !config.Has(noLossPending) {
 		receiver.pending |= 1 << id
 	}
 	current.replies |= 1 << node
@@ -101,10 +104,12 @@ func (config *declarationConfig) emitOutcome(state *declarationState, id, node i
 		receiver.stored = receiver.applied
 		emit(Step{"declaration %d spreads to node %d", id, node, 0}, next)
 	}
-	if next = *state; !hasBit(receiver.pending, id) {
+	next = *state
+	if !hasBit(receiver.pending, id) {
 		return
 	}
-	if receiver.pending &^= 1 << id; config.Has(expirePendingLoss) {
+	receiver.pending &^= 1 << id
+	if config.Has(expirePendingLoss) {
 		emit(Step{"declaration %d expires at node %d", id, node, 0}, next)
 	}
 	if !state.declarations[id].isRunning() {

@@ -92,7 +92,8 @@ func searchBreadthFirst[S comparable](model Model[S], maxStates int64, workerCou
 				successor = state
 				violation := model.CheckState(&successor)
 				hash := computeHash(&successor)
-				if !visited.insertHash(hash, parent) {
+				isNew := visited.insertHash(hash, parent)
+				if !isNew {
 					return
 				}
 				stateCount.Add(1)
@@ -125,7 +126,8 @@ func searchBreadthFirst[S comparable](model Model[S], maxStates int64, workerCou
 	for index := len(path) - 2; index >= 0; index-- {
 		source, found := current, false
 		model.EmitSuccessors(&source, func(step Step, state S) {
-			if model.CheckState(&state); !found && computeHash(&state) == path[index] {
+			model.CheckState(&state)
+			if !found && computeHash(&state) == path[index] {
 				current, found, result.Trace = state, true, append(result.Trace, step)
 			}
 		})
@@ -161,7 +163,8 @@ func searchRandomly[S comparable](model Model[S], runCount int64, workerCount in
 				if strings.HasPrefix(step.Format, "restart") {
 					weight *= restartWeight
 				}
-				if totalWeight += weight; random.Float64()*totalWeight < weight {
+				totalWeight += weight
+				if random.Float64()*totalWeight < weight {
 					selected, selectedStep = successor, step
 				}
 			}
@@ -170,7 +173,8 @@ func searchRandomly[S comparable](model Model[S], runCount int64, workerCount in
 					argumentSalt = random.Uint64()
 				}
 				totalWeight = 0
-				if model.EmitSuccessors(&state, sampleState); totalWeight == 0 {
+				model.EmitSuccessors(&state, sampleState)
+				if totalWeight == 0 {
 					break
 				}
 				state, trace = selected, append(trace, selectedStep)

@@ -249,7 +249,8 @@ func (config *segmentConfig) emitPrepare(state *segmentState, index int, emit fu
 		if countBits(proposer.promises) == 2 {
 			proposer.phase, proposer.promises, proposer.token = recovering, 0, 0
 			if open := state.records[proposer.base].open; open != proposer.target {
-				if proposer.target = open; !config.Has(noRefence) {
+				proposer.target = open
+				if !config.Has(noRefence) {
 					proposer.replies, proposer.authoritative, proposer.maxWatermark, proposer.lengths = 0, 0, 0, [maxNodes]uint8{}
 				}
 			}
@@ -331,14 +332,16 @@ func (config *segmentConfig) emitRecovery(state *segmentState, index int, emit f
 		return
 	}
 	created := segment{start: cut, written: end, committed: cut}
-	if config.rebuildTail(state, index, &created) {
+	isRebuilt := config.rebuildTail(state, index, &created)
+	if isRebuilt {
 		config.emitTailCopies(state, index, &created, emit)
 	}
 	for offset := cut; offset < end; offset++ {
 		if !hasBit(old.getStoredOffsets(), int(offset)) {
 			return // no replica can supply the tail
 		}
-		if created.content[offset] = old.content[offset]; config.Has(noS4Labels) {
+		created.content[offset] = old.content[offset]
+		if config.Has(noS4Labels) {
 			created.content[offset] = old.content[offset]&0xf0 | config.Epochs[index]
 		}
 	}
@@ -370,7 +373,8 @@ func (config *segmentConfig) emitOwnerSteps(state *segmentState, index int, emit
 		record := &next.records[first]
 		*record = state.records[proposer.base]
 		config.sealOpenSegment(record, proposer.cut)
-		if record.open = first; proposer.kind == expiry {
+		record.open = first
+		if proposer.kind == expiry {
 			config.sealOpenSegment(record, proposer.end)
 		} else {
 			record.session = proposer.session
@@ -445,7 +449,8 @@ func (config *segmentConfig) emitAccept(state *segmentState, id uint8, emit func
 			continue
 		}
 		next := *state
-		if next.accepted[acceptor] = id; !config.Has(acceptKeepsPromise) {
+		next.accepted[acceptor] = id
+		if !config.Has(acceptKeepsPromise) {
 			next.promised[acceptor] = max(state.promised[acceptor], config.getEpoch(id))
 		}
 		next.records[id].acceptedBy = addVote(state.records[id].acceptedBy, acceptor)
@@ -559,7 +564,8 @@ func (config *segmentConfig) readChunks(state *segmentState) {
 }
 
 func (config *segmentConfig) CheckState(state *segmentState) string {
-	if config.readChunks(state); state.violation != 0 {
+	config.readChunks(state)
+	if state.violation != 0 {
 		return segmentViolations[state.violation]
 	}
 	latest := &state.records[config.getLatestChosen(state)]

@@ -86,7 +86,8 @@ type track struct {
 // NewWriter returns a Writer that appends to publisher, starting with a discontinuity. Close it before you
 // end the stream. It implies client.Publisher.ExpectContinuousInput.
 func NewWriter(publisher *client.Publisher, options WriterOptions) (*Writer, error) {
-	if err := options.Validate(); err != nil {
+	err := options.Validate()
+	if err != nil {
 		return nil, err
 	}
 	if options.OnWarning == nil {
@@ -136,7 +137,8 @@ func (w *Writer) WriteVideo(frame Frame) error {
 	if frame.CompositionOffset.Abs() > MaxCompositionOffset {
 		return fmt.Errorf("composition_offset=%v, expected at most %v", frame.CompositionOffset, MaxCompositionOffset)
 	}
-	if err := w.video.checkData(frame.Data); err != nil {
+	err := w.video.checkData(frame.Data)
+	if err != nil {
 		return err
 	}
 	decodeTime := (frame.PresentationTime - frame.CompositionOffset).Round(time.Millisecond)
@@ -146,7 +148,8 @@ func (w *Writer) WriteVideo(frame Frame) error {
 
 // WriteAudio is like WriteVideo.
 func (w *Writer) WriteAudio(frame Frame) error {
-	if err := w.audio.checkData(frame.Data); err != nil {
+	err := w.audio.checkData(frame.Data)
+	if err != nil {
 		return err
 	}
 	return w.writeTag(w.audio, packetFrame, frame.PresentationTime.Round(time.Millisecond), frame.Data)
@@ -174,7 +177,8 @@ func (t track) checkData(data []byte) error {
 }
 
 func (w *Writer) configureTrack(configured track, configuration []byte) error {
-	if err := configured.checkData(configuration); err != nil {
+	err := configured.checkData(configuration)
+	if err != nil {
 		return err
 	}
 	return w.writeTag(configured, packetConfiguration, 0, configuration)

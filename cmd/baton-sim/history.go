@@ -28,7 +28,8 @@ func newHistoryCommand() *cobra.Command {
 			defer os.RemoveAll(directory)
 			spec := localcluster.DefaultSpec(directory)
 			spec.Executable = executable
-			if benchmark.Cluster, err = localcluster.Start(command.Context(), spec); err != nil {
+			benchmark.Cluster, err = localcluster.Start(command.Context(), spec)
+			if err != nil {
 				return err
 			}
 			defer benchmark.Cluster.Close()

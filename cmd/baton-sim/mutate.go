@@ -67,10 +67,12 @@ func killMutant(ctx context.Context, mutant mutation.Mutant, seedCount uint64) (
 	if seedCount > 0 {
 		return killWithSeeds(ctx, mutant, seedCount)
 	}
-	if err := mutant.Test.CheckPasses(ctx); err != nil {
+	err = mutant.Test.CheckPasses(ctx)
+	if err != nil {
 		return "", err
 	}
-	if err := mutant.RunTest(ctx); err != nil || mutant.SeedCount == 0 {
+	err = mutant.RunTest(ctx)
+	if err != nil || mutant.SeedCount == 0 {
 		return string(mutant.Test), err
 	}
 	killer, err = killWithSeeds(ctx, mutant, mutant.SeedCount)
@@ -83,7 +85,8 @@ func killWithSeeds(ctx context.Context, mutant mutation.Mutant, seedCount uint64
 	if err != nil {
 		return "", err
 	}
-	if _, err := sim.Run(seed, nil); err != nil {
+	_, err = sim.Run(seed, nil)
+	if err != nil {
 		return "", fmt.Errorf("without a mutant: %w", err)
 	}
 	return failure, nil

@@ -53,9 +53,11 @@ func runSoak(ctx context.Context, options soakOptions, output, progress io.Write
 	startedAt, finishedCount, failureCount := time.Now(), 0, 0
 	progressLimiter := rate.Sometimes{Interval: 10 * time.Second}
 	result := sim.Soak(ctx, options.firstSeed, options.seedCount, func(err error) {
-		if finishedCount++; err != nil {
+		finishedCount++
+		if err != nil {
 			fmt.Fprintln(output, err)
-			if failureCount++; failureCount >= options.maxFailureCount {
+			failureCount++
+			if failureCount >= options.maxFailureCount {
 				cancel()
 			}
 		}
@@ -70,7 +72,8 @@ func runSoak(ctx context.Context, options soakOptions, output, progress io.Write
 		fmt.Fprintf(table, "%s\t%d\t%d\n", name, result.Paths[name].Total, result.Paths[name].SeedCount)
 	}
 	fmt.Fprintf(table, "\n%d passed, %d failed, first_seed=%d, elapsed=%v\n", result.PassedCount, result.FailedCount, options.firstSeed, time.Since(startedAt).Round(time.Second))
-	if err := table.Flush(); err != nil {
+	err := table.Flush()
+	if err != nil {
 		return err
 	}
 	if result.FailedCount > 0 {

@@ -32,7 +32,8 @@ docs/workloads.md describes the workload file and the report.`,
   baton bench --workload workloads/cpu.yaml --node-config 'commit_interval: 10ms' --profile-directory profiles`,
 		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) (err error) {
-			if options.Options, err = common.getOptions(command, reportPath); err != nil {
+			options.Options, err = common.getOptions(command, reportPath)
+			if err != nil {
 				return err
 			}
 			result, err := bench.RunLocal(command.Context(), options)
@@ -76,10 +77,12 @@ their times by other means. 'baton bench merge' makes the report and decides whe
     --workload storm.yaml --start-time 1800000000 --shard-index 0 --shard-count 4 --samples 0.samples`,
 		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) (err error) {
-			if options.Options, err = common.getOptions(command, samplesPath); err != nil {
+			options.Options, err = common.getOptions(command, samplesPath)
+			if err != nil {
 				return err
 			}
-			if options.Cluster, err = cluster.getConfig(); err != nil {
+			options.Cluster, err = cluster.getConfig()
+			if err != nil {
 				return err
 			}
 			options.Start, options.CAFile = time.Unix(startSeconds, 0), cmp.Or(cluster.caFile, os.Getenv("BATON_CA_FILE"))
@@ -161,7 +164,8 @@ func (f *benchFlags) getOptions(command *cobra.Command, outputPath string) (benc
 
 // checkWritable leaves an existing file unchanged, and creates none.
 func checkWritable(path string) error {
-	if _, err := os.Lstat(path); errors.Is(err, os.ErrNotExist) {
+	_, err := os.Lstat(path)
+	if errors.Is(err, os.ErrNotExist) {
 		defer os.Remove(path)
 	}
 	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE, 0o666)

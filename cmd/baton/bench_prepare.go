@@ -26,10 +26,12 @@ The hosts file assigns machines to the workload's nodes, sites or regions, or to
 		Args:    cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) (err error) {
 			options.WorkloadText, err = os.ReadFile(workloadPath)
-			if err := errors.Join(err, config.LoadFile(hostsPath, &options.Hosts)); err != nil {
+			err = errors.Join(err, config.LoadFile(hostsPath, &options.Hosts))
+			if err != nil {
 				return err
 			}
-			if err := prepare.WriteFiles(options); err != nil {
+			err = prepare.WriteFiles(options)
+			if err != nil {
 				return err
 			}
 			_, err = fmt.Fprintf(command.OutOrStdout(), `Copy %s/hosts/HOST to each machine, with baton in $PATH or named by $BATON, and run:

@@ -36,7 +36,8 @@ func (f *clientFlags) getConfig() (config client.Config, err error) {
 		return config, errors.New("no server: set --server or BATON_SERVER")
 	}
 	if caFile := cmp.Or(f.caFile, os.Getenv("BATON_CA_FILE")); caFile != "" {
-		if config.TLS, err = loadTrustedCertificates(caFile); err != nil {
+		config.TLS, err = loadTrustedCertificates(caFile)
+		if err != nil {
 			return config, err
 		}
 		config.GetTLS = newCertificateReloader(caFile, config.TLS)
@@ -46,7 +47,8 @@ func (f *clientFlags) getConfig() (config client.Config, err error) {
 		config.Token, err = readTrimmedFile(tokenFile)
 		return config, err
 	}
-	if config.Token = strings.TrimSpace(cmp.Or(f.token, os.Getenv("BATON_TOKEN"))); config.Token == "" {
+	config.Token = strings.TrimSpace(cmp.Or(f.token, os.Getenv("BATON_TOKEN")))
+	if config.Token == "" {
 		return config, errors.New("no access token: set --token, --token-file or BATON_TOKEN")
 	}
 	return config, nil
@@ -57,7 +59,8 @@ func newCertificateReloader(path string, initial *tls.Config) func() *tls.Config
 	var latest atomic.Pointer[tls.Config]
 	latest.Store(initial)
 	return func() *tls.Config {
-		if loaded, err := loadTrustedCertificates(path); err == nil {
+		loaded, err := loadTrustedCertificates(path)
+		if err == nil {
 			latest.Store(loaded)
 		}
 		return latest.Load()
@@ -70,7 +73,8 @@ func loadTrustedCertificates(path string) (*tls.Config, error) {
 		return nil, err
 	}
 	pool := x509.NewCertPool()
-	if !pool.AppendCertsFromPEM([]byte(certificates)) {
+	isAppended := pool.AppendCertsFromPEM([]byte(certificates))
+	if !isAppended {
 		return nil, fmt.Errorf("file %q holds no PEM certificate", path)
 	}
 	return &tls.Config{RootCAs: pool}, nil

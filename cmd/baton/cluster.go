@@ -51,7 +51,8 @@ func newChangeCommand(flags *clientFlags, action, summary string, run func(*clus
 		Example: fmt.Sprintf("  baton cluster %[1]s ams/2\n  baton cluster %[1]s ams", action),
 		Args:    cobra.MinimumNArgs(1),
 		RunE: func(command *cobra.Command, targets []string) (err error) {
-			if change.config, err = flags.getConfig(); err != nil {
+			change.config, err = flags.getConfig()
+			if err != nil {
 				return err
 			}
 			change.command, change.body.Targets = command, targets
@@ -63,14 +64,16 @@ func newChangeCommand(flags *clientFlags, action, summary string, run func(*clus
 }
 
 func runDrain(change *clusterChange) error {
-	if err := change.postAction("drain"); err != nil {
+	err := change.postAction("drain")
+	if err != nil {
 		return err
 	}
 	return change.waitUntil(changeProgress.isEmptied, "Drained.")
 }
 
 func runUndrain(change *clusterChange) error {
-	if err := change.postAction("undrain"); err != nil {
+	err := change.postAction("undrain")
+	if err != nil {
 		return err
 	}
 	return change.waitUntil(changeProgress.isBalanced, "Active.")
@@ -79,7 +82,8 @@ func runUndrain(change *clusterChange) error {
 func runRemove(change *clusterChange) error {
 	// Separate map versions let owners learn of the drain before acceptors decline their segments.
 	for _, action := range []string{"drain", "remove"} {
-		if err := change.postAction(action); err != nil {
+		err := change.postAction(action)
+		if err != nil {
 			return err
 		}
 	}
@@ -90,7 +94,8 @@ func newDeclareLostCommand(flags *clientFlags) *cobra.Command {
 	var acceptsDataLoss bool
 	command := newChangeCommand(flags, "declare-lost", "Declare that stopped nodes and their data are permanently gone", func(change *clusterChange) error {
 		change.body.AcceptDataLoss = acceptsDataLoss
-		if err := change.postAction("declare-lost"); err != nil {
+		err := change.postAction("declare-lost")
+		if err != nil {
 			return err
 		}
 		for _, node := range change.recorded.Nodes {
@@ -112,7 +117,8 @@ func newAddCommand(flags *clientFlags) *cobra.Command {
 			return err
 		}
 		// Without this file, provision.WriteCluster would create a second cluster.
-		if _, err := os.Stat(filepath.Join(directory, config.InitialMapFileName)); err != nil {
+		_, err = os.Stat(filepath.Join(directory, config.InitialMapFileName))
+		if err != nil {
 			return fmt.Errorf("--directory must be the directory that 'baton init' created: %w", err)
 		}
 		return runAdd(change, directory, added)
@@ -139,17 +145,20 @@ func loadAddedNodes(topologyFile, directory string, targets []string) (*config.T
 }
 
 func runAdd(change *clusterChange, directory string, added *config.Topology) error {
-	if err := change.checkAddedSettings(directory, added); err != nil {
+	err := change.checkAddedSettings(directory, added)
+	if err != nil {
 		return err
 	}
 	for _, node := range added.Nodes {
 		change.body.Nodes = append(change.body.Nodes, api.NewNode{Name: node.Name, Region: node.Region, PeerAddress: node.PeerAddress, ClientURL: node.ClientURL})
 	}
 	// The cluster comes first, so that a node that it refuses gets no certificate.
-	if err := change.postAction("add"); err != nil {
+	err = change.postAction("add")
+	if err != nil {
 		return err
 	}
-	if err := errors.Join(provision.RecordAddedNodes(directory, added), provision.RemoveBootstrapFiles(directory), provision.WriteCluster(directory, added)); err != nil {
+	err = errors.Join(provision.RecordAddedNodes(directory, added), provision.RemoveBootstrapFiles(directory), provision.WriteCluster(directory, added))
+	if err != nil {
 		return err
 	}
 	for _, node := range added.ListNodes() {
@@ -170,7 +179,8 @@ func newProgressCommand(flags *clientFlags) *cobra.Command {
 				return err
 			}
 			var progress membership.Progress
-			if err := client.Call(command.Context(), clientConfig, http.MethodGet, api.MembershipPath, nil, &progress); err != nil {
+			err = client.Call(command.Context(), clientConfig, http.MethodGet, api.MembershipPath, nil, &progress)
+			if err != nil {
 				return err
 			}
 			return printStatus(command.OutOrStdout(), progress, isJSON, printProgressTable)

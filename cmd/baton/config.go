@@ -64,7 +64,8 @@ It prints the settings that are not defaults, changes nothing, and contacts no n
 }
 
 func checkClusterDirectory(command *cobra.Command, topologyFile, directory string) error {
-	if _, err := os.Stat(directory); err != nil {
+	_, err := os.Stat(directory)
+	if err != nil {
 		return fmt.Errorf("--directory: %w", err)
 	}
 	_, configurations, err := loadUniformCluster(topologyFile, directory)

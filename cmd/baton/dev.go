@@ -39,7 +39,8 @@ Both files also have the secret that signs the events for --webhook-url.`,
 		RunE: func(command *cobra.Command, _ []string) error {
 			surviveClosedPipes()
 			spec, err := loadDevSpec(directory, workloadFile)
-			if err := errors.Join(err, settings.Webhook.Validate(), settings.Broadcasts.Validate()); err != nil {
+			err = errors.Join(err, settings.Webhook.Validate(), settings.Broadcasts.Validate())
+			if err != nil {
 				return err
 			}
 			spec.DirectIngest = true
@@ -55,7 +56,8 @@ Both files also have the secret that signs the events for --webhook-url.`,
 				return err
 			}
 			defer cluster.Close()
-			if err := cluster.WriteManifest(); err != nil {
+			err = cluster.WriteManifest()
+			if err != nil {
 				return err
 			}
 			printLocalCluster(command.OutOrStdout(), cluster)

@@ -43,7 +43,8 @@ certificate. It never replaces the CA, the signing keys, the initial map or a fi
 			if err != nil {
 				return err
 			}
-			if err := errors.Join(provision.WriteCluster(directory, layout), provision.CreateSharedFile(directory)); err != nil {
+			err = errors.Join(provision.WriteCluster(directory, layout), provision.CreateSharedFile(directory))
+			if err != nil {
 				return err
 			}
 			output := command.OutOrStdout()

@@ -55,12 +55,14 @@ With --from or --to, list those that were in progress at any time in that period
 
 func newTimeParser(target *time.Time) func(string) error {
 	return func(text string) (err error) {
-		if age, err := time.ParseDuration(text); err == nil {
+		age, parseErr := time.ParseDuration(text)
+		if parseErr == nil {
 			*target = time.Now().Add(-age.Abs())
 			return nil
 		}
 		for _, layout := range []string{time.RFC3339, time.DateOnly} {
-			if *target, err = time.ParseInLocation(layout, text, time.Local); err == nil {
+			*target, err = time.ParseInLocation(layout, text, time.Local)
+			if err == nil {
 				*target = protocol.MarkTimeAsSet(*target)
 				return nil
 			}

@@ -124,7 +124,8 @@ func (f *publishFlags) getOptions(input io.Reader) (client.PublisherOptions, err
 		options.Input = findInputFile(input)
 	}
 	// Any input but a file may be live, and then loses what it cannot write.
-	if options.IsLive = options.Input == nil; options.IsLive && options.SpoolDirectory == "" {
+	options.IsLive = options.Input == nil
+	if options.IsLive && options.SpoolDirectory == "" {
 		options.OverflowDirectory = findStateDirectory()
 	}
 	if f.bufferSize != "" {

@@ -82,7 +82,8 @@ func copyInput(ctx context.Context, output io.Writer, input io.Reader) error {
 			}
 			remainingWait -= time.Since(startedAt)
 		}
-		if _, err := output.Write(buffer[:result.count]); err != nil || errors.Is(result.err, io.EOF) {
+		_, err := output.Write(buffer[:result.count])
+		if err != nil || errors.Is(result.err, io.EOF) {
 			return err
 		}
 		if result.err != nil {

@@ -72,7 +72,8 @@ func reportRecovery(output io.Writer, status client.PublisherStatus) {
 // countWrappedRows returns the number of terminal rows that line takes after its first.
 func countWrappedRows(output io.Writer, line string) int {
 	if descriptor, found := findTerminal(output); found {
-		if width, _, err := term.GetSize(descriptor); err == nil && width > 0 {
+		width, _, err := term.GetSize(descriptor)
+		if err == nil && width > 0 {
 			return (utf8.RuneCountInString(line) - 1) / width
 		}
 	}

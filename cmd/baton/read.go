@@ -40,7 +40,8 @@ func newReadCommand() *cobra.Command {
 				return errors.New("--end-offset is 0, expected at least 1")
 			}
 			options.OnStart = func(offset protocol.Offset) {
-				if options.Offset = offset; options.Range.StartsAtLatestKeyframe || !options.Range.StartTime.IsZero() {
+				options.Offset = offset
+				if options.Range.StartsAtLatestKeyframe || !options.Range.StartTime.IsZero() {
 					fmt.Fprintf(command.ErrOrStderr(), "start_offset=%d\n", offset)
 					diagnostics.Flush(diagnosticsTimeout) // A script may need the offset before the first byte.
 				}

@@ -33,7 +33,8 @@ func copyMP4(ctx context.Context, output io.Writer, config client.Config, stream
 		go func() { converted.CloseWithError(file.Write(converted, listChunks(ctx, config, stream, options))) }()
 		_, err = copyOutput(ctx, output, input)
 	}
-	if err = cmp.Or(err, incompleteErr); err != nil {
+	err = cmp.Or(err, incompleteErr)
+	if err != nil {
 		return fmt.Errorf("read stream %q as MP4: %w", stream, err)
 	}
 	return nil

@@ -33,7 +33,8 @@ func newRootCommand() *cobra.Command {
 func addUsageToArgumentErrors(command *cobra.Command) {
 	if validateArguments := command.Args; validateArguments != nil {
 		command.Args = func(command *cobra.Command, arguments []string) error {
-			if err := validateArguments(command, arguments); err != nil {
+			err := validateArguments(command, arguments)
+			if err != nil {
 				return fmt.Errorf("%w (usage: %s)", err, command.UseLine())
 			}
 			return nil

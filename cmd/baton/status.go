@@ -39,7 +39,8 @@ func newStatusCommand() *cobra.Command {
 				return printStatus(command.OutOrStdout(), status, isJSON, printStreamTable)
 			}
 			var status protocol.ClusterStatus
-			if err := client.Call(command.Context(), config, http.MethodGet, "/v1/cluster", nil, &status); err != nil {
+			err = client.Call(command.Context(), config, http.MethodGet, "/v1/cluster", nil, &status)
+			if err != nil {
 				return err
 			}
 			return printStatus(command.OutOrStdout(), status, isJSON, printClusterTable)

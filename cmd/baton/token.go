@@ -77,7 +77,8 @@ func (f *signingKeyFile) getPath() string {
 }
 
 func (f *signingKeyFile) loadKeys() (keys auth.Keys, err error) {
-	if err := config.LoadFile(f.getPath(), &keys); err != nil {
+	err = config.LoadFile(f.getPath(), &keys)
+	if err != nil {
 		return auth.Keys{}, fmt.Errorf("load the signing keys from --directory: %w", err)
 	}
 	return keys, nil

@@ -76,7 +76,8 @@ func newKeyEditCommand(use, short string, argumentCount int, edit func(keys *aut
 			if err != nil {
 				return err
 			}
-			if err := edit(&keys, arguments); err != nil {
+			err = edit(&keys, arguments)
+			if err != nil {
 				return err
 			}
 			return provision.WriteYAML(keyFile.getPath(), keys)

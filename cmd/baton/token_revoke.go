@@ -27,7 +27,8 @@ func newTokenRevokeCommand() *cobra.Command {
 				return err
 			}
 			var revoked api.Revocation
-			if err := client.Call(command.Context(), config, http.MethodPost, "/v1/revocations", api.Revocation{Token: strings.TrimSpace(arguments[0])}, &revoked); err != nil {
+			err = client.Call(command.Context(), config, http.MethodPost, "/v1/revocations", api.Revocation{Token: strings.TrimSpace(arguments[0])}, &revoked)
+			if err != nil {
 				return err
 			}
 			fmt.Fprintf(command.OutOrStdout(), "Revoked token %s, which was valid until %s.\n", revoked.ID, revoked.ExpiresAt.Format(time.RFC3339))

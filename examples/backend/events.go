@@ -38,11 +38,13 @@ type eventHandler struct {
 func (h *eventHandler) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	var event protocol.Event
 	body, err := io.ReadAll(http.MaxBytesReader(w, r.Body, maxEventBytes))
-	if err := errors.Join(err, h.verifier.Verify(body, r.Header), json.Unmarshal(body, &event)); err != nil {
+	err = errors.Join(err, h.verifier.Verify(body, r.Header), json.Unmarshal(body, &event))
+	if err != nil {
 		http.Error(w, err.Error(), http.StatusBadRequest)
 		return
 	}
-	if !h.advanceStream(event) {
+	isAdvanced := h.advanceStream(event)
+	if !isAdvanced {
 		return
 	}
 	fmt.Printf("%s %s epoch=%d offset=%d\n", event.Type, event.Data.Broadcast, event.Data.Epoch, event.Data.Offset)
@@ -67,7 +69,8 @@ func (h *eventHandler) advanceStream(event protocol.Event) bool {
 }
 
 func runJob(job func(protocol.Event) error, event protocol.Event) {
-	if err := job(event); err != nil {
+	err := job(event)
+	if err != nil {
 		log.Printf("job for %s of %s failed: %v", event.Type, event.Data.Broadcast, err)
 	}
 }

@@ -50,7 +50,8 @@ func (j mediaJobs) runFFmpeg(source protocol.EventData, options client.ReaderOpt
 	command := exec.Command("ffmpeg", slices.Concat([]string{"-v", "error", "-y", "-f", "mpegts", "-i", "-"}, outputOptions, []string{"file:" + path})...)
 	command.Stdin, command.Stderr = reader, os.Stderr
 	// After a broadcast has timed out, the reader ends with CodeIncomplete. Run returns that only if ffmpeg succeeded.
-	if err := command.Run(); protocol.GetCode(err) == protocol.CodeIncomplete {
+	err = command.Run()
+	if protocol.GetCode(err) == protocol.CodeIncomplete {
 		fmt.Println("wrote", path, "(incomplete: the publisher did not end the broadcast)")
 		return nil
 	} else if err != nil {

@@ -197,7 +197,8 @@ func FuzzVerifyToken(f *testing.F) {
 	f.Add(issued[:len(issued)-1])
 	f.Fuzz(func(t *testing.T, token string) {
 		// Base64 decoding ignores line breaks.
-		if _, err := keyring.VerifyToken(token); strings.Join(strings.Fields(token), "") != issued {
+		_, err := keyring.VerifyToken(token)
+		if strings.Join(strings.Fields(token), "") != issued {
 			require.Equal(t, protocol.CodeInvalidToken, protocol.GetCode(err))
 		}
 	})

@@ -15,7 +15,8 @@ var certificateFooter = regexp.MustCompile(`(?m)^[^#\n]*-----END CERTIFICATE----
 func ParseAuthorities(text []byte) (*x509.CertPool, error) {
 	pool, validCount := x509.NewCertPool(), 0
 	for block, rest := pem.Decode(text); block != nil; block, rest = pem.Decode(rest) {
-		if pool.AppendCertsFromPEM(pem.EncodeToMemory(block)) {
+		isAppended := pool.AppendCertsFromPEM(pem.EncodeToMemory(block))
+		if isAppended {
 			validCount++
 		}
 	}

@@ -27,7 +27,8 @@ var strictBase64 = base64.RawURLEncoding.Strict()
 
 // IssueCompactToken returns a token with a random ID that allows publishing stream until expiresAt.
 func (k *Keyring) IssueCompactToken(stream string, expiresAt time.Time) (string, error) {
-	if err := protocol.ValidateStreamName(stream); err != nil {
+	err := protocol.ValidateStreamName(stream)
+	if err != nil {
 		return "", err
 	}
 	body := make([]byte, compactDigestOffset)

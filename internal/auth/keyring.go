@@ -68,7 +68,8 @@ func (k *Keyring) SetKeys(keys Keys) {
 func (k *Keyring) SetRevocations(pageName string, revocations Revocations) {
 	k.mutex.Lock()
 	defer k.mutex.Unlock()
-	if k.revocationPages[pageName] = revocations; len(revocations) == 0 {
+	k.revocationPages[pageName] = revocations
+	if len(revocations) == 0 {
 		delete(k.revocationPages, pageName)
 	}
 	k.cancelBindings(revocations.checkToken)
@@ -82,7 +83,8 @@ func (k *Keyring) GetActiveKeyID() string { return k.keys.Load().Active }
 func (k *Keyring) SetStale(isStale bool) {
 	k.mutex.Lock()
 	defer k.mutex.Unlock()
-	if k.isStale.Store(isStale); isStale {
+	k.isStale.Store(isStale)
+	if isStale {
 		k.cancelBindings(k.checkStaleBinding)
 	}
 }
@@ -123,7 +125,8 @@ func (k *Keyring) BindContext(parent context.Context, claims Claims) (ctx contex
 	k.mutex.Lock()
 	defer k.mutex.Unlock()
 	k.bindings[&claims] = cancel
-	if err := cmp.Or(k.checkRevocation(claims), k.checkStaleBinding(claims)); err != nil {
+	err := cmp.Or(k.checkRevocation(claims), k.checkStaleBinding(claims))
+	if err != nil {
 		cancel(err)
 	}
 	return ctx, func() {
@@ -169,7 +172,8 @@ func computeSignature(secret, purpose string, value []byte) []byte {
 // cancelBindings requires the mutex.
 func (k *Keyring) cancelBindings(checkClaims func(Claims) error) {
 	for claims, cancel := range k.bindings {
-		if err := checkClaims(*claims); err != nil {
+		err := checkClaims(*claims)
+		if err != nil {
 			cancel(err)
 		}
 	}
@@ -178,7 +182,8 @@ func (k *Keyring) cancelBindings(checkClaims func(Claims) error) {
 // checkRevocation requires the mutex.
 func (k *Keyring) checkRevocation(claims Claims) error {
 	for _, revocations := range k.revocationPages {
-		if err := revocations.checkToken(claims); err != nil {
+		err := revocations.checkToken(claims)
+		if err != nil {
 			return err
 		}
 	}
@@ -202,7 +207,8 @@ func (k *Keyring) checkSigningKey(claims Claims) error {
 	if claims.KeyGeneration != 0 && keys.RetiredSecrets[claims.KeyID] != "" {
 		return nil
 	}
-	if _, err := keys.findSecret(claims.KeyID); err != nil {
+	_, err := keys.findSecret(claims.KeyID)
+	if err != nil {
 		return protocol.Errorf(protocol.CodeInvalidToken, "%v", err)
 	}
 	return nil

@@ -47,7 +47,8 @@ func (k *Keys) AddBackendKey() string {
 
 // RetireKey moves an inactive key to RetiredSecrets.
 func (k *Keys) RetireKey(keyID string) error {
-	if err := cmp.Or(k.checkInactive(keyID), k.checkUnrestricted(keyID)); err != nil {
+	err := cmp.Or(k.checkInactive(keyID), k.checkUnrestricted(keyID))
+	if err != nil {
 		return err
 	}
 	k.moveSecret(keyID, &k.RetiredSecrets)
@@ -79,7 +80,8 @@ func (k *Keys) checkUnrestricted(keyID string) error {
 
 // ActivateKey makes an existing key the one that signs.
 func (k *Keys) ActivateKey(keyID string) error {
-	if err := k.checkUnrestricted(keyID); err != nil {
+	err := k.checkUnrestricted(keyID)
+	if err != nil {
 		return err
 	}
 	k.Active = keyID
@@ -88,14 +90,15 @@ func (k *Keys) ActivateKey(keyID string) error {
 
 // RemoveKey removes an existing, inactive key.
 func (k *Keys) RemoveKey(keyID string) error {
-	if err := k.checkInactive(keyID); err != nil {
+	err := k.checkInactive(keyID)
+	if err != nil {
 		return err
 	}
 	if k.RetiredSecrets[keyID] != "" {
 		delete(k.RetiredSecrets, keyID)
 		return nil
 	}
-	_, err := k.findSecret(keyID)
+	_, err = k.findSecret(keyID)
 	delete(k.Secrets, keyID)
 	delete(k.BackendSecrets, keyID)
 	return err

@@ -23,7 +23,8 @@ func ParsePeerCredentials(authorities []byte, pair KeyPair) (*PeerCredentials, e
 		return nil, err
 	}
 	credentials := &PeerCredentials{Certificate: certificate}
-	if credentials.Authorities, err = ParseAuthorities(authorities); err != nil {
+	credentials.Authorities, err = ParseAuthorities(authorities)
+	if err != nil {
 		return nil, err
 	}
 	chain, err := x509.ParseCertificates(slices.Concat(certificate.Certificate...))

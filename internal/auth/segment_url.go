@@ -31,7 +31,8 @@ func (k *Keyring) SignSegmentPath(keyID, path string, expiresAt time.Time) (quer
 // VerifySegmentPath returns the expiresAt that SignSegmentPath was given, which may have passed. It accepts
 // a backend key, whose holder can also sign a token that reads the stream.
 func (k *Keyring) VerifySegmentPath(path string, query url.Values) (expiresAt time.Time, err error) {
-	if err := k.checkClock(); err != nil { // The caller could not tell whether the URL has expired.
+	err = k.checkClock()
+	if err != nil { // The caller could not tell whether the URL has expired.
 		return time.Time{}, err
 	}
 	seconds, _ := strconv.ParseInt(query.Get("expires"), 10, 64) // A malformed number matches no signature.

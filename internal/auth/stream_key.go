@@ -29,7 +29,8 @@ func (k *Keyring) AuthorizePublisher(token, stream string) (Claims, error) {
 	if !isStreamKey {
 		return k.Authorize(token, stream, ActionPublish)
 	}
-	if err := k.checkClock(); err != nil { // A key does not expire, but its chunks would keep a wrong date.
+	err := k.checkClock()
+	if err != nil { // A key does not expire, but its chunks would keep a wrong date.
 		return Claims{}, err
 	}
 	decoded, err := strictBase64.DecodeString(encoded)

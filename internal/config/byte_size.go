@@ -24,7 +24,8 @@ func (s *ByteSize) UnmarshalText(text []byte) error {
 // String uses a unit only if the result is exact.
 func (s ByteSize) String() string {
 	for _, text := range []string{humanize.IBytes(uint64(s)), humanize.Bytes(uint64(s))} {
-		if size, err := humanize.ParseBytes(text); err == nil && size == uint64(s) {
+		size, err := humanize.ParseBytes(text)
+		if err == nil && size == uint64(s) {
 			return text
 		}
 	}

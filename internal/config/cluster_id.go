@@ -56,7 +56,8 @@ func ReadClusterID(directory string) (clusterID ClusterID, err error) {
 		return clusterID, err
 	}
 	value, generatedAt, isGenerated := strings.Cut(strings.TrimSpace(string(data)), " ")
-	if clusterID.Value = value; isGenerated {
+	clusterID.Value = value
+	if isGenerated {
 		clusterID.GeneratedAt, err = time.Parse(time.RFC3339Nano, generatedAt)
 	}
 	if err != nil || !IsClusterID(value) {

@@ -121,7 +121,8 @@ func FuzzDecodeNode(f *testing.F) {
 	f.Add("peer: &a {listen: ':1'}\nclient: {<<: *a, plain_http: 3}")
 	f.Fuzz(func(t *testing.T, text string) {
 		node := DefaultNode()
-		if Decode([]byte(text), &node) == nil && node.Client.PlainHTTP {
+		err := Decode([]byte(text), &node)
+		if err == nil && node.Client.PlainHTTP {
 			require.True(t, IsLoopback(node.Client.Listen))
 		}
 	})

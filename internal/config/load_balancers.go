@@ -14,10 +14,12 @@ type LoadBalancers struct {
 
 // ParseSources parses both lists.
 func (l LoadBalancers) ParseSources() (proxyProtocol, forwardedFor proxy.Sources, err error) {
-	if proxyProtocol, err = proxy.ParseSources(l.ProxyProtocol); err != nil {
+	proxyProtocol, err = proxy.ParseSources(l.ProxyProtocol)
+	if err != nil {
 		return nil, nil, fmt.Errorf("load_balancers.proxy_protocol: %w", err)
 	}
-	if forwardedFor, err = proxy.ParseSources(l.ForwardedFor); err != nil {
+	forwardedFor, err = proxy.ParseSources(l.ForwardedFor)
+	if err != nil {
 		return nil, nil, fmt.Errorf("load_balancers.forwarded_for: %w", err)
 	}
 	return proxyProtocol, forwardedFor, nil

@@ -69,17 +69,20 @@ func (a Archive) validate() error {
 	if err != nil || endpoint.Host == "" || endpoint.User != nil || endpoint.RequestURI() != "/" {
 		return errors.New("archive.endpoint must be a URL without credentials or a path, such as https://s3.example.com")
 	}
-	if err := validateScheme("archive.endpoint", endpoint); err != nil {
+	err = validateScheme("archive.endpoint", endpoint)
+	if err != nil {
 		return err
 	}
-	if err := s3utils.CheckValidBucketName(a.Bucket); err != nil {
+	err = s3utils.CheckValidBucketName(a.Bucket)
+	if err != nil {
 		return fmt.Errorf("archive.bucket is %q: %w", a.Bucket, err)
 	}
 	return nil
 }
 
 func validateOptionalRange[T ~int64](key string, value, minimum, maximum T) error {
-	if err := validateRange(key, value, minimum, maximum); err != nil && value != 0 {
+	err := validateRange(key, value, minimum, maximum)
+	if err != nil && value != 0 {
 		return fmt.Errorf("%w, or 0", err)
 	}
 	return nil

@@ -133,7 +133,8 @@ func DefaultNode() Node {
 // LoadNode reads the configuration file at path, and resolves its relative paths.
 func LoadNode(path string) (Node, error) {
 	node := DefaultNode()
-	if err := LoadFile(path, &node); err != nil {
+	err := LoadFile(path, &node)
+	if err != nil {
 		return Node{}, err
 	}
 	for _, setting := range node.listPaths() {
@@ -195,7 +196,8 @@ func (n *Node) Validate() error {
 			errs = append(errs, fmt.Errorf("%s is empty, expected a path", setting.key))
 		}
 	}
-	if err := srt.ValidatePassphrase(n.Direct.SRTPassphrase); err != nil {
+	err := srt.ValidatePassphrase(n.Direct.SRTPassphrase)
+	if err != nil {
 		errs = append(errs, fmt.Errorf("direct.srt_passphrase: %w", err))
 	}
 	if n.Client.PlainHTTP && !IsLoopback(n.Client.Listen) {
@@ -229,7 +231,8 @@ func validateOptionalAddress(key, address string) error {
 
 func validateAddress(key, address string) error {
 	_, port, _ := net.SplitHostPort(address)
-	if number, err := strconv.ParseUint(port, 10, 16); err != nil || number == 0 {
+	number, err := strconv.ParseUint(port, 10, 16)
+	if err != nil || number == 0 {
 		return fmt.Errorf("%s is %q, expected HOST:PORT with a port from 1 to 65535", key, address)
 	}
 	return nil

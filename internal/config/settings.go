@@ -53,7 +53,8 @@ func (n Node) GetClusterSettings() Settings {
 		section, name, _ := strings.Cut(key, ".")
 		return section != "retention" && section != "broadcasts" && (section != "archive" || name == "credentials_file" || name == "region")
 	})
-	if settings["webhook.url"] = `""`; n.Webhook.URL != "" {
+	settings["webhook.url"] = `""`
+	if n.Webhook.URL != "" {
 		settings["webhook.url"] = fmt.Sprintf(`%s%08x"`, checksumPrefix, crc32.ChecksumIEEE([]byte(n.Webhook.URL)))
 	}
 	return settings
@@ -80,7 +81,8 @@ func (s Settings) FormatKeys(keys []string) string {
 // EncodeFile returns DefaultNodeFile with these values. A key that s lacks becomes a comment.
 func (s Settings) EncodeFile() string {
 	var document yaml.Node
-	if err := yaml.Unmarshal([]byte(DefaultNodeFile), &document); err != nil {
+	err := yaml.Unmarshal([]byte(DefaultNodeFile), &document)
+	if err != nil {
 		panic(fmt.Sprintf("decode the default file: %v", err))
 	}
 	lines, defaults := strings.Split(DefaultNodeFile, "\n"), DefaultNode().GetSettings()

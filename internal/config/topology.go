@@ -80,7 +80,8 @@ func (t *Topology) ListNodes() []topology.Node {
 
 // Validate is ValidateNodes, and checks that the nodes can form a new cluster.
 func (t *Topology) Validate() error {
-	if err := t.ValidateNodes(); err != nil {
+	err := t.ValidateNodes()
+	if err != nil {
 		return err
 	}
 	if t.MinRelease > topology.CurrentRelease {
@@ -104,7 +105,8 @@ func (t *Topology) ValidateNodes() error {
 	}
 	indexByIdentity, regionBySite := map[string]int{}, map[string]string{}
 	for index, node := range t.ListNodes() {
-		if err := ValidateNode(node); err != nil {
+		err := ValidateNode(node)
+		if err != nil {
 			return fmt.Errorf("nodes[%d]: %w", index, err)
 		}
 		for _, identity := range []string{"name " + string(node.ID), "peer_address " + node.PeerAddress} {
@@ -144,7 +146,8 @@ func ValidateNode(node topology.Node) error {
 	if !IsNodeName(string(node.ID)) {
 		return fmt.Errorf("name is %.80q, expected SITE/ID such as ams/1, of at most %d bytes", node.ID, maxNameBytes)
 	}
-	if err := validateAddress("peer_address", node.PeerAddress); err != nil {
+	err := validateAddress("peer_address", node.PeerAddress)
+	if err != nil {
 		return err
 	}
 	if host, _, _ := net.SplitHostPort(node.PeerAddress); !IsHost(host) {

@@ -45,7 +45,8 @@ func LoadFile(path string, target File) error {
 	if err != nil {
 		return err
 	}
-	if err := Decode(data, target); err != nil {
+	err = Decode(data, target)
+	if err != nil {
 		return fmt.Errorf("%s: %w", path, err)
 	}
 	return nil
@@ -57,7 +58,8 @@ func Decode(data []byte, target File) error {
 		return fmt.Errorf("the file is larger than %d bytes", maxFileBytes)
 	}
 	var document yaml.Node
-	if err := yaml.Unmarshal(data, &document); err != nil {
+	err := yaml.Unmarshal(data, &document)
+	if err != nil {
 		if strings.Contains(err.Error(), "unknown anchor") { // The library quotes the value, which may be a secret.
 			return errors.New("a value starts with *, but no anchor has that name: put the value in quotes")
 		}
@@ -69,12 +71,14 @@ func Decode(data []byte, target File) error {
 	decoder := yaml.NewDecoder(bytes.NewReader(data))
 	decoder.KnownFields(true)
 	for _, root := range document.Content {
-		if err := cmp.Or(locateError(root, reflect.TypeOf(target).Elem(), ""), decoder.Decode(target)); err != nil {
+		err := cmp.Or(locateError(root, reflect.TypeOf(target).Elem(), ""), decoder.Decode(target))
+		if err != nil {
 			return err
 		}
 	}
 	var nextDocument any
-	if err := decoder.Decode(&nextDocument); nextDocument != nil || err != nil && !errors.Is(err, io.EOF) {
+	err = decoder.Decode(&nextDocument)
+	if nextDocument != nil || err != nil && !errors.Is(err, io.EOF) {
 		return errors.New("the file has more than one YAML document")
 	}
 	return target.Validate()
@@ -96,7 +100,8 @@ func locateError(node *yaml.Node, valueType reflect.Type, path string) error {
 		return locateFieldError(node, valueType, path)
 	case node.Kind == yaml.SequenceNode && valueType.Kind() == reflect.Slice:
 		for index, element := range node.Content {
-			if err := locateError(element, valueType.Elem(), fmt.Sprintf("%s[%d]", path, index)); err != nil {
+			err := locateError(element, valueType.Elem(), fmt.Sprintf("%s[%d]", path, index))
+			if err != nil {
 				return err
 			}
 		}
@@ -138,7 +143,8 @@ func locateFieldError(mapping *yaml.Node, structType reflect.Type, path string) 
 		if !isKnown {
 			return fmt.Errorf("line %d: unknown key %.80q, expected one of: %s", key.Line, keyPrefix.FindString(keyPath), strings.Join(slices.Sorted(maps.Keys(fieldTypes)), ", "))
 		}
-		if err := locateError(value, fieldType, keyPath); err != nil {
+		err := locateError(value, fieldType, keyPath)
+		if err != nil {
 			return err
 		}
 	}

@@ -79,7 +79,8 @@ func (s *splitter) addSpan(span []byte, kind mpegts.SpanKind) {
 	if s.isStrict && kind != mpegts.SpanPacket {
 		stored = nil
 	}
-	if s.buffer = append(s.buffer, stored...); s.headerBytes > 0 {
+	s.buffer = append(s.buffer, stored...)
+	if s.headerBytes > 0 {
 		s.headerBytes += len(stored)
 	}
 	// prefixBytes is what a chunk that starts with the span would hold now.
@@ -95,7 +96,8 @@ func (s *splitter) addSpan(span []byte, kind mpegts.SpanKind) {
 	case mpegts.SpanForeign:
 		s.foreignBytes, continuesTables = s.foreignBytes+int64(len(span)), false
 	}
-	if s.tableBytes = 0; continuesTables {
+	s.tableBytes = 0
+	if continuesTables {
 		s.tableBytes = min(prefixBytes, len(s.buffer))
 	}
 }
@@ -156,7 +158,8 @@ func (s *splitter) scanAudioStart(packet mpegts.Packet, prefixBytes int) {
 	}
 	flags, startsChunk := s.marker.addAudioFrame(ticks)
 	// Audio directly before the first video frame shares its chunk.
-	if flags |= formatFlags; flags != 0 || (startsChunk && (s.hasMainFrame || s.marker.segmentCount > 1)) {
+	flags |= formatFlags
+	if flags != 0 || (startsChunk && (s.hasMainFrame || s.marker.segmentCount > 1)) {
 		s.startChunk(prefixBytes, flags)
 	}
 }
@@ -202,7 +205,8 @@ func (s *splitter) replaceHeader(pid uint16, packets []byte, frameBytes int) {
 func (s *splitter) addMainFrame(frame mpegts.Frame) {
 	prefixBytes := s.headerBytes
 	s.headerBytes = 0
-	if flags := s.marker.addMainFrame(frame); flags != 0 || s.hasMainFrame || s.flags&protocol.FlagKeyframe == 0 {
+	flags := s.marker.addMainFrame(frame)
+	if flags != 0 || s.hasMainFrame || s.flags&protocol.FlagKeyframe == 0 {
 		s.startChunk(prefixBytes, flags)
 	}
 	s.hasMainFrame = true
@@ -250,7 +254,8 @@ func (s *splitter) flushScanned() {
 // flushAll also writes an incomplete packet, unless the input is strict.
 func (s *splitter) flushAll() {
 	s.framer.Flush(s.addSpan)
-	if s.flushScanned(); !s.isStrict {
+	s.flushScanned()
+	if !s.isStrict {
 		pending := s.framer.GetPending()
 		s.buffer, s.writtenPendingBytes = append(s.buffer, pending[s.writtenPendingBytes:]...), len(pending)
 		s.writeChunk(len(s.buffer))

@@ -35,7 +35,8 @@ func (s *Stopwatch) GetElapsed() time.Duration {
 }
 
 func (s *Stopwatch) updateElapsed() {
-	if interval := s.clock.Tick(time.Since(stopwatchOrigin)); s.isRunning {
+	interval := s.clock.Tick(time.Since(stopwatchOrigin))
+	if s.isRunning {
 		s.elapsed += interval
 	}
 }

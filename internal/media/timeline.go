@@ -67,7 +67,8 @@ type pictureGroup struct {
 }
 
 func (g *pictureGroup) addPicture(isIDR bool) {
-	if g.pictureCount++; g.pictureCount == 1 {
+	g.pictureCount++
+	if g.pictureCount == 1 {
 		g.startsWithIDR = isIDR
 	}
 }
@@ -118,7 +119,8 @@ func (m *marker) setAudioFormat(format mpegts.AudioFormat, canStartChunk bool) p
 		m.warnings.reportOnce("the AAC audio has a profile other than LC or HE, or a channel layout such as 2.1 or 4.1; it is stored, but browsers may fail to play the stream")
 	}
 	previous := m.audioFormat
-	switch m.audioFormat = cmp.Or(format, previous); {
+	m.audioFormat = cmp.Or(format, previous)
+	switch {
 	case previous == (mpegts.AudioFormat{}) || previous == m.audioFormat:
 	case canStartChunk && m.hasKeyframe && !previous.HasSameRate(format):
 		m.warnings.reportOnce("the AAC sample rate or profile changes between keyframes; HLS viewers cannot join until the next keyframe")
@@ -133,7 +135,8 @@ func (m *marker) setAudioFormat(format mpegts.AudioFormat, canStartChunk bool) p
 // advanceClock ends the timeline if a track starts after its first segment. HLS thus finds the
 // track in the last segment of the timeline, and fills it into the others.
 func (m *marker) advanceClock(pid uint16, decodeTicks int64) (ticks, shift int64, isFirst bool) {
-	if isFirst = !slices.Contains(m.startedPIDs, pid); isFirst {
+	isFirst = !slices.Contains(m.startedPIDs, pid)
+	if isFirst {
 		m.startedPIDs = append(m.startedPIDs, pid)
 	}
 	if isFirst && m.segmentCount > 1 && !m.isEnding {
@@ -218,7 +221,8 @@ func (m *marker) addAudioFrame(decodeTicks int64) (flags protocol.ChunkFlags, st
 	}
 	m.ticks = ticks
 	isVideoPaused := m.hasKeyframe && ticks-m.pauseTicks >= minSplitPauseTicks && ticks-m.mainTicks >= minPauseTicks
-	switch flags = m.continueSegment(isVideoPaused && m.group.isRepeatable()); {
+	flags = m.continueSegment(isVideoPaused && m.group.isRepeatable())
+	switch {
 	case m.hasKeyframe || flags != 0:
 		return flags, true
 	case m.segmentCount == 1 || slices.Contains(m.startedPIDs, m.mainTrack.PID):

@@ -42,7 +42,8 @@ func (n *node) consumeBootstrapFiles() {
 
 func (n *node) removeBootstrapFiles() {
 	for _, path := range listBootstrapFiles(n.settings) {
-		if err := os.Remove(path); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		err := os.Remove(path)
+		if err != nil && !errors.Is(err, fs.ErrNotExist) {
 			n.logger.Error("delete the bootstrap file: with it, a start on an erased disk can create a second cluster", "error", err)
 		}
 	}

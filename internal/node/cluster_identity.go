@@ -37,7 +37,8 @@ func checkClusterIdentity(settings config.Node) (clusterIdentity, error) {
 	if err != nil {
 		return identity, err
 	}
-	if identity.configuredIDs = derivedIDs; clusterID.Value != "" {
+	identity.configuredIDs = derivedIDs
+	if clusterID.Value != "" {
 		identity.configuredIDs = []string{clusterID.Value}
 	}
 	storedIDs, err := config.ListClusterMarkers(settings.DataDirectory)
@@ -66,7 +67,8 @@ func listDerivedIDs(settings config.Node) ([]string, error) {
 	var layout config.Topology
 	var keys auth.Keys
 	clusterIDs, err := config.DeriveClusterIDs(settings.Peer.CAFile)
-	if err := cmp.Or(err, config.LoadFile(settings.InitialMapFile, &layout), config.LoadFile(settings.SigningKeysFile, &keys)); err != nil {
+	err = cmp.Or(err, config.LoadFile(settings.InitialMapFile, &layout), config.LoadFile(settings.SigningKeysFile, &keys))
+	if err != nil {
 		return nil, err
 	}
 	for _, secret := range slices.AppendSeq(slices.Collect(maps.Values(keys.Secrets)), maps.Values(keys.RetiredSecrets)) {
@@ -110,7 +112,8 @@ func (c clusterIdentity) getMarkerPath(clusterID string) string {
 
 // writeMarkers keeps earlier markers, so a directory follows a rotation of the CA.
 func (c clusterIdentity) writeMarkers() error {
-	if err := os.MkdirAll(c.directory, 0o700); err != nil {
+	err := os.MkdirAll(c.directory, 0o700)
+	if err != nil {
 		return fmt.Errorf("create data_directory: %w", err)
 	}
 	for _, clusterID := range c.configuredIDs {

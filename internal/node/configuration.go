@@ -26,18 +26,22 @@ func CheckConfiguration(path string) (config.Node, error) {
 	}
 	var layout config.Topology
 	loaded, credentialsErr := loadCredentials(settings, metrics.NewExporter(prometheus.NewRegistry()))
-	if err := errors.Join(credentialsErr, config.LoadFile(settings.InitialMapFile, &layout)); err != nil {
+	err = errors.Join(credentialsErr, config.LoadFile(settings.InitialMapFile, &layout))
+	if err != nil {
 		return settings, err
 	}
 	if settings.Archive.Endpoint != "" {
-		if _, err := archive.OpenS3(archive.S3Config{Endpoint: settings.Archive.Endpoint, CredentialsFile: settings.Archive.CredentialsFile}); err != nil {
+		_, err := archive.OpenS3(archive.S3Config{Endpoint: settings.Archive.Endpoint, CredentialsFile: settings.Archive.CredentialsFile})
+		if err != nil {
 			return settings, fmt.Errorf("archive: %w", err)
 		}
 	}
-	if err := checkDirectoryAccess(settings.DataDirectory); err != nil {
+	err = checkDirectoryAccess(settings.DataDirectory)
+	if err != nil {
 		return settings, fmt.Errorf("data_directory %s: %w", settings.DataDirectory, err)
 	}
-	if _, err := checkClusterIdentity(settings); err != nil {
+	_, err = checkClusterIdentity(settings)
+	if err != nil {
 		return settings, err
 	}
 	return settings, checkDataDirectory(settings.DataDirectory, loaded.nodeID, layout.BuildInitialMap())

@@ -32,7 +32,8 @@ func (n *node) startDirectIngest(player media.Player) error {
 			return fmt.Errorf("%s: %w", endpoint.key, err)
 		}
 		n.startTask(func(ctx context.Context) {
-			if err := listener.Serve(ctx, handler); err != nil {
+			err := listener.Serve(ctx, handler)
+			if err != nil {
 				n.reportListenerFailure(listener.Addr(), err)
 			}
 		})

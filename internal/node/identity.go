@@ -22,10 +22,12 @@ func formatIdentity(self topology.NodeID, initialMap *topology.Map) string {
 }
 
 func claimDataDirectory(directory string, self topology.NodeID, initialMap *topology.Map) error {
-	if err := os.MkdirAll(directory, 0o700); err != nil {
+	err := os.MkdirAll(directory, 0o700)
+	if err != nil {
 		return fmt.Errorf("create data_directory: %w", err)
 	}
-	if err := checkDataDirectory(directory, self, initialMap); err != nil {
+	err = checkDataDirectory(directory, self, initialMap)
+	if err != nil {
 		return err
 	}
 	return os.WriteFile(filepath.Join(directory, formatIdentity(self, initialMap)), nil, 0o600)

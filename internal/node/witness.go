@@ -19,7 +19,8 @@ func (n *node) openWitness(self env.Sender, initialMap *topology.Map) *witness.W
 		return witness.Open(nil, self.Boot)
 	}
 	n.addCleanup(func() { file.Close() })
-	if err := file.CheckPersistence(); err != nil { // It still serves a process that restarts inside the container.
+	err = file.CheckPersistence()
+	if err != nil { // It still serves a process that restarts inside the container.
 		n.logger.Warn("the restart witness may not outlive this container, whose restart would count as a reboot", "error", err)
 	} else {
 		isPersistent.Set(1)

@@ -41,7 +41,8 @@ func (c *congestionControl) start(roundTrip time.Duration, sendProbe func() erro
 	c.ackedAt = monotime.Now()
 	c.controller = ratecontrol.New(time.Duration(c.ackedAt), roundTrip)
 	c.probeTimer = time.AfterFunc(math.MaxInt64, func() {
-		if !c.postponeProbe() && sendProbe() == nil {
+		isPostponed := c.postponeProbe()
+		if !isPostponed && sendProbe() == nil {
 			c.probeTimer.Reset(ratecontrol.ProbeInterval)
 		}
 	})
@@ -149,7 +150,8 @@ func (c *congestionControl) OnPacketSent(now monotime.Time, _ congestion.ByteCou
 	if c.dueAt.IsZero() {
 		c.dueAt = now.Add(c.controller.GetRoundTrip())
 	}
-	if c.controller.RecordSend(time.Duration(now), int64(number), int(size)) {
+	isRepeated := c.controller.RecordSend(time.Duration(now), int64(number), int(size))
+	if isRepeated {
 		c.repeatCount++
 	}
 	if probeAt, isPending := c.controller.GetProbeTime(); isPending && !c.isProbePending {

@@ -33,7 +33,8 @@ var getCertificate = sync.OnceValue(func() tls.Certificate {
 	key, keyError := ecdsa.GenerateKey(elliptic.P256(), rand.Reader)
 	template := &x509.Certificate{IPAddresses: []net.IP{net.IPv4(127, 0, 0, 1)}, NotAfter: time.Now().Add(24 * time.Hour)}
 	encoded, err := x509.CreateCertificate(rand.Reader, template, template, key.Public(), key)
-	if err = errors.Join(keyError, err); err != nil {
+	err = errors.Join(keyError, err)
+	if err != nil {
 		panic(err)
 	}
 	return tls.Certificate{Certificate: [][]byte{encoded}, PrivateKey: key}

@@ -45,7 +45,8 @@ func TestOutageIsProbedWithoutBackoffAndTheNodeEchoes(t *testing.T) {
 	// The data has 25 packets. With QUIC's backoff, 40 further ones would exceed the idle timeout.
 	packetCount := 0
 	conn := dialFiltered(t, func(packet []byte, send func([]byte)) {
-		if packetCount++; packetCount > 25+40 {
+		packetCount++
+		if packetCount > 25+40 {
 			send(packet)
 		}
 	})
@@ -63,7 +64,8 @@ func TestRetransmissionIsSentTwice(t *testing.T) {
 		if bytes.Equal(packet, previous) {
 			repeatCount.Add(1)
 		}
-		if previous = packet; packetCount.Add(1)%50 != 10 {
+		previous = packet
+		if packetCount.Add(1)%50 != 10 {
 			send(packet)
 		}
 	})

@@ -101,7 +101,8 @@ func (s *socket) ReadFrom(buffer []byte) (int, net.Addr, error) {
 			s.recordAnswer()
 			return byteCount, s.remote, nil
 		}
-		if err := s.handleError(conn, err); err != nil {
+		err = s.handleError(conn, err)
+		if err != nil {
 			return 0, nil, err
 		}
 		select {
@@ -122,7 +123,8 @@ func (s *socket) recordAnswer() {
 
 func (s *socket) WriteTo(packet []byte, _ net.Addr) (int, error) {
 	conn := s.prepareWrite()
-	if _, err := conn.Write(packet); err != nil {
+	_, err := conn.Write(packet)
+	if err != nil {
 		return len(packet), s.handleError(conn, err)
 	}
 	return len(packet), s.repeatPackets(conn, packet)
@@ -139,7 +141,8 @@ func (s *socket) getPacketBytes() int {
 func (s *socket) repeatPackets(conn net.Conn, packets []byte) error {
 	packetBytes := s.getPacketBytes()
 	for index := range s.congestion.takeRepeats((len(packets) + packetBytes - 1) / packetBytes) {
-		if _, err := conn.Write(packets[index*packetBytes : min(len(packets), (index+1)*packetBytes)]); err != nil {
+		_, err := conn.Write(packets[index*packetBytes : min(len(packets), (index+1)*packetBytes)])
+		if err != nil {
 			return s.handleError(conn, err)
 		}
 	}

@@ -18,7 +18,8 @@ type failingConn struct {
 func (*failingConn) RemoteAddr() net.Addr { return &net.UDPAddr{} }
 
 func (c *failingConn) Read([]byte) (int, error) {
-	if c.failureCount--; c.failureCount >= 0 {
+	c.failureCount--
+	if c.failureCount >= 0 {
 		return 0, io.EOF
 	}
 	return 0, nil

@@ -14,14 +14,16 @@ import (
 // runBaton runs j through `baton bench`, with its files under directory.
 func runBaton(ctx context.Context, executable, directory string, j job) (result, error) {
 	workloadPath, reportPath := filepath.Join(directory, "workload.yaml"), filepath.Join(directory, "report.json")
-	if err := os.WriteFile(workloadPath, formatWorkload(j), 0o600); err != nil {
+	err := os.WriteFile(workloadPath, formatWorkload(j), 0o600)
+	if err != nil {
 		return result{}, err
 	}
 	command := exec.CommandContext(ctx, executable, "bench", "--workload", workloadPath, "--report", reportPath)
 	command.Env = append(os.Environ(), "TMPDIR="+directory)
 	command.Cancel = func() error { return command.Process.Signal(os.Interrupt) }
 	var measured result
-	if output, err := command.CombinedOutput(); err != nil {
+	output, err := command.CombinedOutput()
+	if err != nil {
 		measured.failure = fmt.Errorf("baton bench: %w\n%s", err, output)
 	}
 	report, err := os.ReadFile(reportPath)

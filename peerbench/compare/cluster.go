@@ -47,7 +47,8 @@ func (c *natsCluster) startServers(ctx context.Context, executable, directory, s
 	for site, name := range siteNames {
 		storeDirectory := filepath.Join(directory, name)
 		configuration := fmt.Appendf(nil, "server_name: %s\njetstream {store_dir: %q, sync_interval: %q}\n%s", name, storeDirectory, syncInterval, configurations[site])
-		if err := os.WriteFile(storeDirectory+".conf", configuration, 0o600); err != nil {
+		err := os.WriteFile(storeDirectory+".conf", configuration, 0o600)
+		if err != nil {
 			return err
 		}
 		server := exec.CommandContext(ctx, executable, "--config", storeDirectory+".conf")
@@ -56,7 +57,8 @@ func (c *natsCluster) startServers(ctx context.Context, executable, directory, s
 		if err != nil {
 			return err
 		}
-		if err := server.Start(); err != nil {
+		err = server.Start()
+		if err != nil {
 			return errors.Join(err, context.Cause(ctx))
 		}
 		c.servers = append(c.servers, server)
@@ -92,7 +94,8 @@ func (c *natsCluster) reserveAddress() (string, error) {
 	optionErr := syscall.SetsockoptInt(socket, syscall.SOL_SOCKET, syscall.SO_REUSEADDR, 1)
 	bindErr := syscall.Bind(socket, &syscall.SockaddrInet4{Addr: [4]byte{127, 0, 0, 1}})
 	address, addressErr := syscall.Getsockname(socket)
-	if err := errors.Join(optionErr, bindErr, addressErr); err != nil {
+	err = errors.Join(optionErr, bindErr, addressErr)
+	if err != nil {
 		return "", fmt.Errorf("reserve a port: %w", err)
 	}
 	return fmt.Sprint("127.0.0.1:", address.(*syscall.SockaddrInet4).Port), nil
@@ -107,7 +110,8 @@ func (c *natsCluster) configureNetwork(ctx context.Context) ([]string, error) {
 	}
 	var addresses [2 * siteCount]string
 	for index := range addresses {
-		if addresses[index], err = c.reserveAddress(); err != nil {
+		addresses[index], err = c.reserveAddress()
+		if err != nil {
 			return nil, err
 		}
 	}
@@ -119,7 +123,8 @@ func (c *natsCluster) configureNetwork(ctx context.Context) ([]string, error) {
 			roundTrip := time.Duration(roundTripMilliseconds[site][peer]) * time.Millisecond
 			clientAddress, clientErr := c.proxies.startProxy(ctx, clientAddresses[peer], roundTrip)
 			routeAddress, routeErr := c.proxies.startProxy(ctx, routeAddresses[peer], roundTrip)
-			if err := errors.Join(clientErr, routeErr); err != nil {
+			err := errors.Join(clientErr, routeErr)
+			if err != nil {
 				return nil, err
 			}
 			c.clientAddresses[site][peer] = clientAddress

@@ -36,7 +36,8 @@ func main() {
 	dataDirectory := flag.String("data-directory", "/var/tmp", "parent of the temporary data directory")
 	flag.Parse()
 	j.chunkInterval = time.Duration(*chunkMilliseconds) * time.Millisecond
-	if err := compareSystems(j, strings.Split(*peers, ","), *dataDirectory); err != nil {
+	err := compareSystems(j, strings.Split(*peers, ","), *dataDirectory)
+	if err != nil {
 		log.Fatal(err)
 	}
 }
@@ -61,7 +62,8 @@ func validateFlags(j job, peers []string) error {
 }
 
 func compareSystems(steadyJob job, peers []string, dataDirectory string) error {
-	if err := validateFlags(steadyJob, peers); err != nil {
+	err := validateFlags(steadyJob, peers)
+	if err != nil {
 		return err
 	}
 	ctx, cancel := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
@@ -71,11 +73,13 @@ func compareSystems(steadyJob job, peers []string, dataDirectory string) error {
 		return err
 	}
 	defer os.RemoveAll(directory)
-	if directory, err = filepath.Abs(directory); err != nil {
+	directory, err = filepath.Abs(directory)
+	if err != nil {
 		return err
 	}
-	if err := buildServers(ctx, directory); err != nil {
-		return err
+	buildErr := buildServers(ctx, directory)
+	if buildErr != nil {
+		return buildErr
 	}
 	failoverJob := steadyJob
 	failoverJob.killAfter = steadyJob.rampDuration + 2*time.Second
@@ -85,10 +89,12 @@ func compareSystems(steadyJob job, peers []string, dataDirectory string) error {
 	var failures error
 	for _, system := range append([]string{batonSystem}, peers...) {
 		r := row{system: system}
-		if r.steady, err = runJob(ctx, system, directory, steadyJob); err != nil {
+		r.steady, err = runJob(ctx, system, directory, steadyJob)
+		if err != nil {
 			return err
 		}
-		if r.failover, err = runJob(ctx, system, directory, failoverJob); err != nil {
+		r.failover, err = runJob(ctx, system, directory, failoverJob)
+		if err != nil {
 			return err
 		}
 		rows, failures = append(rows, r), errors.Join(failures, r.steady.failure, r.failover.failure)

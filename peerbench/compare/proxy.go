@@ -82,7 +82,8 @@ func copyWithDelay(destination, source net.Conn, delay time.Duration) {
 	}()
 	for read := range queue {
 		time.Sleep(time.Until(read.deliveryTime))
-		if _, err := destination.Write(read.data); err != nil {
+		_, err := destination.Write(read.data)
+		if err != nil {
 			source.Close() // The reader then closes queue.
 		}
 	}

@@ -71,7 +71,8 @@ func (p *publisher) runConnection(ctx context.Context, address string) {
 	// The capacity covers a reply to every chunk, so a burst of sends cannot overflow it.
 	replies := make(chan *nats.Msg, len(p.ackSamples)+int(drainTimeout/probeInterval))
 	replyPrefix := nats.NewInbox() + "."
-	if _, err := connection.ChanSubscribe(replyPrefix+"*", replies); err != nil {
+	_, subscribeErr := connection.ChanSubscribe(replyPrefix+"*", replies)
+	if subscribeErr != nil {
 		return
 	}
 	sendChunk := func(chunkIndex int) error {

@@ -36,7 +36,8 @@ func measureDisk(ctx context.Context, duration time.Duration, dataDirectory stri
 		}
 		defer file.Close()
 		writers = append(writers, func() (int, error) {
-			if _, err := file.Write(batch); err != nil {
+			_, err := file.Write(batch)
+			if err != nil {
 				return 0, err
 			}
 			return len(batch), syscall.Fdatasync(int(file.Fd()))

@@ -68,7 +68,8 @@ func main() {
 	flag.DurationVar(&o.cpuDuration, "cpu-duration", time.Second, "duration of each other measurement")
 	flag.IntVar(&o.runCount, "runs", 3, "number of runs")
 	flag.Parse()
-	if err := measureRoofline(os.Stdout, o); err != nil {
+	err := measureRoofline(os.Stdout, o)
+	if err != nil {
 		log.Fatal(err)
 	}
 }
@@ -85,7 +86,8 @@ func measureRoofline(output io.Writer, o options) (err error) {
 		log.Printf("run %d of %d", index+1, o.runCount)
 		runs[index] = run{}
 		for _, m := range measurements {
-			if runs[index][m.name], err = m.measure(); err != nil {
+			runs[index][m.name], err = m.measure()
+			if err != nil {
 				return fmt.Errorf("measure %q: %w", m.name, err)
 			}
 		}

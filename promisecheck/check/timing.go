@@ -29,7 +29,8 @@ func (s *stream) isNormalOperation(node string, interval history.Interval) bool 
 	outageCount := 0
 	for _, fault := range s.record.Faults {
 		if fault.Overlaps(history.Interval{Start: interval.Start - recoveryMargin, End: interval.End}) {
-			if outageCount++; outageCount > 1 || !fault.IsSiteOutage || slices.Contains(fault.Nodes, node) {
+			outageCount++
+			if outageCount > 1 || !fault.IsSiteOutage || slices.Contains(fault.Nodes, node) {
 				return false
 			}
 		}

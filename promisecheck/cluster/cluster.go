@@ -58,7 +58,8 @@ func Install(directory, executable string, topology []string, record *history.Hi
 			c.Close()
 		}
 	}()
-	if c.ClientHost, err = c.network.addHost(clientIndex); err != nil {
+	c.ClientHost, err = c.network.addHost(clientIndex)
+	if err != nil {
 		return c, err
 	}
 	topologyText := "nodes:\n"
@@ -67,20 +68,24 @@ func Install(directory, executable string, topology []string, record *history.Hi
 		node.region, node.Name, _ = strings.Cut(entry, ":")
 		node.site, _, _ = strings.Cut(node.Name, "/")
 		node.directory = filepath.Join(directory, "cluster", "nodes", node.Name)
-		if node.Host, err = c.network.addHost(index); err != nil {
+		node.Host, err = c.network.addHost(index)
+		if err != nil {
 			return c, err
 		}
 		c.Nodes = append(c.Nodes, node)
 		topologyText += fmt.Sprintf("  - {name: %s, region: %s, host: %s}\n", node.Name, node.region, getAddress(index))
 	}
 	c.network.setDelays(c.Nodes)
-	if err := os.WriteFile(filepath.Join(directory, "topology.yaml"), []byte(topologyText), 0o600); err != nil {
-		return c, err
+	writeErr := os.WriteFile(filepath.Join(directory, "topology.yaml"), []byte(topologyText), 0o600)
+	if writeErr != nil {
+		return c, writeErr
 	}
-	if _, err := runCommand(directory, executable, "init", "--topology", "topology.yaml"); err != nil {
-		return c, err
+	_, runErr := runCommand(directory, executable, "init", "--topology", "topology.yaml")
+	if runErr != nil {
+		return c, runErr
 	}
-	if c.Token, err = runCommand(directory, executable, "token", "--stream", "*", "--action", "admin"); err != nil {
+	c.Token, err = runCommand(directory, executable, "token", "--stream", "*", "--action", "admin")
+	if err != nil {
 		return c, err
 	}
 	authority, err := os.ReadFile(c.CAFile)
@@ -122,7 +127,8 @@ func (c *Cluster) Start(extraSettings string) (err error) {
 		node.start()
 	}
 	for _, node := range c.Nodes {
-		if !node.waitUntilReady() {
+		isReady := node.waitUntilReady()
+		if !isReady {
 			return errors.New(strings.Join(c.history.NodeFailures, "\n"))
 		}
 	}

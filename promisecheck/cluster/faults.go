@@ -122,7 +122,8 @@ func (f *fault) dropPackets(lossRate float64, matches func(source, destination i
 func isBetweenNodes(source, destination int) bool { return max(source, destination) < clientIndex }
 
 func (f *fault) partitionFromPeers() {
-	if interval := f.dropPackets(1, isBetweenNodes); f.isInOneSite() {
+	interval := f.dropPackets(1, isBetweenNodes)
+	if f.isInOneSite() {
 		f.record.IsSiteOutage, f.record.Isolation = true, interval
 	}
 }
@@ -193,7 +194,8 @@ func (f *fault) askCanErase(isRunning bool) bool {
 		CanErase bool `json:"can_erase"`
 	}
 	name := f.targets[0].Name
-	if f.Call(ctx, f.pickOtherNode(), http.MethodGet, "/v1/cluster/can-erase?targets="+name, &reply) == http.StatusOK {
+	statusCode := f.Call(ctx, f.pickOtherNode(), http.MethodGet, "/v1/cluster/can-erase?targets="+name, &reply)
+	if statusCode == http.StatusOK {
 		history.Append(f.history, &f.history.EraseAnswers, history.EraseAnswer{At: f.history.Now(), Node: name, WasRunning: isRunning, CanErase: reply.CanErase})
 	}
 	return reply.CanErase

@@ -161,7 +161,8 @@ func (n *Node) callUntilSuccess(method, url string) bool {
 	PanicOnError(err)
 	var lastBody []byte
 	for ctx.Err() == nil {
-		if response, err := n.localClient.Do(request); err == nil {
+		response, err := n.localClient.Do(request)
+		if err == nil {
 			lastBody, _ = io.ReadAll(response.Body)
 			response.Body.Close()
 			if response.StatusCode == http.StatusOK {

@@ -117,7 +117,8 @@ func (s *Schedule) injectConcurrentFaults(faultCount int) {
 func (s *Schedule) eraseTwoDisks() {
 	s.cluster.injectFault("empty_disk", s.lossNodes, s.random.Uint64(), (*fault).eraseDisks)
 	s.cluster.injectFault("can_erase", []*Node{s.pickNode()}, s.random.Uint64(), func(f *fault) {
-		if f.eraseIfAllowed() {
+		isErased := f.eraseIfAllowed()
+		if isErased {
 			s.lossNodes = f.targets
 		}
 	})

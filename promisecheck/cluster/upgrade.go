@@ -55,7 +55,8 @@ func (c *Cluster) waitForMinRelease(node *Node, isRaised bool) {
 	defer cancel()
 	var status releaseStatus
 	for ; ctx.Err() == nil; time.Sleep(100 * time.Millisecond) {
-		if c.Call(ctx, node, http.MethodGet, "/v1/cluster", &status) != http.StatusOK {
+		statusCode := c.Call(ctx, node, http.MethodGet, "/v1/cluster", &status)
+		if statusCode != http.StatusOK {
 			continue
 		}
 		for _, listed := range status.Nodes {

@@ -53,7 +53,8 @@ func (a *actor) runAgent(ctx context.Context, executable string) {
 	}
 	writer.Close()
 	defer context.AfterFunc(ctx, func() { time.AfterFunc(finishTimeout, func() { process.Stop(syscall.SIGKILL) }) })()
-	if <-process.Exited; process.Error != nil {
+	<-process.Exited
+	if process.Error != nil {
 		run.Error = fmt.Sprintf("%s: %v; see %s", executable, process.Error, logPath)
 	}
 	run.End = a.History.Now()
@@ -66,7 +67,8 @@ func (a *actor) writeInput(ctx context.Context, writer *os.File, run *history.Ag
 	length := int64(a.bytesPerSecond) / int64(time.Second/chunkInterval)
 	for range time.Tick(chunkInterval) {
 		writtenBytes, err := writer.Write(history.GenerateContent(run.ContentSeed, run.InputBytes, length))
-		if run.InputBytes += int64(writtenBytes); err != nil || ctx.Err() != nil {
+		run.InputBytes += int64(writtenBytes)
+		if err != nil || ctx.Err() != nil {
 			return
 		}
 	}

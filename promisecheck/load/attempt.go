@@ -81,10 +81,12 @@ func (a *actor) encodeHello(h *hello) wire.Fields {
 // startAttempt sends h to the standby, or else to a random node. It returns nil if the dial fails.
 func (s *session) startAttempt(ctx context.Context, h *hello) *attempt {
 	target := s.standby
-	if s.standby = nil; target == nil {
+	s.standby = nil
+	if target == nil {
 		target = &standby{node: s.pickNode()}
 		var err error
-		if target.connection, err = s.dialNode(target.node); err != nil {
+		target.connection, err = s.dialNode(target.node)
+		if err != nil {
 			return nil
 		}
 	}
@@ -121,7 +123,8 @@ func (a *attempt) forwardArrivals(ctx context.Context, connection *wire.Connecti
 	context.AfterFunc(ctx, connection.Close)
 	for isOpen := true; isOpen; {
 		var arrival wire.Arrival
-		if arrival, isOpen = <-connection.Arrivals; isOpen {
+		arrival, isOpen = <-connection.Arrivals
+		if isOpen {
 			a.lastArrivalAt.Store(int64(max(arrival.At, a.record.HelloAt)))
 		}
 		select {
@@ -145,7 +148,8 @@ func (a *attempt) exchangeFrames(ctx context.Context) {
 		case <-ctx.Done():
 			return
 		case received := <-a.inputs:
-			if isOver := a.handleInput(received); isOver {
+			isOver := a.handleInput(received)
+			if isOver {
 				return
 			}
 		case <-sendTicks:
@@ -164,7 +168,8 @@ func (a *attempt) exchangeFrames(ctx context.Context) {
 }
 
 func (a *attempt) joinAttempt(ctx context.Context, connectionNumber int) {
-	if connection, err := a.session.dialNode(a.node); err == nil {
+	connection, err := a.session.dialNode(a.node)
+	if err == nil {
 		connection.Send(wire.EncodeJSON(wire.Join, wire.Fields{"resume_token": a.hello.resumeToken, "attempt": a.hello.number, "connection": connectionNumber}))
 		a.forwardArrivals(ctx, connection)
 	}
@@ -251,7 +256,8 @@ func (a *attempt) sendPendingChunks() {
 	s.mutex.Lock()
 	chunks, endOffset, isInputOver := s.record.Chunks, s.endOffset, s.isInputOver
 	s.mutex.Unlock()
-	if a.sendLiveChunks(chunks, isInputOver) {
+	isLogWaiting := a.sendLiveChunks(chunks, isInputOver)
+	if isLogWaiting {
 		return
 	}
 	unacked := chunks[sort.Search(len(chunks), func(index int) bool { return chunks[index].Offset >= a.ackedOffset }):]

@@ -24,7 +24,8 @@ func (a *actor) followStream(ctx context.Context) {
 	for a.sleepUpTo(ctx, time.Second) {
 		read := &history.Read{Offset: offset, Follows: true}
 		a.readData(ctx, a.pickNode(), read, 5*time.Second+a.drawDuration(20*time.Second))
-		if offset = read.GetEndOffset(); read.Code == "offset_trimmed" {
+		offset = read.GetEndOffset()
+		if read.Code == "offset_trimmed" {
 			offset = max(offset, a.getStatus(ctx).Reply.StartOffset)
 		}
 	}
@@ -60,7 +61,8 @@ func (a *actor) readData(ctx context.Context, node *cluster.Node, read *history.
 		return
 	}
 	if read.StartTime != 0 {
-		if read.Offset, err = strconv.ParseInt(response.Header.Get("Baton-Start-Offset"), 10, 64); err != nil {
+		read.Offset, err = strconv.ParseInt(response.Header.Get("Baton-Start-Offset"), 10, 64)
+		if err != nil {
 			read.FormatError = "header Baton-Start-Offset: " + err.Error()
 		}
 	}
@@ -69,7 +71,8 @@ func (a *actor) readData(ctx context.Context, node *cluster.Node, read *history.
 		return
 	}
 	body, err := io.ReadAll(response.Body)
-	if read.IsComplete = err == nil; len(body) > 0 {
+	read.IsComplete = err == nil
+	if len(body) > 0 {
 		read.Ranges = []history.Range{{At: a.History.Now(), Offset: read.Offset, Length: int64(len(body)), Checksum: history.ComputeChecksum(body)}}
 	}
 }
@@ -91,7 +94,8 @@ func (a *actor) encodeQuery(read *history.Read) string {
 func (a *actor) readChunks(body io.Reader, read *history.Read) {
 	for !read.IsComplete && read.Code == "" {
 		var size uint32
-		if binary.Read(body, binary.BigEndian, &size) != nil {
+		err := binary.Read(body, binary.BigEndian, &size)
+		if err != nil {
 			return
 		}
 		if size > maxFrameBytes {
@@ -99,7 +103,8 @@ func (a *actor) readChunks(body io.Reader, read *history.Read) {
 			return
 		}
 		data := make([]byte, size)
-		if _, err := io.ReadFull(body, data); err != nil {
+		_, err = io.ReadFull(body, data)
+		if err != nil {
 			return
 		}
 		frame, err := wire.DecodeFrame(data)

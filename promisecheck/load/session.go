@@ -70,7 +70,8 @@ func (a *actor) publishCompetingSessions(ctx context.Context) {
 
 func (a *actor) publishWithKeys(ctx context.Context) {
 	for a.sleepUpTo(ctx, 2*time.Second) {
-		if request := a.sendRequest(ctx, &history.Request{Kind: history.GetKey}, http.MethodPost, "/key"); request.StatusCode == http.StatusOK {
+		request := a.sendRequest(ctx, &history.Request{Kind: history.GetKey}, http.MethodPost, "/key")
+		if request.StatusCode == http.StatusOK {
 			a.runSession(ctx, request.Reply.Key, request.Reply.Generation, a.drawDuration(20*time.Second))
 		}
 	}
@@ -83,7 +84,8 @@ func (a *actor) runSession(ctx context.Context, accessToken string, keyGeneratio
 	if a.drawChance(3) && !a.isLiveFirst {
 		s.subprotocols = s.subprotocols[1:]
 	}
-	if !s.requestResumeToken() {
+	hasToken := s.requestResumeToken()
+	if !hasToken {
 		a.sleepUpTo(ctx, 200*time.Millisecond)
 		return
 	}
@@ -167,11 +169,13 @@ func (s *session) runAttempts(ctx context.Context) {
 		}
 		if delayedHello != nil {
 			s.sleepUpTo(ctx, time.Second)
-			if delayed := s.startAttempt(ctx, delayedHello); delayed != nil {
+			delayed := s.startAttempt(ctx, delayedHello)
+			if delayed != nil {
 				time.AfterFunc(3*time.Second, delayed.stop)
 			}
 		}
-		if !s.superviseAttempt(current) {
+		isDone := s.superviseAttempt(current)
+		if !isDone {
 			var overlap time.Duration
 			if s.drawChance(2) {
 				overlap = s.drawDuration(25 * time.Second)
@@ -194,7 +198,8 @@ func (s *session) retryAfterFinalRefusal(ctx context.Context) {
 	ctx, cancel := context.WithTimeout(ctx, 4*time.Second)
 	defer cancel()
 	for range 2 {
-		if retry := s.startAttempt(ctx, s.prepareHello()); retry != nil {
+		retry := s.startAttempt(ctx, s.prepareHello())
+		if retry != nil {
 			<-retry.done
 		}
 	}
@@ -214,7 +219,8 @@ func (s *session) superviseAttempt(current *attempt) (isDone bool) {
 		}
 		isOwnerSilent := s.pollStandby(current.advice.Load())
 		silence := s.History.Now() - history.Time(current.lastArrivalAt.Load())
-		if s.pollEarlyTakeover(current, silence) || current.shouldMove.Load() || silence > silenceTimeout || isOwnerSilent && silence > 220*time.Millisecond && s.standby.moveAt == 0 {
+		shouldMove := s.pollEarlyTakeover(current, silence)
+		if shouldMove || current.shouldMove.Load() || silence > silenceTimeout || isOwnerSilent && silence > 220*time.Millisecond && s.standby.moveAt == 0 {
 			return false
 		}
 		if s.History.Now() > moveAt {

@@ -29,7 +29,8 @@ func FuzzDecodeFrame(f *testing.F) {
 	f.Add(EncodeChunk(exampleHeader, []byte("123456780")))
 	f.Add([]byte{Receipt, 0})
 	f.Fuzz(func(t *testing.T, data []byte) {
-		if frame, err := DecodeFrame(data); err == nil && frame.Type == Chunk {
+		frame, err := DecodeFrame(data)
+		if err == nil && frame.Type == Chunk {
 			payload := data[len(data)-int(frame.Header.Length):]
 			require.Equal(t, data, EncodeChunk(frame.Header, payload))
 			require.Equal(t, history.ComputeChecksum(payload), frame.Header.Checksum)

@@ -68,7 +68,8 @@ func (d *Dialer) secureLink(ctx context.Context, first *Link) (*Link, error) {
 		return first, nil
 	}
 	secure := func(ctx context.Context, opened *Link) (*Link, error) {
-		if err := opened.StartTLS(ctx); err != nil {
+		err := opened.StartTLS(ctx)
+		if err != nil {
 			opened.Close()
 			return nil, d.paths[opened.PathIndex].describeError(err)
 		}
@@ -102,7 +103,8 @@ func (d *Dialer) redialLink(ctx context.Context, endpoint Endpoint, token string
 	var dials []dialFunc[*Link]
 	for delay := time.Duration(0); delay < RoundTimeout; delay += fallbackRedialInterval {
 		dials = append(dials, func(ctx context.Context) (opened *Link, err error) {
-			if err = clock.Wait(ctx, delay); err == nil {
+			err = clock.Wait(ctx, delay)
+			if err == nil {
 				opened, err = d.DialLink(ctx, endpoint, token, pathIndex)
 			}
 			if err != nil {
@@ -149,7 +151,9 @@ func (d *Dialer) completeHandshake(ctx context.Context, first *Link, handshake H
 		return opened, nil
 	}
 	stopClosing := opened.CloseOnCancel(ctx)
-	if err = handshake(ctx, opened, isExclusive); !stopClosing() {
+	err = handshake(ctx, opened, isExclusive)
+	isStopped := stopClosing()
+	if !isStopped {
 		err = context.Cause(ctx)
 	}
 	if err != nil {

@@ -39,7 +39,8 @@ func getAddress(server *url.URL) string { return net.JoinHostPort(server.Hostnam
 // ParseNamedServers returns those of servers, which the node has named, that do not downgrade from TLS.
 func (l *Link) ParseNamedServers(servers ...string) (endpoints []Endpoint) {
 	for _, server := range servers {
-		if parsed, err := ParseServerURL(server); err == nil && (parsed.Scheme == "https" || l.server.Scheme == "http") {
+		parsed, err := ParseServerURL(server)
+		if err == nil && (parsed.Scheme == "https" || l.server.Scheme == "http") {
 			endpoints = append(endpoints, Endpoint{URL: server, Address: getAddress(parsed)})
 		}
 	}

@@ -44,7 +44,8 @@ func (r *Round) startFirstDials(ctx context.Context) {
 		result, earlier := dialResult{index: r.takeUndialed(minIndex), isHandled: make(chan struct{})}, handled
 		handled = append(handled, result.isHandled)
 		r.startWorker(ctx, func() dialResult {
-			if result.err = clock.Wait(ctx, time.Duration(rank)*fanOutInterval); result.err == nil {
+			result.err = clock.Wait(ctx, time.Duration(rank)*fanOutInterval)
+			if result.err == nil {
 				result.link, result.err = r.Dialer.DialLink(ctx, r.Endpoints[result.index], r.Token, anyPath)
 			}
 			if result.err == nil && r.FanOut == FanOutSYNs {

@@ -31,7 +31,8 @@ func (g *Group) StartDial(dial func(context.Context) (*Link, error)) {
 func (g *Group) Stop() {
 	g.cancel()
 	for ; g.PendingCount > 0; g.PendingCount-- {
-		if opened := <-g.Results; opened != nil {
+		opened := <-g.Results
+		if opened != nil {
 			opened.Close()
 		}
 	}

@@ -87,7 +87,8 @@ func (l *Link) FormatURL(path string) string { return strings.TrimRight(l.Endpoi
 
 // RoundTrip implements http.RoundTripper. It returns a response other than 1xx or 2xx as an error.
 func (l *Link) RoundTrip(request *http.Request) (*http.Response, error) {
-	if err := l.writeRequest(l.conn, request); err != nil {
+	err := l.writeRequest(l.conn, request)
+	if err != nil {
 		return nil, err
 	}
 	return l.ReadResponse(request)
@@ -105,10 +106,12 @@ func (l *Link) ProbeWithRequest(request *http.Request) error {
 		return err
 	}
 	var requests bytes.Buffer
-	if err := errors.Join(l.writeRequest(&requests, probe), l.writeRequest(&requests, request)); err != nil {
+	err = errors.Join(l.writeRequest(&requests, probe), l.writeRequest(&requests, request))
+	if err != nil {
 		return err
 	}
-	if _, err := l.conn.Write(requests.Bytes()); err != nil {
+	_, err = l.conn.Write(requests.Bytes())
+	if err != nil {
 		return err
 	}
 	response, err := l.ReadResponse(probe)
@@ -144,7 +147,8 @@ func (l *Link) SendRequest(method, path string, body io.Reader) (*http.Response,
 func (l *Link) decodeErrorResponse(response *http.Response) error {
 	var reported protocol.Refuse
 	body, _ := io.ReadAll(io.LimitReader(response.Body, protocol.MaxControlBytes)) // A truncated body is invalid JSON.
-	if json.Unmarshal(body, &reported) == nil && reported.Code != "" {
+	err := json.Unmarshal(body, &reported)
+	if err == nil && reported.Code != "" {
 		l.alternatives = reported.Alternatives
 		return &reported.Error
 	}

@@ -62,7 +62,8 @@ func (p *networkPath) dialSocket(ctx context.Context, network, address string) (
 			return (&net.Dialer{KeepAlive: -1, Control: p.configureSocket, Resolver: resolver}).DialContext(ctx, network, address)
 		}
 	}
-	if _, err := netip.ParseAddrPort(address); err == nil || !p.isBound() {
+	_, err := netip.ParseAddrPort(address)
+	if err == nil || !p.isBound() {
 		return newDial(nil)(ctx)
 	}
 	return raceWithHeadStart(ctx, func(conn net.Conn) { _ = conn.Close() }, newDial(nil), systemLookupHeadStart, newDial(p.newResolver()))
@@ -71,7 +72,8 @@ func (p *networkPath) dialSocket(ctx context.Context, network, address string) (
 // newResolver asks the system's name servers through the interface. It requires isBound.
 func (p *networkPath) newResolver() *net.Resolver {
 	return &net.Resolver{PreferGo: true, Dial: func(ctx context.Context, network, address string) (net.Conn, error) {
-		if server, err := netip.ParseAddrPort(address); err == nil && server.Addr().IsLoopback() {
+		server, err := netip.ParseAddrPort(address)
+		if err == nil && server.Addr().IsLoopback() {
 			return nil, errLocalNameServer
 		}
 		return (&net.Dialer{Control: p.configureSocket}).DialContext(ctx, network, address)
@@ -82,7 +84,8 @@ func (p *networkPath) newResolver() *net.Resolver {
 func (p *networkPath) configureSocket(network, _ string, socket syscall.RawConn) (err error) {
 	var device *net.Interface
 	if p.isBound() {
-		if device, err = net.InterfaceByName(p.Name); err != nil {
+		device, err = net.InterfaceByName(p.Name)
+		if err != nil {
 			return err
 		}
 	}

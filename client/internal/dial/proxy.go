@@ -60,7 +60,8 @@ func (p *networkPath) dialThroughProxy(ctx context.Context, proxyURL *url.URL, a
 	}
 	stopClosing := context.AfterFunc(ctx, func() { _ = socket.Close() })
 	err = requestTunnel(conn, proxyURL.User, address)
-	if !stopClosing() {
+	isStopped := stopClosing()
+	if !isStopped {
 		err = context.Cause(ctx)
 	}
 	if err != nil {
@@ -76,7 +77,8 @@ func requestTunnel(conn net.Conn, user *url.Userinfo, address string) error {
 		password, _ := user.Password()
 		request.Header.Set("Proxy-Authorization", "Basic "+base64.StdEncoding.EncodeToString([]byte(user.Username()+":"+password)))
 	}
-	if err := request.Write(conn); err != nil {
+	err := request.Write(conn)
+	if err != nil {
 		return err
 	}
 	// The buffer holds no byte of the tunnel, because a TLS server awaits the client's first message.

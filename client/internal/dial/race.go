@@ -25,7 +25,8 @@ func raceDials[T any](ctx context.Context, closeConnection func(T), dials ...dia
 		}()
 	}
 	for range dials {
-		switch dialed := <-results; {
+		dialed := <-results
+		switch {
 		case dialed.err != nil:
 			err = errors.Join(err, dialed.err)
 		case hasWinner:

@@ -19,7 +19,8 @@ import (
 func newFakeLookup(getDelay func(host string) time.Duration) LookupFunc {
 	return func(ctx context.Context, server *url.URL) ([]string, error) {
 		host := server.Hostname()
-		if clock.Wait(ctx, getDelay(host)) != nil {
+		err := clock.Wait(ctx, getDelay(host))
+		if err != nil {
 			return nil, &net.DNSError{Name: host, Err: "no answer"}
 		}
 		return []string{host}, nil

@@ -103,7 +103,8 @@ func (r *Round) Run(parent context.Context) (winner *Link, err error) {
 	for r.startFirstDials(ctx); r.pendingCount > 0 && ctx.Err() == nil && (r.avoidedLink == nil || time.Since(startedAt) < outageDuration); {
 		select {
 		case result := <-r.results:
-			if r.handleResult(ctx, result) {
+			hasWon := r.handleResult(ctx, result)
+			if hasWon {
 				return result.link, nil
 			}
 			if result.err == nil {
@@ -111,7 +112,8 @@ func (r *Round) Run(parent context.Context) (winner *Link, err error) {
 			}
 		case dueAt := <-r.timer.C:
 			r.OnTimer(dueAt)
-			if r.timer.Reset(stagger); time.Since(advancedAt) >= min(r.GetHostDelay(), RoundTimeout/2) {
+			r.timer.Reset(stagger)
+			if time.Since(advancedAt) >= min(r.GetHostDelay(), RoundTimeout/2) {
 				advancedAt = time.Now()
 				r.skipAhead(ctx)
 			} else { // The next round would start at the same silent endpoints.
@@ -141,7 +143,8 @@ func (r *Round) extendRound(deadline time.Time) {
 
 // handleResult reports whether the link of result has won.
 func (r *Round) handleResult(ctx context.Context, result dialResult) bool {
-	if r.pendingCount--; result.isHandshake {
+	r.pendingCount--
+	if result.isHandshake {
 		r.handshakeCount--
 	}
 	r.WasRefused = r.WasRefused || errors.Is(result.err, syscall.ECONNREFUSED)
@@ -163,7 +166,8 @@ func (r *Round) handleResult(ctx context.Context, result dialResult) bool {
 	case r.AvoidedRegion == "" || result.link.Region != r.AvoidedRegion:
 		return true
 	default:
-		if r.avoidedLink = cmp.Or(r.avoidedLink, result.link); r.avoidedLink != result.link {
+		r.avoidedLink = cmp.Or(r.avoidedLink, result.link)
+		if r.avoidedLink != result.link {
 			result.link.Close()
 		}
 		r.skipAhead(ctx)
@@ -226,7 +230,8 @@ func (r *Round) startHandshake(ctx context.Context, result dialResult) {
 	r.handshakeDeadline = time.Now().Add(delay + 2*(link.RoundTripTime%time.Second) + time.Duration(r.handshakeCount)*StaggerMargin)
 	r.timer.Reset(time.Until(r.handshakeDeadline))
 	r.startWorker(ctx, func() dialResult {
-		if result.isHandshake, result.err = true, clock.Wait(ctx, delay); result.err == nil {
+		result.isHandshake, result.err = true, clock.Wait(ctx, delay)
+		if result.err == nil {
 			result.link, result.err = r.Dialer.completeHandshake(ctx, link, r.Handshake, isExclusive)
 		}
 		return result

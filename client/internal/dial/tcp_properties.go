@@ -33,7 +33,8 @@ func (l *Link) DiscardOnClose() {
 func controlSocket(conn net.Conn, control func(descriptor uintptr)) {
 	switch conn := conn.(type) {
 	case syscall.Conn:
-		if socket, err := conn.SyscallConn(); err == nil {
+		socket, err := conn.SyscallConn()
+		if err == nil {
 			_ = socket.Control(control) // It fails only if the socket is closed.
 		}
 	case interface{ NetConn() net.Conn }:

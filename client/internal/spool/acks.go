@@ -21,7 +21,8 @@ func (s *Spool) applyAckedFile(manifest manifestContent) Session {
 	session := manifest.Session
 	content, _ := s.files.readFile(s.getPath(AckedFileName))
 	var acked Position
-	if _, err := binary.Decode(content, binary.BigEndian, &acked); err == nil && slices.Equal(content, encodeAcked(acked, manifest.CRC)) && acked > session.AckedPosition {
+	_, err := binary.Decode(content, binary.BigEndian, &acked)
+	if err == nil && slices.Equal(content, encodeAcked(acked, manifest.CRC)) && acked > session.AckedPosition {
 		session.AckedOffset, session.AckedPosition = session.AckedOffset+(acked-session.AckedPosition), acked
 	}
 	return session
@@ -30,7 +31,8 @@ func (s *Spool) applyAckedFile(manifest manifestContent) Session {
 // WriteAckedFile holds the mutex during no I/O. Only one goroutine may call it, and not during Close.
 func (s *Spool) WriteAckedFile() (err error) {
 	if s.ackedFile == nil {
-		if s.ackedFile, err = s.files.Open(s.getPath(AckedFileName), os.O_WRONLY|os.O_CREATE, 0o600); err != nil {
+		s.ackedFile, err = s.files.Open(s.getPath(AckedFileName), os.O_WRONLY|os.O_CREATE, 0o600)
+		if err != nil {
 			return err
 		}
 	}

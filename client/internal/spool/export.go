@@ -18,7 +18,8 @@ type Export struct {
 
 // ExportDirectory opens a spool directory and calls ExportAndClose.
 func ExportDirectory(directory string) (Export, error) {
-	if starts, err := listChunkFiles(directory); err != nil {
+	starts, err := listChunkFiles(directory)
+	if err != nil {
 		return Export{}, err
 	} else if len(starts) == 0 && !hasFile(directory, lockFileName) && !hasFile(directory, ManifestFileName) {
 		return Export{}, fmt.Errorf("%q is not a spool directory", directory)
@@ -42,7 +43,8 @@ func (s *Spool) ExportAndClose() (Export, error) {
 	if s.session == (Session{}) && s.MetadataError != nil && len(s.fileStarts) > 0 {
 		exporter.next = s.fileStarts[0] // Earlier files were probably acked.
 	}
-	if err := exporter.exportFiles(); err != nil {
+	err := exporter.exportFiles()
+	if err != nil {
 		s.CloseFiles()
 		return Export{}, fmt.Errorf("export spool directory %q: %w", s.directory, err)
 	}
@@ -64,7 +66,8 @@ func (e *exporter) exportFiles() error {
 	for index := max(e.findFile(e.next), 0); index < len(e.fileStarts) && err == nil; index++ {
 		err = e.exportFile(index)
 	}
-	if err = errors.Join(err, e.closeOutput(), e.files.syncDirectory(e.directory)); err != nil {
+	err = errors.Join(err, e.closeOutput(), e.files.syncDirectory(e.directory))
+	if err != nil {
 		for _, path := range e.result.Paths {
 			err = errors.Join(err, e.files.Remove(path))
 		}
@@ -75,7 +78,8 @@ func (e *exporter) exportFiles() error {
 	e.closeReadFile()
 	for _, start := range e.damagedStarts {
 		path := e.getPath(fmt.Sprintf("damaged-%d-%d.records", start, rand.Uint32()))
-		if err := e.files.renameFile(e.getFilePath(start), path); err != nil {
+		err := e.files.renameFile(e.getFilePath(start), path)
+		if err != nil {
 			return err
 		}
 		e.result.DamagedPaths = append(e.result.DamagedPaths, path)
@@ -96,7 +100,8 @@ func (e *exporter) exportFile(index int) error {
 	expectedBytes := e.result.Bytes + int64(end-max(start, e.next))
 	for _, record := range scanRecords(content, start) {
 		if record.Offset >= e.next && record.End() <= end {
-			if err := e.exportRecord(record); err != nil {
+			err := e.exportRecord(record)
+			if err != nil {
 				return err
 			}
 		}
@@ -109,11 +114,13 @@ func (e *exporter) exportFile(index int) error {
 
 func (e *exporter) exportRecord(record chunkRecord) (err error) {
 	if e.output == nil || record.Offset != e.next {
-		if err := e.closeOutput(); err != nil {
-			return err
+		closeErr := e.closeOutput()
+		if closeErr != nil {
+			return closeErr
 		}
 		offset := e.session.AckedOffset + (record.Offset - e.session.AckedPosition)
-		if e.output, err = os.CreateTemp(e.directory, fmt.Sprintf("unacked-%d-*.bin", offset)); err != nil {
+		e.output, err = os.CreateTemp(e.directory, fmt.Sprintf("unacked-%d-*.bin", offset))
+		if err != nil {
 			return err
 		}
 		e.result.Paths = append(e.result.Paths, e.output.Name())
@@ -125,7 +132,8 @@ func (e *exporter) exportRecord(record chunkRecord) (err error) {
 
 func (e *exporter) closeOutput() error {
 	output := e.output
-	if e.output = nil; output == nil {
+	e.output = nil
+	if output == nil {
 		return nil
 	}
 	return errors.Join(e.files.Sync(output), output.Close())

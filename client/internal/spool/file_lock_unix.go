@@ -14,7 +14,8 @@ func openLockedFile(path string) (*os.File, error) {
 	if err != nil {
 		return nil, err
 	}
-	if err := syscall.Flock(int(file.Fd()), syscall.LOCK_EX|syscall.LOCK_NB); err != nil {
+	err = syscall.Flock(int(file.Fd()), syscall.LOCK_EX|syscall.LOCK_NB)
+	if err != nil {
 		return nil, errors.Join(err, file.Close())
 	}
 	return file, nil
@@ -37,7 +38,8 @@ func createUnnamedFile(path string) (*os.File, error) {
 	if err != nil {
 		return nil, err
 	}
-	if err := os.Remove(path); err != nil {
+	err = os.Remove(path)
+	if err != nil {
 		return nil, errors.Join(err, file.Close())
 	}
 	return file, nil

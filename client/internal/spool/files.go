@@ -49,7 +49,8 @@ func lockDirectory(directory string) (lockFile *os.File, err error) {
 
 func retryOperation(timeout time.Duration, isTemporary func(error) bool, operation func() error) error {
 	for startedAt := time.Now(); ; time.Sleep(fileLockRetryInterval) {
-		if err := operation(); !isTemporary(err) || time.Since(startedAt) >= timeout {
+		err := operation()
+		if !isTemporary(err) || time.Since(startedAt) >= timeout {
 			return err
 		}
 	}
@@ -88,7 +89,8 @@ func (f FileSystem) renameFile(oldPath, newPath string) error {
 
 // removeIfPresent makes one attempt.
 func (f FileSystem) removeIfPresent(path string) error {
-	if err := f.Remove(path); !errors.Is(err, os.ErrNotExist) {
+	err := f.Remove(path)
+	if !errors.Is(err, os.ErrNotExist) {
 		return err
 	}
 	return nil

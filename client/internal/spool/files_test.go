@@ -50,7 +50,8 @@ func TestSpoolSurvivesATransientLockAtEveryFileOperation(t *testing.T) {
 			operationCount = 0
 			unlockTimes := map[string]time.Time{}
 			spool, err := openSpool(newLockingFileSystem(func(path string) bool {
-				if operationCount++; operationCount == lockedIndex {
+				operationCount++
+				if operationCount == lockedIndex {
 					unlockTimes[path] = time.Now().Add(time.Second)
 				}
 				return time.Now().Before(unlockTimes[path])

@@ -54,7 +54,8 @@ func (m manifestContent) computeCRC(version int) uint32 {
 func (s *Spool) readManifest() (manifestContent, error) {
 	manifest, err := s.readManifestFile(ManifestFileName)
 	if errors.Is(err, ErrDamaged) && !errors.Is(err, os.ErrNotExist) {
-		if backup, err := s.readManifestFile(BackupFileName); err == nil {
+		backup, err := s.readManifestFile(BackupFileName)
+		if err == nil {
 			return backup, nil
 		}
 	}
@@ -66,7 +67,8 @@ func (s *Spool) readManifestFile(name string) (manifest manifestContent, err err
 	if err != nil {
 		return manifest, err
 	}
-	switch err := json.Unmarshal(content, &manifest); {
+	err = json.Unmarshal(content, &manifest)
+	switch {
 	case err != nil:
 		return manifest, fmt.Errorf("%w: decode %s: %w", ErrDamaged, name, err)
 	case manifest.findVersion() != 0:
@@ -89,7 +91,8 @@ func (s *Spool) updateManifest() error {
 		return err
 	}
 	s.writeError = fmt.Errorf("save the session in spool directory %q: %w", s.directory, err)
-	if err := s.removeManifest(); err != nil {
+	err = s.removeManifest()
+	if err != nil {
 		return errors.Join(s.writeError, err)
 	}
 	return nil
@@ -112,14 +115,17 @@ func (s *Spool) writeManifest() error {
 		return err
 	}
 	content = fmt.Appendf(content, "%*s", max(manifestBytes-len(content), 0), "\n")
-	if err := s.files.overwriteFile(s.getPath(BackupFileName), content); isFileLocked(err) {
+	err = s.files.overwriteFile(s.getPath(BackupFileName), content)
+	if isFileLocked(err) {
 		return err
 	} else if err != nil { // A full disk may lack room for a new backup, and an old one must not be read.
-		if err := cmp.Or(s.files.removeIfPresent(s.getPath(BackupFileName)), s.files.syncDirectory(s.directory)); err != nil {
+		err := cmp.Or(s.files.removeIfPresent(s.getPath(BackupFileName)), s.files.syncDirectory(s.directory))
+		if err != nil {
 			return err
 		}
 	}
-	if err = s.files.overwriteFile(s.getPath(ManifestFileName), content); err == nil && !s.hasManifest {
+	err = s.files.overwriteFile(s.getPath(ManifestFileName), content)
+	if err == nil && !s.hasManifest {
 		err = s.files.syncDirectory(s.directory)
 		s.hasManifest = err == nil
 	}
@@ -138,7 +144,8 @@ func (s *Spool) readWatermark() (Position, error) {
 		return 0, err
 	}
 	var synced Position
-	if _, err := binary.Decode(content, binary.BigEndian, &synced); err != nil || !slices.Equal(content, encodeWatermark(synced)) {
+	_, err = binary.Decode(content, binary.BigEndian, &synced)
+	if err != nil || !slices.Equal(content, encodeWatermark(synced)) {
 		return 0, fmt.Errorf("%w: %s does not match its CRC", ErrDamaged, WatermarkFileName)
 	}
 	return synced, nil

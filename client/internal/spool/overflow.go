@@ -74,7 +74,8 @@ func (o *Overflow) describeError(err error) error {
 }
 
 func (o *Overflow) createFile() (*os.File, error) {
-	if err := os.MkdirAll(o.directory, 0o700); err != nil {
+	err := os.MkdirAll(o.directory, 0o700)
+	if err != nil {
 		return nil, err
 	}
 	return createUnnamedFile(filepath.Join(o.directory, "overflow-"+rand.Text()))
@@ -94,7 +95,8 @@ func (o *Overflow) AppendChunk(chunk protocol.Chunk) error {
 		o.mutex.Unlock()
 	}
 	encoded := encodeRecord(chunkRecord{Chunk: chunk})
-	if err := o.files.Write(last.File, encoded, last.byteCount); err != nil {
+	err := o.files.Write(last.File, encoded, last.byteCount)
+	if err != nil {
 		return o.describeError(err)
 	}
 	o.mutex.Lock()
@@ -108,7 +110,8 @@ func (o *Overflow) AppendChunk(chunk protocol.Chunk) error {
 func (o *Overflow) findWriteFile() *overflowFile {
 	o.mutex.Lock()
 	defer o.mutex.Unlock()
-	if o.closeAckedFiles(0); len(o.parts) == 0 || o.parts[len(o.parts)-1].byteCount >= overflowFileBytes {
+	o.closeAckedFiles(0)
+	if len(o.parts) == 0 || o.parts[len(o.parts)-1].byteCount >= overflowFileBytes {
 		return nil
 	}
 	return o.parts[len(o.parts)-1]

@@ -39,13 +39,15 @@ func encodeRecord(record chunkRecord) []byte {
 
 func readRecord(reader io.Reader, start Position) (chunkRecord, error) {
 	var encoded [MaxRecordHeaderBytes]byte
-	if _, err := io.ReadFull(reader, encoded[:recordHeaderBytes]); err != nil {
+	_, err := io.ReadFull(reader, encoded[:recordHeaderBytes])
+	if err != nil {
 		return chunkRecord{}, err
 	}
 	header, err := protocol.DecodeChunkHeader(encoded[:protocol.ChunkHeaderBytes])
 	if err != nil { // It may be the start of a header with a time.
-		if _, err := io.ReadFull(reader, encoded[recordHeaderBytes:]); err != nil {
-			return chunkRecord{}, err
+		_, readErr := io.ReadFull(reader, encoded[recordHeaderBytes:])
+		if readErr != nil {
+			return chunkRecord{}, readErr
 		}
 		header, err = protocol.DecodeChunkHeader(encoded[:])
 	}
@@ -56,7 +58,8 @@ func readRecord(reader io.Reader, start Position) (chunkRecord, error) {
 	}
 	record := chunkRecord{protocol.Chunk{ChunkHeader: header, Payload: make([]byte, header.Length)}, Position(header.Epoch)}
 	record.Epoch = 0
-	if _, err := io.ReadFull(reader, record.Payload); err != nil {
+	_, err = io.ReadFull(reader, record.Payload)
+	if err != nil {
 		return chunkRecord{}, err
 	}
 	return record, record.Verify()
@@ -68,7 +71,8 @@ func scanRecords(content []byte, start Position) iter.Seq2[int64, chunkRecord] {
 	return func(yield func(int64, chunkRecord) bool) {
 		for index, validBytes := int64(0), int64(0); index+recordHeaderBytes < int64(len(content)); {
 			if candidate := Position(binary.BigEndian.Uint64(content[index:])); isPossibleRecordStart(candidate-start, Position(index-validBytes)) {
-				if record, err := readRecord(bytes.NewReader(content[index:]), candidate); err == nil {
+				record, err := readRecord(bytes.NewReader(content[index:]), candidate)
+				if err == nil {
 					if !yield(index, record) {
 						return
 					}

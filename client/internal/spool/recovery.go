@@ -21,7 +21,8 @@ func openSpool(files FileSystem, directory, stream string) (*Spool, error) {
 
 // OpenForInput is like openSpool, but restores the session of a finished upload of input, which may be nil.
 func OpenForInput(files FileSystem, directory, stream string, input *io.SectionReader) (*Spool, error) {
-	if err := os.MkdirAll(directory, 0o700); err != nil {
+	err := os.MkdirAll(directory, 0o700)
+	if err != nil {
 		return nil, err
 	}
 	lockFile, err := lockDirectory(directory)
@@ -29,7 +30,8 @@ func OpenForInput(files FileSystem, directory, stream string, input *io.SectionR
 		return nil, fmt.Errorf("lock the directory, which only one publisher may use: %w", err)
 	}
 	s := &Spool{files: files, directory: directory, stream: stream, lockFile: lockFile, syncSlot: make(chan struct{}, 1), calendar: newCalendar(clock.NewWriteClock())}
-	if err := s.recoverState(input); err != nil {
+	err = s.recoverState(input)
+	if err != nil {
 		s.CloseFiles()
 		return nil, err
 	}
@@ -37,21 +39,25 @@ func OpenForInput(files FileSystem, directory, stream string, input *io.SectionR
 }
 
 func (s *Spool) recoverState(input *io.SectionReader) (err error) {
-	if s.fileStarts, err = listChunkFiles(s.directory); err != nil {
+	s.fileStarts, err = listChunkFiles(s.directory)
+	if err != nil {
 		return err
 	}
-	if err := s.loadMetadata(input); errors.Is(err, ErrDamaged) {
+	err = s.loadMetadata(input)
+	if errors.Is(err, ErrDamaged) {
 		s.MetadataError = err
 	} else if err != nil {
 		return err
 	}
 	if len(s.fileStarts) > 0 {
-		if err := s.recoverLastFile(); err != nil {
+		err := s.recoverLastFile()
+		if err != nil {
 			return err
 		}
 	}
 	s.synced = s.end
-	if s.watermarkFile, err = s.files.openFile(s.getPath(WatermarkFileName), os.O_WRONLY|os.O_CREATE); err != nil || s.MetadataError != nil {
+	s.watermarkFile, err = s.files.openFile(s.getPath(WatermarkFileName), os.O_WRONLY|os.O_CREATE)
+	if err != nil || s.MetadataError != nil {
 		return err
 	}
 	s.HasGap = s.session.HasUnspooledChunks
@@ -62,11 +68,13 @@ func (s *Spool) recoverState(input *io.SectionReader) (err error) {
 // closeSessionAtGap keeps later chunks out of a session that may have sent others at their offsets.
 func (s *Spool) closeSessionAtGap() {
 	session := &s.session
-	if session.HasUnspooledChunks = false; !session.HasResumed || !s.HasGap && session.EndPosition == 0 {
+	session.HasUnspooledChunks = false
+	if !session.HasResumed || !s.HasGap && session.EndPosition == 0 {
 		return
 	}
 	session.Input.HasGap = session.Input.HasGap || s.HasGap && session.Input != (InputRecord{})
-	if session.EndPosition = cmp.Or(session.EndPosition, s.end); session.AckedPosition == session.EndPosition {
+	session.EndPosition = cmp.Or(session.EndPosition, s.end)
+	if session.AckedPosition == session.EndPosition {
 		session.Reset()
 	}
 }
@@ -75,7 +83,8 @@ func listChunkFiles(directory string) (starts []Position, err error) {
 	entries, err := os.ReadDir(directory)
 	for _, entry := range entries {
 		var start Position
-		if _, err := fmt.Sscanf(entry.Name(), chunkFileFormat, &start); err == nil && entry.Name() == fmt.Sprintf(chunkFileFormat, start) {
+		_, err := fmt.Sscanf(entry.Name(), chunkFileFormat, &start)
+		if err == nil && entry.Name() == fmt.Sprintf(chunkFileFormat, start) {
 			starts = append(starts, start)
 		}
 	}
@@ -111,7 +120,8 @@ func (s *Spool) loadFinishedUpload(input *io.SectionReader) error {
 		return nil
 	}
 	digest := sha256.New()
-	if _, err := io.Copy(digest, io.NewSectionReader(input, 0, backup.Input.ByteCount)); err != nil {
+	_, err = io.Copy(digest, io.NewSectionReader(input, 0, backup.Input.ByteCount))
+	if err != nil {
 		return fmt.Errorf("read the input: %w", err)
 	}
 	if hex.EncodeToString(digest.Sum(nil)) == backup.Input.SHA256 {
@@ -146,7 +156,8 @@ func (s *Spool) recoverLastFile() error {
 	if validEnd < s.end {
 		return nil
 	}
-	if s.writeFile, err = s.files.openFile(s.getFilePath(start), os.O_WRONLY); err != nil {
+	s.writeFile, err = s.files.openFile(s.getFilePath(start), os.O_WRONLY)
+	if err != nil {
 		return err
 	}
 	return errors.Join(s.writeFile.Truncate(s.writeFileBytes), s.files.Sync(s.writeFile))

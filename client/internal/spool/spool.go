@@ -90,10 +90,11 @@ type Spool struct {
 }
 
 func (s *Spool) AppendChunk(chunk protocol.Chunk) error {
-	if err := s.GetWriteError(); err != nil {
+	err := s.GetWriteError()
+	if err != nil {
 		return err
 	}
-	err := s.writeRecord(chunk)
+	err = s.writeRecord(chunk)
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if err != nil {
@@ -121,7 +122,8 @@ func (s *Spool) DiscardUnsynced() {
 
 func (s *Spool) writeRecord(chunk protocol.Chunk) error {
 	if _, end := s.GetPositions(); s.writeFile == nil || s.writeFileBytes >= ChunkFileBytes || chunk.Offset != end {
-		if err := s.startFile(chunk.Offset); err != nil {
+		err := s.startFile(chunk.Offset)
+		if err != nil {
 			return err
 		}
 	}
@@ -130,7 +132,8 @@ func (s *Spool) writeRecord(chunk protocol.Chunk) error {
 	chunk.Time = s.calendar.convertToCalendar(chunk.Offset, chunk.Time, time.Now())
 	s.mutex.Unlock()
 	encoded := encodeRecord(chunkRecord{chunk, chunk.Offset - synced})
-	if err := s.files.Write(s.writeFile, encoded, s.writeFileBytes); err != nil {
+	err := s.files.Write(s.writeFile, encoded, s.writeFileBytes)
+	if err != nil {
 		return err
 	}
 	s.writeFileBytes += int64(len(encoded))
@@ -172,7 +175,8 @@ func (s *Spool) SyncChunks() (Position, error) {
 // startFile first deletes the acked files, so the directory exceeds the unacked bytes of that
 // moment by at most two files.
 func (s *Spool) startFile(start Position) (err error) {
-	if _, err := s.SyncChunks(); err != nil {
+	_, err = s.SyncChunks()
+	if err != nil {
 		return err
 	}
 	s.syncSlot <- struct{}{}
@@ -182,14 +186,17 @@ func (s *Spool) startFile(start Position) (err error) {
 	defer s.mutex.Unlock()
 	s.synced, s.end = start, start
 	// A locked file does not delay the broadcast: the next call deletes it.
-	if err := s.deleteAckedFiles(); err != nil && !isFileLocked(err) {
+	err = s.deleteAckedFiles()
+	if err != nil && !isFileLocked(err) {
 		return err
 	}
 	// A file with this name has no synced record.
-	if s.writeFile, err = s.files.openFile(s.getFilePath(start), os.O_WRONLY|os.O_CREATE|os.O_TRUNC); err != nil {
+	s.writeFile, err = s.files.openFile(s.getFilePath(start), os.O_WRONLY|os.O_CREATE|os.O_TRUNC)
+	if err != nil {
 		return err
 	}
-	if s.writeFileBytes = 0; !slices.Contains(s.fileStarts, start) {
+	s.writeFileBytes = 0
+	if !slices.Contains(s.fileStarts, start) {
 		s.fileStarts = append(s.fileStarts, start)
 	}
 	return s.files.syncDirectory(s.directory)
@@ -204,14 +211,16 @@ func (s *Spool) deleteAckedFiles() error {
 	if ackedCount == 0 {
 		return nil
 	}
-	if err := s.updateManifest(); err != nil {
+	err := s.updateManifest()
+	if err != nil {
 		return err
 	}
 	if s.readFileStart <= s.fileStarts[ackedCount-1] { // Windows cannot delete an open file.
 		s.closeReadFile()
 	}
 	for _, start := range s.fileStarts[:ackedCount] {
-		if err := s.files.removeIfPresent(s.getFilePath(start)); err != nil {
+		err := s.files.removeIfPresent(s.getFilePath(start))
+		if err != nil {
 			return err
 		}
 		s.fileStarts = s.fileStarts[1:]
@@ -233,7 +242,8 @@ func (s *Spool) ReadChunk(start Position) (protocol.Chunk, error) {
 		return protocol.Chunk{}, s.newDamageError(start)
 	}
 	if fileStart := s.fileStarts[index]; s.readFile == nil || s.readFileStart != fileStart || s.readPosition != start {
-		if err := s.seekRecord(fileStart, start); err != nil {
+		err := s.seekRecord(fileStart, start)
+		if err != nil {
 			return protocol.Chunk{}, markDamage(err)
 		}
 	}
@@ -260,7 +270,8 @@ func (s *Spool) FindOldestWriteTime() time.Time {
 // seekRecord sets readIndex to 0 if the file has no valid record at start, so that the read fails.
 func (s *Spool) seekRecord(fileStart, start Position) (err error) {
 	s.closeReadFile()
-	if s.readFile, err = s.files.openFile(s.getFilePath(fileStart), os.O_RDONLY); errors.Is(err, os.ErrNotExist) {
+	s.readFile, err = s.files.openFile(s.getFilePath(fileStart), os.O_RDONLY)
+	if errors.Is(err, os.ErrNotExist) {
 		return s.newDamageError(start)
 	}
 	s.readFileStart, s.readPosition, s.readIndex = fileStart, start, 0
@@ -321,7 +332,8 @@ func (s *Spool) Close(isFinished bool) error {
 func (s *Spool) deleteSession() error {
 	_ = s.writeFile.Close() // Its content is released.
 	s.closeReadFile()
-	if err := cmp.Or(s.deleteAckedFiles(), s.files.syncDirectory(s.directory)); err != nil {
+	err := cmp.Or(s.deleteAckedFiles(), s.files.syncDirectory(s.directory))
+	if err != nil {
 		return err
 	}
 	if s.watermarkFile != nil {
@@ -330,10 +342,12 @@ func (s *Spool) deleteSession() error {
 		s.watermarkFile = nil
 	}
 	_ = s.ackedFile.Close() // Windows cannot delete an open file.
-	if err := cmp.Or(s.files.removeIfPresent(s.getPath(timesFileName)), s.files.removeIfPresent(s.getPath(AckedFileName)), s.removeManifest()); err != nil {
+	err = cmp.Or(s.files.removeIfPresent(s.getPath(timesFileName)), s.files.removeIfPresent(s.getPath(AckedFileName)), s.removeManifest())
+	if err != nil {
 		return err
 	}
-	if err := s.files.removeIfPresent(s.getPath(WatermarkFileName)); err != nil || s.session.HasAckedWholeInput() {
+	err = s.files.removeIfPresent(s.getPath(WatermarkFileName))
+	if err != nil || s.session.HasAckedWholeInput() {
 		return err // The backup stays for loadFinishedUpload.
 	}
 	return s.files.removeIfPresent(s.getPath(BackupFileName))

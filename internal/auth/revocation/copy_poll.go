@@ -34,7 +34,8 @@ func (p *copyPoll) start(awaitedVersion uint64, done func(isSufficient bool)) {
 	for _, node := range nodes {
 		env.Call(p.env.Router, node, request, copyTimeout, func(from env.Sender, reply *copyReply, err error) {
 			if err == nil && p.done != nil {
-				if p.replies[node], p.boots[node] = reply, from.Boot; p.onReply != nil {
+				p.replies[node], p.boots[node] = reply, from.Boot
+				if p.onReply != nil {
 					p.onReply(node)
 				}
 			}
@@ -44,7 +45,8 @@ func (p *copyPoll) start(awaitedVersion uint64, done func(isSufficient bool)) {
 }
 
 func (p *copyPoll) completeCall() {
-	if p.pendingCount--; p.done == nil {
+	p.pendingCount--
+	if p.done == nil {
 		return
 	}
 	if isSufficient, done := p.isSufficient(), p.done; isSufficient || p.pendingCount == 0 {

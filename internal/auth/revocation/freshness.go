@@ -24,7 +24,8 @@ func (s *Service) markFresh(startedAt time.Duration, generation uint64) {
 	if remaining <= 0 || startedAt < s.freshAt {
 		return
 	}
-	if s.freshAt = startedAt; s.staleTimer != nil {
+	s.freshAt = startedAt
+	if s.staleTimer != nil {
 		s.staleTimer.Stop()
 	}
 	s.verifier.SetFreshnessTimeout(remaining)
@@ -85,7 +86,8 @@ func (s *Service) pollCopies() {
 	}
 	s.isPolling = true
 	poll.start(0, func(isSufficient bool) {
-		if s.isPolling = false; isSufficient {
+		s.isPolling = false
+		if isSufficient {
 			s.markFresh(startedAt, poll.clusterMap.Version)
 		}
 	})

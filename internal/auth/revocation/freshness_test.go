@@ -160,7 +160,8 @@ func (c *testCluster) injectFault(snapshots map[*world.Node]world.DiskImage) {
 		snapshots[node] = node.Disk.TakeSnapshot()
 		node.Start()
 	case 4, 5:
-		if node.Crash(); node.Site == c.Nodes[0].Site {
+		node.Crash()
+		if node.Site == c.Nodes[0].Site {
 			node.Disk.RestoreSnapshot(snapshots[node])
 		}
 		node.Start()

@@ -47,7 +47,8 @@ func decodePage(value lease.ClusterValue) (page, error) {
 	if value.Version == 0 {
 		return p, nil
 	}
-	if err := cbor.Unmarshal(value.Data, &p.entries); err != nil {
+	err := cbor.Unmarshal(value.Data, &p.entries)
+	if err != nil {
 		return p, fmt.Errorf("decode version %d of a revocation page: %w", value.Version, err)
 	}
 	for key, number := range p.entries {

@@ -180,7 +180,8 @@ func (u *update) completeRequests(count int, err error) {
 		u.refreshList()
 	}
 	u.requests = append(u.requests, u.batch[count:]...)
-	if u.isUpdating = len(u.requests) > 0; u.isUpdating {
+	u.isUpdating = len(u.requests) > 0
+	if u.isUpdating {
 		u.env.AfterFunc(updateInterval, u.startUpdate)
 	}
 	finish := func(err error) {

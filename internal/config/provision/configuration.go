@@ -51,13 +51,15 @@ func CreateSharedFile(directory string) error {
 
 // LoadConfigurations returns the validated configuration of each node. It writes nothing.
 func LoadConfigurations(directory string, layout *config.Topology) (configurations []Configuration, err error) {
-	if _, _, err := CompareInitialMap(directory, layout); err != nil {
+	_, _, err = CompareInitialMap(directory, layout)
+	if err != nil {
 		return nil, err
 	}
 	for _, node := range layout.ListNodes() {
 		generated, generatedErr := generateConfiguration(directory, node)
 		edited, editedErr := loadEditedFile(filepath.Join(GetNodeDirectory(directory, node.ID), config.NodeFileName))
-		if err := cmp.Or(generatedErr, editedErr); err != nil {
+		err := cmp.Or(generatedErr, editedErr)
+		if err != nil {
 			return nil, err
 		}
 		configurations = append(configurations, Configuration{node.ID, generated, edited})
@@ -114,17 +116,20 @@ func generateConfiguration(directory string, node topology.Node) (config.Node, e
 	settings.Client.PlainHTTP = clientURL.Scheme == "http"
 	var loadedPaths []string
 	for _, path := range listSourcePaths(directory, node) {
-		if info, err := os.Lstat(path); errors.Is(err, fs.ErrNotExist) {
+		info, err := os.Lstat(path)
+		if errors.Is(err, fs.ErrNotExist) {
 			continue
 		} else if err == nil && info.Size() == 0 { // A failed export must not reset every node.
 			return settings, fmt.Errorf("%s is empty: restore it, or delete it to use the defaults", path)
 		}
-		if err := config.LoadFile(path, (*partialNode)(&settings)); err != nil {
+		err = config.LoadFile(path, (*partialNode)(&settings))
+		if err != nil {
 			return settings, err
 		}
 		loadedPaths = append(loadedPaths, path)
 	}
-	if err := settings.Validate(); err != nil {
+	err = settings.Validate()
+	if err != nil {
 		return settings, fmt.Errorf("node %s, configured by %q: %w", node.ID, loadedPaths, err)
 	}
 	return settings, nil

@@ -23,7 +23,8 @@ func WriteYAML(path string, value any) error {
 }
 
 func replaceFile(path string, data []byte, flags int) error {
-	if err := os.MkdirAll(filepath.Dir(path), 0o700); err != nil {
+	err := os.MkdirAll(filepath.Dir(path), 0o700)
+	if err != nil {
 		return err
 	}
 	file, err := os.OpenFile(path+".tmp", os.O_WRONLY|os.O_CREATE|os.O_TRUNC|flags, 0o600)
@@ -31,7 +32,8 @@ func replaceFile(path string, data []byte, flags int) error {
 		return err
 	}
 	_, err = file.Write(data)
-	if err := errors.Join(err, file.Close()); err != nil {
+	err = errors.Join(err, file.Close())
+	if err != nil {
 		return err
 	}
 	return os.Rename(file.Name(), path)

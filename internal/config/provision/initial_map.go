@@ -32,7 +32,8 @@ func getAddedNodePath(directory string, node topology.NodeID) string {
 // Each has its own file, so that concurrent additions lose none.
 func RecordAddedNodes(directory string, added *config.Topology) error {
 	for _, node := range added.ListNodes() {
-		if err := WriteYAML(getAddedNodePath(directory, node.ID), config.NewTopology([]topology.Node{node})); err != nil {
+		err := WriteYAML(getAddedNodePath(directory, node.ID), config.NewTopology([]topology.Node{node}))
+		if err != nil {
 			return err
 		}
 	}
@@ -45,7 +46,8 @@ func compareAddedNode(directory string, node topology.Node) error {
 		return nil
 	}
 	var recorded addedNodeFile
-	if err := config.LoadFile(path, &recorded); err != nil {
+	err := config.LoadFile(path, &recorded)
+	if err != nil {
 		return err
 	}
 	if expected := recorded.ListNodes()[0]; expected != node {
@@ -79,7 +81,8 @@ func CompareInitialMap(directory string, layout *config.Topology) (added, omitte
 		return nil, nil, nil
 	}
 	var initial config.Topology
-	if err := config.LoadFile(path, &initial); err != nil {
+	err = config.LoadFile(path, &initial)
+	if err != nil {
 		return nil, nil, err
 	}
 	unmatched := initial.ListNodes()
@@ -90,7 +93,8 @@ func CompareInitialMap(directory string, layout *config.Topology) (added, omitte
 		case index >= 0:
 			unmatched = slices.Delete(unmatched, index, index+1)
 		default:
-			if err := compareAddedNode(directory, node); err != nil {
+			err := compareAddedNode(directory, node)
+			if err != nil {
 				return nil, nil, err
 			}
 			if isMissing(GetNodeDirectory(directory, node.ID)) {

@@ -37,29 +37,35 @@ func WriteCluster(directory string, layout *config.Topology) error {
 	}
 	if initialMapPath := filepath.Join(directory, config.InitialMapFileName); isMissing(initialMapPath) {
 		// The map is written last, so a secret that is missing later is an error and not replaced.
-		if err := errors.Join(CreateSecrets(directory), createClusterID(directory, generateClusterID), WriteBootstrapFiles(directory, layout)); err != nil {
+		err := errors.Join(CreateSecrets(directory), createClusterID(directory, generateClusterID), WriteBootstrapFiles(directory, layout))
+		if err != nil {
 			return err
 		}
 		initial := config.NewTopology(layout.ListNodes())
 		initial.MinRelease = topology.CurrentRelease
-		if err := WriteYAML(initialMapPath, initial); err != nil {
+		err = WriteYAML(initialMapPath, initial)
+		if err != nil {
 			return err
 		}
 	}
-	if err := errors.Join(createWebhookSecret(directory), createClusterID(directory, deriveClusterID)); err != nil {
-		return err
+	createErr := errors.Join(createWebhookSecret(directory), createClusterID(directory, deriveClusterID))
+	if createErr != nil {
+		return createErr
 	}
 	files := map[string][]byte{}
 	for _, name := range []string{config.CAFileName, caKeyFileName, config.SigningKeysFileName, config.WebhookSecretsFileName, config.InitialMapFileName, config.ClusterIDFileName} {
-		if files[name], err = config.ReadTextFile(filepath.Join(directory, name)); err != nil {
+		files[name], err = config.ReadTextFile(filepath.Join(directory, name))
+		if err != nil {
 			return err
 		}
 	}
-	if _, err := auth.ParseAuthorities(files[config.CAFileName]); err != nil {
+	_, err = auth.ParseAuthorities(files[config.CAFileName])
+	if err != nil {
 		return fmt.Errorf("%s: %w", filepath.Join(directory, config.CAFileName), err)
 	}
 	for index, node := range layout.ListNodes() {
-		if err := writeNode(GetNodeDirectory(directory, node.ID), node, configurations[index], layout.ClientHostnames, files); err != nil {
+		err := writeNode(GetNodeDirectory(directory, node.ID), node, configurations[index], layout.ClientHostnames, files)
+		if err != nil {
 			return fmt.Errorf("write the files of node %s: %w", node.ID, err)
 		}
 	}
@@ -74,7 +80,8 @@ func CreateSecrets(directory string) error {
 		if err != nil {
 			return err
 		}
-		if err := errors.Join(replaceFile(caKeyPath, authority.Key, os.O_SYNC), replaceFile(caPath, authority.Certificate, os.O_SYNC)); err != nil {
+		err = errors.Join(replaceFile(caKeyPath, authority.Key, os.O_SYNC), replaceFile(caPath, authority.Certificate, os.O_SYNC))
+		if err != nil {
 			return err
 		}
 	}
@@ -102,7 +109,8 @@ func writeNode(nodeDirectory string, node topology.Node, configuration Configura
 		files[config.NodeFileName] = []byte(addGeneratedHeader(configuration.Generated.GetSettings().EncodeFile()))
 	}
 	for name, data := range files {
-		if err := WriteFile(filepath.Join(nodeDirectory, name), data); err != nil {
+		err := WriteFile(filepath.Join(nodeDirectory, name), data)
+		if err != nil {
 			return err
 		}
 	}

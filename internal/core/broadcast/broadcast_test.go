@@ -161,7 +161,8 @@ func TestEventsOfAStormDelayNoAck(t *testing.T) {
 		c.receiverLatency = receiverLatency
 		c.Nodes[0].Crash()
 		delay := connectAll(1)
-		if c.RunFor(2 * time.Second); hasReceiver && receiverLatency == 0 {
+		c.RunFor(2 * time.Second)
+		if hasReceiver && receiverLatency == 0 {
 			require.Equal(t, 3*streamCount, len(c.eventIDs))
 		} else {
 			require.LessOrEqual(t, c.requestCount, streamCount+4*broadcast.MaxActiveDeliveries)

@@ -97,7 +97,8 @@ func (c *testCluster) importBroadcast(stream string, startedAt, endedAt int64) {
 }
 
 func (c *testCluster) listAllPages(query broadcast.Query) (all []broadcast.Listed) {
-	if query.To, query.MaxCount = cmp.Or(query.To, math.MaxInt64), cmp.Or(query.MaxCount, 100); query.Patterns == nil {
+	query.To, query.MaxCount = cmp.Or(query.To, math.MaxInt64), cmp.Or(query.MaxCount, 100)
+	if query.Patterns == nil {
 		query.Patterns = []string{"*"}
 	}
 	for isFirst := true; isFirst || query.After != (localindex.Position{}); isFirst = false {

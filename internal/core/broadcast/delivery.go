@@ -69,8 +69,10 @@ func (s *Service) openDelivery(stream string) *delivery {
 }
 
 func (s *Service) handleNotice(notice *eventNotice) {
-	if d := s.openDelivery(notice.Stream); d != nil {
-		if d.applyNotice(notice); d.timer != nil && d.failureCount == 0 {
+	d := s.openDelivery(notice.Stream)
+	if d != nil {
+		d.applyNotice(notice)
+		if d.timer != nil && d.failureCount == 0 {
 			d.markReady()
 		}
 	}
@@ -78,7 +80,8 @@ func (s *Service) handleNotice(notice *eventNotice) {
 
 func (s *Service) handleReport(report *pendingReport) {
 	for _, pending := range report.Events {
-		if d := s.openDelivery(pending.Stream); d != nil && pending.Position > d.reported.Position {
+		d := s.openDelivery(pending.Stream)
+		if d != nil && pending.Position > d.reported.Position {
 			d.reported = pending
 		}
 	}
@@ -107,7 +110,8 @@ func (s *Service) takeReadyDelivery() *delivery {
 	}
 	queue := s.ready[failureCount]
 	index, rest := 0, queue[1:]
-	if s.takesNewest = !s.takesNewest; s.takesNewest {
+	s.takesNewest = !s.takesNewest
+	if s.takesNewest {
 		index, rest = len(queue)-1, queue[:len(queue)-1]
 	}
 	d := queue[index]
@@ -118,7 +122,8 @@ func (s *Service) takeReadyDelivery() *delivery {
 func (s *Service) startDeliveries() {
 	for d := s.takeReadyDelivery(); d != nil; d = s.takeReadyDelivery() {
 		s.activeCount++
-		if d.hasRetrySlot = d.failureCount > 0; d.hasRetrySlot {
+		d.hasRetrySlot = d.failureCount > 0
+		if d.hasRetrySlot {
 			s.activeRetryCount++
 		}
 		lease.EventLog.ReadLocalTrim(s.node.Lease, d.stream, func(position uint64) {
@@ -188,7 +193,8 @@ func (d *delivery) handleSendFailure(event record.Event, cause error) {
 		return
 	}
 	d.node.Clock.ReadBounds(func(bounds clock.Bounds, _ error) {
-		if d.expiredBefore = bounds.Earliest.Add(-maxEventAge).UnixMilli(); event.At < d.expiredBefore {
+		d.expiredBefore = bounds.Earliest.Add(-maxEventAge).UnixMilli()
+		if event.At < d.expiredBefore {
 			d.runNextStep()
 		} else {
 			d.scheduleRetry(cause)
@@ -199,7 +205,8 @@ func (d *delivery) handleSendFailure(event record.Event, cause error) {
 func (d *delivery) readLog() {
 	movedThrough := d.chosen.MovedThrough
 	lease.EventLog.List(d.node.Lease, d.stream, uint64(d.delivered), logPageSize, func(page lease.LogPage[record.Event], err error) {
-		if d.logged = nil; err != nil {
+		d.logged = nil
+		if err != nil {
 			d.scheduleRetry(err)
 			return
 		}
@@ -304,7 +311,8 @@ func (d *delivery) waitFor(delay time.Duration) {
 }
 
 func (d *delivery) releaseSlot() {
-	if d.activeCount--; d.hasRetrySlot {
+	d.activeCount--
+	if d.hasRetrySlot {
 		d.activeRetryCount--
 	}
 	d.startDeliveries()

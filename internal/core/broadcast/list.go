@@ -65,7 +65,8 @@ func (s *Service) fillPage(query Query, listed []Listed, remainingSearches int, 
 		}
 		s.confirmCandidates(query, found.Entries, func(confirmed []Listed, err error) {
 			listed, query.After = append(listed, confirmed...), found.Through
-			switch query.MaxCount -= len(confirmed); {
+			query.MaxCount -= len(confirmed)
+			switch {
 			case err != nil:
 				done(Page{}, err)
 			case found.Through == endPosition:
@@ -96,13 +97,15 @@ func (s *Service) findCandidates(query Query, retryUntil time.Duration, done fun
 	pendingCount, totalShardCount := len(shardCounts), len(missingVotes)
 	isMapChanging := clusterMap.IsMoving()
 	handleReply := func(_ env.Sender, reply *searchReply, err error) {
-		if pendingCount--; len(missingVotes) == 0 {
+		pendingCount--
+		if len(missingVotes) == 0 {
 			return
 		}
 		if err == nil && reply.MapVersion == clusterMap.Version {
 			found.merge(reply.candidates, query.MaxCount)
 			for _, shardIndex := range reply.VotingShards {
-				if missingVotes[shardIndex]--; missingVotes[shardIndex] <= 0 {
+				missingVotes[shardIndex]--
+				if missingVotes[shardIndex] <= 0 {
 					delete(missingVotes, shardIndex)
 				}
 			}
@@ -148,7 +151,8 @@ func (s *Service) confirmCandidates(query Query, entries []localindex.BroadcastE
 			}
 		}
 		firstErr = cmp.Or(firstErr, err)
-		if pendingCount--; pendingCount == 0 {
+		pendingCount--
+		if pendingCount == 0 {
 			slices.SortFunc(confirmed, func(a, b Listed) int { return a.getPosition().Compare(b.getPosition()) })
 			done(confirmed, firstErr)
 		}

@@ -64,7 +64,8 @@ func (l *lookup) readRecord(deadline time.Duration) {
 
 func (l *lookup) handleRecord(chosen record.Record, err error) {
 	recent := chosen.GetHistory().Broadcasts
-	if l.chosen = chosen; err != nil || len(recent) == 0 {
+	l.chosen = chosen
+	if err != nil || len(recent) == 0 {
 		l.done(nil, err)
 		return
 	}

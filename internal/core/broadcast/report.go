@@ -101,7 +101,8 @@ func (s *Service) sweepPage(from string) {
 				} else {
 					undelivered = append(undelivered, pending)
 				}
-				if remainingCount--; remainingCount == 0 {
+				remainingCount--
+				if remainingCount == 0 {
 					s.sendReports(undelivered)
 				}
 			})

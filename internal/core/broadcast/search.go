@@ -104,7 +104,8 @@ func (s *search) scanPage(class int, from string, remainingCount int) {
 				found.Through = entry.Position
 			}
 		}
-		if s.reply.merge(found, s.query.MaxCount); hasMore {
+		s.reply.merge(found, s.query.MaxCount)
+		if hasMore {
 			s.env.AfterFunc(0, func() { s.scanPage(class, entries[len(entries)-1].Key+"\x00", remainingCount-scanPageSize) })
 		} else {
 			s.scanClass(class + 1)

@@ -64,7 +64,8 @@ func retryAfterAWriteBack(t *testing.T, hasEarlyData bool) (_ map[protocol.Epoch
 	hasProposed := false
 	c.Network.Filter = func(packet world.Packet) world.Action {
 		kind := fmt.Sprintf("%T", packet.Message)
-		if hasProposed = hasProposed || kind == "*lease.acceptRequest"; hasProposed && kind == "*lease.roundReply" && packet.To == proposer.ID {
+		hasProposed = hasProposed || kind == "*lease.acceptRequest"
+		if hasProposed && kind == "*lease.roundReply" && packet.To == proposer.ID {
 			return world.Drop
 		}
 		return world.Deliver
@@ -108,7 +109,8 @@ func runRetriedTakeover(t *testing.T, isChosen, hasEarlyData bool, index int) ma
 	c.Network.Filter = func(packet world.Packet) world.Action {
 		switch kind := fmt.Sprintf("%T", packet.Message); {
 		case kind == "*lease.acceptRequest":
-			if hasProposed = true; !isChosen {
+			hasProposed = true
+			if !isChosen {
 				return world.Drop
 			}
 		case kind == "*lease.roundReply" && hasProposed && packet.To == proposer.ID:
@@ -118,7 +120,8 @@ func runRetriedTakeover(t *testing.T, isChosen, hasEarlyData bool, index int) ma
 		}
 		return world.Deliver
 	}
-	if encoder.connect(proposer); hasEarlyData {
+	encoder.connect(proposer)
+	if hasEarlyData {
 		encoder.earlyEnd = 200
 		proposer.Run(func() { encoder.owner.Write(protocol.NewChunk(100, make([]byte, 100))) })
 	}

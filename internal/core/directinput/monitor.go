@@ -128,7 +128,8 @@ func (m *Monitor) repeatProbe(node topology.NodeID, probe Probe, timeout time.Du
 		case err != nil:
 			reply = nil
 		}
-		if !handleReply(reply) {
+		isDone := handleReply(reply)
+		if !isDone {
 			m.env.AfterFunc(ProbeInterval, func() { m.repeatProbe(node, probe, probeTimeout, handleReply) })
 		}
 	})

@@ -119,7 +119,8 @@ func (w *Watch) AddReply(reply Reply) (state PublisherState, isDecided bool) {
 // a backlog on its own host. A proxy that queues whole messages makes even the latter's link look idle, so
 // the wait is the longer, the likelier it is that the caller is the same encoder after its close.
 func (w *Watch) detectBacklog(reply Reply) bool {
-	if w.replyCount++; reply.IsBetweenMessages {
+	w.replyCount++
+	if reply.IsBetweenMessages {
 		w.idleReplyCount++
 	}
 	isLinkIdle := 100*w.idleReplyCount >= minIdlePercent*w.replyCount

@@ -14,7 +14,8 @@ func TestIterationSkipsTheEntriesThatItsBodyAddsOrDeletes(t *testing.T) {
 	}
 	var visited []int
 	for key, value := range ordered.All() {
-		if visited = append(visited, value); key == "a" {
+		visited = append(visited, value)
+		if key == "a" {
 			ordered.Delete("d")
 			ordered.Delete("b")
 			ordered.Set("b", 4)

@@ -34,7 +34,8 @@ func TestOverloadRefusesOnlyNewSessions(t *testing.T) {
 	c.ackedBytes = 0
 	var refusalDelays []time.Duration
 	for _, s := range excess {
-		if c.RunFor(25 * time.Millisecond); s.err != nil {
+		c.RunFor(25 * time.Millisecond)
+		if s.err != nil {
 			require.Equal(t, protocol.CodeOverloaded, protocol.GetCode(s.err))
 			refusalDelays = append(refusalDelays, s.getAge(s.ackedCount)-(c.Now()-s.closedAt))
 			s.connectTo(s.node)

@@ -63,7 +63,8 @@ func (c *Controller) updateUplink(elapsed time.Duration) {
 		if !link.usesUplink() {
 			continue
 		}
-		if unqueuedBytes += link.countUnqueuedBytes(); link.requiredLag.isMeasured {
+		unqueuedBytes += link.countUnqueuedBytes()
+		if link.requiredLag.isMeasured {
 			queueDelays, latestQueueDelays = append(queueDelays, link.getLastingQueueDelay()), append(latestQueueDelays, link.queueDelays[0])
 			isLagging = isLagging || link.receiverDelay < LateThreshold && link.getLateness() > maxOnTimeDelay
 		}

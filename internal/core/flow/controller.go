@@ -108,7 +108,8 @@ func (c *Controller) runTick(elapsed time.Duration) {
 	c.updateDiskLateness()
 	c.updateLateness(elapsed)
 	c.OnTick()
-	if c.updateAdmission(); len(c.links) > 0 || c.received.bytesPerSecond >= 1 || c.disk.isProbing || c.disk.slowTicks > 0 || c.disk.pacer.isPacing {
+	c.updateAdmission()
+	if len(c.links) > 0 || c.received.bytesPerSecond >= 1 || c.disk.isProbing || c.disk.slowTicks > 0 || c.disk.pacer.isPacing {
 		c.scheduleTick()
 	}
 }
@@ -129,7 +130,8 @@ type minimum struct {
 }
 
 func (m *minimum) addSample(sample time.Duration) {
-	if m.count++; m.count == 1 || sample < m.value {
+	m.count++
+	if m.count == 1 || sample < m.value {
 		m.value = sample
 	}
 }

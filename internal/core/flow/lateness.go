@@ -106,7 +106,8 @@ func (c *Controller) updateLateness(elapsed time.Duration) {
 
 // RecordLag adds a sample for a segment whose replica lacks byteCount bytes, which may be none.
 func (l *Link) RecordLag(priority Priority, age time.Duration, byteCount int) {
-	if l.activate(); priority != PriorityOptional {
+	l.activate()
+	if priority != PriorityOptional {
 		l.requiredLag.addSample(age, byteCount)
 		return
 	}
@@ -123,7 +124,8 @@ func (l *Link) RecordCommitLag(age time.Duration, byteCount int) {
 func (c *Controller) CompleteSamples() {
 	elapsed := max(TickInterval, c.env.Now()-c.sampledAt)
 	servedCount := float64(c.sessionCount) - float64(c.sessionGrowth)/float64(elapsed)
-	if c.sampledAt, c.sessionGrowth = c.env.Now(), 0; c.hasProgress() { // An outage says nothing about capacity.
+	c.sampledAt, c.sessionGrowth = c.env.Now(), 0
+	if c.hasProgress() { // An outage says nothing about capacity.
 		c.servedCount = smooth(c.servedCount, servedCount, elapsed, servedTimeConstant)
 	}
 	for _, estimate := range []*lagEstimate{&c.commits, &c.copies, &c.sessions} {
@@ -164,7 +166,8 @@ func (e *lagEstimate) update() {
 	}
 	var median time.Duration
 	for _, sample := range e.samples {
-		if median, remainingWeight = sample.age, remainingWeight-2*sample.weight; remainingWeight <= 0 {
+		median, remainingWeight = sample.age, remainingWeight-2*sample.weight
+		if remainingWeight <= 0 {
 			break
 		}
 	}

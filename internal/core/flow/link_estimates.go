@@ -41,7 +41,8 @@ func (l *Link) updateEstimates(elapsed time.Duration) {
 	if l.tickLatency.count == 0 && l.countInFlightBytes() == 0 { // No ack would report that the queue has drained.
 		l.deviceDelay /= 2
 	}
-	switch l.load.update(elapsed); {
+	l.load.update(elapsed)
+	switch {
 	case l.tickLatency.count > 0:
 		if getDelay := l.controller.options.GetProtocolDelay; getDelay != nil {
 			l.protocolDelay = getDelay(l.node, l.getLane())

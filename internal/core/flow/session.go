@@ -50,7 +50,8 @@ func (c *Controller) OpenSession(bytesPerSecond int64, canResend bool, observer 
 	meanBitrate := c.GetMeanBitrate()
 	c.sessionCount, c.servedCount = c.sessionCount+1, c.servedCount+1
 	s := &Session{controller: c, observer: observer, reportedBitrate: bytesPerSecond}
-	if s.setBitrate(cmp.Or(bytesPerSecond, meanBitrate)); bytesPerSecond == 0 && canResend {
+	s.setBitrate(cmp.Or(bytesPerSecond, meanBitrate))
+	if bytesPerSecond == 0 && canResend {
 		c.newSessions, s.isNew = append(c.newSessions, s), true
 	}
 	return s
@@ -125,7 +126,8 @@ func (s *Session) RecordTick(lateness time.Duration) {
 // all. Before the first period ends it is an estimate. A new session is established by a period without lateness.
 func (s *Session) measureBitrate() {
 	isLate := s.lateness > LateThreshold && !s.controller.IsOnTime() // Otherwise the encoder's own link is the cause.
-	if s.tickCount++; s.isNew && (isLate || s.controller.commits.ages.getStanding() > LateThreshold || s.controller.isAtCapacity()) {
+	s.tickCount++
+	if s.isNew && (isLate || s.controller.commits.ages.getStanding() > LateThreshold || s.controller.isAtCapacity()) {
 		s.tickCount, s.byteCount = 0, 0
 	}
 	measured, isComplete := int64(float64(s.byteCount)/(time.Duration(max(s.tickCount, minBitrateTicks))*TickInterval).Seconds()), s.tickCount == bitrateTicks

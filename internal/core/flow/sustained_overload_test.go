@@ -24,7 +24,8 @@ func TestSustainedOverloadDoesNotDelayEstablishedStreams(t *testing.T) {
 			for range 9 {
 				c.ackedBytes = 0
 				for _, s := range excess {
-					if c.RunFor(25 * time.Millisecond); s.err != nil {
+					c.RunFor(25 * time.Millisecond)
+					if s.err != nil {
 						s.startedAt = c.Now() - time.Duration(s.ackedCount)*chunkInterval
 						s.connectTo(s.node)
 					}

@@ -88,7 +88,8 @@ func (w *window) addWaiter(waiter *Waiter) {
 	if waiter.window == w && waiter.isQueued {
 		return
 	}
-	if waiter.Cancel(); waiter.window != w {
+	waiter.Cancel()
+	if waiter.window != w {
 		waiter.window, waiter.startTag = w, 0
 	}
 	waiter.startTag, waiter.isQueued = max(waiter.startTag, w.virtualTime), true

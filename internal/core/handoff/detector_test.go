@@ -95,7 +95,8 @@ func TestDetectorActions(t *testing.T) {
 					continue
 				}
 				for action = c.Decide(c.now, c.heardAt); action != Wait; action = c.Decide(c.now, c.heardAt) {
-					if actual[at] = action; action >= MoveToStandby {
+					actual[at] = action
+					if action >= MoveToStandby {
 						break
 					}
 				}

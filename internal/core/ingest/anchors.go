@@ -43,7 +43,8 @@ func findPreviousMediaEnd(next record.Record, last record.Anchor, end protocol.O
 	latest := min(cmp.Or(next.MediaEndTime, next.ProposedAt), next.ProposedAt)
 	if count := len(next.Sealed); count > 0 && end == next.SealedEnd {
 		sealed := next.Sealed[count-1]
-		if latest = min(latest, sealed.SealedAt); len(sealed.Anchors) > 0 {
+		latest = min(latest, sealed.SealedAt)
+		if len(sealed.Anchors) > 0 {
 			last = sealed.Anchors[len(sealed.Anchors)-1]
 		}
 	}

@@ -97,7 +97,8 @@ func (o *Owner) recordConnection(next *record.Record, end protocol.Offset) {
 		reason = protocol.CodeSessionReplaced
 	}
 	o.connection.inputAt = s.getUnixMilliseconds()
-	if next.EndConnection(reason, o.takeover.findLastAppendTime()); next.Open != nil {
+	next.EndConnection(reason, o.takeover.findLastAppendTime())
+	if next.Open != nil {
 		next.AddConnection(record.Connection{
 			Epoch: next.Revision.Epoch, Node: next.Owner, Boot: s.env.Boot, Protocol: o.hello.Protocol, Address: o.hello.Address, StartedAt: o.connection.inputAt,
 		})

@@ -23,7 +23,8 @@ func (e *endAttempt) readRecord() { e.checkClaim(e.stream, lease.Claim{}, e.done
 
 func (e *endAttempt) handleSnapshot(snapshot lease.Snapshot) {
 	latest := snapshot.Record
-	switch claim, err := buildEndClaim(e.stream, e.epoch, snapshot); {
+	claim, err := buildEndClaim(e.stream, e.epoch, snapshot)
+	switch {
 	case err != nil:
 		e.done(err)
 	case latest.FindInputNode() == "", latest.Session == e.session && e.publisher == directinput.PublisherClosed:

@@ -32,7 +32,8 @@ type lateness struct {
 func (o *Owner) admitSession() error {
 	s, state := o.service, &o.hello.State
 	isResuming := state.AdmittedAt != 0
-	if err := s.flow.CheckAdmission(isResuming); err != nil {
+	err := s.flow.CheckAdmission(isResuming)
+	if err != nil {
 		return err
 	}
 	state.AdmittedAt = cmp.Or(state.AdmittedAt, s.env.WallTime().UnixMilli())
@@ -106,7 +107,8 @@ func (o *Owner) isCopyLate(node topology.NodeID) bool {
 
 // HandleBitrate implements flow.SessionObserver.
 func (o *Owner) HandleBitrate(bytesPerSecond int64) {
-	if o.hello.State.BytesPerSecond = bytesPerSecond; o.encoder != nil {
+	o.hello.State.BytesPerSecond = bytesPerSecond
+	if o.encoder != nil {
 		o.encoder.UpdateState(o.getResumeState())
 	}
 }

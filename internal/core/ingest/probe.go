@@ -208,7 +208,8 @@ func (s *Service) getProbeTimeout(target topology.NodeID) time.Duration {
 }
 
 func (p *probeRound) handleReply(from env.Sender, reply *probeReply, err error) {
-	if p.pendingCount--; from.Node == p.silentOwner {
+	p.pendingCount--
+	if from.Node == p.silentOwner {
 		p.silentOwner = ""
 	}
 	if err != nil {

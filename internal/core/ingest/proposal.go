@@ -94,7 +94,8 @@ func (s *Service) moveDescriptors(stream string, sealed []record.Descriptor, onM
 				return
 			}
 			onMoved(sealed[0].End)
-			if sealed = sealed[1:]; len(sealed) > 0 {
+			sealed = sealed[1:]
+			if len(sealed) > 0 {
 				moveNext()
 			}
 		})

@@ -109,7 +109,8 @@ func (r *resolution) recheckTail(snapshot lease.Snapshot) {
 		switch {
 		case len(recovery.ListAwaitedNodes()) == 0:
 			recovery.Await(func(recovered segment.Recovered, err error) {
-				if recovery.Stop(); err == nil && (!recovered.HasTail() || recovery.DropUnackedTail()) {
+				recovery.Stop()
+				if err == nil && (!recovered.HasTail() || recovery.DropUnackedTail()) {
 					r.closeAbandonedStream(snapshot)
 				} else {
 					r.done(snapshot.Record, nil)
@@ -131,7 +132,8 @@ func (r *resolution) probeOpenSegment(snapshot lease.Snapshot) {
 
 func (r *resolution) handleProbeResult(snapshot lease.Snapshot, result probeResult) {
 	writtenBack, isConfirmed := findConfirmedWriteBack(snapshot.Record)
-	switch r.isCopyingTail = result.isCopyingTail; {
+	r.isCopyingTail = result.isCopyingTail
+	switch {
 	case result.isAbandoned:
 		r.closeAbandonedStream(snapshot)
 	case snapshot.IsChosen:

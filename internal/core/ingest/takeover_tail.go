@@ -57,7 +57,8 @@ func (t *takeover) planTailCopy() takeoverState {
 	if c, end := t.tailCopy, t.recovered.End; c != nil && c.segment.Start == t.recovered.Cut && c.written <= end && (t.writer != nil || c.durable == end) {
 		return stateWriteTail
 	}
-	if t.discardTailCopy(); t.recovered.HasTail() {
+	t.discardTailCopy()
+	if t.recovered.HasTail() {
 		return stateReadTail
 	}
 	return statePropose
@@ -107,9 +108,11 @@ func (t *takeover) offerEarlyData() {
 // continueWithoutTailCopy follows a tail that no write quorum takes. It drops one that was never acked.
 func (t *takeover) continueWithoutTailCopy() {
 	hasUsedSegmentID := t.tailCopy != nil
-	switch t.discardTailCopy(); {
+	t.discardTailCopy()
+	switch {
 	case t.needsOnlyTailCopy() && t.recovery.DropUnackedTail():
-		if t.restartQuorumTimer(); hasUsedSegmentID { // A late reply may show another tail.
+		t.restartQuorumTimer()
+		if hasUsedSegmentID { // A late reply may show another tail.
 			t.retry(0, statePrepare)
 		} else {
 			t.enterState(stateRecoverLog)
@@ -169,7 +172,8 @@ func (t *takeover) onWriteTail() {
 	case c.hasFullDisks && t.countUsableReplicas() < record.WriteQuorum:
 		t.continueWithoutTailCopy()
 	case t.countUsableReplicas() < record.WriteQuorum:
-		if t.discardTailCopy(); t.recovered.HasLargeTail() {
+		t.discardTailCopy()
+		if t.recovered.HasLargeTail() {
 			t.restartQuorumTimer()
 		}
 		t.retryUnlessTimedOut(0)

@@ -57,7 +57,8 @@ func (o *Owner) HandleTick() {
 		o.session.Shed()
 		return
 	}
-	if err := o.checkStall(); err != nil {
+	err := o.checkStall()
+	if err != nil {
 		o.sealWithoutWriteQuorum()
 		o.close(err)
 		return

@@ -64,7 +64,8 @@ func (s *Service) beginVote(from env.Sender, header roundHeader) (pendingVote, b
 		return vote, false
 	}
 	change, isTrimmed, err := s.table.loadRegister(header.Group.ShardIndex, header.Register)
-	if vote.registerChange = change; isTrimmed {
+	vote.registerChange = change
+	if isTrimmed {
 		vote.reply.TrimOffset = header.Register.Position
 		s.finishVote(vote)
 	}
@@ -104,7 +105,8 @@ func (s *Service) reportDiskWait(proposer topology.NodeID, header roundHeader) {
 }
 
 func (s *Service) handlePrepare(from env.Sender, request *prepareRequest) {
-	if deferUntilCached(s, from, request, request.roundHeader, true, (*Service).handlePrepare) {
+	isDeferred := deferUntilCached(s, from, request, request.roundHeader, true, (*Service).handlePrepare)
+	if isDeferred {
 		return
 	}
 	vote, isAdmitted := s.beginVote(from, request.roundHeader)
@@ -134,7 +136,8 @@ func (s *Service) handlePrepare(from env.Sender, request *prepareRequest) {
 }
 
 func (s *Service) handleAccept(from env.Sender, request *acceptRequest) {
-	if deferUntilCached(s, from, request, request.roundHeader, true, (*Service).handleAccept) {
+	isDeferred := deferUntilCached(s, from, request, request.roundHeader, true, (*Service).handleAccept)
+	if isDeferred {
 		return
 	}
 	vote, isAdmitted := s.beginVote(from, request.roundHeader)
@@ -166,7 +169,8 @@ func (s *Service) opensSegmentOnLeavingNode(request *acceptRequest) bool {
 }
 
 func (s *Service) handleMerge(from env.Sender, request *mergeRequest) {
-	if deferUntilCached(s, from, request, request.roundHeader, true, (*Service).handleMerge) {
+	isDeferred := deferUntilCached(s, from, request, request.roundHeader, true, (*Service).handleMerge)
+	if isDeferred {
 		return
 	}
 	vote, isAdmitted := s.beginVote(from, request.roundHeader)
@@ -176,7 +180,8 @@ func (s *Service) handleMerge(from env.Sender, request *mergeRequest) {
 	if revision := (record.Revision{Version: request.Version}); revision.IsAfter(vote.stored.Revision) {
 		vote.next.Revision, vote.next.Value = revision, request.Value
 	}
-	if s.finishVote(vote) && request.Register.Position == trimPosition {
+	isStored := s.finishVote(vote)
+	if isStored && request.Register.Position == trimPosition {
 		s.deleteTrimmedDescriptors(request.Group.ShardIndex, request.Register, vote.next)
 	}
 }
@@ -190,10 +195,12 @@ func (s *Service) handleRead(from env.Sender, request *readRequest) {
 	if request.Subscribe {
 		s.addSubscription(from.Node, request.roundHeader)
 	}
-	if deferUntilCached(s, from, request, request.roundHeader, false, (*Service).handleRead) {
+	isDeferred := deferUntilCached(s, from, request, request.roundHeader, false, (*Service).handleRead)
+	if isDeferred {
 		return
 	}
-	if vote, isAdmitted := s.beginVote(from, request.roundHeader); isAdmitted {
+	vote, isAdmitted := s.beginVote(from, request.roundHeader)
+	if isAdmitted {
 		vote.reply.State = vote.stored
 		s.finishVote(vote)
 	}
@@ -230,7 +237,8 @@ func (r *listRequest) formatKey(position uint64) string {
 func (r *listRequest) readEntries(reader env.RegisterReader) (trimOffset uint64, entries []env.KeyValue, err error) {
 	data, err := reader.Get(r.formatKey(trimPosition))
 	trim, decodeErr := decodeRegister(data)
-	if err := cmp.Or(err, decodeErr); err != nil {
+	err = cmp.Or(err, decodeErr)
+	if err != nil {
 		return 0, nil, err
 	}
 	trimOffset = trim.Revision.Version

@@ -77,7 +77,8 @@ func (s *Service) loadMap() error {
 	case configured.Version >= stored.Chosen.Version:
 		stored.Chosen = configured
 	}
-	if s.local = stored.localState; s.env.CanBootstrap {
+	s.local = stored.localState
+	if s.env.CanBootstrap {
 		s.hasAcceptedLoss = stored.Format != 0 && stored.mayLackVotes()
 		if s.hasAcceptedLoss {
 			s.excludeLostEpochs()
@@ -99,7 +100,8 @@ func (s *Service) loadMap() error {
 
 // PublishMap applies a chosen map, unless this node has that version already, and sends it to all nodes.
 func (s *Service) PublishMap(chosen *topology.Map) {
-	if s.mergeMap(chosen, nil) {
+	isMerged := s.mergeMap(chosen, nil)
+	if isMerged {
 		s.broadcastNotice(s.newMapNotice(true))
 	}
 }
@@ -134,7 +136,8 @@ func (s *Service) mergeMap(chosen *topology.Map, declaredLost []topology.NodeID)
 	if chosen.Version <= s.chosenMap.Version {
 		chosen = s.chosenMap
 	}
-	if declaredLost = s.mergeLostNodes(chosen, declaredLost); chosen == s.chosenMap && slices.Equal(declaredLost, s.declaredLost) {
+	declaredLost = s.mergeLostNodes(chosen, declaredLost)
+	if chosen == s.chosenMap && slices.Equal(declaredLost, s.declaredLost) {
 		return false
 	}
 	s.env.Logger.Info("cluster map changed", "version", chosen.Version, "declared_lost", declaredLost)

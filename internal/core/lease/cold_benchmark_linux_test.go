@@ -92,7 +92,8 @@ func startRealAcceptor(b *testing.B) *realAcceptor {
 func (a *realAcceptor) evictPageCache() {
 	paths, _ := filepath.Glob(filepath.Join(a.directory, "registers", "*.sst"))
 	for _, path := range paths {
-		if file, err := os.Open(path); err == nil { // A compaction may have removed it.
+		file, err := os.Open(path)
+		if err == nil { // A compaction may have removed it.
 			_ = unix.Fadvise(int(file.Fd()), 0, 0, unix.FADV_DONTNEED)
 			file.Close()
 		}

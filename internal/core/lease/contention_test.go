@@ -38,7 +38,8 @@ func TestConcurrentSwapsAndWriteBacksNeverGetNoQuorum(t *testing.T) {
 			c.RunFor(100 * time.Millisecond)
 		}
 		for _, waitForResult := range results {
-			if err := waitForResult(); protocol.GetCode(err) != protocol.CodeConflict {
+			err := waitForResult()
+			if protocol.GetCode(err) != protocol.CodeConflict {
 				require.NoError(t, err, "seed=%d", seed)
 			}
 		}

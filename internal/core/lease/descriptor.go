@@ -78,7 +78,8 @@ func (s *Service) readDescriptorPage(listing *descriptorListing) {
 			return &listRequest{roundHeader: header, AboveCount: pageSize}
 		},
 		done: func(replies *tally) {
-			if err := replies.checkMajority(); err != nil {
+			err := replies.checkMajority()
+			if err != nil {
 				listing.done(nil, err)
 				return
 			}
@@ -151,7 +152,8 @@ func (s *Service) resolveDescriptors(stream string, page []listedRegister, done 
 	var firstErr error
 	completeOne := func(err error) {
 		firstErr = cmp.Or(firstErr, err)
-		if pendingCount--; pendingCount == 0 {
+		pendingCount--
+		if pendingCount == 0 {
 			done(slices.DeleteFunc(descriptors, func(descriptor record.Descriptor) bool { return descriptor.End == 0 }), firstErr)
 		}
 	}

@@ -119,7 +119,8 @@ func (c *testCluster) listLocalDescriptors(node topology.NodeID) (descriptors []
 		for _, stored := range page {
 			descriptors = append(descriptors, *stored.Descriptor)
 		}
-		if cursor = next; cursor == "" {
+		cursor = next
+		if cursor == "" {
 			return descriptors
 		}
 	}

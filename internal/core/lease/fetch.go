@@ -69,7 +69,8 @@ func (s *Service) startFetch(node topology.NodeID, batch []*source) {
 }
 
 func (s *Service) requestPage(f *fetch) {
-	if f.targets = slices.DeleteFunc(f.targets, fetchTarget.isObsolete); len(f.targets) == 0 || s.table.err != nil {
+	f.targets = slices.DeleteFunc(f.targets, fetchTarget.isObsolete)
+	if len(f.targets) == 0 || s.table.err != nil {
 		s.endBulkCopy(f)
 		return
 	}
@@ -198,7 +199,8 @@ func (s *Service) mergePage(page *pageReply, done func()) error {
 	s.env.Metrics.Add(fetchedRegistersMetric, len(changes))
 	slices.SortFunc(changes, func(a, b registerChange) int { return cmp.Compare(a.key, b.key) })
 	changes = slices.CompactFunc(changes, func(a, b registerChange) bool { return a.key == b.key })
-	if err := s.table.writeRegisters(changes, done); err != nil {
+	err := s.table.writeRegisters(changes, done)
+	if err != nil {
 		return err
 	}
 	for _, change := range changes {
@@ -252,7 +254,8 @@ func (page *pageReply) appendRange(reader env.RegisterReader, byteCount *int, re
 	if shardIndex, id, isRegister := parseRegisterKey(prefix + "\x00\x00\x00\x00"); isRegister && id.Position>>32 != trimPosition>>32 {
 		key := id.withPosition(trimPosition).formatKey(shardIndex)
 		var value []byte
-		if value, err = reader.Get(key); value != nil {
+		value, err = reader.Get(key)
+		if value != nil {
 			page.Entries = append(page.Entries, pageEntry{Key: []byte(key), Value: value})
 		}
 	}

@@ -8,7 +8,8 @@ import (
 
 // acquireHandover gets the handover marker for a caught-up member that lacks it.
 func (s *Service) acquireHandover(self *member) {
-	if self.inheritance.cancel(); self.HasHandover {
+	self.inheritance.cancel()
+	if self.HasHandover {
 		return
 	}
 	if move := s.chosenMap.Shards[self.shardIndex].Move; move != nil && !self.isRetired && !s.hasLostMajority(move.From) {
@@ -57,7 +58,8 @@ func (s *Service) startHandover(self *member, move *topology.Move) {
 	handover.onReport = func(peer *source, received *report, boot topology.BootID, _ int) {
 		hasFinalState := received.IsCaughtUp && received.HasHandover &&
 			received.IsRetired // Shard move: the old member has applied the new map.
-		if peer.reachableUntil = s.env.Now() + syncNoticeLifetime; !hasFinalState || peer.hasReport() {
+		peer.reachableUntil = s.env.Now() + syncNoticeLifetime
+		if !hasFinalState || peer.hasReport() {
 			return
 		}
 		peer.setReport(received, boot)

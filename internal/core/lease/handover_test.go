@@ -216,7 +216,8 @@ func TestNewMemberThatMissedTheMoveJoinsOnlyWithTheNamedBaseBoot(t *testing.T) {
 	for _, isRebooted := range []bool{false, true} {
 		c := newMovingCluster(t)
 		c.RunFor(time.Second)
-		if c.GetNode(nodeZ).KillProcess(); isRebooted {
+		c.GetNode(nodeZ).KillProcess()
+		if isRebooted {
 			c.GetNode(nodeZ).WitnessMemory = nil
 		}
 		c.applyMap(c.moving, nodeA, nodeB, nodeX, nodeY)

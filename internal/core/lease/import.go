@@ -23,7 +23,8 @@ func ImportRegisters(environment *env.Env, store env.RegisterStore, shardIndex i
 	if len(changes) > 0 {
 		absent := newPathRange(changes[0].key, changes[len(changes)-1].key)
 		from, end := absent.formatRegisterKeys()
-		if stored, err := store.Scan(from, end, 1); err == nil && len(stored) == 0 {
+		stored, err := store.Scan(from, end, 1)
+		if err == nil && len(stored) == 0 {
 			target.absentRange = absent
 		}
 	}

@@ -38,7 +38,8 @@ func (t *table) appendUncached(keys []string, key string) []string {
 // read from the store.
 func (t *table) appendUncachedKeys(keys []string, shardIndex int, id registerID, isWrite bool) []string {
 	key := id.formatKey(shardIndex)
-	if keys = t.appendUncached(keys, key); id.isDescriptor() {
+	keys = t.appendUncached(keys, key)
+	if id.isDescriptor() {
 		keys = t.appendUncached(keys, id.withPosition(trimPosition).formatKey(shardIndex))
 	}
 	for level := levelShard; isWrite && level < levelRegister; level++ {
@@ -57,7 +58,8 @@ func (t *table) loadKeys(keys []string, done func(error)) {
 	keys = slices.Compact(keys)
 	loads, values := make([]*keyLoad, len(keys)), make([][]byte, len(keys))
 	for index, key := range keys {
-		if loads[index] = t.loads[key]; loads[index] == nil {
+		loads[index] = t.loads[key]
+		if loads[index] == nil {
 			loads[index] = &keyLoad{key: key}
 			t.loads[key] = loads[index]
 		}
@@ -72,7 +74,8 @@ func (t *table) loadKeys(keys []string, done func(error)) {
 			if t.loads[load.key] != load { // L2: a read never replaces a later write.
 				continue
 			}
-			if delete(t.loads, load.key); err == nil { // L2: unreadable is never absent.
+			delete(t.loads, load.key)
+			if err == nil { // L2: unreadable is never absent.
 				t.cache.Add(load.key, values[index])
 			}
 		}

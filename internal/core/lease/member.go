@@ -98,7 +98,8 @@ func (s *Service) updateMembers(shardIndex int, assigned topology.Shard) {
 	shard := &s.shards[shardIndex]
 	next := localShard{current: s.openMember(group{assigned.Group, shardIndex}, assigned.Move)}
 	if assigned.Move != nil {
-		if next.previous = s.openMember(group{assigned.Move.From, shardIndex}, nil); next.previous != nil {
+		next.previous = s.openMember(group{assigned.Move.From, shardIndex}, nil)
+		if next.previous != nil {
 			next.previous.isRetired = true
 		}
 	}
@@ -134,7 +135,8 @@ func (s *Service) openMember(target group, move *topology.Move) *member {
 	}
 	opened := &member{group: target, selfIndex: selfIndex, storedMember: s.loadMemberState(target.getID())}
 	if opened.storedMember == (storedMember{}) && target.Generation > 1 {
-		if opened.EarlierIdentity = s.getDiskIdentity(s.shards[target.shardIndex].current); s.hasVerifiedDiskSince(opened, move) {
+		opened.EarlierIdentity = s.getDiskIdentity(s.shards[target.shardIndex].current)
+		if s.hasVerifiedDiskSince(opened, move) {
 			opened.BaseBoot = s.table.version.BaseBoot
 		}
 		s.saveMember(opened)

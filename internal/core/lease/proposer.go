@@ -107,7 +107,8 @@ func (s *Service) startRead(id registerID, done func(summary, error)) {
 		newRequest:      newReadRequest,
 		needsStragglers: func(replies *tally) bool { return replies.isUndecided(replies.summarize().confirmationCount) },
 		done: func(replies *tally) {
-			if err := replies.checkMajority(); err != nil {
+			err := replies.checkMajority()
+			if err != nil {
 				done(summary{}, err)
 				return
 			}

@@ -58,7 +58,8 @@ func (s *Service) summarizeScan(replies *tally) (page []ScannedRegister, next Cu
 		_, id, _ := parseRegisterKey(key)
 		result := replies.summarizeStates(func(reply *roundReply) register { return states[key][reply] })
 		if stored, isListed := newStoredRegister(id, result.highest, s.decodeRecord); isListed {
-			if page = append(page, ScannedRegister{stored, result.isChosen}); stored.Record != nil && !result.isChosen {
+			page = append(page, ScannedRegister{stored, result.isChosen})
+			if stored.Record != nil && !result.isChosen {
 				return page, Cursor(key)
 			}
 		}

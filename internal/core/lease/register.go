@@ -78,7 +78,8 @@ func encodeValue(value any) []byte {
 // transport both verify checksums, so malformed data is a violated invariant.
 func decodeValue[T any](data []byte) (value T) {
 	if len(data) > 0 {
-		if err := cbor.Unmarshal(data, &value); err != nil {
+		err := cbor.Unmarshal(data, &value)
+		if err != nil {
 			panic(fmt.Sprintf("decode %T: %v", value, err))
 		}
 	}

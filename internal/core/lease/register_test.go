@@ -37,7 +37,8 @@ func FuzzStoredEntryRoundTrips(f *testing.F) {
 			formatted := id.formatKey(shardIndex)
 			require.Equal(t, key[:shardKeyBytes]+key[bucketKeyBytes:], formatted[:shardKeyBytes]+formatted[bucketKeyBytes:])
 		}
-		if state, err := decodeRegister(value); err == nil && state.Promised != 0 {
+		state, err := decodeRegister(value)
+		if err == nil && state.Promised != 0 {
 			require.Equal(t, value, state.encode())
 		}
 	})

@@ -134,7 +134,8 @@ func NewService(environment *env.Env, store env.RegisterStore) (*Service, error)
 	env.Handle(environment.Router, s.handleMapNotice)
 	env.Serve(environment.Router, s.handleReportRequest)
 	env.Serve(environment.Router, s.handlePageRequest)
-	if err := s.loadMap(); err != nil {
+	err := s.loadMap()
+	if err != nil {
 		return nil, fmt.Errorf("load lease state: %w", err)
 	}
 	s.startBackfill()

@@ -46,7 +46,8 @@ func (u *registerUpdate) isWriteBack() bool { return u.epoch == 0 }
 
 // observeState reports whether result shows a promise or a value that u has not seen.
 func (u *registerUpdate) observeState(result summary) (hasChanged bool) {
-	if hasChanged = result.highest.Revision.IsAfter(u.known.Revision); hasChanged {
+	hasChanged = result.highest.Revision.IsAfter(u.known.Revision)
+	if hasChanged {
 		u.known = result.highest
 	}
 	hasChanged = hasChanged || result.promised > u.promised
@@ -59,13 +60,15 @@ func (r summary) isIdle() bool { return r.isChosen && r.promised == r.highest.Re
 
 func (s *Service) enqueueUpdate(update *registerUpdate) {
 	update.queuedAt = s.env.Now()
-	if s.updates[update.id] = append(s.updates[update.id], update); len(s.updates[update.id]) == 1 {
+	s.updates[update.id] = append(s.updates[update.id], update)
+	if len(s.updates[update.id]) == 1 {
 		s.startUpdate(update)
 	}
 }
 
 func (s *Service) startUpdate(update *registerUpdate) {
-	if update.startedAt = s.env.Now(); update.promised == 0 {
+	update.startedAt = s.env.Now()
+	if update.promised == 0 {
 		s.proposeUpdate(update, update.epoch)
 	} else {
 		s.awaitOtherProposer(update)
@@ -83,7 +86,8 @@ func (s *Service) finishUpdate(update *registerUpdate, chosen register, err erro
 			remaining = append(remaining, queued)
 		}
 	}
-	if delete(s.updates, update.id); len(remaining) > 0 {
+	delete(s.updates, update.id)
+	if len(remaining) > 0 {
 		s.updates[update.id] = remaining
 		s.startUpdate(remaining[0])
 	}
@@ -150,7 +154,8 @@ func (s *Service) awaitOtherProposer(update *registerUpdate) {
 		sentAt := s.env.Now()
 		s.startRead(update.id, func(result summary, err error) {
 			update.roundTime = s.env.Now() - sentAt
-			switch hasChanged := update.observeState(result); {
+			hasChanged := update.observeState(result)
+			switch {
 			case err != nil:
 				s.finishUpdate(update, register{}, err)
 			case !hasChanged, result.isIdle(), result.isChosen && update.isWriteBack():

@@ -19,7 +19,8 @@ func (s *Service) startValueMerge(shardIndex int, done func()) *transfer {
 	merge.skipsPromises = true
 	merge.onReport = keepVoterReport
 	merge.advance = func() {
-		if merge.isDone = merge.countMerged() >= current.CountMajority(); merge.isDone {
+		merge.isDone = merge.countMerged() >= current.CountMajority()
+		if merge.isDone {
 			s.env.Post(done)
 		}
 	}
@@ -48,7 +49,8 @@ func (f *fetch) withoutOptionalPromises(page *pageReply) *pageReply {
 		if len(entry.Key) < shardKeyBytes || entry.Key[0] != levelRegister || needsPromises[keyRange{Prefix: entry.Key}.getShardIndex()] {
 			continue
 		}
-		if state, err := decodeRegister(entry.Value); err == nil && state.Promised > state.Revision.Epoch {
+		state, err := decodeRegister(entry.Value)
+		if err == nil && state.Promised > state.Revision.Epoch {
 			state.Promised, state.PromisedTo = state.Revision.Epoch, 0
 			result.Entries[index].Value = state.encode()
 		}

@@ -122,7 +122,8 @@ func (t *table) getTrimOffset(shardIndex int, id registerID) (uint64, error) {
 // loadRegister returns a change that leaves the register as it is. It is empty if the register is trimmed.
 func (t *table) loadRegister(shardIndex int, id registerID) (change registerChange, isTrimmed bool, err error) {
 	if id.isDescriptor() {
-		if trimOffset, err := t.getTrimOffset(shardIndex, id); err != nil || id.Position <= trimOffset {
+		trimOffset, err := t.getTrimOffset(shardIndex, id)
+		if err != nil || id.Position <= trimOffset {
 			return change, err == nil, err
 		}
 	}
@@ -150,7 +151,8 @@ func (t *table) hasDigest(key string, digest []byte) bool {
 
 // write calls onSynced once entries and all earlier writes are synced, which may be at once.
 func (t *table) write(entries []env.KeyValue, onSynced func()) {
-	if t.absentRange = (pathRange{}); t.err != nil {
+	t.absentRange = (pathRange{})
+	if t.err != nil {
 		return
 	}
 	if len(entries) == 0 && t.pendingWriteCount == 0 {
@@ -171,7 +173,8 @@ func (t *table) write(entries []env.KeyValue, onSynced func()) {
 	t.pendingWriteCount++
 	t.store.Write(entries, func(err error) {
 		t.pendingWriteCount--
-		if t.recordError(err); t.err == nil {
+		t.recordError(err)
+		if t.err == nil {
 			t.env.Witness.SetRegisterVersion(version) // W1: after the sync and before the reply.
 			onSynced()                                // L2: acceptors sync before they reply.
 		}
@@ -225,7 +228,8 @@ func (t *table) deleteRegisters(from, end string, isObsolete func() bool) {
 			keys = t.appendUncachedKeys(keys, shardIndex, id, true)
 		}
 		t.loadKeys(keys, func(loadErr error) {
-			if err = cmp.Or(err, loadErr); err == nil && len(entries) > 0 && isObsolete() {
+			err = cmp.Or(err, loadErr)
+			if err == nil && len(entries) > 0 && isObsolete() {
 				err = t.deleteEntries(entries, func() { t.deleteRegisters(entries[len(entries)-1].Key, end, isObsolete) })
 			}
 			if err != nil {
@@ -239,7 +243,8 @@ func (t *table) deleteEntries(entries []env.KeyValue, onSynced func()) (err erro
 	changes := make([]registerChange, len(entries))
 	for index, entry := range entries {
 		changes[index].key = entry.Key
-		if changes[index].stored, err = t.getRegister(entry.Key); err != nil {
+		changes[index].stored, err = t.getRegister(entry.Key)
+		if err != nil {
 			return err
 		}
 	}

@@ -184,7 +184,8 @@ func (s *Service) sendReportRequest(node topology.NodeID, request *reportRequest
 
 // handleReportRequest answers whether or not this node has caught up: a cold start depends on that.
 func (s *Service) handleReportRequest(from env.Sender, request *reportRequest, respond func(*reportReply)) {
-	if s.rejectLostSender(from.Node) {
+	isRejected := s.rejectLostSender(from.Node)
+	if isRejected {
 		return
 	}
 	s.checkMapVersion(from.Node, request.MapVersion)
@@ -199,7 +200,8 @@ func (s *Service) handleReportRequest(from env.Sender, request *reportRequest, r
 			self.Incarnations[peerIndex] = query.Incarnation
 			registrations = append(registrations, self.encodeEntry())
 		}
-		if digest, err := s.table.getShardDigest(self.shardIndex); err == nil {
+		digest, err := s.table.getShardDigest(self.shardIndex)
+		if err == nil {
 			reply.Reports[index] = &report{
 				memberState: self.memberState, IsCaughtUp: self.isCaughtUp, IsRetired: self.isRetired, Digest: digest, IsOlderThanGroup: s.isOlderThanGroup(self),
 				HasAcceptedLoss: s.hasAcceptedLoss,

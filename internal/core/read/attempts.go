@@ -156,7 +156,8 @@ func readArchive(archive Archive, source SegmentRange, mode fetchMode, done func
 	isCanceled := false
 	cancel := func() { isCanceled = true }
 	archive.ReadHeaders(source, 1, func(headers []protocol.ChunkHeader, err error) {
-		if err = checkNotEmpty(headers, err); err == nil {
+		err = checkNotEmpty(headers, err)
+		if err == nil {
 			err = source.checkReadAhead(headers[0])
 		}
 		if err != nil {
@@ -194,7 +195,8 @@ func (s *Service) startUrgentCall(node topology.NodeID, request *urgentFetchRequ
 	var retransmitTimer env.Timer
 	isDone := false
 	handleReply := func(chunks []protocol.Chunk, err error) {
-		if retransmitTimer.Stop(); !isDone {
+		retransmitTimer.Stop()
+		if !isDone {
 			isDone = true
 			done(piece{chunks: chunks}, err)
 		}

@@ -48,7 +48,8 @@ func (st *stream) restoreHistory(done func(record.Record, error)) {
 			return
 		}
 		if st.lacksHistory() && st.record.Revision == base.Revision {
-			if st.restoredRevision = base.Revision; logged.HasEnded() {
+			st.restoredRevision = base.Revision
+			if logged.HasEnded() {
 				st.record.RestoreHistory(logged, 0)
 				st.record.History.IsStartUnknown = true // The log may lack a later end, so findLatestBroadcastOffset must not rely on logged.
 			}

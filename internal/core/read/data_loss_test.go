@@ -46,7 +46,8 @@ func TestLossOfBothCopiesBelowTheThirdReplicasWatermarkIsReported(t *testing.T) 
 					node.Start()
 				}
 			}
-			if c.RunFor(500 * time.Millisecond); isSealedFirst {
+			c.RunFor(500 * time.Millisecond)
+			if isSealedFirst {
 				c.RunFor(20 * time.Second)
 			}
 			_, err := awaitResult(c, survivor, func(e *engine.Engine, done func(protocol.Offset, error)) {

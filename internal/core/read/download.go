@@ -132,7 +132,8 @@ func (d *download) complete(chunks []protocol.Chunk, err error) {
 		d.deliverLatePiece(chunks)
 		return
 	}
-	if d.close(); d.hasPiece {
+	d.close()
+	if d.hasPiece {
 		err = nil
 	}
 	onPiece(piece{chunks: chunks, origin: d}, err)

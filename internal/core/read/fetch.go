@@ -54,7 +54,8 @@ func (w *fetchWait) loadChunks(st *stream, source SegmentRange, mayUseRelay bool
 		done(nil, errCanceled)
 		return
 	}
-	if w.fetch, w.done = st.findFetch(source.From), done; w.fetch == nil {
+	w.fetch, w.done = st.findFetch(source.From), done
+	if w.fetch == nil {
 		if !st.isUrgent(source) {
 			source = source.shortenFetch(st.service.getLimiter(source, false).getFetchBytes(st.env.Now()))
 		}
@@ -79,7 +80,8 @@ func (w *fetchWait) cancel() {
 	if f == nil || !slices.Contains(f.waiters, w) {
 		return
 	}
-	if f.waiters = slices.DeleteFunc(f.waiters, func(other *fetchWait) bool { return other == w }); len(f.waiters) == 0 {
+	f.waiters = slices.DeleteFunc(f.waiters, func(other *fetchWait) bool { return other == w })
+	if len(f.waiters) == 0 {
 		f.stop()
 	}
 	f.stream.env.Post(func() { w.complete(nil, errCanceled) })

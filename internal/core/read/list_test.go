@@ -50,7 +50,8 @@ func TestListSearchesAndPagesFortyThousandStreams(t *testing.T) {
 				require.True(t, stream.Name > lastName && strings.Contains(strings.ToUpper(stream.Name), strings.ToUpper(search)), stream.Name)
 				listedCount, lastName = listedCount+1, stream.Name
 			}
-			if query.After = page.NextAfter; query.After == "" {
+			query.After = page.NextAfter
+			if query.After == "" {
 				break
 			}
 			require.Len(t, page.Streams, query.MaxCount)

@@ -42,10 +42,12 @@ func (st *stream) openMarkScan(source SegmentRange) *markScan {
 }
 
 func (m *markScan) addWaiter(waiter markWaiter) {
-	if m.serveWaiter(waiter) {
+	isServed := m.serveWaiter(waiter)
+	if isServed {
 		return
 	}
-	if m.waiters = append(m.waiters, waiter); len(m.waiters) == 1 {
+	m.waiters = append(m.waiters, waiter)
+	if len(m.waiters) == 1 {
 		m.fetchPage()
 	}
 }
@@ -72,7 +74,8 @@ func (m *markScan) fetchPage() {
 			return
 		}
 		m.marks, m.scanned.End = append(m.marks, page...), page[len(page)-1].End()
-		if m.waiters = slices.DeleteFunc(m.waiters, m.serveWaiter); len(m.waiters) > 0 {
+		m.waiters = slices.DeleteFunc(m.waiters, m.serveWaiter)
+		if len(m.waiters) > 0 {
 			m.fetchPage()
 		}
 	})

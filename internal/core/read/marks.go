@@ -88,7 +88,8 @@ func SelectMarks(headers []protocol.ChunkHeader) []protocol.ChunkHeader {
 		if header.Flags != 0 || followingCount < trailingMarkCount || precedesLastFrame || startsLastFrame {
 			marks = append(marks, header)
 		}
-		if followingCount++; header.Flags&protocol.FlagDiscontinuity != 0 {
+		followingCount++
+		if header.Flags&protocol.FlagDiscontinuity != 0 {
 			followingCount, isInLastFrame = 0, true
 		}
 	}

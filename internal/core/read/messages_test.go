@@ -19,7 +19,8 @@ func FuzzDecodeBinaryMessages(f *testing.F) {
 	f.Add((&fetchPiece{7, failureCorrupt, chunks}).AppendEncoding(nil))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		for _, message := range []env.BinaryMessage{&push{}, &forwardedPush{}, &fetchReply{}, &fetchPiece{}, &marksReply{}} {
-			if message.Decode(data) == nil {
+			err := message.Decode(data)
+			if err == nil {
 				require.Equal(t, string(data), string(message.AppendEncoding(nil)))
 			}
 		}

@@ -118,13 +118,15 @@ func (st *stream) openFollowingRead(from, broadcastOffset protocol.Offset, done 
 	// During a handoff the query may wait for the failed owner, while the next one's record is chosen.
 	watchTimer := st.env.AfterFunc(openWatchDelay, func() {
 		cancelWatch = st.service.dependencies.Lease.Watch(st.name, func(chosen record.Record) {
-			if latest, _ := st.handleResolvedRecord(chosen, nil); checkFollowedOffset(st.name, latest, from, broadcastOffset) == nil {
+			latest, _ := st.handleResolvedRecord(chosen, nil)
+			if checkFollowedOffset(st.name, latest, from, broadcastOffset) == nil {
 				complete(nil)
 			}
 		})
 	})
 	st.recordQueries.requestResult(func(chosen record.Record, err error) {
-		if watchTimer.Stop(); err == nil {
+		watchTimer.Stop()
+		if err == nil {
 			err = checkFollowedOffset(st.name, chosen, from, broadcastOffset)
 		}
 		complete(err)

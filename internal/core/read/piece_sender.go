@@ -97,7 +97,8 @@ func (p *pieceSender) refuseReadAhead() {
 	pieces := &p.queues[purposeRead].pieces
 	for element := pieces.Front(); element != nil; {
 		t := element.Value.(waitingPiece).transfer
-		if element = element.Next(); t.isReadAhead {
+		element = element.Next()
+		if t.isReadAhead {
 			t.cancelWait()
 			t.sendPiece(nil, failureReadAheadRefused)
 		}
@@ -133,7 +134,8 @@ func (p *pieceSender) updateWaiters(purpose Purpose) {
 		q.requiredWaiter.Cancel()
 		return
 	}
-	if p.link.Wait(flow.PriorityOptional, &q.optionalWaiter); purpose == PurposeUrgentRepair {
+	p.link.Wait(flow.PriorityOptional, &q.optionalWaiter)
+	if purpose == PurposeUrgentRepair {
 		p.link.Wait(flow.PriorityRequired, &q.requiredWaiter)
 	}
 }

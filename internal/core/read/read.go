@@ -221,7 +221,8 @@ func checkExists(name string, chosen record.Record) error {
 
 // checkOffset returns an error if the record shows that no read can start at from.
 func checkOffset(name string, chosen record.Record, from protocol.Offset) error {
-	switch err := checkExists(name, chosen); {
+	err := checkExists(name, chosen)
+	switch {
 	case err != nil:
 		return err
 	case from < chosen.StartOffset:

@@ -77,7 +77,8 @@ func (st *stream) takeWindow(from protocol.Offset) decayingSum {
 // returns its length.
 func (st *stream) moveWindow(from, next, end protocol.Offset) (byteCount int) {
 	s, now, window := st.service, st.env.Now(), st.takeWindow(from)
-	if end = st.getReadAheadEnd(next, end); next >= end {
+	end = st.getReadAheadEnd(next, end)
+	if next >= end {
 		return maxFetchBytes
 	}
 	byteCount = window.getValue(now, readAheadPeriod) + readAheadGrowth*int(next-from)
@@ -106,7 +107,8 @@ func (st *stream) readAhead(from, end protocol.Offset, windowBytes int) {
 	windowEnd, s := min(end, from+protocol.Offset(windowBytes)), st.service
 	st.prefetchDescriptors(from)
 	for range maxReadAheadRanges {
-		if from = s.fetchedChunks.findGap(st.cacheKey, from, windowEnd); from >= windowEnd {
+		from = s.fetchedChunks.findGap(st.cacheKey, from, windowEnd)
+		if from >= windowEnd {
 			return
 		}
 		if index := slices.IndexFunc(st.fetches, func(f *fetch) bool { return f.next <= from && from < f.source.End }); index >= 0 {
@@ -115,7 +117,8 @@ func (st *stream) readAhead(from, end protocol.Offset, windowBytes int) {
 		}
 		source, found := st.findRange(from, end)
 		// Waiting until the whole range is in the window avoids a short fetch after each read.
-		if source = source.shortenFetch(min(maxFetchBytes, max(windowBytes/2, minFetchBytes))); !found || source.End > windowEnd || s.getLimiter(source, false).isWindowFull(s.env.Now()) {
+		source = source.shortenFetch(min(maxFetchBytes, max(windowBytes/2, minFetchBytes)))
+		if !found || source.End > windowEnd || s.getLimiter(source, false).isWindowFull(s.env.Now()) {
 			return
 		}
 		from = st.addFetch(source, true, true).source.End

@@ -27,7 +27,8 @@ func listRelocationAttempts[T any](st *stream, source SegmentRange, listAttempts
 			}
 		})
 		return cancelFunc(func() {
-			if isCanceled = true; running != nil {
+			isCanceled = true
+			if running != nil {
 				running.cancel()
 			}
 		})

@@ -249,7 +249,8 @@ func (s *search) scanSegment(source SegmentRange, limit int64, done func(timedCh
 	s.scanMarksToEnd(source, func(marks []protocol.ChunkHeader) {
 		mark, nextIndex := selectChunk(marks)
 		between := source
-		if between.From = mark.End(); nextIndex < len(marks) {
+		between.From = mark.End()
+		if nextIndex < len(marks) {
 			between.End = marks[nextIndex].Offset
 		}
 		s.readHeaders(marksRequest{Source: between, NeedsAllHeaders: true}, func(headers []protocol.ChunkHeader) {

@@ -99,7 +99,8 @@ func (r *recorder) addChunk(recordedAt time.Time) {
 	chunk := newChunk(protocol.Offset(len(r.chunks) * chunkBytes))
 	chunk.SetWriteClock(r.convertToClock(recordedAt))
 	if !r.isRaw {
-		if chunk.Timestamp, r.timestamp = r.timestamp, r.timestamp+chunkInterval+r.clockError; (len(r.chunks)-r.sessionIndex)%keyframeChunkCount == 0 {
+		chunk.Timestamp, r.timestamp = r.timestamp, r.timestamp+chunkInterval+r.clockError
+		if (len(r.chunks)-r.sessionIndex)%keyframeChunkCount == 0 {
 			chunk.Flags = protocol.FlagKeyframe
 		}
 	}
@@ -111,7 +112,8 @@ func (r *recorder) recordFor(duration time.Duration, speed float64) {
 	for index := range duration / chunkInterval {
 		r.recordUntil(r.getTime())
 		r.sendChunks(int(speed*float64(index+1)) - int(speed*float64(index)))
-		if r.RunFor(chunkInterval); r.sendsReports && speed > 0 && index*chunkInterval%protocol.ReportInterval == 0 {
+		r.RunFor(chunkInterval)
+		if r.sendsReports && speed > 0 && index*chunkInterval%protocol.ReportInterval == 0 {
 			r.sendReport()
 		}
 	}
@@ -245,7 +247,8 @@ func TestLookupCostIsLogarithmic(t *testing.T) {
 		r.recordFor(chunkInterval, 100)
 		r.publisher.stopGenerating()
 		r.RunFor(2 * chunkInterval)
-		if r.connectTo(topology.NodeID(fmt.Sprintf("%c/1", 'a'+segmentCount%3))); segmentCount == 32 || segmentCount == 1024 {
+		r.connectTo(topology.NodeID(fmt.Sprintf("%c/1", 'a'+segmentCount%3)))
+		if segmentCount == 32 || segmentCount == 1024 {
 			startedAt, index := r.Now(), len(r.chunks)/3
 			require.EqualValues(t, (index-index%keyframeChunkCount)*chunkBytes, r.findStart(r.chunks[index].recordedAt).Offset)
 			roundTrips[segmentCount] = int((r.Now() - startedAt) / (2 * maxLatency))

@@ -223,7 +223,8 @@ func (s *Service) handleTick() {
 	cachedBytes := s.pushedChunks.countBytes() + s.fetchedChunks.countBytes()
 	s.env.Metrics.Set(cachedBytesGauge, float64(cachedBytes))
 	s.env.Metrics.Set(streamsGauge, float64(len(s.streams)))
-	if s.isTicking = len(s.streams) > 0 || cachedBytes > 0; s.isTicking {
+	s.isTicking = len(s.streams) > 0 || cachedBytes > 0
+	if s.isTicking {
 		s.env.AfterFunc(tickInterval, s.handleTick)
 	}
 }

@@ -100,7 +100,8 @@ func (st *stream) resolveRecord(done func(record.Record, error)) {
 }
 
 func (st *stream) completeQuery(chosen record.Record, err error, done func(record.Record, error)) {
-	if latest, err := st.handleResolvedRecord(chosen, err); err != nil {
+	latest, err := st.handleResolvedRecord(chosen, err)
+	if err != nil {
 		done(latest, err)
 	} else {
 		st.restoreHistory(done)

@@ -216,7 +216,8 @@ func (t *transfer) queuePiece(chunks []protocol.Chunk, err error) {
 // sendPiece is the only sender of chunks on the bulk lane. The next piece is read after it.
 func (t *transfer) sendPiece(chunks []protocol.Chunk, err error) {
 	router := t.service.env.Router
-	switch t.cancelWait = nil; {
+	t.cancelWait = nil
+	switch {
 	case t.respond == nil:
 	case len(chunks) == 0 && t.isStreamed():
 		router.Send(t.id.requester, &fetchPiece{transferID: t.id.number, failure: classifyFailure(err)})
@@ -232,7 +233,8 @@ func (t *transfer) sendPiece(chunks []protocol.Chunk, err error) {
 
 func (t *transfer) complete(lastPiece []protocol.Chunk) {
 	t.respond(&fetchReply{chunkList{lastPiece}})
-	if t.close(); t.cancelWait != nil {
+	t.close()
+	if t.cancelWait != nil {
 		t.cancelWait()
 	}
 }

@@ -76,7 +76,8 @@ func (s *Service) auditReplicas(stream string, sealed record.Descriptor, isKnown
 	audited := auditedSegment{Descriptor: sealed, stream: stream, states: make([]copyState, len(sealed.Replicas))}
 	pendingCount := len(sealed.Replicas) + 1
 	completeOne := func() {
-		if pendingCount--; pendingCount == 0 {
+		pendingCount--
+		if pendingCount == 0 {
 			done(audited)
 		}
 	}
@@ -153,7 +154,8 @@ func (s *Service) serveAudit(_ env.Sender, request *auditRequest, respond func(*
 		respond(&auditReply{})
 	})
 	s.lookups.addJob(request, 0, func(release func()) {
-		if timer.Stop(); isDropped {
+		timer.Stop()
+		if isDropped {
 			s.env.Post(release)
 			return
 		}

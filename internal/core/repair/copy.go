@@ -76,7 +76,8 @@ func (s *Service) listSources(sealed record.Descriptor) (sources []record.Descri
 		source.Replicas, source.Archived = replicas[index:index+1], false
 		sources = append(sources, source)
 	}
-	if sealed.Replicas = nil; sealed.Archived {
+	sealed.Replicas = nil
+	if sealed.Archived {
 		sources = append(sources, sealed)
 	}
 	return sources
@@ -152,7 +153,8 @@ func (c *stripe) fetchBatch(release releaseSlot) {
 	pendingCount := 1 // The fetch, and each append.
 	completeStep := func(err error) {
 		c.err = cmp.Or(c.err, err)
-		if pendingCount--; pendingCount == 0 {
+		pendingCount--
+		if pendingCount == 0 {
 			release(c.err == nil)
 			c.completeBatch()
 		}
@@ -186,7 +188,8 @@ func (c *stripe) appendPiece(chunks []protocol.Chunk, done func(error)) {
 	if chunks[0].Offset < c.cursor { // The previous stripe has that chunk.
 		chunks = chunks[1:]
 	}
-	if c.cursor, c.failureCount = next, 0; len(chunks) == 0 {
+	c.cursor, c.failureCount = next, 0
+	if len(chunks) == 0 {
 		done(nil)
 		return
 	}
@@ -216,7 +219,8 @@ func (c *stripe) appendChunks(chunks []protocol.Chunk, done func(error)) {
 }
 
 func (c *segmentCopy) completeBatch() {
-	if c.batchCount--; c.batchCount > 0 {
+	c.batchCount--
+	if c.batchCount > 0 {
 		return
 	}
 	c.node.Chunks.FindEnd(c.key, c.sealed.Start, c.needsVerification, func(end protocol.Offset, err error) {

@@ -32,7 +32,8 @@ func TestTwoRebootsShowALossOnlyForARolledBackDisk(t *testing.T) {
 			c.publishSegments(2)
 			c.RunFor(3 * time.Minute)
 			lost.Crash()
-			if rebooted.Crash(); isRolledBack {
+			rebooted.Crash()
+			if isRolledBack {
 				rebooted.Disk.RestoreSnapshot(snapshot)
 			}
 			for range 2 {
@@ -59,7 +60,8 @@ func TestPeerThatMissedABootReportsOnlyARolledBackDisk(t *testing.T) {
 			rebooted.Restart()
 			c.RunFor(3 * time.Minute)
 			lost.Crash()
-			if rebooted.Crash(); isRolledBack {
+			rebooted.Crash()
+			if isRolledBack {
 				rebooted.Disk.RestoreSnapshot(snapshot)
 			}
 			c.Network.Heal()
@@ -118,7 +120,8 @@ func requireRefusalAfterRollback(t *testing.T, snapshotDelay time.Duration, stop
 	c.blockRepair()
 	stopNode(restored)
 	restored.Disk.RestoreSnapshot(snapshot)
-	if c.RunFor(time.Second); restartsPeer {
+	c.RunFor(time.Second)
+	if restartsPeer {
 		holder.Restart()
 	}
 	restored.Start()
@@ -140,7 +143,8 @@ func TestErasedDiskIsNotRestoredWhileItLacksAnUnauditedSegment(t *testing.T) {
 			erased, holder, absent := c.Nodes[0], c.Nodes[1], c.Nodes[2]
 			absent.Crash()
 			c.RunFor(5 * time.Second)
-			if sealSegment := c.openSegment(record.SessionAttributes{}); isSealed {
+			sealSegment := c.openSegment(record.SessionAttributes{})
+			if isSealed {
 				sealSegment()
 				c.waitUntil(func() bool { return c.readRecord().Open == nil })
 			}

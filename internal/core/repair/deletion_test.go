@@ -248,7 +248,8 @@ func TestReusedNameFreesOnlyTheDeletedBytes(t *testing.T) {
 			c := newCluster(t)
 			c.openSegment(record.SessionAttributes{})
 			c.deleteStream()
-			if disconnect := c.openSegment(record.SessionAttributes{}); isSealed {
+			disconnect := c.openSegment(record.SessionAttributes{})
+			if isSealed {
 				disconnect()
 			}
 			c.RunFor(time.Minute)
@@ -276,14 +277,16 @@ func TestNodeThatMissedADeletionFreesItsCopiesWithoutARestart(t *testing.T) {
 		t.Run(fmt.Sprintf("is_paused=%t", isPaused), func(t *testing.T) {
 			c := newAuditedCluster(t, 2)
 			absent := c.findReplicaToFail()
-			if c.Network.Isolate(absent.ID); isPaused {
+			c.Network.Isolate(absent.ID)
+			if isPaused {
 				absent.Pause()
 			}
 			c.RunFor(2 * time.Second)
 			c.deleteStream()
 			c.RunFor(time.Minute)
 			require.Equal(t, 2, c.countStoredCopies())
-			if c.Network.Heal(); isPaused {
+			c.Network.Heal()
+			if isPaused {
 				absent.Resume()
 			}
 			c.RunFor(70 * time.Second)

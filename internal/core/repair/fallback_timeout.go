@@ -47,7 +47,8 @@ func (s *Service) scheduleFallbackEnd(stream string, window time.Duration) {
 
 func (s *Service) runFallbackEnd(stream string, timeout *fallbackTimeout, release func()) {
 	handleResult := func(err error) {
-		switch s.env.Post(release); {
+		s.env.Post(release)
+		switch {
 		case s.fallbackTimeouts[stream] != timeout:
 		case err != nil && protocol.GetCode(err).IsRetryable():
 			s.scheduleFallbackEnd(stream, 0)

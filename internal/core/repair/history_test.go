@@ -196,7 +196,8 @@ func TestZeroCountAndEraseCheckMatchTheDisksUnderRandomFaults(t *testing.T) {
 				node := c.Nodes[c.Random.IntN(siteCount)]
 				node.Crash()
 				for range c.Random.IntN(2) * 10 {
-					if c.RunFor(time.Second); c.checkErase(node) == "" {
+					c.RunFor(time.Second)
+					if c.checkErase(node) == "" {
 						erasableCount++
 						require.GreaterOrEqual(t, countFewestCopies(), 2)
 					}
@@ -213,7 +214,8 @@ func TestZeroCountAndEraseCheckMatchTheDisksUnderRandomFaults(t *testing.T) {
 						zeroCount++
 						require.Equal(t, 3, countFewestCopies())
 					}
-					if c.RunFor(500 * time.Millisecond); c.DrawBool(0.2) {
+					c.RunFor(500 * time.Millisecond)
+					if c.DrawBool(0.2) {
 						snapshots[node] = node.Disk.TakeSnapshot()
 					}
 				}

@@ -93,7 +93,8 @@ func (i *inspection) moveDescriptors(done func(error)) {
 }
 
 func (i *inspection) auditSegments(done func(error)) {
-	if i.cursor = max(i.cursor, i.latest.StartOffset); i.cursor >= i.latest.SealedEnd {
+	i.cursor = max(i.cursor, i.latest.StartOffset)
+	if i.cursor >= i.latest.SealedEnd {
 		done(nil)
 		return
 	}
@@ -164,8 +165,11 @@ func (i *inspection) finish(err error) {
 		i.scheduleInspection(task, routineDelayFactor*i.options.AuditDelay)
 	} else if err != nil || i.needsRetry {
 		i.scheduleRetry(task)
-	} else if task.retryCount = 0; task.timer == nil && task.open == nil {
-		i.tasks.Delete(i.stream)
+	} else {
+		task.retryCount = 0
+		if task.timer == nil && task.open == nil {
+			i.tasks.Delete(i.stream)
+		}
 	}
 	i.env.Post(i.release)
 }

@@ -40,7 +40,8 @@ func (s *Service) withChosenState(job segmentJob) segmentJob {
 // confirmSegment records the time from which retention counts, and that all copies are complete.
 func (s *Service) confirmSegment(audited auditedSegment, done func(error)) {
 	next := audited.Descriptor
-	if next.IsAudited = audited.IsAudited || audited.countCompleteCopies() == len(audited.Replicas); next.IsAudited == audited.IsAudited && next.ConfirmedAt != 0 {
+	next.IsAudited = audited.IsAudited || audited.countCompleteCopies() == len(audited.Replicas)
+	if next.IsAudited == audited.IsAudited && next.ConfirmedAt != 0 {
 		s.env.Post(func() { done(nil) })
 		return
 	}

@@ -29,7 +29,8 @@ func (i *inspection) auditLocalRegisters() {
 		i.finish(errNeedsQuorum)
 		return
 	}
-	if i.latest, i.listDescriptors = latest, i.listLocalDescriptors; i.checkReconnectWindow() {
+	i.latest, i.listDescriptors = latest, i.listLocalDescriptors
+	if i.checkReconnectWindow() {
 		i.backlog = task.backlog // Nothing was audited.
 		i.finish(errNeedsQuorum)
 		return
@@ -50,7 +51,8 @@ func (i *inspection) auditLocalRegisters() {
 func (i *inspection) listLocalDescriptors(stream string, from protocol.Offset, maxCount int, done func([]record.Descriptor, error)) {
 	i.node.Lease.PrefetchStream(stream, from, maxCount, func() {
 		page := i.node.Lease.ListLocalDescriptors(stream, from, maxCount)
-		switch page = page[:countContiguous(page, from)]; {
+		page = page[:countContiguous(page, from)]
+		switch {
 		case len(page) > 0:
 			done(page, nil)
 		case !i.wasUrgent && !i.isDegraded && i.task.gapOffset != from && slices.ContainsFunc(i.latest.Sealed, func(sealed record.Descriptor) bool { return sealed.Start == from }):

@@ -12,7 +12,8 @@ import (
 // The loss of such a value only repeats work.
 func loadLocalValue[T any](store env.RegisterStore, key string) T {
 	var value, zero T
-	if data, err := store.Get(key); err != nil || cbor.Unmarshal(data, &value) != nil {
+	data, err := store.Get(key)
+	if err != nil || cbor.Unmarshal(data, &value) != nil {
 		return zero
 	}
 	return value

@@ -66,7 +66,8 @@ func (s *Service) findListedCopies(keys []record.SegmentKey, done func(map[recor
 	batches, listed := map[topology.NodeID][]record.SegmentKey{}, map[record.SegmentKey]auditedCopy{}
 	for _, key := range keys {
 		coordinator := s.FindCoordinator(key.Stream)
-		if batches[coordinator] = append(batches[coordinator], key); len(batches[coordinator]) == 1 && s.node.Peers.GetStatus(coordinator).IsReachable {
+		batches[coordinator] = append(batches[coordinator], key)
+		if len(batches[coordinator]) == 1 && s.node.Peers.GetStatus(coordinator).IsReachable {
 			coordinators = append(coordinators, coordinator)
 		}
 	}

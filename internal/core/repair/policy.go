@@ -42,7 +42,8 @@ func (s *Service) refreshArchiveIDs() {
 			s.archiveIDs[node.ID] = s.computeArchiveID(endpoint)
 		}
 	}
-	if s.usedArchiveIDs = slices.Compact(slices.Sorted(maps.Values(s.archiveIDs))); !slices.Equal(s.usedArchiveIDs, previous) {
+	s.usedArchiveIDs = slices.Compact(slices.Sorted(maps.Values(s.archiveIDs)))
+	if !slices.Equal(s.usedArchiveIDs, previous) {
 		s.handlePolicyChange()
 	}
 }

@@ -93,7 +93,8 @@ func (q *workQueue[K]) startJobs() {
 }
 
 func (q *workQueue[K]) addFreeSlots(priority, slotCount int) {
-	if q.freeSlots += slotCount; priority == 0 {
+	q.freeSlots += slotCount
+	if priority == 0 {
 		q.freeFirstSlots += slotCount
 	}
 }
@@ -104,7 +105,8 @@ func runConcurrently[T any](items []T, run func(item T, done func(error)), done 
 	var firstErr error
 	completeOne := func(err error) {
 		firstErr = cmp.Or(firstErr, err)
-		if pendingCount--; pendingCount == 0 {
+		pendingCount--
+		if pendingCount == 0 {
 			done(firstErr)
 		}
 	}

@@ -54,7 +54,8 @@ func (s *Service) startScan(shardIndex int) {
 	scan.cancelSync = s.node.Lease.SyncShard(shardIndex, func() {
 		s.readRetentionTime(func(now time.Time, err error) {
 			scan.now, scan.needsRetry, scan.isSynced = now, err != nil, true
-			if s.scans = append(s.scans, scan); len(s.scans) == 1 {
+			s.scans = append(s.scans, scan)
+			if len(s.scans) == 1 {
 				s.env.AfterFunc(scanPageDelay, s.continueScans)
 			}
 		})
@@ -91,7 +92,8 @@ func (s *Service) continueScans() {
 }
 
 func (scan *shardScan) completeStep() {
-	if scan.pendingCount--; scan.pendingCount == 0 && scan.shard.running == scan {
+	scan.pendingCount--
+	if scan.pendingCount == 0 && scan.shard.running == scan {
 		scan.finishScan(scan)
 	}
 }
@@ -151,7 +153,8 @@ func (scan *shardScan) scanRecord(stored lease.StoredRegister, registers []lease
 	}
 	report := streamReport{Stream: stream, From: latest.SealedEnd, NeedsQuorum: needsQuorum}
 	// A live owner rolls away from a failed replica before a scan starts, so this segment is blocked or abandoned.
-	if report.isInScanResult = latest.Open != nil && slices.ContainsFunc(latest.Open.Replicas, scan.isInterrupted); report.isInScanResult {
+	report.isInScanResult = latest.Open != nil && slices.ContainsFunc(latest.Open.Replicas, scan.isInterrupted)
+	if report.isInScanResult {
 		scan.backlog.UnderReplicatedSegments++
 		scan.needsRetry = true
 		for _, replica := range latest.Open.Replicas {

@@ -106,7 +106,8 @@ func (w *sweep) visitBatch(keys []record.SegmentKey, listed map[record.SegmentKe
 	}
 	nextVisitAt := w.env.Now() + sweepDelay
 	w.visit(keys[0], listed[keys[0]], float64(w.VisitedCount+1)/float64(expectedCount), func() {
-		if w.After, w.VisitedCount = keys[0], w.VisitedCount+1; w.VisitedCount%checkpointVisitCount == 0 {
+		w.After, w.VisitedCount = keys[0], w.VisitedCount+1
+		if w.VisitedCount%checkpointVisitCount == 0 {
 			saveLocalValue(w.node.Registers, w.storeKey, w.sweepCheckpoint, func() {})
 		}
 		w.env.AfterFunc(max(nextVisitAt-w.env.Now(), 0), func() { w.visitBatch(keys[1:], listed, expectedCount, done) })
@@ -127,7 +128,8 @@ func (w *sweep) visitKeys(keys []record.SegmentKey, expectedCount int, isLastPag
 }
 
 func (w *sweep) finishPass() {
-	if w.sweepCheckpoint = (sweepCheckpoint{PreviousCount: w.VisitedCount}); w.PreviousCount >= checkpointVisitCount {
+	w.sweepCheckpoint = (sweepCheckpoint{PreviousCount: w.VisitedCount})
+	if w.PreviousCount >= checkpointVisitCount {
 		saveLocalValue(w.node.Registers, w.storeKey, w.sweepCheckpoint, func() {})
 	}
 	pause := max(0, w.interval-2*sweepDelayFactor*w.options.AuditDelay)

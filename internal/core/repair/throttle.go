@@ -97,7 +97,8 @@ func (t *throttle) startBatch(batch waitingBatch, link *flow.Link, priority flow
 	t.paceBatch(batch.byteCount)
 	batch.start(func(isStored bool) {
 		t.env.Post(func() {
-			if t.inFlightBytes -= cost; isStored { // Sources report the queues on their links.
+			t.inFlightBytes -= cost
+			if isStored { // Sources report the queues on their links.
 				link.Complete(reservation, t.flow.NewFeedback(t.env.Now()-startedAt))
 			} else {
 				link.Cancel(reservation)
@@ -113,7 +114,8 @@ func (t *throttle) paceBatch(byteCount int) {
 		return
 	}
 	t.pacedUntil = max(t.pacedUntil, t.env.Now()-maxBurst) + computeTransferTime(byteCount, t.maxBytesPerSecond)
-	if t.isPaced = t.pacedUntil > t.env.Now(); t.isPaced {
+	t.isPaced = t.pacedUntil > t.env.Now()
+	if t.isPaced {
 		t.env.AfterFunc(t.pacedUntil-t.env.Now(), func() {
 			t.isPaced = false
 			t.startBatches()

@@ -72,7 +72,8 @@ func (s *Service) planWork(audited auditedSegment) (work segmentWork) {
 	} else if !isSatisfied && completeCount < requiredCount {
 		work.backlog.LaggingSegments = 1
 	}
-	if work.needsArchival = s.needsArchival(audited.Descriptor); work.needsArchival {
+	work.needsArchival = s.needsArchival(audited.Descriptor)
+	if work.needsArchival {
 		work.backlog.UnarchivedSegments, work.backlog.UnarchivedBytes = 1, int64(audited.End-audited.Start)
 	}
 	work.needsConfirmation = audited.ConfirmedAt == 0 || !audited.IsAudited && completeCount == len(audited.Replicas)

@@ -138,7 +138,8 @@ func decodePrefix(data []byte, key *record.SegmentKey, fields ...*uint64) (rest 
 	}
 	nameEnd := 1 + int(data[0])
 	key.Stream = string(data[1:nameEnd])
-	if rest, err = decodeUvarints(data[nameEnd:], (*uint64)(&key.ID.Epoch), &key.ID.Version); err != nil {
+	rest, err = decodeUvarints(data[nameEnd:], (*uint64)(&key.ID.Epoch), &key.ID.Version)
+	if err != nil {
 		return nil, err
 	}
 	return decodeUvarints(rest, fields...)
@@ -147,7 +148,8 @@ func decodePrefix(data []byte, key *record.SegmentKey, fields ...*uint64) (rest 
 func decodeUvarints(data []byte, fields ...*uint64) (rest []byte, err error) {
 	for _, field := range fields {
 		var size int
-		if *field, size = binary.Uvarint(data); size <= 0 {
+		*field, size = binary.Uvarint(data)
+		if size <= 0 {
 			return nil, fmt.Errorf("invalid varint %d bytes before the end of the message", len(data))
 		}
 		data = data[size:]

@@ -107,7 +107,8 @@ func (p *replicaProgress) checkHealth(pool *WriterPool, end protocol.Offset, sil
 		p.markFailed()
 		return
 	}
-	if p.idleDuration += SweepInterval; len(p.inFlight) == 0 { // It only waits for room on its link.
+	p.idleDuration += SweepInterval
+	if len(p.inFlight) == 0 { // It only waits for room on its link.
 		p.idleDuration = min(p.idleDuration, p.link.GetSilence())
 	}
 	if monitor.IsShortageGeneral() && monitor.GetStatus(p.Node).IsReachable {

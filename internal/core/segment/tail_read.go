@@ -43,7 +43,8 @@ func (r *Recovery) ReadTail(from protocol.Offset, done func([]protocol.Chunk, er
 	r.isTailCopied = false
 	read := &tailRead{from: from, done: done}
 	r.pendingRead = read
-	if r.rebuildTail() {
+	isRebuilt := r.rebuildTail()
+	if isRebuilt {
 		return
 	}
 	deadline := r.env.Now() + lateReplyTimeout
@@ -111,7 +112,8 @@ func (r *Recovery) readPage(read *tailRead) {
 		if err != nil {
 			reply = &ReadTailReply{}
 		}
-		switch r.isTailBusy = reply.IsBusy; {
+		r.isTailBusy = reply.IsBusy
+		switch {
 		case r.isStopped:
 		case reply.IsSuperseded:
 			read.finish(nil, ErrSuperseded)
@@ -207,7 +209,8 @@ func (r *Recovery) scheduleRenewal() {
 	}
 	r.isRenewing = true
 	r.env.AfterFunc(tailReservationLifetime/4, func() {
-		if r.isRenewing = false; !r.isStopped && r.result != nil {
+		r.isRenewing = false
+		if !r.isStopped && r.result != nil {
 			r.env.Router.Send(r.segment.Replicas[r.longestIndex].Node, &ReadTail{Key: r.key, From: r.result.End, End: r.result.End, RecoveryID: r.id, IsCopied: r.isTailCopied})
 			r.scheduleRenewal()
 		}

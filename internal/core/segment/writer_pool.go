@@ -61,7 +61,8 @@ func (p *WriterPool) OpenWriter(stream string, open record.Descriptor, observer 
 	for _, listed := range open.Replicas {
 		replica := &replicaProgress{Replica: listed, link: p.replica.flow.GetLink(listed.Node), synced: open.Start, sent: open.Start, hasReaders: true}
 		replica.waiter.Wake = func() { w.feedReplica(replica) }
-		if w.replicas = append(w.replicas, replica); listed.Node == p.env.Self {
+		w.replicas = append(w.replicas, replica)
+		if listed.Node == p.env.Self {
 			w.own = replica
 		}
 		w.sendToReplica(replica, nil)
@@ -122,7 +123,8 @@ func (p *WriterPool) runSweep() {
 		for _, replica := range writer.replicas {
 			retainedTotal += writer.countRetainedBytes(replica)
 		}
-		if trailingTotal += missingBytes; !writer.isClosed {
+		trailingTotal += missingBytes
+		if !writer.isClosed {
 			uncommittedTotal += writer.written - writer.committed
 		}
 	}
@@ -131,7 +133,8 @@ func (p *WriterPool) runSweep() {
 	p.env.Metrics.Set(&uncommittedBytes, float64(uncommittedTotal))
 	p.env.Metrics.Set(&trailingBytes, float64(trailingTotal))
 	p.env.Metrics.Add(&underReplicatedByteSeconds, int(float64(trailingTotal)*SweepInterval.Seconds()))
-	if p.isSweepScheduled = false; hadWriters {
+	p.isSweepScheduled = false
+	if hadWriters {
 		p.scheduleSweep()
 	}
 }

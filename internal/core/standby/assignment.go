@@ -32,7 +32,8 @@ type standbyRank struct{ isInRegion, isUnhealthy, lacksCopy bool }
 
 func (r standbyRank) getValue() (value int) {
 	for _, isWorse := range []bool{r.isInRegion, r.isUnhealthy, r.lacksCopy} {
-		if value *= 2; isWorse {
+		value *= 2
+		if isWorse {
 			value++
 		}
 	}
@@ -109,10 +110,12 @@ func (s *Service) sendHeartbeats() {
 		if s.env.Router.CountSends(node) == assigned.sendCount {
 			s.env.Router.Send(node, &heartbeat{})
 		}
-		if assigned.sendCount = s.env.Router.CountSends(node); assigned.sessionCount > 0 {
+		assigned.sendCount = s.env.Router.CountSends(node)
+		if assigned.sessionCount > 0 {
 			continue
 		}
-		if assigned.idleTicks++; assigned.idleTicks == lingerTicks {
+		assigned.idleTicks++
+		if assigned.idleTicks == lingerTicks {
 			s.assignments.Delete(node)
 		}
 	}

@@ -39,14 +39,16 @@ func (s *Service) shedSessions() {
 	}
 	slices.SortStableFunc(late, func(a, b *Session) int { return cmp.Compare(b.publisher.GetLateness(), a.publisher.GetLateness()) })
 	for _, session := range late[:min(len(late), max(0, excessCount))] {
-		if session.adviseMove(session.chooseOnTimeNode()); session.advice.MoveTo != "" {
+		session.adviseMove(session.chooseOnTimeNode())
+		if session.advice.MoveTo != "" {
 			session.update()
 		}
 	}
 }
 
 func (s *Session) adviseMove(target topology.NodeID) {
-	if s.advice.MoveTo, s.moveAdvisedAt = target, s.service.env.Now(); target != "" {
+	s.advice.MoveTo, s.moveAdvisedAt = target, s.service.env.Now()
+	if target != "" {
 		s.service.Peers.AddSession(target, s.publisher.GetBitrate())
 		s.service.env.Metrics.Add(&advisedMoves, 1)
 	}
@@ -62,7 +64,8 @@ func (s *Session) updateReturn() {
 		return
 	}
 	service.nextReturnAt, s.returnAt = now+returnInterval, now+moveTimeout
-	if s.adviseMove(service.chooseHomeNode(s.publisher.GetHome())); s.advice.MoveTo != "" {
+	s.adviseMove(service.chooseHomeNode(s.publisher.GetHome()))
+	if s.advice.MoveTo != "" {
 		s.returnAt = now + returnRetryInterval
 	}
 }
@@ -92,7 +95,8 @@ func (s *Service) chooseHomeNode(preferred topology.NodeID) topology.NodeID {
 		if node.Region != region || node.State != topology.NodeActive {
 			continue
 		}
-		if nodeCount++; s.canServeClients(node.ID) && s.Peers.AcceptsSession(node.ID) && s.Peers.GetStableTime(node.ID) >= returnDelay {
+		nodeCount++
+		if s.canServeClients(node.ID) && s.Peers.AcceptsSession(node.ID) && s.Peers.GetStableTime(node.ID) >= returnDelay {
 			targets = append(targets, node.ID)
 		}
 	}

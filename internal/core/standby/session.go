@@ -89,7 +89,8 @@ func (s *Service) updateSessions() {
 	}
 	isUrgent := s.hasPeerChange || s.env.Now()-s.committedAt >= tickInterval/2
 	for session := range s.sessions.All() {
-		if session.skipTicks--; isUrgent || session.skipTicks <= 0 || session.advice.IsStalled {
+		session.skipTicks--
+		if isUrgent || session.skipTicks <= 0 || session.advice.IsStalled {
 			session.update()
 		}
 	}
@@ -129,7 +130,8 @@ func (s *Session) update() {
 // updateStall sends the client on if all commits have stopped and no majority answers. With a majority the
 // owner can roll, which succeeds even where a takeover would not: after the loss of both other replicas.
 func (s *Session) updateStall() {
-	if s.waitTicks++; !s.publisher.IsWaiting() || s.service.Peers.IsShortageGeneral() {
+	s.waitTicks++
+	if !s.publisher.IsWaiting() || s.service.Peers.IsShortageGeneral() {
 		s.waitTicks = 0
 	}
 	waitTicks := s.countStalledTicks()

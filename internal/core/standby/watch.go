@@ -99,7 +99,8 @@ func (s *Service) checkOwners() {
 	for node, owner := range s.owners.All() {
 		if state := s.classifyOwner(node, owner); state != owner.state {
 			s.env.Logger.Debug("owner state changed", "owner", node, "state", state, "reply_margin_ms", s.env.ReplyMargin.Milliseconds())
-			if owner.state = state; state == protocol.OwnerSilent {
+			owner.state = state
+			if state == protocol.OwnerSilent {
 				s.env.Metrics.Add(&silentOwners, 1)
 				s.Peers.ReportSilence(node)
 			}

@@ -30,7 +30,8 @@ func FuzzAssembler(f *testing.F) {
 		for ; len(steps) >= 2; steps = steps[2:] {
 			chunk, reservation := chunks[steps[0]%8], modelReservation{&reservationCount}
 			var err error
-			switch reservationCount++; {
+			reservationCount++
+			switch {
 			case steps[1] == 0:
 				a.SkipTo(chunk.Offset)
 				reservation.Release()

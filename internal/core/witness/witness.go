@@ -145,7 +145,8 @@ func (w *Witness) HasRegisterVersionSince(boot topology.BootID) bool {
 	isFound := false
 	for _, index := range w.ringIndexes {
 		writer := w.memory.Load(index)
-		if isFound = isFound || writer == uint64(boot); isFound && w.GetRegisterVersion()-writer < maxRegisterWrites {
+		isFound = isFound || writer == uint64(boot)
+		if isFound && w.GetRegisterVersion()-writer < maxRegisterWrites {
 			return true
 		}
 	}
@@ -166,7 +167,8 @@ func (w *Witness) GetChunkPositionSince(boot topology.BootID) (position uint64) 
 	isFound := false
 	for _, index := range w.ringIndexes {
 		writer := topology.BootID(w.memory.Load(index))
-		if isFound = isFound || writer == boot; isFound {
+		isFound = isFound || writer == boot
+		if isFound {
 			end, _ := w.GetAcknowledgedEnd(positionKey, writer)
 			position = max(position, uint64(end))
 		}

@@ -146,7 +146,8 @@ func (h *handler) OpenSink(ctx context.Context, request media.Request) (media.Si
 	h.report("encoder %s connected", request.RemoteAddress)
 	h.isLinkSaturated.Store(false)
 	h.joins.JoinAll() // The first connection too, since the stream may have earlier bytes.
-	if ctx, h.stopLinkMonitor = context.WithCancel(ctx); request.IsLinkIdle != nil {
+	ctx, h.stopLinkMonitor = context.WithCancel(ctx)
+	if request.IsLinkIdle != nil {
 		go monitorLink(ctx, request.IsLinkIdle, &h.isLinkSaturated)
 	}
 	return h, nil

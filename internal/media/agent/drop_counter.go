@@ -56,7 +56,8 @@ func (t *inputTiming) addChunk(chunk media.Chunk) (gap time.Duration) {
 	if !t.isUnpaced {
 		gap = min(step-t.lastStep, recovered)
 	}
-	if t.timestamp, t.delay = chunk.Timestamp, t.delay-recovered; step > 0 {
+	t.timestamp, t.delay = chunk.Timestamp, t.delay-recovered
+	if step > 0 {
 		t.lastStep = step
 	}
 	return gap
@@ -67,7 +68,8 @@ func (d *dropCounter) writeChunk(chunk media.Chunk) error {
 	startTime := time.Now()
 	err := d.write(chunk)
 	pause := time.Since(startTime)
-	if d.timing.lastWriteEndTime, d.timing.delay = startTime.Add(pause), d.timing.delay+pause; pause >= maxLiveBurst {
+	d.timing.lastWriteEndTime, d.timing.delay = startTime.Add(pause), d.timing.delay+pause
+	if pause >= maxLiveBurst {
 		d.report("the input was paused for %.1f s; a live encoder may have dropped that much", pause.Seconds())
 	}
 	return err

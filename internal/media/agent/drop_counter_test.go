@@ -26,7 +26,8 @@ func newAgentWithOutage(timestamp, outage time.Duration) *testAgent {
 	a := &testAgent{}
 	a.report = func(format string, arguments ...any) { a.lines = append(a.lines, fmt.Sprintf(format, arguments...)) }
 	a.write = func(chunk media.Chunk) error {
-		if a.chunkCount++; chunk.Timestamp == timestamp {
+		a.chunkCount++
+		if chunk.Timestamp == timestamp {
 			time.Sleep(outage)
 		}
 		return nil

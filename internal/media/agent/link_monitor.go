@@ -18,7 +18,8 @@ func monitorLink(ctx context.Context, isLinkIdle func() bool, isSaturated *atomi
 	for ticks := time.Tick(linkSampleInterval); ; {
 		idleCount := 0
 		for range linkSampleCount {
-			if <-ticks; ctx.Err() != nil {
+			<-ticks
+			if ctx.Err() != nil {
 				return
 			}
 			if isLinkIdle() {

@@ -118,7 +118,8 @@ func parseMPEGAudioHeader(data []byte) audioHeader {
 	isVersion25 := fields[1]&syncBit == 0
 	fields[1] |= syncBit
 	var header mpeg1audio.FrameHeader
-	if header.Unmarshal(fields[:]) != nil || (isVersion25 && !header.MPEG2) {
+	err := header.Unmarshal(fields[:])
+	if err != nil || (isVersion25 && !header.MPEG2) {
 		return audioHeader{}
 	}
 	if isVersion25 {

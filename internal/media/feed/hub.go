@@ -75,7 +75,8 @@ func (h *Hub) acquireFeed(stream string) (*sharedFeed, error) {
 	defer h.mutex.Unlock()
 	shared, found := h.feeds[stream]
 	if !found {
-		if err := h.budget.CheckAdmission(); err != nil {
+		err := h.budget.CheckAdmission()
+		if err != nil {
 			return nil, err
 		}
 		ctx, cancel := context.WithCancel(context.Background())

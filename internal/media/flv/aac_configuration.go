@@ -71,7 +71,8 @@ func parseAACConfiguration(record []byte) (*aacConfiguration, error) {
 }
 
 func readObjectType(fields *bitReader) int {
-	if objectType := fields.readBits(5); objectType != objectTypeEscape {
+	objectType := fields.readBits(5)
+	if objectType != objectTypeEscape {
 		return objectType
 	}
 	return objectTypeEscape + 1 + fields.readBits(6)
@@ -79,7 +80,8 @@ func readObjectType(fields *bitReader) int {
 
 // readRateIndex returns explicitRateIndex only for a rate that has no index.
 func readRateIndex(fields *bitReader) int {
-	if index := fields.readBits(4); index != explicitRateIndex {
+	index := fields.readBits(4)
+	if index != explicitRateIndex {
 		return index
 	}
 	if index := slices.Index(sampleRatesByIndex, fields.readBits(24)); index >= 0 {
@@ -93,7 +95,8 @@ func readRateIndex(fields *bitReader) int {
 func readProgramConfig(fields *bitReader) []byte {
 	var element bitWriter
 	element.writeBits(elementProgramConfig, 3)
-	if !copyProgramConfig(&element, fields) {
+	isCopied := copyProgramConfig(&element, fields)
+	if !isCopied {
 		return nil
 	}
 	return element.data
@@ -120,7 +123,8 @@ func copyProgramConfig(element *bitWriter, fields *bitReader) (isValid bool) {
 	frontCount, sideCount, backCount := copyBits(4), copyBits(4), copyBits(4)
 	lowFrequencyCount, dataCount, couplingCount := copyBits(2), copyBits(3), copyBits(4)
 	for _, mixdownBits := range []int{4, 4, 3} {
-		if copyBits(1) == 1 {
+		presenceBit := copyBits(1)
+		if presenceBit == 1 {
 			copyBits(mixdownBits)
 		}
 	}

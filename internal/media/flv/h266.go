@@ -56,7 +56,8 @@ func (c *h266Converter) convertFrame(frame packet) (converted accessUnit, err er
 	units, invalidBytes := c.framing.splitUnits(frame.data)
 	units = slices.DeleteFunc(units, newH266Matcher(vvc.NALU_AUD, vvc.NALU_AUD))
 	converted.isRandomAccess = slices.ContainsFunc(units, newH266Matcher(vvc.NALU_IDR_W_RADL, vvc.NALU_GDR))
-	switch hasParameterSets := c.storeParameterSets(units); {
+	hasParameterSets := c.storeParameterSets(units)
+	switch {
 	case len(units) == 0:
 	case !converted.isRandomAccess:
 		converted.data = []byte(delimiter)

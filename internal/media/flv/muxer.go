@@ -90,7 +90,8 @@ func (m *Muxer) WriteFrame(frame *demux.Frame, write func(Tag) error) error {
 		}
 		m.formats[frame.TrackIndex] = frame.Format
 		tag.Body = append(appendTagHeader(nil, frame, packetConfiguration, 0), record...)
-		if err := write(tag); err != nil {
+		err = write(tag)
+		if err != nil {
 			return err
 		}
 	}

@@ -42,7 +42,8 @@ func (f nalFraming) splitUnits(data []byte) (units [][]byte, invalidBytes int) {
 		if fields.err != nil || (len(unit) > 0 && unit[0]&forbiddenBit != 0 && f != defaultFraming) {
 			return units, len(data)
 		}
-		if units, invalidBytes = appendDelimitedUnits(units, unit); invalidBytes > 0 {
+		units, invalidBytes = appendDelimitedUnits(units, unit)
+		if invalidBytes > 0 {
 			return units, invalidBytes + len(fields.data)
 		}
 	}
@@ -55,7 +56,8 @@ func appendDelimitedUnits(units [][]byte, data []byte) (_ [][]byte, excessBytes 
 	for len(data) > 0 && len(units) < maxNALCount {
 		var unit []byte
 		unit, data, _ = bytes.Cut(data, mpegts.StartCode)
-		if unit = bytes.TrimRight(unit, "\x00"); len(unit) > 0 {
+		unit = bytes.TrimRight(unit, "\x00")
+		if len(unit) > 0 {
 			units = append(units, unit)
 		}
 	}

@@ -36,7 +36,8 @@ func newOpusConverter() converter { return &opusConverter{channelCount: 2} }
 
 func (c *opusConverter) setConfiguration(record []byte) error {
 	var header opus.IDHeader
-	if err := header.Unmarshal(record); err != nil {
+	err := header.Unmarshal(record)
+	if err != nil {
 		return fmt.Errorf("ignored an invalid sequence header: %w", err)
 	}
 	mapping, hasMapping := opusMappingsByChannelCount[header.ChannelCount]

@@ -88,7 +88,8 @@ func (w *programWriter) updateTables(tracks []*track) error {
 			w.joins.JoinPID(listed.getPID())                    // The muxer restarts the continuity counter.
 		}
 		entry := astits.PMTElementaryStream{ElementaryPID: listed.getPID(), StreamType: format.streamType, ElementaryStreamDescriptors: format.listDescriptors()}
-		if err := w.muxer.AddElementaryStream(entry); err != nil {
+		err := w.muxer.AddElementaryStream(entry)
+		if err != nil {
 			return err
 		}
 		w.formats[listed.trackKey], w.haveTablesChanged = format, true
@@ -108,15 +109,17 @@ func (w *programWriter) writeFrame(key trackKey, frame accessUnit, times frameTi
 		data.AdaptationField = &astits.PacketAdaptationField{RandomAccessIndicator: frame.isRandomAccess, HasPCR: key == w.clockTrack, PCR: newClockReference(times.decodeTime)}
 	}
 	if w.haveTablesChanged && (key != w.clockTrack || !frame.isRandomAccess) {
-		if _, err := w.muxer.WriteTables(); err != nil {
+		_, err := w.muxer.WriteTables()
+		if err != nil {
 			return err
 		}
 	}
 	w.haveTablesChanged = false
-	if _, err := w.muxer.WriteData(data); err != nil {
+	_, err := w.muxer.WriteData(data)
+	if err != nil {
 		return err
 	}
-	_, err := w.output.Write(w.joins.MarkPackets(w.packets.Bytes()))
+	_, err = w.output.Write(w.joins.MarkPackets(w.packets.Bytes()))
 	w.packets.Reset()
 	if w.packets.Cap() > maxRetainedBytes {
 		w.packets = bytes.Buffer{}

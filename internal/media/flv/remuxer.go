@@ -118,7 +118,8 @@ func (r *Remuxer) addTag(tag Tag) error {
 		return nil
 	}
 	for _, parsed := range packets {
-		if err := r.addPacket(parsed); err != nil {
+		err := r.addPacket(parsed)
+		if err != nil {
 			return err
 		}
 	}
@@ -216,11 +217,13 @@ func (r *Remuxer) flushQueue() error {
 		r.startTracks(queue)
 	}
 	for _, queued := range queue.packets {
-		if queued.track.lacksConfiguration = false; !queued.isConvertible() {
+		queued.track.lacksConfiguration = false
+		if !queued.isConvertible() {
 			result := queued.converter.(configurableConverter).inferConfiguration(queue.listFrames(queued))
 			r.reportWarning("%s: the frames have no sequence header; %s", queued.codec.name, result)
 		}
-		if err := r.writePacket(queued); err != nil {
+		err := r.writePacket(queued)
+		if err != nil {
 			return err
 		}
 	}
@@ -271,7 +274,8 @@ func (r *Remuxer) writePacket(written queuedPacket) error {
 		written.track.clock.addFrame(written.packet, r.firstTrack.clock.getMilliseconds())
 	}
 	written.track.listedConverter = written.converter
-	if err := r.program.updateTables(r.tracks); err != nil {
+	err = r.program.updateTables(r.tracks)
+	if err != nil {
 		return err
 	}
 	return r.program.writeFrame(written.trackKey, frame, written.track.clock.times)

@@ -31,10 +31,12 @@ func ParseTags(data []byte, visit func(Tag) error) error {
 		bodyBytes := fields.readInteger(3)
 		tag.Milliseconds = uint32(fields.readInteger(3)) | uint32(fields.readInteger(1))<<24
 		fields.readBytes(streamIDBytes)
-		if tag.Body = fields.readBytes(bodyBytes); fields.err != nil {
+		tag.Body = fields.readBytes(bodyBytes)
+		if fields.err != nil {
 			return fields.err
 		}
-		if err := visit(tag); err != nil {
+		err := visit(tag)
+		if err != nil {
 			return err
 		}
 	}

@@ -76,7 +76,8 @@ func (c *nalConverter) getFormat() streamFormat { return streamFormat{streamType
 func (c *nalConverter) setConfiguration(record []byte) error {
 	for _, parseRecord := range recordParsers {
 		units, framing := parseRecord(record)
-		if c.detectCodec(units); slices.ContainsFunc(units, c.isSPS) {
+		c.detectCodec(units)
+		if slices.ContainsFunc(units, c.isSPS) {
 			c.framing, c.isConfigured = framing, true
 			c.prefixUnits = encodeAnnexB(units)
 			return nil

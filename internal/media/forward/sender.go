@@ -36,7 +36,8 @@ func (s *sender) run(ctx context.Context) error {
 			return s.explainEnd(lastErr)
 		}
 		startTime := time.Now()
-		switch err = s.sendFrames(ctx, frames); {
+		err = s.sendFrames(ctx, frames)
+		switch {
 		case err == nil || ctx.Err() != nil:
 			return s.explainEnd(cmp.Or(lastErr, err))
 		case protocol.GetCode(err) == protocol.CodeBadRequest:
@@ -76,8 +77,9 @@ func (s *sender) sendFrames(ctx context.Context, frames []*demux.Frame) error {
 	s.hasConnected, s.hasSkipped = true, false
 	s.reportChange("connected")
 	for err == nil {
-		if err := output.WriteFrames(frames); err != nil {
-			return cmp.Or(context.Cause(ctx), err)
+		writeErr := output.WriteFrames(frames)
+		if writeErr != nil {
+			return cmp.Or(context.Cause(ctx), writeErr)
 		}
 		frames, err = s.subscription.ReadFrames(ctx, nil)
 		if s.hasSkipped {

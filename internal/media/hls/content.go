@@ -130,7 +130,8 @@ func (s *Service) loadSegment(ctx context.Context, segment byteRange) (source ch
 
 func (c *Content) planChanges(l *lookup, source chunkSource, first protocol.Chunk) error {
 	next := l.readContinuation(c.segment.end)
-	if err := c.planTables(l, source, next); err != nil || c.program == nil {
+	err := c.planTables(l, source, next)
+	if err != nil || c.program == nil {
 		return cmp.Or(err, l.err)
 	}
 	own, err := summarizeFrames(source, c.program)
@@ -149,7 +150,8 @@ func (c *Content) planChanges(l *lookup, source chunkSource, first protocol.Chun
 	if next.Length > 0 {
 		duration = next.Timestamp - first.Timestamp
 	}
-	if !c.fillVideoPause(l, source, own, first, next) {
+	fillsStart := c.fillVideoPause(l, source, own, first, next)
+	if !fillsStart {
 		c.fillMissingTrack(l, own, duration)
 	} else if c.header != nil {
 		header, _ := mpegts.Packet(c.header[:mpegts.PacketBytes]).SplitPES()
@@ -177,7 +179,8 @@ func (c *Content) planAudioJump(l lookup, own *frameSummary) {
 	}
 	clock, isContinuous := c.newClock(&previous)
 	for _, ticks := range own.audio.initialTicks[:min(own.audio.pesCount, len(own.audio.initialTicks))] {
-		if _, shift := clock.Advance(own.audio.PID, ticks); isContinuous && shift != 0 {
+		_, shift := clock.Advance(own.audio.PID, ticks)
+		if isContinuous && shift != 0 {
 			c.audioBeforeJump, c.IsProvisional = &previous, true
 		}
 	}
@@ -191,7 +194,8 @@ func (c *Content) newClock(previousAudio *trackSummary) (clock mpegts.Clock, isC
 	}
 	if previousAudio != nil {
 		for _, ticks := range previousAudio.finalTicks {
-			if _, shift := clock.Advance(previousAudio.PID, ticks); shift != 0 {
+			_, shift := clock.Advance(previousAudio.PID, ticks)
+			if shift != 0 {
 				return clock, false
 			}
 		}
@@ -210,7 +214,8 @@ func (c *Content) planTables(l *lookup, source chunkSource, next protocol.Chunk)
 	c.program, c.prependsTables, c.supersededCount = tables.program, tables.isLate, tables.supersededCount
 	if c.program == nil {
 		tables, _ = summarizeTables(newChunkSource(next)) // Only reading the log fails.
-		if c.program = tables.program; c.program == nil {
+		c.program = tables.program
+		if c.program == nil {
 			c.program, c.IsProvisional = l.findProgram(c.segment.start), true
 		}
 		c.prependsTables = c.program != nil
@@ -226,7 +231,8 @@ func (c *Content) planVideo(l *lookup, own *frameSummary, first, next protocol.C
 	c.videoPID, c.firstFrame = own.video.PID, own.firstFrame
 	// No frame before the first keyframe of a timeline can be decoded. Audio starts a segment only there.
 	isFirstKeyframe := !c.isSplit && (isDiscontinuity(first.ChunkHeader) || own.startsWithAudio)
-	if c.skipsVideo = isFirstKeyframe && own.firstKeyframe.lastNumber != 0; c.skipsVideo {
+	c.skipsVideo = isFirstKeyframe && own.firstKeyframe.lastNumber != 0
+	if c.skipsVideo {
 		c.firstFrame = own.firstKeyframe
 	}
 	var sets mpegts.ParameterSets
@@ -271,7 +277,8 @@ func (c *Content) writePackets(source chunkSource, timestamps *timestampCorrecto
 		output = c.appendPacket(output, timestamps, number, packet)
 		output = append(output[:start], marker.MarkPackets(output[start:])...)
 	})
-	if err = cmp.Or(err, writeErr); err != nil {
+	err = cmp.Or(err, writeErr)
+	if err != nil {
 		return err
 	}
 	return write(slices.Concat(output, c.lastFrameEnd, c.markFiller(marker, c.trailer), c.markFiller(marker, c.padding)))

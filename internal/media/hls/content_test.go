@@ -168,7 +168,8 @@ func TestEverySampleIsServedFrameForFrame(t *testing.T) {
 				for _, chunk := range log.chunks {
 					stored = append(stored, chunk.Payload...)
 				}
-				if requireFrames(stored, ""); !isStrict {
+				requireFrames(stored, "")
+				if !isStrict {
 					require.True(t, bytes.Equal(input, stored))
 					require.Len(t, warnings, len(sample.Warnings))
 					for index, text := range sample.Warnings {
@@ -273,7 +274,8 @@ func TestFlagsOfEarlierPublishersLoseNoFrame(t *testing.T) {
 			log, chunk, pesCount := new(memoryLog), media.Chunk{Flags: protocol.FlagKeyframe}, 0
 			for packet := range slices.Chunk(mpegts.Packet(input), packetBytes) {
 				if packet.GetPID() == 0x100 && packet.IsUnitStart() {
-					if pesCount++; pesCount%31 == 0 {
+					pesCount++
+					if pesCount%31 == 0 {
 						_ = log.storeChunk(chunk)
 						chunk = media.Chunk{Flags: flag}
 					}
@@ -293,7 +295,8 @@ func listShortSamples(t testing.TB) (samples [][]byte) {
 	for _, name := range []string{"late-undeclared-audio", "late-undeclared-video", "h265-sets-once", "new-pps-once", "unaligned-pes"} {
 		count := 0
 		samples = append(samples, mediatest.DeletePackets(mediatest.Samples[name].Encode(t), func(_ int, packet mpegts.Packet) bool {
-			if count++; packet.IsRandomAccess() && packet.GetPID() == 0x100 {
+			count++
+			if packet.IsRandomAccess() && packet.GetPID() == 0x100 {
 				count = 0
 			}
 			return count%200 > 14 && (!packet.IsUnitStart() || count > 80)
@@ -320,7 +323,8 @@ func requireWellFormedSegments(t *testing.T, input []byte, chunkBytes uint16) {
 	}
 	segments, _ := parsePlaylist(t, text)
 	for _, segment := range segments {
-		if _, err := downloadSegment(t, log, segment); err != nil {
+		_, err := downloadSegment(t, log, segment)
+		if err != nil {
 			require.ErrorContains(t, err, "is not MPEG-TS")
 		}
 	}

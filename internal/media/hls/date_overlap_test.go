@@ -60,7 +60,8 @@ func (l *memoryLog) applyWithTimes(script string, step time.Duration) *memoryLog
 		if count > 0 {
 			previous = l.chunks[count-1].Time
 		}
-		if l.apply(string(character)); len(l.chunks) > count {
+		l.apply(string(character))
+		if len(l.chunks) > count {
 			l.chunks[count].Time = previous + step.Milliseconds()
 		}
 	}

@@ -99,7 +99,8 @@ func (c *Content) fillAudio(l *lookup, own *frameSummary, startTicks, endTicks i
 	if previous.pesCount > 0 {
 		// The stored audio may end before the video of its segment, or after it.
 		lead := mpegts.WrapTicks(previous.getEndTicks() - fillStart)
-		if c.IsProvisional = true; lead > 0 && lead <= maxStartGapTicks {
+		c.IsProvisional = true
+		if lead > 0 && lead <= maxStartGapTicks {
 			fillStart += lead
 		} else if !l.summarizePreviousSegment(c.segment.start).lacksAudio() { // Otherwise that one fills the gap.
 			fillStart -= measureStartGap(previous.getEndTicks(), fillStart)
@@ -129,7 +130,8 @@ func (c *Content) fillVideo(l *lookup, own *frameSummary, startTicks, endTicks i
 		return found
 	}
 	var picture []byte
-	if picture, l.err = found.extractKeyframe(l.readSegment(found.start), maxPictureBytes); len(picture) >= minPictureBytes {
+	picture, l.err = found.extractKeyframe(l.readSegment(found.start), maxPictureBytes)
+	if len(picture) >= minPictureBytes {
 		track, limitTicks := c.selectFillerTrack(own.video.Track, found.video.Track), c.newFillerLimit(l, found, true, false, endTicks)
 		// A player takes the duration of the last frame from the one before it.
 		c.setFiller(track, found.video.Codec, append(mpegts.EncodePES(track, limitTicks(startTicks), picture), mpegts.EncodePES(track, limitTicks((startTicks+endTicks)/2), picture)...))
@@ -195,7 +197,8 @@ func (c *Content) setFiller(track mpegts.Track, codec mpegts.Codec, packets []by
 	if packets == nil || track.Codec != codec {
 		return
 	}
-	if c.filler, c.prependsTables = packets, true; !c.hasTrack(track.PID) {
+	c.filler, c.prependsTables = packets, true
+	if !c.hasTrack(track.PID) {
 		c.program, c.supersededCount = c.program.AddTrack(track), math.MaxInt
 	}
 }

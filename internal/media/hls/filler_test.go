@@ -50,7 +50,8 @@ func getFinalFiles(t *testing.T, log Log) map[protocol.Offset][]byte {
 	segments, files := downloadReplay(t, log)
 	for index, segment := range segments {
 		content, err := NewService(log).PrepareSegment(t.Context(), "news", segment.Start, segment.End)
-		if require.NoError(t, err); !content.IsProvisional {
+		require.NoError(t, err)
+		if !content.IsProvisional {
 			final[segment.Start] = files[index]
 		}
 	}
@@ -110,7 +111,8 @@ func delayTrack(input []byte, pid uint16, delayTicks int64) (output []byte) {
 	for packet := range slices.Chunk(mpegts.Packet(input), packetBytes) {
 		header, _ := packet.SplitPES()
 		if ticks, found := header.GetDecodeTicks(); found {
-			if ticksByPID[packet.GetPID()] = ticks; packet.GetPID() == pid {
+			ticksByPID[packet.GetPID()] = ticks
+			if packet.GetPID() == pid {
 				ticksByPID[pid] += delayTicks
 			}
 		}
@@ -146,7 +148,8 @@ func pauseAudio(input []byte, startSeconds, endSeconds float64, holdsLastPES boo
 	for packet := range slices.Chunk(mpegts.Packet(input), packetBytes) {
 		header, _ := packet.SplitPES()
 		if ticks, found := header.GetDecodeTicks(); found && packet.GetPID() == audioPID {
-			if seconds = float64(ticks) / mpegts.ClockRate; seconds >= startSeconds {
+			seconds = float64(ticks) / mpegts.ClockRate
+			if seconds >= startSeconds {
 				pausedCount++
 			}
 		}

@@ -122,7 +122,8 @@ func (x *indexer) sharePageScan(ctx context.Context, source read.SegmentRange, k
 func (x *indexer) scanPage(ctx context.Context, source read.SegmentRange, key indexKey, prefix index) (index, error) {
 	source.From = prefix.getEnd()
 	marks, err := x.log.FetchMarks(ctx, source)
-	if err = cmp.Or(err, checkMarkCount(source.Stream, uint64(len(prefix.marks)))); err != nil {
+	err = cmp.Or(err, checkMarkCount(source.Stream, uint64(len(prefix.marks))))
+	if err != nil {
 		return index{}, err
 	}
 	extended := index{source.Segment.Start, source.Segment.FlagsBefore, source.Segment.Preceding, source.Segment.GetTimeline(), read.ExtendMarks(prefix.marks, marks)}
@@ -166,7 +167,8 @@ func (x *indexer) listDescriptors(ctx context.Context, snapshot read.Snapshot, e
 	segments, err := x.log.ListSealedSegments(ctx, snapshot, end, min(maxCount, descriptorPageSize))
 	isContiguous := len(segments) > 0
 	for _, segment := range slices.Backward(segments) {
-		if isContiguous = isContiguous && segment.End == end; isContiguous {
+		isContiguous = isContiguous && segment.End == end
+		if isContiguous {
 			end = segment.Start
 		}
 	}
@@ -189,7 +191,8 @@ func (x *indexer) extendBackward(ctx context.Context, snapshot read.Snapshot, su
 			part, isCached := x.getCachedIndex(snapshot.Stream, end)
 			var err error
 			if !isCached && len(listed) == 0 {
-				if listed, err = x.listDescriptors(ctx, snapshot, end, maxCount-len(suffix)-len(added)); err != nil {
+				listed, err = x.listDescriptors(ctx, snapshot, end, maxCount-len(suffix)-len(added))
+				if err != nil {
 					return err
 				}
 			}
@@ -198,10 +201,12 @@ func (x *indexer) extendBackward(ctx context.Context, snapshot read.Snapshot, su
 				segment, listed = listed[len(listed)-1], listed[:len(listed)-1]
 			}
 			flags := suffix[len(suffix)-1].flagsBefore.Subtract(segment.FlagsBefore)
-			if err := checkMarkCount(snapshot.Stream, flags.Keyframes+flags.Splits+flags.Discontinuities); err != nil {
+			err = checkMarkCount(snapshot.Stream, flags.Keyframes+flags.Splits+flags.Discontinuities)
+			if err != nil {
 				return err
 			}
-			if added, end = append(added, &part), segment.Start; isCached {
+			added, end = append(added, &part), segment.Start
+			if isCached {
 				continue
 			}
 			release, err := x.scans.AcquireUnits(ctx, int(min(1+(segment.End-segment.Start)/scanUnitBytes, maxScanUnits)), float64(maxCount))
@@ -210,7 +215,8 @@ func (x *indexer) extendBackward(ctx context.Context, snapshot read.Snapshot, su
 			}
 			group.Go(func() (err error) {
 				defer release()
-				if part, err = x.indexSealedSegment(ctx, snapshot.Stream, segment); err != nil {
+				part, err = x.indexSealedSegment(ctx, snapshot.Stream, segment)
+				if err != nil {
 					hasFailed.Store(true)
 				}
 				return err

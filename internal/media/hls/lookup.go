@@ -89,7 +89,8 @@ func (l *lookup) listDescriptors(end protocol.Offset) (page []record.Descriptor,
 	if isLast && l.lastDescriptors != nil {
 		return l.lastDescriptors, nil
 	}
-	if page, err = l.indexer.listDescriptors(l.ctx, l.snapshot, end, descriptorPageSize); isLast {
+	page, err = l.indexer.listDescriptors(l.ctx, l.snapshot, end, descriptorPageSize)
+	if isLast {
 		l.lastDescriptors = page
 	}
 	return page, err
@@ -99,7 +100,8 @@ func (l *lookup) listDescriptors(end protocol.Offset) (page []record.Descriptor,
 func (l *lookup) readContinuation(offset protocol.Offset) (continuation protocol.Chunk) {
 	if l.isReadable(offset) {
 		for chunk, err := range l.log.ReadRange(l.ctx, l.snapshot.Stream, offset, offset+1) {
-			if l.err = err; chunk.Offset == offset && !isDiscontinuity(chunk.ChunkHeader) {
+			l.err = err
+			if chunk.Offset == offset && !isDiscontinuity(chunk.ChunkHeader) {
 				continuation = chunk
 			}
 		}
@@ -138,7 +140,8 @@ func (l *lookup) findTimelineStart(number uint64) protocol.Offset {
 		}
 		l.err = err
 	}
-	if start = max(start, record.StartOffset); count < number {
+	start = max(start, record.StartOffset)
+	if count < number {
 		for _, mark := range l.findIndex(start).marks {
 			if count < number && isDiscontinuity(mark) {
 				start, count = mark.Offset, count+1
@@ -197,7 +200,8 @@ func (l *lookup) readSegment(offset protocol.Offset) chunkSource {
 			if hasStarted && (startsSegment(chunk.ChunkHeader) || isDiscontinuity(chunk.ChunkHeader)) {
 				return
 			}
-			if hasStarted = hasStarted || startsSegment(chunk.ChunkHeader); (hasStarted || err != nil) && !yield(chunk, err) {
+			hasStarted = hasStarted || startsSegment(chunk.ChunkHeader)
+			if (hasStarted || err != nil) && !yield(chunk, err) {
 				return
 			}
 		}
@@ -215,7 +219,8 @@ func (l *lookup) summarizeSegment(offset protocol.Offset) *frameSummary {
 	}
 	tables, tablesErr := summarizeTables(l.readSegment(offset))
 	result, err := summarizeFrames(l.readSegment(offset), tables.program)
-	if err = cmp.Or(tablesErr, err); err != nil {
+	err = cmp.Or(tablesErr, err)
+	if err != nil {
 		if protocol.GetCode(err) != protocol.CodeOffsetTrimmed {
 			l.err = err
 		}

@@ -41,7 +41,8 @@ func (c *Content) fillVideoPause(l *lookup, source chunkSource, own *frameSummar
 	}
 	if startsInPause {
 		pictures := l.findGroup(c.segment.start, c.program)
-		if c.setFiller(own.video.Track, own.video.Codec, mpegts.EncodeBurst(own.video.PID, own.audio.startTicks, pictures)); c.filler != nil && l.err == nil {
+		c.setFiller(own.video.Track, own.video.Codec, mpegts.EncodeBurst(own.video.PID, own.audio.startTicks, pictures))
+		if c.filler != nil && l.err == nil {
 			lastTicks, l.err = c.delayHeldFrames(source, own.audio.startTicks+mpegts.CountBurstTicks(pictures))
 		}
 	}
@@ -67,7 +68,8 @@ func (c *Content) delayHeldFrames(source chunkSource, minTicks int64) (lastTicks
 		header, _ := packet.SplitPES()
 		if ticks, found := header.GetDecodeTicks(); found && packet.GetPID() == c.videoPID {
 			ticks = mpegts.WrapTicks(ticks - minTicks)
-			if hasRestarted = hasRestarted || ticks+mpegts.ClockRate < peak; !hasRestarted {
+			hasRestarted = hasRestarted || ticks+mpegts.ClockRate < peak
+			if !hasRestarted {
 				timestamps, peak = append(timestamps, header.ListTimestamps()...), max(peak, ticks)
 			}
 		}
@@ -91,7 +93,8 @@ func isPauseSplit(first protocol.Chunk, frames *frameSummary) bool {
 func (l *lookup) findGroup(end protocol.Offset, program *mpegts.Program) (pictures []mpegts.Picture) {
 	start, isCached := end, false
 	for isKeyframe := false; !isKeyframe; {
-		if pictures, isCached = l.groups.getValue(groupKey{l.snapshot.Stream, start}); isCached {
+		pictures, isCached = l.groups.getValue(groupKey{l.snapshot.Stream, start})
+		if isCached {
 			break
 		}
 		mark := l.findMarkBefore(start)
@@ -121,7 +124,8 @@ func (l *lookup) findGroup(end protocol.Offset, program *mpegts.Program) (pictur
 		}
 		added[0].MakeRepeatable(video.Codec, keyframe, sets)
 	}
-	if pictures = slices.Concat(pictures, added); l.err != nil || byteCount > maxGroupBytes || len(pictures) > maxGroupPictures {
+	pictures = slices.Concat(pictures, added)
+	if l.err != nil || byteCount > maxGroupBytes || len(pictures) > maxGroupPictures {
 		pictures, byteCount = nil, 0
 	}
 	if l.err == nil {

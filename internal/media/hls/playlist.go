@@ -82,7 +82,8 @@ func (s *Service) addSegments(playlist *Playlist, selection Selection, segments 
 		key, isFull := pageKey{selection.Stream, formatURL(last), discontinuity, timeHash, expirySum, playlist.kind}, len(page) == pageSegmentCount
 		text, found := s.pages.getValue(key)
 		if !found || !isFull {
-			if text = encodeSegments(page, playlist.kind, discontinuity, formatURL); isFull {
+			text = encodeSegments(page, playlist.kind, discontinuity, formatURL)
+			if isFull {
 				s.pages.putValue(key, text, cap(text))
 			}
 		}
@@ -96,7 +97,8 @@ func (s *Service) addSegments(playlist *Playlist, selection Selection, segments 
 		playlist.segmentCount++
 		timeHash = timeHash*timeHashMultiplier + segment.getListedTime()
 		expirySum += getExpiry(segment).Unix()
-		if page = append(page, segment); (segment.Media+1)%pageSegmentCount == 0 {
+		page = append(page, segment)
+		if (segment.Media+1)%pageSegmentCount == 0 {
 			addPage()
 		}
 	}
@@ -133,7 +135,8 @@ func (p *Playlist) Encode(minTargetDuration time.Duration) (parts [][]byte, byte
 	if p.kind == Replay {
 		header = append(header, "#EXT-X-START:TIME-OFFSET=0\n"...)
 	}
-	if parts = append([][]byte{header}, p.pages...); p.isEnded {
+	parts = append([][]byte{header}, p.pages...)
+	if p.isEnded {
 		parts = append(parts, []byte("#EXT-X-ENDLIST\n"))
 	}
 	for _, part := range parts {

@@ -74,7 +74,8 @@ func (s *referenceSearch) searchOptionally(search func() bool) (isFound bool) {
 	if s.err != nil {
 		return false
 	}
-	if isFound = search(); protocol.GetCode(s.err) == protocol.CodeUnavailable {
+	isFound = search()
+	if protocol.GetCode(s.err) == protocol.CodeUnavailable {
 		s.err, s.result.mayChange = nil, true
 	}
 	return isFound
@@ -108,7 +109,8 @@ func (s *referenceSearch) visitTimelines(visited, last uint64) (isFound bool) {
 		}
 		visits.Wait()
 		for _, search := range searches {
-			if s.result, s.err = search.result, search.err; s.err != nil || s.isReference(s.result.frameSummary) {
+			s.result, s.err = search.result, search.err
+			if s.err != nil || s.isReference(s.result.frameSummary) {
 				return s.err == nil
 			}
 		}
@@ -146,7 +148,8 @@ func (s *referenceSearch) visitSegment(offset, start, end protocol.Offset) (isFo
 		return false
 	}
 	summary := s.summarizeSegment(offset)
-	if isFound = s.isReference(summary); isFound {
+	isFound = s.isReference(summary)
+	if isFound {
 		s.result.frameSummary, s.result.start = summary, offset
 	}
 	return isFound

@@ -43,8 +43,10 @@ func (s *Service) ReserveText(selection Selection, byteCount int) (release func(
 	release = func() {
 		r.mutex.Lock()
 		defer r.mutex.Unlock()
-		if held.holderCount--; held.holderCount == 0 {
-			if delete(r.bySelection, selection); acquireErr == nil {
+		held.holderCount--
+		if held.holderCount == 0 {
+			delete(r.bySelection, selection)
+			if acquireErr == nil {
 				releaseMemory()
 			}
 		}

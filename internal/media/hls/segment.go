@@ -73,14 +73,16 @@ func splitSegments(parts []index, isLastSegmentComplete bool) iter.Seq[Segment] 
 			times := part.timeline.ComputeTimes(part.marks)
 			for markIndex, mark := range part.marks {
 				if isDiscontinuity(mark) {
-					if !completeSegment(mark.Offset, extrapolateTimestamp(previous, last)) {
+					shouldContinue := completeSegment(mark.Offset, extrapolateTimestamp(previous, last))
+					if !shouldContinue {
 						return
 					}
 					first, previous, last = protocol.ChunkHeader{}, mark, mark
 					flags.Discontinuities++
 				}
 				if startsSegment(mark) {
-					if !completeSegment(mark.Offset, mark.Timestamp) {
+					shouldContinue := completeSegment(mark.Offset, mark.Timestamp)
+					if !shouldContinue {
 						return
 					}
 					first, sequence, startTime = mark, newSequence(flags), times[markIndex]
@@ -88,7 +90,8 @@ func splitSegments(parts []index, isLastSegmentComplete bool) iter.Seq[Segment] 
 				}
 				if mark.Timestamp != last.Timestamp {
 					// A replica of an earlier release omits the chunk before a frame that has several chunks.
-					if previous = last; last.End() != mark.Offset {
+					previous = last
+					if last.End() != mark.Offset {
 						previous = mark
 					}
 				}

@@ -180,7 +180,8 @@ func (s *Service) buildPlaylist(ctx context.Context, selection Selection, format
 		if protocol.GetCode(buildErr) == protocol.CodeUnavailable && !result.isStarting {
 			snapshot, err = s.resolveSnapshot(ctx, selection.Stream)
 		}
-		if result.number = number; snapshot.Record.StartOffset <= previousStart {
+		result.number = number
+		if snapshot.Record.StartOffset <= previousStart {
 			return result, buildErr
 		}
 	}
@@ -202,14 +203,15 @@ func (s *Service) buildFromSnapshot(ctx context.Context, snapshot read.Snapshot,
 	if selection.Kind == Replay {
 		addSegments = s.addReplaySegments
 	}
-	if err := addSegments(ctx, playlist, source, formatURL); err != nil {
-		if errors.Is(err, context.DeadlineExceeded) && selection.Kind == Replay && len(source.parts) > 1 && !source.hasAllSegments() {
+	addErr := addSegments(ctx, playlist, source, formatURL)
+	if addErr != nil {
+		if errors.Is(addErr, context.DeadlineExceeded) && selection.Kind == Replay && len(source.parts) > 1 && !source.hasAllSegments() {
 			result.unscannedEnd = source.parts[0].start
 		}
-		if errors.Is(err, context.DeadlineExceeded) {
+		if errors.Is(addErr, context.DeadlineExceeded) {
 			result.unprobedCount = source.unprobedCount
 		}
-		return result, err
+		return result, addErr
 	}
 	if len(playlist.pages) == 0 {
 		result.isStarting, err = source.explainEmptyPlaylist()
@@ -277,7 +279,8 @@ func (s *Service) addReplaySegments(ctx context.Context, playlist *Playlist, sou
 	}
 	defer releaseBuild()
 	if !source.hasAllSegments() {
-		if source.parts, err = s.indexer.extendBackward(ctx, source.snapshot, source.parts, source.start, math.MaxInt); err != nil {
+		source.parts, err = s.indexer.extendBackward(ctx, source.snapshot, source.parts, source.start, math.MaxInt)
+		if err != nil {
 			return err
 		}
 	}

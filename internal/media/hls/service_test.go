@@ -115,7 +115,8 @@ func TestLastSegmentOfATimelineIncludesTheDurationOfItsLastFrame(t *testing.T) {
 				// The further chunks of a frame have its timestamp.
 				for range random.IntN(2) * random.IntN(2*scanPageSize) {
 					log.timestamp -= frameDuration
-					if log.apply("."); frameIndex%gopFrameCount == 0 && random.IntN(10) == 0 {
+					log.apply(".")
+					if frameIndex%gopFrameCount == 0 && random.IntN(10) == 0 {
 						log.apply("|")
 					}
 				}

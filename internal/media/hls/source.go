@@ -62,7 +62,8 @@ func (s *playlistSource) listSegments() iter.Seq[Segment] {
 			if segment.Start == s.start && segment.continuesPictures {
 				omitted = []Segment{segment}
 			} else if segment.Start >= s.start {
-				if omitted = nil; !yield(segment) {
+				omitted = nil
+				if !yield(segment) {
 					return
 				}
 			}

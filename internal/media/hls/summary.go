@@ -135,7 +135,8 @@ func summarizeFrames(source chunkSource, program *mpegts.Program) (*frameSummary
 		case result.audio.PID:
 			result.startsWithAudio = result.startsWithAudio || result.video.pesCount == 0
 			result.addResumedAudio(&resumedClock, packet)
-			if data := result.audio.addPacket(&audioClock, packet); result.audioFormat == (mpegts.AudioFormat{}) {
+			data := result.audio.addPacket(&audioClock, packet)
+			if result.audioFormat == (mpegts.AudioFormat{}) {
 				result.audioFormat = mpegts.ParseAudioFormat(data)
 			}
 		case result.video.PID:
@@ -172,7 +173,8 @@ func (t *trackSummary) addPacket(clock *mpegts.Clock, packet mpegts.Packet) []by
 		t.initialTicks[t.pesCount] = ticks
 	}
 	t.finalTicks = [2]int64{t.finalTicks[1], ticks}
-	if ticks, _ = clock.Advance(t.PID, ticks); t.pesCount == 0 {
+	ticks, _ = clock.Advance(t.PID, ticks)
+	if t.pesCount == 0 {
 		t.startTicks = ticks
 	} else if !t.Codec.IsVideo && t.isEarlyResume(ticks) {
 		t.resumeDelay = ticks - t.startTicks
@@ -203,7 +205,8 @@ func (s *frameSummary) extractKeyframe(source chunkSource, maxBytes int) ([]byte
 		if number > frame.lastNumber && packet.GetPID() == s.video.PID && len(picture) <= maxBytes {
 			header, data := packet.SplitPES()
 			ticks, found := header.GetDecodeTicks()
-			if isComplete = isComplete || (found && ticks != frame.DecodeTicks); !isComplete {
+			isComplete = isComplete || (found && ticks != frame.DecodeTicks)
+			if !isComplete {
 				picture = append(picture, data...)
 			}
 		}

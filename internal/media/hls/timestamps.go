@@ -30,7 +30,8 @@ func (c *timestampCorrector) correctHeader(number int, pid uint16, header mpegts
 		return
 	}
 	ticks, shift := c.clock.Advance(pid, decodeTicks)
-	if shift += c.outlierShifts[number]; shift != 0 {
+	shift += c.outlierShifts[number]
+	if shift != 0 {
 		header.ShiftTimestamps(shift)
 	}
 	frame := timedFrame{number, ticks, ticks, header.HasDecodeTime()}

@@ -149,7 +149,8 @@ func (s *Service) findWindow(stream string) (*window, error) {
 		if s.ctx.Err() != nil {
 			return nil, context.Cause(s.ctx)
 		}
-		if err := s.Budget.CheckAdmission(); err != nil {
+		err := s.Budget.CheckAdmission()
+		if err != nil {
 			return nil, err
 		}
 		w = newWindow(s, stream)

@@ -121,7 +121,8 @@ func (w *window) followStream(ctx context.Context) error {
 	}
 	defer release()
 	if subscription.SourceOffset != nil { // In a pause of the stream, the feed may have no frame to show its offset.
-		if err := w.loadHistory(ctx, *subscription.SourceOffset); err != nil {
+		err := w.loadHistory(ctx, *subscription.SourceOffset)
+		if err != nil {
 			return err
 		}
 	}
@@ -143,7 +144,8 @@ func (w *window) followStream(ctx context.Context) error {
 func (w *window) addLiveFrames(ctx context.Context, frames []*demux.Frame) error {
 	for _, frame := range frames {
 		if w.packager == nil && frame.HasMark(protocol.FlagKeyframe|protocol.FlagSplit) {
-			if err := w.loadHistory(ctx, frame.Marks[0].Offset); err != nil {
+			err := w.loadHistory(ctx, frame.Marks[0].Offset)
+			if err != nil {
 				return err
 			}
 		}
@@ -154,7 +156,8 @@ func (w *window) addLiveFrames(ctx context.Context, frames []*demux.Frame) error
 			return protocol.Errorf(protocol.CodeUnavailable, "stream %q has no keyframe since its last discontinuity", w.stream)
 		}
 		w.hasLiveFrame = true
-		if err := w.packager.addFrame(frame); err != nil {
+		err := w.packager.addFrame(frame)
+		if err != nil {
 			return err
 		}
 	}
@@ -189,7 +192,8 @@ func (w *window) loadHistory(ctx context.Context, feedOffset protocol.Offset) er
 		if err != nil {
 			return err
 		}
-		if isComplete, err := w.addEarlierFrames(frames, feedOffset); isComplete || err != nil {
+		isComplete, err := w.addEarlierFrames(frames, feedOffset)
+		if isComplete || err != nil {
 			return err
 		}
 	}
@@ -226,7 +230,8 @@ func (w *window) addEarlierFrames(frames []demux.Frame, feedOffset protocol.Offs
 			}
 			return true, nil
 		}
-		if err := w.packager.addFrame(&frame); err != nil {
+		err := w.packager.addFrame(&frame)
+		if err != nil {
 			return false, err
 		}
 	}

@@ -45,7 +45,8 @@ func HashDecodedInput(t testing.TB, input string) (hashesByTrack [][]string) {
 	output := RunReference(t, append([]string{"-threads", "1", "-flags2", "skip_manual", "-i", input}, strings.Fields(outputOptions)...)...)
 	for line := range strings.Lines(string(output)) {
 		fields := strings.Split(line, ",")
-		if trackIndex, err := strconv.Atoi(fields[0]); err == nil {
+		trackIndex, err := strconv.Atoi(fields[0])
+		if err == nil {
 			for len(hashesByTrack) <= trackIndex {
 				hashesByTrack = append(hashesByTrack, nil)
 			}

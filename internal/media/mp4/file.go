@@ -121,7 +121,8 @@ func (f *File) visitFrames(chunks Chunks, visit func(*demux.Frame) error) error 
 		if err != nil {
 			return err
 		}
-		if err := selector.addFrames(frames); err != nil || selector.isComplete() {
+		err := selector.addFrames(frames)
+		if err != nil || selector.isComplete() {
 			return err
 		}
 	}
@@ -167,7 +168,8 @@ func (f *File) addSample(frame *demux.Frame) error {
 		return err
 	}
 	added.DataOffset, f.dataBytes = f.dataBytes, f.dataBytes+int64(added.ByteCount)
-	if err := f.index.addSample(added); err != nil {
+	err = f.index.addSample(added)
+	if err != nil {
 		return fmt.Errorf("write the index of the MP4 file: %w", err)
 	}
 	return nil

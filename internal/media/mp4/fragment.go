@@ -17,7 +17,8 @@ func (f Formats) EncodeInit() ([]byte, error) {
 		}
 	}
 	var output seekablebuffer.Buffer
-	if err := header.Marshal(&output); err != nil {
+	err := header.Marshal(&output)
+	if err != nil {
 		return nil, protocol.Errorf(protocol.CodeBadRequest, "the codec configuration of the stream is not valid: %v", err)
 	}
 	return output.Bytes(), nil

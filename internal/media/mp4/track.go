@@ -36,7 +36,8 @@ type track struct {
 // addFrame returns the sample of frame, without its DataOffset.
 func (t *track) addFrame(frame *demux.Frame) (added sample, err error) {
 	if frame.IsKeyframe && frame.Format != t.currentFormat {
-		if err := t.setFormat(frame); err != nil {
+		err := t.setFormat(frame)
+		if err != nil {
 			return sample{}, err
 		}
 	}
@@ -85,7 +86,8 @@ func (t *track) setFormat(frame *demux.Frame) error {
 func encodeBoxes(boxes ...mp4ff.Box) ([]byte, error) {
 	var output bytes.Buffer
 	for _, next := range boxes {
-		if err := next.Encode(&output); err != nil {
+		err := next.Encode(&output)
+		if err != nil {
 			return nil, err
 		}
 	}

@@ -38,7 +38,8 @@ func (f AudioFormat) encodeMinimalFrame() []byte {
 // MeasureADTS returns the duration of data in ticks, or 0 unless it consists of whole ADTS frames.
 func MeasureADTS(data []byte) int64 {
 	var frames mpeg4audio.ADTSPackets
-	if frames.Unmarshal(data) != nil {
+	err := frames.Unmarshal(data)
+	if err != nil {
 		return 0
 	}
 	return int64(len(frames)) * mpeg4audio.SamplesPerAccessUnit * ClockRate / int64(frames[0].SampleRate)
@@ -92,11 +93,12 @@ func (f AudioFormat) EncodeFinalSilence(pid uint16, startTicks int64, frameCount
 
 func (f AudioFormat) encodeSilentFrame() (frame []byte, sampleRate int64) {
 	var frames mpeg4audio.ADTSPackets
-	if frames.Unmarshal(f.encodeMinimalFrame()) != nil || frames[0].ChannelConfig == 0 {
+	err := frames.Unmarshal(f.encodeMinimalFrame())
+	if err != nil || frames[0].ChannelConfig == 0 {
 		return nil, 0
 	}
 	frames[0].AU = encodeSilentBlock(elementsByChannelConfiguration[frames[0].ChannelConfig])
-	frame, err := frames.Marshal()
+	frame, err = frames.Marshal()
 	if err != nil {
 		return nil, 0
 	}
@@ -110,7 +112,8 @@ func encodeSilentBlock(elements []uint64) []byte {
 	for _, element := range elements {
 		bits.WriteBitsUnsafe(block, &position, element<<tagBits|tags[element], elementBits+tagBits)
 		tags[element]++
-		if position += channelBits; element == channelPairElement {
+		position += channelBits
+		if element == channelPairElement {
 			position += 1 + channelBits // common_window and the second channel
 		}
 	}

@@ -59,7 +59,8 @@ func (c *Clock) Advance(pid uint16, decodeTicks int64) (ticks, shift int64) {
 	}
 	track := &c.tracks[index]
 	ticks = c.findTime(decodeTicks, track.floor, track.ticks+min(max(track.step, 0), maxReorderTicks), len(c.tracks) == 1)
-	if track.floor = max(track.floor, min(ticks, track.ticks)-maxReorderTicks); ticks > track.peak {
+	track.floor = max(track.floor, min(ticks, track.ticks)-maxReorderTicks)
+	if ticks > track.peak {
 		track.floor, track.peak = track.peak-MaxJitterTicks, ticks
 	}
 	track.ticks, track.step, track.shift = ticks, ticks-track.ticks, WrapTicks(ticks-decodeTicks)

@@ -101,7 +101,8 @@ func (s *FrameScanner) AddPacket(codec Codec, packet Packet) (startsHeader, comp
 	pesHeader, data := packet.SplitPES()
 	if ticks, found := pesHeader.GetDecodeTicks(); found {
 		// Some muxers give the parameter sets a PES packet of their own.
-		if startsHeader = !s.isPending || !s.hasStarted; startsHeader {
+		startsHeader = !s.isPending || !s.hasStarted
+		if startsHeader {
 			header := packetRun{packet.GetPID(), packet.getCounter(), true, packet.getTimingField(), s.frame.header.payload[:0]}
 			*s = FrameScanner{frame: Frame{header: header, pesHeader: s.frame.pesHeader}, isPending: true}
 		}
@@ -137,7 +138,8 @@ func (s *FrameScanner) scanUnits(codec Codec) bool {
 		previousEnd := len(bytes.TrimRight(data[:s.searchIndex], "\x00"))
 		kind := ClassifyNAL(codec, data[unitIndex])
 		isSlice, isFirstSlice := kind == NALSlice || kind == NALKeyframeSlice, body[0]&0x80 != 0
-		switch s.searchIndex = unitIndex; {
+		s.searchIndex = unitIndex
+		switch {
 		case s.hasStarted:
 			s.addUnit(codec, data[s.unitIndex:max(previousEnd, s.unitIndex+1)])
 		case kind == NALOther || (isSlice && !isFirstSlice):
@@ -145,7 +147,8 @@ func (s *FrameScanner) scanUnits(codec Codec) bool {
 		default:
 			s.hasStarted, s.frame.startIndex, s.frame.insertIndex = true, previousEnd, previousEnd
 		}
-		if s.unitIndex = unitIndex; isSlice {
+		s.unitIndex = unitIndex
+		if isSlice {
 			s.frame.IsIDR = kind == NALKeyframeSlice
 			s.frame.IsKeyframe = s.frame.IsKeyframe || s.frame.IsIDR || s.isUnsignaledRecoveryPoint(codec == H264 && IsIntraSlice(codec, body))
 			return true

@@ -72,7 +72,8 @@ func (f *Framer) measureSpan(data []byte, isFinal bool) (size int, kind SpanKind
 		return size, SpanPadding
 	}
 	if f.stride == 0 || data[0] != SyncByte {
-		if size, f.stride = findSync(data, len(data), isFinal); size > 0 || f.stride == 0 {
+		size, f.stride = findSync(data, len(data), isFinal)
+		if size > 0 || f.stride == 0 {
 			return size, SpanForeign
 		}
 	}

@@ -20,7 +20,8 @@ func FuzzFramer(f *testing.F) {
 			output = append(output, span...)
 		}
 		for part := range slices.Chunk(input, 1+4*int(writeBytes)) {
-			if framer.Scan(part, visit); part[0]%2 == 0 {
+			framer.Scan(part, visit)
+			if part[0]%2 == 0 {
 				framer.Flush(visit)
 			}
 			require.Less(t, len(framer.GetPending()), (syncPacketCount+1)*PacketBytes)
@@ -62,7 +63,8 @@ func FuzzFrameScanner(f *testing.F) {
 		packets := run.encodePackets(max(run.countPackets(), min(len(data), int(extraCount))))
 		var scanner FrameScanner
 		for end := PacketBytes; end <= len(packets); end += PacketBytes {
-			if _, isComplete := scanner.AddPacket(codec, packets[end-PacketBytes:end]); isComplete {
+			_, isComplete := scanner.AddPacket(codec, packets[end-PacketBytes:end])
+			if isComplete {
 				packets = slices.Concat(scanner.GetFrame().EncodePreviousEnd(), scanner.GetFrame().EncodeHeader(nil), packets[end:])
 				break
 			}

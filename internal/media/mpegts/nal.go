@@ -94,7 +94,8 @@ func HasRecoveryPoint(codec Codec, unit []byte) bool {
 		return value
 	}
 	for len(messages) > 1 {
-		if readValue() == recoveryPointType {
+		payloadType := readValue()
+		if payloadType == recoveryPointType {
 			return true
 		}
 		size := readValue()

@@ -63,7 +63,8 @@ func EncodeBurst(pid uint16, startTicks int64, pictures []Picture) (packets []by
 	})
 	delays := make([]int64, len(pictures))
 	for rank, index := range order {
-		if delays[index] = int64(len(pictures) + rank); rank == len(order)-1 {
+		delays[index] = int64(len(pictures) + rank)
+		if rank == len(order)-1 {
 			delays[index] += lastPictureDelayTicks
 		}
 	}

@@ -81,7 +81,8 @@ func (a *sectionAssembler) takeSections(packet Packet, tableID byte) (sections [
 		if a.pending[0] == tableID && end >= sectionHeaderBytes+sectionCRCBytes {
 			data := slices.Clip(a.pending[:end-sectionCRCBytes])
 			isValid, isCurrent := computeSectionCRC(data) == binary.BigEndian.Uint32(a.pending[len(data):]), data[5]&1 != 0
-			if a.hasValidCRC = a.hasValidCRC || isValid; isCurrent && isValid == a.hasValidCRC {
+			a.hasValidCRC = a.hasValidCRC || isValid
+			if isCurrent && isValid == a.hasValidCRC {
 				sections = append(sections, section{packet.getCounter(), data})
 			}
 		}

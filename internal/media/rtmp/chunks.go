@@ -74,7 +74,8 @@ func (r *chunkReader) readMessage() (flv.Tag, error) {
 		if err != nil && (r.incompleteBytes == 0 || !errors.Is(err, io.EOF)) {
 			return flv.Tag{}, err
 		}
-		switch stream, err := r.readChunk(); {
+		stream, err := r.readChunk()
+		switch {
 		case errors.Is(err, io.EOF):
 			return flv.Tag{}, io.ErrUnexpectedEOF
 		case err != nil:
@@ -99,7 +100,8 @@ func (r *chunkReader) readChunk() (*chunkStream, error) {
 		stream = &chunkStream{}
 		r.streams[streamID] = stream
 	}
-	if err := r.readMessageHeader(stream, format); err != nil {
+	err = r.readMessageHeader(stream, format)
+	if err != nil {
 		return nil, err
 	}
 	return stream, r.readPayload(stream)
@@ -108,7 +110,8 @@ func (r *chunkReader) readChunk() (*chunkStream, error) {
 func (r *chunkReader) readBasicHeader() (format byte, streamID uint32, err error) {
 	const firstExtendedID = 64
 	firstByte, err := r.input.ReadByte()
-	if format, streamID = firstByte>>6, uint32(firstByte&0x3f); err != nil || streamID > 1 {
+	format, streamID = firstByte>>6, uint32(firstByte&0x3f)
+	if err != nil || streamID > 1 {
 		return format, streamID, err
 	}
 	r.field[1] = 0
@@ -133,7 +136,8 @@ func (r *chunkReader) readMessageHeader(stream *chunkStream, format byte) error 
 		stream.timestampField = uint32(flv.DecodeUint24(header))
 		stream.hasExtendedTimestamp = stream.timestampField == extendedTimestampMarker
 	}
-	if err := r.readExtendedTimestamp(stream, format); err != nil || !isFirstChunk {
+	err = r.readExtendedTimestamp(stream, format)
+	if err != nil || !isFirstChunk {
 		return err
 	}
 	if format == 0 {
@@ -164,7 +168,8 @@ func (r *chunkReader) readExtendedTimestamp(stream *chunkStream, format byte) er
 }
 
 func (r *chunkReader) reserveBytes(messageBytes int) error {
-	switch r.incompleteBytes += messageBytes; {
+	r.incompleteBytes += messageBytes
+	switch {
 	case messageBytes > maxMessageBytes:
 		return protocol.Errorf(protocol.CodeFrameTooLarge, "an RTMP message has %d bytes, above the limit of %d", messageBytes, maxMessageBytes)
 	case r.incompleteBytes > maxIncompleteBytes:
@@ -204,7 +209,8 @@ func (r *chunkReader) readField(byteCount int) ([]byte, error) {
 func (r *chunkReader) takeMessage(stream *chunkStream) flv.Tag {
 	taken := stream.current
 	stream.current.Body = nil
-	if r.incompleteBytes -= stream.messageBytes; r.incompleteBytes == 0 {
+	r.incompleteBytes -= stream.messageBytes
+	if r.incompleteBytes == 0 {
 		r.limiter.MarkInputComplete()
 	}
 	return taken
@@ -214,7 +220,8 @@ func (r *chunkReader) takeMessage(stream *chunkStream) flv.Tag {
 func (r *chunkReader) applyControlMessage(received flv.Tag) error {
 	switch value := decodeControlValue(received.Body); message.Type(received.Type) {
 	case message.TypeSetChunkSize:
-		if r.chunkBytes = int(int32(value)); r.chunkBytes < 1 {
+		r.chunkBytes = int(int32(value))
+		if r.chunkBytes < 1 {
 			return fmt.Errorf("chunk size is %d, expected at least 1", r.chunkBytes)
 		}
 	case message.TypeAbortMessage:

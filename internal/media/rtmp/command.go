@@ -35,7 +35,8 @@ func decodeCommand(body []byte) (decoded command, err error) {
 	if len(body) > maxCommandBytes {
 		return command{}, protocol.Errorf(protocol.CodeFrameTooLarge, "an RTMP command has %d bytes, above the limit of %d", len(body), maxCommandBytes)
 	}
-	if body = bytes.TrimPrefix(body, []byte{0}); len(body) < stringHeaderBytes || body[0] != stringMarker {
+	body = bytes.TrimPrefix(body, []byte{0})
+	if len(body) < stringHeaderBytes || body[0] != stringMarker {
 		return command{}, nil
 	}
 	headerBytes := min(len(body), stringHeaderBytes+int(binary.BigEndian.Uint16(body[1:]))+numberBytes)

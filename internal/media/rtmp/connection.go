@@ -63,7 +63,8 @@ func newConnection(socket *socket) *connection {
 
 // readRequest runs the dialog up to the publish or play command, which it leaves unanswered.
 func (c *connection) readRequest() (stream, token string, err error) {
-	switch err := proxy.WaitForInput(c.reader.input); {
+	err = proxy.WaitForInput(c.reader.input)
+	switch {
 	case isCloseOrTimeout(err):
 		return "", "", errNoInput
 	case err != nil:
@@ -81,7 +82,8 @@ func (c *connection) readRequest() (stream, token string, err error) {
 	}
 	c.writer = message.NewWriter(c.counter, c.counter.Writer, false)
 	for {
-		switch _, received, err := c.readMessage(); {
+		_, received, err := c.readMessage()
+		switch {
 		case err != nil:
 			return "", "", describeReadError("command", err)
 		case received.name == "publish" || received.name == "play":
@@ -99,7 +101,8 @@ func (c *connection) receiveMedia(output *flv.Remuxer) (err error) {
 	c.socket.sendFailure = c.sendFailure
 	for isPublishing := true; err == nil; {
 		c.markProcessed()
-		switch tag, received, readErr := c.readMessage(); {
+		tag, received, readErr := c.readMessage()
+		switch {
 		case errors.Is(readErr, io.EOF) || (readErr != nil && !isPublishing) || received.name == "deleteStream":
 			c.markProcessed()
 			return c.socket.announcedCause
@@ -124,12 +127,14 @@ func (c *connection) markProcessed() {
 
 // readMessage answers a control message or a command, and returns it too.
 func (c *connection) readMessage() (tag flv.Tag, received command, err error) {
-	if tag, err = c.reader.readMessage(); err != nil {
+	tag, err = c.reader.readMessage()
+	if err != nil {
 		return flv.Tag{}, command{}, err
 	}
 	switch message.Type(tag.Type) {
 	case message.TypeCommandAMF0, message.TypeCommandAMF3:
-		if received, err = decodeCommand(tag.Body); err == nil {
+		received, err = decodeCommand(tag.Body)
+		if err == nil {
 			c.answerCommand(received)
 		}
 	case message.TypeSetWindowAckSize:

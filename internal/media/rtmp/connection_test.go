@@ -57,7 +57,8 @@ func serveInput(t *testing.T, input []byte, isStalled bool) (recorder *mediatest
 		client, server := net.Pipe()
 		go func() { _, _ = io.Copy(io.Discard, client) }()
 		go func() {
-			if _, _ = client.Write(slices.Concat(clientHandshake, input)); !isStalled {
+			_, _ = client.Write(slices.Concat(clientHandshake, input))
+			if !isStalled {
 				client.Close()
 			}
 		}()

@@ -43,7 +43,8 @@ func (l listener) Serve(ctx context.Context, handler media.Handler) error {
 	defer connections.Wait()
 	context.AfterFunc(ctx, func() { l.Close() })
 	for {
-		switch conn, err := l.Accept(); {
+		conn, err := l.Accept()
+		switch {
 		case errors.Is(err, net.ErrClosed):
 			return nil
 		case err != nil:
@@ -97,7 +98,8 @@ func publishStream(ctx context.Context, c *connection, handler media.Handler, re
 	chunker := media.NewStrictChunker(sink.WriteChunk, warn)
 	remuxer := flv.NewRemuxer(chunker, warn)
 	// A connection that is closed for its memory must not hold its queue until that is committed.
-	if err = c.receiveMedia(remuxer); !errors.Is(err, media.ErrInputLimit) {
+	err = c.receiveMedia(remuxer)
+	if !errors.Is(err, media.ErrInputLimit) {
 		err = cmp.Or(err, remuxer.Close())
 	}
 	err = cmp.Or(err, chunker.Close())

@@ -53,12 +53,14 @@ func (s *sender) WriteFrames(frames []*demux.Frame) error {
 			return nil
 		}
 		frames, s.firstFrames, s.hasMetadata = s.firstFrames, nil, true
-		if err := s.bufferValues(flv.TypeData, append(s.metadataPrefix, "onMetaData", metadata)...); err != nil {
+		err := s.bufferValues(flv.TypeData, append(s.metadataPrefix, "onMetaData", metadata)...)
+		if err != nil {
 			return err
 		}
 	}
 	for _, frame := range frames {
-		if err := s.muxer.WriteFrame(frame, s.bufferTag); err != nil {
+		err := s.muxer.WriteFrame(frame, s.bufferTag)
+		if err != nil {
 			return err
 		}
 	}

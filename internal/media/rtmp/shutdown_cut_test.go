@@ -33,7 +33,8 @@ func sendAfterShutdown(t *testing.T, frameCount int) (deliveredCount, storedCoun
 				if len(recorder.Closed) > 0 {
 					return
 				}
-				if _, err := client.Write(encodeMessage(t, message.TypeVideo, time.Duration(deliveredCount)*frameInterval, h264Keyframe)); err != nil {
+				_, err := client.Write(encodeMessage(t, message.TypeVideo, time.Duration(deliveredCount)*frameInterval, h264Keyframe))
+				if err != nil {
 					return
 				}
 			}

@@ -65,7 +65,8 @@ func (s *socket) Read(buffer []byte) (int, error) {
 	for _, limit := range []time.Duration{media.IdleTimeout, media.IdleTimeout + recheckTimeout} {
 		if timeout, startTime := limit-s.idleDuration, time.Now(); timeout > 0 {
 			count, err := s.readUntil(buffer, startTime.Add(timeout), media.ErrIdle)
-			if s.idleDuration += min(time.Since(startTime), timeout); count > 0 || !errors.Is(err, media.ErrIdle) {
+			s.idleDuration += min(time.Since(startTime), timeout)
+			if count > 0 || !errors.Is(err, media.ErrIdle) {
 				return count, err
 			}
 		}
@@ -110,7 +111,8 @@ func (s *socket) readUntil(buffer []byte, deadline time.Time, timeoutErr error) 
 func (s *socket) drainInput(buffer []byte) (int, error) {
 	cause := context.Cause(s.ctx)
 	if s.announcedCause == nil {
-		if count, err := s.readWithinDrainLimits(buffer, drainTimeout); !errors.Is(err, cause) || s.sendFailure == nil || protocol.GetCode(cause) != protocol.CodeDraining {
+		count, err := s.readWithinDrainLimits(buffer, drainTimeout)
+		if !errors.Is(err, cause) || s.sendFailure == nil || protocol.GetCode(cause) != protocol.CodeDraining {
 			return count, err
 		}
 		s.sendFailure(cause)
@@ -160,7 +162,8 @@ func (s *socket) discardInput() (byteCount int64) {
 	for range timeout / recheckTimeout {
 		_ = s.conn.SetReadDeadline(time.Now().Add(recheckTimeout))
 		count, err := io.Copy(io.Discard, s.conn)
-		if byteCount += count; !errors.Is(err, os.ErrDeadlineExceeded) {
+		byteCount += count
+		if !errors.Is(err, os.ErrDeadlineExceeded) {
 			break
 		}
 	}

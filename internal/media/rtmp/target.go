@@ -54,7 +54,8 @@ func DialTarget(ctx context.Context, address *url.URL, onFailure func(error)) (*
 	if err == nil {
 		err = t.startPublishing(address.Scheme+"://"+address.Host+"/"+application, application)
 	}
-	if !stop() || err != nil {
+	isStopped := stop()
+	if !isStopped || err != nil {
 		conn.Close()
 		return nil, cmp.Or(context.Cause(ctx), err)
 	}

@@ -47,7 +47,8 @@ func (t *attemptTable) openSink(ctx context.Context, c *connection, handler medi
 			silence, repeatCount = 0, repeatCount+1
 		case <-ticks:
 			latest, _ := t.connectionsByKey.Load(key)
-			if silence += tickInterval; silence >= handshakeSilenceTimeout && (repeatCount >= minRepeatCount || latest != c) {
+			silence += tickInterval
+			if silence >= handshakeSilenceTimeout && (repeatCount >= minRepeatCount || latest != c) {
 				request.Disconnect(errHandshakeAbandoned)
 			}
 		case <-opened:

@@ -94,7 +94,8 @@ func (c *connection) acceptCaller() <-chan delivery {
 func (c *connection) receivePackets(ctx context.Context) (err error) {
 	for ticks, isLastTick := time.Tick(tickInterval), false; err == nil && !isLastTick; {
 		// One more tick takes the data that the shutdown packet has overtaken.
-		if isLastTick = c.hasCallerClosed.Load(); isLastTick {
+		isLastTick = c.hasCallerClosed.Load()
+		if isLastTick {
 			c.inputWait.SetRunning(false)
 		}
 		<-ticks
@@ -123,7 +124,8 @@ func (c *connection) handleTick(ctx context.Context, now time.Time) error {
 	}
 	c.isLinkIdle.Store(len(c.buffer.deliveries) == 0 && !c.delay.hasBacklog() && !c.hasRecoveryBacklog())
 	c.deliverPackets()
-	switch memoryErr := c.chargeMemory(); {
+	memoryErr := c.chargeMemory()
+	switch {
 	case c.hasCallerClosed.Load():
 		return nil
 	case memoryErr != nil:
@@ -230,7 +232,8 @@ func (c *connection) sendAck(now time.Time) {
 	if len(c.buffer.held) > 0 || ack.LastACKPacketSequenceNumber != c.lastAck.LastACKPacketSequenceNumber || ack.AvailableBufferSize != c.lastAck.AvailableBufferSize {
 		c.unchangedTickCount = 0
 	}
-	if c.lastAck = ack; c.unchangedTickCount%ackCycleTicks >= ackRepeatTicks && !c.mayDropPackets() {
+	c.lastAck = ack
+	if c.unchangedTickCount%ackCycleTicks >= ackRepeatTicks && !c.mayDropPackets() {
 		c.sendControl(packet.PacketHeader{ControlType: packet.CTRLTYPE_KEEPALIVE}, &packet.CIFShutdown{}) // Both have only padding.
 		return
 	}

@@ -45,7 +45,8 @@ func ValidatePassphrase(passphrase string) error {
 // caller's address, and starts a connection.
 func (l *listener) handleHandshake(ctx context.Context, handler media.Handler, received packet.Packet, source netip.AddrPort) {
 	var request packet.CIFHandshake
-	if received.UnmarshalCIF(&request) != nil {
+	err := received.UnmarshalCIF(&request)
+	if err != nil {
 		return
 	}
 	h := handshake{caller: l.socket.newCaller(source, request.SRTSocketId), request: request, localSocketID: l.deriveID(source, request.SRTSocketId)}

@@ -45,7 +45,8 @@ func TestLibsrtDeliversEverythingOverALossyLinkWithKeyRefreshes(t *testing.T) {
 	// The input is sent at once, and must fit in the default buffer of a UDP socket.
 	input, datagramCount, dataCount := mediatest.MuxFrames(t, mediatest.GenerateFrames(0, 60, 25)), 0, 0
 	relay := startRelay(t, address, func(datagram []byte) (time.Duration, bool) {
-		if datagramCount++; len(datagram) > testPayloadBytes {
+		datagramCount++
+		if len(datagram) > testPayloadBytes {
 			dataCount++
 		}
 		isKeyMaterial := datagram[0] == 0xff
@@ -63,7 +64,8 @@ func TestLibsrtDeliversEverythingAcrossReorderingAndAnOutageLongerThanTheLatency
 	var outageEnd time.Time
 	relay := startRelay(t, address, func(datagram []byte) (time.Duration, bool) {
 		if len(datagram) > testPayloadBytes {
-			if dataCount++; dataCount == outageStartPacket {
+			dataCount++
+			if dataCount == outageStartPacket {
 				outageEnd = time.Now().Add(minLatency * 3 / 2)
 			}
 		}

@@ -48,7 +48,8 @@ type connectionKey struct {
 
 // Listen opens a UDP listener. With a passphrase, it accepts only callers that encrypt with it.
 func Listen(address, passphrase string) (media.Listener, error) {
-	if err := ValidatePassphrase(passphrase); err != nil {
+	err := ValidatePassphrase(passphrase)
+	if err != nil {
 		return nil, err
 	}
 	socket, err := openSocket(address)
@@ -76,7 +77,8 @@ func (l *listener) Serve(ctx context.Context, handler media.Handler) error {
 
 func (l *listener) dispatchDatagrams(ctx context.Context, handler media.Handler) {
 	for {
-		switch received, source, err := l.socket.readPacket(); {
+		received, source, err := l.socket.readPacket()
+		switch {
 		case errors.Is(err, net.ErrClosed):
 			return
 		case err != nil:

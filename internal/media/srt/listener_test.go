@@ -115,7 +115,8 @@ func FuzzHandleDatagram(f *testing.F) {
 	f.Add([]byte("\xff\xff\x00\x03\x00\x00\x00\x00--------\x12\x20\x29\x01\x00\x00\x00\x00\x02\x00\x02\x00\x00\x00\x04\x04" + strings.Repeat("k", 40)))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		received := packet.NewPacket(nil)
-		if received.Unmarshal(data) != nil {
+		err := received.Unmarshal(data)
+		if err != nil {
 			return
 		}
 		_ = received.UnmarshalCIF(&packet.CIFHandshake{})

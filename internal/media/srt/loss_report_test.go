@@ -41,7 +41,8 @@ func (m modelCaller) sendMinute(t *testing.T) (result modelResult) {
 		receivedCount := 0
 		for dataCount := 0; receivedCount < len(queue) && dataCount < m.linkPacketsPerTick; receivedCount++ {
 			if header := queue[receivedCount].Header(); !header.IsControlPacket {
-				if dataCount++; hasArrived[header.PacketSequenceNumber.Val()] {
+				dataCount++
+				if hasArrived[header.PacketSequenceNumber.Val()] {
 					result.duplicateCount++
 				}
 				hasArrived[header.PacketSequenceNumber.Val()] = true
@@ -52,7 +53,8 @@ func (m modelCaller) sendMinute(t *testing.T) (result modelResult) {
 		for c.deliverPackets(); len(deliveries) > 0; {
 			next := <-deliveries
 			result.lostCount, endedCount = result.lostCount+next.lostCount, endedCount+next.lostCount+1
-			if runLength++; next.lostCount > 0 {
+			runLength++
+			if next.lostCount > 0 {
 				runLength = 1
 			}
 			if endedCount%packetsPerTick == 0 && runLength >= packetsPerTick {
@@ -110,7 +112,8 @@ func TestOnlyTheRecoveryOfTheOldestPacketExtendsTheRecoveryTimeout(t *testing.T)
 		for tick := range expectedTickCount + 1 {
 			require.False(t, c.buffer.next.Gt(getTestSequence(1)), "recovered_index=%d tick=%d", recoveredIndex, tick)
 			data := packet.NewPacket(nil)
-			if data.Header().PacketSequenceNumber = getTestSequence(2); tick == recoveryTickCount {
+			data.Header().PacketSequenceNumber = getTestSequence(2)
+			if tick == recoveryTickCount {
 				data.Header().PacketSequenceNumber = getTestSequence(recoveredIndex)
 			}
 			c.inbox <- datagram{data, c.lastPacketTime}

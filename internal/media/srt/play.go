@@ -24,7 +24,8 @@ const (
 // serveReader accepts the caller only once its stream is open, because only a rejection can give a reason.
 func serveReader(ctx context.Context, c *connection, handler media.Handler, request media.Request) {
 	err := media.PlayStream(ctx, handler, request, func(ctx context.Context, subscription *feed.Subscription) error {
-		if err := c.deriveKeys(ctx, handler, request); err != nil {
+		err := c.deriveKeys(ctx, handler, request)
+		if err != nil {
 			return err
 		}
 		c.isReader, c.inbox = true, make(chan datagram, maxReaderInboxPackets)

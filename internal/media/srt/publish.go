@@ -91,7 +91,8 @@ func publishStream(ctx context.Context, c *connection, handler media.Handler, re
 		discardedBytes += int64(len(next.Data()))
 	}
 	media.ReportDiscard(handler, request, discardedBytes)
-	if err = cmp.Or(err, chunker.Close(), receiver.Wait()); c.hasClosedBeforeAck() {
+	err = cmp.Or(err, chunker.Close(), receiver.Wait())
+	if c.hasClosedBeforeAck() {
 		handler.ReportWarning(request, earlyCloseWarning)
 	}
 	return err
@@ -110,7 +111,8 @@ func (c *connection) writePackets(deliveries <-chan delivery, chunker *media.Chu
 			_ = chunker.MarkGap() // Write returns the same error.
 		}
 		_, err := chunker.Write(next.Data())
-		if next.Decommission(); err != nil {
+		next.Decommission()
+		if err != nil {
 			return err
 		}
 	}

@@ -68,7 +68,8 @@ func (b *reorderBuffer) getFlowWindow() int {
 
 // getGap returns the missing packets directly before held[index]. end is exclusive.
 func (b *reorderBuffer) getGap(index int) (start, end circular.Number) {
-	if start = b.next; index > 0 {
+	start = b.next
+	if index > 0 {
 		start = getSequence(b.held[index-1].Packet).Inc()
 	}
 	return start, getSequence(b.held[index].Packet)

@@ -80,8 +80,9 @@ func newSender(c *connection) *sender {
 // sendData blocks while the receiver is slow.
 func (s *sender) sendData(ctx context.Context, data []byte) (err error) {
 	for {
-		if err := s.waitUntil(ctx, s.hasCapacity); err != nil {
-			return err
+		waitErr := s.waitUntil(ctx, s.hasCapacity)
+		if waitErr != nil {
+			return waitErr
 		}
 		data, err = s.sendBurst(data)
 		if err != nil || len(data) == 0 {
@@ -106,7 +107,8 @@ func (s *sender) sendBurst(data []byte) (rest []byte, err error) {
 		s.burst, s.unacked = append(s.burst, encoded...), append(s.unacked, sentPacket{encoded, now, now})
 	}
 	if s.segmentControl != nil {
-		if _, _, err := s.conn.WriteMsgUDPAddrPort(s.burst, s.segmentControl, s.address); err != nil {
+		_, _, err := s.conn.WriteMsgUDPAddrPort(s.burst, s.segmentControl, s.address)
+		if err != nil {
 			s.segmentControl = nil // The kernel, the interface or the path does not allow it.
 		}
 	}
@@ -121,7 +123,8 @@ func (s *sender) sendBurst(data []byte) (rest []byte, err error) {
 
 // waitForDelivery also waits for the latency, because a receiver discards what it holds at a shutdown.
 func (s *sender) waitForDelivery(ctx context.Context) error {
-	if err := s.waitUntil(ctx, func() bool { return len(s.unacked) == 0 }); err != nil {
+	err := s.waitUntil(ctx, func() bool { return len(s.unacked) == 0 })
+	if err != nil {
 		return err
 	}
 	select {
@@ -171,7 +174,8 @@ func (s *sender) encodePacket(payload []byte, now time.Time) ([]byte, error) {
 			return nil, errKeyExhausted
 		}
 		header.KeyBaseEncryptionFlag = packet.EvenKeyEncrypted
-		if err := s.keys.EncryptOrDecryptPayload(outgoing.Data(), header.KeyBaseEncryptionFlag, header.PacketSequenceNumber.Val()); err != nil {
+		err := s.keys.EncryptOrDecryptPayload(outgoing.Data(), header.KeyBaseEncryptionFlag, header.PacketSequenceNumber.Val())
+		if err != nil {
 			return nil, err
 		}
 	}

@@ -30,7 +30,8 @@ func TestStallOfTheReceiverIsNoSilenceOfTheCaller(t *testing.T) {
 		<-deliveries
 
 		for range timeout / tickInterval {
-			if now = now.Add(tickInterval); timeout == media.IdleTimeout {
+			now = now.Add(tickInterval)
+			if timeout == media.IdleTimeout {
 				c.inbox <- datagram{keepalive, now}
 			}
 			require.NoError(t, c.handleTick(t.Context(), now))

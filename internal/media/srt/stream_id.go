@@ -22,7 +22,8 @@ var errMode = protocol.Errorf(protocol.CodeBadRequest, "the SRT stream ID has a 
 //
 // A reader has "read:" or "m=request" in place of "publish". Blackmagic encoders send the stream key as u, and no r.
 func parseStreamID(streamID string) (stream, token string, isRead bool, err error) {
-	if decoded, err := url.PathUnescape(streamID); err == nil {
+	decoded, err := url.PathUnescape(streamID)
+	if err == nil {
 		streamID = decoded
 	}
 	resource := streamID

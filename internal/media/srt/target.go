@@ -37,7 +37,8 @@ func parseTargetOptions(address *url.URL) (gosrt.Config, error) {
 	if address.Fragment != "" { // It is the rest of a stream ID such as #!::r=NAME.
 		query += "#" + address.EscapedFragment()
 	}
-	if config.UnmarshalQuery(query) != nil { // Its error may quote a secret.
+	err := config.UnmarshalQuery(query)
+	if err != nil { // Its error may quote a secret.
 		return config, errors.New("the query has an invalid SRT option")
 	}
 	config.PayloadSize = maxPayloadBytes
@@ -67,7 +68,8 @@ func DialTarget(ctx context.Context, address *url.URL, onFailure func(error)) (*
 func (t *Target) WriteFrames(frames []*demux.Frame) error {
 	for burst := range slices.Chunk(t.muxer.encodeFrames(frames), burstPackets*maxPayloadBytes) {
 		t.waitForSendBuffer(context.Background(), maxUnackedPackets/2)
-		if _, err := t.conn.Write(burst); err != nil {
+		_, err := t.conn.Write(burst)
+		if err != nil {
 			return fmt.Errorf("the connection has closed: %w", err)
 		}
 		time.Sleep(burstInterval)
@@ -77,7 +79,8 @@ func (t *Target) WriteFrames(frames []*demux.Frame) error {
 
 func (t *Target) waitForSendBuffer(ctx context.Context, maxPacketCount uint64) (statistics gosrt.Statistics) {
 	for t.conn.Stats(&statistics); statistics.Instantaneous.PktSendBuf > maxPacketCount; t.conn.Stats(&statistics) {
-		if !t.sleep(ctx, tickInterval) {
+		hasElapsed := t.sleep(ctx, tickInterval)
+		if !hasElapsed {
 			break
 		}
 	}

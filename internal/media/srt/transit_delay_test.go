@@ -116,7 +116,8 @@ func TestAckRepliesTellAStalledLinkFromAStoppedClock(t *testing.T) {
 			if replyTicks := uint32(roundTrip / tickInterval); index >= replyTicks {
 				c.handleAckReply(c.ackNumber+1-replyTicks, now)
 			}
-			if c.sendAck(now); index > 0 {
+			c.sendAck(now)
+			if index > 0 {
 				require.Equal(t, hasBacklog, c.delay.hasBacklog(), "round_trip=%v, index=%d", roundTrip, index)
 			}
 		}

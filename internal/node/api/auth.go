@@ -34,7 +34,8 @@ func (s *Server) authorizeRequest(r *http.Request, stream string, action auth.Ac
 // authorizeStream validates the path value "name", and checks that the request may perform action
 // on that stream.
 func (s *Server) authorizeStream(r *http.Request, action auth.Action) (stream string, claims auth.Claims, err error) {
-	if stream, err = parseStreamName(r); err != nil {
+	stream, err = parseStreamName(r)
+	if err != nil {
 		return "", auth.Claims{}, err
 	}
 	claims, err = s.authorizeRequest(r, stream, action)
@@ -44,7 +45,8 @@ func (s *Server) authorizeStream(r *http.Request, action auth.Action) (stream st
 // authorizeAnyAction is like authorizeStream, but any action on the stream suffices.
 func (s *Server) authorizeAnyAction(r *http.Request) (stream string, err error) {
 	for _, action := range []auth.Action{auth.ActionAdmin, auth.ActionKeys, auth.ActionPublish, auth.ActionRead} {
-		if stream, _, err = s.authorizeStream(r, action); protocol.GetCode(err) != protocol.CodeForbidden {
+		stream, _, err = s.authorizeStream(r, action)
+		if protocol.GetCode(err) != protocol.CodeForbidden {
 			break
 		}
 	}
@@ -68,7 +70,8 @@ func (s *Server) authorizeAllStreams(r *http.Request, action auth.Action) error 
 // While the revocations may be incomplete, it checks the token against the copies of the other nodes.
 func (s *Server) authorizeMembershipChange(r *http.Request) error {
 	freshnessErr := s.Keyring.CheckFreshness()
-	if err := s.authorizeCluster(r, auth.ActionAdmin); err != nil || freshnessErr == nil {
+	err := s.authorizeCluster(r, auth.ActionAdmin)
+	if err != nil || freshnessErr == nil {
 		return err
 	}
 	_, copyErr := host.Await(r.Context(), s.Loop, func(done func(struct{}, error)) {

@@ -41,7 +41,8 @@ func (s *Server) handleListBroadcasts(w http.ResponseWriter, r *http.Request) {
 // authorizeListing returns the streams that the token may read, and the only one to list, if any.
 func (s *Server) authorizeListing(r *http.Request) (stream string, patterns []string, err error) {
 	claims, err := s.Keyring.VerifyToken(getToken(r))
-	if stream = r.URL.Query().Get("stream"); err == nil && stream != "" {
+	stream = r.URL.Query().Get("stream")
+	if err == nil && stream != "" {
 		err = protocol.ValidateStreamName(stream)
 	}
 	if err != nil {
@@ -69,17 +70,20 @@ func parseBroadcastQuery(r *http.Request) (query broadcast.Query, err error) {
 	search, searchErr := parseNameParameter(r, "search")
 	pageSize, pageSizeErr := parsePageSize(r)
 	query.Search, query.MaxCount = search, pageSize
-	if err := cmp.Or(pageSizeErr, fromErr, toErr, searchErr); err != nil {
+	err = cmp.Or(pageSizeErr, fromErr, toErr, searchErr)
+	if err != nil {
 		return query, err
 	}
-	if query.From, query.To = max(from.UnixMilli(), 0), math.MaxInt64; !to.IsZero() {
+	query.From, query.To = max(from.UnixMilli(), 0), math.MaxInt64
+	if !to.IsZero() {
 		query.To = max(to.Add(time.Millisecond-1).UnixMilli(), 0)
 	}
 	if query.To < query.From {
 		return query, protocol.Errorf(protocol.CodeBadRequest, "parameter to=%s is before from=%s", to.Format(time.RFC3339Nano), from.Format(time.RFC3339Nano))
 	}
 	if cursor, after := r.URL.Query().Get("after"), &query.After; cursor != "" {
-		if _, err := fmt.Sscanf(cursor, cursorFormat, &after.StartedAt, &after.Hash); err != nil || after.StartedAt < 0 || cursor != fmt.Sprintf(cursorFormat, after.StartedAt, after.Hash) {
+		_, err := fmt.Sscanf(cursor, cursorFormat, &after.StartedAt, &after.Hash)
+		if err != nil || after.StartedAt < 0 || cursor != fmt.Sprintf(cursorFormat, after.StartedAt, after.Hash) {
 			return query, protocol.Errorf(protocol.CodeBadRequest, "parameter after=%.40q is not the next_after of a page", cursor)
 		}
 	}

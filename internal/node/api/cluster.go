@@ -13,7 +13,8 @@ import (
 )
 
 func (s *Server) handleClusterStatus(w http.ResponseWriter, r *http.Request) {
-	if err := s.authorizeCluster(r, auth.ActionRead); err != nil {
+	err := s.authorizeCluster(r, auth.ActionRead)
+	if err != nil {
 		writeError(w, err)
 		return
 	}

@@ -29,7 +29,8 @@ var dataFormats = map[string]dataFormat{
 
 func (s *Server) handleStreamData(w http.ResponseWriter, r *http.Request) {
 	if isMP4Request(r) {
-		if err := s.sendMP4(w, r); err != nil {
+		err := s.sendMP4(w, r)
+		if err != nil {
 			writeError(w, err)
 		}
 		return
@@ -38,7 +39,8 @@ func (s *Server) handleStreamData(w http.ResponseWriter, r *http.Request) {
 	requested, rangeError := parseDataRange(r)
 	follow := requested.follow
 	format, formatError := parseDataFormat(r, follow || requested.live.isRequested())
-	if err := cmp.Or(authorizeError, rangeError, formatError); err != nil {
+	err := cmp.Or(authorizeError, rangeError, formatError)
+	if err != nil {
 		writeError(w, err)
 		return
 	}
@@ -103,7 +105,8 @@ func preparePayloads(ctx context.Context, r *http.Request, cursor dataSource, fo
 	if r.Method == http.MethodHead || !r.ProtoAtLeast(1, 1) {
 		return cursor.WaitForEnd(ctx, nil)
 	}
-	if err := cursor.WaitForChunks(ctx, nil); !errors.Is(err, io.EOF) {
+	err := cursor.WaitForChunks(ctx, nil)
+	if !errors.Is(err, io.EOF) {
 		return err
 	}
 	return nil

@@ -79,7 +79,8 @@ func (d *dataSource) applyByteRange(ctx context.Context, requested dataRange) er
 		return d.applyFollowingByteRange(ctx, bytes)
 	}
 	if !bytes.selectsAll() {
-		if err := cmp.Or(d.backlogError, d.WaitForEnd(ctx, nil)); err != nil {
+		err := cmp.Or(d.backlogError, d.WaitForEnd(ctx, nil))
+		if err != nil {
 			return err
 		}
 	}
@@ -103,7 +104,8 @@ func (d *dataSource) applyFollowingByteRange(ctx context.Context, bytes *byteRan
 	}
 	d.selectBytes(contentRange{bytes.first, bytes.last, unknownLength})
 	// A client that resumes at the end of the broadcast must not get an empty range, which it would request again.
-	if err := d.WaitForChunks(ctx, time.After(protocol.NodeHeartbeatInterval)); errors.Is(err, io.EOF) {
+	err := d.WaitForChunks(ctx, time.After(protocol.NodeHeartbeatInterval))
+	if errors.Is(err, io.EOF) {
 		return protocol.Errorf(protocol.CodeBadOffset, "header Range starts at position %d, which is not before the end of the reply", bytes.first)
 	}
 	return nil // The body repeats any other failure.

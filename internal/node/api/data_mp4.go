@@ -33,7 +33,8 @@ func isMP4Request(r *http.Request) bool {
 func (s *Server) sendMP4(w http.ResponseWriter, r *http.Request) error {
 	stream, claims, authorizeErr := s.authorizeStream(r, auth.ActionRead)
 	requested, rangeErr := parseDataRange(r)
-	if err := cmp.Or(authorizeErr, rangeErr); err != nil {
+	err := cmp.Or(authorizeErr, rangeErr)
+	if err != nil {
 		return err
 	}
 	if requested.follow {

@@ -124,7 +124,8 @@ func getEndTimeTimeout(age time.Duration) (timeout time.Duration, isDue bool) {
 // while the position is pending and not overdue.
 func waitForTime(timeout time.Duration, findPosition func() (read.Position, error)) (read.Position, error) {
 	for deadline := time.Now().Add(timeout); ; time.Sleep(pendingTimePollInterval) {
-		if position, err := findPosition(); err != nil || !position.IsPending || position.IsOverdue || !time.Now().Before(deadline) {
+		position, err := findPosition()
+		if err != nil || !position.IsPending || position.IsOverdue || !time.Now().Before(deadline) {
 			return position, err
 		}
 	}
@@ -153,7 +154,8 @@ func (s *Server) applyEndTime(ctx context.Context, selection *hls.Selection, at 
 	if err != nil || end.IsPending {
 		return end.IsPending, err
 	}
-	if selection.End = min(cmp.Or(selection.End, read.NoEnd), end.Offset); selection.End <= selection.Start {
+	selection.End = min(cmp.Or(selection.End, read.NoEnd), end.Offset)
+	if selection.End <= selection.Start {
 		return false, protocol.Errorf(protocol.CodeBadRequest, "stream %q retains no media between start_time and end_time", selection.Stream)
 	}
 	return false, nil

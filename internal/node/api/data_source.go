@@ -67,7 +67,8 @@ func (s *Server) openDataRange(ctx context.Context, stream string, requested dat
 
 // detectTrim waits briefly for the first chunk. The reply's body repeats any other failure.
 func detectTrim(ctx context.Context, cursor *logreader.Cursor) error {
-	if err := cursor.WaitForChunks(ctx, time.After(protocol.NodeHeartbeatInterval)); protocol.GetCode(err) == protocol.CodeOffsetTrimmed {
+	err := cursor.WaitForChunks(ctx, time.After(protocol.NodeHeartbeatInterval))
+	if protocol.GetCode(err) == protocol.CodeOffsetTrimmed {
 		return err
 	}
 	return nil
@@ -91,7 +92,8 @@ func (s *Server) attemptOpen(ctx context.Context, stream string, requested dataR
 	end := read.Position{Offset: requested.endOffset}
 	if !requested.endTime.IsZero() {
 		var awaitsBacklog bool
-		if end, awaitsBacklog, err = s.findEndTime(ctx, stream, requested.endTime); err != nil {
+		end, awaitsBacklog, err = s.findEndTime(ctx, stream, requested.endTime)
+		if err != nil {
 			return source, err
 		}
 		if awaitsBacklog {
@@ -128,7 +130,8 @@ func (s *Server) openFollowingCursor(ctx context.Context, source *dataSource, re
 		requested.broadcastOffset = min(requested.broadcastOffset, start.BroadcastOffset)
 	}
 	if from > start.Offset {
-		if err := s.checkResumeOffset(ctx, source.stream, from); err != nil {
+		err := s.checkResumeOffset(ctx, source.stream, from)
+		if err != nil {
 			return nil, err
 		}
 	}
@@ -136,7 +139,8 @@ func (s *Server) openFollowingCursor(ctx context.Context, source *dataSource, re
 	if err != nil {
 		return nil, err
 	}
-	if cursor.LimitOffset(requested.endOffset); !requested.endTime.IsZero() {
+	cursor.LimitOffset(requested.endOffset)
+	if !requested.endTime.IsZero() {
 		err = s.Reader.LimitTime(ctx, cursor, requested.endTime)
 	}
 	return cursor, err

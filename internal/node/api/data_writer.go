@@ -38,11 +38,13 @@ func sendStreamingBody(w http.ResponseWriter, r *http.Request, send func(*bodyWr
 		return
 	}
 	conn, _ := r.Context().Value(connectionKey{}).(net.Conn)
-	if socket, err := connlimit.FindSocket(conn); err == nil {
+	socket, err := connlimit.FindSocket(conn)
+	if err == nil {
 		_ = tcpsocket.LimitUnsentBytes(socket, maxUnsentBytes) // Only Linux has the option.
 	}
 	body := &bodyWriter{writer: w, controller: http.NewResponseController(w)}
-	if send(body) != nil {
+	err = send(body)
+	if err != nil {
 		panic(http.ErrAbortHandler)
 	}
 	body.extendDeadline() // The server writes the end of the body after the handler returns.
@@ -50,7 +52,8 @@ func sendStreamingBody(w http.ResponseWriter, r *http.Request, send func(*bodyWr
 
 func (b *bodyWriter) write(data []byte) {
 	for part := range slices.Chunk(data, maxWriteBytes) {
-		if b.extendDeadline(); b.err == nil {
+		b.extendDeadline()
+		if b.err == nil {
 			_, b.err = b.writer.Write(part)
 		}
 	}

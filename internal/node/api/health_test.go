@@ -36,7 +36,8 @@ func TestReadinessCountsNoVoteOfADiskThatWaitsForSpace(t *testing.T) {
 		}
 		cluster.RunFor(10 * time.Second)
 		for _, server := range servers {
-			if err := server.findReadinessError(); fullCount < 3 {
+			err := server.findReadinessError()
+			if fullCount < 3 {
 				require.NoError(t, err)
 			} else {
 				require.Equal(t, protocol.CodeNoQuorum, protocol.GetCode(err))

@@ -30,7 +30,8 @@ func (s *Server) sendLivePlaylist(w http.ResponseWriter, r *http.Request) error 
 	ctx, release := s.Keyring.BindContext(r.Context(), claims)
 	defer release()
 	playlist, err := s.LiveHLS.GetPlaylist(ctx, stream, position)
-	if err = cmp.Or(context.Cause(ctx), err); err != nil {
+	err = cmp.Or(context.Cause(ctx), err)
+	if err != nil {
 		return err
 	}
 	getTime := sync.OnceValue(s.Reader.GetTime)
@@ -83,7 +84,8 @@ func (s *Server) sendLiveFile(w http.ResponseWriter, r *http.Request, file llhls
 	if !now.Before(expiresAt) {
 		err = s.HLS.CheckExpiry(r.Context(), stream, offset, expiresAt)
 	}
-	if err = cmp.Or(err, activateConnection(r, auth.ActionRead)); err != nil {
+	err = cmp.Or(err, activateConnection(r, auth.ActionRead))
+	if err != nil {
 		return err
 	}
 	pieces, err := s.LiveHLS.GetFile(r.Context(), stream, file)

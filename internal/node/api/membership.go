@@ -62,7 +62,8 @@ type NewNode struct {
 }
 
 func (s *Server) handleMembershipProgress(w http.ResponseWriter, r *http.Request) {
-	if err := s.authorizeCluster(r, auth.ActionAdmin); err != nil {
+	err := s.authorizeCluster(r, auth.ActionAdmin)
+	if err != nil {
 		writeError(w, err)
 		return
 	}
@@ -71,12 +72,14 @@ func (s *Server) handleMembershipProgress(w http.ResponseWriter, r *http.Request
 }
 
 func (s *Server) handleMembershipChange(w http.ResponseWriter, r *http.Request) {
-	if err := s.authorizeMembershipChange(r); err != nil {
+	err := s.authorizeMembershipChange(r)
+	if err != nil {
 		writeError(w, err)
 		return
 	}
 	var change MembershipChange
-	if err := decodeBody(w, r, maxMembershipBodyBytes, &change); err != nil {
+	err = decodeBody(w, r, maxMembershipBodyBytes, &change)
+	if err != nil {
 		writeError(w, err)
 		return
 	}
@@ -157,7 +160,8 @@ func (s *Server) resolveTargets(targets []string) (ids []topology.NodeID, err er
 }
 
 func (s *Server) handleEraseCheck(w http.ResponseWriter, r *http.Request) {
-	if err := s.authorizeCluster(r, auth.ActionAdmin); err != nil {
+	err := s.authorizeCluster(r, auth.ActionAdmin)
+	if err != nil {
 		writeError(w, err)
 		return
 	}
@@ -185,7 +189,8 @@ func (s *Server) startAddition(entries []NewNode, done func(error)) {
 	}
 	nodes := layout.ListNodes()
 	for index, node := range nodes {
-		if err := config.ValidateNode(node); err != nil {
+		err := config.ValidateNode(node)
+		if err != nil {
 			done(protocol.Errorf(protocol.CodeBadRequest, "nodes[%d]: %v", index, err))
 			return
 		}

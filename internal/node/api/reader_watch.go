@@ -21,7 +21,8 @@ func (s *Server) handleReaderWatch(w http.ResponseWriter, r *http.Request) {
 	stream, claims, authorizeError := s.authorizeStream(r, auth.ActionRead)
 	paddingBytes, paddingError := parseIntegerParameter(r, "padding", 0, 0, protocol.MaxWatchPaddingBytes)
 	readerID, readerError := parseIntegerParameter(r, "reader_id", 0, 0, math.MaxUint32)
-	if err := cmp.Or(authorizeError, paddingError, readerError); err != nil {
+	err := cmp.Or(authorizeError, paddingError, readerError)
+	if err != nil {
 		writeError(w, err)
 		return
 	}

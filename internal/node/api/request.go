@@ -22,7 +22,8 @@ const (
 // request line, which it would retain with the token for as long as the node knows the stream.
 func parseStreamName(r *http.Request) (string, error) {
 	stream := r.PathValue("name")
-	if err := protocol.ValidateStreamName(stream); err != nil {
+	err := protocol.ValidateStreamName(stream)
+	if err != nil {
 		return "", err
 	}
 	return strings.Clone(stream), nil
@@ -82,7 +83,8 @@ func parseBooleanParameter(r *http.Request, name string) (bool, error) {
 func decodeBody(w http.ResponseWriter, r *http.Request, maxBytes int64, target any) error {
 	decoder := json.NewDecoder(http.MaxBytesReader(w, r.Body, maxBytes))
 	decoder.DisallowUnknownFields()
-	if err := decoder.Decode(target); err != nil {
+	err := decoder.Decode(target)
+	if err != nil {
 		return protocol.Errorf(protocol.CodeBadRequest, "decode the request body: %.200s", err)
 	}
 	return nil

@@ -38,11 +38,13 @@ func (s *Server) handleRevocation(w http.ResponseWriter, r *http.Request) {
 }
 
 func (s *Server) parseRevocation(w http.ResponseWriter, r *http.Request) (revocation.Token, error) {
-	if err := s.authorizeAllStreams(r, auth.ActionAdmin); err != nil {
+	err := s.authorizeAllStreams(r, auth.ActionAdmin)
+	if err != nil {
 		return revocation.Token{}, err
 	}
 	var body Revocation
-	if err := decodeBody(w, r, 2*auth.MaxTokenBytes, &body); err != nil {
+	err = decodeBody(w, r, 2*auth.MaxTokenBytes, &body)
+	if err != nil {
 		return revocation.Token{}, err
 	}
 	if body.Token != "" {

@@ -103,7 +103,8 @@ func (s *Server) registerRoutes(mux *http.ServeMux) {
 // addRoute registers a handler that accepts only "token" and the given query parameters.
 func addRoute(mux *http.ServeMux, pattern string, handler http.HandlerFunc, parameters ...string) {
 	mux.HandleFunc(pattern, func(w http.ResponseWriter, r *http.Request) {
-		if err := checkParameters(r, parameters...); err != nil {
+		err := checkParameters(r, parameters...)
+		if err != nil {
 			writeError(w, err)
 			return
 		}
@@ -156,8 +157,10 @@ func (s *Server) wrapRoutes(mux *http.ServeMux) http.Handler {
 func (s *Server) logPanics(next http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		defer func() {
-			if cause := recover(); cause != nil {
-				if err, _ := cause.(error); !errors.Is(err, http.ErrAbortHandler) {
+			cause := recover()
+			if cause != nil {
+				err, _ := cause.(error)
+				if !errors.Is(err, http.ErrAbortHandler) {
 					s.Logger.Error("handler panicked", "route", r.Pattern, "cause", cause, "stack", string(debug.Stack()))
 				}
 				panic(cause)
@@ -185,7 +188,8 @@ func limitHeaderCount(next http.Handler) http.Handler {
 // handler would then use the default.
 func rejectMalformedQuery(next http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		if _, err := url.ParseQuery(r.URL.RawQuery); err != nil {
+		_, err := url.ParseQuery(r.URL.RawQuery)
+		if err != nil {
 			writeError(w, protocol.Errorf(protocol.CodeBadRequest, "the query is malformed: %v", err))
 			return
 		}

@@ -17,7 +17,8 @@ func (s *Server) handleStreamStatus(w http.ResponseWriter, r *http.Request) {
 	stream, claims, authorizeError := s.authorizeStream(r, auth.ActionRead)
 	before, beforeError := parseOffsetParameter(r, "before", read.NoEnd)
 	pageSize, pageSizeError := parsePageSize(r)
-	if err := cmp.Or(authorizeError, beforeError, pageSizeError); err != nil {
+	err := cmp.Or(authorizeError, beforeError, pageSizeError)
+	if err != nil {
 		writeError(w, err)
 		return
 	}
@@ -95,7 +96,8 @@ func (s *Server) handleListStreams(w http.ResponseWriter, r *http.Request) {
 	after, afterError := parseNameParameter(r, "after")
 	search, searchError := parseNameParameter(r, "search")
 	minBacklog, backlogError := parseIntegerParameter(r, "min_backlog_ms", 0, 0, protocol.MaxAgeMilliseconds)
-	if err := cmp.Or(s.authorizeAllStreams(r, auth.ActionRead), pageSizeError, afterError, searchError, backlogError); err != nil {
+	err := cmp.Or(s.authorizeAllStreams(r, auth.ActionRead), pageSizeError, afterError, searchError, backlogError)
+	if err != nil {
 		writeError(w, err)
 		return
 	}

@@ -58,10 +58,12 @@ func (s *Server) newStreamKey(stream string, generation uint64) protocol.StreamK
 
 // authorizePublisher is like authorizeStream for auth.ActionPublish, but also accepts a stream key.
 func (s *Server) authorizePublisher(r *http.Request) (stream string, claims auth.Claims, err error) {
-	if stream, err = parseStreamName(r); err != nil {
+	stream, err = parseStreamName(r)
+	if err != nil {
 		return "", claims, err
 	}
-	if claims, err = s.Keyring.AuthorizePublisher(getToken(r), stream); err != nil {
+	claims, err = s.Keyring.AuthorizePublisher(getToken(r), stream)
+	if err != nil {
 		return stream, claims, err
 	}
 	return stream, claims, s.Publisher.ActivateConnection(getConnection(r), stream)

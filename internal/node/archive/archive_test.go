@@ -31,7 +31,8 @@ type memoryStore struct {
 
 func (s *memoryStore) PutObject(_ context.Context, _ string, content io.Reader, size int64) (_ bool, err error) {
 	s.putCount++
-	if s.object, err = io.ReadAll(content); s.corruptsUploads {
+	s.object, err = io.ReadAll(content)
+	if s.corruptsUploads {
 		s.object[size-1]++
 	}
 	return false, err
@@ -146,7 +147,8 @@ func TestCredentialsFile(t *testing.T) {
 	} {
 		path := filepath.Join(t.TempDir(), "credentials")
 		require.NoError(t, os.WriteFile(path, []byte(content), 0o600))
-		if _, err := loadCredentials(path); isValid {
+		_, err := loadCredentials(path)
+		if isValid {
 			require.NoError(t, err)
 		} else {
 			require.ErrorContains(t, err, path)

@@ -47,12 +47,14 @@ func (a *Archive) startRead(name string, isScan bool, request func(context.Conte
 
 func (a *Archive) runRead(ctx context.Context, isScan bool, request func(context.Context) error) error {
 	if isScan {
-		if err := a.scanSlots.Acquire(ctx, 1); err != nil {
+		err := a.scanSlots.Acquire(ctx, 1)
+		if err != nil {
 			return err
 		}
 		defer a.scanSlots.Release(1)
 	}
-	if err := a.readSlots.Acquire(ctx, 1); err != nil {
+	err := a.readSlots.Acquire(ctx, 1)
+	if err != nil {
 		return err
 	}
 	defer a.readSlots.Release(1)
@@ -71,11 +73,14 @@ func (a *Archive) waitForSilence(ctx context.Context, name string) error {
 		}
 		if current := a.progress.byteCount.Load(); current != byteCount {
 			silence, byteCount = 0, current
-		} else if silence += outageTimeout; silence >= silenceTimeout || a.progress.isSilent.Load() {
-			if silence >= silenceTimeout && a.progress.isSilent.CompareAndSwap(false, true) {
-				a.requests.Go(func() { a.probeUntilAnswered(name) })
+		} else {
+			silence += outageTimeout
+			if silence >= silenceTimeout || a.progress.isSilent.Load() {
+				if silence >= silenceTimeout && a.progress.isSilent.CompareAndSwap(false, true) {
+					a.requests.Go(func() { a.probeUntilAnswered(name) })
+				}
+				return fmt.Errorf("the store has sent nothing for %v or longer: %w", silenceTimeout, context.DeadlineExceeded)
 			}
-			return fmt.Errorf("the store has sent nothing for %v or longer: %w", silenceTimeout, context.DeadlineExceeded)
 		}
 	}
 }

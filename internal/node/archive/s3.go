@@ -75,7 +75,8 @@ func (s *s3Store) getKey(name string) string { return path.Join("/", s.prefix, n
 
 func (s *s3Store) OpenRange(ctx context.Context, name string, position, length int64) (io.ReadCloser, error) {
 	var options minio.GetObjectOptions
-	if err := options.SetRange(position, position+length-1); err != nil {
+	err := options.SetRange(position, position+length-1)
+	if err != nil {
 		return nil, err
 	}
 	body, _, _, err := s.client.GetObject(ctx, s.bucket, s.getKey(name), options)

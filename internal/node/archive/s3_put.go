@@ -67,10 +67,12 @@ func (s *s3Store) putParts(ctx context.Context, name string, content io.Reader, 
 // object no MD5, and for that endpoint the client would otherwise buffer the whole object.
 func (s *s3Store) putWholeObject(ctx context.Context, name string, content io.ReadSeeker, size int64) (expectedETag string, err error) {
 	digest := md5.New()
-	if _, err := io.Copy(digest, content); err != nil {
+	_, err = io.Copy(digest, content)
+	if err != nil {
 		return "", err
 	}
-	if _, err := content.Seek(0, io.SeekStart); err != nil {
+	_, err = content.Seek(0, io.SeekStart)
+	if err != nil {
 		return "", err
 	}
 	_, err = s.client.PutObject(ctx, s.bucket, s.getKey(name), content, size, base64.StdEncoding.EncodeToString(digest.Sum(nil)), "", minio.PutObjectOptions{DisableContentSha256: true})

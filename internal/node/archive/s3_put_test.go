@@ -95,7 +95,8 @@ type fakeS3 struct {
 func (f *fakeS3) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	switch {
 	case r.Method == http.MethodPut:
-		if code := f.putObject(r); code != "" {
+		code := f.putObject(r)
+		if code != "" {
 			http.Error(w, "<Error><Code>"+code+"</Code></Error>", http.StatusBadRequest)
 		}
 	case r.Method == http.MethodPost:
@@ -107,7 +108,8 @@ func (f *fakeS3) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	case f.object == nil:
 		w.WriteHeader(http.StatusNotFound)
 	default:
-		if w.Header().Set("ETag", f.etag); f.usesKMS {
+		w.Header().Set("ETag", f.etag)
+		if f.usesKMS {
 			w.Header().Set("ETag", "opaque")
 			w.Header().Set("X-Amz-Server-Side-Encryption", "aws:kms")
 		}

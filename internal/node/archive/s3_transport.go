@@ -31,7 +31,8 @@ func (t s3Transport) RoundTrip(original *http.Request) (*http.Response, error) {
 	if original.Body != nil {
 		request.Body = body
 	}
-	if err := t.correctSignature(request); err != nil {
+	err := t.correctSignature(request)
+	if err != nil {
 		return nil, err
 	}
 	response, err := t.next.RoundTrip(request)

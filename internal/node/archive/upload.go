@@ -55,7 +55,8 @@ func (a *Archive) verifyObject(ctx context.Context, name string, index []byte, h
 	}
 	defer body.Close()
 	buffer := make([]byte, len(index))
-	if _, err := io.ReadFull(body, buffer); err != nil {
+	_, err = io.ReadFull(body, buffer)
+	if err != nil {
 		return err
 	}
 	if !bytes.Equal(buffer, index) {
@@ -63,7 +64,8 @@ func (a *Archive) verifyObject(ctx context.Context, name string, index []byte, h
 	}
 	for _, header := range headers {
 		buffer = slices.Grow(buffer[:0], int(header.Length))[:header.Length]
-		if _, err := io.ReadFull(body, buffer); err != nil {
+		_, err := io.ReadFull(body, buffer)
+		if err != nil {
 			return err
 		}
 		if protocol.ComputeCRC(buffer) != header.CRC {
@@ -120,7 +122,8 @@ func (c *localCopy) Read(buffer []byte) (int, error) {
 			return 0, err
 		}
 		for _, chunk := range chunks {
-			if err := chunk.Verify(); err != nil { // The store verifies only what this reader returns.
+			err := chunk.Verify()
+			if err != nil { // The store verifies only what this reader returns.
 				return 0, err
 			}
 			c.unread, c.cursor = append(c.unread, chunk.Payload), chunk.End()

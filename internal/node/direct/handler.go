@@ -93,7 +93,8 @@ func (h *handler) OpenSink(ctx context.Context, request media.Request) (media.Si
 	if err != nil {
 		return nil, err
 	}
-	if err := h.Publisher.ActivateConnection(request.Conn, request.Stream); err != nil {
+	err = h.Publisher.ActivateConnection(request.Conn, request.Stream)
+	if err != nil {
 		return nil, err
 	}
 	request.Stream = strings.Clone(request.Stream) // The original shares its memory with the token.
@@ -143,7 +144,8 @@ func (h *handler) AdmitKeyDerivation(ctx context.Context, request media.Request)
 	if request.IsRead { // The player has authorized it.
 		return h.keyDerivations.AcquireSlot(ctx)
 	}
-	if _, err := h.authorizeRequest(request); err != nil {
+	_, err = h.authorizeRequest(request)
+	if err != nil {
 		return nil, err
 	}
 	return h.keyDerivations.AcquireSlot(ctx)

@@ -71,7 +71,8 @@ func (l *inputLimiter) ReserveInput(byteCount int) {
 	l.ReleaseInput() // Waiting with a reservation could deadlock.
 	// The encoder cannot resend, so the frame is read even if the connection has closed.
 	buffer, err := l.currentConnection.Load().ReserveBuffer(byteCount)
-	if l.buffer, l.reservedBytes = buffer, byteCount; buffer != nil || err != nil {
+	l.buffer, l.reservedBytes = buffer, byteCount
+	if buffer != nil || err != nil {
 		l.largeInput = &largeInput{byteCount, l.disconnect}
 		l.largeInputs.addInput(l.largeInput)
 	}
@@ -91,7 +92,8 @@ func (l *inputLimiter) SetQueuedBytes(byteCount int) {
 	if l.queuedInput != nil {
 		l.largeInputs.removeInput(l.queuedInput)
 	}
-	if l.queuedInput = nil; byteCount > interleavedBytes {
+	l.queuedInput = nil
+	if byteCount > interleavedBytes {
 		l.queuedInput = &largeInput{byteCount, l.disconnect}
 		l.largeInputs.addInput(l.queuedInput)
 	}

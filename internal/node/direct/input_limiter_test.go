@@ -23,7 +23,8 @@ func TestInputOfPreemptedSendersIsBounded(t *testing.T) {
 			require.ErrorIs(t, err, media.ErrInputLimit)
 			disconnectedIndexes = append(disconnectedIndexes, index)
 		}
-		if limiter.currentConnection.Store(connection); index%2 == 0 {
+		limiter.currentConnection.Store(connection)
+		if index%2 == 0 {
 			connection.Close(nil) // It was preempted during an earlier message.
 		}
 		limiter.ReserveInput(messageBytes)

@@ -22,10 +22,12 @@ func watchSlowEncoder(limits directinput.Limits, inputDuration time.Duration, is
 		progress.addChunk(protocol.ChunkHeader{Offset: protocol.Offset(elapsed.Milliseconds()), Length: 1, Timestamp: elapsed * 2 / 3})
 		reply := progress.buildReply()
 		reply.HasSession, reply.InputWait, reply.Host = reply.MediaTime < inputDuration, elapsed, encoderHost
-		if reply.IsBetweenMessages = isBetweenMessages; elapsed < 6*time.Second {
+		reply.IsBetweenMessages = isBetweenMessages
+		if elapsed < 6*time.Second {
 			continue
 		}
-		if state, isDecided := watch.AddReply(reply); isDecided {
+		state, isDecided := watch.AddReply(reply)
+		if isDecided {
 			return state
 		}
 	}

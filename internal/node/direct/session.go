@@ -115,7 +115,8 @@ func (s *session) WriteChunk(input media.Chunk) error {
 		_ = s.connection.Write(chunk) // releaseCommitted returns the same error.
 		return s.maintainLease()
 	}
-	if !s.handler.detachedMemory.TryAcquire(int64(chunk.Length)) {
+	isAcquired := s.handler.detachedMemory.TryAcquire(int64(chunk.Length))
+	if !isAcquired {
 		return s.detachCause
 	}
 	s.detachedBytes += int64(chunk.Length)
@@ -218,10 +219,12 @@ func (s *session) acquireLease() error {
 	s.currentConnection.Store(s.connection)
 	s.hello.Attempt++
 	s.hello.ClockMilliseconds = s.readClock()
-	if err := s.connection.Start(s.hello); err != nil {
+	err := s.connection.Start(s.hello)
+	if err != nil {
 		s.connection.Close(err)
 	}
-	if err := s.releaseCommitted(); err != nil {
+	err = s.releaseCommitted()
+	if err != nil {
 		return err
 	}
 	s.hello.State.Attempt = s.hello.Attempt
@@ -229,7 +232,8 @@ func (s *session) acquireLease() error {
 	// A resend of more than the window lasts as long as its commits.
 	for _, chunk := range s.unacked {
 		_ = s.connection.Write(chunk) // updateAckedOffset returns the same error.
-		if _, err := s.updateAckedOffset(); err != nil {
+		_, err := s.updateAckedOffset()
+		if err != nil {
 			return s.releaseCommitted()
 		}
 	}
@@ -245,7 +249,8 @@ func (s *session) releaseCommitted() error {
 
 // updateAckedOffset is like releaseCommitted, but leaves unacked unchanged.
 func (s *session) updateAckedOffset() (committed protocol.Offset, err error) {
-	if committed, err = s.connection.WaitForResume(); committed > s.hello.AckedOffset {
+	committed, err = s.connection.WaitForResume()
+	if committed > s.hello.AckedOffset {
 		s.hello.AckedOffset = committed
 		s.progress.recordCommit(committed)
 	}

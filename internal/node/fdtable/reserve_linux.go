@@ -9,7 +9,8 @@ import "golang.org/x/sys/unix"
 // After a failure the table keeps growing on demand.
 func Reserve(descriptorCount int) {
 	highest := min(descriptorCount, GetLimit()) - 1
-	if duplicate, err := unix.FcntlInt(uintptr(unix.Stderr), unix.F_DUPFD_CLOEXEC, highest); err == nil {
+	duplicate, err := unix.FcntlInt(uintptr(unix.Stderr), unix.F_DUPFD_CLOEXEC, highest)
+	if err == nil {
 		_ = unix.Close(duplicate)
 	}
 }

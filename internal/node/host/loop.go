@@ -111,7 +111,8 @@ func (t *timer) Stop() {
 // exitOnPanic ends the process when an event violates an invariant. An event may run on a
 // goroutine of net/http, which would recover and leave the state machines half updated.
 func exitOnPanic() {
-	if cause := recover(); cause != nil {
+	cause := recover()
+	if cause != nil {
 		fmt.Fprintf(os.Stderr, "panic: %v\n\n%s", cause, debug.Stack())
 		os.Exit(2)
 	}

@@ -124,7 +124,8 @@ func (a *attempt) sendStatus(status publish.Status) {
 	defer a.statusMutex.Unlock()
 	a.mutex.Lock()
 	a.status = status
-	if a.assembler.SkipTo(status.ResumeOffset); status.IsClosed {
+	a.assembler.SkipTo(status.ResumeOffset)
+	if status.IsClosed {
 		a.assembler.Close()
 	}
 	a.startAppending()
@@ -175,11 +176,13 @@ func (m *member) addChunk(chunk protocol.Chunk, buffer *publish.Buffer) error {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
 	m.readingBytes, m.isReadingNext = 0, false
-	if err := a.checkEnd(chunk.ChunkHeader); err != nil { // EndAt may have arrived during the read.
+	err := a.checkEnd(chunk.ChunkHeader)
+	if err != nil { // EndAt may have arrived during the read.
 		buffer.Release()
 		return err
 	}
-	if err := a.assembler.AddChunk(chunk, buffer); err != nil {
+	err = a.assembler.AddChunk(chunk, buffer)
+	if err != nil {
 		return err
 	}
 	m.countFrame()
@@ -203,7 +206,8 @@ func (m *member) addPiece(piece *protocol.Piece) error {
 		a.runUnlocked(func() { buffer, err = a.connection.ReserveFurtherBuffer(int(piece.Length), heldBytes) })
 	}
 	if isNew && err == nil {
-		if err = a.checkEnd(piece.ChunkHeader); err != nil { // EndAt may have arrived during the wait.
+		err = a.checkEnd(piece.ChunkHeader)
+		if err != nil { // EndAt may have arrived during the wait.
 			buffer.Release()
 		}
 	}
@@ -259,7 +263,8 @@ func (a *attempt) checkEnd(header protocol.ChunkHeader) error {
 }
 
 func (a *attempt) checkChunk(header protocol.ChunkHeader) (isNew bool, heldBytes int, err error) {
-	if err := a.checkEnd(header); err != nil {
+	err = a.checkEnd(header)
+	if err != nil {
 		return false, 0, err
 	}
 	return a.assembler.CheckChunk(header)

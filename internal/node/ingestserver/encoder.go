@@ -33,7 +33,8 @@ func (s *Server) serveEncoder(ctx context.Context, request encoderRequest) {
 	if refusal == nil {
 		refusal = receiver.receiveFrames(ctx, request.claims, request.firstFrame)
 	}
-	if closed := receiver.closeSocket(refusal); closed != nil {
+	closed := receiver.closeSocket(refusal)
+	if closed != nil {
 		<-closed.Done()
 	}
 	request.socket.close()

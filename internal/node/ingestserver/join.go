@@ -40,7 +40,8 @@ func (r *attemptRegistry) acquireEntry(key attemptKey) (entry *attemptEntry, rel
 	if r.entries == nil {
 		r.entries = map[attemptKey]*attemptEntry{}
 	}
-	if entry = r.entries[key]; entry == nil {
+	entry = r.entries[key]
+	if entry == nil {
 		entry = &attemptEntry{ready: make(chan struct{})}
 		r.entries[key] = entry
 	}
@@ -48,7 +49,8 @@ func (r *attemptRegistry) acquireEntry(key attemptKey) (entry *attemptEntry, rel
 	return entry, func() {
 		r.mutex.Lock()
 		defer r.mutex.Unlock()
-		if entry.referenceCount--; entry.referenceCount == 0 {
+		entry.referenceCount--
+		if entry.referenceCount == 0 {
 			delete(r.entries, key)
 		}
 	}
@@ -82,10 +84,12 @@ func (r *attemptRegistry) waitForAttempt(key attemptKey, timeout time.Duration) 
 // startAttempt lists the attempt only after Start, because a Join may write at once.
 func (r *frameReceiver) startAttempt(hello *ingest.Hello) (err error) {
 	started := newAttempt(r.connection, hello.AckedOffset)
-	if r.member, err = started.addMember(0, r.sender); err != nil {
+	r.member, err = started.addMember(0, r.sender)
+	if err != nil {
 		return err
 	}
-	if err := r.connection.Start(*hello); err != nil {
+	err = r.connection.Start(*hello)
+	if err != nil {
 		return err
 	}
 	r.connection.RequestAdvice()
@@ -116,7 +120,8 @@ func (r *frameReceiver) handleJoin(ctx context.Context, join *protocol.Join) err
 		return errAttemptClosed
 	}
 	r.markStarted()
-	if r.member, err = joined.addMember(join.Connection, r.sender); err != nil {
+	r.member, err = joined.addMember(join.Connection, r.sender)
+	if err != nil {
 		return err
 	}
 	r.admitted.SetConnection(joined.connection)
@@ -131,7 +136,8 @@ func (r *frameReceiver) handlePiece(piece *protocol.Piece) error {
 		return protocol.Errorf(protocol.CodeBadRequest, "Piece needs the subprotocol %s, and must follow Hello or Join", protocol.SubprotocolV2)
 	}
 	r.pollingStartsAt = time.Now().Add(pollingDelay)
-	if err := r.member.addPiece(piece); err != nil {
+	err := r.member.addPiece(piece)
+	if err != nil {
 		return err
 	}
 	r.sender.sendReceipt()

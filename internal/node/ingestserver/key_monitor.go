@@ -25,7 +25,8 @@ type keyMonitor struct {
 func (m *keyMonitor) pollKey(generation uint64, startCheck func(done func(error))) error {
 	isSameKey := generation == m.generation
 	if isSameKey && len(m.failure) > 0 {
-		if err := <-m.failure; protocol.GetCode(err) == protocol.CodeTokenRevoked {
+		err := <-m.failure
+		if protocol.GetCode(err) == protocol.CodeTokenRevoked {
 			return err
 		}
 		m.checkedAt = m.checkedAt.Add(keyRetryInterval - keyCheckInterval)

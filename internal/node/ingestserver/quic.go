@@ -24,7 +24,8 @@ func (s *Server) ServeQUIC(ctx context.Context, accepted net.Conn) {
 	socket := &quicSocket{conn: conn}
 	timer := time.AfterFunc(openTimeout, conn.interrupt)
 	open, refusal := readOpen(socket)
-	if !timer.Stop() || socket.writeFrame(new([]byte), &protocol.Opened{Region: s.Publisher.GetNode().Region}) != nil {
+	isStopped := timer.Stop()
+	if !isStopped || socket.writeFrame(new([]byte), &protocol.Opened{Region: s.Publisher.GetNode().Region}) != nil {
 		return
 	}
 	var claims auth.Claims

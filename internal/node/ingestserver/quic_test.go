@@ -25,7 +25,8 @@ func FuzzReadOpen(f *testing.F) {
 		f.Add(protocol.AppendDelimitedFrame(nil, frame))
 	}
 	f.Fuzz(func(t *testing.T, data []byte) {
-		if open, err := readOpen(&quicSocket{conn: &encoderConn{Conn: inputConn{input: bytes.NewReader(data)}}}); err == nil {
+		open, err := readOpen(&quicSocket{conn: &encoderConn{Conn: inputConn{input: bytes.NewReader(data)}}})
+		if err == nil {
 			require.NoError(t, protocol.ValidateStreamName(open.Stream))
 			require.Equal(t, protocol.AppendFrame(nil, &open)[0], data[4])
 		}

@@ -136,7 +136,8 @@ func (r *frameReceiver) receiveFrame(ctx context.Context) error {
 func (r *frameReceiver) admitFrame(frame protocol.Frame) error {
 	// Connection.Write charges a new chunk, but an attempt discards a repeated one before that.
 	if _, isChunk := frame.(*protocol.Chunk); !isChunk || r.member != nil {
-		if err := r.admitted.ThrottleFrame(); err != nil {
+		err := r.admitted.ThrottleFrame()
+		if err != nil {
 			return err
 		}
 	}
@@ -148,7 +149,8 @@ func (r *frameReceiver) admitFrame(frame protocol.Frame) error {
 }
 
 func (r *frameReceiver) handleFrame(ctx context.Context, frame protocol.Frame) error {
-	if err := r.admitFrame(frame); err != nil {
+	err := r.admitFrame(frame)
+	if err != nil {
 		return err
 	}
 	switch frame := frame.(type) {

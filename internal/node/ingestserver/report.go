@@ -10,7 +10,8 @@ func (r *frameReceiver) handleReport(report *protocol.Report) error {
 	if r.member == nil {
 		return protocol.Errorf(protocol.CodeBadRequest, "Report needs the subprotocol %s, and must follow Hello or Join", protocol.SubprotocolV2)
 	}
-	if err := report.Validate(); err != nil {
+	err := report.Validate()
+	if err != nil {
 		return err
 	}
 	if len(report.WriteTimes) > 0 || time.Since(r.reportedAt) >= protocol.ReportInterval/10 { // Further reports would only load the event loop.
@@ -24,7 +25,8 @@ func (r *frameReceiver) handleHeartbeat() {
 	if time.Since(r.heartbeatAt) < protocol.ReportInterval { // Further heartbeats would only load the event loop.
 		return
 	}
-	if r.heartbeatAt = time.Now(); r.member != nil {
+	r.heartbeatAt = time.Now()
+	if r.member != nil {
 		r.member.attempt.connection.RecordHeartbeat()
 	} else {
 		r.connection.RecordHeartbeat()

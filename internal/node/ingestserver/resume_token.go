@@ -54,7 +54,8 @@ func decodeResumeToken(keyring *auth.Keyring, stream, token string) (state inges
 		return ingest.ResumeState{}, false
 	}
 	signature, body := decoded[:auth.SignatureBytes], decoded[auth.SignatureBytes:]
-	if cbor.Unmarshal(body, &state) != nil {
+	err = cbor.Unmarshal(body, &state)
+	if err != nil {
 		return ingest.ResumeState{}, false
 	}
 	return state, keyring.VerifyValue(resumeTokenPurpose, append([]byte(stream+"\x00"), body...), signature)

@@ -58,7 +58,8 @@ func (s *frameSender) attach(member *member, isJoin bool, status publish.Status)
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.member.Store(member)
-	if s.isJoin = isJoin; isJoin && !s.sent.IsClosed {
+	s.isJoin = isJoin
+	if isJoin && !s.sent.IsClosed {
 		s.sent, s.tokenSentAt = publish.Status{IsResumed: true}, time.Now()
 		s.writeReceipt()
 		s.sendChanges(status, true)
@@ -162,7 +163,8 @@ func (s *Server) newRefuse(err error) *protocol.Refuse {
 }
 
 func (s *frameSender) sendFrame(frame protocol.Frame) {
-	if s.socket.writeFrame(&s.buffer, frame) != nil {
+	err := s.socket.writeFrame(&s.buffer, frame)
+	if err != nil {
 		// The receiver then fails and closes the connection. On a full socket, Close blocks for 5 s to send
 		// TLS's close_notify, which must not delay the attempt's other sockets.
 		go s.conn.Close()

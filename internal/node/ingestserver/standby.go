@@ -10,7 +10,8 @@ func (r *frameReceiver) handleWatch(watch *protocol.Watch) error {
 	startCheck := func(done func(error)) {
 		r.server.Loop.Run(func() { r.server.Engine.Ingest.CheckKey(r.stream, r.keyGeneration, done) })
 	}
-	if err := r.keyMonitor.pollKey(r.keyGeneration, startCheck); err != nil {
+	err := r.keyMonitor.pollKey(r.keyGeneration, startCheck)
+	if err != nil {
 		return err
 	}
 	r.helloTimer.Reset(helloTimeout)

@@ -67,7 +67,8 @@ func parsePipelinedFrame(r *http.Request) (protocol.Frame, error) {
 	if body == "" {
 		return nil, nil
 	}
-	if err := json.Unmarshal([]byte(body), frame); err != nil {
+	err := json.Unmarshal([]byte(body), frame)
+	if err != nil {
 		return nil, protocol.Errorf(protocol.CodeMalformedFrame, "query parameter %q is not a valid JSON body: %.200v", parameter, err)
 	}
 	return frame, nil

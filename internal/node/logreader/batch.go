@@ -90,10 +90,12 @@ func (t *batchTable) getLastSequence() uint64 {
 func (t *batchTable) acquireBatch(key batchKey) *batch {
 	t.mutex.Lock()
 	b, found := t.held[key]
-	if found = found && time.Since(b.startedAt) < maxBatchAge; !found {
+	found = found && time.Since(b.startedAt) < maxBatchAge
+	if !found {
 		t.lastSequence++
 		b = &batch{key: key, sequence: t.lastSequence, startedAt: time.Now(), completed: make(chan struct{}, 1), ready: make(chan struct{})}
-		if t.held[key] = b; t.bulkBytes > maxBulkBytes/2 {
+		t.held[key] = b
+		if t.bulkBytes > maxBulkBytes/2 {
 			b.maxBytes = 1 + (maxBulkBytes-t.bulkBytes)/shortBatchDivisor
 		}
 	}
@@ -116,7 +118,8 @@ func (t *batchTable) publishBatch(b *batch) {
 	if isBulk && b.maxBytes > 0 {
 		b.chunks = copyChunks(b.chunks)
 	}
-	if t.admitBatch(b, size, isBulk) {
+	isAdmitted := t.admitBatch(b, size, isBulk)
+	if isAdmitted {
 		close(b.ready)
 		return
 	}
@@ -154,7 +157,8 @@ func copyChunks(chunks []protocol.Chunk) []protocol.Chunk {
 // releaseBatch cancels a pending read that no other cursor waits for.
 func (t *batchTable) releaseBatch(b *batch) {
 	t.mutex.Lock()
-	if b.referenceCount--; b.referenceCount == 0 {
+	b.referenceCount--
+	if b.referenceCount == 0 {
 		t.removeHeldBatch(b)
 		t.bulkBytes -= b.bulkBytes
 	}

@@ -68,10 +68,12 @@ func (c *Cursor) StartsAtTimeout() bool { return c.startsAtTimeout }
 // The caller must not modify them. If timeout, which may be nil, fires first, ReadChunks returns no
 // chunks and no error, and the next call continues to wait.
 func (c *Cursor) ReadChunks(ctx context.Context, timeout <-chan time.Time) ([]protocol.Chunk, error) {
-	if err := c.WaitForChunks(ctx, timeout); len(c.unread) == 0 {
+	err := c.WaitForChunks(ctx, timeout)
+	if len(c.unread) == 0 {
 		return nil, err
 	}
-	if isChecked, err := c.applyLimits(ctx, timeout); !isChecked {
+	isChecked, err := c.applyLimits(ctx, timeout)
+	if !isChecked {
 		return nil, err
 	}
 	chunks := c.unread
@@ -89,7 +91,8 @@ func (c *Cursor) WaitForChunks(ctx context.Context, timeout <-chan time.Time) er
 			return context.Cause(ctx)
 		}
 		if c.position.from >= c.position.end {
-			if err := c.WaitForEnd(ctx, timeout); err != nil || c.resolveEnd != nil {
+			err := c.WaitForEnd(ctx, timeout)
+			if err != nil || c.resolveEnd != nil {
 				return err
 			}
 		}
@@ -111,7 +114,8 @@ func (c *Cursor) WaitForChunks(ctx context.Context, timeout <-chan time.Time) er
 			continue
 		}
 		b := c.current
-		if c.unread, c.isWaiting = b.chunks, false; len(b.chunks) == 0 {
+		c.unread, c.isWaiting = b.chunks, false
+		if len(b.chunks) == 0 {
 			c.releaseCurrentBatch()
 		}
 		// An answer such as io.EOF may be obsolete if its read began before this cursor was opened.
@@ -132,7 +136,8 @@ func (c *Cursor) WaitForEnd(ctx context.Context, timeout <-chan time.Time) error
 	}
 	select {
 	case result := <-c.endResults:
-		if c.endResults = nil; result.err == nil {
+		c.endResults = nil
+		if result.err == nil {
 			c.position.end, c.resolveEnd = min(result.end, c.limit), nil
 		}
 		return result.err

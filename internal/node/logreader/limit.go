@@ -91,7 +91,8 @@ func (c *Cursor) LimitOffset(end protocol.Offset) {
 func (c *Cursor) SkipTo(offset protocol.Offset) { c.position.from = max(c.position.from, offset) }
 
 func (c *Cursor) applyLookup(position read.Position) {
-	if c.timeLimit.checkedEnd, c.timeLimit.remaining = position.Offset, position.Remaining; !position.IsPending {
+	c.timeLimit.checkedEnd, c.timeLimit.remaining = position.Offset, position.Remaining
+	if !position.IsPending {
 		c.timeLimit = nil
 		c.LimitOffset(position.Offset)
 	}
@@ -106,7 +107,8 @@ func (c *Cursor) applyLimits(ctx context.Context, timeout <-chan time.Time) (isC
 		}
 		select {
 		case result := <-l.results:
-			if l.results = nil; result.err != nil {
+			l.results = nil
+			if result.err != nil {
 				return false, result.err
 			}
 			c.applyLookup(result.position)

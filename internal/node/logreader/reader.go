@@ -58,7 +58,8 @@ func (r *Reader) OpenRead(ctx context.Context, stream string, from protocol.Offs
 		return nil, err
 	}
 	cursor := r.OpenRange(stream, from, extent.End)
-	if cursor.isEnded = extent.IsEnded; extent.IsPrefix {
+	cursor.isEnded = extent.IsEnded
+	if extent.IsPrefix {
 		cursor.resolveEnd = func() <-chan resolvedEnd { return r.resolveEnd(stream, cursor.GetOffset()) }
 	}
 	return cursor, nil

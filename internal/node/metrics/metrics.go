@@ -60,7 +60,8 @@ func (e *Exporter) getHistogram(histogram *env.Metric) prometheus.Histogram {
 func getCollector[C prometheus.Collector](e *Exporter, metric *env.Metric, newCollector func() C) C {
 	collector, found := e.collectors.Load(metric)
 	if !found {
-		if collector, found = e.collectors.LoadOrStore(metric, newCollector()); !found {
+		collector, found = e.collectors.LoadOrStore(metric, newCollector())
+		if !found {
 			e.registerer.MustRegister(collector.(C))
 		}
 	}

@@ -157,12 +157,14 @@ func (s *Service) serveReader(ctx context.Context, request media.Request, claims
 
 func (s *Service) admitReader(request media.Request) (leave func(), err error) {
 	if request.Conn == nil {
-		if !s.srtReaders.TryAcquire(1) {
+		isAcquired := s.srtReaders.TryAcquire(1)
+		if !isAcquired {
 			return nil, errTooManyReaders
 		}
 		return func() { s.srtReaders.Release(1) }, nil
 	}
-	if socket, err := connlimit.FindSocket(request.Conn); err == nil {
+	socket, err := connlimit.FindSocket(request.Conn)
+	if err == nil {
 		_ = tcpsocket.LimitUnsentBytes(socket, maxUnsentBytes) // Only Linux has the option.
 	}
 	return func() {}, connlimit.Activate(request.Conn, connlimit.PriorityLow)

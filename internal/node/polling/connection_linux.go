@@ -60,13 +60,15 @@ func (c *connection) runPolled(read func()) error {
 	})
 	coroutine := &reader{resume: func() { resume() }}
 	coroutine.mutex.Lock()
-	if err := c.startPolling(polled, coroutine); err != nil {
+	err := c.startPolling(polled, coroutine)
+	if err != nil {
 		stop()
 		return err
 	}
 	defer c.stopPolling()
 	coroutine.runAndUnlock(time.Now()) // Input may be buffered above the socket.
-	if cause := <-panicCauses; cause != nil {
+	cause := <-panicCauses
+	if cause != nil {
 		panic(cause)
 	}
 	return nil
@@ -77,10 +79,12 @@ func (c *connection) startPolling(polled *polledSocket, coroutine *reader) (err 
 	defer c.writeMutex.Unlock()
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if polled.rawSocket, err = duplicateSocket(c.socket); err != nil {
+	polled.rawSocket, err = duplicateSocket(c.socket)
+	if err != nil {
 		return err
 	}
-	if err := c.poller.addEncoder(polled.rawSocket, coroutine); err != nil {
+	err = c.poller.addEncoder(polled.rawSocket, coroutine)
+	if err != nil {
 		return errors.Join(err, polled.toFile().Close())
 	}
 	c.polled, polled.readTimer = polled, time.AfterFunc(time.Until(c.readDeadline), c.expireRead)
@@ -96,10 +100,12 @@ func (c *connection) stopPolling() {
 	c.polled.readTimer.Stop()
 	file := c.polled.toFile()
 	defer file.Close()
-	if c.polled = nil; c.isClosed {
+	c.polled = nil
+	if c.isClosed {
 		return
 	}
-	if socket, err := net.FileConn(file); err == nil {
+	socket, err := net.FileConn(file)
+	if err == nil {
 		c.socket = socket.(*net.TCPConn)
 		_, _ = socket.SetReadDeadline(c.readDeadline), socket.SetWriteDeadline(c.writeDeadline) // They fail only after Close.
 	}
@@ -137,7 +143,8 @@ func (c *connection) Read(buffer []byte) (int, error) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	for polled := c.polled; ; {
-		if err := c.checkUsable(c.readDeadline); err != nil || len(buffer) == 0 {
+		err := c.checkUsable(c.readDeadline)
+		if err != nil || len(buffer) == 0 {
 			return 0, err
 		}
 		if polled.isDrained {
@@ -149,7 +156,8 @@ func (c *connection) Read(buffer []byte) (int, error) {
 			continue
 		}
 		byteCount, err := nonblocking.Read(uintptr(polled.rawSocket), buffer)
-		if polled.isDrained = byteCount < len(buffer); byteCount > 0 || err != nil {
+		polled.isDrained = byteCount < len(buffer)
+		if byteCount > 0 || err != nil {
 			return byteCount, err
 		}
 	}
@@ -160,7 +168,8 @@ func (c *connection) Write(data []byte) (writtenBytes int, err error) {
 	defer c.writeMutex.Unlock()
 	for {
 		byteCount, err := c.writePrefix(data[writtenBytes:])
-		if writtenBytes += byteCount; err != nil || writtenBytes == len(data) {
+		writtenBytes += byteCount
+		if err != nil || writtenBytes == len(data) {
 			return writtenBytes, err
 		}
 		time.Sleep(writeRetryDelay)
@@ -174,7 +183,8 @@ func (c *connection) writePrefix(data []byte) (int, error) {
 		return socket.Write(data)
 	}
 	defer c.mutex.Unlock()
-	if err := c.checkUsable(c.writeDeadline); err != nil {
+	err := c.checkUsable(c.writeDeadline)
+	if err != nil {
 		return 0, err
 	}
 	return nonblocking.Write(uintptr(c.polled.rawSocket), data)
@@ -183,7 +193,8 @@ func (c *connection) writePrefix(data []byte) (int, error) {
 func (c *connection) Close() error {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if c.isClosed = true; c.polled == nil {
+	c.isClosed = true
+	if c.polled == nil {
 		return c.socket.Close()
 	}
 	c.polled.closeInput() // The reader then returns, and stopPolling closes the descriptor.
@@ -219,7 +230,8 @@ func (c *connection) SetDeadline(deadline time.Time) error {
 func (c *connection) SetReadDeadline(deadline time.Time) error {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if c.readDeadline = deadline; c.polled == nil {
+	c.readDeadline = deadline
+	if c.polled == nil {
 		return c.socket.SetReadDeadline(deadline)
 	}
 	c.polled.readTimer.Reset(time.Until(deadline))
@@ -229,7 +241,8 @@ func (c *connection) SetReadDeadline(deadline time.Time) error {
 func (c *connection) SetWriteDeadline(deadline time.Time) error {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if c.writeDeadline = deadline; c.polled == nil {
+	c.writeDeadline = deadline
+	if c.polled == nil {
 		return c.socket.SetWriteDeadline(deadline)
 	}
 	return nil

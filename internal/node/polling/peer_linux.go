@@ -75,7 +75,8 @@ func (s *PeerSocket) RunReader(read func()) {
 // Read is like that of syscall.RawConn: it calls tryRead until that returns true, and waits for input in between.
 func (s *PeerSocket) Read(tryRead func(descriptor uintptr) (isDone bool)) error {
 	s.tryRead = tryRead
-	if !s.callTryRead() {
+	isDone := s.callTryRead()
+	if !isDone {
 		s.suspend(struct{}{})
 	}
 	return s.err
@@ -90,7 +91,8 @@ func (s *PeerSocket) callTryRead() (isDone bool) {
 
 // pollInput reports whether the suspended call of Read can return.
 func (s *PeerSocket) pollInput() bool {
-	if !s.callTryRead() {
+	isDone := s.callTryRead()
+	if !isDone {
 		return false
 	}
 	p, now := s.poller, time.Now()

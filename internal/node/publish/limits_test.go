@@ -19,7 +19,8 @@ func startSlowSenders(t *testing.T, service *Service, count int) (connections []
 		connection := startStream(t, service, resumingHello, nil).connection
 		connections = append(connections, connection)
 		go func() {
-			if _, err := connection.ReserveBuffer(protocol.MaxPayloadBytes); err == nil {
+			_, err := connection.ReserveBuffer(protocol.MaxPayloadBytes)
+			if err == nil {
 				reservedCount.Add(1)
 			}
 		}()

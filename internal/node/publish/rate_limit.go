@@ -41,7 +41,8 @@ func (l *rateLimiter) throttleChunk(byteCount int) error {
 		return nil
 	}
 	delay = max(delay, minThrottleDelay)
-	if l.throttleDuration += delay; l.throttleDuration > maxThrottleDuration {
+	l.throttleDuration += delay
+	if l.throttleDuration > maxThrottleDuration {
 		return errRateLimit
 	}
 	time.Sleep(delay)

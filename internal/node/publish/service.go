@@ -178,7 +178,8 @@ func (s *Service) runTicks() {
 	ticker := time.NewTicker(tickInterval)
 	defer ticker.Stop()
 	for range ticker.C {
-		if !s.handleTick() {
+		needsTick := s.handleTick()
+		if !needsTick {
 			return
 		}
 	}

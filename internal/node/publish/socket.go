@@ -78,7 +78,8 @@ func (s *Service) unregisterSurplusSocket(admittedStream string) (evicted *Socke
 				evicted, largestCount = candidate, len(stream.sockets)
 			}
 		}
-		if sampleCount++; sampleCount == evictionSampleSize {
+		sampleCount++
+		if sampleCount == evictionSampleSize {
 			break
 		}
 	}
@@ -107,7 +108,8 @@ func (s *Service) AdmitSocket(request SocketRequest) *Socket {
 		s.sockets[request.Stream] = stream
 	}
 	added.rateLimiter = stream.rateLimiter
-	if stream.sockets = append(stream.sockets, added); len(stream.sockets) > MaxStreamSockets {
+	stream.sockets = append(stream.sockets, added)
+	if len(stream.sockets) > MaxStreamSockets {
 		evicted = stream.findEvictionCandidate()
 		evicted.unregister()
 	}
@@ -153,7 +155,8 @@ func (k *Socket) unregister() {
 	if stream == nil { // The socket was evicted, and the others have closed.
 		return
 	}
-	if stream.sockets = slices.DeleteFunc(stream.sockets, func(other *Socket) bool { return other == k }); len(stream.sockets) == 0 {
+	stream.sockets = slices.DeleteFunc(stream.sockets, func(other *Socket) bool { return other == k })
+	if len(stream.sockets) == 0 {
 		delete(k.service.sockets, k.request.Stream)
 	}
 }

@@ -51,7 +51,8 @@ func openSocket(address string, interval time.Duration) (socket net.PacketConn, 
 // ReadBatch is the method with which quic-go reads.
 func (s *batchedSocket) ReadBatch(output []ipv4.Message, _ int) (int, error) {
 	for s.unreadIndex == len(s.released) {
-		if err := s.pollSocket(); err != nil {
+		err := s.pollSocket()
+		if err != nil {
 			return 0, err
 		}
 	}

@@ -146,7 +146,8 @@ func (l *Listener) Accept() (net.Conn, error) {
 	for {
 		select {
 		case conn := <-l.accepted:
-			if l.reserveWindow(conn, initialWindowBytes) {
+			isReserved := l.reserveWindow(conn, initialWindowBytes)
+			if isReserved {
 				return &streamConn{conn: conn}, nil
 			}
 			_ = conn.CloseWithError(0, "") // It never fails.
@@ -158,7 +159,8 @@ func (l *Listener) Accept() (net.Conn, error) {
 
 // reserveWindow charges byteCount to maxTotalWindowBytes until conn ends, or returns false.
 func (l *Listener) reserveWindow(conn *quic.Conn, byteCount uint64) bool {
-	if !l.windows.TryAcquire(int64(byteCount)) {
+	isAcquired := l.windows.TryAcquire(int64(byteCount))
+	if !isAcquired {
 		return false
 	}
 	context.AfterFunc(conn.Context(), func() { l.windows.Release(int64(byteCount)) })

@@ -38,8 +38,9 @@ func openRawSocket(address string) (*rawSocket, error) {
 	if controlError != nil || err != nil {
 		return nil, errors.Join(controlError, err)
 	}
-	if err := unix.SetNonblock(descriptor, false); err != nil {
-		return nil, errors.Join(err, unix.Close(descriptor))
+	setErr := unix.SetNonblock(descriptor, false)
+	if setErr != nil {
+		return nil, errors.Join(setErr, unix.Close(descriptor))
 	}
 	s := &rawSocket{File: os.NewFile(uintptr(descriptor), "udp"), address: opened.LocalAddr(), reader: newMessageReader()}
 	s.rawConn, _ = s.SyscallConn() // It fails only for a nil file.
@@ -70,7 +71,8 @@ func (s *rawSocket) appendPackets(packets []*packet) (_ []*packet, err error) {
 // writePackets takes an error for a lost packet, except for EIO, on which quic-go stops using segmentation offload.
 func (s *rawSocket) writePackets(packets, control []byte, target netip.AddrPort) (err error) {
 	_ = s.rawConn.Control(func(descriptor uintptr) {
-		if sendMessage(descriptor, packets, control, target) == syscall.EIO {
+		sendErr := sendMessage(descriptor, packets, control, target)
+		if sendErr == syscall.EIO {
 			err = os.NewSyscallError("sendmsg", syscall.EIO)
 		}
 	})
@@ -79,7 +81,8 @@ func (s *rawSocket) writePackets(packets, control []byte, target netip.AddrPort)
 
 // Close first ends a blocked read.
 func (s *rawSocket) Close() error {
-	if s.isClosed.Swap(true) {
+	wasClosed := s.isClosed.Swap(true)
+	if wasClosed {
 		return nil
 	}
 	_ = s.rawConn.Control(func(descriptor uintptr) { _ = unix.Shutdown(int(descriptor), unix.SHUT_RD) }) // It has that effect despite ENOTCONN.

@@ -32,7 +32,8 @@ func newAddressValidator() *addressValidator {
 }
 
 func (v *addressValidator) requiresRetry(net.Addr) bool {
-	if v.unvalidated.Allow() {
+	isAllowed := v.unvalidated.Allow()
+	if isAllowed {
 		return false
 	}
 	select {

@@ -42,7 +42,8 @@ func createActiveFile(directory *chunkDirectory, id fileID) (*activeFile, error)
 		}
 		f.handles <- handle
 	}
-	if err := directory.syncDirectory(directory.path); err != nil {
+	err := directory.syncDirectory(directory.path)
+	if err != nil {
 		return nil, errors.Join(err, f.closeHandles())
 	}
 	return f, nil
@@ -59,7 +60,8 @@ func (f *activeFile) useHandle(use func(writableFile) error) error {
 func (f *activeFile) extendLength(byteCount int64) (err error) {
 	if missingBytes := f.length + byteCount - f.allocatedLength; missingBytes > 0 {
 		extraBytes := min(max(f.length, minPreallocationBytes), maxPreallocationBytes, max(0, f.directory.limits.fileBytes-f.length-byteCount))
-		if err = f.allocateBytes(missingBytes + extraBytes); errors.Is(err, env.ErrDiskFull) {
+		err = f.allocateBytes(missingBytes + extraBytes)
+		if errors.Is(err, env.ErrDiskFull) {
 			err = f.allocateBytes(missingBytes)
 		}
 		if err != nil {
@@ -79,7 +81,8 @@ func (f *activeFile) allocateBytes(byteCount int64) error {
 	}
 	if err == nil {
 		f.allocatedLength += byteCount
-		if size, err := f.readSize(); err == nil {
+		size, err := f.readSize()
+		if err == nil {
 			f.allocatedSize.Store(size)
 		}
 	}
@@ -96,7 +99,8 @@ func (f *activeFile) writeAndSync(data []byte, position int64) error {
 		if err != nil {
 			return f.directory.failOnError(err)
 		}
-		if _, _ = f.readSize(); f.hasShrunk.Load() {
+		_, _ = f.readSize()
+		if f.hasShrunk.Load() {
 			f.directory.onDamagedFile(f.id)
 		}
 		return f.directory.runAppendSync(len(data), handle.SyncData)

@@ -38,7 +38,8 @@ func (d *disk) allocateBallast() (isDone bool) {
 		return false
 	}
 	directory := d.getPath(ballastName)
-	if info, err := d.files.Stat(directory); err == nil && !info.IsDir() {
+	info, err := d.files.Stat(directory)
+	if err == nil && !info.IsDir() {
 		_ = d.files.Remove(directory) // An earlier build had a single file. After an error, MkdirAll fails too.
 	}
 	for index := range ballastBytes / ballastFileBytes {
@@ -50,7 +51,8 @@ func (d *disk) allocateBallast() (isDone bool) {
 }
 
 func (d *disk) allocateBallastFile(directory string, index int) error {
-	if err := d.files.MkdirAll(directory, 0o700); err != nil {
+	err := d.files.MkdirAll(directory, 0o700)
+	if err != nil {
 		return err
 	}
 	file, err := d.files.OpenReadWrite(d.files.PathJoin(directory, strconv.Itoa(index)), vfs.WriteCategoryUnspecified)

@@ -24,13 +24,15 @@ type boundedFS struct {
 func (f *boundedFS) takeSpace(filePath string, byteCount int64, isPreallocation bool) error {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
-	if byteCount -= f.preallocatedBytes[filePath]; byteCount <= 0 {
+	byteCount -= f.preallocatedBytes[filePath]
+	if byteCount <= 0 {
 		return nil
 	}
 	if f.availableBytes.Load() < uint64(byteCount) {
 		return syscall.ENOSPC
 	}
-	if f.availableBytes.Add(uint64(-byteCount)); isPreallocation {
+	f.availableBytes.Add(uint64(-byteCount))
+	if isPreallocation {
 		f.preallocatedBytes[filePath] += byteCount
 	}
 	return nil
@@ -57,7 +59,8 @@ func (f *boundedFS) Remove(filePath string) error {
 func (f *boundedFS) RemoveAll(directory string) error {
 	names, _ := f.List(directory)
 	for _, name := range names {
-		if err := f.Remove(f.PathJoin(directory, name)); err != nil {
+		err := f.Remove(f.PathJoin(directory, name))
+		if err != nil {
 			return err
 		}
 	}
@@ -78,7 +81,8 @@ func (f boundedFile) Preallocate(position, length int64) error {
 }
 
 func (f boundedFile) Write(data []byte) (int, error) {
-	if err := f.files.takeSpace(f.path, int64(len(data)), false); err != nil {
+	err := f.files.takeSpace(f.path, int64(len(data)), false)
+	if err != nil {
 		return 0, err
 	}
 	return f.File.Write(data)

@@ -40,7 +40,8 @@ func openChunkDirectory(disk *disk) (*chunkDirectory, error) {
 	}
 	d := &chunkDirectory{disk, disk.getPath(fmt.Sprintf(chunkDirectoryFormat, formatVersion, marker)), marker, knownDamage{corruptRecords: corruptRecords}}
 	d.clearDamagedFiles()
-	if err := disk.files.MkdirAll(d.path, 0o700); err != nil {
+	err = disk.files.MkdirAll(d.path, 0o700)
+	if err != nil {
 		return nil, err
 	}
 	// This checks for O_DIRECT before the first append, and discards an interrupted compaction.
@@ -86,7 +87,8 @@ func (d *chunkDirectory) listFiles(from fileID) ([]fileID, error) {
 	var ids []fileID
 	for _, name := range names {
 		digits, hasSuffix := strings.CutSuffix(name, chunkFileSuffix)
-		if id, err := strconv.ParseUint(digits, 16, 64); hasSuffix && err == nil && fileID(id) >= from {
+		id, err := strconv.ParseUint(digits, 16, 64)
+		if hasSuffix && err == nil && fileID(id) >= from {
 			ids = append(ids, fileID(id))
 		}
 	}
@@ -95,10 +97,11 @@ func (d *chunkDirectory) listFiles(from fileID) ([]fileID, error) {
 }
 
 func (d *chunkDirectory) removeFile(id fileID) error {
-	if err := d.getFailure(); err != nil {
+	err := d.getFailure()
+	if err != nil {
 		return err
 	}
-	err := d.files.Remove(d.getFilePath(id))
+	err = d.files.Remove(d.getFilePath(id))
 	if err == nil {
 		err = d.syncDirectory(d.path)
 	}
@@ -124,7 +127,8 @@ func (d *chunkDirectory) modifyChunkFile(id fileID, modify func(writableFile) er
 
 // modifyFile calls modify with the file at path, opened for buffered writes.
 func (d *chunkDirectory) modifyFile(path string, convertOpenError func(error) error, modify func(writableFile) error) error {
-	if err := d.getFailure(); err != nil {
+	err := d.getFailure()
+	if err != nil {
 		return err
 	}
 	file, err := d.files.OpenWritable(path, false)

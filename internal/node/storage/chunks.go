@@ -63,7 +63,8 @@ func (s *chunkStore) Append(key record.SegmentKey, chunks []protocol.Chunk, done
 }
 
 func (s *chunkStore) AppendDeferred(key record.SegmentKey, chunks []protocol.Chunk, maxDelay time.Duration, done func(error)) {
-	if err := validateAppend(key, chunks); err != nil {
+	err := validateAppend(key, chunks)
+	if err != nil {
 		s.postError(err, done)
 		return
 	}
@@ -97,7 +98,8 @@ func (s *chunkStore) FindEnds(starts []env.SegmentStart, done func([]protocol.Of
 	submitQuery(s.index, s.audits, done, func() (ends []protocol.Offset, err error) {
 		ends = make([]protocol.Offset, len(starts))
 		for index, segment := range starts {
-			if ends[index], err = s.findIndexedEnd(segment.Key, segment.Start); err != nil {
+			ends[index], err = s.findIndexedEnd(segment.Key, segment.Start)
+			if err != nil {
 				return nil, err
 			}
 		}

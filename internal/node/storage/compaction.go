@@ -40,7 +40,8 @@ type relocation struct {
 // compaction mainly serves small chunks. It copies fewer bytes than it frees, and is postponed first.
 func (r *reclaimer) reclaimFiles() error {
 	for from := fileID(0); !r.tasks.isStopped(); {
-		if err := r.index.checkComplete(); err != nil {
+		err := r.index.checkComplete()
+		if err != nil {
 			return err
 		}
 		file, exists, err := r.index.findCandidate(from)
@@ -48,10 +49,12 @@ func (r *reclaimer) reclaimFiles() error {
 			return err
 		}
 		// A compaction that lacks space must not keep later files from being removed.
-		if err := r.examineCandidate(file); errors.Is(err, env.ErrDiskFull) {
+		err = r.examineCandidate(file)
+		if errors.Is(err, env.ErrDiskFull) {
 			r.hasDeferredWork.Store(true)
 		} else if errors.Is(err, errUnreadableFile) { // It can be neither compacted nor removed.
-			if err := r.index.removeFileKeys(file, candidatePrefix); err != nil {
+			err := r.index.removeFileKeys(file, candidatePrefix)
+			if err != nil {
 				return err
 			}
 		} else if err != nil {
@@ -73,7 +76,8 @@ func (r *reclaimer) reclaimFile(file fileID, wasPostponed bool) error {
 	isActive := uint64(file) >= r.writer.activeFileID.Load() // if not, liveBytes is final
 	liveBytes, indexErr := r.index.countLiveBytes(file)
 	allocatedBytes, statErr := r.files.GetAllocatedBytes(r.getFilePath(file))
-	if err := cmp.Or(r.getFailure(), indexErr, r.checkOpenError(file, ignoreError(statErr, fs.ErrNotExist))); err != nil {
+	err := cmp.Or(r.getFailure(), indexErr, r.checkOpenError(file, ignoreError(statErr, fs.ErrNotExist)))
+	if err != nil {
 		return err
 	}
 	switch {
@@ -83,7 +87,8 @@ func (r *reclaimer) reclaimFile(file fileID, wasPostponed bool) error {
 		r.postponeCompaction(file, allocatedBytes-liveBytes)
 		return r.examineCandidate(file)
 	case isActive:
-		if err := r.closeActiveFile(r.getFailure); err != nil {
+		err := r.closeActiveFile(r.getFailure)
+		if err != nil {
 			return err
 		}
 		return r.reclaimFile(file, wasPostponed)
@@ -133,14 +138,16 @@ func (r *reclaimer) closeActiveFile(action func() error) error {
 
 func (r *reclaimer) removeEmptyFile(file fileID) error {
 	hasOutput, err := r.index.hasFile(file + 1)
-	if err := cmp.Or(err, r.index.syncRemovals()); err != nil {
+	err = cmp.Or(err, r.index.syncRemovals())
+	if err != nil {
 		return err
 	}
 	if !hasOutput {
 		// A crash may have interrupted a compaction before it indexed its output.
 		err = r.removeFile(file + 1)
 	}
-	if err := cmp.Or(err, r.removeFile(file)); err != nil {
+	err = cmp.Or(err, r.removeFile(file))
+	if err != nil {
 		return err
 	}
 	return r.index.removeFileKeys(file, candidatePrefix, indexedBytesPrefix, removedBytesPrefix)
@@ -150,7 +157,8 @@ func (r *reclaimer) compactFile(input fileID, liveBytes int64) error {
 	output := input + 1
 	hasOutput, err := r.index.hasFile(output)
 	// Recovery must not index the output, so the checkpoint that passed it has to be durable.
-	if err := cmp.Or(err, r.failOnError(r.index.Flush())); err != nil {
+	err = cmp.Or(err, r.failOnError(r.index.Flush()))
+	if err != nil {
 		return err
 	}
 	if hasOutput {
@@ -170,13 +178,15 @@ func (r *reclaimer) compactFile(input fileID, liveBytes int64) error {
 		}
 		return cmp.Or(reportMissingRecords(r.chunkDirectory, r.index, input, positions), r.index.removeFileKeys(input, candidatePrefix))
 	}
-	if err := cmp.Or(r.files.Rename(r.getTemporaryPath(), r.getFilePath(output)), r.syncDirectory(r.path)); err != nil {
+	err = cmp.Or(r.files.Rename(r.getTemporaryPath(), r.getFilePath(output)), r.syncDirectory(r.path))
+	if err != nil {
 		return r.classifyError(err)
 	}
 	// Later records move first, so a replaced copy never has a higher location than the current one.
 	slices.Reverse(relocations)
 	for page := range slices.Chunk(relocations, indexPageEntries) {
-		if err := r.index.moveEntries(page, input, output); err != nil {
+		err := r.index.moveEntries(page, input, output)
+		if err != nil {
 			return err
 		}
 	}
@@ -193,7 +203,8 @@ func (r *reclaimer) copyLiveRecords(input, output fileID) (relocations []relocat
 				return fs.ErrClosed
 			}
 			header := scanned.recordHeader
-			if isLive, err := r.index.hasEntry(header); !isLive {
+			isLive, err := r.index.hasEntry(header)
+			if !isLive {
 				return err
 			}
 			if scanned.decodePayload(scanned.data) == nil {

@@ -61,7 +61,8 @@ func TestBitFlipCostsAtMostOneChunk(t *testing.T) {
 				files.flipBit(t, path, bitIndex)
 				maxLostCount := 0
 				if strings.HasSuffix(path, chunkFileSuffix) {
-					if maxLostCount = 1; iteration%2 == 0 {
+					maxLostCount = 1
+					if iteration%2 == 0 {
 						require.NoError(t, files.RemoveAll("/data/index"))
 					}
 				}
@@ -76,7 +77,8 @@ func TestBitFlipCostsAtMostOneChunk(t *testing.T) {
 func countLostChunks(store *testStore, segments map[record.SegmentKey][]protocol.Chunk) (lostCount int) {
 	for key, chunks := range segments {
 		for index, chunk := range chunks {
-			if actual, err := store.readRange(key, chunk.Offset, chunk.End(), 1); err != nil {
+			actual, err := store.readRange(key, chunk.Offset, chunk.End(), 1)
+			if err != nil {
 				lostCount++
 			} else {
 				requireEqualChunks(store.t, chunks[index:index+1], actual)

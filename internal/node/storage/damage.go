@@ -84,7 +84,8 @@ func (d *chunkDirectory) logCorruption(source location, cause string) {
 
 // reportDamagedFile records that the file of end is unreadable from that position on.
 func (d *chunkDirectory) reportDamagedFile(end location, cause string) {
-	if !d.lowerReadableLength(end) {
+	isLowered := d.lowerReadableLength(end)
+	if !isLowered {
 		return
 	}
 	d.logCorruption(end, cause)
@@ -146,7 +147,8 @@ func checkFileLengths(directory *chunkDirectory, index *chunkIndex) error {
 		}
 		liveBytes, countErr := index.countLiveBytes(end.file)
 		isIndexed, err := index.hasFile(end.file) // The reclaimer may have removed its keys during the count.
-		switch err = cmp.Or(countErr, err); {
+		err = cmp.Or(countErr, err)
+		switch {
 		case err != nil:
 			return err
 		case liveBytes == 0 || !isIndexed:

@@ -85,7 +85,8 @@ func TestStartReportsEveryLossBelowThePreviousPosition(t *testing.T) {
 				if !test.isCrash {
 					require.NoError(t, store.Close())
 				}
-				if files = files.cloneAfterCrash(0, 100); test.damage != nil {
+				files = files.cloneAfterCrash(0, 100)
+				if test.damage != nil {
 					test.damage(t, files, findFiles(t, files, "/data", chunkFileSuffix)[0])
 				}
 				for range unwatchedStartCount { // The node exits before it has started its engine.
@@ -275,7 +276,8 @@ func TestWriteIsRepeatedAfterALackOfMemory(t *testing.T) {
 	store := openTestStore(t, files)
 	var hasFailed atomic.Bool
 	files.injectFault("write", chunkFileSuffix, func() error {
-		if hasFailed.Swap(true) {
+		hadFailed := hasFailed.Swap(true)
+		if hadFailed {
 			return nil
 		}
 		return syscall.ENOMEM
@@ -376,7 +378,8 @@ func (f truncatingFS) OpenWritable(path string, isDirect bool) (writableFile, er
 
 func (f truncatingFile) WriteAt(data []byte, position int64) (int, error) {
 	if position == 2*blockBytes {
-		if err := f.Truncate(blockBytes); err != nil {
+		err := f.Truncate(blockBytes)
+		if err != nil {
 			return 0, err
 		}
 	}

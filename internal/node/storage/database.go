@@ -47,8 +47,10 @@ type database struct {
 // openOrReplace opens the database. It empties the database if it has a marker, cannot be opened,
 // or fails loadState.
 func (d *database) openOrReplace(loadState func() error) error {
-	if _, err := d.disk.files.Stat(d.getMarkerPath()); errors.Is(err, fs.ErrNotExist) {
-		if err = d.openFiles(); err == nil {
+	_, err := d.disk.files.Stat(d.getMarkerPath())
+	if errors.Is(err, fs.ErrNotExist) {
+		err = d.openFiles()
+		if err == nil {
 			err = cmp.Or(loadState(), d.getError())
 		}
 		if err == nil {
@@ -61,10 +63,12 @@ func (d *database) openOrReplace(loadState func() error) error {
 	} else if err != nil {
 		return err
 	}
-	if err := d.replaceWithEmpty(); err != nil {
+	err = d.replaceWithEmpty()
+	if err != nil {
 		return errors.Join(err, d.Close())
 	}
-	if err := cmp.Or(loadState(), d.removeMarker()); err != nil {
+	err = cmp.Or(loadState(), d.removeMarker())
+	if err != nil {
 		return errors.Join(err, d.Close())
 	}
 	return nil
@@ -122,10 +126,12 @@ func (d *database) removeMarker() error {
 func (d *database) replaceWithEmpty() error {
 	d.disk.Logger.Warn("replacing a database with an empty one", "path", d.path)
 	_ = d.Close() // the contents are discarded
-	if err := d.writeMarker(); err != nil {
+	err := d.writeMarker()
+	if err != nil {
 		return err
 	}
-	if err := errors.Join(d.disk.files.RemoveAll(d.path), d.disk.syncDirectory(d.disk.Directory)); err != nil {
+	err = errors.Join(d.disk.files.RemoveAll(d.path), d.disk.syncDirectory(d.disk.Directory))
+	if err != nil {
 		return err
 	}
 	d.isCorrupt.Store(false)
@@ -133,7 +139,8 @@ func (d *database) replaceWithEmpty() error {
 }
 
 func (d *database) reportCorruption(cause error) {
-	if !d.isCorrupt.Swap(true) {
+	wasCorrupt := d.isCorrupt.Swap(true)
+	if !wasCorrupt {
 		d.disk.corruptionCount.Inc()
 		d.disk.Logger.Error("database is corrupt", "path", d.path, "error", cause.Error())
 	}
@@ -144,7 +151,8 @@ func (d *database) checkReadError(err error) error {
 	if err == nil || isEnvironmentError(err) {
 		return markRefusal(err)
 	}
-	if failure := d.disk.getFailure(); failure != nil {
+	failure := d.disk.getFailure()
+	if failure != nil {
 		return failure // Pebble may have read a table that failStopFS discarded.
 	}
 	d.reportCorruption(err)
@@ -205,7 +213,8 @@ func (b writeBatch) setValue(key, value []byte) {
 }
 
 func (d *database) commitBatch(options *pebble.WriteOptions, fill func(writeBatch)) error {
-	if err := d.disk.getFailure(); err != nil {
+	err := d.disk.getFailure()
+	if err != nil {
 		return err
 	}
 	batch := d.NewBatch()
@@ -275,14 +284,16 @@ func (s *compactionScheduler) TrySchedule() (bool, pebble.CompactionGrantHandle)
 func (s *compactionScheduler) Done() {
 	if tasks := s.database.disk.tasks; s.lacksSpace.Swap(false) {
 		tasks.start(func() {
-			if tasks.sleep(compactionRetryDelay) {
+			hasElapsed := tasks.sleep(compactionRetryDelay)
+			if hasElapsed {
 				s.Done()
 			}
 		})
 		return
 	}
 	for !s.startNextCompaction() {
-		if s.releaseUnlessRefused() {
+		isReleased := s.releaseUnlessRefused()
+		if isReleased {
 			return
 		}
 	}

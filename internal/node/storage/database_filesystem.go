@@ -129,7 +129,8 @@ func (f failStopFile) Write(data []byte) (_ int, spaceErr error) {
 // disk it takes at most a quarter of the rest, which other writes need.
 func (f failStopFile) Preallocate(position, length int64) error {
 	if disk := f.files.disk; disk.isFull.Load() {
-		if usage, err := disk.files.GetDiskUsage(disk.Directory); err != nil || uint64(length) > usage.AvailBytes/4 {
+		usage, err := disk.files.GetDiskUsage(disk.Directory)
+		if err != nil || uint64(length) > usage.AvailBytes/4 {
 			return nil
 		}
 	}

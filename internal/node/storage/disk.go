@@ -80,7 +80,8 @@ func newDisk(config Config, files fileSystem, limits limits) *disk {
 }
 
 func (d *disk) lockDirectory() (io.Closer, error) {
-	if err := d.createDirectory(d.Directory); err != nil {
+	err := d.createDirectory(d.Directory)
+	if err != nil {
 		return nil, err
 	}
 	lock, err := d.files.Lock(d.getPath("LOCK"))
@@ -95,13 +96,16 @@ func (d *disk) getPath(name string) string { return d.files.PathJoin(d.Directory
 // createDirectory durably creates path and its missing ancestors.
 func (d *disk) createDirectory(path string) error {
 	parent := d.files.PathDir(path)
-	if _, err := d.files.Stat(path); err == nil || parent == path {
+	_, err := d.files.Stat(path)
+	if err == nil || parent == path {
 		return err
 	}
-	if err := d.createDirectory(parent); err != nil {
+	err = d.createDirectory(parent)
+	if err != nil {
 		return err
 	}
-	if err := d.files.MkdirAll(path, 0o700); err != nil {
+	err = d.files.MkdirAll(path, 0o700)
+	if err != nil {
 		return err
 	}
 	return d.syncDirectory(parent)
@@ -121,7 +125,8 @@ func (d *disk) runSync(sync func() error) error { return d.runAppendSync(0, sync
 // runAppendSync is the path of every sync. Any error is fatal, because the kernel may have dropped the
 // dirty pages.
 func (d *disk) runAppendSync(appendedBytes int, sync func() error) error {
-	if err := d.getFailure(); err != nil {
+	err := d.getFailure()
+	if err != nil {
 		return err
 	}
 	defer prometheus.NewTimer(d.syncSeconds).ObserveDuration()
@@ -136,7 +141,8 @@ func (d *disk) runAppendSync(appendedBytes int, sync func() error) error {
 func (d *disk) failOnError(cause error) error {
 	if cause != nil {
 		failure := fmt.Errorf("%w: %w", env.ErrDiskFailed, cause)
-		if d.failure.CompareAndSwap(nil, &failure) {
+		isSwapped := d.failure.CompareAndSwap(nil, &failure)
+		if isSwapped {
 			d.hasFailedStore.Store(true)
 			d.Logger.Error("disk failed; all writes are refused until the node restarts", "directory", d.Directory, "error", cause.Error())
 		}
@@ -164,7 +170,8 @@ func (d *disk) checkSpace(neededBytes int64) error {
 	d.headroomBytes.Store(headroomBytes)
 	d.spareBytes.Store(headroomBytes - min(max(d.chunkFileBytes.Load()/keptChunkDivisor, minKeptBytes), maxKeptBytes, int64(usage.TotalBytes/keptFilesystemDivisor)))
 	isFull := headroomBytes < 0
-	if d.isFull.Swap(isFull) != isFull {
+	wasFull := d.isFull.Swap(isFull)
+	if wasFull != isFull {
 		d.Logger.Warn("free disk space crossed the threshold", "is_full", isFull, "available_bytes", usage.AvailBytes)
 	}
 	if usage.AvailBytes < reserveBytes+uint64(neededBytes) {

@@ -42,7 +42,8 @@ func (d *chunkDirectory) listEndMarkers() (markerNames []string, ends map[fileID
 	ends = map[fileID]int64{}
 	for _, name := range names {
 		var end location
-		if _, err := fmt.Sscanf(name, endMarkerFormat, &end.file, &end.position); err == nil && strings.HasSuffix(name, endMarkerSuffix) {
+		_, err := fmt.Sscanf(name, endMarkerFormat, &end.file, &end.position)
+		if err == nil && strings.HasSuffix(name, endMarkerSuffix) {
 			markerNames, ends[end.file] = append(markerNames, name), max(ends[end.file], end.position)
 		}
 	}

@@ -49,7 +49,8 @@ func TestOneFailedWriteOrSyncIsFatal(t *testing.T) {
 				store := openTestStore(t, files)
 				var hasFailed atomic.Bool
 				files.injectFault(operation, pathPart, func() error {
-					if hasFailed.Swap(true) {
+					hadFailed := hasFailed.Swap(true)
+					if hadFailed {
 						return nil // a retry would succeed
 					}
 					return syscall.EIO

@@ -30,7 +30,8 @@ func (f osFileSystem) GetDiskUsage(path string) (vfs.DiskUsage, error) {
 
 func (osFileSystem) CountSpareInodes(path string) int64 {
 	var status unix.Statfs_t
-	if unix.Statfs(path, &status) != nil {
+	err := unix.Statfs(path, &status)
+	if err != nil {
 		return math.MaxInt64
 	}
 	return countSpareInodes(&status)

@@ -74,7 +74,8 @@ func (f *faultFS) runHook(operation, path string) error {
 }
 
 func (f *faultFS) Create(path string, category vfs.DiskWriteCategory) (vfs.File, error) {
-	if err := f.runHook("create", path); err != nil {
+	err := f.runHook("create", path)
+	if err != nil {
 		return nil, err
 	}
 	file, err := f.MemFS.Create(path, category)
@@ -82,7 +83,8 @@ func (f *faultFS) Create(path string, category vfs.DiskWriteCategory) (vfs.File,
 }
 
 func (f *faultFS) Open(path string, _ ...vfs.OpenOption) (vfs.File, error) {
-	if err := f.runHook("open", path); err != nil {
+	err := f.runHook("open", path)
+	if err != nil {
 		return nil, err
 	}
 	file, err := f.MemFS.Open(path)
@@ -97,7 +99,8 @@ func (f *faultFS) OpenReadWrite(path string, category vfs.DiskWriteCategory, _ .
 }
 
 func (f *faultFS) OpenWritable(path string, _ bool) (writableFile, error) {
-	if err := f.runHook("create", path); err != nil {
+	err := f.runHook("create", path)
+	if err != nil {
 		return nil, err
 	}
 	file, err := f.OpenReadWrite(path, vfs.WriteCategoryUnspecified)
@@ -105,7 +108,8 @@ func (f *faultFS) OpenWritable(path string, _ bool) (writableFile, error) {
 }
 
 func (f *faultFS) Remove(path string) error {
-	if err := f.runHook("remove", path); err != nil {
+	err := f.runHook("remove", path)
+	if err != nil {
 		return err
 	}
 	return f.MemFS.Remove(path)
@@ -113,7 +117,8 @@ func (f *faultFS) Remove(path string) error {
 
 // GetAllocatedBytes counts the blocks that are not all zeros.
 func (f *faultFS) GetAllocatedBytes(path string) (total int64, err error) {
-	if err := f.runHook("open", path); err != nil {
+	err = f.runHook("open", path)
+	if err != nil {
 		return 0, err
 	}
 	data, err := f.readFile(path)
@@ -151,7 +156,8 @@ func findFiles(t testing.TB, files fileSystem, root, pathPart string) (paths []s
 	require.NoError(t, err)
 	for _, name := range slices.Sorted(slices.Values(names)) {
 		path := files.PathJoin(root, name)
-		if info, err := files.Stat(path); err == nil && info.IsDir() {
+		info, err := files.Stat(path)
+		if err == nil && info.IsDir() {
 			paths = append(paths, findFiles(t, files, path, pathPart)...)
 		} else if err == nil && strings.Contains(path, pathPart) {
 			paths = append(paths, path)
@@ -167,7 +173,8 @@ type faultFile struct {
 }
 
 func (f faultFile) Write(data []byte) (int, error) {
-	if err := f.files.runHook("write", f.path); err != nil {
+	err := f.files.runHook("write", f.path)
+	if err != nil {
 		count, _ := f.File.Write(slices.Clone(data[:len(data)/2]))
 		return count, err
 	}
@@ -175,7 +182,8 @@ func (f faultFile) Write(data []byte) (int, error) {
 }
 
 func (f faultFile) WriteAt(data []byte, position int64) (int, error) {
-	if err := f.files.runHook("write", f.path); err != nil {
+	err := f.files.runHook("write", f.path)
+	if err != nil {
 		count, _ := f.File.WriteAt(data[:len(data)/2], position)
 		return count, err
 	}
@@ -183,24 +191,27 @@ func (f faultFile) WriteAt(data []byte, position int64) (int, error) {
 }
 
 func (f faultFile) ReadAt(data []byte, position int64) (int, error) {
-	if err := f.files.runHook("read", f.path); err != nil {
+	err := f.files.runHook("read", f.path)
+	if err != nil {
 		return 0, err
 	}
 	return f.File.ReadAt(data, position)
 }
 
 func (f faultFile) Sync() error {
-	if err := f.files.runHook("sync", f.path); err != nil {
+	err := f.files.runHook("sync", f.path)
+	if err != nil {
 		return err
 	}
 	return f.File.Sync()
 }
 
 func (f faultFile) PunchHole(position, length int64) error {
-	if err := f.files.runHook("punch", f.path); err != nil {
+	err := f.files.runHook("punch", f.path)
+	if err != nil {
 		return err
 	}
-	_, err := f.File.WriteAt(make([]byte, length), position)
+	_, err = f.File.WriteAt(make([]byte, length), position)
 	return err
 }
 

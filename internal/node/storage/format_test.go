@@ -94,7 +94,8 @@ func FuzzDecodeIndexEntry(f *testing.F) {
 	f.Add(appendEntryKey(nil, header), protocol.AppendChunkHeader(nil, header.ChunkHeader)[offsetBytes:])
 	f.Fuzz(func(t *testing.T, entryKey, value []byte) {
 		key, keyErr := decodeEntrySegment(entryKey)
-		if header, err := decodeEntry(key, entryKey, value); err == nil && keyErr == nil {
+		header, err := decodeEntry(key, entryKey, value)
+		if err == nil && keyErr == nil {
 			require.Equal(t, entryKey[1:], appendEntryKey(nil, header)[1:])
 			require.Equal(t, value, protocol.AppendChunkHeader(nil, header.ChunkHeader)[offsetBytes:])
 		}

@@ -93,7 +93,8 @@ func (x *chunkIndex) loadCheckpoint() (start checkpoint, err error) {
 // loadSyncCount detects an index that reverted to a state before the last syncRemovals, and so may
 // refer to files that are gone. Pebble does that silently if its manifest is corrupt.
 func (x *chunkIndex) loadSyncCount() (err error) {
-	if x.syncCount, err = x.getNumber([]byte{syncCountPrefix}); err != nil {
+	x.syncCount, err = x.getNumber([]byte{syncCountPrefix})
+	if err != nil {
 		return err
 	}
 	value, err := atomicfs.ReadMarker(x.disk.files, x.path, syncMarkerName)
@@ -109,10 +110,12 @@ func (x *chunkIndex) syncRemovals() error {
 		return nil
 	}
 	x.syncCount++
-	if err := x.update(func(batch *indexBatch) { batch.setValue([]byte{syncCountPrefix}, encodeNumber(x.syncCount)) }); err != nil {
+	err := x.update(func(batch *indexBatch) { batch.setValue([]byte{syncCountPrefix}, encodeNumber(x.syncCount)) })
+	if err != nil {
 		return err
 	}
-	if err := x.disk.failOnError(x.Flush()); err != nil {
+	err = x.disk.failOnError(x.Flush())
+	if err != nil {
 		return err
 	}
 	marker, _, err := atomicfs.LocateMarker(failStopFS{x.disk.files, x.disk}, x.path, syncMarkerName)
@@ -126,7 +129,8 @@ func (x *chunkIndex) syncRemovals() error {
 
 // startFlush starts to make the checkpoint durable, which bounds the scan after a crash.
 func (x *chunkIndex) startFlush() (flushed <-chan struct{}, err error) {
-	if err := x.disk.getFailure(); err != nil {
+	err = x.disk.getFailure()
+	if err != nil {
 		return nil, err
 	}
 	return x.AsyncFlush()
@@ -280,7 +284,8 @@ func (x *chunkIndex) listSegments(after record.SegmentKey, maxCount int) ([]reco
 func (x *chunkIndex) listSegmentsBelow(endKey []byte, after record.SegmentKey, maxCount int) (keys []record.SegmentKey, err error) {
 	err = x.iterateRange([]byte{entryPrefix}, endKey, func(iterator *pebble.Iterator) (err error) {
 		for len(keys) < maxCount && iterator.SeekGE(encodeSegmentEnd(after)) {
-			if after, err = decodeEntrySegment(iterator.Key()); err != nil {
+			after, err = decodeEntrySegment(iterator.Key())
+			if err != nil {
 				return err
 			}
 			keys = append(keys, after)
@@ -293,7 +298,8 @@ func (x *chunkIndex) listSegmentsBelow(endKey []byte, after record.SegmentKey, m
 // findCandidate returns the first file from the given one that the reclaimer has to examine.
 func (x *chunkIndex) findCandidate(from fileID) (file fileID, exists bool, err error) {
 	err = x.iterateRange(encodeFileKey(candidatePrefix, from), []byte{candidatePrefix + 1}, func(iterator *pebble.Iterator) error {
-		if exists = iterator.First(); exists {
+		exists = iterator.First()
+		if exists {
 			file = fileID(binary.BigEndian.Uint64(iterator.Key()[1:]))
 		}
 		return nil
@@ -337,7 +343,8 @@ func (x *chunkIndex) removeEntries(headers []recordHeader) error {
 func (x *chunkIndex) moveEntries(relocations []relocation, input, output fileID) error {
 	removedBytes, removedErr := x.getNumber(encodeFileKey(removedBytesPrefix, input))
 	indexedBytes, indexedErr := x.getNumber(encodeFileKey(indexedBytesPrefix, output))
-	if err := cmp.Or(removedErr, indexedErr); err != nil {
+	err := cmp.Or(removedErr, indexedErr)
+	if err != nil {
 		return err
 	}
 	x.hasUnsyncedRemovals = true

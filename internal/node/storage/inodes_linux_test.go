@@ -28,10 +28,11 @@ func runWithFewInodes(t *testing.T, test func(directory string)) {
 			const script = `mount -t tmpfs -o nr_inodes=256,size=256m tmpfs "$0" && BATON_TEST_MOUNT="$0" exec "$@"`
 			return exec.Command("unshare", append([]string{"--map-root-user", "--mount", "sh", "-c", script, t.TempDir()}, arguments...)...).CombinedOutput()
 		}
-		if output, err := runWithMount("true"); err != nil {
+		output, err := runWithMount("true")
+		if err != nil {
 			t.Skipf("cannot mount a tmpfs in a private namespace: %v: %s", err, output)
 		}
-		output, err := runWithMount(os.Args[0], "-test.run=^"+t.Name()+"$")
+		output, err = runWithMount(os.Args[0], "-test.run=^"+t.Name()+"$")
 		require.NoError(t, err, "%s", output)
 		return
 	}

@@ -179,13 +179,15 @@ func (m *storeModel) startRegisterWrite(injectsError bool) {
 
 func (m *storeModel) checkRegisterReads(state map[string]string) {
 	from, end, maxCount := m.generateRegisterKey(), m.generateRegisterKey(), m.random.IntN(8)
-	if value, err := m.store.Registers().Get(from); m.checkSuccess(err) {
+	value, err := m.store.Registers().Get(from)
+	if m.checkSuccess(err) {
 		expected, exists := state[from]
 		require.True(m.t, exists == (value != nil) && expected == string(value), "value of key %q differs", from)
 	}
 	keys := slices.DeleteFunc(slices.Sorted(maps.Keys(state)), func(key string) bool { return key < from || key >= end })
 	for _, scan := range []func(string, string, int) ([]env.KeyValue, error){m.store.Registers().Scan, m.store.Registers().ScanReverse} {
-		if entries, err := scan(from, end, maxCount); m.checkSuccess(err) {
+		entries, err := scan(from, end, maxCount)
+		if m.checkSuccess(err) {
 			require.Equal(m.t, min(maxCount, len(keys)), len(entries))
 			for index, entry := range entries {
 				require.True(m.t, entry.Key == keys[index] && string(entry.Value) == state[entry.Key], "entry %d differs", index)

@@ -74,7 +74,8 @@ func (s *chunkStore) readChunks(key record.SegmentKey, from, end protocol.Offset
 	defer reader.closeFile()
 	for _, header := range headers {
 		var payload []byte
-		if payload, err = reader.readPayload(header, make([]byte, header.countRecordBytes())); err != nil {
+		payload, err = reader.readPayload(header, make([]byte, header.countRecordBytes()))
+		if err != nil {
 			break
 		}
 		chunks = append(chunks, protocol.Chunk{ChunkHeader: header.ChunkHeader, Payload: payload})
@@ -131,7 +132,8 @@ func (s *chunkStore) verifyRecords(headers []recordHeader) (protocol.Offset, err
 	var buffer []byte
 	for _, header := range headers {
 		buffer = slices.Grow(buffer, int(header.countRecordBytes()))
-		if _, err := reader.readPayload(header, buffer[:header.countRecordBytes()]); err != nil {
+		_, err := reader.readPayload(header, buffer[:header.countRecordBytes()])
+		if err != nil {
 			return header.Offset, err
 		}
 	}
@@ -162,16 +164,20 @@ func (r *recordReader) readPayload(header recordHeader, buffer []byte) ([]byte, 
 			return payload, nil
 		}
 	}
-	if exists, err := r.store.index.hasEntry(header); !exists {
-		return nil, cmp.Or(err, errStaleEntry)
+	exists, lookupErr := r.store.index.hasEntry(header)
+	if !exists {
+		return nil, cmp.Or(lookupErr, errStaleEntry)
 	}
 	err = newReadError(header.key, header.Offset, errors.Join(env.ErrCorrupt, err))
 	if r.file == nil {
 		r.store.reportDamagedFile(location{file: header.location.file}, err.Error())
-	} else if info, statErr := r.file.Stat(); statErr == nil && info.Size() < header.getEndPosition() {
-		r.store.reportDamagedFile(location{header.location.file, info.Size()}, err.Error())
 	} else {
-		r.store.reportCorruption(header.location, &header.key, err.Error())
+		info, statErr := r.file.Stat()
+		if statErr == nil && info.Size() < header.getEndPosition() {
+			r.store.reportDamagedFile(location{header.location.file, info.Size()}, err.Error())
+		} else {
+			r.store.reportCorruption(header.location, &header.key, err.Error())
+		}
 	}
 	return nil, err
 }

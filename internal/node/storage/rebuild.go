@@ -24,7 +24,8 @@ func (x *chunkIndex) markIncomplete() {
 
 // checkComplete returns an error unless the index can be trusted to free space.
 func (x *chunkIndex) checkComplete() error {
-	if err := x.getError(); err != nil || x.rebuild.Load() == nil {
+	err := x.getError()
+	if err != nil || x.rebuild.Load() == nil {
 		return err
 	}
 	return errIndexIncomplete
@@ -34,14 +35,16 @@ func (x *chunkIndex) checkComplete() error {
 func runQuery[T any](index *chunkIndex, query func() (T, error)) (result T, err error) {
 	tryQuery := func() {
 		// The lock is unavailable only during a rebuild.
-		if err = errIndexIncomplete; index.queryMutex.TryRLock() {
+		err = errIndexIncomplete
+		if index.queryMutex.TryRLock() {
 			defer index.queryMutex.RUnlock()
 			if index.rebuild.Load() == nil {
 				result, err = query()
 			}
 		}
 	}
-	if tryQuery(); errors.Is(err, errIndexIncomplete) || errors.Is(err, errCorruptDatabase) {
+	tryQuery()
+	if errors.Is(err, errIndexIncomplete) || errors.Is(err, errCorruptDatabase) {
 		index.waitForRebuild()
 		tryQuery()
 	}
@@ -68,7 +71,8 @@ func (r *reclaimer) rebuildIndexIfRequested() error {
 	if r.index.isCorrupt.Load() {
 		r.index.markIncomplete() // it was found during start-up or the previous rebuild
 	}
-	if err := r.getFailure(); err != nil || r.index.rebuild.Load() == nil {
+	err := r.getFailure()
+	if err != nil || r.index.rebuild.Load() == nil {
 		return err
 	}
 	firstNewFile, err := r.replaceIndex()
@@ -83,14 +87,17 @@ func (r *reclaimer) rebuildIndexIfRequested() error {
 		return err
 	}
 	oldFileCount, _ := slices.BinarySearch(files, firstNewFile)
-	if _, err := indexFiles(r.chunkDirectory, r.index, files[:oldFileCount], checkpoint{}, nil); err != nil {
+	_, err = indexFiles(r.chunkDirectory, r.index, files[:oldFileCount], checkpoint{}, nil)
+	if err != nil {
 		return err
 	}
 	r.index.hasUnsyncedRemovals = true
-	if err := r.index.syncRemovals(); err != nil {
+	err = r.index.syncRemovals()
+	if err != nil {
 		return err
 	}
-	if err := r.index.removeMarker(); err != nil {
+	err = r.index.removeMarker()
+	if err != nil {
 		return err
 	}
 	close(r.index.rebuild.Swap(nil).completed)
@@ -107,7 +114,8 @@ func (r *reclaimer) replaceIndex() (fileID, error) {
 	err := r.closeActiveFile(func() error {
 		firstNewFile = fileID(r.writer.activeFileID.Load())
 		failStopFS{r.files, r.disk}.runModification(r.index.replaceWithEmpty)
-		if err := r.getFailure(); err != nil {
+		err := r.getFailure()
+		if err != nil {
 			return err
 		}
 		return r.index.update(func(batch *indexBatch) { batch.setCheckpoint(newCheckpoint(firstNewFile)) })

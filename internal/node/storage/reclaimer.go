@@ -147,13 +147,15 @@ func (r *reclaimer) deleteSegments() (deletions []deletion, err error) {
 	if len(extents) == 0 {
 		return deletions, r.getFailure()
 	}
-	if err := r.index.syncRemovals(); err != nil {
+	err = r.index.syncRemovals()
+	if err != nil {
 		return deletions, err
 	}
 	for file, fileExtents := range extents {
 		r.cancelPostponement(file)
 		// Space that is not freed here is freed when the file is compacted or removed.
-		if err := r.punchHoles(file, fileExtents); err != nil {
+		err := r.punchHoles(file, fileExtents)
+		if err != nil {
 			r.Logger.Warn("cannot punch holes", "path", r.getFilePath(file), "error", err)
 		}
 	}
@@ -161,7 +163,8 @@ func (r *reclaimer) deleteSegments() (deletions []deletion, err error) {
 }
 
 func (r *reclaimer) removeSegmentEntries(target deletion, onRemoved func(recordHeader)) error {
-	if err := r.index.checkComplete(); err != nil {
+	err := r.index.checkComplete()
+	if err != nil {
 		return err
 	}
 	for seekKey := appendOffsetKey(nil, target.key, 0); ; {
@@ -175,7 +178,8 @@ func (r *reclaimer) removeSegmentEntries(target deletion, onRemoved func(recordH
 		if err != nil || len(page) == 0 {
 			return err
 		}
-		if err := r.index.removeEntries(page); err != nil {
+		err = r.index.removeEntries(page)
+		if err != nil {
 			return err
 		}
 		for _, header := range page {
@@ -187,13 +191,15 @@ func (r *reclaimer) removeSegmentEntries(target deletion, onRemoved func(recordH
 
 func (r *reclaimer) punchHoles(id fileID, extents []extent) error {
 	// A file without live records is about to be removed.
-	if liveBytes, err := r.index.countLiveBytes(id); err != nil || liveBytes == 0 {
+	liveBytes, err := r.index.countLiveBytes(id)
+	if err != nil || liveBytes == 0 {
 		return err
 	}
 	return r.modifyChunkFile(id, func(file writableFile) error {
 		sliceStart := time.Now()
 		for _, hole := range findWholeBlocks(extents) {
-			if err := file.PunchHole(hole.start, hole.end-hole.start); err != nil {
+			err := file.PunchHole(hole.start, hole.end-hole.start)
+			if err != nil {
 				return r.classifyError(ignoreError(err, errors.ErrUnsupported))
 			}
 			if time.Since(sliceStart) > punchTimeSlice {

@@ -22,7 +22,8 @@ const maxStartupRebuildFiles = 4
 // recoverIndex indexes the records from start on, and returns the ID of the next file to write.
 func recoverIndex(directory *chunkDirectory, index *chunkIndex, start checkpoint) (fileID, error) {
 	// The reclaimer rebuilds an index that is found corrupt here.
-	if err := ignoreError(checkFileLengths(directory, index), errCorruptDatabase); err != nil {
+	err := ignoreError(checkFileLengths(directory, index), errCorruptDatabase)
+	if err != nil {
 		return 0, err
 	}
 	files, err := directory.listFiles(start.file)
@@ -49,7 +50,8 @@ func recoverIndex(directory *chunkDirectory, index *chunkIndex, start checkpoint
 	if err != nil {
 		return 0, err
 	}
-	if err := directory.failOnError(index.Flush()); err != nil {
+	err = directory.failOnError(index.Flush())
+	if err != nil {
 		return 0, err
 	}
 	directory.removeEndMarkers(markerNames)
@@ -91,7 +93,8 @@ func indexFiles(directory *chunkDirectory, index *chunkIndex, files []fileID, st
 		if file == start.file {
 			recovery.progress, recovery.contiguousEnd, recovery.indexedEnd = start, start.position, start.position
 		}
-		if err := directory.modifyChunkFile(file, recovery.recoverFile); errors.Is(err, errUnreadableFile) {
+		err := directory.modifyChunkFile(file, recovery.recoverFile)
+		if errors.Is(err, errUnreadableFile) {
 			continue
 		} else if err != nil {
 			return recoveredEnd, err
@@ -126,11 +129,13 @@ type fileRecovery struct {
 
 func (r *fileRecovery) recoverFile(file writableFile) error {
 	// After a process crash, readable data may still be only in the page cache.
-	if err := r.directory.runSync(file.SyncData); err != nil {
+	err := r.directory.runSync(file.SyncData)
+	if err != nil {
 		return err
 	}
 	// After a failed sync, Linux keeps the unwritten pages as clean ones, and this sync succeeds.
-	if err := file.DropCachedPages(); err != nil {
+	err = file.DropCachedPages()
+	if err != nil {
 		return err
 	}
 	hasUnreadableBlock, err := r.directory.scanFile(r.progress.location, r.visitRecord)
@@ -140,8 +145,11 @@ func (r *fileRecovery) recoverFile(file writableFile) error {
 	r.classifyDamage()
 	if hasUnreadableBlock {
 		r.directory.reportCorruption(r.progress.location, nil, "file has unreadable blocks")
-	} else if err := file.Truncate(roundUpToBlock(r.progress.position)); err != nil { // frees the preallocation
-		return err
+	} else {
+		err := file.Truncate(roundUpToBlock(r.progress.position))
+		if err != nil { // frees the preallocation
+			return err
+		}
 	}
 	return r.index.update(func(batch *indexBatch) {
 		r.writePage(batch)

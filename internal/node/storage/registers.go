@@ -69,7 +69,8 @@ func openRegisterStore(disk *disk) (*registerStore, error) {
 func (s *registerStore) loadCommitNumber() error {
 	number, numberErr := s.database.getNumber([]byte(commitNumberKey))
 	count, countErr := s.database.getNumber([]byte(commitCountKey))
-	if err := cmp.Or(numberErr, countErr); err != nil {
+	err := cmp.Or(numberErr, countErr)
+	if err != nil {
 		return err
 	}
 	if number != count {
@@ -111,7 +112,8 @@ func (s *registerStore) Query(query func(env.RegisterReader) error, done func(er
 func (s *registerStore) Get(key string) ([]byte, error) {
 	s.closeMutex.RLock()
 	defer s.closeMutex.RUnlock()
-	if err := s.checkReadable(); err != nil {
+	err := s.checkReadable()
+	if err != nil {
 		return nil, err
 	}
 	if value, isPending := s.getPendingValue(key); isPending {
@@ -123,7 +125,8 @@ func (s *registerStore) Get(key string) ([]byte, error) {
 func (s *registerStore) getPendingValue(key string) (value []byte, isPending bool) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if value, isPending = s.queued.values[key]; !isPending {
+	value, isPending = s.queued.values[key]
+	if !isPending {
 		value, isPending = s.committing.values[key]
 	}
 	return value, isPending
@@ -140,7 +143,8 @@ func (s *registerStore) ScanReverse(from, end string, maxCount int) ([]env.KeyVa
 func (s *registerStore) scanRange(from, end string, maxCount int, isReverse bool) (entries []env.KeyValue, err error) {
 	s.closeMutex.RLock()
 	defer s.closeMutex.RUnlock()
-	if err := s.checkReadable(); err != nil || from >= end || maxCount <= 0 {
+	err = s.checkReadable()
+	if err != nil || from >= end || maxCount <= 0 {
 		return nil, err
 	}
 	pending, iterator, err := s.openRange(from, end)
@@ -157,7 +161,8 @@ func (s *registerStore) scanRange(from, end string, maxCount int, isReverse bool
 			entries = append(entries, env.KeyValue{Key: key, Value: append([]byte{}, iterator.Value()...)})
 		}
 	}
-	if err := iterator.Close(); err != nil {
+	err = iterator.Close()
+	if err != nil {
 		return nil, s.database.checkReadError(err)
 	}
 	for key, value := range pending {

@@ -78,7 +78,8 @@ func (w *fileWindow) readRange(target []byte, position int64) error {
 		w.hasUnreadableBlock = true
 		return nil
 	}
-	if err := w.readRange(target[:split], position); err != nil {
+	err = w.readRange(target[:split], position)
+	if err != nil {
 		return err
 	}
 	return w.readRange(target[split:], position+split)
@@ -104,12 +105,14 @@ func (d *chunkDirectory) scanFile(start location, visit func(scannedRecord) erro
 func (m recordMarker) scanRecords(file fileID, window *fileWindow, visit func(scannedRecord) error) error {
 	var skippedData, skippedHole bool
 	for consumedBytes := 0; ; {
-		if err := window.advance(consumedBytes); err != nil || len(window.data) < fixedHeaderBytes {
+		err := window.advance(consumedBytes)
+		if err != nil || len(window.data) < fixedHeaderBytes {
 			return err
 		}
 		header, syncedLength, isValid := m.decodeHeader(window.data, location{file, window.position})
 		if !isValid {
-			if consumedBytes = 1 + bytes.Index(window.data[1:], m[:]); consumedBytes == 0 {
+			consumedBytes = 1 + bytes.Index(window.data[1:], m[:])
+			if consumedBytes == 0 {
 				consumedBytes = len(window.data) - markerBytes + 1
 			}
 			skippedData = skippedData || !isZero(window.data[:consumedBytes])
@@ -118,7 +121,8 @@ func (m recordMarker) scanRecords(file fileID, window *fileWindow, visit func(sc
 		}
 		consumedBytes = min(int(header.countRecordBytes()), len(window.data))
 		scanned := scannedRecord{header, syncedLength, window.data[:consumedBytes], skippedData && !skippedHole}
-		if err := visit(scanned); err != nil {
+		err = visit(scanned)
+		if err != nil {
 			return err
 		}
 		// A hole that starts in a deleted record may cover the header of the next one.

@@ -32,7 +32,8 @@ func (d *stallDetector) startCall() (startPoll int) {
 func (d *stallDetector) finishCall(startPoll int) {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
-	if d.pendingCounts[startPoll]--; d.pendingCounts[startPoll] == 0 {
+	d.pendingCounts[startPoll]--
+	if d.pendingCounts[startPoll] == 0 {
 		delete(d.pendingCounts, startPoll)
 	}
 }
@@ -49,7 +50,8 @@ func (d *stallDetector) advancePoll() (isStalled bool) {
 
 func (d *disk) checkStall() {
 	isStalled := d.stalls.advancePoll()
-	if d.stalls.isStalled.Swap(isStalled) != isStalled {
+	wasStalled := d.stalls.isStalled.Swap(isStalled)
+	if wasStalled != isStalled {
 		d.Logger.Error("disk changed between stalled and responsive", "directory", d.Directory, "is_stalled", isStalled, "timeout", (maxStallPolls * spacePollInterval).String())
 	}
 }

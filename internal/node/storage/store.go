@@ -108,7 +108,8 @@ func openStore(config Config, files fileSystem, limits limits) (*Store, error) {
 	if err != nil {
 		return nil, err
 	}
-	if err := disk.releaseBallast(); err != nil {
+	err = disk.releaseBallast()
+	if err != nil {
 		return nil, errors.Join(err, lock.Close())
 	}
 	chunks, err := openChunkStore(disk)

@@ -19,7 +19,8 @@ func (f allocationTruncatingFS) OpenWritable(path string, isDirect bool) (writab
 }
 
 func (f allocationTruncatingFile) Allocate(position, length int64) error {
-	if err := f.Truncate(0); err != nil {
+	err := f.Truncate(0)
+	if err != nil {
 		return err
 	}
 	return f.writableFile.Allocate(position, length)

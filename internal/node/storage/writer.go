@@ -217,7 +217,8 @@ func (w *chunkWriter) takeBatch() *chunkBatch {
 		byteCount += w.queue[count].recordBytes
 	}
 	batch.requests, batch.recordBytes, batch.dueTime = w.queue[:count], int64(byteCount), w.dueTime
-	if w.queue = w.queue[count:]; len(w.queue) == 0 {
+	w.queue = w.queue[count:]
+	if len(w.queue) == 0 {
 		w.queue = make([]writeRequest, 0, min(count+count/4, 1024))
 	} else {
 		w.dueTime = w.queue[0].queuedAt
@@ -245,8 +246,9 @@ func (w *chunkWriter) prepareBatch(batch *chunkBatch) (err error) {
 			onFileClosed()
 		}
 	}
-	if err := w.getFailure(); err != nil {
-		return err
+	failure := w.getFailure()
+	if failure != nil {
+		return failure
 	}
 	batch.start = location{file: fileID(w.activeFileID.Load())}
 	if w.file != nil {
@@ -260,11 +262,13 @@ func (w *chunkWriter) prepareBatch(batch *chunkBatch) (err error) {
 			w.createEndMarker(*w.lastClosed)
 			w.lastClosed = nil
 		}
-		if w.file, err = createActiveFile(w.chunkDirectory, batch.start.file); err != nil {
+		w.file, err = createActiveFile(w.chunkDirectory, batch.start.file)
+		if err != nil {
 			return w.classifyError(err)
 		}
 	}
-	if err = w.file.extendLength(roundUpToBlock(batch.recordBytes)); err == nil {
+	err = w.file.extendLength(roundUpToBlock(batch.recordBytes))
+	if err == nil {
 		batch.file = w.file
 	}
 	return err

@@ -13,7 +13,8 @@ func Listen(address string) (net.Listener, error) {
 		return nil, err
 	}
 	tcpListener := inner.(*net.TCPListener)
-	if socket, err := tcpListener.SyscallConn(); err == nil {
+	socket, err := tcpListener.SyscallConn()
+	if err == nil {
 		_ = raiseReceiveBuffer(socket, initialReceiveBytes) // Without it, the window only opens later.
 	}
 	return listener{tcpListener}, nil
@@ -26,7 +27,8 @@ func (l listener) Accept() (net.Conn, error) {
 	if err != nil {
 		return nil, err
 	}
-	if socket, err := conn.SyscallConn(); err == nil {
+	socket, err := conn.SyscallConn()
+	if err == nil {
 		_ = SelectBBR(socket) // The transport warns of a failure.
 	}
 	return conn, nil

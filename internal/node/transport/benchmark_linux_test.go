@@ -52,7 +52,8 @@ func measureTransport(b *testing.B, sender, receiver *testNode, lane env.Lane, p
 	latencies, done, origin := make([]time.Duration, 0, b.N*messageCount), make(chan struct{}), time.Now()
 	receiver.loop.Run(func() {
 		receiver.onMessage = func(message receivedMessage) {
-			if latencies = append(latencies, time.Since(origin)-time.Duration(message.index)); len(latencies) == b.N*messageCount {
+			latencies = append(latencies, time.Since(origin)-time.Duration(message.index))
+			if len(latencies) == b.N*messageCount {
 				close(done)
 			}
 		}
@@ -85,13 +86,15 @@ func measurePlainTLS(b *testing.B, payloadBytes, messageCount int, interval time
 	defer accepted.Close()
 	client, payload, done := tls.Client(dialed, config), make([]byte, payloadBytes*messageCount), make(chan struct{})
 	go func() {
-		if _, err := io.CopyN(io.Discard, tls.Server(accepted, config), int64(b.N*len(payload))); err == nil {
+		_, err := io.CopyN(io.Discard, tls.Server(accepted, config), int64(b.N*len(payload)))
+		if err == nil {
 			close(done)
 		}
 	}()
 	require.NoError(b, client.Handshake())
 	return measurePacedCPUTime(b, interval, func() {
-		if _, err := client.Write(payload); err != nil {
+		_, err := client.Write(payload)
+		if err != nil {
 			b.Fatal(err)
 		}
 	}, done) / time.Duration(messageCount)

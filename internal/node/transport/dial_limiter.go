@@ -42,7 +42,8 @@ func isPreferredDialer(self, peer topology.NodeID) bool {
 // acquireSlot waits for a slot. Unless isPreferred, it waits in the FIFO queue twice, which gives
 // a peer that starts at the same time the chance to connect first.
 func (l *dialLimiter) acquireSlot(ctx context.Context, isPreferred bool) (releaseSlot func(), err error) {
-	if err := l.slots.Acquire(ctx, 1); err != nil {
+	err = l.slots.Acquire(ctx, 1)
+	if err != nil {
 		return nil, err
 	}
 	releaseOnce := sync.OnceFunc(func() { l.slots.Release(1) })

@@ -23,7 +23,8 @@ func (r *reassembler) addFrame(lane env.Lane, next frame) (whole frame, isComple
 	if !next.isFragment() {
 		return next, true
 	}
-	if r.byteCount += int64(len(next.body)); r.byteCount <= env.MaxMessageBytes && len(next.body) > 0 {
+	r.byteCount += int64(len(next.body))
+	if r.byteCount <= env.MaxMessageBytes && len(next.body) > 0 {
 		r.fragments = append(r.fragments, next)
 	}
 	if next.flags&flagMoreFragments != 0 {

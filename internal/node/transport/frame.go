@@ -55,7 +55,8 @@ func encodeFrame(buffer []byte, envelope env.Envelope) (encoded frame, err error
 	} else {
 		encoded.body, err = env.AppendMessage(buffer, envelope.Message)
 	}
-	if err = cmp.Or(err, checkBodyLength(encoded.kind, int64(encoded.countBodyBytes()))); err != nil {
+	err = cmp.Or(err, checkBodyLength(encoded.kind, int64(encoded.countBodyBytes())))
+	if err != nil {
 		return frame{kind: placeholderKind}, err
 	}
 	if envelope.IsReply {
@@ -114,7 +115,8 @@ type frameReader struct {
 }
 
 func (r *frameReader) readFrame() (frame, error) {
-	if _, err := io.ReadFull(r.source, r.header[:]); err != nil {
+	_, err := io.ReadFull(r.source, r.header[:])
+	if err != nil {
 		return frame{}, err
 	}
 	length := binary.BigEndian.Uint32(r.header[:])
@@ -124,10 +126,11 @@ func (r *frameReader) readFrame() (frame, error) {
 		kind:      env.Kind(binary.BigEndian.Uint16(r.header[16:])),
 		flags:     r.header[18],
 	}
-	if err := checkBodyLength(result.kind, int64(length)); err != nil {
+	err = checkBodyLength(result.kind, int64(length))
+	if err != nil {
 		return frame{}, err
 	}
 	result.allocateBody(r.lane, int(length))
-	_, err := io.ReadFull(r.source, result.body)
+	_, err = io.ReadFull(r.source, result.body)
 	return result, err
 }

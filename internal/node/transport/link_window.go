@@ -55,7 +55,8 @@ func (w *linkWindow) isActive() bool { return w.sizeBytes > 0 }
 
 // takeFreeBytes records inFlightBytes, and returns how many more bytes may be written.
 func (w *linkWindow) takeFreeBytes(inFlightBytes int) int {
-	if w.peakBytes = max(w.peakBytes, inFlightBytes); !w.isActive() {
+	w.peakBytes = max(w.peakBytes, inFlightBytes)
+	if !w.isActive() {
 		return maxBatchBytes
 	}
 	return w.sizeBytes - inFlightBytes

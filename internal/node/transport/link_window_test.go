@@ -60,7 +60,8 @@ func TestLongerRouteLimitsNoLink(t *testing.T) {
 		l := newModelMonitor()
 		for index := range 100 {
 			l.window.takeFreeBytes(cmp.Or(l.window.sizeBytes, 1000*modelPacketBytes))
-			if l.recordPackets(1000, lostCount); index < 3 { // The retransmissions after an outage.
+			l.recordPackets(1000, lostCount)
+			if index < 3 { // The retransmissions after an outage.
 				l.recordPackets(0, 500)
 			}
 			l.addSample([]time.Duration{modelRoundTrip + time.Duration(30+index%3)*time.Millisecond}, l.sampleTime.Add(modelRoundTrip))

@@ -50,7 +50,8 @@ func (m *pathMonitor) measurePath(connections []*connection, now time.Time) {
 
 // addSample takes the round trip of each connection in use.
 func (m *pathMonitor) addSample(roundTrips []time.Duration, now time.Time) {
-	if m.roundTrip = m.baseRoundTrip; len(roundTrips) > 0 {
+	m.roundTrip = m.baseRoundTrip
+	if len(roundTrips) > 0 {
 		slices.Sort(roundTrips)
 		m.roundTrip = roundTrips[(len(roundTrips)-1)/2]
 	}

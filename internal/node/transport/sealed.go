@@ -63,7 +63,8 @@ func newRecordCiphers(state tls.ConnectionState, isDialer bool) (sending, receiv
 // startRecord sets aead and nonce for the next record.
 func (c *recordCipher) startRecord() error {
 	if c.recordCount%recordsPerKey == 0 {
-		if err := c.deriveKey(c.recordCount / recordsPerKey); err != nil {
+		err := c.deriveKey(c.recordCount / recordsPerKey)
+		if err != nil {
 			return fmt.Errorf("derive the key of sealed record %d: %w", c.recordCount, err)
 		}
 	}
@@ -89,7 +90,8 @@ func (c *recordCipher) deriveKey(keyIndex uint64) error {
 func (c *recordCipher) appendRecords(batch, plaintext []byte) ([]byte, error) {
 	batch = slices.Grow(batch, len(plaintext)+(len(plaintext)/maxRecordPlaintextBytes+1)*sealedOverheadBytes)
 	for part := range slices.Chunk(plaintext, maxRecordPlaintextBytes) {
-		if err := c.startRecord(); err != nil {
+		err := c.startRecord()
+		if err != nil {
 			return batch, err
 		}
 		batch = binary.BigEndian.AppendUint16(batch, uint16(len(part)))
@@ -147,7 +149,8 @@ func (r *sealedReader) openRecord(destination []byte) (plaintext []byte, isInDes
 	if err != nil {
 		return nil, false, err
 	}
-	if err := r.cipher.startRecord(); err != nil {
+	err = r.cipher.startRecord()
+	if err != nil {
 		return nil, false, err
 	}
 	ciphertext := record[sealedLengthBytes : length+sealedOverheadBytes]

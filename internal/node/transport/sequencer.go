@@ -93,7 +93,8 @@ func (s *sequencer) deliverReadyFrames(deliver func([]frame)) {
 	s.mutex.Lock()
 	s.bufferedBytes -= byteCount
 	s.deliveredSequence += uint32(len(frames))
-	if s.isDelivering = false; s.advanced != nil {
+	s.isDelivering = false
+	if s.advanced != nil {
 		close(s.advanced)
 		s.advanced = nil
 	}

@@ -68,7 +68,8 @@ func FuzzReassembly(f *testing.F) {
 		for _, index := range random.Perm(len(frames)) {
 			s.submitFrames(t.Context(), frames[index:index+1], func(ordered []frame) {
 				for _, next := range ordered {
-					if whole, isComplete := r.addFrame(env.LaneRead, next); isComplete {
+					whole, isComplete := r.addFrame(env.LaneRead, next)
+					if isComplete {
 						require.Equal(t, string(expected[0]), string(whole.body))
 						require.Equal(t, frame{kind: 7, requestID: 9, flags: flagReply}, frame{kind: whole.kind, requestID: whole.requestID, flags: whole.flags})
 						expected = expected[1:]

@@ -237,7 +237,8 @@ func (s *batchSocket) writeBatch(write func() (int, error)) error {
 		return nil
 	}
 	byteCount, err := write()
-	if s.batch = s.batch[byteCount:]; len(s.batch) == 0 {
+	s.batch = s.batch[byteCount:]
+	if len(s.batch) == 0 {
 		s.batchPool.putBuffer(s.batchBuffer)
 		s.batch, s.batchBuffer = nil, nil
 	}

@@ -39,7 +39,8 @@ func (s *batchSocket) tryRead(descriptor uintptr) (isDone bool) {
 
 // writeAvailable writes as much of batch as the socket has room for.
 func (s *batchSocket) writeAvailable() (int, error) {
-	if err := s.raw.Write(s.calls.write); err != nil {
+	err := s.raw.Write(s.calls.write)
+	if err != nil {
 		return 0, err
 	}
 	return s.calls.writtenBytes, s.calls.writeErr

@@ -156,7 +156,8 @@ func (s *striper) selectConnection(connections []*connection) (selected *connect
 			continue
 		}
 		s.updateSendState(c)
-		if maxBytes = c.stripe.roundToPackets(min(freeBytes, c.stripe.FreeWindowBytes, s.getPacedBytes(&c.stripe))); maxBytes > 0 {
+		maxBytes = c.stripe.roundToPackets(min(freeBytes, c.stripe.FreeWindowBytes, s.getPacedBytes(&c.stripe)))
+		if maxBytes > 0 {
 			return c, maxBytes
 		}
 		c.stripe.isWindowFull = true
@@ -166,7 +167,8 @@ func (s *striper) selectConnection(connections []*connection) (selected *connect
 	}
 	for _, c := range connections {
 		backlogBytes := max(c.stripe.WindowBytes/4, 2*c.stripe.PacketBytes) - c.countUnsentBytes()
-		if maxBytes = c.stripe.roundToPackets(backlogBytes); maxBytes > 0 && c.isUsable() && !c.stripe.IsReceiverFull {
+		maxBytes = c.stripe.roundToPackets(backlogBytes)
+		if maxBytes > 0 && c.isUsable() && !c.stripe.IsReceiverFull {
 			return c, maxBytes
 		}
 	}
@@ -198,7 +200,8 @@ func (s *striper) getPacedBytes(state *stripe) int {
 
 // roundToPackets rounds down, to at most one batch.
 func (s *stripe) roundToPackets(byteCount int) int {
-	if byteCount = min(byteCount, maxBatchBytes); s.PacketBytes == 0 || byteCount < max(s.PacketBytes, 2*fragmentOverheadBytes) {
+	byteCount = min(byteCount, maxBatchBytes)
+	if s.PacketBytes == 0 || byteCount < max(s.PacketBytes, 2*fragmentOverheadBytes) {
 		return 0
 	}
 	return byteCount - byteCount%s.PacketBytes
@@ -210,7 +213,8 @@ func (s *striper) takeFrames(nextSequence *uint32, maxBytes int) (taken []*sentF
 	takenCount := 0
 	for ; len(s.resends) > 0 && maxBytes > 0; s.resends = s.resends[1:] {
 		byteCount := s.resends[0].countBodyBytes()
-		if maxBytes -= byteCount + fragmentOverheadBytes; maxBytes < 0 && len(taken) > 0 {
+		maxBytes -= byteCount + fragmentOverheadBytes
+		if maxBytes < 0 && len(taken) > 0 {
 			break
 		}
 		taken, resentBytes = append(taken, s.resends[0]), resentBytes+byteCount

@@ -241,7 +241,8 @@ func TestCongestedLinkKeepsOrderAndDelaysNoOtherLane(t *testing.T) {
 	sender.waitForQueue(receiver, env.LaneControl, isFlushed)
 	resumeReceiver()
 	for index := 0; index < messageCount; {
-		if message := receiveValue(t, receiver.messages); message.lane == env.LaneMedia {
+		message := receiveValue(t, receiver.messages)
+		if message.lane == env.LaneMedia {
 			require.Equal(t, index, message.index)
 			index++
 		}

@@ -21,7 +21,8 @@ func (t *Transport) trackConnection(connection *connection, trustVersion uint64)
 }
 
 func (t *Transport) verifyConnection(connection *connection) {
-	if err := t.config.TLS.VerifyConnection(connection.tls.ConnectionState()); err != nil {
+	err := t.config.TLS.VerifyConnection(connection.tls.ConnectionState())
+	if err != nil {
 		t.config.Logger.Debug("closed a peer connection whose certificate is no longer valid", "peer", connection.peer.id, "error", err)
 		connection.cancel()
 	}

@@ -90,7 +90,8 @@ func (s *Sender) postEvent(event protocol.Event, sentAt time.Time) error {
 	body, encodeErr := json.Marshal(event)
 	signature, signErr := s.config.GetSecrets().signRequest(event.ID, sentAt, body)
 	request, err := http.NewRequestWithContext(s.ctx, http.MethodPost, s.config.URL, bytes.NewReader(body))
-	if err := errors.Join(encodeErr, signErr, err); err != nil {
+	err = errors.Join(encodeErr, signErr, err)
+	if err != nil {
 		return err
 	}
 	request.Header.Set("Content-Type", "application/json")
@@ -123,14 +124,16 @@ func (s *Sender) postEvent(event protocol.Event, sentAt time.Time) error {
 // own clock if the reply has a Date, and otherwise to now.
 func parseRetryAfter(header http.Header, now time.Time) time.Duration {
 	value := header.Get("Retry-After")
-	if seconds, err := strconv.ParseUint(value, 10, 32); err == nil || errors.Is(err, strconv.ErrRange) {
+	seconds, err := strconv.ParseUint(value, 10, 32)
+	if err == nil || errors.Is(err, strconv.ErrRange) {
 		return time.Duration(seconds) * time.Second
 	}
 	retryAt, err := http.ParseTime(value)
 	if err != nil {
 		return 0
 	}
-	if repliedAt, err := http.ParseTime(header.Get("Date")); err == nil {
+	repliedAt, err := http.ParseTime(header.Get("Date"))
+	if err == nil {
 		now = repliedAt
 	}
 	return retryAt.Sub(now)

@@ -28,7 +28,8 @@ type memoryNetwork struct {
 }
 
 func (n *memoryNetwork) Accept() (net.Conn, error) {
-	if conn, isOpen := <-n.accepted; isOpen {
+	conn, isOpen := <-n.accepted
+	if isOpen {
 		return conn, nil
 	}
 	return nil, net.ErrClosed

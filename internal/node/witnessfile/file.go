@@ -27,7 +27,8 @@ type File struct {
 // GetPath returns the path of the witness of a data directory: in the RuntimeDirectory of a systemd
 // service, and otherwise in /dev/shm.
 func GetPath(dataDirectory string) string {
-	if absolute, err := filepath.Abs(dataDirectory); err == nil {
+	absolute, err := filepath.Abs(dataDirectory)
+	if err == nil {
 		dataDirectory = absolute
 	}
 	runtimeDirectory, _, _ := strings.Cut(os.Getenv("RUNTIME_DIRECTORY"), ":")

@@ -51,7 +51,8 @@ func TestContractWitnessSurvivesItsProcessButNoReboot(t *testing.T) {
 		file := openFile(t, path, "a")
 		defer func() { file.Close() }()
 		runContract(t, func(isReboot bool) (*witness.Witness, topology.BootID) {
-			if require.NoError(t, file.Close()); isReboot {
+			require.NoError(t, file.Close())
+			if isReboot {
 				require.NoError(t, os.Remove(path))
 			}
 			file, boot = openFile(t, path, "a"), boot+1<<40
@@ -61,7 +62,8 @@ func TestContractWitnessSurvivesItsProcessButNoReboot(t *testing.T) {
 	t.Run("simulated", func(t *testing.T) {
 		node := world.New(world.Config{Map: world.NewMap(1, 1, 1)}).Nodes[0]
 		runContract(t, func(isReboot bool) (*witness.Witness, topology.BootID) {
-			if node.KillProcess(); isReboot {
+			node.KillProcess()
+			if isReboot {
 				node.Crash()
 			}
 			node.Start()
@@ -104,7 +106,8 @@ func TestLockedOrSharedFileIsRefused(t *testing.T) {
 func TestFileOnADiskIsRefused(t *testing.T) {
 	directory := t.TempDir()
 	var filesystem unix.Statfs_t
-	if require.NoError(t, unix.Statfs(directory, &filesystem)); filesystem.Type == unix.TMPFS_MAGIC {
+	require.NoError(t, unix.Statfs(directory, &filesystem))
+	if filesystem.Type == unix.TMPFS_MAGIC {
 		t.Skip("TMPDIR is on tmpfs")
 	}
 	t.Setenv("RUNTIME_DIRECTORY", directory+":/unused")

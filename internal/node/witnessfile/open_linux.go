@@ -37,8 +37,9 @@ func Open(path, identity string) (*File, error) {
 func mapFile(descriptor int, identity string) ([]byte, error) {
 	var filesystem unix.Statfs_t
 	var status unix.Stat_t
-	if err := errors.Join(unix.Fstatfs(descriptor, &filesystem), unix.Fstat(descriptor, &status)); err != nil {
-		return nil, err
+	statErr := errors.Join(unix.Fstatfs(descriptor, &filesystem), unix.Fstat(descriptor, &status))
+	if statErr != nil {
+		return nil, statErr
 	}
 	if filesystem.Type != unix.TMPFS_MAGIC {
 		return nil, fmt.Errorf("filesystem has type=%#x, expected tmpfs", filesystem.Type)
@@ -46,8 +47,9 @@ func mapFile(descriptor int, identity string) ([]byte, error) {
 	if int(status.Uid) != os.Geteuid() || status.Mode&0o077 != 0 || status.Nlink != 1 {
 		return nil, fmt.Errorf("expected a private file: uid=%d, mode=%#o, link_count=%d", status.Uid, status.Mode&0o777, status.Nlink)
 	}
-	if err := unix.Flock(descriptor, unix.LOCK_EX|unix.LOCK_NB); err != nil {
-		return nil, fmt.Errorf("locked by another process: %w", err)
+	flockErr := unix.Flock(descriptor, unix.LOCK_EX|unix.LOCK_NB)
+	if flockErr != nil {
+		return nil, fmt.Errorf("locked by another process: %w", flockErr)
 	}
 	// A store to an unallocated page of a full filesystem would raise SIGBUS.
 	byteCount := sha256.Size + 8*witness.CountWords(maxSegmentCount)

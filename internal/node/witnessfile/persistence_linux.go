@@ -65,7 +65,8 @@ func isHostSharedMemory(mount *procfs.MountInfo) bool {
 		return false
 	}
 	var root unix.Statx_t
-	if err := unix.Statx(unix.AT_FDCWD, mount.MountPoint, 0, unix.STATX_BTIME, &root); err != nil || root.Mask&unix.STATX_BTIME == 0 {
+	err := unix.Statx(unix.AT_FDCWD, mount.MountPoint, 0, unix.STATX_BTIME, &root)
+	if err != nil || root.Mask&unix.STATX_BTIME == 0 {
 		return false
 	}
 	initStartSeconds, err := getInitStartSeconds()

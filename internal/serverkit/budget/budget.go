@@ -95,7 +95,8 @@ func (b *Budget) AcquireUnits(ctx context.Context, units int, rank float64) (rel
 	}
 	startTime := time.Now()
 	return sync.OnceFunc(func() {
-		if delay := b.chargeCPUTime(startTime); delay > 0 {
+		delay := b.chargeCPUTime(startTime)
+		if delay > 0 {
 			time.AfterFunc(delay, func() { b.releaseUnits(units) })
 		} else {
 			b.releaseUnits(units)

@@ -23,7 +23,8 @@ func TestWaitersAreAdmittedByRankAndThenByArrival(t *testing.T) {
 		var order []int
 		for index, rank := range []float64{2, 1, 2, 0, 1} {
 			go func() {
-				if release, err := budget.AcquireUnits(t.Context(), 6, rank); assert.NoError(t, err) {
+				release, err := budget.AcquireUnits(t.Context(), 6, rank)
+				if assert.NoError(t, err) {
 					order = append(order, index)
 					release()
 				}
@@ -84,7 +85,8 @@ func TestCPUShareBoundsBusyTime(t *testing.T) {
 			for range 20 {
 				clients.Go(func() {
 					for ctx.Err() == nil {
-						if release, err := budget.AcquireSlot(ctx); err == nil {
+						release, err := budget.AcquireSlot(ctx)
+						if err == nil {
 							time.Sleep(taskDuration)
 							taskCount.Add(1)
 							release()

@@ -77,7 +77,8 @@ func Activate(conn net.Conn, priority Priority) error {
 	if c.state != stateIdle {
 		return nil
 	}
-	if err := c.limiter.addActive(priority); err != nil {
+	err := c.limiter.addActive(priority)
+	if err != nil {
 		return err
 	}
 	c.leaveState()

@@ -16,9 +16,11 @@ type recordTracker struct {
 func (r *recordTracker) addInput(data []byte) {
 	for len(data) > 0 {
 		count := min(r.remainingBytes, len(data))
-		if r.remainingBytes -= count; count == 0 {
+		r.remainingBytes -= count
+		if count == 0 {
 			count = copy(r.header[r.headerBytes:], data)
-			if r.headerBytes += count; r.headerBytes == len(r.header) {
+			r.headerBytes += count
+			if r.headerBytes == len(r.header) {
 				r.headerBytes, r.remainingBytes = 0, int(binary.BigEndian.Uint16(r.header[3:]))
 			}
 		}

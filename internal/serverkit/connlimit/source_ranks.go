@@ -46,7 +46,8 @@ func (r *sourceRanks) addHandshake(source netip.Prefix) (rank float64, remove fu
 		if isAdmitted {
 			r.admittedRank = max(r.admittedRank, rank)
 		}
-		if queued.handshakeCount--; queued.handshakeCount == 0 {
+		queued.handshakeCount--
+		if queued.handshakeCount == 0 {
 			delete(r.sources, source)
 		}
 	}

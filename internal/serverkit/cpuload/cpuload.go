@@ -37,7 +37,8 @@ type sample struct {
 
 // EnableSampling takes the first sample.
 func EnableSampling() {
-	if times, err := readCPUTimes(); err == nil {
+	times, err := readCPUTimes()
+	if err == nil {
 		latest.Store(&sample{cpuTimes: times, takenAt: time.Now()})
 	}
 }
@@ -58,7 +59,8 @@ func getSample(now time.Time) sample {
 	if now.Sub(previous.takenAt) >= sampleInterval && isSampling.CompareAndSwap(false, true) {
 		go func() {
 			defer isSampling.Store(false)
-			if times, err := readCPUTimes(); err == nil {
+			times, err := readCPUTimes()
+			if err == nil {
 				latest.Store(previous.computeNext(times, time.Now(), min(runtime.GOMAXPROCS(0), times.cpuCount), readOwnQuota()))
 			}
 		}()
@@ -71,7 +73,8 @@ func (s *sample) computeNext(times cpuTimes, now time.Time, cpuLimit int, quota 
 	next := &sample{cpuTimes: times, takenAt: now}
 	busySeconds, idleSeconds, processSeconds := times.busySeconds-s.busySeconds, max(0, times.idleSeconds-s.idleSeconds), times.processSeconds-s.processSeconds
 	elapsedSeconds := now.Sub(s.takenAt).Seconds()
-	if next.hostUtilization = processSeconds / elapsedSeconds / quota; busySeconds > 0 {
+	next.hostUtilization = processSeconds / elapsedSeconds / quota
+	if busySeconds > 0 {
 		next.hostUtilization = max(next.hostUtilization, busySeconds/(busySeconds+idleSeconds))
 	}
 	next.hostUtilization = min(1, next.hostUtilization) // A sample can span part of a further quota period.

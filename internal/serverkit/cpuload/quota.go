@@ -13,7 +13,8 @@ import (
 // readOwnQuota returns the number of CPUs that the process's cgroup allows, or infinity.
 func readOwnQuota() float64 {
 	var groups []procfs.Cgroup
-	if process, err := procfs.Self(); err == nil {
+	process, err := procfs.Self()
+	if err == nil {
 		groups, _ = process.Cgroups() // A kernel without cgroups has no quota.
 	}
 	return readQuota(cgroupFiles, groups)
@@ -37,7 +38,8 @@ func readQuota(root fs.FS, groups []procfs.Cgroup) float64 {
 				text = readFile("cpu", directory, "cpu.cfs_quota_us") + readFile("cpu", directory, "cpu.cfs_period_us")
 			}
 			var limit, period float64
-			if _, err := fmt.Sscan(text, &limit, &period); err == nil && limit > 0 && period > 0 {
+			_, err := fmt.Sscan(text, &limit, &period)
+			if err == nil && limit > 0 && period > 0 {
 				quota = min(quota, limit/period)
 			}
 		}

@@ -40,7 +40,8 @@ func sumCPULines(stat string, isAllowed func(index int) bool, isNice bool) (time
 	for line := range strings.Lines(stat) {
 		rest, isCPU := strings.CutPrefix(line, "cpu")
 		number, rest, _ := strings.Cut(rest, " ")
-		if index, err := strconv.ParseUint(number, 10, 16); !isCPU || err != nil || !isAllowed(int(index)) {
+		index, err := strconv.ParseUint(number, 10, 16)
+		if !isCPU || err != nil || !isAllowed(int(index)) {
 			continue
 		}
 		fields := strings.Fields(rest)

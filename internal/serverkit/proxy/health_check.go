@@ -22,13 +22,15 @@ func WaitForInput(input *bufio.Reader) error {
 	if first[0] == minHeader[0] {
 		_, _ = input.Peek(len(minHeader)) // The library parses only the buffered part of a version 1 header.
 	}
-	switch _, err := proxyproto.Read(input); {
+	_, err = proxyproto.Read(input)
+	switch {
 	case errors.Is(err, proxyproto.ErrNoProxyProtocol):
 		return nil
 	case err != nil:
 		return err
 	}
-	if _, err := input.Peek(1); err != nil {
+	_, err = input.Peek(1)
+	if err != nil {
 		return err
 	}
 	return errUnexpectedHeader

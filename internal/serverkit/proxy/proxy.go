@@ -23,7 +23,8 @@ type Sources []netip.Prefix
 func ParseSources(texts []string) (sources Sources, err error) {
 	for _, text := range texts {
 		prefix, err := netip.ParsePrefix(text)
-		if address, addressErr := netip.ParseAddr(text); addressErr == nil {
+		address, addressErr := netip.ParseAddr(text)
+		if addressErr == nil {
 			prefix, err = address.Prefix(address.BitLen())
 		}
 		if err != nil {
@@ -40,7 +41,8 @@ func (s Sources) containsAddress(address netip.Addr) bool {
 
 // ParseHost returns the IP address of text, which may have a port, or the zero value.
 func ParseHost(text string) netip.Addr {
-	if host, _, err := net.SplitHostPort(text); err == nil {
+	host, _, err := net.SplitHostPort(text)
+	if err == nil {
 		text = host
 	}
 	address, _ := netip.ParseAddr(text)

@@ -64,7 +64,8 @@ func (r *run) startWorkers(ctx context.Context, job load.Job) (err error) {
 func (r *run) startProgressReports(ctx context.Context) (stop func()) {
 	return startPeriodicTask(ctx, r.clock, r.ProgressInterval, func(_ context.Context, at time.Duration) {
 		// A failed worker also fails the call that the run is waiting for.
-		if progress, err := r.pool.GetProgress(); err == nil {
+		progress, err := r.pool.GetProgress()
+		if err == nil {
 			r.OnProgress(at, progress)
 		}
 	})

@@ -72,10 +72,12 @@ func (i *injector) startUnplannedFault(ctx context.Context, group *sync.WaitGrou
 // runSteps calls step at each of times. Once ctx ends, only overdue steps run.
 func (i *injector) runSteps(ctx context.Context, times []time.Duration, step func(ctx context.Context, at time.Duration) error) {
 	for _, at := range times {
-		if i.clock.SleepUntil(ctx, at) != nil && at > i.clock.Now() {
+		err := i.clock.SleepUntil(ctx, at)
+		if err != nil && at > i.clock.Now() {
 			return
 		}
-		if err := step(ctx, at); err != nil {
+		err = step(ctx, at)
+		if err != nil {
 			i.mutex.Lock()
 			i.result.InvalidReasons = append(i.result.InvalidReasons, fmt.Sprintf("the fault step at %v was not applied: %v", at, err))
 			i.mutex.Unlock()

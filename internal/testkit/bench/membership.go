@@ -26,7 +26,8 @@ func (r *localRun) applyChanges(ctx context.Context, monitor *monitor) *report.M
 	for _, change := range r.plan.ListChanges() {
 		description := fmt.Sprint(change.Type, " ", change.Nodes)
 		start := max(change.At, r.clock.Now())
-		if err := r.applyChange(ctx, change, monitor); err != nil {
+		err := r.applyChange(ctx, change, monitor)
+		if err != nil {
 			result.InvalidReasons = append(result.InvalidReasons, fmt.Sprintf("the change %q was not applied: %v", description, err))
 			break
 		}
@@ -36,7 +37,8 @@ func (r *localRun) applyChanges(ctx context.Context, monitor *monitor) *report.M
 }
 
 func (r *localRun) applyChange(ctx context.Context, change workload.Change, monitor *monitor) error {
-	if err := r.clock.SleepUntil(ctx, change.At); err != nil {
+	err := r.clock.SleepUntil(ctx, change.At)
+	if err != nil {
 		return err
 	}
 	arguments := []string{"cluster", string(change.Type)}
@@ -52,7 +54,8 @@ func (r *localRun) applyChange(ctx context.Context, change workload.Change, moni
 			members = append(members, node.process)
 		}
 	}
-	if err := r.runClientCommand(ctx, members, arguments); err != nil || change.Type == workload.FaultAdd {
+	err = r.runClientCommand(ctx, members, arguments)
+	if err != nil || change.Type == workload.FaultAdd {
 		return err
 	}
 	return applyToNodes(targets, func(node *nodeMonitor) error { return eraseNode(ctx, node) })
@@ -62,7 +65,8 @@ func (r *localRun) runClientCommand(ctx context.Context, servers []*localcluster
 	command := exec.CommandContext(ctx, r.Executable, arguments...)
 	command.Env = append(os.Environ(), "BATON_SERVER="+strings.Join(localcluster.ListURLs(servers...), ","),
 		"BATON_TOKEN="+r.cluster.Token, "BATON_TOKEN_FILE=", "BATON_CA_FILE="+r.getCAFile())
-	if output, err := command.CombinedOutput(); err != nil {
+	output, err := command.CombinedOutput()
+	if err != nil {
 		lines := strings.Split(strings.TrimSpace(string(output)), "\n")
 		return fmt.Errorf("%w: %s", err, lines[len(lines)-1])
 	}
@@ -73,7 +77,8 @@ func (r *localRun) runClientCommand(ctx context.Context, servers []*localcluster
 func eraseNode(ctx context.Context, node *nodeMonitor) error {
 	if node.process.GetPID() != 0 {
 		node.scrapeMetrics(ctx, finalScrapeTimeout)
-		if err := node.process.Terminate(); err != nil {
+		err := node.process.Terminate()
+		if err != nil {
 			return err
 		}
 	}

@@ -95,7 +95,8 @@ func (c *processController) replaceDisk(disk workload.Disk, snapshotDirectory st
 	if disk == workload.DiskSame {
 		return nil
 	}
-	if err := os.RemoveAll(c.process.DataDirectory); err != nil || disk == workload.DiskEmpty {
+	err := os.RemoveAll(c.process.DataDirectory)
+	if err != nil || disk == workload.DiskEmpty {
 		return err
 	}
 	return os.Rename(snapshotDirectory, c.process.DataDirectory)
@@ -105,7 +106,8 @@ func (c *processController) replaceDisk(disk workload.Disk, snapshotDirectory st
 // everything while the node runs, so that the pause for the last pass is short.
 func (c *processController) takeSnapshot(directory string) error {
 	snapshot := &snapshot{source: c.process.DataDirectory, destination: directory}
-	if err := snapshot.copyChanges(); err != nil || c.isStopped || c.isPaused.Load() {
+	err := snapshot.copyChanges()
+	if err != nil || c.isStopped || c.isPaused.Load() {
 		return err
 	}
 	return errors.Join(snapshot.copyChanges(), c.process.Pause(), snapshot.copyChanges(), c.process.Resume())

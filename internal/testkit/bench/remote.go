@@ -45,21 +45,25 @@ func RunRemote(ctx context.Context, options RemoteOptions) (*report.Measurements
 	if err != nil {
 		return nil, err
 	}
-	if err := r.startWorkers(ctx, job); err != nil {
+	err = r.startWorkers(ctx, job)
+	if err != nil {
 		return nil, err
 	}
 	defer r.pool.Close()
-	if r.clock = workload.NewClock(options.Start); r.clock.Now() > 0 {
+	r.clock = workload.NewClock(options.Start)
+	if r.clock.Now() > 0 {
 		return nil, fmt.Errorf("the start time passed %v ago", r.clock.Now().Round(time.Millisecond))
 	}
 	r.OnStage(fmt.Sprintf("waiting %v for the start, with %d streams", -r.clock.Now().Round(time.Second), len(job.StreamIndexes)))
-	if err := r.clock.SleepUntil(ctx, -scrapeTimeout); err != nil {
+	err = r.clock.SleepUntil(ctx, -scrapeTimeout)
+	if err != nil {
 		return nil, err
 	}
 	monitor := options.newMonitor(r, job.URLs)
 	monitor.discardHistory(ctx)
 	defer r.startProgressReports(ctx)()
-	if err := r.runClients(ctx, monitor); err != nil {
+	err = r.runClients(ctx, monitor)
+	if err != nil {
 		return nil, cmp.Or(context.Cause(ctx), err)
 	}
 	r.OnStage("auditing every stream")
@@ -86,7 +90,8 @@ func (o RemoteOptions) createJob(ctx context.Context, plan *workload.Plan) (load
 
 func (o RemoteOptions) fetchURLs(ctx context.Context, nodes []topology.Node) (map[topology.NodeID]string, error) {
 	var status protocol.ClusterStatus
-	if err := client.Call(ctx, o.Cluster, http.MethodGet, "/v1/cluster", nil, &status); err != nil {
+	err := client.Call(ctx, o.Cluster, http.MethodGet, "/v1/cluster", nil, &status)
+	if err != nil {
 		return nil, fmt.Errorf("list the nodes of the cluster: %w", err)
 	}
 	urls := map[topology.NodeID]string{}

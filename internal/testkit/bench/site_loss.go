@@ -26,16 +26,18 @@ func (r *localRun) auditSiteLosses(ctx context.Context, monitor *monitor) error 
 	}
 	for _, site := range r.plan.Sites {
 		running := slices.DeleteFunc(slices.Clone(r.cluster.Nodes), func(node *localcluster.Node) bool { return node.GetPID() == 0 })
-		if err := waitUntilReady(ctx, running); err != nil {
+		err := waitUntilReady(ctx, running)
+		if err != nil {
 			return err
 		}
 		r.OnStage("auditing every stream without site " + site.Name)
 		lost := slices.DeleteFunc(running, func(node *localcluster.Node) bool { return node.Site != site.Name })
-		if err := errors.Join(
+		err = errors.Join(
 			applyToNodes(lost, (*localcluster.Node).Kill),
 			r.runAudit(load.AuditRequest{LostSite: site.Name}),
 			applyToNodes(lost, (*localcluster.Node).Start),
-		); err != nil {
+		)
+		if err != nil {
 			return err
 		}
 	}

@@ -29,7 +29,8 @@ func startWebhookReceiver() *webhookReceiver {
 
 func (r *webhookReceiver) ServeHTTP(w http.ResponseWriter, request *http.Request) {
 	var event protocol.Event
-	if err := json.NewDecoder(request.Body).Decode(&event); err != nil {
+	err := json.NewDecoder(request.Body).Decode(&event)
+	if err != nil {
 		w.WriteHeader(http.StatusBadRequest)
 		return
 	}

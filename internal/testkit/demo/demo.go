@@ -54,7 +54,8 @@ func Run(ctx context.Context, output io.Writer) error {
 	if err != nil {
 		return err
 	}
-	if err := checkPromises(result, len(parsed.Faults)+len(ownerFaults)); err != nil {
+	err = checkPromises(result, len(parsed.Faults)+len(ownerFaults))
+	if err != nil {
 		result.PrintSummary(output)
 		return err
 	}

@@ -53,7 +53,8 @@ func (q *DelayQueue) Schedule(byteCount int, deliver func()) {
 		return
 	}
 	next := delivery{byteCount: min(int64(byteCount), maxDelayedBytes), deliver: deliver}
-	if q.capacity.Acquire(q.ctx, next.byteCount) != nil {
+	err := q.capacity.Acquire(q.ctx, next.byteCount)
+	if err != nil {
 		next.byteCount = 0
 	}
 	next.dueTime = time.Now().Add(q.injector.getOneWayDelay(q.peer))
@@ -78,7 +79,8 @@ func (q *DelayQueue) Drain() {
 	case <-drained:
 	case <-q.ctx.Done():
 		q.mutex.Lock()
-		if q.timer.Stop() {
+		isStopped := q.timer.Stop()
+		if isStopped {
 			q.timer.Reset(0)
 		}
 		q.mutex.Unlock()

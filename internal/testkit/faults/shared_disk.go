@@ -22,7 +22,8 @@ func (d sharedDisk) reserveBytes(byteCount int) time.Duration {
 	for {
 		now, idleAt := time.Now().UnixNano(), d.idleAt.Load()
 		completedAt := max(now, idleAt) + duration
-		if d.idleAt.CompareAndSwap(idleAt, completedAt) {
+		isSwapped := d.idleAt.CompareAndSwap(idleAt, completedAt)
+		if isSwapped {
 			return time.Duration(completedAt - now)
 		}
 	}

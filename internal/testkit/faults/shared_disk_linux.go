@@ -16,7 +16,8 @@ func mapInteger(path string) (*atomic.Int64, error) {
 		return nil, err
 	}
 	defer file.Close()
-	if err := file.Truncate(byteCount); err != nil {
+	err = file.Truncate(byteCount)
+	if err != nil {
 		return nil, err
 	}
 	data, err := unix.Mmap(int(file.Fd()), 0, byteCount, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED)

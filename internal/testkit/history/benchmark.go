@@ -39,24 +39,28 @@ type Benchmark struct {
 // Run adds the streams and prints one line per measurement.
 func (b Benchmark) Run(ctx context.Context) error {
 	start := time.Now()
-	if err := AddToCluster(ctx, b.Cluster, b.Streams...); err != nil {
+	err := AddToCluster(ctx, b.Cluster, b.Streams...)
+	if err != nil {
 		return err
 	}
 	fmt.Fprintf(b.Output, "generation: %.1f s\n", time.Since(start).Seconds())
 	for start = time.Now(); time.Since(start) < time.Minute && sleep(ctx, pollInterval); {
-		if status, err := b.readStatus(ctx); err == nil && status.UnderReplicatedSegments == 0 {
+		status, err := b.readStatus(ctx)
+		if err == nil && status.UnderReplicatedSegments == 0 {
 			fmt.Fprintf(b.Output, "cold start: count_is_zero_s=%.1f\n", time.Since(start).Seconds())
 			break
 		}
 	}
 	sleep(ctx, auditEndDelay)
 	if b.ListingCount > 0 {
-		if err := b.measureListing(ctx); err != nil {
+		err := b.measureListing(ctx)
+		if err != nil {
 			return err
 		}
 	}
 	if b.Window > 0 {
-		if err := b.measureRestarts(ctx); err != nil {
+		err := b.measureRestarts(ctx)
+		if err != nil {
 			return err
 		}
 	}
@@ -107,7 +111,8 @@ func (b Benchmark) measureRestarts(ctx context.Context) error {
 		{"idle, with all sweeps running", func() error { return nil }},
 	} {
 		before, start := b.sumUsage(), time.Now()
-		if err := errors.Join(phase.run(), node.WaitUntilReady(ctx)); err != nil {
+		err := errors.Join(phase.run(), node.WaitUntilReady(ctx))
+		if err != nil {
 			return err
 		}
 		readyAfter := time.Since(start)
@@ -137,7 +142,8 @@ func (b Benchmark) countCopies(node *localcluster.Node) (copyCount, byteCount in
 func (b Benchmark) measureRepair(ctx context.Context) (falseCountErr error) {
 	node := b.Cluster.Nodes[0]
 	copyCount, byteCount := b.countCopies(node)
-	if err := errors.Join(node.Kill(), os.RemoveAll(node.DataDirectory), node.SetConditions(faults.Conditions{LinkBitsPerSecond: b.LinkBitsPerSecond}), node.Start()); err != nil {
+	err := errors.Join(node.Kill(), os.RemoveAll(node.DataDirectory), node.SetConditions(faults.Conditions{LinkBitsPerSecond: b.LinkBitsPerSecond}), node.Start())
+	if err != nil {
 		return err
 	}
 	fmt.Fprintf(b.Output, "wipe: copies=%d mb=%d\n", copyCount, byteCount/1e6)
@@ -153,7 +159,8 @@ func (b Benchmark) measureRepair(ctx context.Context) (falseCountErr error) {
 					name, elapsed.Seconds(), status.UnderReplicatedSegments, repairedBytes/1e6, repairedBytes/1e6/elapsed.Seconds(), b.formatUsage(before))
 			}
 		}
-		if reportMilestone("timeout", elapsed > b.RepairTimeout); statusErr != nil || metricsErr != nil {
+		reportMilestone("timeout", elapsed > b.RepairTimeout)
+		if statusErr != nil || metricsErr != nil {
 			continue
 		}
 		isRepaired, isZero := repairedBytes >= float64(byteCount), status.UnderReplicatedSegments == 0

@@ -31,7 +31,8 @@ func AddToCluster(ctx context.Context, cluster *localcluster.Cluster, streams ..
 		for _, node := range cluster.Nodes {
 			group.Go(func() error { return step(node) })
 		}
-		if err := group.Wait(); err != nil {
+		err := group.Wait()
+		if err != nil {
 			return err
 		}
 	}

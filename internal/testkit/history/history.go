@@ -76,7 +76,8 @@ func (s Streams) buildRegisters(clusterMap *topology.Map, index int) []lease.Sto
 	if !s.IsUnconfirmed {
 		sealed.ConfirmedAt, sealed.IsAudited = sealed.SealedAt, true
 	}
-	if sealed.Archived = s.IsOnlyInArchive; sealed.Archived || sealed.IsAudited {
+	sealed.Archived = s.IsOnlyInArchive
+	if sealed.Archived || sealed.IsAudited {
 		sealed.Version, moved.Promised, moved.Accepted = 1, 1, record.Revision{Epoch: 1}
 	}
 	return []lease.StoredRegister{moved, {Stream: name, Promised: 1, Accepted: ended.Revision, Record: &ended}}
@@ -115,7 +116,8 @@ func (s Streams) WriteStores(stores Stores) error {
 	}
 	for shardIndex, indexes := range indexesByShard {
 		for batch := range slices.Chunk(indexes, 8*maxPendingWrites) {
-			if err := s.writeRegisters(stores, shardIndex, batch); err != nil {
+			err := s.writeRegisters(stores, shardIndex, batch)
+			if err != nil {
 				return fmt.Errorf("write the registers of node %s: %w", stores.Env.Self, err)
 			}
 		}
@@ -144,8 +146,10 @@ func (s Streams) writeCopies(stores Stores) error {
 		key := record.SegmentKey{Stream: s.FormatName(index), ID: segmentID}
 		for batch := range slices.Chunk(chunks, 40) {
 			writes = append(writes, func(done func(error)) { stores.Chunks.Append(key, batch, done) })
-			if pendingBytes += protocol.CountPayloadBytes(batch); pendingBytes >= maxPendingBytes || len(writes) == maxPendingWrites {
-				if err := stores.RunWrites(writes); err != nil {
+			pendingBytes += protocol.CountPayloadBytes(batch)
+			if pendingBytes >= maxPendingBytes || len(writes) == maxPendingWrites {
+				err := stores.RunWrites(writes)
+				if err != nil {
 					return fmt.Errorf("write the copies of node %s: %w", stores.Env.Self, err)
 				}
 				writes, pendingBytes = nil, 0

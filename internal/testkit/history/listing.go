@@ -16,7 +16,8 @@ func (b Benchmark) measureListing(ctx context.Context) error {
 	before, start, broadcastCount := b.sumUsage(), time.Now(), 0
 	for range b.ListingCount {
 		for _, err := range client.ListBroadcasts(ctx, config, client.BroadcastFilter{From: from, To: from.Add(time.Hour)}) {
-			if broadcastCount++; err != nil {
+			broadcastCount++
+			if err != nil {
 				return err
 			}
 		}

@@ -38,7 +38,8 @@ func ExpectFailure(t *testing.T, issueID, expectedText string) {
 		return
 	}
 	output, hasFailed := runChild(t)
-	if err := checkFailure(output, hasFailed, expectedText); err != nil {
+	err := checkFailure(output, hasFailed, expectedText)
+	if err != nil {
 		t.Fatalf("%s: %v\n%s", issueID, err, output)
 	}
 	t.Skipf("%s: shown, as expected", issueID)

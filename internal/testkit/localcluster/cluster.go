@@ -93,7 +93,8 @@ func Start(ctx context.Context, spec Spec) (*Cluster, error) {
 		return nil, err
 	}
 	cluster.removeManifest()
-	if err = cluster.provisionNodes(spec); err == nil {
+	err = cluster.provisionNodes(spec)
+	if err == nil {
 		cluster.linkWitnesses()
 		err = cluster.startNodes(ctx)
 	}
@@ -147,7 +148,8 @@ func openDirectory(directory string) (*Cluster, error) {
 	if err != nil {
 		return nil, err
 	}
-	if err := os.MkdirAll(directory, 0o700); err != nil {
+	err = os.MkdirAll(directory, 0o700)
+	if err != nil {
 		return nil, err
 	}
 	lock, err := vfs.Default.Lock(filepath.Join(directory, "cluster.lock"))
@@ -162,24 +164,30 @@ func openDirectory(directory string) (*Cluster, error) {
 
 func (c *Cluster) provisionNodes(spec Spec) (err error) {
 	if spec.Executable == "" {
-		if spec.Executable, err = os.Executable(); err != nil {
+		spec.Executable, err = os.Executable()
+		if err != nil {
 			return err
 		}
 	}
 	var earlier config.Topology
-	if _, err := os.Stat(filepath.Join(c.Directory, config.InitialMapFileName)); err == nil {
-		if err := config.LoadFile(filepath.Join(c.Directory, TopologyFileName), &earlier); err != nil {
+	_, err = os.Stat(filepath.Join(c.Directory, config.InitialMapFileName))
+	if err == nil {
+		err := config.LoadFile(filepath.Join(c.Directory, TopologyFileName), &earlier)
+		if err != nil {
 			return fmt.Errorf("%s holds a cluster that is not a local one: %w", c.Directory, err)
 		}
 	}
-	if err := c.createNodes(spec, earlier.ListNodes()); err != nil {
+	err = c.createNodes(spec, earlier.ListNodes())
+	if err != nil {
 		return err
 	}
-	if err := c.writeClusterFiles(spec, len(earlier.Nodes) == 0); err != nil {
+	err = c.writeClusterFiles(spec, len(earlier.Nodes) == 0)
+	if err != nil {
 		return err
 	}
 	for _, node := range c.Nodes {
-		if err := node.writeConfiguration(spec); err != nil {
+		err := node.writeConfiguration(spec)
+		if err != nil {
 			return err
 		}
 	}
@@ -217,14 +225,17 @@ func (c *Cluster) createNodes(spec Spec, earlierNodes []topology.Node) error {
 
 func (c *Cluster) writeClusterFiles(spec Spec, isNew bool) error {
 	initial, all := describeTopology(c.listInitialNodes()), describeTopology(c.Nodes)
-	if err := cmp.Or(all.Validate(), initial.Validate()); err != nil {
+	err := cmp.Or(all.Validate(), initial.Validate())
+	if err != nil {
 		return err
 	}
-	if err := provision.WriteYAML(filepath.Join(c.Directory, TopologyFileName), all); err != nil {
+	err = provision.WriteYAML(filepath.Join(c.Directory, TopologyFileName), all)
+	if err != nil {
 		return err
 	}
 	if isNew {
-		if err := provision.CreateSecrets(c.Directory); err != nil {
+		err := provision.CreateSecrets(c.Directory)
+		if err != nil {
 			return err
 		}
 	}
@@ -232,15 +243,18 @@ func (c *Cluster) writeClusterFiles(spec Spec, isNew bool) error {
 		if !spec.OmitsDefaultSettings { // Release 3 refuses the key.
 			initial.MinRelease = topology.CurrentRelease
 		}
-		if err := provision.WriteBootstrapFiles(c.Directory, initial); err != nil {
+		err := provision.WriteBootstrapFiles(c.Directory, initial)
+		if err != nil {
 			return err
 		}
 	}
 	// The initial map of an earlier run is replaced, because a port may have changed.
-	if err := provision.WriteYAML(filepath.Join(c.Directory, config.InitialMapFileName), initial); err != nil {
+	err = provision.WriteYAML(filepath.Join(c.Directory, config.InitialMapFileName), initial)
+	if err != nil {
 		return err
 	}
-	if err := provision.WriteCluster(c.Directory, all); err != nil {
+	err = provision.WriteCluster(c.Directory, all)
+	if err != nil {
 		return err
 	}
 	return c.adoptDataDirectories()
@@ -288,7 +302,8 @@ func (c *Cluster) loadCredentials() error {
 	}
 	c.TLS.RootCAs.AppendCertsFromPEM(authorities)
 	var keys auth.Keys
-	if err := config.LoadFile(filepath.Join(c.Directory, config.SigningKeysFileName), &keys); err != nil {
+	err = config.LoadFile(filepath.Join(c.Directory, config.SigningKeysFileName), &keys)
+	if err != nil {
 		return err
 	}
 	c.Keyring = auth.NewKeyring(keys)
@@ -300,12 +315,14 @@ func (c *Cluster) startNodes(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, time.Minute+time.Duration(len(c.Nodes))*time.Second)
 	defer cancel()
 	for _, node := range c.listInitialNodes() {
-		if err := errors.Join(context.Cause(ctx), node.Start()); err != nil {
+		err := errors.Join(context.Cause(ctx), node.Start())
+		if err != nil {
 			return err
 		}
 	}
 	for _, node := range c.listInitialNodes() {
-		if err := node.WaitUntilReady(ctx); err != nil {
+		err := node.WaitUntilReady(ctx)
+		if err != nil {
 			return err
 		}
 	}

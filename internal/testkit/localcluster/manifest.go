@@ -48,7 +48,8 @@ func (c *Cluster) WriteManifest() error {
 		return err
 	}
 	environment := fmt.Appendf(nil, "export BATON_SERVER=%s\nexport BATON_TOKEN=%s\nexport BATON_WEBHOOK_SECRET=%s\n", strings.Join(ListURLs(c.Nodes...), ","), c.Token, secret)
-	if err := provision.WriteFile(filepath.Join(c.Directory, EnvironmentFileName), environment); err != nil {
+	err = provision.WriteFile(filepath.Join(c.Directory, EnvironmentFileName), environment)
+	if err != nil {
 		return err
 	}
 	manifest := Manifest{Token: c.Token, WebhookSecret: secret}

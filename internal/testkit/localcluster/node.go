@@ -103,7 +103,8 @@ func (n *Node) writeConfiguration(spec Spec) error {
 	if err != nil {
 		return err
 	}
-	if err := provision.WriteFile(filepath.Join(n.Directory, config.NodeFileName), data); err != nil {
+	err = provision.WriteFile(filepath.Join(n.Directory, config.NodeFileName), data)
+	if err != nil {
 		return err
 	}
 	n.roundTrips = map[topology.NodeID]time.Duration{}
@@ -131,7 +132,8 @@ func (n *Node) SetConditions(conditions faults.Conditions) error {
 	}
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
-	if err := provision.WriteFile(filepath.Join(n.Directory, conditionsFileName), data); err != nil || n.process == nil {
+	err = provision.WriteFile(filepath.Join(n.Directory, conditionsFileName), data)
+	if err != nil || n.process == nil {
 		return err
 	}
 	n.process.hasStaleConditions = true

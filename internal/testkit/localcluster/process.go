@@ -45,7 +45,8 @@ func (n *Node) Start() error {
 	child.command.Stdout, child.command.Stderr, child.command.SysProcAttr = logFile, logFile, NewChildAttributes()
 	started := make(chan error)
 	go n.runProcess(child, started)
-	if err := <-started; err != nil {
+	err = <-started
+	if err != nil {
 		return fmt.Errorf("start node %s: %w", n.ID, err)
 	}
 	n.process = child
@@ -61,7 +62,8 @@ func (n *Node) runProcess(child *process, started chan<- error) {
 	if err == nil {
 		err = child.command.Start()
 	}
-	if started <- err; err != nil {
+	started <- err
+	if err != nil {
 		return
 	}
 	_ = child.command.Wait() // ProcessState has the result.
@@ -124,7 +126,8 @@ func (n *Node) sendSignal(signal os.Signal, update func() error) error {
 	if n.process == nil {
 		return fmt.Errorf("node %s is not running", n.ID)
 	}
-	if err := n.process.command.Process.Signal(signal); err != nil {
+	err := n.process.command.Process.Signal(signal)
+	if err != nil {
 		return fmt.Errorf("send signal %q to node %s: %w", signal, n.ID, err)
 	}
 	return update()

@@ -13,7 +13,8 @@ import (
 func marshalChangedSettings(settings config.Node) ([]byte, error) {
 	values, valuesErr := convertToMap(settings)
 	defaults, defaultsErr := convertToMap(config.DefaultNode())
-	if err := cmp.Or(valuesErr, defaultsErr); err != nil {
+	err := cmp.Or(valuesErr, defaultsErr)
+	if err != nil {
 		return nil, err
 	}
 	deleteDefaults(values, defaults)
@@ -22,7 +23,8 @@ func marshalChangedSettings(settings config.Node) ([]byte, error) {
 
 func convertToMap(settings config.Node) (values map[string]any, err error) {
 	var document yaml.Node
-	if err := document.Encode(settings); err != nil {
+	err = document.Encode(settings)
+	if err != nil {
 		return nil, err
 	}
 	err = document.Decode(&values)

@@ -22,7 +22,8 @@ func (n *Node) RemoveWitness() error { return os.RemoveAll(witnessfile.GetPath(n
 func (c *Cluster) linkWitnesses() {
 	links, _ := filepath.Glob(filepath.Join(filepath.Dir(witnessfile.GetPath(c.Directory)), "baton-witness-*"+ownerLinkSuffix))
 	for _, link := range links {
-		if _, err := os.Stat(link); errors.Is(err, os.ErrNotExist) {
+		_, err := os.Stat(link)
+		if errors.Is(err, os.ErrNotExist) {
 			removeLinkedWitness(strings.TrimSuffix(link, ownerLinkSuffix))
 		}
 	}

@@ -46,7 +46,8 @@ func (l *delayLine) takeDuePacket() (due *delivery, wait time.Duration) {
 	if len(l.deliveries) == 0 {
 		return nil, time.Hour
 	}
-	if wait = time.Until(l.deliveries[0].arrivalTime); wait > 0 {
+	wait = time.Until(l.deliveries[0].arrivalTime)
+	if wait > 0 {
 		return nil, wait
 	}
 	return heap.Pop(&l.deliveries).(*delivery), wait

@@ -48,7 +48,8 @@ func (n *Network) AddHost(config HostConfig) (*Host, error) {
 		congestionControl = "lock " + congestionControl
 	}
 	for index, added := range config.Interfaces {
-		if err := runInNamespace(namespace, func() error { return n.addDevice(added) }); err != nil {
+		err := runInNamespace(namespace, func() error { return n.addDevice(added) })
+		if err != nil {
 			return nil, fmt.Errorf("create the TUN device %q: %w", added.Name, err)
 		}
 		script += fmt.Sprintf(`link set %[1]s mtu %[2]d txqueuelen %[3]d up
@@ -60,7 +61,8 @@ route add default dev %[1]s metric %[6]d congctl %[7]s
 	arguments := host.WrapCommand("ip", "-batch", "-")
 	command := exec.Command(arguments[0], arguments[1:]...)
 	command.Stdin = strings.NewReader(script)
-	if output, err := command.CombinedOutput(); err != nil {
+	output, err := command.CombinedOutput()
+	if err != nil {
 		return nil, fmt.Errorf("configure a host with congestion control %q: %w: %s", config.CongestionControl, err, output)
 	}
 	return host, nil

@@ -11,7 +11,8 @@ const threadNamespacePath = "/proc/thread-self/ns/net"
 
 func createNamespace() (namespace *os.File, err error) {
 	err = runOnThread(func() (err error) {
-		if err = unix.Unshare(unix.CLONE_NEWNET); err == nil {
+		err = unix.Unshare(unix.CLONE_NEWNET)
+		if err == nil {
 			namespace, err = os.Open(threadNamespacePath)
 		}
 		return err
@@ -21,7 +22,8 @@ func createNamespace() (namespace *os.File, err error) {
 
 func runInNamespace(namespace *os.File, task func() error) error {
 	return runOnThread(func() error {
-		if err := unix.Setns(int(namespace.Fd()), unix.CLONE_NEWNET); err != nil {
+		err := unix.Setns(int(namespace.Fd()), unix.CLONE_NEWNET)
+		if err != nil {
 			return err
 		}
 		return task()
@@ -38,11 +40,13 @@ func runOnThread(task func() error) error {
 	}
 	defer original.Close()
 	restoreNamespace := func() error { return unix.Setns(int(original.Fd()), unix.CLONE_NEWNET) }
-	if err := restoreNamespace(); err != nil { // Checks the permission while that is still harmless.
+	err = restoreNamespace()
+	if err != nil { // Checks the permission while that is still harmless.
 		return err
 	}
 	defer func() {
-		if err := restoreNamespace(); err != nil {
+		err := restoreNamespace()
+		if err != nil {
 			panic(err)
 		}
 	}()
@@ -62,7 +66,8 @@ func openDeviceQueue(name string, isMultiQueue bool) (*os.File, error) {
 	if err != nil {
 		return nil, err
 	}
-	if err = unix.IoctlIfreq(descriptor, unix.TUNSETIFF, request); err == nil {
+	err = unix.IoctlIfreq(descriptor, unix.TUNSETIFF, request)
+	if err == nil {
 		err = unix.IoctlSetInt(descriptor, unix.TUNSETOFFLOAD, unix.TUN_F_CSUM|unix.TUN_F_TSO4)
 	}
 	if err != nil {

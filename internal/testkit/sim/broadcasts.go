@@ -41,7 +41,8 @@ func (c webhookClient) SendEvent(event protocol.Event, done func(error)) {
 	stream.CheckEvent(event)
 	eventCount := len(stream.ListEvents())
 	if !c.DrawBool(c.webhooks.requestLossProbability) && !slices.Contains(c.webhooks.blockedNodes, c.GetNode(c.env.Self)) {
-		if stream.ObserveReceipt(event); !c.DrawBool(c.webhooks.replyLossProbability) {
+		stream.ObserveReceipt(event)
+		if !c.DrawBool(c.webhooks.replyLossProbability) {
 			err = nil
 		}
 	}
@@ -75,7 +76,8 @@ func (c *Cluster) listBroadcasts(node *world.Node, stream *oracle.Stream, query 
 	readPage = func(e *engine.Engine) {
 		e.Broadcasts.ListBroadcasts(query, func(page broadcast.Page, err error) {
 			c.Tracef("%s operator: broadcasts %+v error=%v", node.ID, page, err)
-			switch all, query.After = append(all, page.Broadcasts...), page.Next; {
+			all, query.After = append(all, page.Broadcasts...), page.Next
+			switch {
 			case err != nil:
 				done(nil, err)
 			case page.Next != localindex.Position{}:
@@ -96,7 +98,8 @@ func (s *simulation) auditBroadcasts() {
 	}
 	node, result := s.drawClientNode(), errNoReply
 	s.listRandomPages(node, func(err error) { result = err })
-	if s.RunUntil(s.recoveryTimeout, func() bool { return !errors.Is(result, errNoReply) }); result != nil {
+	s.RunUntil(s.recoveryTimeout, func() bool { return !errors.Is(result, errNoReply) })
+	if result != nil {
 		oracle.Failf(oracle.Progress, "broadcasts cannot be listed through %s: %v", node.ID, result)
 	}
 }
@@ -129,7 +132,8 @@ func (s *scriptStep) describeEvents() string {
 
 // countEvents reports the number of received events, once they are complete.
 func (s *scriptStep) countEvents() string {
-	if err := s.stream.CheckEventsComplete(); err != nil {
+	err := s.stream.CheckEventsComplete()
+	if err != nil {
 		return err.Error()
 	}
 	return fmt.Sprint(len(s.stream.ListEvents()))

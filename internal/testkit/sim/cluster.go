@@ -131,7 +131,8 @@ func (c *Cluster) destroyRemovedNodes(current *topology.Map) {
 // crashNode ends the node's boot. Some of its unsynced writes may survive, and so may its witness.
 func (c *Cluster) crashNode(node *world.Node) {
 	if node.IsRunning() {
-		if node.KillProcess(); !c.DrawBool(c.config.WitnessSurvivalProbability) {
+		node.KillProcess()
+		if !c.DrawBool(c.config.WitnessSurvivalProbability) {
 			node.Crash()
 		}
 		c.sendLinkEvent(node, func(peer *engine.Engine) { peer.Peers.HandleDisconnect(node.ID) })

@@ -176,7 +176,8 @@ func (c *connection) sendReply(apply func()) {
 }
 
 func (c *connection) handleToken(state ingest.ResumeState, err error) {
-	if c.err = err; err == nil {
+	c.err = err
+	if err == nil {
 		c.encoder.state, c.encoder.firstTokenEpoch, c.encoder.attempt = state, state.Epoch, 0
 		c.sendHello()
 	}

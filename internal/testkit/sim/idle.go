@@ -28,7 +28,8 @@ func (e *encoder) isIdle() bool { return e.isInputStopped && e.acked == e.produc
 
 // stopInput reports an idle encoder, if every chunk is acked.
 func (c *connection) stopInput() {
-	if c.encoder.isInputStopped = true; c.isResumed && c.encoder.isIdle() {
+	c.encoder.isInputStopped = true
+	if c.isResumed && c.encoder.isIdle() {
 		report := &protocol.Report{IsIdle: true, AckedOffset: c.encoder.acked}
 		c.sendFrame(func() { c.server.owner.ApplyReport(report) })
 	}

@@ -69,7 +69,8 @@ func TestLargeTailCopyOutlivesRetriesAndReaders(t *testing.T) {
 	for attempt := 0; ; attempt++ {
 		require.Less(t, attempt, 20, "the encoder never resumes")
 		node := nodes[attempt%len(nodes)]
-		if result, _ := state.runCommand("connect " + node + " wait=1500ms"); " => "+result == resumeLargeTail {
+		result, _ := state.runCommand("connect " + node + " wait=1500ms")
+		if " => "+result == resumeLargeTail {
 			state.requireTailCopyCount(t, 1)
 			require.Greater(t, attempt, len(nodes), "the copy ended before every node had a Hello")
 			return

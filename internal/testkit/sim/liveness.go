@@ -65,7 +65,8 @@ func (s *simulation) waitUntil(timeout time.Duration, check func() error) {
 func (s *simulation) waitForStreams(check func(*streamWorkload) error) {
 	s.waitUntil(s.recoveryTimeout, func() error {
 		for _, stream := range s.streams {
-			if err := check(stream); err != nil {
+			err := check(stream)
+			if err != nil {
 				return fmt.Errorf("stream %q: %w", stream.Name, err)
 			}
 		}
@@ -111,7 +112,8 @@ func (s *simulation) checkNodes() error {
 		return fmt.Errorf("%d membership commands have no effect on some node", s.pendingCommandCount)
 	}
 	for _, node := range s.selectNodes((*world.Node).IsRunning) {
-		if err := s.checkMembership(node); err != nil {
+		err := s.checkMembership(node)
+		if err != nil {
 			return err
 		}
 		if !s.isCaughtUp(node) {
@@ -306,7 +308,8 @@ func (s *simulation) checkReadLag() {
 		return
 	}
 	for _, stream := range s.streams {
-		if err := stream.checkReaders(s.Now() - maxReadLag + pollInterval); err != nil {
+		err := stream.checkReaders(s.Now() - maxReadLag + pollInterval)
+		if err != nil {
 			oracle.Failf(oracle.CommittedReads, "stream %q at %v: %v", stream.Name, s.Now(), err)
 		}
 	}

@@ -31,7 +31,8 @@ func (f *injector) admitMembershipChange() bool {
 }
 
 func (f *injector) growCluster(*world.Node) {
-	if f.admitMembershipChange() {
+	isAdmitted := f.admitMembershipChange()
+	if isAdmitted {
 		f.addNode(f.Random.IntN(f.scenario.siteCount + 2))
 	}
 }
@@ -47,7 +48,8 @@ func (f *injector) addNode(siteIndex int) {
 
 // drainNode drains a node, and later removes it, makes it active again, or leaves it.
 func (f *injector) drainNode(node *world.Node) {
-	if !f.admitMembershipChange() {
+	isAdmitted := f.admitMembershipChange()
+	if !isAdmitted {
 		return
 	}
 	ids := []topology.NodeID{node.ID}
@@ -59,7 +61,8 @@ func (f *injector) drainNode(node *world.Node) {
 
 // loseNodes destroys nodes of the site that may lose data, and declares them lost.
 func (f *injector) loseNodes(preferred *world.Node) {
-	if !f.admitMembershipChange() {
+	isAdmitted := f.admitMembershipChange()
+	if !isAdmitted {
 		return
 	}
 	for _, node := range f.selectLossyNodes(preferred) {

@@ -100,7 +100,8 @@ func TestRequestThatRacesWithANewSessionHasATrueOutcome(t *testing.T) {
 		session, _ := state.runCommand("connect c encoder=second wait=2s")
 		result, _ := state.runCommand("await-request wait=2s")
 		require.Contains(t, []string{resultOK, "conflict"}, result, "seed %d", seed)
-		if state.RunFor(time.Second); !isRepeated && session == "resumed=100" {
+		state.RunFor(time.Second)
+		if !isRepeated && session == "resumed=100" {
 			chosen := state.stream.GetRecord()
 			_, isOpen := chosen.GetHistory().GetOpenBroadcast()
 			require.Equal(t, result == resultOK, !isOpen, "seed %d", seed)

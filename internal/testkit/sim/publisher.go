@@ -97,7 +97,8 @@ func (p *publisher) connectTo(node *world.Node) {
 
 func (p *publisher) handleReply() {
 	p.progressAt = p.simulation.Now()
-	switch err := p.connection.err; {
+	err := p.connection.err
+	switch {
 	case p.connection.isEnded:
 		p.isStopped = true
 	case err != nil:

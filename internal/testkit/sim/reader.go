@@ -73,7 +73,8 @@ func (r *reader) sendRequest() {
 		r.changeNode()
 	})
 	s.readChunks(r.node, r.stream, r.offset, read.NoEnd, func(chunks []protocol.Chunk, err error) {
-		if timer.Stop(); !hasTimedOut {
+		timer.Stop()
+		if !hasTimedOut {
 			r.handleReply(chunks, err)
 		}
 	})
@@ -81,7 +82,8 @@ func (r *reader) sendRequest() {
 
 func (r *reader) handleReply(chunks []protocol.Chunk, err error) {
 	s := r.simulation
-	if r.isAtEnd = errors.Is(err, io.EOF); len(chunks) > 0 {
+	r.isAtEnd = errors.Is(err, io.EOF)
+	if len(chunks) > 0 {
 		r.offset = chunks[len(chunks)-1].End()
 	}
 	if code := protocol.GetCode(err); code == protocol.CodeOffsetTrimmed || code == protocol.CodeNotFound {

@@ -23,7 +23,8 @@ func (c *Cluster) readChunks(node *world.Node, stream *oracle.Stream, from, end 
 			if protocol.GetCode(err) == protocol.CodeIncomplete {
 				err = io.EOF // The oracle checks a timeout as it checks any other end.
 			}
-			if read.CheckChunks(chunks); err != nil {
+			read.CheckChunks(chunks)
+			if err != nil {
 				read.CheckError(err)
 			}
 			done(chunks, err)

@@ -139,7 +139,8 @@ func RunScript(config ClusterConfig, script string) error {
 	err := recoverViolation(func() {
 		state := newScriptState(config)
 		for index, line := range strings.Split(script, "\n") {
-			if line, _, _ = strings.Cut(line, "#"); strings.TrimSpace(line) != "" {
+			line, _, _ = strings.Cut(line, "#")
+			if strings.TrimSpace(line) != "" {
 				step = fmt.Sprintf("line %d (%s)", index+1, strings.TrimSpace(line))
 				state.Tracef("script: %s", step)
 				state.runLine(line)
@@ -168,7 +169,8 @@ func newScriptState(config ClusterConfig) *scriptState {
 
 func (s *scriptState) runLine(line string) {
 	command, expected, hasExpectation := strings.Cut(line, "=>")
-	if expected = strings.TrimSpace(expected); !hasExpectation {
+	expected = strings.TrimSpace(expected)
+	if !hasExpectation {
 		expected = resultOK
 	}
 	startedAt := s.Now()
@@ -196,7 +198,8 @@ func (s *scriptState) runCommand(command string) (result string, retryTimeout ti
 	}
 	step.deadline = s.Now() + must(time.ParseDuration(step.takeOption("wait", maxResumeTime.String())))
 	retryTimeout = must(time.ParseDuration(step.takeOption("within", "0")))
-	if result = handler(step); len(step.options) > 0 {
+	result = handler(step)
+	if len(step.options) > 0 {
 		failScript("unknown options %v", step.options)
 	}
 	return result, retryTimeout

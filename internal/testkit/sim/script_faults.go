@@ -67,7 +67,8 @@ func parseNodeIDs(names []string) (ids []topology.NodeID) {
 
 // releasePackets delivers the selected packets: those that are held, and later ones.
 func (s *scriptStep) releasePackets() string {
-	if s.Network.Release(s.addPacketRule(world.Deliver).matchPacket) == 0 {
+	releasedCount := s.Network.Release(s.addPacketRule(world.Deliver).matchPacket)
+	if releasedCount == 0 {
 		return "none held"
 	}
 	return resultOK

@@ -167,7 +167,8 @@ func (r *singleFaultRun) startStream(name string, home, readerNode *world.Node) 
 	s := &liveStream{standbyClient: &standbyClient{encoder: encoder{cluster: r.Cluster, stream: r.oracle.GetStream(name)}, run: r, home: home}}
 	s.onAck, r.clients = s.recordAcks, append(r.clients, s.standbyClient)
 	s.moveTo(home)
-	if !r.RunUntil(maxResumeTime, func() bool { return s.hasResumed }) {
+	isReached := r.RunUntil(maxResumeTime, func() bool { return s.hasResumed })
+	if !isReached {
 		oracle.Failf(oracle.Resumption, "stream %q did not start within %v", name, maxResumeTime)
 	}
 	s.handleTick()

@@ -85,7 +85,8 @@ func (t *slowTail) shouldHoldPacket(packet world.Packet) bool {
 		}
 	case *segment.ReadTailReply:
 		if t.isCopying && packet.From.Node == t.owner {
-			if t.promptPageCount--; t.promptPageCount == -1 {
+			t.promptPageCount--
+			if t.promptPageCount == -1 {
 				t.oracle.Counters["delayed_tail_pages"]++
 			}
 			return t.promptPageCount < 0

@@ -115,7 +115,8 @@ func (c *standbyClient) serveSession(current *connection) {
 
 func (c *standbyClient) handleReply() {
 	c.heardAt = c.run.Now()
-	if c.onAck(); c.connection.err != nil {
+	c.onAck()
+	if c.connection.err != nil {
 		c.handleConnectionLoss()
 		return
 	}
@@ -123,7 +124,8 @@ func (c *standbyClient) handleReply() {
 }
 
 func (c *standbyClient) handleConnectionLoss() {
-	if c.connection.isAbandoned = true; c.detector.IsStandbyReady() {
+	c.connection.isAbandoned = true
+	if c.detector.IsStandbyReady() {
 		c.moveTo(c.standby.node)
 		return
 	}
@@ -190,7 +192,8 @@ func (c *standbyClient) sendWatch(receiveHello func()) {
 			link.watch.Close()
 		}
 		var err error
-		if link.watch, err = e.Standby.WatchOwner(owner, sendNotice); err != nil {
+		link.watch, err = e.Standby.WatchOwner(owner, sendNotice)
+		if err != nil {
 			panic(err)
 		}
 		receiveHello()

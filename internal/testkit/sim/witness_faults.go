@@ -16,7 +16,8 @@ func (f *injector) swapDisk(node *world.Node) {
 				target.Disk.RestoreSnapshot(other)
 			})
 		}
-		if swap(); f.DrawBool(0.5) {
+		swap()
+		if f.DrawBool(0.5) {
 			f.startNode(target)
 			f.scheduleDataLoss(target, swap)
 		}
@@ -70,7 +71,8 @@ func (s *simulation) restartSurvivingProcess() {
 // restartProcess keeps the node's witness, on the disk that the option of that name selects.
 func (s *scriptStep) restartProcess(node *world.Node) {
 	node.KillProcess()
-	switch disk := s.takeOption("disk", "same"); disk {
+	disk := s.takeOption("disk", "same")
+	switch disk {
 	case "same":
 	case "old":
 		s.oracle.InjectDataLoss(node, func() { node.Disk.RestoreSnapshot(s.snapshots[node]) })

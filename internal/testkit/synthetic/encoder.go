@@ -49,7 +49,8 @@ func (e Encoder) Run(ctx context.Context, start time.Time, chunkCount int, write
 			return ctx.Err()
 		case <-timer.C:
 		}
-		if err := write(ctx, e.GeneratePayload(sequence), timestamp, e.GetFlags(sequence)); err != nil {
+		err := write(ctx, e.GeneratePayload(sequence), timestamp, e.GetFlags(sequence))
+		if err != nil {
 			return err
 		}
 	}

@@ -48,7 +48,8 @@ var buildDirectory string
 //	func TestMain(m *testing.M) { testenv.RunMain(m) }
 func RunMain(m *testing.M) {
 	var err error
-	if buildDirectory, err = os.MkdirTemp("", "baton-build-"); err != nil {
+	buildDirectory, err = os.MkdirTemp("", "baton-build-")
+	if err != nil {
 		panic(err)
 	}
 	defer os.RemoveAll(buildDirectory)
@@ -69,7 +70,8 @@ var buildOnce = sync.OnceValues(func() (string, error) {
 func statSourceFiles() error {
 	output, err := exec.Command("go", "list", "-buildvcs=false", "-deps", "-f", sourceFilesTemplate, commandPackage).Output()
 	for path := range strings.Lines(string(output)) {
-		if _, err := os.Stat(strings.TrimSpace(path)); err != nil {
+		_, err := os.Stat(strings.TrimSpace(path))
+		if err != nil {
 			return err
 		}
 	}

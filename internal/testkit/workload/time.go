@@ -32,7 +32,8 @@ func (m *Milliseconds) UnmarshalYAML(node *yaml.Node) error {
 
 func decodeDuration(node *yaml.Node, unit time.Duration, duration *time.Duration) error {
 	var value float64
-	if err := node.Decode(&value); err != nil {
+	err := node.Decode(&value)
+	if err != nil {
 		return err
 	}
 	if !isNonNegative(value) {
@@ -54,7 +55,8 @@ func (r *Range) UnmarshalYAML(node *yaml.Node) error {
 	if len(bounds) != 2 {
 		return fmt.Errorf("line %d: range has %d elements, expected a number or [min, max]", node.Line, len(bounds))
 	}
-	if err := cmp.Or(decodeDuration(bounds[0], time.Second, &r.Min), decodeDuration(bounds[1], time.Second, &r.Max)); err != nil {
+	err := cmp.Or(decodeDuration(bounds[0], time.Second, &r.Min), decodeDuration(bounds[1], time.Second, &r.Max))
+	if err != nil {
 		return err
 	}
 	if r.Min > r.Max {

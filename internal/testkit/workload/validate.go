@@ -48,7 +48,8 @@ func isNonNegative(value float64) bool { return value >= 0 && !math.IsInf(value,
 func (w *Workload) Validate() error {
 	w.fillNames()
 	v := &validator{hasPackets: w.Packets.IsEnabled}
-	if v.checkSites(w.Sites); len(v.problems) > 0 {
+	v.checkSites(w.Sites)
+	if len(v.problems) > 0 {
 		return errors.Join(v.problems...)
 	}
 	v.nodes = w.ListNodes()

@@ -200,7 +200,8 @@ func ParseWithPackets(text []byte, hasPackets bool) (*Workload, error) {
 		RandomFaults: RandomFaults{Duration: Range{time.Second, 5 * time.Second}, Gap: Range{time.Second, 3 * time.Second}},
 	}
 	workload.Packets.IsEnabled = hasPackets
-	if err := config.Decode(text, workload); err != nil {
+	err := config.Decode(text, workload)
+	if err != nil {
 		return nil, err
 	}
 	return workload, nil

@@ -173,7 +173,8 @@ func TestRandomFaultsStayWithinTheFaultModel(t *testing.T) {
 func FuzzParse(f *testing.F) {
 	f.Add("broadcasters: [{start_s: [0, 1], site_weights: {a: 1}}]\nrtt_ms: [[a, b, 5]]\nfaults: [{type: pause}]")
 	f.Fuzz(func(t *testing.T, text string) {
-		if parsed, err := Parse([]byte(text)); err == nil {
+		parsed, err := Parse([]byte(text))
+		if err == nil {
 			require.GreaterOrEqual(t, len(parsed.ListNodes()), topology.MinSiteCount)
 		}
 	})

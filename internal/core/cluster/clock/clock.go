@@ -103,7 +103,8 @@ func (s *Service) startRound() {
 			if err == nil && reply.EstimateMicroseconds != 0 {
 				estimates = append(estimates, reply.EstimateMicroseconds)
 			}
-			if pendingCount--; pendingCount == 0 {
+			pendingCount--
+			if pendingCount == 0 {
 				s.finishRound(callers, readings, estimates, lastPeerReading)
 			}
 		})
@@ -113,13 +114,15 @@ func (s *Service) startRound() {
 func (s *Service) finishRound(callers []func(Bounds, error), readings, estimates []int64, lastPeerReading reading) {
 	bounds, err := computeBounds(readings)
 	bounds.lastPeerReading = lastPeerReading
-	if slices.Sort(estimates); len(estimates) > 0 {
+	slices.Sort(estimates)
+	if len(estimates) > 0 {
 		bounds.estimate = time.UnixMicro(estimates[len(estimates)/2])
 	}
 	for _, done := range callers {
 		done(bounds, err)
 	}
-	if s.isReading = len(s.waiting) > 0; s.isReading {
+	s.isReading = len(s.waiting) > 0
+	if s.isReading {
 		s.startRound()
 	}
 }

@@ -55,7 +55,8 @@ func TestWrongClockIsCorrectedAlthoughTheOthersDiffer(t *testing.T) {
 			engines := map[*world.Node]*engine.Engine{}
 			w := startSites(t, siteCount, engines)
 			for index, node := range w.Nodes {
-				if node.Crash(); index < 2 {
+				node.Crash()
+				if index < 2 {
 					node.JumpWallClock(offset)
 				} else {
 					node.JumpWallClock(time.Duration(index/2) * siteSkew)

@@ -99,7 +99,8 @@ func (s *Service) editMap(remainingAttempts int, done func(error), edit func(*to
 			done(err)
 			return
 		}
-		if err := next.Validate(); err != nil {
+		err = next.Validate()
+		if err != nil {
 			done(protocol.Errorf(protocol.CodeConflict, "%v", err))
 			return
 		}

@@ -49,7 +49,8 @@ func (c *referenceCounter) scanQuorumPage(pass *referenceScan) {
 				pass.unconfirmed = append(pass.unconfirmed, scanned.StoredRegister)
 			}
 		}
-		if pass.cursor = next; next == "" {
+		pass.cursor = next
+		if next == "" {
 			pass.confirmedShards, pass.quorumShards = append(pass.confirmedShards, pass.quorumShards[0]), pass.quorumShards[1:]
 		}
 	})

@@ -135,7 +135,8 @@ func (c *referenceCounter) scanPage(pass *referenceScan) {
 				pass.unconfirmed = append(pass.unconfirmed, stored)
 			}
 		}
-		if pass.cursor = next; next == "" {
+		pass.cursor = next
+		if next == "" {
 			pass.shardIndexes = pass.shardIndexes[1:]
 		}
 		c.env.AfterFunc(scanPageDelay*time.Duration(len(page))/scanPageSize, c.continuePass)
@@ -196,7 +197,8 @@ func (c *referenceCounter) resolveReference(local reference, done func(record.De
 			return
 		}
 		c.lease.ListDescriptors(local.stream, local.segment.Start, 1, func(candidates []record.Descriptor, err error) {
-			if candidates = append(candidates, chosen.Sealed...); chosen.Open != nil {
+			candidates = append(candidates, chosen.Sealed...)
+			if chosen.Open != nil {
 				candidates = append(candidates, *chosen.Open)
 			}
 			switch index := slices.IndexFunc(candidates, func(candidate record.Descriptor) bool { return candidate.Start == local.segment.Start }); {

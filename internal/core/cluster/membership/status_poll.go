@@ -70,7 +70,8 @@ func (s *Service) serveStatus(_ env.Sender, request *statusRequest, respond func
 		}
 	}
 	if request.CountsSegments {
-		if scan := s.references.pollCounts(request.SilentNodes); scan != nil {
+		scan := s.references.pollCounts(request.SilentNodes)
+		if scan != nil {
 			reply.SegmentCounts, reply.ConfirmedShards = scan.counts, scan.confirmedShards
 		}
 	}

@@ -31,7 +31,8 @@ func (m *Monitor) refreshGateways() {
 		if isGateway && !known.isGateway {
 			known.openLanesAt = m.env.Now() + laneDialDelay
 		}
-		if known.isGateway = isGateway; isGateway {
+		known.isGateway = isGateway
+		if isGateway {
 			m.gateways = append(m.gateways, known)
 		}
 	}

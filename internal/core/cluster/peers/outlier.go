@@ -81,7 +81,8 @@ func (m *Monitor) isOutlier(known *peer) bool {
 // updateOutliers judges the links of this node, and then the node itself. It is late if its commits are, or if
 // most senders say so, and an outlier if most of its neighbors are on time meanwhile.
 func (m *Monitor) updateOutliers() {
-	if m.removeFormerNeighbors(); !m.self.status.IsDelayed {
+	m.removeFormerNeighbors()
+	if !m.self.status.IsDelayed {
 		m.delayedAt = m.env.Now()
 	}
 	n, now := m.countNeighbors(), m.env.Now()
@@ -110,7 +111,8 @@ func (m *Monitor) updateOutliers() {
 	}
 	load, isOutlier := &m.self.status.Load, now < m.ownEjection.endsAt && isMostlyOnTime
 	load.WasOutlier = now < m.ownEjection.endsAt+2*m.ownEjection.duration
-	if m.flow.SetVerdicts(isLateReceiver, n.lateVoteCount > 0); load.IsDelayed == m.flow.IsOnTime() || load.IsLate != m.flow.WasLate() || load.IsOutlier != isOutlier {
+	m.flow.SetVerdicts(isLateReceiver, n.lateVoteCount > 0)
+	if load.IsDelayed == m.flow.IsOnTime() || load.IsLate != m.flow.WasLate() || load.IsOutlier != isOutlier {
 		load.IsDelayed, load.IsLate, load.IsOutlier = !m.flow.IsOnTime(), m.flow.WasLate(), isOutlier
 		for _, known := range m.neighbors {
 			m.sendPing(known)
@@ -135,7 +137,8 @@ func (m *Monitor) updateVerdict(known *peer, mayEject, isMostlyOnTime bool) {
 		link.IsOverloaded() && mayEject && slices.ContainsFunc(m.partners, m.canTakeCopies):
 		m.eject(&known.ejection)
 	}
-	if known.sentVerdict = verdict; (verdict >= flow.VerdictLate) != (previous >= flow.VerdictLate) {
+	known.sentVerdict = verdict
+	if (verdict >= flow.VerdictLate) != (previous >= flow.VerdictLate) {
 		m.sendPing(known)
 	}
 }

@@ -24,7 +24,8 @@ func (m *Monitor) updateReplyMargin(dueAt time.Duration) {
 			delays = append(delays, known.pongDelay)
 		}
 	}
-	if m.env.ReplyMargin = 0; len(delays) > 1 {
+	m.env.ReplyMargin = 0
+	if len(delays) > 1 {
 		slices.Sort(delays)
 		m.env.ReplyMargin = min(max(0, marginFactor*(delays[(len(delays)-1)*3/4]-batchingDelay)), maxReplyMargin)
 	}

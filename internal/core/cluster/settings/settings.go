@@ -96,7 +96,8 @@ func (s *Service) requestSettings(node topology.NodeID) {
 	known.isPending = true
 	s.results[node] = known
 	env.Call(s.env.Router, node, &settingsRequest{}, requestTimeout, func(from env.Sender, reply *settingsReply, err error) {
-		if known.isPending = false; err == nil {
+		known.isPending = false
+		if err == nil {
 			known.reply, known.replyBoot = reply, from.Boot
 		} else {
 			known.silentBoot = boot

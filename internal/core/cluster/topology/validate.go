@@ -13,7 +13,8 @@ func (m *Map) Validate() error {
 	if m.ShardCount < 1 || m.ShardCount > MaxShardCount {
 		return fmt.Errorf("shard_count=%d is outside 1 to %d", m.ShardCount, MaxShardCount)
 	}
-	if err := m.validateNodes(); err != nil {
+	err := m.validateNodes()
+	if err != nil {
 		return err
 	}
 	// A later version has fewer sites while a lost site awaits its replacement.
@@ -24,7 +25,8 @@ func (m *Map) Validate() error {
 		return fmt.Errorf("map has %d groups for shard_count=%d", len(m.Shards), m.ShardCount)
 	}
 	for index, shard := range m.Shards {
-		if err := m.validateShard(shard); err != nil {
+		err := m.validateShard(shard)
+		if err != nil {
 			return fmt.Errorf("shard %d: %w", index, err)
 		}
 	}
@@ -56,7 +58,8 @@ func (m *Map) validateNodes() error {
 }
 
 func (m *Map) validateShard(shard Shard) error {
-	if err := m.validateGroup(shard.Group); err != nil || shard.Move == nil {
+	err := m.validateGroup(shard.Group)
+	if err != nil || shard.Move == nil {
 		return err
 	}
 	if len(shard.Move.Boots) != len(shard.Group.Members) {

@@ -70,7 +70,8 @@ func (r Record) HasTentativeEvent() bool {
 // movesEvent, the tentative event of the predecessor gets the new epoch.
 func (r *Record) ContinuePublisher(movesEvent bool) {
 	h := r.GetHistory()
-	if h.PublisherEpoch = r.Open.ID.Epoch; movesEvent {
+	h.PublisherEpoch = r.Open.ID.Epoch
+	if movesEvent {
 		h.Events = slices.Clone(h.Events)
 		h.Events[len(h.Events)-1].Position = NewEventPosition(h.PublisherEpoch, h.GetLastEventPosition().GetKind())
 	}

@@ -203,7 +203,8 @@ func (r Record) HasIncompleteHistory() bool {
 func (r *Record) RestoreHistory(logged Broadcast, sealedAt int64) {
 	h := r.GetHistory()
 	latest := h.Broadcasts[0]
-	if sealedAt = cmp.Or(sealedAt, latest.StartedAt); logged.HasEnded() {
+	sealedAt = cmp.Or(sealedAt, latest.StartedAt)
+	if logged.HasEnded() {
 		latest.Start, latest.StartedAt = logged.End, max(sealedAt, logged.EndedAt)
 	} else {
 		latest.StartedAt = min(latest.StartedAt, sealedAt)

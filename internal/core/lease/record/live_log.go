@@ -38,7 +38,8 @@ func (r Record) FindLiveLog(epoch protocol.Epoch) (log LiveLog, found bool) {
 	if index < 0 {
 		return LiveLog{Epoch: epoch, IsClosed: true}, false
 	}
-	if log = r.LiveLogs[index]; !log.IsClosed && r.Ended { // The session has ended the stream itself, after its last byte.
+	log = r.LiveLogs[index]
+	if !log.IsClosed && r.Ended { // The session has ended the stream itself, after its last byte.
 		log.IsClosed, log.End = true, r.SealedEnd
 	}
 	return log, true

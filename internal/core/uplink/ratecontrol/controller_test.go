@@ -102,7 +102,8 @@ func TestSpuriousLossKeepsTheRate(t *testing.T) {
 		c := New(0, lag*ms)
 		for number := range int64(600) {
 			now := time.Duration(number) * ms
-			switch c.RecordSend(now, number, packetBytes); {
+			c.RecordSend(now, number, packetBytes)
+			switch {
 			case number < lag:
 			case number%3 == 0:
 				c.RecordLoss(number - lag)

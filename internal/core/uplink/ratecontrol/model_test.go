@@ -155,7 +155,8 @@ func (m *model) sendUnit(unit int) {
 	arrivalAt, isDelivered := m.transmitPacket()
 	if isRepeated {
 		m.repeatCount++
-		if repeatArrivalAt, isRepeatDelivered := m.transmitPacket(); !isDelivered {
+		repeatArrivalAt, isRepeatDelivered := m.transmitPacket()
+		if !isDelivered {
 			arrivalAt, isDelivered = repeatArrivalAt, isRepeatDelivered
 		}
 	}
@@ -225,7 +226,8 @@ func (m *model) runBulkUpload() {
 			b.threshold, b.renoWindow = b.window, b.window
 		case !feedback.isDelivered:
 		case b.window < b.threshold:
-			if b.ackedCount, b.window = b.ackedCount+1, b.window+1; m.now-feedback.sentAt > m.roundTrip+16*ms {
+			b.ackedCount, b.window = b.ackedCount+1, b.window+1
+			if m.now-feedback.sentAt > m.roundTrip+16*ms {
 				b.threshold, b.maxWindow, b.reducedAt = b.window, 0, m.now
 			}
 		default:

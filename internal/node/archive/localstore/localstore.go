@@ -56,11 +56,13 @@ func Start(ctx context.Context, directory string) (_ *Server, err error) {
 		return nil, err
 	}
 	s.Settings = config.Archive{Endpoint: "http://" + address, Bucket: bucket, CredentialsFile: filepath.Join(directory, "credentials")}
-	if s.client, err = minio.New(address, &minio.Options{Creds: credentials.NewStaticV4("baton", s.SecretKey, ""), MaxRetries: 1}); err != nil {
+	s.client, err = minio.New(address, &minio.Options{Creds: credentials.NewStaticV4("baton", s.SecretKey, ""), MaxRetries: 1})
+	if err != nil {
 		return nil, err
 	}
-	if err := s.startProcess(directory, portFlags); err != nil {
-		return nil, err
+	startErr := s.startProcess(directory, portFlags)
+	if startErr != nil {
+		return nil, startErr
 	}
 	ctx, cancel := context.WithTimeout(ctx, startTimeout)
 	defer cancel()
@@ -71,8 +73,9 @@ func Start(ctx context.Context, directory string) (_ *Server, err error) {
 		time.Sleep(pollInterval)
 	}
 	// After its first write, the server blocks further ones until about 15 s after its start.
-	if err := s.probeBucket(ctx); err != nil {
-		return nil, err
+	probeErr := s.probeBucket(ctx)
+	if probeErr != nil {
+		return nil, probeErr
 	}
 	return s, nil
 }
@@ -118,10 +121,11 @@ func (s *Server) startProcess(directory string, portFlags []string) error {
 		return err
 	}
 	defer logFile.Close()
-	if err := errors.Join(
+	err = errors.Join(
 		os.WriteFile(filepath.Join(directory, "s3.json"), []byte(identities), 0o600),
 		os.WriteFile(s.Settings.CredentialsFile, []byte("[default]\naws_access_key_id = baton\naws_secret_access_key = "+s.SecretKey+"\n"), 0o600),
-	); err != nil {
+	)
+	if err != nil {
 		return err
 	}
 	command := exec.Command(Program, append([]string{
@@ -137,7 +141,8 @@ func (s *Server) startProcess(directory string, portFlags []string) error {
 
 func (s *Server) probeBucket(ctx context.Context) error {
 	createErr := s.client.MakeBucket(ctx, bucket, minio.MakeBucketOptions{})
-	if _, err := s.client.PutObject(ctx, bucket, "probe", strings.NewReader("1"), 1, minio.PutObjectOptions{}); err != nil {
+	_, err := s.client.PutObject(ctx, bucket, "probe", strings.NewReader("1"), 1, minio.PutObjectOptions{})
+	if err != nil {
 		return errors.Join(createErr, err)
 	}
 	return s.client.RemoveObject(ctx, bucket, "probe", minio.RemoveObjectOptions{})

@@ -38,7 +38,8 @@ func (c *connection) Read(buffer []byte) (int, error) {
 	defer c.readMutex.Unlock()
 	if len(c.unread) == 0 {
 		var err error
-		if c.unread, err = c.downlink.pop(); err != nil {
+		c.unread, err = c.downlink.pop()
+		if err != nil {
 			if !errors.Is(err, os.ErrDeadlineExceeded) {
 				c.uplink.fail(&c.uplink.producer, err)
 			}
@@ -104,7 +105,8 @@ func (c *connection) relayDownlink() {
 	buffer := make([]byte, minReceiveBytes)
 	for {
 		count, readErr := c.Conn.Read(buffer)
-		if _, err := c.downlink.push(buffer[:count]); err != nil {
+		_, err := c.downlink.push(buffer[:count])
+		if err != nil {
 			return
 		}
 		if readErr != nil {

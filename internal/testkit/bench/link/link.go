@@ -69,7 +69,8 @@ func (l *Link) Dial(ctx context.Context, route Route) (net.Conn, error) {
 	case min(drop.Start, partitionStart) <= end:
 		end, failure = start+dialTimeout, os.ErrDeadlineExceeded
 	}
-	if err := cmp.Or(clock.SleepUntil(ctx, end), failure); err != nil {
+	err := cmp.Or(clock.SleepUntil(ctx, end), failure)
+	if err != nil {
 		return nil, err
 	}
 	if route.RoundTrip > 0 {

@@ -100,7 +100,8 @@ func (q *queue) push(data []byte) (int, error) {
 	defer q.mutex.Unlock()
 	for pushed := 0; pushed < len(data); {
 		now := q.config.Clock.Now()
-		switch err := q.producer.getError(now); {
+		err := q.producer.getError(now)
+		switch {
 		case err != nil:
 			return pushed, err
 		case q.consumer.err != nil:
@@ -139,10 +140,12 @@ func (q *queue) pop() ([]byte, error) {
 	defer q.mutex.Unlock()
 	for {
 		now := q.config.Clock.Now()
-		if err := q.consumer.getError(now); err != nil {
+		err := q.consumer.getError(now)
+		if err != nil {
 			return nil, err
 		}
-		if arrivalTime := q.scheduleFirstPacket(); now < arrivalTime {
+		arrivalTime := q.scheduleFirstPacket()
+		if now < arrivalTime {
 			q.wait(&q.consumer, arrivalTime)
 			continue
 		}

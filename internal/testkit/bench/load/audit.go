@@ -101,7 +101,8 @@ func runAuditPass(ctx context.Context, audits []*streamAudit, concurrency int) (
 				return nil
 			}
 			stalled = append(stalled, audit)
-			if stallStreak++; stallStreak >= maxStallStreak*concurrency {
+			stallStreak++
+			if stallStreak >= maxStallStreak*concurrency {
 				abandon(errAuditAbandoned)
 			}
 			return nil

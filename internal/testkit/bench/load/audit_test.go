@@ -24,7 +24,8 @@ func newStallingAudit(storedCount, stallCount int, kinds *[]checker.Kind) *strea
 			for sequence := log.FirstSequence; sequence < storedCount && ctx.Err() == nil; sequence++ {
 				log.RecordChunk(protocol.NewChunk(encoder.GetOffset(sequence), encoder.GeneratePayload(sequence)), 0)
 				onChunk()
-				if stallCount--; stallCount >= 0 {
+				stallCount--
+				if stallCount >= 0 {
 					<-ctx.Done()
 				}
 			}

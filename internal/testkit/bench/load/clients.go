@@ -20,7 +20,8 @@ import (
 
 // runBroadcaster generates the stream, and returns nil once it is flushed and ended.
 func (g *generator) runBroadcaster(ctx context.Context, s *stream) error {
-	if err := g.clock.SleepUntil(ctx, s.Start); err != nil {
+	err := g.clock.SleepUntil(ctx, s.Start)
+	if err != nil {
 		return err
 	}
 	recordLag := g.broadcasterLags[s.GroupIndex].RecordLag
@@ -81,7 +82,8 @@ func (g *generator) newPublisherOptions(s *stream) client.PublisherOptions {
 
 // runReader follows the stream, and returns nil at its end.
 func (g *generator) runReader(ctx context.Context, s *stream, r *reader) error {
-	if err := g.clock.SleepUntil(ctx, r.Start); err != nil {
+	err := g.clock.SleepUntil(ctx, r.Start)
+	if err != nil {
 		return err
 	}
 	r.isStarted = true

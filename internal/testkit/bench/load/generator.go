@@ -119,7 +119,8 @@ func (g *generator) Run(start time.Time, _ *struct{}) error {
 			return err
 		}
 		defer file.Close()
-		if err := pprof.StartCPUProfile(file); err != nil {
+		err = pprof.StartCPUProfile(file)
+		if err != nil {
 			return err
 		}
 		defer pprof.StopCPUProfile()

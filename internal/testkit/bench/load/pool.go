@@ -46,7 +46,8 @@ func ServeWorker(ctx context.Context, input io.Reader, output io.WriteCloser) er
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	server := rpc.NewServer()
-	if err := server.RegisterName(serviceName, &generator{ctx: ctx}); err != nil {
+	err := server.RegisterName(serviceName, &generator{ctx: ctx})
+	if err != nil {
 		return err
 	}
 	// ServeConn waits for running calls after the end of its input, so the copy detects the end.
@@ -71,7 +72,8 @@ func StartPool(ctx context.Context, executable string, plan *workload.Plan, job 
 	pool := &Pool{}
 	shares := splitStreams(plan, job.StreamIndexes)
 	for range shares {
-		if err := pool.startWorker(ctx, slices.Concat(job.WorkerPrefix, []string{executable}, WorkerArguments), max(2, runtime.GOMAXPROCS(0)/len(shares))); err != nil {
+		err := pool.startWorker(ctx, slices.Concat(job.WorkerPrefix, []string{executable}, WorkerArguments), max(2, runtime.GOMAXPROCS(0)/len(shares)))
+		if err != nil {
 			pool.Close()
 			return nil, fmt.Errorf("start a load worker: %w", err)
 		}
@@ -82,7 +84,8 @@ func StartPool(ctx context.Context, executable string, plan *workload.Plan, job 
 		share.StreamIndexes = shares[index]
 		group.Go(func() error { return client.Call(serviceName+".Prepare", share, &struct{}{}) })
 	}
-	if err := group.Wait(); err != nil {
+	err := group.Wait()
+	if err != nil {
 		pool.Close()
 		return nil, fmt.Errorf("prepare a load worker: %w", err)
 	}
@@ -113,7 +116,8 @@ func (p *Pool) startWorker(ctx context.Context, arguments []string, cpuCount int
 	if err != nil {
 		return err
 	}
-	if err := command.Start(); err != nil {
+	err = command.Start()
+	if err != nil {
 		return err
 	}
 	p.commands, p.clients = append(p.commands, command), append(p.clients, rpc.NewClient(pipes{output, input}))

@@ -72,7 +72,8 @@ func WriteFiles(options Options) error {
 	}
 	settings := config.DefaultNode()
 	settings.Retention.MaxAge = plan.Retention.Duration
-	if err := config.Decode([]byte(options.NodeConfig), &settings); err != nil {
+	err = config.Decode([]byte(options.NodeConfig), &settings)
+	if err != nil {
 		return fmt.Errorf("invalid node configuration: %w", err)
 	}
 	if plan.Archive && settings.Archive == (config.Archive{}) {
@@ -83,13 +84,16 @@ func WriteFiles(options Options) error {
 		return err
 	}
 	layout := config.NewTopology(nodes)
-	if err := errors.Join(layout.Validate(), options.Hosts.validateLoad(plan), os.MkdirAll(filepath.Dir(filepath.Clean(options.Directory)), 0o700)); err != nil {
+	err = errors.Join(layout.Validate(), options.Hosts.validateLoad(plan), os.MkdirAll(filepath.Dir(filepath.Clean(options.Directory)), 0o700))
+	if err != nil {
 		return err
 	}
-	if err := os.Mkdir(options.Directory, 0o700); err != nil {
+	err = os.Mkdir(options.Directory, 0o700)
+	if err != nil {
 		return err
 	}
-	if err := errors.Join(provision.WriteYAML(filepath.Join(options.Directory, "topology.yaml"), layout), provision.WriteCluster(options.getClusterDirectory(), layout)); err != nil {
+	err = errors.Join(provision.WriteYAML(filepath.Join(options.Directory, "topology.yaml"), layout), provision.WriteCluster(options.getClusterDirectory(), layout))
+	if err != nil {
 		return err
 	}
 	return errors.Join(options.writeServers(nodes, settings), options.writeLoadHosts(nodes))
@@ -109,8 +113,9 @@ func (o Options) writeServers(nodes []topology.Node, settings config.Node) error
 		settings.Client.Listen = provision.GetListenAddress(strings.TrimPrefix(node.ClientURL, "https://"))
 		text, err := yaml.Marshal(settings)
 		directory := provision.GetNodeDirectory(o.getHostDirectory(host), node.ID)
-		if err := errors.Join(err, os.MkdirAll(filepath.Dir(directory), 0o700), os.Rename(provision.GetNodeDirectory(o.getClusterDirectory(), node.ID), directory),
-			provision.WriteFile(filepath.Join(directory, config.NodeFileName), text)); err != nil {
+		err = errors.Join(err, os.MkdirAll(filepath.Dir(directory), 0o700), os.Rename(provision.GetNodeDirectory(o.getClusterDirectory(), node.ID), directory),
+			provision.WriteFile(filepath.Join(directory, config.NodeFileName), text))
+		if err != nil {
 			return err
 		}
 		commands[host] = append(commands[host], fmt.Sprintf(`node --config "$data_directory"/%s 2>>"$log_directory"/%s`,
@@ -147,7 +152,8 @@ func (o Options) writeLoadHosts(nodes []topology.Node) error {
 
 func (o Options) issueToken() (string, error) {
 	var keys auth.Keys
-	if err := config.LoadFile(filepath.Join(o.getClusterDirectory(), config.SigningKeysFileName), &keys); err != nil {
+	err := config.LoadFile(filepath.Join(o.getClusterDirectory(), config.SigningKeysFileName), &keys)
+	if err != nil {
 		return "", err
 	}
 	return auth.NewKeyring(keys).IssueToken([]string{auth.AllStreams}, []auth.Action{auth.ActionAdmin}, time.Now().Add(tokenLifetime))
@@ -161,7 +167,8 @@ func (o Options) writeScripts(name, header string, commandsByHost map[string][]s
 			fmt.Fprintf(&body, "\"$baton\" %s &\nprocess_ids=\"$process_ids $!\"\n", command)
 		}
 		path := filepath.Join(o.getHostDirectory(host), name)
-		if err := errors.Join(provision.WriteFile(path, fmt.Appendf(nil, scriptFormat, header, &body)), os.Chmod(path, 0o700)); err != nil {
+		err := errors.Join(provision.WriteFile(path, fmt.Appendf(nil, scriptFormat, header, &body)), os.Chmod(path, 0o700))
+		if err != nil {
 			return err
 		}
 	}

@@ -17,7 +17,8 @@ retention_s: 60`
 
 func prepareRun(directory, hostsText string) error {
 	options := Options{WorkloadText: []byte(workloadText), Hosts: Hosts{FirstPort: DefaultFirstPort}, NodeConfig: "max_streams: 7", Directory: directory}
-	if err := config.Decode([]byte(hostsText), &options.Hosts); err != nil {
+	err := config.Decode([]byte(hostsText), &options.Hosts)
+	if err != nil {
 		return err
 	}
 	return WriteFiles(options)

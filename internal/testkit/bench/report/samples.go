@@ -46,7 +46,8 @@ func (s Samples) GetDistribution() Distribution {
 	getPercentile := func(percent int) float64 {
 		rank := (distribution.Count*percent + 99) / 100
 		for _, value := range values {
-			if rank -= s.Counts[value]; rank <= 0 {
+			rank -= s.Counts[value]
+			if rank <= 0 {
 				return float64(value) / float64(time.Millisecond)
 			}
 		}

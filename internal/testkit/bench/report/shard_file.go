@@ -23,7 +23,8 @@ type shardFile struct {
 // WriteShardFile saves one machine's measurements of the run that workloadText and start identify.
 func WriteShardFile(path string, workloadText []byte, start time.Time, measurements *Measurements) error {
 	var buffer bytes.Buffer
-	if err := gob.NewEncoder(&buffer).Encode(shardFile{shardFileVersion, workloadText, start, *measurements}); err != nil {
+	err := gob.NewEncoder(&buffer).Encode(shardFile{shardFileVersion, workloadText, start, *measurements})
+	if err != nil {
 		return err
 	}
 	return os.WriteFile(path, buffer.Bytes(), 0o666)
@@ -35,7 +36,8 @@ func MergeShardFiles(paths []string) (*Report, error) {
 	var parts []*Measurements
 	for index, path := range paths {
 		file := &files[index]
-		if err := file.readFile(path); err != nil {
+		err := file.readFile(path)
+		if err != nil {
 			return nil, fmt.Errorf("read samples file %s: %w", path, err)
 		}
 		if !bytes.Equal(file.WorkloadText, files[0].WorkloadText) || !file.Start.Equal(files[0].Start) {
@@ -55,7 +57,8 @@ func (f *shardFile) readFile(path string) error {
 	if err != nil {
 		return err
 	}
-	if err := gob.NewDecoder(bytes.NewReader(data)).Decode(f); err != nil {
+	err = gob.NewDecoder(bytes.NewReader(data)).Decode(f)
+	if err != nil {
 		return err
 	}
 	if f.Version != shardFileVersion {

@@ -49,7 +49,8 @@ func ListMutants() []Mutant {
 
 // CheckPasses returns an error unless the test exists and passes on the unchanged code.
 func (t Test) CheckPasses(ctx context.Context) error {
-	if verdict, output := t.run(ctx); verdict != "PASS" {
+	verdict, output := t.run(ctx)
+	if verdict != "PASS" {
 		return fmt.Errorf("%s does not pass without a mutant:\n%s", t, output)
 	}
 	return nil
@@ -70,7 +71,8 @@ func (t Test) run(ctx context.Context, buildFlags ...string) (verdict, output st
 // RunTest returns nil if the mutant compiles and its test fails.
 func (m Mutant) RunTest(ctx context.Context) error {
 	return m.runWithOverlay(func(overlayFlag string) error {
-		switch verdict, output := m.Test.run(ctx, overlayFlag); verdict {
+		verdict, output := m.Test.run(ctx, overlayFlag)
+		switch verdict {
 		case "FAIL":
 			return nil
 		case "PASS":
@@ -110,13 +112,15 @@ func (m Mutant) runWithOverlay(run func(overlayFlag string) error) error {
 	for index, edit := range append([]Edit{{m.File, m.Original, m.Replacement}}, m.MoreEdits...) {
 		path := filepath.Join("internal", edit.File)
 		mutantPaths[path] = filepath.Join(directory, fmt.Sprintf("mutant%d.go", index))
-		if err := edit.writeMutatedFile(path, mutantPaths[path]); err != nil {
+		err := edit.writeMutatedFile(path, mutantPaths[path])
+		if err != nil {
 			return err
 		}
 	}
 	overlayPath := filepath.Join(directory, "overlay.json")
 	overlay, err := json.Marshal(map[string]any{"Replace": mutantPaths})
-	if err := errors.Join(err, os.WriteFile(overlayPath, overlay, 0o600)); err != nil {
+	err = errors.Join(err, os.WriteFile(overlayPath, overlay, 0o600))
+	if err != nil {
 		return err
 	}
 	return run("-overlay=" + overlayPath)

@@ -83,7 +83,8 @@ func (s *Stream) checkCopies(candidate *record.Record, segment *record.Descripto
 		if !isSameChunk(stored.Chunk, chunk) {
 			s.failf(Contiguity, "chunk %+v is committed, but %s has %+v in the log of record %v", chunk.ChunkHeader, replica.Node, stored.ChunkHeader, recordSummary{candidate})
 		}
-		if hasIntactCopy = hasIntactCopy || !stored.isDestroyed; !slices.Contains(sites, stored.node.Site) {
+		hasIntactCopy = hasIntactCopy || !stored.isDestroyed
+		if !slices.Contains(sites, stored.node.Site) {
 			sites = append(sites, stored.node.Site)
 		}
 	}
@@ -117,7 +118,8 @@ func (s *Stream) lacksOnlyForgottenCopies(segment *record.Descriptor, offset pro
 	forgotten := s.oracle.forgottenCopies[record.SegmentKey{Stream: s.Name, ID: segment.ID}]
 	for _, replica := range segment.Replicas {
 		if _, found := s.findCopy(segment, replica, offset); !found {
-			if _, lacksCopy = findDestroyedCopy(forgotten, s.oracle.world.GetNode(replica.Node), offset); !lacksCopy {
+			_, lacksCopy = findDestroyedCopy(forgotten, s.oracle.world.GetNode(replica.Node), offset)
+			if !lacksCopy {
 				return false
 			}
 		}

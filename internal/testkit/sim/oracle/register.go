@@ -61,7 +61,8 @@ func (h *registerHistory[T]) recordState(s *Stream, acceptor topology.NodeID, st
 	}
 	h.maxPromises[acceptor] = max(h.maxPromises[acceptor], stored.Promised)
 	if !voted.isCertain {
-		if voted.holders = append(voted.holders, acceptor); isVote {
+		voted.holders = append(voted.holders, acceptor)
+		if isVote {
 			voted.voters = append(voted.voters, acceptor)
 			voted.hasForgottenPromise = voted.hasForgottenPromise || stored.Promised < h.maxPromises[acceptor]
 		}

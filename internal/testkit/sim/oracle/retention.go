@@ -24,7 +24,8 @@ func (o *Oracle) ObserveSecondWrongClock() { o.hasSeveralWrongClocks = true }
 
 func (o *Oracle) observeArchive() {
 	previousCount := o.objectCount
-	if o.objectCount = o.Archive.Objects.Len(); o.objectCount < previousCount {
+	o.objectCount = o.Archive.Objects.Len()
+	if o.objectCount < previousCount {
 		o.CheckDurability()
 	}
 }

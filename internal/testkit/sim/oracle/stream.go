@@ -65,7 +65,8 @@ func (s *Stream) failf(property Property, format string, arguments ...any) {
 
 func (s *Stream) observeRecord(acceptor topology.NodeID, stored lease.StoredRegister) {
 	previous, proposed := s.GetRecord(), stored.Record
-	if !s.records.recordState(s, acceptor, stored, proposed) {
+	isNew := s.records.recordState(s, acceptor, stored, proposed)
+	if !isNew {
 		return
 	}
 	s.oracle.world.Tracef("oracle: stream %s has proposal %v", s.Name, recordSummary{proposed})
@@ -116,7 +117,8 @@ func (s *Stream) observeDescriptor(acceptor topology.NodeID, stored lease.Stored
 	if register.start != sealed.Start || register.end != sealed.End {
 		s.failf(Contiguity, "descriptor registers [%d, %d) and [%d, %d) overlap", register.start, register.end, sealed.Start, sealed.End)
 	}
-	if register.recordState(s, acceptor, stored, sealed) {
+	isNew := register.recordState(s, acceptor, stored, sealed)
+	if isNew {
 		s.oracle.world.Tracef("oracle: stream %s has descriptor proposal %v at ballot %v", s.Name, segmentSummary{sealed}, stored.Accepted)
 		s.checkRange(sealed.Start, sealed.End)
 	}

@@ -29,8 +29,11 @@ func (w *World) tracePacket(outcome string, packet Packet) {
 	var err error
 	if byteCount := env.CountQueuedBytes(packet.Message); byteCount > maxTracedBytes {
 		body = fmt.Appendf(nil, "bytes=%d", byteCount)
-	} else if body, err = json.Marshal(packet.Message); err != nil {
-		body = []byte(err.Error())
+	} else {
+		body, err = json.Marshal(packet.Message)
+		if err != nil {
+			body = []byte(err.Error())
+		}
 	}
 	w.Tracef("%s -> %s %s %T #%04x %s", packet.From.Node, packet.To, outcome, packet.Message, uint16(packet.RequestID), body)
 }
